@@ -1,0 +1,59 @@
+package base
+
+import (
+	"context"
+	"math/rand/v2"
+)
+
+// Environment replaces parts of a kernel's surroundings. The zero value of each field selects
+// production behaviour.
+type Environment struct {
+	Scheduler Scheduler
+	// Random is the source of epochs, incarnations and jitter.
+	Random rand.Source
+	// Network replaces the TCP transport.
+	Network Network
+	// WrapNetwork decorates the network, for example with a fault layer.
+	WrapNetwork func(Network) Network
+	// VFS names a registered SQLite VFS. The database then has one connection and no lock file.
+	VFS string
+	// FileIdentity replaces the identity that is read from the file system.
+	FileIdentity string
+	// AdjustLimits changes the limits after the configuration has been applied.
+	AdjustLimits func(*Limits)
+	// ReachCommitPoint is called on the writer at each CommitPoint.
+	ReachCommitPoint func(CommitPoint)
+}
+
+// CommitPoint names a point around a commit at which a test can crash the process.
+type CommitPoint string
+
+// The commit points, in order of occurrence.
+const (
+	BeforeCommit CommitPoint = "before_commit"
+	AfterCommit  CommitPoint = "after_commit"
+	AfterSend    CommitPoint = "after_send"
+)
+
+type environmentKey struct{}
+
+// WithEnvironment returns a context that makes callkernel.Open use environment.
+func WithEnvironment(ctx context.Context, environment Environment) context.Context {
+	return context.WithValue(ctx, environmentKey{}, environment)
+}
+
+// GetEnvironment returns the environment in ctx, with defaults for Scheduler, Random and
+// ReachCommitPoint.
+func GetEnvironment(ctx context.Context) Environment {
+	environment, _ := ctx.Value(environmentKey{}).(Environment)
+	if environment.Scheduler == nil {
+		environment.Scheduler = NewSystemScheduler()
+	}
+	if environment.Random == nil {
+		environment.Random = rand.NewPCG(rand.Uint64(), rand.Uint64())
+	}
+	if environment.ReachCommitPoint == nil {
+		environment.ReachCommitPoint = func(CommitPoint) {}
+	}
+	return environment
+}

@@ -1,0 +1,102 @@
+package base
+
+import (
+	"errors"
+	"fmt"
+)
+
+// Code classifies an error. Codes are stored and sent, so their text never changes.
+type Code string
+
+// The kernel's codes. The root package documents each one.
+const (
+	CodeInvalidArgument     Code = "invalid_argument"
+	CodePayloadTooLarge     Code = "payload_too_large"
+	CodeInvalidPayload      Code = "invalid_payload"
+	CodeUnknownService      Code = "unknown_service"
+	CodeUnknownMethod       Code = "unknown_method"
+	CodeUnknownCall         Code = "unknown_call"
+	CodeExpired             Code = "expired"
+	CodeWrongShard          Code = "wrong_shard"
+	CodePermissionDenied    Code = "permission_denied"
+	CodeDraining            Code = "draining"
+	CodeBacklogFull         Code = "backlog_full"
+	CodeIdempotencyConflict Code = "idempotency_conflict"
+	CodeCancelled           Code = "cancelled"
+	CodeDeadlineExceeded    Code = "deadline_exceeded"
+	CodeInDoubt             Code = "in_doubt"
+	CodeResolved            Code = "resolved"
+	CodeHandlerFailed       Code = "handler_failed"
+	CodePanic               Code = "panic"
+	CodeProcessCrashed      Code = "process_crashed"
+	CodeAttemptTimeout      Code = "attempt_timeout"
+	CodeAttemptEnded        Code = "attempt_ended"
+	CodeInTransaction       Code = "in_transaction"
+	CodeTransactionAborted  Code = "transaction_aborted"
+	CodeStatementDenied     Code = "statement_denied"
+	CodeDatabaseLocked      Code = "database_locked"
+	CodeWrongDatabase       Code = "wrong_database"
+	CodeUnsupportedVersion  Code = "unsupported_version"
+	CodeMalformedFrame      Code = "malformed_frame"
+	CodeDiskFull            Code = "disk_full"
+	CodeSyncFailed          Code = "sync_failed"
+	CodeStorageFailed       Code = "storage_failed"
+	CodeCorrupt             Code = "corrupt"
+	CodeFenced              Code = "fenced"
+	CodeStopped             Code = "stopped"
+)
+
+// Error is an error with a stable code. Code and Message survive storage and the wire.
+type Error struct {
+	Code    Code   `json:"code"`
+	Message string `json:"message"`
+	cause   error
+}
+
+// Errorf returns an Error with a formatted message. The format may wrap errors with %w.
+func Errorf(code Code, format string, args ...any) *Error {
+	cause := fmt.Errorf(format, args...)
+	return &Error{Code: code, Message: cause.Error(), cause: cause}
+}
+
+func (e *Error) Error() string {
+	if e.Message == "" {
+		return string(e.Code)
+	}
+	return string(e.Code) + ": " + e.Message
+}
+
+// Is reports whether target is an Error with the same code. A deadline is a kind of cancel, so
+// CodeDeadlineExceeded also matches CodeCancelled.
+func (e *Error) Is(target error) bool {
+	other, ok := target.(*Error)
+	return ok && (other.Code == e.Code || other.Code == CodeCancelled && e.Code == CodeDeadlineExceeded)
+}
+
+// Unwrap returns the local cause, which does not cross the wire.
+func (e *Error) Unwrap() error { return e.cause }
+
+// GetCode returns the code of the first Error in err's chain, or "" if there is none.
+func GetCode(err error) Code {
+	if coded, ok := errors.AsType[*Error](err); ok {
+		return coded.Code
+	}
+	return ""
+}
+
+type permanentError struct{ error }
+
+func (e permanentError) Unwrap() error { return e.error }
+
+// MarkPermanent wraps err so that a handler that returns it is not retried. It keeps nil.
+func MarkPermanent(err error) error {
+	if err == nil {
+		return nil
+	}
+	return permanentError{err}
+}
+
+// IsPermanent reports whether err's chain passed through MarkPermanent.
+func IsPermanent(err error) bool {
+	return errors.As(err, new(permanentError))
+}

@@ -1,0 +1,104 @@
+package base
+
+import "time"
+
+// Fixed limits of the storage and wire formats.
+const (
+	// ShardCount is the number of shards of every service.
+	ShardCount = 1024
+	// MaxNameBytes bounds instance, service, method and timer names, and error codes.
+	MaxNameBytes = 128
+	// MaxKeyBytes bounds routing, ordering and idempotency keys, and step names.
+	MaxKeyBytes = 1024
+	// MaxTextBytes bounds a progress report, an error message and the sum of a call's metadata.
+	MaxTextBytes = 8 << 10
+	// PayloadBytesCeiling is the highest value of Limits.MaxPayloadBytes.
+	PayloadBytesCeiling = 64 << 20
+	// MaxFrameBytes bounds one frame.
+	MaxFrameBytes = PayloadBytesCeiling + 1<<20
+)
+
+// Limits holds the kernel's tunable values. No guarantee depends on them, so the simulator draws
+// them from its seed. All must be positive.
+type Limits struct {
+	// The public Config documents these.
+	MaxPayloadBytes         int
+	MaxBacklogCalls         int
+	Retention               time.Duration
+	RetentionBytes          int64
+	IdempotencyKeyRetention time.Duration
+	RejectionTimeout        time.Duration
+	CacheBytes              int
+
+	// BatchSize bounds each kind of work in one transaction: inputs, jobs, timers and bindings.
+	BatchSize int
+	// BatchDuration bounds the time that one transaction spends on inputs, and again on jobs.
+	BatchDuration time.Duration
+	// BatchBytes bounds the payload bytes that one transaction takes in.
+	BatchBytes int
+	// InlinePayloadBytes is the largest payload that is stored in its record and kept in memory.
+	InlinePayloadBytes int
+	// SegmentRecords is the number of record ids in one segment, the unit of GC.
+	SegmentRecords int
+	// CheckpointPages is the WAL size that triggers a checkpoint.
+	CheckpointPages int
+	// MaxParkedAttempts bounds the goroutines that wait in a Sleep or for a child. Further
+	// attempts are suspended and replayed from their steps.
+	MaxParkedAttempts int
+
+	// WindowCalls and WindowBytes are the credit per connection, method and lane.
+	WindowCalls int
+	WindowBytes int
+	// SubsetSize is the number of instances over which one caller spreads calls without a key.
+	SubsetSize int
+	// AckDelay is the longest time that an ack waits for another message to the same peer.
+	AckDelay time.Duration
+	// MinResendTimeout and MaxResendTimeout clamp the timeout derived from round trips.
+	MinResendTimeout time.Duration
+	MaxResendTimeout time.Duration
+	// PeerTimeout is how long a peer may leave a resend or a handshake unanswered.
+	PeerTimeout time.Duration
+	// MaxDialBackoff bounds the interval between probes of an unreachable peer.
+	MaxDialBackoff time.Duration
+
+	// WitnessCount is the number of peers to which an instance reports its position.
+	WitnessCount int
+	// WitnessInterval is the interval of these reports, and the longest delay of a lazy write.
+	WitnessInterval time.Duration
+	// VerifyTimeout is how long Open waits for objections.
+	VerifyTimeout time.Duration
+}
+
+// NewDefaultLimits returns the production limits.
+func NewDefaultLimits() Limits {
+	return Limits{
+		MaxPayloadBytes:         4 << 20,
+		MaxBacklogCalls:         2_000_000,
+		Retention:               time.Hour,
+		RetentionBytes:          1 << 30,
+		IdempotencyKeyRetention: 24 * time.Hour,
+		RejectionTimeout:        15 * time.Minute,
+		CacheBytes:              16 << 20,
+
+		BatchSize:          512,
+		BatchDuration:      5 * time.Millisecond,
+		BatchBytes:         4 << 20,
+		InlinePayloadBytes: 1024,
+		SegmentRecords:     2048,
+		CheckpointPages:    1000,
+		MaxParkedAttempts:  4096,
+
+		WindowCalls:      1024,
+		WindowBytes:      4 << 20,
+		SubsetSize:       3,
+		AckDelay:         2 * time.Second,
+		MinResendTimeout: 20 * time.Millisecond,
+		MaxResendTimeout: 2 * time.Second,
+		PeerTimeout:      5 * time.Second,
+		MaxDialBackoff:   time.Second,
+
+		WitnessCount:    3,
+		WitnessInterval: 3 * time.Second,
+		VerifyTimeout:   time.Second,
+	}
+}

@@ -1,0 +1,17 @@
+package base
+
+import "regexp"
+
+var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]*$`)
+
+// ValidateName checks an instance, service, method or timer name. kind names it in the error.
+func ValidateName(kind, name string) error {
+	if len(name) > MaxNameBytes {
+		return Errorf(CodeInvalidArgument, "%s name has %d bytes; the limit is %d", kind, len(name), MaxNameBytes)
+	}
+	if !namePattern.MatchString(name) {
+		return Errorf(CodeInvalidArgument,
+			"%s name %q must start with an ASCII letter or digit and contain only those, '.', '_' and '-'", kind, name)
+	}
+	return nil
+}

@@ -1,0 +1,40 @@
+package base
+
+// Network opens connections that carry opaque frames between instances. No method blocks on a
+// peer.
+type Network interface {
+	// Listen accepts connections on address. It is called once, before Dial, and handler receives
+	// the events of both inbound and outbound connections.
+	Listen(address string, handler NetworkHandler) error
+	// Dial connects to the instance named peer. Exactly one HandleOpen or HandleDialError follows,
+	// within a bounded time.
+	Dial(peer, address string)
+	// Close closes the listener and every connection. No event follows its return.
+	Close() error
+}
+
+// NetworkHandler receives a Network's events, from any goroutine. The events of one connection
+// arrive in order: HandleOpen, any number of HandleFrame, HandleClose.
+type NetworkHandler interface {
+	HandleOpen(conn Conn)
+	HandleDialError(peer string, err error)
+	// HandleFrame passes ownership of frame. An empty frame reports that part of a large frame has
+	// arrived, which shows that the peer is alive.
+	HandleFrame(conn Conn, frame []byte)
+	HandleClose(conn Conn, err error)
+}
+
+// Conn is one connection. Implementations are comparable, and no method blocks or calls the
+// handler. The protocol tolerates frames that are lost, duplicated, delayed or reordered.
+type Conn interface {
+	// Peer returns the dialed instance name, or the one in an inbound peer's certificate. It is
+	// empty for an inbound connection without TLS.
+	Peer() string
+	IsOutbound() bool
+	// Send queues frame for delivery and does not retain the slice.
+	Send(frame []byte)
+	// BufferedBytes returns the number of queued bytes that the operating system has not accepted.
+	BufferedBytes() int
+	// Close ends the connection. Frames that the operating system has accepted are still sent.
+	Close()
+}

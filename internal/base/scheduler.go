@@ -1,0 +1,103 @@
+package base
+
+import (
+	"context"
+	"math"
+	"time"
+)
+
+// WallTime is a wall clock reading in Unix nanoseconds. Zero means unset.
+type WallTime int64
+
+// NewWallTime converts t, saturating outside the years 1970 to 2262.
+func NewWallTime(t time.Time) WallTime {
+	if t.IsZero() {
+		return 0
+	}
+	return WallTime(max(1, t.Sub(time.Unix(0, 0))))
+}
+
+// Add returns w plus duration, saturating on overflow.
+func (w WallTime) Add(duration time.Duration) WallTime {
+	if sum := w + WallTime(duration); duration <= 0 || sum > w {
+		return sum
+	}
+	return math.MaxInt64
+}
+
+// Time converts w to a UTC time.Time.
+func (w WallTime) Time() time.Time {
+	if w == 0 {
+		return time.Time{}
+	}
+	return time.Unix(0, int64(w)).UTC()
+}
+
+// Instant is a reading of both clocks. Wall can step in either direction and is used for what is
+// stored. Monotonic is positive, never decreases, and has no meaning outside the process.
+type Instant struct {
+	Wall      WallTime
+	Monotonic time.Duration
+}
+
+// Scheduler is the kernel's only source of time and concurrency. The kernel blocks nowhere but in
+// [Signal.Wait], and holds no mutex while it waits or does I/O, so a simulator can run all of its
+// tasks as coroutines on one thread.
+type Scheduler interface {
+	Now() Instant
+	// Go starts task concurrently. It does not run task before it returns.
+	Go(task func())
+	NewSignal() Signal
+	// AfterFunc calls callback, which must not block, after delay on the monotonic clock.
+	AfterFunc(delay time.Duration, callback func()) Alarm
+}
+
+// Signal is a binary semaphore with at most one waiter.
+type Signal interface {
+	// Notify makes the current or next Wait return. It never blocks.
+	Notify()
+	// Wait consumes a notification, or returns ctx.Err() when ctx ends first.
+	Wait(ctx context.Context) error
+}
+
+// Alarm is a pending callback with the semantics of a time.Timer from time.AfterFunc.
+type Alarm interface {
+	Reset(delay time.Duration) bool
+	Stop() bool
+}
+
+type systemScheduler struct{ origin time.Time }
+
+// NewSystemScheduler returns the scheduler that uses goroutines and the system clocks.
+func NewSystemScheduler() Scheduler { return systemScheduler{origin: time.Now().Add(-time.Second)} }
+
+func (s systemScheduler) Now() Instant {
+	now := time.Now()
+	return Instant{Wall: WallTime(now.UnixNano()), Monotonic: now.Sub(s.origin)}
+}
+
+func (systemScheduler) Go(task func()) { go task() }
+
+func (systemScheduler) NewSignal() Signal { return make(channelSignal, 1) }
+
+func (systemScheduler) AfterFunc(delay time.Duration, callback func()) Alarm {
+	return time.AfterFunc(delay, callback)
+}
+
+type channelSignal chan struct{}
+
+func (s channelSignal) Notify() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}
+
+func (s channelSignal) Wait(ctx context.Context) error {
+	select {
+	case <-s:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

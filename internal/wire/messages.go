@@ -1,0 +1,170 @@
+// Package wire defines the messages between instances and their binary encoding.
+package wire
+
+import "github.com/gulmarfreight/callkernel/internal/base"
+
+// The wire format versions that this build speaks.
+const (
+	MinVersion = 1
+	MaxVersion = 1
+)
+
+// Frame is the unit that a connection carries: a header and any number of messages.
+type Frame struct {
+	Header   Header
+	Messages []Message
+}
+
+// Header says on which channel, and after which commit, the messages of a frame were sent.
+type Header struct {
+	// ChannelTag is derived from the sender's and the receiver's incarnation. It is zero in a
+	// frame that carries a Hello.
+	ChannelTag uint64
+	// Position is the sender's last synced commit.
+	Position base.Position
+}
+
+// Message is a pointer to one of the message types of this package.
+type Message interface{ isMessage() }
+
+// Sequence numbers the calls of one channel densely, from 1.
+type Sequence uint64
+
+// Lane is a class of calls with its own credit.
+type Lane uint8
+
+// The lanes.
+const (
+	LaneFresh Lane = iota
+	LaneBacklog
+	LaneCount
+)
+
+// Shard is a shard index below base.ShardCount, or NoShard.
+type Shard int
+
+// NoShard is the Shard of a call without a routing key.
+const NoShard Shard = -1
+
+// Credit bounds the calls that a sender has sent and whose first attempt has not started.
+type Credit struct {
+	Calls int
+	Bytes int
+}
+
+// Hello is the handshake. Each side repeats it until it has seen the other's Ready.
+type Hello struct {
+	// MinVersion and MaxVersion are encoded first, in every version of the format.
+	MinVersion, MaxVersion uint64
+
+	From, To     string
+	Incarnation  base.Incarnation
+	Predecessors []base.Incarnation
+	// SeenIncarnation and SeenPosition are the latest that the sender knows of the receiver.
+	SeenIncarnation base.Incarnation
+	SeenPosition    base.Position
+	// Retired lists the incarnations of the receiver that the sender no longer accepts.
+	Retired []base.Incarnation
+	// Ready says that the sender is active and has checked the receiver's Hello.
+	Ready bool
+	// Established says that the sender has seen the receiver's Ready and needs no reply.
+	Established bool
+	// StandingCredit applies to each method until a Grant replaces it.
+	StandingCredit [LaneCount]Credit
+}
+
+// Call asks the callee to run a method.
+type Call struct {
+	Sequence Sequence
+	CallID   base.CallID
+	Method   base.MethodName
+	Shard    Shard
+	Lane     Lane
+	Deadline base.WallTime
+	Metadata map[string]string
+	Request  []byte
+}
+
+// Cancel asks the callee to stop a call. It can arrive before the Call, or instead of it.
+type Cancel struct {
+	Sequence Sequence
+	CallID   base.CallID
+	Method   base.MethodName
+	Number   uint64
+}
+
+// Probe asks for the Status of a call whose acknowledgement is overdue.
+type Probe struct {
+	Sequence Sequence
+}
+
+// Refusal answers a message about a call that has no run.
+type Refusal struct {
+	Sequence Sequence
+	// Code is CodeUnknownCall if the call was never received, or CodeExpired if its run was
+	// acknowledged and released for GC.
+	Code base.Code
+}
+
+// Status reports the state of a run. With a final State it is the call's result.
+type Status struct {
+	Sequence Sequence
+	CallID   base.CallID
+	RunID    base.RecordID
+	// Counter increases with each change of the run.
+	Counter uint64
+	State   base.State
+	Attempt int
+	// CancelNumber is the cancel request that the callee has committed, or 0. It stopped the call
+	// if State is cancelled.
+	CancelNumber uint64
+	// Rejected says that the call never started here and may be bound again.
+	Rejected bool
+	// AckNow asks for an Ack without the usual delay.
+	AckNow   bool
+	Progress string
+	Error    *base.Error
+	Response []byte
+}
+
+// AckFinal is the Ack.Counter that acknowledges a result.
+const AckFinal = 0
+
+// Ack says that the caller has committed the Status with Counter.
+type Ack struct {
+	Sequence Sequence
+	Counter  uint64
+}
+
+// Demand tells the callee that calls wait for credit. The caller repeats it while they do.
+type Demand struct {
+	Method  base.MethodName
+	Waiting [LaneCount]int
+}
+
+// Grant replaces the credit of one method on this connection, if Version is the highest so far.
+type Grant struct {
+	Method  base.MethodName
+	Version uint64
+	Credit  [LaneCount]Credit
+}
+
+// Report asks a witness to store the position in the frame's header.
+type Report struct{}
+
+// ReportAck answers a Report with the latest commit of the reporter that the witness knows.
+type ReportAck struct {
+	Commit base.RecordID
+}
+
+func (*Hello) isMessage()     {}
+func (*Call) isMessage()      {}
+func (*Cancel) isMessage()    {}
+func (*Probe) isMessage()     {}
+func (*Refusal) isMessage()   {}
+func (*Status) isMessage()    {}
+func (*Ack) isMessage()       {}
+func (*Demand) isMessage()    {}
+func (*Grant) isMessage()     {}
+func (*Report) isMessage()    {}
+func (*ReportAck) isMessage() {}
