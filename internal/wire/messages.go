@@ -1,7 +1,10 @@
 // Package wire defines the messages between instances and their binary encoding.
 package wire
 
-import "github.com/gulmarfreight/callkernel/internal/base"
+import (
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/binenc"
+)
 
 // The wire format versions that this build speaks.
 const (
@@ -25,7 +28,13 @@ type Header struct {
 }
 
 // Message is a pointer to one of the message types of this package.
-type Message interface{ isMessage() }
+type Message interface {
+	getKind() messageKind
+	// codeFields takes and returns the coder by value, because a pointer passed through an
+	// interface would move it to the heap.
+	codeFields(c binenc.Coder) binenc.Coder
+	validateFields() error
+}
 
 // Sequence numbers the calls of one channel densely, from 1.
 type Sequence uint64
@@ -156,15 +165,3 @@ type Report struct{}
 type ReportAck struct {
 	Commit base.RecordID
 }
-
-func (*Hello) isMessage()     {}
-func (*Call) isMessage()      {}
-func (*Cancel) isMessage()    {}
-func (*Probe) isMessage()     {}
-func (*Refusal) isMessage()   {}
-func (*Status) isMessage()    {}
-func (*Ack) isMessage()       {}
-func (*Demand) isMessage()    {}
-func (*Grant) isMessage()     {}
-func (*Report) isMessage()    {}
-func (*ReportAck) isMessage() {}

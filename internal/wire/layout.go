@@ -1,0 +1,173 @@
+package wire
+
+import (
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/binenc"
+)
+
+// messageKind is the first byte of a message. The numbers are sent, so they never change.
+type messageKind uint8
+
+const (
+	kindHello     messageKind = 1
+	kindCall      messageKind = 2
+	kindCancel    messageKind = 3
+	kindProbe     messageKind = 4
+	kindRefusal   messageKind = 5
+	kindStatus    messageKind = 6
+	kindAck       messageKind = 7
+	kindDemand    messageKind = 8
+	kindGrant     messageKind = 9
+	kindReport    messageKind = 10
+	kindReportAck messageKind = 11
+)
+
+func (*Hello) getKind() messageKind     { return kindHello }
+func (*Call) getKind() messageKind      { return kindCall }
+func (*Cancel) getKind() messageKind    { return kindCancel }
+func (*Probe) getKind() messageKind     { return kindProbe }
+func (*Refusal) getKind() messageKind   { return kindRefusal }
+func (*Status) getKind() messageKind    { return kindStatus }
+func (*Ack) getKind() messageKind       { return kindAck }
+func (*Demand) getKind() messageKind    { return kindDemand }
+func (*Grant) getKind() messageKind     { return kindGrant }
+func (*Report) getKind() messageKind    { return kindReport }
+func (*ReportAck) getKind() messageKind { return kindReportAck }
+
+// newMessage returns a message to decode into, or nil for an unknown kind. A Call starts with
+// previousMethod, so that consecutive calls of one method share its strings.
+func newMessage(kind messageKind, previousMethod base.MethodName) Message {
+	switch kind {
+	case kindHello:
+		return new(Hello)
+	case kindCall:
+		return &Call{Method: previousMethod}
+	case kindCancel:
+		return new(Cancel)
+	case kindProbe:
+		return new(Probe)
+	case kindRefusal:
+		return new(Refusal)
+	case kindStatus:
+		return new(Status)
+	case kindAck:
+		return new(Ack)
+	case kindDemand:
+		return new(Demand)
+	case kindGrant:
+		return new(Grant)
+	case kindReport:
+		return new(Report)
+	case kindReportAck:
+		return new(ReportAck)
+	default:
+		return nil
+	}
+}
+
+// codeHeader has the same layout in every version, because the header precedes the Hello.
+func codeHeader(c *binenc.Coder, header *Header) {
+	binenc.Fixed64(c, &header.ChannelTag)
+	c.Position(&header.Position)
+}
+
+func codeCredits(c *binenc.Coder, credits *[LaneCount]Credit) {
+	for lane := range credits {
+		binenc.Int(c, &credits[lane].Calls)
+		binenc.Int(c, &credits[lane].Bytes)
+	}
+}
+
+func (m *Hello) codeFields(c binenc.Coder) binenc.Coder {
+	binenc.Uint(&c, &m.MinVersion)
+	binenc.Uint(&c, &m.MaxVersion)
+	if c.IsDecoding() && !m.hasCommonVersion() {
+		return c // The layout of the remaining fields is unknown.
+	}
+	binenc.String(&c, &m.From)
+	binenc.String(&c, &m.To)
+	binenc.Fixed64(&c, &m.Incarnation)
+	binenc.Slice(&c, &m.Predecessors, binenc.Fixed64)
+	binenc.Fixed64(&c, &m.SeenIncarnation)
+	c.Position(&m.SeenPosition)
+	binenc.Slice(&c, &m.Retired, binenc.Fixed64)
+	c.Bool(&m.Ready)
+	c.Bool(&m.Established)
+	codeCredits(&c, &m.StandingCredit)
+	return c
+}
+
+func (m *Call) codeFields(c binenc.Coder) binenc.Coder {
+	binenc.Uint(&c, &m.Sequence)
+	c.CallID(&m.CallID)
+	c.MethodName(&m.Method)
+	binenc.Int(&c, &m.Shard)
+	binenc.Uint(&c, &m.Lane)
+	binenc.Int(&c, &m.Deadline)
+	c.StringMap(&m.Metadata)
+	c.Bytes(&m.Request)
+	return c
+}
+
+func (m *Cancel) codeFields(c binenc.Coder) binenc.Coder {
+	binenc.Uint(&c, &m.Sequence)
+	c.CallID(&m.CallID)
+	c.MethodName(&m.Method)
+	binenc.Uint(&c, &m.Number)
+	return c
+}
+
+func (m *Probe) codeFields(c binenc.Coder) binenc.Coder {
+	binenc.Uint(&c, &m.Sequence)
+	return c
+}
+
+func (m *Refusal) codeFields(c binenc.Coder) binenc.Coder {
+	binenc.Uint(&c, &m.Sequence)
+	binenc.String(&c, &m.Code)
+	return c
+}
+
+func (m *Status) codeFields(c binenc.Coder) binenc.Coder {
+	binenc.Uint(&c, &m.Sequence)
+	c.CallID(&m.CallID)
+	binenc.Uint(&c, &m.RunID)
+	binenc.Uint(&c, &m.Counter)
+	binenc.Uint(&c, &m.State)
+	binenc.Int(&c, &m.Attempt)
+	binenc.Uint(&c, &m.CancelNumber)
+	c.Bool(&m.Rejected)
+	c.Bool(&m.AckNow)
+	binenc.String(&c, &m.Progress)
+	c.OptionalError(&m.Error)
+	c.Bytes(&m.Response)
+	return c
+}
+
+func (m *Ack) codeFields(c binenc.Coder) binenc.Coder {
+	binenc.Uint(&c, &m.Sequence)
+	binenc.Uint(&c, &m.Counter)
+	return c
+}
+
+func (m *Demand) codeFields(c binenc.Coder) binenc.Coder {
+	c.MethodName(&m.Method)
+	for lane := range m.Waiting {
+		binenc.Int(&c, &m.Waiting[lane])
+	}
+	return c
+}
+
+func (m *Grant) codeFields(c binenc.Coder) binenc.Coder {
+	c.MethodName(&m.Method)
+	binenc.Uint(&c, &m.Version)
+	codeCredits(&c, &m.Credit)
+	return c
+}
+
+func (*Report) codeFields(c binenc.Coder) binenc.Coder { return c }
+
+func (m *ReportAck) codeFields(c binenc.Coder) binenc.Coder {
+	binenc.Uint(&c, &m.Commit)
+	return c
+}
