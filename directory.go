@@ -1,0 +1,143 @@
+package callkernel
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/directory"
+)
+
+// Instance is one process with its own database, as listed in a [Directory].
+type Instance struct {
+	// Name is unique in the directory and stays with the instance's database. Instance and service
+	// names have at most 128 ASCII letters, digits, '.', '_' and '-', and start with a letter or digit.
+	Name string `json:"name"`
+	// Service is the service whose methods the instance handles.
+	Service string `json:"service"`
+	// Address is the HOST:PORT at which other instances reach this one.
+	Address string `json:"address"`
+	// AdminAddress is the optional HOST:PORT at which the callkernel command reaches the admin API.
+	AdminAddress string `json:"admin_address,omitempty"`
+	// Shards lists the shards that the instance owns, as in "0-511,700". Each routing key belongs to
+	// one of a service's 1024 shards. A service's only instance owns them all by default. A service
+	// of several instances assigns either every shard exactly once, or none; with none, it takes no
+	// calls that have a routing key.
+	Shards string `json:"shards,omitempty"`
+}
+
+// Directory lists the instances that can call each other. Create one with [NewDirectory] or
+// [LoadDirectory]. It is safe for concurrent use, and several kernels can share it.
+type Directory struct {
+	path     string
+	snapshot atomic.Pointer[directory.Snapshot]
+
+	// mutex serializes updates, so that an earlier read of the file never replaces a later one. It
+	// also guards subscribers.
+	mutex       sync.Mutex
+	subscribers []*func()
+}
+
+// NewDirectory returns a directory of instances, or an error that names the invalid one.
+func NewDirectory(instances ...Instance) (*Directory, error) {
+	created := new(Directory)
+	if err := created.Replace(instances...); err != nil {
+		return nil, err
+	}
+	return created, nil
+}
+
+// LoadDirectory reads a directory from a YAML or JSON file. An error names the line and the cause.
+//
+//	instances:
+//	  - name: payments-1
+//	    service: payments
+//	    address: 10.0.0.5:7001
+//	    admin_address: 10.0.0.5:7101 # optional
+//	    shards: 0-1023               # optional
+func LoadDirectory(path string) (*Directory, error) {
+	loaded := &Directory{path: path}
+	if err := loaded.Reload(); err != nil {
+		return nil, err
+	}
+	return loaded, nil
+}
+
+// AssignShards returns a copy of instances in which each service's shards are split evenly, in
+// order of instance name. The split depends on the set of instances, and the kernel moves no
+// application data: use it for a service's first deployment, and store the result.
+func AssignShards(instances ...Instance) []Instance {
+	return exportInstances(directory.AssignShards(importInstances(instances)...))
+}
+
+// Reload reads the file of [LoadDirectory] again and applies it to every kernel that uses d. After
+// an error, the last good directory stays in effect.
+func (d *Directory) Reload() error {
+	if d.path == "" {
+		return base.Errorf(base.CodeInvalidArgument, "the directory has no file path; pass one to LoadDirectory")
+	}
+	return d.updateSnapshot(func() (*directory.Snapshot, error) { return directory.Load(d.path) })
+}
+
+// Replace replaces all instances and applies them to every kernel that uses d. After an error, the
+// last good directory stays in effect.
+func (d *Directory) Replace(instances ...Instance) error {
+	return d.updateSnapshot(func() (*directory.Snapshot, error) { return directory.New(importInstances(instances)...) })
+}
+
+// ListInstances returns a copy of the instances, sorted by name.
+func (d *Directory) ListInstances() []Instance {
+	return exportInstances(d.getSnapshot().ListInstances())
+}
+
+// getSnapshot returns the current content, which is empty for the zero Directory.
+func (d *Directory) getSnapshot() *directory.Snapshot {
+	if snapshot := d.snapshot.Load(); snapshot != nil {
+		return snapshot
+	}
+	return new(directory.Snapshot)
+}
+
+func (d *Directory) updateSnapshot(buildSnapshot func() (*directory.Snapshot, error)) error {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	snapshot, err := buildSnapshot()
+	if err != nil {
+		return err
+	}
+	d.snapshot.Store(snapshot)
+	for _, onChange := range d.subscribers {
+		(*onChange)()
+	}
+	return nil
+}
+
+// subscribe registers onChange to be called after each update, in subscription order. onChange runs
+// under d.mutex: it may read d, but must not block, update d or unsubscribe.
+func (d *Directory) subscribe(onChange func()) (unsubscribe func()) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.subscribers = append(d.subscribers, &onChange)
+	return func() {
+		d.mutex.Lock()
+		defer d.mutex.Unlock()
+		d.subscribers = slices.DeleteFunc(d.subscribers, func(subscriber *func()) bool { return subscriber == &onChange })
+	}
+}
+
+func importInstances(instances []Instance) []directory.Instance {
+	imported := make([]directory.Instance, len(instances))
+	for index, instance := range instances {
+		imported[index] = directory.Instance(instance)
+	}
+	return imported
+}
+
+func exportInstances(instances []directory.Instance) []Instance {
+	exported := make([]Instance, len(instances))
+	for index, instance := range instances {
+		exported[index] = Instance(instance)
+	}
+	return exported
+}

@@ -1,0 +1,173 @@
+package directory
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+)
+
+// fieldError locates a validation error in the list of instances.
+type fieldError struct {
+	// instanceIndex is an index into the unsorted input.
+	instanceIndex int
+	key           string
+	cause         error
+}
+
+// New validates instances and returns their directory. Errors have CodeInvalidArgument.
+func New(instances ...Instance) (*Snapshot, error) {
+	snapshot, invalid := buildSnapshot(instances)
+	if invalid == nil {
+		return snapshot, nil
+	}
+	if base.GetCode(invalid.cause) != "" {
+		return nil, invalid.cause
+	}
+	return nil, base.Errorf(base.CodeInvalidArgument, "%w", invalid.cause)
+}
+
+func buildSnapshot(instances []Instance) (*Snapshot, *fieldError) {
+	if invalid := validateInstances(instances); invalid != nil {
+		return nil, invalid
+	}
+	snapshot := &Snapshot{
+		instances: slices.SortedFunc(slices.Values(instances), func(a, b Instance) int { return cmp.Compare(a.Name, b.Name) }),
+		entries:   make(map[string]entry, len(instances)),
+		services:  map[string]service{},
+	}
+	for index, instance := range snapshot.instances {
+		snapshot.names = append(snapshot.names, instance.Name)
+		snapshot.entries[instance.Name] = entry{instanceIndex: index}
+	}
+	for _, memberIndexes := range groupByService(instances) {
+		if invalid := snapshot.addService(instances, memberIndexes); invalid != nil {
+			return nil, invalid
+		}
+	}
+	return snapshot, nil
+}
+
+// groupByService returns the indexes of each service's instances, in input order.
+func groupByService(instances []Instance) [][]int {
+	var groups [][]int
+	groupIndexes := map[string]int{}
+	for index, instance := range instances {
+		groupIndex, ok := groupIndexes[instance.Service]
+		if !ok {
+			groupIndex = len(groups)
+			groupIndexes[instance.Service] = groupIndex
+			groups = append(groups, nil)
+		}
+		groups[groupIndex] = append(groups[groupIndex], index)
+	}
+	return groups
+}
+
+func validateInstances(instances []Instance) *fieldError {
+	if len(instances) == 0 {
+		return &fieldError{cause: errors.New("the directory has no instances")}
+	}
+	seenNames := make(map[string]bool, len(instances))
+	addresses := make(addressTable, len(instances))
+	for index, instance := range instances {
+		if err := base.ValidateName("instance", instance.Name); err != nil {
+			return &fieldError{index, "name", err}
+		}
+		if seenNames[instance.Name] {
+			return &fieldError{index, "name", fmt.Errorf("duplicate instance name %q", instance.Name)}
+		}
+		seenNames[instance.Name] = true
+		if err := base.ValidateName(fmt.Sprintf("instance %q: service", instance.Name), instance.Service); err != nil {
+			return &fieldError{index, "service", err}
+		}
+		if err := addresses.addAddress(instance.Name, instance.Address); err != nil {
+			return &fieldError{index, "address", err}
+		}
+		if instance.AdminAddress == "" {
+			continue
+		}
+		if err := addresses.addAddress(instance.Name, instance.AdminAddress); err != nil {
+			return &fieldError{index, "admin_address", err}
+		}
+	}
+	return nil
+}
+
+// addressTable maps each normalized address to the name of the instance that uses it.
+type addressTable map[string]string
+
+func (t addressTable) addAddress(instanceName, address string) error {
+	host, portText, splitErr := net.SplitHostPort(address)
+	port, portErr := strconv.ParseUint(portText, 10, 16)
+	if splitErr != nil || portErr != nil || strings.ContainsFunc(host, isInvalidInHost) {
+		return fmt.Errorf("instance %q: address %q is not HOST:PORT with a port of at most 65535", instanceName, address)
+	}
+	if port == 0 {
+		return nil // The operating system chooses a distinct port for each listener.
+	}
+	normalized := fmt.Sprintf("%s %d", strings.ToLower(host), port)
+	if otherName, ok := t[normalized]; ok {
+		return fmt.Errorf("instance %q: address %q is already used by instance %q", instanceName, address, otherName)
+	}
+	t[normalized] = instanceName
+	return nil
+}
+
+func isInvalidInHost(character rune) bool {
+	return character <= ' ' || character > '~' || character == '/'
+}
+
+// addService adds the service that consists of the instances at memberIndexes.
+func (s *Snapshot) addService(instances []Instance, memberIndexes []int) *fieldError {
+	serviceName := instances[memberIndexes[0]].Service
+	added := service{owners: new([base.ShardCount]int32)}
+	var assigned shardSet
+	for _, index := range memberIndexes {
+		instance := instances[index]
+		added.instanceNames = append(added.instanceNames, instance.Name)
+		if instance.Shards == "" && len(memberIndexes) == 1 {
+			instance.Shards = formatShardRange(0, base.ShardCount-1)
+		}
+		if instance.Shards == "" {
+			continue
+		}
+		if err := s.addOwner(instance, added.owners, &assigned); err != nil {
+			return &fieldError{index, "shards", fmt.Errorf("instance %q: %w", instance.Name, err)}
+		}
+	}
+	if assigned == (shardSet{}) {
+		added.owners = nil
+	} else if gap, ok := assigned.findGap(); ok {
+		return &fieldError{memberIndexes[0], "shards", fmt.Errorf(
+			"service %q: no instance owns shards %s; assign each of 0-%d exactly once, or none", serviceName, gap, base.ShardCount-1)}
+	}
+	slices.Sort(added.instanceNames)
+	s.services[serviceName] = added
+	return nil
+}
+
+func (s *Snapshot) addOwner(instance Instance, owners *[base.ShardCount]int32, assigned *shardSet) error {
+	shards, err := parseShards(instance.Shards)
+	if err != nil {
+		return err
+	}
+	instanceIndex := s.entries[instance.Name].instanceIndex
+	for shard := range base.ShardCount {
+		if !shards.hasShard(shard) {
+			continue
+		}
+		if assigned.hasShard(shard) {
+			return fmt.Errorf("shard %d is already owned by instance %q", shard, s.names[owners[shard]])
+		}
+		assigned.addShard(shard)
+		owners[shard] = int32(instanceIndex)
+	}
+	s.entries[instance.Name] = entry{instanceIndex: instanceIndex, shardFingerprint: shards.getFingerprint()}
+	return nil
+}

@@ -1,0 +1,74 @@
+// Package directory maps instances to addresses, services to instances and routing keys to the
+// instances that own them.
+package directory
+
+import (
+	"slices"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+)
+
+// Instance is one entry of a directory. The root package documents the fields.
+type Instance struct {
+	Name         string `json:"name"                    yaml:"name"`
+	Service      string `json:"service"                 yaml:"service"`
+	Address      string `json:"address"                 yaml:"address"`
+	AdminAddress string `json:"admin_address,omitempty" yaml:"admin_address,omitempty"`
+	Shards       string `json:"shards,omitempty"        yaml:"shards,omitempty"`
+}
+
+// Snapshot is an immutable, valid directory. Its methods take constant time and do not allocate;
+// callers must not modify the slices that they return.
+type Snapshot struct {
+	instances []Instance
+	names     []string
+	entries   map[string]entry
+	services  map[string]service
+}
+
+type entry struct {
+	instanceIndex    int
+	shardFingerprint uint64
+}
+
+type service struct {
+	instanceNames []string
+	// owners holds an index into Snapshot.names for each shard. It is nil if no shard is assigned.
+	owners *[base.ShardCount]int32
+}
+
+// GetInstance returns the instance called name.
+func (s *Snapshot) GetInstance(name string) (Instance, bool) {
+	found, ok := s.entries[name]
+	if !ok {
+		return Instance{}, false
+	}
+	return s.instances[found.instanceIndex], true
+}
+
+// ListInstances returns all instances, sorted by name.
+func (s *Snapshot) ListInstances() []Instance { return slices.Clip(s.instances) }
+
+// ListNames returns the sorted names of all instances.
+func (s *Snapshot) ListNames() []string { return slices.Clip(s.names) }
+
+// ListServiceNames returns the sorted names of the instances of service, or nil if it is unknown.
+func (s *Snapshot) ListServiceNames(service string) []string {
+	return slices.Clip(s.services[service].instanceNames)
+}
+
+// GetOwner returns the instance of service that owns shard. ok is false if the service is unknown
+// or assigns no shards, or if shard is out of range.
+func (s *Snapshot) GetOwner(service string, shard int) (name string, ok bool) {
+	owners := s.services[service].owners
+	if owners == nil || shard < 0 || shard >= base.ShardCount {
+		return "", false
+	}
+	return s.names[owners[shard]], true
+}
+
+// GetShardFingerprint returns a non-zero hash of the set of shards that an instance owns, or 0 if
+// it is unknown or owns none. The hash is stored, so it never changes.
+func (s *Snapshot) GetShardFingerprint(instanceName string) uint64 {
+	return s.entries[instanceName].shardFingerprint
+}

@@ -1,0 +1,153 @@
+// Package yamlfile decodes YAML and JSON configuration files strictly, with errors of the form
+// "FILE:LINE: cause".
+package yamlfile
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"regexp"
+	"strings"
+
+	"go.yaml.in/yaml/v3"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+)
+
+// maxFileBytes bounds a file. A directory of 6,000 instances takes under 1 MiB.
+const maxFileBytes = 16 << 20
+
+// The YAML library reports positions and causes only as text, and in terms of Go types.
+var (
+	linePrefixPattern = regexp.MustCompile(`^line (\d+): `)
+	causeRewrites     = []struct {
+		pattern     *regexp.Regexp
+		replacement string
+	}{
+		{regexp.MustCompile(`field (.*) not found in type .*`), `unknown key "$1"`},
+		{regexp.MustCompile(`cannot unmarshal !!(.*) into \[\].*`), `expected a list, found $1`},
+		{regexp.MustCompile(`cannot unmarshal !!(.*) into time\.Duration`), `expected a duration such as 250ms or 10s, found $1`},
+		{regexp.MustCompile(`cannot unmarshal !!(.*) into (\w+)$`), `expected $2, found $1`},
+		{regexp.MustCompile(`cannot unmarshal !!(.*) into .*`), `expected a mapping ("key: value"), found $1`},
+		{regexp.MustCompile(`found seq$`), `found a list`},
+		{regexp.MustCompile(`found map$`), `found a mapping`},
+	}
+)
+
+// File is a decoded file. It locates the errors that validation finds after decoding.
+type File struct {
+	name string
+	root *yaml.Node
+}
+
+// Load reads the file at path and decodes it like [Decode].
+func Load(path string, target any) (*File, error) {
+	source, err := os.Open(path)
+	if err != nil {
+		return nil, base.Errorf(base.CodeInvalidArgument, "%w", err)
+	}
+	defer source.Close()
+	data, err := io.ReadAll(io.LimitReader(source, maxFileBytes+1))
+	if err != nil {
+		return nil, base.Errorf(base.CodeInvalidArgument, "%w", err)
+	}
+	return Decode(path, data, target)
+}
+
+// Decode decodes the single document in data into target, whose fields keep their values where
+// the document has no key. Unknown keys, duplicate keys and an empty document are errors. Errors
+// start with name and have CodeInvalidArgument.
+func Decode(name string, data []byte, target any) (*File, error) {
+	if len(data) > maxFileBytes {
+		return nil, convertError(name, fmt.Errorf("the file exceeds the limit of %d bytes", maxFileBytes))
+	}
+	root, documentIndex, err := parseSingleDocument(data)
+	if err != nil {
+		return nil, convertError(name, err)
+	}
+	// Node.Decode cannot reject unknown keys, so data is parsed a second time.
+	decoder := yaml.NewDecoder(bytes.NewReader(data))
+	decoder.KnownFields(true)
+	for range documentIndex + 1 {
+		if err := decoder.Decode(target); err != nil {
+			return nil, convertError(name, err)
+		}
+	}
+	return &File{name: name, root: root}, nil
+}
+
+// parseSingleDocument returns the root and the index of the only document that is not empty.
+func parseSingleDocument(data []byte) (root *yaml.Node, documentIndex int, err error) {
+	decoder := yaml.NewDecoder(bytes.NewReader(data))
+	for index := 0; ; index++ {
+		var document yaml.Node
+		switch err := decoder.Decode(&document); {
+		case errors.Is(err, io.EOF) && root == nil:
+			return nil, 0, errors.New("line 1: the file is empty")
+		case errors.Is(err, io.EOF):
+			return root, documentIndex, nil
+		case err != nil:
+			return nil, 0, err
+		case isNull(document.Content[0]):
+		case root != nil:
+			return nil, 0, fmt.Errorf("line %d: a second document starts here; expected only one", document.Line)
+		default:
+			root, documentIndex = document.Content[0], index
+		}
+	}
+}
+
+func isNull(node *yaml.Node) bool { return node.ShortTag() == "!!null" }
+
+func convertError(name string, err error) error {
+	causes := []string{strings.TrimPrefix(err.Error(), "yaml: ")}
+	if typeError, ok := errors.AsType[*yaml.TypeError](err); ok {
+		causes = typeError.Errors
+	}
+	message := causes[0]
+	for _, rewrite := range causeRewrites {
+		message = rewrite.pattern.ReplaceAllString(message, rewrite.replacement)
+	}
+	if len(causes) > 1 {
+		message += fmt.Sprintf(" (the first of %d errors)", len(causes))
+	}
+	if match := linePrefixPattern.FindStringSubmatch(message); match != nil {
+		name, message = name+":"+match[1], message[len(match[0]):]
+	}
+	return base.Errorf(base.CodeInvalidArgument, "%s: %s", name, message)
+}
+
+// WrapError returns cause with the file's name and the line of the element at path. Each step of
+// path is a mapping key (string) or a list index (int). For an element that the file omits, the
+// line is that of its closest ancestor.
+func (f *File) WrapError(cause error, path ...any) error {
+	node, line := f.root, f.root.Line
+	for _, step := range path {
+		child, childLine := findChild(node, step)
+		if child == nil {
+			break
+		}
+		node, line = child, childLine
+	}
+	message := strings.TrimPrefix(cause.Error(), string(base.CodeInvalidArgument)+": ")
+	return base.Errorf(base.CodeInvalidArgument, "%s:%d: %s", f.name, line, message)
+}
+
+func findChild(parent *yaml.Node, step any) (child *yaml.Node, line int) {
+	// The decoder drops null elements from a list of structs, so they have no index.
+	elementIndex := 0
+	for index, node := range parent.Content {
+		if parent.Kind == yaml.MappingNode && index%2 == 0 && step == node.Value {
+			return parent.Content[index+1], node.Line
+		}
+		if parent.Kind == yaml.SequenceNode && !isNull(node) {
+			if step == elementIndex {
+				return node, node.Line
+			}
+			elementIndex++
+		}
+	}
+	return nil, 0
+}
