@@ -1,0 +1,96 @@
+package database
+
+import (
+	"context"
+	"database/sql"
+	"database/sql/driver"
+	"errors"
+)
+
+// adapter is a database/sql driver whose connections all forward to one Tx. It exists because only
+// database/sql can construct sql.Rows, sql.Row and sql.Stmt. It owns no SQLite resource.
+type adapter struct {
+	pool *sql.DB
+	tx   *Tx
+}
+
+func newAdapter() *adapter {
+	created := &adapter{}
+	created.pool = sql.OpenDB(created)
+	return created
+}
+
+// close does not wait for open rows, and cannot fail because no Close below it can.
+func (a *adapter) close() { _ = a.pool.Close() }
+
+func (a *adapter) Connect(context.Context) (driver.Conn, error) { return adapterConn{a}, nil }
+
+func (a *adapter) Open(string) (driver.Conn, error) { return adapterConn{a}, nil }
+
+func (a *adapter) Driver() driver.Driver { return a }
+
+type adapterConn struct{ adapter *adapter }
+
+func (c adapterConn) QueryContext(ctx context.Context, query string, args []driver.NamedValue) (driver.Rows, error) {
+	return openRows(ctx, c.adapter.tx, query, unwrapArguments(args))
+}
+
+// PrepareContext compiles the first statement of query, to report its errors early.
+func (c adapterConn) PrepareContext(ctx context.Context, query string) (driver.Stmt, error) {
+	tx := c.adapter.tx
+	tx.mutex.Lock()
+	defer tx.mutex.Unlock()
+	if err := tx.beginStatementLocked(ctx); err != nil {
+		return nil, err
+	}
+	compiled := tx.scripts.acquire(query)
+	defer compiled.release()
+	if len(compiled.statements) == 0 {
+		if err := compiled.prepareNext(); err != nil {
+			return nil, tx.checkErrorLocked(err)
+		}
+	}
+	tx.hasStatements = true
+	return adapterStatement{tx: tx, query: query}, nil
+}
+
+func (adapterConn) Prepare(string) (driver.Stmt, error) { return nil, errors.ErrUnsupported }
+
+func (adapterConn) Begin() (driver.Tx, error) { return nil, errors.ErrUnsupported }
+
+func (adapterConn) Close() error { return nil }
+
+// adapterStatement holds only the SQL text, so each execution passes the checks of its Tx.
+type adapterStatement struct {
+	tx    *Tx
+	query string
+}
+
+func (s adapterStatement) ExecContext(ctx context.Context, args []driver.NamedValue) (driver.Result, error) {
+	return s.tx.ExecContext(ctx, s.query, unwrapArguments(args)...)
+}
+
+func (s adapterStatement) QueryContext(ctx context.Context, args []driver.NamedValue) (driver.Rows, error) {
+	return openRows(ctx, s.tx, s.query, unwrapArguments(args))
+}
+
+func (adapterStatement) Exec([]driver.Value) (driver.Result, error) {
+	return nil, errors.ErrUnsupported
+}
+
+func (adapterStatement) Query([]driver.Value) (driver.Rows, error) { return nil, errors.ErrUnsupported }
+
+// NumInput leaves the check of the argument count to the script.
+func (adapterStatement) NumInput() int { return -1 }
+
+func (adapterStatement) Close() error { return nil }
+
+func unwrapArguments(values []driver.NamedValue) []any {
+	args := make([]any, len(values))
+	for index, value := range values {
+		if args[index] = value.Value; value.Name != "" {
+			args[index] = sql.Named(value.Name, value.Value)
+		}
+	}
+	return args
+}

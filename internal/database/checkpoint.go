@@ -1,0 +1,122 @@
+package database
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/gulmarfreight/callkernel/internal/database/sqlite"
+)
+
+const (
+	// readerWaitTimeout bounds how long one checkpoint makes the writer wait for readers.
+	readerWaitTimeout = 10 * time.Millisecond
+	// walLimitFactor times the threshold is the WAL length at which new Views are paused, and to
+	// which a longer file is truncated. Below it the file is reused, since overwriting syncs faster
+	// than appending.
+	walLimitFactor = 4
+)
+
+// checkpointer keeps the WAL bounded. The WAL restarts only at a moment when no reader uses it, which
+// overlapping readers never offer by themselves. So the writer waits briefly for short readers, and
+// if the WAL still grows, new Views wait for the running ones. A reader that outlasts both lets the
+// WAL grow until it ends.
+type checkpointer struct {
+	conn *connection
+	// readers is nil if the database has one connection.
+	readers         *readerPool
+	thresholdFrames int
+
+	// walFrames is the WAL's length. It is compared with dueFrames for the next attempt, and with
+	// pauseFrames for the next pause of Views.
+	walFrames, dueFrames, pauseFrames int
+	// copiedFrames is how far the latest blocked attempt got, or -1.
+	copiedFrames int
+	stats        Stats
+}
+
+// start makes the WAL durable and checkpoints it. After a kill or a failed sync, the page cache can
+// hold commits that are not on disk. They must reach the WAL first: a power loss in the middle of
+// the checkpoint would otherwise leave a part of them in the database file.
+func (c *checkpointer) start(pageBytes int64) error {
+	c.resetSchedule()
+	c.conn.SetCommitHook(c.recordCommit)
+	limitBytes := walLimitFactor * int64(c.thresholdFrames) * pageBytes
+	if err := c.conn.exec(fmt.Sprintf("PRAGMA journal_size_limit = %d", limitBytes)); err != nil {
+		return err
+	}
+	if err := c.conn.RewriteWAL(); err != nil {
+		return err
+	}
+	return c.checkpoint()
+}
+
+func (c *checkpointer) resetSchedule() {
+	c.walFrames, c.copiedFrames = 0, -1
+	c.dueFrames, c.pauseFrames = c.thresholdFrames, walLimitFactor*c.thresholdFrames
+}
+
+func (c *checkpointer) recordCommit(walFrames int) {
+	if c.walFrames == 0 || walFrames <= c.walFrames {
+		c.resetSchedule()
+		c.stats.Syncs++ // The commit restarted the WAL and synced its header.
+	}
+	c.walFrames = walFrames
+	c.stats.Syncs++
+}
+
+// requestCheckpoint makes a non-empty WAL due, so that a full disk can reuse its space.
+func (c *checkpointer) requestCheckpoint() { c.dueFrames = 1 }
+
+func (c *checkpointer) isDue() bool {
+	return c.walFrames >= c.dueFrames || c.copiedFrames >= 0 && c.readers != nil && c.readers.isDrained()
+}
+
+// checkpoint makes one attempt and schedules the next. It returns only fatal errors.
+func (c *checkpointer) checkpoint() error {
+	copiedFrames, err := c.copyFrames(0)
+	// Without progress since the last attempt, the same long reader blocks, and waiting is useless.
+	if sqlite.GetClass(err) == sqlite.ClassBusy && copiedFrames != c.copiedFrames {
+		copiedFrames, err = c.copyFrames(readerWaitTimeout)
+	}
+	// An attempt costs time in proportion to the WAL's length, so the interval grows with it.
+	c.dueFrames = max(c.thresholdFrames, c.walFrames+c.walFrames/8+1)
+	switch class := sqlite.GetClass(err); {
+	case err == nil:
+		c.recordCompletion(copiedFrames)
+	case class == sqlite.ClassBusy:
+		c.recordBlockedAttempt(copiedFrames)
+	case class != sqlite.ClassFull:
+		return fmt.Errorf("checkpoint: %w", err)
+	}
+	return nil
+}
+
+func (c *checkpointer) copyFrames(timeout time.Duration) (copiedFrames int, err error) {
+	c.conn.SetBusyTimeout(timeout)
+	defer c.conn.SetBusyTimeout(busyTimeout)
+	return c.conn.Checkpoint()
+}
+
+func (c *checkpointer) recordCompletion(copiedFrames int) {
+	if copiedFrames > 0 {
+		c.stats.Checkpoints++
+		c.stats.Syncs += 2 // The WAL before the copy, and the database file after it.
+	}
+	c.resetSchedule()
+	if c.readers != nil {
+		c.readers.resume()
+	}
+}
+
+func (c *checkpointer) recordBlockedAttempt(copiedFrames int) {
+	c.stats.BlockedCheckpoints++
+	c.copiedFrames = copiedFrames
+	switch {
+	case c.readers == nil:
+	case c.readers.isDrained():
+		c.readers.resume() // The blocking reader is not a View.
+	case c.walFrames >= c.pauseFrames:
+		c.pauseFrames = 2 * c.walFrames
+		c.readers.pause()
+	}
+}

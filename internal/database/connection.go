@@ -1,0 +1,97 @@
+package database
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/gulmarfreight/callkernel/internal/database/sqlite"
+)
+
+// busyTimeout bounds the wait for a lock that another connection holds, such as an SQLite shell.
+const busyTimeout = 2 * time.Second
+
+// Row is the current row of a query. It is valid only during the scan function.
+type Row = sqlite.Row
+
+// Querier runs the kernel's reads.
+type Querier interface {
+	// Query calls scan for each row, until scan fails. Each of args is an int64, string, []byte or nil.
+	Query(query string, scan func(Row) error, args ...any) error
+}
+
+// connection is an SQLite connection with one statement cache per privilege, so that an
+// application never obtains a statement that was compiled without its guard.
+type connection struct {
+	*sqlite.Conn
+	kernelScripts *scriptCache
+	updateScripts *scriptCache
+	viewScripts   *scriptCache
+	// idleAdapter is the adapter that the next Tx reuses, or nil.
+	idleAdapter *adapter
+}
+
+func openConnection(path, vfs string, access sqlite.Access) (*connection, error) {
+	conn, err := sqlite.Open(path, vfs, access)
+	if err != nil {
+		return nil, err
+	}
+	conn.SetBusyTimeout(busyTimeout)
+	return &connection{
+		Conn:          conn,
+		kernelScripts: newScriptCache(func(query string) (*sqlite.Statement, string, error) { return conn.Prepare(query, nil) }),
+		updateScripts: newScriptCache((&guard{conn: conn}).prepare),
+		viewScripts:   newScriptCache((&guard{conn: conn, isReadOnly: true}).prepare),
+	}, nil
+}
+
+// configureMemory sizes the page cache. Temporary data stays in memory, because a container may
+// have no writable temporary directory.
+func (c *connection) configureMemory(cacheBytes int) error {
+	return c.exec(fmt.Sprintf("PRAGMA cache_size = -%d; PRAGMA temp_store = MEMORY", max(1, cacheBytes>>10)))
+}
+
+func (c *connection) exec(query string) error {
+	return c.kernelScripts.exec(context.Background(), query, nil)
+}
+
+// queryValue returns the first column of the last row of query.
+func queryValue[T int64 | string](conn *connection, query string) (value T, err error) {
+	err = conn.kernelScripts.query(context.Background(), query, func(row Row) error {
+		value, _ = row.Value(0).(T)
+		return nil
+	}, nil)
+	return value, err
+}
+
+// rollback ends the transaction, unless SQLite already has.
+func (c *connection) rollback() error {
+	if !c.InTransaction() {
+		return nil
+	}
+	return c.exec("ROLLBACK")
+}
+
+// runInSnapshot calls read in a read transaction that sees every commit before the call.
+func (c *connection) runInSnapshot(read func(*connection) error) (err error) {
+	defer func() {
+		if rollbackErr := c.rollback(); err == nil {
+			err = classifyError(rollbackErr)
+		}
+	}()
+	// BEGIN alone would defer the snapshot to the first read.
+	if err := c.exec("BEGIN; SELECT 1 FROM sqlite_schema LIMIT 0"); err != nil {
+		return classifyError(err)
+	}
+	return read(c)
+}
+
+func (c *connection) close() error {
+	if c.idleAdapter != nil {
+		c.idleAdapter.close()
+	}
+	c.kernelScripts.close()
+	c.updateScripts.close()
+	c.viewScripts.close()
+	return c.Close()
+}

@@ -1,0 +1,57 @@
+package database
+
+import (
+	"database/sql"
+	"errors"
+	"syscall"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/database/sqlite"
+)
+
+var (
+	errClosed            = base.Errorf(base.CodeStopped, "the database is closed")
+	errTxEnded           = base.Errorf(base.CodeStatementDenied, "a Tx, Stmt or Rows was used after its function returned: %w", sql.ErrTxDone)
+	errSnapshotLost      = base.Errorf(base.CodeTransactionAborted, "an earlier error ended the snapshot")
+	errDeferredViolation = errors.New("FOREIGN KEY constraint failed: the function returned with a deferred violation")
+)
+
+// classifyError gives a storage failure its code. It keeps nil.
+func classifyError(err error) error {
+	if err == nil {
+		return nil
+	}
+	code := getStorageCode(err)
+	if coded, ok := err.(*base.Error); ok && coded.Code == code { //nolint:errorlint // A wrapped Error needs a new one.
+		return coded
+	}
+	return base.Errorf(code, "%w", err)
+}
+
+func getStorageCode(err error) base.Code {
+	switch class, code := sqlite.GetClass(err), base.GetCode(err); {
+	case code == base.CodeCorrupt, code == base.CodeSyncFailed, isRecoverable(code):
+		return code
+	case class == sqlite.ClassFull, errors.Is(err, syscall.ENOSPC):
+		return base.CodeDiskFull
+	case class == sqlite.ClassBusy:
+		return base.CodeTransactionAborted
+	case class == sqlite.ClassCorrupt:
+		return base.CodeCorrupt
+	default:
+		return base.CodeStorageFailed
+	}
+}
+
+// isRecoverable reports whether the files are in a known state after a failure with code.
+func isRecoverable(code base.Code) bool {
+	return code == base.CodeDiskFull || code == base.CodeTransactionAborted
+}
+
+// describeOpenError names the file that could not be opened.
+func describeOpenError(path string, err error) error {
+	if sqlite.GetClass(err) == sqlite.ClassBusy {
+		return base.Errorf(base.CodeDatabaseLocked, "another program holds a lock on database %q: %w", path, err)
+	}
+	return base.Errorf(getStorageCode(err), "open database %q: %w", path, err)
+}

@@ -1,0 +1,187 @@
+package database
+
+import (
+	"context"
+	"regexp"
+	"strings"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/database/sqlite"
+)
+
+const (
+	// maxCachedScripts and maxCachedQueryBytes bound the memory of a scriptCache.
+	maxCachedScripts    = 256
+	maxCachedQueryBytes = 16 << 10
+
+	commentPattern = `--[^\n]*|/\*(?:[^*]|\*+[^*/])*(?:\*+/|\**$)`
+)
+
+// blankPattern matches SQL text without a statement.
+var blankPattern = regexp.MustCompile(`^(?:[\s;\x{feff}]|` + commentPattern + `)*$`)
+
+// statement is a prepared statement and the source of each of its parameters.
+type statement struct {
+	*sqlite.Statement
+	parameters []parameter
+}
+
+// script is the compiled form of one SQL text. Each statement is prepared when execution first
+// reaches it, because it may use a table that an earlier one creates.
+type script struct {
+	cache      *scriptCache
+	statements []statement
+	// tail is the text that is not prepared yet.
+	tail string
+	// argumentCount is the number of arguments that statements take.
+	argumentCount int
+
+	isCached, isInUse, wasReused bool
+}
+
+// start runs every statement but the last, and returns that one bound and ready to step. The caller
+// resets it.
+func (s *script) start(ctx context.Context, args []any) (*sqlite.Statement, error) {
+	for index := 0; ; index++ {
+		if index == len(s.statements) {
+			if err := s.prepareNext(); err != nil {
+				return nil, err
+			}
+		}
+		current, isLast := s.statements[index], s.tail == "" && index == len(s.statements)-1
+		if len(args) < s.argumentCount || isLast && len(args) > s.argumentCount {
+			return nil, base.Errorf(base.CodeInvalidArgument, "the query expects %d arguments, got %d", s.argumentCount, len(args))
+		}
+		if err := current.bindArguments(args); err != nil {
+			return nil, err
+		}
+		if isLast {
+			return current.Statement, nil
+		}
+		if err := runToCompletion(ctx, current.Statement); err != nil {
+			return nil, err
+		}
+	}
+}
+
+func (s *script) prepareNext() error {
+	if offset := strings.IndexByte(s.tail, 0); offset >= 0 {
+		return base.Errorf(base.CodeInvalidArgument, "the query has a NUL byte at offset %d", offset)
+	}
+	prepared, tail, err := s.cache.prepare(s.tail)
+	if err != nil {
+		return err
+	}
+	if prepared == nil {
+		// A text of comments only, such as an empty migration, does nothing and returns no row.
+		s.tail = "SELECT NULL WHERE false"
+		return s.prepareNext()
+	}
+	if s.tail = tail; blankPattern.MatchString(tail) {
+		s.tail = ""
+	}
+	parameters := parseParameters(prepared.GetParameterNames(), s.argumentCount)
+	for _, parameter := range parameters {
+		s.argumentCount = max(s.argumentCount, parameter.argumentIndex+1)
+	}
+	s.statements = append(s.statements, statement{Statement: prepared, parameters: parameters})
+	return nil
+}
+
+// release ends the use that scriptCache.acquire began.
+func (s *script) release() {
+	s.isInUse = false
+	if !s.isCached {
+		s.close()
+	}
+}
+
+func (s *script) close() {
+	for _, prepared := range s.statements {
+		prepared.Close()
+	}
+	s.statements = nil
+}
+
+func runToCompletion(ctx context.Context, prepared *sqlite.Statement) error {
+	return scanRows(ctx, prepared, func(Row) error { return nil })
+}
+
+// scanRows calls scan for each row and then resets the statement.
+func scanRows(ctx context.Context, prepared *sqlite.Statement, scan func(Row) error) error {
+	// Reset can fail only after an early exit, whose error is the cause.
+	defer func() { _ = prepared.Reset() }()
+	for {
+		if hasRow, err := prepared.StepContext(ctx); !hasRow {
+			return err
+		}
+		if err := scan(prepared.GetRow()); err != nil {
+			return err
+		}
+	}
+}
+
+// prepareFunc compiles the first statement of query, like [sqlite.Conn.Prepare].
+type prepareFunc func(query string) (prepared *sqlite.Statement, tail string, err error)
+
+// scriptCache runs SQL texts on one connection and keeps their compiled form.
+type scriptCache struct {
+	prepare prepareFunc
+	scripts map[string]*script
+}
+
+func newScriptCache(prepare prepareFunc) *scriptCache {
+	return &scriptCache{prepare: prepare, scripts: map[string]*script{}}
+}
+
+func (c *scriptCache) exec(ctx context.Context, query string, args []any) error {
+	return c.query(ctx, query, func(Row) error { return nil }, args)
+}
+
+func (c *scriptCache) query(ctx context.Context, query string, scan func(Row) error, args []any) error {
+	compiled := c.acquire(query)
+	defer compiled.release()
+	last, err := compiled.start(ctx, args)
+	if err != nil {
+		return err
+	}
+	return scanRows(ctx, last, scan)
+}
+
+// acquire returns a script for exclusive use. A nested use of the same query gets its own copy.
+func (c *scriptCache) acquire(query string) *script {
+	cached := c.scripts[query]
+	if cached != nil && !cached.isInUse {
+		cached.isInUse, cached.wasReused = true, true
+		return cached
+	}
+	created := &script{cache: c, tail: query, isInUse: true}
+	if cached == nil && len(query) <= maxCachedQueryBytes && c.reserveEntry() {
+		created.isCached = true
+		c.scripts[query] = created
+	}
+	return created
+}
+
+// reserveEntry reports whether another script fits. A full cache first evicts every script that
+// was not reused since it was last full, so the outcome does not depend on map order.
+func (c *scriptCache) reserveEntry() bool {
+	if len(c.scripts) < maxCachedScripts {
+		return true
+	}
+	for query, cached := range c.scripts {
+		if !cached.wasReused && !cached.isInUse {
+			cached.close()
+			delete(c.scripts, query)
+		}
+		cached.wasReused = false
+	}
+	return len(c.scripts) < maxCachedScripts
+}
+
+func (c *scriptCache) close() {
+	for _, cached := range c.scripts {
+		cached.close()
+	}
+	clear(c.scripts)
+}

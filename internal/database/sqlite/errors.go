@@ -1,0 +1,95 @@
+package sqlite
+
+import (
+	"errors"
+	"fmt"
+	"syscall"
+
+	"modernc.org/libc"
+	sqlite3 "modernc.org/sqlite/lib"
+)
+
+// Class groups result codes by the reaction that they require.
+type Class int
+
+// The classes of errors.
+const (
+	// ClassOther is a failure of the statement itself, such as a syntax or constraint error.
+	ClassOther Class = iota
+	ClassBusy
+	ClassFull
+	ClassCorrupt
+	ClassIO
+)
+
+// Error is a failure that SQLite reported.
+type Error struct {
+	code    int32
+	errno   syscall.Errno
+	message string
+}
+
+func newError(tls *libc.TLS, code int32) *Error {
+	err := &Error{code: code, message: libc.GoString(sqlite3.Xsqlite3_errstr(tls, code))}
+	if code == sqlite3.SQLITE_IOERR_WRITE || code == sqlite3.SQLITE_IOERR_FSYNC {
+		err.errno = syscall.Errno(*getPointer[int32](libc.X__errno_location(tls)))
+	}
+	return err
+}
+
+func (e *Error) Error() string {
+	if e.errno != 0 {
+		return fmt.Sprintf("%s: %v (SQLite code %d)", e.message, e.errno, e.code)
+	}
+	return fmt.Sprintf("%s (SQLite code %d)", e.message, e.code)
+}
+
+// Code returns the extended result code, like the method of modernc.org/sqlite's error type.
+func (e *Error) Code() int { return int(e.code) }
+
+// GetClass returns the class of the first Error in err's chain, or ClassOther.
+func GetClass(err error) Class {
+	failure, ok := errors.AsType[*Error](err)
+	switch {
+	case !ok, failure.code == sqlite3.SQLITE_CORRUPT_VTAB:
+		// A full-text index that disagrees with its content table is no damage to the file.
+		return ClassOther
+	case failure.code == sqlite3.SQLITE_IOERR_WRITE && (failure.errno == syscall.EDQUOT || failure.errno == syscall.EFBIG):
+		return ClassFull
+	}
+	switch failure.code & 0xff {
+	case sqlite3.SQLITE_BUSY, sqlite3.SQLITE_PROTOCOL:
+		return ClassBusy
+	case sqlite3.SQLITE_FULL:
+		return ClassFull
+	case sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB:
+		return ClassCorrupt
+	case sqlite3.SQLITE_IOERR, sqlite3.SQLITE_CANTOPEN:
+		return ClassIO
+	default:
+		return ClassOther
+	}
+}
+
+// checkCode converts the result of a function that leaves no message on the connection.
+func checkCode(tls *libc.TLS, code int32) error {
+	if code == sqlite3.SQLITE_OK {
+		return nil
+	}
+	return newError(tls, code)
+}
+
+// checkResult converts the result of the connection's latest call. If a callback failed that call,
+// it returns the callback's error.
+func (c *Conn) checkResult(code int32) error {
+	if code == sqlite3.SQLITE_OK {
+		return nil
+	}
+	if err := c.callbackErr; err != nil {
+		c.callbackErr = nil
+		return err
+	}
+	err := newError(c.tls, code)
+	err.message = libc.GoString(sqlite3.Xsqlite3_errmsg(c.tls, c.handle))
+	return err
+}

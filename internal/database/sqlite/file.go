@@ -1,0 +1,35 @@
+package sqlite
+
+import (
+	"modernc.org/libc"
+	sqlite3 "modernc.org/sqlite/lib"
+)
+
+// file is the address of an sqlite3_file of any VFS. Its methods return SQLite result codes.
+type file uintptr
+
+type transferFunc = func(tls *libc.TLS, f file, data uintptr, length int32, offset int64) int32
+
+// getMethods returns nil if the file is not open.
+func (f file) getMethods() *sqlite3.Tsqlite3_io_methods {
+	return getPointer[sqlite3.Tsqlite3_io_methods](getPointer[sqlite3.Tsqlite3_file](uintptr(f)).FpMethods)
+}
+
+func (f file) read(tls *libc.TLS, data uintptr, length int32, offset int64) int32 {
+	return getFunction[transferFunc](f.getMethods().FxRead)(tls, f, data, length, offset)
+}
+
+func (f file) write(tls *libc.TLS, data uintptr, length int32, offset int64) int32 {
+	return getFunction[transferFunc](f.getMethods().FxWrite)(tls, f, data, length, offset)
+}
+
+func (f file) sync(tls *libc.TLS, flags int32) int32 {
+	return getFunction[func(*libc.TLS, file, int32) int32](f.getMethods().FxSync)(tls, f, flags)
+}
+
+func (f file) getSize(tls *libc.TLS) (size int64, code int32) {
+	output := tls.Alloc(wordBytes)
+	defer tls.Free(wordBytes)
+	code = getFunction[func(*libc.TLS, file, uintptr) int32](f.getMethods().FxFileSize)(tls, f, output)
+	return *getPointer[int64](output), code
+}

@@ -1,0 +1,154 @@
+package sqlite
+
+import (
+	"context"
+	"fmt"
+	"reflect"
+	"unsafe"
+
+	"modernc.org/libc"
+	sqlite3 "modernc.org/sqlite/lib"
+)
+
+// maxRetainedBytes is the largest parameter buffer that a statement keeps after Reset.
+const maxRetainedBytes = 4 << 10
+
+// Statement is one prepared statement. Parameter and column indexes start at 0.
+type Statement struct {
+	conn       *Conn
+	handle     uintptr
+	authorizer Authorizer
+	// buffers holds the bound text or blob of each parameter.
+	buffers []buffer
+}
+
+// Prepare compiles the first statement of query and returns the text after it. The statement is nil
+// if query holds none. A nil authorizer allows everything.
+func (c *Conn) Prepare(query string, authorizer Authorizer) (statement *Statement, tail string, err error) {
+	var text buffer
+	defer text.free(c.tls)
+	if err := text.setText(c.tls, query); err != nil {
+		return nil, "", err
+	}
+	output := c.tls.Alloc(2 * wordBytes)
+	defer c.tls.Free(2 * wordBytes)
+	c.authorizer, c.callbackErr = authorizer, nil
+	code := sqlite3.Xsqlite3_prepare_v3(c.tls, c.handle, text.address, -1, sqlite3.SQLITE_PREPARE_PERSISTENT, output, output+wordBytes)
+	if err := c.checkResult(code); err != nil {
+		return nil, "", err
+	}
+	if handle := *getPointer[uintptr](output); handle != 0 {
+		buffers := make([]buffer, sqlite3.Xsqlite3_bind_parameter_count(c.tls, handle))
+		statement = &Statement{conn: c, handle: handle, authorizer: authorizer, buffers: buffers}
+	}
+	return statement, query[*getPointer[uintptr](output + wordBytes)-text.address:], nil
+}
+
+// Close frees the statement.
+func (s *Statement) Close() {
+	sqlite3.Xsqlite3_finalize(s.conn.tls, s.handle)
+	for index := range s.buffers {
+		s.buffers[index].free(s.conn.tls)
+	}
+	*s = Statement{}
+}
+
+// IsReadOnly reports whether the statement leaves the database unchanged.
+func (s *Statement) IsReadOnly() bool {
+	return sqlite3.Xsqlite3_stmt_readonly(s.conn.tls, s.handle) != 0
+}
+
+// GetParameterNames returns each parameter's name with its prefix, or "" for a plain "?".
+func (s *Statement) GetParameterNames() []string {
+	names := make([]string, len(s.buffers))
+	for index := range names {
+		names[index] = libc.GoString(sqlite3.Xsqlite3_bind_parameter_name(s.conn.tls, s.handle, int32(index+1)))
+	}
+	return names
+}
+
+// Bind sets a parameter to a copy of value: an int64, float64, string, []byte or nil. A nil slice
+// is NULL.
+func (s *Statement) Bind(index int, value any) error {
+	tls, number := s.conn.tls, int32(index+1)
+	switch typed := value.(type) {
+	case nil:
+		return checkCode(tls, sqlite3.Xsqlite3_bind_null(tls, s.handle, number))
+	case int64:
+		return checkCode(tls, sqlite3.Xsqlite3_bind_int64(tls, s.handle, number, typed))
+	case float64:
+		return checkCode(tls, sqlite3.Xsqlite3_bind_double(tls, s.handle, number, typed))
+	case string:
+		if err := s.buffers[index].setText(tls, typed); err != nil {
+			return err
+		}
+		return checkCode(tls,
+			sqlite3.Xsqlite3_bind_text64(tls, s.handle, number, s.buffers[index].address, uint64(len(typed)), 0, sqlite3.SQLITE_UTF8))
+	case []byte:
+		if typed == nil {
+			return s.Bind(index, nil)
+		}
+		if err := s.buffers[index].setText(tls, unsafe.String(unsafe.SliceData(typed), len(typed))); err != nil {
+			return err
+		}
+		return checkCode(tls, sqlite3.Xsqlite3_bind_blob64(tls, s.handle, number, s.buffers[index].address, uint64(len(typed)), 0))
+	default:
+		// Formatting value itself would move every caller's arguments to the heap.
+		return fmt.Errorf("parameter %d has unsupported type %s", number, reflect.TypeOf(value))
+	}
+}
+
+// Step runs the statement to its next row, and reports whether there is one.
+func (s *Statement) Step() (hasRow bool, err error) {
+	s.conn.authorizer, s.conn.callbackErr = s.authorizer, nil
+	code := sqlite3.Xsqlite3_step(s.conn.tls, s.handle)
+	if code == sqlite3.SQLITE_ROW || code == sqlite3.SQLITE_DONE {
+		return code == sqlite3.SQLITE_ROW, nil
+	}
+	return false, s.conn.checkResult(code)
+}
+
+// StepContext is Step, but a read-only statement fails with ctx.Err() when ctx ends. A write is
+// never interrupted, because SQLite would roll back the whole transaction.
+func (s *Statement) StepContext(ctx context.Context) (hasRow bool, err error) {
+	if s.IsReadOnly() {
+		s.conn.interrupt = ctx
+	}
+	hasRow, err = s.Step()
+	s.conn.interrupt = nil
+	return hasRow, err
+}
+
+// Reset ends the current execution. It fails only if that completes a write and the write fails.
+// Every parameter must be bound again before the next Step.
+func (s *Statement) Reset() (err error) {
+	tls := s.conn.tls
+	wasRunning := sqlite3.Xsqlite3_stmt_busy(tls, s.handle) != 0
+	if code := sqlite3.Xsqlite3_reset(tls, s.handle); wasRunning {
+		err = s.conn.checkResult(code)
+	}
+	for index := range s.buffers {
+		if s.buffers[index].capacity > maxRetainedBytes {
+			sqlite3.Xsqlite3_bind_null(tls, s.handle, int32(index+1))
+			s.buffers[index].free(tls)
+		}
+	}
+	return err
+}
+
+// GetColumnNames returns the names of the result columns.
+func (s *Statement) GetColumnNames() []string {
+	names := make([]string, sqlite3.Xsqlite3_column_count(s.conn.tls, s.handle))
+	for index := range names {
+		names[index] = libc.GoString(sqlite3.Xsqlite3_column_name(s.conn.tls, s.handle, int32(index)))
+	}
+	return names
+}
+
+// GetDeclaredType returns a result column's type as its table declares it, or "" for an expression.
+func (s *Statement) GetDeclaredType(index int) string {
+	return libc.GoString(sqlite3.Xsqlite3_column_decltype(s.conn.tls, s.handle, int32(index)))
+}
+
+// GetRow returns the current row, which is valid until the next Step or Reset.
+func (s *Statement) GetRow() Row { return Row{tls: s.conn.tls, handle: s.handle} }

@@ -1,0 +1,181 @@
+package database
+
+import (
+	"context"
+	"database/sql"
+	"sync"
+)
+
+// inlineArgumentCount is the number of arguments that are converted without an allocation.
+const inlineArgumentCount = 16
+
+// Tx is one application function's access to the database. It is safe for concurrent use. Once the
+// function has returned, the Tx and every Stmt and Rows that came from it only return errors.
+type Tx struct {
+	conn    *connection
+	scripts *scriptCache
+	// db is nil in a View.
+	db *DB
+
+	// mutex serializes the use of conn while the function runs, and guards the fields below.
+	mutex    sync.Mutex
+	adapter  *adapter
+	openRows []*rows
+	// pendingQueryCount counts the calls that are inside adapter.pool.
+	pendingQueryCount int32
+	hasStatements     bool
+	hasEnded          bool
+
+	// isLockedByKernel belongs to the caller of DB's methods.
+	isLockedByKernel bool
+}
+
+// ExecContext runs one or more statements. ctx never interrupts a write that has started.
+func (tx *Tx) ExecContext(ctx context.Context, query string, args ...any) (sql.Result, error) {
+	converted, err := convertArguments(make([]any, 0, inlineArgumentCount), args)
+	if err != nil {
+		return nil, err
+	}
+	tx.mutex.Lock()
+	defer tx.mutex.Unlock()
+	if err := tx.beginStatementLocked(ctx); err != nil {
+		return nil, err
+	}
+	if err := tx.scripts.exec(ctx, query, converted); err != nil {
+		return nil, tx.checkErrorLocked(err)
+	}
+	return result{lastInsertID: tx.conn.GetLastInsertID(), rowCount: tx.conn.GetChangeCount()}, nil
+}
+
+// QueryContext runs a query. Rows that are still open when the function returns are closed.
+func (tx *Tx) QueryContext(ctx context.Context, query string, args ...any) (*sql.Rows, error) {
+	defer tx.leaveAdapter()
+	return tx.enterAdapter().QueryContext(polledContext{ctx}, query, args...)
+}
+
+// QueryRowContext runs a query that returns at most one row.
+func (tx *Tx) QueryRowContext(ctx context.Context, query string, args ...any) *sql.Row {
+	defer tx.leaveAdapter()
+	return tx.enterAdapter().QueryRowContext(polledContext{ctx}, query, args...)
+}
+
+// PrepareContext returns a statement that is valid until the function returns.
+func (tx *Tx) PrepareContext(ctx context.Context, query string) (*sql.Stmt, error) {
+	defer tx.leaveAdapter()
+	return tx.enterAdapter().PrepareContext(ctx, query)
+}
+
+// run calls fn and then ends tx, also if fn panics.
+func (tx *Tx) run(fn func(*Tx) error) (err error) {
+	defer func() {
+		if endErr := tx.end(); err == nil {
+			err = endErr
+		}
+	}()
+	return fn(tx)
+}
+
+// end waits for a running statement and closes open rows, which can complete a write and fail.
+func (tx *Tx) end() (err error) {
+	tx.mutex.Lock()
+	defer tx.mutex.Unlock()
+	tx.hasEnded = true
+	if tx.adapter != nil && tx.pendingQueryCount == 0 {
+		// An adapter is reused only if nothing that the function may have kept can reach it.
+		if !tx.hasStatements && len(tx.openRows) == 0 && tx.conn.idleAdapter == nil {
+			tx.conn.idleAdapter = tx.adapter
+		} else {
+			tx.adapter.close()
+		}
+		tx.adapter = nil
+	}
+	for len(tx.openRows) > 0 {
+		if closeErr := tx.openRows[len(tx.openRows)-1].closeLocked(); err == nil {
+			err = closeErr
+		}
+	}
+	return err
+}
+
+// enterAdapter returns a pool whose statements run on tx. leaveAdapter must follow. An ended Tx gets
+// a pool too, because only database/sql can construct an sql.Row that holds an error.
+func (tx *Tx) enterAdapter() *sql.DB {
+	tx.mutex.Lock()
+	defer tx.mutex.Unlock()
+	if tx.adapter == nil {
+		if !tx.hasEnded && tx.conn.idleAdapter != nil {
+			tx.adapter, tx.conn.idleAdapter = tx.conn.idleAdapter, nil
+		} else {
+			tx.adapter = newAdapter()
+		}
+		tx.adapter.tx = tx
+	}
+	tx.pendingQueryCount++
+	return tx.adapter.pool
+}
+
+func (tx *Tx) leaveAdapter() {
+	tx.mutex.Lock()
+	defer tx.mutex.Unlock()
+	if tx.pendingQueryCount--; tx.pendingQueryCount == 0 && tx.hasEnded {
+		tx.adapter.close()
+		tx.adapter = nil
+	}
+}
+
+// checkUsableLocked returns the reason why no statement may start or continue, or nil.
+func (tx *Tx) checkUsableLocked(ctx context.Context) error {
+	switch {
+	case tx.hasEnded:
+		return errTxEnded
+	case tx.db != nil && tx.db.err != nil:
+		return tx.db.err
+	case tx.db == nil && !tx.conn.InTransaction():
+		return errSnapshotLost
+	default:
+		return ctx.Err()
+	}
+}
+
+func (tx *Tx) beginStatementLocked(ctx context.Context) error {
+	if err := tx.checkUsableLocked(ctx); err != nil || tx.db == nil {
+		return err
+	}
+	return tx.db.beginWrite()
+}
+
+// checkErrorLocked must see the result of every operation on an application's statement.
+func (tx *Tx) checkErrorLocked(err error) error {
+	if err == nil || tx.db == nil {
+		return err
+	}
+	return tx.db.checkApplicationError(err)
+}
+
+// lockForKernel keeps the function's other goroutines off the connection during a kernel statement.
+// It returns false if an enclosing kernel statement holds the lock.
+func (tx *Tx) lockForKernel() bool {
+	if tx.isLockedByKernel {
+		return false
+	}
+	tx.mutex.Lock()
+	tx.isLockedByKernel = true
+	return true
+}
+
+func (tx *Tx) unlockForKernel() {
+	tx.isLockedByKernel = false
+	tx.mutex.Unlock()
+}
+
+// polledContext hides Done, for which database/sql would start a goroutine per query. Statements
+// poll Err instead.
+type polledContext struct{ context.Context }
+
+func (polledContext) Done() <-chan struct{} { return nil }
+
+type result struct{ lastInsertID, rowCount int64 }
+
+func (r result) LastInsertId() (int64, error) { return r.lastInsertID, nil }
+
+func (r result) RowsAffected() (int64, error) { return r.rowCount, nil }

@@ -1,0 +1,150 @@
+package database
+
+import (
+	"context"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/database/sqlite"
+)
+
+// Exec runs kernel statements in the write transaction, which it begins if necessary. During
+// RunFunction they belong to the function's savepoint. Each of args is an int64, string, []byte or
+// nil; a nil slice is NULL.
+func (db *DB) Exec(query string, args ...any) error {
+	if tx := db.function; tx != nil && tx.lockForKernel() {
+		defer tx.unlockForKernel()
+	}
+	if err := db.beginWrite(); err != nil {
+		return err
+	}
+	return db.recordFailure(db.writer.kernelScripts.exec(context.Background(), query, args))
+}
+
+// Query implements Querier on the writer, so it sees uncommitted changes. It begins no transaction.
+// scan may call Exec and Query.
+func (db *DB) Query(query string, scan func(Row) error, args ...any) error {
+	if tx := db.function; tx != nil && tx.lockForKernel() {
+		defer tx.unlockForKernel()
+	}
+	if db.err != nil {
+		return db.err
+	}
+	return db.recordFailure(db.writer.kernelScripts.query(context.Background(), query, scan, args))
+}
+
+// InTransaction reports whether a write transaction awaits Commit or Rollback.
+func (db *DB) InTransaction() bool { return db.inTransaction }
+
+// Err returns the failure that invalidated the transaction, or nil. Until Rollback, every statement
+// is refused with it, so none can autocommit. CodeDiskFull and CodeTransactionAborted are
+// recoverable; after any other code the database must be closed.
+func (db *DB) Err() error { return db.err }
+
+// Commit makes the transaction durable, if there is one. After CodeDiskFull or
+// CodeTransactionAborted it is certainly not committed; after CodeSyncFailed only the next Open can
+// tell. Rollback must follow a failure.
+func (db *DB) Commit() error {
+	if db.err != nil || !db.inTransaction {
+		return db.err
+	}
+	err := db.writer.exec("COMMIT")
+	switch {
+	case err == nil:
+		db.inTransaction = false
+	case sqlite.GetClass(err) == sqlite.ClassFull:
+		// The frame that marks the commit is the last write, so it is incomplete.
+		db.checkpointer.requestCheckpoint()
+	default:
+		err = base.Errorf(base.CodeSyncFailed, "the outcome of the commit is unknown until the database is reopened: %w", err)
+	}
+	return db.recordFailure(err)
+}
+
+// Rollback discards the transaction, if there is one, and clears Err.
+func (db *DB) Rollback() error {
+	if db.isClosed {
+		return nil
+	}
+	db.err, db.inTransaction, db.hasSavepoint = nil, false, false
+	return db.recordFailure(db.writer.rollback())
+}
+
+// Maintain checkpoints the WAL when it is due. It belongs after the release of a commit's outputs,
+// which therefore never wait for it. Any error is fatal; a reader or a full disk only postpones the
+// checkpoint.
+func (db *DB) Maintain() error {
+	if db.err != nil || db.hasFatalError || db.writer.InTransaction() || !db.checkpointer.isDue() {
+		return nil
+	}
+	return db.recordFailure(db.checkpointer.checkpoint())
+}
+
+// RunFunction runs fn in its own savepoint, which opens at its first statement. If the result is an
+// error, fn's changes are discarded, and unless Err is set the transaction remains usable.
+func (db *DB) RunFunction(fn func(*Tx) error) (err error) {
+	if db.function != nil {
+		return base.Errorf(base.CodeInTransaction, "another function of this transaction is still running")
+	}
+	if db.err != nil {
+		return db.err
+	}
+	db.function = &Tx{conn: db.writer, scripts: db.writer.updateScripts, db: db}
+	isSuccessful := false // It stays false if fn panics or exits its goroutine.
+	defer func() {
+		db.function = nil
+		if failure := db.endSavepoint(isSuccessful); failure != nil {
+			err = failure
+		}
+	}()
+	if err = db.function.run(fn); err == nil && db.hasSavepoint && db.writer.HasDeferredViolation() {
+		err = errDeferredViolation
+	}
+	isSuccessful = err == nil
+	return err
+}
+
+// beginWrite opens the transaction and the running function's savepoint, unless they are open.
+func (db *DB) beginWrite() error {
+	if db.err == nil && !db.inTransaction {
+		db.inTransaction = db.recordFailure(db.writer.exec("BEGIN IMMEDIATE")) == nil
+	}
+	if db.err == nil && db.function != nil && !db.hasSavepoint {
+		db.hasSavepoint = db.recordFailure(db.writer.exec("SAVEPOINT function")) == nil
+	}
+	return db.err
+}
+
+func (db *DB) endSavepoint(keepChanges bool) error {
+	hadSavepoint := db.hasSavepoint
+	db.hasSavepoint = false
+	switch {
+	case db.err != nil || !hadSavepoint:
+		return db.err
+	case keepChanges:
+		return db.recordFailure(db.writer.exec("RELEASE function"))
+	default:
+		return db.recordFailure(db.writer.exec("ROLLBACK TO function; RELEASE function"))
+	}
+}
+
+// checkApplicationError sets Err if the failure of an application's statement affects more than
+// that statement. It returns the error for the application.
+func (db *DB) checkApplicationError(err error) error {
+	switch {
+	case sqlite.GetClass(err) != sqlite.ClassOther:
+		return db.recordFailure(err)
+	case db.inTransaction && !db.writer.InTransaction():
+		return db.recordFailure(base.Errorf(base.CodeTransactionAborted, "a statement rolled back the whole transaction: %w", err))
+	default:
+		return err
+	}
+}
+
+// recordFailure sets Err to err unless it is set or err is nil, and returns Err.
+func (db *DB) recordFailure(err error) error {
+	if err != nil && db.err == nil {
+		db.err = classifyError(err)
+		db.hasFatalError = db.hasFatalError || !isRecoverable(base.GetCode(db.err))
+	}
+	return db.err
+}
