@@ -1,0 +1,169 @@
+package certs
+
+import (
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+)
+
+const (
+	// clockSkewAllowance backdates a certificate, so that a host with a slow clock accepts it.
+	clockSkewAllowance = 24 * time.Hour
+
+	certificateBlockType = "CERTIFICATE"
+	certFileMode         = 0o644
+	keyFileMode          = 0o600
+)
+
+// KeyPair is a certificate and its private key, in PEM.
+type KeyPair struct {
+	CertPEM, KeyPEM []byte
+}
+
+// Authority is a certificate authority. Its KeyPair is its own certificate and key.
+type Authority struct {
+	KeyPair
+
+	signer tls.Certificate
+}
+
+// NewAuthority creates a self-signed authority that expires after validity.
+func NewAuthority(validity time.Duration) (*Authority, error) {
+	pair, err := createKeyPair(&x509.Certificate{
+		// A unique subject distinguishes two authorities while one replaces the other.
+		Subject:        pkix.Name{CommonName: "callkernel CA " + rand.Text()},
+		KeyUsage:       x509.KeyUsageCertSign,
+		IsCA:           true,
+		MaxPathLenZero: true,
+	}, validity, nil)
+	if err != nil {
+		return nil, err
+	}
+	return parseAuthority(pair)
+}
+
+// LoadAuthority reads an authority that [KeyPair.WriteFiles] has written.
+func LoadAuthority(certFile, keyFile string) (*Authority, error) {
+	pair, err := readKeyPair(certFile, keyFile)
+	if err != nil {
+		return nil, err
+	}
+	authority, err := parseAuthority(pair)
+	if err != nil {
+		return nil, fmt.Errorf("load authority from %s and %s: %w", certFile, keyFile, err)
+	}
+	return authority, nil
+}
+
+func parseAuthority(pair KeyPair) (*Authority, error) {
+	signer, err := tls.X509KeyPair(pair.CertPEM, pair.KeyPEM)
+	switch {
+	case err != nil:
+		return nil, err
+	case !signer.Leaf.IsCA:
+		return nil, fmt.Errorf("certificate %q is not a certificate authority", signer.Leaf.Subject)
+	case time.Now().After(signer.Leaf.NotAfter):
+		return nil, fmt.Errorf("the authority expired at %s", signer.Leaf.NotAfter.Format(time.RFC3339))
+	}
+	return &Authority{KeyPair: pair, signer: signer}, nil
+}
+
+// IssueKeyPair creates a key and a certificate for identity that expires after validity. hosts are
+// optional DNS names and IP addresses for browsers and other HTTP clients; instances ignore them.
+func (a *Authority) IssueKeyPair(identity Identity, validity time.Duration, hosts ...string) (KeyPair, error) {
+	if err := identity.validateFields(); err != nil {
+		return KeyPair{}, err
+	}
+	template := &x509.Certificate{
+		// The subject is for display only.
+		Subject:     pkix.Name{CommonName: fmt.Sprintf("%.64s", string(identity.Role)+" "+identity.Name)},
+		KeyUsage:    x509.KeyUsageDigitalSignature,
+		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
+	}
+	template.URIs = append(template.URIs, identity.getURI())
+	if identity.Role == RoleInstance {
+		template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
+	}
+	for _, host := range hosts {
+		if address := net.ParseIP(host); address != nil {
+			template.IPAddresses = append(template.IPAddresses, address)
+		} else if host != "" {
+			template.DNSNames = append(template.DNSNames, host)
+		}
+	}
+	return createKeyPair(template, validity, &a.signer)
+}
+
+// createKeyPair signs template with signer, or with the new key if signer is nil. Keys are ECDSA
+// P-256, because browsers do not accept Ed25519.
+func createKeyPair(template *x509.Certificate, validity time.Duration, signer *tls.Certificate) (KeyPair, error) {
+	if validity <= 0 {
+		return KeyPair{}, base.Errorf(base.CodeInvalidArgument, "validity is %s; it must be positive", validity)
+	}
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	if err != nil {
+		return KeyPair{}, fmt.Errorf("generate key: %w", err)
+	}
+	if signer == nil {
+		signer = &tls.Certificate{Leaf: template, PrivateKey: key}
+	}
+	now := time.Now()
+	template.NotBefore, template.NotAfter = now.Add(-clockSkewAllowance), now.Add(validity)
+	template.BasicConstraintsValid = true
+	certDER, certErr := x509.CreateCertificate(rand.Reader, template, signer.Leaf, key.Public(), signer.PrivateKey)
+	keyDER, keyErr := x509.MarshalPKCS8PrivateKey(key)
+	if err := errors.Join(certErr, keyErr); err != nil {
+		return KeyPair{}, fmt.Errorf("create certificate: %w", err)
+	}
+	return KeyPair{
+		CertPEM: pem.EncodeToMemory(&pem.Block{Type: certificateBlockType, Bytes: certDER}),
+		KeyPEM:  pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: keyDER}),
+	}, nil
+}
+
+func readKeyPair(certFile, keyFile string) (pair KeyPair, err error) {
+	if pair.CertPEM, err = os.ReadFile(certFile); err == nil {
+		pair.KeyPEM, err = os.ReadFile(keyFile)
+	}
+	return pair, err
+}
+
+// WriteFiles creates or atomically replaces each file. Only the owner can read keyFile.
+func (p KeyPair) WriteFiles(certFile, keyFile string) error {
+	if err := replaceFile(keyFile, p.KeyPEM, keyFileMode); err != nil {
+		return err
+	}
+	return replaceFile(certFile, p.CertPEM, certFileMode)
+}
+
+// WriteCertFile creates or atomically replaces certFile, without writing the key.
+func (p KeyPair) WriteCertFile(certFile string) error {
+	return replaceFile(certFile, p.CertPEM, certFileMode)
+}
+
+func replaceFile(path string, content []byte, mode os.FileMode) error {
+	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".*")
+	if err != nil {
+		return fmt.Errorf("write %s: %w", path, err)
+	}
+	_, err = file.Write(content)
+	if err = errors.Join(err, file.Chmod(mode), file.Sync(), file.Close()); err == nil {
+		err = os.Rename(file.Name(), path)
+	}
+	if err != nil {
+		return fmt.Errorf("write %s: %w", path, errors.Join(err, os.Remove(file.Name())))
+	}
+	return nil
+}

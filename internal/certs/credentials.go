@@ -1,0 +1,181 @@
+package certs
+
+import (
+	"bytes"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"sync"
+)
+
+// Credentials is a certificate, its key and the trusted authorities. Every handshake reads the
+// files again, which costs little beside its cryptography and needs no watcher. Files that do not
+// form a valid set for the same identity leave the last good set in use. It is safe for concurrent
+// use.
+type Credentials struct {
+	caFile, certFile, keyFile string
+
+	mutex     sync.Mutex
+	current   *credentialSet
+	reloadErr error
+}
+
+// credentialSet is one consistent, immutable version of the files.
+type credentialSet struct {
+	fileContent []byte
+	certificate tls.Certificate
+	roots       *x509.CertPool
+	identity    Identity
+}
+
+// LoadCredentials reads the PEM files. It fails unless the certificate matches the key, has an
+// identity, is valid now and is signed by an authority in caFile.
+func LoadCredentials(caFile, certFile, keyFile string) (*Credentials, error) {
+	credentials := &Credentials{caFile: caFile, certFile: certFile, keyFile: keyFile}
+	if credentials.reloadSet() == nil {
+		return nil, credentials.reloadErr
+	}
+	return credentials, nil
+}
+
+// GetIdentity returns the holder of the certificate. A rotation cannot change it.
+func (c *Credentials) GetIdentity() Identity {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.current.identity
+}
+
+// GetReloadError returns why the latest handshake could not use the current files, or nil.
+func (c *Credentials) GetReloadError() error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.reloadErr
+}
+
+// NewServerConfig returns a TLS 1.3 server configuration that follows rotations. clientAuth is
+// tls.RequireAndVerifyClientCert or tls.VerifyClientCertIfGiven. The server checks the client's
+// role with [GetClientIdentity]. Fields set on the result before its first use take effect.
+func (c *Credentials) NewServerConfig(clientAuth tls.ClientAuthType) *tls.Config {
+	config := &tls.Config{
+		MinVersion: tls.VersionTLS13,
+		ClientAuth: clientAuth,
+		// Every connection proves its certificate against the current authorities.
+		SessionTicketsDisabled: true,
+	}
+	config.GetConfigForClient = func(*tls.ClientHelloInfo) (*tls.Config, error) {
+		set, handshakeConfig := c.reloadSet(), config.Clone()
+		handshakeConfig.Certificates, handshakeConfig.ClientCAs = []tls.Certificate{set.certificate}, set.roots
+		return handshakeConfig, nil
+	}
+	return config
+}
+
+// NewClientConfig returns a TLS 1.3 client configuration that follows rotations and accepts only
+// the instance called instanceName, or any instance if instanceName is empty.
+func (c *Credentials) NewClientConfig(instanceName string) *tls.Config {
+	return &tls.Config{
+		MinVersion: tls.VersionTLS13,
+		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+			return &c.reloadSet().certificate, nil
+		},
+		InsecureSkipVerify: true, //nolint:gosec // VerifyConnection checks the chain, and the identity instead of a host name.
+		VerifyConnection: func(state tls.ConnectionState) error {
+			identity, err := verifyChain(state.PeerCertificates, c.reloadSet().roots, x509.ExtKeyUsageServerAuth)
+			if err != nil {
+				return fmt.Errorf("verify the server's certificate against %s: %w", c.caFile, err)
+			}
+			if identity.Role != RoleInstance || instanceName != "" && identity.Name != instanceName {
+				return fmt.Errorf("the server's certificate names %s; expected instance %q", identity, instanceName)
+			}
+			return nil
+		},
+	}
+}
+
+// reloadSet reads the files and returns the last good set.
+func (c *Credentials) reloadSet() *credentialSet {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	set, err := c.readSet(c.current)
+	if err != nil {
+		c.reloadErr = fmt.Errorf("load certificate %q with key %q and CA %q: %w", c.certFile, c.keyFile, c.caFile, err)
+		return c.current
+	}
+	c.current, c.reloadErr = set, nil
+	return set
+}
+
+// readSet returns previous, which may be nil, if the files have not changed.
+func (c *Credentials) readSet(previous *credentialSet) (*credentialSet, error) {
+	caPEM, err := os.ReadFile(c.caFile)
+	if err != nil {
+		return nil, err
+	}
+	pair, err := readKeyPair(c.certFile, c.keyFile)
+	if err != nil {
+		return nil, err
+	}
+	set := &credentialSet{fileContent: slices.Concat(caPEM, pair.CertPEM, pair.KeyPEM)}
+	if previous != nil && bytes.Equal(previous.fileContent, set.fileContent) {
+		return previous, nil
+	}
+	if err := set.parseFiles(caPEM, pair); err != nil {
+		return nil, err
+	}
+	if previous != nil && previous.identity != set.identity {
+		return nil, fmt.Errorf("the new certificate names %s; expected %s", set.identity, previous.identity)
+	}
+	return set, nil
+}
+
+func (s *credentialSet) parseFiles(caPEM []byte, pair KeyPair) (err error) {
+	if s.roots, err = parseRoots(caPEM); err != nil {
+		return err
+	}
+	if s.certificate, err = tls.X509KeyPair(pair.CertPEM, pair.KeyPEM); err != nil {
+		return err
+	}
+	chain, err := x509.ParseCertificates(slices.Concat(s.certificate.Certificate...))
+	if err != nil {
+		return err
+	}
+	s.identity, err = verifyChain(chain, s.roots, x509.ExtKeyUsageClientAuth)
+	if s.identity.Role == RoleInstance {
+		_, err = verifyChain(chain, s.roots, x509.ExtKeyUsageServerAuth)
+	}
+	return err
+}
+
+// parseRoots differs from CertPool.AppendCertsFromPEM in rejecting a truncated bundle, which would
+// silently drop an authority.
+func parseRoots(caPEM []byte) (*x509.CertPool, error) {
+	roots, blockCount := x509.NewCertPool(), 0
+	for block, rest := pem.Decode(caPEM); block != nil; block, rest = pem.Decode(rest) {
+		root, err := x509.ParseCertificate(block.Bytes)
+		if err != nil {
+			return nil, fmt.Errorf("the CA file's %q block is not a certificate: %w", block.Type, err)
+		}
+		roots.AddCert(root)
+		blockCount++
+	}
+	if blockCount == 0 || blockCount != bytes.Count(caPEM, []byte("-----BEGIN")) {
+		return nil, errors.New("the CA file is truncated or has no PEM certificate")
+	}
+	return roots, nil
+}
+
+// verifyChain verifies a leaf certificate followed by its intermediates, and returns its holder.
+func verifyChain(chain []*x509.Certificate, roots *x509.CertPool, usage x509.ExtKeyUsage) (Identity, error) {
+	options := x509.VerifyOptions{Roots: roots, Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{usage}}
+	for _, intermediate := range chain[1:] {
+		options.Intermediates.AddCert(intermediate)
+	}
+	if _, err := chain[0].Verify(options); err != nil {
+		return Identity{}, err
+	}
+	return GetIdentity(chain[0])
+}

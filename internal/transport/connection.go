@@ -1,0 +1,148 @@
+package transport
+
+import (
+	"bytes"
+	"io"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+)
+
+// connection implements base.Conn.
+type connection struct {
+	socket *socket
+	// reader and writer carry plain text. They wrap socket with TLS, if it is configured.
+	reader     io.Reader
+	writer     io.Writer
+	startTask  func(task func()) bool
+	peer       string
+	isOutbound bool
+	isClosed   atomic.Bool
+
+	// mutex guards the fields below and the order of writes. It is never held while blocking.
+	mutex sync.Mutex
+	queue sendQueue
+	// remainderBytes is the size of the blocking write in progress.
+	remainderBytes int
+	// hasWriter is set while the writer goroutine runs. Otherwise nothing waits to be sent.
+	hasWriter      bool
+	isOutputClosed bool
+}
+
+func (c *connection) Peer() string { return c.peer }
+
+func (c *connection) IsOutbound() bool { return c.isOutbound }
+
+func (c *connection) BufferedBytes() int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.queue.byteCount + c.remainderBytes
+}
+
+func (c *connection) Send(frame []byte) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	switch {
+	case c.isOutputClosed:
+	case c.hasWriter:
+		c.queue.pushFrame(bytes.Clone(frame))
+	case len(frame) > maxSegmentBytes:
+		c.queue.pushFrame(bytes.Clone(frame))
+		c.startWriterLocked(nil)
+	default:
+		segments := acquireBuffer()
+		appendSegment(segments, segmentFrame, frame)
+		if remainder := c.writeSegmentsLocked(segments); remainder != nil {
+			c.startWriterLocked(remainder)
+		}
+	}
+}
+
+func (c *connection) Close() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !c.isClosed.Swap(true) {
+		c.closeOutputLocked()
+		// This interrupts the reader and the writer. It fails only if the socket is already closed.
+		_ = c.socket.SetDeadline(time.Unix(1, 0))
+	}
+}
+
+// closeOutputLocked discards the queue and ends the outbound direction, which makes the peer close.
+// Frames that the peer has already sent can still be read.
+func (c *connection) closeOutputLocked() {
+	c.isOutputClosed, c.queue = true, sendQueue{}
+	_ = c.socket.CloseWrite() // It fails only if the connection has already ended.
+}
+
+// writeSegmentsLocked encrypts, writes and releases segments without blocking. It returns what the
+// operating system did not accept, or nil.
+func (c *connection) writeSegmentsLocked(segments *bytes.Buffer) (remainder *bytes.Buffer) {
+	defer releaseBuffer(segments)
+	if _, err := c.writer.Write(segments.Bytes()); err != nil {
+		c.closeOutputLocked()
+		return nil
+	}
+	if remainder = c.socket.flushOutput(); remainder != nil {
+		c.remainderBytes = remainder.Len()
+	}
+	return remainder
+}
+
+// startWriterLocked starts the goroutine that writes remainder, which may be nil, and the queue.
+func (c *connection) startWriterLocked(remainder *bytes.Buffer) {
+	c.hasWriter = true
+	isStarted := c.startTask(func() {
+		for hasMore := true; hasMore; {
+			remainder, hasMore = c.continueWriting(remainder)
+		}
+	})
+	if !isStarted {
+		c.closeOutputLocked()
+	}
+}
+
+// continueWriting finishes the previous write and starts the next one.
+func (c *connection) continueWriting(previous *bytes.Buffer) (remainder *bytes.Buffer, hasMore bool) {
+	hasFailed := previous != nil && c.socket.writeRemainder(previous) != nil
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if hasFailed {
+		c.closeOutputLocked()
+	}
+	c.remainderBytes = 0
+	if c.queue.isEmpty() {
+		c.hasWriter, c.queue = false, sendQueue{}
+		return nil, false
+	}
+	segments := acquireBuffer()
+	c.queue.popSegments(segments)
+	return c.writeSegmentsLocked(segments), true
+}
+
+// deliverEvents reports the connection's whole life to handler, then closes the socket.
+func (c *connection) deliverEvents(handler base.NetworkHandler) {
+	handler.HandleOpen(c)
+	err := c.deliverFrames(handler)
+	c.Close()
+	handler.HandleClose(c, err)
+	c.socket.closeAfterPeer()
+}
+
+// deliverFrames returns why the connection ended: net.ErrClosed after a local Close.
+func (c *connection) deliverFrames(handler base.NetworkHandler) error {
+	reader := frameReader{source: c.reader}
+	for {
+		frame, err := reader.readSegment()
+		if c.isClosed.Load() {
+			return net.ErrClosed
+		}
+		if err != nil {
+			return err
+		}
+		handler.HandleFrame(c, frame)
+	}
+}

@@ -1,0 +1,187 @@
+// Package transport carries frames between instances over TCP with mutual TLS 1.3.
+//
+// An idle connection costs one parked goroutine and no timer. Send encrypts and writes on the
+// calling goroutine; a writer goroutine exists only while the operating system's buffer is full or
+// a large frame is in progress.
+package transport
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/certs"
+)
+
+const (
+	connectTimeout = 2 * time.Second
+	// acceptRetryDelay is the pause after a failed accept, such as at the file descriptor limit.
+	acceptRetryDelay = 50 * time.Millisecond
+	// warningInterval is the shortest interval between two warnings with the same message.
+	warningInterval = time.Minute
+)
+
+// Options configures a network.
+type Options struct {
+	// Instance is the name of the local instance.
+	Instance string
+	// Credentials must name Instance. Nil selects plain TCP, without authentication.
+	Credentials *certs.Credentials
+	// Logger receives rate-limited warnings about inbound connections and certificate rotation.
+	// Nil discards them.
+	Logger *slog.Logger
+}
+
+type network struct {
+	Options
+
+	handler    base.NetworkHandler
+	listener   net.Listener
+	handshakes *handshakeLimiter
+
+	// lifetime ends with Close, which closes every socket.
+	lifetime    context.Context //nolint:containedctx // It is the lifetime of the network, not of a request.
+	endLifetime context.CancelFunc
+	tasks       sync.WaitGroup
+
+	// mutex orders the start of tasks against Close, and guards warningTimes.
+	mutex        sync.Mutex
+	warningTimes map[string]time.Time
+}
+
+// New returns a TCP network. Its Close waits for the handler's methods to return, so they must not
+// call it.
+func New(options Options) (base.Network, error) {
+	if err := base.ValidateName("instance", options.Instance); err != nil {
+		return nil, err
+	}
+	expected := certs.Identity{Role: certs.RoleInstance, Name: options.Instance}
+	if options.Credentials != nil && options.Credentials.GetIdentity() != expected {
+		return nil, base.Errorf(base.CodeInvalidArgument,
+			"the certificate names %s; expected %s", options.Credentials.GetIdentity(), expected)
+	}
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	n := &network{Options: options, handshakes: newHandshakeLimiter(), warningTimes: map[string]time.Time{}}
+	n.lifetime, n.endLifetime = context.WithCancel(context.Background())
+	return n, nil
+}
+
+func (n *network) Listen(address string, handler base.NetworkHandler) error {
+	listener, err := new(net.ListenConfig).Listen(n.lifetime, "tcp", address)
+	if err != nil {
+		return fmt.Errorf("instance %q: %w", n.Instance, err)
+	}
+	n.handler, n.listener = handler, listener
+	if !n.startTask(n.acceptConnections) {
+		return errors.Join(net.ErrClosed, listener.Close())
+	}
+	return nil
+}
+
+func (n *network) Dial(peer, address string) {
+	n.startTask(func() {
+		if err := n.connectPeer(peer, address); err != nil {
+			n.handler.HandleDialError(peer, fmt.Errorf("connect to instance %q at %s: %w", peer, address, err))
+		}
+	})
+}
+
+func (n *network) Close() error {
+	n.mutex.Lock()
+	n.endLifetime()
+	n.mutex.Unlock()
+	n.tasks.Wait()
+	return nil
+}
+
+// startTask runs task on a goroutine that Close waits for. It reports false after Close.
+func (n *network) startTask(task func()) bool {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if n.lifetime.Err() != nil {
+		return false
+	}
+	n.tasks.Go(task)
+	return true
+}
+
+func (n *network) acceptConnections() {
+	closeListener := closeOnCancel(n.lifetime, n.listener)
+	defer closeListener()
+	for n.lifetime.Err() == nil {
+		accepted, err := n.listener.Accept()
+		if err == nil {
+			err = n.admitConnection(accepted)
+		}
+		if err != nil && n.lifetime.Err() == nil {
+			n.logWarning("cannot accept connections", err)
+			time.Sleep(acceptRetryDelay)
+		}
+	}
+}
+
+func (n *network) admitConnection(accepted net.Conn) error {
+	inbound, err := newSocket(n.lifetime, accepted, n.handshakes)
+	if err != nil {
+		return err
+	}
+	n.handshakes.admitInbound(inbound)
+	// This runs within a task, so Close is still waiting and waits for the new one too.
+	n.tasks.Go(func() {
+		established := &connection{socket: inbound, startTask: n.startTask}
+		err := n.openConnection(established, n.runServerHandshake)
+		n.handshakes.releaseInbound(inbound)
+		if err != nil && !errors.Is(err, errNoData) {
+			n.logWarning("refused an inbound connection", fmt.Errorf("%s: %w", inbound.RemoteAddr(), err))
+		}
+	})
+	return nil
+}
+
+func (n *network) connectPeer(peer, address string) error {
+	dialed, err := (&net.Dialer{Timeout: connectTimeout}).DialContext(n.lifetime, "tcp", address)
+	if err != nil {
+		return err
+	}
+	outbound, err := newSocket(n.lifetime, dialed, n.handshakes)
+	if err != nil {
+		return err
+	}
+	established := &connection{socket: outbound, startTask: n.startTask, peer: peer, isOutbound: true}
+	return n.openConnection(established, n.runClientHandshake)
+}
+
+// openConnection runs the handshake, within a task, and starts the delivery of c's events.
+func (n *network) openConnection(c *connection, runHandshake func(*connection) error) error {
+	err := c.socket.runHandshake(func() error { return runHandshake(c) })
+	if n.Credentials != nil {
+		if reloadErr := n.Credentials.GetReloadError(); reloadErr != nil {
+			n.logWarning("cannot use the rotated TLS files; keeping the previous ones", reloadErr)
+		}
+	}
+	if err != nil {
+		c.socket.closeNow()
+		return err
+	}
+	// A new goroutine does not keep the stack that the handshake has grown.
+	n.tasks.Go(func() { c.deliverEvents(n.handler) })
+	return nil
+}
+
+func (n *network) logWarning(message string, err error) {
+	n.mutex.Lock()
+	isDue := n.lifetime.Err() == nil && time.Since(n.warningTimes[message]) >= warningInterval
+	if isDue {
+		n.warningTimes[message] = time.Now()
+	}
+	n.mutex.Unlock()
+	if isDue {
+		n.Logger.Warn(message, "error", err)
+	}
+}

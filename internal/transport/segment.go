@@ -1,0 +1,125 @@
+package transport
+
+import (
+	"bytes"
+	"encoding/binary"
+	"io"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+)
+
+// After the handshake, each direction is a sequence of segments: a kind byte, a 24-bit big-endian
+// length and that many bytes. A frame of at most maxSegmentBytes is one segment. A larger frame is
+// split into chunks, between which small frames can pass; only one is in progress at a time.
+const (
+	segmentHeaderBytes = 4
+	segmentLengthBits  = 24
+	maxSegmentBytes    = 256 << 10
+	// chunkBytes is the length of every chunk except the last of its frame.
+	chunkBytes = 64 << 10
+)
+
+type segmentKind uint32
+
+const (
+	segmentFrame     segmentKind = 1
+	segmentChunk     segmentKind = 2
+	segmentLastChunk segmentKind = 3
+)
+
+func appendSegment(buffer *bytes.Buffer, kind segmentKind, content []byte) {
+	buffer.Grow(segmentHeaderBytes + len(content))
+	buffer.Write(binary.BigEndian.AppendUint32(buffer.AvailableBuffer(), uint32(kind)<<segmentLengthBits|uint32(len(content))))
+	buffer.Write(content)
+}
+
+// sendQueue holds the frames that wait for the writer goroutine.
+type sendQueue struct {
+	smallFrames [][]byte
+	// largeFrames[0] lacks the chunks that were already taken.
+	largeFrames [][]byte
+	byteCount   int
+}
+
+func (q *sendQueue) isEmpty() bool { return len(q.smallFrames)+len(q.largeFrames) == 0 }
+
+// pushFrame takes ownership of frame.
+func (q *sendQueue) pushFrame(frame []byte) {
+	q.byteCount += len(frame)
+	if len(frame) <= maxSegmentBytes {
+		q.smallFrames = append(q.smallFrames, frame)
+	} else {
+		q.largeFrames = append(q.largeFrames, frame)
+	}
+}
+
+// popSegments moves about chunkBytes of small frames and then one chunk to buffer, so that neither
+// kind of frame starves the other.
+func (q *sendQueue) popSegments(buffer *bytes.Buffer) {
+	for len(q.smallFrames) > 0 && buffer.Len() < chunkBytes {
+		frame := popFirst(&q.smallFrames)
+		q.byteCount -= len(frame)
+		appendSegment(buffer, segmentFrame, frame)
+	}
+	if len(q.largeFrames) == 0 {
+		return
+	}
+	rest := q.largeFrames[0]
+	q.byteCount -= min(len(rest), chunkBytes)
+	if len(rest) > chunkBytes {
+		appendSegment(buffer, segmentChunk, rest[:chunkBytes])
+		q.largeFrames[0] = rest[chunkBytes:]
+	} else {
+		appendSegment(buffer, segmentLastChunk, popFirst(&q.largeFrames))
+	}
+}
+
+func popFirst(frames *[][]byte) []byte {
+	first := (*frames)[0]
+	(*frames)[0] = nil
+	*frames = (*frames)[1:]
+	return first
+}
+
+// frameReader reassembles frames. It allocates at most one segment ahead of the received data.
+type frameReader struct {
+	source io.Reader
+	header [segmentHeaderBytes]byte
+	chunks [][]byte
+}
+
+// readSegment reads one segment and returns the frame that it completes, or nil.
+func (r *frameReader) readSegment() ([]byte, error) {
+	if _, err := io.ReadFull(r.source, r.header[:]); err != nil {
+		return nil, err
+	}
+	header := binary.BigEndian.Uint32(r.header[:])
+	kind, length := segmentKind(header>>segmentLengthBits), int(header&(1<<segmentLengthBits-1))
+	if err := r.validateSegment(kind, length); err != nil {
+		return nil, err
+	}
+	content := make([]byte, length)
+	if _, err := io.ReadFull(r.source, content); err != nil {
+		return nil, err
+	}
+	var frame []byte
+	switch kind {
+	case segmentFrame:
+		frame = content
+	case segmentChunk:
+		r.chunks = append(r.chunks, content)
+	case segmentLastChunk:
+		frame, r.chunks = bytes.Join(append(r.chunks, content), nil), nil
+	}
+	return frame, nil
+}
+
+func (r *frameReader) validateSegment(kind segmentKind, length int) error {
+	if kind < segmentFrame || kind > segmentLastChunk || length > maxSegmentBytes || kind == segmentChunk && length != chunkBytes {
+		return base.Errorf(base.CodeMalformedFrame, "invalid segment header: kind %d, length %d", kind, length)
+	}
+	if kind != segmentFrame && len(r.chunks)*chunkBytes+length > base.MaxFrameBytes {
+		return base.Errorf(base.CodeMalformedFrame, "frame exceeds the limit of %d bytes", base.MaxFrameBytes)
+	}
+	return nil
+}
