@@ -24,6 +24,8 @@ type Conn struct {
 	interrupt   context.Context
 	callbackErr error
 	onCommit    func(walFrames int)
+
+	databaseMethods sqlite3.Tsqlite3_io_methods
 }
 
 // Access selects whether a connection can write.

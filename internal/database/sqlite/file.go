@@ -1,6 +1,8 @@
 package sqlite
 
 import (
+	"unsafe"
+
 	"modernc.org/libc"
 	sqlite3 "modernc.org/sqlite/lib"
 )
@@ -9,6 +11,24 @@ import (
 type file uintptr
 
 type transferFunc = func(tls *libc.TLS, f file, data uintptr, length int32, offset int64) int32
+
+// getFile returns the open file that the file control operation selects.
+func (c *Conn) getFile(operation int32) (file, error) {
+	output := c.tls.Alloc(wordBytes)
+	defer c.tls.Free(wordBytes)
+	code := sqlite3.Xsqlite3_file_control(c.tls, c.handle, 0, operation, output)
+	selected := *getPointer[file](output)
+	if code == sqlite3.SQLITE_OK && selected.getMethods() == nil {
+		code = sqlite3.SQLITE_CANTOPEN
+	}
+	return selected, checkCode(c.tls, code)
+}
+
+// setMethods replaces the file's method table. methods must stay reachable on the heap until the
+// file is closed.
+func (f file) setMethods(methods *sqlite3.Tsqlite3_io_methods) {
+	getPointer[sqlite3.Tsqlite3_file](uintptr(f)).FpMethods = uintptr(unsafe.Pointer(methods))
+}
 
 // getMethods returns nil if the file is not open.
 func (f file) getMethods() *sqlite3.Tsqlite3_io_methods {

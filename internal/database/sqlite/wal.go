@@ -1,6 +1,7 @@
 package sqlite
 
 import (
+	"modernc.org/libc"
 	sqlite3 "modernc.org/sqlite/lib"
 )
 
@@ -15,6 +16,23 @@ func (c *Conn) DisableCheckpointOnClose() error {
 	return c.enableOption(sqlite3.SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE)
 }
 
+// AssumePowersafeOverwrite declares, as the unix VFS does and a Go VFS cannot, that a power loss
+// changes no byte outside an unsynced write. Otherwise SQLite pads each commit with further frames,
+// and a commit that fails on those for lack of space is committed after a restart. It must be called
+// before the first read.
+func (c *Conn) AssumePowersafeOverwrite() error {
+	databaseFile, err := c.getFile(sqlite3.SQLITE_FCNTL_FILE_POINTER)
+	if err != nil {
+		return err
+	}
+	c.databaseMethods = *databaseFile.getMethods()
+	c.databaseMethods.FxDeviceCharacteristics = getFunctionAddress(reportPowersafeOverwrite)
+	databaseFile.setMethods(&c.databaseMethods)
+	return nil
+}
+
+func reportPowersafeOverwrite(*libc.TLS, file) int32 { return sqlite3.SQLITE_IOCAP_POWERSAFE_OVERWRITE }
+
 // Checkpoint copies the WAL into the database file, so that the next commit restarts the WAL. It
 // fails with ClassBusy if a reader still needs the WAL after the busy timeout. copiedFrames
 // includes the frames that earlier attempts copied.
@@ -27,7 +45,7 @@ func (c *Conn) Checkpoint() (copiedFrames int, err error) {
 
 // GetWALSize returns the size of the WAL file in bytes.
 func (c *Conn) GetWALSize() (int64, error) {
-	wal, err := c.getWALFile()
+	wal, err := c.getFile(sqlite3.SQLITE_FCNTL_JOURNAL_POINTER)
 	if err != nil {
 		return 0, err
 	}
@@ -38,7 +56,7 @@ func (c *Conn) GetWALSize() (int64, error) {
 // RewriteWAL writes the WAL's content over itself and syncs it. A sync alone is not enough after
 // a failed one, since Linux then marks the unwritten pages as clean.
 func (c *Conn) RewriteWAL() error {
-	wal, err := c.getWALFile()
+	wal, err := c.getFile(sqlite3.SQLITE_FCNTL_JOURNAL_POINTER)
 	if err != nil {
 		return err
 	}
@@ -61,15 +79,4 @@ func (c *Conn) RewriteWAL() error {
 		}
 	}
 	return checkCode(c.tls, wal.sync(c.tls, sqlite3.SQLITE_SYNC_FULL))
-}
-
-func (c *Conn) getWALFile() (file, error) {
-	output := c.tls.Alloc(wordBytes)
-	defer c.tls.Free(wordBytes)
-	code := sqlite3.Xsqlite3_file_control(c.tls, c.handle, 0, sqlite3.SQLITE_FCNTL_JOURNAL_POINTER, output)
-	wal := *getPointer[file](output)
-	if code == sqlite3.SQLITE_OK && wal.getMethods() == nil {
-		code = sqlite3.SQLITE_CANTOPEN
-	}
-	return wal, checkCode(c.tls, code)
 }
