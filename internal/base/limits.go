@@ -28,6 +28,7 @@ type Limits struct {
 	RetentionBytes          int64
 	IdempotencyKeyRetention time.Duration
 	RejectionTimeout        time.Duration
+	ShutdownGracePeriod     time.Duration
 	CacheBytes              int
 
 	// BatchSize bounds each kind of work in one transaction: inputs, jobs, timers and bindings.
@@ -78,6 +79,7 @@ func NewDefaultLimits() Limits {
 		RetentionBytes:          1 << 30,
 		IdempotencyKeyRetention: 24 * time.Hour,
 		RejectionTimeout:        15 * time.Minute,
+		ShutdownGracePeriod:     time.Second,
 		CacheBytes:              16 << 20,
 
 		BatchSize:          512,

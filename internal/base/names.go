@@ -15,3 +15,12 @@ func ValidateName(kind, name string) error {
 	}
 	return nil
 }
+
+// ValidateKey checks a routing, ordering or idempotency key, or a step name. kind names it in the
+// error.
+func ValidateKey(kind, key string) error {
+	if key == "" || len(key) > MaxKeyBytes {
+		return Errorf(CodeInvalidArgument, "%s has %d bytes; it needs 1 to %d", kind, len(key), MaxKeyBytes)
+	}
+	return nil
+}

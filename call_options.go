@@ -1,0 +1,103 @@
+package callkernel
+
+import (
+	"time"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/protocol"
+)
+
+// CallOption is an option of [Method.Call] and [Method.CallChild].
+type CallOption struct {
+	apply func(*protocol.CallRequest) error
+}
+
+// WithRoutingKey sends the call to the instance that owns the shard of key. Without it, the call
+// goes to any reachable instance of the service.
+func WithRoutingKey(key string) CallOption {
+	return CallOption{func(call *protocol.CallRequest) error {
+		call.RoutingKey = key
+		return base.ValidateKey("routing key", key)
+	}}
+}
+
+// WithSameInstanceAs sends the call to the instance that ran an earlier call of this caller, such
+// as a release to the instance that took the hold. The earlier call must have started, and its
+// record must still be retained.
+func WithSameInstanceAs(id CallID) CallOption {
+	return CallOption{func(call *protocol.CallRequest) error {
+		if id.IsZero() {
+			return base.Errorf(CodeInvalidArgument, "WithSameInstanceAs got the zero CallID")
+		}
+		call.SameInstanceAs = id
+		return nil
+	}}
+}
+
+// WithIdempotencyKey makes a resubmission harmless: another call of the same method on the same
+// instance with this key returns the id of the first, or [ErrIdempotencyConflict] if its encoded
+// request or routing key differs. Config.IdempotencyKeyRetention says how long a key lasts.
+func WithIdempotencyKey(key string) CallOption {
+	return CallOption{func(call *protocol.CallRequest) error {
+		call.IdempotencyKey = key
+		return base.ValidateKey("idempotency key", key)
+	}}
+}
+
+// WithOrderingKey sends the call only after every earlier call from this instance to the same
+// service with this key has reached its final state.
+func WithOrderingKey(key string) CallOption {
+	return CallOption{func(call *protocol.CallRequest) error {
+		call.OrderingKey = key
+		return base.ValidateKey("ordering key", key)
+	}}
+}
+
+// WithMetadata attaches an entry that the handler reads from [CallInfo].
+func WithMetadata(key, value string) CallOption {
+	return CallOption{func(call *protocol.CallRequest) error {
+		call.SetMetadata(key, value)
+		return base.ValidateKey("metadata key", key)
+	}}
+}
+
+// WithDelay holds the call at the caller for delay.
+func WithDelay(delay time.Duration) CallOption {
+	return CallOption{func(call *protocol.CallRequest) error {
+		call.Start = protocol.NewRelativeTime(delay)
+		return nil
+	}}
+}
+
+// WithStartTime holds the call at the caller until start.
+func WithStartTime(start time.Time) CallOption {
+	return CallOption{func(call *protocol.CallRequest) error {
+		call.Start = protocol.NewAbsoluteTime(start)
+		return nil
+	}}
+}
+
+// WithDeadline cancels the call at deadline. As with any cancel, the callee decides: the call ends
+// cancelled with [ErrDeadlineExceeded] unless it has finished first.
+func WithDeadline(deadline time.Time) CallOption {
+	return CallOption{func(call *protocol.CallRequest) error {
+		call.Deadline = protocol.NewAbsoluteTime(deadline)
+		return nil
+	}}
+}
+
+// WithTimeout is [WithDeadline] at timeout from now.
+func WithTimeout(timeout time.Duration) CallOption {
+	return CallOption{func(call *protocol.CallRequest) error {
+		call.Deadline = protocol.NewRelativeTime(timeout)
+		return nil
+	}}
+}
+
+// WithDetached lets a child call continue when its parent ends.
+func WithDetached() CallOption {
+	return CallOption{func(call *protocol.CallRequest) error {
+		call.Detached = true
+		return nil
+	}}
+}

@@ -1,0 +1,110 @@
+package callkernel
+
+import "github.com/gulmarfreight/callkernel/internal/base"
+
+// The kernel's error codes. Each has a sentinel of the same name below.
+const (
+	CodeInvalidArgument     = base.CodeInvalidArgument
+	CodePayloadTooLarge     = base.CodePayloadTooLarge
+	CodeInvalidPayload      = base.CodeInvalidPayload
+	CodeUnknownService      = base.CodeUnknownService
+	CodeUnknownMethod       = base.CodeUnknownMethod
+	CodeUnknownCall         = base.CodeUnknownCall
+	CodeExpired             = base.CodeExpired
+	CodeWrongShard          = base.CodeWrongShard
+	CodePermissionDenied    = base.CodePermissionDenied
+	CodeDraining            = base.CodeDraining
+	CodeBacklogFull         = base.CodeBacklogFull
+	CodeIdempotencyConflict = base.CodeIdempotencyConflict
+	CodeCancelled           = base.CodeCancelled
+	CodeDeadlineExceeded    = base.CodeDeadlineExceeded
+	CodeInDoubt             = base.CodeInDoubt
+	CodeResolved            = base.CodeResolved
+	CodeHandlerFailed       = base.CodeHandlerFailed
+	CodePanic               = base.CodePanic
+	CodeProcessCrashed      = base.CodeProcessCrashed
+	CodeAttemptTimeout      = base.CodeAttemptTimeout
+	CodeAttemptEnded        = base.CodeAttemptEnded
+	CodeInTransaction       = base.CodeInTransaction
+	CodeTransactionAborted  = base.CodeTransactionAborted
+	CodeStatementDenied     = base.CodeStatementDenied
+	CodeDatabaseLocked      = base.CodeDatabaseLocked
+	CodeWrongDatabase       = base.CodeWrongDatabase
+	CodeUnsupportedVersion  = base.CodeUnsupportedVersion
+	CodeDiskFull            = base.CodeDiskFull
+	CodeSyncFailed          = base.CodeSyncFailed
+	CodeStorageFailed       = base.CodeStorageFailed
+	CodeCorrupt             = base.CodeCorrupt
+	CodeFenced              = base.CodeFenced
+	CodeStopped             = base.CodeStopped
+)
+
+// Sentinels for errors.Is, which compares codes.
+var (
+	// ErrInvalidArgument means that an argument, option or configuration value is not valid.
+	ErrInvalidArgument = NewError(CodeInvalidArgument, "")
+	// ErrPayloadTooLarge means that an encoded payload, progress text or metadata exceeds its limit.
+	ErrPayloadTooLarge = NewError(CodePayloadTooLarge, "")
+	// ErrInvalidPayload means that the codec could not encode or decode a payload.
+	ErrInvalidPayload = NewError(CodeInvalidPayload, "")
+	// ErrUnknownService means that the directory has no instance of the service.
+	ErrUnknownService = NewError(CodeUnknownService, "")
+	// ErrUnknownMethod means that the callee has no handler for the method.
+	ErrUnknownMethod = NewError(CodeUnknownMethod, "")
+	// ErrUnknownCall means that this instance never committed a call or cancel with that id.
+	ErrUnknownCall = NewError(CodeUnknownCall, "")
+	// ErrExpired means that the call has finished and its retention has ended.
+	ErrExpired = NewError(CodeExpired, "")
+	// ErrWrongShard means that the callee's directory gives the routing key to another instance.
+	ErrWrongShard = NewError(CodeWrongShard, "")
+	// ErrPermissionDenied means that the method does not allow the caller's service.
+	ErrPermissionDenied = NewError(CodePermissionDenied, "")
+	// ErrDraining means that the callee is draining or shutting down, so the call waits for another instance.
+	ErrDraining = NewError(CodeDraining, "")
+	// ErrBacklogFull means that Config.MaxBacklogCalls calls already wait for the service.
+	ErrBacklogFull = NewError(CodeBacklogFull, "")
+	// ErrIdempotencyConflict means that the idempotency key was used with another request.
+	ErrIdempotencyConflict = NewError(CodeIdempotencyConflict, "")
+	// ErrCancelled means that a cancel stopped the call.
+	ErrCancelled = NewError(CodeCancelled, "")
+	// ErrDeadlineExceeded means that the deadline stopped the call. It also matches ErrCancelled.
+	ErrDeadlineExceeded = NewError(CodeDeadlineExceeded, "")
+	// ErrInDoubt means that the call's outcome was lost with a disk, and it may have taken effect.
+	ErrInDoubt = NewError(CodeInDoubt, "")
+	// ErrResolved means that an operator resolved a call that was in doubt as failed.
+	ErrResolved = NewError(CodeResolved, "")
+	// ErrHandlerFailed means that a handler or hook returned an error without a code.
+	ErrHandlerFailed = NewError(CodeHandlerFailed, "")
+	// ErrPanic means that a handler, hook or transaction function panicked.
+	ErrPanic = NewError(CodePanic, "")
+	// ErrProcessCrashed means that the handler or hook repeatedly ended its process.
+	ErrProcessCrashed = NewError(CodeProcessCrashed, "")
+	// ErrAttemptTimeout means that an attempt exceeded the method's attempt timeout.
+	ErrAttemptTimeout = NewError(CodeAttemptTimeout, "")
+	// ErrAttemptEnded means that the attempt is no longer current, and a later one continues the run.
+	ErrAttemptEnded = NewError(CodeAttemptEnded, "")
+	// ErrInTransaction means that a method that waits for the writer was called inside a transaction function.
+	ErrInTransaction = NewError(CodeInTransaction, "")
+	// ErrTransactionAborted means that a statement made SQLite roll back, as INSERT OR ROLLBACK does.
+	ErrTransactionAborted = NewError(CodeTransactionAborted, "")
+	// ErrStatementDenied means that the operation is not allowed on this Tx.
+	ErrStatementDenied = NewError(CodeStatementDenied, "")
+	// ErrDatabaseLocked means that another kernel has the database open.
+	ErrDatabaseLocked = NewError(CodeDatabaseLocked, "")
+	// ErrWrongDatabase means that the database belongs to another instance.
+	ErrWrongDatabase = NewError(CodeWrongDatabase, "")
+	// ErrUnsupportedVersion means that a newer release wrote the database, or a peer has no common wire version.
+	ErrUnsupportedVersion = NewError(CodeUnsupportedVersion, "")
+	// ErrDiskFull means that the transaction was not committed for lack of space. Work resumes when space returns.
+	ErrDiskFull = NewError(CodeDiskFull, "")
+	// ErrSyncFailed means that a commit may or may not be on disk, and the kernel has stopped.
+	ErrSyncFailed = NewError(CodeSyncFailed, "")
+	// ErrStorageFailed means that reading or writing the database failed, and the kernel has stopped.
+	ErrStorageFailed = NewError(CodeStorageFailed, "")
+	// ErrCorrupt means that the database is damaged, and the kernel has stopped.
+	ErrCorrupt = NewError(CodeCorrupt, "")
+	// ErrFenced means that the database has lost commits, or is a copy that peers have not confirmed yet.
+	ErrFenced = NewError(CodeFenced, "")
+	// ErrStopped means that the kernel has stopped.
+	ErrStopped = NewError(CodeStopped, "")
+)

@@ -1,0 +1,114 @@
+package callkernel
+
+import (
+	"cmp"
+	"errors"
+	"log/slog"
+	"time"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/certs"
+	"github.com/gulmarfreight/callkernel/internal/transport"
+)
+
+// Config configures a [Kernel]. Instance, Path, Directory and one of TLS and Insecure are
+// required. The zero value of every other field selects its default.
+type Config struct {
+	// Instance is this instance's name in Directory.
+	Instance string
+	// Path is the SQLite database file. It is created if it does not exist.
+	Path      string
+	Directory *Directory
+	// ListenAddress is the local address to bind. Default: the instance's address in Directory.
+	ListenAddress string
+
+	// TLS names the certificates for mutual TLS.
+	TLS *TLSConfig
+	// Insecure selects plain TCP, on which any process can read calls and claim any name.
+	Insecure bool
+
+	// Logger receives warnings and errors. Default: slog.Default().
+	Logger *slog.Logger
+	// Interceptor observes calls and attempts, for tracing. Default: none.
+	Interceptor Interceptor
+
+	// Retention is how long a finished call stays available for lookup. Default: 1 hour.
+	Retention time.Duration
+	// RetentionBytes ends retention early when finished records exceed it. Default: 1 GiB.
+	RetentionBytes int64
+	// IdempotencyKeyRetention is the least time for which a key from [WithIdempotencyKey] is
+	// remembered. A key also lasts as long as its call's record. Default: 24 hours.
+	IdempotencyKeyRetention time.Duration
+	// MaxPayloadBytes bounds an encoded request, response or step result. Default: 4 MiB; at most
+	// 64 MiB.
+	MaxPayloadBytes int
+	// MaxBacklogCalls bounds, per called service, the calls that wait for an instance or for
+	// credit. Past it, [Method.Call] returns [ErrBacklogFull]. Default: 2,000,000.
+	MaxBacklogCalls int
+	// RejectionTimeout is how long a call is offered again while callees lack its handler or do
+	// not own its shard, as during a rolling deploy. It then fails. Default: 15 minutes.
+	RejectionTimeout time.Duration
+	// ShutdownGracePeriod is how long [Kernel.Shutdown] lets long handlers continue before it
+	// cancels their contexts. Default: 1 second.
+	ShutdownGracePeriod time.Duration
+	// CacheBytes is the size of the writer's page cache. Default: 16 MiB.
+	CacheBytes int
+}
+
+func (c *Config) validate() error {
+	switch {
+	case c.Path == "":
+		return base.Errorf(CodeInvalidArgument, "Config.Path is empty")
+	case c.Directory == nil:
+		return base.Errorf(CodeInvalidArgument, "Config.Directory is nil")
+	case c.Insecure == (c.TLS != nil):
+		return base.Errorf(CodeInvalidArgument, "set exactly one of Config.TLS and Config.Insecure")
+	case c.MaxPayloadBytes > base.PayloadBytesCeiling:
+		return base.Errorf(CodeInvalidArgument, "Config.MaxPayloadBytes is %d; the limit is %d", c.MaxPayloadBytes, base.PayloadBytesCeiling)
+	}
+	return nil
+}
+
+func (c *Config) buildLimits(environment base.Environment) (base.Limits, error) {
+	limits := base.NewDefaultLimits()
+	err := errors.Join(
+		overrideLimit(&limits.Retention, c.Retention, "Retention"),
+		overrideLimit(&limits.RetentionBytes, c.RetentionBytes, "RetentionBytes"),
+		overrideLimit(&limits.IdempotencyKeyRetention, c.IdempotencyKeyRetention, "IdempotencyKeyRetention"),
+		overrideLimit(&limits.MaxPayloadBytes, c.MaxPayloadBytes, "MaxPayloadBytes"),
+		overrideLimit(&limits.MaxBacklogCalls, c.MaxBacklogCalls, "MaxBacklogCalls"),
+		overrideLimit(&limits.RejectionTimeout, c.RejectionTimeout, "RejectionTimeout"),
+		overrideLimit(&limits.ShutdownGracePeriod, c.ShutdownGracePeriod, "ShutdownGracePeriod"),
+		overrideLimit(&limits.CacheBytes, c.CacheBytes, "CacheBytes"),
+	)
+	if environment.AdjustLimits != nil {
+		environment.AdjustLimits(&limits)
+	}
+	return limits, err
+}
+
+func overrideLimit[T ~int | ~int64](limit *T, value T, field string) error {
+	if value < 0 {
+		return base.Errorf(CodeInvalidArgument, "Config.%s is negative: %v", field, value)
+	}
+	*limit = cmp.Or(value, *limit)
+	return nil
+}
+
+func (c *Config) buildNetwork(environment base.Environment, logger *slog.Logger) (network base.Network, err error) {
+	if network = environment.Network; network == nil {
+		options := transport.Options{Instance: c.Instance, Logger: logger}
+		if c.TLS != nil {
+			if options.Credentials, err = certs.LoadCredentials(c.TLS.CAFile, c.TLS.CertFile, c.TLS.KeyFile); err != nil {
+				return nil, err
+			}
+		}
+		if network, err = transport.New(options); err != nil {
+			return nil, err
+		}
+	}
+	if environment.WrapNetwork != nil {
+		network = environment.WrapNetwork(network)
+	}
+	return network, nil
+}

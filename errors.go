@@ -1,0 +1,30 @@
+package callkernel
+
+import "github.com/gulmarfreight/callkernel/internal/base"
+
+type (
+	// Code classifies an error. It is a string of at most 128 bytes, and services define their own
+	// beside the kernel's.
+	Code = base.Code
+	// Error is an error with the fields Code and Message, both of which survive storage and the
+	// wire. errors.Is reports two Errors with the same Code as equal.
+	Error = base.Error
+)
+
+// NewError returns an error with a code. Declare it where caller and callee both see it, and the
+// caller can test for it with errors.Is.
+func NewError(code Code, message string) error { return &Error{Code: code, Message: message} }
+
+// Permanent marks a handler's error so that the call fails without a retry. It keeps nil.
+func Permanent(err error) error { return base.MarkPermanent(err) }
+
+// GetCode returns the code of the first [Error] in err's chain, or "" if there is none.
+func GetCode(err error) Code { return base.GetCode(err) }
+
+// copyError keeps the application from modifying a record's error, and converts nil to a nil error.
+func copyError(stored *Error) error {
+	if stored == nil {
+		return nil
+	}
+	return NewError(stored.Code, stored.Message)
+}

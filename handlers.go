@@ -1,0 +1,118 @@
+package callkernel
+
+import (
+	"context"
+
+	"github.com/gulmarfreight/callkernel/internal/engine"
+)
+
+// CommitFunc is the transaction function that commits the effect and the response of a long
+// handler. It runs only if the call has not been cancelled and the attempt is still current.
+type CommitFunc[Resp any] func(ctx context.Context, tx *Tx) (Resp, error)
+
+// HandleTx registers a short handler. Deduplication, the handler's effect and the result are one
+// transaction, so handler is a transaction function. An error discards its work and is retried
+// under the method's [RetryPolicy], unless it is [Permanent].
+//
+// options extend those of [NewMethod]. Like every registration, HandleTx panics after
+// [Kernel.Start], and Start reports any other misuse.
+func (m *Method[Req, Resp]) HandleTx(k *Kernel, handler func(ctx context.Context, tx *Tx, request Req) (Resp, error), options ...HandlerOption) {
+	m.register(k, options, engine.ShortHandler(func(ctx context.Context, tx *engine.Tx, payload []byte) ([]byte, error) {
+		request, err := m.decodeRequest(payload)
+		if err != nil {
+			return nil, err
+		}
+		return m.encodeResponse(handler(ctx, (*Tx)(tx), request))
+	}))
+}
+
+// Handle registers a long handler. It runs on its own goroutine, outside any transaction, and
+// returns the function that commits its effect; nil commits the zero response. Its context ends
+// when the call is cancelled, the attempt times out or the kernel stops.
+//
+// After a crash or an error the handler runs again from its start, so its outside work happens at
+// least once. [Run] has the means to make that safe.
+func (m *Method[Req, Resp]) Handle(k *Kernel, handler func(ctx context.Context, run *Run, request Req) (CommitFunc[Resp], error), options ...HandlerOption) {
+	m.register(k, options, engine.LongHandler(func(ctx context.Context, run *engine.Run, payload []byte) (engine.CommitFunc, error) {
+		request, err := m.decodeRequest(payload)
+		if err != nil {
+			return nil, err
+		}
+		commit, err := handler(ctx, (*Run)(run), request)
+		return func(ctx context.Context, tx *engine.Tx) ([]byte, error) {
+			if commit == nil {
+				return m.encodeResponse(*new(Resp), nil)
+			}
+			return m.encodeResponse(commit(ctx, (*Tx)(tx)))
+		}, err
+	}))
+}
+
+// OnResult registers, at the caller, a transaction function that commits exactly once for each
+// call of the method, together with its final state. If it returns an error, the state is final
+// all the same, and the hook is reported and retried until it commits.
+func (m *Method[Req, Resp]) OnResult(k *Kernel, hook func(ctx context.Context, tx *Tx, result Result[Req, Resp]) error) {
+	m.register(k, nil, engine.ResultHook(m.adaptHook(hook)))
+}
+
+// OnCompensate registers, at the caller, a transaction function that commits exactly once for each
+// child call of the method that is done although its parent was cancelled or failed, whichever
+// happened first. It typically calls the method that undoes the child, with [WithSameInstanceAs].
+// It is retried like the hook of [Method.OnResult].
+func (m *Method[Req, Resp]) OnCompensate(k *Kernel, hook func(ctx context.Context, tx *Tx, child Result[Req, Resp]) error) {
+	m.register(k, nil, engine.CompensateHook(m.adaptHook(hook)))
+}
+
+// OnAbort registers, at the callee, a hook that undoes the outside work of a long handler. It runs
+// for each started run that ends cancelled or failed, once its attempts have returned or their
+// process has died. Like a long handler it works outside any transaction, at least once, and
+// returns a transaction function, or nil, that commits exactly once. Errors are retried without
+// limit.
+func (m *Method[Req, Resp]) OnAbort(k *Kernel, hook func(ctx context.Context, run *AbortedRun, request Req) (TxFunc, error)) {
+	m.register(k, nil, engine.AbortHook(func(ctx context.Context, run *engine.Run, payload []byte) (engine.CommitFunc, error) {
+		request, err := m.decodeRequest(payload)
+		var commit TxFunc
+		if err == nil {
+			commit, err = hook(ctx, (*AbortedRun)(run), request)
+		} else if run.Record().Error.Code == CodeInvalidPayload {
+			err = nil // The handler never saw this request, so there is nothing to undo.
+		}
+		return func(ctx context.Context, tx *engine.Tx) ([]byte, error) {
+			if commit == nil {
+				return nil, nil
+			}
+			return nil, commit(ctx, (*Tx)(tx))
+		}, err
+	}))
+}
+
+func (m *Method[Req, Resp]) register(k *Kernel, options []HandlerOption, function engine.Function) {
+	policy := m.options.policy
+	for _, option := range options {
+		option(&policy)
+	}
+	k.engine.Register(m.name, policy, function, m.err)
+}
+
+func (m *Method[Req, Resp]) adaptHook(hook func(context.Context, *Tx, Result[Req, Resp]) error) engine.CallHook {
+	return func(ctx context.Context, tx *engine.Tx, call *engine.Call) error {
+		result, err := m.decodeResult(call)
+		if err != nil {
+			return err
+		}
+		return hook(ctx, (*Tx)(tx), result)
+	}
+}
+
+func (m *Method[Req, Resp]) decodeRequest(payload []byte) (Req, error) {
+	request, err := decodePayload[Req](m.options.codec, "request", payload)
+	return request, Permanent(err)
+}
+
+func (m *Method[Req, Resp]) encodeResponse(response Resp, handlerErr error) ([]byte, error) {
+	if handlerErr != nil {
+		return nil, handlerErr
+	}
+	payload, err := encodePayload(m.options.codec, "response", response)
+	return payload, Permanent(err)
+}

@@ -1,0 +1,26 @@
+package callkernel
+
+import (
+	"context"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/engine"
+)
+
+// CallInfo describes the call on whose behalf a handler or hook runs. Its fields are CallID,
+// Method, Function, Caller, Attempt, Deadline and Metadata.
+type CallInfo = base.CallInfo
+
+// GetCallInfo returns the CallInfo in the context of a handler or hook.
+func GetCallInfo(ctx context.Context) (CallInfo, bool) { return engine.GetCallInfo(ctx) }
+
+// Interceptor observes calls and executions. Package callkernelotel has one for OpenTelemetry.
+// Its methods must be quick and safe for concurrent use.
+type Interceptor interface {
+	// InterceptCall runs when a call or timer is created. It can attach metadata, which is stored
+	// with the call and so survives restarts.
+	InterceptCall(ctx context.Context, method string, setMetadata func(key, value string))
+	// InterceptExecution runs before each execution of a handler or hook. It returns the context
+	// for that execution, and a function that receives its error.
+	InterceptExecution(ctx context.Context, info CallInfo) (context.Context, func(error))
+}

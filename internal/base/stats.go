@@ -1,0 +1,104 @@
+package base
+
+import (
+	"math/bits"
+	"time"
+)
+
+// Stats describes a running instance. Totals count from the start of the process.
+type Stats struct {
+	Instance    string    `json:"instance"`
+	Service     string    `json:"service"`
+	Path        string    `json:"path"`
+	Incarnation string    `json:"incarnation"`
+	Position    string    `json:"position"`
+	Mode        Mode      `json:"mode"`
+	Started     bool      `json:"started"`
+	Draining    bool      `json:"draining"`
+	OpenedAt    time.Time `json:"opened_at"`
+	// Events holds the total of each protocol event, such as "duplicate_refused". It has the same
+	// keys on every instance.
+	Events  map[string]uint64 `json:"events"`
+	Storage StorageStats      `json:"storage"`
+	Methods []MethodStats     `json:"methods"`
+	Peers   []PeerStats       `json:"peers"`
+}
+
+// StorageStats describes an instance's database.
+type StorageStats struct {
+	DatabaseBytes      int64  `json:"database_bytes"`
+	FreeBytes          int64  `json:"free_bytes"`
+	WALBytes           int64  `json:"wal_bytes"`
+	Syncs              uint64 `json:"syncs"`
+	Checkpoints        uint64 `json:"checkpoints"`
+	BlockedCheckpoints uint64 `json:"blocked_checkpoints"`
+}
+
+// MethodStats describes one method or timer, as caller (calls) and as callee (runs).
+type MethodStats struct {
+	Method string `json:"method"`
+
+	CallsStarted  uint64      `json:"calls_started"`
+	CallsFinished FinalCounts `json:"calls_finished"`
+	// BacklogCalls wait on disk for a reachable instance or for credit.
+	BacklogCalls int `json:"backlog_calls"`
+	// BoundCalls are assigned to an instance and have no result yet.
+	BoundCalls   int `json:"bound_calls"`
+	InDoubtCalls int `json:"in_doubt_calls"`
+	// CallDuration runs from a call's creation to its final state.
+	CallDuration Histogram `json:"call_duration"`
+
+	RunsFinished FinalCounts `json:"runs_finished"`
+	OpenRuns     int         `json:"open_runs"`
+	// ActiveAttempts hold a concurrency slot.
+	ActiveAttempts int `json:"active_attempts"`
+	// FailingHooks have failed at least once and have not committed.
+	FailingHooks int `json:"failing_hooks"`
+}
+
+// FinalCounts holds a total per final state.
+type FinalCounts struct {
+	Done      uint64 `json:"done"`
+	Failed    uint64 `json:"failed"`
+	Cancelled uint64 `json:"cancelled"`
+}
+
+// PeerStats describes the link to another instance.
+type PeerStats struct {
+	Instance    string `json:"instance"`
+	Incarnation string `json:"incarnation,omitempty"`
+	Connected   bool   `json:"connected"`
+	Witness     bool   `json:"witness"`
+	Draining    bool   `json:"draining"`
+	Retired     bool   `json:"retired"`
+	// LastError says why the last connection or dial failed. It is empty while connected.
+	LastError  string        `json:"last_error,omitempty"`
+	RoundTrip  time.Duration `json:"round_trip_ns"`
+	BoundCalls int           `json:"bound_calls"`
+	// BacklogCalls can go to no other instance.
+	BacklogCalls int `json:"backlog_calls"`
+	// OpenRuns includes finished runs whose result the peer has not acknowledged.
+	OpenRuns int `json:"open_runs"`
+	// CreditCalls and CreditCallsUsed are sums over the methods called on this connection.
+	CreditCalls     int `json:"credit_calls"`
+	CreditCallsUsed int `json:"credit_calls_used"`
+}
+
+const firstBucketBound = 250 * time.Microsecond
+
+// Histogram counts durations in buckets whose bounds double. The last bucket has no bound.
+type Histogram struct {
+	Counts [25]uint64 `json:"counts"`
+	// SumSeconds is the sum of all durations.
+	SumSeconds float64 `json:"sum_seconds"`
+}
+
+// UpperBound returns the exclusive upper bound of Counts[index].
+func (*Histogram) UpperBound(index int) time.Duration { return firstBucketBound << index }
+
+// RecordDuration adds duration to histogram.
+func RecordDuration(histogram *Histogram, duration time.Duration) {
+	duration = max(duration, 0)
+	histogram.Counts[min(bits.Len64(uint64(duration/firstBucketBound)), len(histogram.Counts)-1)]++
+	histogram.SumSeconds += duration.Seconds()
+}

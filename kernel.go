@@ -1,0 +1,92 @@
+package callkernel
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/engine"
+)
+
+// Kernel is one instance's inbox, outbox and database. Its methods are safe for concurrent use.
+type Kernel struct {
+	engine      *engine.Engine
+	unsubscribe func()
+}
+
+// Open opens or creates the instance's database and listens for peers. It asks its witnesses and
+// recent peers whether the database has lost commits, and waits at most a second for their answers.
+// ctx bounds Open only, not the life of the kernel.
+//
+// Transactions work at once. No call is sent or run until [Kernel.Start].
+func Open(ctx context.Context, config Config) (*Kernel, error) {
+	if err := config.validate(); err != nil {
+		return nil, err
+	}
+	self, ok := config.Directory.getSnapshot().GetInstance(config.Instance)
+	if !ok {
+		return nil, base.Errorf(CodeInvalidArgument, "Config.Instance %q is not in the directory", config.Instance)
+	}
+	environment := base.GetEnvironment(ctx)
+	limits, err := config.buildLimits(environment)
+	if err != nil {
+		return nil, err
+	}
+	logger := cmp.Or(config.Logger, slog.Default()).With("instance", config.Instance)
+	network, err := config.buildNetwork(environment, logger)
+	if err != nil {
+		return nil, err
+	}
+	opened, err := engine.Open(ctx, engine.Options{
+		Self:          self,
+		Path:          config.Path,
+		ListenAddress: cmp.Or(config.ListenAddress, self.Address),
+		GetDirectory:  config.Directory.getSnapshot,
+		Network:       network,
+		Environment:   environment,
+		Limits:        limits,
+		Logger:        logger,
+		Interceptor:   config.Interceptor,
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &Kernel{engine: opened, unsubscribe: config.Directory.subscribe(opened.Wake)}, nil
+}
+
+// Start begins to send, accept and run calls, and resumes those that were open at the last exit.
+// It returns the errors of invalid registrations. ctx bounds Start only.
+func (k *Kernel) Start(ctx context.Context) error { return k.engine.Start(ctx) }
+
+// Shutdown stops the kernel and closes its database. Long handlers may continue for
+// Config.ShutdownGracePeriod or until ctx ends; their contexts are then cancelled.
+//
+// Shutdown is not a cancel: every open call and run continues after the next Open. It can be
+// called more than once, and returns an error if the kernel had stopped because of a failure.
+func (k *Kernel) Shutdown(ctx context.Context) error {
+	k.unsubscribe()
+	return k.engine.Shutdown(ctx)
+}
+
+// Done returns a channel that is closed once the kernel has stopped, after Shutdown or because of
+// a failed sync, a corrupt database or a fence. A service should exit then.
+func (k *Kernel) Done() <-chan struct{} { return k.engine.Done() }
+
+// Err returns nil while the kernel runs, and then the reason why it stopped.
+func (k *Kernel) Err() error { return k.engine.Err() }
+
+// Update runs fn in a write transaction, and returns once that is synced to disk. See "Transaction
+// functions" in the package documentation for what fn may do.
+//
+// An error means that nothing was committed, except for [ErrSyncFailed], after which the outcome
+// is unknown until the next Open. Once fn has started, Update waits for the commit even if ctx
+// ends. A panic in fn is returned as [ErrPanic].
+func (k *Kernel) Update(ctx context.Context, fn TxFunc) error {
+	return k.engine.Update(ctx, adaptTxFunc(fn))
+}
+
+// View runs fn on a read-only snapshot of the committed state, concurrently with the writer.
+func (k *Kernel) View(ctx context.Context, fn TxFunc) error {
+	return k.engine.View(ctx, adaptTxFunc(fn))
+}

@@ -1,0 +1,130 @@
+package callkernel
+
+import (
+	"context"
+	"errors"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/engine"
+	"github.com/gulmarfreight/callkernel/internal/protocol"
+)
+
+// Method is the typed declaration of a remote method. Caller and callee usually share it as a
+// package-level variable. It holds no state, so several kernels can use one.
+type Method[Req, Resp any] struct {
+	name    base.MethodName
+	options methodOptions
+	// err is the error of an invalid declaration, returned on use.
+	err error
+}
+
+// NewMethod declares the method name of service. Both names are stored with each call, so they
+// must stay the same across releases.
+func NewMethod[Req, Resp any](service, name string, options ...MethodOption) *Method[Req, Resp] {
+	return &Method[Req, Resp]{
+		name:    base.MethodName{Service: service, Name: name},
+		options: defaultMethodOptions.extend(options),
+		err:     errors.Join(base.ValidateName("service", service), base.ValidateName("method", name)),
+	}
+}
+
+// String returns "SERVICE.NAME".
+func (m *Method[Req, Resp]) String() string { return m.name.String() }
+
+// Call adds a call to tx. The call is saved and sent if and only if tx commits. While no instance
+// is reachable, it waits on disk.
+func (m *Method[Req, Resp]) Call(ctx context.Context, tx *Tx, request Req, options ...CallOption) (CallID, error) {
+	call, err := m.buildCall(request, options)
+	if err != nil {
+		return CallID{}, err
+	}
+	return tx.unwrap().Call(ctx, call)
+}
+
+func (m *Method[Req, Resp]) buildCall(request Req, options []CallOption) (*protocol.CallRequest, error) {
+	if m.err != nil {
+		return nil, m.err
+	}
+	payload, err := encodePayload(m.options.codec, "request", request)
+	if err != nil {
+		return nil, err
+	}
+	call := &protocol.CallRequest{Method: m.name, Payload: payload}
+	for _, option := range options {
+		if err := option.apply(call); err != nil {
+			return nil, err
+		}
+	}
+	return call, nil
+}
+
+// Wait returns the response of a call once it is done, also after a restart. For a call that
+// failed, was cancelled or is in doubt, it returns the call's error. ctx ends the wait, not the
+// call.
+func (m *Method[Req, Resp]) Wait(ctx context.Context, k *Kernel, id CallID) (response Resp, err error) {
+	call, err := k.engine.WaitForCall(ctx, id, engine.ResponsePayload, func(call *protocol.CallRecord) bool {
+		return call.Method != m.name || hasOutcome(call)
+	})
+	if err != nil {
+		return response, err
+	}
+	if err := m.checkOwnCall(call); err != nil {
+		return response, err
+	}
+	return m.decodeResponse(call)
+}
+
+// Result is a call with its decoded payloads.
+type Result[Req, Resp any] struct {
+	CallID  CallID
+	State   State
+	Request Req
+	// Response is set in StateDone.
+	Response Resp
+	// Err is set in StateFailed, StateCancelled and StateInDoubt.
+	Err error
+}
+
+// GetResult returns a call as tx sees it, without waiting. Its State says whether it has finished.
+func (m *Method[Req, Resp]) GetResult(_ context.Context, tx *Tx, id CallID) (Result[Req, Resp], error) {
+	call, err := m.readCall(tx, id, engine.AllPayloads)
+	if err != nil {
+		return Result[Req, Resp]{}, err
+	}
+	return m.decodeResult(&call)
+}
+
+func (m *Method[Req, Resp]) readCall(tx *Tx, id CallID, payloads engine.Payloads) (engine.Call, error) {
+	call, err := tx.unwrap().ReadCall(id, payloads)
+	if err != nil {
+		return call, err
+	}
+	return call, m.checkOwnCall(&call)
+}
+
+func (m *Method[Req, Resp]) checkOwnCall(call *engine.Call) error {
+	if call.Method != m.name {
+		return base.Errorf(CodeInvalidArgument, "id %s belongs to %s, not to %s", call.ID, call.Method, m.name)
+	}
+	return nil
+}
+
+func (m *Method[Req, Resp]) decodeResponse(call *engine.Call) (response Resp, err error) {
+	if call.State != StateDone {
+		return response, copyError(call.Error)
+	}
+	return decodePayload[Resp](m.options.codec, "response", call.Response.Data)
+}
+
+func (m *Method[Req, Resp]) decodeResult(call *engine.Call) (result Result[Req, Resp], err error) {
+	result.CallID, result.State = call.ID, call.State
+	if result.Request, err = decodePayload[Req](m.options.codec, "request", call.Request.Data); err != nil {
+		return result, err
+	}
+	if call.State == StateDone {
+		result.Response, err = m.decodeResponse(call)
+	} else if hasOutcome(&call.CallRecord) {
+		result.Err = copyError(call.Error)
+	}
+	return result, err
+}

@@ -1,0 +1,74 @@
+package callkernel
+
+import (
+	"slices"
+	"time"
+
+	"github.com/gulmarfreight/callkernel/internal/protocol"
+)
+
+// MethodOption is an option of [NewMethod] and [NewTimer]: [WithCodec] or a [HandlerOption].
+type MethodOption interface{ applyToMethod(options *methodOptions) }
+
+// HandlerOption sets how the callee runs a method. It can be given where the method is declared or
+// where its handler is registered.
+type HandlerOption func(*protocol.Policy)
+
+func (o HandlerOption) applyToMethod(options *methodOptions) { o(&options.policy) }
+
+type methodOptions struct {
+	codec  Codec
+	policy protocol.Policy
+}
+
+var defaultMethodOptions = methodOptions{codec: JSONCodec{}}
+
+func (o methodOptions) extend(options []MethodOption) methodOptions {
+	for _, option := range options {
+		option.applyToMethod(&o)
+	}
+	return o
+}
+
+type codecOption struct{ codec Codec }
+
+func (o codecOption) applyToMethod(options *methodOptions) { options.codec = o.codec }
+
+// WithCodec sets the encoding of requests and responses. Default: [JSONCodec].
+func WithCodec(codec Codec) MethodOption { return codecOption{codec} }
+
+// RetryPolicy says how errors of a handler or hook are retried. The backoff doubles with each
+// error, and a random part of up to half is subtracted. A zero field selects its default.
+type RetryPolicy struct {
+	// MaxAttempts is the number of errors after which the call fails. Attempts that a crash or a
+	// shutdown interrupted do not count, and hooks have no limit. Default: 10.
+	MaxAttempts int
+	// InitialBackoff is the delay after the first error. Default: 50 ms.
+	InitialBackoff time.Duration
+	// MaxBackoff bounds the delay. Default: 30 seconds, or InitialBackoff if that is longer.
+	MaxBackoff time.Duration
+}
+
+// WithRetryPolicy sets how errors are retried.
+func WithRetryPolicy(retry RetryPolicy) HandlerOption {
+	return func(policy *protocol.Policy) { policy.Retry = protocol.RetryPolicy(retry) }
+}
+
+// WithAttemptTimeout ends an attempt with [ErrAttemptTimeout], which is retried, when it has run
+// for timeout. The time starts again after [Run.Sleep] and after a wait for a child. Default: none.
+func WithAttemptTimeout(timeout time.Duration) HandlerOption {
+	return func(policy *protocol.Policy) { policy.AttemptTimeout = timeout }
+}
+
+// WithConcurrencyLimit bounds the attempts of a long handler that work at once on one instance. An
+// attempt that sleeps or waits for a child does not count. Default: 4,096.
+func WithConcurrencyLimit(limit int) HandlerOption {
+	return func(policy *protocol.Policy) { policy.ConcurrencyLimit = limit }
+}
+
+// WithAllowedCallers makes calls from any other service fail with [ErrPermissionDenied]. An empty
+// list allows no service. Default: every service in the directory may call.
+func WithAllowedCallers(services ...string) HandlerOption {
+	services = slices.Clone(services)
+	return func(policy *protocol.Policy) { policy.RestrictsCallers, policy.AllowedCallers = true, services }
+}

@@ -1,0 +1,99 @@
+package callkernel
+
+import (
+	"context"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/protocol"
+)
+
+type (
+	// Stats describes a running instance.
+	Stats = base.Stats
+	// StorageStats describes an instance's database.
+	StorageStats = base.StorageStats
+	// MethodStats describes the calls and runs of one method.
+	MethodStats = base.MethodStats
+	// PeerStats describes the link to another instance.
+	PeerStats = base.PeerStats
+	// FinalCounts holds a total per final state.
+	FinalCounts = base.FinalCounts
+	// Histogram counts durations in buckets whose bounds double.
+	Histogram = base.Histogram
+	// Mode says how far an instance trusts its database.
+	Mode = base.Mode
+)
+
+// The modes of an open kernel.
+const (
+	// ModeActive is normal operation.
+	ModeActive = base.ModeActive
+	// ModeUnconfirmed is a new database that no witness has confirmed yet. Transactions commit,
+	// and their calls wait.
+	ModeUnconfirmed = base.ModeUnconfirmed
+	// ModeQuarantined is a copied or moved database. Transactions and lookups return [ErrFenced]
+	// until every peer has confirmed that it lost nothing.
+	ModeQuarantined = base.ModeQuarantined
+)
+
+// GetStats returns the instance's current figures.
+func (k *Kernel) GetStats(ctx context.Context) (Stats, error) { return k.engine.GetStats(ctx) }
+
+// WaitActive returns once the instance is in [ModeActive].
+func (k *Kernel) WaitActive(ctx context.Context) error {
+	return k.engine.WaitUntil(ctx, (*protocol.Machine).CheckActive)
+}
+
+// Drain prepares the removal of the instance. It accepts no new call, and returns once its runs,
+// calls, timers and hooks have ended and every peer that it has exchanged messages with has
+// confirmed that nothing is open. If ctx ends first, the error says what is left.
+//
+// The instance keeps draining, across restarts too, until [Kernel.CancelDrain]. A restart or a
+// deploy needs no drain.
+func (k *Kernel) Drain(ctx context.Context) error {
+	if err := k.engine.Apply(ctx, (*protocol.Machine).StartDrain); err != nil {
+		return err
+	}
+	return k.engine.WaitUntil(ctx, (*protocol.Machine).CheckDrained)
+}
+
+// CancelDrain makes a draining instance accept calls again.
+func (k *Kernel) CancelDrain(ctx context.Context) error {
+	return k.engine.Apply(ctx, (*protocol.Machine).CancelDrain)
+}
+
+// RetirePeer declares that the database of the named instance is lost for good. Open calls to it
+// become in doubt, that database is never accepted again, and a new one may take its name. It
+// returns the calls that became in doubt.
+func (k *Kernel) RetirePeer(ctx context.Context, instance string) ([]CallID, error) {
+	var inDoubt []CallID
+	if err := k.engine.Apply(ctx, func(machine *protocol.Machine) (err error) {
+		inDoubt, err = machine.RetirePeer(instance)
+		return err
+	}); err != nil {
+		return nil, err
+	}
+	return inDoubt, nil
+}
+
+// Resolution is an operator's decision on a call that is in doubt.
+type Resolution struct {
+	// State is the final state that the operator has established.
+	State State
+	// Response is the encoded response, for [StateDone].
+	Response []byte
+	// Reason becomes the error message, for the other states.
+	Reason string
+}
+
+// ResolveCall gives a call that is in doubt its final state. Its hooks then run as usual.
+func (k *Kernel) ResolveCall(ctx context.Context, id CallID, resolution Resolution) error {
+	return k.engine.Apply(ctx, func(machine *protocol.Machine) error {
+		return machine.ResolveCall(id, resolution.State, resolution.Response, resolution.Reason)
+	})
+}
+
+// RetryHooks runs every failing or suspended hook again without waiting for its backoff.
+func (k *Kernel) RetryHooks(ctx context.Context) error {
+	return k.engine.Apply(ctx, (*protocol.Machine).RetryHooks)
+}

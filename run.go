@@ -1,0 +1,126 @@
+package callkernel
+
+import (
+	"context"
+	"time"
+
+	"github.com/gulmarfreight/callkernel/internal/engine"
+)
+
+// Run is a long handler's access to its durable state, for one attempt. Once the call is cancelled
+// or the attempt is no longer current, every method that takes a context returns an error, which
+// the handler should return.
+//
+// [Do], [Run.Sleep] and [Method.CallChild] are steps. Each takes a name that is unique in the run,
+// by which a later attempt finds what an earlier one completed. Use a Run from one goroutine at a
+// time; for parallel work, start several children before waiting for them.
+type Run engine.Run
+
+func (r *Run) unwrap() *engine.Run { return (*engine.Run)(r) }
+
+// Info describes the call and this attempt.
+func (r *Run) Info() CallInfo { return r.unwrap().Info() }
+
+// IdempotencyKey returns a key that is unique to the call and the same in every attempt and in the
+// hook of [Method.OnAbort]. Pass it to an outside system, such as a payment provider.
+func (r *Run) IdempotencyKey() string { return r.unwrap().Record().CallID.String() }
+
+// Now returns the kernel's current time, which is virtual under package callkerneltest.
+func (r *Run) Now() time.Time { return r.unwrap().Now() }
+
+// DisableCancel commits a point of no return. If it returns nil, no cancel or deadline stops the
+// call, and errors that are not [Permanent] are retried without limit. If a cancel came first, it
+// returns [ErrCancelled].
+func (r *Run) DisableCancel(ctx context.Context) error { return r.unwrap().DisableCancel(ctx) }
+
+// ReportProgress commits a text of at most 8 KiB that the caller sees as Status.Progress.
+func (r *Run) ReportProgress(ctx context.Context, progress string) error {
+	return r.unwrap().ReportProgress(ctx, progress)
+}
+
+// Sleep waits until duration has passed since the first attempt that reached the step name.
+//
+// An instance keeps a bounded number of waiting goroutines. Beyond that, Sleep and [Child.Wait]
+// return [ErrAttemptEnded], and a new attempt starts when the wait is over.
+func (r *Run) Sleep(ctx context.Context, name string, duration time.Duration) error {
+	return r.unwrap().Sleep(ctx, name, duration)
+}
+
+// Do runs fn as the step name and saves its result as JSON. Later attempts get the saved result
+// without running fn. An error is not saved. A crash between fn and the save runs fn again, so
+// outside effects still need [Run.IdempotencyKey].
+func Do[T any](ctx context.Context, run *Run, name string, fn func(ctx context.Context) (T, error)) (T, error) {
+	payload, err := run.unwrap().Do(ctx, name, func() ([]byte, error) {
+		value, err := fn(ctx)
+		if err != nil {
+			return nil, err
+		}
+		payload, err := encodePayload(JSONCodec{}, "step result", value)
+		return payload, Permanent(err)
+	})
+	if err != nil {
+		return *new(T), err
+	}
+	return decodePayload[T](JSONCodec{}, "step result", payload)
+}
+
+// Child is a call that belongs to a run.
+type Child[Resp any] struct {
+	id     CallID
+	run    *Run
+	decode func(*engine.Call) (Resp, error)
+}
+
+// CallChild commits a call as the step name of run. A later attempt gets the same child, whatever
+// its request. When the run ends, its open children are cancelled, unless [WithDetached]; see also
+// [Method.OnCompensate].
+func (m *Method[Req, Resp]) CallChild(ctx context.Context, run *Run, name string, request Req, options ...CallOption) (*Child[Resp], error) {
+	call, err := m.buildCall(request, options)
+	if err != nil {
+		return nil, Permanent(err)
+	}
+	id, err := run.unwrap().CallChild(ctx, name, call)
+	if err != nil {
+		return nil, err
+	}
+	return &Child[Resp]{id: id, run: run, decode: m.decodeResponse}, nil
+}
+
+// RunChild is [Method.CallChild] followed by [Child.Wait].
+func (m *Method[Req, Resp]) RunChild(ctx context.Context, run *Run, name string, request Req, options ...CallOption) (Resp, error) {
+	child, err := m.CallChild(ctx, run, name, request, options...)
+	if err != nil {
+		return *new(Resp), err
+	}
+	return child.Wait(ctx)
+}
+
+// ID returns the child's call id.
+func (c *Child[Resp]) ID() CallID { return c.id }
+
+// Wait returns the child's response once it is done. The error of a failed or cancelled child is
+// [Permanent], so returning it fails the parent. Wait continues while the child is in doubt.
+func (c *Child[Resp]) Wait(ctx context.Context) (Resp, error) {
+	call, err := c.run.unwrap().WaitForChild(ctx, c.id)
+	if err != nil {
+		return *new(Resp), err
+	}
+	response, err := c.decode(&call)
+	return response, Permanent(err)
+}
+
+// AbortedRun describes a cancelled or failed run to the hook of [Method.OnAbort].
+type AbortedRun engine.Run
+
+// Info describes the call and its last attempt.
+func (r *AbortedRun) Info() CallInfo { return (*Run)(r).Info() }
+
+// IdempotencyKey returns the key that [Run.IdempotencyKey] gave the handler. An attempt can end at
+// any point, so look up its outside work by this key.
+func (r *AbortedRun) IdempotencyKey() string { return (*Run)(r).IdempotencyKey() }
+
+// State returns StateCancelled or StateFailed.
+func (r *AbortedRun) State() State { return (*engine.Run)(r).Record().State }
+
+// Err returns the error with which the run ended.
+func (r *AbortedRun) Err() error { return copyError((*engine.Run)(r).Record().Error) }

@@ -1,0 +1,141 @@
+package callkernel
+
+import (
+	"context"
+	"iter"
+	"time"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/engine"
+	"github.com/gulmarfreight/callkernel/internal/protocol"
+)
+
+type (
+	// CallID identifies a call. It is comparable, marshals as text, and is an SQL value and
+	// scanner, so a service can store it. Only the instance that made the call can look it up.
+	CallID = base.CallID
+	// CancelID identifies one cancel request, and can be stored like a CallID.
+	CancelID = base.CancelID
+	// State is the state of a call. Its IsFinal method reports whether it can still change.
+	State = base.State
+)
+
+// The states of a call.
+const (
+	// StatePending means that the caller does not know of an attempt yet.
+	StatePending = base.StatePending
+	// StateRunning means that an attempt has started.
+	StateRunning = base.StateRunning
+	// StateInDoubt means that the outcome was lost with a disk. It is not final: a late result or
+	// [Kernel.ResolveCall] ends it.
+	StateInDoubt = base.StateInDoubt
+	// StateDone is final: the effect was committed exactly once.
+	StateDone = base.StateDone
+	// StateFailed is final: no effect was committed.
+	StateFailed = base.StateFailed
+	// StateCancelled is final: a cancel or the deadline stopped the call, and no effect was
+	// committed.
+	StateCancelled = base.StateCancelled
+)
+
+// ParseCallID parses the text form of a CallID.
+func ParseCallID(text string) (CallID, error) { return base.ParseCallID(text) }
+
+// Status is the caller's committed knowledge of a call.
+type Status struct {
+	CallID CallID
+	// Method is "SERVICE.NAME".
+	Method string
+	State  State
+	// Revision increases with each change of the status, and never decreases.
+	Revision uint64
+	// Instance is the callee, or "" while the call is not assigned to one.
+	Instance string
+	// Attempt counts the executions of the handler.
+	Attempt int
+	// Progress is the latest text from [Run.ReportProgress].
+	Progress        string
+	CancelRequested bool
+	// Err is the error of a failed, cancelled or in-doubt call. For an open call, it is the latest
+	// error that is being retried, if any.
+	Err        error
+	CreatedAt  time.Time
+	FinishedAt time.Time
+}
+
+func newStatus(call *engine.Call) Status {
+	return Status{
+		CallID:          call.ID,
+		Method:          call.Method.String(),
+		State:           call.State,
+		Revision:        call.Revision,
+		Instance:        call.Callee,
+		Attempt:         call.Attempt,
+		Progress:        call.Progress,
+		CancelRequested: call.IsCancelRequested(),
+		Err:             copyError(call.Error),
+		CreatedAt:       call.CreatedAt.Time(),
+		FinishedAt:      call.FinishedAt.Time(),
+	}
+}
+
+// GetStatus returns the status of a call that this instance made. It returns [ErrExpired] once
+// retention has ended, and [ErrUnknownCall] for any other id.
+func (k *Kernel) GetStatus(ctx context.Context, id CallID) (Status, error) {
+	return k.waitForRevision(ctx, id, 0)
+}
+
+// WatchStatus yields the current status of a call and then its changes, with increasing revisions.
+// A slow consumer skips to the latest. The sequence ends after a final state or an error.
+func (k *Kernel) WatchStatus(ctx context.Context, id CallID) iter.Seq2[Status, error] {
+	return func(yield func(Status, error) bool) {
+		for revision := uint64(0); ; {
+			status, err := k.waitForRevision(ctx, id, revision)
+			if !yield(status, err) || err != nil || status.State.IsFinal() {
+				return
+			}
+			revision = status.Revision + 1
+		}
+	}
+}
+
+func (k *Kernel) waitForRevision(ctx context.Context, id CallID, revision uint64) (Status, error) {
+	call, err := k.engine.WaitForCall(ctx, id, engine.NoPayloads, func(call *protocol.CallRecord) bool {
+		return call.Revision >= revision
+	})
+	if err != nil {
+		return Status{}, err
+	}
+	return newStatus(call), nil
+}
+
+// CancelOutcome is the answer to one cancel request.
+type CancelOutcome struct {
+	// Stopped is true if this request stopped the call. Otherwise the call had already finished,
+	// had disabled cancels, or was stopped by an earlier request.
+	Stopped bool
+	// State is the call's final state.
+	State State
+}
+
+// WaitCancel waits for the outcome of a committed cancel request, also after a restart. It returns
+// [ErrInDoubt] for a call that is in doubt. ctx ends the wait, not the request.
+func (k *Kernel) WaitCancel(ctx context.Context, id CancelID) (CancelOutcome, error) {
+	isUnknown := func(call *protocol.CallRecord) bool { return id.Number == 0 || id.Number > call.CancelCount }
+	call, err := k.engine.WaitForCall(ctx, id.CallID, engine.NoPayloads, func(call *protocol.CallRecord) bool {
+		return isUnknown(call) || hasOutcome(call)
+	})
+	switch {
+	case err != nil:
+		return CancelOutcome{}, err
+	case isUnknown(&call.CallRecord):
+		return CancelOutcome{}, base.Errorf(CodeUnknownCall, "cancel request %s was not committed", id)
+	case call.State == StateInDoubt:
+		return CancelOutcome{}, copyError(call.Error)
+	}
+	return CancelOutcome{Stopped: call.State == StateCancelled && call.FirstCancel == id.Number, State: call.State}, nil
+}
+
+func hasOutcome(call *protocol.CallRecord) bool {
+	return call.State.IsFinal() || call.State == StateInDoubt
+}
