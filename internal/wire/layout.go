@@ -20,6 +20,8 @@ const (
 	kindGrant     messageKind = 9
 	kindReport    messageKind = 10
 	kindReportAck messageKind = 11
+	kindDrain     messageKind = 12
+	kindDrainAck  messageKind = 13
 )
 
 func (*Hello) getKind() messageKind     { return kindHello }
@@ -33,6 +35,8 @@ func (*Demand) getKind() messageKind    { return kindDemand }
 func (*Grant) getKind() messageKind     { return kindGrant }
 func (*Report) getKind() messageKind    { return kindReport }
 func (*ReportAck) getKind() messageKind { return kindReportAck }
+func (*Drain) getKind() messageKind     { return kindDrain }
+func (*DrainAck) getKind() messageKind  { return kindDrainAck }
 
 // newMessage returns a message to decode into, or nil for an unknown kind. A Call starts with
 // previousMethod, so that consecutive calls of one method share its strings.
@@ -60,6 +64,10 @@ func newMessage(kind messageKind, previousMethod base.MethodName) Message {
 		return new(Report)
 	case kindReportAck:
 		return new(ReportAck)
+	case kindDrain:
+		return new(Drain)
+	case kindDrainAck:
+		return new(DrainAck)
 	default:
 		return nil
 	}
@@ -93,6 +101,7 @@ func (m *Hello) codeFields(c binenc.Coder) binenc.Coder {
 	binenc.Slice(&c, &m.Retired, binenc.Fixed64)
 	c.Bool(&m.Ready)
 	c.Bool(&m.Established)
+	c.Bool(&m.Draining)
 	codeCredits(&c, &m.StandingCredit)
 	return c
 }
@@ -171,3 +180,7 @@ func (m *ReportAck) codeFields(c binenc.Coder) binenc.Coder {
 	binenc.Uint(&c, &m.Commit)
 	return c
 }
+
+func (*Drain) codeFields(c binenc.Coder) binenc.Coder { return c }
+
+func (*DrainAck) codeFields(c binenc.Coder) binenc.Coder { return c }

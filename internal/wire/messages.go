@@ -78,6 +78,8 @@ type Hello struct {
 	Ready bool
 	// Established says that the sender has seen the receiver's Ready and needs no reply.
 	Established bool
+	// Draining says that the sender takes no new calls.
+	Draining bool
 	// StandingCredit applies to each method until a Grant replaces it.
 	StandingCredit [LaneCount]Credit
 }
@@ -165,3 +167,9 @@ type Report struct{}
 type ReportAck struct {
 	Commit base.RecordID
 }
+
+// Drain asks the peer to bind no more calls on this connection.
+type Drain struct{}
+
+// DrainAck answers a Drain once the sender has no call or run open with the draining instance.
+type DrainAck struct{}

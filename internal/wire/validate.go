@@ -148,3 +148,7 @@ func (m *Grant) validateFields() error {
 func (*Report) validateFields() error { return nil }
 
 func (m *ReportAck) validateFields() error { return checkRange("Commit", m.Commit, 0, maxCounter) }
+
+func (*Drain) validateFields() error { return nil }
+
+func (*DrainAck) validateFields() error { return nil }

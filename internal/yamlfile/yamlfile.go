@@ -33,6 +33,8 @@ var (
 		{regexp.MustCompile(`cannot unmarshal !!(.*) into .*`), `expected a mapping ("key: value"), found $1`},
 		{regexp.MustCompile(`found seq$`), `found a list`},
 		{regexp.MustCompile(`found map$`), `found a mapping`},
+		{regexp.MustCompile(`^(mapping values|found character)`), `line 1: $1`}, // It omits line 1 of a syntax error.
+		{regexp.MustCompile(`found character that cannot start any token`), `a tab in the indentation, or a value that needs quotes`},
 	}
 )
 

@@ -1,0 +1,172 @@
+package wire
+
+import (
+	"bytes"
+	"encoding/hex"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+)
+
+// newSampleFrame returns one message of each kind, with every field set.
+func newSampleFrame() Frame {
+	id := base.CallID{Epoch: 0x1122334455667788, Counter: 300}
+	method := base.MethodName{Service: "payments", Name: "charge"}
+	credit := [LaneCount]Credit{{Calls: 8, Bytes: 65536}, {Calls: 2, Bytes: 100}}
+	return Frame{
+		Header: Header{ChannelTag: 0x0102030405060708, Position: base.Position{Epoch: 0xa1a2a3a4a5a6a7a8, Commit: 1000}},
+		Messages: []Message{
+			&Hello{
+				MinVersion: 1, MaxVersion: 3, From: "booking-1", To: "payments-1", Incarnation: 11,
+				Predecessors: []base.Incarnation{9, 10}, SeenIncarnation: 22, SeenPosition: base.Position{Epoch: 23, Commit: 24},
+				Retired: []base.Incarnation{21}, Ready: true, Established: true, Draining: true, StandingCredit: credit,
+			},
+			&Call{
+				Sequence: 5, CallID: id, Method: method, Shard: 1023, Lane: LaneBacklog, Deadline: 1_800_000_000_000_000_000,
+				Metadata: map[string]string{"tenant": "a", "locale": "b"}, Request: []byte(`{"cents":1}`),
+			},
+			&Cancel{Sequence: 6, CallID: id, Method: method, Number: 2},
+			&Probe{Sequence: 7},
+			&Refusal{Sequence: 8, Code: base.CodeExpired},
+			&Status{
+				Sequence: 9, CallID: id, RunID: 40, Counter: 3, State: base.StateFailed, Attempt: 4, CancelNumber: 2,
+				Rejected: true, AckNow: true, Progress: "half", Error: &base.Error{Code: "declined", Message: "no funds"},
+				Response: []byte("null"),
+			},
+			&Ack{Sequence: 10, Counter: 3},
+			&Demand{Method: method, Waiting: [LaneCount]int{1, 500_000}},
+			&Grant{Method: method, Version: 12, Credit: credit},
+			&Report{},
+			&ReportAck{Commit: 999},
+			&Drain{},
+			&DrainAck{},
+		},
+	}
+}
+
+func encodeMessage(message Message) []byte {
+	return AppendMessage(AppendHeader(nil, newSampleFrame().Header), message)
+}
+
+// The fixture has one frame per line. Released builds send these bytes, so it never changes.
+func TestVersion1Compatibility(t *testing.T) {
+	fixture, err := os.ReadFile("testdata/version1.hex")
+	require.NoError(t, err)
+	sample, lines := newSampleFrame(), strings.Fields(string(fixture))
+	require.Len(t, lines, len(sample.Messages))
+	for index, message := range sample.Messages {
+		require.Equal(t, lines[index], hex.EncodeToString(encodeMessage(message)), "%T", message)
+	}
+}
+
+func TestRoundTrip(t *testing.T) {
+	differentMethods := Frame{Messages: []Message{
+		&Call{Sequence: 1, Shard: NoShard, Method: base.MethodName{Service: "a", Name: "b"}},
+		&Call{Sequence: 2, Method: base.MethodName{Service: "a", Name: "c"}},
+	}}
+	for _, expected := range []Frame{newSampleFrame(), {}, differentMethods} {
+		decoded, err := DecodeFrame(AppendFrame(nil, expected))
+		require.NoError(t, err)
+		require.Equal(t, expected, decoded)
+	}
+}
+
+func requireMalformed(t *testing.T, data []byte, expectedText string) {
+	t.Helper()
+	frame, err := DecodeFrame(data)
+	require.ErrorContains(t, err, expectedText)
+	require.Equal(t, base.CodeMalformedFrame, base.GetCode(err))
+	require.Zero(t, frame)
+}
+
+func TestTruncatedFramesAreRefused(t *testing.T) {
+	headerLength := len(AppendHeader(nil, newSampleFrame().Header))
+	for _, message := range newSampleFrame().Messages {
+		data := encodeMessage(message)
+		for length := range data {
+			if length != headerLength {
+				requireMalformed(t, data[:length], "")
+			}
+		}
+	}
+}
+
+func TestInvalidFieldsAreRefused(t *testing.T) {
+	longText := strings.Repeat("x", base.MaxTextBytes+1)
+	for expectedText, message := range map[string]Message{
+		`From is "a\nb"`:       &Hello{MinVersion: 1, MaxVersion: 1, From: "a\nb", To: "b", Incarnation: 1},
+		"Retired is 0":         &Hello{MinVersion: 1, MaxVersion: 1, From: "a", To: "b"},
+		"Sequence is 0":        &Probe{},
+		"Shard is 1024":        &Call{Sequence: 1, Shard: base.ShardCount},
+		"Shard is -2":          &Call{Sequence: 1, Shard: -2},
+		"Lane is 2":            &Call{Sequence: 1, Lane: LaneCount},
+		"Deadline is -1":       &Call{Sequence: 1, Deadline: -1},
+		"Metadata length":      &Call{Sequence: 1, Metadata: map[string]string{"k": longText[1:]}},
+		"Method length":        &Call{Sequence: 1, Method: base.MethodName{Name: longText}},
+		"CallID.Counter":       &Call{Sequence: 1, CallID: base.CallID{Counter: 1 << 63}},
+		"Number is 0":          &Cancel{Sequence: 1},
+		`Code is "panic"`:      &Refusal{Sequence: 1, Code: base.CodePanic},
+		"State is 0":           &Status{Sequence: 1},
+		"State is 7":           &Status{Sequence: 1, State: 7},
+		"State is in_doubt":    &Status{Sequence: 1, State: base.StateInDoubt},
+		"Progress length":      &Status{Sequence: 1, State: base.StateRunning, Progress: longText},
+		"Error.Message length": &Status{Sequence: 1, State: base.StateFailed, Error: &base.Error{Message: longText}},
+		"Counter is":           &Ack{Sequence: 1, Counter: 1 << 63},
+		"Waiting is -1":        &Demand{Waiting: [LaneCount]int{0, -1}},
+		"Credit.Bytes is -1":   &Grant{Credit: [LaneCount]Credit{{Bytes: -1}}},
+		"Commit is":            &ReportAck{Commit: 1 << 63},
+	} {
+		requireMalformed(t, encodeMessage(message), expectedText)
+	}
+	requireMalformed(t, append(encodeMessage(&Report{}), 200), "message 1 has unknown kind 200")
+	requireMalformed(t, append(encodeMessage(&Report{}), bytes.Repeat([]byte{byte(kindReport)}, maxFrameMessages)...), "more than")
+}
+
+func TestHelloWithoutCommonVersion(t *testing.T) {
+	data := append(AppendHeader(nil, Header{}), byte(kindHello), 7, 9)
+	_, err := DecodeFrame(append(data, "\xff fields of a future layout"...))
+	require.Equal(t, base.CodeUnsupportedVersion, base.GetCode(err))
+	require.ErrorContains(t, err, "the peer supports wire versions 7 to 9; this build supports 1 to 1")
+}
+
+func FuzzDecodeFrame(f *testing.F) {
+	for _, message := range newSampleFrame().Messages {
+		f.Add(encodeMessage(message))
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		frame, err := DecodeFrame(data)
+		if err != nil {
+			require.Contains(t, []base.Code{base.CodeMalformedFrame, base.CodeUnsupportedVersion}, base.GetCode(err))
+			return
+		}
+		decodedAgain, err := DecodeFrame(AppendFrame(nil, frame))
+		require.NoError(t, err)
+		require.Equal(t, frame, decodedAgain)
+	})
+}
+
+// BenchmarkCall reports the cost per 256-byte call in a frame of 64.
+func BenchmarkCall(b *testing.B) {
+	var frame Frame
+	for index := range 64 {
+		frame.Messages = append(frame.Messages, &Call{
+			Sequence: Sequence(1_000_000 + index), Method: base.MethodName{Service: "payments", Name: "charge"}, Request: make([]byte, 256),
+		})
+	}
+	data := AppendFrame(nil, frame)
+	b.Run("encode", func(b *testing.B) {
+		for range b.N / len(frame.Messages) {
+			AppendFrame(data[:0], frame)
+		}
+	})
+	b.Run("decode", func(b *testing.B) {
+		for range b.N / len(frame.Messages) {
+			_, err := DecodeFrame(data)
+			require.NoError(b, err)
+		}
+	})
+}
