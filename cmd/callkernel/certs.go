@@ -1,0 +1,204 @@
+package main
+
+import (
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/gulmarfreight/callkernel/internal/certs"
+	"github.com/gulmarfreight/callkernel/internal/directory"
+)
+
+const (
+	certExtension = ".crt"
+	keyExtension  = ".key"
+	year          = 365 * 24 * time.Hour
+)
+
+// certificateInfo describes one certificate of a file.
+type certificateInfo struct {
+	File      string    `json:"file"`
+	Role      string    `json:"role"`
+	Name      string    `json:"name"`
+	Hosts     []string  `json:"hosts,omitempty"`
+	ExpiresAt time.Time `json:"expires_at"`
+}
+
+// issueFlags are the flags of the commands that write certificates.
+type issueFlags struct {
+	certsDirectory string
+	validity       time.Duration
+}
+
+func (f *issueFlags) registerFlags(command *cobra.Command, validity time.Duration) *cobra.Command {
+	command.Flags().StringVar(&f.certsDirectory, "certs-dir", "certs", "`PATH` of the authority's files and the issued certificates")
+	command.Flags().DurationVar(&f.validity, "validity", validity, "time until the certificate expires")
+	return command
+}
+
+func (f *issueFlags) getAuthorityStem() string { return filepath.Join(f.certsDirectory, "ca") }
+
+func newCertsCommand(c *cli) *cobra.Command {
+	return newGroupCommand("certs", "Create a certificate authority and issue certificates",
+		newCertsInitCommand(c), newCertsInstanceCommand(c), newCertsOperatorCommand(c),
+		&cobra.Command{
+			Use:   "show FILE...",
+			Short: "Print the holder and the expiry of certificates",
+			Args:  cobra.MinimumNArgs(1),
+			RunE:  func(_ *cobra.Command, files []string) error { return c.printCertificates(files...) },
+		})
+}
+
+func newCertsInitCommand(c *cli) *cobra.Command {
+	var flags issueFlags
+	return flags.registerFlags(&cobra.Command{
+		Use:   "init",
+		Short: "Create the authority: ca.crt and ca.key",
+		Args:  cobra.NoArgs,
+		RunE: func(*cobra.Command, []string) error {
+			stem := flags.getAuthorityStem()
+			for _, path := range []string{stem + keyExtension, stem + certExtension} {
+				if _, err := os.Lstat(path); err == nil {
+					return fmt.Errorf("%s exists; pass another --certs-dir to create a second authority", path)
+				}
+			}
+			authority, err := certs.NewAuthority(flags.validity)
+			if err != nil {
+				return err
+			}
+			if err := writeKeyPair(authority.KeyPair, stem); err != nil {
+				return err
+			}
+			return c.printCertificates(stem + certExtension)
+		},
+	}, 10*year)
+}
+
+func newCertsInstanceCommand(c *cli) *cobra.Command {
+	var flags issueFlags
+	return flags.registerFlags(&cobra.Command{
+		Use:               "instance [NAME...]",
+		Short:             "Issue or renew instances/NAME.crt and .key; default: every instance of --directory",
+		ValidArgsFunction: c.completeInstanceName,
+		RunE: func(_ *cobra.Command, names []string) (err error) {
+			c.instanceNames = append(c.instanceNames, names...)
+			holders := convertToHolders(c.instanceNames)
+			if c.directoryFile != "" || len(holders) == 0 {
+				if holders, err = c.selectInstances(); err != nil {
+					return err
+				}
+			}
+			return c.issueCertificates(flags, certs.RoleInstance, holders)
+		},
+	}, year)
+}
+
+func newCertsOperatorCommand(c *cli) *cobra.Command {
+	var flags issueFlags
+	return flags.registerFlags(&cobra.Command{
+		Use:   "operator NAME...",
+		Short: "Issue or renew operators/NAME.crt and .key",
+		Args:  cobra.MinimumNArgs(1),
+		RunE: func(_ *cobra.Command, names []string) error {
+			return c.issueCertificates(flags, certs.RoleOperator, convertToHolders(names))
+		},
+	}, 90*24*time.Hour)
+}
+
+func convertToHolders(names []string) (holders []directory.Instance) {
+	for _, name := range names {
+		holders = append(holders, directory.Instance{Name: name})
+	}
+	return holders
+}
+
+// issueCertificates writes a key pair for each holder. The host of a holder's admin address becomes
+// an alternative name, for HTTP clients that verify host names.
+func (c *cli) issueCertificates(flags issueFlags, role certs.Role, holders []directory.Instance) error {
+	authority, err := certs.LoadAuthority(flags.getAuthorityStem()+certExtension, flags.getAuthorityStem()+keyExtension)
+	if errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%w; run 'callkernel certs init' or pass --certs-dir", err)
+	} else if err != nil {
+		return err
+	}
+	var files []string
+	for _, holder := range holders {
+		adminHost, _, _ := net.SplitHostPort(holder.AdminAddress) // Empty without an admin address.
+		pair, err := authority.IssueKeyPair(certs.Identity{Role: role, Name: holder.Name}, flags.validity, adminHost)
+		if err != nil {
+			return err
+		}
+		stem := filepath.Join(flags.certsDirectory, string(role)+"s", holder.Name)
+		if err := writeKeyPair(pair, stem); err != nil {
+			return err
+		}
+		files = append(files, stem+certExtension)
+	}
+	return c.printCertificates(files...)
+}
+
+func writeKeyPair(pair certs.KeyPair, stem string) error {
+	if err := os.MkdirAll(filepath.Dir(stem), 0o755); err != nil {
+		return err
+	}
+	return pair.WriteFiles(stem+certExtension, stem+keyExtension)
+}
+
+func (c *cli) printCertificates(files ...string) error {
+	var infos []certificateInfo
+	for _, file := range files {
+		fileInfos, err := readCertificates(file)
+		if err != nil {
+			return err
+		}
+		infos = append(infos, fileInfos...)
+	}
+	err := c.printResult(infos, func(p *printer) {
+		p.printRow("FILE", "ROLE", "NAME", "HOSTS", "EXPIRES")
+		for _, info := range infos {
+			p.printRow(info.File, info.Role, info.Name, strings.Join(info.Hosts, ","), info.ExpiresAt.Format(time.RFC3339))
+		}
+	})
+	if index := slices.IndexFunc(infos, func(info certificateInfo) bool { return time.Now().After(info.ExpiresAt) }); index >= 0 {
+		return errors.Join(err, newExitError(exitUnhealthy, "certificate %s has expired", infos[index].File))
+	}
+	return err
+}
+
+func readCertificates(file string) (infos []certificateInfo, err error) {
+	content, err := os.ReadFile(file)
+	if err != nil {
+		return nil, err
+	}
+	for block, rest := pem.Decode(content); block != nil; block, rest = pem.Decode(rest) {
+		certificate, err := x509.ParseCertificate(block.Bytes)
+		if err != nil {
+			return nil, fmt.Errorf("the %q block of %s is not a certificate: %w", block.Type, file, err)
+		}
+		holder := certs.Identity{Role: "authority", Name: certificate.Subject.CommonName}
+		if !certificate.IsCA {
+			if holder, err = certs.GetIdentity(certificate); err != nil {
+				return nil, fmt.Errorf("%s: %w", file, err)
+			}
+		}
+		info := certificateInfo{File: file, Role: string(holder.Role), Name: holder.Name, Hosts: certificate.DNSNames, ExpiresAt: certificate.NotAfter}
+		for _, address := range certificate.IPAddresses {
+			info.Hosts = append(info.Hosts, address.String())
+		}
+		infos = append(infos, info)
+	}
+	if len(infos) == 0 {
+		return nil, fmt.Errorf("%s has no PEM certificate", file)
+	}
+	return infos, nil
+}

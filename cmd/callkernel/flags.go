@@ -1,0 +1,115 @@
+package main
+
+import (
+	"cmp"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/gulmarfreight/callkernel/internal/directory"
+)
+
+// cli holds the flags that all commands share, and their output streams.
+type cli struct {
+	stdout, stderr io.Writer
+
+	directoryFile string
+	instanceNames []string
+	serviceNames  []string
+	address       string
+	databasePath  string
+
+	caFile, certFile, keyFile string
+	isInsecure                bool
+
+	isJSON  bool
+	timeout time.Duration
+}
+
+func (c *cli) registerFlags(root *cobra.Command) {
+	flags := root.PersistentFlags()
+	flags.StringVarP(&c.directoryFile, "directory", "d", os.Getenv("CALLKERNEL_DIRECTORY"), "directory `FILE` (CALLKERNEL_DIRECTORY)")
+	flags.StringSliceVarP(&c.instanceNames, "instance", "i", nil, "use only the instances with these `NAMES`")
+	flags.StringSliceVarP(&c.serviceNames, "service", "s", nil, "use only the instances of the services with these `NAMES`")
+	flags.StringVar(&c.address, "address", "", "use the admin API at `HOST:PORT` instead of the directory")
+	flags.StringVar(&c.databasePath, "database", "", "use an instance's database `FILE` instead of the admin API")
+	flags.StringVar(&c.caFile, "ca", os.Getenv("CALLKERNEL_CA"), "certificate `FILE` of the authority (CALLKERNEL_CA)")
+	flags.StringVar(&c.certFile, "cert", os.Getenv("CALLKERNEL_CERT"), "client certificate `FILE` (CALLKERNEL_CERT)")
+	flags.StringVar(&c.keyFile, "key", os.Getenv("CALLKERNEL_KEY"), "private key `FILE`; default: --cert with the extension .key (CALLKERNEL_KEY)")
+	flags.BoolVar(&c.isInsecure, "insecure", false, "connect without TLS, to instances that set Config.Insecure")
+	flags.BoolVar(&c.isJSON, "json", false, "print JSON instead of tables")
+	flags.DurationVar(&c.timeout, "timeout", 5*time.Second, "timeout of each request to an instance")
+	root.MarkFlagsMutuallyExclusive("address", "database")
+	cobra.CheckErr(root.RegisterFlagCompletionFunc("instance", c.completeInstanceName))
+	cobra.CheckErr(root.RegisterFlagCompletionFunc("service", c.completeServiceName))
+}
+
+// getKeyFile returns --key or its default.
+func (c *cli) getKeyFile() string {
+	return cmp.Or(c.keyFile, strings.TrimSuffix(c.certFile, filepath.Ext(c.certFile))+keyExtension)
+}
+
+// loadDirectory reads --directory.
+func (c *cli) loadDirectory() (*directory.Snapshot, error) {
+	if c.directoryFile == "" {
+		return nil, newExitError(exitUsage, "no directory file: pass --directory or set CALLKERNEL_DIRECTORY")
+	}
+	return directory.Load(c.directoryFile)
+}
+
+// selectInstances returns the instances of --directory that --instance and --service select.
+func (c *cli) selectInstances() ([]directory.Instance, error) {
+	snapshot, err := c.loadDirectory()
+	if err != nil {
+		return nil, err
+	}
+	isSelected := make(map[string]bool)
+	for _, name := range c.instanceNames {
+		if _, isSelected[name] = snapshot.GetInstance(name); !isSelected[name] {
+			return nil, newExitError(exitUsage, "--instance %q is not in %s", name, c.directoryFile)
+		}
+	}
+	for _, service := range c.serviceNames {
+		names := snapshot.ListServiceNames(service)
+		if len(names) == 0 {
+			return nil, newExitError(exitUsage, "--service %q is not in %s", service, c.directoryFile)
+		}
+		for _, name := range names {
+			isSelected[name] = true
+		}
+	}
+	var selected []directory.Instance
+	for _, instance := range snapshot.ListInstances() {
+		// A flag with an empty value, as from an unset shell variable, is not nil and selects nothing.
+		if isSelected[instance.Name] || c.instanceNames == nil && c.serviceNames == nil {
+			selected = append(selected, instance)
+		}
+	}
+	if len(selected) == 0 {
+		return nil, newExitError(exitUsage, "--instance and --service select no instance of %s", c.directoryFile)
+	}
+	return selected, nil
+}
+
+func (c *cli) completeInstanceName(*cobra.Command, []string, string) ([]string, cobra.ShellCompDirective) {
+	return c.completeFromDirectory(func(instance directory.Instance) string { return instance.Name })
+}
+
+func (c *cli) completeServiceName(*cobra.Command, []string, string) ([]string, cobra.ShellCompDirective) {
+	return c.completeFromDirectory(func(instance directory.Instance) string { return instance.Service })
+}
+
+func (c *cli) completeFromDirectory(getName func(directory.Instance) string) (names []string, _ cobra.ShellCompDirective) {
+	if snapshot, err := c.loadDirectory(); err == nil {
+		for _, instance := range snapshot.ListInstances() {
+			names = append(names, getName(instance))
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names), cobra.ShellCompDirectiveNoFileComp
+}
