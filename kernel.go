@@ -11,6 +11,7 @@ import (
 
 // Kernel is one instance's inbox, outbox and database. Its methods are safe for concurrent use.
 type Kernel struct {
+	config      Config
 	engine      *engine.Engine
 	unsubscribe func()
 }
@@ -52,8 +53,11 @@ func Open(ctx context.Context, config Config) (*Kernel, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Kernel{engine: opened, unsubscribe: config.Directory.subscribe(opened.Wake)}, nil
+	return &Kernel{config: config, engine: opened, unsubscribe: config.Directory.subscribe(opened.Wake)}, nil
 }
+
+// Config returns the configuration that was passed to [Open].
+func (k *Kernel) Config() Config { return k.config }
 
 // Start begins to send, accept and run calls, and resumes those that were open at the last exit.
 // It returns the errors of invalid registrations. ctx bounds Start only.
