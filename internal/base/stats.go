@@ -84,6 +84,12 @@ type PeerStats struct {
 	CreditCallsUsed int `json:"credit_calls_used"`
 }
 
+// IsUnreachable reports whether calls or runs wait for a peer that has no connection. An idle peer
+// needs none.
+func (p PeerStats) IsUnreachable() bool {
+	return !p.Connected && p.LastError != "" && p.BoundCalls+p.BacklogCalls+p.OpenRuns > 0
+}
+
 const firstBucketBound = 250 * time.Microsecond
 
 // Histogram counts durations in buckets whose bounds double. The last bucket has no bound.
