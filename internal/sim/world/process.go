@@ -1,0 +1,134 @@
+package world
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+)
+
+// startTime is what a Clock without an offset reads at virtual time zero.
+var startTime = base.NewWallTime(time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC))
+
+// Clock is the wall clock of one machine. It outlives the machine's processes.
+type Clock struct {
+	// Offset is the clock's error. Changing it steps the clock.
+	Offset time.Duration
+}
+
+// Process is a group of tasks and alarms that are paused and killed together. It implements
+// base.Scheduler.
+type Process struct {
+	world  *World
+	name   string
+	clock  *Clock
+	ctx    context.Context
+	cancel context.CancelFunc
+
+	createdAt  time.Duration
+	resumeTime time.Duration
+	taskCount  int
+	// cancellableTasks wait with a channel whose closing must wake them.
+	cancellableTasks []*task
+	killHooks        []func()
+	exitHooks        []func()
+}
+
+// NewProcess returns a process without tasks that reads clock.
+func (w *World) NewProcess(name string, clock *Clock) *Process {
+	process := &Process{world: w, name: name, clock: clock, createdAt: w.elapsed}
+	process.ctx, process.cancel = context.WithCancel(context.Background())
+	w.processes = append(w.processes, process)
+	return process
+}
+
+// Name returns the name given to NewProcess.
+func (p *Process) Name() string { return p.name }
+
+// Context returns a context that ends when the process is killed.
+func (p *Process) Context() context.Context { return p.ctx }
+
+// IsAlive reports whether the process has not been killed.
+func (p *Process) IsAlive() bool { return p.ctx.Err() == nil }
+
+// Now implements base.Scheduler. The monotonic clock restarts with each process.
+func (p *Process) Now() base.Instant {
+	w := p.world
+	w.elapsed += w.options.ClockReadCost
+	return base.Instant{Wall: startTime.Add(w.elapsed + p.clock.Offset), Monotonic: time.Second + w.elapsed - p.createdAt}
+}
+
+// NewSignal implements base.Scheduler.
+func (p *Process) NewSignal() base.Signal { return &signal{world: p.world} }
+
+// AfterFunc implements base.Scheduler.
+func (p *Process) AfterFunc(delay time.Duration, callback func()) base.Alarm {
+	alarm := newEvent(p, callback)
+	alarm.Reset(delay)
+	return alarm
+}
+
+// WithTimeout returns a context that is cancelled after timeout in virtual time.
+func (p *Process) WithTimeout(parent context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancelCause(parent)
+	alarm := p.AfterFunc(timeout, func() { cancel(context.DeadlineExceeded) })
+	return ctx, func() {
+		alarm.Stop()
+		cancel(nil)
+	}
+}
+
+// Pause postpones all events of the process for duration, like SIGSTOP. Its clocks keep running.
+func (p *Process) Pause(duration time.Duration) {
+	p.resumeTime = max(p.resumeTime, p.world.elapsed+duration)
+}
+
+// OnKill registers a hook that detaches a resource from the process when it is killed.
+func (p *Process) OnKill(hook func()) { p.killHooks = append(p.killHooks, hook) }
+
+// OnExit registers a hook that runs once the process is killed and its last task has returned.
+func (p *Process) OnExit(hook func()) { p.exitHooks = append(p.exitHooks, hook) }
+
+// Kill ends the process's context and runs its kill hooks. Go cannot discard a goroutine, so the
+// tasks continue until they return; the hooks ensure that they have no further effect.
+func (p *Process) Kill() {
+	if !p.IsAlive() {
+		return
+	}
+	p.cancel()
+	p.resumeTime = 0
+	for _, hook := range p.killHooks {
+		hook()
+	}
+	p.wakeCancelledTasks()
+	p.exitIfUnwound()
+}
+
+func (p *Process) exitIfUnwound() {
+	if p.taskCount > 0 || p.IsAlive() {
+		return
+	}
+	p.world.processes = slices.DeleteFunc(p.world.processes, func(other *Process) bool { return other == p })
+	for _, hook := range p.exitHooks {
+		hook()
+	}
+	p.exitHooks = nil
+}
+
+func (p *Process) wakeCancelledTasks() {
+	for _, waiter := range p.cancellableTasks {
+		if isClosed(waiter.done) {
+			waiter.wake()
+		}
+	}
+}
+
+func isClosed(done <-chan struct{}) bool {
+	select {
+	case <-done:
+		return true
+	default:
+		return false
+	}
+}

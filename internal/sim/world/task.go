@@ -1,0 +1,148 @@
+package world
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"runtime/debug"
+	"time"
+)
+
+// task is a coroutine of a process.
+type task struct {
+	process *Process
+	// wakeup is the event that resumes the coroutine.
+	wakeup *event
+	yield  func(struct{}) bool
+	// done and cancellableIndex are valid while the task is in Process.cancellableTasks.
+	done             <-chan struct{}
+	cancellableIndex int
+}
+
+// Go implements base.Scheduler. A panic in function fails the world.
+func (p *Process) Go(function func()) {
+	created := &task{process: p}
+	// The coroutine always runs to its end, so it needs no stop.
+	resume, _ := iter.Pull(func(yield func(struct{}) bool) {
+		created.yield = yield
+		defer created.finish()
+		function()
+	})
+	created.wakeup = newEvent(p, func() {
+		p.world.currentTask = created
+		resume()
+		p.world.currentTask = nil
+	})
+	p.taskCount++
+	created.wake()
+}
+
+// exitSignal is the panic value of ExitTask.
+type exitSignal struct{}
+
+// ExitTask unwinds the calling task without failing the world. runtime.Goexit cannot do that,
+// because iter.Pull propagates it to the event loop.
+func ExitTask() { panic(exitSignal{}) }
+
+func (t *task) finish() {
+	if value := recover(); value != nil && value != (exitSignal{}) {
+		t.process.world.Fail(fmt.Errorf("panic in process %s: %v\n%s", t.process.name, value, debug.Stack()))
+	}
+	t.process.taskCount--
+	t.process.exitIfUnwound()
+}
+
+func (t *task) wake() {
+	if w := t.process.world; !t.wakeup.isPending() {
+		t.wakeup.Reset(w.options.WakeDelay.Draw(w.Random()))
+	}
+}
+
+// suspend returns after wake, or after done is closed. done may be nil.
+func (t *task) suspend(done <-chan struct{}) {
+	if done == nil {
+		t.yield(struct{}{})
+		return
+	}
+	p := t.process
+	t.done, t.cancellableIndex = done, len(p.cancellableTasks)
+	p.cancellableTasks = append(p.cancellableTasks, t)
+	t.yield(struct{}{})
+	lastIndex := len(p.cancellableTasks) - 1
+	moved := p.cancellableTasks[lastIndex]
+	p.cancellableTasks[t.cancellableIndex], moved.cancellableIndex = moved, t.cancellableIndex
+	p.cancellableTasks = p.cancellableTasks[:lastIndex]
+}
+
+func (w *World) getCurrentTask() *task {
+	if w.currentTask == nil {
+		panic("a blocking call was made outside a simulated task: in an alarm callback or a goroutine")
+	}
+	return w.currentTask
+}
+
+// Sleep suspends the calling task for duration.
+func (w *World) Sleep(duration time.Duration) {
+	sleeper := w.getCurrentTask()
+	sleeper.wakeup.Reset(duration)
+	sleeper.suspend(nil)
+}
+
+// SleepContext suspends the calling task for duration, or returns ctx.Err() when ctx ends first.
+func (w *World) SleepContext(ctx context.Context, duration time.Duration) error {
+	expired := &signal{world: w}
+	defer w.getCurrentTask().process.AfterFunc(duration, expired.Notify).Stop()
+	return expired.Wait(ctx)
+}
+
+// WaitClosed suspends the calling task until its own process or the controller closes done. A task
+// of the controller can wait for any process.
+func (w *World) WaitClosed(done <-chan struct{}) {
+	for !isClosed(done) {
+		w.getCurrentTask().suspend(done)
+	}
+}
+
+// WaitUntil suspends the calling task until isMet returns true or timeout has passed, and reports
+// which. The polling interval is an eighth of the time waited so far.
+func (w *World) WaitUntil(timeout time.Duration, isMet func() bool) bool {
+	for start := w.elapsed; !isMet(); {
+		waited := w.elapsed - start
+		if waited >= timeout {
+			return false
+		}
+		w.Sleep(min(max(waited/8, 20*time.Millisecond), timeout-waited))
+	}
+	return true
+}
+
+// signal implements base.Signal.
+type signal struct {
+	world      *World
+	isNotified bool
+	waiter     *task
+}
+
+func (s *signal) Notify() {
+	s.isNotified = true
+	if s.waiter != nil {
+		s.waiter.wake()
+	}
+}
+
+func (s *signal) Wait(ctx context.Context) error {
+	if s.waiter != nil {
+		panic("Signal.Wait was called by a second waiter")
+	}
+	for !s.isNotified && ctx.Err() == nil {
+		s.waiter = s.world.getCurrentTask()
+		s.waiter.suspend(ctx.Done())
+		s.waiter = nil
+	}
+	// Like a select statement, Wait chooses at random when both cases are ready.
+	if err := ctx.Err(); err != nil && (!s.isNotified || s.world.Random().IntN(2) == 0) {
+		return err
+	}
+	s.isNotified = false
+	return nil
+}

@@ -1,0 +1,158 @@
+// Package world is a discrete-event scheduler with virtual time. Its processes implement
+// base.Scheduler and run their tasks as coroutines, one at a time, so the seed alone determines
+// every interleaving.
+package world
+
+import (
+	"container/heap"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+// unwindTimeout is the virtual time in which Close expects every task to return.
+const unwindTimeout = 24 * time.Hour
+
+// Options configures a World.
+type Options struct {
+	// Random is the source of every choice.
+	Random *rand.Rand
+	// WakeDelay is the time from a task's wakeup to its execution. Its spread reorders tasks.
+	WakeDelay Latency
+	// ClockReadCost is the time that each Process.Now takes, which lets time pass inside a batch.
+	ClockReadCost time.Duration
+	// WatchdogTimeout is the real time for which one event may run. Default: 30 seconds.
+	WatchdogTimeout time.Duration
+	// Trace receives the output of Tracef. Setting it does not change the run.
+	Trace func(TraceEntry)
+}
+
+// World holds the virtual time, the pending events and the processes. It is not safe for concurrent
+// use: during Run, only its own tasks and callbacks may call it.
+type World struct {
+	options Options
+	elapsed time.Duration
+	events  eventQueue
+	// lastSequence orders the events that have the same due time.
+	lastSequence uint64
+	// eventCount is atomic because the watchdog reads it.
+	eventCount atomic.Uint64
+	digest     *xxhash.Digest
+
+	controller *Process
+	// processes lists those that are alive or still have tasks, in order of creation.
+	processes   []*Process
+	currentTask *task
+	failure     error
+	// isStalled says that the watchdog has abandoned an event, which may still be running.
+	isStalled atomic.Bool
+}
+
+// New returns a world at virtual time zero.
+func New(options Options) *World {
+	w := &World{options: options, digest: xxhash.New()}
+	w.controller = w.NewProcess("controller", new(Clock))
+	return w
+}
+
+// Random returns the seeded generator.
+func (w *World) Random() *rand.Rand { return w.options.Random }
+
+// Elapsed returns the virtual time since the start.
+func (w *World) Elapsed() time.Duration { return w.elapsed }
+
+// Controller returns the process that runs scenarios and faults. It lives until Close.
+func (w *World) Controller() *Process { return w.controller }
+
+// Fail ends Run with err after the current event. Only the first failure is kept.
+func (w *World) Fail(err error) {
+	if w.failure == nil {
+		w.failure = err
+	}
+}
+
+// Run starts main as a task of the controller, and executes events until main returns or the
+// world fails.
+func (w *World) Run(main func()) error {
+	hasReturned := false
+	w.controller.Go(func() {
+		main()
+		hasReturned = true
+	})
+	return w.runWithWatchdog(func() bool { return hasReturned })
+}
+
+// Close kills every process and lets its tasks return. A task that does not is reported as a leak.
+func (w *World) Close() error {
+	if w.isStalled.Load() {
+		return nil
+	}
+	w.failure = nil
+	for _, process := range slices.Clone(w.processes) {
+		process.Kill()
+	}
+	deadline := w.elapsed + unwindTimeout
+	err := w.runWithWatchdog(func() bool { return len(w.processes) == 0 || len(w.events) == 0 || w.elapsed > deadline })
+	if err == nil && len(w.processes) > 0 {
+		leaked := w.processes[0]
+		err = fmt.Errorf("%d tasks of process %s did not return after it was killed", leaked.taskCount, leaked.name)
+	}
+	return err
+}
+
+func (w *World) runEvents(isFinished func() bool) error {
+	for !w.isStalled.Load() && w.failure == nil && !isFinished() {
+		if len(w.events) == 0 {
+			return errors.New("deadlock: every task waits and no event is pending")
+		}
+		next := w.events[0]
+		if resumeTime := next.process.resumeTime; next.due < resumeTime {
+			// The event keeps its sequence, so the frames of a connection stay in order.
+			next.due = resumeTime
+			heap.Fix(&w.events, 0)
+			continue
+		}
+		heap.Pop(&w.events)
+		w.elapsed = max(w.elapsed, next.due)
+		w.eventCount.Add(1)
+		w.hashEvent(next)
+		next.callback()
+		w.wakeCancelledTasks(next.process)
+	}
+	return w.failure
+}
+
+// wakeCancelledTasks polls the contexts that an event of process can have ended. Polling is the only
+// deterministic option, because context.AfterFunc starts a goroutine. Processes share contexts with
+// the controller alone, which keeps the cost independent of their number.
+func (w *World) wakeCancelledTasks(process *Process) {
+	if process != w.controller {
+		process.wakeCancelledTasks()
+		w.controller.wakeCancelledTasks()
+		return
+	}
+	for _, other := range w.processes {
+		other.wakeCancelledTasks()
+	}
+}
+
+func (w *World) hashEvent(executed *event) {
+	var encoded [16]byte
+	binary.LittleEndian.PutUint64(encoded[:], uint64(w.elapsed))
+	binary.LittleEndian.PutUint64(encoded[8:], executed.sequence)
+	w.HashBytes(encoded[:])
+}
+
+// HashBytes adds data to the trace hash.
+func (w *World) HashBytes(data []byte) {
+	_, _ = w.digest.Write(data) // A Digest never fails.
+}
+
+// TraceHash returns a digest of the time and order of all events, and of the input of HashBytes.
+func (w *World) TraceHash() uint64 { return w.digest.Sum64() }
