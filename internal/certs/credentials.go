@@ -82,7 +82,7 @@ func (c *Credentials) NewClientConfig(instanceName string) *tls.Config {
 		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
 			return &c.reloadSet().certificate, nil
 		},
-		InsecureSkipVerify: true, //nolint:gosec // VerifyConnection checks the chain, and the identity instead of a host name.
+		InsecureSkipVerify: true, // VerifyConnection checks the chain, and the identity instead of a host name.
 		VerifyConnection: func(state tls.ConnectionState) error {
 			identity, err := verifyChain(state.PeerCertificates, c.reloadSet().roots, x509.ExtKeyUsageServerAuth)
 			if err != nil {

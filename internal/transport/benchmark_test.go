@@ -66,7 +66,8 @@ func BenchmarkThousandPeers(b *testing.B) {
 				conn.Send(newFrame(300))
 				server.receiveFrame(b)
 				openCount++
-			case <-client.dialErrors:
+			case err := <-client.dialErrors:
+				b.Log(err)
 				client.Dial("server", server.address)
 				failureCount++
 			}

@@ -86,7 +86,7 @@ func (c *connection) startTLS(newEndpoint func(net.Conn, *tls.Config) *tls.Conn,
 	config.DynamicRecordSizingDisabled = true
 	endpoint := newEndpoint(c.socket, config)
 	c.reader, c.writer = endpoint, endpoint
-	err := endpoint.Handshake() //nolint:noctx // The socket has a deadline, and closes with the network.
+	err := endpoint.Handshake()
 	if headerErr, ok := errors.AsType[tls.RecordHeaderError](err); ok {
 		if strings.HasPrefix(preamble, string(headerErr.RecordHeader[:])) {
 			return errPeerInsecure

@@ -46,7 +46,7 @@ type network struct {
 	handshakes *handshakeLimiter
 
 	// lifetime ends with Close, which closes every socket.
-	lifetime    context.Context //nolint:containedctx // It is the lifetime of the network, not of a request.
+	lifetime    context.Context
 	endLifetime context.CancelFunc
 	tasks       sync.WaitGroup
 

@@ -22,7 +22,7 @@ const lingerTimeout = 2 * time.Second
 var bufferPool = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
 func acquireBuffer() *bytes.Buffer {
-	return bufferPool.Get().(*bytes.Buffer) //nolint:forcetypeassert // The pool holds one type.
+	return bufferPool.Get().(*bytes.Buffer)
 }
 
 func releaseBuffer(buffer *bytes.Buffer) {
@@ -65,7 +65,7 @@ func closeOnCancel(ctx context.Context, closer io.Closer) (closeNow func()) {
 
 // newSocket takes ownership of a TCP connection, and closes it when ctx ends.
 func newSocket(ctx context.Context, conn net.Conn, limiter *handshakeLimiter) (*socket, error) {
-	tcpConn := conn.(*net.TCPConn) //nolint:forcetypeassert // The network is always "tcp".
+	tcpConn := conn.(*net.TCPConn)
 	raw, err := tcpConn.SyscallConn()
 	if err != nil {
 		return nil, errors.Join(err, conn.Close())

@@ -34,7 +34,14 @@ var (
 		{regexp.MustCompile(`found seq$`), `found a list`},
 		{regexp.MustCompile(`found map$`), `found a mapping`},
 		{regexp.MustCompile(`^(mapping values|found character)`), `line 1: $1`}, // It omits line 1 of a syntax error.
-		{regexp.MustCompile(`found character that cannot start any token`), `a tab in the indentation, or a value that needs quotes`},
+		{
+			regexp.MustCompile(`found character that cannot start any token`),
+			`a tab in the indentation, or unquoted text that starts with @, % or a backtick`,
+		},
+		{
+			regexp.MustCompile(`mapping values are not allowed in this context`),
+			`unexpected colon; check the indentation, and that a plain space follows each key here and on the previous line`,
+		},
 	}
 )
 

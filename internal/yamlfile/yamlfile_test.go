@@ -44,8 +44,8 @@ func TestErrorsNameLineAndCause(t *testing.T) {
 		"timeout: 5":              ":1: expected a duration such as 250ms or 10s, found int `5`",
 		"items:\n  name: a":       ":2: expected a list, found a mapping",
 		"- count: 1":              `:1: expected a mapping ("key: value"), found a list`,
-		"items:\n\t- name: a":     ":2: a tab in the indentation, or a value that needs quotes",
-		"count: 1: 2":             ":1: mapping values are not allowed in this context",
+		"items:\n\t- name: a":     ":2: a tab in the indentation, or unquoted text that starts with @, % or a backtick",
+		"count: 1: 2":             ":1: unexpected colon; check the indentation, and that a plain space follows each key here and on the previous line",
 
 		strings.Repeat("#", maxFileBytes+1): ": the file exceeds the limit of 16777216 bytes",
 	} {
