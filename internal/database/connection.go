@@ -11,15 +11,6 @@ import (
 // busyTimeout bounds the wait for a lock that another connection holds, such as an SQLite shell.
 const busyTimeout = 2 * time.Second
 
-// Row is the current row of a query. It is valid only during the scan function.
-type Row = sqlite.Row
-
-// Querier runs the kernel's reads.
-type Querier interface {
-	// Query calls scan for each row, until scan fails. Each of args is an int64, string, []byte or nil.
-	Query(query string, scan func(Row) error, args ...any) error
-}
-
 // connection is an SQLite connection with one statement cache per privilege, so that an
 // application never obtains a statement that was compiled without its guard.
 type connection struct {
@@ -58,7 +49,7 @@ func (c *connection) exec(query string) error {
 // queryValue returns the first column of the last row of query.
 func queryValue[T int64 | string](conn *connection, query string) (value T, err error) {
 	err = conn.kernelScripts.query(context.Background(), query, func(row Row) error {
-		value, _ = row.Value(0).(T)
+		value, _ = row.statement.GetValue(0).(T)
 		return nil
 	}, nil)
 	return value, err

@@ -153,9 +153,7 @@ func (db *DB) closeWriter() error {
 // View runs fn on a read-only snapshot of the committed state. With Options.VFS it uses the writer's
 // connection, and must be called between transactions.
 func (db *DB) View(ctx context.Context, fn func(*Tx) error) error {
-	read := func(conn *connection) error {
-		return (&Tx{conn: conn, scripts: conn.viewScripts}).run(fn)
-	}
+	read := func(conn *connection) error { return newViewTx(ctx, conn).run(fn) }
 	switch {
 	case ctx.Err() != nil:
 		return ctx.Err()

@@ -35,33 +35,12 @@ func OpenReader(path string) (*Reader, error) {
 // Close releases the files. A running Read keeps its snapshot.
 func (r *Reader) Close() error { return classifyError(r.pool.close()) }
 
-// Read calls read with a Querier on one snapshot, for use by one goroutine until read returns. Its
+// Read calls read with a Querier on one snapshot, which is valid until read returns. Its
 // queries fail with ctx.Err() when ctx ends.
 func (r *Reader) Read(ctx context.Context, read func(Querier) error) error {
 	return r.pool.runInSnapshot(ctx, func(conn *connection) error {
-		querier := &snapshotQuerier{ctx: ctx, conn: conn}
-		defer func() { querier.conn = nil }()
-		return read(querier)
+		return newViewTx(ctx, conn).run(func(tx *Tx) error { return read(tx) })
 	})
-}
-
-type snapshotQuerier struct {
-	ctx  context.Context
-	conn *connection
-}
-
-func (q *snapshotQuerier) Query(query string, scan func(Row) error, args ...any) error {
-	if q.conn == nil {
-		return errTxEnded
-	}
-	if err := q.ctx.Err(); err != nil {
-		return err
-	}
-	err := q.conn.kernelScripts.query(q.ctx, query, scan, args)
-	if sqlite.GetClass(err) != sqlite.ClassOther {
-		return classifyError(err)
-	}
-	return err
 }
 
 // Backup writes one snapshot to the new file destination and syncs it. A partial copy never has

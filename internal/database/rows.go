@@ -73,9 +73,8 @@ func (r *rows) Next(values []driver.Value) error {
 		return io.EOF
 	}
 	r.isConsumed = true
-	row := r.statement.GetRow()
 	for index := range values {
-		values[index] = row.Value(index)
+		values[index] = r.statement.GetValue(index)
 		if text, ok := values[index].(string); ok && isTimeType(r.declaredTypes[index]) {
 			values[index] = parseTime(text)
 		}

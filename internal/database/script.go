@@ -34,7 +34,8 @@ type script struct {
 	// tail is the text that is not prepared yet.
 	tail string
 	// argumentCount is the number of arguments that statements take.
-	argumentCount int
+	argumentCount   int
+	namedParameters []parameter
 
 	isCached, isInUse, wasReused bool
 }
@@ -80,10 +81,7 @@ func (s *script) prepareNext() error {
 	if s.tail = tail; blankPattern.MatchString(tail) {
 		s.tail = ""
 	}
-	parameters := parseParameters(prepared.GetParameterNames(), s.argumentCount)
-	for _, parameter := range parameters {
-		s.argumentCount = max(s.argumentCount, parameter.argumentIndex+1)
-	}
+	parameters := s.assignArguments(prepared.GetParameterNames())
 	s.statements = append(s.statements, statement{Statement: prepared, parameters: parameters})
 	return nil
 }
@@ -115,7 +113,7 @@ func scanRows(ctx context.Context, prepared *sqlite.Statement, scan func(Row) er
 		if hasRow, err := prepared.StepContext(ctx); !hasRow {
 			return err
 		}
-		if err := scan(prepared.GetRow()); err != nil {
+		if err := scan(Row{statement: prepared}); err != nil {
 			return err
 		}
 	}

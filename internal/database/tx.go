@@ -12,6 +12,8 @@ const inlineArgumentCount = 16
 // Tx is one application function's access to the database. It is safe for concurrent use. Once the
 // function has returned, the Tx and every Stmt and Rows that came from it only return errors.
 type Tx struct {
+	// ctx interrupts Query. The other methods take their own context.
+	ctx     context.Context
 	conn    *connection
 	scripts *scriptCache
 	// db is nil in a View.
@@ -26,8 +28,12 @@ type Tx struct {
 	hasStatements     bool
 	hasEnded          bool
 
-	// isLockedByKernel belongs to the caller of DB's methods.
-	isLockedByKernel bool
+	// kernelQueries counts the calls of Query, which release mutex while they scan.
+	kernelQueries sync.WaitGroup
+}
+
+func newViewTx(ctx context.Context, conn *connection) *Tx {
+	return &Tx{ctx: ctx, conn: conn, scripts: conn.viewScripts}
 }
 
 // ExecContext runs one or more statements. ctx never interrupts a write that has started.
@@ -78,6 +84,7 @@ func (tx *Tx) run(fn func(*Tx) error) (err error) {
 // end waits for a running statement and closes open rows, which can complete a write and fail.
 func (tx *Tx) end() (err error) {
 	tx.mutex.Lock()
+	defer tx.kernelQueries.Wait()
 	defer tx.mutex.Unlock()
 	tx.hasEnded = true
 	if tx.adapter != nil && tx.pendingQueryCount == 0 {
@@ -150,22 +157,6 @@ func (tx *Tx) checkErrorLocked(err error) error {
 		return err
 	}
 	return tx.db.checkApplicationError(err)
-}
-
-// lockForKernel keeps the function's other goroutines off the connection during a kernel statement.
-// It returns false if an enclosing kernel statement holds the lock.
-func (tx *Tx) lockForKernel() bool {
-	if tx.isLockedByKernel {
-		return false
-	}
-	tx.mutex.Lock()
-	tx.isLockedByKernel = true
-	return true
-}
-
-func (tx *Tx) unlockForKernel() {
-	tx.isLockedByKernel = false
-	tx.mutex.Unlock()
 }
 
 // polledContext hides Done, for which database/sql would start a goroutine per query. Statements

@@ -32,24 +32,28 @@ type parameter struct {
 	argumentIndex int
 }
 
-// parseParameters maps "?N" and "$N" to argument N, and the others to consecutive arguments from
-// firstIndex.
-func parseParameters(names []string, firstIndex int) []parameter {
+// assignArguments numbers the parameters of a script's next statement, as SQLite does within one
+// statement: "?N" and "$N" take argument N, a repeated name takes the same argument again, and any
+// other parameter takes the argument after the highest so far.
+func (s *script) assignArguments(names []string) []parameter {
+	// SQLite reports the unused numbers below a "?N" as unnamed parameters.
+	hasNumbers := slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, "?") })
 	parameters := make([]parameter, len(names))
-	// SQLite reports the unused numbers below a "?N" as unnamed parameters, which take no new argument.
-	if slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, "?") }) {
-		firstIndex = 0
-	}
 	for index, name := range names {
-		parameters[index].argumentIndex = firstIndex + index
-		if name == "" {
-			continue
+		assigned := parameter{name: name[min(1, len(name)):], argumentIndex: s.argumentCount}
+		earlierIndex := slices.IndexFunc(s.namedParameters, func(earlier parameter) bool { return earlier.name == assigned.name })
+		switch number, _ := strconv.Atoi(assigned.name); {
+		case number > 0:
+			assigned = parameter{argumentIndex: number - 1}
+		case earlierIndex >= 0:
+			assigned = s.namedParameters[earlierIndex]
+		case name != "":
+			s.namedParameters = append(s.namedParameters, assigned)
+		case hasNumbers:
+			assigned.argumentIndex = index
 		}
-		if number, err := strconv.Atoi(name[1:]); err == nil && number > 0 {
-			parameters[index].argumentIndex = number - 1
-		} else {
-			parameters[index].name = name[1:]
-		}
+		parameters[index] = assigned
+		s.argumentCount = max(s.argumentCount, assigned.argumentIndex+1)
 	}
 	return parameters
 }

@@ -11,25 +11,14 @@ import (
 // RunFunction they belong to the function's savepoint. Each of args is an int64, string, []byte or
 // nil; a nil slice is NULL.
 func (db *DB) Exec(query string, args ...any) error {
-	if tx := db.function; tx != nil && tx.lockForKernel() {
-		defer tx.unlockForKernel()
+	if tx := db.function; tx != nil {
+		tx.mutex.Lock()
+		defer tx.mutex.Unlock()
 	}
 	if err := db.beginWrite(); err != nil {
 		return err
 	}
 	return db.recordFailure(db.writer.kernelScripts.exec(context.Background(), query, args))
-}
-
-// Query implements Querier on the writer, so it sees uncommitted changes. It begins no transaction.
-// scan may call Exec and Query.
-func (db *DB) Query(query string, scan func(Row) error, args ...any) error {
-	if tx := db.function; tx != nil && tx.lockForKernel() {
-		defer tx.unlockForKernel()
-	}
-	if db.err != nil {
-		return db.err
-	}
-	return db.recordFailure(db.writer.kernelScripts.query(context.Background(), query, scan, args))
 }
 
 // InTransaction reports whether a write transaction awaits Commit or Rollback.
@@ -88,7 +77,7 @@ func (db *DB) RunFunction(fn func(*Tx) error) (err error) {
 	if db.err != nil {
 		return db.err
 	}
-	db.function = &Tx{conn: db.writer, scripts: db.writer.updateScripts, db: db}
+	db.function = &Tx{ctx: context.Background(), conn: db.writer, scripts: db.writer.updateScripts, db: db}
 	isSuccessful := false // It stays false if fn panics or exits its goroutine.
 	defer func() {
 		db.function = nil

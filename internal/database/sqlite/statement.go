@@ -135,20 +135,3 @@ func (s *Statement) Reset() (err error) {
 	}
 	return err
 }
-
-// GetColumnNames returns the names of the result columns.
-func (s *Statement) GetColumnNames() []string {
-	names := make([]string, sqlite3.Xsqlite3_column_count(s.conn.tls, s.handle))
-	for index := range names {
-		names[index] = libc.GoString(sqlite3.Xsqlite3_column_name(s.conn.tls, s.handle, int32(index)))
-	}
-	return names
-}
-
-// GetDeclaredType returns a result column's type as its table declares it, or "" for an expression.
-func (s *Statement) GetDeclaredType(index int) string {
-	return libc.GoString(sqlite3.Xsqlite3_column_decltype(s.conn.tls, s.handle, int32(index)))
-}
-
-// GetRow returns the current row, which is valid until the next Step or Reset.
-func (s *Statement) GetRow() Row { return Row{tls: s.conn.tls, handle: s.handle} }

@@ -1,0 +1,126 @@
+package database
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	sqlite3 "modernc.org/sqlite/lib"
+
+	"github.com/gulmarfreight/callkernel/internal/database/sqlite"
+)
+
+const (
+	testCheckpointPages = 20
+	testWALLimitBytes   = int64(walLimitFactor * testCheckpointPages * 4096)
+)
+
+// repeatConcurrently calls action in a loop on goroutineCount goroutines until the test ends.
+func repeatConcurrently(t *testing.T, goroutineCount int, action func()) {
+	t.Helper()
+	var goroutines sync.WaitGroup
+	t.Cleanup(goroutines.Wait)
+	for range goroutineCount {
+		goroutines.Go(func() {
+			for t.Context().Err() == nil {
+				action()
+			}
+		})
+	}
+}
+
+func TestWALStaysBoundedUnderOverlappingViews(t *testing.T) {
+	db := openTestDB(t, Options{CheckpointPages: testCheckpointPages})
+	// Each View lasts until another has started, or until it is clear that none can.
+	handoff := make(chan struct{})
+	repeatConcurrently(t, 2, func() {
+		assert.NoError(t, db.View(context.WithoutCancel(t.Context()), func(*Tx) error {
+			time.Sleep(2 * readerWaitTimeout)
+			select {
+			case handoff <- struct{}{}:
+			default:
+			}
+			select {
+			case <-handoff:
+			case <-time.After(4 * readerWaitTimeout):
+			}
+			return nil
+		}))
+	})
+	for range 200 {
+		commitStatement(t, db, insertLargeItem)
+		// The bound must not depend on how fast this machine commits while the Views end.
+		for db.readers.isPausedWithSnapshots() {
+			time.Sleep(time.Millisecond)
+		}
+		require.Less(t, db.GetStats().WALBytes, 12*testWALLimitBytes)
+	}
+	require.Positive(t, db.GetStats().BlockedCheckpoints)
+}
+
+func (p *readerPool) isPausedWithSnapshots() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.resumed != nil && p.activeCount > 0
+}
+
+func TestWALShrinksAfterLongReader(t *testing.T) {
+	db := openTestDB(t, Options{CheckpointPages: testCheckpointPages})
+	require.NoError(t, db.View(t.Context(), func(tx *Tx) error {
+		for range 60 {
+			commitStatement(t, db, insertLargeItem)
+		}
+		require.Zero(t, countItems(t, tx))
+		return nil
+	}))
+	blocked := db.GetStats()
+	require.Greater(t, blocked.WALBytes, 4*testWALLimitBytes)
+	require.Positive(t, blocked.BlockedCheckpoints)
+	require.Zero(t, blocked.Checkpoints)
+
+	for range 12 {
+		commitStatement(t, db, insertLargeItem)
+	}
+	require.LessOrEqual(t, db.GetStats().WALBytes, testWALLimitBytes)
+}
+
+func TestConcurrentCheckpointsLoseNoCommit(t *testing.T) {
+	require.GreaterOrEqual(t, sqlite3.SQLITE_VERSION_NUMBER, 3_051_003, "older versions race a WAL restart with a checkpoint")
+	path := newTestPath(t)
+	db := openTestDB(t, Options{Path: path, CheckpointPages: testCheckpointPages})
+	other, err := openConnection(path, "", sqlite.ReadWrite)
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, other.close()) })
+	repeatConcurrently(t, 1, func() { assert.NoError(t, other.exec("PRAGMA wal_checkpoint")) })
+	const commitCount = 300
+	for range commitCount {
+		commitStatement(t, db, insertLargeItem)
+	}
+	require.NoError(t, db.View(t.Context(), func(tx *Tx) error {
+		var report string
+		require.NoError(t, tx.QueryRowContext(t.Context(), "PRAGMA integrity_check").Scan(&report))
+		require.Equal(t, "ok", report)
+		require.Equal(t, commitCount, countItems(t, tx))
+		return nil
+	}))
+}
+
+func TestStatsMatchDisk(t *testing.T) {
+	disk := newFaultDisk(t)
+	disk.options.CheckpointPages = 1
+	db := openTestDB(t, disk.options)
+	diskSyncCount, initial := disk.syncCount, db.GetStats()
+	commitStatement(t, db, insertLargeItem)
+	commitStatement(t, db, "DELETE FROM items")
+	databaseBytes := int64(len(disk.files["test.db"].cached))
+	require.Equal(t, Stats{
+		DatabaseBytes: databaseBytes,
+		FreeBytes:     databaseBytes - initial.DatabaseBytes,
+		WALBytes:      int64(len(disk.files["test.db-wal"].cached)),
+		Syncs:         initial.Syncs + uint64(disk.syncCount-diskSyncCount),
+		Checkpoints:   initial.Checkpoints + 2,
+	}, db.GetStats())
+}
