@@ -14,7 +14,7 @@ type Options struct {
 	IsLocal func(instance string) bool
 	// InProgress says that the run has not drained, so hooks and timers may still be pending.
 	InProgress bool
-	// PartialRunStates says that some runs have no KindRunEnded event. It cannot be combined with
+	// PartialRunStates says that some runs have no KindRunEnded event. Like Losses, it cannot be combined with
 	// IsLocal.
 	PartialRunStates bool
 	// SteppedClocks lists the instances whose wall clock was stepped.

@@ -1,0 +1,98 @@
+package checker
+
+import (
+	"errors"
+	"runtime"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+)
+
+// maxWorkerCount bounds the number of partitions that are in memory at once.
+const maxWorkerCount = 4
+
+// Checker is the Recorder that collects a whole history. It is safe for concurrent use.
+type Checker struct {
+	mutex        sync.Mutex
+	partitions   partitionSet
+	encodedEvent []byte
+	err          error
+}
+
+// New returns a Checker that keeps a large history in a temporary file in spillDirectory, or all of
+// it in memory if spillDirectory is empty.
+func New(spillDirectory string) *Checker {
+	return &Checker{partitions: newPartitionSet(spillDirectory)}
+}
+
+// Record adds event to the group of each subject whose rules need it.
+func (c *Checker) Record(event Event) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.encodedEvent = AppendEvent(c.encodedEvent[:0], &event)
+	isChild := !event.Parent.IsZero()
+	provesCommit := event.Kind == KindCommitted || event.Kind == KindCallRow || event.Kind == KindResultRow
+	if !event.CallID.IsZero() {
+		c.addToGroup(subjectCall, event.CallID)
+	}
+	if isChild && (event.Kind == KindResultRow || event.Kind == KindCompensationRow) {
+		c.addToGroup(subjectCall, event.Parent)
+	}
+	if event.CallID.IsZero() || provesCommit && (isChild || event.HasFlag(FlagIdempotent)) {
+		c.addToGroup(subjectToken, base.CallID{Epoch: base.Epoch(event.Token)})
+	}
+	if event.OrderingKey != 0 && (event.Kind == KindResultRow || event.Kind == KindEffectRow) {
+		c.addToGroup(subjectOrderingKey, base.CallID{Epoch: base.Epoch(event.OrderingKey)})
+	}
+}
+
+func (c *Checker) addToGroup(kind subjectKind, id base.CallID) {
+	if c.err == nil {
+		c.err = c.partitions.addEvent(subject{id, kind}, c.encodedEvent)
+	}
+}
+
+// Check applies every rule to the events recorded so far. An error means that the check could not
+// be made; violations are in the summary, which [Merge] turns into a report.
+func (c *Checker) Check(options Options) (Summary, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.err != nil {
+		return Summary{}, c.err
+	}
+	if options.IsLocal != nil && (options.PartialRunStates || len(options.Losses) > 0) {
+		return Summary{}, errors.New("Options.IsLocal cannot be combined with PartialRunStates or Losses")
+	}
+	if visitCall := options.VisitCall; visitCall != nil {
+		var visitMutex sync.Mutex
+		options.VisitCall = func(call Call) {
+			visitMutex.Lock()
+			defer visitMutex.Unlock()
+			visitCall(call)
+		}
+	}
+	partitionCount := len(c.partitions.partitions)
+	evaluators := make([]evaluator, min(partitionCount, maxWorkerCount, runtime.GOMAXPROCS(0)))
+	var workers errgroup.Group
+	for workerIndex := range evaluators {
+		evaluators[workerIndex].options = options
+		workers.Go(func() (err error) {
+			var reader groupReader
+			for index := workerIndex; index < partitionCount && err == nil; index += len(evaluators) {
+				err = reader.visitGroups(&c.partitions, index, evaluators[workerIndex].checkGroup)
+			}
+			return err
+		})
+	}
+	err := workers.Wait()
+	var summary Summary
+	for index := range evaluators {
+		summary.addSummary(&evaluators[index].summary)
+	}
+	return summary, err
+}
+
+// Close releases the temporary file.
+func (c *Checker) Close() error { return c.partitions.close() }

@@ -1,0 +1,108 @@
+package checker
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+)
+
+// side is the caller or the callee. The values are the weights of their claims in a sketch.
+type side int64
+
+const (
+	callerSide side = 1
+	calleeSide side = -1
+)
+
+// claim is what one side says about the end of a call. The only rule that spans two instances is
+// that each claim has an equal claim on the other side.
+type claim struct {
+	callID base.CallID
+	state  base.State
+	// fingerprint covers the callee's name and, for a done call, the request and the response.
+	fingerprint uint64
+}
+
+// isRejection reports whether code says that the call never started, in which case the callee
+// keeps no final state.
+func isRejection(code base.Code) bool {
+	return code == base.CodeUnknownMethod || code == base.CodeWrongShard || code == base.CodePermissionDenied || code == base.CodeDraining
+}
+
+func (e *evaluator) buildClaim(callee string, state base.State, digest uint64) claim {
+	if e.isAffectedByLoss {
+		return claim{callID: e.subject.id, state: state} // An operator's resolution has only a state.
+	}
+	return claim{e.subject.id, state, HashWords(xxhash.Sum64String(callee), digest)}
+}
+
+// findCalleeClaim returns the claim of the call's callee and the event behind it, or nil.
+// checkEffects and checkRuns report any further event that contradicts it.
+func (e *evaluator) findCalleeClaim() (claim, *Event) {
+	if effect := e.findEvent(KindEffectRow); effect != nil {
+		return e.buildClaim(effect.Instance, base.StateDone, effect.Digest), effect
+	}
+	if run := e.findEvent(KindRunEnded); run != nil && run.State != base.StateDone && !isRejection(run.Code) {
+		return e.buildClaim(run.Instance, run.State, 0), run
+	}
+	return claim{}, nil
+}
+
+func (e *evaluator) checkAgreement(commit, final *Event) {
+	var callerClaim claim
+	if final.State == base.StateDone || final.Peer != "" && !isRejection(final.Code) {
+		callerClaim = e.buildClaim(final.Peer, final.State, final.Digest)
+	}
+	calleeClaim, calleeEvent := e.findCalleeClaim()
+	e.countCheck(G2, final.State != 0)
+	isUnfinished := commit != nil && final.State == 0
+	// The result of a call to the caller's own instance is never seen on the network.
+	mayLackRunState := e.options.PartialRunStates || e.isAffectedByLoss || final.Peer == final.Instance
+	if callerClaim == calleeClaim || isUnfinished || calleeEvent == nil && final.State != base.StateDone && mayLackRunState {
+		return
+	}
+	var unmatched []sidedClaim
+	if callerClaim.state != 0 {
+		unmatched = e.routeClaim(unmatched, sidedClaim{callerClaim, callerSide}, final.Peer)
+	}
+	if calleeEvent != nil {
+		unmatched = e.routeClaim(unmatched, sidedClaim{calleeClaim, calleeSide}, calleeEvent.Peer)
+	}
+	if len(unmatched) > 0 {
+		property, message := describeDisagreement(unmatched)
+		e.reportViolation(property, "%s", message)
+	}
+}
+
+type sidedClaim struct {
+	claim
+	side side
+}
+
+// routeClaim defers a claim to Merge if peer is on another machine, or else appends it to unmatched.
+func (e *evaluator) routeClaim(unmatched []sidedClaim, candidate sidedClaim, peer string) []sidedClaim {
+	if e.options.IsLocal == nil || e.options.IsLocal(peer) {
+		return append(unmatched, candidate)
+	}
+	e.summary.RemoteClaims.addClaim(candidate)
+	return unmatched
+}
+
+// describeDisagreement explains the claims on one call that the other side does not match.
+func describeDisagreement(unmatched []sidedClaim) (Property, string) {
+	descriptions := map[side]string{callerSide: "no such call", calleeSide: "no effect and no final state"}
+	for _, entry := range unmatched {
+		descriptions[entry.side] = "state " + entry.state.String()
+	}
+	if descriptions[callerSide] == descriptions[calleeSide] {
+		return G2, "both sides have " + descriptions[callerSide] + ", but differ in the callee, the request or the response"
+	}
+	property := G2
+	if slices.ContainsFunc(unmatched, func(entry sidedClaim) bool { return entry.state == base.StateDone }) {
+		property = G1
+	}
+	return property, fmt.Sprintf("the caller has %s, but the callee has %s", descriptions[callerSide], descriptions[calleeSide])
+}

@@ -1,0 +1,237 @@
+package checker
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+)
+
+// checkCall applies the rules of a call. Each rule but checkAgreement reads the events of one side
+// only, so it gives the same answer when the other side is on another machine.
+func (e *evaluator) checkCall() {
+	e.countCheck(G6, e.hasSteppedClock)
+	e.countCheck(G8, e.isAffectedByLoss)
+	final := e.checkFinalState()
+	commit := e.findEvent(KindCallRow, KindCommitted, KindResultRow)
+	e.checkCommit(commit)
+	e.checkRevisions()
+	if commit != nil {
+		e.checkCause(commit, &final)
+		e.checkCancels(&final)
+		e.checkCallerHooks(commit, &final)
+		e.countCall(commit, &final)
+	}
+	e.checkEffects()
+	e.checkRuns()
+	e.checkCalleeHooks()
+	e.checkSteps()
+	e.checkAgreement(commit, &final)
+}
+
+// checkFinalState checks that all of the caller's evidence shows one final state, and returns the
+// union of that evidence. Its State is 0 if there is none.
+func (e *evaluator) checkFinalState() (final Event) {
+	for _, kind := range [...]Kind{KindStatus, KindResultRow, KindCancelOutcome} {
+		for _, event := range e.byKind[kind] {
+			switch {
+			case event.State == base.StateInDoubt:
+				if !e.isAffectedByLoss {
+					e.reportViolation(G8, "the call was in doubt although no disk was lost")
+				}
+			case !event.State.IsFinal():
+				if final.State != 0 {
+					e.reportViolation(G2, "the caller saw state %s after final state %s", event.State, final.State)
+				}
+			case final.State == 0:
+				// A cancel outcome names neither the callee nor the response.
+				if kind != KindCancelOutcome {
+					final = *event
+				}
+			case event.State != final.State:
+				e.reportViolation(G2, "the final state changed from %s to %s", final.State, event.State)
+			case areBothSetAndDifferent(event.Digest, final.Digest):
+				e.reportViolation(G2, "the caller saw two different responses")
+			default:
+				final.Digest = cmp.Or(final.Digest, event.Digest)
+				final.HandlerNanoseconds = cmp.Or(final.HandlerNanoseconds, event.HandlerNanoseconds)
+			}
+		}
+	}
+	return final
+}
+
+func areBothSetAndDifferent(a, b uint64) bool { return a != 0 && b != 0 && a != b }
+
+// checkCommit checks that the call exists exactly if the client was told so.
+func (e *evaluator) checkCommit(commit *Event) {
+	if discard := e.findEvent(KindRolledBack, KindRefused); discard != nil {
+		e.countDiscard(discard)
+		if commit != nil {
+			e.reportViolation(G1, "the call was committed although the client saw it %s", discard.Kind)
+		}
+	}
+	if observed := e.findEvent(KindCommitted); observed != nil && observed.Parent.IsZero() {
+		e.countCheck(G7, true)
+		if len(e.byKind[KindCallRow]) == 0 {
+			e.reportViolation(G7, "Update returned nil, but its row is not in the database")
+		}
+	}
+	if len(e.byKind[KindCallRow]) > 1 {
+		e.reportViolation(G1, "%d transactions got the same call id", len(e.byKind[KindCallRow]))
+	}
+	for _, lookup := range e.byKind[KindLookupFailed] {
+		if lookup.Code != base.CodeExpired {
+			e.reportViolation(G1, "the call was lost: a lookup returned code %q", lookup.Code)
+		}
+	}
+}
+
+// countDiscard counts a rolled-back or refused call.
+func (e *evaluator) countDiscard(discard *Event) {
+	if discard.Kind == KindRolledBack {
+		e.summary.RolledBack++
+		return
+	}
+	e.summary.Offered++
+	e.summary.Refused++
+	e.countCheck(G5, true)
+	if discard.Code == "" {
+		e.reportViolation(G5, "the call was refused without a code")
+	}
+	if e.options.VisitCall != nil {
+		e.options.VisitCall(Call{Caller: discard.Instance, ScheduledAt: discard.ScheduledAt, FinishedAt: discard.Time})
+	}
+}
+
+func (e *evaluator) checkRevisions() {
+	var previous *Event
+	comparisonCount := 0
+	for _, status := range e.byKind[KindStatus] {
+		if status.Revision == 0 {
+			continue
+		}
+		if previous != nil {
+			comparisonCount++
+			e.checkRevisionOrder(previous, status)
+		}
+		if result := e.findEvent(KindResultRow); result != nil && status.State < base.StateInDoubt {
+			comparisonCount++
+			e.checkRevisionOrder(status, result)
+		}
+		previous = status
+	}
+	e.countCheck(G4, comparisonCount > 0)
+}
+
+func (e *evaluator) checkRevisionOrder(earlier, later *Event) {
+	if later.Revision < earlier.Revision {
+		e.reportViolation(G4, "the revision decreased from %d to %d", earlier.Revision, later.Revision)
+	} else if later.Revision == earlier.Revision && later.State != earlier.State {
+		e.reportViolation(G4, "revision %d had state %s and then state %s", later.Revision, earlier.State, later.State)
+	}
+}
+
+// checkCause checks that the request or a cancel explains the final state. A crash or a shutdown
+// alone never ends a call.
+func (e *evaluator) checkCause(commit, final *Event) {
+	if final.State == base.StateDone && commit.HasFlag(FlagMustFail) {
+		e.reportViolation(G1, "the call is done although every attempt returned an error")
+	}
+	if e.isAffectedByLoss {
+		return // An operator or the recovery may have ended the call.
+	}
+	if final.State == base.StateFailed && !commit.HasFlag(FlagMayFail) && !isRejection(final.Code) {
+		e.reportViolation(G2, "the call failed with code %q although its handler returns no error", final.Code)
+	}
+	followsParent := !commit.Parent.IsZero() && !commit.HasFlag(FlagDetached)
+	if final.State == base.StateCancelled && len(e.byKind[KindCancelRow]) == 0 && !commit.HasFlag(FlagDeadline) && !followsParent {
+		e.reportViolation(G3, "the call was cancelled without a cancel request, a deadline or a parent")
+	}
+}
+
+func (e *evaluator) checkCancels(final *Event) {
+	requests, outcomes := e.byKind[KindCancelRow], e.byKind[KindCancelOutcome]
+	for _, observed := range e.byKind[KindCancelCommitted] {
+		if findByNumber(requests, observed.Number) == nil {
+			e.reportViolation(G7, "cancel request %d was committed, but its row is not in the database", observed.Number)
+		}
+	}
+	var stoppedCount, finishedCount int
+	for index, outcome := range outcomes {
+		switch earlier := findByNumber(outcomes[:index], outcome.Number); {
+		case earlier != nil:
+			if earlier.HasFlag(FlagStopped) != outcome.HasFlag(FlagStopped) {
+				e.reportViolation(G3, "cancel request %d reported both stopped and already finished", outcome.Number)
+			}
+		case !outcome.HasFlag(FlagStopped):
+			finishedCount++
+		case outcome.State != base.StateCancelled || final.State == base.StateDone:
+			e.reportViolation(G3, "cancel request %d reported stopped, but the call finished", outcome.Number)
+		default:
+			stoppedCount++
+		}
+	}
+	if stoppedCount > 1 {
+		e.reportViolation(G3, "%d cancel requests each reported that they stopped the call", stoppedCount)
+	}
+	if final.State == base.StateCancelled && final.Code == base.CodeCancelled && finishedCount > 0 && finishedCount == len(requests) {
+		e.reportViolation(G3, "the call was cancelled, but every cancel request reported already finished")
+	}
+	e.countCheck(G3, len(outcomes) > 0)
+	e.summary.Cancels += int64(len(requests))
+	e.summary.CancelsStopped += int64(stoppedCount)
+	e.summary.CancelsAlreadyFinished += int64(finishedCount)
+}
+
+func findByNumber(events []*Event, number uint64) *Event {
+	if index := slices.IndexFunc(events, func(event *Event) bool { return event.Number == number }); index >= 0 {
+		return events[index]
+	}
+	return nil
+}
+
+// isCallLost reports whether the caller's record of the call may have been lost with its disk.
+func (e *evaluator) isCallLost(commit *Event) bool {
+	if commit.Parent.IsZero() {
+		return commit.HasFlag(FlagLost)
+	}
+	// A child has no row of its own.
+	return e.countKeptRows(KindResultRow) == 0 && slices.ContainsFunc(e.options.Losses, func(loss Loss) bool {
+		return loss.Instance == commit.Instance && loss.From <= commit.Time && commit.Time <= loss.To
+	})
+}
+
+func (e *evaluator) countCall(commit, final *Event) {
+	e.summary.Offered++
+	e.summary.Committed++
+	e.countCheck(G1, true)
+	call := Call{
+		ID: e.subject.id, Caller: commit.Instance, Callee: final.Peer, State: final.State, IsChild: !commit.Parent.IsZero(),
+		ScheduledAt: commit.ScheduledAt, FinishedAt: final.Time, HandlerDuration: time.Duration(final.HandlerNanoseconds),
+	}
+	if request := e.findEvent(KindCancelRow); request != nil {
+		call.CancelledAt = request.Time
+	}
+	if slices.ContainsFunc(e.byKind[KindStatus], func(status *Event) bool { return status.State == base.StateInDoubt }) {
+		e.summary.InDoubt++
+	}
+	switch {
+	case e.isCallLost(commit):
+		e.summary.LostCalls++
+		return
+	case final.State == base.StateDone:
+		e.summary.Done++
+	case final.State == base.StateFailed:
+		e.summary.Failed++
+	case final.State == base.StateCancelled:
+		e.summary.Cancelled++
+	default:
+		call.State = base.StatePending
+		e.summary.addUnfinished(e.subject.id, func() Violation { return e.describeGroup(G2, "the call has no final state") })
+	}
+	if e.options.VisitCall != nil {
+		e.options.VisitCall(call)
+	}
+}

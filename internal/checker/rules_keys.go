@@ -1,0 +1,55 @@
+package checker
+
+import "github.com/gulmarfreight/callkernel/internal/base"
+
+// checkToken checks that a resubmission, or a child step of a later attempt, made no second call.
+// It also counts the calls that were refused before they had an id.
+func (e *evaluator) checkToken() {
+	var first base.CallID
+	for index := range e.events {
+		switch event := &e.events[index]; {
+		case event.CallID.IsZero():
+			e.countDiscard(event)
+		case first.IsZero():
+			first = event.CallID
+			e.countCheck(Idempotency, true)
+		case event.CallID != first && !e.hasViolation:
+			e.reportViolation(Idempotency, "one request became the calls %s and %s", first, event.CallID)
+		}
+	}
+}
+
+// checkOrderingKey checks the commit order of the rows of calls that share an ordering key. The
+// counters of one caller's call ids increase in the order in which the calls were made.
+func (e *evaluator) checkOrderingKey() {
+	// A call that is cancelled while it waits ends early, so only a done call bounds the others.
+	var latestDone *Event
+	for _, result := range e.byKind[KindResultRow] {
+		if result.HasFlag(FlagHookFails) || e.isAffectedByLoss {
+			continue // The row may have been committed later than the final state.
+		}
+		e.checkRowOrder(latestDone, result)
+		if result.State == base.StateDone {
+			latestDone = result
+		}
+	}
+	latestEffects := make(map[string]*Event)
+	for _, effect := range e.byKind[KindEffectRow] {
+		// A database that was replaced reuses counters, under a new epoch.
+		if latest := latestEffects[effect.Instance]; latest != nil && (!e.isAffectedByLoss || latest.CallID.Epoch == effect.CallID.Epoch) {
+			e.checkRowOrder(latest, effect)
+		}
+		latestEffects[effect.Instance] = effect
+	}
+}
+
+func (e *evaluator) checkRowOrder(earlier, later *Event) {
+	if earlier == nil {
+		return
+	}
+	e.countCheck(Ordering, true)
+	if later.CallID.Counter < earlier.CallID.Counter {
+		e.events = []Event{*earlier, *later} // The timeline omits the key's other calls.
+		e.reportViolation(Ordering, "the %s of call %s precedes that of the earlier call %s", later.Kind, earlier.CallID, later.CallID)
+	}
+}

@@ -1,0 +1,187 @@
+package netfault
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/wire"
+)
+
+const defaultMaxCaptures = 16384
+
+// Options configures a Layer.
+type Options struct {
+	Seed uint64
+	// MaxCaptures bounds the messages that wait for their replay. Default: 16,384.
+	MaxCaptures int
+	// OnSend sees each message that the kernel sends, before any fault. OnReceive sees each message
+	// that reaches the kernel. Both are optional, run on any goroutine and must not retain message.
+	OnSend, OnReceive func(peer string, message wire.Message)
+}
+
+// Layer holds the faults and the captured messages of one instance. It can outlive a kernel and wrap
+// the network of the next one. It is safe for concurrent use.
+type Layer struct {
+	observers   [directionCount]func(peer string, message wire.Message)
+	maxCaptures int
+	// hasFaults lets frames bypass the mutex while every link is perfect.
+	hasFaults atomic.Bool
+
+	mutex      sync.Mutex
+	random     *rand.Rand
+	faults     map[link]Faults
+	partitions map[link]bool
+	counters   Counters
+	captures   []capture
+	// network is the wrapped network that is open, or nil.
+	network *network
+}
+
+type link struct {
+	peer      string
+	direction Direction
+}
+
+// New returns a Layer without faults.
+func New(options Options) *Layer {
+	return &Layer{
+		observers:   [directionCount]func(string, wire.Message){Outbound: options.OnSend, Inbound: options.OnReceive},
+		maxCaptures: cmp.Or(options.MaxCaptures, defaultMaxCaptures),
+		random:      rand.New(rand.NewPCG(options.Seed, 0)),
+		faults:      make(map[link]Faults),
+		partitions:  make(map[link]bool),
+	}
+}
+
+// Wrap returns inner with the layer's faults. It supersedes the network that was wrapped before.
+func (l *Layer) Wrap(inner base.Network, scheduler base.Scheduler) base.Network {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.network = &network{Network: inner, layer: l, scheduler: scheduler, established: make(map[string][]*connection)}
+	l.scheduleReplayLocked()
+	return l.network
+}
+
+// SetFaults replaces the faults of one direction of the link to peer. The faults for AllPeers apply
+// to each link whose own Faults are zero.
+func (l *Layer) SetFaults(peer string, direction Direction, faults Faults) {
+	l.updateLinks(func() { setOrDelete(l.faults, link{peer, direction}, faults) })
+}
+
+// SetPartitioned starts or ends the loss of everything in one direction of the link to peer.
+func (l *Layer) SetPartitioned(peer string, direction Direction, isPartitioned bool) {
+	l.updateLinks(func() { setOrDelete(l.partitions, link{peer, direction}, isPartitioned) })
+}
+
+// Heal removes all faults and partitions. Delayed and captured messages are still delivered.
+func (l *Layer) Heal() {
+	l.updateLinks(func() {
+		clear(l.faults)
+		clear(l.partitions)
+	})
+}
+
+// GetCounters returns the totals since New.
+func (l *Layer) GetCounters() Counters {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.counters
+}
+
+func (l *Layer) updateLinks(update func()) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	update()
+	l.hasFaults.Store(len(l.faults)+len(l.partitions) > 0)
+}
+
+func setOrDelete[V comparable](values map[link]V, key link, value V) {
+	if value == *new(V) {
+		delete(values, key)
+	} else {
+		values[key] = value
+	}
+}
+
+func (l *Layer) getFaults(key link) Faults {
+	if !l.hasFaults.Load() {
+		return Faults{}
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	defaultKey := link{AllPeers, key.direction}
+	if l.partitions[key] || l.partitions[defaultKey] {
+		return Faults{Loss: 1}
+	}
+	return cmp.Or(l.faults[key], l.faults[defaultKey])
+}
+
+// delivery is a frame and the time for which it is held.
+type delivery struct {
+	delay time.Duration
+	frame []byte
+}
+
+// planDeliveries applies faults to each message of frame. Messages without a fault of their own
+// stay together in the first delivery.
+func (l *Layer) planDeliveries(key link, faults Faults, frame wire.Frame) []delivery {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	frameDelay := faults.Delay + l.drawDuration(faults.Jitter)
+	deliveries := []delivery{{delay: frameDelay}}
+	encodeAlone := func(message wire.Message) []byte {
+		return wire.AppendMessage(wire.AppendHeader(nil, frame.Header), message)
+	}
+	deliverLater := func(message wire.Message) {
+		delay := frameDelay + 1 + l.drawDuration(cmp.Or(faults.ReorderDelay, defaultReorderDelay))
+		deliveries = append(deliveries, delivery{delay, encodeAlone(message)})
+	}
+	inOrder := wire.Frame{Header: frame.Header}
+	for _, message := range frame.Messages {
+		// TLS rules out the replay of a handshake.
+		if !isHello(message) && len(l.captures) < l.maxCaptures && l.drawFault(faults.Capture, &l.counters.Captured) {
+			l.addCaptureLocked(key, encodeAlone(message), faults.ReplayDelay)
+		}
+		if l.drawFault(faults.Loss, &l.counters.Dropped) {
+			continue
+		}
+		if frameDelay > 0 {
+			l.counters.Delayed++
+		}
+		if l.drawFault(faults.Duplication, &l.counters.Duplicated) {
+			deliverLater(message)
+		}
+		if l.drawFault(faults.Reordering, &l.counters.Reordered) {
+			deliverLater(message)
+		} else {
+			inOrder.Messages = append(inOrder.Messages, message)
+		}
+	}
+	if len(inOrder.Messages) == 0 {
+		return deliveries[1:]
+	}
+	deliveries[0].frame = wire.AppendFrame(nil, inOrder)
+	return deliveries
+}
+
+// drawFault returns true with probability, and then increments counter.
+func (l *Layer) drawFault(probability float64, counter *int64) bool {
+	if probability <= 0 || l.random.Float64() >= probability {
+		return false
+	}
+	*counter++
+	return true
+}
+
+func (l *Layer) drawDuration(limit time.Duration) time.Duration {
+	return time.Duration(l.random.Int64N(int64(limit) + 1))
+}
+
+func isHello(message wire.Message) bool {
+	_, ok := message.(*wire.Hello)
+	return ok
+}
