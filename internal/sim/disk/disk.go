@@ -25,6 +25,8 @@ type Disk struct {
 	FailNextSync bool
 	// BeforeSync, if set, is called at the start of each sync.
 	BeforeSync func()
+	// ErrorCount counts the syncs that failed and the writes that found the disk full.
+	ErrorCount int
 
 	world *world.World
 	files map[string]*file

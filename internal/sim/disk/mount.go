@@ -96,6 +96,7 @@ func (d *descriptor) WriteAt(data []byte, offset int64) (int, error) {
 	case !d.process.IsAlive():
 		return 0, errProcessKilled
 	case growth > d.disk.FreeBytes:
+		d.disk.ErrorCount++
 		return 0, vfs.ErrFull
 	}
 	d.disk.FreeBytes -= growth
@@ -124,6 +125,7 @@ func (d *descriptor) Sync(vfs.SyncFlag) error {
 		return errProcessKilled
 	case d.disk.FailNextSync:
 		d.disk.FailNextSync = false
+		d.disk.ErrorCount++
 		d.content.flushPartially(w.Random())
 		w.Tracef(world.TopicFault, d.process.Name(), "a sync fails")
 		return errSyncFailed

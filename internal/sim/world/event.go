@@ -16,6 +16,8 @@ type event struct {
 	sequence uint64
 	// index is the event's index in the queue, or -1 if it is not pending.
 	index int
+	// isPostponed moves a due event of a paused process behind all others.
+	isPostponed bool
 }
 
 func newEvent(process *Process, callback func()) *event {
@@ -27,6 +29,7 @@ func (e *event) Reset(delay time.Duration) bool {
 	w := e.process.world
 	w.lastSequence++
 	e.due, e.sequence = w.elapsed+min(max(delay, 0), maxDelay), w.lastSequence
+	e.isPostponed = false
 	heap.Push(&w.events, e)
 	return wasPending
 }
@@ -47,6 +50,9 @@ type eventQueue []*event
 func (q eventQueue) Len() int { return len(q) }
 
 func (q eventQueue) Less(i, j int) bool {
+	if q[i].isPostponed != q[j].isPostponed {
+		return q[j].isPostponed
+	}
 	return q[i].due < q[j].due || q[i].due == q[j].due && q[i].sequence < q[j].sequence
 }
 

@@ -1,6 +1,7 @@
 package world
 
 import (
+	"container/heap"
 	"context"
 	"slices"
 	"time"
@@ -26,9 +27,9 @@ type Process struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 
-	createdAt  time.Duration
-	resumeTime time.Duration
-	taskCount  int
+	createdAt time.Duration
+	isPaused  bool
+	taskCount int
 	// cancellableTasks wait with a channel whose closing must wake them.
 	cancellableTasks []*task
 	killHooks        []func()
@@ -79,13 +80,30 @@ func (p *Process) WithTimeout(parent context.Context, timeout time.Duration) (co
 	}
 }
 
-// Pause postpones all events of the process for duration, like SIGSTOP. Its clocks keep running.
-func (p *Process) Pause(duration time.Duration) {
-	p.resumeTime = max(p.resumeTime, p.world.elapsed+duration)
+// Pause postpones all events of the process until Resume, like SIGSTOP. Its clocks keep running.
+func (p *Process) Pause() { p.isPaused = p.IsAlive() }
+
+// Resume lets the postponed events run, in their original order.
+func (p *Process) Resume() {
+	if !p.isPaused {
+		return
+	}
+	p.isPaused = false
+	for _, pending := range p.world.events {
+		pending.isPostponed = pending.isPostponed && pending.process != p
+	}
+	heap.Init(&p.world.events)
 }
 
-// OnKill registers a hook that detaches a resource from the process when it is killed.
-func (p *Process) OnKill(hook func()) { p.killHooks = append(p.killHooks, hook) }
+// OnKill registers a hook that detaches a resource from the process when it is killed. If it
+// already is, hook runs at once.
+func (p *Process) OnKill(hook func()) {
+	if !p.IsAlive() {
+		hook()
+		return
+	}
+	p.killHooks = append(p.killHooks, hook)
+}
 
 // OnExit registers a hook that runs once the process is killed and its last task has returned.
 func (p *Process) OnExit(hook func()) { p.exitHooks = append(p.exitHooks, hook) }
@@ -97,7 +115,7 @@ func (p *Process) Kill() {
 		return
 	}
 	p.cancel()
-	p.resumeTime = 0
+	p.Resume()
 	for _, hook := range p.killHooks {
 		hook()
 	}

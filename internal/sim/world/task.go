@@ -8,6 +8,8 @@ import (
 	"time"
 )
 
+const minPollInterval = 50 * time.Millisecond
+
 // task is a coroutine of a process.
 type task struct {
 	process *Process
@@ -81,6 +83,9 @@ func (w *World) getCurrentTask() *task {
 	return w.currentTask
 }
 
+// CurrentProcess returns the process of the calling task.
+func (w *World) CurrentProcess() *Process { return w.getCurrentTask().process }
+
 // Sleep suspends the calling task for duration.
 func (w *World) Sleep(duration time.Duration) {
 	sleeper := w.getCurrentTask()
@@ -103,17 +108,19 @@ func (w *World) WaitClosed(done <-chan struct{}) {
 	}
 }
 
-// WaitUntil suspends the calling task until isMet returns true or timeout has passed, and reports
-// which. The polling interval is an eighth of the time waited so far.
-func (w *World) WaitUntil(timeout time.Duration, isMet func() bool) bool {
-	for start := w.elapsed; !isMet(); {
+// WaitUntil suspends the calling task until check returns nil, or returns check's error after
+// timeout. The polling interval is a quarter of the time waited so far.
+func (w *World) WaitUntil(timeout time.Duration, check func() error) error {
+	for start := w.elapsed; ; {
+		err := check()
 		waited := w.elapsed - start
-		if waited >= timeout {
-			return false
+		if err == nil || waited >= timeout {
+			return err
 		}
-		w.Sleep(min(max(waited/8, 20*time.Millisecond), timeout-waited))
+		if err := w.SleepContext(w.CurrentProcess().ctx, min(max(waited/4, minPollInterval), timeout-waited)); err != nil {
+			return err
+		}
 	}
-	return true
 }
 
 // signal implements base.Signal.

@@ -108,13 +108,12 @@ func (w *World) Close() error {
 
 func (w *World) runEvents(isFinished func() bool) error {
 	for !w.isStalled.Load() && w.failure == nil && !isFinished() {
-		if len(w.events) == 0 {
+		if len(w.events) == 0 || w.events[0].isPostponed {
 			return errors.New("deadlock: every task waits and no event is pending")
 		}
 		next := w.events[0]
-		if resumeTime := next.process.resumeTime; next.due < resumeTime {
-			// The event keeps its sequence, so the frames of a connection stay in order.
-			next.due = resumeTime
+		if next.process.isPaused {
+			next.isPostponed = true
 			heap.Fix(&w.events, 0)
 			continue
 		}

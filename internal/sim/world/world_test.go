@@ -61,7 +61,8 @@ func TestPausePostponesAlarmsInOrder(t *testing.T) {
 			assert.Equal(t, time.Minute, w.Elapsed())
 		})
 	}
-	process.Pause(time.Minute)
+	process.Pause()
+	w.Controller().AfterFunc(time.Minute, process.Resume)
 	require.NoError(t, w.Run(func() { w.Sleep(time.Hour) }))
 	assert.Equal(t, []int{0, 1, 2}, order)
 }

@@ -1,0 +1,90 @@
+package callkerneltest
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/gulmarfreight/callkernel"
+	"github.com/gulmarfreight/callkernel/internal/sim/cluster"
+)
+
+const clientRetryDelay = 200 * time.Millisecond
+
+// KernelFunc is application code that runs in an instance's process. ctx ends when the process does.
+type KernelFunc = func(ctx context.Context, k *callkernel.Kernel) error
+
+// Instance is a simulated machine whose process is restarted whenever it exits.
+type Instance struct {
+	sim     *Simulation
+	machine *cluster.Instance
+}
+
+// AddInstance adds an instance of service, before [Simulation.Start]. The shards of a service are
+// split evenly among its instances.
+//
+// setUp, unless nil, runs between Open and Start in each of the instance's processes. It creates the
+// tables, if they do not exist, and registers the handlers.
+func (s *Simulation) AddInstance(name, service string, setUp KernelFunc) *Instance {
+	s.t.Helper()
+	if s.isStarted {
+		s.t.Fatalf("AddInstance(%q) was called after Simulation.Start", name)
+	}
+	return &Instance{sim: s, machine: s.cluster.AddInstance(name, service, cluster.Application{
+		Configure: s.options.Configure,
+		SetUp: func(process *cluster.Process) error {
+			if setUp == nil {
+				return nil
+			}
+			return setUp(process.Context(), process.Kernel)
+		},
+	})}
+}
+
+// RunClient runs client in the instance's process, like the handler of an HTTP request, and returns
+// its error. If a fault interrupts client, it runs again once the instance is serving, like a request
+// that is retried. So client must be idempotent, for example through callkernel.WithIdempotencyKey,
+// and must return the kernel's errors rather than assert on them.
+//
+// RunClient fails the test if client takes more than 30 virtual days.
+func (i *Instance) RunClient(client KernelFunc) error {
+	s := i.sim
+	s.t.Helper()
+	if !s.isStarted {
+		s.t.Fatalf("RunClient was called on %s before Simulation.Start", i.machine.Name)
+	}
+	defer s.cluster.Controller().AfterFunc(waitTimeout, func() {
+		s.cluster.Fail(fmt.Errorf("a client of %s has not returned after %s of virtual time", i.machine.Name, waitTimeout))
+	}).Stop()
+	for {
+		s.waitUntilServing(i.machine)
+		if isInterrupted, err := i.runClientOnce(client); !isInterrupted {
+			return err
+		}
+		s.Sleep(clientRetryDelay)
+	}
+}
+
+func (i *Instance) runClientOnce(client KernelFunc) (isInterrupted bool, err error) {
+	process := i.machine.Process
+	finished := process.NewSignal()
+	isInterrupted = true // It stays true if a crash unwinds client.
+	process.Go(func() {
+		defer finished.Notify()
+		i.sim.exitIfKilled()
+		err = client(process.Context(), process.Kernel)
+		isInterrupted = !process.IsAlive() || err != nil && !process.IsServing() || errors.Is(err, callkernel.ErrDiskFull)
+	})
+	_ = finished.Wait(context.Background()) // The context never ends.
+	i.sim.exitIfKilled()
+	return isInterrupted, err
+}
+
+// Crash kills the instance's process, as SIGKILL does. It restarts within two virtual seconds, unless
+// a seeded fault delays that.
+func (i *Instance) Crash() {
+	i.machine.Tracef("Instance.Crash")
+	i.machine.Kill()
+	i.sim.exitIfKilled()
+}

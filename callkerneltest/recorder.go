@@ -1,0 +1,38 @@
+package callkerneltest
+
+import (
+	"fmt"
+	"runtime"
+	"strings"
+	"testing"
+)
+
+// failureRecorder is a testing.TB that records failures and does not pass them on.
+type failureRecorder struct {
+	testing.TB
+	output    strings.Builder
+	hasFailed bool
+}
+
+func (r *failureRecorder) Failed() bool { return r.hasFailed }
+
+func (r *failureRecorder) Fail() { r.hasFailed = true }
+
+func (r *failureRecorder) FailNow() {
+	r.Fail()
+	runtime.Goexit()
+}
+
+func (r *failureRecorder) Error(args ...any) {
+	fmt.Fprintln(&r.output, args...)
+	r.Fail()
+}
+
+func (r *failureRecorder) Errorf(format string, args ...any) { r.Error(fmt.Sprintf(format, args...)) }
+
+func (r *failureRecorder) Fatal(args ...any) {
+	r.Error(args...)
+	r.FailNow()
+}
+
+func (r *failureRecorder) Fatalf(format string, args ...any) { r.Fatal(fmt.Sprintf(format, args...)) }

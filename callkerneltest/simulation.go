@@ -1,0 +1,161 @@
+package callkerneltest
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/sim/cluster"
+	"github.com/gulmarfreight/callkernel/internal/sim/world"
+)
+
+const (
+	// waitTimeout is the virtual time after which RunClient and WaitUntilIdle fail the test.
+	waitTimeout      = 30 * 24 * time.Hour
+	maxFaultDuration = 10 * time.Second
+	// maxClockStep is small, because a large step would expire the application's deadlines and keys.
+	maxClockStep = time.Second
+
+	// duringOutsideWork is the fault point of SleepContext.
+	duringOutsideWork cluster.Point = "outside_work"
+	// outsideWorkWeight makes a fault more likely there than at one of the far more numerous commits.
+	outsideWorkWeight = 16
+)
+
+// Simulation is one seed's instances, network and virtual time.
+type Simulation struct {
+	t        testing.TB
+	options  Options
+	cluster  *cluster.Cluster
+	injector *cluster.Injector
+	// faultPeriod is the mean number of fault points from one fault to the next.
+	faultPeriod int
+	taskCount   int
+	isStarted   bool
+}
+
+func newSimulation(t testing.TB, options Options, seed uint64, trace func(world.TraceEntry)) *Simulation {
+	random := cluster.NewRandom(seed)
+	simulated := cluster.New(world.Options{
+		Random:    random,
+		WakeDelay: world.Latency{Typical: 20 * time.Microsecond, Tail: 5 * time.Millisecond},
+		Trace:     trace,
+	})
+	if options.Trace {
+		simulated.TraceMessages()
+	}
+	if !options.NoFaults && random.IntN(4) == 0 {
+		// This replays waiting handlers from their steps, as an instance under load does.
+		simulated.AdjustLimits = func(limits *base.Limits) { limits.MaxParkedAttempts = 1 }
+	}
+	return &Simulation{
+		t:           t,
+		options:     options,
+		cluster:     simulated,
+		injector:    cluster.NewInjector(simulated, cluster.ListFaults(maxClockStep), maxFaultDuration),
+		faultPeriod: world.DrawLogUniform(random, 8, 256),
+	}
+}
+
+// Start starts the instances, waits until each is serving, and then begins to inject faults.
+func (s *Simulation) Start() {
+	s.t.Helper()
+	s.isStarted = true
+	s.cluster.Start()
+	for _, instance := range s.cluster.Instances {
+		s.waitUntilServing(instance)
+	}
+	if !s.options.NoFaults {
+		s.cluster.ReachPoint = s.reachPoint
+	}
+}
+
+// reachPoint ties faults to activity, not to time, so they hit the steps of a call whether it takes a
+// millisecond or a day. Each fault lengthens the period, which guarantees progress.
+func (s *Simulation) reachPoint(instance *cluster.Instance, point cluster.Point) {
+	weight := 1
+	if point == duringOutsideWork {
+		weight = outsideWorkWeight
+	}
+	if s.Random().IntN(s.faultPeriod) < weight {
+		s.faultPeriod += s.faultPeriod / 4
+		s.injector.InjectRandomFault(instance, point)
+	}
+}
+
+// Random returns the seed's random number generator.
+func (s *Simulation) Random() *rand.Rand { return s.cluster.Random() }
+
+// Now returns the virtual time. Faults step the clocks of instances by up to a second, but not this one.
+func (s *Simulation) Now() time.Time { return s.cluster.Controller().Now().Wall.Time() }
+
+// Go runs task concurrently with the scenario, outside every instance. Faults do not affect it.
+func (s *Simulation) Go(task func()) {
+	s.taskCount++
+	s.cluster.Controller().Go(func() {
+		defer func() { s.taskCount-- }()
+		s.exitIfKilled()
+		task()
+	})
+}
+
+// Sleep is [Simulation.SleepContext] without a context.
+func (s *Simulation) Sleep(duration time.Duration) {
+	_ = s.SleepContext(s.cluster.CurrentProcess().Context(), duration) // That context ends only with a kill.
+}
+
+// SleepContext waits for duration in virtual time, or returns ctx.Err() when ctx ends first. A fake
+// outside system calls it before and after its effect, as the latency of request and response.
+//
+// The calling handler's process can crash meanwhile. SleepContext then does not return: it unwinds
+// the handler with a panic.
+func (s *Simulation) SleepContext(ctx context.Context, duration time.Duration) error {
+	for _, instance := range s.cluster.Instances {
+		if s.cluster.ReachPoint != nil && instance.Process != nil && instance.Process.Process == s.cluster.CurrentProcess() {
+			s.cluster.ReachPoint(instance, duringOutsideWork)
+		}
+	}
+	s.exitIfKilled()
+	err := s.cluster.SleepContext(ctx, duration)
+	s.exitIfKilled()
+	return err
+}
+
+// WaitUntilIdle waits until every task of [Simulation.Go] has returned and every call, run, timer and
+// hook has ended. It then ends the seeded faults, so that the scenario can check the final state. It
+// fails the test with what is left after 30 virtual days.
+func (s *Simulation) WaitUntilIdle() {
+	s.t.Helper()
+	s.requireWaitSuccess(s.cluster.WaitUntil(waitTimeout, func() error {
+		if s.taskCount > 0 {
+			return fmt.Errorf("%d tasks of Simulation.Go have not returned", s.taskCount)
+		}
+		return nil
+	}))
+	s.requireWaitSuccess(s.cluster.WaitUntilIdle(waitTimeout))
+	s.cluster.ReachPoint = nil
+	s.injector.RepairInstances(s.cluster.Instances)
+}
+
+func (s *Simulation) waitUntilServing(instance *cluster.Instance) {
+	s.t.Helper()
+	s.requireWaitSuccess(s.cluster.WaitUntil(waitTimeout, instance.CheckServing))
+}
+
+func (s *Simulation) requireWaitSuccess(err error) {
+	s.t.Helper()
+	s.exitIfKilled()
+	if err != nil {
+		s.t.Fatalf("after %s of virtual time: %v", waitTimeout, err)
+	}
+}
+
+// exitIfKilled keeps the user's code from running after a crash or after the end of the scenario.
+func (s *Simulation) exitIfKilled() {
+	if !s.cluster.CurrentProcess().IsAlive() {
+		world.ExitTask()
+	}
+}

@@ -1,0 +1,132 @@
+package cluster
+
+import (
+	"time"
+
+	"github.com/gulmarfreight/callkernel/internal/netfault"
+	"github.com/gulmarfreight/callkernel/internal/sim/disk"
+	"github.com/gulmarfreight/callkernel/internal/sim/world"
+)
+
+// Fault is one kind of failure of an instance.
+type Fault struct {
+	Name string
+	// Inject starts the fault without blocking. It returns the function that ends it, or nil for a
+	// fault without a duration.
+	Inject func(*Instance) (repair func())
+}
+
+// ListFaults returns the faults from which a kernel recovers without an operator. A wall clock is
+// stepped by at most maxClockStep.
+func ListFaults(maxClockStep time.Duration) []Fault {
+	return []Fault{
+		{"kill", injectKill},
+		{"power_loss", injectPowerLoss},
+		{"graceful_restart", injectGracefulRestart},
+		{"pause", injectPause},
+		{"clock_step", func(instance *Instance) func() { return injectClockStep(instance, maxClockStep) }},
+		{"full_disk", injectFullDisk},
+		{"slow_disk", injectSlowDisk},
+		{"failed_sync", injectFailedSync},
+		{"connection_reset", injectConnectionReset},
+		{"partition", injectPartition},
+		{"unreliable_link", injectUnreliableLink},
+		{"replay", injectReplay},
+	}
+}
+
+func injectKill(instance *Instance) func() {
+	instance.Kill()
+	return instance.BeginOutage()
+}
+
+func injectPowerLoss(instance *Instance) func() {
+	instance.Host.IsPoweredOff = true
+	endOutage := injectKill(instance)
+	instance.Disk.LosePower()
+	return func() {
+		instance.Host.IsPoweredOff = false
+		endOutage()
+	}
+}
+
+func injectGracefulRestart(instance *Instance) func() {
+	instance.Restart()
+	return instance.BeginOutage()
+}
+
+func injectPause(instance *Instance) func() {
+	if instance.Process == nil {
+		return nil
+	}
+	instance.Process.Pause()
+	return instance.Process.Resume
+}
+
+// injectClockStep steps the clock in a random direction. Its repair is the opposite step.
+func injectClockStep(instance *Instance, maxStep time.Duration) func() {
+	random := instance.Cluster.Random()
+	step := world.DrawLogUniform(random, time.Millisecond, maxStep)
+	instance.Clock.Offset = world.DrawElement(random, step, -step)
+	instance.Tracef("the clock is off by %s", instance.Clock.Offset)
+	return func() { instance.Clock.Offset = 0 }
+}
+
+func injectFullDisk(instance *Instance) func() {
+	instance.Disk.FreeBytes = world.DrawElement(instance.Cluster.Random(), 0, 5<<10, 20<<10)
+	return func() { instance.Disk.FreeBytes = disk.Unlimited }
+}
+
+func injectSlowDisk(instance *Instance) func() {
+	normal := instance.Disk.SyncLatency
+	instance.Disk.SyncLatency.Typical = world.DrawLogUniform(instance.Cluster.Random(), 10*time.Millisecond, time.Second)
+	return func() { instance.Disk.SyncLatency = normal }
+}
+
+func injectFailedSync(instance *Instance) func() {
+	instance.Disk.FailNextSync = true
+	return func() { instance.Disk.FailNextSync = false }
+}
+
+func injectConnectionReset(instance *Instance) func() {
+	instance.Host.ResetConnections()
+	return nil
+}
+
+func injectPartition(instance *Instance) func() {
+	peer, direction := drawLink(instance)
+	instance.MessageFaults.SetPartitioned(peer, direction, true)
+	return func() { instance.MessageFaults.SetPartitioned(peer, direction, false) }
+}
+
+func injectUnreliableLink(instance *Instance) func() {
+	random := instance.Cluster.Random()
+	drawProbability := func() float64 { return world.DrawElement(random, 0, 0.05, 0.2, 0.5) }
+	peer, direction := drawLink(instance)
+	faults := netfault.Faults{
+		Loss:         drawProbability(),
+		Duplication:  drawProbability(),
+		Reordering:   drawProbability(),
+		Capture:      2 * drawProbability(),
+		Delay:        world.DrawLogUniform(random, 10*time.Microsecond, 200*time.Millisecond),
+		Jitter:       world.DrawLogUniform(random, 10*time.Microsecond, 50*time.Millisecond),
+		ReorderDelay: world.DrawLogUniform(random, time.Millisecond, 2*time.Second),
+	}
+	instance.Tracef("%+v", faults)
+	instance.MessageFaults.SetFaults(peer, direction, faults)
+	return func() { instance.MessageFaults.SetFaults(peer, direction, netfault.Faults{}) }
+}
+
+func injectReplay(instance *Instance) func() {
+	instance.MessageFaults.ReplayCaptures(world.DrawLogUniform(instance.Cluster.Random(), 1, maxCaptures))
+	return nil
+}
+
+// drawLink selects one or all of the instance's links, in one or both directions.
+func drawLink(instance *Instance) (peer string, direction netfault.Direction) {
+	random := instance.Cluster.Random()
+	peer = world.DrawElement(random, netfault.AllPeers, world.DrawElement(random, instance.Cluster.Instances...).Name)
+	direction = world.DrawElement(random, netfault.Outbound, netfault.Inbound, netfault.Outbound|netfault.Inbound)
+	instance.Tracef("peer %q, outbound %t, inbound %t", peer, direction&netfault.Outbound != 0, direction&netfault.Inbound != 0)
+	return peer, direction
+}

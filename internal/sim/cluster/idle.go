@@ -1,0 +1,58 @@
+package cluster
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/gulmarfreight/callkernel"
+)
+
+// WaitUntilIdle waits until every enabled instance runs and has no open call, run, timer, hook or
+// unacknowledged result. After timeout, its error says what is left.
+func (c *Cluster) WaitUntilIdle(timeout time.Duration) error {
+	return c.WaitUntil(timeout, func() error {
+		commitCount := c.commitCount
+		for _, instance := range c.Instances {
+			if err := instance.checkIdle(); err != nil {
+				return fmt.Errorf("instance %s: %w", instance.Name, err)
+			}
+		}
+		if c.commitCount != commitCount {
+			// Work can have moved to an instance that was already checked.
+			return errors.New("the instances keep committing")
+		}
+		return nil
+	})
+}
+
+func (i *Instance) checkIdle() error {
+	if !i.isEnabled {
+		return nil
+	}
+	stats, err := i.GetStats()
+	if err != nil {
+		return err
+	}
+	for _, method := range stats.Methods {
+		if method.BacklogCalls+method.BoundCalls+method.InDoubtCalls+method.OpenRuns+method.ActiveAttempts+method.FailingHooks != 0 {
+			return fmt.Errorf("%s has %d unbound calls, %d bound calls, %d calls in doubt, %d open runs, %d active attempts and %d failing hooks",
+				method.Method, method.BacklogCalls, method.BoundCalls, method.InDoubtCalls, method.OpenRuns, method.ActiveAttempts, method.FailingHooks)
+		}
+	}
+	for _, peer := range stats.Peers {
+		if peer.BoundCalls+peer.OpenRuns+peer.CreditCallsUsed != 0 {
+			return fmt.Errorf("peer %s has %d bound calls, %d unacknowledged runs and %d calls of credit in use",
+				peer.Instance, peer.BoundCalls, peer.OpenRuns, peer.CreditCallsUsed)
+		}
+	}
+	return nil
+}
+
+// GetStats returns the statistics of the instance's current kernel.
+func (i *Instance) GetStats() (callkernel.Stats, error) {
+	if err := i.CheckServing(); err != nil {
+		return callkernel.Stats{}, err
+	}
+	return i.Process.Kernel.GetStats(i.Process.Context())
+}

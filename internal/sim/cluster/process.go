@@ -1,0 +1,150 @@
+package cluster
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+
+	"github.com/gulmarfreight/callkernel"
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/sim/world"
+)
+
+// Process is one execution of an instance, from Open to its exit.
+type Process struct {
+	*world.Process
+	Instance *Instance
+	// Kernel is nil until Open has returned.
+	Kernel *callkernel.Kernel
+
+	directory callkernel.Directory
+	isStarted bool
+	// serving ends when the process is killed, is asked to shut down, or its kernel stops.
+	serving         context.Context
+	requestShutdown context.CancelFunc
+}
+
+func startProcess(instance *Instance) *Process {
+	process := &Process{Process: instance.Cluster.NewProcess(instance.Name, &instance.Clock), Instance: instance}
+	process.serving, process.requestShutdown = context.WithCancel(process.Context())
+	process.Go(process.runMain)
+	return process
+}
+
+// IsServing reports whether the kernel is started and has not begun to stop.
+func (p *Process) IsServing() bool {
+	return p.isStarted && p.serving.Err() == nil && p.Kernel.Err() == nil
+}
+
+// runMain fails the world if the kernel stops for a reason that no injected disk error explains. That
+// covers corruption and a false fence.
+func (p *Process) runMain() {
+	defer p.Kill()
+	instance := p.Instance
+	instance.Tracef("process starts")
+	diskErrorCount := instance.Disk.ErrorCount
+	err := p.runKernel()
+	switch code := base.GetCode(err); {
+	case !p.IsAlive():
+	case err == nil:
+		instance.Tracef("process exits")
+	case instance.Disk.ErrorCount > diskErrorCount && (code == base.CodeSyncFailed || code == base.CodeStorageFailed || code == base.CodeDiskFull):
+		instance.Tracef("process exits: %v", err)
+	default:
+		instance.Cluster.Fail(fmt.Errorf("instance %s stopped: %w", instance.Name, err))
+	}
+}
+
+func (p *Process) runKernel() (err error) {
+	if p.Kernel, err = p.openKernel(); err != nil {
+		return err
+	}
+	defer func() { err = cmp.Or(p.Kernel.Shutdown(p.Context()), err) }()
+	w := p.Instance.Cluster.World
+	p.Go(func() {
+		w.WaitClosed(p.Kernel.Done())
+		p.requestShutdown()
+	})
+
+	application := p.Instance.application
+	if err := application.SetUp(p); err != nil {
+		return err
+	}
+	if err := p.Kernel.Start(p.Context()); err != nil {
+		return err
+	}
+	p.isStarted = true
+	if application.OnStart != nil {
+		application.OnStart(p)
+	}
+	w.WaitClosed(p.serving.Done())
+	return nil
+}
+
+func (p *Process) openKernel() (*callkernel.Kernel, error) {
+	instance, cluster := p.Instance, p.Instance.Cluster
+	if err := p.directory.Replace(cluster.directory...); err != nil {
+		return nil, err
+	}
+	vfsName, err := instance.Disk.Mount(p.Process)
+	if err != nil {
+		return nil, err
+	}
+	config := callkernel.Config{Instance: instance.Name, Path: DatabasePath, Directory: &p.directory, Insecure: true, Logger: p.newLogger()}
+	if instance.application.Configure != nil {
+		instance.application.Configure(&config)
+	}
+	return callkernel.Open(base.WithEnvironment(p.Context(), base.Environment{
+		Scheduler:        p.Process,
+		Random:           NewRandom(cluster.Random().Uint64()),
+		Network:          p.newNetwork(),
+		VFS:              vfsName,
+		FileIdentity:     instance.FileIdentity,
+		AdjustLimits:     cluster.AdjustLimits,
+		ReachCommitPoint: p.reachCommitPoint,
+	}), config)
+}
+
+func (p *Process) newNetwork() base.Network {
+	wrapped := p.Instance.MessageFaults.Wrap(p.Instance.Host.NewEndpoint(p.Process), p.Process)
+	// Otherwise the fault layer would record and capture what the process sends while it unwinds.
+	p.OnKill(func() { _ = wrapped.Close() }) // A simulated Close never fails.
+	return wrapped
+}
+
+func (p *Process) reachCommitPoint(point base.CommitPoint) {
+	if !p.IsAlive() {
+		return
+	}
+	if point == base.AfterCommit {
+		p.Instance.Cluster.commitCount++
+	}
+	p.Instance.reachPoint(Point(point))
+}
+
+func (p *Process) newLogger() *slog.Logger {
+	if !p.Instance.Cluster.IsTracing() {
+		return slog.New(slog.DiscardHandler)
+	}
+	return slog.New(slog.NewTextHandler(traceWriter{p}, &slog.HandlerOptions{
+		Level: slog.LevelDebug,
+		ReplaceAttr: func(_ []string, attribute slog.Attr) slog.Attr {
+			if attribute.Key == slog.TimeKey || attribute.Key == "instance" {
+				return slog.Attr{} // The trace entry has the virtual time and the instance.
+			}
+			return attribute
+		},
+	}))
+}
+
+// traceWriter adds the log records of a live process to the timeline.
+type traceWriter struct{ process *Process }
+
+func (t traceWriter) Write(line []byte) (int, error) {
+	if p := t.process; p.IsAlive() {
+		p.Instance.Cluster.Tracef(world.TopicLog, p.Name(), "%s", bytes.TrimSpace(line))
+	}
+	return len(line), nil
+}
