@@ -94,16 +94,13 @@ func injectConnectionReset(instance *Instance) func() {
 }
 
 func injectPartition(instance *Instance) func() {
-	peer, direction := drawLink(instance)
-	instance.MessageFaults.SetPartitioned(peer, direction, true)
-	return func() { instance.MessageFaults.SetPartitioned(peer, direction, false) }
+	return setRandomLinks(instance, instance.MessageFaults.SetPartitioned, true)
 }
 
 func injectUnreliableLink(instance *Instance) func() {
 	random := instance.Cluster.Random()
 	drawProbability := func() float64 { return world.DrawElement(random, 0, 0.05, 0.2, 0.5) }
-	peer, direction := drawLink(instance)
-	faults := netfault.Faults{
+	return setRandomLinks(instance, instance.MessageFaults.SetFaults, netfault.Faults{
 		Loss:         drawProbability(),
 		Duplication:  drawProbability(),
 		Reordering:   drawProbability(),
@@ -111,10 +108,7 @@ func injectUnreliableLink(instance *Instance) func() {
 		Delay:        world.DrawLogUniform(random, 10*time.Microsecond, 200*time.Millisecond),
 		Jitter:       world.DrawLogUniform(random, 10*time.Microsecond, 50*time.Millisecond),
 		ReorderDelay: world.DrawLogUniform(random, time.Millisecond, 2*time.Second),
-	}
-	instance.Tracef("%+v", faults)
-	instance.MessageFaults.SetFaults(peer, direction, faults)
-	return func() { instance.MessageFaults.SetFaults(peer, direction, netfault.Faults{}) }
+	})
 }
 
 func injectReplay(instance *Instance) func() {
@@ -122,11 +116,24 @@ func injectReplay(instance *Instance) func() {
 	return nil
 }
 
-// drawLink selects one or all of the instance's links, in one or both directions.
-func drawLink(instance *Instance) (peer string, direction netfault.Direction) {
+// setRandomLinks sets value on one or all of the instance's links, in one or both directions. The
+// repair sets the zero value.
+func setRandomLinks[T any](instance *Instance, setLink func(string, netfault.Direction, T), value T) (repair func()) {
 	random := instance.Cluster.Random()
-	peer = world.DrawElement(random, netfault.AllPeers, world.DrawElement(random, instance.Cluster.Instances...).Name)
-	direction = world.DrawElement(random, netfault.Outbound, netfault.Inbound, netfault.Outbound|netfault.Inbound)
-	instance.Tracef("peer %q, outbound %t, inbound %t", peer, direction&netfault.Outbound != 0, direction&netfault.Inbound != 0)
-	return peer, direction
+	peer := world.DrawElement(random, instance.Cluster.Instances...).Name
+	if peer == instance.Name || random.IntN(2) == 0 {
+		peer = netfault.AllPeers
+	}
+	directions := world.DrawElement(random, "outbound", "inbound", "both")
+	instance.Tracef("peer=%q directions=%s value=%+v", peer, directions, value)
+	setLinks := func(value T) {
+		if directions != "inbound" {
+			setLink(peer, netfault.Outbound, value)
+		}
+		if directions != "outbound" {
+			setLink(peer, netfault.Inbound, value)
+		}
+	}
+	setLinks(value)
+	return func() { setLinks(*new(T)) }
 }

@@ -41,6 +41,9 @@ func (p *Process) IsServing() bool {
 // runMain fails the world if the kernel stops for a reason that no injected disk error explains. That
 // covers corruption and a false fence.
 func (p *Process) runMain() {
+	if !p.IsAlive() {
+		return
+	}
 	defer p.Kill()
 	instance := p.Instance
 	instance.Tracef("process starts")
@@ -109,7 +112,7 @@ func (p *Process) openKernel() (*callkernel.Kernel, error) {
 
 func (p *Process) newNetwork() base.Network {
 	wrapped := p.Instance.MessageFaults.Wrap(p.Instance.Host.NewEndpoint(p.Process), p.Process)
-	// Otherwise the fault layer would record and capture what the process sends while it unwinds.
+	// Otherwise the fault layer would deliver delayed messages while the process unwinds.
 	p.OnKill(func() { _ = wrapped.Close() }) // A simulated Close never fails.
 	return wrapped
 }

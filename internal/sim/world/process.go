@@ -95,15 +95,8 @@ func (p *Process) Resume() {
 	heap.Init(&p.world.events)
 }
 
-// OnKill registers a hook that detaches a resource from the process when it is killed. If it
-// already is, hook runs at once.
-func (p *Process) OnKill(hook func()) {
-	if !p.IsAlive() {
-		hook()
-		return
-	}
-	p.killHooks = append(p.killHooks, hook)
-}
+// OnKill registers a hook that detaches a resource from the process when it is killed.
+func (p *Process) OnKill(hook func()) { p.killHooks = append(p.killHooks, hook) }
 
 // OnExit registers a hook that runs once the process is killed and its last task has returned.
 func (p *Process) OnExit(hook func()) { p.exitHooks = append(p.exitHooks, hook) }
