@@ -1,7 +1,9 @@
 package database
 
 import (
+	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/database/sqlite"
@@ -32,6 +34,8 @@ type checkpointer struct {
 	// copiedFrames is how far the latest blocked attempt got, or -1.
 	copiedFrames int
 	stats        Stats
+	// backgroundErr is the fatal error of checkpointWithoutWriter.
+	backgroundErr atomic.Pointer[error]
 }
 
 // start makes the WAL durable and checkpoints it. After a kill or a failed sync, the page cache can
@@ -68,11 +72,15 @@ func (c *checkpointer) recordCommit(walFrames int) {
 func (c *checkpointer) requestCheckpoint() { c.dueFrames = 1 }
 
 func (c *checkpointer) isDue() bool {
-	return c.walFrames >= c.dueFrames || c.copiedFrames >= 0 && c.readers != nil && c.readers.isDrained()
+	return c.walFrames >= c.dueFrames || c.backgroundErr.Load() != nil ||
+		c.copiedFrames >= 0 && c.readers != nil && c.readers.isDrained()
 }
 
 // checkpoint makes one attempt and schedules the next. It returns only fatal errors.
 func (c *checkpointer) checkpoint() error {
+	if err := c.backgroundErr.Load(); err != nil {
+		return fmt.Errorf("checkpoint: %w", *err)
+	}
 	copiedFrames, err := c.copyFrames(0)
 	// Without progress since the last attempt, the same long reader blocks, and waiting is useless.
 	if sqlite.GetClass(err) == sqlite.ClassBusy && copiedFrames != c.copiedFrames {
@@ -97,6 +105,22 @@ func (c *checkpointer) copyFrames(timeout time.Duration) (copiedFrames int, err 
 	return c.conn.Checkpoint()
 }
 
+// checkpointWithoutWriter uses a pause of Views that an idle writer would miss. It runs on a timer's
+// goroutine, with its own connection.
+func (c *checkpointer) checkpointWithoutWriter() {
+	conn, err := openConnection(c.readers.path, "", sqlite.ReadWrite)
+	if err != nil {
+		return // Nothing was written, and the next pause tries again.
+	}
+	if conn.exec(durabilitySettings) == nil {
+		conn.SetBusyTimeout(0)
+		_, err = conn.Checkpoint()
+	}
+	if err = errors.Join(err, conn.close()); err != nil && !isRecoverable(getStorageCode(err)) {
+		c.backgroundErr.Store(&err)
+	}
+}
+
 func (c *checkpointer) recordCompletion(copiedFrames int) {
 	if copiedFrames > 0 {
 		c.stats.Checkpoints++
@@ -117,6 +141,6 @@ func (c *checkpointer) recordBlockedAttempt(copiedFrames int) {
 		c.readers.resume() // The blocking reader is not a View.
 	case c.walFrames >= c.pauseFrames:
 		c.pauseFrames = 2 * c.walFrames
-		c.readers.pause()
+		c.readers.pause(c.checkpointWithoutWriter)
 	}
 }

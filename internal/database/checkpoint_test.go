@@ -67,6 +67,21 @@ func (p *readerPool) isPausedWithSnapshots() bool {
 	return p.resumed != nil && p.activeCount > 0
 }
 
+func TestPauseRestartsWALOfIdleWriter(t *testing.T) {
+	db := openTestDB(t, Options{CheckpointPages: testCheckpointPages})
+	require.NoError(t, db.View(t.Context(), func(*Tx) error {
+		for !db.readers.isPausedWithSnapshots() {
+			commitStatement(t, db, insertLargeItem)
+		}
+		return nil
+	}))
+	require.NoError(t, db.View(t.Context(), func(*Tx) error {
+		commitStatement(t, db, insertLargeItem)
+		require.Less(t, db.checkpointer.walFrames, testCheckpointPages)
+		return nil
+	}))
+}
+
 func TestWALShrinksAfterLongReader(t *testing.T) {
 	db := openTestDB(t, Options{CheckpointPages: testCheckpointPages})
 	require.NoError(t, db.View(t.Context(), func(tx *Tx) error {

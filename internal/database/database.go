@@ -15,6 +15,10 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/database/sqlite"
 )
 
+// durabilitySettings apply to every connection that writes. fullfsync has an effect only on macOS,
+// whose fsync does not flush the drive's cache.
+const durabilitySettings = "PRAGMA synchronous = FULL; PRAGMA fullfsync = ON"
+
 // Options configures Open. A zero number selects the default limit.
 type Options struct {
 	Path string
@@ -88,8 +92,7 @@ func (db *DB) openWriter(options Options) (err error) {
 	if db.writer, err = openConnection(options.Path, options.VFS, sqlite.ReadWrite); err != nil {
 		return err
 	}
-	// fullfsync has an effect only on macOS, whose fsync does not flush the drive's cache.
-	settings := "PRAGMA synchronous = FULL; PRAGMA fullfsync = ON; PRAGMA foreign_keys = ON"
+	settings := durabilitySettings + "; PRAGMA foreign_keys = ON"
 	if options.VFS != "" {
 		// A Go VFS has no shared memory, so the WAL index must be private before the first read.
 		settings = "PRAGMA locking_mode = EXCLUSIVE; " + settings

@@ -16,10 +16,10 @@ const (
 	// A hard limit would deadlock nested snapshots.
 	overflowInterval = 2 * time.Millisecond
 	readerCacheBytes = 2 << 20
-	// pauseTimeout ends a pause whose running snapshots do not end, and drainedTimeout one whose
-	// writer has become idle.
+	// pauseTimeout ends a pause whose running snapshots do not end, and drainedTimeout one that the
+	// writer does not use because it is idle.
 	pauseTimeout   = 500 * time.Millisecond
-	drainedTimeout = 20 * time.Millisecond
+	drainedTimeout = 10 * time.Millisecond
 )
 
 // readerPool runs snapshots on read-only connections that it opens on demand. It is safe for
@@ -36,6 +36,8 @@ type readerPool struct {
 	// resumed is non-nil during a pause, and is closed at its end, at the latest by resumeTimer.
 	resumed     chan struct{}
 	resumeTimer *time.Timer
+	// onIdle is called, with mutex held, if a pause times out with no snapshot running.
+	onIdle func()
 }
 
 func newReaderPool(path string) *readerPool {
@@ -115,17 +117,30 @@ func (p *readerPool) releaseConnection(conn *connection) {
 }
 
 // pause delays new snapshots until resume or a timeout, if any snapshot is running.
-func (p *readerPool) pause() {
+func (p *readerPool) pause(onIdle func()) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.resumed == nil && p.activeCount > 0 && !p.isClosed {
-		p.resumed, p.resumeTimer = make(chan struct{}), time.AfterFunc(pauseTimeout, p.resume)
+		p.resumed, p.resumeTimer, p.onIdle = make(chan struct{}), time.AfterFunc(pauseTimeout, p.expirePause), onIdle
 	}
+}
+
+func (p *readerPool) expirePause() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.resumed != nil && p.activeCount == 0 {
+		p.onIdle()
+	}
+	p.resumeLocked()
 }
 
 func (p *readerPool) resume() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	p.resumeLocked()
+}
+
+func (p *readerPool) resumeLocked() {
 	if p.resumed != nil {
 		p.resumeTimer.Stop()
 		close(p.resumed)
@@ -154,9 +169,9 @@ func (p *readerPool) waitUntilResumed(ctx context.Context) {
 
 // close refuses new snapshots. A running one closes its connection when it ends.
 func (p *readerPool) close() (err error) {
-	defer p.resume()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	p.resumeLocked()
 	for _, conn := range p.idle {
 		err = errors.Join(err, conn.close())
 	}

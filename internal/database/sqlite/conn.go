@@ -25,7 +25,8 @@ type Conn struct {
 	callbackErr error
 	onCommit    func(walFrames int)
 
-	databaseMethods sqlite3.Tsqlite3_io_methods
+	// ownedBuffers are freed after the files are closed.
+	ownedBuffers []buffer
 }
 
 // Access selects whether a connection can write.
@@ -91,6 +92,9 @@ func (c *Conn) enableOption(option int32) error {
 // Close rolls back an open transaction and frees the connection. Its statements must be closed.
 func (c *Conn) Close() error {
 	err := c.checkResult(sqlite3.Xsqlite3_close(c.tls, c.handle))
+	for _, owned := range c.ownedBuffers {
+		owned.free(c.tls)
+	}
 	c.tls.Close()
 	*c = Conn{}
 	return err

@@ -24,10 +24,18 @@ func (c *Conn) getFile(operation int32) (file, error) {
 	return selected, checkCode(c.tls, code)
 }
 
-// setMethods replaces the file's method table. methods must stay reachable on the heap until the
-// file is closed.
-func (f file) setMethods(methods *sqlite3.Tsqlite3_io_methods) {
-	getPointer[sqlite3.Tsqlite3_file](uintptr(f)).FpMethods = uintptr(unsafe.Pointer(methods))
+// copyMethods gives f its own method table, and returns it for modification. The table is outside
+// the Go heap, where the library's pointer conversions would fail the race detector's checks.
+func (c *Conn) copyMethods(f file) (*sqlite3.Tsqlite3_io_methods, error) {
+	var table buffer
+	if err := table.reserve(c.tls, int(unsafe.Sizeof(sqlite3.Tsqlite3_io_methods{}))); err != nil {
+		return nil, err
+	}
+	c.ownedBuffers = append(c.ownedBuffers, table)
+	methods := getPointer[sqlite3.Tsqlite3_io_methods](table.address)
+	*methods = *f.getMethods()
+	getPointer[sqlite3.Tsqlite3_file](uintptr(f)).FpMethods = table.address
+	return methods, nil
 }
 
 // getMethods returns nil if the file is not open.

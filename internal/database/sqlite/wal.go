@@ -25,9 +25,11 @@ func (c *Conn) AssumePowersafeOverwrite() error {
 	if err != nil {
 		return err
 	}
-	c.databaseMethods = *databaseFile.getMethods()
-	c.databaseMethods.FxDeviceCharacteristics = getFunctionAddress(reportPowersafeOverwrite)
-	databaseFile.setMethods(&c.databaseMethods)
+	methods, err := c.copyMethods(databaseFile)
+	if err != nil {
+		return err
+	}
+	methods.FxDeviceCharacteristics = getFunctionAddress(reportPowersafeOverwrite)
 	return nil
 }
 
