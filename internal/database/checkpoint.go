@@ -43,7 +43,9 @@ type checkpointer struct {
 // the checkpoint would otherwise leave a part of them in the database file.
 func (c *checkpointer) start(pageBytes int64) error {
 	c.resetSchedule()
-	c.conn.SetCommitHook(c.recordCommit)
+	if err := c.conn.AttachWAL(c.recordCommit); err != nil {
+		return err
+	}
 	limitBytes := walLimitFactor * int64(c.thresholdFrames) * pageBytes
 	if err := c.conn.exec(fmt.Sprintf("PRAGMA journal_size_limit = %d", limitBytes)); err != nil {
 		return err

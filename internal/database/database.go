@@ -96,9 +96,7 @@ func (db *DB) openWriter(options Options) (err error) {
 	if options.VFS != "" {
 		// A Go VFS has no shared memory, so the WAL index must be private before the first read.
 		settings = "PRAGMA locking_mode = EXCLUSIVE; " + settings
-		if err := db.writer.AssumePowersafeOverwrite(); err != nil {
-			return err
-		}
+		db.writer.AssumePowersafeOverwrite()
 	}
 	if err := db.writer.exec(settings); err != nil {
 		return err

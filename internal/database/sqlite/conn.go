@@ -25,6 +25,8 @@ type Conn struct {
 	callbackErr error
 	onCommit    func(walFrames int)
 
+	// database is nil on a read-only connection, and wal until AttachWAL.
+	database, wal *file
 	// ownedBuffers are freed after the files are closed.
 	ownedBuffers []buffer
 }
@@ -80,7 +82,21 @@ func (c *Conn) openHandle(path, vfs string, access Access) error {
 	if err := c.checkResult(code); err != nil {
 		return err
 	}
+	if access == ReadWrite {
+		var err error
+		if c.database, err = c.wrapFile(sqlite3.SQLITE_FCNTL_FILE_POINTER, path); err != nil {
+			return err
+		}
+	}
 	return c.enableOption(sqlite3.SQLITE_DBCONFIG_DEFENSIVE)
+}
+
+// allocateOwned returns size bytes outside the Go heap, which Close frees.
+func (c *Conn) allocateOwned(size int) (address uintptr, err error) {
+	var owned buffer
+	err = owned.reserve(c.tls, size)
+	c.ownedBuffers = append(c.ownedBuffers, owned)
+	return owned.address, err
 }
 
 func (c *Conn) enableOption(option int32) error {

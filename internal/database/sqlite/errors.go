@@ -32,10 +32,12 @@ type Error struct {
 func newError(tls *libc.TLS, code int32) *Error {
 	err := &Error{code: code, message: libc.GoString(sqlite3.Xsqlite3_errstr(tls, code))}
 	if code == sqlite3.SQLITE_IOERR_WRITE || code == sqlite3.SQLITE_IOERR_FSYNC {
-		err.errno = syscall.Errno(*getPointer[int32](libc.X__errno_location(tls)))
+		err.errno = syscall.Errno(*getErrno(tls))
 	}
 	return err
 }
+
+func getErrno(tls *libc.TLS) *int32 { return getPointer[int32](libc.X__errno_location(tls)) }
 
 func (e *Error) Error() string {
 	if e.errno != 0 {

@@ -1,63 +1,110 @@
 package sqlite
 
 import (
+	"sync/atomic"
+	"syscall"
 	"unsafe"
 
 	"modernc.org/libc"
 	sqlite3 "modernc.org/sqlite/lib"
 )
 
-// file is the address of an sqlite3_file of any VFS. Its methods return SQLite result codes.
-type file uintptr
+// FileHooks injects faults into the I/O on databases and their WALs. A nil hook is skipped.
+type FileHooks struct {
+	// BeforeWrite precedes each write. An error fails it as a full disk would.
+	BeforeWrite func(path string, offset int64, length int) error
+	// BeforeSync precedes each sync. An error fails it.
+	BeforeSync func(path string) error
+}
 
-type transferFunc = func(tls *libc.TLS, f file, data uintptr, length int32, offset int64) int32
+var fileHooks atomic.Pointer[FileHooks]
 
-// getFile returns the open file that the file control operation selects.
-func (c *Conn) getFile(operation int32) (file, error) {
+// InterceptFiles applies hooks to every file that this process opens for writing afterwards.
+func InterceptFiles(hooks FileHooks) { fileHooks.Store(&hooks) }
+
+// file wraps an open sqlite3_file of any VFS by replacing its method table. Its methods return
+// SQLite result codes.
+type file struct {
+	tls     *libc.TLS
+	address uintptr
+	path    string
+	// inner holds the methods of the VFS, and table those that SQLite calls.
+	inner sqlite3.Tsqlite3_io_methods
+	table *methodTable
+	hooks FileHooks
+}
+
+// methodTable is allocated outside the Go heap, where the library's pointer conversions would fail
+// the race detector's checks.
+type methodTable struct {
+	sqlite3.Tsqlite3_io_methods
+	// fileAddress is the address of the file, which its Conn keeps reachable.
+	fileAddress uintptr
+}
+
+type transferFunc = func(tls *libc.TLS, address, data uintptr, length int32, offset int64) int32
+
+// wrapFile wraps the open file that the file control operation selects.
+func (c *Conn) wrapFile(operation int32, path string) (*file, error) {
 	output := c.tls.Alloc(wordBytes)
 	defer c.tls.Free(wordBytes)
-	code := sqlite3.Xsqlite3_file_control(c.tls, c.handle, 0, operation, output)
-	selected := *getPointer[file](output)
-	if code == sqlite3.SQLITE_OK && selected.getMethods() == nil {
-		code = sqlite3.SQLITE_CANTOPEN
+	if code := sqlite3.Xsqlite3_file_control(c.tls, c.handle, 0, operation, output); code != sqlite3.SQLITE_OK {
+		return nil, newError(c.tls, code)
 	}
-	return selected, checkCode(c.tls, code)
-}
-
-// copyMethods gives f its own method table, and returns it for modification. The table is outside
-// the Go heap, where the library's pointer conversions would fail the race detector's checks.
-func (c *Conn) copyMethods(f file) (*sqlite3.Tsqlite3_io_methods, error) {
-	var table buffer
-	if err := table.reserve(c.tls, int(unsafe.Sizeof(sqlite3.Tsqlite3_io_methods{}))); err != nil {
+	wrapped := &file{tls: c.tls, address: *getPointer[uintptr](output), path: path}
+	methodsAddress := &getPointer[sqlite3.Tsqlite3_file](wrapped.address).FpMethods
+	if *methodsAddress == 0 {
+		return nil, newError(c.tls, sqlite3.SQLITE_CANTOPEN)
+	}
+	tableAddress, err := c.allocateOwned(int(unsafe.Sizeof(methodTable{})))
+	if err != nil {
 		return nil, err
 	}
-	c.ownedBuffers = append(c.ownedBuffers, table)
-	methods := getPointer[sqlite3.Tsqlite3_io_methods](table.address)
-	*methods = *f.getMethods()
-	getPointer[sqlite3.Tsqlite3_file](uintptr(f)).FpMethods = table.address
-	return methods, nil
+	if hooks := fileHooks.Load(); hooks != nil {
+		wrapped.hooks = *hooks
+	}
+	wrapped.inner, wrapped.table = *getPointer[sqlite3.Tsqlite3_io_methods](*methodsAddress), getPointer[methodTable](tableAddress)
+	*wrapped.table = methodTable{Tsqlite3_io_methods: wrapped.inner, fileAddress: uintptr(unsafe.Pointer(wrapped))}
+	wrapped.table.FxWrite, wrapped.table.FxSync = getFunctionAddress(handleWrite), getFunctionAddress(handleSync)
+	*methodsAddress = tableAddress
+	return wrapped, nil
 }
 
-// getMethods returns nil if the file is not open.
-func (f file) getMethods() *sqlite3.Tsqlite3_io_methods {
-	return getPointer[sqlite3.Tsqlite3_io_methods](getPointer[sqlite3.Tsqlite3_file](uintptr(f)).FpMethods)
+// findFile returns the wrapper of the sqlite3_file at address.
+func findFile(address uintptr) *file {
+	return getPointer[file](getPointer[methodTable](getPointer[sqlite3.Tsqlite3_file](address).FpMethods).fileAddress)
 }
 
-func (f file) read(tls *libc.TLS, data uintptr, length int32, offset int64) int32 {
-	return getFunction[transferFunc](f.getMethods().FxRead)(tls, f, data, length, offset)
+func handleWrite(_ *libc.TLS, address, data uintptr, length int32, offset int64) int32 {
+	return findFile(address).write(data, length, offset)
 }
 
-func (f file) write(tls *libc.TLS, data uintptr, length int32, offset int64) int32 {
-	return getFunction[transferFunc](f.getMethods().FxWrite)(tls, f, data, length, offset)
+func handleSync(_ *libc.TLS, address uintptr, flags int32) int32 {
+	return findFile(address).sync(flags)
 }
 
-func (f file) sync(tls *libc.TLS, flags int32) int32 {
-	return getFunction[func(*libc.TLS, file, int32) int32](f.getMethods().FxSync)(tls, f, flags)
+func (f *file) read(data uintptr, length int32, offset int64) int32 {
+	return getFunction[transferFunc](f.inner.FxRead)(f.tls, f.address, data, length, offset)
 }
 
-func (f file) getSize(tls *libc.TLS) (size int64, code int32) {
-	output := tls.Alloc(wordBytes)
-	defer tls.Free(wordBytes)
-	code = getFunction[func(*libc.TLS, file, uintptr) int32](f.getMethods().FxFileSize)(tls, f, output)
+func (f *file) write(data uintptr, length int32, offset int64) int32 {
+	if f.hooks.BeforeWrite != nil && f.hooks.BeforeWrite(f.path, offset, int(length)) != nil {
+		return sqlite3.SQLITE_FULL
+	}
+	return getFunction[transferFunc](f.inner.FxWrite)(f.tls, f.address, data, length, offset)
+}
+
+func (f *file) sync(flags int32) int32 {
+	if f.hooks.BeforeSync != nil && f.hooks.BeforeSync(f.path) != nil {
+		*getErrno(f.tls) = int32(syscall.EIO)
+		return sqlite3.SQLITE_IOERR_FSYNC
+	}
+	return getFunction[func(*libc.TLS, uintptr, int32) int32](f.inner.FxSync)(f.tls, f.address, flags)
+}
+
+func (f *file) getSize() (size int64, code int32) {
+	output := f.tls.Alloc(wordBytes)
+	defer f.tls.Free(wordBytes)
+	code = getFunction[func(*libc.TLS, uintptr, uintptr) int32](f.inner.FxFileSize)(f.tls, f.address, output)
 	return *getPointer[int64](output), code
 }

@@ -8,8 +8,13 @@ import (
 // rewriteChunkBytes is the size of RewriteWAL's writes. The unix VFS accepts less than 128 KiB.
 const rewriteChunkBytes = 64 << 10
 
-// SetCommitHook sets the function that receives the WAL's length after each commit that wrote.
-func (c *Conn) SetCommitHook(hook func(walFrames int)) { c.onCommit = hook }
+// AttachWAL must follow the first read in WAL mode, and precede GetWALSize and RewriteWAL. onCommit
+// receives the WAL's length after each commit that wrote.
+func (c *Conn) AttachWAL(onCommit func(walFrames int)) (err error) {
+	c.onCommit = onCommit
+	c.wal, err = c.wrapFile(sqlite3.SQLITE_FCNTL_JOURNAL_POINTER, c.database.path+"-wal")
+	return err
+}
 
 // DisableCheckpointOnClose makes Close leave the database file and the WAL as they are.
 func (c *Conn) DisableCheckpointOnClose() error {
@@ -20,20 +25,13 @@ func (c *Conn) DisableCheckpointOnClose() error {
 // changes no byte outside an unsynced write. Otherwise SQLite pads each commit with further frames,
 // and a commit that fails on those for lack of space is committed after a restart. It must be called
 // before the first read.
-func (c *Conn) AssumePowersafeOverwrite() error {
-	databaseFile, err := c.getFile(sqlite3.SQLITE_FCNTL_FILE_POINTER)
-	if err != nil {
-		return err
-	}
-	methods, err := c.copyMethods(databaseFile)
-	if err != nil {
-		return err
-	}
-	methods.FxDeviceCharacteristics = getFunctionAddress(reportPowersafeOverwrite)
-	return nil
+func (c *Conn) AssumePowersafeOverwrite() {
+	c.database.table.FxDeviceCharacteristics = getFunctionAddress(reportPowersafeOverwrite)
 }
 
-func reportPowersafeOverwrite(*libc.TLS, file) int32 { return sqlite3.SQLITE_IOCAP_POWERSAFE_OVERWRITE }
+func reportPowersafeOverwrite(*libc.TLS, uintptr) int32 {
+	return sqlite3.SQLITE_IOCAP_POWERSAFE_OVERWRITE
+}
 
 // Checkpoint copies the WAL into the database file, so that the next commit restarts the WAL. It
 // fails with ClassBusy if a reader still needs the WAL after the busy timeout. copiedFrames
@@ -47,22 +45,14 @@ func (c *Conn) Checkpoint() (copiedFrames int, err error) {
 
 // GetWALSize returns the size of the WAL file in bytes.
 func (c *Conn) GetWALSize() (int64, error) {
-	wal, err := c.getFile(sqlite3.SQLITE_FCNTL_JOURNAL_POINTER)
-	if err != nil {
-		return 0, err
-	}
-	size, code := wal.getSize(c.tls)
+	size, code := c.wal.getSize()
 	return size, checkCode(c.tls, code)
 }
 
 // RewriteWAL writes the WAL's content over itself and syncs it. A sync alone is not enough after
 // a failed one, since Linux then marks the unwritten pages as clean.
 func (c *Conn) RewriteWAL() error {
-	wal, err := c.getFile(sqlite3.SQLITE_FCNTL_JOURNAL_POINTER)
-	if err != nil {
-		return err
-	}
-	size, code := wal.getSize(c.tls)
+	size, code := c.wal.getSize()
 	if code != sqlite3.SQLITE_OK || size == 0 {
 		return checkCode(c.tls, code)
 	}
@@ -73,12 +63,12 @@ func (c *Conn) RewriteWAL() error {
 	}
 	for offset := int64(0); offset < size; offset += rewriteChunkBytes {
 		length := int32(min(size-offset, rewriteChunkBytes))
-		if code = wal.read(c.tls, chunk.address, length, offset); code == sqlite3.SQLITE_OK {
-			code = wal.write(c.tls, chunk.address, length, offset)
+		if code = c.wal.read(chunk.address, length, offset); code == sqlite3.SQLITE_OK {
+			code = c.wal.write(chunk.address, length, offset)
 		}
 		if code != sqlite3.SQLITE_OK {
 			return newError(c.tls, code)
 		}
 	}
-	return checkCode(c.tls, wal.sync(c.tls, sqlite3.SQLITE_SYNC_FULL))
+	return checkCode(c.tls, c.wal.sync(sqlite3.SQLITE_SYNC_FULL))
 }
