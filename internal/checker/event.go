@@ -94,11 +94,13 @@ const (
 	FlagMustFail
 	// FlagHookFails marks a call whose hooks fail at first, and so commit after its final state.
 	FlagHookFails
+	// FlagDelayed marks a call that its plan makes wait, for example for a retry or an ordering key.
+	FlagDelayed
 	// FlagLost marks a row that was committed and then lost in a [Loss].
 	FlagLost
 )
 
-var flagNames = []string{"stopped", "deadline", "idempotent", "detached", "result_hook", "may_fail", "must_fail", "hook_fails", "lost"}
+var flagNames = []string{"stopped", "deadline", "idempotent", "detached", "result_hook", "may_fail", "must_fail", "hook_fails", "delayed", "lost"}
 
 // Event is one row or observation. Fields that do not apply to its Kind, or are unknown, are zero.
 type Event struct {

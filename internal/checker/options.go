@@ -45,6 +45,8 @@ type Call struct {
 	// State is 0 for a refused call, and not final for an unfinished one.
 	State   base.State
 	IsChild bool
+	// IsDelayedByPlan says that the call has FlagDelayed, so its latency is not all overhead.
+	IsDelayedByPlan bool
 	// FinishedAt is when the client saw the final state, or else when the OnResult hook ran.
 	ScheduledAt, FinishedAt base.WallTime
 	// HandlerDuration is known only for a done call.

@@ -108,6 +108,13 @@ func Merge(summaries ...Summary) Report {
 	return report
 }
 
+// BuildLocalReport returns the report for one machine of several. It leaves out the comparison of
+// callers and callees across machines, which only [Merge] of all summaries can make.
+func BuildLocalReport(summary Summary) Report {
+	summary.RemoteClaims = Sketch{}
+	return Merge(summary)
+}
+
 // checkRemoteClaims reports the claims that no machine matched.
 func (s *Summary) checkRemoteClaims(unfinishedIDs []base.CallID) {
 	var callIDs []base.CallID

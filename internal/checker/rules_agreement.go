@@ -52,6 +52,9 @@ func (e *evaluator) findCalleeClaim() (claim, *Event) {
 }
 
 func (e *evaluator) checkAgreement(commit, final *Event) {
+	if effect := e.findEvent(KindEffectRow); effect != nil && final.Digest == 0 && e.options.InProgress {
+		final.Digest = effect.Digest // The caller has seen the state but not yet the response.
+	}
 	var callerClaim claim
 	if final.State == base.StateDone || final.Peer != "" && !isRejection(final.Code) {
 		callerClaim = e.buildClaim(final.Peer, final.State, final.Digest)

@@ -209,7 +209,8 @@ func (e *evaluator) countCall(commit, final *Event) {
 	e.countCheck(G1, true)
 	call := Call{
 		ID: e.subject.id, Caller: commit.Instance, Callee: final.Peer, State: final.State, IsChild: !commit.Parent.IsZero(),
-		ScheduledAt: commit.ScheduledAt, FinishedAt: final.Time, HandlerDuration: time.Duration(final.HandlerNanoseconds),
+		IsDelayedByPlan: commit.HasFlag(FlagDelayed), ScheduledAt: commit.ScheduledAt,
+		FinishedAt: final.Time, HandlerDuration: time.Duration(final.HandlerNanoseconds),
 	}
 	if request := e.findEvent(KindCancelRow); request != nil {
 		call.CancelledAt = request.Time

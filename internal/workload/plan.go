@@ -76,7 +76,8 @@ type Call struct {
 	RequestBytes int           `json:"request_bytes,omitzero"`
 	Delay        time.Duration `json:"delay,omitzero"`
 	// Timeout sets a deadline.
-	Timeout time.Duration `json:"timeout,omitzero"`
+	Timeout       time.Duration `json:"timeout,omitzero"`
+	SendsMetadata bool          `json:"sends_metadata,omitzero"`
 	// Detached applies to a child.
 	Detached bool     `json:"detached,omitzero"`
 	Behavior Behavior `json:"behavior,omitzero"`
