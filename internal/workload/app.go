@@ -34,6 +34,8 @@ type Config struct {
 	// DisableResultHooks saves the third row per call. Only the client then records a final state,
 	// so every call must be observed and the caller must not restart.
 	DisableResultHooks bool
+	// OmitHandlers makes the process an old release that has none of its service's methods.
+	OmitHandlers bool
 }
 
 // NewOwnerLookup returns a Config.GetOwner for a directory whose shards do not move.
@@ -99,7 +101,10 @@ func New(ctx context.Context, kernel *callkernel.Kernel, config Config) (*App, e
 			app.declareMethods(service)
 		}
 	}
-	app.registerHandlers()
+	tokenTimer.OnFire(kernel, app.handleTimer)
+	if !config.OmitHandlers {
+		app.registerHandlers()
+	}
 	return app, nil
 }
 
@@ -124,7 +129,6 @@ func (a *App) registerHandlers() {
 	own[MethodLong].OnAbort(a.kernel, a.handleAbort)
 	own[MethodTimed].Handle(a.kernel, a.handleLongCall, limit, callkernel.WithAttemptTimeout(a.config.AttemptTimeout))
 	own[MethodTimed].OnAbort(a.kernel, a.handleAbort)
-	tokenTimer.OnFire(a.kernel, a.handleTimer)
 }
 
 // GetCounters returns the totals since New.
