@@ -45,7 +45,8 @@ func (f Faults) Validate() error {
 		return fmt.Errorf("loss %v, duplication %v, reordering %v and capture %v must be between 0 and 1", f.Loss, f.Duplication, f.Reordering, f.Capture)
 	}
 	if min(f.Delay, f.Jitter, f.ReorderDelay, f.ReplayDelay) < 0 {
-		return fmt.Errorf("delay %v, jitter %v, reorder_delay %v and replay_delay %v must not be negative", f.Delay, f.Jitter, f.ReorderDelay, f.ReplayDelay)
+		return fmt.Errorf("delay %v, jitter %v, reorder_delay %v and replay_delay %v must not be negative",
+			f.Delay, f.Jitter, f.ReorderDelay, f.ReplayDelay)
 	}
 	return nil
 }
