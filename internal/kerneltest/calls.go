@@ -42,13 +42,22 @@ func (n *Node) QueryInt(query string, args ...any) (value int) {
 	return value
 }
 
-// Call commits one call on caller.
-func Call[Req, Resp any](caller *Node, method *callkernel.Method[Req, Resp], request Req, options ...callkernel.CallOption) (id callkernel.CallID) {
-	caller.Cluster.tb.Helper()
-	caller.Update(func(ctx context.Context, tx *callkernel.Tx) (err error) {
+// TryCall commits one call on caller, or returns the error of its transaction.
+func TryCall[Req, Resp any](
+	caller *Node, method *callkernel.Method[Req, Resp], request Req, options ...callkernel.CallOption,
+) (id callkernel.CallID, err error) {
+	err = caller.Kernel.Update(caller.Cluster.Context, func(ctx context.Context, tx *callkernel.Tx) (err error) {
 		id, err = method.Call(ctx, tx, request, options...)
 		return err
 	})
+	return id, err
+}
+
+// Call commits one call on caller.
+func Call[Req, Resp any](caller *Node, method *callkernel.Method[Req, Resp], request Req, options ...callkernel.CallOption) callkernel.CallID {
+	caller.Cluster.tb.Helper()
+	id, err := TryCall(caller, method, request, options...)
+	require.NoError(caller.Cluster.tb, err)
 	return id
 }
 
