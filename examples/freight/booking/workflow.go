@@ -1,0 +1,102 @@
+// Package booking takes customers' bookings and coordinates the other services. It shows child
+// calls, compensation, and calls and cancels that commit together with a business row.
+package booking
+
+import (
+	"context"
+	"time"
+
+	"github.com/gulmarfreight/callkernel"
+	"github.com/gulmarfreight/callkernel/examples/freight/docks"
+	"github.com/gulmarfreight/callkernel/examples/freight/payments"
+	"github.com/gulmarfreight/callkernel/examples/freight/provider"
+	"github.com/gulmarfreight/callkernel/examples/freight/trucks"
+)
+
+// DepositCentsPerPallet sets the amount that a booking is charged.
+const DepositCentsPerPallet = 2500
+
+// The stages of an open booking.
+const (
+	StageTruck   = "holding truck space"
+	StageDeposit = "charging deposit"
+	StageDock    = "waiting for dock"
+)
+
+// Confirmation lists what a booking has obtained.
+type Confirmation struct {
+	Space   trucks.Space     `json:"space"`
+	Receipt payments.Receipt `json:"receipt"`
+	Slot    docks.Slot       `json:"slot"`
+}
+
+var book = callkernel.NewMethod[Request, Confirmation]("booking", "book")
+
+// Register registers the service's handler and hooks.
+func Register(k *callkernel.Kernel) {
+	book.Handle(k, runBooking)
+	book.OnResult(k, finishBooking)
+	compensateWith(k, trucks.Hold, releaseSpace)
+	compensateWith(k, payments.Charge, refundDeposit)
+	compensateWith(k, docks.Reserve, releaseSlot)
+}
+
+// runBooking only returns its errors. After a restart, the kernel gives it the children that it has
+// already called. After a cancel or a failure, the kernel cancels the open children and compensates
+// those that are done.
+func runBooking(ctx context.Context, run *callkernel.Run, request Request) (callkernel.CommitFunc[Confirmation], error) {
+	if err := run.ReportProgress(ctx, StageTruck); err != nil {
+		return nil, err
+	}
+	space, err := trucks.Hold.RunChild(ctx, run, "hold",
+		trucks.Space{Booking: request.ID, Truck: request.Truck, Pallets: request.Pallets},
+		callkernel.WithRoutingKey(request.Truck))
+	if err != nil {
+		return nil, err
+	}
+
+	if err := run.ReportProgress(ctx, StageDeposit); err != nil {
+		return nil, err
+	}
+	receipt, err := payments.Charge.RunChild(ctx, run, "deposit",
+		provider.Payment{Booking: request.ID, Card: request.Card, Cents: request.Pallets * DepositCentsPerPallet},
+		callkernel.WithRoutingKey(request.ID))
+	if err != nil {
+		return nil, err
+	}
+
+	if err := run.ReportProgress(ctx, StageDock); err != nil {
+		return nil, err
+	}
+	slot, err := docks.Reserve.RunChild(ctx, run, "slot",
+		docks.Request{Booking: request.ID, Dock: request.Dock, ApprovalDelay: time.Duration(request.ApprovalSeconds * float64(time.Second))},
+		callkernel.WithRoutingKey(request.Dock))
+	if err != nil {
+		return nil, err
+	}
+
+	return func(context.Context, *callkernel.Tx) (Confirmation, error) {
+		return Confirmation{space, receipt, slot}, nil
+	}, nil
+}
+
+func compensateWith[Req, Resp any](k *callkernel.Kernel, method *callkernel.Method[Req, Resp], undo func(context.Context, *callkernel.Tx, Resp) error) {
+	method.OnCompensate(k, func(ctx context.Context, tx *callkernel.Tx, child callkernel.Result[Req, Resp]) error {
+		return undo(ctx, tx, child.Response)
+	})
+}
+
+func releaseSpace(ctx context.Context, tx *callkernel.Tx, space trucks.Space) error {
+	_, err := trucks.Release.Call(ctx, tx, space, callkernel.WithRoutingKey(space.Truck))
+	return err
+}
+
+func refundDeposit(ctx context.Context, tx *callkernel.Tx, receipt payments.Receipt) error {
+	_, err := payments.Refund.Call(ctx, tx, receipt, callkernel.WithRoutingKey(receipt.Booking))
+	return err
+}
+
+func releaseSlot(ctx context.Context, tx *callkernel.Tx, slot docks.Slot) error {
+	_, err := docks.Release.Call(ctx, tx, slot, callkernel.WithRoutingKey(slot.Dock))
+	return err
+}

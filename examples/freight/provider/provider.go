@@ -1,0 +1,68 @@
+// Package provider is a stand-in for a payment provider. It does not use callkernel.
+package provider
+
+import (
+	"context"
+	"database/sql"
+	"errors"
+
+	_ "modernc.org/sqlite" // The driver of database/sql.
+)
+
+// DeclinedCard is the card for which every charge fails.
+const DeclinedCard = "declined"
+
+// ErrDeclined means that the provider refused a charge and took no money.
+var ErrDeclined = errors.New("charge declined")
+
+// Payment is an amount to take from a card.
+type Payment struct {
+	Booking string `json:"booking"`
+	Card    string `json:"card"`
+	Cents   int64  `json:"cents"`
+}
+
+// API is the provider's interface. Both methods are idempotent by key.
+type API interface {
+	Charge(ctx context.Context, key string, payment Payment) error
+	// Refund returns the money of the charge with key. If there is none yet, it blocks the key,
+	// because a request of a process that has died can still be in transit.
+	Refund(ctx context.Context, key string) error
+}
+
+// Ledger implements API on the provider's own database.
+type Ledger struct{ *sql.DB }
+
+// OpenLedger opens or creates the SQLite database at path, which can be ":memory:".
+func OpenLedger(path string) (Ledger, error) {
+	database, err := sql.Open("sqlite", path)
+	if err != nil {
+		return Ledger{}, err
+	}
+	database.SetMaxOpenConns(1)
+	if _, err := database.Exec(`PRAGMA journal_mode = WAL; PRAGMA synchronous = NORMAL;
+		CREATE TABLE IF NOT EXISTS charges (key TEXT PRIMARY KEY, booking TEXT, cents INTEGER, is_refunded BOOLEAN)`); err != nil {
+		return Ledger{}, errors.Join(err, database.Close())
+	}
+	return Ledger{database}, nil
+}
+
+// Charge implements API. Like Refund, it completes even if its client has disconnected.
+func (l Ledger) Charge(_ context.Context, key string, payment Payment) error {
+	if payment.Card == DeclinedCard {
+		return ErrDeclined
+	}
+	var isRefunded bool
+	err := l.QueryRow("INSERT INTO charges VALUES (?, ?, ?, FALSE) ON CONFLICT DO UPDATE SET key = key RETURNING is_refunded",
+		key, payment.Booking, payment.Cents).Scan(&isRefunded)
+	if isRefunded {
+		return ErrDeclined
+	}
+	return err
+}
+
+// Refund implements API.
+func (l Ledger) Refund(_ context.Context, key string) error {
+	_, err := l.Exec("INSERT INTO charges (key, is_refunded) VALUES (?, TRUE) ON CONFLICT DO UPDATE SET is_refunded = TRUE", key)
+	return err
+}

@@ -1,0 +1,145 @@
+package main
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/gulmarfreight/callkernel"
+	"github.com/gulmarfreight/callkernel/callkerneltest"
+	"github.com/gulmarfreight/callkernel/examples/freight/audit"
+	"github.com/gulmarfreight/callkernel/examples/freight/booking"
+	"github.com/gulmarfreight/callkernel/examples/freight/platform"
+	"github.com/gulmarfreight/callkernel/examples/freight/provider"
+)
+
+var seedCount = flag.Int("seeds", 50, "number of simulations in TestBookingsSurviveFaults")
+
+// simulatedProvider adds the latency of request and response, during which a process can crash.
+type simulatedProvider struct {
+	sim    *callkerneltest.Simulation
+	ledger provider.Ledger
+}
+
+func (p simulatedProvider) Charge(ctx context.Context, key string, payment provider.Payment) error {
+	return p.sendRequest(ctx, func() error { return p.ledger.Charge(ctx, key, payment) })
+}
+
+func (p simulatedProvider) Refund(ctx context.Context, key string) error {
+	return p.sendRequest(ctx, func() error { return p.ledger.Refund(ctx, key) })
+}
+
+// sendRequest applies a request even if its sender has crashed or given up meanwhile.
+func (p simulatedProvider) sendRequest(ctx context.Context, apply func() error) (responseErr error) {
+	latency := drawDuration(p.sim.Random(), time.Second)
+	isApplied := false
+	p.sim.Go(func() {
+		p.sim.Sleep(latency)
+		responseErr, isApplied = apply(), true
+	})
+	for !isApplied {
+		if err := p.sim.SleepContext(ctx, 2*latency); err != nil {
+			return err
+		}
+	}
+	return responseErr
+}
+
+// drawDuration returns a log-uniform duration from a millisecond to limit.
+func drawDuration(random *rand.Rand, limit time.Duration) time.Duration {
+	return time.Duration(math.Pow(float64(limit.Milliseconds()), random.Float64()) * float64(time.Millisecond))
+}
+
+// startCustomer places a random order that can take 30 minutes, and may cancel it at any stage.
+func startCustomer(t testing.TB, sim *callkerneltest.Simulation, instance *callkerneltest.Instance, id string, cancelRate float64) audit.Order {
+	random := sim.Random()
+	order := audit.Order{IsCancelled: random.Float64() < cancelRate, Request: booking.Request{
+		ID:              id,
+		Truck:           fmt.Sprint("truck-", random.IntN(4)),
+		Pallets:         1 + random.Int64N(20),
+		Card:            []string{"visa", "visa", "visa", "visa", provider.DeclinedCard}[random.IntN(5)],
+		Dock:            "north",
+		ApprovalSeconds: []float64{0, 1, 1800}[random.IntN(3)],
+	}}
+	sim.Go(func() {
+		sim.Sleep(drawDuration(random, time.Minute))
+		require.NoError(t, instance.RunClient(func(ctx context.Context, k *callkernel.Kernel) error { return booking.Create(ctx, k, order.Request) }))
+		if order.IsCancelled {
+			sim.Sleep(drawDuration(random, time.Hour) - time.Millisecond)
+			require.NoError(t, instance.RunClient(func(ctx context.Context, k *callkernel.Kernel) error { return booking.Cancel(ctx, k, id) }))
+		}
+	})
+	return order
+}
+
+// simulateBookings runs the platform's handlers for eight customers, and audits the databases.
+func simulateBookings(t testing.TB, sim *callkerneltest.Simulation, cancelRate float64, wrapProvider func(provider.API) provider.API) {
+	ledger, err := provider.OpenLedger(":memory:")
+	require.NoError(t, err)
+	defer ledger.Close()
+	api := wrapProvider(simulatedProvider{sim, ledger})
+	var instances []*callkerneltest.Instance
+	for _, name := range []string{"booking-1", "booking-2", "trucks-1", "trucks-2", "payments-1", "docks-1"} {
+		service, _, _ := strings.Cut(name, "-")
+		instances = append(instances, sim.AddInstance(name, service, func(ctx context.Context, k *callkernel.Kernel) error {
+			return platform.SetUpService(ctx, k, api)
+		}))
+	}
+	sim.Start()
+	var orders []audit.Order
+	for index := range 8 {
+		orders = append(orders, startCustomer(t, sim, instances[index%2], fmt.Sprint("b", index), cancelRate))
+	}
+	sim.WaitUntilIdle()
+
+	snapshot := audit.NewSnapshot()
+	require.NoError(t, snapshot.ReadDatabase(t.Context(), "provider", ledger))
+	for _, instance := range instances {
+		require.NoError(t, instance.RunClient(func(ctx context.Context, k *callkernel.Kernel) error {
+			return k.View(ctx, func(ctx context.Context, tx *callkernel.Tx) error {
+				return snapshot.ReadDatabase(ctx, k.Instance().Service, tx)
+			})
+		}))
+	}
+	require.Empty(t, snapshot.ListViolations(orders))
+}
+
+func TestBookingsSurviveFaults(t *testing.T) {
+	options := callkerneltest.Options{Seeds: *seedCount, Parallel: true}
+	if testing.Short() {
+		options.Seeds = 4
+	}
+	callkerneltest.Run(t, options, func(t testing.TB, sim *callkerneltest.Simulation) {
+		simulateBookings(t, sim, 0.5, func(api provider.API) provider.API { return api })
+	})
+}
+
+// keylessProvider makes the payments handler wrong: the provider sees each attempt as a new charge.
+type keylessProvider struct {
+	provider.API
+	requestCount int
+}
+
+func (p *keylessProvider) Charge(ctx context.Context, _ string, payment provider.Payment) error {
+	p.requestCount++
+	return p.API.Charge(ctx, fmt.Sprint("request-", p.requestCount), payment)
+}
+
+func TestChargeWithoutIdempotencyKeyFailsSimulation(t *testing.T) {
+	// Nothing is cancelled, so only a repeated attempt can expose the missing key.
+	scenario := func(t testing.TB, sim *callkerneltest.Simulation) {
+		simulateBookings(t, sim, 0, func(api provider.API) provider.API { return &keylessProvider{API: api} })
+	}
+	callkerneltest.Run(t, callkerneltest.Options{Seeds: 2, NoFaults: true}, scenario)
+	seed, message, found := callkerneltest.FindFailure(t, callkerneltest.Options{}, scenario)
+	require.True(t, found)
+	require.Regexp(t, `confirmed booking b\d has the amounts \[\d+( \d+)+\] at provider`, message)
+	t.Logf("seed %d: %s", seed, message)
+}
