@@ -13,6 +13,7 @@ import (
 type Kernel struct {
 	config      Config
 	engine      *engine.Engine
+	instance    Instance
 	unsubscribe func()
 }
 
@@ -53,11 +54,14 @@ func Open(ctx context.Context, config Config) (*Kernel, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Kernel{config: config, engine: opened, unsubscribe: config.Directory.subscribe(opened.Wake)}, nil
+	return &Kernel{config: config, engine: opened, instance: Instance(self), unsubscribe: config.Directory.subscribe(opened.Wake)}, nil
 }
 
 // Config returns the configuration that was passed to [Open].
 func (k *Kernel) Config() Config { return k.config }
+
+// Instance returns the kernel's own entry in the directory, as it was at [Open].
+func (k *Kernel) Instance() Instance { return k.instance }
 
 // Start begins to send, accept and run calls, and resumes those that were open at the last exit.
 // It returns the errors of invalid registrations. ctx bounds Start only.
