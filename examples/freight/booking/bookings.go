@@ -40,6 +40,11 @@ type Request struct {
 	ApprovalSeconds float64 `json:"approval_seconds,omitzero"`
 }
 
+// GetApprovalDelay returns ApprovalSeconds as a duration.
+func (r Request) GetApprovalDelay() time.Duration {
+	return time.Duration(r.ApprovalSeconds * float64(time.Second))
+}
+
 func (r Request) validate() error {
 	for _, field := range [][2]string{{"id", r.ID}, {"truck", r.Truck}, {"card", r.Card}, {"dock", r.Dock}} {
 		if size := len(field[1]); size == 0 || size > maxNameBytes {
@@ -69,6 +74,11 @@ const (
 	StateFailed     State = "failed"
 	StateCancelled  State = "cancelled"
 )
+
+// IsFinished reports whether the booking's call has ended.
+func (s State) IsFinished() bool {
+	return s == StateConfirmed || s == StateFailed || s == StateCancelled
+}
 
 // Status is what a customer sees while waiting.
 type Status struct {

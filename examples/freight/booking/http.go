@@ -87,7 +87,7 @@ func streamStatus(ctx context.Context, k *callkernel.Kernel, w http.ResponseWrit
 	writeLine := func() error {
 		return errors.Join(json.NewEncoder(w).Encode(booking.Status), http.NewResponseController(w).Flush())
 	}
-	if err := writeLine(); err != nil || booking.State != StateOpen && booking.State != StateCancelling {
+	if err := writeLine(); err != nil || booking.State.IsFinished() {
 		return err
 	}
 	for _, err := range k.WatchStatus(ctx, booking.CallID) {

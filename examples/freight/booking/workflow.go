@@ -4,7 +4,6 @@ package booking
 
 import (
 	"context"
-	"time"
 
 	"github.com/gulmarfreight/callkernel"
 	"github.com/gulmarfreight/callkernel/examples/freight/docks"
@@ -69,7 +68,7 @@ func runBooking(ctx context.Context, run *callkernel.Run, request Request) (call
 		return nil, err
 	}
 	slot, err := docks.Reserve.RunChild(ctx, run, "slot",
-		docks.Request{Booking: request.ID, Dock: request.Dock, ApprovalDelay: time.Duration(request.ApprovalSeconds * float64(time.Second))},
+		docks.Request{Booking: request.ID, Dock: request.Dock, ApprovalDelay: request.GetApprovalDelay()},
 		callkernel.WithRoutingKey(request.Dock))
 	if err != nil {
 		return nil, err
