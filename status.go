@@ -133,7 +133,7 @@ func (k *Kernel) WaitCancel(ctx context.Context, id CancelID) (CancelOutcome, er
 	case call.State == StateInDoubt:
 		return CancelOutcome{}, copyError(call.Error)
 	}
-	return CancelOutcome{Stopped: call.State == StateCancelled && call.FirstCancel == id.Number, State: call.State}, nil
+	return CancelOutcome{Stopped: call.StoppedBy == id.Number, State: call.State}, nil
 }
 
 func hasOutcome(call *protocol.CallRecord) bool {

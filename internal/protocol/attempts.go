@@ -1,0 +1,199 @@
+package protocol
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+)
+
+// The reasons for which an attempt stops being current. They wrap the error of its context.
+var (
+	errCallCancelled = base.Errorf(base.CodeCancelled, "the call was cancelled: %w", context.Canceled)
+	errAttemptEnded  = base.Errorf(base.CodeAttemptEnded, "the attempt is no longer current: %w", context.Canceled)
+	// ErrAttemptTimeout is the error of an attempt that exceeds Policy.AttemptTimeout.
+	ErrAttemptTimeout = base.Errorf(base.CodeAttemptTimeout, "the attempt took too long: %w", context.DeadlineExceeded)
+)
+
+// Attempt is one execution of a long handler or an abort hook, outside any transaction.
+type Attempt struct {
+	run  *run
+	kind FunctionKind
+	// cause is why the attempt stopped being current, if not for the usual reasons.
+	cause *base.Error
+
+	// These say what the host has been told.
+	started, parked, ended bool
+	holdsSlot              bool
+
+	timeoutTimer timer
+	markerTimer  timer
+}
+
+func (m *Machine) beginAttempt(r *run, kind FunctionKind) {
+	if kind == LongHandler {
+		m.countAttempt(r)
+	} else {
+		m.events[eventAbortHookStarted]++
+		m.editRun(r) // Saves Execution.Crashes.
+	}
+	r.current = &Attempt{run: r, kind: kind}
+	r.attempts = append(r.attempts, r.current)
+	m.setSlot(r.current, true)
+}
+
+func (m *Machine) setSlot(a *Attempt, holdsSlot bool) {
+	if a.holdsSlot == holdsSlot {
+		return
+	}
+	target := a.run.task.method
+	if a.holdsSlot = holdsSlot; holdsSlot {
+		target.usedSlots++
+	} else {
+		target.usedSlots--
+		m.markQueueReady(&target.attemptTasks)
+	}
+}
+
+func (m *Machine) setParked(a *Attempt, parked bool) {
+	if a.parked == parked {
+		return
+	}
+	if a.parked = parked; parked {
+		m.scheduler.parkedAttempts++
+	} else {
+		m.scheduler.parkedAttempts--
+	}
+}
+
+// CheckAttempt is the fence: it returns an error unless a is the current attempt of its run.
+func (m *Machine) CheckAttempt(a *Attempt) error {
+	if a.run.current == a {
+		return nil
+	}
+	m.events[eventStaleAttemptFenced]++
+	return a.getEndCause()
+}
+
+func (a *Attempt) getEndCause() error {
+	if a.run.State == base.StateCancelled && a.kind == LongHandler {
+		return errCallCancelled
+	}
+	return cmp.Or(a.cause, errAttemptEnded)
+}
+
+// IsParked reports whether a has to wait for Host.ResumeAttempt or Host.EndAttempt.
+func (a *Attempt) IsParked() bool { return a.parked }
+
+// FinishAttempt records the outcome of an attempt that has passed CheckAttempt.
+func (m *Machine) FinishAttempt(a *Attempt, response []byte, err error) {
+	m.detachAttempt(a.run)
+	m.finishFunction(&a.run.task, a.kind, response, err)
+}
+
+// ReleaseAttempt reports that the function of a has returned and has nothing left to commit.
+func (m *Machine) ReleaseAttempt(a *Attempt) {
+	m.setSlot(a, false)
+	a.run.attempts = slices.DeleteFunc(slices.Clone(a.run.attempts), func(other *Attempt) bool { return other == a })
+	m.touch(a.run)
+}
+
+// detachAttempt fences the current attempt of r. The run keeps waiting for what that waited for.
+func (m *Machine) detachAttempt(r *run) {
+	m.saveRunImage(r)
+	r.current, r.parked = nil, false
+}
+
+func (m *Machine) endAttempts(shouldEnd func(*run) bool) {
+	for _, r := range listByKey(m.runs) {
+		if r.current != nil && shouldEnd(r) {
+			m.detachAttempt(r)
+		}
+	}
+}
+
+// parkRun makes the current attempt wait. If too many do, it suspends the attempt instead.
+func (m *Machine) parkRun(r *run) {
+	m.clearSuspicion(r)
+	if m.stopping || m.scheduler.parkedAttempts >= m.limits.MaxParkedAttempts {
+		m.events[eventAttemptSuspended]++
+		m.detachAttempt(r)
+		return
+	}
+	m.saveRunImage(r)
+	r.parked = true
+}
+
+func (m *Machine) unparkRun(r *run) {
+	m.saveRunImage(r)
+	r.parked, r.awaitedChild, r.Execution.WakeAt, r.Execution.Delay = false, 0, 0, 0
+	m.setSlot(r.current, true)
+	m.scheduleTask(&r.task)
+}
+
+// AbandonWait lets a parked attempt continue because the context of its wait has ended.
+func (m *Machine) AbandonWait(a *Attempt) {
+	if a.run.parked {
+		m.editRun(a.run)
+		m.unparkRun(a.run)
+	}
+}
+
+func (m *Machine) reconcileAttempts(r *run) {
+	for _, a := range r.attempts {
+		switch {
+		case a == r.current:
+			m.reconcileCurrentAttempt(a)
+		case !a.started: // The transaction that began it was rolled back, or also ended it.
+			m.ReleaseAttempt(a)
+		default:
+			m.stopTimer(&a.timeoutTimer)
+			m.stopTimer(&a.markerTimer)
+			m.setParked(a, false)
+			if !a.ended {
+				a.ended = true
+				m.host.EndAttempt(a, a.getEndCause())
+			}
+		}
+	}
+}
+
+func (m *Machine) reconcileCurrentAttempt(a *Attempt) {
+	r := a.run
+	job := newJob(&r.task, a.kind)
+	switch {
+	case r.parked:
+		m.setParked(a, true)
+		m.setSlot(a, false)
+		m.stopTimer(&a.timeoutTimer)
+		return
+	case !a.started:
+		a.started = true
+		if r.Execution.Marked {
+			m.armTimer(&a.markerTimer, getMarkerWindow(&r.Execution), a)
+		}
+		m.host.StartAttempt(a, job)
+	case a.parked:
+		m.setParked(a, false)
+		m.host.ResumeAttempt(a)
+	default:
+		return
+	}
+	if job.Timeout > 0 {
+		m.armTimer(&a.timeoutTimer, job.Timeout, a)
+	}
+}
+
+func (a *Attempt) handleTimer(m *Machine, fired *timer) {
+	switch r := a.run; {
+	case r.current != a:
+	case fired == &a.markerTimer:
+		m.editRun(r)
+		r.Execution.Marked, r.Execution.Strikes = false, 0
+	case !r.parked:
+		m.events[eventAttemptTimedOut]++
+		a.cause = ErrAttemptTimeout
+		m.FinishAttempt(a, nil, ErrAttemptTimeout)
+	}
+}

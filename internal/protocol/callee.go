@@ -1,0 +1,191 @@
+package protocol
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/wire"
+)
+
+// runState is the part of a run that a rollback restores.
+type runState struct {
+	RunRecord
+
+	// current is the only attempt that may change the run.
+	current *Attempt
+	// parked says that current waits in a Sleep or for a child.
+	parked bool
+	// awaitedChild keeps the run from being scheduled until that call has finished.
+	awaitedChild base.RecordID
+}
+
+// run is a resident RunRecord.
+type run struct {
+	runState
+	editFlags
+	touchFlag
+
+	channel *channel
+	// task runs the handler, and then the abort hook.
+	task task
+	// attempts have not returned yet. All but current are fenced.
+	attempts []*Attempt
+	runDelivery
+	// sharesFrame says that Request.Data is a slice of a received frame.
+	sharesFrame bool
+}
+
+func (m *Machine) addRun(record *RunRecord) *run {
+	r := &run{runState: runState{RunRecord: *record}, channel: m.getChannel(record.Channel)}
+	target := m.methods[r.Method]
+	if !m.started {
+		target = m.getMethod(r.Method)
+	} else if target == nil {
+		target = newMethod(r.Method) // Not listed, so that a peer cannot grow m.methods.
+	}
+	r.task = task{run: r, method: target}
+	m.runs[r.ID], r.channel.runs[r.Sequence] = r, r
+	m.touch(r)
+	return r
+}
+
+// createRun consumes sequence on ch. The new run's image is a record without a state.
+func (m *Machine) createRun(ch *channel, sequence wire.Sequence, id base.CallID, name base.MethodName) *run {
+	m.editChannel(ch)
+	ch.Received = ch.Received.With(sequence)
+	r := m.addRun(&RunRecord{ID: m.allocateID(), Channel: ch.ID, Sequence: sequence, CallID: id, Method: name, CreatedAt: m.now.Wall})
+	m.updateRun(r)
+	r.State = base.StatePending
+	return r
+}
+
+// updateRun must precede a change of r that the caller is told about.
+func (m *Machine) updateRun(r *run) {
+	m.editRun(r)
+	r.Counter++
+}
+
+func (m *Machine) receiveCall(s *session, message *wire.Call) {
+	m.events[eventCallReceived]++
+	if s.channel.Received.Contains(message.Sequence) {
+		if m.answerInquiry(s, message.Sequence) {
+			m.events[eventDuplicateAnswered]++
+		} else {
+			m.events[eventDuplicateRefused]++
+		}
+		return
+	}
+	r := m.createRun(s.channel, message.Sequence, message.CallID, message.Method)
+	if mayRebind, refusal := m.checkCall(s.peer, r.task.method, message); refusal != nil {
+		if base.GetCode(refusal) == base.CodeDraining {
+			// The rejection cannot say so, since a later process that accepts calls may resend it.
+			m.sendAfterCommit(s, &wire.Drain{})
+		}
+		r.Rejected = mayRebind
+		m.finishRun(r, base.StateFailed, nil, convertError(refusal))
+		return
+	}
+	r.Request, r.Metadata, r.Deadline = Payload{Data: message.Request}, message.Metadata, message.Deadline
+	r.sharesFrame = true
+	m.scheduleTask(&r.task)
+}
+
+// checkCall returns why message must not run here, and whether it may be offered again.
+func (m *Machine) checkCall(caller *peer, target *method, message *wire.Call) (mayRebind bool, refusal error) {
+	if m.refusesCalls(caller) {
+		return true, base.Errorf(base.CodeDraining, "instance %s accepts no new calls", m.self.Name)
+	}
+	if !target.hasHandler() {
+		return true, m.newMissingFunctionError(target, "handler")
+	}
+	if message.Shard != wire.NoShard {
+		if owner, _ := m.directory.GetOwner(m.self.Service, int(message.Shard)); owner != m.self.Name {
+			return true, base.Errorf(base.CodeWrongShard, "instance %s does not own shard %d", m.self.Name, message.Shard)
+		}
+	}
+	if target.policy.RestrictsCallers {
+		if instance, _ := m.directory.GetInstance(caller.name); !slices.Contains(target.policy.AllowedCallers, instance.Service) {
+			return false, base.Errorf(base.CodePermissionDenied, "service %q may not call %s", instance.Service, target.name)
+		}
+	}
+	return false, CheckSize("request", len(message.Request), m.limits.MaxPayloadBytes)
+}
+
+func (m *Machine) newMissingFunctionError(target *method, function string) error {
+	return base.Errorf(base.CodeUnknownMethod, "instance %s has no %s for %s", m.self.Name, function, target.name)
+}
+
+// receiveCancel runs on the writer, like the commit of an effect, so exactly one of the two wins.
+func (m *Machine) receiveCancel(s *session, cancel *wire.Cancel) {
+	r := s.channel.runs[cancel.Sequence]
+	switch {
+	case !s.channel.Received.Contains(cancel.Sequence):
+		m.events[eventCancelBeforeCall]++
+		m.stopRun(m.createRun(s.channel, cancel.Sequence, cancel.CallID, cancel.Method), cancel.Number)
+	case r != nil && r.CancelNumber != 0:
+		m.answerInquiry(s, cancel.Sequence)
+	case r == nil || r.State.IsFinal():
+		m.events[eventCancelAfterFinish]++
+		m.answerInquiry(s, cancel.Sequence)
+	case r.CancelDisabled:
+		m.events[eventCancelAfterDisable]++
+		m.updateRun(r)
+		r.CancelNumber = cancel.Number
+	default:
+		m.events[eventCancelStoppedRun]++
+		m.stopRun(r, cancel.Number)
+	}
+}
+
+func (m *Machine) stopRun(r *run, cancelNumber uint64) {
+	m.finishRun(r, base.StateCancelled, nil, &base.Error{Code: base.CodeCancelled})
+	r.CancelNumber = cancelNumber
+}
+
+// finishRun gives an open run its final state, which fences its attempts.
+func (m *Machine) finishRun(r *run, state base.State, response []byte, runErr *base.Error) {
+	m.updateRun(r)
+	r.State, r.FinishedAt, r.Response, r.Error = state, m.now.Wall, Payload{Data: response}, runErr
+	r.current, r.parked, r.awaitedChild, r.Execution = nil, false, 0, Execution{}
+	m.endChildren(r)
+	// Without a handler, as after the rollback of a deploy, the hook may be missing only for now.
+	target := r.task.method
+	if state != base.StateDone && r.Attempt > 0 && (target.has(AbortHook) || !target.hasHandler()) {
+		r.AbortPending = true
+	} else {
+		m.closeRun(r)
+	}
+	m.scheduleTask(&r.task)
+}
+
+// closeRun drops what only the handler and the abort hook need. r must be under edit.
+func (m *Machine) closeRun(r *run) {
+	if r.HasSteps {
+		m.storage.DeleteSteps(r.ID)
+	}
+	r.AbortPending, r.HasSteps, r.Metadata, r.Execution = false, false, nil, Execution{}
+	r.Request.Data = nil
+}
+
+func (r *run) reconcile(m *Machine) {
+	m.reconcileAttempts(r)
+	m.scheduleTask(&r.task)
+	m.deliverStatus(r)
+	r.Request.unload()
+	r.Response.unload()
+	if r.sharesFrame {
+		r.Request.Data, r.sharesFrame = bytes.Clone(r.Request.Data), false
+	}
+	wasRolledBack := r.State == 0
+	if m.runs[r.ID] != r || !wasRolledBack && (!r.IsClosed() || r.needsDelivery()) {
+		return
+	}
+	m.stopTimer(&r.resendTimer)
+	delete(m.runs, r.ID)
+	delete(r.channel.runs, r.Sequence)
+	if !wasRolledBack {
+		m.transaction.changes.ReleasedRuns = append(m.transaction.changes.ReleasedRuns, r.ID)
+		m.scheduleLazyCommit()
+	}
+}

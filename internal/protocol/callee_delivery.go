@@ -1,0 +1,106 @@
+package protocol
+
+import (
+	"time"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/wire"
+)
+
+// runDelivery is the volatile state of sending a run's status. After a restart, the latest status
+// of each resident run is sent again.
+type runDelivery struct {
+	sentOn       *session
+	sentCounter  uint64
+	ackedCounter uint64
+	// sentAt is 0 if the next ack is no valid round-trip sample.
+	sentAt time.Duration
+	// announced says that the caller may have stopped probing, so that only a resend repairs a loss.
+	announced bool
+	// inquired says that the caller has asked for the status.
+	inquired bool
+
+	resendTimer timer
+	timeouts    int
+	overdue     bool
+}
+
+func (r *run) needsDelivery() bool { return r.ackedCounter < r.Counter && !r.channel.Retired }
+
+// deliverStatus sends r's status if the caller lacks it. The arrival of a call is not reported
+// unless the caller asks, since its start or its result usually follows at once.
+func (m *Machine) deliverStatus(r *run) {
+	inquired, overdue := r.inquired, r.overdue
+	r.inquired, r.overdue = false, false
+	var s *session
+	if r.State != 0 && (inquired || r.needsDelivery() && r.State != base.StatePending) {
+		s = m.requireSession(r.channel)
+	}
+	switch {
+	case s == nil:
+		m.stopTimer(&r.resendTimer)
+	case r.sentOn != s || r.sentCounter != r.Counter:
+		r.timeouts = 0
+		m.sendStatus(r, s)
+	case !inquired && !overdue:
+	case s.mayBeTransferring(r.Response.Size()):
+		m.armTimer(&r.resendTimer, m.limits.MaxResendTimeout, r)
+	case inquired || m.noteTimeout(s):
+		m.events[eventStatusResent]++
+		r.timeouts++
+		m.sendStatus(r, s)
+	}
+}
+
+func (m *Machine) sendStatus(r *run, s *session) {
+	if !r.Response.Load(m.storage, r.ID, ResponseSlot) {
+		return
+	}
+	m.send(s, &wire.Status{
+		Sequence: r.Sequence, CallID: r.CallID, RunID: r.ID, Counter: r.Counter, State: r.State,
+		Attempt: r.Attempt, CancelNumber: r.CancelNumber, Rejected: r.Rejected, AckNow: r.announced,
+		Progress: r.Progress, Error: r.Error, Response: r.Response.Data,
+	})
+	timeout := m.getResendTimeout(s, r.timeouts, r.Response.Size())
+	r.sentAt = 0
+	if !r.announced {
+		timeout += m.limits.AckDelay + m.limits.MaxResendTimeout
+	} else if r.timeouts == 0 {
+		r.sentAt = m.now.Monotonic
+	}
+	r.sentOn, r.sentCounter, r.announced = s, r.Counter, true
+	m.armTimer(&r.resendTimer, timeout, r)
+}
+
+func (r *run) handleTimer(m *Machine, _ *timer) {
+	r.overdue = true
+	m.touch(r)
+}
+
+// answerInquiry answers a probe or a duplicate from the run, or with a refusal if there is none.
+func (m *Machine) answerInquiry(s *session, sequence wire.Sequence) (hasRun bool) {
+	if r := s.channel.runs[sequence]; r != nil {
+		r.inquired = true
+		m.touch(r)
+		return true
+	}
+	code := base.CodeUnknownCall
+	if s.channel.Received.Contains(sequence) {
+		code = base.CodeExpired
+	}
+	m.sendAfterCommit(s, &wire.Refusal{Sequence: sequence, Code: code})
+	return false
+}
+
+// receiveAck needs no edit: an ack stays true after a rollback, and losing it costs one resend.
+func (m *Machine) receiveAck(s *session, ack *wire.Ack) {
+	r := s.channel.runs[ack.Sequence]
+	if r == nil || r.State.IsFinal() != (ack.Counter == wire.AckFinal) || !r.State.IsFinal() && ack.Counter != r.Counter {
+		return
+	}
+	if r.sentAt != 0 && r.sentOn == s {
+		s.roundTrip.addSample(m.now.Monotonic - r.sentAt)
+	}
+	r.ackedCounter, r.sentAt = r.Counter, 0
+	m.touch(r)
+}

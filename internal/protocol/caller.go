@@ -1,0 +1,175 @@
+package protocol
+
+import (
+	"time"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/wire"
+)
+
+// decidingCancel is the only cancel number that is sent: if the first request does not stop a
+// call, no later one can.
+const decidingCancel = 1
+
+// The bounds of the delay before a rejected call is offered again.
+const (
+	minRebindDelay = 10 * time.Millisecond
+	maxRebindDelay = 2 * time.Second
+)
+
+// call is a CallRecord in memory: a resident one, or one that the current cycle uses.
+type call struct {
+	CallRecord
+	editFlags
+	touchFlag
+
+	// task runs the hooks.
+	task     task
+	delivery callDelivery
+	credit   heldCredit
+	// deadlineTimer serves a bound call. An unbound one has an entry in TimerIndex instead.
+	deadlineTimer timer
+}
+
+func (m *Machine) addCall(record *CallRecord) *call {
+	c := &call{CallRecord: *record}
+	m.insertCall(c)
+	return c
+}
+
+func (m *Machine) insertCall(c *call) {
+	c.task = task{call: c, method: m.getMethod(c.Method)}
+	m.calls[c.ID.Counter] = c
+	m.touch(c)
+}
+
+// createCall inserts a new call, whose image is a record without a state.
+func (m *Machine) createCall(c *call) {
+	m.insertCall(c)
+	c.editFlags = editFlags{hasImage: true, dirty: true}
+	m.transaction.calls = append(m.transaction.calls, callImage{c, CallRecord{ID: c.ID}})
+	m.transaction.changes.Calls = append(m.transaction.changes.Calls, &c.CallRecord)
+	m.joinOrdering(c)
+}
+
+// loadCall returns the call id for editing, or nil after a storage failure.
+func (m *Machine) loadCall(id base.RecordID) *call {
+	if c := m.calls[id]; c != nil {
+		return c
+	}
+	record, ok := m.storage.LoadCall(id)
+	if !ok {
+		return nil
+	}
+	return m.addCall(&record)
+}
+
+// dispatchCall moves an open, unbound call that is not in the backlog as far as it can go.
+func (m *Machine) dispatchCall(c *call) {
+	m.editCall(c)
+	switch {
+	case c.NotBefore > m.now.Wall || m.isPastDeadline(c):
+		c.Phase = PhaseDelayed // wakeDueCalls applies the deadline.
+	case c.Method.IsTimer():
+		m.finishCall(c, base.StateDone, nil, nil)
+	case !m.isFirstInOrder(c):
+		c.Phase = PhaseOrdered
+	default:
+		m.bindOrEnqueue(c)
+	}
+	m.updateTimerEntry(c)
+}
+
+// bindCall gives c the next sequence number of the channel of w, and credit in lane.
+func (m *Machine) bindCall(c *call, w *window, lane wire.Lane) {
+	ch := w.session.channel
+	m.editCall(c)
+	m.editChannel(ch)
+	ch.LastSequence++
+	c.Phase, c.Channel, c.Sequence = PhaseBound, ch.ID, ch.LastSequence
+	ch.peer.drainConfirmed = false
+	m.acquireCredit(c, w, lane)
+	m.updateTimerEntry(c)
+}
+
+// unbindCall handles a rejection, which proves that the call never started on its channel.
+func (m *Machine) unbindCall(c *call, rejection *base.Error) {
+	m.editCall(c)
+	c.Channel, c.Sequence, c.RunID, c.RunCounter, c.Error = 0, 0, 0, 0, rejection
+	if c.IsCancelRequested() {
+		m.finishCancelled(c, decidingCancel)
+		return
+	}
+	if rejection.Code != base.CodeDraining {
+		c.FirstRejectedAt = pickEarliest(c.FirstRejectedAt, m.now.Wall)
+		elapsed := time.Duration(m.now.Wall - c.FirstRejectedAt)
+		if elapsed >= m.limits.RejectionTimeout {
+			m.finishCall(c, base.StateFailed, nil, rejection)
+			return
+		}
+		m.Warn("call was rejected and will be offered again", "call", c.ID, "error", rejection, "timeout", m.limits.RejectionTimeout)
+		c.NotBefore = m.now.Wall.Add(m.addJitter(min(minRebindDelay+elapsed/2, maxRebindDelay)))
+	}
+	m.events[eventCallRebound]++
+	m.dispatchCall(c)
+}
+
+// requestCancel appends count cancel requests. For a bound call, only the callee decides.
+func (m *Machine) requestCancel(c *call, code base.Code, count uint64) {
+	m.editCall(c)
+	c.CancelCount += count
+	if c.State.IsFinal() || c.IsCancelRequested() {
+		return
+	}
+	c.CancelCode = code
+	if c.Phase != PhaseBound {
+		m.events[eventCancelledLocally]++
+		m.finishCancelled(c, decidingCancel)
+	}
+}
+
+func (m *Machine) finishCancelled(c *call, number uint64) {
+	m.finishCall(c, base.StateCancelled, nil, &base.Error{Code: c.CancelCode, Message: "the call was stopped before it took effect"})
+	c.StoppedBy = number
+}
+
+// finishCall gives an open call its final state.
+func (m *Machine) finishCall(c *call, state base.State, response []byte, callErr *base.Error) {
+	m.editCall(c)
+	m.removeFromBacklog(c)
+	c.State, c.Phase, c.FinishedAt = state, PhaseFinished, m.now.Wall
+	c.Response, c.Error = Payload{Data: response}, callErr
+	if c.Method.IsTimer() {
+		c.ResultPending = state == base.StateDone
+	} else {
+		// Before Start, the hook may yet be registered.
+		c.ResultPending = !m.started || c.task.method.has(ResultHook)
+	}
+	m.updateTimerEntry(c)
+	m.leaveOrdering(c)
+	m.reportToParent(c)
+	m.scheduleTask(&c.task)
+}
+
+func (c *call) reconcile(m *Machine) {
+	if c.State != 0 {
+		m.host.PublishCall(&c.CallRecord)
+	}
+	m.deliverCall(c)
+	m.updateDeadlineTimer(c)
+	m.scheduleTask(&c.task)
+	c.Request.unload()
+	c.Response.unload()
+	if !c.IsResident() && m.calls[c.ID.Counter] == c {
+		delete(m.calls, c.ID.Counter)
+	}
+}
+
+func (c *call) handleTimer(m *Machine, fired *timer) {
+	m.touch(c)
+	if fired == &c.deadlineTimer {
+		m.applyDeadline(c)
+	} else {
+		c.delivery.overdue = true
+	}
+}

@@ -1,0 +1,84 @@
+package protocol
+
+import (
+	"math"
+	"slices"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+)
+
+// CallChild returns the call of the step name, which it creates unless an earlier attempt has.
+func (m *Machine) CallChild(a *Attempt, name string, request *CallRequest) (base.CallID, error) {
+	r := a.run
+	if request.IdempotencyKey != "" {
+		return base.CallID{}, base.Errorf(base.CodeInvalidArgument, "a child call takes no idempotency key; its step name %q is one", name)
+	}
+	if value, found := m.loadStep(r, childStepPrefix+name); found {
+		return base.ParseCallID(string(value))
+	}
+	var draft Draft
+	id, err := m.draftNewCall(&draft, request, r.ID)
+	if err != nil {
+		return id, err
+	}
+	m.ApplyDraft(&draft)
+	m.saveStep(r, childStepPrefix+name, []byte(id.String()))
+	m.storage.AddEntry(ChildIndex, Entry{Key: int64(r.ID), Call: id.Counter})
+	return id, nil
+}
+
+// AwaitChild returns the child id of the run of a, and parks a if that has not finished.
+func (m *Machine) AwaitChild(a *Attempt, id base.CallID) (CallRecord, error) {
+	child, err := m.ReadCall(&Draft{}, id)
+	if err == nil && child.GetOptions().Parent != a.run.ID {
+		err = base.Errorf(base.CodeInvalidArgument, "call %s is not a child of this run", id)
+	}
+	if err == nil && !child.State.IsFinal() {
+		m.parkRun(a.run)
+		a.run.awaitedChild = id.Counter
+	}
+	return child, err
+}
+
+// endChildren tells the children of r, which has just finished, its final state.
+func (m *Machine) endChildren(r *run) {
+	if !r.HasSteps {
+		return
+	}
+	key := int64(r.ID)
+	entries := m.storage.ListEntries(ChildIndex, Entry{Key: key}, key, math.MaxInt)
+	// Newest first: cancelling an ordered call would otherwise bind its successor.
+	for _, entry := range slices.Backward(entries) {
+		child := m.loadCall(entry.Call)
+		if child == nil {
+			return
+		}
+		m.storage.RemoveEntry(ChildIndex, entry)
+		m.editCall(child)
+		child.ParentState = r.State
+		if child.State.IsFinal() {
+			m.reportToParent(child)
+		} else if !child.Options.Detached {
+			m.requestCancel(child, base.CodeCancelled, 1)
+		}
+	}
+}
+
+// reportToParent runs when a child finishes, and again when its parent does if that is later. It
+// resumes an open parent, or queues the compensation. child must be under edit.
+func (m *Machine) reportToParent(child *call) {
+	parentID := child.GetOptions().Parent
+	switch {
+	case parentID == 0:
+	case child.ParentState == 0:
+		if parent := m.runs[parentID]; parent != nil && parent.awaitedChild == child.ID.Counter {
+			m.saveRunImage(parent)
+			parent.awaitedChild = 0
+			m.scheduleTask(&parent.task)
+		}
+	case child.State == base.StateDone && child.ParentState != base.StateDone:
+		m.events[eventCompensationQueued]++
+		child.CompensatePending = true
+		m.scheduleTask(&child.task)
+	}
+}

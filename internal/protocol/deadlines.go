@@ -1,0 +1,88 @@
+package protocol
+
+import (
+	"math"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+)
+
+// getActiveDeadline returns the deadline of c if it can still issue a cancel, or 0.
+func getActiveDeadline(c *call) base.WallTime {
+	if c.State.IsFinal() || c.IsCancelRequested() {
+		return 0
+	}
+	return c.GetOptions().Deadline
+}
+
+func (m *Machine) isPastDeadline(c *call) bool {
+	deadline := getActiveDeadline(c)
+	return deadline != 0 && deadline <= m.now.Wall
+}
+
+func (m *Machine) applyDeadline(c *call) {
+	if getActiveDeadline(c) != 0 {
+		m.events[eventDeadlineReached]++
+		m.requestCancel(c, base.CodeDeadlineExceeded, 1)
+	}
+}
+
+func (m *Machine) updateDeadlineTimer(c *call) {
+	if deadline := getActiveDeadline(c); deadline == 0 || c.Phase != PhaseBound || !m.canExecute() {
+		m.stopTimer(&c.deadlineTimer)
+	} else if !c.deadlineTimer.isArmed() {
+		m.armTimer(&c.deadlineTimer, m.getDelayUntil(deadline), c)
+	}
+}
+
+// updateTimerEntry keeps one entry in TimerIndex for the start time or deadline of an unbound
+// call, whichever is earlier. c must be under edit.
+func (m *Machine) updateTimerEntry(c *call) {
+	var due base.WallTime
+	if c.Phase != PhaseBound {
+		due = getActiveDeadline(c)
+	}
+	if c.Phase == PhaseDelayed {
+		due = pickEarliest(due, c.NotBefore)
+	}
+	if int64(due) == c.TimerKey {
+		return
+	}
+	if c.TimerKey != 0 {
+		m.storage.RemoveEntry(TimerIndex, Entry{Key: c.TimerKey, Call: c.ID.Counter})
+	}
+	if c.TimerKey = int64(due); due != 0 {
+		m.storage.AddEntry(TimerIndex, Entry{Key: c.TimerKey, Call: c.ID.Counter})
+		m.nextDueAt = pickEarliest(m.nextDueAt, due)
+	}
+}
+
+// wakeDueCalls handles the due entries of TimerIndex. It takes only as many as the hooks keep up
+// with, so that timers that fall due together stay on disk until their turn.
+func (m *Machine) wakeDueCalls() {
+	if m.nextDueAt == 0 || m.nextDueAt > m.now.Wall {
+		return
+	}
+	limit := max(m.limits.BatchSize/2, 1) - m.scheduler.queuedTimers
+	if limit <= 0 {
+		return
+	}
+	for _, entry := range m.storage.ListEntries(TimerIndex, Entry{}, int64(m.now.Wall), limit) {
+		switch c := m.loadCall(entry.Call); {
+		case c == nil || c.TimerKey != entry.Key: // Handling an earlier entry has moved the call.
+		case m.isPastDeadline(c):
+			m.applyDeadline(c)
+		default:
+			m.dispatchCall(c)
+		}
+	}
+	before := m.nextDueAt
+	m.onRollback(func() { m.nextDueAt = before })
+	m.loadNextDueTime()
+}
+
+func (m *Machine) loadNextDueTime() {
+	m.nextDueAt = 0
+	if entries := m.storage.ListEntries(TimerIndex, Entry{}, math.MaxInt64, 1); len(entries) > 0 {
+		m.nextDueAt = base.WallTime(entries[0].Key)
+	}
+}

@@ -1,0 +1,217 @@
+package protocol
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/wire"
+)
+
+// TimeSpec is a point in time that can be relative to the creation of a call. The zero value is
+// unset.
+type TimeSpec struct {
+	absolute   base.WallTime
+	offset     time.Duration
+	isRelative bool
+}
+
+// NewAbsoluteTime returns the TimeSpec for at, which is unset for the zero time.
+func NewAbsoluteTime(at time.Time) TimeSpec { return TimeSpec{absolute: base.NewWallTime(at)} }
+
+// NewRelativeTime returns the TimeSpec for offset after the creation of a call.
+func NewRelativeTime(offset time.Duration) TimeSpec {
+	return TimeSpec{offset: max(offset, 0), isRelative: true}
+}
+
+func (t TimeSpec) resolve(now base.WallTime) base.WallTime {
+	if t.isRelative {
+		return now.Add(t.offset)
+	}
+	return t.absolute
+}
+
+// CallRequest holds an application's arguments for a new call or timer.
+type CallRequest struct {
+	Method         base.MethodName
+	Payload        []byte
+	RoutingKey     string
+	SameInstanceAs base.CallID
+	IdempotencyKey string
+	OrderingKey    string
+	Metadata       map[string]string
+	Start          TimeSpec
+	Deadline       TimeSpec
+	Detached       bool
+}
+
+// SetMetadata adds or replaces a metadata entry.
+func (r *CallRequest) SetMetadata(key, value string) {
+	if r.Metadata == nil {
+		r.Metadata = map[string]string{}
+	}
+	r.Metadata[key] = value
+}
+
+func (r *CallRequest) computeDigest() (digest [sha256.Size]byte) {
+	hash := sha256.New()
+	hash.Write(append(binary.AppendUvarint(nil, uint64(len(r.RoutingKey))), r.RoutingKey...))
+	hash.Write(r.Payload)
+	hash.Sum(digest[:0])
+	return digest
+}
+
+// Draft collects the calls and cancels of one application function. They reach the machine only
+// through ApplyDraft, so a function that fails leaves no trace. The zero value is empty.
+type Draft struct {
+	calls   []*call // sorted by id
+	cancels map[base.RecordID]uint64
+	keys    map[string]KeyRecord
+}
+
+func (d *Draft) findCall(id base.CallID) *call {
+	index, found := slices.BinarySearchFunc(d.calls, id.Counter, func(c *call, counter base.RecordID) int {
+		return cmp.Compare(c.ID.Counter, counter)
+	})
+	if !found || d.calls[index].ID != id {
+		return nil
+	}
+	return d.calls[index]
+}
+
+// DraftCall validates request and adds it to draft.
+func (m *Machine) DraftCall(draft *Draft, request *CallRequest) (base.CallID, error) {
+	if request.IdempotencyKey == "" {
+		return m.draftNewCall(draft, request, 0)
+	}
+	key := request.Method.Service + "/" + request.Method.Name + "/" + request.IdempotencyKey
+	digest := request.computeDigest()
+	first, found := draft.keys[key]
+	if !found {
+		first, found = m.storage.LoadKey(key)
+	}
+	if found && first.Digest != digest {
+		return base.CallID{}, base.Errorf(base.CodeIdempotencyConflict,
+			"idempotency key %q belongs to call %s, which has another request or routing key", request.IdempotencyKey, first.CallID)
+	}
+	if found {
+		m.events[eventKeyResubmitted]++
+		return first.CallID, nil
+	}
+	id, err := m.draftNewCall(draft, request, 0)
+	if err == nil {
+		if draft.keys == nil {
+			draft.keys = map[string]KeyRecord{}
+		}
+		draft.keys[key] = KeyRecord{CallID: id, Digest: digest}
+	}
+	return id, err
+}
+
+func (m *Machine) draftNewCall(draft *Draft, request *CallRequest, parent base.RecordID) (base.CallID, error) {
+	if err := m.checkRequestSize(request); err != nil {
+		return base.CallID{}, err
+	}
+	shard, instance := wire.NoShard, ""
+	if !request.Method.IsTimer() {
+		var err error
+		if shard, instance, err = m.resolveTarget(draft, request); err != nil {
+			return base.CallID{}, err
+		}
+		if err := m.checkBacklogLimit(request.Method.Service); err != nil {
+			return base.CallID{}, err
+		}
+	}
+	c := &call{CallRecord: CallRecord{
+		ID:        base.CallID{Epoch: m.position.Epoch, Counter: m.allocateID()},
+		Method:    request.Method,
+		Shard:     shard,
+		Request:   Payload{Data: request.Payload},
+		CreatedAt: m.now.Wall,
+		NotBefore: request.Start.resolve(m.now.Wall),
+		State:     base.StatePending,
+		Revision:  1,
+	}}
+	deadline := request.Deadline.resolve(m.now.Wall)
+	if instance != "" || request.OrderingKey != "" || len(request.Metadata) > 0 || deadline != 0 || parent != 0 {
+		c.Options = &CallOptions{
+			Instance: instance, OrderingKey: request.OrderingKey, Metadata: request.Metadata,
+			Deadline: deadline, Parent: parent, Detached: request.Detached,
+		}
+	}
+	draft.calls = append(draft.calls, c)
+	return c.ID, nil
+}
+
+func (m *Machine) checkRequestSize(request *CallRequest) error {
+	metadataBytes := 0
+	for key, value := range request.Metadata {
+		metadataBytes += len(key) + len(value)
+	}
+	return cmp.Or(
+		CheckSize("request", len(request.Payload), m.limits.MaxPayloadBytes),
+		CheckSize("metadata", metadataBytes, base.MaxTextBytes),
+	)
+}
+
+// CheckSize returns an error with CodePayloadTooLarge if size exceeds limit.
+func CheckSize(subject string, size, limit int) error {
+	if size > limit {
+		return base.Errorf(base.CodePayloadTooLarge, "%s has %d bytes; the limit is %d", subject, size, limit)
+	}
+	return nil
+}
+
+// DraftCancel adds the next cancel request for the call id to draft.
+func (m *Machine) DraftCancel(draft *Draft, id base.CallID) (base.CancelID, error) {
+	record, err := m.ReadCall(draft, id)
+	if err != nil {
+		return base.CancelID{}, err
+	}
+	if draft.cancels == nil {
+		draft.cancels = map[base.RecordID]uint64{}
+	}
+	draft.cancels[id.Counter]++
+	return base.CancelID{CallID: id, Number: record.CancelCount + 1}, nil
+}
+
+// ReadCall returns the call id, with the calls and cancel requests of draft taken into account.
+func (m *Machine) ReadCall(draft *Draft, id base.CallID) (record CallRecord, err error) {
+	if c := cmp.Or(draft.findCall(id), m.calls[id.Counter]); c != nil && c.ID == id {
+		record = c.CallRecord
+	} else if record, err = m.storage.FindCall(id); err != nil {
+		return record, err
+	}
+	if count := draft.cancels[id.Counter]; count > 0 {
+		record.CancelCount += count
+		if !record.State.IsFinal() && !record.IsCancelRequested() {
+			record.CancelCode = base.CodeCancelled
+			record.Revision++
+		}
+	}
+	return record, nil
+}
+
+// ApplyDraft adds the work of a function that succeeded to the transaction. Cancels come before
+// binding, so a call that is cancelled in its own transaction is never sent.
+func (m *Machine) ApplyDraft(draft *Draft) {
+	for _, c := range draft.calls {
+		m.createCall(c)
+	}
+	for _, id := range listKeys(draft.cancels) {
+		if c := m.loadCall(id); c != nil {
+			m.requestCancel(c, base.CodeCancelled, draft.cancels[id])
+		}
+	}
+	for _, c := range draft.calls {
+		if c.Phase == 0 {
+			m.dispatchCall(c)
+		}
+	}
+	for _, key := range listKeys(draft.keys) {
+		m.storage.SaveKey(key, draft.keys[key], m.now.Wall)
+	}
+}

@@ -1,0 +1,103 @@
+package protocol
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/wire"
+)
+
+// An empty inbox does not complete a drain: a peer may have bound a call that has yet to arrive,
+// or may hold a result whose ack was lost. So each peer with a channel has to confirm.
+
+const drainResendInterval = 200 * time.Millisecond
+
+var errDrainCancelled = errors.New("the drain was cancelled")
+
+// refusesCalls reports whether new calls from p are turned away. Calls of the instance to itself
+// are part of the work that a drain finishes.
+func (m *Machine) refusesCalls(p *peer) bool {
+	return (m.meta.Draining || m.stopping) && p.name != m.self.Name
+}
+
+// StartDrain makes the instance refuse new calls, durably.
+func (m *Machine) StartDrain() error {
+	if err := m.CheckAvailable(); err != nil {
+		return err
+	}
+	m.editMeta().Draining = true
+	for _, p := range m.listPeers() {
+		m.touch(p)
+	}
+	return nil
+}
+
+// CancelDrain undoes StartDrain. Peers learn of that from the next handshake.
+func (m *Machine) CancelDrain() error {
+	if m.meta.Draining {
+		m.editMeta().Draining = false
+		for _, s := range m.listSessions() {
+			m.closeSession(s, errDrainCancelled)
+		}
+	}
+	return nil
+}
+
+// CheckDrained returns an error that says what a drain still waits for.
+func (m *Machine) CheckDrained() error {
+	if !m.meta.Draining {
+		return base.MarkPermanent(base.Errorf(base.CodeCancelled, "%w", errDrainCancelled))
+	}
+	if len(m.runs)+len(m.calls)+len(m.backlog.queues) > 0 {
+		callCount := len(m.calls)
+		for _, q := range m.backlog.queues {
+			callCount += q.count
+		}
+		return base.Errorf(base.CodeDraining, "%d runs and %d calls or hooks are open", len(m.runs), callCount)
+	}
+	if m.loadNextDueTime(); m.nextDueAt != 0 {
+		return base.Errorf(base.CodeDraining, "a timer or delayed call is due at %s", m.nextDueAt.Time().Format(time.RFC3339))
+	}
+	if missing := slices.DeleteFunc(m.listPeers(), func(p *peer) bool { return !m.needsDrainAck(p) }); len(missing) > 0 {
+		return base.Errorf(base.CodeDraining, "%s have yet to confirm that nothing is open", describePeers(missing))
+	}
+	return nil
+}
+
+func (m *Machine) needsDrainAck(p *peer) bool {
+	if !m.meta.Draining || p.drainConfirmed || p.name == m.self.Name || p.getLiveChannel() == nil {
+		return false
+	}
+	_, isListed := m.directory.GetInstance(p.name)
+	return isListed
+}
+
+func (m *Machine) askForDrainAck(p *peer) {
+	if m.needsDrainAck(p) && m.noteTimeout(p.session) {
+		m.send(p.session, &wire.Drain{})
+		m.armTimer(&p.timer, drainResendInterval, p)
+	}
+}
+
+func (m *Machine) receiveDrain(s *session) {
+	s.peerIsDraining = true
+	m.outputs.drainRequests = append(m.outputs.drainRequests, s)
+}
+
+// answerDrain runs after the records of the cycle have been reconciled, when the channel lists
+// every call that is bound to it.
+func (m *Machine) answerDrain(s *session) {
+	switch {
+	case !s.isEstablished():
+	case s.channel.hasOpenRecords():
+		m.sendFrame(s, nil) // Shows that the connection is alive.
+	default:
+		m.send(s, &wire.DrainAck{})
+	}
+}
+
+func (m *Machine) receiveDrainAck(s *session) {
+	s.peer.drainConfirmed = m.meta.Draining && !s.channel.hasOpenRecords()
+}

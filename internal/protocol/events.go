@@ -1,0 +1,78 @@
+package protocol
+
+// event indexes a counter of Stats.Events. An event inside a transaction that is rolled back and
+// run again counts twice.
+type event int
+
+const (
+	eventCallSent event = iota
+	eventCallResent
+	eventCallReceived
+	eventCallBacklogged
+	eventCallRerouted
+	eventCallRebound
+	eventCallInDoubt
+	eventProbeSent
+	eventStatusResent
+	eventStaleStatusDropped
+	eventDuplicateAnswered
+	eventDuplicateRefused
+	eventCancelledLocally
+	eventCancelBeforeCall
+	eventCancelStoppedRun
+	eventCancelAfterFinish
+	eventCancelAfterDisable
+	eventDeadlineReached
+	eventKeyResubmitted
+	eventHandlerRetried
+	eventHookFailed
+	eventAbortHookStarted
+	eventCompensationQueued
+	eventAttemptTimedOut
+	eventAttemptSuspended
+	eventStaleAttemptFenced
+	eventSuspectMarked
+	eventCrashLoopEnded
+	eventBatchRolledBack
+	eventDialStarted
+	eventSessionEstablished
+	eventSessionReplaced
+	eventSessionTimedOut
+	eventCount
+)
+
+var eventNames = [eventCount]string{
+	eventCallSent:           "call_sent",
+	eventCallResent:         "call_resent",
+	eventCallReceived:       "call_received",
+	eventCallBacklogged:     "call_backlogged",
+	eventCallRerouted:       "call_rerouted",
+	eventCallRebound:        "call_rebound",
+	eventCallInDoubt:        "call_in_doubt",
+	eventProbeSent:          "probe_sent",
+	eventStatusResent:       "status_resent",
+	eventStaleStatusDropped: "stale_status_dropped",
+	eventDuplicateAnswered:  "duplicate_answered",
+	eventDuplicateRefused:   "duplicate_refused",
+	eventCancelledLocally:   "cancelled_locally",
+	eventCancelBeforeCall:   "cancel_before_call",
+	eventCancelStoppedRun:   "cancel_stopped_run",
+	eventCancelAfterFinish:  "cancel_after_finish",
+	eventCancelAfterDisable: "cancel_after_disable",
+	eventDeadlineReached:    "deadline_reached",
+	eventKeyResubmitted:     "key_resubmitted",
+	eventHandlerRetried:     "handler_retried",
+	eventHookFailed:         "hook_failed",
+	eventAbortHookStarted:   "abort_hook_started",
+	eventCompensationQueued: "compensation_queued",
+	eventAttemptTimedOut:    "attempt_timed_out",
+	eventAttemptSuspended:   "attempt_suspended",
+	eventStaleAttemptFenced: "stale_attempt_fenced",
+	eventSuspectMarked:      "suspect_marked",
+	eventCrashLoopEnded:     "crash_loop_ended",
+	eventBatchRolledBack:    "batch_rolled_back",
+	eventDialStarted:        "dial_started",
+	eventSessionEstablished: "session_established",
+	eventSessionReplaced:    "session_replaced",
+	eventSessionTimedOut:    "session_timed_out",
+}

@@ -1,0 +1,199 @@
+package protocol
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/wire"
+)
+
+// recentPeerCount bounds the peers that Open asks besides witnesses and peers with open records.
+const recentPeerCount = 32
+
+// fencing is the volatile state of deciding whether the database can be trusted.
+type fencing struct {
+	// asked holds the peers that Open waits for, until timer ends the wait.
+	asked     []*peer
+	verifying bool
+	timer     timer
+	// reason is set by the first proof of lost commits. No rollback clears it.
+	reason string
+}
+
+// GetMode returns how far the instance trusts its database.
+func (m *Machine) GetMode() base.Mode {
+	switch {
+	case m.fencing.reason != "":
+		return base.ModeFenced
+	case m.fencing.verifying:
+		return base.ModeVerifying
+	case m.meta.FileIdentity != m.fileIdentity:
+		return base.ModeQuarantined
+	case !m.meta.Confirmed:
+		return base.ModeUnconfirmed
+	}
+	return base.ModeActive
+}
+
+// canExecute reports whether handlers, hooks and durable timers may run.
+func (m *Machine) canExecute() bool { return m.started && m.allowsTransactions() }
+
+func (m *Machine) allowsTransactions() bool {
+	mode := m.GetMode()
+	return mode == base.ModeActive || mode == base.ModeUnconfirmed
+}
+
+// isReady reports whether calls may be bound and accepted.
+func (m *Machine) isReady() bool { return m.started && m.GetMode() == base.ModeActive }
+
+// CheckAvailable returns an error unless the application may read and write the database.
+func (m *Machine) CheckAvailable() error {
+	if m.allowsTransactions() {
+		return nil
+	}
+	return m.CheckActive()
+}
+
+// CheckActive returns an error that explains any mode but ModeActive.
+func (m *Machine) CheckActive() error {
+	switch mode := m.GetMode(); mode {
+	case base.ModeActive:
+		return nil
+	case base.ModeFenced:
+		return base.Errorf(base.CodeFenced, "the database of instance %s has lost commits: %s. "+
+			"Start the instance on its current database if that still exists; otherwise run \"callkernel recover\" on this one",
+			m.self.Name, m.fencing.reason)
+	case base.ModeQuarantined:
+		return base.Errorf(base.CodeFenced, "the database of instance %s is a copy, and %s have yet to confirm that it lost nothing. "+
+			"It resumes when they have; run \"callkernel retire\" for one that is gone for good", m.self.Name, m.describeUnconfirmedPeers())
+	default:
+		return base.Errorf(base.CodeFenced, "instance %s is %s, and waits for one of %s", m.self.Name, mode, m.describeUnconfirmedPeers())
+	}
+}
+
+func (m *Machine) describeUnconfirmedPeers() string {
+	return describePeers(m.listUnconfirmedPeers())
+}
+
+// describePeers lists a few of peers for an error message.
+func describePeers(peers []*peer) string {
+	const maxNames = 5
+	var names []string
+	for _, p := range peers[:min(len(peers), maxNames)] {
+		names = append(names, p.name)
+	}
+	if len(peers) > maxNames {
+		names = append(names, "...")
+	}
+	return fmt.Sprintf("%d peers (%s)", len(peers), strings.Join(names, ", "))
+}
+
+func (m *Machine) startVerification() {
+	m.fencing = fencing{verifying: true, reason: m.meta.Fence, asked: slices.Concat(m.witnesses.peers, m.listUnconfirmedPeers())}
+	isOpen := map[ChannelID]bool{}
+	for _, c := range m.calls {
+		isOpen[c.Channel] = true
+	}
+	byRecency := slices.SortedStableFunc(slices.Values(m.channels), func(a, b *channel) int { return cmp.Compare(b.UpdatedAt, a.UpdatedAt) })
+	for index, ch := range byRecency {
+		_, isListed := m.directory.GetInstance(ch.Peer)
+		if isListed && !ch.Retired && (index < recentPeerCount || isOpen[ch.ID] || len(ch.runs) > 0) {
+			m.fencing.asked = append(m.fencing.asked, ch.peer)
+		}
+	}
+	for _, p := range m.fencing.asked {
+		m.requestConnection(p)
+	}
+	m.armTimer(&m.fencing.timer, m.limits.VerifyTimeout, timerFunc((*Machine).endVerification))
+}
+
+func (m *Machine) endVerification() {
+	m.stopTimer(&m.fencing.timer)
+	m.fencing.verifying, m.fencing.asked = false, nil
+}
+
+// needsConfirmation reports whether the instance waits for p to become active.
+func (m *Machine) needsConfirmation(p *peer) bool {
+	switch {
+	case p.confirmed || p.name == m.self.Name:
+		return false
+	case m.meta.FileIdentity != m.fileIdentity:
+		return len(p.channels) == 0 || p.getLiveChannel() != nil
+	}
+	return !m.meta.Confirmed && slices.Contains(m.witnesses.peers, p)
+}
+
+func (m *Machine) listUnconfirmedPeers() []*peer {
+	peers := slices.Clone(m.witnesses.peers)
+	if m.meta.FileIdentity != m.fileIdentity {
+		peers = peers[:0]
+		for _, name := range m.directory.ListNames() {
+			peers = append(peers, m.getPeer(name))
+		}
+	}
+	return slices.DeleteFunc(peers, func(p *peer) bool { return !m.needsConfirmation(p) })
+}
+
+func (m *Machine) advanceMode() {
+	if m.fencing.verifying && !slices.ContainsFunc(m.fencing.asked, func(p *peer) bool { return !p.responded }) {
+		m.endVerification()
+	}
+	mode := m.GetMode()
+	if mode != base.ModeUnconfirmed && mode != base.ModeQuarantined {
+		return
+	}
+	missing := m.listUnconfirmedPeers()
+	if len(missing) == 0 || mode == base.ModeUnconfirmed && len(missing) < len(m.witnesses.peers) {
+		meta := m.editMeta()
+		meta.Confirmed, meta.FileIdentity = true, m.fileIdentity
+		m.onRollback(m.scheduleLazyCommit)
+		return
+	}
+	for _, p := range missing {
+		m.touch(p)
+	}
+}
+
+// checkOwnHistory compares what p has seen of this instance with the local history. It fences the
+// instance and returns false if p has seen something that is missing here.
+func (m *Machine) checkOwnHistory(p *peer, hello *wire.Hello) bool {
+	switch seen := hello.SeenPosition; {
+	case slices.Contains(hello.Retired, m.meta.Incarnation):
+		m.fence(p, "has retired its incarnation %s", m.meta.Incarnation)
+	case hello.SeenIncarnation == 0 || slices.Contains(m.meta.Predecessors, hello.SeenIncarnation):
+	case hello.SeenIncarnation != m.meta.Incarnation:
+		m.fence(p, "knows the instance by incarnation %s, but this database is %s", hello.SeenIncarnation, m.meta.Incarnation)
+	case seen.Epoch == m.position.Epoch && seen.Commit <= m.position.Commit:
+	default:
+		contains, ok := m.storage.ContainsPosition(seen)
+		if !ok {
+			return false
+		}
+		if !contains {
+			m.fence(p, "has seen position %s, which this database does not contain", seen)
+		}
+	}
+	p.responded, p.confirmed = true, m.fencing.reason == ""
+	return p.confirmed
+}
+
+// fence stops the instance for good, because p has proven that the database lost commits.
+func (m *Machine) fence(p *peer, format string, args ...any) {
+	if m.fencing.reason == "" {
+		m.fencing.reason = "peer " + p.name + " " + fmt.Sprintf(format, args...)
+	}
+}
+
+// SaveFence makes the fence durable. The engine first rolls back the transaction that found it.
+func (m *Machine) SaveFence() { m.editMeta().Fence = m.fencing.reason }
+
+// recordPosition stores the position of a peer together with whatever its frame changes.
+func (m *Machine) recordPosition(ch *channel, position base.Position) {
+	if position.Epoch == ch.Position.Epoch && position.Commit > ch.Position.Commit {
+		m.editChannel(ch)
+		ch.Position = position
+	}
+}

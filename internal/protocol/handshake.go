@@ -1,0 +1,195 @@
+package protocol
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/wire"
+)
+
+// crossedDialWindow is how close in time two sessions must be to count as a simultaneous dial.
+const crossedDialWindow = time.Second
+
+var (
+	errSessionReplaced = errors.New("another connection to the peer replaced this one")
+	errStaleHandshake  = errors.New("the peer's position changed during the handshake")
+)
+
+// handshake is the state of the Hello exchange. In the usual case it takes three messages:
+//
+//  1. The dialer presents what it has stored about the acceptor.
+//  2. The acceptor checks that against its own history, presents the reverse, and says Ready.
+//  3. The dialer checks in turn, commits the acceptor's position, and says Ready.
+//
+// An instance that is not ready still presents and checks, so instances that start together can
+// vouch for each other. The session then waits until both are ready.
+type handshake struct {
+	// hello is the peer's latest Hello that passed the checks.
+	hello *wire.Hello
+	// presented is what each Hello on this session says about the peer.
+	presented     ChannelRecord
+	helloDue      bool
+	helloTimeouts int
+	establishedAt time.Duration
+}
+
+func (m *Machine) attachPeer(s *session, name string) {
+	s.peer = m.getPeer(name)
+	s.peer.handshakes++
+	if ch := s.peer.getLiveChannel(); ch != nil {
+		s.presented = ch.ChannelRecord
+	}
+}
+
+func (m *Machine) scheduleHandshake(s *session, sendHello bool) {
+	s.helloDue = s.helloDue || sendHello
+	m.outputs.handshakes = append(m.outputs.handshakes, s)
+}
+
+func (m *Machine) receiveHello(s *session, position base.Position, hello *wire.Hello) {
+	if s.channel != nil {
+		m.scheduleHandshake(s, !hello.Established)
+		return
+	}
+	if err := m.checkIdentity(s, hello); err != nil {
+		m.closeSession(s, err)
+		return
+	}
+	if s.peer == nil {
+		m.attachPeer(s, hello.From)
+	}
+	if !m.checkOwnHistory(s.peer, hello) {
+		return
+	}
+	m.scheduleHandshake(s, s.hello == nil || m.isReady() && !hello.Established)
+	s.hello = hello
+	if hello.Ready && m.isReady() {
+		if err := m.acceptPeer(s, position); err != nil {
+			m.closeSession(s, err)
+		}
+	}
+}
+
+func (m *Machine) checkIdentity(s *session, hello *wire.Hello) error {
+	expected := s.conn.Peer()
+	if s.peer != nil {
+		expected = s.peer.name
+	}
+	if expected != "" && hello.From != expected {
+		return base.Errorf(base.CodePermissionDenied, "the connection belongs to instance %q, but the peer calls itself %q", expected, hello.From)
+	}
+	if hello.To != m.self.Name {
+		return base.Errorf(base.CodeInvalidArgument, "instance %q dialed %q, but reached %q", hello.From, hello.To, m.self.Name)
+	}
+	if _, ok := m.directory.GetInstance(hello.From); !ok {
+		return newUnlistedError(hello.From)
+	}
+	return nil
+}
+
+// acceptPeer gives s its channel, and commits the epoch of the peer, which has said Ready.
+func (m *Machine) acceptPeer(s *session, position base.Position) error {
+	p, hello := s.peer, s.hello
+	ch := p.getLiveChannel()
+	isSameProcess := ch != nil && ch.Incarnation == hello.Incarnation && ch.Position.Epoch == position.Epoch
+	switch {
+	case isSameProcess:
+	case slices.Contains(p.listRetiredIncarnations(), hello.Incarnation):
+		return errStaleHandshake
+	case ch == nil:
+		ch = m.createChannel(p, hello.Incarnation)
+	case ch.Incarnation != s.presented.Incarnation || ch.Position != s.presented.Position:
+		return errStaleHandshake // The peer has not checked the latest that is known of it.
+	case slices.Contains(hello.Predecessors, ch.Incarnation):
+		m.retireChannel(ch, "was recovered from an older copy")
+		ch = m.createChannel(p, hello.Incarnation)
+	case ch.Incarnation != hello.Incarnation:
+		return base.Errorf(base.CodeFenced, "instance %s has incarnation %s instead of %s", p.name, hello.Incarnation, ch.Incarnation)
+	}
+	if !isSameProcess {
+		if p.session != nil {
+			m.closeSession(p.session, errSessionReplaced)
+		}
+		m.editChannel(ch)
+		ch.Position = position
+		m.forceCommit()
+	}
+	s.channel, s.peerIsDraining = ch, hello.Draining
+	m.onRollback(func() { s.channel = nil })
+	return nil
+}
+
+// advanceHandshakes sends the Hellos that are due, and establishes the accepted sessions.
+func (m *Machine) advanceHandshakes() {
+	out := &m.outputs
+	if isReady := m.isReady(); isReady != out.wasReady {
+		out.wasReady = isReady
+		m.requestPump()
+		for _, s := range m.listSessions() {
+			m.scheduleHandshake(s, s.hello != nil)
+		}
+	}
+	for _, s := range out.handshakes {
+		if s.helloDue && !s.closed {
+			m.sendHello(s)
+		}
+		switch {
+		case s.closed || s.isEstablished():
+		case s.channel != nil:
+			m.establishSession(s)
+		case !s.timer.isArmed():
+			m.armTimer(&s.timer, m.getResendTimeout(s, s.helloTimeouts, 0), s)
+		}
+	}
+	out.handshakes = truncate(out.handshakes)
+}
+
+func (m *Machine) sendHello(s *session) {
+	s.helloDue = false
+	s.conn.Send(wire.AppendFrame(nil, wire.Frame{
+		Header: wire.Header{Position: m.position},
+		Messages: []wire.Message{&wire.Hello{
+			MinVersion: wire.MinVersion, MaxVersion: wire.MaxVersion,
+			From: m.self.Name, To: s.peer.name,
+			Incarnation: m.meta.Incarnation, Predecessors: m.meta.Predecessors,
+			SeenIncarnation: s.presented.Incarnation, SeenPosition: s.presented.Position,
+			Retired:        s.peer.listRetiredIncarnations(),
+			Ready:          s.hello != nil && m.isReady(),
+			Established:    s.channel != nil,
+			Draining:       m.refusesCalls(s.peer),
+			StandingCredit: m.getStandingCredit(),
+		}},
+	}))
+}
+
+// establishSession makes s the session of its peer. A newer session replaces an older one, which
+// may be dead. After a simultaneous dial, both sides keep the one that the lower name dialed.
+func (m *Machine) establishSession(s *session) {
+	p := s.peer
+	if old := p.session; old != nil {
+		preferOutbound := m.self.Name < p.name
+		if m.now.Monotonic-old.establishedAt < crossedDialWindow &&
+			old.conn.IsOutbound() == preferOutbound && s.conn.IsOutbound() != preferOutbound {
+			m.closeSession(s, errSessionReplaced)
+			return
+		}
+		m.events[eventSessionReplaced]++
+		m.closeSession(old, errSessionReplaced)
+	}
+	m.events[eventSessionEstablished]++
+	m.stopTimer(&s.timer)
+	m.stopTimer(&p.timer)
+	s.establishedAt = m.now.Monotonic
+	p.handshakes--
+	p.session, p.failures, p.lastError, p.requested, p.drainConfirmed = s, 0, nil, false, false
+	m.touch(p)
+	for _, c := range listByKey(s.channel.calls) {
+		m.touch(c)
+	}
+	for _, r := range listByKey(s.channel.runs) {
+		m.touch(r)
+	}
+	m.requestPump()
+}

@@ -1,0 +1,172 @@
+package protocol
+
+import (
+	"cmp"
+	"strings"
+	"time"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+)
+
+// Job is one execution of an application function.
+type Job struct {
+	Function Function
+	// Call is set for a ResultHook or CompensateHook, and Run for the other kinds. They point into
+	// the machine, and are valid until it is next modified.
+	Call *CallRecord
+	Run  *RunRecord
+	// Timeout is the attempt timeout of a handler, or 0.
+	Timeout time.Duration
+	task    *task
+}
+
+// GetCallID returns the call on whose behalf the job runs.
+func (j Job) GetCallID() base.CallID { return j.task.getCallID() }
+
+func newJob(t *task, kind FunctionKind) Job {
+	job := Job{Function: t.method.functions[kind], task: t}
+	if t.call != nil {
+		job.Call = &t.call.CallRecord
+	} else {
+		job.Run = &t.run.RunRecord
+	}
+	if kind.isHandler() {
+		job.Timeout = t.method.policy.AttemptTimeout
+	}
+	return job
+}
+
+// NextJob serves the next runnable task, and returns false if there is none. If the job has a
+// Function, the engine runs that in the transaction and calls FinishJob.
+func (m *Machine) NextJob() (Job, bool) {
+	if !m.canExecute() {
+		return Job{}, false
+	}
+	t := m.popTask()
+	if t == nil {
+		return Job{}, false
+	}
+	switch kind, _ := t.getNextFunction(); {
+	case !t.method.has(kind):
+		m.handleMissingFunction(t, kind)
+	case t.run != nil && t.run.parked:
+		m.unparkRun(t.run)
+	case !m.admitSuspect(t, kind):
+	case kind == LongHandler || kind == AbortHook:
+		m.beginAttempt(t.run, kind)
+	default:
+		if kind == ShortHandler {
+			m.countAttempt(t.run)
+		}
+		return newJob(t, kind), true
+	}
+	return Job{}, true
+}
+
+func (m *Machine) countAttempt(r *run) {
+	m.updateRun(r)
+	r.State = base.StateRunning
+	r.Attempt++
+}
+
+// handleMissingFunction serves a task whose function this release has not registered.
+func (m *Machine) handleMissingFunction(t *task, kind FunctionKind) {
+	switch {
+	case kind == ShortHandler:
+		m.finishRun(t.run, base.StateFailed, nil, convertError(m.newMissingFunctionError(t.method, "handler")))
+		t.run.Rejected = true
+	case t.method.name.IsTimer() || t.getExecution().Failures > 0 && kind != AbortHook || kind == AbortHook && !t.method.hasHandler():
+		m.failHook(t, m.newMissingFunctionError(t.method, "hook"))
+	default:
+		m.completeHook(t, kind)
+	}
+}
+
+// FinishJob records the outcome of a job's function.
+func (m *Machine) FinishJob(job Job, response []byte, err error) {
+	m.finishFunction(job.task, job.Function.Kind(), response, err)
+}
+
+func (m *Machine) finishFunction(t *task, kind FunctionKind, response []byte, err error) {
+	switch {
+	case kind.isHandler() && err == nil:
+		m.finishRun(t.run, base.StateDone, response, nil)
+	case kind.isHandler():
+		m.failHandler(t.run, err)
+	case err == nil:
+		m.completeHook(t, kind)
+	default:
+		m.failHook(t, err)
+	}
+}
+
+// PostponeJob delays a job whose transaction was rolled back, without counting a failure.
+func (m *Machine) PostponeJob(job Job, delay time.Duration) {
+	m.delayExecution(m.adjustExecution(job.task), delay)
+	m.scheduleTask(job.task)
+}
+
+func (m *Machine) failHandler(r *run, err error) {
+	isExhausted := r.Execution.Failures+1 >= r.task.method.policy.Retry.MaxAttempts && !r.CancelDisabled
+	if isExhausted || base.IsPermanent(err) {
+		m.finishRun(r, base.StateFailed, nil, convertError(err))
+		return
+	}
+	m.events[eventHandlerRetried]++
+	m.updateRun(r)
+	r.Error = convertError(err)
+	m.scheduleRetry(&r.task, nil)
+}
+
+func (m *Machine) failHook(t *task, err error) {
+	m.events[eventHookFailed]++
+	m.Warn("hook failed and will be retried", "method", t.method.name.String(), "call", t.getCallID(), "error", err)
+	m.scheduleRetry(t, convertError(err))
+}
+
+func (m *Machine) scheduleRetry(t *task, hookErr *base.Error) {
+	execution, retry := m.editExecution(t), t.method.policy.Retry
+	*execution = Execution{Failures: execution.Failures + 1, LastError: hookErr}
+	m.delayExecution(execution, m.addJitter(computeBackoff(retry.InitialBackoff, retry.MaxBackoff, execution.Failures-1)))
+}
+
+func (m *Machine) completeHook(t *task, kind FunctionKind) {
+	*m.editExecution(t) = Execution{}
+	switch {
+	case t.run != nil:
+		m.closeRun(t.run)
+	case kind == ResultHook:
+		t.call.ResultPending = false
+	default:
+		t.call.CompensatePending = false
+	}
+	m.scheduleTask(t)
+}
+
+// RetryHooks ends the backoff or suspension of every hook that has failed.
+func (m *Machine) RetryHooks() error {
+	for _, t := range m.listTasks() {
+		if t.getExecution().LastError != nil {
+			m.editExecution(t).Suspended = false
+			m.wakeTask(t)
+		}
+	}
+	return nil
+}
+
+// convertError returns the form of err that is stored and sent.
+func convertError(err error) *base.Error {
+	code := cmp.Or(base.GetCode(err), base.CodeHandlerFailed)
+	message := strings.TrimPrefix(err.Error(), string(code)+": ")
+	if message == string(code) {
+		message = ""
+	}
+	return &base.Error{Code: base.Code(truncateText(string(code), base.MaxNameBytes)), Message: truncateText(message, base.MaxTextBytes)}
+}
+
+func truncateText(text string, limit int) string {
+	if len(text) <= limit {
+		return text
+	}
+	return strings.ToValidUTF8(text[:limit], "")
+}

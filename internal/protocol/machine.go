@@ -1,0 +1,207 @@
+// Package protocol holds the state machines of an instance: caller, callee, channels, flow control
+// and fencing. It has no goroutine, clock, I/O or dependence on map order.
+//
+// The engine drives a [Machine] through cycles of two parts:
+//
+//  1. Inside a database transaction, inputs edit records. The first edit of a record saves its
+//     previous value. The part ends with Flush and Commit, or with Rollback, which restores them.
+//  2. Release then reconciles each object that was touched: it derives from the record alone which
+//     message is due, which timer runs and which attempt starts.
+//
+// Only part 2 has outputs, so nothing leaves the instance before it is durable (G7). And since it
+// derives everything from records, a commit, a rollback and a restart share that code.
+package protocol
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/directory"
+)
+
+// Host receives the machine's outputs, other than frames. It must not modify the machine.
+type Host interface {
+	Dial(peer, address string)
+	// PublishCall reports the committed state of a call that may have changed.
+	PublishCall(call *CallRecord)
+	// StartAttempt runs the function of attempt, which ends with [Machine.ReleaseAttempt].
+	StartAttempt(attempt *Attempt, job Job)
+	// ResumeAttempt ends the wait of a parked attempt.
+	ResumeAttempt(attempt *Attempt)
+	// EndAttempt reports that attempt is no longer current.
+	EndAttempt(attempt *Attempt, cause error)
+}
+
+// Options holds what a machine is given.
+type Options struct {
+	Self         directory.Instance
+	Directory    *directory.Snapshot
+	FileIdentity string
+	Limits       base.Limits
+	Storage      Storage
+	Host         Host
+	Random       *rand.Rand
+	Logger       *slog.Logger
+}
+
+// Machine is the protocol state of one instance. It is not safe for concurrent use.
+type Machine struct {
+	self         directory.Instance
+	directory    *directory.Snapshot
+	fileIdentity string
+	limits       base.Limits
+	storage      Storage
+	host         Host
+	random       *rand.Rand
+	log          throttledLog
+	events       [eventCount]uint64
+
+	now      base.Instant
+	meta     Meta
+	position base.Position // the last synced commit
+	lastID   base.RecordID // never rolled back, so an epoch issues no id twice
+	started  bool
+	stopping bool
+
+	calls    map[base.RecordID]*call
+	runs     map[base.RecordID]*run
+	channels []*channel // indexed by ChannelID-1
+	methods  map[base.MethodName]*method
+	peers    map[string]*peer
+	sessions map[base.Conn]*session
+
+	transaction transaction
+	outputs     outputs
+	timers      timerHeap
+	// nextDueAt is at most the lowest key of TimerIndex, and 0 only if that is empty.
+	nextDueAt base.WallTime
+	backlog   backlog
+	rankings  map[string][]string // by service, see getRanking
+	scheduler taskScheduler
+	fencing   fencing
+	witnesses witnesses
+}
+
+// New returns a machine in ModeVerifying. Its first cycle has begun.
+func New(options Options, snapshot Snapshot, now base.Instant) *Machine {
+	m := &Machine{
+		self:         options.Self,
+		fileIdentity: options.FileIdentity,
+		limits:       options.Limits,
+		storage:      options.Storage,
+		host:         options.Host,
+		random:       options.Random,
+		log:          throttledLog{logger: options.Logger, topics: map[string]*logTopic{}},
+		now:          now,
+		meta:         snapshot.Meta,
+		position:     snapshot.Position,
+		lastID:       snapshot.Position.Commit,
+		calls:        make(map[base.RecordID]*call, len(snapshot.Calls)),
+		runs:         make(map[base.RecordID]*run, len(snapshot.Runs)),
+		methods:      map[base.MethodName]*method{},
+		peers:        map[string]*peer{},
+		sessions:     map[base.Conn]*session{},
+	}
+	m.transaction.changes.IsResident = m.isResident
+	for _, record := range snapshot.Channels {
+		m.addChannel(record)
+	}
+	for index := range snapshot.Calls {
+		m.addCall(&snapshot.Calls[index])
+	}
+	for index := range snapshot.Runs {
+		// The caller may have had a status from the previous process, and so no longer probes.
+		m.addRun(&snapshot.Runs[index]).announced = true
+	}
+	m.SetDirectory(options.Directory)
+	m.loadBacklog(snapshot.Backlog)
+	m.loadNextDueTime()
+	m.startVerification()
+	return m
+}
+
+// SetTime sets the time of the operations that follow.
+func (m *Machine) SetTime(now base.Instant) { m.now = now }
+
+// SetDirectory replaces the directory. Bound calls keep their callee.
+func (m *Machine) SetDirectory(snapshot *directory.Snapshot) {
+	if snapshot == m.directory {
+		return
+	}
+	m.directory = snapshot
+	m.rankings = map[string][]string{}
+	m.backlog.invalidateRoutes()
+	m.chooseWitnesses()
+	for _, p := range m.listPeers() {
+		m.touch(p)
+	}
+}
+
+// Start lets the machine send, accept and run calls. No registration may follow.
+func (m *Machine) Start() {
+	m.started = true
+	m.onRollback(func() { m.started = false })
+	m.accountForLastExit()
+}
+
+// BeginShutdown starts no further attempt, ends the parked ones and turns new calls away.
+func (m *Machine) BeginShutdown() {
+	m.stopping = true
+	m.endAttempts(func(r *run) bool { return r.parked })
+	for _, s := range m.listSessions() {
+		if s.isEstablished() && m.refusesCalls(s.peer) {
+			m.sendAfterCommit(s, &wire.Drain{})
+		}
+	}
+}
+
+// FinishShutdown ends all attempts, and records that the exit is clean.
+func (m *Machine) FinishShutdown() {
+	m.endAttempts(func(*run) bool { return true })
+	for _, s := range m.listSessions() {
+		m.scheduleFlush(s)
+	}
+	if m.started {
+		meta := m.editMeta()
+		meta.Running, meta.UncleanExits = false, 0
+	}
+}
+
+// Advance does a bounded amount of the work that no input triggers.
+func (m *Machine) Advance() {
+	m.fireTimers()
+	m.advanceMode()
+	if !m.canExecute() {
+		return
+	}
+	m.wakeDueCalls()
+	m.pumpBacklog()
+	if due := m.storage.GetMaintenanceTime(); due != 0 && due <= m.now.Wall {
+		m.transaction.forced = true
+	}
+}
+
+// wallClockRecheck bounds how late a forward step of the wall clock is noticed.
+const wallClockRecheck = time.Minute
+
+// GetWakeTime returns the monotonic time at which Advance or NextJob has work, or 0 for never.
+func (m *Machine) GetWakeTime() time.Duration {
+	wakeAt := m.timers.getEarliest()
+	if !m.canExecute() {
+		return wakeAt
+	}
+	if m.backlog.needsPump || m.scheduler.ready.length() > 0 {
+		return m.now.Monotonic
+	}
+	if due := pickEarliest(m.nextDueAt, m.storage.GetMaintenanceTime()); due != 0 {
+		wakeAt = pickEarliest(wakeAt, m.now.Monotonic+min(m.getDelayUntil(due), wallClockRecheck))
+	}
+	return wakeAt
+}
+
+func (m *Machine) allocateID() base.RecordID {
+	m.lastID++
+	return m.lastID
+}

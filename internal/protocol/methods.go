@@ -1,0 +1,106 @@
+package protocol
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+)
+
+// FunctionKind distinguishes the functions that an application can register for a method.
+type FunctionKind uint8
+
+// The function kinds. LongHandler and AbortHook run as attempts, the others inside a transaction.
+const (
+	ShortHandler FunctionKind = iota
+	LongHandler
+	AbortHook
+	ResultHook
+	CompensateHook
+	functionKindCount
+)
+
+// String returns the name of the public method that registers the kind.
+func (k FunctionKind) String() string {
+	return [...]string{"HandleTx", "Handle", "OnAbort", "OnResult", "OnCompensate"}[k]
+}
+
+func (k FunctionKind) isHandler() bool { return k == ShortHandler || k == LongHandler }
+
+// Function is an application function. The machine only decides when it runs.
+type Function interface{ Kind() FunctionKind }
+
+// RetryPolicy is documented in the root package.
+type RetryPolicy struct {
+	MaxAttempts    int
+	InitialBackoff time.Duration
+	MaxBackoff     time.Duration
+}
+
+// Policy holds the options of a method. Zero selects a default.
+type Policy struct {
+	Retry            RetryPolicy
+	AttemptTimeout   time.Duration
+	ConcurrencyLimit int
+	RestrictsCallers bool
+	AllowedCallers   []string
+}
+
+func (p Policy) withDefaults() Policy {
+	p.Retry.MaxAttempts = cmp.Or(p.Retry.MaxAttempts, 10)
+	p.Retry.InitialBackoff = cmp.Or(p.Retry.InitialBackoff, 50*time.Millisecond)
+	p.Retry.MaxBackoff = cmp.Or(p.Retry.MaxBackoff, max(30*time.Second, p.Retry.InitialBackoff))
+	p.ConcurrencyLimit = cmp.Or(p.ConcurrencyLimit, 4096)
+	return p
+}
+
+// method is what the machine knows of a method that is registered or has been called.
+type method struct {
+	name      base.MethodName
+	policy    Policy
+	functions [functionKindCount]Function
+
+	// txTasks run inside a transaction, and attemptTasks need a concurrency slot.
+	txTasks, attemptTasks taskQueue
+	usedSlots             int
+	// rotation breaks ties between equally loaded instances.
+	rotation int
+	stats    base.MethodStats
+}
+
+func newMethod(name base.MethodName) *method {
+	created := &method{name: name, policy: Policy{}.withDefaults()}
+	created.attemptTasks.limitedBy = created
+	return created
+}
+
+func (m *Machine) getMethod(name base.MethodName) *method {
+	found := m.methods[name]
+	if found == nil {
+		found = newMethod(name)
+		m.methods[name] = found
+	}
+	return found
+}
+
+func (m *method) has(kind FunctionKind) bool { return m.functions[kind] != nil }
+
+func (m *method) hasHandler() bool { return m.has(ShortHandler) || m.has(LongHandler) }
+
+// Register adds function to the method name. The policy of a handler overrides that of a hook.
+func (m *Machine) Register(name base.MethodName, policy Policy, function Function) error {
+	kind, target := function.Kind(), m.getMethod(name)
+	switch retry := policy.Retry; {
+	case target.has(kind) || kind.isHandler() && target.hasHandler():
+		return base.Errorf(base.CodeInvalidArgument, "%s of %s: the method already has such a function", kind, name)
+	case (kind.isHandler() || kind == AbortHook) && name.Service != m.self.Service:
+		return base.Errorf(base.CodeInvalidArgument, "%s of %s: instance %s belongs to service %s", kind, name, m.self.Name, m.self.Service)
+	case min(retry.MaxAttempts, policy.ConcurrencyLimit) < 0 || min(retry.InitialBackoff, retry.MaxBackoff, policy.AttemptTimeout) < 0:
+		return base.Errorf(base.CodeInvalidArgument, "%s of %s: an option is negative: %+v", kind, name, policy)
+	}
+	if !target.hasHandler() {
+		target.policy = policy.withDefaults()
+	}
+	target.functions[kind] = function
+	return nil
+}

@@ -1,0 +1,173 @@
+package protocol
+
+import (
+	"slices"
+	"time"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/wire"
+)
+
+const (
+	minDialBackoff = 10 * time.Millisecond
+	// quietFailures is the number of failed connections in a row that a restart of the peer explains.
+	quietFailures = 12
+)
+
+// channel is a ChannelRecord with the resident records that belong to it.
+type channel struct {
+	ChannelRecord
+	editFlags
+
+	peer  *peer
+	calls map[wire.Sequence]*call
+	runs  map[wire.Sequence]*run
+}
+
+func (ch *channel) hasOpenRecords() bool { return len(ch.calls)+len(ch.runs) > 0 }
+
+// peer is another instance, or this one, by name. An unreachable peer gets one dial at a time,
+// however many messages wait for it.
+type peer struct {
+	touchFlag
+
+	name string
+	// channels holds one channel per incarnation, oldest first. All but the last are retired.
+	channels []*channel
+	// session is the established session, of which there is at most one.
+	session *session
+	// handshakes counts the sessions that are not established yet.
+	handshakes int
+
+	dialing bool
+	// requested asks for one dial even if nothing is open with the peer.
+	requested bool
+	failures  int
+	lastError error
+	// timer is the backoff before the next dial, or before the next Drain message.
+	timer timer
+
+	// responded says that a handshake or a dial has ended since Open, and confirmed that the peer
+	// had no objection to this database.
+	responded, confirmed bool
+	// reportedCommit is the latest local commit that the peer, as a witness, has acknowledged.
+	reportedCommit base.RecordID
+	drainConfirmed bool
+}
+
+func (m *Machine) getPeer(name string) *peer {
+	p := m.peers[name]
+	if p == nil {
+		p = &peer{name: name}
+		m.peers[name] = p
+	}
+	return p
+}
+
+func (m *Machine) listPeers() []*peer { return listByKey(m.peers) }
+
+// getLiveChannel returns the channel to the peer's current incarnation, or nil.
+func (p *peer) getLiveChannel() *channel {
+	if count := len(p.channels); count > 0 && !p.channels[count-1].Retired {
+		return p.channels[count-1]
+	}
+	return nil
+}
+
+func (m *Machine) getChannel(id ChannelID) *channel { return m.channels[id-1] }
+
+// GetPeerName returns the instance at the other end of a channel, or "" for id 0.
+func (m *Machine) GetPeerName(id ChannelID) string {
+	if id == 0 {
+		return ""
+	}
+	return m.getChannel(id).Peer
+}
+
+func (m *Machine) addChannel(record ChannelRecord) *channel {
+	ch := &channel{ChannelRecord: record, peer: m.getPeer(record.Peer), calls: map[wire.Sequence]*call{}, runs: map[wire.Sequence]*run{}}
+	m.channels = append(m.channels, ch)
+	ch.peer.channels = append(ch.peer.channels, ch)
+	return ch
+}
+
+func (m *Machine) createChannel(p *peer, incarnation base.Incarnation) *channel {
+	channels, peerChannels, dirtyChannels := m.channels, p.channels, m.transaction.changes.Channels
+	ch := m.addChannel(ChannelRecord{ID: ChannelID(len(channels) + 1), Peer: p.name, Incarnation: incarnation})
+	m.editChannel(ch)
+	m.onRollback(func() {
+		m.channels, p.channels = channels, peerChannels
+		changes := &m.transaction.changes
+		changes.Channels = slices.Delete(changes.Channels, len(dirtyChannels), len(dirtyChannels)+1)
+	})
+	return ch
+}
+
+// requireSession returns the session of ch. If there is none, it returns nil and connects.
+func (m *Machine) requireSession(ch *channel) *session {
+	if s := ch.peer.session; s != nil && s.channel == ch {
+		return s
+	}
+	m.touch(ch.peer)
+	return nil
+}
+
+func (m *Machine) requestConnection(p *peer) {
+	if !p.requested && p.session == nil {
+		p.requested = true
+		m.touch(p)
+	}
+}
+
+func (p *peer) reconcile(m *Machine) {
+	switch {
+	case p.timer.isArmed():
+	case p.session != nil:
+		m.askForDrainAck(p)
+	case !p.dialing && p.handshakes == 0 && m.needsConnection(p):
+		if instance, ok := m.directory.GetInstance(p.name); ok {
+			m.events[eventDialStarted]++
+			p.dialing, p.requested = true, false
+			m.host.Dial(p.name, instance.Address)
+		} else {
+			p.lastError = newUnlistedError(p.name)
+		}
+	}
+}
+
+func newUnlistedError(name string) error {
+	return base.Errorf(base.CodeInvalidArgument, "instance %q is not in the directory", name)
+}
+
+func (m *Machine) needsConnection(p *peer) bool {
+	ch := p.getLiveChannel()
+	return p.requested || m.needsConfirmation(p) || ch != nil && ch.hasOpenRecords() || m.needsDrainAck(p)
+}
+
+func (p *peer) handleTimer(m *Machine, _ *timer) {
+	m.touch(p)
+	m.requestPump() // A backlog that still waits for p requests the next dial.
+}
+
+// HandleDialError reports that Host.Dial has failed.
+func (m *Machine) HandleDialError(name string, err error) {
+	p := m.getPeer(name)
+	p.dialing = false
+	m.noteConnectionFailure(p, err)
+}
+
+func (m *Machine) noteConnectionFailure(p *peer, err error) {
+	m.touch(p)
+	if p.session != nil || p.dialing || p.handshakes > 0 {
+		return
+	}
+	p.responded, p.lastError = true, err
+	p.failures++
+	m.armTimer(&p.timer, m.addJitter(computeBackoff(minDialBackoff, m.limits.MaxDialBackoff, p.failures-1)), p)
+	m.requestPump()
+	if base.GetCode(err) != "" {
+		m.Warn("connection to a peer was refused", "peer", p.name, "error", err)
+	} else if p.failures > quietFailures {
+		m.Warn("peer is unreachable", "peer", p.name, "error", err)
+	}
+}

@@ -1,0 +1,74 @@
+package protocol
+
+// reconciler is an object whose volatile state and outputs follow from the committed state.
+type reconciler interface {
+	// reconcile must be idempotent, and must edit no record.
+	reconcile(m *Machine)
+	swapTouched(touched bool) (previous bool)
+}
+
+// touchFlag is embedded by each reconciler.
+type touchFlag struct{ touched bool }
+
+func (f *touchFlag) swapTouched(touched bool) (previous bool) {
+	previous, f.touched = f.touched, touched
+	return previous
+}
+
+// outputs holds the work of the next Release.
+type outputs struct {
+	// handshakes come first, since the other outputs need their sessions.
+	handshakes    []*session
+	replies       []reply
+	acks          []pendingAck
+	touched       queue[reconciler]
+	drainRequests []*session
+	unflushed     []*session
+	// wasReady and couldExecute are the values of isReady and canExecute at the last Release.
+	wasReady, couldExecute bool
+	frame                  []byte // scratch space for encoding
+	lastSessionID          uint64
+}
+
+func (m *Machine) touch(object reconciler) {
+	if !object.swapTouched(true) {
+		m.outputs.touched.push(object)
+	}
+}
+
+// Release produces the outputs that follow from the committed state. The engine calls it after
+// Commit or Rollback, outside any transaction.
+func (m *Machine) Release() {
+	if m.fencing.reason != "" {
+		return
+	}
+	out := &m.outputs
+	m.advanceHandshakes()
+	if canExecute := m.canExecute(); canExecute != out.couldExecute {
+		out.couldExecute = canExecute
+		for _, t := range m.listTasks() {
+			m.touch(t.getOwner())
+		}
+	}
+	for _, reply := range out.replies {
+		m.send(reply.session, reply.message)
+	}
+	for _, pending := range out.acks {
+		m.queueAck(pending)
+	}
+	out.replies, out.acks = truncate(out.replies), truncate(out.acks)
+	for out.touched.length() > 0 {
+		object := out.touched.pop()
+		object.swapTouched(false)
+		object.reconcile(m)
+	}
+	for _, s := range out.drainRequests {
+		m.answerDrain(s)
+	}
+	out.drainRequests = truncate(out.drainRequests)
+	for _, s := range out.unflushed {
+		s.needsFlush = false
+		m.flushSession(s)
+	}
+	out.unflushed = truncate(out.unflushed)
+}

@@ -1,0 +1,154 @@
+package protocol
+
+import (
+	"strconv"
+	"time"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/directory"
+	"github.com/gulmarfreight/callkernel/internal/wire"
+)
+
+// rejectionMemory is how long calls without a key avoid an instance that lacked their handler.
+const rejectionMemory = 10 * time.Second
+
+// resolveTarget validates where request may go. It returns the shard or the instance, if any.
+func (m *Machine) resolveTarget(draft *Draft, request *CallRequest) (wire.Shard, string, error) {
+	service := request.Method.Service
+	switch {
+	case len(m.directory.ListServiceNames(service)) == 0:
+		return 0, "", base.Errorf(base.CodeUnknownService, "the directory has no instance of service %s", service)
+	case request.RoutingKey != "" && !request.SameInstanceAs.IsZero():
+		return 0, "", base.Errorf(base.CodeInvalidArgument, "WithRoutingKey and WithSameInstanceAs exclude each other")
+	case request.RoutingKey != "":
+		shard := directory.GetShard(request.RoutingKey)
+		if _, ok := m.directory.GetOwner(service, shard); !ok {
+			return 0, "", base.Errorf(base.CodeInvalidArgument,
+				"a routing key needs shards, but the directory assigns none to the instances of service %s; set Instance.Shards or use AssignShards", service)
+		}
+		return wire.Shard(shard), "", nil
+	case !request.SameInstanceAs.IsZero():
+		return m.resolveSameInstance(draft, service, request.SameInstanceAs)
+	}
+	return wire.NoShard, "", nil
+}
+
+func (m *Machine) resolveSameInstance(draft *Draft, service string, id base.CallID) (wire.Shard, string, error) {
+	earlier, err := m.ReadCall(draft, id)
+	switch instances := m.directory.ListServiceNames(service); {
+	case err != nil:
+		return 0, "", err
+	case earlier.Method.Service != service:
+		return 0, "", base.Errorf(base.CodeInvalidArgument, "WithSameInstanceAs: %s is a call of %s, not of service %s", id, earlier.Method, service)
+	case earlier.Channel != 0 && earlier.State != base.StatePending:
+		return wire.NoShard, m.GetPeerName(earlier.Channel), nil
+	case earlier.Shard != wire.NoShard || earlier.GetOptions().Instance != "":
+		return earlier.Shard, earlier.GetOptions().Instance, nil
+	case len(instances) == 1:
+		return wire.NoShard, instances[0], nil
+	}
+	return 0, "", base.Errorf(base.CodeInvalidArgument, "WithSameInstanceAs: call %s has not started, so its instance is not known", id)
+}
+
+// route is where the current directory sends an unbound call.
+type route struct {
+	method *method
+	// isFixed says that only instance will do. That is empty if no instance owns the shard.
+	isFixed  bool
+	instance string
+	// fingerprint stands for the shards of instance, if the call has a routing key. Calls that
+	// share a route therefore keep sharing it for as long as one of them keeps it.
+	fingerprint uint64
+}
+
+func (m *Machine) getRoute(c *call) route {
+	if c.Shard != wire.NoShard {
+		owner, _ := m.directory.GetOwner(c.Method.Service, int(c.Shard))
+		return route{method: c.task.method, isFixed: true, instance: owner, fingerprint: m.directory.GetShardFingerprint(owner)}
+	}
+	instance := c.GetOptions().Instance
+	return route{method: c.task.method, isFixed: instance != "", instance: instance}
+}
+
+func (r route) getBacklogKey() int64 {
+	name := r.method.name
+	return hashKey(name.Service, name.Name, strconv.FormatBool(r.isFixed), r.instance, strconv.FormatUint(r.fingerprint, 16))
+}
+
+// appendWindows appends the windows of the reachable instances on r, and connects to more if there
+// are too few.
+func (m *Machine) appendWindows(windows []*window, r route) []*window {
+	if !m.isReady() {
+		return windows
+	}
+	if r.isFixed {
+		if r.instance == "" {
+			return windows
+		}
+		if s := m.findUsableSession(m.getPeer(r.instance)); s != nil {
+			windows = append(windows, s.getWindow(r.method))
+		}
+		return windows
+	}
+	var fallback *window
+	subsetSize := 0
+	for _, name := range m.getRanking(r.method.name.Service) {
+		p := m.getPeer(name)
+		switch s := m.findUsableSession(p); {
+		case s != nil && s.getWindow(r.method).avoidUntil > m.now.Monotonic:
+			fallback = s.getWindow(r.method)
+		case s != nil:
+			windows = append(windows, s.getWindow(r.method))
+			subsetSize++
+		case p.session == nil && p.failures == 0: // The first dial is under way.
+			subsetSize++
+		}
+		if subsetSize == m.limits.SubsetSize {
+			break
+		}
+	}
+	if subsetSize == 0 && fallback != nil {
+		windows = append(windows, fallback)
+	}
+	return windows
+}
+
+// getRanking returns the instances of service in this caller's stable order of preference.
+func (m *Machine) getRanking(service string) []string {
+	ranking, ok := m.rankings[service]
+	if !ok {
+		ranking = directory.Rank(m.self.Name, m.directory.ListServiceNames(service))
+		m.rankings[service] = ranking
+	}
+	return ranking
+}
+
+// findUsableSession returns p's session if new calls may be bound to it. It connects on demand.
+func (m *Machine) findUsableSession(p *peer) *session {
+	s := p.session
+	if s == nil {
+		m.requestConnection(p)
+	} else if s.peerIsDraining || m.isUnresponsive(s) {
+		return nil
+	}
+	return s
+}
+
+// chooseWindow returns the least loaded of windows that has credit in lane, or nil.
+func chooseWindow(windows []*window, target *method, lane wire.Lane) *window {
+	var best *window
+	target.rotation++
+	for index := range windows {
+		w := windows[(index+target.rotation)%len(windows)]
+		if w.hasCredit(lane) && (best == nil || w.getLoad() < best.getLoad()) {
+			best = w
+		}
+	}
+	return best
+}
+
+func (m *Machine) noteRejection(s *session, target *method, code base.Code) {
+	if code == base.CodeUnknownMethod {
+		s.getWindow(target).avoidUntil = m.now.Monotonic + rejectionMemory
+	}
+}

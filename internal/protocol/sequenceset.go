@@ -1,0 +1,57 @@
+package protocol
+
+import (
+	"slices"
+	"sort"
+
+	"github.com/gulmarfreight/callkernel/internal/wire"
+)
+
+// SequenceSet is a set of sequence numbers that is small when they are nearly dense.
+type SequenceSet struct {
+	// Watermark is the highest n such that the set contains 1 to n.
+	Watermark wire.Sequence
+	// Ranges holds the rest, sorted, with a gap before each range.
+	Ranges []SequenceRange
+}
+
+// SequenceRange is an inclusive range.
+type SequenceRange struct {
+	First, Last wire.Sequence
+}
+
+// Contains reports whether sequence is in the set.
+func (s SequenceSet) Contains(sequence wire.Sequence) bool {
+	if sequence <= s.Watermark {
+		return true
+	}
+	index := s.findRange(sequence)
+	return index < len(s.Ranges) && s.Ranges[index].First <= sequence
+}
+
+// With returns the set that also contains sequence. It does not modify s.
+func (s SequenceSet) With(sequence wire.Sequence) SequenceSet {
+	if s.Contains(sequence) {
+		return s
+	}
+	merged := SequenceRange{sequence, sequence}
+	start := s.findRange(sequence)
+	end := start
+	if start > 0 && s.Ranges[start-1].Last == sequence-1 {
+		start--
+		merged.First = s.Ranges[start].First
+	}
+	if end < len(s.Ranges) && s.Ranges[end].First == sequence+1 {
+		merged.Last = s.Ranges[end].Last
+		end++
+	}
+	if merged.First == s.Watermark+1 {
+		return SequenceSet{Watermark: merged.Last, Ranges: s.Ranges[end:]}
+	}
+	return SequenceSet{Watermark: s.Watermark, Ranges: slices.Concat(s.Ranges[:start], []SequenceRange{merged}, s.Ranges[end:])}
+}
+
+// findRange returns the index of the first range that ends at or after sequence.
+func (s SequenceSet) findRange(sequence wire.Sequence) int {
+	return sort.Search(len(s.Ranges), func(index int) bool { return s.Ranges[index].Last >= sequence })
+}

@@ -1,0 +1,200 @@
+package protocol
+
+import (
+	"cmp"
+	"errors"
+	"maps"
+	"math/bits"
+	"slices"
+	"time"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/wire"
+)
+
+// frameTargetBytes is the size at which a frame is sent without waiting for more messages.
+const frameTargetBytes = 32 << 10
+
+var errPeerSilent = errors.New("the peer stopped answering")
+
+// session is the protocol state of one connection.
+type session struct {
+	id   uint64
+	conn base.Conn
+	// peer is nil on an inbound connection until its first Hello.
+	peer *peer
+	// channel is set once the handshake has passed. Messages count only from then on.
+	channel *channel
+	closed  bool
+	handshake
+	// timer repeats the Hello, and then bounds the delay of acks.
+	timer timer
+
+	// messages holds the encoded messages of the next frame, and acks the acks that ride on it.
+	messages   []byte
+	acks       []wire.Ack
+	needsFlush bool
+
+	windows        map[*method]*window
+	peerIsDraining bool
+	roundTrip      roundTripEstimator
+	// silentSince is the first timeout since the peer's last frame, or 0.
+	silentSince time.Duration
+}
+
+func (s *session) isEstablished() bool { return s.peer != nil && s.peer.session == s }
+
+func (m *Machine) listSessions() []*session {
+	return slices.SortedFunc(maps.Values(m.sessions), func(a, b *session) int { return cmp.Compare(a.id, b.id) })
+}
+
+// HandleOpen starts the handshake on a new connection.
+func (m *Machine) HandleOpen(conn base.Conn) {
+	m.outputs.lastSessionID++
+	s := &session{id: m.outputs.lastSessionID, conn: conn, windows: map[*method]*window{}}
+	m.sessions[conn] = s
+	if conn.IsOutbound() {
+		m.attachPeer(s, conn.Peer())
+		s.peer.dialing = false
+	}
+	m.scheduleHandshake(s, conn.IsOutbound())
+}
+
+// HandleClose ends the session of conn, whether the network or a malformed frame caused that.
+func (m *Machine) HandleClose(conn base.Conn, err error) {
+	if s := m.sessions[conn]; s != nil {
+		m.closeSession(s, err)
+	}
+}
+
+func (m *Machine) closeSession(s *session, err error) {
+	if s.closed {
+		return
+	}
+	s.closed = true
+	s.conn.Close()
+	delete(m.sessions, s.conn)
+	m.stopTimer(&s.timer)
+	switch {
+	case s.peer == nil:
+		if base.GetCode(err) != "" {
+			m.Warn("refused an inbound connection", "error", err)
+		}
+		return
+	case s.isEstablished():
+		s.peer.session = nil
+	default:
+		s.peer.handshakes--
+	}
+	m.noteConnectionFailure(s.peer, err)
+}
+
+// HandleFrame applies the messages of frame. It may be called again for the same frame after a
+// rollback. A frame without messages only shows that the peer is alive.
+func (m *Machine) HandleFrame(conn base.Conn, frame wire.Frame) {
+	s := m.sessions[conn]
+	if s == nil {
+		return
+	}
+	if s.silentSince != 0 {
+		s.silentSince = 0
+		m.requestPump()
+	}
+	for _, message := range frame.Messages {
+		if s.closed || m.fencing.reason != "" {
+			return
+		}
+		if hello, ok := message.(*wire.Hello); ok {
+			m.receiveHello(s, frame.Header.Position, hello)
+		} else if s.channel != nil && frame.Header.ChannelTag == computeChannelTag(s.channel.Incarnation, m.meta.Incarnation) {
+			m.recordPosition(s.channel, frame.Header.Position)
+			m.receiveMessage(s, message)
+		}
+	}
+}
+
+func (m *Machine) receiveMessage(s *session, message wire.Message) {
+	switch message := message.(type) {
+	case *wire.Call:
+		m.receiveCall(s, message)
+	case *wire.Status:
+		m.receiveStatus(s, message)
+	case *wire.Ack:
+		m.receiveAck(s, message)
+	case *wire.Cancel:
+		m.receiveCancel(s, message)
+	case *wire.Probe:
+		m.answerInquiry(s, message.Sequence)
+	case *wire.Refusal:
+		m.receiveRefusal(s, message)
+	case *wire.Report:
+		m.receiveReport(s)
+	case *wire.ReportAck:
+		s.peer.reportedCommit = max(s.peer.reportedCommit, message.Commit)
+	case *wire.Drain:
+		m.receiveDrain(s)
+	case *wire.DrainAck:
+		m.receiveDrainAck(s)
+	}
+}
+
+func computeChannelTag(sender, receiver base.Incarnation) uint64 {
+	return bits.RotateLeft64(uint64(sender), 1) ^ uint64(receiver) | 1
+}
+
+// send adds message to the next frame of s. Only Release may call it.
+func (m *Machine) send(s *session, message wire.Message) {
+	if !s.isEstablished() {
+		return
+	}
+	start := len(s.messages)
+	s.messages = wire.AppendMessage(s.messages, message)
+	if len(s.messages)-start >= frameTargetBytes {
+		// A large message gets its own frame, which the transport lets small ones overtake.
+		m.sendFrame(s, s.messages[start:])
+		s.messages = slices.Clone(s.messages[:start])
+	} else if len(s.messages) >= frameTargetBytes {
+		m.flushSession(s)
+	}
+	m.scheduleFlush(s)
+}
+
+func (m *Machine) scheduleFlush(s *session) {
+	if !s.needsFlush {
+		s.needsFlush = true
+		m.outputs.unflushed = append(m.outputs.unflushed, s)
+	}
+}
+
+func (m *Machine) flushSession(s *session) {
+	if !s.isEstablished() {
+		return
+	}
+	for index := range s.acks {
+		s.messages = wire.AppendMessage(s.messages, &s.acks[index])
+	}
+	s.acks = s.acks[:0]
+	m.stopTimer(&s.timer)
+	if len(s.messages) > 0 {
+		m.sendFrame(s, s.messages)
+		s.messages = s.messages[:0]
+	}
+}
+
+func (m *Machine) sendFrame(s *session, messages []byte) {
+	header := wire.Header{ChannelTag: computeChannelTag(m.meta.Incarnation, s.channel.Incarnation), Position: m.position}
+	frame := append(wire.AppendHeader(m.outputs.frame[:0], header), messages...)
+	s.conn.Send(frame)
+	if cap(frame) <= 4*frameTargetBytes {
+		m.outputs.frame = frame
+	}
+}
+
+func (s *session) handleTimer(m *Machine, _ *timer) {
+	if s.isEstablished() {
+		m.scheduleFlush(s)
+	} else if !s.closed && m.noteTimeout(s) {
+		s.helloTimeouts++
+		m.scheduleHandshake(s, s.peer != nil)
+	}
+}

@@ -1,0 +1,132 @@
+package protocol
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+)
+
+// countTransitions adds what the committing transaction did to the totals.
+func (m *Machine) countTransitions() {
+	for index := range m.transaction.calls {
+		image := &m.transaction.calls[index]
+		c, stats := image.call, &image.call.task.method.stats
+		if image.before.State == 0 {
+			stats.CallsStarted++
+		}
+		if countFinish(&stats.CallsFinished, image.before.State, c.State) {
+			base.RecordDuration(&stats.CallDuration, time.Duration(c.FinishedAt-c.CreatedAt))
+		}
+	}
+	for index := range m.transaction.runs {
+		image := &m.transaction.runs[index]
+		if r := image.run; !r.Rejected {
+			countFinish(&r.task.method.stats.RunsFinished, image.before.State, r.State)
+		}
+	}
+}
+
+func countFinish(counts *base.FinalCounts, before, after base.State) (hasFinished bool) {
+	switch {
+	case before.IsFinal() || !after.IsFinal():
+		return false
+	case after == base.StateDone:
+		counts.Done++
+	case after == base.StateFailed:
+		counts.Failed++
+	default:
+		counts.Cancelled++
+	}
+	return true
+}
+
+// GetStats returns the machine's part of the instance's figures.
+func (m *Machine) GetStats() base.Stats {
+	stats := base.Stats{
+		Instance:    m.self.Name,
+		Service:     m.self.Service,
+		Incarnation: m.meta.Incarnation.String(),
+		Position:    m.position.String(),
+		Mode:        m.GetMode(),
+		Started:     m.started,
+		Draining:    m.meta.Draining,
+		Events:      make(map[string]uint64, eventCount),
+		Methods:     m.getMethodStats(),
+	}
+	for index, name := range eventNames {
+		stats.Events[name] = m.events[index]
+	}
+	backlogCounts := map[string]int{}
+	for _, q := range m.backlog.queues {
+		backlogCounts[q.route.instance] += q.count
+	}
+	for _, p := range m.listPeers() {
+		stats.Peers = append(stats.Peers, m.getPeerStats(p, backlogCounts[p.name]))
+	}
+	return stats
+}
+
+func (m *Machine) getMethodStats() []base.MethodStats {
+	byMethod := make(map[*method]*base.MethodStats, len(m.methods))
+	for _, target := range m.methods {
+		stats := target.stats
+		stats.Method, stats.ActiveAttempts = target.name.String(), target.usedSlots
+		byMethod[target] = &stats
+	}
+	for _, q := range m.backlog.queues {
+		byMethod[q.route.method].BacklogCalls += q.count
+	}
+	for _, c := range m.calls {
+		switch stats := byMethod[c.task.method]; {
+		case c.State == base.StateInDoubt:
+			stats.InDoubtCalls++
+		case c.Phase == PhaseBound:
+			stats.BoundCalls++
+		case c.Hook.LastError != nil:
+			stats.FailingHooks++
+		}
+	}
+	for _, r := range m.runs {
+		switch stats := byMethod[r.task.method]; {
+		case stats == nil:
+		case !r.State.IsFinal():
+			stats.OpenRuns++
+		case r.Execution.LastError != nil:
+			stats.FailingHooks++
+		}
+	}
+	list := make([]base.MethodStats, 0, len(byMethod))
+	for _, stats := range byMethod {
+		list = append(list, *stats)
+	}
+	slices.SortFunc(list, func(a, b base.MethodStats) int { return strings.Compare(a.Method, b.Method) })
+	return list
+}
+
+func (m *Machine) getPeerStats(p *peer, backlogCalls int) base.PeerStats {
+	stats := base.PeerStats{
+		Instance:     p.name,
+		Witness:      slices.Contains(m.witnesses.peers, p),
+		Retired:      len(p.channels) > 0,
+		BacklogCalls: backlogCalls,
+	}
+	if p.lastError != nil {
+		stats.LastError = p.lastError.Error()
+	}
+	if ch := p.getLiveChannel(); ch != nil {
+		stats.Retired, stats.Incarnation = false, ch.Incarnation.String()
+		stats.BoundCalls, stats.OpenRuns = len(ch.calls), len(ch.runs)
+	}
+	if s := p.session; s != nil {
+		stats.Connected, stats.Draining, stats.RoundTrip = true, s.peerIsDraining, s.roundTrip.mean
+		for _, w := range s.windows {
+			for lane := range w.granted {
+				stats.CreditCalls += w.granted[lane].Calls
+				stats.CreditCallsUsed += w.used[lane].Calls
+			}
+		}
+	}
+	return stats
+}

@@ -1,0 +1,73 @@
+package protocol
+
+import (
+	"time"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+)
+
+// The methods in this file and CallChild act for an attempt that has passed CheckAttempt.
+
+// The prefixes of stored step names. They keep a release that reuses a name for another kind of
+// step from misreading the old value.
+const (
+	valueStepPrefix = "do:"
+	sleepStepPrefix = "sleep:"
+	childStepPrefix = "child:"
+)
+
+func (m *Machine) loadStep(r *run, name string) ([]byte, bool) {
+	if !r.HasSteps {
+		return nil, false
+	}
+	return m.storage.LoadStep(r.ID, name)
+}
+
+func (m *Machine) saveStep(r *run, name string, value []byte) {
+	m.editRun(r)
+	r.HasSteps = true
+	m.clearSuspicion(r)
+	m.storage.SaveStep(r.ID, name, value)
+}
+
+// LoadValue returns the result that an earlier attempt saved for the step name.
+func (m *Machine) LoadValue(a *Attempt, name string) ([]byte, bool) {
+	return m.loadStep(a.run, valueStepPrefix+name)
+}
+
+// SaveValue saves the result of the step name.
+func (m *Machine) SaveValue(a *Attempt, name string, value []byte) {
+	m.saveStep(a.run, valueStepPrefix+name, value)
+}
+
+// Sleep parks a for duration. No attempt starts before a sleep has ended, so a step that already
+// exists is complete.
+func (m *Machine) Sleep(a *Attempt, name string, duration time.Duration) {
+	r := a.run
+	if _, isComplete := m.loadStep(r, sleepStepPrefix+name); isComplete || duration <= 0 {
+		return
+	}
+	m.saveStep(r, sleepStepPrefix+name, nil)
+	m.delayExecution(&r.Execution, duration)
+	m.parkRun(r)
+}
+
+// DisableCancel makes later cancels leave the run of a alone.
+func (m *Machine) DisableCancel(a *Attempt) {
+	if r := a.run; !r.CancelDisabled {
+		m.editRun(r)
+		r.CancelDisabled = true
+	}
+}
+
+// ReportProgress sets the progress text of the run of a.
+func (m *Machine) ReportProgress(a *Attempt, progress string) error {
+	if err := CheckSize("progress", len(progress), base.MaxTextBytes); err != nil {
+		return err
+	}
+	if r := a.run; r.Progress != progress {
+		m.updateRun(r)
+		r.Progress = progress
+	}
+	return nil
+}

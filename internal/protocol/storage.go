@@ -1,0 +1,102 @@
+package protocol
+
+import (
+	"crypto/sha256"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+)
+
+// Storage is the machine's view of the current transaction.
+//
+// Its methods report no I/O errors. After one fails, reads return zero values, and the engine rolls
+// the transaction back before anything derived from them is released.
+type Storage interface {
+	// FindCall returns a stored call, or an error with CodeUnknownCall or CodeExpired.
+	FindCall(id base.CallID) (CallRecord, error)
+	// LoadCall returns the call that an index entry refers to. A missing call is a failure.
+	LoadCall(id base.RecordID) (CallRecord, bool)
+	PayloadLoader
+	// ContainsPosition reports whether position is in the history of an earlier epoch.
+	ContainsPosition(position base.Position) (contains, ok bool)
+
+	AddEntry(index Index, entry Entry)
+	RemoveEntry(index Index, entry Entry)
+	// ListEntries returns, in order, up to limit entries from first through those of lastKey.
+	ListEntries(index Index, first Entry, lastKey int64, limit int) []Entry
+
+	LoadStep(run base.RecordID, name string) ([]byte, bool)
+	SaveStep(run base.RecordID, name string, value []byte)
+	DeleteSteps(run base.RecordID)
+
+	LoadKey(key string) (KeyRecord, bool)
+	SaveKey(key string, record KeyRecord, now base.WallTime)
+
+	// Save writes the records that a transaction changed, and does a bounded amount of GC.
+	Save(changes *Changes)
+	// GetMaintenanceTime returns when GC next needs a Save, or 0 for never.
+	GetMaintenanceTime() base.WallTime
+}
+
+// Index is an ordered set of entries, through which calls that are not resident are found.
+type Index uint8
+
+// The indexes, by the meaning of Entry.Key.
+const (
+	// BacklogIndex has a hash of the method and the route.
+	BacklogIndex Index = iota
+	// OrderingIndex has a hash of the service and the ordering key.
+	OrderingIndex
+	// TimerIndex has the wall time at which an unbound call needs attention.
+	TimerIndex
+	// ChildIndex has the id of the open parent run.
+	ChildIndex
+	IndexCount
+)
+
+// Entry is an element of an Index. Entries are ordered by Key, then by Call.
+type Entry struct {
+	Key  int64
+	Call base.RecordID
+}
+
+// KeyRecord is what an idempotency key remembers of its first call.
+type KeyRecord struct {
+	CallID base.CallID
+	Digest [sha256.Size]byte
+}
+
+// Changes is what one transaction changed.
+type Changes struct {
+	// Commit is higher than the id of every record.
+	Commit base.RecordID
+	Time   base.WallTime
+	// Meta is nil if it is unchanged.
+	Meta     *Meta
+	Channels []*ChannelRecord
+	// Save sets Payload.ExternalSize on the large payloads of Calls and Runs.
+	Calls []*CallRecord
+	Runs  []*RunRecord
+	// ReleasedRuns have stopped being resident since the previous commit.
+	ReleasedRuns []base.RecordID
+	// IsResident reports whether a record is resident once this transaction has committed.
+	IsResident func(base.RecordID) bool
+}
+
+// Snapshot is the durable state that a machine starts from.
+type Snapshot struct {
+	Meta Meta
+	// Position is the first commit of the new epoch.
+	Position base.Position
+	// Channels, Calls and Runs are sorted by id. Calls and Runs hold the resident records.
+	Channels []ChannelRecord
+	Calls    []CallRecord
+	Runs     []RunRecord
+	// Backlog is sorted by key.
+	Backlog []BacklogCount
+}
+
+// BacklogCount is the number of entries of BacklogIndex that have Key.
+type BacklogCount struct {
+	Key   int64
+	Count int
+}

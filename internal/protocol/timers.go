@@ -1,0 +1,114 @@
+package protocol
+
+import (
+	"container/heap"
+	"math"
+	"time"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+)
+
+// timer is a volatile timer on the monotonic clock, embedded in the object that it belongs to.
+type timer struct {
+	at      time.Duration // 0 while not armed
+	index   int
+	handler timerHandler
+}
+
+// timerHandler runs inside a transaction. A rollback arms its timer again.
+type timerHandler interface {
+	handleTimer(m *Machine, fired *timer)
+}
+
+type timerFunc func(*Machine)
+
+func (f timerFunc) handleTimer(m *Machine, _ *timer) { f(m) }
+
+func (t *timer) isArmed() bool { return t.at != 0 }
+
+func (m *Machine) armTimer(t *timer, delay time.Duration, handler timerHandler) {
+	wasArmed := t.isArmed()
+	t.at, t.handler = m.now.Monotonic+min(max(delay, 0), math.MaxInt64/2), handler
+	if wasArmed {
+		heap.Fix(&m.timers, t.index)
+	} else {
+		heap.Push(&m.timers, t)
+	}
+}
+
+func (m *Machine) stopTimer(t *timer) {
+	if t.isArmed() {
+		heap.Remove(&m.timers, t.index)
+		t.at = 0
+	}
+}
+
+func (m *Machine) fireTimers() {
+	for range m.limits.BatchSize {
+		if len(m.timers) == 0 || m.timers[0].at > m.now.Monotonic {
+			return
+		}
+		fired := m.timers[0]
+		m.stopTimer(fired)
+		m.onRollback(func() { m.armTimer(fired, 0, fired.handler) })
+		fired.handler.handleTimer(m, fired)
+	}
+}
+
+func (m *Machine) getDelayUntil(due base.WallTime) time.Duration {
+	return time.Duration(max(due-m.now.Wall, 0))
+}
+
+// pickEarliest returns the lower of two times, of which 0 means never.
+func pickEarliest[T ~int64](a, b T) T {
+	if a == 0 || b == 0 {
+		return max(a, b)
+	}
+	return min(a, b)
+}
+
+// computeBackoff returns initial doubled count times, up to limit.
+func computeBackoff(initial, limit time.Duration, count int) time.Duration {
+	if initial > limit>>count {
+		return limit
+	}
+	return initial << count
+}
+
+// addJitter returns a random duration from half of delay to delay.
+func (m *Machine) addJitter(delay time.Duration) time.Duration {
+	return delay - time.Duration(m.random.Int64N(int64(delay/2)+1))
+}
+
+type timerHeap []*timer
+
+func (h *timerHeap) getEarliest() time.Duration {
+	if len(*h) == 0 {
+		return 0
+	}
+	return (*h)[0].at
+}
+
+func (h *timerHeap) Len() int { return len(*h) }
+
+func (h *timerHeap) Less(i, j int) bool { return (*h)[i].at < (*h)[j].at }
+
+func (h *timerHeap) Swap(i, j int) {
+	timers := *h
+	timers[i], timers[j] = timers[j], timers[i]
+	timers[i].index, timers[j].index = i, j
+}
+
+func (h *timerHeap) Push(item any) {
+	t, _ := item.(*timer)
+	t.index = len(*h)
+	*h = append(*h, t)
+}
+
+func (h *timerHeap) Pop() any {
+	last := len(*h) - 1
+	t := (*h)[last]
+	(*h)[last] = nil
+	*h = (*h)[:last]
+	return t
+}
