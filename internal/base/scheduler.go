@@ -33,6 +33,14 @@ func (w WallTime) Time() time.Time {
 	return time.Unix(0, int64(w)).UTC()
 }
 
+// PickEarliest returns the lower of two times, of which 0 means never.
+func PickEarliest[T ~int64](a, b T) T {
+	if a == 0 || b == 0 {
+		return max(a, b)
+	}
+	return min(a, b)
+}
+
 // Instant is a reading of both clocks. Wall can step in either direction and is used for what is
 // stored. Monotonic is positive, never decreases, and has no meaning outside the process.
 type Instant struct {

@@ -101,7 +101,7 @@ func (m *Machine) unbindCall(c *call, rejection *base.Error) {
 		return
 	}
 	if rejection.Code != base.CodeDraining {
-		c.FirstRejectedAt = pickEarliest(c.FirstRejectedAt, m.now.Wall)
+		c.FirstRejectedAt = base.PickEarliest(c.FirstRejectedAt, m.now.Wall)
 		elapsed := time.Duration(m.now.Wall - c.FirstRejectedAt)
 		if elapsed >= m.limits.RejectionTimeout {
 			m.finishCall(c, base.StateFailed, nil, rejection)

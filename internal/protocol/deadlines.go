@@ -42,7 +42,7 @@ func (m *Machine) updateTimerEntry(c *call) {
 		due = getActiveDeadline(c)
 	}
 	if c.Phase == PhaseDelayed {
-		due = pickEarliest(due, c.NotBefore)
+		due = base.PickEarliest(due, c.NotBefore)
 	}
 	if int64(due) == c.TimerKey {
 		return
@@ -52,7 +52,7 @@ func (m *Machine) updateTimerEntry(c *call) {
 	}
 	if c.TimerKey = int64(due); due != 0 {
 		m.storage.AddEntry(TimerIndex, Entry{Key: c.TimerKey, Call: c.ID.Counter})
-		m.nextDueAt = pickEarliest(m.nextDueAt, due)
+		m.nextDueAt = base.PickEarliest(m.nextDueAt, due)
 	}
 }
 

@@ -19,6 +19,7 @@ import (
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/directory"
+	"github.com/gulmarfreight/callkernel/internal/wire"
 )
 
 // Host receives the machine's outputs, other than frames. It must not modify the machine.
@@ -195,8 +196,8 @@ func (m *Machine) GetWakeTime() time.Duration {
 	if m.backlog.needsPump || m.scheduler.ready.length() > 0 {
 		return m.now.Monotonic
 	}
-	if due := pickEarliest(m.nextDueAt, m.storage.GetMaintenanceTime()); due != 0 {
-		wakeAt = pickEarliest(wakeAt, m.now.Monotonic+min(m.getDelayUntil(due), wallClockRecheck))
+	if due := base.PickEarliest(m.nextDueAt, m.storage.GetMaintenanceTime()); due != 0 {
+		wakeAt = base.PickEarliest(wakeAt, m.now.Monotonic+min(m.getDelayUntil(due), wallClockRecheck))
 	}
 	return wakeAt
 }

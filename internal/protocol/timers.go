@@ -59,14 +59,6 @@ func (m *Machine) getDelayUntil(due base.WallTime) time.Duration {
 	return time.Duration(max(due-m.now.Wall, 0))
 }
 
-// pickEarliest returns the lower of two times, of which 0 means never.
-func pickEarliest[T ~int64](a, b T) T {
-	if a == 0 || b == 0 {
-		return max(a, b)
-	}
-	return min(a, b)
-}
-
 // computeBackoff returns initial doubled count times, up to limit.
 func computeBackoff(initial, limit time.Duration, count int) time.Duration {
 	if initial > limit>>count {

@@ -1,0 +1,92 @@
+package engine
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/protocol"
+)
+
+var errAttemptExited = base.Errorf(base.CodePanic, "the function called runtime.Goexit")
+
+// StartAttempt implements protocol.Host.
+func (h machineHost) StartAttempt(attempt *protocol.Attempt, job protocol.Job) {
+	request, err := h.loadRequest(job.Run)
+	if err != nil {
+		return // release stops the engine.
+	}
+	function, isHandler := job.Function.(LongHandler)
+	if hook, _ := job.Function.(AbortHook); !isHandler {
+		function = LongHandler(hook)
+	}
+	h.attemptCount++
+	run := &Run{engine: h.Engine, attempt: attempt, number: h.attemptCount, record: *job.Run, root: h.newJobContext(job)}
+	ctx, cancel := context.WithCancelCause(run.root)
+	run.cancel, h.attempts[attempt] = cancel, run
+	h.scheduler.Go(func() { run.execute(ctx, function, request) })
+}
+
+// ResumeAttempt implements protocol.Host.
+func (h machineHost) ResumeAttempt(attempt *protocol.Attempt) { h.attempts[attempt].resume(nil) }
+
+// EndAttempt implements protocol.Host.
+func (h machineHost) EndAttempt(attempt *protocol.Attempt, cause error) {
+	h.attempts[attempt].end(cause)
+}
+
+func (r *Run) end(cause error) {
+	r.cancel(cause)
+	r.resume(cause)
+}
+
+func (r *Run) resume(err error) {
+	if op := r.parkedOperation; op != nil {
+		r.parkedOperation = nil
+		op.complete(err)
+	}
+}
+
+// execute is the task of an attempt.
+func (r *Run) execute(ctx context.Context, function LongHandler, request []byte) {
+	e := r.engine
+	ctx, endExecution := e.interceptExecution(ctx, r.root)
+	var commit CommitFunc
+	var err error = errAttemptExited
+	defer func() {
+		endExecution(r.commitOutcome(ctx, commit, err))
+		e.post(notice(func() {
+			delete(e.attempts, r.attempt)
+			e.machine.ReleaseAttempt(r.attempt)
+		}))
+	}()
+	defer e.recoverPanic(&err)
+	commit, err = function(ctx, r, request)
+}
+
+// commitOutcome commits the effect or the error of the attempt, unless that is fenced. It waits for
+// a full disk, since giving up would repeat the attempt's work.
+func (r *Run) commitOutcome(ctx context.Context, commit CommitFunc, functionErr error) error {
+	e := r.engine
+	for {
+		var outcome error
+		err := r.apply(context.Background(), func() error {
+			var response []byte
+			if outcome = functionErr; outcome == nil {
+				response, outcome = e.runCommitFunc(ctx, commit)
+			}
+			e.machine.FinishAttempt(r.attempt, response, outcome)
+			return nil
+		})
+		switch base.GetCode(err) {
+		case base.CodeTransactionAborted:
+			functionErr = cmp.Or(outcome, err)
+		case base.CodeDiskFull:
+			signal := e.scheduler.NewSignal()
+			e.scheduler.AfterFunc(fullDiskJobDelay, signal.Notify)
+			_ = signal.Wait(ctx) // If ctx has ended, the next apply returns the cause.
+		default:
+			return cmp.Or(err, outcome)
+		}
+	}
+}

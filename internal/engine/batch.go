@@ -1,0 +1,167 @@
+package engine
+
+import (
+	"time"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/protocol"
+)
+
+const (
+	// fullDiskPause is how long timers, GC and jobs rest after one of them has met a full disk.
+	fullDiskPause = 100 * time.Millisecond
+	// fullDiskJobDelay is how long the job itself waits, so that smaller ones get their turn.
+	fullDiskJobDelay = time.Second
+)
+
+// batchState is the writer's state across transactions.
+type batchState struct {
+	// pending holds the inputs taken from the inbox. A finished one is replaced by nil.
+	pending []input
+	// batchBytes counts the payload bytes of the current transaction.
+	batchBytes int
+	// abortedJobs holds the errors of jobs that made SQLite roll back. The rerun records the error
+	// in place of running the function.
+	abortedJobs      map[jobKey]error
+	pausedUntil      time.Duration
+	needsMaintenance bool
+}
+
+// batch describes one transaction, and records how far it got.
+type batch struct {
+	inputs []input
+	// advance includes the machine's timers, backlog and GC.
+	advance  bool
+	jobLimit int
+
+	inputCount, jobCount int
+	// lastJob is the latest job whose function ran.
+	lastJob protocol.Job
+	// usedAborts are the entries of abortedJobs that the transaction has recorded.
+	usedAborts []jobKey
+	// culpritRemoved says that a function aborted the transaction, and that a rerun leaves it out.
+	culpritRemoved bool
+}
+
+// runBatch is the group commit: everything that is ready shares one transaction. If that fails and
+// no single function is to blame, as on a full disk, each part gets a transaction of its own.
+func (e *Engine) runBatch() {
+	whole := batch{inputs: e.pending[:min(len(e.pending), e.options.Limits.BatchSize)]}
+	if e.scheduler.Now().Monotonic >= e.pausedUntil {
+		whole.advance, whole.jobLimit = true, e.options.Limits.BatchSize
+	}
+	err := e.commitBatch(&whole)
+	if err == nil || e.stopCause != nil {
+		return
+	}
+	e.machine.Warn("a transaction failed", "error", err)
+	for index := range whole.inputCount {
+		single := batch{inputs: whole.inputs[index : index+1]}
+		if err := e.commitBatch(&single); err != nil {
+			e.finishInputs(single.inputs, err)
+		}
+	}
+	if whole.advance {
+		e.runOwnWorkSingly(max(whole.jobCount, 1))
+	}
+}
+
+func (e *Engine) runOwnWorkSingly(jobCount int) {
+	if e.commitBatch(&batch{advance: true}) != nil {
+		e.pausedUntil = e.scheduler.Now().Monotonic + fullDiskPause
+	}
+	for range jobCount {
+		single := batch{jobLimit: 1}
+		if e.commitBatch(&single) == nil {
+			continue
+		}
+		e.pausedUntil = e.scheduler.Now().Monotonic + fullDiskPause
+		if single.lastJob.Function != nil {
+			e.commitAlone(func() { e.machine.PostponeJob(single.lastJob, fullDiskJobDelay) })
+		}
+		return
+	}
+}
+
+// commitBatch commits b, without the functions that abort it, and finishes its inputs.
+func (e *Engine) commitBatch(b *batch) error {
+	for e.stopCause == nil {
+		*b = batch{inputs: b.inputs, advance: b.advance, jobLimit: b.jobLimit}
+		e.applyBatch(b)
+		err := e.endTransaction()
+		if err != nil && b.culpritRemoved {
+			continue
+		}
+		if err != nil {
+			return err
+		}
+		for _, key := range b.usedAborts {
+			delete(e.abortedJobs, key)
+		}
+		e.finishInputs(b.inputs[:b.inputCount], nil)
+		e.release()
+		return nil
+	}
+	return e.stopCause
+}
+
+// commitAlone runs change in a transaction of its own, which may fail.
+func (e *Engine) commitAlone(change func()) {
+	if e.stopCause == nil {
+		change()
+		_ = e.endTransaction()
+	}
+}
+
+func (e *Engine) finishInputs(inputs []input, err error) {
+	for index, in := range inputs {
+		if in != nil {
+			inputs[index] = nil
+			in.finish(e, err)
+		}
+	}
+}
+
+// applyBatch runs as much of b as the batch limits allow, and stops at the first failure.
+func (e *Engine) applyBatch(b *batch) {
+	deadline := e.startBudget()
+	for b.inputCount < len(b.inputs) && (b.inputCount == 0 || e.hasBudget(deadline)) {
+		current := b.inputs[b.inputCount : b.inputCount+1]
+		b.inputCount++
+		if current[0] != nil {
+			current[0].apply(e)
+		}
+		if err := e.store.Err(); err != nil {
+			if b.culpritRemoved = base.GetCode(err) == base.CodeTransactionAborted; b.culpritRemoved {
+				e.finishInputs(current, err)
+			}
+			return
+		}
+	}
+	if b.advance {
+		e.machine.Advance()
+	}
+	deadline = e.startBudget()
+	for b.jobCount < b.jobLimit && e.store.Err() == nil && (b.jobCount == 0 || e.hasBudget(deadline)) {
+		job, ok := e.machine.NextJob()
+		if !ok {
+			return
+		}
+		b.jobCount++
+		if job.Function != nil {
+			e.runJob(b, job)
+		}
+	}
+}
+
+// startBudget begins a part of a transaction that has its own time and byte limits.
+func (e *Engine) startBudget() (deadline time.Duration) {
+	now := e.scheduler.Now()
+	e.machine.SetTime(now)
+	e.batchBytes = 0
+	return now.Monotonic + e.options.Limits.BatchDuration
+}
+
+func (e *Engine) hasBudget(deadline time.Duration) bool {
+	return e.batchBytes < e.options.Limits.BatchBytes && e.scheduler.Now().Monotonic < deadline
+}

@@ -1,0 +1,76 @@
+package engine
+
+import "github.com/gulmarfreight/callkernel/internal/base"
+
+// endTransaction commits or rolls back what the machine and the application have done, and then
+// releases the outputs. It is the only place where either becomes durable.
+func (e *Engine) endTransaction() error {
+	if e.machine.GetMode() == base.ModeFenced {
+		e.stopFenced()
+		return e.stopCause
+	}
+	hasWritten, err := e.commit()
+	if err != nil {
+		if code := base.GetCode(err); code != base.CodeDiskFull && code != base.CodeTransactionAborted {
+			e.stop(err)
+		}
+		e.rollBack()
+	}
+	e.release()
+	if hasWritten {
+		e.options.Environment.ReachCommitPoint(base.AfterSend)
+		e.needsMaintenance = true
+	}
+	return err
+}
+
+// commit costs no sync if nothing was written.
+func (e *Engine) commit() (hasWritten bool, err error) {
+	if err := e.store.Err(); err != nil {
+		return false, err
+	}
+	hasStatements := e.db.InTransaction()
+	if hasWritten = hasStatements || e.machine.NeedsCommit(); hasWritten {
+		e.machine.Flush(hasStatements)
+		e.options.Environment.ReachCommitPoint(base.BeforeCommit)
+		if err := e.store.Commit(); err != nil {
+			return false, err
+		}
+		e.options.Environment.ReachCommitPoint(base.AfterCommit)
+		e.machine.SetTime(e.scheduler.Now())
+	}
+	e.machine.Commit()
+	return hasWritten, nil
+}
+
+func (e *Engine) rollBack() {
+	e.stop(e.store.Rollback())
+	e.machine.Rollback()
+}
+
+// release sends the outputs. A read that fails outside a transaction stops the engine.
+func (e *Engine) release() {
+	if e.stopCause == nil {
+		e.machine.Release()
+		e.stop(e.store.Err())
+	}
+}
+
+// stopFenced discards the transaction that met the proof of lost commits, and saves the fence. If
+// that fails, the peer presents its proof again at the next Open.
+func (e *Engine) stopFenced() {
+	e.stop(e.machine.CheckActive())
+	e.rollBack()
+	e.machine.SaveFence()
+	if _, err := e.commit(); err != nil {
+		e.options.Logger.Error("saving the fence failed", "error", err)
+	}
+}
+
+// maintainDatabase runs checkpoints once the outputs of a commit are on their way.
+func (e *Engine) maintainDatabase() {
+	if e.needsMaintenance {
+		e.needsMaintenance = false
+		e.stop(e.db.Maintain())
+	}
+}

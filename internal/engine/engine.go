@@ -1,0 +1,98 @@
+// Package engine runs a protocol.Machine on a database and a network.
+//
+// One task, the writer, owns the machine and the write connection. In each step it takes the queued
+// inputs, runs them and the due jobs in one transaction, commits, and releases the outputs. Other
+// tasks reach it only through the inbox. All time and concurrency come from a base.Scheduler, so
+// the simulator runs this same code on one thread.
+package engine
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/database"
+	"github.com/gulmarfreight/callkernel/internal/directory"
+	"github.com/gulmarfreight/callkernel/internal/protocol"
+	"github.com/gulmarfreight/callkernel/internal/store"
+)
+
+// Interceptor is documented in the root package.
+type Interceptor interface {
+	InterceptCall(ctx context.Context, method string, setMetadata func(key, value string))
+	InterceptExecution(ctx context.Context, info base.CallInfo) (context.Context, func(error))
+}
+
+// Options configures an Engine. Only Interceptor may be nil.
+type Options struct {
+	Self          directory.Instance
+	Path          string
+	ListenAddress string
+	// GetDirectory is called in each step. Call Wake when its result changes.
+	GetDirectory func() *directory.Snapshot
+	Network      base.Network
+	Environment  base.Environment
+	Limits       base.Limits
+	Logger       *slog.Logger
+	Interceptor  Interceptor
+}
+
+// Engine is a running instance. Its exported methods are safe for concurrent use.
+type Engine struct {
+	options   Options
+	scheduler base.Scheduler
+	db        *database.DB
+	openedAt  base.WallTime
+
+	inbox inbox
+	// inFunction is set while the writer runs application code.
+	inFunction atomic.Bool
+	// wasAvailable is set once the machine has allowed transactions.
+	wasAvailable atomic.Bool
+	// done is closed once the database is closed.
+	done chan struct{}
+
+	// mutex guards the fields up to the next blank line.
+	mutex         sync.Mutex
+	registrations []registration
+	startCalled   bool
+	stopSignals   []base.Signal
+
+	// The remaining fields belong to the writer.
+	machine *protocol.Machine
+	store   *store.Store
+	// alarm wakes the writer at alarmAt, the machine's wake time.
+	alarm   base.Alarm
+	alarmAt time.Duration
+	batchState
+	watchers   map[base.RecordID][]*callWatcher
+	conditions []*conditionWaiter
+	attempts   map[*protocol.Attempt]*Run
+	// attemptCount numbers the attempts, which gives them a deterministic order.
+	attemptCount uint64
+	shutdown     shutdownState
+	// stopCause ends the writer once it is set.
+	stopCause error
+}
+
+// Wake makes the writer run a step.
+func (e *Engine) Wake() { e.inbox.signal.Notify() }
+
+// Apply runs change on the machine in a transaction. If change returns an error, it must have
+// changed nothing.
+func (e *Engine) Apply(ctx context.Context, change func(*protocol.Machine) error) error {
+	return e.execute(ctx, &operation{change: func() error { return change(e.machine) }})
+}
+
+// GetStats returns the instance's current figures.
+func (e *Engine) GetStats(ctx context.Context) (stats base.Stats, err error) {
+	err = e.read(ctx, func() error {
+		stats = e.machine.GetStats()
+		stats.Path, stats.OpenedAt, stats.Storage = e.options.Path, e.openedAt.Time(), base.StorageStats(e.db.GetStats())
+		return nil
+	})
+	return stats, err
+}

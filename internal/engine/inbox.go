@@ -1,0 +1,63 @@
+package engine
+
+import (
+	"sync"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+)
+
+// input is a unit of work for the writer.
+type input interface {
+	// apply runs in a transaction, and again in the next if that is rolled back for another's fault.
+	apply(e *Engine)
+	// finish runs once, outside any transaction. err is nil if the last apply was committed.
+	finish(e *Engine, err error)
+}
+
+// inbox is the writer's queue. It needs no bound: credit limits the frames in it, and each
+// operation has a task that waits for it.
+type inbox struct {
+	signal base.Signal
+
+	mutex  sync.Mutex
+	inputs []input
+	err    error
+}
+
+// push queues in, or returns why the engine has stopped.
+func (b *inbox) push(in input) error {
+	b.mutex.Lock()
+	err, wasEmpty := b.err, len(b.inputs) == 0
+	if err == nil {
+		b.inputs = append(b.inputs, in)
+	}
+	b.mutex.Unlock()
+	if wasEmpty {
+		b.signal.Notify()
+	}
+	return err
+}
+
+// moveTo appends the queued inputs to pending.
+func (b *inbox) moveTo(pending []input) []input {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	pending = append(pending, b.inputs...)
+	clear(b.inputs)
+	b.inputs = b.inputs[:0]
+	return pending
+}
+
+// close refuses further inputs with err, and returns the queued ones.
+func (b *inbox) close(err error) []input {
+	b.mutex.Lock()
+	b.err = err
+	b.mutex.Unlock()
+	return b.moveTo(nil)
+}
+
+func (b *inbox) getError() error {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.err
+}

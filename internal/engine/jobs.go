@@ -1,0 +1,86 @@
+package engine
+
+import (
+	"cmp"
+	"context"
+	"errors"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/protocol"
+)
+
+// jobKey identifies a job across a rollback, which gives a new run another id.
+type jobKey struct {
+	callID base.CallID
+	kind   protocol.FunctionKind
+}
+
+// runJob runs a short handler or a hook of a call in the current transaction.
+func (e *Engine) runJob(b *batch, job protocol.Job) {
+	key := jobKey{job.GetCallID(), job.Function.Kind()}
+	if abortErr := e.abortedJobs[key]; abortErr != nil {
+		b.usedAborts = append(b.usedAborts, key)
+		e.machine.FinishJob(job, nil, abortErr)
+		return
+	}
+	b.lastJob = job
+	root := e.newJobContext(job)
+	ctx, endExecution := e.interceptExecution(root, root)
+	if job.Timeout > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, job.Timeout)
+		defer cancel()
+	}
+	response, err := e.runCommitFunc(ctx, func(ctx context.Context, tx *Tx) ([]byte, error) { return e.callJobFunction(ctx, tx, job) })
+	if ctx.Err() != nil && errors.Is(err, context.DeadlineExceeded) {
+		err = protocol.ErrAttemptTimeout
+	}
+	endExecution(err)
+	switch storeErr := e.store.Err(); {
+	case storeErr == nil:
+		e.machine.FinishJob(job, response, err)
+	case base.GetCode(storeErr) == base.CodeTransactionAborted:
+		e.abortedJobs[key], b.culpritRemoved = cmp.Or(err, storeErr), true
+	}
+}
+
+func (e *Engine) callJobFunction(ctx context.Context, tx *Tx, job protocol.Job) ([]byte, error) {
+	var hook CallHook
+	switch function := job.Function.(type) {
+	case ShortHandler:
+		request, err := e.loadRequest(job.Run)
+		if err != nil {
+			return nil, err
+		}
+		return function(ctx, tx, request)
+	case ResultHook:
+		hook = CallHook(function)
+	case CompensateHook:
+		hook = CallHook(function)
+	}
+	var call Call
+	if err := e.fillCall(&call, job.Call, AllPayloads); err != nil {
+		return nil, err
+	}
+	return nil, hook(ctx, tx, &call)
+}
+
+func (e *Engine) loadRequest(run *protocol.RunRecord) ([]byte, error) {
+	request := run.Request
+	if !request.Load(e.store, run.ID, protocol.RequestSlot) {
+		return nil, e.store.Err()
+	}
+	return request.Data, nil
+}
+
+// runCommitFunc is runFunction for a function with a response. An oversized one undoes its work.
+func (e *Engine) runCommitFunc(ctx context.Context, commit CommitFunc) (response []byte, err error) {
+	err = e.runFunction(ctx, func(ctx context.Context, tx *Tx) (err error) {
+		if response, err = commit(ctx, tx); err != nil {
+			return err
+		}
+		e.batchBytes += len(response)
+		return base.MarkPermanent(protocol.CheckSize("response", len(response), e.options.Limits.MaxPayloadBytes))
+	})
+	return response, err
+}

@@ -1,0 +1,84 @@
+package engine
+
+import (
+	"bytes"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/wire"
+)
+
+// networkHandler turns network events into inputs. It decodes frames on the receiving task.
+type networkHandler struct{ *Engine }
+
+func (h networkHandler) HandleOpen(conn base.Conn) {
+	h.post(&connectionEvent{handle: func() { h.machine.HandleOpen(conn) }})
+}
+
+func (h networkHandler) HandleDialError(peer string, err error) {
+	h.post(&connectionEvent{handle: func() { h.machine.HandleDialError(peer, err) }})
+}
+
+func (h networkHandler) HandleClose(conn base.Conn, err error) {
+	h.post(&connectionEvent{handle: func() { h.machine.HandleClose(conn, err) }})
+}
+
+func (h networkHandler) HandleFrame(conn base.Conn, data []byte) {
+	received := &frameInput{conn: conn, size: len(data)}
+	if len(data) > 0 {
+		var err error
+		if received.frame, err = wire.DecodeFrame(data); err != nil {
+			h.HandleClose(conn, err)
+			return
+		}
+	}
+	h.post(received)
+}
+
+// connectionEvent changes only volatile state, so it is applied once and survives a rollback.
+type connectionEvent struct {
+	handle func()
+}
+
+func (c *connectionEvent) apply(*Engine) {
+	if handle := c.handle; handle != nil {
+		c.handle = nil
+		handle()
+	}
+}
+
+func (*connectionEvent) finish(*Engine, error) {}
+
+// frameInput is a received frame. If it cannot be committed, it counts as lost.
+type frameInput struct {
+	conn  base.Conn
+	frame wire.Frame
+	size  int
+}
+
+func (f *frameInput) apply(e *Engine) {
+	e.batchBytes += f.size
+	e.machine.HandleFrame(f.conn, f.frame)
+}
+
+func (*frameInput) finish(*Engine, error) {}
+
+// Dial implements protocol.Host.
+func (h machineHost) Dial(peer, address string) {
+	if peer == h.options.Self.Name {
+		handler := networkHandler(h)
+		handler.HandleOpen(&loopbackConn{handler})
+	} else {
+		h.options.Network.Dial(peer, address)
+	}
+}
+
+// loopbackConn connects an instance to itself. Both ends are the same session.
+type loopbackConn struct {
+	handler networkHandler
+}
+
+func (c *loopbackConn) Peer() string      { return c.handler.options.Self.Name }
+func (c *loopbackConn) Send(frame []byte) { c.handler.HandleFrame(c, bytes.Clone(frame)) }
+func (*loopbackConn) IsOutbound() bool    { return true }
+func (*loopbackConn) BufferedBytes() int  { return 0 }
+func (*loopbackConn) Close()              {}

@@ -1,0 +1,104 @@
+package engine
+
+import (
+	"cmp"
+	"context"
+	"sync/atomic"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+)
+
+// operation is an input that a task waits for.
+type operation struct {
+	// change, if set, runs in the transaction. If it returns an error, it must have changed nothing.
+	change func() error
+	// afterCommit, if set, runs once change has succeeded and is durable. It must see to it that
+	// complete is called, then or later.
+	afterCommit func(*operation)
+
+	owner  atomic.Int32
+	signal base.Signal
+	err    error
+}
+
+// The values of operation.owner. Whoever replaces ownerNone decides whether the operation runs.
+const (
+	ownerNone int32 = iota
+	ownerWriter
+	ownerSubmitter
+)
+
+func (op *operation) claim() bool {
+	return op.owner.CompareAndSwap(ownerNone, ownerWriter) || op.owner.Load() == ownerWriter
+}
+
+func (op *operation) apply(*Engine) {
+	if op.claim() && op.change != nil {
+		op.err = op.change()
+	}
+}
+
+func (op *operation) finish(_ *Engine, err error) {
+	if !op.claim() {
+		return
+	}
+	if err == nil && op.err == nil && op.afterCommit != nil {
+		op.afterCommit(op)
+	} else {
+		op.complete(cmp.Or(err, op.err))
+	}
+}
+
+func (op *operation) complete(err error) {
+	op.err = err
+	op.signal.Notify()
+}
+
+// submit queues op for the writer.
+func (e *Engine) submit(ctx context.Context, op *operation) error {
+	if err := cmp.Or(e.checkOutsideTransaction(ctx), ctx.Err()); err != nil {
+		return err
+	}
+	op.signal = e.scheduler.NewSignal()
+	return e.inbox.push(op)
+}
+
+// execute runs op and returns its error. The end of ctx stops op only if it has not begun.
+func (e *Engine) execute(ctx context.Context, op *operation) error {
+	return e.executeInterruptible(ctx, op, func() {})
+}
+
+// executeInterruptible is execute for an operation that can stay incomplete for long. If ctx ends
+// after op has begun, it calls interrupt, which must make the writer complete op.
+func (e *Engine) executeInterruptible(ctx context.Context, op *operation, interrupt func()) error {
+	if err := e.submit(ctx, op); err != nil {
+		return err
+	}
+	if err := op.signal.Wait(ctx); err != nil {
+		if op.owner.CompareAndSwap(ownerNone, ownerSubmitter) {
+			return err
+		}
+		interrupt()
+		_ = op.signal.Wait(context.WithoutCancel(ctx)) // The context cannot end.
+	}
+	return op.err
+}
+
+// read runs fn on the writer between transactions, where it sees only committed state.
+func (e *Engine) read(ctx context.Context, fn func() error) error {
+	return e.execute(ctx, &operation{afterCommit: func(op *operation) { op.complete(fn()) }})
+}
+
+// notice is an input that nobody waits for. It runs between transactions.
+type notice func()
+
+func (notice) apply(*Engine) {}
+
+func (n notice) finish(e *Engine, _ error) {
+	if e.stopCause == nil {
+		n()
+	}
+}
+
+// post queues in unless the engine has stopped.
+func (e *Engine) post(in input) { _ = e.inbox.push(in) }

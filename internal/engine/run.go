@@ -1,0 +1,191 @@
+package engine
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/protocol"
+)
+
+var errConcurrentSteps = base.MarkPermanent(base.Errorf(base.CodeInvalidArgument,
+	"a Run executes one step or wait at a time; do not nest steps or use it from several goroutines"))
+
+// Run is the access of one attempt to its run.
+type Run struct {
+	engine  *Engine
+	attempt *protocol.Attempt
+	number  uint64
+	record  protocol.RunRecord
+	root    *jobContext
+	cancel  context.CancelCauseFunc
+
+	// inStep is set during a step or a wait, and guards completedSteps.
+	inStep         atomic.Bool
+	completedSteps map[string]bool
+
+	// parkedOperation is the wait of a parked attempt. It belongs to the writer.
+	parkedOperation *operation
+}
+
+// Record returns the run as of the start of the attempt.
+func (r *Run) Record() *protocol.RunRecord { return &r.record }
+
+// Info describes the call.
+func (r *Run) Info() base.CallInfo { return r.root.buildInfo() }
+
+// Now returns the scheduler's wall time.
+func (r *Run) Now() time.Time { return r.engine.scheduler.Now().Wall.Time() }
+
+// newOperation returns an operation that runs change only if the attempt is current.
+func (r *Run) newOperation(change func() error) *operation {
+	return &operation{change: func() error {
+		if err := r.engine.machine.CheckAttempt(r.attempt); err != nil {
+			return err
+		}
+		return change()
+	}}
+}
+
+// apply commits change if the attempt is current.
+func (r *Run) apply(ctx context.Context, change func() error) error {
+	return explainContextError(ctx, r.engine.execute(ctx, r.newOperation(change)))
+}
+
+// applyAndPark is apply for a change that can park the attempt. It then returns once the attempt
+// is resumed or ended.
+func (r *Run) applyAndPark(ctx context.Context, change func() error) error {
+	machine := r.engine.machine
+	op := r.newOperation(change)
+	op.afterCommit = func(op *operation) {
+		if r.attempt.IsParked() {
+			r.parkedOperation = op
+		} else {
+			op.complete(machine.CheckAttempt(r.attempt))
+		}
+	}
+	wasInterrupted := false
+	err := r.engine.executeInterruptible(ctx, op, func() {
+		wasInterrupted = true
+		// If this fails, the attempt has ended, or the disk is full and the wait runs its course.
+		_ = r.apply(context.WithoutCancel(ctx), func() error {
+			machine.AbandonWait(r.attempt)
+			return nil
+		})
+	})
+	if err == nil && wasInterrupted {
+		err = ctx.Err()
+	}
+	return explainContextError(ctx, err)
+}
+
+// explainContextError replaces the bare error of an attempt's context by the reason for its end.
+func explainContextError(ctx context.Context, err error) error {
+	if err != nil && base.GetCode(err) == "" && errors.Is(err, ctx.Err()) {
+		return context.Cause(ctx)
+	}
+	return err
+}
+
+// DisableCancel commits the point of no return.
+func (r *Run) DisableCancel(ctx context.Context) error {
+	return r.apply(ctx, func() error {
+		r.engine.machine.DisableCancel(r.attempt)
+		return nil
+	})
+}
+
+// ReportProgress commits progress.
+func (r *Run) ReportProgress(ctx context.Context, progress string) error {
+	return r.apply(ctx, func() error { return r.engine.machine.ReportProgress(r.attempt, progress) })
+}
+
+// runStep runs step unless name is invalid or taken. A reused name would silently skip the work.
+func (r *Run) runStep(name string, step func() error) error {
+	if err := base.ValidateKey("step name", name); err != nil {
+		return base.MarkPermanent(err)
+	}
+	if !r.inStep.CompareAndSwap(false, true) {
+		return errConcurrentSteps
+	}
+	defer r.inStep.Store(false)
+	if r.completedSteps[name] {
+		return base.MarkPermanent(base.Errorf(base.CodeInvalidArgument, "step name %q is used twice in one run", name))
+	}
+	err := step()
+	if r.completedSteps == nil {
+		r.completedSteps = map[string]bool{}
+	}
+	r.completedSteps[name] = err == nil
+	return err
+}
+
+// Do returns the saved result of the step name, or else runs compute and saves its result.
+func (r *Run) Do(ctx context.Context, name string, compute func() ([]byte, error)) (value []byte, err error) {
+	machine := r.engine.machine
+	err = r.runStep(name, func() (err error) {
+		found := false
+		err = r.apply(ctx, func() error {
+			value, found = machine.LoadValue(r.attempt, name)
+			return nil
+		})
+		if err != nil || found {
+			return err
+		}
+		if value, err = compute(); err != nil {
+			return err
+		}
+		if err := protocol.CheckSize("step result", len(value), r.engine.options.Limits.MaxPayloadBytes); err != nil {
+			return base.MarkPermanent(err)
+		}
+		// The work is done, so its result is saved even if ctx has just ended.
+		return r.apply(context.WithoutCancel(ctx), func() error {
+			machine.SaveValue(r.attempt, name, value)
+			return nil
+		})
+	})
+	return value, err
+}
+
+// Sleep is the durable sleep of the step name.
+func (r *Run) Sleep(ctx context.Context, name string, duration time.Duration) error {
+	return r.runStep(name, func() error {
+		return r.applyAndPark(ctx, func() error {
+			r.engine.machine.Sleep(r.attempt, name, duration)
+			return nil
+		})
+	})
+}
+
+// CallChild returns the child call of the step name.
+func (r *Run) CallChild(ctx context.Context, name string, request *protocol.CallRequest) (id base.CallID, err error) {
+	r.engine.interceptCall(ctx, request)
+	err = r.runStep(name, func() error {
+		return r.apply(ctx, func() (err error) {
+			r.engine.batchBytes += len(request.Payload)
+			id, err = r.engine.machine.CallChild(r.attempt, name, request)
+			return err
+		})
+	})
+	return id, err
+}
+
+// WaitForChild returns the child id once it has finished.
+func (r *Run) WaitForChild(ctx context.Context, id base.CallID) (child Call, err error) {
+	if !r.inStep.CompareAndSwap(false, true) {
+		return child, errConcurrentSteps
+	}
+	defer r.inStep.Store(false)
+	for err == nil && !child.State.IsFinal() {
+		err = r.applyAndPark(ctx, func() error {
+			record, err := r.engine.machine.AwaitChild(r.attempt, id)
+			if err != nil {
+				return err
+			}
+			return r.engine.fillCall(&child, &record, ResponsePayload)
+		})
+	}
+	return child, err
+}

@@ -1,0 +1,125 @@
+package engine
+
+import (
+	"context"
+	"sync/atomic"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/database"
+	"github.com/gulmarfreight/callkernel/internal/protocol"
+	"github.com/gulmarfreight/callkernel/internal/store"
+)
+
+var (
+	errTxEnded    = base.Errorf(base.CodeStatementDenied, "the Tx was used after its function returned")
+	errTxReadOnly = base.Errorf(base.CodeStatementDenied, "a call, cancel or timer needs Update, not View")
+)
+
+// Tx is the access of one application function to a transaction.
+type Tx struct {
+	engine   *Engine
+	sql      *database.Tx
+	draft    protocol.Draft
+	context  txContext
+	readOnly bool
+	ended    atomic.Bool
+}
+
+// Update runs fn in the next group commit.
+func (e *Engine) Update(ctx context.Context, fn TxFunc) error {
+	return e.execute(ctx, &operation{change: func() error {
+		if err := e.machine.CheckAvailable(); err != nil {
+			return err
+		}
+		return e.runFunction(ctx, fn)
+	}})
+}
+
+// runFunction runs fn on the writer. If it fails, its statements, calls and cancels are discarded.
+func (e *Engine) runFunction(ctx context.Context, fn TxFunc) error {
+	tx := &Tx{engine: e}
+	tx.context = txContext{Context: ctx, tx: tx}
+	err := e.db.RunFunction(func(sqlTx *database.Tx) error {
+		tx.sql = sqlTx
+		return e.invokeOnWriter(tx, fn)
+	})
+	if err == nil {
+		e.machine.ApplyDraft(&tx.draft)
+	}
+	return err
+}
+
+func (e *Engine) invoke(ctx context.Context, tx *Tx, fn TxFunc) (err error) {
+	defer tx.ended.Store(true)
+	defer e.recoverPanic(&err)
+	return fn(ctx, tx)
+}
+
+// View runs fn on a read-only snapshot.
+func (e *Engine) View(ctx context.Context, fn TxFunc) error {
+	view := func() error {
+		return e.db.View(ctx, func(sqlTx *database.Tx) error {
+			return e.invoke(ctx, &Tx{engine: e, sql: sqlTx, readOnly: true}, fn)
+		})
+	}
+	// A database that has become available stays so until the engine stops.
+	if !e.wasAvailable.Load() {
+		if err := e.read(ctx, e.machine.CheckAvailable); err != nil {
+			return err
+		}
+	}
+	if e.options.Environment.VFS != "" { // The writer has the only connection.
+		return e.read(ctx, view)
+	}
+	if err := e.Err(); err != nil {
+		return err
+	}
+	return view()
+}
+
+// SQL returns the application's access to the database.
+func (tx *Tx) SQL() *database.Tx { return tx.sql }
+
+func (tx *Tx) checkWritable() error {
+	switch {
+	case tx.ended.Load():
+		return errTxEnded
+	case tx.readOnly:
+		return errTxReadOnly
+	}
+	return nil
+}
+
+// Call adds a call or timer to the transaction.
+func (tx *Tx) Call(ctx context.Context, request *protocol.CallRequest) (base.CallID, error) {
+	if err := tx.checkWritable(); err != nil {
+		return base.CallID{}, err
+	}
+	tx.engine.interceptCall(ctx, request)
+	tx.engine.batchBytes += len(request.Payload)
+	return tx.engine.machine.DraftCall(&tx.draft, request)
+}
+
+// Cancel adds a cancel request to the transaction.
+func (tx *Tx) Cancel(id base.CallID) (base.CancelID, error) {
+	if err := tx.checkWritable(); err != nil {
+		return base.CancelID{}, err
+	}
+	return tx.engine.machine.DraftCancel(&tx.draft, id)
+}
+
+// ReadCall returns the call id as the transaction sees it.
+func (tx *Tx) ReadCall(id base.CallID, payloads Payloads) (call Call, err error) {
+	switch {
+	case tx.ended.Load():
+		return call, errTxEnded
+	case tx.readOnly:
+		return readStoredCall(store.NewReader(tx.sql), id, payloads)
+	}
+	record, err := tx.engine.machine.ReadCall(&tx.draft, id)
+	if err != nil {
+		return call, err
+	}
+	err = tx.engine.fillCall(&call, &record, payloads)
+	return call, err
+}

@@ -1,0 +1,177 @@
+package store
+
+import (
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/binenc"
+	"github.com/gulmarfreight/callkernel/internal/protocol"
+)
+
+// Each function here both encodes and decodes a body column. Changing one needs a new
+// FormatVersion and a migration.
+
+// The values of callkernel_records.kind.
+const (
+	kindCommit int64 = 0
+	kindCall   int64 = 1
+	kindRun    int64 = 2
+)
+
+// commitRecord carries the changes of a commit that would otherwise dirty further pages.
+type commitRecord struct {
+	channels     []*protocol.ChannelRecord
+	releasedRuns []base.RecordID
+}
+
+func encodeBody[T any](buffer []byte, value *T, code func(*binenc.Coder, *T)) []byte {
+	coder := binenc.NewEncoder(buffer[:0])
+	code(&coder, value)
+	return coder.Buffer()
+}
+
+func decodeBody[T any](body []byte, value *T, code func(*binenc.Coder, *T)) error {
+	coder := binenc.NewDecoder(body)
+	code(&coder, value)
+	if err := coder.Err(); err != nil {
+		return base.Errorf(base.CodeCorrupt, "decode stored %T: %w", *value, err)
+	}
+	if rest := len(coder.Buffer()); rest > 0 {
+		return base.Errorf(base.CodeCorrupt, "decode stored %T: %d trailing bytes", *value, rest)
+	}
+	return nil
+}
+
+func codeMeta(c *binenc.Coder, meta *protocol.Meta) {
+	binenc.String(c, &meta.Instance)
+	binenc.Fixed64(c, &meta.Incarnation)
+	binenc.Slice(c, &meta.Predecessors, binenc.Fixed64)
+	binenc.String(c, &meta.FileIdentity)
+	c.Bool(&meta.Confirmed)
+	binenc.String(c, &meta.Fence)
+	c.Bool(&meta.Draining)
+	c.Bool(&meta.Running)
+	binenc.Int(c, &meta.UncleanExits)
+}
+
+func codeCommit(c *binenc.Coder, commit *commitRecord) {
+	binenc.Slice(c, &commit.channels, func(c *binenc.Coder, channel **protocol.ChannelRecord) {
+		if c.IsDecoding() {
+			*channel = &protocol.ChannelRecord{}
+		}
+		codeChannel(c, *channel)
+	})
+	binenc.Slice(c, &commit.releasedRuns, binenc.Uint)
+}
+
+func codeChannel(c *binenc.Coder, channel *protocol.ChannelRecord) {
+	binenc.Uint(c, &channel.ID)
+	binenc.String(c, &channel.Peer)
+	binenc.Fixed64(c, &channel.Incarnation)
+	c.Position(&channel.Position)
+	binenc.Uint(c, &channel.LastSequence)
+	binenc.Uint(c, &channel.Received.Watermark)
+	binenc.Slice(c, &channel.Received.Ranges, func(c *binenc.Coder, received *protocol.SequenceRange) {
+		binenc.Uint(c, &received.First)
+		binenc.Uint(c, &received.Last)
+	})
+	c.Bool(&channel.Retired)
+	binenc.Uint(c, &channel.UpdatedAt)
+}
+
+func codeCall(c *binenc.Coder, call *protocol.CallRecord) {
+	c.CallID(&call.ID)
+	binenc.Uint(c, &call.State)
+	binenc.Uint(c, &call.Phase)
+	binenc.Uint(c, &call.Revision)
+	c.MethodName(&call.Method)
+	binenc.Int(c, &call.Shard)
+	binenc.Int(c, &call.CreatedAt)
+	binenc.Int(c, &call.FinishedAt)
+	codeCallOptions(c, &call.Options)
+	binenc.Int(c, &call.NotBefore)
+	binenc.Int(c, &call.TimerKey)
+	binenc.Int(c, &call.BacklogKey)
+	binenc.Int(c, &call.FirstRejectedAt)
+	binenc.Uint(c, &call.Channel)
+	binenc.Uint(c, &call.Sequence)
+	binenc.Uint(c, &call.RunID)
+	binenc.Uint(c, &call.RunCounter)
+	binenc.Int(c, &call.Attempt)
+	binenc.String(c, &call.Progress)
+	binenc.Uint(c, &call.CancelCount)
+	binenc.String(c, &call.CancelCode)
+	binenc.Uint(c, &call.StoppedBy)
+	c.OptionalError(&call.Error)
+	binenc.Uint(c, &call.ParentState)
+	c.Bool(&call.ResultPending)
+	c.Bool(&call.CompensatePending)
+	codeExecution(c, &call.Hook)
+	codePayload(c, &call.Request)
+	codePayload(c, &call.Response)
+}
+
+func codeCallOptions(c *binenc.Coder, pointer **protocol.CallOptions) {
+	if !codePresence(c, *pointer != nil) {
+		return
+	}
+	if c.IsDecoding() {
+		*pointer = &protocol.CallOptions{}
+	}
+	options := *pointer
+	binenc.String(c, &options.Instance)
+	binenc.String(c, &options.OrderingKey)
+	c.StringMap(&options.Metadata)
+	binenc.Int(c, &options.Deadline)
+	binenc.Uint(c, &options.Parent)
+	c.Bool(&options.Detached)
+}
+
+func codeRun(c *binenc.Coder, run *protocol.RunRecord) {
+	c.CallID(&run.CallID) // First, so that SQL can match it as a prefix.
+	binenc.Uint(c, &run.State)
+	binenc.Uint(c, &run.ID)
+	binenc.Uint(c, &run.Channel)
+	binenc.Uint(c, &run.Sequence)
+	c.MethodName(&run.Method)
+	c.StringMap(&run.Metadata)
+	binenc.Int(c, &run.Deadline)
+	binenc.Int(c, &run.CreatedAt)
+	binenc.Int(c, &run.FinishedAt)
+	binenc.Uint(c, &run.Counter)
+	binenc.Int(c, &run.Attempt)
+	binenc.String(c, &run.Progress)
+	binenc.Uint(c, &run.CancelNumber)
+	c.Bool(&run.CancelDisabled)
+	c.Bool(&run.Rejected)
+	c.OptionalError(&run.Error)
+	c.Bool(&run.HasSteps)
+	c.Bool(&run.AbortPending)
+	codeExecution(c, &run.Execution)
+	codePayload(c, &run.Request)
+	codePayload(c, &run.Response)
+}
+
+func codeExecution(c *binenc.Coder, execution *protocol.Execution) {
+	if !codePresence(c, *execution != protocol.Execution{}) {
+		return
+	}
+	binenc.Int(c, &execution.Failures)
+	c.OptionalError(&execution.LastError)
+	binenc.Int(c, &execution.WakeAt)
+	binenc.Int(c, &execution.Delay)
+	binenc.Int(c, &execution.Crashes)
+	binenc.Int(c, &execution.Strikes)
+	c.Bool(&execution.Marked)
+	c.Bool(&execution.Suspended)
+}
+
+func codePayload(c *binenc.Coder, payload *protocol.Payload) {
+	if binenc.Int(c, &payload.ExternalSize); payload.ExternalSize == 0 {
+		c.Bytes(&payload.Data)
+	}
+}
+
+// codePresence codes whether an optional group of fields follows, and returns that.
+func codePresence(c *binenc.Coder, isPresent bool) bool {
+	c.Bool(&isPresent)
+	return isPresent
+}

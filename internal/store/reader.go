@@ -1,0 +1,125 @@
+package store
+
+import (
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/binenc"
+	"github.com/gulmarfreight/callkernel/internal/database"
+	"github.com/gulmarfreight/callkernel/internal/protocol"
+)
+
+// Reader reads the kernel's tables through any connection or snapshot.
+type Reader struct {
+	querier database.Querier
+}
+
+// NewReader returns a Reader on querier.
+func NewReader(querier database.Querier) Reader { return Reader{querier} }
+
+// ReadMeta checks the format version and returns the instance's state. found is false if the
+// database has no kernel tables.
+func (r Reader) ReadMeta() (meta protocol.Meta, found bool, err error) {
+	tableCount, err := r.readInt(`SELECT count(*) FROM sqlite_schema WHERE name = 'callkernel_meta'`)
+	if err != nil || tableCount == 0 {
+		return meta, false, err
+	}
+	version, err := r.readInt(`SELECT version FROM callkernel_meta`)
+	if err != nil {
+		return meta, false, err
+	}
+	if version != FormatVersion {
+		return meta, false, base.Errorf(base.CodeUnsupportedVersion,
+			"the database has format version %d, and this release reads version %d; use the newer release that wrote it", version, FormatVersion)
+	}
+	return readBody(r, codeMeta, `SELECT body FROM callkernel_meta`)
+}
+
+// ReadCall returns the call whose id has the counter id.
+func (r Reader) ReadCall(id base.RecordID) (call protocol.CallRecord, found bool, err error) {
+	return readBody(r, codeCall, selectRecord, int64(id), kindCall)
+}
+
+// ReadRun returns the run id.
+func (r Reader) ReadRun(id base.RecordID) (run protocol.RunRecord, found bool, err error) {
+	return readBody(r, codeRun, selectRecord, int64(id), kindRun)
+}
+
+const selectRecord = `SELECT body FROM callkernel_records WHERE id = ? AND kind = ?`
+
+// FindCall returns the call id, or an error with CodeExpired or CodeUnknownCall.
+func (r Reader) FindCall(id base.CallID) (protocol.CallRecord, error) {
+	call, found, err := r.ReadCall(id.Counter)
+	if err != nil || found && call.ID == id {
+		return call, err
+	}
+	sweptCount, err := r.readInt(`SELECT count(*) FROM callkernel_epochs, callkernel_meta
+		WHERE epoch = ?1 AND ?2 > first_commit AND ?2 < min(gc_cursor, coalesce(last_commit, gc_cursor))`, int64(id.Epoch), int64(id.Counter))
+	switch {
+	case err != nil:
+	case sweptCount > 0:
+		err = base.Errorf(base.CodeExpired, "the retention of call %s has ended", id)
+	default:
+		err = base.Errorf(base.CodeUnknownCall, "this instance has not committed a call with id %q", id)
+	}
+	return protocol.CallRecord{}, err
+}
+
+// ReadPayload returns an external payload.
+func (r Reader) ReadPayload(id base.RecordID, slot protocol.PayloadSlot) (data []byte, err error) {
+	err = r.querier.Query(`SELECT data FROM callkernel_payloads WHERE id = ?`, func(row database.Row) error {
+		data = row.Bytes(0)
+		return nil
+	}, computePayloadID(id, slot))
+	if err == nil && data == nil {
+		err = base.Errorf(base.CodeCorrupt, "payload %d of record %d is missing", slot, id)
+	}
+	return data, err
+}
+
+func computePayloadID(id base.RecordID, slot protocol.PayloadSlot) int64 {
+	return 2*int64(id) + int64(slot)
+}
+
+// ReadPeerName returns the instance at the other end of a channel, or "" for id 0.
+func (r Reader) ReadPeerName(id protocol.ChannelID) (string, error) {
+	channel, _, err := readBody(r, codeChannel, `SELECT body FROM callkernel_channels WHERE id = ?`, int64(id))
+	return channel.Peer, err
+}
+
+// ScanCalls visits every stored call and timer, oldest first.
+func (r Reader) ScanCalls(visit func(*protocol.CallRecord) error) error {
+	return scanBodies(r, codeCall, visit, selectRecordsOfKind, kindCall)
+}
+
+// ScanRuns visits every stored run, oldest first.
+func (r Reader) ScanRuns(visit func(*protocol.RunRecord) error) error {
+	return scanBodies(r, codeRun, visit, selectRecordsOfKind, kindRun)
+}
+
+const selectRecordsOfKind = `SELECT body FROM callkernel_records WHERE kind = ? ORDER BY id`
+
+// readInt returns the single value of query, or 0 for NULL or no row.
+func (r Reader) readInt(query string, args ...any) (value int64, err error) {
+	err = r.querier.Query(query, func(row database.Row) error {
+		value = row.Int(0)
+		return nil
+	}, args...)
+	return value, err
+}
+
+func scanBodies[T any](r Reader, code func(*binenc.Coder, *T), visit func(*T) error, query string, args ...any) error {
+	return r.querier.Query(query, func(row database.Row) error {
+		var value T
+		if err := decodeBody(row.Bytes(0), &value, code); err != nil {
+			return err
+		}
+		return visit(&value)
+	}, args...)
+}
+
+func readBody[T any](r Reader, code func(*binenc.Coder, *T), query string, args ...any) (value T, found bool, err error) {
+	err = r.querier.Query(query, func(row database.Row) error {
+		found = true
+		return decodeBody(row.Bytes(0), &value, code)
+	}, args...)
+	return value, found, err
+}

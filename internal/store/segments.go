@@ -1,0 +1,106 @@
+package store
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/database"
+	"github.com/gulmarfreight/callkernel/internal/protocol"
+)
+
+// segmentsPerRetention is the least number of segments that cover the retention period or size.
+const segmentsPerRetention = 16
+
+// segmentState divides the commits into segments. Bookkeeping that would dirty further pages in
+// each commit happens once, at the end of a segment, and GC later deletes one segment at a time.
+type segmentState struct {
+	tailStart base.RecordID
+	gcCursor  base.RecordID
+
+	// lastEnd is the last commit of the latest ended segment.
+	lastEnd base.RecordID
+	// oldest is the next segment for GC, or zero. retainedBytes sums all ended segments.
+	oldest        segment
+	retainedBytes int64
+
+	// openWrites and openBytes describe the segment that has not ended.
+	openWrites int
+	openBytes  int64
+	// endAt is when it ends at the latest, or 0 if the tail holds no call or run.
+	endAt base.WallTime
+}
+
+type segment struct {
+	lastCommit base.RecordID
+	endedAt    base.WallTime
+	bytes      int64
+}
+
+func (s *Store) loadSegmentState(now base.WallTime) {
+	state := &s.state
+	s.query(`SELECT tail_start, gc_cursor FROM callkernel_meta`, func(row database.Row) {
+		state.tailStart, state.gcCursor = base.RecordID(row.Int(0)), base.RecordID(row.Int(1))
+	})
+	s.query(`SELECT max(last_commit), sum(bytes) FROM callkernel_segments`, func(row database.Row) {
+		state.lastEnd, state.retainedBytes = max(base.RecordID(row.Int(0)), state.tailStart), row.Int(1)
+	})
+	s.query(`SELECT count(*), sum(length(body)) FROM callkernel_records WHERE id > ?`, func(row database.Row) {
+		state.openWrites, state.openBytes = int(row.Int(0)), row.Int(1)
+	}, int64(state.lastEnd))
+	s.scheduleSegmentEnd(now)
+	s.loadOldestSegment()
+}
+
+func (s *Store) scheduleSegmentEnd(now base.WallTime) {
+	s.state.endAt = now.Add(s.limits.Retention / segmentsPerRetention)
+}
+
+func (s *Store) loadOldestSegment() {
+	s.state.oldest = segment{}
+	s.query(`SELECT last_commit, ended_at, bytes FROM callkernel_segments ORDER BY last_commit LIMIT 1`, func(row database.Row) {
+		s.state.oldest = segment{base.RecordID(row.Int(0)), base.WallTime(row.Int(1)), row.Int(2)}
+	})
+}
+
+// advanceSegment ends the segment with the commit of changes if it is full or old.
+func (s *Store) advanceSegment(changes *protocol.Changes) {
+	switch state := &s.state; {
+	case state.endAt != 0 && state.endAt <= changes.Time:
+		s.endSegment(changes, changes.Commit)
+		state.endAt = 0
+	case state.openWrites >= s.limits.SegmentRecords || state.openBytes > s.limits.RetentionBytes/segmentsPerRetention:
+		// The tail keeps this segment, so that short calls never enter callkernel_resident.
+		s.endSegment(changes, state.lastEnd)
+		s.scheduleSegmentEnd(changes.Time)
+	case state.endAt == 0 && len(changes.Calls)+len(changes.Runs)+len(changes.ReleasedRuns) > 0:
+		s.scheduleSegmentEnd(changes.Time)
+	}
+}
+
+func (s *Store) endSegment(changes *protocol.Changes, tailStart base.RecordID) {
+	state := &s.state
+	channels := maps.Clone(s.channels)
+	for _, channel := range changes.Channels {
+		channels[channel.ID] = *channel
+	}
+	for _, id := range slices.Sorted(maps.Keys(channels)) {
+		s.saveChannel(new(channels[id]))
+	}
+	firstLeaving := state.tailStart
+	state.tailStart = tailStart
+	for id := firstLeaving; id < tailStart; id++ {
+		if changes.IsResident(id) {
+			s.setResident(id, true)
+		}
+	}
+	s.exec(`UPDATE callkernel_meta SET tail_start = ?`, int64(tailStart))
+
+	ended := segment{lastCommit: changes.Commit, endedAt: changes.Time, bytes: state.openBytes}
+	s.exec(`INSERT INTO callkernel_segments VALUES (?, ?, ?)`, int64(ended.lastCommit), int64(ended.endedAt), ended.bytes)
+	if state.oldest == (segment{}) {
+		state.oldest = ended
+	}
+	state.retainedBytes += ended.bytes
+	state.lastEnd, state.openWrites, state.openBytes = changes.Commit, 0, 0
+}

@@ -1,0 +1,85 @@
+package store
+
+import (
+	"slices"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/database"
+	"github.com/gulmarfreight/callkernel/internal/protocol"
+)
+
+// ReadSnapshot returns the channels, resident records and backlog sizes as of the last commit. It
+// leaves Meta and Position unset. Its cost does not depend on the number of finished records.
+func (r Reader) ReadSnapshot() (protocol.Snapshot, error) {
+	loader := snapshotLoader{releasedRuns: map[base.RecordID]bool{}}
+	if err := scanBodies(r, codeChannel, loader.addChannel, `SELECT body FROM callkernel_channels ORDER BY id`); err != nil {
+		return protocol.Snapshot{}, err
+	}
+	for _, query := range []string{
+		`SELECT kind, body FROM callkernel_resident CROSS JOIN callkernel_records USING (id) ORDER BY id`,
+		`SELECT kind, body FROM callkernel_records WHERE id >= (SELECT tail_start FROM callkernel_meta) ORDER BY id`,
+	} {
+		if err := r.querier.Query(query, loader.addRecord); err != nil {
+			return protocol.Snapshot{}, err
+		}
+	}
+	loader.Runs = slices.DeleteFunc(loader.Runs, func(run protocol.RunRecord) bool { return loader.releasedRuns[run.ID] })
+	err := r.querier.Query(`SELECT key, count(*) FROM callkernel_backlog GROUP BY key`, func(row database.Row) error {
+		loader.Backlog = append(loader.Backlog, protocol.BacklogCount{Key: row.Int(0), Count: int(row.Int(1))})
+		return nil
+	})
+	return loader.Snapshot, err
+}
+
+type snapshotLoader struct {
+	protocol.Snapshot
+
+	releasedRuns map[base.RecordID]bool
+}
+
+func (l *snapshotLoader) addRecord(row database.Row) error {
+	switch kind, body := row.Int(0), row.Bytes(1); kind {
+	case kindCall:
+		var call protocol.CallRecord
+		err := decodeBody(body, &call, codeCall)
+		if call.IsResident() {
+			l.Calls = append(l.Calls, call)
+		}
+		return err
+	case kindRun:
+		l.Runs = append(l.Runs, protocol.RunRecord{})
+		return decodeBody(body, &l.Runs[len(l.Runs)-1], codeRun)
+	case kindCommit:
+		return l.addCommit(body)
+	default:
+		return base.Errorf(base.CodeCorrupt, "a record has the unknown kind %d", kind)
+	}
+}
+
+func (l *snapshotLoader) addCommit(body []byte) error {
+	var commit commitRecord
+	if err := decodeBody(body, &commit, codeCommit); err != nil {
+		return err
+	}
+	for _, id := range commit.releasedRuns {
+		l.releasedRuns[id] = true
+	}
+	for _, channel := range commit.channels {
+		if err := l.addChannel(channel); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (l *snapshotLoader) addChannel(channel *protocol.ChannelRecord) error {
+	switch index := int(channel.ID) - 1; {
+	case index == len(l.Channels):
+		l.Channels = append(l.Channels, *channel)
+	case index < 0 || index > len(l.Channels):
+		return base.Errorf(base.CodeCorrupt, "channel %d follows %d channels", channel.ID, len(l.Channels))
+	case channel.UpdatedAt > l.Channels[index].UpdatedAt:
+		l.Channels[index] = *channel
+	}
+	return nil
+}

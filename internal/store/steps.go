@@ -1,0 +1,24 @@
+package store
+
+import (
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/database"
+)
+
+// LoadStep implements protocol.Storage.
+func (s *Store) LoadStep(run base.RecordID, name string) (value []byte, found bool) {
+	s.query(`SELECT value FROM callkernel_steps WHERE run = ? AND name = ?`, func(row database.Row) {
+		value, found = row.Bytes(0), true
+	}, int64(run), name)
+	return value, found
+}
+
+// SaveStep implements protocol.Storage.
+func (s *Store) SaveStep(run base.RecordID, name string, value []byte) {
+	s.exec(`INSERT OR REPLACE INTO callkernel_steps VALUES (?, ?, ?)`, int64(run), name, value)
+}
+
+// DeleteSteps implements protocol.Storage.
+func (s *Store) DeleteSteps(run base.RecordID) {
+	s.exec(`DELETE FROM callkernel_steps WHERE run = ?`, int64(run))
+}

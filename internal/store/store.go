@@ -1,0 +1,146 @@
+// Package store holds the kernel's schema and SQL, and implements protocol.Storage.
+package store
+
+import (
+	"cmp"
+	_ "embed" // for schema.sql
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/database"
+	"github.com/gulmarfreight/callkernel/internal/protocol"
+)
+
+// FormatVersion is the version of the schema and of the layout of its body columns.
+const FormatVersion = 1
+
+//go:embed schema.sql
+var schema string
+
+// Store is the kernel's tables on the writer connection. The first failure of a transaction is
+// kept in Err, as protocol.Storage describes.
+type Store struct {
+	db     *database.DB
+	reader Reader
+	limits base.Limits
+	err    error
+	buffer []byte // scratch space for encoding
+
+	// state mirrors the current transaction, and committed the last commit.
+	state, committed storeState
+	// channels holds the latest value of each channel that has changed since the last segment ended.
+	channels map[protocol.ChannelID]protocol.ChannelRecord
+	// savedChannels are the channels of the current transaction, which Commit adds to channels.
+	savedChannels []*protocol.ChannelRecord
+}
+
+// storeState caches what the next commit needs to know of the tables.
+type storeState struct {
+	lastCommit    base.RecordID
+	lastChannel   protocol.ChannelID
+	nextKeyExpiry base.WallTime
+	segmentState
+}
+
+// Identity says who opens a database.
+type Identity struct {
+	Instance string
+	// Incarnation and FileIdentity are used if the database is new.
+	Incarnation  base.Incarnation
+	FileIdentity string
+	Epoch        base.Epoch
+}
+
+// Open creates the schema if it is missing, commits a new epoch, and loads the resident state.
+func Open(db *database.DB, identity Identity, limits base.Limits, now base.WallTime) (*Store, protocol.Snapshot, error) {
+	s := &Store{db: db, reader: NewReader(db), limits: limits, channels: map[protocol.ChannelID]protocol.ChannelRecord{}}
+	meta, err := s.ensureSchema(identity)
+	if err != nil {
+		return nil, protocol.Snapshot{}, err
+	}
+	snapshot, err := s.reader.ReadSnapshot()
+	s.check(err)
+	for _, channel := range snapshot.Channels {
+		s.channels[channel.ID], s.state.lastChannel = channel, channel.ID
+	}
+	s.state.lastCommit = base.RecordID(s.queryInt(`SELECT max(id) FROM callkernel_records`))
+	s.loadSegmentState(now)
+	s.loadNextKeyExpiry()
+
+	snapshot.Meta, snapshot.Position = meta, base.Position{Epoch: identity.Epoch, Commit: s.state.lastCommit + 1}
+	s.exec(`UPDATE callkernel_epochs SET last_commit = ? WHERE last_commit IS NULL`, int64(s.state.lastCommit))
+	s.exec(`INSERT INTO callkernel_epochs (epoch, first_commit) VALUES (?, ?)`, int64(identity.Epoch), int64(snapshot.Position.Commit))
+	s.saveCommit(snapshot.Position.Commit, &commitRecord{})
+	return s, snapshot, s.Commit()
+}
+
+func (s *Store) ensureSchema(identity Identity) (protocol.Meta, error) {
+	meta, found, err := s.reader.ReadMeta()
+	switch {
+	case err != nil:
+		return meta, err
+	case found && meta.Instance != identity.Instance:
+		return meta, base.Errorf(base.CodeWrongDatabase, "the database belongs to instance %s, not to %s", meta.Instance, identity.Instance)
+	case !found:
+		meta = protocol.Meta{Instance: identity.Instance, Incarnation: identity.Incarnation, FileIdentity: identity.FileIdentity}
+		s.exec(schema)
+		s.exec(`INSERT INTO callkernel_meta (id, version, body) VALUES (1, ?, ?)`, int64(FormatVersion), encodeBody(nil, &meta, codeMeta))
+	}
+	return meta, s.Err()
+}
+
+// Err returns the first failure since the last Rollback.
+func (s *Store) Err() error { return cmp.Or(s.db.Err(), s.err) }
+
+// Commit commits the transaction, if one has begun and has not failed.
+func (s *Store) Commit() error {
+	if err := s.Err(); err != nil {
+		return err
+	}
+	if err := s.db.Commit(); err != nil {
+		return err
+	}
+	if s.state.lastEnd != s.committed.lastEnd && s.state.lastEnd == s.state.lastCommit {
+		clear(s.channels)
+	} else {
+		for _, channel := range s.savedChannels {
+			s.channels[channel.ID] = *channel
+		}
+	}
+	s.committed, s.savedChannels = s.state, nil
+	return nil
+}
+
+// Rollback discards the transaction and its failure.
+func (s *Store) Rollback() error {
+	s.state, s.savedChannels, s.err = s.committed, nil, nil
+	return s.db.Rollback()
+}
+
+// check keeps the first failure, and reports whether err is nil.
+func (s *Store) check(err error) bool {
+	if s.err == nil {
+		s.err = err
+	}
+	return err == nil
+}
+
+func (s *Store) exec(query string, args ...any) { s.check(s.db.Exec(query, args...)) }
+
+func (s *Store) query(query string, scan func(database.Row), args ...any) {
+	s.check(s.db.Query(query, func(row database.Row) error {
+		scan(row)
+		return nil
+	}, args...))
+}
+
+func (s *Store) queryInt(query string, args ...any) int64 {
+	value, err := s.reader.readInt(query, args...)
+	s.check(err)
+	return value
+}
+
+// ContainsPosition implements protocol.Storage.
+func (s *Store) ContainsPosition(position base.Position) (contains, ok bool) {
+	count := s.queryInt(`SELECT count(*) FROM callkernel_epochs WHERE epoch = ? AND last_commit >= ?`, int64(position.Epoch), int64(position.Commit))
+	return count > 0, s.Err() == nil
+}
