@@ -1,0 +1,109 @@
+package main
+
+import (
+	"errors"
+	"io"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/gulmarfreight/callkernel/internal/kerneltest"
+)
+
+const (
+	// runMainVariable makes the test binary run as the example.
+	runMainVariable = "FREIGHT_TEST_RUN_MAIN"
+	validBody       = `{"truck": "T1", "pallets": 20, "card": "visa", "dock": "north", "approval_seconds": 0.5}`
+)
+
+func TestMain(m *testing.M) {
+	if os.Getenv(runMainVariable) == "" {
+		os.Exit(m.Run())
+	}
+	main()
+}
+
+// startPlatform runs the example on free ports until the test ends.
+func startPlatform(t *testing.T) (dataDirectory, bookingsURL, chargesURL string) {
+	dataDirectory, apiAddress, providerAddress := t.TempDir(), kerneltest.ReserveAddress(t), kerneltest.ReserveAddress(t)
+	directory, err := defaultFiles.ReadFile("directory.yaml")
+	require.NoError(t, err)
+	directory = regexp.MustCompile(`127\.0\.0\.1:\d+`).ReplaceAllFunc(directory, func([]byte) []byte { return []byte(kerneltest.ReserveAddress(t)) })
+	require.NoError(t, os.WriteFile(filepath.Join(dataDirectory, "directory.yaml"), directory, 0o600))
+
+	command := exec.Command(os.Args[0], "-data-dir", dataDirectory, "-api", apiAddress, "-provider", providerAddress)
+	command.Env, command.Stderr = append(os.Environ(), runMainVariable+"=1"), t.Output()
+	require.NoError(t, command.Start())
+	t.Cleanup(func() { require.NoError(t, errors.Join(command.Process.Signal(os.Interrupt), command.Wait())) })
+	return dataDirectory, "http://" + apiAddress + "/bookings/", "http://" + providerAddress + "/charges"
+}
+
+// sendRequest repeats a request until the server answers, and returns the status code and the body.
+func sendRequest(t *testing.T, method, url, body string) (answer string) {
+	kerneltest.WaitUntil(t, "response of "+url, func() bool {
+		request, err := http.NewRequestWithContext(t.Context(), method, url, strings.NewReader(body))
+		require.NoError(t, err)
+		response, err := (&http.Client{Timeout: kerneltest.Timeout}).Do(request)
+		if err != nil {
+			return false
+		}
+		defer response.Body.Close()
+		content, err := io.ReadAll(response.Body)
+		answer = strconv.Itoa(response.StatusCode) + " " + string(content)
+		return err == nil
+	})
+	return answer
+}
+
+func TestBookingSurvivesKillsAndIsUndoneByCancel(t *testing.T) {
+	t.Parallel()
+	dataDirectory, bookingsURL, chargesURL := startPlatform(t)
+	require.Contains(t, sendRequest(t, "PUT", bookingsURL+"b1", validBody), `200 {"state":`)
+	for _, name := range []string{"booking-1", "docks-1"} {
+		content, err := os.ReadFile(filepath.Join(dataDirectory, name+".pid"))
+		require.NoError(t, err)
+		pid, err := strconv.Atoi(strings.TrimSpace(string(content)))
+		require.NoError(t, err)
+		require.NoError(t, syscall.Kill(pid, syscall.SIGKILL))
+	}
+	require.Contains(t, sendRequest(t, "GET", bookingsURL+"b1/watch", ""), `{"state":"confirmed"}`)
+	require.Contains(t, sendRequest(t, "PUT", bookingsURL+"b1", validBody), `200 {"state":"confirmed"`)
+	require.Regexp(t, `^200 \[{"key":"[^"]+","cents":50000,"is_refunded":false}]`, sendRequest(t, "GET", chargesURL+"?booking=b1", ""))
+
+	sendRequest(t, "PUT", bookingsURL+"b2", validBody)
+	require.Contains(t, sendRequest(t, "GET", bookingsURL+"b2/watch", ""), `{"state":"failed","error":"truck_full"}`)
+
+	require.Contains(t, sendRequest(t, "DELETE", bookingsURL+"b1", ""), `200 {"state":"cancelled"`)
+	kerneltest.WaitUntil(t, "refund", func() bool {
+		return strings.Contains(sendRequest(t, "GET", chargesURL+"?booking=b1", ""), `"is_refunded":true`)
+	})
+}
+
+func TestAPIExplainsInvalidRequests(t *testing.T) {
+	t.Parallel()
+	_, bookingsURL, _ := startPlatform(t)
+	sendRequest(t, "PUT", bookingsURL+"b1", validBody)
+	for _, testCase := range []struct{ method, path, body, expected string }{
+		{"GET", "b2", "", "404 no booking"},
+		{"GET", "b2/watch", "", "404 no booking"},
+		{"DELETE", "b2", "", "404 no booking"},
+		{"PUT", "b1", strings.Replace(validBody, "T1", "T2", 1), "409 a booking with this id"},
+		{"PUT", "b2", "truck=T1", "400 invalid booking: decode JSON body"},
+		{"PUT", "b2", `{"palets": 1}`, `400 .*unknown field "palets"`},
+		{"PUT", "b2", `{}`, "400 .*truck has 0 bytes"},
+		{"PUT", "%ff", validBody, "400 .*id is not valid UTF-8"},
+		{"PUT", "b2", strings.Replace(validBody, "20", "-1", 1), "400 .*pallets is -1"},
+		{"PUT", "b2", strings.Replace(validBody, "0.5", "1e9", 1), "400 .*approval_seconds is"},
+		{"PUT", "b2", strings.Repeat(" ", 5000) + validBody, "400 .*too large"},
+	} {
+		require.Regexp(t, "^"+testCase.expected, sendRequest(t, testCase.method, bookingsURL+testCase.path, testCase.body))
+	}
+}
