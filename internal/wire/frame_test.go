@@ -17,6 +17,7 @@ func newSampleFrame() Frame {
 	id := base.CallID{Epoch: 0x1122334455667788, Counter: 300}
 	method := base.MethodName{Service: "payments", Name: "charge"}
 	credit := [LaneCount]Credit{{Calls: 8, Bytes: 65536}, {Calls: 2, Bytes: 100}}
+	lateResult := LateResult{Method: method, Status: Status{Sequence: 11, CallID: id, RunID: 41, State: base.StateDone}}
 	return Frame{
 		Header: Header{ChannelTag: 0x0102030405060708, Position: base.Position{Epoch: 0xa1a2a3a4a5a6a7a8, Commit: 1000}},
 		Messages: []Message{
@@ -44,6 +45,13 @@ func newSampleFrame() Frame {
 			&ReportAck{Commit: 999},
 			&Drain{},
 			&DrainAck{},
+			&lateResult,
+			&LateAck{RunID: 41},
+			&RecordQuery{After: 50},
+			&RecordPage{
+				After: 50, Next: 60, Runs: []LateResult{lateResult},
+				Calls: []RetainedCall{{ChannelTag: 3, Sequence: 12, CallID: id, Method: method, State: base.StateDone, RunID: 42}},
+			},
 		},
 	}
 }
@@ -118,6 +126,7 @@ func TestInvalidFieldsAreRefused(t *testing.T) {
 		"Counter is":           &Ack{Sequence: 1, Counter: 1 << 63},
 		"Waiting is -1":        &Demand{Waiting: [LaneCount]int{0, -1}},
 		"Credit.Bytes is -1":   &Grant{Credit: [LaneCount]Credit{{Bytes: -1}}},
+		"Next is 5":            &RecordPage{After: 5, Next: 5},
 		"Commit is":            &ReportAck{Commit: 1 << 63},
 	} {
 		requireMalformed(t, encodeMessage(message), expectedText)

@@ -22,6 +22,11 @@ const (
 	kindReportAck messageKind = 11
 	kindDrain     messageKind = 12
 	kindDrainAck  messageKind = 13
+
+	kindLateResult  messageKind = 20
+	kindLateAck     messageKind = 21
+	kindRecordQuery messageKind = 22
+	kindRecordPage  messageKind = 23
 )
 
 func (*Hello) getKind() messageKind     { return kindHello }
@@ -68,6 +73,14 @@ func newMessage(kind messageKind, previousMethod base.MethodName) Message {
 		return new(Drain)
 	case kindDrainAck:
 		return new(DrainAck)
+	case kindLateResult:
+		return new(LateResult)
+	case kindLateAck:
+		return new(LateAck)
+	case kindRecordQuery:
+		return new(RecordQuery)
+	case kindRecordPage:
+		return new(RecordPage)
 	default:
 		return nil
 	}

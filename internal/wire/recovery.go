@@ -1,0 +1,114 @@
+package wire
+
+import (
+	"errors"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/binenc"
+)
+
+// The messages in this file travel on the current channel between two instances, and are about
+// their retired channels.
+
+// LateResult is the Status of a run of a retired channel. The receiver matches it by its CallID.
+type LateResult struct {
+	Method base.MethodName
+	Status Status
+}
+
+// LateAck says that the caller has committed the LateResult of a run.
+type LateAck struct {
+	RunID base.RecordID
+}
+
+// RecordQuery asks for the RecordPage that starts after a record id of the receiver.
+type RecordQuery struct {
+	After base.RecordID
+}
+
+// RecordPage lists what the sender retains of its retired channels to the receiver.
+type RecordPage struct {
+	// After repeats the query. Next is the After of the next page, or 0 on the last page.
+	After, Next base.RecordID
+	Runs        []LateResult
+	Calls       []RetainedCall
+}
+
+// RetainedCall is a call that the sender bound to a retired channel.
+type RetainedCall struct {
+	// ChannelTag is that of the frames that carried the call.
+	ChannelTag uint64
+	Sequence   Sequence
+	CallID     base.CallID
+	Method     base.MethodName
+	State      base.State
+	RunID      base.RecordID
+}
+
+func (*LateResult) getKind() messageKind  { return kindLateResult }
+func (*LateAck) getKind() messageKind     { return kindLateAck }
+func (*RecordQuery) getKind() messageKind { return kindRecordQuery }
+func (*RecordPage) getKind() messageKind  { return kindRecordPage }
+
+func (m *LateResult) codeFields(c binenc.Coder) binenc.Coder {
+	c.MethodName(&m.Method)
+	return m.Status.codeFields(c)
+}
+
+func (m *LateAck) codeFields(c binenc.Coder) binenc.Coder {
+	binenc.Uint(&c, &m.RunID)
+	return c
+}
+
+func (m *RecordQuery) codeFields(c binenc.Coder) binenc.Coder {
+	binenc.Uint(&c, &m.After)
+	return c
+}
+
+func (m *RecordPage) codeFields(c binenc.Coder) binenc.Coder {
+	binenc.Uint(&c, &m.After)
+	binenc.Uint(&c, &m.Next)
+	binenc.Slice(&c, &m.Runs, func(c *binenc.Coder, run *LateResult) { *c = run.codeFields(*c) })
+	binenc.Slice(&c, &m.Calls, func(c *binenc.Coder, call *RetainedCall) {
+		binenc.Fixed64(c, &call.ChannelTag)
+		binenc.Uint(c, &call.Sequence)
+		c.CallID(&call.CallID)
+		c.MethodName(&call.Method)
+		binenc.Uint(c, &call.State)
+		binenc.Uint(c, &call.RunID)
+	})
+	return c
+}
+
+func (m *LateResult) validateFields() error {
+	return errors.Join(checkMethod(m.Method), m.Status.validateFields())
+}
+
+func (m *LateAck) validateFields() error { return checkRange("RunID", m.RunID, 0, maxCounter) }
+
+func (m *RecordQuery) validateFields() error { return checkRange("After", m.After, 0, maxCounter) }
+
+func (m *RecordPage) validateFields() error {
+	if m.Next != 0 {
+		if err := checkRange("Next", m.Next, min(m.After, maxCounter)+1, maxCounter); err != nil {
+			return err
+		}
+	}
+	for index := range m.Runs {
+		if err := m.Runs[index].validateFields(); err != nil {
+			return err
+		}
+	}
+	for _, call := range m.Calls {
+		if err := errors.Join(
+			checkSequence(call.Sequence),
+			checkCallID(call.CallID),
+			checkMethod(call.Method),
+			checkRange("State", call.State, base.StateInDoubt, base.StateCancelled),
+			checkRange("RunID", call.RunID, 0, maxCounter),
+		); err != nil {
+			return err
+		}
+	}
+	return nil
+}
