@@ -4,6 +4,7 @@ import (
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
+	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
@@ -41,13 +42,23 @@ type Authority struct {
 
 // NewAuthority creates a self-signed authority that expires after validity.
 func NewAuthority(validity time.Duration) (*Authority, error) {
+	return DeriveAuthority([]byte(rand.Text()+rand.Text()), validity)
+}
+
+// DeriveAuthority creates an authority whose key and subject depend only on secret, so that hosts
+// that share secret trust each other's certificates. Whoever can guess secret has the key.
+func DeriveAuthority(secret []byte, validity time.Duration) (*Authority, error) {
+	scalar := sha256.Sum256(secret)
+	key, err := ecdsa.ParseRawPrivateKey(elliptic.P256(), scalar[:])
+	if err != nil {
+		return nil, fmt.Errorf("derive key: %w", err)
+	}
 	pair, err := createKeyPair(&x509.Certificate{
 		// A unique subject distinguishes two authorities while one replaces the other.
-		Subject:        pkix.Name{CommonName: "callkernel CA " + rand.Text()},
-		KeyUsage:       x509.KeyUsageCertSign,
-		IsCA:           true,
-		MaxPathLenZero: true,
-	}, validity, nil)
+		Subject:  pkix.Name{CommonName: fmt.Sprintf("callkernel CA %.8x", sha256.Sum256(scalar[:]))},
+		KeyUsage: x509.KeyUsageCertSign,
+		IsCA:     true,
+	}, key, validity, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -103,18 +114,18 @@ func (a *Authority) IssueKeyPair(identity Identity, validity time.Duration, host
 			template.DNSNames = append(template.DNSNames, host)
 		}
 	}
-	return createKeyPair(template, validity, &a.signer)
-}
-
-// createKeyPair signs template with signer, or with the new key if signer is nil. Keys are ECDSA
-// P-256, because browsers do not accept Ed25519.
-func createKeyPair(template *x509.Certificate, validity time.Duration, signer *tls.Certificate) (KeyPair, error) {
-	if validity <= 0 {
-		return KeyPair{}, base.Errorf(base.CodeInvalidArgument, "validity is %s; it must be positive", validity)
-	}
+	// Keys are ECDSA P-256, because browsers do not accept Ed25519.
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	if err != nil {
 		return KeyPair{}, fmt.Errorf("generate key: %w", err)
+	}
+	return createKeyPair(template, key, validity, &a.signer)
+}
+
+// createKeyPair certifies key with signer, or with key itself if signer is nil.
+func createKeyPair(template *x509.Certificate, key *ecdsa.PrivateKey, validity time.Duration, signer *tls.Certificate) (KeyPair, error) {
+	if validity <= 0 {
+		return KeyPair{}, base.Errorf(base.CodeInvalidArgument, "validity is %s; it must be positive", validity)
 	}
 	if signer == nil {
 		signer = &tls.Certificate{Leaf: template, PrivateKey: key}

@@ -60,6 +60,17 @@ func TestLoadAuthority(t *testing.T) {
 	require.NoError(t, verifyServer(t, config, certstest.IssueFiles(t, loaded, certs.RoleInstance, "b")))
 }
 
+func TestDerivedAuthoritiesTrustOnlyTheSameSecret(t *testing.T) {
+	issueFiles := func(secret string) certstest.Files {
+		authority, err := certs.DeriveAuthority([]byte(secret), time.Hour)
+		require.NoError(t, err)
+		return certstest.IssueFiles(t, authority, certs.RoleInstance, "a")
+	}
+	config := issueFiles("first").LoadCredentials(t).NewClientConfig("a")
+	require.NoError(t, verifyServer(t, config, issueFiles("first")))
+	require.ErrorContains(t, verifyServer(t, config, issueFiles("second")), "unknown authority")
+}
+
 func TestLoadCredentialsRefusesInvalidFiles(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		own := certstest.IssueFiles(t, certstest.NewAuthority(t), certs.RoleInstance, "a")
