@@ -33,11 +33,13 @@ func (s *Simulation) AddInstance(name, service string, setUp KernelFunc) *Instan
 	}
 	return &Instance{sim: s, machine: s.cluster.AddInstance(name, service, cluster.Application{
 		Configure: s.options.Configure,
-		SetUp: func(process *cluster.Process) error {
-			if setUp == nil {
-				return nil
+		StartKernel: func(process *cluster.Process) error {
+			if setUp != nil {
+				if err := setUp(process.Context(), process.Kernel); err != nil {
+					return err
+				}
 			}
-			return setUp(process.Context(), process.Kernel)
+			return process.Kernel.Start(process.Context())
 		},
 	})}
 }

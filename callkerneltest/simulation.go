@@ -38,12 +38,9 @@ type Simulation struct {
 }
 
 func newSimulation(t testing.TB, options Options, seed uint64, trace func(world.TraceEntry)) *Simulation {
-	random := cluster.NewRandom(seed)
-	simulated := cluster.New(world.Options{
-		Random:    random,
-		WakeDelay: world.Latency{Typical: 20 * time.Microsecond, Tail: 5 * time.Millisecond},
-		Trace:     trace,
-	})
+	simulated := cluster.New(world.Options{Seed: seed, Trace: trace})
+	simulated.WakeDelay.Tail = 5 * time.Millisecond
+	random := simulated.Random()
 	if options.Trace {
 		simulated.TraceMessages()
 	}
@@ -135,9 +132,11 @@ func (s *Simulation) WaitUntilIdle() {
 		}
 		return nil
 	}))
-	s.requireWaitSuccess(s.cluster.WaitUntilIdle(waitTimeout))
+	s.requireWaitSuccess(s.cluster.WaitUntil(waitTimeout, s.cluster.CheckIdle))
 	s.cluster.ReachPoint = nil
-	s.injector.RepairInstances(s.cluster.Instances)
+	for _, instance := range s.cluster.Instances {
+		s.injector.RepairInstance(instance)
+	}
 }
 
 func (s *Simulation) waitUntilServing(instance *cluster.Instance) {

@@ -3,7 +3,6 @@
 package cluster
 
 import (
-	"math/rand/v2"
 	"slices"
 
 	"github.com/gulmarfreight/callkernel"
@@ -41,9 +40,6 @@ func New(options world.Options) *Cluster {
 	w := world.New(options)
 	return &Cluster{World: w, Network: network.New(w), Counters: map[string]uint64{}}
 }
-
-// NewRandom returns the generator for seed.
-func NewRandom(seed uint64) *rand.Rand { return rand.New(rand.NewPCG(seed, seed)) }
 
 // ListEntries returns the directory entries of all instances, with each service's shards split evenly.
 func (c *Cluster) ListEntries() []callkernel.Instance {

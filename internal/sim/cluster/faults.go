@@ -67,9 +67,10 @@ func injectPause(instance *Instance) func() {
 func injectClockStep(instance *Instance, maxStep time.Duration) func() {
 	random := instance.Cluster.Random()
 	step := world.DrawLogUniform(random, time.Millisecond, maxStep)
-	instance.Clock.Offset = world.DrawElement(random, step, -step)
-	instance.Tracef("the clock is off by %s", instance.Clock.Offset)
-	return func() { instance.Clock.Offset = 0 }
+	step = world.DrawElement(random, step, -step)
+	instance.Tracef("offset=%s", step)
+	instance.Clock.SetOffset(step)
+	return func() { instance.Clock.SetOffset(0) }
 }
 
 func injectFullDisk(instance *Instance) func() {

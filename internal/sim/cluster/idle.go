@@ -3,27 +3,24 @@ package cluster
 import (
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/gulmarfreight/callkernel"
 )
 
-// WaitUntilIdle waits until every enabled instance runs and has no open call, run, timer, hook or
-// unacknowledged result. After timeout, its error says what is left.
-func (c *Cluster) WaitUntilIdle(timeout time.Duration) error {
-	return c.WaitUntil(timeout, func() error {
-		commitCount := c.commitCount
-		for _, instance := range c.Instances {
-			if err := instance.checkIdle(); err != nil {
-				return fmt.Errorf("instance %s: %w", instance.Name, err)
-			}
+// CheckIdle returns an error that says what is left, unless every enabled instance is serving and has
+// no open call, run, timer, hook or unacknowledged result.
+func (c *Cluster) CheckIdle() error {
+	commitCount := c.commitCount
+	for _, instance := range c.Instances {
+		if err := instance.checkIdle(); err != nil {
+			return fmt.Errorf("instance %s: %w", instance.Name, err)
 		}
-		if c.commitCount != commitCount {
-			// Work can have moved to an instance that was already checked.
-			return errors.New("the instances keep committing")
-		}
-		return nil
-	})
+	}
+	if c.commitCount != commitCount {
+		// Work can have moved to an instance that was already checked.
+		return errors.New("the instances keep committing")
+	}
+	return nil
 }
 
 func (i *Instance) checkIdle() error {

@@ -60,12 +60,12 @@ func (i *Injector) InjectRandomFault(instance *Instance, point Point) {
 	})
 }
 
-// Stop ends the injection of random faults. Active faults then last until RepairInstances.
+// Stop ends the injection of random faults. Active faults then last until RepairInstance.
 func (i *Injector) Stop() { i.isStopped = true }
 
-// RepairInstances ends the active faults of instances.
-func (i *Injector) RepairInstances(instances []*Instance) {
-	i.repairMatching(func(fault *activeFault) bool { return slices.Contains(instances, fault.instance) })
+// RepairInstance ends the active faults of instance.
+func (i *Injector) RepairInstance(instance *Instance) {
+	i.repairMatching(func(fault *activeFault) bool { return fault.instance == instance })
 }
 
 func (i *Injector) repairMatching(matches func(*activeFault) bool) {

@@ -25,10 +25,8 @@ const (
 type Application struct {
 	// Configure, if set, changes the configuration before Open.
 	Configure func(*callkernel.Config)
-	// SetUp runs between Open and Start.
-	SetUp func(*Process) error
-	// OnStart, if set, runs after Start.
-	OnStart func(*Process)
+	// StartKernel runs after Open. It registers the handlers and calls Start.
+	StartKernel func(*Process) error
 	// OnSend, if set, sees each message that the kernel sends.
 	OnSend func(peer string, message wire.Message)
 }

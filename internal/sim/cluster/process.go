@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 
 	"github.com/gulmarfreight/callkernel"
 	"github.com/gulmarfreight/callkernel/internal/base"
@@ -71,17 +72,10 @@ func (p *Process) runKernel() (err error) {
 		p.requestShutdown()
 	})
 
-	application := p.Instance.application
-	if err := application.SetUp(p); err != nil {
-		return err
-	}
-	if err := p.Kernel.Start(p.Context()); err != nil {
+	if err := p.Instance.application.StartKernel(p); err != nil {
 		return err
 	}
 	p.isStarted = true
-	if application.OnStart != nil {
-		application.OnStart(p)
-	}
 	w.WaitClosed(p.serving.Done())
 	return nil
 }
@@ -101,7 +95,7 @@ func (p *Process) openKernel() (*callkernel.Kernel, error) {
 	}
 	return callkernel.Open(base.WithEnvironment(p.Context(), base.Environment{
 		Scheduler:        p.Process,
-		Random:           NewRandom(cluster.Random().Uint64()),
+		Random:           rand.NewPCG(cluster.Random().Uint64(), 0),
 		Network:          p.newNetwork(),
 		VFS:              vfsName,
 		FileIdentity:     instance.FileIdentity,

@@ -3,7 +3,6 @@ package disk
 import (
 	"bytes"
 	"maps"
-	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -18,7 +17,7 @@ const testFileName = "test.db"
 
 // openSyncedFile returns a file of two durable sectors of 'a'.
 func openSyncedFile(t *testing.T, seed uint64) (mount, vfs.File) {
-	w := world.New(world.Options{Random: rand.New(rand.NewPCG(seed, 0))})
+	w := world.New(world.Options{Seed: seed})
 	mounted := mount{disk: New(w), process: w.NewProcess("owner", new(world.Clock))}
 	opened, _, err := mounted.Open(testFileName, vfs.OpenCreate)
 	require.NoError(t, err)

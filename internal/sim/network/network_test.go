@@ -1,7 +1,6 @@
 package network_test
 
 import (
-	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -28,7 +27,7 @@ func (p *testPeer) HandleFrame(_ base.Conn, frame []byte) { p.events = append(p.
 func (p *testPeer) HandleClose(_ base.Conn, err error)    { p.events = append(p.events, err.Error()) }
 
 func connectPeers(t *testing.T) (client, server *testPeer, advanceTime func()) {
-	w := world.New(world.Options{Random: rand.New(rand.NewPCG(1, 0))})
+	w := world.New(world.Options{Seed: 1})
 	simulated := network.New(w)
 	startPeer := func(name string) *testPeer {
 		peer := &testPeer{host: simulated.AddHost(name, name), process: w.NewProcess(name, new(world.Clock))}

@@ -9,15 +9,6 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/base"
 )
 
-// startTime is what a Clock without an offset reads at virtual time zero.
-var startTime = base.NewWallTime(time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC))
-
-// Clock is the wall clock of one machine. It outlives the machine's processes.
-type Clock struct {
-	// Offset is the clock's error. Changing it steps the clock.
-	Offset time.Duration
-}
-
 // Process is a group of tasks and alarms that are paused and killed together. It implements
 // base.Scheduler.
 type Process struct {
@@ -56,8 +47,8 @@ func (p *Process) IsAlive() bool { return p.ctx.Err() == nil }
 // Now implements base.Scheduler. The monotonic clock restarts with each process.
 func (p *Process) Now() base.Instant {
 	w := p.world
-	w.elapsed += w.options.ClockReadCost
-	return base.Instant{Wall: startTime.Add(w.elapsed + p.clock.Offset), Monotonic: time.Second + w.elapsed - p.createdAt}
+	w.elapsed += w.ClockReadCost
+	return base.Instant{Wall: startTime.Add(w.elapsed + p.clock.offset), Monotonic: time.Second + w.elapsed - p.createdAt}
 }
 
 // NewSignal implements base.Scheduler.

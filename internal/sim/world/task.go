@@ -56,7 +56,7 @@ func (t *task) finish() {
 
 func (t *task) wake() {
 	if w := t.process.world; !t.wakeup.isPending() {
-		t.wakeup.Reset(w.options.WakeDelay.Draw(w.Random()))
+		t.wakeup.Reset(w.WakeDelay.Draw(w.Random()))
 	}
 }
 

@@ -21,12 +21,7 @@ const unwindTimeout = 24 * time.Hour
 
 // Options configures a World.
 type Options struct {
-	// Random is the source of every choice.
-	Random *rand.Rand
-	// WakeDelay is the time from a task's wakeup to its execution. Its spread reorders tasks.
-	WakeDelay Latency
-	// ClockReadCost is the time that each Process.Now takes, which lets time pass inside a batch.
-	ClockReadCost time.Duration
+	Seed uint64
 	// WatchdogTimeout is the real time for which one event may run. Default: 30 seconds.
 	WatchdogTimeout time.Duration
 	// Trace receives the output of Tracef. Setting it does not change the run.
@@ -36,6 +31,12 @@ type Options struct {
 // World holds the virtual time, the pending events and the processes. It is not safe for concurrent
 // use: during Run, only its own tasks and callbacks may call it.
 type World struct {
+	// WakeDelay is the time from a task's wakeup to its execution. Its spread reorders tasks.
+	WakeDelay Latency
+	// ClockReadCost is the time that each Process.Now takes, which lets time pass inside a batch.
+	ClockReadCost time.Duration
+
+	random  *rand.Rand
 	options Options
 	elapsed time.Duration
 	events  eventQueue
@@ -56,13 +57,18 @@ type World struct {
 
 // New returns a world at virtual time zero.
 func New(options Options) *World {
-	w := &World{options: options, digest: xxhash.New()}
+	w := &World{
+		WakeDelay: Latency{Typical: 20 * time.Microsecond},
+		random:    rand.New(rand.NewPCG(options.Seed, 0)),
+		options:   options,
+		digest:    xxhash.New(),
+	}
 	w.controller = w.NewProcess("controller", new(Clock))
 	return w
 }
 
 // Random returns the seeded generator.
-func (w *World) Random() *rand.Rand { return w.options.Random }
+func (w *World) Random() *rand.Rand { return w.random }
 
 // Elapsed returns the virtual time since the start.
 func (w *World) Elapsed() time.Duration { return w.elapsed }

@@ -14,7 +14,7 @@ import (
 )
 
 func newWorld(seed uint64) *world.World {
-	return world.New(world.Options{Random: rand.New(rand.NewPCG(seed, 0)), WakeDelay: world.Latency{Typical: time.Microsecond}})
+	return world.New(world.Options{Seed: seed})
 }
 
 func TestSeedDeterminesTaskOrder(t *testing.T) {
@@ -71,7 +71,7 @@ func TestClockStepLeavesMonotonicTimeUnchanged(t *testing.T) {
 	clock := new(world.Clock)
 	process := newWorld(1).NewProcess("worker", clock)
 	before := process.Now()
-	clock.Offset = -time.Hour
+	clock.SetOffset(-time.Hour)
 	assert.Equal(t, before.Wall.Add(-time.Hour), process.Now().Wall)
 	assert.Equal(t, before.Monotonic, process.Now().Monotonic)
 }
@@ -88,7 +88,7 @@ func TestTaskThatNeverReturnsIsReported(t *testing.T) {
 }
 
 func TestWatchdogReportsBlockedTask(t *testing.T) {
-	w := world.New(world.Options{Random: rand.New(rand.NewPCG(1, 0)), WatchdogTimeout: time.Second})
+	w := world.New(world.Options{Seed: 1, WatchdogTimeout: time.Second})
 	release := make(chan struct{})
 	defer close(release)
 	err := w.Run(func() { <-release })

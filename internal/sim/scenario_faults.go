@@ -1,0 +1,84 @@
+package sim
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/gulmarfreight/callkernel/internal/checker"
+	"github.com/gulmarfreight/callkernel/internal/sim/cluster"
+	"github.com/gulmarfreight/callkernel/internal/sim/world"
+	"github.com/gulmarfreight/callkernel/internal/workload"
+)
+
+const maxClockStep = 30 * 24 * time.Hour
+
+var faultsScenario = Scenario{
+	Name: DefaultScenario,
+	run:  runFaultsScenario,
+}
+
+func runFaultsScenario(s *simulation) error {
+	random := s.Random()
+	if err := s.drawCluster(); err != nil {
+		return err
+	}
+	duration := world.DrawLogUniform(random, time.Second, 16*time.Second)
+	if err := s.scheduleLoad(workload.DrawMix(random), world.DrawLogUniform(random, 16, 127), duration); err != nil {
+		return err
+	}
+	var checkOperationFinished func() error
+	if random.IntN(3) == 0 {
+		checkOperationFinished = world.DrawElement(random, operations...)(s, duration)
+	}
+	injector := s.scheduleFaults(duration)
+	s.Start()
+	s.Sleep(duration)
+
+	if err := s.checkHistory(checker.Options{InProgress: true}); err != nil {
+		return err
+	}
+	if err := s.checkSubsetLiveness(injector); err != nil {
+		return err
+	}
+	healNodes(injector, s.nodes)
+	if checkOperationFinished != nil {
+		if err := s.WaitUntil(livenessTimeout, checkOperationFinished); err != nil {
+			return fmt.Errorf("liveness: %w", err)
+		}
+	}
+	return s.checkFinalState()
+}
+
+// scheduleFaults injects faults at random times within duration, and at random syncs, commits and sends
+// until the injector is stopped.
+func (s *simulation) scheduleFaults(duration time.Duration) *cluster.Injector {
+	random := s.Random()
+	injector := cluster.NewInjector(s.Cluster, cluster.ListFaults(maxClockStep), duration)
+	for range world.DrawLogUniform(random, 2, 15) {
+		s.scheduleAction(s.drawOffset(duration), func() error {
+			injector.InjectRandomFault(s.drawNode().Instance, cluster.AtRandomTime)
+			return nil
+		})
+	}
+	pointPeriod := world.DrawLogUniform(random, 32, 511)
+	s.ReachPoint = func(instance *cluster.Instance, point cluster.Point) {
+		if random.IntN(pointPeriod) == 0 {
+			injector.InjectRandomFault(instance, point)
+		}
+	}
+	return injector
+}
+
+// checkFinalState ends a scenario whose faults are all repaired.
+func (s *simulation) checkFinalState() error {
+	for _, check := range []func() error{s.checkFullLiveness, s.checkGarbageCollected, s.replayAfterRestart} {
+		if err := check(); err != nil {
+			return err
+		}
+	}
+	for _, member := range s.nodes {
+		member.Kill()
+		member.Disk.LosePower()
+	}
+	return s.checkHistory(checker.Options{})
+}
