@@ -23,6 +23,9 @@ type Environment struct {
 	AdjustLimits func(*Limits)
 	// ReachCommitPoint is called on the writer at each CommitPoint.
 	ReachCommitPoint func(CommitPoint)
+	// ExposeEvents receives a function that returns Stats.Events without waiting for the writer. Only a
+	// scheduler that runs one task at a time can call that safely.
+	ExposeEvents func(getEvents func() map[string]uint64)
 }
 
 // CommitPoint names a point around a commit at which a test can crash the process.

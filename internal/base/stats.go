@@ -16,6 +16,10 @@ type Stats struct {
 	Started     bool      `json:"started"`
 	Draining    bool      `json:"draining"`
 	OpenedAt    time.Time `json:"opened_at"`
+	// NextTimerAt is when the next timer or delayed call is due, or zero if there is none.
+	NextTimerAt time.Time `json:"next_timer_at,omitzero"`
+	// PendingHooks counts the finished calls and fired timers whose hook has yet to commit.
+	PendingHooks int `json:"pending_hooks"`
 	// Events holds the total of each protocol event, such as "duplicate_refused". It has the same
 	// keys on every instance.
 	Events  map[string]uint64 `json:"events"`

@@ -77,6 +77,9 @@ func (e *Engine) loadMachine() (err error) {
 		Self: options.Self, Directory: options.GetDirectory(), FileIdentity: fileIdentity, Limits: options.Limits,
 		Storage: e.store, Host: machineHost{e}, Random: random, Logger: options.Logger,
 	}, snapshot, e.scheduler.Now())
+	if environment.ExposeEvents != nil {
+		environment.ExposeEvents(e.machine.GetEvents)
+	}
 	if e.machine.GetMode() == base.ModeFenced {
 		return e.machine.CheckActive()
 	}

@@ -76,3 +76,12 @@ var eventNames = [eventCount]string{
 	eventSessionReplaced:    "session_replaced",
 	eventSessionTimedOut:    "session_timed_out",
 }
+
+// GetEvents returns the total of each event by its name.
+func (m *Machine) GetEvents() map[string]uint64 {
+	totals := make(map[string]uint64, eventCount)
+	for index, name := range eventNames {
+		totals[name] = m.events[index]
+	}
+	return totals
+}

@@ -52,11 +52,15 @@ func (m *Machine) GetStats() base.Stats {
 		Mode:        m.GetMode(),
 		Started:     m.started,
 		Draining:    m.meta.Draining,
-		Events:      make(map[string]uint64, eventCount),
+		Events:      m.GetEvents(),
 		Methods:     m.getMethodStats(),
 	}
-	for index, name := range eventNames {
-		stats.Events[name] = m.events[index]
+	m.loadNextDueTime()
+	stats.NextTimerAt = m.nextDueAt.Time()
+	for _, c := range m.calls {
+		if c.HasPendingHook() {
+			stats.PendingHooks++
+		}
 	}
 	backlogCounts := map[string]int{}
 	for _, q := range m.backlog.queues {

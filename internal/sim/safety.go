@@ -9,8 +9,9 @@ import (
 )
 
 // checkHistory checks the observations so far against the rows of every database at this instant.
-// Unless options.InProgress is set, an unfinished call is an error too.
-func (s *simulation) checkHistory(options checker.Options) error {
+// Unless options.InProgress is set, an unfinished call is an error too. databaseChecks apply to the
+// databases of the enabled instances.
+func (s *simulation) checkHistory(options checker.Options, databaseChecks ...func(database.Querier) error) error {
 	judge := checker.New("")
 	defer judge.Close()
 	s.history.Replay(judge)
@@ -20,8 +21,10 @@ func (s *simulation) checkHistory(options checker.Options) error {
 			options.SteppedClocks = append(options.SteppedClocks, inspected.Name)
 		}
 		if err := inspected.inspectDatabase(func(db *database.DB) error {
-			if err := checkIntegrity(db); err != nil {
-				return err
+			for _, check := range databaseChecks {
+				if err := check(db); err != nil && inspected.IsEnabled() {
+					return err
+				}
 			}
 			ctx := s.Controller().Context()
 			return db.View(ctx, func(tx *database.Tx) error { return workload.ReadRows(ctx, tx, judge) })
@@ -49,7 +52,7 @@ func (n *node) inspectDatabase(inspect func(*database.DB) error) error {
 
 func checkIntegrity(db database.Querier) error {
 	return db.Query("PRAGMA integrity_check", func(row database.Row) error {
-		if verdict := row.Value(0); verdict != "ok" {
+		if verdict := row.Text(0); verdict != "ok" {
 			return fmt.Errorf("integrity check: %v", verdict)
 		}
 		return nil

@@ -71,7 +71,7 @@ func (s *simulation) scheduleFaults(duration time.Duration) *cluster.Injector {
 
 // checkFinalState ends a scenario whose faults are all repaired.
 func (s *simulation) checkFinalState() error {
-	for _, check := range []func() error{s.checkFullLiveness, s.checkGarbageCollected, s.replayAfterRestart} {
+	for _, check := range []func() error{s.checkFullLiveness, s.replayAfterGC, s.checkFullLiveness} {
 		if err := check(); err != nil {
 			return err
 		}
@@ -80,5 +80,5 @@ func (s *simulation) checkFinalState() error {
 		member.Kill()
 		member.Disk.LosePower()
 	}
-	return s.checkHistory(checker.Options{})
+	return s.checkHistory(checker.Options{}, checkIntegrity, checkGarbageCollected)
 }

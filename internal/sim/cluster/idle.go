@@ -31,6 +31,12 @@ func (i *Instance) checkIdle() error {
 	if err != nil {
 		return err
 	}
+	if !stats.NextTimerAt.IsZero() {
+		return fmt.Errorf("a timer or delayed call is due at %s", stats.NextTimerAt)
+	}
+	if stats.PendingHooks > 0 {
+		return fmt.Errorf("%d hooks are pending", stats.PendingHooks)
+	}
 	for _, method := range stats.Methods {
 		if method.BacklogCalls+method.BoundCalls+method.InDoubtCalls+method.OpenRuns+method.ActiveAttempts+method.FailingHooks != 0 {
 			return fmt.Errorf("%s has %d unbound calls, %d bound calls, %d calls in doubt, %d open runs, %d active attempts and %d failing hooks",

@@ -101,6 +101,7 @@ func (p *Process) openKernel() (*callkernel.Kernel, error) {
 		FileIdentity:     instance.FileIdentity,
 		AdjustLimits:     cluster.AdjustLimits,
 		ReachCommitPoint: p.reachCommitPoint,
+		ExposeEvents:     p.countEventsOnKill,
 	}), config)
 }
 
@@ -109,6 +110,14 @@ func (p *Process) newNetwork() base.Network {
 	// Otherwise the fault layer would deliver delayed messages while the process unwinds.
 	p.OnKill(func() { _ = wrapped.Close() }) // A simulated Close never fails.
 	return wrapped
+}
+
+func (p *Process) countEventsOnKill(getEvents func() map[string]uint64) {
+	p.OnKill(func() {
+		for name, count := range getEvents() {
+			p.Instance.Cluster.Counters[name] += count
+		}
+	})
 }
 
 func (p *Process) reachCommitPoint(point base.CommitPoint) {
