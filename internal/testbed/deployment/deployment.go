@@ -11,7 +11,8 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/directory"
 )
 
-const certificateValidity = 30 * 24 * time.Hour
+// CertificateValidity outlasts any run.
+const CertificateValidity = 30 * 24 * time.Hour
 
 // Layout is the root directory of a deployment. Its methods return the paths below it.
 type Layout string
@@ -40,7 +41,7 @@ func (l Layout) DatabaseFile(instance string) string { return l.InstanceFile(ins
 // even shards and a new authority. It returns the complete entries and the function that releases
 // their ports.
 func (l Layout) WriteLocal(instances []directory.Instance) (deployed []directory.Instance, release func(), err error) {
-	authority, err := certs.NewAuthority(certificateValidity)
+	authority, err := certs.NewAuthority(CertificateValidity)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -70,7 +71,7 @@ func (l Layout) WriteCredentials(authority *certs.Authority, names []string) err
 		if err := os.MkdirAll(l.InstanceFile(name, ""), 0o700); err != nil {
 			return err
 		}
-		keyPair, err := authority.IssueKeyPair(certs.Identity{Role: certs.RoleInstance, Name: name}, certificateValidity)
+		keyPair, err := authority.IssueKeyPair(certs.Identity{Role: certs.RoleInstance, Name: name}, CertificateValidity)
 		if err != nil {
 			return err
 		}

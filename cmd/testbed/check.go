@@ -1,0 +1,43 @@
+package main
+
+import (
+	"github.com/spf13/cobra"
+
+	"github.com/gulmarfreight/callkernel/internal/testbed/analysis"
+	"github.com/gulmarfreight/callkernel/internal/testbed/report"
+)
+
+func newCheckCommand() *cobra.Command {
+	var asJSON bool
+	command := &cobra.Command{
+		Use:   "check DIR...",
+		Short: "Check the saved history of a run, or merge the summaries of its hosts",
+		Long: "Check the saved history of a run, or merge the summaries of its hosts.\n\n" +
+			"Give one DIR per host: its history directory, or a directory with only its " + analysis.SummaryFile + ".",
+		Args: cobra.MinimumNArgs(1),
+		RunE: func(cmd *cobra.Command, directories []string) (err error) {
+			summaries := make([]*analysis.Summary, len(directories))
+			for index, directory := range directories {
+				if summaries[index], err = analysis.ReadSummary(cmd.Context(), directory); err != nil {
+					return err
+				}
+			}
+			return printMergedReport(cmd, asJSON, summaries...)
+		},
+	}
+	command.Flags().BoolVar(&asJSON, "json", false, "print the report as one JSON object")
+	return command
+}
+
+func printMergedReport(cmd *cobra.Command, asJSON bool, summaries ...*analysis.Summary) error {
+	merged, err := analysis.Merge(summaries...)
+	if err != nil {
+		return err
+	}
+	if !asJSON {
+		merged.WriteText(cmd.OutOrStdout())
+	} else if err := report.WriteJSON(cmd.OutOrStdout(), merged); err != nil {
+		return err
+	}
+	return merged.Err()
+}

@@ -1,0 +1,89 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/gulmarfreight/callkernel/internal/testbed/scenario"
+)
+
+// hostFlags are the flags of a run on several hosts.
+type hostFlags struct {
+	hosts          []string
+	hostIndex      int
+	startAt        string
+	externalFaults []string
+}
+
+func (f *hostFlags) addHostFlags(command *cobra.Command) {
+	set := command.Flags()
+	set.StringSliceVar(&f.hosts, "hosts", nil, "every host of the run, as HOST or HOST:FIRST_PORT (default port 7000)")
+	set.IntVar(&f.hostIndex, "host-index", 0, "index of this host in --hosts, from 0")
+	set.StringVar(&f.startAt, "start-at", "", "start of the load on every host, in RFC 3339 or Unix seconds")
+	set.StringArrayVar(&f.externalFaults, "external-fault", nil, "count calls as touched by a fault that you inject: HOST_INDEXES@START+LENGTH, as in 3,4@60s+5s")
+	command.MarkFlagsRequiredTogether("hosts", "host-index", "start-at")
+}
+
+// applyHostFlags checks that definition can run on the hosts, and adds the external faults to it.
+func (f *hostFlags) applyHostFlags(definition *scenario.Scenario) error {
+	hostCount := max(len(f.hosts), 1)
+	if f.hostIndex < 0 || f.hostIndex >= hostCount {
+		return fmt.Errorf("--host-index is %d; it must be from 0 to %d", f.hostIndex, hostCount-1)
+	}
+	for index, host := range f.hosts {
+		f.hosts[index] = strings.TrimSpace(host)
+	}
+	for _, fault := range definition.Faults {
+		if hostCount > 1 && fault.Kind.ReplacesDatabase() {
+			return fmt.Errorf("a fault of kind %s can be checked only in a run on one host", fault.Kind)
+		}
+	}
+	for _, text := range f.externalFaults {
+		fault, isValid := parseExternalFault(text, definition, hostCount)
+		if !isValid {
+			return fmt.Errorf("--external-fault %q is not HOST_INDEXES@START+LENGTH with indexes below %d and a start before %s",
+				text, hostCount, definition.Duration)
+		}
+		definition.Faults = append(definition.Faults, fault)
+	}
+	return nil
+}
+
+func parseExternalFault(text string, definition *scenario.Scenario, hostCount int) (fault scenario.Fault, isValid bool) {
+	indexes, times, _ := strings.Cut(text, "@")
+	startText, lengthText, _ := strings.Cut(times, "+")
+	start, startErr := time.ParseDuration(startText)
+	length, lengthErr := time.ParseDuration(lengthText)
+	fault = scenario.Fault{Kind: scenario.External, At: start, For: length}
+	for indexText := range strings.SplitSeq(indexes, ",") {
+		index, err := strconv.Atoi(indexText)
+		if err != nil || index < 0 || index >= hostCount {
+			return fault, false
+		}
+		fault.Targets = append(fault.Targets, definition.ListHostInstances(index, hostCount)...)
+	}
+	return fault, errors.Join(startErr, lengthErr) == nil && start >= 0 && start < definition.Duration && length > 0 && len(fault.Targets) > 0
+}
+
+// parseStartTime returns the zero time for a run on one host.
+func (f *hostFlags) parseStartTime(plan *scenario.Plan) (time.Time, error) {
+	if len(f.hosts) == 0 {
+		return time.Time{}, nil
+	}
+	start, err := time.Parse(time.RFC3339, f.startAt)
+	if seconds, secondsErr := strconv.ParseUint(f.startAt, 10, 33); secondsErr == nil {
+		start, err = time.Unix(int64(seconds), 0), nil
+	}
+	if err != nil {
+		return start, fmt.Errorf("--start-at %q is neither RFC 3339 (2027-01-08T12:00:00Z) nor Unix seconds", f.startAt)
+	}
+	if time.Since(start) > plan.Duration+plan.DrainTimeout {
+		return start, fmt.Errorf("--start-at is %s, so the run has already ended", start.UTC().Format(time.RFC3339))
+	}
+	return start, nil
+}

@@ -1,0 +1,159 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/gulmarfreight/callkernel/internal/testbed/analysis"
+	"github.com/gulmarfreight/callkernel/internal/testbed/instance"
+	"github.com/gulmarfreight/callkernel/internal/testbed/scenario"
+	"github.com/gulmarfreight/callkernel/internal/testbed/supervisor"
+)
+
+const freightScenario = "freight"
+
+type runFlags struct {
+	hostFlags
+
+	seed                            uint64
+	duration                        time.Duration
+	rateFactor                      float64
+	dataDirectory, historyDirectory string
+	profileCPU, asJSON              bool
+}
+
+func newRunCommand() *cobra.Command {
+	var flags runFlags
+	command := &cobra.Command{
+		Use:   "run [SCENARIO]",
+		Short: "Run a scenario on real processes and check its history",
+		Long: "Run a scenario on real processes and check its history.\n\nSCENARIO is a YAML file or one of: " +
+			strings.Join(append(scenario.ListBuiltIn(), freightScenario), ", ") + ".\nThe default is demo.",
+		Args: cobra.MaximumNArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error { return flags.runScenario(cmd, append(args, "demo")[0]) },
+	}
+	set := command.Flags()
+	set.Uint64Var(&flags.seed, "seed", 1, "seed of the topology, load and faults")
+	set.DurationVar(&flags.duration, "duration", 0, "scale the scenario's timeline to this duration")
+	set.Float64Var(&flags.rateFactor, "rate-factor", 1, "multiply every arrival rate")
+	set.StringVar(&flags.dataDirectory, "data-dir", "", "keep the databases in this directory (default: temporary, kept only after a failure)")
+	set.StringVar(&flags.historyDirectory, "history-dir", "", "keep the history in this directory (default: the data directory)")
+	set.BoolVar(&flags.profileCPU, "cpu-profile", false, "write a CPU profile of each instance to the history directory")
+	set.BoolVar(&flags.asJSON, "json", false, "print the report as one JSON object")
+	flags.addHostFlags(command)
+	return command
+}
+
+func (f *runFlags) runScenario(cmd *cobra.Command, name string) error {
+	if name == freightScenario {
+		if len(f.hosts) > 0 || f.rateFactor != 1 || f.historyDirectory != "" || f.profileCPU || f.duration < 0 {
+			return errors.New("scenario freight takes only --seed, a positive --duration, --data-dir and --json")
+		}
+		return f.useDataDirectory(cmd, func() error { return runFreight(cmd, f.seed, f.duration, f.dataDirectory, f.asJSON) })
+	}
+	plan, err := f.buildPlan(name)
+	if err != nil {
+		return err
+	}
+	startAt, err := f.parseStartTime(plan)
+	if err != nil {
+		return err
+	}
+	return f.useDataDirectory(cmd, func() error { return f.runPlan(cmd, plan, startAt) })
+}
+
+func (f *runFlags) buildPlan(name string) (*scenario.Plan, error) {
+	definition, err := scenario.Read(name)
+	if err != nil {
+		return nil, err
+	}
+	if err := errors.Join(
+		definition.SetDuration(cmp.Or(f.duration, definition.Duration)),
+		definition.MultiplyRates(f.rateFactor),
+		f.applyHostFlags(definition),
+	); err != nil {
+		return nil, err
+	}
+	return scenario.NewPlan(definition, f.seed)
+}
+
+// useDataDirectory removes a temporary directory afterwards, unless it holds the evidence of a failure or
+// a summary that has yet to be merged.
+func (f *runFlags) useDataDirectory(cmd *cobra.Command, run func() error) (err error) {
+	isTemporary := f.dataDirectory == ""
+	if isTemporary {
+		f.dataDirectory, err = os.MkdirTemp("", "testbed-")
+	} else {
+		f.dataDirectory, err = createDirectory(f.dataDirectory)
+	}
+	if err != nil {
+		return err
+	}
+	err = run()
+	isInterrupted := cmd.Context().Err() != nil
+	if isTemporary && (isInterrupted || err == nil && len(f.hosts) == 0) {
+		os.RemoveAll(f.dataDirectory)
+	} else if isTemporary && err != nil {
+		err = fmt.Errorf("%w; the data is kept in %s", err, f.dataDirectory)
+	}
+	if isInterrupted {
+		return errors.New("interrupted; every instance has been stopped")
+	}
+	return err
+}
+
+func createDirectory(path string) (string, error) {
+	if err := os.MkdirAll(path, 0o700); err != nil {
+		return "", err
+	}
+	return filepath.Abs(path)
+}
+
+func (f *runFlags) runPlan(cmd *cobra.Command, plan *scenario.Plan, startAt time.Time) error {
+	historyDirectory, err := createDirectory(cmp.Or(f.historyDirectory, f.dataDirectory))
+	if err != nil {
+		return err
+	}
+	if err := supervisor.Run(cmd.Context(), supervisor.Options{
+		Plan: plan, DataDirectory: f.dataDirectory, HistoryDirectory: historyDirectory,
+		Hosts: f.hosts, HostIndex: f.hostIndex, StartAt: startAt, ProfileCPU: f.profileCPU, Progress: cmd.ErrOrStderr(),
+	}); err != nil {
+		return err
+	}
+	cmd.PrintErrln("checking the history")
+	summary, err := analysis.ReadSummary(cmd.Context(), historyDirectory)
+	if err != nil {
+		return err
+	}
+	summaryPath := filepath.Join(historyDirectory, analysis.SummaryFile)
+	if err := instance.WriteJSON(summaryPath, summary); err != nil {
+		return err
+	}
+	if summary.HostCount > 1 {
+		cmd.PrintErrf("This report covers one host. To compare callers with callees, pass every host's %s to \"testbed check\".\n", summaryPath)
+		summary.IsolateHost()
+	}
+	return printMergedReport(cmd, f.asJSON, summary)
+}
+
+func newInstanceCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:    supervisor.InstanceCommand + " HISTORY_DIRECTORY NAME LAUNCH_TIME",
+		Hidden: true,
+		Args:   cobra.ExactArgs(3),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			launchedAt, err := time.Parse(time.RFC3339, args[2])
+			if err != nil {
+				return err
+			}
+			return instance.Run(cmd.Context(), args[0], args[1], launchedAt, cmd.OutOrStdout())
+		},
+	}
+}

@@ -1,0 +1,111 @@
+package analysis
+
+import (
+	"slices"
+	"time"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/checker"
+	"github.com/gulmarfreight/callkernel/internal/testbed/histogram"
+	"github.com/gulmarfreight/callkernel/internal/testbed/instance"
+	"github.com/gulmarfreight/callkernel/internal/testbed/supervisor"
+)
+
+// recoveryAllowance extends each fault by the time in which a restarted instance has to serve again.
+const recoveryAllowance = 2 * time.Second
+
+// callFigures describes the calls that a host's instances made.
+type callFigures struct {
+	// Every call is in one of Untouched and Touched.
+	Untouched, Touched histogram.Histogram
+	// CancelRaces runs from each first cancel of an open call to the call's final state.
+	CancelRaces        histogram.Histogram
+	CancelRacesStopped int64
+	// FinishedInTime and CancelledInTime leave out the drain.
+	FinishedInTime, CancelledInTime int64
+	LongestCall                     time.Duration
+	Backlog                         backlogFigures
+}
+
+func (f *callFigures) mergeFigures(other *callFigures) {
+	f.Untouched.Merge(&other.Untouched)
+	f.Touched.Merge(&other.Touched)
+	f.CancelRaces.Merge(&other.CancelRaces)
+	f.CancelRacesStopped += other.CancelRacesStopped
+	f.FinishedInTime += other.FinishedInTime
+	f.CancelledInTime += other.CancelledInTime
+	f.LongestCall = max(f.LongestCall, other.LongestCall)
+	f.Backlog.mergeFigures(&other.Backlog)
+}
+
+// span holds offsets from the start of the load.
+type span struct{ start, end time.Duration }
+
+func (s span) overlapsWith(other span) bool { return s.start <= other.end && other.start <= s.end }
+
+type callAnalyzer struct {
+	figures         callFigures
+	start           base.WallTime
+	loadEnd, runEnd time.Duration
+	faults          map[string][]span
+	backlog         *backlogAnalyzer
+}
+
+func newCallAnalyzer(manifest *instance.Manifest, ledger *supervisor.Ledger, start time.Time) *callAnalyzer {
+	a := &callAnalyzer{
+		start: base.NewWallTime(start), loadEnd: manifest.Duration, runEnd: ledger.EndedAt.Sub(start),
+		faults: make(map[string][]span), backlog: newBacklogAnalyzer(&manifest.Plan),
+	}
+	for _, event := range manifest.Events {
+		for _, name := range event.Instances {
+			a.faults[name] = append(a.faults[name], span{event.Start, event.End + recoveryAllowance})
+		}
+	}
+	return a
+}
+
+func (a *callAnalyzer) getOffset(wall base.WallTime) time.Duration { return time.Duration(wall - a.start) }
+
+func (a *callAnalyzer) visitCall(call checker.Call) {
+	// A refused or unfinished call counts with all the time that was left.
+	lifetime := span{a.getOffset(call.ScheduledAt), a.runEnd}
+	if call.State.IsFinal() {
+		lifetime.end = a.getOffset(call.FinishedAt)
+	}
+	overhead := lifetime.end - lifetime.start - call.HandlerDuration
+	if call.CancelledAt != 0 {
+		cancelLatency := a.visitCancel(call, lifetime)
+		if call.State == base.StateCancelled {
+			// Until the cancel, the call was in its handler or waiting for it.
+			overhead = cancelLatency
+		}
+	}
+	if call.IsDelayedByPlan || a.hasFault(call.Caller, lifetime) || a.hasFault(call.Callee, lifetime) {
+		a.figures.Touched.Record(overhead)
+	} else {
+		a.figures.Untouched.Record(overhead)
+	}
+	if call.State.IsFinal() && lifetime.end <= a.loadEnd {
+		a.figures.FinishedInTime++
+	}
+	a.figures.LongestCall = max(a.figures.LongestCall, lifetime.end-lifetime.start)
+	a.backlog.visitCall(call, lifetime, overhead)
+}
+
+func (a *callAnalyzer) visitCancel(call checker.Call, lifetime span) (latency time.Duration) {
+	offset := a.getOffset(call.CancelledAt)
+	if offset <= a.loadEnd {
+		a.figures.CancelledInTime++
+	}
+	if offset <= lifetime.end {
+		a.figures.CancelRaces.Record(lifetime.end - offset)
+		if call.State == base.StateCancelled {
+			a.figures.CancelRacesStopped++
+		}
+	}
+	return lifetime.end - offset
+}
+
+func (a *callAnalyzer) hasFault(name string, lifetime span) bool {
+	return slices.ContainsFunc(a.faults[name], lifetime.overlapsWith)
+}

@@ -1,0 +1,188 @@
+package analysis
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+
+	"github.com/gulmarfreight/callkernel/internal/checker"
+	"github.com/gulmarfreight/callkernel/internal/testbed/instance"
+	"github.com/gulmarfreight/callkernel/internal/testbed/report"
+	"github.com/gulmarfreight/callkernel/internal/testbed/scenario"
+)
+
+// The kernel's events that the report uses.
+const (
+	eventCallReceived     = "call_received"
+	eventDuplicateRefused = "duplicate_refused"
+)
+
+// Report is the result of a run. docs/testbed.md defines each field.
+type Report struct {
+	Scenario  string `json:"scenario"`
+	Seed      uint64 `json:"seed"`
+	Hosts     int    `json:"hosts"`
+	Instances int    `json:"instances"`
+
+	report.Calls
+
+	OverheadP999Ms     float64 `json:"overhead_p999_ms"`
+	CallsTouched       int64   `json:"calls_touched"`
+	TouchedP50Ms       float64 `json:"touched_p50_ms"`
+	TouchedP99Ms       float64 `json:"touched_p99_ms"`
+	TouchedP999Ms      float64 `json:"touched_p999_ms"`
+	LongestCallSeconds float64 `json:"longest_call_seconds"`
+
+	Faults             map[scenario.Kind]int `json:"faults"`
+	Kills              int                   `json:"kills"`
+	HostRestarts       int                   `json:"host_restarts"`
+	UnexpectedExits    int                   `json:"unexpected_exits"`
+	RecoverySeconds    float64               `json:"recovery_seconds"`
+	FirstResultSeconds float64               `json:"first_result_seconds"`
+
+	MessagesDropped          int64 `json:"messages_dropped"`
+	MessagesDelayed          int64 `json:"messages_delayed"`
+	MessagesDuplicated       int64 `json:"messages_duplicated"`
+	MessagesReordered        int64 `json:"messages_reordered"`
+	MessagesReplayed         int64 `json:"messages_replayed"`
+	DuplicatesRefusedAfterGC int64 `json:"duplicates_refused_after_gc"`
+
+	CancelsPerSecond       float64 `json:"cancels_per_second"`
+	CancelsStopped         int64   `json:"cancels_stopped"`
+	CancelsAlreadyFinished int64   `json:"cancels_already_finished"`
+	CancelRaces            int64   `json:"cancel_races"`
+	CancelRacesStopped     int64   `json:"cancel_races_stopped"`
+	CancelP50Ms            float64 `json:"cancel_p50_ms"`
+	CancelP99Ms            float64 `json:"cancel_p99_ms"`
+
+	BacklogCalls          int64   `json:"backlog_calls,omitzero"`
+	BacklogDrainSeconds   float64 `json:"backlog_drain_seconds,omitzero"`
+	SenderProgressSeconds float64 `json:"sender_progress_seconds,omitzero"`
+	FreshCalls            int64   `json:"fresh_calls,omitzero"`
+	FreshP99Ms            float64 `json:"fresh_p99_ms,omitzero"`
+	StorageGrowthRatio    float64 `json:"storage_growth_ratio,omitzero"`
+	MemoryGrowthRatio     float64 `json:"memory_growth_ratio,omitzero"`
+
+	Counters instance.Counters `json:"counters"`
+	Check    checker.Report    `json:"check"`
+}
+
+// Merge returns the report for summaries, which must hold one for each host of a run.
+func Merge(summaries ...*Summary) (*Report, error) {
+	if err := validateHosts(summaries); err != nil {
+		return nil, err
+	}
+	var checks []checker.Summary
+	var calls callFigures
+	processes := processFigures{Counters: make(instance.Counters), Faults: make(map[scenario.Kind]int)}
+	for _, summary := range summaries {
+		checks = append(checks, summary.Check)
+		calls.mergeFigures(&summary.Calls)
+		processes.mergeFigures(&summary.Processes)
+	}
+	first, check := summaries[0], checker.Merge(checks...)
+	r := &Report{Scenario: first.Scenario, Seed: first.Seed, Hosts: first.HostCount, Instances: first.InstanceCount, Check: check}
+	r.Calls = report.Calls{
+		Violations: check.ViolationCount, CallsOffered: check.Offered, CallsCommitted: check.Committed, CallsDone: check.Done,
+		CallsFailed: check.Failed, CallsCancelled: check.Cancelled, CallsRefused: check.Refused, CallsUnfinished: check.Unfinished,
+	}
+	r.CancelsStopped, r.CancelsAlreadyFinished = check.CancelsStopped, check.CancelsAlreadyFinished
+	r.SetRates(report.Measurements{
+		Usage: processes.Usage, Overhead: &calls.Untouched,
+		Syncs: processes.Counters[instance.CounterSyncs], Deliveries: processes.Counters[eventCallReceived],
+	})
+	r.CallsPerSecond = report.Divide(float64(calls.FinishedInTime), first.Duration.Seconds())
+	r.CancelsPerSecond = report.Divide(float64(calls.CancelledInTime), first.Duration.Seconds())
+	r.setCallFigures(&calls)
+	r.setProcessFigures(&processes)
+	return r, nil
+}
+
+func validateHosts(summaries []*Summary) error {
+	first, isPresent := summaries[0], make(map[int]bool)
+	for _, summary := range summaries {
+		switch {
+		case summary.RunID != first.RunID:
+			return fmt.Errorf("the summaries of host %d and host %d are from different runs", first.HostIndex, summary.HostIndex)
+		case isPresent[summary.HostIndex]:
+			return fmt.Errorf("the summary of host %d is given twice", summary.HostIndex)
+		}
+		isPresent[summary.HostIndex] = true
+	}
+	for index := range first.HostCount {
+		if !isPresent[index] {
+			return fmt.Errorf("the run had %d hosts, but %d summaries are given; host %d is missing", first.HostCount, len(summaries), index)
+		}
+	}
+	return nil
+}
+
+func (r *Report) setCallFigures(calls *callFigures) {
+	r.OverheadP999Ms = calls.Untouched.QuantileMilliseconds(0.999)
+	r.CallsTouched = calls.Touched.Count()
+	r.TouchedP50Ms = calls.Touched.QuantileMilliseconds(0.5)
+	r.TouchedP99Ms = calls.Touched.QuantileMilliseconds(0.99)
+	r.TouchedP999Ms = calls.Touched.QuantileMilliseconds(0.999)
+	r.LongestCallSeconds = calls.LongestCall.Seconds()
+	r.CancelRaces, r.CancelRacesStopped = calls.CancelRaces.Count(), calls.CancelRacesStopped
+	r.CancelP50Ms = calls.CancelRaces.QuantileMilliseconds(0.5)
+	r.CancelP99Ms = calls.CancelRaces.QuantileMilliseconds(0.99)
+	backlog := &calls.Backlog
+	r.BacklogCalls, r.BacklogDrainSeconds, r.SenderProgressSeconds = backlog.Calls, backlog.Drain.Seconds(), backlog.SenderProgress.Seconds()
+	r.FreshCalls, r.FreshP99Ms = backlog.Fresh.Count(), backlog.Fresh.QuantileMilliseconds(0.99)
+}
+
+func (r *Report) setProcessFigures(processes *processFigures) {
+	r.Faults, r.Kills, r.HostRestarts, r.UnexpectedExits = processes.Faults, processes.Kills, processes.HostRestarts, processes.UnexpectedExits
+	r.RecoverySeconds, r.FirstResultSeconds = processes.Recovery.Seconds(), processes.FirstResult.Seconds()
+	r.StorageGrowthRatio, r.MemoryGrowthRatio = processes.StorageGrowth, processes.MemoryGrowth
+	r.Counters = processes.Counters
+	r.MessagesDropped = r.Counters[instance.CounterDropped]
+	r.MessagesDelayed = r.Counters[instance.CounterDelayed]
+	r.MessagesDuplicated = r.Counters[instance.CounterDuplicated]
+	r.MessagesReordered = r.Counters[instance.CounterReordered]
+	r.MessagesReplayed = r.Counters[instance.CounterReplayed]
+	r.DuplicatesRefusedAfterGC = r.Counters[eventDuplicateRefused]
+}
+
+// Err returns an error after a violation, an unfinished call or an unexpected exit.
+func (r *Report) Err() error {
+	if r.UnexpectedExits > 0 {
+		return errors.Join(r.Calls.Err(), fmt.Errorf("%d instance processes exited unexpectedly", r.UnexpectedExits))
+	}
+	return r.Calls.Err()
+}
+
+// WriteText prints the report for a terminal.
+func (r *Report) WriteText(output io.Writer) {
+	fmt.Fprintf(output, "\n%s\n", r.Check)
+	r.Calls.WriteText(output)
+	fmt.Fprintf(output, "touched     %d calls met a fault: p50 %.2f ms, p99 %.2f ms, p99.9 %.2f ms\n",
+		r.CallsTouched, r.TouchedP50Ms, r.TouchedP99Ms, r.TouchedP999Ms)
+	fmt.Fprintf(output, "cancels     %.0f/s: %d stopped the call, %d found it finished; p50 %.2f ms, p99 %.2f ms\n",
+		r.CancelsPerSecond, r.CancelsStopped, r.CancelsAlreadyFinished, r.CancelP50Ms, r.CancelP99Ms)
+	fmt.Fprintf(output, "messages    %d dropped, %d delayed, %d duplicated, %d reordered, %d replayed; %d refused after GC\n",
+		r.MessagesDropped, r.MessagesDelayed, r.MessagesDuplicated, r.MessagesReordered, r.MessagesReplayed, r.DuplicatesRefusedAfterGC)
+	fmt.Fprintf(output, "processes   %d instances, %d kills, slowest restart %.2f s\n", r.Instances, r.Kills, r.RecoverySeconds)
+	if len(r.Faults) > 0 {
+		fmt.Fprint(output, "faults     ")
+		for _, kind := range slices.Sorted(maps.Keys(r.Faults)) {
+			fmt.Fprintf(output, " %s=%d", kind, r.Faults[kind])
+		}
+		fmt.Fprintln(output)
+	}
+	if r.BacklogCalls > 0 {
+		fmt.Fprintf(output, "backlog     %d calls drained in %.1f s; every sender progressed within %.1f s; fresh calls p99 %.2f ms\n",
+			r.BacklogCalls, r.BacklogDrainSeconds, r.SenderProgressSeconds, r.FreshP99Ms)
+	}
+	if r.StorageGrowthRatio > 0 {
+		fmt.Fprintf(output, "growth      last fifth over second fifth: storage %.3f, memory %.3f\n", r.StorageGrowthRatio, r.MemoryGrowthRatio)
+	}
+	if counts := r.Check.Counts; counts.LostCalls+counts.LostEffects+counts.InDoubt > 0 {
+		fmt.Fprintf(output, "lost disks  %d calls and %d effects lost, %d calls in doubt, %d inside the limit of G8\n",
+			counts.LostCalls, counts.LostEffects, counts.InDoubt, counts.WithinLimit)
+	}
+	fmt.Fprintf(output, "\n%d violations, %d unfinished calls\n", r.Violations, r.CallsUnfinished)
+}

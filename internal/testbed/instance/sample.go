@@ -1,0 +1,177 @@
+package instance
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+	"sync/atomic"
+	"time"
+
+	"github.com/gulmarfreight/callkernel"
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/testbed/process"
+	"github.com/gulmarfreight/callkernel/internal/wire"
+)
+
+const (
+	// SampleInterval is also the longest span whose counts are lost when a process is killed.
+	SampleInterval = 500 * time.Millisecond
+	// growthInterval is longer because that measurement reads every page of the kernel's tables.
+	growthInterval = 2 * time.Second
+)
+
+// Counters holds totals by name: the kernel's protocol events, and those below.
+type Counters map[string]int64
+
+// The testbed's own counters.
+const (
+	CounterCommitted  = "client_calls_committed"
+	CounterFinished   = "client_calls_finished"
+	CounterCancels    = "client_cancels"
+	CounterSyncs      = "syncs"
+	CounterDropped    = "messages_dropped"
+	CounterDelayed    = "messages_delayed"
+	CounterDuplicated = "messages_duplicated"
+	CounterReordered  = "messages_reordered"
+	CounterReplayed   = "messages_replayed"
+)
+
+// Add accumulates other.
+func (c Counters) Add(other Counters) {
+	for name, count := range other {
+		c[name] += count
+	}
+}
+
+// Sample is the state of one process. It is printed as one line of JSON.
+type Sample struct {
+	// StartedAfter and FirstResultAfter run from the launch until the kernel was started, and until it
+	// first sent a result. Each is 0 before that.
+	StartedAfter, FirstResultAfter time.Duration
+	HasLoadEnded                   bool
+	// OpenCalls have no final state. OtherWork counts runs, failing hooks and clients.
+	OpenCalls, OtherWork int64
+	Counters             Counters
+	Usage                process.Usage
+	// Footprint is set in some samples of a scenario that measures growth.
+	Footprint *Footprint `json:",omitempty"`
+	// StopCode is set in the last sample of a process whose kernel failed.
+	StopCode base.Code `json:",omitempty"`
+}
+
+// Footprint is the space that a kernel uses.
+type Footprint struct {
+	// StorageBytes covers the kernel's tables and indexes, free pages and the WAL.
+	StorageBytes int64
+	// MemoryBytes is the process's anonymous resident memory, or 0 where there is no /proc.
+	MemoryBytes int64
+}
+
+// progress holds what the tasks of an instance contribute to its samples.
+type progress struct {
+	output           io.Writer
+	launchedAt       time.Time
+	startedAfter     time.Duration
+	firstResultAfter atomic.Int64
+	clientCount      atomic.Int64
+	hasLoadEnded     atomic.Bool
+	lastSample       Sample
+}
+
+func (p *progress) observeSend(message wire.Message) {
+	if status, ok := message.(*wire.Status); ok && status.State.IsFinal() && p.firstResultAfter.Load() == 0 {
+		p.firstResultAfter.Store(int64(time.Since(p.launchedAt)))
+	}
+}
+
+func (p *progress) writeSample(sample Sample) error {
+	sample.Usage = process.GetOwnUsage()
+	p.lastSample = sample
+	return json.NewEncoder(p.output).Encode(sample)
+}
+
+func (p *progress) writeLastSample(cause error) error {
+	p.lastSample.StopCode, p.lastSample.Footprint = base.GetCode(cause), nil
+	return p.writeSample(p.lastSample)
+}
+
+func (i *instance) countClients() int64 {
+	return i.progress.clientCount.Load() + i.app.GetCounters().ActiveTasks
+}
+
+// writeSamples takes one more sample after ctx has ended. It returns the error that stops the kernel.
+func (i *instance) writeSamples(ctx context.Context) error {
+	var footprintTime time.Time
+	for {
+		isLast := ctx.Err() != nil
+		sample, err := i.takeSample(context.WithoutCancel(ctx))
+		if err == nil && i.manifest.MeasureGrowth && time.Since(footprintTime) >= growthInterval {
+			footprintTime = time.Now()
+			sample.Footprint, err = i.measureFootprint(context.WithoutCancel(ctx))
+		}
+		if err == nil {
+			err = i.progress.writeSample(sample)
+		}
+		if err != nil || isLast {
+			return err
+		}
+		select {
+		case <-time.After(SampleInterval):
+		case <-ctx.Done():
+		case <-i.kernel.Done():
+			return i.kernel.Err()
+		}
+	}
+}
+
+func (i *instance) takeSample(ctx context.Context) (Sample, error) {
+	// Work moves from the load to clients to the kernel, so reading in that order misses none.
+	sample := Sample{
+		StartedAfter:     i.progress.startedAfter,
+		FirstResultAfter: time.Duration(i.progress.firstResultAfter.Load()),
+		HasLoadEnded:     i.progress.hasLoadEnded.Load(),
+		OtherWork:        i.countClients(),
+	}
+	stats, err := i.kernel.GetStats(ctx)
+	calls, messages := i.app.GetCounters(), i.network.GetCounters()
+	sample.Counters = Counters{
+		CounterCancels: calls.Cancels, CounterSyncs: int64(stats.Storage.Syncs),
+		CounterDropped: messages.Dropped, CounterDelayed: messages.Delayed, CounterDuplicated: messages.Duplicated,
+		CounterReordered: messages.Reordered, CounterReplayed: messages.Replayed,
+	}
+	for name, count := range stats.Events {
+		sample.Counters[name] = int64(count)
+	}
+	for _, method := range stats.Methods {
+		sample.Counters[CounterCommitted] += int64(method.CallsStarted)
+		sample.Counters[CounterFinished] += int64(method.CallsFinished.Done + method.CallsFinished.Failed + method.CallsFinished.Cancelled)
+		sample.OpenCalls += int64(method.BacklogCalls + method.BoundCalls + method.InDoubtCalls)
+		sample.OtherWork += int64(method.OpenRuns + method.FailingHooks)
+	}
+	return sample, err
+}
+
+const kernelBytesQuery = `SELECT sum((SELECT pgsize FROM dbstat WHERE dbstat.name = sqlite_schema.name AND aggregate = TRUE))
+	FROM sqlite_schema WHERE tbl_name GLOB 'callkernel_*'`
+
+func (i *instance) measureFootprint(ctx context.Context) (*Footprint, error) {
+	stats, err := i.kernel.GetStats(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var tableBytes, totalPages, residentPages, sharedPages int64
+	if content, err := os.ReadFile("/proc/self/statm"); err == nil {
+		if _, err := fmt.Sscan(string(content), &totalPages, &residentPages, &sharedPages); err != nil {
+			return nil, err
+		}
+	}
+	err = i.kernel.View(ctx, func(ctx context.Context, tx *callkernel.Tx) error {
+		return tx.QueryRowContext(ctx, kernelBytesQuery).Scan(&tableBytes)
+	})
+	return &Footprint{
+		StorageBytes: tableBytes + stats.Storage.FreeBytes + stats.Storage.WALBytes,
+		MemoryBytes:  (residentPages - sharedPages) * int64(os.Getpagesize()),
+	}, err
+}

@@ -1,0 +1,138 @@
+package supervisor
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"runtime"
+	"time"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/testbed/instance"
+	"github.com/gulmarfreight/callkernel/internal/testbed/process"
+)
+
+// InstanceCommand is the subcommand that must call instance.Run with its three arguments.
+const InstanceCommand = "instance"
+
+// signalledStatus is the exit status that os/exec reports for a process that a signal ended.
+const signalledStatus = -1
+
+// exitRule reports whether an exit is the expected one.
+type exitRule func(status int, stopCode base.Code) bool
+
+func exitsCleanly(status int, _ base.Code) bool   { return status == 0 }
+func exitsByHandler(status int, _ base.Code) bool { return status == instance.HandlerExitStatus }
+func exitsByFault(status int, stopCode base.Code) bool {
+	return status == signalledStatus || stopCode == base.CodeSyncFailed
+}
+
+func (m *member) getLogPath() string { return m.manifest.GetPath(m.name, "stderr.log") }
+
+func (m *member) launchProcess() error {
+	logFile, err := os.OpenFile(m.getLogPath(), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+	if err != nil {
+		return err
+	}
+	defer logFile.Close()
+	record := &ProcessRecord{Instance: m.name, LaunchedAt: time.Now()}
+	m.runLocked(func() { m.ledger.Processes, m.isAbsent = append(m.ledger.Processes, record), false })
+	m.process, err = m.processes.Start(process.Spec{
+		Args: []string{InstanceCommand, m.HistoryDirectory, m.name, record.LaunchedAt.Format(time.RFC3339Nano)},
+		// Each instance gets its share of the cores, as it would in a container.
+		Env:    []string{fmt.Sprint("GOMAXPROCS=", min(runtime.GOMAXPROCS(0), max(2, runtime.GOMAXPROCS(0)/len(m.members))))},
+		Stdout: &sampleWriter{member: m, record: record},
+		Stderr: logFile,
+	})
+	return err
+}
+
+func (m *member) killProcess() {
+	m.process.Kill()
+	m.recordExit(exitsByFault)
+}
+
+func (m *member) terminateProcess(ctx context.Context) {
+	if m.process == nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, processTimeout)
+	defer cancel()
+	// A process that has not started yet may not handle SIGTERM.
+	m.waitForStart(ctx)
+	_ = m.process.Terminate(ctx) // recordExit judges the status.
+	m.recordExit(exitsCleanly)
+}
+
+// waitForStart reports whether the kernel started before the process exited or ctx ended.
+func (m *member) waitForStart(ctx context.Context) (hasStarted bool) {
+	for {
+		if m.runLocked(func() { hasStarted = m.sample.StartedAfter > 0 }); hasStarted {
+			return true
+		}
+		select {
+		case <-time.After(10 * time.Millisecond):
+		case <-m.process.Done():
+			return false
+		case <-ctx.Done():
+			return false
+		}
+	}
+}
+
+// waitForExit kills the process when ctx ends.
+func (m *member) waitForExit(ctx context.Context, isExpected exitRule) {
+	defer context.AfterFunc(ctx, m.process.Kill)()
+	m.recordExit(isExpected)
+}
+
+// recordExit waits for the exit of the process and accounts for it.
+func (m *member) recordExit(isExpected exitRule) {
+	err, status := m.process.Wait(), 0
+	if exitError, ok := errors.AsType[*exec.ExitError](err); ok {
+		status = exitError.ExitCode()
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	switch {
+	case !isExpected(status, m.sample.StopCode) && status != instance.HandlerExitStatus:
+		m.ledger.UnexpectedExits++
+		m.unexpectedExitCount++
+		fmt.Fprintf(m.Progress, "instance %s exited unexpectedly with status %d; see %s\n", m.name, status, m.getLogPath())
+	case status == signalledStatus:
+		m.ledger.Kills++
+	}
+	m.process, m.sample = nil, instance.Sample{}
+}
+
+// sampleWriter decodes the standard output of one process.
+type sampleWriter struct {
+	member  *member
+	record  *ProcessRecord
+	pending []byte
+}
+
+func (w *sampleWriter) Write(data []byte) (int, error) {
+	w.pending = append(w.pending, data...)
+	for {
+		line, rest, isComplete := bytes.Cut(w.pending, []byte("\n"))
+		if !isComplete {
+			return len(data), nil
+		}
+		w.pending = rest
+		var sample instance.Sample
+		if err := json.Unmarshal(line, &sample); err != nil {
+			return 0, err
+		}
+		w.member.runLocked(func() {
+			w.member.sample, w.record.Sample = sample, sample
+			if sample.Footprint != nil {
+				w.record.Footprints = append(w.record.Footprints, TimedFootprint{*sample.Footprint, time.Now()})
+			}
+		})
+	}
+}

@@ -1,0 +1,123 @@
+package supervisor
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+	"net"
+	"os"
+	"strconv"
+	"time"
+
+	"github.com/gulmarfreight/callkernel/internal/certs"
+	"github.com/gulmarfreight/callkernel/internal/directory"
+	"github.com/gulmarfreight/callkernel/internal/testbed/deployment"
+	"github.com/gulmarfreight/callkernel/internal/testbed/instance"
+)
+
+const (
+	defaultFirstPort = "7000"
+	// secretVariable names an optional input of the hosts' common authority that is not on the command line.
+	secretVariable = "CALLKERNEL_TESTBED_SECRET"
+)
+
+func (s *supervisor) prepareDirectories() (releasePorts func(), err error) {
+	s.manifest = &instance.Manifest{
+		Plan: *s.Plan, HostIndex: s.HostIndex, HostCount: max(len(s.Hosts), 1),
+		Layout: deployment.Layout(s.DataDirectory), HistoryDirectory: s.HistoryDirectory, ProfileCPU: s.ProfileCPU,
+	}
+	if err := s.openLedger(); err != nil {
+		return nil, err
+	}
+	entries := make([]directory.Instance, len(s.Plan.Instances))
+	for index, planned := range s.Plan.Instances {
+		entries[index] = directory.Instance{Name: planned.Name, Service: planned.Service}
+	}
+	if len(s.Hosts) == 0 {
+		entries, releasePorts, err = s.manifest.Layout.WriteLocal(entries)
+	} else {
+		releasePorts = func() {}
+		entries, err = s.deployOnHosts(entries)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if err := s.writeFiles(entries); err != nil {
+		releasePorts()
+		return nil, err
+	}
+	return releasePorts, nil
+}
+
+// openLedger continues the ledger of a killed supervisor of the same run, and refuses any other run's files.
+func (s *supervisor) openLedger() error {
+	s.ledger = new(Ledger)
+	earlier, err := instance.ReadManifest(s.HistoryDirectory)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		if _, err := os.Stat(s.manifest.Layout.DirectoryFile()); err == nil {
+			return fmt.Errorf("data directory %s holds another run; choose an empty one", s.DataDirectory)
+		}
+	case err != nil:
+		return err
+	default:
+		start, err := earlier.ReadStartTime()
+		if err != nil || earlier.HostIndex != s.HostIndex || earlier.GetRunID(start) != s.manifest.GetRunID(s.StartAt) {
+			return fmt.Errorf("directory %s holds another run; choose an empty one", s.HistoryDirectory)
+		}
+		if s.ledger, err = ReadLedger(earlier); err != nil {
+			return err
+		}
+		s.resumedAt = time.Now()
+	}
+	s.ledger.SupervisorCPU = append(s.ledger.SupervisorCPU, 0)
+	return nil
+}
+
+func (s *supervisor) deployOnHosts(entries []directory.Instance) ([]directory.Instance, error) {
+	addresses := make(map[string]string)
+	for hostIndex, entry := range s.Hosts {
+		host, portText, err := net.SplitHostPort(entry)
+		if err != nil {
+			host, portText = entry, defaultFirstPort
+		}
+		names := s.Plan.ListHostInstances(hostIndex, len(s.Hosts))
+		firstPort, err := strconv.Atoi(portText)
+		if err != nil || host == "" || firstPort < 1 || firstPort+len(names) > math.MaxUint16 {
+			return nil, fmt.Errorf("host %q is not HOST or HOST:FIRST_PORT with room for %d ports", entry, len(names))
+		}
+		for index, name := range names {
+			addresses[name] = net.JoinHostPort(host, strconv.Itoa(firstPort+index))
+		}
+	}
+	for index := range entries {
+		entries[index].Address = addresses[entries[index].Name]
+	}
+	if _, err := directory.New(entries...); err != nil {
+		return nil, fmt.Errorf("the list of hosts is not valid: %w", err)
+	}
+	secret := fmt.Sprint(s.manifest.GetRunID(s.StartAt), s.Hosts, os.Getenv(secretVariable))
+	authority, err := certs.DeriveAuthority([]byte(secret), deployment.CertificateValidity)
+	if err != nil {
+		return nil, err
+	}
+	return directory.AssignShards(entries...), s.manifest.Layout.WriteCredentials(authority, s.manifest.ListLocalInstances())
+}
+
+func (s *supervisor) writeFiles(entries []directory.Instance) error {
+	for index, entry := range entries {
+		if !s.Plan.GetService(entry.Service).Keyed {
+			entries[index].Shards = ""
+		}
+	}
+	for _, name := range s.manifest.ListLocalInstances() {
+		if err := os.MkdirAll(s.manifest.GetPath(name), 0o700); err != nil {
+			return err
+		}
+	}
+	return errors.Join(
+		s.manifest.Layout.WriteDirectory(entries),
+		s.saveLedger(),
+		instance.WriteJSON(s.manifest.GetPath(instance.ManifestFile), s.manifest))
+}
