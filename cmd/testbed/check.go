@@ -22,22 +22,22 @@ func newCheckCommand() *cobra.Command {
 					return err
 				}
 			}
-			return printMergedReport(cmd, asJSON, summaries...)
+			merged, err := analysis.Merge(summaries...)
+			if err != nil {
+				return err
+			}
+			return printRunReport(cmd, merged, asJSON)
 		},
 	}
 	command.Flags().BoolVar(&asJSON, "json", false, "print the report as one JSON object")
 	return command
 }
 
-func printMergedReport(cmd *cobra.Command, asJSON bool, summaries ...*analysis.Summary) error {
-	merged, err := analysis.Merge(summaries...)
-	if err != nil {
-		return err
-	}
+func printRunReport(cmd *cobra.Command, result *analysis.Report, asJSON bool) error {
 	if !asJSON {
-		merged.WriteText(cmd.OutOrStdout())
-	} else if err := report.WriteJSON(cmd.OutOrStdout(), merged); err != nil {
+		result.WriteText(cmd.OutOrStdout())
+	} else if err := report.WriteJSON(cmd.OutOrStdout(), result); err != nil {
 		return err
 	}
-	return merged.Err()
+	return result.Err()
 }

@@ -138,9 +138,8 @@ func (f *runFlags) runPlan(cmd *cobra.Command, plan *scenario.Plan, startAt time
 	}
 	if summary.HostCount > 1 {
 		cmd.PrintErrf("This report covers one host. To compare callers with callees, pass every host's %s to \"testbed check\".\n", summaryPath)
-		summary.IsolateHost()
 	}
-	return printMergedReport(cmd, f.asJSON, summary)
+	return printRunReport(cmd, analysis.BuildHostReport(summary), f.asJSON)
 }
 
 func newInstanceCommand() *cobra.Command {

@@ -75,14 +75,25 @@ func Merge(summaries ...*Summary) (*Report, error) {
 		return nil, err
 	}
 	var checks []checker.Summary
+	for _, summary := range summaries {
+		checks = append(checks, summary.Check)
+	}
+	return buildReport(checker.Merge(checks...), summaries...), nil
+}
+
+// BuildHostReport returns the report for one host. Calls with other hosts are checked on one side only.
+func BuildHostReport(summary *Summary) *Report {
+	return buildReport(checker.BuildLocalReport(summary.Check), summary)
+}
+
+func buildReport(check checker.Report, summaries ...*Summary) *Report {
 	var calls callFigures
 	processes := processFigures{Counters: make(instance.Counters), Faults: make(map[scenario.Kind]int)}
 	for _, summary := range summaries {
-		checks = append(checks, summary.Check)
 		calls.mergeFigures(&summary.Calls)
 		processes.mergeFigures(&summary.Processes)
 	}
-	first, check := summaries[0], checker.Merge(checks...)
+	first := summaries[0]
 	r := &Report{Scenario: first.Scenario, Seed: first.Seed, Hosts: first.HostCount, Instances: first.InstanceCount, Check: check}
 	r.Calls = report.Calls{
 		Violations: check.ViolationCount, CallsOffered: check.Offered, CallsCommitted: check.Committed, CallsDone: check.Done,
@@ -97,7 +108,7 @@ func Merge(summaries ...*Summary) (*Report, error) {
 	r.CancelsPerSecond = report.Divide(float64(calls.CancelledInTime), first.Duration.Seconds())
 	r.setCallFigures(&calls)
 	r.setProcessFigures(&processes)
-	return r, nil
+	return r
 }
 
 func validateHosts(summaries []*Summary) error {

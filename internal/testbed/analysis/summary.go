@@ -36,11 +36,6 @@ type Summary struct {
 	Processes processFigures
 }
 
-// IsolateHost discards what can be judged only together with the other hosts, so that s can be reported alone.
-func (s *Summary) IsolateHost() {
-	s.HostIndex, s.HostCount, s.Check.RemoteClaims = 0, 1, checker.Sketch{}
-}
-
 // processFigures is what the ledger says about the processes.
 type processFigures struct {
 	Usage    process.Usage
@@ -101,8 +96,10 @@ func checkHistory(ctx context.Context, manifest *instance.Manifest, options chec
 		if err := checker.ReadLog(manifest.GetObservationsPath(name), history); err != nil {
 			return checker.Summary{}, err
 		}
-		if err := instance.ReadRows(ctx, manifest.Layout.DatabaseFile(name), history); err != nil {
-			return checker.Summary{}, fmt.Errorf("read the rows of %s: %w", name, err)
+		if err := instance.QueryDatabase(ctx, manifest.Layout.DatabaseFile(name), func(snapshot workload.Querier) error {
+			return workload.ReadRows(ctx, snapshot, history)
+		}); err != nil {
+			return checker.Summary{}, err
 		}
 	}
 	if manifest.HostCount > 1 {

@@ -36,16 +36,16 @@ type trackedFile struct {
 	syncedBlocks map[int64]*[blockBytes]byte
 }
 
-func (d *disk) installHooks(events []*scenario.Event) error {
+func (d *disk) installHooks(events []*scenario.Event) {
 	hasKind := func(kinds ...scenario.Kind) bool {
 		return slices.ContainsFunc(events, func(event *scenario.Event) bool { return slices.Contains(kinds, event.Kind) })
 	}
 	if hasKind(scenario.PowerLoss) {
 		d.files = make(map[string]*trackedFile)
 	} else if !hasKind(scenario.SlowDisk, scenario.FullDisk, scenario.FailedSync) {
-		return nil
+		return
 	}
-	return sqlite.InterceptFiles(sqlite.FileHooks{BeforeWrite: d.interceptWrite, BeforeSync: d.interceptSync})
+	sqlite.InterceptFiles(sqlite.FileHooks{BeforeWrite: d.interceptWrite, BeforeSync: d.interceptSync})
 }
 
 func (d *disk) applyFaults(events []*scenario.Event, offset time.Duration) {

@@ -132,9 +132,7 @@ func (i *instance) openKernel(ctx context.Context, recorder checker.Recorder) er
 	if start, err := i.manifest.ReadStartTime(); err == nil {
 		i.applyNetworkFaults(time.Since(start))
 	}
-	if err := i.disk.installHooks(i.events); err != nil {
-		return err
-	}
+	i.disk.installHooks(i.events)
 	i.kernel, err = callkernel.Open(base.WithEnvironment(ctx, base.Environment{
 		Scheduler:        &i.clock,
 		WrapNetwork:      func(inner base.Network) base.Network { return i.network.Wrap(inner, &i.clock) },

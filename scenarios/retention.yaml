@@ -1,0 +1,24 @@
+# 5 million calls on one channel while one call stays open, with late replays after GC and restarts.
+# The restarts are in the first fifth, so the same processes are measured in the second and the last.
+duration: 255s
+retention: 2s
+measure_growth: true
+services:
+  - {name: booking, instances: 1}
+  - {name: payments, instances: 1}
+loads:
+  - {from: [booking], to: [payments], hold_open: true}
+  - from: [booking]
+    to: [payments]
+    rate: 20000
+    max_clients: 1000
+    mix:
+      request_bytes: {constant: 256}
+faults:
+  # Each side keeps the messages that it captured while the other side restarts.
+  - {kind: network, targets: [payments], direction: inbound, at: 2s, until: 10s, messages: {capture: 0.05}}
+  - {kind: kill, targets: [booking], at: 15s}
+  - {kind: replay, targets: [payments], at: 25s}
+  - {kind: network, targets: [booking], direction: outbound, at: 26s, until: 34s, messages: {capture: 0.05}}
+  - {kind: kill, targets: [payments], at: 40s}
+  - {kind: replay, targets: [booking], at: 180s}
