@@ -64,7 +64,9 @@ func newCallAnalyzer(manifest *instance.Manifest, ledger *supervisor.Ledger, sta
 	return a
 }
 
-func (a *callAnalyzer) getOffset(wall base.WallTime) time.Duration { return time.Duration(wall - a.start) }
+func (a *callAnalyzer) getOffset(wall base.WallTime) time.Duration {
+	return time.Duration(wall - a.start)
+}
 
 func (a *callAnalyzer) visitCall(call checker.Call) {
 	// A refused or unfinished call counts with all the time that was left.

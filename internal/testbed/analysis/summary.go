@@ -17,6 +17,7 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/testbed/report"
 	"github.com/gulmarfreight/callkernel/internal/testbed/scenario"
 	"github.com/gulmarfreight/callkernel/internal/testbed/supervisor"
+	"github.com/gulmarfreight/callkernel/internal/workload"
 )
 
 // SummaryFile is the name of a host's summary in its history directory.

@@ -41,14 +41,14 @@ type instance struct {
 	seed   uint64
 	events []*scenario.Event
 
-	runtime   workload.Runtime
-	network   *netfault.Layer
+	runtime workload.Runtime
+	network *netfault.Layer
 	// networkEvents are the events that network applies now.
 	networkEvents []*scenario.Event
-	disk      disk
-	clock     steppedClock
-	crash     crashTrigger
-	directory *callkernel.Directory
+	disk          disk
+	clock         steppedClock
+	crash         crashTrigger
+	directory     *callkernel.Directory
 	// allInstances includes those that are added later.
 	allInstances []callkernel.Instance
 
@@ -163,7 +163,8 @@ func (i *instance) startApplication(ctx context.Context, recorder checker.Record
 		return err
 	}
 	i.progress.startedAfter = time.Since(i.progress.launchedAt)
-	return i.app.Resume(ctx)
+	i.app.Resume(ctx)
+	return nil
 }
 
 // followTimeline returns when ctx ends, the kernel stops or the instance has drained.

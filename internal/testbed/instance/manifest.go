@@ -58,7 +58,9 @@ func (m *Manifest) GetPath(elements ...string) string {
 func (m *Manifest) GetObservationsPath(name string) string { return m.GetPath(name, "observations") }
 
 // ListLocalInstances returns the names of this host's instances.
-func (m *Manifest) ListLocalInstances() []string { return m.ListHostInstances(m.HostIndex, m.HostCount) }
+func (m *Manifest) ListLocalInstances() []string {
+	return m.ListHostInstances(m.HostIndex, m.HostCount)
+}
 
 // ReadStartTime returns the start of the load, or fs.ErrNotExist while that is not fixed.
 func (m *Manifest) ReadStartTime() (start time.Time, err error) {

@@ -122,7 +122,9 @@ var kindRules = map[Kind]kindRule{
 func (k Kind) StopsProcess() bool { return kindRules[k].stopsProcess }
 
 // ReplacesDatabase reports whether a fault of this kind swaps the instance's database file.
-func (k Kind) ReplacesDatabase() bool { return k == OldSnapshot || k == EmptyDisk || k == MovedDatabase }
+func (k Kind) ReplacesDatabase() bool {
+	return k == OldSnapshot || k == EmptyDisk || k == MovedDatabase
+}
 
 var directions = map[string][]netfault.Direction{
 	"":         {netfault.Outbound, netfault.Inbound},

@@ -13,9 +13,9 @@ import (
 )
 
 const (
-	maxInstances = 10_000
-	maxDuration  = 7 * 24 * time.Hour
-	maxRate      = 1e7
+	maxInstances  = 10_000
+	maxDuration   = 7 * 24 * time.Hour
+	maxRate       = 1e7
 	maxRateFactor = 1000
 )
 

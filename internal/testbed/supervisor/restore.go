@@ -7,4 +7,6 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/testbed/scenario"
 )
 
-func (m *member) replaceDatabase(context.Context, *scenario.Event) error { return errors.ErrUnsupported }
+func (m *member) replaceDatabase(context.Context, *scenario.Event) error {
+	return errors.ErrUnsupported
+}

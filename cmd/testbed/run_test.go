@@ -1,0 +1,147 @@
+package main
+
+import (
+	"bytes"
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/gulmarfreight/callkernel/internal/testbed/analysis"
+	"github.com/gulmarfreight/callkernel/internal/testbed/deployment"
+	"github.com/gulmarfreight/callkernel/internal/testbed/instance"
+	"github.com/gulmarfreight/callkernel/internal/testbed/process"
+)
+
+// TestMain lets the test binary act as the testbed, and so as its instances.
+func TestMain(m *testing.M) {
+	if process.IsChild() {
+		main()
+		return
+	}
+	os.Exit(m.Run())
+}
+
+type testbedProcess struct {
+	*process.Process
+
+	stdout, stderr     bytes.Buffer
+	temporaryDirectory string
+}
+
+func startTestbed(t *testing.T, args ...string) *testbedProcess {
+	t.Helper()
+	started, group := &testbedProcess{temporaryDirectory: t.TempDir()}, new(process.Group)
+	t.Cleanup(group.Close)
+	var err error
+	started.Process, err = group.Start(process.Spec{
+		Args: args, Env: []string{"TMPDIR=" + started.temporaryDirectory}, Stdout: &started.stdout, Stderr: &started.stderr,
+	})
+	require.NoError(t, err)
+	return started
+}
+
+func (p *testbedProcess) requireReport(t *testing.T) (result analysis.Report) {
+	t.Helper()
+	require.NoError(t, p.Wait(), "%s%s", &p.stderr, &p.stdout)
+	require.NoError(t, json.Unmarshal(p.stdout.Bytes(), &result))
+	require.Positive(t, result.CallsDone)
+	require.Equal(t, result.CallsCommitted, result.CountFinished())
+	return result
+}
+
+func (p *testbedProcess) requireFailure(t *testing.T, expected string) {
+	t.Helper()
+	require.Error(t, p.Wait())
+	require.Regexp(t, expected, p.stderr.String())
+}
+
+func waitForFile(t *testing.T, pattern string) {
+	t.Helper()
+	require.Eventually(t, func() bool {
+		paths, _ := filepath.Glob(pattern)
+		return len(paths) > 0
+	}, time.Minute, 10*time.Millisecond)
+}
+
+func TestRunInjectsEveryFaultAndCheckFindsALostDatabase(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	result := startTestbed(t, "run", "testdata/every-fault.yaml", "--json", "--data-dir", directory).requireReport(t)
+	require.Len(t, result.Faults, 14)
+	require.GreaterOrEqual(t, result.Kills, 5)
+	require.Positive(t, result.MessagesDropped)
+	require.Positive(t, result.CancelsStopped)
+	require.Positive(t, result.DeliveriesPerCall)
+	require.Equal(t, result, startTestbed(t, "check", "--json", directory).requireReport(t))
+	startTestbed(t, "run", "--data-dir", directory).requireFailure(t, "holds another run")
+
+	require.NoError(t, os.Truncate(deployment.Layout(directory).DatabaseFile("trucks-1"), 0))
+	startTestbed(t, "check", directory).requireFailure(t, `testbed: [1-9]\d* violations`)
+}
+
+func TestHostResumesAfterAKillAndSummariesMerge(t *testing.T) {
+	if testing.Short() {
+		t.Skip("a run on several hosts has a fixed time to drain")
+	}
+	t.Parallel()
+	hosts, release, err := deployment.ReserveAddresses(4)
+	require.NoError(t, err)
+	defer release()
+	start := time.Now().Add(time.Second)
+	directories := []string{t.TempDir(), t.TempDir(), t.TempDir(), t.TempDir()}
+	startHost := func(index int) *testbedProcess {
+		return startTestbed(t, "run", "testdata/steady.yaml", "--json", "--data-dir", directories[index],
+			"--hosts", strings.Join(hosts, ","), "--host-index", strconv.Itoa(index), "--start-at", start.Format(time.RFC3339Nano))
+	}
+	running := []*testbedProcess{startHost(0), startHost(1), startHost(2), startHost(3)}
+	waitForFile(t, filepath.Join(directories[3], instance.StartTimeFile))
+	time.Sleep(time.Until(start.Add(time.Second)))
+	running[3].Kill()
+	running[3] = startHost(3)
+
+	var doneCount int64
+	for index, host := range running {
+		doneCount += host.requireReport(t).CallsDone
+		require.NoError(t, os.Remove(filepath.Join(directories[index], instance.ManifestFile)))
+	}
+	merged := startTestbed(t, append([]string{"check", "--json"}, directories...)...).requireReport(t)
+	require.Equal(t, doneCount, merged.CallsDone)
+	require.Equal(t, 1, merged.HostRestarts)
+	startTestbed(t, "check", directories[0]).requireFailure(t, "host 1 is missing")
+}
+
+func TestInterruptRemovesTheTemporaryDirectory(t *testing.T) {
+	t.Parallel()
+	run := startTestbed(t, "run", "testdata/steady.yaml", "--duration", "1h")
+	waitForFile(t, filepath.Join(run.temporaryDirectory, "*", instance.StartTimeFile))
+	run.SendSignal(os.Interrupt)
+	run.requireFailure(t, "interrupted")
+	entries, err := os.ReadDir(run.temporaryDirectory)
+	require.NoError(t, err)
+	require.Empty(t, entries)
+}
+
+func TestInvalidArgumentsNameTheCause(t *testing.T) {
+	t.Parallel()
+	const hostArguments = "run --hosts 127.0.0.1:20001,127.0.0.1:20002 "
+	for arguments, expected := range map[string]string{
+		"run missing.yaml":             "neither a file nor one of",
+		"run --duration -1s":           "duration is -1s",
+		"run --rate-factor 0":          "rate factor is 0",
+		"run --external-fault 1@2s+1s": "indexes below 1",
+		"check testdata":               "has neither manifest.json nor summary.json",
+
+		hostArguments + "--host-index 2 --start-at 1":          "--host-index is 2",
+		hostArguments + "--host-index 0 --start-at noon":       "neither RFC 3339",
+		hostArguments + "--host-index 0 --start-at 1":          "already ended",
+		hostArguments + "--host-index 0 --start-at 4000000000": "list of hosts is not valid",
+	} {
+		startTestbed(t, strings.Fields(arguments)...).requireFailure(t, expected)
+	}
+}

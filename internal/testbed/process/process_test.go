@@ -1,0 +1,59 @@
+package process
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// TestMain makes a child print a line and sleep. With the argument "nest", its own child prints the line.
+func TestMain(m *testing.M) {
+	if !IsChild() {
+		os.Exit(m.Run())
+	}
+	ExitWithParent()
+	if os.Args[1] != "nest" {
+		fmt.Println("ready")
+	} else if _, err := new(Group).Start(Spec{Args: []string{"sleep"}, Stdout: os.Stdout}); err != nil {
+		panic(err)
+	}
+	time.Sleep(time.Hour)
+}
+
+// startChild returns an output that reaches end of file once the child and its descendants have exited.
+func startChild(t *testing.T, group *Group, argument string) (*Process, io.Reader) {
+	t.Helper()
+	reader, writer, err := os.Pipe()
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, reader.Close()) })
+	require.NoError(t, reader.SetReadDeadline(time.Now().Add(time.Minute)))
+	child, err := group.Start(Spec{Args: []string{argument}, Stdout: writer})
+	require.NoError(t, err)
+	require.NoError(t, writer.Close())
+	_, err = bufio.NewReader(reader).ReadString('\n')
+	require.NoError(t, err)
+	return child, reader
+}
+
+func TestChildExitsWhenItsParentIsKilled(t *testing.T) {
+	parent, output := startChild(t, new(Group), "nest")
+	parent.Kill()
+	_, err := io.ReadAll(output)
+	require.NoError(t, err)
+}
+
+func TestCloseKillsAPausedChildAndCountsItsUsage(t *testing.T) {
+	var group Group
+	child, _ := startChild(t, &group, "sleep")
+	child.Pause()
+	group.Close()
+	require.ErrorContains(t, child.Wait(), "killed")
+	require.Greater(t, group.GetUsage().PeakRSSBytes, int64(1<<20))
+	_, err := group.Start(Spec{})
+	require.ErrorContains(t, err, "closed")
+}
