@@ -11,7 +11,6 @@ import (
 
 	"github.com/gulmarfreight/callkernel"
 	"github.com/gulmarfreight/callkernel/internal/base"
-	"github.com/gulmarfreight/callkernel/internal/netfault"
 	"github.com/gulmarfreight/callkernel/internal/testbed/scenario"
 )
 
