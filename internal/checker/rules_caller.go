@@ -209,7 +209,7 @@ func (e *evaluator) countCall(commit, final *Event) {
 	e.countCheck(G1, true)
 	call := Call{
 		ID: e.subject.id, Caller: commit.Instance, Callee: final.Peer, State: final.State, IsChild: !commit.Parent.IsZero(),
-		IsDelayedByPlan: commit.HasFlag(FlagDelayed), ScheduledAt: commit.ScheduledAt,
+		IsDelayedByPlan: commit.HasFlag(FlagDelayed), ScheduledAt: cmp.Or(commit.ScheduledAt, commit.Time),
 		FinishedAt: final.Time, HandlerDuration: time.Duration(final.HandlerNanoseconds),
 	}
 	if request := e.findEvent(KindCancelRow); request != nil {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/gulmarfreight/callkernel"
+	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/checker"
 )
 
@@ -121,11 +122,14 @@ func (t *attempt) runChildren(ctx context.Context) error {
 			return callkernel.Permanent(err)
 		}
 		prepared.request.Parent = t.info.CallID
+		scheduledAt := base.NewWallTime(t.app.config.Runtime.Now())
 		child, err := prepared.method.CallChild(ctx, t.run, "child-"+strconv.Itoa(index), prepared.request, prepared.options...)
 		if err != nil {
 			return err
 		}
-		t.app.recordEvent(checker.KindCommitted, prepared.request.newEvent(child.ID()))
+		event := prepared.request.newEvent(child.ID())
+		event.ScheduledAt = scheduledAt
+		t.app.recordEvent(checker.KindCommitted, event)
 		if !call.Detached {
 			awaited = append(awaited, child)
 		}
