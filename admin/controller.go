@@ -1,0 +1,107 @@
+package admin
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/gulmarfreight/callkernel"
+	"github.com/gulmarfreight/callkernel/internal/adminapi"
+	"github.com/gulmarfreight/callkernel/internal/base"
+)
+
+// drainWait is how long one request waits for a drain. The client repeats it to wait longer.
+const drainWait = 500 * time.Millisecond
+
+// controller implements adminapi.Controller with the kernel's public API.
+type controller struct {
+	kernel    *callkernel.Kernel
+	inspector adminapi.Inspector
+}
+
+func (c controller) CancelCalls(ctx context.Context, request adminapi.CancelRequest) ([]adminapi.CancelResult, error) {
+	if len(request.CallIDs) > adminapi.MaxPageSize {
+		return nil, base.Errorf(base.CodeInvalidArgument, "call_ids has %d ids; the limit is %d", len(request.CallIDs), adminapi.MaxPageSize)
+	}
+	results := make([]adminapi.CancelResult, len(request.CallIDs))
+	cancelIDs := make([]callkernel.CancelID, len(request.CallIDs))
+	if err := c.kernel.Update(ctx, func(ctx context.Context, tx *callkernel.Tx) (err error) {
+		for index := 0; index < len(results) && err == nil; index++ {
+			results[index], cancelIDs[index], err = c.cancelCall(ctx, tx, request.CallIDs[index])
+		}
+		return err
+	}); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, request.Wait)
+	defer cancel()
+	var waiters sync.WaitGroup
+	for index := range results {
+		if results[index].Outcome == adminapi.CancelRequested {
+			waiters.Go(func() { c.waitForOutcome(ctx, cancelIDs[index], &results[index]) })
+		}
+	}
+	waiters.Wait()
+	return results, nil
+}
+
+func (c controller) cancelCall(ctx context.Context, tx *callkernel.Tx, id base.CallID) (adminapi.CancelResult, base.CancelID, error) {
+	status, err := tx.GetStatus(ctx, id)
+	result := adminapi.CancelResult{
+		Instance: c.kernel.Config().Instance, CallID: id, Method: status.Method, State: status.State, Outcome: adminapi.CancelAlreadyFinished,
+	}
+	if status.State.IsFinal() || base.GetCode(err) == base.CodeExpired {
+		return result, base.CancelID{}, nil
+	}
+	result.Outcome = adminapi.CancelRequested
+	cancelID, err := tx.Cancel(ctx, id)
+	return result, cancelID, err
+}
+
+// waitForOutcome leaves result unchanged if the outcome is still unknown when ctx ends.
+func (c controller) waitForOutcome(ctx context.Context, id base.CancelID, result *adminapi.CancelResult) {
+	outcome, err := c.kernel.WaitCancel(ctx, id)
+	if err != nil {
+		return
+	}
+	result.State, result.Outcome = outcome.State, adminapi.CancelAlreadyFinished
+	if outcome.Stopped {
+		result.Outcome = adminapi.CancelStopped
+	}
+}
+
+func (c controller) Drain(ctx context.Context, request adminapi.DrainRequest) (adminapi.DrainResult, error) {
+	if request.Undo {
+		return adminapi.DrainResult{}, c.kernel.CancelDrain(ctx)
+	}
+	waitCtx, cancel := context.WithTimeout(ctx, drainWait)
+	defer cancel()
+	drainErr := c.kernel.Drain(waitCtx)
+	if drainErr == nil || waitCtx.Err() == nil {
+		return adminapi.DrainResult{Draining: true, Drained: true}, drainErr
+	}
+	// A busy writer may not have started the drain before the timeout.
+	stats, err := c.kernel.GetStats(ctx)
+	return adminapi.DrainResult{Draining: stats.Draining, Remaining: drainErr.Error()}, err
+}
+
+func (c controller) RetryHooks(ctx context.Context, _ struct{}) (adminapi.RetryResult, error) {
+	summary, err := c.inspector.GetSummary(ctx)
+	if err == nil {
+		err = c.kernel.RetryHooks(ctx)
+	}
+	return adminapi.RetryResult{HookCount: summary.FailingHooks}, err
+}
+
+func (c controller) RetirePeer(ctx context.Context, request adminapi.RetireRequest) (adminapi.RetireResult, error) {
+	inDoubt, err := c.kernel.RetirePeer(ctx, request.Peer)
+	return adminapi.RetireResult{InDoubt: append([]base.CallID{}, inDoubt...)}, err
+}
+
+func (c controller) ResolveCall(ctx context.Context, request adminapi.ResolveRequest) (adminapi.Record, error) {
+	resolution := callkernel.Resolution{State: request.State, Response: request.Response, Reason: request.Reason}
+	if err := c.kernel.ResolveCall(ctx, request.CallID, resolution); err != nil {
+		return adminapi.Record{}, err
+	}
+	return c.inspector.FindRecord(ctx, adminapi.Lookup{CallID: request.CallID})
+}

@@ -1,0 +1,86 @@
+package admin
+
+import (
+	"cmp"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+
+	"github.com/gulmarfreight/callkernel"
+	"github.com/gulmarfreight/callkernel/internal/adminapi"
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/certs"
+)
+
+// Server is a running admin server.
+type Server struct {
+	httpServer *http.Server
+	address    string
+	// done is closed once the listener is closed.
+	done chan struct{}
+}
+
+// Start serves [NewHandler] in the background on the instance's AdminAddress, until k stops. It
+// uses k's certificates and follows their rotation, or plain HTTP under Config.Insecure.
+func Start(k *callkernel.Kernel, options Options) (*Server, error) {
+	config := k.Config()
+	listener, err := openListener(config, cmp.Or(options.ListenAddress, getAdminAddress(config)))
+	if err != nil {
+		return nil, err
+	}
+	handler, err := NewHandler(k, options)
+	if err != nil {
+		listener.Close()
+		return nil, err
+	}
+	logger := getLogger(config).With("instance", config.Instance)
+	server := &Server{httpServer: adminapi.NewHTTPServer(handler, logger), address: listener.Addr().String(), done: make(chan struct{})}
+	go func() {
+		defer close(server.done)
+		if err := server.httpServer.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+			logger.Error("admin server stopped", "error", err)
+		}
+	}()
+	go func() {
+		select {
+		case <-k.Done():
+			_ = server.Close() // The only error is that of closing the listener.
+		case <-server.done:
+		}
+	}()
+	return server, nil
+}
+
+func openListener(config callkernel.Config, address string) (_ net.Listener, err error) {
+	if address == "" {
+		return nil, base.Errorf(base.CodeInvalidArgument,
+			"instance %q has no admin address in the directory, and admin.Options.ListenAddress is empty", config.Instance)
+	}
+	var credentials *certs.Credentials
+	if config.TLS != nil {
+		if credentials, err = certs.LoadCredentials(config.TLS.CAFile, config.TLS.CertFile, config.TLS.KeyFile); err != nil {
+			return nil, err
+		}
+	}
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return nil, fmt.Errorf("start the admin server: %w", err)
+	}
+	if credentials == nil {
+		return listener, nil
+	}
+	// Health probes and token holders have no certificate.
+	return tls.NewListener(listener, credentials.NewServerConfig(tls.VerifyClientCertIfGiven)), nil
+}
+
+// Address returns the HOST:PORT on which the server listens.
+func (s *Server) Address() string { return s.address }
+
+// Close closes the server's connections, and returns once its address can be bound again.
+func (s *Server) Close() error {
+	err := s.httpServer.Close()
+	<-s.done
+	return err
+}

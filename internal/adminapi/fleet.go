@@ -1,0 +1,124 @@
+package adminapi
+
+import (
+	"context"
+	"iter"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+)
+
+// maxConcurrentRequests is high enough that the timeouts of unreachable instances overlap.
+const maxConcurrentRequests = 1024
+
+// Target is one instance of a fleet.
+type Target struct {
+	Name      string
+	Inspector Inspector
+	// Controller is nil for a database file.
+	Controller Controller
+}
+
+// Fleet is a set of instances.
+type Fleet []Target
+
+// GetTarget returns the instance called name.
+func (f Fleet) GetTarget(name string) (Target, bool) {
+	index := slices.IndexFunc(f, func(target Target) bool { return target.Name == name })
+	if index < 0 {
+		return Target{}, false
+	}
+	return f[index], true
+}
+
+// Reply is one instance's result or error. A request of several pages can have both.
+type Reply[Result any] struct {
+	Instance string      `json:"instance"`
+	Result   Result      `json:"result,omitzero"`
+	Error    *base.Error `json:"error,omitzero"`
+}
+
+// Broadcast calls send concurrently for each instance, and returns the replies in fleet order.
+func Broadcast[Result any](fleet Fleet, send func(Target) (Result, error)) []Reply[Result] {
+	replies := make([]Reply[Result], len(fleet))
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentRequests)
+	for index, target := range fleet {
+		group.Go(func() error {
+			result, err := send(target)
+			replies[index] = Reply[Result]{target.Name, result, convertError(err)}
+			return nil
+		})
+	}
+	_ = group.Wait() // The errors are in the replies.
+	return replies
+}
+
+// Failure is an instance whose request failed.
+type Failure struct {
+	Instance string      `json:"instance"`
+	Error    *base.Error `json:"error"`
+}
+
+// ListFailures returns the replies that have an error.
+func ListFailures[Result any](replies []Reply[Result]) []Failure {
+	failures := []Failure{}
+	for _, reply := range replies {
+		if reply.Error != nil {
+			failures = append(failures, Failure{reply.Instance, reply.Error})
+		}
+	}
+	return failures
+}
+
+// GetStatus returns every instance's summary.
+func (f Fleet) GetStatus(ctx context.Context) []Reply[Summary] {
+	return Broadcast(f, func(target Target) (Summary, error) { return target.Inspector.GetSummary(ctx) })
+}
+
+// ScanPages yields the records that match filter, page by page. It ends after an error.
+func (t Target) ScanPages(ctx context.Context, filter Filter) iter.Seq2[[]Record, error] {
+	return func(yield func([]Record, error) bool) {
+		for {
+			page, err := t.Inspector.ListRecords(ctx, filter)
+			if !yield(page.Records, err) || err != nil || page.NextCursor == 0 {
+				return
+			}
+			filter.Cursor = page.NextCursor
+		}
+	}
+}
+
+// Listing is the merged result of a filter on a fleet.
+type Listing struct {
+	Records []Record `json:"records"`
+	// Truncated says that more records match.
+	Truncated bool      `json:"truncated"`
+	Failures  []Failure `json:"failures"`
+}
+
+// ListRecords returns the first limit records of the fleet that match filter, by creation time.
+func (f Fleet) ListRecords(ctx context.Context, filter Filter, limit int) Listing {
+	filter.Limit = min(limit, MaxPageSize-1) + 1
+	replies := Broadcast(f, func(target Target) (records []Record, _ error) {
+		for page, err := range target.ScanPages(ctx, filter) {
+			if records = append(records, page...); err != nil || len(records) > limit {
+				return records, err
+			}
+		}
+		return records, nil
+	})
+	records := []Record{}
+	for _, reply := range replies {
+		records = append(records, reply.Result...)
+	}
+	slices.SortStableFunc(records, func(a, b Record) int {
+		if filter.NewestFirst {
+			return b.CreatedAt.Compare(a.CreatedAt)
+		}
+		return a.CreatedAt.Compare(b.CreatedAt)
+	})
+	return Listing{Records: records[:min(limit, len(records))], Truncated: len(records) > limit, Failures: ListFailures(replies)}
+}

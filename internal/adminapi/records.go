@@ -1,0 +1,160 @@
+package adminapi
+
+import (
+	"slices"
+	"strings"
+	"time"
+	"unicode/utf8"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+)
+
+// Kind says whose record of a call a Record is.
+type Kind string
+
+// The kinds of record.
+const (
+	KindCall  Kind = "call"
+	KindRun   Kind = "run"
+	KindTimer Kind = "timer"
+)
+
+// Record is one instance's committed knowledge of a call.
+type Record struct {
+	Instance string      `json:"instance"`
+	Kind     Kind        `json:"kind"`
+	CallID   base.CallID `json:"call_id"`
+	Method   string      `json:"method"`
+	State    base.State  `json:"state"`
+	// Peer is the caller of a run. For a call it is the callee, or the only instance that can become it.
+	Peer string `json:"peer,omitzero"`
+	// Bound says that a call was assigned to Peer, which may therefore have a run.
+	Bound bool `json:"bound,omitzero"`
+	// RunID is the id of the callee's record, if this instance knows it.
+	RunID base.RecordID `json:"run_id,omitzero"`
+	// Waiting says what the record waits for. It is empty once nothing is left to do.
+	Waiting string `json:"waiting,omitzero"`
+	// WakeAt is the end of a delay, a sleep or a backoff.
+	WakeAt time.Time `json:"wake_at,omitzero"`
+
+	CreatedAt       time.Time   `json:"created_at"`
+	FinishedAt      time.Time   `json:"finished_at,omitzero"`
+	Deadline        time.Time   `json:"deadline,omitzero"`
+	Attempt         int         `json:"attempt"`
+	Progress        string      `json:"progress,omitzero"`
+	Error           *base.Error `json:"error,omitzero"`
+	CancelRequested bool        `json:"cancel_requested,omitzero"`
+	CancelDisabled  bool        `json:"cancel_disabled,omitzero"`
+	Detached        bool        `json:"detached,omitzero"`
+	Hook            *Hook       `json:"hook,omitzero"`
+
+	// Only FindRecord sets the remaining fields, and the last three only with Lookup.WithPayloads.
+
+	Parent base.CallID `json:"parent,omitzero"`
+	// Children are the calls of a run. ChildrenTruncated says that it may have more.
+	Children          []Record          `json:"children,omitzero"`
+	ChildrenTruncated bool              `json:"children_truncated,omitzero"`
+	Metadata          map[string]string `json:"metadata,omitzero"`
+	Request           *Payload          `json:"request,omitzero"`
+	Response          *Payload          `json:"response,omitzero"`
+}
+
+// Hook is a hook that has yet to commit.
+type Hook struct {
+	// Name is OnResult, OnCompensate, OnAbort or OnFire.
+	Name      string      `json:"name"`
+	Failures  int         `json:"failures"`
+	Error     *base.Error `json:"error,omitzero"`
+	Suspended bool        `json:"suspended,omitzero"`
+}
+
+// Payload is an encoded request or response: Text if it is valid UTF-8, and otherwise Bytes.
+type Payload struct {
+	Text  string `json:"text,omitzero"`
+	Bytes []byte `json:"base64,omitzero"`
+}
+
+// NewPayload returns nil for empty data.
+func NewPayload(data []byte) *Payload {
+	switch {
+	case len(data) == 0:
+		return nil
+	case utf8.Valid(data):
+		return &Payload{Text: string(data)}
+	default:
+		return &Payload{Bytes: data}
+	}
+}
+
+// Lookup selects one record.
+type Lookup struct {
+	CallID base.CallID `json:"call_id"`
+	// Run selects the callee's record. Without RunID, it is found only while the caller has not
+	// acknowledged its result.
+	Run          bool          `json:"run,omitzero"`
+	RunID        base.RecordID `json:"run_id,omitzero"`
+	WithPayloads bool          `json:"with_payloads,omitzero"`
+}
+
+// OpenStates are the states that are not final.
+var OpenStates = []base.State{base.StatePending, base.StateRunning, base.StateInDoubt}
+
+// Filter selects the records that meet all of its conditions. A zero field is no condition.
+type Filter struct {
+	Kinds  []Kind       `json:"kinds,omitzero"`
+	States []base.State `json:"states,omitzero"`
+	// Method is "SERVICE.NAME" or "timer:NAME", or a prefix of that followed by "*".
+	Method string `json:"method,omitzero"`
+	Peer   string `json:"peer,omitzero"`
+	// MinAge and MaxAge are measured on the instance's clock.
+	MinAge      time.Duration `json:"min_age_ns,omitzero"`
+	MaxAge      time.Duration `json:"max_age_ns,omitzero"`
+	FailingHook bool          `json:"failing_hook,omitzero"`
+
+	NewestFirst bool `json:"newest_first,omitzero"`
+	// Cursor is the NextCursor of the previous page.
+	Cursor base.RecordID `json:"cursor,omitzero"`
+	// Limit bounds the page. Default and maximum: MaxPageSize.
+	Limit int `json:"limit,omitzero"`
+}
+
+// Validate checks the fields.
+func (f *Filter) Validate() error {
+	for _, kind := range f.Kinds {
+		if kind != KindCall && kind != KindRun && kind != KindTimer {
+			return base.Errorf(base.CodeInvalidArgument, "kind %q is not one of %s, %s, %s", kind, KindCall, KindRun, KindTimer)
+		}
+	}
+	switch {
+	case slices.Contains(f.States, 0):
+		return base.Errorf(base.CodeInvalidArgument, "a state of the filter is empty")
+	case f.Method != "" && !strings.ContainsAny(f.Method, ".:*") || strings.Contains(strings.TrimSuffix(f.Method, "*"), "*"):
+		return base.Errorf(base.CodeInvalidArgument, "method %q is not SERVICE.NAME, timer:NAME, or a prefix followed by *", f.Method)
+	case f.MinAge < 0 || f.MaxAge < 0:
+		return base.Errorf(base.CodeInvalidArgument, "age %s is negative", min(f.MinAge, f.MaxAge))
+	case f.Limit < 0 || f.Limit > MaxPageSize:
+		return base.Errorf(base.CodeInvalidArgument, "limit %d is not between 0 and %d", f.Limit, MaxPageSize)
+	}
+	return nil
+}
+
+// Matches reports whether record meets the conditions at the time now.
+func (f *Filter) Matches(record *Record, now time.Time) bool {
+	prefix, isPrefix := strings.CutSuffix(f.Method, "*")
+	age := now.Sub(record.CreatedAt)
+	return (len(f.Kinds) == 0 || slices.Contains(f.Kinds, record.Kind)) &&
+		(len(f.States) == 0 || slices.Contains(f.States, record.State)) &&
+		(f.Method == "" || f.Method == record.Method || isPrefix && strings.HasPrefix(record.Method, prefix)) &&
+		(f.Peer == "" || f.Peer == record.Peer) &&
+		(f.MinAge == 0 || age >= f.MinAge) &&
+		(f.MaxAge == 0 || age <= f.MaxAge) &&
+		(!f.FailingHook || record.Hook != nil && record.Hook.Error != nil)
+}
+
+// Page is part of a listing. The time spent on it is bounded, so it can be short or empty although
+// more records match.
+type Page struct {
+	Records []Record `json:"records"`
+	// NextCursor is 0 on the last page.
+	NextCursor base.RecordID `json:"next_cursor,omitzero"`
+}

@@ -1,0 +1,106 @@
+// Package adminapi is the operator's interface to instances: its types, its HTTP server and client,
+// the status page, and the queries that span a fleet. An instance serves it for a fleet of one, and
+// the callkernel command for a whole directory.
+package adminapi
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+)
+
+// CodeUnreachable is the code of a request that got no answer from the admin API.
+const CodeUnreachable base.Code = "unreachable"
+
+// MaxPageSize bounds the records of one Page and the ids of one CancelRequest.
+const MaxPageSize = 500
+
+// Inspector reads one instance, running or stopped.
+type Inspector interface {
+	GetSummary(ctx context.Context) (Summary, error)
+	GetStats(ctx context.Context) (base.Stats, error)
+	ListRecords(ctx context.Context, filter Filter) (Page, error)
+	// FindRecord fails with CodeUnknownCall or CodeExpired if there is no record.
+	FindRecord(ctx context.Context, lookup Lookup) (Record, error)
+}
+
+// Controller changes one running instance.
+type Controller interface {
+	CancelCalls(ctx context.Context, request CancelRequest) ([]CancelResult, error)
+	Drain(ctx context.Context, request DrainRequest) (DrainResult, error)
+	RetryHooks(ctx context.Context, _ struct{}) (RetryResult, error)
+	RetirePeer(ctx context.Context, request RetireRequest) (RetireResult, error)
+	ResolveCall(ctx context.Context, request ResolveRequest) (Record, error)
+}
+
+// CancelRequest cancels calls of one caller in one transaction.
+type CancelRequest struct {
+	CallIDs []base.CallID `json:"call_ids"`
+	// Wait bounds the wait for the outcomes after the commit.
+	Wait time.Duration `json:"wait_ns,omitzero"`
+}
+
+// CancelOutcome is what is known of a cancel.
+type CancelOutcome string
+
+// The outcomes of a cancel.
+const (
+	CancelStopped         CancelOutcome = "stopped"
+	CancelAlreadyFinished CancelOutcome = "already_finished"
+	// CancelRequested is a committed request on which the callee has not decided yet.
+	CancelRequested CancelOutcome = "requested"
+	// CancelDryRun is a call that a dry run selected.
+	CancelDryRun CancelOutcome = "dry_run"
+)
+
+// CancelResult is the outcome for one call of a CancelRequest.
+type CancelResult struct {
+	Instance string        `json:"instance"`
+	CallID   base.CallID   `json:"call_id"`
+	Method   string        `json:"method"`
+	State    base.State    `json:"state"`
+	Outcome  CancelOutcome `json:"outcome"`
+}
+
+// DrainRequest starts a drain, or ends it with Undo.
+type DrainRequest struct {
+	Undo bool `json:"undo,omitzero"`
+}
+
+// DrainResult is the progress of a drain.
+type DrainResult struct {
+	Draining bool `json:"draining"`
+	Drained  bool `json:"drained"`
+	// Remaining says what keeps a draining instance from being drained.
+	Remaining string `json:"remaining,omitzero"`
+}
+
+// RetryResult has the number of failing hooks that were scheduled again.
+type RetryResult struct {
+	HookCount int `json:"hook_count"`
+}
+
+// RetireRequest declares the database of Peer lost.
+type RetireRequest struct {
+	Peer string `json:"peer"`
+}
+
+// RetireResult lists the calls that became in doubt.
+type RetireResult struct {
+	InDoubt []base.CallID `json:"in_doubt"`
+}
+
+// ResolveRequest gives a call that is in doubt its final state.
+type ResolveRequest struct {
+	CallID   base.CallID `json:"call_id"`
+	State    base.State  `json:"state"`
+	Response []byte      `json:"response,omitzero"`
+	Reason   string      `json:"reason,omitzero"`
+}
+
+// LogValue keeps the response payload out of the log.
+func (r ResolveRequest) LogValue() slog.Value {
+	return slog.GroupValue(slog.Any("call_id", r.CallID), slog.Any("state", r.State), slog.String("reason", r.Reason))
+}

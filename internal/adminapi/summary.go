@@ -1,0 +1,91 @@
+package adminapi
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+)
+
+// Summary is an instance's statistics summed over its methods and peers. Its size is constant, so
+// the status of a fleet is linear in the number of instances.
+type Summary struct {
+	Instance string    `json:"instance"`
+	Service  string    `json:"service"`
+	Mode     base.Mode `json:"mode"`
+	Started  bool      `json:"started"`
+	Draining bool      `json:"draining"`
+	// OpenedAt is zero if the summary was read from a database file.
+	OpenedAt time.Time `json:"opened_at,omitzero"`
+
+	BacklogCalls     int   `json:"backlog_calls"`
+	BoundCalls       int   `json:"bound_calls"`
+	InDoubtCalls     int   `json:"in_doubt_calls"`
+	OpenRuns         int   `json:"open_runs"`
+	FailingHooks     int   `json:"failing_hooks"`
+	ConnectedPeers   int   `json:"connected_peers"`
+	UnreachablePeers int   `json:"unreachable_peers"`
+	DatabaseBytes    int64 `json:"database_bytes"`
+
+	CallsFinished base.FinalCounts `json:"calls_finished"`
+	RunsFinished  base.FinalCounts `json:"runs_finished"`
+	CallDuration  base.Histogram   `json:"call_duration"`
+
+	// Problems lists what needs an operator's attention.
+	Problems []string `json:"problems"`
+}
+
+// Summarize sums stats.
+func Summarize(stats base.Stats) Summary {
+	summary := Summary{
+		Instance: stats.Instance, Service: stats.Service, Mode: stats.Mode, Started: stats.Started,
+		Draining: stats.Draining, OpenedAt: stats.OpenedAt, DatabaseBytes: stats.Storage.DatabaseBytes,
+	}
+	for _, method := range stats.Methods {
+		summary.BacklogCalls += method.BacklogCalls
+		summary.BoundCalls += method.BoundCalls
+		summary.InDoubtCalls += method.InDoubtCalls
+		summary.OpenRuns += method.OpenRuns
+		summary.FailingHooks += method.FailingHooks
+		addFinalCounts(&summary.CallsFinished, method.CallsFinished)
+		addFinalCounts(&summary.RunsFinished, method.RunsFinished)
+		summary.CallDuration.SumSeconds += method.CallDuration.SumSeconds
+		for index, count := range method.CallDuration.Counts {
+			summary.CallDuration.Counts[index] += count
+		}
+	}
+	for _, peer := range stats.Peers {
+		if peer.Connected {
+			summary.ConnectedPeers++
+		} else if peer.IsUnreachable() {
+			summary.UnreachablePeers++
+		}
+	}
+	summary.Problems = summary.listProblems()
+	return summary
+}
+
+func addFinalCounts(sum *base.FinalCounts, counts base.FinalCounts) {
+	sum.Done += counts.Done
+	sum.Failed += counts.Failed
+	sum.Cancelled += counts.Cancelled
+}
+
+func (s *Summary) listProblems() []string {
+	problems := []string{}
+	if s.Mode != base.ModeActive {
+		problems = append(problems, "database is "+string(s.Mode))
+	}
+	if !s.Started && !s.OpenedAt.IsZero() {
+		problems = append(problems, "kernel is not started")
+	}
+	addCount := func(label string, count int) {
+		if count > 0 {
+			problems = append(problems, fmt.Sprintf("%s: %d", label, count))
+		}
+	}
+	addCount("calls in doubt", s.InDoubtCalls)
+	addCount("failing hooks", s.FailingHooks)
+	addCount("unreachable peers", s.UnreachablePeers)
+	return problems
+}

@@ -1,0 +1,93 @@
+package inspector
+
+import (
+	"github.com/gulmarfreight/callkernel/internal/adminapi"
+	"github.com/gulmarfreight/callkernel/internal/protocol"
+	"github.com/gulmarfreight/callkernel/internal/store"
+	"github.com/gulmarfreight/callkernel/internal/wire"
+)
+
+// entry is a stored call or run with its API form, which lacks the explanation until it is selected.
+type entry struct {
+	adminapi.Record
+
+	stored store.Record
+}
+
+func (q *query) newEntry(stored store.Record) *entry {
+	if stored.Run != nil {
+		return &entry{q.convertRun(stored.Run), stored}
+	}
+	return &entry{q.convertCall(stored.Call), stored}
+}
+
+func (q *query) convertCall(call *protocol.CallRecord) adminapi.Record {
+	record := adminapi.Record{
+		Instance: q.meta.Instance, Kind: adminapi.KindCall, CallID: call.ID, Method: call.Method.String(), State: call.State,
+		Peer: q.getCallee(call), Bound: call.Channel != 0, RunID: call.RunID, WakeAt: call.Hook.WakeAt.Time(),
+		CreatedAt: call.CreatedAt.Time(), FinishedAt: call.FinishedAt.Time(), Deadline: call.GetOptions().Deadline.Time(),
+		Attempt: call.Attempt, Progress: call.Progress, Error: call.Error,
+		CancelRequested: call.IsCancelRequested(), Detached: call.GetOptions().Detached,
+	}
+	if call.Phase == protocol.PhaseDelayed {
+		record.WakeAt = call.NotBefore.Time()
+	}
+	resultHookName := "OnResult"
+	if call.Method.IsTimer() {
+		record.Kind, resultHookName = adminapi.KindTimer, "OnFire"
+	}
+	if call.ResultPending {
+		record.Hook = convertHook(resultHookName, call.Hook)
+	} else if call.CompensatePending {
+		record.Hook = convertHook("OnCompensate", call.Hook)
+	}
+	return record
+}
+
+func (q *query) convertRun(run *protocol.RunRecord) adminapi.Record {
+	record := adminapi.Record{
+		Instance: q.meta.Instance, Kind: adminapi.KindRun, CallID: run.CallID, Method: run.Method.String(), State: run.State,
+		Peer: q.getPeerName(run.Channel), RunID: run.ID, WakeAt: run.Execution.WakeAt.Time(),
+		CreatedAt: run.CreatedAt.Time(), FinishedAt: run.FinishedAt.Time(), Deadline: run.Deadline.Time(),
+		Attempt: run.Attempt, Progress: run.Progress, Error: run.Error,
+		CancelRequested: run.CancelNumber != 0, CancelDisabled: run.CancelDisabled,
+	}
+	if run.AbortPending {
+		record.Hook = convertHook("OnAbort", run.Execution)
+	}
+	return record
+}
+
+func convertHook(name string, execution protocol.Execution) *adminapi.Hook {
+	return &adminapi.Hook{Name: name, Failures: execution.Failures, Error: execution.LastError, Suspended: execution.Suspended}
+}
+
+// getCallee returns the instance to which call is bound, or the only one to which it can be.
+func (q *query) getCallee(call *protocol.CallRecord) string {
+	switch {
+	case call.Channel != 0:
+		return q.getPeerName(call.Channel)
+	case call.State.IsFinal():
+		return ""
+	case call.Shard == wire.NoShard || q.options.GetDirectory == nil:
+		return call.GetOptions().Instance
+	case q.directory == nil:
+		snapshot, err := q.options.GetDirectory()
+		if err != nil {
+			q.recordError(err)
+			return ""
+		}
+		q.directory = snapshot
+	}
+	owner, _ := q.directory.GetOwner(call.Method.Service, int(call.Shard))
+	return owner
+}
+
+func (q *query) getPeerName(id protocol.ChannelID) string {
+	if _, ok := q.peerNames[id]; !ok {
+		name, err := q.reader.ReadPeerName(id)
+		q.recordError(err)
+		q.peerNames[id] = name
+	}
+	return q.peerNames[id]
+}

@@ -1,0 +1,198 @@
+package inspector
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/gulmarfreight/callkernel/internal/adminapi"
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/directory"
+	"github.com/gulmarfreight/callkernel/internal/protocol"
+	"github.com/gulmarfreight/callkernel/internal/wire"
+)
+
+// statsTimeout keeps lookups working while a transaction function blocks the writer.
+const statsTimeout = time.Second
+
+// liveState is what a running kernel adds to the stored records. It is zero for a database file.
+type liveState struct {
+	// obstacle says why the instance cannot advance any call, or is empty.
+	obstacle  string
+	peers     map[string]base.PeerStats
+	directory *directory.Snapshot
+}
+
+// explainer says what records wait for. It asks the writer at most once, and outside any snapshot.
+type explainer struct {
+	now          time.Time
+	getLiveState func() liveState
+}
+
+func (i *Inspector) newExplainer(ctx context.Context) explainer {
+	return explainer{time.Now(), sync.OnceValue(func() liveState { return i.loadLiveState(ctx) })}
+}
+
+func (i *Inspector) loadLiveState(ctx context.Context) (state liveState) {
+	if i.options.GetStats == nil {
+		return state
+	}
+	ctx, cancel := context.WithTimeout(ctx, statsTimeout)
+	defer cancel()
+	stats, err := i.options.GetStats(ctx)
+	switch {
+	case base.GetCode(err) != "":
+		state.obstacle = fmt.Sprintf("%s reports %v", i.meta.Instance, err)
+	case err != nil:
+		state.obstacle = fmt.Sprintf("the writer of %s did not respond within %s, so a transaction function or the disk may block it",
+			i.meta.Instance, statsTimeout)
+	case stats.Mode != base.ModeActive:
+		state.obstacle = fmt.Sprintf("the database of %s is %s", i.meta.Instance, stats.Mode)
+	case !stats.Started:
+		state.obstacle = i.meta.Instance + " has not called Start"
+	}
+	state.peers = make(map[string]base.PeerStats, len(stats.Peers))
+	for _, peer := range stats.Peers {
+		state.peers[peer.Instance] = peer
+	}
+	if i.options.GetDirectory != nil {
+		state.directory, _ = i.options.GetDirectory() // Without it, an explanation is only less specific.
+	}
+	return state
+}
+
+func (e explainer) explainEntries(entries ...*entry) []adminapi.Record {
+	records := make([]adminapi.Record, len(entries))
+	for index, entry := range entries {
+		if !entry.WakeAt.After(e.now) {
+			entry.WakeAt = time.Time{}
+		}
+		if reason := e.explainEntry(entry); reason != "" {
+			entry.Waiting = joinClauses(e.getLiveState().obstacle, reason)
+		}
+		records[index] = entry.Record
+	}
+	return records
+}
+
+func (e explainer) explainEntry(entry *entry) string {
+	switch {
+	case entry.Hook != nil:
+		return e.explainHook(entry)
+	case entry.State.IsFinal():
+		return ""
+	case entry.State == base.StateInDoubt:
+		return entry.Error.Message
+	case entry.Kind == adminapi.KindRun:
+		return e.explainRun(entry)
+	case entry.Kind == adminapi.KindTimer:
+		return "fires " + e.formatWakeTime(entry)
+	case entry.Bound:
+		return e.explainBoundCall(entry)
+	default:
+		return e.explainUnboundCall(entry)
+	}
+}
+
+func (e explainer) explainHook(entry *entry) string {
+	switch hook, subject := entry.Hook, "hook "+entry.Hook.Name+" on "+entry.Instance; {
+	case hook.Suspended:
+		return fmt.Sprintf("%s is suspended until 'callkernel hooks retry': %v", subject, hook.Error)
+	case hook.Error != nil:
+		return fmt.Sprintf("%s is retried %s, after failure %d: %v", subject, e.formatWakeTime(entry), hook.Failures, hook.Error)
+	case entry.Kind == adminapi.KindRun:
+		return subject + " is running, or waits for the handler to return"
+	default:
+		return subject + " has yet to commit"
+	}
+}
+
+func (e explainer) explainRun(run *entry) (reason string) {
+	switch subject := fmt.Sprintf("attempt %d on %s", run.Attempt, run.Instance); {
+	case !run.WakeAt.IsZero() && run.Error != nil:
+		reason = fmt.Sprintf("the handler on %s continues %s, after failure %d: %v",
+			run.Instance, e.formatWakeTime(run), run.stored.Run.Execution.Failures, run.Error)
+	case run.State == base.StatePending:
+		reason = "queued on " + run.Instance + " for the writer or a concurrency slot"
+	case !run.WakeAt.IsZero():
+		reason = subject + " sleeps and resumes " + e.formatWakeTime(run)
+	default:
+		reason = subject + " has not returned"
+	}
+	if run.CancelRequested {
+		return joinClauses("the cancel came after DisableCancel", reason)
+	}
+	return reason
+}
+
+func (e explainer) explainBoundCall(call *entry) string {
+	reason := "waits for the result from " + call.Peer
+	if call.CancelRequested {
+		reason = "waits for " + call.Peer + " to decide on the cancel"
+	} else if call.stored.Call.RunCounter == 0 {
+		reason = "waits for an acknowledgement from " + call.Peer
+	}
+	return joinClauses(reason, describeOutage(e.getLiveState().peers[call.Peer]))
+}
+
+func (e explainer) explainUnboundCall(call *entry) string {
+	switch stored := call.stored.Call; {
+	case stored.Phase == protocol.PhaseDelayed && call.Error != nil:
+		return fmt.Sprintf("was rejected and is offered again %s: %v", e.formatWakeTime(call), call.Error)
+	case stored.Phase == protocol.PhaseDelayed:
+		return "is delayed and starts " + e.formatWakeTime(call)
+	case stored.Phase == protocol.PhaseOrdered:
+		return fmt.Sprintf("waits for an earlier call with the ordering key %q", stored.GetOptions().OrderingKey)
+	default:
+		reason := fmt.Sprintf("waits in the backlog of %s for %s", call.Instance, cmp.Or(call.Peer, "an instance of "+stored.Method.Service))
+		return joinClauses(reason, e.describeCandidates(call))
+	}
+}
+
+// describeCandidates says why none of the instances to which call may go takes it.
+func (e explainer) describeCandidates(call *entry) (obstacle string) {
+	live, names := e.getLiveState(), []string{call.Peer}
+	if call.Peer == "" && live.directory != nil {
+		if names = live.directory.ListServiceNames(call.stored.Call.Method.Service); len(names) == 0 || call.stored.Call.Shard != wire.NoShard {
+			return "the directory has no instance for it"
+		}
+	}
+	for _, name := range names {
+		switch peer := live.peers[name]; {
+		case peer.Draining:
+			obstacle = name + " is draining"
+		case peer.Connected:
+			return name + " is connected but has granted no credit for it"
+		default:
+			obstacle = cmp.Or(obstacle, describeOutage(peer))
+		}
+	}
+	return obstacle
+}
+
+func describeOutage(peer base.PeerStats) string {
+	switch {
+	case peer.Retired:
+		return peer.Instance + " is retired and has no replacement"
+	case peer.LastError != "":
+		return peer.Instance + " is unreachable: " + peer.LastError
+	default:
+		return ""
+	}
+}
+
+func (e explainer) formatWakeTime(entry *entry) string {
+	if delay := entry.WakeAt.Sub(e.now); delay > time.Second {
+		return "in " + delay.Round(time.Second).String()
+	}
+	return "within 1s"
+}
+
+func joinClauses(first, second string) string {
+	if first == "" || second == "" {
+		return first + second
+	}
+	return first + "; " + second
+}

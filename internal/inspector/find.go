@@ -1,0 +1,141 @@
+package inspector
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/gulmarfreight/callkernel/internal/adminapi"
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/protocol"
+	"github.com/gulmarfreight/callkernel/internal/store"
+)
+
+const maxChildren = 100
+
+// FindRecord implements adminapi.Inspector.
+func (i *Inspector) FindRecord(ctx context.Context, lookup adminapi.Lookup) (_ adminapi.Record, err error) {
+	q := i.newQuery(ctx)
+	if lookup.Run && lookup.RunID == 0 {
+		if lookup.RunID, err = q.findResidentRun(lookup.CallID); err != nil {
+			return adminapi.Record{}, err
+		}
+	}
+	readEntry := q.readCall
+	if lookup.Run {
+		readEntry = q.readRun
+	}
+	var found *entry
+	var children []*entry
+	err = q.runInSnapshot(func() (err error) {
+		found, err = readEntry(lookup)
+		return err
+	})
+	if err == nil && lookup.Run {
+		children, found.ChildrenTruncated, err = q.listChildren(lookup.RunID)
+	}
+	if err != nil {
+		return adminapi.Record{}, err
+	}
+	records := i.newExplainer(ctx).explainEntries(append(children, found)...)
+	record := records[len(children)]
+	record.Children = append(record.Children, records[:len(children)]...)
+	return record, nil
+}
+
+// findResidentRun returns the id of the run of a call, or 0. Runs have no index by call id, which
+// would cost every commit a page; the resident ones are few enough to scan completely.
+func (q *query) findResidentRun(id base.CallID) (runID base.RecordID, err error) {
+	for scan := (store.Scan{Scope: store.ScopeResident, Before: maxRecordID, Descending: true}); scan.Before != 0 && runID == 0; {
+		scan.Before, err = q.scanEntries(scan, func(candidate *entry) bool {
+			if run := candidate.stored.Run; run != nil && run.CallID == id && !run.Rejected {
+				runID = run.ID
+			}
+			return runID == 0
+		})
+		q.deadline = time.Now().Add(q.scanTimeout)
+	}
+	return runID, err
+}
+
+func (q *query) readCall(lookup adminapi.Lookup) (*entry, error) {
+	call, err := q.reader.FindCall(lookup.CallID)
+	if err != nil {
+		return nil, err
+	}
+	found := q.newEntry(store.Record{ID: call.ID.Counter, Call: &call})
+	if lookup.WithPayloads {
+		q.attachPayloads(found, call.GetOptions().Metadata, call.Request, call.Response)
+	}
+	parent, _, err := q.reader.ReadRun(call.GetOptions().Parent)
+	found.Parent = parent.CallID
+	return found, err
+}
+
+func (q *query) readRun(lookup adminapi.Lookup) (*entry, error) {
+	run, isStored, err := q.reader.ReadRun(lookup.RunID)
+	if err != nil {
+		return nil, err
+	}
+	if !isStored || run.CallID != lookup.CallID {
+		return nil, base.Errorf(base.CodeUnknownCall, "this instance has no run of call %s", lookup.CallID)
+	}
+	found := q.newEntry(store.Record{ID: run.ID, Run: &run})
+	if lookup.WithPayloads {
+		q.attachPayloads(found, run.Metadata, run.Request, run.Response)
+	}
+	return found, nil
+}
+
+func (q *query) attachPayloads(found *entry, metadata map[string]string, request, response protocol.Payload) {
+	request.Load(q, found.stored.ID, protocol.RequestSlot)
+	response.Load(q, found.stored.ID, protocol.ResponseSlot)
+	found.Metadata, found.Request, found.Response = metadata, adminapi.NewPayload(request.Data), adminapi.NewPayload(response.Data)
+}
+
+// LoadPayload implements protocol.PayloadLoader.
+func (q *query) LoadPayload(id base.RecordID, slot protocol.PayloadSlot) ([]byte, bool) {
+	data, err := q.reader.ReadPayload(id, slot)
+	q.recordError(err)
+	return data, err == nil
+}
+
+// listChildren reads the child index, which has entries only while the run is open. The children of a
+// finished run are among the records between its own and the commit that closed it.
+func (q *query) listChildren(runID base.RecordID) (children []*entry, isTruncated bool, err error) {
+	var isFinished bool
+	var closingCommit, cursor base.RecordID
+	err = q.runInSnapshot(func() (err error) {
+		run, _, runErr := q.reader.ReadRun(runID)
+		isFinished, children = run.State.IsFinal(), q.readIndexedChildren(runID)
+		closingCommit, err = q.reader.ReadClosingCommit(runID)
+		return cmp.Or(runErr, err)
+	})
+	if err == nil && isFinished {
+		cursor, err = q.scanEntries(store.Scan{After: runID, Before: cmp.Or(closingCommit, maxRecordID)}, func(candidate *entry) bool {
+			if call := candidate.stored.Call; call != nil && call.GetOptions().Parent == runID {
+				children = append(children, candidate)
+			}
+			return len(children) <= maxChildren
+		})
+	}
+	return children[:min(len(children), maxChildren)], cursor != 0 || len(children) > maxChildren, err
+}
+
+// readIndexedChildren puts the open children first if not all fit, since they explain the wait.
+func (q *query) readIndexedChildren(runID base.RecordID) (children []*entry) {
+	const maxIndexEntries = 8 * store.ScanBatchSize
+	indexEntries, err := q.reader.ReadEntries(protocol.ChildIndex, protocol.Entry{Key: int64(runID)}, int64(runID), maxIndexEntries)
+	q.recordError(err)
+	var finished []*entry
+	for _, indexEntry := range indexEntries {
+		call, _, err := q.reader.ReadCall(indexEntry.Call)
+		q.recordError(err)
+		if child := q.newEntry(store.Record{ID: indexEntry.Call, Call: &call}); len(indexEntries) > maxChildren && call.State.IsFinal() {
+			finished = append(finished, child)
+		} else {
+			children = append(children, child)
+		}
+	}
+	return append(children, finished...)
+}

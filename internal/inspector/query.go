@@ -1,0 +1,128 @@
+package inspector
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/gulmarfreight/callkernel/internal/adminapi"
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/directory"
+	"github.com/gulmarfreight/callkernel/internal/protocol"
+	"github.com/gulmarfreight/callkernel/internal/store"
+)
+
+const (
+	maxRecordID = math.MaxInt64
+	// denseOpenCount is the number of open calls per batch from which reading every row is cheaper
+	// than another pass over the timer and ordering indexes, which are not sorted by id.
+	denseOpenCount = store.ScanBatchSize / 32
+)
+
+// query is the state of one request, which can span several snapshots.
+type query struct {
+	*Inspector
+
+	ctx      context.Context
+	deadline time.Time
+	// reader is the current snapshot, and err the first error of a read on it.
+	reader store.Reader
+	err    error
+
+	// These are loaded on first use.
+	peerNames map[protocol.ChannelID]string
+	directory *directory.Snapshot
+}
+
+func (i *Inspector) newQuery(ctx context.Context) *query {
+	return &query{Inspector: i, ctx: ctx, deadline: time.Now().Add(i.scanTimeout), peerNames: map[protocol.ChannelID]string{}}
+}
+
+func (q *query) runInSnapshot(read func() error) error {
+	return q.readSnapshot(q.ctx, func(reader store.Reader) error {
+		q.reader = reader
+		q.recordError(read())
+		return q.err
+	})
+}
+
+func (q *query) recordError(err error) { q.err = cmp.Or(q.err, err) }
+
+// scanEntries visits the calls and runs of scan, one snapshot per batch, until visit returns false or
+// the deadline passes. It returns the id from which to continue, or 0 at the end.
+func (q *query) scanEntries(scan store.Scan, visit func(*entry) bool) (cursor base.RecordID, _ error) {
+	isOpenScope := scan.Scope == store.ScopeOpen
+	if isOpenScope {
+		scan.Scope = store.ScopeAll
+	}
+	for {
+		rowCount, openCount, shouldContinue := 0, 0, true
+		err := q.runInSnapshot(func() error {
+			return q.reader.ScanBatch(scan, func(row store.Record) bool {
+				rowCount, cursor = rowCount+1, row.ID
+				if row.Call != nil && !row.Call.State.IsFinal() {
+					openCount++
+				}
+				shouldContinue = row.Call == nil && row.Run == nil || visit(q.newEntry(row))
+				return shouldContinue
+			})
+		})
+		switch {
+		case err != nil || shouldContinue && rowCount < store.ScanBatchSize:
+			return 0, err
+		case !shouldContinue || time.Now().After(q.deadline):
+			return cursor, nil
+		case scan.Descending:
+			scan.Before = cursor
+		default:
+			scan.After = cursor
+		}
+		if isOpenScope {
+			scan.Scope = chooseOpenScope(scan.Scope, openCount)
+		}
+	}
+}
+
+// chooseOpenScope skips finished records through the indexes, and samples the table after each skip.
+func chooseOpenScope(previous store.Scope, openCount int) store.Scope {
+	if previous == store.ScopeAll && openCount < denseOpenCount {
+		return store.ScopeOpen
+	}
+	return store.ScopeAll
+}
+
+// ListRecords implements adminapi.Inspector.
+func (i *Inspector) ListRecords(ctx context.Context, filter adminapi.Filter) (adminapi.Page, error) {
+	if err := filter.Validate(); err != nil {
+		return adminapi.Page{}, err
+	}
+	q, now, limit := i.newQuery(ctx), time.Now(), cmp.Or(filter.Limit, adminapi.MaxPageSize)
+	var matches []*entry
+	cursor, err := q.scanEntries(planScan(&filter), func(candidate *entry) bool {
+		if filter.Matches(&candidate.Record, now) {
+			matches = append(matches, candidate)
+		}
+		return len(matches) < limit
+	})
+	if err != nil {
+		return adminapi.Page{}, err
+	}
+	return adminapi.Page{Records: i.newExplainer(ctx).explainEntries(matches...), NextCursor: cursor}, nil
+}
+
+func planScan(filter *adminapi.Filter) store.Scan {
+	scan := store.Scan{After: min(filter.Cursor, maxRecordID), Before: maxRecordID, Descending: filter.NewestFirst}
+	if filter.NewestFirst {
+		scan.After, scan.Before = 0, cmp.Or(scan.After, maxRecordID)
+	}
+	isOpenOnly := len(filter.States) > 0 && !slices.ContainsFunc(filter.States, base.State.IsFinal)
+	canBeUnbound := slices.Contains(filter.States, base.StatePending) && !slices.Equal(filter.Kinds, []adminapi.Kind{adminapi.KindRun})
+	if filter.FailingHook || isOpenOnly && !canBeUnbound {
+		scan.Scope = store.ScopeResident
+	} else if isOpenOnly {
+		scan.Scope = store.ScopeOpen
+	}
+	return scan
+}

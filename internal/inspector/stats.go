@@ -1,0 +1,127 @@
+package inspector
+
+import (
+	"context"
+	"maps"
+	"os"
+	"slices"
+
+	"github.com/gulmarfreight/callkernel/internal/adminapi"
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/database"
+	"github.com/gulmarfreight/callkernel/internal/protocol"
+	"github.com/gulmarfreight/callkernel/internal/store"
+)
+
+// GetSummary implements adminapi.Inspector.
+func (i *Inspector) GetSummary(ctx context.Context) (adminapi.Summary, error) {
+	stats, err := i.GetStats(ctx)
+	if err != nil {
+		return adminapi.Summary{}, err
+	}
+	summary := adminapi.Summarize(stats)
+	if i.meta.Fence != "" {
+		summary.Problems = append(summary.Problems, i.meta.Fence)
+	}
+	return summary, nil
+}
+
+// GetStats implements adminapi.Inspector. Without a running kernel, it counts the stored open records.
+func (i *Inspector) GetStats(ctx context.Context) (base.Stats, error) {
+	if i.options.GetStats != nil {
+		return i.options.GetStats(ctx)
+	}
+	stats, err := i.describeFile()
+	if err != nil {
+		return stats, err
+	}
+	counts := recordCounts{methods: map[string]base.MethodStats{}, peers: map[string]base.PeerStats{}}
+	q := i.newQuery(ctx)
+	err = q.runInSnapshot(func() error { return q.countRecords(counts) })
+	delete(counts.peers, "")
+	stats.Methods, stats.Peers = listValuesByKey(counts.methods), listValuesByKey(counts.peers)
+	return stats, err
+}
+
+// describeFile reports the mode in which the next Open starts.
+func (i *Inspector) describeFile() (base.Stats, error) {
+	stats := base.Stats{
+		Instance: i.meta.Instance, Path: i.options.Path, Incarnation: i.meta.Incarnation.String(), Draining: i.meta.Draining, Mode: base.ModeActive,
+	}
+	info, err := os.Stat(i.options.Path)
+	if err != nil {
+		return stats, err
+	}
+	stats.Storage.DatabaseBytes = info.Size()
+	identity, err := database.GetFileIdentity(i.options.Path)
+	switch {
+	case i.meta.Fence != "":
+		stats.Mode = base.ModeFenced
+	case i.meta.FileIdentity != identity:
+		stats.Mode = base.ModeQuarantined
+	case !i.meta.Confirmed:
+		stats.Mode = base.ModeUnconfirmed
+	}
+	return stats, err
+}
+
+func (q *query) countRecords(counts recordCounts) error {
+	snapshot, err := q.reader.ReadSnapshot()
+	for _, channel := range snapshot.Channels {
+		counts.peers[channel.Peer] = base.PeerStats{Instance: channel.Peer, Incarnation: channel.Incarnation.String(), Retired: channel.Retired}
+	}
+	for index := range snapshot.Calls {
+		counts.addEntry(q.newEntry(store.Record{Call: &snapshot.Calls[index]}), 0)
+	}
+	for index := range snapshot.Runs {
+		counts.addEntry(q.newEntry(store.Record{Run: &snapshot.Runs[index]}), 0)
+	}
+	for _, queue := range snapshot.Backlog {
+		// The calls of a queue share their method and route, so the first stands for all.
+		heads, err := q.reader.ReadEntries(protocol.BacklogIndex, protocol.Entry{Key: queue.Key}, queue.Key, 1)
+		if err != nil {
+			return err
+		}
+		call, _, err := q.reader.ReadCall(heads[0].Call)
+		q.recordError(err)
+		counts.addEntry(q.newEntry(store.Record{Call: &call}), queue.Count)
+	}
+	return err
+}
+
+type recordCounts struct {
+	methods map[string]base.MethodStats
+	peers   map[string]base.PeerStats
+}
+
+// addEntry counts a resident record, or the first of backlogCalls waiting calls.
+func (c recordCounts) addEntry(entry *entry, backlogCalls int) {
+	method, peer := c.methods[entry.Method], c.peers[entry.Peer]
+	method.Method, peer.Instance = entry.Method, entry.Peer
+	if entry.Kind == adminapi.KindRun {
+		peer.OpenRuns++
+	}
+	switch {
+	case entry.Hook != nil && entry.Hook.Error != nil:
+		method.FailingHooks++
+	case entry.State.IsFinal():
+	case entry.State == base.StateInDoubt:
+		method.InDoubtCalls++
+	case entry.Kind == adminapi.KindRun:
+		method.OpenRuns++
+	case entry.Bound:
+		method.BoundCalls++
+		peer.BoundCalls++
+	default:
+		method.BacklogCalls += backlogCalls
+		peer.BacklogCalls += backlogCalls
+	}
+	c.methods[entry.Method], c.peers[entry.Peer] = method, peer
+}
+
+func listValuesByKey[T any](values map[string]T) (list []T) {
+	for _, key := range slices.Sorted(maps.Keys(values)) {
+		list = append(list, values[key])
+	}
+	return list
+}
