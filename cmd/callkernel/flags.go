@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/gulmarfreight/callkernel/internal/directory"
 )
@@ -49,6 +51,17 @@ func (c *cli) registerFlags(root *cobra.Command) {
 	cobra.CheckErr(root.RegisterFlagCompletionFunc("service", c.completeServiceName))
 }
 
+// rejectEmptyFlags keeps an unset shell variable from turning a filter into "everything".
+func rejectEmptyFlags(command *cobra.Command) (err error) {
+	command.Flags().Visit(func(flag *pflag.Flag) {
+		list, isList := flag.Value.(pflag.SliceValue)
+		if flag.Value.String() == "" || isList && len(list.GetSlice()) == 0 {
+			err = fmt.Errorf("--%s is empty", flag.Name)
+		}
+	})
+	return err
+}
+
 // getKeyFile returns --key or its default.
 func (c *cli) getKeyFile() string {
 	return cmp.Or(c.keyFile, strings.TrimSuffix(c.certFile, filepath.Ext(c.certFile))+keyExtension)
@@ -85,13 +98,12 @@ func (c *cli) selectInstances() ([]directory.Instance, error) {
 	}
 	var selected []directory.Instance
 	for _, instance := range snapshot.ListInstances() {
-		// A flag with an empty value, as from an unset shell variable, is not nil and selects nothing.
 		if isSelected[instance.Name] || c.instanceNames == nil && c.serviceNames == nil {
 			selected = append(selected, instance)
 		}
 	}
 	if len(selected) == 0 {
-		return nil, newExitError(exitUsage, "--instance and --service select no instance of %s", c.directoryFile)
+		return nil, newExitError(exitUsage, "%s lists no instance", c.directoryFile)
 	}
 	return selected, nil
 }

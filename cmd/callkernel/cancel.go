@@ -1,0 +1,130 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/gulmarfreight/callkernel/internal/adminapi"
+	"github.com/gulmarfreight/callkernel/internal/base"
+)
+
+type cancelFlags struct {
+	filterFlags
+
+	isDryRun, isConfirmed bool
+}
+
+func newCancelCommand(c *cli) *cobra.Command {
+	var flags cancelFlags
+	command := &cobra.Command{
+		Use:   "cancel [CALL_ID...]",
+		Short: "Cancel calls by id or by filter",
+		Long: `Cancel calls by id or by filter. The caller commits the request and the callee decides, so the outcome
+is "stopped", "already_finished", or "requested" while it is not known. A filter needs --dry-run or --yes.`,
+		Example: "  callkernel cancel 9f3c0a1b5d7e2f48-1207\n  callkernel cancel --method carriers.quote --older-than 1h --dry-run",
+		Args:    flags.validateArgs,
+		RunE: c.runChange(func(ctx context.Context, s *session, args []string) error {
+			if len(args) > 0 {
+				return flags.cancelByID(ctx, s, args)
+			}
+			return flags.cancelByFilter(ctx, s)
+		}),
+	}
+	flags.registerFlags(command)
+	command.Flags().BoolVar(&flags.isDryRun, "dry-run", false, "print the selected calls and change nothing")
+	command.Flags().BoolVar(&flags.isConfirmed, "yes", false, "confirm a cancel by filter")
+	return command
+}
+
+func (f *cancelFlags) validateArgs(command *cobra.Command, args []string) error {
+	switch hasFilter := slices.ContainsFunc(filterFlagNames, command.Flags().Changed); {
+	case hasFilter == (len(args) > 0):
+		return errors.New("pass either call ids or a filter, such as --method or --older-than")
+	case command.Flags().Changed("newer-than") && f.filter.MaxAge == 0:
+		return errors.New("--newer-than 0s selects no call")
+	case hasFilter && !f.isDryRun && !f.isConfirmed:
+		return errors.New("a cancel by filter needs --dry-run to list the calls, or --yes to cancel them")
+	}
+	return nil
+}
+
+// cancelByID finds every call before it cancels any, so a mistyped id changes nothing.
+func (f *cancelFlags) cancelByID(ctx context.Context, s *session, idTexts []string) (err error) {
+	calls, callers := make([]adminapi.Record, len(idTexts)), make([]adminapi.Target, len(idTexts))
+	for index, idText := range idTexts {
+		if calls[index], callers[index], err = s.findCall(ctx, idText); err != nil {
+			return err
+		}
+	}
+	var results []adminapi.CancelResult
+	for index, caller := range callers {
+		callResults, callErr := f.cancelCalls(ctx, caller, calls[index:index+1], s.timeout/2)
+		results, err = append(results, callResults...), errors.Join(err, callErr)
+	}
+	return cmp.Or(f.printResults(s, results), err)
+}
+
+// cancelByFilter goes from the newest call to the oldest, so it ends while new calls arrive, and
+// cancelling an ordered call does not start its successor.
+func (f *cancelFlags) cancelByFilter(ctx context.Context, s *session) error {
+	filter, err := f.buildFilter()
+	if err != nil {
+		return err
+	}
+	if slices.ContainsFunc(filter.States, base.State.IsFinal) {
+		return newExitError(exitUsage, "--state %q includes a final state; only open calls can be cancelled", f.stateNames)
+	}
+	filter.NewestFirst = true
+	replies := adminapi.Broadcast(s.selected, func(caller adminapi.Target) (results []adminapi.CancelResult, _ error) {
+		for calls, err := range caller.ScanPages(ctx, filter) {
+			var pageResults []adminapi.CancelResult
+			if err == nil && len(calls) > 0 {
+				pageResults, err = f.cancelCalls(ctx, caller, calls, 0)
+			}
+			if results = append(results, pageResults...); err != nil {
+				return results, err
+			}
+		}
+		return results, nil
+	})
+	var results []adminapi.CancelResult
+	for _, reply := range replies {
+		results = append(results, reply.Result...)
+	}
+	return cmp.Or(f.printResults(s, results), s.reportFailures(adminapi.ListFailures(replies)))
+}
+
+func (f *cancelFlags) cancelCalls(
+	ctx context.Context, caller adminapi.Target, calls []adminapi.Record, wait time.Duration,
+) (results []adminapi.CancelResult, _ error) {
+	request := adminapi.CancelRequest{Wait: wait}
+	for _, call := range calls {
+		request.CallIDs = append(request.CallIDs, call.CallID)
+		results = append(results, adminapi.CancelResult{
+			Instance: call.Instance, CallID: call.CallID, Method: call.Method, State: call.State, Outcome: adminapi.CancelDryRun,
+		})
+	}
+	if f.isDryRun {
+		return results, nil
+	}
+	return caller.Controller.CancelCalls(ctx, request)
+}
+
+func (f *cancelFlags) printResults(s *session, results []adminapi.CancelResult) error {
+	return s.printResult(append([]adminapi.CancelResult{}, results...), func(p *printer) {
+		p.printRow("CALL", "METHOD", "CALLER", "STATE", "OUTCOME")
+		for _, result := range results {
+			p.printRow(result.CallID, result.Method, result.Instance, result.State, result.Outcome)
+		}
+		p.printLine("")
+		p.printLine("Calls selected: %d", len(results))
+		if f.isDryRun {
+			p.printLine("This was a dry run; nothing was cancelled.")
+		}
+	})
+}

@@ -1,0 +1,83 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/gulmarfreight/callkernel/internal/adminapi"
+)
+
+type drainFlags struct {
+	request adminapi.DrainRequest
+	wait    time.Duration
+}
+
+func newDrainCommand(c *cli) *cobra.Command {
+	var flags drainFlags
+	command := &cobra.Command{
+		Use:   "drain INSTANCE...",
+		Short: "Make instances refuse new calls, and wait until they can be removed",
+		Long: `Make instances refuse new calls, and wait until they can be removed. An instance keeps draining after
+this command ends, across restarts too, until --undo. A restart or a deploy needs no drain.`,
+		Args:              cobra.MinimumNArgs(1),
+		ValidArgsFunction: c.completeInstanceName,
+		RunE:              c.runChange(flags.drainInstances),
+	}
+	command.Flags().BoolVar(&flags.request.Undo, "undo", false, "make the instances accept calls again")
+	command.Flags().DurationVar(&flags.wait, "wait", time.Minute, "how long to wait for the drain to complete")
+	return command
+}
+
+func (f *drainFlags) drainInstances(ctx context.Context, s *session, names []string) (err error) {
+	targets := make(adminapi.Fleet, len(names))
+	for index, name := range names {
+		if targets[index], err = s.getTarget(name); err != nil {
+			return err
+		}
+	}
+	s.selected = targets
+	replies := adminapi.Broadcast(targets, func(target adminapi.Target) (adminapi.DrainResult, error) { return f.drainInstance(ctx, target) })
+	err = cmp.Or(s.printResult(replies, func(p *printer) {
+		p.printRow("INSTANCE", "STATE", "REMAINING")
+		for _, reply := range replies {
+			p.printRow(reply.Instance, describeDrain(reply), reply.Result.Remaining)
+		}
+	}), s.reportFailures(adminapi.ListFailures(replies)))
+	isIncomplete := func(reply adminapi.Reply[adminapi.DrainResult]) bool { return !reply.Result.Drained }
+	if err == nil && !f.request.Undo && slices.ContainsFunc(replies, isIncomplete) {
+		return newExitError(exitUnhealthy, "the drain is not complete after --wait %s; run the command again, or pass --undo", f.wait)
+	}
+	return err
+}
+
+// drainInstance repeats the request, each of which waits briefly at the instance.
+func (f *drainFlags) drainInstance(ctx context.Context, target adminapi.Target) (adminapi.DrainResult, error) {
+	for deadline := time.Now().Add(f.wait); ; {
+		result, err := target.Controller.Drain(ctx, f.request)
+		if err != nil || f.request.Undo || result.Drained || time.Now().After(deadline) {
+			return result, err
+		}
+		// The next request would restart a drain that another operator has just undone.
+		if summary, err := target.Inspector.GetSummary(ctx); err != nil || result.Draining && !summary.Draining {
+			return adminapi.DrainResult{}, cmp.Or(err, errors.New("the drain was cancelled"))
+		}
+	}
+}
+
+func describeDrain(reply adminapi.Reply[adminapi.DrainResult]) string {
+	switch {
+	case reply.Error != nil:
+		return "unknown"
+	case reply.Result.Drained:
+		return "drained"
+	case reply.Result.Draining:
+		return "draining"
+	default:
+		return "accepting calls"
+	}
+}

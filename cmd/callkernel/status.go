@@ -1,0 +1,123 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/gulmarfreight/callkernel/internal/adminapi"
+	"github.com/gulmarfreight/callkernel/internal/base"
+)
+
+type summaryReply = adminapi.Reply[adminapi.Summary]
+
+func newStatusCommand(c *cli) *cobra.Command {
+	var onlyProblems bool
+	command := &cobra.Command{
+		Use:   "status",
+		Short: "Print the state, open work and problems of each instance",
+		Args:  cobra.NoArgs,
+		RunE:  c.runQuery(func(ctx context.Context, s *session, _ []string) error { return s.printStatus(ctx, onlyProblems) }),
+	}
+	command.Flags().BoolVar(&onlyProblems, "problems", false, "omit the instances that have no problem")
+	return command
+}
+
+func (s *session) printStatus(ctx context.Context, onlyProblems bool) error {
+	replies := s.selected.GetStatus(ctx)
+	failures := adminapi.ListFailures(replies)
+	unhealthy := slices.DeleteFunc(slices.Clone(replies), func(reply summaryReply) bool {
+		return reply.Error == nil && len(reply.Result.Problems) == 0
+	})
+	if onlyProblems {
+		replies = unhealthy
+	}
+	err := cmp.Or(s.printResult(replies, func(p *printer) {
+		printSummaries(p, replies)
+		p.printLine("")
+		p.printLine("%d healthy, %d with problems, %d without an answer", len(s.selected)-len(unhealthy), len(unhealthy)-len(failures), len(failures))
+	}), s.checkFailures(failures))
+	if err == nil && len(unhealthy) > 0 {
+		return newExitError(exitUnhealthy, "%d of %d instances report problems", len(unhealthy), len(s.selected))
+	}
+	return err
+}
+
+func printSummaries(p *printer, replies []summaryReply) {
+	p.printRow("INSTANCE", "STATE", "UPTIME", "BACKLOG", "BOUND", "RUNS", "PEERS", "DATABASE", "PROBLEMS")
+	for _, reply := range replies {
+		if reply.Error != nil {
+			p.printRow(reply.Instance, strings.ToUpper(string(reply.Error.Code)), "", "", "", "", "", "", reply.Error.Message)
+			continue
+		}
+		summary, state := reply.Result, string(reply.Result.Mode)
+		if summary.Draining {
+			state += ",draining"
+		}
+		p.printRow(reply.Instance, state, formatAge(summary.OpenedAt), summary.BacklogCalls, summary.BoundCalls, summary.OpenRuns,
+			summary.ConnectedPeers, humanize.IBytes(uint64(summary.DatabaseBytes)), strings.Join(summary.Problems, "; "))
+	}
+}
+
+func newPeersCommand(c *cli) *cobra.Command {
+	return &cobra.Command{
+		Use:               "peers [PEER...]",
+		Short:             "Print each instance's links, with backlog and credit; default: to every peer",
+		ValidArgsFunction: c.completeInstanceName,
+		RunE:              c.runQuery(printPeers),
+	}
+}
+
+func printPeers(ctx context.Context, s *session, peerNames []string) error {
+	replies := adminapi.Broadcast(s.selected, func(target adminapi.Target) ([]base.PeerStats, error) {
+		stats, err := target.Inspector.GetStats(ctx)
+		return slices.DeleteFunc(stats.Peers, func(peer base.PeerStats) bool {
+			return len(peerNames) > 0 && !slices.Contains(peerNames, peer.Instance)
+		}), err
+	})
+	return cmp.Or(s.printResult(replies, func(p *printer) {
+		p.printRow("INSTANCE", "PEER", "LINK", "WITNESS", "ROUND TRIP", "BACKLOG", "BOUND", "RUNS", "CREDIT USED", "LAST ERROR")
+		for _, reply := range replies {
+			for _, peer := range reply.Result {
+				p.printRow(reply.Instance, peer.Instance, describeLink(peer), peer.Witness, formatDuration(peer.RoundTrip), peer.BacklogCalls,
+					peer.BoundCalls, peer.OpenRuns, fmt.Sprintf("%d/%d", peer.CreditCallsUsed, peer.CreditCalls), peer.LastError)
+			}
+		}
+	}), s.reportFailures(adminapi.ListFailures(replies)))
+}
+
+func describeLink(peer base.PeerStats) string {
+	switch {
+	case peer.Retired:
+		return "retired"
+	case peer.Draining:
+		return "draining"
+	case peer.Connected:
+		return "connected"
+	case peer.LastError != "":
+		return "unreachable"
+	default:
+		return "idle"
+	}
+}
+
+// formatAge returns the time since start, or "" for the zero time.
+func formatAge(start time.Time) string {
+	if start.IsZero() {
+		return ""
+	}
+	return max(time.Since(start), 0).Round(time.Second).String()
+}
+
+func formatDuration(duration time.Duration) string {
+	if duration == 0 {
+		return ""
+	}
+	return duration.Round(10 * time.Microsecond).String()
+}
