@@ -1,0 +1,79 @@
+// Package callkernelotel traces calls with OpenTelemetry.
+//
+// The trace context of [callkernel.Method.Call] is stored in the call's metadata, in the same
+// transaction. Each execution of a handler or hook is a span below it, also after a restart of
+// either side, and the calls that it makes continue the trace.
+package callkernelotel
+
+import (
+	"cmp"
+	"context"
+	"strings"
+
+	"go.opentelemetry.io/otel"
+	"go.opentelemetry.io/otel/attribute"
+	"go.opentelemetry.io/otel/codes"
+	"go.opentelemetry.io/otel/propagation"
+	"go.opentelemetry.io/otel/trace"
+
+	"github.com/gulmarfreight/callkernel"
+)
+
+const scopeName = "github.com/gulmarfreight/callkernel/callkernelotel"
+
+// Options configures [NewInterceptor]. The zero value is valid.
+type Options struct {
+	// TracerProvider creates the spans. Default: otel.GetTracerProvider().
+	TracerProvider trace.TracerProvider
+	// Propagator encodes the context that is stored with each call. Default: W3C Trace Context. The
+	// global propagator is not the default, because it propagates nothing until it is set.
+	Propagator propagation.TextMapPropagator
+}
+
+type interceptor struct {
+	tracer     trace.Tracer
+	propagator propagation.TextMapPropagator
+}
+
+// NewInterceptor returns a value for Config.Interceptor. Set it on callers and callees.
+func NewInterceptor(options Options) callkernel.Interceptor {
+	if options.TracerProvider == nil {
+		options.TracerProvider = otel.GetTracerProvider()
+	}
+	if options.Propagator == nil {
+		options.Propagator = propagation.TraceContext{}
+	}
+	return &interceptor{tracer: options.TracerProvider.Tracer(scopeName), propagator: options.Propagator}
+}
+
+// InterceptCall starts no span: the transaction can still roll back or run again, and an exported
+// span would describe a call that does not exist.
+func (i *interceptor) InterceptCall(ctx context.Context, _ string, setMetadata func(key, value string)) {
+	carrier := propagation.MapCarrier{}
+	i.propagator.Inject(ctx, carrier)
+	for key, value := range carrier {
+		setMetadata(key, value)
+	}
+}
+
+func (i *interceptor) InterceptExecution(ctx context.Context, info callkernel.CallInfo) (context.Context, func(error)) {
+	name, kind := info.Method+" "+info.Function, trace.SpanKindInternal
+	if strings.HasPrefix(info.Function, "Handle") {
+		name, kind = info.Method, trace.SpanKindConsumer
+	}
+	ctx = i.propagator.Extract(ctx, propagation.MapCarrier(info.Metadata))
+	ctx, span := i.tracer.Start(ctx, name, trace.WithSpanKind(kind), trace.WithAttributes(
+		attribute.Stringer("callkernel.call_id", info.CallID),
+		attribute.String("callkernel.method", info.Method),
+		attribute.String("callkernel.function", info.Function),
+		attribute.String("callkernel.caller", info.Caller),
+		attribute.Int("callkernel.attempt", info.Attempt),
+	))
+	return ctx, func(err error) {
+		if err != nil {
+			span.SetAttributes(attribute.String("error.type", string(cmp.Or(callkernel.GetCode(err), callkernel.CodeHandlerFailed))))
+			span.SetStatus(codes.Error, err.Error())
+		}
+		span.End()
+	}
+}

@@ -1,0 +1,20 @@
+package callkernel_test
+
+import (
+	"os/exec"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+func TestRootPackageLinksNoOptionalLibrary(t *testing.T) {
+	output, err := exec.CommandContext(t.Context(), "go", "list", "-deps", ".").Output()
+	require.NoError(t, err)
+	importPaths := strings.Fields(string(output))
+	require.Contains(t, importPaths, "database/sql")
+	for _, importPath := range importPaths {
+		assert.NotRegexp(t, `prometheus|opentelemetry|protobuf|cobra|^net/http$`, importPath)
+	}
+}
