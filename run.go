@@ -33,7 +33,8 @@ func (r *Run) Now() time.Time { return r.unwrap().Now() }
 // returns [ErrCancelled].
 func (r *Run) DisableCancel(ctx context.Context) error { return r.unwrap().DisableCancel(ctx) }
 
-// ReportProgress commits a text of at most 8 KiB that the caller sees as Status.Progress.
+// ReportProgress commits a text of at most 8 KiB that the caller sees as Status.Progress. An attempt
+// that replays completed steps does not move it back to the texts that were reported between them.
 func (r *Run) ReportProgress(ctx context.Context, progress string) error {
 	return r.unwrap().ReportProgress(ctx, progress)
 }

@@ -1,8 +1,10 @@
 package callkernel_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"strings"
 	"sync/atomic"
@@ -99,6 +101,26 @@ func TestDoSavesResultButNotError(t *testing.T) {
 	callee.Restart()
 	require.Equal(t, 2, receiveValue(t, blocker.arrivals))
 	require.EqualValues(t, 2, executionCount.Load())
+}
+
+func TestReplayDoesNotMoveProgressBack(t *testing.T) {
+	blocker := newLatch()
+	_, caller, callee := startPair(t, handleRefund, handleLong(charge, func(ctx context.Context, run *callkernel.Run, request int) error {
+		assert.NoError(t, run.ReportProgress(ctx, "loading"))
+		if run.Info().Attempt == 2 {
+			assert.NoError(t, blocker.blockAttempt(ctx, run, request))
+		}
+		return cmp.Or(run.Sleep(ctx, "load", 0), run.ReportProgress(ctx, fmt.Sprint("driving ", run.Info().Attempt)), sleepForHours(ctx, run, 1))
+	}))
+	id := kerneltest.Call(caller, charge, 1)
+	caller.WaitForStatus(id, func(status callkernel.Status) bool { return status.Progress == "driving 1" })
+	installClock(callee).restartAfter(time.Hour)
+	receiveValue(t, blocker.arrivals)
+	completeCall(t, caller, refund, 1)
+	require.Equal(t, "driving 1", caller.GetStatus(id).Progress)
+
+	blocker.release()
+	caller.WaitForStatus(id, func(status callkernel.Status) bool { return status.Progress == "driving 2" })
 }
 
 func TestRunRejectsInvalidSteps(t *testing.T) {

@@ -25,6 +25,8 @@ type Run struct {
 	// inStep is set during a step or a wait, and guards completedSteps.
 	inStep         atomic.Bool
 	completedSteps map[string]bool
+	// stepCount counts completedSteps for ReportProgress, which can run during a step.
+	stepCount atomic.Int64
 
 	// parkedOperation is the wait of a parked attempt. It belongs to the writer.
 	parkedOperation *operation
@@ -99,7 +101,7 @@ func (r *Run) DisableCancel(ctx context.Context) error {
 
 // ReportProgress commits progress.
 func (r *Run) ReportProgress(ctx context.Context, progress string) error {
-	return r.apply(ctx, func() error { return r.engine.machine.ReportProgress(r.attempt, progress) })
+	return r.apply(ctx, func() error { return r.engine.machine.ReportProgress(r.attempt, progress, int(r.stepCount.Load())) })
 }
 
 // runStep runs step unless name is invalid or taken. A reused name would silently skip the work.
@@ -114,12 +116,15 @@ func (r *Run) runStep(name string, step func() error) error {
 	if r.completedSteps[name] {
 		return base.MarkPermanent(base.Errorf(base.CodeInvalidArgument, "step name %q is used twice in one run", name))
 	}
-	err := step()
+	if err := step(); err != nil {
+		return err
+	}
 	if r.completedSteps == nil {
 		r.completedSteps = map[string]bool{}
 	}
-	r.completedSteps[name] = err == nil
-	return err
+	r.completedSteps[name] = true
+	r.stepCount.Add(1)
+	return nil
 }
 
 // Do returns the saved result of the step name, or else runs compute and saves its result.

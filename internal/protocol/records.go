@@ -187,6 +187,8 @@ type RunRecord struct {
 	Counter  uint64
 	Attempt  int
 	Progress string
+	// ProgressStepCount is the number of steps that preceded the report of Progress.
+	ProgressStepCount int
 	// CancelNumber is the cancel request that arrived while the run was open, or 0.
 	CancelNumber   uint64
 	CancelDisabled bool

@@ -60,14 +60,15 @@ func (m *Machine) DisableCancel(a *Attempt) {
 	}
 }
 
-// ReportProgress sets the progress text of the run of a.
-func (m *Machine) ReportProgress(a *Attempt, progress string) error {
+// ReportProgress sets the progress text of the run of a, which has completed stepCount steps. It
+// ignores a report that a makes while it replays the steps before an earlier attempt's report.
+func (m *Machine) ReportProgress(a *Attempt, progress string, stepCount int) error {
 	if err := CheckSize("progress", len(progress), base.MaxTextBytes); err != nil {
 		return err
 	}
-	if r := a.run; r.Progress != progress {
+	if r := a.run; r.Progress != progress && stepCount >= r.ProgressStepCount {
 		m.updateRun(r)
-		r.Progress = progress
+		r.Progress, r.ProgressStepCount = progress, stepCount
 	}
 	return nil
 }

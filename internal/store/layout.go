@@ -139,6 +139,7 @@ func codeRun(c *binenc.Coder, run *protocol.RunRecord) {
 	binenc.Uint(c, &run.Counter)
 	binenc.Int(c, &run.Attempt)
 	binenc.String(c, &run.Progress)
+	binenc.Int(c, &run.ProgressStepCount)
 	binenc.Uint(c, &run.CancelNumber)
 	c.Bool(&run.CancelDisabled)
 	c.Bool(&run.Rejected)
