@@ -5,7 +5,6 @@ import (
 	"context"
 	"strconv"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -137,8 +136,8 @@ func TestOpenParentKeepsChildPastRetention(t *testing.T) {
 	id := kerneltest.Call(parent, book, 1)
 	receiveValue(t, blocker.arrivals)
 	unrelatedID := completeCall(t, parent, charge, 7)
-	clock.restartAfter(48 * time.Hour)
-	waitForExpiry(t, parent, unrelatedID)
+	waitForExpiry(t, parent, unrelatedID, clock.addFiveMinutes)
+	parent.Restart()
 	require.Equal(t, 2, receiveValue(t, blocker.arrivals))
 
 	parent.Cancel(id)

@@ -45,11 +45,11 @@ var programs = map[string]registration{
 		return nil
 	}),
 	"poison HandleTx": func(k *callkernel.Kernel) {
-		handleLong(refund, workForHalfSecond)(k)
+		refund.Handle(k, refundSlowly)
 		charge.HandleTx(k, applyPoisonCharge)
 	},
 	"poison Handle": func(k *callkernel.Kernel) {
-		handleLong(refund, workForHalfSecond)(k)
+		refund.Handle(k, refundSlowly)
 		handleLong(charge, func(_ context.Context, _ *callkernel.Run, request int) error {
 			if time.Sleep(10 * time.Millisecond); request == poisonRequest {
 				killOwnProcess()
@@ -58,13 +58,13 @@ var programs = map[string]registration{
 		})(k)
 	},
 	"poison CommitFunc": func(k *callkernel.Kernel) {
-		handleLong(refund, workForHalfSecond)(k)
+		refund.Handle(k, refundSlowly)
 		charge.Handle(k, func(_ context.Context, _ *callkernel.Run, request int) (intCommit, error) {
 			return func(ctx context.Context, tx *callkernel.Tx) (int, error) { return applyPoisonCharge(ctx, tx, request) }, nil
 		})
 	},
 	"poison hook": func(k *callkernel.Kernel) {
-		handleLong(refund, workForHalfSecond)(k)
+		handleLong(refund, func(ctx context.Context, _ *callkernel.Run, _ int) error { return waitForFailingHook(ctx, k) })(k)
 		reminder.OnFire(k, func(ctx context.Context, tx *callkernel.Tx, _ callkernel.TimerID, payload int) error {
 			_, err := applyPoisonCharge(ctx, tx, payload)
 			return err
@@ -80,9 +80,18 @@ func applyPoisonCharge(ctx context.Context, tx *callkernel.Tx, request int) (int
 	return response, err
 }
 
-func workForHalfSecond(context.Context, *callkernel.Run, int) error {
-	time.Sleep(500 * time.Millisecond)
-	return nil
+func refundSlowly(_ context.Context, _ *callkernel.Run, request int) (intCommit, error) {
+	time.Sleep(time.Second)
+	return func(context.Context, *callkernel.Tx) (int, error) { return 2 * request, nil }, nil
+}
+
+func waitForFailingHook(ctx context.Context, k *callkernel.Kernel) error {
+	for ; ; time.Sleep(10 * time.Millisecond) {
+		stats, err := k.GetStats(ctx)
+		if err != nil || slices.ContainsFunc(stats.Methods, func(method callkernel.MethodStats) bool { return method.FailingHooks > 0 }) {
+			return err
+		}
+	}
 }
 
 // workInStages takes the requested number of milliseconds. A tenth of each stage is work that a

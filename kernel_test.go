@@ -72,7 +72,7 @@ func TestOpenKeepsTablesOfExistingDatabase(t *testing.T) {
 func TestOpenRejectsNewerSchema(t *testing.T) {
 	_, node := startSingleNode(t)
 	node.Stop()
-	execOutsideKernel(t, node, "UPDATE callkernel_schema SET version = version + 1")
+	execOutsideKernel(t, node, "UPDATE callkernel_meta SET version = version + 1")
 	before := readDatabaseFile(t, node)
 	require.ErrorIs(t, node.Open(), callkernel.ErrUnsupportedVersion)
 	require.True(t, bytes.Equal(before, readDatabaseFile(t, node)), "Open changed the database file")
@@ -127,8 +127,9 @@ func TestStartReportsInvalidRegistration(t *testing.T) {
 	}
 }
 
-func TestRegistrationPanicsAfterStart(t *testing.T) {
-	_, node := startSingleNode(t)
+func TestStartedKernelRefusesRegistrationAndStart(t *testing.T) {
+	ctx, node := startSingleNode(t)
+	require.ErrorIs(t, node.Kernel.Start(ctx), callkernel.ErrInvalidArgument)
 	require.Panics(t, func() { handleCharge(node.Kernel) })
 }
 
@@ -147,7 +148,7 @@ func TestShutdownEndsWaitsAndLaterOperations(t *testing.T) {
 	receiveValue(t, k.Done())
 	doNothing := func(context.Context, *callkernel.Tx) error { return nil }
 	_, statusErr := k.GetStatus(ctx, id)
-	for _, err := range []error{waiter.Wait(), k.Err(), k.Update(ctx, doNothing), k.View(ctx, doNothing), k.Start(ctx), k.Drain(ctx), statusErr} {
+	for _, err := range []error{waiter.Wait(), k.Err(), k.Update(ctx, doNothing), k.View(ctx, doNothing), k.Drain(ctx), statusErr} {
 		require.ErrorIs(t, err, callkernel.ErrStopped)
 	}
 	require.NoError(t, k.Shutdown(ctx))

@@ -93,13 +93,15 @@ func replayCalls(caller, callee *kerneltest.Node) (getRefusal func(wire.Sequence
 	}
 }
 
-// collectRuns restarts the callee 30 days later and waits for the GC of its finished runs.
+// collectRuns waits for the GC of the callee's finished runs, and restarts it 30 days later.
 func collectRuns(t *testing.T, caller, callee *kerneltest.Node) {
 	t.Helper()
 	kerneltest.WaitUntil(t, "ack of the result", func() bool { return getPeerStats(callee, caller).OpenRuns == 0 })
+	clock := installClock(callee)
+	callee.Restart()
 	laterID := completeCall(t, callee, refund, 0)
-	installClock(callee).restartAfter(30 * 24 * time.Hour)
-	waitForExpiry(t, callee, laterID)
+	waitForExpiry(t, callee, laterID, clock.addFiveMinutes)
+	clock.restartAfter(30 * 24 * time.Hour)
 }
 
 func TestDuplicateIsRefusedThirtyDaysAfterGC(t *testing.T) {

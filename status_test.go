@@ -80,8 +80,8 @@ func TestRetentionEndsLookupBeforeIdempotencyKey(t *testing.T) {
 
 	clock.restartAfter(50 * time.Minute)
 	requireDone(t, caller, charge, id, 0)
-	clock.restartAfter(2 * time.Hour)
-	waitForExpiry(t, caller, id)
+	waitForExpiry(t, caller, id, clock.addFiveMinutes)
+	require.Less(t, time.Duration(clock.offset.Load()), 3*time.Hour)
 	require.False(t, caller.GetStatus(openID).State.IsFinal())
 	require.Equal(t, id, kerneltest.Call(caller, charge, 0, key))
 
@@ -95,11 +95,11 @@ func TestRetentionBytesEndsRetentionEarly(t *testing.T) {
 	node.Config.RetentionBytes = 100_000
 	startNode(node, handleEcho(1), handleCharge)
 	id := completeCall(t, node, charge, 1)
-	for range 20 {
+	waitForExpiry(t, node, id, func() {
 		_, err := kerneltest.CallAndWait(node, echo, make([]byte, 20_000))
 		require.NoError(t, err)
-	}
-	waitForExpiry(t, node, id)
+	})
+	require.Less(t, len(listEffects(t, node, "echo")), 10)
 }
 
 func TestIDsRoundTripAsTextAndSQL(t *testing.T) {
@@ -125,10 +125,12 @@ func TestIDsRoundTripAsTextAndSQL(t *testing.T) {
 	require.ErrorIs(t, err, callkernel.ErrInvalidArgument)
 }
 
-func waitForExpiry(t *testing.T, node *kerneltest.Node, id callkernel.CallID) {
+// waitForExpiry calls advance, which adds time or data, until GC has deleted a call.
+func waitForExpiry(t *testing.T, node *kerneltest.Node, id callkernel.CallID, advance func()) {
 	t.Helper()
 	var err error
 	kerneltest.WaitUntil(t, "end of retention", func() bool {
+		advance()
 		_, err = node.Kernel.GetStatus(t.Context(), id)
 		return err != nil
 	})

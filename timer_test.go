@@ -59,6 +59,8 @@ func (c *steppedClock) Now() base.Instant {
 	return now
 }
 
+func (c *steppedClock) addFiveMinutes() { c.offset.Add(int64(5 * time.Minute)) }
+
 // restartAfter restarts the node as if it had been stopped for downtime.
 func (c *steppedClock) restartAfter(downtime time.Duration) {
 	c.node.Stop()
@@ -84,7 +86,7 @@ func TestTimerFiresOnceAfterDowntime(t *testing.T) {
 
 	clock.restartAfter(24 * time.Hour)
 	waitForEffects(t, node, "reminder", 1, 3)
-	waitForExpiry(t, node, firedID)
+	waitForExpiry(t, node, firedID, clock.addFiveMinutes)
 	require.False(t, cancelReminder(node, firedID))
 }
 

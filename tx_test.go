@@ -134,7 +134,7 @@ func TestTxDeniesStatementsThatAffectItsBatch(t *testing.T) {
 	node.Update(func(ctx context.Context, tx *callkernel.Tx) error {
 		for _, query := range []string{
 			"COMMIT", "ROLLBACK", "SAVEPOINT nested", "SELECT 1; COMMIT", "ATTACH ':memory:' AS other",
-			"PRAGMA synchronous = OFF", "DELETE FROM callkernel_schema", "CREATE TABLE callkernel_mine (id)",
+			"PRAGMA synchronous = OFF", "DELETE FROM callkernel_meta", "CREATE TABLE callkernel_mine (id)",
 		} {
 			_, err := tx.ExecContext(ctx, query)
 			assert.ErrorIs(t, err, callkernel.ErrStatementDenied, query)
