@@ -32,7 +32,7 @@ type Config struct {
 	// Interceptor observes calls and attempts, for tracing. Default: none.
 	Interceptor Interceptor
 
-	// Retention is how long a finished call stays available for lookup. Default: 1 hour.
+	// Retention is the least time for which a finished call can be looked up. Default: 1 hour.
 	Retention time.Duration
 	// RetentionBytes ends retention early when finished records exceed it. Default: 1 GiB.
 	RetentionBytes int64

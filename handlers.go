@@ -16,7 +16,9 @@ type CommitFunc[Resp any] func(ctx context.Context, tx *Tx) (Resp, error)
 //
 // options extend those of [NewMethod]. Like every registration, HandleTx panics after
 // [Kernel.Start], and Start reports any other misuse.
-func (m *Method[Req, Resp]) HandleTx(k *Kernel, handler func(ctx context.Context, tx *Tx, request Req) (Resp, error), options ...HandlerOption) {
+func (m *Method[Req, Resp]) HandleTx(
+	k *Kernel, handler func(ctx context.Context, tx *Tx, request Req) (Resp, error), options ...HandlerOption,
+) {
 	m.register(k, options, engine.ShortHandler(func(ctx context.Context, tx *engine.Tx, payload []byte) ([]byte, error) {
 		request, err := m.decodeRequest(payload)
 		if err != nil {
@@ -32,7 +34,9 @@ func (m *Method[Req, Resp]) HandleTx(k *Kernel, handler func(ctx context.Context
 //
 // After a crash or an error the handler runs again from its start, so its outside work happens at
 // least once. [Run] has the means to make that safe.
-func (m *Method[Req, Resp]) Handle(k *Kernel, handler func(ctx context.Context, run *Run, request Req) (CommitFunc[Resp], error), options ...HandlerOption) {
+func (m *Method[Req, Resp]) Handle(
+	k *Kernel, handler func(ctx context.Context, run *Run, request Req) (CommitFunc[Resp], error), options ...HandlerOption,
+) {
 	m.register(k, options, engine.LongHandler(func(ctx context.Context, run *engine.Run, payload []byte) (engine.CommitFunc, error) {
 		request, err := m.decodeRequest(payload)
 		if err != nil {

@@ -48,7 +48,7 @@ func (s *Store) loadSegmentState(now base.WallTime) {
 	s.query(`SELECT count(*), sum(length(body)) FROM callkernel_records WHERE id > ?`, func(row database.Row) {
 		state.openWrites, state.openBytes = int(row.Int(0)), row.Int(1)
 	}, int64(state.lastEnd))
-	s.scheduleSegmentEnd(now)
+	state.endAt = now // Otherwise frequent restarts would keep the segment from ever ending.
 	s.loadOldestSegment()
 }
 
