@@ -2,12 +2,14 @@ package callkernel
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"log/slog"
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/certs"
+	"github.com/gulmarfreight/callkernel/internal/engine"
 	"github.com/gulmarfreight/callkernel/internal/transport"
 )
 
@@ -67,6 +69,37 @@ func (c *Config) validate() error {
 		return base.Errorf(CodeInvalidArgument, "Config.MaxPayloadBytes is %d; the limit is %d", c.MaxPayloadBytes, base.PayloadBytesCeiling)
 	}
 	return nil
+}
+
+func (c *Config) buildEngineOptions(ctx context.Context) (engine.Options, error) {
+	if err := c.validate(); err != nil {
+		return engine.Options{}, err
+	}
+	self, ok := c.Directory.getSnapshot().GetInstance(c.Instance)
+	if !ok {
+		return engine.Options{}, base.Errorf(CodeInvalidArgument, "Config.Instance %q is not in the directory", c.Instance)
+	}
+	environment := base.GetEnvironment(ctx)
+	limits, err := c.buildLimits(environment)
+	if err != nil {
+		return engine.Options{}, err
+	}
+	logger := cmp.Or(c.Logger, slog.Default()).With("instance", c.Instance)
+	network, err := c.buildNetwork(environment, logger)
+	if err != nil {
+		return engine.Options{}, err
+	}
+	return engine.Options{
+		Self:          self,
+		Path:          c.Path,
+		ListenAddress: cmp.Or(c.ListenAddress, self.Address),
+		GetDirectory:  c.Directory.getSnapshot,
+		Network:       network,
+		Environment:   environment,
+		Limits:        limits,
+		Logger:        logger,
+		Interceptor:   c.Interceptor,
+	}, nil
 }
 
 func (c *Config) buildLimits(environment base.Environment) (base.Limits, error) {

@@ -1,11 +1,8 @@
 package callkernel
 
 import (
-	"cmp"
 	"context"
-	"log/slog"
 
-	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/engine"
 )
 
@@ -23,38 +20,15 @@ type Kernel struct {
 //
 // Transactions work at once. No call is sent or run until [Kernel.Start].
 func Open(ctx context.Context, config Config) (*Kernel, error) {
-	if err := config.validate(); err != nil {
-		return nil, err
-	}
-	self, ok := config.Directory.getSnapshot().GetInstance(config.Instance)
-	if !ok {
-		return nil, base.Errorf(CodeInvalidArgument, "Config.Instance %q is not in the directory", config.Instance)
-	}
-	environment := base.GetEnvironment(ctx)
-	limits, err := config.buildLimits(environment)
+	options, err := config.buildEngineOptions(ctx)
 	if err != nil {
 		return nil, err
 	}
-	logger := cmp.Or(config.Logger, slog.Default()).With("instance", config.Instance)
-	network, err := config.buildNetwork(environment, logger)
+	opened, err := engine.Open(ctx, options)
 	if err != nil {
 		return nil, err
 	}
-	opened, err := engine.Open(ctx, engine.Options{
-		Self:          self,
-		Path:          config.Path,
-		ListenAddress: cmp.Or(config.ListenAddress, self.Address),
-		GetDirectory:  config.Directory.getSnapshot,
-		Network:       network,
-		Environment:   environment,
-		Limits:        limits,
-		Logger:        logger,
-		Interceptor:   config.Interceptor,
-	})
-	if err != nil {
-		return nil, err
-	}
-	return &Kernel{config: config, engine: opened, instance: Instance(self), unsubscribe: config.Directory.subscribe(opened.Wake)}, nil
+	return &Kernel{config: config, engine: opened, instance: Instance(options.Self), unsubscribe: config.Directory.subscribe(opened.Wake)}, nil
 }
 
 // Config returns the configuration that was passed to [Open].

@@ -78,7 +78,8 @@ func (k *Kernel) RetirePeer(ctx context.Context, instance string) ([]CallID, err
 
 // Resolution is an operator's decision on a call that is in doubt.
 type Resolution struct {
-	// State is the final state that the operator has established.
+	// State is the final state that the operator has established, or [StatePending] for a call that
+	// never took effect and is to be sent, or a timer that is to fire at its time.
 	State State
 	// Response is the encoded response, for [StateDone].
 	Response []byte

@@ -73,7 +73,10 @@ func (r *Run) commitOutcome(ctx context.Context, commit CommitFunc, functionErr 
 		err := r.apply(context.Background(), func() error {
 			var response []byte
 			if outcome = functionErr; outcome == nil {
-				response, outcome = e.runCommitFunc(ctx, commit)
+				response, outcome = e.runCommitFunc(ctx, func(ctx context.Context, tx *Tx) ([]byte, error) {
+					tx.draft.MayRepeat = r.Record().Inherited
+					return commit(ctx, tx)
+				})
 			}
 			e.machine.FinishAttempt(r.attempt, response, outcome)
 			return nil

@@ -26,7 +26,7 @@ type Interceptor interface {
 	InterceptExecution(ctx context.Context, info base.CallInfo) (context.Context, func(error))
 }
 
-// Options configures an Engine. Only Interceptor may be nil.
+// Options configures an Engine. Only Interceptor and Recovery may be nil.
 type Options struct {
 	Self          directory.Instance
 	Path          string
@@ -38,6 +38,8 @@ type Options struct {
 	Limits       base.Limits
 	Logger       *slog.Logger
 	Interceptor  Interceptor
+	// Recovery is set for [Recover].
+	Recovery *base.RecoverOptions
 }
 
 // Engine is a running instance. Its exported methods are safe for concurrent use.

@@ -58,6 +58,7 @@ func (e *Engine) callJobFunction(ctx context.Context, tx *Tx, job protocol.Job) 
 	case CompensateHook:
 		hook = CallHook(function)
 	}
+	tx.draft.MayRepeat = job.Call.Inherited
 	var call Call
 	if err := e.fillCall(&call, job.Call, AllPayloads); err != nil {
 		return nil, err

@@ -66,7 +66,7 @@ func (e *Engine) loadMachine() (err error) {
 	identity := store.Identity{
 		Instance:     options.Self.Name,
 		FileIdentity: fileIdentity,
-		Incarnation:  base.Incarnation(1 + random.Uint64N(math.MaxUint64)),
+		Incarnation:  protocol.DrawIncarnation(random),
 		Epoch:        base.Epoch(1 + random.Uint64N(math.MaxUint64)),
 	}
 	var snapshot protocol.Snapshot
@@ -75,7 +75,7 @@ func (e *Engine) loadMachine() (err error) {
 	}
 	e.machine = protocol.New(protocol.Options{
 		Self: options.Self, Directory: options.GetDirectory(), FileIdentity: fileIdentity, Limits: options.Limits,
-		Storage: e.store, Host: machineHost{e}, Random: random, Logger: options.Logger,
+		Storage: e.store, Host: machineHost{e}, Random: random, Logger: options.Logger, Recovery: options.Recovery,
 	}, snapshot, e.scheduler.Now())
 	if environment.ExposeEvents != nil {
 		environment.ExposeEvents(e.machine.GetEvents)

@@ -148,7 +148,7 @@ func (m *Machine) finishRun(r *run, state base.State, response []byte, runErr *b
 	m.updateRun(r)
 	r.State, r.FinishedAt, r.Response, r.Error = state, m.now.Wall, Payload{Data: response}, runErr
 	r.current, r.parked, r.awaitedChild, r.Execution = nil, false, 0, Execution{}
-	m.endChildren(r)
+	m.endChildren(r, state)
 	// Without a handler, as after the rollback of a deploy, the hook may be missing only for now.
 	target := r.task.method
 	if state != base.StateDone && r.Attempt > 0 && (target.has(AbortHook) || !target.hasHandler()) {

@@ -25,7 +25,9 @@ type runDelivery struct {
 	overdue     bool
 }
 
-func (r *run) needsDelivery() bool { return r.ackedCounter < r.Counter && !r.channel.Retired }
+func (r *run) needsDelivery() bool {
+	return r.ackedCounter < r.Counter && r.getDeliveryChannel() != nil
+}
 
 // deliverStatus sends r's status if the caller lacks it. The arrival of a call is not reported
 // unless the caller asks, since its start or its result usually follows at once.
@@ -33,8 +35,8 @@ func (m *Machine) deliverStatus(r *run) {
 	inquired, overdue := r.inquired, r.overdue
 	r.inquired, r.overdue = false, false
 	var s *session
-	if r.State != 0 && (inquired || r.needsDelivery() && r.State != base.StatePending) {
-		s = m.requireSession(r.channel)
+	if ch := r.getDeliveryChannel(); ch != nil && r.State != 0 && (inquired || r.needsDelivery() && r.State != base.StatePending) {
+		s = m.requireSession(ch)
 	}
 	switch {
 	case s == nil:
@@ -52,15 +54,26 @@ func (m *Machine) deliverStatus(r *run) {
 	}
 }
 
+func (r *RunRecord) buildStatus() wire.Status {
+	return wire.Status{
+		Sequence: r.Sequence, CallID: r.CallID, RunID: r.ID, Counter: r.Counter, State: r.State,
+		Attempt: r.Attempt, CancelNumber: r.CancelNumber, Rejected: r.Rejected,
+		Progress: r.Progress, Error: r.Error, Response: r.Response.Data,
+	}
+}
+
 func (m *Machine) sendStatus(r *run, s *session) {
 	if !r.Response.Load(m.storage, r.ID, ResponseSlot) {
 		return
 	}
-	m.send(s, &wire.Status{
-		Sequence: r.Sequence, CallID: r.CallID, RunID: r.ID, Counter: r.Counter, State: r.State,
-		Attempt: r.Attempt, CancelNumber: r.CancelNumber, Rejected: r.Rejected, AckNow: r.announced,
-		Progress: r.Progress, Error: r.Error, Response: r.Response.Data,
-	})
+	status := r.buildStatus()
+	if r.channel.Retired {
+		r.announced = true // The caller does not probe for a call that is in doubt.
+		m.send(s, &wire.LateResult{Method: r.Method, Status: status})
+	} else {
+		status.AckNow = r.announced
+		m.send(s, &status)
+	}
 	timeout := m.getResendTimeout(s, r.timeouts, r.Response.Size())
 	r.sentAt = 0
 	if !r.announced {

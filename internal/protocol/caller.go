@@ -92,10 +92,14 @@ func (m *Machine) bindCall(c *call, w *window, lane wire.Lane) {
 	m.updateTimerEntry(c)
 }
 
+func (m *Machine) clearBinding(c *call, cause *base.Error) {
+	m.editCall(c)
+	c.Channel, c.Sequence, c.RunID, c.RunCounter, c.Error = 0, 0, 0, 0, cause
+}
+
 // unbindCall handles a rejection, which proves that the call never started on its channel.
 func (m *Machine) unbindCall(c *call, rejection *base.Error) {
-	m.editCall(c)
-	c.Channel, c.Sequence, c.RunID, c.RunCounter, c.Error = 0, 0, 0, 0, rejection
+	m.clearBinding(c, rejection)
 	if c.IsCancelRequested() {
 		m.finishCancelled(c, decidingCancel)
 		return

@@ -175,6 +175,11 @@ func (m *Machine) applyStatus(s *session, c *call, status *wire.Status) {
 		m.unbindCall(c, status.Error)
 		return
 	}
+	m.copyStatus(c, status)
+}
+
+// copyStatus gives c the state of its run.
+func (m *Machine) copyStatus(c *call, status *wire.Status) {
 	m.editCall(c)
 	c.RunID, c.RunCounter, c.Attempt, c.Progress = status.RunID, status.Counter, status.Attempt, status.Progress
 	switch {

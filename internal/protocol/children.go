@@ -41,7 +41,7 @@ func (m *Machine) AwaitChild(a *Attempt, id base.CallID) (CallRecord, error) {
 }
 
 // endChildren tells the children of r, which has just finished, its final state.
-func (m *Machine) endChildren(r *run) {
+func (m *Machine) endChildren(r *run, state base.State) {
 	if !r.HasSteps {
 		return
 	}
@@ -55,7 +55,7 @@ func (m *Machine) endChildren(r *run) {
 		}
 		m.storage.RemoveEntry(ChildIndex, entry)
 		m.editCall(child)
-		child.ParentState = r.State
+		child.ParentState = state
 		if child.State.IsFinal() {
 			m.reportToParent(child)
 		} else if !child.Options.Detached {
@@ -76,7 +76,7 @@ func (m *Machine) reportToParent(child *call) {
 			parent.awaitedChild = 0
 			m.scheduleTask(&parent.task)
 		}
-	case child.State == base.StateDone && child.ParentState != base.StateDone:
+	case child.State == base.StateDone && (child.ParentState == base.StateFailed || child.ParentState == base.StateCancelled):
 		m.events[eventCompensationQueued]++
 		child.CompensatePending = true
 		m.scheduleTask(&child.task)

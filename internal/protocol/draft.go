@@ -67,6 +67,10 @@ func (r *CallRequest) computeDigest() (digest [sha256.Size]byte) {
 // Draft collects the calls and cancels of one application function. They reach the machine only
 // through ApplyDraft, so a function that fails leaves no trace. The zero value is empty.
 type Draft struct {
+	// MayRepeat says that the function is a hook of an inherited record. Its calls start in doubt,
+	// because a lost commit of the same hook may have made them already.
+	MayRepeat bool
+
 	calls   []*call // sorted by id
 	cancels map[base.RecordID]uint64
 	keys    map[string]KeyRecord
@@ -199,6 +203,7 @@ func (m *Machine) ReadCall(draft *Draft, id base.CallID) (record CallRecord, err
 // binding, so a call that is cancelled in its own transaction is never sent.
 func (m *Machine) ApplyDraft(draft *Draft) {
 	for _, c := range draft.calls {
+		c.Inherited = draft.MayRepeat
 		m.createCall(c)
 	}
 	for _, id := range listKeys(draft.cancels) {
@@ -207,7 +212,11 @@ func (m *Machine) ApplyDraft(draft *Draft) {
 		}
 	}
 	for _, c := range draft.calls {
-		if c.Phase == 0 {
+		switch {
+		case c.Phase != 0:
+		case draft.MayRepeat:
+			m.markInDoubt(c, "a hook that may also have run in lost commits made the call")
+		default:
 			m.dispatchCall(c)
 		}
 	}

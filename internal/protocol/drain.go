@@ -19,7 +19,7 @@ var errDrainCancelled = errors.New("the drain was cancelled")
 // refusesCalls reports whether new calls from p are turned away. Calls of the instance to itself
 // are part of the work that a drain finishes.
 func (m *Machine) refusesCalls(p *peer) bool {
-	return (m.meta.Draining || m.stopping) && p.name != m.self.Name
+	return (m.meta.Draining || m.stopping) && p.name != m.self.Name || m.recovery != nil
 }
 
 // StartDrain makes the instance refuse new calls, durably.
@@ -91,7 +91,7 @@ func (m *Machine) receiveDrain(s *session) {
 func (m *Machine) answerDrain(s *session) {
 	switch {
 	case !s.isEstablished():
-	case s.channel.hasOpenRecords():
+	case s.peer.hasOpenRecords():
 		m.sendFrame(s, nil) // Shows that the connection is alive.
 	default:
 		m.send(s, &wire.DrainAck{})

@@ -12,6 +12,7 @@ const (
 	eventCallRerouted
 	eventCallRebound
 	eventCallInDoubt
+	eventLateResultApplied
 	eventProbeSent
 	eventStatusResent
 	eventStaleStatusDropped
@@ -49,6 +50,7 @@ var eventNames = [eventCount]string{
 	eventCallRerouted:       "call_rerouted",
 	eventCallRebound:        "call_rebound",
 	eventCallInDoubt:        "call_in_doubt",
+	eventLateResultApplied:  "late_result_applied",
 	eventProbeSent:          "probe_sent",
 	eventStatusResent:       "status_resent",
 	eventStaleStatusDropped: "stale_status_dropped",

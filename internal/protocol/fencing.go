@@ -19,6 +19,10 @@ type fencing struct {
 	asked     []*peer
 	verifying bool
 	timer     timer
+	// isClaiming says that every peer has confirmed a copy. The original may still be running, and
+	// could act on the same unbound calls and timers. So the copy stays in quarantine until every peer
+	// has also stored its epoch, which none does once it has heard more from the original.
+	isClaiming bool
 	// reason is set by the first proof of lost commits. No rollback clears it.
 	reason string
 }
@@ -30,13 +34,15 @@ func (m *Machine) GetMode() base.Mode {
 		return base.ModeFenced
 	case m.fencing.verifying:
 		return base.ModeVerifying
-	case m.meta.FileIdentity != m.fileIdentity:
+	case m.isCopy():
 		return base.ModeQuarantined
 	case !m.meta.Confirmed:
 		return base.ModeUnconfirmed
 	}
 	return base.ModeActive
 }
+
+func (m *Machine) isCopy() bool { return m.meta.FileIdentity != m.fileIdentity }
 
 // canExecute reports whether handlers, hooks and durable timers may run.
 func (m *Machine) canExecute() bool { return m.started && m.allowsTransactions() }
@@ -46,8 +52,11 @@ func (m *Machine) allowsTransactions() bool {
 	return mode == base.ModeActive || mode == base.ModeUnconfirmed
 }
 
-// isReady reports whether calls may be bound and accepted.
-func (m *Machine) isReady() bool { return m.started && m.GetMode() == base.ModeActive }
+// isReady reports whether sessions may be established.
+func (m *Machine) isReady() bool {
+	isCatchingUp := m.recovery != nil && m.recovery.isCatchingUp && m.meta.Fence == ""
+	return (m.started || isCatchingUp) && m.GetMode() == base.ModeActive
+}
 
 // CheckAvailable returns an error unless the application may read and write the database.
 func (m *Machine) CheckAvailable() error {
@@ -92,7 +101,7 @@ func describePeers(peers []*peer) string {
 }
 
 func (m *Machine) startVerification() {
-	m.fencing = fencing{verifying: true, reason: m.meta.Fence, asked: slices.Concat(m.witnesses.peers, m.listUnconfirmedPeers())}
+	m.fencing.verifying, m.fencing.asked = true, slices.Concat(m.witnesses.peers, m.listUnconfirmedPeers())
 	isOpen := map[ChannelID]bool{}
 	for _, c := range m.calls {
 		isOpen[c.Channel] = true
@@ -118,17 +127,17 @@ func (m *Machine) endVerification() {
 // needsConfirmation reports whether the instance waits for p to become active.
 func (m *Machine) needsConfirmation(p *peer) bool {
 	switch {
-	case p.confirmed || p.name == m.self.Name:
+	case p.name == m.self.Name:
 		return false
-	case m.meta.FileIdentity != m.fileIdentity:
-		return len(p.channels) == 0 || p.getLiveChannel() != nil
+	case m.isCopy():
+		return !p.isRetiredAndAbsent() && (!p.confirmed || m.fencing.isClaiming && !p.hasStoredEpoch)
 	}
-	return !m.meta.Confirmed && slices.Contains(m.witnesses.peers, p)
+	return !p.confirmed && !m.meta.Confirmed && slices.Contains(m.witnesses.peers, p)
 }
 
 func (m *Machine) listUnconfirmedPeers() []*peer {
 	peers := slices.Clone(m.witnesses.peers)
-	if m.meta.FileIdentity != m.fileIdentity {
+	if m.isCopy() {
 		peers = peers[:0]
 		for _, name := range m.directory.ListNames() {
 			peers = append(peers, m.getPeer(name))
@@ -146,6 +155,11 @@ func (m *Machine) advanceMode() {
 		return
 	}
 	missing := m.listUnconfirmedPeers()
+	if mode == base.ModeQuarantined && len(missing) == 0 && !m.fencing.isClaiming {
+		m.fencing.isClaiming = true
+		m.repeatHellos()
+		missing = m.listUnconfirmedPeers()
+	}
 	if len(missing) == 0 || mode == base.ModeUnconfirmed && len(missing) < len(m.witnesses.peers) {
 		meta := m.editMeta()
 		meta.Confirmed, meta.FileIdentity = true, m.fileIdentity
@@ -166,9 +180,8 @@ func (m *Machine) checkOwnHistory(p *peer, hello *wire.Hello) bool {
 	case hello.SeenIncarnation == 0 || slices.Contains(m.meta.Predecessors, hello.SeenIncarnation):
 	case hello.SeenIncarnation != m.meta.Incarnation:
 		m.fence(p, "knows the instance by incarnation %s, but this database is %s", hello.SeenIncarnation, m.meta.Incarnation)
-	case seen.Epoch == m.position.Epoch && seen.Commit <= m.position.Commit:
 	default:
-		contains, ok := m.storage.ContainsPosition(seen)
+		contains, ok := m.containsPosition(seen)
 		if !ok {
 			return false
 		}
@@ -176,14 +189,33 @@ func (m *Machine) checkOwnHistory(p *peer, hello *wire.Hello) bool {
 			m.fence(p, "has seen position %s, which this database does not contain", seen)
 		}
 	}
-	p.responded, p.confirmed = true, m.fencing.reason == ""
+	p.responded, p.confirmed = true, m.fencing.reason == "" && m.meta.Fence == ""
+	p.hasStoredEpoch = p.hasStoredEpoch || hello.SeenPosition.Epoch == m.position.Epoch
+	if m.recovery != nil {
+		m.noteRecoveryHello(p, hello)
+	}
+	if p.confirmed && !m.meta.Confirmed {
+		// A peer that has missed the retirement, or has lost it, must not fence the replacement.
+		m.addPredecessors(hello.Retired...)
+	}
 	return p.confirmed
 }
 
-// fence stops the instance for good, because p has proven that the database lost commits.
+// containsPosition reports whether position is in the local history. ok is false after a storage failure.
+func (m *Machine) containsPosition(position base.Position) (contains, ok bool) {
+	if position.Epoch == m.position.Epoch {
+		return position.Commit <= m.position.Commit, true
+	}
+	return m.storage.ContainsPosition(position)
+}
+
+// fence stops the instance until a recovery, because p has proven that the database lost commits.
 func (m *Machine) fence(p *peer, format string, args ...any) {
-	if m.fencing.reason == "" {
-		m.fencing.reason = "peer " + p.name + " " + fmt.Sprintf(format, args...)
+	reason := "peer " + p.name + " " + fmt.Sprintf(format, args...)
+	if m.recovery == nil {
+		m.fencing.reason = cmp.Or(m.fencing.reason, reason)
+	} else if m.meta.Fence == "" {
+		m.editMeta().Fence = reason
 	}
 }
 

@@ -28,7 +28,7 @@ var (
 type handshake struct {
 	// hello is the peer's latest Hello that passed the checks.
 	hello *wire.Hello
-	// presented is what each Hello on this session says about the peer.
+	// presented is what the first Hello on this session said about the peer.
 	presented     ChannelRecord
 	helloDue      bool
 	helloTimeouts int
@@ -38,14 +38,27 @@ type handshake struct {
 func (m *Machine) attachPeer(s *session, name string) {
 	s.peer = m.getPeer(name)
 	s.peer.handshakes++
-	if ch := s.peer.getLiveChannel(); ch != nil {
-		s.presented = ch.ChannelRecord
+	s.presented = s.peer.getLiveRecord()
+}
+
+// getLiveRecord returns the record of the live channel, or zero.
+func (p *peer) getLiveRecord() ChannelRecord {
+	if ch := p.getLiveChannel(); ch != nil {
+		return ch.ChannelRecord
 	}
+	return ChannelRecord{}
 }
 
 func (m *Machine) scheduleHandshake(s *session, sendHello bool) {
 	s.helloDue = s.helloDue || sendHello
 	m.outputs.handshakes = append(m.outputs.handshakes, s)
+}
+
+// repeatHellos tells each connected peer that Ready or Claim has changed.
+func (m *Machine) repeatHellos() {
+	for _, s := range m.listSessions() {
+		m.scheduleHandshake(s, s.hello != nil)
+	}
 }
 
 func (m *Machine) receiveHello(s *session, position base.Position, hello *wire.Hello) {
@@ -63,12 +76,17 @@ func (m *Machine) receiveHello(s *session, position base.Position, hello *wire.H
 	if !m.checkOwnHistory(s.peer, hello) {
 		return
 	}
-	m.scheduleHandshake(s, s.hello == nil || m.isReady() && !hello.Established)
+	m.scheduleHandshake(s, s.hello == nil || hello.Claim || m.isReady() && !hello.Established)
 	s.hello = hello
-	if hello.Ready && m.isReady() {
-		if err := m.acceptPeer(s, position); err != nil {
-			m.closeSession(s, err)
-		}
+	isAccepted := hello.Ready && m.isReady()
+	if !isAccepted && !hello.Claim {
+		return
+	}
+	if err := m.storePeerEpoch(s, position); err != nil {
+		m.closeSession(s, err)
+	} else if isAccepted {
+		s.channel, s.peerIsDraining = s.peer.getLiveChannel(), hello.Draining
+		m.onRollback(func() { s.channel = nil })
 	}
 }
 
@@ -89,8 +107,9 @@ func (m *Machine) checkIdentity(s *session, hello *wire.Hello) error {
 	return nil
 }
 
-// acceptPeer gives s its channel, and commits the epoch of the peer, which has said Ready.
-func (m *Machine) acceptPeer(s *session, position base.Position) error {
+// storePeerEpoch commits the epoch of the peer. From then on, this instance fences any other copy of
+// the peer's database.
+func (m *Machine) storePeerEpoch(s *session, position base.Position) error {
 	p, hello := s.peer, s.hello
 	ch := p.getLiveChannel()
 	isSameProcess := ch != nil && ch.Incarnation == hello.Incarnation && ch.Position.Epoch == position.Epoch
@@ -116,8 +135,6 @@ func (m *Machine) acceptPeer(s *session, position base.Position) error {
 		ch.Position = position
 		m.forceCommit()
 	}
-	s.channel, s.peerIsDraining = ch, hello.Draining
-	m.onRollback(func() { s.channel = nil })
 	return nil
 }
 
@@ -127,9 +144,7 @@ func (m *Machine) advanceHandshakes() {
 	if isReady := m.isReady(); isReady != out.wasReady {
 		out.wasReady = isReady
 		m.requestPump()
-		for _, s := range m.listSessions() {
-			m.scheduleHandshake(s, s.hello != nil)
-		}
+		m.repeatHellos()
 	}
 	for _, s := range out.handshakes {
 		if s.helloDue && !s.closed {
@@ -148,15 +163,17 @@ func (m *Machine) advanceHandshakes() {
 
 func (m *Machine) sendHello(s *session) {
 	s.helloDue = false
+	seen := s.peer.getLiveRecord()
 	s.conn.Send(wire.AppendFrame(nil, wire.Frame{
 		Header: wire.Header{Position: m.position},
 		Messages: []wire.Message{&wire.Hello{
 			MinVersion: wire.MinVersion, MaxVersion: wire.MaxVersion,
 			From: m.self.Name, To: s.peer.name,
 			Incarnation: m.meta.Incarnation, Predecessors: m.meta.Predecessors,
-			SeenIncarnation: s.presented.Incarnation, SeenPosition: s.presented.Position,
+			SeenIncarnation: seen.Incarnation, SeenPosition: seen.Position,
 			Retired:        s.peer.listRetiredIncarnations(),
 			Ready:          s.hello != nil && m.isReady(),
+			Claim:          s.hello != nil && m.fencing.isClaiming && !s.peer.hasStoredEpoch,
 			Established:    s.channel != nil,
 			Draining:       m.refusesCalls(s.peer),
 			StandingCredit: m.getStandingCredit(),
@@ -188,8 +205,6 @@ func (m *Machine) establishSession(s *session) {
 	for _, c := range listByKey(s.channel.calls) {
 		m.touch(c)
 	}
-	for _, r := range listByKey(s.channel.runs) {
-		m.touch(r)
-	}
+	m.touchRuns(p)
 	m.requestPump()
 }

@@ -45,6 +45,8 @@ type Options struct {
 	Host         Host
 	Random       *rand.Rand
 	Logger       *slog.Logger
+	// Recovery, if set, opens the machine to catch up from its peers instead of to be started.
+	Recovery *base.RecoverOptions
 }
 
 // Machine is the protocol state of one instance. It is not safe for concurrent use.
@@ -83,6 +85,7 @@ type Machine struct {
 	scheduler taskScheduler
 	fencing   fencing
 	witnesses witnesses
+	recovery  *recovery // nil unless Options.Recovery is set
 }
 
 // New returns a machine in ModeVerifying. Its first cycle has begun.
@@ -119,6 +122,11 @@ func New(options Options, snapshot Snapshot, now base.Instant) *Machine {
 	m.SetDirectory(options.Directory)
 	m.loadBacklog(snapshot.Backlog)
 	m.loadNextDueTime()
+	if options.Recovery != nil {
+		m.startRecovery(*options.Recovery)
+	} else {
+		m.fencing.reason = m.meta.Fence
+	}
 	m.startVerification()
 	return m
 }

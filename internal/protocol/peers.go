@@ -32,7 +32,7 @@ type peer struct {
 	touchFlag
 
 	name string
-	// channels holds one channel per incarnation, oldest first. All but the last are retired.
+	// channels holds one channel per pair of incarnations, oldest first. All but the last are retired.
 	channels []*channel
 	// session is the established session, of which there is at most one.
 	session *session
@@ -50,6 +50,8 @@ type peer struct {
 	// responded says that a handshake or a dial has ended since Open, and confirmed that the peer
 	// had no objection to this database.
 	responded, confirmed bool
+	// hasStoredEpoch says that the peer has committed the epoch of this process.
+	hasStoredEpoch bool
 	// reportedCommit is the latest local commit that the peer, as a witness, has acknowledged.
 	reportedCommit base.RecordID
 	drainConfirmed bool
@@ -140,8 +142,12 @@ func newUnlistedError(name string) error {
 }
 
 func (m *Machine) needsConnection(p *peer) bool {
-	ch := p.getLiveChannel()
-	return p.requested || m.needsConfirmation(p) || ch != nil && ch.hasOpenRecords() || m.needsDrainAck(p)
+	return p.requested || m.needsConfirmation(p) || p.hasOpenRecords() || m.needsDrainAck(p) || m.findScan(p) != nil
+}
+
+// hasOpenRecords reports whether a record needs messages with p, now or as a late result.
+func (p *peer) hasOpenRecords() bool {
+	return p.getLiveChannel() != nil && slices.ContainsFunc(p.channels, (*channel).hasOpenRecords)
 }
 
 func (p *peer) handleTimer(m *Machine, _ *timer) {

@@ -14,7 +14,7 @@ import (
 type Meta struct {
 	Instance    string
 	Incarnation base.Incarnation
-	// Predecessors are the incarnations from which recovery derived this one.
+	// Predecessors are the earlier incarnations of the instance, which this one replaces.
 	Predecessors []base.Incarnation
 	// FileIdentity identifies the file in which the database was last trusted.
 	FileIdentity string
@@ -44,8 +44,10 @@ type ChannelRecord struct {
 	LastSequence wire.Sequence
 	// Received holds the sequence number of every call that was ever received from the peer.
 	Received SequenceSet
-	// Retired says that the incarnation was replaced, or declared lost.
+	// Retired says that either incarnation was replaced, or that the peer's was declared lost.
 	Retired bool
+	// Predecessor is the earlier incarnation of this instance to which the channel belongs, or 0.
+	Predecessor base.Incarnation
 	// UpdatedAt is the local commit that last stored the record.
 	UpdatedAt base.RecordID
 }
@@ -138,11 +140,13 @@ type CallRecord struct {
 	// Error explains a failed, cancelled or in-doubt call, or is the latest error of an open one.
 	Error *base.Error
 
-	// ParentState is the final state of the parent run, or 0 before that.
+	// ParentState is the final state of the parent run, StateInDoubt if that was abandoned, or 0.
 	ParentState       base.State
 	ResultPending     bool
 	CompensatePending bool
 	Hook              Execution
+	// Inherited says that the hooks may already have run, in commits that were lost.
+	Inherited bool
 }
 
 // GetOptions returns the call's options.
@@ -201,6 +205,11 @@ type RunRecord struct {
 
 	HasSteps     bool
 	AbortPending bool
+	// Inherited says that the abort hook may already have run, in commits that were lost.
+	Inherited bool
+	// Abandoned marks a failed run that such commits may have finished. It is not the final state of
+	// the call.
+	Abandoned bool
 	// Execution belongs to the handler while the run is open, and then to the abort hook.
 	Execution Execution
 }

@@ -1,21 +1,37 @@
 package protocol
 
 import (
-	"cmp"
 	"errors"
+	"slices"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 )
 
 var errPeerRetired = errors.New("the peer's incarnation was retired")
 
+// listRetiredIncarnations leaves out the channels that only this instance's recovery has retired.
 func (p *peer) listRetiredIncarnations() (retired []base.Incarnation) {
+	live := p.getLiveChannel()
 	for _, ch := range p.channels {
-		if ch.Retired && ch.Incarnation != 0 {
+		if ch.Incarnation != 0 && (live == nil || ch.Incarnation != live.Incarnation) {
 			retired = append(retired, ch.Incarnation)
 		}
 	}
-	return retired
+	return slices.Compact(retired)
+}
+
+// isRetiredAndAbsent reports whether nothing needs to wait for p. A retired peer still gets one dial,
+// because commits that this database lacks may have accepted a successor.
+func (p *peer) isRetiredAndAbsent() bool {
+	return len(p.channels) > 0 && p.getLiveChannel() == nil && p.responded && !p.confirmed
+}
+
+func (m *Machine) touchRuns(p *peer) {
+	for _, ch := range p.channels {
+		for _, r := range listByKey(ch.runs) {
+			m.touch(r)
+		}
+	}
 }
 
 // RetirePeer declares the database of the instance name lost. It returns the calls that become in
@@ -38,7 +54,7 @@ func (m *Machine) RetirePeer(name string) ([]base.CallID, error) {
 }
 
 // retireChannel ends all messages on ch. Its open calls become in doubt, since "failed" would
-// promise that they had no effect. Its open runs continue, and their results stay for lookup.
+// promise that they had no effect. Its open runs continue, and can become late results.
 func (m *Machine) retireChannel(ch *channel, reason string) (inDoubt []base.CallID) {
 	m.editChannel(ch)
 	ch.Retired = true
@@ -50,43 +66,10 @@ func (m *Machine) retireChannel(ch *channel, reason string) (inDoubt []base.Call
 	}
 	for _, c := range listByKey(m.calls) {
 		if c.Phase == PhaseBound && c.Channel == ch.ID {
-			m.events[eventCallInDoubt]++
-			m.editCall(c)
-			c.State = base.StateInDoubt
-			c.Error = convertError(base.Errorf(base.CodeInDoubt,
-				"the database of instance %s %s, so the call may or may not have taken effect; find out and run \"callkernel resolve\"", ch.Peer, reason))
+			m.markInDoubt(c, "the call was sent to instance "+ch.Peer+", whose database "+reason)
 			inDoubt = append(inDoubt, c.ID)
 		}
 	}
-	for _, r := range listByKey(ch.runs) {
-		m.touch(r)
-	}
+	m.touchRuns(ch.peer)
 	return inDoubt
-}
-
-// ResolveCall gives the call id, which is in doubt, the final state that an operator established.
-func (m *Machine) ResolveCall(id base.CallID, state base.State, response []byte, reason string) error {
-	record, err := m.ReadCall(&Draft{}, id)
-	switch err = cmp.Or(m.CheckAvailable(), err, CheckSize("response", len(response), m.limits.MaxPayloadBytes)); {
-	case err != nil:
-		return err
-	case record.State != base.StateInDoubt:
-		return base.Errorf(base.CodeInvalidArgument, "call %s is %s, not in doubt", id, record.State)
-	case state != base.StateDone && len(response) > 0:
-		return base.Errorf(base.CodeInvalidArgument, "a call that is %s has no response", state)
-	}
-	c := m.calls[id.Counter]
-	reason = truncateText(cmp.Or(reason, "resolved by an operator"), base.MaxTextBytes)
-	switch state {
-	case base.StateDone:
-		m.finishCall(c, state, response, nil)
-	case base.StateFailed:
-		m.finishCall(c, state, nil, &base.Error{Code: base.CodeResolved, Message: reason})
-	case base.StateCancelled:
-		m.finishCall(c, state, nil, &base.Error{Code: base.CodeCancelled, Message: reason})
-		c.StoppedBy = min(c.CancelCount, decidingCancel)
-	default:
-		return base.Errorf(base.CodeInvalidArgument, "state %q is not final", state)
-	}
-	return nil
 }

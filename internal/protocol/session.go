@@ -135,6 +135,14 @@ func (m *Machine) receiveMessage(s *session, message wire.Message) {
 		m.receiveDrain(s)
 	case *wire.DrainAck:
 		m.receiveDrainAck(s)
+	case *wire.LateResult:
+		m.receiveLateResult(s, message)
+	case *wire.LateAck:
+		m.receiveLateAck(s, message)
+	case *wire.RecordQuery:
+		m.receiveRecordQuery(s, message)
+	case *wire.RecordPage:
+		m.receiveRecordPage(s, message)
 	}
 }
 

@@ -15,6 +15,9 @@ type Storage interface {
 	FindCall(id base.CallID) (CallRecord, error)
 	// LoadCall returns the call that an index entry refers to. A missing call is a failure.
 	LoadCall(id base.RecordID) (CallRecord, bool)
+	// ListRecords returns the calls and runs among the next limit records with an id above after. last
+	// is the after of the next batch, or 0 at the end.
+	ListRecords(after base.RecordID, limit int) (calls []CallRecord, runs []RunRecord, last base.RecordID)
 	PayloadLoader
 	// ContainsPosition reports whether position is in the history of an earlier epoch.
 	ContainsPosition(position base.Position) (contains, ok bool)

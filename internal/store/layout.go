@@ -74,6 +74,7 @@ func codeChannel(c *binenc.Coder, channel *protocol.ChannelRecord) {
 		binenc.Uint(c, &received.Last)
 	})
 	c.Bool(&channel.Retired)
+	binenc.Uint(c, &channel.Predecessor)
 	binenc.Uint(c, &channel.UpdatedAt)
 }
 
@@ -104,6 +105,7 @@ func codeCall(c *binenc.Coder, call *protocol.CallRecord) {
 	binenc.Uint(c, &call.ParentState)
 	c.Bool(&call.ResultPending)
 	c.Bool(&call.CompensatePending)
+	c.Bool(&call.Inherited)
 	codeExecution(c, &call.Hook)
 	codePayload(c, &call.Request)
 	codePayload(c, &call.Response)
@@ -146,6 +148,8 @@ func codeRun(c *binenc.Coder, run *protocol.RunRecord) {
 	c.OptionalError(&run.Error)
 	c.Bool(&run.HasSteps)
 	c.Bool(&run.AbortPending)
+	c.Bool(&run.Inherited)
+	c.Bool(&run.Abandoned)
 	codeExecution(c, &run.Execution)
 	codePayload(c, &run.Request)
 	codePayload(c, &run.Response)

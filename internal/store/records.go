@@ -2,6 +2,7 @@ package store
 
 import (
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/database"
 	"github.com/gulmarfreight/callkernel/internal/protocol"
 )
 
@@ -21,6 +22,25 @@ func (s *Store) LoadCall(id base.RecordID) (protocol.CallRecord, bool) {
 func (s *Store) LoadPayload(id base.RecordID, slot protocol.PayloadSlot) ([]byte, bool) {
 	data, err := s.reader.ReadPayload(id, slot)
 	return data, s.check(err)
+}
+
+// ListRecords implements protocol.Storage.
+func (s *Store) ListRecords(after base.RecordID, limit int) (calls []protocol.CallRecord, runs []protocol.RunRecord, last base.RecordID) {
+	rowCount := 0
+	s.query(`SELECT id, kind, body FROM callkernel_records WHERE id > ? ORDER BY id LIMIT ?`, func(row database.Row) {
+		if rowCount++; rowCount == limit {
+			last = base.RecordID(row.Int(0))
+		}
+		switch row.Int(1) {
+		case kindCall:
+			calls = append(calls, protocol.CallRecord{})
+			s.check(decodeBody(row.Bytes(2), &calls[len(calls)-1], codeCall))
+		case kindRun:
+			runs = append(runs, protocol.RunRecord{})
+			s.check(decodeBody(row.Bytes(2), &runs[len(runs)-1], codeRun))
+		}
+	}, int64(after), int64(limit))
+	return calls, runs, last
 }
 
 // Save implements protocol.Storage.

@@ -24,7 +24,7 @@ func newSampleFrame() Frame {
 			&Hello{
 				MinVersion: 1, MaxVersion: 3, From: "booking-1", To: "payments-1", Incarnation: 11,
 				Predecessors: []base.Incarnation{9, 10}, SeenIncarnation: 22, SeenPosition: base.Position{Epoch: 23, Commit: 24},
-				Retired: []base.Incarnation{21}, Ready: true, Established: true, Draining: true, StandingCredit: credit,
+				Retired: []base.Incarnation{21}, Ready: true, Claim: true, Established: true, Draining: true, StandingCredit: credit,
 			},
 			&Call{
 				Sequence: 5, CallID: id, Method: method, Shard: 1023, Lane: LaneBacklog, Deadline: 1_800_000_000_000_000_000,

@@ -113,6 +113,7 @@ func (m *Hello) codeFields(c binenc.Coder) binenc.Coder {
 	c.Position(&m.SeenPosition)
 	binenc.Slice(&c, &m.Retired, binenc.Fixed64)
 	c.Bool(&m.Ready)
+	c.Bool(&m.Claim)
 	c.Bool(&m.Established)
 	c.Bool(&m.Draining)
 	codeCredits(&c, &m.StandingCredit)

@@ -76,6 +76,8 @@ type Hello struct {
 	Retired []base.Incarnation
 	// Ready says that the sender is active and has checked the receiver's Hello.
 	Ready bool
+	// Claim asks the receiver to store the position of a sender that is not ready yet.
+	Claim bool
 	// Established says that the sender has seen the receiver's Ready and needs no reply.
 	Established bool
 	// Draining says that the sender takes no new calls.

@@ -1,0 +1,46 @@
+package base
+
+import "time"
+
+// RecoverOptions configures a recovery.
+type RecoverOptions struct {
+	// Timeout is how long the recovery waits for peers that make no progress. Default: 5 seconds.
+	Timeout time.Duration
+	// Force takes a new incarnation even if no reachable peer proves that commits were lost.
+	Force bool
+}
+
+// RecoveryReport is the result of a recovery. It covers the calls that peers still retain.
+type RecoveryReport struct {
+	Instance    string `json:"instance"`
+	Incarnation string `json:"incarnation"`
+	// Reason says why the instance took a new incarnation. It is empty if it needed none.
+	Reason string `json:"reason"`
+	// Recovered lists the instance's open calls that got their outcome from the callee.
+	Recovered []RecoveryEntry `json:"recovered"`
+	// LostEffects lists the calls to the instance that are done, but whose effect it lacks.
+	LostEffects []RecoveryEntry `json:"lost_effects"`
+	// LostCalls lists the calls that the lost commits made, with their state at the callee.
+	LostCalls []RecoveryEntry `json:"lost_calls"`
+	// AbandonedRuns lists the runs that were open in the database, with their state there.
+	AbandonedRuns []RecoveryEntry `json:"abandoned_runs"`
+	// InDoubt lists the calls of and to the instance, and its timers, whose outcome nobody knows yet.
+	InDoubt          []RecoveryEntry   `json:"in_doubt"`
+	UnreachablePeers []UnreachablePeer `json:"unreachable_peers"`
+}
+
+// RecoveryEntry is one call in a RecoveryReport.
+type RecoveryEntry struct {
+	CallID CallID `json:"call_id"`
+	Method string `json:"method"`
+	Caller string `json:"caller"`
+	// Callee is empty if it is not known.
+	Callee string `json:"callee"`
+	State  State  `json:"state"`
+}
+
+// UnreachablePeer is a peer whose records a RecoveryReport lacks.
+type UnreachablePeer struct {
+	Instance string `json:"instance"`
+	Error    string `json:"error"`
+}

@@ -1,0 +1,37 @@
+package engine
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/protocol"
+)
+
+// Recover opens the database even if it is fenced, catches it up from its peers, and closes it.
+// options.Recovery must be set.
+func Recover(ctx context.Context, options Options) (base.RecoveryReport, error) {
+	e, err := Open(ctx, options)
+	if err != nil {
+		return base.RecoveryReport{}, err
+	}
+	report, err := e.catchUp(ctx)
+	return report, cmp.Or(e.Shutdown(context.WithoutCancel(ctx)), err)
+}
+
+func (e *Engine) catchUp(ctx context.Context) (report base.RecoveryReport, err error) {
+	err = e.WaitUntil(ctx, (*protocol.Machine).CheckRecoveryPhase)
+	for isFinal := false; err == nil && !isFinal; {
+		if err := e.Apply(ctx, (*protocol.Machine).StartCatchUp); err != nil {
+			return report, err
+		}
+		if err := e.WaitUntil(ctx, (*protocol.Machine).CheckRecoveryPhase); err != nil {
+			return report, err
+		}
+		err = e.read(ctx, func() error {
+			report, isFinal = e.machine.BuildRecoveryReport()
+			return nil
+		})
+	}
+	return report, err
+}

@@ -1,0 +1,106 @@
+package protocol
+
+import (
+	"errors"
+	"math"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+)
+
+const (
+	// The bits of an incarnation above incarnationRandomBits are its generation, which is higher than
+	// that of each predecessor. Peers store incarnations, so no restore makes it go back.
+	incarnationRandomBits = 48
+	// revisionBits gives each generation its own range of revisions, above any that a client can have
+	// seen in lost commits (G4).
+	revisionBits = 32
+)
+
+var errIncarnationReplaced = errors.New("this instance took a new incarnation")
+
+// DrawIncarnation returns a random incarnation that succeeds predecessors.
+func DrawIncarnation(random *rand.Rand, predecessors ...base.Incarnation) base.Incarnation {
+	var generation base.Incarnation
+	if len(predecessors) > 0 {
+		generation = slices.Max(predecessors)>>incarnationRandomBits + 1
+	}
+	return generation<<incarnationRandomBits | base.Incarnation(1+random.Uint64N(1<<incarnationRandomBits-1))
+}
+
+// addPredecessors records that this database replaces incarnations.
+func (m *Machine) addPredecessors(incarnations ...base.Incarnation) {
+	for _, incarnation := range incarnations {
+		if incarnation != 0 && !slices.Contains(m.meta.Predecessors, incarnation) {
+			m.editMeta().Predecessors = append(slices.Clip(m.meta.Predecessors), incarnation)
+		}
+	}
+}
+
+// replaceIncarnation makes a database that lost commits safe to run, in one transaction. The lost
+// commits may have executed anything that is open here, so none of it executes again. known lists
+// the incarnations of this instance that peers have stored.
+func (m *Machine) replaceIncarnation(known []base.Incarnation) {
+	m.addPredecessors(append(known, m.meta.Incarnation)...)
+	previous, meta := m.meta.Incarnation, m.editMeta()
+	meta.Incarnation = DrawIncarnation(m.random, meta.Predecessors...)
+	meta.Fence, meta.FileIdentity, meta.Confirmed, meta.Running = "", m.fileIdentity, true, false
+	for _, s := range m.listSessions() {
+		m.closeSession(s, errIncarnationReplaced)
+	}
+	for _, ch := range m.channels {
+		if ch.Predecessor == 0 {
+			m.replaceChannel(ch, previous)
+		}
+	}
+	for index := range IndexCount {
+		for _, entry := range m.storage.ListEntries(index, Entry{}, math.MaxInt64, math.MaxInt) {
+			m.loadCall(entry.Call)
+		}
+	}
+	for _, c := range listByKey(m.calls) {
+		m.inheritCall(c)
+	}
+	for _, r := range listByKey(m.runs) {
+		m.inheritRun(r)
+	}
+}
+
+// replaceChannel retires a channel of the incarnation previous. Its successor keeps what is known
+// of the peer, which may be the only proof that the peer has lost commits too.
+func (m *Machine) replaceChannel(ch *channel, previous base.Incarnation) {
+	m.editChannel(ch)
+	switch {
+	case ch.Retired:
+	case ch.Peer == m.self.Name:
+		m.createChannel(ch.peer, m.meta.Incarnation).Position = m.position
+	default:
+		m.createChannel(ch.peer, ch.Incarnation).Position = ch.Position
+	}
+	ch.Predecessor, ch.Retired = previous, true
+}
+
+func (m *Machine) inheritCall(c *call) {
+	m.editCall(c)
+	c.Inherited = true
+	if !c.State.IsFinal() {
+		m.markInDoubt(c, "the call was open in a database that lost later commits")
+		c.Revision = max(c.Revision, uint64(m.meta.Incarnation>>incarnationRandomBits)<<revisionBits)
+	}
+}
+
+// inheritRun abandons r if it is open. That is neither a cancel nor a failure, so no abort hook or
+// compensation undoes work that the lost commits may have completed.
+func (m *Machine) inheritRun(r *run) {
+	m.editRun(r)
+	r.Inherited = true
+	if r.State.IsFinal() {
+		return
+	}
+	m.addFinding(findingAbandonedRun, newRecoveryEntry(r.CallID, r.Method, r.channel.Peer, m.self.Name, r.State))
+	r.State, r.Abandoned, r.FinishedAt = base.StateFailed, true, m.now.Wall
+	r.Error = &base.Error{Code: base.CodeInDoubt, Message: "the run was open in a database that lost later commits"}
+	m.endChildren(r, base.StateInDoubt)
+	m.closeRun(r)
+}

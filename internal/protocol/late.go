@@ -1,0 +1,97 @@
+package protocol
+
+import (
+	"cmp"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/wire"
+)
+
+// When one side of a channel takes a new incarnation, its runs can still settle calls that are in
+// doubt. A result that was never acknowledged stays resident, and is pushed on the next channel as
+// a late result. Any other retained record is listed only for a peer that recovers and asks.
+
+// hasOutcomeForCaller reports whether the run decides its call.
+func (r *RunRecord) hasOutcomeForCaller() bool { return !r.Rejected && !r.Abandoned }
+
+// getDeliveryChannel returns the channel that carries the status of r, or nil if nobody needs it.
+func (r *run) getDeliveryChannel() *channel {
+	switch {
+	case !r.channel.Retired:
+		return r.channel
+	case r.State.IsFinal() && r.hasOutcomeForCaller():
+		return r.channel.peer.getLiveChannel()
+	}
+	return nil
+}
+
+func (m *Machine) receiveLateResult(s *session, result *wire.LateResult) {
+	m.applyLateResult(s, result)
+	m.sendAfterCommit(s, &wire.LateAck{RunID: result.Status.RunID})
+}
+
+// applyLateResult needs no match of channel or sequence: however often a call was bound, at most
+// one of its runs was not rejected.
+func (m *Machine) applyLateResult(s *session, result *wire.LateResult) {
+	status := &result.Status
+	entry := newRecoveryEntry(status.CallID, result.Method, m.self.Name, s.peer.name, status.State)
+	if c := m.calls[status.CallID.Counter]; c != nil && c.ID == status.CallID && c.State == base.StateInDoubt {
+		if status.State.IsFinal() {
+			m.events[eventLateResultApplied]++
+			m.editCall(c)
+			if m.GetPeerName(c.Channel) != s.peer.name {
+				c.Channel, c.Sequence = s.channel.ID, 0 // The channel only names the callee.
+			}
+			if status.State == base.StateCancelled { // The request may be among the lost commits.
+				c.CancelCode, c.CancelCount = cmp.Or(c.CancelCode, base.CodeCancelled), max(c.CancelCount, status.CancelNumber)
+			}
+			m.copyStatus(c, status)
+			m.addFinding(findingRecovered, entry)
+		}
+	} else if contains, ok := m.containsPosition(base.Position{Epoch: status.CallID.Epoch, Commit: status.CallID.Counter}); ok && !contains {
+		m.addFinding(findingLostCall, entry)
+	}
+}
+
+func (m *Machine) receiveLateAck(s *session, ack *wire.LateAck) {
+	if r := m.runs[ack.RunID]; r != nil && r.channel.Retired && r.getDeliveryChannel() == s.channel {
+		r.ackedCounter = r.Counter
+		m.touch(r)
+	}
+}
+
+// receiveRecordQuery reads one batch of records, so a peer's recovery does not stall this instance.
+func (m *Machine) receiveRecordQuery(s *session, query *wire.RecordQuery) {
+	isListed := func(id ChannelID) bool { return id != 0 && m.getChannel(id).peer == s.peer && m.getChannel(id).Retired }
+	calls, runs, last := m.storage.ListRecords(query.After, m.limits.BatchSize)
+	page := &wire.RecordPage{After: query.After, Next: last}
+	payloadBytes := 0
+	for index := range runs {
+		record := &runs[index]
+		if !isListed(record.Channel) || !record.hasOutcomeForCaller() || !record.Response.Load(m.storage, record.ID, ResponseSlot) {
+			continue
+		}
+		page.Runs = append(page.Runs, wire.LateResult{Method: record.Method, Status: record.buildStatus()})
+		if payloadBytes += record.Response.Size(); payloadBytes > frameTargetBytes {
+			if page.Next = record.ID; len(page.Runs) > 1 { // A large response gets a page of its own.
+				page.Runs, page.Next = page.Runs[:len(page.Runs)-1], record.ID-1
+			}
+			break
+		}
+	}
+	for index := range calls {
+		if record := &calls[index]; isListed(record.Channel) && record.Sequence != 0 && record.State >= base.StateInDoubt {
+			ch := m.getChannel(record.Channel)
+			page.Calls = append(page.Calls, wire.RetainedCall{
+				ChannelTag: computeChannelTag(m.getOwnIncarnation(ch), ch.Incarnation), Sequence: record.Sequence,
+				CallID: record.ID, Method: record.Method, State: record.State, RunID: record.RunID,
+			})
+		}
+	}
+	m.sendAfterCommit(s, page)
+}
+
+// getOwnIncarnation returns the incarnation of this instance to which ch belongs.
+func (m *Machine) getOwnIncarnation(ch *channel) base.Incarnation {
+	return cmp.Or(ch.Predecessor, m.meta.Incarnation)
+}

@@ -1,0 +1,197 @@
+package protocol
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/wire"
+)
+
+// scanInterval is how often a recovery looks for a record query that is due.
+const scanInterval = 20 * time.Millisecond
+
+var errPeerNotReady = errors.New("the peer did not answer, or is not active")
+
+// recovery is the state of a machine that is opened to catch up from its peers. Such a machine is
+// never started, so it runs no application code. It has two phases:
+//
+//  1. Each peer says in its Hello what it has seen of this instance.
+//  2. After [Machine.StartCatchUp], each peer retires the predecessors and lists its records of them.
+//
+// Every commit of phase 2 leaves a database that is safe to run, so a recovery can be interrupted
+// and repeated at any point.
+type recovery struct {
+	base.RecoverOptions
+	scans map[string]*peerScan
+	// reason is why the instance took a new incarnation.
+	reason string
+	// knownIncarnations are those of this instance that peers have stored.
+	knownIncarnations []base.Incarnation
+	isCatchingUp      bool
+	// timeoutTimer ends a phase in which no peer has made progress for Timeout.
+	timeoutTimer, scanTimer timer
+	findings                [findingCount]map[base.CallID]base.RecoveryEntry
+}
+
+// peerScan is the progress of a recovery with one peer.
+type peerScan struct {
+	peer                  *peer
+	hasAnswered, isListed bool
+	after                 base.RecordID
+	resendAt              time.Duration
+	timeouts              int
+}
+
+func (m *Machine) startRecovery(options base.RecoverOptions) {
+	m.recovery = &recovery{RecoverOptions: options, scans: map[string]*peerScan{}}
+	for _, name := range m.directory.ListNames() {
+		if name != m.self.Name {
+			m.recovery.scans[name] = &peerScan{peer: m.getPeer(name)}
+			m.requestConnection(m.getPeer(name))
+		}
+	}
+	m.noteRecoveryProgress()
+}
+
+func (m *Machine) noteRecoveryProgress() {
+	m.armTimer(&m.recovery.timeoutTimer, m.recovery.Timeout, timerFunc(func(*Machine) {}))
+}
+
+// findScan returns the unfinished scan of p, or nil if there is none or no recovery.
+func (m *Machine) findScan(p *peer) *peerScan {
+	if m.recovery == nil {
+		return nil
+	}
+	scan := m.recovery.scans[p.name]
+	if scan == nil || scan.isListed || !scan.hasAnswered && p.isRetiredAndAbsent() {
+		return nil
+	}
+	return scan
+}
+
+func (m *Machine) noteRecoveryHello(p *peer, hello *wire.Hello) {
+	m.recovery.knownIncarnations = append(append(m.recovery.knownIncarnations, hello.Retired...), hello.SeenIncarnation)
+	if scan := m.recovery.scans[p.name]; scan != nil && !scan.hasAnswered {
+		scan.hasAnswered = true
+		m.noteRecoveryProgress()
+	}
+}
+
+// CheckRecoveryPhase returns an error while the current phase waits for a peer.
+func (m *Machine) CheckRecoveryPhase() error {
+	state := m.recovery
+	if !state.timeoutTimer.isArmed() || state.isCatchingUp && m.meta.Fence != "" {
+		return nil
+	}
+	awaitedCount := 0
+	for _, scan := range state.scans {
+		// Phase 2 does not wait again for a peer that phase 1 gave up on.
+		if m.findScan(scan.peer) != nil && scan.hasAnswered == state.isCatchingUp {
+			awaitedCount++
+		}
+	}
+	if awaitedCount > 0 {
+		return fmt.Errorf("the recovery waits for %d peers", awaitedCount)
+	}
+	return nil
+}
+
+// StartCatchUp begins phase 2, with a new incarnation unless the database can be trusted.
+func (m *Machine) StartCatchUp() error {
+	state := m.recovery
+	reason, wasCatchingUp := state.reason, state.isCatchingUp
+	m.onRollback(func() { state.reason, state.isCatchingUp = reason, wasCatchingUp })
+	if cause := m.findLossCause(); cause != "" {
+		m.replaceIncarnation(state.knownIncarnations)
+		state.reason = cmp.Or(reason, cause)
+	}
+	state.isCatchingUp = true
+	for _, scan := range state.scans {
+		*scan = peerScan{peer: scan.peer, hasAnswered: scan.hasAnswered}
+	}
+	m.noteRecoveryProgress()
+	m.sendRecordQueries()
+	return nil
+}
+
+// findLossCause returns why the database needs a new incarnation, or "".
+func (m *Machine) findLossCause() string {
+	state := m.recovery
+	silent := slices.DeleteFunc(m.listUnconfirmedPeers(), func(p *peer) bool { return p.confirmed })
+	switch {
+	case m.meta.Fence != "":
+		return m.meta.Fence
+	case m.isCopy() && len(silent) > 0:
+		return fmt.Sprintf("the database is a copy that %s did not confirm", describePeers(silent))
+	case state.Force && state.reason == "":
+		return "the operator declared that commits were lost"
+	}
+	return ""
+}
+
+func (m *Machine) sendRecordQueries() {
+	for _, scan := range listByKey(m.recovery.scans) {
+		// The late results come first, so that the peer lists the calls that they settle as final.
+		if !scan.isListed && scan.peer.session != nil && scan.resendAt <= m.now.Monotonic && !scan.peer.hasLateResults() {
+			scan.timeouts++
+			m.sendRecordQuery(scan.peer.session, scan)
+		}
+	}
+	m.armTimer(&m.recovery.scanTimer, scanInterval, timerFunc((*Machine).sendRecordQueries))
+}
+
+func (p *peer) hasLateResults() bool {
+	for _, ch := range p.channels {
+		for _, r := range ch.runs {
+			if ch.Retired && r.needsDelivery() {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func (m *Machine) sendRecordQuery(s *session, scan *peerScan) {
+	scan.resendAt = m.now.Monotonic + m.getResendTimeout(s, scan.timeouts, 0)
+	m.sendAfterCommit(s, &wire.RecordQuery{After: scan.after})
+}
+
+func (m *Machine) receiveRecordPage(s *session, page *wire.RecordPage) {
+	scan := m.findScan(s.peer)
+	if scan == nil || page.After != scan.after {
+		return
+	}
+	for index := range page.Runs {
+		m.applyLateResult(s, &page.Runs[index])
+	}
+	for _, retained := range page.Calls {
+		entry := newRecoveryEntry(retained.CallID, retained.Method, s.peer.name, m.self.Name, retained.State)
+		if retained.State == base.StateInDoubt {
+			m.addFinding(findingInDoubt, entry)
+		} else if retained.State == base.StateDone && !m.hasEffect(s.peer, retained) {
+			m.addFinding(findingLostEffect, entry)
+		}
+	}
+	before := *scan
+	m.onRollback(func() { *scan = before })
+	m.noteRecoveryProgress()
+	if scan.after, scan.isListed, scan.timeouts = page.Next, page.Next == 0, 0; !scan.isListed {
+		m.sendRecordQuery(s, scan)
+	}
+}
+
+// hasEffect reports whether this database holds the effect of a call that is done at caller. A call
+// that it has received has either finished in it or was abandoned.
+func (m *Machine) hasEffect(caller *peer, retained wire.RetainedCall) bool {
+	if !slices.ContainsFunc(caller.channels, func(ch *channel) bool {
+		return computeChannelTag(ch.Incarnation, m.getOwnIncarnation(ch)) == retained.ChannelTag && ch.Received.Contains(retained.Sequence)
+	}) {
+		return false
+	}
+	_, runs, _ := m.storage.ListRecords(max(retained.RunID, 1)-1, 1)
+	return !slices.ContainsFunc(runs, func(record RunRecord) bool { return record.CallID == retained.CallID && record.Abandoned })
+}
