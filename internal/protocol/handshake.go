@@ -86,7 +86,9 @@ func (m *Machine) receiveHello(s *session, position base.Position, hello *wire.H
 		m.closeSession(s, err)
 	} else if isAccepted {
 		s.channel, s.peerIsDraining = s.peer.getLiveChannel(), hello.Draining
-		m.onRollback(func() { s.channel = nil })
+		// After a rollback only the timer answers. An immediate answer would lack Established, and so
+		// ask for the same Hello again for as long as the disk is full.
+		m.onRollback(func() { s.channel, s.helloDue = nil, false })
 	}
 }
 
