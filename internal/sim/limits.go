@@ -34,6 +34,7 @@ func drawLimits(random *rand.Rand) base.Limits {
 	shrinkLimit(random, &limits.WitnessInterval, 500*time.Millisecond, 3*time.Second)
 	shrinkLimit(random, &limits.VerifyTimeout, 10*time.Millisecond, time.Second)
 	limits.CheckpointPages = world.DrawLogUniform(random, 4, 128)
+	limits.IdempotencyKeyRetention = world.DrawLogUniform(random, 10*time.Millisecond, 10*time.Minute)
 	return limits
 }
 
