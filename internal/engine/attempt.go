@@ -64,8 +64,7 @@ func (r *Run) execute(ctx context.Context, function LongHandler, request []byte)
 	commit, err = function(ctx, r, request)
 }
 
-// commitOutcome commits the effect or the error of the attempt, unless that is fenced. It waits for
-// a full disk, since giving up would repeat the attempt's work.
+// commitOutcome commits the effect or the error of the attempt, unless that is fenced.
 func (r *Run) commitOutcome(ctx context.Context, commit CommitFunc, functionErr error) error {
 	e := r.engine
 	for {
@@ -81,15 +80,9 @@ func (r *Run) commitOutcome(ctx context.Context, commit CommitFunc, functionErr 
 			e.machine.FinishAttempt(r.attempt, response, outcome)
 			return nil
 		})
-		switch base.GetCode(err) {
-		case base.CodeTransactionAborted:
-			functionErr = cmp.Or(outcome, err)
-		case base.CodeDiskFull:
-			signal := e.scheduler.NewSignal()
-			e.scheduler.AfterFunc(fullDiskJobDelay, signal.Notify)
-			_ = signal.Wait(ctx) // If ctx has ended, the next apply returns the cause.
-		default:
+		if base.GetCode(err) != base.CodeTransactionAborted {
 			return cmp.Or(err, outcome)
 		}
+		functionErr = cmp.Or(outcome, err)
 	}
 }

@@ -53,12 +53,30 @@ func (r *Run) newOperation(change func() error) *operation {
 
 // apply commits change if the attempt is current.
 func (r *Run) apply(ctx context.Context, change func() error) error {
-	return explainContextError(ctx, r.engine.execute(ctx, r.newOperation(change)))
+	return r.retryOnFullDisk(ctx, func() error { return r.engine.execute(ctx, r.newOperation(change)) })
+}
+
+// retryOnFullDisk repeats write until the disk has space or ctx ends. A handler would return the
+// error, which would repeat its outside work, use up its attempts and in the end fail the call.
+func (r *Run) retryOnFullDisk(ctx context.Context, write func() error) error {
+	err := write()
+	for base.GetCode(err) == base.CodeDiskFull {
+		elapsed := r.engine.scheduler.NewSignal()
+		r.engine.scheduler.AfterFunc(fullDiskJobDelay, elapsed.Notify)
+		if err = elapsed.Wait(ctx); err == nil {
+			err = write()
+		}
+	}
+	return explainContextError(ctx, err)
 }
 
 // applyAndPark is apply for a change that can park the attempt. It then returns once the attempt
 // is resumed or ended.
 func (r *Run) applyAndPark(ctx context.Context, change func() error) error {
+	return r.retryOnFullDisk(ctx, func() error { return r.applyAndParkOnce(ctx, change) })
+}
+
+func (r *Run) applyAndParkOnce(ctx context.Context, change func() error) error {
 	machine := r.engine.machine
 	op := r.newOperation(change)
 	op.afterCommit = func(op *operation) {
@@ -71,16 +89,16 @@ func (r *Run) applyAndPark(ctx context.Context, change func() error) error {
 	wasInterrupted := false
 	err := r.engine.executeInterruptible(ctx, op, func() {
 		wasInterrupted = true
-		// If this fails, the attempt has ended, or the disk is full and the wait runs its course.
+		// If this fails, the attempt has ended.
 		_ = r.apply(context.WithoutCancel(ctx), func() error {
 			machine.AbandonWait(r.attempt)
 			return nil
 		})
 	})
 	if err == nil && wasInterrupted {
-		err = ctx.Err()
+		return ctx.Err()
 	}
-	return explainContextError(ctx, err)
+	return err
 }
 
 // explainContextError replaces the bare error of an attempt's context by the reason for its end.
