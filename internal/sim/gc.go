@@ -18,7 +18,7 @@ var garbageSources = []string{
 
 // waitForGC lets the retention of all finished records and idempotency keys end.
 func (s *simulation) waitForGC() {
-	s.Sleep(time.Minute + s.limits.Retention*5/4 + 2*s.limits.IdempotencyKeyRetention)
+	s.Sleep(time.Minute + s.limits.Retention*9/4 + 2*s.limits.IdempotencyKeyRetention)
 }
 
 // replayAfterGC delivers every captured message once more, after GC and, for some instances, after a

@@ -36,14 +36,15 @@ func (s *Store) loadNextKeyExpiry() {
 	}
 }
 
-// expireKeys deletes a batch of expired keys. A key whose call is still stored gets another period.
+// expireKeys deletes a batch of expired keys. A key whose call is still stored gets another period,
+// of at least Retention so that a short key retention does not rewrite it over and over.
 func (s *Store) expireKeys(now base.WallTime) {
 	const (
 		isExpired = `key IN (SELECT key FROM callkernel_keys WHERE expires_at <= ?1 ORDER BY expires_at LIMIT ?2)`
 		hasRecord = `EXISTS (SELECT 1 FROM callkernel_records WHERE id = call)`
 	)
 	s.exec(`UPDATE callkernel_keys SET expires_at = ?3 WHERE `+isExpired+` AND `+hasRecord,
-		int64(now), int64(s.limits.BatchSize), int64(now.Add(s.limits.IdempotencyKeyRetention)))
+		int64(now), int64(s.limits.BatchSize), int64(now.Add(max(s.limits.IdempotencyKeyRetention, s.limits.Retention))))
 	s.exec(`DELETE FROM callkernel_keys WHERE `+isExpired+` AND NOT `+hasRecord, int64(now), int64(s.limits.BatchSize))
 	s.loadNextKeyExpiry()
 }
