@@ -61,7 +61,8 @@ func (e *evaluator) checkAgreement(commit, final *Event) {
 	}
 	calleeClaim, calleeEvent := e.findCalleeClaim()
 	e.countCheck(G2, final.State != 0)
-	isUnfinished := commit != nil && final.State == 0
+	// If its caller died before it saw the commit, a child call leaves no evidence until it is final.
+	isUnfinished := final.State == 0 && (commit != nil || e.options.InProgress)
 	// The result of a call to the caller's own instance is never seen on the network.
 	mayLackRunState := e.options.PartialRunStates || e.isAffectedByLoss || final.Peer == final.Instance
 	if callerClaim == calleeClaim || isUnfinished || calleeEvent == nil && final.State != base.StateDone && mayLackRunState {

@@ -142,7 +142,8 @@ func (e *evaluator) checkCause(commit, final *Event) {
 	if e.isAffectedByLoss {
 		return // An operator or the recovery may have ended the call.
 	}
-	if final.State == base.StateFailed && !commit.HasFlag(FlagMayFail) && !isRejection(final.Code) {
+	// A handler returns CodeBacklogFull when its child call is refused, as G5 allows.
+	if final.State == base.StateFailed && !commit.HasFlag(FlagMayFail) && !isRejection(final.Code) && final.Code != base.CodeBacklogFull {
 		e.reportViolation(G2, "the call failed with code %q although its handler returns no error", final.Code)
 	}
 	followsParent := !commit.Parent.IsZero() && !commit.HasFlag(FlagDetached)

@@ -21,13 +21,14 @@ func (s *simulation) checkHistory(options checker.Options, databaseChecks ...fun
 			options.SteppedClocks = append(options.SteppedClocks, inspected.Name)
 		}
 		if err := inspected.inspectDatabase(func(db *database.DB) error {
+			ctx := s.Controller().Context()
+			err := db.View(ctx, func(tx *database.Tx) error { return workload.ReadRows(ctx, tx, judge) })
 			for _, check := range databaseChecks {
-				if err := check(db); err != nil && inspected.IsEnabled() {
-					return err
+				if err == nil && inspected.IsEnabled() {
+					err = check(db)
 				}
 			}
-			ctx := s.Controller().Context()
-			return db.View(ctx, func(tx *database.Tx) error { return workload.ReadRows(ctx, tx, judge) })
+			return err
 		}); err != nil {
 			return err
 		}
