@@ -16,6 +16,8 @@ type Stats struct {
 	Started     bool      `json:"started"`
 	Draining    bool      `json:"draining"`
 	OpenedAt    time.Time `json:"opened_at"`
+	// CollectedBytes is the size of the finished records that GC has deleted.
+	CollectedBytes int64 `json:"collected_bytes"`
 	// NextTimerAt is when the next timer or delayed call is due, or zero if there is none.
 	NextTimerAt time.Time `json:"next_timer_at,omitzero"`
 	// PendingHooks counts the finished calls and fired timers whose hook has yet to commit.

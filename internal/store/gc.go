@@ -7,6 +7,9 @@ func (s *Store) GetMaintenanceTime() base.WallTime {
 	return base.PickEarliest(s.state.endAt, base.PickEarliest(s.getSweepTime(), s.state.nextKeyExpiry))
 }
 
+// GetCollectedBytes returns the size of the records that GC has deleted since Open.
+func (s *Store) GetCollectedBytes() int64 { return s.committed.collectedBytes }
+
 // getSweepTime returns when the oldest segment may be deleted, or 0 while it is part of the tail.
 func (s *Store) getSweepTime() base.WallTime {
 	const longAgo = 1
@@ -56,6 +59,7 @@ func (s *Store) sweepOldestSegment() {
 	}
 	state.gcCursor = state.oldest.lastCommit
 	state.retainedBytes -= state.oldest.bytes
+	state.collectedBytes += state.oldest.bytes
 	s.loadOldestSegment()
 }
 

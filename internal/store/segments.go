@@ -23,6 +23,8 @@ type segmentState struct {
 	// oldest is the next segment for GC, or zero. retainedBytes sums all ended segments.
 	oldest        segment
 	retainedBytes int64
+	// collectedBytes sums the segments that GC has deleted since Open.
+	collectedBytes int64
 
 	// openWrites and openBytes describe the segment that has not ended.
 	openWrites int
