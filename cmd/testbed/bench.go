@@ -1,0 +1,65 @@
+package main
+
+import (
+	"errors"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/gulmarfreight/callkernel/internal/bench"
+	"github.com/gulmarfreight/callkernel/internal/testbed/report"
+)
+
+const benchInstanceCommand = "bench-instance"
+
+func newBenchCommand() *cobra.Command {
+	options := bench.Options{InstanceArguments: []string{benchInstanceCommand}}
+	var printJSON bool
+	command := &cobra.Command{
+		Use:   "bench " + strings.Join(bench.ListNames(), "|"),
+		Short: "Run a checked benchmark and measure its floor",
+		Long: `Run a benchmark with one process per instance, and check every call.
+
+  dense     one saturated instance per core
+  sparse    60 instances at an average of 56 calls a second each, 1 in 20 cancelled
+  latency   two instances, one call at a time
+
+The floor is a program that does only three synced writes and one TLS round trip per call,
+under the same load.`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			options.Name, options.Progress = arguments[0], command.ErrOrStderr()
+			result, err := bench.Run(command.Context(), options)
+			if err != nil {
+				return err
+			}
+			if printJSON {
+				err = report.WriteJSON(command.OutOrStdout(), result)
+			} else {
+				result.WriteText(command.OutOrStdout())
+			}
+			return errors.Join(err, result.Err())
+		},
+	}
+	flags := command.Flags()
+	flags.DurationVar(&options.Duration, "duration", 10*time.Second, "length of the measurement, for the kernel and again for the floor")
+	flags.DurationVar(&options.Warmup, "warmup", 0, "load time before the measurement (default: 3 to 6 s, by benchmark)")
+	flags.DurationVar(&options.Retention, "retention", 2*time.Second, "retention of finished calls; it is short so that GC runs within the measurement")
+	flags.IntVar(&options.InstanceCount, "instances", 0, "number of instances (default: by benchmark)")
+	flags.BoolVar(&options.SkipFloor, "skip-floor", false, "do not measure the floor")
+	flags.StringVar(&options.DataDirectory, "data-dir", "", "existing directory on the disk to measure (default: the temporary directory)")
+	flags.BoolVar(&printJSON, "json", false, "print the report as one JSON object")
+	return command
+}
+
+func newBenchInstanceCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:    benchInstanceCommand,
+		Hidden: true,
+		Args:   cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			return bench.RunInstance(command.Context(), command.InOrStdin(), command.OutOrStdout())
+		},
+	}
+}

@@ -1,0 +1,125 @@
+package bench
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"net"
+	"sync"
+
+	"github.com/gulmarfreight/callkernel/internal/certs"
+	"github.com/gulmarfreight/callkernel/internal/directory"
+)
+
+// A response of the floor is the call's token. A request is the token followed by the payload.
+const (
+	floorResponseBytes = 8
+	floorRequestBytes  = floorResponseBytes + payloadBytes
+	floorReadBytes     = 64 << 10
+)
+
+// floor does the least that a durable call needs: a synced write at the caller, a TLS message, a
+// synced write at the callee, a reply, and a synced write at the caller. It has no database, codec,
+// deduplication, cancel or recovery.
+type floor struct {
+	log      *floorLog
+	listener net.Listener
+	// dialers holds, by instance name, a function that connects on its first call.
+	dialers map[string]func() (net.Conn, error)
+	// results maps the token of each open call to the channel that its response closes.
+	results sync.Map
+}
+
+func openFloor(config instanceConfig, self directory.Instance, instances *directory.Snapshot) (*floor, error) {
+	layout := config.Layout
+	credentials, err := certs.LoadCredentials(layout.CAFile(), layout.CertFile(self.Name), layout.KeyFile(self.Name))
+	if err != nil {
+		return nil, err
+	}
+	f := &floor{dialers: map[string]func() (net.Conn, error){}}
+	if f.log, err = createFloorLog(layout.InstanceFile(self.Name, "floor.log")); err != nil {
+		return nil, err
+	}
+	for _, peer := range instances.ListInstances() {
+		f.dialers[peer.Name] = sync.OnceValues(func() (net.Conn, error) {
+			conn, err := tls.Dial("tcp", peer.Address, credentials.NewClientConfig(peer.Name))
+			if err != nil {
+				return nil, err
+			}
+			go f.readMessages(conn, floorResponseBytes, f.addResponse)
+			return conn, nil
+		})
+	}
+	if f.listener, err = tls.Listen("tcp", self.Address, credentials.NewServerConfig(tls.RequireAndVerifyClientCert)); err != nil {
+		return nil, err
+	}
+	go f.acceptConnections()
+	return f, nil
+}
+
+func (f *floor) acceptConnections() {
+	for {
+		conn, err := f.listener.Accept()
+		if err != nil {
+			return
+		}
+		go f.readMessages(conn, floorRequestBytes, func(batch *floorBatch, request []byte) {
+			batch.records = append(batch.records, request...)
+			batch.addMessage(conn, request[:floorResponseBytes])
+		})
+	}
+}
+
+// readMessages commits the messages that arrive together in one batch, until conn ends.
+func (f *floor) readMessages(conn net.Conn, messageBytes int, addMessage func(batch *floorBatch, message []byte)) {
+	defer conn.Close()
+	reader := bufio.NewReaderSize(conn, floorReadBytes)
+	for {
+		if _, err := reader.Peek(messageBytes); err != nil {
+			return
+		}
+		f.log.submit(func(batch *floorBatch) {
+			// Peek and Discard cannot fail on buffered data.
+			for reader.Buffered() >= messageBytes {
+				message, _ := reader.Peek(messageBytes)
+				addMessage(batch, message)
+				_, _ = reader.Discard(messageBytes)
+			}
+		})
+	}
+}
+
+func (f *floor) addResponse(batch *floorBatch, response []byte) {
+	batch.records = append(batch.records, response...)
+	if result, ok := f.results.LoadAndDelete(binary.LittleEndian.Uint64(response)); ok {
+		batch.results = append(batch.results, result.(chan struct{}))
+	}
+}
+
+func (f *floor) executeCall(ctx context.Context, call plannedCall) error {
+	callee, err := f.dialers[call.owner]()
+	if err != nil {
+		return err
+	}
+	result := make(chan struct{})
+	f.results.Store(call.token, result)
+	f.log.submit(func(batch *floorBatch) {
+		batch.records = append(binary.LittleEndian.AppendUint64(batch.records, call.token), call.payload...)
+		batch.addMessage(callee, batch.records[len(batch.records)-floorRequestBytes:])
+	})
+	select {
+	case <-result:
+		return nil
+	case <-ctx.Done():
+		return fmt.Errorf("floor call to %s has no response: %w", call.owner, errors.Join(f.log.getError(), ctx.Err()))
+	}
+}
+
+func (f *floor) getCounters(context.Context) (counters, error) {
+	return counters{Syncs: f.log.syncCount.Load()}, f.log.getError()
+}
+
+func (f *floor) close() error { return errors.Join(f.listener.Close(), f.log.file.Close()) }
