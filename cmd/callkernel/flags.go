@@ -67,10 +67,12 @@ func (c *cli) getKeyFile() string {
 	return cmp.Or(c.keyFile, strings.TrimSuffix(c.certFile, filepath.Ext(c.certFile))+keyExtension)
 }
 
+var errNoDirectory = newExitError(exitUsage, "no directory file: pass --directory or set CALLKERNEL_DIRECTORY")
+
 // loadDirectory reads --directory.
 func (c *cli) loadDirectory() (*directory.Snapshot, error) {
 	if c.directoryFile == "" {
-		return nil, newExitError(exitUsage, "no directory file: pass --directory or set CALLKERNEL_DIRECTORY")
+		return nil, errNoDirectory
 	}
 	return directory.Load(c.directoryFile)
 }

@@ -63,7 +63,7 @@ func (e *evaluator) loadGroup(key subject, events []Event) {
 	for _, loss := range e.options.Losses {
 		if firstTime <= loss.To && (lastTime >= loss.From || !e.isSettled()) && e.involvesInstance(loss.Instance) {
 			e.isAffectedByLoss = true
-			e.isLossUndetected = e.isLossUndetected || loss.Undetected
+			e.isLossUndetected = e.isLossUndetected || loss.Undetected && (!loss.Confirmed || e.countKeptRows(KindEffectRow) < 2)
 		}
 	}
 }
@@ -114,6 +114,7 @@ func (e *evaluator) reportViolation(property Property, format string, args ...an
 	if e.isLossUndetected {
 		if isFirst && e.subject.kind == subjectCall {
 			e.summary.WithinLimit++
+			e.summary.DuplicatesWithinLimit += int64(max(e.countKeptRows(KindEffectRow)-1, 0))
 		}
 		return
 	}

@@ -35,6 +35,9 @@ type Loss struct {
 	// that had seen the lost commits. This is the documented limit of G8, so violations of calls
 	// that the loss affects count as Counts.WithinLimit.
 	Undetected bool `json:"undetected"`
+	// Confirmed says that every peer had to confirm the old copy. The limit then covers no call with
+	// two surviving effects.
+	Confirmed bool `json:"confirmed"`
 }
 
 // Call is what a history says about one call, for latency reports.
@@ -73,6 +76,8 @@ type Counts struct {
 	LostEffects int64 `json:"effects_lost_with_disk"`
 	// WithinLimit counts the calls that break a rule after a Loss that is Undetected.
 	WithinLimit int64 `json:"calls_within_limit"`
+	// DuplicatesWithinLimit counts those of them that have two surviving effects.
+	DuplicatesWithinLimit int64 `json:"duplicates_within_limit"`
 
 	Cancels                int64 `json:"cancels_committed"`
 	CancelsStopped         int64 `json:"cancels_stopped"`

@@ -44,8 +44,8 @@ func (r *Reader) Read(ctx context.Context, read func(Querier) error) error {
 }
 
 // Backup writes one snapshot to the new file destination and syncs it. A partial copy never has
-// that name.
-func (r *Reader) Backup(ctx context.Context, destination string) error {
+// that name. Each of edits can write to the copy before it gets the name.
+func (r *Reader) Backup(ctx context.Context, destination string, edits ...func(Querier) error) error {
 	if err := validatePath(destination); err != nil {
 		return err
 	}
@@ -55,7 +55,7 @@ func (r *Reader) Backup(ctx context.Context, destination string) error {
 			return base.Errorf(base.CodeInvalidArgument, "backup destination %q: %w", path, fs.ErrExist)
 		}
 	}
-	switch err := r.writeBackup(ctx, destination); {
+	switch err := r.writeBackup(ctx, destination, edits); {
 	case err == nil || errors.Is(err, ctx.Err()):
 		return err
 	case errors.Is(err, fs.ErrNotExist):
@@ -65,7 +65,7 @@ func (r *Reader) Backup(ctx context.Context, destination string) error {
 	}
 }
 
-func (r *Reader) writeBackup(ctx context.Context, destination string) error {
+func (r *Reader) writeBackup(ctx context.Context, destination string, edits []func(Querier) error) error {
 	directory := filepath.Dir(destination)
 	temporaryDirectory, err := os.MkdirTemp(directory, ".callkernel-backup-")
 	if err != nil {
@@ -73,7 +73,7 @@ func (r *Reader) writeBackup(ctx context.Context, destination string) error {
 	}
 	defer os.RemoveAll(temporaryDirectory)
 	temporaryPath := filepath.Join(temporaryDirectory, "partial")
-	if err := r.pool.runInSnapshot(ctx, func(source *connection) error { return copySnapshot(ctx, source, temporaryPath) }); err != nil {
+	if err := r.pool.runInSnapshot(ctx, func(source *connection) error { return copySnapshot(ctx, source, temporaryPath, edits) }); err != nil {
 		return err
 	}
 	if err := syncPath(temporaryPath); err != nil {
@@ -90,7 +90,7 @@ func (r *Reader) writeBackup(ctx context.Context, destination string) error {
 }
 
 // copySnapshot does not sync, so that the snapshot blocks checkpoints as briefly as possible.
-func copySnapshot(ctx context.Context, source *connection, path string) (err error) {
+func copySnapshot(ctx context.Context, source *connection, path string, edits []func(Querier) error) (err error) {
 	if err := createEmptyFile(path, os.O_EXCL); err != nil {
 		return err
 	}
@@ -104,6 +104,11 @@ func copySnapshot(ctx context.Context, source *connection, path string) (err err
 	}
 	if err := source.CopyTo(ctx, target.Conn); err != nil {
 		return err
+	}
+	for _, edit := range edits {
+		if err := newViewTx(ctx, target).run(func(tx *Tx) error { return edit(tx) }); err != nil {
+			return err
+		}
 	}
 	// Outside WAL mode the copy is readable in a read-only directory. The read detects the copied mode.
 	return target.exec("PRAGMA schema_version; PRAGMA journal_mode = DELETE")

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/gulmarfreight/callkernel"
 	"github.com/gulmarfreight/callkernel/internal/checker"
 	"github.com/gulmarfreight/callkernel/internal/netfault"
 	"github.com/gulmarfreight/callkernel/internal/sim/cluster"
@@ -20,21 +21,43 @@ type node struct {
 	omitsHandlers bool
 	// isLeaving stops the node's load, for a scale-in.
 	isLeaving bool
+	// onAvailable, if set, is called when the kernel of a process first allows transactions.
+	onAvailable func()
 }
 
 // addNode adds a stopped instance of service.
 func (s *simulation) addNode(service string) *node {
 	name := fmt.Sprintf("%s-%d", service, len(s.listNodes(service))+1)
 	added := &node{simulation: s}
-	added.Instance = s.AddInstance(name, service, cluster.Application{
-		StartKernel: added.startKernel,
-		OnSend:      netfault.NewRunRecorder(name, s, s.getTrueTime),
-	})
+	added.Instance = s.AddInstance(name, service, added.newApplication(name))
 	s.nodes = append(s.nodes, added)
 	return added
 }
 
+func (n *node) newApplication(name string) cluster.Application {
+	s := n.simulation
+	return cluster.Application{
+		StartKernel: n.startKernel,
+		OnSend:      netfault.NewRunRecorder(name, s, s.getTrueTime),
+	}
+}
+
+// waitUntilAvailable waits for the end of a quarantine.
+func (n *node) waitUntilAvailable(process *cluster.Process) error {
+	stats, err := process.Kernel.GetStats(process.Context())
+	if stats.Mode == callkernel.ModeQuarantined {
+		err = process.Kernel.WaitActive(process.Context())
+	}
+	if err == nil && process.IsAlive() && n.onAvailable != nil {
+		n.onAvailable()
+	}
+	return err
+}
+
 func (n *node) startKernel(process *cluster.Process) error {
+	if err := n.waitUntilAvailable(process); err != nil {
+		return err
+	}
 	environment := appEnvironment{simulation: n.simulation, process: process}
 	environment.Runtime = workload.NewRuntime(process, environment.killProcess)
 	config := n.simulation.appConfig

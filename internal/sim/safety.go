@@ -21,8 +21,7 @@ func (s *simulation) checkHistory(options checker.Options, databaseChecks ...fun
 			options.SteppedClocks = append(options.SteppedClocks, inspected.Name)
 		}
 		if err := inspected.inspectDatabase(func(db *database.DB) error {
-			ctx := s.Controller().Context()
-			err := db.View(ctx, func(tx *database.Tx) error { return workload.ReadRows(ctx, tx, judge) })
+			err := s.readRows(db, judge)
 			for _, check := range databaseChecks {
 				if err == nil && inspected.IsEnabled() {
 					err = check(db)
@@ -41,6 +40,11 @@ func (s *simulation) checkHistory(options checker.Options, databaseChecks ...fun
 		return nil
 	}
 	return s.report.Err()
+}
+
+func (s *simulation) readRows(db *database.DB, recorder checker.Recorder) error {
+	ctx := s.Controller().Context()
+	return db.View(ctx, func(tx *database.Tx) error { return workload.ReadRows(ctx, tx, recorder) })
 }
 
 // inspectDatabase passes a copy of the node's database to inspect.

@@ -27,6 +27,7 @@ const DefaultScenario = "faults"
 
 var scenarios = []*Scenario{
 	&faultsScenario,
+	&lostDisksScenario,
 }
 
 // ListScenarioNames returns the names that GetScenario accepts.

@@ -43,6 +43,8 @@ func (s *Store) ListRecords(after base.RecordID, limit int) (calls []protocol.Ca
 	return calls, runs, last
 }
 
+const updateMeta = `UPDATE callkernel_meta SET body = ?`
+
 // Save implements protocol.Storage.
 func (s *Store) Save(changes *protocol.Changes) {
 	for _, call := range changes.Calls {
@@ -64,7 +66,7 @@ func (s *Store) Save(changes *protocol.Changes) {
 		}
 	}
 	if changes.Meta != nil {
-		s.exec(`UPDATE callkernel_meta SET body = ?`, encodeBody(nil, changes.Meta, codeMeta))
+		s.exec(updateMeta, encodeBody(nil, changes.Meta, codeMeta))
 	}
 	s.savedChannels = changes.Channels
 	s.saveCommit(changes.Commit, &commitRecord{channels: changes.Channels, releasedRuns: changes.ReleasedRuns})

@@ -144,3 +144,14 @@ func (s *Store) ContainsPosition(position base.Position) (contains, ok bool) {
 	count := s.queryInt(`SELECT count(*) FROM callkernel_epochs WHERE epoch = ? AND last_commit >= ?`, int64(position.Epoch), int64(position.Commit))
 	return count > 0, s.Err() == nil
 }
+
+// MarkAsCopy makes the database of writer start in quarantine, even if it later overwrites its
+// original and so takes that file's identity.
+func MarkAsCopy(writer database.Querier) error {
+	meta, _, err := NewReader(writer).ReadMeta()
+	if err != nil {
+		return err
+	}
+	meta.FileIdentity = "backup"
+	return writer.Query(updateMeta, nil, encodeBody(nil, &meta, codeMeta))
+}

@@ -44,6 +44,8 @@ type Instance struct {
 	MessageFaults *netfault.Layer
 	// FileIdentity is the identity of the database file. A copy of the file has another.
 	FileIdentity string
+	// HandleFence is called when a process stops fenced. If it is nil, that fails the world.
+	HandleFence func()
 	// Process is the live process, or nil.
 	Process *Process
 
@@ -51,22 +53,29 @@ type Instance struct {
 	isEnabled   bool
 	// outageCount is the number of unfinished outages, each of which prevents a restart.
 	outageCount int
+	// handleRecoveryReport is set while a recovery is requested.
+	handleRecoveryReport func(callkernel.RecoveryReport)
 }
 
 // AddInstance adds a stopped instance with an empty disk.
 func (c *Cluster) AddInstance(name, service string, application Application) *Instance {
+	instance := c.newInstance(Entry{Name: name, Service: service, Address: name + ":7000"}, application)
+	c.Instances = append(c.Instances, instance)
+	return instance
+}
+
+func (c *Cluster) newInstance(entry Entry, application Application) *Instance {
 	instance := &Instance{
-		Entry:        Entry{Name: name, Service: service, Address: name + ":7000"},
+		Entry:        entry,
 		Cluster:      c,
 		Disk:         disk.New(c.World),
 		FileIdentity: "original",
 		application:  application,
 	}
-	instance.Host = c.Network.AddHost(name, instance.Address)
+	instance.Host = c.Network.AddHost(instance.Name, instance.Address)
 	instance.MessageFaults = netfault.New(netfault.Options{Seed: c.Random().Uint64(), MaxCaptures: maxCaptures, OnSend: application.OnSend})
 	instance.Disk.SyncLatency = world.Latency{Typical: time.Millisecond}
 	instance.Disk.BeforeSync = func() { instance.reachPoint(DuringSync) }
-	c.Instances = append(c.Instances, instance)
 	return instance
 }
 

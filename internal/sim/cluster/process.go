@@ -56,13 +56,23 @@ func (p *Process) runMain() {
 		instance.Tracef("process exits")
 	case instance.Disk.ErrorCount > diskErrorCount && (code == base.CodeSyncFailed || code == base.CodeStorageFailed || code == base.CodeDiskFull):
 		instance.Tracef("process exits: %v", err)
+	case code == base.CodeFenced && instance.HandleFence != nil:
+		instance.Tracef("process exits: %v", err)
+		instance.HandleFence()
 	default:
 		instance.Cluster.Fail(fmt.Errorf("instance %s stopped: %w", instance.Name, err))
 	}
 }
 
 func (p *Process) runKernel() (err error) {
-	if p.Kernel, err = p.openKernel(); err != nil {
+	if p.Instance.handleRecoveryReport != nil {
+		return p.runRecovery()
+	}
+	ctx, config, err := p.prepareKernel()
+	if err != nil {
+		return err
+	}
+	if p.Kernel, err = callkernel.Open(ctx, config); err != nil {
 		return err
 	}
 	defer func() { err = cmp.Or(p.Kernel.Shutdown(p.Context()), err) }()
@@ -80,20 +90,20 @@ func (p *Process) runKernel() (err error) {
 	return nil
 }
 
-func (p *Process) openKernel() (*callkernel.Kernel, error) {
+func (p *Process) prepareKernel() (context.Context, callkernel.Config, error) {
 	instance, cluster := p.Instance, p.Instance.Cluster
 	if err := p.directory.Replace(cluster.directory...); err != nil {
-		return nil, err
+		return nil, callkernel.Config{}, err
 	}
 	vfsName, err := instance.Disk.Mount(p.Process)
 	if err != nil {
-		return nil, err
+		return nil, callkernel.Config{}, err
 	}
 	config := callkernel.Config{Instance: instance.Name, Path: DatabasePath, Directory: &p.directory, Insecure: true, Logger: p.newLogger()}
 	if instance.application.Configure != nil {
 		instance.application.Configure(&config)
 	}
-	return callkernel.Open(base.WithEnvironment(p.Context(), base.Environment{
+	return base.WithEnvironment(p.Context(), base.Environment{
 		Scheduler:        p.Process,
 		Random:           rand.NewPCG(cluster.Random().Uint64(), 0),
 		Network:          p.newNetwork(),
@@ -102,7 +112,7 @@ func (p *Process) openKernel() (*callkernel.Kernel, error) {
 		AdjustLimits:     cluster.AdjustLimits,
 		ReachCommitPoint: p.reachCommitPoint,
 		ExposeEvents:     p.countEventsOnKill,
-	}), config)
+	}), config, nil
 }
 
 func (p *Process) newNetwork() base.Network {

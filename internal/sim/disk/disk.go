@@ -67,9 +67,18 @@ type Snapshot map[string][]byte
 
 // TakeSnapshot copies all files atomically, unsynced writes included.
 func (d *Disk) TakeSnapshot() Snapshot {
+	return d.copyFiles(func(content *file) []byte { return content.cached })
+}
+
+// TakeDurableSnapshot copies the synced content of all files.
+func (d *Disk) TakeDurableSnapshot() Snapshot {
+	return d.copyFiles(func(content *file) []byte { return content.durable })
+}
+
+func (d *Disk) copyFiles(getData func(*file) []byte) Snapshot {
 	snapshot := Snapshot{}
 	for name, content := range d.files {
-		snapshot[name] = bytes.Clone(content.cached)
+		snapshot[name] = bytes.Clone(getData(content))
 	}
 	return snapshot
 }

@@ -1,0 +1,53 @@
+package main
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"github.com/gulmarfreight/callkernel/internal/database"
+	"github.com/gulmarfreight/callkernel/internal/store"
+)
+
+func newBackupCommand(c *cli) *cobra.Command {
+	return &cobra.Command{
+		Use:   "backup --database FILE DESTINATION",
+		Short: "Write a consistent copy of a running or stopped instance's database",
+		Long: `Write a consistent copy of a running or stopped instance's database to a new file. The copy is marked
+as one, so however it is restored, it runs nothing until every peer has confirmed that it lost no commit.`,
+		Example: "  callkernel backup --database payments-1.db /backups/payments-1.db",
+		Args:    cobra.ExactArgs(1),
+		RunE:    func(command *cobra.Command, args []string) error { return c.backUpDatabase(command.Context(), args[0]) },
+	}
+}
+
+func (c *cli) backUpDatabase(ctx context.Context, destination string) error {
+	instance, err := c.readDatabaseOwner(ctx)
+	if err != nil {
+		return err
+	}
+	reader, err := database.OpenReader(c.databasePath)
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	if err := reader.Backup(ctx, destination, store.MarkAsCopy); err != nil {
+		return err
+	}
+	return c.printResult(map[string]string{"instance": instance, "path": destination}, func(p *printer) {
+		p.printLine("Wrote a copy of the database of %s to %s.", instance, destination)
+	})
+}
+
+// readDatabaseOwner returns the instance to which --database belongs.
+func (c *cli) readDatabaseOwner(ctx context.Context) (string, error) {
+	if c.databasePath == "" {
+		return "", newExitError(exitUsage, "no database file: pass --database")
+	}
+	s := &session{cli: c}
+	defer s.closeTargets()
+	if err := s.openTargets(ctx); err != nil {
+		return "", err
+	}
+	return s.selected[0].Name, nil
+}

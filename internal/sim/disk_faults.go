@@ -1,0 +1,222 @@
+package sim
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/gulmarfreight/callkernel"
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/database"
+	"github.com/gulmarfreight/callkernel/internal/directory"
+	"github.com/gulmarfreight/callkernel/internal/netfault"
+	"github.com/gulmarfreight/callkernel/internal/sim/disk"
+	"github.com/gulmarfreight/callkernel/internal/workload"
+)
+
+// backup is a committed state of a victim's database. Without files it is the empty database.
+type backup struct {
+	victim   *node
+	files    disk.Snapshot
+	takenAt  base.WallTime
+	rowCount int64
+}
+
+var diskFaults = []func(*operator, *backup) error{
+	(*operator).restoreInPlace, (*operator).restoreAsCopy, (*operator).restoreInPartition,
+	(*operator).emptyDisk, (*operator).retireAndReplace, (*operator).moveDatabase, (*operator).runClone,
+}
+
+func (o *operator) takeBackup(victim *node) (taken backup, err error) {
+	stats, err := victim.GetStats()
+	if err == nil {
+		err = victim.CheckServing()
+	}
+	if err != nil {
+		return taken, err
+	}
+	if slices.ContainsFunc(stats.Methods, func(method callkernel.MethodStats) bool { return method.BacklogCalls > 0 }) {
+		o.Counters["disk_copy_had_unbound_calls"]++
+	}
+	// A simulated View runs between transactions, so the files hold no unsynced commit.
+	process := victim.Process
+	err = process.Kernel.View(process.Context(), func(ctx context.Context, tx *callkernel.Tx) (err error) {
+		victim.Tracef("take a backup")
+		taken = backup{victim: victim, files: victim.Disk.TakeSnapshot(), takenAt: base.NewWallTime(o.getTrueTime())}
+		taken.rowCount, err = workload.CountRows(ctx, tx)
+		return err
+	})
+	return taken, err
+}
+
+func (o *operator) announceFault(victim *node, name string) {
+	victim.Tracef("inject %s", name)
+	o.Counters[name]++
+}
+
+func (o *operator) drawFileIdentity() string { return fmt.Sprint("copy-", o.Random().Uint64()) }
+
+// replaceFiles kills the victim, records the rows that source lacks, and gives its disk files.
+func (o *operator) replaceFiles(source *backup, files disk.Snapshot) error {
+	victim, ctx := source.victim, o.Controller().Context()
+	victim.Kill()
+	for _, member := range o.nodes {
+		member.MessageFaults.ForgetCaptures(victim.Name)
+	}
+	victim.MessageFaults.ForgetCaptures(netfault.AllPeers)
+	defer victim.Disk.RestoreSnapshot(files)
+	return victim.inspectDatabase(func(db *database.DB) error {
+		return db.View(ctx, func(tx *database.Tx) error { return workload.ReadLostRows(ctx, tx, source.rowCount, o) })
+	})
+}
+
+func (o *operator) restoreInPlace(source *backup) error {
+	o.announceFault(source.victim, "disk_restored_in_place")
+	informed, err := o.listInformedPeers(source)
+	if err != nil {
+		return err
+	}
+	loss := o.addLoss(source)
+	loss.mayBeUndetected = true
+	if !o.hasOtherFaults {
+		loss.requiredObjectors = slices.DeleteFunc(informed, func(peer *node) bool { return !o.isWitness(peer, source.victim) })
+	}
+	return o.replaceFiles(source, source.files)
+}
+
+// restoreInPartition lets an old database advance, often past its lost position, before a peer sees it.
+func (o *operator) restoreInPartition(source *backup) error {
+	o.announceFault(source.victim, "disk_advanced_in_partition")
+	o.addLoss(source).mayBeUndetected = true
+	source.victim.MessageFaults.SetPartitioned(netfault.AllPeers, netfault.Inbound, true)
+	defer source.victim.MessageFaults.SetPartitioned(netfault.AllPeers, netfault.Inbound, false)
+	if err := o.replaceFiles(source, source.files); err != nil {
+		return err
+	}
+	o.Sleep(o.limits.VerifyTimeout + time.Second)
+	err := o.scheduleLoad(workload.Mix{}, 8*len(o.nodes), time.Second)
+	o.Sleep(time.Second)
+	return err
+}
+
+func (o *operator) restoreAsCopy(source *backup) (err error) {
+	o.announceFault(source.victim, "disk_restored_as_copy")
+	loss := o.addLoss(source)
+	loss.mayBeUndetected, loss.Confirmed, source.victim.FileIdentity = true, true, o.drawFileIdentity()
+	if loss.requiredObjectors, err = o.listInformedPeers(source); err != nil {
+		return err
+	}
+	return o.replaceFiles(source, source.files)
+}
+
+// emptyDisk has no case within the limit, because an empty database has nothing to execute again.
+func (o *operator) emptyDisk(source *backup) error {
+	o.announceFault(source.victim, "disk_emptied")
+	*source = backup{victim: source.victim}
+	o.addLoss(source)
+	return o.replaceFiles(source, nil)
+}
+
+func (o *operator) retireAndReplace(source *backup) error {
+	defer source.victim.BeginOutage()()
+	if err := o.emptyDisk(source); err != nil {
+		return err
+	}
+	o.Sleep(o.drawOffset(o.duration))
+	o.announceFault(source.victim, "disk_retired")
+	for _, peer := range o.nodes {
+		if peer.CheckServing() == nil { // The others miss the retirement.
+			_, err := peer.Process.Kernel.RetirePeer(peer.Process.Context(), source.victim.Name)
+			peer.Tracef("retire %s: error=%v", source.victim.Name, err)
+		}
+	}
+	return nil
+}
+
+func (o *operator) moveDatabase(source *backup) error {
+	o.announceFault(source.victim, "disk_moved")
+	source.victim.Kill()
+	source.victim.FileIdentity = o.drawFileIdentity()
+	return nil
+}
+
+// runClone starts a copy beside its running original for a while. If the copy takes over, it
+// replaces the original.
+func (o *operator) runClone(source *backup) error {
+	victim := source.victim
+	if victim.HandleFence != nil {
+		return nil // An earlier loss is still open, so a fence would not be the clone's doing.
+	}
+	o.announceFault(victim, "disk_cloned")
+	informed, err := o.listInformedPeers(source)
+	if err != nil {
+		return err
+	}
+	hasTakenOver := false
+	clone := &node{simulation: o.simulation, onAvailable: func() { hasTakenOver = true }}
+	clone.Instance = victim.NewClone(clone.newApplication(victim.Name))
+	clone.FileIdentity, clone.HandleFence = o.drawFileIdentity(), clone.Stop
+	clone.Disk.RestoreSnapshot(source.files)
+	if len(informed) == 0 {
+		victim.HandleFence = victim.Stop
+	}
+	clone.Start()
+	o.Sleep(o.drawOffset(o.duration))
+	clone.Stop()
+	clone.Kill()
+	defer victim.Start()
+	switch {
+	case len(informed) > 0 && hasTakenOver:
+		return fmt.Errorf("a clone of %s became active although %s had seen later commits", victim.Name, informed[0].Name)
+	case hasTakenOver:
+		o.announceFault(victim, "disk_clone_took_over")
+		loss := o.addLoss(source)
+		loss.Undetected, loss.Confirmed, victim.FileIdentity = true, true, clone.FileIdentity
+		return o.replaceFiles(source, clone.Disk.TakeSnapshot())
+	case len(informed) == 0:
+		o.addLoss(source) // Some peers may have stored the clone's epoch.
+	}
+	return nil
+}
+
+// listInformedPeers returns the peers that have stored a position of the victim that source lacks.
+func (o *operator) listInformedPeers(source *backup) (informed []*node, err error) {
+	lastCommits := map[base.Epoch]base.RecordID{}
+	if source.files == nil {
+		return nil, nil
+	}
+	if err := o.InspectSnapshot(source.files, func(db *database.DB) error {
+		return db.Query("SELECT epoch, coalesce(last_commit, (SELECT max(id) FROM callkernel_records)) FROM callkernel_epochs", func(row database.Row) error {
+			lastCommits[base.Epoch(row.Int(0))] = base.RecordID(row.Int(1))
+			return nil
+		})
+	}); err != nil {
+		return nil, err
+	}
+	for _, peer := range o.nodes {
+		if peer == source.victim || peer.HandleFence != nil {
+			continue
+		}
+		state, err := o.readKernelState(peer.Disk.TakeDurableSnapshot())
+		if err != nil {
+			return nil, err
+		}
+		for _, channel := range state.Channels {
+			if channel.Peer == source.victim.Name && !channel.Retired && channel.Position.Commit > lastCommits[channel.Position.Epoch] {
+				informed = append(informed, peer)
+			}
+		}
+	}
+	return informed, nil
+}
+
+func (o *operator) isWitness(peer, subject *node) bool {
+	var names []string
+	for _, member := range o.nodes {
+		if member != subject {
+			names = append(names, member.Name)
+		}
+	}
+	return slices.Index(directory.Rank(subject.Name, names), peer.Name) < o.limits.WitnessCount
+}
