@@ -7,12 +7,13 @@ import (
 	"io"
 	"log"
 	"log/slog"
+	"math/rand/v2"
 	"os"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/gulmarfreight/callkernel"
 	"github.com/gulmarfreight/callkernel/internal/directory"
@@ -80,6 +81,7 @@ func startRemoteCallers(b *testing.B, layout deployment.Layout, callerCount int,
 	const callersPerProcess = 100
 	var group process.Group
 	b.Cleanup(group.Close)
+	var outputs []io.Reader
 	for first := 0; first < callerCount; first += callersPerProcess {
 		args := []string{string(layout), activity}
 		for index := first; index < min(first+callersPerProcess, callerCount); index++ {
@@ -89,7 +91,10 @@ func startRemoteCallers(b *testing.B, layout deployment.Layout, callerCount int,
 		child, err := group.Start(process.Spec{Args: args, Stdout: writer, Stderr: os.Stderr})
 		require.NoError(b, err)
 		go func() { writer.CloseWithError(child.Wait()) }()
-		_, err = bufio.NewReader(reader).ReadString('\n')
+		outputs = append(outputs, reader)
+	}
+	for _, output := range outputs {
+		_, err := bufio.NewReader(output).ReadString('\n')
 		require.NoError(b, err)
 	}
 }
@@ -102,25 +107,27 @@ func runCallers(ctx context.Context, layout deployment.Layout, isBusy bool, name
 	if err != nil {
 		return err
 	}
-	group, ctx := errgroup.WithContext(ctx)
+	var connected sync.WaitGroup
+	failures := make(chan error)
 	for index, name := range names {
 		caller, err := openInstance(ctx, layout, instances, name)
-		if err == nil {
-			err = callAndCheck(ctx, caller, short, index)
-		}
 		if err != nil {
 			return err
 		}
-		group.Go(func() (err error) {
-			for ; isBusy && err == nil; time.Sleep(busyCallInterval) {
-				err = callAndCheck(ctx, caller, short, index)
+		connected.Add(1)
+		go func() {
+			err := callAndCheck(ctx, caller, short, index)
+			for connected.Done(); isBusy && err == nil; err = callAndCheck(ctx, caller, short, index) {
+				time.Sleep(rand.N(2 * busyCallInterval))
 			}
-			return err
-		})
+			if err != nil {
+				failures <- err
+			}
+		}()
 	}
+	connected.Wait()
 	fmt.Println("connected")
-	<-ctx.Done()
-	return group.Wait()
+	return <-failures
 }
 
 func readResidentMiB(b *testing.B) float64 {
