@@ -81,7 +81,9 @@ func (i *instance) registerHandlers() {
 		_, err := tx.ExecContext(ctx, "UPDATE effects SET value = value + 1 WHERE rowid = ?", rowID)
 		return rowID, err
 	})
-	long.Handle(k, func(_ context.Context, _ *callkernel.Run, value int) (commitFunc, error) { return commitRow(value), nil })
+	long.Handle(k, func(_ context.Context, _ *callkernel.Run, value int) (commitFunc, error) {
+		return commitRow(value), nil
+	})
 	block.Handle(k, func(ctx context.Context, _ *callkernel.Run, _ int) (commitFunc, error) {
 		<-ctx.Done()
 		return nil, ctx.Err()
@@ -97,7 +99,9 @@ func (i *instance) registerHandlers() {
 		_, err := callkernel.Do(ctx, run, name, func(context.Context) (string, error) { return name, nil })
 		return err
 	}))
-	report.Handle(k, repeatStep(func(ctx context.Context, run *callkernel.Run, name string) error { return run.ReportProgress(ctx, name) }))
+	report.Handle(k, repeatStep(func(ctx context.Context, run *callkernel.Run, name string) error {
+		return run.ReportProgress(ctx, name)
+	}))
 	runChildren.Handle(k, callChildren)
 }
 

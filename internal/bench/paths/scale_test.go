@@ -16,7 +16,11 @@ import (
 // The benchmarks in this file report the memory of their process. Run each alone, with
 // -benchtime 1x.
 
-const observationTime = 20 * time.Second
+const (
+	// settlingTime lets the acks and witness reports of the first calls pass.
+	settlingTime    = 10 * time.Second
+	observationTime = 30 * time.Second
+)
 
 func (i *instance) countDoneRuns(b *testing.B) (count uint64) {
 	stats, err := i.GetStats(b.Context())
@@ -32,6 +36,7 @@ func observeCallee(b *testing.B, peerCount int, activity string) (cpu time.Durat
 	layout := deploy(b, peerCount)
 	callee := startInstance(b, layout, calleeName)
 	startRemoteCallers(b, layout, peerCount, activity)
+	time.Sleep(settlingTime)
 	startCount, startCPU := callee.countDoneRuns(b), process.GetOwnUsage().CPU
 	time.Sleep(observationTime)
 	b.ReportMetric(readResidentMiB(b), "rss-MiB")
