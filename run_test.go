@@ -167,11 +167,40 @@ func TestSleepCountsFromFirstAttempt(t *testing.T) {
 	requireDone(t, caller, charge, id, 1)
 }
 
+func TestInterruptedSleepIsNotComplete(t *testing.T) {
+	_, node := startSingleNode(t, handleLong(charge, func(ctx context.Context, run *callkernel.Run, hours int) error {
+		ctx, cancel := context.WithTimeout(ctx, 20*time.Millisecond)
+		defer cancel()
+		return sleepForHours(ctx, run, hours)
+	}, callkernel.WithRetryPolicy(callkernel.RetryPolicy{MaxAttempts: 1000, InitialBackoff: time.Millisecond})))
+	id := kerneltest.Call(node, charge, 1)
+	node.WaitForStatus(id, func(status callkernel.Status) bool { return status.Attempt >= 3 })
+	installClock(node).restartAfter(time.Hour)
+	requireDone(t, node, charge, id, 1)
+}
+
+func TestRetryHooksDoesNotEndSleep(t *testing.T) {
+	ctx, node := startSingleNode(t, handleLong(charge, sleepForHours, callkernel.WithConcurrencyLimit(1)))
+	id := kerneltest.Call(node, charge, 1)
+	completeCall(t, node, charge, 0)
+	require.NoError(t, node.Kernel.RetryHooks(ctx))
+	completeCall(t, node, charge, 0)
+	require.Equal(t, callkernel.StateRunning, node.GetStatus(id).State)
+}
+
+func TestAttemptTimeoutExcludesSleep(t *testing.T) {
+	_, node := startSingleNode(t, handleLong(charge, func(ctx context.Context, run *callkernel.Run, _ int) error {
+		return run.Sleep(ctx, "sleep", 2100*time.Millisecond)
+	}, callkernel.WithAttemptTimeout(2*time.Second)))
+	require.Equal(t, 1, node.GetStatus(completeCall(t, node, charge, 1)).Attempt)
+}
+
 func TestRunsBeyondGoroutineLimitResumeFromTheirSteps(t *testing.T) {
 	_, caller, callee := newPair(t)
 	caller.Environment.AdjustLimits = func(limits *base.Limits) { limits.MaxParkedAttempts = 2 }
 	var suspendedCount atomic.Int32
-	startNode(callee, handleCharge)
+	blocker := newLatch()
+	startNode(callee, handleLong(charge, blocker.blockAttempt))
 	startNode(caller, handleLong(book, func(ctx context.Context, run *callkernel.Run, request int) error {
 		_, err := charge.RunChild(ctx, run, "charge", request)
 		if err == nil {
@@ -182,9 +211,14 @@ func TestRunsBeyondGoroutineLimitResumeFromTheirSteps(t *testing.T) {
 		}
 		return err
 	}, callkernel.WithRetryPolicy(callkernel.RetryPolicy{MaxAttempts: 1})))
-	requireAllDone(t, caller, book, callRange(caller, book, 30))
-	require.Positive(t, suspendedCount.Load())
-	require.ElementsMatch(t, makeRange(30), listEffects(t, callee, "charge"))
+	var ids []callkernel.CallID
+	for suspendedCount.Load() < 10 {
+		ids = append(ids, kerneltest.Call(caller, book, len(ids)))
+		receiveValue(t, blocker.arrivals)
+	}
+	blocker.release()
+	requireAllDone(t, caller, book, ids)
+	require.ElementsMatch(t, makeRange(len(ids)), listEffects(t, callee, "charge"))
 }
 
 func TestDisableCancelOutlastsCancelRestartAndRetryLimit(t *testing.T) {

@@ -22,6 +22,8 @@ type Attempt struct {
 	kind FunctionKind
 	// cause is why the attempt stopped being current, if not for the usual reasons.
 	cause *base.Error
+	// sleepStep is the stored name of the latest Sleep.
+	sleepStep string
 
 	// These say what the host has been told.
 	started, parked, ended bool
@@ -130,14 +132,6 @@ func (m *Machine) unparkRun(r *run) {
 	r.parked, r.awaitedChild, r.Execution.WakeAt, r.Execution.Delay = false, 0, 0, 0
 	m.setSlot(r.current, true)
 	m.scheduleTask(&r.task)
-}
-
-// AbandonWait lets a parked attempt continue because the context of its wait has ended.
-func (m *Machine) AbandonWait(a *Attempt) {
-	if a.run.parked {
-		m.editRun(a.run)
-		m.unparkRun(a.run)
-	}
 }
 
 func (m *Machine) reconcileAttempts(r *run) {

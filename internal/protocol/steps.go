@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"encoding/binary"
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
@@ -41,15 +42,33 @@ func (m *Machine) SaveValue(a *Attempt, name string, value []byte) {
 }
 
 // Sleep parks a for duration. No attempt starts before a sleep has ended, so a step that already
-// exists is complete.
+// exists is complete, unless it holds the wake time of a sleep that was abandoned.
 func (m *Machine) Sleep(a *Attempt, name string, duration time.Duration) {
 	r := a.run
-	if _, isComplete := m.loadStep(r, sleepStepPrefix+name); isComplete || duration <= 0 {
+	a.sleepStep = sleepStepPrefix + name
+	if value, found := m.loadStep(r, a.sleepStep); found {
+		wakeAt, _ := binary.Varint(value) // It is 0 for a complete step.
+		duration = min(duration, time.Duration(base.WallTime(wakeAt)-m.now.Wall))
+	}
+	if duration <= 0 {
 		return
 	}
-	m.saveStep(r, sleepStepPrefix+name, nil)
+	m.saveStep(r, a.sleepStep, nil)
 	m.delayExecution(&r.Execution, duration)
 	m.parkRun(r)
+}
+
+// AbandonWait lets a parked attempt continue because the context of its wait has ended.
+func (m *Machine) AbandonWait(a *Attempt) {
+	r := a.run
+	if !r.parked {
+		return
+	}
+	if wakeAt := r.Execution.WakeAt; wakeAt != 0 {
+		m.saveStep(r, a.sleepStep, binary.AppendVarint(nil, int64(wakeAt)))
+	}
+	m.editRun(r)
+	m.unparkRun(r)
 }
 
 // DisableCancel makes later cancels leave the run of a alone.
