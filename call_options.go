@@ -7,7 +7,7 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/protocol"
 )
 
-// CallOption is an option of [Method.Call] and [Method.CallChild].
+// CallOption is an option of [Method.Call] and [Method.CallChild]. The zero value has no effect.
 type CallOption struct {
 	apply func(*protocol.CallRequest) error
 }
@@ -94,7 +94,7 @@ func WithTimeout(timeout time.Duration) CallOption {
 	}}
 }
 
-// WithDetached lets a child call continue when its parent ends.
+// WithDetached lets a child call continue when its parent ends. [Method.OnCompensate] still applies.
 func WithDetached() CallOption {
 	return CallOption{func(call *protocol.CallRequest) error {
 		call.Detached = true

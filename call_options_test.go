@@ -42,6 +42,20 @@ func TestCallRejectsInvalidOptions(t *testing.T) {
 	require.ErrorIs(t, err, callkernel.ErrPayloadTooLarge)
 }
 
+func TestZeroOptionsHaveNoEffect(t *testing.T) {
+	_, node := startSingleNode(t, handleCharge)
+	completeCall(t, node, callkernel.NewMethod[int, int]("payments", "charge", callkernel.WithCodec(nil)), 1, callkernel.CallOption{})
+}
+
+func TestRoutingKeyNeedsAssignedShards(t *testing.T) {
+	_, nodes := newCluster(t, "booking-1")
+	nodes[0].Cluster.AddNode("payments-1")
+	nodes[0].Cluster.AddNode("payments-2")
+	startNode(nodes[0])
+	_, err := kerneltest.TryCall(nodes[0], charge, 1, callkernel.WithRoutingKey("customer-1"))
+	require.ErrorContains(t, err, "shard")
+}
+
 func TestRoutingKeyAlwaysReachesOneInstance(t *testing.T) {
 	_, caller, _ := startShardedService(t, handleCharge)
 	findOwners := func() (owners []string) {

@@ -3,6 +3,7 @@ package callkernel
 import (
 	"context"
 
+	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/engine"
 )
 
@@ -19,7 +20,7 @@ type CommitFunc[Resp any] func(ctx context.Context, tx *Tx) (Resp, error)
 func (m *Method[Req, Resp]) HandleTx(
 	k *Kernel, handler func(ctx context.Context, tx *Tx, request Req) (Resp, error), options ...HandlerOption,
 ) {
-	m.register(k, options, engine.ShortHandler(func(ctx context.Context, tx *engine.Tx, payload []byte) ([]byte, error) {
+	m.register(k, options, handler == nil, engine.ShortHandler(func(ctx context.Context, tx *engine.Tx, payload []byte) ([]byte, error) {
 		request, err := m.decodeRequest(payload)
 		if err != nil {
 			return nil, err
@@ -37,7 +38,7 @@ func (m *Method[Req, Resp]) HandleTx(
 func (m *Method[Req, Resp]) Handle(
 	k *Kernel, handler func(ctx context.Context, run *Run, request Req) (CommitFunc[Resp], error), options ...HandlerOption,
 ) {
-	m.register(k, options, engine.LongHandler(func(ctx context.Context, run *engine.Run, payload []byte) (engine.CommitFunc, error) {
+	m.register(k, options, handler == nil, engine.LongHandler(func(ctx context.Context, run *engine.Run, payload []byte) (engine.CommitFunc, error) {
 		request, err := m.decodeRequest(payload)
 		if err != nil {
 			return nil, err
@@ -56,7 +57,7 @@ func (m *Method[Req, Resp]) Handle(
 // call of the method, together with its final state. If it returns an error, the state is final
 // all the same, and the hook is reported and retried until it commits.
 func (m *Method[Req, Resp]) OnResult(k *Kernel, hook func(ctx context.Context, tx *Tx, result Result[Req, Resp]) error) {
-	m.register(k, nil, engine.ResultHook(m.adaptHook(hook)))
+	m.register(k, nil, hook == nil, engine.ResultHook(m.adaptHook(hook)))
 }
 
 // OnCompensate registers, at the caller, a transaction function that commits exactly once for each
@@ -64,7 +65,7 @@ func (m *Method[Req, Resp]) OnResult(k *Kernel, hook func(ctx context.Context, t
 // happened first. It typically calls the method that undoes the child, with [WithSameInstanceAs].
 // It is retried like the hook of [Method.OnResult].
 func (m *Method[Req, Resp]) OnCompensate(k *Kernel, hook func(ctx context.Context, tx *Tx, child Result[Req, Resp]) error) {
-	m.register(k, nil, engine.CompensateHook(m.adaptHook(hook)))
+	m.register(k, nil, hook == nil, engine.CompensateHook(m.adaptHook(hook)))
 }
 
 // OnAbort registers, at the callee, a hook that undoes the outside work of a long handler. It runs
@@ -73,7 +74,7 @@ func (m *Method[Req, Resp]) OnCompensate(k *Kernel, hook func(ctx context.Contex
 // returns a transaction function, or nil, that commits exactly once. Errors are retried without
 // limit.
 func (m *Method[Req, Resp]) OnAbort(k *Kernel, hook func(ctx context.Context, run *AbortedRun, request Req) (TxFunc, error)) {
-	m.register(k, nil, engine.AbortHook(func(ctx context.Context, run *engine.Run, payload []byte) (engine.CommitFunc, error) {
+	m.register(k, nil, hook == nil, engine.AbortHook(func(ctx context.Context, run *engine.Run, payload []byte) (engine.CommitFunc, error) {
 		request, err := m.decodeRequest(payload)
 		var commit TxFunc
 		if err == nil {
@@ -90,12 +91,16 @@ func (m *Method[Req, Resp]) OnAbort(k *Kernel, hook func(ctx context.Context, ru
 	}))
 }
 
-func (m *Method[Req, Resp]) register(k *Kernel, options []HandlerOption, function engine.Function) {
+func (m *Method[Req, Resp]) register(k *Kernel, options []HandlerOption, isNil bool, function engine.Function) {
 	policy := m.options.policy
 	for _, option := range options {
 		option(&policy)
 	}
-	k.engine.Register(m.name, policy, function, m.err)
+	err := m.err
+	if isNil {
+		err = base.Errorf(CodeInvalidArgument, "a handler or hook of %s is nil", m.name)
+	}
+	k.engine.Register(m.name, policy, function, err)
 }
 
 func (m *Method[Req, Resp]) adaptHook(hook func(context.Context, *Tx, Result[Req, Resp]) error) engine.CallHook {

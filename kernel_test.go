@@ -7,6 +7,7 @@ import (
 	"errors"
 	"net"
 	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -115,6 +116,8 @@ func TestStartReportsInvalidRegistration(t *testing.T) {
 		"two hooks":        func(k *callkernel.Kernel) { recordResults(k); recordResults(k) },
 		"another service":  func(k *callkernel.Kernel) { book.HandleTx(k, applyCharge) },
 		"invalid name":     func(k *callkernel.Kernel) { callkernel.NewMethod[int, int]("payments", "a b").HandleTx(k, applyCharge) },
+		"nil handler":      func(k *callkernel.Kernel) { charge.HandleTx(k, nil) },
+		"nil hook":         func(k *callkernel.Kernel) { reminder.OnFire(k, nil) },
 		"negative limit":   func(k *callkernel.Kernel) { charge.HandleTx(k, applyCharge, callkernel.WithConcurrencyLimit(-1)) },
 		"negative timeout": func(k *callkernel.Kernel) { charge.HandleTx(k, applyCharge, callkernel.WithAttemptTimeout(-1)) },
 	} {
@@ -204,4 +207,32 @@ func readDatabaseFile(t *testing.T, node *kerneltest.Node) []byte {
 	content, err := os.ReadFile(node.Config.Path)
 	require.NoError(t, err)
 	return content
+}
+
+func TestPathIsAlwaysAFileName(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"with space.db", "file:a.db?mode=memory#b", ":memory:", "50%41 ø.db"} {
+		t.Run(name, func(t *testing.T) {
+			_, nodes := newCluster(t, "payments-1")
+			node, directory := nodes[0], filepath.Join(t.TempDir(), "missing")
+			node.Config.Path = filepath.Join(directory, name)
+			require.ErrorContains(t, node.Open(), directory)
+
+			require.NoError(t, os.Mkdir(directory, 0o700))
+			startNode(node, handleCharge)
+			id := completeCall(t, node, charge, 1)
+			node.Restart()
+			requireDone(t, node, charge, id, 1)
+			require.FileExists(t, node.Config.Path)
+		})
+	}
+}
+
+func TestCallThatEndsBeforeStartStillRunsItsHook(t *testing.T) {
+	_, caller, _ := newPair(t)
+	require.NoError(t, caller.Open())
+	caller.Cancel(kerneltest.Call(caller, charge, 1))
+	caller.Stop()
+	startNode(caller, recordResults)
+	waitForEffects(t, caller, "cancelled", 1)
 }

@@ -51,6 +51,9 @@ func (m *Method[Req, Resp]) buildCall(request Req, options []CallOption) (*proto
 	}
 	call := &protocol.CallRequest{Method: m.name, Payload: payload}
 	for _, option := range options {
+		if option.apply == nil {
+			continue
+		}
 		if err := option.apply(call); err != nil {
 			return nil, err
 		}

@@ -32,7 +32,11 @@ func (o methodOptions) extend(options []MethodOption) methodOptions {
 
 type codecOption struct{ codec Codec }
 
-func (o codecOption) applyToMethod(options *methodOptions) { options.codec = o.codec }
+func (o codecOption) applyToMethod(options *methodOptions) {
+	if o.codec != nil {
+		options.codec = o.codec
+	}
+}
 
 // WithCodec sets the encoding of requests and responses. Default: [JSONCodec].
 func WithCodec(codec Codec) MethodOption { return codecOption{codec} }

@@ -56,7 +56,7 @@ func (t *Timer[T]) Cancel(ctx context.Context, tx *Tx, id TimerID) (stopped bool
 // It is retried like the hook of [Method.OnResult]. A timer that fires without one is kept, and
 // reported as a failing hook.
 func (t *Timer[T]) OnFire(k *Kernel, hook func(ctx context.Context, tx *Tx, id TimerID, payload T) error) {
-	t.method.register(k, nil, engine.ResultHook(func(ctx context.Context, tx *engine.Tx, timer *engine.Call) error {
+	t.method.register(k, nil, hook == nil, engine.ResultHook(func(ctx context.Context, tx *engine.Tx, timer *engine.Call) error {
 		payload, err := t.method.decodeRequest(timer.Request.Data)
 		if err != nil {
 			return err
