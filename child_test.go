@@ -5,6 +5,7 @@ import (
 	"context"
 	"strconv"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -158,5 +159,35 @@ func TestCallOnHandlerTxIsPartOfItsEffect(t *testing.T) {
 	completeCall(t, caller, charge, 1)
 	caller.WaitForState(kerneltest.Call(caller, charge, 2), callkernel.StateFailed)
 	require.NoError(t, callee.Kernel.Drain(ctx))
+	require.Equal(t, []int{1}, listEffects(t, callee, "refund"))
+}
+
+func TestParentCanStopWaitingAndWaitAgain(t *testing.T) {
+	blocker := newLatch()
+	parent, _ := startParent(t, handleLong(charge, blocker.blockAttempt), func(ctx context.Context, run *callkernel.Run, request int) error {
+		child, err := charge.CallChild(ctx, run, "charge", request)
+		if err != nil {
+			return err
+		}
+		waitCtx, cancel := context.WithTimeout(ctx, 20*time.Millisecond)
+		defer cancel()
+		_, err = child.Wait(waitCtx)
+		assert.ErrorIs(t, err, context.DeadlineExceeded)
+		blocker.release()
+		response, err := child.Wait(ctx)
+		assert.Equal(t, 2*request, response)
+		return err
+	})
+	completeCall(t, parent, book, 1)
+}
+
+func TestDetachedChildOfFailedParentFinishesAndIsCompensated(t *testing.T) {
+	parent, callee := startParent(t, handleCharge, func(ctx context.Context, run *callkernel.Run, request int) error {
+		_, err := charge.CallChild(ctx, run, "charge", request, callkernel.WithDetached())
+		return cmp.Or(err, callkernel.Permanent(errDeclined))
+	})
+	parent.WaitForState(kerneltest.Call(parent, book, 1), callkernel.StateFailed)
+	require.NoError(t, parent.Kernel.Drain(parent.Cluster.Context))
+	require.Equal(t, []int{1}, listEffects(t, callee, "charge"))
 	require.Equal(t, []int{1}, listEffects(t, callee, "refund"))
 }

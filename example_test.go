@@ -29,7 +29,9 @@ func openExampleKernel(ctx context.Context) (k *callkernel.Kernel, shutdown func
 }
 
 // commitCall makes a call in a transaction of its own.
-func commitCall[Req, Resp any](k *callkernel.Kernel, method *callkernel.Method[Req, Resp], request Req, options ...callkernel.CallOption) callkernel.CallID {
+func commitCall[Req, Resp any](
+	k *callkernel.Kernel, method *callkernel.Method[Req, Resp], request Req, options ...callkernel.CallOption,
+) callkernel.CallID {
 	var id callkernel.CallID
 	exitOnError(k.Update(context.Background(), func(ctx context.Context, tx *callkernel.Tx) (err error) {
 		id, err = method.Call(ctx, tx, request, options...)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"flag"
 	"log"
 	"os"
 	"testing"
@@ -46,6 +47,11 @@ func TestMain(m *testing.M) {
 	if encoded, ok := os.LookupEnv(processVariable); ok {
 		log.Fatal(runChildProcess(encoded))
 	}
+	// The tests mostly wait, so the default of one per core would leave a small machine idle.
+	if err := flag.Set("test.parallel", "8"); err != nil {
+		log.Fatal(err)
+	}
+	installDiskFaults()
 	goleak.VerifyTestMain(m)
 }
 

@@ -123,6 +123,9 @@ func TestWaitingInsideTransactionReturnsError(t *testing.T) {
 			_, err := charge.Wait(ctx, k, id)
 			assert.ErrorIs(t, err, callkernel.ErrInTransaction)
 			assert.ErrorIs(t, k.Update(ctx, func(context.Context, *callkernel.Tx) error { return nil }), callkernel.ErrInTransaction)
+			assert.ErrorIs(t, k.Shutdown(ctx), callkernel.ErrInTransaction)
+			_, err = k.GetStatus(ctx, id)
+			assert.ErrorIs(t, err, callkernel.ErrInTransaction)
 			assert.ErrorIs(t, k.Drain(ctx), callkernel.ErrInTransaction)
 		}
 		return nil

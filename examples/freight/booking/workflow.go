@@ -79,8 +79,8 @@ func runBooking(ctx context.Context, run *callkernel.Run, request Request) (call
 	}, nil
 }
 
-func compensateWith[Req, Resp any](k *callkernel.Kernel, method *callkernel.Method[Req, Resp], undo func(context.Context, *callkernel.Tx, Resp) error) {
-	method.OnCompensate(k, func(ctx context.Context, tx *callkernel.Tx, child callkernel.Result[Req, Resp]) error {
+func compensateWith[Req, Resp any](k *callkernel.Kernel, m *callkernel.Method[Req, Resp], undo func(context.Context, *callkernel.Tx, Resp) error) {
+	m.OnCompensate(k, func(ctx context.Context, tx *callkernel.Tx, child callkernel.Result[Req, Resp]) error {
 		return undo(ctx, tx, child.Response)
 	})
 }
