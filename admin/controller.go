@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -33,12 +34,10 @@ func (c controller) CancelCalls(ctx context.Context, request adminapi.CancelRequ
 	}); err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, request.Wait)
-	defer cancel()
 	var waiters sync.WaitGroup
 	for index := range results {
 		if results[index].Outcome == adminapi.CancelRequested {
-			waiters.Go(func() { c.waitForOutcome(ctx, cancelIDs[index], &results[index]) })
+			waiters.Go(func() { c.waitForOutcome(ctx, cancelIDs[index], request.Wait, &results[index]) })
 		}
 	}
 	waiters.Wait()
@@ -58,8 +57,14 @@ func (c controller) cancelCall(ctx context.Context, tx *callkernel.Tx, id base.C
 	return result, cancelID, err
 }
 
-// waitForOutcome leaves result unchanged if the outcome is still unknown when ctx ends.
-func (c controller) waitForOutcome(ctx context.Context, id base.CancelID, result *adminapi.CancelResult) {
+// waitForOutcome leaves result unchanged if the outcome is still unknown after wait. That of an
+// unbound call is known at once, so it is reported even without a wait.
+func (c controller) waitForOutcome(ctx context.Context, id base.CancelID, wait time.Duration, result *adminapi.CancelResult) {
+	if status, _ := c.kernel.GetStatus(ctx, id.CallID); !status.State.IsFinal() {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, wait)
+		defer cancel()
+	}
 	outcome, err := c.kernel.WaitCancel(ctx, id)
 	if err != nil {
 		return
@@ -77,12 +82,13 @@ func (c controller) Drain(ctx context.Context, request adminapi.DrainRequest) (a
 	waitCtx, cancel := context.WithTimeout(ctx, drainWait)
 	defer cancel()
 	drainErr := c.kernel.Drain(waitCtx)
-	if drainErr == nil || waitCtx.Err() == nil {
-		return adminapi.DrainResult{Draining: true, Drained: true}, drainErr
+	if remaining, ok := errors.AsType[*base.Error](drainErr); ok && remaining.Code == base.CodeDraining {
+		return adminapi.DrainResult{Draining: true, Remaining: remaining.Message}, nil
 	}
-	// A busy writer may not have started the drain before the timeout.
-	stats, err := c.kernel.GetStats(ctx)
-	return adminapi.DrainResult{Draining: stats.Draining, Remaining: drainErr.Error()}, err
+	if errors.Is(drainErr, context.DeadlineExceeded) && ctx.Err() == nil {
+		return c.Drain(ctx, request) // The writer was too busy to start the drain or to report on it.
+	}
+	return adminapi.DrainResult{Draining: true, Drained: drainErr == nil}, drainErr
 }
 
 func (c controller) RetryHooks(ctx context.Context, _ struct{}) (adminapi.RetryResult, error) {

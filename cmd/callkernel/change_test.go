@@ -1,0 +1,132 @@
+package main
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/gulmarfreight/callkernel"
+	"github.com/gulmarfreight/callkernel/internal/adminapi"
+	"github.com/gulmarfreight/callkernel/internal/kerneltest"
+)
+
+func TestCancelByIDReportsOutcome(t *testing.T) {
+	t.Parallel()
+	d := startDeployment(t)
+	id := d.startBlockedCharge("block")
+	d.runCLI(exitNotFound, "cancel", id.String(), unknownCallID)
+	assert.Regexp(t, `running +dry_run`, d.runCLI(0, "cancel", id.String(), "--dry-run").stdout)
+	assert.False(t, d.web.GetStatus(id).CancelRequested)
+
+	assert.Regexp(t, `cancelled +stopped`, d.runCLI(0, "cancel", id.String()).stdout)
+	assert.Equal(t, callkernel.StateCancelled, d.web.GetStatus(id).State)
+	assert.Regexp(t, `cancelled +already_finished`, d.runCLI(0, "cancel", id.String()).stdout)
+}
+
+func TestCancelByFilterSpansPagesAndSparesTimers(t *testing.T) {
+	t.Parallel()
+	const callCount = adminapi.MaxPageSize + 20
+	d := startDeployment(t)
+	charge, timer := d.startBlockedCharge("block"), d.setExpiryTimer()
+	d.stopNode(d.booking)
+	d.stopNode(d.web) // Ends its session with booking-1, so that every call stays unbound.
+	d.web.Start()
+	d.web.Update(func(ctx context.Context, tx *callkernel.Tx) (err error) {
+		for count := 0; count < callCount && err == nil; count++ {
+			_, err = bookMethod.Call(ctx, tx, "ok")
+		}
+		return err
+	})
+	d.flags = append(d.flags, "--instance=web-1")
+
+	assert.Len(t, decodeOutput[[]adminapi.CancelResult](d, 0, "cancel", "--method=booking.book", "--dry-run"), callCount)
+	assert.Len(t, d.listCallIDs("--limit=1000"), callCount+1)
+	results := decodeOutput[[]adminapi.CancelResult](d, 0, "cancel", "--method=booking.book", "--yes")
+	require.Len(t, results, callCount)
+	for _, result := range results {
+		require.Equal(t, adminapi.CancelStopped, result.Outcome)
+	}
+	assert.Equal(t, []callkernel.CallID{charge}, d.listCallIDs())
+
+	d.runCLI(0, "cancel", "--state=open", "--yes")
+	d.web.WaitForState(charge, callkernel.StateCancelled)
+	assert.Equal(t, callkernel.StatePending, d.web.GetStatus(timer).State)
+}
+
+func TestHooksAreListedAndRetried(t *testing.T) {
+	t.Parallel()
+	d := startDeployment(t)
+	d.isHookFailing.Store(true)
+	id := kerneltest.Call(d.web, chargeMethod, "ok").String()
+	assert.Regexp(t, `web-1 +OnResult +1 `, d.waitForOutput(id, "hooks", "list"))
+	assert.Contains(t, d.runCLI(0, "calls", "show", id).stdout, "hook OnResult on web-1 is retried in")
+	d.runCLI(exitUnhealthy, "status")
+
+	d.isHookFailing.Store(false)
+	assert.Contains(t, d.runCLI(0, "hooks", "retry").stdout, "again: 1")
+	d.waitForOutput("3 healthy", "status")
+}
+
+func TestDrainWaitsForOpenRunsAndCanBeUndone(t *testing.T) {
+	t.Parallel()
+	d := startDeployment(t)
+	running := d.startBlockedCharge("block")
+	assert.Regexp(t, `payments-1 +draining +1 run`, d.runCLI(exitUnhealthy, "drain", "payments-1", "--wait=0s").stdout)
+	d.web.Cancel(running)
+	assert.Regexp(t, `payments-1 +drained`, d.runCLI(0, "drain", "payments-1").stdout)
+
+	waiting := kerneltest.Call(d.web, chargeMethod, "ok")
+	d.waitForOutput("payments-1 is draining", "calls", "show", waiting.String())
+	d.runCLI(0, "drain", "payments-1", "--undo")
+	d.web.WaitForState(waiting, callkernel.StateDone)
+}
+
+func TestRetireAndResolve(t *testing.T) {
+	t.Parallel()
+	d := startDeployment(t)
+	charged, uncharged := d.startBlockedCharge("first"), d.startBlockedCharge("second")
+	assert.Contains(t, d.runCLI(exitFailure, "retire", "payments-1", "--yes").stderr, "is running")
+	assert.Contains(t, d.runCLI(exitUsage, "resolve", charged.String(), "--state=failed").stderr, "not in doubt")
+
+	d.stopNode(d.payments)
+	d.runCLI(exitUsage, "retire", "payments-1")
+	assert.Contains(t, d.runCLI(0, "retire", "payments-1", "--dry-run").stdout, charged.String())
+	assert.Equal(t, callkernel.StateRunning, d.web.GetStatus(charged).State)
+	d.waitForOutput("retired on 2 of 2 peers", "retire", "payments-1", "--yes")
+	assert.Equal(t, []callkernel.CallID{charged, uncharged}, d.listCallIDs("--state=in_doubt", "--instance=web-1"))
+
+	d.runCLI(exitUsage, "resolve", charged.String(), "--state=done")
+	d.runCLI(exitUsage, "resolve", charged.String(), "--state=done", "--response={receipt: 1}")
+	d.runCLI(exitUsage, "resolve", charged.String(), "--state=running")
+	require.NoError(t, os.WriteFile(d.getPath("response.json"), []byte("\ufeff\"ch_81\"\r\n"), 0o600))
+	d.runCLI(0, "resolve", charged.String(), "--state=done", "--response-file", d.getPath("response.json"))
+	d.runCLI(0, "resolve", uncharged.String(), "--state=failed", "--reason=no such charge")
+	response, err := chargeMethod.Wait(d.Context, d.web.Kernel, charged)
+	require.NoError(t, err)
+	assert.Equal(t, "ch_81", response)
+	assert.ErrorContains(t, d.web.GetStatus(uncharged).Err, "no such charge")
+}
+
+func TestRetireOnLatePeerSparesReplacement(t *testing.T) {
+	t.Parallel()
+	d := startDeployment(t)
+	lost := d.startBlockedCharge("block")
+	d.stopNode(d.web)
+	d.stopNode(d.payments)
+	d.waitForOutput("retired on 1 of 2 peers", "retire", "payments-1", "--yes")
+	d.payments.Config.Path = filepath.Join(t.TempDir(), "replacement.db")
+	d.payments.Start()
+	_, err := kerneltest.CallAndWait(d.booking, chargeMethod, "ok")
+	require.NoError(t, err)
+
+	d.web.Start()
+	assert.Contains(t, d.runCLI(0, "retire", "payments-1", "--yes", "--replaced").stdout, lost.String())
+	for _, caller := range []*kerneltest.Node{d.web, d.booking} {
+		_, err = kerneltest.CallAndWait(caller, chargeMethod, "ok")
+		require.NoError(t, err)
+	}
+}
