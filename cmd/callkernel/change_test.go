@@ -90,11 +90,12 @@ func TestRetireAndResolve(t *testing.T) {
 	d := startDeployment(t)
 	charged, uncharged := d.startBlockedCharge("first"), d.startBlockedCharge("second")
 	assert.Contains(t, d.runCLI(exitFailure, "retire", "payments-1", "--yes").stderr, "is running")
+	assert.Contains(t, d.runCLI(exitFailure, "retire", "payments-1", "--yes", "--address", d.getAdminAddress(d.web)).stderr, "is connected")
 	assert.Contains(t, d.runCLI(exitUsage, "resolve", charged.String(), "--state=failed").stderr, "not in doubt")
 
 	d.stopNode(d.payments)
 	d.runCLI(exitUsage, "retire", "payments-1")
-	assert.Contains(t, d.runCLI(0, "retire", "payments-1", "--dry-run").stdout, charged.String())
+	d.waitForOutput(charged.String(), "retire", "payments-1", "--dry-run")
 	assert.Equal(t, callkernel.StateRunning, d.web.GetStatus(charged).State)
 	d.waitForOutput("retired on 2 of 2 peers", "retire", "payments-1", "--yes")
 	assert.Equal(t, []callkernel.CallID{charged, uncharged}, d.listCallIDs("--state=in_doubt", "--instance=web-1"))
@@ -111,7 +112,7 @@ func TestRetireAndResolve(t *testing.T) {
 	assert.ErrorContains(t, d.web.GetStatus(uncharged).Err, "no such charge")
 }
 
-func TestRetireOnLatePeerSparesReplacement(t *testing.T) {
+func TestPeerThatMissedRetirementAcceptsReplacement(t *testing.T) {
 	t.Parallel()
 	d := startDeployment(t)
 	lost := d.startBlockedCharge("block")
@@ -124,7 +125,8 @@ func TestRetireOnLatePeerSparesReplacement(t *testing.T) {
 	require.NoError(t, err)
 
 	d.web.Start()
-	assert.Contains(t, d.runCLI(0, "retire", "payments-1", "--yes", "--replaced").stdout, lost.String())
+	d.web.WaitForState(lost, callkernel.StateInDoubt)
+	d.runCLI(exitFailure, "retire", "payments-1", "--yes")
 	for _, caller := range []*kerneltest.Node{d.web, d.booking} {
 		_, err = kerneltest.CallAndWait(caller, chargeMethod, "ok")
 		require.NoError(t, err)

@@ -81,6 +81,11 @@ func newDeployment(tb testing.TB, names ...string) *deployment {
 
 func (d *deployment) getPath(name string) string { return filepath.Join(d.certsDirectory, name) }
 
+func (d *deployment) getAdminAddress(node *kerneltest.Node) string {
+	instances := d.Directory.ListInstances()
+	return instances[slices.IndexFunc(instances, func(instance callkernel.Instance) bool { return instance.Address == node.Address })].AdminAddress
+}
+
 func (d *deployment) registerHandlers(k *callkernel.Kernel) {
 	switch k.Config().Instance {
 	case "booking-1":

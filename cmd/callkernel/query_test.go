@@ -153,7 +153,7 @@ func TestInstanceCertificateIsNotAnOperatorCredential(t *testing.T) {
 	t.Parallel()
 	d := startDeployment(t)
 	id := d.startBlockedCharge("block")
-	d.flags = append(d.flags, "--address", d.Directory.ListInstances()[2].AdminAddress)
+	d.flags = append(d.flags, "--address", d.getAdminAddress(d.web))
 	assert.Equal(t, []callkernel.CallID{id}, d.listCallIDs())
 	assert.Contains(t, d.runCLI(exitDenied, "cancel", id.String(), "--cert", d.web.Config.TLS.CertFile).stderr, "not an operator")
 	assert.False(t, d.web.GetStatus(id).CancelRequested)

@@ -11,7 +11,7 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/base"
 )
 
-type retireFlags struct{ isDryRun, isConfirmed, isReplaced bool }
+type retireFlags struct{ isDryRun, isConfirmed bool }
 
 func newRetireCommand(c *cli) *cobra.Command {
 	var flags retireFlags
@@ -27,7 +27,6 @@ command again until every peer has answered.`,
 	}
 	command.Flags().BoolVar(&flags.isDryRun, "dry-run", false, "print the calls that would become in doubt and change nothing")
 	command.Flags().BoolVar(&flags.isConfirmed, "yes", false, "confirm the retirement")
-	command.Flags().BoolVar(&flags.isReplaced, "replaced", false, "a new database already runs under the name; tell the peers that still know the old one")
 	return command
 }
 
@@ -36,15 +35,17 @@ func (f *retireFlags) retireInstance(ctx context.Context, s *session, args []str
 	if !f.isDryRun && !f.isConfirmed {
 		return newExitError(exitUsage, "retiring %s cannot be undone; pass --dry-run to list the affected calls, or --yes", name)
 	}
-	replacement, err := f.findReplacement(ctx, s, name)
-	if err != nil {
+	if err := s.checkNotRunning(ctx, name); err != nil {
 		return err
 	}
 	if s.selected = slices.DeleteFunc(s.selected, func(target adminapi.Target) bool { return target.Name == name }); len(s.selected) == 0 {
 		return newExitError(exitUsage, "no peer of %s is selected", name)
 	}
+	if err := s.checkNotConnected(ctx, name); err != nil {
+		return err
+	}
 	replies := adminapi.Broadcast(s.selected, func(peer adminapi.Target) (adminapi.RetireResult, error) {
-		return f.retireOnPeer(ctx, peer, name, replacement)
+		return f.retireOnPeer(ctx, peer, name)
 	})
 	failures := adminapi.ListFailures(replies)
 	return cmp.Or(s.printResult(replies, func(p *printer) {
@@ -62,34 +63,41 @@ func (f *retireFlags) retireInstance(ctx context.Context, s *session, args []str
 	}), s.reportFailures(failures))
 }
 
-// findReplacement returns the incarnation that runs under name and must not be retired, or "".
-func (f *retireFlags) findReplacement(ctx context.Context, s *session, name string) (incarnation string, err error) {
-	var stats base.Stats
-	if target, ok := s.known.GetTarget(name); ok {
-		if stats, err = target.Inspector.GetStats(ctx); base.GetCode(err) == base.CodePermissionDenied {
-			return "", err
-		}
+// checkNotRunning protects a live instance, or the replacement of a lost one. A peer checks only its
+// own connection, which an idle peer does not have.
+func (s *session) checkNotRunning(ctx context.Context, name string) error {
+	target, ok := s.known.GetTarget(name)
+	if !ok {
+		return nil
 	}
-	switch {
-	case f.isReplaced && stats.Incarnation == "":
-		return "", newExitError(exitUnreachable, "--replaced needs an answer from the admin API of %s", name)
-	case !f.isReplaced && stats.Incarnation != "":
-		return "", newExitError(exitFailure, "instance %s is running, so it is not lost; pass --replaced if it runs on a new database", name)
+	switch _, err := target.Inspector.GetSummary(ctx); {
+	case err == nil:
+		return newExitError(exitFailure, "instance %s is running, so it is not lost", name)
+	case base.GetCode(err) == base.CodePermissionDenied:
+		return err
 	}
-	return stats.Incarnation, nil
+	return nil
 }
 
-func (f *retireFlags) retireOnPeer(ctx context.Context, peer adminapi.Target, name, replacement string) (adminapi.RetireResult, error) {
-	result := adminapi.RetireResult{InDoubt: []base.CallID{}}
-	if replacement != "" {
+// checkNotConnected protects a live instance whose admin API is down. It precedes every change,
+// because one peer's retirement is enough to fence the instance.
+func (s *session) checkNotConnected(ctx context.Context, name string) error {
+	for _, reply := range adminapi.Broadcast(s.selected, func(peer adminapi.Target) (bool, error) {
 		stats, err := peer.Inspector.GetStats(ctx)
-		if err != nil || slices.ContainsFunc(stats.Peers, func(link base.PeerStats) bool { return link.Incarnation == replacement }) {
-			return result, err
+		return slices.ContainsFunc(stats.Peers, func(link base.PeerStats) bool { return link.Instance == name && link.Connected }), err
+	}) {
+		if reply.Result {
+			return newExitError(exitFailure, "%s is connected to instance %s, so that is not lost", reply.Instance, name)
 		}
 	}
+	return nil
+}
+
+func (f *retireFlags) retireOnPeer(ctx context.Context, peer adminapi.Target, name string) (adminapi.RetireResult, error) {
 	if !f.isDryRun {
 		return peer.Controller.RetirePeer(ctx, adminapi.RetireRequest{Peer: name})
 	}
+	result := adminapi.RetireResult{InDoubt: []base.CallID{}}
 	for calls, err := range peer.ScanPages(ctx, adminapi.Filter{Peer: name, States: []base.State{base.StatePending, base.StateRunning}}) {
 		if err != nil {
 			return result, err
