@@ -33,19 +33,19 @@ func (f *filterFlags) registerFlags(command *cobra.Command) {
 	cobra.CheckErr(command.RegisterFlagCompletionFunc("state", cobra.FixedCompletions(stateNames, cobra.ShellCompDirectiveNoFileComp)))
 }
 
-// buildFilter selects timers only by their name, since they are old and open by design.
+// buildFilter selects timers only by their name or as in doubt, since they are old and open by design.
 func (f *filterFlags) buildFilter() (adminapi.Filter, error) {
 	filter := f.filter
-	filter.Kinds = []adminapi.Kind{adminapi.KindCall}
-	if strings.HasPrefix(filter.Method, "timer:") {
-		filter.Kinds[0] = adminapi.KindTimer
-	}
 	for _, name := range f.stateNames {
 		states, err := parseStates(name)
 		if err != nil {
 			return filter, err
 		}
 		filter.States = append(filter.States, states...)
+	}
+	filter.Kinds = []adminapi.Kind{adminapi.KindCall}
+	if strings.HasPrefix(filter.Method, "timer:") || slices.Equal(filter.States, []base.State{base.StateInDoubt}) {
+		filter.Kinds = append(filter.Kinds, adminapi.KindTimer)
 	}
 	return filter, filter.Validate()
 }
@@ -68,7 +68,7 @@ func newCallsCommand(c *cli) *cobra.Command {
 
 func newCallsListCommand(c *cli) *cobra.Command {
 	var flags filterFlags
-	var listsRuns bool
+	var listsRuns, printsIDs bool
 	var limit int
 	command := &cobra.Command{
 		Use:     "list",
@@ -84,11 +84,15 @@ func newCallsListCommand(c *cli) *cobra.Command {
 				filter.Kinds = []adminapi.Kind{adminapi.KindRun}
 			}
 			filter.NewestFirst = slices.ContainsFunc(filter.States, base.State.IsFinal)
+			if printsIDs {
+				return s.printListing(ctx, filter, limit, printCallIDs)
+			}
 			return s.printListing(ctx, filter, limit, printCalls)
 		}),
 	}
 	flags.registerFlags(command)
 	command.Flags().BoolVar(&listsRuns, "runs", false, "list the callees' records instead of the callers'")
+	command.Flags().BoolVar(&printsIDs, "ids", false, "print only the call ids, as input for cancel or resolve")
 	registerLimitFlag(command, &limit)
 	return command
 }
@@ -107,6 +111,12 @@ func (s *session) printListing(ctx context.Context, filter adminapi.Filter, limi
 		s.printNotice("More than %d records match; raise --limit to see them.", limit)
 	}
 	return cmp.Or(err, s.reportFailures(listing.Failures))
+}
+
+func printCallIDs(p *printer, records []adminapi.Record) {
+	for _, record := range records {
+		p.printRow(record.CallID)
+	}
 }
 
 func printCalls(p *printer, records []adminapi.Record) {

@@ -22,7 +22,7 @@ type cancelFlags struct {
 func newCancelCommand(c *cli) *cobra.Command {
 	var flags cancelFlags
 	command := &cobra.Command{
-		Use:   "cancel [CALL_ID...]",
+		Use:   "cancel [CALL_ID... | -]",
 		Short: "Cancel calls by id or by filter",
 		Long: `Cancel calls by id or by filter. The caller commits the request and the callee decides, so the outcome
 is "stopped", "already_finished", or "requested" while it is not known. A filter needs --dry-run or --yes.`,
@@ -53,18 +53,18 @@ func (f *cancelFlags) validateArgs(command *cobra.Command, args []string) error 
 	return nil
 }
 
-// cancelByID finds every call before it cancels any, so a mistyped id changes nothing.
-func (f *cancelFlags) cancelByID(ctx context.Context, s *session, idTexts []string) (err error) {
-	calls, callers := make([]adminapi.Record, len(idTexts)), make([]adminapi.Target, len(idTexts))
-	for index, idText := range idTexts {
-		if calls[index], callers[index], err = s.findCall(ctx, idText); err != nil {
-			return err
-		}
+func (f *cancelFlags) cancelByID(ctx context.Context, s *session, args []string) error {
+	calls, err := s.findCalls(ctx, args)
+	if err != nil {
+		return err
 	}
 	var results []adminapi.CancelResult
-	for index, caller := range callers {
-		callResults, callErr := f.cancelCalls(ctx, caller, calls[index:index+1], s.timeout/2)
-		results, err = append(results, callResults...), errors.Join(err, callErr)
+	waitDeadline := time.Now().Add(s.timeout / 2)
+	for _, call := range calls {
+		callResults, callErr := f.cancelCalls(ctx, call.caller, []adminapi.Record{call.Record}, time.Until(waitDeadline))
+		if results, err = append(results, callResults...), callErr; err != nil {
+			break
+		}
 	}
 	return cmp.Or(f.printResults(s, results), err)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -130,5 +131,25 @@ func TestPeerThatMissedRetirementAcceptsReplacement(t *testing.T) {
 	for _, caller := range []*kerneltest.Node{d.web, d.booking} {
 		_, err = kerneltest.CallAndWait(caller, chargeMethod, "ok")
 		require.NoError(t, err)
+	}
+}
+
+func TestResolveSendsCallsFromStandardInputAgain(t *testing.T) {
+	t.Parallel()
+	d := startDeployment(t)
+	ids := []callkernel.CallID{d.startBlockedCharge("first"), d.startBlockedCharge("second")}
+	d.stopNode(d.payments)
+	d.waitForOutput("retired on 2 of 2 peers", "retire", "payments-1", "--yes")
+	d.payments.Config.Path = filepath.Join(t.TempDir(), "replacement.db")
+	d.payments.Start()
+
+	listed := d.runCLI(0, "calls", "list", "--state=in_doubt", "--ids").stdout
+	var output strings.Builder
+	root := newRootCommand(&cli{stdout: &output, stderr: &output})
+	root.SetArgs(append(d.flags, "resolve", "--state=pending", "-"))
+	root.SetIn(strings.NewReader("\ufeff" + listed + "\r\n" + listed))
+	require.NoError(t, root.ExecuteContext(t.Context()), &output)
+	for _, id := range ids {
+		d.web.WaitForState(id, callkernel.StateRunning)
 	}
 }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"io"
 	"os"
 	"slices"
 	"strings"
@@ -10,7 +11,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/gulmarfreight/callkernel/internal/adminapi"
-	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/certs"
 	"github.com/gulmarfreight/callkernel/internal/inspector"
 )
@@ -22,6 +22,7 @@ const tokenVariable = "CALLKERNEL_TOKEN"
 type session struct {
 	*cli
 
+	stdin io.Reader
 	// selected are the instances that the flags select. A trace can continue on the others of known.
 	selected, known adminapi.Fleet
 	credentials     *certs.Credentials
@@ -36,7 +37,7 @@ type (
 // runQuery returns the RunE of a command that only reads.
 func (c *cli) runQuery(run sessionFunc) commandFunc {
 	return func(command *cobra.Command, args []string) error {
-		s := &session{cli: c}
+		s := &session{cli: c, stdin: command.InOrStdin()}
 		defer s.closeTargets()
 		if err := s.openTargets(command.Context()); err != nil {
 			return err
@@ -144,30 +145,12 @@ func (s *session) closeTargets() {
 	}
 }
 
-// findCall returns the call with the id idText, and its caller.
-func (s *session) findCall(ctx context.Context, idText string) (call adminapi.Record, caller adminapi.Target, err error) {
-	id, err := parseCallID(idText)
-	if err != nil {
-		return call, caller, err
-	}
-	if call, err = s.selected.FindRecord(ctx, adminapi.Lookup{CallID: id}); err != nil {
-		return call, caller, err
-	}
-	caller, err = s.getTarget(call.Instance)
-	return call, caller, err
-}
-
 func (s *session) getTarget(name string) (adminapi.Target, error) {
 	target, ok := s.selected.GetTarget(name)
 	if !ok {
 		return target, newExitError(exitUsage, "instance %q is not among the selected instances", name)
 	}
 	return target, nil
-}
-
-// parseCallID ignores the quotes and separators that come with an id copied from a log or JSON.
-func parseCallID(text string) (base.CallID, error) {
-	return base.ParseCallID(strings.Trim(text, " \t\r\n\"',"))
 }
 
 // reportFailures prints each failure, and returns the error of a command whose result lacks them.

@@ -2,9 +2,12 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"os"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -21,16 +24,18 @@ type resolveFlags struct {
 func newResolveCommand(c *cli) *cobra.Command {
 	var flags resolveFlags
 	command := &cobra.Command{
-		Use:   "resolve CALL_ID --state done|failed|cancelled",
-		Short: "Give a call that is in doubt the final state that you have established",
-		Long: `Give a call that is in doubt the final state that you have established. Its hooks then run as usual.
-"failed" and "cancelled" tell the application that the call had no effect. This cannot be undone.`,
+		Use:   "resolve --state STATE (CALL_ID... | -)",
+		Short: "Give calls that are in doubt the outcome that you have established",
+		Long: `Give calls that are in doubt the outcome that you have established. Their hooks then run as usual.
+"failed" and "cancelled" tell the application that a call had no effect. "pending" says that it had none
+and is still needed: the call is sent, or the timer set, again. This cannot be undone.`,
 		Example: `  callkernel resolve 9f3c0a1b5d7e2f48-1207 --state done --response '{"receipt":"ch_81"}'
-  callkernel resolve 9f3c0a1b5d7e2f48-1207 --state failed --reason 'the provider has no such charge'`,
-		Args: cobra.ExactArgs(1),
-		RunE: c.runChange(flags.resolveCall),
+  callkernel resolve 9f3c0a1b5d7e2f48-1207 --state failed --reason 'the provider has no such charge'
+  callkernel calls list --state in_doubt --method 'timer:*' --ids --limit 100000 | callkernel resolve --state pending -`,
+		Args: cobra.MinimumNArgs(1),
+		RunE: c.runChange(flags.resolveCalls),
 	}
-	command.Flags().TextVar(&flags.state, "state", base.State(0), "final `STATE`: done, failed or cancelled")
+	command.Flags().TextVar(&flags.state, "state", base.State(0), "`STATE`: done, failed, cancelled or pending")
 	command.Flags().StringVar(&flags.response, "response", "", "the response of a done call, as `JSON`")
 	command.Flags().StringVar(&flags.responseFile, "response-file", "", "read the response from `FILE`")
 	command.Flags().BoolVar(&flags.isRaw, "raw", false, "the method's codec is not JSON; use the response's bytes unchecked")
@@ -38,24 +43,33 @@ func newResolveCommand(c *cli) *cobra.Command {
 	command.MarkFlagsMutuallyExclusive("response", "response-file", "reason")
 	cobra.CheckErr(command.MarkFlagRequired("state"))
 	cobra.CheckErr(command.RegisterFlagCompletionFunc("state",
-		cobra.FixedCompletions([]string{"done", "failed", "cancelled"}, cobra.ShellCompDirectiveNoFileComp)))
+		cobra.FixedCompletions([]string{"done", "failed", "cancelled", "pending"}, cobra.ShellCompDirectiveNoFileComp)))
 	return command
 }
 
-func (f *resolveFlags) resolveCall(ctx context.Context, s *session, args []string) error {
-	response, err := f.readResponse()
+func (f *resolveFlags) resolveCalls(ctx context.Context, s *session, args []string) error {
+	calls, err := s.findCalls(ctx, args)
 	if err != nil {
 		return err
 	}
-	call, caller, err := s.findCall(ctx, args[0])
-	if err != nil {
-		return err
+	request := adminapi.ResolveRequest{State: f.state, Reason: f.reason}
+	if slices.ContainsFunc(calls, func(call locatedCall) bool { return call.Kind != adminapi.KindTimer }) {
+		if request.Response, err = f.readResponse(); err != nil {
+			return err
+		}
 	}
-	request := adminapi.ResolveRequest{CallID: call.CallID, State: f.state, Response: response, Reason: f.reason}
-	if call, err = caller.Controller.ResolveCall(ctx, request); err != nil {
-		return err
+	resolved := []adminapi.Record{}
+	for _, call := range calls {
+		request.CallID = call.CallID
+		record, callErr := call.caller.Controller.ResolveCall(ctx, request)
+		// A call that a late result has ended is refused, which is no reason to skip the others.
+		if err = errors.Join(err, callErr); callErr == nil {
+			resolved = append(resolved, record)
+		} else if base.GetCode(callErr) != base.CodeInvalidArgument {
+			break
+		}
 	}
-	return s.printResult(call, func(p *printer) { printCalls(p, []adminapi.Record{call}) })
+	return cmp.Or(s.printResult(resolved, func(p *printer) { printCalls(p, resolved) }), err)
 }
 
 // readResponse checks the syntax, because a final state is immutable and a hook would fail on an

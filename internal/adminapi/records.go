@@ -30,6 +30,9 @@ type Record struct {
 	Peer string `json:"peer,omitzero"`
 	// Bound says that a call was assigned to Peer, which may therefore have a run.
 	Bound bool `json:"bound,omitzero"`
+	// Inconclusive marks a failed run whose state is not the call's: it was rejected before its start,
+	// or abandoned by a recovery.
+	Inconclusive bool `json:"inconclusive,omitzero"`
 	// RunID is the id of the callee's record, if this instance knows it.
 	RunID base.RecordID `json:"run_id,omitzero"`
 	// Waiting says what the record waits for. It is empty once nothing is left to do.

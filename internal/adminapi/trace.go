@@ -120,7 +120,9 @@ func (t *tracer) completeTrace(ctx context.Context, trace *Trace) *Trace {
 func (t *Trace) diagnoseCall() string {
 	call, run := t.Caller, t.Callee
 	switch {
-	case call != nil && call.Waiting != "" && (run == nil || call.State == base.StateInDoubt || call.State.IsFinal()):
+	case call == nil && run.Inconclusive:
+		return fmt.Sprintf("only %s knows the state of the call; %s reports %v", run.Peer, run.Instance, run.Error)
+	case call != nil && call.Waiting != "" && (run == nil || run.Inconclusive || call.State == base.StateInDoubt || call.State.IsFinal()):
 		return call.Waiting
 	case run != nil && !run.State.IsFinal():
 		return t.diagnoseOpenRun()

@@ -50,7 +50,7 @@ func (q *query) convertRun(run *protocol.RunRecord) adminapi.Record {
 		Peer: q.getPeerName(run.Channel), RunID: run.ID, WakeAt: run.Execution.WakeAt.Time(),
 		CreatedAt: run.CreatedAt.Time(), FinishedAt: run.FinishedAt.Time(), Deadline: run.Deadline.Time(),
 		Attempt: run.Attempt, Progress: run.Progress, Error: run.Error,
-		CancelRequested: run.CancelNumber != 0, CancelDisabled: run.CancelDisabled,
+		CancelRequested: run.CancelNumber != 0, CancelDisabled: run.CancelDisabled, Inconclusive: run.Rejected || run.Abandoned,
 	}
 	if run.AbortPending {
 		record.Hook = convertHook("OnAbort", run.Execution)

@@ -1,0 +1,71 @@
+package main
+
+import (
+	"context"
+	"io"
+	"slices"
+	"strings"
+
+	"github.com/gulmarfreight/callkernel/internal/adminapi"
+	"github.com/gulmarfreight/callkernel/internal/base"
+)
+
+// locatedCall is a call's record with the instance that holds it.
+type locatedCall struct {
+	adminapi.Record
+
+	caller adminapi.Target
+}
+
+// findCalls returns the calls whose ids are args, or are on standard input for "-". It finds all of
+// them before a command changes any, so a mistyped id changes nothing.
+func (s *session) findCalls(ctx context.Context, args []string) (calls []locatedCall, _ error) {
+	ids, err := readCallIDs(args, s.stdin)
+	if err != nil {
+		return nil, err
+	}
+	// An epoch belongs to one instance, so only its first call needs a broadcast.
+	callers := map[base.Epoch]adminapi.Target{}
+	for _, id := range ids {
+		candidates := s.selected
+		if caller, ok := callers[id.Epoch]; ok {
+			candidates = adminapi.Fleet{caller}
+		}
+		call, err := candidates.FindRecord(ctx, adminapi.Lookup{CallID: id})
+		if err != nil {
+			return nil, err
+		}
+		if callers[id.Epoch], err = s.getTarget(call.Instance); err != nil {
+			return nil, err
+		}
+		calls = append(calls, locatedCall{call, callers[id.Epoch]})
+	}
+	return calls, nil
+}
+
+// readCallIDs drops repeated ids.
+func readCallIDs(args []string, stdin io.Reader) (ids []base.CallID, _ error) {
+	if slices.Equal(args, []string{"-"}) {
+		input, err := io.ReadAll(stdin)
+		if err != nil {
+			return nil, err
+		}
+		args = strings.Fields(string(input))
+	}
+	isListed := map[base.CallID]bool{}
+	for _, text := range args {
+		id, err := parseCallID(text)
+		if err != nil {
+			return nil, err
+		}
+		if !isListed[id] {
+			isListed[id], ids = true, append(ids, id)
+		}
+	}
+	return ids, nil
+}
+
+// parseCallID ignores the quotes and separators that come with an id copied from a log or a file.
+func parseCallID(text string) (base.CallID, error) {
+	return base.ParseCallID(strings.Trim(text, " \t\r\n\"',\ufeff"))
+}
