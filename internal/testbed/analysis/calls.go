@@ -2,6 +2,7 @@ package analysis
 
 import (
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
@@ -60,6 +61,12 @@ func newCallAnalyzer(manifest *instance.Manifest, ledger *supervisor.Ledger, sta
 		for _, name := range event.Instances {
 			a.faults[name] = append(a.faults[name], span{event.Start, event.End + recoveryAllowance})
 		}
+	}
+	for _, loss := range ledger.Losses {
+		// The fault that lost the disk lasts until the recovery has ended.
+		recoveredAt, spans := a.getOffset(loss.To), a.faults[loss.Instance]
+		index := sort.Search(len(spans), func(index int) bool { return spans[index].start > recoveredAt }) - 1
+		spans[index].end = max(spans[index].end, recoveredAt+recoveryAllowance)
 	}
 	return a
 }

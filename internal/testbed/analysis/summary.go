@@ -17,7 +17,6 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/testbed/report"
 	"github.com/gulmarfreight/callkernel/internal/testbed/scenario"
 	"github.com/gulmarfreight/callkernel/internal/testbed/supervisor"
-	"github.com/gulmarfreight/callkernel/internal/workload"
 )
 
 // SummaryFile is the name of a host's summary in its history directory.
@@ -92,18 +91,11 @@ func summarizeHistory(ctx context.Context, manifest *instance.Manifest) (*Summar
 func checkHistory(ctx context.Context, manifest *instance.Manifest, options checker.Options) (checker.Summary, error) {
 	history := checker.New(manifest.HistoryDirectory)
 	defer history.Close()
-	names := manifest.ListLocalInstances()
-	for _, name := range names {
-		if err := checker.ReadLog(manifest.GetObservationsPath(name), history); err != nil {
-			return checker.Summary{}, err
-		}
-		if err := instance.QueryDatabase(ctx, manifest.Layout.DatabaseFile(name), func(snapshot workload.Querier) error {
-			return workload.ReadRows(ctx, snapshot, history)
-		}); err != nil {
-			return checker.Summary{}, err
-		}
+	if err := manifest.ReadHistory(ctx, history); err != nil {
+		return checker.Summary{}, err
 	}
 	if manifest.HostCount > 1 {
+		names := manifest.ListLocalInstances()
 		options.IsLocal = func(name string) bool { return slices.Contains(names, name) }
 	}
 	for _, event := range manifest.Events {

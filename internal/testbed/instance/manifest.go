@@ -19,6 +19,8 @@ const (
 	ManifestFile = "manifest.json"
 	// StartTimeFile appears once the start of the load is fixed.
 	StartTimeFile = "start-time.json"
+	// ResolutionsFile holds the checker.Resolutions of the calls in doubt.
+	ResolutionsFile = "resolutions.json"
 )
 
 // Manifest describes one host's share of a run.

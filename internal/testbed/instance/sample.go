@@ -51,10 +51,10 @@ type Sample struct {
 	// first sent a result. Each is 0 before that.
 	StartedAfter, FirstResultAfter time.Duration
 	HasLoadEnded                   bool
-	// OpenCalls have no final state. OtherWork counts runs, failing hooks and clients.
-	OpenCalls, OtherWork int64
-	Counters             Counters
-	Usage                process.Usage
+	// OpenCalls have no final state, and include InDoubtCalls. OtherWork counts runs, failing hooks and clients.
+	OpenCalls, InDoubtCalls, OtherWork int64
+	Counters                           Counters
+	Usage                              process.Usage
 	// Footprint is set in some samples of a scenario that measures growth.
 	Footprint *Footprint `json:",omitempty"`
 	// StopCode is set in the last sample of a process whose kernel failed.
@@ -114,6 +114,9 @@ func (i *instance) writeSamples(ctx context.Context) error {
 		if err == nil {
 			err = i.progress.writeSample(sample)
 		}
+		if err == nil && sample.InDoubtCalls > 0 {
+			err = i.applyResolutions(ctx)
+		}
 		if err != nil || isLast {
 			return err
 		}
@@ -148,6 +151,7 @@ func (i *instance) takeSample(ctx context.Context) (Sample, error) {
 		sample.Counters[CounterCommitted] += int64(method.CallsStarted)
 		sample.Counters[CounterFinished] += int64(method.CallsFinished.Done + method.CallsFinished.Failed + method.CallsFinished.Cancelled)
 		sample.OpenCalls += int64(method.BacklogCalls + method.BoundCalls + method.InDoubtCalls)
+		sample.InDoubtCalls += int64(method.InDoubtCalls)
 		sample.OtherWork += int64(method.OpenRuns + method.FailingHooks)
 	}
 	return sample, err

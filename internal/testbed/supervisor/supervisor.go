@@ -137,6 +137,12 @@ func (s *supervisor) waitForDrain(ctx context.Context) error {
 		finishedCount := current.counters[instance.CounterFinished] - previous.counters[instance.CounterFinished]
 		s.printProgress(offset, current, finishedCount)
 		previous = current
+		if current.inDoubtCalls > 0 && current.haveFaultsEnded {
+			if err := s.writeResolutions(ctx); err != nil {
+				// The history is read while it is written, so the next round can succeed.
+				s.printLine("resolve the calls in doubt: %v", err)
+			}
+		}
 		if now.After(loadEnd) && !current.isIdle {
 			lastBusy = now
 		}
@@ -153,25 +159,27 @@ func (s *supervisor) waitForDrain(ctx context.Context) error {
 type status struct {
 	servingCount, startingCount int
 	killCount                   int
-	openCalls                   int64
+	openCalls, inDoubtCalls     int64
 	counters                    instance.Counters
-	isIdle                      bool
+	haveFaultsEnded, isIdle     bool
 }
 
 func (s *supervisor) getStatus() status {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	total := status{counters: s.ledger.SumCounters(), killCount: s.ledger.Kills, isIdle: true}
+	total := status{counters: s.ledger.SumCounters(), killCount: s.ledger.Kills, haveFaultsEnded: true, isIdle: true}
 	for _, member := range s.members {
 		sample := member.sample
 		switch {
 		case sample.StartedAfter > 0:
 			total.servingCount++
+			total.inDoubtCalls += sample.InDoubtCalls
 			total.openCalls += sample.OpenCalls
 		case !member.isAbsent:
 			total.startingCount++
 		}
 		isIdle := member.isAbsent || sample.HasLoadEnded && sample.OpenCalls+sample.OtherWork == 0
+		total.haveFaultsEnded = total.haveFaultsEnded && member.hasTimelineEnded
 		total.isIdle = total.isIdle && isIdle && member.hasTimelineEnded
 	}
 	return total
