@@ -47,7 +47,7 @@ var (
 	ErrPayloadTooLarge = NewError(CodePayloadTooLarge, "")
 	// ErrInvalidPayload means that the codec could not encode or decode a payload.
 	ErrInvalidPayload = NewError(CodeInvalidPayload, "")
-	// ErrUnknownService means that the directory has no instance of the service.
+	// ErrUnknownService means that the directory has no instance of the service that may run the call.
 	ErrUnknownService = NewError(CodeUnknownService, "")
 	// ErrUnknownMethod means that the callee has no handler for the method.
 	ErrUnknownMethod = NewError(CodeUnknownMethod, "")

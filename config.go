@@ -48,7 +48,8 @@ type Config struct {
 	// credit. Past it, [Method.Call] returns [ErrBacklogFull]. Default: 2,000,000.
 	MaxBacklogCalls int
 	// RejectionTimeout is how long a call is offered again while callees lack its handler or do
-	// not own its shard, as during a rolling deploy. It then fails. Default: 15 minutes.
+	// not own its shard, as during a rolling deploy, or while the one instance that may run it is not
+	// in the directory. It then fails. Default: 15 minutes.
 	RejectionTimeout time.Duration
 	// ShutdownGracePeriod is how long [Kernel.Shutdown] lets long handlers continue before it
 	// cancels their contexts. Default: 1 second.

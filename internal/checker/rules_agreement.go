@@ -29,7 +29,8 @@ type claim struct {
 // isRejection reports whether code says that the call never started, in which case the callee
 // keeps no final state.
 func isRejection(code base.Code) bool {
-	return code == base.CodeUnknownMethod || code == base.CodeWrongShard || code == base.CodePermissionDenied || code == base.CodeDraining
+	return code == base.CodeUnknownMethod || code == base.CodeWrongShard || code == base.CodePermissionDenied || code == base.CodeDraining ||
+		code == base.CodeUnknownService
 }
 
 func (e *evaluator) buildClaim(callee string, state base.State, digest uint64) claim {

@@ -73,6 +73,11 @@ func (m *Machine) bindOrEnqueue(c *call) {
 }
 
 func (m *Machine) addToBacklog(c *call, r route) {
+	if r.isFixed && r.instance == "" {
+		// No callee is left to reject the call, which would otherwise wait for ever.
+		m.unbindCall(c, &base.Error{Code: base.CodeUnknownService, Message: "the only instance that may run the call is not in the directory"})
+		return
+	}
 	c.Phase, c.BacklogKey = PhaseBacklog, r.getBacklogKey()
 	q := m.backlog.queues[c.BacklogKey]
 	if q == nil {

@@ -53,7 +53,7 @@ func (m *Machine) resolveSameInstance(draft *Draft, service string, id base.Call
 // route is where the current directory sends an unbound call.
 type route struct {
 	method *method
-	// isFixed says that only instance will do. That is empty if no instance owns the shard.
+	// isFixed says that only instance will do. That is empty if the directory has no such instance.
 	isFixed  bool
 	instance string
 	// fingerprint stands for the shards of instance, if the call has a routing key. Calls that
@@ -67,7 +67,8 @@ func (m *Machine) getRoute(c *call) route {
 		return route{method: c.task.method, isFixed: true, instance: owner, fingerprint: m.directory.GetShardFingerprint(owner)}
 	}
 	instance := c.GetOptions().Instance
-	return route{method: c.task.method, isFixed: instance != "", instance: instance}
+	listed, _ := m.directory.GetInstance(instance)
+	return route{method: c.task.method, isFixed: instance != "", instance: listed.Name}
 }
 
 func (r route) getBacklogKey() int64 {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -87,10 +88,12 @@ func (n *node) drainKernel() error {
 	// A client could make a call after the drain has ended, so it must be repeated without clients.
 	clientErr := n.checkClientsReturned()
 	n.Tracef("drain")
-	ctx, cancel := n.Process.WithTimeout(n.Process.Context(), time.Minute)
+	process := n.Process
+	ctx, cancel := process.WithTimeout(process.Context(), world.DrawLogUniform(n.Cluster.Random(), 200*time.Millisecond, 20*time.Second))
 	defer cancel()
-	if err := n.Process.Kernel.Drain(ctx); err != nil {
-		return fmt.Errorf("drain %s: %w", n.Name, err)
+	if err := process.Kernel.Drain(ctx); err != nil {
+		// A run can wait, through its child, for a keyed call that the draining instance refuses.
+		return errors.Join(fmt.Errorf("drain %s: %w", n.Name, err), process.Kernel.CancelDrain(process.Context()))
 	}
 	return clientErr
 }
