@@ -55,7 +55,8 @@ func (m *Method[Req, Resp]) Handle(
 
 // OnResult registers, at the caller, a transaction function that commits exactly once for each
 // call of the method, together with its final state. If it returns an error, the state is final
-// all the same, and the hook is reported and retried until it commits.
+// all the same, and the hook is reported and retried until it commits. It also commits just after
+// the state while the kernel searches for the cause of repeated crashes.
 func (m *Method[Req, Resp]) OnResult(k *Kernel, hook func(ctx context.Context, tx *Tx, result Result[Req, Resp]) error) {
 	m.register(k, nil, hook == nil, engine.ResultHook(m.adaptHook(hook)))
 }

@@ -137,9 +137,13 @@ func (e *Engine) applyBatch(b *batch) {
 			}
 			return
 		}
+		if e.runResultJobs(b); e.store.Err() != nil {
+			return
+		}
 	}
 	if b.advance {
 		e.machine.Advance()
+		e.runResultJobs(b)
 	}
 	deadline = e.startBudget()
 	for b.jobCount < b.jobLimit && e.store.Err() == nil && (b.jobCount == 0 || e.hasBudget(deadline)) {
@@ -148,6 +152,16 @@ func (e *Engine) applyBatch(b *batch) {
 			return
 		}
 		b.jobCount++
+		if job.Function != nil {
+			b.lastJob = job
+			e.runJob(b, job)
+		}
+		e.runResultJobs(b)
+	}
+}
+
+func (e *Engine) runResultJobs(b *batch) {
+	for job, ok := e.machine.NextResultJob(); ok && e.store.Err() == nil; job, ok = e.machine.NextResultJob() {
 		if job.Function != nil {
 			e.runJob(b, job)
 		}

@@ -23,7 +23,6 @@ func (e *Engine) runJob(b *batch, job protocol.Job) {
 		e.machine.FinishJob(job, nil, abortErr)
 		return
 	}
-	b.lastJob = job
 	root := e.newJobContext(job)
 	ctx, endExecution := e.interceptExecution(root, root)
 	if job.Timeout > 0 {

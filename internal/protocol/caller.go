@@ -148,9 +148,12 @@ func (m *Machine) finishCall(c *call, state base.State, response []byte, callErr
 	} else {
 		// Before Start, the hook may yet be registered.
 		c.ResultPending = !m.started || c.task.method.has(ResultHook)
+		m.transaction.finishedCalls.push(c)
 	}
 	m.updateTimerEntry(c)
-	m.leaveOrdering(c)
+	if !c.ResultPending { // Otherwise the next call waits for the hook, which keeps hooks in order too.
+		m.leaveOrdering(c)
+	}
 	m.reportToParent(c)
 	m.scheduleTask(&c.task)
 }

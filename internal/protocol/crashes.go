@@ -101,6 +101,7 @@ func (m *Machine) addStrike(t *task) {
 		m.finishRun(t.run, base.StateFailed, nil, cause)
 	} else {
 		*execution = Execution{Failures: execution.Failures + 1, LastError: cause, Suspended: true}
+		m.leaveOrderingAfterHook(t)
 	}
 }
 

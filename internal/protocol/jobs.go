@@ -46,6 +46,22 @@ func (m *Machine) NextJob() (Job, bool) {
 	if t == nil {
 		return Job{}, false
 	}
+	return m.serveTask(t), true
+}
+
+// NextResultJob is NextJob for the result hooks of the calls that this transaction has finished. They
+// commit with the final state, so no batch limit applies to them.
+func (m *Machine) NextResultJob() (Job, bool) {
+	for finished := &m.transaction.finishedCalls; finished.length() > 0; {
+		if t := &finished.pop().task; t.queuedIn != nil {
+			t.queuedIn = nil
+			return m.serveTask(t), true
+		}
+	}
+	return Job{}, false
+}
+
+func (m *Machine) serveTask(t *task) Job {
 	switch kind, _ := t.getNextFunction(); {
 	case !t.method.has(kind):
 		m.handleMissingFunction(t, kind)
@@ -58,9 +74,9 @@ func (m *Machine) NextJob() (Job, bool) {
 		if kind == ShortHandler {
 			m.countAttempt(t.run)
 		}
-		return newJob(t, kind), true
+		return newJob(t, kind)
 	}
-	return Job{}, true
+	return Job{}
 }
 
 func (m *Machine) countAttempt(r *run) {
@@ -122,6 +138,7 @@ func (m *Machine) failHook(t *task, err error) {
 	m.events[eventHookFailed]++
 	m.Warn("hook failed and will be retried", "method", t.method.name.String(), "call", t.getCallID(), "error", err)
 	m.scheduleRetry(t, convertError(err))
+	m.leaveOrderingAfterHook(t)
 }
 
 func (m *Machine) scheduleRetry(t *task, hookErr *base.Error) {
@@ -137,6 +154,7 @@ func (m *Machine) completeHook(t *task, kind FunctionKind) {
 		m.closeRun(t.run)
 	case kind == ResultHook:
 		t.call.ResultPending = false
+		m.leaveOrdering(t.call)
 	default:
 		t.call.CompensatePending = false
 	}

@@ -48,6 +48,13 @@ func (m *Machine) leaveOrdering(c *call) {
 	}
 }
 
+// leaveOrderingAfterHook keeps a hook that has failed from blocking later calls.
+func (m *Machine) leaveOrderingAfterHook(t *task) {
+	if t.call != nil {
+		m.leaveOrdering(t.call)
+	}
+}
+
 // loadFirstCall returns the oldest call under key in index, or nil.
 func (m *Machine) loadFirstCall(index Index, key int64) *call {
 	entries := m.storage.ListEntries(index, Entry{Key: key}, key, 1)

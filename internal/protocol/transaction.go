@@ -13,6 +13,8 @@ type transaction struct {
 	runs     []runImage
 	channels []channelImage
 	undo     []func()
+	// finishedCalls have reached their final state, and NextResultJob has yet to serve them.
+	finishedCalls queue[*call]
 	// replies and acks depend on the edits, so a rollback drops them.
 	replies []reply
 	acks    []pendingAck
@@ -160,6 +162,7 @@ func (m *Machine) Commit() {
 func (m *Machine) Rollback() {
 	t := &m.transaction
 	m.events[eventBatchRolledBack]++
+	t.finishedCalls = queue[*call]{}
 	for index := range t.calls {
 		t.calls[index].call.CallRecord = t.calls[index].before
 	}

@@ -121,15 +121,13 @@ func (h *healedSubset) checkCallFinished(callerName string, id callkernel.CallID
 // checkFullLiveness requires all work to end. Every fault must have been repaired.
 func (s *simulation) checkFullLiveness() error {
 	if err := s.WaitUntil(livenessTimeout, func() error {
+		err := s.CheckIdle()
 		for _, member := range s.nodes {
-			if !member.IsEnabled() {
-				continue
-			}
-			if err := member.checkClientsReturned(); err != nil {
-				return err
+			if err == nil && member.IsEnabled() {
+				err = member.checkClientsReturned()
 			}
 		}
-		return s.CheckIdle()
+		return err
 	}); err != nil {
 		// The checker names an unfinished call, whose timeline usually shows the cause.
 		return errors.Join(fmt.Errorf("liveness: %s after everything was healed: %w", livenessTimeout, err), s.checkHistory(checker.Options{}))

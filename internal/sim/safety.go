@@ -1,8 +1,10 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 
+	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/checker"
 	"github.com/gulmarfreight/callkernel/internal/database"
 	"github.com/gulmarfreight/callkernel/internal/workload"
@@ -14,14 +16,14 @@ import (
 func (s *simulation) checkHistory(options checker.Options, databaseChecks ...func(database.Querier) error) error {
 	judge := checker.New("")
 	defer judge.Close()
-	s.history.Replay(judge)
+	var rows checker.History
 	options.Losses = s.losses
 	for _, inspected := range s.nodes {
 		if inspected.Clock.WasStepped() {
 			options.SteppedClocks = append(options.SteppedClocks, inspected.Name)
 		}
 		if err := inspected.inspectDatabase(func(db *database.DB) error {
-			err := s.readRows(db, judge)
+			err := s.readRows(db, &rows)
 			for _, check := range databaseChecks {
 				if err == nil && inspected.IsEnabled() {
 					err = check(db)
@@ -32,6 +34,8 @@ func (s *simulation) checkHistory(options checker.Options, databaseChecks ...fun
 			return err
 		}
 	}
+	s.history.Replay(judge)
+	rows.Replay(judge)
 	summary, err := judge.Check(options)
 	if err != nil {
 		return err
@@ -39,7 +43,27 @@ func (s *simulation) checkHistory(options checker.Options, databaseChecks ...fun
 	if s.report = checker.Merge(summary); options.InProgress && s.report.ViolationCount == 0 {
 		return nil
 	}
-	return s.report.Err()
+	return cmp.Or(s.report.Err(), s.checkResultHookAtomicity(rows))
+}
+
+// checkResultHookAtomicity checks that no client saw a final state before the OnResult hook of its
+// call had run. It compares times, which only a simulation can rely on.
+func (s *simulation) checkResultHookAtomicity(rows checker.History) error {
+	if s.GetCounter("suspect_marked") > 0 || len(s.losses) > 0 {
+		return nil // A suspect runs after the commit of its marker, and a recovery runs no hooks.
+	}
+	hookTimes := map[base.CallID]base.WallTime{}
+	for _, row := range rows {
+		if row.Kind == checker.KindResultRow && !row.HasFlag(checker.FlagHookFails) {
+			hookTimes[row.CallID] = row.Time
+		}
+	}
+	for _, event := range s.history {
+		if event.Kind == checker.KindStatus && event.State.IsFinal() && event.Time < hookTimes[event.CallID] {
+			return fmt.Errorf("call %s was seen %s before its OnResult hook ran", event.CallID, event.State)
+		}
+	}
+	return nil
 }
 
 func (s *simulation) readRows(db *database.DB, recorder checker.Recorder) error {

@@ -41,6 +41,17 @@ func New(options world.Options) *Cluster {
 	return &Cluster{World: w, Network: network.New(w), Counters: map[string]uint64{}}
 }
 
+// GetCounter returns the entry name of Counters plus the events of the live kernels.
+func (c *Cluster) GetCounter(name string) uint64 {
+	total := c.Counters[name]
+	for _, instance := range c.Instances {
+		if instance.Process != nil && instance.Process.getEvents != nil {
+			total += instance.Process.getEvents()[name]
+		}
+	}
+	return total
+}
+
 // ListEntries returns the directory entries of all instances, with each service's shards split evenly.
 func (c *Cluster) ListEntries() []callkernel.Instance {
 	entries := make([]callkernel.Instance, len(c.Instances))

@@ -22,6 +22,8 @@ type Process struct {
 
 	directory callkernel.Directory
 	isStarted bool
+	// getEvents is nil until Open has loaded the database.
+	getEvents func() map[string]uint64
 	// serving ends when the process is killed, is asked to shut down, or its kernel stops.
 	serving         context.Context
 	requestShutdown context.CancelFunc
@@ -123,6 +125,7 @@ func (p *Process) newNetwork() base.Network {
 }
 
 func (p *Process) countEventsOnKill(getEvents func() map[string]uint64) {
+	p.getEvents = getEvents
 	p.OnKill(func() {
 		for name, count := range getEvents() {
 			p.Instance.Cluster.Counters[name] += count
