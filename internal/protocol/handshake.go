@@ -28,6 +28,8 @@ var (
 type handshake struct {
 	// hello is the peer's latest Hello that passed the checks.
 	hello *wire.Hello
+	// acceptedAt is the peer's position when it said Ready.
+	acceptedAt base.Position
 	// presented is what the first Hello on this session said about the peer.
 	presented     ChannelRecord
 	helloDue      bool
@@ -85,7 +87,7 @@ func (m *Machine) receiveHello(s *session, position base.Position, hello *wire.H
 	if err := m.storePeerEpoch(s, position); err != nil {
 		m.closeSession(s, err)
 	} else if isAccepted {
-		s.channel, s.peerIsDraining = s.peer.getLiveChannel(), hello.Draining
+		s.channel, s.peerIsDraining, s.acceptedAt = s.peer.getLiveChannel(), hello.Draining, position
 		// After a rollback only the timer answers. An immediate answer would lack Established, and so
 		// ask for the same Hello again for as long as the disk is full.
 		m.onRollback(func() { s.channel, s.helloDue = nil, false })

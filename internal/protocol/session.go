@@ -108,8 +108,20 @@ func (m *Machine) HandleFrame(conn base.Conn, frame wire.Frame) {
 			m.receiveHello(s, frame.Header.Position, hello)
 		} else if s.channel != nil && frame.Header.ChannelTag == computeChannelTag(s.channel.Incarnation, m.meta.Incarnation) {
 			m.recordPosition(s.channel, frame.Header.Position)
-			m.receiveMessage(s, message)
+			if !s.isObsolete(message, frame.Header.Position) {
+				m.receiveMessage(s, message)
+			}
 		}
+	}
+}
+
+// isObsolete reports whether message holds for one session only and was sent before this one.
+func (s *session) isObsolete(message wire.Message, sentAt base.Position) bool {
+	switch message.(type) {
+	case *wire.Drain, *wire.DrainAck:
+		return sentAt.Epoch != s.acceptedAt.Epoch || sentAt.Commit < s.acceptedAt.Commit
+	default:
+		return false
 	}
 }
 
