@@ -15,6 +15,17 @@ const maxClockStep = 30 * 24 * time.Hour
 var faultsScenario = Scenario{
 	Name: DefaultScenario,
 	run:  runFaultsScenario,
+	requiredCounters: []string{
+		"fault_kill", "fault_power_loss", "fault_graceful_restart", "fault_pause", "fault_clock_step", "fault_full_disk", "fault_slow_disk",
+		"fault_failed_sync", "fault_connection_reset", "fault_partition", "fault_unreliable_link", "fault_replay", "fault_handler_exit",
+		"fault_at_before_commit", "fault_at_during_sync", "fault_at_after_commit", "fault_at_after_send",
+		"operation_deploy", "operation_scale_in", "operation_scale_out", "messages_replayed_after_gc",
+		"call_backlogged", "call_rebound", "call_rerouted", "call_resent", "status_resent", "stale_status_dropped",
+		"duplicate_answered", "duplicate_refused", "key_resubmitted", "deadline_reached",
+		"cancelled_locally", "cancel_before_call", "cancel_stopped_run", "cancel_after_finish", "cancel_after_disable",
+		"handler_retried", "hook_failed", "abort_hook_started", "compensation_queued", "attempt_timed_out", "attempt_suspended",
+		"stale_attempt_fenced", "suspect_marked", "crash_loop_ended", "batch_rolled_back", "session_replaced", "session_timed_out",
+	},
 }
 
 func runFaultsScenario(s *simulation) error {
