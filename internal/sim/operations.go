@@ -23,15 +23,19 @@ func scheduleRollingDeploy(s *simulation, duration time.Duration) func() error {
 		deployed.omitsHandlers = true
 		for range world.DrawElement(s.Random(), 1, 3) {
 			s.scheduleAction(s.drawOffset(duration), func() error {
-				deployed.omitsHandlers = !deployed.omitsHandlers
-				deployed.Tracef("deploy a release: handlers=%t", !deployed.omitsHandlers)
-				s.Counters["operation_deploy"]++
-				deployed.Restart()
+				deployed.deployRelease(deployed.omitsHandlers)
 				return nil
 			})
 		}
 	}
 	return nil
+}
+
+func (n *node) deployRelease(hasHandlers bool) {
+	n.Tracef("deploy a release: handlers=%t", hasHandlers)
+	n.Cluster.Counters["operation_deploy"]++
+	n.omitsHandlers = !hasHandlers
+	n.Restart()
 }
 
 // scheduleScaleOut adds an instance that owns no shard.

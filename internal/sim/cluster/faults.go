@@ -74,7 +74,7 @@ func injectClockStep(instance *Instance, maxStep time.Duration) func() {
 }
 
 func injectFullDisk(instance *Instance) func() {
-	instance.Disk.FreeBytes = world.DrawElement(instance.Cluster.Random(), 0, 5<<10, 20<<10)
+	instance.Disk.FreeBytes = world.DrawElement(instance.Cluster.Random(), disk.NoOverwrites, 0, 5<<10, 20<<10)
 	return func() { instance.Disk.FreeBytes = disk.Unlimited }
 }
 

@@ -11,8 +11,12 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/sim/world"
 )
 
-// Unlimited is the FreeBytes of a disk that is never full.
-const Unlimited = math.MaxInt
+// The special values of Disk.FreeBytes.
+const (
+	Unlimited = math.MaxInt
+	// NoOverwrites is a full copy-on-write file system, on which every write fails.
+	NoOverwrites = -1
+)
 
 // Disk is one directory of files. It outlives the processes that mount it.
 type Disk struct {

@@ -73,6 +73,9 @@ func (w *World) Random() *rand.Rand { return w.random }
 // Elapsed returns the virtual time since the start.
 func (w *World) Elapsed() time.Duration { return w.elapsed }
 
+// EventCount returns the number of executed events, a measure of the work done.
+func (w *World) EventCount() uint64 { return w.eventCount.Load() }
+
 // Controller returns the process that runs scenarios and faults. It lives until Close.
 func (w *World) Controller() *Process { return w.controller }
 

@@ -1,0 +1,93 @@
+package sim
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/gulmarfreight/callkernel"
+	"github.com/gulmarfreight/callkernel/internal/netfault"
+	"github.com/gulmarfreight/callkernel/internal/sim/disk"
+	"github.com/gulmarfreight/callkernel/internal/workload"
+)
+
+// Each test is a failed seed reduced to its steps. The seed itself would select another run after the
+// next change to the kernel.
+
+func TestFullDiskAtCalleeDoesNotFailRunningCall(t *testing.T) {
+	runScript(t, func(s *script) {
+		id := s.commitCall(newLongPlan(workload.Behavior{Duration: 100 * time.Second, ProgressReports: 99}))
+		s.Sleep(time.Second)
+		s.callee.Disk.FreeBytes = disk.NoOverwrites
+		s.requireStateAfter(5*time.Minute, id, callkernel.StateRunning)
+		s.callee.Disk.FreeBytes = disk.Unlimited
+		assert.Equal(t, 1, s.requireStateAfter(5*time.Minute, id, callkernel.StateDone).Attempt)
+	})
+}
+
+func TestHandshakeOnFullDiskDoesNotLoop(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.callee.Disk.FreeBytes = disk.NoOverwrites
+		s.caller.Restart()
+		s.Sleep(5 * time.Second)
+		assert.InDelta(t, 250, s.GetCounter("batch_rolled_back"), 249)
+		s.callee.Disk.FreeBytes = disk.Unlimited
+	})
+}
+
+func TestShortKeyRetentionDoesNotRewriteKeysContinually(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.limits.IdempotencyKeyRetention = time.Second
+		s.caller.Restart()
+		s.waitUntilServing()
+		plan := shortPlan
+		plan.Resubmissions = 1
+		s.commitCall(plan)
+		s.Sleep(30 * time.Minute)
+		stats, err := s.caller.GetStats()
+		require.NoError(t, err)
+		assert.Less(t, stats.Storage.Syncs, uint64(100))
+	})
+}
+
+func TestCallPinnedToRemovedInstanceFails(t *testing.T) {
+	runScript(t, func(s *script) {
+		plan := newLongPlan(workload.Behavior{Duration: 10 * time.Second})
+		plan.FollowsUp = true
+		s.startPlan(plan)
+		s.Sleep(time.Second)
+		s.addPeer("payments")
+		require.NoError(t, s.callee.Process.Kernel.Drain(s.callee.Process.Context()))
+		s.removeNode(s.callee)
+		s.Sleep(s.limits.RejectionTimeout + time.Minute)
+		assert.EqualValues(t, 1, s.caller.app.GetCounters().Failed)
+	})
+}
+
+func TestResultHooksCommitWithFinalStatesBeyondBatchSize(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.limits.BatchSize = 1
+		s.caller.Restart()
+		s.waitUntilServing()
+		s.callee.Process.Pause()
+		for range 8 {
+			s.startPlan(shortPlan)
+		}
+		s.Sleep(50 * time.Millisecond)
+		s.callee.Process.Resume() // The results share one frame, and checkResultHookAtomicity judges them.
+	})
+}
+
+func TestReplayedDrainMessageDoesNotBlockCalls(t *testing.T) {
+	runScript(t, func(s *script) {
+		setOutboundFaults(s.callee, netfault.Faults{Capture: 1})
+		s.callee.Restart()
+		s.Sleep(time.Minute)
+		require.Positive(t, s.callee.MessageFaults.ReplayCaptures(math.MaxInt))
+		s.Sleep(time.Second)
+		s.requireStateAfter(time.Second, s.commitCall(shortPlan), callkernel.StateDone)
+	})
+}
