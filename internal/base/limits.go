@@ -47,7 +47,8 @@ type Limits struct {
 	// attempts are suspended and replayed from their steps.
 	MaxParkedAttempts int
 
-	// WindowCalls and WindowBytes are the credit per connection, method and lane.
+	// WindowCalls and WindowBytes bound the credit per connection, method and lane. A callee's
+	// budgets are multiples of them.
 	WindowCalls int
 	WindowBytes int
 	// SubsetSize is the number of instances over which one caller spreads calls without a key.

@@ -1,8 +1,21 @@
 package protocol
 
 import (
+	"time"
+
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/wire"
+)
+
+const (
+	// pumpBatchDivisor limits the bindings of one transaction to this fraction of Limits.BatchSize.
+	// Their results return at the same rate, and the caller's other work waits for both.
+	pumpBatchDivisor = 4
+	// callsPerExtraInstance spreads a large backlog without routing keys beyond Limits.SubsetSize.
+	callsPerExtraInstance = 1024
+	// Up to maxRecentCalls per queue may still take the fresh lane for recentCallAge.
+	maxRecentCalls = 64
+	recentCallAge  = 2 * time.Second
 )
 
 // backlog tracks the unbound calls that wait on disk, in one queue per route. Its memory depends
@@ -12,16 +25,26 @@ type backlog struct {
 	// serviceCounts sums the queues by called service.
 	serviceCounts map[string]int
 	needsPump     bool
-	// rotation gives each queue its turn to go first.
-	rotation int
+	// openTurns are the windows whose allowance waits for the next pump.
+	openTurns []*window
 }
 
 type backlogQueue struct {
 	key   int64
 	count int
 	route route
+	// requestBytes is the size of the last call that was examined at the head of the queue.
+	requestBytes int
 	// routeChecked is false until route is known to hash to key under the current directory.
 	routeChecked bool
+	// recent lists the newest calls, so that a short stall or a reconnect does not put a fresh call
+	// behind the whole backlog.
+	recent queue[recentCall]
+}
+
+type recentCall struct {
+	id         base.RecordID
+	enqueuedAt time.Duration
 }
 
 func (m *Machine) loadBacklog(counts []BacklogCount) {
@@ -64,7 +87,11 @@ func (m *Machine) checkBacklogLimit(service string) error {
 func (m *Machine) bindOrEnqueue(c *call) {
 	r := m.getRoute(c)
 	var buffer [4]*window
-	if w := chooseWindow(m.appendWindows(buffer[:0], r), r.method, wire.LaneFresh); w != nil {
+	windows := m.appendWindows(buffer[:0], r, m.limits.SubsetSize)
+	for _, w := range windows {
+		m.requestLease(w, c)
+	}
+	if w := m.chooseWindow(windows, wire.LaneFresh, c); w != nil {
 		m.bindCall(c, w, wire.LaneFresh)
 		return
 	}
@@ -81,12 +108,15 @@ func (m *Machine) addToBacklog(c *call, r route) {
 	c.Phase, c.BacklogKey = PhaseBacklog, r.getBacklogKey()
 	q := m.backlog.queues[c.BacklogKey]
 	if q == nil {
-		q = &backlogQueue{key: c.BacklogKey, route: r, routeChecked: true}
+		q = &backlogQueue{key: c.BacklogKey, route: r, routeChecked: true, requestBytes: c.Request.Size()}
 	}
 	m.storage.AddEntry(BacklogIndex, Entry{Key: q.key, Call: c.ID.Counter})
 	m.backlog.adjustCount(q, 1)
 	m.onRollback(func() { m.backlog.adjustCount(q, -1) })
 	m.requestPump()
+	if q.recent.push(recentCall{c.ID.Counter, m.now.Monotonic}); q.recent.length() > maxRecentCalls {
+		q.recent.pop()
+	}
 }
 
 // removeFromBacklog does nothing for a call in another phase. c must be under edit.
@@ -101,25 +131,32 @@ func (m *Machine) removeFromBacklog(c *call) {
 	m.onRollback(func() { m.backlog.adjustCount(q, 1) })
 }
 
-// pumpBacklog binds up to one batch of waiting calls, oldest first in each queue.
+// pumpBacklog binds waiting calls as far as the open turns allow, oldest first in each queue, and
+// asks for turns for the rest.
 func (m *Machine) pumpBacklog() {
-	if !m.backlog.needsPump {
+	b := &m.backlog
+	for _, w := range b.openTurns {
+		m.touch(w)
+	}
+	b.openTurns = truncate(b.openTurns)
+	if !b.needsPump {
 		return
 	}
-	m.backlog.needsPump = false
-	m.backlog.rotation++
-	queues, budget := listByKey(m.backlog.queues), m.limits.BatchSize
-	for index := range queues {
-		q := queues[(index+m.backlog.rotation)%len(queues)]
-		if m.checkRoute(q) {
-			budget -= m.bindQueuedCalls(q, budget)
-		} else {
+	b.needsPump = false
+	queues, budget := listByKey(b.queues), max(m.limits.BatchSize/pumpBatchDivisor, 1)
+	m.random.Shuffle(len(queues), func(i, j int) { queues[i], queues[j] = queues[j], queues[i] })
+	for _, q := range queues {
+		switch {
+		case !m.checkRoute(q):
 			budget -= m.rerouteQueuedCalls(q, budget)
+		case q.route.method.txTasks.tasks.fresh.length() > m.limits.BatchSize:
+			m.requestPump() // Further results would only wait in memory for their hooks.
+		default:
+			budget -= m.pumpQueue(q, budget)
 		}
-		if budget == 0 {
-			m.requestPump()
-			return
-		}
+	}
+	if budget == 0 {
+		m.requestPump()
 	}
 }
 
@@ -133,33 +170,59 @@ func (m *Machine) checkRoute(q *backlogQueue) bool {
 	return q.routeChecked
 }
 
-func (m *Machine) bindQueuedCalls(q *backlogQueue, limit int) (count int) {
-	windows := m.appendWindows(nil, q.route)
+func (m *Machine) pumpQueue(q *backlogQueue, limit int) (count int) {
+	windows := m.appendWindows(nil, q.route, m.limits.SubsetSize+q.count/callsPerExtraInstance)
+	count, _ = m.bindQueuedCalls(q, windows, wire.LaneBacklog, 0, limit)
+	for q.recent.length() > 0 && m.now.Monotonic-q.recent.peek().enqueuedAt > recentCallAge {
+		q.recent.pop()
+	}
+	if q.recent.length() > 0 {
+		recentCount, lastID := m.bindQueuedCalls(q, windows, wire.LaneFresh, q.recent.peek().id, limit-count)
+		count += recentCount
+		for q.recent.length() > 0 && q.recent.peek().id <= lastID {
+			q.recent.pop()
+		}
+	}
+	for _, w := range windows {
+		w.demand.addCalls(q.count, q.requestBytes)
+		m.touch(w)
+	}
+	return count
+}
+
+// bindQueuedCalls binds up to limit calls of q, from firstID on, until one finds no credit in lane.
+// It returns their count and the id of the last.
+func (m *Machine) bindQueuedCalls(q *backlogQueue, windows []*window, lane wire.Lane, firstID base.RecordID, limit int) (int, base.RecordID) {
 	available := 0
 	for _, w := range windows {
-		if w.hasCredit(wire.LaneBacklog) {
-			available += w.granted[wire.LaneBacklog].Calls - w.used[wire.LaneBacklog].Calls
-		}
+		available += max(m.getAvailable(w, lane).Calls, 0)
 	}
-	if available == 0 {
-		return 0
+	if limit = min(limit, available, q.count); limit == 0 {
+		return 0, 0
 	}
-	for _, entry := range m.storage.ListEntries(BacklogIndex, Entry{Key: q.key}, q.key, min(limit, available)) {
-		w := chooseWindow(windows, q.route.method, wire.LaneBacklog)
+	count, lastID := 0, base.RecordID(0)
+	for _, entry := range m.storage.ListEntries(BacklogIndex, Entry{Key: q.key, Call: firstID}, q.key, limit) {
 		c := m.loadCall(entry.Call)
-		if w == nil || c == nil {
+		if c == nil {
 			break
 		}
-		count++
+		if lane == wire.LaneBacklog {
+			q.requestBytes = c.Request.Size()
+		}
+		w := m.chooseWindow(windows, lane, c)
+		if w == nil {
+			break
+		}
+		count, lastID = count+1, entry.Call
 		if m.isPastDeadline(c) {
 			m.applyDeadline(c)
 			m.requestPump()
 			continue
 		}
-		m.bindCall(c, w, wire.LaneBacklog)
+		m.bindCall(c, w, lane)
 		m.removeFromBacklog(c)
 	}
-	return count
+	return count, lastID
 }
 
 // rerouteQueuedCalls moves calls whose route the directory has changed to their new queues.

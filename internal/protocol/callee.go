@@ -34,6 +34,8 @@ type run struct {
 	runDelivery
 	// sharesFrame says that Request.Data is a slice of a received frame.
 	sharesFrame bool
+	// isFresh says that the call arrived in the fresh lane, in this process.
+	isFresh bool
 }
 
 func (m *Machine) addRun(record *RunRecord) *run {
@@ -87,7 +89,7 @@ func (m *Machine) receiveCall(s *session, message *wire.Call) {
 		return
 	}
 	r.Request, r.Metadata, r.Deadline = Payload{Data: message.Request}, message.Metadata, message.Deadline
-	r.sharesFrame = true
+	r.sharesFrame, r.isFresh = true, message.Lane == wire.LaneFresh
 	m.scheduleTask(&r.task)
 }
 

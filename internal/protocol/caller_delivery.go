@@ -91,7 +91,10 @@ func (m *Machine) sendCall(c *call, s *session) {
 	})
 	d := &c.delivery
 	d.sentOn, d.sentAt, d.timeouts, d.probed = s, m.now.Monotonic, 0, false
-	m.armTimer(&d.timer, m.getResendTimeout(s, 0, c.Request.Size()), c)
+	if c.credit.lane == wire.LaneBacklog {
+		d.timeouts = backlogBackoff
+	}
+	m.armTimer(&d.timer, m.getResendTimeout(s, d.timeouts, c.Request.Size()), c)
 }
 
 // sendCancel also stands in for a call message that has not been acknowledged.

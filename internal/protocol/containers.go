@@ -28,6 +28,8 @@ func (q *queue[T]) length() int { return len(q.items) - q.head }
 
 func (q *queue[T]) push(item T) { q.items = append(q.items, item) }
 
+func (q *queue[T]) peek() T { return q.items[q.head] }
+
 func (q *queue[T]) pop() T {
 	item := q.items[q.head]
 	q.head++

@@ -13,6 +13,10 @@ const (
 	eventCallRebound
 	eventCallInDoubt
 	eventLateResultApplied
+	eventLeaseGranted
+	eventTurnGranted
+	eventTurnExpired
+	eventDemandRepeated
 	eventProbeSent
 	eventStatusResent
 	eventStaleStatusDropped
@@ -51,6 +55,10 @@ var eventNames = [eventCount]string{
 	eventCallRebound:        "call_rebound",
 	eventCallInDoubt:        "call_in_doubt",
 	eventLateResultApplied:  "late_result_applied",
+	eventLeaseGranted:       "lease_granted",
+	eventTurnGranted:        "turn_granted",
+	eventTurnExpired:        "turn_expired",
+	eventDemandRepeated:     "demand_repeated",
 	eventProbeSent:          "probe_sent",
 	eventStatusResent:       "status_resent",
 	eventStaleStatusDropped: "stale_status_dropped",

@@ -80,6 +80,9 @@ func (m *Machine) serveTask(t *task) Job {
 }
 
 func (m *Machine) countAttempt(r *run) {
+	if r.Attempt == 0 {
+		r.task.method.admission.starts.addEvent(m.now.Monotonic)
+	}
 	m.updateRun(r)
 	r.State = base.StateRunning
 	r.Attempt++

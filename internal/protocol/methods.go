@@ -63,6 +63,7 @@ type method struct {
 	// txTasks run inside a transaction, and attemptTasks need a concurrency slot.
 	txTasks, attemptTasks taskQueue
 	usedSlots             int
+	admission             admission
 	// rotation breaks ties between equally loaded instances.
 	rotation int
 	stats    base.MethodStats
@@ -71,6 +72,7 @@ type method struct {
 func newMethod(name base.MethodName) *method {
 	created := &method{name: name, policy: Policy{}.withDefaults()}
 	created.attemptTasks.limitedBy = created
+	created.admission = newAdmission(created)
 	return created
 }
 

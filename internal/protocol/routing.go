@@ -77,8 +77,8 @@ func (r route) getBacklogKey() int64 {
 }
 
 // appendWindows appends the windows of the reachable instances on r, and connects to more if there
-// are too few.
-func (m *Machine) appendWindows(windows []*window, r route) []*window {
+// are fewer than subsetLimit.
+func (m *Machine) appendWindows(windows []*window, r route, subsetLimit int) []*window {
 	if !m.isReady() {
 		return windows
 	}
@@ -104,7 +104,7 @@ func (m *Machine) appendWindows(windows []*window, r route) []*window {
 		case p.session == nil && p.failures == 0: // The first dial is under way.
 			subsetSize++
 		}
-		if subsetSize == m.limits.SubsetSize {
+		if subsetSize == subsetLimit {
 			break
 		}
 	}
@@ -135,13 +135,14 @@ func (m *Machine) findUsableSession(p *peer) *session {
 	return s
 }
 
-// chooseWindow returns the least loaded of windows that has credit in lane, or nil.
-func chooseWindow(windows []*window, target *method, lane wire.Lane) *window {
+// chooseWindow returns the least loaded of windows that has credit for c in lane, or nil.
+func (m *Machine) chooseWindow(windows []*window, lane wire.Lane, c *call) *window {
 	var best *window
+	target := c.task.method
 	target.rotation++
 	for index := range windows {
 		w := windows[(index+target.rotation)%len(windows)]
-		if w.hasCredit(lane) && (best == nil || w.getLoad() < best.getLoad()) {
+		if m.hasCredit(w, lane, c) && (best == nil || w.getLoad() < best.getLoad()) {
 			best = w
 		}
 	}

@@ -36,6 +36,7 @@ type session struct {
 	needsFlush bool
 
 	windows        map[*method]*window
+	flows          map[*method]*flow
 	peerIsDraining bool
 	roundTrip      roundTripEstimator
 	// silentSince is the first timeout since the peer's last frame, or 0.
@@ -51,7 +52,7 @@ func (m *Machine) listSessions() []*session {
 // HandleOpen starts the handshake on a new connection.
 func (m *Machine) HandleOpen(conn base.Conn) {
 	m.outputs.lastSessionID++
-	s := &session{id: m.outputs.lastSessionID, conn: conn, windows: map[*method]*window{}}
+	s := &session{id: m.outputs.lastSessionID, conn: conn, windows: map[*method]*window{}, flows: map[*method]*flow{}}
 	m.sessions[conn] = s
 	if conn.IsOutbound() {
 		m.attachPeer(s, conn.Peer())
@@ -139,6 +140,14 @@ func (m *Machine) receiveMessage(s *session, message wire.Message) {
 		m.answerInquiry(s, message.Sequence)
 	case *wire.Refusal:
 		m.receiveRefusal(s, message)
+	case *wire.LeaseRequest:
+		m.receiveLeaseRequest(s, message)
+	case *wire.Lease:
+		m.receiveLease(s, message)
+	case *wire.Demand:
+		m.receiveDemand(s, message)
+	case *wire.Grant:
+		m.receiveGrant(s, message)
 	case *wire.Report:
 		m.receiveReport(s)
 	case *wire.ReportAck:

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/wire"
 )
 
 // countTransitions adds what the committing transaction did to the totals.
@@ -126,8 +127,8 @@ func (m *Machine) getPeerStats(p *peer, backlogCalls int) base.PeerStats {
 	if s := p.session; s != nil {
 		stats.Connected, stats.Draining, stats.RoundTrip = true, s.peerIsDraining, s.roundTrip.mean
 		for _, w := range s.windows {
-			for lane := range w.granted {
-				stats.CreditCalls += w.granted[lane].Calls
+			for lane := range wire.LaneCount {
+				stats.CreditCalls += w.used[lane].Calls + max(m.getAvailable(w, lane).Calls, 0)
 				stats.CreditCallsUsed += w.used[lane].Calls
 			}
 		}

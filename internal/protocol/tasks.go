@@ -20,7 +20,7 @@ type task struct {
 
 // taskQueue holds runnable tasks of one method.
 type taskQueue struct {
-	tasks queue[*task]
+	tasks laneQueue
 	// limitedBy is the method whose concurrency slots the tasks need, or nil.
 	limitedBy *method
 	isReady   bool
@@ -153,7 +153,10 @@ func (m *Machine) popTask() *task {
 		if !m.canServe(q) {
 			continue
 		}
-		t := q.tasks.pop()
+		t, isBacklog := q.tasks.pop()
+		if isBacklog {
+			m.touch(&t.method.admission)
+		}
 		m.markQueueReady(q)
 		if t.method.name.IsTimer() {
 			m.scheduler.queuedTimers--

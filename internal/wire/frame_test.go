@@ -16,7 +16,7 @@ import (
 func newSampleFrame() Frame {
 	id := base.CallID{Epoch: 0x1122334455667788, Counter: 300}
 	method := base.MethodName{Service: "payments", Name: "charge"}
-	credit := [LaneCount]Credit{{Calls: 8, Bytes: 65536}, {Calls: 2, Bytes: 100}}
+	credit := Credit{Calls: 8, Bytes: 65536}
 	lateResult := LateResult{Method: method, Status: Status{Sequence: 11, CallID: id, RunID: 41, State: base.StateDone}}
 	return Frame{
 		Header: Header{ChannelTag: 0x0102030405060708, Position: base.Position{Epoch: 0xa1a2a3a4a5a6a7a8, Commit: 1000}},
@@ -39,8 +39,10 @@ func newSampleFrame() Frame {
 				Response: []byte("null"),
 			},
 			&Ack{Sequence: 10, Counter: 3},
-			&Demand{Method: method, Waiting: [LaneCount]int{1, 500_000}},
-			&Grant{Method: method, Version: 12, Credit: credit},
+			&Demand{Method: method, Turn: 11, Calls: 500_000, RequestBytes: 256},
+			&Grant{Method: method, Turn: 12, Credit: credit},
+			&LeaseRequest{Method: method},
+			&Lease{Method: method, Credit: credit},
 			&Report{},
 			&ReportAck{Commit: 999},
 			&Drain{},
@@ -124,8 +126,8 @@ func TestInvalidFieldsAreRefused(t *testing.T) {
 		"Progress length":      &Status{Sequence: 1, State: base.StateRunning, Progress: longText},
 		"Error.Message length": &Status{Sequence: 1, State: base.StateFailed, Error: &base.Error{Message: longText}},
 		"Counter is":           &Ack{Sequence: 1, Counter: 1 << 63},
-		"Waiting is -1":        &Demand{Waiting: [LaneCount]int{0, -1}},
-		"Credit.Bytes is -1":   &Grant{Credit: [LaneCount]Credit{{Bytes: -1}}},
+		"Calls is -1":          &Demand{Calls: -1},
+		"Credit.Bytes is -1":   &Grant{Credit: Credit{Bytes: -1}},
 		"Next is 5":            &RecordPage{After: 5, Next: 5},
 		"Commit is":            &ReportAck{Commit: 1 << 63},
 	} {

@@ -9,19 +9,21 @@ import (
 type messageKind uint8
 
 const (
-	kindHello     messageKind = 1
-	kindCall      messageKind = 2
-	kindCancel    messageKind = 3
-	kindProbe     messageKind = 4
-	kindRefusal   messageKind = 5
-	kindStatus    messageKind = 6
-	kindAck       messageKind = 7
-	kindDemand    messageKind = 8
-	kindGrant     messageKind = 9
-	kindReport    messageKind = 10
-	kindReportAck messageKind = 11
-	kindDrain     messageKind = 12
-	kindDrainAck  messageKind = 13
+	kindHello        messageKind = 1
+	kindCall         messageKind = 2
+	kindCancel       messageKind = 3
+	kindProbe        messageKind = 4
+	kindRefusal      messageKind = 5
+	kindStatus       messageKind = 6
+	kindAck          messageKind = 7
+	kindDemand       messageKind = 8
+	kindGrant        messageKind = 9
+	kindReport       messageKind = 10
+	kindReportAck    messageKind = 11
+	kindDrain        messageKind = 12
+	kindDrainAck     messageKind = 13
+	kindLeaseRequest messageKind = 14
+	kindLease        messageKind = 15
 
 	kindLateResult  messageKind = 20
 	kindLateAck     messageKind = 21
@@ -29,19 +31,21 @@ const (
 	kindRecordPage  messageKind = 23
 )
 
-func (*Hello) getKind() messageKind     { return kindHello }
-func (*Call) getKind() messageKind      { return kindCall }
-func (*Cancel) getKind() messageKind    { return kindCancel }
-func (*Probe) getKind() messageKind     { return kindProbe }
-func (*Refusal) getKind() messageKind   { return kindRefusal }
-func (*Status) getKind() messageKind    { return kindStatus }
-func (*Ack) getKind() messageKind       { return kindAck }
-func (*Demand) getKind() messageKind    { return kindDemand }
-func (*Grant) getKind() messageKind     { return kindGrant }
-func (*Report) getKind() messageKind    { return kindReport }
-func (*ReportAck) getKind() messageKind { return kindReportAck }
-func (*Drain) getKind() messageKind     { return kindDrain }
-func (*DrainAck) getKind() messageKind  { return kindDrainAck }
+func (*Hello) getKind() messageKind        { return kindHello }
+func (*Call) getKind() messageKind         { return kindCall }
+func (*Cancel) getKind() messageKind       { return kindCancel }
+func (*Probe) getKind() messageKind        { return kindProbe }
+func (*Refusal) getKind() messageKind      { return kindRefusal }
+func (*Status) getKind() messageKind       { return kindStatus }
+func (*Ack) getKind() messageKind          { return kindAck }
+func (*Demand) getKind() messageKind       { return kindDemand }
+func (*Grant) getKind() messageKind        { return kindGrant }
+func (*Report) getKind() messageKind       { return kindReport }
+func (*ReportAck) getKind() messageKind    { return kindReportAck }
+func (*Drain) getKind() messageKind        { return kindDrain }
+func (*DrainAck) getKind() messageKind     { return kindDrainAck }
+func (*LeaseRequest) getKind() messageKind { return kindLeaseRequest }
+func (*Lease) getKind() messageKind        { return kindLease }
 
 // newMessage returns a message to decode into, or nil for an unknown kind. A Call starts with
 // previousMethod, so that consecutive calls of one method share its strings.
@@ -61,6 +65,10 @@ func newMessage(kind messageKind, previousMethod base.MethodName) Message {
 		return new(Status)
 	case kindAck:
 		return new(Ack)
+	case kindLeaseRequest:
+		return new(LeaseRequest)
+	case kindLease:
+		return new(Lease)
 	case kindDemand:
 		return new(Demand)
 	case kindGrant:
@@ -92,11 +100,9 @@ func codeHeader(c *binenc.Coder, header *Header) {
 	c.Position(&header.Position)
 }
 
-func codeCredits(c *binenc.Coder, credits *[LaneCount]Credit) {
-	for lane := range credits {
-		binenc.Int(c, &credits[lane].Calls)
-		binenc.Int(c, &credits[lane].Bytes)
-	}
+func codeCredit(c *binenc.Coder, credit *Credit) {
+	binenc.Int(c, &credit.Calls)
+	binenc.Int(c, &credit.Bytes)
 }
 
 func (m *Hello) codeFields(c binenc.Coder) binenc.Coder {
@@ -116,7 +122,7 @@ func (m *Hello) codeFields(c binenc.Coder) binenc.Coder {
 	c.Bool(&m.Claim)
 	c.Bool(&m.Established)
 	c.Bool(&m.Draining)
-	codeCredits(&c, &m.StandingCredit)
+	codeCredit(&c, &m.StandingCredit)
 	return c
 }
 
@@ -173,18 +179,29 @@ func (m *Ack) codeFields(c binenc.Coder) binenc.Coder {
 	return c
 }
 
+func (m *LeaseRequest) codeFields(c binenc.Coder) binenc.Coder {
+	c.MethodName(&m.Method)
+	return c
+}
+
+func (m *Lease) codeFields(c binenc.Coder) binenc.Coder {
+	c.MethodName(&m.Method)
+	codeCredit(&c, &m.Credit)
+	return c
+}
+
 func (m *Demand) codeFields(c binenc.Coder) binenc.Coder {
 	c.MethodName(&m.Method)
-	for lane := range m.Waiting {
-		binenc.Int(&c, &m.Waiting[lane])
-	}
+	binenc.Uint(&c, &m.Turn)
+	binenc.Int(&c, &m.Calls)
+	binenc.Int(&c, &m.RequestBytes)
 	return c
 }
 
 func (m *Grant) codeFields(c binenc.Coder) binenc.Coder {
 	c.MethodName(&m.Method)
-	binenc.Uint(&c, &m.Version)
-	codeCredits(&c, &m.Credit)
+	binenc.Uint(&c, &m.Turn)
+	codeCredit(&c, &m.Credit)
 	return c
 }
 

@@ -55,11 +55,20 @@ type Shard int
 // NoShard is the Shard of a call without a routing key.
 const NoShard Shard = -1
 
-// Credit bounds the calls that a sender has sent and whose first attempt has not started.
+// Credit is a number of calls and the sum of their request sizes.
 type Credit struct {
 	Calls int
 	Bytes int
 }
+
+// Add returns c plus other.
+func (c Credit) Add(other Credit) Credit { return Credit{c.Calls + other.Calls, c.Bytes + other.Bytes} }
+
+// Sub returns c minus other.
+func (c Credit) Sub(other Credit) Credit { return Credit{c.Calls - other.Calls, c.Bytes - other.Bytes} }
+
+// Covers reports whether c is at least other in both calls and bytes.
+func (c Credit) Covers(other Credit) bool { return c.Calls >= other.Calls && c.Bytes >= other.Bytes }
 
 // Hello is the handshake. Each side repeats it until it has seen the other's Ready.
 type Hello struct {
@@ -82,8 +91,8 @@ type Hello struct {
 	Established bool
 	// Draining says that the sender takes no new calls.
 	Draining bool
-	// StandingCredit applies to each method until a Grant replaces it.
-	StandingCredit [LaneCount]Credit
+	// StandingCredit is the window of the fresh lane of each method that has no Lease.
+	StandingCredit Credit
 }
 
 // Call asks the callee to run a method.
@@ -149,17 +158,32 @@ type Ack struct {
 	Counter  uint64
 }
 
-// Demand tells the callee that calls wait for credit. The caller repeats it while they do.
-type Demand struct {
-	Method  base.MethodName
-	Waiting [LaneCount]int
+// LeaseRequest asks for a larger window in the fresh lane of Method.
+type LeaseRequest struct {
+	Method base.MethodName
 }
 
-// Grant replaces the credit of one method on this connection, if Version is the highest so far.
+// Lease answers a LeaseRequest. Credit replaces the standing credit for a limited time.
+type Lease struct {
+	Method base.MethodName
+	Credit Credit
+}
+
+// Demand ends turn number Turn of the backlog lane of Method on this connection, and asks for the
+// next turn unless Calls is 0. The caller repeats it while calls wait.
+type Demand struct {
+	Method base.MethodName
+	Turn   uint64
+	Calls  int
+	// RequestBytes is the size of a request that the next turn has to admit.
+	RequestBytes int
+}
+
+// Grant starts turn number Turn, in which the caller may spend Credit once.
 type Grant struct {
-	Method  base.MethodName
-	Version uint64
-	Credit  [LaneCount]Credit
+	Method base.MethodName
+	Turn   uint64
+	Credit Credit
 }
 
 // Report asks a witness to store the position in the frame's header.

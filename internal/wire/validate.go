@@ -43,13 +43,8 @@ func checkInstanceName(field, name string) error {
 	return nil
 }
 
-func checkCredits(credits [LaneCount]Credit) (err error) {
-	for _, credit := range credits {
-		err = errors.Join(err,
-			checkRange("Credit.Calls", credit.Calls, 0, maxCount),
-			checkRange("Credit.Bytes", credit.Bytes, 0, maxCount))
-	}
-	return err
+func checkCredit(credit Credit) error {
+	return errors.Join(checkRange("Credit.Calls", credit.Calls, 0, maxCount), checkRange("Credit.Bytes", credit.Bytes, 0, maxCount))
 }
 
 func (m *Hello) hasCommonVersion() bool {
@@ -71,7 +66,7 @@ func (m *Hello) validateFields() error {
 		checkRange("Predecessors length", len(m.Predecessors), 0, maxIncarnations),
 		checkRange("SeenPosition.Commit", m.SeenPosition.Commit, 0, maxCounter),
 		checkRange("Retired length", len(m.Retired), 0, maxIncarnations),
-		checkCredits(m.StandingCredit))
+		checkCredit(m.StandingCredit))
 }
 
 func (m *Call) validateFields() error {
@@ -133,16 +128,22 @@ func (m *Ack) validateFields() error {
 	return errors.Join(checkSequence(m.Sequence), checkRange("Counter", m.Counter, 0, maxCounter))
 }
 
+func (m *LeaseRequest) validateFields() error { return checkMethod(m.Method) }
+
+func (m *Lease) validateFields() error {
+	return errors.Join(checkMethod(m.Method), checkCredit(m.Credit))
+}
+
 func (m *Demand) validateFields() error {
-	err := checkMethod(m.Method)
-	for _, callCount := range m.Waiting {
-		err = errors.Join(err, checkRange("Waiting", callCount, 0, maxCount))
-	}
-	return err
+	return errors.Join(
+		checkMethod(m.Method),
+		checkRange("Turn", m.Turn, 0, maxCounter),
+		checkRange("Calls", m.Calls, 0, maxCount),
+		checkRange("RequestBytes", m.RequestBytes, 0, base.PayloadBytesCeiling))
 }
 
 func (m *Grant) validateFields() error {
-	return errors.Join(checkMethod(m.Method), checkRange("Version", m.Version, 0, maxCounter), checkCredits(m.Credit))
+	return errors.Join(checkMethod(m.Method), checkRange("Turn", m.Turn, 0, maxCounter), checkCredit(m.Credit))
 }
 
 func (*Report) validateFields() error { return nil }

@@ -1,0 +1,85 @@
+package protocol
+
+import "time"
+
+// The rates are in calls per second, for one method of one instance.
+const (
+	// minBacklogRate is the backlog lane's guaranteed share of handlers that can sustain it.
+	minBacklogRate     = 2_000
+	initialBacklogRate = 4_000
+	maxBacklogRate     = 100_000
+	// targetExtraDelay is the queueing delay that the backlog lane may cause.
+	targetExtraDelay = 3 * time.Millisecond
+	// maxPacerLag is how much unused time the pacer makes up for, since the writer wakes late.
+	maxPacerLag = 20 * time.Millisecond
+	// A typical turn changes the rate by 1/rateIncreaseDivisor or 1/rateDecreaseDivisor.
+	rateIncreaseDivisor = 16
+	rateDecreaseDivisor = 3
+)
+
+// pacer is delay-based congestion control for the backlog lane, which should use only the capacity
+// that other calls leave. The time from a Grant to the end of its turn includes both writers'
+// queues, a sync and the network: the delays that a fresh call meets too, whatever causes them.
+type pacer struct {
+	rate        int
+	nextGrantAt time.Duration
+	// minTurnaround is the duration of the shortest turn, which is taken to have met no queue.
+	minTurnaround time.Duration
+}
+
+// reserveCalls returns how long a turn has to wait. If that is 0, it has charged the turn's calls.
+func (p *pacer) reserveCalls(now time.Duration, calls int) (delay time.Duration) {
+	if now < p.nextGrantAt {
+		return p.nextGrantAt - now
+	}
+	if now-p.nextGrantAt > roundDuration { // The lane was idle, so the measurements are stale.
+		p.rate, p.minTurnaround = initialBacklogRate, 0
+	}
+	p.nextGrantAt = max(p.nextGrantAt, now-maxPacerLag-p.minTurnaround) + time.Duration(calls)*time.Second/time.Duration(p.rate)
+	return 0
+}
+
+// addSample adjusts the rate after a turn of calls that took turnaround.
+func (p *pacer) addSample(turnaround time.Duration, calls int) {
+	if p.minTurnaround == 0 || turnaround < p.minTurnaround {
+		p.minTurnaround = turnaround
+	}
+	weightedRate := p.rate * min(calls, typicalTurnCalls) / typicalTurnCalls
+	if turnaround > 2*p.minTurnaround+targetExtraDelay {
+		p.rate -= weightedRate / rateDecreaseDivisor
+	} else {
+		p.rate += weightedRate / rateIncreaseDivisor
+	}
+	p.rate = clamp(p.rate, minBacklogRate, maxBacklogRate)
+}
+
+// getPipelineCalls returns how many calls have to be in open turns to reach the rate.
+func (p *pacer) getPipelineCalls() int {
+	return int(time.Duration(p.rate) * 2 * p.minTurnaround / time.Second)
+}
+
+// rateMeter counts the events of the last period, interpolating between two fixed intervals.
+type rateMeter struct {
+	period            time.Duration
+	intervalStart     time.Duration
+	previous, current int
+}
+
+func (r *rateMeter) advanceTo(now time.Duration) {
+	switch elapsed := now - r.intervalStart; {
+	case elapsed >= 2*r.period:
+		r.intervalStart, r.previous, r.current = now, 0, 0
+	case elapsed >= r.period:
+		r.intervalStart, r.previous, r.current = r.intervalStart+r.period, r.current, 0
+	}
+}
+
+func (r *rateMeter) addEvent(now time.Duration) {
+	r.advanceTo(now)
+	r.current++
+}
+
+func (r *rateMeter) getCount(now time.Duration) int {
+	r.advanceTo(now)
+	return r.current + int(time.Duration(r.previous)*(r.intervalStart+r.period-now)/r.period)
+}
