@@ -177,6 +177,10 @@ func (a *admission) reconcile(m *Machine) {
 		if a.openTurnCount > 0 && !m.getBudget().Covers(a.reserved.Add(credit)) {
 			return
 		}
+		if delay := a.pacer.reserveCalls(now, credit.Calls); delay > 0 {
+			m.armTimer(&a.timer, delay, a)
+			return
+		}
 		m.startTurn(a.waiting.pop(), credit)
 	}
 }
