@@ -20,7 +20,7 @@ import (
 	"github.com/gulmarfreight/callkernel/examples/freight/provider"
 )
 
-var seedCount = flag.Int("seeds", 50, "number of simulations in TestBookingsSurviveFaults")
+var seedCount = flag.Int("seeds", 100, "number of simulations in TestBookingsSurviveFaults")
 
 // simulatedProvider adds the latency of request and response, during which a process can crash.
 type simulatedProvider struct {
