@@ -1,7 +1,8 @@
 # 5 million calls on one channel while one call stays open, with late replays after GC and restarts.
 # The restarts are in the first fifth, so the same processes are measured in the second and the last.
 duration: 255s
-retention: 2s
+retention: 10s
+retention_bytes: 16777216 # This limit applies first, so the retained bytes do not depend on the machine's speed.
 measure_growth: true
 services:
   - {name: booking, instances: 1}
@@ -16,9 +17,9 @@ loads:
       request_bytes: {constant: 256}
 faults:
   # Each side keeps the messages that it captured while the other side restarts.
-  - {kind: network, targets: [payments], direction: inbound, at: 2s, until: 10s, messages: {capture: 0.05}}
+  - {kind: network, targets: [payments], direction: inbound, at: 2s, until: 10s, messages: {capture: 0.5}}
   - {kind: kill, targets: [booking], at: 15s}
   - {kind: replay, targets: [payments], at: 25s}
-  - {kind: network, targets: [booking], direction: outbound, at: 26s, until: 34s, messages: {capture: 0.05}}
+  - {kind: network, targets: [booking], direction: outbound, at: 26s, until: 34s, messages: {capture: 0.5}}
   - {kind: kill, targets: [payments], at: 40s}
   - {kind: replay, targets: [booking], at: 180s}

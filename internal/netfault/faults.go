@@ -60,4 +60,6 @@ type Counters struct {
 	Reordered  int64 `json:"messages_reordered"`
 	Captured   int64 `json:"messages_captured"`
 	Replayed   int64 `json:"messages_replayed"`
+	// ReplayedCalls is the part of Replayed that reaches deduplication.
+	ReplayedCalls int64 `json:"calls_replayed"`
 }

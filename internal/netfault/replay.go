@@ -3,6 +3,8 @@ package netfault
 import (
 	"slices"
 	"time"
+
+	"github.com/gulmarfreight/callkernel/internal/wire"
 )
 
 // minReplayInterval bounds how often the captures are scanned for those that are due.
@@ -100,6 +102,11 @@ func (l *Layer) replaySelected(isSelected func(capture) bool) int {
 		})
 	}
 	l.counters.Replayed += int64(len(selected))
+	for _, entry := range selected {
+		if _, isCall := decodeFrame(entry.frame).Messages[0].(*wire.Call); isCall {
+			l.counters.ReplayedCalls++
+		}
+	}
 	l.mutex.Unlock()
 	for index, entry := range selected {
 		targets[index].deliverFrame(entry.direction, entry.frame)

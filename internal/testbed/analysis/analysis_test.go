@@ -73,12 +73,12 @@ func TestBacklogFiguresRunFromTheEndOfTheOutage(t *testing.T) {
 
 func TestGrowthComparesTheLastFifthWithTheSecond(t *testing.T) {
 	var footprints []supervisor.TimedFootprint
-	for second := range int64(7) {
+	for second := range int64(6) {
 		footprints = append(footprints, supervisor.TimedFootprint{
 			Time: testStart.Add(time.Duration(second) * time.Second), Footprint: instance.Footprint{StorageBytes: 100 * second, MemoryBytes: 50},
 		})
 	}
-	storage, memory := measureGrowth(footprints, testStart, 5*time.Second)
+	storage, memory := measureGrowth(footprints, testStart, 3*time.Second)
 	require.Equal(t, []float64{4, 1}, []float64{storage, memory})
 }
 

@@ -47,6 +47,7 @@ type Report struct {
 	MessagesDuplicated       int64 `json:"messages_duplicated"`
 	MessagesReordered        int64 `json:"messages_reordered"`
 	MessagesReplayed         int64 `json:"messages_replayed"`
+	CallsReplayed            int64 `json:"calls_replayed"`
 	DuplicatesRefusedAfterGC int64 `json:"duplicates_refused_after_gc"`
 
 	CancelsPerSecond       float64 `json:"cancels_per_second"`
@@ -155,6 +156,7 @@ func (r *Report) setProcessFigures(processes *processFigures) {
 	r.MessagesDuplicated = r.Counters[instance.CounterDuplicated]
 	r.MessagesReordered = r.Counters[instance.CounterReordered]
 	r.MessagesReplayed = r.Counters[instance.CounterReplayed]
+	r.CallsReplayed = r.Counters[instance.CounterReplayedCalls]
 	r.DuplicatesRefusedAfterGC = r.Counters[eventDuplicateRefused]
 }
 
@@ -174,8 +176,8 @@ func (r *Report) WriteText(output io.Writer) {
 		r.CallsTouched, r.TouchedP50Ms, r.TouchedP99Ms, r.TouchedP999Ms)
 	fmt.Fprintf(output, "cancels     %.0f/s: %d stopped the call, %d found it finished; p50 %.2f ms, p99 %.2f ms\n",
 		r.CancelsPerSecond, r.CancelsStopped, r.CancelsAlreadyFinished, r.CancelP50Ms, r.CancelP99Ms)
-	fmt.Fprintf(output, "messages    %d dropped, %d delayed, %d duplicated, %d reordered, %d replayed; %d refused after GC\n",
-		r.MessagesDropped, r.MessagesDelayed, r.MessagesDuplicated, r.MessagesReordered, r.MessagesReplayed, r.DuplicatesRefusedAfterGC)
+	fmt.Fprintf(output, "messages    %d dropped, %d delayed, %d duplicated, %d reordered, %d replayed (%d calls); %d calls refused after GC\n",
+		r.MessagesDropped, r.MessagesDelayed, r.MessagesDuplicated, r.MessagesReordered, r.MessagesReplayed, r.CallsReplayed, r.DuplicatesRefusedAfterGC)
 	fmt.Fprintf(output, "processes   %d instances, %d kills, slowest restart %.2f s\n", r.Instances, r.Kills, r.RecoverySeconds)
 	if len(r.Faults) > 0 {
 		fmt.Fprint(output, "faults     ")

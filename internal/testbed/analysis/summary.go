@@ -134,7 +134,11 @@ func summarizeProcesses(manifest *instance.Manifest, ledger *supervisor.Ledger, 
 }
 
 // measureGrowth divides the mean footprint in the last fifth of the load by that in the second fifth.
+// Footprints are taken while there is work, which on a slow machine lasts longer than duration.
 func measureGrowth(footprints []supervisor.TimedFootprint, start time.Time, duration time.Duration) (storage, memory float64) {
+	if len(footprints) > 0 {
+		duration = max(duration, footprints[len(footprints)-1].Time.Sub(start))
+	}
 	var fifths [5]struct{ count, storage, memory float64 }
 	for _, footprint := range footprints {
 		if offset := footprint.Time.Sub(start); offset >= 0 && offset < duration {

@@ -27,15 +27,16 @@ type Counters map[string]int64
 
 // The testbed's own counters.
 const (
-	CounterCommitted  = "client_calls_committed"
-	CounterFinished   = "client_calls_finished"
-	CounterCancels    = "client_cancels"
-	CounterSyncs      = "syncs"
-	CounterDropped    = "messages_dropped"
-	CounterDelayed    = "messages_delayed"
-	CounterDuplicated = "messages_duplicated"
-	CounterReordered  = "messages_reordered"
-	CounterReplayed   = "messages_replayed"
+	CounterCommitted     = "client_calls_committed"
+	CounterFinished      = "client_calls_finished"
+	CounterCancels       = "client_cancels"
+	CounterSyncs         = "syncs"
+	CounterDropped       = "messages_dropped"
+	CounterDelayed       = "messages_delayed"
+	CounterDuplicated    = "messages_duplicated"
+	CounterReordered     = "messages_reordered"
+	CounterReplayed      = "messages_replayed"
+	CounterReplayedCalls = "calls_replayed"
 )
 
 // Add accumulates other.
@@ -107,7 +108,7 @@ func (i *instance) writeSamples(ctx context.Context) error {
 	for {
 		isLast := ctx.Err() != nil
 		sample, err := i.takeSample(context.WithoutCancel(ctx))
-		if err == nil && i.manifest.MeasureGrowth && time.Since(footprintTime) >= growthInterval {
+		if err == nil && i.manifest.MeasureGrowth && (!sample.HasLoadEnded || sample.OtherWork > 0) && time.Since(footprintTime) >= growthInterval {
 			footprintTime = time.Now()
 			sample.Footprint, err = i.measureFootprint(context.WithoutCancel(ctx))
 		}
@@ -142,7 +143,7 @@ func (i *instance) takeSample(ctx context.Context) (Sample, error) {
 	sample.Counters = Counters{
 		CounterCancels: calls.Cancels, CounterSyncs: int64(stats.Storage.Syncs),
 		CounterDropped: messages.Dropped, CounterDelayed: messages.Delayed, CounterDuplicated: messages.Duplicated,
-		CounterReordered: messages.Reordered, CounterReplayed: messages.Replayed,
+		CounterReordered: messages.Reordered, CounterReplayed: messages.Replayed, CounterReplayedCalls: messages.ReplayedCalls,
 	}
 	for name, count := range stats.Events {
 		sample.Counters[name] = int64(count)
