@@ -1,5 +1,6 @@
 # The services of fleet with five times the instances and ten times the load, for 1,000 one-core hosts.
-duration: 5m
+duration: 5m30s
+warm_up: 30s # Every instance starts at once, and opens its connections in this time.
 drain_timeout: 20s
 services:
   - {name: booking, instances: 300}
@@ -43,7 +44,9 @@ services:
   - {name: hazmat, instances: 15}
   - {name: archive, instances: 10, keyed: true}
 loads:
-  - rate: 335000
+  - schedule:
+      - {duration: 30s, rate: 0, end_rate: 335000}
+      - {duration: 5m, rate: 335000}
     dependencies: 4
     caller_skew: 0.4
     mix:
@@ -61,15 +64,15 @@ loads:
       cancel: 0.05
       cancel_timing: {in_transaction: 1, after_commit: 3, near_finish: 5, after_finish: 1}
 faults:
-  - {kind: outage, targets: [customs], at: 200s, until: 230s}
-  - {kind: kill, count: 5, at: 10s, every: 10s, for: 1s}
-  - {kind: kill, count: 5, at: 15s, every: 60s, point: after_commit}
-  - {kind: pause, count: 5, at: 25s, every: 30s, for: 2s}
-  - {kind: power_loss, count: 5, at: 35s, every: 60s, for: 1s}
-  - {kind: partition, count: 150, at: 120s, until: 130s}
+  - {kind: outage, targets: [customs], at: 230s, until: 260s}
+  - {kind: kill, count: 5, at: 40s, every: 10s, for: 1s}
+  - {kind: kill, count: 5, at: 45s, every: 60s, point: after_commit}
+  - {kind: pause, count: 5, at: 55s, every: 30s, for: 2s}
+  - {kind: power_loss, count: 5, at: 65s, every: 60s, for: 1s}
+  - {kind: partition, count: 150, at: 150s, until: 160s}
   - kind: network
     count: 150
-    at: 40s
+    at: 70s
     every: 100s
     for: 20s
     messages: {loss: 0.02, duplication: 0.02, reordering: 0.02, jitter: 2ms, capture: 0.01, replay_delay: 30s}

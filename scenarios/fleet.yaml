@@ -1,6 +1,7 @@
 # 600 instances of 40 services at 2 million calls a minute, for 100 one-core hosts.
 # On one machine, lower the load: testbed run fleet --rate-factor 0.05
-duration: 5m
+duration: 5m30s
+warm_up: 30s # Every instance starts at once, and opens its connections in this time.
 drain_timeout: 20s
 services:
   - {name: booking, instances: 60}
@@ -44,7 +45,9 @@ services:
   - {name: hazmat, instances: 3}
   - {name: archive, instances: 2, keyed: true}
 loads:
-  - rate: 33500
+  - schedule:
+      - {duration: 30s, rate: 0, end_rate: 33500}
+      - {duration: 5m, rate: 33500}
     dependencies: 4
     caller_skew: 0.4
     mix:
@@ -62,15 +65,15 @@ loads:
       cancel: 0.05
       cancel_timing: {in_transaction: 1, after_commit: 3, near_finish: 5, after_finish: 1}
 faults:
-  - {kind: outage, targets: [customs], at: 200s, until: 230s}
-  - {kind: kill, count: 1, at: 10s, every: 10s, for: 1s}
-  - {kind: kill, count: 1, at: 15s, every: 60s, point: after_commit}
-  - {kind: pause, count: 1, at: 25s, every: 30s, for: 2s}
-  - {kind: power_loss, count: 1, at: 35s, every: 60s, for: 1s}
-  - {kind: partition, count: 30, at: 120s, until: 130s}
+  - {kind: outage, targets: [customs], at: 230s, until: 260s}
+  - {kind: kill, count: 1, at: 40s, every: 10s, for: 1s}
+  - {kind: kill, count: 1, at: 45s, every: 60s, point: after_commit}
+  - {kind: pause, count: 1, at: 55s, every: 30s, for: 2s}
+  - {kind: power_loss, count: 1, at: 65s, every: 60s, for: 1s}
+  - {kind: partition, count: 30, at: 150s, until: 160s}
   - kind: network
     count: 30
-    at: 40s
+    at: 70s
     every: 100s
     for: 20s
     messages: {loss: 0.02, duplication: 0.02, reordering: 0.02, jitter: 2ms, capture: 0.01, replay_delay: 30s}

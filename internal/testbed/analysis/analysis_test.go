@@ -36,7 +36,7 @@ func reportCalls(calls ...checker.Call) *Report {
 	for _, call := range calls {
 		analyzer.visitCall(call)
 	}
-	return BuildHostReport(&Summary{Duration: manifest.Duration, Calls: analyzer.finishFigures()})
+	return BuildHostReport(&Summary{MeasuredDuration: manifest.Duration, Calls: analyzer.finishFigures()})
 }
 
 func TestOverheadExcludesTheHandlerAndSeparatesTouchedCalls(t *testing.T) {

@@ -22,7 +22,7 @@ type callFigures struct {
 	// CancelRaces runs from each first cancel of an open call to the call's final state.
 	CancelRaces        histogram.Histogram
 	CancelRacesStopped int64
-	// FinishedInTime and CancelledInTime leave out the drain.
+	// FinishedInTime and CancelledInTime leave out the warm-up and the drain.
 	FinishedInTime, CancelledInTime int64
 	LongestCall                     time.Duration
 	Backlog                         backlogFigures
@@ -44,17 +44,21 @@ type span struct{ start, end time.Duration }
 
 func (s span) overlapsWith(other span) bool { return s.start <= other.end && other.start <= s.end }
 
+func (s span) containsOffset(offset time.Duration) bool { return s.start <= offset && offset <= s.end }
+
 type callAnalyzer struct {
-	figures         callFigures
-	start           base.WallTime
-	loadEnd, runEnd time.Duration
-	faults          map[string][]span
-	backlog         *backlogAnalyzer
+	figures callFigures
+	start   base.WallTime
+	// measured is the load without its warm-up.
+	measured span
+	runEnd   time.Duration
+	faults   map[string][]span
+	backlog  *backlogAnalyzer
 }
 
 func newCallAnalyzer(manifest *instance.Manifest, ledger *supervisor.Ledger, start time.Time) *callAnalyzer {
 	a := &callAnalyzer{
-		start: base.NewWallTime(start), loadEnd: manifest.Duration, runEnd: ledger.EndedAt.Sub(start),
+		start: base.NewWallTime(start), measured: span{manifest.WarmUp, manifest.Duration}, runEnd: ledger.EndedAt.Sub(start),
 		faults: make(map[string][]span), backlog: newBacklogAnalyzer(&manifest.Plan),
 	}
 	for _, event := range manifest.Events {
@@ -89,12 +93,12 @@ func (a *callAnalyzer) visitCall(call checker.Call) {
 			overhead = cancelLatency
 		}
 	}
-	if call.IsDelayedByPlan || a.hasFault(call.Caller, lifetime) || a.hasFault(call.Callee, lifetime) {
+	if call.IsDelayedByPlan || lifetime.start < a.measured.start || a.hasFault(call.Caller, lifetime) || a.hasFault(call.Callee, lifetime) {
 		a.figures.Touched.Record(overhead)
 	} else {
 		a.figures.Untouched.Record(overhead)
 	}
-	if call.State.IsFinal() && lifetime.end <= a.loadEnd {
+	if call.State.IsFinal() && a.measured.containsOffset(lifetime.end) {
 		a.figures.FinishedInTime++
 	}
 	a.figures.LongestCall = max(a.figures.LongestCall, lifetime.end-lifetime.start)
@@ -103,7 +107,7 @@ func (a *callAnalyzer) visitCall(call checker.Call) {
 
 func (a *callAnalyzer) visitCancel(call checker.Call, lifetime span) (latency time.Duration) {
 	offset := a.getOffset(call.CancelledAt)
-	if offset <= a.loadEnd {
+	if a.measured.containsOffset(offset) {
 		a.figures.CancelledInTime++
 	}
 	if offset <= lifetime.end {

@@ -105,8 +105,8 @@ func buildReport(check checker.Report, summaries ...*Summary) *Report {
 		Usage: processes.Usage, Overhead: &calls.Untouched,
 		Syncs: processes.Counters[instance.CounterSyncs], Deliveries: processes.Counters[eventCallReceived],
 	})
-	r.CallsPerSecond = report.Divide(float64(calls.FinishedInTime), first.Duration.Seconds())
-	r.CancelsPerSecond = report.Divide(float64(calls.CancelledInTime), first.Duration.Seconds())
+	r.CallsPerSecond = report.Divide(float64(calls.FinishedInTime), first.MeasuredDuration.Seconds())
+	r.CancelsPerSecond = report.Divide(float64(calls.CancelledInTime), first.MeasuredDuration.Seconds())
 	r.setCallFigures(&calls)
 	r.setProcessFigures(&processes)
 	return r

@@ -27,7 +27,7 @@ type Summary struct {
 	RunID                string
 	Scenario             string
 	Seed                 uint64
-	Duration             time.Duration
+	MeasuredDuration     time.Duration
 	HostIndex, HostCount int
 	InstanceCount        int
 
@@ -82,7 +82,7 @@ func summarizeHistory(ctx context.Context, manifest *instance.Manifest) (*Summar
 	calls := newCallAnalyzer(manifest, ledger, start)
 	check, err := checkHistory(ctx, manifest, checker.Options{Losses: ledger.Losses, VisitCall: calls.visitCall})
 	return &Summary{
-		RunID: manifest.GetRunID(start), Scenario: manifest.Name, Seed: manifest.Seed, Duration: manifest.Duration,
+		RunID: manifest.GetRunID(start), Scenario: manifest.Name, Seed: manifest.Seed, MeasuredDuration: manifest.Duration - manifest.WarmUp,
 		HostIndex: manifest.HostIndex, HostCount: manifest.HostCount, InstanceCount: len(manifest.Instances),
 		Check: check, Calls: calls.finishFigures(), Processes: summarizeProcesses(manifest, ledger, start),
 	}, err

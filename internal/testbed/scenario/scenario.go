@@ -22,6 +22,8 @@ import (
 type Scenario struct {
 	Name     string        `yaml:"-"`
 	Duration time.Duration `yaml:"duration"`
+	// WarmUp is the initial part of Duration that rates leave out, and whose calls count as touched.
+	WarmUp time.Duration `yaml:"warm_up"`
 	// DrainTimeout is how long the run continues after Duration: at most this long without progress on
 	// one host, and exactly this long on several, since no host knows when the others have drained.
 	DrainTimeout   time.Duration `yaml:"drain_timeout"`
@@ -213,6 +215,7 @@ func (s *Scenario) SetDuration(duration time.Duration) error {
 		scaleOffset(&s.Faults[index].At)
 		scaleOffset(&s.Faults[index].Until)
 	}
+	scaleOffset(&s.WarmUp)
 	s.Duration = duration
 	return nil
 }

@@ -34,6 +34,7 @@ type validator struct {
 func validateScenario(scenario *Scenario, file *yamlfile.File) error {
 	v := &validator{Scenario: scenario, file: file, services: make(map[string]Service)}
 	requireRange(v, "duration", v.Duration, time.Millisecond, maxDuration)
+	requireRange(v, "warm_up", v.WarmUp, 0, v.Duration)
 	requireRange(v, "drain_timeout", v.DrainTimeout, time.Second, maxDuration)
 	requireRange(v, "retention", v.Retention, 0, maxDuration)
 	requireRange(v, "retention_bytes", v.RetentionBytes, 0, 1<<40)
