@@ -9,8 +9,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	sqlite3 "modernc.org/sqlite/lib"
-
-	"github.com/gulmarfreight/callkernel/internal/database/sqlite"
 )
 
 const (
@@ -106,9 +104,7 @@ func TestConcurrentCheckpointsLoseNoCommit(t *testing.T) {
 	require.GreaterOrEqual(t, sqlite3.SQLITE_VERSION_NUMBER, 3_051_003, "older versions race a WAL restart with a checkpoint")
 	path := newTestPath(t)
 	db := openTestDB(t, Options{Path: path, CheckpointPages: testCheckpointPages})
-	other, err := openConnection(path, "", sqlite.ReadWrite)
-	require.NoError(t, err)
-	t.Cleanup(func() { require.NoError(t, other.close()) })
+	other := openOtherConnection(t, path)
 	repeatConcurrently(t, 1, func() { assert.NoError(t, other.exec("PRAGMA wal_checkpoint")) })
 	const commitCount = 300
 	for range commitCount {

@@ -53,9 +53,9 @@ type DB struct {
 
 	inTransaction bool
 	// function is the Tx of the running RunFunction, or nil.
-	function     *Tx
-	hasSavepoint bool
-	err          error
+	function  *Tx
+	isolation isolation
+	err       error
 	// hasFatalError outlasts Rollback: the files are in an unknown state until the next Open.
 	hasFatalError bool
 	isClosed      bool

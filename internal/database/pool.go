@@ -63,6 +63,11 @@ func (p *readerPool) runInSnapshot(ctx context.Context, read func(*connection) e
 // acquireSlot waits until a snapshot may start or ctx ends, and reports whether it took a slot.
 func (p *readerPool) acquireSlot(ctx context.Context) bool {
 	select {
+	case p.slots <- struct{}{}:
+		return true
+	default:
+	}
+	select {
 	case p.firstWaiter <- struct{}{}:
 		defer func() { <-p.firstWaiter }()
 	case <-ctx.Done():

@@ -25,7 +25,12 @@ type Row struct {
 func (r Row) Int(index int) int64 { return readColumn(r, index, (*sqlite.Statement).GetInt) }
 
 // Bytes returns a copy of the column at index, or nil if it is empty.
-func (r Row) Bytes(index int) []byte { return readColumn(r, index, (*sqlite.Statement).GetBytes) }
+func (r Row) Bytes(index int) []byte { return r.AppendBytes(nil, index) }
+
+// AppendBytes appends the column at index to buffer.
+func (r Row) AppendBytes(buffer []byte, index int) []byte {
+	return append(buffer, readColumn(r, index, (*sqlite.Statement).BorrowBytes)...)
+}
 
 // Text returns the column at index as text.
 func (r Row) Text(index int) string { return readColumn(r, index, (*sqlite.Statement).GetText) }

@@ -4,11 +4,23 @@ import (
 	"context"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/database/experiment"
 	"github.com/gulmarfreight/callkernel/internal/database/sqlite"
 )
 
+// isolation says how the changes of the running function can be discarded.
+type isolation int
+
+const (
+	// isolationNone lasts until the function's first statement.
+	isolationNone isolation = iota
+	// isolationTransaction saves the cost of a savepoint: the function began the transaction.
+	isolationTransaction
+	isolationSavepoint
+)
+
 // Exec runs kernel statements in the write transaction, which it begins if necessary. During
-// RunFunction they belong to the function's savepoint. Each of args is an int64, string, []byte or
+// RunFunction they are discarded with the function. Each of args is an int64, string, []byte or
 // nil; a nil slice is NULL.
 func (db *DB) Exec(query string, args ...any) error {
 	if tx := db.function; tx != nil {
@@ -54,7 +66,7 @@ func (db *DB) Rollback() error {
 	if db.isClosed {
 		return nil
 	}
-	db.err, db.inTransaction, db.hasSavepoint = nil, false, false
+	db.err, db.inTransaction, db.isolation = nil, false, isolationNone
 	return db.recordFailure(db.writer.rollback())
 }
 
@@ -68,7 +80,7 @@ func (db *DB) Maintain() error {
 	return db.recordFailure(db.checkpointer.checkpoint())
 }
 
-// RunFunction runs fn in its own savepoint, which opens at its first statement. If the result is an
+// RunFunction runs fn in the transaction, which its first statement begins if necessary. If the result is an
 // error, fn's changes are discarded, and unless Err is set the transaction remains usable.
 func (db *DB) RunFunction(fn func(*Tx) error) (err error) {
 	if db.function != nil {
@@ -81,38 +93,50 @@ func (db *DB) RunFunction(fn func(*Tx) error) (err error) {
 	isSuccessful := false // It stays false if fn panics or exits its goroutine.
 	defer func() {
 		db.function = nil
-		if failure := db.endSavepoint(isSuccessful); failure != nil {
+		if failure := db.endIsolation(isSuccessful); failure != nil {
 			err = failure
 		}
 	}()
-	if err = db.function.run(fn); err == nil && db.hasSavepoint && db.writer.HasDeferredViolation() {
+	if err = db.function.run(fn); err == nil && db.isolation != isolationNone && db.writer.HasDeferredViolation() {
 		err = errDeferredViolation
 	}
 	isSuccessful = err == nil
 	return err
 }
 
-// beginWrite opens the transaction and the running function's savepoint, unless they are open.
+// beginWrite opens the transaction and isolates the running function, unless that is done.
 func (db *DB) beginWrite() error {
-	if db.err == nil && !db.inTransaction {
+	switch {
+	case db.err != nil:
+	case !db.inTransaction:
 		db.inTransaction = db.recordFailure(db.writer.exec("BEGIN IMMEDIATE")) == nil
-	}
-	if db.err == nil && db.function != nil && !db.hasSavepoint {
-		db.hasSavepoint = db.recordFailure(db.writer.exec("SAVEPOINT function")) == nil
+		if !experiment.FirstSavepoint {
+			return db.beginWrite()
+		}
+		if db.function != nil {
+			db.isolation = isolationTransaction
+		}
+	case db.function != nil && db.isolation == isolationNone:
+		db.isolation = isolationSavepoint
+		return db.recordFailure(db.writer.exec("SAVEPOINT function"))
 	}
 	return db.err
 }
 
-func (db *DB) endSavepoint(keepChanges bool) error {
-	hadSavepoint := db.hasSavepoint
-	db.hasSavepoint = false
+func (db *DB) endIsolation(keepChanges bool) error {
+	ended := db.isolation
+	db.isolation = isolationNone
 	switch {
-	case db.err != nil || !hadSavepoint:
+	case db.err != nil:
 		return db.err
-	case keepChanges:
+	case ended == isolationTransaction && !keepChanges:
+		return db.Rollback()
+	case ended == isolationSavepoint && !keepChanges:
+		return db.recordFailure(db.writer.exec("ROLLBACK TO function; RELEASE function"))
+	case ended == isolationSavepoint:
 		return db.recordFailure(db.writer.exec("RELEASE function"))
 	default:
-		return db.recordFailure(db.writer.exec("ROLLBACK TO function; RELEASE function"))
+		return nil
 	}
 }
 

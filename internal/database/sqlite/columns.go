@@ -1,8 +1,6 @@
 package sqlite
 
 import (
-	"bytes"
-
 	"modernc.org/libc"
 	sqlite3 "modernc.org/sqlite/lib"
 )
@@ -26,9 +24,6 @@ func (s *Statement) GetInt(index int) int64 {
 	return sqlite3.Xsqlite3_column_int64(s.conn.tls, s.handle, int32(index))
 }
 
-// GetBytes returns a copy of the column at index, or nil if it is empty.
-func (s *Statement) GetBytes(index int) []byte { return bytes.Clone(s.borrowBytes(index)) }
-
 // GetText returns the column at index as text.
 func (s *Statement) GetText(index int) string {
 	address := sqlite3.Xsqlite3_column_text(s.conn.tls, s.handle, int32(index))
@@ -45,13 +40,14 @@ func (s *Statement) GetValue(index int) any {
 	case sqlite3.SQLITE_TEXT:
 		return s.GetText(index)
 	case sqlite3.SQLITE_BLOB:
-		return append([]byte{}, s.borrowBytes(index)...)
+		return append([]byte{}, s.BorrowBytes(index)...)
 	default:
 		return nil
 	}
 }
 
-func (s *Statement) borrowBytes(index int) []byte {
+// BorrowBytes returns the column at index. The slice is valid until the next use of the statement.
+func (s *Statement) BorrowBytes(index int) []byte {
 	address := sqlite3.Xsqlite3_column_blob(s.conn.tls, s.handle, int32(index))
 	return getBytes(address, s.getLength(index))
 }

@@ -12,6 +12,8 @@ import (
 
 	"modernc.org/libc"
 	sqlite3 "modernc.org/sqlite/lib"
+
+	"github.com/gulmarfreight/callkernel/internal/database/experiment"
 )
 
 // Conn is a database connection.
@@ -44,6 +46,13 @@ var initializeLibrary = sync.OnceValue(func() error {
 	tls := libc.NewTLS()
 	defer tls.Close()
 	sqlite3.PatchIssue199() // Corrects the page size on linux/arm64, as the module's driver does.
+	// fdatasync omits only timestamps. The setting is process-wide, and has no effect on macOS.
+	if experiment.Fdatasync {
+		sqlite3.Xmodernc_fdatasync(tls, 1)
+	}
+	if experiment.PageCache {
+		installPageCache(tls)
+	}
 	return checkCode(tls, sqlite3.Xsqlite3_initialize(tls))
 })
 

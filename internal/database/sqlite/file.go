@@ -32,6 +32,12 @@ type file struct {
 	inner sqlite3.Tsqlite3_io_methods
 	table *methodTable
 	hooks FileHooks
+
+	pending writeBuffer
+	isWAL   bool
+	locks   indexLocks
+	// knownSize is at most the size of the WAL.
+	knownSize int64
 }
 
 // methodTable is allocated outside the Go heap, where the library's pointer conversions would fail
@@ -73,14 +79,6 @@ func (c *Conn) wrapFile(operation int32, path string) (*file, error) {
 // findFile returns the wrapper of the sqlite3_file at address.
 func findFile(address uintptr) *file {
 	return getPointer[file](getPointer[methodTable](getPointer[sqlite3.Tsqlite3_file](address).FpMethods).fileAddress)
-}
-
-func handleWrite(_ *libc.TLS, address, data uintptr, length int32, offset int64) int32 {
-	return findFile(address).write(data, length, offset)
-}
-
-func handleSync(_ *libc.TLS, address uintptr, flags int32) int32 {
-	return findFile(address).sync(flags)
 }
 
 func (f *file) read(data uintptr, length int32, offset int64) int32 {

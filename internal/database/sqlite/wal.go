@@ -1,19 +1,30 @@
 package sqlite
 
 import (
+	"errors"
+
 	"modernc.org/libc"
 	sqlite3 "modernc.org/sqlite/lib"
+
+	"github.com/gulmarfreight/callkernel/internal/database/experiment"
 )
 
 // rewriteChunkBytes is the size of RewriteWAL's writes. The unix VFS accepts less than 128 KiB.
 const rewriteChunkBytes = 64 << 10
 
-// AttachWAL must follow the first read in WAL mode, and precede GetWALSize and RewriteWAL. onCommit
-// receives the WAL's length after each commit that wrote.
+// AttachWAL must follow the first read in WAL mode, and precede GetWALSize and RewriteWAL. It
+// requires synchronous=FULL. onCommit receives the WAL's length after each commit that wrote.
 func (c *Conn) AttachWAL(onCommit func(walFrames int)) (err error) {
 	c.onCommit = onCommit
-	c.wal, err = c.wrapFile(sqlite3.SQLITE_FCNTL_JOURNAL_POINTER, c.database.path+"-wal")
-	return err
+	if c.wal, err = c.wrapFile(sqlite3.SQLITE_FCNTL_JOURNAL_POINTER, c.database.path+"-wal"); err != nil {
+		return err
+	}
+	if err := errors.Join(c.installWriteBuffer(c.wal), c.installWriteBuffer(c.database)); err != nil {
+		return err
+	}
+	c.database.locks.walBuffer = &c.wal.pending
+	c.wal.isWAL, c.wal.pending.isEnabled = true, experiment.MergeWAL
+	return nil
 }
 
 // DisableCheckpointOnClose makes Close leave the database file and the WAL as they are.

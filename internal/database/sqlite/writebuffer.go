@@ -1,0 +1,148 @@
+package sqlite
+
+import (
+	"modernc.org/libc"
+	sqlite3 "modernc.org/sqlite/lib"
+
+	"github.com/gulmarfreight/callkernel/internal/database/experiment"
+)
+
+// windowBytes is the size and alignment of the largest merged write. The unix VFS accepts less than
+// 128 KiB, and aligned writes let the page cache use large folios.
+const windowBytes = 64 << 10
+
+// writeBuffer merges adjacent writes, of which SQLite issues two per WAL frame and one per
+// checkpointed page (journal/file-writes.md). A write's error is therefore reported by a later
+// operation, at the latest by the sync, so the buffer is enabled only where SQLite publishes nothing
+// before a sync: on the WAL, and on the database file during a complete checkpoint.
+type writeBuffer struct {
+	isEnabled bool
+	// data holds length bytes that belong at offset. They never cross a multiple of windowBytes.
+	data   uintptr
+	offset int64
+	length int32
+}
+
+func (b *writeBuffer) getEnd() int64 { return b.offset + int64(b.length) }
+
+func (c *Conn) installWriteBuffer(f *file) (err error) {
+	f.table.FxRead = getFunctionAddress(handleRead)
+	f.table.FxTruncate = getFunctionAddress(handleTruncate)
+	f.table.FxFileSize = getFunctionAddress(handleFileSize)
+	f.table.FxFileControl = getFunctionAddress(handleFileControl)
+	if f.hasSharedIndex() {
+		f.table.FxShmLock = getFunctionAddress(handleIndexLock)
+	}
+	f.pending.data, err = c.allocateOwned(windowBytes)
+	return err
+}
+
+func handleWrite(_ *libc.TLS, address, data uintptr, length int32, offset int64) int32 {
+	f := findFile(address)
+	if !f.pending.isEnabled {
+		return f.write(data, length, offset)
+	}
+	for source := getBytes(data, int(length)); len(source) > 0; {
+		if offset != f.pending.getEnd() || offset%windowBytes == 0 {
+			if code := f.flush(); code != sqlite3.SQLITE_OK {
+				return code
+			}
+			f.pending.offset = offset
+		}
+		window := getBytes(f.pending.data, int(windowBytes-f.pending.offset%windowBytes))
+		copiedBytes := copy(window[f.pending.length:], source)
+		f.pending.length += int32(copiedBytes)
+		source, offset = source[copiedBytes:], offset+int64(copiedBytes)
+	}
+	return sqlite3.SQLITE_OK
+}
+
+// flush empties the buffer even if the write fails, since that failure ends the transaction or the
+// checkpoint that the data belongs to.
+func (f *file) flush() int32 {
+	flushed := f.pending
+	if flushed.length == 0 {
+		return sqlite3.SQLITE_OK
+	}
+	f.pending.offset, f.pending.length = flushed.getEnd(), 0
+	return f.write(flushed.data, flushed.length, flushed.offset)
+}
+
+func handleSync(_ *libc.TLS, address uintptr, flags int32) int32 {
+	f := findFile(address)
+	hadPendingData := f.pending.length > 0
+	code := f.flush()
+	if code == sqlite3.SQLITE_OK && f.isWAL && hadPendingData && experiment.Preallocate {
+		code = f.preallocate()
+	}
+	if code != sqlite3.SQLITE_OK {
+		return code
+	}
+	return f.sync(flags)
+}
+
+// preallocate appends zeros after a commit that has extended the WAL. The next commits then
+// overwrite, and their syncs need not write the file's metadata. fallocate does not achieve that.
+func (f *file) preallocate() int32 {
+	const maxGrowthBytes = 4 * windowBytes
+	end := f.pending.getEnd()
+	if end <= f.knownSize {
+		return sqlite3.SQLITE_OK
+	}
+	var code int32
+	if f.knownSize, code = f.getSize(); code != sqlite3.SQLITE_OK || f.knownSize != end {
+		return code
+	}
+	targetSize := end + min(end, maxGrowthBytes)
+	clear(getBytes(f.pending.data, int(min(end, windowBytes))))
+	for f.knownSize < targetSize {
+		length := min(targetSize-f.knownSize, windowBytes-f.knownSize%windowBytes)
+		if code := f.write(f.pending.data, int32(length), f.knownSize); code != sqlite3.SQLITE_OK {
+			// The commit's frames are complete, so this must not fail it.
+			break
+		}
+		f.knownSize += length
+	}
+	return sqlite3.SQLITE_OK
+}
+
+func handleRead(_ *libc.TLS, address, data uintptr, length int32, offset int64) int32 {
+	f := findFile(address)
+	if offset < f.pending.getEnd() && offset+int64(length) > f.pending.offset {
+		if code := f.flush(); code != sqlite3.SQLITE_OK {
+			return code
+		}
+	}
+	return f.read(data, length, offset)
+}
+
+func handleTruncate(tls *libc.TLS, address uintptr, size int64) int32 {
+	f := findFile(address)
+	if code := f.flush(); code != sqlite3.SQLITE_OK {
+		return code
+	}
+	f.knownSize = 0
+	return getFunction[func(*libc.TLS, uintptr, int64) int32](f.inner.FxTruncate)(tls, address, size)
+}
+
+func handleFileSize(_ *libc.TLS, address, output uintptr) int32 {
+	f := findFile(address)
+	size, code := f.getSize()
+	if f.pending.length > 0 {
+		size = max(size, f.pending.getEnd())
+	}
+	*getPointer[int64](output) = size
+	return code
+}
+
+func handleFileControl(tls *libc.TLS, address uintptr, operation int32, argument uintptr) int32 {
+	f := findFile(address)
+	switch operation {
+	case sqlite3.SQLITE_FCNTL_CKPT_START:
+		// What a failed checkpoint left in the buffer is copied again.
+		f.pending.length, f.pending.isEnabled = 0, f.isCheckpointComplete() && experiment.MergeCheckpoint
+	case sqlite3.SQLITE_FCNTL_CKPT_DONE:
+		f.pending.isEnabled = false
+	}
+	return getFunction[func(*libc.TLS, uintptr, int32, uintptr) int32](f.inner.FxFileControl)(tls, address, operation, argument)
+}
