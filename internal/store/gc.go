@@ -1,6 +1,9 @@
 package store
 
-import "github.com/gulmarfreight/callkernel/internal/base"
+import (
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/database/experiment"
+)
 
 // GetMaintenanceTime implements protocol.Storage.
 func (s *Store) GetMaintenanceTime() base.WallTime {
@@ -19,7 +22,7 @@ func (s *Store) getSweepTime() base.WallTime {
 	case s.state.retainedBytes > s.limits.RetentionBytes:
 		return longAgo
 	default:
-		return oldest.endedAt.Add(s.limits.Retention)
+		return s.state.horizon.endedAt.Add(s.limits.Retention)
 	}
 }
 
@@ -33,29 +36,42 @@ func (s *Store) collectGarbage(now base.WallTime) {
 	}
 }
 
-// sweepStatements take the previous cursor as ?1 and the segment's last commit as ?2.
-var sweepStatements = []string{
-	// The records that were created and closed in the segment, which is nearly all of them.
-	`DELETE FROM callkernel_records WHERE id >= ?1 AND id < ?2 AND closed_at <= ?2 AND id NOT IN callkernel_resident`,
-	`DELETE FROM callkernel_payloads WHERE id >= 2 * ?1 AND id < 2 * ?2
-		AND NOT EXISTS (SELECT 1 FROM callkernel_records WHERE id = callkernel_payloads.id / 2)`,
-	// Those that were closed later. The ones that are still needed call scheduleExpiry in time.
+// The sweep's statements take the horizon's last commit as ?1, the previous cursor as ?2 and the
+// oldest segment's last commit as ?3.
+const (
+	isInSegment   = `id >= ?2 AND id < ?3`
+	isNotResident = `id NOT IN callkernel_resident`
+	isOrphanChunk = `NOT EXISTS (SELECT 1 FROM callkernel_records WHERE id = callkernel_payloads.id / 1024)`
+	// deleteExpiredRecords covers nearly all records of the segment.
+	deleteExpiredRecords = `DELETE FROM callkernel_records WHERE ` + isInSegment + ` AND closed_at <= ?1`
+)
+
+var remainingSweepStatements = []string{
+	`DELETE FROM callkernel_payloads WHERE id >= 1024 * ?2 AND id < 1024 * ?3 AND ` + isOrphanChunk,
+	// The records that were closed later. The ones that are still needed call scheduleExpiry in time.
 	`INSERT OR IGNORE INTO callkernel_expiry SELECT closed_at, id FROM callkernel_records
-		WHERE id >= ?1 AND id < ?2 AND closed_at IS NOT NULL AND id NOT IN callkernel_resident`,
+		WHERE ` + isInSegment + ` AND closed_at IS NOT NULL AND ` + isNotResident,
 	// Those of earlier segments that were closed in this one.
-	`DELETE FROM callkernel_records WHERE id IN (SELECT id FROM callkernel_expiry WHERE closed_at <= ?2) AND closed_at <= ?2`,
-	`DELETE FROM callkernel_payloads
-		WHERE id IN (SELECT 2 * id + column1 FROM callkernel_expiry, (VALUES (0), (1)) WHERE closed_at <= ?2)
-		AND NOT EXISTS (SELECT 1 FROM callkernel_records WHERE id = callkernel_payloads.id / 2)`,
-	`DELETE FROM callkernel_expiry WHERE closed_at <= ?2`,
-	`DELETE FROM callkernel_segments WHERE last_commit = ?2`,
-	`UPDATE callkernel_meta SET gc_cursor = ?2`,
+	`DELETE FROM callkernel_records WHERE id IN (SELECT id FROM callkernel_expiry WHERE closed_at <= ?3) AND closed_at <= ?3`,
+	`DELETE FROM callkernel_payloads WHERE ` + isOrphanChunk + ` AND id IN (
+		SELECT chunk.id FROM callkernel_expiry AS expired CROSS JOIN callkernel_payloads AS chunk
+		WHERE closed_at <= ?3 AND chunk.id >= 1024 * expired.id AND chunk.id < 1024 * (expired.id + 1))`,
+	`DELETE FROM callkernel_expiry WHERE closed_at <= ?3`,
+	`DELETE FROM callkernel_segments WHERE last_commit = ?3`,
+	`UPDATE callkernel_meta SET gc_cursor = ?3`,
 }
 
 func (s *Store) sweepOldestSegment() {
 	state := &s.state
-	for _, statement := range sweepStatements {
-		s.exec(statement, int64(state.gcCursor), int64(state.oldest.lastCommit))
+	args := []any{int64(state.horizon.lastCommit), int64(state.gcCursor), int64(state.oldest.lastCommit)}
+	// With a subquery, SQLite collects the ids first and then searches for each row again.
+	if experiment.OnePassSweep && s.queryInt(`SELECT count(*) FROM callkernel_resident WHERE `+isInSegment, args...) == 0 {
+		s.exec(deleteExpiredRecords, args...)
+	} else {
+		s.exec(deleteExpiredRecords+` AND `+isNotResident, args...)
+	}
+	for _, statement := range remainingSweepStatements {
+		s.exec(statement, args...)
 	}
 	state.gcCursor = state.oldest.lastCommit
 	state.retainedBytes -= state.oldest.bytes

@@ -1,6 +1,8 @@
 package store
 
 import (
+	"bytes"
+
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/binenc"
 	"github.com/gulmarfreight/callkernel/internal/protocol"
@@ -34,7 +36,8 @@ func decodeBody[T any](body []byte, value *T, code func(*binenc.Coder, *T)) erro
 	if err := coder.Err(); err != nil {
 		return base.Errorf(base.CodeCorrupt, "decode stored %T: %w", *value, err)
 	}
-	if rest := len(coder.Buffer()); rest > 0 {
+	// Trailing zeros are the padding of reserveRowGrowth.
+	if rest := len(bytes.TrimRight(coder.Buffer(), "\x00")); rest > 0 {
 		return base.Errorf(base.CodeCorrupt, "decode stored %T: %d trailing bytes", *value, rest)
 	}
 	return nil

@@ -63,22 +63,6 @@ func (r Reader) FindCall(id base.CallID) (protocol.CallRecord, error) {
 	return protocol.CallRecord{}, err
 }
 
-// ReadPayload returns an external payload.
-func (r Reader) ReadPayload(id base.RecordID, slot protocol.PayloadSlot) (data []byte, err error) {
-	err = r.querier.Query(`SELECT data FROM callkernel_payloads WHERE id = ?`, func(row database.Row) error {
-		data = row.Bytes(0)
-		return nil
-	}, computePayloadID(id, slot))
-	if err == nil && data == nil {
-		err = base.Errorf(base.CodeCorrupt, "payload %d of record %d is missing", slot, id)
-	}
-	return data, err
-}
-
-func computePayloadID(id base.RecordID, slot protocol.PayloadSlot) int64 {
-	return 2*int64(id) + int64(slot)
-}
-
 // ReadPeerName returns the instance at the other end of a channel, or "" for id 0.
 func (r Reader) ReadPeerName(id protocol.ChannelID) (string, error) {
 	channel, _, err := readBody(r, codeChannel, `SELECT body FROM callkernel_channels WHERE id = ?`, int64(id))

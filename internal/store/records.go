@@ -3,6 +3,7 @@ package store
 import (
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/database"
+	"github.com/gulmarfreight/callkernel/internal/database/experiment"
 	"github.com/gulmarfreight/callkernel/internal/protocol"
 )
 
@@ -16,12 +17,6 @@ func (s *Store) LoadCall(id base.RecordID) (protocol.CallRecord, bool) {
 		err = base.Errorf(base.CodeCorrupt, "an index refers to the missing call %d", id)
 	}
 	return call, s.check(err)
-}
-
-// LoadPayload implements protocol.Storage.
-func (s *Store) LoadPayload(id base.RecordID, slot protocol.PayloadSlot) ([]byte, bool) {
-	data, err := s.reader.ReadPayload(id, slot)
-	return data, s.check(err)
 }
 
 // ListRecords implements protocol.Storage.
@@ -78,10 +73,28 @@ func (s *Store) saveCall(call *protocol.CallRecord, commit base.RecordID) {
 	id := call.ID.Counter
 	externalBytes := s.savePayloads(id, &call.Request, &call.Response)
 	s.buffer = encodeBody(s.buffer, call, codeCall)
+	if experiment.ReserveRowGrowth {
+		s.reserveRowGrowth(call)
+	}
 	s.saveRecord(id, kindCall, call.IsClosed(), commit, externalBytes)
 	s.setResident(id, call.IsResident())
 	if call.IsClosed() {
 		s.scheduleExpiry(id, commit)
+	}
+}
+
+// finishGrowthBytes is what a call's body gains when it finishes, besides its response.
+const finishGrowthBytes = 16
+
+// reserveRowGrowth pads the body of a bound call in s.buffer to the size that the method's latest
+// response would give it. Appends fill each page, so a row that grows makes SQLite rebalance three
+// pages (journal/storage-layout.md).
+func (s *Store) reserveRowGrowth(call *protocol.CallRecord) {
+	switch {
+	case call.Phase == protocol.PhaseBound:
+		s.buffer = append(s.buffer, make([]byte, finishGrowthBytes+s.responseBytes[call.Method])...)
+	case call.State == base.StateDone && call.Response.ExternalSize == 0:
+		s.responseBytes[call.Method] = len(call.Response.Data)
 	}
 }
 
@@ -102,23 +115,14 @@ func (s *Store) saveRecord(id base.RecordID, kind int64, isClosed bool, commit b
 		s.state.openBytes += int64(rowOverheadBytes + len(s.buffer) + externalBytes)
 	}
 	s.state.openWrites++
-	if id > s.committed.lastCommit {
+	if experiment.MultiRow {
+		closingCommit, _ := closedAt.(int64)
+		s.addRow(int64(id), kind, closingCommit)
+	} else if id > s.committed.lastCommit {
 		s.exec(`INSERT INTO callkernel_records VALUES (?, ?, ?, ?)`, int64(id), kind, closedAt, s.buffer)
 	} else {
 		s.exec(`UPDATE callkernel_records SET closed_at = ?, body = ? WHERE id = ?`, closedAt, s.buffer, int64(id))
 	}
-}
-
-// savePayloads moves large payloads out of their record, and returns the size of all external ones.
-func (s *Store) savePayloads(id base.RecordID, request, response *protocol.Payload) (externalBytes int) {
-	for slot, payload := range [...]*protocol.Payload{protocol.RequestSlot: request, protocol.ResponseSlot: response} {
-		if payload.ExternalSize == 0 && len(payload.Data) > s.limits.InlinePayloadBytes {
-			payload.ExternalSize = len(payload.Data)
-			s.exec(`INSERT INTO callkernel_payloads VALUES (?, ?)`, computePayloadID(id, protocol.PayloadSlot(slot)), payload.Data)
-		}
-		externalBytes += payload.ExternalSize
-	}
-	return externalBytes
 }
 
 func (s *Store) saveChannel(channel *protocol.ChannelRecord) {

@@ -25,7 +25,8 @@ CREATE TABLE callkernel_records (
 	body      BLOB    NOT NULL
 );
 
--- Large payloads, which a change of their record does not rewrite. id is 2 * record id + slot.
+-- Large payloads, which a change of their record does not rewrite.
+-- id is 1024 * record id + 512 * slot + chunk index.
 CREATE TABLE callkernel_payloads (id INTEGER PRIMARY KEY, data BLOB NOT NULL);
 
 -- The channels as of the end of the latest segment. Commit rows hold later changes.

@@ -3,9 +3,11 @@ package store
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/database"
+	"github.com/gulmarfreight/callkernel/internal/database/experiment"
 	"github.com/gulmarfreight/callkernel/internal/protocol"
 )
 
@@ -23,6 +25,9 @@ type segmentState struct {
 	// oldest is the next segment for GC, or zero. retainedBytes sums all ended segments.
 	oldest        segment
 	retainedBytes int64
+	// horizon is oldest or its successor. The sweep waits until horizon has expired, and deletes the
+	// records of oldest that were closed by then.
+	horizon segment
 	// collectedBytes sums the segments that GC has deleted since Open.
 	collectedBytes int64
 
@@ -58,10 +63,19 @@ func (s *Store) scheduleSegmentEnd(now base.WallTime) {
 	s.state.endAt = now.Add(s.limits.Retention / segmentsPerRetention)
 }
 
+// loadOldestSegment sets oldest and horizon. Under load many calls finish one segment after their
+// own; waiting a moment for that one spares them the detour through callkernel_expiry.
 func (s *Store) loadOldestSegment() {
-	s.state.oldest = segment{}
-	s.query(`SELECT last_commit, ended_at, bytes FROM callkernel_segments ORDER BY last_commit LIMIT 1`, func(row database.Row) {
-		s.state.oldest = segment{base.RecordID(row.Int(0)), base.WallTime(row.Int(1)), row.Int(2)}
+	state := &s.state
+	state.oldest, state.horizon = segment{}, segment{}
+	s.query(`SELECT last_commit, ended_at, bytes FROM callkernel_segments ORDER BY last_commit LIMIT 2`, func(row database.Row) {
+		next := segment{base.RecordID(row.Int(0)), base.WallTime(row.Int(1)), row.Int(2)}
+		switch delay := time.Duration(next.endedAt - state.oldest.endedAt); {
+		case state.oldest.lastCommit == 0:
+			state.oldest, state.horizon = next, next
+		case experiment.LateSweep && next.lastCommit <= state.tailStart && delay >= 0 && delay < s.limits.Retention/segmentsPerRetention:
+			state.horizon = next
+		}
 	})
 }
 
@@ -100,9 +114,7 @@ func (s *Store) endSegment(changes *protocol.Changes, tailStart base.RecordID) {
 
 	ended := segment{lastCommit: changes.Commit, endedAt: changes.Time, bytes: state.openBytes}
 	s.exec(`INSERT INTO callkernel_segments VALUES (?, ?, ?)`, int64(ended.lastCommit), int64(ended.endedAt), ended.bytes)
-	if state.oldest == (segment{}) {
-		state.oldest = ended
-	}
+	s.loadOldestSegment()
 	state.retainedBytes += ended.bytes
 	state.lastEnd, state.openWrites, state.openBytes = changes.Commit, 0, 0
 }

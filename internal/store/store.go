@@ -24,6 +24,9 @@ type Store struct {
 	limits base.Limits
 	err    error
 	buffer []byte // scratch space for encoding
+	// responseBytes is the size of the latest inline response of each method.
+	responseBytes map[base.MethodName]int
+	batch         rowBatch
 
 	// state mirrors the current transaction, and committed the last commit.
 	state, committed storeState
@@ -52,7 +55,10 @@ type Identity struct {
 
 // Open creates the schema if it is missing, commits a new epoch, and loads the resident state.
 func Open(db *database.DB, identity Identity, limits base.Limits, now base.WallTime) (*Store, protocol.Snapshot, error) {
-	s := &Store{db: db, reader: NewReader(db), limits: limits, channels: map[protocol.ChannelID]protocol.ChannelRecord{}}
+	s := &Store{
+		db: db, reader: NewReader(db), limits: limits,
+		channels: map[protocol.ChannelID]protocol.ChannelRecord{}, responseBytes: map[base.MethodName]int{},
+	}
 	meta, err := s.ensureSchema(identity)
 	if err != nil {
 		return nil, protocol.Snapshot{}, err

@@ -1,0 +1,66 @@
+package store
+
+import (
+	"slices"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/database"
+	"github.com/gulmarfreight/callkernel/internal/database/experiment"
+	"github.com/gulmarfreight/callkernel/internal/protocol"
+)
+
+const (
+	// payloadChunkBytes bounds a row of callkernel_payloads. SQLite copies a row twice on its way to
+	// the pages, and copies of this size stay in the CPU's cache and need no fresh memory mapping.
+	payloadChunkBytes = 250 << 10
+	// idsPerPayload exceeds the chunk count of base.PayloadBytesCeiling. The sweep's statements
+	// contain twice this number, the ids per record.
+	idsPerPayload = 512
+)
+
+func computeFirstChunkID(id base.RecordID, slot protocol.PayloadSlot) int64 {
+	return (2*int64(id) + int64(slot)) * idsPerPayload
+}
+
+// ReadPayload returns an external payload.
+func (r Reader) ReadPayload(id base.RecordID, slot protocol.PayloadSlot) (data []byte, err error) {
+	const chunks = `FROM callkernel_payloads WHERE id >= ?1 AND id < ?2`
+	firstID := computeFirstChunkID(id, slot)
+	err = r.querier.Query(`SELECT data, (SELECT sum(length(data)) `+chunks+`) `+chunks+` ORDER BY id`, func(row database.Row) error {
+		if data == nil {
+			data = make([]byte, 0, row.Int(1))
+		}
+		data = row.AppendBytes(data, 0)
+		return nil
+	}, firstID, firstID+idsPerPayload)
+	if err == nil && data == nil {
+		err = base.Errorf(base.CodeCorrupt, "payload %d of record %d is missing", slot, id)
+	}
+	return data, err
+}
+
+// LoadPayload implements protocol.Storage.
+func (s *Store) LoadPayload(id base.RecordID, slot protocol.PayloadSlot) ([]byte, bool) {
+	data, err := s.reader.ReadPayload(id, slot)
+	return data, s.check(err)
+}
+
+// savePayloads moves large payloads out of their record, and returns the size of all external ones.
+func (s *Store) savePayloads(id base.RecordID, request, response *protocol.Payload) (externalBytes int) {
+	for slot, payload := range [...]*protocol.Payload{protocol.RequestSlot: request, protocol.ResponseSlot: response} {
+		if payload.ExternalSize == 0 && len(payload.Data) > s.limits.InlinePayloadBytes {
+			payload.ExternalSize = len(payload.Data)
+			chunkID := computeFirstChunkID(id, protocol.PayloadSlot(slot))
+			chunkBytes := payloadChunkBytes
+			if !experiment.Chunks {
+				chunkBytes = base.PayloadBytesCeiling
+			}
+			for chunk := range slices.Chunk(payload.Data, chunkBytes) {
+				s.exec(`INSERT INTO callkernel_payloads VALUES (?, ?)`, chunkID, chunk)
+				chunkID++
+			}
+		}
+		externalBytes += payload.ExternalSize
+	}
+	return externalBytes
+}
