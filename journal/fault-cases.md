@@ -14,14 +14,14 @@ without a package is in the root package, and uses the public API on real socket
 | Cancel ignored during backoff | Restate | `TestCancelDoesNotWaitForRetryBackoff` | |
 | Cleanup falls behind under load | NServiceBus | `TestRetentionEndsLookupBeforeIdempotencyKey`, `TestRetentionBytesEndsRetentionEarly` | `testbed run retention` |
 | A sequence gap is skipped | Watermill | `TestRollbacksLeaveNoSequenceGap` | |
-| A restore invalidates the cursor | Watermill | `TestOpenFencesRestoredDatabase`, `TestRestoredCallerThatAdvancedIsFencedOnReconnect` | |
+| A restore invalidates the cursor | Watermill | `TestOpenFencesRestoredDatabase`, `TestRestoredCallerThatAdvancedIsFencedOnReconnect` | `testbed run storage-faults` |
 | Retry storm | Dapr | `TestProbesOfStoppedPeerDoNotScaleWithBacklog` | `testbed run backlog` |
 | A handler that kills its process never fails | MassTransit | `TestHandlerThatKillsItsProcessFailsAlone`, `TestHookThatKillsItsProcessIsSuspended` | |
 | Head-of-line blocking | MassTransit | `TestStalledPeersDoNotBlockHealthyPeer` | |
 | Jobs stuck after a crash | River | `TestRunResumesPromptlyAfterEachKill`, `TestHealthyAttemptIsNeverRestarted` | `TestLongCallSurvivesKillsOfBothSides` with `-long-call 30m` |
 | WAL growth | GoToSocial | `database.TestWALStaysBoundedUnderOverlappingViews`, `database.TestWALShrinksAfterLongReader` | |
 | Autocommit after a cancelled context | go-sqlite3 | `TestWritesAfterIgnoredErrorNeverAutocommit` | |
-| Commits lost on power loss | msgvault | `database.TestEveryCommitSurvivesPowerLoss`, `TestTxDeniesStatementsThatAffectItsBatch` | `testbed sim` |
+| Commits lost on power loss | msgvault | `database.TestEveryCommitSurvivesPowerLoss`, `TestTxDeniesStatementsThatAffectItsBatch` | `testbed run storage-faults` |
 | A SQLite release with a checkpoint race | Litestream | `database.TestConcurrentCheckpointsLoseNoCommit` | |
 | A clock step drops a timer | Temporal | `TestClockStepLosesAndRepeatsNoTimer` | `testbed sim` |
 | Shutdown treated as a cancel | Temporal | `TestShutdownUnderLoadNeverCancelsOrFails` | `testbed run freight` |
