@@ -15,7 +15,7 @@ const (
 	callsPerExtraInstance = 1024
 	// Up to maxRecentCalls per queue may still take the fresh lane for recentCallAge.
 	maxRecentCalls = 64
-	recentCallAge  = 2 * time.Second
+	recentCallAge  = time.Second
 )
 
 // backlog tracks the unbound calls that wait on disk, in one queue per route. Its memory depends

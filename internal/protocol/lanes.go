@@ -1,7 +1,13 @@
 package protocol
 
-// backlogPeriod gives the backlog lane one in this many starts while both lanes have tasks.
-const backlogPeriod = 4
+const (
+	// backlogPeriod gives the backlog lane one in this many starts while both lanes have tasks.
+	backlogPeriod = 4
+	// The backlog lane leaves one in spareSlotDivisor concurrency slots free, up to maxSpareSlots, so
+	// that a fresh call need not wait for a slow handler to return.
+	spareSlotDivisor = 8
+	maxSpareSlots    = 8
+)
 
 // laneQueue is a FIFO queue per lane. Either lane can use the share that the other leaves.
 type laneQueue struct {
@@ -27,6 +33,14 @@ func (q *laneQueue) pop() (t *task, isBacklog bool) {
 		return q.backlog.pop(), true
 	}
 	return q.fresh.pop(), false
+}
+
+// getSlotLimit returns how many of a method's concurrency slots the next task of q may fill.
+func (q *laneQueue) getSlotLimit(concurrencyLimit int) int {
+	if q.fresh.length() > 0 {
+		return concurrencyLimit
+	}
+	return concurrencyLimit - min(concurrencyLimit/spareSlotDivisor, maxSpareSlots)
 }
 
 func (m *method) countBacklogRuns() int {

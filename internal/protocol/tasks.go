@@ -135,7 +135,7 @@ func (m *Machine) enqueueTask(t *task, q *taskQueue) {
 
 func (m *Machine) canServe(q *taskQueue) bool {
 	limited := q.limitedBy
-	return q.tasks.length() > 0 && (limited == nil || !m.stopping && limited.usedSlots < limited.policy.ConcurrencyLimit)
+	return q.tasks.length() > 0 && (limited == nil || !m.stopping && limited.usedSlots < q.tasks.getSlotLimit(limited.policy.ConcurrencyLimit))
 }
 
 func (m *Machine) markQueueReady(q *taskQueue) {
