@@ -100,6 +100,8 @@ func (m *Machine) answerInquiry(s *session, sequence wire.Sequence) (hasRun bool
 	code := base.CodeUnknownCall
 	if s.channel.Received.Contains(sequence) {
 		code = base.CodeExpired
+	} else {
+		s.hasLostMessage = true
 	}
 	m.sendAfterCommit(s, &wire.Refusal{Sequence: sequence, Code: code})
 	return false

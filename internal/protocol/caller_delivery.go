@@ -91,10 +91,7 @@ func (m *Machine) sendCall(c *call, s *session) {
 	})
 	d := &c.delivery
 	d.sentOn, d.sentAt, d.timeouts, d.probed = s, m.now.Monotonic, 0, false
-	if c.credit.lane == wire.LaneBacklog {
-		d.timeouts = backlogBackoff
-	}
-	m.armTimer(&d.timer, m.getResendTimeout(s, d.timeouts, c.Request.Size()), c)
+	m.armTimer(&d.timer, m.getResendTimeout(s, 0, c.Request.Size()), c)
 }
 
 // sendCancel also stands in for a call message that has not been acknowledged.
@@ -133,6 +130,7 @@ func (m *Machine) receiveRefusal(s *session, refusal *wire.Refusal) {
 		m.fence(s.peer, "had the result of call %s acknowledged, which is open in this database", c.ID)
 	case c.delivery.probed && c.delivery.sentOn == s:
 		m.events[eventCallResent]++
+		s.hasLostMessage = true
 		c.delivery.sentOn, c.delivery.probed = nil, false
 		m.touch(c)
 	}

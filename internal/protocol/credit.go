@@ -8,10 +8,6 @@ import (
 
 // This file is the caller's side of flow control; admission.go is the callee's and describes both.
 
-// backlogBackoff is how often the first resend timeout is doubled in the backlog lane, where a
-// spurious resend costs more than a late one.
-const backlogBackoff = 2
-
 // window is a caller's credit for one method on one session. A call holds credit from its binding
 // until the caller learns that its first attempt has started.
 type window struct {
@@ -216,7 +212,7 @@ func (m *Machine) sendDemand(w *window, waiting demand) {
 	w.reportedTurn = w.turn
 	m.send(s, &wire.Demand{Method: w.method.name, Turn: w.turn, Calls: waiting.calls, RequestBytes: waiting.requestBytes})
 	if waiting.calls > 0 {
-		m.armTimer(&w.demandTimer, 2*w.lastWait+m.addJitter(m.getResendTimeout(s, w.demandTimeouts+backlogBackoff, 0)), w)
+		m.armTimer(&w.demandTimer, 2*w.lastWait+m.addJitter(m.getResendTimeout(s, w.demandTimeouts, 0)), w)
 	}
 	if w.demandTimeouts == 0 {
 		w.demandedAt = m.now.Monotonic

@@ -39,6 +39,8 @@ type session struct {
 	flows          map[*method]*flow
 	peerIsDraining bool
 	roundTrip      roundTripEstimator
+	// hasLostMessage says that a probe has found a call missing, in either direction.
+	hasLostMessage bool
 	// silentSince is the first timeout since the peer's last frame, or 0.
 	silentSince time.Duration
 }

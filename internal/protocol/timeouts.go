@@ -5,6 +5,9 @@ import "time"
 const (
 	// initialRoundTrip stands in for the first sample.
 	initialRoundTrip = 25 * time.Millisecond
+	// losslessTimeoutFactor raises the shortest timeout until a session has lost a message. TCP loses
+	// none, so a timeout there means a busy peer, to which a resend only adds load.
+	losslessTimeoutFactor = 10
 	// transferTimePerByte extends a timeout for a large payload, as on a link of 10 MB/s.
 	transferTimePerByte = 100 * time.Nanosecond
 )
@@ -33,7 +36,11 @@ func (e *roundTripEstimator) getUpperBound() time.Duration {
 // getResendTimeout returns how long to wait for the answer to a message with payloadBytes, after
 // timeouts earlier waits in vain.
 func (m *Machine) getResendTimeout(s *session, timeouts, payloadBytes int) time.Duration {
-	first := max(s.roundTrip.getUpperBound(), m.limits.MinResendTimeout)
+	minTimeout := m.limits.MinResendTimeout
+	if !s.hasLostMessage {
+		minTimeout *= losslessTimeoutFactor
+	}
+	first := max(s.roundTrip.getUpperBound(), minTimeout)
 	return computeBackoff(first, m.limits.MaxResendTimeout, timeouts) + time.Duration(payloadBytes)*transferTimePerByte
 }
 
