@@ -28,6 +28,8 @@ const DefaultScenario = "faults"
 var scenarios = []*Scenario{
 	&faultsScenario,
 	&lostDisksScenario,
+	&backlogScenario,
+	&fullBacklogScenario,
 }
 
 // ListScenarioNames returns the names that GetScenario accepts.

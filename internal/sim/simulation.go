@@ -17,6 +17,7 @@ import (
 // simulation is the state of one seed. It starts without instances and with the production limits.
 type simulation struct {
 	*cluster.Cluster
+	seed     uint64
 	nodes    []*node
 	services []workload.Target
 	limits   base.Limits
@@ -30,7 +31,7 @@ type simulation struct {
 }
 
 func newSimulation(seed uint64, trace func(world.TraceEntry)) *simulation {
-	s := &simulation{Cluster: cluster.New(world.Options{Seed: seed, Trace: trace}), limits: base.NewDefaultLimits()}
+	s := &simulation{Cluster: cluster.New(world.Options{Seed: seed, Trace: trace}), seed: seed, limits: base.NewDefaultLimits()}
 	s.AdjustLimits = func(limits *base.Limits) { *limits = s.limits }
 	if trace != nil {
 		s.TraceMessages()
