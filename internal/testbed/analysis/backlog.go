@@ -15,10 +15,10 @@ type backlogFigures struct {
 	Calls int64
 	// Drain runs from the end of the outage to the last result of Calls.
 	Drain time.Duration
-	// SenderProgress runs from there to the first result at the sender that got one last.
+	// SenderProgress runs from there to the first result on the connection that had one last.
 	SenderProgress time.Duration
-	// Fresh holds the overhead of the calls to these instances that were scheduled from their sender's
-	// first result until the host's backlog had drained.
+	// Fresh holds the overhead of the calls to these instances that were scheduled from their
+	// connection's first result until the host's backlog had drained.
 	Fresh histogram.Histogram
 }
 
@@ -32,10 +32,11 @@ type backlogAnalyzer struct {
 	figures   backlogFigures
 	isTarget  map[string]bool
 	outageEnd time.Duration
-	senders   map[string]*sender
+	senders   map[[2]string]*sender
 }
 
-// sender holds times since the end of the outage.
+// sender is a caller's connection to one instance; each reconnects by itself. Its times are since the
+// end of the outage.
 type sender struct {
 	hasBacklog  bool
 	firstResult time.Duration
@@ -45,7 +46,7 @@ type sender struct {
 type freshCall struct{ scheduled, overhead time.Duration }
 
 func newBacklogAnalyzer(plan *scenario.Plan) *backlogAnalyzer {
-	a := &backlogAnalyzer{isTarget: make(map[string]bool), senders: make(map[string]*sender)}
+	a := &backlogAnalyzer{isTarget: make(map[string]bool), senders: make(map[[2]string]*sender)}
 	if index := slices.IndexFunc(plan.Events, func(event scenario.Event) bool { return event.Kind == scenario.Outage }); index >= 0 {
 		a.outageEnd = plan.Events[index].End
 		for _, name := range plan.Events[index].Instances {
@@ -60,10 +61,11 @@ func (a *backlogAnalyzer) visitCall(call checker.Call, lifetime span, overhead t
 	if !a.isTarget[call.Callee] || finished < 0 {
 		return
 	}
-	caller := a.senders[call.Caller]
+	pair := [2]string{call.Caller, call.Callee}
+	caller := a.senders[pair]
 	if caller == nil {
 		caller = &sender{firstResult: finished}
-		a.senders[call.Caller] = caller
+		a.senders[pair] = caller
 	}
 	caller.firstResult = min(caller.firstResult, finished)
 	if scheduled >= 0 {
