@@ -1,6 +1,7 @@
 package sqlite
 
 import (
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"unsafe"
@@ -33,9 +34,10 @@ type file struct {
 	table *methodTable
 	hooks FileHooks
 
-	pending writeBuffer
-	isWAL   bool
-	locks   indexLocks
+	backgroundSync sync.WaitGroup
+	pending        writeBuffer
+	isWAL          bool
+	locks          indexLocks
 	// knownSize is at most the size of the WAL.
 	knownSize int64
 }
