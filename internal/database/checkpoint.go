@@ -3,11 +3,9 @@ package database
 import (
 	"errors"
 	"fmt"
-	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/gulmarfreight/callkernel/internal/database/experiment"
 	"github.com/gulmarfreight/callkernel/internal/database/sqlite"
 )
 
@@ -36,7 +34,6 @@ type checkpointer struct {
 	// copiedFrames is how far the latest blocked attempt got, or -1.
 	copiedFrames int
 	stats        Stats
-	background   sync.WaitGroup
 	// backgroundErr is the fatal error of checkpointWithoutWriter.
 	backgroundErr atomic.Pointer[error]
 }
@@ -77,15 +74,6 @@ func (c *checkpointer) recordCommit(walFrames int) {
 func (c *checkpointer) requestCheckpoint() { c.dueFrames = 1 }
 
 func (c *checkpointer) isDue() bool {
-	if experiment.BackgroundCheckpoint && c.walFrames < walLimitFactor*c.thresholdFrames {
-		// The writer copies only the remainder, when the WAL must restart.
-		if c.walFrames >= c.dueFrames {
-			c.dueFrames = c.walFrames + c.thresholdFrames*9/10
-			c.background.Go(c.checkpointPassively)
-		}
-		return false
-	}
-	c.background.Wait()
 	return c.walFrames >= c.dueFrames || c.backgroundErr.Load() != nil ||
 		c.copiedFrames >= 0 && c.readers != nil && c.readers.isDrained()
 }
@@ -132,13 +120,6 @@ func (c *checkpointer) checkpointWithoutWriter() {
 	}
 	if err = errors.Join(err, conn.close()); err != nil && !isRecoverable(getStorageCode(err)) {
 		c.backgroundErr.Store(&err)
-	}
-}
-
-func (c *checkpointer) checkpointPassively() {
-	if conn, err := openConnection(c.readers.path, "", sqlite.ReadWrite); err == nil {
-		_ = conn.exec("PRAGMA wal_checkpoint")
-		_ = conn.close()
 	}
 }
 

@@ -12,7 +12,6 @@ import (
 	"github.com/gofrs/flock"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
-	"github.com/gulmarfreight/callkernel/internal/database/experiment"
 	"github.com/gulmarfreight/callkernel/internal/database/sqlite"
 )
 
@@ -98,16 +97,6 @@ func (db *DB) openWriter(options Options) (err error) {
 		// A Go VFS has no shared memory, so the WAL index must be private before the first read.
 		settings = "PRAGMA locking_mode = EXCLUSIVE; " + settings
 		db.writer.AssumePowersafeOverwrite()
-	}
-	switch {
-	case experiment.LongWAL:
-		options.CheckpointPages *= 4
-	case experiment.SmallPages:
-		settings += "; PRAGMA page_size = 2048"
-		options.CheckpointPages *= 2
-	case experiment.LargePages:
-		settings += "; PRAGMA page_size = 16384"
-		options.CheckpointPages /= 4
 	}
 	if err := db.writer.exec(settings); err != nil {
 		return err

@@ -116,7 +116,7 @@ func (db *DB) beginWrite() error {
 		if db.function != nil {
 			db.isolation = isolationTransaction
 		}
-	case db.function != nil && db.isolation == isolationNone && !experiment.NoSavepoints:
+	case db.function != nil && db.isolation == isolationNone:
 		db.isolation = isolationSavepoint
 		return db.recordFailure(db.writer.exec("SAVEPOINT function"))
 	}

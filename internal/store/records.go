@@ -8,19 +8,10 @@ import (
 )
 
 // FindCall implements protocol.Storage.
-func (s *Store) FindCall(id base.CallID) (protocol.CallRecord, error) {
-	if experiment.Log {
-		return s.readFromLog(id.Counter)
-	}
-	return s.reader.FindCall(id)
-}
+func (s *Store) FindCall(id base.CallID) (protocol.CallRecord, error) { return s.reader.FindCall(id) }
 
 // LoadCall implements protocol.Storage.
 func (s *Store) LoadCall(id base.RecordID) (protocol.CallRecord, bool) {
-	if experiment.Log {
-		call, err := s.readFromLog(id)
-		return call, s.check(err)
-	}
 	call, found, err := s.reader.ReadCall(id)
 	if err == nil && !found {
 		err = base.Errorf(base.CodeCorrupt, "an index refers to the missing call %d", id)
@@ -81,13 +72,8 @@ func (s *Store) Save(changes *protocol.Changes) {
 func (s *Store) saveCall(call *protocol.CallRecord, commit base.RecordID) {
 	id := call.ID.Counter
 	externalBytes := s.savePayloads(id, &call.Request, &call.Response)
-	request := call.Request
-	if experiment.Log && call.IsClosed() {
-		call.Request.Data = nil // An earlier log record has it.
-	}
 	s.buffer = encodeBody(s.buffer, call, codeCall)
-	call.Request = request
-	if !experiment.Log && experiment.ReserveRowGrowth {
+	if experiment.ReserveRowGrowth {
 		s.reserveRowGrowth(call)
 	}
 	s.saveRecord(id, kindCall, call.IsClosed(), commit, externalBytes)
@@ -129,9 +115,7 @@ func (s *Store) saveRecord(id base.RecordID, kind int64, isClosed bool, commit b
 		s.state.openBytes += int64(rowOverheadBytes + len(s.buffer) + externalBytes)
 	}
 	s.state.openWrites++
-	if experiment.Log {
-		s.appendToLog(int64(id), kind, int64(commit))
-	} else if experiment.MultiRow {
+	if experiment.MultiRow {
 		closingCommit, _ := closedAt.(int64)
 		s.addRow(int64(id), kind, closingCommit)
 	} else if id > s.committed.lastCommit {

@@ -27,7 +27,6 @@ type Store struct {
 	// responseBytes is the size of the latest inline response of each method.
 	responseBytes map[base.MethodName]int
 	batch         rowBatch
-	log           recordLog
 
 	// state mirrors the current transaction, and committed the last commit.
 	state, committed storeState

@@ -29,18 +29,6 @@ var (
 // MultiRow writes records with multi-row statements.
 var MultiRow = isEnabled("multirow", false)
 
-// These variants are incomplete or unsafe, and only bound a gain from above.
-var (
-	Log                  = isEnabled("log", false)
-	Pipeline             = isEnabled("pipeline", false)
-	RawSync              = isEnabled("rawsync", false)
-	NoSavepoints         = isEnabled("nosavepoints", false)
-	BackgroundCheckpoint = isEnabled("background", false)
-	LongWAL              = isEnabled("longwal", false)
-	SmallPages           = isEnabled("smallpages", false)
-	LargePages           = isEnabled("largepages", false)
-)
-
 func isEnabled(name string, isDefault bool) bool {
 	return slices.Contains(names, name) || isDefault && !slices.Contains(names, "none") && !slices.Contains(names, "-"+name)
 }

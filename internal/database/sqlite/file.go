@@ -1,7 +1,6 @@
 package sqlite
 
 import (
-	"sync"
 	"sync/atomic"
 	"syscall"
 	"unsafe"
@@ -34,10 +33,9 @@ type file struct {
 	table *methodTable
 	hooks FileHooks
 
-	backgroundSync sync.WaitGroup
-	pending        writeBuffer
-	isWAL          bool
-	locks          indexLocks
+	pending writeBuffer
+	isWAL   bool
+	locks   indexLocks
 	// knownSize is at most the size of the WAL.
 	knownSize int64
 }

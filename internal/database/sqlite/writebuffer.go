@@ -78,12 +78,6 @@ func handleSync(_ *libc.TLS, address uintptr, flags int32) int32 {
 	if code != sqlite3.SQLITE_OK {
 		return code
 	}
-	if f.isWAL && experiment.Pipeline {
-		return f.syncInBackground()
-	}
-	if experiment.RawSync {
-		return f.syncWithoutScheduler()
-	}
 	return f.sync(flags)
 }
 
