@@ -19,8 +19,8 @@ func newRecoverCommand(c *cli) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "recover --database FILE",
 		Short: "Catch up a stopped instance whose database has lost commits",
-		Long: `Catch up a stopped instance whose database has lost commits. The command takes the instance's place on
-the network, so run it on the instance's machine, with the instance's own certificate. Peers accept no other
+		Long: `Catch up a stopped instance whose database has lost commits. The command connects to the peers as that
+instance, so run it on the instance's machine, with the instance's own certificate. Peers accept no other
 copy of the database afterwards. It changes no call of a database that lost nothing, and can be repeated.`,
 		Example: "  callkernel recover --database payments-1.db --directory directory.yaml --ca ca.crt --cert payments-1.crt",
 		Args:    cobra.NoArgs,

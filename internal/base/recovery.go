@@ -22,7 +22,7 @@ type RecoveryReport struct {
 	LostEffects []RecoveryEntry `json:"lost_effects"`
 	// LostCalls lists the calls that the lost commits made, with their state at the callee.
 	LostCalls []RecoveryEntry `json:"lost_calls"`
-	// AbandonedRuns lists the runs that were open in the database, with their state there.
+	// AbandonedRuns lists the runs that were open in the database. They are neither resumed nor undone.
 	AbandonedRuns []RecoveryEntry `json:"abandoned_runs"`
 	// InDoubt lists the calls of and to the instance, and its timers, whose outcome nobody knows yet.
 	InDoubt          []RecoveryEntry   `json:"in_doubt"`

@@ -43,7 +43,8 @@ func (c *Checker) Record(event Event) {
 	if event.CallID.IsZero() || provesCommit && (isChild || event.HasFlag(FlagIdempotent)) {
 		c.addToGroup(subjectToken, base.CallID{Epoch: base.Epoch(event.Token)})
 	}
-	if event.OrderingKey != 0 && (event.Kind == KindResultRow || event.Kind == KindEffectRow) {
+	// A lost row is not part of the commit order of the database that replaced it.
+	if event.OrderingKey != 0 && !event.HasFlag(FlagLost) && (event.Kind == KindResultRow || event.Kind == KindEffectRow) {
 		c.addToGroup(subjectOrderingKey, base.CallID{Epoch: base.Epoch(event.OrderingKey)})
 	}
 }

@@ -56,14 +56,18 @@ func (e *evaluator) checkAgreement(commit, final *Event) {
 	if effect := e.findEvent(KindEffectRow); effect != nil && final.Digest == 0 && e.options.InProgress {
 		final.Digest = effect.Digest // The caller has seen the state but not yet the response.
 	}
+	calleeClaim, calleeEvent := e.findCalleeClaim()
+	if e.isAffectedByLoss && calleeEvent != nil && final.State != 0 {
+		final.Peer = calleeEvent.Instance // The commit that bound the call may be lost.
+	}
 	var callerClaim claim
 	if final.State == base.StateDone || final.Peer != "" && !isRejection(final.Code) {
 		callerClaim = e.buildClaim(final.Peer, final.State, final.Digest)
 	}
-	calleeClaim, calleeEvent := e.findCalleeClaim()
 	e.countCheck(G2, final.State != 0)
 	// If its caller died before it saw the commit, a child call leaves no evidence until it is final.
-	isUnfinished := final.State == 0 && (commit != nil || e.options.InProgress)
+	mayBeUnseenChild := (e.options.InProgress || e.isAffectedByLoss) && e.findEvent(KindRolledBack, KindRefused) == nil
+	isUnfinished := final.State == 0 && (commit != nil || mayBeUnseenChild)
 	// The result of a call to the caller's own instance is never seen on the network.
 	mayLackRunState := e.options.PartialRunStates || e.isAffectedByLoss || final.Peer == final.Instance
 	if callerClaim == calleeClaim || isUnfinished || calleeEvent == nil && final.State != base.StateDone && mayLackRunState {

@@ -8,6 +8,7 @@ import (
 
 func (e *evaluator) checkEffects() {
 	effects := e.byKind[KindEffectRow]
+	e.summary.LostEffects += int64(len(effects) - e.countKeptRows(KindEffectRow))
 	if len(effects) > 1 {
 		e.reportViolation(G1, "the call has %d effects", len(effects))
 	}

@@ -139,8 +139,8 @@ func (e *evaluator) checkCause(commit, final *Event) {
 	if final.State == base.StateDone && commit.HasFlag(FlagMustFail) {
 		e.reportViolation(G1, "the call is done although every attempt returned an error")
 	}
-	if e.isAffectedByLoss {
-		return // An operator or the recovery may have ended the call.
+	if e.isAffectedByLoss || final.Code == base.CodeResolved && len(e.options.Losses) > 0 {
+		return // An operator may have ended the call or a descendant.
 	}
 	// A handler returns CodeBacklogFull when its child call is refused, as G5 allows.
 	if final.State == base.StateFailed && !commit.HasFlag(FlagMayFail) && !isRejection(final.Code) && final.Code != base.CodeBacklogFull {

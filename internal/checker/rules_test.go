@@ -117,6 +117,15 @@ func TestEffectRepeatedAfterLoss(t *testing.T) {
 			summary := checkHistory(t, history, Options{Losses: []Loss{test.loss}})
 			assert.Equal(t, test.violations, summary.ViolationCount)
 			assert.Equal(t, test.withinLimit, summary.WithinLimit)
+			assert.EqualValues(t, 1, summary.LostEffects)
 		})
 	}
+}
+
+func TestLimitOfConfirmedCopyExcludesSurvivingDuplicates(t *testing.T) {
+	history := completeEvents(buildDoneCall(Event{Kind: KindEffectRow, Digest: testDigest}))
+	loss := Loss{Instance: callerName, To: 5000, Undetected: true}
+	assert.EqualValues(t, 1, checkHistory(t, history, Options{Losses: []Loss{loss}}).DuplicatesWithinLimit)
+	loss.Confirmed = true
+	assert.EqualValues(t, 1, checkHistory(t, history, Options{Losses: []Loss{loss}}).Violations[G8])
 }

@@ -106,10 +106,20 @@ func copySnapshot(ctx context.Context, source *connection, path string, edits []
 		return err
 	}
 	for _, edit := range edits {
-		if err := newViewTx(ctx, target).run(func(tx *Tx) error { return edit(tx) }); err != nil {
+		if err := editCopy(ctx, target, edit); err != nil {
 			return err
 		}
 	}
 	// Outside WAL mode the copy is readable in a read-only directory. The read detects the copied mode.
 	return target.exec("PRAGMA schema_version; PRAGMA journal_mode = DELETE")
+}
+
+func editCopy(ctx context.Context, target *connection, edit func(Querier) error) error {
+	if err := target.exec("BEGIN"); err != nil {
+		return err
+	}
+	if err := newViewTx(ctx, target).run(func(tx *Tx) error { return edit(tx) }); err != nil {
+		return err
+	}
+	return target.exec("COMMIT")
 }

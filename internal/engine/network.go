@@ -64,7 +64,8 @@ func (*frameInput) finish(*Engine, error) {}
 
 // Dial implements protocol.Host.
 func (h machineHost) Dial(peer, address string) {
-	if peer == h.options.Self.Name {
+	// A quarantined copy dials its own address to find out whether its original still runs there.
+	if peer == h.options.Self.Name && !h.machine.IsCopy() {
 		handler := networkHandler(h)
 		handler.HandleOpen(&loopbackConn{handler})
 	} else {

@@ -56,6 +56,8 @@ func (e *Engine) removeWatcher(watcher *callWatcher, id base.CallID, err error) 
 		}
 		if record, _ := e.machine.ReadCall(&protocol.Draft{}, id); record.Error != nil {
 			err = fmt.Errorf("%w; call %s is still open after the error %q", err, id, record.Error.Error())
+		} else if inactive := e.machine.CheckActive(); inactive != nil {
+			err = fmt.Errorf("%w; call %s is still open because of %q", err, id, inactive.Error())
 		}
 		watcher.complete(err)
 		return true

@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -34,7 +35,7 @@ func (m *Machine) GetMode() base.Mode {
 		return base.ModeFenced
 	case m.fencing.verifying:
 		return base.ModeVerifying
-	case m.isCopy():
+	case m.IsCopy():
 		return base.ModeQuarantined
 	case !m.meta.Confirmed:
 		return base.ModeUnconfirmed
@@ -42,7 +43,8 @@ func (m *Machine) GetMode() base.Mode {
 	return base.ModeActive
 }
 
-func (m *Machine) isCopy() bool { return m.meta.FileIdentity != m.fileIdentity }
+// IsCopy reports whether the database is not in the file in which it was last trusted.
+func (m *Machine) IsCopy() bool { return m.meta.FileIdentity != m.fileIdentity }
 
 // canExecute reports whether handlers, hooks and durable timers may run.
 func (m *Machine) canExecute() bool { return m.started && m.allowsTransactions() }
@@ -76,10 +78,17 @@ func (m *Machine) CheckActive() error {
 			"Start the instance on its current database if that still exists; otherwise run \"callkernel recover\" on this one",
 			m.self.Name, m.fencing.reason)
 	case base.ModeQuarantined:
+		if self := m.getPeer(m.self.Name); self.responded && m.needsConfirmation(self) {
+			return base.Errorf(base.CodeFenced, "the database of instance %s is a copy, and another process of that name runs at %s",
+				m.self.Name, m.self.Address)
+		}
 		return base.Errorf(base.CodeFenced, "the database of instance %s is a copy, and %s have yet to confirm that it lost nothing. "+
 			"It resumes when they have; run \"callkernel retire\" for one that is gone for good", m.self.Name, m.describeUnconfirmedPeers())
+	case base.ModeUnconfirmed:
+		return base.Errorf(base.CodeFenced, "the database of instance %s is new, so it sends and accepts no call until one of its witnesses answers: %s. "+
+			"Start one of them, or use a directory that lists only running instances", m.self.Name, m.describeUnconfirmedPeers())
 	default:
-		return base.Errorf(base.CodeFenced, "instance %s is %s, and waits for one of %s", m.self.Name, mode, m.describeUnconfirmedPeers())
+		return base.Errorf(base.CodeFenced, "instance %s is %s", m.self.Name, mode)
 	}
 }
 
@@ -122,14 +131,23 @@ func (m *Machine) startVerification() {
 func (m *Machine) endVerification() {
 	m.stopTimer(&m.fencing.timer)
 	m.fencing.verifying, m.fencing.asked = false, nil
+	if m.GetMode() == base.ModeUnconfirmed {
+		m.armTimer(&m.fencing.timer, m.limits.WitnessInterval, timerFunc((*Machine).warnIfUnconfirmed))
+	}
+}
+
+func (m *Machine) warnIfUnconfirmed() {
+	if m.GetMode() == base.ModeUnconfirmed {
+		m.Warn("calls wait for a witness", "error", m.CheckActive())
+	}
 }
 
 // needsConfirmation reports whether the instance waits for p to become active.
 func (m *Machine) needsConfirmation(p *peer) bool {
 	switch {
-	case p.name == m.self.Name:
-		return false
-	case m.isCopy():
+	case p.name == m.self.Name: // A copy does not displace an original that it can reach.
+		return m.IsCopy() && m.recovery == nil && !p.confirmed && (!p.responded || errors.Is(p.lastError, errOtherProcess))
+	case m.IsCopy():
 		return !p.isRetiredAndAbsent() && (!p.confirmed || m.fencing.isClaiming && !p.hasStoredEpoch)
 	}
 	return !p.confirmed && !m.meta.Confirmed && slices.Contains(m.witnesses.peers, p)
@@ -137,7 +155,7 @@ func (m *Machine) needsConfirmation(p *peer) bool {
 
 func (m *Machine) listUnconfirmedPeers() []*peer {
 	peers := slices.Clone(m.witnesses.peers)
-	if m.isCopy() {
+	if m.IsCopy() {
 		peers = peers[:0]
 		for _, name := range m.directory.ListNames() {
 			peers = append(peers, m.getPeer(name))

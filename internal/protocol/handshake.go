@@ -14,6 +14,7 @@ const crossedDialWindow = time.Second
 
 var (
 	errSessionReplaced = errors.New("another connection to the peer replaced this one")
+	errOtherProcess    = base.Errorf(base.CodeDatabaseLocked, "another process answers at this instance's address in the directory")
 	errStaleHandshake  = errors.New("the peer's position changed during the handshake")
 )
 
@@ -75,6 +76,10 @@ func (m *Machine) receiveHello(s *session, position base.Position, hello *wire.H
 	if s.peer == nil {
 		m.attachPeer(s, hello.From)
 	}
+	if hello.From == m.self.Name && (m.IsCopy() || position.Epoch != m.position.Epoch) {
+		m.receiveAddressProbe(s, position.Epoch)
+		return
+	}
 	if !m.checkOwnHistory(s.peer, hello) {
 		return
 	}
@@ -91,6 +96,19 @@ func (m *Machine) receiveHello(s *session, position base.Position, hello *wire.H
 		// After a rollback only the timer answers. An immediate answer would lack Established, and so
 		// ask for the same Hello again for as long as the disk is full.
 		m.onRollback(func() { s.channel, s.helloDue = nil, false })
+	}
+}
+
+// receiveAddressProbe handles a connection that a copy made to its own address in the directory.
+func (m *Machine) receiveAddressProbe(s *session, senderEpoch base.Epoch) {
+	switch {
+	case senderEpoch == m.position.Epoch:
+		s.peer.confirmed = true
+		m.closeSession(s, nil)
+	case s.conn.IsOutbound():
+		m.closeSession(s, errOtherProcess)
+	default: // The answer tells the copy that its original is running.
+		m.scheduleHandshake(s, true)
 	}
 }
 

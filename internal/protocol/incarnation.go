@@ -98,7 +98,7 @@ func (m *Machine) inheritRun(r *run) {
 	if r.State.IsFinal() {
 		return
 	}
-	m.addFinding(findingAbandonedRun, newRecoveryEntry(r.CallID, r.Method, r.channel.Peer, m.self.Name, r.State))
+	m.reportAbandonedRun(&r.RunRecord)
 	r.State, r.Abandoned, r.FinishedAt = base.StateFailed, true, m.now.Wall
 	r.Error = &base.Error{Code: base.CodeInDoubt, Message: "the run was open in a database that lost later commits"}
 	m.endChildren(r, base.StateInDoubt)

@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/wire"
@@ -64,7 +65,11 @@ func (m *Machine) receiveLateAck(s *session, ack *wire.LateAck) {
 func (m *Machine) receiveRecordQuery(s *session, query *wire.RecordQuery) {
 	isListed := func(id ChannelID) bool { return id != 0 && m.getChannel(id).peer == s.peer && m.getChannel(id).Retired }
 	calls, runs, last := m.storage.ListRecords(query.After, m.limits.BatchSize)
-	page := &wire.RecordPage{After: query.After, Next: last}
+	page := &wire.RecordPage{After: query.After}
+	// A channel's records precede its retirement. Without that bound, a scan could chase new records for ever.
+	if slices.ContainsFunc(s.peer.channels, func(ch *channel) bool { return ch.Retired && ch.UpdatedAt > last }) {
+		page.Next = last
+	}
 	payloadBytes := 0
 	for index := range runs {
 		record := &runs[index]

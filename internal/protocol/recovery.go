@@ -105,6 +105,7 @@ func (m *Machine) StartCatchUp() error {
 	state := m.recovery
 	reason, wasCatchingUp := state.reason, state.isCatchingUp
 	m.onRollback(func() { state.reason, state.isCatchingUp = reason, wasCatchingUp })
+	m.findAbandonedRuns()
 	if cause := m.findLossCause(); cause != "" {
 		m.replaceIncarnation(state.knownIncarnations)
 		state.reason = cmp.Or(reason, cause)
@@ -125,7 +126,7 @@ func (m *Machine) findLossCause() string {
 	switch {
 	case m.meta.Fence != "":
 		return m.meta.Fence
-	case m.isCopy() && len(silent) > 0:
+	case m.IsCopy() && len(silent) > 0:
 		return fmt.Sprintf("the database is a copy that %s did not confirm", describePeers(silent))
 	case state.Force && state.reason == "":
 		return "the operator declared that commits were lost"
@@ -187,11 +188,8 @@ func (m *Machine) receiveRecordPage(s *session, page *wire.RecordPage) {
 // hasEffect reports whether this database holds the effect of a call that is done at caller. A call
 // that it has received has either finished in it or was abandoned.
 func (m *Machine) hasEffect(caller *peer, retained wire.RetainedCall) bool {
-	if !slices.ContainsFunc(caller.channels, func(ch *channel) bool {
+	_, isAbandoned := m.recovery.findings[findingAbandonedRun][retained.CallID]
+	return !isAbandoned && slices.ContainsFunc(caller.channels, func(ch *channel) bool {
 		return computeChannelTag(ch.Incarnation, m.getOwnIncarnation(ch)) == retained.ChannelTag && ch.Received.Contains(retained.Sequence)
-	}) {
-		return false
-	}
-	_, runs, _ := m.storage.ListRecords(max(retained.RunID, 1)-1, 1)
-	return !slices.ContainsFunc(runs, func(record RunRecord) bool { return record.CallID == retained.CallID && record.Abandoned })
+	})
 }

@@ -38,6 +38,23 @@ func (m *Machine) addFinding(kind finding, entry base.RecoveryEntry) {
 	}
 }
 
+func (m *Machine) reportAbandonedRun(record *RunRecord) {
+	m.addFinding(findingAbandonedRun, newRecoveryEntry(record.CallID, record.Method, m.GetPeerName(record.Channel), m.self.Name, base.StateInDoubt))
+}
+
+// findAbandonedRuns repeats the findings of an earlier recovery, which may have died before its report.
+func (m *Machine) findAbandonedRuns() {
+	for after, hasMore := base.RecordID(0), len(m.meta.Predecessors) > 0; hasMore; hasMore = after != 0 {
+		var runs []RunRecord
+		_, runs, after = m.storage.ListRecords(after, m.limits.BatchSize)
+		for index := range runs {
+			if runs[index].Abandoned {
+				m.reportAbandonedRun(&runs[index])
+			}
+		}
+	}
+}
+
 // BuildRecoveryReport returns the result of phase 2. isFinal is false if a peer that missed phase 1
 // has objected since, so that phase 2 has to start again.
 func (m *Machine) BuildRecoveryReport() (report base.RecoveryReport, isFinal bool) {

@@ -206,5 +206,6 @@ func (m *Machine) isResident(id base.RecordID) bool {
 	if c := m.calls[id]; c != nil {
 		return c.IsResident()
 	}
-	return m.runs[id] != nil
+	// A run whose creation was rolled back stays in m.runs until the next Release.
+	return m.runs[id] != nil && m.runs[id].State != 0
 }

@@ -17,10 +17,11 @@ import (
 
 // backup is a committed state of a victim's database. Without files it is the empty database.
 type backup struct {
-	victim   *node
-	files    disk.Snapshot
-	takenAt  base.WallTime
-	rowCount int64
+	victim      *node
+	files       disk.Snapshot
+	takenAt     base.WallTime
+	rowCount    int64
+	incarnation string
 }
 
 var diskFaults = []func(*operator, *backup) error{
@@ -43,7 +44,7 @@ func (o *operator) takeBackup(victim *node) (taken backup, err error) {
 	process := victim.Process
 	err = process.Kernel.View(process.Context(), func(ctx context.Context, tx *callkernel.Tx) (err error) {
 		victim.Tracef("take a backup")
-		taken = backup{victim: victim, files: victim.Disk.TakeSnapshot(), takenAt: base.NewWallTime(o.getTrueTime())}
+		taken = backup{victim: victim, files: victim.Disk.TakeSnapshot(), takenAt: base.NewWallTime(o.getTrueTime()), incarnation: stats.Incarnation}
 		taken.rowCount, err = workload.CountRows(ctx, tx)
 		return err
 	})
@@ -136,6 +137,7 @@ func (o *operator) retireAndReplace(source *backup) error {
 
 func (o *operator) moveDatabase(source *backup) error {
 	o.announceFault(source.victim, "disk_moved")
+	o.clearRequiredObjectors()
 	source.victim.Kill()
 	source.victim.FileIdentity = o.drawFileIdentity()
 	return nil
@@ -156,12 +158,19 @@ func (o *operator) runClone(source *backup) error {
 	hasTakenOver := false
 	clone := &node{simulation: o.simulation, onAvailable: func() { hasTakenOver = true }}
 	clone.Instance = victim.NewClone(clone.newApplication(victim.Name))
-	clone.FileIdentity, clone.HandleFence = o.drawFileIdentity(), clone.Stop
+	clone.FileIdentity, clone.Clock, clone.HandleFence = o.drawFileIdentity(), victim.Clock, clone.Stop
 	clone.Disk.RestoreSnapshot(source.files)
 	if len(informed) == 0 {
 		victim.HandleFence = victim.Stop
 	}
 	clone.Start()
+	if o.Random().IntN(3) > 0 { // The clone cannot reach its original.
+		clone.MessageFaults.SetPartitioned(victim.Name, netfault.Inbound, true)
+		o.Sleep(o.limits.PeerTimeout)
+		if err := o.scheduleLoad(workload.Mix{}, len(o.nodes), o.duration); err != nil {
+			return err
+		}
+	}
 	o.Sleep(o.drawOffset(o.duration))
 	clone.Stop()
 	clone.Kill()
@@ -172,7 +181,8 @@ func (o *operator) runClone(source *backup) error {
 	case hasTakenOver:
 		o.announceFault(victim, "disk_clone_took_over")
 		loss := o.addLoss(source)
-		loss.Undetected, loss.Confirmed, victim.FileIdentity = true, true, clone.FileIdentity
+		loss.Undetected, loss.Confirmed = true, true
+		victim.FileIdentity, victim.Clock = clone.FileIdentity, clone.Clock
 		return o.replaceFiles(source, clone.Disk.TakeSnapshot())
 	case len(informed) == 0:
 		o.addLoss(source) // Some peers may have stored the clone's epoch.

@@ -26,18 +26,25 @@ type operator struct {
 
 type openLoss struct {
 	checker.Loss
+	// incarnation is that of the restored database.
+	incarnation string
 	// mayBeUndetected says that the database is an old one that has not been fenced yet.
 	mayBeUndetected bool
 	// requiredObjectors are peers whose proof must reach the instance before it runs anything.
 	requiredObjectors []*node
 }
 
+// clearRequiredObjectors precedes a further fault, which can stop an objector or destroy its proof.
+func (o *operator) clearRequiredObjectors() {
+	for _, earlier := range o.openLosses {
+		earlier.requiredObjectors = nil
+	}
+}
+
 func (o *operator) addLoss(source *backup) *openLoss {
 	victim := source.victim
-	for _, earlier := range o.openLosses {
-		earlier.requiredObjectors = nil // They can now lose their proof.
-	}
-	loss := &openLoss{Loss: checker.Loss{Instance: victim.Name, From: source.takenAt}}
+	o.clearRequiredObjectors()
+	loss := &openLoss{Loss: checker.Loss{Instance: victim.Name, From: source.takenAt}, incarnation: source.incarnation}
 	o.openLosses = append(o.openLosses, loss)
 	victim.onAvailable = func() { o.noteAvailable(loss) }
 	victim.HandleFence = func() {
@@ -68,6 +75,15 @@ func (o *operator) requestRecovery(victim *node) {
 		o.Counters["recovery_runs_abandoned"] += uint64(len(report.AbandonedRuns))
 		if err := o.checkLostEffects(report); err != nil {
 			o.Fail(err)
+		}
+		for _, loss := range o.openLosses {
+			switch {
+			case loss.Instance != victim.Name:
+			case loss.incarnation != report.Incarnation:
+				loss.mayBeUndetected = false
+			case len(report.UnreachablePeers) == 0:
+				o.noteAvailable(loss)
+			}
 		}
 		if len(report.UnreachablePeers) > 0 {
 			o.Counters["recovery_with_unreachable_peers"]++

@@ -30,7 +30,8 @@ func runLostDisksScenario(s *simulation) error {
 		s.addNode("gateway")
 	}
 	duration := world.DrawLogUniform(random, time.Second, 16*time.Second)
-	if err := s.scheduleLoad(workload.DrawMix(random), world.DrawLogUniform(random, 32, 127), duration); err != nil {
+	mix := workload.DrawMix(random)
+	if err := s.scheduleLoad(mix, world.DrawLogUniform(random, 8, 63), duration); err != nil {
 		return err
 	}
 	o := &operator{simulation: s, duration: duration, hasOtherFaults: random.IntN(3) > 0}
@@ -41,7 +42,7 @@ func runLostDisksScenario(s *simulation) error {
 		s.limits.VerifyTimeout = 5 * time.Second // Longer than any simulated handshake.
 	}
 	s.Start()
-	if err := o.loseDisks(world.DrawElement(random, 1, 1, 2, 3)); err != nil {
+	if err := o.loseDisks(mix, world.DrawElement(random, 1, 1, 2, 3)); err != nil {
 		return err
 	}
 	s.Sleep(duration)
@@ -60,11 +61,17 @@ func runLostDisksScenario(s *simulation) error {
 
 // loseDisks injects count disk faults in turn. A later one can hit an instance that has not
 // recovered yet, or restore the same backup again.
-func (o *operator) loseDisks(count int) error {
+func (o *operator) loseDisks(mix workload.Mix, count int) error {
 	random, interval := o.Random(), o.duration/time.Duration(count)
 	var source backup
 	for range count {
 		o.Sleep(o.drawOffset(interval / 2))
+		// Further load around the backup leaves calls open in it, and gives the fault commits to lose.
+		window := world.DrawLogUniform(random, interval/128, interval/2)
+		if err := o.scheduleLoad(mix, 8*len(o.nodes), window*3/2); err != nil {
+			return err
+		}
+		o.Sleep(window / 2)
 		if source.victim == nil || random.IntN(3) > 0 {
 			if err := o.WaitUntil(livenessTimeout, func() (err error) {
 				source, err = o.takeBackup(o.drawNode())
@@ -73,7 +80,7 @@ func (o *operator) loseDisks(count int) error {
 				return err
 			}
 		}
-		o.Sleep(world.DrawLogUniform(random, interval/256, interval/2))
+		o.Sleep(window)
 		if err := world.DrawElement(random, diskFaults...)(o, &source); err != nil {
 			return err
 		}

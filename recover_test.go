@@ -1,0 +1,159 @@
+package callkernel_test
+
+import (
+	"context"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/gulmarfreight/callkernel"
+	"github.com/gulmarfreight/callkernel/internal/kerneltest"
+)
+
+// recoverNode recovers a stopped node whose peers are all running.
+func recoverNode(t *testing.T, node *kerneltest.Node) callkernel.RecoveryReport {
+	t.Helper()
+	report, err := callkernel.Recover(node.Cluster.Context, node.Config, callkernel.RecoverOptions{Timeout: kerneltest.Timeout})
+	require.NoError(t, err)
+	require.Empty(t, report.UnreachablePeers)
+	return report
+}
+
+func requireEntries(t *testing.T, entries []callkernel.RecoveryEntry, expected ...callkernel.CallID) {
+	t.Helper()
+	var ids []callkernel.CallID
+	for _, entry := range entries {
+		ids = append(ids, entry.CallID)
+	}
+	require.Equal(t, expected, ids)
+}
+
+func TestRecoverLeavesIntactDatabaseUnchanged(t *testing.T) {
+	_, caller, _ := startPair(t, handleCharge)
+	completeCall(t, caller, charge, 1)
+	id := kerneltest.Call(caller, charge, 2, callkernel.WithDelay(time.Hour))
+	incarnation := caller.GetStats().Incarnation
+	caller.Stop()
+	report := recoverNode(t, caller)
+	require.Empty(t, report.Reason)
+	require.Equal(t, incarnation, report.Incarnation)
+	caller.Start()
+	require.Equal(t, callkernel.StatePending, caller.GetStatus(id).State)
+}
+
+func TestRecoveredCalleeReportsLostEffectsAndResumesNoRun(t *testing.T) {
+	ctx, caller, callee := startPair(t, handleRefund, handleLong(charge, sleepForHours))
+	completeCall(t, caller, refund, 1)
+	openID := kerneltest.Call(caller, charge, 1)
+	caller.WaitForState(openID, callkernel.StateRunning)
+	restore := backUpDatabase(t, callee)
+	lostID := completeCall(t, caller, refund, 2)
+	restore()
+
+	report := recoverNode(t, callee)
+	require.Contains(t, report.Reason, "peer booking-1 has seen position")
+	requireEntries(t, report.LostEffects, lostID)
+	requireEntries(t, report.AbandonedRuns, openID)
+	requireEntries(t, report.InDoubt, openID)
+	report.Reason = ""
+	require.Equal(t, report, recoverNode(t, callee), "a second recovery changes nothing")
+
+	callee.Start()
+	completeCall(t, caller, refund, 3)
+	require.Equal(t, []int{1, 3}, listEffects(t, callee, "refund"))
+	require.Zero(t, getMethodStats(callee, "payments.charge").OpenRuns)
+	_, err := charge.Wait(ctx, caller.Kernel, openID)
+	require.ErrorIs(t, err, callkernel.ErrInDoubt)
+}
+
+func TestHookOfRecoveredCallRepeatsNoCall(t *testing.T) {
+	blocked := newLatch()
+	_, caller, callee := newPair(t)
+	refundIDs := make(chan callkernel.CallID, 2)
+	startNode(callee, handleRefund, handleLong(charge, blocked.blockAttempt))
+	startNode(caller, func(k *callkernel.Kernel) {
+		charge.OnResult(k, func(ctx context.Context, tx *callkernel.Tx, result intResult) error {
+			id, err := refund.Call(ctx, tx, result.Request)
+			refundIDs <- id
+			return err
+		})
+	})
+	id := kerneltest.Call(caller, charge, 7)
+	restore := backUpDatabase(t, caller)
+	blocked.release()
+	lostRefundID := receiveValue(t, refundIDs)
+	requireDone(t, caller, refund, lostRefundID, 7)
+	seenRevision := caller.GetStatus(id).Revision
+	restore()
+
+	report := recoverNode(t, caller)
+	requireEntries(t, report.Recovered, id)
+	requireEntries(t, report.LostCalls, lostRefundID)
+	caller.Start()
+	requireDone(t, caller, charge, id, 7)
+	require.Greater(t, caller.GetStatus(id).Revision, seenRevision)
+	require.Equal(t, callkernel.StateInDoubt, caller.GetStatus(receiveValue(t, refundIDs)).State)
+	require.Equal(t, []int{7}, listEffects(t, callee, "refund"))
+}
+
+func TestForcedRecoveryWithoutPeersGetsLateResult(t *testing.T) {
+	blocked := newLatch()
+	ctx, caller, callee := startPair(t, handleLong(charge, blocked.blockAttempt))
+	runningID := kerneltest.Call(caller, charge, 1)
+	caller.WaitForState(runningID, callkernel.StateRunning)
+	callee.Stop()
+	unsentID := kerneltest.Call(caller, charge, 2)
+	caller.Stop()
+
+	report, err := callkernel.Recover(ctx, caller.Config, callkernel.RecoverOptions{Timeout: time.Millisecond, Force: true})
+	require.NoError(t, err)
+	require.Len(t, report.UnreachablePeers, 1)
+	requireEntries(t, report.InDoubt, runningID, unsentID)
+
+	blocked.release()
+	caller.Start()
+	callee.Start()
+	caller.WaitForState(runningID, callkernel.StateDone)
+	require.Equal(t, callkernel.StateInDoubt, caller.GetStatus(unsentID).State)
+	require.NoError(t, caller.Kernel.ResolveCall(ctx, unsentID, callkernel.Resolution{State: callkernel.StatePending}))
+	waitForEffects(t, caller, "done", 1, 2)
+	require.Equal(t, []int{1, 2}, listEffects(t, callee, "charge"))
+}
+
+func TestCloneDoesNotDisplaceRunningOriginal(t *testing.T) {
+	ctx, caller, _ := startPair(t, handleCharge)
+	id := completeCall(t, caller, charge, 1)
+	clone := &kerneltest.Node{Cluster: caller.Cluster, Config: caller.Config}
+	clone.Config.Path, clone.Config.ListenAddress = caller.Config.Path+".clone", kerneltest.ReserveAddress(t)
+	caller.Stop()
+	require.NoError(t, os.WriteFile(clone.Config.Path, readDatabaseFile(t, caller), 0o600))
+	require.NoError(t, caller.Open()) // Before Start, no peer stores a later position.
+
+	require.NoError(t, clone.Open())
+	kerneltest.WaitUntil(t, "the clone has found its original", func() bool {
+		_, err := clone.Kernel.GetStatus(ctx, id)
+		require.ErrorIs(t, err, callkernel.ErrFenced)
+		return getPeerStats(clone, caller).LastError != ""
+	})
+	_, err := clone.Kernel.GetStatus(ctx, id)
+	require.ErrorContains(t, err, "another process of that name runs at")
+	clone.Stop()
+	caller.Restart()
+	completeCall(t, caller, charge, 2)
+}
+
+func TestWaitErrorNamesMissingWitness(t *testing.T) {
+	ctx, caller, _ := newPair(t)
+	startNode(caller)
+	id := kerneltest.Call(caller, charge, 1)
+	kerneltest.WaitUntil(t, "a wait has reached the writer before its timeout", func() bool {
+		ctx, cancel := context.WithTimeout(ctx, 20*time.Millisecond)
+		defer cancel()
+		_, err := charge.Wait(ctx, caller.Kernel, id)
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+		return strings.Contains(err.Error(), "one of its witnesses answers: 1 peers (payments-1)")
+	})
+}
