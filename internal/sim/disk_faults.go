@@ -197,7 +197,8 @@ func (o *operator) listInformedPeers(source *backup) (informed []*node, err erro
 		return nil, nil
 	}
 	if err := o.InspectSnapshot(source.files, func(db *database.DB) error {
-		return db.Query("SELECT epoch, coalesce(last_commit, (SELECT max(id) FROM callkernel_records)) FROM callkernel_epochs", func(row database.Row) error {
+		const query = "SELECT epoch, coalesce(last_commit, (SELECT max(id) FROM callkernel_records)) FROM callkernel_epochs"
+		return db.Query(query, func(row database.Row) error {
 			lastCommits[base.Epoch(row.Int(0))] = base.RecordID(row.Int(1))
 			return nil
 		})

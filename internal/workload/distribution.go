@@ -33,7 +33,7 @@ func (d *Distribution) Validate() error {
 		}
 	}
 	switch {
-	case !areInRange(0, maxDistributionValue, d.Constant, d.Min, d.Max, d.Median, d.Sigma, d.Weight):
+	case !areInRange(maxDistributionValue, d.Constant, d.Min, d.Max, d.Median, d.Sigma, d.Weight):
 		return fmt.Errorf("every value must be between 0 and %g", maxDistributionValue)
 	case kindCount > 1 || d.Sigma > 0 && d.Median == 0:
 		return errors.New("set only one of: constant; min and max; median, sigma and max; mix")
@@ -51,10 +51,10 @@ func (d *Distribution) Validate() error {
 	return nil
 }
 
-// areInRange reports whether every value is a number between low and high, inclusive.
-func areInRange(low, high float64, values ...float64) bool {
+// areInRange reports whether every value is a number between 0 and limit, inclusive.
+func areInRange(limit float64, values ...float64) bool {
 	for _, value := range values {
-		if math.IsNaN(value) || value < low || value > high {
+		if math.IsNaN(value) || value < 0 || value > limit {
 			return false
 		}
 	}

@@ -26,7 +26,9 @@ func (b *Behavior) getFailure(attempt int) Failure {
 }
 
 // commitEffect writes the effect row, and then fails if the request says so.
-func (a *App) commitEffect(ctx context.Context, tx *callkernel.Tx, info *callkernel.CallInfo, input *request, elapsed time.Duration) (response, error) {
+func (a *App) commitEffect(
+	ctx context.Context, tx *callkernel.Tx, info *callkernel.CallInfo, input *request, elapsed time.Duration,
+) (response, error) {
 	if value := info.Metadata[metadataKey]; value != input.Metadata {
 		return response{}, callkernel.Permanent(fmt.Errorf("metadata is %q, expected %q", value, input.Metadata))
 	}

@@ -18,7 +18,7 @@ type Probability float64
 
 // Validate checks the range.
 func (p *Probability) Validate() error {
-	if !areInRange(0, 1, float64(*p)) {
+	if !areInRange(1, float64(*p)) {
 		return fmt.Errorf("probability %v is not between 0 and 1", *p)
 	}
 	return nil
@@ -101,7 +101,7 @@ type Mix struct {
 // Validate returns an error that names the first invalid field by its YAML key.
 func (m Mix) Validate() error {
 	for field, value := range reflect.ValueOf(&m).Elem().Fields() {
-		if validator, ok := value.Addr().Interface().(interface{ Validate() error }); ok {
+		if validator, ok := reflect.TypeAssert[interface{ Validate() error }](value.Addr()); ok {
 			if err := validator.Validate(); err != nil {
 				return fmt.Errorf("%s: %w", field.Tag.Get("yaml"), err)
 			}
@@ -120,7 +120,7 @@ func (m Mix) Validate() error {
 		{"cancel_jitter_ms", maxDistributionValue, []float64{m.CancelJitterMS}},
 		{"cancel_timing", maxDistributionValue, []float64{weights.InTransaction, weights.AfterCommit, weights.NearFinish, weights.AfterFinish}},
 	} {
-		if !areInRange(0, bound.limit, bound.values...) {
+		if !areInRange(bound.limit, bound.values...) {
 			return fmt.Errorf("%s: %v is not between 0 and %g", bound.key, bound.values, bound.limit)
 		}
 	}

@@ -34,7 +34,7 @@ func (s Schedule) Validate() error {
 		if phase.Duration <= 0 {
 			return fmt.Errorf("phase %d: duration %v is not positive", index, phase.Duration)
 		}
-		if !areInRange(0, maxRate, phase.Rate, phase.getEndRate()) {
+		if !areInRange(maxRate, phase.Rate, phase.getEndRate()) {
 			return fmt.Errorf("phase %d: rate %v and end_rate %v must be between 0 and %g", index, phase.Rate, phase.getEndRate(), maxRate)
 		}
 	}
