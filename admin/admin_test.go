@@ -155,12 +155,16 @@ func TestChangesAreLoggedWithoutPayloads(t *testing.T) {
 	node := kerneltest.NewCluster(t, "web-1").Nodes[0]
 	node.Config.Logger = slog.New(slog.NewJSONHandler(logFile, nil))
 	node.Start()
-	serveRequest(newHandler(t, node, admin.Options{Token: token}), "POST /api/v1/resolve",
+	handler := newHandler(t, node, admin.Options{Token: token})
+	serveRequest(handler, "POST /api/v1/cancel",
+		`{"call_ids": [`+strings.Repeat(`"00000000000000aa-1",`, 9)+`"00000000000000bb-2"]}`, "Authorization: Bearer "+token)
+	serveRequest(handler, "POST /api/v1/resolve",
 		`{"call_id": "00000000000000aa-7", "state": "done", "response": "c2VjcmV0"}`, "Authorization: Bearer "+token)
 	content, err := os.ReadFile(logFile.Name())
 	require.NoError(t, err)
 	assert.Regexp(t, `"operator":"\(token\)".*resolve.*00000000000000aa-7`, string(content))
-	assert.NotRegexp(t, "c2VjcmV0|"+token, string(content))
+	assert.Contains(t, string(content), `"call_count":10`)
+	assert.NotRegexp(t, "bb-2|c2VjcmV0|"+token, string(content))
 }
 
 func TestStartRejectsInvalidOptions(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -118,11 +119,19 @@ func (f *cancelFlags) cancelCalls(
 func (f *cancelFlags) printResults(s *session, results []adminapi.CancelResult) error {
 	return s.printResult(append([]adminapi.CancelResult{}, results...), func(p *printer) {
 		p.printRow("CALL", "METHOD", "CALLER", "STATE", "OUTCOME")
-		for _, result := range results {
-			p.printRow(result.CallID, result.Method, result.Instance, result.State, result.Outcome)
+		outcomeCounts := map[adminapi.CancelOutcome]int{}
+		for index, result := range results {
+			if outcomeCounts[result.Outcome]++; index < defaultListLimit {
+				p.printRow(result.CallID, result.Method, result.Instance, result.State, result.Outcome)
+			}
+		}
+		if len(results) > defaultListLimit {
+			p.printLine("... and %d more, which --json lists", len(results)-defaultListLimit)
 		}
 		p.printLine("")
-		p.printLine("Calls selected: %d", len(results))
+		for _, outcome := range slices.Sorted(maps.Keys(outcomeCounts)) {
+			p.printLine("%s: %d", outcome, outcomeCounts[outcome])
+		}
 		if f.isDryRun {
 			p.printLine("This was a dry run; nothing was cancelled.")
 		}

@@ -44,7 +44,7 @@ func TestCancelByFilterSpansPagesAndSparesTimers(t *testing.T) {
 	})
 	d.flags = append(d.flags, "--instance=web-1")
 
-	assert.Len(t, decodeOutput[[]adminapi.CancelResult](d, 0, "cancel", "--method=booking.book", "--dry-run"), callCount)
+	assert.Regexp(t, `and 470 more.*\n\ndry_run: 520\n`, d.runCLI(0, "cancel", "--method=booking.book", "--dry-run").stdout)
 	assert.Len(t, d.listCallIDs("--limit=1000"), callCount+1)
 	results := decodeOutput[[]adminapi.CancelResult](d, 0, "cancel", "--method=booking.book", "--yes")
 	require.Len(t, results, callCount)

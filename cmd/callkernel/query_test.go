@@ -128,7 +128,7 @@ func TestDatabaseOfStoppedInstanceIsReadWithoutChange(t *testing.T) {
 
 	d.flags = append(d.flags, "--database", d.web.Config.Path)
 	assert.Equal(t, []callkernel.CallID{bound, waiting}, d.listCallIDs())
-	assert.Regexp(t, `web-1 +active +- +1 +1 +0`, d.runCLI(0, "status").stdout)
+	assert.Regexp(t, `web-1 +stored:active +- +1 +1 +0`, d.runCLI(0, "status").stdout)
 	assert.Contains(t, d.runCLI(0, "calls", "show", bound.String()).stdout, "waits for the result from payments-1")
 	assert.Contains(t, d.runCLI(0, "calls", "show", bound.String(), "--database", d.payments.Config.Path).stdout, "Callee payments-1")
 	assert.Contains(t, d.runCLI(exitUsage, "cancel", bound.String()).stderr, "read-only")

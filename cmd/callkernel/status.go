@@ -60,6 +60,9 @@ func printSummaries(p *printer, replies []summaryReply) {
 		if summary.Draining {
 			state += ",draining"
 		}
+		if summary.OpenedAt.IsZero() {
+			state = "stored:" + state
+		}
 		p.printRow(reply.Instance, state, formatAge(summary.OpenedAt), summary.BacklogCalls, summary.BoundCalls, summary.OpenRuns,
 			summary.ConnectedPeers, humanize.IBytes(uint64(summary.DatabaseBytes)), strings.Join(summary.Problems, "; "))
 	}

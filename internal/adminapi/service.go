@@ -42,6 +42,12 @@ type CancelRequest struct {
 	Wait time.Duration `json:"wait_ns,omitzero"`
 }
 
+// LogValue names only the first calls, so that a bulk cancel does not flood the log.
+func (r CancelRequest) LogValue() slog.Value {
+	const maxLoggedIDs = 3
+	return slog.GroupValue(slog.Int("call_count", len(r.CallIDs)), slog.Any("first_call_ids", r.CallIDs[:min(len(r.CallIDs), maxLoggedIDs)]))
+}
+
 // CancelOutcome is what is known of a cancel.
 type CancelOutcome string
 
