@@ -71,10 +71,10 @@ func (m *Method[Req, Resp]) Wait(ctx context.Context, k *Kernel, id CallID) (res
 	if err != nil {
 		return response, err
 	}
-	if err := m.checkOwnCall(call); err != nil {
+	if err := m.checkOwnCall(&call); err != nil {
 		return response, err
 	}
-	return m.decodeResponse(call)
+	return m.decodeResponse(&call)
 }
 
 // Result is a call with its decoded payloads.

@@ -106,7 +106,7 @@ func (k *Kernel) waitForRevision(ctx context.Context, id CallID, revision uint64
 	if err != nil {
 		return Status{}, err
 	}
-	return newStatus(call), nil
+	return newStatus(&call), nil
 }
 
 // CancelOutcome is the answer to one cancel request.

@@ -49,7 +49,10 @@ type Engine struct {
 	db        *database.DB
 	openedAt  base.WallTime
 
-	inbox inbox
+	inbox    inbox
+	watchers watcherTable
+	// signalPool holds the signals of operations that have ended. None is notified.
+	signalPool sync.Pool
 	// inFunction is set while the writer runs application code.
 	inFunction atomic.Bool
 	// wasAvailable is set once the machine has allowed transactions.
@@ -70,7 +73,6 @@ type Engine struct {
 	alarm   base.Alarm
 	alarmAt time.Duration
 	batchState
-	watchers   map[base.RecordID][]*callWatcher
 	conditions []*conditionWaiter
 	attempts   map[*protocol.Attempt]*Run
 	// attemptCount numbers the attempts, which gives them a deterministic order.

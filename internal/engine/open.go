@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"sync"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/database"
@@ -24,7 +25,8 @@ func Open(ctx context.Context, options Options) (*Engine, error) {
 		inbox:      inbox{signal: scheduler.NewSignal()},
 		done:       make(chan struct{}),
 		batchState: batchState{abortedJobs: map[jobKey]error{}},
-		watchers:   map[base.RecordID][]*callWatcher{},
+		watchers:   watcherTable{byCall: map[base.RecordID][]*callWatcher{}},
+		signalPool: sync.Pool{New: func() any { return scheduler.NewSignal() }},
 		attempts:   map[*protocol.Attempt]*Run{},
 	}
 	if err := e.openResources(ctx); err != nil {

@@ -54,13 +54,13 @@ func (op *operation) complete(err error) {
 	op.signal.Notify()
 }
 
-// submit queues op for the writer.
-func (e *Engine) submit(ctx context.Context, op *operation) error {
+// prepareOperation checks that the calling task may wait for op, and gives op its signal.
+func (e *Engine) prepareOperation(ctx context.Context, op *operation) error {
 	if err := cmp.Or(e.checkOutsideTransaction(ctx), ctx.Err()); err != nil {
 		return err
 	}
-	op.signal = e.scheduler.NewSignal()
-	return e.inbox.push(op)
+	op.signal = e.signalPool.Get().(base.Signal)
+	return nil
 }
 
 // execute runs op and returns its error. The end of ctx stops op only if it has not begun.
@@ -71,9 +71,19 @@ func (e *Engine) execute(ctx context.Context, op *operation) error {
 // executeInterruptible is execute for an operation that can stay incomplete for long. If ctx ends
 // after op has begun, it calls interrupt, which must make the writer complete op.
 func (e *Engine) executeInterruptible(ctx context.Context, op *operation, interrupt func()) error {
-	if err := e.submit(ctx, op); err != nil {
+	if err := e.prepareOperation(ctx, op); err != nil {
 		return err
 	}
+	if err := e.inbox.push(op); err != nil {
+		return err
+	}
+	return e.waitForOperation(ctx, op, interrupt)
+}
+
+// waitForOperation is the second half of executeInterruptible. On return, the writer has either
+// notified op.signal once, which was consumed, or will never do so.
+func (e *Engine) waitForOperation(ctx context.Context, op *operation, interrupt func()) error {
+	defer e.signalPool.Put(op.signal)
 	if err := op.signal.Wait(ctx); err != nil {
 		if op.owner.CompareAndSwap(ownerNone, ownerSubmitter) {
 			return err
