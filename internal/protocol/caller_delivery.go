@@ -85,10 +85,11 @@ func (m *Machine) sendCall(c *call, s *session) {
 	}
 	options := c.GetOptions()
 	m.events[eventCallSent]++
-	m.send(s, &wire.Call{
+	m.outputs.call = wire.Call{
 		Sequence: c.Sequence, CallID: c.ID, Method: c.Method, Shard: c.Shard, Lane: c.credit.lane,
 		Deadline: options.Deadline, Metadata: options.Metadata, Request: c.Request.Data,
-	})
+	}
+	m.send(s, &m.outputs.call)
 	d := &c.delivery
 	d.sentOn, d.sentAt, d.timeouts, d.probed = s, m.now.Monotonic, 0, false
 	m.armTimer(&d.timer, m.getResendTimeout(s, 0, c.Request.Size()), c)

@@ -1,5 +1,7 @@
 package protocol
 
+import "github.com/gulmarfreight/callkernel/internal/wire"
+
 // reconciler is an object whose volatile state and outputs follow from the committed state.
 type reconciler interface {
 	// reconcile must be idempotent, and must edit no record.
@@ -28,6 +30,9 @@ type outputs struct {
 	wasReady, couldExecute bool
 	frame                  []byte // scratch space for encoding
 	lastSessionID          uint64
+	// call and status are scratch space for the frequent messages, which would otherwise be allocated.
+	call   wire.Call
+	status wire.Status
 }
 
 func (m *Machine) touch(object reconciler) {
@@ -71,4 +76,5 @@ func (m *Machine) Release() {
 		m.flushSession(s)
 	}
 	out.unflushed = truncate(out.unflushed)
+	out.call.Request, out.status.Response = nil, nil
 }
