@@ -47,9 +47,12 @@ func installPageCache(tls *libc.TLS) {
 	const methodsBytes = int(unsafe.Sizeof(sqlite3.Tsqlite3_pcache_methods2{}))
 	arguments := tls.Alloc(wordBytes + methodsBytes)
 	defer tls.Free(wordBytes + methodsBytes)
-	*getPointer[sqlite3.Tsqlite3_pcache_methods2](arguments + wordBytes) = sqlite3.Tsqlite3_pcache_methods2{
+	// The library's xInit stays: it creates the mutex of sqlite3PageMalloc, which is used with any cache.
+	sqlite3.Xsqlite3_config(tls, sqlite3.SQLITE_CONFIG_GETPCACHE2, libc.VaList(arguments, arguments+wordBytes))
+	methods := getPointer[sqlite3.Tsqlite3_pcache_methods2](arguments + wordBytes)
+	*methods = sqlite3.Tsqlite3_pcache_methods2{
 		FiVersion:   1,
-		FxInit:      getFunctionAddress(handleCacheInit),
+		FxInit:      methods.FxInit,
 		FxCreate:    getFunctionAddress(handleCacheCreate),
 		FxCachesize: getFunctionAddress(handleCacheSize),
 		FxPagecount: getFunctionAddress(handleCachePageCount),
@@ -62,8 +65,6 @@ func installPageCache(tls *libc.TLS) {
 	}
 	sqlite3.Xsqlite3_config(tls, sqlite3.SQLITE_CONFIG_PCACHE2, libc.VaList(arguments, arguments+wordBytes))
 }
-
-func handleCacheInit(*libc.TLS, uintptr) int32 { return sqlite3.SQLITE_OK }
 
 func handleCacheShrink(_ *libc.TLS, address uintptr) {
 	for cache := getPointer[pageCache](address); cache.oldest != nil; {
