@@ -145,6 +145,21 @@ func TestCloneDoesNotDisplaceRunningOriginal(t *testing.T) {
 	completeCall(t, caller, charge, 2)
 }
 
+func TestCopyFencesItsOriginalBeforeItRunsAnything(t *testing.T) {
+	ctx, caller, _ := startPair(t, handleCharge)
+	completeCall(t, caller, charge, 1)
+	caller.Stop()
+	originalPath := caller.Config.Path
+	require.NoError(t, os.WriteFile(originalPath+".copy", readDatabaseFile(t, caller), 0o600))
+	caller.Config.Path += ".copy"
+	require.NoError(t, caller.Open())
+	require.NoError(t, caller.Kernel.WaitActive(ctx))
+	caller.Stop()
+
+	caller.Config.Path = originalPath
+	require.ErrorIs(t, caller.Open(), callkernel.ErrFenced)
+}
+
 func TestWaitErrorNamesMissingWitness(t *testing.T) {
 	ctx, caller, _ := newPair(t)
 	startNode(caller)

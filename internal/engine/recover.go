@@ -20,12 +20,12 @@ func Recover(ctx context.Context, options Options) (base.RecoveryReport, error) 
 }
 
 func (e *Engine) catchUp(ctx context.Context) (report base.RecoveryReport, err error) {
-	err = e.WaitUntil(ctx, (*protocol.Machine).CheckRecoveryPhase)
+	err = e.waitForRecoveryPhase(ctx)
 	for isFinal := false; err == nil && !isFinal; {
 		if err := e.Apply(ctx, (*protocol.Machine).StartCatchUp); err != nil {
 			return report, err
 		}
-		if err := e.WaitUntil(ctx, (*protocol.Machine).CheckRecoveryPhase); err != nil {
+		if err := e.waitForRecoveryPhase(ctx); err != nil {
 			return report, err
 		}
 		err = e.read(ctx, func() error {
@@ -34,4 +34,15 @@ func (e *Engine) catchUp(ctx context.Context) (report base.RecoveryReport, err e
 		})
 	}
 	return report, err
+}
+
+// waitForRecoveryPhase starts the timeout only now, since the commit before it can take longer.
+func (e *Engine) waitForRecoveryPhase(ctx context.Context) error {
+	if err := e.read(ctx, func() error {
+		e.machine.RestartRecoveryTimeout()
+		return nil
+	}); err != nil {
+		return err
+	}
+	return e.WaitUntil(ctx, (*protocol.Machine).CheckRecoveryPhase)
 }

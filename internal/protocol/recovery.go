@@ -54,10 +54,10 @@ func (m *Machine) startRecovery(options base.RecoverOptions) {
 			m.requestConnection(m.getPeer(name))
 		}
 	}
-	m.noteRecoveryProgress()
 }
 
-func (m *Machine) noteRecoveryProgress() {
+// RestartRecoveryTimeout starts the timeout of a phase, or extends it after progress.
+func (m *Machine) RestartRecoveryTimeout() {
 	m.armTimer(&m.recovery.timeoutTimer, m.recovery.Timeout, timerFunc(func(*Machine) {}))
 }
 
@@ -77,7 +77,7 @@ func (m *Machine) noteRecoveryHello(p *peer, hello *wire.Hello) {
 	m.recovery.knownIncarnations = append(append(m.recovery.knownIncarnations, hello.Retired...), hello.SeenIncarnation)
 	if scan := m.recovery.scans[p.name]; scan != nil && !scan.hasAnswered {
 		scan.hasAnswered = true
-		m.noteRecoveryProgress()
+		m.RestartRecoveryTimeout()
 	}
 }
 
@@ -114,7 +114,6 @@ func (m *Machine) StartCatchUp() error {
 	for _, scan := range state.scans {
 		*scan = peerScan{peer: scan.peer, hasAnswered: scan.hasAnswered}
 	}
-	m.noteRecoveryProgress()
 	m.sendRecordQueries()
 	return nil
 }
@@ -179,7 +178,7 @@ func (m *Machine) receiveRecordPage(s *session, page *wire.RecordPage) {
 	}
 	before := *scan
 	m.onRollback(func() { *scan = before })
-	m.noteRecoveryProgress()
+	m.RestartRecoveryTimeout()
 	if scan.after, scan.isListed, scan.timeouts = page.Next, page.Next == 0, 0; !scan.isListed {
 		m.sendRecordQuery(s, scan)
 	}
