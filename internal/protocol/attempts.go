@@ -171,7 +171,7 @@ func (m *Machine) reconcileCurrentAttempt(a *Attempt) {
 	case a.parked:
 		m.setParked(a, false)
 		m.host.ResumeAttempt(a)
-	default:
+	case a.timeoutTimer.isArmed(): // It is not if it fired during a wait that ended in the same transaction.
 		return
 	}
 	if job.Timeout > 0 {

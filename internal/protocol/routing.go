@@ -127,12 +127,24 @@ func (m *Machine) getRanking(service string) []string {
 // findUsableSession returns p's session if new calls may be bound to it. It connects on demand.
 func (m *Machine) findUsableSession(p *peer) *session {
 	s := p.session
-	if s == nil {
+	switch {
+	case s == nil:
 		m.requestConnection(p)
-	} else if s.peerIsDraining || m.isUnresponsive(s) {
-		return nil
+	case s.peerIsDraining:
+		m.probeDrainingPeer(p)
+	case !m.isUnresponsive(s):
+		return s
 	}
-	return s
+	return nil
+}
+
+// probeDrainingPeer closes the session of a peer that lost power while it shut down. No call is sent
+// on that session, so nothing else would time out.
+func (m *Machine) probeDrainingPeer(p *peer) {
+	if s := p.session; !p.timer.isArmed() && m.noteTimeout(s) {
+		m.sendAfterCommit(s, &wire.Report{})
+		m.armTimer(&p.timer, m.limits.MaxDialBackoff, p)
+	}
 }
 
 // chooseWindow returns the least loaded of windows that has credit for c in lane, or nil.

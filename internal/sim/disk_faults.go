@@ -81,7 +81,9 @@ func (o *operator) restoreInPlace(source *backup) error {
 	loss := o.addLoss(source)
 	loss.mayBeUndetected = true
 	if !o.hasOtherFaults {
-		loss.requiredObjectors = slices.DeleteFunc(informed, func(peer *node) bool { return !o.isWitness(peer, source.victim) })
+		loss.requiredObjectors = slices.DeleteFunc(informed, func(peer *node) bool {
+			return peer.CheckServing() != nil || !o.isWitness(peer, source.victim)
+		})
 	}
 	return o.replaceFiles(source, source.files)
 }
@@ -214,7 +216,7 @@ func (o *operator) listInformedPeers(source *backup) (informed []*node, err erro
 			return nil, err
 		}
 		for _, channel := range state.Channels {
-			if channel.Peer == source.victim.Name && !channel.Retired && channel.Position.Commit > lastCommits[channel.Position.Epoch] {
+			if channel.Incarnation.String() == source.incarnation && channel.Position.Commit > lastCommits[channel.Position.Epoch] {
 				informed = append(informed, peer)
 			}
 		}

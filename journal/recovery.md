@@ -1,0 +1,61 @@
+# Recovery of a database that lost commits
+
+## Problem
+
+A fenced instance has to run again without repeating anything that its lost commits did. Only peers know what that was, only in
+part, and some are down.
+
+## Where it runs
+
+A separate program that edits the tables would need its own handshake and its own copy of the rules for finishing a call. Instead,
+`Recover` opens the ordinary engine and never starts it. One transaction takes the new incarnation and puts everything open in
+doubt; from then on the database is safe, and each answer of a peer only removes doubt. Crash safety, repetition and unreachable
+peers then need no code of their own.
+
+The cost is that one transaction and the memory of the calls in doubt. A database with 500,000 open calls, and 200,000 lost calls at
+its peer, took 16 s to recover and 4.5 s to start; the test process, which held both instances, peaked at 1.3 GiB (one run, loaded
+machine). Reading that result showed that the timeout for peers started before this commit, so the default of 5 s would have expired
+during it. It now starts afterwards.
+
+## Outcomes from peers
+
+Asking for each call by id would need an index on the callee's hot path. Scanning alone would miss a result that had waited for its
+acknowledgement for longer than the retention, since retiring the channel released it for GC. So unacknowledged results stay
+resident and are pushed on the next channel, and a paged scan covers the acknowledged ones.
+
+## Hooks
+
+The first plan ran `OnResult` of a recovered call as usual. But that hook typically makes the next call, and its lost commit may
+have made it already: a second charge under a new id. Skipping the hook leaves the service's tables behind, and suspending it only
+postpones the choice. The hook now runs, and its calls start in doubt. That needed the resolution `pending`, which also serves
+restored backlogs and timers.
+
+## Revisions
+
+A client may have seen any revision in the lost commits. Adding a constant fails when one backup is restored twice. Counting
+predecessors fails when peers never saw one of them. So the top 16 bits of an incarnation are a generation, which peers store with
+it, and revisions restart at generation × 2³².
+
+## Holes found by review
+
+- A copy became active once each peer had confirmed it at some time, while its original could still bind the same waiting calls
+  elsewhere. Every peer must now also store the copy's epoch. The simulator does not reach this race (the mutation survived 1,500
+  seeds), so `TestCopyFencesItsOriginalBeforeItRunsAnything` covers it.
+- `cp backup.db live.db` keeps the file's identity and so skipped the quarantine. `callkernel backup` now marks its copy.
+- A peer that missed a retirement fenced the healthy replacement. A new database now adopts retired incarnations as predecessors.
+- A copy that was started by mistake could fence its running original. It now dials its own address first.
+
+## Found by the `lost-disks` scenario
+
+- The scan never ended: each page made the peer commit, and with small batches the commit rows outran it. It now stops at the commit
+  that retired the channel.
+- Saving a fence stored a rolled-back run as resident, a row that GC never removed.
+- An attempt timeout was lost if it fired while the run parked and resumed in one transaction.
+- A callee that lost power during a graceful shutdown left its caller with a session marked as draining, on which nothing was sent
+  and so nothing timed out.
+
+A wrong guess: leftover records after a clone took over looked like its calls to itself reaching the original. Those calls never
+use the network. The scenario had failed to carry the clone's stepped clock over.
+
+To test the scenario, six further bugs were planted, and each failed within 42 seeds: resuming unbound calls, resuming runs, no
+revision jump, no position check, no quarantine, and presenting a peer as retired after one's own recovery.
