@@ -135,7 +135,7 @@ func (m *Machine) receiveDemand(s *session, message *wire.Demand) {
 		m.sendAfterCommit(s, new(f.grant))
 		return
 	}
-	m.endTurn(f)
+	m.endTurn(f, requested.calls > 0) // A last turn may have been empty, and then included no sync.
 	if f.grant.Turn = message.Turn; requested.calls > 0 {
 		f.demand = requested
 		a.waiting.push(f)
@@ -144,12 +144,14 @@ func (m *Machine) receiveDemand(s *session, message *wire.Demand) {
 }
 
 // endTurn releases the reservation of f, if it has one. The calls that used it are runs by now.
-func (m *Machine) endTurn(f *flow) {
+func (m *Machine) endTurn(f *flow, isSample bool) {
 	if f.grantedAt == 0 {
 		return
 	}
 	a := f.admission
-	a.pacer.addSample(m.now.Monotonic-f.grantedAt, f.grant.Credit.Calls)
+	if isSample {
+		a.pacer.addSample(f.grantedAt, m.now.Monotonic, f.grant.Credit.Calls)
+	}
 	a.reserved, f.grantedAt = a.reserved.Sub(f.grant.Credit), 0
 	a.openTurnCount--
 	m.stopTimer(&f.timer)
@@ -158,7 +160,7 @@ func (m *Machine) endTurn(f *flow) {
 
 func (f *flow) handleTimer(m *Machine, _ *timer) {
 	m.events[eventTurnExpired]++
-	m.endTurn(f)
+	m.endTurn(f, true)
 }
 
 func (a *admission) handleTimer(m *Machine, _ *timer) { m.touch(a) }

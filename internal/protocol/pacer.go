@@ -5,16 +5,15 @@ import "time"
 // The rates are in calls per second, for one method of one instance.
 const (
 	// minBacklogRate is the backlog lane's guaranteed share of handlers that can sustain it.
-	minBacklogRate     = 2_000
-	initialBacklogRate = 4_000
+	minBacklogRate     = 1_500
+	initialBacklogRate = 3_000
 	maxBacklogRate     = 100_000
 	// targetExtraDelay is the queueing delay that the backlog lane may cause.
 	targetExtraDelay = 3 * time.Millisecond
 	// maxPacerLag is how much unused time the pacer makes up for, since the writer wakes late.
 	maxPacerLag = 20 * time.Millisecond
-	// A typical turn changes the rate by 1/rateIncreaseDivisor or 1/rateDecreaseDivisor.
-	rateIncreaseDivisor = 16
-	rateDecreaseDivisor = 3
+	// Each call that meets no queue raises the rate by 1/rateGrowthCalls of itself.
+	rateGrowthCalls = 3_000
 )
 
 // pacer is delay-based congestion control for the backlog lane, which should use only the capacity
@@ -23,6 +22,7 @@ const (
 type pacer struct {
 	rate        int
 	nextGrantAt time.Duration
+	decreasedAt time.Duration
 	// minTurnaround is the duration of the shortest turn, which is taken to have met no queue.
 	minTurnaround time.Duration
 }
@@ -39,18 +39,19 @@ func (p *pacer) reserveCalls(now time.Duration, calls int) (delay time.Duration)
 	return 0
 }
 
-// addSample adjusts the rate after a turn of calls that took turnaround.
-func (p *pacer) addSample(turnaround time.Duration, calls int) {
+// addSample adjusts the rate after a turn of calls that lasted from grantedAt to now.
+func (p *pacer) addSample(grantedAt, now time.Duration, calls int) {
+	turnaround := now - grantedAt
 	if p.minTurnaround == 0 || turnaround < p.minTurnaround {
 		p.minTurnaround = turnaround
 	}
-	weightedRate := p.rate * min(calls, typicalTurnCalls) / typicalTurnCalls
-	if turnaround > 2*p.minTurnaround+targetExtraDelay {
-		p.rate -= weightedRate / rateDecreaseDivisor
-	} else {
-		p.rate += weightedRate / rateIncreaseDivisor
+	switch {
+	case grantedAt < p.decreasedAt: // The turn says nothing about the current rate.
+	case turnaround > p.minTurnaround*3/2+targetExtraDelay:
+		p.rate, p.decreasedAt = max(p.rate/2, minBacklogRate), now
+	default:
+		p.rate = min(p.rate+max(p.rate*calls/rateGrowthCalls, 1), maxBacklogRate)
 	}
-	p.rate = clamp(p.rate, minBacklogRate, maxBacklogRate)
 }
 
 // getPipelineCalls returns how many calls have to be in open turns to reach the rate.
