@@ -24,6 +24,9 @@ var (
 //  2. The acceptor checks that against its own history, presents the reverse, and says Ready.
 //  3. The dialer checks in turn, commits the acceptor's position, and says Ready.
 //
+// At first contact the dialer waits for a fourth, which shows that the acceptor has stored the channel.
+// An instance thus knows every peer that can have bound a call to it, which a drain relies on.
+//
 // An instance that is not ready still presents and checks, so instances that start together can
 // vouch for each other. The session then waits until both are ready.
 type handshake struct {
@@ -85,18 +88,20 @@ func (m *Machine) receiveHello(s *session, position base.Position, hello *wire.H
 	}
 	m.scheduleHandshake(s, s.hello == nil || hello.Claim || m.isReady() && !hello.Established)
 	s.hello = hello
-	isAccepted := hello.Ready && m.isReady()
-	if !isAccepted && !hello.Claim {
+	areBothReady := hello.Ready && m.isReady()
+	if !areBothReady && !hello.Claim {
 		return
 	}
 	if err := m.storePeerEpoch(s, position); err != nil {
 		m.closeSession(s, err)
-	} else if isAccepted {
-		s.channel, s.peerIsDraining, s.acceptedAt = s.peer.getLiveChannel(), hello.Draining, position
-		// After a rollback only the timer answers. An immediate answer would lack Established, and so
-		// ask for the same Hello again for as long as the disk is full.
-		m.onRollback(func() { s.channel, s.helloDue = nil, false })
+		return
 	}
+	if areBothReady && hello.SeenIncarnation == m.meta.Incarnation {
+		s.channel, s.peerIsDraining, s.acceptedAt = s.peer.getLiveChannel(), hello.Draining, position
+	}
+	// After a rollback only the timer answers. An immediate answer would lack Established, and so
+	// ask for the same Hello again for as long as the disk is full.
+	m.onRollback(func() { s.channel, s.helloDue = nil, false })
 }
 
 // receiveAddressProbe handles a connection that a copy made to its own address in the directory.
