@@ -1,7 +1,6 @@
 package protocol
 
 import (
-	"slices"
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
@@ -51,12 +50,15 @@ func (m *Machine) accountForLastExit() {
 	wasUnclean := meta.Running
 	meta.Running = true
 	tasks := m.listTasks()
-	isExplained := slices.ContainsFunc(tasks, func(t *task) bool {
-		return t.getExecution().Marked && t.getExecution().Strikes > 0
-	})
+	highestStrike := 0
+	for _, t := range tasks {
+		if execution := t.getExecution(); execution.Marked {
+			highestStrike = max(highestStrike, execution.Strikes+1)
+		}
+	}
 	for _, t := range tasks {
 		if execution := t.getExecution(); wasUnclean {
-			m.accountForCrash(t, isExplained)
+			m.accountForCrash(t, highestStrike)
 		} else if execution.Marked || execution.Suspended {
 			execution = m.editExecution(t)
 			execution.Marked, execution.Suspended = false, false
@@ -68,14 +70,18 @@ func (m *Machine) accountForLastExit() {
 	}
 }
 
-// accountForCrash updates the evidence against t. isExplained says that another repeat suspect was
-// running, in which case t keeps its strikes: two fatal functions must not clear each other.
-func (m *Machine) accountForCrash(t *task, isExplained bool) {
+// accountForCrash updates the evidence against t. highestStrike is the highest that the crash gives
+// any suspect, or 0. Fatal functions must not clear each other, or stopping n of them takes 2^n
+// crashes: a repeat suspect leaves the strikes of a waiting one alone, and a new one leaves it waiting.
+func (m *Machine) accountForCrash(t *task, highestStrike int) {
 	switch execution := t.getExecution(); {
 	case execution.Marked:
 		m.addStrike(t)
-	case execution.Strikes >= delayStrikes && isExplained:
+	case execution.Strikes >= delayStrikes && highestStrike > 1:
 		m.delaySuspect(m.adjustExecution(t))
+	case execution.Strikes >= delayStrikes && highestStrike == 1:
+		m.editExecution(t).Strikes = delayStrikes
+		m.delaySuspect(execution)
 	case execution.Strikes >= delayStrikes:
 		execution = m.editExecution(t)
 		*execution = Execution{Failures: execution.Failures, LastError: execution.LastError, Crashes: max(execution.Crashes-1, 0)}

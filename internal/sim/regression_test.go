@@ -91,3 +91,35 @@ func TestReplayedDrainMessageDoesNotBlockCalls(t *testing.T) {
 		s.requireStateAfter(time.Second, s.commitCall(shortPlan), callkernel.StateDone)
 	})
 }
+
+func TestDrainWaitsForCallerWhoseHandshakeWasNotStored(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.callee.Disk.FreeBytes = disk.NoOverwrites
+		s.caller = s.addPeer("booking")
+		id := s.commitCall(shortPlan)
+		s.Sleep(time.Second)
+		s.caller.Stop()
+		s.Sleep(time.Second)
+		s.callee.Disk.FreeBytes = disk.Unlimited
+
+		s.addPeer("payments")
+		require.NoError(t, s.callee.Process.Kernel.Drain(s.callee.Process.Context()))
+		s.removeNode(s.callee)
+		s.caller.Start()
+		s.requireStateAfter(time.Minute, id, callkernel.StateDone)
+	})
+}
+
+func TestCrashCountIsLinearInFatalCalls(t *testing.T) {
+	const callCount = 8
+	runScript(t, func(s *script) {
+		s.appConfig.ConcurrencyLimit = 1
+		s.callee.Restart()
+		plan := newLongPlan(workload.Behavior{Duration: 50 * time.Millisecond, Failure: workload.FailureExit})
+		plan.Copies = callCount - 1
+		s.startPlan(plan)
+		s.Sleep(10 * time.Minute)
+		assert.EqualValues(t, callCount, s.caller.app.GetCounters().Failed)
+		assert.LessOrEqual(t, s.GetCounter("fault_handler_exit"), uint64(7*callCount))
+	})
+}
