@@ -25,7 +25,8 @@ func (f *hostFlags) addHostFlags(command *cobra.Command) {
 	set.StringSliceVar(&f.hosts, "hosts", nil, "every host of the run, as HOST or HOST:FIRST_PORT (default port 7000)")
 	set.IntVar(&f.hostIndex, "host-index", 0, "index of this host in --hosts, from 0")
 	set.StringVar(&f.startAt, "start-at", "", "start of the load on every host, in RFC 3339 or Unix seconds")
-	set.StringArrayVar(&f.externalFaults, "external-fault", nil, "count calls as touched by a fault that you inject: HOST_INDEXES@START+LENGTH, as in 3,4@60s+5s")
+	set.StringArrayVar(&f.externalFaults, "external-fault", nil,
+		"count calls as touched by a fault that you inject: HOST_INDEXES@START+LENGTH, as in 3,4@60s+5s")
 	command.MarkFlagsRequiredTogether("hosts", "host-index", "start-at")
 }
 
