@@ -3,9 +3,7 @@ package instance
 import (
 	"context"
 	"encoding/json"
-	"fmt"
 	"io"
-	"os"
 	"sync/atomic"
 	"time"
 
@@ -166,17 +164,12 @@ func (i *instance) measureFootprint(ctx context.Context) (*Footprint, error) {
 	if err != nil {
 		return nil, err
 	}
-	var tableBytes, totalPages, residentPages, sharedPages int64
-	if content, err := os.ReadFile("/proc/self/statm"); err == nil {
-		if _, err := fmt.Sscan(string(content), &totalPages, &residentPages, &sharedPages); err != nil {
-			return nil, err
-		}
-	}
+	var tableBytes int64
 	err = i.kernel.View(ctx, func(ctx context.Context, tx *callkernel.Tx) error {
 		return tx.QueryRowContext(ctx, kernelBytesQuery).Scan(&tableBytes)
 	})
 	return &Footprint{
 		StorageBytes: tableBytes + stats.Storage.FreeBytes + stats.Storage.WALBytes,
-		MemoryBytes:  (residentPages - sharedPages) * int64(os.Getpagesize()),
+		MemoryBytes:  process.GetOwnAnonymousBytes(),
 	}, err
 }

@@ -8,10 +8,8 @@ import (
 	"io"
 	"os"
 	"os/exec"
-	"runtime"
 	"sync"
 	"syscall"
-	"time"
 )
 
 const (
@@ -33,36 +31,6 @@ func ExitWithParent() {
 			os.Exit(1)
 		}()
 	}
-}
-
-// Usage is the resource use of one or more processes.
-type Usage struct {
-	// CPU is the sum of user and system time.
-	CPU time.Duration
-	// PeakRSSBytes is the peak of the largest process. Linux counts a child's peak from its parent's
-	// at the time of the start, so a parent must not grow before it has started its children.
-	PeakRSSBytes int64
-}
-
-// Add accumulates other.
-func (u *Usage) Add(other Usage) {
-	u.CPU += other.CPU
-	u.PeakRSSBytes = max(u.PeakRSSBytes, other.PeakRSSBytes)
-}
-
-// GetOwnUsage returns the usage of the calling process so far.
-func GetOwnUsage() Usage {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only on invalid arguments.
-	return convertUsage(&usage)
-}
-
-func convertUsage(usage *syscall.Rusage) Usage {
-	peak := usage.Maxrss
-	if runtime.GOOS != "darwin" {
-		peak <<= 10
-	}
-	return Usage{CPU: time.Duration(usage.Utime.Nano() + usage.Stime.Nano()), PeakRSSBytes: peak}
 }
 
 // Spec describes a child process.
