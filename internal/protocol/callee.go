@@ -188,6 +188,7 @@ func (r *run) reconcile(m *Machine) {
 	delete(r.channel.runs, r.Sequence)
 	if !wasRolledBack {
 		m.transaction.changes.ReleasedRuns = append(m.transaction.changes.ReleasedRuns, r.ID)
+		r.channel.peer.releasedAfter = m.position.Commit
 		m.scheduleLazyCommit()
 	}
 }

@@ -83,15 +83,21 @@ func (m *Machine) askForDrainAck(p *peer) {
 
 func (m *Machine) receiveDrain(s *session) {
 	s.peerIsDraining = true
+	if m.hasUnsavedRelease(s.peer) {
+		m.forceCommit()
+	}
 	m.outputs.drainRequests = append(m.outputs.drainRequests, s)
 }
+
+// hasUnsavedRelease reports whether a crash would bring back a run that needs another ack from p.
+func (m *Machine) hasUnsavedRelease(p *peer) bool { return p.releasedAfter == m.position.Commit }
 
 // answerDrain runs after the records of the cycle have been reconciled, when the channel lists
 // every call that is bound to it.
 func (m *Machine) answerDrain(s *session) {
 	switch {
 	case !s.isEstablished():
-	case s.peer.hasOpenRecords():
+	case s.peer.hasOpenRecords() || m.hasUnsavedRelease(s.peer):
 		m.sendFrame(s, nil) // Shows that the connection is alive.
 	default:
 		m.send(s, &wire.DrainAck{})

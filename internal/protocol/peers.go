@@ -55,6 +55,8 @@ type peer struct {
 	// reportedCommit is the latest local commit that the peer, as a witness, has acknowledged.
 	reportedCommit base.RecordID
 	drainConfirmed bool
+	// releasedAfter is the commit that preceded the latest release of a run of the peer.
+	releasedAfter base.RecordID
 }
 
 func (m *Machine) getPeer(name string) *peer {

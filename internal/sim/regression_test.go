@@ -123,3 +123,13 @@ func TestCrashCountIsLinearInFatalCalls(t *testing.T) {
 		assert.LessOrEqual(t, s.GetCounter("fault_handler_exit"), uint64(7*callCount))
 	})
 }
+
+func TestCrashAfterDrainOfCallerRestoresNoRun(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.addPeer("booking")
+		s.requireStateAfter(100*time.Millisecond, s.commitCall(shortPlan), callkernel.StateDone)
+		require.NoError(t, s.caller.Process.Kernel.Drain(s.caller.Process.Context()))
+		s.callee.Kill()
+		s.removeNode(s.caller)
+	})
+}
