@@ -133,3 +133,15 @@ func TestCrashAfterDrainOfCallerRestoresNoRun(t *testing.T) {
 		s.removeNode(s.caller)
 	})
 }
+
+func TestAttemptTimeoutSurvivesWaitThatEndsInItsOwnTransaction(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.callee.Disk.SyncLatency.Typical = 600 * time.Millisecond // The timeout falls into the second commit.
+		plan := newLongPlan(workload.Behavior{Failure: workload.FailureTimeout, Children: []workload.Call{{Service: "booking"}}})
+		plan.Method = workload.MethodTimed
+		for range 10 {
+			s.startPlan(plan)
+			s.Sleep(300 * time.Millisecond)
+		}
+	})
+}

@@ -10,7 +10,11 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/workload"
 )
 
-const maxClockStep = 30 * 24 * time.Hour
+const (
+	maxClockStep = 30 * 24 * time.Hour
+	// eventLimit is far above what a seed needs.
+	eventLimit = 1_000_000
+)
 
 var faultsScenario = Scenario{
 	Name: DefaultScenario,
@@ -34,8 +38,9 @@ func runFaultsScenario(s *simulation) error {
 	if err := s.drawCluster(); err != nil {
 		return err
 	}
+	s.EventLimit = eventLimit
 	duration := world.DrawLogUniform(random, time.Second, 16*time.Second)
-	if err := s.scheduleLoad(workload.DrawMix(random), world.DrawLogUniform(random, 16, 127), duration); err != nil {
+	if err := s.scheduleLoad(s.drawMix(), world.DrawLogUniform(random, 16, 127), duration); err != nil {
 		return err
 	}
 	var checkOperationFinished func() error
@@ -59,6 +64,20 @@ func runFaultsScenario(s *simulation) error {
 		}
 	}
 	return s.checkFinalState()
+}
+
+// drawMix sometimes adds what is expensive: handlers that outlast several faults, and payloads that
+// need a frame of their own.
+func (s *simulation) drawMix() workload.Mix {
+	mix := workload.DrawMix(s.Random())
+	if s.Random().IntN(4) == 0 {
+		mix.HandlerMS.Median = 1000
+	}
+	if s.Random().IntN(32) == 0 {
+		mix.RequestBytes = workload.Distribution{Median: 4 << 10, Sigma: 2, Max: 80 << 10}
+		mix.ResponseBytes = mix.RequestBytes
+	}
+	return mix
 }
 
 // scheduleFaults injects faults at random times within duration, and at random syncs, commits and sends

@@ -35,6 +35,8 @@ type World struct {
 	WakeDelay Latency
 	// ClockReadCost is the time that each Process.Now takes, which lets time pass inside a batch.
 	ClockReadCost time.Duration
+	// EventLimit, unless 0, is the number of events at which a run fails as a livelock.
+	EventLimit uint64
 
 	random  *rand.Rand
 	options Options
@@ -102,7 +104,7 @@ func (w *World) Close() error {
 	if w.isStalled.Load() {
 		return nil
 	}
-	w.failure = nil
+	w.failure, w.EventLimit = nil, 2*w.EventLimit
 	for _, process := range slices.Clone(w.processes) {
 		process.Kill()
 	}
@@ -128,7 +130,9 @@ func (w *World) runEvents(isFinished func() bool) error {
 		}
 		heap.Pop(&w.events)
 		w.elapsed = max(w.elapsed, next.due)
-		w.eventCount.Add(1)
+		if w.eventCount.Add(1) == w.EventLimit {
+			w.Fail(fmt.Errorf("livelock: %d events in %s of virtual time", w.EventLimit, w.elapsed))
+		}
 		w.hashEvent(next)
 		next.callback()
 		w.wakeCancelledTasks(next.process)

@@ -87,6 +87,17 @@ func TestTaskThatNeverReturnsIsReported(t *testing.T) {
 	assert.ErrorContains(t, w.Close(), "1 tasks of process controller did not return")
 }
 
+func TestEventLimitEndsLivelock(t *testing.T) {
+	w := newWorld(1)
+	w.EventLimit = 100
+	assert.ErrorContains(t, w.Run(func() {
+		for w.Controller().IsAlive() {
+			w.Sleep(0)
+		}
+	}), "livelock")
+	require.NoError(t, w.Close())
+}
+
 func TestWatchdogReportsBlockedTask(t *testing.T) {
 	w := world.New(world.Options{Seed: 1, WatchdogTimeout: time.Second})
 	release := make(chan struct{})

@@ -1,0 +1,51 @@
+package main
+
+// Each mutation is a mistake that a real implementation could make. Most fail only after a fault, a race
+// or GC.
+var mutations = []mutation{
+	// Durability.
+	{"send_before_sync", "engine", "commit",
+		`e.machine.Flush(`, `e.machine.Release(); e.machine.Flush(`},
+	{"commit_without_sync", "database", "openWriter",
+		`durabilitySettings`, `"PRAGMA synchronous = NORMAL"`},
+	{"ack_before_commit", "protocol", "receiveStatus",
+		`m.transaction.acks =`, `m.send(s, &ack); m.flushSession(s); m.transaction.acks =`},
+	{"failed_sync_counts_as_rollback", "database", "Commit",
+		`base.CodeSyncFailed`, `base.CodeDiskFull`},
+	{"open_trusts_page_cache", "database", "start",
+		`if err := c.conn.RewriteWAL(); err != nil {`, `if err := error(nil); pageBytes > 0 {`},
+	{"revision_not_saved", "protocol", "copyStatus",
+		`m.editCall(c)`, `m.saveCallImage(c); c.Revision++`},
+
+	// Deduplication and GC.
+	{"effect_commits_before_dedup", "engine", "runJob",
+		`e.machine.FinishJob(job, response, err)`, `if job.Run != nil { _ = e.db.Commit() }; e.machine.FinishJob(job, response, err)`},
+	{"dedup_ends_with_gc", "protocol", "receiveCall",
+		`s.channel.Received.Contains(message.Sequence)`, `s.channel.runs[message.Sequence] != nil`},
+	{"gc_before_result_ack", "protocol", "reconcile",
+		`|| r.needsDelivery()`, `|| r.sentCounter < r.Counter`},
+	{"gc_skips_long_lived_records", "store", "scheduleExpiry",
+		`id < s.state.gcCursor`, `false`},
+	{"unreceived_call_is_bound_again", "protocol", "receiveRefusal",
+		`m.events[eventCallResent]++`, `m.unbindCall(c, &base.Error{Code: base.CodeDraining})`},
+
+	// Cancels and attempts.
+	{"no_cancel_check_at_commit", "protocol", "CheckAttempt",
+		`a.run.current == a`, `a.run.current == a || a.run.State == base.StateCancelled && !a.run.HasSteps`},
+	{"stale_attempt_commits", "protocol", "CheckAttempt",
+		`a.run.current == a`, `a.run.current == a || !a.run.State.IsFinal() && a.cause == nil`},
+	{"caller_decides_cancel", "protocol", "requestCancel",
+		`c.Phase != PhaseBound`, `c.RunCounter == 0`},
+	{"cancel_sent_once", "protocol", "sendCancel",
+		`d := &c.delivery`, `d := &c.delivery; d.cancelReceived = true`},
+	{"disabled_cancel_stops_run", "protocol", "receiveCancel",
+		`r.CancelDisabled`, `false`},
+	{"late_child_not_compensated", "protocol", "reportToParent",
+		`child.State == base.StateDone`, `child.State == base.StateDone && !child.IsCancelRequested()`},
+
+	// Rollback.
+	{"rollback_keeps_sequence_numbers", "protocol", "Rollback",
+		`t.channels[index].channel.ChannelRecord =`, `_ =`},
+	{"rollback_loses_fired_timers", "protocol", "fireTimers",
+		`m.armTimer(fired, 0, fired.handler)`, ``},
+}
