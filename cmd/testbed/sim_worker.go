@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -43,8 +44,9 @@ func newSimWorkerCommand() *cobra.Command {
 func (r seedRange) runInProcess(ctx context.Context, trace func(world.TraceEntry), addResult func(sim.Result) error) error {
 	scenario, err := sim.GetScenario(r.Scenario)
 	for offset := 0; offset < r.Count && err == nil; offset += r.Stride {
-		if err = ctx.Err(); err == nil {
-			err = addResult(scenario.RunSeed(r.First+uint64(offset), trace))
+		result := scenario.RunSeed(r.First+uint64(offset), trace)
+		if err = cmp.Or(addResult(result), ctx.Err()); err == nil && result.IsStalled {
+			err = fmt.Errorf("no further seed can run, because a task of seed %d is still running", result.Seed)
 		}
 	}
 	return err

@@ -62,6 +62,8 @@ type Result struct {
 	// Failure is empty for a run that passed. Otherwise it has the cause, a timeline and the command
 	// that reproduces it.
 	Failure string
+	// IsStalled says that a task of the failed run still uses CPU and memory, so the process must exit.
+	IsStalled bool
 }
 
 // RunSeed runs one seed. trace, unless nil, receives the whole timeline.
@@ -80,9 +82,12 @@ func (s *Scenario) runOnce(seed uint64, trace func(world.TraceEntry)) Result {
 			run.Fail(err)
 		}
 	})
+	if run.IsStalled() {
+		return Result{Seed: seed, Failure: err.Error(), IsStalled: true}
+	}
 	result := Result{Seed: seed, TraceHash: run.TraceHash(), Elapsed: run.Elapsed(), CallCount: run.report.Committed, Counters: run.Counters}
 	if err = cmp.Or(err, run.Close()); err != nil {
-		result.Failure = err.Error()
+		result.Failure, result.IsStalled = err.Error(), run.IsStalled()
 	}
 	return result
 }

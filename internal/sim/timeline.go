@@ -18,12 +18,19 @@ const (
 
 var callIDPattern = regexp.MustCompile(`\b[0-9a-f]{16}-[0-9]+\b`)
 
-// describeFailure runs the failed seed again with tracing, which passing seeds thus never pay for.
+func (s *Scenario) describeFailure(failed Result) string {
+	description := fmt.Sprintf("seed %d failed: %s", failed.Seed, strings.TrimSpace(failed.Failure))
+	if !failed.IsStalled {
+		description += "\n\ntimeline in virtual seconds:\n" + strings.Join(s.traceFailure(failed), "\n")
+	}
+	return fmt.Sprintf("%s\n\nreproduce with: go run ./cmd/testbed sim --scenario %s --seed %d --trace", description, s.Name, failed.Seed)
+}
+
+// traceFailure runs the failed seed again with tracing, which passing seeds thus never pay for.
 // The timeline has the faults, and the messages and observations of the first call that the failure
 // names.
-func (s *Scenario) describeFailure(failed Result) string {
+func (s *Scenario) traceFailure(failed Result) (lines []string) {
 	callID := callIDPattern.FindString(failed.Failure)
-	var lines []string
 	lastCallLineCount := 0
 	traced := s.runOnce(failed.Seed, func(entry world.TraceEntry) {
 		switch {
@@ -46,6 +53,5 @@ func (s *Scenario) describeFailure(failed Result) string {
 	if traced.TraceHash != failed.TraceHash {
 		lines = append(lines, "the second run of this seed had another trace hash: the code is not deterministic")
 	}
-	return fmt.Sprintf("seed %d failed: %s\n\ntimeline in virtual seconds:\n%s\n\nreproduce with: go run ./cmd/testbed sim --scenario %s --seed %d --trace",
-		failed.Seed, strings.TrimSpace(failed.Failure), strings.Join(lines, "\n"), s.Name, failed.Seed)
+	return lines
 }

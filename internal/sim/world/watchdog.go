@@ -55,6 +55,9 @@ func (w *World) runWithWatchdog(isFinished func() bool) error {
 		timeout, formatActiveTaskStacks())
 }
 
+// IsStalled reports whether the watchdog has abandoned an event, which may still be running.
+func (w *World) IsStalled() bool { return w.isStalled.Load() }
+
 // formatActiveTaskStacks returns the stacks of the tasks that are not suspended by the scheduler.
 func formatActiveTaskStacks() string {
 	buffer := make([]byte, maxStackBytes)

@@ -53,8 +53,7 @@ type World struct {
 	processes   []*Process
 	currentTask *task
 	failure     error
-	// isStalled says that the watchdog has abandoned an event, which may still be running.
-	isStalled atomic.Bool
+	isStalled   atomic.Bool
 }
 
 // New returns a world at virtual time zero.
