@@ -38,6 +38,8 @@ type window struct {
 	// demandedAt is when the next turn was first asked for. lastWait is how long the previous one
 	// took to come, which predicts when a Demand is overdue.
 	demandedAt, lastWait time.Duration
+	// pausedUntil delays the Demand after a turn that was rolled back, or a full disk would cause a busy loop.
+	pausedUntil time.Duration
 }
 
 // demand describes calls that wait for a turn. requestBytes is the size of the largest that may be
@@ -134,6 +136,7 @@ func (m *Machine) receiveGrant(s *session, grant *wire.Grant) {
 		return
 	}
 	w.turn, w.allowance, w.demandTimeouts = grant.Turn, grant.Credit, 0
+	m.onRollback(func() { w.pausedUntil = m.now.Monotonic + m.limits.MinResendTimeout })
 	w.lastWait = min(m.now.Monotonic-w.demandedAt, m.limits.MaxResendTimeout)
 	m.stopTimer(&w.demandTimer)
 	for c := w.peekResend(); c != nil && m.hasCredit(w, wire.LaneBacklog, c); c = w.peekResend() {
@@ -185,8 +188,8 @@ func (w *window) reconcile(m *Machine) {
 	}
 	w.allowance = wire.Credit{}
 	used := w.used[wire.LaneBacklog]
-	if s.mayBeTransferring(used.Bytes) {
-		// The Demand would overtake the calls, and release their reservation before they arrive.
+	// During a transfer, the Demand would overtake the calls and release their reservation early.
+	if s.mayBeTransferring(used.Bytes) || m.now.Monotonic < w.pausedUntil {
 		m.armTimer(&w.demandTimer, m.limits.MinResendTimeout, w)
 		w.demandTimeouts = 0
 		return

@@ -84,7 +84,9 @@ func (m *Machine) replaceChannel(ch *channel, previous base.Incarnation) {
 func (m *Machine) inheritCall(c *call) {
 	m.editCall(c)
 	c.Inherited = true
-	if !c.State.IsFinal() {
+	// A timer that is due has not fired until its hook has committed.
+	if !c.State.IsFinal() || c.Method.IsTimer() && c.ResultPending {
+		c.ResultPending, c.Hook, c.FinishedAt = false, Execution{}, 0
 		m.markInDoubt(c, "the call was open in a database that lost later commits")
 		c.Revision = max(c.Revision, uint64(m.meta.Incarnation>>incarnationRandomBits)<<revisionBits)
 	}

@@ -63,6 +63,9 @@ func (m *Machine) receiveLateAck(s *session, ack *wire.LateAck) {
 
 // receiveRecordQuery reads one batch of records, so a peer's recovery does not stall this instance.
 func (m *Machine) receiveRecordQuery(s *session, query *wire.RecordQuery) {
+	if !s.isEstablished() {
+		return // The retirement is not stored yet. The peer asks again.
+	}
 	isListed := func(id ChannelID) bool { return id != 0 && m.getChannel(id).peer == s.peer && m.getChannel(id).Retired }
 	calls, runs, last := m.storage.ListRecords(query.After, m.limits.BatchSize)
 	page := &wire.RecordPage{After: query.After}

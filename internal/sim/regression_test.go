@@ -2,6 +2,7 @@ package sim
 
 import (
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -9,8 +10,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmarfreight/callkernel"
+	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/netfault"
+	"github.com/gulmarfreight/callkernel/internal/sim/cluster"
 	"github.com/gulmarfreight/callkernel/internal/sim/disk"
+	"github.com/gulmarfreight/callkernel/internal/wire"
 	"github.com/gulmarfreight/callkernel/internal/workload"
 )
 
@@ -143,5 +147,52 @@ func TestAttemptTimeoutSurvivesWaitThatEndsInItsOwnTransaction(t *testing.T) {
 			s.startPlan(plan)
 			s.Sleep(300 * time.Millisecond)
 		}
+	})
+}
+
+func TestBacklogOnFullDiskDoesNotLoop(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.callee.Stop()
+		s.Sleep(5 * time.Second)
+		s.commitCall(workload.Plan{Call: shortPlan.Call, Copies: 200})
+		s.Sleep(time.Minute)
+		s.Network.ObserveFrame = func(_, _ string, frame []byte) {
+			if containsMessage[*wire.Grant](frame) {
+				s.caller.Disk.FreeBytes, s.Network.ObserveFrame = disk.NoOverwrites, nil
+			}
+		}
+		s.callee.Start()
+		s.Sleep(5 * time.Second)
+		assert.InDelta(t, 250, s.GetCounter("turn_granted"), 248)
+		s.caller.Disk.FreeBytes = disk.Unlimited
+	})
+}
+
+func TestCallerNoticesPowerLossOfCalleeThatShutsDown(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.limits.WitnessInterval = time.Hour // A report would reveal the power loss.
+		s.caller.Restart()
+		s.Sleep(time.Minute)
+		s.ReachPoint = func(instance *cluster.Instance, point cluster.Point) {
+			if instance == s.callee.Instance && point == cluster.Point(base.AfterSend) {
+				s.ReachPoint, instance.Host.IsPoweredOff = nil, true
+				instance.Kill()
+			}
+		}
+		s.callee.Stop()
+		s.Sleep(time.Second)
+		s.commitCall(shortPlan)
+		s.Sleep(time.Minute)
+		assert.EqualValues(t, 1, s.GetCounter("session_timed_out"))
+		s.limits.WitnessInterval, s.callee.Host.IsPoweredOff = time.Second, false
+		s.callee.Start()
+	})
+}
+
+func containsMessage[T wire.Message](encoded []byte) bool {
+	frame, _ := wire.DecodeFrame(encoded)
+	return slices.ContainsFunc(frame.Messages, func(message wire.Message) bool {
+		_, ok := message.(T)
+		return ok
 	})
 }
