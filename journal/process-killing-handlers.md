@@ -24,6 +24,19 @@ suspects also run singly. A second flaw found on review: two fatal handlers woul
 for ever, since each one's crash falls in the other's wait. A crash that another repeat suspect
 explains now clears nobody.
 
+## What the simulator then found
+
+- Two handlers that both died 131 ms after their start looped for ever (3,002 crashes). Each had its
+  own wait, and the other, with no strike yet, killed the process during it. Excusing more kinds of
+  crash only moved the loop: with a concurrency limit of 1, five such handlers took turns.
+- A queued suspect's window grew with every crash, although it had not run, until its wait exceeded
+  25 minutes.
+- In 1 of 6,000 seeds an innocent run collected six strikes during a storm of fatal handlers.
+
+The mistake was a control group of one. Now all suspects share one quiet period, which is recorded
+durably, and only a crash inside it clears strikes. A window grows only when an attempt has really
+outlived it. And six strikes convict only a function that was alone under a marker at the last crash.
+
 ## Limit
 
 A test that kills the process a fixed short time after each start of a handler is indistinguishable

@@ -183,8 +183,7 @@ func (a *Attempt) handleTimer(m *Machine, fired *timer) {
 	switch r := a.run; {
 	case r.current != a:
 	case fired == &a.markerTimer:
-		m.editRun(r)
-		r.Execution.Marked, r.Execution.Strikes = false, 0
+		m.expireMarker(r)
 	case !r.parked:
 		m.events[eventAttemptTimedOut]++
 		a.cause = ErrAttemptTimeout

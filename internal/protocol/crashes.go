@@ -11,8 +11,8 @@ import (
 //
 //   - A marker is committed before it starts, and cleared when it returns, saves a step or outlives
 //     its marker window. A marker that is found after an unclean exit is a strike.
-//   - From delayStrikes on, the suspect first waits a random time that is longer than the window
-//     and doubles with each strike. A crash during that wait cannot be its fault, and clears them.
+//   - Once any suspect has delayStrikes, all known suspects wait through a quiet period after
+//     the start. A crash during it is none of their fault, and clears their strikes.
 //   - From isolationStrikes on, suspects run singly.
 //
 // Only a function whose start predicts the crash maxStrikes times in a row is stopped. The window
@@ -27,15 +27,19 @@ const (
 	delayStrikes     = 2
 	isolationStrikes = 3
 	maxStrikes       = 6
+	// maxSharedStrikes applies instead if other functions had markers at the last crash.
+	maxSharedStrikes = 10
 
 	minMarkerWindow    = 100 * time.Millisecond
 	maxMarkerWindow    = time.Hour
 	crashesPerDoubling = 4
+	// quietWindows is the quiet period in marker windows. Suspects start at random in as many more.
+	quietWindows = 4
 )
 
 type crashDetector struct {
-	// stableTimer resets Meta.UncleanExits.
-	stableTimer timer
+	// stableTimer resets Meta.UncleanExits, and quietTimer Meta.InQuietPeriod.
+	stableTimer, quietTimer timer
 	// isolated is the latest task that was marked with isolationStrikes or more.
 	isolated *task
 }
@@ -44,62 +48,76 @@ func getMarkerWindow(execution *Execution) time.Duration {
 	return computeBackoff(minMarkerWindow, maxMarkerWindow, max(execution.Crashes-suspectCrashes, 0)/crashesPerDoubling)
 }
 
+func (e *Execution) isKnownSuspect() bool { return e.Strikes > 0 || e.Crashes >= suspectCrashes }
+
 // accountForLastExit updates the evidence when the machine starts.
 func (m *Machine) accountForLastExit() {
-	meta := m.editMeta()
-	wasUnclean := meta.Running
-	meta.Running = true
-	tasks := m.listTasks()
-	highestStrike := 0
-	for _, t := range tasks {
-		if execution := t.getExecution(); execution.Marked {
-			highestStrike = max(highestStrike, execution.Strikes+1)
-		}
+	meta, tasks := m.editMeta(), m.listTasks()
+	if meta.Running {
+		meta.UncleanExits++
+		m.armTimer(&m.scheduler.crashes.stableTimer, stableUptime, timerFunc(func(m *Machine) { m.editMeta().UncleanExits = 0 }))
+		m.accountForCrash(tasks)
+		m.imposeQuietPeriod(tasks)
+		return
 	}
+	meta.Running, meta.InQuietPeriod = true, false
 	for _, t := range tasks {
-		if execution := t.getExecution(); wasUnclean {
-			m.accountForCrash(t, highestStrike)
-		} else if execution.Marked || execution.Suspended {
+		if execution := t.getExecution(); execution.Marked || execution.Suspended {
 			execution = m.editExecution(t)
 			execution.Marked, execution.Suspended = false, false
 		}
 	}
-	if wasUnclean {
-		meta.UncleanExits++
-		m.armTimer(&m.scheduler.crashes.stableTimer, stableUptime, timerFunc(func(m *Machine) { m.editMeta().UncleanExits = 0 }))
+}
+
+func (m *Machine) accountForCrash(tasks []*task) {
+	markedCount := 0
+	for _, t := range tasks {
+		if t.getExecution().Marked {
+			markedCount++
+		}
+	}
+	for _, t := range tasks {
+		switch execution := t.getExecution(); {
+		case execution.Marked:
+			m.addStrike(t, markedCount == 1)
+		case execution.Strikes > 0 && m.meta.InQuietPeriod && markedCount != 1: // A single new suspect explains the crash.
+			execution = m.editExecution(t)
+			execution.Strikes, execution.Crashes = 0, max(execution.Crashes-1, suspectCrashes)
+		case execution.Crashes < suspectCrashes && t.run != nil && t.run.Attempt > 0 && !t.run.IsClosed() && execution.WakeAt <= m.now.Wall:
+			m.adjustExecution(t).Crashes++
+		}
 	}
 }
 
-// accountForCrash updates the evidence against t. highestStrike is the highest that the crash gives
-// any suspect, or 0. Fatal functions must not clear each other, or stopping n of them takes 2^n
-// crashes: a repeat suspect leaves the strikes of a waiting one alone, and a new one leaves it waiting.
-func (m *Machine) accountForCrash(t *task, highestStrike int) {
-	switch execution := t.getExecution(); {
-	case execution.Marked:
-		m.addStrike(t)
-	case execution.Strikes >= delayStrikes && highestStrike > 1:
-		m.delaySuspect(m.adjustExecution(t))
-	case execution.Strikes >= delayStrikes && highestStrike == 1:
-		m.editExecution(t).Strikes = delayStrikes
-		m.delaySuspect(execution)
-	case execution.Strikes >= delayStrikes:
-		execution = m.editExecution(t)
-		*execution = Execution{Failures: execution.Failures, LastError: execution.LastError, Crashes: max(execution.Crashes-1, 0)}
-	case t.run != nil && t.run.Attempt > 0 && !t.run.IsClosed() && execution.WakeAt <= m.now.Wall:
-		m.adjustExecution(t).Crashes++
+func (m *Machine) imposeQuietPeriod(tasks []*task) {
+	var longestWindow time.Duration
+	for _, t := range tasks {
+		if execution := t.getExecution(); execution.Strikes >= delayStrikes {
+			longestWindow = max(longestWindow, getMarkerWindow(execution))
+		}
+	}
+	if m.editMeta().InQuietPeriod = longestWindow > 0; !m.meta.InQuietPeriod {
+		return
+	}
+	quietPeriod := quietWindows * longestWindow
+	m.armTimer(&m.scheduler.crashes.quietTimer, quietPeriod, timerFunc(func(m *Machine) { m.editMeta().InQuietPeriod = false }))
+	for _, t := range tasks {
+		if t.getExecution().isKnownSuspect() {
+			m.delayExecution(m.adjustExecution(t), m.addJitter(2*quietPeriod))
+		}
 	}
 }
 
-func (m *Machine) addStrike(t *task) {
+func (m *Machine) addStrike(t *task, ranAlone bool) {
 	execution := m.editExecution(t)
 	execution.Marked = false
 	execution.Strikes++
-	if execution.Strikes < maxStrikes {
-		m.delaySuspect(execution)
+	if execution.Strikes < maxStrikes || !ranAlone && execution.Strikes < maxSharedStrikes {
 		return
 	}
 	m.events[eventCrashLoopEnded]++
-	cause := convertError(base.Errorf(base.CodeProcessCrashed, "instance %s died %d times in a row as it ran this function", m.self.Name, maxStrikes))
+	cause := convertError(base.Errorf(base.CodeProcessCrashed,
+		"instance %s died %d times in a row as it ran this function", m.self.Name, execution.Strikes))
 	m.log.logger.Error("stopped a function that kills the process", "method", t.method.name.String(), "call", t.getCallID())
 	if t.run != nil && !t.run.State.IsFinal() {
 		m.editRun(t.run)
@@ -111,16 +129,10 @@ func (m *Machine) addStrike(t *task) {
 	}
 }
 
-func (m *Machine) delaySuspect(execution *Execution) {
-	if window := getMarkerWindow(execution); execution.Strikes >= delayStrikes {
-		m.delayExecution(execution, window+time.Duration(m.random.Int64N(int64(window<<execution.Strikes))))
-	}
-}
-
 // admitSuspect reports whether the function of t may start in this transaction.
 func (m *Machine) admitSuspect(t *task, kind FunctionKind) bool {
 	execution, detector := t.getExecution(), &m.scheduler.crashes
-	if execution.Marked || execution.Strikes == 0 && max(execution.Crashes, m.meta.UncleanExits) < suspectCrashes {
+	if execution.Marked || !execution.isKnownSuspect() && m.meta.UncleanExits < suspectCrashes {
 		return true
 	}
 	if execution.Strikes >= isolationStrikes {
@@ -141,5 +153,16 @@ func (m *Machine) clearSuspicion(r *run) {
 	if execution := &r.Execution; execution.Marked || execution.Crashes > 0 {
 		m.editRun(r)
 		execution.Marked, execution.Strikes, execution.Crashes = false, 0, 0
+	}
+}
+
+// expireMarker records that an attempt has outlived its window, which is too short if a crash follows.
+func (m *Machine) expireMarker(r *run) {
+	if execution := &r.Execution; execution.Marked {
+		m.editRun(r)
+		if execution.isKnownSuspect() {
+			execution.Crashes++
+		}
+		execution.Marked, execution.Strikes = false, 0
 	}
 }

@@ -27,6 +27,8 @@ type Meta struct {
 	Running bool
 	// UncleanExits counts the consecutive processes that died soon after Start.
 	UncleanExits int
+	// InQuietPeriod says that no function that is suspected of killing the process is running.
+	InQuietPeriod bool
 }
 
 // ChannelID numbers the channel records of one database from 1.

@@ -128,6 +128,21 @@ func TestCrashCountIsLinearInFatalCalls(t *testing.T) {
 	})
 }
 
+func TestHandlersThatKillTheProcessLateAllFail(t *testing.T) {
+	const callCount = 4
+	for _, concurrencyLimit := range []int{1, callCount} {
+		runScript(t, func(s *script) {
+			s.appConfig.ConcurrencyLimit = concurrencyLimit
+			s.callee.Restart()
+			plan := newLongPlan(workload.Behavior{Duration: 130 * time.Millisecond, Failure: workload.FailureExit})
+			plan.Copies = callCount - 1
+			s.startPlan(plan)
+			s.Sleep(10 * time.Minute)
+			assert.EqualValues(t, callCount, s.caller.app.GetCounters().Failed)
+		})
+	}
+}
+
 func TestCrashAfterDrainOfCallerRestoresNoRun(t *testing.T) {
 	runScript(t, func(s *script) {
 		s.addPeer("booking")

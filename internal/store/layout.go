@@ -53,6 +53,7 @@ func codeMeta(c *binenc.Coder, meta *protocol.Meta) {
 	c.Bool(&meta.Draining)
 	c.Bool(&meta.Running)
 	binenc.Int(c, &meta.UncleanExits)
+	c.Bool(&meta.InQuietPeriod)
 }
 
 func codeCommit(c *binenc.Coder, commit *commitRecord) {
