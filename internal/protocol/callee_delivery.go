@@ -66,13 +66,14 @@ func (m *Machine) sendStatus(r *run, s *session) {
 	if !r.Response.Load(m.storage, r.ID, ResponseSlot) {
 		return
 	}
-	status := r.buildStatus()
+	status := &m.outputs.status
+	*status = r.buildStatus()
 	if r.channel.Retired {
 		r.announced = true // The caller does not probe for a call that is in doubt.
-		m.send(s, &wire.LateResult{Method: r.Method, Status: status})
+		m.send(s, &wire.LateResult{Method: r.Method, Status: *status})
 	} else {
 		status.AckNow = r.announced
-		m.send(s, &status)
+		m.send(s, status)
 	}
 	timeout := m.getResendTimeout(s, r.timeouts, r.Response.Size())
 	r.sentAt = 0

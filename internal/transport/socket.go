@@ -18,16 +18,25 @@ import (
 // lingerTimeout bounds the wait for the peer to close its side.
 const lingerTimeout = 2 * time.Second
 
-// bufferPool lends output buffers, so that an idle connection holds none.
-var bufferPool = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+// bufferPool lends output buffers, so that an idle connection holds none. A sync.Pool would lose
+// most of them, since it keeps one per processor and the sending goroutine moves between processors.
+var bufferPool = make(chan *bytes.Buffer, 4)
 
 func acquireBuffer() *bytes.Buffer {
-	return bufferPool.Get().(*bytes.Buffer)
+	select {
+	case buffer := <-bufferPool:
+		return buffer
+	default:
+		return new(bytes.Buffer)
+	}
 }
 
 func releaseBuffer(buffer *bytes.Buffer) {
 	buffer.Reset()
-	bufferPool.Put(buffer)
+	select {
+	case bufferPool <- buffer:
+	default:
+	}
 }
 
 // socket is the net.Conn under TLS. After the handshake, Write only appends to an output buffer.

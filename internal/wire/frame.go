@@ -11,6 +11,9 @@ import (
 // maxFrameMessages bounds the memory that a frame of minimal messages occupies once decoded.
 const maxFrameMessages = 1 << 20
 
+// typicalFrameMessages are collected on the stack, so that their slice is allocated once.
+const typicalFrameMessages = 128
+
 // AppendHeader appends the start of a frame to buffer.
 func AppendHeader(buffer []byte, header Header) []byte {
 	encoder := binenc.NewEncoder(buffer)
@@ -59,13 +62,14 @@ func (f *Frame) decodeFrom(data []byte) error {
 		return fmt.Errorf("header: %w", err)
 	}
 	var previousMethod base.MethodName
+	messages := make([]Message, 0, typicalFrameMessages)
 	for rest := decoder.Buffer(); len(rest) > 0; rest = decoder.Buffer() {
-		if len(f.Messages) == maxFrameMessages {
+		if len(messages) == maxFrameMessages {
 			return fmt.Errorf("more than %d messages", maxFrameMessages)
 		}
 		message := newMessage(messageKind(rest[0]), previousMethod)
 		if message == nil {
-			return fmt.Errorf("message %d has unknown kind %d", len(f.Messages), rest[0])
+			return fmt.Errorf("message %d has unknown kind %d", len(messages), rest[0])
 		}
 		decoder = message.codeFields(binenc.NewDecoder(rest[1:]))
 		err := decoder.Err()
@@ -73,12 +77,13 @@ func (f *Frame) decodeFrom(data []byte) error {
 			err = message.validateFields()
 		}
 		if err != nil {
-			return fmt.Errorf("message %d (%T): %w", len(f.Messages), message, err)
+			return fmt.Errorf("message %d (%T): %w", len(messages), message, err)
 		}
 		if call, ok := message.(*Call); ok {
 			previousMethod = call.Method
 		}
-		f.Messages = append(f.Messages, message)
+		messages = append(messages, message)
 	}
+	f.Messages = append(f.Messages, messages...)
 	return nil
 }
