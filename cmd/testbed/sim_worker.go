@@ -82,8 +82,8 @@ func (r seedRange) runInWorker(ctx context.Context, processes *process.Group, ad
 	defer reader.Close()
 	worker, err := processes.Start(process.Spec{
 		Args: []string{"sim", "worker"},
-		// A simulation has one runnable goroutine, and a small heap that it replaces with each seed.
-		Env:    []string{"GOMAXPROCS=1", "GOGC=800"},
+		// A simulation has one runnable goroutine. Do not raise GOGC: from 400 on, the heap grows without bound.
+		Env:    []string{"GOMAXPROCS=1"},
 		Stdin:  bytes.NewReader(input),
 		Stdout: writer,
 		Stderr: os.Stderr,

@@ -205,9 +205,9 @@ func TestClockStepWhileTimersFireLosesNone(t *testing.T) {
 	for _, step := range []time.Duration{time.Millisecond, time.Hour, 24 * time.Hour} {
 		for _, offset := range []time.Duration{step, -step} {
 			runScript(t, func(s *script) {
-				for index := range time.Duration(10) {
+				for index := range 10 {
 					plan := shortPlan
-					plan.Delay = time.Second + index*time.Millisecond
+					plan.Delay = time.Second + time.Duration(index)*time.Millisecond
 					plan.Timer.Delay = plan.Delay
 					s.startPlan(plan)
 				}

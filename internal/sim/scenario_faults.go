@@ -13,7 +13,7 @@ import (
 const (
 	maxClockStep = 30 * 24 * time.Hour
 	// eventLimit is far above what a seed needs.
-	eventLimit = 1_000_000
+	eventLimit = 300_000
 )
 
 var faultsScenario = Scenario{
