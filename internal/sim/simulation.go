@@ -43,6 +43,7 @@ func newSimulation(seed uint64, trace func(world.TraceEntry)) *simulation {
 func (s *simulation) drawCluster() (err error) {
 	random := s.Random()
 	s.limits = drawLimits(random)
+	s.Tracef(world.TopicFault, "all", "limits %+v", s.limits)
 	s.WakeDelay = s.drawLatency(time.Microsecond, 200*time.Microsecond)
 	s.ClockReadCost = world.DrawElement(random, 0, time.Microsecond, 10*time.Microsecond)
 	s.Network.Latency = s.drawLatency(50*time.Microsecond, 20*time.Millisecond)
