@@ -13,7 +13,8 @@ import (
 //     its marker window. A marker that is found after an unclean exit is a strike.
 //   - Once any suspect has delayStrikes, all known suspects wait through a quiet period after
 //     the start. A crash during it is none of their fault, and clears their strikes.
-//   - From isolationStrikes on, suspects run singly.
+//   - From isolationStrikes on, suspects run singly, and get no strike for a crash that a lesser
+//     suspect shares.
 //
 // Only a function whose start predicts the crash maxStrikes times in a row is stopped. The window
 // grows for a run that keeps dying after it, which eventually covers a late crash too.
@@ -70,14 +71,19 @@ func (m *Machine) accountForLastExit() {
 }
 
 func (m *Machine) accountForCrash(tasks []*task) {
-	markedCount := 0
+	markedCount, suspectCount := 0, 0
 	for _, t := range tasks {
-		if t.getExecution().Marked {
+		if execution := t.getExecution(); execution.Marked {
 			markedCount++
+			if execution.isKnownSuspect() {
+				suspectCount++
+			}
 		}
 	}
 	for _, t := range tasks {
 		switch execution := t.getExecution(); {
+		case execution.Marked && execution.Strikes >= isolationStrikes && suspectCount > 1:
+			m.editExecution(t).Marked = false
 		case execution.Marked:
 			m.addStrike(t, markedCount == 1)
 		case execution.Strikes > 0 && m.meta.InQuietPeriod && markedCount != 1: // A single new suspect explains the crash.
