@@ -81,6 +81,7 @@ func (s *Store) loadOldestSegment() {
 
 // advanceSegment ends the segment with the commit of changes if it is full or old.
 func (s *Store) advanceSegment(changes *protocol.Changes) {
+	hasRecords := len(changes.Calls)+len(changes.Runs)+len(changes.ReleasedRuns) > 0
 	switch state := &s.state; {
 	case state.endAt != 0 && state.endAt <= changes.Time:
 		s.endSegment(changes, changes.Commit)
@@ -88,8 +89,10 @@ func (s *Store) advanceSegment(changes *protocol.Changes) {
 	case state.openWrites >= s.limits.SegmentRecords || state.openBytes > s.limits.RetentionBytes/segmentsPerRetention:
 		// The tail keeps this segment, so that short calls never enter callkernel_resident.
 		s.endSegment(changes, state.lastEnd)
-		s.scheduleSegmentEnd(changes.Time)
-	case state.endAt == 0 && len(changes.Calls)+len(changes.Runs)+len(changes.ReleasedRuns) > 0:
+		if hasRecords { // Otherwise the commits of GC would keep scheduling more GC.
+			s.scheduleSegmentEnd(changes.Time)
+		}
+	case state.endAt == 0 && hasRecords:
 		s.scheduleSegmentEnd(changes.Time)
 	}
 }
