@@ -211,3 +211,34 @@ func containsMessage[T wire.Message](encoded []byte) bool {
 		return ok
 	})
 }
+
+func TestGCOfTinySegmentsEnds(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.limits.SegmentRecords, s.limits.Retention, s.limits.IdempotencyKeyRetention = 2, 20*time.Millisecond, time.Second
+		s.callee.Restart()
+		s.caller.Restart()
+		s.waitUntilServing()
+		for range 20 {
+			s.commitCall(shortPlan)
+		}
+		s.Sleep(20 * time.Second)
+		eventCount := s.EventCount()
+		s.Sleep(time.Second)
+		require.Less(t, s.EventCount()-eventCount, uint64(10))
+	})
+}
+
+func TestLateCrashesOfManyCallsFailNoOtherCall(t *testing.T) {
+	const fatalCount, healthyCount = 12, 4
+	runScript(t, func(s *script) {
+		for index := range fatalCount + healthyCount {
+			behavior := workload.Behavior{Duration: time.Minute}
+			if index < fatalCount {
+				behavior = workload.Behavior{Duration: time.Duration(index+1) * 200 * time.Millisecond, Failure: workload.FailureExit}
+			}
+			s.startPlan(newLongPlan(behavior))
+		}
+		s.Sleep(6 * time.Hour)
+		assert.EqualValues(t, healthyCount, s.caller.app.GetCounters().Done)
+	})
+}

@@ -10,8 +10,6 @@ var mutations = []mutation{
 		`durabilitySettings`, `"PRAGMA synchronous = NORMAL"`},
 	{"ack_before_commit", "protocol", "receiveStatus",
 		`m.transaction.acks =`, `m.send(s, &ack); m.flushSession(s); m.transaction.acks =`},
-	{"failed_sync_counts_as_rollback", "database", "Commit",
-		`base.CodeSyncFailed`, `base.CodeDiskFull`},
 	{"open_trusts_page_cache", "database", "start",
 		`if err := c.conn.RewriteWAL(); err != nil {`, `if err := error(nil); pageBytes > 0 {`},
 	{"revision_not_saved", "protocol", "copyStatus",
@@ -46,6 +44,6 @@ var mutations = []mutation{
 	// Rollback.
 	{"rollback_keeps_sequence_numbers", "protocol", "Rollback",
 		`t.channels[index].channel.ChannelRecord =`, `_ =`},
-	{"rollback_loses_fired_timers", "protocol", "fireTimers",
-		`m.armTimer(fired, 0, fired.handler)`, ``},
+	{"failed_function_keeps_its_rows", "database", "endSavepoint",
+		`(keepChanges bool) error {`, `(bool) error { keepChanges := true`},
 }
