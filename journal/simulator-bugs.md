@@ -1,0 +1,38 @@
+# Bugs that the simulator found
+
+These come from the `faults` scenario; `recovery.md` has those of `lost-disks`. A seed is valid only for the commit at
+which it failed: seed 322 passed after the next unrelated change. So each bug became a script in
+`internal/sim/regression_test.go`.
+
+| Seed | Symptom | Cause | Fix |
+|---|---|---|---|
+| 49, 57, 241 | A healthy call failed with `disk_full` | A step returned the error to its handler, which used up its attempts | Every step waits for space, as the final commit already did |
+| 448 | An idle instance kept committing | An idempotency key was extended by its own short period for as long as its call was retained | Extend by at least `Retention` |
+| 155, 322, 625 | The writer spun on a full disk | A rolled-back `Hello` was answered at once, which drew it again | Only the timer answers. The freight test found it too, and was first to fix it |
+| 890 | A call never ended | It was pinned by `WithSameInstanceAs` to an instance that had been drained and removed | It counts as rejected, and fails with `unknown_service` after `RejectionTimeout` |
+| 1933 | The `OnResult` hooks of two ordered calls swapped | Hooks were ordinary jobs, so a batch limit or a full disk separated them from their final state | They run in the same transaction, outside the batch limits, and the next ordered call waits for the hook |
+| 515 | A backlog never drained to a healthy peer | A replayed `Drain` from the peer's previous process marked the new session as draining | Session messages from before the handshake's position are ignored |
+| 7789, 8693, 10699, 10861 | A call stayed bound to a drained instance | The dialer bound calls before the acceptor had stored the channel, so the drain did not ask it | At first contact the dialer waits for a fourth `Hello` |
+| 6644, 13374 | A run stayed unacknowledged for ever | `DrainAck` was sent while the run's release was a lazy write, and a crash brought the run back | The release is committed first |
+| 2023, 10554 | Six fatal calls caused 3,371 crashes in 30 minutes | Each new suspect cleared the strikes of the waiting ones, so n of them took 2^n crashes | A crash that a new suspect explains clears nobody |
+| 13542 | An attempt never timed out | Its timer fired in the one transaction that both parked and resumed it | The timer is armed again. `lost-disks` found it too, and was first to fix it |
+| 3143 | A healthy call failed with `process_crashed` | Among many handlers that crash late, it collected ten strikes, each shared with another suspect | A crash that a lesser suspect shares gives an isolated one no strike |
+| 528, 2445, 2987 | An idle instance committed for ever | With tiny segments, the commits of GC filled a segment and scheduled more GC | Only a commit with records schedules the end of a segment |
+
+None was a duplicate or a lost effect. Most were liveness bugs in drain, full-disk handling and crash-loop detection,
+where I had expected bugs in cancel races and deduplication.
+
+Seed 1933 was 1 failure in 2,000, because it needed a full disk and an ordering key. A direct check, that no client sees
+a final state before its hook ran, failed 6 of the first 100 seeds. A rare symptom had hidden a common bug.
+
+## Found and left
+
+Seed 857: a run on a draining instance waited for a child, which made a keyed call back to that instance. The drain
+refuses that call and waits for the run. Accepting keyed calls would keep a drain under load from ever ending, so the
+operator undoes the drain and repeats it, as `docs/operations.md` says and the simulator now does.
+
+## False alarms
+
+- Seeds 276, 277, 439: a parent failed with `backlog_full` after its child was refused, which G5 allows.
+- Seed 537: a check during the run found a child's effect before any evidence at its caller, which had just died.
+- Seeds 4701, 4930, 5454: the watchdog fired while the machine was out of memory; see `simulator.md`.
