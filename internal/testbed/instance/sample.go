@@ -50,7 +50,7 @@ type Sample struct {
 	// first sent a result. Each is 0 before that.
 	StartedAfter, FirstResultAfter time.Duration
 	HasLoadEnded                   bool
-	// OpenCalls have no final state, and include InDoubtCalls. OtherWork counts runs, failing hooks and clients.
+	// OpenCalls have no final state, and include InDoubtCalls. OtherWork counts runs, pending hooks and clients.
 	OpenCalls, InDoubtCalls, OtherWork int64
 	Counters                           Counters
 	Usage                              process.Usage
@@ -102,6 +102,8 @@ func (i *instance) countClients() int64 {
 
 // writeSamples takes one more sample after ctx has ended. It returns the error that stops the kernel.
 func (i *instance) writeSamples(ctx context.Context) error {
+	ticker := time.NewTicker(SampleInterval)
+	defer ticker.Stop()
 	var footprintTime time.Time
 	for {
 		isLast := ctx.Err() != nil
@@ -120,7 +122,7 @@ func (i *instance) writeSamples(ctx context.Context) error {
 			return err
 		}
 		select {
-		case <-time.After(SampleInterval):
+		case <-ticker.C:
 		case <-ctx.Done():
 		case <-i.kernel.Done():
 			return i.kernel.Err()
@@ -143,6 +145,7 @@ func (i *instance) takeSample(ctx context.Context) (Sample, error) {
 		CounterDropped: messages.Dropped, CounterDelayed: messages.Delayed, CounterDuplicated: messages.Duplicated,
 		CounterReordered: messages.Reordered, CounterReplayed: messages.Replayed, CounterReplayedCalls: messages.ReplayedCalls,
 	}
+	sample.OtherWork += int64(stats.PendingHooks)
 	for name, count := range stats.Events {
 		sample.Counters[name] = int64(count)
 	}
