@@ -31,6 +31,10 @@ Seed 857: a run on a draining instance waited for a child, which made a keyed ca
 refuses that call and waits for the run. Accepting keyed calls would keep a drain under load from ever ending, so the
 operator undoes the drain and repeats it, as `docs/operations.md` says and the simulator now does.
 
+Seed 3143, after its fix: with many handlers that crash seconds after their start, the first was stopped after 116
+crashes and 23 minutes, and the sixth after 130. That exceeded the fixed liveness timeout of 30 minutes, which now starts
+again for as long as such handlers are being stopped. `TestCrashCountIsLinearInFatalCalls` bounds the crashes.
+
 ## False alarms
 
 - Seeds 276, 277, 439: a parent failed with `backlog_full` after its child was refused, which G5 allows.

@@ -44,6 +44,6 @@ var mutations = []mutation{
 	// Rollback.
 	{"rollback_keeps_sequence_numbers", "protocol", "Rollback",
 		`t.channels[index].channel.ChannelRecord =`, `_ =`},
-	{"failed_function_keeps_its_rows", "database", "endSavepoint",
-		`(keepChanges bool) error {`, `(bool) error { keepChanges := true`},
+	{"failed_function_keeps_its_rows", "database", "RunFunction",
+		`isSuccessful = err == nil`, `isSuccessful = true`},
 }
