@@ -57,13 +57,16 @@ func BenchmarkBusyWith1000Peers(b *testing.B) {
 // BenchmarkSleepingRunsAndTimers fills one instance with sleeping runs and timers and restarts it.
 // All of them then fall due at once, while calls and cancels continue.
 func BenchmarkSleepingRunsAndTimers(b *testing.B) {
-	const runCount, timerCount, timeToFill = 100_000, 1_000_000, 30 * time.Second
+	const runCount, timerCount, timeToFill = 100_000, 1_000_000, time.Minute
 	layout := deploy(b, 1)
 	callee, caller := startInstance(b, layout, calleeName), startInstance(b, layout, formatCallerName(0))
-	due := time.Now().Add(timeToFill)
+	startedAt := time.Now()
+	due := startedAt.Add(timeToFill)
 	fillInBatches(b, callee, timerCount, func(ctx context.Context, tx *callkernel.Tx) (callkernel.CallID, error) {
 		return reminder.SetAt(ctx, tx, due, 0)
 	})
+	b.ReportMetric(time.Since(startedAt).Seconds(), "set-timers-s")
+	startedAt = time.Now()
 	for _, id := range fillInBatches(b, caller, runCount, func(ctx context.Context, tx *callkernel.Tx) (callkernel.CallID, error) {
 		return sleep.Call(ctx, tx, time.Until(due))
 	}) {
@@ -73,6 +76,7 @@ func BenchmarkSleepingRunsAndTimers(b *testing.B) {
 			}
 		}
 	}
+	b.ReportMetric(time.Since(startedAt).Seconds(), "start-runs-s")
 	b.ReportMetric(float64(process.GetOwnUsage().PeakRSSBytes>>20), "both-peak-rss-MiB")
 	caller.stop(b)
 	debug.FreeOSMemory() // Returns the caller's memory.
