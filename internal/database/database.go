@@ -116,7 +116,10 @@ func (db *DB) openWriter(options Options) (err error) {
 		return err
 	}
 	db.checkpointer = checkpointer{conn: db.writer, readers: db.readers, thresholdFrames: options.CheckpointPages}
-	return db.checkpointer.start(db.pageBytes)
+	if err := db.checkpointer.start(db.pageBytes); err != nil || options.VFS != "" {
+		return err
+	}
+	return db.writer.PinFiles()
 }
 
 // Close rolls back an open transaction and releases the files. A running View keeps its snapshot.

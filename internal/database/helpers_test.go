@@ -2,6 +2,7 @@ package database
 
 import (
 	"context"
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -26,6 +27,13 @@ func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 func newTestPath(tb testing.TB) string {
 	tb.Helper()
 	return filepath.Join(tb.TempDir(), "test.db")
+}
+
+func copyFile(tb testing.TB, source, destination string) {
+	tb.Helper()
+	content, err := os.ReadFile(source)
+	require.NoError(tb, err)
+	require.NoError(tb, os.WriteFile(destination, content, fileMode))
 }
 
 // openTestDB opens a database with testSchema, at a new path unless options has one.

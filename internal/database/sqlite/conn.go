@@ -6,6 +6,7 @@
 package sqlite
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -31,6 +32,7 @@ type Conn struct {
 	database, wal *file
 	// ownedBuffers are freed after the files are closed.
 	ownedBuffers []buffer
+	isPinned     bool
 }
 
 // Access selects whether a connection can write.
@@ -115,8 +117,11 @@ func (c *Conn) enableOption(option int32) error {
 }
 
 // Close rolls back an open transaction and frees the connection. Its statements must be closed.
-func (c *Conn) Close() error {
-	err := c.checkResult(sqlite3.Xsqlite3_close(c.tls, c.handle))
+func (c *Conn) Close() (err error) {
+	if c.isPinned {
+		err = c.unpinFiles() // The last connection needs an exclusive lock to delete the WAL.
+	}
+	err = cmp.Or(c.checkResult(sqlite3.Xsqlite3_close(c.tls, c.handle)), err)
 	for _, owned := range c.ownedBuffers {
 		owned.free(c.tls)
 	}
