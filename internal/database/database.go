@@ -97,6 +97,8 @@ func (db *DB) openWriter(options Options) (err error) {
 		// A Go VFS has no shared memory, so the WAL index must be private before the first read.
 		settings = "PRAGMA locking_mode = EXCLUSIVE; " + settings
 		db.writer.AssumePowersafeOverwrite()
+	} else if err := checkForLeftoverWAL(db.writer, options.Path); err != nil {
+		return err
 	}
 	if err := db.writer.exec(settings); err != nil {
 		return err

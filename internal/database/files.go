@@ -81,6 +81,16 @@ func acquireLockFile(path string) (*flock.Flock, error) {
 	return lockFile, nil
 }
 
+// checkForLeftoverWAL refuses a backup, which is in rollback mode, that was restored beside the WAL
+// of the database that it replaces. SQLite would apply that WAL, and so mix old and new pages into
+// a state that no commit produced. It must precede conn's first statement.
+func checkForLeftoverWAL(conn *connection, path string) error {
+	if info, err := os.Stat(path + "-wal"); err == nil && info.Size() > 0 && conn.IsInRollbackMode() {
+		return base.Errorf(base.CodeCorrupt, "%q belongs to the database that %q replaced; move it and the -shm file away", path+"-wal", path)
+	}
+	return nil
+}
+
 // syncPath syncs a directory, or a file that SQLite does not have open.
 func syncPath(path string) error {
 	file, err := os.Open(path)

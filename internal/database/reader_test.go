@@ -10,6 +10,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
 )
 
 func openTestReader(t *testing.T, path string) *Reader {
@@ -95,4 +97,20 @@ func TestFailedBackupChangesNoFile(t *testing.T) {
 	require.NoError(t, err)
 	require.Empty(t, entries)
 	require.Equal(t, []int64{1}, readItems(t, reader))
+}
+
+func TestBackupBesideLeftoverWALIsRefused(t *testing.T) {
+	path, restored := newTestPath(t), newTestPath(t)
+	db := openTestDB(t, Options{Path: path})
+	require.NoError(t, openTestReader(t, path).Backup(t.Context(), restored))
+	commitStatement(t, db, insertItem, int64(1))
+	require.NoError(t, db.checkpointer.checkpoint())
+	commitStatement(t, db, "INSERT INTO callkernel_records (id) VALUES (1)")
+	copyFile(t, path+"-wal", restored+"-wal")
+
+	_, err := Open(Options{Path: restored})
+	requireCode(t, base.CodeCorrupt, err)
+	require.ErrorContains(t, err, "test.db-wal")
+	require.NoError(t, os.Remove(restored+"-wal"))
+	require.Empty(t, queryIntegers(t, openTestDB(t, Options{Path: restored}), "SELECT id FROM callkernel_records"))
 }

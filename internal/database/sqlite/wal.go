@@ -27,6 +27,15 @@ func (c *Conn) AttachWAL(onCommit func(walFrames int)) (err error) {
 	return nil
 }
 
+// IsInRollbackMode reports whether the database file's header selects a rollback journal. Unlike a
+// statement, it does not open the WAL. A header that cannot be read selects nothing.
+func (c *Conn) IsInRollbackMode() bool {
+	const readVersionOffset, rollbackVersion = 19, 1
+	version := c.tls.Alloc(wordBytes)
+	defer c.tls.Free(wordBytes)
+	return c.database.read(version, 1, readVersionOffset) == sqlite3.SQLITE_OK && *getPointer[byte](version) == rollbackVersion
+}
+
 // DisableCheckpointOnClose makes Close leave the database file and the WAL as they are.
 func (c *Conn) DisableCheckpointOnClose() error {
 	return c.enableOption(sqlite3.SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE)
