@@ -238,3 +238,18 @@ func TestInterceptorPropagatesContextAndSeesErrors(t *testing.T) {
 	})
 	require.ErrorIs(t, receiveValue(t, interceptor), errDeclined)
 }
+
+func TestNilPointerErrorFailsOnlyItsFunction(t *testing.T) {
+	var nilPointer *callkernel.Error
+	singleAttempt := callkernel.WithRetryPolicy(callkernel.RetryPolicy{MaxAttempts: 1})
+	ctx, node := startSingleNode(t,
+		handleLong(charge, func(context.Context, *callkernel.Run, int) error { return nilPointer }, singleAttempt),
+		func(k *callkernel.Kernel) {
+			refund.HandleTx(k, func(context.Context, *callkernel.Tx, int) (int, error) { return 0, callkernel.Permanent(nilPointer) }, singleAttempt)
+		})
+	for _, method := range []intMethod{charge, refund} {
+		_, err := kerneltest.CallAndWait(node, method, 1)
+		require.ErrorIs(t, err, callkernel.ErrPanic)
+	}
+	require.ErrorIs(t, node.Kernel.Update(ctx, func(context.Context, *callkernel.Tx) error { return nilPointer }), callkernel.ErrPanic)
+}

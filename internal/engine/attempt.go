@@ -62,6 +62,7 @@ func (r *Run) execute(ctx context.Context, function LongHandler, request []byte)
 	}()
 	defer e.recoverPanic(&err)
 	commit, err = function(ctx, r, request)
+	err = inspectError(err)
 }
 
 // commitOutcome commits the effect or the error of the attempt, unless that is fenced.

@@ -115,6 +115,15 @@ func (e *Engine) interceptCall(ctx context.Context, request *protocol.CallReques
 	}
 }
 
+// inspectError calls the methods of an application's error that the writer calls later, and returns
+// it. Those of a nil pointer panic, which has to happen under recoverPanic.
+func inspectError(err error) error {
+	if err != nil {
+		_, _, _ = err.Error(), base.IsPermanent(err), base.GetCode(err)
+	}
+	return err
+}
+
 // recoverPanic, when deferred, turns a panic of application code into *err.
 func (e *Engine) recoverPanic(err *error) {
 	if value := recover(); value != nil {

@@ -52,7 +52,7 @@ func (e *Engine) runFunction(ctx context.Context, fn TxFunc) error {
 func (e *Engine) invoke(ctx context.Context, tx *Tx, fn TxFunc) (err error) {
 	defer tx.ended.Store(true)
 	defer e.recoverPanic(&err)
-	return fn(ctx, tx)
+	return inspectError(fn(ctx, tx))
 }
 
 // View runs fn on a read-only snapshot.
