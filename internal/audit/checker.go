@@ -1,0 +1,138 @@
+package main
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/gulmarfreight/callkernel"
+)
+
+// call is everything that the record holds about one token.
+type call struct {
+	*plan
+	caller    string
+	plannedAt time.Time
+	events    map[eventKind][]event
+}
+
+func (c *call) has(kind eventKind) bool { return len(c.events[kind]) > 0 }
+
+func (c *call) countEvents(kind eventKind, matches func(event) bool) (count int) {
+	for _, observed := range c.events[kind] {
+		if matches(observed) {
+			count++
+		}
+	}
+	return count
+}
+
+func isLost(row event) bool { return row.Lost }
+func isKept(row event) bool { return !row.Lost }
+
+func (c *call) isReported(lists ...string) bool {
+	return c.countEvents(callReported, func(entry event) bool { return slices.Contains(lists, entry.Value) }) > 0
+}
+
+// getResult returns the last row of OnResult, or the zero event.
+func (c *call) getResult() (result event) {
+	if rows := c.events[resultRow]; len(rows) > 0 {
+		return rows[len(rows)-1]
+	}
+	return result
+}
+
+type checker struct {
+	report
+	// calls is in the order in which they were planned.
+	calls        []*call
+	callsByToken map[string]*call
+	tokensByID   map[callkernel.CallID]string
+	// instanceEvents holds, by instance, the events that belong to no call.
+	instanceEvents map[string][]event
+	// routingOwners holds the instance of each routing key, and orderedUntil the latest execution
+	// under each ordering key.
+	routingOwners map[string]string
+	orderedUntil  map[string]time.Time
+}
+
+func checkRecord(events []event) *report {
+	k := &checker{
+		report: report{faultCounts: map[string]int{}}, callsByToken: map[string]*call{}, tokensByID: map[callkernel.CallID]string{},
+		instanceEvents: map[string][]event{}, routingOwners: map[string]string{}, orderedUntil: map[string]time.Time{},
+	}
+	k.indexEvents(events)
+	k.checkInstances(events)
+	for _, c := range k.calls {
+		k.checkCall(c)
+	}
+	k.callCount = len(k.calls)
+	return &k.report
+}
+
+func (k *checker) indexEvents(events []event) {
+	for _, e := range events {
+		if e.Kind == callPlanned && k.callsByToken[e.Token] == nil {
+			c := &call{plan: e.Plan, caller: e.Instance, plannedAt: e.Time, events: map[eventKind][]event{}}
+			k.calls, k.callsByToken[e.Token] = append(k.calls, c), c
+		}
+		if !e.CallID.IsZero() {
+			k.tokensByID[e.CallID] = cmp.Or(k.tokensByID[e.CallID], e.Token)
+		}
+	}
+	for _, e := range events {
+		if c := k.callsByToken[cmp.Or(e.Token, k.tokensByID[e.CallID])]; c != nil {
+			c.events[e.Kind] = append(c.events[e.Kind], e)
+		} else {
+			k.instanceEvents[e.Instance] = append(k.instanceEvents[e.Instance], e)
+		}
+	}
+}
+
+// checkInstances checks that an instance stops if and only if its database has lost commits.
+func (k *checker) checkInstances(events []event) {
+	isOutdated, isFenced := map[string]bool{}, map[string]bool{}
+	for _, e := range events {
+		switch e.Kind {
+		case faultStarted:
+			k.faultCounts[e.Value]++
+		case diskReplaced:
+			isOutdated[e.Instance], isFenced[e.Instance] = true, false
+		case diskRecovered:
+			k.observe(oldDatabaseIsFenced, e.Instance+" was not fenced", isFenced[e.Instance])
+			isOutdated[e.Instance] = false
+		case instanceStopped, processFailed:
+			isFenced[e.Instance] = e.Code == callkernel.CodeFenced
+			k.observe(restartNeedsNoOperator, e.Instance+": "+e.Value, isOutdated[e.Instance])
+		case instanceActive, attemptStarted, abortStarted, statusSeen:
+			if isOutdated[e.Instance] {
+				k.observe(oldDatabaseIsFenced, e.Instance+": "+string(e.Kind), false)
+			} else if e.Kind == instanceActive && e.Process > 1 {
+				k.observe(restartNeedsNoOperator, e.Instance, true)
+			}
+		}
+	}
+}
+
+// countInstanceEvents counts the events of instance that happened after since.
+func (k *checker) countInstanceEvents(instance string, kind eventKind, since time.Time) (count int) {
+	for _, e := range k.instanceEvents[instance] {
+		if e.Kind == kind && e.Time.After(since) {
+			count++
+		}
+	}
+	return count
+}
+
+func (k *checker) losesDisk(instance string, since time.Time) bool {
+	return k.countInstanceEvents(instance, diskRecovered, since) > 0
+}
+
+func (k *checker) hasFault(instance string, at time.Time) bool {
+	return k.countInstanceEvents(instance, faultEnded, at) > k.countInstanceEvents(instance, faultStarted, at)
+}
+
+// precedesPowerLoss reports whether instance lost its page cache too soon after at for writeback.
+func (k *checker) precedesPowerLoss(instance string, at time.Time) bool {
+	return k.countInstanceEvents(instance, cacheDropped, at) > k.countInstanceEvents(instance, cacheDropped, at.Add(2*time.Second))
+}

@@ -1,0 +1,142 @@
+package main
+
+import (
+	"cmp"
+	"io"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/gulmarfreight/callkernel"
+)
+
+const (
+	done      = callkernel.StateDone
+	failed    = callkernel.StateFailed
+	cancelled = callkernel.StateCancelled
+)
+
+// checkEvents checks a record that starts with the commit of call "a". Its events are 1 ms apart,
+// and belong to that call and to instance "caller" unless they say otherwise. Token "-" is no call.
+func checkEvents(p plan, events ...event) *report {
+	p.Token, p.Kind = "a", cmp.Or(p.Kind, longCall)
+	record := append([]event{{Kind: callPlanned, Plan: &p}, {Kind: callCommitted}, {Kind: callRow}}, events...)
+	for index := range record {
+		e := &record[index]
+		e.Time, e.Instance, e.Token = time.UnixMilli(int64(index)), cmp.Or(e.Instance, "caller"), cmp.Or(e.Token, "a")
+	}
+	return checkRecord(record)
+}
+
+type violationCase struct {
+	violated promise
+	plan     plan
+	// events keep the promise until the last one.
+	events []event
+}
+
+func listViolationCases(t *testing.T) []violationCase {
+	otherID, err := callkernel.ParseCallID("546da32f94b71780-6")
+	require.NoError(t, err)
+	var (
+		effect, lostEffect = event{Kind: effectRow}, event{Kind: effectRow, Lost: true}
+		attempt, abort     = event{Kind: attemptStarted, Instance: "callee"}, event{Kind: abortRow, State: cancelled}
+		doneResult         = event{Kind: resultRow, State: done}
+		cancelledResult    = event{Kind: resultRow, State: cancelled, Code: callkernel.CodeCancelled}
+		doneStatus         = event{Kind: statusSeen, State: done, Revision: 3}
+		stopped            = event{Kind: cancelAnswered, Stopped: true, State: cancelled}
+		second             = event{Kind: callPlanned, Token: "b", Plan: &plan{Token: "b", Parent: "a", OrderingKey: "k", RoutingKey: "k"}}
+		compensation       = event{Kind: compensationRow, Token: "b"}
+		childEffect        = event{Kind: effectRow, Token: "b"}
+		replaced           = event{Kind: diskReplaced, Token: "-"}
+		timer, fire        = plan{Kind: timerCall, Delay: time.Second}, event{Kind: fireRow}
+	)
+	return []violationCase{
+		{commitIsSaved, plan{}, []event{{Kind: lookupFailed, Code: callkernel.CodeUnknownCall}}},
+		{commitIsSaved, plan{}, []event{{Kind: callPlanned, Token: "b", Plan: &plan{}}, {Kind: callCommitted, Token: "b"}}},
+		{doneHasOneEffect, plan{}, []event{doneResult}},
+		{doneHasOneEffect, plan{}, []event{effect, doneResult, effect}},
+		{doneHasOneEffect, plan{}, []event{{Kind: effectRow, Value: "another response"}, doneResult}},
+		{unsuccessfulHasNoEffect, plan{}, []event{cancelledResult, effect}},
+		{rollbackLeavesNothing, plan{}, []event{{Kind: callRolledBack}}},
+		{callEnds, plan{}, []event{doneStatus, {Kind: statusSeen, State: callkernel.StateRunning}}},
+		{finalStateIsImmutable, plan{}, []event{doneStatus, {Kind: statusSeen, State: failed}}},
+		{observersAgree, plan{}, []event{doneResult, {Kind: waitReturned, Value: "another response"}}},
+		{observersAgree, plan{}, []event{doneResult, abort}},
+		{cancelStops, plan{}, []event{doneResult, stopped}},
+		{cancelStops, plan{}, []event{
+			cancelledResult, stopped, {Kind: cancelAnswered, Stopped: true, State: cancelled, CancelID: callkernel.CancelID{Number: 2}},
+		}},
+		{cancelFindsFinished, plan{}, []event{doneResult, {Kind: cancelAnswered, State: failed}}},
+		{cancelIsAnswered, plan{}, []event{doneResult, {Kind: cancelRow}}},
+		{cancelIsAnswered, plan{}, []event{cancelledResult, stopped, {Kind: cancelAnswered, State: cancelled}}},
+		{revisionsIncrease, plan{}, []event{doneStatus, doneStatus}},
+		{revisionsSurviveRestart, plan{}, []event{doneStatus, {Kind: statusSeen, Process: 2, State: done, Revision: 2}}},
+		{revisionsSurviveRestart, plan{}, []event{doneStatus, {Kind: statusSeen, Process: 2, State: failed, Revision: 3}}},
+		{unreachableCallWaits, plan{}, []event{attempt, {Kind: attemptStarted, Instance: "other"}}},
+		{powerLossKeepsCommits, plan{}, []event{{Kind: cacheDropped, Token: "-"}, {Kind: lookupFailed}}},
+		{oldDatabaseIsFenced, plan{}, []event{replaced, {Kind: attemptStarted}}},
+		{oldDatabaseIsFenced, plan{}, []event{replaced, {Kind: diskRecovered, Token: "-"}}},
+		{lossCausesNoDuplicate, plan{}, []event{lostEffect, effect}},
+		{doubtNeedsLoss, plan{}, []event{{Kind: statusSeen, State: callkernel.StateInDoubt}}},
+		{recoveryListsLosses, plan{}, []event{lostEffect}},
+		{recoveryListsLosses, plan{}, []event{{Kind: callRow, Lost: true}, effect}},
+		{restartNeedsNoOperator, plan{}, []event{{Kind: instanceStopped, Token: "-", Code: callkernel.CodeFenced}}},
+		{outcomeHasCause, plan{}, []event{cancelledResult}},
+		{outcomeHasCause, plan{Failure: failTwice}, []event{{Kind: resultRow, State: failed, Code: codeBusy}}},
+		{errorsAreRetried, plan{}, []event{attempt, {Kind: resultRow, State: failed, Code: codeBusy}}},
+		{resultHookCommitsOnce, plan{}, []event{doneResult, doneResult}},
+		{resultHookCommitsOnce, plan{}, []event{doneResult, second, {Kind: callCommitted, Token: "b"}}},
+		{abortHookCommitsOnce, plan{}, []event{attempt}},
+		{abortHookCommitsOnce, plan{}, []event{attempt, abort, abort}},
+		{abortHookCommitsOnce, plan{}, []event{attempt, effect, abort}},
+		{abortFollowsAttempts, plan{}, []event{attempt, {Kind: abortStarted}, {Kind: attemptReturned}}},
+		{compensationCommitsOnce, plan{}, []event{second, childEffect}},
+		{compensationCommitsOnce, plan{}, []event{second, childEffect, compensation, compensation}},
+		{compensationCommitsOnce, plan{}, []event{second, childEffect, effect, compensation}},
+		{disableCancelHolds, plan{}, []event{{Kind: cancelDisabled}, {Kind: cancelRow}, cancelledResult}},
+		{stepIsSaved, plan{}, []event{attempt, {Kind: stepReturned}, attempt, {Kind: stepExecuted}}},
+		{stepIsSaved, plan{}, []event{attempt, {Kind: stepReturned}, attempt, {Kind: stepReturned, Value: "another result"}}},
+		{runKeyIsStable, plan{}, []event{attempt, {Kind: abortStarted, Value: "another key"}}},
+		{callIDIsUnique, plan{}, []event{{Kind: attemptStarted, CallID: otherID}}},
+		{nothingIsEarly, timer, []event{fire}},
+		{nothingIsEarly, plan{Delay: time.Second}, []event{attempt}},
+		{nothingIsEarly, plan{Sleep: time.Second}, []event{attempt, {Kind: sleepReturned}}},
+		{timerFiresOnce, timer, []event{fire, fire}},
+		{timerFiresOnce, timer, []event{{Kind: cancelRow, Stopped: true}, fire}},
+		{deadlineCancels, plan{Timeout: time.Second}, []event{{Kind: resultRow, State: cancelled, Code: callkernel.CodeDeadlineExceeded}}},
+		{deadlineCancels, plan{Timeout: time.Second, Sleep: overdueSleep}, []event{doneResult}},
+		{idempotencyKeyHolds, plan{}, []event{{Kind: callResubmitted, CallID: otherID}}},
+		{idempotencyKeyHolds, plan{}, []event{{Kind: keyReused}}},
+		{orderingKeyHolds, plan{OrderingKey: "k"}, []event{attempt, second, {Kind: attemptStarted, Token: "b"}, effect}},
+		{routingKeyHolds, plan{RoutingKey: "k"}, []event{attempt, second, {Kind: attemptStarted, Token: "b"}}},
+	}
+}
+
+func TestCheckerReportsEachViolation(t *testing.T) {
+	covered := map[promise]bool{}
+	for _, c := range listViolationCases(t) {
+		covered[c.violated] = true
+		t.Run(promiseTexts[c.violated], func(t *testing.T) {
+			require.Empty(t, checkEvents(c.plan, c.events[:len(c.events)-1]...).verdicts[c.violated].violations)
+			require.NotEmpty(t, checkEvents(c.plan, c.events...).verdicts[c.violated].violations)
+		})
+	}
+	require.Len(t, covered, int(promiseCount))
+}
+
+func TestUntestedOrViolatedPromiseFailsRun(t *testing.T) {
+	var r report
+	for tested := range promiseCount {
+		require.Error(t, r.printVerdicts(io.Discard))
+		r.observe(tested, "a", true)
+	}
+	require.NoError(t, r.printVerdicts(io.Discard))
+
+	r.observe(callEnds, "stuck-call", false)
+	var output strings.Builder
+	require.Error(t, r.printVerdicts(&output))
+	require.Contains(t, output.String(), "stuck-call")
+}

@@ -1,0 +1,127 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+
+	"github.com/gulmarfreight/callkernel"
+)
+
+const instanceCount = 4
+
+// link is the direction in which a connection is opened.
+type link struct{ source, target string }
+
+// cluster is one service whose instances all call each other and themselves.
+type cluster struct {
+	directory string
+	seed      uint64
+	history   *collector
+	nodes     []*node
+	proxies   map[link]*proxy
+}
+
+func (c *cluster) getPath(elements ...string) string {
+	return filepath.Join(c.directory, filepath.Join(elements...))
+}
+
+// listenOnLoopback uses a loopback address derived from the process id, so that no other program
+// takes the port of an instance while that is down.
+func listenOnLoopback() (net.Listener, error) {
+	pid := os.Getpid()
+	return net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, byte(128+pid>>16), byte(pid>>8), byte(pid))})
+}
+
+func allocateInstances() ([]callkernel.Instance, error) {
+	instances := make([]callkernel.Instance, instanceCount)
+	for index := range instances {
+		instance := &instances[index]
+		instance.Name, instance.Service = fmt.Sprintf("%s-%d", serviceName, index+1), serviceName
+		for _, address := range []*string{&instance.Address, &instance.AdminAddress} {
+			listener, err := listenOnLoopback()
+			if err != nil {
+				return nil, err
+			}
+			defer listener.Close()
+			*address = listener.Addr().String()
+		}
+	}
+	return callkernel.AssignShards(instances...), nil
+}
+
+func (c *cluster) deploy(ctx context.Context) error {
+	// The proxies listen first, so that none of them gets a port that was allocated to an instance.
+	listeners := make([]net.Listener, instanceCount*(instanceCount-1))
+	for index := range listeners {
+		var err error
+		if listeners[index], err = listenOnLoopback(); err != nil {
+			return err
+		}
+	}
+	instances, err := allocateInstances()
+	if err := errors.Join(err, writeDirectory(c.getPath("directory.json"), instances)); err != nil {
+		return err
+	}
+	for _, command := range [][]string{
+		{"go", "build", "-o", c.getPath("callkernel"), "github.com/gulmarfreight/callkernel/cmd/callkernel"},
+		{c.getPath("callkernel"), "certs", "init", "--certs-dir", c.directory},
+		{c.getPath("callkernel"), "certs", "instance", "--certs-dir", c.directory, "--directory", c.getPath("directory.json")},
+		{c.getPath("callkernel"), "certs", "operator", "--certs-dir", c.directory, "auditor"},
+	} {
+		if _, err := runCommand(ctx, command[0], command[1:]...); err != nil {
+			return err
+		}
+	}
+	c.proxies = map[link]*proxy{}
+	for _, self := range instances {
+		proxied := slices.Clone(instances)
+		for index, peer := range instances {
+			if peer != self {
+				forwarder := &proxy{listener: listeners[len(c.proxies)], target: peer.Address}
+				c.proxies[link{self.Name, peer.Name}], proxied[index].Address = forwarder, forwarder.listener.Addr().String()
+				go forwarder.acceptConnections()
+			}
+		}
+		n := c.addNode(self)
+		if err := errors.Join(writeDirectory(n.DirectoryPath, proxied), n.disk.format(ctx)); err != nil {
+			return err
+		}
+	}
+	return applyToNodes(c.nodes, func(n *node) error { return n.start(loadMode) })
+}
+
+func (c *cluster) addNode(self callkernel.Instance) *node {
+	prefix, certificatePrefix := c.getPath(self.Name), c.getPath("instances", self.Name)
+	n := &node{
+		manifest: manifest{
+			Name: self.Name, Seed: c.seed, ListenAddress: self.Address,
+			DatabasePath: filepath.Join(prefix, "ledger.db"), DirectoryPath: prefix + ".json",
+			TLS: callkernel.TLSConfig{CAFile: c.getPath("ca.crt"), CertFile: certificatePrefix + ".crt", KeyFile: certificatePrefix + ".key"},
+		},
+		disk: disk{imagePath: prefix + ".img", mountPath: prefix}, logPath: prefix + ".log", history: c.history,
+	}
+	c.nodes = append(c.nodes, n)
+	return n
+}
+
+func writeDirectory(path string, instances []callkernel.Instance) error {
+	encoded, err := json.Marshal(map[string]any{"instances": instances})
+	return errors.Join(err, os.WriteFile(path, encoded, 0o600))
+}
+
+func (c *cluster) close() error {
+	for _, forwarder := range c.proxies {
+		forwarder.listener.Close()
+	}
+	return applyToNodes(c.nodes, func(n *node) error {
+		n.stop(syscall.SIGKILL)
+		return n.disk.unmount()
+	})
+}

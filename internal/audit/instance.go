@@ -1,0 +1,104 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"os"
+	"time"
+
+	"github.com/gulmarfreight/callkernel"
+	"github.com/gulmarfreight/callkernel/admin"
+)
+
+type instanceMode string
+
+const (
+	loadMode  instanceMode = "load"  // makes calls and serves them
+	serveMode instanceMode = "serve" // only serves
+	sweepMode instanceMode = "sweep" // looks up every call in its database, and exits
+)
+
+// manifest configures one process of an instance.
+type manifest struct {
+	Name          string
+	Process       int
+	Mode          instanceMode
+	Seed          uint64
+	DatabasePath  string
+	DirectoryPath string
+	ListenAddress string
+	TLS           callkernel.TLSConfig
+}
+
+// application is the service that embeds the kernel.
+type application struct {
+	manifest
+	kernel *callkernel.Kernel
+}
+
+func runInstance(ctx context.Context, encodedManifest string) error {
+	var a application
+	if err := json.Unmarshal([]byte(encodedManifest), &a.manifest); err != nil {
+		return err
+	}
+	directory, err := callkernel.LoadDirectory(a.DirectoryPath)
+	if err != nil {
+		return err
+	}
+	a.kernel, err = callkernel.Open(ctx, callkernel.Config{
+		Instance: a.Name, Path: a.DatabasePath, Directory: directory, ListenAddress: a.ListenAddress, TLS: &a.TLS,
+	})
+	if err == nil {
+		err = errors.Join(a.serve(ctx), a.kernel.Shutdown(context.WithoutCancel(ctx)))
+	}
+	if err == nil || errors.Is(err, context.Canceled) {
+		return nil
+	}
+	a.record(event{Kind: instanceStopped, Code: callkernel.GetCode(err), Value: err.Error()})
+	return err
+}
+
+func (a *application) serve(ctx context.Context) error {
+	a.registerHandlers()
+	if _, err := admin.Start(a.kernel, admin.Options{}); err != nil {
+		return err
+	}
+	err := a.kernel.Update(ctx, func(ctx context.Context, tx *callkernel.Tx) error {
+		_, err := tx.ExecContext(ctx, schema)
+		return err
+	})
+	// Start follows a refused Update too, so that an old database gets the opportunity to run something.
+	if err := errors.Join(err, a.kernel.Start(ctx), a.kernel.WaitActive(ctx)); err != nil {
+		return err
+	}
+	a.record(event{Kind: instanceActive})
+	if a.Mode == sweepMode {
+		return a.sweepCalls(ctx)
+	}
+	// The clients outlive ctx, so that Shutdown happens under load.
+	if err := a.startClients(context.WithoutCancel(ctx)); err != nil {
+		return err
+	}
+	select {
+	case <-ctx.Done():
+		return nil
+	case <-a.kernel.Done():
+		return a.kernel.Err()
+	}
+}
+
+func (a *application) stampEvent(observed event) event {
+	observed.Time, observed.Instance, observed.Process = time.Now(), a.Name, a.Process
+	return observed
+}
+
+func (a *application) record(observed event) { writeEvent(os.Stdout, a.stampEvent(observed)) }
+
+func (a *application) insertRow(ctx context.Context, tx *callkernel.Tx, row event) error {
+	encoded, err := json.Marshal(a.stampEvent(row))
+	if err == nil {
+		_, err = tx.ExecContext(ctx, "INSERT INTO audit_rows VALUES (?, ?, ?)", row.Kind, row.Token, string(encoded))
+	}
+	return err
+}

@@ -1,0 +1,221 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/gulmarfreight/callkernel"
+)
+
+const (
+	settleTimeout       = 2 * time.Minute
+	exitCodeUnreachable = 3
+)
+
+func (c *cluster) restoreBackup(ctx context.Context, n *node, backupAge time.Duration) error {
+	backupPath := c.getPath(fmt.Sprintf("%s.%d.backup", n.Name, n.Process))
+	// A process that was started a moment ago may not have created its table yet.
+	if err := c.waitForRemoteEffect(ctx, n); err != nil {
+		return err
+	}
+	if _, err := runCommand(ctx, c.getPath("callkernel"), "backup", "--database", n.DatabasePath, backupPath); err != nil {
+		return err
+	}
+	kept, err := readDatabase(ctx, backupPath, "true")
+	if err != nil {
+		return err
+	}
+	sleep(ctx, backupAge)
+	if err := errors.Join(c.waitForRemoteEffect(ctx, n), c.discardDatabase(ctx, n, len(kept))); err != nil {
+		return err
+	}
+	if _, err := runCommand(ctx, "cp", backupPath, n.DatabasePath); err != nil {
+		return err
+	}
+	return c.recoverInstance(ctx, n)
+}
+
+func (c *cluster) emptyDatabase(ctx context.Context, n *node, _ time.Duration) error {
+	if err := errors.Join(c.waitForRemoteEffect(ctx, n), c.discardDatabase(ctx, n, 0)); err != nil {
+		return err
+	}
+	return c.recoverInstance(ctx, n)
+}
+
+// waitForRemoteEffect returns once a peer has seen a commit that n makes from now on. Only such a
+// loss is promised to be detected.
+func (c *cluster) waitForRemoteEffect(ctx context.Context, n *node) error {
+	planned := map[string]bool{}
+	return c.history.waitForEvent(ctx, func(observed event) bool {
+		if observed.Kind == callPlanned && observed.Instance == n.Name {
+			planned[observed.Token] = true
+		}
+		return observed.Kind == statusSeen && planned[observed.Token] &&
+			observed.State == callkernel.StateDone && observed.Callee != n.Name
+	})
+}
+
+// discardDatabase kills n and deletes its database. The table is append-only, so the rows after
+// keptRowCount are those that the replacement lacks.
+func (c *cluster) discardDatabase(ctx context.Context, n *node, keptRowCount int) error {
+	n.stop(syscall.SIGKILL)
+	rows, err := readDatabase(ctx, n.DatabasePath, "true")
+	if err != nil || len(rows) < keptRowCount {
+		return errors.Join(fmt.Errorf("%s has %d rows, and its backup %d", n.Name, len(rows), keptRowCount), err)
+	}
+	for _, row := range rows[keptRowCount:] {
+		row.Lost = true
+		c.history.record(row)
+	}
+	n.record(diskReplaced, "")
+	return errors.Join(os.Remove(n.DatabasePath), os.RemoveAll(n.DatabasePath+"-wal"), os.RemoveAll(n.DatabasePath+"-shm"))
+}
+
+// recoverInstance first starts n without a recovery, which must fence it, and then follows docs/recovery.md.
+func (c *cluster) recoverInstance(ctx context.Context, n *node) error {
+	if err := n.start(loadMode); err != nil {
+		return err
+	}
+	if n.waitForExit() == nil {
+		return fmt.Errorf("%s exited without an error on a database that has lost commits", n.Name)
+	}
+	ctx, cancel := context.WithTimeout(ctx, settleTimeout)
+	defer cancel()
+	for isComplete := false; !isComplete; {
+		output, err := runCommand(ctx, c.getPath("callkernel"), "recover", "--json", "--database", n.DatabasePath,
+			"--directory", n.DirectoryPath, "--ca", n.TLS.CAFile, "--cert", n.TLS.CertFile)
+		if exit, ok := errors.AsType[*exec.ExitError](err); err != nil && (!ok || exit.ExitCode() != exitCodeUnreachable) {
+			return err
+		}
+		isComplete = err == nil
+		var report callkernel.RecoveryReport
+		if err := json.Unmarshal(output, &report); err != nil {
+			return err
+		}
+		for list, entries := range map[string][]callkernel.RecoveryEntry{
+			"recovered": report.Recovered, "lost_effects": report.LostEffects, "lost_calls": report.LostCalls,
+			"abandoned_runs": report.AbandonedRuns, "in_doubt": report.InDoubt,
+		} {
+			for _, entry := range entries {
+				c.history.record(event{Kind: callReported, Instance: n.Name, CallID: entry.CallID, State: entry.State, Value: list})
+			}
+		}
+	}
+	n.record(diskRecovered, "")
+	return n.start(loadMode)
+}
+
+// collectFinalState stops the load, lets every call end, looks each one up again, and records all rows.
+func (c *cluster) collectFinalState(ctx context.Context) error {
+	if err := applyToNodes(c.nodes, func(n *node) error { n.stop(syscall.SIGTERM); return n.start(serveMode) }); err != nil {
+		return err
+	}
+	settleErr := c.settleCalls(ctx)
+	return errors.Join(settleErr, applyToNodes(c.nodes, func(n *node) error {
+		n.stop(syscall.SIGTERM)
+		if settleErr == nil {
+			if err := n.start(sweepMode); err != nil {
+				return err
+			}
+			if err := n.waitForExit(); err != nil {
+				return err
+			}
+		}
+		rows, err := readDatabase(ctx, n.DatabasePath, "true")
+		for _, row := range rows {
+			c.history.record(row)
+		}
+		return err
+	}))
+}
+
+// settleCalls resolves calls in doubt until no call, run, timer or hook is open.
+func (c *cluster) settleCalls(ctx context.Context) (err error) {
+	for deadline := time.Now().Add(settleTimeout); ctx.Err() == nil && time.Now().Before(deadline); {
+		sleep(ctx, time.Second)
+		if err = errors.Join(c.resolveCalls(ctx), c.drainInstances(ctx)); err == nil {
+			return nil
+		}
+	}
+	return errors.Join(fmt.Errorf("calls did not end within %v", settleTimeout), err)
+}
+
+func (c *cluster) drainInstances(ctx context.Context) error {
+	// A draining instance accepts no call, so all calls have to end first.
+	if open, err := c.listCalls(ctx); err != nil || len(open) > 0 {
+		return errors.Join(fmt.Errorf("%d calls are open: %v", len(open), open[:min(len(open), 5)]), err)
+	}
+	return applyToNodes(c.nodes, func(n *node) error {
+		_, err := c.runAsOperator(ctx, "drain", n.Name, "--wait", "5s")
+		return err
+	})
+}
+
+// resolveCalls decides each call in doubt that no callee still runs, from the effects that were
+// committed, including the lost ones.
+func (c *cluster) resolveCalls(ctx context.Context) error {
+	inDoubt, err := c.listCalls(ctx, "--state", "in_doubt")
+	if err != nil || len(inDoubt) == 0 {
+		return err
+	}
+	running, err := c.listCalls(ctx, "--runs")
+	evidence := c.history.getEvents()
+	for _, n := range c.nodes {
+		rows, readErr := readDatabase(ctx, n.DatabasePath, "kind = ?", effectRow)
+		evidence, err = append(evidence, rows...), errors.Join(err, readErr)
+	}
+	if err != nil {
+		return err
+	}
+	evidenceByCall := map[string][]event{}
+	for _, observed := range evidence {
+		if observed.Kind == effectRow || observed.Kind == attemptStarted || observed.Lost {
+			evidenceByCall[observed.CallID.String()] = append(evidenceByCall[observed.CallID.String()], observed)
+		}
+	}
+	var group errgroup.Group
+	group.SetLimit(4)
+	for _, id := range inDoubt {
+		if !slices.Contains(running, id) {
+			group.Go(func() error { return c.resolveCall(ctx, id, evidenceByCall[id]) })
+		}
+	}
+	return group.Wait()
+}
+
+func (c *cluster) resolveCall(ctx context.Context, text string, evidence []event) error {
+	state, arguments := callkernel.StatePending, []string{"resolve", text}
+	if index := slices.IndexFunc(evidence, func(observed event) bool { return observed.Kind == effectRow }); index >= 0 {
+		state, arguments = callkernel.StateDone, append(arguments, "--response", strconv.Quote(evidence[index].Value))
+	} else if len(evidence) > 0 {
+		state = callkernel.StateCancelled
+	}
+	id, err := callkernel.ParseCallID(text)
+	if err != nil {
+		return err
+	}
+	c.history.record(event{Kind: callResolved, CallID: id, State: state})
+	_, err = c.runAsOperator(ctx, append(arguments, "--state", state.String())...)
+	return err
+}
+
+func (c *cluster) listCalls(ctx context.Context, filter ...string) ([]string, error) {
+	output, err := c.runAsOperator(ctx, append([]string{"calls", "list", "--ids", "--limit", "100000"}, filter...)...)
+	return strings.Fields(string(output)), err
+}
+
+func (c *cluster) runAsOperator(ctx context.Context, arguments ...string) ([]byte, error) {
+	return runCommand(ctx, c.getPath("callkernel"), append(arguments,
+		"--directory", c.getPath("directory.json"), "--ca", c.getPath("ca.crt"), "--cert", c.getPath("operators", "auditor.crt"))...)
+}

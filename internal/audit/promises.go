@@ -1,0 +1,131 @@
+package main
+
+import (
+	"fmt"
+	"io"
+)
+
+type promise int
+
+const (
+	commitIsSaved promise = iota
+	doneHasOneEffect
+	unsuccessfulHasNoEffect
+	rollbackLeavesNothing
+	callEnds
+	finalStateIsImmutable
+	observersAgree
+	cancelStops
+	cancelFindsFinished
+	cancelIsAnswered
+	revisionsIncrease
+	revisionsSurviveRestart
+	unreachableCallWaits
+	powerLossKeepsCommits
+	oldDatabaseIsFenced
+	lossCausesNoDuplicate
+	doubtNeedsLoss
+	recoveryListsLosses
+	restartNeedsNoOperator
+	outcomeHasCause
+	errorsAreRetried
+	resultHookCommitsOnce
+	abortHookCommitsOnce
+	abortFollowsAttempts
+	compensationCommitsOnce
+	disableCancelHolds
+	stepIsSaved
+	runKeyIsStable
+	callIDIsUnique
+	nothingIsEarly
+	timerFiresOnce
+	deadlineCancels
+	idempotencyKeyHolds
+	orderingKeyHolds
+	routingKeyHolds
+	promiseCount
+)
+
+var promiseTexts = [promiseCount]string{
+	commitIsSaved:           "G1 a committed call is saved with its transaction's rows",
+	doneHasOneEffect:        "G1 a done call has exactly one effect, whose response it returns",
+	unsuccessfulHasNoEffect: "G1 a failed or cancelled call has no effect",
+	rollbackLeavesNothing:   "G1 an error from Update means that nothing was saved or sent",
+	callEnds:                "G2 every call reaches a final state",
+	finalStateIsImmutable:   "G2 a final state never changes",
+	observersAgree:          "G2 status, Wait, OnResult and the callee agree",
+	cancelStops:             "G3 at most one cancel reports stopped, and then there is no effect",
+	cancelFindsFinished:     "G3 any other cancel reports the final state",
+	cancelIsAnswered:        "G3 a committed cancel has one outcome, also after a restart",
+	revisionsIncrease:       "G4 a watch yields increasing revisions",
+	revisionsSurviveRestart: "G4 no restart, power loss or recovery lowers or reuses a revision",
+	unreachableCallWaits:    "G5 a call to an unreachable instance waits, and runs on one instance",
+	powerLossKeepsCommits:   "G7 what was acknowledged just before a power loss survives it",
+	oldDatabaseIsFenced:     "G8 an old or empty database is fenced, and runs and answers nothing",
+	lossCausesNoDuplicate:   "G8 a lost disk causes no second effect",
+	doubtNeedsLoss:          "G8 only a lost disk puts a call in doubt",
+	recoveryListsLosses:     "recovery lists every lost effect and every lost call that took effect",
+	restartNeedsNoOperator:  "no other fault fences or stops an instance",
+	outcomeHasCause:         "a call fails or is cancelled only for its own cause, with that code",
+	errorsAreRetried:        "an error is retried up to MaxAttempts",
+	resultHookCommitsOnce:   "OnResult commits exactly once",
+	abortHookCommitsOnce:    "OnAbort commits once for a started run that is not done, else never",
+	abortFollowsAttempts:    "OnAbort starts after the last attempt has returned",
+	compensationCommitsOnce: "OnCompensate commits once for a done child of an aborted parent, else never",
+	disableCancelHolds:      "no cancel or deadline stops a call after DisableCancel",
+	stepIsSaved:             "a saved step keeps its result and does not run again",
+	runKeyIsStable:          "Run.IdempotencyKey is the same in every attempt and in OnAbort",
+	callIDIsUnique:          "a call or child has one id in every attempt, and no other call has it",
+	nothingIsEarly:          "no sleep, delayed call or timer ends early",
+	timerFiresOnce:          "a timer fires exactly once unless its cancel reported stopped",
+	deadlineCancels:         "a deadline cancels a call, and not before its time",
+	idempotencyKeyHolds:     "an idempotency key returns the first call, or a conflict",
+	orderingKeyHolds:        "calls with one ordering key run one after another",
+	routingKeyHolds:         "a routing key always reaches the same instance",
+}
+
+const maxPrintedViolations = 5
+
+type verdict struct {
+	observationCount int
+	// violations holds the token of the call, or the name of the instance, for each violation.
+	violations []string
+}
+
+type report struct {
+	verdicts    [promiseCount]verdict
+	callCount   int
+	faultCounts map[string]int
+}
+
+func (r *report) observe(tested promise, subject string, holds bool) {
+	r.verdicts[tested].observationCount++
+	if !holds {
+		r.verdicts[tested].violations = append(r.verdicts[tested].violations, subject)
+	}
+}
+
+// printVerdicts returns an error if a promise was violated or never tested.
+func (r *report) printVerdicts(output io.Writer) error {
+	fmt.Fprintf(output, "%d calls and timers; faults: %v\nverdict  observations violations promise\n", r.callCount, r.faultCounts)
+	failureCount := 0
+	for index, v := range r.verdicts {
+		label := "ok"
+		if len(v.violations) > 0 {
+			label = "VIOLATED"
+		} else if v.observationCount == 0 {
+			label = "UNTESTED"
+		}
+		if label != "ok" {
+			failureCount++
+		}
+		fmt.Fprintf(output, "%-8s %12d %10d %s\n", label, v.observationCount, len(v.violations), promiseTexts[index])
+		for _, subject := range v.violations[:min(len(v.violations), maxPrintedViolations)] {
+			fmt.Fprintf(output, "%33s%s\n", "", subject)
+		}
+	}
+	if failureCount > 0 {
+		return fmt.Errorf("%d of %d promises were violated or not tested", failureCount, promiseCount)
+	}
+	return nil
+}

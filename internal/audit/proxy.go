@@ -1,0 +1,51 @@
+package main
+
+import (
+	"io"
+	"net"
+	"sync/atomic"
+	"time"
+)
+
+// proxy forwards the connections that one instance opens to another.
+type proxy struct {
+	listener net.Listener
+	target   string
+	// isClosing closes each connection at its next byte.
+	isClosing atomic.Bool
+	// A stalled direction holds its bytes, and delivers them late, even after their sender has died.
+	isForwardStalled, isReverseStalled atomic.Bool
+}
+
+func (p *proxy) acceptConnections() {
+	for {
+		client, err := p.listener.Accept()
+		if err != nil {
+			return
+		}
+		go func() {
+			defer client.Close()
+			if server, err := net.Dial("tcp", p.target); err == nil {
+				go p.forwardBytes(server, client, &p.isForwardStalled)
+				p.forwardBytes(client, server, &p.isReverseStalled)
+			}
+		}()
+	}
+}
+
+func (p *proxy) forwardBytes(destination io.WriteCloser, source io.Reader, isStalled *atomic.Bool) {
+	defer destination.Close()
+	buffer := make([]byte, 32<<10)
+	for {
+		byteCount, err := source.Read(buffer)
+		for isStalled.Load() {
+			time.Sleep(5 * time.Millisecond)
+		}
+		if err != nil || p.isClosing.Load() {
+			return
+		}
+		if _, err := destination.Write(buffer[:byteCount]); err != nil {
+			return
+		}
+	}
+}

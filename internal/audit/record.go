@@ -1,0 +1,187 @@
+package main
+
+import (
+	"context"
+	"database/sql"
+	"encoding/json"
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/gulmarfreight/callkernel"
+)
+
+type eventKind string
+
+// Observations of clients and handlers, recorded outside the databases.
+const (
+	callPlanned     eventKind = "call_planned" // before the transaction or CallChild
+	callCommitted   eventKind = "call_committed"
+	callRolledBack  eventKind = "call_rolled_back"
+	callResubmitted eventKind = "call_resubmitted"
+	keyReused       eventKind = "key_reused" // an idempotency key with another request
+	statusSeen      eventKind = "status_seen"
+	lookupFailed    eventKind = "lookup_failed"
+	waitReturned    eventKind = "wait_returned"
+	cancelCommitted eventKind = "cancel_committed"
+	cancelAnswered  eventKind = "cancel_answered"
+	attemptStarted  eventKind = "attempt_started"
+	attemptReturned eventKind = "attempt_returned"
+	stepExecuted    eventKind = "step_executed"
+	stepReturned    eventKind = "step_returned"
+	sleepReturned   eventKind = "sleep_returned"
+	cancelDisabled  eventKind = "cancel_disabled"
+	abortStarted    eventKind = "abort_started"
+	instanceActive  eventKind = "instance_active"
+	instanceStopped eventKind = "instance_stopped" // with an error
+)
+
+// Rows that the application commits. They enter the record when a database is discarded or the run ends.
+const (
+	callRow         eventKind = "call_row"
+	cancelRow       eventKind = "cancel_row"
+	effectRow       eventKind = "effect_row"
+	resultRow       eventKind = "result_row"
+	abortRow        eventKind = "abort_row"
+	compensationRow eventKind = "compensation_row"
+	fireRow         eventKind = "fire_row"
+)
+
+// Actions of the supervisor.
+const (
+	faultStarted  eventKind = "fault_started"
+	faultEnded    eventKind = "fault_ended"
+	cacheDropped  eventKind = "cache_dropped" // a power loss discarded an unsynced file
+	diskReplaced  eventKind = "disk_replaced"
+	diskRecovered eventKind = "disk_recovered"
+	callReported  eventKind = "call_reported" // by a recovery, in the list Value
+	callResolved  eventKind = "call_resolved"
+	processFailed eventKind = "process_failed"
+)
+
+type event struct {
+	Kind     eventKind
+	Time     time.Time
+	Instance string `json:",omitzero"`
+	// Process counts the starts of Instance.
+	Process int `json:",omitzero"`
+	// Token is the application's own name for a call, independent of CallID.
+	Token    string              `json:",omitzero"`
+	Plan     *plan               `json:",omitzero"`
+	CallID   callkernel.CallID   `json:",omitzero"`
+	CancelID callkernel.CancelID `json:",omitzero"`
+	State    callkernel.State    `json:",omitzero"`
+	Code     callkernel.Code     `json:",omitzero"`
+	Callee   string              `json:",omitzero"`
+	Revision uint64              `json:",omitzero"`
+	Value    string              `json:",omitzero"`
+	Stopped  bool                `json:",omitzero"`
+	// Lost marks a row that was committed and then discarded with its database.
+	Lost bool `json:",omitzero"`
+}
+
+// writeEvent sends observed with one write below PIPE_BUF, which is atomic. So all processes share
+// one pipe, a kill truncates no event, and the record's order agrees with causality.
+func writeEvent(pipe io.Writer, observed event) {
+	if observed.Time.IsZero() {
+		observed.Time = time.Now()
+	}
+	if err := json.NewEncoder(pipe).Encode(observed); err != nil {
+		panic(err) // An incomplete record cannot be checked.
+	}
+}
+
+// collector reads the events of all processes, and copies them to record.jsonl.
+type collector struct {
+	pipe   *os.File
+	done   chan error
+	mutex  sync.Mutex
+	events []event
+}
+
+func startCollector(directory string) (*collector, error) {
+	file, err := os.Create(filepath.Join(directory, "record.jsonl"))
+	if err != nil {
+		return nil, err
+	}
+	reader, writer, err := os.Pipe()
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	c := &collector{pipe: writer, done: make(chan error, 1)}
+	go func() { c.done <- errors.Join(c.readEvents(io.TeeReader(reader, file)), reader.Close(), file.Close()) }()
+	return c, nil
+}
+
+func (c *collector) readEvents(reader io.Reader) error {
+	for decoder := json.NewDecoder(reader); decoder.More(); {
+		var observed event
+		if err := decoder.Decode(&observed); err != nil {
+			return err
+		}
+		c.mutex.Lock()
+		c.events = append(c.events, observed)
+		c.mutex.Unlock()
+	}
+	return nil
+}
+
+func (c *collector) record(observed event) { writeEvent(c.pipe, observed) }
+
+func (c *collector) getEvents() []event {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return slices.Clip(c.events)
+}
+
+// waitForEvent passes each event that happens from now on to matches, until that returns true.
+func (c *collector) waitForEvent(ctx context.Context, matches func(event) bool) error {
+	ctx, cancel := context.WithTimeout(ctx, settleTimeout)
+	defer cancel()
+	for start, index := time.Now(), len(c.getEvents()); ctx.Err() == nil; sleep(ctx, 10*time.Millisecond) {
+		for events := c.getEvents(); index < len(events); index++ {
+			if events[index].Time.After(start) && matches(events[index]) {
+				return nil
+			}
+		}
+	}
+	return ctx.Err()
+}
+
+// finish returns the record. Every instance must have exited.
+func (c *collector) finish() ([]event, error) {
+	err := errors.Join(c.pipe.Close(), <-c.done)
+	return c.events, err
+}
+
+// schema has no unique constraint, which would hide a duplicate.
+const schema = `CREATE TABLE IF NOT EXISTS audit_rows (kind TEXT NOT NULL, token TEXT NOT NULL, event TEXT NOT NULL)`
+
+type querier interface {
+	QueryContext(ctx context.Context, query string, args ...any) (*sql.Rows, error)
+}
+
+func queryRows(ctx context.Context, database querier, condition string, args ...any) ([]event, error) {
+	rows, err := database.QueryContext(ctx, "SELECT event FROM audit_rows WHERE "+condition+" ORDER BY rowid", args...)
+	if err != nil {
+		return nil, err
+	}
+	defer rows.Close()
+	var events []event
+	for rows.Next() {
+		var encoded []byte
+		var row event
+		if err := rows.Scan(&encoded); err != nil {
+			return nil, err
+		}
+		if err := json.Unmarshal(encoded, &row); err != nil {
+			return nil, err
+		}
+		events = append(events, row)
+	}
+	return events, rows.Err()
+}
