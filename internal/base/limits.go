@@ -41,6 +41,8 @@ type Limits struct {
 	InlinePayloadBytes int
 	// SegmentRecords is the number of record ids in one segment, the unit of GC.
 	SegmentRecords int
+	// PackRecords is the number of changed records from which a commit stores several in one row.
+	PackRecords int
 	// CheckpointPages is the WAL size that triggers a checkpoint.
 	CheckpointPages int
 	// MaxParkedAttempts bounds the goroutines that wait in a Sleep or for a child. Further
@@ -88,6 +90,7 @@ func NewDefaultLimits() Limits {
 		BatchBytes:         4 << 20,
 		InlinePayloadBytes: 1024,
 		SegmentRecords:     2048,
+		PackRecords:        16,
 		CheckpointPages:    1000,
 		MaxParkedAttempts:  4096,
 

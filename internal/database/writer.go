@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
-	"github.com/gulmarfreight/callkernel/internal/database/experiment"
 	"github.com/gulmarfreight/callkernel/internal/database/sqlite"
 )
 
@@ -110,9 +109,6 @@ func (db *DB) beginWrite() error {
 	case db.err != nil:
 	case !db.inTransaction:
 		db.inTransaction = db.recordFailure(db.writer.exec("BEGIN IMMEDIATE")) == nil
-		if !experiment.FirstSavepoint {
-			return db.beginWrite()
-		}
 		if db.function != nil {
 			db.isolation = isolationTransaction
 		}

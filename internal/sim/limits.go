@@ -23,6 +23,7 @@ func drawLimits(random *rand.Rand) base.Limits {
 	shrinkLimit(random, &limits.BatchBytes, 64, 16<<10)
 	shrinkLimit(random, &limits.InlinePayloadBytes, 1, 512)
 	shrinkLimit(random, &limits.SegmentRecords, 2, 128)
+	shrinkLimit(random, &limits.PackRecords, 1, 2)
 	shrinkLimit(random, &limits.MaxParkedAttempts, 1, 4)
 	shrinkLimit(random, &limits.WindowCalls, 1, 16)
 	shrinkLimit(random, &limits.WindowBytes, 64, 16<<10)

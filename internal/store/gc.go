@@ -2,7 +2,6 @@ package store
 
 import (
 	"github.com/gulmarfreight/callkernel/internal/base"
-	"github.com/gulmarfreight/callkernel/internal/database/experiment"
 )
 
 // GetMaintenanceTime implements protocol.Storage.
@@ -42,11 +41,13 @@ const (
 	isInSegment   = `id >= ?2 AND id < ?3`
 	isNotResident = `id NOT IN callkernel_resident`
 	isOrphanChunk = `NOT EXISTS (SELECT 1 FROM callkernel_records WHERE id = callkernel_payloads.id / 1024)`
-	// deleteExpiredRecords covers nearly all records of the segment.
+	// deleteExpiredRecords covers nearly all rows of the segment.
 	deleteExpiredRecords = `DELETE FROM callkernel_records WHERE ` + isInSegment + ` AND closed_at <= ?1`
 )
 
 var remainingSweepStatements = []string{
+	// A pack goes no later than a row that has superseded one of its records.
+	`DELETE FROM ` + closedPacks + ` WHERE id < ?3 AND closed_at <= ?1`,
 	`DELETE FROM callkernel_payloads WHERE id >= 1024 * ?2 AND id < 1024 * ?3 AND ` + isOrphanChunk,
 	// The records that were closed later. The ones that are still needed call scheduleExpiry in time.
 	`INSERT OR IGNORE INTO callkernel_expiry SELECT closed_at, id FROM callkernel_records
@@ -65,7 +66,7 @@ func (s *Store) sweepOldestSegment() {
 	state := &s.state
 	args := []any{int64(state.horizon.lastCommit), int64(state.gcCursor), int64(state.oldest.lastCommit)}
 	// With a subquery, SQLite collects the ids first and then searches for each row again.
-	if experiment.OnePassSweep && s.queryInt(`SELECT count(*) FROM callkernel_resident WHERE `+isInSegment, args...) == 0 {
+	if s.queryInt(`SELECT count(*) FROM callkernel_resident WHERE `+isInSegment, args...) == 0 {
 		s.exec(deleteExpiredRecords, args...)
 	} else {
 		s.exec(deleteExpiredRecords+` AND `+isNotResident, args...)

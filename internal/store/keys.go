@@ -41,7 +41,9 @@ func (s *Store) loadNextKeyExpiry() {
 func (s *Store) expireKeys(now base.WallTime) {
 	const (
 		isExpired = `key IN (SELECT key FROM callkernel_keys WHERE expires_at <= ?1 ORDER BY expires_at LIMIT ?2)`
-		hasRecord = `EXISTS (SELECT 1 FROM callkernel_records WHERE id = call)`
+		// A call without a row counts as stored while a pack could hold it.
+		hasRecord = `(EXISTS (SELECT 1 FROM callkernel_records WHERE id = call) OR call > (SELECT tail_start FROM callkernel_meta)
+			OR EXISTS (SELECT 1 FROM ` + closedPacks + ` WHERE id <= call))`
 	)
 	s.exec(`UPDATE callkernel_keys SET expires_at = ?3 WHERE `+isExpired+` AND `+hasRecord,
 		int64(now), int64(s.limits.BatchSize), int64(now.Add(max(s.limits.IdempotencyKeyRetention, s.limits.Retention))))

@@ -18,6 +18,15 @@ const (
 	kindRun    int64 = 2
 )
 
+// storedRecord is a row of callkernel_records, or an element of a pack.
+type storedRecord struct {
+	id   base.RecordID
+	kind int64
+	// closedAt is the commit from which retention counts, or 0 while the record is needed.
+	closedAt base.RecordID
+	body     []byte
+}
+
 // commitRecord carries the changes of a commit that would otherwise dirty further pages.
 type commitRecord struct {
 	channels     []*protocol.ChannelRecord
@@ -36,7 +45,7 @@ func decodeBody[T any](body []byte, value *T, code func(*binenc.Coder, *T)) erro
 	if err := coder.Err(); err != nil {
 		return base.Errorf(base.CodeCorrupt, "decode stored %T: %w", *value, err)
 	}
-	// Trailing zeros are the padding of reserveRowGrowth.
+	// Trailing zeros are the padding of estimateRowGrowth.
 	if rest := len(bytes.TrimRight(coder.Buffer(), "\x00")); rest > 0 {
 		return base.Errorf(base.CodeCorrupt, "decode stored %T: %d trailing bytes", *value, rest)
 	}
@@ -54,6 +63,15 @@ func codeMeta(c *binenc.Coder, meta *protocol.Meta) {
 	c.Bool(&meta.Running)
 	binenc.Int(c, &meta.UncleanExits)
 	c.Bool(&meta.InQuietPeriod)
+}
+
+// codePack leaves out closedAt, which is a column of the pack.
+func codePack(c *binenc.Coder, records *[]storedRecord) {
+	binenc.Slice(c, records, func(c *binenc.Coder, record *storedRecord) {
+		binenc.Uint(c, &record.id)
+		binenc.Int(c, &record.kind)
+		c.Bytes(&record.body)
+	})
 }
 
 func codeCommit(c *binenc.Coder, commit *commitRecord) {

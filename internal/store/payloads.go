@@ -5,7 +5,6 @@ import (
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/database"
-	"github.com/gulmarfreight/callkernel/internal/database/experiment"
 	"github.com/gulmarfreight/callkernel/internal/protocol"
 )
 
@@ -52,9 +51,6 @@ func (s *Store) savePayloads(id base.RecordID, request, response *protocol.Paylo
 			payload.ExternalSize = len(payload.Data)
 			chunkID := computeFirstChunkID(id, protocol.PayloadSlot(slot))
 			chunkBytes := payloadChunkBytes
-			if !experiment.Chunks {
-				chunkBytes = base.PayloadBytesCeiling
-			}
 			for chunk := range slices.Chunk(payload.Data, chunkBytes) {
 				s.exec(`INSERT INTO callkernel_payloads VALUES (?, ?)`, chunkID, chunk)
 				chunkID++

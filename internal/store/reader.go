@@ -1,6 +1,8 @@
 package store
 
 import (
+	"bytes"
+
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/binenc"
 	"github.com/gulmarfreight/callkernel/internal/database"
@@ -35,15 +37,49 @@ func (r Reader) ReadMeta() (meta protocol.Meta, found bool, err error) {
 
 // ReadCall returns the call whose id has the counter id.
 func (r Reader) ReadCall(id base.RecordID) (call protocol.CallRecord, found bool, err error) {
-	return readBody(r, codeCall, selectRecord, int64(id), kindCall)
+	return readRecordBody(r, id, kindCall, codeCall)
 }
 
 // ReadRun returns the run id.
 func (r Reader) ReadRun(id base.RecordID) (run protocol.RunRecord, found bool, err error) {
-	return readBody(r, codeRun, selectRecord, int64(id), kindRun)
+	return readRecordBody(r, id, kindRun, codeRun)
 }
 
-const selectRecord = `SELECT body FROM callkernel_records WHERE id = ? AND kind = ?`
+// ReadClosingCommit returns the commit that closed the record id, or 0 if it is not closed.
+func (r Reader) ReadClosingCommit(id base.RecordID) (base.RecordID, error) {
+	record, _, err := r.readRecord(id)
+	return record.closedAt, err
+}
+
+func readRecordBody[T any](r Reader, id base.RecordID, kind int64, code func(*binenc.Coder, *T)) (value T, found bool, err error) {
+	record, found, err := r.readRecord(id)
+	if err != nil || !found || record.kind != kind {
+		return value, false, err
+	}
+	err = decodeBody(record.body, &value, code)
+	return value, true, err
+}
+
+func (r Reader) readRecord(id base.RecordID) (record storedRecord, found bool, err error) {
+	err = r.querier.Query(selectRows+`id = ?`, func(row database.Row) error {
+		record, found = convertRow(row), true
+		return nil
+	}, int64(id))
+	if err != nil || found {
+		return record, found, err
+	}
+	packed, err := r.readBucket(id)
+	record, found = findRecord(packed, id)
+	record.body = bytes.Clone(record.body) // A payload must not keep its whole pack in memory.
+	return record, found, err
+}
+
+// selectRows selects the columns that convertRow expects.
+const selectRows = `SELECT id, kind, closed_at, body FROM callkernel_records WHERE `
+
+func convertRow(row database.Row) storedRecord {
+	return storedRecord{id: base.RecordID(row.Int(0)), kind: row.Int(1), closedAt: base.RecordID(row.Int(2)), body: row.Bytes(3)}
+}
 
 // FindCall returns the call id, or an error with CodeExpired or CodeUnknownCall.
 func (r Reader) FindCall(id base.CallID) (protocol.CallRecord, error) {
@@ -68,18 +104,6 @@ func (r Reader) ReadPeerName(id protocol.ChannelID) (string, error) {
 	channel, _, err := readBody(r, codeChannel, `SELECT body FROM callkernel_channels WHERE id = ?`, int64(id))
 	return channel.Peer, err
 }
-
-// ScanCalls visits every stored call and timer, oldest first.
-func (r Reader) ScanCalls(visit func(*protocol.CallRecord) error) error {
-	return scanBodies(r, codeCall, visit, selectRecordsOfKind, kindCall)
-}
-
-// ScanRuns visits every stored run, oldest first.
-func (r Reader) ScanRuns(visit func(*protocol.RunRecord) error) error {
-	return scanBodies(r, codeRun, visit, selectRecordsOfKind, kindRun)
-}
-
-const selectRecordsOfKind = `SELECT body FROM callkernel_records WHERE kind = ? ORDER BY id`
 
 // readInt returns the single value of query, or 0 for NULL or no row.
 func (r Reader) readInt(query string, args ...any) (value int64, err error) {

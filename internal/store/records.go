@@ -1,9 +1,9 @@
 package store
 
 import (
+	"math"
+
 	"github.com/gulmarfreight/callkernel/internal/base"
-	"github.com/gulmarfreight/callkernel/internal/database"
-	"github.com/gulmarfreight/callkernel/internal/database/experiment"
 	"github.com/gulmarfreight/callkernel/internal/protocol"
 )
 
@@ -21,20 +21,18 @@ func (s *Store) LoadCall(id base.RecordID) (protocol.CallRecord, bool) {
 
 // ListRecords implements protocol.Storage.
 func (s *Store) ListRecords(after base.RecordID, limit int) (calls []protocol.CallRecord, runs []protocol.RunRecord, last base.RecordID) {
-	rowCount := 0
-	s.query(`SELECT id, kind, body FROM callkernel_records WHERE id > ? ORDER BY id LIMIT ?`, func(row database.Row) {
-		if rowCount++; rowCount == limit {
-			last = base.RecordID(row.Int(0))
+	recordCount := 0
+	s.check(s.reader.scanFirst(Scan{After: after, Before: math.MaxInt64}, limit, func(record Record) bool {
+		if recordCount++; recordCount == limit {
+			last = record.ID
 		}
-		switch row.Int(1) {
-		case kindCall:
-			calls = append(calls, protocol.CallRecord{})
-			s.check(decodeBody(row.Bytes(2), &calls[len(calls)-1], codeCall))
-		case kindRun:
-			runs = append(runs, protocol.RunRecord{})
-			s.check(decodeBody(row.Bytes(2), &runs[len(runs)-1], codeRun))
+		if record.Call != nil {
+			calls = append(calls, *record.Call)
+		} else if record.Run != nil {
+			runs = append(runs, *record.Run)
 		}
-	}, int64(after), int64(limit))
+		return true
+	}))
 	return calls, runs, last
 }
 
@@ -42,14 +40,15 @@ const updateMeta = `UPDATE callkernel_meta SET body = ?`
 
 // Save implements protocol.Storage.
 func (s *Store) Save(changes *protocol.Changes) {
+	// A small commit writes rows, which share a page with the commit's own row.
+	s.packs.isEnabled = len(changes.Calls)+len(changes.Runs) >= s.limits.PackRecords
 	for _, call := range changes.Calls {
 		s.saveCall(call, changes.Commit)
 	}
 	for _, run := range changes.Runs {
-		externalBytes := s.savePayloads(run.ID, &run.Request, &run.Response)
-		s.buffer = encodeBody(s.buffer, run, codeRun)
-		s.saveRecord(run.ID, kindRun, run.IsClosed(), changes.Commit, externalBytes)
+		s.saveRun(run, changes.Commit)
 	}
+	s.flushPacks()
 	for _, id := range changes.ReleasedRuns {
 		s.setResident(id, false)
 		s.scheduleExpiry(id, changes.Commit)
@@ -73,10 +72,12 @@ func (s *Store) saveCall(call *protocol.CallRecord, commit base.RecordID) {
 	id := call.ID.Counter
 	externalBytes := s.savePayloads(id, &call.Request, &call.Response)
 	s.buffer = encodeBody(s.buffer, call, codeCall)
-	if experiment.ReserveRowGrowth {
-		s.reserveRowGrowth(call)
+	record := s.newRecord(id, kindCall, call.IsClosed(), commit, externalBytes)
+	if !s.addToPack(record, externalBytes == 0 && (call.IsClosed() || call.IsResident())) {
+		s.buffer = append(s.buffer, make([]byte, s.estimateRowGrowth(call))...)
+		record.body = s.buffer
+		s.saveRow(record)
 	}
-	s.saveRecord(id, kindCall, call.IsClosed(), commit, externalBytes)
 	s.setResident(id, call.IsResident())
 	if call.IsClosed() {
 		s.scheduleExpiry(id, commit)
@@ -86,43 +87,57 @@ func (s *Store) saveCall(call *protocol.CallRecord, commit base.RecordID) {
 // finishGrowthBytes is what a call's body gains when it finishes, besides its response.
 const finishGrowthBytes = 16
 
-// reserveRowGrowth pads the body of a bound call in s.buffer to the size that the method's latest
-// response would give it. Appends fill each page, so a row that grows makes SQLite rebalance three
-// pages (journal/storage-layout.md).
-func (s *Store) reserveRowGrowth(call *protocol.CallRecord) {
-	switch {
-	case call.Phase == protocol.PhaseBound:
-		s.buffer = append(s.buffer, make([]byte, finishGrowthBytes+s.responseBytes[call.Method])...)
-	case call.State == base.StateDone && call.Response.ExternalSize == 0:
+// estimateRowGrowth returns the padding with which the row of a bound call can take a response like
+// the method's latest. Appends fill each page, so a row that grows makes SQLite rebalance three pages.
+func (s *Store) estimateRowGrowth(call *protocol.CallRecord) int {
+	if call.Phase == protocol.PhaseBound {
+		return finishGrowthBytes + s.responseBytes[call.Method]
+	}
+	if call.State == base.StateDone && call.Response.ExternalSize == 0 {
 		s.responseBytes[call.Method] = len(call.Response.Data)
+	}
+	return 0
+}
+
+func (s *Store) saveRun(run *protocol.RunRecord, commit base.RecordID) {
+	externalBytes := s.savePayloads(run.ID, &run.Request, &run.Response)
+	s.buffer = encodeBody(s.buffer, run, codeRun)
+	record := s.newRecord(run.ID, kindRun, run.IsClosed(), commit, externalBytes)
+	if !s.addToPack(record, externalBytes == 0 && run.IsClosed()) {
+		s.saveRow(record)
 	}
 }
 
 func (s *Store) saveCommit(id base.RecordID, commit *commitRecord) {
 	s.buffer = encodeBody(s.buffer, commit, codeCommit)
-	s.saveRecord(id, kindCommit, true, id, 0)
+	s.saveRow(s.newRecord(id, kindCommit, true, id, 0))
 	s.state.lastCommit = id
 }
 
 // rowOverheadBytes approximates what SQLite stores for a record besides its body.
 const rowOverheadBytes = 16
 
-// saveRecord writes the row id with the body in s.buffer.
-func (s *Store) saveRecord(id base.RecordID, kind int64, isClosed bool, commit base.RecordID, externalBytes int) {
-	var closedAt any
+// newRecord returns the record whose body is in s.buffer, and counts its write for the segment.
+func (s *Store) newRecord(id base.RecordID, kind int64, isClosed bool, commit base.RecordID, externalBytes int) storedRecord {
+	record := storedRecord{id: id, kind: kind, body: s.buffer}
 	if isClosed {
-		closedAt = int64(commit)
+		record.closedAt = commit
 		s.state.openBytes += int64(rowOverheadBytes + len(s.buffer) + externalBytes)
 	}
 	s.state.openWrites++
-	if experiment.MultiRow {
-		closingCommit, _ := closedAt.(int64)
-		s.addRow(int64(id), kind, closingCommit)
-	} else if id > s.committed.lastCommit {
-		s.exec(`INSERT INTO callkernel_records VALUES (?, ?, ?, ?)`, int64(id), kind, closedAt, s.buffer)
-	} else {
-		s.exec(`UPDATE callkernel_records SET closed_at = ?, body = ? WHERE id = ?`, closedAt, s.buffer, int64(id))
+	return record
+}
+
+func (s *Store) saveRow(record storedRecord) {
+	s.writeRow(`INSERT OR REPLACE INTO callkernel_records VALUES (?, ?, ?, ?)`, record)
+}
+
+func (s *Store) writeRow(statement string, record storedRecord) {
+	var closedAt any
+	if record.closedAt != 0 {
+		closedAt = int64(record.closedAt)
 	}
+	s.exec(statement, int64(record.id), record.kind, closedAt, record.body)
 }
 
 func (s *Store) saveChannel(channel *protocol.ChannelRecord) {

@@ -25,6 +25,10 @@ CREATE TABLE callkernel_records (
 	body      BLOB    NOT NULL
 );
 
+-- Records of one large commit that have no row; see packs.go. closed_at is 0 in an open pack.
+CREATE TABLE callkernel_open_packs   (id INTEGER PRIMARY KEY, closed_at INTEGER NOT NULL, body BLOB NOT NULL);
+CREATE TABLE callkernel_closed_packs (id INTEGER PRIMARY KEY, closed_at INTEGER NOT NULL, body BLOB NOT NULL);
+
 -- Large payloads, which a change of their record does not rewrite.
 -- id is 1024 * record id + 512 * slot + chunk index.
 CREATE TABLE callkernel_payloads (id INTEGER PRIMARY KEY, data BLOB NOT NULL);

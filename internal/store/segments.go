@@ -7,7 +7,6 @@ import (
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/database"
-	"github.com/gulmarfreight/callkernel/internal/database/experiment"
 	"github.com/gulmarfreight/callkernel/internal/protocol"
 )
 
@@ -73,7 +72,7 @@ func (s *Store) loadOldestSegment() {
 		switch delay := time.Duration(next.endedAt - state.oldest.endedAt); {
 		case state.oldest.lastCommit == 0:
 			state.oldest, state.horizon = next, next
-		case experiment.LateSweep && next.lastCommit <= state.tailStart && delay >= 0 && delay < s.limits.Retention/segmentsPerRetention:
+		case next.lastCommit <= state.tailStart && delay >= 0 && delay < s.limits.Retention/segmentsPerRetention:
 			state.horizon = next
 		}
 	})
@@ -81,19 +80,23 @@ func (s *Store) loadOldestSegment() {
 
 // advanceSegment ends the segment with the commit of changes if it is full or old.
 func (s *Store) advanceSegment(changes *protocol.Changes) {
-	hasRecords := len(changes.Calls)+len(changes.Runs)+len(changes.ReleasedRuns) > 0
-	switch state := &s.state; {
-	case state.endAt != 0 && state.endAt <= changes.Time:
+	state := &s.state
+	isOld := state.endAt != 0 && state.endAt <= changes.Time
+	isFull := state.openWrites >= s.limits.SegmentRecords || state.openBytes > s.limits.RetentionBytes/segmentsPerRetention
+	changeCount := len(changes.Calls) + len(changes.Runs)
+	if state.endAt == 0 && changeCount+len(changes.ReleasedRuns) > 0 {
+		s.scheduleSegmentEnd(changes.Time)
+	}
+	switch {
+	case isOld && changeCount == 0:
 		s.endSegment(changes, changes.Commit)
 		state.endAt = 0
-	case state.openWrites >= s.limits.SegmentRecords || state.openBytes > s.limits.RetentionBytes/segmentsPerRetention:
+	case isOld || isFull:
 		// The tail keeps this segment, so that short calls never enter callkernel_resident.
 		s.endSegment(changes, state.lastEnd)
-		if hasRecords { // Otherwise the commits of GC would keep scheduling more GC.
+		if state.endAt != 0 { // Otherwise the commits of GC could keep creating segments for GC.
 			s.scheduleSegmentEnd(changes.Time)
 		}
-	case state.endAt == 0 && hasRecords:
-		s.scheduleSegmentEnd(changes.Time)
 	}
 }
 
@@ -106,18 +109,26 @@ func (s *Store) endSegment(changes *protocol.Changes, tailStart base.RecordID) {
 	for _, id := range slices.Sorted(maps.Keys(channels)) {
 		s.saveChannel(new(channels[id]))
 	}
-	firstLeaving := state.tailStart
-	state.tailStart = tailStart
-	for id := firstLeaving; id < tailStart; id++ {
-		if changes.IsResident(id) {
-			s.setResident(id, true)
-		}
-	}
-	s.exec(`UPDATE callkernel_meta SET tail_start = ?`, int64(tailStart))
+	s.advanceTail(tailStart, changes.IsResident)
 
 	ended := segment{lastCommit: changes.Commit, endedAt: changes.Time, bytes: state.openBytes}
 	s.exec(`INSERT INTO callkernel_segments VALUES (?, ?, ?)`, int64(ended.lastCommit), int64(ended.endedAt), ended.bytes)
 	s.loadOldestSegment()
 	state.retainedBytes += ended.bytes
 	state.lastEnd, state.openWrites, state.openBytes = changes.Commit, 0, 0
+}
+
+// advanceTail gives each resident record that leaves the tail a row and an entry in callkernel_resident.
+func (s *Store) advanceTail(tailStart base.RecordID, isResident func(base.RecordID) bool) {
+	firstLeaving := s.state.tailStart
+	s.state.tailStart = tailStart
+	var residentIDs []base.RecordID
+	for id := firstLeaving; id < tailStart; id++ {
+		if isResident(id) {
+			s.setResident(id, true)
+			residentIDs = append(residentIDs, id)
+		}
+	}
+	s.unpackRecords(residentIDs)
+	s.exec(`DELETE FROM `+openPacks+` WHERE id < ?1; UPDATE callkernel_meta SET tail_start = ?1`, int64(tailStart))
 }

@@ -15,13 +15,8 @@ func (r Reader) ReadSnapshot() (protocol.Snapshot, error) {
 	if err := scanBodies(r, codeChannel, loader.addChannel, `SELECT body FROM callkernel_channels ORDER BY id`); err != nil {
 		return protocol.Snapshot{}, err
 	}
-	for _, query := range []string{
-		`SELECT kind, body FROM callkernel_resident CROSS JOIN callkernel_records USING (id) ORDER BY id`,
-		`SELECT kind, body FROM callkernel_records WHERE id >= (SELECT tail_start FROM callkernel_meta) ORDER BY id`,
-	} {
-		if err := r.querier.Query(query, loader.addRecord); err != nil {
-			return protocol.Snapshot{}, err
-		}
+	if err := r.scanScope(ScopeResident, loader.addRecord); err != nil {
+		return protocol.Snapshot{}, err
 	}
 	loader.Runs = slices.DeleteFunc(loader.Runs, func(run protocol.RunRecord) bool { return loader.releasedRuns[run.ID] })
 	err := r.querier.Query(`SELECT key, count(*) FROM callkernel_backlog GROUP BY key`, func(row database.Row) error {
@@ -37,8 +32,8 @@ type snapshotLoader struct {
 	releasedRuns map[base.RecordID]bool
 }
 
-func (l *snapshotLoader) addRecord(row database.Row) error {
-	switch kind, body := row.Int(0), row.Bytes(1); kind {
+func (l *snapshotLoader) addRecord(record storedRecord) error {
+	switch kind, body := record.kind, record.body; kind {
 	case kindCall:
 		var call protocol.CallRecord
 		err := decodeBody(body, &call, codeCall)

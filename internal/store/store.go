@@ -26,7 +26,7 @@ type Store struct {
 	buffer []byte // scratch space for encoding
 	// responseBytes is the size of the latest inline response of each method.
 	responseBytes map[base.MethodName]int
-	batch         rowBatch
+	packs         packWriter
 
 	// state mirrors the current transaction, and committed the last commit.
 	state, committed storeState
@@ -58,6 +58,7 @@ func Open(db *database.DB, identity Identity, limits base.Limits, now base.WallT
 	s := &Store{
 		db: db, reader: NewReader(db), limits: limits,
 		channels: map[protocol.ChannelID]protocol.ChannelRecord{}, responseBytes: map[base.MethodName]int{},
+		packs: packWriter{openCalls: map[base.RecordID]bool{}},
 	}
 	meta, err := s.ensureSchema(identity)
 	if err != nil {
@@ -119,6 +120,7 @@ func (s *Store) Commit() error {
 // Rollback discards the transaction and its failure.
 func (s *Store) Rollback() error {
 	s.state, s.savedChannels, s.err = s.committed, nil, nil
+	clear(s.packs.openCalls)
 	return s.db.Rollback()
 }
 

@@ -13,8 +13,6 @@ import (
 
 	"modernc.org/libc"
 	sqlite3 "modernc.org/sqlite/lib"
-
-	"github.com/gulmarfreight/callkernel/internal/database/experiment"
 )
 
 // Conn is a database connection.
@@ -49,12 +47,8 @@ var initializeLibrary = sync.OnceValue(func() error {
 	defer tls.Close()
 	sqlite3.PatchIssue199() // Corrects the page size on linux/arm64, as the module's driver does.
 	// fdatasync omits only timestamps. The setting is process-wide, and has no effect on macOS.
-	if experiment.Fdatasync {
-		sqlite3.Xmodernc_fdatasync(tls, 1)
-	}
-	if experiment.PageCache {
-		installPageCache(tls)
-	}
+	sqlite3.Xmodernc_fdatasync(tls, 1)
+	installPageCache(tls)
 	return checkCode(tls, sqlite3.Xsqlite3_initialize(tls))
 })
 

@@ -20,8 +20,9 @@ type pageCache struct {
 	capacity int
 
 	pages map[uint32]*page
-	// maxKey is at least the highest key in pages.
-	maxKey uint32
+	// maxKey is at least the highest key in pages, and secondKey at least each key below maxKey. A
+	// rebalance swaps pages through a huge temporary key, after which maxKey returns to secondKey.
+	maxKey, secondKey uint32
 	// oldest and newest are the ends of the list of unpinned pages.
 	oldest, newest *page
 	unpinnedCount  int
@@ -132,6 +133,9 @@ func handleCacheUnpin(_ *libc.TLS, address, pageAddress uintptr, discard int32) 
 func handleCacheRekey(_ *libc.TLS, address, pageAddress uintptr, oldKey, newKey uint32) {
 	cache := getPointer[pageCache](address)
 	delete(cache.pages, oldKey)
+	if oldKey == cache.maxKey {
+		cache.maxKey = cache.secondKey
+	}
 	if replaced := cache.pages[newKey]; replaced != nil {
 		cache.removePage(replaced)
 	}
@@ -143,12 +147,12 @@ func handleCacheTruncate(_ *libc.TLS, address uintptr, firstKey uint32) {
 	if firstKey > cache.maxKey {
 		return
 	}
-	cache.maxKey = 0
+	cache.maxKey, cache.secondKey = 0, 0
 	for key, cached := range cache.pages {
 		if key >= firstKey {
 			cache.removePage(cached)
 		} else {
-			cache.maxKey = max(cache.maxKey, key)
+			cache.setKey(cached, key)
 		}
 	}
 }
@@ -187,7 +191,10 @@ func (c *pageCache) addSlab(tls *libc.TLS) error {
 }
 
 func (c *pageCache) setKey(cached *page, key uint32) {
-	cached.key, c.pages[key], c.maxKey = key, cached, max(c.maxKey, key)
+	cached.key, c.pages[key] = key, cached
+	if key != c.maxKey {
+		c.maxKey, c.secondKey = max(c.maxKey, key), max(c.secondKey, min(c.maxKey, key))
+	}
 }
 
 func (c *pageCache) pinPage(cached *page) {

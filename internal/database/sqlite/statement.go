@@ -76,10 +76,6 @@ func (s *Statement) Bind(index int, value any) error {
 		return checkCode(tls, sqlite3.Xsqlite3_bind_null(tls, s.handle, number))
 	case int64:
 		return checkCode(tls, sqlite3.Xsqlite3_bind_int64(tls, s.handle, number, typed))
-	case *int64:
-		return s.Bind(index, *typed)
-	case *[]byte:
-		return s.Bind(index, *typed)
 	case float64:
 		return checkCode(tls, sqlite3.Xsqlite3_bind_double(tls, s.handle, number, typed))
 	case string:

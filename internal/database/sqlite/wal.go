@@ -5,8 +5,6 @@ import (
 
 	"modernc.org/libc"
 	sqlite3 "modernc.org/sqlite/lib"
-
-	"github.com/gulmarfreight/callkernel/internal/database/experiment"
 )
 
 // rewriteChunkBytes is the size of RewriteWAL's writes. The unix VFS accepts less than 128 KiB.
@@ -23,7 +21,7 @@ func (c *Conn) AttachWAL(onCommit func(walFrames int)) (err error) {
 		return err
 	}
 	c.database.locks.walBuffer = &c.wal.pending
-	c.wal.isWAL, c.wal.pending.isEnabled = true, experiment.MergeWAL
+	c.wal.isWAL, c.wal.pending.isEnabled = true, true
 	return nil
 }
 

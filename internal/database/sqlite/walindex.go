@@ -6,8 +6,6 @@ import (
 
 	"modernc.org/libc"
 	sqlite3 "modernc.org/sqlite/lib"
-
-	"github.com/gulmarfreight/callkernel/internal/database/experiment"
 )
 
 // The layout and locks of the WAL index, from https://sqlite.org/walformat.html.
@@ -66,7 +64,6 @@ func (f *file) changeLocks(firstIndex, lockCount, flags int32) int32 {
 	isShared := flags&sqlite3.SQLITE_SHM_SHARED != 0
 	// A checkpoint or a recovery holds another lock before it asks for a read lock.
 	switch isStarting := f.locks.granted == 0; {
-	case !experiment.FewerLocks:
 	case isReadLock && flags == lockExclusive && (isStarting || f.locks.isSubstituted):
 		// SQLite then uses a read mark as it is, provided that there is one.
 		if mark, ok := f.readIndexField(firstReadMarkOffset); ok && mark != unusedReadMark {

@@ -3,8 +3,6 @@ package sqlite
 import (
 	"modernc.org/libc"
 	sqlite3 "modernc.org/sqlite/lib"
-
-	"github.com/gulmarfreight/callkernel/internal/database/experiment"
 )
 
 // windowBytes is the size and alignment of the largest merged write. The unix VFS accepts less than
@@ -72,7 +70,7 @@ func handleSync(_ *libc.TLS, address uintptr, flags int32) int32 {
 	f := findFile(address)
 	hadPendingData := f.pending.length > 0
 	code := f.flush()
-	if code == sqlite3.SQLITE_OK && f.isWAL && hadPendingData && experiment.Preallocate {
+	if code == sqlite3.SQLITE_OK && f.isWAL && hadPendingData {
 		code = f.preallocate()
 	}
 	if code != sqlite3.SQLITE_OK {
@@ -140,7 +138,7 @@ func handleFileControl(tls *libc.TLS, address uintptr, operation int32, argument
 	switch operation {
 	case sqlite3.SQLITE_FCNTL_CKPT_START:
 		// What a failed checkpoint left in the buffer is copied again.
-		f.pending.length, f.pending.isEnabled = 0, f.isCheckpointComplete() && experiment.MergeCheckpoint
+		f.pending.length, f.pending.isEnabled = 0, f.isCheckpointComplete()
 	case sqlite3.SQLITE_FCNTL_CKPT_DONE:
 		f.pending.isEnabled = false
 	}

@@ -1,0 +1,164 @@
+package store
+
+import (
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/binenc"
+	"github.com/gulmarfreight/callkernel/internal/database"
+	"github.com/gulmarfreight/callkernel/internal/protocol"
+)
+
+// Scans use only the indexes that the kernel keeps for
+// itself, so they add nothing to a commit.
+
+// ScanBatchSize is the number of records that one Scan reads at most.
+const ScanBatchSize = 2048
+
+// Scope is a set of records. The narrower ones cost the same however many finished records there are.
+type Scope int
+
+const (
+	// ScopeAll has every record.
+	ScopeAll Scope = iota
+	// ScopeOpen includes every open call and timer, and ScopeResident.
+	ScopeOpen
+	// ScopeResident includes every bound call, unacknowledged run and record with a pending hook.
+	ScopeResident
+)
+
+// In these formats, operand 1 is the range and order of the column id.
+const (
+	selectResidentIDs = `SELECT * FROM (SELECT id FROM callkernel_resident WHERE %[1]s)
+		UNION ALL SELECT id FROM callkernel_records WHERE id >= (SELECT tail_start FROM callkernel_meta)`
+	// The backlog has few keys and can have millions of entries, so it is read key by key.
+	selectUnboundIDs = `SELECT * FROM (SELECT call AS id FROM callkernel_timers WHERE %[1]s)
+		UNION ALL SELECT * FROM (SELECT call AS id FROM callkernel_ordering WHERE %[1]s)
+		UNION ALL SELECT * FROM (
+			WITH RECURSIVE queues (queue_key) AS (
+				SELECT min(key) FROM callkernel_backlog
+				UNION ALL SELECT (SELECT min(key) FROM callkernel_backlog WHERE key > queue_key) FROM queues WHERE queue_key IS NOT NULL)
+			SELECT call FROM queues CROSS JOIN callkernel_backlog
+			WHERE key = queue_key AND call IN (SELECT call AS id FROM callkernel_backlog WHERE key = queue_key AND %[1]s))`
+)
+
+var scanFormats = [...]string{
+	ScopeAll:      selectRows + `%[1]s`,
+	ScopeOpen:     selectRows + `id IN (` + selectResidentIDs + ` UNION ALL ` + selectUnboundIDs + `) AND %[1]s`,
+	ScopeResident: selectRows + `id IN (` + selectResidentIDs + `) AND %[1]s`,
+}
+
+// Scan selects the records of Scope whose ids are strictly between After and Before.
+type Scan struct {
+	Scope         Scope
+	After, Before base.RecordID
+	Descending    bool
+}
+
+func (s Scan) getDirection() string {
+	if s.Descending {
+		return "DESC"
+	}
+	return "ASC"
+}
+
+// Record is a decoded record. Call and Run are both nil for a commit.
+type Record struct {
+	ID   base.RecordID
+	Call *protocol.CallRecord
+	Run  *protocol.RunRecord
+}
+
+// ScanBatch visits the first ScanBatchSize records of scan, until visit returns false.
+func (r Reader) ScanBatch(scan Scan, visit func(Record) bool) error {
+	return r.scanFirst(scan, ScanBatchSize, visit)
+}
+
+func (r Reader) scanFirst(scan Scan, limit int, visit func(Record) bool) error {
+	batch, err := r.readBatch(scan, limit)
+	for _, stored := range batch {
+		record := Record{ID: stored.id}
+		switch stored.kind {
+		case kindCall:
+			record.Call = new(protocol.CallRecord)
+			err = decodeBody(stored.body, record.Call, codeCall)
+		case kindRun:
+			record.Run = new(protocol.RunRecord)
+			err = decodeBody(stored.body, record.Run, codeRun)
+		}
+		if err != nil || !visit(record) {
+			break
+		}
+	}
+	return err
+}
+
+// ScanCalls visits every stored call and timer, oldest first.
+func (r Reader) ScanCalls(visit func(*protocol.CallRecord) error) error {
+	return scanKind(r, kindCall, codeCall, visit)
+}
+
+// ScanRuns visits every stored run, oldest first.
+func (r Reader) ScanRuns(visit func(*protocol.RunRecord) error) error {
+	return scanKind(r, kindRun, codeRun, visit)
+}
+
+func scanKind[T any](r Reader, kind int64, code func(*binenc.Coder, *T), visit func(*T) error) error {
+	return r.scanScope(ScopeAll, func(stored storedRecord) error {
+		if stored.kind != kind {
+			return nil
+		}
+		var value T
+		if err := decodeBody(stored.body, &value, code); err != nil {
+			return err
+		}
+		return visit(&value)
+	})
+}
+
+// scanScope visits every record of scope, oldest first.
+func (r Reader) scanScope(scope Scope, visit func(storedRecord) error) error {
+	for scan := (Scan{Scope: scope, Before: math.MaxInt64}); ; {
+		batch, err := r.readBatch(scan, ScanBatchSize)
+		for _, stored := range batch {
+			if err := visit(stored); err != nil {
+				return err
+			}
+			scan.After = stored.id
+		}
+		if len(batch) < ScanBatchSize {
+			return err
+		}
+	}
+}
+
+// readBatch merges the first limit records of scan from rows and packs. It returns none on an error.
+func (r Reader) readBatch(scan Scan, limit int) (batch []storedRecord, _ error) {
+	bounds := fmt.Sprintf("id > ?1 AND id < ?2 ORDER BY id %s LIMIT %d", scan.getDirection(), limit)
+	if err := r.querier.Query(fmt.Sprintf(scanFormats[scan.Scope], bounds), func(row database.Row) error {
+		batch = append(batch, convertRow(row))
+		return nil
+	}, int64(scan.After), int64(scan.Before)); err != nil {
+		return nil, err
+	}
+	if scan.Scope != ScopeAll { // Before the tail, only rows are open or resident.
+		tailStart, err := r.readInt(`SELECT tail_start FROM callkernel_meta`)
+		if err != nil {
+			return nil, err
+		}
+		scan.After = max(scan.After, base.RecordID(tailStart))
+	}
+	packed, err := r.readPacked(scan, limit)
+	if err != nil {
+		return nil, err
+	}
+	batch = append(batch, packed...)
+	slices.SortStableFunc(batch, compareRecordIDs) // The current version of each record stays first.
+	batch = slices.CompactFunc(batch, func(a, b storedRecord) bool { return a.id == b.id })
+	if scan.Descending {
+		slices.Reverse(batch)
+	}
+	return batch[:min(limit, len(batch))], nil
+}
