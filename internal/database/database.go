@@ -49,6 +49,7 @@ type DB struct {
 	readers  *readerPool
 
 	checkpointer checkpointer
+	presence     presenceCheck
 	pageBytes    int64
 
 	inTransaction bool
@@ -121,7 +122,7 @@ func (db *DB) openWriter(options Options) (err error) {
 	if err := db.checkpointer.start(db.pageBytes); err != nil || options.VFS != "" {
 		return err
 	}
-	return db.writer.PinFiles()
+	return errors.Join(db.writer.PinFiles(), db.presence.start(options.Path))
 }
 
 // Close rolls back an open transaction and releases the files. A running View keeps its snapshot.

@@ -82,3 +82,19 @@ func TestFileIdentityChangesOnlyForNewFile(t *testing.T) {
 	require.NoError(t, os.Remove(path+".moved")) // This frees the inode number for the next file.
 	require.NotEqual(t, original, writeAndIdentify(path))
 }
+
+func TestDeletedFileStopsWriter(t *testing.T) {
+	for _, suffix := range []string{"", "-wal"} {
+		path := newTestPath(t)
+		db := openTestDB(t, Options{Path: path})
+		commitStatement(t, db, insertItem, int64(1))
+		require.NoError(t, os.Remove(path+suffix))
+		db.presence.checkedAt = db.presence.checkedAt.Add(-presenceCheckInterval)
+		requireCode(t, base.CodeStorageFailed, db.Maintain())
+		requireCode(t, base.CodeStorageFailed, db.Exec(insertItem, int64(2)))
+		require.NoError(t, db.Close())
+		if suffix == "-wal" {
+			require.Equal(t, []int64{1}, queryIntegers(t, openTestDB(t, Options{Path: path}), selectItems))
+		}
+	}
+}

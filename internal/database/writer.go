@@ -73,7 +73,15 @@ func (db *DB) Rollback() error {
 // which therefore never wait for it. Any error is fatal; a reader or a full disk only postpones the
 // checkpoint.
 func (db *DB) Maintain() error {
-	if db.err != nil || db.hasFatalError || db.writer.InTransaction() || !db.checkpointer.isDue() {
+	if db.err != nil || db.hasFatalError || db.writer.InTransaction() {
+		return nil
+	}
+	if err := db.presence.checkIfDue(); err != nil {
+		// A deleted WAL is still readable through its descriptor, so the checkpoint saves its commits.
+		_ = db.checkpointer.checkpoint() // err is the cause.
+		return db.recordFailure(err)
+	}
+	if !db.checkpointer.isDue() {
 		return nil
 	}
 	return db.recordFailure(db.checkpointer.checkpoint())
