@@ -3,6 +3,7 @@ package callkernel_test
 import (
 	"cmp"
 	"context"
+	"errors"
 	"strconv"
 	"testing"
 	"time"
@@ -190,4 +191,18 @@ func TestDetachedChildOfFailedParentFinishesAndIsCompensated(t *testing.T) {
 	require.NoError(t, parent.Kernel.Drain(parent.Cluster.Context))
 	require.Equal(t, []int{1}, listEffects(t, callee, "charge"))
 	require.Equal(t, []int{1}, listEffects(t, callee, "refund"))
+}
+
+func TestChildStepOfAnotherMethodFailsParent(t *testing.T) {
+	_, node := startSingleNode(t, handleRefund, handleLong(charge, func(ctx context.Context, run *callkernel.Run, request int) error {
+		if run.Info().Attempt > 1 {
+			_, err := charge.RunChild(ctx, run, "payment", request)
+			return err
+		}
+		_, err := refund.RunChild(ctx, run, "payment", request)
+		return errors.Join(err, errors.New("retry"))
+	}))
+	_, err := kerneltest.CallAndWait(node, charge, 1)
+	require.ErrorIs(t, err, callkernel.ErrInvalidArgument)
+	require.ErrorContains(t, err, refund.String())
 }

@@ -73,8 +73,8 @@ type Child[Resp any] struct {
 }
 
 // CallChild commits a call as the step name of run. A later attempt gets the same child, whatever
-// its request. When the run ends, its open children are cancelled, unless [WithDetached]; see also
-// [Method.OnCompensate].
+// its request, or a [Permanent] error if it uses name for another method. When the run ends, its open
+// children are cancelled, unless [WithDetached]; see also [Method.OnCompensate].
 func (m *Method[Req, Resp]) CallChild(ctx context.Context, run *Run, name string, request Req, options ...CallOption) (*Child[Resp], error) {
 	call, err := m.buildCall(request, options)
 	if err != nil {

@@ -14,7 +14,7 @@ func (m *Machine) CallChild(a *Attempt, name string, request *CallRequest) (base
 		return base.CallID{}, base.Errorf(base.CodeInvalidArgument, "a child call takes no idempotency key; its step name %q is one", name)
 	}
 	if value, found := m.loadStep(r, childStepPrefix+name); found {
-		return base.ParseCallID(string(value))
+		return m.findSavedChild(name, string(value), request.Method)
 	}
 	var draft Draft
 	id, err := m.draftNewCall(&draft, request, r.ID)
@@ -25,6 +25,19 @@ func (m *Machine) CallChild(a *Attempt, name string, request *CallRequest) (base
 	m.saveStep(r, childStepPrefix+name, []byte(id.String()))
 	m.storage.AddEntry(ChildIndex, Entry{Key: int64(r.ID), Call: id.Counter})
 	return id, nil
+}
+
+// findSavedChild refuses a child of another method, whose response would be decoded as the wrong type.
+func (m *Machine) findSavedChild(name, savedID string, method base.MethodName) (base.CallID, error) {
+	id, err := base.ParseCallID(savedID)
+	if err != nil {
+		return id, err
+	}
+	child, err := m.ReadCall(&Draft{}, id)
+	if err == nil && child.Method != method {
+		err = base.MarkPermanent(base.Errorf(base.CodeInvalidArgument, "step %q called %s in an earlier attempt, not %s", name, child.Method, method))
+	}
+	return id, err
 }
 
 // AwaitChild returns the child id of the run of a, and parks a if that has not finished.
