@@ -21,6 +21,6 @@ type Interceptor interface {
 	// with the call and so survives restarts.
 	InterceptCall(ctx context.Context, method string, setMetadata func(key, value string))
 	// InterceptExecution runs before each execution of a handler or hook. It returns the context
-	// for that execution, and a function that receives its error.
+	// for that execution, and a function that receives its error. Either can be nil.
 	InterceptExecution(ctx context.Context, info CallInfo) (context.Context, func(error))
 }

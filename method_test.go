@@ -239,6 +239,31 @@ func TestInterceptorPropagatesContextAndSeesErrors(t *testing.T) {
 	require.ErrorIs(t, receiveValue(t, interceptor), errDeclined)
 }
 
+// faultyInterceptor returns what its function returns.
+type faultyInterceptor func() func(error)
+
+func (faultyInterceptor) InterceptCall(context.Context, string, func(key, value string)) {}
+
+func (i faultyInterceptor) InterceptExecution(context.Context, callkernel.CallInfo) (context.Context, func(error)) {
+	return nil, i()
+}
+
+func TestFaultyInterceptorDoesNotAffectCall(t *testing.T) {
+	for name, interceptor := range map[string]faultyInterceptor{
+		"nil results":  func() func(error) { return nil },
+		"panic before": func() func(error) { panic("injected") },
+		"panic after":  func() func(error) { return func(error) { panic("injected") } },
+	} {
+		t.Run(name, func(t *testing.T) {
+			_, caller, callee := newPair(t)
+			callee.Config.Interceptor = interceptor
+			startNode(callee, handleCharge)
+			startNode(caller)
+			completeCall(t, caller, charge, 1)
+		})
+	}
+}
+
 func TestNilPointerErrorFailsOnlyItsFunction(t *testing.T) {
 	var nilPointer *callkernel.Error
 	singleAttempt := callkernel.WithRetryPolicy(callkernel.RetryPolicy{MaxAttempts: 1})

@@ -102,11 +102,24 @@ func GetCallInfo(ctx context.Context) (base.CallInfo, bool) {
 }
 
 // interceptExecution returns the context of an execution, and the function that takes its error.
-func (e *Engine) interceptExecution(ctx context.Context, job *jobContext) (context.Context, func(error)) {
+// An interceptor only observes, so its panic is logged and the execution continues.
+func (e *Engine) interceptExecution(ctx context.Context, job *jobContext) (executionCtx context.Context, endExecution func(error)) {
+	executionCtx, endExecution = ctx, func(error) {}
 	if e.options.Interceptor == nil {
-		return ctx, func(error) {}
+		return executionCtx, endExecution
 	}
-	return e.options.Interceptor.InterceptExecution(ctx, job.buildInfo())
+	defer e.recoverPanic(new(error))
+	intercepted, report := e.options.Interceptor.InterceptExecution(ctx, job.buildInfo())
+	if intercepted != nil {
+		executionCtx = intercepted
+	}
+	if report != nil {
+		endExecution = func(err error) {
+			defer e.recoverPanic(new(error))
+			report(err)
+		}
+	}
+	return executionCtx, endExecution
 }
 
 func (e *Engine) interceptCall(ctx context.Context, request *protocol.CallRequest) {
