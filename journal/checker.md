@@ -37,3 +37,5 @@ A shared mapping costs 105 ns an event (`BenchmarkLogRecord`) and survives SIGKI
 - A parent may fail although its own handler is sound: when its child is refused with `backlog_full` or resolved as failed.
 - Rows that were lost with a disk are not part of the commit order of its replacement, and a new database reuses counters.
 - `LostEffects` was declared and never counted. A testbed report that listed lost effects beside a count of 0 showed it.
+- A run that an undetected rollback repeats makes its children again on other instances. That is within the limit of G8, although no
+  event of those children names the instance that was rolled back.

@@ -52,6 +52,8 @@ it, and revisions restart at generation × 2³².
 - A query that shared a transaction with the retirement read the records from before it, and the report omitted a call in doubt.
 - A timer that was due in the backup, with its hook still pending, fired again.
 - On a full disk, a caller asked for a new turn as soon as the last one was rolled back, in a busy loop.
+- A run that a retirement had released became a late result when it was touched after a successor had appeared. No ack could find
+  it, so it was resent until GC deleted its payload, which stopped the kernel as corrupt.
 - Saving a fence stored a rolled-back run as resident, a row that GC never removed.
 - An attempt timeout was lost if it fired while the run parked and resumed in one transaction.
 - A callee that lost power during a graceful shutdown left its caller with a session marked as draining, on which nothing was sent

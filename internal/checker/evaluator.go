@@ -61,7 +61,9 @@ func (e *evaluator) loadGroup(key subject, events []Event) {
 	}
 	e.hasSteppedClock = slices.ContainsFunc(e.options.SteppedClocks, e.involvesInstance)
 	for _, loss := range e.options.Losses {
-		if firstTime <= loss.To && (lastTime >= loss.From || !e.isSettled()) && e.involvesInstance(loss.Instance) {
+		// A run that an undetected rollback repeats makes its descendants again, on any instance.
+		mayRepeatChild := key.kind == subjectToken && !events[0].Parent.IsZero() && loss.Undetected && !loss.Confirmed
+		if firstTime <= loss.To && (lastTime >= loss.From || !e.isSettled()) && (mayRepeatChild || e.involvesInstance(loss.Instance)) {
 			e.isAffectedByLoss = true
 			e.isLossUndetected = e.isLossUndetected || loss.Undetected && (!loss.Confirmed || e.countKeptRows(KindEffectRow) < 2)
 		}
@@ -112,9 +114,12 @@ func (e *evaluator) reportViolation(property Property, format string, args ...an
 	isFirst := !e.hasViolation
 	e.hasViolation = true
 	if e.isLossUndetected {
-		if isFirst && e.subject.kind == subjectCall {
+		if isFirst && e.subject.kind != subjectOrderingKey {
 			e.summary.WithinLimit++
 			e.summary.DuplicatesWithinLimit += int64(max(e.countKeptRows(KindEffectRow)-1, 0))
+		}
+		if isFirst && e.subject.kind == subjectToken {
+			e.summary.RepeatedChildrenWithinLimit++
 		}
 		return
 	}

@@ -78,6 +78,8 @@ type Counts struct {
 	WithinLimit int64 `json:"calls_within_limit"`
 	// DuplicatesWithinLimit counts those of them that have two surviving effects.
 	DuplicatesWithinLimit int64 `json:"duplicates_within_limit"`
+	// RepeatedChildrenWithinLimit counts those that are child calls made again under another id.
+	RepeatedChildrenWithinLimit int64 `json:"repeated_children_within_limit"`
 
 	Cancels                int64 `json:"cancels_committed"`
 	CancelsStopped         int64 `json:"cancels_stopped"`

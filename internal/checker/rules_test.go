@@ -129,3 +129,11 @@ func TestLimitOfConfirmedCopyExcludesSurvivingDuplicates(t *testing.T) {
 	loss.Confirmed = true
 	assert.EqualValues(t, 1, checkHistory(t, history, Options{Losses: []Loss{loss}}).Violations[G8])
 }
+
+func TestRepeatedChildIsWithinLimitOnlyAfterUnconfirmedRollback(t *testing.T) {
+	history := completeEvents(buildTwoCalls(firstID, secondID, func(e *Event) { e.Token, e.Parent = 1, childID }))
+	loss := Loss{Instance: "docks-1", To: 5000, Undetected: true}
+	assert.EqualValues(t, 1, checkHistory(t, history, Options{Losses: []Loss{loss}}).RepeatedChildrenWithinLimit)
+	loss.Confirmed = true
+	assert.EqualValues(t, 1, checkHistory(t, history, Options{Losses: []Loss{loss}}).Violations[Idempotency])
+}

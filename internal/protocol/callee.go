@@ -184,6 +184,7 @@ func (r *run) reconcile(m *Machine) {
 		return
 	}
 	m.stopTimer(&r.resendTimer)
+	r.ackedCounter = r.Counter // A later touch must not make a late result of a run that no ack can find.
 	delete(m.runs, r.ID)
 	delete(r.channel.runs, r.Sequence)
 	if !wasRolledBack {

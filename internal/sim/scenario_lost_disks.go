@@ -56,6 +56,7 @@ func runLostDisksScenario(s *simulation) error {
 	}
 	s.Counters["calls_within_limit"] += uint64(s.report.WithinLimit)
 	s.Counters["duplicates_within_limit"] += uint64(s.report.DuplicatesWithinLimit)
+	s.Counters["repeated_children_within_limit"] += uint64(s.report.RepeatedChildrenWithinLimit)
 	return nil
 }
 
