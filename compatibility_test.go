@@ -1,0 +1,155 @@
+package callkernel_test
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/gulmarfreight/callkernel"
+	"github.com/gulmarfreight/callkernel/internal/kerneltest"
+	"github.com/gulmarfreight/callkernel/internal/store"
+)
+
+// A fixture is the databases of booking-1 and payments-1 as one format version wrote them, with every
+// kind of record open. The fixture of a released version is never written again.
+var (
+	shouldWriteFixture = flag.Bool("write-fixture", false, "write the fixture of the current format version")
+
+	fixtureTime = time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
+	archive     = callkernel.NewMethod[string, int]("payments", "archive")
+	// archiveRequest takes two rows of callkernel_payloads.
+	archiveRequest = strings.Repeat("manifest", 33_000)
+)
+
+// The requests below packedCallCount are made in one transaction, so that they are stored in packs.
+const (
+	packedCallCount = 40
+
+	boundRequest = 100 + iota
+	backlogRequest
+	delayedRequest
+	orderedRequest
+	keyedRequest
+	stepResult
+)
+
+func getFixturePath(version int, node *kerneltest.Node) string {
+	return filepath.Join("testdata", fmt.Sprint("format-", version), filepath.Base(node.Config.Path))
+}
+
+// newFixturePair returns nodes that take a copied database for the original, at fixtureTime plus age.
+func newFixturePair(t *testing.T, age time.Duration) (ctx context.Context, caller, callee *kerneltest.Node) {
+	ctx, caller, callee = newPair(t)
+	for _, node := range caller.Cluster.Nodes {
+		node.Environment.FileIdentity = "fixture"
+		installClock(node).offset.Store(int64(time.Until(fixtureTime.Add(age))))
+	}
+	return ctx, caller, callee
+}
+
+func copyFixtureFile(t *testing.T, source, destination string) {
+	content, err := os.ReadFile(source)
+	require.NoError(t, err)
+	require.NoError(t, os.MkdirAll(filepath.Dir(destination), 0o755))
+	require.NoError(t, os.WriteFile(destination, content, 0o644))
+}
+
+// handleSleepingParent saves stepValue as a step, calls a child with it, and sleeps before it waits.
+func handleSleepingParent(stepValue int) registration {
+	return handleLong(book, func(ctx context.Context, run *callkernel.Run, _ int) error {
+		request, err := callkernel.Do(ctx, run, "quote", func(context.Context) (int, error) { return stepValue, nil })
+		if err != nil || request != stepResult {
+			return callkernel.Permanent(fmt.Errorf("step quote returned %d: %w", request, err))
+		}
+		child, err := charge.CallChild(ctx, run, "charge", request)
+		if err == nil {
+			err = run.Sleep(ctx, "pause", 5*time.Minute)
+		}
+		if err == nil {
+			_, err = child.Wait(ctx)
+		}
+		return err
+	})
+}
+
+func TestWriteFixture(t *testing.T) {
+	if !*shouldWriteFixture {
+		t.Skip("needs -write-fixture")
+	}
+	_, caller, callee := newFixturePair(t, 0)
+	startNode(callee, handleRefund)
+	startNode(caller, recordResults, recordReminders, handleSleepingParent(stepResult), func(k *callkernel.Kernel) {
+		refund.OnResult(k, func(context.Context, *callkernel.Tx, intResult) error { return errTransient })
+	})
+	requireAllDone(t, caller, refund, callRange(caller, refund, packedCallCount))
+	require.Positive(t, callee.QueryInt("SELECT count(*) FROM callkernel_closed_packs"))
+
+	blocker := newLatch()
+	callee.Stop()
+	startNode(callee, handleLong(charge, blocker.blockAttempt))
+	caller.WaitForState(kerneltest.Call(caller, charge, boundRequest, callkernel.WithOrderingKey("order")), callkernel.StateRunning)
+	kerneltest.Call(caller, charge, orderedRequest, callkernel.WithOrderingKey("order"))
+	for _, id := range callRange(caller, charge, packedCallCount) {
+		caller.WaitForState(id, callkernel.StateRunning)
+	}
+	callee.Stop()
+
+	kerneltest.WaitUntil(t, "the callee is disconnected", func() bool { return !getPeerStats(caller, callee).Connected })
+	kerneltest.Call(caller, charge, backlogRequest)
+	kerneltest.Call(caller, charge, delayedRequest, callkernel.WithDelay(5*time.Minute))
+	kerneltest.Call(caller, charge, keyedRequest, callkernel.WithIdempotencyKey("key"))
+	kerneltest.Call(caller, archive, archiveRequest)
+	kerneltest.Call(caller, book, 1)
+	setReminder(caller, 5*time.Minute, 1)
+	kerneltest.WaitUntil(t, "the parent sleeps", func() bool { return caller.QueryInt("SELECT count(*) FROM callkernel_steps") == 3 })
+
+	for table := range strings.FieldsSeq("open_packs payloads backlog ordering timers children keys") {
+		query := "SELECT count(*) FROM callkernel_" + table
+		require.Positive(t, caller.QueryInt(query), table)
+	}
+	caller.Stop()
+	for _, node := range caller.Cluster.Nodes {
+		copyFixtureFile(t, node.Config.Path, getFixturePath(store.FormatVersion, node))
+	}
+}
+
+func TestOpenRecordsOfEveryFormatVersionFinish(t *testing.T) {
+	for version := 1; version <= store.FormatVersion; version++ {
+		t.Run(fmt.Sprint("version=", version), func(t *testing.T) { finishFixture(t, version) })
+	}
+}
+
+func finishFixture(t *testing.T, version int) {
+	ctx, caller, callee := newFixturePair(t, 10*time.Minute)
+	for _, node := range caller.Cluster.Nodes {
+		copyFixtureFile(t, getFixturePath(version, node), node.Config.Path)
+	}
+	startNode(callee, handleCharge, handleRefund, func(k *callkernel.Kernel) {
+		archive.HandleTx(k, func(ctx context.Context, tx *callkernel.Tx, request string) (int, error) {
+			return 0, insertEffect(ctx, tx, "archive", strings.Compare(request, archiveRequest))
+		})
+	})
+	startNode(caller, recordResults, recordReminders, handleSleepingParent(0), func(k *callkernel.Kernel) {
+		refund.OnResult(k, func(ctx context.Context, tx *callkernel.Tx, result intResult) error {
+			return insertEffect(ctx, tx, "refunded", result.Response/2)
+		})
+	})
+	completeCall(t, caller, charge, keyedRequest, callkernel.WithIdempotencyKey("key"))
+
+	charges := append(makeRange(packedCallCount), boundRequest, backlogRequest, delayedRequest, orderedRequest, keyedRequest, stepResult)
+	waitForEffects(t, caller, "done", charges...)
+	waitForEffects(t, caller, "refunded", makeRange(packedCallCount)...)
+	waitForEffects(t, caller, "charge", 1)
+	waitForEffects(t, caller, "reminder", 1)
+	require.NoError(t, caller.Kernel.Drain(ctx))
+	waitForEffects(t, callee, "charge", charges...)
+	waitForEffects(t, callee, "refund", makeRange(packedCallCount)...)
+	waitForEffects(t, callee, "archive", 0)
+}
