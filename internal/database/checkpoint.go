@@ -53,6 +53,7 @@ func (c *checkpointer) start(pageBytes int64) error {
 	if err := c.conn.RewriteWAL(); err != nil {
 		return err
 	}
+	c.conn.ResetCheckpointProgress()
 	return c.checkpoint()
 }
 

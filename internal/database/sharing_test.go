@@ -3,6 +3,8 @@ package database
 import (
 	"context"
 	"math/rand/v2"
+	"os"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -98,4 +100,35 @@ func TestTemporaryTableOutgrowsCache(t *testing.T) {
 	commitStatement(t, db, `PRAGMA temp.cache_size = 10; CREATE TEMP TABLE scratch AS
 		WITH RECURSIVE ids(id) AS (SELECT 1 UNION SELECT id + 1 FROM ids LIMIT 1000) SELECT id, zeroblob(1000) FROM ids`)
 	require.Equal(t, []int64{500500}, queryIntegers(t, db, "SELECT sum(id) FROM scratch"))
+}
+
+func TestOpenRepeatsPartialCheckpointWhileReaderKeepsWALIndex(t *testing.T) {
+	var failsSync atomic.Bool
+	sqlite.InterceptFiles(sqlite.FileHooks{BeforeSync: func(path string) error {
+		if failsSync.Load() && strings.HasSuffix(path, ".db") {
+			return errInjected
+		}
+		return nil
+	}})
+	defer sqlite.InterceptFiles(sqlite.FileHooks{})
+	path := newTestPath(t)
+	db := openTestDB(t, Options{Path: path, CheckpointPages: 1})
+	// The descriptor stays open to the end, since closing it would drop SQLite's locks.
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	require.NoError(t, err)
+	defer file.Close()
+	syncedBytes := db.GetStats().DatabaseBytes
+	require.NoError(t, db.Exec(insertLargeItem))
+	require.NoError(t, db.Commit())
+	require.NoError(t, openTestReader(t, path).Read(t.Context(), func(Querier) error {
+		commitStatement(t, db, "INSERT INTO callkernel_records DEFAULT VALUES")
+		return nil
+	}))
+	failsSync.Store(true)
+	requireCode(t, base.CodeStorageFailed, db.Close())
+	failsSync.Store(false)
+	_, err = file.WriteAt(make([]byte, 4096), syncedBytes) // The page cache drops an unwritten page.
+	require.NoError(t, err)
+
+	requireIntegrity(t, openTestDB(t, Options{Path: path}))
 }

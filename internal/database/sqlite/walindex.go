@@ -12,6 +12,7 @@ import (
 const (
 	indexRegionBytes      = 32 << 10
 	lastFrameOffset       = 16  // mxFrame
+	copiedFramesOffset    = 96  // nBackfill
 	firstReadMarkOffset   = 104 // read-mark[1]
 	attemptedFramesOffset = 128 // nBackfillAttempted
 	unusedReadMark        = math.MaxUint32
@@ -96,6 +97,18 @@ func (f *file) readIndexField(offset uintptr) (value uint32, ok bool) {
 		f.locks.region = *getPointer[uintptr](output)
 	}
 	return atomic.LoadUint32(getPointer[uint32](f.locks.region + offset)), true
+}
+
+// ResetCheckpointProgress makes the next checkpoint copy the whole WAL. A partial checkpoint does not
+// sync what it copies, so a later failed sync can lose those pages, while a reader in another process
+// keeps the WAL index that counts them as copied.
+func (c *Conn) ResetCheckpointProgress() {
+	if !c.database.hasSharedIndex() {
+		return
+	}
+	if _, ok := c.database.readIndexField(copiedFramesOffset); ok {
+		atomic.StoreUint32(getPointer[uint32](c.database.locks.region+copiedFramesOffset), 0)
+	}
 }
 
 // isCheckpointComplete reports whether the starting checkpoint copies the whole WAL, and thus ends
