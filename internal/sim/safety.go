@@ -19,6 +19,7 @@ func (s *simulation) checkHistory(options checker.Options, databaseChecks ...fun
 	var rows checker.History
 	options.Losses = s.losses
 	for _, inspected := range s.nodes {
+		s.ReportProgress()
 		if inspected.Clock.WasStepped() {
 			options.SteppedClocks = append(options.SteppedClocks, inspected.Name)
 		}

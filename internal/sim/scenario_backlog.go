@@ -3,12 +3,13 @@ package sim
 import (
 	"time"
 
+	"github.com/gulmarfreight/callkernel"
 	"github.com/gulmarfreight/callkernel/internal/checker"
 	"github.com/gulmarfreight/callkernel/internal/workload"
 )
 
 // Both scenarios let a service return to the calls that senders of uneven size queued during its
-// outage, with the production limits. Consecutive seeds cycle through backlogVariants.
+// outage. Consecutive seeds cycle through backlogVariants.
 var (
 	backlogScenario = Scenario{Name: "backlog", run: backlogShape{
 		senderCount: 40, calleeCount: 3, callCount: 12_000, outage: 2 * time.Minute, freshCallsPerSecond: 100,
@@ -62,7 +63,9 @@ type backlogRun struct {
 func (shape backlogShape) runScenario(s *simulation) error {
 	r := &backlogRun{simulation: s, backlogShape: shape, backlogVariant: backlogVariants[s.seed%uint64(len(backlogVariants))]}
 	r.Counters["backlog_"+r.name]++
-	r.startCluster()
+	if err := r.startCluster(); err != nil {
+		return err
+	}
 	var endOutages []func()
 	for _, callee := range r.callees {
 		callee.Kill()
@@ -79,23 +82,21 @@ func (shape backlogShape) runScenario(s *simulation) error {
 	for _, endOutage := range endOutages[:returningCount] {
 		endOutage()
 	}
-	if err := r.waitForDrain(); err != nil {
+	r.waitForDrain()
+	r.Sleep(backlogDrainTimeout) // The slowest fresh calls have to count too.
+	if err := r.monitor.checkBounds(r.getDrainLimit()); err != nil {
 		return err
 	}
 	for _, endOutage := range endOutages[returningCount:] {
 		endOutage()
 	}
-	r.Sleep(backlogDrainTimeout) // Checking thousands of instances for idleness is too slow to poll.
 	if err := r.checkFullLiveness(); err != nil {
 		return err
 	}
-	if err := r.checkHistory(checker.Options{}); err != nil {
-		return err
-	}
-	return r.monitor.checkBounds(r.getDrainLimit())
+	return r.checkHistory(checker.Options{})
 }
 
-func (r *backlogRun) startCluster() {
+func (r *backlogRun) startCluster() (err error) {
 	r.appConfig.ConcurrencyLimit = r.concurrencyLimit
 	r.addService(workload.Target{Service: backlogService, Weight: 1})
 	for range r.calleeCount {
@@ -104,8 +105,17 @@ func (r *backlogRun) startCluster() {
 	for range r.senderCount {
 		r.senders = append(r.senders, r.addNode("booking"))
 	}
+	if r.SharedDirectory, err = callkernel.NewDirectory(r.ListEntries()...); err != nil {
+		return err
+	}
+	// Thousands of simulated disks share one memory, so the senders get a small WAL and cache. The
+	// callees restart with the production limits.
+	productionLimits := r.limits
+	r.limits.CheckpointPages, r.limits.CacheBytes = 16, 64<<10
 	r.Start()
 	r.Sleep(5 * time.Second)
+	r.limits = productionLimits
+	return nil
 }
 
 func (r *backlogRun) newPlan() workload.Plan {
@@ -127,7 +137,7 @@ func (r *backlogRun) scheduleBacklog() {
 		for remaining := 1 + r.callCount*(firstWeight/(index+1))/totalWeight; remaining > 0; remaining -= backlogBulkSize {
 			plan := r.newPlan()
 			plan.Copies, plan.Observation = min(remaining, backlogBulkSize)-1, workload.ObserveNothing
-			r.Controller().AfterFunc(r.drawOffset(r.outage), func() { sender.startPlan(plan, nil) })
+			sender.Process.AfterFunc(r.drawOffset(r.outage), func() { sender.startPlan(plan, nil) })
 		}
 	}
 }
@@ -139,12 +149,9 @@ func (r *backlogRun) getDrainLimit() time.Duration {
 	return backlogDrainTimeout + r.handlerDuration*time.Duration(r.callCount/(r.calleeCount*r.concurrencyLimit))
 }
 
-// waitForDrain makes fresh calls until the backlog has drained.
-func (r *backlogRun) waitForDrain() error {
-	for deadline := r.Elapsed() + r.getDrainLimit(); !r.monitor.isDrained(); {
-		if r.Elapsed() > deadline {
-			return r.monitor.checkBounds(r.getDrainLimit())
-		}
+// waitForDrain makes fresh calls until the backlog has drained or is overdue.
+func (r *backlogRun) waitForDrain() {
+	for deadline := r.Elapsed() + r.getDrainLimit(); !r.monitor.isDrained() && r.Elapsed() < deadline; {
 		if r.crashesAgain && r.monitor.crashCount == 0 && len(r.monitor.queuedCalls) < r.callCount*2/3 {
 			for _, callee := range r.callees {
 				callee.Kill()
@@ -157,5 +164,4 @@ func (r *backlogRun) waitForDrain() error {
 		sender.startPlan(r.newPlan(), func(workload.Outcome) { finishCall(r.handlerDuration) })
 		r.Sleep(r.drawOffset(2 * time.Second / time.Duration(r.freshCallsPerSecond)))
 	}
-	return nil
 }

@@ -23,6 +23,8 @@ type Cluster struct {
 	AdjustLimits func(*base.Limits)
 	// ReachPoint, if set, is called when a live process reaches a Point.
 	ReachPoint func(*Instance, Point)
+	// SharedDirectory, if set, replaces the copy of each process, whose memory is quadratic in a large cluster.
+	SharedDirectory *callkernel.Directory
 
 	// directory is what a process loads when it starts.
 	directory   []callkernel.Instance

@@ -94,14 +94,19 @@ func (p *Process) runKernel() (err error) {
 
 func (p *Process) prepareKernel() (context.Context, callkernel.Config, error) {
 	instance, cluster := p.Instance, p.Instance.Cluster
-	if err := p.directory.Replace(cluster.directory...); err != nil {
-		return nil, callkernel.Config{}, err
+	if cluster.SharedDirectory == nil {
+		if err := p.directory.Replace(cluster.directory...); err != nil {
+			return nil, callkernel.Config{}, err
+		}
 	}
 	vfsName, err := instance.Disk.Mount(p.Process)
 	if err != nil {
 		return nil, callkernel.Config{}, err
 	}
-	config := callkernel.Config{Instance: instance.Name, Path: DatabasePath, Directory: &p.directory, Insecure: true, Logger: p.newLogger()}
+	config := callkernel.Config{
+		Instance: instance.Name, Path: DatabasePath, Directory: cmp.Or(cluster.SharedDirectory, &p.directory),
+		Insecure: true, Logger: p.newLogger(),
+	}
 	if instance.application.Configure != nil {
 		instance.application.Configure(&config)
 	}

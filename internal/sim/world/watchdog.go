@@ -58,6 +58,9 @@ func (w *World) runWithWatchdog(isFinished func() bool) error {
 // IsStalled reports whether the watchdog has abandoned an event, which may still be running.
 func (w *World) IsStalled() bool { return w.isStalled.Load() }
 
+// ReportProgress counts as an event, so that the watchdog does not take a long one for blocked.
+func (w *World) ReportProgress() { w.eventCount.Add(1) }
+
 // formatActiveTaskStacks returns the stacks of the tasks that are not suspended by the scheduler.
 func formatActiveTaskStacks() string {
 	buffer := make([]byte, maxStackBytes)
