@@ -27,6 +27,8 @@ type backlog struct {
 	needsPump     bool
 	// openTurns are the windows whose allowance waits for the next pump.
 	openTurns []*window
+	// timer requests a pump when a postponed dial is due.
+	timer timer
 }
 
 type backlogQueue struct {

@@ -43,6 +43,7 @@ type peer struct {
 	// requested asks for one dial even if nothing is open with the peer.
 	requested bool
 	failures  int
+	failedAt  time.Duration
 	lastError error
 	// timer is the backoff before the next dial, or before the next Drain message.
 	timer timer
@@ -170,7 +171,7 @@ func (m *Machine) noteConnectionFailure(p *peer, err error) {
 		return
 	}
 	p.responded, p.lastError = true, err
-	p.failures++
+	p.failures, p.failedAt = p.failures+1, m.now.Monotonic
 	m.armTimer(&p.timer, m.addJitter(computeBackoff(minDialBackoff, m.limits.MaxDialBackoff, p.failures-1)), p)
 	m.requestPump()
 	if base.GetCode(err) != "" {

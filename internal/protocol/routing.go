@@ -12,6 +12,9 @@ import (
 // rejectionMemory is how long calls without a key avoid an instance that lacked their handler.
 const rejectionMemory = 10 * time.Second
 
+// fallbackBackoffFactor multiplies Limits.MaxDialBackoff for the instances outside a caller's subset.
+const fallbackBackoffFactor = 2
+
 // resolveTarget validates where request may go. It returns the shard or the instance, if any.
 func (m *Machine) resolveTarget(draft *Draft, request *CallRequest) (wire.Shard, string, error) {
 	service := request.Method.Service
@@ -93,8 +96,11 @@ func (m *Machine) appendWindows(windows []*window, r route, subsetLimit int) []*
 	}
 	var fallback *window
 	subsetSize := 0
-	for _, name := range m.getRanking(r.method.name.Service) {
+	for rank, name := range m.getRanking(r.method.name.Service) {
 		p := m.getPeer(name)
+		if rank >= m.limits.SubsetSize && m.postponeDial(p) {
+			continue
+		}
 		switch s := m.findUsableSession(p); {
 		case s != nil && s.getWindow(r.method).avoidUntil > m.now.Monotonic:
 			fallback = s.getWindow(r.method)
@@ -112,6 +118,19 @@ func (m *Machine) appendWindows(windows []*window, r route, subsetLimit int) []*
 		windows = append(windows, fallback)
 	}
 	return windows
+}
+
+// postponeDial reports whether p, which is not among the preferred instances, has been down for long
+// and was dialed recently. In an outage, every caller would otherwise dial every instance each second.
+func (m *Machine) postponeDial(p *peer) bool {
+	delay := p.failedAt + fallbackBackoffFactor*m.limits.MaxDialBackoff - m.now.Monotonic
+	if p.failures <= quietFailures || delay <= 0 {
+		return false
+	}
+	if !p.timer.isArmed() && !m.backlog.timer.isArmed() {
+		m.armTimer(&m.backlog.timer, delay, timerFunc((*Machine).requestPump))
+	}
+	return true
 }
 
 // getRanking returns the instances of service in this caller's stable order of preference.
