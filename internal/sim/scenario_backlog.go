@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"runtime/debug"
 	"time"
 
 	"github.com/gulmarfreight/callkernel"
@@ -24,6 +25,8 @@ const (
 	// backlogBulkSize is the largest number of calls that one transaction queues.
 	backlogBulkSize     = 10
 	backlogRequestBytes = 256
+	// backlogGCPercent is low because the heap is mostly disk content, which costs nothing to mark.
+	backlogGCPercent = 20
 	// backlogDrainTimeout applies beyond the time that the handlers need.
 	backlogDrainTimeout = 30 * time.Second
 )
@@ -61,6 +64,7 @@ type backlogRun struct {
 }
 
 func (shape backlogShape) runScenario(s *simulation) error {
+	defer debug.SetGCPercent(debug.SetGCPercent(backlogGCPercent))
 	r := &backlogRun{simulation: s, backlogShape: shape, backlogVariant: backlogVariants[s.seed%uint64(len(backlogVariants))]}
 	r.Counters["backlog_"+r.name]++
 	if err := r.startCluster(); err != nil {

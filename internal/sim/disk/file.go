@@ -81,10 +81,7 @@ func (f *file) persistRange(written extent) {
 // resizeBuffer truncates buffer or extends it with zeros.
 func resizeBuffer(buffer []byte, size int) []byte {
 	oldSize := len(buffer)
-	if size > cap(buffer) {
-		buffer = slices.Grow(buffer, 2*size-oldSize) // append grows large slices by only a quarter.
-	}
-	buffer = buffer[:size]
+	buffer = slices.Grow(buffer, max(size-oldSize, 0))[:size]
 	clear(buffer[min(oldSize, size):])
 	return buffer
 }
