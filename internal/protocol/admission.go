@@ -179,6 +179,9 @@ func (a *admission) reconcile(m *Machine) {
 		if a.openTurnCount > 0 && !m.getBudget().Covers(a.reserved.Add(credit)) {
 			return
 		}
+		if a.waiting.length()+a.openTurnCount == 1 {
+			a.pacer.skipDelay(now) // A single caller has one turn at a time, and so builds no queue.
+		}
 		if delay := a.pacer.reserveCalls(now, credit.Calls); delay > 0 {
 			m.armTimer(&a.timer, delay, a)
 			return

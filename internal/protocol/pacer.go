@@ -39,6 +39,8 @@ func (p *pacer) reserveCalls(now time.Duration, calls int) (delay time.Duration)
 	return 0
 }
 
+func (p *pacer) skipDelay(now time.Duration) { p.nextGrantAt = min(p.nextGrantAt, now) }
+
 // addSample adjusts the rate after a turn of calls that lasted from grantedAt to now.
 func (p *pacer) addSample(grantedAt, now time.Duration, calls int) {
 	turnaround := now - grantedAt
