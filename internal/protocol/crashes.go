@@ -13,8 +13,7 @@ import (
 //     its marker window. A marker that is found after an unclean exit is a strike.
 //   - Once any suspect has delayStrikes, all known suspects wait through a quiet period after
 //     the start. A crash during it is none of their fault, and clears their strikes.
-//   - From isolationStrikes on, suspects run singly, and get no strike for a crash that a lesser
-//     suspect shares.
+//   - From isolationStrikes on, suspects run singly, and before the other known suspects.
 //
 // Only a function whose start predicts the crash maxStrikes times in a row is stopped. The window
 // grows for a run that keeps dying after it, which eventually covers a late crash too.
@@ -71,19 +70,14 @@ func (m *Machine) accountForLastExit() {
 }
 
 func (m *Machine) accountForCrash(tasks []*task) {
-	markedCount, suspectCount := 0, 0
+	markedCount := 0
 	for _, t := range tasks {
-		if execution := t.getExecution(); execution.Marked {
+		if t.getExecution().Marked {
 			markedCount++
-			if execution.isKnownSuspect() {
-				suspectCount++
-			}
 		}
 	}
 	for _, t := range tasks {
 		switch execution := t.getExecution(); {
-		case execution.Marked && execution.Strikes >= isolationStrikes && suspectCount > 1:
-			m.editExecution(t).Marked = false
 		case execution.Marked:
 			m.addStrike(t, markedCount == 1)
 		case execution.Strikes > 0 && m.meta.InQuietPeriod && markedCount != 1: // A single new suspect explains the crash.
@@ -96,20 +90,28 @@ func (m *Machine) accountForCrash(tasks []*task) {
 }
 
 func (m *Machine) imposeQuietPeriod(tasks []*task) {
-	var longestWindow time.Duration
+	var longestWindow, isolationPeriod time.Duration
 	for _, t := range tasks {
 		if execution := t.getExecution(); execution.Strikes >= delayStrikes {
 			longestWindow = max(longestWindow, getMarkerWindow(execution))
+			if execution.Strikes >= isolationStrikes {
+				isolationPeriod += 2 * getMarkerWindow(execution) // The window, and the next suspect's polling delay.
+			}
 		}
 	}
 	if m.editMeta().InQuietPeriod = longestWindow > 0; !m.meta.InQuietPeriod {
 		return
 	}
 	quietPeriod := quietWindows * longestWindow
+	if isolationPeriod > 0 {
+		isolationPeriod += quietPeriod // The spread of the random starts.
+	}
 	m.armTimer(&m.scheduler.crashes.quietTimer, quietPeriod, timerFunc(func(m *Machine) { m.editMeta().InQuietPeriod = false }))
 	for _, t := range tasks {
-		if t.getExecution().isKnownSuspect() {
+		if execution := t.getExecution(); execution.Strikes >= isolationStrikes {
 			m.delayExecution(m.adjustExecution(t), m.addJitter(2*quietPeriod))
+		} else if execution.isKnownSuspect() {
+			m.delayExecution(m.adjustExecution(t), isolationPeriod+m.addJitter(2*quietPeriod))
 		}
 	}
 }
