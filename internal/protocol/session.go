@@ -15,6 +15,10 @@ import (
 // frameTargetBytes is the size at which a frame is sent without waiting for more messages.
 const frameTargetBytes = 32 << 10
 
+// slowHandshakeTimeouts is the number of repeated Hellos after which calls without a key stop waiting
+// for a peer that answers but does not complete the handshake.
+const slowHandshakeTimeouts = 4
+
 var errPeerSilent = errors.New("the peer stopped answering")
 
 // session is the protocol state of one connection.
@@ -225,7 +229,10 @@ func (s *session) handleTimer(m *Machine, _ *timer) {
 	if s.isEstablished() {
 		m.scheduleFlush(s)
 	} else if !s.closed && m.noteTimeout(s) {
-		s.helloTimeouts++
+		if s.helloTimeouts++; s.helloTimeouts == slowHandshakeTimeouts && s.peer != nil {
+			s.peer.failures = max(s.peer.failures, 1)
+			m.requestPump()
+		}
 		m.scheduleHandshake(s, s.peer != nil)
 	}
 }

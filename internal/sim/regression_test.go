@@ -242,3 +242,29 @@ func TestLateCrashesOfManyCallsFailNoOtherCall(t *testing.T) {
 		assert.EqualValues(t, healthyCount, s.caller.app.GetCounters().Done)
 	})
 }
+
+func TestFatalCallIsStoppedAmongManyLongCalls(t *testing.T) {
+	const healthyCount = 200
+	runScriptSeed(t, 1, func(s *script) {
+		healthy := newLongPlan(workload.Behavior{Duration: 10 * time.Minute})
+		healthy.Copies = healthyCount - 1
+		s.startPlan(healthy)
+		s.startPlan(newLongPlan(workload.Behavior{Duration: 50 * time.Millisecond, Failure: workload.FailureExit}))
+		s.Sleep(15 * time.Minute)
+		assert.EqualValues(t, healthyCount, s.caller.app.GetCounters().Done)
+		require.LessOrEqual(t, s.GetCounter("fault_handler_exit"), uint64(10))
+	})
+}
+
+func TestUnfinishedHandshakeDoesNotBlockUnkeyedCalls(t *testing.T) {
+	for fullIndex := range 2 { // One of the two is the caller's first choice.
+		runScript(t, func(s *script) {
+			full := []*node{s.callee, s.addPeer("payments")}[fullIndex]
+			full.Disk.FreeBytes = disk.NoOverwrites
+			s.limits.SubsetSize = 1
+			s.caller = s.addPeer("booking")
+			s.requireStateAfter(5*time.Second, s.commitCall(shortPlan), callkernel.StateDone)
+			full.Disk.FreeBytes = disk.Unlimited
+		})
+	}
+}
