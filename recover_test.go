@@ -172,3 +172,48 @@ func TestWaitErrorNamesMissingWitness(t *testing.T) {
 		return strings.Contains(err.Error(), "one of its witnesses answers: 1 peers (payments-1)")
 	})
 }
+
+func TestRecoveredCallKeepsDeadlineAsCause(t *testing.T) {
+	ctx, caller, callee := startPair(t, handleLong(charge, sleepForHours))
+	// The deadline must pass after the call is bound and the caller has stopped, however slow that is.
+	var id callkernel.CallID
+	for timeout, deadline := 200*time.Millisecond, time.Now(); !time.Now().Before(deadline); timeout *= 2 {
+		caller.Restart()
+		deadline = time.Now().Add(timeout)
+		id = kerneltest.Call(caller, charge, 1, callkernel.WithDeadline(deadline))
+		caller.WaitForStatus(id, func(status callkernel.Status) bool { return status.State != callkernel.StatePending })
+		caller.Stop()
+	}
+	restore := backUpDatabase(t, caller)
+	caller.WaitForState(id, callkernel.StateCancelled)
+	require.Zero(t, getMethodStats(callee, charge.String()).OpenRuns)
+	restore()
+
+	require.NotEmpty(t, recoverNode(t, caller).Recovered)
+	caller.Start()
+	_, err := charge.Wait(ctx, caller.Kernel, id)
+	require.ErrorIs(t, err, callkernel.ErrDeadlineExceeded)
+}
+
+func TestCalleeReportsLostEffectOfCallThatItsCallerRecovered(t *testing.T) {
+	_, caller, callee := startPair(t, handleCharge)
+	completeCall(t, caller, charge, 1)
+	recoverUnboundCall := func(request int) callkernel.CallID {
+		caller.Stop()
+		callee.Stop()
+		caller.Start()
+		id := kerneltest.Call(caller, charge, request)
+		restoreCaller := backUpDatabase(t, caller)
+		callee.Start()
+		requireDone(t, caller, charge, id, request)
+		restoreCaller()
+		requireEntries(t, recoverNode(t, caller).Recovered, id)
+		caller.Start()
+		return id
+	}
+	recoverUnboundCall(2)
+	restoreCallee := backUpDatabase(t, callee)
+	lostID := recoverUnboundCall(3)
+	restoreCallee()
+	requireEntries(t, recoverNode(t, callee).LostEffects, lostID)
+}

@@ -124,7 +124,7 @@ func (m *Machine) receiveCancel(s *session, cancel *wire.Cancel) {
 	switch {
 	case !s.channel.Received.Contains(cancel.Sequence):
 		m.events[eventCancelBeforeCall]++
-		m.stopRun(m.createRun(s.channel, cancel.Sequence, cancel.CallID, cancel.Method), cancel.Number)
+		m.stopRun(m.createRun(s.channel, cancel.Sequence, cancel.CallID, cancel.Method), cancel)
 	case r != nil && r.CancelNumber != 0:
 		m.answerInquiry(s, cancel.Sequence)
 	case r == nil || r.State.IsFinal():
@@ -136,13 +136,17 @@ func (m *Machine) receiveCancel(s *session, cancel *wire.Cancel) {
 		r.CancelNumber = cancel.Number
 	default:
 		m.events[eventCancelStoppedRun]++
-		m.stopRun(r, cancel.Number)
+		m.stopRun(r, cancel)
 	}
 }
 
-func (m *Machine) stopRun(r *run, cancelNumber uint64) {
-	m.finishRun(r, base.StateCancelled, nil, &base.Error{Code: base.CodeCancelled})
-	r.CancelNumber = cancelNumber
+func (m *Machine) stopRun(r *run, cancel *wire.Cancel) {
+	cause := &base.Error{Code: base.CodeCancelled}
+	if cancel.IsDeadline {
+		cause.Code = base.CodeDeadlineExceeded
+	}
+	m.finishRun(r, base.StateCancelled, nil, cause)
+	r.CancelNumber = cancel.Number
 }
 
 // finishRun gives an open run its final state, which fences its attempts.

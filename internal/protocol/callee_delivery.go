@@ -70,7 +70,7 @@ func (m *Machine) sendStatus(r *run, s *session) {
 	*status = r.buildStatus()
 	if r.channel.Retired {
 		r.announced = true // The caller does not probe for a call that is in doubt.
-		m.send(s, &wire.LateResult{Method: r.Method, Status: *status})
+		m.send(s, &wire.LateResult{ChannelTag: m.computeIncomingTag(r.channel), Method: r.Method, Status: *status})
 	} else {
 		status.AckNow = r.announced
 		m.send(s, status)

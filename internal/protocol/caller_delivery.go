@@ -101,7 +101,9 @@ func (m *Machine) sendCancel(c *call, s *session, isResend bool) {
 	if d.timeouts++; !isResend {
 		d.timeouts = 0
 	}
-	m.send(s, &wire.Cancel{Sequence: c.Sequence, CallID: c.ID, Method: c.Method, Number: decidingCancel})
+	m.send(s, &wire.Cancel{
+		Sequence: c.Sequence, CallID: c.ID, Method: c.Method, Number: decidingCancel, IsDeadline: c.CancelCode == base.CodeDeadlineExceeded,
+	})
 	d.sentOn, d.sentCancel, d.sentAt = s, true, 0
 	m.armTimer(&d.timer, m.getResendTimeout(s, d.timeouts, 0), c)
 }

@@ -43,8 +43,12 @@ func (m *Machine) applyLateResult(s *session, result *wire.LateResult) {
 			if m.GetPeerName(c.Channel) != s.peer.name {
 				c.Channel, c.Sequence = s.channel.ID, 0 // The channel only names the callee.
 			}
+			if c.Inherited {
+				c.RecoveredBinding = Binding{ChannelTag: result.ChannelTag, Sequence: status.Sequence}
+			}
 			if status.State == base.StateCancelled { // The request may be among the lost commits.
-				c.CancelCode, c.CancelCount = cmp.Or(c.CancelCode, base.CodeCancelled), max(c.CancelCount, status.CancelNumber)
+				cause := cmp.Or(status.Error, &base.Error{Code: base.CodeCancelled})
+				c.CancelCode, c.CancelCount = cause.Code, max(c.CancelCount, status.CancelNumber)
 			}
 			m.copyStatus(c, status)
 			m.addFinding(findingRecovered, entry)
@@ -79,7 +83,9 @@ func (m *Machine) receiveRecordQuery(s *session, query *wire.RecordQuery) {
 		if !isListed(record.Channel) || !record.hasOutcomeForCaller() || !record.Response.Load(m.storage, record.ID, ResponseSlot) {
 			continue
 		}
-		page.Runs = append(page.Runs, wire.LateResult{Method: record.Method, Status: record.buildStatus()})
+		page.Runs = append(page.Runs, wire.LateResult{
+			ChannelTag: m.computeIncomingTag(m.getChannel(record.Channel)), Method: record.Method, Status: record.buildStatus(),
+		})
 		if payloadBytes += record.Response.Size(); payloadBytes > frameTargetBytes {
 			if page.Next = record.ID; len(page.Runs) > 1 { // A large response gets a page of its own.
 				page.Runs, page.Next = page.Runs[:len(page.Runs)-1], record.ID-1
@@ -88,15 +94,27 @@ func (m *Machine) receiveRecordQuery(s *session, query *wire.RecordQuery) {
 		}
 	}
 	for index := range calls {
-		if record := &calls[index]; isListed(record.Channel) && record.Sequence != 0 && record.State >= base.StateInDoubt {
-			ch := m.getChannel(record.Channel)
-			page.Calls = append(page.Calls, wire.RetainedCall{
-				ChannelTag: computeChannelTag(m.getOwnIncarnation(ch), ch.Incarnation), Sequence: record.Sequence,
-				CallID: record.ID, Method: record.Method, State: record.State, RunID: record.RunID,
-			})
+		if record := &calls[index]; isListed(record.Channel) && record.State >= base.StateInDoubt {
+			if binding := m.getBinding(record); binding.Sequence != 0 {
+				page.Calls = append(page.Calls, wire.RetainedCall{
+					ChannelTag: binding.ChannelTag, Sequence: binding.Sequence,
+					CallID: record.ID, Method: record.Method, State: record.State, RunID: record.RunID,
+				})
+			}
 		}
 	}
 	m.sendAfterCommit(s, page)
+}
+
+// getBinding returns how the callee knows a call that has a channel.
+func (m *Machine) getBinding(record *CallRecord) Binding {
+	ch := m.getChannel(record.Channel)
+	return cmp.Or(record.RecoveredBinding, Binding{computeChannelTag(m.getOwnIncarnation(ch), ch.Incarnation), record.Sequence})
+}
+
+// computeIncomingTag returns the tag of the frames that the peer sends on ch.
+func (m *Machine) computeIncomingTag(ch *channel) uint64 {
+	return computeChannelTag(ch.Incarnation, m.getOwnIncarnation(ch))
 }
 
 // getOwnIncarnation returns the incarnation of this instance to which ch belongs.

@@ -54,6 +54,12 @@ type ChannelRecord struct {
 	UpdatedAt base.RecordID
 }
 
+// Binding identifies a call at its callee, also after the run is gone.
+type Binding struct {
+	ChannelTag uint64
+	Sequence   wire.Sequence
+}
+
 // Phase says where a call is in the outbox. The numbers are stored, so they never change.
 type Phase uint8
 
@@ -149,6 +155,9 @@ type CallRecord struct {
 	Hook              Execution
 	// Inherited says that the hooks may already have run, in commits that were lost.
 	Inherited bool
+	// RecoveredBinding comes from the late result of an inherited call. It overrides Channel and
+	// Sequence, since the lost commits may have bound the call.
+	RecoveredBinding Binding
 }
 
 // GetOptions returns the call's options.

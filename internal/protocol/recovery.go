@@ -189,6 +189,6 @@ func (m *Machine) receiveRecordPage(s *session, page *wire.RecordPage) {
 func (m *Machine) hasEffect(caller *peer, retained wire.RetainedCall) bool {
 	_, isAbandoned := m.recovery.findings[findingAbandonedRun][retained.CallID]
 	return !isAbandoned && slices.ContainsFunc(caller.channels, func(ch *channel) bool {
-		return computeChannelTag(ch.Incarnation, m.getOwnIncarnation(ch)) == retained.ChannelTag && ch.Received.Contains(retained.Sequence)
+		return m.computeIncomingTag(ch) == retained.ChannelTag && ch.Received.Contains(retained.Sequence)
 	})
 }

@@ -128,6 +128,10 @@ func codeCall(c *binenc.Coder, call *protocol.CallRecord) {
 	c.Bool(&call.ResultPending)
 	c.Bool(&call.CompensatePending)
 	c.Bool(&call.Inherited)
+	if call.Inherited {
+		binenc.Fixed64(c, &call.RecoveredBinding.ChannelTag)
+		binenc.Uint(c, &call.RecoveredBinding.Sequence)
+	}
 	codeExecution(c, &call.Hook)
 	codePayload(c, &call.Request)
 	codePayload(c, &call.Response)

@@ -17,7 +17,7 @@ func newSampleFrame() Frame {
 	id := base.CallID{Epoch: 0x1122334455667788, Counter: 300}
 	method := base.MethodName{Service: "payments", Name: "charge"}
 	credit := Credit{Calls: 8, Bytes: 65536}
-	lateResult := LateResult{Method: method, Status: Status{Sequence: 11, CallID: id, RunID: 41, State: base.StateDone}}
+	lateResult := LateResult{ChannelTag: 4, Method: method, Status: Status{Sequence: 11, CallID: id, RunID: 41, State: base.StateDone}}
 	return Frame{
 		Header: Header{ChannelTag: 0x0102030405060708, Position: base.Position{Epoch: 0xa1a2a3a4a5a6a7a8, Commit: 1000}},
 		Messages: []Message{
@@ -30,7 +30,7 @@ func newSampleFrame() Frame {
 				Sequence: 5, CallID: id, Method: method, Shard: 1023, Lane: LaneBacklog, Deadline: 1_800_000_000_000_000_000,
 				Metadata: map[string]string{"tenant": "a", "locale": "b"}, Request: []byte(`{"cents":1}`),
 			},
-			&Cancel{Sequence: 6, CallID: id, Method: method, Number: 2},
+			&Cancel{Sequence: 6, CallID: id, Method: method, Number: 2, IsDeadline: true},
 			&Probe{Sequence: 7},
 			&Refusal{Sequence: 8, Code: base.CodeExpired},
 			&Status{

@@ -113,6 +113,8 @@ type Cancel struct {
 	CallID   base.CallID
 	Method   base.MethodName
 	Number   uint64
+	// IsDeadline lets the run keep the cause, which the caller can lose with its disk.
+	IsDeadline bool
 }
 
 // Probe asks for the Status of a call whose acknowledgement is overdue.

@@ -12,8 +12,10 @@ import (
 
 // LateResult is the Status of a run of a retired channel. The receiver matches it by its CallID.
 type LateResult struct {
-	Method base.MethodName
-	Status Status
+	// ChannelTag is that of the frames that carried the call.
+	ChannelTag uint64
+	Method     base.MethodName
+	Status     Status
 }
 
 // LateAck says that the caller has committed the LateResult of a run.
@@ -51,6 +53,7 @@ func (*RecordQuery) getKind() messageKind { return kindRecordQuery }
 func (*RecordPage) getKind() messageKind  { return kindRecordPage }
 
 func (m *LateResult) codeFields(c binenc.Coder) binenc.Coder {
+	binenc.Fixed64(&c, &m.ChannelTag)
 	c.MethodName(&m.Method)
 	return m.Status.codeFields(c)
 }
