@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,6 +14,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/gulmarfreight/callkernel/internal/rawio"
 )
 
 // lingerTimeout bounds the wait for the peer to close its side.
@@ -110,7 +113,7 @@ func (s *socket) runHandshake(handshake func() error) error {
 
 func (s *socket) Read(data []byte) (int, error) {
 	if s.limiter == nil {
-		return s.TCPConn.Read(data)
+		return s.readInput(data)
 	}
 	timeout := firstReadTimeout
 	if s.hasReceived {
@@ -123,6 +126,25 @@ func (s *socket) Read(data []byte) (int, error) {
 	s.limiter.acquireCPU()
 	s.hasReceived = s.hasReceived || size > 0
 	return size, err
+}
+
+// readInput is TCPConn.Read through package rawio.
+func (s *socket) readInput(data []byte) (int, error) {
+	var size int
+	var readErr error
+	waitErr := s.raw.Read(func(descriptor uintptr) (isDone bool) {
+		for readErr = unix.EINTR; errors.Is(readErr, unix.EINTR); {
+			size, readErr = rawio.Read(descriptor, data)
+		}
+		return !errors.Is(readErr, unix.EAGAIN)
+	})
+	switch err := cmp.Or(waitErr, readErr); {
+	case err != nil:
+		return 0, err
+	case size == 0 && len(data) > 0:
+		return 0, io.EOF
+	}
+	return size, nil
 }
 
 func (s *socket) Write(data []byte) (int, error) {
@@ -153,7 +175,7 @@ func (s *socket) flushOutput() (remainder *bytes.Buffer) {
 }
 
 func (s *socket) writeOutput(descriptor uintptr) {
-	if size, err := unix.Write(int(descriptor), s.output.Bytes()); err == nil {
+	if size, err := rawio.Write(descriptor, s.output.Bytes()); err == nil {
 		s.output.Next(size)
 	}
 }

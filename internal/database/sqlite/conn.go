@@ -49,7 +49,10 @@ var initializeLibrary = sync.OnceValue(func() error {
 	// fdatasync omits only timestamps. The setting is process-wide, and has no effect on macOS.
 	sqlite3.Xmodernc_fdatasync(tls, 1)
 	installPageCache(tls)
-	return checkCode(tls, sqlite3.Xsqlite3_initialize(tls))
+	if err := checkCode(tls, sqlite3.Xsqlite3_initialize(tls)); err != nil {
+		return err
+	}
+	return installFcntl(tls)
 })
 
 // Open opens the file at path in defensive mode, in which no SQL statement can corrupt it. An empty
@@ -116,6 +119,9 @@ func (c *Conn) Close() (err error) {
 		err = c.unpinFiles() // The last connection needs an exclusive lock to delete the WAL.
 	}
 	err = cmp.Or(c.checkResult(sqlite3.Xsqlite3_close(c.tls, c.handle)), err)
+	if c.wal != nil && c.wal.syncThread != nil {
+		err = cmp.Or(err, c.wal.syncThread.Close())
+	}
 	for _, owned := range c.ownedBuffers {
 		owned.free(c.tls)
 	}

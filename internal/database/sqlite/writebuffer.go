@@ -68,6 +68,12 @@ func (f *file) flush() int32 {
 
 func handleSync(_ *libc.TLS, address uintptr, flags int32) int32 {
 	f := findFile(address)
+	if f.syncThread != nil {
+		defer f.syncHistory.recordEnd(f.pending.getEnd())
+		if code, isHandled := f.syncOnThread(); isHandled {
+			return code
+		}
+	}
 	hadPendingData := f.pending.length > 0
 	code := f.flush()
 	if code == sqlite3.SQLITE_OK && f.isWAL && hadPendingData {

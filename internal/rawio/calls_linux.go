@@ -1,0 +1,39 @@
+//go:build (amd64 || arm64) && !race && !asan && !msan
+
+package rawio
+
+import (
+	"syscall"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// IsSupported reports whether the calls bypass the scheduler, and [StartSyncThread] works.
+const IsSupported = true
+
+// Read reads from a non-blocking descriptor.
+func Read(descriptor uintptr, data []byte) (int, error) {
+	return transferBytes(unix.SYS_READ, descriptor, data)
+}
+
+// Write writes to a non-blocking descriptor.
+func Write(descriptor uintptr, data []byte) (int, error) {
+	return transferBytes(unix.SYS_WRITE, descriptor, data)
+}
+
+func transferBytes(number, descriptor uintptr, data []byte) (int, error) {
+	size, _, errno := syscall.RawSyscall(number, descriptor, uintptr(unsafe.Pointer(unsafe.SliceData(data))), uintptr(len(data)))
+	if errno != 0 {
+		return -1, errno
+	}
+	return int(size), nil
+}
+
+// SetLock takes or releases a lock on a local file without waiting.
+func SetLock(descriptor uintptr, lock *unix.Flock_t) error {
+	if _, _, errno := syscall.RawSyscall(unix.SYS_FCNTL, descriptor, unix.F_SETLK, uintptr(unsafe.Pointer(lock))); errno != 0 {
+		return errno
+	}
+	return nil
+}
