@@ -8,7 +8,9 @@ import (
 )
 
 const (
-	handshakeTimeout = 3 * time.Second
+	// handshakeTimeout includes the queue for a CPU slot at both ends. It is long because a handshake that
+	// expires there has cost CPU time and is dialed again, which keeps a saturated host saturated.
+	handshakeTimeout = 10 * time.Second
 	// maxInboundHandshakes bounds the memory and file descriptors of unauthenticated clients.
 	maxInboundHandshakes = 256
 	// While maxInboundHandshakes is reached, a client is evicted after firstReadTimeout without any
@@ -23,8 +25,8 @@ const (
 // handshakeLimiter keeps thousands of reconnecting peers from exhausting an instance's memory or
 // taking all of its cores, and idle sockets from locking out real peers.
 type handshakeLimiter struct {
-	// cpuSlots is a semaphore that a handshake holds except while it waits for the peer.
-	cpuSlots chan struct{}
+	// cpuSlots are held by a handshake except while it waits for the peer.
+	cpuSlots prioritySemaphore
 	// inboundSlots is a semaphore that an inbound handshake holds throughout.
 	inboundSlots chan struct{}
 
@@ -35,14 +37,10 @@ type handshakeLimiter struct {
 
 func newHandshakeLimiter() *handshakeLimiter {
 	return &handshakeLimiter{
-		cpuSlots:     make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)),
+		cpuSlots:     prioritySemaphore{freeCount: max(1, runtime.GOMAXPROCS(0)/2)},
 		inboundSlots: make(chan struct{}, maxInboundHandshakes),
 	}
 }
-
-func (l *handshakeLimiter) acquireCPU() { l.cpuSlots <- struct{}{} }
-
-func (l *handshakeLimiter) releaseCPU() { <-l.cpuSlots }
 
 // admitInbound waits for an inbound slot. Further clients wait in the listener's backlog meanwhile.
 func (l *handshakeLimiter) admitInbound(admitted *socket) {

@@ -52,8 +52,9 @@ type socket struct {
 	closeNow func()
 
 	// limiter is nil after the handshake.
-	limiter     *handshakeLimiter
-	hasReceived bool
+	limiter           *handshakeLimiter
+	handshakeDeadline time.Time
+	hasReceived       bool
 	// evictionTime is set while the handshake waits for the peer.
 	evictionTime atomic.Pointer[time.Time]
 
@@ -94,12 +95,13 @@ func newSocket(ctx context.Context, conn net.Conn, limiter *handshakeLimiter) (*
 
 // runHandshake calls handshake under the handshake timeout and the CPU limit.
 func (s *socket) runHandshake(handshake func() error) error {
-	if err := s.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
+	s.handshakeDeadline = time.Now().Add(handshakeTimeout)
+	if err := s.SetDeadline(s.handshakeDeadline); err != nil {
 		return err
 	}
-	s.limiter.acquireCPU()
+	s.limiter.cpuSlots.acquireSlot(s.handshakeDeadline)
 	err := handshake()
-	s.limiter.releaseCPU()
+	s.limiter.cpuSlots.releaseSlot()
 	s.limiter = nil
 	switch {
 	case err == nil:
@@ -119,11 +121,11 @@ func (s *socket) Read(data []byte) (int, error) {
 	if s.hasReceived {
 		timeout = laterReadTimeout
 	}
-	s.limiter.releaseCPU()
+	s.limiter.cpuSlots.releaseSlot()
 	s.evictionTime.Store(new(time.Now().Add(timeout)))
 	size, err := s.TCPConn.Read(data)
 	s.evictionTime.Store(nil)
-	s.limiter.acquireCPU()
+	s.limiter.cpuSlots.acquireSlot(s.handshakeDeadline)
 	s.hasReceived = s.hasReceived || size > 0
 	return size, err
 }

@@ -1,0 +1,28 @@
+package transport
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestSlotGoesToTheEarliestDeadline(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		slots := prioritySemaphore{freeCount: 1}
+		slots.acquireSlot(time.Now())
+		order := make(chan int64, 3)
+		for _, deadline := range []int64{2, 3, 1} {
+			go func() {
+				slots.acquireSlot(time.Unix(deadline, 0))
+				order <- deadline
+				slots.releaseSlot()
+			}()
+			synctest.Wait()
+		}
+		require.Empty(t, order)
+		slots.releaseSlot()
+		require.Equal(t, []int64{1, 2, 3}, []int64{<-order, <-order, <-order})
+	})
+}
