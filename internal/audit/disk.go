@@ -9,7 +9,10 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"time"
 )
+
+const unmountTimeout = 10 * time.Second
 
 // disk is a loop-mounted ext4 image. The image file holds what the file system has written to its
 // device, and none of its dirty pages.
@@ -35,8 +38,9 @@ func (d *disk) mount() error {
 	return err
 }
 
+// unmount retries, because a child that has not reached exec yet can hold a descriptor of the disk.
 func (d *disk) unmount() (err error) {
-	if d.isMounted {
+	for deadline := time.Now().Add(unmountTimeout); d.isMounted && time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
 		_, err = runCommand(context.Background(), "umount", d.mountPath)
 		d.isMounted = err != nil
 	}
