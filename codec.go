@@ -2,9 +2,8 @@ package callkernel
 
 import (
 	"bytes"
+	"encoding/json"
 	"fmt"
-
-	"github.com/goccy/go-json"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 )
