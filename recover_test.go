@@ -160,6 +160,19 @@ func TestCopyFencesItsOriginalBeforeItRunsAnything(t *testing.T) {
 	require.ErrorIs(t, caller.Open(), callkernel.ErrFenced)
 }
 
+func TestPeerThatLostItsDatabaseCannotConfirmCopy(t *testing.T) {
+	ctx, caller, callee := startPair(t, handleCharge)
+	completeCall(t, caller, charge, 1)
+	caller.Stop()
+	require.NoError(t, os.WriteFile(caller.Config.Path+".copy", readDatabaseFile(t, caller), 0o600))
+	caller.Config.Path += ".copy"
+	callee.Stop()
+	_, err := callkernel.Recover(ctx, callee.Config, callkernel.RecoverOptions{Timeout: time.Millisecond, Force: true})
+	require.NoError(t, err)
+	callee.Start()
+	require.ErrorContains(t, caller.Open(), "peer payments-1 has lost its own database")
+}
+
 func TestWaitErrorNamesMissingWitness(t *testing.T) {
 	ctx, caller, _ := newPair(t)
 	startNode(caller)

@@ -54,6 +54,8 @@ it, and revisions restart at generation × 2³².
 - On a full disk, a caller asked for a new turn as soon as the last one was rolled back, in a busy loop.
 - A run that a retirement had released became a late result when it was touched after a successor had appeared. No ack could find
   it, so it was resent until GC deleted its payload, which stopped the kernel as corrupt.
+- A peer with an emptied disk confirmed a restored copy, which then sent it a call that its old database had already run. Such a
+  peer no longer counts. The price is that an intact database that is moved during a peer's recovery is fenced.
 - Saving a fence stored a rolled-back run as resident, a row that GC never removed.
 - An attempt timeout was lost if it fired while the run parked and resumed in one transaction.
 - A callee that lost power during a graceful shutdown left its caller with a session marked as draining, on which nothing was sent

@@ -207,7 +207,9 @@ func (m *Machine) checkOwnHistory(p *peer, hello *wire.Hello) bool {
 			m.fence(p, "has seen position %s, which this database does not contain", seen)
 		}
 	}
-	p.responded, p.confirmed = true, m.fencing.reason == "" && m.meta.Fence == ""
+	canVouch := m.checkPeerCanVouch(p, hello)
+	isTrusted := m.fencing.reason == "" && m.meta.Fence == ""
+	p.responded, p.confirmed = true, isTrusted && canVouch
 	p.hasStoredEpoch = p.hasStoredEpoch || hello.SeenPosition.Epoch == m.position.Epoch
 	if m.recovery != nil {
 		m.noteRecoveryHello(p, hello)
@@ -216,7 +218,20 @@ func (m *Machine) checkOwnHistory(p *peer, hello *wire.Hello) bool {
 		// A peer that has missed the retirement, or has lost it, must not fence the replacement.
 		m.addPredecessors(hello.Retired...)
 	}
-	return p.confirmed
+	return isTrusted
+}
+
+// checkPeerCanVouch returns false if p cannot confirm a copy, because it lacks the database that would
+// have seen the copy's lost commits. It fences the copy once that database is gone for good.
+func (m *Machine) checkPeerCanVouch(p *peer, hello *wire.Hello) bool {
+	known := p.getLiveRecord().Incarnation
+	if !m.IsCopy() || known == 0 || known == hello.Incarnation {
+		return true
+	}
+	if slices.Contains(hello.Predecessors, known) {
+		m.fence(p, "has lost its own database since this copy was made, and so cannot confirm it")
+	}
+	return false
 }
 
 // containsPosition reports whether position is in the local history. ok is false after a storage failure.

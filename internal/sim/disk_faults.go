@@ -142,6 +142,13 @@ func (o *operator) moveDatabase(source *backup) error {
 	o.clearRequiredObjectors()
 	source.victim.Kill()
 	source.victim.FileIdentity = o.drawFileIdentity()
+	if victim := source.victim; victim.HandleFence == nil {
+		o.moves = append(o.moves, backup{victim: victim, takenAt: base.NewWallTime(o.getTrueTime())})
+		victim.onAvailable = func() { o.moves = slices.DeleteFunc(o.moves, func(move backup) bool { return move.victim == victim }) }
+	}
+	if len(o.losses)+len(o.openLosses) > 0 {
+		o.allowFencesOfMoves()
+	}
 	return nil
 }
 

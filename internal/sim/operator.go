@@ -22,6 +22,8 @@ type operator struct {
 	hasOtherFaults bool
 	// openLosses have not had a recovery that reached every peer.
 	openLosses []*openLoss
+	// moves hold the intact databases that are still in quarantine.
+	moves []backup
 }
 
 type openLoss struct {
@@ -52,7 +54,19 @@ func (o *operator) addLoss(source *backup) *openLoss {
 		loss.mayBeUndetected = false
 		o.requestRecovery(victim)
 	}
+	o.allowFencesOfMoves()
 	return loss
+}
+
+// allowFencesOfMoves is for runs with a lost disk, whose instance can no longer confirm a moved database.
+func (o *operator) allowFencesOfMoves() {
+	moves := o.moves
+	o.moves = nil
+	for _, move := range moves {
+		if move.victim.HandleFence == nil {
+			o.addLoss(&move)
+		}
+	}
 }
 
 func (o *operator) noteAvailable(loss *openLoss) {

@@ -9,7 +9,8 @@ import (
 )
 
 // lostDisksScenario restores, clones, empties and moves databases under load, and follows
-// docs/recovery.md. A fence of any other instance, or of a database that was only moved, fails the run.
+// docs/recovery.md. A fence of any other instance, or of a moved database whose peers lost nothing,
+// fails the run.
 var lostDisksScenario = Scenario{
 	Name: "lost-disks",
 	run:  runLostDisksScenario,
