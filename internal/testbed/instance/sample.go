@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"io"
+	"maps"
 	"sync/atomic"
 	"time"
 
@@ -156,6 +157,7 @@ func (i *instance) takeSample(ctx context.Context) (Sample, error) {
 		sample.InDoubtCalls += int64(method.InDoubtCalls)
 		sample.OtherWork += int64(method.OpenRuns + method.FailingHooks)
 	}
+	maps.DeleteFunc(sample.Counters, func(_ string, count int64) bool { return count == 0 })
 	return sample, err
 }
 
