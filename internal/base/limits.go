@@ -33,7 +33,8 @@ type Limits struct {
 
 	// BatchSize bounds each kind of work in one transaction: inputs, jobs, timers and bindings.
 	BatchSize int
-	// BatchDuration bounds the time that one transaction spends on inputs, and again on jobs.
+	// BatchDuration bounds the time that one transaction spends on inputs, and again on jobs. Slow
+	// commits extend it.
 	BatchDuration time.Duration
 	// BatchBytes bounds the payload bytes that one transaction takes in.
 	BatchBytes int

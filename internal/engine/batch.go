@@ -177,7 +177,7 @@ func (e *Engine) startBudget() (deadline time.Duration) {
 	now := e.scheduler.Now()
 	e.machine.SetTime(now)
 	e.batchBytes = 0
-	return now.Monotonic + e.options.Limits.BatchDuration
+	return now.Monotonic + e.batchDelay.extendBudget(e.options.Limits.BatchDuration)
 }
 
 func (e *Engine) hasBudget(deadline time.Duration) bool {

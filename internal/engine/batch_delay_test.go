@@ -60,3 +60,12 @@ func TestBatchDelaySkipsLargeBatches(t *testing.T) {
 func TestBatchDelayOnlyProbesInClosedLoop(t *testing.T) {
 	assert.InDelta(t, 100/probeInterval, runBatches(newUncontendedDelay(), convergenceCount, contendedCommit, 4, 0.1), 1)
 }
+
+func TestBudgetGrowsOnlyWithSlowCommits(t *testing.T) {
+	const budget = 5 * time.Millisecond
+	d := newUncontendedDelay()
+	d.recordCommit(time.Minute, 1)
+	assert.Equal(t, budget, d.extendBudget(budget))
+	runBatches(d, convergenceCount, 50*time.Millisecond, 1, 1)
+	assert.InEpsilon(t, 100*time.Millisecond, d.extendBudget(budget), 0.01)
+}
