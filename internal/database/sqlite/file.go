@@ -37,7 +37,7 @@ type file struct {
 
 	pending writeBuffer
 	isWAL   bool
-	locks   indexLocks
+	index   walIndex
 	// knownSize is at most the size of the WAL.
 	knownSize int64
 	// syncThread is nil unless this is the WAL of the unix VFS.

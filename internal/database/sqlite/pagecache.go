@@ -13,7 +13,7 @@ const slabBytes = 63 << 10
 
 // pageCache implements https://sqlite.org/c3ref/pcache_methods2.html for one pager. The library's
 // own cache takes 8 KiB for a 4 KiB page, shares one mutex and one LRU list among all connections of
-// the process, and visits every page at the commit after a rebalance (journal/page-cache.md).
+// the process, and visits every page at the commit after a rebalance (journal/storage-speed.md).
 type pageCache struct {
 	pageBytes, extraBytes int
 	// capacity is the number of pages above which unpinned ones are reused.

@@ -20,7 +20,7 @@ func (c *Conn) AttachWAL(onCommit func(walFrames int)) (err error) {
 	if err := errors.Join(c.installWriteBuffer(c.wal), c.installWriteBuffer(c.database)); err != nil {
 		return err
 	}
-	c.database.locks.walBuffer = &c.wal.pending
+	c.database.index.walBuffer = &c.wal.pending
 	c.wal.isWAL, c.wal.pending.isEnabled = true, true
 	return c.startSyncThread()
 }

@@ -10,7 +10,7 @@ import (
 const windowBytes = 64 << 10
 
 // writeBuffer merges adjacent writes, of which SQLite issues two per WAL frame and one per
-// checkpointed page (journal/file-writes.md). A write's error is therefore reported by a later
+// checkpointed page (journal/storage-speed.md). A write's error is therefore reported by a later
 // operation, at the latest by the sync, so the buffer is enabled only where SQLite publishes nothing
 // before a sync: on the WAL, and on the database file during a complete checkpoint.
 type writeBuffer struct {
