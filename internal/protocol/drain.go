@@ -41,6 +41,9 @@ func (m *Machine) CancelDrain() error {
 		for _, s := range m.listSessions() {
 			m.closeSession(s, errDrainCancelled)
 		}
+		for _, p := range m.peers {
+			p.drainConfirmed = false
+		}
 	}
 	return nil
 }
@@ -83,6 +86,14 @@ func (m *Machine) askForDrainAck(p *peer) {
 
 func (m *Machine) receiveDrain(s *session) {
 	s.peerIsDraining = true
+	if s.peer.handshakes > 0 {
+		// Another connection could replace s with a Hello from before the drain, and take new calls.
+		for _, other := range m.listSessions() {
+			if other.peer == s.peer && other != s {
+				m.closeSession(other, errSessionReplaced)
+			}
+		}
+	}
 	if m.hasUnsavedRelease(s.peer) {
 		m.forceCommit()
 	}

@@ -268,3 +268,17 @@ func TestUnfinishedHandshakeDoesNotBlockUnkeyedCalls(t *testing.T) {
 		})
 	}
 }
+
+func TestSecondDrainNeedsNewConfirmations(t *testing.T) {
+	runScript(t, func(s *script) {
+		process := s.callee.Process
+		require.NoError(t, process.Kernel.Drain(process.Context()))
+		s.caller.Process.Pause()
+		require.NoError(t, process.Kernel.CancelDrain(process.Context()))
+		ctx, cancel := process.WithTimeout(process.Context(), time.Second)
+		defer cancel()
+		assert.ErrorContains(t, process.Kernel.Drain(ctx), "yet to confirm")
+		s.caller.Process.Resume()
+		require.NoError(t, process.Kernel.CancelDrain(process.Context()))
+	})
+}
