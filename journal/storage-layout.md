@@ -31,3 +31,24 @@ The age at which an unfilled segment ends was first counted from `Open`. An inst
 traffic that restarts more often than every four minutes then never ended a segment, and kept records
 until 2,048 writes had accumulated. An API test that restarts with a later clock found it. Each
 start now ends the segment.
+
+## A row per call against a log record per commit
+
+Rows cost a short call three statements and two deletes: `Store.Save` had 11% of the CPU of `bench dense`. The figures
+are µs of CPU per call, from variants that ran at the same time (method in storage-speed.md).
+
+| Layout | Rows, same rounds | Variant | |
+|---|---|---|---|
+| One log row per commit, indexed in memory, without recovery or compaction (8414caa) | 110, 101, 113 | 95, 90, 97 | An upper bound; other processes cannot read it |
+| Packs, first version | 101, 112, 110 | 98, 111, 112 | No gain |
+| Packs, with the tail kept on a busy instance (26132ab) | 89, 92, 96, 99 | 82, 87, 86, 89 | Chosen |
+
+A pack holds the records of one commit within a bucket of 32 ids, so its key is its index. Anything but creation and
+closing gives the record a row, so long calls need no compaction, and small commits use rows as before.
+
+The first version gained nothing because a segment that ended by age emptied the tail, which gave every call in flight
+a row after all. With the benchmark's retention of 2 s that happened every 125 ms. Segments of 8,192 writes gained
+nothing. The log first appeared to gain about 25%; paired runs with less Go GC gave 13%.
+
+The cost is in cold lookups, which read a whole bucket: a random `GetStatus` among 200,000 finished calls went from 21,
+20, 20 to 33, 28, 30 µs. Buckets of 16 take back 12% of that time and cost dense 1%.
