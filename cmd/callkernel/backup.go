@@ -14,7 +14,8 @@ func newBackupCommand(c *cli) *cobra.Command {
 		Use:   "backup --database FILE DESTINATION",
 		Short: "Write a consistent copy of a running or stopped instance's database",
 		Long: `Write a consistent copy of a running or stopped instance's database to a new file. The copy is marked
-as one, so however it is restored, it runs nothing until every peer has confirmed that it lost no commit.`,
+as one, so however it is restored, it runs nothing until "callkernel recover" or, if the instance had been
+shut down, until every peer has confirmed that it lost no commit.`,
 		Example: "  callkernel backup --database payments-1.db /backups/payments-1.db",
 		Args:    cobra.ExactArgs(1),
 		RunE:    func(command *cobra.Command, args []string) error { return c.backUpDatabase(command.Context(), args[0]) },

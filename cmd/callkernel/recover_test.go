@@ -3,6 +3,7 @@ package main
 import (
 	"os"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -34,7 +35,7 @@ func TestBackupAndRecover(t *testing.T) {
 	d.stopNode(d.payments)
 	d.restoreBackup(d.payments)
 	output := d.runCLI(0, recoverArgs...).stdout
-	assert.Contains(t, output, "Cause: peer ")
+	assert.Contains(t, output, "Cause: it is a backup")
 	assert.Regexp(t, `Lost effects .*: 1\n.*\n`+lostID.String()+` +payments.charge +web-1 +payments-1 +done`, output)
 	assert.Regexp(t, `In doubt .*: 1\n.*\n`+openID.String(), output)
 
@@ -47,9 +48,27 @@ func TestBackupAndRecover(t *testing.T) {
 	d.web.WaitForState(kerneltest.Call(d.web, chargeMethod, "ok"), callkernel.StateDone)
 }
 
+func TestBackupOfRunningInstanceNeedsRecoveryWithoutAnyObjection(t *testing.T) {
+	t.Parallel()
+	d := newDeployment(t, "payments-1")
+	node := d.Nodes[0]
+	node.Start()
+	id := kerneltest.Call(node, chargeMethod, "ok", callkernel.WithDelay(time.Hour))
+	d.runCLI(0, "backup", "--database", node.Config.Path, d.getPath("backup.db"))
+	require.True(t, node.WaitCancel(node.Cancel(id)).Stopped)
+	node.Stop()
+	d.restoreBackup(node)
+
+	require.ErrorIs(t, node.Open(), callkernel.ErrFenced)
+	d.runCLI(0, "recover", "--database", node.Config.Path, "--cert", node.Config.TLS.CertFile)
+	node.Start()
+	assert.Equal(t, callkernel.StateInDoubt, node.GetStatus(id).State)
+}
+
 func TestBackupRestoredInPlaceIsQuarantined(t *testing.T) {
 	t.Parallel()
 	d := startDeployment(t)
+	d.stopNode(d.payments)
 	d.runCLI(0, "backup", "--database", d.payments.Config.Path, d.getPath("backup.db"))
 	for _, node := range d.Nodes {
 		d.stopNode(node)

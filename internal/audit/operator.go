@@ -37,7 +37,7 @@ func (c *cluster) restoreBackup(ctx context.Context, n *node, backupAge time.Dur
 		return err
 	}
 	sleep(ctx, backupAge)
-	if err := errors.Join(c.waitForRemoteEffect(ctx, n), c.discardDatabase(ctx, n, len(kept))); err != nil {
+	if err := c.discardDatabase(ctx, n, len(kept)); err != nil {
 		return err
 	}
 	if _, err := runCommand(ctx, "cp", backupPath, n.DatabasePath); err != nil {
@@ -53,8 +53,7 @@ func (c *cluster) emptyDatabase(ctx context.Context, n *node, _ time.Duration) e
 	return c.recoverInstance(ctx, n)
 }
 
-// waitForRemoteEffect returns once a peer has seen a commit that n makes from now on. Only such a
-// loss is promised to be detected.
+// waitForRemoteEffect returns once a peer has seen a commit that n makes from now on.
 func (c *cluster) waitForRemoteEffect(ctx context.Context, n *node) error {
 	planned := map[string]bool{}
 	return c.history.waitForEvent(ctx, func(observed event) bool {
@@ -62,7 +61,7 @@ func (c *cluster) waitForRemoteEffect(ctx context.Context, n *node) error {
 			planned[observed.Token] = true
 		}
 		return observed.Kind == statusSeen && planned[observed.Token] &&
-			observed.State == callkernel.StateDone && observed.Callee != n.Name
+			observed.State == callkernel.StateDone && observed.Callee != n.Name && observed.Callee != ""
 	})
 }
 

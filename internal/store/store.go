@@ -154,12 +154,16 @@ func (s *Store) ContainsPosition(position base.Position) (contains, ok bool) {
 }
 
 // MarkAsCopy makes the database of writer start in quarantine, even if it later overwrites its
-// original and so takes that file's identity.
+// original and so takes that file's identity. The copy of a running instance is fenced instead: that
+// goes on committing, and in a partition no peer learns of it, so confirmations would prove nothing.
 func MarkAsCopy(writer database.Querier) error {
 	meta, _, err := NewReader(writer).ReadMeta()
 	if err != nil {
 		return err
 	}
 	meta.FileIdentity = "backup"
+	if meta.Running && meta.Fence == "" {
+		meta.Fence = "it is a backup of an instance that had not shut down"
+	}
 	return writer.Query(updateMeta, nil, encodeBody(nil, &meta, codeMeta))
 }
