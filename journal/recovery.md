@@ -55,7 +55,10 @@ it, and revisions restart at generation × 2³².
 - A run that a retirement had released became a late result when it was touched after a successor had appeared. No ack could find
   it, so it was resent until GC deleted its payload, which stopped the kernel as corrupt.
 - A peer with an emptied disk confirmed a restored copy, which then sent it a call that its old database had already run. Such a
-  peer no longer counts. The price is that an intact database that is moved during a peer's recovery is fenced.
+  peer no longer counts. The price is that an intact database that is moved during a peer's recovery is fenced. The same double
+  loss between two instances that first met after the backup stays undetectable, and the scenario counts it within the limit.
+- A rollback kept an ack but undid the position that came with it. The callee released the run without any evidence of the commit
+  behind the ack, so the restored caller was not fenced and waited for ever.
 - Saving a fence stored a rolled-back run as resident, a row that GC never removed.
 - An attempt timeout was lost if it fired while the run parked and resumed in one transaction.
 - A callee that lost power during a graceful shutdown left its caller with a session marked as draining, on which nothing was sent

@@ -170,7 +170,11 @@ func (m *Machine) Rollback() {
 		t.runs[index].run.runState = t.runs[index].before
 	}
 	for index := range t.channels {
-		t.channels[index].channel.ChannelRecord = t.channels[index].before
+		ch, before := t.channels[index].channel, t.channels[index].before
+		if ch.Position.Epoch == before.Position.Epoch {
+			before.Position = ch.Position // An ack survives a rollback, so the position that it came with must too.
+		}
+		ch.ChannelRecord = before
 	}
 	for _, undo := range slices.Backward(t.undo) {
 		undo()

@@ -62,6 +62,12 @@ func (o *operator) drawFileIdentity() string { return fmt.Sprint("copy-", o.Rand
 func (o *operator) replaceFiles(source *backup, files disk.Snapshot) error {
 	victim, ctx := source.victim, o.Controller().Context()
 	victim.Kill()
+	for _, loss := range o.openLosses {
+		// A copy notices that a peer lost its evidence only if that peer changed an incarnation that it knows.
+		if loss.Instance != victim.Name && !loss.Undetected && (source.files != nil || !slices.Contains(loss.knownPeers, victim.Name)) {
+			loss.Confirmed = false
+		}
+	}
 	for _, member := range o.nodes {
 		member.MessageFaults.ForgetCaptures(victim.Name)
 	}
@@ -107,6 +113,15 @@ func (o *operator) restoreAsCopy(source *backup) (err error) {
 	o.announceFault(source.victim, "disk_restored_as_copy")
 	loss := o.addLoss(source)
 	loss.mayBeUndetected, loss.Confirmed, source.victim.FileIdentity = true, true, o.drawFileIdentity()
+	state, err := o.readKernelState(source.files)
+	if err != nil {
+		return err
+	}
+	for _, channel := range state.Channels {
+		if !channel.Retired {
+			loss.knownPeers = append(loss.knownPeers, channel.Peer)
+		}
+	}
 	if loss.requiredObjectors, err = o.listInformedPeers(source); err != nil {
 		return err
 	}

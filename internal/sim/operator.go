@@ -30,6 +30,8 @@ type openLoss struct {
 	checker.Loss
 	// incarnation is that of the restored database.
 	incarnation string
+	// knownPeers have a live channel in the restored database.
+	knownPeers []string
 	// mayBeUndetected says that the database is an old one that has not been fenced yet.
 	mayBeUndetected bool
 	// requiredObjectors are peers whose proof must reach the instance before it runs anything.
