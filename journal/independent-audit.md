@@ -1,0 +1,119 @@
+# Independent audit
+
+The simulator and the testbed share one workload and one checker, so a wrong assumption there hides a fault in both.
+`internal/audit` was written from the documents, without reading either. It imports only the public packages and runs the
+`callkernel` command.
+
+```sh
+go run ./internal/audit --duration 180s --seed 9    # Linux, as root
+```
+
+## Method
+
+Four processes with mutual TLS call each other and themselves through one TCP proxy per direction. Clients and handlers write what
+they see to a pipe. Effects and hooks write rows without a unique constraint. The stock SQLite driver reads those at the end, and
+before a database is discarded, so an effect that was lost with a disk still counts as an effect.
+
+Kills, shutdowns, pauses and power losses hit one or more instances at once, while partitions close or stall connections in one or
+both directions. A power loss replaces a loop-mounted ext4 file system by a copy of its image; an unsynced marker file shows that
+the page cache was dropped. In the first half of a run, databases are also restored or emptied, started without a recovery, and then
+recovered. Calls in doubt are resolved from the recorded effects. The seed fixes the plans, not the timing.
+
+## Promises tested under load
+
+Sums of seeds 5, 6, 9 and 12 at 180 s, with all fixes below (the last is 058e731): 459,369 calls and timers, 126 kills,
+139 shutdowns, 134 pauses, 195 partitions, 119 power losses, 23 restores, 22 emptied databases, and no violation.
+
+| Promise | Observations |
+|---|---:|
+| G1 a committed call is saved with its transaction's rows | 359,530 |
+| G1 a done call has exactly one effect, whose response it returns | 298,598 |
+| G1 a failed or cancelled call has no effect | 93,497 |
+| G1 an error from Update means that nothing was saved or sent | 35,070 |
+| G2 every call reaches a final state | 245,827 |
+| G2 a final state never changes | 370,230 |
+| G2 status, Wait, OnResult and the callee agree | 1,266,803 |
+| G3 at most one cancel reports stopped, and then there is no effect | 80,732 |
+| G3 any other cancel reports the final state | 151,780 |
+| G3 a committed cancel has one outcome, also after a restart | 292,341 |
+| G4 a watch yields increasing revisions | 606,093 |
+| G4 no restart, power loss or recovery lowers or reuses a revision | 405,681 |
+| G5 a call to an unreachable instance waits, and runs on one instance | 38,001 |
+| G7 what was acknowledged just before a power loss survives it | 47,244 |
+| G8 an old or empty database is fenced, and runs and answers nothing | 45 |
+| G8 a lost disk causes no second effect | 124,406 |
+| G8 only a lost disk puts a call in doubt | 19,231 |
+| recovery lists every lost effect and every lost call that took effect | 41,224 |
+| no other fault fences or stops an instance | 484 |
+| a call fails or is cancelled only for its own cause, with that code | 391,697 |
+| an error is retried up to MaxAttempts | 15,271 |
+| OnResult commits exactly once | 293,384 |
+| OnAbort commits once for a started run that is not done, else never | 125,402 |
+| OnAbort starts after the last attempt has returned | 38,149 |
+| OnCompensate commits once for a done child of an aborted parent, else never | 64,072 |
+| no cancel or deadline stops a call after DisableCancel | 12,210 |
+| a saved step keeps its result and does not run again | 14,390 |
+| Run.IdempotencyKey is the same in every attempt and in OnAbort | 44,929 |
+| a call or child has one id in every attempt, and no other call has it | 422,707 |
+| no sleep, delayed call or timer ends early | 160,587 |
+| a timer fires exactly once unless its cancel reported stopped | 21,405 |
+| a deadline cancels a call, and not before its time | 18,085 |
+| an idempotency key returns the first call, or a conflict | 123,882 |
+| calls with one ordering key run one after another | 22,479 |
+| a routing key always reaches the same instance | 175,247 |
+
+The audit can fail. With the sync removed from the storage layer it reported 10 promises as violated, G7 in 366 of 366
+observations. With saved steps ignored and every cancel of a cancelled call reported as stopped, it reported exactly those two.
+
+## Promises tested by single programs
+
+| Promise | Evidence |
+|---|---|
+| G5: a duplicate after GC is refused | 100 calls replayed on a plain connection after GC: 100 refusals, no handler ran |
+| G5: a full backlog is refused with a code | The fourth call at a limit of 3 got `backlog_full` |
+| `expired` differs from `unknown_call`; an idempotency key outlasts the record | Both, at a retention of 1 ns |
+| Transaction control, pragmas and writes to kernel tables are denied | 26 statements, with triggers, temporary tables and renames; none did damage |
+| A leaked `Stmt`, `Rows` or `Row` does nothing; a wait inside a transaction is an error | Each returned an error |
+| Methods are safe for concurrent use, also during `Shutdown` | 60 cycles with 16 goroutines: no hang, and no goroutine or descriptor left |
+| One kernel per database; a database belongs to one instance | Refused through a symbolic link, a hard link and another name |
+| A moved database continues, and its original is fenced | Both |
+| A certificate names its instance; `WithAllowedCallers` | Another name, another authority, an operator's certificate and plain TCP made no call; `permission_denied` |
+| Payload limits, and extreme times, limits and keys | 0 bytes to 65 MiB with unequal limits; `MaxInt64`, the year 9999, NUL bytes |
+| An error code survives the wire and does not steer the kernel | 13 of the kernel's own codes, returned by a handler |
+| A full disk acknowledges nothing unsaved | 758 acknowledged calls, 758 effects |
+| More sleepers than goroutines; detached children; hooks registered after a cancel | 12,000 runs with 12,000 effects, none early; one compensation; both hooks ran |
+| `JSONCodec` follows `encoding/json` | 51 unusual values and inputs, no difference |
+
+Not tested here: G6 (clock steps), a failed sync, handlers that kill their process, the fairness of flow control, certificate
+rotation, metrics and traces, and macOS.
+
+## Faults found
+
+Each is fixed and has a test.
+
+| Found by | Fault | Fix |
+|---|---|---|
+| Probe | Code in the service that read the database file dropped SQLite's POSIX locks. The next outside SQLite reader then deleted the live WAL, and a crash would lose every later commit | Open file description locks on SQLite's own descriptors. The driver's switch for them is process-wide and omits the `-shm` file. Linux only |
+| Probe | Commits kept succeeding after the database or WAL was deleted | A check at most once a second stops the kernel, after a checkpoint that saves a deleted WAL |
+| Caveat | SQLite applied a leftover WAL to a restored backup | `Open` refuses that pair and names the file |
+| Probe | A step name reused for another method in a later attempt returned the first method's response | A permanent error |
+| Probe | A nil pointer returned as a handler's error ended the process | It counts as that function's panic |
+| Probe | An interceptor that returned nil or panicked ended the process | The execution continues |
+| Load, 4 of 295,513 calls | A recovery changed `deadline_exceeded` to `cancelled` | `Cancel` carries the cause, and the run keeps it |
+| Load, 3 of 295,513 calls | `lost_effects` omitted a call that was unbound in its caller's backup and recovered since | The late result carries the binding. A lookup by run id was rejected, since it cannot tell a collected run from a lost one |
+| Load, seed 9 | An instance was backed up in a partition. Every peer confirmed the backup, which ran 14 finished calls again, some on other instances | The backup of a running instance is fenced until a recovery |
+
+Four runs of 20 to 90 s had passed before runs of 180 s found the last three, so use the longer duration.
+
+The last fault was a documented limit, and the audit reached it by mistake. It waited until a peer had seen a commit after the
+backup, but took a fired timer for such evidence. The product now closes that case, so the wait was removed, which is stricter.
+One other run ended early on a busy `umount`, which is now retried.
+
+## Left as it is
+
+- A file copy, a rolled-back volume or the backup of a stopped instance is still detected only through peers.
+- `runtime.Goexit` in a transaction function stops the kernel with an error.
+- `Open` on a disk without any free block fails with `storage_failed`, not `disk_full`. It works once there is space.
+- The id of a rolled-back cancel is given to the next cancel of that call.
+- A parent that fails with its child's error has that code, so `errors.Is(err, ErrCancelled)` can hold for a failed call.
+- A call to the instance itself and its child wait for each other if they share service and ordering key.
