@@ -1,7 +1,6 @@
 # The services of fleet with five times the instances and ten times the load, for 1,000 one-core hosts.
-duration: 5m30s
-warm_up: 30s # Every instance starts at once, and opens its connections in this time.
-drain_timeout: 20s
+duration: 6m30s
+warm_up: 90s # Every instance starts at once, and opens its connections in this time.
 services:
   - {name: booking, instances: 300}
   - {name: tracking, instances: 225, keyed: true}
@@ -45,7 +44,7 @@ services:
   - {name: archive, instances: 10, keyed: true}
 loads:
   - schedule:
-      - {duration: 30s, rate: 0, end_rate: 335000}
+      - {duration: 90s, rate: 0, end_rate: 335000}
       - {duration: 5m, rate: 335000}
     dependencies: 4
     caller_skew: 0.4
@@ -64,15 +63,15 @@ loads:
       cancel: 0.05
       cancel_timing: {in_transaction: 1, after_commit: 3, near_finish: 5, after_finish: 1}
 faults:
-  - {kind: outage, targets: [customs], at: 230s, until: 260s}
-  - {kind: kill, count: 5, at: 40s, every: 10s, for: 1s}
-  - {kind: kill, count: 5, at: 45s, every: 60s, point: after_commit}
-  - {kind: pause, count: 5, at: 55s, every: 30s, for: 2s}
-  - {kind: power_loss, count: 5, at: 65s, every: 60s, for: 1s}
-  - {kind: partition, count: 150, at: 150s, until: 160s}
+  - {kind: outage, targets: [customs], at: 290s, until: 320s}
+  - {kind: kill, count: 5, at: 100s, every: 10s, for: 1s}
+  - {kind: kill, count: 5, at: 105s, every: 60s, point: after_commit}
+  - {kind: pause, count: 5, at: 115s, every: 30s, for: 2s}
+  - {kind: power_loss, count: 5, at: 125s, every: 60s, for: 1s}
+  - {kind: partition, count: 150, at: 210s, until: 220s}
   - kind: network
     count: 150
-    at: 70s
+    at: 130s
     every: 100s
     for: 20s
     messages: {loss: 0.02, duplication: 0.02, reordering: 0.02, jitter: 2ms, capture: 0.01, replay_delay: 30s}
