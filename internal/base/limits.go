@@ -101,7 +101,7 @@ func NewDefaultLimits() Limits {
 		WindowCalls:      1024,
 		WindowBytes:      4 << 20,
 		SubsetSize:       3,
-		AckDelay:         2 * time.Second,
+		AckDelay:         15 * time.Second,
 		MinResendTimeout: 20 * time.Millisecond,
 		MaxResendTimeout: 2 * time.Second,
 		PeerTimeout:      5 * time.Second,

@@ -49,8 +49,8 @@ func BenchmarkRoundTrip(b *testing.B) {
 	}
 }
 
-// BenchmarkThousandPeers connects 1,000 peers at once and leaves them idle, through one round of
-// TCP keepalives. The metrics cover both ends of each connection.
+// BenchmarkThousandPeers connects 1,000 peers at once and leaves them idle. The metrics cover
+// both ends of each connection.
 func BenchmarkThousandPeers(b *testing.B) {
 	const peerCount, idleDuration = 1000, 20 * time.Second
 	for b.Loop() {

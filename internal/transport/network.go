@@ -21,6 +21,9 @@ import (
 
 const (
 	connectTimeout = 2 * time.Second
+	// keepAliveIdle is long because keepalives only free the idle sockets of dead peers. The protocol
+	// probes every connection on which it expects an answer.
+	keepAliveIdle = 2 * time.Minute
 	// acceptRetryDelay is the pause after a failed accept, such as at the file descriptor limit.
 	acceptRetryDelay = 50 * time.Millisecond
 	// warningInterval is the shortest interval between two warnings with the same message.
@@ -73,7 +76,7 @@ func New(options Options) (base.Network, error) {
 }
 
 func (n *network) Listen(address string, handler base.NetworkHandler) error {
-	listener, err := new(net.ListenConfig).Listen(n.lifetime, "tcp", address)
+	listener, err := (&net.ListenConfig{KeepAlive: keepAliveIdle}).Listen(n.lifetime, "tcp", address)
 	if err != nil {
 		return fmt.Errorf("instance %q: %w", n.Instance, err)
 	}
@@ -145,7 +148,7 @@ func (n *network) admitConnection(accepted net.Conn) error {
 }
 
 func (n *network) connectPeer(peer, address string) error {
-	dialed, err := (&net.Dialer{Timeout: connectTimeout}).DialContext(n.lifetime, "tcp", address)
+	dialed, err := (&net.Dialer{Timeout: connectTimeout, KeepAlive: keepAliveIdle}).DialContext(n.lifetime, "tcp", address)
 	if err != nil {
 		return err
 	}
