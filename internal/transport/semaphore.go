@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -36,7 +37,10 @@ func (s *prioritySemaphore) acquireSlot(deadline time.Time) {
 	<-waiter.granted
 }
 
+// releaseSlot yields first, so that the other runnable handshakes become waiters. On one core they would
+// otherwise each find the slot free, and all run before the writer's next turn.
 func (s *prioritySemaphore) releaseSlot() {
+	runtime.Gosched()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if len(s.waiters) == 0 {
