@@ -55,6 +55,7 @@ a p99 of 236 ms, the other five 14 to 20), and the p50 of `latency` from 1.47, 1
   concurrent Views fall from 28, 20, 27 to 19, 19, 20 µs, because connections no longer share a mutex.
 - **A database 60 times its cache** gained nothing: 93, 95, 118 µs before and 101, 89, 113 after. Its p99 was worse
   in all three rounds (43, 59, 95 against 116, 71, 203 ms), with three variants on one busy disk.
+  Alternating runs gave a p99 of 63, 74, 70 against 98, 84, 68 ms. The cause is not known.
 
 ## Rejected
 
