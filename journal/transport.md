@@ -43,6 +43,7 @@ send but starts its next batch.
 - **Handshakes.** One semaphore around the whole handshake would let a few idle sockets lock out every
   peer. There are two limits: a CPU slot that is released during reads, and 256 inbound slots from
   which idle clients are evicted while others wait.
+  The CPU slot first went to waiters in order of arrival, which collapsed on saturated hosts (fleet.md).
 - **A greeting follows the TLS handshake.** A TLS 1.3 client finishes before the server has checked its
   certificate, so a refused client would otherwise report an open connection and then an unexplained close.
 - **Rotation** rereads three small files per handshake, so there is no watcher and no timer.
