@@ -61,7 +61,7 @@ matter only together: one ordinary call per commit is enough to wake the monitor
 
 The sync thread with raw calls (`internal/rawio`): 10 to 12% less CPU on 8 cores and 13 to 21% on
 one. Its two wake-ups cost 0.1 ms per commit, a fifth of the p50 in `latency`, so it serves only
-small commits whose mean gap is at least 2 ms. It costs one thread and two descriptors per database,
+small commits whose mean gap is at least 1.5 ms. It costs one thread and two descriptors per database,
 and depends on two runtime functions that Go keeps available for such use.
 
 The floor does not use it: it is what a plain Go program achieves. A service whose own code makes

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"context"
+	"runtime"
 	"slices"
 	"time"
 
@@ -16,10 +17,21 @@ func (e *Engine) runWriter() {
 		e.tearDown()
 	}()
 	for e.stopCause == nil {
+		e.yieldToSubmitters()
 		if !e.step() {
 			e.waitForSignal()
 			e.delayBatch()
 		}
+	}
+}
+
+// yieldToSubmitters lets runnable goroutines add their inputs before a step. The runtime otherwise
+// runs the writer right after the first of them, and each gets a commit of its own
+// (journal/dense-throughput.md). At low load on several processors, it would only wake a thread.
+func (e *Engine) yieldToSubmitters() {
+	const busyBatchSize = 4
+	if e.batchDelay.meanBatchSize > busyBatchSize || runtime.GOMAXPROCS(0) == 1 {
+		runtime.Gosched()
 	}
 }
 

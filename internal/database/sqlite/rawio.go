@@ -81,9 +81,9 @@ func (c *Conn) startSyncThread() (err error) {
 
 const (
 	// sparseSyncGap is the mean time between syncs from which the process counts as mostly idle.
-	sparseSyncGap = 2 * time.Millisecond
+	sparseSyncGap = 1500 * time.Microsecond
 	// gapSmoothingFactor is the inverse weight of a new gap in that mean.
-	gapSmoothingFactor = 8
+	gapSmoothingFactor = 16
 )
 
 // syncHistory recognizes small commits between which the process is idle. Only those gain from the
