@@ -13,6 +13,7 @@ usage: compare.sh [OPTION VALUE]...
 Environment:
   BENCH_CACHE   directory that keeps the programs and installed packages (default: temporary)
   TMPDIR        parent of the data directories; must be on a disk, not tmpfs
+  GOGC          applies to all Go processes (default: 100 for callkernel, 800 for the others)
 Restate needs npm. River and DBOS need micromamba, which installs PostgreSQL.
 USAGE
   exit 2
