@@ -9,7 +9,7 @@ core-second.
 ## Decisions
 
 **Tasks are `iter.Pull` coroutines under one event heap.** `testing/synctest` wakes goroutines in an arbitrary order.
-Driving only the state machine would have left out the engine, the store and the public API, where 4 of the 15 bugs
+Driving only the state machine would have left out the engine, the store and the public API, where 4 of the 16 bugs
 were. Each wakeup is an event after a random delay, which reorders tasks without a second mechanism.
 
 **Contexts are polled.** `context.AfterFunc` starts a goroutine, so after each event the scheduler checks the waits of

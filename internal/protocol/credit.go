@@ -197,10 +197,15 @@ func (w *window) reconcile(m *Machine) {
 	if c := w.peekResend(); c != nil {
 		waiting.addCalls(w.resends.length(), c.Request.Size())
 	}
-	if !m.getWindowLimit().Covers(used) { // As when the callee grants turns but cannot commit.
+	if m.isStalled(w) {
 		waiting = demand{}
 	}
 	m.sendDemand(w, waiting)
+}
+
+// isStalled reports whether w asks for no more turns, as when the callee grants them but cannot commit.
+func (m *Machine) isStalled(w *window) bool {
+	return !m.getWindowLimit().Covers(w.used[wire.LaneBacklog])
 }
 
 func (m *Machine) sendDemand(w *window, waiting demand) {

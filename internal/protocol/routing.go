@@ -104,6 +104,8 @@ func (m *Machine) appendWindows(windows []*window, r route, subsetLimit int) []*
 		switch s := m.findUsableSession(p); {
 		case s != nil && s.getWindow(r.method).avoidUntil > m.now.Monotonic:
 			fallback = s.getWindow(r.method)
+		case s != nil && m.isStalled(s.getWindow(r.method)):
+			windows = append(windows, s.getWindow(r.method))
 		case s != nil:
 			windows = append(windows, s.getWindow(r.method))
 			subsetSize++

@@ -282,3 +282,23 @@ func TestSecondDrainNeedsNewConfirmations(t *testing.T) {
 		require.NoError(t, process.Kernel.CancelDrain(process.Context()))
 	})
 }
+
+func TestStalledWindowDoesNotBlockUnkeyedCalls(t *testing.T) {
+	for fullIndex := range 2 { // One of the two is the caller's first choice.
+		runScript(t, func(s *script) {
+			full := []*node{s.callee, s.addPeer("payments")}[fullIndex]
+			s.limits.SubsetSize, s.limits.WindowCalls = 1, 4
+			for _, member := range s.nodes {
+				member.Restart()
+			}
+			s.Sleep(10 * time.Second)
+			full.Disk.FreeBytes = disk.NoOverwrites
+			for range 30 {
+				s.startPlan(shortPlan)
+			}
+			s.Sleep(10 * time.Second)
+			require.Positive(t, s.caller.app.GetCounters().Done)
+			full.Disk.FreeBytes = disk.Unlimited
+		})
+	}
+}
