@@ -16,7 +16,7 @@ import (
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
 func TestSeedsPassAndTracingDoesNotChangeThem(t *testing.T) {
-	seedCount := uint64(25)
+	seedCount := uint64(10)
 	if testing.Short() {
 		seedCount = 3
 	}

@@ -43,7 +43,7 @@ var mutations = []mutation{
 
 	// Rollback.
 	{"rollback_keeps_sequence_numbers", "protocol", "Rollback",
-		`t.channels[index].channel.ChannelRecord =`, `_ =`},
+		`ch.ChannelRecord = before`, `_ = before`},
 	{"failed_function_keeps_its_rows", "database", "RunFunction",
 		`isSuccessful = err == nil`, `isSuccessful = true`},
 }
