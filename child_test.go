@@ -32,6 +32,18 @@ func startParent(t *testing.T, handleChild registration, work func(context.Conte
 	return parent, callee
 }
 
+func TestParentOfCancelledChildDoesNotLookCancelled(t *testing.T) {
+	parent, _ := startParent(t, handleCharge, func(ctx context.Context, run *callkernel.Run, request int) error {
+		_, err := charge.RunChild(ctx, run, "charge", request, callkernel.WithTimeout(0))
+		assert.ErrorIs(t, err, callkernel.ErrDeadlineExceeded)
+		return err
+	})
+	_, err := kerneltest.CallAndWait(parent, book, 1)
+	require.ErrorIs(t, err, callkernel.ErrHandlerFailed)
+	require.NotErrorIs(t, err, callkernel.ErrCancelled)
+	require.ErrorContains(t, err, "deadline_exceeded")
+}
+
 func TestLaterAttemptReusesParallelChildren(t *testing.T) {
 	const childCount = 5
 	blocker := newLatch()

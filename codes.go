@@ -73,7 +73,8 @@ var (
 	ErrInDoubt = NewError(CodeInDoubt, "")
 	// ErrResolved means that an operator resolved a call that was in doubt as failed.
 	ErrResolved = NewError(CodeResolved, "")
-	// ErrHandlerFailed means that a handler or hook returned an error without a code.
+	// ErrHandlerFailed means that a handler or hook returned an error without a code, or passed on
+	// one that would misstate the outcome of its own call, such as a child's ErrCancelled.
 	ErrHandlerFailed = NewError(CodeHandlerFailed, "")
 	// ErrPanic means that a handler, hook or transaction function panicked.
 	ErrPanic = NewError(CodePanic, "")

@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"cmp"
+	"slices"
 	"strings"
 	"time"
 
@@ -128,12 +129,12 @@ func (m *Machine) PostponeJob(job Job, delay time.Duration) {
 func (m *Machine) failHandler(r *run, err error) {
 	isExhausted := r.Execution.Failures+1 >= r.task.method.policy.Retry.MaxAttempts && !r.CancelDisabled
 	if isExhausted || base.IsPermanent(err) {
-		m.finishRun(r, base.StateFailed, nil, convertError(err))
+		m.finishRun(r, base.StateFailed, nil, convertHandlerError(err))
 		return
 	}
 	m.events[eventHandlerRetried]++
 	m.updateRun(r)
-	r.Error = convertError(err)
+	r.Error = convertHandlerError(err)
 	m.scheduleRetry(&r.task, nil)
 }
 
@@ -183,6 +184,21 @@ func convertError(err error) *base.Error {
 		message = ""
 	}
 	return &base.Error{Code: base.Code(truncateText(string(code), base.MaxNameBytes)), Message: truncateText(message, base.MaxTextBytes)}
+}
+
+// callerCodes tell a caller that its own call was cancelled or has no known outcome.
+var callerCodes = []base.Code{
+	base.CodeCancelled, base.CodeDeadlineExceeded, base.CodeInDoubt,
+	base.CodeExpired, base.CodeUnknownCall, base.CodeFenced, base.CodeStopped,
+}
+
+// convertHandlerError keeps a handler that passes on such a code, as from a child, from making its
+// failed call look like one of those.
+func convertHandlerError(err error) *base.Error {
+	if slices.Contains(callerCodes, base.GetCode(err)) {
+		err = base.Errorf(base.CodeHandlerFailed, "%w", err)
+	}
+	return convertError(err)
 }
 
 func truncateText(text string, limit int) string {
