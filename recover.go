@@ -32,7 +32,8 @@ type (
 // peer or is in doubt. Recover runs no handler or hook, and changes no call of a database that lost
 // nothing. Call it again after an error, or to include peers that were unreachable.
 func Recover(ctx context.Context, config Config, options RecoverOptions) (RecoveryReport, error) {
-	if options.Timeout = cmp.Or(options.Timeout, defaultRecoverTimeout); options.Timeout < 0 {
+	options.Timeout = cmp.Or(options.Timeout, defaultRecoverTimeout)
+	if options.Timeout < 0 {
 		return RecoveryReport{}, base.Errorf(CodeInvalidArgument, "RecoverOptions.Timeout is negative: %v", options.Timeout)
 	}
 	engineOptions, err := config.buildEngineOptions(ctx)

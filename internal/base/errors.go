@@ -70,7 +70,7 @@ func (e *Error) Error() string {
 // CodeDeadlineExceeded also matches CodeCancelled.
 func (e *Error) Is(target error) bool {
 	other, ok := target.(*Error)
-	return ok && (other.Code == e.Code || other.Code == CodeCancelled && e.Code == CodeDeadlineExceeded)
+	return ok && (other.Code == e.Code || (other.Code == CodeCancelled && e.Code == CodeDeadlineExceeded))
 }
 
 // Unwrap returns the local cause, which does not cross the wire.

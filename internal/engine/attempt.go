@@ -16,9 +16,12 @@ func (h machineHost) StartAttempt(attempt *protocol.Attempt, job protocol.Job) {
 	if err != nil {
 		return // release stops the engine.
 	}
-	function, isHandler := job.Function.(LongHandler)
-	if hook, _ := job.Function.(AbortHook); !isHandler {
-		function = LongHandler(hook)
+	var function LongHandler
+	switch registered := job.Function.(type) {
+	case LongHandler:
+		function = registered
+	case AbortHook:
+		function = LongHandler(registered)
 	}
 	h.attemptCount++
 	run := &Run{engine: h.Engine, attempt: attempt, number: h.attemptCount, record: *job.Run, root: h.newJobContext(job)}
@@ -72,7 +75,8 @@ func (r *Run) commitOutcome(ctx context.Context, commit CommitFunc, functionErr 
 		var outcome error
 		err := r.apply(context.Background(), func() error {
 			var response []byte
-			if outcome = functionErr; outcome == nil {
+			outcome = functionErr
+			if outcome == nil {
 				response, outcome = e.runCommitFunc(ctx, func(ctx context.Context, tx *Tx) ([]byte, error) {
 					tx.draft.MayRepeat = r.Record().Inherited
 					return commit(ctx, tx)

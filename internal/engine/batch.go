@@ -8,9 +8,9 @@ import (
 )
 
 const (
-	// fullDiskPause is how long timers, GC and jobs rest after one of them has met a full disk.
+	// fullDiskPause is how long timers, GC and jobs pause after one of them has failed on a full disk.
 	fullDiskPause = 100 * time.Millisecond
-	// fullDiskJobDelay is how long the job itself waits, so that smaller ones get their turn.
+	// fullDiskJobDelay is how long the job itself waits, so that smaller ones can commit.
 	fullDiskJobDelay = time.Second
 )
 
@@ -42,12 +42,12 @@ type batch struct {
 	lastJob protocol.Job
 	// usedAborts are the entries of abortedJobs that the transaction has recorded.
 	usedAborts []jobKey
-	// culpritRemoved says that a function aborted the transaction, and that a rerun leaves it out.
-	culpritRemoved bool
+	// abortedByFunction says that a function aborted the transaction, and that a rerun leaves it out.
+	abortedByFunction bool
 }
 
 // runBatch is the group commit: everything that is ready shares one transaction. If that fails and
-// no single function is to blame, as on a full disk, each part gets a transaction of its own.
+// no single function is the cause, as on a full disk, each part gets a transaction of its own.
 func (e *Engine) runBatch() {
 	whole := batch{inputs: e.pending[:min(len(e.pending), e.options.Limits.BatchSize)]}
 	if e.scheduler.Now().Monotonic >= e.pausedUntil {
@@ -93,7 +93,7 @@ func (e *Engine) commitBatch(b *batch) error {
 		e.applyBatch(b)
 		e.batchSize = b.inputCount + b.jobCount
 		err := e.endTransaction()
-		if err != nil && b.culpritRemoved {
+		if err != nil && b.abortedByFunction {
 			continue
 		}
 		if err != nil {
@@ -136,12 +136,14 @@ func (e *Engine) applyBatch(b *batch) {
 			current[0].apply(e)
 		}
 		if err := e.store.Err(); err != nil {
-			if b.culpritRemoved = base.GetCode(err) == base.CodeTransactionAborted; b.culpritRemoved {
+			if base.GetCode(err) == base.CodeTransactionAborted {
+				b.abortedByFunction = true
 				e.finishInputs(current, err)
 			}
 			return
 		}
-		if e.runResultJobs(b); e.store.Err() != nil {
+		e.runResultJobs(b)
+		if e.store.Err() != nil {
 			return
 		}
 	}
@@ -165,7 +167,11 @@ func (e *Engine) applyBatch(b *batch) {
 }
 
 func (e *Engine) runResultJobs(b *batch) {
-	for job, ok := e.machine.NextResultJob(); ok && e.store.Err() == nil; job, ok = e.machine.NextResultJob() {
+	for {
+		job, ok := e.machine.NextResultJob()
+		if !ok || e.store.Err() != nil {
+			return
+		}
 		if job.Function != nil {
 			e.runJob(b, job)
 		}

@@ -21,7 +21,7 @@ const (
 	// smoothingFactor is the inverse weight of a new sample in a moving average.
 	smoothingFactor = 16
 	// fastestCommitDecay is the number of commits in which the fastest one grows by a factor of e, so
-	// that a disk that has become slower for good does not count as contended.
+	// that a disk that has become permanently slower does not count as contended.
 	fastestCommitDecay = 4096
 )
 
@@ -68,7 +68,8 @@ func (d *batchDelay) chooseDelay() time.Duration {
 	if delay < minBatchDelay || d.meanBatchSize >= amortizedBatchSize {
 		return 0
 	}
-	if d.skippedCount++; d.hitRate < minHitRate && d.skippedCount < probeInterval {
+	d.skippedCount++
+	if d.hitRate < minHitRate && d.skippedCount < probeInterval {
 		return 0
 	}
 	d.skippedCount = 0

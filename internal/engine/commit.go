@@ -30,7 +30,8 @@ func (e *Engine) commit() (hasWritten bool, err error) {
 		return false, err
 	}
 	hasStatements := e.db.InTransaction()
-	if hasWritten = hasStatements || e.machine.NeedsCommit(); hasWritten {
+	hasWritten = hasStatements || e.machine.NeedsCommit()
+	if hasWritten {
 		e.machine.Flush(hasStatements)
 		e.options.Environment.ReachCommitPoint(base.BeforeCommit)
 		start := e.scheduler.Now()

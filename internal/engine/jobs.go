@@ -39,7 +39,7 @@ func (e *Engine) runJob(b *batch, job protocol.Job) {
 	case storeErr == nil:
 		e.machine.FinishJob(job, response, err)
 	case base.GetCode(storeErr) == base.CodeTransactionAborted:
-		e.abortedJobs[key], b.culpritRemoved = cmp.Or(err, storeErr), true
+		e.abortedJobs[key], b.abortedByFunction = cmp.Or(err, storeErr), true
 	}
 }
 

@@ -91,10 +91,10 @@ func (e *Engine) loadMachine() (err error) {
 func checkVerified(machine *protocol.Machine) error {
 	switch machine.GetMode() {
 	case base.ModeVerifying, base.ModeFenced:
-		return errors.New("peers have yet to vouch for the database")
+		return errors.New("peers have yet to confirm the database")
 	case base.ModeQuarantined:
 		machine.Warn("database is quarantined", "error", machine.CheckActive())
-	case base.ModeUnconfirmed, base.ModeActive:
+	case base.ModeUnconfirmed, base.ModeActive: // Transactions are allowed.
 	}
 	return nil
 }

@@ -12,7 +12,7 @@ import (
 type operation struct {
 	// change, if set, runs in the transaction. If it returns an error, it must have changed nothing.
 	change func() error
-	// afterCommit, if set, runs once change has succeeded and is durable. It must see to it that
+	// afterCommit, if set, runs once change has succeeded and is durable. It must ensure that
 	// complete is called, then or later.
 	afterCommit func(*operation)
 

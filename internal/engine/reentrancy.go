@@ -64,7 +64,9 @@ func (e *Engine) checkOutsideTransaction(ctx context.Context) error {
 	if !e.inFunction.Load() {
 		return nil
 	}
-	if tx, ok := ctx.Value(txContextKey{}).(*Tx); ok && tx.engine == e && !tx.ended.Load() || isStackMarked() {
+	tx, ok := ctx.Value(txContextKey{}).(*Tx)
+	hasOpenTx := ok && tx.engine == e && !tx.ended.Load()
+	if hasOpenTx || isStackMarked() {
 		return errInTransaction
 	}
 	return nil

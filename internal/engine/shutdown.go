@@ -15,6 +15,9 @@ import (
 // attemptExitTimeout is how long a shutdown waits for attempts whose contexts it has cancelled.
 const attemptExitTimeout = time.Second
 
+// maxGracePeriod keeps shutdownState.deadline from overflowing.
+const maxGracePeriod time.Duration = 1 << 62
+
 var errShutDown = base.Errorf(base.CodeStopped, "the kernel was shut down")
 
 // shutdownState tracks the two waits of a shutdown: for attempts to finish, and for the rest to
@@ -52,7 +55,7 @@ func (e *Engine) Shutdown(ctx context.Context) error {
 func (e *Engine) beginShutdown(machine *protocol.Machine) error {
 	machine.BeginShutdown()
 	if e.shutdown.deadline == 0 {
-		e.shutdown.deadline = e.scheduler.Now().Monotonic + min(e.options.Limits.ShutdownGracePeriod, 1<<62)
+		e.shutdown.deadline = e.scheduler.Now().Monotonic + min(e.options.Limits.ShutdownGracePeriod, maxGracePeriod)
 	}
 	return nil
 }
@@ -60,7 +63,10 @@ func (e *Engine) beginShutdown(machine *protocol.Machine) error {
 // advanceShutdown runs after each step.
 func (e *Engine) advanceShutdown() {
 	state := &e.shutdown
-	if state.deadline == 0 || len(e.attempts) > 0 && !state.isImmediate && e.scheduler.Now().Monotonic < state.deadline {
+	if state.deadline == 0 {
+		return
+	}
+	if len(e.attempts) > 0 && !state.isImmediate && e.scheduler.Now().Monotonic < state.deadline {
 		return
 	}
 	if state.attemptsEnded {

@@ -58,13 +58,16 @@ func (e *Engine) submitWatcher(ctx context.Context, watcher *callWatcher) error 
 // startWatcher reads the call on the writer, and then completes or adds watcher.
 func (e *Engine) startWatcher(watcher *callWatcher) {
 	record := &watcher.call.CallRecord
-	if err := e.machine.CheckAvailable(); err != nil {
+	err := e.machine.CheckAvailable()
+	if err == nil {
+		*record, err = e.machine.ReadCall(&protocol.Draft{}, watcher.id)
+	}
+	switch {
+	case err != nil:
 		watcher.complete(err)
-	} else if *record, err = e.machine.ReadCall(&protocol.Draft{}, watcher.id); err != nil {
-		watcher.complete(err)
-	} else if watcher.isSatisfied(record) {
+	case watcher.isSatisfied(record):
 		e.completeWatcher(watcher, record)
-	} else {
+	default:
 		e.watchers.add(watcher)
 	}
 }
@@ -120,10 +123,11 @@ func (t *watcherTable) addIfUnsatisfied(watcher *callWatcher) (isAdded bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	cached := t.getCacheEntry(watcher.id)
-	if isAdded = cached.State != 0 && cached.ID == watcher.id && !watcher.isSatisfied(cached); isAdded {
-		t.addLocked(watcher)
+	if cached.State == 0 || cached.ID != watcher.id || watcher.isSatisfied(cached) {
+		return false
 	}
-	return isAdded
+	t.addLocked(watcher)
+	return true
 }
 
 func (t *watcherTable) addLocked(watcher *callWatcher) {

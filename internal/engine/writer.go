@@ -85,7 +85,8 @@ func (e *Engine) getWakeTime() time.Duration {
 // next one would wake another thread on each call.
 func (e *Engine) setAlarm(wakeAt time.Duration) (isDue bool) {
 	switch now := e.scheduler.Now().Monotonic; {
-	case wakeAt == 0 || now < e.alarmAt && e.alarmAt <= wakeAt:
+	case wakeAt == 0: // Nothing is due.
+	case now < e.alarmAt && e.alarmAt <= wakeAt: // The pending alarm is early enough.
 	case wakeAt <= now:
 		return true
 	case e.alarm == nil:

@@ -136,7 +136,8 @@ func (m *Machine) receiveDemand(s *session, message *wire.Demand) {
 		return
 	}
 	m.endTurn(f, requested.calls > 0) // A last turn may have been empty, and then included no sync.
-	if f.grant.Turn = message.Turn; requested.calls > 0 {
+	f.grant.Turn = message.Turn
+	if requested.calls > 0 {
 		f.demand = requested
 		a.waiting.push(f)
 		m.touch(a)

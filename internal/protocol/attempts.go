@@ -50,7 +50,8 @@ func (m *Machine) setSlot(a *Attempt, holdsSlot bool) {
 		return
 	}
 	target := a.run.task.method
-	if a.holdsSlot = holdsSlot; holdsSlot {
+	a.holdsSlot = holdsSlot
+	if holdsSlot {
 		target.usedSlots++
 	} else {
 		target.usedSlots--
@@ -62,7 +63,8 @@ func (m *Machine) setParked(a *Attempt, parked bool) {
 	if a.parked == parked {
 		return
 	}
-	if a.parked = parked; parked {
+	a.parked = parked
+	if parked {
 		m.scheduler.parkedAttempts++
 	} else {
 		m.scheduler.parkedAttempts--
@@ -181,7 +183,7 @@ func (m *Machine) reconcileCurrentAttempt(a *Attempt) {
 
 func (a *Attempt) handleTimer(m *Machine, fired *timer) {
 	switch r := a.run; {
-	case r.current != a:
+	case r.current != a: // The attempt is already fenced.
 	case fired == &a.markerTimer:
 		m.expireMarker(r)
 	case !r.parked:

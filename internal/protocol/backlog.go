@@ -116,7 +116,8 @@ func (m *Machine) addToBacklog(c *call, r route) {
 	m.backlog.adjustCount(q, 1)
 	m.onRollback(func() { m.backlog.adjustCount(q, -1) })
 	m.requestPump()
-	if q.recent.push(recentCall{c.ID.Counter, m.now.Monotonic}); q.recent.length() > maxRecentCalls {
+	q.recent.push(recentCall{c.ID.Counter, m.now.Monotonic})
+	if q.recent.length() > maxRecentCalls {
 		q.recent.pop()
 	}
 }

@@ -184,7 +184,8 @@ func (r *run) reconcile(m *Machine) {
 		r.Request.Data, r.sharesFrame = bytes.Clone(r.Request.Data), false
 	}
 	wasRolledBack := r.State == 0
-	if m.runs[r.ID] != r || !wasRolledBack && (!r.IsClosed() || r.needsDelivery()) {
+	staysResident := !wasRolledBack && (!r.IsClosed() || r.needsDelivery())
+	if staysResident || m.runs[r.ID] != r {
 		return
 	}
 	m.stopTimer(&r.resendTimer)

@@ -35,7 +35,8 @@ func (m *Machine) deliverStatus(r *run) {
 	inquired, overdue := r.inquired, r.overdue
 	r.inquired, r.overdue = false, false
 	var s *session
-	if ch := r.getDeliveryChannel(); ch != nil && r.State != 0 && (inquired || r.needsDelivery() && r.State != base.StatePending) {
+	hasUpdate := r.needsDelivery() && r.State != base.StatePending
+	if ch := r.getDeliveryChannel(); ch != nil && r.State != 0 && (inquired || hasUpdate) {
 		s = m.requireSession(ch)
 	}
 	switch {
@@ -44,7 +45,7 @@ func (m *Machine) deliverStatus(r *run) {
 	case r.sentOn != s || r.sentCounter != r.Counter:
 		r.timeouts = 0
 		m.sendStatus(r, s)
-	case !inquired && !overdue:
+	case !inquired && !overdue: // The status was sent on s, and its ack is not due yet.
 	case s.mayBeTransferring(r.Response.Size()):
 		m.armTimer(&r.resendTimer, m.limits.MaxResendTimeout, r)
 	case inquired || m.noteTimeout(s):
@@ -108,10 +109,18 @@ func (m *Machine) answerInquiry(s *session, sequence wire.Sequence) (hasRun bool
 	return false
 }
 
+// isAcknowledgedBy reports whether ack answers the latest status of r.
+func (r *run) isAcknowledgedBy(ack *wire.Ack) bool {
+	if ack.Counter == wire.AckFinal {
+		return r.State.IsFinal()
+	}
+	return !r.State.IsFinal() && ack.Counter == r.Counter
+}
+
 // receiveAck needs no edit: an ack stays true after a rollback, and losing it costs one resend.
 func (m *Machine) receiveAck(s *session, ack *wire.Ack) {
 	r := s.channel.runs[ack.Sequence]
-	if r == nil || r.State.IsFinal() != (ack.Counter == wire.AckFinal) || !r.State.IsFinal() && ack.Counter != r.Counter {
+	if r == nil || !r.isAcknowledgedBy(ack) {
 		return
 	}
 	if r.sentAt != 0 && r.sentOn == s {

@@ -45,9 +45,9 @@ func (m *Machine) deliverCall(c *call) {
 	overdue := d.overdue
 	d.overdue = false
 	switch {
-	case s == nil || !needsCancel && !needsCall:
+	case s == nil, !needsCancel && !needsCall:
 		m.stopTimer(&d.timer)
-	case overdue && d.sentOn == s && !m.noteTimeout(s):
+	case overdue && d.sentOn == s && !m.noteTimeout(s): // The timeout has closed s.
 	case needsCancel && (d.sentOn != s || !d.sentCancel || overdue):
 		m.sendCancel(c, s, overdue)
 	case d.sentOn != s:
@@ -98,7 +98,9 @@ func (m *Machine) sendCall(c *call, s *session) {
 // sendCancel also stands in for a call message that has not been acknowledged.
 func (m *Machine) sendCancel(c *call, s *session, isResend bool) {
 	d := &c.delivery
-	if d.timeouts++; !isResend {
+	if isResend {
+		d.timeouts++
+	} else {
 		d.timeouts = 0
 	}
 	m.send(s, &wire.Cancel{
@@ -128,7 +130,7 @@ func findBoundCall(ch *channel, sequence wire.Sequence) *call {
 
 func (m *Machine) receiveRefusal(s *session, refusal *wire.Refusal) {
 	switch c := findBoundCall(s.channel, refusal.Sequence); {
-	case c == nil:
+	case c == nil: // The call has finished or was bound again.
 	case refusal.Code == base.CodeExpired:
 		m.fence(s.peer, "had the result of call %s acknowledged, which is open in this database", c.ID)
 	case c.delivery.probed && c.delivery.sentOn == s:

@@ -82,7 +82,7 @@ func (m *Machine) endChildren(r *run, state base.State) {
 func (m *Machine) reportToParent(child *call) {
 	parentID := child.GetOptions().Parent
 	switch {
-	case parentID == 0:
+	case parentID == 0: // The call is not a child.
 	case child.ParentState == 0:
 		if parent := m.runs[parentID]; parent != nil && parent.awaitedChild == child.ID.Counter {
 			m.saveRunImage(parent)

@@ -12,7 +12,7 @@ import (
 //   - A marker is committed before it starts, and cleared when it returns, saves a step or outlives
 //     its marker window. A marker that is found after an unclean exit is a strike.
 //   - Once any suspect has delayStrikes, all known suspects wait through a quiet period after
-//     the start. A crash during it is none of their fault, and clears their strikes.
+//     the start. None of them can cause a crash during it, so that clears their strikes.
 //   - From isolationStrikes on, suspects run singly, and before the other known suspects.
 //
 // Only a function whose start predicts the crash maxStrikes times in a row is stopped. The window
@@ -77,13 +77,14 @@ func (m *Machine) accountForCrash(tasks []*task) {
 		}
 	}
 	for _, t := range tasks {
+		hasStartedRun := t.run != nil && t.run.Attempt > 0 && !t.run.IsClosed()
 		switch execution := t.getExecution(); {
 		case execution.Marked:
 			m.addStrike(t, markedCount == 1)
 		case execution.Strikes > 0 && m.meta.InQuietPeriod && markedCount != 1: // A single new suspect explains the crash.
 			execution = m.editExecution(t)
 			execution.Strikes, execution.Crashes = 0, max(execution.Crashes-1, suspectCrashes)
-		case execution.Crashes < suspectCrashes && t.run != nil && t.run.Attempt > 0 && !t.run.IsClosed() && execution.WakeAt <= m.now.Wall:
+		case execution.Crashes < suspectCrashes && hasStartedRun && execution.WakeAt <= m.now.Wall:
 			m.adjustExecution(t).Crashes++
 		}
 	}
@@ -99,7 +100,8 @@ func (m *Machine) imposeQuietPeriod(tasks []*task) {
 			}
 		}
 	}
-	if m.editMeta().InQuietPeriod = longestWindow > 0; !m.meta.InQuietPeriod {
+	m.editMeta().InQuietPeriod = longestWindow > 0
+	if !m.meta.InQuietPeriod {
 		return
 	}
 	quietPeriod := quietWindows * longestWindow
@@ -120,7 +122,11 @@ func (m *Machine) addStrike(t *task, ranAlone bool) {
 	execution := m.editExecution(t)
 	execution.Marked = false
 	execution.Strikes++
-	if execution.Strikes < maxStrikes || !ranAlone && execution.Strikes < maxSharedStrikes {
+	strikeLimit := maxSharedStrikes
+	if ranAlone {
+		strikeLimit = maxStrikes
+	}
+	if execution.Strikes < strikeLimit {
 		return
 	}
 	m.events[eventCrashLoopEnded]++
@@ -140,7 +146,8 @@ func (m *Machine) addStrike(t *task, ranAlone bool) {
 // admitSuspect reports whether the function of t may start in this transaction.
 func (m *Machine) admitSuspect(t *task, kind FunctionKind) bool {
 	execution, detector := t.getExecution(), &m.scheduler.crashes
-	if execution.Marked || !execution.isKnownSuspect() && m.meta.UncleanExits < suspectCrashes {
+	isSuspect := execution.isKnownSuspect() || m.meta.UncleanExits >= suspectCrashes
+	if execution.Marked || !isSuspect {
 		return true
 	}
 	if execution.Strikes >= isolationStrikes {
@@ -153,7 +160,7 @@ func (m *Machine) admitSuspect(t *task, kind FunctionKind) bool {
 	m.events[eventSuspectMarked]++
 	m.editExecution(t).Marked = true
 	// An attempt starts after this commit anyway. Any other function waits for the next transaction.
-	return kind == LongHandler || kind == AbortHook
+	return kind.runsAsAttempt()
 }
 
 // clearSuspicion records that the current attempt of r has made progress.

@@ -214,7 +214,9 @@ func (m *Machine) sendDemand(w *window, waiting demand) {
 	case isNewTurn:
 		m.stopTimer(&w.demandTimer)
 		w.demandTimeouts = 0
-	case waiting.calls == 0 || w.demandTimer.isArmed() || w.demandTimeouts > 0 && !m.noteTimeout(s):
+	case waiting.calls == 0 || w.demandTimer.isArmed():
+		return
+	case w.demandTimeouts > 0 && !m.noteTimeout(s):
 		return
 	}
 	w.reportedTurn = w.turn

@@ -50,7 +50,8 @@ func (m *Machine) updateTimerEntry(c *call) {
 	if c.TimerKey != 0 {
 		m.storage.RemoveEntry(TimerIndex, Entry{Key: c.TimerKey, Call: c.ID.Counter})
 	}
-	if c.TimerKey = int64(due); due != 0 {
+	c.TimerKey = int64(due)
+	if due != 0 {
 		m.storage.AddEntry(TimerIndex, Entry{Key: c.TimerKey, Call: c.ID.Counter})
 		m.nextDueAt = base.PickEarliest(m.nextDueAt, due)
 	}

@@ -213,7 +213,7 @@ func (m *Machine) ApplyDraft(draft *Draft) {
 	}
 	for _, c := range draft.calls {
 		switch {
-		case c.Phase != 0:
+		case c.Phase != 0: // A cancel above has already finished the call.
 		case draft.MayRepeat:
 			m.markInDoubt(c, "a hook that may also have run in lost commits made the call")
 		default:

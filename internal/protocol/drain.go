@@ -16,10 +16,13 @@ const drainResendInterval = 200 * time.Millisecond
 
 var errDrainCancelled = errors.New("the drain was cancelled")
 
-// refusesCalls reports whether new calls from p are turned away. Calls of the instance to itself
+// refusesCalls reports whether new calls from p are rejected. Calls of the instance to itself
 // are part of the work that a drain finishes.
 func (m *Machine) refusesCalls(p *peer) bool {
-	return (m.meta.Draining || m.stopping) && p.name != m.self.Name || m.recovery != nil
+	if m.recovery != nil {
+		return true
+	}
+	return (m.meta.Draining || m.stopping) && p.name != m.self.Name
 }
 
 // StartDrain makes the instance refuse new calls, durably.
@@ -60,7 +63,8 @@ func (m *Machine) CheckDrained() error {
 		}
 		return base.Errorf(base.CodeDraining, "%d runs and %d calls or hooks are open", len(m.runs), callCount)
 	}
-	if m.loadNextDueTime(); m.nextDueAt != 0 {
+	m.loadNextDueTime()
+	if m.nextDueAt != 0 {
 		return base.Errorf(base.CodeDraining, "a timer or delayed call is due at %s", m.nextDueAt.Time().Format(time.RFC3339))
 	}
 	if missing := slices.DeleteFunc(m.listPeers(), func(p *peer) bool { return !m.needsDrainAck(p) }); len(missing) > 0 {
@@ -107,7 +111,7 @@ func (m *Machine) hasUnsavedRelease(p *peer) bool { return p.releasedAfter == m.
 // every call that is bound to it.
 func (m *Machine) answerDrain(s *session) {
 	switch {
-	case !s.isEstablished():
+	case !s.isEstablished(): // The peer repeats the Drain on its next session.
 	case s.peer.hasOpenRecords() || m.hasUnsavedRelease(s.peer):
 		m.sendFrame(s, nil) // Shows that the connection is alive.
 	default:

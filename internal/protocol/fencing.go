@@ -146,9 +146,11 @@ func (m *Machine) warnIfUnconfirmed() {
 func (m *Machine) needsConfirmation(p *peer) bool {
 	switch {
 	case p.name == m.self.Name: // A copy does not displace an original that it can reach.
-		return m.IsCopy() && m.recovery == nil && !p.confirmed && (!p.responded || errors.Is(p.lastError, errOtherProcess))
+		originalMayRun := !p.responded || errors.Is(p.lastError, errOtherProcess)
+		return m.IsCopy() && m.recovery == nil && !p.confirmed && originalMayRun
 	case m.IsCopy():
-		return !p.isRetiredAndAbsent() && (!p.confirmed || m.fencing.isClaiming && !p.hasStoredEpoch)
+		isClaimPending := m.fencing.isClaiming && !p.hasStoredEpoch
+		return !p.isRetiredAndAbsent() && (!p.confirmed || isClaimPending)
 	}
 	return !p.confirmed && !m.meta.Confirmed && slices.Contains(m.witnesses.peers, p)
 }
@@ -178,7 +180,8 @@ func (m *Machine) advanceMode() {
 		m.repeatHellos()
 		missing = m.listUnconfirmedPeers()
 	}
-	if len(missing) == 0 || mode == base.ModeUnconfirmed && len(missing) < len(m.witnesses.peers) {
+	isConfirmedByWitness := mode == base.ModeUnconfirmed && len(missing) < len(m.witnesses.peers)
+	if len(missing) == 0 || isConfirmedByWitness {
 		meta := m.editMeta()
 		meta.Confirmed, meta.FileIdentity = true, m.fileIdentity
 		m.onRollback(m.scheduleLazyCommit)
@@ -196,6 +199,7 @@ func (m *Machine) checkOwnHistory(p *peer, hello *wire.Hello) bool {
 	case slices.Contains(hello.Retired, m.meta.Incarnation):
 		m.fence(p, "has retired its incarnation %s", m.meta.Incarnation)
 	case hello.SeenIncarnation == 0 || slices.Contains(m.meta.Predecessors, hello.SeenIncarnation):
+		// p has seen no position of this incarnation.
 	case hello.SeenIncarnation != m.meta.Incarnation:
 		m.fence(p, "knows the instance by incarnation %s, but this database is %s", hello.SeenIncarnation, m.meta.Incarnation)
 	default:
@@ -207,9 +211,9 @@ func (m *Machine) checkOwnHistory(p *peer, hello *wire.Hello) bool {
 			m.fence(p, "has seen position %s, which this database does not contain", seen)
 		}
 	}
-	canVouch := m.checkPeerCanVouch(p, hello)
+	canConfirm := m.checkPeerCanConfirm(p, hello)
 	isTrusted := m.fencing.reason == "" && m.meta.Fence == ""
-	p.responded, p.confirmed = true, isTrusted && canVouch
+	p.responded, p.confirmed = true, isTrusted && canConfirm
 	p.hasStoredEpoch = p.hasStoredEpoch || hello.SeenPosition.Epoch == m.position.Epoch
 	if m.recovery != nil {
 		m.noteRecoveryHello(p, hello)
@@ -221,9 +225,9 @@ func (m *Machine) checkOwnHistory(p *peer, hello *wire.Hello) bool {
 	return isTrusted
 }
 
-// checkPeerCanVouch returns false if p cannot confirm a copy, because it lacks the database that would
+// checkPeerCanConfirm returns false if p cannot confirm a copy, because it lacks the database that would
 // have seen the copy's lost commits. It fences the copy once that database is gone for good.
-func (m *Machine) checkPeerCanVouch(p *peer, hello *wire.Hello) bool {
+func (m *Machine) checkPeerCanConfirm(p *peer, hello *wire.Hello) bool {
 	known := p.getLiveRecord().Incarnation
 	if !m.IsCopy() || known == 0 || known == hello.Incarnation {
 		return true

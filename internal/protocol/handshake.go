@@ -28,7 +28,7 @@ var (
 // An instance thus knows every peer that can have bound a call to it, which a drain relies on.
 //
 // An instance that is not ready still presents and checks, so instances that start together can
-// vouch for each other. The session then waits until both are ready.
+// confirm each other. The session then waits until both are ready.
 type handshake struct {
 	// hello is the peer's latest Hello that passed the checks.
 	hello *wire.Hello
@@ -86,7 +86,8 @@ func (m *Machine) receiveHello(s *session, position base.Position, hello *wire.H
 	if !m.checkOwnHistory(s.peer, hello) {
 		return
 	}
-	m.scheduleHandshake(s, s.hello == nil || hello.Claim || m.isReady() && !hello.Established)
+	peerAwaitsReady := m.isReady() && !hello.Established
+	m.scheduleHandshake(s, s.hello == nil || hello.Claim || peerAwaitsReady)
 	s.hello = hello
 	areBothReady := hello.Ready && m.isReady()
 	if !areBothReady && !hello.Claim {
@@ -139,9 +140,9 @@ func (m *Machine) checkIdentity(s *session, hello *wire.Hello) error {
 func (m *Machine) storePeerEpoch(s *session, position base.Position) error {
 	p, hello := s.peer, s.hello
 	ch := p.getLiveChannel()
-	isSameProcess := ch != nil && ch.Incarnation == hello.Incarnation && ch.Position.Epoch == position.Epoch
 	switch {
-	case isSameProcess:
+	case ch != nil && ch.Incarnation == hello.Incarnation && ch.Position.Epoch == position.Epoch:
+		return nil
 	case slices.Contains(p.listRetiredIncarnations(), hello.Incarnation):
 		return errStaleHandshake
 	case ch == nil:
@@ -154,14 +155,12 @@ func (m *Machine) storePeerEpoch(s *session, position base.Position) error {
 	case ch.Incarnation != hello.Incarnation:
 		return base.Errorf(base.CodeFenced, "instance %s has incarnation %s instead of %s", p.name, hello.Incarnation, ch.Incarnation)
 	}
-	if !isSameProcess {
-		if p.session != nil {
-			m.closeSession(p.session, errSessionReplaced)
-		}
-		m.editChannel(ch)
-		ch.Position = position
-		m.forceCommit()
+	if p.session != nil {
+		m.closeSession(p.session, errSessionReplaced)
 	}
+	m.editChannel(ch)
+	ch.Position = position
+	m.forceCommit()
 	return nil
 }
 
@@ -178,7 +177,7 @@ func (m *Machine) advanceHandshakes() {
 			m.sendHello(s)
 		}
 		switch {
-		case s.closed || s.isEstablished():
+		case s.closed || s.isEstablished(): // The handshake has ended.
 		case s.channel != nil:
 			m.establishSession(s)
 		case !s.timer.isArmed():

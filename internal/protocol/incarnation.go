@@ -72,7 +72,7 @@ func (m *Machine) replaceIncarnation(known []base.Incarnation) {
 func (m *Machine) replaceChannel(ch *channel, previous base.Incarnation) {
 	m.editChannel(ch)
 	switch {
-	case ch.Retired:
+	case ch.Retired: // It needs no successor.
 	case ch.Peer == m.self.Name:
 		m.createChannel(ch.peer, m.meta.Incarnation).Position = m.position
 	default:
@@ -85,7 +85,8 @@ func (m *Machine) inheritCall(c *call) {
 	m.editCall(c)
 	c.Inherited = true
 	// A timer that is due has not fired until its hook has committed.
-	if !c.State.IsFinal() || c.Method.IsTimer() && c.ResultPending {
+	isUnfiredTimer := c.Method.IsTimer() && c.ResultPending
+	if !c.State.IsFinal() || isUnfiredTimer {
 		c.ResultPending, c.Hook, c.FinishedAt = false, Execution{}, 0
 		m.markInDoubt(c, "the call was open in a database that lost later commits")
 		c.Revision = max(c.Revision, uint64(m.meta.Incarnation>>incarnationRandomBits)<<revisionBits)

@@ -21,7 +21,8 @@ func (m *Machine) markInDoubt(c *call, cause string) {
 // StatePending says that it never took effect and is to be sent.
 func (m *Machine) ResolveCall(id base.CallID, state base.State, response []byte, reason string) error {
 	record, err := m.ReadCall(&Draft{}, id)
-	switch err = cmp.Or(m.CheckAvailable(), err, CheckSize("response", len(response), m.limits.MaxPayloadBytes)); {
+	err = cmp.Or(m.CheckAvailable(), err, CheckSize("response", len(response), m.limits.MaxPayloadBytes))
+	switch {
 	case err != nil:
 		return err
 	case record.State != base.StateInDoubt:

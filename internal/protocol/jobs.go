@@ -68,8 +68,8 @@ func (m *Machine) serveTask(t *task) Job {
 		m.handleMissingFunction(t, kind)
 	case t.run != nil && t.run.parked:
 		m.unparkRun(t.run)
-	case !m.admitSuspect(t, kind):
-	case kind == LongHandler || kind == AbortHook:
+	case !m.admitSuspect(t, kind): // Release schedules the task again.
+	case kind.runsAsAttempt():
 		m.beginAttempt(t.run, kind)
 	default:
 		if kind == ShortHandler {
@@ -95,10 +95,22 @@ func (m *Machine) handleMissingFunction(t *task, kind FunctionKind) {
 	case kind == ShortHandler:
 		m.finishRun(t.run, base.StateFailed, nil, convertError(m.newMissingFunctionError(t.method, "handler")))
 		t.run.Rejected = true
-	case t.method.name.IsTimer() || t.getExecution().Failures > 0 && kind != AbortHook || kind == AbortHook && !t.method.hasHandler():
+	case t.requiresHook(kind):
 		m.failHook(t, m.newMissingFunctionError(t.method, "hook"))
 	default:
 		m.completeHook(t, kind)
+	}
+}
+
+// requiresHook reports whether t has to wait for a release that registers the hook of kind.
+func (t *task) requiresHook(kind FunctionKind) bool {
+	switch {
+	case t.method.name.IsTimer():
+		return true
+	case kind == AbortHook:
+		return !t.method.hasHandler()
+	default: // A failure proves that an earlier release had the hook.
+		return t.getExecution().Failures > 0
 	}
 }
 

@@ -38,24 +38,29 @@ func (m *Machine) applyLateResult(s *session, result *wire.LateResult) {
 	entry := newRecoveryEntry(status.CallID, result.Method, m.self.Name, s.peer.name, status.State)
 	if c := m.calls[status.CallID.Counter]; c != nil && c.ID == status.CallID && c.State == base.StateInDoubt {
 		if status.State.IsFinal() {
-			m.events[eventLateResultApplied]++
-			m.editCall(c)
-			if m.GetPeerName(c.Channel) != s.peer.name {
-				c.Channel, c.Sequence = s.channel.ID, 0 // The channel only names the callee.
-			}
-			if c.Inherited {
-				c.RecoveredBinding = Binding{ChannelTag: result.ChannelTag, Sequence: status.Sequence}
-			}
-			if status.State == base.StateCancelled { // The request may be among the lost commits.
-				cause := cmp.Or(status.Error, &base.Error{Code: base.CodeCancelled})
-				c.CancelCode, c.CancelCount = cause.Code, max(c.CancelCount, status.CancelNumber)
-			}
-			m.copyStatus(c, status)
+			m.finishInDoubtCall(s, c, result)
 			m.addFinding(findingRecovered, entry)
 		}
 	} else if contains, ok := m.containsPosition(base.Position{Epoch: status.CallID.Epoch, Commit: status.CallID.Counter}); ok && !contains {
 		m.addFinding(findingLostCall, entry)
 	}
+}
+
+func (m *Machine) finishInDoubtCall(s *session, c *call, result *wire.LateResult) {
+	status := &result.Status
+	m.events[eventLateResultApplied]++
+	m.editCall(c)
+	if m.GetPeerName(c.Channel) != s.peer.name {
+		c.Channel, c.Sequence = s.channel.ID, 0 // The channel only names the callee.
+	}
+	if c.Inherited {
+		c.RecoveredBinding = Binding{ChannelTag: result.ChannelTag, Sequence: status.Sequence}
+	}
+	if status.State == base.StateCancelled { // The request may be among the lost commits.
+		cause := cmp.Or(status.Error, &base.Error{Code: base.CodeCancelled})
+		c.CancelCode, c.CancelCount = cause.Code, max(c.CancelCount, status.CancelNumber)
+	}
+	m.copyStatus(c, status)
 }
 
 func (m *Machine) receiveLateAck(s *session, ack *wire.LateAck) {
@@ -73,7 +78,7 @@ func (m *Machine) receiveRecordQuery(s *session, query *wire.RecordQuery) {
 	isListed := func(id ChannelID) bool { return id != 0 && m.getChannel(id).peer == s.peer && m.getChannel(id).Retired }
 	calls, runs, last := m.storage.ListRecords(query.After, m.limits.BatchSize)
 	page := &wire.RecordPage{After: query.After}
-	// A channel's records precede its retirement. Without that bound, a scan could chase new records for ever.
+	// A channel's records precede its retirement. Without that bound, a scan might never end under load.
 	if slices.ContainsFunc(s.peer.channels, func(ch *channel) bool { return ch.Retired && ch.UpdatedAt > last }) {
 		page.Next = last
 	}
@@ -86,8 +91,10 @@ func (m *Machine) receiveRecordQuery(s *session, query *wire.RecordQuery) {
 		page.Runs = append(page.Runs, wire.LateResult{
 			ChannelTag: m.computeIncomingTag(m.getChannel(record.Channel)), Method: record.Method, Status: record.buildStatus(),
 		})
-		if payloadBytes += record.Response.Size(); payloadBytes > frameTargetBytes {
-			if page.Next = record.ID; len(page.Runs) > 1 { // A large response gets a page of its own.
+		payloadBytes += record.Response.Size()
+		if payloadBytes > frameTargetBytes {
+			page.Next = record.ID
+			if len(page.Runs) > 1 { // A large response gets a page of its own.
 				page.Runs, page.Next = page.Runs[:len(page.Runs)-1], record.ID-1
 			}
 			break

@@ -15,8 +15,8 @@ type throttledLog struct {
 }
 
 type logTopic struct {
-	quietUntil time.Duration
-	suppressed int
+	suppressUntil time.Duration
+	suppressed    int
 }
 
 // Warn logs message, which must be a constant, at most once per logInterval.
@@ -26,7 +26,7 @@ func (m *Machine) Warn(message string, attributes ...any) {
 		topic = &logTopic{}
 		m.log.topics[message] = topic
 	}
-	if m.now.Monotonic < topic.quietUntil {
+	if m.now.Monotonic < topic.suppressUntil {
 		topic.suppressed++
 		return
 	}
@@ -34,5 +34,5 @@ func (m *Machine) Warn(message string, attributes ...any) {
 		attributes = append(attributes, "suppressed", topic.suppressed)
 	}
 	m.log.logger.Warn(message, attributes...)
-	*topic = logTopic{quietUntil: m.now.Monotonic + logInterval}
+	*topic = logTopic{suppressUntil: m.now.Monotonic + logInterval}
 }

@@ -35,7 +35,7 @@ type Host interface {
 	EndAttempt(attempt *Attempt, cause error)
 }
 
-// Options holds what a machine is given.
+// Options configures a Machine.
 type Options struct {
 	Self         directory.Instance
 	Directory    *directory.Snapshot
@@ -155,7 +155,7 @@ func (m *Machine) Start() {
 	m.accountForLastExit()
 }
 
-// BeginShutdown starts no further attempt, ends the parked ones and turns new calls away.
+// BeginShutdown starts no further attempt, ends the parked ones and rejects new calls.
 func (m *Machine) BeginShutdown() {
 	m.stopping = true
 	m.endAttempts(func(r *run) bool { return r.parked })
@@ -188,7 +188,7 @@ func (m *Machine) Advance() {
 	m.wakeDueCalls()
 	m.pumpBacklog()
 	if due := m.storage.GetMaintenanceTime(); due != 0 && due <= m.now.Wall {
-		m.transaction.forced = true
+		m.forceCommit()
 	}
 }
 

@@ -27,6 +27,8 @@ func (k FunctionKind) String() string {
 
 func (k FunctionKind) isHandler() bool { return k == ShortHandler || k == LongHandler }
 
+func (k FunctionKind) runsAsAttempt() bool { return k == LongHandler || k == AbortHook }
+
 // Function is an application function. The machine only decides when it runs.
 type Function interface{ Kind() FunctionKind }
 
@@ -93,7 +95,7 @@ func (m *method) hasHandler() bool { return m.has(ShortHandler) || m.has(LongHan
 func (m *Machine) Register(name base.MethodName, policy Policy, function Function) error {
 	kind, target := function.Kind(), m.getMethod(name)
 	switch retry := policy.Retry; {
-	case target.has(kind) || kind.isHandler() && target.hasHandler():
+	case target.has(kind), kind.isHandler() && target.hasHandler():
 		return base.Errorf(base.CodeInvalidArgument, "%s of %s: the method already has such a function", kind, name)
 	case (kind.isHandler() || kind == AbortHook) && name.Service != m.self.Service:
 		return base.Errorf(base.CodeInvalidArgument, "%s of %s: instance %s belongs to service %s", kind, name, m.self.Name, m.self.Service)

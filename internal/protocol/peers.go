@@ -10,8 +10,8 @@ import (
 
 const (
 	minDialBackoff = 10 * time.Millisecond
-	// quietFailures is the number of failed connections in a row that a restart of the peer explains.
-	quietFailures = 12
+	// maxRestartFailures is the number of failed connections in a row that a restart of the peer explains.
+	maxRestartFailures = 12
 )
 
 // channel is a ChannelRecord with the resident records that belong to it.
@@ -126,7 +126,7 @@ func (m *Machine) requestConnection(p *peer) {
 
 func (p *peer) reconcile(m *Machine) {
 	switch {
-	case p.timer.isArmed():
+	case p.timer.isArmed(): // The backoff has not ended.
 	case p.session != nil:
 		m.askForDrainAck(p)
 	case !p.dialing && p.handshakes == 0 && m.needsConnection(p):
@@ -176,7 +176,7 @@ func (m *Machine) noteConnectionFailure(p *peer, err error) {
 	m.requestPump()
 	if base.GetCode(err) != "" {
 		m.Warn("connection to a peer was refused", "peer", p.name, "error", err)
-	} else if p.failures > quietFailures {
+	} else if p.failures > maxRestartFailures {
 		m.Warn("peer is unreachable", "peer", p.name, "error", err)
 	}
 }

@@ -67,7 +67,7 @@ func (m *Machine) findScan(p *peer) *peerScan {
 		return nil
 	}
 	scan := m.recovery.scans[p.name]
-	if scan == nil || scan.isListed || !scan.hasAnswered && p.isRetiredAndAbsent() {
+	if scan == nil || scan.isListed || (!scan.hasAnswered && p.isRetiredAndAbsent()) {
 		return nil
 	}
 	return scan
@@ -84,7 +84,8 @@ func (m *Machine) noteRecoveryHello(p *peer, hello *wire.Hello) {
 // CheckRecoveryPhase returns an error while the current phase waits for a peer.
 func (m *Machine) CheckRecoveryPhase() error {
 	state := m.recovery
-	if !state.timeoutTimer.isArmed() || state.isCatchingUp && m.meta.Fence != "" {
+	mustRestartCatchUp := state.isCatchingUp && m.meta.Fence != ""
+	if !state.timeoutTimer.isArmed() || mustRestartCatchUp {
 		return nil
 	}
 	awaitedCount := 0
@@ -179,7 +180,8 @@ func (m *Machine) receiveRecordPage(s *session, page *wire.RecordPage) {
 	before := *scan
 	m.onRollback(func() { *scan = before })
 	m.RestartRecoveryTimeout()
-	if scan.after, scan.isListed, scan.timeouts = page.Next, page.Next == 0, 0; !scan.isListed {
+	scan.after, scan.isListed, scan.timeouts = page.Next, page.Next == 0, 0
+	if !scan.isListed {
 		m.sendRecordQuery(s, scan)
 	}
 }

@@ -30,7 +30,7 @@ func (m *Machine) addFinding(kind finding, entry base.RecoveryEntry) {
 	case m.recovery == nil && kind == findingLostCall:
 		m.log.logger.Warn("a peer ran a call that was made in lost commits",
 			"call", entry.CallID, "method", entry.Method, "peer", entry.Callee, "state", entry.State)
-	case m.recovery == nil:
+	case m.recovery == nil: // Only a recovery has a report.
 	case m.recovery.findings[kind] == nil:
 		m.recovery.findings[kind] = map[base.CallID]base.RecoveryEntry{entry.CallID: entry}
 	default:

@@ -9,8 +9,8 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/wire"
 )
 
-// rejectionMemory is how long calls without a key avoid an instance that lacked their handler.
-const rejectionMemory = 10 * time.Second
+// rejectionAvoidancePeriod is how long calls without a key avoid an instance that lacked their handler.
+const rejectionAvoidancePeriod = 10 * time.Second
 
 // fallbackBackoffFactor multiplies Limits.MaxDialBackoff for the instances outside a caller's subset.
 const fallbackBackoffFactor = 2
@@ -126,7 +126,7 @@ func (m *Machine) appendWindows(windows []*window, r route, subsetLimit int) []*
 // and was dialed recently. In an outage, every caller would otherwise dial every instance each second.
 func (m *Machine) postponeDial(p *peer) bool {
 	delay := p.failedAt + fallbackBackoffFactor*m.limits.MaxDialBackoff - m.now.Monotonic
-	if p.failures <= quietFailures || delay <= 0 {
+	if p.failures <= maxRestartFailures || delay <= 0 {
 		return false
 	}
 	if !p.timer.isArmed() && !m.backlog.timer.isArmed() {
@@ -184,6 +184,6 @@ func (m *Machine) chooseWindow(windows []*window, lane wire.Lane, c *call) *wind
 
 func (m *Machine) noteRejection(s *session, target *method, code base.Code) {
 	if code == base.CodeUnknownMethod {
-		s.getWindow(target).avoidUntil = m.now.Monotonic + rejectionMemory
+		s.getWindow(target).avoidUntil = m.now.Monotonic + rejectionAvoidancePeriod
 	}
 }

@@ -34,7 +34,7 @@ type session struct {
 	// timer repeats the Hello, and then bounds the delay of acks.
 	timer timer
 
-	// messages holds the encoded messages of the next frame, and acks the acks that ride on it.
+	// messages holds the encoded messages of the next frame, and acks the acks that are appended to it.
 	messages   []byte
 	acks       []wire.Ack
 	needsFlush bool
@@ -229,7 +229,8 @@ func (s *session) handleTimer(m *Machine, _ *timer) {
 	if s.isEstablished() {
 		m.scheduleFlush(s)
 	} else if !s.closed && m.noteTimeout(s) {
-		if s.helloTimeouts++; s.helloTimeouts == slowHandshakeTimeouts && s.peer != nil {
+		s.helloTimeouts++
+		if s.helloTimeouts == slowHandshakeTimeouts && s.peer != nil {
 			s.peer.failures = max(s.peer.failures, 1)
 			m.requestPump()
 		}

@@ -95,7 +95,7 @@ func (m *Machine) getMethodStats() []base.MethodStats {
 	}
 	for _, r := range m.runs {
 		switch stats := byMethod[r.task.method]; {
-		case stats == nil:
+		case stats == nil: // The run was rejected because its method is unknown.
 		case !r.State.IsFinal():
 			stats.OpenRuns++
 		case r.Execution.LastError != nil:

@@ -91,7 +91,7 @@ func (t *task) getNextFunction() (kind FunctionKind, isPending bool) {
 	switch r := t.run; {
 	case r.State.IsFinal():
 		return AbortHook, r.AbortPending && len(r.attempts) == 0
-	case r.State == 0 || r.awaitedChild != 0 || r.current != nil && !r.parked:
+	case r.State == 0, r.awaitedChild != 0, r.current != nil && !r.parked:
 		return 0, false
 	case t.method.has(LongHandler):
 		return LongHandler, true
@@ -113,7 +113,7 @@ func (m *Machine) scheduleTask(t *task) {
 		if !t.timer.isArmed() {
 			m.armTimer(&t.timer, min(m.getDelayUntil(execution.WakeAt), execution.Delay), t)
 		}
-	case kind == LongHandler || kind == AbortHook:
+	case kind.runsAsAttempt():
 		m.enqueueTask(t, &t.method.attemptTasks)
 	default:
 		m.enqueueTask(t, &t.method.txTasks)
@@ -135,7 +135,13 @@ func (m *Machine) enqueueTask(t *task, q *taskQueue) {
 
 func (m *Machine) canServe(q *taskQueue) bool {
 	limited := q.limitedBy
-	return q.tasks.length() > 0 && (limited == nil || !m.stopping && limited.usedSlots < q.tasks.getSlotLimit(limited.policy.ConcurrencyLimit))
+	switch {
+	case q.tasks.length() == 0:
+		return false
+	case limited == nil:
+		return true
+	}
+	return !m.stopping && limited.usedSlots < q.tasks.getSlotLimit(limited.policy.ConcurrencyLimit)
 }
 
 func (m *Machine) markQueueReady(q *taskQueue) {

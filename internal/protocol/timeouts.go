@@ -34,14 +34,14 @@ func (e *roundTripEstimator) getUpperBound() time.Duration {
 }
 
 // getResendTimeout returns how long to wait for the answer to a message with payloadBytes, after
-// timeouts earlier waits in vain.
-func (m *Machine) getResendTimeout(s *session, timeouts, payloadBytes int) time.Duration {
+// timeoutCount consecutive timeouts.
+func (m *Machine) getResendTimeout(s *session, timeoutCount, payloadBytes int) time.Duration {
 	minTimeout := m.limits.MinResendTimeout
 	if !s.hasLostMessage {
 		minTimeout *= losslessTimeoutFactor
 	}
 	first := max(s.roundTrip.getUpperBound(), minTimeout)
-	return computeBackoff(first, m.limits.MaxResendTimeout, timeouts) + time.Duration(payloadBytes)*transferTimePerByte
+	return computeBackoff(first, m.limits.MaxResendTimeout, timeoutCount) + time.Duration(payloadBytes)*transferTimePerByte
 }
 
 // mayBeTransferring reports whether a message with payloadBytes can still be in the transport,

@@ -196,7 +196,8 @@ func codeExecution(c *binenc.Coder, execution *protocol.Execution) {
 }
 
 func codePayload(c *binenc.Coder, payload *protocol.Payload) {
-	if binenc.Int(c, &payload.ExternalSize); payload.ExternalSize == 0 {
+	binenc.Int(c, &payload.ExternalSize)
+	if payload.ExternalSize == 0 {
 		c.Bytes(&payload.Data)
 	}
 }

@@ -47,12 +47,14 @@ func (s *Store) addToPack(record storedRecord, isPackable bool) bool {
 		hasNoRow = packs.openCalls[record.id] && record.id >= s.state.tailStart
 		delete(packs.openCalls, record.id)
 	}
-	if isClosed := record.closedAt != 0; !packs.isEnabled || !isPackable || !isNew && (!hasNoRow || !isClosed) {
+	isClosed := record.closedAt != 0
+	canOmitRow := isNew || (hasNoRow && isClosed)
+	if !packs.isEnabled || !isPackable || !canOmitRow {
 		return false
 	}
 	packs.bodies = append(packs.bodies, record.body...)
 	record.body = packs.bodies[len(packs.bodies)-len(record.body):]
-	if record.closedAt != 0 {
+	if isClosed {
 		packs.closed = append(packs.closed, record)
 	} else {
 		packs.open, packs.openCalls[record.id] = append(packs.open, record), true

@@ -50,8 +50,7 @@ func (s *Store) savePayloads(id base.RecordID, request, response *protocol.Paylo
 		if payload.ExternalSize == 0 && len(payload.Data) > s.limits.InlinePayloadBytes {
 			payload.ExternalSize = len(payload.Data)
 			chunkID := computeFirstChunkID(id, protocol.PayloadSlot(slot))
-			chunkBytes := payloadChunkBytes
-			for chunk := range slices.Chunk(payload.Data, chunkBytes) {
+			for chunk := range slices.Chunk(payload.Data, payloadChunkBytes) {
 				s.exec(`INSERT INTO callkernel_payloads VALUES (?, ?)`, chunkID, chunk)
 				chunkID++
 			}

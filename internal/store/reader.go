@@ -84,19 +84,18 @@ func convertRow(row database.Row) storedRecord {
 // FindCall returns the call id, or an error with CodeExpired or CodeUnknownCall.
 func (r Reader) FindCall(id base.CallID) (protocol.CallRecord, error) {
 	call, found, err := r.ReadCall(id.Counter)
-	if err != nil || found && call.ID == id {
+	if err != nil || (found && call.ID == id) {
 		return call, err
 	}
 	sweptCount, err := r.readInt(`SELECT count(*) FROM callkernel_epochs, callkernel_meta
 		WHERE epoch = ?1 AND ?2 > first_commit AND ?2 < min(gc_cursor, coalesce(last_commit, gc_cursor))`, int64(id.Epoch), int64(id.Counter))
 	switch {
 	case err != nil:
+		return protocol.CallRecord{}, err
 	case sweptCount > 0:
-		err = base.Errorf(base.CodeExpired, "the retention of call %s has ended", id)
-	default:
-		err = base.Errorf(base.CodeUnknownCall, "this instance has not committed a call with id %q", id)
+		return protocol.CallRecord{}, base.Errorf(base.CodeExpired, "the retention of call %s has ended", id)
 	}
-	return protocol.CallRecord{}, err
+	return protocol.CallRecord{}, base.Errorf(base.CodeUnknownCall, "this instance has not committed a call with id %q", id)
 }
 
 // ReadPeerName returns the instance at the other end of a channel, or "" for id 0.

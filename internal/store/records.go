@@ -23,7 +23,8 @@ func (s *Store) LoadCall(id base.RecordID) (protocol.CallRecord, bool) {
 func (s *Store) ListRecords(after base.RecordID, limit int) (calls []protocol.CallRecord, runs []protocol.RunRecord, last base.RecordID) {
 	recordCount := 0
 	s.check(s.reader.scanFirst(Scan{After: after, Before: math.MaxInt64}, limit, func(record Record) bool {
-		if recordCount++; recordCount == limit {
+		recordCount++
+		if recordCount == limit {
 			last = record.ID
 		}
 		if record.Call != nil {

@@ -11,8 +11,7 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/protocol"
 )
 
-// Scans use only the indexes that the kernel keeps for
-// itself, so they add nothing to a commit.
+// Scans use only the indexes that the kernel keeps for itself, so they add nothing to a commit.
 
 // ScanBatchSize is the number of records that one Scan reads at most.
 const ScanBatchSize = 2048

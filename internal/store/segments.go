@@ -63,7 +63,7 @@ func (s *Store) scheduleSegmentEnd(now base.WallTime) {
 }
 
 // loadOldestSegment sets oldest and horizon. Under load many calls finish one segment after their
-// own; waiting a moment for that one spares them the detour through callkernel_expiry.
+// own; waiting for that one avoids their entries in callkernel_expiry.
 func (s *Store) loadOldestSegment() {
 	state := &s.state
 	state.oldest, state.horizon = segment{}, segment{}
