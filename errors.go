@@ -2,14 +2,18 @@ package callkernel
 
 import "github.com/gulmarfreight/callkernel/internal/base"
 
-type (
-	// Code classifies an error. It is a string of at most 128 bytes, and services define their own
-	// beside the kernel's.
-	Code = base.Code
-	// Error is an error with the fields Code and Message, both of which survive storage and the
-	// wire. errors.Is reports two Errors with the same Code as equal.
-	Error = base.Error
-)
+// Code classifies an error. It is a string of at most 128 bytes, and services define their own
+// beside the kernel's.
+type Code = base.Code
+
+// Error is an error whose fields survive storage and the wire:
+//
+//	Code    Code
+//	Message string
+//
+// The type that implements error, and that errors.As finds, is *Error. errors.Is reports two of them
+// with the same Code as equal.
+type Error = base.Error
 
 // NewError returns an error with a code. Declare it where caller and callee both see it, and the
 // caller can test for it with errors.Is.

@@ -7,8 +7,15 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/engine"
 )
 
-// CallInfo describes the call on whose behalf a handler or hook runs. Its fields are CallID,
-// Method, Function, Caller, Attempt, Deadline and Metadata.
+// CallInfo describes the call on whose behalf a handler or hook runs. Its fields are:
+//
+//	CallID   CallID
+//	Method   string            // "SERVICE.NAME" or "timer:NAME"
+//	Function string            // HandleTx, Handle, OnResult, OnCompensate, OnAbort or OnFire
+//	Caller   string            // the instance that made the call
+//	Attempt  int               // counts the executions of the handler, from 1
+//	Deadline time.Time         // by the caller's clock, or zero
+//	Metadata map[string]string // a copy of the entries from WithMetadata
 type CallInfo = base.CallInfo
 
 // GetCallInfo returns the CallInfo in the context of a handler or hook.

@@ -7,22 +7,9 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/protocol"
 )
 
-type (
-	// Stats describes a running instance.
-	Stats = base.Stats
-	// StorageStats describes an instance's database.
-	StorageStats = base.StorageStats
-	// MethodStats describes the calls and runs of one method.
-	MethodStats = base.MethodStats
-	// PeerStats describes the link to another instance.
-	PeerStats = base.PeerStats
-	// FinalCounts holds a total per final state.
-	FinalCounts = base.FinalCounts
-	// Histogram counts durations in buckets whose bounds double.
-	Histogram = base.Histogram
-	// Mode says how far an instance trusts its database.
-	Mode = base.Mode
-)
+// Mode is a string that says how far an instance trusts its database: [ModeActive], [ModeUnconfirmed]
+// or [ModeQuarantined].
+type Mode = base.Mode
 
 // The modes of an open kernel.
 const (
@@ -35,9 +22,6 @@ const (
 	// until every peer has confirmed that it lost nothing.
 	ModeQuarantined = base.ModeQuarantined
 )
-
-// GetStats returns the instance's current figures.
-func (k *Kernel) GetStats(ctx context.Context) (Stats, error) { return k.engine.GetStats(ctx) }
 
 // WaitActive returns once the instance is in [ModeActive].
 func (k *Kernel) WaitActive(ctx context.Context) error {
@@ -62,7 +46,7 @@ func (k *Kernel) CancelDrain(ctx context.Context) error {
 	return k.engine.Apply(ctx, (*protocol.Machine).CancelDrain)
 }
 
-// RetirePeer declares that the database of the named instance is lost for good. Open calls to it
+// RetirePeer declares that the database of the named instance is permanently lost. Open calls to it
 // become in doubt, that database is never accepted again, and a new one may take its name. It
 // returns the calls that became in doubt.
 func (k *Kernel) RetirePeer(ctx context.Context, instance string) ([]CallID, error) {

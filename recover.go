@@ -11,18 +11,39 @@ import (
 
 const defaultRecoverTimeout = 5 * time.Second
 
-type (
-	// RecoverOptions configures [Recover]. Timeout bounds the wait for peers that make no progress,
-	// 5 seconds by default. Force recovers even if no reachable peer proves a loss.
-	RecoverOptions = base.RecoverOptions
-	// RecoveryReport lists the calls that [Recover] recovered, those that lost their effect, and
-	// those that are in doubt.
-	RecoveryReport = base.RecoveryReport
-	// RecoveryEntry is one call in a [RecoveryReport].
-	RecoveryEntry = base.RecoveryEntry
-	// UnreachablePeer is a peer whose records a [RecoveryReport] lacks.
-	UnreachablePeer = base.UnreachablePeer
-)
+// RecoverOptions configures [Recover]. Its fields are:
+//
+//	Timeout time.Duration // bounds the wait for peers that make no progress; default: 5 seconds
+//	Force   bool          // recovers even if no reachable peer proves that commits were lost
+type RecoverOptions = base.RecoverOptions
+
+// RecoveryReport is the result of [Recover]. It covers the calls that peers still retain. Its fields are:
+//
+//	Instance         string
+//	Incarnation      string
+//	Reason           string          // why the instance took a new incarnation, or "" if it needed none
+//	Recovered        []RecoveryEntry // its open calls whose outcome came from the callee
+//	LostEffects      []RecoveryEntry // calls to it that are done, but whose effect it lacks
+//	LostCalls        []RecoveryEntry // calls that the lost commits made, with their state at the callee
+//	AbandonedRuns    []RecoveryEntry // runs that were open; they are neither resumed nor undone
+//	InDoubt          []RecoveryEntry // calls of and to it, and its timers, with no known outcome
+//	UnreachablePeers []UnreachablePeer
+type RecoveryReport = base.RecoveryReport
+
+// RecoveryEntry is one call in a [RecoveryReport]. Its fields are:
+//
+//	CallID CallID
+//	Method string // "SERVICE.NAME" or "timer:NAME"
+//	Caller string
+//	Callee string // "" if it is not known
+//	State  State
+type RecoveryEntry = base.RecoveryEntry
+
+// UnreachablePeer is a peer whose records a [RecoveryReport] lacks. Its fields are:
+//
+//	Instance string
+//	Error    string
+type UnreachablePeer = base.UnreachablePeer
 
 // Recover catches up a stopped instance whose database has lost commits, so that [Open] accepts it
 // again. It is what "callkernel recover" runs; docs/recovery.md describes the procedure.

@@ -10,15 +10,23 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/protocol"
 )
 
-type (
-	// CallID identifies a call. It is comparable, marshals as text, and is an SQL value and
-	// scanner, so a service can store it. Only the instance that made the call can look it up.
-	CallID = base.CallID
-	// CancelID identifies one cancel request, and can be stored like a CallID.
-	CancelID = base.CancelID
-	// State is the state of a call. Its IsFinal method reports whether it can still change.
-	State = base.State
-)
+// CallID identifies a call across all instances. Only the instance that made the call can look it up.
+//
+// It is comparable, marshals as text, and is an SQL value and scanner, so a service can store it. Its
+// String method returns the text that [ParseCallID] accepts. The zero value, for which IsZero returns
+// true, identifies no call and is stored as NULL.
+type CallID = base.CallID
+
+// CancelID identifies one cancel request, and can be stored like a [CallID]. Its fields are:
+//
+//	CallID CallID
+//	Number uint64 // counts the cancel requests of the call, from 1
+type CancelID = base.CancelID
+
+// State is the state of a call, from [StatePending] to [StateCancelled]. Its IsFinal method returns
+// true for [StateDone], [StateFailed] and [StateCancelled]. It prints and marshals as "pending",
+// "running", "in_doubt", "done", "failed" or "cancelled".
+type State = base.State
 
 // The states of a call.
 const (

@@ -1,0 +1,85 @@
+package callkernel
+
+import (
+	"context"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+)
+
+// GetStats returns the instance's current statistics.
+func (k *Kernel) GetStats(ctx context.Context) (Stats, error) { return k.engine.GetStats(ctx) }
+
+// Stats describes a running instance. Totals count from [Open]. Its fields are:
+//
+//	Instance       string
+//	Service        string
+//	Path           string
+//	Incarnation    string            // the random id of the database
+//	Position       string            // the latest commit, as "EPOCH@COMMIT"
+//	Mode           Mode
+//	Started        bool
+//	Draining       bool
+//	OpenedAt       time.Time
+//	CollectedBytes int64             // the size of the finished records that GC has deleted
+//	NextTimerAt    time.Time         // when the next timer or delayed call is due, or zero
+//	PendingHooks   int               // finished calls and fired timers whose hook has yet to commit
+//	Events         map[string]uint64 // the total of each protocol event, such as "duplicate_refused"
+//	Storage        StorageStats
+//	Methods        []MethodStats
+//	Peers          []PeerStats
+type Stats = base.Stats
+
+// StorageStats describes an instance's database. Its fields are:
+//
+//	DatabaseBytes      int64
+//	FreeBytes          int64  // the part of DatabaseBytes that is free for reuse
+//	WALBytes           int64
+//	Syncs              uint64
+//	Checkpoints        uint64
+//	BlockedCheckpoints uint64 // attempts that a reader kept from completing
+type StorageStats = base.StorageStats
+
+// MethodStats describes one method or timer, as caller (calls) and as callee (runs). Its fields are:
+//
+//	Method         string    // "SERVICE.NAME" or "timer:NAME"
+//	CallsStarted   uint64
+//	CallsFinished  FinalCounts
+//	BacklogCalls   int       // wait on disk for a reachable instance or for credit
+//	BoundCalls     int       // are assigned to an instance and have no result yet
+//	InDoubtCalls   int
+//	CallDuration   Histogram // from a call's creation to its final state
+//	RunsFinished   FinalCounts
+//	OpenRuns       int
+//	ActiveAttempts int       // hold a concurrency slot
+//	FailingHooks   int       // have failed at least once and have not committed
+type MethodStats = base.MethodStats
+
+// PeerStats describes the link to another instance. Its fields are:
+//
+//	Instance        string
+//	Incarnation     string
+//	Connected       bool
+//	Witness         bool   // this instance reports its position to the peer
+//	Draining        bool
+//	Retired         bool
+//	LastError       string // why the last connection or dial failed; "" while connected
+//	RoundTrip       time.Duration
+//	BoundCalls      int
+//	BacklogCalls    int    // can go to no other instance
+//	OpenRuns        int    // includes finished runs whose result the peer has not acknowledged
+//	CreditCalls     int    // summed over the methods called on this connection
+//	CreditCallsUsed int
+//
+// Its IsUnreachable method reports whether calls or runs wait for a peer that has no connection.
+type PeerStats = base.PeerStats
+
+// FinalCounts holds a total per final state, in the uint64 fields Done, Failed and Cancelled.
+type FinalCounts = base.FinalCounts
+
+// Histogram counts durations in buckets whose bounds double. Its fields are:
+//
+//	Counts     [25]uint64
+//	SumSeconds float64
+//
+// Its method UpperBound(index) returns the exclusive bound of Counts[index]. The last bucket has none.
+type Histogram = base.Histogram
