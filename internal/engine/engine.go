@@ -20,12 +20,6 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/store"
 )
 
-// Interceptor is documented in the root package.
-type Interceptor interface {
-	InterceptCall(ctx context.Context, method string, setMetadata func(key, value string))
-	InterceptExecution(ctx context.Context, info base.CallInfo) (context.Context, func(error))
-}
-
 // Options configures an Engine. Only Interceptor and Recovery may be nil.
 type Options struct {
 	Self          directory.Instance

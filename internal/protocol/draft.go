@@ -2,67 +2,11 @@ package protocol
 
 import (
 	"cmp"
-	"crypto/sha256"
-	"encoding/binary"
 	"slices"
-	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/wire"
 )
-
-// TimeSpec is a point in time that can be relative to the creation of a call. The zero value is
-// unset.
-type TimeSpec struct {
-	absolute   base.WallTime
-	offset     time.Duration
-	isRelative bool
-}
-
-// NewAbsoluteTime returns the TimeSpec for at, which is unset for the zero time.
-func NewAbsoluteTime(at time.Time) TimeSpec { return TimeSpec{absolute: base.NewWallTime(at)} }
-
-// NewRelativeTime returns the TimeSpec for offset after the creation of a call.
-func NewRelativeTime(offset time.Duration) TimeSpec {
-	return TimeSpec{offset: max(offset, 0), isRelative: true}
-}
-
-func (t TimeSpec) resolve(now base.WallTime) base.WallTime {
-	if t.isRelative {
-		return now.Add(t.offset)
-	}
-	return t.absolute
-}
-
-// CallRequest holds an application's arguments for a new call or timer.
-type CallRequest struct {
-	Method         base.MethodName
-	Payload        []byte
-	RoutingKey     string
-	SameInstanceAs base.CallID
-	IdempotencyKey string
-	OrderingKey    string
-	Metadata       map[string]string
-	Start          TimeSpec
-	Deadline       TimeSpec
-	Detached       bool
-}
-
-// SetMetadata adds or replaces a metadata entry.
-func (r *CallRequest) SetMetadata(key, value string) {
-	if r.Metadata == nil {
-		r.Metadata = map[string]string{}
-	}
-	r.Metadata[key] = value
-}
-
-func (r *CallRequest) computeDigest() (digest [sha256.Size]byte) {
-	hash := sha256.New()
-	hash.Write(append(binary.AppendUvarint(nil, uint64(len(r.RoutingKey))), r.RoutingKey...))
-	hash.Write(r.Payload)
-	hash.Sum(digest[:0])
-	return digest
-}
 
 // Draft collects the calls and cancels of one application function. They reach the machine only
 // through ApplyDraft, so a function that fails leaves no trace. The zero value is empty.
@@ -159,14 +103,6 @@ func (m *Machine) checkRequestSize(request *CallRequest) error {
 		CheckSize("request", len(request.Payload), m.limits.MaxPayloadBytes),
 		CheckSize("metadata", metadataBytes, base.MaxTextBytes),
 	)
-}
-
-// CheckSize returns an error with CodePayloadTooLarge if size exceeds limit.
-func CheckSize(subject string, size, limit int) error {
-	if size > limit {
-		return base.Errorf(base.CodePayloadTooLarge, "%s has %d bytes; the limit is %d", subject, size, limit)
-	}
-	return nil
 }
 
 // DraftCancel adds the next cancel request for the call id to draft.

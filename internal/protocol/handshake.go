@@ -47,14 +47,6 @@ func (m *Machine) attachPeer(s *session, name string) {
 	s.presented = s.peer.getLiveRecord()
 }
 
-// getLiveRecord returns the record of the live channel, or zero.
-func (p *peer) getLiveRecord() ChannelRecord {
-	if ch := p.getLiveChannel(); ch != nil {
-		return ch.ChannelRecord
-	}
-	return ChannelRecord{}
-}
-
 func (m *Machine) scheduleHandshake(s *session, sendHello bool) {
 	s.helloDue = s.helloDue || sendHello
 	m.outputs.handshakes = append(m.outputs.handshakes, s)

@@ -42,3 +42,11 @@ func (p *Payload) Load(loader PayloadLoader, id base.RecordID, slot PayloadSlot)
 	}
 	return true
 }
+
+// CheckSize returns an error with CodePayloadTooLarge if size exceeds limit.
+func CheckSize(subject string, size, limit int) error {
+	if size > limit {
+		return base.Errorf(base.CodePayloadTooLarge, "%s has %d bytes; the limit is %d", subject, size, limit)
+	}
+	return nil
+}

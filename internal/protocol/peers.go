@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
-	"github.com/gulmarfreight/callkernel/internal/wire"
 )
 
 const (
@@ -13,18 +12,6 @@ const (
 	// maxRestartFailures is the number of failed connections in a row that a restart of the peer explains.
 	maxRestartFailures = 12
 )
-
-// channel is a ChannelRecord with the resident records that belong to it.
-type channel struct {
-	ChannelRecord
-	editFlags
-
-	peer  *peer
-	calls map[wire.Sequence]*call
-	runs  map[wire.Sequence]*run
-}
-
-func (ch *channel) hasOpenRecords() bool { return len(ch.calls)+len(ch.runs) > 0 }
 
 // peer is another instance, or this one, by name. An unreachable peer gets one dial at a time,
 // however many messages wait for it.
@@ -70,43 +57,6 @@ func (m *Machine) getPeer(name string) *peer {
 }
 
 func (m *Machine) listPeers() []*peer { return listByKey(m.peers) }
-
-// getLiveChannel returns the channel to the peer's current incarnation, or nil.
-func (p *peer) getLiveChannel() *channel {
-	if count := len(p.channels); count > 0 && !p.channels[count-1].Retired {
-		return p.channels[count-1]
-	}
-	return nil
-}
-
-func (m *Machine) getChannel(id ChannelID) *channel { return m.channels[id-1] }
-
-// GetPeerName returns the instance at the other end of a channel, or "" for id 0.
-func (m *Machine) GetPeerName(id ChannelID) string {
-	if id == 0 {
-		return ""
-	}
-	return m.getChannel(id).Peer
-}
-
-func (m *Machine) addChannel(record ChannelRecord) *channel {
-	ch := &channel{ChannelRecord: record, peer: m.getPeer(record.Peer), calls: map[wire.Sequence]*call{}, runs: map[wire.Sequence]*run{}}
-	m.channels = append(m.channels, ch)
-	ch.peer.channels = append(ch.peer.channels, ch)
-	return ch
-}
-
-func (m *Machine) createChannel(p *peer, incarnation base.Incarnation) *channel {
-	channels, peerChannels, dirtyChannels := m.channels, p.channels, m.transaction.changes.Channels
-	ch := m.addChannel(ChannelRecord{ID: ChannelID(len(channels) + 1), Peer: p.name, Incarnation: incarnation})
-	m.editChannel(ch)
-	m.onRollback(func() {
-		m.channels, p.channels = channels, peerChannels
-		changes := &m.transaction.changes
-		changes.Channels = slices.Delete(changes.Channels, len(dirtyChannels), len(dirtyChannels)+1)
-	})
-	return ch
-}
 
 // requireSession returns the session of ch. If there is none, it returns nil and connects.
 func (m *Machine) requireSession(ch *channel) *session {

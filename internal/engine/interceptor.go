@@ -1,0 +1,41 @@
+package engine
+
+import (
+	"context"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/protocol"
+)
+
+// Interceptor is documented in the root package.
+type Interceptor interface {
+	InterceptCall(ctx context.Context, method string, setMetadata func(key, value string))
+	InterceptExecution(ctx context.Context, info base.CallInfo) (context.Context, func(error))
+}
+
+// interceptExecution returns the context of an execution, and the function that takes its error.
+// An interceptor only observes, so its panic is logged and the execution continues.
+func (e *Engine) interceptExecution(ctx context.Context, job *jobContext) (executionCtx context.Context, endExecution func(error)) {
+	executionCtx, endExecution = ctx, func(error) {}
+	if e.options.Interceptor == nil {
+		return executionCtx, endExecution
+	}
+	defer e.recoverPanic(new(error))
+	intercepted, report := e.options.Interceptor.InterceptExecution(ctx, job.buildInfo())
+	if intercepted != nil {
+		executionCtx = intercepted
+	}
+	if report != nil {
+		endExecution = func(err error) {
+			defer e.recoverPanic(new(error))
+			report(err)
+		}
+	}
+	return executionCtx, endExecution
+}
+
+func (e *Engine) interceptCall(ctx context.Context, request *protocol.CallRequest) {
+	if e.options.Interceptor != nil {
+		e.options.Interceptor.InterceptCall(ctx, request.Method.String(), request.SetMetadata)
+	}
+}

@@ -1,0 +1,63 @@
+package engine
+
+import (
+	"context"
+	"maps"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/protocol"
+)
+
+// jobContext is the root context of a handler or hook. It builds a base.CallInfo only on request.
+type jobContext struct {
+	context.Context
+
+	callID   base.CallID
+	method   base.MethodName
+	kind     protocol.FunctionKind
+	caller   string
+	attempt  int
+	deadline base.WallTime
+	metadata map[string]string
+}
+
+type jobContextKey struct{}
+
+func (e *Engine) newJobContext(job protocol.Job) *jobContext {
+	ctx := &jobContext{Context: context.Background(), callID: job.GetCallID(), kind: job.Function.Kind()}
+	if run := job.Run; run != nil {
+		ctx.method, ctx.caller, ctx.attempt = run.Method, e.machine.GetPeerName(run.Channel), run.Attempt
+		ctx.deadline, ctx.metadata = run.Deadline, run.Metadata
+	} else {
+		options := job.Call.GetOptions()
+		ctx.method, ctx.caller, ctx.attempt = job.Call.Method, e.options.Self.Name, job.Call.Attempt
+		ctx.deadline, ctx.metadata = options.Deadline, options.Metadata
+	}
+	return ctx
+}
+
+func (c *jobContext) Value(key any) any {
+	if key == (jobContextKey{}) {
+		return c
+	}
+	return nil
+}
+
+func (c *jobContext) buildInfo() base.CallInfo {
+	info := base.CallInfo{
+		CallID: c.callID, Method: c.method.String(), Function: c.kind.String(), Caller: c.caller,
+		Attempt: c.attempt, Deadline: c.deadline.Time(), Metadata: maps.Clone(c.metadata),
+	}
+	if c.method.IsTimer() {
+		info.Function = "OnFire"
+	}
+	return info
+}
+
+// GetCallInfo describes the call on whose behalf the function with ctx runs.
+func GetCallInfo(ctx context.Context) (base.CallInfo, bool) {
+	if job, ok := ctx.Value(jobContextKey{}).(*jobContext); ok {
+		return job.buildInfo(), true
+	}
+	return base.CallInfo{}, false
+}

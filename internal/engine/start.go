@@ -1,0 +1,60 @@
+package engine
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/protocol"
+)
+
+type registration struct {
+	name     base.MethodName
+	policy   protocol.Policy
+	function Function
+	err      error
+}
+
+// Register adds function to the method name at Start, which also reports declarationErr.
+func (e *Engine) Register(name base.MethodName, policy protocol.Policy, function Function, declarationErr error) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.startCalled {
+		panic(fmt.Sprintf("callkernel: %s of %s after Start", function.Kind(), name))
+	}
+	e.registrations = append(e.registrations, registration{name, policy, function, declarationErr})
+}
+
+// Start applies the registrations and starts the machine.
+func (e *Engine) Start(ctx context.Context) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	e.mutex.Lock()
+	wasCalled := e.startCalled
+	e.startCalled = true
+	e.mutex.Unlock()
+	if wasCalled {
+		return base.Errorf(base.CodeInvalidArgument, "Start was called twice")
+	}
+	ctx = context.WithoutCancel(ctx)
+	if err := e.read(ctx, e.applyRegistrations); err != nil {
+		return err
+	}
+	return e.Apply(ctx, func(machine *protocol.Machine) error {
+		machine.Start()
+		return nil
+	})
+}
+
+func (e *Engine) applyRegistrations() error {
+	var errs []error
+	for _, r := range e.registrations {
+		if r.err == nil {
+			r.err = e.machine.Register(r.name, r.policy, r.function)
+		}
+		errs = append(errs, r.err)
+	}
+	return errors.Join(errs...)
+}

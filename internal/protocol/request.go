@@ -1,0 +1,62 @@
+package protocol
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"time"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+)
+
+// TimeSpec is a point in time that can be relative to the creation of a call. The zero value is
+// unset.
+type TimeSpec struct {
+	absolute   base.WallTime
+	offset     time.Duration
+	isRelative bool
+}
+
+// NewAbsoluteTime returns the TimeSpec for at, which is unset for the zero time.
+func NewAbsoluteTime(at time.Time) TimeSpec { return TimeSpec{absolute: base.NewWallTime(at)} }
+
+// NewRelativeTime returns the TimeSpec for offset after the creation of a call.
+func NewRelativeTime(offset time.Duration) TimeSpec {
+	return TimeSpec{offset: max(offset, 0), isRelative: true}
+}
+
+func (t TimeSpec) resolve(now base.WallTime) base.WallTime {
+	if t.isRelative {
+		return now.Add(t.offset)
+	}
+	return t.absolute
+}
+
+// CallRequest holds an application's arguments for a new call or timer.
+type CallRequest struct {
+	Method         base.MethodName
+	Payload        []byte
+	RoutingKey     string
+	SameInstanceAs base.CallID
+	IdempotencyKey string
+	OrderingKey    string
+	Metadata       map[string]string
+	Start          TimeSpec
+	Deadline       TimeSpec
+	Detached       bool
+}
+
+// SetMetadata adds or replaces a metadata entry.
+func (r *CallRequest) SetMetadata(key, value string) {
+	if r.Metadata == nil {
+		r.Metadata = map[string]string{}
+	}
+	r.Metadata[key] = value
+}
+
+func (r *CallRequest) computeDigest() (digest [sha256.Size]byte) {
+	hash := sha256.New()
+	hash.Write(append(binary.AppendUvarint(nil, uint64(len(r.RoutingKey))), r.RoutingKey...))
+	hash.Write(r.Payload)
+	hash.Sum(digest[:0])
+	return digest
+}
