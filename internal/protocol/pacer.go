@@ -14,6 +14,9 @@ const (
 	maxPacerLag = 20 * time.Millisecond
 	// Each call that meets no queue raises the rate by 1/rateGrowthCalls of itself.
 	rateGrowthCalls = 3_000
+	// The rate halves when congestionCalls of typicalTurnCalls are late. Among thousands of callers
+	// with small turns, a few always are.
+	congestionCalls = typicalTurnCalls / 4
 )
 
 // pacer is delay-based congestion control for the backlog lane, which should use only the capacity
@@ -23,6 +26,8 @@ type pacer struct {
 	rate        int
 	nextGrantAt time.Duration
 	decreasedAt time.Duration
+	// lateCalls is the part of sampledCalls whose turns met a queue.
+	sampledCalls, lateCalls int
 	// minTurnaround is the duration of the shortest turn, which is taken to have met no queue.
 	minTurnaround time.Duration
 }
@@ -47,12 +52,20 @@ func (p *pacer) addSample(grantedAt, now time.Duration, calls int) {
 	if p.minTurnaround == 0 || turnaround < p.minTurnaround {
 		p.minTurnaround = turnaround
 	}
-	switch {
-	case grantedAt < p.decreasedAt: // The turn says nothing about the current rate.
-	case turnaround > p.minTurnaround*3/2+targetExtraDelay:
-		p.rate, p.decreasedAt = max(p.rate/2, minBacklogRate), now
-	default:
+	if grantedAt < p.decreasedAt {
+		return // The turn says nothing about the current rate.
+	}
+	if turnaround > p.minTurnaround*3/2+targetExtraDelay {
+		p.lateCalls += calls
+	} else {
 		p.rate = min(p.rate+max(p.rate*calls/rateGrowthCalls, 1), maxBacklogRate)
+	}
+	isCongested := p.lateCalls >= congestionCalls
+	if isCongested {
+		p.rate, p.decreasedAt = max(p.rate/2, minBacklogRate), now
+	}
+	if p.sampledCalls += calls; isCongested || p.sampledCalls >= typicalTurnCalls {
+		p.sampledCalls, p.lateCalls = 0, 0
 	}
 }
 

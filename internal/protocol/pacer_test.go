@@ -49,6 +49,18 @@ func TestPacerKeepsMinimumRateAndForgetsAfterIdlePeriod(t *testing.T) {
 	assert.Equal(t, initialBacklogRate, p.rate)
 }
 
+func TestPacerIgnoresRareLateTurnsOfOneCall(t *testing.T) {
+	p := pacer{rate: initialBacklogRate}
+	for index := range 10_000 {
+		grantedAt, turnaround := time.Duration(index)*time.Millisecond, time.Millisecond
+		if index%10 == 9 {
+			turnaround = 20 * time.Millisecond
+		}
+		p.addSample(grantedAt, grantedAt+turnaround, 1)
+	}
+	assert.Greater(t, p.rate, 10*initialBacklogRate)
+}
+
 func TestRateMeterForgetsEventsGradually(t *testing.T) {
 	meter := rateMeter{period: time.Second}
 	for range 100 {
