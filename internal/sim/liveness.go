@@ -15,17 +15,6 @@ import (
 // livenessTimeout is the virtual time in which healed instances must finish their work.
 const livenessTimeout = 30 * time.Minute
 
-// waitForLiveness returns check's error after a livenessTimeout in which no handler that kills its
-// process was stopped. Each takes several crashes, so no fixed time suffices for all of them.
-func (s *simulation) waitForLiveness(check func() error) error {
-	for {
-		stoppedCount := s.GetCounter("crash_loop_ended")
-		if err := s.WaitUntil(livenessTimeout, check); err == nil || s.GetCounter("crash_loop_ended") == stoppedCount {
-			return err
-		}
-	}
-}
-
 // healNodes repairs the faults of nodes. All other faults stay.
 func healNodes(injector *cluster.Injector, nodes []*node) {
 	injector.Stop()
@@ -57,7 +46,7 @@ func (s *simulation) checkSubsetLiveness(injector *cluster.Injector) error {
 	}
 	healNodes(injector, subset.nodes)
 	subset.startProbes()
-	if err := s.waitForLiveness(subset.checkCallsFinished); err != nil {
+	if err := s.WaitUntil(livenessTimeout, subset.checkCallsFinished); err != nil {
 		return fmt.Errorf("liveness: %s after a subset was healed: %w", livenessTimeout, err)
 	}
 	return nil
@@ -131,7 +120,7 @@ func (h *healedSubset) checkCallFinished(callerName string, id callkernel.CallID
 
 // checkFullLiveness requires all work to end. Every fault must have been repaired.
 func (s *simulation) checkFullLiveness() error {
-	if err := s.waitForLiveness(func() error {
+	if err := s.WaitUntil(livenessTimeout, func() error {
 		err := s.CheckIdle()
 		for _, member := range s.nodes {
 			if err == nil && member.IsEnabled() {

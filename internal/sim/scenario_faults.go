@@ -59,7 +59,7 @@ func runFaultsScenario(s *simulation) error {
 	}
 	healNodes(injector, s.nodes)
 	if checkOperationFinished != nil {
-		if err := s.waitForLiveness(checkOperationFinished); err != nil {
+		if err := s.WaitUntil(livenessTimeout, checkOperationFinished); err != nil {
 			return fmt.Errorf("liveness: %w", err)
 		}
 	}
