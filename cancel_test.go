@@ -118,7 +118,8 @@ func TestCancelOutcomeMatchesEffectInEveryOrder(t *testing.T) {
 			var cancelID callkernel.CancelID
 			actions := map[string]func(){"cancel": func() { cancelID = caller.Cancel(id) }, "commit": blocker.release, "restart": callee.Restart}
 			for action := range strings.FieldsSeq(order) {
-				if actions[action](); action != "restart" {
+				actions[action]()
+				if action != "restart" {
 					kerneltest.WaitUntil(t, "end of the run", func() bool { return getMethodStats(callee, "payments.charge").OpenRuns == 0 })
 				}
 			}

@@ -130,7 +130,8 @@ func overrideLimit[T ~int | ~int64](limit *T, value T, field string) error {
 }
 
 func (c *Config) buildNetwork(environment base.Environment, logger *slog.Logger) (network base.Network, err error) {
-	if network = environment.Network; network == nil {
+	network = environment.Network
+	if network == nil {
 		options := transport.Options{Instance: c.Instance, Logger: logger}
 		if c.TLS != nil {
 			if options.Credentials, err = certs.LoadCredentials(c.TLS.CAFile, c.TLS.CertFile, c.TLS.KeyFile); err != nil {

@@ -51,7 +51,8 @@ var programs = map[string]registration{
 	"poison Handle": func(k *callkernel.Kernel) {
 		refund.Handle(k, refundSlowly)
 		handleLong(charge, func(_ context.Context, _ *callkernel.Run, request int) error {
-			if time.Sleep(10 * time.Millisecond); request == poisonRequest {
+			time.Sleep(10 * time.Millisecond)
+			if request == poisonRequest {
 				killOwnProcess()
 			}
 			return nil

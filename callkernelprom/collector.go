@@ -150,7 +150,8 @@ func (s metricSink) addFinalCounts(metric *prometheus.Desc, counts callkernel.Fi
 func (s metricSink) addHistogram(metric *prometheus.Desc, histogram *callkernel.Histogram, method string) {
 	buckets, total := make(map[float64]uint64), uint64(0)
 	for index, count := range histogram.Counts {
-		if total += count; index < len(histogram.Counts)-1 {
+		total += count
+		if index < len(histogram.Counts)-1 {
 			buckets[histogram.UpperBound(index).Seconds()] = total
 		}
 	}

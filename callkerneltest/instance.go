@@ -76,7 +76,8 @@ func (i *Instance) runClientOnce(client KernelFunc) (isInterrupted bool, err err
 		defer finished.Notify()
 		i.sim.exitIfKilled()
 		err = client(process.Context(), process.Kernel)
-		isInterrupted = !process.IsAlive() || err != nil && !process.IsServing() || errors.Is(err, callkernel.ErrDiskFull)
+		failedWhileStopping := err != nil && !process.IsServing()
+		isInterrupted = !process.IsAlive() || failedWhileStopping || errors.Is(err, callkernel.ErrDiskFull)
 	})
 	_ = finished.Wait(context.Background()) // The context never ends.
 	i.sim.exitIfKilled()

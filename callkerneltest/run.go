@@ -62,7 +62,8 @@ func FindFailure(t testing.TB, options Options, scenario Scenario) (seed uint64,
 	t.Helper()
 	for _, seed := range options.listSeeds(t) {
 		recorder := &failureRecorder{TB: t}
-		if runSeed(recorder, options, seed, scenario); recorder.Failed() {
+		runSeed(recorder, options, seed, scenario)
+		if recorder.Failed() {
 			return seed, recorder.output.String(), true
 		}
 	}

@@ -98,7 +98,8 @@ func (f *runFlags) useDataDirectory(cmd *cobra.Command, run func() error) (err e
 	}
 	err = run()
 	isInterrupted := cmd.Context().Err() != nil
-	if isTemporary && (isInterrupted || err == nil && len(f.hosts) == 0) {
+	hasPassedLocally := err == nil && len(f.hosts) == 0
+	if isTemporary && (isInterrupted || hasPassedLocally) {
 		os.RemoveAll(f.dataDirectory)
 	} else if isTemporary && err != nil {
 		err = fmt.Errorf("%w; the data is kept in %s", err, f.dataDirectory)

@@ -104,7 +104,8 @@ func (f Fleet) ListRecords(ctx context.Context, filter Filter, limit int) Listin
 	filter.Limit = min(limit, MaxPageSize-1) + 1
 	replies := Broadcast(f, func(target Target) (records []Record, _ error) {
 		for page, err := range target.ScanPages(ctx, filter) {
-			if records = append(records, page...); err != nil || len(records) > limit {
+			records = append(records, page...)
+			if err != nil || len(records) > limit {
 				return records, err
 			}
 		}

@@ -144,10 +144,11 @@ func (f *Filter) Validate() error {
 // Matches reports whether record meets the conditions at the time now.
 func (f *Filter) Matches(record *Record, now time.Time) bool {
 	prefix, isPrefix := strings.CutSuffix(f.Method, "*")
+	matchesPrefix := isPrefix && strings.HasPrefix(record.Method, prefix)
 	age := now.Sub(record.CreatedAt)
 	return (len(f.Kinds) == 0 || slices.Contains(f.Kinds, record.Kind)) &&
 		(len(f.States) == 0 || slices.Contains(f.States, record.State)) &&
-		(f.Method == "" || f.Method == record.Method || isPrefix && strings.HasPrefix(record.Method, prefix)) &&
+		(f.Method == "" || f.Method == record.Method || matchesPrefix) &&
 		(f.Peer == "" || f.Peer == record.Peer) &&
 		(f.MinAge == 0 || age >= f.MinAge) &&
 		(f.MaxAge == 0 || age <= f.MaxAge) &&

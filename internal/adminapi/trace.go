@@ -119,10 +119,11 @@ func (t *tracer) completeTrace(ctx context.Context, trace *Trace) *Trace {
 // diagnoseCall prefers the side that has to act next.
 func (t *Trace) diagnoseCall() string {
 	call, run := t.Caller, t.Callee
+	lacksRunState := run == nil || run.Inconclusive
 	switch {
 	case call == nil && run.Inconclusive:
 		return fmt.Sprintf("only %s knows the state of the call; %s reports %v", run.Peer, run.Instance, run.Error)
-	case call != nil && call.Waiting != "" && (run == nil || run.Inconclusive || call.State == base.StateInDoubt || call.State.IsFinal()):
+	case call != nil && call.Waiting != "" && (lacksRunState || call.State == base.StateInDoubt || call.State.IsFinal()):
 		return call.Waiting
 	case run != nil && !run.State.IsFinal():
 		return t.diagnoseOpenRun()

@@ -10,7 +10,8 @@ import (
 func (k *checker) checkCall(c *call) {
 	k.checkCallID(c)
 	// A call without a row was rolled back, or its process died before the commit.
-	if c.has(callRolledBack) || c.Parent == "" && !c.has(callRow) && !c.has(callCommitted) {
+	lacksCommit := c.Parent == "" && !c.has(callRow) && !c.has(callCommitted)
+	if c.has(callRolledBack) || lacksCommit {
 		wrongCodeCount := c.countEvents(lookupFailed, func(e event) bool { return e.Code != callkernel.CodeUnknownCall })
 		hasTrace := slices.ContainsFunc([]eventKind{callRow, statusSeen, attemptStarted, effectRow, resultRow, fireRow}, c.has)
 		k.observe(rollbackLeavesNothing, c.Token, !hasTrace && wrongCodeCount == 0)
@@ -99,7 +100,8 @@ func (k *checker) checkStatuses(c *call) {
 		if final.State.IsFinal() && !isForgotten {
 			k.observe(finalStateIsImmutable, c.Token, status.State == final.State && status.Code == final.Code)
 		}
-		if previous = status; status.State.IsFinal() {
+		previous = status
+		if status.State.IsFinal() {
 			final = status
 		}
 	}
@@ -160,15 +162,20 @@ func (k *checker) hasCause(c *call, result event) bool {
 		return c.Failure == "" || c.Failure == failTwice
 	case callkernel.StateCancelled:
 		isOrphan := c.Parent != "" && !k.callsByToken[c.Parent].has(effectRow)
-		return result.Code == callkernel.CodeCancelled && (c.has(cancelRow) || isOrphan) ||
-			result.Code == callkernel.CodeDeadlineExceeded && c.Timeout > 0
+		if result.Code == callkernel.CodeCancelled {
+			return c.has(cancelRow) || isOrphan
+		}
+		return result.Code == callkernel.CodeDeadlineExceeded && c.Timeout > 0
 	}
 	for index := range c.ChildCount {
 		if child := k.callsByToken[c.planChild(index).Token]; child != nil && child.has(callResolved) && child.getResult().Code == result.Code {
 			return true
 		}
 	}
-	return c.Failure == failPermanently && result.Code == codeDeclined || c.Failure == failAlways && result.Code == codeBusy
+	if c.Failure == failPermanently {
+		return result.Code == codeDeclined
+	}
+	return c.Failure == failAlways && result.Code == codeBusy
 }
 
 func (k *checker) checkCancels(c *call, result event) {
@@ -177,7 +184,8 @@ func (k *checker) checkCancels(c *call, result event) {
 		if stopped, ok := outcomes[e.CancelID]; ok {
 			k.observe(cancelIsAnswered, c.Token, stopped == e.Stopped)
 		}
-		if outcomes[e.CancelID] = e.Stopped; e.Stopped {
+		outcomes[e.CancelID] = e.Stopped
+		if e.Stopped {
 			stoppers[e.CancelID] = true
 			isCancelled := e.State == callkernel.StateCancelled && result.State == e.State
 			k.observe(cancelStops, c.Token, isCancelled && len(stoppers) == 1 && !c.has(effectRow))

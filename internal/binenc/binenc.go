@@ -166,7 +166,8 @@ func decodeElements[T any](c *Coder, count int, codeElement func(*Coder, *T)) []
 	values := make([]T, 0, min(count, maxPreallocatedElements))
 	for index := range count {
 		values = append(values, zero)
-		if codeElement(c, &values[index]); c.err != nil {
+		codeElement(c, &values[index])
+		if c.err != nil {
 			return nil
 		}
 	}

@@ -155,7 +155,8 @@ func (e explainer) explainUnboundCall(call *entry) string {
 func (e explainer) describeCandidates(call *entry) (obstacle string) {
 	live, names := e.getLiveState(), []string{call.Peer}
 	if call.Peer == "" && live.directory != nil {
-		if names = live.directory.ListServiceNames(call.stored.Call.Method.Service); len(names) == 0 || call.stored.Call.Shard != wire.NoShard {
+		names = live.directory.ListServiceNames(call.stored.Call.Method.Service)
+		if len(names) == 0 || call.stored.Call.Shard != wire.NoShard {
 			return "the directory has no instance for it"
 		}
 	}

@@ -104,7 +104,7 @@ func (c recordCounts) addEntry(entry *entry, backlogCalls int) {
 	switch {
 	case entry.Hook != nil && entry.Hook.Error != nil:
 		method.FailingHooks++
-	case entry.State.IsFinal():
+	case entry.State.IsFinal(): // The other counts cover only open records.
 	case entry.State == base.StateInDoubt:
 		method.InDoubtCalls++
 	case entry.Kind == adminapi.KindRun:

@@ -99,7 +99,8 @@ func (n *Node) WaitForStatus(id callkernel.CallID, matches func(callkernel.Statu
 	n.Cluster.tb.Helper()
 	for status, err := range n.Kernel.WatchStatus(n.Cluster.Context, id) {
 		require.NoError(n.Cluster.tb, err, "latest status: %+v", latest)
-		if latest = status; matches(status) {
+		latest = status
+		if matches(status) {
 			return status
 		}
 	}

@@ -200,7 +200,8 @@ func (m *Machine) bindQueuedCalls(q *backlogQueue, windows []*window, lane wire.
 	for _, w := range windows {
 		available += max(m.getAvailable(w, lane).Calls, 0)
 	}
-	if limit = min(limit, available, q.count); limit == 0 {
+	limit = min(limit, available, q.count)
+	if limit == 0 {
 		return 0, 0
 	}
 	count, lastID := 0, base.RecordID(0)

@@ -157,7 +157,8 @@ func (m *Machine) finishRun(r *run, state base.State, response []byte, runErr *b
 	m.endChildren(r, state)
 	// Without a handler, as after the rollback of a deploy, the hook may be missing only for now.
 	target := r.task.method
-	if state != base.StateDone && r.Attempt > 0 && (target.has(AbortHook) || !target.hasHandler()) {
+	mayHaveAbortHook := target.has(AbortHook) || !target.hasHandler()
+	if state != base.StateDone && r.Attempt > 0 && mayHaveAbortHook {
 		r.AbortPending = true
 	} else {
 		m.closeRun(r)

@@ -36,7 +36,8 @@ func (m *Machine) startVerification() {
 	byRecency := slices.SortedStableFunc(slices.Values(m.channels), func(a, b *channel) int { return cmp.Compare(b.UpdatedAt, a.UpdatedAt) })
 	for index, ch := range byRecency {
 		_, isListed := m.directory.GetInstance(ch.Peer)
-		if isListed && !ch.Retired && (index < recentPeerCount || isOpen[ch.ID] || len(ch.runs) > 0) {
+		isInUse := index < recentPeerCount || isOpen[ch.ID] || len(ch.runs) > 0
+		if isListed && !ch.Retired && isInUse {
 			m.fencing.asked = append(m.fencing.asked, ch.peer)
 		}
 	}
@@ -144,7 +145,7 @@ func (m *Machine) checkOwnHistory(p *peer, hello *wire.Hello) bool {
 }
 
 // checkPeerCanConfirm returns false if p cannot confirm a copy, because it lacks the database that would
-// have seen the copy's lost commits. It fences the copy once that database is gone for good.
+// have seen the copy's lost commits. It fences the copy once that database is permanently lost.
 func (m *Machine) checkPeerCanConfirm(p *peer, hello *wire.Hello) bool {
 	known := p.getLiveRecord().Incarnation
 	if !m.IsCopy() || known == 0 || known == hello.Incarnation {

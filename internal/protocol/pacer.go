@@ -64,7 +64,8 @@ func (p *pacer) addSample(grantedAt, now time.Duration, calls int) {
 	if isCongested {
 		p.rate, p.decreasedAt = max(p.rate/2, minBacklogRate), now
 	}
-	if p.sampledCalls += calls; isCongested || p.sampledCalls >= typicalTurnCalls {
+	p.sampledCalls += calls
+	if isCongested || p.sampledCalls >= typicalTurnCalls {
 		p.sampledCalls, p.lateCalls = 0, 0
 	}
 }

@@ -52,9 +52,11 @@ func TestCrashAtEveryPointOfOneCall(t *testing.T) {
 func crashAtPoint(t *testing.T, plan workload.Plan, pointIndex int, losesPower bool) (hasCrashed bool) {
 	runScriptSeed(t, uint64(pointIndex), func(s *script) {
 		s.ReachPoint = func(instance *cluster.Instance, _ cluster.Point) {
-			if pointIndex--; pointIndex == -1 {
+			pointIndex--
+			if pointIndex == -1 {
 				hasCrashed = true
-				if instance.Kill(); losesPower {
+				instance.Kill()
+				if losesPower {
 					instance.Disk.LosePower()
 				}
 			}

@@ -41,7 +41,8 @@ func (s *simulation) checkHistory(options checker.Options, databaseChecks ...fun
 	if err != nil {
 		return err
 	}
-	if s.report = checker.Merge(summary); options.InProgress && s.report.ViolationCount == 0 {
+	s.report = checker.Merge(summary)
+	if options.InProgress && s.report.ViolationCount == 0 {
 		return nil
 	}
 	return cmp.Or(s.report.Err(), s.checkResultHookAtomicity(rows))

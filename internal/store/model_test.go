@@ -64,7 +64,8 @@ func (m *model) changeRecord(changes *protocol.Changes, record Record) {
 	switch {
 	case record.Call != nil:
 		call := new(*record.Call)
-		if call.Revision++; m.random.IntN(4) != 0 {
+		call.Revision++
+		if m.random.IntN(4) != 0 {
 			finishCall(call)
 		}
 		changes.Calls = append(changes.Calls, call)
@@ -118,7 +119,8 @@ func (m *model) checkScan(scope Scope, isIncluded func(base.RecordID) bool) {
 	for recordCount := limit; recordCount == limit; {
 		recordCount = 0
 		require.NoError(m.t, m.reader.scanFirst(scan, limit, func(record Record) bool {
-			if recordCount++; scan.Descending {
+			recordCount++
+			if scan.Descending {
 				scan.Before = record.ID
 			} else {
 				scan.After = record.ID

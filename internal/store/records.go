@@ -149,7 +149,7 @@ func (s *Store) saveChannel(channel *protocol.ChannelRecord) {
 // setResident keeps callkernel_resident current for a record that is older than the tail.
 func (s *Store) setResident(id base.RecordID, isResident bool) {
 	switch {
-	case id >= s.state.tailStart:
+	case id >= s.state.tailStart: // Open reads the whole tail.
 	case isResident:
 		s.exec(`INSERT OR IGNORE INTO callkernel_resident VALUES (?)`, int64(id))
 	default:

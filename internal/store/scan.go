@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
-	"github.com/gulmarfreight/callkernel/internal/binenc"
 	"github.com/gulmarfreight/callkernel/internal/database"
 	"github.com/gulmarfreight/callkernel/internal/protocol"
 )
@@ -92,29 +91,6 @@ func (r Reader) scanFirst(scan Scan, limit int, visit func(Record) bool) error {
 		}
 	}
 	return err
-}
-
-// ScanCalls visits every stored call and timer, oldest first.
-func (r Reader) ScanCalls(visit func(*protocol.CallRecord) error) error {
-	return scanKind(r, kindCall, codeCall, visit)
-}
-
-// ScanRuns visits every stored run, oldest first.
-func (r Reader) ScanRuns(visit func(*protocol.RunRecord) error) error {
-	return scanKind(r, kindRun, codeRun, visit)
-}
-
-func scanKind[T any](r Reader, kind int64, code func(*binenc.Coder, *T), visit func(*T) error) error {
-	return r.scanScope(ScopeAll, func(stored storedRecord) error {
-		if stored.kind != kind {
-			return nil
-		}
-		var value T
-		if err := decodeBody(stored.body, &value, code); err != nil {
-			return err
-		}
-		return visit(&value)
-	})
 }
 
 // scanScope visits every record of scope, oldest first.

@@ -69,8 +69,8 @@ type App struct {
 	// inheritedRowCount is the number of rows that earlier processes committed.
 	inheritedRowCount int64
 
-	committedCount, refusedCount, cancelCount, activeTaskCount atomic.Int64
-	stateCounts                                                [base.StateCancelled + 1]atomic.Int64
+	cancelCount, activeTaskCount atomic.Int64
+	stateCounts                  [base.StateCancelled + 1]atomic.Int64
 
 	hookMutex        sync.Mutex
 	hookFailureCount map[hookKey]int
@@ -78,7 +78,7 @@ type App struct {
 
 // Counters shows the progress of one process. Only the checker's counts are complete.
 type Counters struct {
-	Committed, Refused, Done, Failed, Cancelled, Cancels int64
+	Done, Failed, Cancels int64
 	// ActiveTasks is the number of clients that have not returned.
 	ActiveTasks int64
 }
@@ -134,11 +134,8 @@ func (a *App) registerHandlers() {
 // GetCounters returns the totals since New.
 func (a *App) GetCounters() Counters {
 	return Counters{
-		Committed:   a.committedCount.Load(),
-		Refused:     a.refusedCount.Load(),
 		Done:        a.stateCounts[base.StateDone].Load(),
 		Failed:      a.stateCounts[base.StateFailed].Load(),
-		Cancelled:   a.stateCounts[base.StateCancelled].Load(),
 		Cancels:     a.cancelCount.Load(),
 		ActiveTasks: a.activeTaskCount.Load(),
 	}

@@ -19,8 +19,7 @@ type Outcome struct {
 	// State is the last state that the client saw, or 0.
 	State callkernel.State
 	// Callee is the instance that the call was bound to, if any.
-	Callee          string
-	HandlerDuration time.Duration
+	Callee string
 	// Err says why the call was refused or could not be followed. A failed call has no Err.
 	Err error
 }
@@ -108,13 +107,11 @@ func (c *client) submitCalls(ctx context.Context) error {
 	err := c.app.kernel.Update(ctx, c.enqueueCalls)
 	switch {
 	case err == nil:
-		c.app.committedCount.Add(int64(len(c.calls)))
 		c.recordForEachCall(checker.KindCommitted, "")
 		c.app.recordCancels(c.cancels)
 	case errors.Is(err, callkernel.ErrSyncFailed) || errors.Is(err, ctx.Err()):
 		// After a failed sync, only the rows tell whether the calls exist.
 	default:
-		c.app.refusedCount.Add(int64(len(c.calls)))
 		c.recordForEachCall(checker.KindRefused, callkernel.GetCode(err))
 	}
 	return err

@@ -93,7 +93,8 @@ func drawIndex(random *rand.Rand, count int, getWeight func(index int) float64) 
 	}
 	remaining := total * random.Float64()
 	for index := range count - 1 {
-		if remaining -= getWeight(index); remaining < 0 {
+		remaining -= getWeight(index)
+		if remaining < 0 {
 			return index
 		}
 	}

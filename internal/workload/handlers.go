@@ -54,7 +54,7 @@ func (a *App) commitEffect(
 	case FailureExit:
 		a.config.Runtime.Exit()
 		err = errPlanned
-	case FailureNone, FailureTimeout:
+	case FailureNone, FailureTimeout: // Neither fails the transaction.
 	}
 	return output, err
 }

@@ -36,7 +36,8 @@ func (a *App) followCall(ctx context.Context, call *preparedCall, observation Ob
 	var outcome Outcome
 	if observation == ObserveRevisions || !a.readResponse(ctx, call, &outcome) {
 		// The status tells the error of a call from an error of the lookup.
-		if outcome = a.watchCall(ctx, call.id); outcome.State == callkernel.StateDone {
+		outcome = a.watchCall(ctx, call.id)
+		if outcome.State == callkernel.StateDone {
 			a.readResponse(ctx, call, &outcome)
 		}
 	}
@@ -53,14 +54,15 @@ func (a *App) readResponse(ctx context.Context, call *preparedCall, outcome *Out
 	event := checker.Event{CallID: call.id, State: callkernel.StateDone, Peer: result.Instance}
 	call.request.addResponse(&event, &result)
 	a.recordEvent(checker.KindStatus, event)
-	*outcome = Outcome{CallID: call.id, State: callkernel.StateDone, Callee: result.Instance, HandlerDuration: result.HandlerDuration}
+	*outcome = Outcome{CallID: call.id, State: callkernel.StateDone, Callee: result.Instance}
 	return true
 }
 
 func (a *App) watchCall(ctx context.Context, id callkernel.CallID) Outcome {
 	outcome := Outcome{CallID: id}
 	for status, err := range a.kernel.WatchStatus(ctx, id) {
-		if outcome.Err = err; err != nil {
+		outcome.Err = err
+		if err != nil {
 			a.recordLookupError(ctx, id, err)
 			break
 		}

@@ -99,7 +99,7 @@ func parseSingleDocument(data []byte) (root *yaml.Node, documentIndex int, err e
 			return root, documentIndex, nil
 		case err != nil:
 			return nil, 0, err
-		case isNull(document.Content[0]):
+		case isNull(document.Content[0]): // An empty document does not count.
 		case root != nil:
 			return nil, 0, fmt.Errorf("line %d: a second document starts here; expected only one", document.Line)
 		default:

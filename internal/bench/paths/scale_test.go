@@ -71,7 +71,8 @@ func BenchmarkSleepingRunsAndTimers(b *testing.B) {
 		return sleep.Call(ctx, tx, time.Until(due))
 	}) {
 		for status, err := range caller.WatchStatus(b.Context(), id) {
-			if require.NoError(b, err); status.State == callkernel.StateRunning {
+			require.NoError(b, err)
+			if status.State == callkernel.StateRunning {
 				break
 			}
 		}

@@ -52,11 +52,13 @@ func (p *Process) runMain() {
 	instance.Tracef("process starts")
 	diskErrorCount := instance.Disk.ErrorCount
 	err := p.runKernel()
-	switch code := base.GetCode(err); {
-	case !p.IsAlive():
+	code := base.GetCode(err)
+	isDiskError := code == base.CodeSyncFailed || code == base.CodeStorageFailed || code == base.CodeDiskFull
+	switch {
+	case !p.IsAlive(): // The error of a killed process has no meaning.
 	case err == nil:
 		instance.Tracef("process exits")
-	case instance.Disk.ErrorCount > diskErrorCount && (code == base.CodeSyncFailed || code == base.CodeStorageFailed || code == base.CodeDiskFull):
+	case instance.Disk.ErrorCount > diskErrorCount && isDiskError:
 		instance.Tracef("process exits: %v", err)
 	case code == base.CodeFenced && instance.HandleFence != nil:
 		instance.Tracef("process exits: %v", err)

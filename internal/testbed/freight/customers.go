@@ -85,7 +85,8 @@ func (c *customer) placeOrder(ctx context.Context, client *http.Client) {
 	c.sendUntil(ctx, client, http.MethodPut, c.url, func() bool { return true })
 	if c.IsCancelled {
 		c.watchUntil(ctx, client, c.hasReachedCancelStage)
-		if c.cancelledAt = cmp.Or(c.status.Stage, string(c.status.State)); c.cancelStage == stageFinishing && !c.isFinished() {
+		c.cancelledAt = cmp.Or(c.status.Stage, string(c.status.State))
+		if c.cancelStage == stageFinishing && !c.isFinished() {
 			c.cancelledAt = stageFinishing
 			sleepContext(ctx, c.Request.GetApprovalDelay())
 		}
@@ -140,7 +141,8 @@ func (c *customer) sendRequest(ctx context.Context, client *http.Client, method,
 		if err := decoder.Decode(&status); err != nil {
 			return err
 		}
-		if c.status = status; method != http.MethodGet || c.isFinished() {
+		c.status = status
+		if method != http.MethodGet || c.isFinished() {
 			_, _ = io.Copy(io.Discard, response.Body) // This keeps the connection reusable.
 		}
 		if condition() {

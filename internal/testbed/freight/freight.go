@@ -109,7 +109,8 @@ func (r *run) injectFaults(ctx context.Context, start time.Time) error {
 		}
 		for _, index := range random.Perm(len(r.fleet.members)) {
 			m := r.fleet.members[index]
-			if isGraceful && m.service == providerName || round >= 2 && time.Since(start) >= r.Duration {
+			hasDurationElapsed := round >= 2 && time.Since(start) >= r.Duration
+			if hasDurationElapsed || (isGraceful && m.service == providerName) {
 				continue
 			}
 			sleepContext(ctx, drawDuration(faultInterval))

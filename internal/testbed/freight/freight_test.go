@@ -21,7 +21,8 @@ func TestMain(m *testing.M) {
 	process.ExitWithParent()
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM)
 	err := RunChild(ctx, os.Args[2], os.Stdout)
-	if stop(); err != nil {
+	stop()
+	if err != nil {
 		log.Fatal(err)
 	}
 }

@@ -51,7 +51,8 @@ func (h *Histogram) Count() (total int64) {
 func (h *Histogram) Quantile(fraction float64) time.Duration {
 	remaining := max(int64(math.Ceil(fraction*float64(h.Count()))), 1)
 	for index, count := range h.Counts {
-		if remaining -= count; remaining <= 0 {
+		remaining -= count
+		if remaining <= 0 {
 			shift := max(index>>precisionBits-1, 0)
 			return time.Duration(index-shift<<precisionBits+1) << shift * time.Microsecond
 		}

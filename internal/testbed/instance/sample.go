@@ -109,7 +109,8 @@ func (i *instance) writeSamples(ctx context.Context) error {
 	for {
 		isLast := ctx.Err() != nil
 		sample, err := i.takeSample(context.WithoutCancel(ctx))
-		if err == nil && i.manifest.MeasureGrowth && (!sample.HasLoadEnded || sample.OtherWork > 0) && time.Since(footprintTime) >= growthInterval {
+		hasWork := err == nil && (!sample.HasLoadEnded || sample.OtherWork > 0)
+		if hasWork && i.manifest.MeasureGrowth && time.Since(footprintTime) >= growthInterval {
 			footprintTime = time.Now()
 			sample.Footprint, err = i.measureFootprint(context.WithoutCancel(ctx))
 		}

@@ -72,7 +72,8 @@ func (m *member) terminateProcess(ctx context.Context) {
 // waitForStart reports whether the kernel started before the process exited or ctx ended.
 func (m *member) waitForStart(ctx context.Context) (hasStarted bool) {
 	for {
-		if m.runLocked(func() { hasStarted = m.sample.StartedAfter > 0 }); hasStarted {
+		m.runLocked(func() { hasStarted = m.sample.StartedAfter > 0 })
+		if hasStarted {
 			return true
 		}
 		select {

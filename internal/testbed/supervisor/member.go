@@ -75,7 +75,7 @@ func (m *member) injectFault(ctx context.Context, event *scenario.Event) error {
 		return err
 	}
 	switch {
-	case m.process == nil:
+	case m.process == nil: // The instance is not running.
 	case event.Kind == scenario.Pause:
 		m.process.Pause()
 		defer m.process.Resume()
