@@ -25,8 +25,8 @@ import (
 
 var longCallDuration = flag.Duration("long-call", 2*time.Second, "duration of the call in TestLongCallSurvivesKillsOfBothSides")
 
-// poisonRequest makes the handlers and hooks of the poison programs kill their process.
-const poisonRequest = 7
+// crashingRequest makes the handlers and hooks of the crashing programs kill their process.
+const crashingRequest = 7
 
 // programs holds the registrations of child processes.
 var programs = map[string]registration{
@@ -44,38 +44,38 @@ var programs = map[string]registration{
 		time.Sleep(30 * time.Minute)
 		return nil
 	}),
-	"poison HandleTx": func(k *callkernel.Kernel) {
+	"crashing HandleTx": func(k *callkernel.Kernel) {
 		refund.Handle(k, refundSlowly)
-		charge.HandleTx(k, applyPoisonCharge)
+		charge.HandleTx(k, applyCrashingCharge)
 	},
-	"poison Handle": func(k *callkernel.Kernel) {
+	"crashing Handle": func(k *callkernel.Kernel) {
 		refund.Handle(k, refundSlowly)
 		handleLong(charge, func(_ context.Context, _ *callkernel.Run, request int) error {
 			time.Sleep(10 * time.Millisecond)
-			if request == poisonRequest {
+			if request == crashingRequest {
 				killOwnProcess()
 			}
 			return nil
 		})(k)
 	},
-	"poison CommitFunc": func(k *callkernel.Kernel) {
+	"crashing CommitFunc": func(k *callkernel.Kernel) {
 		refund.Handle(k, refundSlowly)
 		charge.Handle(k, func(_ context.Context, _ *callkernel.Run, request int) (intCommit, error) {
-			return func(ctx context.Context, tx *callkernel.Tx) (int, error) { return applyPoisonCharge(ctx, tx, request) }, nil
+			return func(ctx context.Context, tx *callkernel.Tx) (int, error) { return applyCrashingCharge(ctx, tx, request) }, nil
 		})
 	},
-	"poison hook": func(k *callkernel.Kernel) {
+	"crashing hook": func(k *callkernel.Kernel) {
 		handleLong(refund, func(ctx context.Context, _ *callkernel.Run, _ int) error { return waitForFailingHook(ctx, k) })(k)
 		reminder.OnFire(k, func(ctx context.Context, tx *callkernel.Tx, _ callkernel.TimerID, payload int) error {
-			_, err := applyPoisonCharge(ctx, tx, payload)
+			_, err := applyCrashingCharge(ctx, tx, payload)
 			return err
 		})
 	},
 }
 
-func applyPoisonCharge(ctx context.Context, tx *callkernel.Tx, request int) (int, error) {
+func applyCrashingCharge(ctx context.Context, tx *callkernel.Tx, request int) (int, error) {
 	response, err := applyCharge(ctx, tx, request)
-	if request == poisonRequest {
+	if request == crashingRequest {
 		killOwnProcess()
 	}
 	return response, err
@@ -165,15 +165,15 @@ func TestKillAtEachCommitPointLeavesOneEffect(t *testing.T) {
 
 func TestHandlerThatKillsItsProcessFailsAlone(t *testing.T) {
 	t.Parallel()
-	for _, program := range []string{"poison HandleTx", "poison Handle", "poison CommitFunc"} {
+	for _, program := range []string{"crashing HandleTx", "crashing Handle", "crashing CommitFunc"} {
 		t.Run(program, func(t *testing.T) {
 			caller, callee := startCallerOfProcess(t)
 			refundIDs, chargeIDs := callRange(caller, refund, 2), callRange(caller, charge, 10)
 			superviseUntil(t, callee, processSpec{Program: program}, areFinal(caller, slices.Concat(refundIDs, chargeIDs)...))
 
-			require.ErrorIs(t, caller.WaitForState(chargeIDs[poisonRequest], callkernel.StateFailed).Err, callkernel.ErrProcessCrashed)
+			require.ErrorIs(t, caller.WaitForState(chargeIDs[crashingRequest], callkernel.StateFailed).Err, callkernel.ErrProcessCrashed)
 			requireAllDone(t, caller, refund, refundIDs)
-			expected := slices.Delete(makeRange(10), poisonRequest, poisonRequest+1)
+			expected := slices.Delete(makeRange(10), crashingRequest, crashingRequest+1)
 			require.ElementsMatch(t, expected, listEffects(t, caller, "done"))
 			require.NoError(t, callee.Open())
 			require.ElementsMatch(t, expected, listEffects(t, callee, "charge"))
@@ -184,16 +184,16 @@ func TestHandlerThatKillsItsProcessFailsAlone(t *testing.T) {
 func TestHookThatKillsItsProcessIsSuspended(t *testing.T) {
 	caller, callee := startCallerOfProcess(t)
 	require.NoError(t, callee.Open())
-	setReminder(callee, 0, poisonRequest)
+	setReminder(callee, 0, crashingRequest)
 	callee.Stop()
 	id := kerneltest.Call(caller, refund, 1)
-	require.Positive(t, superviseUntil(t, callee, processSpec{Program: "poison hook"}, areFinal(caller, id)))
+	require.Positive(t, superviseUntil(t, callee, processSpec{Program: "crashing hook"}, areFinal(caller, id)))
 	requireDone(t, caller, refund, id, 1)
 
 	startNode(callee, recordReminders)
 	require.Equal(t, 1, getMethodStats(callee, "timer:reminder").FailingHooks)
 	require.NoError(t, callee.Kernel.RetryHooks(t.Context()))
-	waitForEffects(t, callee, "reminder", poisonRequest)
+	waitForEffects(t, callee, "reminder", crashingRequest)
 }
 
 func TestRunResumesPromptlyAfterEachKill(t *testing.T) {

@@ -15,6 +15,7 @@ import (
 	"github.com/gulmarfreight/callkernel/examples/freight/audit"
 	"github.com/gulmarfreight/callkernel/examples/freight/booking"
 	"github.com/gulmarfreight/callkernel/examples/freight/provider"
+	"github.com/gulmarfreight/callkernel/internal/testbed/process"
 	"github.com/gulmarfreight/callkernel/internal/workload"
 )
 
@@ -88,9 +89,9 @@ func (c *customer) placeOrder(ctx context.Context, client *http.Client) {
 		c.cancelledAt = cmp.Or(c.status.Stage, string(c.status.State))
 		if c.cancelStage == stageFinishing && !c.isFinished() {
 			c.cancelledAt = stageFinishing
-			sleepContext(ctx, c.Request.GetApprovalDelay())
+			process.Sleep(ctx, c.Request.GetApprovalDelay())
 		}
-		sleepContext(ctx, c.cancelJitter)
+		process.Sleep(ctx, c.cancelJitter)
 		c.sendUntil(ctx, client, http.MethodDelete, c.url, func() bool { return true })
 	}
 	c.watchUntil(ctx, client, c.isFinished)
@@ -115,7 +116,7 @@ func (c *customer) watchUntil(ctx context.Context, client *http.Client, conditio
 // sendUntil repeats a request until ctx ends or a status in its response meets condition.
 func (c *customer) sendUntil(ctx context.Context, client *http.Client, method, url string, condition func() bool) {
 	for c.sendRequest(ctx, client, method, url, condition) != nil && ctx.Err() == nil {
-		sleepContext(ctx, rand.N(2*retryDelay))
+		process.Sleep(ctx, rand.N(2*retryDelay))
 	}
 }
 

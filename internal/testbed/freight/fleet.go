@@ -148,7 +148,7 @@ func (f *fleet) restartMember(ctx context.Context, m *member, isGraceful bool, d
 	} else if m.process.Terminate(ctx) != nil {
 		return cmp.Or(context.Cause(ctx), m.describeExit())
 	}
-	sleepContext(ctx, downtime)
+	process.Sleep(ctx, downtime)
 	launchTime := time.Now()
 	if err := f.startMember(m); err != nil || m.service == providerName {
 		return err
@@ -203,12 +203,5 @@ func (f *fleet) close() {
 	f.group.Close()
 	for _, release := range f.releasePorts {
 		release()
-	}
-}
-
-func sleepContext(ctx context.Context, duration time.Duration) {
-	select {
-	case <-time.After(duration):
-	case <-ctx.Done():
 	}
 }

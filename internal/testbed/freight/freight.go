@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/gulmarfreight/callkernel/internal/testbed/deployment"
+	"github.com/gulmarfreight/callkernel/internal/testbed/process"
 )
 
 const (
@@ -82,7 +83,7 @@ func (r *run) applyLoad(ctx context.Context, start time.Time) error {
 	var group errgroup.Group
 	group.SetLimit(maxActiveCustomers)
 	for _, c := range r.customers {
-		sleepContext(ctx, c.startOffset-time.Since(start))
+		process.Sleep(ctx, c.startOffset-time.Since(start))
 		group.Go(func() error {
 			c.placeOrder(ctx, client)
 			c.duration = time.Since(start) - c.startOffset
@@ -113,7 +114,7 @@ func (r *run) injectFaults(ctx context.Context, start time.Time) error {
 			if hasDurationElapsed || (isGraceful && m.service == providerName) {
 				continue
 			}
-			sleepContext(ctx, drawDuration(faultInterval))
+			process.Sleep(ctx, drawDuration(faultInterval))
 			if err := r.fleet.restartMember(ctx, m, isGraceful, drawDuration(maxDowntime)); err != nil {
 				return err
 			}
@@ -126,7 +127,7 @@ func (r *run) injectFaults(ctx context.Context, start time.Time) error {
 // printProgress returns when every customer has finished or ctx ends.
 func (r *run) printProgress(ctx context.Context, start time.Time) {
 	for ctx.Err() == nil && r.finishedCount.Load() < int64(len(r.customers)) {
-		sleepContext(ctx, time.Second)
+		process.Sleep(ctx, time.Second)
 		fmt.Fprintf(r.Progress, "%4.0f s  %d of %d bookings finished, %d kills, %d graceful restarts\n",
 			time.Since(start).Seconds(), r.finishedCount.Load(), len(r.customers), r.killCount.Load(), r.restartCount.Load())
 	}

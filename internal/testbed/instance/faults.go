@@ -11,6 +11,7 @@ import (
 
 	"github.com/gulmarfreight/callkernel"
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/testbed/process"
 	"github.com/gulmarfreight/callkernel/internal/testbed/scenario"
 )
 
@@ -62,7 +63,7 @@ func getMembership(events []*scenario.Event) (joinsAt, leavesAt time.Duration) {
 func (i *instance) injectFaults(ctx context.Context, start time.Time) error {
 	launchOffset := i.progress.launchedAt.Sub(start)
 	for _, offset := range i.listChangeOffsets(launchOffset) {
-		if err := SleepUntil(ctx, start.Add(offset)); err != nil {
+		if err := process.SleepUntil(ctx, start.Add(offset)); err != nil {
 			return err
 		}
 		i.applyNetworkFaults(offset)

@@ -20,6 +20,7 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/checker"
 	"github.com/gulmarfreight/callkernel/internal/netfault"
+	"github.com/gulmarfreight/callkernel/internal/testbed/process"
 	"github.com/gulmarfreight/callkernel/internal/testbed/scenario"
 	"github.com/gulmarfreight/callkernel/internal/wire"
 	"github.com/gulmarfreight/callkernel/internal/workload"
@@ -187,19 +188,8 @@ func (i *instance) waitForStartTime(ctx context.Context) (time.Time, error) {
 		if start, err := i.manifest.ReadStartTime(); !errors.Is(err, fs.ErrNotExist) {
 			return start, err
 		}
-		if err := SleepUntil(ctx, time.Now().Add(startTimePollInterval)); err != nil {
+		if err := process.SleepUntil(ctx, time.Now().Add(startTimePollInterval)); err != nil {
 			return time.Time{}, err
 		}
 	}
-}
-
-// SleepUntil returns nil at deadline, or ctx.Err() when ctx ends first.
-func SleepUntil(ctx context.Context, deadline time.Time) error {
-	if delay := time.Until(deadline); delay > 0 {
-		select {
-		case <-time.After(delay):
-		case <-ctx.Done():
-		}
-	}
-	return ctx.Err()
 }

@@ -113,7 +113,7 @@ func (s *supervisor) fixStartTime(ctx context.Context) error {
 			if time.Now().After(deadline) {
 				return fmt.Errorf("%d instances did not start within %s", s.getStatus().startingCount, processTimeout)
 			}
-			if err := instance.SleepUntil(ctx, time.Now().Add(pollInterval)); err != nil {
+			if err := process.SleepUntil(ctx, time.Now().Add(pollInterval)); err != nil {
 				return err
 			}
 		}
@@ -130,7 +130,7 @@ func (s *supervisor) waitForDrain(ctx context.Context) error {
 	for {
 		offset := max(time.Since(s.StartAt), 0).Truncate(progressInterval) + progressInterval
 		now := s.StartAt.Add(offset)
-		if err := errors.Join(instance.SleepUntil(ctx, now), s.saveLedger()); err != nil {
+		if err := errors.Join(process.SleepUntil(ctx, now), s.saveLedger()); err != nil {
 			return err
 		}
 		current := s.getStatus()
