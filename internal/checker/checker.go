@@ -74,11 +74,15 @@ func (c *Checker) Check(options Options) (Summary, error) {
 			visitCall(call)
 		}
 	}
+	lineage, err := buildLineage(&c.partitions, options.Losses)
+	if err != nil {
+		return Summary{}, err
+	}
 	partitionCount := len(c.partitions.partitions)
 	evaluators := make([]evaluator, min(partitionCount, maxWorkerCount, runtime.GOMAXPROCS(0)))
 	var workers errgroup.Group
 	for workerIndex := range evaluators {
-		evaluators[workerIndex].options = options
+		evaluators[workerIndex] = evaluator{options: options, lineage: lineage}
 		workers.Go(func() (err error) {
 			var reader groupReader
 			for index := workerIndex; index < partitionCount && err == nil; index += len(evaluators) {
@@ -87,7 +91,7 @@ func (c *Checker) Check(options Options) (Summary, error) {
 			return err
 		})
 	}
-	err := workers.Wait()
+	err = workers.Wait()
 	var summary Summary
 	for index := range evaluators {
 		summary.addSummary(&evaluators[index].summary)

@@ -11,6 +11,7 @@ import (
 // evaluator applies the rules to one group of events at a time, and accumulates a Summary.
 type evaluator struct {
 	options Options
+	lineage lineage
 	summary Summary
 	group
 }
@@ -22,11 +23,9 @@ type group struct {
 	// byKind indexes the events of the call itself, and childRows the hook rows of its children.
 	byKind    [kindCount][]*Event
 	childRows []*Event
-	// isAffectedByLoss says that a Loss may have destroyed commits that concern the subject.
-	isAffectedByLoss bool
-	isLossUndetected bool
-	hasSteppedClock  bool
-	hasViolation     bool
+	lossScope
+	hasSteppedClock bool
+	hasViolation    bool
 }
 
 func (e *evaluator) checkGroup(key subject, events []Event) {
@@ -44,35 +43,27 @@ func (e *evaluator) checkGroup(key subject, events []Event) {
 }
 
 func (e *evaluator) loadGroup(key subject, events []Event) {
-	e.subject, e.events, e.childRows = key, events, e.childRows[:0]
-	e.isAffectedByLoss, e.isLossUndetected, e.hasViolation = false, false, false
-	for kind := range e.byKind {
-		e.byKind[kind] = e.byKind[kind][:0]
-	}
-	firstTime, lastTime := events[0].Time, events[0].Time
-	for index := range events {
-		event := &events[index]
-		firstTime, lastTime = min(firstTime, event.Time), max(lastTime, event.Time)
-		if key.kind == subjectCall && event.CallID != key.id {
-			e.childRows = append(e.childRows, event)
-		} else {
-			e.byKind[event.Kind] = append(e.byKind[event.Kind], event)
-		}
-	}
+	e.indexEvents(key, events)
+	e.lossScope, e.hasViolation = e.computeLossScope(e.options.Losses), false
 	e.hasSteppedClock = slices.ContainsFunc(e.options.SteppedClocks, e.involvesInstance)
-	for _, loss := range e.options.Losses {
-		// A run that an undetected rollback repeats makes its descendants again, on any instance.
-		mayRepeatChild := key.kind == subjectToken && !events[0].Parent.IsZero() && loss.Undetected && !loss.Confirmed
-		if firstTime <= loss.To && (lastTime >= loss.From || !e.isSettled()) && (mayRepeatChild || e.involvesInstance(loss.Instance)) {
-			e.isAffectedByLoss = true
-			e.isLossUndetected = e.isLossUndetected || loss.Undetected && (!loss.Confirmed || e.countKeptRows(KindEffectRow) < 2)
-		}
+	// A run that an undetected rollback repeats makes its descendants again, on any instance.
+	if key.kind == subjectToken && e.lineage.hasRepeatedAncestor(events[0].CallID) {
+		e.isAffectedByLoss, e.isLossUndetected = true, true
 	}
 }
 
-// isSettled reports whether the subject's last event left no work pending on either side.
-func (g *group) isSettled() bool {
-	return len(g.byKind[KindEffectRow]) > 0 && len(g.byKind[KindResultRow]) > 0 || g.findEvent(KindTimerStoppedRow, KindTimerFiredRow) != nil
+func (g *group) indexEvents(key subject, events []Event) {
+	g.subject, g.events, g.childRows = key, events, g.childRows[:0]
+	for kind := range g.byKind {
+		g.byKind[kind] = g.byKind[kind][:0]
+	}
+	for index := range events {
+		if event := &events[index]; key.kind == subjectCall && event.CallID != key.id {
+			g.childRows = append(g.childRows, event)
+		} else {
+			g.byKind[event.Kind] = append(g.byKind[event.Kind], event)
+		}
+	}
 }
 
 func (g *group) involvesInstance(instance string) bool {
@@ -113,7 +104,8 @@ func (e *evaluator) countCheck(property Property, isExercised bool) {
 func (e *evaluator) reportViolation(property Property, format string, args ...any) {
 	isFirst := !e.hasViolation
 	e.hasViolation = true
-	if e.isLossUndetected {
+	// The history includes the lost rows, and no rollback changes the owner of a key.
+	if e.isLossUndetected && property != G7 && property != Routing {
 		if isFirst && e.subject.kind != subjectOrderingKey {
 			e.summary.WithinLimit++
 			e.summary.DuplicatesWithinLimit += int64(max(e.countKeptRows(KindEffectRow)-1, 0))

@@ -98,9 +98,13 @@ const (
 	FlagDelayed
 	// FlagLost marks a row that was committed and then lost in a [Loss].
 	FlagLost
+	// FlagHasChildren marks a call whose handler makes child calls, and returns their errors.
+	FlagHasChildren
 )
 
-var flagNames = []string{"stopped", "deadline", "idempotent", "detached", "result_hook", "may_fail", "must_fail", "hook_fails", "delayed", "lost"}
+var flagNames = []string{
+	"stopped", "deadline", "idempotent", "detached", "result_hook", "may_fail", "must_fail", "hook_fails", "delayed", "lost", "has_children",
+}
 
 // Event is one row or observation. Fields that do not apply to its Kind, or are unknown, are zero.
 type Event struct {

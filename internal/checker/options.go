@@ -38,6 +38,9 @@ type Loss struct {
 	// Confirmed says that every peer had to confirm the old copy. The limit then covers no call with
 	// two surviving effects.
 	Confirmed bool `json:"confirmed"`
+	// PeersWithoutEvidence lost their own disk before they confirmed the copy, in a way that it cannot
+	// notice. A call between the two can then run again and repeat its children.
+	PeersWithoutEvidence []string `json:"peers_without_evidence,omitzero"`
 }
 
 // Call is what a history says about one call, for latency reports.

@@ -66,7 +66,8 @@ func (e *evaluator) checkAgreement(commit, final *Event) {
 	}
 	e.countCheck(G2, final.State != 0)
 	// If its caller died before it saw the commit, a child call leaves no evidence until it is final.
-	mayBeUnseenChild := (e.options.InProgress || e.isAffectedByLoss) && e.findEvent(KindRolledBack, KindRefused) == nil
+	mayBeUnseenChild := (e.options.InProgress || e.isAffectedByLoss && e.hasCallerLostCommits(calleeEvent)) &&
+		e.findEvent(KindRolledBack, KindRefused) == nil
 	isUnfinished := final.State == 0 && (commit != nil || mayBeUnseenChild)
 	// The result of a call to the caller's own instance is never seen on the network.
 	mayLackRunState := e.options.PartialRunStates || e.isAffectedByLoss || final.Peer == final.Instance

@@ -13,6 +13,9 @@ import (
 func (e *evaluator) checkCall() {
 	e.countCheck(G6, e.hasSteppedClock)
 	e.countCheck(G8, e.isAffectedByLoss)
+	// No loss at the callee excuses a caller that contradicts itself.
+	isAnyLossUndetected := e.isLossUndetected
+	e.isLossUndetected = e.isCallerLossUndetected
 	final := e.checkFinalState()
 	commit := e.findEvent(KindCallRow, KindCommitted, KindResultRow)
 	e.checkCommit(commit)
@@ -23,6 +26,7 @@ func (e *evaluator) checkCall() {
 		e.checkCallerHooks(commit, &final)
 		e.countCall(commit, &final)
 	}
+	e.isLossUndetected = isAnyLossUndetected
 	e.checkEffects()
 	e.checkRuns()
 	e.checkCalleeHooks()
@@ -139,11 +143,12 @@ func (e *evaluator) checkCause(commit, final *Event) {
 	if final.State == base.StateDone && commit.HasFlag(FlagMustFail) {
 		e.reportViolation(G1, "the call is done although every attempt returned an error")
 	}
-	if e.isAffectedByLoss || final.Code == base.CodeResolved && len(e.options.Losses) > 0 {
+	if e.isAffectedByLoss || final.Code == base.CodeResolved && e.lineage.hasAffectedDescendant[e.subject.id] {
 		return // An operator may have ended the call or a descendant.
 	}
 	// A handler returns CodeBacklogFull when its child call is refused, as G5 allows.
-	if final.State == base.StateFailed && !commit.HasFlag(FlagMayFail) && !isRejection(final.Code) && final.Code != base.CodeBacklogFull {
+	isChildRefused := final.Code == base.CodeBacklogFull && commit.HasFlag(FlagHasChildren)
+	if final.State == base.StateFailed && !commit.HasFlag(FlagMayFail) && !isRejection(final.Code) && !isChildRefused {
 		e.reportViolation(G2, "the call failed with code %q although its handler returns no error", final.Code)
 	}
 	followsParent := !commit.Parent.IsZero() && !commit.HasFlag(FlagDetached)

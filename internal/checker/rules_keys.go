@@ -36,7 +36,7 @@ func (e *evaluator) checkOrderingKey() {
 	latestEffects := make(map[string]*Event)
 	for _, effect := range e.byKind[KindEffectRow] {
 		// A database that was replaced reuses counters, under a new epoch.
-		if latest := latestEffects[effect.Instance]; latest != nil && (len(e.options.Losses) == 0 || latest.CallID.Epoch == effect.CallID.Epoch) {
+		if latest := latestEffects[effect.Instance]; latest != nil && (latest.CallID.Epoch == effect.CallID.Epoch || !e.hasCallerLostCommits(effect)) {
 			e.checkRowOrder(latest, effect)
 		}
 		latestEffects[effect.Instance] = effect

@@ -130,10 +130,51 @@ func TestLimitOfConfirmedCopyExcludesSurvivingDuplicates(t *testing.T) {
 	assert.EqualValues(t, 1, checkHistory(t, history, Options{Losses: []Loss{loss}}).Violations[G8])
 }
 
-func TestRepeatedChildIsWithinLimitOnlyAfterUnconfirmedRollback(t *testing.T) {
-	history := completeEvents(buildTwoCalls(firstID, secondID, func(e *Event) { e.Token, e.Parent = 1, childID }))
-	loss := Loss{Instance: "docks-1", To: 5000, Undetected: true}
-	assert.EqualValues(t, 1, checkHistory(t, history, Options{Losses: []Loss{loss}}).RepeatedChildrenWithinLimit)
-	loss.Confirmed = true
-	assert.EqualValues(t, 1, checkHistory(t, history, Options{Losses: []Loss{loss}}).Violations[Idempotency])
+func TestRepeatedChildIsWithinLimitOnlyIfAncestorCanRunAgain(t *testing.T) {
+	parentID := base.CallID{Epoch: 0xdef, Counter: 1}
+	history := completeEvents(append(
+		buildTwoCalls(firstID, secondID, func(e *Event) { e.Token, e.Parent = 1, parentID }),
+		Event{Kind: KindAttemptStarted, CallID: parentID, Instance: callerName, Peer: "docks-1"},
+	))
+	for name, test := range map[string]struct {
+		loss       Loss
+		violations int64
+	}{
+		"rollback of the parent's caller": {Loss{Instance: "docks-1"}, 0},
+		"unrelated rollback":              {Loss{Instance: "trucks-1"}, 1},
+		"confirmed copy":                  {Loss{Instance: "docks-1", Confirmed: true}, 1},
+		"double loss":                     {Loss{Instance: "docks-1", Confirmed: true, PeersWithoutEvidence: []string{callerName}}, 0},
+		"unrelated double loss":           {Loss{Instance: "docks-1", Confirmed: true, PeersWithoutEvidence: []string{"trucks-1"}}, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			test.loss.To, test.loss.Undetected = 99_000, true
+			summary := checkHistory(t, history, Options{Losses: []Loss{test.loss}})
+			assert.Equal(t, test.violations, summary.Violations[Idempotency])
+			assert.Equal(t, 1-test.violations, summary.RepeatedChildrenWithinLimit)
+		})
+	}
+}
+
+func TestLossExcusesOnlyWhatItCanCause(t *testing.T) {
+	buildFailedCall := func(code base.Code) []Event {
+		return []Event{{Kind: KindCallRow}, {Kind: KindStatus, State: base.StateFailed, Code: code}, {Kind: KindRunEnded, State: base.StateFailed}}
+	}
+	for _, test := range []struct {
+		lostInstance string
+		isUndetected bool
+		message      string
+		events       []Event
+	}{
+		{calleeName, true, "the revision decreased", buildDoneCall(Event{Kind: KindStatus, State: base.StateDone, Revision: 2})},
+		{calleeName, false, "the caller has no such call", []Event{{Kind: KindEffectRow}}},
+		{callerName, true, "its row is not in the database", removeKinds(buildDoneCall(), KindCallRow)},
+		{"docks-1", true, `failed with code "resolved"`, buildFailedCall(base.CodeResolved)},
+		{"docks-1", true, `failed with code "backlog_full"`, buildFailedCall(base.CodeBacklogFull)},
+		{"docks-1", true, "the effect_row of call", buildTwoCalls(childID, firstID, func(e *Event) { e.OrderingKey, e.Flags = 1, FlagHookFails })},
+	} {
+		t.Run(test.message, func(t *testing.T) {
+			options := Options{Losses: []Loss{{Instance: test.lostInstance, To: 99_000, Undetected: test.isUndetected}}}
+			require.ErrorContains(t, Merge(checkHistory(t, completeEvents(test.events), options)).Err(), test.message)
+		})
+	}
 }

@@ -65,7 +65,7 @@ func (o *operator) replaceFiles(source *backup, files disk.Snapshot) error {
 	for _, loss := range o.openLosses {
 		// A copy notices that a peer lost its evidence only if that peer changed an incarnation that it knows.
 		if loss.Instance != victim.Name && !loss.Undetected && (source.files != nil || !slices.Contains(loss.knownPeers, victim.Name)) {
-			loss.Confirmed = false
+			loss.PeersWithoutEvidence = append(loss.PeersWithoutEvidence, victim.Name)
 		}
 	}
 	for _, member := range o.nodes {
@@ -86,9 +86,14 @@ func (o *operator) restoreInPlace(source *backup) error {
 	}
 	loss := o.addLoss(source)
 	loss.mayBeUndetected = true
+	knownPeers, err := o.listKnownPeers(source)
+	if err != nil {
+		return err
+	}
 	if !o.hasOtherFaults {
+		// Open asks its witnesses and its recent peers, which answer even while they are opening.
 		loss.requiredObjectors = slices.DeleteFunc(informed, func(peer *node) bool {
-			return peer.CheckServing() != nil || !o.isWitness(peer, source.victim)
+			return peer.Process == nil || !o.isWitness(peer, source.victim) && !slices.Contains(knownPeers, peer.Name)
 		})
 	}
 	return o.replaceFiles(source, source.files)
@@ -113,14 +118,8 @@ func (o *operator) restoreAsCopy(source *backup) (err error) {
 	o.announceFault(source.victim, "disk_restored_as_copy")
 	loss := o.addLoss(source)
 	loss.mayBeUndetected, loss.Confirmed, source.victim.FileIdentity = true, true, o.drawFileIdentity()
-	state, err := o.readKernelState(source.files)
-	if err != nil {
+	if loss.knownPeers, err = o.listKnownPeers(source); err != nil {
 		return err
-	}
-	for _, channel := range state.Channels {
-		if !channel.Retired {
-			loss.knownPeers = append(loss.knownPeers, channel.Peer)
-		}
 	}
 	if loss.requiredObjectors, err = o.listInformedPeers(source); err != nil {
 		return err
@@ -161,7 +160,7 @@ func (o *operator) moveDatabase(source *backup) error {
 		o.moves = append(o.moves, backup{victim: victim, takenAt: base.NewWallTime(o.getTrueTime())})
 		victim.onAvailable = func() { o.moves = slices.DeleteFunc(o.moves, func(move backup) bool { return move.victim == victim }) }
 	}
-	if len(o.losses)+len(o.openLosses) > 0 {
+	if len(o.openLosses) > 0 {
 		o.allowFencesOfMoves()
 	}
 	return nil
@@ -212,6 +211,17 @@ func (o *operator) runClone(source *backup) error {
 		o.addLoss(source) // Some peers may have stored the clone's epoch.
 	}
 	return nil
+}
+
+// listKnownPeers returns the peers that have a live channel in source.
+func (o *operator) listKnownPeers(source *backup) (names []string, err error) {
+	state, err := o.readKernelState(source.files)
+	for _, channel := range state.Channels {
+		if !channel.Retired {
+			names = append(names, channel.Peer)
+		}
+	}
+	return names, err
 }
 
 // listInformedPeers returns the peers that have stored a position of the victim that source lacks.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/gulmarfreight/callkernel"
@@ -65,10 +66,28 @@ func (o *operator) allowFencesOfMoves() {
 	moves := o.moves
 	o.moves = nil
 	for _, move := range moves {
-		if move.victim.HandleFence == nil {
-			o.addLoss(&move)
+		if move.victim.HandleFence != nil {
+			continue
+		}
+		o.addLoss(&move)
+		startRecovery := move.victim.HandleFence
+		move.victim.HandleFence = func() {
+			files := move.victim.Disk.TakeSnapshot()
+			o.scheduleAction(0, func() error { return o.checkFenceOfMove(move.victim, files) })
+			startRecovery()
 		}
 	}
+}
+
+// checkFenceOfMove accepts only the fence of a peer that cannot confirm the intact database in files.
+func (o *operator) checkFenceOfMove(victim *node, files disk.Snapshot) error {
+	o.Counters["move_fenced"]++
+	state, err := o.readKernelState(files)
+	// A full disk can prevent the fence from being saved.
+	if reason := state.Meta.Fence; reason != "" && !strings.Contains(reason, "has lost its own database") {
+		return fmt.Errorf("the intact database of %s was fenced: %s", victim.Name, reason)
+	}
+	return err
 }
 
 func (o *operator) noteAvailable(loss *openLoss) {

@@ -136,6 +136,7 @@ func (c *Call) computeFlags() (flags checker.Flags) {
 	setFlag(checker.FlagDeadline, c.Timeout > 0)
 	setFlag(checker.FlagDetached, c.Detached)
 	setFlag(checker.FlagHookFails, c.Behavior.HookFailures > 0)
+	setFlag(checker.FlagHasChildren, len(c.Behavior.Children) > 0)
 	setFlag(checker.FlagMayFail, c.canFail())
 	setFlag(checker.FlagMustFail, c.Method == MethodForbidden || c.Behavior.Failure != FailureNone && c.Behavior.FailedAttempts == 0)
 	setFlag(checker.FlagDelayed, c.canFail() || c.Delay > 0 || c.Timeout > 0 || c.OrderingKey != "")
