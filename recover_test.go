@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -97,6 +98,34 @@ func TestHookOfRecoveredCallRepeatsNoCall(t *testing.T) {
 	require.Greater(t, caller.GetStatus(id).Revision, seenRevision)
 	require.Equal(t, callkernel.StateInDoubt, caller.GetStatus(receiveValue(t, refundIDs)).State)
 	require.Equal(t, []int{7}, listEffects(t, callee, "refund"))
+}
+
+func TestTimerThatWasDueInBackupDoesNotFireAgain(t *testing.T) {
+	_, caller, callee := newPair(t)
+	var isHookRepaired atomic.Bool
+	hookFailures := make(chan struct{}, 1024)
+	startNode(callee, handleCharge)
+	startNode(caller, func(k *callkernel.Kernel) {
+		reminder.OnFire(k, func(ctx context.Context, tx *callkernel.Tx, _ callkernel.TimerID, payload int) error {
+			if !isHookRepaired.Load() {
+				hookFailures <- struct{}{}
+				return callkernel.NewError("unrepaired", "the hook fails")
+			}
+			return insertEffect(ctx, tx, "reminder", payload)
+		})
+	})
+	id := setReminder(caller, time.Millisecond, 1)
+	receiveValue(t, hookFailures)
+	restore := backUpDatabase(t, caller)
+	isHookRepaired.Store(true)
+	waitForEffects(t, caller, "reminder", 1)
+	completeCall(t, caller, charge, 1)
+	restore()
+
+	requireEntries(t, recoverNode(t, caller).InDoubt, id)
+	caller.Start()
+	completeCall(t, caller, charge, 2)
+	require.Empty(t, listEffects(t, caller, "reminder"))
 }
 
 func TestForcedRecoveryWithoutPeersGetsLateResult(t *testing.T) {
