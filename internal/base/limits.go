@@ -37,6 +37,8 @@ type Limits struct {
 	BatchDuration time.Duration
 	// BatchBytes bounds the payload bytes that one transaction takes in.
 	BatchBytes int
+	// MaxBatchDelay bounds how long a batch waits for further inputs on a saturated disk or core.
+	MaxBatchDelay time.Duration
 	// InlinePayloadBytes is the largest payload that is stored in its record and kept in memory.
 	InlinePayloadBytes int
 	// SegmentRecords is the number of record ids in one segment, the unit of GC.
@@ -86,6 +88,7 @@ func NewDefaultLimits() Limits {
 		BatchSize:          512,
 		BatchDuration:      5 * time.Millisecond,
 		BatchBytes:         4 << 20,
+		MaxBatchDelay:      8 * time.Millisecond,
 		InlinePayloadBytes: 1024,
 		SegmentRecords:     2048,
 		CheckpointPages:    1000,

@@ -25,6 +25,9 @@ type batchState struct {
 	abortedJobs      map[jobKey]error
 	pausedUntil      time.Duration
 	needsMaintenance bool
+	batchDelay       batchDelay
+	// batchSize counts the inputs and jobs of the latest transaction.
+	batchSize int
 }
 
 // batch describes one transaction, and records how far it got.
@@ -88,6 +91,7 @@ func (e *Engine) commitBatch(b *batch) error {
 	for e.stopCause == nil {
 		*b = batch{inputs: b.inputs, advance: b.advance, jobLimit: b.jobLimit}
 		e.applyBatch(b)
+		e.batchSize = b.inputCount + b.jobCount
 		err := e.endTransaction()
 		if err != nil && b.culpritRemoved {
 			continue

@@ -33,11 +33,14 @@ func (e *Engine) commit() (hasWritten bool, err error) {
 	if hasWritten = hasStatements || e.machine.NeedsCommit(); hasWritten {
 		e.machine.Flush(hasStatements)
 		e.options.Environment.ReachCommitPoint(base.BeforeCommit)
+		start := e.scheduler.Now()
 		if err := e.store.Commit(); err != nil {
 			return false, err
 		}
 		e.options.Environment.ReachCommitPoint(base.AfterCommit)
-		e.machine.SetTime(e.scheduler.Now())
+		end := e.scheduler.Now()
+		e.batchDelay.recordCommit(end.Monotonic-start.Monotonic, e.batchSize)
+		e.machine.SetTime(end)
 	}
 	e.machine.Commit()
 	return hasWritten, nil

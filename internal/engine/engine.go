@@ -69,7 +69,7 @@ type Engine struct {
 	// The remaining fields belong to the writer.
 	machine *protocol.Machine
 	store   *store.Store
-	// alarm wakes the writer at alarmAt, the machine's wake time.
+	// alarm wakes the writer at alarmAt.
 	alarm   base.Alarm
 	alarmAt time.Duration
 	batchState

@@ -1,13 +1,17 @@
 package engine
 
 import (
+	"cmp"
 	"sync"
+	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 )
 
 // input is a unit of work for the writer.
 type input interface {
+	// mayWrite reports whether apply can make a commit necessary.
+	mayWrite() bool
 	// apply runs in a transaction, and again in the next if that is rolled back for another's fault.
 	apply(e *Engine)
 	// finish runs once, outside any transaction. err is nil if the last apply was committed.
@@ -17,19 +21,29 @@ type input interface {
 // inbox is the writer's queue. It needs no bound: credit limits the frames in it, and each
 // operation has a task that waits for it.
 type inbox struct {
-	signal base.Signal
+	signal    base.Signal
+	scheduler base.Scheduler
 
-	mutex  sync.Mutex
-	inputs []input
-	err    error
+	mutex    sync.Mutex
+	inputs   []input
+	arrivals arrivals
+	err      error
 }
+
+// arrivals holds the monotonic times at which the first and the last queued input that may write
+// were pushed. It is zero if there is none.
+type arrivals struct{ first, last time.Duration }
 
 // push queues in, or returns why the engine has stopped.
 func (b *inbox) push(in input) error {
+	now := b.scheduler.Now().Monotonic
 	b.mutex.Lock()
 	err, wasEmpty := b.err, len(b.inputs) == 0
 	if err == nil {
 		b.inputs = append(b.inputs, in)
+	}
+	if in.mayWrite() {
+		b.arrivals = arrivals{first: cmp.Or(b.arrivals.first, now), last: now}
 	}
 	b.mutex.Unlock()
 	if wasEmpty {
@@ -38,13 +52,19 @@ func (b *inbox) push(in input) error {
 	return err
 }
 
+func (b *inbox) getArrivals() arrivals {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.arrivals
+}
+
 // moveTo appends the queued inputs to pending.
 func (b *inbox) moveTo(pending []input) []input {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	pending = append(pending, b.inputs...)
 	clear(b.inputs)
-	b.inputs = b.inputs[:0]
+	b.inputs, b.arrivals = b.inputs[:0], arrivals{}
 	return pending
 }
 

@@ -39,6 +39,8 @@ type connectionEvent struct {
 	handle func()
 }
 
+func (*connectionEvent) mayWrite() bool { return false }
+
 func (c *connectionEvent) apply(*Engine) {
 	if handle := c.handle; handle != nil {
 		c.handle = nil
@@ -54,6 +56,8 @@ type frameInput struct {
 	frame wire.Frame
 	size  int
 }
+
+func (*frameInput) mayWrite() bool { return true }
 
 func (f *frameInput) apply(e *Engine) {
 	e.batchBytes += f.size

@@ -32,6 +32,8 @@ func (op *operation) claim() bool {
 	return op.owner.CompareAndSwap(ownerNone, ownerWriter) || op.owner.Load() == ownerWriter
 }
 
+func (op *operation) mayWrite() bool { return op.change != nil }
+
 func (op *operation) apply(*Engine) {
 	if op.claim() && op.change != nil {
 		op.err = op.change()
@@ -101,6 +103,8 @@ func (e *Engine) read(ctx context.Context, fn func() error) error {
 
 // notice is an input that nobody waits for. It runs between transactions.
 type notice func()
+
+func (notice) mayWrite() bool { return false }
 
 func (notice) apply(*Engine) {}
 

@@ -3,6 +3,7 @@ package engine
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 )
@@ -16,9 +17,30 @@ func (e *Engine) runWriter() {
 	}()
 	for e.stopCause == nil {
 		if !e.step() {
-			_ = e.inbox.signal.Wait(context.Background()) // The context cannot end.
+			e.waitForSignal()
+			e.delayBatch()
 		}
 	}
+}
+
+func (e *Engine) waitForSignal() {
+	_ = e.inbox.signal.Wait(context.Background()) // The context cannot end.
+}
+
+// delayBatch lets further inputs join the queued ones, if batchDelay asks for that.
+func (e *Engine) delayBatch() {
+	start := e.inbox.getArrivals().first
+	if start == 0 {
+		return
+	}
+	delay := e.batchDelay.chooseDelay()
+	if delay == 0 {
+		return
+	}
+	for !e.setAlarm(start + delay) {
+		e.waitForSignal()
+	}
+	e.batchDelay.recordDelay(delay, e.inbox.getArrivals().last-start)
 }
 
 // step runs one batch. It reports whether the next step is due at once, and otherwise sets the
@@ -34,25 +56,31 @@ func (e *Engine) step() (isDue bool) {
 		e.maintainDatabase()
 		e.advanceShutdown()
 	}
-	return e.stopCause != nil || len(e.pending) > 0 || e.setAlarm()
+	return e.stopCause != nil || len(e.pending) > 0 || e.setAlarm(e.getWakeTime())
 }
 
-func (e *Engine) setAlarm() (isDue bool) {
-	wakeAt, now := e.machine.GetWakeTime(), e.scheduler.Now().Monotonic
+// getWakeTime returns when the next step is due without an input, or 0 for never.
+func (e *Engine) getWakeTime() time.Duration {
+	wakeAt := e.machine.GetWakeTime()
 	if wakeAt != 0 {
 		wakeAt = max(wakeAt, e.pausedUntil)
 	}
-	switch wakeAt = base.PickEarliest(wakeAt, e.shutdown.deadline); {
-	case wakeAt != 0 && wakeAt <= now:
+	return base.PickEarliest(wakeAt, e.shutdown.deadline)
+}
+
+// setAlarm makes the writer wake no later than wakeAt, unless that is 0 or has come. It never
+// postpones the alarm: most timers are stopped before they fire, and setting an earlier time for the
+// next one would wake another thread on each call.
+func (e *Engine) setAlarm(wakeAt time.Duration) (isDue bool) {
+	switch now := e.scheduler.Now().Monotonic; {
+	case wakeAt == 0 || now < e.alarmAt && e.alarmAt <= wakeAt:
+	case wakeAt <= now:
 		return true
-	case wakeAt == e.alarmAt:
-	case wakeAt == 0:
-		e.alarm.Stop()
 	case e.alarm == nil:
-		e.alarm = e.scheduler.AfterFunc(wakeAt-now, e.Wake)
+		e.alarm, e.alarmAt = e.scheduler.AfterFunc(wakeAt-now, e.Wake), wakeAt
 	default:
 		e.alarm.Reset(wakeAt - now)
+		e.alarmAt = wakeAt
 	}
-	e.alarmAt = wakeAt
 	return false
 }

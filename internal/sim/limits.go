@@ -21,6 +21,7 @@ func drawLimits(random *rand.Rand) base.Limits {
 	shrinkLimit(random, &limits.BatchSize, 1, 16)
 	shrinkLimit(random, &limits.BatchDuration, time.Microsecond, time.Millisecond)
 	shrinkLimit(random, &limits.BatchBytes, 64, 16<<10)
+	shrinkLimit(random, &limits.MaxBatchDelay, time.Microsecond, 4*time.Millisecond)
 	shrinkLimit(random, &limits.InlinePayloadBytes, 1, 512)
 	shrinkLimit(random, &limits.SegmentRecords, 2, 128)
 	shrinkLimit(random, &limits.MaxParkedAttempts, 1, 4)

@@ -1,0 +1,77 @@
+package engine
+
+import "time"
+
+const (
+	// minBatchDelay is the resolution of the runtime's timers on an idle process.
+	minBatchDelay = time.Millisecond
+	// uncontendedFactor times the fastest commit is what commits take on average without queueing.
+	uncontendedFactor = 2
+	// batchDelayGain is the delay per unit of queueing time.
+	batchDelayGain = 4
+	// amortizedBatchSize is the number of inputs and jobs from which a commit is a small part of
+	// their cost.
+	amortizedBatchSize = 16
+	// minHitRate is the share of delays that must gain an input for delays to continue.
+	minHitRate = 0.15
+	// probeInterval is the number of batches between two delays while the hit rate is lower.
+	probeInterval = 32
+	// smoothingFactor is the inverse weight of a new sample in a moving average.
+	smoothingFactor = 16
+	// fastestCommitDecay is the number of commits in which the fastest one grows by a factor of e, so
+	// that a disk that has become slower for good does not count as contended.
+	fastestCommitDecay = 4096
+)
+
+// batchDelay decides how long a batch waits for further inputs (journal/batch-delay.md).
+//
+// Group commit adapts to a writer that is busy, but not to a disk or a core that several mostly idle
+// writers saturate. That shows in commits that take much longer than the fastest one. A delay in
+// proportion to this queueing time replaces many small commits by fewer, which shortens the queue.
+// Without queueing there is no delay, and neither is there if delays gain no inputs, as when
+// clients wait for each commit before they submit the next.
+type batchDelay struct {
+	limit time.Duration
+
+	fastestCommit time.Duration
+	// meanCommit, meanBatchSize and hitRate are moving averages.
+	meanCommit    time.Duration
+	meanBatchSize float64
+	hitRate       float64
+	// skippedCount counts the batches since the last delay that hitRate has denied one.
+	skippedCount int
+}
+
+// recordCommit takes the duration of a commit of batchSize inputs and jobs.
+func (d *batchDelay) recordCommit(duration time.Duration, batchSize int) {
+	d.fastestCommit += d.fastestCommit / fastestCommitDecay
+	if d.fastestCommit == 0 || duration < d.fastestCommit {
+		d.fastestCommit = duration
+	}
+	// A single stall or large transaction must not start delays.
+	duration = min(duration, uncontendedFactor*(d.meanCommit+d.fastestCommit))
+	d.meanCommit += (duration - d.meanCommit) / smoothingFactor
+	d.meanBatchSize += (float64(batchSize) - d.meanBatchSize) / smoothingFactor
+}
+
+// chooseDelay returns how long after its first input the next batch starts, or 0.
+func (d *batchDelay) chooseDelay() time.Duration {
+	delay := min(batchDelayGain*(d.meanCommit-uncontendedFactor*d.fastestCommit), d.limit)
+	if delay < minBatchDelay || d.meanBatchSize >= amortizedBatchSize {
+		return 0
+	}
+	if d.skippedCount++; d.hitRate < minHitRate && d.skippedCount < probeInterval {
+		return 0
+	}
+	d.skippedCount = 0
+	return delay
+}
+
+// recordDelay takes a completed delay and the time from its first input to its last. Only an input
+// in the second half is a hit: clients that the previous commit released all arrive early.
+func (d *batchDelay) recordDelay(delay, arrivalSpan time.Duration) {
+	d.hitRate -= d.hitRate / smoothingFactor
+	if arrivalSpan > delay/2 {
+		d.hitRate += 1.0 / smoothingFactor
+	}
+}

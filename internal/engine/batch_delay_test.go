@@ -1,0 +1,62 @@
+package engine
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+)
+
+const (
+	testDelayLimit   = 8 * time.Millisecond
+	fastCommit       = 300 * time.Microsecond
+	contendedCommit  = 5 * time.Millisecond
+	convergenceCount = 1000
+)
+
+// runBatches records count equal batches, and returns how many of the last hundred were delayed.
+// In each delay, the last input arrives after spanFraction of it.
+func runBatches(d *batchDelay, count int, commit time.Duration, batchSize int, spanFraction float64) (delayedCount int) {
+	for index := range count {
+		if delay := d.chooseDelay(); delay > 0 {
+			d.recordDelay(delay, time.Duration(spanFraction*float64(delay)))
+			if index >= count-100 {
+				delayedCount++
+			}
+		}
+		d.recordCommit(commit, batchSize)
+	}
+	return delayedCount
+}
+
+func newUncontendedDelay() *batchDelay {
+	d := &batchDelay{limit: testDelayLimit}
+	runBatches(d, convergenceCount, fastCommit, 1, 1)
+	return d
+}
+
+func TestBatchDelayFollowsContention(t *testing.T) {
+	d := newUncontendedDelay()
+	assert.Zero(t, runBatches(d, convergenceCount, fastCommit, 1, 1))
+	assert.Equal(t, 100, runBatches(d, convergenceCount, contendedCommit, 1, 1))
+	assert.Equal(t, testDelayLimit, d.chooseDelay())
+	assert.Zero(t, runBatches(d, 200, fastCommit, 1, 1))
+}
+
+func TestBatchDelayIgnoresOneStall(t *testing.T) {
+	d := newUncontendedDelay()
+	d.recordCommit(time.Minute, 1)
+	assert.Zero(t, runBatches(d, 100, fastCommit, 1, 1))
+}
+
+func TestBatchDelayEndsOnPermanentlySlowerDisk(t *testing.T) {
+	assert.Zero(t, runBatches(newUncontendedDelay(), 3*fastestCommitDecay, contendedCommit, 1, 1))
+}
+
+func TestBatchDelaySkipsLargeBatches(t *testing.T) {
+	assert.Zero(t, runBatches(newUncontendedDelay(), convergenceCount, contendedCommit, 200, 1))
+}
+
+func TestBatchDelayOnlyProbesInClosedLoop(t *testing.T) {
+	assert.InDelta(t, 100/probeInterval, runBatches(newUncontendedDelay(), convergenceCount, contendedCommit, 4, 0.1), 1)
+}
