@@ -98,7 +98,7 @@ func NewDefaultLimits() Limits {
 		WindowBytes:      4 << 20,
 		SubsetSize:       3,
 		AckDelay:         2 * time.Second,
-		MinResendTimeout: 20 * time.Millisecond,
+		MinResendTimeout: map[bool]time.Duration{false:20,true:200}[X('t')] * time.Millisecond,
 		MaxResendTimeout: 2 * time.Second,
 		PeerTimeout:      5 * time.Second,
 		MaxDialBackoff:   time.Second,

@@ -53,6 +53,7 @@ type Engine struct {
 	watchers watcherTable
 	// signalPool holds the signals of operations that have ended. None is notified.
 	signalPool sync.Pool
+stepMutex sync.Mutex
 	// inFunction is set while the writer runs application code.
 	inFunction atomic.Bool
 	// wasAvailable is set once the machine has allowed transactions.

@@ -31,6 +31,7 @@ func (h networkHandler) HandleFrame(conn base.Conn, data []byte) {
 			return
 		}
 	}
+if base.X('i') {h.pushInline(received);return}
 	h.post(received)
 }
 

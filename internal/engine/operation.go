@@ -76,7 +76,7 @@ func (e *Engine) executeInterruptible(ctx context.Context, op *operation, interr
 	if err := e.prepareOperation(ctx, op); err != nil {
 		return err
 	}
-	if err := e.inbox.push(op); err != nil {
+if base.X('u') {if err:=e.pushInline(op);err!=nil{return err}} else	if err := e.inbox.push(op); err != nil {
 		return err
 	}
 	return e.waitForOperation(ctx, op, interrupt)

@@ -48,7 +48,7 @@ func (e *Engine) submitWatcher(ctx context.Context, watcher *callWatcher) error 
 	if err := e.prepareOperation(ctx, &watcher.operation); err != nil {
 		return err
 	}
-	if e.wasAvailable.Load() && e.watchers.addIfUnsatisfied(watcher) {
+	if base.X('w') && e.wasAvailable.Load() && e.watchers.addIfUnsatisfied(watcher) {
 		return nil
 	}
 	watcher.afterCommit = func(*operation) { e.startWatcher(watcher) }

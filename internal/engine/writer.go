@@ -10,7 +10,16 @@ import (
 
 var errWriterExited = base.Errorf(base.CodePanic, "the writer ended abnormally, as when a transaction function calls runtime.Goexit")
 
+func (e *Engine) pushInline(in input) error {
+ if !e.wasAvailable.Load() || !e.stepMutex.TryLock() { return e.inbox.push(in) }
+ e.pending = append(e.inbox.moveTo(e.pending), in)
+ due := e.stopCause != nil || e.step()
+ e.stepMutex.Unlock()
+ if due { e.Wake() }
+ return nil
+}
 func (e *Engine) runWriter() {
+e.stepMutex.Lock()
 	defer func() {
 		e.stop(errWriterExited)
 		e.tearDown()
@@ -24,13 +33,15 @@ func (e *Engine) runWriter() {
 }
 
 func (e *Engine) waitForSignal() {
-	_ = e.inbox.signal.Wait(context.Background()) // The context cannot end.
+	e.stepMutex.Unlock()
+	_ = e.inbox.signal.Wait(context.Background())
+	e.stepMutex.Lock()
 }
 
 // delayBatch lets further inputs join the queued ones, if batchDelay asks for that.
 func (e *Engine) delayBatch() {
 	start := e.inbox.getArrivals().first
-	if start == 0 {
+	if start == 0 || !base.X('d') {
 		return
 	}
 	delay := e.batchDelay.chooseDelay()
@@ -73,7 +84,7 @@ func (e *Engine) getWakeTime() time.Duration {
 // next one would wake another thread on each call.
 func (e *Engine) setAlarm(wakeAt time.Duration) (isDue bool) {
 	switch now := e.scheduler.Now().Monotonic; {
-	case wakeAt == 0 || now < e.alarmAt && e.alarmAt <= wakeAt:
+	case wakeAt == 0 || now < e.alarmAt && (e.alarmAt == wakeAt || base.X('a') && e.alarmAt <= wakeAt):
 	case wakeAt <= now:
 		return true
 	case e.alarm == nil:

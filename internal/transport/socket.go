@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+"unsafe"
+"github.com/gulmarfreight/callkernel/internal/base"
 
 	"golang.org/x/sys/unix"
 )
@@ -101,6 +103,9 @@ func (s *socket) runHandshake(handshake func() error) error {
 
 func (s *socket) Read(data []byte) (int, error) {
 	if s.limiter == nil {
+ if base.X('r') { var n uintptr; var en syscall.Errno
+  if err:=s.raw.Read(func(fd uintptr) bool { n,_,en=syscall.RawSyscall(syscall.SYS_READ,fd,uintptr(unsafe.Pointer(&data[0])),uintptr(len(data))); return en!=syscall.EAGAIN });err!=nil {return 0,err}
+  if en!=0 {return 0,en}; if n==0 {return 0,io.EOF}; return int(n),nil }
 		return s.TCPConn.Read(data)
 	}
 	timeout := firstReadTimeout
@@ -144,6 +149,7 @@ func (s *socket) flushOutput() (remainder *bytes.Buffer) {
 }
 
 func (s *socket) writeOutput(descriptor uintptr) {
+ if base.X('r') { data:=s.output.Bytes(); n,_,en:=syscall.RawSyscall(syscall.SYS_WRITE,descriptor,uintptr(unsafe.Pointer(&data[0])),uintptr(len(data))); if en==0 {s.output.Next(int(n))}; return }
 	if size, err := unix.Write(int(descriptor), s.output.Bytes()); err == nil {
 		s.output.Next(size)
 	}

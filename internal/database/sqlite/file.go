@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"unsafe"
+"github.com/gulmarfreight/callkernel/internal/base"
 
 	"modernc.org/libc"
 	sqlite3 "modernc.org/sqlite/lib"
@@ -17,6 +18,12 @@ type FileHooks struct {
 	BeforeSync func(path string) error
 }
 
+//go:linkname entersyscallblock runtime.entersyscallblock
+func entersyscallblock()
+//go:linkname exitsyscall runtime.exitsyscall
+func exitsyscall()
+//go:nosplit
+func blockSync(fd uintptr) { entersyscallblock(); syscall.RawSyscall6(syscall.SYS_FSYNC,fd,0,0,0,0,0); exitsyscall() }
 var fileHooks atomic.Pointer[FileHooks]
 
 // InterceptFiles applies hooks to every file that this process opens for writing afterwards.
@@ -97,6 +104,9 @@ func (f *file) sync(flags int32) int32 {
 		*getErrno(f.tls) = int32(syscall.EIO)
 		return sqlite3.SQLITE_IOERR_FSYNC
 	}
+fd:=uintptr(getPointer[sqlite3.TunixFile](f.address).Fh)
+if base.X('b') {blockSync(fd); return 0}
+if base.X('f') {syscall.RawSyscall(syscall.SYS_FSYNC,fd,0,0); return 0}
 	return getFunction[func(*libc.TLS, uintptr, int32) int32](f.inner.FxSync)(f.tls, f.address, flags)
 }
 
