@@ -23,7 +23,15 @@ func entersyscallblock()
 //go:linkname exitsyscall runtime.exitsyscall
 func exitsyscall()
 //go:nosplit
-func blockSync(fd uintptr) { entersyscallblock(); syscall.RawSyscall6(syscall.SYS_FSYNC,fd,0,0,0,0,0); exitsyscall() }
+func blockSync(fd uintptr) { entersyscallblock(); syscall.RawSyscall6(syscall.SYS_FDATASYNC,fd,0,0,0,0,0); exitsyscall() }
+func rawFcntl(tls *libc.TLS, fd, cmd int32, va uintptr) int32 {
+ if cmd!=syscall.F_SETLK {return libc.Xfcntl(tls,fd,cmd,va)}
+ _,_,en:=syscall.RawSyscall(syscall.SYS_FCNTL,uintptr(fd),uintptr(cmd),libc.VaUintptr(&va))
+ if en!=0 {*getErrno(tls)=int32(en); return -1}
+ return 0
+}
+func init(){ if base.X('l') { initializeLibrary(); tls:=libc.NewTLS(); vfs:=sqlite3.Xsqlite3_vfs_find(tls,0); name,_:=libc.CString("fcntl")
+ if getFunction[func(*libc.TLS,uintptr,uintptr,uintptr) int32](getPointer[sqlite3.Tsqlite3_vfs](vfs).FxSetSystemCall)(tls,vfs,name,getFunctionAddress(rawFcntl))!=0 {panic("x")} } }
 var fileHooks atomic.Pointer[FileHooks]
 
 // InterceptFiles applies hooks to every file that this process opens for writing afterwards.
@@ -96,6 +104,7 @@ func (f *file) write(data uintptr, length int32, offset int64) int32 {
 	if f.hooks.BeforeWrite != nil && f.hooks.BeforeWrite(f.path, offset, int(length)) != nil {
 		return sqlite3.SQLITE_FULL
 	}
+if base.X('p') {syscall.RawSyscall6(syscall.SYS_PWRITE64,uintptr(getPointer[sqlite3.TunixFile](f.address).Fh),data,uintptr(length),uintptr(offset),0,0); return 0}
 	return getFunction[transferFunc](f.inner.FxWrite)(f.tls, f.address, data, length, offset)
 }
 
@@ -106,7 +115,7 @@ func (f *file) sync(flags int32) int32 {
 	}
 fd:=uintptr(getPointer[sqlite3.TunixFile](f.address).Fh)
 if base.X('b') {blockSync(fd); return 0}
-if base.X('f') {syscall.RawSyscall(syscall.SYS_FSYNC,fd,0,0); return 0}
+if base.X('f') {syscall.RawSyscall(syscall.SYS_FDATASYNC,fd,0,0); return 0}
 	return getFunction[func(*libc.TLS, uintptr, int32) int32](f.inner.FxSync)(f.tls, f.address, flags)
 }
 
