@@ -2,6 +2,7 @@ package sqlite
 
 import (
 	"modernc.org/libc"
+"github.com/gulmarfreight/callkernel/internal/base"
 	sqlite3 "modernc.org/sqlite/lib"
 
 	"github.com/gulmarfreight/callkernel/internal/database/experiment"
@@ -70,6 +71,8 @@ func (f *file) flush() int32 {
 
 func handleSync(_ *libc.TLS, address uintptr, flags int32) int32 {
 	f := findFile(address)
+if base.X('h') && f.isWAL && f.pending.length>0 && f.pending.getEnd()<=f.knownSize { p:=f.pending; f.pending.offset, f.pending.length = p.getEnd(), 0
+writeAndSync([4]uintptr{uintptr(getPointer[sqlite3.TunixFile](f.address).Fh),p.data,uintptr(p.length),uintptr(p.offset)}); return 0 }
 	hadPendingData := f.pending.length > 0
 	code := f.flush()
 	if code == sqlite3.SQLITE_OK && f.isWAL && hadPendingData && experiment.Preallocate {
