@@ -94,7 +94,7 @@ func NewDefaultLimits() Limits {
 		InlinePayloadBytes: 1024,
 		SegmentRecords:     2048,
 		PackRecords:        16,
-		CheckpointPages:    1000,
+		CheckpointPages: 1000*map[bool]int{false:1,true:4}[X('C')],
 		MaxParkedAttempts:  4096,
 
 		WindowCalls:      1024,

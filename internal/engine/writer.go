@@ -3,6 +3,7 @@ package engine
 import (
 	"context"
 	"slices"
+"runtime"
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
@@ -15,7 +16,10 @@ func (e *Engine) runWriter() {
 		e.stop(errWriterExited)
 		e.tearDown()
 	}()
+if base.X('L') {runtime.LockOSThread()}
 	for e.stopCause == nil {
+if base.X('y') && e.batchDelay.meanBatchSize>4 {runtime.Gosched()}
+if base.X('s') && e.batchDelay.meanBatchSize>16 {time.Sleep(time.Millisecond)}
 		if !e.step() {
 			e.waitForSignal()
 			e.delayBatch()
