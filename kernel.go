@@ -18,7 +18,8 @@ type Kernel struct {
 // recent peers whether the database has lost commits, and waits at most a second for their answers.
 // ctx bounds Open only, not the life of the kernel.
 //
-// Transactions work at once. No call is sent or run until [Kernel.Start].
+// Transactions work at once, unless the database is a copy that a peer has yet to confirm; see
+// [Kernel.WaitActive]. A copy can take one more second. No call is sent or run until [Kernel.Start].
 func Open(ctx context.Context, config Config) (*Kernel, error) {
 	options, err := config.buildEngineOptions(ctx)
 	if err != nil {

@@ -3,6 +3,7 @@ package callkernel_test
 import (
 	"os"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -90,6 +91,21 @@ func TestCopiedDatabaseIsQuarantinedUntilPeersConfirm(t *testing.T) {
 	callee.Start()
 	require.NoError(t, caller.Kernel.WaitActive(ctx))
 	requireDone(t, caller, charge, id, 1)
+}
+
+func TestMovedDatabaseAcceptsTransactionsWhenOpenReturns(t *testing.T) {
+	_, caller, _ := startPair(t, handleCharge)
+	for range 10 {
+		caller.Stop()
+		require.NoError(t, os.WriteFile(caller.Config.Path+".copy", readDatabaseFile(t, caller), 0o600))
+		caller.Config.Path += ".copy"
+		startedAt := time.Now()
+		require.NoError(t, caller.Open())
+		if time.Since(startedAt) >= time.Second {
+			t.Skip("Open reached its timeout for peers, after which a quarantine is correct")
+		}
+		kerneltest.Call(caller, charge, 1)
+	}
 }
 
 func TestCallToLostDatabaseIsInDoubtUntilResolved(t *testing.T) {

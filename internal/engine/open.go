@@ -93,6 +93,9 @@ func checkVerified(machine *protocol.Machine) error {
 	case base.ModeVerifying, base.ModeFenced:
 		return errors.New("peers have yet to confirm the database")
 	case base.ModeQuarantined:
+		if machine.IsAwaitingClaim() {
+			return errors.New("peers have yet to store the epoch of the copied database")
+		}
 		machine.Warn("database is quarantined", "error", machine.CheckActive())
 	case base.ModeUnconfirmed, base.ModeActive: // Transactions are allowed.
 	}

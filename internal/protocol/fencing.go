@@ -23,6 +23,8 @@ type fencing struct {
 	// could act on the same unbound calls and timers. So the copy stays in quarantine until every peer
 	// has also stored its epoch, which none does once it has heard more from the original.
 	isClaiming bool
+	// hasClaimTimedOut says that VerifyTimeout has passed since isClaiming was set.
+	hasClaimTimedOut bool
 	// reason is set by the first proof of lost commits. No rollback clears it.
 	reason string
 }
@@ -61,6 +63,12 @@ func (m *Machine) warnIfUnconfirmed() {
 	}
 }
 
+// IsAwaitingClaim reports whether a confirmed copy only waits, within VerifyTimeout, for peers to store
+// its epoch. That takes one round trip, so Open waits for it instead of returning a quarantined kernel.
+func (m *Machine) IsAwaitingClaim() bool { return m.fencing.isClaiming && !m.fencing.hasClaimTimedOut }
+
+func (m *Machine) noteClaimTimeout() { m.fencing.hasClaimTimedOut = true }
+
 // needsConfirmation reports whether the instance waits for p to become active.
 func (m *Machine) needsConfirmation(p *peer) bool {
 	switch {
@@ -96,6 +104,7 @@ func (m *Machine) advanceMode() {
 	missing := m.listUnconfirmedPeers()
 	if mode == base.ModeQuarantined && len(missing) == 0 && !m.fencing.isClaiming {
 		m.fencing.isClaiming = true
+		m.armTimer(&m.fencing.timer, m.limits.VerifyTimeout, timerFunc((*Machine).noteClaimTimeout))
 		m.repeatHellos()
 		missing = m.listUnconfirmedPeers()
 	}
