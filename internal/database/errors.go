@@ -53,5 +53,9 @@ func describeOpenError(path string, err error) error {
 	if sqlite.GetClass(err) == sqlite.ClassBusy {
 		return base.Errorf(base.CodeDatabaseLocked, "another program holds a lock on database %q: %w", path, err)
 	}
-	return base.Errorf(getStorageCode(err), "open database %q: %w", path, err)
+	code := getStorageCode(err)
+	if sqlite.IsWALIndexFull(err) {
+		code = base.CodeDiskFull
+	}
+	return base.Errorf(code, "open database %q: %w", path, err)
 }

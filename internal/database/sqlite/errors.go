@@ -31,7 +31,7 @@ type Error struct {
 
 func newError(tls *libc.TLS, code int32) *Error {
 	err := &Error{code: code, message: libc.GoString(sqlite3.Xsqlite3_errstr(tls, code))}
-	if code == sqlite3.SQLITE_IOERR_WRITE || code == sqlite3.SQLITE_IOERR_FSYNC {
+	if code == sqlite3.SQLITE_IOERR_WRITE || code == sqlite3.SQLITE_IOERR_FSYNC || code == sqlite3.SQLITE_IOERR_SHMSIZE {
 		err.errno = syscall.Errno(*getErrno(tls))
 	}
 	return err
@@ -48,6 +48,13 @@ func (e *Error) Error() string {
 
 // Code returns the extended result code, like the method of modernc.org/sqlite's error type.
 func (e *Error) Code() int { return int(e.code) }
+
+// IsWALIndexFull reports whether err says that the -shm file could not grow for lack of space. Its class
+// is ClassIO, not ClassFull, because in a commit it occurs after the frames were written to the WAL.
+func IsWALIndexFull(err error) bool {
+	failure, ok := errors.AsType[*Error](err)
+	return ok && failure.code == sqlite3.SQLITE_IOERR_SHMSIZE && (failure.errno == syscall.ENOSPC || failure.errno == syscall.EDQUOT)
+}
 
 // GetClass returns the class of the first Error in err's chain, or ClassOther.
 func GetClass(err error) Class {
