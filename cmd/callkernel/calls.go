@@ -34,8 +34,11 @@ func (f *filterFlags) registerFlags(command *cobra.Command) {
 }
 
 // buildFilter selects timers only by their name or as in doubt, since they are old and open by design.
-func (f *filterFlags) buildFilter() (adminapi.Filter, error) {
+func (f *filterFlags) buildFilter(c *cli) (adminapi.Filter, error) {
 	filter := f.filter
+	if err := c.rejectServiceAsPeer(filter.Peer); err != nil {
+		return filter, err
+	}
 	for _, name := range f.stateNames {
 		states, err := parseStates(name)
 		if err != nil {
@@ -48,6 +51,22 @@ func (f *filterFlags) buildFilter() (adminapi.Filter, error) {
 		filter.Kinds = append(filter.Kinds, adminapi.KindTimer)
 	}
 	return filter, filter.Validate()
+}
+
+// rejectServiceAsPeer refuses a service name, which would match no call. Other unlisted names are valid,
+// because records outlive an instance's directory entry.
+func (c *cli) rejectServiceAsPeer(peer string) error {
+	if peer == "" || c.directoryFile == "" {
+		return nil
+	}
+	snapshot, err := c.loadDirectory()
+	if err != nil {
+		return err
+	}
+	if _, isInstance := snapshot.GetInstance(peer); !isInstance && len(snapshot.ListServiceNames(peer)) > 0 {
+		return newExitError(exitUsage, "--peer %q is a service, not an instance; use --method '%s.*'", peer, peer)
+	}
+	return nil
 }
 
 func parseStates(name string) ([]base.State, error) {
@@ -76,7 +95,7 @@ func newCallsListCommand(c *cli) *cobra.Command {
 		Example: "  callkernel calls list --older-than 5m\n  callkernel calls list --state failed --method 'payments.*'",
 		Args:    cobra.NoArgs,
 		RunE: c.runQuery(func(ctx context.Context, s *session, _ []string) error {
-			filter, err := flags.buildFilter()
+			filter, err := flags.buildFilter(s.cli)
 			if err != nil {
 				return err
 			}

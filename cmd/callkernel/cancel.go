@@ -73,7 +73,7 @@ func (f *cancelFlags) cancelByID(ctx context.Context, s *session, args []string)
 // cancelByFilter goes from the newest call to the oldest, so it ends while new calls arrive, and
 // cancelling an ordered call does not start its successor.
 func (f *cancelFlags) cancelByFilter(ctx context.Context, s *session) error {
-	filter, err := f.buildFilter()
+	filter, err := f.buildFilter(s.cli)
 	if err != nil {
 		return err
 	}

@@ -22,6 +22,7 @@ func TestUsageErrorsNameTheirCause(t *testing.T) {
 		"calls list --state=stuck":         `state "stuck"`,
 		"calls list --method=charge":       "SERVICE.NAME",
 		"calls list --older-than=-1h":      "negative",
+		"calls list --peer=web":            "is a service, not an instance",
 		"calls list --limit=0":             "not positive",
 		"cancel":                           "either call ids or a filter",
 		"cancel --peer=web-1":              "--dry-run",
