@@ -1,0 +1,69 @@
+# Review of relaxed checks
+
+## Problem
+
+Several checks were relaxed after seeds of `lost-disks` failed. Each could hide a kernel bug, so a reviewer who had written none of
+the code judged them against the limit of G8 as it was designed: lost commits do not come back, and a rollback in place is seen only
+once a peer that saw the lost commits is contacted.
+
+## Verdicts
+
+Each old check demanded something impossible, and each replacement exempted too much. The narrowed checks found no kernel bug in
+6,000 seeds or in one run of `storage-faults`.
+
+| Relaxation | Why the old check was wrong | What the replacement also accepted | Now |
+|---|---|---|---|
+| Repeated children (68b0837) | A parent that runs again has lost the record of its children | Any repeated child in the cluster, whatever its ancestors | An ancestor must be a call of the instance that was rolled back |
+| Double losses (9392eb6) | No evidence of the lost commits exists anywhere | Two surviving effects after a confirmed copy, once any other instance lost a disk | Only repeated descendants of calls between those two instances. A peer that keeps an effect keeps its position too, so two surviving effects fail. |
+| Parents fail as `resolved` (467ba04) | A handler returns its child's error | That code on any call, in a run with any loss | The loss must affect a descendant |
+| Ordering (467ba04) | A restored caller reuses counters, and a lost row has no index in the new commit order | Any reordering across a restart of any caller, in a run with any loss | Only if that caller lost its disk. Leaving out lost rows is correct. |
+| No evidence at a child's caller (e6a89d3, 467ba04) | A child has no row, and its record can be lost | An effect without a call when only the callee lost its disk | The caller must have lost its disk |
+| Only a serving witness must object (6c28bfb) | A witness without a process cannot answer | Silence of a witness that is still opening. Recent peers had never been required. | Each witness or known peer that has a process and the evidence must object |
+| A moved database may be fenced (3392d1b) | A peer that lost its database cannot confirm that nothing was lost | A fence for any reason, even after all recoveries had ended | Only during an open loss, and only for that reason (`move_fenced`: 127 of 1,507 moves) |
+| Parents fail as `backlog_full` (e6a89d3) | G5 allows a child to be refused | That code on any call | The call must have children |
+
+Double losses are not in the designed limit, which names only rollbacks in place. They extend it, as `docs/guarantees.md` says. So do
+copies that repeat work of which no peer has stored anything. Only a replica could keep the missing evidence.
+
+The original exemption was too broad as well: an undetected loss on either side excused every rule. It no longer excuses G7 or
+routing, and a loss at the callee excuses nothing that the caller's clients saw, such as a decreasing revision.
+
+## The duplicates within the limit
+
+A survey of about 4,900 seeds before the narrowing had ten calls with two surviving effects, in seeds 1202, 1929, 2280, 3875, 4251
+and 4716. All have one shape:
+
+1. The backup holds an open call to the caller's own service. A lost commit sends it to the other instance, which runs it.
+2. The caller is rolled back in place inside a partition, and starts.
+3. It reaches only itself, so it runs the call itself.
+4. The first `Hello` with a lost position fences it within 41 ms. In every case the second effect precedes that `Hello`.
+
+They lie inside the designed limit. At first the traces seemed to show dozens of ignored `Hello`s. A trace records a frame before
+the fault layer drops it; a print in `receiveHello` showed that none had reached the kernel.
+
+## Other changes to checks, limits and workloads
+
+These were judged from their diffs alone.
+
+| Change | Verdict |
+|---|---|
+| The liveness timeout restarts while fatal handlers are being stopped (6257589) | Accepted. No time is promised, and each restart needs another stopped call. |
+| GC gets 9/4 instead of 5/4 of `Retention` (9ebb946) | Accepted for keys, which are now extended by one `Retention`. It is looser than records need. |
+| `unknown_service` counts as a rejection (b94f65d) | Correct for a call pinned to a removed instance. Like the other rejection codes, it is accepted on any call. |
+| A drain that times out is cancelled and repeated (b94f65d) | The old check was right: a drain can wait for a run whose child it refuses. The change works around that deadlock, which remains. |
+| Fleet scenarios get a warm-up, later 90 s for `fleet-10x`, and 30 s instead of 20 s to drain (a9bb7d9, 55849fd) | Safety checks are unchanged. The latency figures no longer cover a cold start under full load. |
+| Fresh calls count from the first result per connection (2dbcff2) | Stricter for progress, looser for `fresh_p99_ms`, which omits the wait for each reconnect |
+| `backlog-10x` has a shorter outage (66bd597), `retention` a size cap (b2ff86e), and `lost-disks` moves load to the backup (467ba04) | Accepted. The backlog is as large, replays are ten times as many, and the load is where the fault is. |
+
+## Regression tests
+
+Six bugs of `recovery.md` had no test: the endless scan, the incomplete report, the repeated timer, the released run, the ack without
+its position, and the resident row. Each now has one that fails when its fix is removed. The incomplete report has two independent
+guards, since the handshake's fourth `Hello` also delays the query; its test was checked with both removed.
+
+## Left
+
+- A call that failed or was cancelled before the backup never counts as settled, so a later loss on either side affects it.
+- A loss ends at its recovery, not at its fence.
+- In the two thirds of seeds that have other faults, no peer is required to object to a restore in place.
+- The order of result hooks is not checked for a key that a loss affects.
