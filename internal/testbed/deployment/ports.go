@@ -9,11 +9,11 @@ import (
 	"syscall"
 )
 
-// The range lies below the ephemeral ports of Linux and macOS, so that no outbound connection takes
-// the port of an instance that is restarting.
+// The range lies below the ephemeral ports, which start at 16384 on some hosts, so that no outbound
+// connection takes the port of an instance that is restarting.
 const (
-	firstPort = 20000
-	portCount = 32768 - firstPort
+	firstPort = 10000
+	portCount = 16384 - firstPort
 )
 
 // ReserveAddresses returns count loopback addresses whose TCP ports are free. Until release is called
