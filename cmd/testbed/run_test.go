@@ -85,6 +85,13 @@ func TestRunInjectsEveryFaultAndCheckFindsALostDatabase(t *testing.T) {
 	startTestbed(t, "check", directory).requireFailure(t, `testbed: [1-9]\d* violations`)
 }
 
+func TestRestoredInstanceIsRecoveredDespiteAPowerLoss(t *testing.T) {
+	t.Parallel()
+	run := startTestbed(t, "run", "testdata/restore.yaml")
+	require.NoError(t, run.Wait(), "%s%s", &run.stderr, &run.stdout)
+	require.Contains(t, run.stderr.String(), "recovery of booking-1")
+}
+
 func TestHostResumesAfterAKillAndSummariesMerge(t *testing.T) {
 	if testing.Short() {
 		t.Skip("a run on several hosts has a fixed time to drain")

@@ -27,7 +27,6 @@ type exitRule func(status int, stopCode base.Code) bool
 
 func exitsCleanly(status int, _ base.Code) bool   { return status == 0 }
 func exitsByHandler(status int, _ base.Code) bool { return status == instance.HandlerExitStatus }
-func exitsFenced(_ int, stopCode base.Code) bool  { return stopCode == base.CodeFenced }
 func exitsByFault(status int, stopCode base.Code) bool {
 	return status == signalledStatus || stopCode == base.CodeSyncFailed
 }

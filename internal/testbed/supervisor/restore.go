@@ -3,6 +3,7 @@ package supervisor
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"time"
 
@@ -34,14 +35,38 @@ func (m *member) replaceDatabase(ctx context.Context, event *scenario.Event) err
 	// A partition can hide the loss until the load ends.
 	ctx, cancel := context.WithDeadline(ctx, m.StartAt.Add(m.Plan.Duration+processTimeout))
 	defer cancel()
-	loss.Undetected = m.waitForStart(ctx) && event.InPlace
-	m.waitForExit(ctx, exitsFenced)
+	hasStarted, err := m.waitForFence(ctx)
+	if err != nil {
+		return err
+	}
 	if err := m.recoverInstance(ctx); err != nil {
 		return err
 	}
-	loss.To = base.NewWallTime(time.Now())
+	loss.To, loss.Undetected = base.NewWallTime(time.Now()), hasStarted && event.InPlace
 	m.runLocked(func() { m.ledger.Losses = append(m.ledger.Losses, loss) })
 	return m.launchProcess()
+}
+
+// waitForFence leaves the instance stopped, and reports whether it served on the wrong database. It restarts
+// a process that ends by a later fault of its own before a peer has objected.
+func (m *member) waitForFence(ctx context.Context) (hasStarted bool, err error) {
+	for {
+		hasStarted = m.waitForStart(ctx) || hasStarted
+		var isFenced bool
+		m.waitForExit(ctx, func(status int, stopCode base.Code) bool {
+			isFenced = stopCode == base.CodeFenced
+			return isFenced || exitsByFault(status, stopCode)
+		})
+		if isFenced {
+			return hasStarted, nil
+		}
+		if ctx.Err() != nil || m.unexpectedExitCount >= maxUnexpectedExits {
+			return hasStarted, fmt.Errorf("the instance lost commits but was not fenced; see %s", m.getLogPath())
+		}
+		if err := m.launchProcess(); err != nil {
+			return hasStarted, err
+		}
+	}
 }
 
 // swapDatabaseFile leaves the instance stopped.
