@@ -9,7 +9,7 @@ once a peer that saw the lost commits is contacted.
 ## Verdicts
 
 Each old check demanded something impossible, and each replacement exempted too much. The narrowed checks found no kernel bug in
-6,000 seeds or in one run of `storage-faults`.
+16,000 seeds or in one run of `storage-faults`.
 
 | Relaxation | Why the old check was wrong | What the replacement also accepted | Now |
 |---|---|---|---|
@@ -50,6 +50,7 @@ These were judged from their diffs alone.
 | The liveness timeout restarts while fatal handlers are being stopped (6257589) | Accepted. No time is promised, and each restart needs another stopped call. |
 | GC gets 9/4 instead of 5/4 of `Retention` (9ebb946) | Accepted for keys, which are now extended by one `Retention`. It is looser than records need. |
 | `unknown_service` counts as a rejection (b94f65d) | Correct for a call pinned to a removed instance. Like the other rejection codes, it is accepted on any call. |
+| During the run, a child may have no evidence at its caller (e6a89d3) | Accepted. Its caller can die before it sees the commit, and the final check of the same history has no such exemption. |
 | A drain that times out is cancelled and repeated (b94f65d) | The old check was right: a drain can wait for a run whose child it refuses. The change works around that deadlock, which remains. |
 | Fleet scenarios get a warm-up, later 90 s for `fleet-10x`, and 30 s instead of 20 s to drain (a9bb7d9, 55849fd) | Safety checks are unchanged. The latency figures no longer cover a cold start under full load. |
 | Fresh calls count from the first result per connection (2dbcff2) | Stricter for progress, looser for `fresh_p99_ms`, which omits the wait for each reconnect |
