@@ -87,7 +87,8 @@ func (f *cancelFlags) cancelByFilter(ctx context.Context, s *session) error {
 			if err == nil && len(calls) > 0 {
 				pageResults, err = f.cancelCalls(ctx, caller, calls, 0)
 			}
-			if results = append(results, pageResults...); err != nil {
+			results = append(results, pageResults...)
+			if err != nil {
 				return results, err
 			}
 		}
@@ -121,7 +122,8 @@ func (f *cancelFlags) printResults(s *session, results []adminapi.CancelResult) 
 		p.printRow("CALL", "METHOD", "CALLER", "STATE", "OUTCOME")
 		outcomeCounts := map[adminapi.CancelOutcome]int{}
 		for index, result := range results {
-			if outcomeCounts[result.Outcome]++; index < defaultListLimit {
+			outcomeCounts[result.Outcome]++
+			if index < defaultListLimit {
 				p.printRow(result.CallID, result.Method, result.Instance, result.State, result.Outcome)
 			}
 		}

@@ -89,7 +89,7 @@ func (s *session) openDatabase(ctx context.Context) error {
 
 func (s *session) loadCredentials() (err error) {
 	switch {
-	case s.isInsecure:
+	case s.isInsecure: // Plain TCP needs no credentials.
 	case s.caFile == "" || s.certFile == "":
 		err = newExitError(exitUsage, "no credentials: pass --ca and an operator's --cert, or --insecure for instances without TLS")
 	default:

@@ -85,7 +85,8 @@ func (c *cli) selectInstances() ([]directory.Instance, error) {
 	}
 	isSelected := make(map[string]bool)
 	for _, name := range c.instanceNames {
-		if _, isSelected[name] = snapshot.GetInstance(name); !isSelected[name] {
+		_, isSelected[name] = snapshot.GetInstance(name)
+		if !isSelected[name] {
 			return nil, newExitError(exitUsage, "--instance %q is not in %s", name, c.directoryFile)
 		}
 	}

@@ -39,7 +39,8 @@ type printer struct{ writer *tabwriter.Writer }
 func (p *printer) printRow(cells ...any) {
 	texts := make([]string, len(cells))
 	for index, cell := range cells {
-		if texts[index] = escapeText(fmt.Sprint(cell)); texts[index] == "" {
+		texts[index] = escapeText(fmt.Sprint(cell))
+		if texts[index] == "" {
 			texts[index] = "-"
 		}
 	}

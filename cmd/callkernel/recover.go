@@ -58,7 +58,7 @@ func (f *recoverFlags) buildConfig(ctx context.Context, c *cli) (config callkern
 	switch {
 	case c.directoryFile == "":
 		return config, errNoDirectory
-	case c.isInsecure:
+	case c.isInsecure: // Plain TCP needs no credentials.
 	case c.caFile == "" || c.certFile == "":
 		return config, newExitError(exitUsage, "no credentials: pass --ca and the --cert of %s, or --insecure for instances without TLS", config.Instance)
 	default:
@@ -85,7 +85,8 @@ func printRecoveryReport(p *printer, report callkernel.RecoveryReport) {
 		{"In doubt (until a late result or 'callkernel resolve')", report.InDoubt},
 	} {
 		p.printLine("")
-		if p.printLine("%s: %d", section.title, len(section.entries)); len(section.entries) > 0 {
+		p.printLine("%s: %d", section.title, len(section.entries))
+		if len(section.entries) > 0 {
 			p.printRow("CALL", "METHOD", "CALLER", "CALLEE", "STATE")
 		}
 		for _, entry := range section.entries {

@@ -38,7 +38,8 @@ func (f *retireFlags) retireInstance(ctx context.Context, s *session, args []str
 	if err := s.checkNotRunning(ctx, name); err != nil {
 		return err
 	}
-	if s.selected = slices.DeleteFunc(s.selected, func(target adminapi.Target) bool { return target.Name == name }); len(s.selected) == 0 {
+	s.selected = slices.DeleteFunc(s.selected, func(target adminapi.Target) bool { return target.Name == name })
+	if len(s.selected) == 0 {
 		return newExitError(exitUsage, "no peer of %s is selected", name)
 	}
 	if err := s.checkNotConnected(ctx, name); err != nil {
@@ -55,7 +56,8 @@ func (f *retireFlags) retireInstance(ctx context.Context, s *session, args []str
 				p.printRow(id, reply.Instance)
 			}
 		}
-		if p.printLine(""); f.isDryRun {
+		p.printLine("")
+		if f.isDryRun {
 			p.printLine("This was a dry run; nothing was retired.")
 		} else {
 			p.printLine("%s is retired on %d of %d peers. End each call in doubt with 'callkernel resolve'.", name, len(replies)-len(failures), len(replies))
