@@ -40,7 +40,8 @@ func (c *Checker) Record(event Event) {
 	if isChild && (event.Kind == KindResultRow || event.Kind == KindCompensationRow) {
 		c.addToGroup(subjectCall, event.Parent)
 	}
-	if event.CallID.IsZero() || provesCommit && (isChild || event.HasFlag(FlagIdempotent)) {
+	isDeduplicated := isChild || event.HasFlag(FlagIdempotent)
+	if event.CallID.IsZero() || (provesCommit && isDeduplicated) {
 		c.addToGroup(subjectToken, base.CallID{Epoch: base.Epoch(event.Token)})
 	}
 	// A lost row is not part of the commit order of the database that replaced it.

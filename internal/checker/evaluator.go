@@ -138,7 +138,8 @@ func (g *group) describeGroup(property Property, message string) Violation {
 			events[index].CallID, events[index].Token = base.CallID{}, 0
 		}
 		line := events[index].String()
-		if timelineBytes += len(line); timelineBytes > maxTimelineBytes {
+		timelineBytes += len(line)
+		if timelineBytes > maxTimelineBytes {
 			violation.Timeline = append(violation.Timeline, fmt.Sprintf("(%d earlier events)", index+1))
 			break
 		}

@@ -11,7 +11,7 @@ type Resolutions map[base.CallID]base.State
 func (r Resolutions) Record(event Event) {
 	state, isTracked := r[event.CallID]
 	switch {
-	case !isTracked || state == base.StateDone:
+	case !isTracked || state == base.StateDone: // No later event overrides a done state.
 	case event.Kind == KindEffectRow:
 		r[event.CallID] = base.StateDone
 	case event.Kind == KindTimerFiredRow || event.Kind == KindTimerStoppedRow:

@@ -71,7 +71,8 @@ func (e *evaluator) checkAgreement(commit, final *Event) {
 	isUnfinished := final.State == 0 && (commit != nil || mayBeUnseenChild)
 	// The result of a call to the caller's own instance is never seen on the network.
 	mayLackRunState := e.options.PartialRunStates || e.isAffectedByLoss || final.Peer == final.Instance
-	if callerClaim == calleeClaim || isUnfinished || calleeEvent == nil && final.State != base.StateDone && mayLackRunState {
+	isRunUnobserved := calleeEvent == nil && final.State != base.StateDone && mayLackRunState
+	if callerClaim == calleeClaim || isUnfinished || isRunUnobserved {
 		return
 	}
 	var unmatched []sidedClaim

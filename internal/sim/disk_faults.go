@@ -15,9 +15,9 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/workload"
 )
 
-// backup is a committed state of a victim's database. Without files it is the empty database.
+// backup is a committed state of a target's database. Without files it is the empty database.
 type backup struct {
-	victim      *node
+	target      *node
 	files       disk.Snapshot
 	takenAt     base.WallTime
 	rowCount    int64
@@ -29,10 +29,10 @@ var diskFaults = []func(*operator, *backup) error{
 	(*operator).emptyDisk, (*operator).retireAndReplace, (*operator).moveDatabase, (*operator).runClone,
 }
 
-func (o *operator) takeBackup(victim *node) (taken backup, err error) {
-	stats, err := victim.GetStats()
+func (o *operator) takeBackup(target *node) (taken backup, err error) {
+	stats, err := target.GetStats()
 	if err == nil {
-		err = victim.CheckServing()
+		err = target.CheckServing()
 	}
 	if err != nil {
 		return taken, err
@@ -41,45 +41,45 @@ func (o *operator) takeBackup(victim *node) (taken backup, err error) {
 		o.Counters["disk_copy_had_unbound_calls"]++
 	}
 	// A simulated View runs between transactions, so the files hold no unsynced commit.
-	process := victim.Process
+	process := target.Process
 	err = process.Kernel.View(process.Context(), func(ctx context.Context, tx *callkernel.Tx) (err error) {
-		victim.Tracef("take a backup")
-		taken = backup{victim: victim, files: victim.Disk.TakeSnapshot(), takenAt: base.NewWallTime(o.getTrueTime()), incarnation: stats.Incarnation}
+		target.Tracef("take a backup")
+		taken = backup{target: target, files: target.Disk.TakeSnapshot(), takenAt: base.NewWallTime(o.getTrueTime()), incarnation: stats.Incarnation}
 		taken.rowCount, err = workload.CountRows(ctx, tx)
 		return err
 	})
 	return taken, err
 }
 
-func (o *operator) announceFault(victim *node, name string) {
-	victim.Tracef("inject %s", name)
+func (o *operator) announceFault(target *node, name string) {
+	target.Tracef("inject %s", name)
 	o.Counters[name]++
 }
 
 func (o *operator) drawFileIdentity() string { return fmt.Sprint("copy-", o.Random().Uint64()) }
 
-// replaceFiles kills the victim, records the rows that source lacks, and gives its disk files.
+// replaceFiles kills the target, records the rows that source lacks, and gives its disk files.
 func (o *operator) replaceFiles(source *backup, files disk.Snapshot) error {
-	victim, ctx := source.victim, o.Controller().Context()
-	victim.Kill()
+	target, ctx := source.target, o.Controller().Context()
+	target.Kill()
 	for _, loss := range o.openLosses {
 		// A copy notices that a peer lost its evidence only if that peer changed an incarnation that it knows.
-		if loss.Instance != victim.Name && !loss.Undetected && (source.files != nil || !slices.Contains(loss.knownPeers, victim.Name)) {
-			loss.PeersWithoutEvidence = append(loss.PeersWithoutEvidence, victim.Name)
+		if loss.Instance != target.Name && !loss.Undetected && (source.files != nil || !slices.Contains(loss.knownPeers, target.Name)) {
+			loss.PeersWithoutEvidence = append(loss.PeersWithoutEvidence, target.Name)
 		}
 	}
 	for _, member := range o.nodes {
-		member.MessageFaults.ForgetCaptures(victim.Name)
+		member.MessageFaults.ForgetCaptures(target.Name)
 	}
-	victim.MessageFaults.ForgetCaptures(netfault.AllPeers)
-	defer victim.Disk.RestoreSnapshot(files)
-	return victim.inspectDatabase(func(db *database.DB) error {
+	target.MessageFaults.ForgetCaptures(netfault.AllPeers)
+	defer target.Disk.RestoreSnapshot(files)
+	return target.inspectDatabase(func(db *database.DB) error {
 		return db.View(ctx, func(tx *database.Tx) error { return workload.ReadLostRows(ctx, tx, source.rowCount, o) })
 	})
 }
 
 func (o *operator) restoreInPlace(source *backup) error {
-	o.announceFault(source.victim, "disk_restored_in_place")
+	o.announceFault(source.target, "disk_restored_in_place")
 	informed, err := o.listInformedPeers(source)
 	if err != nil {
 		return err
@@ -93,7 +93,7 @@ func (o *operator) restoreInPlace(source *backup) error {
 	if !o.hasOtherFaults {
 		// Open asks its witnesses and its recent peers, which answer even while they are opening.
 		loss.requiredObjectors = slices.DeleteFunc(informed, func(peer *node) bool {
-			return peer.Process == nil || !o.isWitness(peer, source.victim) && !slices.Contains(knownPeers, peer.Name)
+			return peer.Process == nil || !o.isWitness(peer, source.target) && !slices.Contains(knownPeers, peer.Name)
 		})
 	}
 	return o.replaceFiles(source, source.files)
@@ -101,10 +101,10 @@ func (o *operator) restoreInPlace(source *backup) error {
 
 // restoreInPartition lets an old database advance, often past its lost position, before a peer sees it.
 func (o *operator) restoreInPartition(source *backup) error {
-	o.announceFault(source.victim, "disk_advanced_in_partition")
+	o.announceFault(source.target, "disk_advanced_in_partition")
 	o.addLoss(source).mayBeUndetected = true
-	source.victim.MessageFaults.SetPartitioned(netfault.AllPeers, netfault.Inbound, true)
-	defer source.victim.MessageFaults.SetPartitioned(netfault.AllPeers, netfault.Inbound, false)
+	source.target.MessageFaults.SetPartitioned(netfault.AllPeers, netfault.Inbound, true)
+	defer source.target.MessageFaults.SetPartitioned(netfault.AllPeers, netfault.Inbound, false)
 	if err := o.replaceFiles(source, source.files); err != nil {
 		return err
 	}
@@ -115,9 +115,9 @@ func (o *operator) restoreInPartition(source *backup) error {
 }
 
 func (o *operator) restoreAsCopy(source *backup) (err error) {
-	o.announceFault(source.victim, "disk_restored_as_copy")
+	o.announceFault(source.target, "disk_restored_as_copy")
 	loss := o.addLoss(source)
-	loss.mayBeUndetected, loss.Confirmed, source.victim.FileIdentity = true, true, o.drawFileIdentity()
+	loss.mayBeUndetected, loss.Confirmed, source.target.FileIdentity = true, true, o.drawFileIdentity()
 	if loss.knownPeers, err = o.listKnownPeers(source); err != nil {
 		return err
 	}
@@ -129,36 +129,36 @@ func (o *operator) restoreAsCopy(source *backup) (err error) {
 
 // emptyDisk has no case within the limit, because an empty database has nothing to execute again.
 func (o *operator) emptyDisk(source *backup) error {
-	o.announceFault(source.victim, "disk_emptied")
-	*source = backup{victim: source.victim}
+	o.announceFault(source.target, "disk_emptied")
+	*source = backup{target: source.target}
 	o.addLoss(source)
 	return o.replaceFiles(source, nil)
 }
 
 func (o *operator) retireAndReplace(source *backup) error {
-	defer source.victim.BeginOutage()()
+	defer source.target.BeginOutage()()
 	if err := o.emptyDisk(source); err != nil {
 		return err
 	}
 	o.Sleep(o.drawOffset(o.duration))
-	o.announceFault(source.victim, "disk_retired")
+	o.announceFault(source.target, "disk_retired")
 	for _, peer := range o.nodes {
 		if peer.CheckServing() == nil { // The others miss the retirement.
-			_, err := peer.Process.Kernel.RetirePeer(peer.Process.Context(), source.victim.Name)
-			peer.Tracef("retire %s: error=%v", source.victim.Name, err)
+			_, err := peer.Process.Kernel.RetirePeer(peer.Process.Context(), source.target.Name)
+			peer.Tracef("retire %s: error=%v", source.target.Name, err)
 		}
 	}
 	return nil
 }
 
 func (o *operator) moveDatabase(source *backup) error {
-	o.announceFault(source.victim, "disk_moved")
+	o.announceFault(source.target, "disk_moved")
 	o.clearRequiredObjectors()
-	source.victim.Kill()
-	source.victim.FileIdentity = o.drawFileIdentity()
-	if victim := source.victim; victim.HandleFence == nil {
-		o.moves = append(o.moves, backup{victim: victim, takenAt: base.NewWallTime(o.getTrueTime())})
-		victim.onAvailable = func() { o.moves = slices.DeleteFunc(o.moves, func(move backup) bool { return move.victim == victim }) }
+	source.target.Kill()
+	source.target.FileIdentity = o.drawFileIdentity()
+	if target := source.target; target.HandleFence == nil {
+		o.moves = append(o.moves, backup{target: target, takenAt: base.NewWallTime(o.getTrueTime())})
+		target.onAvailable = func() { o.moves = slices.DeleteFunc(o.moves, func(move backup) bool { return move.target == target }) }
 	}
 	if len(o.openLosses) > 0 {
 		o.allowFencesOfMoves()
@@ -169,26 +169,26 @@ func (o *operator) moveDatabase(source *backup) error {
 // runClone starts a copy beside its running original for a while. If the copy takes over, it
 // replaces the original.
 func (o *operator) runClone(source *backup) error {
-	victim := source.victim
-	if victim.HandleFence != nil {
+	target := source.target
+	if target.HandleFence != nil {
 		return nil // An earlier loss is still open, so a fence would not be the clone's doing.
 	}
-	o.announceFault(victim, "disk_cloned")
+	o.announceFault(target, "disk_cloned")
 	informed, err := o.listInformedPeers(source)
 	if err != nil {
 		return err
 	}
 	hasTakenOver := false
 	clone := &node{simulation: o.simulation, onAvailable: func() { hasTakenOver = true }}
-	clone.Instance = victim.NewClone(clone.newApplication(victim.Name))
-	clone.FileIdentity, clone.Clock, clone.HandleFence = o.drawFileIdentity(), victim.Clock, clone.Stop
+	clone.Instance = target.NewClone(clone.newApplication(target.Name))
+	clone.FileIdentity, clone.Clock, clone.HandleFence = o.drawFileIdentity(), target.Clock, clone.Stop
 	clone.Disk.RestoreSnapshot(source.files)
 	if len(informed) == 0 {
-		victim.HandleFence = victim.Stop
+		target.HandleFence = target.Stop
 	}
 	clone.Start()
 	if o.Random().IntN(3) > 0 { // The clone cannot reach its original.
-		clone.MessageFaults.SetPartitioned(victim.Name, netfault.Inbound, true)
+		clone.MessageFaults.SetPartitioned(target.Name, netfault.Inbound, true)
 		o.Sleep(o.limits.PeerTimeout)
 		if err := o.scheduleLoad(workload.Mix{}, len(o.nodes), o.duration); err != nil {
 			return err
@@ -197,15 +197,15 @@ func (o *operator) runClone(source *backup) error {
 	o.Sleep(o.drawOffset(o.duration))
 	clone.Stop()
 	clone.Kill()
-	defer victim.Start()
+	defer target.Start()
 	switch {
 	case len(informed) > 0 && hasTakenOver:
-		return fmt.Errorf("a clone of %s became active although %s had seen later commits", victim.Name, informed[0].Name)
+		return fmt.Errorf("a clone of %s became active although %s had seen later commits", target.Name, informed[0].Name)
 	case hasTakenOver:
-		o.announceFault(victim, "disk_clone_took_over")
+		o.announceFault(target, "disk_clone_took_over")
 		loss := o.addLoss(source)
 		loss.Undetected, loss.Confirmed = true, true
-		victim.FileIdentity, victim.Clock = clone.FileIdentity, clone.Clock
+		target.FileIdentity, target.Clock = clone.FileIdentity, clone.Clock
 		return o.replaceFiles(source, clone.Disk.TakeSnapshot())
 	case len(informed) == 0:
 		o.addLoss(source) // Some peers may have stored the clone's epoch.
@@ -224,7 +224,7 @@ func (o *operator) listKnownPeers(source *backup) (names []string, err error) {
 	return names, err
 }
 
-// listInformedPeers returns the peers that have stored a position of the victim that source lacks.
+// listInformedPeers returns the peers that have stored a position of the target that source lacks.
 func (o *operator) listInformedPeers(source *backup) (informed []*node, err error) {
 	lastCommits := map[base.Epoch]base.RecordID{}
 	if source.files == nil {
@@ -240,7 +240,7 @@ func (o *operator) listInformedPeers(source *backup) (informed []*node, err erro
 		return nil, err
 	}
 	for _, peer := range o.nodes {
-		if peer == source.victim || peer.HandleFence != nil {
+		if peer == source.target || peer.HandleFence != nil {
 			continue
 		}
 		state, err := o.readKernelState(peer.Disk.TakeDurableSnapshot())

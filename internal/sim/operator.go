@@ -47,15 +47,15 @@ func (o *operator) clearRequiredObjectors() {
 }
 
 func (o *operator) addLoss(source *backup) *openLoss {
-	victim := source.victim
+	target := source.target
 	o.clearRequiredObjectors()
-	loss := &openLoss{Loss: checker.Loss{Instance: victim.Name, From: source.takenAt}, incarnation: source.incarnation}
+	loss := &openLoss{Loss: checker.Loss{Instance: target.Name, From: source.takenAt}, incarnation: source.incarnation}
 	o.openLosses = append(o.openLosses, loss)
-	victim.onAvailable = func() { o.noteAvailable(loss) }
-	victim.HandleFence = func() {
+	target.onAvailable = func() { o.noteAvailable(loss) }
+	target.HandleFence = func() {
 		o.Counters["loss_fenced"]++
 		loss.mayBeUndetected = false
-		o.requestRecovery(victim)
+		o.requestRecovery(target)
 	}
 	o.allowFencesOfMoves()
 	return loss
@@ -66,26 +66,26 @@ func (o *operator) allowFencesOfMoves() {
 	moves := o.moves
 	o.moves = nil
 	for _, move := range moves {
-		if move.victim.HandleFence != nil {
+		if move.target.HandleFence != nil {
 			continue
 		}
 		o.addLoss(&move)
-		startRecovery := move.victim.HandleFence
-		move.victim.HandleFence = func() {
-			files := move.victim.Disk.TakeSnapshot()
-			o.scheduleAction(0, func() error { return o.checkFenceOfMove(move.victim, files) })
+		startRecovery := move.target.HandleFence
+		move.target.HandleFence = func() {
+			files := move.target.Disk.TakeSnapshot()
+			o.scheduleAction(0, func() error { return o.checkFenceOfMove(move.target, files) })
 			startRecovery()
 		}
 	}
 }
 
 // checkFenceOfMove accepts only the fence of a peer that cannot confirm the intact database in files.
-func (o *operator) checkFenceOfMove(victim *node, files disk.Snapshot) error {
+func (o *operator) checkFenceOfMove(target *node, files disk.Snapshot) error {
 	o.Counters["move_fenced"]++
 	state, err := o.readKernelState(files)
 	// A full disk can prevent the fence from being saved.
 	if reason := state.Meta.Fence; reason != "" && !strings.Contains(reason, "has lost its own database") {
-		return fmt.Errorf("the intact database of %s was fenced: %s", victim.Name, reason)
+		return fmt.Errorf("the intact database of %s was fenced: %s", target.Name, reason)
 	}
 	return err
 }
@@ -102,8 +102,8 @@ func (o *operator) noteAvailable(loss *openLoss) {
 	loss.Undetected = true
 }
 
-func (o *operator) requestRecovery(victim *node) {
-	victim.RequestRecovery(func(report callkernel.RecoveryReport) {
+func (o *operator) requestRecovery(target *node) {
+	target.RequestRecovery(func(report callkernel.RecoveryReport) {
 		o.Counters["recovery_calls_recovered"] += uint64(len(report.Recovered))
 		o.Counters["recovery_effects_lost"] += uint64(len(report.LostEffects))
 		o.Counters["recovery_calls_lost"] += uint64(len(report.LostCalls))
@@ -113,7 +113,7 @@ func (o *operator) requestRecovery(victim *node) {
 		}
 		for _, loss := range o.openLosses {
 			switch {
-			case loss.Instance != victim.Name:
+			case loss.Instance != target.Name: // The report covers only target.
 			case loss.incarnation != report.Incarnation:
 				loss.mayBeUndetected = false
 			case len(report.UnreachablePeers) == 0:
@@ -124,13 +124,13 @@ func (o *operator) requestRecovery(victim *node) {
 			o.Counters["recovery_with_unreachable_peers"]++
 			return
 		}
-		victim.HandleFence, victim.onAvailable = nil, nil
+		target.HandleFence, target.onAvailable = nil, nil
 		o.openLosses = slices.DeleteFunc(o.openLosses, func(loss *openLoss) bool {
-			if loss.Instance == victim.Name {
+			if loss.Instance == target.Name {
 				loss.To = base.NewWallTime(o.getTrueTime())
 				o.losses = append(o.losses, loss.Loss)
 			}
-			return loss.Instance == victim.Name
+			return loss.Instance == target.Name
 		})
 	})
 }
@@ -158,7 +158,7 @@ func (o *operator) checkLostEffects(report callkernel.RecoveryReport) error {
 	return nil
 }
 
-// finishRecoveries repeats the recovery of each victim until one has reached every peer.
+// finishRecoveries repeats the recovery of each target until one has reached every peer.
 func (o *operator) finishRecoveries() error {
 	return o.WaitUntil(livenessTimeout, func() error {
 		for _, member := range o.nodes {

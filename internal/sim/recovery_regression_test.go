@@ -25,8 +25,8 @@ func runLossScript(t *testing.T, steps func(s *script, o *operator)) {
 	})
 }
 
-func (s *script) takeBackup(o *operator, victim *node) *backup {
-	source, err := o.takeBackup(victim)
+func (s *script) takeBackup(o *operator, target *node) *backup {
+	source, err := o.takeBackup(target)
 	require.NoError(s.t, err)
 	return &source
 }
@@ -36,12 +36,13 @@ func TestRecoveryScanEndsWhilePeerKeepsCommitting(t *testing.T) {
 		s.limits.BatchSize, s.Network.Latency.Typical = 1, 20*time.Millisecond
 		s.callee.Restart()
 		s.Sleep(10 * time.Second)
-		require.NoError(t, o.emptyDisk(&backup{victim: s.caller}))
+		require.NoError(t, o.emptyDisk(&backup{target: s.caller}))
 		for range 750 {
 			plan := shortPlan
 			plan.Token = s.Random().Uint64()
 			s.callee.startPlan(plan, nil)
-			if s.Sleep(40 * time.Millisecond); len(o.openLosses) == 0 {
+			s.Sleep(40 * time.Millisecond)
+			if len(o.openLosses) == 0 {
 				break
 			}
 		}

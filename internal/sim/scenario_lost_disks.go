@@ -74,7 +74,7 @@ func (o *operator) loseDisks(mix workload.Mix, count int) error {
 			return err
 		}
 		o.Sleep(window / 2)
-		if source.victim == nil || random.IntN(3) > 0 {
+		if source.target == nil || random.IntN(3) > 0 {
 			if err := o.WaitUntil(livenessTimeout, func() (err error) {
 				source, err = o.takeBackup(o.drawNode())
 				return err
