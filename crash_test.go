@@ -61,7 +61,9 @@ var programs = map[string]registration{
 	"crashing CommitFunc": func(k *callkernel.Kernel) {
 		refund.Handle(k, refundSlowly)
 		charge.Handle(k, func(_ context.Context, _ *callkernel.Run, request int) (intCommit, error) {
-			return func(ctx context.Context, tx *callkernel.Tx) (int, error) { return applyCrashingCharge(ctx, tx, request) }, nil
+			return func(ctx context.Context, tx *callkernel.Tx) (int, error) {
+				return applyCrashingCharge(ctx, tx, request)
+			}, nil
 		})
 	},
 	"crashing hook": func(k *callkernel.Kernel) {
