@@ -69,3 +69,13 @@ the summaries can list. A stop with that many open calls explains both, but the 
    I deleted that run's history before one host's summary was collected, so it has no merged verdict.
 
 With both changes, and the gains above, the fleet drained with no violation at a p99 of 631 ms. They were not measured singly.
+
+## What is left
+
+Handshakes now also yield to the writer between their steps, and the writer yields before each batch. The next complete
+run had a p99 of 532 ms, and the outage's backlog drained in 73 s against 75 s, so neither shows a gain above the noise. A run in
+between, with only the first change, drained it in 42 s but lost a host, and has no merged verdict. About 6,000 sessions per
+run still time out or are replaced. I did not find out how many of those the injected faults explain.
+
+Three instances per host instead of six, at the same rate on 10 hosts, gave a p50 of 17 ms and a p99 of 67 ms at
+1,174 µs per call, against 30 ms, 172 ms and 1,440 µs (the latter with `GOGC=400`).

@@ -36,3 +36,6 @@ faults that it injects.
   and was abandoned. The second, on two hosts, fell 200 s behind its schedule and would have been cut off by
   the fixed drain. I paused both supervisors, not the instances, until the load had ended. On several hosts,
   choose a rate with headroom or a long `drain_timeout`.
+- Two of nine runs with seeds 1 to 3 failed through the testbed's own faults. A host's ephemeral ports began at
+  16384, inside the reserved range, so a restart found its port taken. And an emulated power loss ended a restored
+  instance while its supervisor expected only a fence.
