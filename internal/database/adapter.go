@@ -88,7 +88,8 @@ func (adapterStatement) Close() error { return nil }
 func unwrapArguments(values []driver.NamedValue) []any {
 	args := make([]any, len(values))
 	for index, value := range values {
-		if args[index] = value.Value; value.Name != "" {
+		args[index] = value.Value
+		if value.Name != "" {
 			args[index] = sql.Named(value.Name, value.Value)
 		}
 	}

@@ -75,8 +75,11 @@ func (c *checkpointer) recordCommit(walFrames int) {
 func (c *checkpointer) requestCheckpoint() { c.dueFrames = 1 }
 
 func (c *checkpointer) isDue() bool {
-	return c.walFrames >= c.dueFrames || c.backgroundErr.Load() != nil ||
-		c.copiedFrames >= 0 && c.readers != nil && c.readers.isDrained()
+	if c.walFrames >= c.dueFrames || c.backgroundErr.Load() != nil {
+		return true
+	}
+	wasBlocked := c.copiedFrames >= 0
+	return wasBlocked && c.readers != nil && c.readers.isDrained()
 }
 
 // checkpoint makes one attempt and schedules the next. It returns only fatal errors.
@@ -139,7 +142,7 @@ func (c *checkpointer) recordBlockedAttempt(copiedFrames int) {
 	c.stats.BlockedCheckpoints++
 	c.copiedFrames = copiedFrames
 	switch {
-	case c.readers == nil:
+	case c.readers == nil: // There is no reader pool to pause.
 	case c.readers.isDrained():
 		c.readers.resume() // The blocking reader is not a View.
 	case c.walFrames >= c.pauseFrames:

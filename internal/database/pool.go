@@ -109,11 +109,12 @@ func (p *readerPool) acquireConnection() (*connection, error) {
 func (p *readerPool) releaseConnection(conn *connection) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.activeCount--; p.activeCount == 0 && p.resumed != nil {
+	p.activeCount--
+	if p.activeCount == 0 && p.resumed != nil {
 		p.resumeTimer.Reset(drainedTimeout)
 	}
 	switch {
-	case conn == nil:
+	case conn == nil: // No connection was opened.
 	case p.isClosed || len(p.idle) == readerSlotCount || conn.InTransaction():
 		_ = conn.close() // A read-only connection has nothing to lose.
 	default:

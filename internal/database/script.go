@@ -78,7 +78,8 @@ func (s *script) prepareNext() error {
 		s.tail = "SELECT NULL WHERE false"
 		return s.prepareNext()
 	}
-	if s.tail = tail; blankPattern.MatchString(tail) {
+	s.tail = tail
+	if blankPattern.MatchString(tail) {
 		s.tail = ""
 	}
 	parameters := s.assignArguments(prepared.GetParameterNames())

@@ -124,7 +124,8 @@ func (tx *Tx) enterAdapter() *sql.DB {
 func (tx *Tx) leaveAdapter() {
 	tx.mutex.Lock()
 	defer tx.mutex.Unlock()
-	if tx.pendingQueryCount--; tx.pendingQueryCount == 0 && tx.hasEnded {
+	tx.pendingQueryCount--
+	if tx.pendingQueryCount == 0 && tx.hasEnded {
 		tx.adapter.close()
 		tx.adapter = nil
 	}

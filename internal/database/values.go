@@ -105,7 +105,8 @@ func convertArgument(argument any) (value any, err error) {
 	value, err = driver.DefaultParameterConverter.ConvertValue(argument)
 	switch typed := value.(type) {
 	case bool:
-		if value = int64(0); typed {
+		value = int64(0)
+		if typed {
 			value = int64(1)
 		}
 	case time.Time:

@@ -33,7 +33,8 @@ func TestViewsNestBeyondPoolSize(t *testing.T) {
 		var openNested func(*Tx) error
 		openNested = func(tx *Tx) error {
 			require.Zero(t, countItems(t, tx))
-			if depth++; depth == 2*readerSlotCount {
+			depth++
+			if depth == 2*readerSlotCount {
 				return assert.AnError
 			}
 			return db.View(t.Context(), openNested)

@@ -114,7 +114,7 @@ func (db *DB) RunFunction(fn func(*Tx) error) (err error) {
 // beginWrite opens the transaction and isolates the running function, unless that is done.
 func (db *DB) beginWrite() error {
 	switch {
-	case db.err != nil:
+	case db.err != nil: // The transaction has already failed.
 	case !db.inTransaction:
 		db.inTransaction = db.recordFailure(db.writer.exec("BEGIN IMMEDIATE")) == nil
 		if db.function != nil {

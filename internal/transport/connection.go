@@ -46,7 +46,7 @@ func (c *connection) Send(frame []byte) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	switch {
-	case c.isOutputClosed:
+	case c.isOutputClosed: // The frame is dropped.
 	case c.hasWriter:
 		c.queue.pushFrame(bytes.Clone(frame))
 	case len(frame) > maxSegmentBytes:
@@ -86,7 +86,8 @@ func (c *connection) writeSegmentsLocked(segments *bytes.Buffer) (remainder *byt
 		c.closeOutputLocked()
 		return nil
 	}
-	if remainder = c.socket.flushOutput(); remainder != nil {
+	remainder = c.socket.flushOutput()
+	if remainder != nil {
 		c.remainderBytes = remainder.Len()
 	}
 	return remainder

@@ -115,7 +115,8 @@ func (r *frameReader) readSegment() ([]byte, error) {
 }
 
 func (r *frameReader) validateSegment(kind segmentKind, length int) error {
-	if kind < segmentFrame || kind > segmentLastChunk || length > maxSegmentBytes || kind == segmentChunk && length != chunkBytes {
+	isWrongChunkLength := kind == segmentChunk && length != chunkBytes
+	if kind < segmentFrame || kind > segmentLastChunk || length > maxSegmentBytes || isWrongChunkLength {
 		return base.Errorf(base.CodeMalformedFrame, "invalid segment header: kind %d, length %d", kind, length)
 	}
 	if kind != segmentFrame && len(r.chunks)*chunkBytes+length > base.MaxFrameBytes {

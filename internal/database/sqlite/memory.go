@@ -37,7 +37,8 @@ func (b *buffer) reserve(tls *libc.TLS, size int) error {
 		return nil
 	}
 	b.free(tls)
-	if b.address = sqlite3.Xsqlite3_malloc64(tls, uint64(size)); b.address == 0 {
+	b.address = sqlite3.Xsqlite3_malloc64(tls, uint64(size))
+	if b.address == 0 {
 		return newError(tls, sqlite3.SQLITE_NOMEM)
 	}
 	b.capacity = size

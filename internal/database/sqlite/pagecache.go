@@ -105,7 +105,7 @@ func handleCacheFetch(tls *libc.TLS, address uintptr, key uint32, createMode int
 	switch {
 	case fetched != nil:
 		cache.pinPage(fetched)
-	case createMode == createNever:
+	case createMode == createNever: // SQLite asks only for a cached page.
 	case createMode == createIfEasy && len(cache.pages)-cache.unpinnedCount >= cache.capacity-cache.capacity/10:
 		// SQLite now spills a dirty page, which unpins it, and asks again.
 	default:

@@ -81,7 +81,8 @@ func (c *Conn) RewriteWAL() error {
 	}
 	for offset := int64(0); offset < size; offset += rewriteChunkBytes {
 		length := int32(min(size-offset, rewriteChunkBytes))
-		if code = c.wal.read(chunk.address, length, offset); code == sqlite3.SQLITE_OK {
+		code = c.wal.read(chunk.address, length, offset)
+		if code == sqlite3.SQLITE_OK {
 			code = c.wal.write(chunk.address, length, offset)
 		}
 		if code != sqlite3.SQLITE_OK {

@@ -94,7 +94,8 @@ func (f *file) preallocate() int32 {
 		return sqlite3.SQLITE_OK
 	}
 	var code int32
-	if f.knownSize, code = f.getSize(); code != sqlite3.SQLITE_OK || f.knownSize != end {
+	f.knownSize, code = f.getSize()
+	if code != sqlite3.SQLITE_OK || f.knownSize != end {
 		return code
 	}
 	targetSize := end + min(end, maxGrowthBytes)
