@@ -24,7 +24,7 @@ bytes, and the payload goes again only after the callee has said that it never a
 costs one more round trip. It also keeps round-trip samples valid, which Karn's rule would discard.
 
 The arrival of a call is not acknowledged by itself. A short call is two messages, and its ack waits
-up to 2 s for another frame to the same peer.
+for another frame to the same peer: at first for 2 s, and since the fleet runs for 15 s.
 
 ## Only cancel number 1 is sent
 

@@ -14,7 +14,8 @@ type operation struct {
 	change func() error
 	// afterCommit, if set, runs once change has succeeded and is durable. It must ensure that
 	// complete is called, then or later.
-	afterCommit func(*operation)
+	afterCommit   func(*operation)
+	isFromAttempt bool
 
 	owner  atomic.Int32
 	signal base.Signal

@@ -58,7 +58,11 @@ func (e *Engine) delayBatch() {
 // step runs one batch. It reports whether the next step is due at once, and otherwise sets the
 // alarm for it.
 func (e *Engine) step() (isDue bool) {
+	isBehind := len(e.pending) > 0
 	e.pending = e.inbox.moveTo(e.pending)
+	if isBehind {
+		interleaveInputs(e.pending)
+	}
 	e.machine.SetTime(e.scheduler.Now())
 	e.machine.SetDirectory(e.options.GetDirectory())
 	e.runBatch()

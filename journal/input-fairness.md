@@ -1,0 +1,23 @@
+# A burst of attempts beside calls and cancels
+
+## Problem
+
+When 100,000 sleeps and 1,000,000 timers fall due together, a call or cancel had a p99 of about
+100 ms (`BenchmarkSleepingRunsAndTimers`). Timers were not the cause: they leave the disk 256 at a
+time and take turns with other methods. But up to 4,096 attempts run at once, and each queues its
+operations in the writer's one FIFO, eight batches ahead of a newly arrived frame.
+
+## Options
+
+| Option | Call p99, ms | Time to drain, s |
+|---|---|---|
+| One FIFO | 94; 89; 100; 109 | 21; 21; 23; 23 |
+| Alternate attempts' operations with other inputs while the writer is behind | 26; 26; 27 | 18; 19; 20 |
+
+Strict priority for frames was not built, because a saturated instance would never finish an attempt.
+
+## Wrong conclusion
+
+The first comparison ran while the machine had a load average of 50, and showed 26 ms without the
+change and 30 ms with it. The change (`c58cf46`) was removed. Probably the attempts had too little
+CPU there to fill the queue. A later run on a quieter machine showed the gap again.
