@@ -74,8 +74,11 @@ With both changes, and the gains above, the fleet drained with no violation at a
 
 Handshakes now also yield to the writer between their steps, and the writer yields before each batch. The next complete
 run had a p99 of 532 ms, and the outage's backlog drained in 73 s against 75 s, so neither shows a gain above the noise. A run in
-between, with only the first change, drained it in 42 s but lost a host, and has no merged verdict. About 6,000 sessions per
-run still time out or are replaced. I did not find out how many of those the injected faults explain.
+between, with only the first change, drained it in 42 s but lost a host, and has no merged verdict. In each run, about 6,600
+sessions still time out and 6,100 are replaced. I did not find out how many of those the injected faults explain.
 
 Three instances per host instead of six, at the same rate on 10 hosts, gave a p50 of 17 ms and a p99 of 67 ms at
 1,174 µs per call, against 30 ms, 172 ms and 1,440 µs (the latter with `GOGC=400`).
+
+Two runs counted slightly fewer refusals than replayed calls (1,422 of 1,423, and 1,683 of 1,687). The first had no violation.
+A replay can be lost with a killed callee or answered from a run that is not yet released, but I did not trace these.
