@@ -19,4 +19,4 @@ The last two took about 40 s each, too long for every `go test`. Most states dif
 whether a hook had run, an ack had left or a refusal existed. The reduced models make those three
 immediate (7,649 and 3,177 states) and run by default; `-large-models` runs the full ones.
 
-The search found no bug in the first version of the protocol.
+With flow control the three have 1,690, 29,916 and 47,447 states. The search has found no bug.
