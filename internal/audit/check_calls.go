@@ -156,6 +156,14 @@ func (k *checker) checkOutcome(c *call, result event) {
 	}
 }
 
+// getParentCode returns the code of a call whose handler returned the error of a resolved child.
+func getParentCode(childCode callkernel.Code) callkernel.Code {
+	if childCode == callkernel.CodeCancelled {
+		return callkernel.CodeHandlerFailed
+	}
+	return childCode
+}
+
 func (k *checker) hasCause(c *call, result event) bool {
 	switch result.State {
 	case callkernel.StateDone:
@@ -168,7 +176,8 @@ func (k *checker) hasCause(c *call, result event) bool {
 		return result.Code == callkernel.CodeDeadlineExceeded && c.Timeout > 0
 	}
 	for index := range c.ChildCount {
-		if child := k.callsByToken[c.planChild(index).Token]; child != nil && child.has(callResolved) && child.getResult().Code == result.Code {
+		child := k.callsByToken[c.planChild(index).Token]
+		if child != nil && child.has(callResolved) && getParentCode(child.getResult().Code) == result.Code {
 			return true
 		}
 	}
