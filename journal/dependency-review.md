@@ -30,8 +30,8 @@ reading the relevant statements of each function, not whole functions. Only the 
 1. **A commit reported as `disk_full` can reappear after a crash, if an overwrite can fail for lack of space.** That is
    the case on copy-on-write file systems. If the last frame's header is written, and the missing bytes equal those
    already in the file, such as preallocated zeros, recovery accepts the frame. The crash must precede the next write
-   over those frames. The remedy is to report `sync_failed` when a failed WAL write lies inside the file's size. Its
-   cost is that a full copy-on-write disk stops the kernel. The review did not apply it.
+   over those frames. With an injected write error, 9 commits succeeded and recovery found 10. `flush` now reads the
+   range back, and fails only if it differs. Reporting `sync_failed` instead would stop the kernel on a full disk.
 2. **`PinFiles` did nothing on macOS at the time of the review.** The Linux implementation compiles there with the
    library's constant. It has not run on macOS.
 

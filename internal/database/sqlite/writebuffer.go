@@ -1,6 +1,8 @@
 package sqlite
 
 import (
+	"bytes"
+
 	"modernc.org/libc"
 	sqlite3 "modernc.org/sqlite/lib"
 )
@@ -63,7 +65,30 @@ func (f *file) flush() int32 {
 		return sqlite3.SQLITE_OK
 	}
 	f.pending.offset, f.pending.length = flushed.getEnd(), 0
-	return f.write(flushed.data, flushed.length, flushed.offset)
+	code := f.write(flushed.data, flushed.length, flushed.offset)
+	if code != sqlite3.SQLITE_OK && f.isWAL && GetClass(newError(f.tls, code)) == ClassFull {
+		return f.verifyFailedWrite(flushed, code)
+	}
+	return code
+}
+
+// verifyFailedWrite returns writeCode only if the WAL differs from failed. On a copy-on-write file
+// system an overwrite can fail although the file already holds the same bytes, such as preallocated
+// zeros. Recovery would accept that commit, so it must not be reported as rolled back.
+func (f *file) verifyFailedWrite(failed writeBuffer, writeCode int32) int32 {
+	length := int(failed.length)
+	stored := f.tls.Alloc(length)
+	defer f.tls.Free(length)
+	switch code := f.read(stored, failed.length, failed.offset); {
+	case code == sqlite3.SQLITE_IOERR_SHORT_READ:
+		return writeCode
+	case code != sqlite3.SQLITE_OK:
+		return code
+	case bytes.Equal(getBytes(stored, length), getBytes(failed.data, length)):
+		return sqlite3.SQLITE_OK
+	default:
+		return writeCode
+	}
 }
 
 func handleSync(_ *libc.TLS, address uintptr, flags int32) int32 {
