@@ -29,7 +29,7 @@ func (c *Conn) unpinFiles() error { return c.setPinLocks(unix.F_UNLCK) }
 
 func (c *Conn) setPinLocks(lockType int16) error {
 	setLock := func(descriptor int32, offset, length int64) error {
-		return unix.FcntlFlock(uintptr(descriptor), unix.F_OFD_SETLK, &unix.Flock_t{Type: lockType, Start: offset, Len: length})
+		return unix.FcntlFlock(uintptr(descriptor), sqlite3.F_OFD_SETLK, &unix.Flock_t{Type: lockType, Start: offset, Len: length})
 	}
 	database := getPointer[sqlite3.TunixFile](c.database.address)
 	index := getPointer[sqlite3.TunixShmNode](getPointer[sqlite3.TunixShm](database.FpShm).FpShmNode)
