@@ -33,7 +33,7 @@ reading the relevant statements of each function, not whole functions. Only the 
    over those frames. With an injected write error, 9 commits succeeded and recovery found 10. `flush` now reads the
    range back, and fails only if it differs. Reporting `sync_failed` instead would stop the kernel on a full disk.
 2. **`PinFiles` did nothing on macOS at the time of the review.** The Linux implementation compiles there with the
-   library's constant. It has not run on macOS.
+   library's constant, and both now share it. It has not run on macOS.
 
 ## Noticed, not tested
 

@@ -117,3 +117,9 @@ One other run ended early on a busy `umount`, which is now retried.
 - The id of a rolled-back cancel is given to the next cancel of that call.
 - A parent that fails with its child's error has that code, so `errors.Is(err, ErrCancelled)` can hold for a failed call.
 - A call to the instance itself and its child wait for each other if they share service and ordering key.
+
+## The repeat after the last changes
+
+Seeds 21 and 22 reported three calls that failed "without a cause". In each, an operator had resolved a child as
+cancelled, and its parent failed with `handler_failed`. The checker still expected the child's code, which `520eba3`
+had deliberately stopped passing on. It now expects exactly `handler_failed`; a second reviewer confirmed that this is as strict.
