@@ -46,3 +46,10 @@ scenario, 2 of 1,200 seeds exceed the timeout. I did not trace those two.
 - Seeds 276, 277, 439: a parent failed with `backlog_full` after its child was refused, which G5 allows.
 - Seed 537: a check during the run found a child's effect before any evidence at its caller, which had just died.
 - Seeds 4701, 4930, 5454: the watchdog fired while the machine was out of memory; see `simulator.md`.
+
+## Resends without backoff to a full disk
+
+Seed 2027624 at `d4581c7`, after 100,000 others had passed. A callee with a full disk drops each call, answers the probe
+with "never received", and gets the call again. That resend reset the backoff, so the loop ran at the minimum timeout for
+as long as the disk was full, until the run hit its event limit. A resend now keeps the backoff. The test is
+`internal/protocol/testdata/resend_backoff.txt`.

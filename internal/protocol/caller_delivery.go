@@ -27,6 +27,8 @@ type callDelivery struct {
 	overdue  bool
 	// probed says that a refusal would prove the loss of the call message.
 	probed bool
+	// wasRefused says that such a refusal has arrived, and that the resend is still due.
+	wasRefused bool
 }
 
 // deliverCall sends whatever the callee has yet to acknowledge of c.
@@ -91,8 +93,12 @@ func (m *Machine) sendCall(c *call, s *session) {
 	}
 	m.send(s, &m.outputs.call)
 	d := &c.delivery
-	d.sentOn, d.sentAt, d.timeouts, d.probed = s, m.now.Monotonic, 0, false
-	m.armTimer(&d.timer, m.getResendTimeout(s, 0, c.Request.Size()), c)
+	// A resend keeps the backoff, since a callee with a full disk loses every copy.
+	if !d.wasRefused {
+		d.timeouts = 0
+	}
+	d.sentOn, d.sentAt, d.probed, d.wasRefused = s, m.now.Monotonic, false, false
+	m.armTimer(&d.timer, m.getResendTimeout(s, d.timeouts, c.Request.Size()), c)
 }
 
 // sendCancel also stands in for a call message that has not been acknowledged.
@@ -136,7 +142,7 @@ func (m *Machine) receiveRefusal(s *session, refusal *wire.Refusal) {
 	case c.delivery.probed && c.delivery.sentOn == s:
 		m.events[eventCallResent]++
 		s.hasLostMessage = true
-		c.delivery.sentOn, c.delivery.probed = nil, false
+		c.delivery.sentOn, c.delivery.probed, c.delivery.wasRefused = nil, false, true
 		m.touch(c)
 	}
 }
