@@ -5,6 +5,8 @@ package callkernel
 //
 // The files are read again for each new connection, so replacing them rotates the credentials
 // without a restart. While they are incomplete or do not match, the last good set stays in use.
+// An open connection is closed within 10 seconds once its peer's certificate has expired or its
+// authority has left CAFile.
 type TLSConfig struct {
 	// CAFile holds the certificates of the trusted authorities. List both while changing authority.
 	CAFile string

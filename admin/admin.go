@@ -26,6 +26,7 @@ import (
 	"github.com/gulmarfreight/callkernel"
 	"github.com/gulmarfreight/callkernel/internal/adminapi"
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/certs"
 	"github.com/gulmarfreight/callkernel/internal/directory"
 	"github.com/gulmarfreight/callkernel/internal/inspector"
 )
@@ -55,6 +56,22 @@ type Options struct {
 // NewHandler returns the handler for a server of the service's own; [Start] needs none. It works
 // below a prefix that http.StripPrefix removes. Its resources are released when k stops.
 func NewHandler(k *callkernel.Kernel, options Options) (http.Handler, error) {
+	credentials, err := loadCredentials(k.Config())
+	if err != nil {
+		return nil, err
+	}
+	return buildHandler(k, options, credentials)
+}
+
+// loadCredentials returns nil under Config.Insecure.
+func loadCredentials(config callkernel.Config) (*certs.Credentials, error) {
+	if config.TLS == nil {
+		return nil, nil
+	}
+	return certs.LoadCredentials(config.TLS.CAFile, config.TLS.CertFile, config.TLS.KeyFile)
+}
+
+func buildHandler(k *callkernel.Kernel, options Options, credentials *certs.Credentials) (http.Handler, error) {
 	if options.Token != "" && (len(options.Token) < minTokenBytes || strings.ContainsFunc(options.Token, unicode.IsSpace)) {
 		return nil, base.Errorf(base.CodeInvalidArgument, "admin.Options.Token needs at least %d bytes and no white space", minTokenBytes)
 	}
@@ -70,7 +87,7 @@ func NewHandler(k *callkernel.Kernel, options Options) (http.Handler, error) {
 		reader.Close()
 	}()
 	adminHost, _, _ := net.SplitHostPort(getAdminAddress(config)) // Empty without an admin address.
-	access := &authorizer{options: options, hostNames: append([]string{"localhost", adminHost}, options.AllowedHosts...)}
+	access := &authorizer{options: options, credentials: credentials, hostNames: append([]string{"localhost", adminHost}, options.AllowedHosts...)}
 
 	mux := http.NewServeMux()
 	mux.Handle("/", adminapi.Server{

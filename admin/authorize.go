@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"crypto/tls"
 	"net/http"
 	"net/netip"
 	"net/url"
@@ -17,11 +18,24 @@ type authorizer struct {
 	options Options
 	// hostNames are the names under which requests without credentials are accepted.
 	hostNames []string
+	// credentials is nil under Config.Insecure.
+	credentials *certs.Credentials
+}
+
+// identifyClient returns the holder of the client certificate. The handshake's verification is not
+// enough: it may be long ago, and a server of the service's own can trust further authorities.
+func (a *authorizer) identifyClient(state *tls.ConnectionState) (certs.Identity, error) {
+	holder, err := certs.GetClientIdentity(state)
+	if err != nil || a.credentials == nil {
+		return holder, err
+	}
+	a.credentials.ReloadFiles()
+	return holder, a.credentials.VerifyPeer(&certs.PeerChain{Certificates: state.PeerCertificates})
 }
 
 // identifyOperator returns the name under which the request's changes are logged.
 func (a *authorizer) identifyOperator(request *http.Request) (string, error) {
-	holder, certificateErr := certs.GetClientIdentity(request.TLS)
+	holder, certificateErr := a.identifyClient(request.TLS)
 	switch {
 	case certificateErr == nil && holder.Role == certs.RoleOperator:
 		return holder.Name, nil
@@ -31,6 +45,8 @@ func (a *authorizer) identifyOperator(request *http.Request) (string, error) {
 		return "(anonymous)", a.checkHost(request)
 	case certificateErr == nil:
 		return "", base.Errorf(base.CodePermissionDenied, "the client certificate names %s, which is not an operator", holder)
+	case request.TLS != nil && len(request.TLS.PeerCertificates) > 0:
+		return "", base.Errorf(base.CodePermissionDenied, "the client certificate is refused: %w", certificateErr)
 	case request.TLS == nil && a.options.Token == "":
 		return "", base.Errorf(base.CodePermissionDenied, "without TLS, the service must set Token or AllowAnonymous in admin.Options")
 	default:

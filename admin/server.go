@@ -26,11 +26,15 @@ type Server struct {
 // uses k's certificates and follows their rotation, or plain HTTP under Config.Insecure.
 func Start(k *callkernel.Kernel, options Options) (*Server, error) {
 	config := k.Config()
-	listener, err := openListener(config, cmp.Or(options.ListenAddress, getAdminAddress(config)))
+	credentials, err := loadCredentials(config)
 	if err != nil {
 		return nil, err
 	}
-	handler, err := NewHandler(k, options)
+	listener, err := openListener(config, credentials, cmp.Or(options.ListenAddress, getAdminAddress(config)))
+	if err != nil {
+		return nil, err
+	}
+	handler, err := buildHandler(k, options, credentials)
 	if err != nil {
 		listener.Close()
 		return nil, err
@@ -53,16 +57,10 @@ func Start(k *callkernel.Kernel, options Options) (*Server, error) {
 	return server, nil
 }
 
-func openListener(config callkernel.Config, address string) (_ net.Listener, err error) {
+func openListener(config callkernel.Config, credentials *certs.Credentials, address string) (net.Listener, error) {
 	if address == "" {
 		return nil, base.Errorf(base.CodeInvalidArgument,
 			"instance %q has no admin address in the directory, and admin.Options.ListenAddress is empty", config.Instance)
-	}
-	var credentials *certs.Credentials
-	if config.TLS != nil {
-		if credentials, err = certs.LoadCredentials(config.TLS.CAFile, config.TLS.CertFile, config.TLS.KeyFile); err != nil {
-			return nil, err
-		}
 	}
 	listener, err := net.Listen("tcp", address)
 	if err != nil {

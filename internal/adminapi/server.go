@@ -126,6 +126,8 @@ func (s Server) requireOperator(serve endpoint) http.HandlerFunc {
 		operator, err := s.IdentifyOperator(request)
 		if err == nil {
 			result, err = serve(request, operator)
+		} else {
+			writer.Header().Set("Connection", "close") // A client can present a renewed certificate only in a new handshake.
 		}
 		writer.Header().Set("Content-Type", jsonMediaType)
 		if coded := convertError(err); coded != nil {

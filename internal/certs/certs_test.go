@@ -6,6 +6,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -108,7 +109,22 @@ func TestUnverifiedClientHasNoIdentity(t *testing.T) {
 	}
 }
 
-func TestCertificateRotation(t *testing.T) {
+func TestClientLosesIdentityWhenItsCertificateExpires(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		leaf := getLeaf(t, certstest.IssueFiles(t, certstest.NewAuthority(t), certs.RoleOperator, "alice").LoadCredentials(t))
+		state := &tls.ConnectionState{VerifiedChains: [][]*x509.Certificate{{leaf}}}
+		_, err := certs.GetClientIdentity(state)
+		require.NoError(t, err)
+		time.Sleep(2 * time.Hour)
+		_, err = certs.GetClientIdentity(state)
+		require.ErrorContains(t, err, "expired at")
+	})
+}
+
+// The clock of synctest does not advance during I/O, so no read of the files times out.
+func TestCertificateRotation(t *testing.T) { synctest.Test(t, testCertificateRotation) }
+
+func testCertificateRotation(t *testing.T) {
 	authority := certstest.NewAuthority(t)
 	files := certstest.IssueFiles(t, authority, certs.RoleInstance, "a")
 	credentials := files.LoadCredentials(t)
@@ -131,7 +147,9 @@ func TestCertificateRotation(t *testing.T) {
 	require.ErrorContains(t, credentials.GetReloadError(), `names instance "b"`)
 }
 
-func TestAuthorityRotation(t *testing.T) {
+func TestAuthorityRotation(t *testing.T) { synctest.Test(t, testAuthorityRotation) }
+
+func testAuthorityRotation(t *testing.T) {
 	oldAuthority, newAuthority := certstest.NewAuthority(t), certstest.NewAuthority(t)
 	files := certstest.IssueFiles(t, oldAuthority, certs.RoleInstance, "a")
 	config := files.LoadCredentials(t).NewClientConfig("b")
@@ -144,4 +162,20 @@ func TestAuthorityRotation(t *testing.T) {
 	require.NoError(t, verifyWithBundle(bundle))
 	require.NoError(t, verifyWithBundle(bundle[:len(bundle)-100]), "a half-written bundle must keep the last good one")
 	require.ErrorContains(t, verifyWithBundle(oldAuthority.CertPEM), "unknown authority")
+}
+
+// Opening a named pipe blocks until it has a writer, as any file does on a stalled disk.
+func TestHandshakesContinueWhileFilesAreStalled(t *testing.T) {
+	files := certstest.IssueFiles(t, certstest.NewAuthority(t), certs.RoleInstance, "a")
+	credentials := files.LoadCredentials(t)
+	expected := getLeaf(t, credentials)
+	require.NoError(t, os.Remove(files.CAFile))
+	require.NoError(t, syscall.Mkfifo(files.CAFile, 0o600))
+	for range 1000 {
+		require.Same(t, expected, getLeaf(t, credentials))
+	}
+	require.NoError(t, credentials.GetReloadError())
+
+	require.NoError(t, os.WriteFile(files.CAFile, []byte("truncated"), 0o600))
+	require.Eventually(t, func() bool { return credentials.GetReloadError() != nil }, time.Minute, time.Millisecond)
 }

@@ -2,6 +2,7 @@ package certs
 
 import (
 	"bytes"
+	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
@@ -10,18 +11,25 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"time"
 )
 
+// reloadTimeout bounds how long handshakes wait for one read of the files, counted from its start.
+const reloadTimeout = 250 * time.Millisecond
+
 // Credentials is a certificate, its key and the trusted authorities. Every handshake reads the
-// files again, which costs little beside its cryptography and needs no watcher. Files that do not
-// form a valid set for the same identity leave the last good set in use. It is safe for concurrent
-// use.
+// files again, which costs little beside its cryptography and needs no watcher. Files that are on a
+// stalled disk, or do not form a valid set for the same identity, leave the last good set in use. It
+// is safe for concurrent use.
 type Credentials struct {
 	caFile, certFile, keyFile string
 
+	// mutex guards the fields below. It is never held during I/O.
 	mutex     sync.Mutex
 	current   *credentialSet
 	reloadErr error
+	// reloadWait is non-nil while the files are being read. It is closed when that ends or times out.
+	reloadWait <-chan struct{}
 }
 
 // credentialSet is one consistent, immutable version of the files.
@@ -36,20 +44,17 @@ type credentialSet struct {
 // identity, is valid now and is signed by an authority in caFile.
 func LoadCredentials(caFile, certFile, keyFile string) (*Credentials, error) {
 	credentials := &Credentials{caFile: caFile, certFile: certFile, keyFile: keyFile}
-	if credentials.reloadSet() == nil {
+	credentials.updateSet()
+	if credentials.reloadErr != nil {
 		return nil, credentials.reloadErr
 	}
 	return credentials, nil
 }
 
 // GetIdentity returns the holder of the certificate. A rotation cannot change it.
-func (c *Credentials) GetIdentity() Identity {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.current.identity
-}
+func (c *Credentials) GetIdentity() Identity { return c.getSet().identity }
 
-// GetReloadError returns why the latest handshake could not use the current files, or nil.
+// GetReloadError returns why the files were unusable when they were last read, or nil.
 func (c *Credentials) GetReloadError() error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -80,11 +85,11 @@ func (c *Credentials) NewClientConfig(instanceName string) *tls.Config {
 	return &tls.Config{
 		MinVersion: tls.VersionTLS13,
 		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
-			return &c.reloadSet().certificate, nil
+			return &c.getSet().certificate, nil // VerifyConnection has just read the files.
 		},
 		InsecureSkipVerify: true, // VerifyConnection checks the chain, and the identity instead of a host name.
 		VerifyConnection: func(state tls.ConnectionState) error {
-			identity, err := verifyChain(state.PeerCertificates, c.reloadSet().roots, x509.ExtKeyUsageServerAuth)
+			identity, _, err := verifyChain(state.PeerCertificates, c.reloadSet().roots, x509.ExtKeyUsageServerAuth)
 			if err != nil {
 				return fmt.Errorf("verify the server's certificate against %s: %w", c.caFile, err)
 			}
@@ -96,17 +101,46 @@ func (c *Credentials) NewClientConfig(instanceName string) *tls.Config {
 	}
 }
 
-// reloadSet reads the files and returns the last good set.
-func (c *Credentials) reloadSet() *credentialSet {
+func (c *Credentials) getSet() *credentialSet {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	set, err := c.readSet(c.current)
+	return c.current
+}
+
+// reloadSet reads the files and returns the last good set.
+func (c *Credentials) reloadSet() *credentialSet {
+	c.ReloadFiles()
+	return c.getSet()
+}
+
+// ReloadFiles reads the files again. Concurrent calls share one read, so a stalled disk blocks one
+// goroutine and delays callers once.
+func (c *Credentials) ReloadFiles() {
+	c.mutex.Lock()
+	if c.reloadWait == nil {
+		ctx, cancel := context.WithTimeout(context.Background(), reloadTimeout)
+		c.reloadWait = ctx.Done()
+		go func() {
+			defer cancel()
+			c.updateSet()
+		}()
+	}
+	reloadWait := c.reloadWait
+	c.mutex.Unlock()
+	<-reloadWait
+}
+
+// updateSet blocks until it has read the files.
+func (c *Credentials) updateSet() {
+	set, err := c.readSet(c.getSet())
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.reloadWait = nil
 	if err != nil {
 		c.reloadErr = fmt.Errorf("load certificate %q with key %q and CA %q: %w", c.certFile, c.keyFile, c.caFile, err)
-		return c.current
+		return
 	}
 	c.current, c.reloadErr = set, nil
-	return set
 }
 
 // readSet returns previous, which may be nil, if the files have not changed.
@@ -143,9 +177,9 @@ func (s *credentialSet) parseFiles(caPEM []byte, pair KeyPair) (err error) {
 	if err != nil {
 		return err
 	}
-	s.identity, err = verifyChain(chain, s.roots, x509.ExtKeyUsageClientAuth)
+	s.identity, _, err = verifyChain(chain, s.roots, x509.ExtKeyUsageClientAuth)
 	if s.identity.Role == RoleInstance {
-		_, err = verifyChain(chain, s.roots, x509.ExtKeyUsageServerAuth)
+		_, _, err = verifyChain(chain, s.roots, x509.ExtKeyUsageServerAuth)
 	}
 	return err
 }
@@ -166,16 +200,4 @@ func parseRoots(caPEM []byte) (*x509.CertPool, error) {
 		return nil, errors.New("the CA file is truncated or has no PEM certificate")
 	}
 	return roots, nil
-}
-
-// verifyChain verifies a leaf certificate followed by its intermediates, and returns its holder.
-func verifyChain(chain []*x509.Certificate, roots *x509.CertPool, usage x509.ExtKeyUsage) (Identity, error) {
-	options := x509.VerifyOptions{Roots: roots, Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{usage}}
-	for _, intermediate := range chain[1:] {
-		options.Intermediates.AddCert(intermediate)
-	}
-	if _, err := chain[0].Verify(options); err != nil {
-		return Identity{}, err
-	}
-	return GetIdentity(chain[0])
 }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net/url"
 	"strings"
+	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 )
@@ -64,10 +65,14 @@ func GetIdentity(certificate *x509.Certificate) (Identity, error) {
 }
 
 // GetClientIdentity returns the holder of the client certificate that a server has verified. It
-// fails if state is nil or has no verified certificate.
+// fails if state is nil or has no verified certificate, or if that has expired since the handshake.
 func GetClientIdentity(state *tls.ConnectionState) (Identity, error) {
 	if state == nil || len(state.VerifiedChains) == 0 {
 		return Identity{}, errors.New("the client presented no verified certificate")
 	}
-	return GetIdentity(state.VerifiedChains[0][0])
+	leaf := state.VerifiedChains[0][0]
+	if time.Now().After(leaf.NotAfter) {
+		return Identity{}, fmt.Errorf("certificate %q expired at %s", leaf.Subject, leaf.NotAfter.Format(time.RFC3339))
+	}
+	return GetIdentity(leaf)
 }

@@ -41,15 +41,21 @@ func (c logChannel) Write(line []byte) (int, error) {
 // newEndpoint returns an insecure endpoint if authority is nil.
 func newEndpoint(tb testing.TB, name string, authority *certs.Authority) *endpoint {
 	tb.Helper()
+	var credentials *certs.Credentials
+	if authority != nil {
+		credentials = certstest.IssueFiles(tb, authority, certs.RoleInstance, name).LoadCredentials(tb)
+	}
+	return newEndpointWithCredentials(tb, name, credentials)
+}
+
+func newEndpointWithCredentials(tb testing.TB, name string, credentials *certs.Credentials) *endpoint {
+	tb.Helper()
 	const capacity = 4096
 	e := &endpoint{
 		opened: make(chan base.Conn, capacity), dialErrors: make(chan error, capacity), frames: make(chan []byte),
 		closeErrors: make(chan error, capacity), warnings: make(logChannel, capacity),
 	}
-	options := Options{Instance: name, Logger: slog.New(slog.NewTextHandler(e.warnings, nil))}
-	if authority != nil {
-		options.Credentials = certstest.IssueFiles(tb, authority, certs.RoleInstance, name).LoadCredentials(tb)
-	}
+	options := Options{Instance: name, Credentials: credentials, Logger: slog.New(slog.NewTextHandler(e.warnings, nil))}
 	created, err := New(options)
 	require.NoError(tb, err)
 	require.NoError(tb, created.Listen("127.0.0.1:0", e))

@@ -98,6 +98,7 @@ func TestOtherProtocolsAreReported(t *testing.T) {
 }
 
 func TestSilentServerTimesOut(t *testing.T) {
+	t.Parallel()
 	silentServer := httptest.NewUnstartedServer(nil)
 	defer silentServer.Close()
 	client := newEndpoint(t, "client", certstest.NewAuthority(t))

@@ -47,6 +47,7 @@ type network struct {
 	handler    base.NetworkHandler
 	listener   net.Listener
 	handshakes *handshakeLimiter
+	peerChains chainRegistry
 
 	// lifetime ends with Close, which closes every socket.
 	lifetime    context.Context
@@ -83,6 +84,9 @@ func (n *network) Listen(address string, handler base.NetworkHandler) error {
 	n.handler, n.listener = handler, listener
 	if !n.startTask(n.acceptConnections) {
 		return errors.Join(net.ErrClosed, listener.Close())
+	}
+	if n.Credentials != nil {
+		n.startTask(n.monitorCertificates)
 	}
 	return nil
 }
@@ -164,16 +168,18 @@ func (n *network) connectPeer(peer, address string) error {
 func (n *network) openConnection(c *connection, runHandshake func(*connection) error) error {
 	err := c.socket.runHandshake(func() error { return runHandshake(c) })
 	if n.Credentials != nil {
-		if reloadErr := n.Credentials.GetReloadError(); reloadErr != nil {
-			n.logWarning("cannot use the rotated TLS files; keeping the previous ones", reloadErr)
-		}
+		n.logReloadError()
 	}
 	if err != nil {
 		c.socket.closeNow()
 		return err
 	}
+	n.peerChains.addConnection(c)
 	// A new goroutine does not keep the stack that the handshake has grown.
-	n.tasks.Go(func() { c.deliverEvents(n.handler) })
+	n.tasks.Go(func() {
+		c.deliverEvents(n.handler)
+		n.peerChains.removeConnection(c)
+	})
 	return nil
 }
 

@@ -1,0 +1,30 @@
+package certs_test
+
+import (
+	"crypto/x509"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/gulmarfreight/callkernel/internal/certs"
+	"github.com/gulmarfreight/callkernel/internal/certs/certstest"
+)
+
+func TestPeerIsValidUntilLeafOrAuthorityExpires(t *testing.T) {
+	const leafValidity = time.Hour
+	for _, authorityValidity := range []time.Duration{leafValidity / 2, 2 * leafValidity} {
+		synctest.Test(t, func(t *testing.T) {
+			authority, err := certs.NewAuthority(authorityValidity)
+			require.NoError(t, err)
+			credentials := certstest.IssueFiles(t, authority, certs.RoleInstance, "a").LoadCredentials(t)
+			chain := &certs.PeerChain{Certificates: []*x509.Certificate{getLeaf(t, credentials)}}
+			require.NoError(t, credentials.VerifyPeer(chain))
+			time.Sleep(min(leafValidity, authorityValidity))
+			require.NoError(t, credentials.VerifyPeer(chain))
+			time.Sleep(time.Second)
+			require.ErrorContains(t, credentials.VerifyPeer(chain), "expired")
+		})
+	}
+}
