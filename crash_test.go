@@ -21,6 +21,7 @@ import (
 	"github.com/gulmarfreight/callkernel"
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/kerneltest"
+	"github.com/gulmarfreight/callkernel/internal/testbed/process"
 )
 
 var longCallDuration = flag.Duration("long-call", 2*time.Second, "duration of the call in TestLongCallSurvivesKillsOfBothSides")
@@ -53,7 +54,7 @@ var programs = map[string]registration{
 		handleLong(charge, func(_ context.Context, _ *callkernel.Run, request int) error {
 			time.Sleep(10 * time.Millisecond)
 			if request == crashingRequest {
-				killOwnProcess()
+				process.KillSelf()
 			}
 			return nil
 		})(k)
@@ -78,7 +79,7 @@ var programs = map[string]registration{
 func applyCrashingCharge(ctx context.Context, tx *callkernel.Tx, request int) (int, error) {
 	response, err := applyCharge(ctx, tx, request)
 	if request == crashingRequest {
-		killOwnProcess()
+		process.KillSelf()
 	}
 	return response, err
 }
@@ -235,7 +236,7 @@ func TestLongCallSurvivesKillsOfBothSides(t *testing.T) {
 	defer history.Close()
 
 	nodes, specs := caller.Cluster.Nodes, []processSpec{{Program: "caller", WatchedCall: id}, {Program: "stages"}}
-	processes := []*process{startProcess(t, caller, specs[0], history), startProcess(t, callee, specs[1], history)}
+	processes := []*childProcess{startProcess(t, caller, specs[0], history), startProcess(t, callee, specs[1], history)}
 	deadline := time.Now().Add(*longCallDuration*3/2 + kerneltest.Timeout)
 	var lines []byte
 	killCount := 0

@@ -9,7 +9,6 @@ import (
 	"os"
 	"os/exec"
 	"sync/atomic"
-	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -18,6 +17,7 @@ import (
 	"github.com/gulmarfreight/callkernel"
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/kerneltest"
+	"github.com/gulmarfreight/callkernel/internal/testbed/process"
 )
 
 // processVariable holds a processSpec as JSON, and makes the test binary run as that instance.
@@ -61,7 +61,7 @@ func runChildProcess(encodedSpec string) error {
 	var pointCount atomic.Int32
 	ctx := base.WithEnvironment(context.Background(), base.Environment{ReachCommitPoint: func(point base.CommitPoint) {
 		if point == spec.CrashPoint && hasExecuted.Load() && pointCount.Add(1) == spec.CrashAt {
-			killOwnProcess()
+			process.KillSelf()
 		}
 	}})
 	k, err := callkernel.Open(ctx, callkernel.Config{
@@ -86,18 +86,13 @@ func runChildProcess(encodedSpec string) error {
 	return err
 }
 
-func killOwnProcess() {
-	_ = syscall.Kill(os.Getpid(), syscall.SIGKILL)
-	select {}
-}
-
-// process is a child process that runs the instance of a stopped node.
-type process struct {
+// childProcess is a child process that runs the instance of a stopped node.
+type childProcess struct {
 	command *exec.Cmd
 	exited  chan struct{}
 }
 
-func startProcess(t *testing.T, node *kerneltest.Node, spec processSpec, stdout io.Writer) *process {
+func startProcess(t *testing.T, node *kerneltest.Node, spec processSpec, stdout io.Writer) *childProcess {
 	t.Helper()
 	spec.Instance, spec.Path, spec.Instances = node.Config.Instance, node.Config.Path, node.Config.Directory.ListInstances()
 	encodedSpec, err := json.Marshal(spec)
@@ -108,7 +103,7 @@ func startProcess(t *testing.T, node *kerneltest.Node, spec processSpec, stdout 
 	_, err = command.StdinPipe()
 	require.NoError(t, errors.Join(err, command.Start()))
 
-	started := &process{command: command, exited: make(chan struct{})}
+	started := &childProcess{command: command, exited: make(chan struct{})}
 	go func() {
 		defer close(started.exited)
 		assert.EqualError(t, command.Wait(), "signal: killed")
@@ -117,12 +112,12 @@ func startProcess(t *testing.T, node *kerneltest.Node, spec processSpec, stdout 
 	return started
 }
 
-func (p *process) kill() {
+func (p *childProcess) kill() {
 	_ = p.command.Process.Kill() // It may have killed itself.
 	<-p.exited
 }
 
-func (p *process) hasExited() bool {
+func (p *childProcess) hasExited() bool {
 	select {
 	case <-p.exited:
 		return true

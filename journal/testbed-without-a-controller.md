@@ -39,3 +39,8 @@ faults that it injects.
 - Two of nine runs with seeds 1 to 3 failed through the testbed's own faults. A host's ephemeral ports began at
   16384, inside the reserved range, so a restart found its port taken. And an emulated power loss ended a restored
   instance while its supervisor expected only a fence.
+- The test of a resumed host once left 29 calls unfinished. A killed supervisor's instance exits only when it is next
+  scheduled, and holds its database lock until then. The new supervisor used up its three launches on `database_locked`
+  and gave up. CPU load alone gave no failure in 48 runs, and CPU with disk load one unexpected exit in 40. With the old instance at
+  the lowest priority on a busy core, 5 of 5 runs failed with exactly 29 unfinished calls on the first host. A backoff between launches would
+  still let two processes append to one history log. Instead every child inherits a `flock`, for which the next supervisor waits.

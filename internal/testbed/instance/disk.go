@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/database/sqlite"
+	"github.com/gulmarfreight/callkernel/internal/testbed/process"
 	"github.com/gulmarfreight/callkernel/internal/testbed/scenario"
 )
 
@@ -100,7 +101,7 @@ func (d *disk) interceptSync(path string) error {
 				log.Fatalf("emulate a power loss: %v", err) //nolint:gocritic // The mutex must stay locked, to stop further writes.
 			}
 		}
-		killOwnProcess()
+		process.KillSelf()
 	}
 	if tracked := d.files[path]; tracked != nil {
 		clear(tracked.syncedBlocks)

@@ -3,10 +3,8 @@ package instance
 import (
 	"context"
 	"math"
-	"os"
 	"slices"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/gulmarfreight/callkernel"
@@ -35,13 +33,8 @@ type crashTrigger struct {
 
 func (t *crashTrigger) reachPoint(point base.CommitPoint) {
 	if armed := t.point.Load(); armed != nil && *armed == point {
-		killOwnProcess()
+		process.KillSelf()
 	}
-}
-
-func killOwnProcess() {
-	_ = syscall.Kill(os.Getpid(), syscall.SIGKILL) // A process may always signal itself.
-	select {}
 }
 
 // getMembership returns the offsets between which an instance with these events belongs to its service.

@@ -33,6 +33,12 @@ func ExitWithParent() {
 	}
 }
 
+// KillSelf ends the calling process with SIGKILL. It does not return.
+func KillSelf() {
+	_ = syscall.Kill(os.Getpid(), syscall.SIGKILL) // A process may always signal itself.
+	select {}
+}
+
 // Spec describes a child process.
 type Spec struct {
 	// Args follow the executable's name.
@@ -50,6 +56,8 @@ type Group struct {
 	running map[*Process]struct{}
 	usage   Usage
 	closed  bool
+	// lockFile is nil until AcquireLock.
+	lockFile *os.File
 }
 
 // Process is one execution of a [Spec]. To restart it, start the Spec again.
@@ -79,7 +87,7 @@ func (g *Group) Start(spec Spec) (*Process, error) {
 	command := exec.Command(executable, spec.Args...)
 	command.Env = append(append(os.Environ(), spec.Env...), childVariable+"=1")
 	command.Stdin, command.Stdout, command.Stderr = spec.Stdin, spec.Stdout, spec.Stderr
-	command.ExtraFiles = []*os.File{childEnd}
+	command.ExtraFiles = []*os.File{childEnd, g.lockFile}
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	if err := command.Start(); err != nil {
 		_ = parentEnd.Close()
@@ -113,7 +121,7 @@ func (g *Group) GetUsage() Usage {
 	return g.usage
 }
 
-// Close kills every process, waits for each, and makes later calls of Start fail.
+// Close kills every process, waits for each, releases the lock, and makes later calls of Start fail.
 func (g *Group) Close() {
 	var kills sync.WaitGroup
 	g.mutex.Lock()
@@ -123,6 +131,7 @@ func (g *Group) Close() {
 	}
 	g.mutex.Unlock()
 	kills.Wait()
+	_ = g.lockFile.Close() // It may be nil or closed, and holds no data.
 }
 
 // Done returns a channel that is closed once the process has exited.

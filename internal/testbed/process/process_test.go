@@ -2,9 +2,11 @@ package process
 
 import (
 	"bufio"
+	"context"
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -56,4 +58,20 @@ func TestCloseKillsAPausedChildAndCountsItsUsage(t *testing.T) {
 	require.Greater(t, group.GetUsage().PeakRSSBytes, int64(1<<20))
 	_, err := group.Start(Spec{})
 	require.ErrorContains(t, err, "closed")
+}
+
+func TestLockIsHeldUntilTheLastChildExits(t *testing.T) {
+	var predecessor, successor Group
+	defer predecessor.Close()
+	defer successor.Close()
+	path := filepath.Join(t.TempDir(), "lock")
+	require.NoError(t, predecessor.AcquireLock(t.Context(), path))
+	child, _ := startChild(t, &predecessor, "sleep")
+	require.NoError(t, predecessor.lockFile.Close()) // A kill of the parent closes its descriptor.
+
+	ctx, cancel := context.WithTimeout(t.Context(), 3*lockPollInterval)
+	defer cancel()
+	require.ErrorIs(t, successor.AcquireLock(ctx, path), context.DeadlineExceeded)
+	child.Kill()
+	require.NoError(t, successor.AcquireLock(t.Context(), path))
 }

@@ -1,14 +1,13 @@
 package supervisor
 
 import (
+	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"math"
 	"net"
 	"os"
 	"strconv"
-	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/certs"
 	"github.com/gulmarfreight/callkernel/internal/directory"
@@ -22,12 +21,12 @@ const (
 	secretVariable = "CALLKERNEL_TESTBED_SECRET"
 )
 
-func (s *supervisor) prepareDirectories() (releasePorts func(), err error) {
+func (s *supervisor) prepareDirectories(ctx context.Context) (releasePorts func(), err error) {
 	s.manifest = &instance.Manifest{
 		Plan: *s.Plan, HostIndex: s.HostIndex, HostCount: max(len(s.Hosts), 1),
 		Layout: deployment.Layout(s.DataDirectory), HistoryDirectory: s.HistoryDirectory, ProfileCPU: s.ProfileCPU,
 	}
-	if err := s.openLedger(); err != nil {
+	if err := s.openLedger(ctx); err != nil {
 		return nil, err
 	}
 	entries := make([]directory.Instance, len(s.Plan.Instances))
@@ -50,31 +49,6 @@ func (s *supervisor) prepareDirectories() (releasePorts func(), err error) {
 	return releasePorts, nil
 }
 
-// openLedger continues the ledger of a killed supervisor of the same run, and refuses any other run's files.
-func (s *supervisor) openLedger() error {
-	s.ledger = new(Ledger)
-	earlier, err := instance.ReadManifest(s.HistoryDirectory)
-	switch {
-	case errors.Is(err, fs.ErrNotExist):
-		if _, err := os.Stat(s.manifest.Layout.DirectoryFile()); err == nil {
-			return fmt.Errorf("data directory %s holds another run; choose an empty one", s.DataDirectory)
-		}
-	case err != nil:
-		return err
-	default:
-		start, err := earlier.ReadStartTime()
-		if err != nil || earlier.HostIndex != s.HostIndex || earlier.GetRunID(start) != s.manifest.GetRunID(s.StartAt) {
-			return fmt.Errorf("directory %s holds another run; choose an empty one", s.HistoryDirectory)
-		}
-		if s.ledger, err = ReadLedger(earlier); err != nil {
-			return err
-		}
-		s.resumedAt = time.Now()
-	}
-	s.ledger.SupervisorCPU = append(s.ledger.SupervisorCPU, 0)
-	return nil
-}
-
 func (s *supervisor) deployOnHosts(entries []directory.Instance) ([]directory.Instance, error) {
 	addresses := make(map[string]string)
 	for hostIndex, entry := range s.Hosts {
@@ -84,7 +58,7 @@ func (s *supervisor) deployOnHosts(entries []directory.Instance) ([]directory.In
 		}
 		names := s.Plan.ListHostInstances(hostIndex, len(s.Hosts))
 		firstPort, err := strconv.Atoi(portText)
-		if err != nil || host == "" || firstPort < 1 || firstPort+len(names) > math.MaxUint16 {
+		if err != nil || host == "" || firstPort < 1 || firstPort+len(names)-1 > math.MaxUint16 {
 			return nil, fmt.Errorf("host %q is not HOST or HOST:FIRST_PORT with room for %d ports", entry, len(names))
 		}
 		for index, name := range names {

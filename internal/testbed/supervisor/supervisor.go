@@ -60,12 +60,12 @@ type supervisor struct {
 // history shows them.
 func Run(ctx context.Context, options Options) error {
 	s := &supervisor{Options: options, startFixed: make(chan struct{})}
-	releasePorts, err := s.prepareDirectories()
+	defer s.processes.Close()
+	releasePorts, err := s.prepareDirectories(ctx)
 	if err != nil {
 		return err
 	}
 	defer releasePorts()
-	defer s.processes.Close()
 
 	for _, name := range s.manifest.ListLocalInstances() {
 		s.members = append(s.members, &member{supervisor: s, name: name, events: s.Plan.ListEvents(name)})
