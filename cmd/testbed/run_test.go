@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gulmarfreight/callkernel/internal/loopback"
 	"github.com/gulmarfreight/callkernel/internal/testbed/analysis"
 	"github.com/gulmarfreight/callkernel/internal/testbed/deployment"
 	"github.com/gulmarfreight/callkernel/internal/testbed/instance"
@@ -97,7 +98,7 @@ func TestHostResumesAfterAKillAndSummariesMerge(t *testing.T) {
 		t.Skip("a run on several hosts has a fixed time to drain")
 	}
 	t.Parallel()
-	hosts, release, err := deployment.ReserveAddresses(4)
+	hosts, release, err := loopback.ReserveAddresses(4)
 	require.NoError(t, err)
 	defer release()
 	start := time.Now().Add(time.Second)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/gulmarfreight/callkernel/internal/certs"
 	"github.com/gulmarfreight/callkernel/internal/directory"
+	"github.com/gulmarfreight/callkernel/internal/loopback"
 )
 
 // CertificateValidity outlasts any run.
@@ -45,7 +46,7 @@ func (l Layout) WriteLocal(instances []directory.Instance) (deployed []directory
 	if err != nil {
 		return nil, nil, err
 	}
-	addresses, release, err := ReserveAddresses(len(instances))
+	addresses, release, err := loopback.ReserveAddresses(len(instances))
 	if err != nil {
 		return nil, nil, err
 	}

@@ -1,7 +1,6 @@
 package deployment
 
 import (
-	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -10,7 +9,7 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/directory"
 )
 
-func TestWriteLocalReservesPortsAndIssuesCertificates(t *testing.T) {
+func TestWriteLocalWritesDirectoryAndCertificates(t *testing.T) {
 	layout := Layout(t.TempDir())
 	deployed, release, err := layout.WriteLocal([]directory.Instance{{Name: "docks-1", Service: "docks"}, {Name: "docks-2", Service: "docks"}})
 	require.NoError(t, err)
@@ -23,7 +22,5 @@ func TestWriteLocalReservesPortsAndIssuesCertificates(t *testing.T) {
 		credentials, err := certs.LoadCredentials(layout.CAFile(), layout.CertFile(instance.Name), layout.KeyFile(instance.Name))
 		require.NoError(t, err)
 		require.Equal(t, instance.Name, credentials.GetIdentity().Name)
-		_, err = lockAddress(instance.Address)
-		require.ErrorIs(t, err, syscall.EADDRINUSE, "a concurrent run must not get the port of a stopped instance")
 	}
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/gulmarfreight/callkernel/examples/freight/platform"
 	"github.com/gulmarfreight/callkernel/internal/directory"
+	"github.com/gulmarfreight/callkernel/internal/loopback"
 	"github.com/gulmarfreight/callkernel/internal/testbed/deployment"
 	"github.com/gulmarfreight/callkernel/internal/testbed/process"
 )
@@ -61,7 +62,7 @@ func (f *fleet) deploy(ctx context.Context, layout deployment.Layout, seed uint6
 		return err
 	}
 	f.releasePorts = append(f.releasePorts, release)
-	addresses, release, err := deployment.ReserveAddresses(1 + instancesPerService)
+	addresses, release, err := loopback.ReserveAddresses(1 + instancesPerService)
 	if err != nil {
 		return err
 	}
