@@ -8,7 +8,6 @@ package sqlite
 import (
 	"cmp"
 	"context"
-	"sync"
 	"time"
 
 	"modernc.org/libc"
@@ -41,19 +40,6 @@ const (
 	ReadOnly  Access = sqlite3.SQLITE_OPEN_READONLY
 	ReadWrite Access = sqlite3.SQLITE_OPEN_READWRITE | sqlite3.SQLITE_OPEN_CREATE
 )
-
-var initializeLibrary = sync.OnceValue(func() error {
-	tls := libc.NewTLS()
-	defer tls.Close()
-	sqlite3.PatchIssue199() // Corrects the page size on linux/arm64, as the module's driver does.
-	// fdatasync omits only timestamps. The setting is process-wide, and has no effect on macOS.
-	sqlite3.Xmodernc_fdatasync(tls, 1)
-	installPageCache(tls)
-	if err := checkCode(tls, sqlite3.Xsqlite3_initialize(tls)); err != nil {
-		return err
-	}
-	return installFcntl(tls)
-})
 
 // Open opens the file at path in defensive mode, in which no SQL statement can corrupt it. An empty
 // vfs selects the operating system's files.
@@ -144,12 +130,12 @@ func (c *Conn) GetLastInsertID() int64 { return sqlite3.Xsqlite3_last_insert_row
 // GetChangeCount returns the number of rows that the latest INSERT, UPDATE or DELETE changed.
 func (c *Conn) GetChangeCount() int64 { return sqlite3.Xsqlite3_changes64(c.tls, c.handle) }
 
-// HasDeferredViolation reports whether COMMIT would fail on a deferred foreign key.
+// HasDeferredViolation reports whether COMMIT would fail on a deferred foreign key. It repeats the test
+// of COMMIT, because SQLITE_DBSTATUS_DEFERRED_FKS misses a negative count. That results from rows that
+// violated the key before the transaction.
 func (c *Conn) HasDeferredViolation() bool {
-	output := c.tls.Alloc(2 * wordBytes)
-	defer c.tls.Free(2 * wordBytes)
-	sqlite3.Xsqlite3_db_status(c.tls, c.handle, sqlite3.SQLITE_DBSTATUS_DEFERRED_FKS, output, output+wordBytes, 0)
-	return *getPointer[int32](output) != 0
+	state := getPointer[sqlite3.Tsqlite3](c.handle)
+	return state.FnDeferredCons+state.FnDeferredImmCons != 0
 }
 
 // backupStepPages is the number of pages that CopyTo copies between checks of its context.

@@ -43,7 +43,7 @@ type page struct {
 // pageCaches keeps the caches reachable while SQLite holds their addresses.
 var pageCaches sync.Map
 
-// installPageCache has no effect if the application has already opened a database with the library.
+// installPageCache has no effect if the init function of another package has initialized the library.
 func installPageCache(tls *libc.TLS) {
 	const methodsBytes = int(unsafe.Sizeof(sqlite3.Tsqlite3_pcache_methods2{}))
 	arguments := tls.Alloc(wordBytes + methodsBytes)

@@ -1,0 +1,33 @@
+package sqlite
+
+import (
+	"sync"
+
+	"modernc.org/libc"
+	sqlite3 "modernc.org/sqlite/lib"
+)
+
+// This file holds the process-wide settings, which the service's own use of the library shares.
+
+// init makes the changes that are not thread-safe, before the service's goroutines can use the library.
+// It does not initialize the library, so the service can still configure it, the page cache included.
+func init() {
+	tls := libc.NewTLS()
+	defer tls.Close()
+	sqlite3.PatchIssue199() // Corrects the page size on linux/arm64, as the module's driver does.
+	installPageCache(tls)
+}
+
+// initializeLibrary makes the changes that are safe while other goroutines use the library.
+var initializeLibrary = sync.OnceValue(func() error {
+	tls := libc.NewTLS()
+	defer tls.Close()
+	// fdatasync omits only timestamps. The setting has no effect on macOS.
+	sqlite3.Xmodernc_fdatasync(tls, 1)
+	if err := checkCode(tls, sqlite3.Xsqlite3_initialize(tls)); err != nil {
+		return err
+	}
+	// This needs the initialized library. It stores one word, so a concurrent reader gets the old or the
+	// new function, which are equivalent.
+	return installFcntl(tls)
+})
