@@ -50,11 +50,19 @@ func (c *checkpointer) start(pageBytes int64) error {
 	if err := c.conn.exec(fmt.Sprintf("PRAGMA journal_size_limit = %d", limitBytes)); err != nil {
 		return err
 	}
-	if err := c.conn.RewriteWAL(); err != nil {
+	if err := c.rewriteWAL(); err != nil {
 		return err
 	}
 	c.conn.ResetCheckpointProgress()
 	return c.checkpoint()
+}
+
+// rewriteWAL holds the write lock, since it would otherwise write old frames over another program's commit.
+func (c *checkpointer) rewriteWAL() error {
+	if err := c.conn.exec("BEGIN IMMEDIATE"); err != nil {
+		return err
+	}
+	return errors.Join(c.conn.RewriteWAL(), c.conn.rollback())
 }
 
 func (c *checkpointer) resetSchedule() {

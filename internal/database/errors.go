@@ -48,6 +48,18 @@ func isRecoverable(code base.Code) bool {
 	return code == base.CodeDiskFull || code == base.CodeTransactionAborted
 }
 
+// IsTemporary reports whether a transaction failed on a full disk or on another program's lock, so that
+// the same functions can commit later.
+func IsTemporary(err error) bool {
+	code := base.GetCode(err)
+	return code == base.CodeDiskFull || code == base.CodeTransactionAborted && sqlite.GetClass(err) == sqlite.ClassBusy
+}
+
+// IsAbortedByFunction reports whether a statement of the running function rolled the transaction back.
+func IsAbortedByFunction(err error) bool {
+	return base.GetCode(err) == base.CodeTransactionAborted && !IsTemporary(err)
+}
+
 // describeOpenError names the file that could not be opened.
 func describeOpenError(path string, err error) error {
 	if sqlite.GetClass(err) == sqlite.ClassBusy {

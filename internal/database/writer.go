@@ -148,7 +148,7 @@ func (db *DB) endIsolation(keepChanges bool) error {
 // that statement. It returns the error for the application.
 func (db *DB) checkApplicationError(err error) error {
 	switch {
-	case sqlite.GetClass(err) != sqlite.ClassOther:
+	case !db.writer.IsStatementFailure(err):
 		return db.recordFailure(err)
 	case db.inTransaction && !db.writer.InTransaction():
 		return db.recordFailure(base.Errorf(base.CodeTransactionAborted, "a statement rolled back the whole transaction: %w", err))

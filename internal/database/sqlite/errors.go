@@ -80,6 +80,14 @@ func GetClass(err error) Class {
 	}
 }
 
+// IsStatementFailure reports whether the statement that has just returned err is itself the cause. SQLite
+// also returns SQLITE_FULL without a failed write, such as for an AUTOINCREMENT column that has reached
+// the largest integer. It must follow AttachWAL.
+func (c *Conn) IsStatementFailure(err error) bool {
+	class := GetClass(err)
+	return class == ClassOther || class == ClassFull && !c.wal.hasFailedWrite
+}
+
 // checkCode converts the result of a function that leaves no message on the connection.
 func checkCode(tls *libc.TLS, code int32) error {
 	if code == sqlite3.SQLITE_OK {

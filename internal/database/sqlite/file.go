@@ -34,6 +34,8 @@ type file struct {
 	inner sqlite3.Tsqlite3_io_methods
 	table *methodTable
 	hooks FileHooks
+	// hasFailedWrite says that the latest write failed.
+	hasFailedWrite bool
 
 	pending writeBuffer
 	isWAL   bool
@@ -91,10 +93,12 @@ func (f *file) read(data uintptr, length int32, offset int64) int32 {
 }
 
 func (f *file) write(data uintptr, length int32, offset int64) int32 {
-	if f.hooks.BeforeWrite != nil && f.hooks.BeforeWrite(f.path, offset, int(length)) != nil {
-		return sqlite3.SQLITE_FULL
+	code := int32(sqlite3.SQLITE_FULL)
+	if f.hooks.BeforeWrite == nil || f.hooks.BeforeWrite(f.path, offset, int(length)) == nil {
+		code = getFunction[transferFunc](f.inner.FxWrite)(f.tls, f.address, data, length, offset)
 	}
-	return getFunction[transferFunc](f.inner.FxWrite)(f.tls, f.address, data, length, offset)
+	f.hasFailedWrite = code != sqlite3.SQLITE_OK
+	return code
 }
 
 func (f *file) sync(flags int32) int32 {

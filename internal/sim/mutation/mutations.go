@@ -11,7 +11,7 @@ var mutations = []mutation{
 	{"ack_before_commit", "protocol", "receiveStatus",
 		`m.transaction.acks =`, `m.send(s, &ack); m.flushSession(s); m.transaction.acks =`},
 	{"open_trusts_page_cache", "database", "start",
-		`if err := c.conn.RewriteWAL(); err != nil {`, `if err := error(nil); pageBytes > 0 {`},
+		`if err := c.rewriteWAL(); err != nil {`, `if err := error(nil); pageBytes > 0 {`},
 	{"revision_not_saved", "protocol", "copyStatus",
 		`m.editCall(c)`, `m.saveCallImage(c); c.Revision++`},
 
