@@ -3,15 +3,15 @@ package engine
 import (
 	"time"
 
-	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/database"
 	"github.com/gulmarfreight/callkernel/internal/protocol"
 )
 
 const (
-	// fullDiskPause is how long timers, GC and jobs pause after one of them has failed on a full disk.
-	fullDiskPause = 100 * time.Millisecond
-	// fullDiskJobDelay is how long the job itself waits, so that smaller ones can commit.
-	fullDiskJobDelay = time.Second
+	// failedCommitPause is how long timers, GC and jobs pause after one has met a full disk or a locked database.
+	failedCommitPause = 100 * time.Millisecond
+	// failedCommitJobDelay is how long the job itself waits, so that smaller ones can commit.
+	failedCommitJobDelay = time.Second
 )
 
 // batchState is the writer's state across transactions.
@@ -71,16 +71,16 @@ func (e *Engine) runBatch() {
 
 func (e *Engine) runOwnWorkSingly(jobCount int) {
 	if e.commitBatch(&batch{advance: true}) != nil {
-		e.pausedUntil = e.scheduler.Now().Monotonic + fullDiskPause
+		e.pausedUntil = e.scheduler.Now().Monotonic + failedCommitPause
 	}
 	for range jobCount {
 		single := batch{jobLimit: 1}
 		if e.commitBatch(&single) == nil {
 			continue
 		}
-		e.pausedUntil = e.scheduler.Now().Monotonic + fullDiskPause
+		e.pausedUntil = e.scheduler.Now().Monotonic + failedCommitPause
 		if single.lastJob.Function != nil {
-			e.commitAlone(func() { e.machine.PostponeJob(single.lastJob, fullDiskJobDelay) })
+			e.commitAlone(func() { e.machine.PostponeJob(single.lastJob, failedCommitJobDelay) })
 		}
 		return
 	}
@@ -136,7 +136,7 @@ func (e *Engine) applyBatch(b *batch) {
 			current[0].apply(e)
 		}
 		if err := e.store.Err(); err != nil {
-			if base.GetCode(err) == base.CodeTransactionAborted {
+			if database.IsAbortedByFunction(err) {
 				b.abortedByFunction = true
 				e.finishInputs(current, err)
 			}

@@ -6,6 +6,7 @@ import (
 	"errors"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/database"
 	"github.com/gulmarfreight/callkernel/internal/protocol"
 )
 
@@ -38,7 +39,7 @@ func (e *Engine) runJob(b *batch, job protocol.Job) {
 	switch storeErr := e.store.Err(); {
 	case storeErr == nil:
 		e.machine.FinishJob(job, response, err)
-	case base.GetCode(storeErr) == base.CodeTransactionAborted:
+	case database.IsAbortedByFunction(storeErr):
 		e.abortedJobs[key], b.abortedByFunction = cmp.Or(err, storeErr), true
 	}
 }

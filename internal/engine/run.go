@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/database"
 	"github.com/gulmarfreight/callkernel/internal/protocol"
 )
 
@@ -53,16 +54,16 @@ func (r *Run) newOperation(change func() error) *operation {
 
 // apply commits change if the attempt is current.
 func (r *Run) apply(ctx context.Context, change func() error) error {
-	return r.retryOnFullDisk(ctx, func() error { return r.engine.execute(ctx, r.newOperation(change)) })
+	return r.retryWrite(ctx, func() error { return r.engine.execute(ctx, r.newOperation(change)) })
 }
 
-// retryOnFullDisk repeats write until the disk has space or ctx ends. A handler would return the
+// retryWrite repeats write on a full disk or a locked database, until ctx ends. A handler would return the
 // error, which would repeat its outside work, use up its attempts and in the end fail the call.
-func (r *Run) retryOnFullDisk(ctx context.Context, write func() error) error {
+func (r *Run) retryWrite(ctx context.Context, write func() error) error {
 	err := write()
-	for base.GetCode(err) == base.CodeDiskFull {
+	for database.IsTemporary(err) {
 		elapsed := r.engine.scheduler.NewSignal()
-		r.engine.scheduler.AfterFunc(fullDiskJobDelay, elapsed.Notify)
+		r.engine.scheduler.AfterFunc(failedCommitJobDelay, elapsed.Notify)
 		if err = elapsed.Wait(ctx); err == nil {
 			err = write()
 		}
@@ -73,7 +74,7 @@ func (r *Run) retryOnFullDisk(ctx context.Context, write func() error) error {
 // applyAndPark is apply for a change that can park the attempt. It then returns once the attempt
 // is resumed or ended.
 func (r *Run) applyAndPark(ctx context.Context, change func() error) error {
-	return r.retryOnFullDisk(ctx, func() error { return r.applyAndParkOnce(ctx, change) })
+	return r.retryWrite(ctx, func() error { return r.applyAndParkOnce(ctx, change) })
 }
 
 func (r *Run) applyAndParkOnce(ctx context.Context, change func() error) error {

@@ -11,7 +11,7 @@ func (s *Store) LoadKey(key string) (record protocol.KeyRecord, found bool) {
 	s.query(`SELECT epoch, call, digest FROM callkernel_keys WHERE key = ?`, func(row database.Row) {
 		record.CallID, found = base.CallID{Epoch: base.Epoch(row.Int(0)), Counter: base.RecordID(row.Int(1))}, true
 		copy(record.Digest[:], row.Bytes(2))
-	}, key)
+	}, s.convertName(key))
 	return record, found
 }
 
@@ -19,7 +19,7 @@ func (s *Store) LoadKey(key string) (record protocol.KeyRecord, found bool) {
 func (s *Store) SaveKey(key string, record protocol.KeyRecord, now base.WallTime) {
 	expiresAt := now.Add(s.limits.IdempotencyKeyRetention)
 	s.exec(`INSERT INTO callkernel_keys VALUES (?, ?, ?, ?, ?)`,
-		key, int64(record.CallID.Epoch), int64(record.CallID.Counter), record.Digest[:], int64(expiresAt))
+		s.convertName(key), int64(record.CallID.Epoch), int64(record.CallID.Counter), record.Digest[:], int64(expiresAt))
 	s.noteKeyExpiry(expiresAt)
 }
 

@@ -9,13 +9,13 @@ import (
 func (s *Store) LoadStep(run base.RecordID, name string) (value []byte, found bool) {
 	s.query(`SELECT value FROM callkernel_steps WHERE run = ? AND name = ?`, func(row database.Row) {
 		value, found = row.Bytes(0), true
-	}, int64(run), name)
+	}, int64(run), s.convertName(name))
 	return value, found
 }
 
 // SaveStep implements protocol.Storage.
 func (s *Store) SaveStep(run base.RecordID, name string, value []byte) {
-	s.exec(`INSERT OR REPLACE INTO callkernel_steps VALUES (?, ?, ?)`, int64(run), name, value)
+	s.exec(`INSERT OR REPLACE INTO callkernel_steps VALUES (?, ?, ?)`, int64(run), s.convertName(name), value)
 }
 
 // DeleteSteps implements protocol.Storage.

@@ -27,6 +27,7 @@ type Store struct {
 	// responseBytes is the size of the latest inline response of each method.
 	responseBytes map[base.MethodName]int
 	packs         packWriter
+	isUTF16       bool
 
 	// state mirrors the current transaction, and committed the last commit.
 	state, committed storeState
@@ -72,6 +73,7 @@ func Open(db *database.DB, identity Identity, limits base.Limits, now base.WallT
 	s.state.lastCommit = base.RecordID(s.queryInt(`SELECT max(id) FROM callkernel_records`))
 	s.loadSegmentState(now)
 	s.loadNextKeyExpiry()
+	s.loadEncoding()
 
 	snapshot.Meta, snapshot.Position = meta, base.Position{Epoch: identity.Epoch, Commit: s.state.lastCommit + 1}
 	s.exec(`UPDATE callkernel_epochs SET last_commit = ? WHERE last_commit IS NULL`, int64(s.state.lastCommit))
