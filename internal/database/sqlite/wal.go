@@ -17,7 +17,7 @@ func (c *Conn) AttachWAL(onCommit func(walFrames int)) (err error) {
 	if c.wal, err = c.wrapFile(sqlite3.SQLITE_FCNTL_JOURNAL_POINTER, c.database.path+"-wal"); err != nil {
 		return err
 	}
-	if err := errors.Join(c.installWriteBuffer(c.wal), c.installWriteBuffer(c.database)); err != nil {
+	if err := errors.Join(c.installWriteBuffer(c.wal, walBufferBytes), c.installWriteBuffer(c.database, windowBytes)); err != nil {
 		return err
 	}
 	c.database.index.walBuffer = &c.wal.pending

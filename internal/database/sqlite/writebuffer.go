@@ -11,21 +11,28 @@ import (
 // 128 KiB, and aligned writes let the page cache use large folios.
 const windowBytes = 64 << 10
 
+// walBufferBytes holds an ordinary commit whole, wherever it starts, so that the sync thread can
+// write it. An earlier flush would be an ordinary system call.
+const walBufferBytes = 8 * windowBytes
+
 // writeBuffer merges adjacent writes, of which SQLite issues two per WAL frame and one per
 // checkpointed page (journal/storage-speed.md). A write's error is therefore reported by a later
 // operation, at the latest by the sync, so the buffer is enabled only where SQLite publishes nothing
 // before a sync: on the WAL, and on the database file during a complete checkpoint.
 type writeBuffer struct {
 	isEnabled bool
-	// data holds length bytes that belong at offset. They never cross a multiple of windowBytes.
-	data   uintptr
-	offset int64
-	length int32
+	// data holds length bytes that belong at offset. Its capacity is a multiple of windowBytes.
+	data             uintptr
+	offset           int64
+	length, capacity int32
 }
 
 func (b *writeBuffer) getEnd() int64 { return b.offset + int64(b.length) }
 
-func (c *Conn) installWriteBuffer(f *file) (err error) {
+// getLimit returns the file offset at which the buffer is full, a multiple of windowBytes.
+func (b *writeBuffer) getLimit() int64 { return b.offset - b.offset%windowBytes + int64(b.capacity) }
+
+func (c *Conn) installWriteBuffer(f *file, capacity int32) (err error) {
 	f.table.FxRead = getFunctionAddress(handleRead)
 	f.table.FxTruncate = getFunctionAddress(handleTruncate)
 	f.table.FxFileSize = getFunctionAddress(handleFileSize)
@@ -33,7 +40,8 @@ func (c *Conn) installWriteBuffer(f *file) (err error) {
 	if f.hasSharedIndex() {
 		f.table.FxShmLock = getFunctionAddress(handleIndexLock)
 	}
-	f.pending.data, err = c.allocateOwned(windowBytes)
+	f.pending.capacity = capacity
+	f.pending.data, err = c.allocateOwned(int(capacity))
 	return err
 }
 
@@ -43,13 +51,13 @@ func handleWrite(_ *libc.TLS, address, data uintptr, length int32, offset int64)
 		return f.write(data, length, offset)
 	}
 	for source := getBytes(data, int(length)); len(source) > 0; {
-		if offset != f.pending.getEnd() || offset%windowBytes == 0 {
+		if offset != f.pending.getEnd() || offset == f.pending.getLimit() {
 			if code := f.flush(); code != sqlite3.SQLITE_OK {
 				return code
 			}
 			f.pending.offset = offset
 		}
-		window := getBytes(f.pending.data, int(windowBytes-f.pending.offset%windowBytes))
+		window := getBytes(f.pending.data, int(f.pending.getLimit()-f.pending.offset))
 		copiedBytes := copy(window[f.pending.length:], source)
 		f.pending.length += int32(copiedBytes)
 		source, offset = source[copiedBytes:], offset+int64(copiedBytes)
@@ -60,16 +68,20 @@ func handleWrite(_ *libc.TLS, address, data uintptr, length int32, offset int64)
 // flush empties the buffer even if the write fails, since that failure ends the transaction or the
 // checkpoint that the data belongs to.
 func (f *file) flush() int32 {
-	flushed := f.pending
-	if flushed.length == 0 {
-		return sqlite3.SQLITE_OK
+	window, end := f.pending, f.pending.getEnd()
+	f.pending.offset, f.pending.length = end, 0
+	for window.offset < end {
+		window.length = int32(min(end-window.offset, windowBytes-window.offset%windowBytes))
+		code := f.write(window.data, window.length, window.offset)
+		if code != sqlite3.SQLITE_OK && f.isWAL && GetClass(newError(f.tls, code)) == ClassFull {
+			code = f.verifyFailedWrite(window, code)
+		}
+		if code != sqlite3.SQLITE_OK {
+			return code
+		}
+		window.data, window.offset = window.data+uintptr(window.length), window.getEnd()
 	}
-	f.pending.offset, f.pending.length = flushed.getEnd(), 0
-	code := f.write(flushed.data, flushed.length, flushed.offset)
-	if code != sqlite3.SQLITE_OK && f.isWAL && GetClass(newError(f.tls, code)) == ClassFull {
-		return f.verifyFailedWrite(flushed, code)
-	}
-	return code
+	return sqlite3.SQLITE_OK
 }
 
 // verifyFailedWrite returns writeCode only if the WAL differs from failed. On a copy-on-write file
