@@ -5,6 +5,7 @@ package rawio
 import (
 	"errors"
 	"os"
+	"sync/atomic"
 	"syscall"
 	"unsafe"
 
@@ -27,14 +28,17 @@ const eventBytes = 8
 // methods must not be called concurrently.
 type SyncThread struct {
 	// requestEvent is a blocking eventfd. completionEvent is one that completionFile has registered
-	// with the network poller.
+	// with the network poller. It is never read: each write is an edge for the poller, and a read
+	// would wake a thread to report the descriptor as writable.
 	file, requestEvent, completionEvent uintptr
 	completionFile                      *os.File
 	completionConn                      syscall.RawConn
 	exited                              chan struct{}
+	// pendingCount is 1 from a request to its completion. It is no atomic.Bool, whose methods can
+	// grow the stack in a build without inlining.
+	pendingCount uint32
 
-	// The thread owns these fields from a request to its completion. The system calls that signal
-	// both also order the memory accesses.
+	// The thread owns these fields from a request to its completion.
 	data         []byte
 	offset       int64
 	isClosing    bool
@@ -73,10 +77,11 @@ func (t *SyncThread) WriteAndSync(data []byte, offset int64) error {
 	err := t.completionConn.Read(func(uintptr) (isComplete bool) {
 		if !isRequested {
 			isRequested = true
+			atomic.StoreUint32(&t.pendingCount, 1)
 			signalEvent(t.requestEvent)
 			return false
 		}
-		return consumeEvent(t.completionEvent)
+		return atomic.LoadUint32(&t.pendingCount) == 0
 	})
 	switch {
 	case err != nil:
@@ -117,12 +122,13 @@ func (t *SyncThread) serveRequests() {
 		for t.writtenBytes == len(t.data) && t.syncErrno == unix.EINTR {
 			_, _, t.syncErrno = syscall.RawSyscall6(unix.SYS_FDATASYNC, t.file, 0, 0, 0, 0, 0)
 		}
+		atomic.StoreUint32(&t.pendingCount, 0)
 		signalEvent(t.completionEvent)
 	}
 	exitSyscall()
 }
 
-// signalEvent cannot fail, since the counter of event never exceeds 1.
+// signalEvent cannot fail, since the 64-bit counter of event cannot overflow.
 //
 //go:nosplit
 //go:nocheckptr
