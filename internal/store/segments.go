@@ -10,8 +10,13 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/protocol"
 )
 
-// segmentsPerRetention is the least number of segments that cover the retention period or size.
-const segmentsPerRetention = 16
+const (
+	// segmentsPerRetention is the least number of segments that cover the retention period or size.
+	segmentsPerRetention = 16
+	// minSegmentDuration overrides that, up to half of a short retention period. The end of a segment
+	// and its sweep cost as much as several calls, however few records it has.
+	minSegmentDuration = time.Second
+)
 
 // segmentState divides the commits into segments. Bookkeeping that would dirty further pages in
 // each commit happens once, at the end of a segment, and GC later deletes one segment at a time.
@@ -59,7 +64,8 @@ func (s *Store) loadSegmentState(now base.WallTime) {
 }
 
 func (s *Store) scheduleSegmentEnd(now base.WallTime) {
-	s.state.endAt = now.Add(s.limits.Retention / segmentsPerRetention)
+	retention := s.limits.Retention
+	s.state.endAt = now.Add(max(retention/segmentsPerRetention, min(retention/2, minSegmentDuration)))
 }
 
 // loadOldestSegment sets oldest and horizon. Under load many calls finish one segment after their
