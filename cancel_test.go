@@ -59,17 +59,81 @@ func TestUnsentCallIsCancelledWithoutCallee(t *testing.T) {
 	waitForEffects(t, caller, "cancelled", 1)
 }
 
+// rollBackCancel returns the id of a cancel request whose function fails.
+func rollBackCancel(t *testing.T, caller *kerneltest.Node, id callkernel.CallID) (cancelID callkernel.CancelID) {
+	t.Helper()
+	require.ErrorIs(t, caller.Kernel.Update(t.Context(), func(ctx context.Context, tx *callkernel.Tx) (err error) {
+		cancelID, err = tx.Cancel(ctx, id)
+		return cmp.Or(err, errTransient)
+	}), errTransient)
+	return cancelID
+}
+
+func TestRolledBackCancelStaysUnknownAfterItsNumberIsReused(t *testing.T) {
+	t.Parallel()
+	for _, successor := range []string{"cancel", "restart cancel", "deadline"} {
+		t.Run(successor, func(t *testing.T) {
+			ctx, caller, _ := newPair(t)
+			clock := installClock(caller)
+			startNode(caller)
+			id := kerneltest.Call(caller, charge, 1, callkernel.WithTimeout(30*time.Minute))
+			actions := map[string]func(){
+				"cancel":   func() { require.Equal(t, stoppedOutcome, caller.WaitCancel(caller.Cancel(id))) },
+				"restart":  caller.Restart,
+				"deadline": func() { clock.restartAfter(31 * time.Minute) },
+			}
+			rolledBack := []callkernel.CancelID{rollBackCancel(t, caller, id)}
+			for action := range strings.FieldsSeq(successor) {
+				actions[action]()
+			}
+			caller.WaitForState(id, callkernel.StateCancelled)
+			second := caller.Cancel(id)
+			rolledBack = append(rolledBack, rollBackCancel(t, caller, id))
+			third := caller.Cancel(id)
+			caller.Restart()
+
+			for _, cancelID := range rolledBack {
+				_, err := caller.Kernel.WaitCancel(ctx, cancelID)
+				require.ErrorIs(t, err, callkernel.ErrUnknownCall)
+			}
+			for index, cancelID := range []callkernel.CancelID{second, third} {
+				require.EqualValues(t, index+2, cancelID.Number)
+				require.Equal(t, callkernel.CancelOutcome{State: callkernel.StateCancelled}, caller.WaitCancel(cancelID))
+			}
+		})
+	}
+}
+
+func TestCancelIDWithoutTokenMatchesByNumber(t *testing.T) {
+	_, caller, _ := newPair(t)
+	startNode(caller)
+	id := caller.Cancel(kerneltest.Call(caller, charge, 1)).CallID
+	var stored callkernel.CancelID
+	require.NoError(t, stored.Scan(id.String()+"/1"))
+	require.Equal(t, id.String()+"/1", stored.String())
+	require.Equal(t, stoppedOutcome, caller.WaitCancel(stored))
+	require.ErrorIs(t, stored.Scan(id.String()+"/1/"), callkernel.ErrInvalidArgument)
+}
+
+func TestRepeatedCancelsDoNotGrowRecord(t *testing.T) {
+	_, caller, _ := newPair(t)
+	startNode(caller)
+	id := kerneltest.Call(caller, charge, 1)
+	measureAfterCancel := func() int {
+		caller.Cancel(id)
+		return caller.QueryInt("SELECT length(body) FROM callkernel_records WHERE id = ?", int64(id.Counter))
+	}
+	initialBytes := measureAfterCancel()
+	for range 30 {
+		require.LessOrEqual(t, measureAfterCancel(), initialBytes)
+	}
+}
+
 func TestRolledBackCancelHasNoEffect(t *testing.T) {
 	blocker := newLatch()
 	ctx, caller, _ := startPair(t, handleLong(charge, blocker.blockAttempt))
 	id := kerneltest.Call(caller, charge, 1)
-	var cancelID callkernel.CancelID
-	require.ErrorIs(t, caller.Kernel.Update(ctx, func(ctx context.Context, tx *callkernel.Tx) (err error) {
-		cancelID, err = tx.Cancel(ctx, id)
-		return cmp.Or(err, errTransient)
-	}), errTransient)
-
-	_, err := caller.Kernel.WaitCancel(ctx, cancelID)
+	_, err := caller.Kernel.WaitCancel(ctx, rollBackCancel(t, caller, id))
 	require.ErrorIs(t, err, callkernel.ErrUnknownCall)
 	require.False(t, caller.GetStatus(id).CancelRequested)
 	blocker.release()

@@ -106,6 +106,7 @@ func TestWriteFixture(t *testing.T) {
 	kerneltest.Call(caller, charge, delayedRequest, callkernel.WithDelay(5*time.Minute))
 	kerneltest.Call(caller, charge, keyedRequest, callkernel.WithIdempotencyKey("key"))
 	kerneltest.Call(caller, archive, archiveRequest)
+	caller.Exec("CREATE TABLE cancels AS SELECT ? AS id", caller.Cancel(kerneltest.Call(caller, archive, "cancelled")))
 	kerneltest.Call(caller, book, 1)
 	setReminder(caller, 5*time.Minute, 1)
 	kerneltest.WaitUntil(t, "the parent sleeps", func() bool { return caller.QueryInt("SELECT count(*) FROM callkernel_steps") == 3 })
@@ -152,4 +153,11 @@ func finishFixture(t *testing.T, version int) {
 	waitForEffects(t, callee, "charge", charges...)
 	waitForEffects(t, callee, "refund", makeRange(packedCallCount)...)
 	waitForEffects(t, callee, "archive", 0)
+	if version >= 2 {
+		var cancelID callkernel.CancelID
+		caller.Update(func(ctx context.Context, tx *callkernel.Tx) error {
+			return tx.QueryRowContext(ctx, "SELECT id FROM cancels").Scan(&cancelID)
+		})
+		require.Equal(t, stoppedOutcome, caller.WaitCancel(cancelID))
+	}
 }

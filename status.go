@@ -21,6 +21,7 @@ type CallID = base.CallID
 //
 //	CallID CallID
 //	Number uint64 // counts the cancel requests of the call, from 1
+//	Token  uint64 // distinguishes the request from a rolled-back one with the same Number; 0 matches any
 type CancelID = base.CancelID
 
 // State is the state of a call, from [StatePending] to [StateCancelled]. Its IsFinal method returns
@@ -127,9 +128,10 @@ type CancelOutcome struct {
 }
 
 // WaitCancel waits for the outcome of a committed cancel request, also after a restart. It returns
-// [ErrInDoubt] for a call that is in doubt. ctx ends the wait, not the request.
+// [ErrUnknownCall] for a request that was rolled back, and [ErrInDoubt] for a call that is in doubt.
+// ctx ends the wait, not the request.
 func (k *Kernel) WaitCancel(ctx context.Context, id CancelID) (CancelOutcome, error) {
-	isUnknown := func(call *protocol.CallRecord) bool { return id.Number == 0 || id.Number > call.CancelCount }
+	isUnknown := func(call *protocol.CallRecord) bool { return !call.HasCancel(id) }
 	call, err := k.engine.WaitForCall(ctx, id.CallID, engine.NoPayloads, func(call *protocol.CallRecord) bool {
 		return isUnknown(call) || hasOutcome(call)
 	})

@@ -105,14 +105,21 @@ func (id *CallID) Scan(source any) error { return scanText(source, id.UnmarshalT
 type CancelID struct {
 	CallID CallID
 	Number uint64
+	// Token distinguishes the request from one with the same Number that was not committed. An id in
+	// which it is 0 stands for whichever request has Number.
+	Token uint64
 }
 
-// String returns "CALLID/NUMBER", or "" for the zero value.
+// String returns "CALLID/NUMBER/TOKEN", "CALLID/NUMBER" if Token is 0, or "" for the zero value.
 func (id CancelID) String() string {
 	if id == (CancelID{}) {
 		return ""
 	}
-	return id.CallID.String() + "/" + strconv.FormatUint(id.Number, 10)
+	text := id.CallID.String() + "/" + strconv.FormatUint(id.Number, 10)
+	if id.Token != 0 {
+		text += "/" + strconv.FormatUint(id.Token, 16)
+	}
+	return text
 }
 
 // MarshalText implements encoding.TextMarshaler.
@@ -125,12 +132,17 @@ func (id *CancelID) UnmarshalText(text []byte) error {
 		return nil
 	}
 	callText, numberText, _ := strings.Cut(string(text), "/")
+	numberText, tokenText, hasToken := strings.Cut(numberText, "/")
+	if !hasToken {
+		tokenText = "0"
+	}
 	callID, callErr := ParseCallID(callText)
 	number, numberErr := strconv.ParseUint(numberText, 10, 64)
-	if callErr != nil || numberErr != nil {
-		return Errorf(CodeInvalidArgument, "cancel id %q is not a call id, a slash and a decimal number", text)
+	token, tokenErr := strconv.ParseUint(tokenText, 16, 64)
+	if callErr != nil || numberErr != nil || tokenErr != nil {
+		return Errorf(CodeInvalidArgument, "cancel id %q is not a call id, a decimal number and an optional hexadecimal token, separated by slashes", text)
 	}
-	*id = CancelID{CallID: callID, Number: number}
+	*id = CancelID{CallID: callID, Number: number, Token: token}
 	return nil
 }
 

@@ -119,9 +119,9 @@ func (m *Machine) unbindCall(c *call, rejection *base.Error) {
 }
 
 // requestCancel appends count cancel requests. For a bound call, only the callee decides.
-func (m *Machine) requestCancel(c *call, code base.Code, count uint64) {
+func (m *Machine) requestCancel(c *call, code base.Code, count, token uint64) {
 	m.editCall(c)
-	c.CancelCount += count
+	c.appendCancels(count, token)
 	if c.State.IsFinal() || c.IsCancelRequested() {
 		return
 	}

@@ -72,7 +72,7 @@ func (m *Machine) endChildren(r *run, state base.State) {
 		if child.State.IsFinal() {
 			m.reportToParent(child)
 		} else if !child.Options.Detached {
-			m.requestCancel(child, base.CodeCancelled, 1)
+			m.requestCancel(child, base.CodeCancelled, 1, noCancelToken)
 		}
 	}
 }

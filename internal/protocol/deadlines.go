@@ -22,7 +22,7 @@ func (m *Machine) isPastDeadline(c *call) bool {
 func (m *Machine) applyDeadline(c *call) {
 	if getActiveDeadline(c) != 0 {
 		m.events[eventDeadlineReached]++
-		m.requestCancel(c, base.CodeDeadlineExceeded, 1)
+		m.requestCancel(c, base.CodeDeadlineExceeded, 1, noCancelToken)
 	}
 }
 

@@ -18,6 +18,8 @@ type Draft struct {
 	calls   []*call // sorted by id
 	cancels map[base.RecordID]uint64
 	keys    map[string]KeyRecord
+	// cancelToken is the token of all of cancels.
+	cancelToken uint64
 }
 
 func (d *Draft) findCall(id base.CallID) *call {
@@ -105,19 +107,6 @@ func (m *Machine) checkRequestSize(request *CallRequest) error {
 	)
 }
 
-// DraftCancel adds the next cancel request for the call id to draft.
-func (m *Machine) DraftCancel(draft *Draft, id base.CallID) (base.CancelID, error) {
-	record, err := m.ReadCall(draft, id)
-	if err != nil {
-		return base.CancelID{}, err
-	}
-	if draft.cancels == nil {
-		draft.cancels = map[base.RecordID]uint64{}
-	}
-	draft.cancels[id.Counter]++
-	return base.CancelID{CallID: id, Number: record.CancelCount + 1}, nil
-}
-
 // ReadCall returns the call id, with the calls and cancel requests of draft taken into account.
 func (m *Machine) ReadCall(draft *Draft, id base.CallID) (record CallRecord, err error) {
 	if c := cmp.Or(draft.findCall(id), m.calls[id.Counter]); c != nil && c.ID == id {
@@ -142,11 +131,7 @@ func (m *Machine) ApplyDraft(draft *Draft) {
 		c.Inherited = draft.MayRepeat
 		m.createCall(c)
 	}
-	for _, id := range listKeys(draft.cancels) {
-		if c := m.loadCall(id); c != nil {
-			m.requestCancel(c, base.CodeCancelled, draft.cancels[id])
-		}
-	}
+	m.applyCancels(draft)
 	for _, c := range draft.calls {
 		switch {
 		case c.Phase != 0: // A cancel above has already finished the call.

@@ -67,6 +67,8 @@ type Machine struct {
 	lastID   base.RecordID // never rolled back, so an epoch issues no id twice
 	started  bool
 	stopping bool
+	// cancelToken is the token that the next cancel request may reuse, or noCancelToken.
+	cancelToken uint64
 
 	calls    map[base.RecordID]*call
 	runs     map[base.RecordID]*run

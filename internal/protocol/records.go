@@ -139,6 +139,8 @@ type CallRecord struct {
 
 	// CancelCount is the number of the latest cancel request.
 	CancelCount uint64
+	// CancelRanges holds the tokens of the requests, by ascending number.
+	CancelRanges []CancelRange
 	// CancelCode is CodeCancelled or CodeDeadlineExceeded if the first request found the call open.
 	CancelCode base.Code
 	// StoppedBy is the number of the request that stopped the call, or 0.

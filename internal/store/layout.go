@@ -135,6 +135,17 @@ func codeCall(c *binenc.Coder, call *protocol.CallRecord) {
 	codeExecution(c, &call.Hook)
 	codePayload(c, &call.Request)
 	codePayload(c, &call.Response)
+	codeCancelRanges(c, &call.CancelRanges)
+}
+
+// codeCancelRanges omits an empty list, like format version 1. Padding decodes as one too.
+func codeCancelRanges(c *binenc.Coder, ranges *[]protocol.CancelRange) {
+	if len(*ranges) > 0 || c.IsDecoding() && len(c.Buffer()) > 0 {
+		binenc.Slice(c, ranges, func(c *binenc.Coder, cancels *protocol.CancelRange) {
+			binenc.Uint(c, &cancels.FirstNumber)
+			binenc.Fixed64(c, &cancels.Token)
+		})
+	}
 }
 
 func codeCallOptions(c *binenc.Coder, pointer **protocol.CallOptions) {

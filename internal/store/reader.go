@@ -28,9 +28,9 @@ func (r Reader) ReadMeta() (meta protocol.Meta, found bool, err error) {
 	if err != nil {
 		return meta, false, err
 	}
-	if version != FormatVersion {
+	if version < minFormatVersion || version > FormatVersion {
 		return meta, false, base.Errorf(base.CodeUnsupportedVersion,
-			"the database has format version %d, and this release reads version %d; use the newer release that wrote it", version, FormatVersion)
+			"the database has format version %d, and this release reads up to version %d; use the newer release that wrote it", version, FormatVersion)
 	}
 	return readBody(r, codeMeta, `SELECT body FROM callkernel_meta`)
 }

@@ -11,7 +11,7 @@ import (
 )
 
 // FormatVersion is the version of the schema and of the layout of its body columns.
-const FormatVersion = 1
+const FormatVersion = 2
 
 //go:embed schema.sql
 var schema string
@@ -93,6 +93,8 @@ func (s *Store) ensureSchema(identity Identity) (protocol.Meta, error) {
 		meta = protocol.Meta{Instance: identity.Instance, Incarnation: identity.Incarnation, FileIdentity: identity.FileIdentity}
 		s.exec(schema)
 		s.exec(`INSERT INTO callkernel_meta (id, version, body) VALUES (1, ?, ?)`, int64(FormatVersion), encodeBody(nil, &meta, codeMeta))
+	default:
+		s.migrateFormat()
 	}
 	return meta, s.Err()
 }
