@@ -46,6 +46,10 @@ func WithIdempotencyKey(key string) CallOption {
 
 // WithOrderingKey sends the call only after every earlier call from this instance to the same
 // service with this key has reached its final state.
+//
+// A child that the earlier call itself waits for, directly or through other children, is sent as part
+// of that call. If two calls instead each wait for a child behind the other's key, one of those
+// children fails with [ErrDeadlock].
 func WithOrderingKey(key string) CallOption {
 	return CallOption{func(call *protocol.CallRequest) error {
 		call.OrderingKey = key

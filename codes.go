@@ -16,6 +16,7 @@ const (
 	CodeDraining            = base.CodeDraining
 	CodeBacklogFull         = base.CodeBacklogFull
 	CodeIdempotencyConflict = base.CodeIdempotencyConflict
+	CodeDeadlock            = base.CodeDeadlock
 	CodeCancelled           = base.CodeCancelled
 	CodeDeadlineExceeded    = base.CodeDeadlineExceeded
 	CodeInDoubt             = base.CodeInDoubt
@@ -65,6 +66,8 @@ var (
 	ErrBacklogFull = NewError(CodeBacklogFull, "")
 	// ErrIdempotencyConflict means that the idempotency key was used with another request.
 	ErrIdempotencyConflict = NewError(CodeIdempotencyConflict, "")
+	// ErrDeadlock means that a child call failed to end a cycle of waits for ordering keys.
+	ErrDeadlock = NewError(CodeDeadlock, "")
 	// ErrCancelled means that a cancel stopped the call.
 	ErrCancelled = NewError(CodeCancelled, "")
 	// ErrDeadlineExceeded means that the deadline stopped the call. It also matches ErrCancelled.

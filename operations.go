@@ -28,9 +28,12 @@ func (k *Kernel) WaitActive(ctx context.Context) error {
 	return k.engine.WaitUntil(ctx, (*protocol.Machine).CheckActive)
 }
 
-// Drain prepares the removal of the instance. It accepts no new call, and returns once its runs,
-// calls, timers and hooks have ended and every peer that it has exchanged messages with has
-// confirmed that nothing is open. If ctx ends first, the error says what is left.
+// Drain prepares the removal of the instance. It returns once its runs, calls, timers and hooks have
+// ended and every peer that it has exchanged messages with has confirmed that nothing is open. If
+// ctx ends first, the error says what is left.
+//
+// Peers send the instance no new call, except one that a drain waits for through child calls and
+// that no other instance can run.
 //
 // The instance keeps draining, across restarts too, until [Kernel.CancelDrain]. A restart or a
 // deploy needs no drain.

@@ -211,7 +211,7 @@ func TestWaitErrorNamesMissingWitness(t *testing.T) {
 		defer cancel()
 		_, err := charge.Wait(ctx, caller.Kernel, id)
 		require.ErrorIs(t, err, context.DeadlineExceeded)
-		return strings.Contains(err.Error(), "one of its witnesses answers: 1 peers (payments-1)")
+		return strings.Contains(err.Error(), "one of its witnesses answers: peer payments-1")
 	})
 }
 

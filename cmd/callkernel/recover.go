@@ -46,7 +46,7 @@ func (f *recoverFlags) recoverInstance(ctx context.Context, c *cli) error {
 	for _, peer := range report.UnreachablePeers {
 		c.printNotice("%s: %s", peer.Instance, peer.Error)
 	}
-	return newExitError(exitUnreachable, "the report lacks the records of %d peers; recover again when they are back", len(report.UnreachablePeers))
+	return newExitError(exitUnreachable, "the report lacks the records of each unreachable peer; recover again when all are back")
 }
 
 // buildConfig requires an existing database, since a mistyped path must not replace the instance by an empty one.

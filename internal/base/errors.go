@@ -22,6 +22,7 @@ const (
 	CodeDraining            Code = "draining"
 	CodeBacklogFull         Code = "backlog_full"
 	CodeIdempotencyConflict Code = "idempotency_conflict"
+	CodeDeadlock            Code = "deadlock"
 	CodeCancelled           Code = "cancelled"
 	CodeDeadlineExceeded    Code = "deadline_exceeded"
 	CodeInDoubt             Code = "in_doubt"

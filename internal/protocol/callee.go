@@ -79,10 +79,11 @@ func (m *Machine) receiveCall(s *session, message *wire.Call) {
 		return
 	}
 	r := m.createRun(s.channel, message.Sequence, message.CallID, message.Method)
-	if mayRebind, refusal := m.checkCall(s.peer, r.task.method, message); refusal != nil {
+	if mayRebind, refusal := m.checkCall(s, r.task.method, message); refusal != nil {
 		if base.GetCode(refusal) == base.CodeDraining {
 			// The rejection cannot say so, since a later process that accepts calls may resend it.
 			m.sendAfterCommit(s, &wire.Drain{})
+			s.hasSentDrain = true
 		}
 		r.Rejected = mayRebind
 		m.finishRun(r, base.StateFailed, nil, convertError(refusal))
@@ -94,8 +95,8 @@ func (m *Machine) receiveCall(s *session, message *wire.Call) {
 }
 
 // checkCall returns why message must not run here, and whether it may be offered again.
-func (m *Machine) checkCall(caller *peer, target *method, message *wire.Call) (mayRebind bool, refusal error) {
-	if m.refusesCalls(caller) {
+func (m *Machine) checkCall(s *session, target *method, message *wire.Call) (mayRebind bool, refusal error) {
+	if m.refusesCalls(s.peer) && !m.isInFirstDrainPhase(s) {
 		return true, base.Errorf(base.CodeDraining, "instance %s accepts no new calls", m.self.Name)
 	}
 	if !target.hasHandler() {
@@ -107,7 +108,7 @@ func (m *Machine) checkCall(caller *peer, target *method, message *wire.Call) (m
 		}
 	}
 	if target.policy.RestrictsCallers {
-		if instance, _ := m.directory.GetInstance(caller.name); !slices.Contains(target.policy.AllowedCallers, instance.Service) {
+		if instance, _ := m.directory.GetInstance(s.peer.name); !slices.Contains(target.policy.AllowedCallers, instance.Service) {
 			return false, base.Errorf(base.CodePermissionDenied, "service %q may not call %s", instance.Service, target.name)
 		}
 	}

@@ -49,6 +49,7 @@ func (m *Machine) AwaitChild(a *Attempt, id base.CallID) (CallRecord, error) {
 	if err == nil && !child.State.IsFinal() {
 		m.parkRun(a.run)
 		a.run.awaitedChild = id.Counter
+		m.watchOrderedChild(&child)
 	}
 	return child, err
 }

@@ -9,10 +9,37 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/wire"
 )
 
-// An empty inbox does not complete a drain: a peer may have bound a call that has yet to arrive,
-// or may hold a result whose ack was lost. So each peer with a channel has to confirm.
+// A drain has two phases on each session:
+//
+//  1. While the instance has work left, it repeats a DrainNotice. The peer then binds only the calls
+//     that a drain waits for; see drain_dependencies.go.
+//  2. An empty inbox does not complete the drain: the peer may have bound a call that has yet to
+//     arrive, or may hold a result whose ack was lost. So the instance repeats a Drain, after which
+//     the peer binds nothing, until the peer confirms that nothing is open.
 
-const drainResendInterval = 200 * time.Millisecond
+const (
+	drainResendInterval = 200 * time.Millisecond
+	// The interval of notices doubles, so the end of a short first phase is noticed soon.
+	minDrainNoticeInterval = 25 * time.Millisecond
+	maxDrainNoticeInterval = 2 * time.Second
+)
+
+// sessionDrain is the state of both sides' drains on one session. No flag is ever cleared.
+type sessionDrain struct {
+	peerIsDraining                      bool
+	hasReceivedNotice, hasReceivedDrain bool
+
+	sentNoticeCount int
+	hasSentDrain    bool
+}
+
+// acceptsDependencies reports whether the peer is in the first phase of its drain.
+func (d *sessionDrain) acceptsDependencies() bool { return d.hasReceivedNotice && !d.hasReceivedDrain }
+
+// isInFirstDrainPhase reports whether this instance drains, but still accepts what the peer binds on s.
+func (m *Machine) isInFirstDrainPhase(s *session) bool {
+	return m.needsDrainAck(s.peer) && s.supportsDependencies() && !s.hasSentDrain && m.started && !m.stopping
+}
 
 var errDrainCancelled = errors.New("the drain was cancelled")
 
@@ -56,19 +83,26 @@ func (m *Machine) CheckDrained() error {
 	if !m.meta.Draining {
 		return base.MarkPermanent(base.Errorf(base.CodeCancelled, "%w", errDrainCancelled))
 	}
+	if err := m.checkWorkFinished(); err != nil {
+		return err
+	}
+	if missing := slices.DeleteFunc(m.listPeers(), func(p *peer) bool { return !m.needsDrainAck(p) }); len(missing) > 0 {
+		return base.Errorf(base.CodeDraining, "%s must still confirm that nothing is open", describePeers(missing))
+	}
+	return nil
+}
+
+func (m *Machine) checkWorkFinished() error {
 	if len(m.runs)+len(m.calls)+len(m.backlog.queues) > 0 {
 		callCount := len(m.calls)
 		for _, q := range m.backlog.queues {
 			callCount += q.count
 		}
-		return base.Errorf(base.CodeDraining, "%d runs and %d calls or hooks are open", len(m.runs), callCount)
+		return base.Errorf(base.CodeDraining, "open runs: %d; open calls and hooks: %d", len(m.runs), callCount)
 	}
 	m.loadNextDueTime()
 	if m.nextDueAt != 0 {
 		return base.Errorf(base.CodeDraining, "a timer or delayed call is due at %s", m.nextDueAt.Time().Format(time.RFC3339))
-	}
-	if missing := slices.DeleteFunc(m.listPeers(), func(p *peer) bool { return !m.needsDrainAck(p) }); len(missing) > 0 {
-		return base.Errorf(base.CodeDraining, "%s have yet to confirm that nothing is open", describePeers(missing))
 	}
 	return nil
 }
@@ -82,14 +116,26 @@ func (m *Machine) needsDrainAck(p *peer) bool {
 }
 
 func (m *Machine) askForDrainAck(p *peer) {
-	if m.needsDrainAck(p) && m.noteTimeout(p.session) {
-		m.send(p.session, &wire.Drain{})
+	switch s := p.session; {
+	case !m.needsDrainAck(p) || !m.noteTimeout(s): // No message is due, or the timeout has closed s.
+	case m.isInFirstDrainPhase(s) && m.checkWorkFinished() != nil:
+		m.send(s, &wire.DrainNotice{})
+		m.armTimer(&p.timer, computeBackoff(minDrainNoticeInterval, maxDrainNoticeInterval, s.sentNoticeCount), p)
+		s.sentNoticeCount++
+	default:
+		m.send(s, &wire.Drain{})
 		m.armTimer(&p.timer, drainResendInterval, p)
+		s.hasSentDrain = true
 	}
 }
 
+func (m *Machine) receiveDrainNotice(s *session) {
+	s.peerIsDraining, s.hasReceivedNotice = true, true
+	m.receiveReport(s) // The answer shows that the connection is alive, and carries the delayed acks.
+}
+
 func (m *Machine) receiveDrain(s *session) {
-	s.peerIsDraining = true
+	s.peerIsDraining, s.hasReceivedDrain = true, true
 	if s.peer.handshakes > 0 {
 		// Another connection could replace s with a Hello from before the drain, and take new calls.
 		for _, other := range m.listSessions() {
@@ -120,5 +166,5 @@ func (m *Machine) answerDrain(s *session) {
 }
 
 func (m *Machine) receiveDrainAck(s *session) {
-	s.peer.drainConfirmed = m.meta.Draining && !s.channel.hasOpenRecords()
+	s.peer.drainConfirmed = m.meta.Draining && s.hasSentDrain && !s.channel.hasOpenRecords()
 }

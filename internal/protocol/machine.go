@@ -85,6 +85,7 @@ type Machine struct {
 	backlog   backlog
 	rankings  map[string][]string // by service, see getRanking
 	scheduler taskScheduler
+	tracer    dependencyTracer
 	fencing   fencing
 	witnesses witnesses
 	recovery  *recovery // nil unless Options.Recovery is set
@@ -109,6 +110,7 @@ func New(options Options, snapshot Snapshot, now base.Instant) *Machine {
 		methods:      map[base.MethodName]*method{},
 		peers:        map[string]*peer{},
 		sessions:     map[base.Conn]*session{},
+		tracer:       dependencyTracer{orderedWaits: map[base.RecordID]*orderedWait{}},
 	}
 	m.transaction.changes.IsResident = m.isResident
 	for _, record := range snapshot.Channels {

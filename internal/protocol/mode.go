@@ -61,8 +61,8 @@ func (m *Machine) CheckActive() error {
 			return base.Errorf(base.CodeFenced, "the database of instance %s is a copy, and another process of that name runs at %s",
 				m.self.Name, m.self.Address)
 		}
-		return base.Errorf(base.CodeFenced, "the database of instance %s is a copy, and %s have yet to confirm that it lost nothing. "+
-			"It resumes when they have; run \"callkernel retire\" for one that is gone for good", m.self.Name, m.describeUnconfirmedPeers())
+		return base.Errorf(base.CodeFenced, "the database of instance %s is a copy, and %s must still confirm that it lost nothing. "+
+			"It then resumes; run \"callkernel retire\" for a peer that is gone for good", m.self.Name, m.describeUnconfirmedPeers())
 	case base.ModeUnconfirmed:
 		return base.Errorf(base.CodeFenced, "the database of instance %s is new, so it sends and accepts no call until one of its witnesses answers: %s. "+
 			"Start one of them, or use a directory that lists only running instances", m.self.Name, m.describeUnconfirmedPeers())
@@ -78,6 +78,9 @@ func (m *Machine) describeUnconfirmedPeers() string {
 // describePeers lists a few of peers for an error message.
 func describePeers(peers []*peer) string {
 	const maxNames = 5
+	if len(peers) == 1 {
+		return "peer " + peers[0].name
+	}
 	var names []string
 	for _, p := range peers[:min(len(peers), maxNames)] {
 		names = append(names, p.name)

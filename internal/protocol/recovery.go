@@ -88,15 +88,15 @@ func (m *Machine) CheckRecoveryPhase() error {
 	if !state.timeoutTimer.isArmed() || mustRestartCatchUp {
 		return nil
 	}
-	awaitedCount := 0
-	for _, scan := range state.scans {
+	var awaited []*peer
+	for _, scan := range listByKey(state.scans) {
 		// Phase 2 does not wait again for a peer that phase 1 gave up on.
 		if m.findScan(scan.peer) != nil && scan.hasAnswered == state.isCatchingUp {
-			awaitedCount++
+			awaited = append(awaited, scan.peer)
 		}
 	}
-	if awaitedCount > 0 {
-		return fmt.Errorf("the recovery waits for %d peers", awaitedCount)
+	if len(awaited) > 0 {
+		return fmt.Errorf("the recovery waits for %s", describePeers(awaited))
 	}
 	return nil
 }

@@ -71,6 +71,7 @@ func (m *Machine) Release() {
 		m.answerDrain(s)
 	}
 	out.drainRequests = truncate(out.drainRequests)
+	m.scheduleDrainTrace()
 	for _, s := range out.unflushed {
 		s.needsFlush = false
 		m.flushSession(s)

@@ -160,9 +160,9 @@ func (m *Machine) findUsableSession(p *peer) *session {
 }
 
 // probeDrainingPeer closes the session of a peer that lost power while it shut down. No call is sent
-// on that session, so nothing else would time out.
+// on that session, so nothing else would time out, unless this instance drains too and needs p.timer.
 func (m *Machine) probeDrainingPeer(p *peer) {
-	if s := p.session; !p.timer.isArmed() && m.noteTimeout(s) {
+	if s := p.session; !p.timer.isArmed() && !m.needsDrainAck(p) && m.noteTimeout(s) {
 		m.sendAfterCommit(s, &wire.Report{})
 		m.armTimer(&p.timer, m.limits.MaxDialBackoff, p)
 	}

@@ -31,6 +31,7 @@ type session struct {
 	channel *channel
 	closed  bool
 	handshake
+	sessionDrain
 	// timer repeats the Hello, and then bounds the delay of acks.
 	timer timer
 
@@ -39,10 +40,9 @@ type session struct {
 	acks       []wire.Ack
 	needsFlush bool
 
-	windows        map[*method]*window
-	flows          map[*method]*flow
-	peerIsDraining bool
-	roundTrip      roundTripEstimator
+	windows   map[*method]*window
+	flows     map[*method]*flow
+	roundTrip roundTripEstimator
 	// hasLostMessage says that a probe has found a call missing, in either direction.
 	hasLostMessage bool
 	// silentSince is the first timeout since the peer's last frame, or 0.
@@ -125,7 +125,7 @@ func (m *Machine) HandleFrame(conn base.Conn, frame wire.Frame) {
 // isObsolete reports whether message holds for one session only and was sent before this one.
 func (s *session) isObsolete(message wire.Message, sentAt base.Position) bool {
 	switch message.(type) {
-	case *wire.Drain, *wire.DrainAck:
+	case *wire.DrainNotice, *wire.Drain, *wire.DrainAck:
 		return sentAt.Epoch != s.acceptedAt.Epoch || sentAt.Commit < s.acceptedAt.Commit
 	default:
 		return false
@@ -158,6 +158,10 @@ func (m *Machine) receiveMessage(s *session, message wire.Message) {
 		m.receiveReport(s)
 	case *wire.ReportAck:
 		s.peer.reportedCommit = max(s.peer.reportedCommit, message.Commit)
+	case *wire.Dependency:
+		m.receiveDependency(s, message)
+	case *wire.DrainNotice:
+		m.receiveDrainNotice(s)
 	case *wire.Drain:
 		m.receiveDrain(s)
 	case *wire.DrainAck:

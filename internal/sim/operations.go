@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -92,12 +91,10 @@ func (n *node) drainKernel() error {
 	// A client could make a call after the drain has ended, so it must be repeated without clients.
 	clientErr := n.checkClientsReturned()
 	n.Tracef("drain")
-	process := n.Process
-	ctx, cancel := process.WithTimeout(process.Context(), world.DrawLogUniform(n.Cluster.Random(), 200*time.Millisecond, 20*time.Second))
+	ctx, cancel := n.Process.WithTimeout(n.Process.Context(), time.Minute)
 	defer cancel()
-	if err := process.Kernel.Drain(ctx); err != nil {
-		// A run can wait, through its child, for a keyed call that the draining instance refuses.
-		return errors.Join(fmt.Errorf("drain %s: %w", n.Name, err), process.Kernel.CancelDrain(process.Context()))
+	if err := n.Process.Kernel.Drain(ctx); err != nil {
+		return fmt.Errorf("drain %s: %w", n.Name, err)
 	}
 	return clientErr
 }

@@ -277,7 +277,7 @@ func TestSecondDrainNeedsNewConfirmations(t *testing.T) {
 		require.NoError(t, process.Kernel.CancelDrain(process.Context()))
 		ctx, cancel := process.WithTimeout(process.Context(), time.Second)
 		defer cancel()
-		assert.ErrorContains(t, process.Kernel.Drain(ctx), "yet to confirm")
+		assert.ErrorContains(t, process.Kernel.Drain(ctx), "must still confirm")
 		s.caller.Process.Resume()
 		require.NoError(t, process.Kernel.CancelDrain(process.Context()))
 	})

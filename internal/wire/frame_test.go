@@ -3,6 +3,7 @@ package wire
 import (
 	"bytes"
 	"encoding/hex"
+	"fmt"
 	"os"
 	"strings"
 	"testing"
@@ -54,6 +55,8 @@ func newSampleFrame() Frame {
 				After: 50, Next: 60, Runs: []LateResult{lateResult},
 				Calls: []RetainedCall{{ChannelTag: 3, Sequence: 12, CallID: id, Method: method, State: base.StateDone, RunID: 42}},
 			},
+			&DrainNotice{},
+			&Dependency{Sequence: 13, Waiter: id, Blocker: 299, IsIndirect: true},
 		},
 	}
 }
@@ -62,11 +65,16 @@ func encodeMessage(message Message) []byte {
 	return AppendMessage(AppendHeader(nil, newSampleFrame().Header), message)
 }
 
-// The fixture has one frame per line. Released builds send these bytes, so it never changes.
-func TestVersion1Compatibility(t *testing.T) {
-	fixture, err := os.ReadFile("testdata/version1.hex")
-	require.NoError(t, err)
-	sample, lines := newSampleFrame(), strings.Fields(string(fixture))
+// A fixture has one frame per line, for each message that its version added. Released builds send
+// these bytes, so it never changes.
+func TestEncodingMatchesFixtureOfEveryVersion(t *testing.T) {
+	var lines []string
+	for version := MinVersion; version <= MaxVersion; version++ {
+		fixture, err := os.ReadFile(fmt.Sprintf("testdata/version%d.hex", version))
+		require.NoError(t, err)
+		lines = append(lines, strings.Fields(string(fixture))...)
+	}
+	sample := newSampleFrame()
 	require.Len(t, lines, len(sample.Messages))
 	for index, message := range sample.Messages {
 		require.Equal(t, lines[index], hex.EncodeToString(encodeMessage(message)), "%T", message)
@@ -128,6 +136,7 @@ func TestInvalidFieldsAreRefused(t *testing.T) {
 		"Counter is":           &Ack{Sequence: 1, Counter: 1 << 63},
 		"Calls is -1":          &Demand{Calls: -1},
 		"Credit.Bytes is -1":   &Grant{Credit: Credit{Bytes: -1}},
+		"Blocker is":           &Dependency{Sequence: 1, Blocker: 1 << 63},
 		"Next is 5":            &RecordPage{After: 5, Next: 5},
 		"Commit is":            &ReportAck{Commit: 1 << 63},
 	} {
@@ -141,7 +150,7 @@ func TestHelloWithoutCommonVersion(t *testing.T) {
 	data := append(AppendHeader(nil, Header{}), byte(kindHello), 7, 9)
 	_, err := DecodeFrame(append(data, "\xff fields of a future layout"...))
 	require.Equal(t, base.CodeUnsupportedVersion, base.GetCode(err))
-	require.ErrorContains(t, err, "the peer supports wire versions 7 to 9; this build supports 1 to 1")
+	require.ErrorContains(t, err, "the peer supports wire versions 7 to 9; this build supports 1 to 2")
 }
 
 func FuzzDecodeFrame(f *testing.F) {

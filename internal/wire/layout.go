@@ -24,6 +24,8 @@ const (
 	kindDrainAck     messageKind = 13
 	kindLeaseRequest messageKind = 14
 	kindLease        messageKind = 15
+	kindDrainNotice  messageKind = 16
+	kindDependency   messageKind = 17
 
 	kindLateResult  messageKind = 20
 	kindLateAck     messageKind = 21
@@ -81,6 +83,10 @@ func newMessage(kind messageKind, previousMethod base.MethodName) Message {
 		return new(Drain)
 	case kindDrainAck:
 		return new(DrainAck)
+	case kindDrainNotice:
+		return new(DrainNotice)
+	case kindDependency:
+		return new(Dependency)
 	case kindLateResult:
 		return new(LateResult)
 	case kindLateAck:

@@ -1,0 +1,202 @@
+package callkernel_test
+
+import (
+	"context"
+	"errors"
+	"strconv"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/gulmarfreight/callkernel"
+	"github.com/gulmarfreight/callkernel/internal/kerneltest"
+	"github.com/gulmarfreight/callkernel/internal/wire"
+)
+
+var hold = callkernel.NewMethod[int, int]("trucks", "hold")
+
+// handleWithChild registers a handler of parent that passes blocker, and then waits for a call of child.
+func handleWithChild(parent, child intMethod, blocker *latch, options ...callkernel.CallOption) registration {
+	return handleLong(parent, func(ctx context.Context, run *callkernel.Run, request int) error {
+		err := blocker.blockAttempt(ctx, run, request)
+		if err == nil {
+			_, err = child.RunChild(ctx, run, "child", request, options...)
+		}
+		return err
+	})
+}
+
+// startDrain returns once each of peers knows of the drain. The channel receives its result.
+func startDrain(t *testing.T, node *kerneltest.Node, peers ...*kerneltest.Node) <-chan error {
+	result, kernel := make(chan error, 1), node.Kernel
+	go func() { result <- kernel.Drain(node.Cluster.Context) }()
+	for _, peer := range peers {
+		kerneltest.WaitUntil(t, "the peer knows of the drain", func() bool { return getPeerStats(peer, node).Draining })
+	}
+	return result
+}
+
+func TestDrainAcceptsOnlyCallsThatItsRunsWaitFor(t *testing.T) {
+	t.Parallel()
+	for name, option := range map[string]callkernel.CallOption{"keyed": callkernel.WithRoutingKey("a"), "unkeyed": {}} {
+		t.Run(name, func(t *testing.T) {
+			_, nodes := newCluster(t, "booking-1", "payments-1", "trucks-1")
+			booking, payments, trucks, blocker := nodes[0], nodes[1], nodes[2], newLatch()
+			startNode(payments, handleRefund, handleWithChild(charge, book, blocker))
+			startNode(booking, handleWithChild(book, hold, blocker))
+			startNode(trucks, handleWithChild(hold, refund, blocker, option))
+			completeCall(t, trucks, refund, 0)
+			id := kerneltest.Call(booking, charge, 1)
+			receiveValue(t, blocker.arrivals)
+
+			drained := startDrain(t, payments, booking, trucks)
+			unrelated := kerneltest.Call(trucks, hold, 2)
+			blocker.release()
+			require.NoError(t, receiveValue(t, drained))
+			requireDone(t, booking, charge, id, 1)
+			require.Equal(t, []int{0, 1}, listEffects(t, payments, "refund"))
+			require.False(t, trucks.GetStatus(unrelated).State.IsFinal())
+		})
+	}
+}
+
+func TestDrainAcceptsCallThatHoldsOrderingKeyOfDependency(t *testing.T) {
+	_, booking, payments := newPair(t)
+	blocker, ordered := newLatch(), callkernel.WithOrderingKey("a")
+	startNode(payments, handleRefund, handleWithChild(charge, book, blocker))
+	startNode(booking, handleWithChild(book, refund, blocker, ordered))
+	kerneltest.Call(booking, charge, 2)
+	receiveValue(t, blocker.arrivals)
+
+	drained := startDrain(t, payments, booking)
+	kerneltest.Call(booking, refund, 1, ordered)
+	blocker.release()
+	require.NoError(t, receiveValue(t, drained))
+	require.Equal(t, []int{1, 2}, listEffects(t, payments, "refund"))
+}
+
+func TestInstancesThatCallEachOtherDrainTogether(t *testing.T) {
+	_, booking, payments := newPair(t)
+	blocker, confirm := newLatch(), callkernel.NewMethod[int, int]("booking", "confirm")
+	startNode(payments, handleRefund, handleWithChild(charge, confirm, blocker))
+	startNode(booking, handleWithChild(book, charge, blocker), handleWithChild(confirm, refund, blocker))
+	completeCall(t, booking, refund, 0)
+	kerneltest.Call(payments, book, 1)
+	receiveValue(t, blocker.arrivals)
+
+	first, second := startDrain(t, payments, booking), startDrain(t, booking, payments)
+	blocker.release()
+	require.NoError(t, errors.Join(receiveValue(t, first), receiveValue(t, second)))
+	require.Equal(t, []int{0, 1}, listEffects(t, payments, "refund"))
+}
+
+func TestRepeatedDrainFinishesCallThatDrainedInstanceMade(t *testing.T) {
+	ctx, booking, payments := newPair(t)
+	blocker := newLatch()
+	blocker.release()
+	startNode(payments, handleRefund)
+	startNode(booking, handleWithChild(book, refund, blocker))
+	completeCall(t, booking, refund, 0)
+	require.NoError(t, payments.Kernel.Drain(ctx))
+
+	kerneltest.Call(payments, book, 1)
+	require.NoError(t, payments.Kernel.Drain(ctx))
+	require.Equal(t, []int{0, 1}, listEffects(t, payments, "refund"))
+}
+
+func TestDrainSendsVersion1PeerOnlyVersion1Messages(t *testing.T) {
+	_, booking, payments := newPair(t)
+	filterInboundMessages(payments, func(messages []wire.Message) []wire.Message {
+		for _, message := range messages {
+			if hello, ok := message.(*wire.Hello); ok {
+				hello.MaxVersion = 1
+			}
+		}
+		return messages
+	})
+	drains := make(chan struct{}, 4096)
+	filterInboundMessages(booking, func(messages []wire.Message) []wire.Message {
+		for _, message := range messages {
+			switch message.(type) {
+			case *wire.Drain:
+				drains <- struct{}{}
+			case *wire.DrainNotice, *wire.Dependency:
+				t.Errorf("a version 1 peer received %T", message)
+			}
+		}
+		return messages
+	})
+	blocker := newLatch()
+	startNode(payments)
+	startNode(booking, handleLong(book, blocker.blockAttempt))
+	kerneltest.Call(payments, book, 1)
+	receiveValue(t, blocker.arrivals)
+
+	drained := startDrain(t, payments, booking)
+	for range 3 { // The resends take longer than the interval of traces.
+		receiveValue(t, drains)
+	}
+	blocker.release()
+	require.NoError(t, receiveValue(t, drained))
+}
+
+func TestChildrenOvertakeParentWithSameOrderingKeyInOrder(t *testing.T) {
+	ordered := callkernel.WithOrderingKey("a")
+	_, node := startSingleNode(t, handleRefund, handleLong(charge, func(ctx context.Context, run *callkernel.Run, request int) error {
+		_, err := refund.CallChild(ctx, run, "first", 2*request, ordered)
+		if err == nil {
+			_, err = refund.RunChild(ctx, run, "second", 2*request+1, ordered)
+		}
+		return err
+	}))
+	requireAllDone(t, node, charge, callRange(node, charge, 3, ordered))
+	require.Equal(t, makeRange(3), listEffects(t, node, "charge"))
+	require.Equal(t, makeRange(6), listEffects(t, node, "refund"))
+}
+
+func TestDescendantOvertakesAncestorThroughAnotherInstance(t *testing.T) {
+	_, booking, payments := newPair(t)
+	blocker, ordered := newLatch(), callkernel.WithOrderingKey("a")
+	startNode(payments, handleRefund, handleWithChild(charge, book, blocker))
+	startNode(booking, handleWithChild(book, refund, blocker, ordered))
+	ancestor, later := kerneltest.Call(booking, charge, 1, ordered), kerneltest.Call(booking, refund, 2, ordered)
+	blocker.release()
+	requireDone(t, booking, charge, ancestor, 1)
+	requireDone(t, booking, refund, later, 2)
+	require.Equal(t, []int{1, 2}, listEffects(t, payments, "refund"))
+}
+
+func TestDetachedChildThatIsNotAwaitedKeepsItsOrder(t *testing.T) {
+	blocker, ordered := newLatch(), callkernel.WithOrderingKey("a")
+	_, node := startSingleNode(t, handleRefund, handleLong(charge, func(ctx context.Context, run *callkernel.Run, request int) error {
+		err := blocker.blockAttempt(ctx, run, request)
+		if err == nil {
+			_, err = refund.CallChild(ctx, run, "child", 2, ordered, callkernel.WithDetached())
+		}
+		return err
+	}))
+	kerneltest.Call(node, charge, 0, ordered)
+	kerneltest.Call(node, refund, 1, ordered)
+	blocker.release()
+	waitForEffects(t, node, "refund", 1, 2)
+	require.Equal(t, []int{1, 2}, listEffects(t, node, "refund"))
+}
+
+func TestOppositeOrderOfOrderingKeysFailsOneChild(t *testing.T) {
+	blocker := newLatch()
+	ctx, node := startSingleNode(t, handleRefund, handleLong(charge, func(ctx context.Context, run *callkernel.Run, request int) error {
+		err := blocker.blockAttempt(ctx, run, request)
+		if err == nil {
+			_, err = refund.RunChild(ctx, run, "child", request, callkernel.WithOrderingKey(strconv.Itoa(1-request)))
+		}
+		return err
+	}))
+	first := kerneltest.Call(node, charge, 0, callkernel.WithOrderingKey("0"))
+	second := kerneltest.Call(node, charge, 1, callkernel.WithOrderingKey("1"))
+	blocker.release()
+	_, firstErr := charge.Wait(ctx, node.Kernel, first)
+	_, secondErr := charge.Wait(ctx, node.Kernel, second)
+	require.ErrorIs(t, errors.Join(firstErr, secondErr), callkernel.ErrDeadlock)
+	require.Len(t, listEffects(t, node, "refund"), 1)
+	require.Equal(t, listEffects(t, node, "refund"), listEffects(t, node, "charge"))
+}

@@ -1,0 +1,77 @@
+package protocol
+
+import (
+	"time"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/wire"
+)
+
+// A drain and an ordering key both hold calls back until other calls have finished. Those can wait
+// for the calls that are held back, through children on any number of instances. No instance sees
+// that whole wait-for graph, so a Dependency message follows its edges:
+//
+//   - from a bound call to its run,
+//   - from a run to the child that it waits for,
+//   - from a call behind an ordering key to the call that holds the key.
+//
+// The origin repeats the message while it waits, so nothing is stored and any message may be lost.
+// Calls that nothing holds back cost no message (journal/wait-cycles.md).
+
+const (
+	// minTraceInterval is the least time between two traces from one origin.
+	minTraceInterval = 200 * time.Millisecond
+	// visitDuration is how long a run ignores further messages from an origin. That keeps duplicates
+	// from multiplying, and a cycle from becoming a busy loop.
+	visitDuration = minTraceInterval / 2
+)
+
+// dependencyTracer is the volatile state of following wait-for edges.
+type dependencyTracer struct {
+	// visited is cleared by visitTimer.
+	visited    map[runVisit]bool
+	visitTimer timer
+	drainTimer timer
+	// orderedWaits is indexed by the id of the awaited child.
+	orderedWaits map[base.RecordID]*orderedWait
+}
+
+type runVisit struct {
+	run    base.RecordID
+	waiter base.CallID
+}
+
+func (s *session) supportsDependencies() bool { return s.hello.MaxVersion >= wire.DependencyVersion }
+
+// sendDependency passes dependency on to the run of c, if c is bound to a connected peer.
+func (m *Machine) sendDependency(c *call, dependency wire.Dependency) {
+	if c.Phase != PhaseBound || c.State == base.StateInDoubt {
+		return
+	}
+	if s := m.requireSession(m.getChannel(c.Channel)); s != nil && s.supportsDependencies() {
+		dependency.Sequence = c.Sequence
+		m.sendAfterCommit(s, &dependency)
+	}
+}
+
+func (m *Machine) receiveDependency(s *session, dependency *wire.Dependency) {
+	r := s.channel.runs[dependency.Sequence]
+	switch {
+	case r == nil || r.awaitedChild == 0 || !m.visitRun(runVisit{r.ID, dependency.Waiter}):
+	case dependency.Waiter.IsZero():
+		m.traceChildrenForDrain(r)
+	default:
+		m.traceOrderingCycle(r, *dependency)
+	}
+}
+
+// visitRun reports whether visit is the first of its kind since visitTimer last fired.
+func (m *Machine) visitRun(visit runVisit) (isFirst bool) {
+	tracer := &m.tracer
+	if tracer.visited == nil {
+		tracer.visited = map[runVisit]bool{}
+		m.armTimer(&tracer.visitTimer, visitDuration, timerFunc(func(*Machine) { tracer.visited = nil }))
+	}
+	isFirst, tracer.visited[visit] = !tracer.visited[visit], true
+	return isFirst
+}

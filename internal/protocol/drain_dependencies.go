@@ -1,0 +1,99 @@
+package protocol
+
+import (
+	"errors"
+	"time"
+
+	"github.com/gulmarfreight/callkernel/internal/wire"
+)
+
+// maxTracedCalls bounds the children of one run, or the calls of one backlog queue, per trace.
+const maxTracedCalls = 64
+
+var errDrainRestarted = errors.New("the draining instance has made further calls")
+
+func (m *Machine) isDrainWaitingForCalls() bool {
+	return m.meta.Draining && len(m.calls)+len(m.backlog.queues) > 0 && m.canExecute() && !m.stopping
+}
+
+// scheduleDrainTrace keeps the rate of Dependency messages below one batch per minTraceInterval.
+func (m *Machine) scheduleDrainTrace() {
+	if m.isDrainWaitingForCalls() && !m.tracer.drainTimer.isArmed() {
+		batchCount := 1 + len(m.calls)/m.limits.BatchSize
+		m.armTimer(&m.tracer.drainTimer, time.Duration(batchCount)*minTraceInterval, timerFunc((*Machine).traceDrain))
+	}
+}
+
+// traceDrain starts a trace at each open call of this instance.
+func (m *Machine) traceDrain() {
+	if !m.isDrainWaitingForCalls() {
+		return
+	}
+	for _, s := range m.listSessions() {
+		if s.hasSentDrain && s.supportsDependencies() {
+			m.closeSession(s, errDrainRestarted) // Only a new session can return to the first phase.
+		}
+	}
+	for _, c := range listByKey(m.calls) {
+		m.sendDependency(c, wire.Dependency{})
+	}
+	for _, q := range listByKey(m.backlog.queues) {
+		if m.findDrainingWindow(q.route) != nil {
+			m.traceEntriesForDrain(BacklogIndex, Entry{Key: q.key}, maxTracedCalls)
+		}
+	}
+}
+
+// traceChildrenForDrain also takes the children after the awaited one, for which r probably waits next.
+func (m *Machine) traceChildrenForDrain(r *run) {
+	if child := m.loadCall(r.awaitedChild); child != nil && child.Phase == PhaseOrdered {
+		entry, _ := getOrderingEntry(child)
+		m.traceEntriesForDrain(OrderingIndex, Entry{Key: entry.Key}, 1)
+		if sibling := m.loadFirstOrderedSibling(child); sibling != nil {
+			m.traceCallForDrain(sibling)
+		}
+	}
+	m.traceEntriesForDrain(ChildIndex, Entry{Key: int64(r.ID), Call: r.awaitedChild}, maxTracedCalls)
+}
+
+func (m *Machine) traceEntriesForDrain(index Index, first Entry, limit int) {
+	for _, entry := range m.storage.ListEntries(index, first, first.Key, limit) {
+		if c := m.loadCall(entry.Call); c != nil {
+			m.traceCallForDrain(c)
+		}
+	}
+}
+
+// traceCallForDrain follows a call that a drain waits for, or binds it if only a draining instance
+// can run it.
+func (m *Machine) traceCallForDrain(c *call) {
+	if c.Phase != PhaseBacklog {
+		m.sendDependency(c, wire.Dependency{})
+		return
+	}
+	w := m.findDrainingWindow(m.getRoute(c))
+	// An empty window takes a request of any size, since a draining peer is asked for no turn.
+	if w != nil && !m.isPastDeadline(c) && (w.used[wire.LaneFresh].Calls == 0 || m.hasCredit(w, wire.LaneFresh, c)) {
+		m.events[eventDrainDependencyBound]++
+		m.bindCall(c, w, wire.LaneFresh)
+		m.removeFromBacklog(c)
+	}
+}
+
+// findDrainingWindow returns the window of an instance on r that is in the first phase of its drain.
+// It returns nil if there is none, or if another instance takes the calls.
+func (m *Machine) findDrainingWindow(r route) *window {
+	if !m.isReady() || len(m.appendWindows(nil, r, m.limits.SubsetSize)) > 0 {
+		return nil
+	}
+	names := []string{r.instance}
+	if !r.isFixed {
+		names = m.getRanking(r.method.name.Service)
+	}
+	for _, name := range names {
+		if p := m.peers[name]; p != nil && p.session != nil && p.session.acceptsDependencies() {
+			return p.session.getWindow(r.method)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,120 @@
+package protocol
+
+import (
+	"cmp"
+	"math"
+	"time"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/wire"
+)
+
+// A child can wait behind an ordering key whose holder waits for that child. The child's instance
+// finds that out when its Dependency message returns (see dependencies.go):
+//
+//   - If the holder is an ancestor, the child is part of the holder's work, and is sent.
+//   - Otherwise two calls each hold a key that the other needs. No order satisfies both, so the child
+//     with the highest id in the cycle fails.
+
+const maxTraceInterval = 30 * time.Second
+
+// orderedWait starts traces for as long as a run waits for a child that is not first in its order.
+type orderedWait struct {
+	parent, child base.RecordID
+	timer         timer
+	// waiter is the origin of the latest traceCount traces.
+	waiter     base.CallID
+	traceCount int
+}
+
+// watchOrderedChild must follow the start of a wait for child.
+func (m *Machine) watchOrderedChild(child *CallRecord) {
+	id := child.ID.Counter
+	if child.Options.OrderingKey == "" || m.tracer.orderedWaits[id] != nil {
+		return
+	}
+	wait := &orderedWait{parent: child.Options.Parent, child: id}
+	m.tracer.orderedWaits[id] = wait
+	m.armTimer(&wait.timer, 0, wait)
+}
+
+func (w *orderedWait) handleTimer(m *Machine, _ *timer) {
+	var waiter *call
+	if parent := m.runs[w.parent]; parent != nil && parent.awaitedChild == w.child {
+		waiter = m.loadAwaitedCall(parent)
+	}
+	if waiter == nil || waiter.ID.Counter == w.child && m.isFirstInOrder(waiter) {
+		delete(m.tracer.orderedWaits, w.child)
+		return
+	}
+	if w.waiter != waiter.ID {
+		w.waiter, w.traceCount = waiter.ID, 0
+	}
+	if blocker := m.loadBlocker(waiter); blocker != nil {
+		m.sendDependency(blocker, wire.Dependency{Waiter: waiter.ID, Blocker: blocker.ID.Counter})
+	}
+	m.armTimer(&w.timer, computeBackoff(minTraceInterval, maxTraceInterval, w.traceCount), w)
+	w.traceCount++
+}
+
+// traceOrderingCycle follows dependency from r, which waits for a child.
+func (m *Machine) traceOrderingCycle(r *run, dependency wire.Dependency) {
+	c := m.loadAwaitedCall(r)
+	if c == nil {
+		return
+	}
+	switch blocker := m.loadBlocker(c); {
+	case blocker == nil:
+		m.sendDependency(c, dependency)
+	case c.ID == dependency.Waiter && blocker.ID.Counter == dependency.Blocker:
+		m.breakOrderingCycle(c, blocker, dependency.IsIndirect)
+	case cmp.Or(cmp.Compare(c.ID.Counter, dependency.Waiter.Counter), cmp.Compare(c.ID.Epoch, dependency.Waiter.Epoch)) < 0:
+		dependency.IsIndirect = true
+		m.sendDependency(blocker, dependency)
+	}
+}
+
+func (m *Machine) breakOrderingCycle(c, blocker *call, isIndirect bool) {
+	m.events[eventOrderingCycleBroken]++
+	if isIndirect {
+		m.finishCall(c, base.StateFailed, nil, convertError(base.Errorf(base.CodeDeadlock,
+			"call %s holds ordering key %q, and waits for this call through another ordering key; use the keys in one order",
+			blocker.ID, c.Options.OrderingKey)))
+		return
+	}
+	m.editCall(c)
+	m.bindOrEnqueue(c)
+	m.updateTimerEntry(c)
+}
+
+// loadBlocker returns the call that holds the ordering key for which c waits, or nil.
+func (m *Machine) loadBlocker(c *call) *call {
+	if c.Phase != PhaseOrdered {
+		return nil
+	}
+	entry, _ := getOrderingEntry(c)
+	return m.loadFirstCall(OrderingIndex, entry.Key)
+}
+
+// loadAwaitedCall returns the child that has to finish next for r to resume, or nil after a storage failure.
+func (m *Machine) loadAwaitedCall(r *run) *call {
+	child := m.loadCall(r.awaitedChild)
+	if child == nil || child.Phase != PhaseOrdered {
+		return child
+	}
+	return m.loadFirstOrderedSibling(child)
+}
+
+// loadFirstOrderedSibling returns the first call in the ordering queue of child that has the same
+// parent. Only that one may overtake an ancestor, so the children of a run keep their order.
+func (m *Machine) loadFirstOrderedSibling(child *call) *call {
+	ordering, _ := getOrderingEntry(child)
+	parentKey := int64(child.Options.Parent)
+	for _, sibling := range m.storage.ListEntries(ChildIndex, Entry{Key: parentKey}, parentKey, math.MaxInt) {
+		ordering.Call = sibling.Call
+		if next := m.storage.ListEntries(OrderingIndex, ordering, ordering.Key, 1); len(next) > 0 && next[0] == ordering {
+			return m.loadCall(sibling.Call)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,36 @@
+# Wait cycles through drains and ordering keys
+
+## Problem
+
+Two hangs had one shape: something holds a call back until other work ends, and that work waits for the call.
+
+- A draining instance refused every call, also one that its own run needed through a child on another instance. Two instances
+  that drained together blocked each other in the same way. The simulator found this, and commit b94f65d hid it by cancelling and
+  repeating the drain. The original check is back.
+- A child waited behind an ordering key that its own ancestor held. The audit found this for a self-call, but any chain of children
+  that returns to the caller has it, and so do two calls that take two keys in opposite orders.
+
+## Options, by analysis
+
+| Option | Outcome |
+|---|---|
+| Accept keyed calls while the instance has open calls | Under steady load, each accepted call makes the next child, so the drain starves |
+| Reopen briefly when a drain stalls | The same, and it admits the whole backlog. This is what the simulator's workaround did |
+| Let a peer call back if the parent run came from the draining instance | No format change, but it covers only cycles of two instances |
+| Carry the ancestors in every child call | Each call and run pays bytes on disk and on the wire for a rare event. It misses a child that waits behind an unrelated call's ordering key, and opposite key orders |
+| Refuse, or exempt, a child that has its parent's key | Local only. It also changes a detached child that is meant to run after its parent, which works today |
+| Edge chasing: a message follows the wait-for edges on demand | Chosen. Nothing is stored, and a call that nothing holds back costs nothing |
+
+## Details that the first design got wrong
+
+- A peer that had confirmed the drain could have bound a dependency afterwards. If the drain then ended, as after a cancel, that
+  call was bound to a removed instance for ever. So confirmations are now requested only after the local work has ended, and end
+  the permission for that session. If the instance makes new calls later, it closes its sessions to start again.
+- A hop limit does not stop duplicated messages from multiplying in a cycle. A run ignores an origin for 100 ms instead.
+- Sending the awaited child let it overtake an earlier sibling with the same key. The earliest sibling is sent instead.
+- In a cycle of two keys, sending a child would run it beside an unrelated holder of its key. That child fails instead.
+
+## Limit
+
+The kernel sees only waits for children. A long handler that makes a call with `Kernel.Update` and blocks in `Method.Wait` is an
+edge that no message follows.
