@@ -13,7 +13,13 @@ import (
 // duration, and returns a check that must pass some time after all faults are repaired, or nil.
 type operation func(s *simulation, duration time.Duration) (checkFinished func() error)
 
-var operations = []operation{scheduleRollingDeploy, scheduleScaleOut, scheduleScaleIn}
+// scheduleRandomOperation schedules an operation in one of three seeds.
+func scheduleRandomOperation(s *simulation, duration time.Duration) func() error {
+	if s.Random().IntN(3) != 0 {
+		return nil
+	}
+	return world.DrawElement[operation](s.Random(), scheduleRollingDeploy, scheduleScaleOut, scheduleScaleIn)(s, duration)
+}
 
 // scheduleRollingDeploy deploys the release that adds a service's methods, instance by instance. Some
 // instances are rolled back once, with calls in their inbox.

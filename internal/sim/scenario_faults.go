@@ -34,19 +34,20 @@ var faultsScenario = Scenario{
 }
 
 func runFaultsScenario(s *simulation) error {
+	return s.runUnderFaults(s.drawMix, scheduleRandomOperation)
+}
+
+func (s *simulation) runUnderFaults(drawMix func() workload.Mix, scheduleOperation operation) error {
 	random := s.Random()
 	if err := s.drawCluster(); err != nil {
 		return err
 	}
 	s.EventLimit = eventLimit
 	duration := world.DrawLogUniform(random, time.Second, 16*time.Second)
-	if err := s.scheduleLoad(s.drawMix(), world.DrawLogUniform(random, 16, 127), duration); err != nil {
+	if err := s.scheduleLoad(drawMix(), world.DrawLogUniform(random, 16, 127), duration); err != nil {
 		return err
 	}
-	var checkOperationFinished func() error
-	if random.IntN(3) == 0 {
-		checkOperationFinished = world.DrawElement(random, operations...)(s, duration)
-	}
+	checkOperationFinished := scheduleOperation(s, duration)
 	injector := s.scheduleFaults(duration)
 	s.Start()
 	s.Sleep(duration)

@@ -55,7 +55,6 @@ func (g *Generator) NextPlan() Plan {
 		Resubmissions: g.drawCount(g.mix.Resubmit),
 		FollowsUp:     g.drawBool(g.mix.FollowUp),
 	}
-	// A child has no ordering key, because it could wait for its own parent.
 	if g.drawBool(g.mix.Ordered) {
 		plan.OrderingKey = cmp.Or(plan.RoutingKey, g.drawKey())
 	}
@@ -87,6 +86,9 @@ func (g *Generator) drawCall(depth int) Call {
 	}
 	if target.Keyed {
 		call.RoutingKey = g.drawKey()
+	}
+	if depth > 0 && g.drawBool(g.mix.OrderedChildren) {
+		call.OrderingKey = cmp.Or(call.RoutingKey, g.drawKey())
 	}
 	if g.drawBool(g.mix.Delay) {
 		call.Delay = g.mix.DelayMS.drawDuration(g.random)

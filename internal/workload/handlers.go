@@ -124,6 +124,9 @@ func (t *attempt) runChildren(ctx context.Context) error {
 			return callkernel.Permanent(err)
 		}
 		prepared.request.Parent = t.info.CallID
+		if call.OrderingKey != "" { // The child can overtake an ancestor, or fail with ErrDeadlock.
+			prepared.request.OrderingKey, prepared.request.Flags = 0, prepared.request.Flags|checker.FlagMayFail
+		}
 		scheduledAt := base.NewWallTime(t.app.config.Runtime.Now())
 		child, err := prepared.method.CallChild(ctx, t.run, "child-"+strconv.Itoa(index), prepared.request, prepared.options...)
 		if err != nil {

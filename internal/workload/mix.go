@@ -67,6 +67,10 @@ type Mix struct {
 	Forbidden      Probability `json:"forbidden,omitzero" yaml:"forbidden"`
 	HookError      Probability `json:"hook_error,omitzero" yaml:"hook_error"`
 
+	// OrderedChildren is the share of children that have an ordering key. Their order is not checked,
+	// since they can overtake an ancestor.
+	OrderedChildren Probability `json:"ordered_children,omitzero" yaml:"ordered_children"`
+
 	// RetriesExhausted is the share of transient errors, panics, aborts and attempt timeouts that
 	// recur in every attempt.
 	RetriesExhausted Probability `json:"retries_exhausted,omitzero" yaml:"retries_exhausted"`

@@ -146,5 +146,7 @@ func (c *Call) computeFlags() (flags checker.Flags) {
 func (c *Call) canFail() bool {
 	// A pause of the process can make any attempt of MethodTimed time out.
 	return c.Method == MethodForbidden || c.Method == MethodTimed || c.Behavior.Failure != FailureNone ||
-		slices.ContainsFunc(c.Behavior.Children, func(child Call) bool { return !child.Detached && (child.Timeout > 0 || child.canFail()) })
+		slices.ContainsFunc(c.Behavior.Children, func(child Call) bool {
+			return !child.Detached && (child.Timeout > 0 || child.OrderingKey != "" || child.canFail())
+		})
 }
