@@ -34,31 +34,31 @@ func (m *Method[Req, Resp]) String() string { return m.name.String() }
 // Call adds a call to tx. The call is saved and sent if and only if tx commits. While no instance
 // is reachable, it waits on disk.
 func (m *Method[Req, Resp]) Call(ctx context.Context, tx *Tx, request Req, options ...CallOption) (CallID, error) {
-	call, err := m.buildCall(request, options)
-	if err != nil {
+	call := callRequestPool.Get()
+	defer func() {
+		*call = protocol.CallRequest{}
+		callRequestPool.Put(call)
+	}()
+	if err := m.fillCall(call, request, options); err != nil {
 		return CallID{}, err
 	}
 	return tx.unwrap().Call(ctx, call)
 }
 
-func (m *Method[Req, Resp]) buildCall(request Req, options []CallOption) (*protocol.CallRequest, error) {
+var callRequestPool base.Pool[protocol.CallRequest]
+
+func (m *Method[Req, Resp]) fillCall(call *protocol.CallRequest, request Req, options []CallOption) (err error) {
 	if m.err != nil {
-		return nil, m.err
+		return m.err
 	}
-	payload, err := encodePayload(m.options.codec, "request", request)
-	if err != nil {
-		return nil, err
-	}
-	call := &protocol.CallRequest{Method: m.name, Payload: payload}
+	call.Method = m.name
+	call.Payload, err = encodePayload(m.options.codec, "request", request)
 	for _, option := range options {
-		if option.apply == nil {
-			continue
-		}
-		if err := option.apply(call); err != nil {
-			return nil, err
+		if err == nil && option.apply != nil {
+			err = option.apply(call)
 		}
 	}
-	return call, nil
+	return err
 }
 
 // Wait returns the response of a call once it is done, also after a restart. For a call that

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/engine"
+	"github.com/gulmarfreight/callkernel/internal/protocol"
 )
 
 // Run is a long handler's access to its durable state, for one attempt. Once the call is cancelled
@@ -76,11 +77,11 @@ type Child[Resp any] struct {
 // its request, or a [Permanent] error if it uses name for another method. When the run ends, its open
 // children are cancelled, unless [WithDetached]; see also [Method.OnCompensate].
 func (m *Method[Req, Resp]) CallChild(ctx context.Context, run *Run, name string, request Req, options ...CallOption) (*Child[Resp], error) {
-	call, err := m.buildCall(request, options)
-	if err != nil {
+	var call protocol.CallRequest
+	if err := m.fillCall(&call, request, options); err != nil {
 		return nil, Permanent(err)
 	}
-	id, err := run.unwrap().CallChild(ctx, name, call)
+	id, err := run.unwrap().CallChild(ctx, name, &call)
 	if err != nil {
 		return nil, err
 	}

@@ -23,10 +23,11 @@ func (h networkHandler) HandleClose(conn base.Conn, err error) {
 }
 
 func (h networkHandler) HandleFrame(conn base.Conn, data []byte) {
-	received := &frameInput{conn: conn, size: len(data)}
+	received := frameInputPool.Get()
+	received.conn, received.size = conn, len(data)
 	if len(data) > 0 {
 		var err error
-		if received.frame, err = wire.DecodeFrame(data); err != nil {
+		if received.frame, err = received.decoder.Decode(data); err != nil {
 			h.HandleClose(conn, err)
 			return
 		}
@@ -52,10 +53,16 @@ func (*connectionEvent) finish(*Engine, error) {}
 
 // frameInput is a received frame. If it cannot be committed, it counts as lost.
 type frameInput struct {
-	conn  base.Conn
-	frame wire.Frame
-	size  int
+	conn    base.Conn
+	frame   wire.Frame
+	size    int
+	decoder wire.Decoder
 }
+
+// maxPooledFrameBytes keeps the decoder of an unusually large frame out of frameInputPool.
+const maxPooledFrameBytes = 64 << 10
+
+var frameInputPool base.Pool[frameInput]
 
 func (*frameInput) mayWrite() bool { return true }
 
@@ -64,7 +71,13 @@ func (f *frameInput) apply(e *Engine) {
 	e.machine.HandleFrame(f.conn, f.frame)
 }
 
-func (*frameInput) finish(*Engine, error) {}
+func (f *frameInput) finish(*Engine, error) {
+	if f.size <= maxPooledFrameBytes {
+		f.decoder.Reset()
+		f.conn, f.frame = nil, wire.Frame{}
+		frameInputPool.Put(f)
+	}
+}
 
 // Dial implements protocol.Host.
 func (h machineHost) Dial(peer, address string) {

@@ -3,6 +3,7 @@ package wire
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/binenc"
@@ -10,9 +11,6 @@ import (
 
 // maxFrameMessages bounds the memory that a frame of minimal messages occupies once decoded.
 const maxFrameMessages = 1 << 20
-
-// typicalFrameMessages are collected on the stack, so that their slice is allocated once.
-const typicalFrameMessages = 128
 
 // AppendHeader appends the start of a frame to buffer.
 func AppendHeader(buffer []byte, header Header) []byte {
@@ -39,11 +37,23 @@ func AppendFrame(buffer []byte, frame Frame) []byte {
 // DecodeFrame decodes a whole frame and checks every enumeration, range and size limit. Payloads
 // alias data. The error has CodeUnsupportedVersion for a Hello without a common version, and
 // CodeMalformedFrame otherwise.
-func DecodeFrame(data []byte) (Frame, error) {
-	var frame Frame
-	err := frame.decodeFrom(data)
+func DecodeFrame(data []byte) (Frame, error) { return new(Decoder).Decode(data) }
+
+// Decoder holds the frequent messages of a frame in memory that it reuses. The zero value is ready for use.
+type Decoder struct {
+	frame    Frame
+	calls    []Call
+	statuses []Status
+	acks     []Ack
+	// method is that of the latest Call. The next one shares its strings if they are equal.
+	method base.MethodName
+}
+
+// Decode is [DecodeFrame], but its result is valid only until Reset, which must precede the next Decode.
+func (d *Decoder) Decode(data []byte) (Frame, error) {
+	err := d.fillFrame(data)
 	if err == nil {
-		return frame, nil
+		return d.frame, nil
 	}
 	if base.GetCode(err) == "" {
 		err = base.Errorf(base.CodeMalformedFrame, "frame of %d bytes: %w", len(data), err)
@@ -51,8 +61,38 @@ func DecodeFrame(data []byte) (Frame, error) {
 	return Frame{}, err
 }
 
-func (f *Frame) decodeFrom(data []byte) error {
-	decoder := binenc.NewDecoder(data)
+// Reset discards the decoded frame.
+func (d *Decoder) Reset() {
+	emptySlice(&d.frame.Messages)
+	emptySlice(&d.calls)
+	emptySlice(&d.statuses)
+	emptySlice(&d.acks)
+}
+
+func emptySlice[T any](items *[]T) { *items = slices.Delete(*items, 0, len(*items)) }
+
+// appendElement appends item and returns its address, which later calls leave valid.
+func appendElement[T any](items *[]T, item T) *T {
+	*items = append(*items, item)
+	return &(*items)[len(*items)-1]
+}
+
+// allocateMessage returns an empty message, or nil for an unknown kind.
+func (d *Decoder) allocateMessage(kind messageKind) Message {
+	switch kind {
+	case kindCall:
+		return appendElement(&d.calls, Call{Method: d.method})
+	case kindStatus:
+		return appendElement(&d.statuses, Status{})
+	case kindAck:
+		return appendElement(&d.acks, Ack{})
+	default:
+		return newMessage(kind, d.method)
+	}
+}
+
+func (d *Decoder) fillFrame(data []byte) error {
+	f, decoder := &d.frame, binenc.NewDecoder(data)
 	codeHeader(&decoder, &f.Header)
 	if err := cmp.Or(
 		checkRange("frame length", len(data), 0, base.MaxFrameBytes),
@@ -61,15 +101,13 @@ func (f *Frame) decodeFrom(data []byte) error {
 	); err != nil {
 		return fmt.Errorf("header: %w", err)
 	}
-	var previousMethod base.MethodName
-	messages := make([]Message, 0, typicalFrameMessages)
 	for rest := decoder.Buffer(); len(rest) > 0; rest = decoder.Buffer() {
-		if len(messages) == maxFrameMessages {
+		if len(f.Messages) == maxFrameMessages {
 			return fmt.Errorf("more than %d messages", maxFrameMessages)
 		}
-		message := newMessage(messageKind(rest[0]), previousMethod)
+		message := d.allocateMessage(messageKind(rest[0]))
 		if message == nil {
-			return fmt.Errorf("message %d has unknown kind %d", len(messages), rest[0])
+			return fmt.Errorf("message %d has unknown kind %d", len(f.Messages), rest[0])
 		}
 		decoder = message.codeFields(binenc.NewDecoder(rest[1:]))
 		err := decoder.Err()
@@ -77,13 +115,12 @@ func (f *Frame) decodeFrom(data []byte) error {
 			err = message.validateFields()
 		}
 		if err != nil {
-			return fmt.Errorf("message %d (%T): %w", len(messages), message, err)
+			return fmt.Errorf("message %d (%T): %w", len(f.Messages), message, err)
 		}
 		if call, ok := message.(*Call); ok {
-			previousMethod = call.Method
+			d.method = call.Method
 		}
-		messages = append(messages, message)
+		f.Messages = append(f.Messages, message)
 	}
-	f.Messages = append(f.Messages, messages...)
 	return nil
 }
