@@ -65,8 +65,8 @@ func (m *Method[Req, Resp]) fillCall(call *protocol.CallRequest, request Req, op
 // failed, was cancelled or is in doubt, it returns the call's error. ctx ends the wait, not the
 // call.
 func (m *Method[Req, Resp]) Wait(ctx context.Context, k *Kernel, id CallID) (response Resp, err error) {
-	call, err := k.engine.WaitForCall(ctx, id, engine.ResponsePayload, func(call *protocol.CallRecord) bool {
-		return call.Method != m.name || hasOutcome(call)
+	call, err := k.engine.WaitForCall(ctx, id, engine.ResponsePayload, func(call protocol.CallSummary) bool {
+		return call.Method != m.name || hasOutcome(call.State)
 	})
 	if err != nil {
 		return response, err
@@ -126,7 +126,7 @@ func (m *Method[Req, Resp]) decodeResult(call *engine.Call) (result Result[Req, 
 	}
 	if call.State == StateDone {
 		result.Response, err = m.decodeResponse(call)
-	} else if hasOutcome(&call.CallRecord) {
+	} else if hasOutcome(call.State) {
 		result.Err = copyError(call.Error)
 	}
 	return result, err

@@ -109,7 +109,7 @@ func (k *Kernel) WatchStatus(ctx context.Context, id CallID) iter.Seq2[Status, e
 }
 
 func (k *Kernel) waitForRevision(ctx context.Context, id CallID, revision uint64) (Status, error) {
-	call, err := k.engine.WaitForCall(ctx, id, engine.NoPayloads, func(call *protocol.CallRecord) bool {
+	call, err := k.engine.WaitForCall(ctx, id, engine.NoPayloads, func(call protocol.CallSummary) bool {
 		return call.Revision >= revision
 	})
 	if err != nil {
@@ -131,14 +131,13 @@ type CancelOutcome struct {
 // [ErrUnknownCall] for a request that was rolled back, and [ErrInDoubt] for a call that is in doubt.
 // ctx ends the wait, not the request.
 func (k *Kernel) WaitCancel(ctx context.Context, id CancelID) (CancelOutcome, error) {
-	isUnknown := func(call *protocol.CallRecord) bool { return !call.HasCancel(id) }
-	call, err := k.engine.WaitForCall(ctx, id.CallID, engine.NoPayloads, func(call *protocol.CallRecord) bool {
-		return isUnknown(call) || hasOutcome(call)
+	call, err := k.engine.WaitForCall(ctx, id.CallID, engine.NoPayloads, func(call protocol.CallSummary) bool {
+		return !call.HasCancel(id) || hasOutcome(call.State)
 	})
 	switch {
 	case err != nil:
 		return CancelOutcome{}, err
-	case isUnknown(&call.CallRecord):
+	case !call.Summarize().HasCancel(id):
 		return CancelOutcome{}, base.Errorf(CodeUnknownCall, "cancel request %s was not committed", id)
 	case call.State == StateInDoubt:
 		return CancelOutcome{}, copyError(call.Error)
@@ -146,6 +145,4 @@ func (k *Kernel) WaitCancel(ctx context.Context, id CancelID) (CancelOutcome, er
 	return CancelOutcome{Stopped: call.StoppedBy == id.Number, State: call.State}, nil
 }
 
-func hasOutcome(call *protocol.CallRecord) bool {
-	return call.State.IsFinal() || call.State == StateInDoubt
-}
+func hasOutcome(state State) bool { return state.IsFinal() || state == StateInDoubt }

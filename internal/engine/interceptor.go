@@ -36,6 +36,9 @@ func (e *Engine) interceptExecution(ctx context.Context, job *jobContext) (execu
 
 func (e *Engine) interceptCall(ctx context.Context, request *protocol.CallRequest) {
 	if e.options.Interceptor != nil {
-		e.options.Interceptor.InterceptCall(ctx, request.Method.String(), request.SetMetadata)
+		// request is reused for other calls, which an interceptor that keeps setMetadata must not reach.
+		own := protocol.CallRequest{Metadata: request.Metadata}
+		e.options.Interceptor.InterceptCall(ctx, request.Method.String(), own.SetMetadata)
+		request.Metadata = own.Metadata
 	}
 }

@@ -3,9 +3,6 @@ package engine
 import (
 	"context"
 	"fmt"
-	"maps"
-	"slices"
-	"sync"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/protocol"
@@ -17,16 +14,18 @@ type callWatcher struct {
 
 	id          base.CallID
 	payloads    Payloads
-	isSatisfied func(*protocol.CallRecord) bool
-	call        Call
+	isSatisfied func(protocol.CallSummary) bool
+	// next links the watchers of one call in watcherTable.
+	next *callWatcher
+	call Call
 }
 
-var watcherPool = sync.Pool{New: func() any { return new(callWatcher) }}
+var watcherPool base.Pool[callWatcher]
 
 // WaitForCall returns the call id once its committed state satisfies isSatisfied, which may run on
 // any task.
-func (e *Engine) WaitForCall(ctx context.Context, id base.CallID, payloads Payloads, isSatisfied func(*protocol.CallRecord) bool) (Call, error) {
-	watcher := watcherPool.Get().(*callWatcher)
+func (e *Engine) WaitForCall(ctx context.Context, id base.CallID, payloads Payloads, isSatisfied func(protocol.CallSummary) bool) (Call, error) {
+	watcher := watcherPool.Get()
 	watcher.id, watcher.payloads, watcher.isSatisfied = id, payloads, isSatisfied
 	if err := e.submitWatcher(ctx, watcher); err != nil {
 		return Call{}, err
@@ -65,7 +64,7 @@ func (e *Engine) startWatcher(watcher *callWatcher) {
 	switch {
 	case err != nil:
 		watcher.complete(err)
-	case watcher.isSatisfied(record):
+	case watcher.isSatisfied(record.Summarize()):
 		e.completeWatcher(watcher, record)
 	default:
 		e.watchers.add(watcher)
@@ -92,92 +91,7 @@ func (e *Engine) removeWatcher(watcher *callWatcher, err error) {
 
 // PublishCall implements protocol.Host.
 func (h machineHost) PublishCall(record *protocol.CallRecord) {
-	for _, watcher := range h.watchers.publish(record) {
+	for watcher := range h.watchers.publish(record.Summarize()).iterateList {
 		h.completeWatcher(watcher, record)
 	}
-}
-
-// watcherTable holds the watchers that wait for a change of their call. It is safe for concurrent
-// use, so that the usual wait, which follows its call's commit, need not wake the writer.
-type watcherTable struct {
-	mutex  sync.Mutex
-	byCall map[base.RecordID][]*callWatcher
-	// published caches the latest published record of open calls, indexed by their id. Each later
-	// change of such a call is yet to be published. The record can be older than what a View has
-	// seen, so it never completes a watcher (G4).
-	published [1024]protocol.CallRecord
-}
-
-func (t *watcherTable) getCacheEntry(id base.CallID) *protocol.CallRecord {
-	return &t.published[id.Counter%base.RecordID(len(t.published))]
-}
-
-func (t *watcherTable) add(watcher *callWatcher) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.addLocked(watcher)
-}
-
-// addIfUnsatisfied adds watcher if the cache proves that it has to wait.
-func (t *watcherTable) addIfUnsatisfied(watcher *callWatcher) (isAdded bool) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	cached := t.getCacheEntry(watcher.id)
-	if cached.State == 0 || cached.ID != watcher.id || watcher.isSatisfied(cached) {
-		return false
-	}
-	t.addLocked(watcher)
-	return true
-}
-
-func (t *watcherTable) addLocked(watcher *callWatcher) {
-	watcher.claim()
-	t.byCall[watcher.id.Counter] = append(t.byCall[watcher.id.Counter], watcher)
-}
-
-// publish caches record, and removes and returns the watchers that it satisfies.
-func (t *watcherTable) publish(record *protocol.CallRecord) []*callWatcher {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if cached := t.getCacheEntry(record.ID); !record.State.IsFinal() {
-		*cached = *record
-	} else if cached.ID == record.ID {
-		*cached = protocol.CallRecord{}
-	}
-	return t.removeLocked(record.ID.Counter, func(watcher *callWatcher) bool { return watcher.isSatisfied(record) })
-}
-
-func (t *watcherTable) remove(watcher *callWatcher) (wasPresent bool) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return len(t.removeLocked(watcher.id.Counter, func(other *callWatcher) bool { return other == watcher })) > 0
-}
-
-func (t *watcherTable) removeLocked(id base.RecordID, shouldRemove func(*callWatcher) bool) (removed []*callWatcher) {
-	remaining := slices.DeleteFunc(t.byCall[id], func(watcher *callWatcher) bool {
-		isRemoved := shouldRemove(watcher)
-		if isRemoved {
-			removed = append(removed, watcher)
-		}
-		return isRemoved
-	})
-	if len(remaining) > 0 {
-		t.byCall[id] = remaining
-	} else if len(removed) > 0 {
-		delete(t.byCall, id)
-	}
-	return removed
-}
-
-// removeAll returns every watcher in a deterministic order. It also empties the cache, so that later
-// watchers reach the inbox, which refuses them.
-func (t *watcherTable) removeAll() (removed []*callWatcher) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	for _, id := range slices.Sorted(maps.Keys(t.byCall)) {
-		removed = append(removed, t.byCall[id]...)
-	}
-	clear(t.byCall)
-	clear(t.published[:])
-	return removed
 }

@@ -22,12 +22,12 @@ type CancelRange struct {
 const noCancelToken = 0
 
 // HasCancel reports whether id is one of the call's requests. An id without a token matches by number.
-func (c *CallRecord) HasCancel(id base.CancelID) bool {
-	return id.Number > 0 && id.Number <= c.CancelCount && (id.Token == noCancelToken || id.Token == c.getCancelToken(id.Number))
+func (c CallSummary) HasCancel(id base.CancelID) bool {
+	return id.Number > 0 && id.Number <= c.cancelCount && (id.Token == noCancelToken || id.Token == getCancelToken(c.cancelRanges, id.Number))
 }
 
-func (c *CallRecord) getCancelToken(number uint64) uint64 {
-	for _, cancels := range slices.Backward(c.CancelRanges) {
+func getCancelToken(ranges []CancelRange, number uint64) uint64 {
+	for _, cancels := range slices.Backward(ranges) {
 		if cancels.FirstNumber <= number {
 			return cancels.Token
 		}
@@ -37,7 +37,7 @@ func (c *CallRecord) getCancelToken(number uint64) uint64 {
 
 // appendCancels adds count requests that have token.
 func (c *CallRecord) appendCancels(count, token uint64) {
-	if token != c.getCancelToken(c.CancelCount) {
+	if token != getCancelToken(c.CancelRanges, c.CancelCount) {
 		c.CancelRanges = append(slices.Clip(c.CancelRanges), CancelRange{FirstNumber: c.CancelCount + 1, Token: token})
 	}
 	c.CancelCount += count
