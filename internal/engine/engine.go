@@ -63,6 +63,7 @@ type Engine struct {
 	// The remaining fields belong to the writer.
 	machine *protocol.Machine
 	store   *store.Store
+	draft   protocol.Draft
 	// alarm wakes the writer at alarmAt.
 	alarm   base.Alarm
 	alarmAt time.Duration

@@ -17,34 +17,56 @@ var (
 
 // Tx is the access of one application function to a transaction.
 type Tx struct {
-	engine   *Engine
-	sql      *database.Tx
-	draft    protocol.Draft
+	engine *Engine
+	sql    *database.Tx
+	// draft is shared by all functions of the writer, and valid until ended is set.
+	draft    *protocol.Draft
 	context  txContext
 	readOnly bool
 	ended    atomic.Bool
 }
 
+// update is the operation of Update.
+type update struct {
+	operation
+
+	engine *Engine
+	ctx    context.Context
+	fn     TxFunc
+}
+
+var updatePool base.Pool[update]
+
+func (u *update) run() error {
+	if err := u.engine.machine.CheckAvailable(); err != nil {
+		return err
+	}
+	return u.engine.runFunction(u.ctx, u.fn)
+}
+
 // Update runs fn in the next group commit.
 func (e *Engine) Update(ctx context.Context, fn TxFunc) error {
-	return e.execute(ctx, &operation{change: func() error {
-		if err := e.machine.CheckAvailable(); err != nil {
-			return err
-		}
-		return e.runFunction(ctx, fn)
-	}})
+	u := updatePool.Get()
+	u.change, u.engine, u.ctx, u.fn = u.run, e, ctx, fn
+	if err := e.execute(ctx, &u.operation); err != nil {
+		return err // The inbox may still refer to u.
+	}
+	*u = update{}
+	updatePool.Put(u)
+	return nil
 }
 
 // runFunction runs fn on the writer. If it fails, its statements, calls and cancels are discarded.
 func (e *Engine) runFunction(ctx context.Context, fn TxFunc) error {
-	tx := &Tx{engine: e}
+	e.draft.Reset()
+	tx := &Tx{engine: e, draft: &e.draft}
 	tx.context = txContext{Context: ctx, tx: tx}
 	err := e.db.RunFunction(func(sqlTx *database.Tx) error {
 		tx.sql = sqlTx
 		return e.invokeOnWriter(tx, fn)
 	})
 	if err == nil {
-		e.machine.ApplyDraft(&tx.draft)
+		e.machine.ApplyDraft(tx.draft)
 	}
 	return err
 }
@@ -97,7 +119,7 @@ func (tx *Tx) Call(ctx context.Context, request *protocol.CallRequest) (base.Cal
 	}
 	tx.engine.interceptCall(ctx, request)
 	tx.engine.batchBytes += len(request.Payload)
-	return tx.engine.machine.DraftCall(&tx.draft, request)
+	return tx.engine.machine.DraftCall(tx.draft, request)
 }
 
 // Cancel adds a cancel request to the transaction.
@@ -105,7 +127,7 @@ func (tx *Tx) Cancel(id base.CallID) (base.CancelID, error) {
 	if err := tx.checkWritable(); err != nil {
 		return base.CancelID{}, err
 	}
-	return tx.engine.machine.DraftCancel(&tx.draft, id)
+	return tx.engine.machine.DraftCancel(tx.draft, id)
 }
 
 // ReadCall returns the call id as the transaction sees it.
@@ -116,7 +138,7 @@ func (tx *Tx) ReadCall(id base.CallID, payloads Payloads) (call Call, err error)
 	case tx.readOnly:
 		return readStoredCall(store.NewReader(tx.sql), id, payloads)
 	}
-	record, err := tx.engine.machine.ReadCall(&tx.draft, id)
+	record, err := tx.engine.machine.ReadCall(tx.draft, id)
 	if err != nil {
 		return call, err
 	}

@@ -22,6 +22,9 @@ type Draft struct {
 	cancelToken uint64
 }
 
+// Reset empties d for another function.
+func (d *Draft) Reset() { *d = Draft{calls: truncate(d.calls)} }
+
 func (d *Draft) findCall(id base.CallID) *call {
 	index, found := slices.BinarySearchFunc(d.calls, id.Counter, func(c *call, counter base.RecordID) int {
 		return cmp.Compare(c.ID.Counter, counter)
