@@ -81,4 +81,4 @@ Three instances per host instead of six, at the same rate on 10 hosts, gave a p5
 1,174 µs per call, against 30 ms, 172 ms and 1,440 µs (the latter with `GOGC=400`).
 
 Two runs counted slightly fewer refusals than replayed calls (1,422 of 1,423, and 1,683 of 1,687). The first had no violation.
-A replay can be lost with a killed callee or answered from a run that is not yet released, but I did not trace these.
+`replay-accounting.md` has the causes.

@@ -17,6 +17,8 @@ const (
 	directionCount
 )
 
+func (d Direction) getOpposite() Direction { return Inbound - d }
+
 // AllPeers selects every peer.
 const AllPeers = ""
 
@@ -54,12 +56,13 @@ func (f Faults) Validate() error {
 // Counters holds the number of messages that each fault has affected.
 type Counters struct {
 	// Dropped includes the messages that a partition discarded.
-	Dropped    int64 `json:"messages_dropped"`
-	Delayed    int64 `json:"messages_delayed"`
-	Duplicated int64 `json:"messages_duplicated"`
-	Reordered  int64 `json:"messages_reordered"`
-	Captured   int64 `json:"messages_captured"`
-	Replayed   int64 `json:"messages_replayed"`
-	// ReplayedCalls is the part of Replayed that reaches deduplication.
-	ReplayedCalls int64 `json:"calls_replayed"`
+	Dropped, Delayed, Duplicated, Reordered, Captured, Replayed int64
+
+	// The remaining counters need Options.AnswerTimeout.
+
+	// ReplayedCalls is the part of Replayed that were calls. The callee has refused ReplaysRefused of them as
+	// expired, and has sent the status of a run for ReplaysAnswered. The rest still await an answer.
+	ReplayedCalls, ReplaysRefused, ReplaysAnswered int64
+	// ReplaysRepeated counts the further copies of replayed calls that got no answer in time.
+	ReplaysRepeated int64
 }

@@ -18,6 +18,8 @@ type Options struct {
 	Seed uint64
 	// MaxCaptures bounds the messages that wait for their replay. Default: 16,384.
 	MaxCaptures int
+	// AnswerTimeout, unless 0, is the time after which a replayed call without an answer is replayed again.
+	AnswerTimeout time.Duration
 	// OnSend sees each message that the kernel sends, before any fault. OnReceive sees each message
 	// that reaches the kernel. Both are optional, run on any goroutine and must not retain message.
 	OnSend, OnReceive func(peer string, message wire.Message)
@@ -26,10 +28,11 @@ type Options struct {
 // Layer holds the faults and the captured messages of one instance. It can outlive a kernel and wrap
 // the network of the next one. It is safe for concurrent use.
 type Layer struct {
-	observers   [directionCount]func(peer string, message wire.Message)
-	maxCaptures int
-	// hasFaults lets frames bypass the mutex while every link is perfect.
-	hasFaults atomic.Bool
+	observers     [directionCount]func(peer string, message wire.Message)
+	maxCaptures   int
+	answerTimeout time.Duration
+	// Frames bypass the mutex while both flags are false.
+	hasFaults, hasUnansweredReplays atomic.Bool
 
 	mutex      sync.Mutex
 	random     *rand.Rand
@@ -37,6 +40,8 @@ type Layer struct {
 	partitions map[link]bool
 	counters   Counters
 	captures   []capture
+	// unansweredReplays counts the replays of each call that await an answer.
+	unansweredReplays map[replayedCall]int
 	// network is the wrapped network that is open, or nil.
 	network *network
 }
@@ -49,11 +54,13 @@ type link struct {
 // New returns a Layer without faults.
 func New(options Options) *Layer {
 	return &Layer{
-		observers:   [directionCount]func(string, wire.Message){Outbound: options.OnSend, Inbound: options.OnReceive},
-		maxCaptures: cmp.Or(options.MaxCaptures, defaultMaxCaptures),
-		random:      rand.New(rand.NewPCG(options.Seed, 0)),
-		faults:      make(map[link]Faults),
-		partitions:  make(map[link]bool),
+		observers:         [directionCount]func(string, wire.Message){Outbound: options.OnSend, Inbound: options.OnReceive},
+		maxCaptures:       cmp.Or(options.MaxCaptures, defaultMaxCaptures),
+		random:            rand.New(rand.NewPCG(options.Seed, 0)),
+		faults:            make(map[link]Faults),
+		partitions:        make(map[link]bool),
+		answerTimeout:     options.AnswerTimeout,
+		unansweredReplays: make(map[replayedCall]int),
 	}
 }
 
@@ -99,7 +106,7 @@ func (l *Layer) updateLinks(update func()) {
 	l.hasFaults.Store(len(l.faults)+len(l.partitions) > 0)
 }
 
-func setOrDelete[V comparable](values map[link]V, key link, value V) {
+func setOrDelete[K, V comparable](values map[K]V, key K, value V) {
 	if value == *new(V) {
 		delete(values, key)
 	} else {
@@ -144,7 +151,10 @@ func (l *Layer) planDeliveries(key link, faults Faults, frame wire.Frame) []deli
 	for _, message := range frame.Messages {
 		// TLS rules out the replay of a handshake.
 		if !isHello(message) && len(l.captures) < l.maxCaptures && l.drawFault(faults.Capture, &l.counters.Captured) {
-			l.addCaptureLocked(key, encodeAlone(message), faults.ReplayDelay)
+			l.addCaptureLocked(capture{link: key, frame: encodeAlone(message), replayDelay: faults.ReplayDelay})
+			if faults.ReplayDelay > 0 {
+				l.scheduleReplayLocked()
+			}
 		}
 		if l.drawFault(faults.Loss, &l.counters.Dropped) {
 			continue

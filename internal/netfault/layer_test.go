@@ -132,7 +132,7 @@ func TestFaultsAreCountedAndFollowTheSeed(t *testing.T) {
 
 func TestPartitionAffectsOneDirectionOfOneLink(t *testing.T) {
 	runInBothDirections(t, func(t *testing.T, f *fixture, direction Direction) {
-		opposite := Inbound - direction
+		opposite := direction.getOpposite()
 		f.layer.SetPartitioned(peerName, direction, true)
 		f.layer.SetPartitioned("docks-1", opposite, true)
 		f.transferProbes(direction)
@@ -170,6 +170,29 @@ func TestCapturesAreReplayedAfterARestartAndAHandshake(t *testing.T) {
 		assert.Equal(t, 10, f.layer.ReplayCaptures(10))
 		assert.Len(t, f.takeDelivered(direction, 0), 10)
 		assert.Len(t, f.takeDelivered(direction, time.Minute), probeCount-10)
+	})
+}
+
+func TestReplayedCallIsRepeatedUntilTheCalleeAnswers(t *testing.T) {
+	runInBothDirections(t, func(t *testing.T, _ *fixture, direction Direction) {
+		f, id := newFixture(t, New(Options{AnswerTimeout: time.Second})), base.CallID{Epoch: 1, Counter: 1}
+		f.layer.SetFaults(peerName, direction, Faults{Capture: 1})
+		for sequence := range wire.Sequence(3) {
+			f.transferMessages(direction, &wire.Call{Sequence: sequence + 1, CallID: id, Method: base.MethodName{Service: "payments", Name: "charge"}})
+		}
+		require.Equal(t, 3, f.layer.ReplayCaptures(3))
+		f.transferMessages(direction.getOpposite(),
+			&wire.Refusal{Sequence: 1, Code: base.CodeExpired}, &wire.Refusal{Sequence: 1, Code: base.CodeExpired},
+			&wire.Status{Sequence: 2, CallID: id, RunID: 1, Counter: 1, State: base.StateRunning},
+			&wire.Refusal{Sequence: 3, Code: base.CodeUnknownCall})
+		time.Sleep(2500 * time.Millisecond)
+		expected := Counters{Captured: 3, Replayed: 3, ReplayedCalls: 3, ReplaysRefused: 1, ReplaysAnswered: 1, ReplaysRepeated: 2}
+		assert.Equal(t, expected, f.layer.GetCounters())
+
+		f.transferMessages(direction.getOpposite(), &wire.Refusal{Sequence: 3, Code: base.CodeExpired})
+		time.Sleep(time.Minute)
+		expected.ReplaysRefused++
+		assert.Equal(t, expected, f.layer.GetCounters())
 	})
 }
 

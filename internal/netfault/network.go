@@ -87,6 +87,7 @@ func (c *connection) transferFrame(direction Direction, data []byte) {
 		c.trackHandshake(direction, data)
 	}
 	key := link{c.getPeer(), direction}
+	c.network.layer.countAnswers(key, data)
 	faults := c.network.layer.getFaults(key)
 	var frame wire.Frame
 	if faults != (Faults{}) {

@@ -20,6 +20,8 @@ type capture struct {
 	age time.Duration
 	// isNew says that the capture was made during the current interval.
 	isNew bool
+	// awaitedSequence is that of a call which has been replayed already, or 0.
+	awaitedSequence wire.Sequence
 }
 
 // ReplayCaptures replays and forgets the oldest captures whose peer is connected, at most limit of
@@ -40,11 +42,9 @@ func (l *Layer) ForgetCaptures(peer string) {
 	l.captures = slices.DeleteFunc(l.captures, func(entry capture) bool { return peer == AllPeers || entry.peer == peer })
 }
 
-func (l *Layer) addCaptureLocked(key link, frame []byte, replayDelay time.Duration) {
-	l.captures = append(l.captures, capture{link: key, frame: frame, replayDelay: replayDelay, isNew: true})
-	if replayDelay > 0 {
-		l.scheduleReplayLocked()
-	}
+func (l *Layer) addCaptureLocked(entry capture) {
+	entry.age, entry.isNew = 0, true
+	l.captures = append(l.captures, entry)
 }
 
 // scheduleReplayLocked sets an alarm for the capture that is due first. The interval of an overdue
@@ -91,6 +91,7 @@ func (l *Layer) replaySelected(isSelected func(capture) bool) int {
 	var selected []capture
 	var targets []*connection
 	l.mutex.Lock()
+	l.captures = slices.DeleteFunc(l.captures, l.isAnsweredLocked)
 	if l.network != nil {
 		l.captures = slices.DeleteFunc(l.captures, func(entry capture) bool {
 			connections := l.network.listEstablishedLocked(entry.peer)
@@ -101,12 +102,10 @@ func (l *Layer) replaySelected(isSelected func(capture) bool) int {
 			return true
 		})
 	}
-	l.counters.Replayed += int64(len(selected))
 	for _, entry := range selected {
-		if _, isCall := decodeFrame(entry.frame).Messages[0].(*wire.Call); isCall {
-			l.counters.ReplayedCalls++
-		}
+		l.countReplayLocked(entry)
 	}
+	l.scheduleReplayLocked()
 	l.mutex.Unlock()
 	for index, entry := range selected {
 		targets[index].deliverFrame(entry.direction, entry.frame)

@@ -48,6 +48,10 @@ type Report struct {
 	MessagesReordered        int64 `json:"messages_reordered"`
 	MessagesReplayed         int64 `json:"messages_replayed"`
 	CallsReplayed            int64 `json:"calls_replayed"`
+	ReplaysRefused           int64 `json:"replays_refused"`
+	ReplaysAnswered          int64 `json:"replays_answered"`
+	ReplaysUnanswered        int64 `json:"replays_unanswered"`
+	ReplaysRepeated          int64 `json:"replays_repeated"`
 	DuplicatesRefusedAfterGC int64 `json:"duplicates_refused_after_gc"`
 
 	CancelsPerSecond       float64 `json:"cancels_per_second"`
@@ -157,6 +161,10 @@ func (r *Report) setProcessFigures(processes *processFigures) {
 	r.MessagesReordered = r.Counters[instance.CounterReordered]
 	r.MessagesReplayed = r.Counters[instance.CounterReplayed]
 	r.CallsReplayed = r.Counters[instance.CounterReplayedCalls]
+	r.ReplaysRefused = r.Counters[instance.CounterReplaysRefused]
+	r.ReplaysAnswered = r.Counters[instance.CounterReplaysAnswered]
+	r.ReplaysUnanswered = r.CallsReplayed - r.ReplaysRefused - r.ReplaysAnswered
+	r.ReplaysRepeated = r.Counters[instance.CounterReplaysRepeated]
 	r.DuplicatesRefusedAfterGC = r.Counters[eventDuplicateRefused]
 }
 
@@ -178,6 +186,10 @@ func (r *Report) WriteText(output io.Writer) {
 		r.CancelsPerSecond, r.CancelsStopped, r.CancelsAlreadyFinished, r.CancelP50Ms, r.CancelP99Ms)
 	fmt.Fprintf(output, "messages    %d dropped, %d delayed, %d duplicated, %d reordered, %d replayed (%d calls); %d calls refused after GC\n",
 		r.MessagesDropped, r.MessagesDelayed, r.MessagesDuplicated, r.MessagesReordered, r.MessagesReplayed, r.CallsReplayed, r.DuplicatesRefusedAfterGC)
+	if r.CallsReplayed > 0 {
+		fmt.Fprintf(output, "replays     %d calls: %d refused, %d answered from a run, %d unanswered; %d repeats after a lost call or answer\n",
+			r.CallsReplayed, r.ReplaysRefused, r.ReplaysAnswered, r.ReplaysUnanswered, r.ReplaysRepeated)
+	}
 	fmt.Fprintf(output, "processes   %d instances, %d kills, slowest restart %.2f s\n", r.Instances, r.Kills, r.RecoverySeconds)
 	if len(r.Faults) > 0 {
 		fmt.Fprint(output, "faults     ")

@@ -29,7 +29,10 @@ import (
 // HandlerExitStatus is the exit status of a process that a handler ended as the workload planned.
 const HandlerExitStatus = 3
 
-const startTimePollInterval = 50 * time.Millisecond
+const (
+	startTimePollInterval = 50 * time.Millisecond
+	replayAnswerTimeout   = 3 * time.Second
+)
 
 // errDrained ends an instance that has been removed from its service.
 var errDrained = errors.New("the instance has drained")
@@ -125,7 +128,7 @@ func (i *instance) openKernel(ctx context.Context, recorder checker.Recorder) er
 	}
 	i.directory, i.allInstances = config.Directory, config.Directory.ListInstances()
 	recordRun := netfault.NewRunRecorder(i.Name, recorder, time.Now)
-	i.network = netfault.New(netfault.Options{Seed: i.seed, OnSend: func(peer string, message wire.Message) {
+	i.network = netfault.New(netfault.Options{Seed: i.seed, AnswerTimeout: replayAnswerTimeout, OnSend: func(peer string, message wire.Message) {
 		recordRun(peer, message)
 		i.progress.observeSend(message)
 	}})

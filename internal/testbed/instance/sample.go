@@ -26,16 +26,19 @@ type Counters map[string]int64
 
 // The testbed's own counters.
 const (
-	CounterCommitted     = "client_calls_committed"
-	CounterFinished      = "client_calls_finished"
-	CounterCancels       = "client_cancels"
-	CounterSyncs         = "syncs"
-	CounterDropped       = "messages_dropped"
-	CounterDelayed       = "messages_delayed"
-	CounterDuplicated    = "messages_duplicated"
-	CounterReordered     = "messages_reordered"
-	CounterReplayed      = "messages_replayed"
-	CounterReplayedCalls = "calls_replayed"
+	CounterCommitted       = "client_calls_committed"
+	CounterFinished        = "client_calls_finished"
+	CounterCancels         = "client_cancels"
+	CounterSyncs           = "syncs"
+	CounterDropped         = "messages_dropped"
+	CounterDelayed         = "messages_delayed"
+	CounterDuplicated      = "messages_duplicated"
+	CounterReordered       = "messages_reordered"
+	CounterReplayed        = "messages_replayed"
+	CounterReplayedCalls   = "calls_replayed"
+	CounterReplaysRefused  = "replays_refused"
+	CounterReplaysAnswered = "replays_answered"
+	CounterReplaysRepeated = "replays_repeated"
 )
 
 // Add accumulates other.
@@ -146,6 +149,7 @@ func (i *instance) takeSample(ctx context.Context) (Sample, error) {
 		CounterCancels: calls.Cancels, CounterSyncs: int64(stats.Storage.Syncs),
 		CounterDropped: messages.Dropped, CounterDelayed: messages.Delayed, CounterDuplicated: messages.Duplicated,
 		CounterReordered: messages.Reordered, CounterReplayed: messages.Replayed, CounterReplayedCalls: messages.ReplayedCalls,
+		CounterReplaysRefused: messages.ReplaysRefused, CounterReplaysAnswered: messages.ReplaysAnswered, CounterReplaysRepeated: messages.ReplaysRepeated,
 	}
 	sample.OtherWork += int64(stats.PendingHooks)
 	for name, count := range stats.Events {
