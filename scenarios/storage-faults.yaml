@@ -32,3 +32,8 @@ faults:
   - {kind: failed_sync, at: 3s, every: 10s, for: 200ms}
   - {kind: full_disk, at: 11s, every: 15s, for: 2s}
   - {kind: slow_disk, at: 5s, every: 15s, for: 3s, sync_delay: 100ms}
+  # These clones run beside their originals. The first reaches every instance, the second all but its
+  # original, and the third only its original.
+  - {kind: clone, targets: [booking-3], at: 13s, snapshot_age: 2s, for: 5s}
+  - {kind: clone, targets: [payments-3], at: 26s, snapshot_age: 2s, for: 15s, peers: [payments-3]}
+  - {kind: clone, targets: [trucks-3], at: 44s, snapshot_age: 2s, for: 10s, peers: [booking, payments, trucks-1, trucks-2]}

@@ -40,7 +40,7 @@ func (f *hostFlags) applyHostFlags(definition *scenario.Scenario) error {
 		f.hosts[index] = strings.TrimSpace(host)
 	}
 	for _, fault := range definition.Faults {
-		if hostCount > 1 && fault.Kind.ReplacesDatabase() {
+		if hostCount > 1 && (fault.Kind.ReplacesDatabase() || fault.Kind == scenario.Clone) {
 			return fmt.Errorf("a fault of kind %s can be checked only in a run on one host", fault.Kind)
 		}
 	}

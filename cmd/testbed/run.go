@@ -142,18 +142,3 @@ func (f *runFlags) runPlan(cmd *cobra.Command, plan *scenario.Plan, startAt time
 	}
 	return printRunReport(cmd, analysis.BuildHostReport(summary), f.asJSON)
 }
-
-func newInstanceCommand() *cobra.Command {
-	return &cobra.Command{
-		Use:    supervisor.InstanceCommand + " HISTORY_DIRECTORY NAME LAUNCH_TIME",
-		Hidden: true,
-		Args:   cobra.ExactArgs(3),
-		RunE: func(cmd *cobra.Command, args []string) error {
-			launchedAt, err := time.Parse(time.RFC3339, args[2])
-			if err != nil {
-				return err
-			}
-			return instance.Run(cmd.Context(), args[0], args[1], launchedAt, cmd.OutOrStdout())
-		},
-	}
-}

@@ -93,6 +93,14 @@ func TestRestoredInstanceIsRecoveredDespiteAPowerLoss(t *testing.T) {
 	require.Contains(t, run.stderr.String(), "recovery of booking-1")
 }
 
+func TestCloneCommitsNothingBesideItsOriginal(t *testing.T) {
+	t.Parallel()
+	run := startTestbed(t, "run", "testdata/clone.yaml", "--json")
+	run.requireReport(t)
+	require.Contains(t, run.stderr.String(), "the clone of booking-1 committed nothing")
+	require.Contains(t, run.stderr.String(), "the clone of trucks-1 committed nothing and ended quarantined")
+}
+
 func TestHostResumesAfterAKillAndSummariesMerge(t *testing.T) {
 	if testing.Short() {
 		t.Skip("a run on several hosts has a fixed time to drain")

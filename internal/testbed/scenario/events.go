@@ -25,7 +25,7 @@ type Event struct {
 // IsActive reports whether offset lies in the event.
 func (e *Event) IsActive(offset time.Duration) bool { return e.Start <= offset && offset < e.End }
 
-// getExclusiveSpan returns the offsets between which no other event may stop the process.
+// getExclusiveSpan returns the offsets between which no event of an excluded kind may occur.
 func (e *Event) getExclusiveSpan() (start, end time.Duration) {
 	if e.Kind == Drain {
 		return e.Start, math.MaxInt64
@@ -36,7 +36,15 @@ func (e *Event) getExclusiveSpan() (start, end time.Duration) {
 func (e *Event) conflictsWith(other *Event) bool {
 	start, end := e.getExclusiveSpan()
 	otherStart, otherEnd := other.getExclusiveSpan()
-	return e.Kind.StopsProcess() && other.Kind.StopsProcess() && start <= otherEnd && otherStart <= end
+	return (e.Kind.excludes(other.Kind) || other.Kind.excludes(e.Kind)) && start <= otherEnd && otherStart <= end
+}
+
+// excludes reports whether faults of the two kinds cannot overlap on one instance.
+func (k Kind) excludes(other Kind) bool {
+	if k == Clone {
+		return other == Clone || other == Add || other == Drain || other.ReplacesDatabase()
+	}
+	return k.StopsProcess() && other.StopsProcess()
 }
 
 // ListEvents returns the events that target instance, sorted by Start.
@@ -54,7 +62,7 @@ func (p *Plan) ListEvents(instance string) (events []*Event) {
 func (p *Plan) drawEvents(random *rand.Rand) error {
 	assigned := make(map[string][]*Event)
 	for _, fault := range p.Faults {
-		targets := selectInstances(p.Instances, fault.Targets)
+		targets := p.SelectInstances(fault.Targets)
 		if fault.Count == 0 && kindRules[fault.Kind].selectsOne {
 			fault.Count = 1
 		}

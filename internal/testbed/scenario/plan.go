@@ -68,8 +68,9 @@ func (i Instance) Matches(selector []string) bool {
 	return len(selector) == 0 || slices.Contains(selector, i.Name) || slices.Contains(selector, i.Service)
 }
 
-func selectInstances(instances []Instance, selector []string) (names []string) {
-	for _, instance := range instances {
+// SelectInstances returns the names of the instances that match selector.
+func (s *Scenario) SelectInstances(selector []string) (names []string) {
+	for _, instance := range listInstances(s) {
 		if instance.Matches(selector) {
 			names = append(names, instance.Name)
 		}

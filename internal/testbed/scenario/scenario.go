@@ -86,6 +86,7 @@ const (
 	OldSnapshot    Kind = "old_snapshot"
 	EmptyDisk      Kind = "empty_disk"
 	MovedDatabase  Kind = "moved_database"
+	Clone          Kind = "clone"
 	// External injects nothing. It declares a fault that something other than the testbed causes.
 	External Kind = "external"
 )
@@ -117,6 +118,7 @@ var kindRules = map[Kind]kindRule{
 	OldSnapshot:    {stopsProcess: true, selectsOne: true},
 	EmptyDisk:      {stopsProcess: true, selectsOne: true},
 	MovedDatabase:  {stopsProcess: true, selectsOne: true},
+	Clone:          {selectsOne: true, needsLength: true},
 	External:       {needsLength: true},
 }
 

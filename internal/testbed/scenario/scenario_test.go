@@ -74,7 +74,7 @@ func TestHostsShareTheInstancesAndTheLoad(t *testing.T) {
 		require.Len(t, local, 6)
 		names = append(names, local...)
 	}
-	require.ElementsMatch(t, selectInstances(plan.Instances, nil), names)
+	require.ElementsMatch(t, plan.SelectInstances(nil), names)
 	totalShare := 0.0
 	for _, instance := range plan.Instances {
 		totalShare += instance.Shares[0]

@@ -128,7 +128,7 @@ func (v *validator) validateFault(fault *Fault) {
 	if v.err != nil {
 		return
 	}
-	targets := selectInstances(listInstances(v.Scenario), fault.Targets)
+	targets := v.SelectInstances(fault.Targets)
 	requireRange(v, "count", fault.Count, 0, len(targets))
 	if fault.Kind == Add || fault.Kind == Drain {
 		for _, name := range targets {
@@ -157,12 +157,12 @@ func (v *validator) validateParameters(fault *Fault) {
 		kinds             []Kind
 	}{
 		{"point", fault.Point != "", false, []Kind{Kill}},
-		{"peers", len(fault.Peers) > 0, false, []Kind{Network, Partition}},
+		{"peers", len(fault.Peers) > 0, false, []Kind{Network, Partition, Clone}},
 		{"direction", fault.Direction != "", false, []Kind{Network, Partition}},
 		{"messages", fault.Messages != netfault.Faults{}, true, []Kind{Network}},
 		{"step", fault.Step != 0, true, []Kind{ClockStep}},
 		{"sync_delay", fault.SyncDelay != 0, true, []Kind{SlowDisk}},
-		{"snapshot_age", fault.SnapshotAge != 0, true, []Kind{OldSnapshot}},
+		{"snapshot_age", fault.SnapshotAge != 0, true, []Kind{OldSnapshot, Clone}},
 		{"in_place", fault.InPlace, false, []Kind{OldSnapshot}},
 	} {
 		if slices.Contains(parameter.kinds, fault.Kind) {

@@ -33,8 +33,8 @@ type member struct {
 	// sample is the latest of the running process, or zero.
 	sample instance.Sample
 	// isAbsent holds before the instance is added and after it has drained.
-	isAbsent         bool
-	hasTimelineEnded bool
+	isAbsent                          bool
+	hasTimelineEnded, haveClonesEnded bool
 }
 
 // followTimeline runs until ctx ends, or until the instance cannot be run.
@@ -52,11 +52,15 @@ func (m *member) followTimeline(ctx context.Context) error {
 			continue
 		}
 		if err := m.injectFault(ctx, event); err != nil {
-			return fmt.Errorf("%s of %s at %s: %w", event.Kind, m.name, event.Start, err)
+			return m.wrapFaultError(event, err)
 		}
 	}
 	m.runLocked(func() { m.hasTimelineEnded = true })
 	return m.superviseUntilClosed(ctx, nil)
+}
+
+func (m *member) wrapFaultError(event *scenario.Event, err error) error {
+	return fmt.Errorf("%s of %s at %s: %w", event.Kind, m.name, event.Start, err)
 }
 
 // preventsLaunch reports whether event keeps the instance down at the start of this supervisor.

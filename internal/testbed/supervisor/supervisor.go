@@ -89,6 +89,7 @@ func (s *supervisor) superviseMembers(ctx context.Context) error {
 	tasks, ctx := errgroup.WithContext(ctx)
 	for _, member := range s.members {
 		tasks.Go(func() error { return member.followTimeline(ctx) })
+		tasks.Go(func() error { return member.runClones(ctx) })
 	}
 	tasks.Go(func() error {
 		if err := s.fixStartTime(ctx); err != nil {
@@ -180,7 +181,7 @@ func (s *supervisor) getStatus() status {
 		}
 		isIdle := member.isAbsent || sample.HasLoadEnded && sample.OpenCalls+sample.OtherWork == 0
 		total.haveFaultsEnded = total.haveFaultsEnded && member.hasTimelineEnded
-		total.isIdle = total.isIdle && isIdle && member.hasTimelineEnded
+		total.isIdle = total.isIdle && isIdle && member.hasTimelineEnded && member.haveClonesEnded
 	}
 	return total
 }

@@ -1,0 +1,41 @@
+package main
+
+import (
+	"encoding/json"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/gulmarfreight/callkernel/internal/testbed/instance"
+	"github.com/gulmarfreight/callkernel/internal/testbed/supervisor"
+)
+
+func newInstanceCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:    supervisor.InstanceCommand + " HISTORY_DIRECTORY NAME LAUNCH_TIME",
+		Hidden: true,
+		Args:   cobra.ExactArgs(3),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			launchedAt, err := time.Parse(time.RFC3339, args[2])
+			if err != nil {
+				return err
+			}
+			return instance.Run(cmd.Context(), args[0], args[1], launchedAt, cmd.OutOrStdout())
+		},
+	}
+}
+
+func newCloneCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:    supervisor.CloneCommand + " SPEC",
+		Hidden: true,
+		Args:   cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			var clone instance.Clone
+			if err := json.Unmarshal([]byte(args[0]), &clone); err != nil {
+				return err
+			}
+			return clone.Run(cmd.Context(), cmd.OutOrStdout())
+		},
+	}
+}
