@@ -34,13 +34,24 @@ func startTestThread(t *testing.T, path string, flags int) *SyncThread {
 
 // Garbage collection, profiles, traces and stack dumps all inspect the thread's goroutine.
 func TestSyncThreadWritesWhileRuntimeInspectsIt(t *testing.T) {
+	// Go 1.26.8 can crash in a dump of all stacks while its tracer runs, even without a sync thread.
+	t.Run("stack dumps", func(t *testing.T) {
+		writeDuringInspection(t, func() { runtime.Stack(make([]byte, 64<<10), true) })
+	})
+	t.Run("tracer", func(t *testing.T) {
+		writeDuringInspection(t, func() {
+			if trace.Start(io.Discard) == nil {
+				trace.Stop()
+			}
+		})
+	})
+}
+
+func writeDuringInspection(t *testing.T, inspect func()) {
 	path := filepath.Join(t.TempDir(), "data")
 	thread := startTestThread(t, path, os.O_RDWR)
 	if pprof.StartCPUProfile(io.Discard) == nil {
 		defer pprof.StopCPUProfile()
-	}
-	if trace.Start(io.Discard) == nil {
-		defer trace.Stop()
 	}
 	var isFinished atomic.Bool
 	var inspector sync.WaitGroup
@@ -49,7 +60,7 @@ func TestSyncThreadWritesWhileRuntimeInspectsIt(t *testing.T) {
 	inspector.Go(func() {
 		for !isFinished.Load() {
 			runtime.GC()
-			runtime.Stack(make([]byte, 64<<10), true)
+			inspect()
 		}
 	})
 
