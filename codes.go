@@ -89,7 +89,8 @@ var (
 	ErrAttemptEnded = NewError(CodeAttemptEnded, "")
 	// ErrInTransaction means that a method that waits for the writer was called inside a transaction function.
 	ErrInTransaction = NewError(CodeInTransaction, "")
-	// ErrTransactionAborted means that a statement made SQLite roll back, as INSERT OR ROLLBACK does.
+	// ErrTransactionAborted means that a statement made SQLite roll back, as INSERT OR ROLLBACK does,
+	// or that another program held the database's write lock for 2 seconds.
 	ErrTransactionAborted = NewError(CodeTransactionAborted, "")
 	// ErrStatementDenied means that the operation is not allowed on this Tx.
 	ErrStatementDenied = NewError(CodeStatementDenied, "")

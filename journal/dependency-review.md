@@ -4,7 +4,7 @@ The storage code replaces parts of SQLite's I/O, so it depends on SQLite's inter
 compared those assumptions with the source of modernc.org/sqlite v1.63.0 (SQLite 3.54.1) and Go 1.26.8. The method was
 reading the relevant statements of each function, not whole functions. Only the findings have tests.
 
-## Assumptions
+## First review: assumptions
 
 | Assumption | Source | Result |
 |---|---|---|
@@ -25,7 +25,7 @@ reading the relevant statements of each function, not whole functions. Only the 
 | `runtime.entersyscallblock` stays available | Its comment in `runtime/proc.go` | Holds |
 | The client's `VerifyConnection` runs with a non-empty chain | `handshake_client.go`, `handshake_client_tls13.go` | Holds |
 
-## Findings
+## First review: findings
 
 1. **A commit reported as `disk_full` can reappear after a crash, if an overwrite can fail for lack of space.** That is
    the case on copy-on-write file systems. If the last frame's header is written, and the missing bytes equal those
@@ -35,14 +35,90 @@ reading the relevant statements of each function, not whole functions. Only the 
 2. **`PinFiles` did nothing on macOS at the time of the review.** The Linux implementation compiles there with the
    library's constant, and both now share it. It has not run on macOS.
 
+## Second review: scope
+
+A second reviewer, who had written none of the code, read commit 368a1f4: `internal/database` with its SQLite binding,
+`internal/store`, `internal/rawio`, `internal/transport`, `internal/certs`, `admin` and the admin API's server and client.
+The reviewer also read the later changes to the first three up to 92c3388, and found no mismatch in them.
+The sources were modernc.org/sqlite v1.63.0, modernc.org/libc v1.80.1 and Go 1.26.8. "Documented" marks a row that rests on
+the reviewer's knowledge of the documented behaviour, without a look at the source.
+
+| Assumption | Source or experiment | Result |
+|---|---|---|
+| `sqlite3_config` may run in the first `Open` | Race detector; `RegisterPageCache` | **False**; finding 3 |
+| The `fdatasync` switch and the `fcntl` replacement may | `Xmodernc_fdatasync` is atomic; `unixSetSystemCall` changes one word that others read | Holds |
+| libc's `fcntl` passes `F_SETLK` through, as the replacement does | `Xfcntl` | Holds |
+| libc's blocking calls release their processor | `___syscall_cp` and `X__syscall3` use `unix.Syscall` | Holds |
+| `errno` and the argument stack belong to a `libc.TLS`, not to a thread, and do not move | `X__errno_location`, `TLS.Alloc`, `TLS.Free` | Holds |
+| A variadic argument takes 8 bytes; `malloc` and mutexes are thread-safe | `VaList`, `Xmalloc`, `Xpthread_mutex_lock` | Holds |
+| The pin locks work beside the library's own open file description locks | Storage tests with `MODERNC_SQLITE_OFD_LOCK=1` | Holds |
+| The busy timeout bounds a whole checkpoint, and 0 means no wait | `sqlite3_wal_checkpoint_v2`, `sqliteDefaultBusyCallback` | Holds |
+| A checkpoint without the write lock copies frames and returns `SQLITE_BUSY` | `sqlite3WalCheckpoint` | Holds; the write buffer is off then |
+| Nobody else writes the WAL while `Open` rewrites it | Test | **False**; finding 4 |
+| `transaction_aborted` is the running function's fault | Test | **False**; finding 5 |
+| `SQLITE_DBSTATUS_DEFERRED_FKS` predicts `COMMIT` | `sqlite3VdbeCheckFkDeferred` | **False**; finding 6 |
+| `SQLITE_FULL` means a full disk | `sqlite3VdbeExec`, `fts5AllocateSegid` | **False**; finding 7 |
+| An interrupted read keeps the transaction | `sqlite3VdbeHalt` | Holds |
+| A bound buffer may be overwritten before it is bound again | `bindText` and `vdbeUnbind` do not read the old text | Holds |
+| The store's statements use their indexes, and are not compiled again for each value | `sqlite3_stmt_status` over 100 seeds and the store's tests | Holds: no automatic index; at most 8% of a statement's runs recompile |
+| Distinct strings are distinct `TEXT` keys | Test | **Only in UTF-8**; finding 8 |
+| A database that the service created may have other settings | 200 seeds each with `auto_vacuum=FULL`, UTF-16, and pages of 512 B and 64 KiB | Holds. At least seven unit tests with sizes for 4 KiB pages fail at the other sizes |
+| Each Go address that SQLite holds is on the heap and reachable; each function address is static | Every `unsafe` conversion of the library; tests with `-d=checkptr=2`, and with `GOARCH=386` | Holds |
+| The sync thread's frame is the one that the runtime saves | `entersyscallblock`, `exitsyscall`; the amd64 and arm64 code calls both without a wrapper, also with `-N -l` | Holds |
+| The sync thread tolerates the profiler, the tracer, signals, stops of the world, cgo and exit | `sigprof`, `doAllThreadsSyscall`; the stress test below | Holds |
+| Writes that TLS makes during a read keep their order; a past deadline interrupts a raw read | Documented | Holds |
+| A verified certificate stays valid for its connection | Test | **False**; finding 9 |
+| `VerifiedChains` leads to an authority of the kernel | Test | **False**; finding 10 |
+| The certificate files can always be read at once | Test | **False**; finding 11 |
+| Every API route checks the operator, the token comparison takes constant time, and other origins cannot change state | Documented; the admin tests | Holds |
+
+## Second review: findings
+
+Each has a test that failed before its fix, except the transport's half of finding 9, which was documented behaviour.
+
+3. **The first `Open` raced with the service's use of the library**, in 11 of 100 processes under the race detector, and
+   in 0 of 200 after the fix. It also replaced a page cache that the service had registered. The page cache is now installed in
+   `init`. Initializing SQLite there too would make the service's own `RegisterPageCache` fail. A goroutine that another
+   package's `init` has started could still overlap.
+4. **`Open` corrupted the database if another program committed during the rewrite of the WAL.** The rewrite read a
+   range and wrote it back without a lock. It now runs inside `BEGIN IMMEDIATE`.
+5. **Another program's write lock used up an attempt**, and failed a valid call that had one attempt left. The engine now
+   treats it like a full disk. `Update` keeps its documented code.
+6. **One function could stop the kernel with `sync_failed`.** `COMMIT` requires a violation count of 0, but the status call
+   tests for a positive one. Inserting the parent of a new and an old orphan gives -1. Old orphans are plausible, since
+   SQLite enforces no foreign key by default. The binding now repeats the test of `COMMIT`.
+7. **An exhausted `AUTOINCREMENT` column counted as a full disk**, which the engine retries without limit. `SQLITE_FULL`
+   from a function's statement now means a full disk only if the latest write to the WAL failed.
+8. **In a UTF-16 database, the idempotency keys `"\xfe"` and `"\xff"` named the same call.** Names that the conversion
+   would change are now blobs there. Using blobs everywhere would need a new format version, and refusing such a database
+   would lock out its owner.
+9. **Connections outlived an expiry and the removal of an authority**, those of operators included. The transport now
+   verifies its peers every 10 s, with cryptography only once per connection, rotation or expiry. A timer per connection
+   would miss a changed CA file. The admin handler verifies each request, and closes the connection when it refuses one.
+10. **On the service's own server, any authority that this server trusted could issue an operator certificate.** The
+    verification of finding 9 uses the kernel's CA file. Under `Config.Insecure` there is none, and the server decides.
+11. **A stalled read of the certificate files blocked every handshake.** Handshakes now share one read, and wait at most
+    250 ms from its start. Reading only in the background would break the promise that a new connection uses replaced files.
+
+## The sync thread under stress
+
+A temporary test ran two sync threads for 6 s and compared each write with the file. Meanwhile it started and closed further
+threads, ran the CPU profiler at 2 kHz and the tracer, collected garbage, dumped goroutines, changed `GOMAXPROCS`, sent three
+signals to every thread, called `Setgid` and started processes. It exited with a thread running. The ten configurations were:
+no cgo, external linking, `cgocheck2`, PIE, `checkptr`, `gccheckmark`, `-N -l`, and three with coverage. Fuzzing builds ran a
+smaller test. Nothing ran on arm64.
+
+One configuration crashed in `runtime.Stack`, in 2 of 32 runs. Wrong guess: that the thread's `entersyscallblock` was the
+cause. A program that imports only the standard library crashes with the same two stack traces if it calls
+`runtime.Stack(buffer, true)` in a loop under the tracer and signals: in 3 of 8 runs with `-N -l`, and in 1 of 10 optimized.
+With the tracer but no signals it crashed in 1 of 18, and with a loop of `entersyscallblock` added in 0 of 8. Without the
+tracer, 18 runs passed. So this is a fault of Go 1.26.8, whose cause was not traced. The thread's own test combined the tracer
+with stack dumps, and now runs them separately.
+
 ## Noticed, not tested
 
-- `sqlite3_config` and the `fcntl` replacement are not thread-safe. The first `Open` can race with a host goroutine that
-  uses modernc.org/sqlite at that moment.
-- Each handshake reads the certificate files under one mutex, so a stalled disk also stalls new connections.
-- Certificates are checked only in the handshake, so an open connection outlives their expiry.
-
-## Not reviewed
-
-`internal/store`, modernc.org/libc, busy handling, the transport beyond its socket and handshake, admin's authorization,
-the `unsafe.Pointer` conversions, and the sync thread's interaction with the runtime's profiler and tracer.
+- The connect timeout of 2 s includes the name lookup, and the resolver's default timeout is 5 s. A silent first name server
+  would then fail every dial.
+- A `View` that waits for a lock ignores its context for up to 2 s.
+- While another program holds the write lock, each pending input makes the writer wait its own 2 s.
+- An error from a virtual table's sync method at `COMMIT` would stop the kernel. Six attempts with FTS5 produced none.
