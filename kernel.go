@@ -64,7 +64,7 @@ func (k *Kernel) Err() error { return k.engine.Err() }
 //
 // An error means that nothing was committed, except for [ErrSyncFailed], after which the outcome
 // is unknown until the next Open. Once fn has started, Update waits for the commit even if ctx
-// ends. A panic in fn is returned as [ErrPanic].
+// ends. A panic or runtime.Goexit in fn is returned as [ErrPanic].
 func (k *Kernel) Update(ctx context.Context, fn TxFunc) error {
 	return k.engine.Update(ctx, adaptTxFunc(fn))
 }

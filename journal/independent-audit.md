@@ -101,6 +101,7 @@ Each is fixed and has a test.
 | Probe | An interceptor that returned nil or panicked ended the process | The execution continues |
 | Probe | The id of a rolled-back cancel was given to the next cancel of that call | A token in the id (cancel-ids.md) |
 | Probe | A call to the instance itself and its child waited for each other if they shared an ordering key | Cycle detection (wait-cycles.md) |
+| Probe | `runtime.Goexit` in a transaction function stopped the kernel | A new writer repeats the batch without that function |
 | Load, 4 of 295,513 calls | A recovery changed `deadline_exceeded` to `cancelled` | `Cancel` carries the cause, and the run keeps it |
 | Load, 3 of 295,513 calls | `lost_effects` omitted a call that was unbound in its caller's backup and recovered since | The late result carries the binding. A lookup by run id was rejected, since it cannot tell a collected run from a lost one |
 | Load, seed 9 | An instance was backed up in a partition. Every peer confirmed the backup, which ran 14 finished calls again, some on other instances | The backup of a running instance is fenced until a recovery |
@@ -114,7 +115,6 @@ One other run ended early on a busy `umount`, which is now retried.
 ## Left as it is
 
 - A file copy, a rolled-back volume or the backup of a stopped instance is still detected only through peers.
-- `runtime.Goexit` in a transaction function stops the kernel with an error.
 - `Open` on a disk without any free block fails with `storage_failed`, not `disk_full`. It works once there is space.
 
 ## The repeat after the last changes

@@ -3,12 +3,11 @@ package engine
 import (
 	"cmp"
 	"context"
+	"errors"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/protocol"
 )
-
-var errAttemptExited = base.Errorf(base.CodePanic, "the function called runtime.Goexit")
 
 // StartAttempt implements protocol.Host.
 func (h machineHost) StartAttempt(attempt *protocol.Attempt, job protocol.Job) {
@@ -55,7 +54,7 @@ func (r *Run) execute(ctx context.Context, function LongHandler, request []byte)
 	e := r.engine
 	ctx, endExecution := e.interceptExecution(ctx, r.root)
 	var commit CommitFunc
-	var err error = errAttemptExited
+	var err error = errFunctionExited
 	defer func() {
 		endExecution(r.commitOutcome(ctx, commit, err))
 		e.post(notice(func() {
@@ -85,7 +84,7 @@ func (r *Run) commitOutcome(ctx context.Context, commit CommitFunc, functionErr 
 			e.machine.FinishAttempt(r.attempt, response, outcome)
 			return nil
 		})
-		if base.GetCode(err) != base.CodeTransactionAborted {
+		if base.GetCode(err) != base.CodeTransactionAborted && !errors.Is(err, errFunctionExited) {
 			return cmp.Or(err, outcome)
 		}
 		functionErr = cmp.Or(outcome, err)

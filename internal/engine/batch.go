@@ -18,10 +18,11 @@ const (
 type batchState struct {
 	// pending holds the inputs taken from the inbox. A finished one is replaced by nil.
 	pending []input
+	running runningWork
 	// batchBytes counts the payload bytes of the current transaction.
 	batchBytes int
-	// abortedJobs holds the errors of jobs that made SQLite roll back. The rerun records the error
-	// in place of running the function.
+	// abortedJobs holds the errors of jobs that made SQLite roll back or ended the writer. The rerun
+	// records the error in place of running the function.
 	abortedJobs      map[jobKey]error
 	pausedUntil      time.Duration
 	needsMaintenance bool
@@ -133,7 +134,9 @@ func (e *Engine) applyBatch(b *batch) {
 		current := b.inputs[b.inputCount : b.inputCount+1]
 		b.inputCount++
 		if current[0] != nil {
+			e.running.input = current
 			current[0].apply(e)
+			e.running.input = nil
 		}
 		if err := e.store.Err(); err != nil {
 			if database.IsAbortedByFunction(err) {

@@ -24,24 +24,32 @@ func (e *Engine) runJob(b *batch, job protocol.Job) {
 		e.machine.FinishJob(job, nil, abortErr)
 		return
 	}
-	root := e.newJobContext(job)
-	ctx, endExecution := e.interceptExecution(root, root)
-	if job.Timeout > 0 {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, job.Timeout)
-		defer cancel()
-	}
-	response, err := e.runCommitFunc(ctx, func(ctx context.Context, tx *Tx) ([]byte, error) { return e.callJobFunction(ctx, tx, job) })
-	if ctx.Err() != nil && errors.Is(err, context.DeadlineExceeded) {
-		err = protocol.ErrAttemptTimeout
-	}
-	endExecution(err)
+	e.running.job = key
+	response, err := e.executeJob(job)
+	e.running.job = jobKey{}
 	switch storeErr := e.store.Err(); {
 	case storeErr == nil:
 		e.machine.FinishJob(job, response, err)
 	case database.IsAbortedByFunction(storeErr):
 		e.abortedJobs[key], b.abortedByFunction = cmp.Or(err, storeErr), true
 	}
+}
+
+func (e *Engine) executeJob(job protocol.Job) (response []byte, err error) {
+	root := e.newJobContext(job)
+	ctx, endExecution := e.interceptExecution(root, root)
+	err = errFunctionExited
+	defer func() { endExecution(err) }()
+	if job.Timeout > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, job.Timeout)
+		defer cancel()
+	}
+	response, err = e.runCommitFunc(ctx, func(ctx context.Context, tx *Tx) ([]byte, error) { return e.callJobFunction(ctx, tx, job) })
+	if ctx.Err() != nil && errors.Is(err, context.DeadlineExceeded) {
+		err = protocol.ErrAttemptTimeout
+	}
+	return response, err
 }
 
 func (e *Engine) callJobFunction(ctx context.Context, tx *Tx, job protocol.Job) ([]byte, error) {

@@ -9,13 +9,8 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/base"
 )
 
-var errWriterExited = base.Errorf(base.CodePanic, "the writer ended abnormally, as when a transaction function calls runtime.Goexit")
-
 func (e *Engine) runWriter() {
-	defer func() {
-		e.stop(errWriterExited)
-		e.tearDown()
-	}()
+	defer e.endWriter()
 	for e.stopCause == nil {
 		e.yieldToSubmitters()
 		if !e.step() {
