@@ -39,7 +39,8 @@ type run struct {
 }
 
 func (m *Machine) addRun(record *RunRecord) *run {
-	r := &run{runState: runState{RunRecord: *record}, channel: m.getChannel(record.Channel)}
+	r := m.freeRuns.allocate()
+	r.RunRecord, r.channel = *record, m.getChannel(record.Channel)
 	target := m.methods[r.Method]
 	if !m.started {
 		target = m.getMethod(r.Method)
@@ -199,4 +200,5 @@ func (r *run) reconcile(m *Machine) {
 		r.channel.peer.releasedAfter = m.position.Commit
 		m.scheduleLazyCommit()
 	}
+	m.recycleRun(r)
 }

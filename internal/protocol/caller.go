@@ -32,7 +32,8 @@ type call struct {
 }
 
 func (m *Machine) addCall(record *CallRecord) *call {
-	c := &call{CallRecord: *record}
+	c := m.freeCalls.allocate()
+	c.CallRecord = *record
 	m.insertCall(c)
 	return c
 }
@@ -149,6 +150,7 @@ func (m *Machine) finishCall(c *call, state base.State, response []byte, callErr
 		// Before Start, the hook may yet be registered.
 		c.ResultPending = !m.started || c.task.method.has(ResultHook)
 		m.transaction.finishedCalls.push(c)
+		c.task.referenceCount++
 	}
 	m.updateTimerEntry(c)
 	if !c.ResultPending { // Otherwise the next call waits for the hook, which keeps hooks in order too.
@@ -169,6 +171,7 @@ func (c *call) reconcile(m *Machine) {
 	c.Response.unload()
 	if !c.IsResident() && m.calls[c.ID.Counter] == c {
 		delete(m.calls, c.ID.Counter)
+		m.recycleCall(c)
 	}
 }
 

@@ -156,6 +156,7 @@ func (m *Machine) admitSuspect(t *task, kind FunctionKind) bool {
 			return false
 		}
 		detector.isolated = t
+		t.referenceCount++
 	}
 	m.events[eventSuspectMarked]++
 	m.editExecution(t).Marked = true

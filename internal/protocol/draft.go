@@ -78,7 +78,8 @@ func (m *Machine) draftNewCall(draft *Draft, request *CallRequest, parent base.R
 			return base.CallID{}, err
 		}
 	}
-	c := &call{CallRecord: CallRecord{
+	c := m.freeCalls.allocate()
+	c.CallRecord = CallRecord{
 		ID:        base.CallID{Epoch: m.position.Epoch, Counter: m.allocateID()},
 		Method:    request.Method,
 		Shard:     shard,
@@ -87,7 +88,7 @@ func (m *Machine) draftNewCall(draft *Draft, request *CallRequest, parent base.R
 		NotBefore: request.Start.resolve(m.now.Wall),
 		State:     base.StatePending,
 		Revision:  1,
-	}}
+	}
 	deadline := request.Deadline.resolve(m.now.Wall)
 	if instance != "" || request.OrderingKey != "" || len(request.Metadata) > 0 || deadline != 0 || parent != 0 {
 		c.Options = &CallOptions{

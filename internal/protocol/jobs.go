@@ -51,7 +51,9 @@ func (m *Machine) NextJob() (Job, bool) {
 // commit with the final state, so no batch limit applies to them.
 func (m *Machine) NextResultJob() (Job, bool) {
 	for finished := &m.transaction.finishedCalls; finished.length() > 0; {
-		if t := &finished.pop().task; t.queuedIn != nil {
+		t := &finished.pop().task
+		t.referenceCount--
+		if t.queuedIn != nil {
 			t.queuedIn = nil
 			return m.serveTask(t), true
 		}

@@ -77,6 +77,9 @@ type Machine struct {
 	peers    map[string]*peer
 	sessions map[base.Conn]*session
 
+	freeCalls freeList[call]
+	freeRuns  freeList[run]
+
 	transaction transaction
 	outputs     outputs
 	timers      timerHeap
