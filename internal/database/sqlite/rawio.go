@@ -80,25 +80,30 @@ func (c *Conn) startSyncThread() (err error) {
 }
 
 const (
-	// sparseSyncGap is the mean time between syncs from which the process counts as mostly idle.
-	sparseSyncGap = 1500 * time.Microsecond
-	// gapSmoothingFactor is the inverse weight of a new gap in that mean.
-	gapSmoothingFactor = 16
+	// The process counts as mostly idle while at least minLongGapShare of the times between syncs
+	// reach longSyncGap. Their mean would not tell random arrivals from one client that waits for each
+	// result, whose gaps are as long on average but uniform.
+	longSyncGap     = 4 * time.Millisecond
+	minLongGapShare = 0.1
+	// gapSmoothingFactor is the inverse weight of a new gap in that share.
+	gapSmoothingFactor = 128
 )
 
 // syncHistory recognizes small commits between which the process is idle. Only those gain from the
 // sync thread; to others it adds the latency of two thread wake-ups.
 type syncHistory struct {
-	endedAt   time.Time
-	endOffset int64
-	meanGap   time.Duration
+	endedAt      time.Time
+	endOffset    int64
+	longGapShare float64
 }
 
 // recordStart takes the start of a sync whose data ends at endOffset.
 func (h *syncHistory) recordStart(endOffset int64) (isSparse bool) {
-	gap := min(time.Since(h.endedAt), gapSmoothingFactor*sparseSyncGap)
-	h.meanGap += (gap - h.meanGap) / gapSmoothingFactor
-	return h.meanGap >= sparseSyncGap && endOffset-h.endOffset <= windowBytes
+	h.longGapShare -= h.longGapShare / gapSmoothingFactor
+	if time.Since(h.endedAt) >= longSyncGap {
+		h.longGapShare += 1.0 / gapSmoothingFactor
+	}
+	return h.longGapShare >= minLongGapShare && endOffset-h.endOffset <= windowBytes
 }
 
 func (h *syncHistory) recordEnd(endOffset int64) { h.endedAt, h.endOffset = time.Now(), endOffset }
