@@ -5,6 +5,8 @@ import (
 	"encoding/json"
 	"fmt"
 
+	gojson "github.com/goccy/go-json"
+
 	"github.com/gulmarfreight/callkernel/internal/base"
 )
 
@@ -24,7 +26,10 @@ type JSONCodec struct{}
 func (JSONCodec) Marshal(value any) ([]byte, error) { return json.Marshal(value) }
 
 // Unmarshal implements [Codec].
-func (JSONCodec) Unmarshal(data []byte, target any) error { return json.Unmarshal(data, target) }
+func (JSONCodec) Unmarshal(data []byte, target any) error {
+	// Only this library's decoder matches encoding/json; its encoder does not (journal/json-codec.md).
+	return gojson.Unmarshal(data, target)
+}
 
 // BytesCodec sends payloads of type []byte as they are.
 type BytesCodec struct{}

@@ -17,7 +17,21 @@ profile. A differential fuzz of 212,000 inputs on one large type found nothing e
 calls a pointer-receiver marshaler on a value that is not addressable, and the standard library does
 not. Its decoder alone matched on 100,000 random types.
 
-The default is `encoding/json` again. A payload that silently differs is worse than 5% of a dense
-call, which would not close the gap to gRPC, and goccy adds 3 MB and much unsafe code to every
-service. The experiment's package would gain 2%, and becomes the standard library's implementation
-in Go 1.27 at no cost. A service that needs more sets `WithCodec`.
+I first went back to `encoding/json` for both directions, on an estimate of 5% of a dense call. That
+estimate left out the decoder's allocations and the response. Variants that ran at the same time on the
+same cores, in µs of CPU per dense call:
+
+| Decoder | Before | After |
+|---|---|---|
+| Go's new implementation (`GOEXPERIMENT=jsonv2`) | 64.1; 67.3; 64.8 | 61.0; 64.1; 63.9 |
+| goccy | 66.6; 68.1; 71.4 | 57.2; 60.1; 63.2 |
+
+## Decision
+
+`encoding/json` encodes, so the stored and sent bytes are unchanged, and goccy decodes, for 12% less CPU
+and 3 MB more binary. `FuzzJSONCodecDecodesLikeStandardLibrary` compares the two decoders on random types
+and on documents that only partly fit them. Twice 2 million cases showed two differences:
+
+- With the `,string` option, Go 1.26 accepts `"10.0.0.1"` as a `json.Number`, and goccy refuses it.
+- In two documents, a repeated key whose second value is `null` left a `[]byte` field set. `Marshal`
+  writes no repeated key.
