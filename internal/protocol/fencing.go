@@ -123,21 +123,15 @@ func (m *Machine) advanceMode() {
 // checkOwnHistory compares what p has seen of this instance with the local history. It fences the
 // instance and returns false if p has seen something that is missing here.
 func (m *Machine) checkOwnHistory(p *peer, hello *wire.Hello) bool {
-	switch seen := hello.SeenPosition; {
+	switch {
 	case slices.Contains(hello.Retired, m.meta.Incarnation):
 		m.fence(p, "has retired its incarnation %s", m.meta.Incarnation)
 	case hello.SeenIncarnation == 0 || slices.Contains(m.meta.Predecessors, hello.SeenIncarnation):
 		// p has seen no position of this incarnation.
 	case hello.SeenIncarnation != m.meta.Incarnation:
 		m.fence(p, "knows the instance by incarnation %s, but this database is %s", hello.SeenIncarnation, m.meta.Incarnation)
-	default:
-		contains, ok := m.containsPosition(seen)
-		if !ok {
-			return false
-		}
-		if !contains {
-			m.fence(p, "has seen position %s, which this database does not contain", seen)
-		}
+	case !m.checkSeenPosition(p, hello.SeenPosition):
+		return false
 	}
 	canConfirm := m.checkPeerCanConfirm(p, hello)
 	isTrusted := m.fencing.reason == "" && m.meta.Fence == ""
@@ -151,6 +145,26 @@ func (m *Machine) checkOwnHistory(p *peer, hello *wire.Hello) bool {
 		m.addPredecessors(hello.Retired...)
 	}
 	return isTrusted
+}
+
+// checkLateHellos looks for proof of lost commits in a frame whose session has closed. Behind a long queue
+// of inputs a handshake can time out although its Hello has arrived, and the instance would keep running.
+func (m *Machine) checkLateHellos(conn base.Conn, frame wire.Frame) {
+	for _, message := range frame.Messages {
+		hello, ok := message.(*wire.Hello)
+		if ok && hello.SeenIncarnation == m.meta.Incarnation && hello.From != m.self.Name && m.checkIdentity(&session{conn: conn}, hello) == nil {
+			m.checkSeenPosition(m.getPeer(hello.From), hello.SeenPosition)
+		}
+	}
+}
+
+// checkSeenPosition fences the instance unless its history contains seen. ok is false after a storage failure.
+func (m *Machine) checkSeenPosition(p *peer, seen base.Position) (ok bool) {
+	contains, ok := m.containsPosition(seen)
+	if ok && !contains {
+		m.fence(p, "has seen position %s, which this database does not contain", seen)
+	}
+	return ok
 }
 
 // checkPeerCanConfirm returns false if p cannot confirm a copy, because it lacks the database that would

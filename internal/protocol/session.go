@@ -101,6 +101,7 @@ func (m *Machine) closeSession(s *session, err error) {
 func (m *Machine) HandleFrame(conn base.Conn, frame wire.Frame) {
 	s := m.sessions[conn]
 	if s == nil {
+		m.checkLateHellos(conn, frame)
 		return
 	}
 	if s.silentSince != 0 {
