@@ -62,9 +62,18 @@ Six bugs of `recovery.md` had no test: the endless scan, the incomplete report, 
 its position, and the resident row. Each now has one that fails when its fix is removed. The incomplete report has two independent
 guards, since the handshake's fourth `Hello` also delays the query; its test was checked with both removed.
 
-## Left
+## The four checks that the review left loose
 
-- A call that failed or was cancelled before the backup never counts as settled, so a later loss on either side affects it.
-- A loss ends at its recovery, not at its fence.
-- In the two thirds of seeds that have other faults, no peer is required to object to a restore in place.
-- The order of result hooks is not checked for a key that a loss affects.
+| Was | Now |
+|---|---|
+| A call that failed or was cancelled before the backup never counted as settled | Any call with a result row, and any refused or rolled-back one, is settled. Its pending hooks must still run. |
+| A loss ended at its recovery | A call that is made after the fence may be in doubt, and gets no other exemption. A child has no row that dates its creation, so its period still ends at the recovery. |
+| With other faults, no peer had to object to a restore in place | Under any fault, no transaction may commit if it was submitted after the `Hello` of an informed peer arrived. Half of these seeds also get the long `VerifyTimeout`, and then a witness or known peer must object unless one of the two has had a fault since the restore. |
+| The order of result hooks was not checked for a key that a loss affects | Only a call from the caller's restored database may finish before its predecessor. An undetected loss excuses the order of an effect only if it affects that call. |
+
+The atomicity of `OnResult` with the final state had been skipped in any run with a loss. It is now skipped only at recovered instances.
+
+Two of 15,000 seeds (712679 and 712912) failed the third check, through one kernel bug. A rolled-back instance with a long queue of inputs
+timed out a handshake while the peer's `Hello` waited in that queue. It then discarded the `Hello` with its session, and kept running
+although it had received the proof of its loss. `checkLateHellos` now reads the position in such a `Hello`.
+`TestHelloFencesBusyInstanceAfterItsHandshakeTimedOut` fails without it. The other three checks found nothing.

@@ -29,6 +29,9 @@ type Loss struct {
 	Instance string `json:"instance"`
 	// From is when the copy was started, or 0 for an empty database.
 	From base.WallTime `json:"from"`
+	// FencedAt is when the instance last ran on the wrong database, or 0 if that is To. A call that is made
+	// later can be in doubt, but no other rule is relaxed for it.
+	FencedAt base.WallTime `json:"fenced_at"`
 	// To is when the instance and its peers had been recovered.
 	To base.WallTime `json:"to"`
 	// Undetected says that the instance became active on the old copy because it reached no peer

@@ -41,7 +41,7 @@ func (e *evaluator) checkFinalState() (final Event) {
 		for _, event := range e.byKind[kind] {
 			switch {
 			case event.State == base.StateInDoubt:
-				if !e.isAffectedByLoss {
+				if !e.mayBeInDoubt {
 					e.reportViolation(G8, "the call was in doubt although no disk was lost")
 				}
 			case !event.State.IsFinal():

@@ -22,21 +22,33 @@ func (e *evaluator) checkToken() {
 // checkOrderingKey checks the commit order of the rows of calls that share an ordering key. The
 // counters of one caller's call ids increase in the order in which the calls were made.
 func (e *evaluator) checkOrderingKey() {
+	e.checkResultOrder()
+	e.checkEffectOrder()
+}
+
+// checkResultOrder reads the rows of one database, so even an undetected loss excuses nothing.
+func (e *evaluator) checkResultOrder() {
+	e.isLossUndetected = false
 	// A call that is cancelled while it waits ends early, so only a done call bounds the others.
 	var latestDone *Event
 	for _, result := range e.byKind[KindResultRow] {
-		if result.HasFlag(FlagHookFails) || e.isAffectedByLoss {
+		if result.HasFlag(FlagHookFails) {
 			continue // The row may have been committed later than the final state.
 		}
 		e.checkRowOrder(latestDone, result)
-		if result.State == base.StateDone {
+		// A recovery can learn the outcome of a restored call before that of its predecessor.
+		if result.State == base.StateDone && !e.lineage.scopes[result.CallID].isAffectedAtCaller {
 			latestDone = result
 		}
 	}
+}
+
+func (e *evaluator) checkEffectOrder() {
 	latestEffects := make(map[string]*Event)
 	for _, effect := range e.byKind[KindEffectRow] {
 		// A database that was replaced reuses counters, under a new epoch.
 		if latest := latestEffects[effect.Instance]; latest != nil && (latest.CallID.Epoch == effect.CallID.Epoch || !e.hasCallerLostCommits(effect)) {
+			e.isLossUndetected = e.lineage.scopes[effect.CallID].isLossUndetected
 			e.checkRowOrder(latest, effect)
 		}
 		latestEffects[effect.Instance] = effect

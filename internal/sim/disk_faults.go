@@ -9,7 +9,6 @@ import (
 	"github.com/gulmarfreight/callkernel"
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/database"
-	"github.com/gulmarfreight/callkernel/internal/directory"
 	"github.com/gulmarfreight/callkernel/internal/netfault"
 	"github.com/gulmarfreight/callkernel/internal/sim/disk"
 	"github.com/gulmarfreight/callkernel/internal/workload"
@@ -78,31 +77,37 @@ func (o *operator) replaceFiles(source *backup, files disk.Snapshot) error {
 	})
 }
 
+// addRollback adds the loss of a restore under the same file identity.
+func (o *operator) addRollback(source *backup) (*openLoss, error) {
+	informed, err := o.listInformedPeers(source)
+	loss := o.addLoss(source)
+	loss.mayBeUndetected, loss.informedPeers = true, informed
+	return loss, err
+}
+
 func (o *operator) restoreInPlace(source *backup) error {
 	o.announceFault(source.target, "disk_restored_in_place")
-	informed, err := o.listInformedPeers(source)
+	loss, err := o.addRollback(source)
 	if err != nil {
 		return err
 	}
-	loss := o.addLoss(source)
-	loss.mayBeUndetected = true
 	knownPeers, err := o.listKnownPeers(source)
 	if err != nil {
 		return err
 	}
-	if !o.hasOtherFaults {
-		// Open asks its witnesses and its recent peers, which answer even while they are opening.
-		loss.requiredObjectors = slices.DeleteFunc(informed, func(peer *node) bool {
-			return peer.Process == nil || !o.isWitness(peer, source.target) && !slices.Contains(knownPeers, peer.Name)
-		})
-	}
+	// Open asks its witnesses and its recent peers, which answer even while they are opening.
+	loss.requiredObjectors = slices.DeleteFunc(slices.Clone(loss.informedPeers), func(peer *node) bool {
+		return peer.Process == nil || !o.isWitness(peer, source.target) && !slices.Contains(knownPeers, peer.Name)
+	})
 	return o.replaceFiles(source, source.files)
 }
 
 // restoreInPartition lets an old database advance, often past its lost position, before a peer sees it.
 func (o *operator) restoreInPartition(source *backup) error {
 	o.announceFault(source.target, "disk_advanced_in_partition")
-	o.addLoss(source).mayBeUndetected = true
+	if _, err := o.addRollback(source); err != nil {
+		return err
+	}
 	source.target.MessageFaults.SetPartitioned(netfault.AllPeers, netfault.Inbound, true)
 	defer source.target.MessageFaults.SetPartitioned(netfault.AllPeers, netfault.Inbound, false)
 	if err := o.replaceFiles(source, source.files); err != nil {
@@ -153,7 +158,7 @@ func (o *operator) retireAndReplace(source *backup) error {
 
 func (o *operator) moveDatabase(source *backup) error {
 	o.announceFault(source.target, "disk_moved")
-	o.clearRequiredObjectors()
+	o.clearObjectors()
 	source.target.Kill()
 	source.target.FileIdentity = o.drawFileIdentity()
 	if target := source.target; target.HandleFence == nil {
@@ -164,104 +169,4 @@ func (o *operator) moveDatabase(source *backup) error {
 		o.allowFencesOfMoves()
 	}
 	return nil
-}
-
-// runClone starts a copy beside its running original for a while. If the copy takes over, it
-// replaces the original.
-func (o *operator) runClone(source *backup) error {
-	target := source.target
-	if target.HandleFence != nil {
-		return nil // An earlier loss is still open, so a fence would not be the clone's doing.
-	}
-	o.announceFault(target, "disk_cloned")
-	informed, err := o.listInformedPeers(source)
-	if err != nil {
-		return err
-	}
-	hasTakenOver := false
-	clone := &node{simulation: o.simulation, onAvailable: func() { hasTakenOver = true }}
-	clone.Instance = target.NewClone(clone.newApplication(target.Name))
-	clone.FileIdentity, clone.Clock, clone.HandleFence = o.drawFileIdentity(), target.Clock, clone.Stop
-	clone.Disk.RestoreSnapshot(source.files)
-	if len(informed) == 0 {
-		target.HandleFence = target.Stop
-	}
-	clone.Start()
-	if o.Random().IntN(3) > 0 { // The clone cannot reach its original.
-		clone.MessageFaults.SetPartitioned(target.Name, netfault.Inbound, true)
-		o.Sleep(o.limits.PeerTimeout)
-		if err := o.scheduleLoad(workload.Mix{}, len(o.nodes), o.duration); err != nil {
-			return err
-		}
-	}
-	o.Sleep(o.drawOffset(o.duration))
-	clone.Stop()
-	clone.Kill()
-	defer target.Start()
-	switch {
-	case len(informed) > 0 && hasTakenOver:
-		return fmt.Errorf("a clone of %s became active although %s had seen later commits", target.Name, informed[0].Name)
-	case hasTakenOver:
-		o.announceFault(target, "disk_clone_took_over")
-		loss := o.addLoss(source)
-		loss.Undetected, loss.Confirmed = true, true
-		target.FileIdentity, target.Clock = clone.FileIdentity, clone.Clock
-		return o.replaceFiles(source, clone.Disk.TakeSnapshot())
-	case len(informed) == 0:
-		o.addLoss(source) // Some peers may have stored the clone's epoch.
-	}
-	return nil
-}
-
-// listKnownPeers returns the peers that have a live channel in source.
-func (o *operator) listKnownPeers(source *backup) (names []string, err error) {
-	state, err := o.readKernelState(source.files)
-	for _, channel := range state.Channels {
-		if !channel.Retired {
-			names = append(names, channel.Peer)
-		}
-	}
-	return names, err
-}
-
-// listInformedPeers returns the peers that have stored a position of the target that source lacks.
-func (o *operator) listInformedPeers(source *backup) (informed []*node, err error) {
-	lastCommits := map[base.Epoch]base.RecordID{}
-	if source.files == nil {
-		return nil, nil
-	}
-	if err := o.InspectSnapshot(source.files, func(db *database.DB) error {
-		const query = "SELECT epoch, coalesce(last_commit, (SELECT max(id) FROM callkernel_records)) FROM callkernel_epochs"
-		return db.Query(query, func(row database.Row) error {
-			lastCommits[base.Epoch(row.Int(0))] = base.RecordID(row.Int(1))
-			return nil
-		})
-	}); err != nil {
-		return nil, err
-	}
-	for _, peer := range o.nodes {
-		if peer == source.target || peer.HandleFence != nil {
-			continue
-		}
-		state, err := o.readKernelState(peer.Disk.TakeDurableSnapshot())
-		if err != nil {
-			return nil, err
-		}
-		for _, channel := range state.Channels {
-			if channel.Incarnation.String() == source.incarnation && channel.Position.Commit > lastCommits[channel.Position.Epoch] {
-				informed = append(informed, peer)
-			}
-		}
-	}
-	return informed, nil
-}
-
-func (o *operator) isWitness(peer, subject *node) bool {
-	var names []string
-	for _, member := range o.nodes {
-		if member != subject {
-			names = append(names, member.Name)
-		}
-	}
-	return slices.Index(directory.Rank(subject.Name, names), peer.Name) < o.limits.WitnessCount
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/checker"
 	"github.com/gulmarfreight/callkernel/internal/netfault"
 	"github.com/gulmarfreight/callkernel/internal/sim/cluster"
+	"github.com/gulmarfreight/callkernel/internal/wire"
 	"github.com/gulmarfreight/callkernel/internal/workload"
 )
 
@@ -23,6 +24,8 @@ type node struct {
 	isLeaving bool
 	// onAvailable, if set, is called when the kernel of a process first allows transactions.
 	onAvailable func()
+	// onHello, if set, is called just before a Hello from peer reaches the kernel.
+	onHello func(peer string)
 }
 
 // addNode adds a stopped instance of service.
@@ -39,6 +42,11 @@ func (n *node) newApplication(name string) cluster.Application {
 	return cluster.Application{
 		StartKernel: n.startKernel,
 		OnSend:      netfault.NewRunRecorder(name, s, s.getTrueTime),
+		OnReceive: func(peer string, message wire.Message) {
+			if _, isHello := message.(*wire.Hello); isHello && n.onHello != nil {
+				n.onHello(peer)
+			}
+		},
 	}
 }
 

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -29,31 +28,30 @@ type operator struct {
 
 type openLoss struct {
 	checker.Loss
+	target *node
 	// incarnation is that of the restored database.
 	incarnation string
 	// knownPeers have a live channel in the restored database.
 	knownPeers []string
 	// mayBeUndetected says that the database is an old one that has not been fenced yet.
 	mayBeUndetected bool
-	// requiredObjectors are peers whose proof must reach the instance before it runs anything.
-	requiredObjectors []*node
-}
-
-// clearRequiredObjectors precedes a further fault, which can stop an objector or destroy its proof.
-func (o *operator) clearRequiredObjectors() {
-	for _, earlier := range o.openLosses {
-		earlier.requiredObjectors = nil
-	}
+	// informedPeers have seen a lost commit. Of these, the instance must ask requiredObjectors before it runs anything.
+	informedPeers, requiredObjectors []*node
+	// injectedAt is in virtual time.
+	injectedAt time.Duration
 }
 
 func (o *operator) addLoss(source *backup) *openLoss {
 	target := source.target
-	o.clearRequiredObjectors()
-	loss := &openLoss{Loss: checker.Loss{Instance: target.Name, From: source.takenAt}, incarnation: source.incarnation}
+	o.clearObjectors()
+	loss := &openLoss{
+		Loss: checker.Loss{Instance: target.Name, From: source.takenAt}, target: target, incarnation: source.incarnation, injectedAt: o.Elapsed(),
+	}
 	o.openLosses = append(o.openLosses, loss)
 	target.onAvailable = func() { o.noteAvailable(loss) }
+	target.onHello = func(peer string) { o.checkFenceAfterHello(loss, target.Process, peer) }
 	target.HandleFence = func() {
-		o.Counters["loss_fenced"]++
+		o.noteFence(target)
 		loss.mayBeUndetected = false
 		o.requestRecovery(target)
 	}
@@ -90,18 +88,6 @@ func (o *operator) checkFenceOfMove(target *node, files disk.Snapshot) error {
 	return err
 }
 
-func (o *operator) noteAvailable(loss *openLoss) {
-	if !loss.mayBeUndetected || loss.Undetected || loss.From == 0 {
-		return
-	}
-	// A handler that kills its process can make a witness unreachable.
-	if len(loss.requiredObjectors) > 0 && (loss.Confirmed || o.Counters["fault_handler_exit"] == 0) {
-		o.Fail(fmt.Errorf("%s became active on an old database although %s had seen later commits", loss.Instance, loss.requiredObjectors[0].Name))
-	}
-	o.Counters["loss_undetected"]++
-	loss.Undetected = true
-}
-
 func (o *operator) requestRecovery(target *node) {
 	target.RequestRecovery(func(report callkernel.RecoveryReport) {
 		o.Counters["recovery_calls_recovered"] += uint64(len(report.Recovered))
@@ -116,15 +102,18 @@ func (o *operator) requestRecovery(target *node) {
 			case loss.Instance != target.Name: // The report covers only target.
 			case loss.incarnation != report.Incarnation:
 				loss.mayBeUndetected = false
-			case len(report.UnreachablePeers) == 0:
-				o.noteAvailable(loss)
+			default: // No peer objected, so the instance continues on this database.
+				loss.FencedAt = 0
+				if len(report.UnreachablePeers) == 0 {
+					o.noteAvailable(loss)
+				}
 			}
 		}
 		if len(report.UnreachablePeers) > 0 {
 			o.Counters["recovery_with_unreachable_peers"]++
 			return
 		}
-		target.HandleFence, target.onAvailable = nil, nil
+		target.HandleFence, target.onAvailable, target.onHello = nil, nil, nil
 		o.openLosses = slices.DeleteFunc(o.openLosses, func(loss *openLoss) bool {
 			if loss.Instance == target.Name {
 				loss.To = base.NewWallTime(o.getTrueTime())
@@ -174,53 +163,6 @@ func (o *operator) finishRecoveries() error {
 		}
 		return nil
 	})
-}
-
-// resolveCalls resolves each call in doubt once no callee can still send its result.
-func (o *operator) resolveCalls() error {
-	return o.WaitUntil(livenessTimeout, func() (err error) {
-		callers, ids, hasRun := map[base.CallID]*node{}, []base.CallID(nil), map[base.CallID]bool{}
-		resolutions := checker.Resolutions{}
-		for _, member := range o.nodes {
-			state, err := o.readKernelState(member.Disk.TakeSnapshot())
-			if err != nil {
-				return err
-			}
-			for _, call := range state.Calls {
-				if call.State == base.StateInDoubt {
-					ids, callers[call.ID], resolutions[call.ID] = append(ids, call.ID), member, 0
-				}
-			}
-			for _, run := range state.Runs {
-				hasRun[run.CallID] = true
-			}
-		}
-		o.history.Replay(resolutions)
-		for _, member := range o.nodes {
-			err = errors.Join(err, member.inspectDatabase(func(db *database.DB) error { return o.readRows(db, resolutions) }))
-		}
-		for _, id := range ids {
-			if hasRun[id] {
-				err = errors.Join(err, fmt.Errorf("call %s is in doubt and has a run", id))
-			} else {
-				err = errors.Join(err, o.resolveCall(callers[id], id, resolutions.GetState(id)))
-			}
-		}
-		return err
-	})
-}
-
-func (o *operator) resolveCall(caller *node, id base.CallID, state base.State) error {
-	if err := caller.CheckServing(); err != nil {
-		return err
-	}
-	resolution := callkernel.Resolution{State: state}
-	if state == base.StateDone {
-		resolution.Response = []byte("{}")
-	}
-	caller.Tracef("resolve %s as %s", id, state)
-	o.Counters["resolved_"+state.String()]++
-	return caller.Process.Kernel.ResolveCall(caller.Process.Context(), id, resolution)
 }
 
 // readKernelState returns the channels and resident records of the database in files.

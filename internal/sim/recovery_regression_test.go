@@ -100,7 +100,7 @@ func TestFenceStoresNoRunOfItsRolledBackTransaction(t *testing.T) {
 		s.requireStateAfter(time.Second, s.commitCall(shortPlan), callkernel.StateDone)
 		informed.Process.Pause()
 		require.NoError(t, o.restoreInPlace(source))
-		o.clearRequiredObjectors()
+		o.clearObjectors()
 		s.caller = s.addPeer("booking")
 		s.requireStateAfter(20*time.Millisecond, s.commitCall(shortPlan), callkernel.StateDone)
 
@@ -113,6 +113,28 @@ func TestFenceStoresNoRunOfItsRolledBackTransaction(t *testing.T) {
 		s.callee.Process.Resume()
 		s.Sleep(time.Minute)
 		assert.EqualValues(t, 1, s.Counters["loss_fenced"]) // checkGarbageCollected finds a leftover row.
+	})
+}
+
+func TestHelloFencesBusyInstanceAfterItsHandshakeTimedOut(t *testing.T) {
+	runLossScript(t, func(s *script, o *operator) {
+		source := s.takeBackup(o, s.caller)
+		s.requireStateAfter(time.Second, s.commitCall(shortPlan), callkernel.StateDone)
+		s.callee.Process.Pause()
+		s.limits.BatchSize = 1
+		require.NoError(t, o.restoreInPlace(source))
+		s.waitUntilServing()
+
+		// The Hello waits behind these transactions for longer than PeerTimeout.
+		s.caller.Disk.SyncLatency.Typical = s.limits.PeerTimeout / 4
+		for range 20 {
+			s.startPlan(shortPlan)
+		}
+		s.Sleep(10 * time.Millisecond)
+		s.callee.Process.Resume()
+		s.Sleep(10 * s.limits.PeerTimeout)
+		s.caller.Disk.SyncLatency.Typical = time.Millisecond
+		assert.Positive(t, s.Counters["objection_after_open"]) // checkFenceAfterHello finds a later commit.
 	})
 }
 

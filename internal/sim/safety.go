@@ -51,12 +51,16 @@ func (s *simulation) checkHistory(options checker.Options, databaseChecks ...fun
 // checkResultHookAtomicity checks that no client saw a final state before the OnResult hook of its
 // call had run. It compares times, which only a simulation can rely on.
 func (s *simulation) checkResultHookAtomicity(rows checker.History) error {
-	if s.GetCounter("suspect_marked") > 0 || len(s.losses) > 0 {
-		return nil // A suspect runs after the commit of its marker, and a recovery runs no hooks.
+	if s.GetCounter("suspect_marked") > 0 {
+		return nil // A suspect runs after the commit of its marker.
+	}
+	wasRecovered := map[string]bool{} // A recovery finishes calls, and leaves their hooks to the next start.
+	for _, loss := range s.losses {
+		wasRecovered[loss.Instance] = true
 	}
 	hookTimes := map[base.CallID]base.WallTime{}
 	for _, row := range rows {
-		if row.Kind == checker.KindResultRow && !row.HasFlag(checker.FlagHookFails) {
+		if row.Kind == checker.KindResultRow && !row.HasFlag(checker.FlagHookFails) && !wasRecovered[row.Instance] {
 			hookTimes[row.CallID] = row.Time
 		}
 	}

@@ -16,7 +16,7 @@ var lostDisksScenario = Scenario{
 	run:  runLostDisksScenario,
 	requiredCounters: []string{
 		"disk_restored_in_place", "disk_restored_as_copy", "disk_advanced_in_partition", "disk_emptied", "disk_retired", "disk_moved",
-		"disk_cloned", "disk_clone_took_over", "disk_copy_had_unbound_calls", "loss_fenced", "loss_undetected",
+		"disk_cloned", "disk_clone_took_over", "disk_copy_had_unbound_calls", "loss_fenced", "loss_undetected", "objection_after_open",
 		"recovery_with_unreachable_peers", "recovery_calls_recovered", "recovery_effects_lost", "recovery_calls_lost",
 		"recovery_runs_abandoned", "resolved_done", "resolved_failed", "resolved_cancelled", "resolved_pending",
 	},
@@ -39,8 +39,9 @@ func runLostDisksScenario(s *simulation) error {
 	var injector *cluster.Injector
 	if o.hasOtherFaults {
 		injector = s.scheduleFaults(duration)
-	} else {
-		s.limits.VerifyTimeout = 5 * time.Second // Longer than any simulated handshake.
+	}
+	if !o.hasOtherFaults || random.IntN(2) == 0 {
+		s.limits.VerifyTimeout = longVerifyTimeout
 	}
 	s.Start()
 	if err := o.loseDisks(mix, world.DrawElement(random, 1, 1, 2, 3)); err != nil {

@@ -48,11 +48,13 @@ func (i *Injector) InjectRandomFault(instance *Instance, point Point) {
 	instance.Tracef("inject %s at %s", fault.Name, point)
 	i.cluster.Counters["fault_"+fault.Name]++
 	i.cluster.Counters["fault_at_"+string(point)]++
+	instance.lastFaultAt = i.cluster.Elapsed()
 	injected := &activeFault{name: fault.Name, instance: instance, repair: fault.Inject(instance)}
 	if injected.repair == nil {
 		return
 	}
 	i.active = append(i.active, injected)
+	instance.activeFaultCount++
 	i.cluster.Controller().AfterFunc(world.DrawLogUniform(i.cluster.Random(), i.maxDuration/256, i.maxDuration), func() {
 		if !i.isStopped {
 			i.repairMatching(func(other *activeFault) bool { return other == injected })
@@ -72,6 +74,8 @@ func (i *Injector) repairMatching(matches func(*activeFault) bool) {
 	for _, fault := range i.active {
 		if matches(fault) {
 			fault.instance.Tracef("repair %s", fault.name)
+			fault.instance.activeFaultCount--
+			fault.instance.lastFaultAt = i.cluster.Elapsed()
 			fault.repair()
 		}
 	}

@@ -27,8 +27,8 @@ type Application struct {
 	Configure func(*callkernel.Config)
 	// StartKernel runs after Open. It registers the handlers and calls Start.
 	StartKernel func(*Process) error
-	// OnSend, if set, sees each message that the kernel sends.
-	OnSend func(peer string, message wire.Message)
+	// OnSend and OnReceive, if set, see each message that the kernel sends and that reaches it.
+	OnSend, OnReceive func(peer string, message wire.Message)
 }
 
 // Entry is an instance's entry in the directory.
@@ -51,6 +51,9 @@ type Instance struct {
 
 	application Application
 	isEnabled   bool
+	// activeFaultCount and lastFaultAt, the virtual time of the latest injection or repair, are set by an Injector.
+	activeFaultCount int
+	lastFaultAt      time.Duration
 	// outageCount is the number of unfinished outages, each of which prevents a restart.
 	outageCount int
 	// handleRecoveryReport is set while a recovery is requested.
@@ -73,7 +76,9 @@ func (c *Cluster) newInstance(entry Entry, application Application) *Instance {
 		application:  application,
 	}
 	instance.Host = c.Network.AddHost(instance.Name, instance.Address)
-	instance.MessageFaults = netfault.New(netfault.Options{Seed: c.Random().Uint64(), MaxCaptures: maxCaptures, OnSend: application.OnSend})
+	instance.MessageFaults = netfault.New(netfault.Options{
+		Seed: c.Random().Uint64(), MaxCaptures: maxCaptures, OnSend: application.OnSend, OnReceive: application.OnReceive,
+	})
 	instance.Disk.SyncLatency = world.Latency{Typical: time.Millisecond}
 	instance.Disk.BeforeSync = func() { instance.reachPoint(DuringSync) }
 	return instance
@@ -112,6 +117,11 @@ func (i *Instance) BeginOutage() (endOutage func()) {
 		i.outageCount--
 		i.startProcessIfDue()
 	}
+}
+
+// HasFaultSince reports whether an Injector's fault was active on the instance at or after the virtual time start.
+func (i *Instance) HasFaultSince(start time.Duration) bool {
+	return i.activeFaultCount > 0 || i.lastFaultAt >= start
 }
 
 // IsEnabled reports whether the instance is between Start and Stop.

@@ -39,6 +39,7 @@ func (m *member) replaceDatabase(ctx context.Context, event *scenario.Event) err
 	if err != nil {
 		return err
 	}
+	loss.FencedAt = base.NewWallTime(time.Now())
 	if err := m.recoverInstance(ctx); err != nil {
 		return err
 	}
