@@ -16,16 +16,26 @@ const (
 	// which a longer file is truncated. Below it the file is reused, since overwriting syncs faster
 	// than appending.
 	walLimitFactor = 4
+	// The threshold divided by writerShareDivisor is the most frames that the writer copies itself while
+	// the WAL is below that limit.
+	writerShareDivisor = 4
+	// syncsPerCheckpoint counts the sync of the WAL before the copy, and of the database file after it.
+	syncsPerCheckpoint = 2
 )
 
-// checkpointer keeps the WAL bounded. The WAL restarts only at a moment when no reader uses it, which
-// overlapping readers never offer by themselves. So the writer waits briefly for short readers, and
-// if the WAL still grows, new Views wait for the running ones. A reader that outlasts both lets the
-// WAL grow until it ends.
+// checkpointer keeps the WAL bounded. Its copier does most of the work in the background. If commits
+// keep the copier from reaching the end of the WAL, the writer copies the rest.
+//
+// The WAL restarts only at a moment when no reader uses it, which overlapping readers never offer by
+// themselves. So the writer waits briefly for short readers, and if the WAL still grows, new Views
+// wait for the running ones. A reader that outlasts both lets the WAL grow until it ends.
 type checkpointer struct {
 	conn *connection
-	// readers is nil if the database has one connection.
-	readers         *readerPool
+	// readers and copier are nil if the database has one connection.
+	readers *readerPool
+	copier  *walCopier
+	// copyResults is non-nil from the start of a background copy until its result is received.
+	copyResults     <-chan copyResult
 	thresholdFrames int
 
 	// walFrames is the WAL's length. It is compared with dueFrames for the next attempt, and with
@@ -34,8 +44,8 @@ type checkpointer struct {
 	// copiedFrames is how far the latest blocked attempt got, or -1.
 	copiedFrames int
 	stats        Stats
-	// backgroundErr is the fatal error of checkpointWithoutWriter.
-	backgroundErr atomic.Pointer[error]
+	// hasIdleCopyFailed asks for an attempt by the writer, which reports a fatal error of the copier.
+	hasIdleCopyFailed atomic.Bool
 }
 
 // start makes the WAL durable and checkpoints it. After a kill or a failed sync, the page cache can
@@ -83,18 +93,49 @@ func (c *checkpointer) recordCommit(walFrames int) {
 func (c *checkpointer) requestCheckpoint() { c.dueFrames = 1 }
 
 func (c *checkpointer) isDue() bool {
-	if c.walFrames >= c.dueFrames || c.backgroundErr.Load() != nil {
+	if c.walFrames >= c.dueFrames || c.hasIdleCopyFailed.Load() {
 		return true
 	}
 	wasBlocked := c.copiedFrames >= 0
 	return wasBlocked && c.readers != nil && c.readers.isDrained()
 }
 
-// checkpoint makes one attempt and schedules the next. It returns only fatal errors.
-func (c *checkpointer) checkpoint() error {
-	if err := c.backgroundErr.Load(); err != nil {
-		return fmt.Errorf("checkpoint: %w", *err)
+// maintain starts or continues a checkpoint that is due. It returns only fatal errors.
+func (c *checkpointer) maintain() error {
+	isBelowLimit := c.walFrames < walLimitFactor*c.thresholdFrames
+	if c.copyResults != nil {
+		if len(c.copyResults) == 0 && isBelowLimit {
+			return nil
+		}
+		if c.waitForCopy() == sqlite.CheckpointBlocked {
+			return c.checkpoint()
+		}
 	}
+	if !c.isDue() {
+		return nil
+	}
+	// Any other value of dueFrames comes from a full disk or a blocked attempt.
+	if c.copier != nil && isBelowLimit && c.dueFrames == c.thresholdFrames &&
+		c.conn.CountUncopiedFrames() > c.thresholdFrames/writerShareDivisor {
+		c.copyResults = c.copier.startCopy()
+		return nil
+	}
+	return c.checkpoint()
+}
+
+func (c *checkpointer) waitForCopy() sqlite.CheckpointOutcome {
+	result := <-c.copyResults
+	c.copyResults = nil
+	c.stats.Syncs += result.syncCount
+	if result.outcome == sqlite.CheckpointComplete {
+		c.stats.Checkpoints++
+	}
+	return result.outcome
+}
+
+// checkpoint makes one attempt on the writer and schedules the next. It returns only fatal errors.
+func (c *checkpointer) checkpoint() error {
+	c.hasIdleCopyFailed.Store(false)
 	copiedFrames, err := c.copyFrames(0)
 	// Without progress since the last attempt, the same long reader blocks, and waiting is useless.
 	if sqlite.GetClass(err) == sqlite.ClassBusy && copiedFrames != c.copiedFrames {
@@ -116,29 +157,28 @@ func (c *checkpointer) checkpoint() error {
 func (c *checkpointer) copyFrames(timeout time.Duration) (copiedFrames int, err error) {
 	c.conn.SetBusyTimeout(timeout)
 	defer c.conn.SetBusyTimeout(busyTimeout)
-	return c.conn.Checkpoint()
+	if c.copier == nil {
+		return c.conn.Checkpoint()
+	}
+	err = c.copier.runExclusively(func() (err error) {
+		copiedFrames, err = c.conn.Checkpoint()
+		return err
+	})
+	return copiedFrames, err
 }
 
 // checkpointWithoutWriter uses a pause of Views that an idle writer would miss. It runs on a timer's
-// goroutine, with its own connection.
+// goroutine.
 func (c *checkpointer) checkpointWithoutWriter() {
-	conn, err := openConnection(c.readers.path, "", sqlite.ReadWrite)
-	if err != nil {
-		return // Nothing was written, and the next pause tries again.
-	}
-	if conn.exec(durabilitySettings) == nil {
-		conn.SetBusyTimeout(0)
-		_, err = conn.Checkpoint()
-	}
-	if err = errors.Join(err, conn.close()); err != nil && !isRecoverable(getStorageCode(err)) {
-		c.backgroundErr.Store(&err)
+	if c.copier.copyWithWriteLock() != nil {
+		c.hasIdleCopyFailed.Store(true)
 	}
 }
 
 func (c *checkpointer) recordCompletion(copiedFrames int) {
 	if copiedFrames > 0 {
 		c.stats.Checkpoints++
-		c.stats.Syncs += 2 // The WAL before the copy, and the database file after it.
+		c.stats.Syncs += syncsPerCheckpoint
 	}
 	c.resetSchedule()
 	if c.readers != nil {

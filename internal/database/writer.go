@@ -81,10 +81,7 @@ func (db *DB) Maintain() error {
 		_ = db.checkpointer.checkpoint() // err is the cause.
 		return db.recordFailure(err)
 	}
-	if !db.checkpointer.isDue() {
-		return nil
-	}
-	return db.recordFailure(db.checkpointer.checkpoint())
+	return db.recordFailure(db.checkpointer.maintain())
 }
 
 // RunFunction runs fn in the transaction, which its first statement begins if necessary. If the result is an

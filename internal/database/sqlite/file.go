@@ -36,6 +36,7 @@ type file struct {
 	hooks FileHooks
 	// hasFailedWrite says that the latest write failed.
 	hasFailedWrite bool
+	syncCount      int
 
 	pending writeBuffer
 	isWAL   bool
@@ -102,6 +103,7 @@ func (f *file) write(data uintptr, length int32, offset int64) int32 {
 }
 
 func (f *file) sync(flags int32) int32 {
+	f.syncCount++
 	if f.hooks.BeforeSync != nil && f.hooks.BeforeSync(f.path) != nil {
 		*getErrno(f.tls) = int32(syscall.EIO)
 		return sqlite3.SQLITE_IOERR_FSYNC
