@@ -75,6 +75,23 @@ func TestDrainAcceptsCallThatHoldsOrderingKeyOfDependency(t *testing.T) {
 	require.Equal(t, []int{1, 2}, listEffects(t, payments, "refund"))
 }
 
+func TestDrainFinishesAlthoughItHasFilledBacklogOfPeer(t *testing.T) {
+	_, booking, payments := newPair(t)
+	booking.Config.MaxBacklogCalls = 1
+	blocker := newLatch()
+	startNode(payments, handleRefund, handleWithChild(charge, book, blocker))
+	startNode(booking, handleWithChild(book, refund, blocker))
+	id := kerneltest.Call(booking, charge, 1)
+	receiveValue(t, blocker.arrivals)
+
+	drained := startDrain(t, payments, booking)
+	kerneltest.Call(booking, refund, 2)
+	blocker.release()
+	require.NoError(t, receiveValue(t, drained))
+	requireDone(t, booking, charge, id, 1)
+	require.Equal(t, []int{1}, listEffects(t, payments, "refund"))
+}
+
 func TestInstancesThatCallEachOtherDrainTogether(t *testing.T) {
 	_, booking, payments := newPair(t)
 	blocker, confirm := newLatch(), callkernel.NewMethod[int, int]("booking", "confirm")

@@ -29,11 +29,11 @@ where I had expected bugs in cancel races and deduplication.
 Seed 1933 was 1 failure in 2,000, because it needed a full disk and an ordering key. A direct check, that no client sees
 a final state before its hook ran, failed 6 of the first 100 seeds. A rare symptom had hidden a common bug.
 
-## Found and left
+## Found and first left
 
 Seed 857: a run on a draining instance waited for a child, which made a keyed call back to that instance. The drain
-refuses that call and waits for the run. Accepting keyed calls would keep a drain under load from ever ending, so the
-operator undoes the drain and repeats it, as `docs/operations.md` says and the simulator now does.
+refused that call and waited for the run. At first the operator, and the simulator, had to undo the drain and repeat it.
+wait-cycles.md has the fix.
 
 Seed 3143, after its fix: with many handlers that crash seconds after their start, the first was stopped after 116
 crashes and 23 minutes, and the sixth after 130. That exceeded the liveness timeout of 30 minutes. I made the timeout

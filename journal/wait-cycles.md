@@ -29,6 +29,8 @@ Two hangs had one shape: something holds a call back until other work ends, and 
 - A hop limit does not stop duplicated messages from multiplying in a cycle. A run ignores an origin for 100 ms instead.
 - Sending the awaited child let it overtake an earlier sibling with the same key. The earliest sibling is sent instead.
 - In a cycle of two keys, sending a child would run it beside an unrelated holder of its key. That child fails instead.
+- Seed 7303051 of the new `wait-cycles` scenario, 1 of 2,752: the drain filled a peer's backlog, so a run past `DisableCancel` got
+  `backlog_full` for its child for ever. A run that a drain waits for is now exempt from that limit.
 
 ## Limit
 

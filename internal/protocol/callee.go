@@ -36,6 +36,8 @@ type run struct {
 	sharesFrame bool
 	// isFresh says that the call arrived in the fresh lane, in this process.
 	isFresh bool
+	// isAwaitedByDrain says that a trace from a draining instance has reached the run.
+	isAwaitedByDrain bool
 }
 
 func (m *Machine) addRun(record *RunRecord) *run {

@@ -56,8 +56,12 @@ func (m *Machine) sendDependency(c *call, dependency wire.Dependency) {
 
 func (m *Machine) receiveDependency(s *session, dependency *wire.Dependency) {
 	r := s.channel.runs[dependency.Sequence]
+	if r == nil {
+		return
+	}
+	r.isAwaitedByDrain = r.isAwaitedByDrain || dependency.Waiter.IsZero()
 	switch {
-	case r == nil || r.awaitedChild == 0 || !m.visitRun(runVisit{r.ID, dependency.Waiter}):
+	case r.awaitedChild == 0 || !m.visitRun(runVisit{r.ID, dependency.Waiter}): // The trace ends here.
 	case dependency.Waiter.IsZero():
 		m.traceChildrenForDrain(r)
 	default:

@@ -74,7 +74,7 @@ func (m *Machine) draftNewCall(draft *Draft, request *CallRequest, parent base.R
 		if shard, instance, err = m.resolveTarget(draft, request); err != nil {
 			return base.CallID{}, err
 		}
-		if err := m.checkBacklogLimit(request.Method.Service); err != nil {
+		if err := m.checkBacklogLimit(request.Method.Service, parent); err != nil {
 			return base.CallID{}, err
 		}
 	}
