@@ -57,7 +57,7 @@ func main() {
 	flag.StringVar(&cfg.serverPIDs, "server-pids", "", "space-separated IDs of the server and database processes")
 	flag.IntVar(&cfg.calleePID, "callee-pid", 0, "ID of the callee process")
 	flag.IntVar(&cfg.postgresPort, "postgres-port", 0, "PostgreSQL port")
-	flag.IntVar(&cfg.serverPort, "server-port", 0, "Restate ingress or Temporal frontend port")
+	flag.IntVar(&cfg.serverPort, "server-port", 0, "Restate ingress port")
 	flag.IntVar(&cfg.adminPort, "admin-port", 0, "Restate admin port")
 	flag.IntVar(&cfg.calleePort, "callee-port", 0, "callee port (Restate, gRPC)")
 	flag.IntVar(&cfg.concurrency, "concurrency", 1, "calls in flight")
