@@ -2,10 +2,8 @@ package main
 
 import (
 	"context"
-	"encoding/base64"
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -88,23 +86,5 @@ func printChildren(p *printer, trace *adminapi.Trace, indent string) {
 	}
 	if trace.Callee != nil && trace.Callee.ChildrenTruncated {
 		p.printRow(indent+"...", "", "", "", "there may be more children")
-	}
-}
-
-func formatTime(at time.Time) string {
-	if at.IsZero() {
-		return ""
-	}
-	return at.UTC().Format("2006-01-02T15:04:05.000Z")
-}
-
-func formatPayload(payload *adminapi.Payload) string {
-	switch {
-	case payload == nil:
-		return ""
-	case payload.Bytes != nil:
-		return "base64: " + base64.StdEncoding.EncodeToString(payload.Bytes)
-	default:
-		return payload.Text
 	}
 }

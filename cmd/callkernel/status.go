@@ -3,16 +3,13 @@ package main
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"github.com/gulmarfreight/callkernel/internal/adminapi"
-	"github.com/gulmarfreight/callkernel/internal/base"
 )
 
 type summaryReply = adminapi.Reply[adminapi.Summary]
@@ -66,61 +63,4 @@ func printSummaries(p *printer, replies []summaryReply) {
 		p.printRow(reply.Instance, state, formatAge(summary.OpenedAt), summary.BacklogCalls, summary.BoundCalls, summary.OpenRuns,
 			summary.ConnectedPeers, humanize.IBytes(uint64(summary.DatabaseBytes)), strings.Join(summary.Problems, "; "))
 	}
-}
-
-func newPeersCommand(c *cli) *cobra.Command {
-	return &cobra.Command{
-		Use:               "peers [PEER...]",
-		Short:             "Print each instance's links, with backlog and credit; default: to every peer",
-		ValidArgsFunction: c.completeInstanceName,
-		RunE:              c.runQuery(printPeers),
-	}
-}
-
-func printPeers(ctx context.Context, s *session, peerNames []string) error {
-	replies := adminapi.Broadcast(s.selected, func(target adminapi.Target) ([]base.PeerStats, error) {
-		stats, err := target.Inspector.GetStats(ctx)
-		return slices.DeleteFunc(stats.Peers, func(peer base.PeerStats) bool {
-			return len(peerNames) > 0 && !slices.Contains(peerNames, peer.Instance)
-		}), err
-	})
-	return cmp.Or(s.printResult(replies, func(p *printer) {
-		p.printRow("INSTANCE", "PEER", "LINK", "WITNESS", "ROUND TRIP", "BACKLOG", "BOUND", "RUNS", "CREDIT USED", "LAST ERROR")
-		for _, reply := range replies {
-			for _, peer := range reply.Result {
-				p.printRow(reply.Instance, peer.Instance, describeLink(peer), peer.Witness, formatDuration(peer.RoundTrip), peer.BacklogCalls,
-					peer.BoundCalls, peer.OpenRuns, fmt.Sprintf("%d/%d", peer.CreditCallsUsed, peer.CreditCalls), peer.LastError)
-			}
-		}
-	}), s.reportFailures(adminapi.ListFailures(replies)))
-}
-
-func describeLink(peer base.PeerStats) string {
-	switch {
-	case peer.Retired:
-		return "retired"
-	case peer.Draining:
-		return "draining"
-	case peer.Connected:
-		return "connected"
-	case peer.LastError != "":
-		return "unreachable"
-	default:
-		return "idle"
-	}
-}
-
-// formatAge returns the time since start, or "" for the zero time.
-func formatAge(start time.Time) string {
-	if start.IsZero() {
-		return ""
-	}
-	return max(time.Since(start), 0).Round(time.Second).String()
-}
-
-func formatDuration(duration time.Duration) string {
-	if duration == 0 {
-		return ""
-	}
-	return duration.Round(10 * time.Microsecond).String()
 }

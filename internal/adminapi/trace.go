@@ -28,34 +28,6 @@ type Trace struct {
 	Children []*Trace `json:"children,omitzero"`
 }
 
-// FindRecord asks every instance, since a call id does not name its caller, and returns the first
-// answer. The error is CodeUnknownCall only if every instance has said so.
-func (f Fleet) FindRecord(ctx context.Context, lookup Lookup) (Record, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	replies := Broadcast(f, func(target Target) (Record, error) {
-		record, err := target.Inspector.FindRecord(ctx, lookup)
-		if err == nil {
-			cancel()
-		}
-		return record, err
-	})
-	if index := slices.IndexFunc(replies, func(reply Reply[Record]) bool { return reply.Error == nil }); index >= 0 {
-		return replies[index].Result, nil
-	}
-	failures := slices.DeleteFunc(ListFailures(replies), func(failure Failure) bool { return failure.Error.Code == base.CodeUnknownCall })
-	for _, failure := range failures {
-		if failure.Error.Code == base.CodeExpired {
-			return Record{}, base.Errorf(base.CodeExpired, "%s: %s", failure.Instance, failure.Error.Message)
-		}
-	}
-	if len(failures) > 0 {
-		return Record{}, base.Errorf(failures[0].Error.Code, "call %s was not found, but %d of %d instances gave no answer; %s: %s",
-			lookup.CallID, len(failures), len(f), failures[0].Instance, failures[0].Error.Message)
-	}
-	return Record{}, base.Errorf(base.CodeUnknownCall, "no instance made call %s (instances asked: %d)", lookup.CallID, len(f))
-}
-
 // TraceCall finds a call among candidates, and follows it and its children through the fleet.
 func (f Fleet) TraceCall(ctx context.Context, candidates Fleet, id base.CallID, withPayloads bool) (*Trace, error) {
 	walker := &tracer{fleet: f}
