@@ -12,17 +12,11 @@ func (k *checker) checkCall(c *call) {
 	// A call without a row was rolled back, or its process died before the commit.
 	lacksCommit := c.Parent == "" && !c.has(callRow) && !c.has(callCommitted)
 	if c.has(callRolledBack) || lacksCommit {
-		wrongCodeCount := c.countEvents(lookupFailed, func(e event) bool { return e.Code != callkernel.CodeUnknownCall })
-		hasTrace := slices.ContainsFunc([]eventKind{callRow, statusSeen, attemptStarted, effectRow, resultRow, fireRow}, c.has)
-		k.observe(rollbackLeavesNothing, c.Token, !hasTrace && wrongCodeCount == 0)
+		k.checkRollback(c)
 		return
 	}
 	if c.Parent == "" && c.has(callCommitted) {
-		isSaved := len(c.events[callRow]) == 1 && !c.has(lookupFailed)
-		k.observe(commitIsSaved, c.Token, isSaved)
-		if k.precedesPowerLoss(c.caller, c.plannedAt) {
-			k.observe(powerLossKeepsCommits, c.Token, isSaved)
-		}
+		k.checkCommit(c)
 	}
 	k.checkStatuses(c)
 	if c.Kind == timerCall {
@@ -46,6 +40,20 @@ func (k *checker) checkCall(c *call) {
 	}
 	if c.Parent != "" {
 		k.checkCompensation(c, k.callsByToken[c.Parent])
+	}
+}
+
+func (k *checker) checkRollback(c *call) {
+	wrongCodeCount := c.countEvents(lookupFailed, func(e event) bool { return e.Code != callkernel.CodeUnknownCall })
+	hasTrace := slices.ContainsFunc([]eventKind{callRow, statusSeen, attemptStarted, effectRow, resultRow, fireRow}, c.has)
+	k.observe(rollbackLeavesNothing, c.Token, !hasTrace && wrongCodeCount == 0)
+}
+
+func (k *checker) checkCommit(c *call) {
+	isSaved := len(c.events[callRow]) == 1 && !c.has(lookupFailed)
+	k.observe(commitIsSaved, c.Token, isSaved)
+	if k.precedesPowerLoss(c.caller, c.plannedAt) {
+		k.observe(powerLossKeepsCommits, c.Token, isSaved)
 	}
 }
 

@@ -69,15 +69,8 @@ func (c *cluster) deploy(ctx context.Context) error {
 	if err := errors.Join(err, writeDirectory(c.getPath("directory.json"), instances)); err != nil {
 		return err
 	}
-	for _, command := range [][]string{
-		{"go", "build", "-o", c.getPath("callkernel"), "github.com/gulmarfreight/callkernel/cmd/callkernel"},
-		{c.getPath("callkernel"), "certs", "init", "--certs-dir", c.directory},
-		{c.getPath("callkernel"), "certs", "instance", "--certs-dir", c.directory, "--directory", c.getPath("directory.json")},
-		{c.getPath("callkernel"), "certs", "operator", "--certs-dir", c.directory, "auditor"},
-	} {
-		if _, err := runCommand(ctx, command[0], command[1:]...); err != nil {
-			return err
-		}
+	if err := c.issueCertificates(ctx); err != nil {
+		return err
 	}
 	c.proxies = map[link]*proxy{}
 	for _, self := range instances {
@@ -95,6 +88,21 @@ func (c *cluster) deploy(ctx context.Context) error {
 		}
 	}
 	return applyToNodes(c.nodes, func(n *node) error { return n.start(loadMode) })
+}
+
+// issueCertificates builds the callkernel command, and uses it on the directory file.
+func (c *cluster) issueCertificates(ctx context.Context) error {
+	for _, command := range [][]string{
+		{"go", "build", "-o", c.getPath("callkernel"), "github.com/gulmarfreight/callkernel/cmd/callkernel"},
+		{c.getPath("callkernel"), "certs", "init", "--certs-dir", c.directory},
+		{c.getPath("callkernel"), "certs", "instance", "--certs-dir", c.directory, "--directory", c.getPath("directory.json")},
+		{c.getPath("callkernel"), "certs", "operator", "--certs-dir", c.directory, "auditor"},
+	} {
+		if _, err := runCommand(ctx, command[0], command[1:]...); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (c *cluster) addNode(self callkernel.Instance) *node {

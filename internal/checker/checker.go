@@ -67,18 +67,26 @@ func (c *Checker) Check(options Options) (Summary, error) {
 	if options.IsLocal != nil && (options.PartialRunStates || len(options.Losses) > 0) {
 		return Summary{}, errors.New("Options.IsLocal cannot be combined with PartialRunStates or Losses")
 	}
-	if visitCall := options.VisitCall; visitCall != nil {
-		var visitMutex sync.Mutex
-		options.VisitCall = func(call Call) {
-			visitMutex.Lock()
-			defer visitMutex.Unlock()
-			visitCall(call)
-		}
+	if options.VisitCall != nil {
+		options.VisitCall = serializeVisits(options.VisitCall)
 	}
 	lineage, err := buildLineage(&c.partitions, options.Losses)
 	if err != nil {
 		return Summary{}, err
 	}
+	return c.checkPartitions(options, lineage)
+}
+
+func serializeVisits(visitCall func(Call)) func(Call) {
+	var mutex sync.Mutex
+	return func(call Call) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		visitCall(call)
+	}
+}
+
+func (c *Checker) checkPartitions(options Options, lineage lineage) (Summary, error) {
 	partitionCount := len(c.partitions.partitions)
 	evaluators := make([]evaluator, min(partitionCount, maxWorkerCount, runtime.GOMAXPROCS(0)))
 	var workers errgroup.Group
@@ -92,7 +100,7 @@ func (c *Checker) Check(options Options) (Summary, error) {
 			return err
 		})
 	}
-	err = workers.Wait()
+	err := workers.Wait()
 	var summary Summary
 	for index := range evaluators {
 		summary.addSummary(&evaluators[index].summary)

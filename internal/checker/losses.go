@@ -82,3 +82,14 @@ func (e *evaluator) hasCallerLostCommits(calleeEvent *Event) bool {
 		return loss.Instance == calleeEvent.Peer && loss.From <= calleeEvent.Time
 	})
 }
+
+// isCallLost reports whether the caller's record of the call may have been lost with its disk.
+func (e *evaluator) isCallLost(commit *Event) bool {
+	if commit.Parent.IsZero() {
+		return commit.HasFlag(FlagLost)
+	}
+	// A child has no row of its own.
+	return e.countKeptRows(KindResultRow) == 0 && slices.ContainsFunc(e.options.Losses, func(loss Loss) bool {
+		return loss.Instance == commit.Instance && loss.From <= commit.Time && commit.Time <= loss.To
+	})
+}

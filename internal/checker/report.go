@@ -111,7 +111,7 @@ func Merge(summaries ...Summary) Report {
 // BuildLocalReport returns the report for one machine of several. It leaves out the comparison of
 // callers and callees across machines, which only [Merge] of all summaries can make.
 func BuildLocalReport(summary Summary) Report {
-	summary.RemoteClaims = Sketch{}
+	summary.RemoteClaims = sketch{}
 	return Merge(summary)
 }
 
@@ -129,7 +129,7 @@ func (s *Summary) checkRemoteClaims(unfinishedIDs []base.CallID) {
 		property, message := describeDisagreement(unmatched[id])
 		s.addViolation(property, func() Violation { return Violation{Property: property, CallID: id, Message: message} })
 	}
-	if s.RemoteClaims != (Sketch{}) {
+	if s.RemoteClaims != (sketch{}) {
 		s.addViolation(G2, func() Violation {
 			return Violation{Property: G2, Message: "callers and callees disagree on too many calls to list, or a machine's summary is missing"}
 		})

@@ -2,8 +2,6 @@ package checker
 
 import (
 	"cmp"
-	"slices"
-	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 )
@@ -92,23 +90,6 @@ func (e *evaluator) checkCommit(commit *Event) {
 	}
 }
 
-// countDiscard counts a rolled-back or refused call.
-func (e *evaluator) countDiscard(discard *Event) {
-	if discard.Kind == KindRolledBack {
-		e.summary.RolledBack++
-		return
-	}
-	e.summary.Offered++
-	e.summary.Refused++
-	e.countCheck(G5, true)
-	if discard.Code == "" {
-		e.reportViolation(G5, "the call was refused without a code")
-	}
-	if e.options.VisitCall != nil {
-		e.options.VisitCall(Call{Caller: discard.Instance, ScheduledAt: discard.ScheduledAt, FinishedAt: discard.Time})
-	}
-}
-
 func (e *evaluator) checkRevisions() {
 	var previous *Event
 	comparisonCount := 0
@@ -154,91 +135,5 @@ func (e *evaluator) checkCause(commit, final *Event) {
 	followsParent := !commit.Parent.IsZero() && !commit.HasFlag(FlagDetached)
 	if final.State == base.StateCancelled && len(e.byKind[KindCancelRow]) == 0 && !commit.HasFlag(FlagDeadline) && !followsParent {
 		e.reportViolation(G3, "the call was cancelled without a cancel request, a deadline or a parent")
-	}
-}
-
-func (e *evaluator) checkCancels(final *Event) {
-	requests, outcomes := e.byKind[KindCancelRow], e.byKind[KindCancelOutcome]
-	for _, observed := range e.byKind[KindCancelCommitted] {
-		if findByNumber(requests, observed.Number) == nil {
-			e.reportViolation(G7, "cancel request %d was committed, but its row is not in the database", observed.Number)
-		}
-	}
-	var stoppedCount, finishedCount int
-	for index, outcome := range outcomes {
-		switch earlier := findByNumber(outcomes[:index], outcome.Number); {
-		case earlier != nil:
-			if earlier.HasFlag(FlagStopped) != outcome.HasFlag(FlagStopped) {
-				e.reportViolation(G3, "cancel request %d reported both stopped and already finished", outcome.Number)
-			}
-		case !outcome.HasFlag(FlagStopped):
-			finishedCount++
-		case outcome.State != base.StateCancelled || final.State == base.StateDone:
-			e.reportViolation(G3, "cancel request %d reported stopped, but the call finished", outcome.Number)
-		default:
-			stoppedCount++
-		}
-	}
-	if stoppedCount > 1 {
-		e.reportViolation(G3, "%d cancel requests each reported that they stopped the call", stoppedCount)
-	}
-	if final.State == base.StateCancelled && final.Code == base.CodeCancelled && finishedCount > 0 && finishedCount == len(requests) {
-		e.reportViolation(G3, "the call was cancelled, but every cancel request reported already finished")
-	}
-	e.countCheck(G3, len(outcomes) > 0)
-	e.summary.Cancels += int64(len(requests))
-	e.summary.CancelsStopped += int64(stoppedCount)
-	e.summary.CancelsAlreadyFinished += int64(finishedCount)
-}
-
-func findByNumber(events []*Event, number uint64) *Event {
-	if index := slices.IndexFunc(events, func(event *Event) bool { return event.Number == number }); index >= 0 {
-		return events[index]
-	}
-	return nil
-}
-
-// isCallLost reports whether the caller's record of the call may have been lost with its disk.
-func (e *evaluator) isCallLost(commit *Event) bool {
-	if commit.Parent.IsZero() {
-		return commit.HasFlag(FlagLost)
-	}
-	// A child has no row of its own.
-	return e.countKeptRows(KindResultRow) == 0 && slices.ContainsFunc(e.options.Losses, func(loss Loss) bool {
-		return loss.Instance == commit.Instance && loss.From <= commit.Time && commit.Time <= loss.To
-	})
-}
-
-func (e *evaluator) countCall(commit, final *Event) {
-	e.summary.Offered++
-	e.summary.Committed++
-	e.countCheck(G1, true)
-	call := Call{
-		ID: e.subject.id, Caller: commit.Instance, Callee: final.Peer, State: final.State, IsChild: !commit.Parent.IsZero(),
-		IsDelayedByPlan: commit.HasFlag(FlagDelayed), ScheduledAt: cmp.Or(commit.ScheduledAt, commit.Time),
-		FinishedAt: final.Time, HandlerDuration: time.Duration(final.HandlerNanoseconds),
-	}
-	if request := e.findEvent(KindCancelRow); request != nil {
-		call.CancelledAt = request.Time
-	}
-	if slices.ContainsFunc(e.byKind[KindStatus], func(status *Event) bool { return status.State == base.StateInDoubt }) {
-		e.summary.InDoubt++
-	}
-	switch {
-	case e.isCallLost(commit):
-		e.summary.LostCalls++
-		return
-	case final.State == base.StateDone:
-		e.summary.Done++
-	case final.State == base.StateFailed:
-		e.summary.Failed++
-	case final.State == base.StateCancelled:
-		e.summary.Cancelled++
-	default:
-		call.State = base.StatePending
-		e.summary.addUnfinished(e.subject.id, func() Violation { return e.describeGroup(G2, "the call has no final state") })
-	}
-	if e.options.VisitCall != nil {
-		e.options.VisitCall(call)
 	}
 }

@@ -3,7 +3,6 @@ package checker
 import (
 	"encoding/base64"
 	"encoding/binary"
-	"math/bits"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 )
@@ -14,19 +13,10 @@ const (
 	stateBits         = 8
 )
 
-// HashWords returns a hash of a and b that is the same in every process.
-func HashWords(a, b uint64) uint64 {
-	const firstMultiplier, secondMultiplier = 0x9e3779b97f4a7c15, 0xd6e8feb86659fd93
-	high, low := bits.Mul64(a^secondMultiplier, firstMultiplier)
-	high, low = bits.Mul64(high^low^b, secondMultiplier)
-	high, low = bits.Mul64(high^low, firstMultiplier)
-	return high ^ low
-}
-
-// Sketch is an invertible Bloom lookup table of claims. A caller's claim is added and a callee's is
+// sketch is an invertible Bloom lookup table of claims. A caller's claim is added and a callee's is
 // subtracted, so in the sum over all machines equal claims cancel. Its size is fixed, any
 // difference leaves it non-zero, and up to about 100 differences can be listed by call id.
-type Sketch [sketchRowCount][sketchColumnCount]sketchCell
+type sketch [sketchRowCount][sketchColumnCount]sketchCell
 
 // sketchCell holds the sums of the weight, epoch, counter, fingerprint with state, and checksum.
 type sketchCell [5]uint64
@@ -41,14 +31,14 @@ func (c *sketchCell) addCell(other sketchCell, weight side) {
 	}
 }
 
-func (s *Sketch) addClaim(entry sidedClaim) {
+func (s *sketch) addClaim(entry sidedClaim) {
 	cell := newSketchCell(uint64(entry.callID.Epoch), uint64(entry.callID.Counter), entry.fingerprint<<stateBits|uint64(entry.state))
 	for row := range s {
 		s[row][HashWords(cell[4], uint64(row))%sketchColumnCount].addCell(cell, entry.side)
 	}
 }
 
-func (s *Sketch) addSketch(other *Sketch) {
+func (s *sketch) addSketch(other *sketch) {
 	for row := range s {
 		for column := range s[row] {
 			s[row][column].addCell(other[row][column], 1)
@@ -57,7 +47,7 @@ func (s *Sketch) addSketch(other *Sketch) {
 }
 
 // removeClaim removes and returns a claim that is alone in a cell.
-func (s *Sketch) removeClaim() (entry sidedClaim, ok bool) {
+func (s *sketch) removeClaim() (entry sidedClaim, ok bool) {
 	for row := range s {
 		for _, sums := range s[row] {
 			weight := side(sums[0])
@@ -76,13 +66,13 @@ func (s *Sketch) removeClaim() (entry sidedClaim, ok bool) {
 }
 
 // MarshalText implements encoding.TextMarshaler.
-func (s Sketch) MarshalText() ([]byte, error) {
+func (s sketch) MarshalText() ([]byte, error) {
 	data, err := binary.Append(nil, binary.LittleEndian, &s)
 	return base64.StdEncoding.AppendEncode(nil, data), err
 }
 
 // UnmarshalText implements encoding.TextUnmarshaler.
-func (s *Sketch) UnmarshalText(text []byte) error {
+func (s *sketch) UnmarshalText(text []byte) error {
 	data, err := base64.StdEncoding.AppendDecode(nil, text)
 	if err == nil {
 		_, err = binary.Decode(data, binary.LittleEndian, s)

@@ -25,7 +25,7 @@ type Summary struct {
 	UnfinishedExamples []Violation          `json:"unfinished_examples,omitzero"`
 	// UnfinishedIDs lets Merge tell a result that has not arrived from a disagreement.
 	UnfinishedIDs []base.CallID `json:"unfinished_ids,omitzero"`
-	RemoteClaims  Sketch        `json:"remote_claims,omitzero"`
+	RemoteClaims  sketch        `json:"remote_claims,omitzero"`
 }
 
 func (s *Summary) addViolation(property Property, describe func() Violation) {
