@@ -1,21 +1,19 @@
 package main
 
 import (
-	"errors"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/gulmarfreight/callkernel/internal/bench"
-	"github.com/gulmarfreight/callkernel/internal/testbed/report"
 )
 
 const benchInstanceCommand = "bench-instance"
 
 func newBenchCommand() *cobra.Command {
 	options := bench.Options{InstanceArguments: []string{benchInstanceCommand}}
-	var printJSON bool
+	var asJSON bool
 	command := &cobra.Command{
 		Use:   "bench " + strings.Join(bench.ListNames(), "|"),
 		Short: "Run a checked benchmark and measure its floor",
@@ -34,12 +32,7 @@ under the same load.`,
 			if err != nil {
 				return err
 			}
-			if printJSON {
-				err = report.WriteJSON(command.OutOrStdout(), result)
-			} else {
-				result.WriteText(command.OutOrStdout())
-			}
-			return errors.Join(err, result.Err())
+			return printReport(command, result, asJSON)
 		},
 	}
 	flags := command.Flags()
@@ -49,7 +42,7 @@ under the same load.`,
 	flags.IntVar(&options.InstanceCount, "instances", 0, "number of instances (default: by benchmark)")
 	flags.BoolVar(&options.SkipFloor, "skip-floor", false, "do not measure the floor")
 	flags.StringVar(&options.DataDirectory, "data-dir", "", "existing directory on the disk to measure (default: the temporary directory)")
-	flags.BoolVar(&printJSON, "json", false, "print the report as one JSON object")
+	addJSONFlag(command, &asJSON)
 	return command
 }
 

@@ -4,7 +4,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/gulmarfreight/callkernel/internal/testbed/analysis"
-	"github.com/gulmarfreight/callkernel/internal/testbed/report"
 )
 
 func newCheckCommand() *cobra.Command {
@@ -26,18 +25,9 @@ func newCheckCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return printRunReport(cmd, merged, asJSON)
+			return printReport(cmd, merged, asJSON)
 		},
 	}
-	command.Flags().BoolVar(&asJSON, "json", false, "print the report as one JSON object")
+	addJSONFlag(command, &asJSON)
 	return command
-}
-
-func printRunReport(cmd *cobra.Command, result *analysis.Report, asJSON bool) error {
-	if !asJSON {
-		result.WriteText(cmd.OutOrStdout())
-	} else if err := report.WriteJSON(cmd.OutOrStdout(), result); err != nil {
-		return err
-	}
-	return result.Err()
 }

@@ -7,7 +7,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/gulmarfreight/callkernel/internal/testbed/freight"
-	"github.com/gulmarfreight/callkernel/internal/testbed/report"
 )
 
 func runFreight(cmd *cobra.Command, seed uint64, duration time.Duration, dataDirectory string, asJSON bool) error {
@@ -15,12 +14,7 @@ func runFreight(cmd *cobra.Command, seed uint64, duration time.Duration, dataDir
 	if result == nil {
 		return err
 	}
-	if asJSON {
-		err = errors.Join(err, report.WriteJSON(cmd.OutOrStdout(), result))
-	} else {
-		result.WriteText(cmd.OutOrStdout())
-	}
-	return errors.Join(err, result.Err())
+	return errors.Join(err, printReport(cmd, result, asJSON))
 }
 
 func newFreightProcessCommand() *cobra.Command {

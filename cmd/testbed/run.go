@@ -46,7 +46,7 @@ func newRunCommand() *cobra.Command {
 	set.StringVar(&flags.dataDirectory, "data-dir", "", "keep the databases in this directory (default: temporary, kept only after a failure)")
 	set.StringVar(&flags.historyDirectory, "history-dir", "", "keep the history in this directory (default: the data directory)")
 	set.BoolVar(&flags.profileCPU, "cpu-profile", false, "write a CPU profile of each instance to the history directory")
-	set.BoolVar(&flags.asJSON, "json", false, "print the report as one JSON object")
+	addJSONFlag(command, &flags.asJSON)
 	flags.addHostFlags(command)
 	return command
 }
@@ -140,5 +140,5 @@ func (f *runFlags) runPlan(cmd *cobra.Command, plan *scenario.Plan, startAt time
 	if summary.HostCount > 1 {
 		cmd.PrintErrf("This report covers one host. To compare callers with callees, pass every host's %s to \"testbed check\".\n", summaryPath)
 	}
-	return printRunReport(cmd, analysis.BuildHostReport(summary), f.asJSON)
+	return printReport(cmd, analysis.BuildHostReport(summary), f.asJSON)
 }

@@ -16,7 +16,6 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/sim"
 	"github.com/gulmarfreight/callkernel/internal/sim/world"
 	"github.com/gulmarfreight/callkernel/internal/testbed/process"
-	"github.com/gulmarfreight/callkernel/internal/testbed/report"
 )
 
 const simProgressInterval = 10 * time.Second
@@ -32,12 +31,14 @@ type simFlags struct {
 	maxFailures int
 	trace       bool
 	counters    bool
-	json        bool
+	asJSON      bool
 }
 
 type simReport struct {
 	*sim.Summary
 	SeedsPerCoreSecond float64 `json:"seeds_per_core_second"`
+
+	printsCounters bool
 }
 
 func newSimCommand() *cobra.Command {
@@ -57,7 +58,7 @@ func newSimCommand() *cobra.Command {
 	command.Flags().IntVar(&flags.maxFailures, "max-failures", 1, "stop after this many seeds have failed")
 	command.Flags().BoolVar(&flags.trace, "trace", false, "print every fault, message and observation to stderr")
 	command.Flags().BoolVar(&flags.counters, "counters", false, "print how often each fault and rare path occurred")
-	command.Flags().BoolVar(&flags.json, "json", false, "print the report as one JSON object")
+	addJSONFlag(command, &flags.asJSON)
 	command.AddCommand(newSimWorkerCommand())
 	return command
 }
@@ -74,15 +75,11 @@ func runSimCommand(command *cobra.Command, flags simFlags) error {
 	if err != nil && !errors.Is(err, errFailureLimit) {
 		return err
 	}
-	if flags.json {
-		return errors.Join(report.WriteJSON(command.OutOrStdout(), summary), summary.Err())
-	}
-	summary.writeText(command.OutOrStdout(), flags.counters)
-	return summary.Err()
+	return printReport(command, summary, flags.asJSON)
 }
 
 func collectSimResults(ctx context.Context, scenario *sim.Scenario, flags simFlags, stderr io.Writer) (summary simReport, err error) {
-	summary.Summary = scenario.NewSummary()
+	summary = simReport{Summary: scenario.NewSummary(), printsCounters: flags.counters}
 	lastProgressTime := time.Now()
 	addResult := func(result sim.Result) error {
 		if summary.ViolationCount < flags.maxFailures {
@@ -116,8 +113,8 @@ func collectSimResults(ctx context.Context, scenario *sim.Scenario, flags simFla
 	return summary, err
 }
 
-func (r simReport) writeText(output io.Writer, includeCounters bool) {
-	if includeCounters {
+func (r simReport) WriteText(output io.Writer) {
+	if r.printsCounters {
 		for _, name := range slices.Sorted(maps.Keys(r.Counters)) {
 			fmt.Fprintf(output, "%-36s %12d\n", name, r.Counters[name])
 		}

@@ -11,6 +11,7 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/checker"
 	"github.com/gulmarfreight/callkernel/internal/directory"
+	"github.com/gulmarfreight/callkernel/internal/testbed/report"
 )
 
 const (
@@ -62,13 +63,9 @@ func openApplication(ctx context.Context, config instanceConfig, self directory.
 	if a.observations, err = checker.OpenLog(layout.InstanceFile(self.Name, observationsFile)); err != nil {
 		return nil, err
 	}
-	if a.kernel, err = callkernel.Open(ctx, callkernel.Config{
-		Instance:  self.Name,
-		Path:      layout.DatabaseFile(self.Name),
-		Directory: instances,
-		TLS:       &callkernel.TLSConfig{CAFile: layout.CAFile(), CertFile: layout.CertFile(self.Name), KeyFile: layout.KeyFile(self.Name)},
-		Retention: config.Retention,
-	}); err != nil {
+	kernelConfig := layout.BuildConfig(self.Name, instances)
+	kernelConfig.Retention = config.Retention
+	if a.kernel, err = callkernel.Open(ctx, kernelConfig); err != nil {
 		return nil, err
 	}
 	if err := a.kernel.Update(ctx, func(ctx context.Context, tx *callkernel.Tx) error {
@@ -160,7 +157,7 @@ func (a *application) getCounters(ctx context.Context) (counters, error) {
 	stats, err := a.kernel.GetStats(ctx)
 	return counters{
 		Syncs:          int64(stats.Storage.Syncs),
-		Deliveries:     int64(stats.Events["call_received"]),
+		Deliveries:     int64(stats.Events[report.EventCallReceived]),
 		CollectedBytes: stats.CollectedBytes,
 	}, err
 }

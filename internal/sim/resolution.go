@@ -4,10 +4,10 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/gulmarfreight/callkernel"
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/checker"
 	"github.com/gulmarfreight/callkernel/internal/database"
+	"github.com/gulmarfreight/callkernel/internal/workload"
 )
 
 // resolveCalls resolves each call in doubt once no callee can still send its result.
@@ -48,11 +48,7 @@ func (o *operator) resolveCall(caller *node, id base.CallID, state base.State) e
 	if err := caller.CheckServing(); err != nil {
 		return err
 	}
-	resolution := callkernel.Resolution{State: state}
-	if state == base.StateDone {
-		resolution.Response = []byte("{}")
-	}
 	caller.Tracef("resolve %s as %s", id, state)
 	o.Counters["resolved_"+state.String()]++
-	return caller.Process.Kernel.ResolveCall(caller.Process.Context(), id, resolution)
+	return caller.Process.Kernel.ResolveCall(caller.Process.Context(), id, workload.NewResolution(state))
 }

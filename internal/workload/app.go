@@ -31,9 +31,6 @@ type Config struct {
 	Retry            callkernel.RetryPolicy
 	// AttemptTimeout applies to MethodTimed. Default: 1 second.
 	AttemptTimeout time.Duration
-	// DisableResultHooks saves the third row per call. Only the client then records a final state,
-	// so every call must be observed and the caller must not restart.
-	DisableResultHooks bool
 	// OmitHandlers makes the process an old release that has none of its service's methods.
 	OmitHandlers bool
 }
@@ -112,10 +109,8 @@ func (a *App) declareMethods(service string) {
 	a.methods[service] = new([methodCount]*method)
 	for index, name := range methodNames {
 		declared := callkernel.NewMethod[request, response](service, name, callkernel.WithRetryPolicy(a.config.Retry))
-		if !a.config.DisableResultHooks {
-			declared.OnResult(a.kernel, a.newCallHook(checker.KindResultRow))
-			declared.OnCompensate(a.kernel, a.newCallHook(checker.KindCompensationRow))
-		}
+		declared.OnResult(a.kernel, a.newCallHook(checker.KindResultRow))
+		declared.OnCompensate(a.kernel, a.newCallHook(checker.KindCompensationRow))
 		a.methods[service][index] = declared
 	}
 }

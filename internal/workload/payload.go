@@ -93,11 +93,9 @@ func (a *App) prepareCall(call *Call, token uint64) (preparedCall, error) {
 		return preparedCall{}, base.Errorf(base.CodeInvalidArgument, "service %q is not in Config.Services", call.Service)
 	}
 	prepared := preparedCall{method: methods[call.Method], request: request{
-		Token: token, Flags: call.computeFlags(), Behavior: call.Behavior, Padding: buildPadding(token, call.RequestBytes-requestFieldBytes),
+		Token: token, Flags: call.computeFlags() | checker.FlagResultHook, Behavior: call.Behavior,
+		Padding: buildPadding(token, call.RequestBytes-requestFieldBytes),
 	}}
-	if !a.config.DisableResultHooks {
-		prepared.request.Flags |= checker.FlagResultHook
-	}
 	if call.RoutingKey != "" {
 		prepared.addOption(callkernel.WithRoutingKey(call.RoutingKey))
 		if a.config.GetOwner != nil {

@@ -47,10 +47,9 @@ func deploy(b *testing.B, callerCount int) deployment.Layout {
 }
 
 func openInstance(ctx context.Context, layout deployment.Layout, instances *callkernel.Directory, name string) (*instance, error) {
-	k, err := callkernel.Open(ctx, callkernel.Config{
-		Instance: name, Path: layout.DatabaseFile(name), Directory: instances, Logger: slog.New(slog.DiscardHandler),
-		TLS: &callkernel.TLSConfig{CAFile: layout.CAFile(), CertFile: layout.CertFile(name), KeyFile: layout.KeyFile(name)},
-	})
+	config := layout.BuildConfig(name, instances)
+	config.Logger = slog.New(slog.DiscardHandler)
+	k, err := callkernel.Open(ctx, config)
 	if err != nil {
 		return nil, err
 	}

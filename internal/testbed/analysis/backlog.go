@@ -77,9 +77,9 @@ func (a *backlogAnalyzer) visitCall(call checker.Call, lifetime span, overhead t
 	a.figures.Drain = max(a.figures.Drain, finished)
 }
 
-func (a *callAnalyzer) finishFigures() callFigures {
-	backlog := a.backlog.figures
-	for _, caller := range a.backlog.senders {
+func (a *backlogAnalyzer) finishFigures() backlogFigures {
+	backlog := a.figures
+	for _, caller := range a.senders {
 		if caller.hasBacklog {
 			backlog.SenderProgress = max(backlog.SenderProgress, caller.firstResult)
 		}
@@ -89,6 +89,5 @@ func (a *callAnalyzer) finishFigures() callFigures {
 			}
 		}
 	}
-	a.figures.Backlog = backlog
-	return a.figures
+	return backlog
 }

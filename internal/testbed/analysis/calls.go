@@ -122,3 +122,8 @@ func (a *callAnalyzer) visitCancel(call checker.Call, lifetime span) (latency ti
 func (a *callAnalyzer) hasFault(name string, lifetime span) bool {
 	return slices.ContainsFunc(a.faults[name], lifetime.overlapsWith)
 }
+
+func (a *callAnalyzer) finishFigures() callFigures {
+	a.figures.Backlog = a.backlog.finishFigures()
+	return a.figures
+}

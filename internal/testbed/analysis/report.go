@@ -3,20 +3,11 @@ package analysis
 import (
 	"errors"
 	"fmt"
-	"io"
-	"maps"
-	"slices"
 
 	"github.com/gulmarfreight/callkernel/internal/checker"
 	"github.com/gulmarfreight/callkernel/internal/testbed/instance"
 	"github.com/gulmarfreight/callkernel/internal/testbed/report"
 	"github.com/gulmarfreight/callkernel/internal/testbed/scenario"
-)
-
-// The kernel's events that the report uses.
-const (
-	eventCallReceived     = "call_received"
-	eventDuplicateRefused = "duplicate_refused"
 )
 
 // Report is the result of a run. docs/testbed.md defines each field.
@@ -107,7 +98,7 @@ func buildReport(check checker.Report, summaries ...*Summary) *Report {
 	r.CancelsStopped, r.CancelsAlreadyFinished = check.CancelsStopped, check.CancelsAlreadyFinished
 	r.SetRates(report.Measurements{
 		Usage: processes.Usage, Overhead: &calls.Untouched,
-		Syncs: processes.Counters[instance.CounterSyncs], Deliveries: processes.Counters[eventCallReceived],
+		Syncs: processes.Counters[instance.CounterSyncs], Deliveries: processes.Counters[report.EventCallReceived],
 	})
 	r.CallsPerSecond = report.Divide(float64(calls.FinishedInTime), first.MeasuredDuration.Seconds())
 	r.CancelsPerSecond = report.Divide(float64(calls.CancelledInTime), first.MeasuredDuration.Seconds())
@@ -165,7 +156,7 @@ func (r *Report) setProcessFigures(processes *processFigures) {
 	r.ReplaysAnswered = r.Counters[instance.CounterReplaysAnswered]
 	r.ReplaysUnanswered = r.CallsReplayed - r.ReplaysRefused - r.ReplaysAnswered
 	r.ReplaysRepeated = r.Counters[instance.CounterReplaysRepeated]
-	r.DuplicatesRefusedAfterGC = r.Counters[eventDuplicateRefused]
+	r.DuplicatesRefusedAfterGC = r.Counters[report.EventDuplicateRefused]
 }
 
 // Err returns an error after a violation, an unfinished call or an unexpected exit.
@@ -174,40 +165,4 @@ func (r *Report) Err() error {
 		return errors.Join(r.Calls.Err(), fmt.Errorf("%d instance processes exited unexpectedly", r.UnexpectedExits))
 	}
 	return r.Calls.Err()
-}
-
-// WriteText prints the report for a terminal.
-func (r *Report) WriteText(output io.Writer) {
-	fmt.Fprintf(output, "\n%s\n", r.Check)
-	r.Calls.WriteText(output)
-	fmt.Fprintf(output, "touched     %d calls met a fault: p50 %.2f ms, p99 %.2f ms, p99.9 %.2f ms\n",
-		r.CallsTouched, r.TouchedP50Ms, r.TouchedP99Ms, r.TouchedP999Ms)
-	fmt.Fprintf(output, "cancels     %.0f/s: %d stopped the call, %d found it finished; p50 %.2f ms, p99 %.2f ms\n",
-		r.CancelsPerSecond, r.CancelsStopped, r.CancelsAlreadyFinished, r.CancelP50Ms, r.CancelP99Ms)
-	fmt.Fprintf(output, "messages    %d dropped, %d delayed, %d duplicated, %d reordered, %d replayed (%d calls); %d calls refused after GC\n",
-		r.MessagesDropped, r.MessagesDelayed, r.MessagesDuplicated, r.MessagesReordered, r.MessagesReplayed, r.CallsReplayed, r.DuplicatesRefusedAfterGC)
-	if r.CallsReplayed > 0 {
-		fmt.Fprintf(output, "replays     %d calls: %d refused, %d answered from a run, %d unanswered; %d repeats after a lost call or answer\n",
-			r.CallsReplayed, r.ReplaysRefused, r.ReplaysAnswered, r.ReplaysUnanswered, r.ReplaysRepeated)
-	}
-	fmt.Fprintf(output, "processes   %d instances, %d kills, slowest restart %.2f s\n", r.Instances, r.Kills, r.RecoverySeconds)
-	if len(r.Faults) > 0 {
-		fmt.Fprint(output, "faults     ")
-		for _, kind := range slices.Sorted(maps.Keys(r.Faults)) {
-			fmt.Fprintf(output, " %s=%d", kind, r.Faults[kind])
-		}
-		fmt.Fprintln(output)
-	}
-	if r.BacklogCalls > 0 {
-		fmt.Fprintf(output, "backlog     %d calls drained in %.1f s; every sender progressed within %.1f s; fresh calls p99 %.2f ms\n",
-			r.BacklogCalls, r.BacklogDrainSeconds, r.SenderProgressSeconds, r.FreshP99Ms)
-	}
-	if r.StorageGrowthRatio > 0 {
-		fmt.Fprintf(output, "growth      last fifth over second fifth: storage %.3f, memory %.3f\n", r.StorageGrowthRatio, r.MemoryGrowthRatio)
-	}
-	if counts := r.Check.Counts; counts.LostCalls+counts.LostEffects+counts.InDoubt > 0 {
-		fmt.Fprintf(output, "lost disks  %d calls and %d effects lost, %d calls in doubt, %d inside the limit of G8\n",
-			counts.LostCalls, counts.LostEffects, counts.InDoubt, counts.WithinLimit)
-	}
-	fmt.Fprintf(output, "\n%d violations, %d unfinished calls\n", r.Violations, r.CallsUnfinished)
 }

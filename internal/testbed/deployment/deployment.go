@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/gulmarfreight/callkernel"
 	"github.com/gulmarfreight/callkernel/internal/certs"
 	"github.com/gulmarfreight/callkernel/internal/directory"
 	"github.com/gulmarfreight/callkernel/internal/loopback"
@@ -37,6 +38,14 @@ func (l Layout) KeyFile(instance string) string { return l.InstanceFile(instance
 
 // DatabaseFile returns the path of the database of instance.
 func (l Layout) DatabaseFile(instance string) string { return l.InstanceFile(instance, "instance.db") }
+
+// BuildConfig returns the kernel configuration of instance, with the entries of [Layout.DirectoryFile] in instances.
+func (l Layout) BuildConfig(instance string, instances *callkernel.Directory) callkernel.Config {
+	return callkernel.Config{
+		Instance: instance, Path: l.DatabaseFile(instance), Directory: instances,
+		TLS: &callkernel.TLSConfig{CAFile: l.CAFile(), CertFile: l.CertFile(instance), KeyFile: l.KeyFile(instance)},
+	}
+}
 
 // WriteLocal deploys instances, of which only Name and Service are needed, on loopback addresses with
 // even shards and a new authority. It returns the complete entries and the function that releases

@@ -15,6 +15,7 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/netfault"
 	"github.com/gulmarfreight/callkernel/internal/testbed/deployment"
+	"github.com/gulmarfreight/callkernel/internal/testbed/report"
 )
 
 const (
@@ -71,12 +72,7 @@ func RunChild(ctx context.Context, encodedSpec string, output io.Writer) error {
 	layer := netfault.New(netfault.Options{Seed: spec.Seed})
 	layer.SetFaults(netfault.AllPeers, netfault.Outbound, messageFaults)
 	environment := base.Environment{WrapNetwork: func(network base.Network) base.Network { return layer.Wrap(network, base.NewSystemScheduler()) }}
-	k, err := callkernel.Open(base.WithEnvironment(ctx, environment), callkernel.Config{
-		Instance:  spec.Name,
-		Path:      layout.DatabaseFile(spec.Name),
-		Directory: directory,
-		TLS:       &callkernel.TLSConfig{CAFile: layout.CAFile(), CertFile: layout.CertFile(spec.Name), KeyFile: layout.KeyFile(spec.Name)},
-	})
+	k, err := callkernel.Open(base.WithEnvironment(ctx, environment), layout.BuildConfig(spec.Name, directory))
 	if err != nil {
 		return err
 	}
@@ -98,9 +94,9 @@ func writeSamples(ctx context.Context, k *callkernel.Kernel, layer *netfault.Lay
 		stats, err := k.GetStats(ctx)
 		current.IsStarted, current.Counters = stats.Started && stats.Mode == callkernel.ModeActive, counters{
 			Syncs:             int64(stats.Storage.Syncs),
-			Deliveries:        int64(stats.Events["call_received"]),
+			Deliveries:        int64(stats.Events[report.EventCallReceived]),
 			Dropped:           layer.GetCounters().Dropped,
-			DuplicatesRefused: int64(stats.Events["duplicate_refused"]),
+			DuplicatesRefused: int64(stats.Events[report.EventDuplicateRefused]),
 		}
 		if err != nil || json.NewEncoder(output).Encode(current) != nil {
 			return

@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"slices"
 	"sync/atomic"
@@ -89,33 +88,13 @@ func (f *fleet) startMember(m *member) error {
 	if err != nil {
 		return err
 	}
-	logFile, err := os.OpenFile(m.getLogPath(), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
-	if err != nil {
-		return err
-	}
-	defer logFile.Close()
-	reader, writer, err := os.Pipe()
-	if err != nil {
-		return err
-	}
-	defer writer.Close()
-	m.samples = append(m.samples, followSamples(reader))
-	m.process, err = f.group.Start(process.Spec{Args: []string{ChildCommand, string(encodedSpec)}, Stdout: writer, Stderr: logFile})
-	return err
-}
-
-// followSamples keeps the latest sample of input in the returned pointer, and closes input at its end.
-func followSamples(input io.ReadCloser) *atomic.Pointer[sample] {
 	latest := new(atomic.Pointer[sample])
 	latest.Store(new(sample))
-	go func() {
-		defer input.Close()
-		decoder := json.NewDecoder(input)
-		for next := new(sample); decoder.Decode(next) == nil; next = new(sample) {
-			latest.Store(next)
-		}
-	}()
-	return latest
+	m.samples = append(m.samples, latest)
+	m.process, err = f.group.StartWithLog(process.Spec{
+		Args: []string{ChildCommand, string(encodedSpec)}, Stdout: process.NewJSONLineWriter(latest.Store),
+	}, m.getLogPath())
+	return err
 }
 
 func (m *member) getLogPath() string { return m.spec.Layout.InstanceFile(m.spec.Name, "stderr.log") }

@@ -51,11 +51,7 @@ func (i *instance) applyResolutions(ctx context.Context) error {
 		if status, _ := i.kernel.GetStatus(ctx, id); status.State != callkernel.StateInDoubt {
 			continue
 		}
-		resolution := callkernel.Resolution{State: resolutions.GetState(id)}
-		if resolution.State == callkernel.StateDone {
-			resolution.Response = []byte("{}")
-		}
-		if err := i.kernel.ResolveCall(ctx, id, resolution); err != nil {
+		if err := i.kernel.ResolveCall(ctx, id, workload.NewResolution(resolutions.GetState(id))); err != nil {
 			return err
 		}
 	}

@@ -5,7 +5,6 @@ import (
 	"encoding/hex"
 	"encoding/json"
 	"fmt"
-	"os"
 	"path/filepath"
 	"time"
 
@@ -82,36 +81,7 @@ func (m *Manifest) GetRunID(start time.Time) string {
 // BuildConfig returns the kernel configuration of the instance called name.
 func (m *Manifest) BuildConfig(name string) (callkernel.Config, error) {
 	directory, err := callkernel.LoadDirectory(m.Layout.DirectoryFile())
-	return callkernel.Config{
-		Instance:       name,
-		Path:           m.Layout.DatabaseFile(name),
-		Directory:      directory,
-		TLS:            &callkernel.TLSConfig{CAFile: m.Layout.CAFile(), CertFile: m.Layout.CertFile(name), KeyFile: m.Layout.KeyFile(name)},
-		Retention:      m.Retention,
-		RetentionBytes: m.RetentionBytes,
-	}, err
-}
-
-// ReadJSON decodes the file at path into target.
-func ReadJSON(path string, target any) error {
-	content, err := os.ReadFile(path)
-	if err != nil {
-		return err
-	}
-	if err := json.Unmarshal(content, target); err != nil {
-		return fmt.Errorf("decode %s: %w", path, err)
-	}
-	return nil
-}
-
-// WriteJSON replaces the file at path atomically, so that neither a reader nor a kill sees a part of it.
-func WriteJSON(path string, value any) error {
-	content, err := json.Marshal(value)
-	if err != nil {
-		return err
-	}
-	if err := os.WriteFile(path+".tmp", content, 0o644); err != nil {
-		return err
-	}
-	return os.Rename(path+".tmp", path)
+	config := m.Layout.BuildConfig(name, directory)
+	config.Retention, config.RetentionBytes = m.Retention, m.RetentionBytes
+	return config, err
 }

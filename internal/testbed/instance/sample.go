@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/gulmarfreight/callkernel"
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/testbed/process"
 	"github.com/gulmarfreight/callkernel/internal/wire"
@@ -26,7 +25,7 @@ type Counters map[string]int64
 
 // The testbed's own counters.
 const (
-	CounterCommitted       = "client_calls_committed"
+	counterCommitted       = "client_calls_committed"
 	CounterFinished        = "client_calls_finished"
 	CounterCancels         = "client_cancels"
 	CounterSyncs           = "syncs"
@@ -62,14 +61,6 @@ type Sample struct {
 	Footprint *Footprint `json:",omitempty"`
 	// StopCode is set in the last sample of a process whose kernel failed.
 	StopCode base.Code `json:",omitempty"`
-}
-
-// Footprint is the space that a kernel uses.
-type Footprint struct {
-	// StorageBytes covers the kernel's tables and indexes, free pages and the WAL.
-	StorageBytes int64
-	// MemoryBytes is the process's anonymous resident memory, or 0 where there is no /proc.
-	MemoryBytes int64
 }
 
 // progress holds what the tasks of an instance contribute to its samples.
@@ -156,7 +147,7 @@ func (i *instance) takeSample(ctx context.Context) (Sample, error) {
 		sample.Counters[name] = int64(count)
 	}
 	for _, method := range stats.Methods {
-		sample.Counters[CounterCommitted] += int64(method.CallsStarted)
+		sample.Counters[counterCommitted] += int64(method.CallsStarted)
 		sample.Counters[CounterFinished] += int64(method.CallsFinished.Done + method.CallsFinished.Failed + method.CallsFinished.Cancelled)
 		sample.OpenCalls += int64(method.BacklogCalls + method.BoundCalls + method.InDoubtCalls)
 		sample.InDoubtCalls += int64(method.InDoubtCalls)
@@ -164,22 +155,4 @@ func (i *instance) takeSample(ctx context.Context) (Sample, error) {
 	}
 	maps.DeleteFunc(sample.Counters, func(_ string, count int64) bool { return count == 0 })
 	return sample, err
-}
-
-const kernelBytesQuery = `SELECT sum((SELECT pgsize FROM dbstat WHERE dbstat.name = sqlite_schema.name AND aggregate = TRUE))
-	FROM sqlite_schema WHERE tbl_name GLOB 'callkernel_*'`
-
-func (i *instance) measureFootprint(ctx context.Context) (*Footprint, error) {
-	stats, err := i.kernel.GetStats(ctx)
-	if err != nil {
-		return nil, err
-	}
-	var tableBytes int64
-	err = i.kernel.View(ctx, func(ctx context.Context, tx *callkernel.Tx) error {
-		return tx.QueryRowContext(ctx, kernelBytesQuery).Scan(&tableBytes)
-	})
-	return &Footprint{
-		StorageBytes: tableBytes + stats.Storage.FreeBytes + stats.Storage.WALBytes,
-		MemoryBytes:  process.GetOwnAnonymousBytes(),
-	}, err
 }

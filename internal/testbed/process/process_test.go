@@ -75,3 +75,13 @@ func TestLockIsHeldUntilTheLastChildExits(t *testing.T) {
 	child.Kill()
 	require.NoError(t, successor.AcquireLock(t.Context(), path))
 }
+
+func TestJSONLineWriterJoinsPartialWrites(t *testing.T) {
+	var values []int
+	writer := NewJSONLineWriter(func(value int) { values = append(values, value) })
+	for _, part := range []string{"1\n2", "3\n4\n", "5"} {
+		_, err := io.WriteString(writer, part)
+		require.NoError(t, err)
+	}
+	require.Equal(t, []int{1, 23, 4}, values)
+}

@@ -13,6 +13,12 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/testbed/process"
 )
 
+// The keys of callkernel.Stats.Events that reports use.
+const (
+	EventCallReceived     = "call_received"
+	EventDuplicateRefused = "duplicate_refused"
+)
+
 // Calls holds the fields that scenarios and benchmarks share. Embed it to add others.
 type Calls struct {
 	Violations int64 `json:"violations"`

@@ -39,14 +39,6 @@ func (e *Event) conflictsWith(other *Event) bool {
 	return (e.Kind.excludes(other.Kind) || other.Kind.excludes(e.Kind)) && start <= otherEnd && otherStart <= end
 }
 
-// excludes reports whether faults of the two kinds cannot overlap on one instance.
-func (k Kind) excludes(other Kind) bool {
-	if k == Clone {
-		return other == Clone || other == Add || other == Drain || other.ReplacesDatabase()
-	}
-	return k.StopsProcess() && other.StopsProcess()
-}
-
 // ListEvents returns the events that target instance, sorted by Start.
 func (p *Plan) ListEvents(instance string) (events []*Event) {
 	for index, event := range p.Events {

@@ -1,12 +1,9 @@
 package supervisor
 
 import (
-	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
 	"os/exec"
 	"runtime"
 	"time"
@@ -33,22 +30,25 @@ func exitsByFault(status int, stopCode base.Code) bool {
 
 func (m *member) getLogPath() string { return m.manifest.GetPath(m.name, "stderr.log") }
 
-func (m *member) launchProcess() error {
-	logFile, err := os.OpenFile(m.getLogPath(), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
-	if err != nil {
-		return err
-	}
-	defer logFile.Close()
+func (m *member) launchProcess() (err error) {
 	record := &ProcessRecord{Instance: m.name, LaunchedAt: time.Now()}
 	m.runLocked(func() { m.ledger.Processes, m.isAbsent = append(m.ledger.Processes, record), false })
-	m.process, err = m.processes.Start(process.Spec{
+	m.process, err = m.processes.StartWithLog(process.Spec{
 		Args: []string{InstanceCommand, m.HistoryDirectory, m.name, record.LaunchedAt.Format(time.RFC3339Nano)},
 		// Each instance gets its share of the cores, as it would in a container.
 		Env:    []string{fmt.Sprint("GOMAXPROCS=", min(runtime.GOMAXPROCS(0), max(2, runtime.GOMAXPROCS(0)/len(m.members))))},
-		Stdout: &sampleWriter{member: m, record: record},
-		Stderr: logFile,
-	})
+		Stdout: process.NewJSONLineWriter(func(sample instance.Sample) { m.recordSample(record, sample) }),
+	}, m.getLogPath())
 	return err
+}
+
+func (m *member) recordSample(record *ProcessRecord, sample instance.Sample) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.sample, record.Sample = sample, sample
+	if sample.Footprint != nil {
+		record.Footprints = append(record.Footprints, TimedFootprint{*sample.Footprint, time.Now()})
+	}
 }
 
 func (m *member) killProcess() {
@@ -108,32 +108,4 @@ func (m *member) recordExit(isExpected exitRule) {
 		m.ledger.Kills++
 	}
 	m.process, m.sample = nil, instance.Sample{}
-}
-
-// sampleWriter decodes the standard output of one process.
-type sampleWriter struct {
-	member  *member
-	record  *ProcessRecord
-	pending []byte
-}
-
-func (w *sampleWriter) Write(data []byte) (int, error) {
-	w.pending = append(w.pending, data...)
-	for {
-		line, rest, isComplete := bytes.Cut(w.pending, []byte("\n"))
-		if !isComplete {
-			return len(data), nil
-		}
-		w.pending = rest
-		var sample instance.Sample
-		if err := json.Unmarshal(line, &sample); err != nil {
-			return 0, err
-		}
-		w.member.runLocked(func() {
-			w.member.sample, w.record.Sample = sample, sample
-			if sample.Footprint != nil {
-				w.record.Footprints = append(w.record.Footprints, TimedFootprint{*sample.Footprint, time.Now()})
-			}
-		})
-	}
 }

@@ -1,0 +1,29 @@
+package main
+
+import (
+	"errors"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/gulmarfreight/callkernel/internal/testbed/report"
+)
+
+// commandReport is the result of a command. Err returns the failure that it describes, or nil.
+type commandReport interface {
+	WriteText(output io.Writer)
+	Err() error
+}
+
+func addJSONFlag(command *cobra.Command, asJSON *bool) {
+	command.Flags().BoolVar(asJSON, "json", false, "print the report as one JSON object")
+}
+
+// printReport returns the error with which the command exits.
+func printReport(cmd *cobra.Command, result commandReport, asJSON bool) error {
+	if asJSON {
+		return errors.Join(report.WriteJSON(cmd.OutOrStdout(), result), result.Err())
+	}
+	result.WriteText(cmd.OutOrStdout())
+	return result.Err()
+}
