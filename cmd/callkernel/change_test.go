@@ -76,7 +76,7 @@ func TestDrainWaitsForOpenRunsAndCanBeUndone(t *testing.T) {
 	t.Parallel()
 	d := startDeployment(t)
 	running := d.startBlockedCharge("block")
-	assert.Regexp(t, `payments-1 +draining +1 run`, d.runCLI(exitUnhealthy, "drain", "payments-1", "--wait=0s").stdout)
+	assert.Regexp(t, `payments-1 +draining +open runs: 1;`, d.runCLI(exitUnhealthy, "drain", "payments-1", "--wait=0s").stdout)
 	d.web.Cancel(running)
 	assert.Regexp(t, `payments-1 +drained`, d.runCLI(0, "drain", "payments-1").stdout)
 
