@@ -22,6 +22,7 @@ func (k *Kernel) GetStats(ctx context.Context) (Stats, error) { return k.engine.
 //	OpenedAt       time.Time
 //	CollectedBytes int64             // the size of the finished records that GC has deleted
 //	NextTimerAt    time.Time         // when the next timer or delayed call is due, or zero
+//	PendingTimers  int               // timers, and unsent calls that have a start time or a deadline ahead
 //	PendingHooks   int               // finished calls and fired timers whose hook has yet to commit
 //	Events         map[string]uint64 // the total of each protocol event, such as "duplicate_refused"
 //	Storage        StorageStats

@@ -161,3 +161,15 @@ func TestClockStepLosesAndRepeatsNoTimer(t *testing.T) {
 		}
 	}
 }
+
+func TestStatsCountPendingTimers(t *testing.T) {
+	_, node := startSingleNode(t, recordReminders)
+	setReminder(node, 0, 0)
+	setReminder(node, time.Hour, 1)
+	kerneltest.Call(node, charge, 2, callkernel.WithDelay(time.Hour))
+	node.Cancel(setReminder(node, time.Hour, 3))
+	waitForEffects(t, node, "reminder", 0)
+	require.Equal(t, 2, node.GetStats().PendingTimers)
+	node.Restart()
+	require.Equal(t, 2, node.GetStats().PendingTimers)
+}

@@ -33,6 +33,7 @@ var (
 	upMetric       = declareMetric("up", "1 if the kernel runs and its writer responds.")
 	modeMetric     = declareMetric("mode", "1 for the instance's current mode.", "mode")
 	drainingMetric = declareMetric("draining", "1 while the instance drains.")
+	timersMetric   = declareMetric("pending_timers", "Timers, and unsent calls that have a start time or a deadline ahead.")
 	eventsMetric   = declareMetric("events_total", "Protocol events.", "event")
 
 	callsStartedMetric   = declareMetric("calls_started_total", "Calls that this instance has committed.", "method")
@@ -89,6 +90,7 @@ func (c collector) Collect(output chan<- prometheus.Metric) {
 		sink.addFlag(modeMetric, stats.Mode == mode, string(mode))
 	}
 	sink.addFlag(drainingMetric, stats.Draining)
+	sink.addGauge(timersMetric, float64(stats.PendingTimers))
 	for event, total := range stats.Events {
 		sink.addCounter(eventsMetric, total, event)
 	}

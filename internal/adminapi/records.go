@@ -147,12 +147,17 @@ func (f *Filter) Matches(record *Record, now time.Time) bool {
 	matchesPrefix := isPrefix && strings.HasPrefix(record.Method, prefix)
 	age := now.Sub(record.CreatedAt)
 	return (len(f.Kinds) == 0 || slices.Contains(f.Kinds, record.Kind)) &&
-		(len(f.States) == 0 || slices.Contains(f.States, record.State)) &&
+		f.MatchesState(record.State) &&
 		(f.Method == "" || f.Method == record.Method || matchesPrefix) &&
 		(f.Peer == "" || f.Peer == record.Peer) &&
 		(f.MinAge == 0 || age >= f.MinAge) &&
 		(f.MaxAge == 0 || age <= f.MaxAge) &&
 		(!f.FailingHook || record.Hook != nil && record.Hook.Error != nil)
+}
+
+// MatchesState reports whether state meets the condition of States.
+func (f *Filter) MatchesState(state base.State) bool {
+	return len(f.States) == 0 || slices.Contains(f.States, state)
 }
 
 // Page is part of a listing. The time spent on it is bounded, so it can be short or empty although

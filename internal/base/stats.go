@@ -20,6 +20,8 @@ type Stats struct {
 	CollectedBytes int64 `json:"collected_bytes"`
 	// NextTimerAt is when the next timer or delayed call is due, or zero if there is none.
 	NextTimerAt time.Time `json:"next_timer_at,omitzero"`
+	// PendingTimers counts the timers, and the unsent calls that have a start time or a deadline ahead.
+	PendingTimers int `json:"pending_timers"`
 	// PendingHooks counts the finished calls and fired timers whose hook has yet to commit.
 	PendingHooks int `json:"pending_hooks"`
 	// Events holds the total of each protocol event, such as "duplicate_refused". It has the same

@@ -90,7 +90,7 @@ func (e *Engine) Apply(ctx context.Context, change func(*protocol.Machine) error
 func (e *Engine) GetStats(ctx context.Context) (stats base.Stats, err error) {
 	err = e.read(ctx, func() error {
 		stats = e.machine.GetStats()
-		stats.CollectedBytes = e.store.GetCollectedBytes()
+		stats.CollectedBytes, stats.PendingTimers = e.store.GetCollectedBytes(), e.store.GetTimerCount()
 		stats.Path, stats.OpenedAt, stats.Storage = e.options.Path, e.openedAt.Time(), base.StorageStats(e.db.GetStats())
 		return nil
 	})

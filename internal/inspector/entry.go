@@ -14,11 +14,13 @@ type entry struct {
 	stored store.Record
 }
 
-func (q *query) newEntry(stored store.Record) *entry {
+func (q *query) newEntry(stored store.Record) *entry { return &entry{q.convertRecord(stored), stored} }
+
+func (q *query) convertRecord(stored store.Record) adminapi.Record {
 	if stored.Run != nil {
-		return &entry{q.convertRun(stored.Run), stored}
+		return q.convertRun(stored.Run)
 	}
-	return &entry{q.convertCall(stored.Call), stored}
+	return q.convertCall(stored.Call)
 }
 
 func (q *query) convertCall(call *protocol.CallRecord) adminapi.Record {

@@ -77,6 +77,35 @@ func TestPagesListEachMatchingRecordOnce(t *testing.T) {
 		expected[base.StatePending] = append(expected[base.StatePending], open...)
 		expected[base.StateCancelled] = append(expected[base.StateCancelled], cancelled...)
 	}
+	assertListings(t, inspector, expected)
+}
+
+func TestListingFindsMatchesBetweenLongRangesOfMismatches(t *testing.T) {
+	t.Parallel()
+	node, inspector := startInspectedNode(t, func(k *callkernel.Kernel) {
+		reminderTimer.OnFire(k, func(context.Context, *callkernel.Tx, string) error { return nil })
+	})
+	var fired []base.CallID
+	for _, skippedIDCount := range []int{0, 15_000, 40_000, 0} {
+		addUnboundCalls(t, node, store.ScanBatchSize*3/2, 0)
+		// A transaction that is rolled back uses up ids faster than one that stores records.
+		require.Error(t, node.Kernel.Update(t.Context(), func(ctx context.Context, tx *callkernel.Tx) error {
+			for range skippedIDCount {
+				_, _ = reminderTimer.Set(ctx, tx, 0, "")
+			}
+			return errors.New("injected failure")
+		}))
+		node.Update(func(ctx context.Context, tx *callkernel.Tx) error {
+			id, err := reminderTimer.Set(ctx, tx, 0, "")
+			fired = append(fired, id)
+			return err
+		})
+	}
+	assertListings(t, inspector, map[base.State][]base.CallID{base.StateDone: fired, base.StateFailed: nil})
+}
+
+// assertListings lists each state in both directions, with the shortest pages and the longest.
+func assertListings(t *testing.T, inspector *Inspector, expected map[base.State][]base.CallID) {
 	for _, inspector.scanTimeout = range []time.Duration{0, time.Hour} {
 		for state, expectedIDs := range expected {
 			filter := adminapi.Filter{States: []base.State{state}}

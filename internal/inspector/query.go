@@ -25,8 +25,10 @@ const (
 type query struct {
 	*Inspector
 
-	ctx      context.Context
-	deadline time.Time
+	ctx                 context.Context
+	startedAt, deadline time.Time
+	// filter is nil unless the request lists records.
+	filter *adminapi.Filter
 	// reader is the current snapshot, and err the first error of a read on it.
 	reader store.Reader
 	err    error
@@ -37,7 +39,8 @@ type query struct {
 }
 
 func (i *Inspector) newQuery(ctx context.Context) *query {
-	return &query{Inspector: i, ctx: ctx, deadline: time.Now().Add(i.scanTimeout), peerNames: map[protocol.ChannelID]string{}}
+	now := time.Now()
+	return &query{Inspector: i, ctx: ctx, startedAt: now, deadline: now.Add(i.scanTimeout), peerNames: map[protocol.ChannelID]string{}}
 }
 
 func (q *query) runInSnapshot(read func() error) error {
@@ -81,8 +84,29 @@ func (q *query) scanEntries(scan store.Scan, visit func(*entry) bool) (cursor ba
 		}
 		if isOpenScope {
 			scan.Scope = chooseOpenScope(scan.Scope, openCount)
+		} else if err := q.skipMismatches(&scan); err != nil {
+			return 0, err
 		}
 	}
+}
+
+// skipMismatches advances a scan of all records to the next that may match q.filter, or until the deadline.
+func (q *query) skipMismatches(scan *store.Scan) (err error) {
+	for canSkip := q.filter != nil && scan.Scope == store.ScopeAll; canSkip && err == nil && time.Now().Before(q.deadline); {
+		err = q.runInSnapshot(func() (err error) {
+			canSkip, err = q.reader.SkipMismatches(scan, q)
+			return err
+		})
+	}
+	return err
+}
+
+// MatchesState implements store.Matcher.
+func (q *query) MatchesState(state base.State) bool { return q.filter.MatchesState(state) }
+
+// MatchesRecord implements store.Matcher.
+func (q *query) MatchesRecord(stored store.Record) bool {
+	return q.filter.Matches(new(q.convertRecord(stored)), q.startedAt)
 }
 
 // chooseOpenScope skips finished records through the indexes, and samples the table after each skip.
@@ -98,10 +122,11 @@ func (i *Inspector) ListRecords(ctx context.Context, filter adminapi.Filter) (ad
 	if err := filter.Validate(); err != nil {
 		return adminapi.Page{}, err
 	}
-	q, now, limit := i.newQuery(ctx), time.Now(), cmp.Or(filter.Limit, adminapi.MaxPageSize)
+	q, limit := i.newQuery(ctx), cmp.Or(filter.Limit, adminapi.MaxPageSize)
+	q.filter = &filter
 	var matches []*entry
 	cursor, err := q.scanEntries(planScan(&filter), func(candidate *entry) bool {
-		if filter.Matches(&candidate.Record, now) {
+		if filter.Matches(&candidate.Record, q.startedAt) {
 			matches = append(matches, candidate)
 		}
 		return len(matches) < limit

@@ -43,9 +43,18 @@ func (s *Store) ListEntries(index protocol.Index, first protocol.Entry, lastKey 
 // AddEntry implements protocol.Storage.
 func (s *Store) AddEntry(index protocol.Index, entry protocol.Entry) {
 	s.exec(statementsByIndex[index].add, entry.Key, int64(entry.Call))
+	if index == protocol.TimerIndex {
+		s.state.timerCount++
+	}
 }
 
 // RemoveEntry implements protocol.Storage.
 func (s *Store) RemoveEntry(index protocol.Index, entry protocol.Entry) {
 	s.exec(statementsByIndex[index].remove, entry.Key, int64(entry.Call))
+	if index == protocol.TimerIndex {
+		s.state.timerCount--
+	}
 }
+
+// GetTimerCount returns the number of committed entries of protocol.TimerIndex.
+func (s *Store) GetTimerCount() int { return s.committed.timerCount }

@@ -100,6 +100,14 @@ func codeChannel(c *binenc.Coder, channel *protocol.ChannelRecord) {
 	binenc.Uint(c, &channel.UpdatedAt)
 }
 
+// decodeState decodes only the first two fields, which calls and runs have in common.
+func decodeState(body []byte) (state base.State, ok bool) {
+	c := binenc.NewDecoder(body)
+	c.CallID(new(base.CallID))
+	binenc.Uint(&c, &state)
+	return state, c.Err() == nil
+}
+
 func codeCall(c *binenc.Coder, call *protocol.CallRecord) {
 	c.CallID(&call.ID)
 	binenc.Uint(c, &call.State)

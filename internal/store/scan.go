@@ -77,20 +77,24 @@ func (r Reader) ScanBatch(scan Scan, visit func(Record) bool) error {
 func (r Reader) scanFirst(scan Scan, limit int, visit func(Record) bool) error {
 	batch, err := r.readBatch(scan, limit)
 	for _, stored := range batch {
-		record := Record{ID: stored.id}
-		switch stored.kind {
-		case kindCall:
-			record.Call = new(protocol.CallRecord)
-			err = decodeBody(stored.body, record.Call, codeCall)
-		case kindRun:
-			record.Run = new(protocol.RunRecord)
-			err = decodeBody(stored.body, record.Run, codeRun)
-		}
+		record, err := decodeRecord(stored, new(protocol.CallRecord), new(protocol.RunRecord))
 		if err != nil || !visit(record) {
-			break
+			return err
 		}
 	}
 	return err
+}
+
+// decodeRecord decodes stored into call or run, according to its kind.
+func decodeRecord(stored storedRecord, call *protocol.CallRecord, run *protocol.RunRecord) (Record, error) {
+	switch stored.kind {
+	case kindCall:
+		return Record{ID: stored.id, Call: call}, decodeBody(stored.body, call, codeCall)
+	case kindRun:
+		return Record{ID: stored.id, Run: run}, decodeBody(stored.body, run, codeRun)
+	default:
+		return Record{ID: stored.id}, nil
+	}
 }
 
 // scanScope visits every record of scope, oldest first.

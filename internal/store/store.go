@@ -42,6 +42,7 @@ type storeState struct {
 	lastCommit    base.RecordID
 	lastChannel   protocol.ChannelID
 	nextKeyExpiry base.WallTime
+	timerCount    int
 	segmentState
 }
 
@@ -73,6 +74,7 @@ func Open(db *database.DB, identity Identity, limits base.Limits, now base.WallT
 	s.state.lastCommit = base.RecordID(s.queryInt(`SELECT max(id) FROM callkernel_records`))
 	s.loadSegmentState(now)
 	s.loadNextKeyExpiry()
+	s.state.timerCount = int(s.queryInt(`SELECT count(*) FROM callkernel_timers`))
 	s.loadEncoding()
 
 	snapshot.Meta, snapshot.Position = meta, base.Position{Epoch: identity.Epoch, Commit: s.state.lastCommit + 1}
