@@ -83,7 +83,7 @@ func TestPagesListEachMatchingRecordOnce(t *testing.T) {
 func TestListingFindsMatchesBetweenLongRangesOfMismatches(t *testing.T) {
 	t.Parallel()
 	node, inspector := startInspectedNode(t, func(k *callkernel.Kernel) {
-		reminderTimer.OnFire(k, func(context.Context, *callkernel.Tx, string) error { return nil })
+		reminderTimer.OnFire(k, func(context.Context, *callkernel.Tx, callkernel.TimerID, string) error { return nil })
 	})
 	var fired []base.CallID
 	for _, skippedIDCount := range []int{0, 15_000, 40_000, 0} {
@@ -101,6 +101,7 @@ func TestListingFindsMatchesBetweenLongRangesOfMismatches(t *testing.T) {
 			return err
 		})
 	}
+	node.WaitForState(fired[len(fired)-1], base.StateDone)
 	assertListings(t, inspector, map[base.State][]base.CallID{base.StateDone: fired, base.StateFailed: nil})
 }
 
