@@ -27,7 +27,7 @@ func TestGoexitInUpdateFailsOnlyThatUpdate(t *testing.T) {
 	var expected []int
 	var group sync.WaitGroup
 	for request := range 40 {
-		var expectedErr error = callkernel.ErrPanic
+		expectedErr := callkernel.ErrPanic
 		if request%2 == 0 {
 			expected, expectedErr = append(expected, request), nil
 		}

@@ -58,6 +58,7 @@ func (m *Method[Req, Resp]) Handle(
 // all the same, and the hook is reported and retried until it commits. It also commits just after
 // the state while the kernel searches for the cause of repeated crashes.
 func (m *Method[Req, Resp]) OnResult(k *Kernel, hook func(ctx context.Context, tx *Tx, result Result[Req, Resp]) error) {
+	k.responseCheckers.Store(m.String(), m)
 	m.register(k, nil, hook == nil, engine.ResultHook(m.adaptHook(hook)))
 }
 
@@ -66,6 +67,7 @@ func (m *Method[Req, Resp]) OnResult(k *Kernel, hook func(ctx context.Context, t
 // happened first. It typically calls the method that undoes the child, with [WithSameInstanceAs].
 // It is retried like the hook of [Method.OnResult].
 func (m *Method[Req, Resp]) OnCompensate(k *Kernel, hook func(ctx context.Context, tx *Tx, child Result[Req, Resp]) error) {
+	k.responseCheckers.Store(m.String(), m)
 	m.register(k, nil, hook == nil, engine.CompensateHook(m.adaptHook(hook)))
 }
 

@@ -2,6 +2,7 @@ package callkernel
 
 import (
 	"context"
+	"sync"
 
 	"github.com/gulmarfreight/callkernel/internal/engine"
 )
@@ -12,6 +13,8 @@ type Kernel struct {
 	engine      *engine.Engine
 	instance    Instance
 	unsubscribe func()
+	// responseCheckers maps the name of each method that has a hook at the caller to its responseChecker.
+	responseCheckers sync.Map
 }
 
 // Open opens or creates the instance's database and listens for peers. It asks its witnesses and

@@ -74,11 +74,36 @@ type Resolution struct {
 	Reason string
 }
 
-// ResolveCall gives a call that is in doubt its final state. Its hooks then run as usual.
+// ResolveCall gives a call that is in doubt its final state. Its hooks then run as usual. It
+// returns [ErrInvalidArgument] for a response that they could not decode.
 func (k *Kernel) ResolveCall(ctx context.Context, id CallID, resolution Resolution) error {
+	if resolution.State == StateDone {
+		if err := k.checkResolvedResponse(ctx, id, resolution.Response); err != nil {
+			return err
+		}
+	}
 	return k.engine.Apply(ctx, func(machine *protocol.Machine) error {
 		return machine.ResolveCall(id, resolution.State, resolution.Response, resolution.Reason)
 	})
+}
+
+// responseChecker is a [Method] of any type.
+type responseChecker interface{ checkResponse(response []byte) error }
+
+func (m *Method[Req, Resp]) checkResponse(response []byte) error {
+	if err := m.options.codec.Unmarshal(response, new(Resp)); err != nil {
+		return base.Errorf(CodeInvalidArgument, "the response is not of type %T, which %s returns: %w", *new(Resp), m.name, err)
+	}
+	return nil
+}
+
+// checkResolvedResponse keeps a hook from failing for ever, since a final response cannot be replaced.
+func (k *Kernel) checkResolvedResponse(ctx context.Context, id CallID, response []byte) error {
+	status, err := k.GetStatus(ctx, id)
+	if method, hasHook := k.responseCheckers.Load(status.Method); hasHook {
+		return method.(responseChecker).checkResponse(response)
+	}
+	return err
 }
 
 // RetryHooks runs every failing or suspended hook again without waiting for its backoff.

@@ -131,6 +131,10 @@ func TestCallToLostDatabaseIsInDoubtUntilResolved(t *testing.T) {
 	callee.Config.Path += ".replacement"
 	callee.Start()
 	completeCall(t, caller, charge, 0)
+	for _, response := range []string{"", `"2"`} {
+		mistyped := callkernel.Resolution{State: callkernel.StateDone, Response: []byte(response)}
+		require.ErrorIs(t, caller.Kernel.ResolveCall(ctx, doneID, mistyped), callkernel.ErrInvalidArgument)
+	}
 	require.NoError(t, caller.Kernel.ResolveCall(ctx, doneID, callkernel.Resolution{State: callkernel.StateDone, Response: []byte("2")}))
 	require.NoError(t, caller.Kernel.ResolveCall(ctx, failedID, failure))
 	requireDone(t, caller, charge, doneID, 1)
