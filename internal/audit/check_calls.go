@@ -9,6 +9,8 @@ import (
 
 func (k *checker) checkCall(c *call) {
 	k.checkCallID(c)
+	k.checkData(c)
+	k.checkUpdateError(c)
 	// A call without a row was rolled back, or its process died before the commit.
 	lacksCommit := c.Parent == "" && !c.has(callRow) && !c.has(callCommitted)
 	if c.has(callRolledBack) || lacksCommit {
@@ -26,6 +28,9 @@ func (k *checker) checkCall(c *call) {
 	k.checkCompletion(c)
 	k.checkLosses(c)
 	k.checkIdempotencyKey(c)
+	k.checkPolls(c)
+	k.checkUncommittedCancels(c)
+	k.checkDeadlock(c)
 	if result := c.getResult(); result.State.IsFinal() {
 		k.checkEffects(c, result)
 		k.checkOutcome(c, result)
@@ -97,7 +102,7 @@ func (k *checker) checkStatuses(c *call) {
 		if index > 0 && status.Process == previous.Process {
 			k.observe(revisionsIncrease, c.Token, status.Revision > previous.Revision)
 		} else if index > 0 {
-			isSame := status.State == previous.State && status.Callee == previous.Callee && status.Value == previous.Value
+			isSame := hasSameStatus(status, previous)
 			k.observe(revisionsSurviveRestart, c.Token, status.Revision > previous.Revision || status.Revision == previous.Revision && isSame)
 		}
 		if status.State == callkernel.StateInDoubt {
@@ -139,7 +144,7 @@ func (k *checker) checkOutcome(c *call, result event) {
 	for _, e := range c.listCurrentEvents(waitReturned) {
 		k.observe(observersAgree, c.Token, e.Value == result.Value && e.Code == result.Code)
 	}
-	for _, e := range slices.Concat(c.listCurrentEvents(statusSeen), c.listCurrentEvents(abortRow)) {
+	for _, e := range slices.Concat(c.listCurrentEvents(statusSeen), c.listCurrentEvents(statusPolled), c.listCurrentEvents(abortRow)) {
 		if e.State.IsFinal() {
 			k.observe(observersAgree, c.Token, e.State == result.State)
 		}
@@ -154,10 +159,11 @@ func (k *checker) checkOutcome(c *call, result event) {
 	if c.Sleep == overdueSleep && !k.losesDisk(c.caller, c.plannedAt) {
 		k.observe(deadlineCancels, c.Token, result.State == callkernel.StateCancelled)
 	}
-	switch attempts := c.events[attemptStarted]; result.Code {
+	switch result.Code {
 	case callkernel.CodeDeadlineExceeded:
 		k.observe(deadlineCancels, c.Token, result.Time.Sub(c.plannedAt) >= c.Timeout)
-	case codeBusy:
+	case codeBusy, callkernel.CodePanic:
+		attempts := k.listCountedAttempts(c)
 		// Attempts that a crash or a shutdown interrupted do not count.
 		isInterrupted := len(attempts) > maxAttempts && attempts[0].Process != attempts[len(attempts)-1].Process
 		k.observe(errorsAreRetried, c.Token, len(attempts) == maxAttempts || isInterrupted)
@@ -185,14 +191,33 @@ func (k *checker) hasCause(c *call, result event) bool {
 	}
 	for index := range c.ChildCount {
 		child := k.callsByToken[c.planChild(index).Token]
-		if child != nil && child.has(callResolved) && getParentCode(child.getResult().Code) == result.Code {
+		if child != nil && child.isFailedByOperator() && getParentCode(child.getResult().Code) == result.Code {
 			return true
 		}
+	}
+	if result.Code == codeDeadlock {
+		return c.Parent != "" && c.OrderingKey != "" // checkDeadlock looks for the cycle.
 	}
 	if c.Failure == failPermanently {
 		return result.Code == codeDeclined
 	}
-	return c.Failure == failAlways && result.Code == codeBusy
+	return c.Failure == failAlways && result.Code == c.getFailureCode()
+}
+
+// isFailedByOperator reports whether c was resolved, or has passed on the error of a descendant that
+// was. hasCause checks the latter for c itself.
+func (c *call) isFailedByOperator() bool {
+	return c.has(callResolved) || c.ChildCount > 0 && c.getResult().Code == callkernel.CodeHandlerFailed
+}
+
+func (k *checker) checkUncommittedCancels(c *call) {
+	for _, probe := range c.events[cancelProbed] {
+		hasSameID := func(e event) bool { return e.CancelID == probe.CancelID }
+		// The process can die between a commit and its cancelCommitted, but a rollback is certain.
+		if probe.Value == rolledBackValue || c.countEvents(cancelRow, hasSameID) == 0 {
+			k.observe(uncommittedCancelIsUnknown, c.Token, probe.Code == callkernel.CodeUnknownCall)
+		}
+	}
 }
 
 func (k *checker) checkCancels(c *call, result event) {

@@ -19,16 +19,43 @@ func (k *checker) checkAttempts(c *call) {
 		k.observe(nothingIsEarly, c.Token, e.Time.Sub(first.Time) >= c.Sleep)
 	}
 	if c.RoutingKey != "" {
-		k.routingOwners[c.RoutingKey] = cmp.Or(k.routingOwners[c.RoutingKey], first.Instance)
-		k.observe(routingKeyHolds, c.Token, first.Instance == k.routingOwners[c.RoutingKey])
+		k.checkRoutingKey(c, first)
 	}
-	if c.OrderingKey != "" {
-		if previous, ok := k.orderedUntil[c.OrderingKey]; ok {
-			k.observe(orderingKeyHolds, c.Token, first.Time.After(previous))
+	k.checkOrder(c)
+	for _, expired := range c.events[attemptExpired] {
+		isFromExpired := func(row event) bool { return row.Attempt == expired.Attempt }
+		k.observe(expiredAttemptIsFenced, c.Token, c.countEvents(effectRow, isFromExpired) == 0)
+	}
+	if followUp := k.callsByToken[c.planFollowUp().Token]; followUp != nil {
+		// A follow-up that was lost with its caller's disk may not have been sent.
+		hasEffect := followUp.has(effectRow) || followUp.has(callResolved) || followUp.countEvents(callRow, isLost) > 0
+		k.observe(followUpIsPartOfEffect, c.Token, hasEffect == c.has(effectRow))
+	}
+}
+
+func (k *checker) checkRoutingKey(c *call, attempt event) {
+	// The instance may have run the call with the shards of a removed one.
+	owners := append(k.listPredecessors(attempt.Instance, c.plannedAt, attempt.Time), attempt.Instance)
+	if len(owners) == 1 {
+		k.routingOwners[c.RoutingKey] = cmp.Or(k.routingOwners[c.RoutingKey], attempt.Instance)
+	}
+	if owner, ok := k.routingOwners[c.RoutingKey]; ok {
+		k.observe(routingKeyHolds, c.Token, slices.Contains(owners, owner))
+	}
+}
+
+// listCountedAttempts leaves out the executions of a short handler that were repeated because another
+// function of their batch called runtime.Goexit.
+func (k *checker) listCountedAttempts(c *call) (counted []event) {
+	var previous event
+	for _, e := range c.events[attemptStarted] {
+		isRepeated := c.Kind == shortCall && e.Attempt == previous.Attempt && e.Process == previous.Process &&
+			k.hasEventBetween(e.Instance, functionExited, previous.Time, e.Time)
+		if previous = e; !isRepeated {
+			counted = append(counted, e)
 		}
-		executions := slices.Concat(attempts, c.events[effectRow])
-		k.orderedUntil[c.OrderingKey] = executions[len(executions)-1].Time
 	}
+	return counted
 }
 
 func hasOneValue(events []event) bool {

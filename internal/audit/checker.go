@@ -48,23 +48,27 @@ type checker struct {
 	calls        []*call
 	callsByToken map[string]*call
 	tokensByID   map[callkernel.CallID]string
-	// instanceEvents holds, by instance, the events that belong to no call.
-	instanceEvents map[string][]event
-	// routingOwners holds the instance of each routing key, and orderedUntil the latest execution
-	// under each ordering key.
+	// instanceEvents holds the events that belong to no call.
+	instanceEvents map[eventKind][]event
+	// routingOwners holds the instance of each routing key.
 	routingOwners map[string]string
-	orderedUntil  map[string]time.Time
+	// queues holds the calls that have an ordering key, in the order of calls.
+	queues   map[queueID][]*call
+	removals []*removal
 }
 
 func checkRecord(events []event) *report {
 	k := &checker{
 		report: report{faultCounts: map[string]int{}}, callsByToken: map[string]*call{}, tokensByID: map[callkernel.CallID]string{},
-		instanceEvents: map[string][]event{}, routingOwners: map[string]string{}, orderedUntil: map[string]time.Time{},
+		instanceEvents: map[eventKind][]event{}, routingOwners: map[string]string{}, queues: map[queueID][]*call{},
 	}
 	k.indexEvents(events)
 	k.checkInstances(events)
+	k.checkRemovals(events)
 	for _, c := range k.calls {
+		previousCount := k.violationCount
 		k.checkCall(c)
+		k.checkUpgrade(c, k.violationCount == previousCount)
 	}
 	k.callCount = len(k.calls)
 	return &k.report
@@ -75,6 +79,9 @@ func (k *checker) indexEvents(events []event) {
 		if e.Kind == callPlanned && k.callsByToken[e.Token] == nil {
 			c := &call{plan: e.Plan, caller: e.Instance, plannedAt: e.Time, events: map[eventKind][]event{}}
 			k.calls, k.callsByToken[e.Token] = append(k.calls, c), c
+			if c.OrderingKey != "" {
+				k.queues[c.getQueueID()] = append(k.queues[c.getQueueID()], c)
+			}
 		}
 		if !e.CallID.IsZero() {
 			k.tokensByID[e.CallID] = cmp.Or(k.tokensByID[e.CallID], e.Token)
@@ -84,14 +91,15 @@ func (k *checker) indexEvents(events []event) {
 		if c := k.callsByToken[cmp.Or(e.Token, k.tokensByID[e.CallID])]; c != nil {
 			c.events[e.Kind] = append(c.events[e.Kind], e)
 		} else {
-			k.instanceEvents[e.Instance] = append(k.instanceEvents[e.Instance], e)
+			k.instanceEvents[e.Kind] = append(k.instanceEvents[e.Kind], e)
 		}
 	}
 }
 
-// checkInstances checks that an instance stops if and only if its database has lost commits.
+// checkInstances checks that an instance stops if and only if its database has lost commits or
+// belongs to a newer release.
 func (k *checker) checkInstances(events []event) {
-	isOutdated, isFenced := map[string]bool{}, map[string]bool{}
+	isOutdated, isFenced, isDowngraded := map[string]bool{}, map[string]bool{}, map[string]bool{}
 	for _, e := range events {
 		switch e.Kind {
 		case faultStarted:
@@ -101,7 +109,14 @@ func (k *checker) checkInstances(events []event) {
 		case diskRecovered:
 			k.observe(oldDatabaseIsFenced, e.Instance+" was not fenced", isFenced[e.Instance])
 			isOutdated[e.Instance] = false
+		case downgradeStarted:
+			isDowngraded[e.Instance] = true
 		case instanceStopped, processFailed:
+			if isDowngraded[e.Instance] {
+				k.observe(downgradeIsRefused, e.Instance+": "+e.Value, e.Code == callkernel.CodeUnsupportedVersion)
+				isDowngraded[e.Instance] = false
+				continue
+			}
 			isFenced[e.Instance] = e.Code == callkernel.CodeFenced
 			k.observe(restartNeedsNoOperator, e.Instance+": "+e.Value, isOutdated[e.Instance])
 		case instanceActive, attemptStarted, abortStarted, statusSeen:
@@ -116,12 +131,16 @@ func (k *checker) checkInstances(events []event) {
 
 // countInstanceEvents counts the events of instance that happened after since.
 func (k *checker) countInstanceEvents(instance string, kind eventKind, since time.Time) (count int) {
-	for _, e := range k.instanceEvents[instance] {
-		if e.Kind == kind && e.Time.After(since) {
+	for _, e := range k.instanceEvents[kind] {
+		if e.Instance == instance && e.Time.After(since) {
 			count++
 		}
 	}
 	return count
+}
+
+func (k *checker) hasEventBetween(instance string, kind eventKind, start, end time.Time) bool {
+	return k.countInstanceEvents(instance, kind, start) > k.countInstanceEvents(instance, kind, end)
 }
 
 func (k *checker) losesDisk(instance string, since time.Time) bool {
@@ -134,5 +153,5 @@ func (k *checker) hasFault(instance string, at time.Time) bool {
 
 // precedesPowerLoss reports whether instance lost its page cache too soon after at for writeback.
 func (k *checker) precedesPowerLoss(instance string, at time.Time) bool {
-	return k.countInstanceEvents(instance, cacheDropped, at) > k.countInstanceEvents(instance, cacheDropped, at.Add(2*time.Second))
+	return k.hasEventBetween(instance, cacheDropped, at, at.Add(2*time.Second))
 }

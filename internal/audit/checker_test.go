@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"io"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -47,7 +48,7 @@ func listViolationCases(t *testing.T) []violationCase {
 		cancelledResult    = event{Kind: resultRow, State: cancelled, Code: callkernel.CodeCancelled}
 		doneStatus         = event{Kind: statusSeen, State: done, Revision: 3}
 		stopped            = event{Kind: cancelAnswered, Stopped: true, State: cancelled}
-		second             = event{Kind: callPlanned, Token: "b", Plan: &plan{Token: "b", Parent: "a", OrderingKey: "k", RoutingKey: "k"}}
+		second             = event{Kind: callPlanned, Token: "b", Plan: &plan{Token: "b", Parent: "a", RoutingKey: "k"}}
 		compensation       = event{Kind: compensationRow, Token: "b"}
 		childEffect        = event{Kind: effectRow, Token: "b"}
 		replaced           = event{Kind: diskReplaced, Token: "-"}
@@ -110,14 +111,93 @@ func listViolationCases(t *testing.T) []violationCase {
 		{deadlineCancels, plan{Timeout: time.Second, Sleep: overdueSleep}, []event{doneResult}},
 		{idempotencyKeyHolds, plan{}, []event{{Kind: callResubmitted, CallID: otherID}}},
 		{idempotencyKeyHolds, plan{}, []event{{Kind: keyReused}}},
-		{orderingKeyHolds, plan{OrderingKey: "k"}, []event{attempt, second, {Kind: attemptStarted, Token: "b"}, effect}},
+		{orderingKeyHolds, plan{OrderingKey: "k"}, []event{
+			attempt, planOrderedCall("b", ""), {Kind: callRow, Token: "b"}, {Kind: attemptStarted, Token: "b"}, effect,
+		}},
 		{routingKeyHolds, plan{RoutingKey: "k"}, []event{attempt, second, {Kind: attemptStarted, Token: "b"}}},
+	}
+}
+
+func listDataCases() []violationCase {
+	var (
+		hash       = (&plan{Token: "a", Kind: longCall}).buildRequest().computeHash()
+		attempt    = event{Kind: attemptStarted, Method: "ledger.long", Caller: "caller", RequestHash: hash}
+		ownAttempt = attempt
+		unknown    = event{Kind: cancelProbed, Code: callkernel.CodeUnknownCall}
+		exit       = event{Kind: functionExited, Token: "-"}
+	)
+	ownAttempt.Metadata = map[string]string{tokenMetadataKey: "a"}
+	startAttempt := func(number int) event { return event{Kind: attemptStarted, Attempt: number} }
+	return []violationCase{
+		{uncommittedCancelIsUnknown, plan{}, []event{unknown, {Kind: cancelProbed}}},
+		{uncommittedCancelIsUnknown, plan{}, []event{{Kind: cancelRow}, {Kind: cancelProbed}, {Kind: cancelProbed, Value: rolledBackValue}}},
+		{exitFailsOnlyItsFunction, plan{}, []event{{Kind: callRolledBack, Code: callkernel.CodePanic}}},
+		{errorsAreRetried, plan{Kind: shortCall}, []event{
+			{Kind: resultRow, State: failed, Code: callkernel.CodePanic},
+			startAttempt(1), exit, startAttempt(1), startAttempt(2), startAttempt(3), startAttempt(4), startAttempt(4),
+		}},
+		{dataBelongsToCall, plan{}, []event{ownAttempt, attempt}},
+		{dataBelongsToCall, plan{}, []event{{Kind: resultRow, RequestHash: hash}, {Kind: resultRow}}},
+		{dataBelongsToCall, plan{}, []event{{Kind: statusPolled, Method: "ledger.long"}, {Kind: statusPolled, Method: "ledger.short"}}},
+		{dataBelongsToCall, plan{}, []event{{Kind: waitReturned, Code: codeBusy, Message: "a"}, {Kind: waitReturned, Code: codeBusy, Message: "b"}}},
+		{pollsAreConsistent, plan{}, []event{{Kind: statusPolled, Revision: 2}, {Kind: statusPolled, Revision: 1}}},
+		{pollsAreConsistent, plan{}, []event{{Kind: statusPolled, State: done}, {Kind: statusSeen, State: failed}}},
+		{followUpIsPartOfEffect, plan{}, []event{attempt, planOrderedCall("a/follow-up", ""), {Kind: effectRow}}},
+		{followUpIsPartOfEffect, plan{}, []event{attempt, planOrderedCall("a/follow-up", ""), {Kind: effectRow, Token: "a/follow-up"}}},
+		{expiredAttemptIsFenced, plan{}, []event{attempt, {Kind: attemptExpired, Attempt: 1}, {Kind: effectRow, Attempt: 1}}},
+	}
+}
+
+func planOrderedCall(token, parent string) event {
+	return event{Kind: callPlanned, Token: token, Plan: &plan{Token: token, Parent: parent, OrderingKey: "k", ChildCount: 2}}
+}
+
+func listOrderingCases() []violationCase {
+	start := func(token string) event { return event{Kind: attemptStarted, Token: token} }
+	commit := func(token string) event { return event{Kind: callCommitted, Token: token} }
+	root, child := plan{OrderingKey: "k", ChildCount: 2}, planOrderedCall("a/0", "a")
+	deadlock := event{Kind: resultRow, Token: "a/0", State: failed, Code: codeDeadlock}
+	crossingChild := planOrderedCall("b/0", "b")
+	crossingChild.Plan.OrderingKey = "other"
+	return []violationCase{
+		{orderingKeyHolds, root, []event{start("a"), child, commit("a/0"), planOrderedCall("a/1", "a"), start("a/1"), start("a/0")}},
+		{descendantJoinsOrder, root, []event{start("a"), planOrderedCall("b", ""), commit("b"), child, start("a/0"), start("b"), start("a/0")}},
+		{deadlockNeedsCycle, root, []event{start("a"), planOrderedCall("b", ""), child, deadlock}},
+		{deadlockNeedsCycle, plan{ChildCount: 2}, []event{start("a"), planOrderedCall("b", ""), start("b"), child, deadlock}},
+		{deadlockNeedsCycle, plan{OrderingKey: "other", ChildCount: 2}, []event{
+			start("a"), planOrderedCall("b", ""), start("b"), child, crossingChild, deadlock, start("a/0"),
+		}},
+	}
+}
+
+func listDeploymentCases() []violationCase {
+	var (
+		drained             = event{Kind: drainFinished, Token: "-"}
+		attempt, oldAttempt = event{Kind: attemptStarted}, event{Kind: attemptStarted, IsOldRelease: true}
+		other               = event{Kind: callPlanned, Token: "b", Plan: &plan{Token: "b", Parent: "a", RoutingKey: "k"}}
+		late                = event{Kind: callPlanned, Token: "c", Plan: &plan{Token: "c", Parent: "a", RoutingKey: "k"}}
+	)
+	return []violationCase{
+		{drainEndsOwnWork, plan{}, []event{drained, {Kind: resultRow}}},
+		{removalStrandsNothing, plan{}, []event{drained, other, {Kind: attemptStarted, Token: "b"}}},
+		{removalStrandsNothing, plan{}, []event{drained, {Kind: instanceRemoved, Token: "-", Value: "1 bound call"}}},
+		{routingKeyHolds, plan{RoutingKey: "k"}, []event{
+			attempt, drained, {Kind: instanceRemoved, Token: "-", Callee: "successor"}, other, {Kind: attemptStarted, Token: "b", Instance: "successor"},
+			{Kind: instanceAdded, Token: "-"}, late, {Kind: attemptStarted, Token: "c", Instance: "successor"},
+		}},
+		// Call "a" has no final status, which counts once both releases have taken part in it.
+		{oldReleaseCallsNew, plan{}, []event{attempt, {Kind: resultRow, IsOldRelease: true}}},
+		{newReleaseCallsOld, plan{}, []event{oldAttempt}},
+		{upgradeContinuesCalls, plan{}, []event{{Kind: callCommitted, IsOldRelease: true}, {Kind: resultRow}}},
+		{upgradeContinuesRuns, plan{}, []event{oldAttempt, attempt}},
+		{upgradeKeepsCancelIDs, plan{}, []event{{Kind: cancelRow, IsOldRelease: true}, {Kind: cancelAnswered}}},
+		{downgradeIsRefused, plan{}, []event{{Kind: downgradeStarted, Token: "-"}, {Kind: instanceStopped, Token: "-", Code: callkernel.CodeCorrupt}}},
 	}
 }
 
 func TestCheckerReportsEachViolation(t *testing.T) {
 	covered := map[promise]bool{}
-	for _, c := range listViolationCases(t) {
+	for _, c := range slices.Concat(listViolationCases(t), listDataCases(), listOrderingCases(), listDeploymentCases()) {
 		covered[c.violated] = true
 		t.Run(promiseTexts[c.violated], func(t *testing.T) {
 			require.Empty(t, checkEvents(c.plan, c.events[:len(c.events)-1]...).verdicts[c.violated].violations)
@@ -128,7 +208,7 @@ func TestCheckerReportsEachViolation(t *testing.T) {
 }
 
 func TestUntestedOrViolatedPromiseFailsRun(t *testing.T) {
-	var r report
+	r := report{faultCounts: map[string]int{upgradeFaultName: 1}}
 	for tested := range promiseCount {
 		require.Error(t, r.printVerdicts(io.Discard))
 		r.observe(tested, "a", true)

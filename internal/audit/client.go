@@ -4,8 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"math/rand/v2"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -14,27 +15,29 @@ import (
 )
 
 const (
-	clientCount  = 4
-	callInterval = 10 * time.Millisecond
+	clientCount = 4
 	// recentRowCount covers the last commits before a crash, which a missing sync would lose.
 	recentRowCount = 500
 )
 
-var errRollBack = errors.New("planned rollback")
-
-// startClients resumes the observation of open and recent calls, and starts the load.
-func (a *application) startClients(ctx context.Context) error {
+// resumeObservation observes the open and the recent calls again.
+func (a *application) resumeObservation(ctx context.Context) error {
 	rows, err := a.viewRows(ctx, `rowid > (SELECT max(rowid) FROM audit_rows) - ?
 		OR token NOT IN (SELECT token FROM audit_rows WHERE kind IN (?, ?))`, recentRowCount, resultRow, fireRow)
 	for _, row := range rows {
 		go a.observeRow(ctx, row)
 	}
-	if a.Mode == loadMode {
-		for index := range clientCount {
-			go a.runClient(ctx, fmt.Sprintf("%s.%d.%d", a.Name, a.Process, index))
-		}
-	}
 	return err
+}
+
+// startClients starts the load. Once stop has returned, the clients make no further call.
+func (a *application) startClients(ctx context.Context) (stop func()) {
+	var isStopped atomic.Bool
+	var clients sync.WaitGroup
+	for index := range clientCount {
+		clients.Go(func() { a.runClient(ctx, fmt.Sprintf("%s.%d.%d", a.Name, a.Process, index), &isStopped) })
+	}
+	return func() { isStopped.Store(true); clients.Wait() }
 }
 
 func (a *application) sweepCalls(ctx context.Context) error {
@@ -44,7 +47,7 @@ func (a *application) sweepCalls(ctx context.Context) error {
 	for _, row := range rows {
 		group.Go(func() error { a.observeRow(ctx, row); return ctx.Err() })
 	}
-	return errors.Join(err, group.Wait())
+	return errors.Join(err, group.Wait(), a.probeUnconfirmedCancels(ctx))
 }
 
 func (a *application) viewRows(ctx context.Context, condition string, args ...any) (rows []event, err error) {
@@ -63,12 +66,12 @@ func (a *application) observeRow(ctx context.Context, row event) {
 	}
 }
 
-func (a *application) runClient(ctx context.Context, client string) {
-	random := rand.New(rand.NewPCG(a.Seed, uint64(crc32.ChecksumIEEE([]byte(client)))))
-	for index := 0; a.kernel.Err() == nil; index++ {
+func (a *application) runClient(ctx context.Context, client string, isStopped *atomic.Bool) {
+	random := newRandom(a.Seed, client)
+	for index := 0; a.kernel.Err() == nil && !isStopped.Load(); index++ {
 		p := drawPlan(random, client, index)
 		a.submitCall(ctx, &p)
-		time.Sleep(time.Duration(random.ExpFloat64() * float64(callInterval)))
+		time.Sleep(time.Duration(random.ExpFloat64() * float64(a.CallInterval)))
 	}
 }
 
@@ -84,13 +87,14 @@ func (a *application) submitCall(ctx context.Context, p *plan) {
 		} else {
 			id, err = methods[p.Kind].Call(ctx, tx, p.buildRequest(), p.buildOptions()...)
 		}
+		err = errors.Join(err, a.insertRow(ctx, tx, event{Kind: callRow, Token: p.Token, Plan: p, CallID: id}))
 		if err == nil && p.RollsBack {
-			err = errRollBack
+			return a.failFunction(p.Exit, p.Token)
 		}
-		return errors.Join(err, a.insertRow(ctx, tx, event{Kind: callRow, Token: p.Token, Plan: p, CallID: id}))
+		return err
 	})
 	if err != nil {
-		a.record(event{Kind: callRolledBack, Token: p.Token, CallID: id, Value: err.Error()})
+		a.record(event{Kind: callRolledBack, Token: p.Token, CallID: id}.withError(err))
 		if !id.IsZero() {
 			go a.observeCall(ctx, p, id)
 		}
@@ -98,6 +102,9 @@ func (a *application) submitCall(ctx context.Context, p *plan) {
 	}
 	a.record(event{Kind: callCommitted, Token: p.Token, CallID: id})
 	go a.observeCall(ctx, p, id)
+	if p.IsPolled {
+		go a.pollCall(ctx, p, id)
+	}
 	for range p.CancelCount {
 		time.AfterFunc(p.CancelDelay, func() { a.cancelCall(ctx, p, id) })
 	}
@@ -111,21 +118,25 @@ func (a *application) observeCall(ctx context.Context, p *plan, id callkernel.Ca
 			a.recordLookupError(p.Token, err)
 			return
 		}
-		a.record(event{
-			Kind: statusSeen, Token: p.Token, State: status.State, Revision: status.Revision, Code: callkernel.GetCode(status.Err),
-			Callee: status.Instance, Value: fmt.Sprintf("%d %q %t", status.Attempt, status.Progress, status.CancelRequested),
-		})
+		a.record(describeStatus(statusSeen, p.Token, status))
 	}
 	if p.Kind == timerCall {
 		return
 	}
 	if response, err := methods[p.Kind].Wait(ctx, a.kernel, id); !errors.Is(err, callkernel.ErrStopped) {
-		a.record(event{Kind: waitReturned, Token: p.Token, Value: response, Code: callkernel.GetCode(err)})
+		a.record(event{Kind: waitReturned, Token: p.Token, Value: response}.withError(err))
 	}
 	if p.IsIdempotent {
 		a.resubmitCall(ctx, callResubmitted, p, p.buildRequest())
 		a.resubmitCall(ctx, keyReused, p, request{Plan: *p, Padding: "another request"})
 	}
+}
+
+func describeStatus(kind eventKind, token string, status callkernel.Status) event {
+	return event{
+		Kind: kind, Token: token, CallID: status.CallID, Method: status.Method, State: status.State, Revision: status.Revision,
+		Callee: status.Instance, Value: fmt.Sprintf("%d %q %t", status.Attempt, status.Progress, status.CancelRequested),
+	}.withError(status.Err)
 }
 
 func (a *application) resubmitCall(ctx context.Context, kind eventKind, p *plan, sent request) {
@@ -136,32 +147,6 @@ func (a *application) resubmitCall(ctx context.Context, kind eventKind, p *plan,
 	})
 	if !errors.Is(err, callkernel.ErrStopped) {
 		a.record(event{Kind: kind, Token: p.Token, CallID: id, Code: callkernel.GetCode(err)})
-	}
-}
-
-func (a *application) cancelCall(ctx context.Context, p *plan, id callkernel.CallID) {
-	row := event{Kind: cancelRow, Token: p.Token, CallID: id}
-	err := a.kernel.Update(ctx, func(ctx context.Context, tx *callkernel.Tx) (err error) {
-		if p.Kind == timerCall {
-			row.Stopped, err = reminder.Cancel(ctx, tx, id)
-		} else {
-			row.CancelID, err = tx.Cancel(ctx, id)
-		}
-		return errors.Join(err, a.insertRow(ctx, tx, row))
-	})
-	if err != nil {
-		a.recordLookupError(p.Token, err)
-	} else if p.Kind != timerCall {
-		a.record(event{Kind: cancelCommitted, Token: p.Token, CancelID: row.CancelID})
-		a.observeCancel(ctx, p.Token, row.CancelID)
-	}
-}
-
-func (a *application) observeCancel(ctx context.Context, token string, id callkernel.CancelID) {
-	if outcome, err := a.kernel.WaitCancel(ctx, id); err != nil {
-		a.recordLookupError(token, err)
-	} else {
-		a.record(event{Kind: cancelAnswered, Token: token, CancelID: id, Stopped: outcome.Stopped, State: outcome.State})
 	}
 }
 

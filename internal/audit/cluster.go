@@ -21,11 +21,13 @@ type link struct{ source, target string }
 
 // cluster is one service whose instances all call each other and themselves.
 type cluster struct {
-	directory string
-	seed      uint64
-	history   *collector
-	nodes     []*node
-	proxies   map[link]*proxy
+	options
+	directory   string
+	executables executables
+	instances   []callkernel.Instance
+	history     *collector
+	nodes       []*node
+	proxies     map[link]*proxy
 }
 
 func (c *cluster) getPath(elements ...string) string {
@@ -65,27 +67,29 @@ func (c *cluster) deploy(ctx context.Context) error {
 			return err
 		}
 	}
-	instances, err := allocateInstances()
-	if err := errors.Join(err, writeDirectory(c.getPath("directory.json"), instances)); err != nil {
+	var err error
+	c.instances, err = allocateInstances()
+	if err := errors.Join(err, writeDirectory(c.getPath("directory.json"), c.instances)); err != nil {
 		return err
 	}
-	if err := c.issueCertificates(ctx); err != nil {
+	if err := errors.Join(c.issueCertificates(ctx), c.buildExecutables(ctx)); err != nil {
 		return err
 	}
 	c.proxies = map[link]*proxy{}
-	for _, self := range instances {
-		proxied := slices.Clone(instances)
-		for index, peer := range instances {
+	for _, self := range c.instances {
+		for _, peer := range c.instances {
 			if peer != self {
 				forwarder := &proxy{listener: listeners[len(c.proxies)], target: peer.Address}
-				c.proxies[link{self.Name, peer.Name}], proxied[index].Address = forwarder, forwarder.listener.Addr().String()
+				c.proxies[link{self.Name, peer.Name}] = forwarder
 				go forwarder.acceptConnections()
 			}
 		}
-		n := c.addNode(self)
-		if err := errors.Join(writeDirectory(n.DirectoryPath, proxied), n.disk.format(ctx)); err != nil {
+		if err := c.addNode(self).disk.format(ctx); err != nil {
 			return err
 		}
+	}
+	if err := c.distributeDirectory(c.instances); err != nil {
+		return err
 	}
 	return applyToNodes(c.nodes, func(n *node) error { return n.start(loadMode) })
 }
@@ -109,19 +113,37 @@ func (c *cluster) addNode(self callkernel.Instance) *node {
 	prefix, certificatePrefix := c.getPath(self.Name), c.getPath("instances", self.Name)
 	n := &node{
 		manifest: manifest{
-			Name: self.Name, Seed: c.seed, ListenAddress: self.Address,
-			DatabasePath: filepath.Join(prefix, "ledger.db"), DirectoryPath: prefix + ".json",
+			Name: self.Name, Seed: c.seed, CallInterval: c.callInterval, IsOldRelease: c.oldRevision != "", ListenAddress: self.Address,
+			DatabasePath: filepath.Join(prefix, "ledger.db"), DirectoryPath: prefix + ".json", CancelsPath: prefix + ".cancels.json",
 			TLS: callkernel.TLSConfig{CAFile: c.getPath("ca.crt"), CertFile: certificatePrefix + ".crt", KeyFile: certificatePrefix + ".key"},
 		},
-		disk: disk{imagePath: prefix + ".img", mountPath: prefix}, logPath: prefix + ".log", history: c.history,
+		disk: disk{imagePath: prefix + ".img", mountPath: prefix}, logPath: prefix + ".log", history: c.history, executables: &c.executables,
 	}
 	c.nodes = append(c.nodes, n)
 	return n
 }
 
+// distributeDirectory gives each node a directory of instances, with the addresses of its own proxies.
+func (c *cluster) distributeDirectory(instances []callkernel.Instance) error {
+	return applyToNodes(c.nodes, func(n *node) error {
+		proxied := slices.Clone(instances)
+		for index, peer := range instances {
+			if peer.Name != n.Name {
+				proxied[index].Address = c.proxies[link{n.Name, peer.Name}].listener.Addr().String()
+			}
+		}
+		return writeDirectory(n.DirectoryPath, proxied)
+	})
+}
+
 func writeDirectory(path string, instances []callkernel.Instance) error {
-	encoded, err := json.Marshal(map[string]any{"instances": instances})
-	return errors.Join(err, os.WriteFile(path, encoded, 0o600))
+	return writeJSON(path, map[string]any{"instances": instances})
+}
+
+// writeJSON replaces the file at path atomically.
+func writeJSON(path string, value any) error {
+	encoded, err := json.Marshal(value)
+	return errors.Join(err, os.WriteFile(path+".new", encoded, 0o600), os.Rename(path+".new", path))
 }
 
 func (c *cluster) close() error {

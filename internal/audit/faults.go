@@ -15,58 +15,92 @@ const (
 	maxFaultDuration = 1500 * time.Millisecond
 )
 
+// injector applies a fault to one instance.
+type injector func(ctx context.Context, n *node, duration time.Duration) error
+
 type fault struct {
-	name string
-	// losesDisk restricts the fault to one instance at a time, and to the first half of the run. The
-	// calls of the second half therefore get none of the exceptions that a lost disk permits.
-	losesDisk bool
-	inject    func(ctx context.Context, n *node, duration time.Duration) error
+	name           string
+	maxTargetCount int
+	inject         func(ctx context.Context, targets []*node, duration time.Duration) error
 }
 
-// injectFaults runs rounds of every fault in random order, and partitions the network meanwhile.
-func (c *cluster) injectFaults(ctx context.Context, duration time.Duration) error {
-	start, random := time.Now(), rand.New(rand.NewPCG(c.seed, 0))
+// buildFault returns a fault that applies inject to each of its targets concurrently.
+func buildFault(name string, maxTargetCount int, inject injector) fault {
+	return fault{name, maxTargetCount, func(ctx context.Context, targets []*node, duration time.Duration) error {
+		return applyToNodes(targets, func(n *node) error { return inject(ctx, n, duration) })
+	}}
+}
+
+// listProcessFaults returns the faults that need no operator.
+func listProcessFaults() []fault {
+	return []fault{
+		buildFault("kill", instanceCount, buildRestart(syscall.SIGKILL)), buildFault("shutdown", instanceCount, buildRestart(syscall.SIGTERM)),
+		buildFault("pause", instanceCount, pauseProcess), buildFault("power_loss", instanceCount, cutPower),
+	}
+}
+
+// injectFaults partitions the network throughout. Disks are lost only in the first half of the run,
+// so the calls of the second half get none of the exceptions that a lost disk permits.
+func (c *cluster) injectFaults(ctx context.Context) (err error) {
+	random := rand.New(rand.NewPCG(c.seed, 0))
 	sleep(ctx, warmUpDuration)
 	partitionCtx, stopPartitions := context.WithCancel(ctx)
 	healed := make(chan struct{})
 	go func() { c.injectPartitions(partitionCtx); close(healed) }()
 	defer func() { stopPartitions(); <-healed }()
 
-	faults := []fault{
-		{"kill", false, buildRestart(syscall.SIGKILL)}, {"shutdown", false, buildRestart(syscall.SIGTERM)},
-		{"pause", false, pauseProcess}, {"power_loss", false, cutPower},
-		{"restore", true, c.restoreBackup}, {"empty", true, c.emptyDatabase},
+	if c.oldRevision != "" {
+		err = c.upgradeInstances(ctx, random, c.duration/2)
+	} else {
+		faults := append(listProcessFaults(), buildFault("restore", 1, c.restoreBackup), buildFault("empty", 1, c.emptyDatabase))
+		err = c.injectRounds(ctx, random, faults, c.duration/2)
 	}
-	for round := 0; round == 0 || time.Since(start) < duration; round++ {
+	if err != nil {
+		return err
+	}
+	// A drain would wait for the calls in doubt.
+	if err := retryUntilSettled(ctx, c.resolveCalls); err != nil {
+		return err
+	}
+	return c.injectRounds(ctx, random, append(listProcessFaults(), fault{"removal", instanceCount - 1, c.removeInstances}), c.duration/2)
+}
+
+// injectRounds injects every one of faults in random order, and repeats that until duration has passed.
+func (c *cluster) injectRounds(ctx context.Context, random *rand.Rand, faults []fault, duration time.Duration) error {
+	for start, round := time.Now(), 0; round == 0 || time.Since(start) < duration; round++ {
 		for _, index := range random.Perm(len(faults)) {
-			if !faults[index].losesDisk || round == 0 || time.Since(start) < duration/2 {
-				if err := c.injectFault(ctx, faults[index], random); err != nil {
-					return fmt.Errorf("fault %s: %w", faults[index].name, err)
-				}
+			if err := injectFault(ctx, random, faults[index], c.drawTargets(random, faults[index].maxTargetCount)); err != nil {
+				return err
 			}
 		}
 	}
 	return nil
 }
 
-func (c *cluster) injectFault(ctx context.Context, f fault, random *rand.Rand) error {
-	var targets []*node
+func (c *cluster) drawTargets(random *rand.Rand, maxCount int) (targets []*node) {
 	for _, index := range random.Perm(len(c.nodes)) {
-		if len(targets) == 0 || !f.losesDisk && random.IntN(4) == 0 {
+		if len(targets) == 0 || len(targets) < maxCount && random.IntN(4) == 0 {
 			targets = append(targets, c.nodes[index])
 		}
 	}
-	duration := drawFaultDuration(random)
-	err := applyToNodes(targets, func(n *node) error {
-		n.record(faultStarted, f.name)
-		defer n.record(faultEnded, f.name)
-		return f.inject(ctx, n, duration)
-	})
-	sleep(ctx, drawFaultDuration(random))
-	return errors.Join(err, ctx.Err())
+	return targets
 }
 
-func buildRestart(signal syscall.Signal) func(context.Context, *node, time.Duration) error {
+func injectFault(ctx context.Context, random *rand.Rand, f fault, targets []*node) error {
+	for _, n := range targets {
+		n.record(faultStarted, f.name)
+	}
+	if err := f.inject(ctx, targets, drawFaultDuration(random)); err != nil {
+		return fmt.Errorf("fault %s: %w", f.name, err)
+	}
+	for _, n := range targets {
+		n.record(faultEnded, f.name)
+	}
+	sleep(ctx, drawFaultDuration(random))
+	return ctx.Err()
+}
+
+func buildRestart(signal syscall.Signal) injector {
 	return func(ctx context.Context, n *node, downtime time.Duration) error {
 		n.stop(signal)
 		sleep(ctx, downtime)

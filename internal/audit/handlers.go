@@ -4,7 +4,10 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"math"
 	mathrand "math/rand/v2"
+	"runtime"
+	"slices"
 	"time"
 
 	"github.com/gulmarfreight/callkernel"
@@ -14,7 +17,10 @@ const (
 	serviceName                  = "ledger"
 	codeDeclined callkernel.Code = "declined"
 	codeBusy     callkernel.Code = "busy"
-	maxAttempts                  = 4
+	// codeDeadlock is callkernel.CodeDeadlock, which the first release lacks.
+	codeDeadlock   callkernel.Code = "deadlock"
+	maxAttempts                    = 4
+	attemptTimeout                 = 30 * time.Millisecond
 )
 
 var (
@@ -22,6 +28,9 @@ var (
 	methods     = map[callKind]*callkernel.Method[request, string]{
 		shortCall: callkernel.NewMethod[request, string](serviceName, "short", retryPolicy),
 		longCall:  callkernel.NewMethod[request, string](serviceName, "long", retryPolicy),
+		// A pause can make any attempt time out, so the attempts are not limited.
+		timedCall: callkernel.NewMethod[request, string](serviceName, "timed", callkernel.WithAttemptTimeout(attemptTimeout),
+			callkernel.WithRetryPolicy(callkernel.RetryPolicy{MaxAttempts: math.MaxInt32, InitialBackoff: 5 * time.Millisecond})),
 	}
 	reminder = callkernel.NewTimer[string]("reminder")
 )
@@ -31,6 +40,7 @@ type callResult = callkernel.Result[request, string]
 func (a *application) registerHandlers() {
 	methods[shortCall].HandleTx(a.kernel, a.handleShortCall)
 	methods[longCall].Handle(a.kernel, a.handleLongCall)
+	methods[timedCall].Handle(a.kernel, a.handleTimedCall)
 	methods[longCall].OnAbort(a.kernel, a.handleAbort)
 	for _, method := range methods {
 		method.OnResult(a.kernel, a.buildHook(resultRow))
@@ -41,9 +51,28 @@ func (a *application) registerHandlers() {
 	})
 }
 
+// failFunction makes a transaction function fail as mode says.
+func (a *application) failFunction(mode exitMode, token string) error {
+	if mode == exitByGoexit && !a.IsOldRelease { // It stops the kernel of the first release.
+		a.record(event{Kind: functionExited})
+		runtime.Goexit()
+	}
+	if mode != "" {
+		panic(token)
+	}
+	return callkernel.NewError(codeBusy, token)
+}
+
+func (a *application) recordAttempt(info callkernel.CallInfo, received request, idempotencyKey string) {
+	a.record(event{
+		Kind: attemptStarted, Token: received.Plan.Token, CallID: info.CallID, Value: idempotencyKey, Attempt: info.Attempt,
+		Method: info.Method, Caller: info.Caller, Metadata: info.Metadata, RequestHash: received.computeHash(),
+	})
+}
+
 func (a *application) handleShortCall(ctx context.Context, tx *callkernel.Tx, received request) (string, error) {
 	info, _ := callkernel.GetCallInfo(ctx)
-	a.record(event{Kind: attemptStarted, Token: received.Plan.Token, CallID: info.CallID})
+	a.recordAttempt(info, received, "")
 	return a.writeEffect(ctx, tx, info, received)
 }
 
@@ -51,7 +80,8 @@ func (a *application) handleShortCall(ctx context.Context, tx *callkernel.Tx, re
 // response is random, which ties it to one execution.
 func (a *application) writeEffect(ctx context.Context, tx *callkernel.Tx, info callkernel.CallInfo, received request) (string, error) {
 	p, response := received.Plan, rand.Text()
-	switch err := a.insertRow(ctx, tx, event{Kind: effectRow, Token: p.Token, CallID: info.CallID, Value: response}); {
+	row := event{Kind: effectRow, Token: p.Token, CallID: info.CallID, Value: response, Attempt: info.Attempt}
+	switch err := errors.Join(a.insertRow(ctx, tx, row), a.callFollowUp(ctx, tx, &p)); {
 	case err != nil:
 		return "", err
 	case received != p.buildRequest():
@@ -59,14 +89,44 @@ func (a *application) writeEffect(ctx context.Context, tx *callkernel.Tx, info c
 	case p.Failure == failPermanently:
 		return "", callkernel.Permanent(callkernel.NewError(codeDeclined, p.Token))
 	case p.Failure == failAlways, p.Failure == failTwice && info.Attempt <= 2:
-		return "", callkernel.NewError(codeBusy, p.Token)
+		return "", a.failFunction(p.Exit, p.Token)
 	}
 	return response, nil
 }
 
+func (a *application) callFollowUp(ctx context.Context, tx *callkernel.Tx, origin *plan) error {
+	if !origin.HasFollowUp {
+		return nil
+	}
+	p := origin.planFollowUp()
+	a.record(event{Kind: callPlanned, Token: p.Token, Plan: &p})
+	id, err := methods[p.Kind].Call(ctx, tx, p.buildRequest(), p.buildOptions()...)
+	return errors.Join(err, a.insertRow(ctx, tx, event{Kind: callRow, Token: p.Token, Plan: &p, CallID: id}))
+}
+
+func (a *application) buildCommit(info callkernel.CallInfo, received request) callkernel.CommitFunc[string] {
+	return func(ctx context.Context, tx *callkernel.Tx) (string, error) {
+		return a.writeEffect(ctx, tx, info, received)
+	}
+}
+
+// handleTimedCall tries to commit its first attempt after the timeout, before or after the next attempt.
+func (a *application) handleTimedCall(ctx context.Context, run *callkernel.Run, received request) (callkernel.CommitFunc[string], error) {
+	info := run.Info()
+	a.recordAttempt(info, received, run.IdempotencyKey())
+	if info.Attempt == 1 {
+		<-ctx.Done()
+		if errors.Is(context.Cause(ctx), callkernel.ErrAttemptTimeout) {
+			a.record(event{Kind: attemptExpired, Token: received.Plan.Token, Attempt: info.Attempt})
+		}
+		time.Sleep(received.Plan.Sleep)
+	}
+	return a.buildCommit(info, received), nil
+}
+
 func (a *application) handleLongCall(ctx context.Context, run *callkernel.Run, received request) (callkernel.CommitFunc[string], error) {
 	p, info := &received.Plan, run.Info()
-	a.record(event{Kind: attemptStarted, Token: p.Token, CallID: info.CallID, Value: run.IdempotencyKey()})
+	a.recordAttempt(info, received, run.IdempotencyKey())
 	defer a.record(event{Kind: attemptReturned, Token: p.Token})
 
 	value, err := callkernel.Do(ctx, run, "draw", func(context.Context) (string, error) {
@@ -94,9 +154,7 @@ func (a *application) handleLongCall(ctx context.Context, run *callkernel.Run, r
 		return nil, err
 	}
 	a.record(event{Kind: sleepReturned, Token: p.Token})
-	return func(ctx context.Context, tx *callkernel.Tx) (string, error) {
-		return a.writeEffect(ctx, tx, info, received)
-	}, nil
+	return a.buildCommit(info, received), nil
 }
 
 func (a *application) runChildren(ctx context.Context, run *callkernel.Run, parent *plan) error {
@@ -104,17 +162,20 @@ func (a *application) runChildren(ctx context.Context, run *callkernel.Run, pare
 	for index := range parent.ChildCount {
 		p := parent.planChild(index)
 		a.record(event{Kind: callPlanned, Token: p.Token, Plan: &p})
-		child, err := methods[p.Kind].CallChild(ctx, run, p.Token, p.buildRequest())
+		child, err := methods[p.Kind].CallChild(ctx, run, p.Token, p.buildRequest(), p.buildOptions()...)
 		if err != nil {
 			return err
 		}
 		a.record(event{Kind: callCommitted, Token: p.Token, CallID: child.ID()})
 		children = append(children, child)
 	}
-	for _, child := range children {
-		if _, err := child.Wait(ctx); err != nil {
+	// In reverse, so that the awaited child can be behind a sibling with its ordering key.
+	for index, child := range slices.Backward(children) {
+		response, err := child.Wait(ctx)
+		if err != nil && callkernel.GetCode(err) != codeDeadlock {
 			return err
 		}
+		a.record(event{Kind: waitReturned, Token: parent.planChild(index).Token, Value: response}.withError(err))
 	}
 	return nil
 }
@@ -129,8 +190,8 @@ func (a *application) buildHook(kind eventKind) func(context.Context, *callkerne
 	return func(ctx context.Context, tx *callkernel.Tx, result callResult) error {
 		return a.insertHookRow(ctx, tx, event{
 			Kind: kind, Token: result.Request.Plan.Token, CallID: result.CallID,
-			State: result.State, Value: result.Response, Code: callkernel.GetCode(result.Err),
-		})
+			State: result.State, Value: result.Response, RequestHash: result.Request.computeHash(),
+		}.withError(result.Err))
 	}
 }
 
@@ -138,6 +199,9 @@ func (a *application) buildHook(kind eventKind) func(context.Context, *callkerne
 func (a *application) insertHookRow(ctx context.Context, tx *callkernel.Tx, row event) error {
 	if err := a.insertRow(ctx, tx, row); err != nil || mathrand.IntN(20) > 0 {
 		return err
+	}
+	if mathrand.IntN(20) == 0 {
+		return a.failFunction(exitByGoexit, row.Token)
 	}
 	return errors.New("injected hook failure")
 }

@@ -16,8 +16,11 @@ type instanceMode string
 const (
 	loadMode  instanceMode = "load"  // makes calls and serves them
 	serveMode instanceMode = "serve" // only serves
+	drainMode instanceMode = "drain" // makes calls for preDrainDuration, and then drains
 	sweepMode instanceMode = "sweep" // looks up every call in its database, and exits
 )
+
+const preDrainDuration = 500 * time.Millisecond
 
 // manifest configures one process of an instance.
 type manifest struct {
@@ -25,8 +28,12 @@ type manifest struct {
 	Process       int
 	Mode          instanceMode
 	Seed          uint64
+	CallInterval  time.Duration
+	IsOldRelease  bool
 	DatabasePath  string
 	DirectoryPath string
+	// CancelsPath is the JSON file of the cancelIssued events that a sweep probes.
+	CancelsPath   string
 	ListenAddress string
 	TLS           callkernel.TLSConfig
 }
@@ -46,6 +53,7 @@ func runInstance(ctx context.Context, encodedManifest string) error {
 	if err != nil {
 		return err
 	}
+	go reloadDirectory(directory)
 	a.kernel, err = callkernel.Open(ctx, callkernel.Config{
 		Instance: a.Name, Path: a.DatabasePath, Directory: directory, ListenAddress: a.ListenAddress, TLS: &a.TLS,
 	})
@@ -57,6 +65,14 @@ func runInstance(ctx context.Context, encodedManifest string) error {
 	}
 	a.record(event{Kind: instanceStopped, Code: callkernel.GetCode(err), Value: err.Error()})
 	return err
+}
+
+func reloadDirectory(directory *callkernel.Directory) {
+	for range time.Tick(200 * time.Millisecond) {
+		if err := directory.Reload(); err != nil {
+			panic(err) // The supervisor writes only valid files.
+		}
+	}
 }
 
 func (a *application) serve(ctx context.Context) error {
@@ -76,8 +92,7 @@ func (a *application) serve(ctx context.Context) error {
 	if a.Mode == sweepMode {
 		return a.sweepCalls(ctx)
 	}
-	// The clients outlive ctx, so that Shutdown happens under load.
-	if err := a.startClients(context.WithoutCancel(ctx)); err != nil {
+	if err := a.startWorkload(ctx); err != nil {
 		return err
 	}
 	select {
@@ -88,8 +103,27 @@ func (a *application) serve(ctx context.Context) error {
 	}
 }
 
+func (a *application) startWorkload(ctx context.Context) error {
+	// The clients outlive ctx, so that Shutdown happens under load.
+	clientCtx := context.WithoutCancel(ctx)
+	if err := a.resumeObservation(clientCtx); err != nil || a.Mode == serveMode {
+		return err
+	}
+	stopClients := a.startClients(clientCtx)
+	if a.Mode == loadMode {
+		return a.kernel.CancelDrain(ctx)
+	}
+	sleep(ctx, preDrainDuration)
+	stopClients()
+	err := a.kernel.Drain(ctx)
+	if err == nil {
+		a.record(event{Kind: drainFinished})
+	}
+	return err
+}
+
 func (a *application) stampEvent(observed event) event {
-	observed.Time, observed.Instance, observed.Process = time.Now(), a.Name, a.Process
+	observed.Time, observed.Instance, observed.Process, observed.IsOldRelease = time.Now(), a.Name, a.Process, a.IsOldRelease
 	return observed
 }
 

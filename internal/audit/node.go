@@ -20,9 +20,10 @@ const exitTimeout = time.Minute
 // node is the supervisor's handle on one instance.
 type node struct {
 	manifest
-	disk    disk
-	logPath string
-	history *collector
+	disk        disk
+	logPath     string
+	executables *executables
+	history     *collector
 	// command is nil while the instance is stopped.
 	command *exec.Cmd
 }
@@ -31,12 +32,15 @@ func (n *node) start(mode instanceMode) error {
 	n.Mode = mode
 	n.Process++
 	encoded, encodeErr := json.Marshal(n.manifest)
-	executable, executableErr := os.Executable()
 	log, openErr := os.OpenFile(n.logPath, os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
-	if err := errors.Join(encodeErr, executableErr, openErr); err != nil {
+	if err := errors.Join(encodeErr, openErr); err != nil {
 		return err
 	}
 	defer log.Close()
+	executable := n.executables.current
+	if n.IsOldRelease {
+		executable = n.executables.old
+	}
 	command := exec.Command(executable, "--instance", string(encoded))
 	command.Stdout, command.Stderr = n.history.pipe, log
 	if err := command.Start(); err != nil {

@@ -120,11 +120,11 @@ func (c *cluster) collectFinalState(ctx context.Context) error {
 	if err := applyToNodes(c.nodes, func(n *node) error { n.stop(syscall.SIGTERM); return n.start(serveMode) }); err != nil {
 		return err
 	}
-	settleErr := c.settleCalls(ctx)
+	settleErr := retryUntilSettled(ctx, func(ctx context.Context) error { return errors.Join(c.resolveCalls(ctx), c.drainInstances(ctx)) })
 	return errors.Join(settleErr, applyToNodes(c.nodes, func(n *node) error {
 		n.stop(syscall.SIGTERM)
 		if settleErr == nil {
-			if err := n.start(sweepMode); err != nil {
+			if err := errors.Join(writeJSON(n.CancelsPath, listUnconfirmedCancels(c.history.getEvents(), n.Name)), n.start(sweepMode)); err != nil {
 				return err
 			}
 			if err := n.waitForExit(); err != nil {
@@ -139,11 +139,11 @@ func (c *cluster) collectFinalState(ctx context.Context) error {
 	}))
 }
 
-// settleCalls resolves calls in doubt until no call, run, timer or hook is open.
-func (c *cluster) settleCalls(ctx context.Context) (err error) {
+// retryUntilSettled repeats settle until it returns nil.
+func retryUntilSettled(ctx context.Context, settle func(context.Context) error) (err error) {
 	for deadline := time.Now().Add(settleTimeout); ctx.Err() == nil && time.Now().Before(deadline); {
 		sleep(ctx, time.Second)
-		if err = errors.Join(c.resolveCalls(ctx), c.drainInstances(ctx)); err == nil {
+		if err = settle(ctx); err == nil {
 			return nil
 		}
 	}
@@ -162,7 +162,7 @@ func (c *cluster) drainInstances(ctx context.Context) error {
 }
 
 // resolveCalls decides each call in doubt that no callee still runs, from the effects that were
-// committed, including the lost ones.
+// committed, including the lost ones. It returns nil only if it found no call in doubt.
 func (c *cluster) resolveCalls(ctx context.Context) error {
 	inDoubt, err := c.listCalls(ctx, "--state", "in_doubt")
 	if err != nil || len(inDoubt) == 0 {
@@ -190,7 +190,7 @@ func (c *cluster) resolveCalls(ctx context.Context) error {
 			group.Go(func() error { return c.resolveCall(ctx, id, evidenceByCall[id]) })
 		}
 	}
-	return group.Wait()
+	return errors.Join(fmt.Errorf("%d calls were in doubt", len(inDoubt)), group.Wait())
 }
 
 func (c *cluster) resolveCall(ctx context.Context, text string, evidence []event) error {

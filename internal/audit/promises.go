@@ -43,45 +43,78 @@ const (
 	idempotencyKeyHolds
 	orderingKeyHolds
 	routingKeyHolds
+	descendantJoinsOrder
+	deadlockNeedsCycle
+	uncommittedCancelIsUnknown
+	exitFailsOnlyItsFunction
+	dataBelongsToCall
+	pollsAreConsistent
+	followUpIsPartOfEffect
+	expiredAttemptIsFenced
+	drainEndsOwnWork
+	removalStrandsNothing
+	// The remaining promises apply only to a run with an upgrade.
+	oldReleaseCallsNew
+	newReleaseCallsOld
+	upgradeContinuesCalls
+	upgradeContinuesRuns
+	upgradeKeepsCancelIDs
+	downgradeIsRefused
 	promiseCount
 )
 
 var promiseTexts = [promiseCount]string{
-	commitIsSaved:           "G1 a committed call is saved with its transaction's rows",
-	doneHasOneEffect:        "G1 a done call has exactly one effect, whose response it returns",
-	unsuccessfulHasNoEffect: "G1 a failed or cancelled call has no effect",
-	rollbackLeavesNothing:   "G1 an error from Update means that nothing was saved or sent",
-	callEnds:                "G2 every call reaches a final state",
-	finalStateIsImmutable:   "G2 a final state never changes",
-	observersAgree:          "G2 status, Wait, OnResult and the callee agree",
-	cancelStops:             "G3 at most one cancel reports stopped, and then there is no effect",
-	cancelFindsFinished:     "G3 any other cancel reports the final state",
-	cancelIsAnswered:        "G3 a committed cancel has one outcome, also after a restart",
-	revisionsIncrease:       "G4 a watch yields increasing revisions",
-	revisionsSurviveRestart: "G4 no restart, power loss or recovery lowers or reuses a revision",
-	unreachableCallWaits:    "G5 a call to an unreachable instance waits, and runs on one instance",
-	powerLossKeepsCommits:   "G7 what was acknowledged just before a power loss survives it",
-	oldDatabaseIsFenced:     "G8 an old or empty database is fenced, and runs and answers nothing",
-	lossCausesNoDuplicate:   "G8 a lost disk causes no second effect",
-	doubtNeedsLoss:          "G8 only a lost disk puts a call in doubt",
-	recoveryListsLosses:     "recovery lists every lost effect and every lost call that took effect",
-	restartNeedsNoOperator:  "no other fault fences or stops an instance",
-	outcomeHasCause:         "a call fails or is cancelled only for its own cause, with that code",
-	errorsAreRetried:        "an error is retried up to MaxAttempts",
-	resultHookCommitsOnce:   "OnResult commits exactly once",
-	abortHookCommitsOnce:    "OnAbort commits once for a started run that is not done, else never",
-	abortFollowsAttempts:    "OnAbort starts after the last attempt has returned",
-	compensationCommitsOnce: "OnCompensate commits once for a done child of an aborted parent, else never",
-	disableCancelHolds:      "no cancel or deadline stops a call after DisableCancel",
-	stepIsSaved:             "a saved step keeps its result and does not run again",
-	runKeyIsStable:          "Run.IdempotencyKey is the same in every attempt and in OnAbort",
-	callIDIsUnique:          "a call or child has one id in every attempt, and no other call has it",
-	nothingIsEarly:          "no sleep, delayed call or timer ends early",
-	timerFiresOnce:          "a timer fires exactly once unless its cancel reported stopped",
-	deadlineCancels:         "a deadline cancels a call, and not before its time",
-	idempotencyKeyHolds:     "an idempotency key returns the first call, or a conflict",
-	orderingKeyHolds:        "calls with one ordering key run one after another",
-	routingKeyHolds:         "a routing key always reaches the same instance",
+	commitIsSaved:              "G1 a committed call is saved with its transaction's rows",
+	doneHasOneEffect:           "G1 a done call has exactly one effect, whose response it returns",
+	unsuccessfulHasNoEffect:    "G1 a failed or cancelled call has no effect",
+	rollbackLeavesNothing:      "G1 an error from Update means that nothing was saved or sent",
+	callEnds:                   "G2 every call reaches a final state",
+	finalStateIsImmutable:      "G2 a final state never changes",
+	observersAgree:             "G2 status, Wait, OnResult and the callee agree",
+	cancelStops:                "G3 at most one cancel reports stopped, and then there is no effect",
+	cancelFindsFinished:        "G3 any other cancel reports the final state",
+	cancelIsAnswered:           "G3 a committed cancel has one outcome, also after a restart",
+	revisionsIncrease:          "G4 a watch yields increasing revisions",
+	revisionsSurviveRestart:    "G4 no restart, power loss or recovery lowers or reuses a revision",
+	unreachableCallWaits:       "G5 a call to an unreachable instance waits, and runs on one instance",
+	powerLossKeepsCommits:      "G7 what was acknowledged just before a power loss survives it",
+	oldDatabaseIsFenced:        "G8 an old or empty database is fenced, and runs and answers nothing",
+	lossCausesNoDuplicate:      "G8 a lost disk causes no second effect",
+	doubtNeedsLoss:             "G8 only a lost disk puts a call in doubt",
+	recoveryListsLosses:        "recovery lists every lost effect and every lost call that took effect",
+	restartNeedsNoOperator:     "no other fault fences or stops an instance",
+	outcomeHasCause:            "a call fails or is cancelled only for its own cause, with that code",
+	errorsAreRetried:           "an error is retried up to MaxAttempts",
+	resultHookCommitsOnce:      "OnResult commits exactly once",
+	abortHookCommitsOnce:       "OnAbort commits once for a started run that is not done, else never",
+	abortFollowsAttempts:       "OnAbort starts after the last attempt has returned",
+	compensationCommitsOnce:    "OnCompensate commits once for a done child of an aborted parent, else never",
+	disableCancelHolds:         "no cancel or deadline stops a call after DisableCancel",
+	stepIsSaved:                "a saved step keeps its result and does not run again",
+	runKeyIsStable:             "Run.IdempotencyKey is the same in every attempt and in OnAbort",
+	callIDIsUnique:             "a call or child has one id in every attempt, and no other call has it",
+	nothingIsEarly:             "no sleep, delayed call or timer ends early",
+	timerFiresOnce:             "a timer fires exactly once unless its cancel reported stopped",
+	deadlineCancels:            "a deadline cancels a call, and not before its time",
+	idempotencyKeyHolds:        "an idempotency key returns the first call, or a conflict",
+	orderingKeyHolds:           "calls with one ordering key run one after another",
+	routingKeyHolds:            "a routing key always reaches the same instance",
+	descendantJoinsOrder:       "a descendant with its ancestor's ordering key runs as part of that call",
+	deadlockNeedsCycle:         "ErrDeadlock needs a cycle through another call's ordering key",
+	uncommittedCancelIsUnknown: "the id of a cancel that did not commit stays unknown",
+	exitFailsOnlyItsFunction:   "Update returns the error, panic or Goexit of its own function only",
+	dataBelongsToCall:          "ids, requests, metadata and error messages belong to their call",
+	pollsAreConsistent:         "G4 lookups under ending contexts see no revision decrease or change",
+	followUpIsPartOfEffect:     "a call on a handler's Tx exists if and only if the effect does",
+	expiredAttemptIsFenced:     "an attempt that timed out commits nothing",
+	drainEndsOwnWork:           "Drain returns after the instance's calls, timers and hooks have ended",
+	removalStrandsNothing:      "after Drain, the instance runs nothing and no peer depends on it",
+	oldReleaseCallsNew:         "upgrade: a call from the old release to the new keeps every promise",
+	newReleaseCallsOld:         "upgrade: a call from the new release to the old keeps every promise",
+	upgradeContinuesCalls:      "upgrade: open calls and timers continue",
+	upgradeContinuesRuns:       "upgrade: open runs continue",
+	upgradeKeepsCancelIDs:      "upgrade: a stored cancel id keeps its outcome",
+	downgradeIsRefused:         "upgrade: the old release refuses a migrated database",
 }
 
 const maxPrintedViolations = 5
@@ -93,14 +126,16 @@ type verdict struct {
 }
 
 type report struct {
-	verdicts    [promiseCount]verdict
-	callCount   int
-	faultCounts map[string]int
+	verdicts       [promiseCount]verdict
+	violationCount int
+	callCount      int
+	faultCounts    map[string]int
 }
 
 func (r *report) observe(tested promise, subject string, holds bool) {
 	r.verdicts[tested].observationCount++
 	if !holds {
+		r.violationCount++
 		r.verdicts[tested].violations = append(r.verdicts[tested].violations, subject)
 	}
 }
@@ -108,8 +143,11 @@ func (r *report) observe(tested promise, subject string, holds bool) {
 // printVerdicts returns an error if a promise was violated or never tested.
 func (r *report) printVerdicts(output io.Writer) error {
 	fmt.Fprintf(output, "%d calls and timers; faults: %v\nverdict  observations violations promise\n", r.callCount, r.faultCounts)
-	failureCount := 0
-	for index, v := range r.verdicts {
+	failureCount, verdicts := 0, r.verdicts[:]
+	if r.faultCounts[upgradeFaultName] == 0 {
+		verdicts = verdicts[:oldReleaseCallsNew]
+	}
+	for index, v := range verdicts {
 		label := "ok"
 		if len(v.violations) > 0 {
 			label = "VIOLATED"
@@ -125,7 +163,7 @@ func (r *report) printVerdicts(output io.Writer) error {
 		}
 	}
 	if failureCount > 0 {
-		return fmt.Errorf("%d of %d promises were violated or not tested", failureCount, promiseCount)
+		return fmt.Errorf("%d of %d promises were violated or not tested", failureCount, len(verdicts))
 	}
 	return nil
 }

@@ -25,17 +25,23 @@ const (
 	callResubmitted eventKind = "call_resubmitted"
 	keyReused       eventKind = "key_reused" // an idempotency key with another request
 	statusSeen      eventKind = "status_seen"
+	statusPolled    eventKind = "status_polled"
 	lookupFailed    eventKind = "lookup_failed"
 	waitReturned    eventKind = "wait_returned"
+	cancelIssued    eventKind = "cancel_issued" // inside a transaction that may not commit
+	cancelProbed    eventKind = "cancel_probed" // WaitCancel on an id without a cancelCommitted
 	cancelCommitted eventKind = "cancel_committed"
 	cancelAnswered  eventKind = "cancel_answered"
 	attemptStarted  eventKind = "attempt_started"
 	attemptReturned eventKind = "attempt_returned"
+	attemptExpired  eventKind = "attempt_expired"
 	stepExecuted    eventKind = "step_executed"
 	stepReturned    eventKind = "step_returned"
 	sleepReturned   eventKind = "sleep_returned"
 	cancelDisabled  eventKind = "cancel_disabled"
 	abortStarted    eventKind = "abort_started"
+	functionExited  eventKind = "function_exited" // by runtime.Goexit
+	drainFinished   eventKind = "drain_finished"
 	instanceActive  eventKind = "instance_active"
 	instanceStopped eventKind = "instance_stopped" // with an error
 )
@@ -53,14 +59,17 @@ const (
 
 // Actions of the supervisor.
 const (
-	faultStarted  eventKind = "fault_started"
-	faultEnded    eventKind = "fault_ended"
-	cacheDropped  eventKind = "cache_dropped" // a power loss discarded an unsynced file
-	diskReplaced  eventKind = "disk_replaced"
-	diskRecovered eventKind = "disk_recovered"
-	callReported  eventKind = "call_reported" // by a recovery, in the list Value
-	callResolved  eventKind = "call_resolved"
-	processFailed eventKind = "process_failed"
+	faultStarted     eventKind = "fault_started"
+	faultEnded       eventKind = "fault_ended"
+	cacheDropped     eventKind = "cache_dropped" // a power loss discarded an unsynced file
+	diskReplaced     eventKind = "disk_replaced"
+	diskRecovered    eventKind = "disk_recovered"
+	callReported     eventKind = "call_reported" // by a recovery, in the list Value
+	callResolved     eventKind = "call_resolved"
+	processFailed    eventKind = "process_failed"
+	instanceRemoved  eventKind = "instance_removed" // its shards go to Callee; Value describes what is still open
+	instanceAdded    eventKind = "instance_added"
+	downgradeStarted eventKind = "downgrade_started"
 )
 
 type event struct {
@@ -80,9 +89,30 @@ type event struct {
 	Revision uint64              `json:",omitzero"`
 	Value    string              `json:",omitzero"`
 	Stopped  bool                `json:",omitzero"`
+	Attempt  int                 `json:",omitzero"`
+	// Message is that of the callkernel.Error with Code.
+	Message string `json:",omitzero"`
+	// Method, Caller and Metadata are what the kernel says about the call, and RequestHash identifies
+	// the request that it passed on.
+	Method      string            `json:",omitzero"`
+	Caller      string            `json:",omitzero"`
+	Metadata    map[string]string `json:",omitzero"`
+	RequestHash uint32            `json:",omitzero"`
+	// IsOldRelease marks the events of a process that has yet to be upgraded.
+	IsOldRelease bool `json:",omitzero"`
 	// Lost marks a row that was committed and then discarded with its database.
 	Lost bool `json:",omitzero"`
 }
+
+func (e event) withError(err error) event {
+	if coded, ok := errors.AsType[*callkernel.Error](err); ok {
+		e.Code, e.Message = coded.Code, coded.Message[:min(len(coded.Message), maxMessageBytes)]
+	}
+	return e
+}
+
+// maxMessageBytes keeps an event below PIPE_BUF.
+const maxMessageBytes = 200
 
 // writeEvent sends observed with one write below PIPE_BUF, which is atomic. So all processes share
 // one pipe, a kill truncates no event, and the record's order agrees with causality.
