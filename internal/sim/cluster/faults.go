@@ -81,7 +81,10 @@ func injectFullDisk(instance *Instance) func() {
 func injectSlowDisk(instance *Instance) func() {
 	normal := instance.Disk.SyncLatency
 	instance.Disk.SyncLatency.Typical = world.DrawLogUniform(instance.Cluster.Random(), 10*time.Millisecond, time.Second)
-	return func() { instance.Disk.SyncLatency = normal }
+	return func() {
+		instance.Disk.SyncLatency = normal
+		instance.noteFaultUntil(instance.Disk.SyncEndsAt) // A slow sync that has begun outlasts the repair.
+	}
 }
 
 func injectFailedSync(instance *Instance) func() {

@@ -48,7 +48,7 @@ func (i *Injector) InjectRandomFault(instance *Instance, point Point) {
 	instance.Tracef("inject %s at %s", fault.Name, point)
 	i.cluster.Counters["fault_"+fault.Name]++
 	i.cluster.Counters["fault_at_"+string(point)]++
-	instance.lastFaultAt = i.cluster.Elapsed()
+	instance.noteFaultUntil(i.cluster.Elapsed())
 	injected := &activeFault{name: fault.Name, instance: instance, repair: fault.Inject(instance)}
 	if injected.repair == nil {
 		return
@@ -75,7 +75,7 @@ func (i *Injector) repairMatching(matches func(*activeFault) bool) {
 		if matches(fault) {
 			fault.instance.Tracef("repair %s", fault.name)
 			fault.instance.activeFaultCount--
-			fault.instance.lastFaultAt = i.cluster.Elapsed()
+			fault.instance.noteFaultUntil(i.cluster.Elapsed())
 			fault.repair()
 		}
 	}

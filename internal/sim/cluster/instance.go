@@ -51,7 +51,7 @@ type Instance struct {
 
 	application Application
 	isEnabled   bool
-	// activeFaultCount and lastFaultAt, the virtual time of the latest injection or repair, are set by an Injector.
+	// activeFaultCount and lastFaultAt, the latest virtual time at which a fault acted, are set by an Injector.
 	activeFaultCount int
 	lastFaultAt      time.Duration
 	// outageCount is the number of unfinished outages, each of which prevents a restart.
@@ -123,6 +123,8 @@ func (i *Instance) BeginOutage() (endOutage func()) {
 func (i *Instance) HasFaultSince(start time.Duration) bool {
 	return i.activeFaultCount > 0 || i.lastFaultAt >= start
 }
+
+func (i *Instance) noteFaultUntil(end time.Duration) { i.lastFaultAt = max(i.lastFaultAt, end) }
 
 // IsEnabled reports whether the instance is between Start and Stop.
 func (i *Instance) IsEnabled() bool { return i.isEnabled }

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/sim/world"
 )
@@ -31,6 +32,8 @@ type Disk struct {
 	BeforeSync func()
 	// ErrorCount counts the syncs that failed and the writes that found the disk full.
 	ErrorCount int
+	// SyncEndsAt is the virtual time at which the latest sync returns.
+	SyncEndsAt time.Duration
 
 	world *world.World
 	files map[string]*file

@@ -118,7 +118,9 @@ func (d *descriptor) Sync(vfs.SyncFlag) error {
 		d.disk.BeforeSync()
 	}
 	if d.process.IsAlive() && d.disk.SyncLatency != (world.Latency{}) {
-		w.Sleep(d.disk.SyncLatency.Draw(w.Random()))
+		latency := d.disk.SyncLatency.Draw(w.Random())
+		d.disk.SyncEndsAt = max(d.disk.SyncEndsAt, w.Elapsed()+latency)
+		w.Sleep(latency)
 	}
 	switch {
 	case !d.process.IsAlive():
