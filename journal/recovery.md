@@ -34,7 +34,7 @@ restored backlogs and timers.
 
 A client may have seen any revision in the lost commits. Adding a constant fails when one backup is restored twice. Counting
 predecessors fails when peers never saw one of them. So the top 16 bits of an incarnation are a generation, which peers store with
-it, and revisions restart at generation × 2³².
+it, and revisions restart at generation × 2³² (later changed; see `relaxed-checks.md`).
 
 ## Holes found by review
 

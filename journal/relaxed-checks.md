@@ -77,3 +77,13 @@ Two of 15,000 seeds (712679 and 712912) failed the third check, through one kern
 timed out a handshake while the peer's `Hello` waited in that queue. It then discarded the `Hello` with its session, and kept running
 although it had received the proof of its loss. `checkLateHellos` now reads the position in such a `Hello`.
 `TestHelloFencesBusyInstanceAfterItsHandshakeTimedOut` fails without it. The other three checks found nothing.
+
+Two of the next 25,000 seeds failed.
+
+- 5206635 was an error of the new check. The required objector was still inside a slow sync of its `Open`, and not yet listening, although
+  its slow disk had been repaired. That fault now lasts until the sync returns.
+- 5218072 broke G4, under a rule that had not changed. One backup was recovered twice, and the only peer lost its disk in between. Both
+  recoveries took generation 1, so a revision went from 2³² + 3 back to 2³². No evidence of the first recovery exists then, so no rule
+  without a clock can order the two. A larger jump after a peer's loss would fail when that repeats. Revisions now restart at
+  generation × 2⁴⁴ plus the Unix time in milliseconds: generations still order recoveries whatever the clock does, and the clock
+  breaks a tie. `docs/guarantees.md` states that limit.

@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 )
@@ -15,7 +16,7 @@ const (
 	incarnationRandomBits = 48
 	// revisionBits gives each generation its own range of revisions, above any that a client can have
 	// seen in lost commits (G4).
-	revisionBits = 32
+	revisionBits = 44
 )
 
 var errIncarnationReplaced = errors.New("this instance took a new incarnation")
@@ -89,8 +90,15 @@ func (m *Machine) inheritCall(c *call) {
 	if !c.State.IsFinal() || isUnfiredTimer {
 		c.ResultPending, c.Hook, c.FinishedAt = false, Execution{}, 0
 		m.markInDoubt(c, "the call was open in a database that lost later commits")
-		c.Revision = max(c.Revision, uint64(m.meta.Incarnation>>incarnationRandomBits)<<revisionBits)
+		c.Revision = max(c.Revision, m.computeFirstRevision())
 	}
+}
+
+// computeFirstRevision returns the lowest revision of an inherited call. If one backup is restored twice and
+// no peer that answers knows the first recovery, the generation repeats, and only the clock orders the two.
+func (m *Machine) computeFirstRevision() uint64 {
+	generation := uint64(m.meta.Incarnation >> incarnationRandomBits)
+	return generation<<revisionBits + uint64(max(time.Duration(m.now.Wall).Milliseconds(), 0))
 }
 
 // inheritRun abandons r if it is open. That is neither a cancel nor a failure, so no abort hook or

@@ -138,6 +138,22 @@ func TestHelloFencesBusyInstanceAfterItsHandshakeTimedOut(t *testing.T) {
 	})
 }
 
+func TestRevisionsIncreaseAlthoughNoPeerKnowsTheEarlierRecovery(t *testing.T) {
+	runLossScript(t, func(s *script, o *operator) {
+		id := s.commitCall(newLongPlan(workload.Behavior{Duration: time.Second}))
+		source := s.takeBackup(o, s.caller)
+		s.requireStateAfter(5*time.Second, id, callkernel.StateDone)
+		require.NoError(t, o.restoreAsCopy(source))
+		require.NoError(t, o.finishRecoveries())
+		recovered := s.requireStateAfter(time.Second, id, callkernel.StateDone)
+
+		require.NoError(t, o.restoreAsCopy(source))
+		require.NoError(t, o.emptyDisk(&backup{target: s.callee}))
+		require.NoError(t, o.finishRecoveries())
+		assert.Greater(t, s.requireStateAfter(time.Second, id, callkernel.StateInDoubt).Revision, recovered.Revision)
+	})
+}
+
 func TestRunReleasedByRetirementIsNotResentToSuccessor(t *testing.T) {
 	// The workload's long methods have an abort hook, which keeps a run until its attempt returns.
 	method := callkernel.NewMethod[int, int]("payments", "slow", callkernel.WithRetryPolicy(callkernel.RetryPolicy{MaxAttempts: 1}))
