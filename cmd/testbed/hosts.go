@@ -30,8 +30,8 @@ func (f *hostFlags) addHostFlags(command *cobra.Command) {
 	command.MarkFlagsRequiredTogether("hosts", "host-index", "start-at")
 }
 
-// applyHostFlags checks that definition can run on the hosts, and adds the external faults to it.
-func (f *hostFlags) applyHostFlags(definition *scenario.Scenario) error {
+// applyHostFlags places the instances of plan on the hosts, and adds the external faults to it.
+func (f *hostFlags) applyHostFlags(plan *scenario.Plan) error {
 	hostCount := max(len(f.hosts), 1)
 	if f.hostIndex < 0 || f.hostIndex >= hostCount {
 		return fmt.Errorf("--host-index is %d; it must be from 0 to %d", f.hostIndex, hostCount-1)
@@ -39,36 +39,41 @@ func (f *hostFlags) applyHostFlags(definition *scenario.Scenario) error {
 	for index, host := range f.hosts {
 		f.hosts[index] = strings.TrimSpace(host)
 	}
-	for _, fault := range definition.Faults {
+	for _, fault := range plan.Faults {
 		if hostCount > 1 && (fault.Kind.ReplacesDatabase() || fault.Kind == scenario.Clone) {
 			return fmt.Errorf("a fault of kind %s can be checked only in a run on one host", fault.Kind)
 		}
 	}
+	if err := plan.PlaceInstances(hostCount); err != nil {
+		return err
+	}
 	for _, text := range f.externalFaults {
-		fault, isValid := parseExternalFault(text, definition, hostCount)
-		if !isValid {
+		if !addExternalFault(plan, text, hostCount) {
 			return fmt.Errorf("--external-fault %q is not HOST_INDEXES@START+LENGTH with indexes below %d and a start before %s",
-				text, hostCount, definition.Duration)
+				text, hostCount, plan.Duration)
 		}
-		definition.Faults = append(definition.Faults, fault)
 	}
 	return nil
 }
 
-func parseExternalFault(text string, definition *scenario.Scenario, hostCount int) (fault scenario.Fault, isValid bool) {
+func addExternalFault(plan *scenario.Plan, text string, hostCount int) (isValid bool) {
 	indexes, times, _ := strings.Cut(text, "@")
 	startText, lengthText, _ := strings.Cut(times, "+")
 	start, startErr := time.ParseDuration(startText)
 	length, lengthErr := time.ParseDuration(lengthText)
-	fault = scenario.Fault{Kind: scenario.External, At: start, For: length}
+	var targets []string
 	for indexText := range strings.SplitSeq(indexes, ",") {
 		index, err := strconv.Atoi(indexText)
 		if err != nil || index < 0 || index >= hostCount {
-			return fault, false
+			return false
 		}
-		fault.Targets = append(fault.Targets, definition.ListHostInstances(index, hostCount)...)
+		targets = append(targets, plan.ListHostInstances(index)...)
 	}
-	return fault, errors.Join(startErr, lengthErr) == nil && start >= 0 && start < definition.Duration && length > 0 && len(fault.Targets) > 0
+	if errors.Join(startErr, lengthErr) != nil || start < 0 || start >= plan.Duration || length <= 0 || len(targets) == 0 {
+		return false
+	}
+	plan.AddExternalFault(targets, start, length)
+	return true
 }
 
 // parseStartTime returns the zero time for a run on one host.

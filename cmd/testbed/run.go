@@ -77,11 +77,14 @@ func (f *runFlags) buildPlan(name string) (*scenario.Plan, error) {
 	if err := errors.Join(
 		definition.SetDuration(cmp.Or(f.duration, definition.Duration)),
 		definition.MultiplyRates(f.rateFactor),
-		f.applyHostFlags(definition),
 	); err != nil {
 		return nil, err
 	}
-	return scenario.NewPlan(definition, f.seed)
+	plan, err := scenario.NewPlan(definition, f.seed)
+	if err != nil {
+		return nil, err
+	}
+	return plan, f.applyHostFlags(plan)
 }
 
 // useDataDirectory removes a temporary directory afterwards, unless it holds the evidence of a failure or

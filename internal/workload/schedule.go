@@ -41,6 +41,14 @@ func (s Schedule) Validate() error {
 	return nil
 }
 
+// GetPeakRate returns the highest rate of any phase.
+func (s Schedule) GetPeakRate() (rate float64) {
+	for _, phase := range s {
+		rate = max(rate, phase.Rate, phase.getEndRate())
+	}
+	return rate
+}
+
 // Arrivals yields the offsets of a Poisson process with the schedule's rates times scale. They do
 // not depend on how fast the calls complete, so the load is an open loop.
 func (s Schedule) Arrivals(seed uint64, scale float64) iter.Seq[time.Duration] {

@@ -60,7 +60,7 @@ func (m *Manifest) GetObservationsPath(name string) string { return m.GetPath(na
 
 // ListLocalInstances returns the names of this host's instances.
 func (m *Manifest) ListLocalInstances() []string {
-	return m.ListHostInstances(m.HostIndex, m.HostCount)
+	return m.ListHostInstances(m.HostIndex)
 }
 
 // ReadStartTime returns the start of the load, or fs.ErrNotExist while that is not fixed.

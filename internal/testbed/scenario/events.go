@@ -72,8 +72,20 @@ func (p *Plan) drawEvents(random *rand.Rand) error {
 			p.appendEvent(*event)
 		}
 	}
-	slices.SortStableFunc(p.Events, func(a, b Event) int { return cmp.Compare(a.Start, b.Start) })
+	p.sortEvents()
 	return nil
+}
+
+func (p *Plan) sortEvents() {
+	slices.SortStableFunc(p.Events, func(a, b Event) int { return cmp.Compare(a.Start, b.Start) })
+}
+
+// AddExternalFault declares that something other than the testbed disturbs instances from start on.
+func (p *Plan) AddExternalFault(instances []string, start, length time.Duration) {
+	event := p.newEvent(Fault{Kind: External, At: start, For: length}, start)
+	event.Instances = instances
+	p.appendEvent(*event)
+	p.sortEvents()
 }
 
 func (p *Plan) newEvent(fault Fault, start time.Duration) *Event {

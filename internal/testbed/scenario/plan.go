@@ -15,6 +15,8 @@ type Instance struct {
 	Name, Service string
 	// Shares holds the instance's fraction of each load.
 	Shares []float64
+	// HostIndex is 0 until PlaceInstances is called.
+	HostIndex int
 }
 
 // Plan is a scenario with every choice of topology and faults drawn from a seed.
@@ -51,16 +53,6 @@ func listInstances(scenario *Scenario) (instances []Instance) {
 		}
 	}
 	return instances
-}
-
-// ListHostInstances returns the names of the instances that run on one of hostCount hosts. Round-robin
-// placement spreads each service over the hosts.
-func (s *Scenario) ListHostInstances(hostIndex, hostCount int) (names []string) {
-	instances := listInstances(s)
-	for index := hostIndex; index < len(instances); index += hostCount {
-		names = append(names, instances[index].Name)
-	}
-	return names
 }
 
 // Matches reports whether selector is empty, or names the instance or its service.

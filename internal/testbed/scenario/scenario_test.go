@@ -68,9 +68,16 @@ func TestBuiltInPlansDependOnlyOnTheSeed(t *testing.T) {
 
 func TestHostsShareTheInstancesAndTheLoad(t *testing.T) {
 	plan := buildPlan(t, "fleet", 1)
+	require.NoError(t, plan.PlaceInstances(100))
+	rates, err := plan.estimateCallRates()
+	require.NoError(t, err)
 	var names []string
 	for hostIndex := range 100 {
-		local := plan.ListHostInstances(hostIndex, 100)
+		local, hostRate := plan.ListHostInstances(hostIndex), 0.0
+		for _, name := range local {
+			hostRate += rates[name]
+		}
+		require.InEpsilon(t, 2*335, hostRate, 0.1)
 		require.Len(t, local, 6)
 		names = append(names, local...)
 	}

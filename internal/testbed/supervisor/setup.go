@@ -56,7 +56,7 @@ func (s *supervisor) deployOnHosts(entries []directory.Instance) ([]directory.In
 		if err != nil {
 			host, portText = entry, defaultFirstPort
 		}
-		names := s.Plan.ListHostInstances(hostIndex, len(s.Hosts))
+		names := s.Plan.ListHostInstances(hostIndex)
 		firstPort, err := strconv.Atoi(portText)
 		if err != nil || host == "" || firstPort < 1 || firstPort+len(names)-1 > math.MaxUint16 {
 			return nil, fmt.Errorf("host %q is not HOST or HOST:FIRST_PORT with room for %d ports", entry, len(names))
