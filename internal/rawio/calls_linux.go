@@ -30,6 +30,16 @@ func transferBytes(number, descriptor uintptr, data []byte) (int, error) {
 	return int(size), nil
 }
 
+// SetSocketOption sets an integer option of a socket.
+func SetSocketOption(descriptor uintptr, level, name int, value int32) error {
+	_, _, errno := syscall.RawSyscall6(unix.SYS_SETSOCKOPT,
+		descriptor, uintptr(level), uintptr(name), uintptr(unsafe.Pointer(&value)), unsafe.Sizeof(value), 0)
+	if errno != 0 {
+		return errno
+	}
+	return nil
+}
+
 // SetLock takes or releases a lock on a local file without waiting.
 func SetLock(descriptor uintptr, lock *unix.Flock_t) error {
 	if _, _, errno := syscall.RawSyscall(unix.SYS_FCNTL, descriptor, unix.F_SETLK, uintptr(unsafe.Pointer(lock))); errno != 0 {

@@ -17,6 +17,11 @@ func Read(descriptor uintptr, data []byte) (int, error) { return unix.Read(int(d
 // Write writes to a non-blocking descriptor.
 func Write(descriptor uintptr, data []byte) (int, error) { return unix.Write(int(descriptor), data) }
 
+// SetSocketOption sets an integer option of a socket.
+func SetSocketOption(descriptor uintptr, level, name int, value int32) error {
+	return unix.SetsockoptInt(int(descriptor), level, name, int(value))
+}
+
 // SetLock takes or releases a lock on a local file without waiting.
 func SetLock(descriptor uintptr, lock *unix.Flock_t) error {
 	return unix.FcntlFlock(descriptor, unix.F_SETLK, lock)

@@ -12,7 +12,9 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"os"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
@@ -20,7 +22,10 @@ import (
 )
 
 const (
+	// connectTimeout starts once the address is resolved. dialTimeout includes the lookup, in which
+	// each silent name server takes 5 seconds.
 	connectTimeout = 2 * time.Second
+	dialTimeout    = 15 * time.Second
 	// keepAliveIdle is long because keepalives only free the idle sockets of dead peers. The protocol
 	// probes every connection on which it expects an answer.
 	keepAliveIdle = 2 * time.Minute
@@ -152,7 +157,7 @@ func (n *network) admitConnection(accepted net.Conn) error {
 }
 
 func (n *network) connectPeer(peer, address string) error {
-	dialed, err := (&net.Dialer{Timeout: connectTimeout, KeepAlive: keepAliveIdle}).DialContext(n.lifetime, "tcp", address)
+	dialed, err := dialAddress(n.lifetime, address)
 	if err != nil {
 		return err
 	}
@@ -162,6 +167,20 @@ func (n *network) connectPeer(peer, address string) error {
 	}
 	established := &connection{socket: outbound, startTask: n.startTask, peer: peer, isOutbound: true}
 	return n.openConnection(established, n.runClientHandshake)
+}
+
+func dialAddress(ctx context.Context, address string) (net.Conn, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	dialer := net.Dialer{Timeout: dialTimeout, KeepAlive: keepAliveIdle, Control: func(string, string, syscall.RawConn) error {
+		time.AfterFunc(connectTimeout, func() { cancel(os.ErrDeadlineExceeded) })
+		return nil
+	}}
+	conn, err := dialer.DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, cmp.Or(context.Cause(ctx), err)
+	}
+	return conn, nil
 }
 
 // openConnection runs the handshake, within a task, and starts the delivery of c's events.

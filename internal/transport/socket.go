@@ -179,6 +179,7 @@ func (s *socket) flushOutput() (remainder *bytes.Buffer) {
 func (s *socket) writeOutput(descriptor uintptr) {
 	if size, err := rawio.Write(descriptor, s.output.Bytes()); err == nil {
 		s.output.Next(size)
+		delayNextAck(descriptor)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"maps"
+	"runtime"
 	"sync"
 	"time"
 
@@ -68,6 +69,7 @@ func (n *network) verifyConnections() {
 			n.logWarning("closed a connection whose certificate is no longer valid", fmt.Errorf("instance %q: %w", c.peer, err))
 			c.Close()
 		}
+		runtime.Gosched() // On one core, the signatures of hundreds of new peers would stall the writer.
 	}
 }
 
