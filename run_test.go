@@ -182,6 +182,7 @@ func TestInterruptedSleepIsNotComplete(t *testing.T) {
 func TestRetryHooksDoesNotEndSleep(t *testing.T) {
 	ctx, node := startSingleNode(t, handleLong(charge, sleepForHours, callkernel.WithConcurrencyLimit(1)))
 	id := kerneltest.Call(node, charge, 1)
+	node.WaitForState(id, callkernel.StateRunning)
 	completeCall(t, node, charge, 0)
 	require.NoError(t, node.Kernel.RetryHooks(ctx))
 	completeCall(t, node, charge, 0)

@@ -33,7 +33,7 @@ type State = base.State
 const (
 	// StatePending means that the caller does not know of an attempt yet.
 	StatePending = base.StatePending
-	// StateRunning means that an attempt has started.
+	// StateRunning means that an attempt has started. A call that finishes within 100 ms can skip it.
 	StateRunning = base.StateRunning
 	// StateInDoubt means that the outcome was lost with a disk. It is not final: a late result or
 	// [Kernel.ResolveCall] ends it.

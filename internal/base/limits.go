@@ -60,6 +60,8 @@ type Limits struct {
 	SubsetSize int
 	// AckDelay is the longest time that an ack waits for another message to the same peer.
 	AckDelay time.Duration
+	// StartReportDelay is how long the status that reports the start of a run waits for the result.
+	StartReportDelay time.Duration
 	// MinResendTimeout and MaxResendTimeout clamp the timeout derived from round trips.
 	MinResendTimeout time.Duration
 	MaxResendTimeout time.Duration
@@ -102,6 +104,7 @@ func NewDefaultLimits() Limits {
 		WindowBytes:      4 << 20,
 		SubsetSize:       3,
 		AckDelay:         15 * time.Second,
+		StartReportDelay: 100 * time.Millisecond,
 		MinResendTimeout: 20 * time.Millisecond,
 		MaxResendTimeout: 2 * time.Second,
 		PeerTimeout:      5 * time.Second,

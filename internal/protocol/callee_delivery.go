@@ -7,6 +7,9 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/wire"
 )
 
+// A call is small if the standing credit covers smallCallDivisor like it.
+const smallCallDivisor = 4
+
 // runDelivery is the volatile state of sending a run's status. After a restart, the latest status
 // of each resident run is sent again.
 type runDelivery struct {
@@ -19,6 +22,8 @@ type runDelivery struct {
 	announced bool
 	// inquired says that the caller has asked for the status.
 	inquired bool
+	// reportStartAt is when the first status is due if it reports only the start, or 0 before that.
+	reportStartAt time.Duration
 
 	resendTimer timer
 	timeouts    int
@@ -42,6 +47,8 @@ func (m *Machine) deliverStatus(r *run) {
 	switch {
 	case s == nil:
 		m.stopTimer(&r.resendTimer)
+	case !inquired && m.delayStartReport(r, s):
+		m.armTimer(&r.resendTimer, r.reportStartAt-m.now.Monotonic, r)
 	case r.sentOn != s || r.sentCounter != r.Counter:
 		r.timeouts = 0
 		m.sendStatus(r, s)
@@ -53,6 +60,31 @@ func (m *Machine) deliverStatus(r *run) {
 		r.timeouts++
 		m.sendStatus(r, s)
 	}
+}
+
+// delayStartReport reports whether the status of r says only that it has started, and can wait. A result
+// within Limits.StartReportDelay then saves that message, the caller's commit of it and an immediate ack.
+//
+// The call holds credit until the caller learns of its start. So only one report per session waits at a
+// time, and only for a call that uses a small part of the standing credit.
+func (m *Machine) delayStartReport(r *run, s *session) bool {
+	if r.announced || r.State != base.StateRunning || r.Progress != "" || r.Error != nil || r.CancelNumber != 0 {
+		return false
+	}
+	now := m.now.Monotonic
+	if r.reportStartAt == 0 {
+		r.reportStartAt = now
+		isSmall := m.getStandingCredit().Covers(wire.Credit{Calls: smallCallDivisor, Bytes: smallCallDivisor * r.Request.Size()})
+		if r.isFresh && isSmall && !s.hasDelayedStartReport() {
+			r.reportStartAt, s.lastDelayedRun = now+m.limits.StartReportDelay, r.Sequence
+		}
+	}
+	return now < r.reportStartAt
+}
+
+func (s *session) hasDelayedStartReport() bool {
+	r := s.channel.runs[s.lastDelayedRun]
+	return r != nil && !r.announced
 }
 
 func (r *RunRecord) buildStatus() wire.Status {

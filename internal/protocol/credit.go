@@ -18,6 +18,7 @@ type window struct {
 	used    [wire.LaneCount]wire.Credit
 	// avoidUntil is set when the callee lacks the handler.
 	avoidUntil time.Duration
+	latency    latencyEstimator
 
 	// leased replaces the standing credit of the fresh lane until leaseEnd.
 	leased             wire.Credit
@@ -68,10 +69,6 @@ func (s *session) getWindow(target *method) *window {
 		s.windows[target] = w
 	}
 	return w
-}
-
-func (w *window) getLoad() int {
-	return len(w.session.channel.calls) + w.used[wire.LaneFresh].Calls + w.used[wire.LaneBacklog].Calls
 }
 
 // getAvailable returns the unused credit of lane, which is negative after a lease has shrunk.

@@ -30,8 +30,10 @@ func (f testFunction) Kind() FunctionKind { return FunctionKind(f) }
 func (n *testNode) start() {
 	self, _ := testDirectory.GetInstance(n.name)
 	n.attempts = map[base.CallID]*Attempt{}
+	limits := base.NewDefaultLimits()
+	limits.StartReportDelay = 0 // The report then races with the other messages without a step of the clock.
 	n.machine = New(Options{
-		Self: self, Directory: testDirectory, Limits: base.NewDefaultLimits(), Storage: n.storage, Host: n,
+		Self: self, Directory: testDirectory, Limits: limits, Storage: n.storage, Host: n,
 		Random: rand.New(rand.NewPCG(1, 1)), Logger: slog.New(slog.DiscardHandler),
 	}, n.storage.openEpoch(), n.pair.now)
 	kind := ResultHook

@@ -175,7 +175,7 @@ func (m *Machine) chooseWindow(windows []*window, lane wire.Lane, c *call) *wind
 	target.rotation++
 	for index := range windows {
 		w := windows[(index+target.rotation)%len(windows)]
-		if m.hasCredit(w, lane, c) && (best == nil || w.getLoad() < best.getLoad()) {
+		if m.hasCredit(w, lane, c) && (best == nil || w.getLoad(m.now.Monotonic) < best.getLoad(m.now.Monotonic)) {
 			best = w
 		}
 	}

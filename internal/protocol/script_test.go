@@ -16,6 +16,7 @@ import (
 // TestScripts runs the races in testdata. "go test -run TestScripts -rewrite" updates their output.
 //
 //	open short|long        starts a caller and a callee with that kind of handler
+//	delay-start-reports    lets the callee report the start of a run after 100 ms
 //	call                   commits a call; calls are numbered from 1
 //	cancel CALL            commits a cancel request
 //	deliver [MESSAGE...]   delivers those messages, even if delivered before, or all in flight
@@ -58,6 +59,8 @@ func runScriptCommand(t *testing.T, pair *testPair, command string, args []strin
 	switch command {
 	case "call":
 		pair.startCall()
+	case "delay-start-reports":
+		pair.callee.machine.limits.StartReportDelay = 100 * time.Millisecond
 	case "cancel":
 		pair.cancelCall(getCall())
 	case "deliver":

@@ -39,6 +39,8 @@ type session struct {
 	messages   []byte
 	acks       []wire.Ack
 	needsFlush bool
+	// lastDelayedRun is the latest run whose start was not reported at once.
+	lastDelayedRun wire.Sequence
 
 	windows   map[*method]*window
 	flows     map[*method]*flow

@@ -1,0 +1,36 @@
+package protocol
+
+import (
+	"time"
+
+	"github.com/gulmarfreight/callkernel/internal/wire"
+)
+
+const (
+	// latencyPerCall is the latency that weighs as much as one open call. Callees that answer faster
+	// count as equal, and take turns.
+	latencyPerCall = 5 * time.Millisecond
+	// latencyHalfLife ages an estimate, so that a callee that was slow is tried again.
+	latencyHalfLife = 4 * time.Second
+)
+
+// latencyEstimator is a moving average of the time from a call message to its first status. It reacts
+// faster than roundTripEstimator, because a slow callee gets few calls from which to learn.
+type latencyEstimator struct {
+	mean, sampledAt time.Duration
+}
+
+func (e *latencyEstimator) addSample(now, sample time.Duration) {
+	e.mean, e.sampledAt = (e.getMean(now)+sample)/2, now
+}
+
+func (e *latencyEstimator) getMean(now time.Duration) time.Duration {
+	return e.mean >> ((now - e.sampledAt) / latencyHalfLife)
+}
+
+// getLoad ranks the callees of a call without a key. Open calls alone would not do: most callers have
+// none at a callee, however many other callers saturate it.
+func (w *window) getLoad(now time.Duration) int {
+	callCount := len(w.session.channel.calls) + w.used[wire.LaneFresh].Calls + w.used[wire.LaneBacklog].Calls
+	return callCount + int(w.latency.getMean(now)/latencyPerCall)
+}
