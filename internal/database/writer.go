@@ -60,6 +60,9 @@ func (db *DB) Commit() error {
 	return db.recordFailure(err)
 }
 
+// GetCommitBytes returns the size of what the latest commit appended to the WAL.
+func (db *DB) GetCommitBytes() int64 { return db.writer.GetSyncedBytes() }
+
 // Rollback discards the transaction, if there is one, and clears Err.
 func (db *DB) Rollback() error {
 	if db.isClosed {

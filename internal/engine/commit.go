@@ -2,6 +2,9 @@ package engine
 
 import "github.com/gulmarfreight/callkernel/internal/base"
 
+// largeCommitBytes is the size from which the duration of a commit is no sign of contention.
+const largeCommitBytes = 1 << 20
+
 // endTransaction commits or rolls back what the machine and the application have done, and then
 // releases the outputs. It is the only place where either becomes durable.
 func (e *Engine) endTransaction() error {
@@ -40,7 +43,9 @@ func (e *Engine) commit() (hasWritten bool, err error) {
 		}
 		e.options.Environment.ReachCommitPoint(base.AfterCommit)
 		end := e.scheduler.Now()
-		e.batchDelay.recordCommit(end.Monotonic-start.Monotonic, e.batchSize)
+		if e.db.GetCommitBytes() < largeCommitBytes {
+			e.batchDelay.recordCommit(end.Monotonic-start.Monotonic, e.batchSize)
+		}
 		e.machine.SetTime(end)
 	}
 	e.machine.Commit()

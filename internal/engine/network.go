@@ -64,7 +64,7 @@ const maxPooledFrameBytes = 64 << 10
 
 var frameInputPool base.Pool[frameInput]
 
-func (*frameInput) mayWrite() bool { return true }
+func (f *frameInput) mayWrite() bool { return f.size > 0 }
 
 func (f *frameInput) apply(e *Engine) {
 	e.batchBytes += f.size

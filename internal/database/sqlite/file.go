@@ -37,6 +37,8 @@ type file struct {
 	// hasFailedWrite says that the latest write failed.
 	hasFailedWrite bool
 	syncCount      int
+	// syncedBytes counts what SQLite wrote between its last two syncs, and unsyncedBytes since then.
+	syncedBytes, unsyncedBytes int64
 
 	pending writeBuffer
 	isWAL   bool

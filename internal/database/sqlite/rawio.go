@@ -89,31 +89,29 @@ const (
 	gapSmoothingFactor = 128
 )
 
-// syncHistory recognizes small commits between which the process is idle. Only those gain from the
+// syncHistory recognizes commits between which the process is idle. Only those gain from the
 // sync thread; to others it adds the latency of two thread wake-ups.
 type syncHistory struct {
 	endedAt      time.Time
-	endOffset    int64
 	longGapShare float64
 }
 
-// recordStart takes the start of a sync whose data ends at endOffset.
-func (h *syncHistory) recordStart(endOffset int64) (isSparse bool) {
+func (h *syncHistory) recordStart() (isSparse bool) {
 	h.longGapShare -= h.longGapShare / gapSmoothingFactor
 	if time.Since(h.endedAt) >= longSyncGap {
 		h.longGapShare += 1.0 / gapSmoothingFactor
 	}
-	return h.longGapShare >= minLongGapShare && endOffset-h.endOffset <= windowBytes
+	return h.longGapShare >= minLongGapShare
 }
 
-func (h *syncHistory) recordEnd(endOffset int64) { h.endedAt, h.endOffset = time.Now(), endOffset }
+func (h *syncHistory) recordEnd() { h.endedAt = time.Now() }
 
 // syncOnThread flushes and syncs a sparse commit that only overwrites. If isHandled is false, the
 // buffer is unchanged. A file's first sync, with which the VFS also syncs the directory, never
 // qualifies, because knownSize is still 0.
 func (f *file) syncOnThread() (code int32, isHandled bool) {
 	pending := &f.pending
-	if !f.syncHistory.recordStart(pending.getEnd()) || pending.length == 0 || pending.getEnd() > f.knownSize {
+	if !f.syncHistory.recordStart() || f.syncedBytes > windowBytes || pending.length == 0 || pending.getEnd() > f.knownSize {
 		return 0, false
 	}
 	err := f.syncThread.WriteAndSync(getBytes(pending.data, int(pending.length)), pending.offset)

@@ -98,6 +98,9 @@ func (c *Conn) CheckpointPassively() (CheckpointOutcome, error) {
 	return CheckpointComplete, nil
 }
 
+// GetSyncedBytes returns the number of bytes that were written to the WAL between its last two syncs.
+func (c *Conn) GetSyncedBytes() int64 { return c.wal.syncedBytes }
+
 // GetWALSize returns the size of the WAL file in bytes.
 func (c *Conn) GetWALSize() (int64, error) {
 	size, code := c.wal.getSize()

@@ -47,6 +47,7 @@ func (c *Conn) installWriteBuffer(f *file, capacity int32) (err error) {
 
 func handleWrite(_ *libc.TLS, address, data uintptr, length int32, offset int64) int32 {
 	f := findFile(address)
+	f.unsyncedBytes += int64(length)
 	if !f.pending.isEnabled {
 		return f.write(data, length, offset)
 	}
@@ -105,8 +106,9 @@ func (f *file) verifyFailedWrite(failed writeBuffer, writeCode int32) int32 {
 
 func handleSync(_ *libc.TLS, address uintptr, flags int32) int32 {
 	f := findFile(address)
+	f.syncedBytes, f.unsyncedBytes = f.unsyncedBytes, 0
 	if f.syncThread != nil {
-		defer f.syncHistory.recordEnd(f.pending.getEnd())
+		defer f.syncHistory.recordEnd()
 		if code, isHandled := f.syncOnThread(); isHandled {
 			return code
 		}
