@@ -32,7 +32,18 @@ and a request returns a cursor after 500 ms.
 | Decoding every record | 15.2 to 20.5 s |
 | Through the indexes | 42 to 58 ms |
 
-A filter with a final state still takes the first path. With a backlog of 1 million calls and 100,000 timers, listing the oldest
+A filter with a final state has no such index. After each batch it now skips ahead without copying or merging records.
+
+| A state that nothing matches, among 5 million records, on a shared machine | Time |
+|---|---|
+| Decoding every record | 16.4, 17.2 and 27.7 s |
+| Decoding every record into one reused struct | 6.0 s, two thirds of it in the decoder |
+| Decoding only the state first | 1.9, 1.9 and 2.5 s, alternating with the first row |
+
+A table of the states in each block of ids would answer in milliseconds. It was not built, since it adds writes to commits and helps
+no filter by method or peer.
+
+With a backlog of 1 million calls and 100,000 timers, listing the oldest
 took 61 ms, and 381 ms when the timers had to be skipped. While all 1.3 million rows of that database were scanned in a loop, the
 application's `Update` had a median of 1.2 to 1.5 ms against 1.1 to 1.3 ms before, and a p99 of 4.5 to 9.1 ms against 4.0 to 9.6 ms
 (3-second windows of one run, on a shared machine).

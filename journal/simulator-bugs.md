@@ -38,8 +38,8 @@ wait-cycles.md has the fix.
 Seed 3143, after its fix: with many handlers that crash seconds after their start, the first was stopped after 116
 crashes and 23 minutes, and the sixth after 130. That exceeded the liveness timeout of 30 minutes. I made the timeout
 start again while such handlers were being stopped, which loosened the test, and reverted that after review. The seed
-now passes the fixed timeout. The detector is still slow: with 12% of all calls fatal, against at most 5% in the
-scenario, 2 of 1,200 seeds exceed the timeout. I did not trace those two.
+now passes the fixed timeout. The detector was still slow: with 12% of all calls fatal, against at most 5% in the
+scenario, 2 of 1,200 seeds exceeded the timeout. process-killing-handlers.md has the fix.
 
 ## False alarms
 

@@ -13,7 +13,8 @@ import (
 //     its marker window. A marker that is found after an unclean exit is a strike.
 //   - Once any suspect has delayStrikes, all known suspects wait through a quiet period after
 //     the start. None of them can cause a crash during it, so that clears their strikes.
-//   - From isolationStrikes on, suspects run singly, and before the other known suspects.
+//     The suspects with the most strikes then start before the others.
+//   - From isolationStrikes on, suspects run singly.
 //
 // Only a function whose start predicts the crash maxStrikes times in a row is stopped. The window
 // grows for a run that keeps dying after it, which eventually covers a late crash too.
@@ -35,6 +36,10 @@ const (
 	crashesPerDoubling = 4
 	// quietWindows is the quiet period in marker windows. Suspects start at random in as many more.
 	quietWindows = 4
+	// shortQuietWindows applies instead for stopEvidencePeriod after a function was stopped. The quiet
+	// periods that led to that have already shown that unrelated crashes are rare.
+	shortQuietWindows  = 1
+	stopEvidencePeriod = 5 * time.Minute
 )
 
 type crashDetector struct {
@@ -42,6 +47,8 @@ type crashDetector struct {
 	stableTimer, quietTimer timer
 	// isolated is the latest task that was marked with isolationStrikes or more.
 	isolated *task
+	// longestWindow is the longest marker window of any task at the last crash.
+	longestWindow time.Duration
 }
 
 func getMarkerWindow(execution *Execution) time.Duration {
@@ -75,13 +82,18 @@ func (m *Machine) accountForCrash(tasks []*task) {
 		if t.getExecution().Marked {
 			markedCount++
 		}
+		m.scheduler.crashes.longestWindow = max(m.scheduler.crashes.longestWindow, getMarkerWindow(t.getExecution()))
+	}
+	isUnrelated := m.meta.InQuietPeriod && markedCount != 1 // A single new suspect explains the crash.
+	if isUnrelated {
+		m.editMeta().FunctionStoppedAt = 0
 	}
 	for _, t := range tasks {
 		hasStartedRun := t.run != nil && t.run.Attempt > 0 && !t.run.IsClosed()
 		switch execution := t.getExecution(); {
 		case execution.Marked:
 			m.addStrike(t, markedCount == 1)
-		case execution.Strikes > 0 && m.meta.InQuietPeriod && markedCount != 1: // A single new suspect explains the crash.
+		case execution.Strikes > 0 && isUnrelated:
 			execution = m.editExecution(t)
 			execution.Strikes, execution.Crashes = 0, max(execution.Crashes-1, suspectCrashes)
 		case execution.Crashes < suspectCrashes && hasStartedRun && execution.WakeAt <= m.now.Wall:
@@ -90,32 +102,56 @@ func (m *Machine) accountForCrash(tasks []*task) {
 	}
 }
 
+// imposeQuietPeriod delays all known suspects, and those with the most strikes least. If another could
+// start among them, its crash would waste the quiet period.
 func (m *Machine) imposeQuietPeriod(tasks []*task) {
-	var longestWindow, isolationPeriod time.Duration
-	for _, t := range tasks {
-		if execution := t.getExecution(); execution.Strikes >= delayStrikes {
-			longestWindow = max(longestWindow, getMarkerWindow(execution))
-			if execution.Strikes >= isolationStrikes {
-				isolationPeriod += 2 * getMarkerWindow(execution) // The window, and the next suspect's polling delay.
-			}
-		}
-	}
-	m.editMeta().InQuietPeriod = longestWindow > 0
+	leaders := findLeadingSuspects(tasks)
+	m.editMeta().InQuietPeriod = leaders.strikes >= delayStrikes
 	if !m.meta.InQuietPeriod {
 		return
 	}
-	quietPeriod := quietWindows * longestWindow
-	if isolationPeriod > 0 {
-		isolationPeriod += quietPeriod // The spread of the random starts.
+	quietPeriod, testDuration := m.getQuietPeriod(leaders.longestWindow), leaders.longestWindow
+	if leaders.strikes >= isolationStrikes {
+		testDuration = 2 * leaders.windowSum // Each window, and the next suspect's polling delay.
 	}
+	testDuration += quietPeriod // The spread of the random starts.
 	m.armTimer(&m.scheduler.crashes.quietTimer, quietPeriod, timerFunc(func(m *Machine) { m.editMeta().InQuietPeriod = false }))
 	for _, t := range tasks {
-		if execution := t.getExecution(); execution.Strikes >= isolationStrikes {
+		switch execution := t.getExecution(); {
+		case execution.Strikes == leaders.strikes:
 			m.delayExecution(m.adjustExecution(t), m.addJitter(2*quietPeriod))
-		} else if execution.isKnownSuspect() {
-			m.delayExecution(m.adjustExecution(t), isolationPeriod+m.addJitter(2*quietPeriod))
+		case execution.Strikes >= delayStrikes:
+			m.delayExecution(m.adjustExecution(t), testDuration+m.addJitter(2*max(quietPeriod, m.getQuietPeriod(getMarkerWindow(execution)))))
+		case execution.isKnownSuspect():
+			m.delayExecution(m.adjustExecution(t), testDuration+m.addJitter(2*quietPeriod))
 		}
 	}
+}
+
+func (m *Machine) getQuietPeriod(window time.Duration) time.Duration {
+	if stoppedAt := m.meta.FunctionStoppedAt; stoppedAt != 0 && time.Duration(m.now.Wall-stoppedAt).Abs() < stopEvidencePeriod {
+		return shortQuietWindows * window
+	}
+	return quietWindows * window
+}
+
+// leadingSuspects describes the tasks that have the most strikes.
+type leadingSuspects struct {
+	strikes                  int
+	longestWindow, windowSum time.Duration
+}
+
+func findLeadingSuspects(tasks []*task) (leaders leadingSuspects) {
+	for _, t := range tasks {
+		execution := t.getExecution()
+		if execution.Strikes > leaders.strikes {
+			leaders = leadingSuspects{strikes: execution.Strikes}
+		}
+		if window := getMarkerWindow(execution); execution.Strikes == leaders.strikes {
+			leaders.longestWindow, leaders.windowSum = max(leaders.longestWindow, window), leaders.windowSum+window
+		}
+	}
+	return leaders
 }
 
 func (m *Machine) addStrike(t *task, ranAlone bool) {
@@ -130,6 +166,7 @@ func (m *Machine) addStrike(t *task, ranAlone bool) {
 		return
 	}
 	m.events[eventCrashLoopEnded]++
+	m.editMeta().FunctionStoppedAt = m.now.Wall
 	cause := convertError(base.Errorf(base.CodeProcessCrashed,
 		"instance %s died %d times in a row as it ran this function", m.self.Name, execution.Strikes))
 	m.log.logger.Error("stopped a function that kills the process", "method", t.method.name.String(), "call", t.getCallID())
@@ -176,7 +213,11 @@ func (m *Machine) clearSuspicion(r *run) {
 func (m *Machine) expireMarker(r *run) {
 	if execution := &r.Execution; execution.Marked {
 		m.editRun(r)
-		if execution.isKnownSuspect() {
+		switch {
+		case !execution.isKnownSuspect() || execution.Strikes > 0: // Nothing shows that a crash falls after the window.
+		case getMarkerWindow(execution) < m.scheduler.crashes.longestWindow: // As for a run that was queued.
+			execution.Crashes += crashesPerDoubling
+		default:
 			execution.Crashes++
 		}
 		execution.Marked, execution.Strikes = false, 0

@@ -29,6 +29,8 @@ type Meta struct {
 	UncleanExits int
 	// InQuietPeriod says that no function that is suspected of killing the process is running.
 	InQuietPeriod bool
+	// FunctionStoppedAt is when such a function was last stopped, or 0 after a crash in a quiet period.
+	FunctionStoppedAt base.WallTime
 }
 
 // ChannelID numbers the channel records of one database from 1.

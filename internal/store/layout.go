@@ -63,6 +63,9 @@ func codeMeta(c *binenc.Coder, meta *protocol.Meta) {
 	c.Bool(&meta.Running)
 	binenc.Int(c, &meta.UncleanExits)
 	c.Bool(&meta.InQuietPeriod)
+	if hasTrailingField(c, meta.FunctionStoppedAt != 0) {
+		binenc.Int(c, &meta.FunctionStoppedAt)
+	}
 }
 
 // codePack leaves out closedAt, which is a column of the pack.
@@ -146,9 +149,8 @@ func codeCall(c *binenc.Coder, call *protocol.CallRecord) {
 	codeCancelRanges(c, &call.CancelRanges)
 }
 
-// codeCancelRanges omits an empty list, like format version 1. Padding decodes as one too.
 func codeCancelRanges(c *binenc.Coder, ranges *[]protocol.CancelRange) {
-	if len(*ranges) > 0 || c.IsDecoding() && len(c.Buffer()) > 0 {
+	if hasTrailingField(c, len(*ranges) > 0) {
 		binenc.Slice(c, ranges, func(c *binenc.Coder, cancels *protocol.CancelRange) {
 			binenc.Uint(c, &cancels.FirstNumber)
 			binenc.Fixed64(c, &cancels.Token)
@@ -225,4 +227,10 @@ func codePayload(c *binenc.Coder, payload *protocol.Payload) {
 func codePresence(c *binenc.Coder, isPresent bool) bool {
 	c.Bool(&isPresent)
 	return isPresent
+}
+
+// hasTrailingField reports whether to code the last field of a body, which format version 1 lacks. It
+// is omitted unless isSet. Padding decodes as its zero value.
+func hasTrailingField(c *binenc.Coder, isSet bool) bool {
+	return isSet || c.IsDecoding() && len(c.Buffer()) > 0
 }
