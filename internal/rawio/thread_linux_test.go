@@ -38,7 +38,13 @@ func TestSyncThreadWritesWhileRuntimeInspectsIt(t *testing.T) {
 	t.Run("stack dumps", func(t *testing.T) {
 		writeDuringInspection(t, func() { runtime.Stack(make([]byte, 64<<10), true) })
 	})
-	t.Run("tracer", func(t *testing.T) {
+	t.Run("running tracer", func(t *testing.T) {
+		if trace.Start(io.Discard) == nil {
+			defer trace.Stop()
+		}
+		writeDuringInspection(t, func() {})
+	})
+	t.Run("restarting tracer", func(t *testing.T) {
 		writeDuringInspection(t, func() {
 			if trace.Start(io.Discard) == nil {
 				trace.Stop()
