@@ -8,7 +8,9 @@ import (
 func (k *checker) checkAttempts(c *call) {
 	attempts := c.events[attemptStarted]
 	first := attempts[0]
-	hasOneCallee := !slices.ContainsFunc(attempts, func(e event) bool { return e.Instance != first.Instance })
+	hasOneCallee := !slices.ContainsFunc(attempts, func(e event) bool {
+		return e.Instance != attempts[len(attempts)-1].Instance && !k.isUncommitted(c, e)
+	})
 	if !hasOneCallee || first.Instance != c.caller && k.hasFault(first.Instance, c.plannedAt) {
 		k.observe(unreachableCallWaits, c.Token, hasOneCallee && len(c.events[effectRow]) <= 1)
 	}
@@ -31,6 +33,12 @@ func (k *checker) checkAttempts(c *call) {
 		hasEffect := followUp.has(effectRow) || followUp.has(callResolved) || followUp.countEvents(callRow, isLost) > 0
 		k.observe(followUpIsPartOfEffect, c.Token, hasEffect == c.has(effectRow))
 	}
+}
+
+// isUncommitted reports whether attempt was a short handler whose process committed no row afterwards.
+// The next process has no record of the call, and can reject it for a shard that has moved.
+func (k *checker) isUncommitted(c *call, attempt event) bool {
+	return c.Kind == shortCall && k.lastRowTimes[processID{attempt.Instance, attempt.Process}].Before(attempt.Time)
 }
 
 func (k *checker) checkRoutingKey(c *call, attempt event) {

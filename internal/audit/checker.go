@@ -42,6 +42,11 @@ func (c *call) getResult() (result event) {
 	return result
 }
 
+type processID struct {
+	instance string
+	process  int
+}
+
 type checker struct {
 	report
 	// calls is in the order in which they were planned.
@@ -53,14 +58,16 @@ type checker struct {
 	// routingOwners holds the instance of each routing key.
 	routingOwners map[string]string
 	// queues holds the calls that have an ordering key, in the order of calls.
-	queues   map[queueID][]*call
-	removals []*removal
+	queues       map[queueID][]*call
+	lastRowTimes map[processID]time.Time
+	removals     []*removal
 }
 
 func checkRecord(events []event) *report {
 	k := &checker{
 		report: report{faultCounts: map[string]int{}}, callsByToken: map[string]*call{}, tokensByID: map[callkernel.CallID]string{},
 		instanceEvents: map[eventKind][]event{}, routingOwners: map[string]string{}, queues: map[queueID][]*call{},
+		lastRowTimes: map[processID]time.Time{},
 	}
 	k.indexEvents(events)
 	k.checkInstances(events)
@@ -68,7 +75,11 @@ func checkRecord(events []event) *report {
 	for _, c := range k.calls {
 		previousCount := k.violationCount
 		k.checkCall(c)
-		k.checkUpgrade(c, k.violationCount == previousCount)
+		keepsPromises := k.violationCount == previousCount
+		k.checkUpgrade(c, keepsPromises)
+		if k.hasEventBetween(c.caller, clockStepped, c.plannedAt, c.getResult().Time) {
+			k.observe(clockStepIsHarmless, c.Token, keepsPromises)
+		}
 	}
 	k.callCount = len(k.calls)
 	return &k.report
@@ -82,6 +93,9 @@ func (k *checker) indexEvents(events []event) {
 			if c.OrderingKey != "" {
 				k.queues[c.getQueueID()] = append(k.queues[c.getQueueID()], c)
 			}
+		}
+		if id := (processID{e.Instance, e.Process}); e.Kind.isRow() && e.Time.After(k.lastRowTimes[id]) {
+			k.lastRowTimes[id] = e.Time
 		}
 		if !e.CallID.IsZero() {
 			k.tokensByID[e.CallID] = cmp.Or(k.tokensByID[e.CallID], e.Token)
@@ -104,6 +118,8 @@ func (k *checker) checkInstances(events []event) {
 		switch e.Kind {
 		case faultStarted:
 			k.faultCounts[e.Value]++
+		case clockStepped:
+			k.faultCounts[clockStepFaultName]++
 		case diskReplaced:
 			isOutdated[e.Instance], isFenced[e.Instance] = true, false
 		case diskRecovered:

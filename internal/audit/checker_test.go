@@ -77,6 +77,9 @@ func listViolationCases(t *testing.T) []violationCase {
 		{revisionsSurviveRestart, plan{}, []event{doneStatus, {Kind: statusSeen, Process: 2, State: done, Revision: 2}}},
 		{revisionsSurviveRestart, plan{}, []event{doneStatus, {Kind: statusSeen, Process: 2, State: failed, Revision: 3}}},
 		{unreachableCallWaits, plan{}, []event{attempt, {Kind: attemptStarted, Instance: "other"}}},
+		{unreachableCallWaits, plan{Kind: shortCall}, []event{
+			attempt, {Kind: attemptStarted, Instance: "other"}, {Kind: fireRow, Token: "-", Instance: "callee", Lost: true},
+		}},
 		{powerLossKeepsCommits, plan{}, []event{{Kind: cacheDropped, Token: "-"}, {Kind: lookupFailed}}},
 		{oldDatabaseIsFenced, plan{}, []event{replaced, {Kind: attemptStarted}}},
 		{oldDatabaseIsFenced, plan{}, []event{replaced, {Kind: diskRecovered, Token: "-"}}},
@@ -172,6 +175,7 @@ func listOrderingCases() []violationCase {
 
 func listDeploymentCases() []violationCase {
 	var (
+		upgrade             = event{Kind: faultStarted, Token: "-", Value: upgradeFaultName}
 		drained             = event{Kind: drainFinished, Token: "-"}
 		attempt, oldAttempt = event{Kind: attemptStarted}, event{Kind: attemptStarted, IsOldRelease: true}
 		other               = event{Kind: callPlanned, Token: "b", Plan: &plan{Token: "b", Parent: "a", RoutingKey: "k"}}
@@ -185,13 +189,14 @@ func listDeploymentCases() []violationCase {
 			attempt, drained, {Kind: instanceRemoved, Token: "-", Callee: "successor"}, other, {Kind: attemptStarted, Token: "b", Instance: "successor"},
 			{Kind: instanceAdded, Token: "-"}, late, {Kind: attemptStarted, Token: "c", Instance: "successor"},
 		}},
-		// Call "a" has no final status, which counts once both releases have taken part in it.
-		{oldReleaseCallsNew, plan{}, []event{attempt, {Kind: resultRow, IsOldRelease: true}}},
-		{newReleaseCallsOld, plan{}, []event{oldAttempt}},
-		{upgradeContinuesCalls, plan{}, []event{{Kind: callCommitted, IsOldRelease: true}, {Kind: resultRow}}},
-		{upgradeContinuesRuns, plan{}, []event{oldAttempt, attempt}},
-		{upgradeKeepsCancelIDs, plan{}, []event{{Kind: cancelRow, IsOldRelease: true}, {Kind: cancelAnswered}}},
-		{downgradeIsRefused, plan{}, []event{{Kind: downgradeStarted, Token: "-"}, {Kind: instanceStopped, Token: "-", Code: callkernel.CodeCorrupt}}},
+		// Call "a" has no final status, which counts once a clock step or both releases have affected it.
+		{clockStepIsHarmless, plan{}, []event{{Kind: clockStepped, Token: "-"}, {Kind: resultRow}}},
+		{oldReleaseCallsNew, plan{}, []event{upgrade, attempt, {Kind: resultRow, IsOldRelease: true}}},
+		{newReleaseCallsOld, plan{}, []event{upgrade, oldAttempt}},
+		{upgradeContinuesCalls, plan{}, []event{upgrade, {Kind: callCommitted, IsOldRelease: true}, {Kind: resultRow}}},
+		{upgradeContinuesRuns, plan{}, []event{upgrade, oldAttempt, attempt}},
+		{upgradeKeepsCancelIDs, plan{}, []event{upgrade, {Kind: cancelRow, IsOldRelease: true}, {Kind: cancelAnswered}}},
+		{downgradeIsRefused, plan{}, []event{upgrade, {Kind: downgradeStarted, Token: "-"}, {Kind: instanceStopped, Token: "-"}}},
 	}
 }
 

@@ -97,7 +97,7 @@ func (c *cluster) deploy(ctx context.Context) error {
 // issueCertificates builds the callkernel command, and uses it on the directory file.
 func (c *cluster) issueCertificates(ctx context.Context) error {
 	for _, command := range [][]string{
-		{"go", "build", "-o", c.getPath("callkernel"), "github.com/gulmarfreight/callkernel/cmd/callkernel"},
+		{"go", "build", "-o", c.getPath("callkernel"), modulePath + "/cmd/callkernel"},
 		{c.getPath("callkernel"), "certs", "init", "--certs-dir", c.directory},
 		{c.getPath("callkernel"), "certs", "instance", "--certs-dir", c.directory, "--directory", c.getPath("directory.json")},
 		{c.getPath("callkernel"), "certs", "operator", "--certs-dir", c.directory, "auditor"},

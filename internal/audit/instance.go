@@ -7,6 +7,8 @@ import (
 	"os"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/gulmarfreight/callkernel"
 	"github.com/gulmarfreight/callkernel/admin"
 )
@@ -54,6 +56,7 @@ func runInstance(ctx context.Context, encodedManifest string) error {
 		return err
 	}
 	go reloadDirectory(directory)
+	go a.recordClockSteps()
 	a.kernel, err = callkernel.Open(ctx, callkernel.Config{
 		Instance: a.Name, Path: a.DatabasePath, Directory: directory, ListenAddress: a.ListenAddress, TLS: &a.TLS,
 	})
@@ -122,8 +125,27 @@ func (a *application) startWorkload(ctx context.Context) error {
 	return err
 }
 
+// readMachineClock returns the time without the offset of --clock-steps.
+func readMachineClock() time.Time {
+	var now unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_REALTIME, &now) // It fails only for an unknown clock.
+	return time.Unix(now.Unix())
+}
+
+func (a *application) recordClockSteps() {
+	var previous time.Duration
+	for range time.Tick(50 * time.Millisecond) {
+		before, now := readMachineClock(), time.Now()
+		isAccurate := readMachineClock().Sub(before) < time.Second/4 // The process can be paused in between.
+		if offset := now.Sub(before).Round(time.Second); isAccurate && offset != previous {
+			a.record(event{Kind: clockStepped, Value: (offset - previous).String()})
+			previous = offset
+		}
+	}
+}
+
 func (a *application) stampEvent(observed event) event {
-	observed.Time, observed.Instance, observed.Process, observed.IsOldRelease = time.Now(), a.Name, a.Process, a.IsOldRelease
+	observed.Time, observed.Instance, observed.Process, observed.IsOldRelease = readMachineClock(), a.Name, a.Process, a.IsOldRelease
 	return observed
 }
 

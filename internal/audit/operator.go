@@ -190,7 +190,7 @@ func (c *cluster) resolveCalls(ctx context.Context) error {
 			group.Go(func() error { return c.resolveCall(ctx, id, evidenceByCall[id]) })
 		}
 	}
-	return errors.Join(fmt.Errorf("%d calls were in doubt", len(inDoubt)), group.Wait())
+	return errors.Join(fmt.Errorf("%d calls were in doubt, among them %s", len(inDoubt), inDoubt[0]), group.Wait())
 }
 
 func (c *cluster) resolveCall(ctx context.Context, text string, evidence []event) error {

@@ -53,6 +53,7 @@ const (
 	expiredAttemptIsFenced
 	drainEndsOwnWork
 	removalStrandsNothing
+	clockStepIsHarmless
 	// The remaining promises apply only to a run with an upgrade.
 	oldReleaseCallsNew
 	newReleaseCallsOld
@@ -109,6 +110,7 @@ var promiseTexts = [promiseCount]string{
 	expiredAttemptIsFenced:     "an attempt that timed out commits nothing",
 	drainEndsOwnWork:           "Drain returns after the instance's calls, timers and hooks have ended",
 	removalStrandsNothing:      "after Drain, the instance runs nothing and no peer depends on it",
+	clockStepIsHarmless:        "G6 a call that is open during a clock step keeps every promise",
 	oldReleaseCallsNew:         "upgrade: a call from the old release to the new keeps every promise",
 	newReleaseCallsOld:         "upgrade: a call from the new release to the old keeps every promise",
 	upgradeContinuesCalls:      "upgrade: open calls and timers continue",
@@ -117,7 +119,11 @@ var promiseTexts = [promiseCount]string{
 	downgradeIsRefused:         "upgrade: the old release refuses a migrated database",
 }
 
-const maxPrintedViolations = 5
+const (
+	maxPrintedViolations = 5
+	clockStepFaultName   = "clock_step"
+	upgradeFaultName     = "upgrade"
+)
 
 type verdict struct {
 	observationCount int
@@ -132,7 +138,21 @@ type report struct {
 	faultCounts    map[string]int
 }
 
+// isApplicable reports whether a run with r.faultCounts has to keep the promise.
+func (r *report) isApplicable(tested promise) bool {
+	switch tested {
+	case nothingIsEarly, deadlineCancels:
+		return r.faultCounts[clockStepFaultName] == 0
+	case clockStepIsHarmless:
+		return r.faultCounts[clockStepFaultName] > 0
+	}
+	return tested < oldReleaseCallsNew || r.faultCounts[upgradeFaultName] > 0
+}
+
 func (r *report) observe(tested promise, subject string, holds bool) {
+	if !r.isApplicable(tested) {
+		return
+	}
 	r.verdicts[tested].observationCount++
 	if !holds {
 		r.violationCount++
@@ -143,11 +163,11 @@ func (r *report) observe(tested promise, subject string, holds bool) {
 // printVerdicts returns an error if a promise was violated or never tested.
 func (r *report) printVerdicts(output io.Writer) error {
 	fmt.Fprintf(output, "%d calls and timers; faults: %v\nverdict  observations violations promise\n", r.callCount, r.faultCounts)
-	failureCount, verdicts := 0, r.verdicts[:]
-	if r.faultCounts[upgradeFaultName] == 0 {
-		verdicts = verdicts[:oldReleaseCallsNew]
-	}
-	for index, v := range verdicts {
+	failureCount := 0
+	for index, v := range r.verdicts {
+		if !r.isApplicable(promise(index)) {
+			continue
+		}
 		label := "ok"
 		if len(v.violations) > 0 {
 			label = "VIOLATED"
@@ -163,7 +183,7 @@ func (r *report) printVerdicts(output io.Writer) error {
 		}
 	}
 	if failureCount > 0 {
-		return fmt.Errorf("%d of %d promises were violated or not tested", failureCount, len(verdicts))
+		return fmt.Errorf("%d promises were violated or not tested", failureCount)
 	}
 	return nil
 }

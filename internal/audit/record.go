@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -41,6 +42,7 @@ const (
 	cancelDisabled  eventKind = "cancel_disabled"
 	abortStarted    eventKind = "abort_started"
 	functionExited  eventKind = "function_exited" // by runtime.Goexit
+	clockStepped    eventKind = "clock_stepped"
 	drainFinished   eventKind = "drain_finished"
 	instanceActive  eventKind = "instance_active"
 	instanceStopped eventKind = "instance_stopped" // with an error
@@ -56,6 +58,8 @@ const (
 	compensationRow eventKind = "compensation_row"
 	fireRow         eventKind = "fire_row"
 )
+
+func (kind eventKind) isRow() bool { return strings.HasSuffix(string(kind), "_row") }
 
 // Actions of the supervisor.
 const (

@@ -9,8 +9,6 @@ import (
 	"time"
 )
 
-const upgradeFaultName = "upgrade"
-
 // upgradeInstances upgrades one instance after another, with rounds of process faults in between, and
 // then tries to downgrade the last.
 func (c *cluster) upgradeInstances(ctx context.Context, random *rand.Rand, duration time.Duration) error {
