@@ -217,3 +217,38 @@ func TestOppositeOrderOfOrderingKeysFailsOneChild(t *testing.T) {
 	require.Len(t, listEffects(t, node, "refund"), 1)
 	require.Equal(t, listEffects(t, node, "refund"), listEffects(t, node, "charge"))
 }
+
+// The operator is told to wait for the result of a call in doubt that its callee still runs.
+func TestDescendantOvertakesAncestorThatIsInDoubt(t *testing.T) {
+	t.Parallel()
+	for name, isBoundInBackup := range map[string]bool{"bound in the backup": true, "unbound in the backup": false} {
+		t.Run(name, func(t *testing.T) {
+			_, booking, payments := newPair(t)
+			blocker, ordered := newLatch(), callkernel.WithOrderingKey("a")
+			startNode(payments, handleRefund, handleWithChild(charge, book, blocker))
+			startNode(booking, handleWithChild(book, refund, blocker, ordered))
+			completeCall(t, booking, refund, 0)
+			if !isBoundInBackup {
+				payments.Stop()
+				kerneltest.WaitUntil(t, "the connection is closed", func() bool { return !getPeerStats(booking, payments).Connected })
+			}
+			ancestor := kerneltest.Call(booking, charge, 2, ordered)
+			if isBoundInBackup {
+				booking.WaitForState(ancestor, callkernel.StateRunning)
+			}
+			restore := backUpDatabase(t, booking)
+			if !isBoundInBackup {
+				payments.Start()
+			}
+			booking.WaitForState(ancestor, callkernel.StateRunning)
+			completeCall(t, booking, refund, 1)
+			restore()
+			requireEntries(t, recoverNode(t, booking).InDoubt, ancestor)
+
+			booking.Start()
+			blocker.release()
+			booking.WaitForState(ancestor, callkernel.StateDone)
+			require.Equal(t, []int{0, 1, 2}, listEffects(t, payments, "refund"))
+		})
+	}
+}

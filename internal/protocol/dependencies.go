@@ -43,29 +43,58 @@ type runVisit struct {
 
 func (s *session) supportsDependencies() bool { return s.hello.MaxVersion >= wire.DependencyVersion }
 
-// sendDependency passes dependency on to the run of c, if c is bound to a connected peer.
-func (m *Machine) sendDependency(c *call, dependency wire.Dependency) {
-	if c.Phase != PhaseBound || c.State == base.StateInDoubt {
-		return
-	}
-	if s := m.requireSession(m.getChannel(c.Channel)); s != nil && s.supportsDependencies() {
-		dependency.Sequence = c.Sequence
-		m.sendAfterCommit(s, &dependency)
+// sendDependency passes trace on to the run of c, if c is bound to a connected peer.
+func (m *Machine) sendDependency(c *call, trace wire.Trace) {
+	if c.State == base.StateInDoubt {
+		m.sendLateDependency(c, trace)
+	} else if c.Phase == PhaseBound {
+		if s := m.requireSession(m.getChannel(c.Channel)); s != nil && s.supportsDependencies() {
+			m.sendAfterCommit(s, &wire.Dependency{Sequence: c.Sequence, Trace: trace})
+		}
 	}
 }
 
-func (m *Machine) receiveDependency(s *session, dependency *wire.Dependency) {
-	r := s.channel.runs[dependency.Sequence]
+// sendLateDependency tells every instance that may still run c, since the lost commits can have bound
+// it to any. One that does keeps a connection open.
+func (m *Machine) sendLateDependency(c *call, trace wire.Trace) {
+	if !c.Inherited || c.Method.IsTimer() {
+		return
+	}
+	for _, name := range m.getRanking(c.Method.Service) {
+		if p := m.peers[name]; p != nil && p.session != nil && p.session.supportsDependencies() {
+			m.sendAfterCommit(p.session, &wire.LateDependency{CallID: c.ID, Trace: trace})
+		}
+	}
+}
+
+// findRetiredRun returns the run of a call that an earlier incarnation of the peer made, or nil.
+func (m *Machine) findRetiredRun(s *session, id base.CallID) *run {
+	// The retirement is stored once s is established, and a retired channel gets no further run.
+	if s.retiredRuns == nil && s.isEstablished() {
+		s.retiredRuns = map[base.CallID]base.RecordID{}
+		for _, ch := range s.peer.channels {
+			for _, r := range ch.runs {
+				if ch.Retired && !r.State.IsFinal() {
+					s.retiredRuns[r.CallID] = r.ID
+				}
+			}
+		}
+	}
+	return m.runs[s.retiredRuns[id]]
+}
+
+// traceRun continues trace at r, which is nil if the run has ended.
+func (m *Machine) traceRun(r *run, trace wire.Trace) {
 	if r == nil {
 		return
 	}
-	r.isAwaitedByDrain = r.isAwaitedByDrain || dependency.Waiter.IsZero()
+	r.isAwaitedByDrain = r.isAwaitedByDrain || trace.Waiter.IsZero()
 	switch {
-	case r.awaitedChild == 0 || !m.visitRun(runVisit{r.ID, dependency.Waiter}): // The trace ends here.
-	case dependency.Waiter.IsZero():
+	case r.awaitedChild == 0 || !m.visitRun(runVisit{r.ID, trace.Waiter}): // The trace ends here.
+	case trace.Waiter.IsZero():
 		m.traceChildrenForDrain(r)
 	default:
-		m.traceOrderingCycle(r, *dependency)
+		m.traceOrderingCycle(r, trace)
 	}
 }
 

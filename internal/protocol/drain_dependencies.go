@@ -35,7 +35,7 @@ func (m *Machine) traceDrain() {
 		}
 	}
 	for _, c := range listByKey(m.calls) {
-		m.sendDependency(c, wire.Dependency{})
+		m.sendDependency(c, wire.Trace{})
 	}
 	for _, q := range listByKey(m.backlog.queues) {
 		if m.findDrainingWindow(q.route) != nil {
@@ -68,7 +68,7 @@ func (m *Machine) traceEntriesForDrain(index Index, first Entry, limit int) {
 // can run it.
 func (m *Machine) traceCallForDrain(c *call) {
 	if c.Phase != PhaseBacklog {
-		m.sendDependency(c, wire.Dependency{})
+		m.sendDependency(c, wire.Trace{})
 		return
 	}
 	w := m.findDrainingWindow(m.getRoute(c))

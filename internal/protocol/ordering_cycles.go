@@ -51,26 +51,26 @@ func (w *orderedWait) handleTimer(m *Machine, _ *timer) {
 		w.waiter, w.traceCount = waiter.ID, 0
 	}
 	if blocker := m.loadBlocker(waiter); blocker != nil {
-		m.sendDependency(blocker, wire.Dependency{Waiter: waiter.ID, Blocker: blocker.ID.Counter})
+		m.sendDependency(blocker, wire.Trace{Waiter: waiter.ID, Blocker: blocker.ID.Counter})
 	}
 	m.armTimer(&w.timer, computeBackoff(minTraceInterval, maxTraceInterval, w.traceCount), w)
 	w.traceCount++
 }
 
-// traceOrderingCycle follows dependency from r, which waits for a child.
-func (m *Machine) traceOrderingCycle(r *run, dependency wire.Dependency) {
+// traceOrderingCycle follows trace from r, which waits for a child.
+func (m *Machine) traceOrderingCycle(r *run, trace wire.Trace) {
 	c := m.loadAwaitedCall(r)
 	if c == nil {
 		return
 	}
 	switch blocker := m.loadBlocker(c); {
 	case blocker == nil:
-		m.sendDependency(c, dependency)
-	case c.ID == dependency.Waiter && blocker.ID.Counter == dependency.Blocker:
-		m.breakOrderingCycle(c, blocker, dependency.IsIndirect)
-	case cmp.Or(cmp.Compare(c.ID.Counter, dependency.Waiter.Counter), cmp.Compare(c.ID.Epoch, dependency.Waiter.Epoch)) < 0:
-		dependency.IsIndirect = true
-		m.sendDependency(blocker, dependency)
+		m.sendDependency(c, trace)
+	case c.ID == trace.Waiter && blocker.ID.Counter == trace.Blocker:
+		m.breakOrderingCycle(c, blocker, trace.IsIndirect)
+	case cmp.Or(cmp.Compare(c.ID.Counter, trace.Waiter.Counter), cmp.Compare(c.ID.Epoch, trace.Waiter.Epoch)) < 0:
+		trace.IsIndirect = true
+		m.sendDependency(blocker, trace)
 	}
 }
 

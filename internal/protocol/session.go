@@ -32,6 +32,8 @@ type session struct {
 	closed  bool
 	handshake
 	sessionDrain
+	// retiredRuns is nil until findRetiredRun needs it.
+	retiredRuns map[base.CallID]base.RecordID
 	// timer repeats the Hello, and then bounds the delay of acks.
 	timer timer
 
@@ -162,7 +164,9 @@ func (m *Machine) receiveMessage(s *session, message wire.Message) {
 	case *wire.ReportAck:
 		s.peer.reportedCommit = max(s.peer.reportedCommit, message.Commit)
 	case *wire.Dependency:
-		m.receiveDependency(s, message)
+		m.traceRun(s.channel.runs[message.Sequence], message.Trace)
+	case *wire.LateDependency:
+		m.traceRun(m.findRetiredRun(s, message.CallID), message.Trace)
 	case *wire.DrainNotice:
 		m.receiveDrainNotice(s)
 	case *wire.Drain:

@@ -14,10 +14,8 @@ const DependencyVersion = 2
 // A Drain ends that permission.
 type DrainNotice struct{}
 
-// Dependency says that something waits for the call Sequence. The callee passes it on to the calls
-// that the run waits for.
-type Dependency struct {
-	Sequence Sequence
+// Trace describes what waits. It is passed on from one Dependency to the next.
+type Trace struct {
 	// Waiter is the call that waits behind an ordering key, or zero if a drain waits.
 	Waiter base.CallID
 	// Blocker is the counter of the call that holds the ordering key of Waiter.
@@ -26,21 +24,53 @@ type Dependency struct {
 	IsIndirect bool
 }
 
-func (*DrainNotice) getKind() messageKind { return kindDrainNotice }
-func (*Dependency) getKind() messageKind  { return kindDependency }
+// Dependency says that something waits for the call Sequence. The callee passes it on to the calls
+// that the run waits for.
+type Dependency struct {
+	Sequence Sequence
+	Trace
+}
+
+// LateDependency is a Dependency on a call that is in doubt since its caller lost commits. The run, if
+// there is one, is on a retired channel, and the caller may have lost its sequence number.
+type LateDependency struct {
+	CallID base.CallID
+	Trace
+}
+
+func (*LateDependency) getKind() messageKind { return kindLateDependency }
+func (*DrainNotice) getKind() messageKind    { return kindDrainNotice }
+func (*Dependency) getKind() messageKind     { return kindDependency }
 
 func (*DrainNotice) codeFields(c binenc.Coder) binenc.Coder { return c }
 
 func (m *Dependency) codeFields(c binenc.Coder) binenc.Coder {
 	binenc.Uint(&c, &m.Sequence)
-	c.CallID(&m.Waiter)
-	binenc.Uint(&c, &m.Blocker)
-	c.Bool(&m.IsIndirect)
+	return m.codeTrace(c)
+}
+
+func (m *LateDependency) codeFields(c binenc.Coder) binenc.Coder {
+	c.CallID(&m.CallID)
+	return m.codeTrace(c)
+}
+
+func (t *Trace) codeTrace(c binenc.Coder) binenc.Coder {
+	c.CallID(&t.Waiter)
+	binenc.Uint(&c, &t.Blocker)
+	c.Bool(&t.IsIndirect)
 	return c
 }
 
 func (*DrainNotice) validateFields() error { return nil }
 
 func (m *Dependency) validateFields() error {
-	return errors.Join(checkSequence(m.Sequence), checkCallID(m.Waiter), checkRange("Blocker", m.Blocker, 0, maxCounter))
+	return errors.Join(checkSequence(m.Sequence), m.validateTrace())
+}
+
+func (m *LateDependency) validateFields() error {
+	return errors.Join(checkCallID(m.CallID), m.validateTrace())
+}
+
+func (t *Trace) validateTrace() error {
+	return errors.Join(checkCallID(t.Waiter), checkRange("Blocker", t.Blocker, 0, maxCounter))
 }

@@ -56,7 +56,8 @@ func newSampleFrame() Frame {
 				Calls: []RetainedCall{{ChannelTag: 3, Sequence: 12, CallID: id, Method: method, State: base.StateDone, RunID: 42}},
 			},
 			&DrainNotice{},
-			&Dependency{Sequence: 13, Waiter: id, Blocker: 299, IsIndirect: true},
+			&Dependency{Sequence: 13, Trace: Trace{Waiter: id, Blocker: 299, IsIndirect: true}},
+			&LateDependency{CallID: base.CallID{Epoch: 7, Counter: 8}, Trace: Trace{Waiter: id, Blocker: 299, IsIndirect: true}},
 		},
 	}
 }
@@ -136,7 +137,7 @@ func TestInvalidFieldsAreRefused(t *testing.T) {
 		"Counter is":           &Ack{Sequence: 1, Counter: 1 << 63},
 		"Calls is -1":          &Demand{Calls: -1},
 		"Credit.Bytes is -1":   &Grant{Credit: Credit{Bytes: -1}},
-		"Blocker is":           &Dependency{Sequence: 1, Blocker: 1 << 63},
+		"Blocker is":           &Dependency{Sequence: 1, Trace: Trace{Blocker: 1 << 63}},
 		"Next is 5":            &RecordPage{After: 5, Next: 5},
 		"Commit is":            &ReportAck{Commit: 1 << 63},
 	} {

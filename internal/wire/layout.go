@@ -9,23 +9,24 @@ import (
 type messageKind uint8
 
 const (
-	kindHello        messageKind = 1
-	kindCall         messageKind = 2
-	kindCancel       messageKind = 3
-	kindProbe        messageKind = 4
-	kindRefusal      messageKind = 5
-	kindStatus       messageKind = 6
-	kindAck          messageKind = 7
-	kindDemand       messageKind = 8
-	kindGrant        messageKind = 9
-	kindReport       messageKind = 10
-	kindReportAck    messageKind = 11
-	kindDrain        messageKind = 12
-	kindDrainAck     messageKind = 13
-	kindLeaseRequest messageKind = 14
-	kindLease        messageKind = 15
-	kindDrainNotice  messageKind = 16
-	kindDependency   messageKind = 17
+	kindHello          messageKind = 1
+	kindCall           messageKind = 2
+	kindCancel         messageKind = 3
+	kindProbe          messageKind = 4
+	kindRefusal        messageKind = 5
+	kindStatus         messageKind = 6
+	kindAck            messageKind = 7
+	kindDemand         messageKind = 8
+	kindGrant          messageKind = 9
+	kindReport         messageKind = 10
+	kindReportAck      messageKind = 11
+	kindDrain          messageKind = 12
+	kindDrainAck       messageKind = 13
+	kindLeaseRequest   messageKind = 14
+	kindLease          messageKind = 15
+	kindDrainNotice    messageKind = 16
+	kindDependency     messageKind = 17
+	kindLateDependency messageKind = 18
 
 	kindLateResult  messageKind = 20
 	kindLateAck     messageKind = 21
@@ -87,6 +88,8 @@ func newMessage(kind messageKind, previousMethod base.MethodName) Message {
 		return new(DrainNotice)
 	case kindDependency:
 		return new(Dependency)
+	case kindLateDependency:
+		return new(LateDependency)
 	case kindLateResult:
 		return new(LateResult)
 	case kindLateAck:
