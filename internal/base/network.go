@@ -24,6 +24,9 @@ type NetworkHandler interface {
 	HandleClose(conn Conn, err error)
 }
 
+// MaxCopiedFrameBytes is the length of the largest frame whose buffer can be reused after Conn.Send.
+const MaxCopiedFrameBytes = 128 << 10
+
 // Conn is one connection. Implementations are comparable, and no method blocks or calls the
 // handler. The protocol tolerates frames that are lost, duplicated, delayed or reordered.
 type Conn interface {
@@ -31,7 +34,8 @@ type Conn interface {
 	// empty for an inbound connection without TLS.
 	Peer() string
 	IsOutbound() bool
-	// Send queues frame for delivery and does not retain the slice.
+	// Send queues frame for delivery. It may retain a frame longer than MaxCopiedFrameBytes, which the
+	// caller must then leave unchanged.
 	Send(frame []byte)
 	// BufferedBytes returns the number of queued bytes that the operating system has not accepted.
 	BufferedBytes() int

@@ -193,13 +193,10 @@ func (m *Machine) send(s *session, message wire.Message) {
 	if !s.isEstablished() {
 		return
 	}
-	start := len(s.messages)
-	s.messages = wire.AppendMessage(s.messages, message)
-	if len(s.messages)-start >= frameTargetBytes {
+	if wire.GetPayloadBytes(message) >= frameTargetBytes {
 		// A large message gets its own frame, which the transport lets small ones overtake.
-		m.sendFrame(s, s.messages[start:])
-		s.messages = slices.Clone(s.messages[:start])
-	} else if len(s.messages) >= frameTargetBytes {
+		m.sendFrame(s, wire.AppendMessage(m.startFrame(s), message))
+	} else if s.messages = wire.AppendMessage(s.messages, message); len(s.messages) >= frameTargetBytes {
 		m.flushSession(s)
 	}
 	m.scheduleFlush(s)
@@ -222,16 +219,20 @@ func (m *Machine) flushSession(s *session) {
 	s.acks = s.acks[:0]
 	m.stopTimer(&s.timer)
 	if len(s.messages) > 0 {
-		m.sendFrame(s, s.messages)
+		m.sendFrame(s, append(m.startFrame(s), s.messages...))
 		s.messages = s.messages[:0]
 	}
 }
 
-func (m *Machine) sendFrame(s *session, messages []byte) {
+// startFrame returns the header of a frame, in a buffer that sendFrame takes back.
+func (m *Machine) startFrame(s *session) []byte {
 	header := wire.Header{ChannelTag: computeChannelTag(m.meta.Incarnation, s.channel.Incarnation), Position: m.position}
-	frame := append(wire.AppendHeader(m.outputs.frame[:0], header), messages...)
+	return wire.AppendHeader(m.outputs.frame[:0], header)
+}
+
+func (m *Machine) sendFrame(s *session, frame []byte) {
 	s.conn.Send(frame)
-	if cap(frame) <= 4*frameTargetBytes {
+	if cap(frame) <= base.MaxCopiedFrameBytes {
 		m.outputs.frame = frame
 	}
 }

@@ -48,9 +48,9 @@ func (c *connection) Send(frame []byte) {
 	switch {
 	case c.isOutputClosed: // The frame is dropped.
 	case c.hasWriter:
-		c.queue.pushFrame(bytes.Clone(frame))
+		c.queue.pushFrame(frame)
 	case len(frame) > maxSegmentBytes:
-		c.queue.pushFrame(bytes.Clone(frame))
+		c.queue.pushFrame(frame)
 		c.startWriterLocked(nil)
 	default:
 		segments := acquireBuffer()

@@ -28,11 +28,13 @@ func requireFrame(t *testing.T, expectedLength int, frame []byte) {
 func TestFramesOfBoundarySizesArrive(t *testing.T) {
 	runInBothModes(t, func(t *testing.T, client, server *endpoint) {
 		outbound, inbound := client.connectTo(t, server)
-		for _, length := range []int{1, 16 << 10, maxSegmentBytes, maxSegmentBytes + 1, 5 * chunkBytes, 4<<20 + 1} {
+		for _, length := range []int{1, 16 << 10, base.MaxCopiedFrameBytes, maxSegmentBytes, maxSegmentBytes + 1, 5 * chunkBytes, 4<<20 + 1} {
 			frame := newFrame(length)
 			outbound.Send(frame)
 			inbound.Send(frame)
-			clear(frame) // Send must not retain it.
+			if len(frame) <= base.MaxCopiedFrameBytes {
+				clear(frame) // Send must not retain it.
+			}
 			requireFrame(t, length, server.receiveFrame(t))
 			requireFrame(t, length, client.receiveFrame(t))
 		}

@@ -43,8 +43,11 @@ type sendQueue struct {
 
 func (q *sendQueue) isEmpty() bool { return len(q.smallFrames)+len(q.largeFrames) == 0 }
 
-// pushFrame takes ownership of frame.
+// pushFrame copies or retains frame, as base.Conn.Send describes.
 func (q *sendQueue) pushFrame(frame []byte) {
+	if len(frame) <= base.MaxCopiedFrameBytes {
+		frame = bytes.Clone(frame)
+	}
 	q.byteCount += len(frame)
 	if len(frame) <= maxSegmentBytes {
 		q.smallFrames = append(q.smallFrames, frame)
@@ -81,6 +84,8 @@ func popFirst(frames *[][]byte) []byte {
 	return first
 }
 
+var chunkPool base.Pool[[chunkBytes]byte]
+
 // frameReader reassembles frames. It allocates at most one segment ahead of the received data.
 type frameReader struct {
 	source io.Reader
@@ -98,7 +103,12 @@ func (r *frameReader) readSegment() ([]byte, error) {
 	if err := r.validateSegment(kind, length); err != nil {
 		return nil, err
 	}
-	content := make([]byte, length)
+	var content []byte
+	if kind == segmentChunk {
+		content = chunkPool.Get()[:]
+	} else {
+		content = make([]byte, length)
+	}
 	if _, err := io.ReadFull(r.source, content); err != nil {
 		return nil, err
 	}
@@ -109,7 +119,11 @@ func (r *frameReader) readSegment() ([]byte, error) {
 	case segmentChunk:
 		r.chunks = append(r.chunks, content)
 	case segmentLastChunk:
-		frame, r.chunks = bytes.Join(append(r.chunks, content), nil), nil
+		frame = bytes.Join(append(r.chunks, content), nil)
+		for _, chunk := range r.chunks {
+			chunkPool.Put((*[chunkBytes]byte)(chunk))
+		}
+		r.chunks = nil
 	}
 	return frame, nil
 }

@@ -25,6 +25,18 @@ func AppendMessage(buffer []byte, message Message) []byte {
 	return encoder.Buffer()
 }
 
+// GetPayloadBytes returns the length of the request or response that message carries, or 0.
+func GetPayloadBytes(message Message) int {
+	switch typed := message.(type) {
+	case *Call:
+		return len(typed.Request)
+	case *Status:
+		return len(typed.Response)
+	default:
+		return 0
+	}
+}
+
 // AppendFrame appends the header and the messages of frame to buffer.
 func AppendFrame(buffer []byte, frame Frame) []byte {
 	buffer = AppendHeader(buffer, frame.Header)
