@@ -166,3 +166,12 @@ func TestClosedDatabaseRefusesEverything(t *testing.T) {
 		requireCode(t, base.CodeStopped, err)
 	}
 }
+
+func TestCommitBytesDescribeLatestCommit(t *testing.T) {
+	const frameBytes = 24 + 4096
+	db := openTestDB(t, Options{})
+	commitStatement(t, db, "INSERT INTO items (id, body) VALUES (1, zeroblob(1 << 20))")
+	require.Greater(t, db.GetCommitBytes(), int64(1<<20))
+	commitStatement(t, db, "PRAGMA user_version = 1")
+	require.EqualValues(t, frameBytes, db.GetCommitBytes())
+}
