@@ -1,0 +1,31 @@
+# Large payloads
+
+## Problem
+
+A raw 4 MiB echo cost about 80 ms of CPU, and a short call beside such echoes took 65 to 106 ms, as long as an echo.
+
+An echo stores three payloads: the request at the caller, and the response on both sides. Each is written to the WAL, read back and
+written to the database file. None is rewritten. In Go memory, each direction made seven copies into fresh buffers: the codec, the
+message, the frame, the send queue, the received chunks, the joined frame and the codec again.
+
+## Changes, each against the one before
+
+Three alternating runs per cell, in ms.
+
+| Change | Machine | Echo CPU | Echo p50 | Short call p50 |
+|---|---|---|---|---|
+| Background checkpoints (b255c9a) | Idle | 82, 74, 64 to 93, 95, 94 | 55, 50, 49 to 52, 55, 62 | 70, 59, 51 to 36, 32, 31 |
+| Four fresh buffers per direction (6831501) | Busy | 117, 120, 119 to 95, 92, 91 | 68, 69, 68 to 56, 56, 52 | 35, 36, 38 to 32, 33, 38 |
+| No batch delay after large commits (8242744) | Busy | 92, 96, 93 to 90, 101, 90 | 52, 54, 52 to 44, 49, 46 | 32, 31, 31 to 14, 17, 18 |
+
+I had assumed that the short call waited for storage. A log of each step showed that half of its time was the batch delay. Large
+commits raised the mean commit time, which stands for contention, and the empty frames that report the progress of a large one counted
+as inputs that the delay had gained. Each of the short call's commits then waited the full 8 ms.
+
+## What is left
+
+A large commit holds the writer for 8 to 10 ms, and a short call meets about one. Only payloads outside the database file would avoid
+that, and a copy of that file would then no longer be a backup.
+
+Of an echo's CPU, the checkpoint takes 26%, TLS and sockets 20%, the commit 16%, and Go's collector and scavenger 10%. SQLite's WAL
+checksum (4%) and its 4 KiB checkpoint writes (16%) have no safe replacement; see background-checkpoints.md.
