@@ -183,6 +183,22 @@ func TestDescendantOvertakesAncestorThroughAnotherInstance(t *testing.T) {
 	require.Equal(t, []int{1, 2}, listEffects(t, payments, "refund"))
 }
 
+func TestDescendantKeepsOrderingKeyAfterAncestorIsCancelled(t *testing.T) {
+	parentBlocker, childBlocker, ordered := newLatch(), newLatch(), callkernel.WithOrderingKey("a")
+	capture := callkernel.NewMethod[int, int]("payments", "capture")
+	_, node := startSingleNode(t, handleRefund, handleLong(capture, childBlocker.blockAttempt),
+		handleWithChild(charge, capture, parentBlocker, ordered, callkernel.WithDetached()))
+	ancestor, later := kerneltest.Call(node, charge, 1, ordered), kerneltest.Call(node, refund, 2, ordered)
+	parentBlocker.release()
+	receiveValue(t, childBlocker.arrivals)
+
+	require.True(t, node.WaitCancel(node.Cancel(ancestor)).Stopped)
+	completeCall(t, node, refund, 3)
+	require.Empty(t, node.GetStatus(later).Instance, "the later call was sent while the descendant ran")
+	childBlocker.release()
+	requireDone(t, node, refund, later, 2)
+}
+
 func TestDetachedChildThatIsNotAwaitedKeepsItsOrder(t *testing.T) {
 	blocker, ordered := newLatch(), callkernel.WithOrderingKey("a")
 	_, node := startSingleNode(t, handleRefund, handleLong(charge, func(ctx context.Context, run *callkernel.Run, request int) error {

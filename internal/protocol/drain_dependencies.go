@@ -47,10 +47,10 @@ func (m *Machine) traceDrain() {
 // traceChildrenForDrain also takes the children after the awaited one, for which r probably waits next.
 func (m *Machine) traceChildrenForDrain(r *run) {
 	if child := m.loadCall(r.awaitedChild); child != nil && child.Phase == PhaseOrdered {
-		entry, _ := getOrderingEntry(child)
-		m.traceEntriesForDrain(OrderingIndex, Entry{Key: entry.Key}, 1)
-		if sibling := m.loadFirstOrderedSibling(child); sibling != nil {
-			m.traceCallForDrain(sibling)
+		for _, c := range []*call{m.loadBlocker(child), m.loadFirstOrderedSibling(child)} {
+			if c != nil {
+				m.traceCallForDrain(c)
+			}
 		}
 	}
 	m.traceEntriesForDrain(ChildIndex, Entry{Key: int64(r.ID), Call: r.awaitedChild}, maxTracedCalls)

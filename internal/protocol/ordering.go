@@ -3,10 +3,14 @@ package protocol
 import (
 	"hash/fnv"
 	"math"
+	"slices"
 )
 
 // The open calls that share an ordering key form a queue in OrderingIndex, of which only the first
 // may be bound. A hash collision merges two queues, which costs time but keeps both orders.
+//
+// The exception is a descendant of the first call, which overtakes the queue (ordering_cycles.go). It
+// can outlast its ancestor, so it gets a second entry, and the queue continues only when none is left.
 
 // hashKey returns a positive index key for parts. The function is part of the storage format.
 func hashKey(parts ...string) int64 {
@@ -25,6 +29,17 @@ func getOrderingEntry(c *call) (entry Entry, isOrdered bool) {
 	return Entry{Key: hashKey(c.Method.Service, key), Call: c.ID.Counter}, true
 }
 
+// getOvertakingEntry returns the second entry of c, which has an ordering key.
+func getOvertakingEntry(c *call) Entry {
+	return Entry{Key: hashKey("", c.Method.Service, c.Options.OrderingKey), Call: c.ID.Counter}
+}
+
+// listOvertakingEntries returns the entries of the open calls that have overtaken the queue of c.
+func (m *Machine) listOvertakingEntries(c *call) []Entry {
+	key := getOvertakingEntry(c).Key
+	return m.storage.ListEntries(OrderingIndex, Entry{Key: key}, key, math.MaxInt)
+}
+
 func (m *Machine) joinOrdering(c *call) {
 	if entry, isOrdered := getOrderingEntry(c); isOrdered {
 		m.storage.AddEntry(OrderingIndex, entry)
@@ -33,7 +48,13 @@ func (m *Machine) joinOrdering(c *call) {
 
 func (m *Machine) isFirstInOrder(c *call) bool {
 	entry, isOrdered := getOrderingEntry(c)
-	return !isOrdered || m.loadFirstCall(OrderingIndex, entry.Key) == c
+	if !isOrdered {
+		return true
+	}
+	if overtaking := m.listOvertakingEntries(c); len(overtaking) > 0 {
+		return slices.Contains(overtaking, getOvertakingEntry(c))
+	}
+	return m.loadFirstCall(OrderingIndex, entry.Key) == c
 }
 
 // leaveOrdering removes a finished call from its queue, and dispatches the next.
@@ -43,6 +64,9 @@ func (m *Machine) leaveOrdering(c *call) {
 		return
 	}
 	m.storage.RemoveEntry(OrderingIndex, entry)
+	if c.Options.Parent != 0 {
+		m.storage.RemoveEntry(OrderingIndex, getOvertakingEntry(c))
+	}
 	if next := m.loadFirstCall(OrderingIndex, entry.Key); next != nil && next.Phase == PhaseOrdered {
 		m.dispatchCall(next)
 	}

@@ -82,9 +82,8 @@ func (m *Machine) breakOrderingCycle(c, blocker *call, isIndirect bool) {
 			blocker.ID, c.Options.OrderingKey)))
 		return
 	}
-	m.editCall(c)
-	m.bindOrEnqueue(c)
-	m.updateTimerEntry(c)
+	m.storage.AddEntry(OrderingIndex, getOvertakingEntry(c))
+	m.dispatchCall(c)
 }
 
 // loadBlocker returns the call that holds the ordering key for which c waits, or nil.
@@ -93,7 +92,10 @@ func (m *Machine) loadBlocker(c *call) *call {
 		return nil
 	}
 	entry, _ := getOrderingEntry(c)
-	return m.loadFirstCall(OrderingIndex, entry.Key)
+	if first := m.loadFirstCall(OrderingIndex, entry.Key); first == nil || first.Phase != PhaseOrdered {
+		return first
+	}
+	return m.loadFirstCall(OrderingIndex, getOvertakingEntry(c).Key)
 }
 
 // loadAwaitedCall returns the child that has to finish next for r to resume, or nil after a storage failure.
