@@ -165,7 +165,7 @@ func (k *checker) checkOutcome(c *call, result event) {
 	case codeBusy, callkernel.CodePanic:
 		attempts := k.listCountedAttempts(c)
 		// Attempts that a crash or a shutdown interrupted do not count.
-		isInterrupted := len(attempts) > maxAttempts && attempts[0].Process != attempts[len(attempts)-1].Process
+		isInterrupted := len(attempts) > maxAttempts && attempts[0].getProcessID() != attempts[len(attempts)-1].getProcessID()
 		k.observe(errorsAreRetried, c.Token, len(attempts) == maxAttempts || isInterrupted)
 	}
 }

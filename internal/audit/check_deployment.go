@@ -5,18 +5,22 @@ import (
 	"time"
 )
 
-// removal is the time from the return of an instance's Drain until it is in the directory again.
+// removal is the time from the start of an instance's drain until it is in the directory again.
 type removal struct {
-	instance, successor string
-	drainedAt, addedAt  time.Time
+	instance, successor           string
+	startedAt, drainedAt, addedAt time.Time
 }
 
 func (k *checker) checkRemovals(events []event) {
 	latest := map[string]*removal{}
 	for _, e := range events {
 		switch e.Kind {
+		case faultStarted:
+			if e.Value == removalFaultName {
+				latest[e.Instance] = &removal{instance: e.Instance, startedAt: e.Time}
+			}
 		case drainFinished:
-			latest[e.Instance] = &removal{instance: e.Instance, drainedAt: e.Time}
+			latest[e.Instance].drainedAt = e.Time
 			k.checkDrain(e)
 		case instanceRemoved:
 			latest[e.Instance].successor = e.Callee

@@ -33,6 +33,7 @@ func (k *checker) checkOrder(c *call) {
 	for _, earlier := range queue {
 		switch {
 		case !earlier.isCommittedBefore(c) || !earlier.has(attemptStarted) || c.isDescendantOf(earlier):
+		case earlier.isReported("lost_calls"): // Its position in the queue was lost with its caller's disk.
 		case holderIndex < 0 || earlier.Parent == c.Parent:
 			k.observe(orderingKeyHolds, c.Token, earlier.runsBefore(c))
 		default:

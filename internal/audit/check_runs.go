@@ -7,10 +7,8 @@ import (
 
 func (k *checker) checkAttempts(c *call) {
 	attempts := c.events[attemptStarted]
-	first := attempts[0]
-	hasOneCallee := !slices.ContainsFunc(attempts, func(e event) bool {
-		return e.Instance != attempts[len(attempts)-1].Instance && !k.isUncommitted(c, e)
-	})
+	first, last := attempts[0], attempts[len(attempts)-1]
+	hasOneCallee := !slices.ContainsFunc(attempts, func(e event) bool { return e.Instance != last.Instance && !k.mayBeRejected(c, e, last) })
 	if !hasOneCallee || first.Instance != c.caller && k.hasFault(first.Instance, c.plannedAt) {
 		k.observe(unreachableCallWaits, c.Token, hasOneCallee && len(c.events[effectRow]) <= 1)
 	}
@@ -35,10 +33,17 @@ func (k *checker) checkAttempts(c *call) {
 	}
 }
 
-// isUncommitted reports whether attempt was a short handler whose process committed no row afterwards.
-// The next process has no record of the call, and can reject it for a shard that has moved.
-func (k *checker) isUncommitted(c *call, attempt event) bool {
-	return c.Kind == shortCall && k.lastRowTimes[processID{attempt.Instance, attempt.Process}].Before(attempt.Time)
+// mayBeRejected reports whether attempt was a short handler in the last batch of a killed process,
+// whose instance had a reason to reject the call before next. It has no record of that batch.
+func (k *checker) mayBeRejected(c *call, attempt, next event) bool {
+	if c.Kind != shortCall || !k.lastRowTimes[attempt.getProcessID()].Before(attempt.Time) {
+		return false
+	}
+	// A removal kills its instance before the drain, and the successor before it returns the shards.
+	return slices.ContainsFunc(k.removals, func(r *removal) bool {
+		losesShards := r.successor == attempt.Instance && r.addedAt.After(attempt.Time) && r.addedAt.Before(next.Time)
+		return losesShards || r.instance == attempt.Instance && r.drainedAt.After(attempt.Time) && r.startedAt.Before(next.Time)
+	})
 }
 
 func (k *checker) checkRoutingKey(c *call, attempt event) {
@@ -57,7 +62,7 @@ func (k *checker) checkRoutingKey(c *call, attempt event) {
 func (k *checker) listCountedAttempts(c *call) (counted []event) {
 	var previous event
 	for _, e := range c.events[attemptStarted] {
-		isRepeated := c.Kind == shortCall && e.Attempt == previous.Attempt && e.Process == previous.Process &&
+		isRepeated := c.Kind == shortCall && e.Attempt == previous.Attempt && e.getProcessID() == previous.getProcessID() &&
 			k.hasEventBetween(e.Instance, functionExited, previous.Time, e.Time)
 		if previous = e; !isRepeated {
 			counted = append(counted, e)

@@ -47,6 +47,8 @@ type processID struct {
 	process  int
 }
 
+func (e event) getProcessID() processID { return processID{e.Instance, e.Process} }
+
 type checker struct {
 	report
 	// calls is in the order in which they were planned.
@@ -94,7 +96,7 @@ func (k *checker) indexEvents(events []event) {
 				k.queues[c.getQueueID()] = append(k.queues[c.getQueueID()], c)
 			}
 		}
-		if id := (processID{e.Instance, e.Process}); e.Kind.isRow() && e.Time.After(k.lastRowTimes[id]) {
+		if id := e.getProcessID(); e.Kind.isRow() && e.Time.After(k.lastRowTimes[id]) {
 			k.lastRowTimes[id] = e.Time
 		}
 		if !e.CallID.IsZero() {
@@ -104,6 +106,9 @@ func (k *checker) indexEvents(events []event) {
 	for _, e := range events {
 		if c := k.callsByToken[cmp.Or(e.Token, k.tokensByID[e.CallID])]; c != nil {
 			c.events[e.Kind] = append(c.events[e.Kind], e)
+			if e.Kind == callRow { // An execution that did not commit can have planned a follow-up elsewhere.
+				c.caller = e.Instance
+			}
 		} else {
 			k.instanceEvents[e.Kind] = append(k.instanceEvents[e.Kind], e)
 		}

@@ -77,9 +77,6 @@ func listViolationCases(t *testing.T) []violationCase {
 		{revisionsSurviveRestart, plan{}, []event{doneStatus, {Kind: statusSeen, Process: 2, State: done, Revision: 2}}},
 		{revisionsSurviveRestart, plan{}, []event{doneStatus, {Kind: statusSeen, Process: 2, State: failed, Revision: 3}}},
 		{unreachableCallWaits, plan{}, []event{attempt, {Kind: attemptStarted, Instance: "other"}}},
-		{unreachableCallWaits, plan{Kind: shortCall}, []event{
-			attempt, {Kind: attemptStarted, Instance: "other"}, {Kind: fireRow, Token: "-", Instance: "callee", Lost: true},
-		}},
 		{powerLossKeepsCommits, plan{}, []event{{Kind: cacheDropped, Token: "-"}, {Kind: lookupFailed}}},
 		{oldDatabaseIsFenced, plan{}, []event{replaced, {Kind: attemptStarted}}},
 		{oldDatabaseIsFenced, plan{}, []event{replaced, {Kind: diskRecovered, Token: "-"}}},
@@ -175,6 +172,7 @@ func listOrderingCases() []violationCase {
 
 func listDeploymentCases() []violationCase {
 	var (
+		removal             = event{Kind: faultStarted, Token: "-", Value: removalFaultName}
 		upgrade             = event{Kind: faultStarted, Token: "-", Value: upgradeFaultName}
 		drained             = event{Kind: drainFinished, Token: "-"}
 		attempt, oldAttempt = event{Kind: attemptStarted}, event{Kind: attemptStarted, IsOldRelease: true}
@@ -182,11 +180,15 @@ func listDeploymentCases() []violationCase {
 		late                = event{Kind: callPlanned, Token: "c", Plan: &plan{Token: "c", Parent: "a", RoutingKey: "k"}}
 	)
 	return []violationCase{
-		{drainEndsOwnWork, plan{}, []event{drained, {Kind: resultRow}}},
-		{removalStrandsNothing, plan{}, []event{drained, other, {Kind: attemptStarted, Token: "b"}}},
-		{removalStrandsNothing, plan{}, []event{drained, {Kind: instanceRemoved, Token: "-", Value: "1 bound call"}}},
+		{unreachableCallWaits, plan{Kind: shortCall}, []event{attempt, {Kind: attemptStarted, Instance: "other"}}},
+		{unreachableCallWaits, plan{Kind: shortCall}, []event{
+			attempt, removal, {Kind: attemptStarted, Instance: "other"}, drained, {Kind: instanceAdded, Token: "-"}, {Kind: fireRow, Token: "-"},
+		}},
+		{drainEndsOwnWork, plan{}, []event{removal, drained, {Kind: resultRow}}},
+		{removalStrandsNothing, plan{}, []event{removal, drained, other, {Kind: attemptStarted, Token: "b"}}},
+		{removalStrandsNothing, plan{}, []event{removal, drained, {Kind: instanceRemoved, Token: "-", Value: "1 bound call"}}},
 		{routingKeyHolds, plan{RoutingKey: "k"}, []event{
-			attempt, drained, {Kind: instanceRemoved, Token: "-", Callee: "successor"}, other, {Kind: attemptStarted, Token: "b", Instance: "successor"},
+			attempt, removal, drained, {Kind: instanceRemoved, Token: "-", Callee: "successor"}, other, {Kind: attemptStarted, Token: "b", Instance: "successor"},
 			{Kind: instanceAdded, Token: "-"}, late, {Kind: attemptStarted, Token: "c", Instance: "successor"},
 		}},
 		// Call "a" has no final status, which counts once a clock step or both releases have affected it.

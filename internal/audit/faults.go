@@ -62,7 +62,7 @@ func (c *cluster) injectFaults(ctx context.Context) (err error) {
 	if err := retryUntilSettled(ctx, c.resolveCalls); err != nil {
 		return err
 	}
-	return c.injectRounds(ctx, random, append(listProcessFaults(), fault{"removal", instanceCount - 1, c.removeInstances}), c.duration/2)
+	return c.injectRounds(ctx, random, append(listProcessFaults(), fault{removalFaultName, instanceCount - 1, c.removeInstances}), c.duration/2)
 }
 
 // injectRounds injects every one of faults in random order, and repeats that until duration has passed.

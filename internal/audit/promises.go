@@ -122,6 +122,7 @@ var promiseTexts = [promiseCount]string{
 const (
 	maxPrintedViolations = 5
 	clockStepFaultName   = "clock_step"
+	removalFaultName     = "removal"
 	upgradeFaultName     = "upgrade"
 )
 
