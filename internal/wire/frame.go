@@ -25,13 +25,21 @@ func AppendMessage(buffer []byte, message Message) []byte {
 	return encoder.Buffer()
 }
 
-// GetPayloadBytes returns the length of the request or response that message carries, or 0.
+// GetPayloadBytes returns the total length of the requests and responses that message carries.
 func GetPayloadBytes(message Message) int {
 	switch typed := message.(type) {
 	case *Call:
 		return len(typed.Request)
 	case *Status:
 		return len(typed.Response)
+	case *LateResult:
+		return len(typed.Status.Response)
+	case *RecordPage:
+		payloadBytes := 0
+		for index := range typed.Runs {
+			payloadBytes += GetPayloadBytes(&typed.Runs[index])
+		}
+		return payloadBytes
 	default:
 		return 0
 	}
@@ -99,7 +107,7 @@ func (d *Decoder) allocateMessage(kind messageKind) Message {
 	case kindAck:
 		return appendElement(&d.acks, Ack{})
 	default:
-		return newMessage(kind, d.method)
+		return newInfrequentMessage(kind)
 	}
 }
 

@@ -1,9 +1,6 @@
 package wire
 
-import (
-	"github.com/gulmarfreight/callkernel/internal/base"
-	"github.com/gulmarfreight/callkernel/internal/binenc"
-)
+import "github.com/gulmarfreight/callkernel/internal/binenc"
 
 // messageKind is the first byte of a message. The numbers are sent, so they never change.
 type messageKind uint8
@@ -50,24 +47,17 @@ func (*DrainAck) getKind() messageKind     { return kindDrainAck }
 func (*LeaseRequest) getKind() messageKind { return kindLeaseRequest }
 func (*Lease) getKind() messageKind        { return kindLease }
 
-// newMessage returns a message to decode into, or nil for an unknown kind. A Call starts with
-// previousMethod, so that consecutive calls of one method share its strings.
-func newMessage(kind messageKind, previousMethod base.MethodName) Message {
+// newInfrequentMessage returns an empty message of a kind whose memory a Decoder does not reuse, or nil.
+func newInfrequentMessage(kind messageKind) Message {
 	switch kind {
 	case kindHello:
 		return new(Hello)
-	case kindCall:
-		return &Call{Method: previousMethod}
 	case kindCancel:
 		return new(Cancel)
 	case kindProbe:
 		return new(Probe)
 	case kindRefusal:
 		return new(Refusal)
-	case kindStatus:
-		return new(Status)
-	case kindAck:
-		return new(Ack)
 	case kindLeaseRequest:
 		return new(LeaseRequest)
 	case kindLease:
