@@ -66,7 +66,12 @@ func (s *stalledCopy) finishSync(t *testing.T, err error) {
 func (s *stalledCopy) requireCommitsSurvivePowerLoss(t *testing.T) {
 	t.Helper()
 	copyFile(t, s.path+"-wal", s.syncedPath+"-wal")
-	recovered := openTestDB(t, Options{Path: s.syncedPath})
+	s.requireEveryCommit(t, s.syncedPath)
+}
+
+func (s *stalledCopy) requireEveryCommit(t *testing.T, path string) {
+	t.Helper()
+	recovered := openTestDB(t, Options{Path: path})
 	require.Equal(t, []int64{s.commitCount}, queryIntegers(t, recovered, "SELECT count(*) FROM items"))
 }
 
@@ -86,6 +91,24 @@ func TestCompleteBackgroundCopyLetsNextCommitRestartWAL(t *testing.T) {
 	s.commitItem(t)
 	require.Equal(t, 1, s.db.checkpointer.walFrames)
 	require.Equal(t, initial.Checkpoints+1, s.db.GetStats().Checkpoints)
+}
+
+func TestBackupDuringBackgroundCopyHasEveryCommit(t *testing.T) {
+	s, backupPath := startStalledCopy(t), newTestPath(t)
+	s.commitItem(t)
+	reader, err := OpenReader(s.path)
+	require.NoError(t, err)
+	require.NoError(t, reader.Backup(t.Context(), backupPath))
+	require.NoError(t, reader.Close())
+	s.requireEveryCommit(t, backupPath)
+}
+
+func TestCloseReportsFailureOfRunningBackgroundCopy(t *testing.T) {
+	s := startStalledCopy(t)
+	s.commitItem(t)
+	time.AfterFunc(10*time.Millisecond, func() { s.syncResult <- syscall.EIO })
+	requireCode(t, base.CodeStorageFailed, s.db.Close())
+	s.requireCommitsSurvivePowerLoss(t)
 }
 
 func TestFailedBackgroundSyncIsFatalAndKeepsWAL(t *testing.T) {

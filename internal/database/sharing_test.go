@@ -102,7 +102,37 @@ func TestTemporaryTableOutgrowsCache(t *testing.T) {
 	require.Equal(t, []int64{500500}, queryIntegers(t, db, "SELECT sum(id) FROM scratch"))
 }
 
+// losePartiallyCheckpointedPage makes a checkpoint that a reader limits, and then drops one of its unsynced
+// pages, as the page cache can after a failed write. The reader keeps the WAL index, which counts the page as copied.
+func losePartiallyCheckpointedPage(t *testing.T, path string) *DB {
+	t.Helper()
+	db := openTestDB(t, Options{Path: path, CheckpointPages: 1})
+	db.checkpointer.waitForCopy() // It would otherwise sync the next commit's pages too.
+	// The descriptor stays open to the end, since closing it would drop SQLite's locks.
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, file.Close()) })
+	syncedBytes := db.GetStats().DatabaseBytes
+	require.NoError(t, db.Exec(insertLargeItem))
+	require.NoError(t, db.Commit())
+	require.NoError(t, openTestReader(t, path).Read(t.Context(), func(Querier) error {
+		commitStatement(t, db, "INSERT INTO callkernel_records DEFAULT VALUES")
+		return nil
+	}))
+	_, err = file.WriteAt(make([]byte, 4096), syncedBytes)
+	require.NoError(t, err)
+	return db
+}
+
 func TestOpenRepeatsPartialCheckpointWhileReaderKeepsWALIndex(t *testing.T) {
+	path := newTestPath(t)
+	db := losePartiallyCheckpointedPage(t, path)
+	db.hasFatalError = true // Close then leaves the files as a kill does.
+	require.NoError(t, db.Close())
+	requireIntegrity(t, openTestDB(t, Options{Path: path}))
+}
+
+func TestReadsAfterFailedCheckpointIgnorePartialOne(t *testing.T) {
 	var failsSync atomic.Bool
 	sqlite.InterceptFiles(sqlite.FileHooks{BeforeSync: func(path string) error {
 		if failsSync.Load() && strings.HasSuffix(path, ".db") {
@@ -112,23 +142,12 @@ func TestOpenRepeatsPartialCheckpointWhileReaderKeepsWALIndex(t *testing.T) {
 	}})
 	defer sqlite.InterceptFiles(sqlite.FileHooks{})
 	path := newTestPath(t)
-	db := openTestDB(t, Options{Path: path, CheckpointPages: 1})
-	// The descriptor stays open to the end, since closing it would drop SQLite's locks.
-	file, err := os.OpenFile(path, os.O_WRONLY, 0)
-	require.NoError(t, err)
-	defer file.Close()
-	syncedBytes := db.GetStats().DatabaseBytes
-	require.NoError(t, db.Exec(insertLargeItem))
-	require.NoError(t, db.Commit())
-	require.NoError(t, openTestReader(t, path).Read(t.Context(), func(Querier) error {
-		commitStatement(t, db, "INSERT INTO callkernel_records DEFAULT VALUES")
-		return nil
-	}))
+	db := losePartiallyCheckpointedPage(t, path)
 	failsSync.Store(true)
 	requireCode(t, base.CodeStorageFailed, db.Close())
 	failsSync.Store(false)
-	_, err = file.WriteAt(make([]byte, 4096), syncedBytes) // The page cache drops an unwritten page.
+	report, err := queryValue[string](openOtherConnection(t, path), "PRAGMA integrity_check")
 	require.NoError(t, err)
-
+	require.Equal(t, "ok", report)
 	requireIntegrity(t, openTestDB(t, Options{Path: path}))
 }

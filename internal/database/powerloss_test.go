@@ -1,0 +1,128 @@
+package database
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/gulmarfreight/callkernel/internal/database/sqlite"
+)
+
+// crashImage is what a power loss can leave of a database.
+type crashImage struct {
+	// files is indexed by the suffix of the file name.
+	files map[string][]byte
+	// commitCount is the number of commits that had returned.
+	commitCount int64
+}
+
+// crashRecorder takes a crashImage just before each sync of the database at path completes. Unlike
+// faultDisk, it works on the operating system's files, so the database has its copier.
+type crashRecorder struct {
+	t           *testing.T
+	path        string
+	commitCount atomic.Int64
+
+	// mutex guards the fields below.
+	mutex  sync.Mutex
+	synced map[string][]byte
+	images []crashImage
+}
+
+func (r *crashRecorder) readFile(suffix string) []byte {
+	content, err := os.ReadFile(r.path + suffix)
+	assert.NoError(r.t, err)
+	return content
+}
+
+func (r *crashRecorder) commitItem(db *DB) {
+	commitStatement(r.t, db, "INSERT INTO items (body) VALUES (randomblob(1500))")
+	r.commitCount.Add(1)
+}
+
+// handleWrite keeps a write from starting while an image is taken.
+func (r *crashRecorder) handleWrite(name string, _ int64, _ int) error {
+	if !strings.HasSuffix(name, "-wal") {
+		time.Sleep(rand.N(time.Millisecond)) // Commits can overtake the copy.
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return nil
+}
+
+func (r *crashRecorder) handleSync(name string) error {
+	suffix := strings.TrimPrefix(filepath.Base(name), filepath.Base(r.path))
+	content := r.readFile(suffix) // A sync covers only the writes that precede its start.
+	if suffix == "" {
+		time.Sleep(rand.N(10 * time.Millisecond))
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if image := (crashImage{map[string][]byte{}, r.commitCount.Load()}); image.commitCount > 0 {
+		for suffix, synced := range r.synced {
+			image.files[suffix] = mixSectors(synced, r.readFile(suffix))
+		}
+		r.images = append(r.images, image)
+	}
+	r.synced[suffix] = content
+	return nil
+}
+
+// mixSectors returns synced with none, about half or all of the sectors of cached written over it.
+func mixSectors(synced, cached []byte) []byte {
+	const sectorBytes = 512
+	mixed, writtenShare := bytes.Clone(synced), float64(rand.IntN(3))/2
+	for start := 0; start < len(cached); start += sectorBytes {
+		if end := min(start+sectorBytes, len(cached)); rand.Float64() < writtenShare {
+			mixed = append(mixed, make([]byte, max(end-len(mixed), 0))...)
+			copy(mixed[start:], cached[start:end])
+		}
+	}
+	return mixed
+}
+
+func requireRecovery(t *testing.T, image crashImage) {
+	t.Helper()
+	path := newTestPath(t)
+	for suffix, content := range image.files {
+		require.NoError(t, os.WriteFile(path+suffix, content, fileMode))
+	}
+	db, err := Open(Options{Path: path})
+	require.NoError(t, err)
+	defer func() { require.NoError(t, db.Close()) }()
+	requireIntegrity(t, db)
+	require.GreaterOrEqual(t, queryIntegers(t, db, "SELECT count(*) FROM items")[0], image.commitCount)
+}
+
+func TestEveryCommitSurvivesPowerLossDuringBackgroundCopies(t *testing.T) {
+	const copyCount = 12
+	recorder := &crashRecorder{t: t, path: newTestPath(t), synced: map[string][]byte{}}
+	sqlite.InterceptFiles(sqlite.FileHooks{BeforeWrite: recorder.handleWrite, BeforeSync: recorder.handleSync})
+	db := openTestDB(t, Options{Path: recorder.path, CheckpointPages: testCheckpointPages})
+	sqlite.InterceptFiles(sqlite.FileHooks{})
+
+	for range copyCount {
+		for db.checkpointer.copyResults == nil {
+			recorder.commitItem(db)
+		}
+		for db.checkpointer.copyResults != nil {
+			time.Sleep(rand.N(15 * time.Millisecond))
+			recorder.commitItem(db)
+		}
+	}
+	require.NoError(t, db.Close())
+
+	require.Greater(t, int64(len(recorder.images)), recorder.commitCount.Load())
+	for _, image := range recorder.images {
+		requireRecovery(t, image)
+	}
+}
