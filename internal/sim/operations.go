@@ -78,6 +78,9 @@ func scheduleScaleIn(s *simulation, duration time.Duration) func() error {
 	s.scheduleAction(s.drawOffset(duration), func() error {
 		leaving.isLeaving = true
 		s.Controller().Go(func() {
+			for s.Random().IntN(3) == 0 {
+				leaving.startAndCancelDrain()
+			}
 			if s.WaitUntil(3*livenessTimeout, func() error {
 				drainErr = leaving.drainKernel()
 				return drainErr
@@ -88,6 +91,21 @@ func scheduleScaleIn(s *simulation, duration time.Duration) func() error {
 		return nil
 	})
 	return func() error { return drainErr }
+}
+
+// startAndCancelDrain undoes a drain in a random phase. A fault can fail either step, which the final drain
+// has to tolerate too.
+func (n *node) startAndCancelDrain() {
+	if n.CheckServing() != nil {
+		return
+	}
+	n.Tracef("start and cancel a drain")
+	process := n.Process
+	ctx, cancel := process.WithTimeout(process.Context(), world.DrawLogUniform(n.Cluster.Random(), time.Millisecond, 2*time.Second))
+	defer cancel()
+	if process.Kernel.Drain(ctx) != nil && process.Kernel.CancelDrain(process.Context()) == nil {
+		n.Cluster.Counters["operation_drain_cancelled"]++
+	}
 }
 
 func (n *node) drainKernel() error {

@@ -23,7 +23,7 @@ var faultsScenario = Scenario{
 		"fault_kill", "fault_power_loss", "fault_graceful_restart", "fault_pause", "fault_clock_step", "fault_full_disk", "fault_slow_disk",
 		"fault_failed_sync", "fault_connection_reset", "fault_partition", "fault_unreliable_link", "fault_replay", "fault_handler_exit",
 		"fault_at_before_commit", "fault_at_during_sync", "fault_at_after_commit", "fault_at_after_send",
-		"operation_deploy", "operation_scale_in", "operation_scale_out", "messages_replayed_after_gc",
+		"operation_deploy", "operation_scale_in", "operation_scale_out", "operation_drain_cancelled", "messages_replayed_after_gc",
 		"call_backlogged", "call_rebound", "call_rerouted", "call_resent", "status_resent", "stale_status_dropped",
 		"lease_granted", "turn_granted", "turn_expired", "demand_repeated",
 		"duplicate_answered", "duplicate_refused", "key_resubmitted", "deadline_reached",
