@@ -17,7 +17,8 @@ func (c *call) isDescendantOf(ancestor *call) bool {
 
 // isCommittedBefore reports whether c certainly precedes other in their queue.
 func (c *call) isCommittedBefore(other *call) bool {
-	return c.has(callCommitted) && c.events[callCommitted][0].Time.Before(other.plannedAt)
+	isEarlier := func(e event) bool { return !e.Lost && e.Time.Before(other.plannedAt) }
+	return c.countEvents(callCommitted, isEarlier)+c.countEvents(callRow, isEarlier) > 0
 }
 
 // runsBefore reports whether every execution of c precedes the first of other. Both must have started.

@@ -36,7 +36,8 @@ func (k *checker) checkAttempts(c *call) {
 // mayBeRejected reports whether attempt was a short handler in the last batch of a killed process,
 // whose instance had a reason to reject the call before next. It has no record of that batch.
 func (k *checker) mayBeRejected(c *call, attempt, next event) bool {
-	if c.Kind != shortCall || !k.lastRowTimes[attempt.getProcessID()].Before(attempt.Time) {
+	isRestarted := k.hasEventBetween(attempt.Instance, processStarted, attempt.Time, next.Time)
+	if c.Kind != shortCall || !isRestarted || !k.lastRowTimes[attempt.getProcessID()].Before(attempt.Time) {
 		return false
 	}
 	// A removal kills its instance before the drain, and the successor before it returns the shards.

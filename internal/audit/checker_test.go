@@ -161,6 +161,9 @@ func listOrderingCases() []violationCase {
 	crossingChild.Plan.OrderingKey = "other"
 	return []violationCase{
 		{orderingKeyHolds, root, []event{start("a"), child, commit("a/0"), planOrderedCall("a/1", "a"), start("a/1"), start("a/0")}},
+		{orderingKeyHolds, root, []event{
+			planOrderedCall("b", ""), {Kind: callRow, Token: "b"}, planOrderedCall("c", ""), commit("c"), start("c"), start("b"),
+		}},
 		{descendantJoinsOrder, root, []event{start("a"), planOrderedCall("b", ""), commit("b"), child, start("a/0"), start("b"), start("a/0")}},
 		{deadlockNeedsCycle, root, []event{start("a"), planOrderedCall("b", ""), child, deadlock}},
 		{deadlockNeedsCycle, plan{ChildCount: 2}, []event{start("a"), planOrderedCall("b", ""), start("b"), child, deadlock}},
@@ -182,13 +185,18 @@ func listDeploymentCases() []violationCase {
 	return []violationCase{
 		{unreachableCallWaits, plan{Kind: shortCall}, []event{attempt, {Kind: attemptStarted, Instance: "other"}}},
 		{unreachableCallWaits, plan{Kind: shortCall}, []event{
-			attempt, removal, {Kind: attemptStarted, Instance: "other"}, drained, {Kind: instanceAdded, Token: "-"}, {Kind: fireRow, Token: "-"},
+			attempt, removal, {Kind: processStarted, Token: "-"}, {Kind: attemptStarted, Instance: "other"},
+			drained, {Kind: instanceAdded, Token: "-"}, {Kind: fireRow, Token: "-"},
+		}},
+		{unreachableCallWaits, plan{Kind: shortCall}, []event{
+			attempt, removal, drained, {Kind: instanceAdded, Token: "-"}, {Kind: attemptStarted, Instance: "other"},
 		}},
 		{drainEndsOwnWork, plan{}, []event{removal, drained, {Kind: resultRow}}},
 		{removalStrandsNothing, plan{}, []event{removal, drained, other, {Kind: attemptStarted, Token: "b"}}},
 		{removalStrandsNothing, plan{}, []event{removal, drained, {Kind: instanceRemoved, Token: "-", Value: "1 bound call"}}},
 		{routingKeyHolds, plan{RoutingKey: "k"}, []event{
-			attempt, removal, drained, {Kind: instanceRemoved, Token: "-", Callee: "successor"}, other, {Kind: attemptStarted, Token: "b", Instance: "successor"},
+			attempt, removal, drained, {Kind: instanceRemoved, Token: "-", Callee: "successor"},
+			other, {Kind: attemptStarted, Token: "b", Instance: "successor"},
 			{Kind: instanceAdded, Token: "-"}, late, {Kind: attemptStarted, Token: "c", Instance: "successor"},
 		}},
 		// Call "a" has no final status, which counts once a clock step or both releases have affected it.

@@ -43,6 +43,7 @@ func (n *node) start(mode instanceMode) error {
 	}
 	command := exec.Command(executable, "--instance", string(encoded))
 	command.Stdout, command.Stderr = n.history.pipe, log
+	n.record(processStarted, "")
 	if err := command.Start(); err != nil {
 		return err
 	}
