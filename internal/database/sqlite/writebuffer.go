@@ -11,9 +11,9 @@ import (
 // 128 KiB, and aligned writes let the page cache use large folios.
 const windowBytes = 64 << 10
 
-// walBufferBytes holds an ordinary commit whole, wherever it starts, so that the sync thread can
-// write it. An earlier flush would be an ordinary system call.
-const walBufferBytes = 8 * windowBytes
+// walBufferBytes holds any commit that the sync thread takes, wherever it starts. An earlier flush
+// would be an ordinary system call.
+const walBufferBytes = 2 * windowBytes
 
 // writeBuffer merges adjacent writes, of which SQLite issues two per WAL frame and one per
 // checkpointed page (journal/storage-speed.md). A write's error is therefore reported by a later
