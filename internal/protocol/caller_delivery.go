@@ -177,9 +177,7 @@ func (m *Machine) applyStatus(s *session, c *call, status *wire.Status) {
 	d := &c.delivery
 	if d.sentAt != 0 && d.sentOn == s {
 		s.roundTrip.addSample(m.now.Monotonic - d.sentAt)
-		if w := c.credit.window; w != nil {
-			w.latency.addSample(m.now.Monotonic, m.now.Monotonic-d.sentAt)
-		}
+		m.sampleLatency(c, status)
 	}
 	d.sentAt, d.cancelReceived = 0, status.CancelNumber != 0
 	if status.State != base.StatePending {

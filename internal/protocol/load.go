@@ -3,6 +3,7 @@ package protocol
 import (
 	"time"
 
+	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/wire"
 )
 
@@ -26,6 +27,19 @@ func (e *latencyEstimator) addSample(now, sample time.Duration) {
 
 func (e *latencyEstimator) getMean(now time.Duration) time.Duration {
 	return e.mean >> ((now - e.sampledAt) / latencyHalfLife)
+}
+
+// sampleLatency takes the first status of c. For a long handler, up to Limits.StartReportDelay of the wait is
+// no sign of load: the callee holds back some reports and not others.
+func (m *Machine) sampleLatency(c *call, status *wire.Status) {
+	target, sample := c.task.method, m.now.Monotonic-c.delivery.sentAt
+	target.reportsStarts = target.reportsStarts || status.State == base.StateRunning && status.Error == nil
+	if target.reportsStarts {
+		sample = max(sample-m.limits.StartReportDelay, 0)
+	}
+	if w := c.credit.window; w != nil {
+		w.latency.addSample(m.now.Monotonic, sample)
+	}
 }
 
 // getLoad ranks the callees of a call without a key. Open calls alone would not do: most callers have

@@ -68,7 +68,9 @@ type method struct {
 	admission             admission
 	// rotation breaks ties between equally loaded instances.
 	rotation int
-	stats    base.MethodStats
+	// reportsStarts says that a callee has reported a running attempt, so the handler is a long one.
+	reportsStarts bool
+	stats         base.MethodStats
 }
 
 func newMethod(name base.MethodName) *method {

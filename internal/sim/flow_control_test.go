@@ -136,3 +136,20 @@ func TestBusyCallerLeasesWindowInsteadOfUsingBacklog(t *testing.T) {
 		assert.Equal(t, afterRampUp, commitBursts())
 	})
 }
+
+// A bound call never moves, so it would wait for a slot at one callee while another is idle.
+func TestDelayedStartReportDoesNotMakeCalleeLookSlow(t *testing.T) {
+	runScript(t, func(s *script) {
+		other := s.addPeer("payments")
+		plan, callCounts := newLongPlan(workload.Behavior{Duration: time.Minute}), map[string]int{}
+		ids := []callkernel.CallID{s.commitCall(plan)}
+		s.Sleep(time.Second)
+		for range 5 {
+			ids = append(ids, s.commitCall(plan))
+		}
+		for _, id := range ids {
+			callCounts[s.requireStateAfter(time.Second, id, callkernel.StateRunning).Instance]++
+		}
+		require.InDelta(t, callCounts[s.callee.Name], callCounts[other.Name], 2)
+	})
+}
