@@ -100,10 +100,13 @@ const (
 	FlagLost
 	// FlagHasChildren marks a call whose handler makes child calls, and returns their errors.
 	FlagHasChildren
+	// FlagMayDeadlock marks a child that has an ordering key, and each ancestor that waits for it.
+	FlagMayDeadlock
 )
 
 var flagNames = []string{
 	"stopped", "deadline", "idempotent", "detached", "result_hook", "may_fail", "must_fail", "hook_fails", "delayed", "lost", "has_children",
+	"may_deadlock",
 }
 
 // Event is one row or observation. Fields that do not apply to its Kind, or are unknown, are zero.

@@ -100,3 +100,13 @@ func TestPendingHooksPassWhileInProgress(t *testing.T) {
 	history := completeEvents(append(removeKinds(buildDoneCall(), KindResultRow), Event{Kind: KindTimerSetRow, CallID: secondID}))
 	require.NoError(t, Merge(checkHistory(t, history, Options{InProgress: true})).Err())
 }
+
+func TestOrderedChildMayFailOnlyWithDeadlock(t *testing.T) {
+	checkFailure := func(flags Flags, code base.Code) error {
+		events := []Event{{Kind: KindCallRow, Flags: flags}, {Kind: KindStatus, State: base.StateFailed, Code: code}, {Kind: KindRunEnded, State: base.StateFailed}}
+		return Merge(checkHistory(t, completeEvents(events), Options{})).Err()
+	}
+	require.NoError(t, checkFailure(FlagMayDeadlock, base.CodeDeadlock))
+	require.ErrorContains(t, checkFailure(0, base.CodeDeadlock), `failed with code "deadlock"`)
+	require.ErrorContains(t, checkFailure(FlagMayDeadlock, base.CodePanic), `failed with code "panic"`)
+}

@@ -125,7 +125,7 @@ func (t *attempt) runChildren(ctx context.Context) error {
 		}
 		prepared.request.Parent = t.info.CallID
 		if call.OrderingKey != "" { // The child can overtake an ancestor, or fail with ErrDeadlock.
-			prepared.request.OrderingKey, prepared.request.Flags = 0, prepared.request.Flags|checker.FlagMayFail
+			prepared.request.OrderingKey, prepared.request.Flags = 0, prepared.request.Flags|checker.FlagMayDeadlock
 		}
 		scheduledAt := base.NewWallTime(t.app.config.Runtime.Now())
 		child, err := prepared.method.CallChild(ctx, t.run, "child-"+strconv.Itoa(index), prepared.request, prepared.options...)

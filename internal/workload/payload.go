@@ -136,15 +136,20 @@ func (c *Call) computeFlags() (flags checker.Flags) {
 	setFlag(checker.FlagHookFails, c.Behavior.HookFailures > 0)
 	setFlag(checker.FlagHasChildren, len(c.Behavior.Children) > 0)
 	setFlag(checker.FlagMayFail, c.canFail())
+	setFlag(checker.FlagMayDeadlock, c.awaitsOrderedDescendant())
 	setFlag(checker.FlagMustFail, c.Method == MethodForbidden || c.Behavior.Failure != FailureNone && c.Behavior.FailedAttempts == 0)
-	setFlag(checker.FlagDelayed, c.canFail() || c.Delay > 0 || c.Timeout > 0 || c.OrderingKey != "")
+	setFlag(checker.FlagDelayed, c.canFail() || c.Delay > 0 || c.Timeout > 0 || c.OrderingKey != "" || c.awaitsOrderedDescendant())
 	return flags
 }
 
 func (c *Call) canFail() bool {
 	// A pause of the process can make any attempt of MethodTimed time out.
 	return c.Method == MethodForbidden || c.Method == MethodTimed || c.Behavior.Failure != FailureNone ||
-		slices.ContainsFunc(c.Behavior.Children, func(child Call) bool {
-			return !child.Detached && (child.Timeout > 0 || child.OrderingKey != "" || child.canFail())
-		})
+		slices.ContainsFunc(c.Behavior.Children, func(child Call) bool { return !child.Detached && (child.Timeout > 0 || child.canFail()) })
+}
+
+func (c *Call) awaitsOrderedDescendant() bool {
+	return slices.ContainsFunc(c.Behavior.Children, func(child Call) bool {
+		return !child.Detached && (child.OrderingKey != "" || child.awaitsOrderedDescendant())
+	})
 }
