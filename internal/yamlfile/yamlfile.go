@@ -4,6 +4,7 @@ package yamlfile
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -72,38 +73,49 @@ func Decode(name string, data []byte, target any) (*File, error) {
 	if len(data) > maxFileBytes {
 		return nil, convertError(name, fmt.Errorf("the file exceeds the limit of %d bytes", maxFileBytes))
 	}
-	root, documentIndex, err := parseSingleDocument(data)
-	if err != nil {
-		return nil, convertError(name, err)
-	}
-	// Node.Decode cannot reject unknown keys, so data is parsed a second time.
-	decoder := yaml.NewDecoder(bytes.NewReader(data))
+	decoder, content := yaml.NewDecoder(bytes.NewReader(data)), document{target: target}
 	decoder.KnownFields(true)
-	for range documentIndex + 1 {
-		if err := decoder.Decode(target); err != nil {
+	for content.root.node == nil {
+		if err := decoder.Decode(&content); errors.Is(err, io.EOF) {
+			return nil, convertError(name, errors.New("line 1: the file is empty"))
+		} else if err != nil {
 			return nil, convertError(name, err)
 		}
 	}
-	return &File{name: name, root: root}, nil
+	if err := checkRestIsEmpty(decoder); err != nil {
+		return nil, convertError(name, err)
+	}
+	return &File{name: name, root: content.root.node}, nil
 }
 
-// parseSingleDocument returns the root and the index of the only document that is not empty.
-func parseSingleDocument(data []byte) (root *yaml.Node, documentIndex int, err error) {
-	decoder := yaml.NewDecoder(bytes.NewReader(data))
-	for index := 0; ; index++ {
-		var document yaml.Node
-		switch err := decoder.Decode(&document); {
-		case errors.Is(err, io.EOF) && root == nil:
-			return nil, 0, errors.New("line 1: the file is empty")
+// document yields both the value and the nodes from one parse. An empty document leaves it unchanged.
+type document struct {
+	target any
+	root   nodeReference
+}
+
+// UnmarshalYAML has the library's older signature, because Node.Decode cannot reject unknown keys.
+func (d *document) UnmarshalYAML(decode func(any) error) error {
+	return cmp.Or(decode(&d.root), decode(d.target))
+}
+
+type nodeReference struct{ node *yaml.Node }
+
+func (r *nodeReference) UnmarshalYAML(node *yaml.Node) error {
+	r.node = node
+	return nil
+}
+
+func checkRestIsEmpty(decoder *yaml.Decoder) error {
+	for {
+		var next yaml.Node
+		switch err := decoder.Decode(&next); {
 		case errors.Is(err, io.EOF):
-			return root, documentIndex, nil
+			return nil
 		case err != nil:
-			return nil, 0, err
-		case isNull(document.Content[0]): // An empty document does not count.
-		case root != nil:
-			return nil, 0, fmt.Errorf("line %d: a second document starts here; expected only one", document.Line)
-		default:
-			root, documentIndex = document.Content[0], index
+			return err
+		case !isNull(next.Content[0]):
+			return fmt.Errorf("line %d: a second document starts here; expected only one", next.Line)
 		}
 	}
 }
