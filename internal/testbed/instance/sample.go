@@ -16,6 +16,8 @@ import (
 const (
 	// SampleInterval is also the longest span whose counts are lost when a process is killed.
 	SampleInterval = 500 * time.Millisecond
+	// multiHostSampleInterval saves CPU where the end of the run does not depend on the samples.
+	multiHostSampleInterval = 2 * time.Second
 	// growthInterval is longer because that measurement reads every page of the kernel's tables.
 	growthInterval = 2 * time.Second
 )
@@ -98,6 +100,9 @@ func (i *instance) countClients() int64 {
 // writeSamples takes one more sample after ctx has ended. It returns the error that stops the kernel.
 func (i *instance) writeSamples(ctx context.Context) error {
 	ticker := time.NewTicker(SampleInterval)
+	if i.manifest.HostCount > 1 {
+		ticker.Reset(multiHostSampleInterval)
+	}
 	defer ticker.Stop()
 	var footprintTime time.Time
 	for {
