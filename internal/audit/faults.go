@@ -160,7 +160,7 @@ func drawFaultDuration(random *rand.Rand) time.Duration {
 // extendPastPeerTimeout makes the longest tenth of faults last until peers close their connections.
 func extendPastPeerTimeout(duration time.Duration) time.Duration {
 	if duration > maxFaultDuration*9/10 {
-		return 5 * duration
+		return 12 * duration
 	}
 	return duration
 }

@@ -65,7 +65,7 @@ type Limits struct {
 	// MinResendTimeout and MaxResendTimeout clamp the timeout derived from round trips.
 	MinResendTimeout time.Duration
 	MaxResendTimeout time.Duration
-	// PeerTimeout is how long a peer may leave a resend or a handshake unanswered.
+	// PeerTimeout is how long a peer may leave a handshake unanswered. A resend gets a multiple of it.
 	PeerTimeout time.Duration
 	// MaxDialBackoff bounds the interval between probes of an unreachable peer.
 	MaxDialBackoff time.Duration

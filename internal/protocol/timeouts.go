@@ -8,6 +8,9 @@ const (
 	// losslessTimeoutFactor raises the shortest timeout until a session has lost a message. TCP loses
 	// none, so a timeout there means a busy peer, to which a resend only adds load.
 	losslessTimeoutFactor = 10
+	// establishedTimeoutFactor multiplies Limits.PeerTimeout after the handshake. An instance that was
+	// paused or cut off then catches up without a new TLS handshake with each of its peers.
+	establishedTimeoutFactor = 3
 	// transferTimePerByte extends a timeout for a large payload, as on a link of 10 MB/s.
 	transferTimePerByte = 100 * time.Nanosecond
 )
@@ -50,12 +53,16 @@ func (s *session) mayBeTransferring(payloadBytes int) bool {
 	return payloadBytes >= frameTargetBytes && s.conn.BufferedBytes() > 0
 }
 
-// noteTimeout records an overdue answer. If the peer has been silent for PeerTimeout, it closes s
+// noteTimeout records an overdue answer. If the peer has been silent for too long, it closes s
 // and returns false.
 func (m *Machine) noteTimeout(s *session) (isOpen bool) {
+	timeout := m.limits.PeerTimeout
+	if s.isEstablished() {
+		timeout *= establishedTimeoutFactor
+	}
 	if s.silentSince == 0 {
 		s.silentSince = m.now.Monotonic
-	} else if m.now.Monotonic-s.silentSince >= m.limits.PeerTimeout {
+	} else if m.now.Monotonic-s.silentSince >= timeout {
 		m.events[eventSessionTimedOut]++
 		m.closeSession(s, errPeerSilent)
 	}

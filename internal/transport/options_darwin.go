@@ -1,3 +1,5 @@
 package transport
 
 func delayNextAck(uintptr) {}
+
+func limitRetransmissionDelay(uintptr) {}

@@ -11,3 +11,13 @@ import (
 func delayNextAck(descriptor uintptr) {
 	_ = rawio.SetSocketOption(descriptor, unix.IPPROTO_TCP, unix.TCP_QUICKACK, 0) // A failure costs one packet.
 }
+
+// limitRetransmissionDelay lets a connection resume soon after a partition. By itself, TCP's exponential
+// backoff can stall it for as long again. Linux before 6.15 cannot limit the backoff, so there the
+// connection fails instead, and is dialed again.
+func limitRetransmissionDelay(descriptor uintptr) {
+	const maxDelayMilliseconds, userTimeoutMilliseconds = 1000, 5000
+	if unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS, maxDelayMilliseconds) != nil {
+		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, userTimeoutMilliseconds) // The protocol also times out.
+	}
+}

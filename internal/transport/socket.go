@@ -87,6 +87,7 @@ func newSocket(ctx context.Context, conn net.Conn, limiter *handshakeLimiter) (*
 	// frame cannot overtake them. It affects only latency, so a failure is ignored.
 	_ = raw.Control(func(descriptor uintptr) {
 		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxSegmentBytes)
+		limitRetransmissionDelay(descriptor)
 	})
 	s := &socket{TCPConn: tcpConn, raw: raw, closeNow: closeOnCancel(ctx, conn), limiter: limiter}
 	s.writeOutputFunc = s.writeOutput
@@ -117,6 +118,10 @@ func (s *socket) Read(data []byte) (int, error) {
 	if s.limiter == nil {
 		return s.readInput(data)
 	}
+	if size := s.readAvailable(data); size > 0 {
+		s.hasReceived = true
+		return size, nil
+	}
 	timeout := firstReadTimeout
 	if s.hasReceived {
 		timeout = laterReadTimeout
@@ -128,6 +133,15 @@ func (s *socket) Read(data []byte) (int, error) {
 	s.limiter.cpuSlots.acquireSlot(s.handshakeDeadline)
 	s.hasReceived = s.hasReceived || size > 0
 	return size, err
+}
+
+// readAvailable does not wait. Unless it returns a positive size, the next Read reports the reason.
+func (s *socket) readAvailable(data []byte) (size int) {
+	_ = s.raw.Read(func(descriptor uintptr) (isDone bool) {
+		size, _ = rawio.Read(descriptor, data)
+		return true
+	})
+	return size
 }
 
 // readInput is TCPConn.Read through package rawio.
