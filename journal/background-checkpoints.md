@@ -52,4 +52,4 @@ change (87 ms against 82 and 106), because pauses of the whole virtual machine d
 ## Coverage
 
 The simulator's VFS allows one connection, so there the writer makes every checkpoint, with the code that copies the remainder in
-production. `copier_test.go` and the process testbed cover the copier.
+production. `copier_test.go`, `powerloss_test.go` and the process testbed cover the copier.

@@ -115,10 +115,38 @@ With the tracer but no signals it crashed in 1 of 18, and with a loop of `enters
 tracer, 18 runs passed. So this is a fault of Go 1.26.8, whose cause was not traced. The thread's own test combined the tracer
 with stack dumps, and now runs them separately.
 
+## Third review: the changes since the first release
+
+A third reviewer, who had written none of the code, read the library's changes from 368a1f4 to 75ce292. `walCheckpoint`,
+`sqlite3WalCheckpoint` and `walRestartLog` were read whole. Nothing that loses data or gives a wrong answer was found.
+
+| Assumption | Source or experiment | Result |
+|---|---|---|
+| The library has the fix of the WAL-reset bug | `walCheckpoint` compares the live salt under read lock 0; a test requires 3.51.3 | Holds |
+| The copier copies only synced frames | It reads up to `mxFrame`, which a commit publishes after its sync, and it syncs the WAL first | Holds |
+| The WAL never restarts over unsynced copies | An overtaken checkpoint leaves `nBackfill` below `mxFrame`; a complete one publishes it after its sync | Holds |
+| A passive checkpoint does not make a commit busy | It holds only the checkpoint lock and read lock 0 | Holds |
+| A power loss during a copy loses no commit | New test: an image with random unsynced sectors at every sync | Holds. An early version failed 7 of 10 runs if the copier published before its sync |
+| `Backup` and `Close` are safe during a copy | New tests | Holds |
+| No pointer to a call or run survives its reuse | Every field and closure that can hold one. In 4,500 seeds of three scenarios, released objects were kept zeroed, never reused, and checked for writes | Holds |
+| No pointer survives the reuse of a watcher, an `Update`, a request or a decoder | Reading | Holds |
+| goccy refuses malformed JSON as `encoding/json` does | 300,000 documents with one changed byte or a truncation; 700,000 nested objects | Holds |
+| A format 1 row decodes without the new fields; a version 1 peer gets no new message | Reading; the fixtures; the audit's rolling upgrade | Holds |
+
+12. **A delayed start report counted as latency.** One such sample weighed as much as ten open calls, so six long calls went to two
+    idle callees as 5 and 1. A bound call never moves, so under a concurrency limit it would wait beside an idle instance. For a long
+    handler only the excess over the delay now counts. The price is that differences below 100 ms no longer steer such calls.
+13. **A large late result or record page no longer got its own frame**, and its session kept a buffer of that size.
+14. **The test of a repeated partial checkpoint raced with the copier**, and reported corruption in 1 of 150 runs because it zeroed a
+    synced page. It also passed without either call of `ResetCheckpointProgress`, since each hid the other. Each now has a test.
+
+The WAL's write buffer was four times as large as the sync thread can use, and is now 128 KiB. That was not timed.
+
 ## Noticed, not tested
 
-- The connect timeout of 2 s includes the name lookup, and the resolver's default timeout is 5 s. A silent first name server
-  would then fail every dial.
 - A `View` that waits for a lock ignores its context for up to 2 s.
 - While another program holds the write lock, each pending input makes the writer wait its own 2 s.
 - An error from a virtual table's sync method at `COMMIT` would stop the kernel. Six attempts with FTS5 produced none.
+- Between a failed writeback of a partial checkpoint and the sync that reports it, a read can get an old page from the database file,
+  if the page cache has already dropped the new one. SQLite's own checkpoints have the same window.
+- Delayed start reports also raise the estimated round trip, by up to 100 ms. That only postpones probes.

@@ -87,3 +87,25 @@ Two of the next 25,000 seeds failed.
   without a clock can order the two. A larger jump after a peer's loss would fail when that repeats. Revisions now restart at
   generation × 2⁴⁴ plus the Unix time in milliseconds: generations still order recoveries whatever the clock does, and the clock
   breaks a tie. `docs/guarantees.md` states that limit.
+
+## Second review: 368a1f4 to 75ce292
+
+Another reviewer, who had written none of them, read every changed line of an existing test, rule, scenario or limit.
+
+| Change | Verdict |
+|---|---|
+| A slow disk counts as a fault until its sync returns (dbe7cbd) | Accepted. It adds at most one sync that began before the repair, and the check did not apply under faults in the first release. |
+| The audit lets a call start at two instances (b38f1d2) | The old check was wrong for a short handler in the last batch of a killed process. The replacement also excused a live, idle process. It now needs a restart, and a drain or a moved shard, between the two attempts (5bf130e, 0b77901). |
+| The audit compares ordered calls in pairs (552a58b) | Looser: a call whose process died just after the commit was left out. Its row now counts (0b77901). |
+| The audit exempts a lost call from its ordering key (5bf130e) | Accepted. Its queue entry was among the lost commits, the recovery must have listed it, and `docs/guarantees.md` says so. |
+| The audit does not count an execution that a `runtime.Goexit` repeated | Accepted. It needs the same attempt number and process, and an exit in between. |
+| A drain must finish without being cancelled (a7e80ad) | Stricter, but no seed called `CancelDrain` any longer. Seeds now cancel drains at random, and a required counter shows it. |
+| Ordered children and their ancestors may fail (a521a81) | Too broad: any code passed. Now only `deadlock` does, which held in 3,000 seeds. Only the audit checks the order of children, and that a cycle existed. |
+| The disk-loss checks (150d818) | Stricter in each rule |
+| Instances are placed by load (695b11e) | No check changes, but the workload is easier: the busiest host had 443 calls a second, and now has about 335. Latencies from before and after do not compare the kernel alone. |
+| Hosts are sampled every 2 s (d4ba262) | Accepted. It also frees CPU, and a kill hides up to 2 s of a process's CPU time. |
+| An established session times out after 15 s instead of 5 s (75ce292) | Accepted. The audit's faults were extended to match, and one scripted test fails without the timeout; 300 random seeds do not. |
+| The protocol's scripts and exhaustive search run without the start report's delay (ae01930) | Accepted. They already delay and lose every message. One script and the seeds have the delay. |
+| `Send` may keep a frame above 128 KiB (6831501) | Accepted. The contract changed, and the test has the boundary. |
+| The sync thread's test separates the tracer from stack dumps (011463e) | Accepted. The combination crashes without the thread too. |
+| Background checkpoints (b255c9a) | They weakened an unchanged test; see finding 14 of `dependency-review.md`. |

@@ -103,7 +103,9 @@ func TestPendingHooksPassWhileInProgress(t *testing.T) {
 
 func TestOrderedChildMayFailOnlyWithDeadlock(t *testing.T) {
 	checkFailure := func(flags Flags, code base.Code) error {
-		events := []Event{{Kind: KindCallRow, Flags: flags}, {Kind: KindStatus, State: base.StateFailed, Code: code}, {Kind: KindRunEnded, State: base.StateFailed}}
+		events := []Event{
+			{Kind: KindCallRow, Flags: flags}, {Kind: KindStatus, State: base.StateFailed, Code: code}, {Kind: KindRunEnded, State: base.StateFailed},
+		}
 		return Merge(checkHistory(t, completeEvents(events), Options{})).Err()
 	}
 	require.NoError(t, checkFailure(FlagMayDeadlock, base.CodeDeadlock))
