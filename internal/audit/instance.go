@@ -107,6 +107,11 @@ func (a *application) serve(ctx context.Context) error {
 }
 
 func (a *application) startWorkload(ctx context.Context) error {
+	if a.Mode != drainMode {
+		if err := a.kernel.CancelDrain(ctx); err != nil {
+			return err
+		}
+	}
 	// The clients outlive ctx, so that Shutdown happens under load.
 	clientCtx := context.WithoutCancel(ctx)
 	if err := a.resumeObservation(clientCtx); err != nil || a.Mode == serveMode {
@@ -114,7 +119,7 @@ func (a *application) startWorkload(ctx context.Context) error {
 	}
 	stopClients := a.startClients(clientCtx)
 	if a.Mode == loadMode {
-		return a.kernel.CancelDrain(ctx)
+		return nil
 	}
 	sleep(ctx, preDrainDuration)
 	stopClients()
