@@ -21,6 +21,8 @@ type connection struct {
 	peer       string
 	isOutbound bool
 	isClosed   atomic.Bool
+	// afterFirstFrame is nil on an outbound connection, and once it has been called.
+	afterFirstFrame func(peer string)
 
 	// mutex guards the fields below and the order of writes. It is never held while blocking.
 	mutex sync.Mutex
@@ -145,5 +147,9 @@ func (c *connection) deliverFrames(handler base.NetworkHandler) error {
 			return err
 		}
 		handler.HandleFrame(c, frame)
+		if c.afterFirstFrame != nil {
+			c.afterFirstFrame(c.peer)
+			c.afterFirstFrame = nil
+		}
 	}
 }

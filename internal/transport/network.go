@@ -12,9 +12,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"os"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
@@ -22,10 +20,6 @@ import (
 )
 
 const (
-	// connectTimeout starts once the address is resolved. dialTimeout includes the lookup, in which
-	// each silent name server takes 5 seconds.
-	connectTimeout = 2 * time.Second
-	dialTimeout    = 15 * time.Second
 	// keepAliveIdle is long because keepalives only free the idle sockets of dead peers. The protocol
 	// probes every connection on which it expects an answer.
 	keepAliveIdle = 2 * time.Minute
@@ -53,6 +47,8 @@ type network struct {
 	listener   net.Listener
 	handshakes *handshakeLimiter
 	peerChains chainRegistry
+	// dialedSockets maps the name of a peer to the *socket of the outbound handshake with it.
+	dialedSockets sync.Map
 
 	// lifetime ends with Close, which closes every socket.
 	lifetime    context.Context
@@ -94,14 +90,6 @@ func (n *network) Listen(address string, handler base.NetworkHandler) error {
 		n.startTask(n.monitorCertificates)
 	}
 	return nil
-}
-
-func (n *network) Dial(peer, address string) {
-	n.startTask(func() {
-		if err := n.connectPeer(peer, address); err != nil {
-			n.handler.HandleDialError(peer, fmt.Errorf("connect to instance %q at %s: %w", peer, address, err))
-		}
-	})
 }
 
 func (n *network) Close() error {
@@ -146,7 +134,7 @@ func (n *network) admitConnection(accepted net.Conn) error {
 	n.handshakes.admitInbound(inbound)
 	// This runs within a task, so Close is still waiting and waits for the new one too.
 	n.tasks.Go(func() {
-		established := &connection{socket: inbound, startTask: n.startTask}
+		established := &connection{socket: inbound, startTask: n.startTask, afterFirstFrame: n.abandonDial}
 		err := n.openConnection(established, n.runServerHandshake)
 		n.handshakes.releaseInbound(inbound)
 		if err != nil && !errors.Is(err, errNoData) {
@@ -154,33 +142,6 @@ func (n *network) admitConnection(accepted net.Conn) error {
 		}
 	})
 	return nil
-}
-
-func (n *network) connectPeer(peer, address string) error {
-	dialed, err := dialAddress(n.lifetime, address)
-	if err != nil {
-		return err
-	}
-	outbound, err := newSocket(n.lifetime, dialed, n.handshakes)
-	if err != nil {
-		return err
-	}
-	established := &connection{socket: outbound, startTask: n.startTask, peer: peer, isOutbound: true}
-	return n.openConnection(established, n.runClientHandshake)
-}
-
-func dialAddress(ctx context.Context, address string) (net.Conn, error) {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	dialer := net.Dialer{Timeout: dialTimeout, KeepAlive: keepAliveIdle, Control: func(string, string, syscall.RawConn) error {
-		time.AfterFunc(connectTimeout, func() { cancel(os.ErrDeadlineExceeded) })
-		return nil
-	}}
-	conn, err := dialer.DialContext(ctx, "tcp", address)
-	if err != nil {
-		return nil, cmp.Or(context.Cause(ctx), err)
-	}
-	return conn, nil
 }
 
 // openConnection runs the handshake, within a task, and starts the delivery of c's events.

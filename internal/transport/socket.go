@@ -54,7 +54,7 @@ type socket struct {
 	// limiter is nil after the handshake.
 	limiter           *handshakeLimiter
 	handshakeDeadline time.Time
-	hasReceived       bool
+	hasReceived       atomic.Bool
 	// evictionTime is set while the handshake waits for the peer.
 	evictionTime atomic.Pointer[time.Time]
 
@@ -101,16 +101,36 @@ func (s *socket) runHandshake(handshake func() error) error {
 		return err
 	}
 	s.limiter.cpuSlots.acquireSlot(s.handshakeDeadline)
-	err := handshake()
+	err := s.takePendingError() // The peer may have abandoned the handshake in the queue.
+	if err == nil {
+		err = handshake()
+	}
 	s.limiter.cpuSlots.releaseSlot()
 	s.limiter = nil
 	switch {
 	case err == nil:
 		return s.SetDeadline(time.Time{})
-	case s.hasReceived:
+	case s.hasReceived.Load():
 		return err
 	default:
 		return fmt.Errorf("%w: %w", errNoData, err)
+	}
+}
+
+func (s *socket) takePendingError() (err error) {
+	_ = s.raw.Control(func(descriptor uintptr) { // After a failure here, the handshake fails too.
+		if errno, _ := unix.GetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_ERROR); errno != 0 {
+			err = syscall.Errno(errno)
+		}
+	})
+	return err
+}
+
+// resetIfUnanswered ends a handshake with a reset, which unlike a close overtakes the data before it.
+func (s *socket) resetIfUnanswered() {
+	if !s.hasReceived.Load() {
+		_ = s.SetLinger(0) // It fails only if the socket is already closed.
+		s.closeNow()
 	}
 }
 
@@ -119,11 +139,11 @@ func (s *socket) Read(data []byte) (int, error) {
 		return s.readInput(data)
 	}
 	if size := s.readAvailable(data); size > 0 {
-		s.hasReceived = true
+		s.hasReceived.Store(true)
 		return size, nil
 	}
 	timeout := firstReadTimeout
-	if s.hasReceived {
+	if s.hasReceived.Load() {
 		timeout = laterReadTimeout
 	}
 	s.limiter.cpuSlots.releaseSlot()
@@ -131,7 +151,7 @@ func (s *socket) Read(data []byte) (int, error) {
 	size, err := s.TCPConn.Read(data)
 	s.evictionTime.Store(nil)
 	s.limiter.cpuSlots.acquireSlot(s.handshakeDeadline)
-	s.hasReceived = s.hasReceived || size > 0
+	s.hasReceived.CompareAndSwap(false, size > 0)
 	return size, err
 }
 

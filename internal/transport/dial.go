@@ -1,0 +1,65 @@
+package transport
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net"
+	"os"
+	"syscall"
+	"time"
+)
+
+const (
+	// connectTimeout starts once the address is resolved. dialTimeout includes the lookup, in which
+	// each silent name server takes 5 seconds.
+	connectTimeout = 2 * time.Second
+	dialTimeout    = 15 * time.Second
+)
+
+func (n *network) Dial(peer, address string) {
+	n.startTask(func() {
+		if err := n.connectPeer(peer, address); err != nil {
+			n.handler.HandleDialError(peer, fmt.Errorf("connect to instance %q at %s: %w", peer, address, err))
+		}
+	})
+}
+
+func (n *network) connectPeer(peer, address string) error {
+	dialed, err := dialAddress(n.lifetime, address)
+	if err != nil {
+		return err
+	}
+	outbound, err := newSocket(n.lifetime, dialed, n.handshakes)
+	if err != nil {
+		return err
+	}
+	n.dialedSockets.Store(peer, outbound)
+	defer n.dialedSockets.CompareAndDelete(peer, outbound)
+	established := &connection{socket: outbound, startTask: n.startTask, peer: peer, isOutbound: true}
+	return n.openConnection(established, n.runClientHandshake)
+}
+
+func dialAddress(ctx context.Context, address string) (net.Conn, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	dialer := net.Dialer{Timeout: dialTimeout, KeepAlive: keepAliveIdle, Control: func(string, string, syscall.RawConn) error {
+		time.AfterFunc(connectTimeout, func() { cancel(os.ErrDeadlineExceeded) })
+		return nil
+	}}
+	conn, err := dialer.DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, cmp.Or(context.Cause(ctx), err)
+	}
+	return conn, nil
+}
+
+// abandonDial fails a dial that peer has yet to answer, once peer's own dial has delivered a frame. A
+// restarted instance and all its peers dial each other, and it would otherwise do each handshake twice.
+//
+// A dial to the local name is kept, because its outcome tells a copy whether its original is running.
+func (n *network) abandonDial(peer string) {
+	if dialed, ok := n.dialedSockets.Load(peer); ok && peer != n.Instance {
+		dialed.(*socket).resetIfUnanswered()
+	}
+}
