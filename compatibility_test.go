@@ -79,12 +79,25 @@ func handleSleepingParent(stepValue int) registration {
 	})
 }
 
+// finishPackedCalls makes calls that move from an open pack to a closed one, and returns the call of request 1.
+func finishPackedCalls(t *testing.T, caller *kerneltest.Node) callkernel.CallID {
+	ids := callRange(caller, refund, packedCallCount)
+	requireAllDone(t, caller, refund, ids)
+	require.Zero(t, caller.QueryInt(fmt.Sprint("SELECT count(*) FROM callkernel_records WHERE id = ", ids[1].Counter)))
+	return ids[1]
+}
+
 func TestWriteFixture(t *testing.T) {
 	if !*shouldWriteFixture {
 		t.Skip("needs -write-fixture")
 	}
 	_, caller, callee := newFixturePair(t, 0)
 	startNode(callee, handleRefund)
+	startNode(caller)
+	completeCall(t, caller, refund, keyedRequest) // The next calls are then bound at once.
+	caller.Exec("CREATE TABLE finished AS SELECT ? AS id", finishPackedCalls(t, caller))
+	caller.Stop()
+	callee.Exec("DELETE FROM effects")
 	startNode(caller, recordResults, recordReminders, handleSleepingParent(stepResult), func(k *callkernel.Kernel) {
 		refund.OnResult(k, func(context.Context, *callkernel.Tx, intResult) error { return errTransient })
 	})
@@ -155,9 +168,16 @@ func finishFixture(t *testing.T, version int) {
 	waitForEffects(t, callee, "archive", 0)
 	if version >= 2 {
 		var cancelID callkernel.CancelID
+		var finished intResult
 		caller.Update(func(ctx context.Context, tx *callkernel.Tx) error {
-			return tx.QueryRowContext(ctx, "SELECT id FROM cancels").Scan(&cancelID)
+			var finishedID callkernel.CallID
+			err := tx.QueryRowContext(ctx, "SELECT cancels.id, finished.id FROM cancels, finished").Scan(&cancelID, &finishedID)
+			if err == nil {
+				finished, err = refund.GetResult(ctx, tx, finishedID)
+			}
+			return err
 		})
+		require.Equal(t, []int{1, 2}, []int{finished.Request, finished.Response})
 		require.Equal(t, stoppedOutcome, caller.WaitCancel(cancelID))
 	}
 }

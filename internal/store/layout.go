@@ -16,6 +16,8 @@ const (
 	kindCommit int64 = 0
 	kindCall   int64 = 1
 	kindRun    int64 = 2
+	// kindCallDelta occurs only in closed packs, from format version 2.
+	kindCallDelta int64 = 3
 )
 
 // storedRecord is a row of callkernel_records, or an element of a pack.

@@ -5,7 +5,8 @@ const minFormatVersion = 1
 
 // migrateFormat raises the database to FormatVersion, in the first transaction of an epoch.
 //
-// Version 2 appends an optional field to the bodies of calls and of callkernel_meta, so no stored row changes.
+// Version 2 appends an optional field to the bodies of calls and of callkernel_meta, and adds
+// kindCallDelta, so no stored row changes.
 func (s *Store) migrateFormat() {
 	s.exec(`UPDATE callkernel_meta SET version = ?1 WHERE version < ?1`, int64(FormatVersion))
 }

@@ -40,7 +40,7 @@ func (m *model) runTransaction() {
 		}
 	}
 	for range m.random.IntN(6) {
-		changes.Calls = append(changes.Calls, m.newBoundCall(strings.Repeat("x", 1+m.random.IntN(1200))))
+		changes.Calls = append(changes.Calls, m.newBoundCall(strings.Repeat(fmt.Sprint(m.random.IntN(1000)), m.random.IntN(1+m.random.IntN(800)))))
 		state := []base.State{base.StateRunning, base.StateDone, base.StateDone}[m.random.IntN(3)]
 		changes.Runs = append(changes.Runs, &protocol.RunRecord{ID: m.allocateID(), State: state})
 	}
@@ -78,7 +78,11 @@ func (m *model) changeRecord(changes *protocol.Changes, record Record) {
 
 func describeRecord(record Record) string {
 	if record.Call != nil {
-		return fmt.Sprint("call ", record.Call.ID, record.Call.State, record.Call.Revision, record.Call.Request.Size())
+		request := record.Call.Request
+		if request.ExternalSize > 0 {
+			request.Data = nil // Scans do not load it.
+		}
+		return fmt.Sprint("call ", record.Call.ID, record.Call.State, record.Call.Revision, request.ExternalSize, string(request.Data))
 	}
 	return fmt.Sprint("run ", record.Run.ID, record.Run.State, record.Run.Counter)
 }

@@ -1,7 +1,9 @@
 package store
 
 import (
+	"bytes"
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
@@ -14,9 +16,10 @@ import (
 // A pack is never updated. A record moves in one direction, possibly skipping steps, and its last
 // location holds its current body:
 //
-//  1. callkernel_open_packs, from the commit that creates a bound call. These packs are deleted when
-//     they leave the tail, after their resident records have been given rows.
-//  2. callkernel_closed_packs, from the commit that closes a record without a row.
+//  1. callkernel_open_packs, from the commit that creates a bound call. When such a pack leaves the
+//     tail, its resident records are given rows, and it remains only as a source of requests.
+//  2. callkernel_closed_packs, from the commit that closes a record without a row. A call that comes
+//     from an open pack is stored as a callDelta.
 //  3. A row of callkernel_records, from any other change.
 //
 // The key of a pack is its lowest record id, and all of its ids are in one bucket, so a lookup needs
@@ -25,6 +28,10 @@ const (
 	openPacks   = "callkernel_open_packs"
 	closedPacks = "callkernel_closed_packs"
 	bucketIDs   = 32
+
+	inRange = ` WHERE id >= ?1 AND id < ?2`
+	// inRangeAndTail excludes the open packs whose records are all superseded or deleted.
+	inRangeAndTail = ` WHERE id >= max(?1, (SELECT tail_start FROM callkernel_meta)) AND id < ?2`
 )
 
 func getBucketStart(id base.RecordID) base.RecordID { return id - id%bucketIDs }
@@ -35,29 +42,36 @@ type packWriter struct {
 	open, closed []storedRecord
 	// bodies backs the bodies of open and closed.
 	bodies []byte
-	// openCalls holds calls that are known to have no row. Forgetting one only costs a row.
-	openCalls map[base.RecordID]bool
+	// openCalls holds calls that are known to have no row, with the offset of the request in the packed
+	// body. Forgetting one only costs a row.
+	openCalls map[base.RecordID]int
 }
 
-// addToPack reports whether record needs no row.
-func (s *Store) addToPack(record storedRecord, isPackable bool) bool {
+// addToPack reports whether record needs no row. request is the inline request of a call.
+func (s *Store) addToPack(record storedRecord, request []byte, isPackable bool) bool {
 	packs := &s.packs
-	isNew, hasNoRow := record.id > s.committed.lastCommit, false
-	if !isNew {
-		hasNoRow = packs.openCalls[record.id] && record.id >= s.state.tailStart
+	isNew, isClosed := record.id > s.committed.lastCommit, record.closedAt != 0
+	requestOffset, hasNoRow := packs.openCalls[record.id]
+	if hasNoRow {
 		delete(packs.openCalls, record.id)
 	}
-	isClosed := record.closedAt != 0
-	canOmitRow := isNew || (hasNoRow && isClosed)
-	if !packs.isEnabled || !isPackable || !canOmitRow {
+	canOmitRow := isNew || (hasNoRow && isClosed && record.id >= s.state.tailStart)
+	if !packs.isEnabled || !isPackable || !canOmitRow || len(request) > math.MaxUint16 {
 		return false
 	}
-	packs.bodies = append(packs.bodies, record.body...)
-	record.body = packs.bodies[len(packs.bodies)-len(record.body):]
+	start := len(packs.bodies)
+	if isNew {
+		packs.bodies = append(packs.bodies, record.body...)
+	} else {
+		record.kind, packs.bodies = kindCallDelta, appendCallDelta(packs.bodies, record.body, request, requestOffset)
+		s.state.openBytes -= int64(len(request))
+	}
+	record.body = packs.bodies[start:]
 	if isClosed {
 		packs.closed = append(packs.closed, record)
 	} else {
-		packs.open, packs.openCalls[record.id] = append(packs.open, record), true
+		packs.open, packs.openCalls[record.id] = append(packs.open, record), bytes.Index(record.body, request)
+		s.state.openBytes += int64(len(record.body)) // GC deletes it with the segment.
 	}
 	return true
 }
@@ -102,21 +116,33 @@ func (s *Store) unpackRecords(ids []base.RecordID) {
 	}
 }
 
-// readBucket returns the packed records in the bucket of id, closed ones first.
+// readBucket returns the packed records in the bucket of id, closed ones first, with complete bodies.
 func (r Reader) readBucket(id base.RecordID) (records []storedRecord, err error) {
-	const inBucket = ` WHERE id >= ?1 AND id < ?2`
 	start := int64(getBucketStart(id))
-	err = r.querier.Query(`SELECT closed_at, body FROM `+closedPacks+inBucket+` UNION ALL SELECT closed_at, body FROM `+openPacks+inBucket,
+	var openBodies [bucketIDs][]byte
+	err = r.querier.Query(`SELECT closed_at, body, true FROM `+closedPacks+inRange+`
+		UNION ALL SELECT closed_at, body, id >= (SELECT tail_start FROM callkernel_meta) FROM `+openPacks+inRange,
 		func(row database.Row) error {
 			var pack []storedRecord
 			err := decodeBody(row.Bytes(1), &pack, codePack)
-			closedAt := base.RecordID(row.Int(0))
-			for index := range pack {
+			closedAt, isVisible := base.RecordID(row.Int(0)), row.Int(2) != 0
+			for index, record := range pack {
 				pack[index].closedAt = closedAt
+				if closedAt == 0 {
+					openBodies[record.id%bucketIDs] = record.body
+				}
 			}
-			records = append(records, pack...)
+			if isVisible {
+				records = append(records, pack...)
+			}
 			return err
 		}, start, start+bucketIDs)
+	for index := 0; index < len(records) && err == nil; index++ {
+		if record := &records[index]; record.kind == kindCallDelta {
+			record.kind = kindCall
+			record.body, err = expandCallDelta(record.body, openBodies[record.id%bucketIDs])
+		}
+	}
 	return records, err
 }
 
@@ -131,8 +157,7 @@ func findRecord(records []storedRecord, id base.RecordID) (storedRecord, bool) {
 // readPacked returns, unordered, a superset of the first limit packed records in scan's range. Of
 // two versions of a record, the current one comes first.
 func (r Reader) readPacked(scan Scan, limit int) (records []storedRecord, err error) {
-	const inRange = ` WHERE id >= ?1 AND id < ?2`
-	selectNextKey := `SELECT id FROM ` + closedPacks + inRange + ` UNION ALL SELECT id FROM ` + openPacks + inRange +
+	selectNextKey := `SELECT id FROM ` + closedPacks + inRange + ` UNION ALL SELECT id FROM ` + openPacks + inRangeAndTail +
 		` ORDER BY id ` + scan.getDirection() + ` LIMIT 1`
 	ids := map[base.RecordID]bool{}
 	for low, high := getBucketStart(scan.After), scan.Before; len(ids) < limit; {

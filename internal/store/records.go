@@ -74,7 +74,7 @@ func (s *Store) saveCall(call *protocol.CallRecord, commit base.RecordID) {
 	externalBytes := s.savePayloads(id, &call.Request, &call.Response)
 	s.buffer = encodeBody(s.buffer, call, codeCall)
 	record := s.newRecord(id, kindCall, call.IsClosed(), commit, externalBytes)
-	if !s.addToPack(record, externalBytes == 0 && (call.IsClosed() || call.IsResident())) {
+	if !s.addToPack(record, call.Request.Data, externalBytes == 0 && (call.IsClosed() || call.IsResident())) {
 		s.buffer = append(s.buffer, make([]byte, s.estimateRowGrowth(call))...)
 		record.body = s.buffer
 		s.saveRow(record)
@@ -104,7 +104,7 @@ func (s *Store) saveRun(run *protocol.RunRecord, commit base.RecordID) {
 	externalBytes := s.savePayloads(run.ID, &run.Request, &run.Response)
 	s.buffer = encodeBody(s.buffer, run, codeRun)
 	record := s.newRecord(run.ID, kindRun, run.IsClosed(), commit, externalBytes)
-	if !s.addToPack(record, externalBytes == 0 && run.IsClosed()) {
+	if !s.addToPack(record, nil, externalBytes == 0 && run.IsClosed()) {
 		s.saveRow(record)
 	}
 }

@@ -136,5 +136,5 @@ func (s *Store) advanceTail(tailStart base.RecordID, isResident func(base.Record
 		}
 	}
 	s.unpackRecords(residentIDs)
-	s.exec(`DELETE FROM `+openPacks+` WHERE id < ?1; UPDATE callkernel_meta SET tail_start = ?1`, int64(tailStart))
+	s.exec(`UPDATE callkernel_meta SET tail_start = ?`, int64(tailStart))
 }

@@ -13,7 +13,8 @@ const skipIDCount = 8 * ScanBatchSize
 type Matcher interface {
 	// MatchesState is asked first, before the rest of a record is decoded.
 	MatchesState(state base.State) bool
-	// MatchesRecord must not keep record, which can also be a superseded version.
+	// MatchesRecord must not keep record, which can also be a superseded version, or have zeros in
+	// place of its request.
 	MatchesRecord(record Record) bool
 }
 
@@ -46,18 +47,15 @@ type recordSkipper struct {
 	hasMatch bool
 
 	// These are scratch space.
-	body []byte
-	call protocol.CallRecord
-	run  protocol.RunRecord
+	body, expandedBody []byte
+	call               protocol.CallRecord
+	run                protocol.RunRecord
 }
 
 func (s *recordSkipper) examineRange(r Reader) error {
-	const (
-		inRange  = ` WHERE id >= ?1 AND id < ?2`
-		kindPack = -1
-	)
+	const kindPack = -1
 	return r.querier.Query(`SELECT id, kind, body FROM callkernel_records`+inRange+` AND kind != ?3
-		UNION ALL SELECT id, ?4, body FROM `+closedPacks+inRange+` UNION ALL SELECT id, ?4, body FROM `+openPacks+inRange,
+		UNION ALL SELECT id, ?4, body FROM `+closedPacks+inRange+` UNION ALL SELECT id, ?4, body FROM `+openPacks+inRangeAndTail,
 		func(row database.Row) error {
 			s.body = row.AppendBytes(s.body[:0], 2)
 			if kind := row.Int(1); kind != kindPack {
@@ -75,6 +73,14 @@ func (s *recordSkipper) examineRange(r Reader) error {
 func (s *recordSkipper) examineRecord(stored storedRecord) error {
 	if stored.id <= s.skipped.After || stored.id >= s.skipped.Before {
 		return nil
+	}
+	if stored.kind == kindCallDelta {
+		var delta callDelta
+		if err := decodeBody(stored.body, &delta, codeCallDelta); err != nil {
+			return err
+		}
+		s.expandedBody = delta.appendBody(s.expandedBody[:0], nil)
+		stored.kind, stored.body = kindCall, s.expandedBody
 	}
 	if state, ok := decodeState(stored.body); ok && !s.matcher.MatchesState(state) {
 		return nil

@@ -60,7 +60,7 @@ func Open(db *database.DB, identity Identity, limits base.Limits, now base.WallT
 	s := &Store{
 		db: db, reader: NewReader(db), limits: limits,
 		channels: map[protocol.ChannelID]protocol.ChannelRecord{}, responseBytes: map[base.MethodName]int{},
-		packs: packWriter{openCalls: map[base.RecordID]bool{}},
+		packs: packWriter{openCalls: map[base.RecordID]int{}},
 	}
 	meta, err := s.ensureSchema(identity)
 	if err != nil {

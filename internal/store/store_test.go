@@ -198,3 +198,19 @@ func TestDamagedBodyIsReportedAsCorrupt(t *testing.T) {
 		require.Equal(t, base.CodeCorrupt, base.GetCode(err))
 	})
 }
+
+func TestPackedCallStoresItsRequestOnce(t *testing.T) {
+	s := openTestStore(t, func(limits *base.Limits) { limits.PackRecords = 1 })
+	request := bytes.Repeat([]byte("request"), 100)
+	call := s.newBoundCall(string(request))
+	s.commitCalls(call)
+	s.commitCalls(finishCall(call))
+	s.advanceTime(s.limits.Retention / 2)
+	require.Less(t, s.queryInt(`SELECT sum(length(body)) FROM `+closedPacks), int64(len(request)))
+	actual, err := s.FindCall(call.ID)
+	require.NoError(t, err)
+	require.Equal(t, *call, actual)
+
+	s.exec(`DELETE FROM ` + openPacks)
+	s.requireLookupCode(base.CodeCorrupt, call.ID)
+}
