@@ -13,7 +13,8 @@ usage: compare.sh [OPTION VALUE]...
 Environment:
   BENCH_CACHE   directory that keeps the programs and installed packages (default: temporary)
   TMPDIR        parent of the data directories; must be on a disk, not tmpfs
-  GOGC          applies to all Go processes (default: 100 for callkernel, 800 for the others)
+In peak mode every other system runs with GOGC=800 and a tuned concurrency, so callkernel runs
+twice: with default settings, and tuned likewise.
 Restate needs npm. River and DBOS need micromamba, which installs PostgreSQL.
 USAGE
   exit 2
@@ -48,9 +49,19 @@ BENCH_CACHE=$(realpath -m "$BENCH_CACHE")
 export BENCH_CACHE
 go build -C "$source_directory/.." -buildvcs=false -o "$BENCH_CACHE/testbed" ./cmd/testbed
 
-for ((round = 0; round < rounds; round++)); do
-  taskset -c "$cores" "$BENCH_CACHE/testbed" bench "$benchmark" --duration "${duration}s" --json | tr -d ' \n'
+run_callkernel() { # LABEL [OPTION]...
+  taskset -c "$cores" "$BENCH_CACHE/testbed" bench "$benchmark" --duration "${duration}s" --json "${@:2}" |
+    tr -d ' \n' | sed "s/^{/{\"system\":\"$1\",/"
   echo
+}
+
+core_count=$(taskset -c "$cores" nproc)
+for ((round = 0; round < rounds; round++)); do
+  run_callkernel callkernel
+  if [[ $mode == peak ]]; then
+    GOGC=${GOGC:-800} GOMAXPROCS=2 run_callkernel callkernel-tuned \
+      --instances $((core_count > 2 ? core_count : 2)) --concurrency 384 --skip-floor
+  fi
   for system in ${systems//,/ }; do
     "$source_directory/run-system.sh" "$system" --mode "$mode" --cores "$cores" --duration "$duration"
   done

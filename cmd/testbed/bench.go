@@ -40,6 +40,7 @@ under the same load.`,
 	flags.DurationVar(&options.Warmup, "warmup", 0, "load time before the measurement (default: 3 to 6 s, by benchmark)")
 	flags.DurationVar(&options.Retention, "retention", 2*time.Second, "retention of finished calls; it is short so that GC runs within the measurement")
 	flags.IntVar(&options.InstanceCount, "instances", 0, "number of instances (default: by benchmark)")
+	flags.IntVar(&options.Concurrency, "concurrency", 0, "calls in flight per calling instance (default: 256 in dense, 1 in latency)")
 	flags.BoolVar(&options.SkipFloor, "skip-floor", false, "do not measure the floor")
 	flags.StringVar(&options.DataDirectory, "data-dir", "", "existing directory on the disk to measure (default: the temporary directory)")
 	addJSONFlag(command, &asJSON)

@@ -54,6 +54,8 @@ func TestRunRefusesInvalidOptions(t *testing.T) {
 		"duration is 0s":                         {Name: "dense"},
 		"instances is 1":                         {Name: "dense", Duration: time.Second, InstanceCount: 1},
 		"retention is -1s":                       {Name: "dense", Duration: time.Second, Retention: -time.Second},
+		"concurrency is -1":                      {Name: "dense", Duration: time.Second, Concurrency: -1},
+		"is an open loop":                        {Name: "sparse", Duration: time.Second, Concurrency: 8},
 	} {
 		options.Progress = io.Discard
 		_, err := Run(t.Context(), options)

@@ -19,8 +19,9 @@ type Options struct {
 	Duration time.Duration
 	// Retention is the kernels' Config.Retention.
 	Retention time.Duration
-	// InstanceCount and Warmup replace the benchmark's values, unless they are 0.
+	// InstanceCount, Concurrency and Warmup replace the benchmark's values, unless they are 0.
 	InstanceCount int
+	Concurrency   int
 	Warmup        time.Duration
 	SkipFloor     bool
 	// DataDirectory is the parent of the run's temporary directory. Default: os.TempDir().
@@ -38,6 +39,10 @@ func (o *Options) validate() error {
 		return fmt.Errorf("warmup is %v and retention is %v; neither may be negative", o.Warmup, o.Retention)
 	case o.InstanceCount < 0 || o.InstanceCount == 1:
 		return fmt.Errorf("instances is %d; a benchmark needs at least 2", o.InstanceCount)
+	case o.Concurrency < 0:
+		return fmt.Errorf("concurrency is %d; it must be positive", o.Concurrency)
+	case o.Concurrency > 0 && benchmarks[o.Name].load.Concurrency == 0:
+		return fmt.Errorf("concurrency does not apply to benchmark %q, which is an open loop", o.Name)
 	}
 	return nil
 }
@@ -50,6 +55,7 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 		return nil, err
 	}
 	selected.instanceCount = cmp.Or(options.InstanceCount, selected.instanceCount)
+	selected.load.Concurrency = cmp.Or(options.Concurrency, selected.load.Concurrency)
 	instances, loads := selected.buildTopology()
 
 	root, err := os.MkdirTemp(options.DataDirectory, "callkernel-bench-")
