@@ -107,7 +107,7 @@ func (s *Store) unpackRecords(ids []base.RecordID) {
 	for index, id := range ids {
 		if index == 0 || getBucketStart(id) != getBucketStart(ids[index-1]) {
 			var err error
-			packed, err = s.reader.readBucket(id)
+			packed, err = s.reader.readBucket(id, func(packedID base.RecordID) bool { return packedID >= id })
 			s.check(err)
 		}
 		if record, found := findRecord(packed, id); found {
@@ -116,8 +116,8 @@ func (s *Store) unpackRecords(ids []base.RecordID) {
 	}
 }
 
-// readBucket returns the packed records in the bucket of id, closed ones first, with complete bodies.
-func (r Reader) readBucket(id base.RecordID) (records []storedRecord, err error) {
+// readBucket returns the selected records in the bucket of id, closed ones first, with complete bodies.
+func (r Reader) readBucket(id base.RecordID, isSelected func(base.RecordID) bool) (records []storedRecord, err error) {
 	start := int64(getBucketStart(id))
 	var openBodies [bucketIDs][]byte
 	err = r.querier.Query(`SELECT closed_at, body, true FROM `+closedPacks+inRange+`
@@ -126,14 +126,14 @@ func (r Reader) readBucket(id base.RecordID) (records []storedRecord, err error)
 			var pack []storedRecord
 			err := decodeBody(row.Bytes(1), &pack, codePack)
 			closedAt, isVisible := base.RecordID(row.Int(0)), row.Int(2) != 0
-			for index, record := range pack {
-				pack[index].closedAt = closedAt
+			for _, record := range pack {
+				record.closedAt = closedAt
 				if closedAt == 0 {
 					openBodies[record.id%bucketIDs] = record.body
 				}
-			}
-			if isVisible {
-				records = append(records, pack...)
+				if isVisible && isSelected(record.id) {
+					records = append(records, record)
+				}
 			}
 			return err
 		}, start, start+bucketIDs)
@@ -166,14 +166,12 @@ func (r Reader) readPacked(scan Scan, limit int) (records []storedRecord, err er
 			return records, err
 		}
 		start := getBucketStart(base.RecordID(key))
-		bucket, err := r.readBucket(start)
+		bucket, err := r.readBucket(start, func(id base.RecordID) bool { return id > scan.After && id < scan.Before })
 		if err != nil {
 			return nil, err
 		}
 		for _, record := range bucket {
-			if record.id > scan.After && record.id < scan.Before {
-				records, ids[record.id] = append(records, record), true
-			}
+			records, ids[record.id] = append(records, record), true
 		}
 		if scan.Descending {
 			high = start

@@ -68,7 +68,7 @@ func (r Reader) readRecord(id base.RecordID) (record storedRecord, found bool, e
 	if err != nil || found {
 		return record, found, err
 	}
-	packed, err := r.readBucket(id)
+	packed, err := r.readBucket(id, func(packedID base.RecordID) bool { return packedID == id })
 	record, found = findRecord(packed, id)
 	record.body = bytes.Clone(record.body) // A payload must not keep its whole pack in memory.
 	return record, found, err
