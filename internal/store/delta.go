@@ -1,11 +1,11 @@
 package store
 
 import (
-	"bytes"
 	"slices"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/binenc"
+	"github.com/gulmarfreight/callkernel/internal/protocol"
 )
 
 // callDelta is the body of a closed call without its request, which never changes and is already in
@@ -24,10 +24,26 @@ func codeCallDelta(c *binenc.Coder, delta *callDelta) {
 	c.Bytes(&delta.afterRequest)
 }
 
-// appendCallDelta appends the delta of body, which contains request. Any occurrence will do.
-func appendCallDelta(buffer, body, request []byte, requestOffset int) []byte {
-	delta := callDelta{requestOffset: uint32(requestOffset), requestLength: uint16(len(request))}
-	delta.beforeRequest, delta.afterRequest, _ = bytes.Cut(body, request)
+// byteRange is a part of a body.
+type byteRange struct{ offset, length int }
+
+// encodeCall returns the body of call, and where that holds the request if it is inline.
+func encodeCall(buffer []byte, call *protocol.CallRecord) (body []byte, request byteRange) {
+	coder := binenc.NewEncoder(buffer[:0])
+	codeCallThroughRequest(&coder, call)
+	if length := len(call.Request.Data); call.Request.ExternalSize == 0 {
+		request = byteRange{offset: len(coder.Buffer()) - length, length: length}
+	}
+	codeCallAfterRequest(&coder, call)
+	return coder.Buffer(), request
+}
+
+// appendCallDelta appends the delta of body. openOffset is the offset of request in the open pack's body.
+func appendCallDelta(buffer, body []byte, request byteRange, openOffset int) []byte {
+	delta := callDelta{
+		beforeRequest: body[:request.offset], afterRequest: body[request.offset+request.length:],
+		requestOffset: uint32(openOffset), requestLength: uint16(request.length),
+	}
 	coder := binenc.NewEncoder(buffer)
 	codeCallDelta(&coder, &delta)
 	return coder.Buffer()

@@ -114,6 +114,11 @@ func decodeState(body []byte) (state base.State, ok bool) {
 }
 
 func codeCall(c *binenc.Coder, call *protocol.CallRecord) {
+	codeCallThroughRequest(c, call)
+	codeCallAfterRequest(c, call)
+}
+
+func codeCallThroughRequest(c *binenc.Coder, call *protocol.CallRecord) {
 	c.CallID(&call.ID)
 	binenc.Uint(c, &call.State)
 	binenc.Uint(c, &call.Phase)
@@ -147,6 +152,9 @@ func codeCall(c *binenc.Coder, call *protocol.CallRecord) {
 	}
 	codeExecution(c, &call.Hook)
 	codePayload(c, &call.Request)
+}
+
+func codeCallAfterRequest(c *binenc.Coder, call *protocol.CallRecord) {
 	codePayload(c, &call.Response)
 	codeCancelRanges(c, &call.CancelRanges)
 }

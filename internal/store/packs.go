@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"cmp"
 	"math"
 	"slices"
@@ -47,8 +46,8 @@ type packWriter struct {
 	openCalls map[base.RecordID]int
 }
 
-// addToPack reports whether record needs no row. request is the inline request of a call.
-func (s *Store) addToPack(record storedRecord, request []byte, isPackable bool) bool {
+// addToPack reports whether record needs no row. request locates the inline request of a call.
+func (s *Store) addToPack(record storedRecord, request byteRange, isPackable bool) bool {
 	packs := &s.packs
 	isNew, isClosed := record.id > s.committed.lastCommit, record.closedAt != 0
 	requestOffset, hasNoRow := packs.openCalls[record.id]
@@ -56,7 +55,7 @@ func (s *Store) addToPack(record storedRecord, request []byte, isPackable bool) 
 		delete(packs.openCalls, record.id)
 	}
 	canOmitRow := isNew || (hasNoRow && isClosed && record.id >= s.state.tailStart)
-	if !packs.isEnabled || !isPackable || !canOmitRow || len(request) > math.MaxUint16 {
+	if !packs.isEnabled || !isPackable || !canOmitRow || request.length > math.MaxUint16 {
 		return false
 	}
 	start := len(packs.bodies)
@@ -64,13 +63,13 @@ func (s *Store) addToPack(record storedRecord, request []byte, isPackable bool) 
 		packs.bodies = append(packs.bodies, record.body...)
 	} else {
 		record.kind, packs.bodies = kindCallDelta, appendCallDelta(packs.bodies, record.body, request, requestOffset)
-		s.state.openBytes -= int64(len(request))
+		s.state.openBytes -= int64(request.length)
 	}
 	record.body = packs.bodies[start:]
 	if isClosed {
 		packs.closed = append(packs.closed, record)
 	} else {
-		packs.open, packs.openCalls[record.id] = append(packs.open, record), bytes.Index(record.body, request)
+		packs.open, packs.openCalls[record.id] = append(packs.open, record), request.offset
 		s.state.openBytes += int64(len(record.body)) // GC deletes it with the segment.
 	}
 	return true

@@ -72,9 +72,10 @@ func (s *Store) Save(changes *protocol.Changes) {
 func (s *Store) saveCall(call *protocol.CallRecord, commit base.RecordID) {
 	id := call.ID.Counter
 	externalBytes := s.savePayloads(id, &call.Request, &call.Response)
-	s.buffer = encodeBody(s.buffer, call, codeCall)
+	var request byteRange
+	s.buffer, request = encodeCall(s.buffer, call)
 	record := s.newRecord(id, kindCall, call.IsClosed(), commit, externalBytes)
-	if !s.addToPack(record, call.Request.Data, externalBytes == 0 && (call.IsClosed() || call.IsResident())) {
+	if !s.addToPack(record, request, externalBytes == 0 && (call.IsClosed() || call.IsResident())) {
 		s.buffer = append(s.buffer, make([]byte, s.estimateRowGrowth(call))...)
 		record.body = s.buffer
 		s.saveRow(record)
@@ -104,7 +105,7 @@ func (s *Store) saveRun(run *protocol.RunRecord, commit base.RecordID) {
 	externalBytes := s.savePayloads(run.ID, &run.Request, &run.Response)
 	s.buffer = encodeBody(s.buffer, run, codeRun)
 	record := s.newRecord(run.ID, kindRun, run.IsClosed(), commit, externalBytes)
-	if !s.addToPack(record, nil, externalBytes == 0 && run.IsClosed()) {
+	if !s.addToPack(record, byteRange{}, externalBytes == 0 && run.IsClosed()) {
 		s.saveRow(record)
 	}
 }
