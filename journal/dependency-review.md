@@ -117,8 +117,8 @@ with stack dumps, and now runs them separately.
 
 ## Third review: the changes since the first release
 
-A third reviewer, who had written none of the code, read the library's changes from 368a1f4 to 75ce292. `walCheckpoint`,
-`sqlite3WalCheckpoint` and `walRestartLog` were read whole. Nothing that loses data or gives a wrong answer was found.
+A third reviewer, who had written none of the code, read the library's changes from 368a1f4 to 454817c. `walCheckpoint`,
+`sqlite3WalCheckpoint` and `walRestartLog` were read whole. Nothing that loses data was found; finding 15 was a wrong answer.
 
 | Assumption | Source or experiment | Result |
 |---|---|---|
@@ -132,6 +132,8 @@ A third reviewer, who had written none of the code, read the library's changes f
 | No pointer survives the reuse of a watcher, an `Update`, a request or a decoder | Reading | Holds |
 | goccy refuses malformed JSON as `encoding/json` does | 300,000 documents with one changed byte or a truncation; 700,000 nested objects | Holds |
 | A format 1 row decodes without the new fields; a version 1 peer gets no new message | Reading; the fixtures; the audit's rolling upgrade | Holds |
+| GC keeps an open pack while a closed call refers to it, and no read sees its stale records | Reading: no pack spans `tail_start`, and the sweep stops at the bucket of the first closed pack | Holds |
+| An abandoned dial hides no peer's objection | The peer's `Hello` is queued before the dial's error | Holds |
 
 12. **A delayed start report counted as latency.** One such sample weighed as much as ten open calls, so six long calls went to two
     idle callees as 5 and 1. A bound call never moves, so under a concurrency limit it would wait beside an idle instance. For a long
@@ -139,6 +141,8 @@ A third reviewer, who had written none of the code, read the library's changes f
 13. **A large late result or record page no longer got its own frame**, and its session kept a buffer of that size.
 14. **The test of a repeated partial checkpoint raced with the copier**, and reported corruption in 1 of 150 runs because it zeroed a
     synced page. It also passed without either call of `ResetCheckpointProgress`, since each hid the other. Each now has a test.
+15. **Listings could miss a packed call with a short request.** The closed pack left out the first occurrence of the request's
+    bytes, which could be in the method name or the id, and the fast filter read zeros there. It now leaves out the request itself.
 
 The WAL's write buffer was four times as large as the sync thread can use, and is now 128 KiB. That was not timed.
 

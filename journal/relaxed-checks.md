@@ -88,9 +88,10 @@ Two of the next 25,000 seeds failed.
   generation × 2⁴⁴ plus the Unix time in milliseconds: generations still order recoveries whatever the clock does, and the clock
   breaks a tie. `docs/guarantees.md` states that limit.
 
-## Second review: 368a1f4 to 75ce292
+## Second review: 368a1f4 to 454817c
 
-Another reviewer, who had written none of them, read every changed line of an existing test, rule, scenario or limit.
+Another reviewer, who had written none of them, read the changes to existing tests, rules, scenarios and limits. Two commits that
+only move code (245d80c, 6b416e6) and the audit's own unit tests were left out.
 
 | Change | Verdict |
 |---|---|
@@ -109,3 +110,6 @@ Another reviewer, who had written none of them, read every changed line of an ex
 | `Send` may keep a frame above 128 KiB (6831501) | Accepted. The contract changed, and the test has the boundary. |
 | The sync thread's test separates the tracer from stack dumps (011463e) | Accepted. The combination crashes without the thread too. |
 | Background checkpoints (b255c9a) | They weakened an unchanged test; see finding 14 of `dependency-review.md`. |
+| The fixture of format 2 was written again (71562fb) | Accepted. That format was not released, and the fixtures of version 1 are unchanged. |
+| The audit cancels a drain in every later process (3153bef) | Accepted. A drain lasts until it is cancelled, and no check changed. |
+| The comparison adds a tuned run of `dense` (0c77807) | Accepted, since the default run remains. It also changes the number of instances and `GOMAXPROCS`, so both must be reported. |
