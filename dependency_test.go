@@ -268,3 +268,23 @@ func TestDescendantOvertakesAncestorThatIsInDoubt(t *testing.T) {
 		})
 	}
 }
+
+func TestDrainAcceptsCallThatItsLostCallWaitsFor(t *testing.T) {
+	_, nodes := newCluster(t, "booking-1", "payments-1", "trucks-1")
+	booking, payments, trucks, blocker := nodes[0], nodes[1], nodes[2], newLatch()
+	startNode(payments, handleRefund)
+	startNode(booking, handleWithChild(book, hold, blocker))
+	startNode(trucks, handleWithChild(hold, refund, blocker))
+	completeCall(t, trucks, refund, 0)
+	restore := backUpDatabase(t, payments)
+	lostID := kerneltest.Call(payments, book, 1)
+	receiveValue(t, blocker.arrivals)
+	restore()
+	requireEntries(t, recoverNode(t, payments).LostCalls, lostID)
+	payments.Start()
+
+	drained := startDrain(t, payments, booking, trucks)
+	blocker.release()
+	require.NoError(t, receiveValue(t, drained))
+	require.Equal(t, []int{0, 1}, listEffects(t, payments, "refund"))
+}

@@ -118,7 +118,7 @@ func (m *Machine) needsDrainAck(p *peer) bool {
 func (m *Machine) askForDrainAck(p *peer) {
 	switch s := p.session; {
 	case !m.needsDrainAck(p) || !m.noteTimeout(s): // No message is due, or the timeout has closed s.
-	case m.isInFirstDrainPhase(s) && m.checkWorkFinished() != nil:
+	case m.isInFirstDrainPhase(s) && (m.checkWorkFinished() != nil || m.now.Monotonic < m.tracer.lostCallsExpireAt):
 		m.send(s, &wire.DrainNotice{})
 		m.armTimer(&p.timer, computeBackoff(minDrainNoticeInterval, maxDrainNoticeInterval, s.sentNoticeCount), p)
 		s.sentNoticeCount++
@@ -131,6 +131,7 @@ func (m *Machine) askForDrainAck(p *peer) {
 
 func (m *Machine) receiveDrainNotice(s *session) {
 	s.peerIsDraining, s.hasReceivedNotice = true, true
+	m.traceLostCalls(s)
 	m.receiveReport(s) // The answer shows that the connection is alive, and carries the delayed acks.
 }
 
@@ -144,6 +145,7 @@ func (m *Machine) receiveDrain(s *session) {
 			}
 		}
 	}
+	m.traceLostCalls(s)
 	if m.hasUnsavedRelease(s.peer) {
 		m.forceCommit()
 	}

@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/wire"
@@ -10,7 +11,7 @@ import (
 // maxTracedCalls bounds the children of one run, or the calls of one backlog queue, per trace.
 const maxTracedCalls = 64
 
-var errDrainRestarted = errors.New("the draining instance has made further calls")
+var errDrainRestarted = errors.New("the draining instance has further calls to wait for")
 
 func (m *Machine) isDrainWaitingForCalls() bool {
 	return m.meta.Draining && len(m.calls)+len(m.backlog.queues) > 0 && m.canExecute() && !m.stopping
@@ -29,11 +30,7 @@ func (m *Machine) traceDrain() {
 	if !m.isDrainWaitingForCalls() {
 		return
 	}
-	for _, s := range m.listSessions() {
-		if s.hasSentDrain && s.supportsDependencies() {
-			m.closeSession(s, errDrainRestarted) // Only a new session can return to the first phase.
-		}
-	}
+	m.returnToFirstDrainPhase()
 	for _, c := range listByKey(m.calls) {
 		m.sendDependency(c, wire.Trace{})
 	}
@@ -41,6 +38,43 @@ func (m *Machine) traceDrain() {
 		if m.findDrainingWindow(q.route) != nil {
 			m.traceEntriesForDrain(BacklogIndex, Entry{Key: q.key}, maxTracedCalls)
 		}
+	}
+}
+
+func (m *Machine) returnToFirstDrainPhase() {
+	for _, s := range m.listSessions() {
+		if s.hasSentDrain && s.supportsDependencies() {
+			m.closeSession(s, errDrainRestarted) // Only a new session can return to the first phase.
+		}
+	}
+}
+
+// listLostCallRuns returns the open runs of calls that an earlier incarnation of the peer made. The
+// peer's drain waits for them, although it may have no record from which to start a trace.
+func (m *Machine) listLostCallRuns(s *session) (runs []*run) {
+	for _, ch := range s.peer.channels {
+		if ch.Retired && s.supportsDependencies() {
+			runs = append(runs, listByKey(ch.runs)...)
+		}
+	}
+	return slices.DeleteFunc(runs, func(r *run) bool { return r.State.IsFinal() })
+}
+
+func (m *Machine) traceLostCalls(s *session) {
+	runs := m.listLostCallRuns(s)
+	for _, r := range runs {
+		m.traceRun(r, wire.Trace{})
+	}
+	if len(runs) > 0 {
+		m.sendAfterCommit(s, &wire.DrainWait{})
+	}
+}
+
+// receiveDrainWait relies on the answers to further notices to extend the wait.
+func (m *Machine) receiveDrainWait() {
+	if m.meta.Draining {
+		m.tracer.lostCallsExpireAt = m.now.Monotonic + 2*maxDrainNoticeInterval
+		m.returnToFirstDrainPhase()
 	}
 }
 

@@ -163,6 +163,8 @@ func (m *Machine) receiveMessage(s *session, message wire.Message) {
 		m.receiveReport(s)
 	case *wire.ReportAck:
 		s.peer.reportedCommit = max(s.peer.reportedCommit, message.Commit)
+	case *wire.DrainWait:
+		m.receiveDrainWait()
 	case *wire.Dependency:
 		m.traceRun(s.channel.runs[message.Sequence], message.Trace)
 	case *wire.LateDependency:

@@ -14,6 +14,10 @@ const DependencyVersion = 2
 // A Drain ends that permission.
 type DrainNotice struct{}
 
+// DrainWait answers a DrainNotice or a Drain while the sender runs a call that the draining instance
+// made in lost commits. That run can depend on calls to the draining instance.
+type DrainWait struct{}
+
 // Trace describes what waits. It is passed on from one Dependency to the next.
 type Trace struct {
 	// Waiter is the call that waits behind an ordering key, or zero if a drain waits.
@@ -39,9 +43,11 @@ type LateDependency struct {
 }
 
 func (*LateDependency) getKind() messageKind { return kindLateDependency }
+func (*DrainWait) getKind() messageKind      { return kindDrainWait }
 func (*DrainNotice) getKind() messageKind    { return kindDrainNotice }
 func (*Dependency) getKind() messageKind     { return kindDependency }
 
+func (*DrainWait) codeFields(c binenc.Coder) binenc.Coder   { return c }
 func (*DrainNotice) codeFields(c binenc.Coder) binenc.Coder { return c }
 
 func (m *Dependency) codeFields(c binenc.Coder) binenc.Coder {
@@ -61,6 +67,7 @@ func (t *Trace) codeTrace(c binenc.Coder) binenc.Coder {
 	return c
 }
 
+func (*DrainWait) validateFields() error   { return nil }
 func (*DrainNotice) validateFields() error { return nil }
 
 func (m *Dependency) validateFields() error {

@@ -58,6 +58,7 @@ func newSampleFrame() Frame {
 			&DrainNotice{},
 			&Dependency{Sequence: 13, Trace: Trace{Waiter: id, Blocker: 299, IsIndirect: true}},
 			&LateDependency{CallID: base.CallID{Epoch: 7, Counter: 8}, Trace: Trace{Waiter: id, Blocker: 299, IsIndirect: true}},
+			&DrainWait{},
 		},
 	}
 }

@@ -24,6 +24,7 @@ const (
 	kindDrainNotice    messageKind = 16
 	kindDependency     messageKind = 17
 	kindLateDependency messageKind = 18
+	kindDrainWait      messageKind = 19
 
 	kindLateResult  messageKind = 20
 	kindLateAck     messageKind = 21
@@ -80,6 +81,8 @@ func newInfrequentMessage(kind messageKind) Message {
 		return new(Dependency)
 	case kindLateDependency:
 		return new(LateDependency)
+	case kindDrainWait:
+		return new(DrainWait)
 	case kindLateResult:
 		return new(LateResult)
 	case kindLateAck:
