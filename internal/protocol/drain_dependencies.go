@@ -81,6 +81,7 @@ func (m *Machine) receiveDrainWait() {
 // traceChildrenForDrain also takes the children after the awaited one, for which r probably waits next.
 func (m *Machine) traceChildrenForDrain(r *run) {
 	if child := m.loadCall(r.awaitedChild); child != nil && child.Phase == PhaseOrdered {
+		m.skipTraceBackoff(r)
 		for _, c := range []*call{m.loadBlocker(child), m.loadFirstOrderedSibling(child)} {
 			if c != nil {
 				m.traceCallForDrain(c)

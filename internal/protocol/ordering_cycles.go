@@ -38,6 +38,13 @@ func (m *Machine) watchOrderedChild(child *CallRecord) {
 	m.armTimer(&wait.timer, 0, wait)
 }
 
+// skipTraceBackoff makes the next trace for the child that r awaits due now.
+func (m *Machine) skipTraceBackoff(r *run) {
+	if wait := m.tracer.orderedWaits[r.awaitedChild]; wait != nil {
+		m.armTimer(&wait.timer, 0, wait)
+	}
+}
+
 func (w *orderedWait) handleTimer(m *Machine, _ *timer) {
 	var waiter *call
 	if parent := m.runs[w.parent]; parent != nil && parent.awaitedChild == w.child {
