@@ -70,6 +70,10 @@ With 12% fatal calls in the ordinary mix, 3,504 seeds now miss no liveness timeo
 they use up the scenario's limit of 300,000 events. The time stays linear in the number of fatal calls: each costs at least six
 restarts, and a long run without steps may not finish until the last is stopped.
 
+**B was wrong, and is removed.** In seed 8801727 of `lost-disks`, a handler died inside its window twice and just after it the third
+time. Each acquittal then left the window as it was, and the cycle repeated through 2,193 crashes. Every outlived window of a known
+suspect counts towards its growth again. Seeds 1 to 1,200 with 12% fatal calls still pass; the table was not measured again.
+
 ## Limit
 
 A test that kills the process a fixed short time after each start of a handler is indistinguishable

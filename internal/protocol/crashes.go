@@ -214,10 +214,10 @@ func (m *Machine) expireMarker(r *run) {
 	if execution := &r.Execution; execution.Marked {
 		m.editRun(r)
 		switch {
-		case !execution.isKnownSuspect() || execution.Strikes > 0: // Nothing shows that a crash falls after the window.
-		case getMarkerWindow(execution) < m.scheduler.crashes.longestWindow: // As for a run that was queued.
+		case !execution.isKnownSuspect(): // Nothing shows that a crash falls after the window.
+		case execution.Strikes == 0 && getMarkerWindow(execution) < m.scheduler.crashes.longestWindow: // As for a run that was queued.
 			execution.Crashes += crashesPerDoubling
-		default:
+		default: // Also after a strike, or crashes on both sides of the window's end could alternate for ever.
 			execution.Crashes++
 		}
 		execution.Marked, execution.Strikes = false, 0
