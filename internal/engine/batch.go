@@ -151,7 +151,7 @@ func (e *Engine) applyBatch(b *batch) {
 		}
 	}
 	if b.advance {
-		e.machine.Advance()
+		e.machine.Advance(findFirstFrameTime(e.pending[b.inputCount:]))
 		e.runResultJobs(b)
 	}
 	deadline = e.startBudget()

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"bytes"
+	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/wire"
@@ -24,7 +25,7 @@ func (h networkHandler) HandleClose(conn base.Conn, err error) {
 
 func (h networkHandler) HandleFrame(conn base.Conn, data []byte) {
 	received := frameInputPool.Get()
-	received.conn, received.size = conn, len(data)
+	received.conn, received.size, received.receivedAt = conn, len(data), h.scheduler.Now().Monotonic
 	if len(data) > 0 {
 		var err error
 		if received.frame, err = received.decoder.Decode(data); err != nil {
@@ -53,10 +54,21 @@ func (*connectionEvent) finish(*Engine, error) {}
 
 // frameInput is a received frame. If it cannot be committed, it counts as lost.
 type frameInput struct {
-	conn    base.Conn
-	frame   wire.Frame
-	size    int
-	decoder wire.Decoder
+	conn       base.Conn
+	frame      wire.Frame
+	size       int
+	decoder    wire.Decoder
+	receivedAt time.Duration
+}
+
+// findFirstFrameTime returns when the first frame among inputs was received, or 0 if there is none.
+func findFirstFrameTime(inputs []input) time.Duration {
+	for _, in := range inputs {
+		if frame, ok := in.(*frameInput); ok {
+			return frame.receivedAt
+		}
+	}
+	return 0
 }
 
 // maxPooledFrameBytes keeps the decoder of an unusually large frame out of frameInputPool.

@@ -186,8 +186,11 @@ func (m *Machine) FinishShutdown() {
 }
 
 // Advance does a bounded amount of the work that no input triggers.
-func (m *Machine) Advance() {
-	m.fireTimers()
+//
+// queuedFrameTime is when the oldest frame that still waits for HandleFrame was received, or 0. Later timers
+// wait for that frame: an overloaded instance would otherwise ask again for answers that are in its own queue.
+func (m *Machine) Advance(queuedFrameTime time.Duration) {
+	m.fireTimers(base.PickEarliest(m.now.Monotonic, queuedFrameTime))
 	m.advanceMode()
 	if !m.canExecute() {
 		return

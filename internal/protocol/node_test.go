@@ -55,7 +55,7 @@ func (n *testNode) runCycle(input func()) {
 	m, entries := n.machine, n.storage.entries
 	m.SetTime(n.pair.now)
 	input()
-	m.Advance()
+	m.Advance(0)
 	if n.pair.failNextCommit {
 		n.pair.failNextCommit, n.storage.entries = false, entries
 		m.Rollback()

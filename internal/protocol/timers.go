@@ -43,9 +43,9 @@ func (m *Machine) stopTimer(t *timer) {
 	}
 }
 
-func (m *Machine) fireTimers() {
+func (m *Machine) fireTimers(until time.Duration) {
 	for range m.limits.BatchSize {
-		if len(m.timers) == 0 || m.timers[0].at > m.now.Monotonic {
+		if len(m.timers) == 0 || m.timers[0].at > until {
 			return
 		}
 		fired := m.timers[0]
