@@ -84,7 +84,7 @@ observations. With saved steps ignored and every cancel of a cancelled call repo
 | More sleepers than goroutines; detached children; hooks registered after a cancel | 12,000 runs with 12,000 effects, none early; one compensation; both hooks ran |
 | `JSONCodec` follows `encoding/json` | 51 unusual values and inputs, no difference |
 
-Not tested here: G6 (clock steps), a failed sync, handlers that kill their process, the fairness of flow control, certificate
+Not tested here: a failed sync, handlers that kill their process, the fairness of flow control, certificate
 rotation, metrics and traces, and macOS.
 
 ## Faults found
@@ -122,3 +122,62 @@ One other run ended early on a busy `umount`, which is now retried.
 Seeds 21 and 22 reported three calls that failed "without a cause". In each, an operator had resolved a child as
 cancelled, and its parent failed with `handler_failed`. The checker still expected the child's code, which `520eba3`
 had deliberately stopped passing on. It now expects exactly `handler_failed`; a second reviewer confirmed that this is as strict.
+
+## After the first release
+
+The promises were listed again, and 17 checks were added to the 35 above.
+
+| Workload or fault | Checks |
+|---|---|
+| Chains of up to three generations of children that share one or two ordering keys | A descendant overlaps no unrelated call of its queue. Each `ErrDeadlock` has a cycle in a wait-for graph built from the record |
+| Cancels that are rolled back, repeated with their batch or lost in a crash | Their ids stay unknown |
+| Panics and `runtime.Goexit` in `Update`, handlers and hooks | Only that function fails |
+| Waits, watches and lookups with timeouts of microseconds | No id, request, metadata or error message of another call; no revision decreases |
+| Calls on a handler's `Tx`; attempts that outlast their timeout | The call exists exactly with the effect; the attempt commits nothing |
+| Up to three instances drain, half of the time with a kill meanwhile. Each is killed and leaves the directory when its `Drain` returns | Its own work has ended, and no peer has a record that needs it |
+| `--upgrade-from`: this package, compiled against an older commit. Instances move to the new build by restore, shutdown, kill and power loss | Calls in both directions, open calls, runs and stored cancel ids keep every promise. The old build refuses a migrated database |
+| `--clock-steps`: a build overlay adds a stepping offset to `time.Now`. A time namespace cannot shift the wall clock | G6 |
+
+| Run at a111e4d or 2dd9586 | Calls and timers | Violations |
+|---|---:|---:|
+| Seed 71, 180 s; seed 73, 120 s | 171,722; 127,629 | 0 |
+| Seed 72, 90 s, 284 clock steps | 76,935 | 0 |
+| Seeds 1 and 63, 60 s, upgrade from 368a1f4 | 107,963; 170,934 | 0 |
+| Seed 44, 120 s, race detector, `--call-interval 60ms`, at 0b77901 | 24,618 | 0 |
+
+In another run of seed 63, two paused instances died of SIGHUP as the shell that had started the audit exited. Nothing else failed in it.
+
+### Faults found
+
+| Found by | Fault | Fix |
+|---|---|---|
+| Load, 3 runs | After a recovery, a descendant waited for the ordering key of its ancestor, which was in doubt until that descendant ended | `LateDependency` finds the run by call id |
+| Load, seed 71 | A drain waited for a peer's run of a lost call, and that run for a call to the draining instance | The peer starts the trace, and `DrainWait` keeps the drain in its first phase. Confirming at once would strand the run's result |
+| Writing the order check | If an ancestor was cancelled, the next call with its key ran beside the descendant that had overtaken it | Such a descendant holds the key itself |
+| Load, seed 63 | A cycle that had formed under the old release was traced every 30 s, and delayed a drain by 84 s | A drain's trace skips that backoff. This one has no test of its own |
+
+### The new checks can fail
+
+Each has a case in `checker_test.go`. These bugs were also planted in the kernel, some of them together.
+
+| Planted bug | Reported |
+|---|---|
+| Cancel tokens are ignored | 4,401 of 4,592 ids |
+| Every cycle is a deadlock; none is | 489 of 490 deadlocks; 1 broken order |
+| `Goexit` fails the whole batch | 207 `Update` errors |
+| A watcher is read after its reuse | 50 foreign statuses or errors |
+| A timeout does not fence the attempt | 121 of 122 attempts |
+| `Drain` returns early; it follows no children | 442 calls and 21 of 21 removal checks; the drain times out |
+| Ids without a token are refused | 339 calls from the old release to the new |
+
+### Where the audit itself was wrong
+
+- A short handler in the last batch of a killed process leaves no record, so the call can run elsewhere once its shard has moved.
+  Three checks assumed one instance. The first exception was too wide, and two reviewers narrowed it.
+- A call that was lost with its caller's disk holds no ordering key. The guarantees now say so.
+- A process that was stopped before its `CancelDrain` left the instance draining to the end of the run.
+- Unexplained: the run with the last planted bug also reported 21 calls with attempts on two instances, none with two effects. Its
+  record was deleted by mistake. A batch that `Goexit` rolled back, followed by a smaller commit and a kill, would explain it, but
+  72 further removals did not repeat it. The check still reports that case.
+
+Still not checked under faults: GC and retention, `WithDetached`, `WithSameInstanceAs`, concurrency limits and certificate expiry.
