@@ -53,3 +53,10 @@ Seed 2027624 at `d4581c7`, after 100,000 others had passed. A callee with a full
 with "never received", and gets the call again. That resend reset the backoff, so the loop ran at the minimum timeout for
 as long as the disk was full, until the run hit its event limit. A resend now keeps the backoff. The test is
 `internal/protocol/testdata/resend_backoff.txt`.
+
+## A backlog behind a silent session that nothing probed
+
+Seed 3039428 at `ffc06e9`, 1 of 38,385; the first release has the same code. Calls stay unbound while a session is silent, on the
+assumption that the channel's open records probe it. An acknowledged long call or run does not. After a partition that lost only
+`Demand` messages, the backlog waited for that record to finish, and for ever if the record waited for one of those calls. Whatever
+withholds a call from a session now also probes it. The test is `TestBacklogResumesAfterSilenceBesideAcknowledgedLongCall`.

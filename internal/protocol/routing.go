@@ -151,17 +151,17 @@ func (m *Machine) findUsableSession(p *peer) *session {
 	switch {
 	case s == nil:
 		m.requestConnection(p)
-	case s.peerIsDraining:
-		m.probeDrainingPeer(p)
-	case !m.isUnresponsive(s):
+	case s.peerIsDraining || m.isUnresponsive(s):
+		m.probePeer(p)
+	default:
 		return s
 	}
 	return nil
 }
 
-// probeDrainingPeer closes the session of a peer that lost power while it shut down. No call is sent
-// on that session, so nothing else would time out, unless this instance drains too and needs p.timer.
-func (m *Machine) probeDrainingPeer(p *peer) {
+// probePeer gets an answer on a session to which no call is bound for now, or closes it. Nothing else
+// may be awaiting one, unless this instance drains and needs p.timer for that.
+func (m *Machine) probePeer(p *peer) {
 	if s := p.session; !p.timer.isArmed() && !m.needsDrainAck(p) && m.noteTimeout(s) {
 		m.sendAfterCommit(s, &wire.Report{})
 		m.armTimer(&p.timer, m.limits.MaxDialBackoff, p)

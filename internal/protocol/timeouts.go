@@ -69,8 +69,8 @@ func (m *Machine) noteTimeout(s *session) (isOpen bool) {
 	return !s.closed
 }
 
-// isUnresponsive reports whether new calls should stay unbound rather than be bound to s. That
-// takes an open call on the channel, whose probes either get an answer or close s.
+// isUnresponsive reports whether new calls should stay unbound rather than be bound to s. On a
+// channel without open records the silence can be long past, so the next call tests it.
 func (m *Machine) isUnresponsive(s *session) bool {
 	return s.silentSince != 0 && m.now.Monotonic-s.silentSince > m.getResendTimeout(s, 1, 0) && s.channel.hasOpenRecords()
 }

@@ -153,3 +153,18 @@ func TestDelayedStartReportDoesNotMakeCalleeLookSlow(t *testing.T) {
 		require.InDelta(t, callCounts[s.callee.Name], callCounts[other.Name], 2)
 	})
 }
+
+func TestBacklogResumesAfterSilenceBesideAcknowledgedLongCall(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.limits.WitnessInterval = time.Hour // A report would end the silence.
+		s.applyLimits()
+		s.requireStateAfter(time.Minute, s.commitCall(newLongPlan(workload.Behavior{Duration: 10 * time.Minute})), callkernel.StateRunning)
+		s.caller.MessageFaults.SetPartitioned(netfault.AllPeers, netfault.Outbound, true)
+		plan := shortPlan
+		plan.RequestBytes = s.limits.WindowBytes / 8 // More than the standing credit, so the call stays unbound.
+		id := s.commitCall(plan)
+		s.Sleep(5 * time.Second)
+		s.caller.MessageFaults.SetPartitioned(netfault.AllPeers, netfault.Outbound, false)
+		s.requireStateAfter(5*time.Second, id, callkernel.StateDone)
+	})
+}
