@@ -117,25 +117,28 @@ func TestFenceStoresNoRunOfItsRolledBackTransaction(t *testing.T) {
 }
 
 func TestHelloFencesBusyInstanceAfterItsHandshakeTimedOut(t *testing.T) {
-	runLossScript(t, func(s *script, o *operator) {
-		source := s.takeBackup(o, s.caller)
-		s.requireStateAfter(time.Second, s.commitCall(shortPlan), callkernel.StateDone)
-		s.callee.Process.Pause()
-		s.limits.BatchSize = 1
-		require.NoError(t, o.restoreInPlace(source))
-		s.waitUntilServing()
+	// The timeout waits for a Hello that arrives before it is due, and overtakes a later one.
+	for _, helloDelay := range []time.Duration{10 * time.Millisecond, 5 * time.Second} {
+		runLossScript(t, func(s *script, o *operator) {
+			source := s.takeBackup(o, s.caller)
+			s.requireStateAfter(time.Second, s.commitCall(shortPlan), callkernel.StateDone)
+			s.callee.Process.Pause()
+			s.limits.BatchSize = 1
+			require.NoError(t, o.restoreInPlace(source))
+			s.waitUntilServing()
 
-		// The Hello waits behind these transactions for longer than PeerTimeout.
-		s.caller.Disk.SyncLatency.Typical = s.limits.PeerTimeout / 4
-		for range 20 {
-			s.startPlan(shortPlan)
-		}
-		s.Sleep(10 * time.Millisecond)
-		s.callee.Process.Resume()
-		s.Sleep(10 * s.limits.PeerTimeout)
-		s.caller.Disk.SyncLatency.Typical = time.Millisecond
-		assert.Positive(t, s.Counters["objection_after_open"]) // checkFenceAfterHello finds a later commit.
-	})
+			// The Hello waits behind these transactions for longer than PeerTimeout.
+			s.caller.Disk.SyncLatency.Typical = s.limits.PeerTimeout / 4
+			for range 20 {
+				s.startPlan(shortPlan)
+			}
+			s.Sleep(helloDelay)
+			s.callee.Process.Resume()
+			s.Sleep(10 * s.limits.PeerTimeout)
+			s.caller.Disk.SyncLatency.Typical = time.Millisecond
+			assert.Positive(t, s.Counters["objection_after_open"]) // checkFenceAfterHello finds a later commit.
+		})
+	}
 }
 
 func TestRevisionsIncreaseAlthoughNoPeerKnowsTheEarlierRecovery(t *testing.T) {
