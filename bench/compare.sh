@@ -60,7 +60,7 @@ for ((round = 0; round < rounds; round++)); do
   run_callkernel callkernel
   if [[ $mode == peak ]]; then
     GOGC=${GOGC:-800} GOMAXPROCS=2 run_callkernel callkernel-tuned \
-      --instances $((core_count > 2 ? core_count : 2)) --concurrency 384 --skip-floor
+      --instances $((core_count > 2 ? core_count : 2)) --concurrency 480 --skip-floor
   fi
   for system in ${systems//,/ }; do
     "$source_directory/run-system.sh" "$system" --mode "$mode" --cores "$cores" --duration "$duration"

@@ -41,17 +41,54 @@ Smaller changes were below the noise, so only the profiles show them:
 | Encode calls and statuses in scratch space | 300 fewer bytes |
 | Size a frame's message slice once; keep output buffers in a channel | Aimed at 400 bytes; not profiled again |
 
+That reached 80,000 calls a second at 80 µs: half of a tuned gRPC, and level with gRPC under Go's default `GOGC`.
+I had assumed that the comparison harness's `GOGC=800` was a detail. It doubles gRPC's throughput.
+
+## Allocation and decoding
+
+These variants ran at the same time on the same 8 cores, with 4 instances each, `GOMAXPROCS=2` and databases in memory.
+Each cell is a ratio of CPU per call to the variant before it, in three rounds.
+
+| Change | Ratio | Kept |
+|---|---|---|
+| Reuse decoded frames, call arguments, `Update` operations and drafts; cache summaries for watchers | 0.97; 1.00; 1.00 | Yes |
+| Reuse the structs of finished calls and runs | 0.97; 0.95; 0.96 | Yes |
+| A faster JSON decoder (`json-codec.md`) | 0.86; 0.88; 0.88 | Yes |
+| No resend timers and an eighth of the clock readings, as a bound | 1.00; 0.98; 0.98 | No |
+| No `select` on the context and no check for reentrancy, as a bound | 0.97; 0.98; 0.97 | No |
+| `GOGC=800` | 0.89; 0.89; 0.92 | No: that setting, or a heap ballast, belongs to the service |
+
+Allocation fell from 5.5 to about 3.2 KB per call. I expected the first row to gain more than it did: a collection here costs mostly
+the scan of 256 cold stacks. Reusing records was the risky one, since queues keep stale pointers by design. Those are now counted, and
+1,000 simulator seeds had the same trace hash with and without reuse.
+
+## The disk became the limit
+
+With less CPU per call, throughput stayed near 110,000 whatever I changed. Runs of 3 s on an idle machine at `6831501`,
+with `GOMAXPROCS=2`; the two groups ran on different hosts:
+
+| Variant | Thousand calls/s |
+|---|---|
+| None | 110; 104; 110 |
+| The next batch runs during the sync, as a bound that ignores durability | 112; 111; 109 |
+| No yield before a step | 99; 106; 107 |
+| 10 instances | 105; 120; 103 |
+| 12 instances | 108; 105; 104 |
+| | |
+| None | 105; 115; 112 |
+| 24 cores instead of 8 | 128; 119; 120 |
+| Databases in memory, as a bound | 151; 173; 178 |
+| gRPC | 166; 149; 145 |
+
+I had blamed the idle fifth of the cores on writers that wait for their own sync, which pipelining would cure. They wait in the queue
+of the one disk that all eight share: 24,000 write requests and 580 MB a second, 1.6 ms per commit. Only fewer bytes and fewer commits
+per call help, so the request is now stored once (`storage-layout.md`). Filling the gaps between checkpointed pages, a WAL of 4 or 12
+times the size and pages of 16 KiB cut the requests by 15 to 55%, but changed throughput by less than the noise of about 10%.
+
+More calls in flight give larger commits, and the p99 now has room for them. `dense` keeps its 256 loops and Go's default settings, so
+that releases stay comparable. `bench/compare.sh` adds a run that is tuned as the other systems are. `docs/performance.md` has both.
+
 ## Not done
 
-- **Reusing the structs of finished calls and runs** would save 1.5 KB per call, an estimated 4% of the
-  CPU. Queues hold stale pointers to them by design, and a mistake there would be a wrong result.
-- **A heap ballast** would gain what `GOGC=800` does, 14 to 24%, but only in a process whose own heap is
-  as small as the benchmark's. That setting belongs to the service.
-- **Routing subset size and ack delay** were not varied. The benchmarks route by key, and `latency`
-  shows 3.05 syncs per call, so acks and GC together cost under 2% of the commits.
+- **Reusing received frames** would save another 500 bytes per call, but requests and responses alias them.
 - **Batch limits** were not varied: a batch holds about 130 of the 512 allowed inputs and jobs.
-
-## Outcome
-
-80,000 calls a second at 80 µs: half of a tuned gRPC, and level with gRPC under Go's default `GOGC`.
-I had assumed that the comparison harness's `GOGC=800` was a detail. It doubles gRPC's throughput.
