@@ -10,13 +10,13 @@ message, the frame, the send queue, the received chunks, the joined frame and th
 
 ## Changes, each against the one before
 
-Three alternating runs per cell, in ms.
+Three alternating runs per cell, in ms, on 8 cores of an idle machine.
 
-| Change | Machine | Echo CPU | Echo p50 | Short call p50 |
-|---|---|---|---|---|
-| Background checkpoints (b255c9a) | Idle | 82, 74, 64 to 93, 95, 94 | 55, 50, 49 to 52, 55, 62 | 70, 59, 51 to 36, 32, 31 |
-| Four fresh buffers per direction (6831501) | Busy | 117, 120, 119 to 95, 92, 91 | 68, 69, 68 to 56, 56, 52 | 35, 36, 38 to 32, 33, 38 |
-| No batch delay after large commits (8242744) | Busy | 92, 96, 93 to 90, 101, 90 | 52, 54, 52 to 44, 49, 46 | 32, 31, 31 to 14, 17, 18 |
+| Change | Echo CPU | Echo p50 | Short call p50 |
+|---|---|---|---|
+| Background checkpoints (b255c9a) | 82, 74, 64 to 93, 95, 94 | 55, 50, 49 to 52, 55, 62 | 70, 59, 51 to 36, 32, 31 |
+| No batch delay after large commits (8242744) | 107, 111, 102 to 101, 115, 93 | 63, 74, 68 to 63, 67, 53 | 41, 45, 37 to 23, 23, 20 |
+| Four fresh buffers per direction (6831501) | 107, 106, 93 to 83, 84, 80 | 52, 56, 52 to 44, 46, 44 | 20, 18, 17 to 12, 15, 13 |
 
 I had assumed that the short call waited for storage. A log of each step showed that half of its time was the batch delay. Large
 commits raised the mean commit time, which stands for contention, and the empty frames that report the progress of a large one counted

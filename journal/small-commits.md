@@ -77,3 +77,17 @@ threshold, and the thread's wake-ups then kept the gaps long. The share of gaps 
 
 Running the step on the connection's goroutine also saves 3% of `sparse`. But SQLite would grow the stack of every connection's goroutine,
 a handler's `runtime.Goexit` would end a connection, and a one-core host has no wake-up to save.
+
+## Outcome
+
+Ratios to the floor in alternating runs of 3.5 s, on 8 cores. The later commits include changes outside storage.
+
+| Machine | Commit | `sparse` CPU | `latency` p50 |
+|---|---|---|---|
+| Idle | 368a1f4 | 1.59; 1.51; 1.53 | 1.83; 1.57; 1.52 |
+| Idle | 2dd9586 | 1.15; 1.20; 1.27 | 1.22; 1.38; 1.37 |
+| On a contended host | 368a1f4 | 1.47; 1.29; 1.58 | 1.44; 1.54; 1.43 |
+| On a contended host | cfce1fd | 1.09; 0.97; 0.95 | 1.46; 1.21; 1.66 |
+
+The gain in `latency` is not established. Its own p50 was 1.41, 1.22, 1.12 ms before and 1.12, 1.36, 1.39 after; the floor's moved from
+0.77, 0.78, 0.74 to 0.92, 0.98, 1.02.

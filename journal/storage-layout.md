@@ -52,3 +52,25 @@ nothing. The log first appeared to gain about 25%; paired runs with less Go GC g
 
 The cost is in cold lookups, which read a whole bucket: a random `GetStatus` among 200,000 finished calls went from 21,
 20, 20 to 33, 28, 30 µs. Buckets of 16 take back 12% of that time and cost dense 1%.
+
+## Storing a request once
+
+A call's request was written in its open pack and again in its closed one. I first rejected a change, because it saved only 2% of the
+CPU (storage-speed.md). That was the wrong measure: `dense` had become bound by the disk, and reached 151 to 178 thousand calls/s on tmpfs.
+
+A closed pack now holds the call without its request, and the open pack stays until GC. Five alternating runs of 71562fb and its
+parent, on 8 cores of an idle machine with `GOMAXPROCS=2` and 8 instances:
+
+| | Thousand calls/s | KB written to the device per call | Write requests per call |
+|---|---|---|---|
+| Before | 109; 113; 118; 115; 98 | 5.4 | 0.197 |
+| After | 120; 125; 120; 125; 119 | 4.4 | 0.143 |
+
+There are two costs. A lookup reads both packs: `GetStatus` of a finished call went from 28, 29, 30 to 35, 37, 38 µs, and to 47, 46, 40
+while it still expanded the whole bucket. And a packed call that later gets a row counts twice against `RetentionBytes`.
+
+The first version cut the body at the first occurrence of the request's bytes. That restores correctly, but listings fill the gap with
+zeros, and a request such as `1` also occurs in other fields. A review found it; the cut is now at the field.
+
+Not built: closed packs still take 84 of 316 frames for about 24 pages of data. Appending them in commit order would need an index from
+a call to its pack. Reused free pages cause a third of the write requests, but `--retention 1h`, which reuses none, was only 1, 16 and 7% faster.

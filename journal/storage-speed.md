@@ -83,13 +83,13 @@ Each is added to the complete path, which took 106, 112, 95 µs in the same roun
 ## A second attempt at `dense`
 
 At b255c9a storage had 34% of the CPU: the service's inserts and their savepoints 11%, `Store.Save` 9%, commits 8% and checkpoints 6%.
-The aim was to halve that. No variant came near, and none was kept. Each cell is the variant's CPU per call over that of an unchanged
+The aim was to halve that. No variant came near. Each cell is the variant's CPU per call over that of an unchanged
 build, which ran at the same time on four other cores; the two swapped cores in each round.
 
 | Variant | Four rounds | Reason |
 |---|---|---|
 | No savepoints, as a bound | 0.94, 0.93, 0.97, 0.95 | One function's ordinary error would run the others again, rarely and only under load |
-| A closed pack does not repeat the request, as a bound | 0.99, 0.96, 0.96, 0.99 | A format change, and open packs would have to stay until GC |
+| A closed pack does not repeat the request, as a bound | 0.99, 0.96, 0.96, 0.99 | Kept later, for its bytes (storage-layout.md) |
 | A checkpoint at 3,000 pages | 1.00, 1.02, 0.99, 0.94 | Within noise; 2% in runs that shared their cores |
 | A direct-mapped table in front of the page cache's map | 1.07, 1.04, 1.00, 1.01 | No gain |
 
