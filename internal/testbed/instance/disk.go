@@ -8,6 +8,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -21,6 +22,8 @@ const blockBytes = 4096
 
 // disk injects storage faults into SQLite's writes and syncs on real files.
 type disk struct {
+	hasFailedSync atomic.Bool
+
 	mutex     sync.Mutex
 	syncDelay time.Duration
 	isFull    bool
@@ -94,6 +97,7 @@ func (d *disk) interceptSync(path string) error {
 	switch d.nextSyncFault {
 	case scenario.FailedSync:
 		d.nextSyncFault = ""
+		d.hasFailedSync.Store(true)
 		return syscall.EIO
 	case scenario.PowerLoss:
 		for _, tracked := range d.files {

@@ -95,7 +95,7 @@ func Run(ctx context.Context, historyDirectory, name string, launchedAt time.Tim
 		progress: progress{output: output, launchedAt: launchedAt},
 	}
 	err = i.runKernel(ctx, observations)
-	return errors.Join(err, i.progress.writeLastSample(err))
+	return errors.Join(err, i.progress.writeLastSample(err, i.disk.hasFailedSync.Load()))
 }
 
 func startCPUProfile(path string) error {

@@ -63,6 +63,8 @@ type Sample struct {
 	Footprint *Footprint `json:",omitempty"`
 	// StopCode is set in the last sample of a process whose kernel failed.
 	StopCode base.Code `json:",omitempty"`
+	// HasInjectedSyncFailure is set with StopCode if a failed_sync fault has hit the process.
+	HasInjectedSyncFailure bool `json:",omitempty"`
 }
 
 // progress holds what the tasks of an instance contribute to its samples.
@@ -88,8 +90,9 @@ func (p *progress) writeSample(sample Sample) error {
 	return json.NewEncoder(p.output).Encode(sample)
 }
 
-func (p *progress) writeLastSample(cause error) error {
+func (p *progress) writeLastSample(cause error, hasInjectedSyncFailure bool) error {
 	p.lastSample.StopCode, p.lastSample.Footprint = base.GetCode(cause), nil
+	p.lastSample.HasInjectedSyncFailure = hasInjectedSyncFailure
 	return p.writeSample(p.lastSample)
 }
 

@@ -20,12 +20,14 @@ const InstanceCommand = "instance"
 const signalledStatus = -1
 
 // exitRule reports whether an exit is the expected one.
-type exitRule func(status int, stopCode base.Code) bool
+type exitRule func(status int, last *instance.Sample) bool
 
-func exitsCleanly(status int, _ base.Code) bool   { return status == 0 }
-func exitsByHandler(status int, _ base.Code) bool { return status == instance.HandlerExitStatus }
-func exitsByFault(status int, stopCode base.Code) bool {
-	return status == signalledStatus || stopCode == base.CodeSyncFailed
+func exitsCleanly(status int, _ *instance.Sample) bool   { return status == 0 }
+func exitsByHandler(status int, _ *instance.Sample) bool { return status == instance.HandlerExitStatus }
+
+func exitsByFault(status int, last *instance.Sample) bool {
+	hitCheckpoint := last.HasInjectedSyncFailure && last.StopCode == base.CodeStorageFailed
+	return status == signalledStatus || last.StopCode == base.CodeSyncFailed || hitCheckpoint
 }
 
 func (m *member) getLogPath() string { return m.manifest.GetPath(m.name, "stderr.log") }
@@ -100,7 +102,7 @@ func (m *member) recordExit(isExpected exitRule) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	switch {
-	case !isExpected(status, m.sample.StopCode) && status != instance.HandlerExitStatus:
+	case !isExpected(status, &m.sample) && status != instance.HandlerExitStatus:
 		m.ledger.UnexpectedExits++
 		m.unexpectedExitCount++
 		fmt.Fprintf(m.Progress, "instance %s exited unexpectedly with status %d; see %s\n", m.name, status, m.getLogPath())

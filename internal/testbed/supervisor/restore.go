@@ -54,9 +54,9 @@ func (m *member) waitForFence(ctx context.Context) (hasStarted bool, err error) 
 	for {
 		hasStarted = m.waitForStart(ctx) || hasStarted
 		var isFenced bool
-		m.waitForExit(ctx, func(status int, stopCode base.Code) bool {
-			isFenced = stopCode == base.CodeFenced
-			return isFenced || exitsByFault(status, stopCode)
+		m.waitForExit(ctx, func(status int, last *instance.Sample) bool {
+			isFenced = last.StopCode == base.CodeFenced
+			return isFenced || exitsByFault(status, last)
 		})
 		if isFenced {
 			return hasStarted, nil
