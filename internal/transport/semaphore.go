@@ -4,12 +4,8 @@ import (
 	"runtime"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 )
-
-// maxTimeSlice bounds how long handshakes run without a yield.
-const maxTimeSlice = 50 * time.Millisecond
 
 // prioritySemaphore gives each free slot to the waiter with the earliest deadline.
 //
@@ -19,8 +15,7 @@ type prioritySemaphore struct {
 	mutex     sync.Mutex
 	freeCount int
 	// waiters is sorted by deadline, and is empty unless freeCount is 0.
-	waiters     []slotWaiter
-	nextYieldAt atomic.Pointer[time.Time]
+	waiters []slotWaiter
 }
 
 type slotWaiter struct {
@@ -42,21 +37,10 @@ func (s *prioritySemaphore) acquireSlot(deadline time.Time) {
 	<-waiter.granted
 }
 
-// yieldIfDue is called with a slot held, so that the other runnable handshakes become waiters. On one core
-// they would otherwise each find the slot free, and all run before the writer's next turn.
-//
-// Handshakes then run for as long as the rest of the process did. A yield after every step would give
-// them one step per batch of a busy writer, and they would time out.
-func (s *prioritySemaphore) yieldIfDue() {
-	start := time.Now()
-	if due := s.nextYieldAt.Load(); due == nil || start.After(*due) {
-		runtime.Gosched()
-		s.nextYieldAt.Store(new(time.Now().Add(min(time.Since(start), maxTimeSlice))))
-	}
-}
-
+// releaseSlot yields first, so that the other runnable handshakes become waiters. On one core they would
+// otherwise each find the slot free, and all run before the writer's next turn.
 func (s *prioritySemaphore) releaseSlot() {
-	s.yieldIfDue()
+	runtime.Gosched()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if len(s.waiters) == 0 {
