@@ -138,10 +138,6 @@ func (s *socket) Read(data []byte) (int, error) {
 	if s.limiter == nil {
 		return s.readInput(data)
 	}
-	if size := s.readAvailable(data); size > 0 {
-		s.hasReceived.Store(true)
-		return size, nil
-	}
 	timeout := firstReadTimeout
 	if s.hasReceived.Load() {
 		timeout = laterReadTimeout
@@ -153,15 +149,6 @@ func (s *socket) Read(data []byte) (int, error) {
 	s.limiter.cpuSlots.acquireSlot(s.handshakeDeadline)
 	s.hasReceived.CompareAndSwap(false, size > 0)
 	return size, err
-}
-
-// readAvailable does not wait. Unless it returns a positive size, the next Read reports the reason.
-func (s *socket) readAvailable(data []byte) (size int) {
-	_ = s.raw.Read(func(descriptor uintptr) (isDone bool) {
-		size, _ = rawio.Read(descriptor, data)
-		return true
-	})
-	return size
 }
 
 // readInput is TCPConn.Read through package rawio.
