@@ -4,8 +4,10 @@ package main
 // or GC.
 var mutations = []mutation{
 	// Durability.
-	{"send_before_sync", "engine", "commit",
-		`e.machine.Flush(`, `e.machine.Release(); e.machine.Flush(`},
+	{"send_before_sync", "protocol", "Flush",
+		`m.storage.Save(changes)`, `m.storage.Save(changes)
+		for _, image := range m.transaction.runs { m.deliverStatus(image.run) }
+		for _, s := range m.outputs.unflushed { m.flushSession(s) }`},
 	{"commit_without_sync", "database", "openWriter",
 		`durabilitySettings`, `"PRAGMA synchronous = NORMAL"`},
 	{"ack_before_commit", "protocol", "receiveStatus",
