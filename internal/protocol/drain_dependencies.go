@@ -13,8 +13,10 @@ const maxTracedCalls = 64
 
 var errDrainRestarted = errors.New("the draining instance has further calls to wait for")
 
+func (m *Machine) canAdvanceDrain() bool { return m.meta.Draining && m.canExecute() && !m.stopping }
+
 func (m *Machine) isDrainWaitingForCalls() bool {
-	return m.meta.Draining && len(m.calls)+len(m.backlog.queues) > 0 && m.canExecute() && !m.stopping
+	return m.canAdvanceDrain() && len(m.calls)+len(m.backlog.queues) > 0
 }
 
 // scheduleDrainTrace keeps the rate of Dependency messages below one batch per minTraceInterval.
@@ -70,9 +72,10 @@ func (m *Machine) traceLostCalls(s *session) {
 	}
 }
 
-// receiveDrainWait relies on the answers to further notices to extend the wait.
-func (m *Machine) receiveDrainWait() {
-	if m.meta.Draining {
+// receiveDrainWait relies on the answers to further notices to extend the wait. A DrainWait after the
+// peer's DrainAck is stale, and an instance that runs nothing would only get another on each new session.
+func (m *Machine) receiveDrainWait(s *session) {
+	if m.needsDrainAck(s.peer) && m.canAdvanceDrain() {
 		m.tracer.lostCallsExpireAt = m.now.Monotonic + 2*maxDrainNoticeInterval
 		m.returnToFirstDrainPhase()
 	}

@@ -130,7 +130,7 @@ func (m *Machine) HandleFrame(conn base.Conn, frame wire.Frame) {
 // isObsolete reports whether message holds for one session only and was sent before this one.
 func (s *session) isObsolete(message wire.Message, sentAt base.Position) bool {
 	switch message.(type) {
-	case *wire.DrainNotice, *wire.Drain, *wire.DrainAck:
+	case *wire.DrainNotice, *wire.Drain, *wire.DrainWait, *wire.DrainAck:
 		return sentAt.Epoch != s.acceptedAt.Epoch || sentAt.Commit < s.acceptedAt.Commit
 	default:
 		return false
@@ -164,7 +164,7 @@ func (m *Machine) receiveMessage(s *session, message wire.Message) {
 	case *wire.ReportAck:
 		s.peer.reportedCommit = max(s.peer.reportedCommit, message.Commit)
 	case *wire.DrainWait:
-		m.receiveDrainWait()
+		m.receiveDrainWait(s)
 	case *wire.Dependency:
 		m.traceRun(s.channel.runs[message.Sequence], message.Trace)
 	case *wire.LateDependency:
