@@ -23,6 +23,9 @@ const (
 	syncsPerCheckpoint = 2
 )
 
+// ErrCheckpoint is in the chain of a checkpoint's fatal error, which leaves no commit in doubt.
+var ErrCheckpoint = errors.New("checkpoint")
+
 // checkpointer keeps the WAL bounded. Its copier does most of the work in the background. If commits
 // keep the copier from reaching the end of the WAL, the writer copies the rest.
 //
@@ -149,7 +152,7 @@ func (c *checkpointer) checkpoint() error {
 	case class == sqlite.ClassBusy:
 		c.recordBlockedAttempt(copiedFrames)
 	case class != sqlite.ClassFull:
-		return fmt.Errorf("checkpoint: %w", err)
+		return fmt.Errorf("%w: %w", ErrCheckpoint, err)
 	}
 	return nil
 }

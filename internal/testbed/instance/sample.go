@@ -3,12 +3,14 @@ package instance
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"io"
 	"maps"
 	"sync/atomic"
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/database"
 	"github.com/gulmarfreight/callkernel/internal/testbed/process"
 	"github.com/gulmarfreight/callkernel/internal/wire"
 )
@@ -63,8 +65,8 @@ type Sample struct {
 	Footprint *Footprint `json:",omitempty"`
 	// StopCode is set in the last sample of a process whose kernel failed.
 	StopCode base.Code `json:",omitempty"`
-	// HasInjectedSyncFailure is set with StopCode if a failed_sync fault has hit the process.
-	HasInjectedSyncFailure bool `json:",omitempty"`
+	// HasInjectedCheckpointFailure is set with StopCode if a checkpoint stopped the kernel after a failed_sync fault.
+	HasInjectedCheckpointFailure bool `json:",omitempty"`
 }
 
 // progress holds what the tasks of an instance contribute to its samples.
@@ -92,7 +94,7 @@ func (p *progress) writeSample(sample Sample) error {
 
 func (p *progress) writeLastSample(cause error, hasInjectedSyncFailure bool) error {
 	p.lastSample.StopCode, p.lastSample.Footprint = base.GetCode(cause), nil
-	p.lastSample.HasInjectedSyncFailure = hasInjectedSyncFailure
+	p.lastSample.HasInjectedCheckpointFailure = hasInjectedSyncFailure && errors.Is(cause, database.ErrCheckpoint)
 	return p.writeSample(p.lastSample)
 }
 

@@ -26,7 +26,7 @@ func exitsCleanly(status int, _ *instance.Sample) bool   { return status == 0 }
 func exitsByHandler(status int, _ *instance.Sample) bool { return status == instance.HandlerExitStatus }
 
 func exitsByFault(status int, last *instance.Sample) bool {
-	hitCheckpoint := last.HasInjectedSyncFailure && last.StopCode == base.CodeStorageFailed
+	hitCheckpoint := last.HasInjectedCheckpointFailure && last.StopCode == base.CodeStorageFailed
 	return status == signalledStatus || last.StopCode == base.CodeSyncFailed || hitCheckpoint
 }
 
