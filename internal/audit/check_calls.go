@@ -21,6 +21,7 @@ func (k *checker) checkCall(c *call) {
 		k.checkCommit(c)
 	}
 	k.checkStatuses(c)
+	k.checkExpiry(c)
 	if c.Kind == timerCall {
 		k.checkTimer(c)
 		return
@@ -35,6 +36,7 @@ func (k *checker) checkCall(c *call) {
 		k.checkEffects(c, result)
 		k.checkOutcome(c, result)
 		k.checkCancels(c, result)
+		k.checkDetachedChild(c, result)
 	}
 	if c.has(attemptStarted) {
 		k.checkAttempts(c)
@@ -80,7 +82,7 @@ func (k *checker) checkCompletion(c *call) {
 		k.observe(resultHookCommitsOnce, c.Token, c.countEvents(resultRow, isKept) == 1 && !k.hasDuplicate(c.events[resultRow]))
 	}
 	if statuses := c.events[statusSeen]; k.isRetained(c) && c.Parent == "" {
-		k.observe(callEnds, c.Token, len(statuses) > 0 && statuses[len(statuses)-1].State.IsFinal())
+		k.observe(callEnds, c.Token, c.has(lookupExpired) || len(statuses) > 0 && statuses[len(statuses)-1].State.IsFinal())
 	}
 }
 
@@ -183,7 +185,7 @@ func (k *checker) hasCause(c *call, result event) bool {
 	case callkernel.StateDone:
 		return c.Failure == "" || c.Failure == failTwice
 	case callkernel.StateCancelled:
-		isOrphan := c.Parent != "" && !k.callsByToken[c.Parent].has(effectRow)
+		isOrphan := c.Parent != "" && !c.IsDetached && !k.callsByToken[c.Parent].has(effectRow)
 		if result.Code == callkernel.CodeCancelled {
 			return c.has(cancelRow) || isOrphan
 		}
@@ -238,10 +240,11 @@ func (k *checker) checkCancels(c *call, result event) {
 	if c.countEvents(cancelRow, isLost) > 0 {
 		return
 	}
+	hasExpiredOutcome := c.has(lookupExpired) && len(outcomes) < len(c.events[cancelRow])
 	for _, e := range slices.Concat(c.events[cancelCommitted], c.events[cancelRow]) {
 		_, isAnswered := outcomes[e.CancelID]
 		needsStopper := result.State == callkernel.StateCancelled && result.Code == callkernel.CodeCancelled && !c.has(callResolved)
-		k.observe(cancelIsAnswered, c.Token, isAnswered && (!needsStopper || len(stoppers) > 0))
+		k.observe(cancelIsAnswered, c.Token, hasExpiredOutcome || isAnswered && (!needsStopper || len(stoppers) > 0))
 	}
 }
 

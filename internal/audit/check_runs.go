@@ -22,6 +22,8 @@ func (k *checker) checkAttempts(c *call) {
 		k.checkRoutingKey(c, first)
 	}
 	k.checkOrder(c)
+	k.checkSameInstance(c)
+	k.checkConcurrencyLimit(c)
 	for _, expired := range c.events[attemptExpired] {
 		isFromExpired := func(row event) bool { return row.Attempt == expired.Attempt }
 		k.observe(expiredAttemptIsFenced, c.Token, c.countEvents(effectRow, isFromExpired) == 0)

@@ -210,9 +210,34 @@ func listDeploymentCases() []violationCase {
 	}
 }
 
+func listOptionCases() []violationCase {
+	var (
+		child     = event{Kind: callPlanned, Token: "b", Plan: &plan{Token: "b", Parent: "a", IsDetached: true, SameInstanceAs: "a"}}
+		effect    = event{Kind: effectRow, Instance: "callee"}
+		result    = event{Kind: resultRow, State: done}
+		retention = event{Kind: faultStarted, Token: "-", Value: retentionFaultName}
+		expired   = event{Kind: lookupExpired, Retention: time.Millisecond}
+	)
+	return []violationCase{
+		{detachedChildContinues, plan{}, []event{child, effect, {Kind: resultRow, Token: "b", State: cancelled, Code: callkernel.CodeCancelled}}},
+		{sameInstanceHolds, plan{}, []event{effect, child, {Kind: attemptStarted, Token: "b", Instance: "callee"}, {Kind: attemptStarted, Token: "b"}}},
+		{concurrencyLimitHolds, plan{}, []event{
+			{Kind: attemptStarted}, {Kind: workStarted, WorkingCount: concurrencyLimit}, {Kind: workStarted, WorkingCount: concurrencyLimit + 1},
+		}},
+		{onlyFinishedCallExpires, plan{}, []event{retention, expired}},
+		{onlyFinishedCallExpires, plan{Kind: timerCall}, []event{retention, {Kind: cancelRow}, expired}},
+		{onlyFinishedCallExpires, plan{}, []event{retention, result, expired, {Kind: lookupFailed, Code: callkernel.CodeUnknownCall}}},
+		{onlyFinishedCallExpires, plan{}, []event{retention, result, expired, {Kind: statusSeen, Process: 2, State: done}}},
+		{retentionIsKept, plan{}, []event{retention, result, {Kind: lookupExpired, Retention: time.Second}}},
+		{cancelIsAnswered, plan{}, []event{
+			retention, {Kind: cancelRow}, {Kind: resultRow, State: cancelled, Code: callkernel.CodeCancelled}, expired, {Kind: cancelAnswered},
+		}},
+	}
+}
+
 func TestCheckerReportsEachViolation(t *testing.T) {
 	covered := map[promise]bool{}
-	for _, c := range slices.Concat(listViolationCases(t), listDataCases(), listOrderingCases(), listDeploymentCases()) {
+	for _, c := range slices.Concat(listViolationCases(t), listDataCases(), listOrderingCases(), listDeploymentCases(), listOptionCases()) {
 		covered[c.violated] = true
 		t.Run(promiseTexts[c.violated], func(t *testing.T) {
 			require.Empty(t, checkEvents(c.plan, c.events[:len(c.events)-1]...).verdicts[c.violated].violations)

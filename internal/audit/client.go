@@ -123,7 +123,9 @@ func (a *application) observeCall(ctx context.Context, p *plan, id callkernel.Ca
 	if p.Kind == timerCall {
 		return
 	}
-	if response, err := methods[p.Kind].Wait(ctx, a.kernel, id); !errors.Is(err, callkernel.ErrStopped) {
+	if response, err := methods[p.Kind].Wait(ctx, a.kernel, id); errors.Is(err, callkernel.ErrExpired) {
+		a.recordLookupError(p.Token, err)
+	} else if !errors.Is(err, callkernel.ErrStopped) {
 		a.record(event{Kind: waitReturned, Token: p.Token, Value: response}.withError(err))
 	}
 	if p.IsIdempotent {
@@ -151,7 +153,9 @@ func (a *application) resubmitCall(ctx context.Context, kind eventKind, p *plan,
 }
 
 func (a *application) recordLookupError(token string, err error) {
-	if !errors.Is(err, callkernel.ErrStopped) && !errors.Is(err, callkernel.ErrInDoubt) {
+	if a.Retention > 0 && errors.Is(err, callkernel.ErrExpired) {
+		a.record(event{Kind: lookupExpired, Token: token, Retention: a.Retention})
+	} else if !errors.Is(err, callkernel.ErrStopped) && !errors.Is(err, callkernel.ErrInDoubt) {
 		a.record(event{Kind: lookupFailed, Token: token, Code: callkernel.GetCode(err), Value: err.Error()})
 	}
 }

@@ -54,7 +54,9 @@ func (a *application) observeCancel(ctx context.Context, token string, id callke
 }
 
 func (a *application) probeCancel(ctx context.Context, issued event) {
-	if _, err := a.kernel.WaitCancel(ctx, issued.CancelID); !errors.Is(err, callkernel.ErrStopped) {
+	if _, err := a.kernel.WaitCancel(ctx, issued.CancelID); errors.Is(err, callkernel.ErrExpired) {
+		a.recordLookupError(issued.Token, err)
+	} else if !errors.Is(err, callkernel.ErrStopped) {
 		issued.Kind = cancelProbed
 		a.record(issued.withError(err))
 	}

@@ -114,6 +114,7 @@ func (c *cluster) addNode(self callkernel.Instance) *node {
 	n := &node{
 		manifest: manifest{
 			Name: self.Name, Seed: c.seed, CallInterval: c.callInterval, IsOldRelease: c.oldRevision != "", ListenAddress: self.Address,
+			Retention:    c.retention,
 			DatabasePath: filepath.Join(prefix, "ledger.db"), DirectoryPath: prefix + ".json", CancelsPath: prefix + ".cancels.json",
 			TLS: callkernel.TLSConfig{CAFile: c.getPath("ca.crt"), CertFile: certificatePrefix + ".crt", KeyFile: certificatePrefix + ".key"},
 		},

@@ -49,9 +49,13 @@ func (c *cluster) injectFaults(ctx context.Context) (err error) {
 	go func() { c.injectPartitions(partitionCtx); close(healed) }()
 	defer func() { stopPartitions(); <-healed }()
 
-	if c.oldRevision != "" {
+	switch {
+	case c.oldRevision != "":
 		err = c.upgradeInstances(ctx, random, c.duration/2)
-	} else {
+	case c.retention > 0: // A recovery is complete only for a backup that is younger than the retention.
+		c.history.record(event{Kind: faultStarted, Value: retentionFaultName})
+		err = c.injectRounds(ctx, random, listProcessFaults(), c.duration/2)
+	default:
 		faults := append(listProcessFaults(), buildFault("restore", 1, c.restoreBackup), buildFault("empty", 1, c.emptyDatabase))
 		err = c.injectRounds(ctx, random, faults, c.duration/2)
 	}

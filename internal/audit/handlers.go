@@ -18,16 +18,18 @@ const (
 	codeDeclined callkernel.Code = "declined"
 	codeBusy     callkernel.Code = "busy"
 	// codeDeadlock is callkernel.CodeDeadlock, which the first release lacks.
-	codeDeadlock   callkernel.Code = "deadlock"
-	maxAttempts                    = 4
-	attemptTimeout                 = 30 * time.Millisecond
+	codeDeadlock     callkernel.Code = "deadlock"
+	maxAttempts                      = 4
+	concurrencyLimit                 = 2
+	attemptTimeout                   = 30 * time.Millisecond
 )
 
 var (
 	retryPolicy = callkernel.WithRetryPolicy(callkernel.RetryPolicy{MaxAttempts: maxAttempts, InitialBackoff: 5 * time.Millisecond})
 	methods     = map[callKind]*callkernel.Method[request, string]{
-		shortCall: callkernel.NewMethod[request, string](serviceName, "short", retryPolicy),
-		longCall:  callkernel.NewMethod[request, string](serviceName, "long", retryPolicy),
+		shortCall:   callkernel.NewMethod[request, string](serviceName, "short", retryPolicy),
+		longCall:    callkernel.NewMethod[request, string](serviceName, "long", retryPolicy),
+		limitedCall: callkernel.NewMethod[request, string](serviceName, "limited", retryPolicy, callkernel.WithConcurrencyLimit(concurrencyLimit)),
 		// A pause can make any attempt time out, so the attempts are not limited.
 		timedCall: callkernel.NewMethod[request, string](serviceName, "timed", callkernel.WithAttemptTimeout(attemptTimeout),
 			callkernel.WithRetryPolicy(callkernel.RetryPolicy{MaxAttempts: math.MaxInt32, InitialBackoff: 5 * time.Millisecond})),
@@ -41,6 +43,7 @@ func (a *application) registerHandlers() {
 	methods[shortCall].HandleTx(a.kernel, a.handleShortCall)
 	methods[longCall].Handle(a.kernel, a.handleLongCall)
 	methods[timedCall].Handle(a.kernel, a.handleTimedCall)
+	methods[limitedCall].Handle(a.kernel, a.handleLimitedCall)
 	methods[longCall].OnAbort(a.kernel, a.handleAbort)
 	for _, method := range methods {
 		method.OnResult(a.kernel, a.buildHook(resultRow))
@@ -124,6 +127,25 @@ func (a *application) handleTimedCall(ctx context.Context, run *callkernel.Run, 
 	return a.buildCommit(info, received), nil
 }
 
+// handleLimitedCall works before and after a sleep, during which another attempt may take its slot.
+func (a *application) handleLimitedCall(ctx context.Context, run *callkernel.Run, received request) (callkernel.CommitFunc[string], error) {
+	p, info := &received.Plan, run.Info()
+	a.recordAttempt(info, received, run.IdempotencyKey())
+	a.doLimitedWork(p)
+	if err := run.Sleep(ctx, "sleep", p.Sleep); err != nil {
+		return nil, err
+	}
+	a.doLimitedWork(p)
+	return a.buildCommit(info, received), nil
+}
+
+// doLimitedWork ignores cancels, so a fenced attempt must keep its slot until it returns.
+func (a *application) doLimitedWork(p *plan) {
+	a.record(event{Kind: workStarted, Token: p.Token, WorkingCount: a.workingCount.Add(1)})
+	time.Sleep(p.Sleep / 2)
+	a.workingCount.Add(-1)
+}
+
 func (a *application) handleLongCall(ctx context.Context, run *callkernel.Run, received request) (callkernel.CommitFunc[string], error) {
 	p, info := &received.Plan, run.Info()
 	a.recordAttempt(info, received, run.IdempotencyKey())
@@ -160,13 +182,10 @@ func (a *application) handleLongCall(ctx context.Context, run *callkernel.Run, r
 func (a *application) runChildren(ctx context.Context, run *callkernel.Run, parent *plan) error {
 	var children []*callkernel.Child[string]
 	for index := range parent.ChildCount {
-		p := parent.planChild(index)
-		a.record(event{Kind: callPlanned, Token: p.Token, Plan: &p})
-		child, err := methods[p.Kind].CallChild(ctx, run, p.Token, p.buildRequest(), p.buildOptions()...)
+		child, err := a.callChild(ctx, run, parent.planChild(index))
 		if err != nil {
 			return err
 		}
-		a.record(event{Kind: callCommitted, Token: p.Token, CallID: child.ID()})
 		children = append(children, child)
 	}
 	// In reverse, so that the awaited child can be behind a sibling with its ordering key.
@@ -177,7 +196,24 @@ func (a *application) runChildren(ctx context.Context, run *callkernel.Run, pare
 		}
 		a.record(event{Kind: waitReturned, Token: parent.planChild(index).Token, Value: response}.withError(err))
 	}
-	return nil
+	if !parent.HasDetachedChild {
+		return nil
+	}
+	detached, target := parent.planDetachedChild(), callkernel.CallOption{}
+	if detached.SameInstanceAs != "" {
+		target = callkernel.WithSameInstanceAs(children[0].ID())
+	}
+	_, err := a.callChild(ctx, run, detached, callkernel.WithDetached(), target)
+	return err
+}
+
+func (a *application) callChild(ctx context.Context, run *callkernel.Run, p plan, extra ...callkernel.CallOption) (*callkernel.Child[string], error) {
+	a.record(event{Kind: callPlanned, Token: p.Token, Plan: &p})
+	child, err := methods[p.Kind].CallChild(ctx, run, p.Token, p.buildRequest(), append(p.buildOptions(), extra...)...)
+	if err == nil {
+		a.record(event{Kind: callCommitted, Token: p.Token, CallID: child.ID()})
+	}
+	return child, err
 }
 
 func (a *application) handleAbort(_ context.Context, run *callkernel.AbortedRun, received request) (callkernel.TxFunc, error) {

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"os"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -31,6 +32,7 @@ type manifest struct {
 	Mode          instanceMode
 	Seed          uint64
 	CallInterval  time.Duration
+	Retention     time.Duration
 	IsOldRelease  bool
 	DatabasePath  string
 	DirectoryPath string
@@ -44,6 +46,8 @@ type manifest struct {
 type application struct {
 	manifest
 	kernel *callkernel.Kernel
+	// workingCount is the number of attempts of limitedCall that are in doLimitedWork.
+	workingCount atomic.Int32
 }
 
 func runInstance(ctx context.Context, encodedManifest string) error {
@@ -58,7 +62,7 @@ func runInstance(ctx context.Context, encodedManifest string) error {
 	go reloadDirectory(directory)
 	go a.recordClockSteps()
 	a.kernel, err = callkernel.Open(ctx, callkernel.Config{
-		Instance: a.Name, Path: a.DatabasePath, Directory: directory, ListenAddress: a.ListenAddress, TLS: &a.TLS,
+		Instance: a.Name, Path: a.DatabasePath, Directory: directory, ListenAddress: a.ListenAddress, TLS: &a.TLS, Retention: a.Retention,
 	})
 	if err == nil {
 		err = errors.Join(a.serve(ctx), a.kernel.Shutdown(context.WithoutCancel(ctx)))

@@ -23,6 +23,8 @@ const (
 	timerCall callKind = "timer"
 	// The first attempt of a timedCall outlasts its attempt timeout.
 	timedCall callKind = "timed"
+	// The method of a limitedCall has a concurrency limit.
+	limitedCall callKind = "limited"
 
 	failTwice       failureMode = "twice"
 	failAlways      failureMode = "always"
@@ -35,6 +37,9 @@ const (
 // overdueSleep outlasts every fault, so the deadline must stop a call that sleeps for it. It is
 // finite because a deadline is lost with its caller's disk.
 const overdueSleep = 40 * time.Second
+
+// sameInstanceTimeout ends a call to an instance that was removed, for which its caller's drain would wait.
+const sameInstanceTimeout = 5 * time.Second
 
 const tokenMetadataKey = "token"
 
@@ -66,6 +71,11 @@ type plan struct {
 	Sleep          time.Duration `json:",omitzero"`
 	ChildCount     int           `json:",omitzero"`
 	DisablesCancel bool          `json:",omitzero"`
+	// HasDetachedChild adds a child after the others have ended, for which the run does not wait.
+	HasDetachedChild bool `json:",omitzero"`
+	IsDetached       bool `json:",omitzero"`
+	// SameInstanceAs is the token of the sibling whose instance must run this child.
+	SameInstanceAs string `json:",omitzero"`
 	// ChainDepth is the number of generations of descendants. They take their ordering keys from Keys.
 	ChainDepth int      `json:",omitzero"`
 	Keys       keyGroup `json:",omitzero"`
@@ -131,8 +141,10 @@ func drawPlan(random *rand.Rand, client string, index int) plan {
 		p.OrderingKey = p.Keys.drawKey(random)
 	case drawChance(2):
 		p.Kind, p.Failure, p.Sleep = timedCall, "", drawDuration(100*time.Millisecond)
+	case drawChance(3):
+		p.Kind, p.Sleep = limitedCall, drawDuration(100*time.Millisecond)
 	case drawChance(35):
-		p.Kind, p.Sleep = longCall, drawDuration(time.Second)
+		p.Kind, p.Sleep, p.HasDetachedChild = longCall, drawDuration(time.Second), drawChance(15)
 		p.ChildCount = max(0, random.IntN(8)-4)
 		p.DisablesCancel = p.Failure != failAlways && drawChance(25)
 		if p.Timeout > 0 && !p.DisablesCancel && drawChance(50) {
@@ -168,6 +180,14 @@ func (p *plan) planChild(index int) plan {
 	}
 	if index == 1 && p.ChainDepth > 1 {
 		child.ChildCount, child.ChainDepth, child.Keys = 2, p.ChainDepth-1, p.Keys
+	}
+	return child
+}
+
+func (p *plan) planDetachedChild() plan {
+	child := plan{Token: p.Token + "/detached", Kind: longCall, Parent: p.Token, IsDetached: true, Sleep: min(2*p.Sleep, time.Second)}
+	if p.ChildCount > 0 {
+		child.SameInstanceAs, child.Timeout = p.planChild(0).Token, sameInstanceTimeout
 	}
 	return child
 }

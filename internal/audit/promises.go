@@ -53,6 +53,11 @@ const (
 	expiredAttemptIsFenced
 	drainEndsOwnWork
 	removalStrandsNothing
+	detachedChildContinues
+	sameInstanceHolds
+	concurrencyLimitHolds
+	onlyFinishedCallExpires
+	retentionIsKept
 	clockStepIsHarmless
 	// The remaining promises apply only to a run with an upgrade.
 	oldReleaseCallsNew
@@ -110,6 +115,11 @@ var promiseTexts = [promiseCount]string{
 	expiredAttemptIsFenced:     "an attempt that timed out commits nothing",
 	drainEndsOwnWork:           "Drain returns after the instance's calls, timers and hooks have ended",
 	removalStrandsNothing:      "after Drain, the instance runs nothing and no peer depends on it",
+	detachedChildContinues:     "a detached child continues when its parent ends",
+	sameInstanceHolds:          "WithSameInstanceAs reaches only the instance of the earlier call",
+	concurrencyLimitHolds:      "no more attempts work at once than WithConcurrencyLimit allows",
+	onlyFinishedCallExpires:    "only a finished call expires, and every later lookup says expired",
+	retentionIsKept:            "no call expires before its retention has ended",
 	clockStepIsHarmless:        "G6 a call that is open during a clock step keeps every promise",
 	oldReleaseCallsNew:         "upgrade: a call from the old release to the new keeps every promise",
 	newReleaseCallsOld:         "upgrade: a call from the new release to the old keeps every promise",
@@ -123,6 +133,7 @@ const (
 	maxPrintedViolations = 5
 	clockStepFaultName   = "clock_step"
 	removalFaultName     = "removal"
+	retentionFaultName   = "short_retention"
 	upgradeFaultName     = "upgrade"
 )
 
@@ -141,11 +152,18 @@ type report struct {
 
 // isApplicable reports whether a run with r.faultCounts has to keep the promise.
 func (r *report) isApplicable(tested promise) bool {
+	stepsClocks, hasShortRetention := r.faultCounts[clockStepFaultName] > 0, r.faultCounts[retentionFaultName] > 0
 	switch tested {
 	case nothingIsEarly, deadlineCancels:
-		return r.faultCounts[clockStepFaultName] == 0
+		return !stepsClocks
 	case clockStepIsHarmless:
-		return r.faultCounts[clockStepFaultName] > 0
+		return stepsClocks
+	case oldDatabaseIsFenced, lossCausesNoDuplicate, doubtNeedsLoss, recoveryListsLosses:
+		return !hasShortRetention
+	case onlyFinishedCallExpires:
+		return hasShortRetention
+	case retentionIsKept:
+		return hasShortRetention && !stepsClocks
 	}
 	return tested < oldReleaseCallsNew || r.faultCounts[upgradeFaultName] > 0
 }

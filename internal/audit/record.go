@@ -28,6 +28,7 @@ const (
 	statusSeen      eventKind = "status_seen"
 	statusPolled    eventKind = "status_polled"
 	lookupFailed    eventKind = "lookup_failed"
+	lookupExpired   eventKind = "lookup_expired"
 	waitReturned    eventKind = "wait_returned"
 	cancelIssued    eventKind = "cancel_issued" // inside a transaction that may not commit
 	cancelProbed    eventKind = "cancel_probed" // WaitCancel on an id without a cancelCommitted
@@ -36,6 +37,7 @@ const (
 	attemptStarted  eventKind = "attempt_started"
 	attemptReturned eventKind = "attempt_returned"
 	attemptExpired  eventKind = "attempt_expired"
+	workStarted     eventKind = "work_started"
 	stepExecuted    eventKind = "step_executed"
 	stepReturned    eventKind = "step_returned"
 	sleepReturned   eventKind = "sleep_returned"
@@ -95,6 +97,9 @@ type event struct {
 	Value    string              `json:",omitzero"`
 	Stopped  bool                `json:",omitzero"`
 	Attempt  int                 `json:",omitzero"`
+	// WorkingCount is set in workStarted, and Retention in lookupExpired.
+	WorkingCount int32         `json:",omitzero"`
+	Retention    time.Duration `json:",omitzero"`
 	// Message is that of the callkernel.Error with Code.
 	Message string `json:",omitzero"`
 	// Method, Caller and Metadata are what the kernel says about the call, and RequestHash identifies
