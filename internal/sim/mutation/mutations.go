@@ -8,6 +8,13 @@ var mutations = []mutation{
 		`m.storage.Save(changes)`, `m.storage.Save(changes)
 		for _, image := range m.transaction.runs { m.deliverStatus(image.run) }
 		for _, s := range m.outputs.unflushed { m.flushSession(s) }`},
+	{"send_call_before_sync", "protocol", "Flush",
+		`m.storage.Save(changes)`, `m.storage.Save(changes)
+		for _, image := range m.transaction.calls { m.deliverCall(image.call) }
+		for _, s := range m.outputs.unflushed { m.flushSession(s) }`},
+	{"publish_before_sync", "protocol", "Flush",
+		`m.storage.Save(changes)`, `m.storage.Save(changes)
+		for _, call := range changes.Calls { m.host.PublishCall(call) }`},
 	{"commit_without_sync", "database", "openWriter",
 		`durabilitySettings`, `"PRAGMA synchronous = NORMAL"`},
 	{"ack_before_commit", "protocol", "receiveStatus",
