@@ -146,6 +146,26 @@ A third reviewer, who had written none of the code, read the library's changes f
 
 The WAL's write buffer was four times as large as the sync thread can use, and is now 128 KiB. That was not timed.
 
+## Fourth review: 454817c to 9e9d5b0
+
+A fourth reviewer, who had written none of it, read every change to the code. 9e9d5b0 is the last reviewed commit.
+
+| Assumption | Method | Result |
+|---|---|---|
+| A `DrainWait` may be replayed or arrive at any time (aac2219) | New scripts | Findings 16 and 17 |
+| Timers that wait for earlier frames cannot starve (bcdd43d) | Reading: frames keep their order, each batch takes at least one input, and attempts get only every second turn | Holds. Deadlines and attempt timeouts are late by the age of the oldest queued frame |
+| `probePeer` can share the peer's timer (683b056) | Reading: a failed connection arms it again, and a new session stops it | Holds. A drain's first notice can wait for one probe interval |
+| A marker window that grows after every acquittal stops no healthy run (2dd9586) | 12 simulated runs without steps, each under 1,000 kills at random intervals with a mean of 0.3, 2 or 20 s | None failed |
+| A drain's traces cannot become a busy loop (a111e4d) | Reading: `visitRun` allows one per run and 100 ms, and `computeBackoff` takes any count | Holds |
+| The delta's request offset is exact (f1f4de7); the handshake changes only remove code (7265274, 1de6b83) | Reading | Holds |
+
+16. **A replayed `DrainWait` reopened a finished drain.** For 4 s the instance sent `DrainNotice` again, which lets a peer bind a call
+    to an instance that is about to be removed. It is now ignored after the peer's `DrainAck`, and if it predates the session.
+17. **A draining instance that shut down reconnected in a loop**, 45 to 49 times in one grace period. It can only send `Drain`, and each
+    `DrainWait` in answer closed its sessions. An instance that runs nothing now ignores the message.
+
+The first test of finding 16 passed without the fix, because no peer had a reason to reconnect. It now has a waiting call.
+
 ## Noticed, not tested
 
 - A `View` that waits for a lock ignores its context for up to 2 s.

@@ -180,4 +180,36 @@ Each has a case in `checker_test.go`. These bugs were also planted in the kernel
   record was deleted by mistake. A batch that `Goexit` rolled back, followed by a smaller commit and a kill, would explain it, but
   72 further removals did not repeat it. The check still reports that case.
 
-Still not checked under faults: GC and retention, `WithDetached`, `WithSameInstanceAs`, concurrency limits and certificate expiry.
+## GC and the remaining options
+
+Another checker, who had written neither the kernel nor the audit, added five checks. Each has a case in `checker_test.go`, and one
+run had five planted bugs.
+
+| Check | Planted bug | Reported |
+|---|---|---|
+| A detached child continues when its parent ends | The option is ignored | 968 of 1,000 children |
+| `WithSameInstanceAs` reaches only the instance of the earlier call | The option is ignored | 251 of 469 attempts |
+| No more attempts work at once than the limit, also after a sleep or a cancel | One slot too many | 97 of 441 starts at the limit |
+| No call expires before its retention has ended | GC does not wait | 1,447 of 36,068 calls |
+| Only a finished call expires, and every later lookup says expired | A tenth of the collected calls are unknown | 3,948 of 38,848 calls, under G1 |
+
+`--retention` is a run of its own. With GC in every run, the last sweep would find few records to compare, and a recovery would be
+incomplete by design. So such a run loses no disk, and in any other run `expired` remains a violation. An expired call is excused only
+from a last status and from the cancel outcomes that nobody read in time. Its effects, hooks and earlier observations all count.
+At 1 ns no final state is seen twice, so that promise is reported as untested; use 1 s.
+
+The id of a rolled-back call also reads as `expired` once GC has passed it, since the kernel keeps only a cursor. The audit accepts that.
+
+Still not checked under faults: certificate expiry, `RetentionBytes`, and GC together with a lost disk.
+
+### Attempts on two instances
+
+The kernel can do what the unexplained run showed, and that breaks no promise. A short handler normally runs in the transaction that
+records the receipt of its call, and a `runtime.Goexit` rolls both back. If the shard moves before the frame is applied again, the
+callee rejects the call, and the caller binds it elsewhere. `TestCallOfRolledBackBatchTakesEffectOnlyOnItsNextInstance` shows that on
+real kernels, without a kill: two executions and one effect. The simulator's workload has no `Goexit`. By the code, the same follows
+if the session closes first and the resent call meets a drain or a shutdown.
+
+G1 and G5 count committed effects, and a transaction function may run more than once. A long handler starts only after its run has
+committed, so it cannot move. `docs/architecture.md` said that a rejection proves that the call never started, which was too strong.
+Whether those 21 calls took this path is unknown without their record. The check is unchanged, so it can report this harmless case.

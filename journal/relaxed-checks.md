@@ -113,3 +113,13 @@ only move code (245d80c, 6b416e6) and the audit's own unit tests were left out.
 | The fixture of format 2 was written again (71562fb) | Accepted. That format was not released, and the fixtures of version 1 are unchanged. |
 | The audit cancels a drain in every later process (3153bef) | Accepted. A drain lasts until it is cancelled, and no check changed. |
 | The comparison adds a tuned run of `dense` (0c77807) | Accepted, since the default run remains. It also changes the number of instances and `GOMAXPROCS`, so both must be reported. |
+
+## Third review: 454817c to 9e9d5b0
+
+A further reviewer had written none of these. 9e9d5b0 is the last reviewed commit.
+
+| Change | Verdict |
+|---|---|
+| The testbed expects `storage_failed` after an injected sync failure (a49be5c) | The old check was wrong, since `docs/storage.md` gives a failed checkpoint that code. The replacement was looser: it also accepted the code from a commit, where it would tell the application that nothing was saved. The error must now come from a checkpoint. In a run with 38 failed syncs, 2 hit one and 36 a commit. |
+| `send_before_sync` sends the callee's statuses from `Flush` (9e9d5b0) | Stricter, since a panic no longer counts as a detection. It was also narrower: the old mutation released calls and local statuses too. `send_call_before_sync` and `publish_before_sync` now do that. Seeds 20, 5 and 8 detect the three. With the same statements just after the sync, 2,000 seeds pass, so only their timing is detected. |
+| The test of a late `Hello` runs with two delays (e24f5b3) | Stricter. The old case is unchanged. |
