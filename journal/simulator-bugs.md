@@ -60,3 +60,13 @@ Seed 3039428 at `ffc06e9`, 1 of 38,385; the first release has the same code. Cal
 assumption that the channel's open records probe it. An acknowledged long call or run does not. After a partition that lost only
 `Demand` messages, the backlog waited for that record to finish, and for ever if the record waited for one of those calls. Whatever
 withholds a call from a session now also probes it. The test is `TestBacklogResumesAfterSilenceBesideAcknowledgedLongCall`.
+
+## A stored retirement hid its successor's evidence
+
+Seed 88202696 of `lost-disks` at `b6bb128`, 1 of 2,519; the first release has the same code. A backup listed a peer as retired, and the
+lost commits had accepted its successor. After one failed dial, a recovery skipped that peer and reported itself complete. A copy left
+its quarantine in the same way, which exceeds the limit of G8: it could send a finished call to another instance.
+
+More dials would only have made that rarer. A stored retirement now exempts no peer. Deleting the exemption altogether passed every
+test, but would have broken `callkernel retire` on a quarantined copy, so a retirement counts in the process that received it.
+The tests are `TestSuccessorOfRetiredPeerMustAnswerCopyAndRecovery` and `TestRetirementDuringQuarantineEndsIt`.

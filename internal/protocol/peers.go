@@ -38,6 +38,8 @@ type peer struct {
 	// responded says that a handshake or a dial has ended since Open, and confirmed that the peer
 	// had no objection to this database.
 	responded, confirmed bool
+	// isRetiredSinceOpen says that RetirePeer has named the peer in this process.
+	isRetiredSinceOpen bool
 	// hasStoredEpoch says that the peer has committed the epoch of this process.
 	hasStoredEpoch bool
 	// reportedCommit is the latest local commit that the peer, as a witness, has acknowledged.

@@ -67,7 +67,7 @@ func (m *Machine) findScan(p *peer) *peerScan {
 		return nil
 	}
 	scan := m.recovery.scans[p.name]
-	if scan == nil || scan.isListed || (!scan.hasAnswered && p.isRetiredAndAbsent()) {
+	if scan == nil || scan.isListed {
 		return nil
 	}
 	return scan

@@ -20,10 +20,10 @@ func (p *peer) listRetiredIncarnations() (retired []base.Incarnation) {
 	return slices.Compact(retired)
 }
 
-// isRetiredAndAbsent reports whether nothing needs to wait for p. A retired peer still gets one dial,
-// because commits that this database lacks may have accepted a successor.
+// isRetiredAndAbsent reports whether a copy need not wait for p. A stored retirement is not enough,
+// because commits that the copy lacks may have accepted a successor.
 func (p *peer) isRetiredAndAbsent() bool {
-	return len(p.channels) > 0 && p.getLiveChannel() == nil && p.responded && !p.confirmed
+	return p.isRetiredSinceOpen && p.getLiveChannel() == nil && p.responded && !p.confirmed
 }
 
 func (m *Machine) touchRuns(p *peer) {
@@ -44,8 +44,9 @@ func (m *Machine) RetirePeer(name string) ([]base.CallID, error) {
 	if name == m.self.Name || p.session != nil && p.session.silentSince == 0 {
 		return nil, base.Errorf(base.CodeInvalidArgument, "instance %s is running and connected, so it is not lost", name)
 	}
+	p.isRetiredSinceOpen = true
 	if len(p.channels) == 0 {
-		m.createChannel(p, 0) // Only records the retirement, so that a quarantine does not wait for p.
+		m.createChannel(p, 0) // Only records the retirement.
 	}
 	if ch := p.getLiveChannel(); ch != nil {
 		return m.retireChannel(ch, "was retired as lost"), nil

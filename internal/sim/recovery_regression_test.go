@@ -186,3 +186,53 @@ func TestRunReleasedByRetirementIsNotResentToSuccessor(t *testing.T) {
 		require.Zero(t, s.GetCounter("status_resent"))
 	})
 }
+
+func (s *script) assertMode(target *node, expected callkernel.Mode) {
+	s.t.Helper()
+	stats, err := target.Process.Kernel.GetStats(target.Process.Context())
+	require.NoError(s.t, err)
+	assert.Equal(s.t, expected, stats.Mode)
+}
+
+func TestRetirementDuringQuarantineEndsIt(t *testing.T) {
+	runLossScript(t, func(s *script, o *operator) {
+		defer s.callee.BeginOutage()()
+		require.NoError(t, o.emptyDisk(&backup{target: s.callee}))
+		for range 2 { // The second copy has already stored the retirement.
+			require.NoError(t, o.moveDatabase(&backup{target: s.caller}))
+			s.Sleep(time.Minute)
+			s.assertMode(s.caller, callkernel.ModeQuarantined)
+			_, err := s.caller.Process.Kernel.RetirePeer(s.caller.Process.Context(), s.callee.Name)
+			require.NoError(t, err)
+			s.Sleep(5 * time.Second)
+			s.assertMode(s.caller, callkernel.ModeActive)
+		}
+	})
+}
+
+func TestSuccessorOfRetiredPeerMustAnswerCopyAndRecovery(t *testing.T) {
+	runLossScript(t, func(s *script, o *operator) {
+		s.requireStateAfter(time.Minute, s.commitCall(shortPlan), callkernel.StateDone)
+		endOutage := s.callee.BeginOutage()
+		require.NoError(t, o.emptyDisk(&backup{target: s.callee}))
+		s.Sleep(time.Minute)
+		_, err := s.caller.Process.Kernel.RetirePeer(s.caller.Process.Context(), s.callee.Name)
+		require.NoError(t, err)
+		id := s.commitCall(shortPlan)
+		source := s.takeBackup(o, s.caller)
+		endOutage()
+		s.requireStateAfter(time.Minute, id, callkernel.StateDone)
+
+		// Only the successor knows that the call, which is unbound in the backup, has taken effect.
+		s.callee.Stop()
+		require.NoError(t, o.restoreAsCopy(source))
+		s.addPeer("payments")
+		s.Sleep(time.Minute)
+		s.assertMode(s.caller, callkernel.ModeQuarantined)
+		o.requestRecovery(s.caller)
+		s.caller.Kill()
+		s.Sleep(2 * time.Minute)
+		assert.Positive(t, s.Counters["recovery_with_unreachable_peers"])
+		s.callee.Start()
+	})
+}
