@@ -191,3 +191,11 @@ Larger turns gained little, and would bind more calls to a slow callee.
 A restart needs 50 to 90 ms of CPU before it listens, which takes up to a second on a saturated host. A third of that was the directory,
 whose YAML was parsed twice and is now parsed once. `Open` then nearly always waits its full second for objections, because it cannot
 finish 100 to 200 handshakes sooner. Asking fewer peers or waiting less would meet the 2 s target by weakening G8, so I did neither.
+
+### Result
+
+On 100 hosts with faults and default settings, p99 fell from 532 to 137 ms, p99.9 from 6.8 s to 0.5 s, the slowest restart from 3.5 to 2.4 s,
+and the drain from 73 to 16 s. The hosts differed between those runs, and the gain includes the new placement and the work on storage and
+the engine. Two runs in between, each on other hosts, gave 166 ms with tuned processes and 160 ms without. Both targets are still missed.
+
+Next I would try connecting to a keyed service's instances gradually after a restart, and placement that knows each host's speed.
