@@ -213,3 +213,22 @@ if the session closes first and the resent call meets a drain or a shutdown.
 G1 and G5 count committed effects, and a transaction function may run more than once. A long handler starts only after its run has
 committed, so it cannot move. `docs/architecture.md` said that a rejection proves that the call never started, which was too strong.
 Whether those 21 calls took this path is unknown without their record. The check is unchanged, so it can report this harmless case.
+
+## The last check, at c6c03fd
+
+Each seed was new. No run had a violation or an untested promise.
+
+| Run | Seed | Calls and timers | Promises | Kills | Shutdowns | Pauses | Partitions | Power losses | Removals | Other faults |
+|---|---:|---:|---:|---:|---:|---:|---:|---:|---:|---|
+| 180 s | 911 | 241,578 | 48 | 18 | 21 | 19 | 42 | 24 | 10 | 7 restores, 7 emptied databases |
+| 120 s, `--clock-steps` | 912 | 169,081 | 47 | 17 | 17 | 15 | 33 | 19 | 6 | 350 clock steps, 5 restores, 5 emptied databases |
+| 120 s, `--upgrade-from 368a1f4` | 913 | 186,434 | 54 | 21 | 19 | 25 | 39 | 20 | 7 | 4 upgrades, one by a power loss; 1 downgrade |
+| 120 s, `--retention 1s` | 914 | 171,213 | 46 | 28 | 21 | 19 | 34 | 23 | 7 | GC throughout |
+
+A separate process read each WAL index about every 2 ms. It counted a background checkpoint when `mxFrame` grew while
+`nBackfillAttempted` exceeded `nBackfill`, and saw 979, 736, 627 and 585 of them. Of the 87 power losses, 71 followed such a checkpoint
+on that disk since its previous power loss, and 4 left a checkpoint incomplete. That is too few to test the copy itself, which
+the power-loss tests of `internal/database` do.
+
+Ten earlier runs with the new checks (seeds 801 to 804, 811 to 813, 821, 822 and 901) had no violation either. The fault that c6c03fd
+fixes was found by the simulator, and the audit cannot reach it, since it never retires an instance.
