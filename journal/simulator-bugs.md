@@ -70,3 +70,10 @@ its quarantine in the same way, which exceeds the limit of G8: it could send a f
 More dials would only have made that rarer. A stored retirement now exempts no peer. Deleting the exemption altogether passed every
 test, but would have broken `callkernel retire` on a quarantined copy, so a retirement counts in the process that received it.
 The tests are `TestSuccessorOfRetiredPeerMustAnswerCopyAndRecovery` and `TestRetirementDuringQuarantineEndsIt`.
+
+## A subset that never grants a turn
+
+Seeds 4009307 and 4197591, 2 of 141,433 at `09e6967` and `c6c03fd`. A callee with a full disk cannot store a restarted caller's epoch,
+so it repeats its `Hello` for ever. The caller's side of that session is established and never silent, and its calls without a key
+waited there for a turn while another instance was idle. After ten `Demand` messages without a turn, an instance now stops counting
+towards the subset. The test is `TestUnkeyedCallLeavesSubsetThatGrantsNoTurn`.

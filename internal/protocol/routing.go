@@ -15,6 +15,10 @@ const rejectionAvoidancePeriod = 10 * time.Second
 // fallbackBackoffFactor multiplies Limits.MaxDialBackoff for the instances outside a caller's subset.
 const fallbackBackoffFactor = 2
 
+// maxSubsetDemandTimeouts is the number of Demands without a turn from which an instance no longer counts
+// towards a caller's subset. One with a full disk can keep its session alive and never grant a turn.
+const maxSubsetDemandTimeouts = 10
+
 // resolveTarget validates where request may go. It returns the shard or the instance, if any.
 func (m *Machine) resolveTarget(draft *Draft, request *CallRequest) (wire.Shard, string, error) {
 	service := request.Method.Service
@@ -104,7 +108,7 @@ func (m *Machine) appendWindows(windows []*window, r route, subsetLimit int) []*
 		switch s := m.findUsableSession(p); {
 		case s != nil && s.getWindow(r.method).avoidUntil > m.now.Monotonic:
 			fallback = s.getWindow(r.method)
-		case s != nil && m.isStalled(s.getWindow(r.method)):
+		case s != nil && (m.isStalled(s.getWindow(r.method)) || s.getWindow(r.method).demandTimeouts >= maxSubsetDemandTimeouts):
 			windows = append(windows, s.getWindow(r.method))
 		case s != nil:
 			windows = append(windows, s.getWindow(r.method))

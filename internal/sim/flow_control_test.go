@@ -168,3 +168,21 @@ func TestBacklogResumesAfterSilenceBesideAcknowledgedLongCall(t *testing.T) {
 		s.requireStateAfter(5*time.Second, id, callkernel.StateDone)
 	})
 }
+
+func TestUnkeyedCallLeavesSubsetThatGrantsNoTurn(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.limits.SubsetSize = 1
+		callees := []*node{s.callee, s.addPeer(s.callee.Service)}
+		s.applyLimits()
+		plan := shortPlan
+		plan.RequestBytes = s.limits.WindowBytes / 8 // More than the standing credit, so the call needs a turn.
+		for _, callee := range callees {
+			s.Sleep(time.Minute)
+			callee.Disk.FreeBytes = disk.NoOverwrites // It cannot store the caller's new epoch.
+			s.caller.Restart()
+			s.waitUntilServing()
+			s.requireStateAfter(time.Minute, s.commitCall(plan), callkernel.StateDone)
+			callee.Disk.FreeBytes = disk.Unlimited
+		}
+	})
+}
