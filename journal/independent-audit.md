@@ -214,7 +214,7 @@ G1 and G5 count committed effects, and a transaction function may run more than 
 committed, so it cannot move. `docs/architecture.md` said that a rejection proves that the call never started, which was too strong.
 Whether those 21 calls took this path is unknown without their record. The check is unchanged, so it can report this harmless case.
 
-## The last check, at c6c03fd
+## The check at c6c03fd
 
 Each seed was new. No run had a violation or an untested promise.
 
@@ -232,3 +232,30 @@ the power-loss tests of `internal/database` do.
 
 Ten earlier runs with the new checks (seeds 801 to 804, 811 to 813, 821, 822 and 901) had no violation either. The fault that c6c03fd
 fixes was found by the simulator, and the audit cannot reach it, since it never retires an instance.
+
+## The last check, at d1f7a3b
+
+A checker who had written none of the code ran four audits of 180 s concurrently, once each, with new seeds. No run had a violation
+or an untested promise.
+
+| Run | Seed | Calls and timers | Promises | Kills | Shutdowns | Pauses | Partitions | Power losses | Removals | Other faults |
+|---|---:|---:|---:|---:|---:|---:|---:|---:|---:|---|
+| Default | 1001 | 159,919 | 48 | 13 | 21 | 20 | 34 | 15 | 9 | 5 restores, 5 emptied databases |
+| `--clock-steps` | 1002 | 199,432 | 47 | 20 | 19 | 18 | 47 | 24 | 5 | 512 clock steps, 6 restores, 6 emptied databases |
+| `--upgrade-from 368a1f4` | 1003 | 236,444 | 54 | 32 | 31 | 29 | 57 | 30 | 7 | 4 upgrades, 1 downgrade |
+| `--retention 1s` | 1004 | 148,302 | 46 | 31 | 24 | 25 | 39 | 32 | 7 | GC throughout |
+
+The audit fills no disk, retires no instance and replays no message, so it cannot confirm d1f7a3b, c6c03fd or the replay case of
+2806c8e. Those were reviewed instead. Their five regression tests pass, and each fails with its fix reverted.
+
+d1f7a3b helps only calls in the backlog. In a simulation with a subset of one instance, whose disk was full, a restarted caller made
+200 small calls without a key. 136 finished, and 64, the standing credit, were still open after 60 s. Bound calls wait for free
+space, which G2 assumes, so only the changelog was corrected.
+
+| Changed check | As strict as before |
+|---|---|
+| 6936e95, `storage_failed` in the testbed | Stricter than its parent. Unlike the first release, it accepts that code, but only from a checkpoint after an injected sync failure |
+| 085094f, two further mutations | Yes. They restore the call and the local status that 9e9d5b0 removed from `send_before_sync`. Seeds 5, 8 and 20 detect the three |
+| ae01930, `TestRetryHooksDoesNotEndSleep` | Yes. It waits for the delayed start report, and no assertion changed |
+| e24f5b3, the late `Hello` | Stricter. It keeps the old case and adds one |
+| 75ce292, long faults of 16.2 to 18 s instead of 6.75 to 7.5 s | Yes. They must exceed the timeout, which rose from 5 to 15 s. By calculation, a run of equal duration has about a fifth fewer partitions |
