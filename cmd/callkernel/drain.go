@@ -23,7 +23,8 @@ func newDrainCommand(c *cli) *cobra.Command {
 		Use:   "drain INSTANCE...",
 		Short: "Make instances refuse new calls, and wait until they can be removed",
 		Long: `Make instances refuse new calls, and wait until they can be removed. An instance keeps draining after
-this command ends, across restarts too, until --undo. A restart or a deploy needs no drain.`,
+this command ends, across restarts too, until --undo. A restart or a deploy needs no drain.
+Calls that its own open calls wait for are still accepted.`,
 		Args:              cobra.MinimumNArgs(1),
 		ValidArgsFunction: c.completeInstanceName,
 		RunE:              c.runChange(flags.drainInstances),
