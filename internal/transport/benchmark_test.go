@@ -81,3 +81,19 @@ func BenchmarkThousandPeers(b *testing.B) {
 		b.ReportMetric(100*float64(getCPUTime(b)-startCPU)/float64(idleDuration), "idle-cpu-%")
 	}
 }
+
+// BenchmarkHandshake opens and closes one connection at a time. The metrics cover both ends.
+func BenchmarkHandshake(b *testing.B) {
+	client, server := newTLSPair(b)
+	startCPU := getCPUTime(b)
+	b.ReportAllocs()
+	for b.Loop() {
+		outbound, _ := client.connectTo(b, server)
+		client.verifyConnections()
+		server.verifyConnections()
+		outbound.Close()
+		require.Error(b, receiveEvent(b, client.closeErrors))
+		require.Error(b, receiveEvent(b, server.closeErrors))
+	}
+	b.ReportMetric(float64(getCPUTime(b)-startCPU)/float64(b.N), "cpu-ns/op")
+}
