@@ -192,6 +192,7 @@ func (m *Machine) admitSuspect(t *task, kind FunctionKind) bool {
 			m.delayExecution(m.adjustExecution(t), m.addJitter(getMarkerWindow(execution)))
 			return false
 		}
+		restoreOnRollback(m, &detector.isolated)
 		detector.isolated = t
 		t.referenceCount++
 	}

@@ -76,8 +76,7 @@ func (m *Machine) wakeDueCalls() {
 			m.dispatchCall(c)
 		}
 	}
-	before := m.nextDueAt
-	m.onRollback(func() { m.nextDueAt = before })
+	restoreOnRollback(m, &m.nextDueAt)
 	m.loadNextDueTime()
 }
 

@@ -76,7 +76,7 @@ func (m *Machine) findRetiredRun(s *session, id base.CallID) *run {
 		s.retiredRuns = map[base.CallID]base.RecordID{}
 		for _, ch := range s.peer.channels {
 			for _, r := range ch.runs {
-				if ch.Retired && !r.State.IsFinal() {
+				if ch.Retired {
 					s.retiredRuns[r.CallID] = r.ID
 				}
 			}

@@ -103,7 +103,8 @@ func (m *Machine) advanceMode() {
 	}
 	missing := m.listUnconfirmedPeers()
 	if mode == base.ModeQuarantined && len(missing) == 0 && !m.fencing.isClaiming {
-		m.fencing.isClaiming = true
+		restoreOnRollback(m, &m.fencing.isClaiming)
+		m.fencing.isClaiming, m.fencing.hasClaimTimedOut = true, false
 		m.armTimer(&m.fencing.timer, m.limits.VerifyTimeout, timerFunc((*Machine).noteClaimTimeout))
 		m.repeatHellos()
 		missing = m.listUnconfirmedPeers()
@@ -135,6 +136,9 @@ func (m *Machine) checkOwnHistory(p *peer, hello *wire.Hello) bool {
 	}
 	canConfirm := m.checkPeerCanConfirm(p, hello)
 	isTrusted := m.fencing.reason == "" && m.meta.Fence == ""
+	// The verdict depends on edits of this transaction, and the peer repeats a Hello that is rolled back.
+	restoreOnRollback(m, &p.responded)
+	restoreOnRollback(m, &p.confirmed)
 	p.responded, p.confirmed = true, isTrusted && canConfirm
 	p.hasStoredEpoch = p.hasStoredEpoch || hello.SeenPosition.Epoch == m.position.Epoch
 	if m.recovery != nil {

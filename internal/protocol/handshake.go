@@ -36,6 +36,7 @@ type handshake struct {
 	acceptedAt base.Position
 	// presented is what the first Hello on this session said about the peer.
 	presented     ChannelRecord
+	hasSentHello  bool
 	helloDue      bool
 	helloTimeouts int
 	establishedAt time.Duration
@@ -44,7 +45,6 @@ type handshake struct {
 func (m *Machine) attachPeer(s *session, name string) {
 	s.peer = m.getPeer(name)
 	s.peer.handshakes++
-	s.presented = s.peer.getLiveRecord()
 }
 
 func (m *Machine) scheduleHandshake(s *session, sendHello bool) {
@@ -182,6 +182,9 @@ func (m *Machine) advanceHandshakes() {
 func (m *Machine) sendHello(s *session) {
 	s.helloDue = false
 	seen := s.peer.getLiveRecord()
+	if !s.hasSentHello {
+		s.hasSentHello, s.presented = true, seen
+	}
 	s.conn.Send(wire.AppendFrame(nil, wire.Frame{
 		Header: wire.Header{Position: m.position},
 		Messages: []wire.Message{&wire.Hello{

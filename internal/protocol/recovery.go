@@ -76,6 +76,7 @@ func (m *Machine) findScan(p *peer) *peerScan {
 func (m *Machine) noteRecoveryHello(p *peer, hello *wire.Hello) {
 	m.recovery.knownIncarnations = append(append(m.recovery.knownIncarnations, hello.Retired...), hello.SeenIncarnation)
 	if scan := m.recovery.scans[p.name]; scan != nil && !scan.hasAnswered {
+		restoreOnRollback(m, &scan.hasAnswered)
 		scan.hasAnswered = true
 		m.RestartRecoveryTimeout()
 	}
@@ -104,12 +105,12 @@ func (m *Machine) CheckRecoveryPhase() error {
 // StartCatchUp begins phase 2, with a new incarnation unless the database can be trusted.
 func (m *Machine) StartCatchUp() error {
 	state := m.recovery
-	reason, wasCatchingUp := state.reason, state.isCatchingUp
-	m.onRollback(func() { state.reason, state.isCatchingUp = reason, wasCatchingUp })
+	restoreOnRollback(m, &state.reason)
+	restoreOnRollback(m, &state.isCatchingUp)
 	m.findAbandonedRuns()
 	if cause := m.findLossCause(); cause != "" {
 		m.replaceIncarnation(state.knownIncarnations)
-		state.reason = cmp.Or(reason, cause)
+		state.reason = cmp.Or(state.reason, cause)
 	}
 	state.isCatchingUp = true
 	for _, scan := range state.scans {
@@ -177,8 +178,7 @@ func (m *Machine) receiveRecordPage(s *session, page *wire.RecordPage) {
 			m.addFinding(findingLostEffect, entry)
 		}
 	}
-	before := *scan
-	m.onRollback(func() { *scan = before })
+	restoreOnRollback(m, scan)
 	m.RestartRecoveryTimeout()
 	scan.after, scan.isListed, scan.timeouts = page.Next, page.Next == 0, 0
 	if !scan.isListed {

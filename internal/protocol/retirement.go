@@ -44,6 +44,7 @@ func (m *Machine) RetirePeer(name string) ([]base.CallID, error) {
 	if name == m.self.Name || p.session != nil && p.session.silentSince == 0 {
 		return nil, base.Errorf(base.CodeInvalidArgument, "instance %s is running and connected, so it is not lost", name)
 	}
+	restoreOnRollback(m, &p.isRetiredSinceOpen)
 	p.isRetiredSinceOpen = true
 	if len(p.channels) == 0 {
 		m.createChannel(p, 0) // Only records the retirement.

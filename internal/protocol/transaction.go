@@ -99,14 +99,19 @@ func (m *Machine) editChannel(ch *channel) {
 }
 
 func (m *Machine) editMeta() *Meta {
-	before := m.meta
-	m.onRollback(func() { m.meta = before })
+	restoreOnRollback(m, &m.meta)
 	m.transaction.changes.Meta = &m.meta
 	return &m.meta
 }
 
 // onRollback registers the inverse of a change outside any record.
 func (m *Machine) onRollback(undo func()) { m.transaction.undo = append(m.transaction.undo, undo) }
+
+// restoreOnRollback makes a rollback give variable its current value again.
+func restoreOnRollback[T any](m *Machine, variable *T) {
+	before := *variable
+	m.onRollback(func() { *variable = before })
+}
 
 func (m *Machine) sendAfterCommit(s *session, message wire.Message) {
 	m.transaction.replies = append(m.transaction.replies, reply{s, message})
