@@ -116,6 +116,7 @@ func TestCallToLostDatabaseIsInDoubtUntilResolved(t *testing.T) {
 	failure := callkernel.Resolution{State: callkernel.StateFailed, Reason: "the provider has no charge"}
 	require.ErrorIs(t, caller.Kernel.ResolveCall(ctx, failedID, failure), callkernel.ErrInvalidArgument)
 	callee.Stop()
+	kerneltest.WaitUntil(t, "the connection is closed", func() bool { return !getPeerStats(caller, callee).Connected })
 	callee.Config.Path += ".empty"
 	require.ErrorIs(t, callee.Open(), callkernel.ErrFenced)
 

@@ -30,3 +30,24 @@ waits, shutdown and attempt handling, and `callkerneltest` needs no second API.
 
 One copy of a record per transaction that touches it, and the discipline that an `edit` call
 precedes each change. The simulator's batch aborts check that discipline.
+
+## Volatile state that survived a rollback
+
+Before-images cover records, but not a flag that an input derives from them. One such flag was found by reading, so I then read every
+assignment to a volatile field. The simulator had found none of these: each needs a failed commit at one step of a rare procedure.
+Each has a test in `internal/protocol/rollback_test.go` that failed before the fix.
+
+| State | Consequence |
+|---|---|
+| `isRetiredSinceOpen` | A copy left quarantine after a `RetirePeer` that was rolled back |
+| `isClaiming` | A copy claimed its name after such a retirement, which makes peers fence the original |
+| `confirmed`, `responded` | A new database became active without the predecessors from the same Hello |
+| `hasAnswered` | Phase 1 of a recovery ended without the objection from the same Hello |
+| `presented` | It held an uncommitted position, but the Hello carried the committed one, so a clone passed without checking the newer |
+| `retiredRuns` | A run whose end was rolled back got no `LateDependency` on that session |
+| `isolated` | Two suspects ran at once, and so both got a strike |
+
+My first test of `presented` was wrong: it advanced the position within an epoch, which a rollback keeps on purpose. The fault needs a new epoch.
+
+These survive and are harmless: acks, `cancelReceived` and released credit, which state what a peer has committed; a backlog's recent
+calls and the rate meters, which are hints; and the two timers of a failed `Start`, which only clear evidence of crashes.
