@@ -2,10 +2,14 @@ package database
 
 import (
 	"context"
+	"errors"
 	"sync"
 
 	"github.com/gulmarfreight/callkernel/internal/database/sqlite"
 )
+
+// ErrStopScan is returned by a scan function to end its query early and without an error.
+var ErrStopScan = errors.New("stop the scan")
 
 // Querier runs the kernel's reads.
 type Querier interface {
@@ -25,11 +29,11 @@ type Row struct {
 func (r Row) Int(index int) int64 { return readColumn(r, index, (*sqlite.Statement).GetInt) }
 
 // Bytes returns a copy of the column at index, or nil if it is empty.
-func (r Row) Bytes(index int) []byte { return r.AppendBytes(nil, index) }
+func (r Row) Bytes(index int) []byte { return append([]byte(nil), r.BorrowBytes(index)...) }
 
-// AppendBytes appends the column at index to buffer.
-func (r Row) AppendBytes(buffer []byte, index int) []byte {
-	return append(buffer, readColumn(r, index, (*sqlite.Statement).BorrowBytes)...)
+// BorrowBytes returns the column at index. The slice is valid only as long as the row.
+func (r Row) BorrowBytes(index int) []byte {
+	return readColumn(r, index, (*sqlite.Statement).BorrowBytes)
 }
 
 // Text returns the column at index as text.

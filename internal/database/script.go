@@ -2,6 +2,7 @@ package database
 
 import (
 	"context"
+	"errors"
 	"regexp"
 	"strings"
 
@@ -114,7 +115,9 @@ func scanRows(ctx context.Context, prepared *sqlite.Statement, scan func(Row) er
 		if hasRow, err := prepared.StepContext(ctx); !hasRow {
 			return err
 		}
-		if err := scan(Row{statement: prepared}); err != nil {
+		if err := scan(Row{statement: prepared}); errors.Is(err, ErrStopScan) {
+			return prepared.Reset()
+		} else if err != nil {
 			return err
 		}
 	}

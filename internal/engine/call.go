@@ -39,8 +39,15 @@ func (e *Engine) fillCall(call *Call, record *protocol.CallRecord, payloads Payl
 	return call.loadPayloads(store.NewReader(e.db), payloads)
 }
 
+func findStoredRecord(reader store.Reader, id base.CallID, payloads Payloads) (protocol.CallRecord, error) {
+	if payloads == AllPayloads {
+		return reader.FindCall(id)
+	}
+	return reader.FindCallWithoutRequest(id)
+}
+
 func readStoredCall(reader store.Reader, id base.CallID, payloads Payloads) (call Call, err error) {
-	if call.CallRecord, err = reader.FindCall(id); err != nil {
+	if call.CallRecord, err = findStoredRecord(reader, id, payloads); err != nil {
 		return call, err
 	}
 	if call.Callee, err = reader.ReadPeerName(call.Channel); err != nil {

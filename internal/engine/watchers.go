@@ -6,6 +6,7 @@ import (
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/protocol"
+	"github.com/gulmarfreight/callkernel/internal/store"
 )
 
 // callWatcher waits until the committed state of a call satisfies isSatisfied.
@@ -58,8 +59,10 @@ func (e *Engine) submitWatcher(ctx context.Context, watcher *callWatcher) error 
 func (e *Engine) startWatcher(watcher *callWatcher) {
 	record := &watcher.call.CallRecord
 	err := e.machine.CheckAvailable()
-	if err == nil {
+	if err == nil && e.machine.HoldsCall(watcher.id) {
 		*record, err = e.machine.ReadCall(&protocol.Draft{}, watcher.id)
+	} else if err == nil {
+		*record, err = findStoredRecord(store.NewReader(e.db), watcher.id, watcher.payloads)
 	}
 	switch {
 	case err != nil:

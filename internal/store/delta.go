@@ -49,17 +49,27 @@ func appendCallDelta(buffer, body []byte, request byteRange, openOffset int) []b
 	return coder.Buffer()
 }
 
-// expandCallDelta returns the complete body of a call.
-func expandCallDelta(encodedDelta, openBody []byte) ([]byte, error) {
+func isCallDelta(record storedRecord) bool { return record.kind == kindCallDelta }
+
+// expandCallDelta gives record the complete body of its call, if it is a delta.
+func (r Reader) expandCallDelta(record *storedRecord, openBody []byte) error {
+	if !isCallDelta(*record) {
+		return nil
+	}
 	var delta callDelta
-	if err := decodeBody(encodedDelta, &delta, codeCallDelta); err != nil {
-		return nil, err
+	if err := decodeBody(record.body, &delta, codeCallDelta); err != nil {
+		return err
 	}
-	requestEnd := int(delta.requestOffset) + int(delta.requestLength)
-	if requestEnd > len(openBody) {
-		return nil, base.Errorf(base.CodeCorrupt, "the request of a closed call ends at byte %d of an open body of %d bytes", requestEnd, len(openBody))
+	var request []byte
+	if !r.omitsRequests {
+		requestEnd := int(delta.requestOffset) + int(delta.requestLength)
+		if requestEnd > len(openBody) {
+			return base.Errorf(base.CodeCorrupt, "the request of a closed call ends at byte %d of an open body of %d bytes", requestEnd, len(openBody))
+		}
+		request = openBody[delta.requestOffset:requestEnd]
 	}
-	return delta.appendBody(nil, openBody[delta.requestOffset:requestEnd]), nil
+	record.kind, record.body = kindCall, delta.appendBody(nil, request)
+	return nil
 }
 
 // appendBody appends the complete body. A nil request stands for zeros.

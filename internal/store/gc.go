@@ -50,8 +50,8 @@ const (
 var remainingSweepStatements = []string{
 	// A pack goes no later than a row that has superseded one of its records.
 	`DELETE FROM ` + closedPacks + ` WHERE id < ?3 AND closed_at <= ?1`,
-	// The closed packs that remain need the open packs of their buckets.
-	fmt.Sprintf(`DELETE FROM %s WHERE id < min(?3, coalesce((SELECT min(id) FROM %s) / %[3]d * %[3]d, ?3))`, openPacks, closedPacks, bucketIDs),
+	// The closed packs that remain in the segment need the open packs of their calls.
+	fmt.Sprintf(`DELETE FROM %s WHERE id < coalesce((SELECT min(id) FROM %s WHERE id < ?3) - %d, ?3)`, openPacks, closedPacks, packSpanIDs),
 	`DELETE FROM callkernel_payloads WHERE id >= 1024 * ?2 AND id < 1024 * ?3 AND ` + isOrphanChunk,
 	// The records that were closed later. The ones that are still needed call scheduleExpiry in time.
 	`INSERT OR IGNORE INTO callkernel_expiry SELECT closed_at, id FROM callkernel_records

@@ -43,10 +43,10 @@ func (s *Store) expireKeys(now base.WallTime) {
 		isExpired = `key IN (SELECT key FROM callkernel_keys WHERE expires_at <= ?1 ORDER BY expires_at LIMIT ?2)`
 		// A call without a row counts as stored while a pack could hold it.
 		hasRecord = `(EXISTS (SELECT 1 FROM callkernel_records WHERE id = call) OR call > (SELECT tail_start FROM callkernel_meta)
-			OR EXISTS (SELECT 1 FROM ` + closedPacks + ` WHERE id <= call))`
+			OR EXISTS (SELECT 1 FROM ` + closedPacks + ` WHERE id < call + ?4))`
 	)
-	s.exec(`UPDATE callkernel_keys SET expires_at = ?3 WHERE `+isExpired+` AND `+hasRecord,
-		int64(now), int64(s.limits.BatchSize), int64(now.Add(max(s.limits.IdempotencyKeyRetention, s.limits.Retention))))
-	s.exec(`DELETE FROM callkernel_keys WHERE `+isExpired+` AND NOT `+hasRecord, int64(now), int64(s.limits.BatchSize))
+	args := []any{int64(now), int64(s.limits.BatchSize), int64(now.Add(max(s.limits.IdempotencyKeyRetention, s.limits.Retention))), int64(packSpanIDs)}
+	s.exec(`UPDATE callkernel_keys SET expires_at = ?3 WHERE `+isExpired+` AND `+hasRecord, args...)
+	s.exec(`DELETE FROM callkernel_keys WHERE `+isExpired+` AND NOT `+hasRecord, args...)
 	s.loadNextKeyExpiry()
 }

@@ -44,12 +44,17 @@ func encodeBody[T any](buffer []byte, value *T, code func(*binenc.Coder, *T)) []
 func decodeBody[T any](body []byte, value *T, code func(*binenc.Coder, *T)) error {
 	coder := binenc.NewDecoder(body)
 	code(&coder, value)
+	return checkDecoded[T](&coder)
+}
+
+// checkDecoded returns an error unless coder has decoded exactly one T.
+func checkDecoded[T any](coder *binenc.Coder) error {
 	if err := coder.Err(); err != nil {
-		return base.Errorf(base.CodeCorrupt, "decode stored %T: %w", *value, err)
+		return base.Errorf(base.CodeCorrupt, "decode stored %T: %w", *new(T), err)
 	}
 	// Trailing zeros are the padding of estimateRowGrowth.
 	if rest := len(bytes.TrimRight(coder.Buffer(), "\x00")); rest > 0 {
-		return base.Errorf(base.CodeCorrupt, "decode stored %T: %d trailing bytes", *value, rest)
+		return base.Errorf(base.CodeCorrupt, "decode stored %T: %d trailing bytes", *new(T), rest)
 	}
 	return nil
 }
@@ -70,13 +75,28 @@ func codeMeta(c *binenc.Coder, meta *protocol.Meta) {
 	}
 }
 
-// codePack leaves out closedAt, which is a column of the pack.
-func codePack(c *binenc.Coder, records *[]storedRecord) {
-	binenc.Slice(c, records, func(c *binenc.Coder, record *storedRecord) {
-		binenc.Uint(c, &record.id)
-		binenc.Int(c, &record.kind)
-		c.Bytes(&record.body)
-	})
+func codePack(c *binenc.Coder, records *[]storedRecord) { binenc.Slice(c, records, codePackedRecord) }
+
+// codePackedRecord leaves out closedAt, which is a column of the pack.
+func codePackedRecord(c *binenc.Coder, record *storedRecord) {
+	binenc.Uint(c, &record.id)
+	binenc.Int(c, &record.kind)
+	c.Bytes(&record.body)
+}
+
+// decodePack visits the records that codePack has encoded, without collecting them, until visit fails.
+func decodePack(body []byte, visit func(storedRecord) error) error {
+	c := binenc.NewDecoder(body)
+	var recordCount uint
+	for binenc.Uint(&c, &recordCount); recordCount > 0 && c.Err() == nil; recordCount-- {
+		var record storedRecord
+		if codePackedRecord(&c, &record); c.Err() == nil {
+			if err := visit(record); err != nil {
+				return err
+			}
+		}
+	}
+	return checkDecoded[[]storedRecord](&c)
 }
 
 func codeCommit(c *binenc.Coder, commit *commitRecord) {

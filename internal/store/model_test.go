@@ -179,7 +179,14 @@ func (m *model) checkGarbageCollected() {
 	require.Zero(m.t, m.GetMaintenanceTime())
 }
 
-func TestStoreMatchesModel(t *testing.T) {
+func TestStoreMatchesModel(t *testing.T) { runModel(t, func(*model) {}) }
+
+// Rolled-back functions leave gaps between ids, which here make packs exceed packSpanIDs.
+func TestStoreMatchesModelWithGapsBetweenIDs(t *testing.T) {
+	runModel(t, func(m *model) { m.position.Commit += base.RecordID(m.random.IntN(2 * packSpanIDs >> m.random.IntN(6))) })
+}
+
+func runModel(t *testing.T, beforeTransaction func(*model)) {
 	seedCount := uint64(12)
 	if testing.Short() {
 		seedCount = 2
@@ -192,6 +199,7 @@ func TestStoreMatchesModel(t *testing.T) {
 				limits.PackRecords, limits.SegmentRecords = 1+m.random.IntN(16), 2<<m.random.IntN(7)
 			})
 			for range 100 {
+				beforeTransaction(m)
 				m.runTransaction()
 				if m.random.IntN(5) == 0 {
 					m.advanceTime(time.Duration(m.random.Int64N(int64(m.limits.Retention))))

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
-	"github.com/gulmarfreight/callkernel/internal/database"
 )
 
 // A pack is one row that holds several records of one commit. A large commit writes short calls and
@@ -21,19 +20,27 @@ import (
 //     from an open pack is stored as a callDelta.
 //  3. A row of callkernel_records, from any other change.
 //
-// The key of a pack is its lowest record id, and all of its ids are in one bucket, so a lookup needs
-// no index besides the key.
+// The key of a pack is its highest record id, so that a commit appends although calls finish out of
+// order. Before format version 3 it was the lowest id, and all ids were in one aligned block of
+// keyAlignment. getKeyRange covers both, so a lookup needs no index besides the key.
 const (
-	openPacks   = "callkernel_open_packs"
-	closedPacks = "callkernel_closed_packs"
-	bucketIDs   = 32
+	openPacks    = "callkernel_open_packs"
+	closedPacks  = "callkernel_closed_packs"
+	keyAlignment = 32
+	// packSpanIDs exceeds the difference between any two ids of a pack.
+	packSpanIDs = 1024
+	// packTargetBytes ends a pack, all of which a lookup has to read.
+	packTargetBytes = 24 << 10
 
 	inRange = ` WHERE id >= ?1 AND id < ?2`
 	// inRangeAndTail excludes the open packs whose records are all superseded or deleted.
 	inRangeAndTail = ` WHERE id >= max(?1, (SELECT tail_start FROM callkernel_meta)) AND id < ?2`
 )
 
-func getBucketStart(id base.RecordID) base.RecordID { return id - id%bucketIDs }
+// getKeyRange returns the arguments of inRange for the packs that can hold an id from first to last.
+func getKeyRange(first, last base.RecordID) (start, end int64) {
+	return int64(first - first%keyAlignment), int64(min(last, math.MaxInt64-packSpanIDs) + packSpanIDs)
+}
 
 // packWriter collects the records that the current Save writes as packs.
 type packWriter struct {
@@ -82,101 +89,49 @@ func (s *Store) flushPacks() {
 	packs.open, packs.closed, packs.bodies = packs.open[:0], packs.closed[:0], packs.bodies[:0]
 }
 
-// insertPacks also splits at the end of a segment, since GC must not delete ahead of its cursor.
 func (s *Store) insertPacks(statement string, records []storedRecord) {
 	slices.SortFunc(records, compareRecordIDs)
 	for len(records) > 0 {
-		first := records[0]
-		end := getBucketStart(first.id) + bucketIDs
-		if first.id < s.state.lastEnd {
-			end = min(end, s.state.lastEnd)
-		}
-		recordCount, _ := slices.BinarySearchFunc(records, storedRecord{id: end}, compareRecordIDs)
-		s.buffer = encodeBody(s.buffer, new(records[:recordCount]), codePack)
-		s.exec(statement, int64(first.id), int64(first.closedAt), s.buffer)
-		records = records[recordCount:]
+		pack := records[:s.countPackRecords(records)]
+		last := pack[len(pack)-1]
+		s.buffer = encodeBody(s.buffer, &pack, codePack)
+		s.exec(statement, int64(last.id), int64(last.closedAt), s.buffer)
+		records = records[len(pack):]
 	}
+}
+
+// countPackRecords returns how many of the sorted records share the next pack. A pack also ends with
+// a segment, since GC must not delete ahead of its cursor.
+func (s *Store) countPackRecords(records []storedRecord) int {
+	end, packBytes := records[0].id+packSpanIDs, 0
+	if records[0].id < s.state.lastEnd {
+		end = min(end, s.state.lastEnd)
+	}
+	for index, record := range records {
+		if record.id >= end || packBytes >= packTargetBytes {
+			return index
+		}
+		packBytes += len(record.body)
+	}
+	return len(records)
 }
 
 func compareRecordIDs(a, b storedRecord) int { return cmp.Compare(a.id, b.id) }
 
 // unpackRecords gives a row to each of the sorted ids that has none.
 func (s *Store) unpackRecords(ids []base.RecordID) {
-	var packed []storedRecord
-	for index, id := range ids {
-		if index == 0 || getBucketStart(id) != getBucketStart(ids[index-1]) {
-			var err error
-			packed, err = s.reader.readBucket(id, func(packedID base.RecordID) bool { return packedID >= id })
-			s.check(err)
-		}
-		if record, found := findRecord(packed, id); found {
-			s.writeRow(`INSERT OR IGNORE INTO callkernel_records VALUES (?, ?, ?, ?)`, record)
-		}
+	ids = slices.DeleteFunc(ids, func(id base.RecordID) bool {
+		return s.queryInt(`SELECT count(*) FROM callkernel_records WHERE id = ?`, int64(id)) > 0
+	})
+	if len(ids) == 0 {
+		return
 	}
-}
-
-// readBucket returns the selected records in the bucket of id, closed ones first, with complete bodies.
-func (r Reader) readBucket(id base.RecordID, isSelected func(base.RecordID) bool) (records []storedRecord, err error) {
-	start := int64(getBucketStart(id))
-	var openBodies [bucketIDs][]byte
-	err = r.querier.Query(`SELECT closed_at, body, true FROM `+closedPacks+inRange+`
-		UNION ALL SELECT closed_at, body, id >= (SELECT tail_start FROM callkernel_meta) FROM `+openPacks+inRange,
-		func(row database.Row) error {
-			var pack []storedRecord
-			err := decodeBody(row.Bytes(1), &pack, codePack)
-			closedAt, isVisible := base.RecordID(row.Int(0)), row.Int(2) != 0
-			for _, record := range pack {
-				record.closedAt = closedAt
-				if closedAt == 0 {
-					openBodies[record.id%bucketIDs] = record.body
-				}
-				if isVisible && isSelected(record.id) {
-					records = append(records, record)
-				}
-			}
-			return err
-		}, start, start+bucketIDs)
-	for index := 0; index < len(records) && err == nil; index++ {
-		if record := &records[index]; record.kind == kindCallDelta {
-			record.kind = kindCall
-			record.body, err = expandCallDelta(record.body, openBodies[record.id%bucketIDs])
-		}
+	packed, err := s.reader.readPackedRange(ids[0], ids[len(ids)-1], func(id base.RecordID) bool {
+		_, found := slices.BinarySearch(ids, id)
+		return found
+	})
+	s.check(err)
+	for _, record := range packed {
+		s.saveRow(record)
 	}
-	return records, err
-}
-
-// findRecord returns the first of records that has id.
-func findRecord(records []storedRecord, id base.RecordID) (storedRecord, bool) {
-	if index := slices.IndexFunc(records, func(record storedRecord) bool { return record.id == id }); index >= 0 {
-		return records[index], true
-	}
-	return storedRecord{}, false
-}
-
-// readPacked returns, unordered, a superset of the first limit packed records in scan's range. Of
-// two versions of a record, the current one comes first.
-func (r Reader) readPacked(scan Scan, limit int) (records []storedRecord, err error) {
-	selectNextKey := `SELECT id FROM ` + closedPacks + inRange + ` UNION ALL SELECT id FROM ` + openPacks + inRangeAndTail +
-		` ORDER BY id ` + scan.getDirection() + ` LIMIT 1`
-	ids := map[base.RecordID]bool{}
-	for low, high := getBucketStart(scan.After), scan.Before; len(ids) < limit; {
-		key, err := r.readInt(selectNextKey, int64(low), int64(high))
-		if err != nil || key == 0 {
-			return records, err
-		}
-		start := getBucketStart(base.RecordID(key))
-		bucket, err := r.readBucket(start, func(id base.RecordID) bool { return id > scan.After && id < scan.Before })
-		if err != nil {
-			return nil, err
-		}
-		for _, record := range bucket {
-			records, ids[record.id] = append(records, record), true
-		}
-		if scan.Descending {
-			high = start
-		} else {
-			low = start + bucketIDs
-		}
-	}
-	return records, nil
 }

@@ -29,7 +29,7 @@ func (r Reader) ReadPayload(id base.RecordID, slot protocol.PayloadSlot) (data [
 		if data == nil {
 			data = make([]byte, 0, row.Int(1))
 		}
-		data = row.AppendBytes(data, 0)
+		data = append(data, row.BorrowBytes(0)...)
 		return nil
 	}, firstID, firstID+idsPerPayload)
 	if err == nil && data == nil {

@@ -1,8 +1,6 @@
 package store
 
 import (
-	"bytes"
-
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/binenc"
 	"github.com/gulmarfreight/callkernel/internal/database"
@@ -11,11 +9,12 @@ import (
 
 // Reader reads the kernel's tables through any connection or snapshot.
 type Reader struct {
-	querier database.Querier
+	querier       database.Querier
+	omitsRequests bool
 }
 
 // NewReader returns a Reader on querier.
-func NewReader(querier database.Querier) Reader { return Reader{querier} }
+func NewReader(querier database.Querier) Reader { return Reader{querier: querier} }
 
 // ReadMeta checks the format version and returns the instance's state. found is false if the
 // database has no kernel tables.
@@ -68,10 +67,11 @@ func (r Reader) readRecord(id base.RecordID) (record storedRecord, found bool, e
 	if err != nil || found {
 		return record, found, err
 	}
-	packed, err := r.readBucket(id, func(packedID base.RecordID) bool { return packedID == id })
-	record, found = findRecord(packed, id)
-	record.body = bytes.Clone(record.body) // A payload must not keep its whole pack in memory.
-	return record, found, err
+	packed, err := r.readPackedRange(id, id, selectAnyID)
+	if len(packed) == 0 {
+		return record, false, err
+	}
+	return packed[0], true, nil
 }
 
 // selectRows selects the columns that convertRow expects.
@@ -96,6 +96,14 @@ func (r Reader) FindCall(id base.CallID) (protocol.CallRecord, error) {
 		return protocol.CallRecord{}, base.Errorf(base.CodeExpired, "the retention of call %s has ended", id)
 	}
 	return protocol.CallRecord{}, base.Errorf(base.CodeUnknownCall, "this instance has not committed a call with id %q", id)
+}
+
+// FindCallWithoutRequest is a faster FindCall, whose result has an empty request.
+func (r Reader) FindCallWithoutRequest(id base.CallID) (protocol.CallRecord, error) {
+	r.omitsRequests = true
+	call, err := r.FindCall(id)
+	call.Request = protocol.Payload{}
+	return call, err
 }
 
 // ReadPeerName returns the instance at the other end of a channel, or "" for id 0.

@@ -131,15 +131,11 @@ func (s *Store) newRecord(id base.RecordID, kind int64, isClosed bool, commit ba
 }
 
 func (s *Store) saveRow(record storedRecord) {
-	s.writeRow(`INSERT OR REPLACE INTO callkernel_records VALUES (?, ?, ?, ?)`, record)
-}
-
-func (s *Store) writeRow(statement string, record storedRecord) {
 	var closedAt any
 	if record.closedAt != 0 {
 		closedAt = int64(record.closedAt)
 	}
-	s.exec(statement, int64(record.id), record.kind, closedAt, record.body)
+	s.exec(`INSERT OR REPLACE INTO callkernel_records VALUES (?, ?, ?, ?)`, int64(record.id), record.kind, closedAt, record.body)
 }
 
 func (s *Store) saveChannel(channel *protocol.ChannelRecord) {

@@ -47,34 +47,29 @@ type recordSkipper struct {
 	hasMatch bool
 
 	// These are scratch space.
-	body, expandedBody []byte
-	call               protocol.CallRecord
-	run                protocol.RunRecord
+	expandedBody []byte
+	call         protocol.CallRecord
+	run          protocol.RunRecord
 }
 
 func (s *recordSkipper) examineRange(r Reader) error {
 	const kindPack = -1
+	start, end := getKeyRange(s.skipped.After, s.skipped.Before)
 	return r.querier.Query(`SELECT id, kind, body FROM callkernel_records`+inRange+` AND kind != ?3
 		UNION ALL SELECT id, ?4, body FROM `+closedPacks+inRange+` UNION ALL SELECT id, ?4, body FROM `+openPacks+inRangeAndTail,
 		func(row database.Row) error {
-			s.body = row.AppendBytes(s.body[:0], 2)
 			if kind := row.Int(1); kind != kindPack {
-				return s.examineRecord(storedRecord{id: base.RecordID(row.Int(0)), kind: kind, body: s.body})
+				return s.examineRecord(storedRecord{id: base.RecordID(row.Int(0)), kind: kind, body: row.BorrowBytes(2)})
 			}
-			var pack []storedRecord
-			err := decodeBody(s.body, &pack, codePack)
-			for index := 0; index < len(pack) && err == nil; index++ {
-				err = s.examineRecord(pack[index])
-			}
-			return err
-		}, int64(getBucketStart(s.skipped.After)), int64(s.skipped.Before), kindCommit, int64(kindPack))
+			return decodePack(row.BorrowBytes(2), s.examineRecord)
+		}, start, end, kindCommit, int64(kindPack))
 }
 
 func (s *recordSkipper) examineRecord(stored storedRecord) error {
 	if stored.id <= s.skipped.After || stored.id >= s.skipped.Before {
 		return nil
 	}
-	if stored.kind == kindCallDelta {
+	if isCallDelta(stored) {
 		var delta callDelta
 		if err := decodeBody(stored.body, &delta, codeCallDelta); err != nil {
 			return err

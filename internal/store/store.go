@@ -11,7 +11,7 @@ import (
 )
 
 // FormatVersion is the version of the schema and of the layout of its body columns.
-const FormatVersion = 2
+const FormatVersion = 3
 
 //go:embed schema.sql
 var schema string

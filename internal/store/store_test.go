@@ -213,4 +213,8 @@ func TestPackedCallStoresItsRequestOnce(t *testing.T) {
 
 	s.exec(`DELETE FROM ` + openPacks)
 	s.requireLookupCode(base.CodeCorrupt, call.ID)
+	actual, err = s.reader.FindCallWithoutRequest(call.ID)
+	require.NoError(t, err)
+	call.Request = protocol.Payload{}
+	require.Equal(t, *call, actual)
 }
