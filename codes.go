@@ -66,7 +66,7 @@ var (
 	ErrBacklogFull = NewError(CodeBacklogFull, "")
 	// ErrIdempotencyConflict means that the idempotency key was used with another request.
 	ErrIdempotencyConflict = NewError(CodeIdempotencyConflict, "")
-	// ErrDeadlock means that a child call failed to end a cycle of waits for ordering keys.
+	// ErrDeadlock means that a call failed to end a cycle of waits for ordering keys.
 	ErrDeadlock = NewError(CodeDeadlock, "")
 	// ErrCancelled means that a cancel stopped the call.
 	ErrCancelled = NewError(CodeCancelled, "")

@@ -64,8 +64,11 @@ func (m *Method[Req, Resp]) fillCall(call *protocol.CallRequest, request Req, op
 // Wait returns the response of a call once it is done, also after a restart. For a call that
 // failed, was cancelled or is in doubt, it returns the call's error. ctx ends the wait, not the
 // call.
+//
+// In a long handler, prefer [Method.RunChild]. If you use Wait there, derive ctx from the handler's: the
+// kernel otherwise cannot see that the run waits, and a drain or an ordering key can block both for ever.
 func (m *Method[Req, Resp]) Wait(ctx context.Context, k *Kernel, id CallID) (response Resp, err error) {
-	call, err := k.engine.WaitForCall(ctx, id, engine.ResponsePayload, func(call protocol.CallSummary) bool {
+	call, err := k.engine.WaitForOutcome(ctx, id, engine.ResponsePayload, func(call protocol.CallSummary) bool {
 		return call.Method != m.name || hasOutcome(call.State)
 	})
 	if err != nil {

@@ -131,7 +131,7 @@ type CancelOutcome struct {
 // [ErrUnknownCall] for a request that was rolled back, and [ErrInDoubt] for a call that is in doubt.
 // ctx ends the wait, not the request.
 func (k *Kernel) WaitCancel(ctx context.Context, id CancelID) (CancelOutcome, error) {
-	call, err := k.engine.WaitForCall(ctx, id.CallID, engine.NoPayloads, func(call protocol.CallSummary) bool {
+	call, err := k.engine.WaitForOutcome(ctx, id.CallID, engine.NoPayloads, func(call protocol.CallSummary) bool {
 		return !call.HasCancel(id) || hasOutcome(call.State)
 	})
 	switch {

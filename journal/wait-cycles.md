@@ -32,7 +32,19 @@ Two hangs had one shape: something holds a call back until other work ends, and 
 - Seed 7303051 of the new `wait-cycles` scenario, 1 of 2,752: the drain filled a peer's backlog, so a run past `DisableCancel` got
   `backlog_full` for its child for ever. A run that a drain waits for is now exempt from that limit.
 
+## Waits outside children
+
+At first the kernel saw only waits for children. A long handler that made a call with `Kernel.Update` and blocked in `Method.Wait` was an
+edge that no message followed, and four test cases of that hung. The handler's context now carries its attempt, so the wait registers a volatile
+edge. No format changed.
+
+| Choice for a cycle through an ordering key | Outcome |
+|---|---|
+| Send the call, as for a descendant | A plain call was promised to follow the earlier ones, and any other code may have made it |
+| Fail the wait and keep the call | The handler would read the error as "no effect", and the call would take effect afterwards |
+| Fail the call with `deadlock` | Chosen. A wait with a deadline is exempt, because such a program worked before: the wait timed out, and the call ran later. So is one under `context.WithoutCancel`, which may belong to a background goroutine |
+
 ## Limit
 
-The kernel sees only waits for children. A long handler that makes a call with `Kernel.Update` and blocks in `Method.Wait` is an
-edge that no message follows.
+A wait with an unrelated context, `WatchStatus` and polling are still invisible. Handlers that wait for each other's calls without any drain
+or ordering key start no trace, and end only by a timeout or a cancel.

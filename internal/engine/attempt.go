@@ -24,9 +24,24 @@ func (h machineHost) StartAttempt(attempt *protocol.Attempt, job protocol.Job) {
 	}
 	h.attemptCount++
 	run := &Run{engine: h.Engine, attempt: attempt, number: h.attemptCount, record: *job.Run, root: h.newJobContext(job)}
-	ctx, cancel := context.WithCancelCause(run.root)
+	ctx, cancel := context.WithCancelCause(context.WithValue(run.root, runContextKey{}, run))
 	run.cancel, h.attempts[attempt] = cancel, run
 	h.scheduler.Go(func() { run.execute(ctx, function, request) })
+}
+
+type runContextKey struct{}
+
+// WaitForOutcome is WaitForCall for a wait that lasts until the call has finished. If ctx belongs to an
+// attempt, the machine learns that its run depends on the call.
+func (e *Engine) WaitForOutcome(ctx context.Context, id base.CallID, payloads Payloads, isSatisfied func(protocol.CallSummary) bool) (Call, error) {
+	if run, ok := ctx.Value(runContextKey{}).(*Run); ok && run.engine == e {
+		_, hasDeadline := ctx.Deadline()
+		outlivesAttempt := ctx.Done() == nil
+		wait := &protocol.CallWait{Attempt: run.attempt, Call: id, IsOptional: hasDeadline || outlivesAttempt}
+		e.post(notice(func() { e.machine.BeginWait(wait) }))
+		defer e.post(notice(func() { e.machine.EndWait(wait) }))
+	}
+	return e.WaitForCall(ctx, id, payloads, isSatisfied)
 }
 
 // ResumeAttempt implements protocol.Host.

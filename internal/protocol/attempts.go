@@ -24,6 +24,7 @@ type Attempt struct {
 	cause *base.Error
 	// sleepStep is the stored name of the latest Sleep.
 	sleepStep string
+	waits     []*CallWait
 
 	// These say what the host has been told.
 	started, parked, ended bool

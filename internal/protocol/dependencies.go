@@ -12,7 +12,7 @@ import (
 // that whole wait-for graph, so a Dependency message follows its edges:
 //
 //   - from a bound call to its run,
-//   - from a run to the child that it waits for,
+//   - from a run to the child that it waits for, and to the call of each CallWait,
 //   - from a call behind an ordering key to the call that holds the key.
 //
 // The origin repeats the message while it waits, so nothing is stored and any message may be lost.
@@ -91,12 +91,12 @@ func (m *Machine) traceRun(r *run, trace wire.Trace) {
 		return
 	}
 	r.isAwaitedByDrain = r.isAwaitedByDrain || trace.Waiter.IsZero()
-	switch {
-	case r.awaitedChild == 0 || !m.visitRun(runVisit{r.ID, trace.Waiter}): // The trace ends here.
+	switch isWaiting := r.awaitedChild != 0 || len(r.listCallWaits()) > 0; {
+	case !isWaiting || !m.visitRun(runVisit{r.ID, trace.Waiter}): // The trace ends here.
 	case trace.Waiter.IsZero():
-		m.traceChildrenForDrain(r)
+		m.traceRunForDrain(r)
 	default:
-		m.traceOrderingCycle(r, trace)
+		m.traceRunForOrdering(r, trace)
 	}
 }
 

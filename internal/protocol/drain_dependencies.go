@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -78,6 +79,17 @@ func (m *Machine) receiveDrainWait(s *session) {
 	if m.needsDrainAck(s.peer) && m.canAdvanceDrain() {
 		m.tracer.lostCallsExpireAt = m.now.Monotonic + 2*maxDrainNoticeInterval
 		m.returnToFirstDrainPhase()
+	}
+}
+
+func (m *Machine) traceRunForDrain(r *run) {
+	if r.awaitedChild != 0 {
+		m.traceChildrenForDrain(r)
+	}
+	for _, wait := range r.listCallWaits() {
+		if c := wait.loadOpenCall(m); c != nil {
+			m.traceCallForDrain(cmp.Or(m.loadBlocker(c), c))
+		}
 	}
 }
 

@@ -15,13 +15,20 @@ import (
 //   - If the holder is an ancestor, the child is part of the holder's work, and is sent.
 //   - Otherwise two calls each hold a key that the other needs. No order satisfies both, so the child
 //     with the highest id in the cycle fails.
+//
+// A CallWait makes no ancestor, so a cycle through one also ends with a failure.
 
 const maxTraceInterval = 30 * time.Second
 
 // orderedWait starts traces for as long as a run waits for a child that is not first in its order.
 type orderedWait struct {
 	parent, child base.RecordID
-	timer         timer
+	origin        traceOrigin
+}
+
+// traceOrigin is the backoff of the traces of one wait.
+type traceOrigin struct {
+	timer timer
 	// waiter is the origin of the latest traceCount traces.
 	waiter     base.CallID
 	traceCount int
@@ -35,13 +42,13 @@ func (m *Machine) watchOrderedChild(child *CallRecord) {
 	}
 	wait := &orderedWait{parent: child.Options.Parent, child: id}
 	m.tracer.orderedWaits[id] = wait
-	m.armTimer(&wait.timer, 0, wait)
+	m.armTimer(&wait.origin.timer, 0, wait)
 }
 
 // skipTraceBackoff makes the next trace for the child that r awaits due now.
 func (m *Machine) skipTraceBackoff(r *run) {
 	if wait := m.tracer.orderedWaits[r.awaitedChild]; wait != nil {
-		m.armTimer(&wait.timer, 0, wait)
+		m.armTimer(&wait.origin.timer, 0, wait)
 	}
 }
 
@@ -54,19 +61,35 @@ func (w *orderedWait) handleTimer(m *Machine, _ *timer) {
 		delete(m.tracer.orderedWaits, w.child)
 		return
 	}
-	if w.waiter != waiter.ID {
-		w.waiter, w.traceCount = waiter.ID, 0
+	m.startOrderingTrace(&w.origin, waiter, w)
+}
+
+// startOrderingTrace sends a trace from waiter, and arms the timer of origin with handler for the next.
+func (m *Machine) startOrderingTrace(origin *traceOrigin, waiter *call, handler timerHandler) {
+	if origin.waiter != waiter.ID {
+		origin.waiter, origin.traceCount = waiter.ID, 0
 	}
 	if blocker := m.loadBlocker(waiter); blocker != nil {
 		m.sendDependency(blocker, wire.Trace{Waiter: waiter.ID, Blocker: blocker.ID.Counter})
 	}
-	m.armTimer(&w.timer, computeBackoff(minTraceInterval, maxTraceInterval, w.traceCount), w)
-	w.traceCount++
+	m.armTimer(&origin.timer, computeBackoff(minTraceInterval, maxTraceInterval, origin.traceCount), handler)
+	origin.traceCount++
 }
 
-// traceOrderingCycle follows trace from r, which waits for a child.
-func (m *Machine) traceOrderingCycle(r *run, trace wire.Trace) {
-	c := m.loadAwaitedCall(r)
+func (m *Machine) traceRunForOrdering(r *run, trace wire.Trace) {
+	if r.awaitedChild != 0 {
+		m.traceCallForOrdering(m.loadAwaitedCall(r), trace)
+	}
+	trace.IsIndirect = true
+	for _, wait := range r.listCallWaits() {
+		if !wait.IsOptional {
+			m.traceCallForOrdering(wait.loadOpenCall(m), trace)
+		}
+	}
+}
+
+// traceCallForOrdering follows trace from c, which may be nil.
+func (m *Machine) traceCallForOrdering(c *call, trace wire.Trace) {
 	if c == nil {
 		return
 	}
@@ -85,7 +108,8 @@ func (m *Machine) breakOrderingCycle(c, blocker *call, isIndirect bool) {
 	m.events[eventOrderingCycleBroken]++
 	if isIndirect {
 		m.finishCall(c, base.StateFailed, nil, convertError(base.Errorf(base.CodeDeadlock,
-			"call %s holds ordering key %q, and waits for this call through another ordering key; use the keys in one order",
+			"call %s holds ordering key %q, and waits for this call through another ordering key or Method.Wait; "+
+				"use the keys in one order, and RunChild in handlers",
 			blocker.ID, c.Options.OrderingKey)))
 		return
 	}

@@ -24,7 +24,7 @@ type Trace struct {
 	Waiter base.CallID
 	// Blocker is the counter of the call that holds the ordering key of Waiter.
 	Blocker base.RecordID
-	// IsIndirect says that the path from Blocker includes another wait for an ordering key.
+	// IsIndirect says that the path from Blocker includes another wait for an ordering key, or one for a call that is no child.
 	IsIndirect bool
 }
 
