@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -11,7 +12,12 @@ const (
 	minDialBackoff = 10 * time.Millisecond
 	// maxRestartFailures is the number of failed connections in a row that a restart of the peer explains.
 	maxRestartFailures = 12
+	// slowDialFactor multiplies Limits.PeerTimeout to give the time after which calls without a key stop
+	// waiting for a dial. The dial continues, since a new one would lose its position in a busy peer's queue.
+	slowDialFactor = 2
 )
+
+var errDialSlow = errors.New("the connection's handshake has not completed; this instance or the peer is overloaded or paused")
 
 // peer is another instance, or this one, by name. An unreachable peer gets one dial at a time,
 // however many messages wait for it.
@@ -34,6 +40,8 @@ type peer struct {
 	lastError error
 	// timer is the backoff before the next dial, or before the next Drain message.
 	timer timer
+	// slowDialTimer is armed only while dialing is set.
+	slowDialTimer timer
 
 	// responded says that a handshake or a dial has ended since Open, and confirmed that the peer
 	// had no objection to this database.
@@ -85,6 +93,7 @@ func (p *peer) reconcile(m *Machine) {
 		if instance, ok := m.directory.GetInstance(p.name); ok {
 			m.events[eventDialStarted]++
 			p.dialing, p.requested = true, false
+			m.armTimer(&p.slowDialTimer, slowDialFactor*m.limits.PeerTimeout, timerFunc(p.noteSlowDial))
 			m.host.Dial(p.name, instance.Address)
 		} else {
 			p.lastError = newUnlistedError(p.name)
@@ -110,10 +119,23 @@ func (p *peer) handleTimer(m *Machine, _ *timer) {
 	m.requestPump() // A backlog that still waits for p requests the next dial.
 }
 
+func (p *peer) noteSlowDial(m *Machine) {
+	if p.dialing && p.session == nil {
+		p.failures, p.lastError = max(p.failures, 1), errDialSlow
+		m.requestPump()
+		m.Warn("peer is unreachable", "peer", p.name, "error", errDialSlow)
+	}
+}
+
+func (m *Machine) endDial(p *peer) {
+	p.dialing = false
+	m.stopTimer(&p.slowDialTimer)
+}
+
 // HandleDialError reports that Host.Dial has failed.
 func (m *Machine) HandleDialError(name string, err error) {
 	p := m.getPeer(name)
-	p.dialing = false
+	m.endDial(p)
 	m.noteConnectionFailure(p, err)
 }
 

@@ -66,7 +66,7 @@ func (m *Machine) HandleOpen(conn base.Conn) {
 	m.sessions[conn] = s
 	if conn.IsOutbound() {
 		m.attachPeer(s, conn.Peer())
-		s.peer.dialing = false
+		m.endDial(s.peer)
 	}
 	m.scheduleHandshake(s, conn.IsOutbound())
 }

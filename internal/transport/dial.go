@@ -26,16 +26,24 @@ func (n *network) Dial(peer, address string) {
 }
 
 func (n *network) connectPeer(peer, address string) error {
-	dialed, err := dialAddress(n.lifetime, address)
+	ctx, abandon := context.WithCancelCause(n.lifetime)
+	defer abandon(nil)
+	n.pendingDials.Store(peer, &abandon)
+	defer n.pendingDials.CompareAndDelete(peer, &abandon)
+
+	// A dial queues before it connects, so that it does not hold one of the peer's inbound slots meanwhile.
+	startTime := time.Now()
+	n.handshakes.cpuSlots.acquireSlot(startTime)
+	n.handshakes.cpuSlots.releaseSlot()
+	dialed, err := dialAddress(ctx, address)
 	if err != nil {
 		return err
 	}
-	outbound, err := newSocket(n.lifetime, dialed, n.handshakes)
+	outbound, err := newSocket(n.lifetime, dialed, n.handshakes, startTime)
 	if err != nil {
 		return err
 	}
-	n.dialedSockets.Store(peer, outbound)
-	defer n.dialedSockets.CompareAndDelete(peer, outbound)
+	defer context.AfterFunc(ctx, outbound.resetIfUnanswered)()
 	established := &connection{socket: outbound, startTask: n.startTask, peer: peer, isOutbound: true}
 	return n.openConnection(established, n.runClientHandshake)
 }
@@ -43,7 +51,7 @@ func (n *network) connectPeer(peer, address string) error {
 func dialAddress(ctx context.Context, address string) (net.Conn, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	dialer := net.Dialer{Timeout: dialTimeout, KeepAlive: keepAliveIdle, Control: func(string, string, syscall.RawConn) error {
+	dialer := net.Dialer{Timeout: dialTimeout, KeepAlive: keepAliveUnset, Control: func(string, string, syscall.RawConn) error {
 		time.AfterFunc(connectTimeout, func() { cancel(os.ErrDeadlineExceeded) })
 		return nil
 	}}
@@ -59,7 +67,7 @@ func dialAddress(ctx context.Context, address string) (net.Conn, error) {
 //
 // A dial to the local name is kept, because its outcome tells a copy whether its original is running.
 func (n *network) abandonDial(peer string) {
-	if dialed, ok := n.dialedSockets.Load(peer); ok && peer != n.Instance {
-		dialed.(*socket).resetIfUnanswered()
+	if abandon, ok := n.pendingDials.Load(peer); ok && peer != n.Instance {
+		(*abandon.(*context.CancelCauseFunc))(net.ErrClosed)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -84,6 +85,7 @@ func TestOtherProtocolsAreReported(t *testing.T) {
 	runInBothModes(t, func(t *testing.T, client, server *endpoint) {
 		httpServer := httptest.NewServer(http.NotFoundHandler())
 		defer httpServer.Close()
+		client.handshakes.timeout = eventTimeout / 3
 		client.Dial("server", httpServer.Listener.Addr().String())
 		// The HTTP server stays silent if the random ClientHello contains no line feed.
 		require.Regexp(t, `not a callkernel instance: it sent "HTTP/|sent no data`, receiveEvent(t, client.dialErrors))
@@ -97,13 +99,19 @@ func TestOtherProtocolsAreReported(t *testing.T) {
 	})
 }
 
-func TestSilentServerTimesOut(t *testing.T) {
-	t.Parallel()
+func TestSilentServerTimesOutAndIsReset(t *testing.T) {
 	silentServer := httptest.NewUnstartedServer(nil)
 	defer silentServer.Close()
 	client := newEndpoint(t, "client", certstest.NewAuthority(t))
+	client.handshakes.timeout = 10 * time.Millisecond
 	client.Dial("server", silentServer.Listener.Addr().String())
 	require.ErrorIs(t, receiveEvent(t, client.dialErrors), os.ErrDeadlineExceeded)
+
+	accepted, err := silentServer.Listener.Accept()
+	require.NoError(t, err)
+	defer accepted.Close()
+	_, err = io.ReadAll(accepted)
+	require.ErrorIs(t, err, syscall.ECONNRESET)
 }
 
 func TestAddressInUse(t *testing.T) {

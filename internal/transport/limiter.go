@@ -8,16 +8,21 @@ import (
 )
 
 const (
-	// handshakeTimeout includes the queue for a CPU slot at both ends. It is long because a handshake that
-	// expires there has cost CPU time and is dialed again, which keeps a saturated host saturated.
-	handshakeTimeout = 10 * time.Second
+	// handshakeTimeout bounds the wait for the peer's first data, and then the sum of all later waits for
+	// the peer. Time in the local queue does not count. It is long because a handshake that times out on
+	// a busy peer is dialed again, which keeps that peer busy (journal/handshake-overload.md). TCP
+	// keepalives detect a dead host much sooner.
+	handshakeTimeout = time.Minute
+	// handshakeWriteTimeout only matters for a certificate chain that exceeds the socket's send buffer.
+	handshakeWriteTimeout = 10 * time.Second
 	// maxInboundHandshakes bounds the memory and file descriptors of unauthenticated clients.
 	maxInboundHandshakes = 256
 	// While maxInboundHandshakes is reached, a client is evicted after firstReadTimeout without any
-	// data, or after laterReadTimeout without further data. A client's first bytes directly follow
-	// its connect; later ones take a round trip.
-	firstReadTimeout = 50 * time.Millisecond
-	laterReadTimeout = 500 * time.Millisecond
+	// data, or after laterReadTimeout within its first message. Once that is answered, an eviction would
+	// waste the cryptography of both ends, so only contendedHandshakeTimeout bounds the sum of the waits.
+	firstReadTimeout          = 50 * time.Millisecond
+	laterReadTimeout          = 500 * time.Millisecond
+	contendedHandshakeTimeout = 10 * time.Second
 	// evictionInterval is how often a full limiter looks for such clients.
 	evictionInterval = 10 * time.Millisecond
 )
@@ -25,6 +30,8 @@ const (
 // handshakeLimiter keeps thousands of reconnecting peers from exhausting an instance's memory or
 // taking all of its cores, and idle sockets from locking out real peers.
 type handshakeLimiter struct {
+	// timeout is handshakeTimeout, except in tests.
+	timeout time.Duration
 	// cpuSlots are held by a handshake except while it waits for the peer.
 	cpuSlots prioritySemaphore
 	// inboundSlots is a semaphore that an inbound handshake holds throughout.
@@ -37,10 +44,13 @@ type handshakeLimiter struct {
 
 func newHandshakeLimiter() *handshakeLimiter {
 	return &handshakeLimiter{
-		cpuSlots:     prioritySemaphore{freeCount: max(1, runtime.GOMAXPROCS(0)/2)},
+		timeout:      handshakeTimeout,
+		cpuSlots:     prioritySemaphore{freeCount: getCPUSlotCount()},
 		inboundSlots: make(chan struct{}, maxInboundHandshakes),
 	}
 }
+
+func getCPUSlotCount() int { return max(1, runtime.GOMAXPROCS(0)/2) }
 
 // admitInbound waits for an inbound slot. Further clients wait in the listener's backlog meanwhile.
 func (l *handshakeLimiter) admitInbound(admitted *socket) {
@@ -69,7 +79,7 @@ func (l *handshakeLimiter) evictIdleSockets(now time.Time) {
 	defer l.mutex.Unlock()
 	for _, s := range l.inbound {
 		if evictionTime := s.evictionTime.Load(); evictionTime != nil && now.After(*evictionTime) {
-			s.closeNow()
+			s.abortHandshake()
 		}
 	}
 }

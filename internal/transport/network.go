@@ -20,9 +20,8 @@ import (
 )
 
 const (
-	// keepAliveIdle is long because keepalives only free the idle sockets of dead peers. The protocol
-	// probes every connection on which it expects an answer.
-	keepAliveIdle = 2 * time.Minute
+	// keepAliveUnset leaves the TCP keepalive options to socket.runHandshake.
+	keepAliveUnset = -1
 	// acceptRetryDelay is the pause after a failed accept, such as at the file descriptor limit.
 	acceptRetryDelay = 50 * time.Millisecond
 	// warningInterval is the shortest interval between two warnings with the same message.
@@ -47,8 +46,8 @@ type network struct {
 	listener   net.Listener
 	handshakes *handshakeLimiter
 	peerChains chainRegistry
-	// dialedSockets maps the name of a peer to the *socket of the outbound handshake with it.
-	dialedSockets sync.Map
+	// pendingDials maps the name of a peer to the *context.CancelCauseFunc that abandons the dial to it.
+	pendingDials sync.Map
 
 	// lifetime ends with Close, which closes every socket.
 	lifetime    context.Context
@@ -78,7 +77,7 @@ func New(options Options) (base.Network, error) {
 }
 
 func (n *network) Listen(address string, handler base.NetworkHandler) error {
-	listener, err := (&net.ListenConfig{KeepAlive: keepAliveIdle}).Listen(n.lifetime, "tcp", address)
+	listener, err := (&net.ListenConfig{KeepAlive: keepAliveUnset}).Listen(n.lifetime, "tcp", address)
 	if err != nil {
 		return fmt.Errorf("instance %q: %w", n.Instance, err)
 	}
@@ -127,7 +126,7 @@ func (n *network) acceptConnections() {
 }
 
 func (n *network) admitConnection(accepted net.Conn) error {
-	inbound, err := newSocket(n.lifetime, accepted, n.handshakes)
+	inbound, err := newSocket(n.lifetime, accepted, n.handshakes, time.Now())
 	if err != nil {
 		return err
 	}
@@ -151,7 +150,7 @@ func (n *network) openConnection(c *connection, runHandshake func(*connection) e
 		n.logReloadError()
 	}
 	if err != nil {
-		c.socket.closeNow()
+		c.socket.abortHandshake()
 		return err
 	}
 	n.peerChains.addConnection(c)

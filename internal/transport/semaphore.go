@@ -7,31 +7,31 @@ import (
 	"time"
 )
 
-// prioritySemaphore gives each free slot to the waiter with the earliest deadline.
+// prioritySemaphore gives each free slot to the waiter with the earliest start time.
 //
 // A handshake acquires a slot after each read. In order of arrival, every step would queue behind all
 // other handshakes, so that in a burst none would finish before the last, and all could expire together.
 type prioritySemaphore struct {
 	mutex     sync.Mutex
 	freeCount int
-	// waiters is sorted by deadline, and is empty unless freeCount is 0.
+	// waiters is sorted by startTime, and is empty unless freeCount is 0.
 	waiters []slotWaiter
 }
 
 type slotWaiter struct {
-	deadline time.Time
-	granted  chan struct{}
+	startTime time.Time
+	granted   chan struct{}
 }
 
-func (s *prioritySemaphore) acquireSlot(deadline time.Time) {
+func (s *prioritySemaphore) acquireSlot(startTime time.Time) {
 	s.mutex.Lock()
 	if s.freeCount > 0 {
 		s.freeCount--
 		s.mutex.Unlock()
 		return
 	}
-	waiter := slotWaiter{deadline, make(chan struct{})}
-	index, _ := slices.BinarySearchFunc(s.waiters, waiter, func(a, b slotWaiter) int { return a.deadline.Compare(b.deadline) })
+	waiter := slotWaiter{startTime, make(chan struct{})}
+	index, _ := slices.BinarySearchFunc(s.waiters, waiter, func(a, b slotWaiter) int { return a.startTime.Compare(b.startTime) })
 	s.waiters = slices.Insert(s.waiters, index, waiter)
 	s.mutex.Unlock()
 	<-waiter.granted

@@ -8,15 +8,15 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestSlotGoesToTheEarliestDeadline(t *testing.T) {
+func TestSlotGoesToTheEarliestStartTime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		slots := prioritySemaphore{freeCount: 1}
 		slots.acquireSlot(time.Now())
 		order := make(chan int64, 3)
-		for _, deadline := range []int64{2, 3, 1} {
+		for _, startTime := range []int64{2, 3, 1} {
 			go func() {
-				slots.acquireSlot(time.Unix(deadline, 0))
-				order <- deadline
+				slots.acquireSlot(time.Unix(startTime, 0))
+				order <- startTime
 				slots.releaseSlot()
 			}()
 			synctest.Wait()

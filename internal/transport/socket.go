@@ -21,6 +21,15 @@ import (
 // lingerTimeout bounds the wait for the peer to close its side.
 const lingerTimeout = 2 * time.Second
 
+var (
+	// handshakeKeepAlive fails a handshake 10 seconds after the peer's host has died, or once it has
+	// rebooted. The host of a busy peer answers the probes.
+	handshakeKeepAlive = net.KeepAliveConfig{Enable: true, Idle: 4 * time.Second, Interval: 2 * time.Second, Count: 3}
+	// idleKeepAlive only frees the idle sockets of dead peers. The protocol probes every connection on
+	// which it expects an answer.
+	idleKeepAlive = net.KeepAliveConfig{Enable: true, Idle: 2 * time.Minute, Interval: 15 * time.Second, Count: 9}
+)
+
 // bufferPool lends output buffers, so that an idle connection holds none. A sync.Pool would lose
 // most of them, since it keeps one per processor and the sending goroutine moves between processors.
 var bufferPool = make(chan *bytes.Buffer, 4)
@@ -52,9 +61,13 @@ type socket struct {
 	closeNow func()
 
 	// limiter is nil after the handshake.
-	limiter           *handshakeLimiter
-	handshakeDeadline time.Time
-	hasReceived       atomic.Bool
+	limiter *handshakeLimiter
+	// startTime is the handshake's priority for a CPU slot.
+	startTime time.Time
+	// waitDuration sums the handshake's waits for the peer since its first data.
+	waitDuration time.Duration
+	hasReceived  atomic.Bool
+	hasSent      bool
 	// evictionTime is set while the handshake waits for the peer.
 	evictionTime atomic.Pointer[time.Time]
 
@@ -77,7 +90,7 @@ func closeOnCancel(ctx context.Context, closer io.Closer) (closeNow func()) {
 }
 
 // newSocket takes ownership of a TCP connection, and closes it when ctx ends.
-func newSocket(ctx context.Context, conn net.Conn, limiter *handshakeLimiter) (*socket, error) {
+func newSocket(ctx context.Context, conn net.Conn, limiter *handshakeLimiter, startTime time.Time) (*socket, error) {
 	tcpConn := conn.(*net.TCPConn)
 	raw, err := tcpConn.SyscallConn()
 	if err != nil {
@@ -89,18 +102,15 @@ func newSocket(ctx context.Context, conn net.Conn, limiter *handshakeLimiter) (*
 		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxSegmentBytes)
 		limitRetransmissionDelay(descriptor)
 	})
-	s := &socket{TCPConn: tcpConn, raw: raw, closeNow: closeOnCancel(ctx, conn), limiter: limiter}
+	s := &socket{TCPConn: tcpConn, raw: raw, closeNow: closeOnCancel(ctx, conn), limiter: limiter, startTime: startTime}
 	s.writeOutputFunc = s.writeOutput
 	return s, nil
 }
 
 // runHandshake calls handshake under the handshake timeout and the CPU limit.
 func (s *socket) runHandshake(handshake func() error) error {
-	s.handshakeDeadline = time.Now().Add(handshakeTimeout)
-	if err := s.SetDeadline(s.handshakeDeadline); err != nil {
-		return err
-	}
-	s.limiter.cpuSlots.acquireSlot(s.handshakeDeadline)
+	_ = s.SetKeepAliveConfig(handshakeKeepAlive) // Without it, the handshake timeout still applies.
+	s.limiter.cpuSlots.acquireSlot(s.startTime)
 	err := s.takePendingError() // The peer may have abandoned the handshake in the queue.
 	if err == nil {
 		err = handshake()
@@ -109,6 +119,7 @@ func (s *socket) runHandshake(handshake func() error) error {
 	s.limiter = nil
 	switch {
 	case err == nil:
+		_ = s.SetKeepAliveConfig(idleKeepAlive) // No guarantee depends on keepalives.
 		return s.SetDeadline(time.Time{})
 	case s.hasReceived.Load():
 		return err
@@ -134,21 +145,43 @@ func (s *socket) resetIfUnanswered() {
 	}
 }
 
+// abortHandshake closes the socket. A peer that has yet to start its part of the handshake skips it.
+func (s *socket) abortHandshake() {
+	s.resetIfUnanswered()
+	s.closeNow()
+}
+
 func (s *socket) Read(data []byte) (int, error) {
 	if s.limiter == nil {
 		return s.readInput(data)
 	}
-	timeout := firstReadTimeout
-	if s.hasReceived.Load() {
-		timeout = laterReadTimeout
-	}
 	s.limiter.cpuSlots.releaseSlot()
-	s.evictionTime.Store(new(time.Now().Add(timeout)))
+	defer s.limiter.cpuSlots.acquireSlot(s.startTime)
+	return s.readHandshakeInput(data)
+}
+
+// readHandshakeInput waits for the peer under the handshake timeout, and allows an eviction meanwhile.
+func (s *socket) readHandshakeInput(data []byte) (int, error) {
+	waitStart := time.Now()
+	_ = s.SetReadDeadline(waitStart.Add(s.limiter.timeout - s.waitDuration)) // After a failure here, the read fails too.
+	s.evictionTime.Store(new(waitStart.Add(s.getEvictionTimeout())))
 	size, err := s.TCPConn.Read(data)
 	s.evictionTime.Store(nil)
-	s.limiter.cpuSlots.acquireSlot(s.handshakeDeadline)
-	s.hasReceived.CompareAndSwap(false, size > 0)
+	if !s.hasReceived.CompareAndSwap(false, size > 0) {
+		s.waitDuration += time.Since(waitStart)
+	}
 	return size, err
+}
+
+func (s *socket) getEvictionTimeout() time.Duration {
+	switch remaining := contendedHandshakeTimeout - s.waitDuration; {
+	case s.hasSent:
+		return remaining
+	case s.hasReceived.Load():
+		return min(remaining, laterReadTimeout)
+	default:
+		return firstReadTimeout
+	}
 }
 
 // readInput is TCPConn.Read through package rawio.
@@ -172,6 +205,8 @@ func (s *socket) readInput(data []byte) (int, error) {
 
 func (s *socket) Write(data []byte) (int, error) {
 	if s.limiter != nil {
+		s.hasSent = true
+		_ = s.SetWriteDeadline(time.Now().Add(handshakeWriteTimeout)) // After a failure here, the write fails too.
 		return s.TCPConn.Write(data)
 	}
 	s.outputMutex.Lock()

@@ -1,0 +1,41 @@
+package protocol
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/gulmarfreight/callkernel/internal/directory"
+)
+
+// dialRecorder is a host whose dials never end.
+type dialRecorder struct {
+	*testNode
+
+	dialedPeers []string
+}
+
+func (r *dialRecorder) Dial(peer, _ string) { r.dialedPeers = append(r.dialedPeers, peer) }
+
+func TestSlowDialContinuesWhileCallsTryAnotherInstance(t *testing.T) {
+	pair := newTestPair(ShortHandler)
+	m, recorder := pair.caller.machine, &dialRecorder{testNode: pair.caller}
+	m.host, m.limits.SubsetSize, m.limits.WitnessCount = recorder, 1, 0
+	instances, err := directory.New(
+		m.self,
+		directory.Instance{Name: "callee-1", Service: "callee", Address: "127.0.0.1:3"},
+		directory.Instance{Name: "callee-2", Service: "callee", Address: "127.0.0.1:4"},
+	)
+	require.NoError(t, err)
+	m.SetDirectory(instances)
+	pair.startCall()
+	ranking := m.getRanking("callee")
+	require.Equal(t, ranking[:1], recorder.dialedPeers)
+
+	for range 3 {
+		pair.now.Monotonic += slowDialFactor * m.limits.PeerTimeout
+		pair.commit(pair.caller, func() {})
+		require.Equal(t, ranking, recorder.dialedPeers)
+	}
+	require.ErrorIs(t, m.getPeer(ranking[0]).lastError, errDialSlow)
+}
