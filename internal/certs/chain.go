@@ -50,7 +50,10 @@ func verifyChain(chain []*x509.Certificate, roots *x509.CertPool, usage x509.Ext
 	if err != nil {
 		return Identity{}, time.Time{}, err
 	}
-	earliest := slices.MinFunc(paths[0], func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) })
 	identity, err := GetIdentity(chain[0])
-	return identity, earliest.NotAfter, err
+	return identity, getEarliestExpiry(paths[0]), err
+}
+
+func getEarliestExpiry(certificates []*x509.Certificate) time.Time {
+	return slices.MinFunc(certificates, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) }).NotAfter
 }

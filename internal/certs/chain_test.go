@@ -19,12 +19,16 @@ func TestPeerIsValidUntilLeafOrAuthorityExpires(t *testing.T) {
 			authority, err := certs.NewAuthority(authorityValidity)
 			require.NoError(t, err)
 			credentials := certstest.IssueFiles(t, authority, certs.RoleInstance, "a").LoadCredentials(t)
-			chain := &certs.PeerChain{Certificates: []*x509.Certificate{getLeaf(t, credentials)}}
-			require.NoError(t, credentials.VerifyPeer(chain))
+			chains := runHandshake(t, credentials)
+			chains = append(chains, &certs.PeerChain{Certificates: []*x509.Certificate{getLeaf(t, credentials)}})
 			time.Sleep(min(leafValidity, authorityValidity))
-			require.NoError(t, credentials.VerifyPeer(chain))
+			for _, chain := range chains {
+				require.NoError(t, credentials.VerifyPeer(chain))
+			}
 			time.Sleep(time.Second)
-			require.ErrorContains(t, credentials.VerifyPeer(chain), "expired")
+			for _, chain := range chains {
+				require.ErrorContains(t, credentials.VerifyPeer(chain), "expired")
+			}
 		})
 	}
 }

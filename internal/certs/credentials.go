@@ -28,6 +28,8 @@ type Credentials struct {
 	mutex     sync.Mutex
 	current   *credentialSet
 	reloadErr error
+	// readTime is when the latest completed read of the files began.
+	readTime time.Time
 	// reloadWait is non-nil while the files are being read. It is closed when that ends or times out.
 	reloadWait <-chan struct{}
 }
@@ -36,6 +38,8 @@ type Credentials struct {
 type credentialSet struct {
 	fileContent []byte
 	certificate tls.Certificate
+	// authorities and roots hold the same certificates.
+	authorities []*x509.Certificate
 	roots       *x509.CertPool
 	identity    Identity
 }
@@ -65,6 +69,10 @@ func (c *Credentials) GetReloadError() error {
 // tls.RequireAndVerifyClientCert or tls.VerifyClientCertIfGiven. The server checks the client's
 // role with [GetClientIdentity]. Fields set on the result before its first use take effect.
 func (c *Credentials) NewServerConfig(clientAuth tls.ClientAuthType) *tls.Config {
+	return newServerConfig(clientAuth, c.reloadSet)
+}
+
+func newServerConfig(clientAuth tls.ClientAuthType, loadSet func() *credentialSet) *tls.Config {
 	config := &tls.Config{
 		MinVersion: tls.VersionTLS13,
 		ClientAuth: clientAuth,
@@ -72,7 +80,7 @@ func (c *Credentials) NewServerConfig(clientAuth tls.ClientAuthType) *tls.Config
 		SessionTicketsDisabled: true,
 	}
 	config.GetConfigForClient = func(*tls.ClientHelloInfo) (*tls.Config, error) {
-		set, handshakeConfig := c.reloadSet(), config.Clone()
+		set, handshakeConfig := loadSet(), config.Clone()
 		handshakeConfig.Certificates, handshakeConfig.ClientCAs = []tls.Certificate{set.certificate}, set.roots
 		return handshakeConfig, nil
 	}
@@ -82,6 +90,10 @@ func (c *Credentials) NewServerConfig(clientAuth tls.ClientAuthType) *tls.Config
 // NewClientConfig returns a TLS 1.3 client configuration that follows rotations and accepts only
 // the instance called instanceName, or any instance if instanceName is empty.
 func (c *Credentials) NewClientConfig(instanceName string) *tls.Config {
+	return c.newClientConfig(instanceName, c.reloadSet)
+}
+
+func (c *Credentials) newClientConfig(instanceName string, loadSet func() *credentialSet) *tls.Config {
 	return &tls.Config{
 		MinVersion: tls.VersionTLS13,
 		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
@@ -89,7 +101,7 @@ func (c *Credentials) NewClientConfig(instanceName string) *tls.Config {
 		},
 		InsecureSkipVerify: true, // VerifyConnection checks the chain, and the identity instead of a host name.
 		VerifyConnection: func(state tls.ConnectionState) error {
-			identity, _, err := verifyChain(state.PeerCertificates, c.reloadSet().roots, x509.ExtKeyUsageServerAuth)
+			identity, _, err := verifyChain(state.PeerCertificates, loadSet().roots, x509.ExtKeyUsageServerAuth)
 			if err != nil {
 				return fmt.Errorf("verify the server's certificate against %s: %w", c.caFile, err)
 			}
@@ -105,6 +117,12 @@ func (c *Credentials) getSet() *credentialSet {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.current
+}
+
+func (c *Credentials) hasReadSince(since time.Time) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.readTime.After(since)
 }
 
 // reloadSet reads the files and returns the last good set.
@@ -132,10 +150,11 @@ func (c *Credentials) ReloadFiles() {
 
 // updateSet blocks until it has read the files.
 func (c *Credentials) updateSet() {
+	readTime := time.Now()
 	set, err := c.readSet(c.getSet())
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.reloadWait = nil
+	c.reloadWait, c.readTime = nil, readTime
 	if err != nil {
 		c.reloadErr = fmt.Errorf("load certificate %q with key %q and CA %q: %w", c.certFile, c.keyFile, c.caFile, err)
 		return
@@ -167,8 +186,12 @@ func (c *Credentials) readSet(previous *credentialSet) (*credentialSet, error) {
 }
 
 func (s *credentialSet) parseFiles(caPEM []byte, pair KeyPair) (err error) {
-	if s.roots, err = parseRoots(caPEM); err != nil {
+	if s.authorities, err = parseAuthorities(caPEM); err != nil {
 		return err
+	}
+	s.roots = x509.NewCertPool()
+	for _, authority := range s.authorities {
+		s.roots.AddCert(authority)
 	}
 	if s.certificate, err = tls.X509KeyPair(pair.CertPEM, pair.KeyPEM); err != nil {
 		return err
@@ -184,20 +207,19 @@ func (s *credentialSet) parseFiles(caPEM []byte, pair KeyPair) (err error) {
 	return err
 }
 
-// parseRoots differs from CertPool.AppendCertsFromPEM in rejecting a truncated bundle, which would
+// parseAuthorities differs from CertPool.AppendCertsFromPEM in rejecting a truncated bundle, which would
 // silently drop an authority.
-func parseRoots(caPEM []byte) (*x509.CertPool, error) {
-	roots, blockCount := x509.NewCertPool(), 0
+func parseAuthorities(caPEM []byte) ([]*x509.Certificate, error) {
+	var authorities []*x509.Certificate
 	for block, rest := pem.Decode(caPEM); block != nil; block, rest = pem.Decode(rest) {
-		root, err := x509.ParseCertificate(block.Bytes)
+		authority, err := x509.ParseCertificate(block.Bytes)
 		if err != nil {
 			return nil, fmt.Errorf("the CA file's %q block is not a certificate: %w", block.Type, err)
 		}
-		roots.AddCert(root)
-		blockCount++
+		authorities = append(authorities, authority)
 	}
-	if blockCount == 0 || blockCount != bytes.Count(caPEM, []byte("-----BEGIN")) {
+	if len(authorities) == 0 || len(authorities) != bytes.Count(caPEM, []byte("-----BEGIN")) {
 		return nil, errors.New("the CA file is truncated or has no PEM certificate")
 	}
-	return roots, nil
+	return authorities, nil
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/certs"
 )
 
 // connection implements base.Conn.
@@ -21,6 +22,8 @@ type connection struct {
 	peer       string
 	isOutbound bool
 	isClosed   atomic.Bool
+	// peerChain is nil without TLS.
+	peerChain *certs.PeerChain
 	// afterFirstFrame is nil on an outbound connection, and once it has been called.
 	afterFirstFrame func(peer string)
 

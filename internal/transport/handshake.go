@@ -32,7 +32,8 @@ var (
 
 func (n *network) runClientHandshake(c *connection) error {
 	if n.Credentials != nil {
-		if err := c.startTLS(tls.Client, n.Credentials.NewClientConfig(c.peer)); err != nil {
+		handshake := n.Credentials.NewHandshake(c.socket.startTime)
+		if err := c.startTLS(handshake, tls.Client, handshake.NewClientConfig(c.peer)); err != nil {
 			return err
 		}
 	} else {
@@ -59,9 +60,10 @@ func (n *network) runServerHandshake(c *connection) error {
 		}
 		return readErr
 	}
-	config := n.Credentials.NewServerConfig(tls.RequireAndVerifyClientCert)
+	handshake := n.Credentials.NewHandshake(c.socket.startTime)
+	config := handshake.NewServerConfig()
 	config.VerifyConnection = c.identifyClient
-	err := c.startTLS(tls.Server, config)
+	err := c.startTLS(handshake, tls.Server, config)
 	if err == nil {
 		_, err = c.writer.Write(greeting)
 	} else if errors.Is(err, errPeerInsecure) {
@@ -81,13 +83,15 @@ func (c *connection) identifyClient(state tls.ConnectionState) error {
 
 func (c *connection) startPlainText() { c.reader, c.writer = bufio.NewReader(c.socket), c.socket }
 
-func (c *connection) startTLS(newEndpoint func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) error {
+func (c *connection) startTLS(handshake *certs.Handshake, newEndpoint func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) error {
 	// A frame is useless until it is complete, so small initial records would only cost time.
 	config.DynamicRecordSizingDisabled = true
 	endpoint := newEndpoint(c.socket, config)
 	c.reader, c.writer = endpoint, endpoint
 	err := endpoint.Handshake()
-	if headerErr, ok := errors.AsType[tls.RecordHeaderError](err); ok {
+	if err == nil {
+		c.peerChain = handshake.GetPeerChain(endpoint, c.isOutbound)
+	} else if headerErr, ok := errors.AsType[tls.RecordHeaderError](err); ok {
 		if strings.HasPrefix(preamble, string(headerErr.RecordHeader[:])) {
 			return errPeerInsecure
 		}

@@ -45,7 +45,8 @@ type network struct {
 	handler    base.NetworkHandler
 	listener   net.Listener
 	handshakes *handshakeLimiter
-	peerChains chainRegistry
+	// tlsConnections has each open *connection with a peerChain as a key.
+	tlsConnections sync.Map
 	// pendingDials maps the name of a peer to the *context.CancelCauseFunc that abandons the dial to it.
 	pendingDials sync.Map
 
@@ -153,11 +154,13 @@ func (n *network) openConnection(c *connection, runHandshake func(*connection) e
 		c.socket.abortHandshake()
 		return err
 	}
-	n.peerChains.addConnection(c)
+	if c.peerChain != nil {
+		n.tlsConnections.Store(c, nil)
+	}
 	// A new goroutine does not keep the stack that the handshake has grown.
 	n.tasks.Go(func() {
 		c.deliverEvents(n.handler)
-		n.peerChains.removeConnection(c)
+		n.tlsConnections.Delete(c)
 	})
 	return nil
 }

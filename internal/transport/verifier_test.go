@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"maps"
 	"os"
 	"slices"
 	"testing"
@@ -37,5 +38,5 @@ func TestRemovingAuthorityClosesOnlyItsConnections(t *testing.T) {
 	inbound.Send([]byte("inbound"))
 	require.Equal(t, "inbound", string(renewed.receiveFrame(t)))
 	require.NoError(t, local.Close())
-	require.Empty(t, local.peerChains.copyChains())
+	require.Empty(t, maps.Collect(local.tlsConnections.Range))
 }
