@@ -124,7 +124,7 @@ func TestWriteFixture(t *testing.T) {
 	setReminder(caller, 5*time.Minute, 1)
 	kerneltest.WaitUntil(t, "the parent sleeps", func() bool { return caller.QueryInt("SELECT count(*) FROM callkernel_steps") == 3 })
 
-	for table := range strings.FieldsSeq("open_packs payloads backlog ordering timers children keys") {
+	for table := range strings.FieldsSeq("open_packs payloads backlog ordering timers children key_log") {
 		query := "SELECT count(*) FROM callkernel_" + table
 		require.Positive(t, caller.QueryInt(query), table)
 	}

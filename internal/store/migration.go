@@ -6,7 +6,8 @@ const minFormatVersion = 1
 // migrateFormat raises the database to FormatVersion, in the first transaction of an epoch.
 //
 // Version 2 appends an optional field to the bodies of calls and of callkernel_meta, and adds
-// kindCallDelta. Version 3 allows wider packs. Neither changes a stored row.
+// kindCallDelta. Version 3 allows wider packs, and adds the tables of key_log.sql. Neither changes a stored row.
 func (s *Store) migrateFormat() {
+	s.exec(keyLogSchema)
 	s.exec(`UPDATE callkernel_meta SET version = ?1 WHERE version < ?1`, int64(FormatVersion))
 }

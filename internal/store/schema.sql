@@ -56,7 +56,7 @@ CREATE TABLE callkernel_children (key INTEGER, call INTEGER, PRIMARY KEY (key, c
 
 CREATE TABLE callkernel_steps (run INTEGER, name TEXT, value BLOB, PRIMARY KEY (run, name)) WITHOUT ROWID;
 
--- Idempotency keys.
+-- The idempotency keys that are not in the tables of key_log.sql.
 CREATE TABLE callkernel_keys (
 	key        TEXT PRIMARY KEY,
 	epoch      INTEGER NOT NULL,

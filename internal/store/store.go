@@ -16,6 +16,9 @@ const FormatVersion = 3
 //go:embed schema.sql
 var schema string
 
+//go:embed key_log.sql
+var keyLogSchema string
+
 // Store is the kernel's tables on the writer connection. The first failure of a transaction is
 // kept in Err, as protocol.Storage describes.
 type Store struct {
@@ -27,6 +30,7 @@ type Store struct {
 	// responseBytes is the size of the latest inline response of each method.
 	responseBytes map[base.MethodName]int
 	packs         packWriter
+	keys          keyBuffer
 	isUTF16       bool
 
 	// state mirrors the current transaction, and committed the last commit.
@@ -41,6 +45,7 @@ type Store struct {
 type storeState struct {
 	lastCommit    base.RecordID
 	lastChannel   protocol.ChannelID
+	lastKeyID     int64
 	nextKeyExpiry base.WallTime
 	timerCount    int
 	segmentState
@@ -73,7 +78,8 @@ func Open(db *database.DB, identity Identity, limits base.Limits, now base.WallT
 	}
 	s.state.lastCommit = base.RecordID(s.queryInt(`SELECT max(id) FROM callkernel_records`))
 	s.loadSegmentState(now)
-	s.loadNextKeyExpiry()
+	s.loadKeyBuffer()
+	s.loadNextKeyExpiry(now)
 	s.state.timerCount = int(s.queryInt(`SELECT count(*) FROM callkernel_timers`))
 	s.loadEncoding()
 
@@ -93,7 +99,7 @@ func (s *Store) ensureSchema(identity Identity) (protocol.Meta, error) {
 		return meta, base.Errorf(base.CodeWrongDatabase, "the database belongs to instance %s, not to %s", meta.Instance, identity.Instance)
 	case !found:
 		meta = protocol.Meta{Instance: identity.Instance, Incarnation: identity.Incarnation, FileIdentity: identity.FileIdentity}
-		s.exec(schema)
+		s.exec(schema + keyLogSchema)
 		s.exec(`INSERT INTO callkernel_meta (id, version, body) VALUES (1, ?, ?)`, int64(FormatVersion), encodeBody(nil, &meta, codeMeta))
 	default:
 		s.migrateFormat()
@@ -120,6 +126,7 @@ func (s *Store) Commit() error {
 		}
 	}
 	s.committed, s.savedChannels = s.state, nil
+	s.keys.commit()
 	return nil
 }
 
@@ -127,6 +134,7 @@ func (s *Store) Commit() error {
 func (s *Store) Rollback() error {
 	s.state, s.savedChannels, s.err = s.committed, nil, nil
 	clear(s.packs.openCalls)
+	s.keys.rollBack()
 	return s.db.Rollback()
 }
 

@@ -19,13 +19,13 @@ const testInstance = "booking-1"
 type testStore struct {
 	*Store
 
-	t        *testing.T
+	t        testing.TB
 	now      base.WallTime
 	position base.Position
 	resident map[base.RecordID]bool
 }
 
-func openTestStore(t *testing.T, adjustLimits func(*base.Limits)) *testStore {
+func openTestStore(t testing.TB, adjustLimits func(*base.Limits)) *testStore {
 	db, err := database.Open(database.Options{Path: filepath.Join(t.TempDir(), "test.db")})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, db.Close()) })
@@ -170,7 +170,7 @@ func TestKeyOutlivesItsCall(t *testing.T) {
 			require.Equal(t, expected, actual)
 		}
 		s.advanceTime(2 * s.limits.Retention)
-		require.Zero(t, s.queryInt(`SELECT count(*) FROM callkernel_keys`))
+		s.requireNoKeys()
 	})
 }
 

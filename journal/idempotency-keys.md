@@ -1,0 +1,49 @@
+# Storage of idempotency keys
+
+## Problem
+
+A busy short call with an idempotency key had less than half the throughput of one without. The profile showed the lookup and the insert
+at 8% each, and twice that in WAL checksums, writes and checkpoints. The table was sorted by key, and clients' keys are random. So each
+insertion rewrote a 4 KiB page of its own, and so did each expiry: 9 to 10 KB of WAL for a row of 100 bytes, however large the commit.
+
+## Options
+
+Only the last was built. The others are estimates for 5 million keys, which is 24 hours at 56 calls a second.
+
+| Option | Outcome |
+|---|---|
+| Buffer new keys, and merge them into the same table in sorted batches | It helps only while a batch has more keys than the table has pages. That holds in a benchmark of seconds, not for 100,000 pages |
+| Sorted generations with a Bloom filter each | No random writes, but memory and the time of `Open` grow with the number of keys, or it needs tiered merges |
+| A log, and a compact index that is written at once | A sixth of the pages to search, but still one written per key |
+| A log, and a compact index that is written one hash range at a time | Chosen. Memory is constant, about 32,768 entries |
+
+Deleting each expired key's entry would again write a page per key. Instead a pass searches a random range for obsolete entries, and a
+lookup compares the key. The old table stays for keys that outlive their turn in the log, so the migration moves no row.
+
+## Results
+
+`go test ./internal/store -run '^$' -bench Keys`, both versions at the same time on 3 cores of an AMD EPYC virtual machine, on tmpfs. An
+operation looks up, saves and expires one key, and includes its share of the commit and the checkpoint.
+
+| Stored keys | Keys per commit | µs before | µs after | WAL bytes before | After |
+|---|---|---|---|---|---|
+| 100,000 | 1 | 66, 70, 65 | 44, 44, 47 | 18,700 | 9,400 |
+| 100,000 | 128 | 32, 33, 34 | 14, 15, 14 | 8,830 | 780 |
+| 5,000,000 | 1 | 78, 82, 81 | 45, 49, 46 | 19,600 | 10,100 |
+| 5,000,000 | 128 | 52, one earlier run | 20, 19, 18 | 10,040 | 1,750 |
+
+A key of 48 bytes takes 124 bytes of the file instead of 184. Whole calls with a key, from `internal/bench/paths`:
+
+| | Before | After | Without a key |
+|---|---|---|---|
+| Busy, tmpfs, CPU µs | 74, 75, 66 | 57, 58, 51 | 35 to 37 |
+| Busy, shared disk, alternating, calls/s | 17,000, 22,900, 18,800 | 29,300, 26,300, 26,000 | 28,600 to 59,000 |
+| Alone, tmpfs, CPU µs | 217, 219, 230, 223, 226 | 289, 184, 196, 191, 194 | |
+
+## What it costs
+
+`Open` of the store takes 25 ms instead of 4.5 once the log has 65,536 keys. What is left per key is three B-tree operations and
+three SHA-256 sums. From about 20 million keys on, a batch again has fewer entries than its range has pages, and only the saving at expiry remains.
+
+Of six faults that I planted, the model test first missed the one that prunes the entry of the oldest live key. It now looks that key up
+after every transaction.
