@@ -25,7 +25,6 @@ func Open(ctx context.Context, options Options) (*Engine, error) {
 		inbox:      inbox{signal: scheduler.NewSignal(), scheduler: scheduler},
 		done:       make(chan struct{}),
 		batchState: batchState{abortedJobs: map[jobKey]error{}, batchDelay: batchDelay{limit: options.Limits.MaxBatchDelay}},
-		watchers:   watcherTable{byCall: map[base.RecordID]*callWatcher{}},
 		signalPool: sync.Pool{New: func() any { return scheduler.NewSignal() }},
 		attempts:   map[*protocol.Attempt]*Run{},
 	}

@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"maps"
 	"slices"
 	"sync"
 
@@ -14,7 +13,7 @@ import (
 type watcherTable struct {
 	mutex sync.Mutex
 	// byCall holds the first of each call's list of watchers.
-	byCall map[base.RecordID]*callWatcher
+	byCall base.DenseMap[base.RecordID, callWatcher]
 	// published caches the latest published summary of open calls, indexed by their id. Each later
 	// change of such a call is yet to be published. The summary can be older than what a View has
 	// seen, so it never completes a watcher (G4).
@@ -56,7 +55,8 @@ func (t *watcherTable) addIfUnsatisfied(watcher *callWatcher) (isAdded bool) {
 
 func (t *watcherTable) addLocked(watcher *callWatcher) {
 	watcher.claim()
-	watcher.next, t.byCall[watcher.id.Counter] = t.byCall[watcher.id.Counter], watcher
+	watcher.next = t.byCall.Get(watcher.id.Counter)
+	t.byCall.Set(watcher.id.Counter, watcher)
 }
 
 // publish caches call, and removes and returns the list of watchers that it satisfies.
@@ -79,7 +79,7 @@ func (t *watcherTable) remove(watcher *callWatcher) (wasPresent bool) {
 
 func (t *watcherTable) removeLocked(id base.RecordID, shouldRemove func(*callWatcher) bool) (removed *callWatcher) {
 	var remaining *callWatcher
-	for watcher := range t.byCall[id].iterateList {
+	for watcher := range t.byCall.Get(id).iterateList {
 		if shouldRemove(watcher) {
 			watcher.next, removed = removed, watcher
 		} else {
@@ -87,9 +87,9 @@ func (t *watcherTable) removeLocked(id base.RecordID, shouldRemove func(*callWat
 		}
 	}
 	if remaining != nil {
-		t.byCall[id] = remaining
+		t.byCall.Set(id, remaining)
 	} else if removed != nil {
-		delete(t.byCall, id)
+		t.byCall.Delete(id)
 	}
 	return removed
 }
@@ -99,10 +99,10 @@ func (t *watcherTable) removeLocked(id base.RecordID, shouldRemove func(*callWat
 func (t *watcherTable) removeAll() (removed []*callWatcher) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	for _, id := range slices.Sorted(maps.Keys(t.byCall)) {
-		removed = slices.AppendSeq(removed, t.byCall[id].iterateList)
+	for _, first := range t.byCall.ListByKey() {
+		removed = slices.AppendSeq(removed, first.iterateList)
+		t.byCall.Delete(first.id.Counter)
 	}
-	clear(t.byCall)
 	clear(t.published[:])
 	return removed
 }

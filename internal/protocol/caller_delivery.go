@@ -72,12 +72,12 @@ func (m *Machine) indexBinding(c *call) {
 		return
 	}
 	if d.channel != nil {
-		delete(d.channel.calls, d.sequence)
+		d.channel.calls.Delete(d.sequence)
 	}
 	m.stopTimer(&d.timer)
 	*d = callDelivery{channel: ch, sequence: c.Sequence}
 	if ch != nil {
-		ch.calls[c.Sequence] = c
+		ch.calls.Set(c.Sequence, c)
 	}
 }
 
@@ -128,7 +128,7 @@ func (m *Machine) sendProbe(c *call, s *session) {
 
 // findBoundCall returns the open call that holds sequence on ch, or nil.
 func findBoundCall(ch *channel, sequence wire.Sequence) *call {
-	if c := ch.calls[sequence]; c != nil && c.Phase == PhaseBound && c.Channel == ch.ID && c.Sequence == sequence {
+	if c := ch.calls.Get(sequence); c != nil && c.Phase == PhaseBound && c.Channel == ch.ID && c.Sequence == sequence {
 		return c
 	}
 	return nil

@@ -13,11 +13,11 @@ type channel struct {
 	editFlags
 
 	peer  *peer
-	calls map[wire.Sequence]*call
-	runs  map[wire.Sequence]*run
+	calls base.DenseMap[wire.Sequence, call]
+	runs  base.DenseMap[wire.Sequence, run]
 }
 
-func (ch *channel) hasOpenRecords() bool { return len(ch.calls)+len(ch.runs) > 0 }
+func (ch *channel) hasOpenRecords() bool { return ch.calls.Len()+ch.runs.Len() > 0 }
 
 // getLiveChannel returns the channel to the peer's current incarnation, or nil.
 func (p *peer) getLiveChannel() *channel {
@@ -38,7 +38,7 @@ func (m *Machine) GetPeerName(id ChannelID) string {
 }
 
 func (m *Machine) addChannel(record ChannelRecord) *channel {
-	ch := &channel{ChannelRecord: record, peer: m.getPeer(record.Peer), calls: map[wire.Sequence]*call{}, runs: map[wire.Sequence]*run{}}
+	ch := &channel{ChannelRecord: record, peer: m.getPeer(record.Peer)}
 	m.channels = append(m.channels, ch)
 	ch.peer.channels = append(ch.peer.channels, ch)
 	return ch

@@ -60,10 +60,10 @@ func (m *Machine) replaceIncarnation(known []base.Incarnation) {
 			m.loadCall(entry.Call)
 		}
 	}
-	for _, c := range listByKey(m.calls) {
+	for _, c := range m.calls.ListByKey() {
 		m.inheritCall(c)
 	}
-	for _, r := range listByKey(m.runs) {
+	for _, r := range m.runs.ListByKey() {
 		m.inheritRun(r)
 	}
 }

@@ -45,6 +45,6 @@ func (m *Machine) sampleLatency(c *call, status *wire.Status) {
 // getLoad ranks the callees of a call without a key. Open calls alone would not do: most callers have
 // none at a callee, however many other callers saturate it.
 func (w *window) getLoad(now time.Duration) int {
-	callCount := len(w.session.channel.calls) + w.used[wire.LaneFresh].Calls + w.used[wire.LaneBacklog].Calls
+	callCount := w.session.channel.calls.Len() + w.used[wire.LaneFresh].Calls + w.used[wire.LaneBacklog].Calls
 	return callCount + int(w.latency.getMean(now)/latencyPerCall)
 }

@@ -70,8 +70,8 @@ type Machine struct {
 	// cancelToken is the token that the next cancel request may reuse, or noCancelToken.
 	cancelToken uint64
 
-	calls    map[base.RecordID]*call
-	runs     map[base.RecordID]*run
+	calls    base.DenseMap[base.RecordID, call]
+	runs     base.DenseMap[base.RecordID, run]
 	channels []*channel // indexed by ChannelID-1
 	methods  map[base.MethodName]*method
 	peers    map[string]*peer
@@ -108,8 +108,6 @@ func New(options Options, snapshot Snapshot, now base.Instant) *Machine {
 		meta:         snapshot.Meta,
 		position:     snapshot.Position,
 		lastID:       snapshot.Position.Commit,
-		calls:        make(map[base.RecordID]*call, len(snapshot.Calls)),
-		runs:         make(map[base.RecordID]*run, len(snapshot.Runs)),
 		methods:      map[base.MethodName]*method{},
 		peers:        map[string]*peer{},
 		sessions:     map[base.Conn]*session{},

@@ -28,7 +28,7 @@ func (p *peer) isRetiredAndAbsent() bool {
 
 func (m *Machine) touchRuns(p *peer) {
 	for _, ch := range p.channels {
-		for _, r := range listByKey(ch.runs) {
+		for _, r := range ch.runs.ListByKey() {
 			m.touch(r)
 		}
 	}
@@ -66,7 +66,7 @@ func (m *Machine) retireChannel(ch *channel, reason string) (inDoubt []base.Call
 			m.closeSession(s, errPeerRetired)
 		}
 	}
-	for _, c := range listByKey(m.calls) {
+	for _, c := range m.calls.ListByKey() {
 		if c.Phase == PhaseBound && c.Channel == ch.ID {
 			m.markInDoubt(c, "the call was sent to instance "+ch.Peer+", whose database "+reason)
 			inDoubt = append(inDoubt, c.ID)

@@ -58,7 +58,7 @@ func (m *Machine) GetStats() base.Stats {
 	}
 	m.loadNextDueTime()
 	stats.NextTimerAt = m.nextDueAt.Time()
-	for _, c := range m.calls {
+	for _, c := range m.calls.All() {
 		if c.HasPendingHook() {
 			stats.PendingHooks++
 		}
@@ -83,7 +83,7 @@ func (m *Machine) getMethodStats() []base.MethodStats {
 	for _, q := range m.backlog.queues {
 		byMethod[q.route.method].BacklogCalls += q.count
 	}
-	for _, c := range m.calls {
+	for _, c := range m.calls.All() {
 		switch stats := byMethod[c.task.method]; {
 		case c.State == base.StateInDoubt:
 			stats.InDoubtCalls++
@@ -93,7 +93,7 @@ func (m *Machine) getMethodStats() []base.MethodStats {
 			stats.FailingHooks++
 		}
 	}
-	for _, r := range m.runs {
+	for _, r := range m.runs.All() {
 		switch stats := byMethod[r.task.method]; {
 		case stats == nil: // The run was rejected because its method is unknown.
 		case !r.State.IsFinal():
@@ -122,7 +122,7 @@ func (m *Machine) getPeerStats(p *peer, backlogCalls int) base.PeerStats {
 	}
 	if ch := p.getLiveChannel(); ch != nil {
 		stats.Retired, stats.Incarnation = false, ch.Incarnation.String()
-		stats.BoundCalls, stats.OpenRuns = len(ch.calls), len(ch.runs)
+		stats.BoundCalls, stats.OpenRuns = ch.calls.Len(), ch.runs.Len()
 	}
 	if s := p.session; s != nil {
 		stats.Connected, stats.Draining, stats.RoundTrip = true, s.peerIsDraining, s.roundTrip.mean
