@@ -57,6 +57,14 @@ func (c *Coder) setError(err error) {
 	c.buffer = nil
 }
 
+// writeUvarint appends in place. Unlike binary.AppendUvarint, that stores only the buffer's length.
+func (c *Coder) writeUvarint(value uint64) {
+	for ; value >= 0x80; value >>= 7 {
+		c.buffer = append(c.buffer, byte(value)|0x80)
+	}
+	c.buffer = append(c.buffer, byte(value))
+}
+
 func (c *Coder) readUvarint() uint64 {
 	value, size := binary.Uvarint(c.buffer)
 	if size <= 0 {
@@ -89,7 +97,7 @@ func (c *Coder) readBytes(size uint64) []byte {
 // Uint codes an unsigned integer as a varint.
 func Uint[T unsigned](c *Coder, value *T) {
 	if !c.isDecoding {
-		c.buffer = binary.AppendUvarint(c.buffer, uint64(*value))
+		c.writeUvarint(uint64(*value))
 		return
 	}
 	wide := c.readUvarint()
@@ -103,7 +111,7 @@ func Uint[T unsigned](c *Coder, value *T) {
 // Int codes a signed integer as a zigzag varint.
 func Int[T signed](c *Coder, value *T) {
 	if !c.isDecoding {
-		c.buffer = binary.AppendVarint(c.buffer, int64(*value))
+		c.writeUvarint(uint64(int64(*value)<<1 ^ int64(*value)>>63))
 		return
 	}
 	zigzag := c.readUvarint()

@@ -30,6 +30,7 @@ func (m *Machine) armTimer(t *timer, delay time.Duration, handler timerHandler) 
 	wasArmed := t.isArmed()
 	t.at, t.handler = m.now.Monotonic+min(max(delay, 0), math.MaxInt64/2), handler
 	if wasArmed {
+		m.timers[t.index].at = t.at
 		heap.Fix(&m.timers, t.index)
 	} else {
 		heap.Push(&m.timers, t)
@@ -48,7 +49,7 @@ func (m *Machine) fireTimers(until time.Duration) {
 		if len(m.timers) == 0 || m.timers[0].at > until {
 			return
 		}
-		fired := m.timers[0]
+		fired := m.timers[0].timer
 		m.stopTimer(fired)
 		m.onRollback(func() { m.armTimer(fired, 0, fired.handler) })
 		fired.handler.handleTimer(m, fired)
@@ -72,7 +73,13 @@ func (m *Machine) addJitter(delay time.Duration) time.Duration {
 	return delay - time.Duration(m.random.Int64N(int64(delay/2)+1))
 }
 
-type timerHeap []*timer
+// timerEntry repeats the time of its timer, so that a comparison reads no other memory.
+type timerEntry struct {
+	at    time.Duration
+	timer *timer
+}
+
+type timerHeap []timerEntry
 
 func (h *timerHeap) getEarliest() time.Duration {
 	if len(*h) == 0 {
@@ -88,19 +95,19 @@ func (h *timerHeap) Less(i, j int) bool { return (*h)[i].at < (*h)[j].at }
 func (h *timerHeap) Swap(i, j int) {
 	timers := *h
 	timers[i], timers[j] = timers[j], timers[i]
-	timers[i].index, timers[j].index = i, j
+	timers[i].timer.index, timers[j].timer.index = i, j
 }
 
 func (h *timerHeap) Push(item any) {
 	t, _ := item.(*timer)
 	t.index = len(*h)
-	*h = append(*h, t)
+	*h = append(*h, timerEntry{t.at, t})
 }
 
 func (h *timerHeap) Pop() any {
 	last := len(*h) - 1
-	t := (*h)[last]
-	(*h)[last] = nil
+	t := (*h)[last].timer
+	(*h)[last] = timerEntry{}
 	*h = (*h)[:last]
 	return t
 }
