@@ -1,4 +1,5 @@
-// Package transport carries frames between instances over TCP with mutual TLS 1.3.
+// Package transport carries frames between instances over TCP with mutual TLS 1.3. A mostly idle
+// connection passes its small frames to package datagram.
 //
 // An idle connection costs one parked goroutine and no timer. Send encrypts and writes on the
 // calling goroutine; a writer goroutine exists only while the operating system's buffer is full or
@@ -8,6 +9,7 @@ package transport
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -17,6 +19,7 @@ import (
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/certs"
+	"github.com/gulmarfreight/callkernel/internal/datagram"
 )
 
 const (
@@ -26,6 +29,8 @@ const (
 	acceptRetryDelay = 50 * time.Millisecond
 	// warningInterval is the shortest interval between two warnings with the same message.
 	warningInterval = time.Minute
+
+	noDatagramsWarning = "cannot use UDP; all frames use TCP"
 )
 
 // Options configures a network.
@@ -34,6 +39,8 @@ type Options struct {
 	Instance string
 	// Credentials must name Instance. Nil selects plain TCP, without authentication.
 	Credentials *certs.Credentials
+	// TCPOnly disables datagrams. So does the lack of Credentials.
+	TCPOnly bool
 	// Logger receives rate-limited warnings about inbound connections and certificate rotation.
 	// Nil discards them.
 	Logger *slog.Logger
@@ -45,6 +52,8 @@ type network struct {
 	handler    base.NetworkHandler
 	listener   net.Listener
 	handshakes *handshakeLimiter
+	// datagrams is nil if the network sends none.
+	datagrams *datagram.Socket
 	// tlsConnections has each open *connection with a peerChain as a key.
 	tlsConnections sync.Map
 	// pendingDials maps the name of a peer to the *context.CancelCauseFunc that abandons the dial to it.
@@ -83,6 +92,9 @@ func (n *network) Listen(address string, handler base.NetworkHandler) error {
 		return fmt.Errorf("instance %q: %w", n.Instance, err)
 	}
 	n.handler, n.listener = handler, listener
+	if n.Credentials != nil && !n.TCPOnly {
+		n.listenForDatagrams()
+	}
 	if !n.startTask(n.acceptConnections) {
 		return errors.Join(net.ErrClosed, listener.Close())
 	}
@@ -90,6 +102,32 @@ func (n *network) Listen(address string, handler base.NetworkHandler) error {
 		n.startTask(n.monitorCertificates)
 	}
 	return nil
+}
+
+func (n *network) listenForDatagrams() {
+	datagrams, err := datagram.Listen(n.listener.Addr().(*net.TCPAddr).AddrPort())
+	if err != nil {
+		n.logWarning(noDatagramsWarning, err)
+		return
+	}
+	n.datagrams = datagrams
+	closeSocket := closeOnCancel(n.lifetime, datagrams)
+	n.startTask(func() {
+		defer closeSocket()
+		datagrams.Serve()
+	})
+}
+
+// openDatagramPath returns nil if c can send no datagrams.
+func (n *network) openDatagramPath(c *connection) *datagram.Path {
+	if n.datagrams == nil {
+		return nil
+	}
+	path, err := n.datagrams.NewPath(new(c.writer.(*tls.Conn).ConnectionState()), c.socket.RemoteAddr().(*net.TCPAddr).AddrPort(), c.isOutbound)
+	if err != nil {
+		n.logWarning(noDatagramsWarning, err)
+	}
+	return path
 }
 
 func (n *network) Close() error {
@@ -154,6 +192,7 @@ func (n *network) openConnection(c *connection, runHandshake func(*connection) e
 		c.socket.abortHandshake()
 		return err
 	}
+	c.datagramPath = n.openDatagramPath(c)
 	if c.peerChain != nil {
 		n.tlsConnections.Store(c, nil)
 	}
