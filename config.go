@@ -28,9 +28,6 @@ type Config struct {
 	TLS *TLSConfig
 	// Insecure selects plain TCP, on which any process can read calls and claim any name.
 	Insecure bool
-	// TCPOnly keeps every message on its TLS connection. By default, a mostly idle connection sends small
-	// messages as encrypted UDP datagrams on the same port, if those arrive, which saves a third of the packets.
-	TCPOnly bool
 
 	// Logger receives warnings and errors. Default: slog.Default().
 	Logger *slog.Logger
@@ -135,7 +132,7 @@ func overrideLimit[T ~int | ~int64](limit *T, value T, field string) error {
 func (c *Config) buildNetwork(environment base.Environment, logger *slog.Logger) (network base.Network, err error) {
 	network = environment.Network
 	if network == nil {
-		options := transport.Options{Instance: c.Instance, TCPOnly: c.TCPOnly, Logger: logger}
+		options := transport.Options{Instance: c.Instance, Logger: logger}
 		if c.TLS != nil {
 			if options.Credentials, err = certs.LoadCredentials(c.TLS.CAFile, c.TLS.CertFile, c.TLS.KeyFile); err != nil {
 				return nil, err

@@ -3,8 +3,6 @@
 package rawio
 
 import (
-	"math/bits"
-	"net/netip"
 	"syscall"
 	"unsafe"
 
@@ -49,34 +47,3 @@ func SetLock(descriptor uintptr, lock *unix.Flock_t) error {
 	}
 	return nil
 }
-
-// SendDatagram sends data on a non-blocking UDP socket of the same address family as destination.
-func SendDatagram(descriptor uintptr, data []byte, destination netip.AddrPort) error {
-	address, addressBytes := unix.RawSockaddrInet6{Family: unix.AF_INET6, Addr: destination.Addr().As16()}, unix.SizeofSockaddrInet6
-	if destination.Addr().Is4() {
-		*(*unix.RawSockaddrInet4)(unsafe.Pointer(&address)) = unix.RawSockaddrInet4{Family: unix.AF_INET, Addr: destination.Addr().As4()}
-		addressBytes = unix.SizeofSockaddrInet4
-	}
-	address.Port = swapPortBytes(destination.Port())
-	_, _, errno := syscall.RawSyscall6(unix.SYS_SENDTO,
-		descriptor, uintptr(unsafe.Pointer(unsafe.SliceData(data))), uintptr(len(data)), 0, uintptr(unsafe.Pointer(&address)), uintptr(addressBytes))
-	if errno != 0 {
-		return errno
-	}
-	return nil
-}
-
-// ReceiveDatagram reads from a non-blocking UDP socket. It truncates a datagram that exceeds data.
-func ReceiveDatagram(descriptor uintptr, data []byte) (size int, sourcePort uint16, err error) {
-	address, addressBytes := unix.RawSockaddrInet6{}, uint32(unix.SizeofSockaddrInet6)
-	receivedBytes, _, errno := syscall.RawSyscall6(unix.SYS_RECVFROM, descriptor,
-		uintptr(unsafe.Pointer(unsafe.SliceData(data))), uintptr(len(data)), 0, uintptr(unsafe.Pointer(&address)), uintptr(unsafe.Pointer(&addressBytes)))
-	if errno != 0 {
-		return 0, 0, errno
-	}
-	return int(receivedBytes), swapPortBytes(address.Port), nil
-}
-
-// swapPortBytes converts between network order and that of both supported architectures. The port has the
-// same offset in the socket addresses of IPv4 and IPv6.
-func swapPortBytes(port uint16) uint16 { return bits.ReverseBytes16(port) }

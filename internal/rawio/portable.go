@@ -4,7 +4,6 @@ package rawio
 
 import (
 	"errors"
-	"net/netip"
 
 	"golang.org/x/sys/unix"
 )
@@ -26,27 +25,6 @@ func SetSocketOption(descriptor uintptr, level, name int, value int32) error {
 // SetLock takes or releases a lock on a local file without waiting.
 func SetLock(descriptor uintptr, lock *unix.Flock_t) error {
 	return unix.FcntlFlock(descriptor, unix.F_SETLK, lock)
-}
-
-// SendDatagram sends data on a non-blocking UDP socket of the same address family as destination.
-func SendDatagram(descriptor uintptr, data []byte, destination netip.AddrPort) error {
-	address, port := destination.Addr(), int(destination.Port())
-	if address.Is4() {
-		return unix.Sendto(int(descriptor), data, 0, &unix.SockaddrInet4{Addr: address.As4(), Port: port})
-	}
-	return unix.Sendto(int(descriptor), data, 0, &unix.SockaddrInet6{Addr: address.As16(), Port: port})
-}
-
-// ReceiveDatagram reads from a non-blocking UDP socket. It truncates a datagram that exceeds data.
-func ReceiveDatagram(descriptor uintptr, data []byte) (size int, sourcePort uint16, err error) {
-	size, source, err := unix.Recvfrom(int(descriptor), data, 0)
-	switch source := source.(type) {
-	case *unix.SockaddrInet4:
-		sourcePort = uint16(source.Port)
-	case *unix.SockaddrInet6:
-		sourcePort = uint16(source.Port)
-	}
-	return size, sourcePort, err
 }
 
 // SyncThread does not exist in this build.

@@ -10,7 +10,6 @@ import (
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/certs"
-	"github.com/gulmarfreight/callkernel/internal/datagram"
 )
 
 // connection implements base.Conn.
@@ -25,8 +24,6 @@ type connection struct {
 	isClosed   atomic.Bool
 	// peerChain is nil without TLS.
 	peerChain *certs.PeerChain
-	// datagramPath is nil if the network sends no datagrams.
-	datagramPath *datagram.Path
 	// afterFirstFrame is nil on an outbound connection, and once it has been called.
 	afterFirstFrame func(peer string)
 
@@ -57,7 +54,6 @@ func (c *connection) Send(frame []byte) {
 	case c.isOutputClosed: // The frame is dropped.
 	case c.hasWriter:
 		c.queue.pushFrame(frame)
-	case c.datagramPath != nil && c.datagramPath.OfferFrame(frame): // The frame has left as a datagram.
 	case len(frame) > maxSegmentBytes:
 		c.queue.pushFrame(frame)
 		c.startWriterLocked(nil)
@@ -144,14 +140,6 @@ func (c *connection) deliverEvents(handler base.NetworkHandler) {
 
 // deliverFrames returns why the connection ended: net.ErrClosed after a local Close.
 func (c *connection) deliverFrames(handler base.NetworkHandler) error {
-	if c.datagramPath != nil {
-		stopDelivery := c.datagramPath.StartDelivery(func(frame []byte) {
-			if !c.isClosed.Load() {
-				handler.HandleFrame(c, frame)
-			}
-		})
-		defer stopDelivery()
-	}
 	reader := frameReader{source: c.reader}
 	for {
 		frame, err := reader.readSegment()

@@ -50,20 +50,15 @@ func newEndpoint(tb testing.TB, name string, authority *certs.Authority) *endpoi
 
 func newEndpointWithCredentials(tb testing.TB, name string, credentials *certs.Credentials) *endpoint {
 	tb.Helper()
-	return newEndpointWithOptions(tb, "127.0.0.1:0", Options{Instance: name, Credentials: credentials})
-}
-
-func newEndpointWithOptions(tb testing.TB, address string, options Options) *endpoint {
-	tb.Helper()
 	const capacity = 4096
 	e := &endpoint{
 		opened: make(chan base.Conn, capacity), dialErrors: make(chan error, capacity), frames: make(chan []byte),
 		closeErrors: make(chan error, capacity), warnings: make(logChannel, capacity),
 	}
-	options.Logger = slog.New(slog.NewTextHandler(e.warnings, nil))
+	options := Options{Instance: name, Credentials: credentials, Logger: slog.New(slog.NewTextHandler(e.warnings, nil))}
 	created, err := New(options)
 	require.NoError(tb, err)
-	require.NoError(tb, created.Listen(address, e))
+	require.NoError(tb, created.Listen("127.0.0.1:0", e))
 	tb.Cleanup(func() { require.NoError(tb, created.Close()) })
 	e.network, _ = created.(*network)
 	e.address = e.listener.Addr().String()

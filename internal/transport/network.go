@@ -1,5 +1,4 @@
-// Package transport carries frames between instances over TCP with mutual TLS 1.3. A mostly idle
-// connection passes its small frames to package datagram.
+// Package transport carries frames between instances over TCP with mutual TLS 1.3.
 //
 // An idle connection costs one parked goroutine and no timer. Send encrypts and writes on the
 // calling goroutine; a writer goroutine exists only while the operating system's buffer is full or
@@ -9,7 +8,6 @@ package transport
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -19,7 +17,6 @@ import (
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/certs"
-	"github.com/gulmarfreight/callkernel/internal/datagram"
 )
 
 const (
@@ -29,8 +26,6 @@ const (
 	acceptRetryDelay = 50 * time.Millisecond
 	// warningInterval is the shortest interval between two warnings with the same message.
 	warningInterval = time.Minute
-
-	noDatagramsWarning = "cannot use UDP; all frames use TCP"
 )
 
 // Options configures a network.
@@ -39,8 +34,6 @@ type Options struct {
 	Instance string
 	// Credentials must name Instance. Nil selects plain TCP, without authentication.
 	Credentials *certs.Credentials
-	// TCPOnly disables datagrams. So does the lack of Credentials.
-	TCPOnly bool
 	// Logger receives rate-limited warnings about inbound connections and certificate rotation.
 	// Nil discards them.
 	Logger *slog.Logger
@@ -52,8 +45,6 @@ type network struct {
 	handler    base.NetworkHandler
 	listener   net.Listener
 	handshakes *handshakeLimiter
-	// datagrams is nil if the network sends none.
-	datagrams *datagram.Socket
 	// tlsConnections has each open *connection with a peerChain as a key.
 	tlsConnections sync.Map
 	// pendingDials maps the name of a peer to the *context.CancelCauseFunc that abandons the dial to it.
@@ -92,9 +83,6 @@ func (n *network) Listen(address string, handler base.NetworkHandler) error {
 		return fmt.Errorf("instance %q: %w", n.Instance, err)
 	}
 	n.handler, n.listener = handler, listener
-	if n.Credentials != nil && !n.TCPOnly {
-		n.listenForDatagrams()
-	}
 	if !n.startTask(n.acceptConnections) {
 		return errors.Join(net.ErrClosed, listener.Close())
 	}
@@ -102,32 +90,6 @@ func (n *network) Listen(address string, handler base.NetworkHandler) error {
 		n.startTask(n.monitorCertificates)
 	}
 	return nil
-}
-
-func (n *network) listenForDatagrams() {
-	datagrams, err := datagram.Listen(n.listener.Addr().(*net.TCPAddr).AddrPort())
-	if err != nil {
-		n.logWarning(noDatagramsWarning, err)
-		return
-	}
-	n.datagrams = datagrams
-	closeSocket := closeOnCancel(n.lifetime, datagrams)
-	n.startTask(func() {
-		defer closeSocket()
-		datagrams.Serve()
-	})
-}
-
-// openDatagramPath returns nil if c can send no datagrams.
-func (n *network) openDatagramPath(c *connection) *datagram.Path {
-	if n.datagrams == nil {
-		return nil
-	}
-	path, err := n.datagrams.NewPath(new(c.writer.(*tls.Conn).ConnectionState()), c.socket.RemoteAddr().(*net.TCPAddr).AddrPort(), c.isOutbound)
-	if err != nil {
-		n.logWarning(noDatagramsWarning, err)
-	}
-	return path
 }
 
 func (n *network) Close() error {
@@ -192,7 +154,6 @@ func (n *network) openConnection(c *connection, runHandshake func(*connection) e
 		c.socket.abortHandshake()
 		return err
 	}
-	c.datagramPath = n.openDatagramPath(c)
 	if c.peerChain != nil {
 		n.tlsConnections.Store(c, nil)
 	}
