@@ -109,7 +109,8 @@ func TestFrameLimit(t *testing.T) {
 	var segment bytes.Buffer
 	appendSegment(&segment, segmentLastChunk, make([]byte, chunkBytes))
 	readLastChunk := func(previousChunkCount int) ([]byte, error) {
-		chunks := slices.Repeat([][]byte{make([]byte, chunkBytes)}, previousChunkCount)
+		// The chunks must be distinct, because readSegment puts them into chunkPool.
+		chunks := slices.Collect(slices.Chunk(make([]byte, previousChunkCount*chunkBytes), chunkBytes))
 		return (&frameReader{source: bytes.NewReader(segment.Bytes()), chunks: chunks}).readSegment()
 	}
 	_, err := readLastChunk(base.MaxFrameBytes/chunkBytes - 1)
