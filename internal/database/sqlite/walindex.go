@@ -7,33 +7,20 @@ import (
 	sqlite3 "modernc.org/sqlite/lib"
 )
 
-// The layout and locks of the WAL index, from https://sqlite.org/walformat.html.
+// The layout of the WAL index, from https://sqlite.org/walformat.html.
 const (
 	indexRegionBytes      = 32 << 10
 	lastFrameOffset       = 16  // mxFrame
 	copiedFramesOffset    = 96  // nBackfill
 	attemptedFramesOffset = 128 // nBackfillAttempted
-
-	writeLockIndex = 0
 )
 
 // walIndex is what the write buffers need to know of the WAL index, which belongs to the database file.
 type walIndex struct {
-	hasWriteLock bool
+	locks indexLocks
 	// region is the address of the index header, or 0 before its first use.
 	region    uintptr
 	walBuffer *writeBuffer
-}
-
-func handleIndexLock(tls *libc.TLS, address uintptr, firstIndex, lockCount, flags int32) int32 {
-	f := findFile(address)
-	code := getFunction[func(*libc.TLS, uintptr, int32, int32, int32) int32](f.inner.FxShmLock)(tls, address, firstIndex, lockCount, flags)
-	if firstIndex == writeLockIndex {
-		f.index.hasWriteLock = code == sqlite3.SQLITE_OK && flags&sqlite3.SQLITE_SHM_LOCK != 0
-		// What remains of a rolled-back transaction must not overwrite the next writer's frames.
-		f.index.walBuffer.length = 0
-	}
-	return code
 }
 
 func (f *file) hasSharedIndex() bool { return f.inner.FiVersion >= 2 && f.inner.FxShmMap != 0 }
@@ -79,5 +66,5 @@ func (f *file) isCheckpointComplete() bool {
 	}
 	attemptedFrames, _ := f.readIndexField(attemptedFramesOffset)
 	lastFrame, ok := f.readIndexField(lastFrameOffset)
-	return ok && attemptedFrames == lastFrame && f.index.hasWriteLock
+	return ok && attemptedFrames == lastFrame && f.index.locks.hasWriteLock
 }
