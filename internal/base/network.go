@@ -19,7 +19,8 @@ type NetworkHandler interface {
 	HandleOpen(conn Conn)
 	HandleDialError(peer string, err error)
 	// HandleFrame passes ownership of frame. An empty frame reports that part of a large frame has
-	// arrived, which shows that the peer is alive.
+	// arrived, which shows that the peer is alive. It may block for one commit, and call any Conn
+	// or Dial meanwhile.
 	HandleFrame(conn Conn, frame []byte)
 	HandleClose(conn Conn, err error)
 }

@@ -22,8 +22,9 @@ type runningWork struct {
 // endWriter must be deferred by the writer's task.
 func (e *Engine) endWriter() {
 	panicValue := recover()
+	e.writer.leaveCaller() // tearDown waits for the goroutines of the connections.
 	if panicValue == nil && e.failRunningWork() {
-		e.scheduler.Go(e.runWriter)
+		e.writer.start(e.runWriter)
 		return
 	}
 	e.stop(errWriterExited)

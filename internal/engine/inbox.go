@@ -36,20 +36,25 @@ type arrivals struct{ first, last time.Duration }
 
 // push queues in, or returns why the engine has stopped.
 func (b *inbox) push(in input) error {
-	now := b.scheduler.Now().Monotonic
+	wasEmpty, err := b.pushWithoutSignal(in, b.scheduler.Now().Monotonic)
+	if wasEmpty {
+		b.signal.Notify()
+	}
+	return err
+}
+
+// pushWithoutSignal is push for a caller that wakes the writer itself if wasEmpty is true.
+func (b *inbox) pushWithoutSignal(in input, now time.Duration) (wasEmpty bool, err error) {
 	b.mutex.Lock()
-	err, wasEmpty := b.err, len(b.inputs) == 0
+	defer b.mutex.Unlock()
+	wasEmpty, err = len(b.inputs) == 0, b.err
 	if err == nil {
 		b.inputs = append(b.inputs, in)
 	}
 	if in.mayWrite() {
 		b.arrivals = arrivals{first: cmp.Or(b.arrivals.first, now), last: now}
 	}
-	b.mutex.Unlock()
-	if wasEmpty {
-		b.signal.Notify()
-	}
-	return err
+	return wasEmpty, err
 }
 
 func (b *inbox) getArrivals() arrivals {

@@ -33,7 +33,11 @@ func (h networkHandler) HandleFrame(conn base.Conn, data []byte) {
 			return
 		}
 	}
-	h.post(received)
+	// A stopped engine drops the frame.
+	isInline := h.canResumeInline(received)
+	if wasEmpty, _ := h.inbox.pushWithoutSignal(received, received.receivedAt); wasEmpty && (!isInline || !h.writer.resumeInline()) {
+		h.Wake()
+	}
 }
 
 // connectionEvent changes only volatile state, so it is applied once and survives a rollback.

@@ -34,6 +34,7 @@ func (c *txContext) Value(key any) any {
 func (e *Engine) invokeOnWriter(tx *Tx, fn TxFunc) (err error) {
 	e.inFunction.Store(true)
 	defer e.inFunction.Store(false)
+	defer e.writer.unlockThread()
 	markStack(func() { err = e.invoke(&tx.context, tx, fn) })
 	return err
 }

@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"context"
 	"runtime"
 	"slices"
 	"time"
@@ -13,8 +12,10 @@ func (e *Engine) runWriter() {
 	defer e.endWriter()
 	for e.stopCause == nil {
 		e.yieldToSubmitters()
-		if !e.step() {
-			e.waitForSignal()
+		if e.step() {
+			e.writer.leaveCaller()
+		} else {
+			e.waitForInput()
 			e.delayBatch()
 		}
 	}
@@ -24,14 +25,37 @@ func (e *Engine) runWriter() {
 // runs the writer right after the first of them, and each gets a commit of its own
 // (journal/dense-throughput.md). At low load on several processors, it would only wake a thread.
 func (e *Engine) yieldToSubmitters() {
-	const busyBatchSize = 4
-	if e.batchDelay.meanBatchSize > busyBatchSize || runtime.GOMAXPROCS(0) == 1 {
+	if e.shouldYield() {
 		runtime.Gosched()
 	}
 }
 
-func (e *Engine) waitForSignal() {
-	_ = e.inbox.signal.Wait(context.Background()) // The context cannot end.
+func (e *Engine) shouldYield() bool {
+	const busyBatchSize = 4
+	return e.batchDelay.meanBatchSize > busyBatchSize || runtime.GOMAXPROCS(0) == 1
+}
+
+// A connection that resumes the writer inline reads nothing during that step, and the runtime may
+// poll no other socket during its sync. These limits confine that to isolated frames and short steps.
+const (
+	// minInlineIdleTime excludes the frames that queued during the previous step, which share a batch.
+	minInlineIdleTime = 100 * time.Microsecond
+	// maxInlineFrameBytes excludes a queued frame that takes longer than that to read.
+	maxInlineFrameBytes     = 4 << 10
+	maxInlineCommitDuration = 2 * time.Millisecond
+)
+
+func (e *Engine) waitForInput() {
+	if !e.shouldYield() && e.batchDelay.meanCommit <= maxInlineCommitDuration {
+		e.inlineFrom.Store(int64(e.scheduler.Now().Monotonic + minInlineIdleTime))
+	}
+	e.writer.waitForSignal()
+	e.inlineFrom.Store(0)
+}
+
+func (e *Engine) canResumeInline(frame *frameInput) bool {
+	inlineFrom := time.Duration(e.inlineFrom.Load())
+	return inlineFrom != 0 && frame.receivedAt >= inlineFrom && frame.size > 0 && frame.size <= maxInlineFrameBytes
 }
 
 // delayBatch lets further inputs join the queued ones, if batchDelay asks for that.
@@ -45,7 +69,7 @@ func (e *Engine) delayBatch() {
 		return
 	}
 	for !e.setAlarm(start + delay) {
-		e.waitForSignal()
+		e.writer.waitForSignal()
 	}
 	e.batchDelay.recordDelay(delay, e.inbox.getArrivals().last-start)
 }

@@ -1,0 +1,24 @@
+package callkernel_test
+
+import (
+	"context"
+	"runtime"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/gulmarfreight/callkernel"
+)
+
+func TestHandlerMayLeaveItsThreadLocked(t *testing.T) {
+	_, caller, callee := startPair(t, func(k *callkernel.Kernel) {
+		charge.HandleTx(k, func(ctx context.Context, tx *callkernel.Tx, request int) (int, error) {
+			runtime.LockOSThread()
+			return applyCharge(ctx, tx, request)
+		})
+	})
+	for request := range 3 {
+		completeCall(t, caller, charge, request)
+	}
+	require.Equal(t, []int{0, 1, 2}, listEffects(t, callee, "charge"))
+}
