@@ -43,3 +43,18 @@ each sync also costs time in kernel threads.
 The cost is in the second row: when other programs cause the queueing, the delay cannot shorten it,
 and trades 10 ms of latency for 15% of the CPU. I had expected CPU to follow the number of syncs. It
 falls far less, because each message still wakes the process with cold caches.
+
+## Two delays can sustain each other
+
+One run of a lone handler with four children had a p50 of 19 ms instead of 4.5. It did not recur in 12 runs on the disk (4.5 to 6.4 ms), nor
+at `368a1f4` (4.4 to 6.5), which has the same rule. With the delay forced to 8 ms, as under contention, short and long calls fall back to probes
+and keep a p50 of 1.3 and 2.5 ms, but four children take 15 ms. The likely cause is that one side's delay makes its frames arrive in the second
+half of the other's, where they count as hits. I did not raise the 15%, since that needs the fleet's measurements again.
+
+Busy cancels and `WatchStatus` were suspected too, and are faster than at `368a1f4`. CPU µs in three simultaneous pairs on tmpfs:
+
+| | `368a1f4` | Second release |
+|---|---|---|
+| Cancel | 50, 51, 59 | 45, 48, 53 |
+| `WatchStatus` | 104, 104, 123 | 91, 96, 114 |
+| Four children | 390, 461, 458 | 386, 426, 425 |

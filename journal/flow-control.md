@@ -71,6 +71,24 @@ so that 15 instances still drain 500,000 calls in about 30 s when every sample i
 - I suspected the kernel of the 168 MiB at the sender of a million calls. It is the test application,
   which watches 8,192 calls after a restart: that sender alone peaks at 172 MiB, and at 44 MiB without them.
 
+## A suspected regression of the drain
+
+One pair of runs had the second release at 27.6 s against 23.1 s for `368a1f4`. Three alternating pairs with the calls queued in 13 s, on
+tmpfs and 6 shared cores, do not confirm that. I did not repeat `backlog-10x`.
+
+| | `368a1f4` | Second release |
+|---|---|---|
+| Drain, s | 36.1, 32.2, 32.2 | 32.5, 31.4, 31.3 |
+| CPU µs per call | 373, 367, 382 | 352, 340, 377 |
+| Fresh p99, ms | 315, 223, 190 | 150, 141, 190 |
+
+The pacer bounds the drain, not the cost of a call. In a log of every turn, the median rate was the minimum of 1,500 for the first 27 s,
+which is 22,500 calls a second for 15 instances. The instance with the busiest keys then finishes alone. On a larger machine, the drain time therefore
+measures how often other work makes a turn late.
+
+I guessed that a turn of 64 calls looks late only because the shortest turn had one call. That was wrong: such a turn takes 1.2 ms without a
+queue, against a threshold of 4.1 ms. The cores were saturated, and the delays were real, so I left the pacer as it is.
+
 ## Limits
 
 - On a host that other programs saturate, the pacer stays at its minimum and cannot protect latency.

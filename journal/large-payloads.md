@@ -29,3 +29,24 @@ that, and a copy of that file would then no longer be a backup.
 
 Of an echo's CPU, the checkpoint takes 26%, TLS and sockets 20%, the commit 16%, and Go's collector and scavenger 10%. SQLite's WAL
 checksum (4%) and its 4 KiB checkpoint writes (16%) have no safe replacement; see background-checkpoints.md.
+
+## Roofline
+
+Each part was timed alone, on 3 shared cores of an AMD EPYC virtual machine with its disk. The writes are priced as parts of synced 4 MiB writes,
+and the checksum comes from the profile.
+
+| CPU per echo | 64 KiB, µs | 4 MiB, ms |
+|---|---|---|
+| 6 file writes, 3 reads | 154 | 9.8 |
+| 4 passes of AES-GCM | 77 | 6.9 |
+| 2 transfers over loopback | 60 | 7.3 |
+| 4 copies that the contract of `Codec` requires | 76 | 4.3 |
+| 3 WAL checksums | 56 | 4.4 |
+| Sum | 423 | 33 |
+| Measured at `3b899fa`, 16 loops | 1,861 | 107 |
+
+Outside the kernel and TLS, a payload is copied 6 times per direction (codec, frame, segment, socket buffer, received frame, codec), and a
+seventh time if it arrives in chunks. Storing it takes 4 more (parameter, row, pages, write buffer). That is 24 to 26 copies per echo.
+
+I changed nothing. No avoidable copy has more than 4.2% of the profile: joining the chunks 4.2%, encoding the frame 3.7%, binding the parameter 2.6%
+and the segment 2.2%. The largest excess is in file writes and syncs, 25% or three times their roofline, because of the checkpoint's 4 KiB writes.
