@@ -54,10 +54,6 @@ func (e *Engine) runBatch() {
 	if e.scheduler.Now().Monotonic >= e.pausedUntil {
 		whole.advance, whole.jobLimit = true, e.options.Limits.BatchSize
 	}
-	if chainLength > 0 {
-		wakeUps.isDeferred = true
-		defer wakeSubmitters()
-	}
 	err := e.commitBatch(&whole)
 	if err == nil || e.stopCause != nil {
 		return

@@ -24,12 +24,7 @@ func (h networkHandler) HandleClose(conn base.Conn, err error) {
 }
 
 func (h networkHandler) HandleFrame(conn base.Conn, data []byte) {
-	var received *frameInput
-	select {
-	case received = <-freeFrameInputs:
-	default:
-		received = frameInputPool.Get()
-	}
+	received := frameInputPool.Get()
 	received.conn, received.size, received.receivedAt = conn, len(data), h.scheduler.Now().Monotonic
 	if len(data) > 0 {
 		var err error
@@ -83,8 +78,6 @@ func findFirstFrameTime(inputs []input) time.Duration {
 // maxPooledFrameBytes keeps the decoder of an unusually large frame out of frameInputPool.
 const maxPooledFrameBytes = 64 << 10
 
-var freeFrameInputs = make(chan *frameInput, 16)
-
 var frameInputPool base.Pool[frameInput]
 
 func (f *frameInput) mayWrite() bool { return f.size > 0 }
@@ -98,13 +91,6 @@ func (f *frameInput) finish(*Engine, error) {
 	if f.size <= maxPooledFrameBytes {
 		f.decoder.Reset()
 		f.conn, f.frame = nil, wire.Frame{}
-		if base.Experiments['F'] {
-			select {
-			case freeFrameInputs <- f:
-				return
-			default:
-			}
-		}
 		frameInputPool.Put(f)
 	}
 }

@@ -17,10 +17,9 @@ type operation struct {
 	afterCommit   func(*operation)
 	isFromAttempt bool
 
-	owner      atomic.Int32
-	signal     base.Signal
-	err        error
-	nextSignal base.Signal
+	owner  atomic.Int32
+	signal base.Signal
+	err    error
 }
 
 // The values of operation.owner. Whoever replaces ownerNone decides whether the operation runs.
@@ -55,10 +54,6 @@ func (op *operation) finish(_ *Engine, err error) {
 
 func (op *operation) complete(err error) {
 	op.err = err
-	if wakeUps.isDeferred {
-		wakeUps.operations = append(wakeUps.operations, op)
-		return
-	}
 	op.signal.Notify()
 }
 
@@ -98,9 +93,6 @@ func (e *Engine) waitForOperation(ctx context.Context, op *operation, interrupt 
 		}
 		interrupt()
 		_ = op.signal.Wait(context.WithoutCancel(ctx)) // The context cannot end.
-	}
-	if op.nextSignal != nil {
-		op.nextSignal.Notify()
 	}
 	return op.err
 }

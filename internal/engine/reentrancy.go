@@ -67,7 +67,7 @@ func (e *Engine) checkOutsideTransaction(ctx context.Context) error {
 	}
 	tx, ok := ctx.Value(txContextKey{}).(*Tx)
 	hasOpenTx := ok && tx.engine == e && !tx.ended.Load()
-	if hasOpenTx || !base.Experiments['E'] && isStackMarked() {
+	if hasOpenTx || isStackMarked() {
 		return errInTransaction
 	}
 	return nil

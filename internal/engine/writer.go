@@ -25,7 +25,7 @@ func (e *Engine) runWriter() {
 // runs the writer right after the first of them, and each gets a commit of its own
 // (journal/dense-throughput.md). At low load on several processors, it would only wake a thread.
 func (e *Engine) yieldToSubmitters() {
-	if e.shouldYield() && !base.Experiments['G'] {
+	if e.shouldYield() {
 		runtime.Gosched()
 	}
 }
