@@ -18,12 +18,15 @@ type Network interface {
 type NetworkHandler interface {
 	HandleOpen(conn Conn)
 	HandleDialError(peer string, err error)
-	// HandleFrame passes ownership of frame. An empty frame reports that part of a large frame has
-	// arrived, which shows that the peer is alive. It may block for one commit, and call any Conn
-	// or Dial meanwhile.
+	// HandleFrame may retain a frame longer than MaxBorrowedFrameBytes, which the caller must then leave unchanged.
+	// An empty frame reports that part of a large frame has arrived, which shows that the peer is alive.
+	// HandleFrame may block for one commit, and call any Conn or Dial meanwhile.
 	HandleFrame(conn Conn, frame []byte)
 	HandleClose(conn Conn, err error)
 }
+
+// MaxBorrowedFrameBytes is the length of the largest received frame whose buffer is reused.
+const MaxBorrowedFrameBytes = 48 << 10
 
 // MaxCopiedFrameBytes is the length of the largest frame whose buffer can be reused after Conn.Send.
 const MaxCopiedFrameBytes = 128 << 10

@@ -75,10 +75,7 @@ func findFirstFrameTime(inputs []input) time.Duration {
 	return 0
 }
 
-// maxPooledFrameBytes keeps the decoder of an unusually large frame out of frameInputPool.
-const maxPooledFrameBytes = 64 << 10
-
-var frameInputPool base.Pool[frameInput]
+var frameInputPool = base.BoundedPool[frameInput]{Limit: 16}
 
 func (f *frameInput) mayWrite() bool { return f.size > 0 }
 
@@ -88,7 +85,7 @@ func (f *frameInput) apply(e *Engine) {
 }
 
 func (f *frameInput) finish(*Engine, error) {
-	if f.size <= maxPooledFrameBytes {
+	if f.size <= base.MaxBorrowedFrameBytes { // The decoder of a larger frame can hold much memory.
 		f.decoder.Reset()
 		f.conn, f.frame = nil, wire.Frame{}
 		frameInputPool.Put(f)

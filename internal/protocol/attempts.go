@@ -171,6 +171,7 @@ func (m *Machine) reconcileCurrentAttempt(a *Attempt) {
 		if r.Execution.Marked {
 			m.armTimer(&a.markerTimer, getMarkerWindow(&r.Execution), a)
 		}
+		r.detachRequest()
 		m.host.StartAttempt(a, job)
 	case a.parked:
 		m.setParked(a, false)

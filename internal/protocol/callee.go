@@ -1,7 +1,6 @@
 package protocol
 
 import (
-	"bytes"
 	"slices"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
@@ -180,15 +179,20 @@ func (m *Machine) closeRun(r *run) {
 	r.Request.Data = nil
 }
 
+// detachRequest must precede any use of the request that outlasts the cycle in which it arrived.
+func (r *run) detachRequest() {
+	if r.sharesFrame {
+		r.Request.Data, r.sharesFrame = wire.DetachPayload(r.Request.Data), false
+	}
+}
+
 func (r *run) reconcile(m *Machine) {
 	m.reconcileAttempts(r)
 	m.scheduleTask(&r.task)
 	m.deliverStatus(r)
 	r.Request.unload()
 	r.Response.unload()
-	if r.sharesFrame {
-		r.Request.Data, r.sharesFrame = bytes.Clone(r.Request.Data), false
-	}
+	r.detachRequest()
 	wasRolledBack := r.State == 0
 	staysResident := !wasRolledBack && (!r.IsClosed() || r.needsDelivery())
 	if staysResident || m.runs.Get(r.ID) != r {

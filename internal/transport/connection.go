@@ -58,7 +58,7 @@ func (c *connection) Send(frame []byte) {
 		c.queue.pushFrame(frame)
 		c.startWriterLocked(nil)
 	default:
-		segments := acquireBuffer()
+		segments := bufferPool.Get()
 		appendSegment(segments, segmentFrame, frame)
 		if remainder := c.writeSegmentsLocked(segments); remainder != nil {
 			c.startWriterLocked(remainder)
@@ -124,7 +124,7 @@ func (c *connection) continueWriting(previous *bytes.Buffer) (remainder *bytes.B
 		c.hasWriter, c.queue = false, sendQueue{}
 		return nil, false
 	}
-	segments := acquireBuffer()
+	segments := bufferPool.Get()
 	c.queue.popSegments(segments)
 	return c.writeSegmentsLocked(segments), true
 }

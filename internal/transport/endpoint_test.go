@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bytes"
 	"log/slog"
 	"net"
 	"testing"
@@ -71,7 +72,7 @@ func (e *endpoint) HandleClose(_ base.Conn, err error)  { e.closeErrors <- err }
 
 func (e *endpoint) HandleFrame(_ base.Conn, frame []byte) {
 	select {
-	case e.frames <- frame:
+	case e.frames <- bytes.Clone(frame):
 	case <-e.lifetime.Done():
 	}
 }

@@ -91,10 +91,17 @@ type frameReader struct {
 	source io.Reader
 	header [segmentHeaderBytes]byte
 	chunks [][]byte
+	// borrowed backs the latest frame, or is nil.
+	borrowed *bytes.Buffer
 }
 
-// readSegment reads one segment and returns the frame that it completes, or nil.
+// readSegment reads one segment and returns the frame that it completes, or nil. A frame of at most
+// base.MaxBorrowedFrameBytes is valid until the next call.
 func (r *frameReader) readSegment() ([]byte, error) {
+	if r.borrowed != nil {
+		releaseBuffer(r.borrowed)
+		r.borrowed = nil
+	}
 	if _, err := io.ReadFull(r.source, r.header[:]); err != nil {
 		return nil, err
 	}
@@ -104,9 +111,14 @@ func (r *frameReader) readSegment() ([]byte, error) {
 		return nil, err
 	}
 	var content []byte
-	if kind == segmentChunk {
+	switch {
+	case kind == segmentChunk:
 		content = chunkPool.Get()[:]
-	} else {
+	case length <= base.MaxBorrowedFrameBytes:
+		r.borrowed = bufferPool.Get()
+		r.borrowed.Grow(length)
+		content = r.borrowed.AvailableBuffer()[:length]
+	default:
 		content = make([]byte, length)
 	}
 	if _, err := io.ReadFull(r.source, content); err != nil {

@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/rawio"
 )
 
@@ -30,25 +31,12 @@ var (
 	idleKeepAlive = net.KeepAliveConfig{Enable: true, Idle: 2 * time.Minute, Interval: 15 * time.Second, Count: 9}
 )
 
-// bufferPool lends output buffers, so that an idle connection holds none. A sync.Pool would lose
-// most of them, since it keeps one per processor and the sending goroutine moves between processors.
-var bufferPool = make(chan *bytes.Buffer, 4)
-
-func acquireBuffer() *bytes.Buffer {
-	select {
-	case buffer := <-bufferPool:
-		return buffer
-	default:
-		return new(bytes.Buffer)
-	}
-}
+// bufferPool lends buffers, so that an idle connection holds none.
+var bufferPool = base.BoundedPool[bytes.Buffer]{Limit: 8}
 
 func releaseBuffer(buffer *bytes.Buffer) {
 	buffer.Reset()
-	select {
-	case bufferPool <- buffer:
-	default:
-	}
+	bufferPool.Put(buffer)
 }
 
 // socket is the net.Conn under TLS. After the handshake, Write only appends to an output buffer.
@@ -212,7 +200,7 @@ func (s *socket) Write(data []byte) (int, error) {
 	s.outputMutex.Lock()
 	defer s.outputMutex.Unlock()
 	if s.output == nil {
-		s.output = acquireBuffer()
+		s.output = bufferPool.Get()
 	}
 	return s.output.Write(data)
 }

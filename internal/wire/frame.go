@@ -55,12 +55,14 @@ func AppendFrame(buffer []byte, frame Frame) []byte {
 }
 
 // DecodeFrame decodes a whole frame and checks every enumeration, range and size limit. Payloads
-// alias data. The error has CodeUnsupportedVersion for a Hello without a common version, and
+// may alias data that is longer than base.MaxBorrowedFrameBytes.
+// The error has CodeUnsupportedVersion for a Hello without a common version, and
 // CodeMalformedFrame otherwise.
 func DecodeFrame(data []byte) (Frame, error) { return new(Decoder).Decode(data) }
 
-// Decoder holds the frequent messages of a frame in memory that it reuses. The zero value is ready for use.
+// Decoder holds a copy of a short frame, and the frequent messages, in memory that it reuses. The zero value is ready for use.
 type Decoder struct {
+	data     []byte
 	frame    Frame
 	calls    []Call
 	statuses []Status
@@ -70,7 +72,12 @@ type Decoder struct {
 }
 
 // Decode is [DecodeFrame], but its result is valid only until Reset, which must precede the next Decode.
+// What the messages refer to stays valid, except for Call.Request.
 func (d *Decoder) Decode(data []byte) (Frame, error) {
+	if len(data) <= base.MaxBorrowedFrameBytes {
+		d.data = append(d.data, data...)
+		data = d.data
+	}
 	err := d.fillFrame(data)
 	if err == nil {
 		return d.frame, nil
@@ -81,8 +88,17 @@ func (d *Decoder) Decode(data []byte) (Frame, error) {
 	return Frame{}, err
 }
 
+// DetachPayload returns a decoded payload in memory that no Decoder reuses.
+func DetachPayload(payload []byte) []byte {
+	if len(payload) > base.MaxBorrowedFrameBytes {
+		return payload
+	}
+	return slices.Clone(payload)
+}
+
 // Reset discards the decoded frame.
 func (d *Decoder) Reset() {
+	emptySlice(&d.data) // The zeros make any later use of a request fail in every test.
 	emptySlice(&d.frame.Messages)
 	emptySlice(&d.calls)
 	emptySlice(&d.statuses)

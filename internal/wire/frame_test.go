@@ -192,3 +192,27 @@ func BenchmarkCall(b *testing.B) {
 		}
 	})
 }
+
+func TestOnlyRequestsOfShortFramesEndWithReset(t *testing.T) {
+	for _, payloadBytes := range []int{1, base.MaxBorrowedFrameBytes + 1} {
+		payload := bytes.Repeat([]byte{1}, payloadBytes)
+		id := base.CallID{Epoch: 1, Counter: 1}
+		data := AppendFrame(nil, Frame{Messages: []Message{
+			&Call{Sequence: 1, CallID: id, Method: base.MethodName{Service: "payments", Name: "charge"}, Request: payload},
+			&Status{Sequence: 1, CallID: id, RunID: 1, Counter: 1, State: base.StateDone, Response: payload},
+		}})
+		var decoder Decoder
+		frame, err := decoder.Decode(data)
+		require.NoError(t, err)
+		isBorrowed := len(data) <= base.MaxBorrowedFrameBytes
+		if isBorrowed {
+			clear(data)
+		}
+		request, response := frame.Messages[0].(*Call).Request, frame.Messages[1].(*Status).Response
+		detachedRequest := DetachPayload(request)
+		decoder.Reset()
+		require.Equal(t, payload, response)
+		require.Equal(t, payload, detachedRequest)
+		require.Equal(t, isBorrowed, request[0] == 0)
+	}
+}

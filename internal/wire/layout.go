@@ -173,6 +173,9 @@ func (m *Status) codeFields(c binenc.Coder) binenc.Coder {
 	binenc.String(&c, &m.Progress)
 	c.OptionalError(&m.Error)
 	c.Bytes(&m.Response)
+	if c.IsDecoding() {
+		m.Response = DetachPayload(m.Response)
+	}
 	return c
 }
 
