@@ -68,16 +68,14 @@ func (m *Method[Req, Resp]) fillCall(call *protocol.CallRequest, request Req, op
 // In a long handler, prefer [Method.RunChild]. If you use Wait there, derive ctx from the handler's: the
 // kernel otherwise cannot see that the run waits, and a drain or an ordering key can block both for ever.
 func (m *Method[Req, Resp]) Wait(ctx context.Context, k *Kernel, id CallID) (response Resp, err error) {
-	call, err := k.engine.WaitForOutcome(ctx, id, engine.ResponsePayload, func(call protocol.CallSummary) bool {
-		return call.Method != m.name || hasOutcome(call.State)
+	isSatisfied := func(call protocol.CallSummary) bool { return call.Method != m.name || hasOutcome(call.State) }
+	err = k.engine.WaitForOutcome(ctx, id, engine.ResponsePayload, isSatisfied, func(call *engine.Call) (err error) {
+		if err = m.checkOwnCall(call); err == nil {
+			response, err = m.decodeResponse(call)
+		}
+		return err
 	})
-	if err != nil {
-		return response, err
-	}
-	if err := m.checkOwnCall(&call); err != nil {
-		return response, err
-	}
-	return m.decodeResponse(&call)
+	return response, err
 }
 
 // Result is a call with its decoded payloads.

@@ -108,14 +108,13 @@ func (k *Kernel) WatchStatus(ctx context.Context, id CallID) iter.Seq2[Status, e
 	}
 }
 
-func (k *Kernel) waitForRevision(ctx context.Context, id CallID, revision uint64) (Status, error) {
-	call, err := k.engine.WaitForCall(ctx, id, engine.NoPayloads, func(call protocol.CallSummary) bool {
-		return call.Revision >= revision
+func (k *Kernel) waitForRevision(ctx context.Context, id CallID, revision uint64) (status Status, err error) {
+	isSatisfied := func(call protocol.CallSummary) bool { return call.Revision >= revision }
+	err = k.engine.WaitForCall(ctx, id, engine.NoPayloads, isSatisfied, func(call *engine.Call) error {
+		status = newStatus(call)
+		return nil
 	})
-	if err != nil {
-		return Status{}, err
-	}
-	return newStatus(&call), nil
+	return status, err
 }
 
 // CancelOutcome is the answer to one cancel request.
@@ -130,19 +129,19 @@ type CancelOutcome struct {
 // WaitCancel waits for the outcome of a committed cancel request, also after a restart. It returns
 // [ErrUnknownCall] for a request that was rolled back, and [ErrInDoubt] for a call that is in doubt.
 // ctx ends the wait, not the request.
-func (k *Kernel) WaitCancel(ctx context.Context, id CancelID) (CancelOutcome, error) {
-	call, err := k.engine.WaitForOutcome(ctx, id.CallID, engine.NoPayloads, func(call protocol.CallSummary) bool {
-		return !call.HasCancel(id) || hasOutcome(call.State)
+func (k *Kernel) WaitCancel(ctx context.Context, id CancelID) (outcome CancelOutcome, err error) {
+	isSatisfied := func(call protocol.CallSummary) bool { return !call.HasCancel(id) || hasOutcome(call.State) }
+	err = k.engine.WaitForOutcome(ctx, id.CallID, engine.NoPayloads, isSatisfied, func(call *engine.Call) error {
+		switch {
+		case !call.Summarize().HasCancel(id):
+			return base.Errorf(CodeUnknownCall, "cancel request %s was not committed", id)
+		case call.State == StateInDoubt:
+			return copyError(call.Error)
+		}
+		outcome = CancelOutcome{Stopped: call.StoppedBy == id.Number, State: call.State}
+		return nil
 	})
-	switch {
-	case err != nil:
-		return CancelOutcome{}, err
-	case !call.Summarize().HasCancel(id):
-		return CancelOutcome{}, base.Errorf(CodeUnknownCall, "cancel request %s was not committed", id)
-	case call.State == StateInDoubt:
-		return CancelOutcome{}, copyError(call.Error)
-	}
-	return CancelOutcome{Stopped: call.StoppedBy == id.Number, State: call.State}, nil
+	return outcome, err
 }
 
 func hasOutcome(state State) bool { return state.IsFinal() || state == StateInDoubt }

@@ -33,7 +33,9 @@ type runContextKey struct{}
 
 // WaitForOutcome is WaitForCall for a wait that lasts until the call has finished. If ctx belongs to an
 // attempt, the machine learns that its run depends on the call.
-func (e *Engine) WaitForOutcome(ctx context.Context, id base.CallID, payloads Payloads, isSatisfied func(protocol.CallSummary) bool) (Call, error) {
+func (e *Engine) WaitForOutcome(
+	ctx context.Context, id base.CallID, payloads Payloads, isSatisfied func(protocol.CallSummary) bool, read func(*Call) error,
+) error {
 	if run, ok := ctx.Value(runContextKey{}).(*Run); ok && run.engine == e {
 		_, hasDeadline := ctx.Deadline()
 		outlivesAttempt := ctx.Done() == nil
@@ -41,7 +43,7 @@ func (e *Engine) WaitForOutcome(ctx context.Context, id base.CallID, payloads Pa
 		e.post(notice(func() { e.machine.BeginWait(wait) }))
 		defer e.post(notice(func() { e.machine.EndWait(wait) }))
 	}
-	return e.WaitForCall(ctx, id, payloads, isSatisfied)
+	return e.WaitForCall(ctx, id, payloads, isSatisfied, read)
 }
 
 // ResumeAttempt implements protocol.Host.

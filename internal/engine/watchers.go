@@ -23,25 +23,27 @@ type callWatcher struct {
 
 var watcherPool base.Pool[callWatcher]
 
-// WaitForCall returns the call id once its committed state satisfies isSatisfied, which may run on
-// any task.
-func (e *Engine) WaitForCall(ctx context.Context, id base.CallID, payloads Payloads, isSatisfied func(protocol.CallSummary) bool) (Call, error) {
+// WaitForCall waits until the committed state of the call id satisfies isSatisfied, which may run on any
+// task. It then returns the result of read, which must not retain the call: that is too large to copy.
+func (e *Engine) WaitForCall(
+	ctx context.Context, id base.CallID, payloads Payloads, isSatisfied func(protocol.CallSummary) bool, read func(*Call) error,
+) error {
 	watcher := watcherPool.Get()
 	watcher.id, watcher.payloads, watcher.isSatisfied = id, payloads, isSatisfied
 	if err := e.submitWatcher(ctx, watcher); err != nil {
-		return Call{}, err
+		return err
 	}
 	if err := e.waitForOperation(ctx, &watcher.operation, func() {
 		e.post(notice(func() { e.removeWatcher(watcher, ctx.Err()) }))
 	}); err != nil {
-		return Call{}, err
+		return err
 	}
-	call := watcher.call
+	err := read(&watcher.call)
 	if ctx.Err() == nil { // Otherwise the notice may still refer to watcher.
 		*watcher = callWatcher{}
 		watcherPool.Put(watcher)
 	}
-	return call, nil
+	return err
 }
 
 func (e *Engine) submitWatcher(ctx context.Context, watcher *callWatcher) error {

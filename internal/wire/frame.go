@@ -55,9 +55,8 @@ func AppendFrame(buffer []byte, frame Frame) []byte {
 }
 
 // DecodeFrame decodes a whole frame and checks every enumeration, range and size limit. Payloads
-// may alias data that is longer than base.MaxBorrowedFrameBytes.
-// The error has CodeUnsupportedVersion for a Hello without a common version, and
-// CodeMalformedFrame otherwise.
+// may alias data that is longer than base.MaxBorrowedFrameBytes. The error has CodeUnsupportedVersion
+// for a Hello without a common version, and CodeMalformedFrame otherwise.
 func DecodeFrame(data []byte) (Frame, error) { return new(Decoder).Decode(data) }
 
 // Decoder holds a copy of a short frame, and the frequent messages, in memory that it reuses. The zero value is ready for use.
