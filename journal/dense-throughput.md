@@ -88,7 +88,49 @@ times the size and pages of 16 KiB cut the requests by 15 to 55%, but changed th
 More calls in flight give larger commits, and the p99 now has room for them. `dense` keeps its 256 loops and Go's default settings, so
 that releases stay comparable. `bench/compare.sh` adds a run that is tuned as the other systems are. `docs/performance.md` has both.
 
+## Third attempt: the disk is half idle
+
+I had called `dense` bound by the disk. Eight writers of 128 KiB in a C program sync 8,800 times and 1,160 MB a second, over twice what
+`dense` asks of it. Timestamps in the writers gave a better model. A cycle of 52 calls takes about 4 ms:
+
+| Functions and messages | Commit, without its sync | Sync | Outputs | Checkpoint, yield, idle |
+|---|---|---|---|---|
+| 1.3 ms | 0.7 ms | 1.1 ms | 0.8 ms | 0.2 ms |
+
+A call needs about five cycles, and the loops are closed, so every part of the cycle counts while the cores stay 15% idle. The profile is flat and
+its top lines are cache misses. Two costs belong to the runtime: `GOGC=800` saves 10% of the CPU, and `GOMAXPROCS=2` 12%. With a live heap of 4 MB, an
+instance collects 14 times a second, and on shared cores each collection stops it for 2 to 5 ms.
+
+Each variant ran beside its parent on the same 8 cores, with 4 instances each and Go's defaults. Cells are ratios of CPU per call, in three rounds.
+The first five rows used the disk, the rest memory.
+
+| Change | Ratio | Kept |
+|---|---|---|
+| Packs that only append (storage-layout.md) | 1.00; 1.00; 0.98 | Yes, for its bytes |
+| Segments of 8,192 writes | 0.98; 0.99; 1.00 | No: `Open` reads two segments |
+| A checkpoint at 4,000 pages | 0.98; 0.98; 0.99 | No: p99 rose by 3 to 16% |
+| A raw `fdatasync` on the writer | 1.02; 1.03; 1.01 | No |
+| A sleep of 0.4 ms after the outputs, for their replies | 0.97; 0.98; 0.98 | No: throughput fell by 10% |
+| An array in front of the maps of open calls, runs and watchers | 0.96; 0.98; 0.96 | Yes |
+| Times inside the timer heap; varints appended in place | 0.99; 0.98; 1.00 | Yes |
+| A pool of decoders that survives a collection | 1.00; 0.99; 0.96 | Yes. An earlier form gave 0.96; 0.95; 0.96 |
+| Reused buffers for received frames | 0.96; 0.98; 0.98 | Yes |
+| `Wait` reads the call in place instead of copying it three times | 1.02; 0.97; 1.00 | Yes. With `GOGC=800`: 0.98; 0.97; 0.99 |
+| Waiters are woken together after the outputs | 0.99; 1.02; 1.02 | No |
+| Each woken waiter wakes the next, in chains of 16 | 0.98; 0.97; 0.98 | No |
+| The same in one chain | 0.97; 0.97; 0.95 | No |
+| No check of the stack for reentrancy, as a bound | 1.00; 0.98; 1.00 | No |
+| No yield before a step | 1.04; 1.02; 1.02 | No |
+
+Commit `WAKECOMMIT` has the last five. A chain wakes fewer threads, but makes each waiter depend on the service's code in the one before it.
+The benchmark's waiters do almost nothing, and a real service's do.
+
+Reused frames are the risky change, since a request points into its frame until its cycle ends. A released buffer is therefore zeroed, so that a
+forgotten reference fails in every test and not only under load.
+
 ## Not done
 
-- **Reusing received frames** would save another 500 bytes per call, but requests and responses alias them.
+- **A heap ballast** would give the default most of what `GOGC=800` gives. It would change the collector of the whole service, whose own live heap
+  has the same effect. SQLite's page cache cannot move into Go's heap either, since the race detector rejects the library's pointers into it.
+- **Reusing the encoded request** would save 400 of about 2,100 allocated bytes per call, but needs a codec that appends.
 - **Batch limits** were not varied: a batch holds about 130 of the 512 allowed inputs and jobs.

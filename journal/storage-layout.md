@@ -72,5 +72,30 @@ while it still expanded the whole bucket. And a packed call that later gets a ro
 The first version cut the body at the first occurrence of the request's bytes. That restores correctly, but listings fill the gap with
 zeros, and a request such as `1` also occurs in other fields. A review found it; the cut is now at the field.
 
-Not built: closed packs still take 84 of 316 frames for about 24 pages of data. Appending them in commit order would need an index from
-a call to its pack. Reused free pages cause a third of the write requests, but `--retention 1h`, which reuses none, was only 1, 16 and 7% faster.
+Reused free pages cause a third of the write requests, but `--retention 1h`, which reuses none, was only 1, 16 and 7% faster.
+
+## Packs that only append
+
+Calls finish out of order, so a closed pack keyed by its lowest id landed among older ones, and SQLite rebalanced their pages. I had assumed
+that appending needs an index from a call to its pack. A bound is enough: the key is now the highest id, a pack spans fewer than 1,024 ids, and
+a lookup scans forward to its record. The packs of formats 1 and 2 lie within the same range, so one reader serves all three and nothing is converted.
+
+Frames per commit in the WALs of a running `dense`, at `ecf12a9` and `98f823a`:
+
+| | Calls | All frames | The service's rows | Packs | Interior pages | Other |
+|---|---|---|---|---|---|---|
+| Before | 55 | 32.1 | 9.4 | 15.2 | 4.5 | 3.1 |
+| After | 58 | 27.0 | 9.8 | 10.5 | 3.6 | 3.0 |
+
+That is a fifth fewer frames per call, and 1.6 times the data's own size. Side by side on the same cores and disk, the old version
+used 1.00, 1.00 and 1.02 times the CPU. Such a pair shares the disk's queue, so it cannot show a gain in throughput.
+
+A pack of 24 KiB makes a lookup read more. So a lookup that needs no request now skips the open pack. CPU µs, in three alternating runs:
+
+| | Before | After |
+|---|---|---|
+| `GetStatus` | 42; 45; 42 | 40; 37; 39 |
+| `GetResult` in a `View`, which reads both packs | 32; 32; 33 | 41; 35; 36 |
+
+With 256 such Views looping on 4 cores, the p99 rose from 3 to 5 ms to 39 to 89 ms at the same throughput, and was 5.5 ms in a longer run. I take
+that to be the scheduler's time slices, and did not trace it.
