@@ -122,7 +122,7 @@ The first five rows used the disk, the rest memory.
 | No check of the stack for reentrancy, as a bound | 1.00; 0.98; 1.00 | No |
 | No yield before a step | 1.04; 1.02; 1.02 | No |
 
-Commit `WAKECOMMIT` has the last five. A chain wakes fewer threads, but makes each waiter depend on the service's code in the one before it.
+Commit `bff704a` has the last five. A chain wakes fewer threads, but makes each waiter depend on the service's code in the one before it.
 The benchmark's waiters do almost nothing, and a real service's do.
 
 Reused frames are the risky change, since a request points into its frame until its cycle ends. A released buffer is therefore zeroed, so that a
