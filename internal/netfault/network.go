@@ -148,12 +148,20 @@ func (c *connection) deliverFrame(direction Direction, frame []byte) {
 	}
 }
 
+var decoderPool base.Pool[wire.Decoder]
+
 func (c *connection) observeFrame(direction Direction, data []byte) {
-	if observe := c.network.layer.observers[direction]; observe != nil {
-		for _, message := range decodeFrame(data).Messages {
-			observe(c.getPeer(), message)
-		}
+	observe := c.network.layer.observers[direction]
+	if observe == nil {
+		return
 	}
+	decoder := decoderPool.Get()
+	frame, _ := decoder.Decode(data) // As in decodeFrame, an error leaves no messages.
+	for _, message := range frame.Messages {
+		observe(c.getPeer(), message)
+	}
+	decoder.Reset()
+	decoderPool.Put(decoder)
 }
 
 func (c *connection) markClosed() {

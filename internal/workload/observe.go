@@ -78,15 +78,15 @@ func (a *App) watchCall(ctx context.Context, id callkernel.CallID) Outcome {
 // restart lost a call, a revision or a cancel outcome. It does not block.
 func (a *App) Resume(ctx context.Context) {
 	a.startTask(func() {
-		var rows checker.History
+		var inherited inheritedCalls
 		skippedCount := max(0, a.inheritedRowCount-resumedRowCount)
 		if err := a.kernel.View(ctx, func(ctx context.Context, tx *callkernel.Tx) error {
-			rows = nil
-			return readRowsAfter(ctx, tx, skippedCount, 0, &rows)
+			inherited = inheritedCalls{rowLimit: a.inheritedRowCount - skippedCount, callsByID: map[callkernel.CallID]*inheritedCall{}}
+			return readRowsAfter(ctx, tx, skippedCount, 0, &inherited)
 		}); err != nil {
 			return // The kernel has stopped, and the next process resumes instead.
 		}
-		for _, call := range listInheritedCalls(rows[:a.inheritedRowCount-skippedCount]) {
+		for _, call := range inherited.listRecentCalls() {
 			a.startTask(func() {
 				if outcome := a.watchCall(ctx, call.id); !call.isFinal {
 					a.stateCounts[outcome.State].Add(1)
@@ -101,27 +101,37 @@ type inheritedCall struct {
 	id           callkernel.CallID
 	cancels      []callkernel.CancelID
 	isFinal      bool
-	lastRowIndex int
+	lastRowIndex int64
 }
 
-// listInheritedCalls returns the calls of rows that are open or changed shortly before the restart.
-func listInheritedCalls(rows checker.History) []*inheritedCall {
-	var calls []*inheritedCall
-	callsByID := make(map[callkernel.CallID]*inheritedCall)
-	for index, row := range rows {
-		call := callsByID[row.CallID]
-		switch {
-		case row.Kind == checker.KindCallRow:
-			call = &inheritedCall{id: row.CallID}
-			calls, callsByID[row.CallID] = append(calls, call), call
-		case call == nil:
-			continue
-		case row.Kind == checker.KindCancelRow:
-			call.cancels = append(call.cancels, callkernel.CancelID{CallID: row.CallID, Number: row.Number})
-		case row.Kind == checker.KindResultRow:
-			call.isFinal = true
-		}
-		call.lastRowIndex = index
+// inheritedCalls is a checker.Recorder that collects the calls of its first rowLimit rows.
+type inheritedCalls struct {
+	rowLimit, rowCount int64
+	calls              []*inheritedCall
+	callsByID          map[callkernel.CallID]*inheritedCall
+}
+
+func (c *inheritedCalls) Record(row checker.Event) {
+	if c.rowCount == c.rowLimit {
+		return
 	}
-	return slices.DeleteFunc(calls, func(call *inheritedCall) bool { return call.isFinal && call.lastRowIndex < len(rows)-recheckedRowCount })
+	c.rowCount++
+	call := c.callsByID[row.CallID]
+	switch {
+	case row.Kind == checker.KindCallRow:
+		call = &inheritedCall{id: row.CallID}
+		c.calls, c.callsByID[row.CallID] = append(c.calls, call), call
+	case call == nil:
+		return
+	case row.Kind == checker.KindCancelRow:
+		call.cancels = append(call.cancels, callkernel.CancelID{CallID: row.CallID, Number: row.Number})
+	case row.Kind == checker.KindResultRow:
+		call.isFinal = true
+	}
+	call.lastRowIndex = c.rowCount - 1
+}
+
+// listRecentCalls returns the calls that are open or changed shortly before the restart.
+func (c *inheritedCalls) listRecentCalls() []*inheritedCall {
+	return slices.DeleteFunc(c.calls, func(call *inheritedCall) bool { return call.isFinal && call.lastRowIndex < c.rowCount-recheckedRowCount })
 }

@@ -14,8 +14,8 @@ const (
 	createTableStatement = "CREATE TABLE IF NOT EXISTS workload_rows (id INTEGER PRIMARY KEY, event BLOB NOT NULL)"
 	insertRowStatement   = "INSERT INTO workload_rows (event) VALUES (?)"
 	abortStatement       = "INSERT OR ROLLBACK INTO workload_rows (event) VALUES (NULL)"
-	// rowQuery selects each row as the argument of checker.DecodeEvent, in commit order.
-	rowQuery = "SELECT event FROM workload_rows ORDER BY id"
+	// rowQuery selects each row after an id as the argument of checker.DecodeEvent, in commit order.
+	rowQuery = "SELECT event FROM workload_rows WHERE id > ? ORDER BY id"
 
 	typicalRowBytes = 128
 )
@@ -57,7 +57,7 @@ func readRowsAfter(ctx context.Context, database Querier, skippedCount int64, fl
 	if rowCount, err := CountRows(ctx, database); rowCount <= skippedCount {
 		return err
 	}
-	rows, err := database.QueryContext(ctx, rowQuery+" LIMIT -1 OFFSET ?", skippedCount)
+	rows, err := database.QueryContext(ctx, rowQuery, skippedCount)
 	if err != nil {
 		return err
 	}
