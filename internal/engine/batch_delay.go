@@ -3,7 +3,7 @@ package engine
 import "time"
 
 const (
-	// minBatchDelay is the resolution of the runtime's timers on an idle process.
+	// minBatchDelay is the shortest delay that is worth the wake-up at its end.
 	minBatchDelay = time.Millisecond
 	// uncontendedFactor times the fastest commit is what commits take on average without queueing.
 	uncontendedFactor = 2

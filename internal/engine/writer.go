@@ -68,9 +68,8 @@ func (e *Engine) delayBatch() {
 	if delay == 0 {
 		return
 	}
-	for !e.setAlarm(start + delay) {
-		e.writer.waitForSignal()
-	}
+	e.writer.leaveCaller()
+	e.sleeper.Sleep(start + delay - e.scheduler.Now().Monotonic)
 	e.batchDelay.recordDelay(delay, e.inbox.getArrivals().last-start)
 }
 
