@@ -200,15 +200,13 @@ the engine. Two runs in between, each on other hosts, gave 166 ms with tuned pro
 
 Next I would try connecting to a keyed service's instances gradually after a restart, and placement that knows each host's speed.
 
-### A third collapse, not fixed
+### A third collapse
 
 `fleet-10x --rate-factor 0.03` on 100 hosts puts 30 instances on each core, with over 400,000 connections to open. The cores were 4% idle, and
 3.5 million dials gave 418,000 connections. Most warnings were of handshakes that timed out before the server answered, and on the one
 host that I examined the listen queues overflowed. The 30 s after the load did not end that. The slowest restart took 64 s.
 
-My untested explanation is that serving the oldest handshake first only helps a burst. Under lasting overload, the oldest is the one whose
-client is about to give up, and each client dials again within a second. I would let the dial backoff grow after a handshake timeout, and
-refuse a handshake at once when the queue is longer than that timeout.
+`handshake-overload.md` has the cause and the fix.
 
 The merged check reported one violation, with the message that the first collapse had: too many one-sided outcomes. This time I compared 64-bit
 digests of every host's claims. All 2,991,248 claims of callers matched a callee's. The callees had 818 more, each for a different call that

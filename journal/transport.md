@@ -46,7 +46,7 @@ send but starts its next batch.
   The CPU slot first went to waiters in order of arrival, which collapsed on saturated hosts (fleet.md).
 - **A greeting follows the TLS handshake.** A TLS 1.3 client finishes before the server has checked its
   certificate, so a refused client would otherwise report an open connection and then an unexplained close.
-- **Rotation** rereads three small files per handshake, so there is no watcher and no timer.
+- **Rotation** rereads three small files per handshake or burst of handshakes, so there is no watcher and no timer.
 - **Not done:** Go reads once more after each frame, to get `EAGAIN`. Skipping that after a short read
   can miss a FIN that arrived with the data, because the poller is edge-triggered.
 - **Encoding** is one symmetric coder, not protobuf: each layout is written once, payloads alias the
