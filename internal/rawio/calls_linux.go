@@ -4,6 +4,7 @@ package rawio
 
 import (
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -38,6 +39,13 @@ func SetSocketOption(descriptor uintptr, level, name int, value int32) error {
 		return errno
 	}
 	return nil
+}
+
+// sleepOnProcessor sleeps without releasing the goroutine's processor. It does not delay garbage
+// collection, since the runtime's preemption signal ends the sleep.
+func sleepOnProcessor(duration time.Duration) {
+	timeout := unix.NsecToTimespec(int64(duration))
+	_, _, _ = syscall.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&timeout)), 0, 0)
 }
 
 // SetLock takes or releases a lock on a local file without waiting.

@@ -24,6 +24,9 @@ func SetSocketOption(descriptor uintptr, level, name int, value int32) error {
 	return unix.SetsockoptInt(int(descriptor), level, name, int(value))
 }
 
+// sleepOnProcessor releases the processor in this build.
+func sleepOnProcessor(duration time.Duration) { time.Sleep(duration) }
+
 // SetLock takes or releases a lock on a local file without waiting.
 func SetLock(descriptor uintptr, lock *unix.Flock_t) error {
 	return unix.FcntlFlock(descriptor, unix.F_SETLK, lock)

@@ -110,8 +110,12 @@ func (h *syncHistory) recordEnd() { h.endedAt = time.Now() }
 // buffer is unchanged. A file's first sync, with which the VFS also syncs the directory, never
 // qualifies, because knownSize is still 0.
 func (f *file) syncOnThread() (code int32, isHandled bool) {
-	pending := &f.pending
-	if !f.syncHistory.recordStart() || f.syncedBytes > windowBytes || pending.length == 0 || pending.getEnd() > f.knownSize {
+	pending, isSparse := &f.pending, f.syncHistory.recordStart()
+	if f.syncedBytes > windowBytes || pending.length == 0 || pending.getEnd() > f.knownSize {
+		return 0, false
+	}
+	if !isSparse {
+		rawio.HoldProcessor() // Frequent small commits use ordinary system calls.
 		return 0, false
 	}
 	err := f.syncThread.WriteAndSync(getBytes(pending.data, int(pending.length)), pending.offset)
