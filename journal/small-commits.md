@@ -91,3 +91,73 @@ Ratios to the floor in alternating runs of 3.5 s, on 8 cores. The later commits 
 
 The gain in `latency` is not established. Its own p50 was 1.41, 1.22, 1.12 ms before and 1.12, 1.36, 1.39 after; the floor's moved from
 0.77, 0.78, 0.74 to 0.92, 0.98, 1.02.
+
+## A second attempt at `latency`
+
+The ratio still ranged from 1.28 to 1.57. A trace of one call's system calls and block requests showed, besides cold user code:
+
+- Two futex calls of 10 to 20 µs, by which a channel send from a connection to the writer woke a thread that found no work.
+- Two more before a `pwrite`, which woke the runtime's monitor thread. Its polling then took a fifth of the CPU.
+- Eighteen lock calls.
+- A write of the inode, 100 µs or more, in the first sync after each 4 ms clock tick. The floor pays that too.
+
+### Method
+
+Simultaneous runs compete for the disk. A temporary patch therefore let the floor and each variant take turns in slices of 60 ms, and
+printed exact quantiles. Identical builds still differ by about 4%, and once by 10%. All runs used 4 cores of a contended host.
+
+### Kept
+
+Each row adds to the one above it. Cells are three runs of 25 s.
+
+| Build | p50, µs | Ratio | CPU per call, µs |
+|---|---|---|---|
+| Floor | 1,060; 1,258; 1,213 | | |
+| 999b6e7 | 1,508; 1,772; 1,774 | 1.42; 1.41; 1.46 | 1,561; 1,884; 1,880 |
+| The write lock first (bc986e4) | 1,521; 1,826; 1,676 | 1.44; 1.45; 1.38 | 1,566; 1,905; 1,747 |
+| An isolated frame resumes the writer inline (64d5bf4) | 1,431; 1,754; 1,678 | 1.35; 1.39; 1.38 | 1,453; 1,789; 1,705 |
+| A held processor (f4211db) | 1,361; 1,581; 1,549 | 1.28; 1.26; 1.28 | 1,052; 1,286; 1,249 |
+
+A later run of the last build gave 1.34 and 1.32.
+
+- **The write lock first** leaves two lock calls of six. It gains nothing measurable above. It stays for `sparse` on one core, where the
+  calls are cold: 1,432, 1,393, 1,192, 1,287 µs became 1,337, 1,284, 1,156, 1,181 in simultaneous runs. Both measurements applied it
+  to 92f16f3, a few commits before the baseline. The earlier objection was that it changes SQLite's locking. In this form other
+  connections see an ordinary writer.
+- **The inline step** was rejected earlier for the connections' stacks and `runtime.Goexit`. A coroutine has its own stack, and returns to
+  its driver before it ends. It brought two hazards of its own: `iter.Pull` discards a panic's stack trace, and a switch from a locked
+  thread is a fatal error. Without a minimum idle time, a fast sender would get one sync per frame. The cost is that the thread that is no
+  longer woken would have polled the service's sockets during the sync, so the step is inline only while commits average at most 2 ms.
+- **The held processor** keeps the monitor thread from suspending itself, so no system call resets its backoff. It requires four
+  processors. A burst of goroutines can lack one for 4 ms. With 4 and 8 CPU-bound goroutines on 4 processors, throughput changed by
+  less than 1% on average. A forced garbage collection took 638 and 738 µs against 623 and 650.
+
+In simultaneous runs, the three took `sparse` (8 instances) from 1,640, 1,857, 1,917 to 1,593, 1,832, 1,890 µs of CPU, and `dense`
+(2 instances) from 70.5, 69.0, 76.2 to 70.1, 71.4, 75.5.
+
+### Rejected
+
+Each is one run, with the ratio without and then with the variant.
+
+| Variant | Ratio | Reason |
+|---|---|---|
+| The connection spins on its socket for up to 3 ms | 1.54; 1.62 | 2.6 times the CPU |
+| The connection waits in a raw `ppoll` | 1.54; 1.68 | Probably because the goroutine that the step made runnable must then be stolen |
+| An eventfd wakes the writer through the poller | 1.46; 1.40 | As good as the coroutine, but a saturated process polls only every 10 ms |
+| `Update` also resumes the writer inline | 1.40; 1.43 and 1.40; 1.37 | Within noise; 5 to 9% less CPU, but fatal on a caller's locked thread |
+| Raw `pwrite` and `fdatasync` in place of the held processor | 1.32; 1.27 | A bound: a stalled disk would block garbage collection |
+| Pages of 2 KiB | 1.34; 1.28 and 1.32; 1.33 | Within noise |
+| A WAL preallocated in 4 KiB writes | 1.34; 1.29 and 1.32; 1.36 | Within noise |
+
+I had expected spinning to gain the most, and the lock calls to show in the p50. The remaining 300 µs have a flat profile.
+
+### The benchmark's own noise
+
+`bench latency` measures the floor after the kernel. In seven alternating runs of 4 s, the floor's p50 ranged from 0.92 to 1.38 ms.
+
+| Commit | Ratio |
+|---|---|
+| 999b6e7 | 1.45; 1.41; 1.23; 1.76; 1.85; 1.71; 1.66 |
+| f4211db | 1.21; 1.41; 1.42; 1.19; 1.73; 1.06; 1.29 |
+
+On a contended host a single run can therefore still exceed 1.5.

@@ -3,7 +3,8 @@
 //
 // In an idle process, any ordinary system call wakes that thread, which then polls every 20 µs until
 // the process is idle again, a whole sync included. At low load that is a quarter of a call's CPU.
-// So calls that cannot block bypass the scheduler, and those that can run on a [SyncThread].
+// So calls that cannot block bypass the scheduler, and those that can run on a [SyncThread]. Frequent
+// commits avoid that thread's latency, and use ordinary calls under [HoldProcessor].
 //
 // This holds on 64-bit Linux. Elsewhere, and under the race detector or a sanitizer, whose
 // instrumentation cannot run on such a thread, the package makes ordinary calls.
