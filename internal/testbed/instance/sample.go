@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"maps"
+	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
@@ -18,8 +19,9 @@ import (
 const (
 	// SampleInterval is also the longest span whose counts are lost when a process is killed.
 	SampleInterval = 500 * time.Millisecond
-	// multiHostSampleInterval saves CPU where the end of the run does not depend on the samples.
-	multiHostSampleInterval = 2 * time.Second
+	// multiHostSampleInterval is the mean to which the interval grows where the end of the run does not
+	// depend on the samples.
+	multiHostSampleInterval = 10 * time.Second
 	// growthInterval is longer because that measurement reads every page of the kernel's tables.
 	growthInterval = 2 * time.Second
 )
@@ -104,11 +106,6 @@ func (i *instance) countClients() int64 {
 
 // writeSamples takes one more sample after ctx has ended. It returns the error that stops the kernel.
 func (i *instance) writeSamples(ctx context.Context) error {
-	ticker := time.NewTicker(SampleInterval)
-	if i.manifest.HostCount > 1 {
-		ticker.Reset(multiHostSampleInterval)
-	}
-	defer ticker.Stop()
 	var footprintTime time.Time
 	for {
 		isLast := ctx.Err() != nil
@@ -128,12 +125,22 @@ func (i *instance) writeSamples(ctx context.Context) error {
 			return err
 		}
 		select {
-		case <-ticker.C:
+		case <-time.After(i.chooseSampleDelay()):
 		case <-ctx.Done():
 		case <-i.kernel.Done():
 			return i.kernel.Err()
 		}
 	}
+}
+
+// chooseSampleDelay is random on many hosts. A host's instances start together, and would otherwise
+// occupy its core with simultaneous samples. The early samples are frequent, since they time a restart.
+func (i *instance) chooseSampleDelay() time.Duration {
+	if i.manifest.HostCount == 1 {
+		return SampleInterval
+	}
+	mean := min(max(time.Since(i.progress.launchedAt)/2, SampleInterval), multiHostSampleInterval)
+	return mean/2 + rand.N(mean)
 }
 
 func (i *instance) takeSample(ctx context.Context) (Sample, error) {

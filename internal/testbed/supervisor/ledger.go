@@ -10,8 +10,8 @@ import (
 
 const ledgerFile = "ledger.json"
 
-// Ledger is what the supervisors of one host recorded. It is saved every second, so that a supervisor
-// can take over from one that was killed.
+// Ledger is what the supervisors of one host recorded. It is saved with each progress line, so that a
+// supervisor can take over from one that was killed.
 type Ledger struct {
 	Processes []*ProcessRecord
 	// SupervisorCPU has an entry for each supervisor.

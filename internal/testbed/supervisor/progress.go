@@ -14,14 +14,18 @@ func (s *supervisor) waitForDrain(ctx context.Context) error {
 	loadEnd := s.StartAt.Add(s.Plan.Duration)
 	lastBusy, lastAdvance, previous := loadEnd, loadEnd, s.getStatus()
 	for {
-		offset := max(time.Since(s.StartAt), 0).Truncate(progressInterval) + progressInterval
+		interval := progressInterval
+		if len(s.Hosts) > 1 && time.Until(loadEnd) > multiHostProgressInterval {
+			interval = multiHostProgressInterval
+		}
+		offset := max(time.Since(s.StartAt), 0).Truncate(progressInterval) + interval
 		now := s.StartAt.Add(offset)
 		if err := errors.Join(process.SleepUntil(ctx, now), s.saveLedger()); err != nil {
 			return err
 		}
 		current := s.getStatus()
 		finishedCount := current.counters[instance.CounterFinished] - previous.counters[instance.CounterFinished]
-		s.printProgress(offset, current, finishedCount)
+		s.printProgress(offset, current, finishedCount/int64(interval/time.Second))
 		previous = current
 		if current.inDoubtCalls > 0 && current.haveFaultsEnded {
 			if err := s.writeResolutions(ctx); err != nil {
@@ -71,12 +75,12 @@ func (s *supervisor) getStatus() status {
 	return total
 }
 
-func (s *supervisor) printProgress(offset time.Duration, current status, finishedCount int64) {
+func (s *supervisor) printProgress(offset time.Duration, current status, callRate int64) {
 	phase := "load"
 	if offset > s.Plan.Duration {
 		phase = "drain"
 	}
 	s.printLine("%4.0fs %-5s  up %d/%d  %6d calls/s  finished %d  open %d  cancels %d  kills %d  dropped %d",
-		offset.Seconds(), phase, current.servingCount, len(s.members), finishedCount, current.counters[instance.CounterFinished],
+		offset.Seconds(), phase, current.servingCount, len(s.members), callRate, current.counters[instance.CounterFinished],
 		current.openCalls, current.counters[instance.CounterCancels], current.killCount, current.counters[instance.CounterDropped])
 }

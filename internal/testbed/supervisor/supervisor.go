@@ -24,6 +24,8 @@ const (
 	// so one idle round could miss a call that moved between them.
 	idleConfirmation = 3 * instance.SampleInterval
 	progressInterval = time.Second
+	// multiHostProgressInterval leaves more of a small host to its instances during the load.
+	multiHostProgressInterval = 5 * time.Second
 )
 
 // Options configures Run.
