@@ -3,6 +3,7 @@
 package directory
 
 import (
+	"net"
 	"slices"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
@@ -44,6 +45,19 @@ func (s *Snapshot) GetInstance(name string) (Instance, bool) {
 		return Instance{}, false
 	}
 	return s.instances[found.instanceIndex], true
+}
+
+// AreOnSameHost reports whether both instances are listed, with addresses that differ only in the port.
+func (s *Snapshot) AreOnSameHost(firstName, secondName string) bool {
+	host := s.getHost(firstName)
+	return host != "" && host == s.getHost(secondName)
+}
+
+func (s *Snapshot) getHost(name string) (host string) {
+	if instance, ok := s.GetInstance(name); ok {
+		host, _, _ = net.SplitHostPort(instance.Address) // The address is valid.
+	}
+	return host
 }
 
 // ListInstances returns all instances, sorted by name.

@@ -43,7 +43,7 @@ type handshake struct {
 }
 
 func (m *Machine) attachPeer(s *session, name string) {
-	s.peer = m.getPeer(name)
+	s.peer, s.isOnSameHost = m.getPeer(name), m.isOnSameHost(name)
 	s.peer.handshakes++
 }
 

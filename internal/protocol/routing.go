@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"slices"
 	"strconv"
 	"time"
 
@@ -139,15 +140,21 @@ func (m *Machine) postponeDial(p *peer) bool {
 	return true
 }
 
-// getRanking returns the instances of service in this caller's stable order of preference.
+// getRanking returns the instances of service in this caller's stable order of preference. The subset
+// includes an instance on the caller's host, if there is one.
 func (m *Machine) getRanking(service string) []string {
 	ranking, ok := m.rankings[service]
 	if !ok {
 		ranking = directory.Rank(m.self.Name, m.directory.ListServiceNames(service))
+		if index, last := slices.IndexFunc(ranking, m.isOnSameHost), m.limits.SubsetSize-1; index > last {
+			ranking[last], ranking[index] = ranking[index], ranking[last]
+		}
 		m.rankings[service] = ranking
 	}
 	return ranking
 }
+
+func (m *Machine) isOnSameHost(name string) bool { return m.directory.AreOnSameHost(m.self.Name, name) }
 
 // findUsableSession returns p's session if new calls may be bound to it. It connects on demand.
 func (m *Machine) findUsableSession(p *peer) *session {
@@ -179,7 +186,7 @@ func (m *Machine) chooseWindow(windows []*window, lane wire.Lane, c *call) *wind
 	target.rotation++
 	for index := range windows {
 		w := windows[(index+target.rotation)%len(windows)]
-		if m.hasCredit(w, lane, c) && (best == nil || w.getLoad(m.now.Monotonic) < best.getLoad(m.now.Monotonic)) {
+		if m.hasCredit(w, lane, c) && (best == nil || m.getLoad(w) < m.getLoad(best)) {
 			best = w
 		}
 	}

@@ -26,7 +26,8 @@ type session struct {
 	id   uint64
 	conn base.Conn
 	// peer is nil on an inbound connection until its first Hello.
-	peer *peer
+	peer         *peer
+	isOnSameHost bool
 	// channel is set once the handshake has passed. Messages count only from then on.
 	channel *channel
 	closed  bool
@@ -47,6 +48,7 @@ type session struct {
 	windows   map[*method]*window
 	flows     map[*method]*flow
 	roundTrip roundTripEstimator
+	latency   latencyEstimator
 	// hasLostMessage says that a probe has found a call missing, in either direction.
 	hasLostMessage bool
 	// silentSince is the first timeout since the peer's last frame, or 0.

@@ -133,5 +133,7 @@ func (c *inheritedCalls) Record(row checker.Event) {
 
 // listRecentCalls returns the calls that are open or changed shortly before the restart.
 func (c *inheritedCalls) listRecentCalls() []*inheritedCall {
-	return slices.DeleteFunc(c.calls, func(call *inheritedCall) bool { return call.isFinal && call.lastRowIndex < c.rowCount-recheckedRowCount })
+	return slices.DeleteFunc(c.calls, func(call *inheritedCall) bool {
+		return call.isFinal && call.lastRowIndex < c.rowCount-recheckedRowCount
+	})
 }
