@@ -46,8 +46,9 @@ const (
 )
 
 func (e *Engine) waitForInput() {
-	if !e.shouldYield() && e.batchDelay.meanCommit <= maxInlineCommitDuration {
-		e.inlineFrom.Store(int64(e.scheduler.Now().Monotonic + minInlineIdleTime))
+	// A read advances the simulator's clock, so it must not depend on GOMAXPROCS.
+	if now := e.scheduler.Now().Monotonic; !e.shouldYield() && e.batchDelay.meanCommit <= maxInlineCommitDuration {
+		e.inlineFrom.Store(int64(now + minInlineIdleTime))
 	}
 	e.writer.waitForSignal()
 	e.inlineFrom.Store(0)
