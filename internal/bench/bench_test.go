@@ -110,3 +110,19 @@ func TestCheckHistoryReportsWrongRows(t *testing.T) {
 		previousCount = verdict.ViolationCount
 	}
 }
+
+func TestTimeSlicesDivideEveryWindowEqually(t *testing.T) {
+	const duration = 1100 * time.Millisecond
+	even, odd := newTimeSlices(duration, 0), newTimeSlices(duration, 1)
+	start := time.Unix(1_800_000_000, 123_456_789)
+	var activeDuration time.Duration
+	for now := start; now.Sub(start) < even.getElapsed(duration); now = now.Add(time.Millisecond) {
+		delay := even.getDelay(now)
+		require.NotEqual(t, delay == 0, odd.getDelay(now) == 0)
+		require.Zero(t, even.getDelay(now.Add(delay)))
+		if delay == 0 {
+			activeDuration += time.Millisecond
+		}
+	}
+	assert.Equal(t, duration, activeDuration)
+}

@@ -1,5 +1,5 @@
 // Package bench runs the benchmarks of "testbed bench": one process per instance under a fixed load,
-// with every call checked, and then a floor program under the same load.
+// with every call checked, and a floor program under the same load.
 //
 // Releases are compared by these benchmarks, so their work must not change.
 package bench
@@ -34,8 +34,10 @@ type benchmark struct {
 	serviceWeights []int
 	// hasOneCaller leaves every instance but the first without load.
 	hasOneCaller bool
-	warmup       time.Duration
-	load         load
+	// alternatesWithFloor runs kernel and floor in alternating timeSlices. It requires closed loops.
+	alternatesWithFloor bool
+	warmup              time.Duration
+	load                load
 }
 
 var benchmarks = map[string]benchmark{
@@ -52,11 +54,12 @@ var benchmarks = map[string]benchmark{
 		load:           load{CallsPerSecond: 56, CancelFraction: 0.05},
 	},
 	"latency": {
-		instanceCount:  2,
-		serviceWeights: []int{1, 1},
-		hasOneCaller:   true,
-		warmup:         3 * time.Second,
-		load:           load{Concurrency: 1},
+		instanceCount:       2,
+		serviceWeights:      []int{1, 1},
+		hasOneCaller:        true,
+		alternatesWithFloor: true,
+		warmup:              3 * time.Second,
+		load:                load{Concurrency: 1},
 	},
 }
 

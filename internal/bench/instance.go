@@ -46,6 +46,7 @@ type instanceConfig struct {
 	Layout                      deployment.Layout
 	IsFloor                     bool
 	Load                        load
+	Slices                      timeSlices
 	Warmup, Duration, Retention time.Duration
 }
 
@@ -73,7 +74,7 @@ func RunInstance(ctx context.Context, input io.Reader, output io.Writer) (err er
 	if err := decoder.Decode(&config); err != nil {
 		return err
 	}
-	runner := &loadRunner{load: config.Load}
+	runner := &loadRunner{load: config.Load, slices: config.Slices}
 	if runner.directory, err = directory.Load(config.Layout.DirectoryFile()); err != nil {
 		return err
 	}
@@ -93,8 +94,8 @@ func RunInstance(ctx context.Context, input io.Reader, output io.Writer) (err er
 		return err
 	}
 	start = time.Now().Add(time.Until(start)) // This adds a reading of the monotonic clock.
-	runner.windowStart = start.Add(config.Warmup)
-	runner.windowEnd = runner.windowStart.Add(config.Duration)
+	runner.windowStart = start.Add(config.Slices.getElapsed(config.Warmup))
+	runner.windowEnd = runner.windowStart.Add(config.Slices.getElapsed(config.Duration))
 	measured, err := measureLoad(ctx, runner, start)
 	if err != nil {
 		return err

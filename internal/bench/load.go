@@ -44,6 +44,7 @@ type plannedCall struct {
 // loadRunner applies a load to a system and measures the calls of one time window.
 type loadRunner struct {
 	load      load
+	slices    timeSlices
 	system    system
 	directory *directory.Snapshot
 	// The load runs from its start to windowEnd. The time before windowStart is the warm-up.
@@ -65,7 +66,7 @@ func (r *loadRunner) run(ctx context.Context, start time.Time) error {
 	for index := range r.load.Concurrency {
 		planCall := r.newPlanner(uint64(index))
 		group.Go(func() (err error) {
-			for now := time.Now(); err == nil && now.Before(r.windowEnd); now = time.Now() {
+			for now := r.slices.waitUntilActive(); err == nil && now.Before(r.windowEnd); now = r.slices.waitUntilActive() {
 				err = r.measureCall(ctx, planCall(), now)
 			}
 			return err

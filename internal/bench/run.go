@@ -6,8 +6,12 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
+	"github.com/gulmarfreight/callkernel/internal/directory"
 	"github.com/gulmarfreight/callkernel/internal/testbed/deployment"
 )
 
@@ -47,7 +51,7 @@ func (o *Options) validate() error {
 	return nil
 }
 
-// Run measures the kernel and then the floor, checks the kernel's history and removes its files.
+// Run measures the kernel and the floor, checks the kernel's history and removes its files.
 // Violations are part of the report, not an error.
 func Run(ctx context.Context, options Options) (*Report, error) {
 	selected, err := getBenchmark(options.Name)
@@ -56,49 +60,26 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 	}
 	selected.instanceCount = cmp.Or(options.InstanceCount, selected.instanceCount)
 	selected.load.Concurrency = cmp.Or(options.Concurrency, selected.load.Concurrency)
-	instances, loads := selected.buildTopology()
+	selected.warmup = cmp.Or(options.Warmup, selected.warmup)
 
 	root, err := os.MkdirTemp(options.DataDirectory, "callkernel-bench-")
 	if err != nil {
 		return nil, err
 	}
 	defer os.RemoveAll(root)
-	layout := deployment.Layout(root)
-	instances, releasePorts, err := layout.WriteLocal(instances)
-	if err != nil {
+	kernel := &systemRun{layout: deployment.Layout(filepath.Join(root, "kernel"))}
+	floor := &systemRun{layout: deployment.Layout(filepath.Join(root, "floor")), isFloor: true}
+	if err := measureSystems(ctx, &options, selected, kernel, floor); err != nil {
 		return nil, err
 	}
-	defer releasePorts()
-
-	warmup := cmp.Or(options.Warmup, selected.warmup)
-	measureSystem := func(description string, isFloor bool) (*measurement, error) {
-		fmt.Fprintf(options.Progress, "%s: %d instances of %s, %v after a warm-up of %v\n",
-			options.Name, len(instances), description, options.Duration, warmup)
-		configs := make([]instanceConfig, len(instances))
-		for index, instance := range instances {
-			configs[index] = instanceConfig{
-				Name: instance.Name, Layout: layout, IsFloor: isFloor, Load: loads[instance.Name],
-				Warmup: warmup, Duration: options.Duration, Retention: options.Retention,
-			}
-		}
-		return measureProcesses(ctx, options.InstanceArguments, configs)
-	}
-
-	result := &Report{Benchmark: options.Name, Instances: len(instances), Seconds: options.Duration.Seconds()}
-	measured, err := measureSystem("the kernel", false)
-	if err != nil {
-		return nil, err
-	}
-	result.setKernelRates(measured, options.Duration)
+	result := &Report{Benchmark: options.Name, Instances: selected.instanceCount, Seconds: options.Duration.Seconds()}
+	result.setKernelRates(kernel.measured, options.Duration)
 	if !options.SkipFloor {
-		if measured, err = measureSystem("the floor", true); err != nil {
-			return nil, err
-		}
-		result.setFloorRates(measured, options.Duration)
+		result.setFloorRates(floor.measured, options.Duration)
 	}
 
 	fmt.Fprintf(options.Progress, "%s: checking the history\n", options.Name)
-	verdict, err := checkHistory(ctx, layout, instances)
+	verdict, err := checkHistory(ctx, kernel.layout, kernel.instances)
 	if err != nil {
 		return nil, err
 	}
@@ -107,4 +88,59 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 	}
 	result.setCounts(verdict)
 	return result, nil
+}
+
+// systemRun is the kernel's or the floor's part of a benchmark.
+type systemRun struct {
+	layout  deployment.Layout
+	isFloor bool
+	slices  timeSlices
+
+	// measure sets the fields below.
+	instances []directory.Instance
+	measured  *measurement
+}
+
+func measureSystems(ctx context.Context, options *Options, selected benchmark, kernel, floor *systemRun) error {
+	reportStart := func(description string) {
+		fmt.Fprintf(options.Progress, "%s: %d instances of %s, %v after a warm-up of %v\n",
+			options.Name, selected.instanceCount, description, options.Duration, selected.warmup)
+	}
+	if options.SkipFloor || !selected.alternatesWithFloor {
+		reportStart("the kernel")
+		if err := kernel.measure(ctx, options, selected); err != nil || options.SkipFloor {
+			return err
+		}
+		reportStart("the floor")
+		return floor.measure(ctx, options, selected)
+	}
+	reportStart("the kernel and of the floor in turns")
+	group, ctx := errgroup.WithContext(ctx)
+	for parity, run := range []*systemRun{kernel, floor} {
+		run.slices = newTimeSlices(options.Duration, parity)
+		group.Go(func() error { return run.measure(ctx, options, selected) })
+	}
+	return group.Wait()
+}
+
+func (r *systemRun) measure(ctx context.Context, options *Options, selected benchmark) error {
+	if err := os.Mkdir(string(r.layout), 0o700); err != nil {
+		return err
+	}
+	instances, loads := selected.buildTopology()
+	instances, releasePorts, err := r.layout.WriteLocal(instances)
+	if err != nil {
+		return err
+	}
+	defer releasePorts()
+	configs := make([]instanceConfig, len(instances))
+	for index, instance := range instances {
+		configs[index] = instanceConfig{
+			Name: instance.Name, Layout: r.layout, IsFloor: r.isFloor, Load: loads[instance.Name], Slices: r.slices,
+			Warmup: selected.warmup, Duration: options.Duration, Retention: options.Retention,
+		}
+	}
+	r.instances = instances
+	r.measured, err = measureProcesses(ctx, options.InstanceArguments, configs)
+	return err
 }
