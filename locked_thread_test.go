@@ -13,7 +13,9 @@ import (
 func TestHandlerMayLeaveItsThreadLocked(t *testing.T) {
 	_, caller, callee := startPair(t, func(k *callkernel.Kernel) {
 		charge.HandleTx(k, func(ctx context.Context, tx *callkernel.Tx, request int) (int, error) {
-			runtime.LockOSThread()
+			for range request + 1 {
+				runtime.LockOSThread()
+			}
 			return applyCharge(ctx, tx, request)
 		})
 	})

@@ -22,7 +22,7 @@ type writerTask interface {
 	resumeInline() bool
 	// leaveCaller makes a current resumeInline return, and continues concurrently.
 	leaveCaller()
-	// unlockThread undoes a runtime.LockOSThread that an application function has left in effect.
+	// unlockThread undoes the calls of runtime.LockOSThread that application code has left in effect.
 	unlockThread()
 }
 
@@ -71,6 +71,7 @@ func (t *coroutineTask) driveCoroutine(body func()) {
 	defer func() { t.resume = nil }()
 	t.resume, _ = iter.Pull(func(yield func(struct{}) bool) { // The loop below runs it to its end.
 		defer addStackToPanic()
+		defer t.unlockThread()
 		t.yield = yield
 		body()
 	})
@@ -88,7 +89,10 @@ func addStackToPanic() {
 	}
 }
 
-func (t *coroutineTask) waitForSignal() { t.yield(struct{}{}) }
+func (t *coroutineTask) waitForSignal() {
+	t.unlockThread() // Interceptors and the logger run outside transaction functions.
+	t.yield(struct{}{})
+}
 
 func (t *coroutineTask) resumeInline() bool {
 	if !t.mutex.TryLock() {
@@ -112,4 +116,10 @@ func (t *coroutineTask) leaveCaller() {
 }
 
 // unlockThread prevents the fatal error with which the runtime refuses a switch from a locked thread.
-func (*coroutineTask) unlockThread() { runtime.UnlockOSThread() }
+// The runtime does not report the number of nested locks, and ignores an unlock without a lock.
+func (*coroutineTask) unlockThread() {
+	const maxLockCount = 16
+	for range maxLockCount {
+		runtime.UnlockOSThread()
+	}
+}
