@@ -50,7 +50,8 @@ func WithIdempotencyKey(key string) CallOption {
 // A child that the earlier call itself waits for, directly or through other children, is sent as part
 // of that call. If two calls instead each wait for a child behind the other's key, one of those
 // children fails with [ErrDeadlock]. So does a call for which the earlier call's handler waits in
-// [Method.Wait], directly or through other calls, unless the context of that wait has a deadline.
+// [Method.Wait], directly or through other calls, unless the handler can abandon that wait: it runs
+// on another goroutine, or its context has a deadline or a cancel function.
 func WithOrderingKey(key string) CallOption {
 	return CallOption{func(call *protocol.CallRequest) error {
 		call.OrderingKey = key

@@ -117,3 +117,32 @@ func TestHandlerWaitsBehindUnrelatedHolderOfOrderingKey(t *testing.T) {
 	holderBlocker.release()
 	requireDone(t, payments, book, id, 2)
 }
+
+func TestWaitThatHandlerAbandonsIsNoDeadlock(t *testing.T) {
+	t.Parallel()
+	const waitDuration = 100 * time.Millisecond
+	for name, abandonWait := range map[string]func(ctx context.Context, wait func(context.Context)){
+		"on another goroutine": func(ctx context.Context, wait func(context.Context)) {
+			go wait(ctx)
+			time.Sleep(waitDuration)
+		},
+		"with its own cancel function": func(ctx context.Context, wait func(context.Context)) {
+			ctx, cancel := context.WithCancel(ctx)
+			time.AfterFunc(waitDuration, cancel)
+			wait(ctx)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			_, nodes := newCluster(t, "payments-1")
+			node, ordered, ids := nodes[0], callkernel.WithOrderingKey("a"), make(chan callkernel.CallID, 1)
+			startNode(node, handleRefund, handleLong(charge, func(ctx context.Context, _ *callkernel.Run, request int) error {
+				id := kerneltest.Call(node, refund, request, ordered)
+				abandonWait(ctx, func(ctx context.Context) { _, _ = refund.Wait(ctx, node.Kernel, id) })
+				ids <- id
+				return nil
+			}))
+			kerneltest.Call(node, charge, 1, ordered)
+			requireDone(t, node, refund, receiveValue(t, ids), 1)
+		})
+	}
+}

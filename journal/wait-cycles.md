@@ -44,6 +44,11 @@ edge. No format changed.
 | Fail the wait and keep the call | The handler would read the error as "no effect", and the call would take effect afterwards |
 | Fail the call with `deadlock` | Chosen. A wait with a deadline is exempt, because such a program worked before: the wait timed out, and the call ran later. So is one under `context.WithoutCancel`, which may belong to a background goroutine |
 
+A review found two more programs that had worked and now lost their call: one waits on a second goroutine and returns without it, and one
+ends the wait with its own cancel function. Listing exemptions was the mistake. A wait now counts only if the handler provably cannot abandon it:
+its stack contains the handler, and its context has the attempt's own `Done` channel. A cycle through an `errgroup` therefore blocks until
+a timeout or a cancel, as in the second release.
+
 ## Limit
 
 A wait with an unrelated context, `WatchStatus` and polling are still invisible. Handlers that wait for each other's calls without any drain

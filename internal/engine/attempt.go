@@ -25,7 +25,7 @@ func (h machineHost) StartAttempt(attempt *protocol.Attempt, job protocol.Job) {
 	h.attemptCount++
 	run := &Run{engine: h.Engine, attempt: attempt, number: h.attemptCount, record: *job.Run, root: h.newJobContext(job)}
 	ctx, cancel := context.WithCancelCause(context.WithValue(run.root, runContextKey{}, run))
-	run.cancel, h.attempts[attempt] = cancel, run
+	run.cancel, run.done, h.attempts[attempt] = cancel, ctx.Done(), run
 	h.scheduler.Go(func() { run.execute(ctx, function, request) })
 }
 
@@ -37,9 +37,8 @@ func (e *Engine) WaitForOutcome(
 	ctx context.Context, id base.CallID, payloads Payloads, isSatisfied func(protocol.CallSummary) bool, read func(*Call) error,
 ) error {
 	if run, ok := ctx.Value(runContextKey{}).(*Run); ok && run.engine == e {
-		_, hasDeadline := ctx.Deadline()
-		outlivesAttempt := ctx.Done() == nil
-		wait := &protocol.CallWait{Attempt: run.attempt, Call: id, IsOptional: hasDeadline || outlivesAttempt}
+		// The handler can abandon a wait that has a deadline or a cancel function, or that another goroutine performs.
+		wait := &protocol.CallWait{Attempt: run.attempt, Call: id, IsOptional: ctx.Done() != run.done || !attemptMark.isOnStack()}
 		e.post(notice(func() { e.machine.BeginWait(wait) }))
 		defer e.post(notice(func() { e.machine.EndWait(wait) }))
 	}
@@ -80,7 +79,7 @@ func (r *Run) execute(ctx context.Context, function LongHandler, request []byte)
 		}))
 	}()
 	defer e.recoverPanic(&err)
-	commit, err = function(ctx, r, request)
+	markAttemptStack(func() { commit, err = function(ctx, r, request) })
 	err = inspectError(err)
 }
 

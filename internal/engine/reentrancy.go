@@ -2,8 +2,6 @@ package engine
 
 import (
 	"context"
-	"runtime"
-	"slices"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 )
@@ -35,30 +33,8 @@ func (e *Engine) invokeOnWriter(tx *Tx, fn TxFunc) (err error) {
 	e.inFunction.Store(true)
 	defer e.inFunction.Store(false)
 	defer e.writer.unlockThread()
-	markStack(func() { err = e.invoke(&tx.context, tx, fn) })
+	markTransactionStack(func() { err = e.invoke(&tx.context, tx, fn) })
 	return err
-}
-
-// markStack calls fn with stackMark on the stack.
-//
-//go:noinline
-func markStack(fn func()) { fn() }
-
-// stackMark is the return address in markStack.
-var stackMark = func() uintptr {
-	var addresses [1]uintptr
-	markStack(func() { runtime.Callers(2, addresses[:]) })
-	return addresses[0]
-}()
-
-func isStackMarked() bool {
-	var addresses [64]uintptr
-	for skip := 0; ; skip += len(addresses) {
-		count := runtime.Callers(skip, addresses[:])
-		if isMarked := slices.Contains(addresses[:count], stackMark); isMarked || count < len(addresses) {
-			return isMarked
-		}
-	}
 }
 
 func (e *Engine) checkOutsideTransaction(ctx context.Context) error {
@@ -67,7 +43,7 @@ func (e *Engine) checkOutsideTransaction(ctx context.Context) error {
 	}
 	tx, ok := ctx.Value(txContextKey{}).(*Tx)
 	hasOpenTx := ok && tx.engine == e && !tx.ended.Load()
-	if hasOpenTx || isStackMarked() {
+	if hasOpenTx || transactionMark.isOnStack() {
 		return errInTransaction
 	}
 	return nil

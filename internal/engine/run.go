@@ -22,6 +22,8 @@ type Run struct {
 	record  protocol.RunRecord
 	root    *jobContext
 	cancel  context.CancelCauseFunc
+	// done is the channel that cancel closes.
+	done <-chan struct{}
 
 	// inStep is set during a step or a wait, and guards completedSteps.
 	inStep         atomic.Bool
