@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"net"
+	"net/http/httptest"
 	"os"
 	"slices"
 	"strings"
@@ -241,4 +242,33 @@ func TestProbesOfStoppedPeerDoNotScaleWithBacklog(t *testing.T) {
 	requireAllDone(t, caller, charge, ids)
 	require.Less(t, len(dialTimes), 100)
 	require.Equal(t, makeRange(backlogSize), mergeEffects(t, caller.Cluster.Nodes, "charge"))
+}
+
+func TestNewAddressEndsDialToSilentOldAddress(t *testing.T) {
+	ctx, caller, callee := newPair(t)
+	silentServer := httptest.NewUnstartedServer(nil)
+	defer silentServer.Close()
+	instances := callee.Config.Directory.ListInstances()
+	calleeIndex := slices.IndexFunc(instances, func(instance callkernel.Instance) bool { return instance.Name == callee.Config.Instance })
+	instances[calleeIndex].Address = silentServer.Listener.Addr().String()
+	directory, err := callkernel.NewDirectory(instances...)
+	require.NoError(t, err)
+	caller.Config.Directory = directory
+
+	// The callee's dials are refused, so only the caller can open a connection.
+	instances[calleeIndex].Address, instances[1-calleeIndex].Address = callee.Address, kerneltest.ReserveAddress(t)
+	require.NoError(t, callee.Config.Directory.Replace(instances...))
+	startNode(callee, handleRefund)
+	startNode(caller)
+	id := kerneltest.Call(caller, refund, 1)
+	accepted, err := silentServer.Listener.Accept()
+	require.NoError(t, err)
+	defer accepted.Close()
+
+	instances[1-calleeIndex].Address = caller.Address
+	require.NoError(t, directory.Replace(instances...))
+	ctx, cancel := context.WithTimeout(ctx, 30*time.Second) // That is half of the handshake timeout.
+	defer cancel()
+	_, err = refund.Wait(ctx, caller.Kernel, id)
+	require.NoError(t, err)
 }

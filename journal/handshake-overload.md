@@ -63,7 +63,8 @@ I did not build a longer backoff, which delays a peer that returns, or a refusal
 
 ### Limits
 
-- If a host or proxy accepts a connection and stays silent while the instance returns elsewhere, the next dial comes after 60 s instead of 10 s.
+- If a host or proxy accepts a connection and stays silent while the instance returns elsewhere under the same host name, the next dial comes
+  after 60 s instead of 10 s. A new address in the directory had the same delay until a review; it now abandons the dial.
 - A server's queue can exceed 60 s too. With 530 instances on one core, a server with 500 peers gets 0.2% of it. In one run of 150 s, 17,556
   handshakes timed out, and the resets let the servers skip nearly all of them. 2,409 of 14,173 calls finished. The old code finished 636 and then stalled.
 

@@ -9,6 +9,8 @@ type Network interface {
 	// Dial connects to the instance named peer. Exactly one HandleOpen or HandleDialError follows,
 	// within a bounded time.
 	Dial(peer, address string)
+	// AbandonDial may make a dial fail early, unless peer has answered it.
+	AbandonDial(peer string)
 	// Close closes the listener and every connection. No event follows its return.
 	Close() error
 }

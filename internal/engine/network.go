@@ -103,6 +103,9 @@ func (h machineHost) Dial(peer, address string) {
 	}
 }
 
+// AbandonDial implements protocol.Host.
+func (h machineHost) AbandonDial(peer string) { h.options.Network.AbandonDial(peer) }
+
 // loopbackConn connects an instance to itself. Both ends are the same session.
 type loopbackConn struct {
 	handler networkHandler

@@ -25,6 +25,7 @@ import (
 // Host receives the machine's outputs, other than frames. It must not modify the machine.
 type Host interface {
 	Dial(peer, address string)
+	AbandonDial(peer string)
 	// PublishCall reports the committed state of a call that may have changed.
 	PublishCall(call *CallRecord)
 	// StartAttempt runs the function of attempt, which ends with [Machine.ReleaseAttempt].
@@ -144,6 +145,7 @@ func (m *Machine) SetDirectory(snapshot *directory.Snapshot) {
 	if snapshot == m.directory {
 		return
 	}
+	m.abandonObsoleteDials(snapshot)
 	m.directory = snapshot
 	m.rankings = map[string][]string{}
 	m.backlog.invalidateRoutes()

@@ -86,6 +86,8 @@ func (n *testNode) runJobs(limit int) (ids []base.CallID) {
 
 func (n *testNode) getSession() *session { return n.machine.getPeer(n.other.name).session }
 
+func (*testNode) AbandonDial(string) {}
+
 func (n *testNode) Dial(string, string) {
 	local, remote := &testConn{node: n, isOutbound: true}, &testConn{node: n.other}
 	local.remote, remote.remote = remote, local

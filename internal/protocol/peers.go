@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/directory"
 )
 
 const (
@@ -32,7 +33,8 @@ type peer struct {
 	// handshakes counts the sessions that are not established yet.
 	handshakes int
 
-	dialing bool
+	dialing       bool
+	dialedAddress string
 	// requested asks for one dial even if nothing is open with the peer.
 	requested bool
 	failures  int
@@ -92,7 +94,7 @@ func (p *peer) reconcile(m *Machine) {
 	case !p.dialing && p.handshakes == 0 && m.needsConnection(p):
 		if instance, ok := m.directory.GetInstance(p.name); ok {
 			m.events[eventDialStarted]++
-			p.dialing, p.requested = true, false
+			p.dialing, p.dialedAddress, p.requested = true, instance.Address, false
 			m.armTimer(&p.slowDialTimer, slowDialFactor*m.limits.PeerTimeout, timerFunc(p.noteSlowDial))
 			m.host.Dial(p.name, instance.Address)
 		} else {
@@ -124,6 +126,16 @@ func (p *peer) noteSlowDial(m *Machine) {
 		p.failures, p.lastError = max(p.failures, 1), errDialSlow
 		m.requestPump()
 		m.Warn("peer is unreachable", "peer", p.name, "error", errDialSlow)
+	}
+}
+
+// abandonObsoleteDials ends the dials to addresses that next changes. An old address can accept a
+// connection and stay silent for the whole handshake timeout.
+func (m *Machine) abandonObsoleteDials(next *directory.Snapshot) {
+	for _, p := range m.listPeers() {
+		if instance, _ := next.GetInstance(p.name); p.dialing && instance.Address != p.dialedAddress {
+			m.host.AbandonDial(p.name)
+		}
 	}
 }
 

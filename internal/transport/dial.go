@@ -18,19 +18,18 @@ const (
 )
 
 func (n *network) Dial(peer, address string) {
+	ctx, abandon := context.WithCancelCause(n.lifetime)
+	n.pendingDials.Store(peer, &abandon)
 	n.startTask(func() {
-		if err := n.connectPeer(peer, address); err != nil {
+		defer abandon(nil)
+		defer n.pendingDials.CompareAndDelete(peer, &abandon)
+		if err := n.connectPeer(ctx, peer, address); err != nil {
 			n.handler.HandleDialError(peer, fmt.Errorf("connect to instance %q at %s: %w", peer, address, err))
 		}
 	})
 }
 
-func (n *network) connectPeer(peer, address string) error {
-	ctx, abandon := context.WithCancelCause(n.lifetime)
-	defer abandon(nil)
-	n.pendingDials.Store(peer, &abandon)
-	defer n.pendingDials.CompareAndDelete(peer, &abandon)
-
+func (n *network) connectPeer(ctx context.Context, peer, address string) error {
 	// A dial queues before it connects, so that it does not hold one of the peer's inbound slots meanwhile.
 	startTime := time.Now()
 	n.handshakes.cpuSlots.acquireSlot(startTime)
@@ -62,11 +61,11 @@ func dialAddress(ctx context.Context, address string) (net.Conn, error) {
 	return conn, nil
 }
 
-// abandonDial fails a dial that peer has yet to answer, once peer's own dial has delivered a frame. A
+// AbandonDial implements base.Network. It is also called once peer's own dial has delivered a frame. A
 // restarted instance and all its peers dial each other, and it would otherwise do each handshake twice.
 //
 // A dial to the local name is kept, because its outcome tells a copy whether its original is running.
-func (n *network) abandonDial(peer string) {
+func (n *network) AbandonDial(peer string) {
 	if abandon, ok := n.pendingDials.Load(peer); ok && peer != n.Instance {
 		(*abandon.(*context.CancelCauseFunc))(net.ErrClosed)
 	}

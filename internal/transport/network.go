@@ -134,7 +134,7 @@ func (n *network) admitConnection(accepted net.Conn) error {
 	n.handshakes.admitInbound(inbound)
 	// This runs within a task, so Close is still waiting and waits for the new one too.
 	n.tasks.Go(func() {
-		established := &connection{socket: inbound, startTask: n.startTask, afterFirstFrame: n.abandonDial}
+		established := &connection{socket: inbound, startTask: n.startTask, afterFirstFrame: n.AbandonDial}
 		err := n.openConnection(established, n.runServerHandshake)
 		n.handshakes.releaseInbound(inbound)
 		if err != nil && !errors.Is(err, errNoData) {

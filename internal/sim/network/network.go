@@ -114,6 +114,9 @@ func (e *Endpoint) Dial(peer, address string) {
 	})
 }
 
+// AbandonDial implements base.Network. A simulated dial has no handshake that could stall.
+func (*Endpoint) AbandonDial(string) {}
+
 // Close implements base.Network.
 func (e *Endpoint) Close() error {
 	e.close()
