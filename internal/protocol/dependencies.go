@@ -77,7 +77,7 @@ func (m *Machine) findRetiredRun(s *session, id base.CallID) *run {
 		for _, ch := range s.peer.channels {
 			for _, r := range ch.runs.All() {
 				if ch.Retired {
-					s.retiredRuns[r.CallID] = r.ID
+					s.retiredRuns[r.CallID] = max(s.retiredRuns[r.CallID], r.ID) // Any earlier run of the call was rejected.
 				}
 			}
 		}
