@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/database"
 	"github.com/gulmarfreight/callkernel/internal/protocol"
 )
 
@@ -184,6 +185,37 @@ func TestStoreMatchesModel(t *testing.T) { runModel(t, func(*model) {}) }
 // Rolled-back functions leave gaps between ids, which here make packs exceed packSpanIDs.
 func TestStoreMatchesModelWithGapsBetweenIDs(t *testing.T) {
 	runModel(t, func(m *model) { m.position.Commit += base.RecordID(m.random.IntN(2 * packSpanIDs >> m.random.IntN(6))) })
+}
+
+func TestStoreMatchesModelWithPacksOfEarlierFormats(t *testing.T) {
+	runModel(t, func(m *model) {
+		if m.random.IntN(10) == 0 {
+			m.alignPacks(openPacks)
+			m.alignPacks(closedPacks)
+			require.NoError(m.t, m.Commit())
+			m.checkRestart()
+		}
+	})
+}
+
+// alignPacks gives the packs of table the bounds and keys of format versions 1 and 2.
+func (m *model) alignPacks(table string) {
+	var packs [][]storedRecord
+	m.query(`SELECT closed_at, body FROM `+table, func(row database.Row) {
+		var blockEnd base.RecordID
+		m.check(decodePack(row.Bytes(1), func(record storedRecord) error {
+			if record.id >= blockEnd {
+				packs, blockEnd = append(packs, nil), record.id-record.id%keyAlignment+keyAlignment
+			}
+			record.closedAt = base.RecordID(row.Int(0))
+			packs[len(packs)-1] = append(packs[len(packs)-1], record)
+			return nil
+		}))
+	})
+	m.exec(`DELETE FROM ` + table)
+	for _, pack := range packs {
+		m.exec(`INSERT INTO `+table+` VALUES (?, ?, ?)`, int64(pack[0].id), int64(pack[0].closedAt), encodeBody(nil, &pack, codePack))
+	}
 }
 
 func runModel(t *testing.T, beforeTransaction func(*model)) {
