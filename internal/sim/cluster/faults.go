@@ -51,6 +51,14 @@ func injectPowerLoss(instance *Instance) func() {
 }
 
 func injectGracefulRestart(instance *Instance) func() {
+	if process := instance.Process; process != nil { // The shutdown can outlast the repair.
+		process.hasRestartFault = true
+		process.OnKill(func() {
+			if process.hasStoppedForRestartFault() {
+				instance.noteFaultUntil(instance.Cluster.Elapsed())
+			}
+		})
+	}
 	instance.Restart()
 	return instance.BeginOutage()
 }

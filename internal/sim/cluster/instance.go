@@ -121,7 +121,7 @@ func (i *Instance) BeginOutage() (endOutage func()) {
 
 // HasFaultSince reports whether an Injector's fault was active on the instance at or after the virtual time start.
 func (i *Instance) HasFaultSince(start time.Duration) bool {
-	return i.activeFaultCount > 0 || i.lastFaultAt >= start
+	return i.activeFaultCount > 0 || i.lastFaultAt >= start || i.Process != nil && i.Process.hasStoppedForRestartFault()
 }
 
 func (i *Instance) noteFaultUntil(end time.Duration) { i.lastFaultAt = max(i.lastFaultAt, end) }

@@ -22,6 +22,8 @@ type Process struct {
 
 	directory callkernel.Directory
 	isStarted bool
+	// hasRestartFault says that an Injector has asked the process to shut down.
+	hasRestartFault bool
 	// getEvents is nil until Open has loaded the database.
 	getEvents func() map[string]uint64
 	// serving ends when the process is killed, is asked to shut down, or its kernel stops.
@@ -39,6 +41,11 @@ func startProcess(instance *Instance) *Process {
 // IsServing reports whether the kernel is started and has not begun to stop.
 func (p *Process) IsServing() bool {
 	return p.isStarted && p.serving.Err() == nil && p.Kernel.Err() == nil
+}
+
+// hasStoppedForRestartFault is false during the grace period, in which the kernel still answers its peers.
+func (p *Process) hasStoppedForRestartFault() bool {
+	return p.hasRestartFault && p.Kernel != nil && p.Kernel.Err() != nil
 }
 
 // runMain fails the world if the kernel stops for a reason that no injected disk error explains. That
