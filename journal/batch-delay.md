@@ -51,6 +51,18 @@ at `368a1f4` (4.4 to 6.5), which has the same rule. With the delay forced to 8 m
 and keep a p50 of 1.3 and 2.5 ms, but four children take 15 ms. The likely cause is that one side's delay makes its frames arrive in the second
 half of the other's, where they count as hits. I did not raise the 15%, since that needs the fleet's measurements again.
 
+The probes start those episodes. A closed loop reaches 32 batches in about 20 ms, where a fleet instance needs 300 ms. So probes are now also
+300 ms apart, which should leave the fleet as it was. Calls per second in `bench latency` with the delay forced to 8 ms, in three alternating runs:
+
+| Clients | Before | After |
+|---|---|---|
+| 1 | 310; 383; 367 | 394; 623; 477 |
+| 3 | 452; 725; 657 | 948; 613; 1,144 |
+| 8 | 972; 1,654; 1,715 | 2,440; 2,840; 1,911 |
+| 16 | 1,716; 3,406; 2,903 | 4,698; 5,372; 4,069 |
+
+Without a forced delay, one run gave 797, 1,347, 2,957 and 6,206. Episodes are thus rarer, not gone, and the p99 stays at 7 to 15 ms.
+
 Busy cancels and `WatchStatus` were suspected too, and are faster than at `368a1f4`. CPU µs in three simultaneous pairs on tmpfs:
 
 | | `368a1f4` | Second release |

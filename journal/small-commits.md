@@ -153,11 +153,19 @@ I had expected spinning to gain the most, and the lock calls to show in the p50.
 
 ### The benchmark's own noise
 
-`bench latency` measures the floor after the kernel. In seven alternating runs of 4 s, the floor's p50 ranged from 0.92 to 1.38 ms.
+`bench latency` measured the floor after the kernel. In seven alternating runs of 4 s, the floor's p50 ranged from 0.92 to 1.38 ms.
 
 | Commit | Ratio |
 |---|---|
 | 999b6e7 | 1.45; 1.41; 1.23; 1.76; 1.85; 1.71; 1.66 |
 | f4211db | 1.21; 1.41; 1.42; 1.19; 1.73; 1.06; 1.29 |
 
-On a contended host a single run can therefore still exceed 1.5.
+The benchmark therefore now alternates kernel and floor in slices of 250 ms. Five alternating runs on 8 cores of an idle machine:
+
+| Build | Ratio | CPU µs per call |
+|---|---|---|
+| 5bced26 | 1.20; 1.19; 1.18; 1.15; 1.18 | 654; 651; 738; 804; 772 |
+| The same without the held processor | 1.39; 1.38; 1.45; 1.40; 1.39 | 1,194; 1,107; 1,166; 1,209; 1,283 |
+
+I had meant to remove the held processor, because it takes one from the service, and kept it for these figures. The floor does not hold one,
+and so still pays for the monitor thread. The second row is the comparison on equal terms.

@@ -24,7 +24,7 @@ func newBenchCommand() *cobra.Command {
   latency   two instances, one call at a time
 
 The floor is a program that does only three synced writes and one TLS round trip per call,
-under the same load.`,
+under the same load. It runs after the kernel, or for latency in turns with it.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			options.Name, options.Progress = arguments[0], command.ErrOrStderr()

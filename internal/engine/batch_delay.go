@@ -16,8 +16,10 @@ const (
 	budgetPerCommit = 2
 	// minHitRate is the share of delays that must gain an input for delays to continue.
 	minHitRate = 0.15
-	// probeInterval is the number of batches between two delays while the hit rate is lower.
+	// While the hit rate is lower, two delays are at least probeInterval batches and minProbeGap apart. The
+	// gap protects clients that wait for each commit, which reach that many batches within milliseconds.
 	probeInterval = 32
+	minProbeGap   = 300 * time.Millisecond
 	// smoothingFactor is the inverse weight of a new sample in a moving average.
 	smoothingFactor = 16
 	// fastestCommitDecay is the number of commits in which the fastest one grows by a factor of e, so
@@ -42,6 +44,8 @@ type batchDelay struct {
 	hitRate       float64
 	// skippedCount counts the batches since the last delay that hitRate has denied one.
 	skippedCount int
+	// nextProbeAt is minProbeGap after the start of the last delay.
+	nextProbeAt time.Duration
 }
 
 // recordCommit takes the duration of a commit of batchSize inputs and jobs.
@@ -62,17 +66,17 @@ func (d *batchDelay) extendBudget(budget time.Duration) time.Duration {
 	return max(budget, budgetPerCommit*d.meanCommit)
 }
 
-// chooseDelay returns how long after its first input the next batch starts, or 0.
-func (d *batchDelay) chooseDelay() time.Duration {
+// chooseDelay returns how long after start, the arrival of its first input, the next batch begins, or 0.
+func (d *batchDelay) chooseDelay(start time.Duration) time.Duration {
 	delay := min(batchDelayGain*(d.meanCommit-uncontendedFactor*d.fastestCommit), d.limit)
 	if delay < minBatchDelay || d.meanBatchSize >= amortizedBatchSize {
 		return 0
 	}
 	d.skippedCount++
-	if d.hitRate < minHitRate && d.skippedCount < probeInterval {
+	if d.hitRate < minHitRate && (d.skippedCount < probeInterval || start < d.nextProbeAt) {
 		return 0
 	}
-	d.skippedCount = 0
+	d.skippedCount, d.nextProbeAt = 0, start+minProbeGap
 	return delay
 }
 

@@ -17,8 +17,11 @@ const (
 // runBatches records count equal batches, and returns how many of the last hundred were delayed.
 // In each delay, the last input arrives after spanFraction of it.
 func runBatches(d *batchDelay, count int, commit time.Duration, batchSize int, spanFraction float64) (delayedCount int) {
+	const batchInterval = 10 * time.Millisecond
+	start := d.nextProbeAt
 	for index := range count {
-		if delay := d.chooseDelay(); delay > 0 {
+		start += batchInterval
+		if delay := d.chooseDelay(start); delay > 0 {
 			d.recordDelay(delay, time.Duration(spanFraction*float64(delay)))
 			if index >= count-100 {
 				delayedCount++
@@ -39,7 +42,7 @@ func TestBatchDelayFollowsContention(t *testing.T) {
 	d := newUncontendedDelay()
 	assert.Zero(t, runBatches(d, convergenceCount, fastCommit, 1, 1))
 	assert.Equal(t, 100, runBatches(d, convergenceCount, contendedCommit, 1, 1))
-	assert.Equal(t, testDelayLimit, d.chooseDelay())
+	assert.Equal(t, testDelayLimit, d.chooseDelay(d.nextProbeAt))
 	assert.Zero(t, runBatches(d, 200, fastCommit, 1, 1))
 }
 
@@ -59,6 +62,19 @@ func TestBatchDelaySkipsLargeBatches(t *testing.T) {
 
 func TestBatchDelayOnlyProbesInClosedLoop(t *testing.T) {
 	assert.InDelta(t, 100/probeInterval, runBatches(newUncontendedDelay(), convergenceCount, contendedCommit, 4, 0.1), 1)
+}
+
+func TestBatchDelayProbesFastClosedLoopByTime(t *testing.T) {
+	d := newUncontendedDelay()
+	runBatches(d, convergenceCount, contendedCommit, 4, 0.1)
+	const probeCount = 10
+	delayedCount := 0
+	for start, end := d.nextProbeAt, d.nextProbeAt+probeCount*minProbeGap; start < end; start += time.Millisecond {
+		if d.chooseDelay(start) > 0 {
+			delayedCount++
+		}
+	}
+	assert.Equal(t, probeCount, delayedCount)
 }
 
 func TestBudgetGrowsOnlyWithSlowCommits(t *testing.T) {

@@ -65,7 +65,7 @@ func (e *Engine) delayBatch() {
 	if start == 0 {
 		return
 	}
-	delay := e.batchDelay.chooseDelay()
+	delay := e.batchDelay.chooseDelay(start)
 	if delay == 0 {
 		return
 	}
