@@ -93,6 +93,23 @@ func TestCallWithoutKeyAvoidsStoppedInstance(t *testing.T) {
 	requireAllDone(t, nodes[0], charge, callRange(nodes[0], charge, 20))
 }
 
+func TestCallWithoutKeyAvoidsInstanceWhoseHandlerFailsQuickly(t *testing.T) {
+	const callCount = 40
+	_, nodes := newCluster(t, "booking-1", "payments-1", "payments-2")
+	caller, healthy, broken := nodes[0], nodes[1], nodes[2]
+	startNode(healthy, handleCharge)
+	startNode(broken, func(k *callkernel.Kernel) {
+		charge.HandleTx(k, func(context.Context, *callkernel.Tx, int) (int, error) { return 0, assert.AnError })
+	})
+	startNode(caller)
+	for request := range callCount {
+		caller.WaitForStatus(kerneltest.Call(caller, charge, request), func(status callkernel.Status) bool {
+			return status.State == callkernel.StateDone || hasError(status)
+		})
+	}
+	require.Greater(t, len(listEffects(t, healthy, "charge")), callCount*3/4)
+}
+
 func TestSameInstanceAsFollowsEarlierCall(t *testing.T) {
 	_, caller, callees := startShardedService(t, handleCharge, handleRefund)
 	for request := range 20 {

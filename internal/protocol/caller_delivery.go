@@ -14,6 +14,8 @@ import (
 type callDelivery struct {
 	channel  *channel
 	sequence wire.Sequence
+	// isRetrying says that channel.retryingCallCount includes the call.
+	isRetrying bool
 
 	// sentOn is the session that carried the call, or the cancel if sentCancel is set.
 	sentOn     *session
@@ -38,6 +40,7 @@ func (m *Machine) deliverCall(c *call) {
 	var s *session
 	if d.channel != nil {
 		s = m.requireSession(d.channel)
+		d.setRetrying(c.RunCounter > 0 && c.Error != nil && !c.task.method.reportsStarts)
 	}
 	needsCancel := c.IsCancelRequested() && !d.cancelReceived
 	needsCall := !c.IsCancelRequested() && c.RunCounter == 0
@@ -73,6 +76,7 @@ func (m *Machine) indexBinding(c *call) {
 	}
 	if d.channel != nil {
 		d.channel.calls.Delete(d.sequence)
+		d.setRetrying(false)
 	}
 	m.stopTimer(&d.timer)
 	*d = callDelivery{channel: ch, sequence: c.Sequence}

@@ -15,6 +15,8 @@ type channel struct {
 	peer  *peer
 	calls base.DenseMap[wire.Sequence, call]
 	runs  base.DenseMap[wire.Sequence, run]
+	// retryingCallCount counts the calls whose short handler has failed and will run again.
+	retryingCallCount int
 }
 
 func (ch *channel) hasOpenRecords() bool { return ch.calls.Len()+ch.runs.Len() > 0 }

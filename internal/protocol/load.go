@@ -13,6 +13,8 @@ const (
 	// An open call weighs as much as this latency. A long one can hold the callee's last concurrency slot.
 	latencyPerShortCall = time.Millisecond
 	latencyPerLongCall  = 5 * time.Millisecond
+	// latencyPerRetryingCall diverts calls from a callee whose handler fails, which answers quickly and returns their credit.
+	latencyPerRetryingCall = 5 * time.Millisecond
 	// sameHostAdvantage favors a callee that costs no network packets. It is less than latencyPerLongCall,
 	// so that a long call prefers an idle callee on any host.
 	sameHostAdvantage = 4 * time.Millisecond
@@ -67,5 +69,15 @@ func (m *Machine) getLoad(w *window) time.Duration {
 	if w.method.reportsStarts {
 		return load + time.Duration(s.channel.calls.Len()+unstartedCount)*latencyPerLongCall
 	}
-	return load + time.Duration(unstartedCount)*latencyPerShortCall
+	return load + time.Duration(unstartedCount)*latencyPerShortCall + time.Duration(s.channel.retryingCallCount)*latencyPerRetryingCall
+}
+
+func (d *callDelivery) setRetrying(isRetrying bool) {
+	switch {
+	case isRetrying && !d.isRetrying:
+		d.channel.retryingCallCount++
+	case !isRetrying && d.isRetrying:
+		d.channel.retryingCallCount--
+	}
+	d.isRetrying = isRetrying
 }
