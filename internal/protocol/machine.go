@@ -88,6 +88,8 @@ type Machine struct {
 	nextDueAt base.WallTime
 	backlog   backlog
 	rankings  map[string][]string // by service, see getRanking
+	// sharedDialAt is the time of the next dials to peers that have long been unreachable.
+	sharedDialAt time.Duration
 	scheduler taskScheduler
 	tracer    dependencyTracer
 	fencing   fencing

@@ -158,11 +158,24 @@ func (m *Machine) noteConnectionFailure(p *peer, err error) {
 	}
 	p.responded, p.lastError = true, err
 	p.failures, p.failedAt = p.failures+1, m.now.Monotonic
-	m.armTimer(&p.timer, m.addJitter(computeBackoff(minDialBackoff, m.limits.MaxDialBackoff, p.failures-1)), p)
+	m.armTimer(&p.timer, m.chooseDialBackoff(p), p)
 	m.requestPump()
 	if base.GetCode(err) != "" {
 		m.Warn("connection to a peer was refused", "peer", p.name, "error", err)
 	} else if p.failures > maxRestartFailures {
 		m.Warn("peer is unreachable", "peer", p.name, "error", err)
 	}
+}
+
+// chooseDialBackoff gives all peers that have long been unreachable the same time for their next dial.
+// Each separate round of system calls would wake an idle process's monitor thread (journal/fleet-tail.md).
+func (m *Machine) chooseDialBackoff(p *peer) time.Duration {
+	backoff := m.addJitter(computeBackoff(minDialBackoff, m.limits.MaxDialBackoff, p.failures-1))
+	if p.failures <= maxRestartFailures {
+		return backoff
+	}
+	if m.sharedDialAt <= m.now.Monotonic {
+		m.sharedDialAt = m.now.Monotonic + backoff
+	}
+	return m.sharedDialAt - m.now.Monotonic
 }

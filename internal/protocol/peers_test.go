@@ -1,11 +1,15 @@
 package protocol
 
 import (
+	"math/rand/v2"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmarfreight/callkernel/internal/directory"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
 )
 
 // dialRecorder is a host whose dials never end.
@@ -38,4 +42,17 @@ func TestSlowDialContinuesWhileCallsTryAnotherInstance(t *testing.T) {
 		require.Equal(t, ranking, recorder.dialedPeers)
 	}
 	require.ErrorIs(t, m.getPeer(ranking[0]).lastError, errDialSlow)
+}
+
+func TestLongUnreachablePeersShareDialTime(t *testing.T) {
+	m := &Machine{limits: base.NewDefaultLimits(), random: rand.New(rand.NewPCG(1, 1))}
+	for range 10 {
+		backoff := m.chooseDialBackoff(&peer{failures: maxRestartFailures + 1})
+		require.GreaterOrEqual(t, backoff, m.limits.MaxDialBackoff/2)
+		require.LessOrEqual(t, backoff, m.limits.MaxDialBackoff)
+		m.now.Monotonic += time.Millisecond
+		require.Equal(t, backoff-time.Millisecond, m.chooseDialBackoff(&peer{failures: 100}))
+		require.LessOrEqual(t, m.chooseDialBackoff(&peer{failures: 1}), minDialBackoff)
+		m.now.Monotonic += backoff - time.Millisecond
+	}
 }
