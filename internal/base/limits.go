@@ -93,7 +93,7 @@ func NewDefaultLimits() Limits {
 		BatchSize:          512,
 		BatchDuration:      5 * time.Millisecond,
 		BatchBytes:         4 << 20,
-		MaxBatchDelay:      8 * time.Millisecond,
+		MaxBatchDelay:      12 * time.Millisecond,
 		InlinePayloadBytes: 1024,
 		SegmentRecords:     2048,
 		PackRecords:        16,

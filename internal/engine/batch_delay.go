@@ -8,7 +8,7 @@ const (
 	// uncontendedFactor times the fastest commit is what commits take on average without queueing.
 	uncontendedFactor = 2
 	// batchDelayGain is the delay per unit of queueing time.
-	batchDelayGain = 4
+	batchDelayGain = 6
 	// amortizedBatchSize is the number of inputs and jobs from which a commit is a small part of
 	// their cost.
 	amortizedBatchSize = 16

@@ -90,11 +90,11 @@ type Machine struct {
 	rankings  map[string][]string // by service, see getRanking
 	// sharedDialAt is the time of the next dials to peers that have long been unreachable.
 	sharedDialAt time.Duration
-	scheduler taskScheduler
-	tracer    dependencyTracer
-	fencing   fencing
-	witnesses witnesses
-	recovery  *recovery // nil unless Options.Recovery is set
+	scheduler    taskScheduler
+	tracer       dependencyTracer
+	fencing      fencing
+	witnesses    witnesses
+	recovery     *recovery // nil unless Options.Recovery is set
 }
 
 // New returns a machine in ModeVerifying. Its first cycle has begun.
