@@ -25,7 +25,7 @@ func SetSocketOption(descriptor uintptr, level, name int, value int32) error {
 }
 
 // sleepOnProcessor releases the processor in this build.
-func sleepOnProcessor(duration time.Duration) { time.Sleep(duration) }
+func sleepOnProcessor(duration time.Duration) { _, _ = unix.Poll(nil, int(duration.Milliseconds())) }
 
 // SetLock takes or releases a lock on a local file without waiting.
 func SetLock(descriptor uintptr, lock *unix.Flock_t) error {

@@ -12,12 +12,17 @@ const (
 	minHoldProcessorCount = 4
 	// holdInterval is the longest time for which a held processor is denied to runnable goroutines.
 	holdInterval = 4 * time.Millisecond
-	// saturatedInterval is the time between two checks in a process that needs all of its processors.
-	saturatedInterval = 50 * time.Millisecond
+	// saturatedSkipCount is the number of requests between two checks in a process that needs all of its processors.
+	saturatedSkipCount = 64
 )
 
-// processorHolder runs one goroutine for as long as requests arrive in each of its intervals.
-type processorHolder struct{ isRequested, isRunning atomic.Bool }
+// processorHolder runs one goroutine for as long as requests arrive in each of its intervals. That can
+// outlast a test's synctest bubble, so it uses no timer or channel.
+type processorHolder struct {
+	isRequested, isRunning atomic.Bool
+	// remainingSkipCount is positive while requests are ignored.
+	remainingSkipCount atomic.Int64
+}
 
 // holder serves every database of the process.
 var holder processorHolder
@@ -29,6 +34,9 @@ var holder processorHolder
 // system call must wake it, and resets its polling interval to 20 µs. With a held processor it backs
 // off to 10 ms instead, as in any busy process (journal/small-commits.md).
 func HoldProcessor() {
+	if holder.remainingSkipCount.Add(-1) >= 0 {
+		return
+	}
 	holder.isRequested.Store(true)
 	if !holder.isRunning.Load() && runtime.GOMAXPROCS(0) >= minHoldProcessorCount && !holder.isRunning.Swap(true) {
 		go holder.serveRequests()
@@ -40,10 +48,10 @@ func (h *processorHolder) serveRequests() {
 	defer h.isRunning.Store(false)
 	for h.isRequested.Swap(false) {
 		if isSchedulerSaturated() {
-			time.Sleep(saturatedInterval)
-		} else {
-			sleepOnProcessor(holdInterval)
+			h.remainingSkipCount.Store(saturatedSkipCount)
+			return
 		}
+		sleepOnProcessor(holdInterval)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -34,10 +35,17 @@ func TestNoProcessorIsHeldBelowMinimumCount(t *testing.T) {
 func TestSchedulerIsSaturatedOnlyByQueuedGoroutines(t *testing.T) {
 	setProcessorCount(t, minHoldProcessorCount)
 	require.Eventually(t, func() bool { return !isSchedulerSaturated() }, time.Minute, time.Millisecond)
+	saturateScheduler(t)
+}
+
+func saturateScheduler(t *testing.T) {
+	t.Helper()
 	var isStopped atomic.Bool
 	var group sync.WaitGroup
-	defer group.Wait()
-	defer isStopped.Store(true)
+	t.Cleanup(func() {
+		isStopped.Store(true)
+		group.Wait()
+	})
 	for range 2 * minHoldProcessorCount {
 		group.Go(func() {
 			for !isStopped.Load() {
@@ -46,4 +54,15 @@ func TestSchedulerIsSaturatedOnlyByQueuedGoroutines(t *testing.T) {
 		})
 	}
 	require.Eventually(t, isSchedulerSaturated, time.Minute, time.Millisecond)
+}
+
+// A bubble panics if a goroutine still waits for its clock when the test function returns.
+func TestHolderEndsInsideSynctestBubble(t *testing.T) {
+	setProcessorCount(t, minHoldProcessorCount)
+	synctest.Test(t, func(*testing.T) { HoldProcessor() })
+	saturateScheduler(t)
+	for range 2 * saturatedSkipCount {
+		synctest.Test(t, func(*testing.T) { HoldProcessor() })
+	}
+	require.False(t, holder.isRunning.Load())
 }
