@@ -34,6 +34,7 @@ func (m *member) getLogPath() string { return m.manifest.GetPath(m.name, "stderr
 
 func (m *member) launchProcess() (err error) {
 	record := &ProcessRecord{Instance: m.name, LaunchedAt: time.Now()}
+	m.record = record
 	m.runLocked(func() { m.ledger.Processes, m.isAbsent = append(m.ledger.Processes, record), false })
 	m.process, err = m.processes.StartWithLog(process.Spec{
 		Args: []string{InstanceCommand, m.HistoryDirectory, m.name, record.LaunchedAt.Format(time.RFC3339Nano)},
@@ -109,5 +110,6 @@ func (m *member) recordExit(isExpected exitRule) {
 	case status == signalledStatus:
 		m.ledger.Kills++
 	}
+	m.record.Usage.CPU = m.process.GetUsage().CPU // The last sample of a killed process can be seconds old.
 	m.process, m.sample = nil, instance.Sample{}
 }

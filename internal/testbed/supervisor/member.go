@@ -26,6 +26,7 @@ type member struct {
 	events []*scenario.Event
 	// process is nil while the instance is down.
 	process             *process.Process
+	record              *ProcessRecord
 	unexpectedExitCount int
 
 	// supervisor.mutex guards the remaining fields.
