@@ -32,6 +32,7 @@ func (k *checker) checkCall(c *call) {
 	k.checkPolls(c)
 	k.checkUncommittedCancels(c)
 	k.checkDeadlock(c)
+	k.checkMethodWaitCycle(c)
 	if result := c.getResult(); result.State.IsFinal() {
 		k.checkEffects(c, result)
 		k.checkOutcome(c, result)

@@ -28,6 +28,10 @@ func (k *checker) checkData(c *call) {
 				k.observe(dataBelongsToCall, c.Token, e.CallID == id && e.Method == method)
 			case resultRow, compensationRow:
 				k.observe(dataBelongsToCall, c.Token, e.RequestHash == requestHash)
+			case resultRead:
+				result := c.getResult()
+				isSame := e.State == result.State && e.Code == result.Code && e.Value == result.Value
+				k.observe(storedPayloadsAreIntact, c.Token, e.CallID == id && e.RequestHash == requestHash && isSame)
 			case attemptStarted:
 				hasOwnMetadata := maps.Equal(e.Metadata, map[string]string{tokenMetadataKey: c.Token})
 				k.observe(dataBelongsToCall, c.Token, e.RequestHash == requestHash && e.Method == method && e.Caller == c.caller && hasOwnMetadata)

@@ -43,7 +43,22 @@ func (k *checker) checkOrder(c *call) {
 	}
 }
 
-// checkDeadlock looks for a call that held the key of c, was no ancestor of c, and waited for c. The
+// isPartOf reports whether c descends from ancestor through runs that all use Child.Wait alone.
+func (k *checker) isPartOf(c, ancestor *call) bool {
+	parent := k.callsByToken[c.Parent]
+	return parent != nil && !parent.UsesMethodWait && (parent == ancestor || k.isPartOf(parent, ancestor))
+}
+
+// checkMethodWaitCycle applies to a call that is behind an ancestor that waits for it through Method.Wait.
+func (k *checker) checkMethodWaitCycle(c *call) {
+	closesCycle := func(holder *call) bool { return c.isDescendantOf(holder) && !k.isPartOf(c, holder) }
+	if result := c.getResult(); k.isRetained(c) && (result.Code == codeDeadlock || !result.State.IsFinal()) &&
+		slices.ContainsFunc(k.queues[c.getQueueID()], closesCycle) {
+		k.observe(methodWaitCycleEnds, c.Token, result.Code == codeDeadlock)
+	}
+}
+
+// checkDeadlock looks for a call that held the key of c and waited for c, although c was no part of it. The
 // record does not say when the kernel decided, so a wait counts if it can have overlapped the life of c.
 func (k *checker) checkDeadlock(c *call) {
 	result := c.getResult()
@@ -55,7 +70,7 @@ func (k *checker) checkDeadlock(c *call) {
 		search.end = waits[0].Time // The result hook was retried.
 	}
 	hasCycle := slices.ContainsFunc(search.listKeyHolders(c), func(holder *call) bool {
-		return !c.isDescendantOf(holder) && search.reachesVictim(holder)
+		return !k.isPartOf(c, holder) && search.reachesVictim(holder)
 	})
 	k.observe(deadlockNeedsCycle, c.Token, hasCycle && !c.has(attemptStarted))
 }

@@ -74,6 +74,7 @@ func checkRecord(events []event) *report {
 	k.indexEvents(events)
 	k.checkInstances(events)
 	k.checkRemovals(events)
+	k.checkKeyBatches()
 	for _, c := range k.calls {
 		previousCount := k.violationCount
 		k.checkCall(c)

@@ -140,6 +140,8 @@ func listDataCases() []violationCase {
 		{dataBelongsToCall, plan{}, []event{{Kind: resultRow, RequestHash: hash}, {Kind: resultRow}}},
 		{dataBelongsToCall, plan{}, []event{{Kind: statusPolled, Method: "ledger.long"}, {Kind: statusPolled, Method: "ledger.short"}}},
 		{dataBelongsToCall, plan{}, []event{{Kind: waitReturned, Code: codeBusy, Message: "a"}, {Kind: waitReturned, Code: codeBusy, Message: "b"}}},
+		{storedPayloadsAreIntact, plan{}, []event{{Kind: resultRead, RequestHash: hash}, {Kind: resultRead}}},
+		{storedPayloadsAreIntact, plan{}, []event{{Kind: resultRead, RequestHash: hash}, {Kind: resultRow, Value: "another response"}}},
 		{pollsAreConsistent, plan{}, []event{{Kind: statusPolled, Revision: 2}, {Kind: statusPolled, Revision: 1}}},
 		{pollsAreConsistent, plan{}, []event{{Kind: statusPolled, State: done}, {Kind: statusSeen, State: failed}}},
 		{followUpIsPartOfEffect, plan{}, []event{attempt, planOrderedCall("a/follow-up", ""), {Kind: effectRow}}},
@@ -165,6 +167,7 @@ func listOrderingCases() []violationCase {
 			planOrderedCall("b", ""), {Kind: callRow, Token: "b"}, planOrderedCall("c", ""), commit("c"), start("c"), start("b"),
 		}},
 		{descendantJoinsOrder, root, []event{start("a"), planOrderedCall("b", ""), commit("b"), child, start("a/0"), start("b"), start("a/0")}},
+		{methodWaitCycleEnds, plan{OrderingKey: "k", ChildCount: 2, UsesMethodWait: true}, []event{start("a"), child, commit("a/0")}},
 		{deadlockNeedsCycle, root, []event{start("a"), planOrderedCall("b", ""), child, deadlock}},
 		{deadlockNeedsCycle, plan{ChildCount: 2}, []event{start("a"), planOrderedCall("b", ""), start("b"), child, deadlock}},
 		{deadlockNeedsCycle, plan{OrderingKey: "other", ChildCount: 2}, []event{
@@ -235,9 +238,38 @@ func listOptionCases() []violationCase {
 	}
 }
 
+func listKeyCases() []violationCase {
+	var (
+		retention = event{Kind: faultStarted, Token: "-", Value: retentionFaultName}
+		upgrade   = event{Kind: faultStarted, Token: "-", Value: upgradeFaultName}
+	)
+	buildProbe := func(keyRetention time.Duration, probe keyProbe) event {
+		probe.KeyCount = 2
+		return event{Kind: keysProbed, Token: "-", Probe: &probe, Retention: keyRetention}
+	}
+	// loseKey returns a probe that finds both keys, and one that finds only one.
+	loseKey := func(keyRetention time.Duration, probe keyProbe) []event {
+		complete, incomplete := buildProbe(keyRetention, probe), buildProbe(keyRetention, probe)
+		complete.Probe.KeptCount, incomplete.Probe.KeptCount = 2, 1
+		return []event{complete, incomplete}
+	}
+	return []violationCase{
+		{idempotencyKeyHolds, plan{}, []event{{Kind: keysRefused, Token: "-"}}},
+		{idempotencyKeyHolds, plan{}, []event{buildProbe(0, keyProbe{ExpiredCount: 2})}},
+		{keySurvivesRestart, plan{}, loseKey(0, keyProbe{IsAfterRestart: true})},
+		{indexedKeyHolds, plan{}, loseKey(0, keyProbe{NewerKeyCount: replayedKeyCount})},
+		{upgradeKeepsKeys, plan{}, append([]event{upgrade}, loseKey(0, keyProbe{IsFromOldRelease: true})...)},
+		{keyLastsWithRecord, plan{}, append([]event{retention}, loseKey(time.Second, keyProbe{Age: time.Second})...)},
+		{keyRetentionIsKept, plan{}, []event{
+			retention, buildProbe(time.Second, keyProbe{ExpiredCount: 2, Age: time.Second}), buildProbe(time.Second, keyProbe{ExpiredCount: 2}),
+		}},
+	}
+}
+
 func TestCheckerReportsEachViolation(t *testing.T) {
 	covered := map[promise]bool{}
-	for _, c := range slices.Concat(listViolationCases(t), listDataCases(), listOrderingCases(), listDeploymentCases(), listOptionCases()) {
+	cases := slices.Concat(listViolationCases(t), listDataCases(), listOrderingCases(), listDeploymentCases(), listOptionCases(), listKeyCases())
+	for _, c := range cases {
 		covered[c.violated] = true
 		t.Run(promiseTexts[c.violated], func(t *testing.T) {
 			require.Empty(t, checkEvents(c.plan, c.events[:len(c.events)-1]...).verdicts[c.violated].violations)

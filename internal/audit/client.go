@@ -18,6 +18,8 @@ const (
 	clientCount = 4
 	// recentRowCount covers the last commits before a crash, which a missing sync would lose.
 	recentRowCount = 500
+	// The first burstSize of every burstPeriod calls of a client are concurrent, so that they share large commits.
+	burstSize, burstPeriod = 64, 400
 )
 
 // resumeObservation observes the open and the recent calls again.
@@ -37,6 +39,7 @@ func (a *application) startClients(ctx context.Context) (stop func()) {
 	for index := range clientCount {
 		clients.Go(func() { a.runClient(ctx, fmt.Sprintf("%s.%d.%d", a.Name, a.Process, index), &isStopped) })
 	}
+	clients.Go(func() { a.runKeyClient(ctx, fmt.Sprintf("%s.%d.keys", a.Name, a.Process), &isStopped) })
 	return func() { isStopped.Store(true); clients.Wait() }
 }
 
@@ -45,9 +48,27 @@ func (a *application) sweepCalls(ctx context.Context) error {
 	var group errgroup.Group
 	group.SetLimit(64)
 	for _, row := range rows {
-		group.Go(func() error { a.observeRow(ctx, row); return ctx.Err() })
+		group.Go(func() error { a.observeRow(ctx, row); a.readStoredResult(ctx, row); return ctx.Err() })
 	}
+	a.sweepKeys(ctx)
 	return errors.Join(err, group.Wait(), a.probeUnconfirmedCancels(ctx))
+}
+
+// readStoredResult reads the request and the response of a finished call from the database.
+func (a *application) readStoredResult(ctx context.Context, row event) {
+	if row.Kind != callRow || row.Plan.Kind == timerCall {
+		return
+	}
+	err := a.kernel.View(ctx, func(ctx context.Context, tx *callkernel.Tx) error {
+		result, err := methods[row.Plan.Kind].GetResult(ctx, tx, row.CallID)
+		if err == nil {
+			a.record(describeResult(resultRead, row.Plan, result))
+		}
+		return err
+	})
+	if err != nil {
+		a.recordLookupError(row.Token, err)
+	}
 }
 
 func (a *application) viewRows(ctx context.Context, condition string, args ...any) (rows []event, err error) {
@@ -68,8 +89,14 @@ func (a *application) observeRow(ctx context.Context, row event) {
 
 func (a *application) runClient(ctx context.Context, client string, isStopped *atomic.Bool) {
 	random := newRandom(a.Seed, client)
+	var burst sync.WaitGroup
+	defer burst.Wait()
 	for index := 0; a.kernel.Err() == nil && !isStopped.Load(); index++ {
 		p := drawPlan(random, client, index)
+		if index%burstPeriod < burstSize {
+			burst.Go(func() { a.submitCall(ctx, &p) })
+			continue
+		}
 		a.submitCall(ctx, &p)
 		time.Sleep(time.Duration(random.ExpFloat64() * float64(a.CallInterval)))
 	}
@@ -126,11 +153,14 @@ func (a *application) observeCall(ctx context.Context, p *plan, id callkernel.Ca
 	if response, err := methods[p.Kind].Wait(ctx, a.kernel, id); errors.Is(err, callkernel.ErrExpired) {
 		a.recordLookupError(p.Token, err)
 	} else if !errors.Is(err, callkernel.ErrStopped) {
-		a.record(event{Kind: waitReturned, Token: p.Token, Value: response}.withError(err))
+		a.record(event{Kind: waitReturned, Token: p.Token, Value: p.trimResponse(response)}.withError(err))
 	}
 	if p.IsIdempotent {
-		a.resubmitCall(ctx, callResubmitted, p, p.buildRequest())
-		a.resubmitCall(ctx, keyReused, p, request{Plan: *p, Padding: "another request"})
+		a.resubmitCall(ctx, callResubmitted, p, id, p.buildRequest())
+		a.resubmitCall(ctx, keyReused, p, id, request{Plan: *p, Padding: otherRequest})
+	}
+	if a.Retention > 0 { // The last sweep finds few records, so this reads each at about the time of its GC.
+		time.AfterFunc(rand.N(2*a.Retention), func() { a.readStoredResult(ctx, event{Kind: callRow, Token: p.Token, Plan: p, CallID: id}) })
 	}
 }
 
@@ -141,13 +171,17 @@ func describeStatus(kind eventKind, token string, status callkernel.Status) even
 	}.withError(status.Err)
 }
 
-func (a *application) resubmitCall(ctx context.Context, kind eventKind, p *plan, sent request) {
+func (a *application) resubmitCall(ctx context.Context, kind eventKind, p *plan, firstID callkernel.CallID, sent request) {
 	var id callkernel.CallID
 	err := a.kernel.Update(ctx, func(ctx context.Context, tx *callkernel.Tx) (err error) {
+		// The key may have expired with its call. probeKeys checks when it does.
+		if _, err := tx.GetStatus(ctx, firstID); a.KeyRetention > 0 && errors.Is(err, callkernel.ErrExpired) {
+			return errRollback
+		}
 		id, err = methods[p.Kind].Call(ctx, tx, sent, p.buildOptions()...)
 		return err
 	})
-	if !errors.Is(err, callkernel.ErrStopped) {
+	if !errors.Is(err, callkernel.ErrStopped) && !errors.Is(err, errRollback) {
 		a.record(event{Kind: kind, Token: p.Token, CallID: id, Code: callkernel.GetCode(err)})
 	}
 }

@@ -60,6 +60,6 @@ func (a *application) waitForResult(ctx context.Context, p *plan, id callkernel.
 			return err
 		}
 	}
-	a.record(event{Kind: waitReturned, Token: p.Token, Value: response}.withError(err))
+	a.record(event{Kind: waitReturned, Token: p.Token, Value: p.trimResponse(response)}.withError(err))
 	return nil
 }

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"syscall"
+	"time"
 
 	"github.com/gulmarfreight/callkernel"
 )
@@ -111,10 +112,12 @@ func (c *cluster) issueCertificates(ctx context.Context) error {
 
 func (c *cluster) addNode(self callkernel.Instance) *node {
 	prefix, certificatePrefix := c.getPath(self.Name), c.getPath("instances", self.Name)
+	// The keys of some instances expire with their calls, and those of the others later. All are the default if c.retention is 0.
+	keyRetentions := [instanceCount]time.Duration{c.retention / 4, c.retention, 5 * c.retention, 20 * c.retention}
 	n := &node{
 		manifest: manifest{
 			Name: self.Name, Seed: c.seed, CallInterval: c.callInterval, IsOldRelease: c.oldRevision != "", ListenAddress: self.Address,
-			Retention:    c.retention,
+			Retention: c.retention, KeyRetention: keyRetentions[len(c.nodes)],
 			DatabasePath: filepath.Join(prefix, "ledger.db"), DirectoryPath: prefix + ".json", CancelsPath: prefix + ".cancels.json",
 			TLS: callkernel.TLSConfig{CAFile: c.getPath("ca.crt"), CertFile: certificatePrefix + ".crt", KeyFile: certificatePrefix + ".key"},
 		},

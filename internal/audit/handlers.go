@@ -94,7 +94,7 @@ func (a *application) writeEffect(ctx context.Context, tx *callkernel.Tx, info c
 	case p.Failure == failAlways, p.Failure == failTwice && info.Attempt <= 2:
 		return "", a.failFunction(p.Exit, p.Token)
 	}
-	return response, nil
+	return response + p.buildResponsePadding(), nil
 }
 
 func (a *application) callFollowUp(ctx context.Context, tx *callkernel.Tx, origin *plan) error {
@@ -190,6 +190,9 @@ func (a *application) runChildren(ctx context.Context, run *callkernel.Run, pare
 	}
 	// In reverse, so that the awaited child can be behind a sibling with its ordering key.
 	for index, child := range slices.Backward(children) {
+		if parent.UsesMethodWait && !a.IsOldRelease { // Earlier releases detect no cycle through it.
+			_, _ = methods[parent.planChild(index).Kind].Wait(ctx, a.kernel, child.ID()) // Child.Wait returns the outcome again.
+		}
 		response, err := child.Wait(ctx)
 		if err != nil && callkernel.GetCode(err) != codeDeadlock {
 			return err
@@ -224,11 +227,15 @@ func (a *application) handleAbort(_ context.Context, run *callkernel.AbortedRun,
 
 func (a *application) buildHook(kind eventKind) func(context.Context, *callkernel.Tx, callResult) error {
 	return func(ctx context.Context, tx *callkernel.Tx, result callResult) error {
-		return a.insertHookRow(ctx, tx, event{
-			Kind: kind, Token: result.Request.Plan.Token, CallID: result.CallID,
-			State: result.State, Value: result.Response, RequestHash: result.Request.computeHash(),
-		}.withError(result.Err))
+		return a.insertHookRow(ctx, tx, describeResult(kind, &result.Request.Plan, result))
 	}
+}
+
+func describeResult(kind eventKind, p *plan, result callResult) event {
+	return event{
+		Kind: kind, Token: p.Token, CallID: result.CallID,
+		State: result.State, Value: p.trimResponse(result.Response), RequestHash: result.Request.computeHash(),
+	}.withError(result.Err)
 }
 
 // insertHookRow fails one execution in twenty after its insert, so that hooks are retried.

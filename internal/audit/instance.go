@@ -33,6 +33,7 @@ type manifest struct {
 	Seed          uint64
 	CallInterval  time.Duration
 	Retention     time.Duration
+	KeyRetention  time.Duration
 	IsOldRelease  bool
 	DatabasePath  string
 	DirectoryPath string
@@ -62,7 +63,8 @@ func runInstance(ctx context.Context, encodedManifest string) error {
 	go reloadDirectory(directory)
 	go a.recordClockSteps()
 	a.kernel, err = callkernel.Open(ctx, callkernel.Config{
-		Instance: a.Name, Path: a.DatabasePath, Directory: directory, ListenAddress: a.ListenAddress, TLS: &a.TLS, Retention: a.Retention,
+		Instance: a.Name, Path: a.DatabasePath, Directory: directory, ListenAddress: a.ListenAddress, TLS: &a.TLS,
+		Retention: a.Retention, IdempotencyKeyRetention: a.KeyRetention,
 	})
 	if err == nil {
 		err = errors.Join(a.serve(ctx), a.kernel.Shutdown(context.WithoutCancel(ctx)))
@@ -88,7 +90,7 @@ func (a *application) serve(ctx context.Context) error {
 		return err
 	}
 	err := a.kernel.Update(ctx, func(ctx context.Context, tx *callkernel.Tx) error {
-		_, err := tx.ExecContext(ctx, schema)
+		_, err := tx.ExecContext(ctx, schema+";"+keyBatchSchema)
 		return err
 	})
 	// Start follows a refused Update too, so that an old database gets the opportunity to run something.

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"hash/crc32"
 	"math/rand/v2"
-	"strings"
 	"time"
 
 	"github.com/gulmarfreight/callkernel"
@@ -49,8 +48,10 @@ type plan struct {
 	Kind    callKind
 	Parent  string      `json:",omitzero"`
 	Failure failureMode `json:",omitzero"`
-	// PaddingCount is the number of copies of Token in the request.
-	PaddingCount int           `json:",omitzero"`
+
+	RequestPaddingBytes  int `json:",omitzero"`
+	ResponsePaddingBytes int `json:",omitzero"`
+
 	RoutingKey   string        `json:",omitzero"`
 	OrderingKey  string        `json:",omitzero"`
 	IsIdempotent bool          `json:",omitzero"`
@@ -71,6 +72,8 @@ type plan struct {
 	Sleep          time.Duration `json:",omitzero"`
 	ChildCount     int           `json:",omitzero"`
 	DisablesCancel bool          `json:",omitzero"`
+	// UsesMethodWait makes the run wait for its children with Method.Wait before Child.Wait.
+	UsesMethodWait bool `json:",omitzero"`
 	// HasDetachedChild adds a child after the others have ended, for which the run does not wait.
 	HasDetachedChild bool `json:",omitzero"`
 	IsDetached       bool `json:",omitzero"`
@@ -119,9 +122,7 @@ func drawPlan(random *rand.Rand, client string, index int) plan {
 	if drawChance(20) {
 		p.Failure = []failureMode{failTwice, failAlways, failPermanently}[random.IntN(3)]
 	}
-	if drawChance(3) {
-		p.PaddingCount = random.IntN(1000)
-	}
+	p.RequestPaddingBytes, p.ResponsePaddingBytes = drawPaddingBytes(random), drawPaddingBytes(random)
 	if drawChance(60) {
 		p.RoutingKey = drawRoutingKey(random)
 	}
@@ -138,14 +139,14 @@ func drawPlan(random *rand.Rand, client string, index int) plan {
 	case drawChance(4):
 		p.Kind, p.Sleep, p.ChildCount, p.ChainDepth = longCall, drawDuration(100*time.Millisecond), 2, 1+random.IntN(3)
 		p.Keys = keyGroup{Prefix: fmt.Sprintf("%s/%d", client, index/100), Count: 1 + index/100%2}
-		p.OrderingKey = p.Keys.drawKey(random)
+		p.OrderingKey, p.UsesMethodWait = p.Keys.drawKey(random), drawChance(20)
 	case drawChance(2):
 		p.Kind, p.Failure, p.Sleep = timedCall, "", drawDuration(100*time.Millisecond)
 	case drawChance(3):
 		p.Kind, p.Sleep = limitedCall, drawDuration(100*time.Millisecond)
 	case drawChance(35):
 		p.Kind, p.Sleep, p.HasDetachedChild = longCall, drawDuration(time.Second), drawChance(15)
-		p.ChildCount = max(0, random.IntN(8)-4)
+		p.ChildCount, p.UsesMethodWait = max(0, random.IntN(8)-4), drawChance(20)
 		p.DisablesCancel = p.Failure != failAlways && drawChance(25)
 		if p.Timeout > 0 && !p.DisablesCancel && drawChance(50) {
 			p.Sleep, p.ChildCount = overdueSleep, 0
@@ -180,6 +181,7 @@ func (p *plan) planChild(index int) plan {
 	}
 	if index == 1 && p.ChainDepth > 1 {
 		child.ChildCount, child.ChainDepth, child.Keys = 2, p.ChainDepth-1, p.Keys
+		child.UsesMethodWait = random.IntN(5) == 0
 	}
 	return child
 }
@@ -195,7 +197,7 @@ func (p *plan) planDetachedChild() plan {
 func (p *plan) planFollowUp() plan { return plan{Token: p.Token + "/follow-up", Kind: shortCall} }
 
 func (p *plan) buildRequest() request {
-	return request{Plan: *p, Padding: strings.Repeat(p.Token, p.PaddingCount)}
+	return request{Plan: *p, Padding: buildPadding(p.Token, p.RequestPaddingBytes)}
 }
 
 func (p *plan) buildOptions() (options []callkernel.CallOption) {

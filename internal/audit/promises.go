@@ -56,6 +56,12 @@ const (
 	detachedChildContinues
 	sameInstanceHolds
 	concurrencyLimitHolds
+	storedPayloadsAreIntact
+	methodWaitCycleEnds
+	keySurvivesRestart
+	indexedKeyHolds
+	keyRetentionIsKept
+	keyLastsWithRecord
 	onlyFinishedCallExpires
 	retentionIsKept
 	clockStepIsHarmless
@@ -65,6 +71,7 @@ const (
 	upgradeContinuesCalls
 	upgradeContinuesRuns
 	upgradeKeepsCancelIDs
+	upgradeKeepsKeys
 	downgradeIsRefused
 	promiseCount
 )
@@ -106,7 +113,7 @@ var promiseTexts = [promiseCount]string{
 	orderingKeyHolds:           "calls with one ordering key run one after another",
 	routingKeyHolds:            "a routing key always reaches the same instance",
 	descendantJoinsOrder:       "a descendant with its ancestor's ordering key runs as part of that call",
-	deadlockNeedsCycle:         "ErrDeadlock needs a cycle through another call's ordering key",
+	deadlockNeedsCycle:         "ErrDeadlock needs a cycle through another call's ordering key or Method.Wait",
 	uncommittedCancelIsUnknown: "the id of a cancel that did not commit stays unknown",
 	exitFailsOnlyItsFunction:   "Update returns the error, panic or Goexit of its own function only",
 	dataBelongsToCall:          "ids, requests, metadata and error messages belong to their call",
@@ -118,6 +125,12 @@ var promiseTexts = [promiseCount]string{
 	detachedChildContinues:     "a detached child continues when its parent ends",
 	sameInstanceHolds:          "WithSameInstanceAs reaches only the instance of the earlier call",
 	concurrencyLimitHolds:      "no more attempts work at once than WithConcurrencyLimit allows",
+	storedPayloadsAreIntact:    "GetResult returns the stored request and response unchanged",
+	methodWaitCycleEnds:        "a cycle through Method.Wait and an ordering key ends with ErrDeadlock",
+	keySurvivesRestart:         "a batch of idempotency keys holds after a restart, power loss or recovery",
+	indexedKeyHolds:            "a batch of idempotency keys holds after 65,536 newer keys",
+	keyRetentionIsKept:         "no idempotency key expires before IdempotencyKeyRetention has ended",
+	keyLastsWithRecord:         "an idempotency key lasts as long as its call's record",
 	onlyFinishedCallExpires:    "only a finished call expires, and every later lookup says expired",
 	retentionIsKept:            "no call expires before its retention has ended",
 	clockStepIsHarmless:        "G6 a call that is open during a clock step keeps every promise",
@@ -126,6 +139,7 @@ var promiseTexts = [promiseCount]string{
 	upgradeContinuesCalls:      "upgrade: open calls and timers continue",
 	upgradeContinuesRuns:       "upgrade: open runs continue",
 	upgradeKeepsCancelIDs:      "upgrade: a stored cancel id keeps its outcome",
+	upgradeKeepsKeys:           "upgrade: a batch of idempotency keys of the old release holds",
 	downgradeIsRefused:         "upgrade: the old release refuses a migrated database",
 }
 
@@ -147,7 +161,9 @@ type report struct {
 	verdicts       [promiseCount]verdict
 	violationCount int
 	callCount      int
-	faultCounts    map[string]int
+	// resubmittedKeyCount sums the keys of all probes of batches.
+	resubmittedKeyCount int
+	faultCounts         map[string]int
 }
 
 // isApplicable reports whether a run with r.faultCounts has to keep the promise.
@@ -158,11 +174,11 @@ func (r *report) isApplicable(tested promise) bool {
 		return !stepsClocks
 	case clockStepIsHarmless:
 		return stepsClocks
-	case oldDatabaseIsFenced, lossCausesNoDuplicate, doubtNeedsLoss, recoveryListsLosses:
+	case oldDatabaseIsFenced, lossCausesNoDuplicate, doubtNeedsLoss, recoveryListsLosses, indexedKeyHolds:
 		return !hasShortRetention
-	case onlyFinishedCallExpires:
+	case onlyFinishedCallExpires, keyLastsWithRecord:
 		return hasShortRetention
-	case retentionIsKept:
+	case retentionIsKept, keyRetentionIsKept:
 		return hasShortRetention && !stepsClocks
 	}
 	return tested < oldReleaseCallsNew || r.faultCounts[upgradeFaultName] > 0
@@ -181,7 +197,8 @@ func (r *report) observe(tested promise, subject string, holds bool) {
 
 // printVerdicts returns an error if a promise was violated or never tested.
 func (r *report) printVerdicts(output io.Writer) error {
-	fmt.Fprintf(output, "%d calls and timers; faults: %v\nverdict  observations violations promise\n", r.callCount, r.faultCounts)
+	fmt.Fprintf(output, "%d calls and timers; %d keys resubmitted in batches; faults: %v\n", r.callCount, r.resubmittedKeyCount, r.faultCounts)
+	fmt.Fprintln(output, "verdict  observations violations promise")
 	failureCount := 0
 	for index, v := range r.verdicts {
 		if !r.isApplicable(promise(index)) {

@@ -25,6 +25,9 @@ const (
 	callRolledBack  eventKind = "call_rolled_back"
 	callResubmitted eventKind = "call_resubmitted"
 	keyReused       eventKind = "key_reused" // an idempotency key with another request
+	keysProbed      eventKind = "keys_probed"
+	keysRefused     eventKind = "keys_refused" // an unexpected error for a batch of idempotency keys
+	resultRead      eventKind = "result_read"
 	statusSeen      eventKind = "status_seen"
 	statusPolled    eventKind = "status_polled"
 	lookupFailed    eventKind = "lookup_failed"
@@ -88,6 +91,7 @@ type event struct {
 	// Token is the application's own name for a call, independent of CallID.
 	Token    string              `json:",omitzero"`
 	Plan     *plan               `json:",omitzero"`
+	Probe    *keyProbe           `json:",omitzero"`
 	CallID   callkernel.CallID   `json:",omitzero"`
 	CancelID callkernel.CancelID `json:",omitzero"`
 	State    callkernel.State    `json:",omitzero"`
@@ -97,7 +101,7 @@ type event struct {
 	Value    string              `json:",omitzero"`
 	Stopped  bool                `json:",omitzero"`
 	Attempt  int                 `json:",omitzero"`
-	// WorkingCount is set in workStarted, and Retention in lookupExpired.
+	// WorkingCount is set in workStarted, and Retention in lookupExpired and keysProbed.
 	WorkingCount int32         `json:",omitzero"`
 	Retention    time.Duration `json:",omitzero"`
 	// Message is that of the callkernel.Error with Code.
