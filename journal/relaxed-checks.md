@@ -123,3 +123,55 @@ A further reviewer had written none of these. 9e9d5b0 is the last reviewed commi
 | The testbed expects `storage_failed` after an injected sync failure (a49be5c) | The old check was wrong, since `docs/storage.md` gives a failed checkpoint that code. The replacement was looser: it also accepted the code from a commit, where it would tell the application that nothing was saved. The error must now come from a checkpoint. In a run with 38 failed syncs, 2 hit one and 36 a commit. |
 | `send_before_sync` sends the callee's statuses from `Flush` (9e9d5b0) | Stricter, since a panic no longer counts as a detection. It was also narrower: the old mutation released calls and local statuses too. `send_call_before_sync` and `publish_before_sync` now do that. Seeds 20, 5 and 8 detect the three. With the same statements just after the sync, 2,000 seeds pass, so only their timing is detected. |
 | The test of a late `Hello` runs with two delays (e24f5b3) | Stricter. The old case is unchanged. |
+
+## Fourth review: 52f8178 to 88c9086
+
+The reviewer had written none of the changes in this table.
+
+| Change | Verdict |
+|---|---|
+| Hosts are sampled every 5 to 15 s instead of every 2 s (65a1718) | Looser: the report took a killed process's CPU time from its last sample. It now takes it from the exit status (260ff46). A kill still hides up to 15 s of counters and peak RSS, and a host's power loss up to 20 s of CPU time. The checker uses no samples. |
+| Arrivals use a timerfd, and the test application is cheaper (7677696, 6e16460) | Accepted. Overhead still counts from the scheduled time, but includes less of the generator's lateness. Latency and CPU from before and after do not compare the kernel alone. |
+| `Resume` skips rows by id instead of by offset (6e16460) | Equivalent, since the row count already was the highest id |
+| `bench latency` alternates kernel and floor (5bced26) | Accepted with the default warm-up; see below |
+| The format 3 fixture requires `key_log` instead of `keys` (3b899fa) | Accepted. The older fixtures are unchanged and fill `keys`. |
+| The simulator's GC check and `TestKeyOutlivesItsCall` include the new tables (3b899fa) | Stricter |
+| The store's model also runs with gaps between ids; a lookup without the request is added | Stricter. The old cases are unchanged. |
+| Two tests of silent servers set a short handshake timeout (262bb5f) | Accepted. One now also requires a reset. No test waits for the default of 60 s. |
+| The expiry test also uses chains from real handshakes (92f16f3) | Stricter. The chain without a handshake is still cached before it expires. |
+| The semaphore's test orders by start time; the verifier's test reads another map | Equivalent |
+| The transport's test endpoint copies frames (003943b) | Accepted. The contract changed, and `Decoder.Reset` zeroes its copy, so later use of a request fails in any test. |
+| `TestFrameLimit` uses distinct chunks (ee9a23a) | The old test corrupted a pool. The limits are the same. |
+| The test of a lost database waits for a disconnect (3660fae) | Accepted. `RetirePeer` must refuse a connected peer, and no assertion changed. |
+| The test of a slow callee goes through `sampleLatency` (cc08726) | Same limits. No test had a callee that fails quickly, which that commit stopped avoiding (43f837e). |
+| The tests of the batch delay pass a time (7f3ece4) | Same assertions. Their 10 ms per batch keeps the count rule decisive, and a new test covers the time rule. |
+| `dedup_ends_with_gc`, the exhaustive search and `isSettled` use `DenseMap` | Equivalent |
+
+### Seed 5518773 of `lost-disks`
+
+The check was wrong. The only informed peer began a graceful restart at 164 ms, which counted as repaired at 169 ms. The restore followed
+at 170 ms, the restored instance started at 299 ms, and the peer exited at 305 ms, before any connection had opened. That is inside the limit of G8.
+
+The proposed patch extended the fault to any end of that process. It would also have excused a restore that itself kills a target in
+its grace period. In a2bb395 the fault is extended only if the kernel has stopped by itself, and it counts from then, not only from the exit.
+The reviewer wrote that narrower form, so its evidence is this table. The mutation list has no entry for G8, so these were temporary.
+In seeds 1 to 1,500, exactly the same seeds fail before and after.
+
+| Mutation | Failing seeds |
+|---|---|
+| A position outside the history is ignored | 466 |
+| `Open` does not wait for answers | 69 |
+| `Open` does not ask its recent peers | 1 |
+
+### The two methods of `bench latency`
+
+Ratios of p50 for one kernel, in alternating runs of 3 s on 4 cores of a shared machine:
+
+| Method | Default warm-up | Warm-up of 1 s |
+|---|---|---|
+| The floor after the kernel | 1.36; 1.45; 1.19; 1.38 | 1.37; 1.46; 1.38 |
+| In turns | 1.37; 1.30; 1.38; 1.27 | 1.31; 1.26; 1.22 |
+| In turns, with twice the retention | 1.40; 1.34; 1.29; 1.28 | |
+
+I suspected that turns favor the kernel, because its retention then holds half as many records. Doubling the retention shows no such effect.
+Turns do favor it with a short warm-up, probably because they double its wall time, so that GC has begun when the measurement starts.

@@ -169,3 +169,17 @@ The benchmark therefore now alternates kernel and floor in slices of 250 ms. Fiv
 
 I had meant to remove the held processor, because it takes one from the service, and kept it for these figures. The floor does not hold one,
 and so still pays for the monitor thread. The second row is the comparison on equal terms.
+
+### What a review found
+
+- Two unbalanced calls of `runtime.LockOSThread` in a handler ended the process. The runtime does not report the count, so the writer now
+  undoes 16, after each function and before each switch.
+- On a saturated process the holder slept on a timer, which made a `synctest` bubble panic after `Shutdown`. It now ends, and skips 64 requests.
+- A program with four processors committed once per millisecond, and timed 300 of each operation below. Cells are p50 / p99 in ms from one
+  run on tmpfs, before that fix. They show no cost to the service.
+
+| Operation | 52f8178 | With the holder |
+|---|---|---|
+| A sleep of 2 ms | 2.52 / 3.16 | 2.38 / 3.08 |
+| 4 goroutines that each spin for 1 ms | 1.52 / 3.73 | 1.33 / 2.16 |
+| 16 of them | 4.69 / 7.18 | 4.54 / 5.60 |
