@@ -124,7 +124,7 @@ A further reviewer had written none of these. 9e9d5b0 is the last reviewed commi
 | `send_before_sync` sends the callee's statuses from `Flush` (9e9d5b0) | Stricter, since a panic no longer counts as a detection. It was also narrower: the old mutation released calls and local statuses too. `send_call_before_sync` and `publish_before_sync` now do that. Seeds 20, 5 and 8 detect the three. With the same statements just after the sync, 2,000 seeds pass, so only their timing is detected. |
 | The test of a late `Hello` runs with two delays (e24f5b3) | Stricter. The old case is unchanged. |
 
-## Fourth review: 52f8178 to 88c9086
+## Fourth review: 52f8178 to a984797
 
 The reviewer had written none of the changes in this table.
 
@@ -145,6 +145,8 @@ The reviewer had written none of the changes in this table.
 | The test of a lost database waits for a disconnect (3660fae) | Accepted. `RetirePeer` must refuse a connected peer, and no assertion changed. |
 | The test of a slow callee goes through `sampleLatency` (cc08726) | Same limits. No test had a callee that fails quickly, which that commit stopped avoiding (43f837e). |
 | The tests of the batch delay pass a time (7f3ece4) | Same assertions. Their 10 ms per batch keeps the count rule decisive, and a new test covers the time rule. |
+| The audit accepts `deadlock` for a descendant behind an ancestor that uses `Method.Wait` (a984797) | Accepted. Only the new plans do so, and a cycle is still required. |
+| The audit skips a resubmission once its call has expired (a984797) | Accepted. It needs the new short key retention, and the new batches of keys check that period. |
 | `dedup_ends_with_gc`, the exhaustive search and `isSettled` use `DenseMap` | Equivalent |
 
 ### Seed 5518773 of `lost-disks`
