@@ -158,10 +158,7 @@ func (s *Snapshot) addOwner(instance Instance, owners *[base.ShardCount]int32, a
 		return err
 	}
 	instanceIndex := s.entries[instance.Name].instanceIndex
-	for shard := range base.ShardCount {
-		if !shards.hasShard(shard) {
-			continue
-		}
+	for shard := range shards.iterateShards {
 		if assigned.hasShard(shard) {
 			return fmt.Errorf("shard %d is already owned by instance %q", shard, s.names[owners[shard]])
 		}

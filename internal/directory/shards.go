@@ -3,6 +3,7 @@ package directory
 import (
 	"cmp"
 	"fmt"
+	"math/bits"
 	"slices"
 	"strconv"
 	"strings"
@@ -99,6 +100,17 @@ func parseShards(text string) (shardSet, error) {
 func (s *shardSet) addShard(shard int) { s[shard/8] |= 1 << (shard % 8) }
 
 func (s *shardSet) hasShard(shard int) bool { return s[shard/8]&(1<<(shard%8)) != 0 }
+
+// iterateShards yields the shards of s in ascending order.
+func (s *shardSet) iterateShards(yield func(shard int) bool) {
+	for index, remaining := range s {
+		for ; remaining != 0; remaining &= remaining - 1 {
+			if !yield(8*index + bits.TrailingZeros8(remaining)) {
+				return
+			}
+		}
+	}
+}
 
 func (s *shardSet) getFingerprint() uint64 { return max(1, xxhash.Sum64(s[:])) }
 

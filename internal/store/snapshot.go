@@ -1,8 +1,6 @@
 package store
 
 import (
-	"slices"
-
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/database"
 	"github.com/gulmarfreight/callkernel/internal/protocol"
@@ -18,7 +16,9 @@ func (r Reader) ReadSnapshot() (protocol.Snapshot, error) {
 	if err := r.scanScope(ScopeResident, loader.addRecord); err != nil {
 		return protocol.Snapshot{}, err
 	}
-	loader.Runs = slices.DeleteFunc(loader.Runs, func(run protocol.RunRecord) bool { return loader.releasedRuns[run.ID] })
+	if err := loader.decodeRuns(); err != nil {
+		return protocol.Snapshot{}, err
+	}
 	err := r.querier.Query(`SELECT key, count(*) FROM callkernel_backlog GROUP BY key`, func(row database.Row) error {
 		loader.Backlog = append(loader.Backlog, protocol.BacklogCount{Key: row.Int(0), Count: int(row.Int(1))})
 		return nil
@@ -29,12 +29,30 @@ func (r Reader) ReadSnapshot() (protocol.Snapshot, error) {
 type snapshotLoader struct {
 	protocol.Snapshot
 
+	// storedRuns stay encoded until releasedRuns is complete, since nearly all of them are in it.
+	storedRuns   []storedRecord
 	releasedRuns map[base.RecordID]bool
+}
+
+func (l *snapshotLoader) decodeRuns() error {
+	for _, record := range l.storedRuns {
+		if l.releasedRuns[record.id] {
+			continue
+		}
+		l.Runs = append(l.Runs, protocol.RunRecord{})
+		if err := decodeBody(record.body, &l.Runs[len(l.Runs)-1], codeRun); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (l *snapshotLoader) addRecord(record storedRecord) error {
 	switch kind, body := record.kind, record.body; kind {
 	case kindCall:
+		if record.closedAt != 0 {
+			return nil
+		}
 		var call protocol.CallRecord
 		err := decodeBody(body, &call, codeCall)
 		if call.IsResident() {
@@ -42,8 +60,8 @@ func (l *snapshotLoader) addRecord(record storedRecord) error {
 		}
 		return err
 	case kindRun:
-		l.Runs = append(l.Runs, protocol.RunRecord{})
-		return decodeBody(body, &l.Runs[len(l.Runs)-1], codeRun)
+		l.storedRuns = append(l.storedRuns, record)
+		return nil
 	case kindCommit:
 		return l.addCommit(body)
 	default:
