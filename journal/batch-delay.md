@@ -70,3 +70,5 @@ Busy cancels and `WatchStatus` were suspected too, and are faster than at `368a1
 | Cancel | 50, 51, 59 | 45, 48, 53 |
 | `WatchStatus` | 104, 104, 123 | 91, 96, 114 |
 | Four children | 390, 461, 458 | 386, 426, 425 |
+
+The factor is now six and the limit 12 ms (fleet-tail.md).

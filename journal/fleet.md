@@ -211,3 +211,5 @@ host that I examined the listen queues overflowed. The 30 s after the load did n
 The merged check reported one violation, with the message that the first collapse had: too many one-sided outcomes. This time I compared 64-bit
 digests of every host's claims. All 2,991,248 claims of callers matched a callee's. The callees had 818 more, each for a different call that
 was still unfinished at its caller.
+
+fleet-tail.md continues this entry.
