@@ -19,11 +19,11 @@ const (
 	// replayedKeyCount is the number of latest keys that Open reads (docs/storage.md). Older ones are only in the index.
 	replayedKeyCount = 65_536
 	maxBatchKeyCount = 512
-	// keyBatchIntervalFactor multiplies CallInterval once the instance has more than replayedKeyCount keys.
+	// keyBatchIntervalFactor multiplies CallInterval once the running release has committed more than replayedKeyCount keys.
 	keyBatchIntervalFactor = 20
 
 	// keyBatchSchema numbers the keys of a database from 1. last_key is the number of a batch's last key.
-	keyBatchSchema = `CREATE TABLE IF NOT EXISTS audit_key_batches (last_key INTEGER PRIMARY KEY, batch TEXT NOT NULL)`
+	keyBatchSchema = `CREATE TABLE IF NOT EXISTS audit_key_batches (last_key INTEGER PRIMARY KEY, is_old_release INTEGER NOT NULL, batch TEXT NOT NULL)`
 	selectKeyCount = `SELECT coalesce(max(last_key), 0) FROM audit_key_batches`
 )
 
@@ -59,8 +59,8 @@ func (a *application) runKeyClient(ctx context.Context, client string, isStopped
 		if random.IntN(10) == 0 {
 			a.rollBackKeys(ctx, token, batchSize)
 		}
-		keyCount := a.submitKeys(ctx, token, batchSize)
-		if keyCount == 0 || keyCount > replayedKeyCount {
+		keyCount, otherReleaseCount := a.submitKeys(ctx, token, batchSize)
+		if keyCount == 0 || keyCount-otherReleaseCount > replayedKeyCount {
 			time.Sleep(keyBatchIntervalFactor * a.CallInterval)
 		}
 		a.probeKeys(ctx, keyCount-rand.IntN(keyCount+1)>>rand.IntN(8))
@@ -92,8 +92,8 @@ func (a *application) rollBackKeys(ctx context.Context, token string, batchSize 
 	})
 }
 
-// submitKeys returns the number of keys in the database, or 0 if the batch did not commit.
-func (a *application) submitKeys(ctx context.Context, token string, batchSize int) (keyCount int) {
+// submitKeys returns the number of keys in the database, and of those from another release. Both are 0 if the batch did not commit.
+func (a *application) submitKeys(ctx context.Context, token string, batchSize int) (keyCount, otherReleaseCount int) {
 	err := a.updateKeys(ctx, func(ctx context.Context, tx *callkernel.Tx) (err error) {
 		batch := keyBatch{Origin: a.stampEvent(event{Token: token}), CallIDs: make([]callkernel.CallID, batchSize)}
 		for index := range batch.CallIDs {
@@ -105,13 +105,14 @@ func (a *application) submitKeys(ctx context.Context, token string, batchSize in
 			}
 		}
 		encoded, err := json.Marshal(batch)
-		row := tx.QueryRowContext(ctx, `INSERT INTO audit_key_batches VALUES ((`+selectKeyCount+`) + ?, ?) RETURNING last_key`, batchSize, string(encoded))
-		return errors.Join(err, row.Scan(&keyCount))
+		row := tx.QueryRowContext(ctx, `INSERT INTO audit_key_batches VALUES ((`+selectKeyCount+`) + ?1, ?2, ?3)
+			RETURNING last_key, (`+selectKeyCount+` WHERE is_old_release != ?2)`, batchSize, a.IsOldRelease, string(encoded))
+		return errors.Join(err, row.Scan(&keyCount, &otherReleaseCount))
 	})
 	if err != nil {
-		return 0
+		return 0, 0
 	}
-	return keyCount
+	return keyCount, otherReleaseCount
 }
 
 // probeKeys resubmits the batch that has the key keyNumber, and rolls that back. It returns the number
