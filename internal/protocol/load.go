@@ -48,6 +48,7 @@ func (e *latencyEstimator) getMean(now time.Duration) time.Duration {
 func (m *Machine) sampleLatency(c *call, status *wire.Status) {
 	target, now := c.task.method, m.now.Monotonic
 	target.reportsStarts = target.reportsStarts || status.State == base.StateRunning && status.Error == nil
+	target.prefersSameHostUntil = now + latencyHalfLife
 	switch w, sample := c.credit.window, now-c.delivery.sentAt; {
 	case w == nil: // The call holds no credit at this callee.
 	case target.reportsStarts:
@@ -62,7 +63,8 @@ func (m *Machine) sampleLatency(c *call, status *wire.Status) {
 func (m *Machine) getLoad(w *window) time.Duration {
 	s, now := w.session, m.now.Monotonic
 	load := max(s.latency.getMean(now)+w.latency.getMean(now), negligibleLatency)
-	if s.isOnSameHost {
+	// Infrequent callers have no current estimate, and would all choose the callee on their host, however long its queue is.
+	if s.isOnSameHost && now < w.method.prefersSameHostUntil {
 		load -= sameHostAdvantage
 	}
 	unstartedCount := w.used[wire.LaneFresh].Calls + w.used[wire.LaneBacklog].Calls

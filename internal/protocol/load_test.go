@@ -18,6 +18,7 @@ type calleeChoice struct {
 
 	unbound       *call
 	other, tested *window
+	callInterval  time.Duration
 }
 
 func newCalleeChoice() calleeChoice {
@@ -26,7 +27,10 @@ func newCalleeChoice() calleeChoice {
 		hello := &wire.Hello{StandingCredit: wire.Credit{Calls: 1000, Bytes: 1}}
 		return &window{method: target, session: &session{channel: &channel{}, handshake: handshake{hello: hello}}}
 	}
-	return calleeChoice{Machine: &Machine{}, unbound: &call{task: task{method: target}}, other: newWindow(), tested: newWindow()}
+	return calleeChoice{
+		Machine: &Machine{}, unbound: &call{task: task{method: target}},
+		other: newWindow(), tested: newWindow(), callInterval: 100 * time.Millisecond,
+	}
 }
 
 func (c calleeChoice) chooseCallee() *window {
@@ -38,7 +42,7 @@ const sequentialCallCount = 600
 // countSequentialCalls returns how many calls go to c.tested, which answers after latency. c.other takes 1 ms.
 func (c calleeChoice) countSequentialCalls(latency time.Duration) (count int) {
 	for range sequentialCallCount {
-		c.now.Monotonic += 100 * time.Millisecond
+		c.now.Monotonic += c.callInterval
 		c.unbound.credit.window, c.unbound.delivery.sentAt = c.chooseCallee(), c.now.Monotonic-time.Millisecond
 		if c.unbound.credit.window == c.tested {
 			c.unbound.delivery.sentAt = c.now.Monotonic - latency
@@ -76,12 +80,23 @@ func TestCalleeOnSameHostIsPreferredUnlessItIsLoaded(t *testing.T) {
 	newChoice := func(isLong bool) calleeChoice {
 		choice := newCalleeChoice()
 		choice.tested.session.isOnSameHost, choice.tested.method.reportsStarts = true, isLong
+		choice.tested.method.prefersSameHostUntil = latencyHalfLife
 		return choice
 	}
 	require.Equal(t, sequentialCallCount, newChoice(false).countSequentialCalls(3*time.Millisecond))
 	require.Less(t, newChoice(false).countSequentialCalls(20*time.Millisecond), sequentialCallCount/20)
 	require.InDelta(t, 50, newChoice(false).countConcurrentCalls(100), 3)
 	require.Equal(t, 1, newChoice(true).countConcurrentCalls(2))
+}
+
+func TestCalleeOnSameHostIsNotPreferredWithoutRecentSample(t *testing.T) {
+	choice := newCalleeChoice()
+	choice.tested.session.isOnSameHost = true
+	require.Equal(t, 2, choice.countConcurrentCalls(4), "the first calls of a method, which may be long")
+
+	choice = newCalleeChoice()
+	choice.tested.session.isOnSameHost, choice.tested.method.reportsStarts, choice.callInterval = true, true, time.Minute
+	require.Equal(t, sequentialCallCount/2, choice.countSequentialCalls(time.Second), "infrequent calls that queue")
 }
 
 func TestSubsetIncludesOneInstanceOnSameHost(t *testing.T) {
@@ -101,4 +116,24 @@ func TestSubsetIncludesOneInstanceOnSameHost(t *testing.T) {
 		require.Equal(t, byHash[:m.limits.SubsetSize-1], ranking[:m.limits.SubsetSize-1])
 		require.ElementsMatch(t, byHash, ranking)
 	}
+}
+
+func TestOpenSessionFollowsHostInNewDirectory(t *testing.T) {
+	pair := newTestPair(ShortHandler)
+	pair.startCall()
+	m, s := pair.caller.machine, pair.caller.getSession()
+	caller, callee := m.self, pair.callee.machine.self
+	for _, calleeHost := range []string{"other", "proxy"} {
+		caller.Address, callee.Address = "proxy:1", calleeHost+":2"
+		snapshot, err := directory.New(caller, callee)
+		require.NoError(t, err)
+		m.SetDirectory(snapshot)
+		require.Equal(t, calleeHost == "proxy", s.isOnSameHost)
+	}
+}
+
+func TestCalleesBehindOneProxyTakeTurns(t *testing.T) {
+	choice := newCalleeChoice()
+	choice.other.session.isOnSameHost, choice.tested.session.isOnSameHost = true, true
+	require.Equal(t, sequentialCallCount/2, choice.countSequentialCalls(time.Millisecond))
 }

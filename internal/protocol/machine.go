@@ -150,6 +150,9 @@ func (m *Machine) SetDirectory(snapshot *directory.Snapshot) {
 	m.abandonObsoleteDials(snapshot)
 	m.directory = snapshot
 	m.rankings = map[string][]string{}
+	for _, s := range m.listSessions() {
+		s.isOnSameHost = s.peer != nil && m.isOnSameHost(s.peer.name)
+	}
 	m.backlog.invalidateRoutes()
 	m.chooseWitnesses()
 	for _, p := range m.listPeers() {

@@ -70,7 +70,9 @@ type method struct {
 	rotation int
 	// reportsStarts says that a callee has reported a running attempt, so the handler is a long one.
 	reportsStarts bool
-	stats         base.MethodStats
+	// prefersSameHostUntil is latencyHalfLife after the latest first status of a call, from any callee.
+	prefersSameHostUntil time.Duration
+	stats                base.MethodStats
 }
 
 func newMethod(name base.MethodName) *method {
