@@ -1,8 +1,24 @@
 package main
 
+import (
+	"slices"
+
+	"github.com/gulmarfreight/callkernel/internal/sim"
+)
+
 // Each mutation is a mistake that a real implementation could make. Most fail only after a fault, a race
 // or GC.
-var mutations = []mutation{
+var mutations = slices.Concat(faultMutations, lostDiskMutations)
+
+// getScenarioName returns the scenario that must detect m.
+func (m mutation) getScenarioName() string {
+	if slices.Contains(lostDiskMutations, m) {
+		return "lost-disks"
+	}
+	return sim.DefaultScenario
+}
+
+var faultMutations = []mutation{
 	// Durability.
 	{"send_before_sync", "protocol", "Flush",
 		`m.storage.Save(changes)`, `m.storage.Save(changes)
@@ -55,4 +71,14 @@ var mutations = []mutation{
 		`ch.ChannelRecord = before`, `_ = before`},
 	{"failed_function_keeps_its_rows", "database", "RunFunction",
 		`isSuccessful = err == nil`, `isSuccessful = true`},
+}
+
+// lostDiskMutations break G8.
+var lostDiskMutations = []mutation{
+	{"lost_position_is_ignored", "protocol", "checkSeenPosition",
+		`ok && !contains`, `ok && !contains && seen.Epoch == m.position.Epoch`},
+	{"open_does_not_wait_for_peers", "protocol", "advanceMode",
+		`return !p.responded`, `return false`},
+	{"call_in_doubt_is_sent_again", "protocol", "markInDoubt",
+		`m.updateTimerEntry(c)`, `m.updateTimerEntry(c); if m.recovery == nil { m.reopenCall(c) }`},
 }
