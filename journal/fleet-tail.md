@@ -132,3 +132,29 @@ samples), and a directory of 600 instances builds in 1.7 ms instead of 2.5. The 
 After an outage, the first result can follow `Start` by 0.8 s. I suspect that frames queue behind 30 s of overdue transactions, and let
 frames and transactions take turns. A simulation test refused that: a transaction overtook a `Hello` that proved a rollback, which G8 forbids.
 I dropped the change. A version in which only frames move forward should be safe, but that test would then need another way to delay its `Hello`.
+
+## What a review found in the preference for the same host
+
+Four callers shared a host with one of four callees. Each made one long call at a time, and each callee had a concurrency limit of 1.
+The table has the calls that finished in 85 s; the three figures of a cell are simultaneous runs.
+
+| Handler | All on one host, before | One callee on the callers' host, before | The same, after 1091837 |
+|---|---|---|---|
+| 50 ms | 5,759 | 6,069 | 5,973 |
+| 20 s | 13; 13; 13 | 6; 6; 6 | 11; 9; 11 |
+
+After 20 s every latency estimate had aged, so all callers queued at the same callee. The first four calls of a method went there too,
+before the caller knew that they were long. The preference now needs an answer for that method within the last 4 s. Packets matter little below that rate.
+My first fix required the answer from that callee. Behind one proxy, the first callee to answer then got all 600 calls of a test.
+`fleet` was not measured for this change alone. An open session also kept its old host after a change of the directory.
+
+With a short handler and 50 calls a second per caller, of 1,000 calls:
+
+| State of the first callee | All on one host | It alone is on the callers' host |
+|---|---|---|
+| Healthy | It runs 250 | It runs 998, as designed |
+| 10 ms per call | It runs 9 | It runs 12 |
+| Stopped | No call waits | No call waits |
+| Its writer hangs | 3 calls wait for it | 20 calls wait for it |
+
+The last row is a cost that remains: a caller binds five calls instead of one to a hung callee on its host.

@@ -177,3 +177,29 @@ Ratios of p50 for one kernel, in alternating runs of 3 s on 4 cores of a shared 
 
 I suspected that turns favor the kernel, because its retention then holds half as many records. Doubling the retention shows no such effect.
 Turns do favor it with a short warm-up, probably because they double its wall time, so that GC has begun when the measurement starts.
+
+## Fifth review: 5bced26 to 9df7398
+
+The fourth reviewer had written a2bb395 and some other changes, so a fifth, who had written none of them, checked those without a verdict.
+
+| Change | Verdict |
+|---|---|
+| A graceful restart counts as a fault until the exit (a2bb395) | The old check was wrong, and the new one is as strict; see below |
+| A process's CPU time comes from its exit status (260ff46) | Stricter. It can only add CPU time, and applies to every exit, not only to kills. |
+| The handler in `TestHandlerMayLeaveItsThreadLocked` nests its locks (f642f89) | Stricter |
+| The scheduler's saturation is a helper of two tests (a2ffbd0) | Equivalent. Both assertions remain. |
+| The simulator's network and the protocol's test host ignore `AbandonDial` (7cf015f) | Accepted, since the contract allows it. Only the test on real sockets covers that path. |
+| The audit's key client slows down later after an upgrade (9df7398) | Stricter. It adds load, and no check changes. |
+
+At a2bb395, seed 5518773 fails with the old bookkeeping and passes with the new, and its trace has the times given above. The check asked
+for an answer from a process that exited 6 ms after the restored one started, which `docs/guarantees.md` does not promise. The new
+exemption begins when `Kernel.Err` is set, and the next statement of `tearDown` closes the network, so it excuses no peer that could answer.
+Only `couldAnswerInTime` reads it. In 2,000 new seeds from 9,100,001, both forms fail exactly the same seeds:
+
+| Mutation | Failing seeds |
+|---|---|
+| `Open` does not wait for answers | 81 |
+| `Open` asks neither its witnesses nor its recent peers | 40 |
+
+The mutation list now has three entries for G8, which seeds 3, 5 and 7 of `lost-disks` detect. A fourth, which ignored another
+incarnation, was left out: seed 2 detected it as an unfinished recovery, which tests no safety check.

@@ -183,3 +183,19 @@ and so still pays for the monitor thread. The second row is the comparison on eq
 | A sleep of 2 ms | 2.52 / 3.16 | 2.38 / 3.08 |
 | 4 goroutines that each spin for 1 ms | 1.52 / 3.73 | 1.33 / 2.16 |
 | 16 of them | 4.69 / 7.18 | 4.54 / 5.60 |
+
+### The early write lock against SQLite's source
+
+A second reviewer compared `indexlocks.go` with the transpiled `wal.c` of SQLite 3.54.1, and found no bug.
+
+| Case | Why it holds |
+|---|---|
+| Read marks | After four refusals `walTryBeginRead` takes the highest usable mark, or retries and reaches the VFS. Other readers update the marks themselves. |
+| Restart of the WAL | `walRestartLog` needs read lock 0 and a lock on all four marks at once. Both always reach the VFS. |
+| Recovery | It requests and releases the write lock, which ends the early one. The rest of that `BEGIN` is ordinary. |
+| Another checkpoint | Without the write lock, every mode becomes passive. It copies at most up to the writer's snapshot, and cannot restart or truncate. |
+| A statement that is open at `COMMIT` or `ROLLBACK` | The write lock lasts until it ends. An application's rows are closed before that. |
+| Exclusive locking mode | The guard refuses the pragma. |
+
+`TestOtherProcessReadsWritesAndCheckpoints` passed 150 runs in a row. It also passed with 150,000 rounds beside a third process, in which
+SQLite 3.40.1 in C made 3,880 integrity checks and 2,511 writes. If the implied read lock does not keep the write lock, 3 of 5 runs fail.
