@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"slices"
+	"time"
 )
 
 func (k *checker) checkAttempts(c *call) {
@@ -35,13 +36,34 @@ func (k *checker) checkAttempts(c *call) {
 	}
 }
 
-// mayBeRejected reports whether attempt was a short handler in the last batch of a killed process,
-// whose instance had a reason to reject the call before next. It has no record of that batch.
+// mayBeRejected reports whether attempt was a short handler in a batch that did not commit, and its
+// instance had a reason to reject the call before next. The instance has no record of that batch.
 func (k *checker) mayBeRejected(c *call, attempt, next event) bool {
-	isRestarted := k.hasEventBetween(attempt.Instance, processStarted, attempt.Time, next.Time)
-	if c.Kind != shortCall || !isRestarted || !k.lastRowTimes[attempt.getProcessID()].Before(attempt.Time) {
+	if c.Kind != shortCall {
 		return false
 	}
+	if k.isRolledBackByGoexit(attempt, next) {
+		isShuttingDown := slices.ContainsFunc(k.instanceEvents[shutdownSignaled], func(e event) bool {
+			return e.getProcessID() == attempt.getProcessID() && e.Time.Before(next.Time)
+		})
+		return isShuttingDown || k.hasRemovalBetween(attempt, next)
+	}
+	isRestarted := k.hasEventBetween(attempt.Instance, processStarted, attempt.Time, next.Time)
+	isInLastBatch := !slices.ContainsFunc(k.rowTimes[attempt.getProcessID()], func(at time.Time) bool { return !at.Before(attempt.Time) })
+	return isRestarted && isInLastBatch && k.hasRemovalBetween(attempt, next)
+}
+
+// isRolledBackByGoexit reports whether the process of attempt called runtime.Goexit before next, and committed no
+// row in between. A later attempt than the first shows that the run had committed.
+func (k *checker) isRolledBackByGoexit(attempt, next event) bool {
+	id := attempt.getProcessID()
+	return attempt.Attempt == 1 && slices.ContainsFunc(k.instanceEvents[functionExited], func(exit event) bool {
+		return exit.getProcessID() == id && exit.Time.After(attempt.Time) && exit.Time.Before(next.Time) &&
+			!slices.ContainsFunc(k.rowTimes[id], func(at time.Time) bool { return !at.Before(attempt.Time) && at.Before(exit.Time) })
+	})
+}
+
+func (k *checker) hasRemovalBetween(attempt, next event) bool {
 	// A removal kills its instance before the drain, and the successor before it returns the shards.
 	return slices.ContainsFunc(k.removals, func(r *removal) bool {
 		losesShards := r.successor == attempt.Instance && r.addedAt.After(attempt.Time) && r.addedAt.Before(next.Time)

@@ -60,16 +60,16 @@ type checker struct {
 	// routingOwners holds the instance of each routing key.
 	routingOwners map[string]string
 	// queues holds the calls that have an ordering key, in the order of calls.
-	queues       map[queueID][]*call
-	lastRowTimes map[processID]time.Time
-	removals     []*removal
+	queues   map[queueID][]*call
+	rowTimes map[processID][]time.Time
+	removals []*removal
 }
 
 func checkRecord(events []event) *report {
 	k := &checker{
 		report: report{faultCounts: map[string]int{}}, callsByToken: map[string]*call{}, tokensByID: map[callkernel.CallID]string{},
 		instanceEvents: map[eventKind][]event{}, routingOwners: map[string]string{}, queues: map[queueID][]*call{},
-		lastRowTimes: map[processID]time.Time{},
+		rowTimes: map[processID][]time.Time{},
 	}
 	k.indexEvents(events)
 	k.checkInstances(events)
@@ -97,8 +97,8 @@ func (k *checker) indexEvents(events []event) {
 				k.queues[c.getQueueID()] = append(k.queues[c.getQueueID()], c)
 			}
 		}
-		if id := e.getProcessID(); e.Kind.isRow() && e.Time.After(k.lastRowTimes[id]) {
-			k.lastRowTimes[id] = e.Time
+		if id := e.getProcessID(); e.Kind.isRow() {
+			k.rowTimes[id] = append(k.rowTimes[id], e.Time)
 		}
 		if !e.CallID.IsZero() {
 			k.tokensByID[e.CallID] = cmp.Or(k.tokensByID[e.CallID], e.Token)

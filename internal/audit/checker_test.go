@@ -238,6 +238,24 @@ func listOptionCases() []violationCase {
 	}
 }
 
+// listRejectionCases varies a short handler that a Goexit rolled back, and that ran elsewhere after a shutdown.
+func listRejectionCases() []violationCase {
+	var (
+		short          = plan{Kind: shortCall}
+		first, other   = event{Kind: attemptStarted, Attempt: 1}, event{Kind: attemptStarted, Attempt: 1, Instance: "other"}
+		exit, shutdown = event{Kind: functionExited, Token: "-"}, event{Kind: shutdownSignaled, Token: "-"}
+	)
+	return []violationCase{
+		{unreachableCallWaits, short, []event{first, exit, shutdown, other, {Kind: attemptStarted, Instance: "third"}}},
+		{unreachableCallWaits, short, []event{first, exit, other}},
+		{unreachableCallWaits, short, []event{first, shutdown, other}},
+		{unreachableCallWaits, short, []event{exit, first, shutdown, other}},
+		{unreachableCallWaits, short, []event{first, {Kind: fireRow, Token: "-"}, exit, shutdown, other}},
+		{unreachableCallWaits, short, []event{first, {Kind: attemptStarted, Attempt: 2}, exit, shutdown, other}},
+		{unreachableCallWaits, plan{}, []event{first, exit, shutdown, other}},
+	}
+}
+
 func listKeyCases() []violationCase {
 	var (
 		retention = event{Kind: faultStarted, Token: "-", Value: retentionFaultName}
@@ -268,7 +286,8 @@ func listKeyCases() []violationCase {
 
 func TestCheckerReportsEachViolation(t *testing.T) {
 	covered := map[promise]bool{}
-	cases := slices.Concat(listViolationCases(t), listDataCases(), listOrderingCases(), listDeploymentCases(), listOptionCases(), listKeyCases())
+	cases := slices.Concat(listViolationCases(t), listDataCases(), listOrderingCases(), listDeploymentCases(), listOptionCases(),
+		listKeyCases(), listRejectionCases())
 	for _, c := range cases {
 		covered[c.violated] = true
 		t.Run(promiseTexts[c.violated], func(t *testing.T) {

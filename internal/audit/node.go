@@ -57,6 +57,9 @@ func (n *node) stop(signal syscall.Signal) {
 	if command == nil {
 		return
 	}
+	if signal == syscall.SIGTERM {
+		n.history.record(event{Kind: shutdownSignaled, Instance: n.Name, Process: n.Process})
+	}
 	err := errors.Join(command.Process.Signal(signal), n.waitForExit())
 	if status, _ := command.ProcessState.Sys().(syscall.WaitStatus); err != nil && status.Signal() != signal {
 		n.record(processFailed, err.Error())

@@ -76,6 +76,7 @@ const (
 	callReported     eventKind = "call_reported" // by a recovery, in the list Value
 	callResolved     eventKind = "call_resolved"
 	processStarted   eventKind = "process_started"
+	shutdownSignaled eventKind = "shutdown_signaled"
 	processFailed    eventKind = "process_failed"
 	instanceRemoved  eventKind = "instance_removed" // its shards go to Callee; Value describes what is still open
 	instanceAdded    eventKind = "instance_added"
