@@ -259,3 +259,142 @@ space, which G2 assumes, so only the changelog was corrected.
 | ae01930, `TestRetryHooksDoesNotEndSleep` | Yes. It waits for the delayed start report, and no assertion changed |
 | e24f5b3, the late `Hello` | Stricter. It keeps the old case and adds one |
 | 75ce292, long faults of 16.2 to 18 s instead of 6.75 to 7.5 s | Yes. They must exceed the timeout, which rose from 5 to 15 s. By calculation, a run of equal duration has about a fifth fewer partitions |
+
+## Format 3
+
+A checker who had written none of the code compared the list of promises with the changes since 52f8178. The unchanged audit passed
+(seed 2001, 133,123 calls), but reached little of them. It wrote 300 to 700 packs of each kind per instance, yet read no request from
+one after the result hook. An instance had under 2,000 idempotency keys, at most 26 of them in the index, and none expired. Requests
+stayed below about 20 KB, every response had 26 bytes, and no handler used `Method.Wait`.
+
+| Added workload | Checks |
+|---|---|
+| A client commits batches of up to 512 keys, without a pause until the running release has 65,536. It resubmits batches of every age, and at the end all | Each key returns its first call, and a conflict for another request: after restarts, after 65,536 newer keys and after an upgrade. A rolled-back key is free |
+| Under `--retention`, keys last 0.25, 1, 5 or 20 times as long as calls, by instance | No key expires before its retention, or before its call's record |
+| Requests and responses of up to 4,000 KiB without a period; bursts of 64 calls | `GetResult` returns both unchanged, at the end or at about the time of GC |
+| A fifth of the parents wait through `Method.Wait` | A cycle through it ends with `ErrDeadlock`, and drains finish |
+
+Ordinary calls with a key each would have needed millions of events. So a batch's calls are cancelled in their own transaction, and
+one event describes the batch. An ordinary call is no longer resubmitted once it has expired, since its key may have expired too.
+
+| Planted bug | Reported |
+|---|---|
+| `Open` replays 4,096 keys too few | 179 of 1,670 batches after a restart |
+| One entry in 1,000 does not reach the index | 103 of 387 batches with 65,536 newer keys |
+| A lookup misses 1% of `callkernel_keys` | 1,253 of 1,367 batches of the old release |
+| Keys last half their retention | 68 of 1,342 expired batches |
+| Most keys expire although their call is stored | 93 of 126 batches |
+| Pruning deletes the entries of live keys | An instance stopped on a duplicate key |
+| A lookup searches half the span of a pack | Instances were fenced within 5 s |
+| GC deletes an open pack that a closed pack needs | 5 of 64,001 expired calls had a failed lookup |
+| Reading a large payload swaps two bytes | 89 of 18,470 stored results, in one run with the first bug |
+| Larger requests and responses stay in the reused receive buffer | 8 disagreements between observers, 1 call that failed without a cause, and a drain that timed out |
+| A trace ignores `Method.Wait` | A drain timed out, before any verdict. Only `checker_test.go` shows that check itself failing |
+
+## The check at 046b3c9
+
+The first five runs shared 8 cores, with the disk images on tmpfs. Each had 180 s of load and a new seed. Such a load leaves few
+inline writer steps, so a sixth run followed at a low rate. With coverage counters, which only processes that exit normally write, an
+earlier run at that rate had 4,622 inline steps, and one on saturated cores 407. Without GC, the 14 databases that were sampled had
+88,000 to 215,000 keys in the log, about 33,000 of them only in memory, and 3,700 to 9,500 packs.
+
+| Run | Seed | Calls and timers | Keys resubmitted | Promises | Reports | Kills | Shutdowns | Pauses | Partitions | Power losses | Removals | Other faults |
+|---|---:|---:|---:|---:|---:|---:|---:|---:|---:|---:|---:|---|
+| Default | 2011 | 177,992 | 2,100,527 | 52 | 0 | 12 | 17 | 13 | 64 | 16 | 9 | 3 restores, 3 emptied databases |
+| `--clock-steps` | 2012 | 177,121 | 2,110,026 | 51 | 0 | 9 | 10 | 10 | 45 | 13 | 6 | 499 clock steps, 2 restores, 2 emptied databases |
+| `--retention 1s` | 2013 | 135,588 | 1,579,748 | 51 | 1 | 25 | 26 | 23 | 38 | 29 | 11 | GC throughout |
+| `--upgrade-from 52f8178` | 2014 | 176,120 | 2,419,736 | 59 | 5 | 26 | 34 | 30 | 56 | 29 | 7 | 4 upgrades, 1 downgrade |
+| `--upgrade-from 368a1f4` | 2015 | 263,520 | 2,972,727 | 59 | 0 | 35 | 42 | 36 | 67 | 43 | 9 | 4 upgrades, 1 downgrade |
+| `--call-interval 60ms` | 2016 | 100,233 | 1,440,647 | 52 | 0 | 25 | 23 | 27 | 55 | 26 | 13 | 7 restores, 7 emptied databases |
+
+No promise was untested. These are the sums of the six runs.
+
+| Promise | Observations | Reports |
+|---|---:|---:|
+| G1 a committed call is saved with its transaction's rows | 648,916 | 0 |
+| G1 a done call has exactly one effect, whose response it returns | 632,666 | 0 |
+| G1 a failed or cancelled call has no effect | 181,910 | 0 |
+| G1 an error from Update means that nothing was saved or sent | 159,174 | 0 |
+| G2 every call reaches a final state | 588,791 | 0 |
+| G2 a final state never changes | 661,659 | 0 |
+| G2 status, Wait, OnResult and the callee agree | 2,694,090 | 0 |
+| G3 at most one cancel reports stopped, and then there is no effect | 157,325 | 0 |
+| G3 any other cancel reports the final state | 267,770 | 0 |
+| G3 a committed cancel has one outcome, also after a restart | 626,587 | 0 |
+| G4 a watch yields increasing revisions | 1,169,928 | 0 |
+| G4 no restart, power loss or recovery lowers or reuses a revision | 705,496 | 0 |
+| G5 a call to an unreachable instance waits, and runs on one instance | 79,442 | 6 |
+| G7 what was acknowledged just before a power loss survives it | 55,450 | 0 |
+| G8 an old or empty database is fenced, and runs and answers nothing | 26 | 0 |
+| G8 a lost disk causes no second effect | 53,520 | 0 |
+| G8 only a lost disk puts a call in doubt | 3,316 | 0 |
+| recovery lists every lost effect and every lost call that took effect | 18,400 | 0 |
+| no other fault fences or stops an instance | 684 | 0 |
+| a call fails or is cancelled only for its own cause, with that code | 814,140 | 0 |
+| an error is retried up to MaxAttempts | 27,750 | 0 |
+| OnResult commits exactly once | 775,316 | 0 |
+| OnAbort commits once for a started run that is not done, else never | 278,294 | 0 |
+| OnAbort starts after the last attempt has returned | 65,295 | 0 |
+| OnCompensate commits once for a done child of an aborted parent, else never | 200,552 | 0 |
+| no cancel or deadline stops a call after DisableCancel | 21,963 | 0 |
+| a saved step keeps its result and does not run again | 34,395 | 0 |
+| Run.IdempotencyKey is the same in every attempt and in OnAbort | 85,445 | 0 |
+| a call or child has one id in every attempt, and no other call has it | 867,382 | 0 |
+| no sleep, delayed call or timer ends early | 288,897 | 0 |
+| a timer fires exactly once unless its cancel reported stopped | 49,608 | 0 |
+| a deadline cancels a call, and not before its time | 30,153 | 0 |
+| an idempotency key returns the first call, or a conflict | 266,426 | 0 |
+| calls with one ordering key run one after another | 163,674 | 0 |
+| a routing key always reaches the same instance | 353,920 | 0 |
+| a descendant with its ancestor's ordering key runs as part of that call | 22,225 | 0 |
+| ErrDeadlock needs a cycle through another call's ordering key or Method.Wait | 4,003 | 0 |
+| the id of a cancel that did not commit stays unknown | 121,956 | 0 |
+| Update returns the error, panic or Goexit of its own function only | 194,148 | 0 |
+| ids, requests, metadata and error messages belong to their call | 5,027,394 | 0 |
+| G4 lookups under ending contexts see no revision decrease or change | 175,261 | 0 |
+| a call on a handler's Tx exists if and only if the effect does | 24,547 | 0 |
+| an attempt that timed out commits nothing | 8,435 | 0 |
+| Drain returns after the instance's calls, timers and hooks have ended | 1,923,051 | 0 |
+| after Drain, the instance runs nothing and no peer depends on it | 55 | 0 |
+| a detached child continues when its parent ends | 18,899 | 0 |
+| WithSameInstanceAs reaches only the instance of the earlier call | 8,064 | 0 |
+| no more attempts work at once than WithConcurrencyLimit allows | 5,028 | 0 |
+| GetResult returns the stored request and response unchanged | 551,887 | 0 |
+| a cycle through Method.Wait and an ordering key ends with ErrDeadlock | 3,496 | 0 |
+| a batch of idempotency keys holds after a restart, power loss or recovery | 25,747 | 0 |
+| a batch of idempotency keys holds after 65,536 newer keys | 9,272 | 0 |
+| G6 a call that is open during a clock step keeps every promise | 24,204 | 0 |
+| no idempotency key expires before IdempotencyKeyRetention has ended | 3,652 | 0 |
+| an idempotency key lasts as long as its call's record | 321 | 0 |
+| only a finished call expires, and every later lookup says expired | 84,905 | 0 |
+| no call expires before its retention has ended | 84,905 | 0 |
+| upgrade: a call from the old release to the new keeps every promise | 15,239 | 0 |
+| upgrade: a call from the new release to the old keeps every promise | 9,882 | 0 |
+| upgrade: open calls and timers continue | 1,920 | 0 |
+| upgrade: open runs continue | 658 | 0 |
+| upgrade: a stored cancel id keeps its outcome | 16,953 | 0 |
+| upgrade: a batch of idempotency keys of the old release holds | 4,162 | 0 |
+| upgrade: the old release refuses a migrated database | 2 | 0 |
+
+### The six reports
+
+All are the case that [Attempts on two instances](#attempts-on-two-instances) predicted, this time with a record. Each was a first
+attempt of a short handler, and another function of its batch called `runtime.Goexit` less than 1 ms later. Five calls ended done with
+one effect, and one failed as planned with none.
+
+- Seed 2014, five calls: smaller batches committed after the rollback, the process was killed about 50 ms later, and its shards moved.
+  The callers that watched saw `wrong_shard`.
+- Seed 2013, one call: the instance was being shut down. The call was a child, so the record has no status with the rejection's code.
+
+No promise was broken, so the check was wrong. 823cd3b extends its exception for the last batch of a killed process to a first attempt
+that a `Goexit` followed with no committed row in between. The instance still needs a reason to reject the call: a removal, or a
+shutdown of that process. Seven test cases hold the exception to that. Both records then had no report, that of seed 2013 after the event
+for its shutdown signal, which was not yet recorded, had been added. The same seeds on the same kernel had none either, in 229,608 and 271,523 calls.
+
+### Not covered
+
+- A failed commit, as on a full disk or a failed sync, and so the rollback of keys in memory and of other volatile state.
+- Handshakes on an overloaded host, the 60 s limit and a changed address. All instances share one host, so the preference for it decides nothing.
+- `WaitCancel` in a handler, `Method.Wait` for a call that is no child, and waits that a handler can abandon.
+- Key expiry together with 65,536 live keys, a clock step, an upgrade or a lost disk. GC of the packs of an older format.
+- Codecs other than JSON, `runtime.LockOSThread` in a transaction function, retired instances and replayed messages.
