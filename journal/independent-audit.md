@@ -295,7 +295,7 @@ one event describes the batch. An ordinary call is no longer resubmitted once it
 
 The first five runs shared 8 cores, with the disk images on tmpfs. Each had 180 s of load and a new seed. Such a load leaves few
 inline writer steps, so a sixth run followed at a low rate. With coverage counters, which only processes that exit normally write, an
-earlier run at that rate had 4,622 inline steps, and one on saturated cores 407. Without GC, the 14 databases that were sampled had
+earlier run at that rate had 4,622 inline steps, and one on saturated cores 407. Without GC, the 11 databases that were sampled had
 88,000 to 215,000 keys in the log, about 33,000 of them only in memory, and 3,700 to 9,500 packs.
 
 | Run | Seed | Calls and timers | Keys resubmitted | Promises | Reports | Kills | Shutdowns | Pauses | Partitions | Power losses | Removals | Other faults |
