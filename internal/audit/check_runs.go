@@ -4,12 +4,12 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"github.com/gulmarfreight/callkernel"
 )
 
 func (k *checker) checkAttempts(c *call) {
-	attempts := c.events[attemptStarted]
-	first, last := attempts[0], attempts[len(attempts)-1]
-	hasOneCallee := !slices.ContainsFunc(attempts, func(e event) bool { return e.Instance != last.Instance && !k.mayBeRejected(c, e, last) })
+	first, hasOneCallee := c.events[attemptStarted][0], k.hasOneCallee(c)
 	if !hasOneCallee || first.Instance != c.caller && k.hasFault(first.Instance, c.plannedAt) {
 		k.observe(unreachableCallWaits, c.Token, hasOneCallee && len(c.events[effectRow]) <= 1)
 	}
@@ -36,38 +36,67 @@ func (k *checker) checkAttempts(c *call) {
 	}
 }
 
+// hasOneCallee reports whether a rejection can explain each move of c from one instance to another.
+func (k *checker) hasOneCallee(c *call) bool {
+	attempts := c.events[attemptStarted]
+	for index, attempt := range attempts {
+		offset := slices.IndexFunc(attempts[index:], func(e event) bool { return e.Instance != attempt.Instance })
+		if offset > 0 && !k.mayBeRejected(c, attempt, attempts[index+offset]) {
+			return false
+		}
+	}
+	return true
+}
+
 // mayBeRejected reports whether attempt was a short handler in a batch that did not commit, and its
 // instance had a reason to reject the call before next. The instance has no record of that batch.
 func (k *checker) mayBeRejected(c *call, attempt, next event) bool {
-	if c.Kind != shortCall {
+	if c.Kind != shortCall || c.hasCommittedRun(attempt, next) {
 		return false
 	}
+	// A drain and a shutdown accept the calls of the instance itself.
+	isRemote := attempt.Caller != attempt.Instance
+	hasRemovalReason := isRemote && k.hasDrainBetween(attempt, next) || k.mayLoseShardBetween(c, attempt, next)
 	if k.isRolledBackByGoexit(attempt, next) {
-		isShuttingDown := slices.ContainsFunc(k.instanceEvents[shutdownSignaled], func(e event) bool {
+		return hasRemovalReason || isRemote && slices.ContainsFunc(k.instanceEvents[shutdownSignaled], func(e event) bool {
 			return e.getProcessID() == attempt.getProcessID() && e.Time.Before(next.Time)
 		})
-		return isShuttingDown || k.hasRemovalBetween(attempt, next)
 	}
 	isRestarted := k.hasEventBetween(attempt.Instance, processStarted, attempt.Time, next.Time)
 	isInLastBatch := !slices.ContainsFunc(k.rowTimes[attempt.getProcessID()], func(at time.Time) bool { return !at.Before(attempt.Time) })
-	return isRestarted && isInLastBatch && k.hasRemovalBetween(attempt, next)
+	return isRestarted && isInLastBatch && hasRemovalReason
+}
+
+// hasCommittedRun reports whether a retry, or a status before next, proves that the run of attempt had committed.
+func (c *call) hasCommittedRun(attempt, next event) bool {
+	isRunning := func(status event) bool {
+		return status.State == callkernel.StateRunning && status.Callee == attempt.Instance && status.Time.Before(next.Time)
+	}
+	return attempt.Attempt > 1 || c.countEvents(statusSeen, isRunning)+c.countEvents(statusPolled, isRunning) > 0
 }
 
 // isRolledBackByGoexit reports whether the process of attempt called runtime.Goexit before next, and committed no
-// row in between. A later attempt than the first shows that the run had committed.
+// row in between.
 func (k *checker) isRolledBackByGoexit(attempt, next event) bool {
 	id := attempt.getProcessID()
-	return attempt.Attempt == 1 && slices.ContainsFunc(k.instanceEvents[functionExited], func(exit event) bool {
+	return slices.ContainsFunc(k.instanceEvents[functionExited], func(exit event) bool {
 		return exit.getProcessID() == id && exit.Time.After(attempt.Time) && exit.Time.Before(next.Time) &&
 			!slices.ContainsFunc(k.rowTimes[id], func(at time.Time) bool { return !at.Before(attempt.Time) && at.Before(exit.Time) })
 	})
 }
 
-func (k *checker) hasRemovalBetween(attempt, next event) bool {
-	// A removal kills its instance before the drain, and the successor before it returns the shards.
+// hasDrainBetween requires a process start, because a removal kills its instance before the drain.
+func (k *checker) hasDrainBetween(attempt, next event) bool {
 	return slices.ContainsFunc(k.removals, func(r *removal) bool {
-		losesShards := r.successor == attempt.Instance && r.addedAt.After(attempt.Time) && r.addedAt.Before(next.Time)
-		return losesShards || r.instance == attempt.Instance && r.drainedAt.After(attempt.Time) && r.startedAt.Before(next.Time)
+		return r.instance == attempt.Instance && r.drainedAt.After(attempt.Time) && k.hasEventBetween(r.instance, processStarted, r.startedAt, next.Time)
+	})
+}
+
+// mayLoseShardBetween requires a process start, because a removal kills the successor before it returns the shards.
+func (k *checker) mayLoseShardBetween(c *call, attempt, next event) bool {
+	mayHaveShard := c.RoutingKey != "" || c.SameInstanceAs != ""
+	return mayHaveShard && slices.ContainsFunc(k.removals, func(r *removal) bool {
+		return r.successor == attempt.Instance && r.addedAt.After(attempt.Time) && k.hasEventBetween(r.successor, processStarted, r.addedAt, next.Time)
 	})
 }
 

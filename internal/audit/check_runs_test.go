@@ -1,0 +1,55 @@
+package main
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/gulmarfreight/callkernel"
+)
+
+func TestCallMovesOnlyAfterPossibleRejection(t *testing.T) {
+	var (
+		short, routed  = plan{Kind: shortCall}, plan{Kind: shortCall, RoutingKey: "k"}
+		first, retry   = event{Kind: attemptStarted, Attempt: 1}, event{Kind: attemptStarted, Attempt: 2}
+		local          = event{Kind: attemptStarted, Attempt: 1, Caller: "caller"}
+		moved          = event{Kind: attemptStarted, Attempt: 1, Instance: "other"}
+		running        = event{Kind: statusSeen, State: callkernel.StateRunning, Callee: "caller"}
+		exit, shutdown = event{Kind: functionExited, Token: "-"}, event{Kind: shutdownSignaled, Token: "-"}
+		row, restart   = event{Kind: fireRow, Token: "-"}, event{Kind: processStarted, Token: "-"}
+		removal        = event{Kind: faultStarted, Token: "-", Value: removalFaultName}
+		drained, added = event{Kind: drainFinished, Token: "-"}, event{Kind: instanceAdded, Token: "-"}
+		peerRemoval    = event{Kind: faultStarted, Token: "-", Instance: "other", Value: removalFaultName}
+		shardsGained   = event{Kind: instanceRemoved, Token: "-", Instance: "other", Callee: "caller"}
+		shardsLost     = event{Kind: instanceAdded, Token: "-", Instance: "other"}
+	)
+	for name, c := range map[string]struct {
+		expectedViolationCount int
+		plan                   plan
+		events                 []event
+	}{
+		"Goexit and shutdown":   {0, short, []event{shutdown, first, exit, row, moved}},
+		"Goexit and drain":      {0, short, []event{removal, restart, first, exit, row, moved, drained, added}},
+		"Goexit and lost shard": {0, routed, []event{peerRemoval, shardsGained, first, exit, row, shardsLost, restart, moved}},
+		"kill and drain":        {0, short, []event{first, removal, restart, moved, drained, added}},
+		"kill during the rerun": {0, routed, []event{peerRemoval, shardsGained, first, exit, row, first, shardsLost, restart, moved}},
+
+		"move before the shutdown":       {1, short, []event{first, exit, moved, shutdown, moved}},
+		"move before the Goexit":         {1, short, []event{shutdown, first, moved, exit, moved}},
+		"move and return":                {1, short, []event{moved, shutdown, first, exit, moved}},
+		"move before the drain restarts": {1, short, []event{first, exit, removal, moved, restart, drained, added}},
+		"move while successor is dead":   {1, routed, []event{peerRemoval, shardsGained, first, exit, shardsLost, moved, restart}},
+		"lost shard without routing key": {1, short, []event{peerRemoval, shardsGained, first, exit, shardsLost, restart, moved}},
+		"local call and shutdown":        {1, short, []event{shutdown, local, exit, moved}},
+		"local call and drain":           {1, short, []event{local, removal, restart, moved, drained, added}},
+		"status proves a committed run":  {1, short, []event{first, running, exit, shutdown, moved}},
+		"retry proves a committed run":   {1, short, []event{first, retry, removal, restart, moved, drained, added}},
+		"rerun without a rollback":       {1, short, []event{shutdown, first, exit, first, row, moved}},
+		"shutdown of another process":    {1, short, []event{{Kind: shutdownSignaled, Token: "-", Process: 1}, first, exit, moved}},
+		"Goexit in another process":      {1, short, []event{shutdown, first, {Kind: functionExited, Token: "-", Process: 1}, moved}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			require.Len(t, checkEvents(c.plan, c.events...).verdicts[unreachableCallWaits].violations, c.expectedViolationCount)
+		})
+	}
+}
