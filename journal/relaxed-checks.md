@@ -203,3 +203,39 @@ Only `couldAnswerInTime` reads it. In 2,000 new seeds from 9,100,001, both forms
 
 The mutation list now has three entries for G8, which seeds 3, 5 and 7 of `lost-disks` detect. A fourth, which ignored another
 incarnation, was left out: seed 2 detected it as an unfinished recovery, which tests no safety check.
+
+## Sixth review: 046b3c9 to 823cd3b
+
+At 046b3c9 the audit reported six calls with attempts on two instances, and its author changed the check. The reviewer had written
+neither the kernel nor the audit.
+
+| Change | Verdict |
+|---|---|
+| A short handler that a `runtime.Goexit` rolled back may run elsewhere (823cd3b) | The old check was wrong, and the kernel broke no guarantee. The replacement was too broad, and is now narrower. |
+| The checker keeps every row time of a process, and the record has each `SIGTERM` (823cd3b) | Equivalent for the last batch of a killed process. No workload, limit or measurement changed. |
+
+All six were short calls in attempt 1. Their process called `Goexit` within 0.6 ms, which rolled back the batch that had received them.
+Five are done with one effect, on the second instance. The other was planned to fail, and has none. The package documentation lets a
+transaction function run more than once, and `docs/architecture.md` already allowed that before a rejection.
+
+| Calls | Evidence of the rejection |
+|---|---|
+| Five, whose callee was killed 50 ms later and restarted without their shards | Its final database has a `wrong_shard` run for each. |
+| One child, whose callee was shutting down | Inferred. The database no longer has the run, the audit sees no status of a child, and that record has no signal times. A separate program put two calls, a `Shutdown` and a `Goexit` into one batch: in 3 of 3 runs the first call executed and was then rejected as `draining`. |
+
+`TestCallMovesOnlyAfterPossibleRejection` has 5 legitimate histories and 13 violations. The check of 823cd3b accepted 10 of the violations:
+
+| It also accepted | Origin | Now |
+|---|---|---|
+| A move away from a killed instance that had not restarted, and so could not reject (2 cases) | 823cd3b | A process must have started with the drain, or without the shard, before the move |
+| A move before the `Goexit` or the shutdown, and a move with a return (3) | The older comparison with the call's last attempt | Each attempt is compared with the next one on another instance |
+| A move of a committed run (2) | Older for a kill | A retry or a `running` status excludes the exemption |
+| A lost shard for a call without a shard, and a drain or shutdown for a local call (3) | Older, except for the shutdown | The reason must apply to the call |
+
+The narrowed check finds no violation in four records with 812,839 calls, including the two that had failed. For the child's record,
+the missing `SIGTERM` event was added, at the time when the first instance restarted from the same round of signals. Without that
+event, the call is still reported.
+
+The audit cannot see batches or rejections, so it requires only that a rejection was possible. A first attempt that failed and
+committed no row looks like a rollback, if a `Goexit` follows before the next row and no client sees its status. A second effect is
+reported in every case. Conversely, a kill followed by a rejection during the next process's shutdown is legitimate, and would be reported.
