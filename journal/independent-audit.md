@@ -390,6 +390,7 @@ No promise was broken, so the check was wrong. 823cd3b extends its exception for
 that a `Goexit` followed with no committed row in between. The instance still needs a reason to reject the call: a removal, or a
 shutdown of that process. Seven test cases hold the exception to that. Both records then had no report, that of seed 2013 after the event
 for its shutdown signal, which was not yet recorded, had been added. The same seeds on the same kernel had none either, in 229,608 and 271,523 calls.
+A reviewer found that exception too wide, and 6aa9d29 narrows it (relaxed-checks.md). The two records pass that version too.
 
 ### Not covered
 
