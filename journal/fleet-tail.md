@@ -158,3 +158,32 @@ With a short handler and 50 calls a second per caller, of 1,000 calls:
 | Its writer hangs | 3 calls wait for it | 20 calls wait for it |
 
 The last row is a cost that remains: a caller binds five calls instead of one to a hung callee on its host.
+
+## Result
+
+These are all the complete runs, on 100 hosts. Each held its rate with no violation and no unfinished call. The first two shared their hosts,
+and so did the last three. Real faults are three power losses of a host and a partition of five.
+
+| Run | Commit | p50, p99, p99.9, ms | p99 in the burst; outside it | Slowest start; first result, s | CPU µs per call |
+|---|---|---|---|---|---|
+| `fleet`, real faults | `efa59a9` | 16, 93, 283 | 127; 72 | 1.87; 2.21 | 1,083 |
+| `fleet` with `SCHED_BATCH` and timer slack | `efa59a9` | 18, 84, 182 | 116; 68 | 1.73; 2.49 | 1,057 |
+| `fleet`, real faults | `046b3c9` | 19, 97, 270 | 130; 76 | 1.91; 2.21 | 1,103 |
+| Each service halved, real faults | `046b3c9` | 15, 52, 99 | | 1.33; 1.65 | 935 |
+| `fleet-10x --rate-factor 0.03` | `046b3c9` | 16, 17,600, 69,200 | | 26; 40 | 3,926 |
+
+The first two leave out the last seconds of CPU of each killed process. The second release had 137 ms, 2.4 s and 1,189 µs on other hosts, so the
+gain includes luck with hosts, the testbed's changes and the work on small commits. Within one run, only routing clearly lowered the p99.
+
+Three shortened runs with faults were worse. With only the timers changed, the p99 was 137 ms and the slowest restart 1.87 and 2.19 s. With
+routing too, they were 111 ms, 2.20 and 3.02 s, while a profiler ran on the restarting hosts. One that was nearly all outage had 118 ms.
+`fleet-10x --rate-factor 0.03`, cut to 100 s at `e6276d9`, did not collapse, but was still draining when it stopped with 1,185 calls unfinished.
+
+**The p99 target is still missed**, by a factor of 1.9. That is 1.45 times the floor's 67 ms, which itself misses it. Next I would try:
+
+- Hosts whose network does not run on their only core. On 20 of these, with less of the tunnel's own traffic, the p99 is 51 to 78 ms without
+  any of the changes.
+- A standard datagram transport, if such hosts still show packets as the cost. It removed a third of the p99 here.
+- Fewer, busier instances, which is the user's choice: three per host nearly meet the target.
+- Tracing the drain after the outage, whose `sender_progress_seconds` is 8 to 9 in `fleet`. Calls made during it count as untouched,
+  and some take seconds.
