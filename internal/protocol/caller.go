@@ -98,7 +98,7 @@ func (m *Machine) clearBinding(c *call, cause *base.Error) {
 	c.Channel, c.Sequence, c.RunID, c.RunCounter, c.Error = 0, 0, 0, 0, cause
 }
 
-// unbindCall handles a rejection, which proves that the call never started on its channel.
+// unbindCall handles a rejection, which proves that the callee committed no effect and started no long handler.
 func (m *Machine) unbindCall(c *call, rejection *base.Error) {
 	m.clearBinding(c, rejection)
 	if c.IsCancelRequested() {

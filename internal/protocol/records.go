@@ -211,8 +211,8 @@ type RunRecord struct {
 	// CancelNumber is the cancel request that arrived while the run was open, or 0.
 	CancelNumber   uint64
 	CancelDisabled bool
-	// Rejected marks a failed run that never started, whose call may be bound again. It is not the
-	// final state of the call.
+	// Rejected marks a failed run that started no long handler, and whose call may be bound again. It is not
+	// the final state of the call.
 	Rejected bool
 	Response Payload
 	// Error explains a failed or cancelled run, or is the latest error of an open one.
