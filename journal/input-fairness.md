@@ -21,3 +21,9 @@ Strict priority for frames was not built, because a saturated instance would nev
 The first comparison ran while the machine had a load average of 50, and showed 26 ms without the
 change and 30 ms with it. The change (`c58cf46`) was removed. Probably the attempts had too little
 CPU there to fill the queue. A later run on a quieter machine showed the gap again.
+
+## A `Hello` must not be overtaken
+
+Alternation also moved an attempt's commit ahead of frames that had arrived before it. If one of those was a `Hello` that proved a rollback,
+an effect could commit after the instance had met its informed peer, for as long as the queue lasted. This was found by reading: the simulator's
+check submits only an `Update` there. An attempt's operation now stays behind every earlier `Hello`. Only a unit test of the order covers that.

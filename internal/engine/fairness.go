@@ -1,21 +1,44 @@
 package engine
 
+import (
+	"slices"
+
+	"github.com/gulmarfreight/callkernel/internal/wire"
+)
+
 // interleaveInputs alternates the operations of attempts with all other inputs, and keeps the order
 // within each kind. Thousands of attempts can become ready at once, as when their sleeps end, and
 // a cancel or a new call must not queue behind all of them.
+//
+// No operation overtakes a Hello, which may prove that the database has lost commits (G8).
 func interleaveInputs(inputs []input) {
-	var fromAttempts, others []input
+	type attemptInput struct {
+		input
+		// minOtherCount is the number of other inputs that must precede it.
+		minOtherCount int
+	}
+	var fromAttempts []attemptInput
+	var others []input
+	countThroughHello := 0
 	for _, in := range inputs {
 		if op, ok := in.(*operation); ok && op.isFromAttempt {
-			fromAttempts = append(fromAttempts, in)
-		} else {
-			others = append(others, in)
+			fromAttempts = append(fromAttempts, attemptInput{in, countThroughHello})
+		} else if others = append(others, in); containsHello(in) {
+			countThroughHello = len(others)
 		}
 	}
-	pairCount := min(len(fromAttempts), len(others))
-	for index := range pairCount {
-		inputs[2*index], inputs[2*index+1] = fromAttempts[index], others[index]
+	merged, otherCount := inputs[:0], 0
+	for index, next := range fromAttempts {
+		end := max(next.minOtherCount, min(otherCount+min(index, 1), len(others)))
+		merged, otherCount = append(append(merged, others[otherCount:end]...), next.input), end
 	}
-	copy(inputs[2*pairCount:], fromAttempts[pairCount:])
-	copy(inputs[2*pairCount:], others[pairCount:])
+	copy(inputs[len(merged):], others[otherCount:])
+}
+
+func containsHello(in input) bool {
+	received, ok := in.(*frameInput)
+	return ok && slices.ContainsFunc(received.frame.Messages, func(message wire.Message) bool {
+		_, isHello := message.(*wire.Hello)
+		return isHello
+	})
 }

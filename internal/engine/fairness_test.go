@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/gulmarfreight/callkernel/internal/wire"
 )
 
 func TestInterleaveInputsKeepsOrderWithinEachKind(t *testing.T) {
@@ -22,4 +24,14 @@ func TestInterleaveInputsKeepsOrderWithinEachKind(t *testing.T) {
 		}
 		require.Equal(t, expected, string(actual))
 	}
+}
+
+func TestAttemptDoesNotOvertakeHello(t *testing.T) {
+	hello := &frameInput{frame: wire.Frame{Messages: []wire.Message{&wire.Hello{}}}}
+	earlier, later := &operation{isFromAttempt: true}, &operation{isFromAttempt: true}
+	inputs := []input{&frameInput{}, &frameInput{}, earlier, hello, &frameInput{}, later}
+	interleaveInputs(inputs)
+	require.Same(t, earlier, inputs[0])
+	require.Same(t, hello, inputs[3])
+	require.Same(t, later, inputs[4])
 }
