@@ -89,6 +89,13 @@ measures how often other work makes a turn late.
 I guessed that a turn of 64 calls looks late only because the shortest turn had one call. That was wrong: such a turn takes 1.2 ms without a
 queue, against a threshold of 4.1 ms. The cores were saturated, and the delays were real, so I left the pacer as it is.
 
+## One unexplained stall
+
+One of three `backlog` runs at `2873e09` had a progress time of 12.5 s instead of 2, and the whole run took 11 s longer. I had not kept its logs.
+It did not recur in 41 runs at `046b3c9`, 35 of them shortened, and reading the dial, handshake and wake-up code found no wait of that length.
+A freeze of the virtual machine followed by a step of its clock would look the same, since the supervisor ends the outage by the monotonic clock and
+the analysis uses the wall clock. That is a guess. The fleet's progress times of 8 to 9 s, on saturated cores, were not traced either.
+
 ## Limits
 
 - On a host that other programs saturate, the pacer stays at its minimum and cannot protect latency.

@@ -97,5 +97,5 @@ A pack of 24 KiB makes a lookup read more. So a lookup that needs no request now
 | `GetStatus` | 42; 45; 42 | 40; 37; 39 |
 | `GetResult` in a `View`, which reads both packs | 32; 32; 33 | 41; 35; 36 |
 
-With 256 such Views looping on 4 cores, the p99 rose from 3 to 5 ms to 39 to 89 ms at the same throughput, and was 5.5 ms in a longer run. I take
+With 256 such Views looping on 4 cores, the p99 rose from under 5 ms to between 39 and 180 ms at the same throughput, and was 5.5 ms in a profiled run. I take
 that to be the scheduler's time slices, and did not trace it.
