@@ -97,5 +97,5 @@ A pack of 24 KiB makes a lookup read more. So a lookup that needs no request now
 | `GetStatus` | 42; 45; 42 | 40; 37; 39 |
 | `GetResult` in a `View`, which reads both packs | 32; 32; 33 | 41; 35; 36 |
 
-With 256 such Views looping on 4 cores, the p99 rose from under 5 ms to between 39 and 180 ms at the same throughput, and was 5.5 ms in a profiled run. I take
-that to be the scheduler's time slices, and did not trace it.
+With 256 such Views looping on 4 cores, the waiting is now spread over more lookups. The p99 went from 0.9, 1.6, 1.6 ms to 124, 3.4, 148, and the
+p99.9 from 459, 655, 614 to 172, 274, 295. I did not find out why.
