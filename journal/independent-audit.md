@@ -399,3 +399,9 @@ A reviewer found that exception too wide, and 6aa9d29 narrows it (relaxed-checks
 - `WaitCancel` in a handler, `Method.Wait` for a call that is no child, and waits that a handler can abandon.
 - Key expiry together with 65,536 live keys, a clock step, an upgrade or a lost disk. GC of the packs of an older format.
 - Codecs other than JSON, `runtime.LockOSThread` in a transaction function, retired instances and replayed messages.
+
+### After the last fix
+
+`43d5c68` changed the order of queued inputs (input-fairness.md). Its author ran the unchanged audit, with the narrowed G5 check, on that commit
+for 180 s each: default, `--clock-steps`, `--retention 1s` and `--upgrade-from 52f8178`, with seeds 2021 to 2024. They made 982,840 calls and
+timers through 87 power losses, with no violation.
