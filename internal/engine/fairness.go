@@ -27,10 +27,12 @@ func interleaveInputs(inputs []input) {
 			countThroughHello = len(others)
 		}
 	}
-	merged, otherCount := inputs[:0], 0
-	for index, next := range fromAttempts {
-		end := max(next.minOtherCount, min(otherCount+min(index, 1), len(others)))
-		merged, otherCount = append(append(merged, others[otherCount:end]...), next.input), end
+	merged, otherCount, dueOtherCount := inputs[:0], 0, 0
+	for _, next := range fromAttempts {
+		end := max(dueOtherCount, next.minOtherCount)
+		merged = append(merged, others[otherCount:end]...)
+		merged = append(merged, next.input)
+		otherCount, dueOtherCount = end, min(end+1, len(others))
 	}
 	copy(inputs[len(merged):], others[otherCount:])
 }
