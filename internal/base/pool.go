@@ -16,6 +16,30 @@ func (p *Pool[T]) Get() *T {
 // Put offers value for reuse. Nothing may refer to it any longer.
 func (p *Pool[T]) Put(value *T) { p.pool.Put(value) }
 
+// FreeList is a stack of values for reuse. Unlike a Pool, it is deterministic, and not safe for concurrent use.
+type FreeList[T any] []*T
+
+// Get returns the value that Put has kept last, or a new zero value.
+func (l *FreeList[T]) Get() *T {
+	last := len(*l) - 1
+	if last < 0 {
+		return new(T)
+	}
+	value := (*l)[last]
+	(*l)[last] = nil
+	*l = (*l)[:last]
+	return value
+}
+
+// Put keeps value, to which nothing else may refer, unless l has limit values.
+func (l *FreeList[T]) Put(value *T, limit int) (isKept bool) {
+	if len(*l) >= limit {
+		return false
+	}
+	*l = append(*l, value)
+	return true
+}
+
 // BoundedPool is a Pool for a few large values that pass between goroutines. A sync.Pool would lose most of
 // them, since it keeps one per processor and drops it at a garbage collection.
 type BoundedPool[T any] struct {
@@ -23,26 +47,19 @@ type BoundedPool[T any] struct {
 	Limit int
 
 	mutex  sync.Mutex
-	values []*T
+	values FreeList[T]
 }
 
 // Get returns the value that was last passed to Put, or a new zero value.
-func (p *BoundedPool[T]) Get() (value *T) {
+func (p *BoundedPool[T]) Get() *T {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	last := len(p.values) - 1
-	if last < 0 {
-		return new(T)
-	}
-	value, p.values[last], p.values = p.values[last], nil, p.values[:last]
-	return value
+	return p.values.Get()
 }
 
 // Put offers value for reuse. Nothing may refer to it any longer.
 func (p *BoundedPool[T]) Put(value *T) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if len(p.values) < p.Limit {
-		p.values = append(p.values, value)
-	}
+	p.values.Put(value, p.Limit)
 }

@@ -40,7 +40,7 @@ type run struct {
 }
 
 func (m *Machine) addRun(record *RunRecord) *run {
-	r := m.freeRuns.allocate()
+	r := m.freeRuns.Get()
 	r.RunRecord, r.channel = *record, m.getChannel(record.Channel)
 	target := m.methods[r.Method]
 	if !m.started {

@@ -32,7 +32,7 @@ type call struct {
 }
 
 func (m *Machine) addCall(record *CallRecord) *call {
-	c := m.freeCalls.allocate()
+	c := m.freeCalls.Get()
 	c.CallRecord = *record
 	m.insertCall(c)
 	return c

@@ -78,7 +78,7 @@ func (m *Machine) draftNewCall(draft *Draft, request *CallRequest, parent base.R
 			return base.CallID{}, err
 		}
 	}
-	c := m.freeCalls.allocate()
+	c := m.freeCalls.Get()
 	c.CallRecord = CallRecord{
 		ID:        base.CallID{Epoch: m.position.Epoch, Counter: m.allocateID()},
 		Method:    request.Method,

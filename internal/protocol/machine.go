@@ -78,8 +78,8 @@ type Machine struct {
 	peers    map[string]*peer
 	sessions map[base.Conn]*session
 
-	freeCalls freeList[call]
-	freeRuns  freeList[run]
+	freeCalls base.FreeList[call]
+	freeRuns  base.FreeList[run]
 
 	transaction transaction
 	outputs     outputs
