@@ -13,7 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmarfreight/callkernel"
-	"github.com/gulmarfreight/callkernel/internal/kerneltest"
+	"github.com/gulmarfreight/callkernel/internal/testing/kerneltest"
 )
 
 // startShardedService starts a caller and two callees.

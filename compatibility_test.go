@@ -13,8 +13,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmarfreight/callkernel"
-	"github.com/gulmarfreight/callkernel/internal/kerneltest"
 	"github.com/gulmarfreight/callkernel/internal/store"
+	"github.com/gulmarfreight/callkernel/internal/testing/kerneltest"
 )
 
 // A fixture is the databases of booking-1 and payments-1 as one format version wrote them, with every

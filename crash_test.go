@@ -20,8 +20,8 @@ import (
 
 	"github.com/gulmarfreight/callkernel"
 	"github.com/gulmarfreight/callkernel/internal/base"
-	"github.com/gulmarfreight/callkernel/internal/kerneltest"
-	"github.com/gulmarfreight/callkernel/internal/testbed/process"
+	"github.com/gulmarfreight/callkernel/internal/testing/kerneltest"
+	"github.com/gulmarfreight/callkernel/internal/testing/testbed/process"
 )
 
 var longCallDuration = flag.Duration("long-call", 2*time.Second, "duration of the call in TestLongCallSurvivesKillsOfBothSides")

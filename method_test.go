@@ -16,7 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmarfreight/callkernel"
-	"github.com/gulmarfreight/callkernel/internal/kerneltest"
+	"github.com/gulmarfreight/callkernel/internal/testing/kerneltest"
 )
 
 var echo = callkernel.NewMethod[[]byte, []byte]("payments", "echo", callkernel.WithCodec(callkernel.BytesCodec{}))

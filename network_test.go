@@ -19,7 +19,7 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/certs"
 	"github.com/gulmarfreight/callkernel/internal/certs/certstest"
-	"github.com/gulmarfreight/callkernel/internal/kerneltest"
+	"github.com/gulmarfreight/callkernel/internal/testing/kerneltest"
 	"github.com/gulmarfreight/callkernel/internal/wire"
 )
 

@@ -16,8 +16,8 @@ import (
 
 	"github.com/gulmarfreight/callkernel"
 	"github.com/gulmarfreight/callkernel/internal/base"
-	"github.com/gulmarfreight/callkernel/internal/kerneltest"
-	"github.com/gulmarfreight/callkernel/internal/testbed/process"
+	"github.com/gulmarfreight/callkernel/internal/testing/kerneltest"
+	"github.com/gulmarfreight/callkernel/internal/testing/testbed/process"
 )
 
 // processVariable holds a processSpec as JSON, and makes the test binary run as that instance.

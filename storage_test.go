@@ -16,7 +16,7 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/database/sqlite"
 
 	"github.com/gulmarfreight/callkernel"
-	"github.com/gulmarfreight/callkernel/internal/kerneltest"
+	"github.com/gulmarfreight/callkernel/internal/testing/kerneltest"
 )
 
 // fullDisks and failingDisks hold the directories in which writes and syncs fail.

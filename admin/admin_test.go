@@ -21,7 +21,7 @@ import (
 	"github.com/gulmarfreight/callkernel"
 	"github.com/gulmarfreight/callkernel/admin"
 	"github.com/gulmarfreight/callkernel/internal/certs"
-	"github.com/gulmarfreight/callkernel/internal/kerneltest"
+	"github.com/gulmarfreight/callkernel/internal/testing/kerneltest"
 )
 
 const token = "0123456789abcdef"

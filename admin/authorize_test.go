@@ -15,7 +15,7 @@ import (
 	"github.com/gulmarfreight/callkernel/admin"
 	"github.com/gulmarfreight/callkernel/internal/certs"
 	"github.com/gulmarfreight/callkernel/internal/certs/certstest"
-	"github.com/gulmarfreight/callkernel/internal/kerneltest"
+	"github.com/gulmarfreight/callkernel/internal/testing/kerneltest"
 )
 
 // issueFilesTrustingBoth returns credentials from issuer whose CA file also lists other.

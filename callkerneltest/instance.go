@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/gulmarfreight/callkernel"
-	"github.com/gulmarfreight/callkernel/internal/sim/cluster"
+	"github.com/gulmarfreight/callkernel/internal/testing/sim/cluster"
 )
 
 const clientRetryDelay = 200 * time.Millisecond

@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	"github.com/gulmarfreight/callkernel"
-	"github.com/gulmarfreight/callkernel/internal/sim/world"
+	"github.com/gulmarfreight/callkernel/internal/testing/sim/world"
 )
 
 const defaultSeedCount = 100

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
-	"github.com/gulmarfreight/callkernel/internal/sim/cluster"
-	"github.com/gulmarfreight/callkernel/internal/sim/world"
+	"github.com/gulmarfreight/callkernel/internal/testing/sim/cluster"
+	"github.com/gulmarfreight/callkernel/internal/testing/sim/world"
 )
 
 const (

@@ -17,7 +17,7 @@ import (
 	"github.com/gulmarfreight/callkernel"
 	"github.com/gulmarfreight/callkernel/admin"
 	"github.com/gulmarfreight/callkernel/internal/adminapi"
-	"github.com/gulmarfreight/callkernel/internal/kerneltest"
+	"github.com/gulmarfreight/callkernel/internal/testing/kerneltest"
 )
 
 // markupText is user text that a page or a terminal would interpret if it were not escaped.

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/gulmarfreight/callkernel/internal/bench"
+	"github.com/gulmarfreight/callkernel/internal/testing/bench"
 )
 
 const benchInstanceCommand = "bench-instance"

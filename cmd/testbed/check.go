@@ -3,7 +3,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/gulmarfreight/callkernel/internal/testbed/analysis"
+	"github.com/gulmarfreight/callkernel/internal/testing/testbed/analysis"
 )
 
 func newCheckCommand() *cobra.Command {

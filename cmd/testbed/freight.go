@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/gulmarfreight/callkernel/internal/testbed/freight"
+	"github.com/gulmarfreight/callkernel/internal/testing/testbed/freight"
 )
 
 func runFreight(cmd *cobra.Command, seed uint64, duration time.Duration, dataDirectory string, asJSON bool) error {

@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/gulmarfreight/callkernel/internal/testbed/scenario"
+	"github.com/gulmarfreight/callkernel/internal/testing/testbed/scenario"
 )
 
 // hostFlags are the flags of a run on several hosts.

@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/gulmarfreight/callkernel/internal/testbed/instance"
-	"github.com/gulmarfreight/callkernel/internal/testbed/supervisor"
+	"github.com/gulmarfreight/callkernel/internal/testing/testbed/instance"
+	"github.com/gulmarfreight/callkernel/internal/testing/testbed/supervisor"
 )
 
 func newInstanceCommand() *cobra.Command {

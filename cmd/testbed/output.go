@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/gulmarfreight/callkernel/internal/testbed/report"
+	"github.com/gulmarfreight/callkernel/internal/testing/testbed/report"
 )
 
 // commandReport is the result of a command. Err returns the failure that it describes, or nil.

@@ -11,10 +11,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/gulmarfreight/callkernel/internal/testbed/analysis"
-	"github.com/gulmarfreight/callkernel/internal/testbed/instance"
-	"github.com/gulmarfreight/callkernel/internal/testbed/scenario"
-	"github.com/gulmarfreight/callkernel/internal/testbed/supervisor"
+	"github.com/gulmarfreight/callkernel/internal/testing/testbed/analysis"
+	"github.com/gulmarfreight/callkernel/internal/testing/testbed/instance"
+	"github.com/gulmarfreight/callkernel/internal/testing/testbed/scenario"
+	"github.com/gulmarfreight/callkernel/internal/testing/testbed/supervisor"
 )
 
 const freightScenario = "freight"

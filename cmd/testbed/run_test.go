@@ -12,11 +12,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/gulmarfreight/callkernel/internal/loopback"
-	"github.com/gulmarfreight/callkernel/internal/testbed/analysis"
-	"github.com/gulmarfreight/callkernel/internal/testbed/deployment"
-	"github.com/gulmarfreight/callkernel/internal/testbed/instance"
-	"github.com/gulmarfreight/callkernel/internal/testbed/process"
+	"github.com/gulmarfreight/callkernel/internal/testing/loopback"
+	"github.com/gulmarfreight/callkernel/internal/testing/testbed/analysis"
+	"github.com/gulmarfreight/callkernel/internal/testing/testbed/deployment"
+	"github.com/gulmarfreight/callkernel/internal/testing/testbed/instance"
+	"github.com/gulmarfreight/callkernel/internal/testing/testbed/process"
 )
 
 // TestMain lets the test binary act as the testbed, and so as its instances.

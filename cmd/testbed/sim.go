@@ -13,9 +13,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/gulmarfreight/callkernel/internal/sim"
-	"github.com/gulmarfreight/callkernel/internal/sim/world"
-	"github.com/gulmarfreight/callkernel/internal/testbed/process"
+	"github.com/gulmarfreight/callkernel/internal/testing/sim"
+	"github.com/gulmarfreight/callkernel/internal/testing/sim/world"
+	"github.com/gulmarfreight/callkernel/internal/testing/testbed/process"
 )
 
 const simProgressInterval = 10 * time.Second

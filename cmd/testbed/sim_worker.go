@@ -13,9 +13,9 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/gulmarfreight/callkernel/internal/sim"
-	"github.com/gulmarfreight/callkernel/internal/sim/world"
-	"github.com/gulmarfreight/callkernel/internal/testbed/process"
+	"github.com/gulmarfreight/callkernel/internal/testing/sim"
+	"github.com/gulmarfreight/callkernel/internal/testing/sim/world"
+	"github.com/gulmarfreight/callkernel/internal/testing/testbed/process"
 )
 
 // seedRange selects every Stride-th of the Count seeds from First. It is a worker's input.

@@ -17,8 +17,8 @@ import (
 	"github.com/gulmarfreight/callkernel"
 	"github.com/gulmarfreight/callkernel/internal/adminapi"
 	"github.com/gulmarfreight/callkernel/internal/base"
-	"github.com/gulmarfreight/callkernel/internal/kerneltest"
 	"github.com/gulmarfreight/callkernel/internal/store"
+	"github.com/gulmarfreight/callkernel/internal/testing/kerneltest"
 )
 
 var (

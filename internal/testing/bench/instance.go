@@ -1,0 +1,137 @@
+package bench
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/gulmarfreight/callkernel/internal/directory"
+	"github.com/gulmarfreight/callkernel/internal/testing/testbed/deployment"
+	"github.com/gulmarfreight/callkernel/internal/testing/testbed/histogram"
+	"github.com/gulmarfreight/callkernel/internal/testing/testbed/process"
+)
+
+// drainTimeout is how long calls may continue after the load has ended. Later ones are unfinished.
+const drainTimeout = 30 * time.Second
+
+// system is one instance of the program under measurement: the kernel or the floor.
+type system interface {
+	// executeCall returns once the final state of call is durable at the caller.
+	executeCall(ctx context.Context, call plannedCall) error
+	getCounters(ctx context.Context) (counters, error)
+	close() error
+}
+
+// counters holds the totals of a system.
+type counters struct {
+	Syncs, Deliveries int64
+	// CollectedBytes is the size of the records that GC has deleted.
+	CollectedBytes int64
+}
+
+// add adds other, multiplied by factor.
+func (c *counters) add(other counters, factor int64) {
+	c.Syncs += factor * other.Syncs
+	c.Deliveries += factor * other.Deliveries
+	c.CollectedBytes += factor * other.CollectedBytes
+}
+
+// instanceConfig is the first input of an instance process.
+type instanceConfig struct {
+	Name                        string
+	Layout                      deployment.Layout
+	IsFloor                     bool
+	Load                        load
+	Slices                      timeSlices
+	Warmup, Duration, Retention time.Duration
+}
+
+// measurement holds the figures of the measured window, for one instance or for all.
+type measurement struct {
+	FinishedCount int64
+	Latency       histogram.Histogram
+	Usage         process.Usage
+	Counters      counters
+}
+
+func (m *measurement) add(other *measurement) {
+	m.FinishedCount += other.FinishedCount
+	m.Latency.Merge(&other.Latency)
+	m.Usage.Add(other.Usage)
+	m.Counters.add(other.Counters, 1)
+}
+
+// RunInstance is the main function of an instance process. It exchanges JSON values with [Run]: it
+// reads its configuration, reports that it listens, reads the start time and reports its
+// measurement. It then serves the other instances until input ends.
+func RunInstance(ctx context.Context, input io.Reader, output io.Writer) (err error) {
+	decoder, encoder := json.NewDecoder(input), json.NewEncoder(output)
+	var config instanceConfig
+	if err := decoder.Decode(&config); err != nil {
+		return err
+	}
+	runner := &loadRunner{load: config.Load, slices: config.Slices}
+	if runner.directory, err = directory.Load(config.Layout.DirectoryFile()); err != nil {
+		return err
+	}
+	self, _ := runner.directory.GetInstance(config.Name)
+	if config.IsFloor {
+		runner.system, err = openFloor(config, self, runner.directory)
+	} else {
+		runner.system, err = openApplication(ctx, config, self)
+	}
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, runner.system.close()) }()
+
+	var start time.Time
+	if err := errors.Join(encoder.Encode(true), decoder.Decode(&start)); err != nil {
+		return err
+	}
+	start = time.Now().Add(time.Until(start)) // This adds a reading of the monotonic clock.
+	runner.windowStart = start.Add(config.Slices.getElapsed(config.Warmup))
+	runner.windowEnd = runner.windowStart.Add(config.Slices.getElapsed(config.Duration))
+	measured, err := measureLoad(ctx, runner, start)
+	if err != nil {
+		return err
+	}
+	if err := encoder.Encode(measured); err != nil {
+		return err
+	}
+	_, err = io.Copy(io.Discard, input)
+	return err
+}
+
+func measureLoad(ctx context.Context, runner *loadRunner, start time.Time) (*measurement, error) {
+	ctx, cancel := context.WithDeadline(ctx, runner.windowEnd.Add(drainTimeout))
+	defer cancel()
+	group, ctx := errgroup.WithContext(ctx)
+	var before, after measurement
+	group.Go(func() error { return readTotalsAt(ctx, runner.windowStart, runner.system, &before) })
+	group.Go(func() error { return readTotalsAt(ctx, runner.windowEnd, runner.system, &after) })
+	group.Go(func() error { return runner.run(ctx, start) })
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	after.Usage.CPU -= before.Usage.CPU
+	after.Counters.add(before.Counters, -1)
+	after.FinishedCount, after.Latency = runner.finishedCount, runner.latency
+	return &after, nil
+}
+
+// readTotalsAt waits until instant, and stores the usage and counters since the process started.
+func readTotalsAt(ctx context.Context, instant time.Time, measured system, totals *measurement) (err error) {
+	select {
+	case <-time.After(time.Until(instant)):
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	totals.Usage = process.GetOwnUsage()
+	totals.Counters, err = measured.getCounters(ctx)
+	return err
+}

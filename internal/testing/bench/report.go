@@ -1,0 +1,71 @@
+package bench
+
+import (
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/gulmarfreight/callkernel/internal/testing/checker"
+	"github.com/gulmarfreight/callkernel/internal/testing/testbed/report"
+)
+
+// Report is the result of a benchmark. Call counts cover the whole run, which the checker has seen.
+// Rates and latencies cover the window after the warm-up.
+type Report struct {
+	Benchmark string  `json:"benchmark"`
+	Instances int     `json:"instances"`
+	Seconds   float64 `json:"seconds"`
+
+	report.Calls
+
+	// CollectedBytesPerCall is what GC deleted. It is 0 if the retention outlasts the run.
+	CollectedBytesPerCall float64 `json:"collected_bytes_per_call"`
+
+	FloorCallsPerSecond         float64 `json:"floor_calls_per_second,omitempty"`
+	FloorCPUMicrosecondsPerCall float64 `json:"floor_cpu_us_per_call,omitempty"`
+	FloorSyncsPerCall           float64 `json:"floor_syncs_per_call,omitempty"`
+	FloorP50Ms                  float64 `json:"floor_p50_ms,omitempty"`
+	FloorP99Ms                  float64 `json:"floor_p99_ms,omitempty"`
+}
+
+func computeRates(measured *measurement, window time.Duration) report.Calls {
+	rates := report.Calls{CallsDone: measured.FinishedCount}
+	rates.SetRates(report.Measurements{
+		Elapsed:    window,
+		Usage:      measured.Usage,
+		Syncs:      measured.Counters.Syncs,
+		Deliveries: measured.Counters.Deliveries,
+		Overhead:   &measured.Latency,
+	})
+	return rates
+}
+
+func (r *Report) setKernelRates(measured *measurement, window time.Duration) {
+	r.Calls = computeRates(measured, window)
+	r.CollectedBytesPerCall = report.Divide(float64(measured.Counters.CollectedBytes), float64(measured.FinishedCount))
+}
+
+func (r *Report) setFloorRates(measured *measurement, window time.Duration) {
+	rates := computeRates(measured, window)
+	r.FloorCallsPerSecond, r.FloorCPUMicrosecondsPerCall, r.FloorSyncsPerCall = rates.CallsPerSecond, rates.CPUMicrosecondsPerCall, rates.SyncsPerCall
+	r.FloorP50Ms, r.FloorP99Ms = rates.OverheadP50Ms, rates.OverheadP99Ms
+}
+
+func (r *Report) setCounts(verdict *checker.Report) {
+	r.Violations = verdict.ViolationCount
+	r.CallsOffered, r.CallsCommitted, r.CallsRefused = verdict.Offered, verdict.Committed, verdict.Refused
+	r.CallsDone, r.CallsFailed, r.CallsCancelled, r.CallsUnfinished = verdict.Done, verdict.Failed, verdict.Cancelled, verdict.Unfinished
+}
+
+// WriteText prints the report for a terminal.
+func (r *Report) WriteText(output io.Writer) {
+	r.Calls.WriteText(output)
+	fmt.Fprintf(output, "GC          %.0f bytes of records deleted per call\n", r.CollectedBytesPerCall)
+	if r.FloorCallsPerSecond > 0 {
+		fmt.Fprintf(output, "floor       %.0f calls/s; per call %.0f µs of CPU, %.3g syncs; p50 %.2f ms, p99 %.2f ms\n",
+			r.FloorCallsPerSecond, r.FloorCPUMicrosecondsPerCall, r.FloorSyncsPerCall, r.FloorP50Ms, r.FloorP99Ms)
+		fmt.Fprintf(output, "ratio       %.2f times the floor's CPU per call, %.2f times its p50\n",
+			report.Divide(r.CPUMicrosecondsPerCall, r.FloorCPUMicrosecondsPerCall), report.Divide(r.OverheadP50Ms, r.FloorP50Ms))
+	}
+	fmt.Fprintf(output, "violations  %d\n", r.Violations)
+}

@@ -1,0 +1,78 @@
+// Package cluster runs production kernels on a simulated world, restarts them when they exit, and
+// injects faults. It knows no application: packages sim and callkerneltest each supply their own.
+package cluster
+
+import (
+	"slices"
+
+	"github.com/gulmarfreight/callkernel"
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/testing/sim/network"
+	"github.com/gulmarfreight/callkernel/internal/testing/sim/world"
+)
+
+// Cluster is a set of instances on one network.
+type Cluster struct {
+	*world.World
+	Network   *network.Network
+	Instances []*Instance
+	// Counters holds the totals of injected faults and of the kernels' protocol events. It is complete
+	// after Close.
+	Counters map[string]uint64
+	// AdjustLimits, if set, changes the limits of each kernel that opens.
+	AdjustLimits func(*base.Limits)
+	// ReachPoint, if set, is called when a live process reaches a Point.
+	ReachPoint func(*Instance, Point)
+	// SharedDirectory, if set, replaces the copy of each process, whose memory is quadratic in a large cluster.
+	SharedDirectory *callkernel.Directory
+
+	// directory is what a process loads when it starts.
+	directory   []callkernel.Instance
+	commitCount uint64
+}
+
+// Point names a step of a process at which a fault can be injected: a base.CommitPoint or DuringSync.
+type Point string
+
+// DuringSync lies between the writes of a commit or checkpoint and their sync.
+const DuringSync Point = "during_sync"
+
+// New returns a cluster without instances in a new world.
+func New(options world.Options) *Cluster {
+	w := world.New(options)
+	return &Cluster{World: w, Network: network.New(w), Counters: map[string]uint64{}}
+}
+
+// GetCounter returns the entry name of Counters plus the events of the live kernels.
+func (c *Cluster) GetCounter(name string) uint64 {
+	total := c.Counters[name]
+	for _, instance := range c.Instances {
+		if instance.Process != nil && instance.Process.getEvents != nil {
+			total += instance.Process.getEvents()[name]
+		}
+	}
+	return total
+}
+
+// ListEntries returns the directory entries of all instances, with each service's shards split evenly.
+func (c *Cluster) ListEntries() []callkernel.Instance {
+	entries := make([]callkernel.Instance, len(c.Instances))
+	for index, instance := range c.Instances {
+		entries[index] = instance.Entry
+	}
+	return callkernel.AssignShards(entries...)
+}
+
+// Directory returns a copy of the published directory.
+func (c *Cluster) Directory() []callkernel.Instance { return slices.Clone(c.directory) }
+
+// PublishDirectory sets the directory that an instance gets at its next start or ReloadDirectory.
+func (c *Cluster) PublishDirectory(entries []callkernel.Instance) { c.directory = entries }
+
+// Start publishes ListEntries and starts every instance.
+func (c *Cluster) Start() {
+	c.PublishDirectory(c.ListEntries())
+	for _, instance := range c.Instances {
+		instance.Start()
+	}
+}

@@ -1,0 +1,183 @@
+package cluster
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+
+	"github.com/gulmarfreight/callkernel"
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/testing/sim/world"
+)
+
+// Process is one execution of an instance, from Open to its exit.
+type Process struct {
+	*world.Process
+	Instance *Instance
+	// Kernel is nil until Open has returned.
+	Kernel *callkernel.Kernel
+
+	directory callkernel.Directory
+	isStarted bool
+	// hasRestartFault says that an Injector has asked the process to shut down.
+	hasRestartFault bool
+	// getEvents is nil until Open has loaded the database.
+	getEvents func() map[string]uint64
+	// serving ends when the process is killed, is asked to shut down, or its kernel stops.
+	serving         context.Context
+	requestShutdown context.CancelFunc
+}
+
+func startProcess(instance *Instance) *Process {
+	process := &Process{Process: instance.Cluster.NewProcess(instance.Name, &instance.Clock), Instance: instance}
+	process.serving, process.requestShutdown = context.WithCancel(process.Context())
+	process.Go(process.runMain)
+	return process
+}
+
+// IsServing reports whether the kernel is started and has not begun to stop.
+func (p *Process) IsServing() bool {
+	return p.isStarted && p.serving.Err() == nil && p.Kernel.Err() == nil
+}
+
+// hasStoppedForRestartFault is false during the grace period, in which the kernel still answers its peers.
+func (p *Process) hasStoppedForRestartFault() bool {
+	return p.hasRestartFault && p.Kernel != nil && p.Kernel.Err() != nil
+}
+
+// runMain fails the world if the kernel stops for a reason that no injected disk error explains. That
+// covers corruption and a false fence.
+func (p *Process) runMain() {
+	if !p.IsAlive() {
+		return
+	}
+	defer p.Kill()
+	instance := p.Instance
+	instance.Tracef("process starts")
+	diskErrorCount := instance.Disk.ErrorCount
+	err := p.runKernel()
+	code := base.GetCode(err)
+	isDiskError := code == base.CodeSyncFailed || code == base.CodeStorageFailed || code == base.CodeDiskFull
+	switch {
+	case !p.IsAlive(): // The error of a killed process has no meaning.
+	case err == nil:
+		instance.Tracef("process exits")
+	case instance.Disk.ErrorCount > diskErrorCount && isDiskError:
+		instance.Tracef("process exits: %v", err)
+	case code == base.CodeFenced && instance.HandleFence != nil:
+		instance.Tracef("process exits: %v", err)
+		instance.HandleFence()
+	default:
+		instance.Cluster.Fail(fmt.Errorf("instance %s stopped: %w", instance.Name, err))
+	}
+}
+
+func (p *Process) runKernel() (err error) {
+	if p.Instance.handleRecoveryReport != nil {
+		return p.runRecovery()
+	}
+	ctx, config, err := p.prepareKernel()
+	if err != nil {
+		return err
+	}
+	if p.Kernel, err = callkernel.Open(ctx, config); err != nil {
+		return err
+	}
+	defer func() { err = cmp.Or(p.Kernel.Shutdown(p.Context()), err) }()
+	w := p.Instance.Cluster.World
+	p.Go(func() {
+		w.WaitClosed(p.Kernel.Done())
+		p.requestShutdown()
+	})
+
+	if err := p.Instance.application.StartKernel(p); err != nil {
+		return err
+	}
+	p.isStarted = true
+	w.WaitClosed(p.serving.Done())
+	return nil
+}
+
+func (p *Process) prepareKernel() (context.Context, callkernel.Config, error) {
+	instance, cluster := p.Instance, p.Instance.Cluster
+	if cluster.SharedDirectory == nil {
+		if err := p.directory.Replace(cluster.directory...); err != nil {
+			return nil, callkernel.Config{}, err
+		}
+	}
+	vfsName, err := instance.Disk.Mount(p.Process)
+	if err != nil {
+		return nil, callkernel.Config{}, err
+	}
+	config := callkernel.Config{
+		Instance: instance.Name, Path: DatabasePath, Directory: cmp.Or(cluster.SharedDirectory, &p.directory),
+		Insecure: true, Logger: p.newLogger(),
+	}
+	if instance.application.Configure != nil {
+		instance.application.Configure(&config)
+	}
+	return base.WithEnvironment(p.Context(), base.Environment{
+		Scheduler:        p.Process,
+		Random:           rand.NewPCG(cluster.Random().Uint64(), 0),
+		Network:          p.newNetwork(),
+		VFS:              vfsName,
+		FileIdentity:     instance.FileIdentity,
+		AdjustLimits:     cluster.AdjustLimits,
+		ReachCommitPoint: p.reachCommitPoint,
+		ExposeEvents:     p.countEventsOnKill,
+	}), config, nil
+}
+
+func (p *Process) newNetwork() base.Network {
+	wrapped := p.Instance.MessageFaults.Wrap(p.Instance.Host.NewEndpoint(p.Process), p.Process)
+	// Otherwise the fault layer would deliver delayed messages while the process unwinds.
+	p.OnKill(func() { _ = wrapped.Close() }) // A simulated Close never fails.
+	return wrapped
+}
+
+func (p *Process) countEventsOnKill(getEvents func() map[string]uint64) {
+	p.getEvents = getEvents
+	p.OnKill(func() {
+		for name, count := range getEvents() {
+			p.Instance.Cluster.Counters[name] += count
+		}
+	})
+}
+
+func (p *Process) reachCommitPoint(point base.CommitPoint) {
+	if !p.IsAlive() {
+		return
+	}
+	if point == base.AfterCommit {
+		p.Instance.Cluster.commitCount++
+	}
+	p.Instance.reachPoint(Point(point))
+}
+
+func (p *Process) newLogger() *slog.Logger {
+	if !p.Instance.Cluster.IsTracing() {
+		return slog.New(slog.DiscardHandler)
+	}
+	return slog.New(slog.NewTextHandler(traceWriter{p}, &slog.HandlerOptions{
+		Level: slog.LevelDebug,
+		ReplaceAttr: func(_ []string, attribute slog.Attr) slog.Attr {
+			if attribute.Key == slog.TimeKey || attribute.Key == "instance" {
+				return slog.Attr{} // The trace entry has the virtual time and the instance.
+			}
+			return attribute
+		},
+	}))
+}
+
+// traceWriter adds the log records of a live process to the timeline.
+type traceWriter struct{ process *Process }
+
+func (t traceWriter) Write(line []byte) (int, error) {
+	if p := t.process; p.IsAlive() {
+		p.Instance.Cluster.Tracef(world.TopicLog, p.Name(), "%s", bytes.TrimSpace(line))
+	}
+	return len(line), nil
+}

@@ -1,0 +1,100 @@
+// Package disk simulates a disk and its page cache behind an SQLite VFS. A killed process leaves the
+// cache intact, and a power loss keeps an arbitrary subset of the unsynced sectors.
+package disk
+
+import (
+	"bytes"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/gulmarfreight/callkernel/internal/testing/sim/world"
+)
+
+// The special values of Disk.FreeBytes.
+const (
+	Unlimited = math.MaxInt
+	// NoOverwrites is a full copy-on-write file system, on which every write fails.
+	NoOverwrites = -1
+)
+
+// Disk is one directory of files. It outlives the processes that mount it.
+type Disk struct {
+	// SyncLatency is the time that a sync takes. Other tasks run meanwhile.
+	SyncLatency world.Latency
+	// FreeBytes is by how much files can still grow. Space that a file releases is not added.
+	FreeBytes int
+	// FailNextSync makes one sync report an error after it has written all, some or none of its data.
+	// As on Linux, the rest stays readable in the cache, and no later sync writes it.
+	FailNextSync bool
+	// BeforeSync, if set, is called at the start of each sync.
+	BeforeSync func()
+	// ErrorCount counts the syncs that failed and the writes that found the disk full.
+	ErrorCount int
+	// SyncEndsAt is the virtual time at which the latest sync returns.
+	SyncEndsAt time.Duration
+
+	world *world.World
+	files map[string]*file
+	// unlinked holds the deleted files that a power loss can bring back.
+	unlinked map[string]*file
+}
+
+// New returns an empty disk.
+func New(w *world.World) *Disk {
+	return &Disk{FreeBytes: Unlimited, world: w, files: map[string]*file{}, unlinked: map[string]*file{}}
+}
+
+// LosePower discards the page cache after a random part of it has reached the medium. The process
+// that has the disk mounted must be killed first.
+func (d *Disk) LosePower() {
+	random := d.world.Random()
+	if random.IntN(2) == 0 {
+		maps.DeleteFunc(d.files, func(_ string, content *file) bool { return !content.isLinked })
+		maps.Copy(d.files, d.unlinked)
+	}
+	d.syncDirectory()
+	for _, name := range slices.Sorted(maps.Keys(d.files)) {
+		content := d.files[name]
+		content.flushPartially(random)
+		content.cached = append(content.cached[:0], content.durable...)
+	}
+}
+
+func (d *Disk) syncDirectory() {
+	clear(d.unlinked)
+	for _, content := range d.files {
+		content.isLinked = true
+	}
+}
+
+// Snapshot maps the name of each file to its content. The zero value is an empty disk.
+type Snapshot map[string][]byte
+
+// TakeSnapshot copies all files atomically, unsynced writes included.
+func (d *Disk) TakeSnapshot() Snapshot {
+	return d.copyFiles(func(content *file) []byte { return content.cached })
+}
+
+// TakeDurableSnapshot copies the synced content of all files.
+func (d *Disk) TakeDurableSnapshot() Snapshot {
+	return d.copyFiles(func(content *file) []byte { return content.durable })
+}
+
+func (d *Disk) copyFiles(getData func(*file) []byte) Snapshot {
+	snapshot := Snapshot{}
+	for name, content := range d.files {
+		snapshot[name] = bytes.Clone(getData(content))
+	}
+	return snapshot
+}
+
+// RestoreSnapshot durably replaces all files. No live process may have the disk mounted.
+func (d *Disk) RestoreSnapshot(snapshot Snapshot) {
+	clear(d.files)
+	for name, data := range snapshot {
+		d.files[name] = &file{cached: bytes.Clone(data), durable: bytes.Clone(data)}
+	}
+	d.syncDirectory()
+}

@@ -1,0 +1,172 @@
+package sim
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/gulmarfreight/callkernel"
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/database"
+	"github.com/gulmarfreight/callkernel/internal/testing/netfault"
+	"github.com/gulmarfreight/callkernel/internal/testing/sim/disk"
+	"github.com/gulmarfreight/callkernel/internal/testing/workload"
+)
+
+// backup is a committed state of a target's database. Without files it is the empty database.
+type backup struct {
+	target      *node
+	files       disk.Snapshot
+	takenAt     base.WallTime
+	rowCount    int64
+	incarnation string
+}
+
+var diskFaults = []func(*operator, *backup) error{
+	(*operator).restoreInPlace, (*operator).restoreAsCopy, (*operator).restoreInPartition,
+	(*operator).emptyDisk, (*operator).retireAndReplace, (*operator).moveDatabase, (*operator).runClone,
+}
+
+func (o *operator) takeBackup(target *node) (taken backup, err error) {
+	stats, err := target.GetStats()
+	if err == nil {
+		err = target.CheckServing()
+	}
+	if err != nil {
+		return taken, err
+	}
+	if slices.ContainsFunc(stats.Methods, func(method callkernel.MethodStats) bool { return method.BacklogCalls > 0 }) {
+		o.Counters["disk_copy_had_unbound_calls"]++
+	}
+	// A simulated View runs between transactions, so the files hold no unsynced commit.
+	process := target.Process
+	err = process.Kernel.View(process.Context(), func(ctx context.Context, tx *callkernel.Tx) (err error) {
+		target.Tracef("take a backup")
+		taken = backup{target: target, files: target.Disk.TakeSnapshot(), takenAt: base.NewWallTime(o.getTrueTime()), incarnation: stats.Incarnation}
+		taken.rowCount, err = workload.CountRows(ctx, tx)
+		return err
+	})
+	return taken, err
+}
+
+func (o *operator) announceFault(target *node, name string) {
+	target.Tracef("inject %s", name)
+	o.Counters[name]++
+}
+
+func (o *operator) drawFileIdentity() string { return fmt.Sprint("copy-", o.Random().Uint64()) }
+
+// replaceFiles kills the target, records the rows that source lacks, and gives its disk files.
+func (o *operator) replaceFiles(source *backup, files disk.Snapshot) error {
+	target, ctx := source.target, o.Controller().Context()
+	target.Kill()
+	for _, loss := range o.openLosses {
+		// A copy notices that a peer lost its evidence only if that peer changed an incarnation that it knows.
+		if loss.Instance != target.Name && !loss.Undetected && (source.files != nil || !slices.Contains(loss.knownPeers, target.Name)) {
+			loss.PeersWithoutEvidence = append(loss.PeersWithoutEvidence, target.Name)
+		}
+	}
+	for _, member := range o.nodes {
+		member.MessageFaults.ForgetCaptures(target.Name)
+	}
+	target.MessageFaults.ForgetCaptures(netfault.AllPeers)
+	defer target.Disk.RestoreSnapshot(files)
+	return target.inspectDatabase(func(db *database.DB) error {
+		return db.View(ctx, func(tx *database.Tx) error { return workload.ReadLostRows(ctx, tx, source.rowCount, o) })
+	})
+}
+
+// addRollback adds the loss of a restore under the same file identity.
+func (o *operator) addRollback(source *backup) (*openLoss, error) {
+	informed, err := o.listInformedPeers(source)
+	loss := o.addLoss(source)
+	loss.mayBeUndetected, loss.informedPeers = true, informed
+	return loss, err
+}
+
+func (o *operator) restoreInPlace(source *backup) error {
+	o.announceFault(source.target, "disk_restored_in_place")
+	loss, err := o.addRollback(source)
+	if err != nil {
+		return err
+	}
+	knownPeers, err := o.listKnownPeers(source)
+	if err != nil {
+		return err
+	}
+	// Open asks its witnesses and its recent peers, which answer even while they are opening.
+	loss.requiredObjectors = slices.DeleteFunc(slices.Clone(loss.informedPeers), func(peer *node) bool {
+		return peer.Process == nil || !o.isWitness(peer, source.target) && !slices.Contains(knownPeers, peer.Name)
+	})
+	return o.replaceFiles(source, source.files)
+}
+
+// restoreInPartition lets an old database advance, often past its lost position, before a peer sees it.
+func (o *operator) restoreInPartition(source *backup) error {
+	o.announceFault(source.target, "disk_advanced_in_partition")
+	if _, err := o.addRollback(source); err != nil {
+		return err
+	}
+	source.target.MessageFaults.SetPartitioned(netfault.AllPeers, netfault.Inbound, true)
+	defer source.target.MessageFaults.SetPartitioned(netfault.AllPeers, netfault.Inbound, false)
+	if err := o.replaceFiles(source, source.files); err != nil {
+		return err
+	}
+	o.Sleep(o.limits.VerifyTimeout + time.Second)
+	err := o.scheduleLoad(workload.Mix{}, 8*len(o.nodes), time.Second)
+	o.Sleep(time.Second)
+	return err
+}
+
+func (o *operator) restoreAsCopy(source *backup) (err error) {
+	o.announceFault(source.target, "disk_restored_as_copy")
+	loss := o.addLoss(source)
+	loss.mayBeUndetected, loss.Confirmed, source.target.FileIdentity = true, true, o.drawFileIdentity()
+	if loss.knownPeers, err = o.listKnownPeers(source); err != nil {
+		return err
+	}
+	if loss.requiredObjectors, err = o.listInformedPeers(source); err != nil {
+		return err
+	}
+	return o.replaceFiles(source, source.files)
+}
+
+// emptyDisk has no case within the limit, because an empty database has nothing to execute again.
+func (o *operator) emptyDisk(source *backup) error {
+	o.announceFault(source.target, "disk_emptied")
+	*source = backup{target: source.target}
+	o.addLoss(source)
+	return o.replaceFiles(source, nil)
+}
+
+func (o *operator) retireAndReplace(source *backup) error {
+	defer source.target.BeginOutage()()
+	if err := o.emptyDisk(source); err != nil {
+		return err
+	}
+	o.Sleep(o.drawOffset(o.duration))
+	o.announceFault(source.target, "disk_retired")
+	for _, peer := range o.nodes {
+		if peer.CheckServing() == nil { // The others miss the retirement.
+			_, err := peer.Process.Kernel.RetirePeer(peer.Process.Context(), source.target.Name)
+			peer.Tracef("retire %s: error=%v", source.target.Name, err)
+		}
+	}
+	return nil
+}
+
+func (o *operator) moveDatabase(source *backup) error {
+	o.announceFault(source.target, "disk_moved")
+	o.clearObjectors()
+	source.target.Kill()
+	source.target.FileIdentity = o.drawFileIdentity()
+	if target := source.target; target.HandleFence == nil {
+		o.moves = append(o.moves, backup{target: target, takenAt: base.NewWallTime(o.getTrueTime())})
+		target.onAvailable = func() { o.moves = slices.DeleteFunc(o.moves, func(move backup) bool { return move.target == target }) }
+	}
+	if len(o.openLosses) > 0 {
+		o.allowFencesOfMoves()
+	}
+	return nil
+}

@@ -1,0 +1,139 @@
+// Command mutation plants bugs in the kernel, one at a time, and fails unless the simulator detects
+// each within sim.CoverageSeedCount seeds. It builds with an overlay, so the source files never change.
+// Run it from the module's root directory. Arguments select mutations by name.
+package main
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"os/signal"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strconv"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/gulmarfreight/callkernel/internal/testing/sim"
+)
+
+func main() {
+	if err := runMutations(os.Args[1:]); err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		os.Exit(1)
+	}
+}
+
+func runMutations(names []string) error {
+	selected, err := selectMutations(names)
+	if err != nil {
+		return err
+	}
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
+	defer stop()
+	failures := make([]error, len(selected))
+	var workers errgroup.Group
+	workers.SetLimit(runtime.GOMAXPROCS(0))
+	for index, planted := range selected {
+		workers.Go(func() error {
+			if detection, err := planted.detectInSimulator(ctx); err != nil {
+				failures[index] = fmt.Errorf("mutation %s: %w", planted.name, err)
+			} else {
+				fmt.Printf("%-32s %.140s\n", planted.name, detection)
+			}
+			return ctx.Err()
+		})
+	}
+	if err := workers.Wait(); err != nil {
+		return err
+	}
+	return errors.Join(failures...)
+}
+
+func selectMutations(names []string) ([]mutation, error) {
+	if len(names) == 0 {
+		return mutations, nil
+	}
+	var selected []mutation
+	for _, name := range names {
+		index := slices.IndexFunc(mutations, func(candidate mutation) bool { return candidate.name == name })
+		if index < 0 {
+			return nil, fmt.Errorf("no mutation has the name %q", name)
+		}
+		selected = append(selected, mutations[index])
+	}
+	return selected, nil
+}
+
+// detectInSimulator returns the headline of the first seed that fails with the mutation.
+func (m mutation) detectInSimulator(ctx context.Context) (string, error) {
+	directory, err := os.MkdirTemp("", "callkernel-mutation-")
+	if err != nil {
+		return "", err
+	}
+	defer os.RemoveAll(directory)
+	executable, err := m.buildTestbed(ctx, directory)
+	if err != nil {
+		return "", err
+	}
+	var stderr bytes.Buffer
+	command := exec.CommandContext(ctx, executable, "sim", "--scenario", m.getScenarioName(),
+		"--json", "--workers", "1", "--seeds", strconv.Itoa(sim.CoverageSeedCount))
+	command.Stderr = &stderr
+	output, runErr := command.Output()
+	var report struct {
+		FailedSeeds []uint64 `json:"failed_seeds"`
+	}
+	if err := json.Unmarshal(output, &report); err != nil {
+		return "", fmt.Errorf("the simulator printed no report: %w\n%s", errors.Join(runErr, err), &stderr)
+	}
+	if len(report.FailedSeeds) == 0 {
+		return "", fmt.Errorf("not detected in %d seeds", sim.CoverageSeedCount)
+	}
+	if err := m.checkSeedPasses(report.FailedSeeds[0]); err != nil {
+		return "", err
+	}
+	_, cause, _ := strings.Cut(stderr.String(), " failed: ")
+	if strings.HasPrefix(cause, "panic") {
+		return "", fmt.Errorf("it crashes the kernel, which tests no check: %.200s", cause)
+	}
+	return fmt.Sprintf("seed %d: %s", report.FailedSeeds[0], strings.Join(strings.Fields(cause), " ")), nil
+}
+
+// checkSeedPasses runs seed on the kernel without a mutation, which this program contains.
+func (m mutation) checkSeedPasses(seed uint64) error {
+	scenario, err := sim.GetScenario(m.getScenarioName())
+	if err == nil && scenario.RunSeed(seed, nil).Failure != "" {
+		return fmt.Errorf("seed %d also fails without the mutation", seed)
+	}
+	return err
+}
+
+func (m mutation) buildTestbed(ctx context.Context, directory string) (executable string, err error) {
+	mutated, err := m.mutateSource(".")
+	if err != nil {
+		return "", err
+	}
+	overlayPath, err := writeOverlay(directory, mutated)
+	if err != nil {
+		return "", err
+	}
+	executable = filepath.Join(directory, "testbed")
+	if output, err := exec.CommandContext(ctx, "go", "build", "-overlay", overlayPath, "-o", executable, "./cmd/testbed").CombinedOutput(); err != nil {
+		return "", fmt.Errorf("go build: %w\n%s", err, output)
+	}
+	return executable, nil
+}
+
+// writeOverlay writes mutated, and the file for go build -overlay that names it, to directory.
+func writeOverlay(directory string, mutated mutatedFile) (overlayPath string, err error) {
+	sourcePath, overlayPath := filepath.Join(directory, "mutated.go"), filepath.Join(directory, "overlay.json")
+	overlay, err := json.Marshal(map[string]map[string]string{"Replace": {mutated.path: sourcePath}})
+	return overlayPath, errors.Join(err, os.WriteFile(sourcePath, mutated.source, 0o600), os.WriteFile(overlayPath, overlay, 0o600))
+}

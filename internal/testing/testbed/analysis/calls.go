@@ -1,0 +1,129 @@
+package analysis
+
+import (
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/testing/checker"
+	"github.com/gulmarfreight/callkernel/internal/testing/testbed/histogram"
+	"github.com/gulmarfreight/callkernel/internal/testing/testbed/instance"
+	"github.com/gulmarfreight/callkernel/internal/testing/testbed/supervisor"
+)
+
+// recoveryAllowance extends each fault by the time in which a restarted instance has to serve again.
+const recoveryAllowance = 2 * time.Second
+
+// callFigures describes the calls that a host's instances made.
+type callFigures struct {
+	// Every call is in one of Untouched and Touched.
+	Untouched, Touched histogram.Histogram
+	// CancelRaces runs from each first cancel of an open call to the call's final state.
+	CancelRaces        histogram.Histogram
+	CancelRacesStopped int64
+	// FinishedInTime and CancelledInTime leave out the warm-up and the drain.
+	FinishedInTime, CancelledInTime int64
+	LongestCall                     time.Duration
+	Backlog                         backlogFigures
+}
+
+func (f *callFigures) mergeFigures(other *callFigures) {
+	f.Untouched.Merge(&other.Untouched)
+	f.Touched.Merge(&other.Touched)
+	f.CancelRaces.Merge(&other.CancelRaces)
+	f.CancelRacesStopped += other.CancelRacesStopped
+	f.FinishedInTime += other.FinishedInTime
+	f.CancelledInTime += other.CancelledInTime
+	f.LongestCall = max(f.LongestCall, other.LongestCall)
+	f.Backlog.mergeFigures(&other.Backlog)
+}
+
+// span holds offsets from the start of the load.
+type span struct{ start, end time.Duration }
+
+func (s span) overlapsWith(other span) bool { return s.start <= other.end && other.start <= s.end }
+
+func (s span) containsOffset(offset time.Duration) bool { return s.start <= offset && offset <= s.end }
+
+type callAnalyzer struct {
+	figures callFigures
+	start   base.WallTime
+	// measured is the load without its warm-up.
+	measured span
+	runEnd   time.Duration
+	faults   map[string][]span
+	backlog  *backlogAnalyzer
+}
+
+func newCallAnalyzer(manifest *instance.Manifest, ledger *supervisor.Ledger, start time.Time) *callAnalyzer {
+	a := &callAnalyzer{
+		start: base.NewWallTime(start), measured: span{manifest.WarmUp, manifest.Duration}, runEnd: ledger.EndedAt.Sub(start),
+		faults: make(map[string][]span), backlog: newBacklogAnalyzer(&manifest.Plan),
+	}
+	for _, event := range manifest.Events {
+		for _, name := range event.Instances {
+			a.faults[name] = append(a.faults[name], span{event.Start, event.End + recoveryAllowance})
+		}
+	}
+	for _, loss := range ledger.Losses {
+		// The fault that lost the disk lasts until the recovery has ended.
+		recoveredAt, spans := a.getOffset(loss.To), a.faults[loss.Instance]
+		index := sort.Search(len(spans), func(index int) bool { return spans[index].start > recoveredAt }) - 1
+		spans[index].end = max(spans[index].end, recoveredAt+recoveryAllowance)
+	}
+	return a
+}
+
+func (a *callAnalyzer) getOffset(wall base.WallTime) time.Duration {
+	return time.Duration(wall - a.start)
+}
+
+func (a *callAnalyzer) visitCall(call checker.Call) {
+	// A refused or unfinished call counts with all the time that was left.
+	lifetime := span{a.getOffset(call.ScheduledAt), a.runEnd}
+	if call.State.IsFinal() {
+		lifetime.end = a.getOffset(call.FinishedAt)
+	}
+	overhead := lifetime.end - lifetime.start - call.HandlerDuration
+	if call.CancelledAt != 0 {
+		cancelLatency := a.visitCancel(call, lifetime)
+		if call.State == base.StateCancelled {
+			// Until the cancel, the call was in its handler or waiting for it.
+			overhead = cancelLatency
+		}
+	}
+	if call.IsDelayedByPlan || lifetime.start < a.measured.start || a.hasFault(call.Caller, lifetime) || a.hasFault(call.Callee, lifetime) {
+		a.figures.Touched.Record(overhead)
+	} else {
+		a.figures.Untouched.Record(overhead)
+	}
+	if call.State.IsFinal() && a.measured.containsOffset(lifetime.end) {
+		a.figures.FinishedInTime++
+	}
+	a.figures.LongestCall = max(a.figures.LongestCall, lifetime.end-lifetime.start)
+	a.backlog.visitCall(call, lifetime, overhead)
+}
+
+func (a *callAnalyzer) visitCancel(call checker.Call, lifetime span) (latency time.Duration) {
+	offset := a.getOffset(call.CancelledAt)
+	if a.measured.containsOffset(offset) {
+		a.figures.CancelledInTime++
+	}
+	if offset <= lifetime.end {
+		a.figures.CancelRaces.Record(lifetime.end - offset)
+		if call.State == base.StateCancelled {
+			a.figures.CancelRacesStopped++
+		}
+	}
+	return lifetime.end - offset
+}
+
+func (a *callAnalyzer) hasFault(name string, lifetime span) bool {
+	return slices.ContainsFunc(a.faults[name], lifetime.overlapsWith)
+}
+
+func (a *callAnalyzer) finishFigures() callFigures {
+	a.figures.Backlog = a.backlog.finishFigures()
+	return a.figures
+}

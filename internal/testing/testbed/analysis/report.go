@@ -1,0 +1,168 @@
+package analysis
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/gulmarfreight/callkernel/internal/testing/checker"
+	"github.com/gulmarfreight/callkernel/internal/testing/testbed/instance"
+	"github.com/gulmarfreight/callkernel/internal/testing/testbed/report"
+	"github.com/gulmarfreight/callkernel/internal/testing/testbed/scenario"
+)
+
+// Report is the result of a run. docs/testbed.md defines each field.
+type Report struct {
+	Scenario  string `json:"scenario"`
+	Seed      uint64 `json:"seed"`
+	Hosts     int    `json:"hosts"`
+	Instances int    `json:"instances"`
+
+	report.Calls
+
+	OverheadP999Ms     float64 `json:"overhead_p999_ms"`
+	CallsTouched       int64   `json:"calls_touched"`
+	TouchedP50Ms       float64 `json:"touched_p50_ms"`
+	TouchedP99Ms       float64 `json:"touched_p99_ms"`
+	TouchedP999Ms      float64 `json:"touched_p999_ms"`
+	LongestCallSeconds float64 `json:"longest_call_seconds"`
+
+	Faults             map[scenario.Kind]int `json:"faults"`
+	Kills              int                   `json:"kills"`
+	HostRestarts       int                   `json:"host_restarts"`
+	UnexpectedExits    int                   `json:"unexpected_exits"`
+	RecoverySeconds    float64               `json:"recovery_seconds"`
+	FirstResultSeconds float64               `json:"first_result_seconds"`
+
+	MessagesDropped          int64 `json:"messages_dropped"`
+	MessagesDelayed          int64 `json:"messages_delayed"`
+	MessagesDuplicated       int64 `json:"messages_duplicated"`
+	MessagesReordered        int64 `json:"messages_reordered"`
+	MessagesReplayed         int64 `json:"messages_replayed"`
+	CallsReplayed            int64 `json:"calls_replayed"`
+	ReplaysRefused           int64 `json:"replays_refused"`
+	ReplaysAnswered          int64 `json:"replays_answered"`
+	ReplaysUnanswered        int64 `json:"replays_unanswered"`
+	ReplaysRepeated          int64 `json:"replays_repeated"`
+	DuplicatesRefusedAfterGC int64 `json:"duplicates_refused_after_gc"`
+
+	CancelsPerSecond       float64 `json:"cancels_per_second"`
+	CancelsStopped         int64   `json:"cancels_stopped"`
+	CancelsAlreadyFinished int64   `json:"cancels_already_finished"`
+	CancelRaces            int64   `json:"cancel_races"`
+	CancelRacesStopped     int64   `json:"cancel_races_stopped"`
+	CancelP50Ms            float64 `json:"cancel_p50_ms"`
+	CancelP99Ms            float64 `json:"cancel_p99_ms"`
+
+	BacklogCalls          int64   `json:"backlog_calls,omitzero"`
+	BacklogDrainSeconds   float64 `json:"backlog_drain_seconds,omitzero"`
+	SenderProgressSeconds float64 `json:"sender_progress_seconds,omitzero"`
+	FreshCalls            int64   `json:"fresh_calls,omitzero"`
+	FreshP99Ms            float64 `json:"fresh_p99_ms,omitzero"`
+	StorageGrowthRatio    float64 `json:"storage_growth_ratio,omitzero"`
+	MemoryGrowthRatio     float64 `json:"memory_growth_ratio,omitzero"`
+
+	Counters instance.Counters `json:"counters"`
+	Check    checker.Report    `json:"check"`
+}
+
+// Merge returns the report for summaries, which must hold one for each host of a run.
+func Merge(summaries ...*Summary) (*Report, error) {
+	if err := validateHosts(summaries); err != nil {
+		return nil, err
+	}
+	var checks []checker.Summary
+	for _, summary := range summaries {
+		checks = append(checks, summary.Check)
+	}
+	return buildReport(checker.Merge(checks...), summaries...), nil
+}
+
+// BuildHostReport returns the report for one host. Calls with other hosts are checked on one side only.
+func BuildHostReport(summary *Summary) *Report {
+	return buildReport(checker.BuildLocalReport(summary.Check), summary)
+}
+
+func buildReport(check checker.Report, summaries ...*Summary) *Report {
+	var calls callFigures
+	processes := processFigures{Counters: make(instance.Counters), Faults: make(map[scenario.Kind]int)}
+	for _, summary := range summaries {
+		calls.mergeFigures(&summary.Calls)
+		processes.mergeFigures(&summary.Processes)
+	}
+	first := summaries[0]
+	r := &Report{Scenario: first.Scenario, Seed: first.Seed, Hosts: first.HostCount, Instances: first.InstanceCount, Check: check}
+	r.Calls = report.Calls{
+		Violations: check.ViolationCount, CallsOffered: check.Offered, CallsCommitted: check.Committed, CallsDone: check.Done,
+		CallsFailed: check.Failed, CallsCancelled: check.Cancelled, CallsRefused: check.Refused, CallsUnfinished: check.Unfinished,
+	}
+	r.CancelsStopped, r.CancelsAlreadyFinished = check.CancelsStopped, check.CancelsAlreadyFinished
+	r.SetRates(report.Measurements{
+		Usage: processes.Usage, Overhead: &calls.Untouched,
+		Syncs: processes.Counters[instance.CounterSyncs], Deliveries: processes.Counters[report.EventCallReceived],
+	})
+	r.CallsPerSecond = report.Divide(float64(calls.FinishedInTime), first.MeasuredDuration.Seconds())
+	r.CancelsPerSecond = report.Divide(float64(calls.CancelledInTime), first.MeasuredDuration.Seconds())
+	r.setCallFigures(&calls)
+	r.setProcessFigures(&processes)
+	return r
+}
+
+func validateHosts(summaries []*Summary) error {
+	first, isPresent := summaries[0], make(map[int]bool)
+	for _, summary := range summaries {
+		switch {
+		case summary.RunID != first.RunID:
+			return fmt.Errorf("the summaries of host %d and host %d are from different runs", first.HostIndex, summary.HostIndex)
+		case isPresent[summary.HostIndex]:
+			return fmt.Errorf("the summary of host %d is given twice", summary.HostIndex)
+		}
+		isPresent[summary.HostIndex] = true
+	}
+	for index := range first.HostCount {
+		if !isPresent[index] {
+			return fmt.Errorf("the run had %d hosts, but %d summaries are given; host %d is missing", first.HostCount, len(summaries), index)
+		}
+	}
+	return nil
+}
+
+func (r *Report) setCallFigures(calls *callFigures) {
+	r.OverheadP999Ms = calls.Untouched.QuantileMilliseconds(0.999)
+	r.CallsTouched = calls.Touched.Count()
+	r.TouchedP50Ms = calls.Touched.QuantileMilliseconds(0.5)
+	r.TouchedP99Ms = calls.Touched.QuantileMilliseconds(0.99)
+	r.TouchedP999Ms = calls.Touched.QuantileMilliseconds(0.999)
+	r.LongestCallSeconds = calls.LongestCall.Seconds()
+	r.CancelRaces, r.CancelRacesStopped = calls.CancelRaces.Count(), calls.CancelRacesStopped
+	r.CancelP50Ms = calls.CancelRaces.QuantileMilliseconds(0.5)
+	r.CancelP99Ms = calls.CancelRaces.QuantileMilliseconds(0.99)
+	backlog := &calls.Backlog
+	r.BacklogCalls, r.BacklogDrainSeconds, r.SenderProgressSeconds = backlog.Calls, backlog.Drain.Seconds(), backlog.SenderProgress.Seconds()
+	r.FreshCalls, r.FreshP99Ms = backlog.Fresh.Count(), backlog.Fresh.QuantileMilliseconds(0.99)
+}
+
+func (r *Report) setProcessFigures(processes *processFigures) {
+	r.Faults, r.Kills, r.HostRestarts, r.UnexpectedExits = processes.Faults, processes.Kills, processes.HostRestarts, processes.UnexpectedExits
+	r.RecoverySeconds, r.FirstResultSeconds = processes.Recovery.Seconds(), processes.FirstResult.Seconds()
+	r.StorageGrowthRatio, r.MemoryGrowthRatio = processes.StorageGrowth, processes.MemoryGrowth
+	r.Counters = processes.Counters
+	r.MessagesDropped = r.Counters[instance.CounterDropped]
+	r.MessagesDelayed = r.Counters[instance.CounterDelayed]
+	r.MessagesDuplicated = r.Counters[instance.CounterDuplicated]
+	r.MessagesReordered = r.Counters[instance.CounterReordered]
+	r.MessagesReplayed = r.Counters[instance.CounterReplayed]
+	r.CallsReplayed = r.Counters[instance.CounterReplayedCalls]
+	r.ReplaysRefused = r.Counters[instance.CounterReplaysRefused]
+	r.ReplaysAnswered = r.Counters[instance.CounterReplaysAnswered]
+	r.ReplaysUnanswered = r.CallsReplayed - r.ReplaysRefused - r.ReplaysAnswered
+	r.ReplaysRepeated = r.Counters[instance.CounterReplaysRepeated]
+	r.DuplicatesRefusedAfterGC = r.Counters[report.EventDuplicateRefused]
+}
+
+// Err returns an error after a violation, an unfinished call or an unexpected exit.
+func (r *Report) Err() error {
+	if r.UnexpectedExits > 0 {
+		return errors.Join(r.Calls.Err(), fmt.Errorf("%d instance processes exited unexpectedly", r.UnexpectedExits))
+	}
+	return r.Calls.Err()
+}

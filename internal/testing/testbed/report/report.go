@@ -1,0 +1,99 @@
+// Package report defines the figures that the testbed's commands print. Scripts depend on the JSON
+// field names.
+package report
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"math"
+	"time"
+
+	"github.com/gulmarfreight/callkernel/internal/testing/testbed/histogram"
+	"github.com/gulmarfreight/callkernel/internal/testing/testbed/process"
+)
+
+// The keys of callkernel.Stats.Events that reports use.
+const (
+	EventCallReceived     = "call_received"
+	EventDuplicateRefused = "duplicate_refused"
+)
+
+// Calls holds the fields that scenarios and benchmarks share. Embed it to add others.
+type Calls struct {
+	Violations int64 `json:"violations"`
+
+	CallsOffered    int64 `json:"calls_offered"`
+	CallsCommitted  int64 `json:"calls_committed"`
+	CallsDone       int64 `json:"calls_done"`
+	CallsFailed     int64 `json:"calls_failed"`
+	CallsCancelled  int64 `json:"calls_cancelled"`
+	CallsRefused    int64 `json:"calls_refused"`
+	CallsUnfinished int64 `json:"calls_unfinished"`
+
+	CallsPerSecond         float64 `json:"calls_per_second"`
+	CPUMicrosecondsPerCall float64 `json:"cpu_us_per_call"`
+	SyncsPerCall           float64 `json:"syncs_per_call"`
+	DeliveriesPerCall      float64 `json:"deliveries_per_call"`
+	OverheadP50Ms          float64 `json:"overhead_p50_ms"`
+	OverheadP99Ms          float64 `json:"overhead_p99_ms"`
+	PeakRSSMiB             float64 `json:"peak_rss_mib"`
+}
+
+// Measurements are the totals from which [Calls.SetRates] derives rates.
+type Measurements struct {
+	Elapsed time.Duration
+	// Usage covers all processes.
+	Usage process.Usage
+	Syncs int64
+	// Deliveries counts the call messages that callees received, duplicates included.
+	Deliveries int64
+	Overhead   *histogram.Histogram
+}
+
+// CountFinished returns the number of calls that reached a final state.
+func (c *Calls) CountFinished() int64 { return c.CallsDone + c.CallsFailed + c.CallsCancelled }
+
+// SetRates fills the derived fields. The call counts must be set first.
+func (c *Calls) SetRates(measured Measurements) {
+	finished := float64(c.CountFinished())
+	c.CallsPerSecond = Divide(finished, measured.Elapsed.Seconds())
+	c.CPUMicrosecondsPerCall = Divide(float64(measured.Usage.CPU.Microseconds()), finished)
+	c.SyncsPerCall = Divide(float64(measured.Syncs), finished)
+	c.DeliveriesPerCall = Divide(float64(measured.Deliveries), finished)
+	c.OverheadP50Ms = measured.Overhead.QuantileMilliseconds(0.5)
+	c.OverheadP99Ms = measured.Overhead.QuantileMilliseconds(0.99)
+	c.PeakRSSMiB = Divide(float64(measured.Usage.PeakRSSBytes), 1<<20)
+}
+
+// Divide returns the quotient rounded to three decimals, or 0 if divisor is 0: JSON has no NaN.
+func Divide(dividend, divisor float64) float64 {
+	if divisor == 0 {
+		return 0
+	}
+	return math.Round(dividend/divisor*1000) / 1000
+}
+
+// Err returns the error with which a command exits after a violation or an unfinished call.
+func (c *Calls) Err() error {
+	if c.Violations > 0 || c.CallsUnfinished > 0 {
+		return fmt.Errorf("%d violations, %d unfinished calls", c.Violations, c.CallsUnfinished)
+	}
+	return nil
+}
+
+// WriteText prints the fields for a terminal.
+func (c *Calls) WriteText(output io.Writer) {
+	fmt.Fprintf(output, "calls       %d offered, %d committed: %d done, %d failed, %d cancelled, %d unfinished; %d refused\n",
+		c.CallsOffered, c.CallsCommitted, c.CallsDone, c.CallsFailed, c.CallsCancelled, c.CallsUnfinished, c.CallsRefused)
+	fmt.Fprintf(output, "throughput  %.0f calls/s; per call %.0f µs of CPU, %.3g syncs, %.3g deliveries; peak RSS %.0f MiB\n",
+		c.CallsPerSecond, c.CPUMicrosecondsPerCall, c.SyncsPerCall, c.DeliveriesPerCall, c.PeakRSSMiB)
+	fmt.Fprintf(output, "overhead    p50 %.2f ms, p99 %.2f ms\n", c.OverheadP50Ms, c.OverheadP99Ms)
+}
+
+// WriteJSON prints value as one indented JSON object.
+func WriteJSON(output io.Writer, value any) error {
+	encoder := json.NewEncoder(output)
+	encoder.SetIndent("", "  ")
+	return encoder.Encode(value)
+}

@@ -1,0 +1,115 @@
+package scenario
+
+import (
+	"time"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/testing/netfault"
+)
+
+// Kind is a kind of fault.
+type Kind string
+
+// The kinds of fault.
+const (
+	Kill           Kind = "kill"
+	Pause          Kind = "pause"
+	RollingRestart Kind = "rolling_restart"
+	Outage         Kind = "outage"
+	ClockStep      Kind = "clock_step"
+	Add            Kind = "add"
+	Drain          Kind = "drain"
+	Network        Kind = "network"
+	Partition      Kind = "partition"
+	Replay         Kind = "replay"
+	PowerLoss      Kind = "power_loss"
+	SlowDisk       Kind = "slow_disk"
+	FullDisk       Kind = "full_disk"
+	FailedSync     Kind = "failed_sync"
+	OldSnapshot    Kind = "old_snapshot"
+	EmptyDisk      Kind = "empty_disk"
+	MovedDatabase  Kind = "moved_database"
+	Clone          Kind = "clone"
+	// External injects nothing. It declares a fault that something other than the testbed causes.
+	External Kind = "external"
+)
+
+type kindRule struct {
+	// stopsProcess kinds never overlap on one instance.
+	stopsProcess bool
+	// selectsOne kinds have a default count of 1 instead of all targets.
+	selectsOne bool
+	// needsLength kinds have no effect without "for" or "until".
+	needsLength bool
+}
+
+var kindRules = map[Kind]kindRule{
+	Kill:           {stopsProcess: true, selectsOne: true},
+	Pause:          {stopsProcess: true, selectsOne: true, needsLength: true},
+	RollingRestart: {stopsProcess: true, needsLength: true},
+	Outage:         {stopsProcess: true, needsLength: true},
+	ClockStep:      {selectsOne: true},
+	Add:            {stopsProcess: true, selectsOne: true},
+	Drain:          {stopsProcess: true, selectsOne: true},
+	Network:        {needsLength: true},
+	Partition:      {selectsOne: true, needsLength: true},
+	Replay:         {},
+	PowerLoss:      {stopsProcess: true, selectsOne: true},
+	SlowDisk:       {selectsOne: true, needsLength: true},
+	FullDisk:       {selectsOne: true, needsLength: true},
+	FailedSync:     {stopsProcess: true, selectsOne: true},
+	OldSnapshot:    {stopsProcess: true, selectsOne: true},
+	EmptyDisk:      {stopsProcess: true, selectsOne: true},
+	MovedDatabase:  {stopsProcess: true, selectsOne: true},
+	Clone:          {selectsOne: true, needsLength: true},
+	External:       {needsLength: true},
+}
+
+// StopsProcess reports whether the instance's process is absent or paused during a fault of this kind.
+func (k Kind) StopsProcess() bool { return kindRules[k].stopsProcess }
+
+// ReplacesDatabase reports whether a fault of this kind swaps the instance's database file.
+func (k Kind) ReplacesDatabase() bool {
+	return k == OldSnapshot || k == EmptyDisk || k == MovedDatabase
+}
+
+var directions = map[string][]netfault.Direction{
+	"":         {netfault.Outbound, netfault.Inbound},
+	"both":     {netfault.Outbound, netfault.Inbound},
+	"outbound": {netfault.Outbound},
+	"inbound":  {netfault.Inbound},
+}
+
+// Fault is one fault, or a series of them if Every is set.
+type Fault struct {
+	Kind Kind `yaml:"kind"`
+	// Targets names services and instances. Count of them are drawn for each occurrence.
+	Targets []string `yaml:"targets"`
+	Count   int      `yaml:"count"`
+
+	// At and Until are offsets from the start of the load. Until ends the series, or else the fault.
+	At    time.Duration `yaml:"at"`
+	Until time.Duration `yaml:"until"`
+	For   time.Duration `yaml:"for"`
+	Every time.Duration `yaml:"every"`
+
+	Point       base.CommitPoint `yaml:"point"`
+	Peers       []string         `yaml:"peers"`
+	Direction   string           `yaml:"direction"`
+	Messages    netfault.Faults  `yaml:"messages"`
+	Step        time.Duration    `yaml:"step"`
+	SyncDelay   time.Duration    `yaml:"sync_delay"`
+	SnapshotAge time.Duration    `yaml:"snapshot_age"`
+	InPlace     bool             `yaml:"in_place"`
+}
+
+// ListDirections returns the directions, as seen from a target, in which the fault applies.
+func (f *Fault) ListDirections() []netfault.Direction { return directions[f.Direction] }
+
+// excludes reports whether faults of the two kinds cannot overlap on one instance.
+func (k Kind) excludes(other Kind) bool {
+	if k == Clone {
+		return other == Clone || other == Add || other == Drain || other.ReplacesDatabase()
+	}
+	return k.StopsProcess() && other.StopsProcess()
+}

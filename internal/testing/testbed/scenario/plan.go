@@ -1,0 +1,120 @@
+package scenario
+
+import (
+	"cmp"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+
+	"github.com/gulmarfreight/callkernel/internal/testing/workload"
+)
+
+// Instance is one instance of a plan.
+type Instance struct {
+	Name, Service string
+	// Shares holds the instance's fraction of each load.
+	Shares []float64
+	// HostIndex is 0 until PlaceInstances is called.
+	HostIndex int
+}
+
+// Plan is a scenario with every choice of topology and faults drawn from a seed.
+type Plan struct {
+	Scenario
+
+	Seed      uint64
+	Instances []Instance
+	// Callees holds, for each load, the services that each calling service uses.
+	Callees []map[string][]workload.Target
+	// Events are sorted by Start.
+	Events []Event
+}
+
+// NewPlan expands scenario.
+func NewPlan(scenario *Scenario, seed uint64) (*Plan, error) {
+	plan := &Plan{Scenario: *scenario, Seed: seed, Instances: listInstances(scenario)}
+	random := rand.New(rand.NewPCG(seed, 0))
+	for _, load := range scenario.Loads {
+		plan.drawShares(&load, random)
+		plan.Callees = append(plan.Callees, scenario.chooseCallees(&load))
+	}
+	return plan, plan.drawEvents(random)
+}
+
+func formatInstanceName(service Service, number int) string {
+	return service.Name + "-" + strconv.Itoa(number)
+}
+
+func listInstances(scenario *Scenario) (instances []Instance) {
+	for _, service := range scenario.Services {
+		for index := range service.Instances {
+			instances = append(instances, Instance{Name: formatInstanceName(service, index+1), Service: service.Name})
+		}
+	}
+	return instances
+}
+
+// Matches reports whether selector is empty, or names the instance or its service.
+func (i Instance) Matches(selector []string) bool {
+	return len(selector) == 0 || slices.Contains(selector, i.Name) || slices.Contains(selector, i.Service)
+}
+
+// SelectInstances returns the names of the instances that match selector.
+func (s *Scenario) SelectInstances(selector []string) (names []string) {
+	for _, instance := range listInstances(s) {
+		if instance.Matches(selector) {
+			names = append(names, instance.Name)
+		}
+	}
+	return names
+}
+
+func (s *Scenario) selectServices(selector []string) []Service {
+	return slices.DeleteFunc(slices.Clone(s.Services), func(service Service) bool {
+		return !Instance{Service: service.Name}.Matches(selector)
+	})
+}
+
+func (p *Plan) drawShares(load *Load, random *rand.Rand) {
+	weights, total := make([]float64, len(p.Instances)), 0.0
+	for index, instance := range p.Instances {
+		if instance.Matches(load.From) {
+			weights[index] = math.Exp(load.CallerSkew * random.NormFloat64())
+			total += weights[index]
+		}
+	}
+	for index, weight := range weights {
+		p.Instances[index].Shares = append(p.Instances[index].Shares, weight/total)
+	}
+}
+
+// chooseCallees gives each calling service the dependencies that have the fewest callers per instance so
+// far, as if every service had been sized for its load. A service calls itself only if To names it, or if
+// there is no other.
+func (s *Scenario) chooseCallees(load *Load) map[string][]workload.Target {
+	callees := make(map[string][]workload.Target)
+	callersPerInstance := make(map[string]float64)
+	for _, caller := range s.selectServices(load.From) {
+		candidates := s.selectServices(load.To)
+		if len(load.To) == 0 && len(candidates) > 1 {
+			candidates = slices.DeleteFunc(candidates, func(service Service) bool { return service == caller })
+		}
+		slices.SortStableFunc(candidates, func(a, b Service) int {
+			return cmp.Compare(callersPerInstance[a.Name], callersPerInstance[b.Name])
+		})
+		if load.Dependencies > 0 {
+			candidates = candidates[:min(load.Dependencies, len(candidates))]
+		}
+		instanceCount := 0
+		for _, callee := range candidates {
+			instanceCount += callee.Instances
+		}
+		for _, callee := range candidates {
+			callersPerInstance[callee.Name] += float64(caller.Instances) / float64(instanceCount)
+			target := workload.Target{Service: callee.Name, Weight: float64(callee.Instances), Keyed: callee.Keyed}
+			callees[caller.Name] = append(callees[caller.Name], target)
+		}
+	}
+	return callees
+}

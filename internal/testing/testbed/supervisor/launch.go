@@ -1,0 +1,115 @@
+package supervisor
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os/exec"
+	"runtime"
+	"time"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/testing/testbed/instance"
+	"github.com/gulmarfreight/callkernel/internal/testing/testbed/process"
+)
+
+// InstanceCommand is the subcommand that must call instance.Run with its three arguments.
+const InstanceCommand = "instance"
+
+// signalledStatus is the exit status that os/exec reports for a process that a signal ended.
+const signalledStatus = -1
+
+// exitRule reports whether an exit is the expected one.
+type exitRule func(status int, last *instance.Sample) bool
+
+func exitsCleanly(status int, _ *instance.Sample) bool   { return status == 0 }
+func exitsByHandler(status int, _ *instance.Sample) bool { return status == instance.HandlerExitStatus }
+
+func exitsByFault(status int, last *instance.Sample) bool {
+	hitCheckpoint := last.HasInjectedCheckpointFailure && last.StopCode == base.CodeStorageFailed
+	return status == signalledStatus || last.StopCode == base.CodeSyncFailed || hitCheckpoint
+}
+
+func (m *member) getLogPath() string { return m.manifest.GetPath(m.name, "stderr.log") }
+
+func (m *member) launchProcess() (err error) {
+	record := &ProcessRecord{Instance: m.name, LaunchedAt: time.Now()}
+	m.record = record
+	m.runLocked(func() { m.ledger.Processes, m.isAbsent = append(m.ledger.Processes, record), false })
+	m.process, err = m.processes.StartWithLog(process.Spec{
+		Args: []string{InstanceCommand, m.HistoryDirectory, m.name, record.LaunchedAt.Format(time.RFC3339Nano)},
+		// Each instance gets its share of the cores, as it would in a container.
+		Env:    []string{fmt.Sprint("GOMAXPROCS=", min(runtime.GOMAXPROCS(0), max(2, runtime.GOMAXPROCS(0)/len(m.members))))},
+		Stdout: process.NewJSONLineWriter(func(sample instance.Sample) { m.recordSample(record, sample) }),
+	}, m.getLogPath())
+	return err
+}
+
+func (m *member) recordSample(record *ProcessRecord, sample instance.Sample) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.sample, record.Sample = sample, sample
+	if sample.Footprint != nil {
+		record.Footprints = append(record.Footprints, TimedFootprint{*sample.Footprint, time.Now()})
+	}
+}
+
+func (m *member) killProcess() {
+	m.process.Kill()
+	m.recordExit(exitsByFault)
+}
+
+func (m *member) terminateProcess(ctx context.Context) {
+	if m.process == nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, processTimeout)
+	defer cancel()
+	// A process that has not started yet may not handle SIGTERM.
+	m.waitForStart(ctx)
+	_ = m.process.Terminate(ctx) // recordExit judges the status.
+	m.recordExit(exitsCleanly)
+}
+
+// waitForStart reports whether the kernel started before the process exited or ctx ended.
+func (m *member) waitForStart(ctx context.Context) (hasStarted bool) {
+	for {
+		m.runLocked(func() { hasStarted = m.sample.StartedAfter > 0 })
+		if hasStarted {
+			return true
+		}
+		select {
+		case <-time.After(10 * time.Millisecond):
+		case <-m.process.Done():
+			return false
+		case <-ctx.Done():
+			return false
+		}
+	}
+}
+
+// waitForExit kills the process when ctx ends.
+func (m *member) waitForExit(ctx context.Context, isExpected exitRule) {
+	defer context.AfterFunc(ctx, m.process.Kill)()
+	m.recordExit(isExpected)
+}
+
+// recordExit waits for the exit of the process and accounts for it.
+func (m *member) recordExit(isExpected exitRule) {
+	err, status := m.process.Wait(), 0
+	if exitError, ok := errors.AsType[*exec.ExitError](err); ok {
+		status = exitError.ExitCode()
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	switch {
+	case !isExpected(status, &m.sample) && status != instance.HandlerExitStatus:
+		m.ledger.UnexpectedExits++
+		m.unexpectedExitCount++
+		fmt.Fprintf(m.Progress, "instance %s exited unexpectedly with status %d; see %s\n", m.name, status, m.getLogPath())
+	case status == signalledStatus:
+		m.ledger.Kills++
+	}
+	m.record.Usage.CPU = m.process.GetUsage().CPU // The last sample of a killed process can be seconds old.
+	m.process, m.sample = nil, instance.Sample{}
+}

@@ -1,0 +1,64 @@
+package supervisor
+
+import (
+	"time"
+
+	"github.com/gulmarfreight/callkernel/internal/testing/checker"
+	"github.com/gulmarfreight/callkernel/internal/testing/testbed/instance"
+	"github.com/gulmarfreight/callkernel/internal/testing/testbed/process"
+)
+
+const ledgerFile = "ledger.json"
+
+// Ledger is what the supervisors of one host recorded. It is saved with each progress line, so that a
+// supervisor can take over from one that was killed.
+type Ledger struct {
+	Processes []*ProcessRecord
+	// SupervisorCPU has an entry for each supervisor.
+	SupervisorCPU []time.Duration
+	Losses        []checker.Loss
+	// Kills counts the processes that ended by SIGKILL as planned.
+	Kills           int
+	UnexpectedExits int
+	// EndedAt is zero until the run is complete.
+	EndedAt time.Time
+}
+
+// ProcessRecord describes one process of an instance.
+type ProcessRecord struct {
+	// Sample is the latest one.
+	instance.Sample
+
+	Instance   string
+	LaunchedAt time.Time
+	Footprints []TimedFootprint `json:",omitempty"`
+}
+
+// TimedFootprint is one measurement of growth.
+type TimedFootprint struct {
+	instance.Footprint
+
+	Time time.Time
+}
+
+// ReadLedger reads the ledger in the history directory of manifest.
+func ReadLedger(manifest *instance.Manifest) (*Ledger, error) {
+	ledger := new(Ledger)
+	return ledger, instance.ReadJSON(manifest.GetPath(ledgerFile), ledger)
+}
+
+// SumCounters returns the totals of all processes.
+func (l *Ledger) SumCounters() instance.Counters {
+	total := make(instance.Counters)
+	for _, record := range l.Processes {
+		total.Add(record.Counters)
+	}
+	return total
+}
+
+func (s *supervisor) saveLedger() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.ledger.SupervisorCPU[len(s.ledger.SupervisorCPU)-1] = process.GetOwnUsage().CPU
+	return instance.WriteJSON(s.manifest.GetPath(ledgerFile), s.ledger)
+}

@@ -1,0 +1,86 @@
+package supervisor
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/gulmarfreight/callkernel/internal/testing/testbed/instance"
+	"github.com/gulmarfreight/callkernel/internal/testing/testbed/process"
+)
+
+// waitForDrain prints the progress until the run is over.
+func (s *supervisor) waitForDrain(ctx context.Context) error {
+	loadEnd := s.StartAt.Add(s.Plan.Duration)
+	lastBusy, lastAdvance, previous := loadEnd, loadEnd, s.getStatus()
+	for {
+		interval := progressInterval
+		if len(s.Hosts) > 1 && time.Until(loadEnd) > multiHostProgressInterval {
+			interval = multiHostProgressInterval
+		}
+		offset := max(time.Since(s.StartAt), 0).Truncate(progressInterval) + interval
+		now := s.StartAt.Add(offset)
+		if err := errors.Join(process.SleepUntil(ctx, now), s.saveLedger()); err != nil {
+			return err
+		}
+		current := s.getStatus()
+		finishedCount := current.counters[instance.CounterFinished] - previous.counters[instance.CounterFinished]
+		s.printProgress(offset, current, finishedCount/int64(interval/time.Second))
+		previous = current
+		if current.inDoubtCalls > 0 && current.haveFaultsEnded {
+			if err := s.writeResolutions(ctx); err != nil {
+				// The history is read while it is written, so the next round can succeed.
+				s.printLine("resolve the calls in doubt: %v", err)
+			}
+		}
+		if now.After(loadEnd) && !current.isIdle {
+			lastBusy = now
+		}
+		if now.After(loadEnd) && finishedCount > 0 && len(s.Hosts) == 0 {
+			lastAdvance = now
+		}
+		if now.Sub(lastAdvance) >= s.Plan.DrainTimeout || len(s.Hosts) == 0 && now.Sub(lastBusy) >= idleConfirmation {
+			return nil
+		}
+	}
+}
+
+// status sums the latest samples.
+type status struct {
+	servingCount, startingCount int
+	killCount                   int
+	openCalls, inDoubtCalls     int64
+	counters                    instance.Counters
+	haveFaultsEnded, isIdle     bool
+}
+
+func (s *supervisor) getStatus() status {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	total := status{counters: s.ledger.SumCounters(), killCount: s.ledger.Kills, haveFaultsEnded: true, isIdle: true}
+	for _, member := range s.members {
+		sample := member.sample
+		switch {
+		case sample.StartedAfter > 0:
+			total.servingCount++
+			total.inDoubtCalls += sample.InDoubtCalls
+			total.openCalls += sample.OpenCalls
+		case !member.isAbsent:
+			total.startingCount++
+		}
+		isIdle := member.isAbsent || sample.HasLoadEnded && sample.OpenCalls+sample.OtherWork == 0
+		total.haveFaultsEnded = total.haveFaultsEnded && member.hasTimelineEnded
+		total.isIdle = total.isIdle && isIdle && member.hasTimelineEnded && member.haveClonesEnded
+	}
+	return total
+}
+
+func (s *supervisor) printProgress(offset time.Duration, current status, callRate int64) {
+	phase := "load"
+	if offset > s.Plan.Duration {
+		phase = "drain"
+	}
+	s.printLine("%4.0fs %-5s  up %d/%d  %6d calls/s  finished %d  open %d  cancels %d  kills %d  dropped %d",
+		offset.Seconds(), phase, current.servingCount, len(s.members), callRate, current.counters[instance.CounterFinished],
+		current.openCalls, current.counters[instance.CounterCancels], current.killCount, current.counters[instance.CounterDropped])
+}

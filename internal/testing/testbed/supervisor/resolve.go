@@ -1,0 +1,41 @@
+package supervisor
+
+import (
+	"context"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/database"
+	"github.com/gulmarfreight/callkernel/internal/store"
+	"github.com/gulmarfreight/callkernel/internal/testing/checker"
+	"github.com/gulmarfreight/callkernel/internal/testing/testbed/instance"
+)
+
+// writeResolutions stands in for an operator. From the history, lost rows included, it establishes the
+// outcome of each call in doubt whose result no callee can still send.
+func (s *supervisor) writeResolutions(ctx context.Context) error {
+	resolutions := make(checker.Resolutions)
+	var idsWithRun []base.CallID
+	for _, member := range s.members {
+		if err := instance.QueryDatabase(ctx, s.manifest.Layout.DatabaseFile(member.name), func(snapshot *database.Tx) error {
+			state, err := store.NewReader(snapshot).ReadSnapshot()
+			for _, call := range state.Calls {
+				if call.State == base.StateInDoubt {
+					resolutions[call.ID] = 0
+				}
+			}
+			for _, run := range state.Runs {
+				idsWithRun = append(idsWithRun, run.CallID)
+			}
+			return err
+		}); err != nil {
+			return err
+		}
+	}
+	for _, id := range idsWithRun {
+		delete(resolutions, id)
+	}
+	if err := s.manifest.ReadHistory(ctx, resolutions); err != nil {
+		return err
+	}
+	return instance.WriteJSON(s.manifest.GetPath(instance.ResolutionsFile), resolutions)
+}

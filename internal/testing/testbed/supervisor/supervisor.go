@@ -1,0 +1,137 @@
+// Package supervisor runs one host's share of a scenario. It starts the instance processes, injects the
+// faults that act on a process from outside, waits for the drain, and leaves a history directory.
+package supervisor
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/gulmarfreight/callkernel/internal/testing/testbed/instance"
+	"github.com/gulmarfreight/callkernel/internal/testing/testbed/process"
+	"github.com/gulmarfreight/callkernel/internal/testing/testbed/scenario"
+)
+
+const (
+	// processTimeout bounds the start of all instances, and the shutdown or recovery of one.
+	processTimeout = time.Minute
+	// idleConfirmation is how long all instances must report no work. Their samples are not simultaneous,
+	// so one idle round could miss a call that moved between them.
+	idleConfirmation = 3 * instance.SampleInterval
+	progressInterval = time.Second
+	// multiHostProgressInterval leaves more of a small host to its instances during the load.
+	multiHostProgressInterval = 5 * time.Second
+)
+
+// Options configures Run.
+type Options struct {
+	Plan *scenario.Plan
+	// DataDirectory and HistoryDirectory exist, and may be the same.
+	DataDirectory, HistoryDirectory string
+	// Hosts lists each host as HOST or HOST:FIRST_PORT. If it is empty, this host runs every instance, and
+	// the load starts as soon as they are ready instead of at StartAt.
+	Hosts      []string
+	HostIndex  int
+	StartAt    time.Time
+	ProfileCPU bool
+	Progress   io.Writer
+}
+
+type supervisor struct {
+	Options
+
+	manifest  *instance.Manifest
+	processes process.Group
+	members   []*member
+	// startFixed is closed once StartAt is valid.
+	startFixed chan struct{}
+	// resumedAt is when this supervisor took over from one that was killed, or zero.
+	resumedAt time.Time
+
+	// mutex guards ledger, the members' shared fields and Progress.
+	mutex  sync.Mutex
+	ledger *Ledger
+}
+
+// Run returns once every process that it started has exited. Unfinished calls are not its error; the
+// history shows them.
+func Run(ctx context.Context, options Options) error {
+	s := &supervisor{Options: options, startFixed: make(chan struct{})}
+	defer s.processes.Close()
+	releasePorts, err := s.prepareDirectories(ctx)
+	if err != nil {
+		return err
+	}
+	defer releasePorts()
+
+	for _, name := range s.manifest.ListLocalInstances() {
+		s.members = append(s.members, &member{supervisor: s, name: name, events: s.Plan.ListEvents(name)})
+	}
+	fmt.Fprintf(s.Progress, "%s: seed %d, %d instances here, %s of load, history in %s\n",
+		s.Plan.Name, s.Plan.Seed, len(s.members), s.Plan.Duration, s.HistoryDirectory)
+	if err := s.superviseMembers(ctx); err != nil {
+		return err
+	}
+	var shutdowns sync.WaitGroup
+	for _, member := range s.members {
+		shutdowns.Go(func() { member.terminateProcess(ctx) })
+	}
+	shutdowns.Wait()
+	s.ledger.EndedAt = time.Now()
+	return errors.Join(ctx.Err(), s.saveLedger())
+}
+
+func (s *supervisor) superviseMembers(ctx context.Context) error {
+	errFinished := errors.New("the run has finished")
+	tasks, ctx := errgroup.WithContext(ctx)
+	for _, member := range s.members {
+		tasks.Go(func() error { return member.followTimeline(ctx) })
+		tasks.Go(func() error { return member.runClones(ctx) })
+	}
+	tasks.Go(func() error {
+		if err := s.fixStartTime(ctx); err != nil {
+			return err
+		}
+		if err := s.waitForDrain(ctx); err != nil {
+			return err
+		}
+		return errFinished
+	})
+	if err := tasks.Wait(); !errors.Is(err, errFinished) {
+		return err
+	}
+	return nil
+}
+
+func (s *supervisor) fixStartTime(ctx context.Context) error {
+	const pollInterval, noticeDelay = 50 * time.Millisecond, 250 * time.Millisecond
+	if len(s.Hosts) == 0 {
+		deadline := time.Now().Add(processTimeout)
+		for s.getStatus().startingCount > 0 {
+			if time.Now().After(deadline) {
+				return fmt.Errorf("%d instances did not start within %s", s.getStatus().startingCount, processTimeout)
+			}
+			if err := process.SleepUntil(ctx, time.Now().Add(pollInterval)); err != nil {
+				return err
+			}
+		}
+		s.StartAt = time.Now().Add(noticeDelay)
+	}
+	close(s.startFixed)
+	return instance.WriteJSON(s.manifest.GetPath(instance.StartTimeFile), s.StartAt)
+}
+
+func (s *supervisor) printLine(format string, args ...any) {
+	s.runLocked(func() { fmt.Fprintf(s.Progress, format+"\n", args...) })
+}
+
+func (s *supervisor) runLocked(update func()) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	update()
+}

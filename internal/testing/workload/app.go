@@ -1,0 +1,154 @@
+package workload
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/gulmarfreight/callkernel"
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/directory"
+	"github.com/gulmarfreight/callkernel/internal/testing/checker"
+)
+
+const defaultAttemptTimeout = time.Second
+
+// Config configures the application of one instance.
+type Config struct {
+	Instance, Service string
+	// Services lists the services that plans and their children call.
+	Services []string
+	Runtime  Runtime
+	Recorder checker.Recorder
+	// GetOwner returns the instance on which a call with a routing key has to take effect.
+	// Default: routing is not checked.
+	GetOwner func(service, key string) string
+	// ConcurrencyLimit and Retry apply to every handler. Default: those of the kernel.
+	ConcurrencyLimit int
+	Retry            callkernel.RetryPolicy
+	// AttemptTimeout applies to MethodTimed. Default: 1 second.
+	AttemptTimeout time.Duration
+	// OmitHandlers makes the process an old release that has none of its service's methods.
+	OmitHandlers bool
+}
+
+// NewOwnerLookup returns a Config.GetOwner for a directory whose shards do not move.
+func NewOwnerLookup(instances []callkernel.Instance) (func(service, key string) string, error) {
+	entries := make([]directory.Instance, len(instances))
+	for index, instance := range instances {
+		entries[index] = directory.Instance(instance)
+	}
+	snapshot, err := directory.New(entries...)
+	if err != nil {
+		return nil, err
+	}
+	return func(service, key string) string {
+		owner, _ := snapshot.GetOwner(service, directory.GetShard(key))
+		return owner
+	}, nil
+}
+
+type method = callkernel.Method[request, response]
+
+var (
+	methodNames = [methodCount]string{"short", "long", "timed", "forbidden"}
+	tokenTimer  = callkernel.NewTimer[uint64]("workload")
+)
+
+// App is the application in one process. It is safe for concurrent use.
+type App struct {
+	config  Config
+	kernel  *callkernel.Kernel
+	methods map[string]*[methodCount]*method
+	// inheritedRowCount is the number of rows that earlier processes committed.
+	inheritedRowCount int64
+
+	cancelCount, activeTaskCount atomic.Int64
+	stateCounts                  [base.StateCancelled + 1]atomic.Int64
+
+	hookMutex        sync.Mutex
+	hookFailureCount map[hookKey]int
+}
+
+// Counters shows the progress of one process. Only the checker's counts are complete.
+type Counters struct {
+	Done, Failed, Cancels int64
+	// ActiveTasks is the number of clients that have not returned.
+	ActiveTasks int64
+}
+
+// New creates the application's table and registers its handlers and hooks. Call it between Open and
+// Start.
+func New(ctx context.Context, kernel *callkernel.Kernel, config Config) (*App, error) {
+	config.AttemptTimeout = cmp.Or(config.AttemptTimeout, defaultAttemptTimeout)
+	app := &App{config: config, kernel: kernel, methods: make(map[string]*[methodCount]*method), hookFailureCount: make(map[hookKey]int)}
+	if err := kernel.Update(ctx, func(ctx context.Context, tx *callkernel.Tx) (err error) {
+		if _, err = tx.ExecContext(ctx, createTableStatement); err == nil {
+			app.inheritedRowCount, err = CountRows(ctx, tx)
+		}
+		return err
+	}); err != nil {
+		return nil, fmt.Errorf("create the workload's table: %w", err)
+	}
+	for _, service := range append([]string{config.Service}, config.Services...) {
+		if app.methods[service] == nil {
+			app.declareMethods(service)
+		}
+	}
+	tokenTimer.OnFire(kernel, app.handleTimer)
+	if !config.OmitHandlers {
+		app.registerHandlers()
+	}
+	return app, nil
+}
+
+func (a *App) declareMethods(service string) {
+	a.methods[service] = new([methodCount]*method)
+	for index, name := range methodNames {
+		declared := callkernel.NewMethod[request, response](service, name, callkernel.WithRetryPolicy(a.config.Retry))
+		declared.OnResult(a.kernel, a.newCallHook(checker.KindResultRow))
+		declared.OnCompensate(a.kernel, a.newCallHook(checker.KindCompensationRow))
+		a.methods[service][index] = declared
+	}
+}
+
+func (a *App) registerHandlers() {
+	own := a.methods[a.config.Service]
+	limit := callkernel.WithConcurrencyLimit(a.config.ConcurrencyLimit)
+	own[MethodShort].HandleTx(a.kernel, a.handleShortCall)
+	own[MethodForbidden].HandleTx(a.kernel, a.handleShortCall, callkernel.WithAllowedCallers())
+	own[MethodLong].Handle(a.kernel, a.handleLongCall, limit)
+	own[MethodLong].OnAbort(a.kernel, a.handleAbort)
+	own[MethodTimed].Handle(a.kernel, a.handleLongCall, limit, callkernel.WithAttemptTimeout(a.config.AttemptTimeout))
+	own[MethodTimed].OnAbort(a.kernel, a.handleAbort)
+}
+
+// GetCounters returns the totals since New.
+func (a *App) GetCounters() Counters {
+	return Counters{
+		Done:        a.stateCounts[base.StateDone].Load(),
+		Failed:      a.stateCounts[base.StateFailed].Load(),
+		Cancels:     a.cancelCount.Load(),
+		ActiveTasks: a.activeTaskCount.Load(),
+	}
+}
+
+func (a *App) startTask(task func()) {
+	a.activeTaskCount.Add(1)
+	a.config.Runtime.Go(func() {
+		defer a.activeTaskCount.Add(-1)
+		task()
+	})
+}
+
+func (a *App) stampEvent(kind checker.Kind, event *checker.Event) {
+	event.Kind, event.Instance, event.Time = kind, a.config.Instance, base.NewWallTime(a.config.Runtime.Now())
+}
+
+func (a *App) recordEvent(kind checker.Kind, event checker.Event) {
+	a.stampEvent(kind, &event)
+	a.config.Recorder.Record(event)
+}
