@@ -64,7 +64,7 @@ func encodePayload[T any](codec Codec, role string, value T) ([]byte, error) {
 func decodePayload[T any](codec Codec, role string, payload []byte) (T, error) {
 	var value T
 	if err := codec.Unmarshal(payload, &value); err != nil {
-		return *new(T), base.Errorf(CodeInvalidPayload, "decode %s as %T: %w", role, value, err)
+		return *new(T), base.MarkMismatch(base.Errorf(CodeInvalidPayload, "decode %s as %T: %w", role, value, err))
 	}
 	return value, nil
 }

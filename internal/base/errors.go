@@ -101,3 +101,21 @@ func MarkPermanent(err error) error {
 func IsPermanent(err error) bool {
 	return errors.As(err, new(permanentError))
 }
+
+type mismatchError struct{ error }
+
+func (e mismatchError) Unwrap() error { return e.error }
+
+// MarkMismatch wraps err to say that stored data does not fit the running code, such as a payload that
+// does not fit its Go type. No retry helps, but a deploy or a rollback does. It keeps nil.
+func MarkMismatch(err error) error {
+	if err == nil {
+		return nil
+	}
+	return mismatchError{err}
+}
+
+// IsMismatch reports whether err's chain passed through MarkMismatch.
+func IsMismatch(err error) bool {
+	return errors.As(err, new(mismatchError))
+}
