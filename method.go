@@ -7,6 +7,7 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/engine"
 	"github.com/gulmarfreight/callkernel/internal/protocol"
+	"github.com/gulmarfreight/callkernel/internal/record"
 )
 
 // Method is the typed declaration of a remote method. Caller and callee usually share it as a
@@ -68,7 +69,7 @@ func (m *Method[Req, Resp]) fillCall(call *protocol.CallRequest, request Req, op
 // In a long handler, prefer [Method.RunChild]. If you use Wait there, derive ctx from the handler's: the
 // kernel otherwise cannot see that the run waits, and a drain or an ordering key can block both for ever.
 func (m *Method[Req, Resp]) Wait(ctx context.Context, k *Kernel, id CallID) (response Resp, err error) {
-	isSatisfied := func(call protocol.CallSummary) bool { return call.Method != m.name || hasOutcome(call.State) }
+	isSatisfied := func(call record.CallSummary) bool { return call.Method != m.name || hasOutcome(call.State) }
 	err = k.engine.WaitForOutcome(ctx, id, engine.ResponsePayload, isSatisfied, func(call *engine.Call) (err error) {
 		if err = m.checkOwnCall(call); err == nil {
 			response, err = m.decodeResponse(call)

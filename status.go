@@ -7,7 +7,7 @@ import (
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/engine"
-	"github.com/gulmarfreight/callkernel/internal/protocol"
+	"github.com/gulmarfreight/callkernel/internal/record"
 )
 
 // CallID identifies a call across all instances. Only the instance that made the call can look it up.
@@ -109,7 +109,7 @@ func (k *Kernel) WatchStatus(ctx context.Context, id CallID) iter.Seq2[Status, e
 }
 
 func (k *Kernel) waitForRevision(ctx context.Context, id CallID, revision uint64) (status Status, err error) {
-	isSatisfied := func(call protocol.CallSummary) bool { return call.Revision >= revision }
+	isSatisfied := func(call record.CallSummary) bool { return call.Revision >= revision }
 	err = k.engine.WaitForCall(ctx, id, engine.NoPayloads, isSatisfied, func(call *engine.Call) error {
 		status = newStatus(call)
 		return nil
@@ -130,7 +130,7 @@ type CancelOutcome struct {
 // [ErrUnknownCall] for a request that was rolled back, and [ErrInDoubt] for a call that is in doubt.
 // ctx ends the wait, not the request.
 func (k *Kernel) WaitCancel(ctx context.Context, id CancelID) (outcome CancelOutcome, err error) {
-	isSatisfied := func(call protocol.CallSummary) bool { return !call.HasCancel(id) || hasOutcome(call.State) }
+	isSatisfied := func(call record.CallSummary) bool { return !call.HasCancel(id) || hasOutcome(call.State) }
 	err = k.engine.WaitForOutcome(ctx, id.CallID, engine.NoPayloads, isSatisfied, func(call *engine.Call) error {
 		switch {
 		case !call.Summarize().HasCancel(id):

@@ -7,6 +7,7 @@ import (
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/protocol"
+	"github.com/gulmarfreight/callkernel/internal/record"
 )
 
 // StartAttempt implements protocol.Host.
@@ -34,7 +35,7 @@ type runContextKey struct{}
 // WaitForOutcome is WaitForCall for a wait that lasts until the call has finished. If ctx belongs to an
 // attempt, the machine learns that its run depends on the call.
 func (e *Engine) WaitForOutcome(
-	ctx context.Context, id base.CallID, payloads Payloads, isSatisfied func(protocol.CallSummary) bool, read func(*Call) error,
+	ctx context.Context, id base.CallID, payloads Payloads, isSatisfied func(record.CallSummary) bool, read func(*Call) error,
 ) error {
 	if run, ok := ctx.Value(runContextKey{}).(*Run); ok && run.engine == e {
 		// The handler can abandon a wait that has a deadline or a cancel function, or that another goroutine performs.

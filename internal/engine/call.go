@@ -2,13 +2,13 @@ package engine
 
 import (
 	"github.com/gulmarfreight/callkernel/internal/base"
-	"github.com/gulmarfreight/callkernel/internal/protocol"
+	"github.com/gulmarfreight/callkernel/internal/record"
 	"github.com/gulmarfreight/callkernel/internal/store"
 )
 
 // Call is a copy of a call's record for the application.
 type Call struct {
-	protocol.CallRecord
+	record.CallRecord
 
 	// Callee is the instance that the call is bound to, or empty.
 	Callee string
@@ -20,26 +20,26 @@ type Payloads uint8
 // The selections.
 const (
 	NoPayloads      Payloads = 0
-	ResponsePayload Payloads = 1 << protocol.ResponseSlot
-	AllPayloads              = ResponsePayload | 1<<protocol.RequestSlot
+	ResponsePayload Payloads = 1 << record.ResponseSlot
+	AllPayloads              = ResponsePayload | 1<<record.RequestSlot
 )
 
 func (c *Call) loadPayloads(reader store.Reader, payloads Payloads) (err error) {
-	for slot, payload := range [...]*protocol.Payload{protocol.RequestSlot: &c.Request, protocol.ResponseSlot: &c.Response} {
+	for slot, payload := range [...]*record.Payload{record.RequestSlot: &c.Request, record.ResponseSlot: &c.Response} {
 		if err == nil && payloads&(1<<slot) != 0 && len(payload.Data) < payload.ExternalSize {
-			payload.Data, err = reader.ReadPayload(c.ID.Counter, protocol.PayloadSlot(slot))
+			payload.Data, err = reader.ReadPayload(c.ID.Counter, record.PayloadSlot(slot))
 		}
 	}
 	return err
 }
 
 // fillCall copies record into call. Only the writer may call it.
-func (e *Engine) fillCall(call *Call, record *protocol.CallRecord, payloads Payloads) error {
+func (e *Engine) fillCall(call *Call, record *record.CallRecord, payloads Payloads) error {
 	call.CallRecord, call.Callee = *record, e.machine.GetPeerName(record.Channel)
 	return call.loadPayloads(store.NewReader(e.db), payloads)
 }
 
-func findStoredRecord(reader store.Reader, id base.CallID, payloads Payloads) (protocol.CallRecord, error) {
+func findStoredRecord(reader store.Reader, id base.CallID, payloads Payloads) (record.CallRecord, error) {
 	if payloads == AllPayloads {
 		return reader.FindCall(id)
 	}

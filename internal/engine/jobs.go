@@ -8,6 +8,7 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/database"
 	"github.com/gulmarfreight/callkernel/internal/protocol"
+	"github.com/gulmarfreight/callkernel/internal/record"
 )
 
 // jobKey identifies a job across a rollback, which gives a new run another id.
@@ -74,9 +75,9 @@ func (e *Engine) callJobFunction(ctx context.Context, tx *Tx, job protocol.Job) 
 	return nil, hook(ctx, tx, &call)
 }
 
-func (e *Engine) loadRequest(run *protocol.RunRecord) ([]byte, error) {
+func (e *Engine) loadRequest(run *record.RunRecord) ([]byte, error) {
 	request := run.Request
-	if !request.Load(e.store, run.ID, protocol.RequestSlot) {
+	if !request.Load(e.store, run.ID, record.RequestSlot) {
 		return nil, e.store.Err()
 	}
 	return request.Data, nil
@@ -89,7 +90,7 @@ func (e *Engine) runCommitFunc(ctx context.Context, commit CommitFunc) (response
 			return err
 		}
 		e.batchBytes += len(response)
-		return base.MarkPermanent(protocol.CheckSize("response", len(response), e.options.Limits.MaxPayloadBytes))
+		return base.MarkPermanent(record.CheckSize("response", len(response), e.options.Limits.MaxPayloadBytes))
 	})
 	return response, err
 }

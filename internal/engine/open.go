@@ -11,6 +11,7 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/database"
 	"github.com/gulmarfreight/callkernel/internal/protocol"
+	"github.com/gulmarfreight/callkernel/internal/record"
 	"github.com/gulmarfreight/callkernel/internal/store"
 )
 
@@ -76,7 +77,7 @@ func (e *Engine) loadMachine() (err error) {
 		Incarnation:  protocol.DrawIncarnation(random),
 		Epoch:        base.Epoch(1 + random.Uint64N(math.MaxUint64)),
 	}
-	var snapshot protocol.Snapshot
+	var snapshot record.Snapshot
 	if e.store, snapshot, err = store.Open(e.db, identity, options.Limits, e.openedAt); err != nil {
 		return err
 	}

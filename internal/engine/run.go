@@ -9,6 +9,7 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/database"
 	"github.com/gulmarfreight/callkernel/internal/protocol"
+	"github.com/gulmarfreight/callkernel/internal/record"
 )
 
 var errConcurrentSteps = base.MarkPermanent(base.Errorf(base.CodeInvalidArgument,
@@ -19,7 +20,7 @@ type Run struct {
 	engine  *Engine
 	attempt *protocol.Attempt
 	number  uint64
-	record  protocol.RunRecord
+	record  record.RunRecord
 	root    *jobContext
 	cancel  context.CancelCauseFunc
 	// done is the channel that cancel closes.
@@ -36,7 +37,7 @@ type Run struct {
 }
 
 // Record returns the run as of the start of the attempt.
-func (r *Run) Record() *protocol.RunRecord { return &r.record }
+func (r *Run) Record() *record.RunRecord { return &r.record }
 
 // Info describes the call.
 func (r *Run) Info() base.CallInfo { return r.root.buildInfo() }
@@ -163,7 +164,7 @@ func (r *Run) Do(ctx context.Context, name string, compute func() ([]byte, error
 		if value, err = compute(); err != nil {
 			return err
 		}
-		if err := protocol.CheckSize("step result", len(value), r.engine.options.Limits.MaxPayloadBytes); err != nil {
+		if err := record.CheckSize("step result", len(value), r.engine.options.Limits.MaxPayloadBytes); err != nil {
 			return base.MarkPermanent(err)
 		}
 		// The work is done, so its result is saved even if ctx has just ended.

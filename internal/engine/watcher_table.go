@@ -5,7 +5,7 @@ import (
 	"sync"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
-	"github.com/gulmarfreight/callkernel/internal/protocol"
+	"github.com/gulmarfreight/callkernel/internal/record"
 )
 
 // watcherTable holds the watchers that wait for a change of their call. It is safe for concurrent
@@ -17,7 +17,7 @@ type watcherTable struct {
 	// published caches the latest published summary of open calls, indexed by their id. Each later
 	// change of such a call is yet to be published. The summary can be older than what a View has
 	// seen, so it never completes a watcher (G4).
-	published [1024]protocol.CallSummary
+	published [1024]record.CallSummary
 }
 
 // iterateList yields the list that starts with w. yield may complete the watcher that it gets.
@@ -31,7 +31,7 @@ func (w *callWatcher) iterateList(yield func(*callWatcher) bool) {
 	}
 }
 
-func (t *watcherTable) getCacheEntry(id base.CallID) *protocol.CallSummary {
+func (t *watcherTable) getCacheEntry(id base.CallID) *record.CallSummary {
 	return &t.published[id.Counter%base.RecordID(len(t.published))]
 }
 
@@ -60,13 +60,13 @@ func (t *watcherTable) addLocked(watcher *callWatcher) {
 }
 
 // publish caches call, and removes and returns the list of watchers that it satisfies.
-func (t *watcherTable) publish(call protocol.CallSummary) *callWatcher {
+func (t *watcherTable) publish(call record.CallSummary) *callWatcher {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if cached := t.getCacheEntry(call.ID); !call.State.IsFinal() {
 		*cached = call
 	} else if cached.ID == call.ID {
-		*cached = protocol.CallSummary{}
+		*cached = record.CallSummary{}
 	}
 	return t.removeLocked(call.ID.Counter, func(watcher *callWatcher) bool { return watcher.isSatisfied(call) })
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/protocol"
+	"github.com/gulmarfreight/callkernel/internal/record"
 	"github.com/gulmarfreight/callkernel/internal/store"
 )
 
@@ -15,7 +16,7 @@ type callWatcher struct {
 
 	id          base.CallID
 	payloads    Payloads
-	isSatisfied func(protocol.CallSummary) bool
+	isSatisfied func(record.CallSummary) bool
 	// next links the watchers of one call in watcherTable.
 	next *callWatcher
 	call Call
@@ -26,7 +27,7 @@ var watcherPool base.Pool[callWatcher]
 // WaitForCall waits until the committed state of the call id satisfies isSatisfied, which may run on any
 // task. It then returns the result of read, which must not retain the call: that is too large to copy.
 func (e *Engine) WaitForCall(
-	ctx context.Context, id base.CallID, payloads Payloads, isSatisfied func(protocol.CallSummary) bool, read func(*Call) error,
+	ctx context.Context, id base.CallID, payloads Payloads, isSatisfied func(record.CallSummary) bool, read func(*Call) error,
 ) error {
 	watcher := watcherPool.Get()
 	watcher.id, watcher.payloads, watcher.isSatisfied = id, payloads, isSatisfied
@@ -76,7 +77,7 @@ func (e *Engine) startWatcher(watcher *callWatcher) {
 	}
 }
 
-func (e *Engine) completeWatcher(watcher *callWatcher, record *protocol.CallRecord) {
+func (e *Engine) completeWatcher(watcher *callWatcher, record *record.CallRecord) {
 	watcher.complete(e.fillCall(&watcher.call, record, watcher.payloads))
 }
 
@@ -95,7 +96,7 @@ func (e *Engine) removeWatcher(watcher *callWatcher, err error) {
 }
 
 // PublishCall implements protocol.Host.
-func (h machineHost) PublishCall(record *protocol.CallRecord) {
+func (h machineHost) PublishCall(record *record.CallRecord) {
 	for watcher := range h.watchers.publish(record.Summarize()).iterateList {
 		h.completeWatcher(watcher, record)
 	}

@@ -2,7 +2,7 @@ package inspector
 
 import (
 	"github.com/gulmarfreight/callkernel/internal/adminapi"
-	"github.com/gulmarfreight/callkernel/internal/protocol"
+	"github.com/gulmarfreight/callkernel/internal/record"
 	"github.com/gulmarfreight/callkernel/internal/store"
 	"github.com/gulmarfreight/callkernel/internal/wire"
 )
@@ -23,30 +23,30 @@ func (q *query) convertRecord(stored store.Record) adminapi.Record {
 	return q.convertCall(stored.Call)
 }
 
-func (q *query) convertCall(call *protocol.CallRecord) adminapi.Record {
-	record := adminapi.Record{
+func (q *query) convertCall(call *record.CallRecord) adminapi.Record {
+	stored := adminapi.Record{
 		Instance: q.meta.Instance, Kind: adminapi.KindCall, CallID: call.ID, Method: call.Method.String(), State: call.State,
 		Peer: q.getCallee(call), Bound: call.Channel != 0, RunID: call.RunID, WakeAt: call.Hook.WakeAt.Time(),
 		CreatedAt: call.CreatedAt.Time(), FinishedAt: call.FinishedAt.Time(), Deadline: call.GetOptions().Deadline.Time(),
 		Attempt: call.Attempt, Progress: call.Progress, Error: call.Error,
 		CancelRequested: call.IsCancelRequested(), Detached: call.GetOptions().Detached,
 	}
-	if call.Phase == protocol.PhaseDelayed {
-		record.WakeAt = call.NotBefore.Time()
+	if call.Phase == record.PhaseDelayed {
+		stored.WakeAt = call.NotBefore.Time()
 	}
 	resultHookName := "OnResult"
 	if call.Method.IsTimer() {
-		record.Kind, resultHookName = adminapi.KindTimer, "OnFire"
+		stored.Kind, resultHookName = adminapi.KindTimer, "OnFire"
 	}
 	if call.ResultPending {
-		record.Hook = convertHook(resultHookName, call.Hook)
+		stored.Hook = convertHook(resultHookName, call.Hook)
 	} else if call.CompensatePending {
-		record.Hook = convertHook("OnCompensate", call.Hook)
+		stored.Hook = convertHook("OnCompensate", call.Hook)
 	}
-	return record
+	return stored
 }
 
-func (q *query) convertRun(run *protocol.RunRecord) adminapi.Record {
+func (q *query) convertRun(run *record.RunRecord) adminapi.Record {
 	record := adminapi.Record{
 		Instance: q.meta.Instance, Kind: adminapi.KindRun, CallID: run.CallID, Method: run.Method.String(), State: run.State,
 		Peer: q.getPeerName(run.Channel), RunID: run.ID, WakeAt: run.Execution.WakeAt.Time(),
@@ -60,12 +60,12 @@ func (q *query) convertRun(run *protocol.RunRecord) adminapi.Record {
 	return record
 }
 
-func convertHook(name string, execution protocol.Execution) *adminapi.Hook {
+func convertHook(name string, execution record.Execution) *adminapi.Hook {
 	return &adminapi.Hook{Name: name, Failures: execution.Failures, Error: execution.LastError, Suspended: execution.Suspended}
 }
 
 // getCallee returns the instance to which call is bound, or the only one to which it can be.
-func (q *query) getCallee(call *protocol.CallRecord) string {
+func (q *query) getCallee(call *record.CallRecord) string {
 	switch {
 	case call.Channel != 0:
 		return q.getPeerName(call.Channel)
@@ -85,7 +85,7 @@ func (q *query) getCallee(call *protocol.CallRecord) string {
 	return owner
 }
 
-func (q *query) getPeerName(id protocol.ChannelID) string {
+func (q *query) getPeerName(id record.ChannelID) string {
 	if _, ok := q.peerNames[id]; !ok {
 		name, err := q.reader.ReadPeerName(id)
 		q.recordError(err)

@@ -10,7 +10,7 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/adminapi"
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/directory"
-	"github.com/gulmarfreight/callkernel/internal/protocol"
+	"github.com/gulmarfreight/callkernel/internal/record"
 	"github.com/gulmarfreight/callkernel/internal/wire"
 )
 
@@ -139,11 +139,11 @@ func (e explainer) explainBoundCall(call *entry) string {
 
 func (e explainer) explainUnboundCall(call *entry) string {
 	switch stored := call.stored.Call; {
-	case stored.Phase == protocol.PhaseDelayed && call.Error != nil:
+	case stored.Phase == record.PhaseDelayed && call.Error != nil:
 		return fmt.Sprintf("was rejected and is offered again %s: %v", e.formatWakeTime(call), call.Error)
-	case stored.Phase == protocol.PhaseDelayed:
+	case stored.Phase == record.PhaseDelayed:
 		return "is delayed and starts " + e.formatWakeTime(call)
-	case stored.Phase == protocol.PhaseOrdered:
+	case stored.Phase == record.PhaseOrdered:
 		return fmt.Sprintf("waits for an earlier call with the ordering key %q", stored.GetOptions().OrderingKey)
 	default:
 		reason := fmt.Sprintf("waits in the backlog of %s for %s", call.Instance, cmp.Or(call.Peer, "an instance of "+stored.Method.Service))

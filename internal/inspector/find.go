@@ -7,7 +7,7 @@ import (
 
 	"github.com/gulmarfreight/callkernel/internal/adminapi"
 	"github.com/gulmarfreight/callkernel/internal/base"
-	"github.com/gulmarfreight/callkernel/internal/protocol"
+	"github.com/gulmarfreight/callkernel/internal/record"
 	"github.com/gulmarfreight/callkernel/internal/store"
 )
 
@@ -87,14 +87,14 @@ func (q *query) readRun(lookup adminapi.Lookup) (*entry, error) {
 	return found, nil
 }
 
-func (q *query) attachPayloads(found *entry, metadata map[string]string, request, response protocol.Payload) {
-	request.Load(q, found.stored.ID, protocol.RequestSlot)
-	response.Load(q, found.stored.ID, protocol.ResponseSlot)
+func (q *query) attachPayloads(found *entry, metadata map[string]string, request, response record.Payload) {
+	request.Load(q, found.stored.ID, record.RequestSlot)
+	response.Load(q, found.stored.ID, record.ResponseSlot)
 	found.Metadata, found.Request, found.Response = metadata, adminapi.NewPayload(request.Data), adminapi.NewPayload(response.Data)
 }
 
 // LoadPayload implements protocol.PayloadLoader.
-func (q *query) LoadPayload(id base.RecordID, slot protocol.PayloadSlot) ([]byte, bool) {
+func (q *query) LoadPayload(id base.RecordID, slot record.PayloadSlot) ([]byte, bool) {
 	data, err := q.reader.ReadPayload(id, slot)
 	q.recordError(err)
 	return data, err == nil
@@ -125,7 +125,7 @@ func (q *query) listChildren(runID base.RecordID) (children []*entry, isTruncate
 // readIndexedChildren puts the open children first if not all fit, since they explain the wait.
 func (q *query) readIndexedChildren(runID base.RecordID) (children []*entry) {
 	const maxIndexEntries = 8 * store.ScanBatchSize
-	indexEntries, err := q.reader.ReadEntries(protocol.ChildIndex, protocol.Entry{Key: int64(runID)}, int64(runID), maxIndexEntries)
+	indexEntries, err := q.reader.ReadEntries(record.ChildIndex, record.Entry{Key: int64(runID)}, int64(runID), maxIndexEntries)
 	q.recordError(err)
 	var finished []*entry
 	for _, indexEntry := range indexEntries {

@@ -10,7 +10,7 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/database"
 	"github.com/gulmarfreight/callkernel/internal/directory"
-	"github.com/gulmarfreight/callkernel/internal/protocol"
+	"github.com/gulmarfreight/callkernel/internal/record"
 	"github.com/gulmarfreight/callkernel/internal/store"
 )
 
@@ -30,7 +30,7 @@ type Options struct {
 type Inspector struct {
 	options     Options
 	database    *database.Reader
-	meta        protocol.Meta // as of Open
+	meta        record.Meta // as of Open
 	scanTimeout time.Duration
 }
 

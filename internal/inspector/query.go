@@ -10,7 +10,7 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/adminapi"
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/directory"
-	"github.com/gulmarfreight/callkernel/internal/protocol"
+	"github.com/gulmarfreight/callkernel/internal/record"
 	"github.com/gulmarfreight/callkernel/internal/store"
 )
 
@@ -34,13 +34,13 @@ type query struct {
 	err    error
 
 	// These are loaded on first use.
-	peerNames map[protocol.ChannelID]string
+	peerNames map[record.ChannelID]string
 	directory *directory.Snapshot
 }
 
 func (i *Inspector) newQuery(ctx context.Context) *query {
 	now := time.Now()
-	return &query{Inspector: i, ctx: ctx, startedAt: now, deadline: now.Add(i.scanTimeout), peerNames: map[protocol.ChannelID]string{}}
+	return &query{Inspector: i, ctx: ctx, startedAt: now, deadline: now.Add(i.scanTimeout), peerNames: map[record.ChannelID]string{}}
 }
 
 func (q *query) runInSnapshot(read func() error) error {

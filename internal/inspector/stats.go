@@ -9,7 +9,7 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/adminapi"
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/database"
-	"github.com/gulmarfreight/callkernel/internal/protocol"
+	"github.com/gulmarfreight/callkernel/internal/record"
 	"github.com/gulmarfreight/callkernel/internal/store"
 )
 
@@ -78,7 +78,7 @@ func (q *query) countRecords(counts recordCounts) error {
 	}
 	for _, queue := range snapshot.Backlog {
 		// The calls of a queue share their method and route, so the first stands for all.
-		heads, err := q.reader.ReadEntries(protocol.BacklogIndex, protocol.Entry{Key: queue.Key}, queue.Key, 1)
+		heads, err := q.reader.ReadEntries(record.BacklogIndex, record.Entry{Key: queue.Key}, queue.Key, 1)
 		if err != nil {
 			return err
 		}

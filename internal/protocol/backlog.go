@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/record"
 	"github.com/gulmarfreight/callkernel/internal/wire"
 )
 
@@ -49,10 +50,10 @@ type recentCall struct {
 	enqueuedAt time.Duration
 }
 
-func (m *Machine) loadBacklog(counts []BacklogCount) {
+func (m *Machine) loadBacklog(counts []record.BacklogCount) {
 	m.backlog = backlog{queues: map[int64]*backlogQueue{}, serviceCounts: map[string]int{}}
 	for _, stored := range counts {
-		if first := m.loadFirstCall(BacklogIndex, stored.Key); first != nil {
+		if first := m.loadFirstCall(record.BacklogIndex, stored.Key); first != nil {
 			m.backlog.adjustCount(&backlogQueue{key: stored.Key, route: m.getRoute(first)}, stored.Count)
 		}
 	}
@@ -110,12 +111,12 @@ func (m *Machine) addToBacklog(c *call, r route) {
 		m.unbindCall(c, &base.Error{Code: base.CodeUnknownService, Message: "the only instance that may run the call is not in the directory"})
 		return
 	}
-	c.Phase, c.BacklogKey = PhaseBacklog, r.getBacklogKey()
+	c.Phase, c.BacklogKey = record.PhaseBacklog, r.getBacklogKey()
 	q := m.backlog.queues[c.BacklogKey]
 	if q == nil {
 		q = &backlogQueue{key: c.BacklogKey, route: r, routeChecked: true, requestBytes: c.Request.Size()}
 	}
-	m.storage.AddEntry(BacklogIndex, Entry{Key: q.key, Call: c.ID.Counter})
+	m.storage.AddEntry(record.BacklogIndex, record.Entry{Key: q.key, Call: c.ID.Counter})
 	m.backlog.adjustCount(q, 1)
 	m.onRollback(func() { m.backlog.adjustCount(q, -1) })
 	m.requestPump()
@@ -132,7 +133,7 @@ func (m *Machine) removeFromBacklog(c *call) {
 	}
 	q := m.backlog.queues[c.BacklogKey]
 	c.BacklogKey = 0
-	m.storage.RemoveEntry(BacklogIndex, Entry{Key: q.key, Call: c.ID.Counter})
+	m.storage.RemoveEntry(record.BacklogIndex, record.Entry{Key: q.key, Call: c.ID.Counter})
 	m.backlog.adjustCount(q, -1)
 	m.onRollback(func() { m.backlog.adjustCount(q, 1) })
 }
@@ -168,7 +169,7 @@ func (m *Machine) pumpBacklog() {
 
 func (m *Machine) checkRoute(q *backlogQueue) bool {
 	if !q.routeChecked {
-		if first := m.loadFirstCall(BacklogIndex, q.key); first != nil {
+		if first := m.loadFirstCall(record.BacklogIndex, q.key); first != nil {
 			q.route = m.getRoute(first)
 			q.routeChecked = q.route.getBacklogKey() == q.key
 		}
@@ -208,7 +209,7 @@ func (m *Machine) bindQueuedCalls(q *backlogQueue, windows []*window, lane wire.
 		return 0, 0
 	}
 	count, lastID := 0, base.RecordID(0)
-	for _, entry := range m.storage.ListEntries(BacklogIndex, Entry{Key: q.key, Call: firstID}, q.key, limit) {
+	for _, entry := range m.storage.ListEntries(record.BacklogIndex, record.Entry{Key: q.key, Call: firstID}, q.key, limit) {
 		c := m.loadCall(entry.Call)
 		if c == nil {
 			break
@@ -234,7 +235,7 @@ func (m *Machine) bindQueuedCalls(q *backlogQueue, windows []*window, lane wire.
 
 // rerouteQueuedCalls moves calls whose route the directory has changed to their new queues.
 func (m *Machine) rerouteQueuedCalls(q *backlogQueue, limit int) (count int) {
-	entries := m.storage.ListEntries(BacklogIndex, Entry{Key: q.key}, q.key, limit)
+	entries := m.storage.ListEntries(record.BacklogIndex, record.Entry{Key: q.key}, q.key, limit)
 	for _, entry := range entries {
 		if c := m.loadCall(entry.Call); c != nil {
 			m.events[eventCallRerouted]++

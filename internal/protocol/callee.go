@@ -4,12 +4,13 @@ import (
 	"slices"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/record"
 	"github.com/gulmarfreight/callkernel/internal/wire"
 )
 
 // runState is the part of a run that a rollback restores.
 type runState struct {
-	RunRecord
+	record.RunRecord
 
 	// current is the only attempt that may change the run.
 	current *Attempt
@@ -39,7 +40,7 @@ type run struct {
 	isAwaitedByDrain bool
 }
 
-func (m *Machine) addRun(record *RunRecord) *run {
+func (m *Machine) addRun(record *record.RunRecord) *run {
 	r := m.freeRuns.Get()
 	r.RunRecord, r.channel = *record, m.getChannel(record.Channel)
 	target := m.methods[r.Method]
@@ -59,7 +60,7 @@ func (m *Machine) addRun(record *RunRecord) *run {
 func (m *Machine) createRun(ch *channel, sequence wire.Sequence, id base.CallID, name base.MethodName) *run {
 	m.editChannel(ch)
 	ch.Received = ch.Received.With(sequence)
-	r := m.addRun(&RunRecord{ID: m.allocateID(), Channel: ch.ID, Sequence: sequence, CallID: id, Method: name, CreatedAt: m.now.Wall})
+	r := m.addRun(&record.RunRecord{ID: m.allocateID(), Channel: ch.ID, Sequence: sequence, CallID: id, Method: name, CreatedAt: m.now.Wall})
 	m.updateRun(r)
 	r.State = base.StatePending
 	return r
@@ -92,7 +93,7 @@ func (m *Machine) receiveCall(s *session, message *wire.Call) {
 		m.finishRun(r, base.StateFailed, nil, convertError(refusal))
 		return
 	}
-	r.Request, r.Metadata, r.Deadline = Payload{Data: message.Request}, message.Metadata, message.Deadline
+	r.Request, r.Metadata, r.Deadline = record.Payload{Data: message.Request}, message.Metadata, message.Deadline
 	r.sharesFrame, r.isFresh = true, message.Lane == wire.LaneFresh
 	m.scheduleTask(&r.task)
 }
@@ -115,7 +116,7 @@ func (m *Machine) checkCall(s *session, target *method, message *wire.Call) (may
 			return false, base.Errorf(base.CodePermissionDenied, "service %q may not call %s", instance.Service, target.name)
 		}
 	}
-	return false, CheckSize("request", len(message.Request), m.limits.MaxPayloadBytes)
+	return false, record.CheckSize("request", len(message.Request), m.limits.MaxPayloadBytes)
 }
 
 func (m *Machine) newMissingFunctionError(target *method, function string) error {
@@ -156,8 +157,8 @@ func (m *Machine) stopRun(r *run, cancel *wire.Cancel) {
 // finishRun gives an open run its final state, which fences its attempts.
 func (m *Machine) finishRun(r *run, state base.State, response []byte, runErr *base.Error) {
 	m.updateRun(r)
-	r.State, r.FinishedAt, r.Response, r.Error = state, m.now.Wall, Payload{Data: response}, runErr
-	r.current, r.parked, r.awaitedChild, r.Execution = nil, false, 0, Execution{}
+	r.State, r.FinishedAt, r.Response, r.Error = state, m.now.Wall, record.Payload{Data: response}, runErr
+	r.current, r.parked, r.awaitedChild, r.Execution = nil, false, 0, record.Execution{}
 	m.endChildren(r, state)
 	// Without a handler, as after the rollback of a deploy, the hook may be missing only for now.
 	target := r.task.method
@@ -175,7 +176,7 @@ func (m *Machine) closeRun(r *run) {
 	if r.HasSteps {
 		m.storage.DeleteSteps(r.ID)
 	}
-	r.AbortPending, r.HasSteps, r.Metadata, r.Execution = false, false, nil, Execution{}
+	r.AbortPending, r.HasSteps, r.Metadata, r.Execution = false, false, nil, record.Execution{}
 	r.Request.Data = nil
 }
 
@@ -190,8 +191,8 @@ func (r *run) reconcile(m *Machine) {
 	m.reconcileAttempts(r)
 	m.scheduleTask(&r.task)
 	m.deliverStatus(r)
-	r.Request.unload()
-	r.Response.unload()
+	r.Request.Unload()
+	r.Response.Unload()
 	r.detachRequest()
 	wasRolledBack := r.State == 0
 	staysResident := !wasRolledBack && (!r.IsClosed() || r.needsDelivery())

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/record"
 	"github.com/gulmarfreight/callkernel/internal/wire"
 )
 
@@ -87,7 +88,7 @@ func (s *session) hasDelayedStartReport() bool {
 	return r != nil && !r.announced
 }
 
-func (r *RunRecord) buildStatus() wire.Status {
+func buildStatus(r *record.RunRecord) wire.Status {
 	return wire.Status{
 		Sequence: r.Sequence, CallID: r.CallID, RunID: r.ID, Counter: r.Counter, State: r.State,
 		Attempt: r.Attempt, CancelNumber: r.CancelNumber, Rejected: r.Rejected,
@@ -96,11 +97,11 @@ func (r *RunRecord) buildStatus() wire.Status {
 }
 
 func (m *Machine) sendStatus(r *run, s *session) {
-	if !r.Response.Load(m.storage, r.ID, ResponseSlot) {
+	if !r.Response.Load(m.storage, r.ID, record.ResponseSlot) {
 		return
 	}
 	status := &m.outputs.status
-	*status = r.buildStatus()
+	*status = buildStatus(&r.RunRecord)
 	if r.channel.Retired {
 		r.announced = true // The caller does not probe for a call that is in doubt.
 		m.send(s, &wire.LateResult{ChannelTag: m.computeIncomingTag(r.channel), Method: r.Method, Status: *status})

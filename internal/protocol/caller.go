@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/record"
 	"github.com/gulmarfreight/callkernel/internal/wire"
 )
 
@@ -19,7 +20,7 @@ const (
 
 // call is a CallRecord in memory: a resident one, or one that the current cycle uses.
 type call struct {
-	CallRecord
+	record.CallRecord
 	editFlags
 	touchFlag
 
@@ -31,7 +32,7 @@ type call struct {
 	deadlineTimer timer
 }
 
-func (m *Machine) addCall(record *CallRecord) *call {
+func (m *Machine) addCall(record *record.CallRecord) *call {
 	c := m.freeCalls.Get()
 	c.CallRecord = *record
 	m.insertCall(c)
@@ -48,7 +49,7 @@ func (m *Machine) insertCall(c *call) {
 func (m *Machine) createCall(c *call) {
 	m.insertCall(c)
 	c.editFlags = editFlags{hasImage: true, dirty: true}
-	m.transaction.calls = append(m.transaction.calls, callImage{c, CallRecord{ID: c.ID}})
+	m.transaction.calls = append(m.transaction.calls, callImage{c, record.CallRecord{ID: c.ID}})
 	m.transaction.changes.Calls = append(m.transaction.changes.Calls, &c.CallRecord)
 	m.joinOrdering(c)
 }
@@ -70,11 +71,11 @@ func (m *Machine) dispatchCall(c *call) {
 	m.editCall(c)
 	switch {
 	case c.NotBefore > m.now.Wall || m.isPastDeadline(c):
-		c.Phase = PhaseDelayed // wakeDueCalls applies the deadline.
+		c.Phase = record.PhaseDelayed // wakeDueCalls applies the deadline.
 	case c.Method.IsTimer():
 		m.finishCall(c, base.StateDone, nil, nil)
 	case !m.isFirstInOrder(c):
-		c.Phase = PhaseOrdered
+		c.Phase = record.PhaseOrdered
 	default:
 		m.bindOrEnqueue(c)
 	}
@@ -87,7 +88,7 @@ func (m *Machine) bindCall(c *call, w *window, lane wire.Lane) {
 	m.editCall(c)
 	m.editChannel(ch)
 	ch.LastSequence++
-	c.Phase, c.Channel, c.Sequence = PhaseBound, ch.ID, ch.LastSequence
+	c.Phase, c.Channel, c.Sequence = record.PhaseBound, ch.ID, ch.LastSequence
 	ch.peer.drainConfirmed = false
 	m.acquireCredit(c, w, lane)
 	m.updateTimerEntry(c)
@@ -122,12 +123,12 @@ func (m *Machine) unbindCall(c *call, rejection *base.Error) {
 // requestCancel appends count cancel requests. For a bound call, only the callee decides.
 func (m *Machine) requestCancel(c *call, code base.Code, count, token uint64) {
 	m.editCall(c)
-	c.appendCancels(count, token)
+	c.AppendCancels(count, token)
 	if c.State.IsFinal() || c.IsCancelRequested() {
 		return
 	}
 	c.CancelCode = code
-	if c.Phase != PhaseBound {
+	if c.Phase != record.PhaseBound {
 		m.events[eventCancelledLocally]++
 		m.finishCancelled(c, decidingCancel)
 	}
@@ -142,8 +143,8 @@ func (m *Machine) finishCancelled(c *call, number uint64) {
 func (m *Machine) finishCall(c *call, state base.State, response []byte, callErr *base.Error) {
 	m.editCall(c)
 	m.removeFromBacklog(c)
-	c.State, c.Phase, c.FinishedAt = state, PhaseFinished, m.now.Wall
-	c.Response, c.Error = Payload{Data: response}, callErr
+	c.State, c.Phase, c.FinishedAt = state, record.PhaseFinished, m.now.Wall
+	c.Response, c.Error = record.Payload{Data: response}, callErr
 	if c.Method.IsTimer() {
 		c.ResultPending = state == base.StateDone
 	} else {
@@ -167,8 +168,8 @@ func (c *call) reconcile(m *Machine) {
 	m.deliverCall(c)
 	m.updateDeadlineTimer(c)
 	m.scheduleTask(&c.task)
-	c.Request.unload()
-	c.Response.unload()
+	c.Request.Unload()
+	c.Response.Unload()
 	if !c.IsResident() && m.calls.Get(c.ID.Counter) == c {
 		m.calls.Delete(c.ID.Counter)
 		m.recycleCall(c)

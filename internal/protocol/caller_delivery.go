@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/record"
 	"github.com/gulmarfreight/callkernel/internal/wire"
 )
 
@@ -68,7 +69,7 @@ func (m *Machine) deliverCall(c *call) {
 func (m *Machine) indexBinding(c *call) {
 	d := &c.delivery
 	var ch *channel
-	if c.Phase == PhaseBound && c.State != base.StateInDoubt {
+	if c.Phase == record.PhaseBound && c.State != base.StateInDoubt {
 		ch = m.getChannel(c.Channel)
 	}
 	if ch == d.channel && (ch == nil || c.Sequence == d.sequence) {
@@ -86,7 +87,7 @@ func (m *Machine) indexBinding(c *call) {
 }
 
 func (m *Machine) sendCall(c *call, s *session) {
-	if !c.Request.Load(m.storage, c.ID.Counter, RequestSlot) {
+	if !c.Request.Load(m.storage, c.ID.Counter, record.RequestSlot) {
 		return
 	}
 	options := c.GetOptions()
@@ -132,7 +133,7 @@ func (m *Machine) sendProbe(c *call, s *session) {
 
 // findBoundCall returns the open call that holds sequence on ch, or nil.
 func findBoundCall(ch *channel, sequence wire.Sequence) *call {
-	if c := ch.calls.Get(sequence); c != nil && c.Phase == PhaseBound && c.Channel == ch.ID && c.Sequence == sequence {
+	if c := ch.calls.Get(sequence); c != nil && c.Phase == record.PhaseBound && c.Channel == ch.ID && c.Sequence == sequence {
 		return c
 	}
 	return nil

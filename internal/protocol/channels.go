@@ -4,12 +4,13 @@ import (
 	"slices"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/record"
 	"github.com/gulmarfreight/callkernel/internal/wire"
 )
 
 // channel is a ChannelRecord with the resident records that belong to it.
 type channel struct {
-	ChannelRecord
+	record.ChannelRecord
 	editFlags
 
 	peer  *peer
@@ -29,17 +30,17 @@ func (p *peer) getLiveChannel() *channel {
 	return nil
 }
 
-func (m *Machine) getChannel(id ChannelID) *channel { return m.channels[id-1] }
+func (m *Machine) getChannel(id record.ChannelID) *channel { return m.channels[id-1] }
 
 // GetPeerName returns the instance at the other end of a channel, or "" for id 0.
-func (m *Machine) GetPeerName(id ChannelID) string {
+func (m *Machine) GetPeerName(id record.ChannelID) string {
 	if id == 0 {
 		return ""
 	}
 	return m.getChannel(id).Peer
 }
 
-func (m *Machine) addChannel(record ChannelRecord) *channel {
+func (m *Machine) addChannel(record record.ChannelRecord) *channel {
 	ch := &channel{ChannelRecord: record, peer: m.getPeer(record.Peer)}
 	m.channels = append(m.channels, ch)
 	ch.peer.channels = append(ch.peer.channels, ch)
@@ -48,7 +49,7 @@ func (m *Machine) addChannel(record ChannelRecord) *channel {
 
 func (m *Machine) createChannel(p *peer, incarnation base.Incarnation) *channel {
 	channels, peerChannels, dirtyChannels := m.channels, p.channels, m.transaction.changes.Channels
-	ch := m.addChannel(ChannelRecord{ID: ChannelID(len(channels) + 1), Peer: p.name, Incarnation: incarnation})
+	ch := m.addChannel(record.ChannelRecord{ID: record.ChannelID(len(channels) + 1), Peer: p.name, Incarnation: incarnation})
 	m.editChannel(ch)
 	m.onRollback(func() {
 		m.channels, p.channels = channels, peerChannels
@@ -59,11 +60,11 @@ func (m *Machine) createChannel(p *peer, incarnation base.Incarnation) *channel 
 }
 
 // getLiveRecord returns the record of the live channel, or zero.
-func (p *peer) getLiveRecord() ChannelRecord {
+func (p *peer) getLiveRecord() record.ChannelRecord {
 	if ch := p.getLiveChannel(); ch != nil {
 		return ch.ChannelRecord
 	}
-	return ChannelRecord{}
+	return record.ChannelRecord{}
 }
 
 // recordPosition stores the position of a peer together with whatever its frame changes.

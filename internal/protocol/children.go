@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/record"
 )
 
 // CallChild returns the call of the step name, which it creates unless an earlier attempt has.
@@ -23,7 +24,7 @@ func (m *Machine) CallChild(a *Attempt, name string, request *CallRequest) (base
 	}
 	m.ApplyDraft(&draft)
 	m.saveStep(r, childStepPrefix+name, []byte(id.String()))
-	m.storage.AddEntry(ChildIndex, Entry{Key: int64(r.ID), Call: id.Counter})
+	m.storage.AddEntry(record.ChildIndex, record.Entry{Key: int64(r.ID), Call: id.Counter})
 	return id, nil
 }
 
@@ -41,7 +42,7 @@ func (m *Machine) findSavedChild(name, savedID string, method base.MethodName) (
 }
 
 // AwaitChild returns the child id of the run of a, and parks a if that has not finished.
-func (m *Machine) AwaitChild(a *Attempt, id base.CallID) (CallRecord, error) {
+func (m *Machine) AwaitChild(a *Attempt, id base.CallID) (record.CallRecord, error) {
 	child, err := m.ReadCall(&Draft{}, id)
 	if err == nil && child.GetOptions().Parent != a.run.ID {
 		err = base.Errorf(base.CodeInvalidArgument, "call %s is not a child of this run", id)
@@ -60,20 +61,20 @@ func (m *Machine) endChildren(r *run, state base.State) {
 		return
 	}
 	key := int64(r.ID)
-	entries := m.storage.ListEntries(ChildIndex, Entry{Key: key}, key, math.MaxInt)
+	entries := m.storage.ListEntries(record.ChildIndex, record.Entry{Key: key}, key, math.MaxInt)
 	// Newest first: cancelling an ordered call would otherwise bind its successor.
 	for _, entry := range slices.Backward(entries) {
 		child := m.loadCall(entry.Call)
 		if child == nil {
 			return
 		}
-		m.storage.RemoveEntry(ChildIndex, entry)
+		m.storage.RemoveEntry(record.ChildIndex, entry)
 		m.editCall(child)
 		child.ParentState = state
 		if child.State.IsFinal() {
 			m.reportToParent(child)
 		} else if !child.Options.Detached {
-			m.requestCancel(child, base.CodeCancelled, 1, noCancelToken)
+			m.requestCancel(child, base.CodeCancelled, 1, record.NoCancelToken)
 		}
 	}
 }

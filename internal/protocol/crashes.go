@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/record"
 )
 
 // A function that kills the process leaves no evidence but timing, and unrelated crashes are
@@ -51,11 +52,11 @@ type crashDetector struct {
 	longestWindow time.Duration
 }
 
-func getMarkerWindow(execution *Execution) time.Duration {
+func getMarkerWindow(execution *record.Execution) time.Duration {
 	return computeBackoff(minMarkerWindow, maxMarkerWindow, max(execution.Crashes-suspectCrashes, 0)/crashesPerDoubling)
 }
 
-func (e *Execution) isKnownSuspect() bool { return e.Strikes > 0 || e.Crashes >= suspectCrashes }
+func isKnownSuspect(e *record.Execution) bool { return e.Strikes > 0 || e.Crashes >= suspectCrashes }
 
 // accountForLastExit updates the evidence when the machine starts.
 func (m *Machine) accountForLastExit() {
@@ -122,7 +123,7 @@ func (m *Machine) imposeQuietPeriod(tasks []*task) {
 			m.delayExecution(m.adjustExecution(t), m.addJitter(2*quietPeriod))
 		case execution.Strikes >= delayStrikes:
 			m.delayExecution(m.adjustExecution(t), testDuration+m.addJitter(2*max(quietPeriod, m.getQuietPeriod(getMarkerWindow(execution)))))
-		case execution.isKnownSuspect():
+		case isKnownSuspect(execution):
 			m.delayExecution(m.adjustExecution(t), testDuration+m.addJitter(2*quietPeriod))
 		}
 	}
@@ -175,7 +176,7 @@ func (m *Machine) addStrike(t *task, ranAlone bool) {
 		t.run.Attempt = max(t.run.Attempt, 1)
 		m.finishRun(t.run, base.StateFailed, nil, cause)
 	} else {
-		*execution = Execution{Failures: execution.Failures + 1, LastError: cause, Suspended: true}
+		*execution = record.Execution{Failures: execution.Failures + 1, LastError: cause, Suspended: true}
 		m.leaveOrderingAfterHook(t)
 	}
 }
@@ -183,7 +184,7 @@ func (m *Machine) addStrike(t *task, ranAlone bool) {
 // admitSuspect reports whether the function of t may start in this transaction.
 func (m *Machine) admitSuspect(t *task, kind FunctionKind) bool {
 	execution, detector := t.getExecution(), &m.scheduler.crashes
-	isSuspect := execution.isKnownSuspect() || m.meta.UncleanExits >= suspectCrashes
+	isSuspect := isKnownSuspect(execution) || m.meta.UncleanExits >= suspectCrashes
 	if execution.Marked || !isSuspect {
 		return true
 	}
@@ -215,7 +216,7 @@ func (m *Machine) expireMarker(r *run) {
 	if execution := &r.Execution; execution.Marked {
 		m.editRun(r)
 		switch {
-		case !execution.isKnownSuspect(): // Nothing shows that a crash falls after the window.
+		case !isKnownSuspect(execution): // Nothing shows that a crash falls after the window.
 		case execution.Strikes == 0 && getMarkerWindow(execution) < m.scheduler.crashes.longestWindow: // As for a run that was queued.
 			execution.Crashes += crashesPerDoubling
 		default: // Also after a strike, or crashes on both sides of the window's end could alternate for ever.

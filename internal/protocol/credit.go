@@ -3,6 +3,7 @@ package protocol
 import (
 	"time"
 
+	"github.com/gulmarfreight/callkernel/internal/record"
 	"github.com/gulmarfreight/callkernel/internal/wire"
 )
 
@@ -162,7 +163,7 @@ func (m *Machine) ensureCredit(c *call, s *session) bool {
 func (w *window) peekResend() *call {
 	for ; w.resends.length() > 0; w.resends.pop().task.referenceCount-- {
 		if c := w.resends.peek(); c.credit.waitsIn == w {
-			if c.Phase == PhaseBound && c.Channel == w.session.channel.ID && c.RunCounter == 0 {
+			if c.Phase == record.PhaseBound && c.Channel == w.session.channel.ID && c.RunCounter == 0 {
 				return c
 			}
 			c.credit.waitsIn = nil

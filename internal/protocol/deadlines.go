@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/record"
 )
 
 // getActiveDeadline returns the deadline of c if it can still issue a cancel, or 0.
@@ -22,12 +23,12 @@ func (m *Machine) isPastDeadline(c *call) bool {
 func (m *Machine) applyDeadline(c *call) {
 	if getActiveDeadline(c) != 0 {
 		m.events[eventDeadlineReached]++
-		m.requestCancel(c, base.CodeDeadlineExceeded, 1, noCancelToken)
+		m.requestCancel(c, base.CodeDeadlineExceeded, 1, record.NoCancelToken)
 	}
 }
 
 func (m *Machine) updateDeadlineTimer(c *call) {
-	if deadline := getActiveDeadline(c); deadline == 0 || c.Phase != PhaseBound || !m.canExecute() {
+	if deadline := getActiveDeadline(c); deadline == 0 || c.Phase != record.PhaseBound || !m.canExecute() {
 		m.stopTimer(&c.deadlineTimer)
 	} else if !c.deadlineTimer.isArmed() {
 		m.armTimer(&c.deadlineTimer, m.getDelayUntil(deadline), c)
@@ -38,21 +39,21 @@ func (m *Machine) updateDeadlineTimer(c *call) {
 // call, whichever is earlier. c must be under edit.
 func (m *Machine) updateTimerEntry(c *call) {
 	var due base.WallTime
-	if c.Phase != PhaseBound {
+	if c.Phase != record.PhaseBound {
 		due = getActiveDeadline(c)
 	}
-	if c.Phase == PhaseDelayed {
+	if c.Phase == record.PhaseDelayed {
 		due = base.PickEarliest(due, c.NotBefore)
 	}
 	if int64(due) == c.TimerKey {
 		return
 	}
 	if c.TimerKey != 0 {
-		m.storage.RemoveEntry(TimerIndex, Entry{Key: c.TimerKey, Call: c.ID.Counter})
+		m.storage.RemoveEntry(record.TimerIndex, record.Entry{Key: c.TimerKey, Call: c.ID.Counter})
 	}
 	c.TimerKey = int64(due)
 	if due != 0 {
-		m.storage.AddEntry(TimerIndex, Entry{Key: c.TimerKey, Call: c.ID.Counter})
+		m.storage.AddEntry(record.TimerIndex, record.Entry{Key: c.TimerKey, Call: c.ID.Counter})
 		m.nextDueAt = base.PickEarliest(m.nextDueAt, due)
 	}
 }
@@ -67,7 +68,7 @@ func (m *Machine) wakeDueCalls() {
 	if limit <= 0 {
 		return
 	}
-	for _, entry := range m.storage.ListEntries(TimerIndex, Entry{}, int64(m.now.Wall), limit) {
+	for _, entry := range m.storage.ListEntries(record.TimerIndex, record.Entry{}, int64(m.now.Wall), limit) {
 		switch c := m.loadCall(entry.Call); {
 		case c == nil || c.TimerKey != entry.Key: // Handling an earlier entry has moved the call.
 		case m.isPastDeadline(c):
@@ -82,7 +83,7 @@ func (m *Machine) wakeDueCalls() {
 
 func (m *Machine) loadNextDueTime() {
 	m.nextDueAt = 0
-	if entries := m.storage.ListEntries(TimerIndex, Entry{}, math.MaxInt64, 1); len(entries) > 0 {
+	if entries := m.storage.ListEntries(record.TimerIndex, record.Entry{}, math.MaxInt64, 1); len(entries) > 0 {
 		m.nextDueAt = base.WallTime(entries[0].Key)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/record"
 	"github.com/gulmarfreight/callkernel/internal/wire"
 )
 
@@ -49,7 +50,7 @@ func (s *session) supportsDependencies() bool { return s.hello.MaxVersion >= wir
 func (m *Machine) sendDependency(c *call, trace wire.Trace) {
 	if c.State == base.StateInDoubt {
 		m.sendLateDependency(c, trace)
-	} else if c.Phase == PhaseBound {
+	} else if c.Phase == record.PhaseBound {
 		if s := m.requireSession(m.getChannel(c.Channel)); s != nil && s.supportsDependencies() {
 			m.sendAfterCommit(s, &wire.Dependency{Sequence: c.Sequence, Trace: trace})
 		}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/record"
 	"github.com/gulmarfreight/callkernel/internal/wire"
 )
 
@@ -17,7 +18,7 @@ type Draft struct {
 
 	calls   []*call // sorted by id
 	cancels map[base.RecordID]uint64
-	keys    map[string]KeyRecord
+	keys    map[string]record.KeyRecord
 	// cancelToken is the token of all of cancels.
 	cancelToken uint64
 }
@@ -57,9 +58,9 @@ func (m *Machine) DraftCall(draft *Draft, request *CallRequest) (base.CallID, er
 	id, err := m.draftNewCall(draft, request, 0)
 	if err == nil {
 		if draft.keys == nil {
-			draft.keys = map[string]KeyRecord{}
+			draft.keys = map[string]record.KeyRecord{}
 		}
-		draft.keys[key] = KeyRecord{CallID: id, Digest: digest}
+		draft.keys[key] = record.KeyRecord{CallID: id, Digest: digest}
 	}
 	return id, err
 }
@@ -79,11 +80,11 @@ func (m *Machine) draftNewCall(draft *Draft, request *CallRequest, parent base.R
 		}
 	}
 	c := m.freeCalls.Get()
-	c.CallRecord = CallRecord{
+	c.CallRecord = record.CallRecord{
 		ID:        base.CallID{Epoch: m.position.Epoch, Counter: m.allocateID()},
 		Method:    request.Method,
 		Shard:     shard,
-		Request:   Payload{Data: request.Payload},
+		Request:   record.Payload{Data: request.Payload},
 		CreatedAt: m.now.Wall,
 		NotBefore: request.Start.resolve(m.now.Wall),
 		State:     base.StatePending,
@@ -91,7 +92,7 @@ func (m *Machine) draftNewCall(draft *Draft, request *CallRequest, parent base.R
 	}
 	deadline := request.Deadline.resolve(m.now.Wall)
 	if instance != "" || request.OrderingKey != "" || len(request.Metadata) > 0 || deadline != 0 || parent != 0 {
-		c.Options = &CallOptions{
+		c.Options = &record.CallOptions{
 			Instance: instance, OrderingKey: request.OrderingKey, Metadata: request.Metadata,
 			Deadline: deadline, Parent: parent, Detached: request.Detached,
 		}
@@ -106,8 +107,8 @@ func (m *Machine) checkRequestSize(request *CallRequest) error {
 		metadataBytes += len(key) + len(value)
 	}
 	return cmp.Or(
-		CheckSize("request", len(request.Payload), m.limits.MaxPayloadBytes),
-		CheckSize("metadata", metadataBytes, base.MaxTextBytes),
+		record.CheckSize("request", len(request.Payload), m.limits.MaxPayloadBytes),
+		record.CheckSize("metadata", metadataBytes, base.MaxTextBytes),
 	)
 }
 
@@ -115,7 +116,7 @@ func (m *Machine) checkRequestSize(request *CallRequest) error {
 func (m *Machine) HoldsCall(id base.CallID) bool { return m.calls.Get(id.Counter) != nil }
 
 // ReadCall returns the call id, with the calls and cancel requests of draft taken into account.
-func (m *Machine) ReadCall(draft *Draft, id base.CallID) (record CallRecord, err error) {
+func (m *Machine) ReadCall(draft *Draft, id base.CallID) (record record.CallRecord, err error) {
 	if c := cmp.Or(draft.findCall(id), m.calls.Get(id.Counter)); c != nil && c.ID == id {
 		record = c.CallRecord
 	} else if record, err = m.storage.FindCall(id); err != nil {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/gulmarfreight/callkernel/internal/record"
 	"github.com/gulmarfreight/callkernel/internal/wire"
 )
 
@@ -39,7 +40,7 @@ func (m *Machine) traceDrain() {
 	}
 	for _, q := range listByKey(m.backlog.queues) {
 		if m.findDrainingWindow(q.route) != nil {
-			m.traceEntriesForDrain(BacklogIndex, Entry{Key: q.key}, maxTracedCalls)
+			m.traceEntriesForDrain(record.BacklogIndex, record.Entry{Key: q.key}, maxTracedCalls)
 		}
 	}
 }
@@ -95,7 +96,7 @@ func (m *Machine) traceRunForDrain(r *run) {
 
 // traceChildrenForDrain also takes the children after the awaited one, for which r probably waits next.
 func (m *Machine) traceChildrenForDrain(r *run) {
-	if child := m.loadCall(r.awaitedChild); child != nil && child.Phase == PhaseOrdered {
+	if child := m.loadCall(r.awaitedChild); child != nil && child.Phase == record.PhaseOrdered {
 		m.skipTraceBackoff(r)
 		for _, c := range []*call{m.loadBlocker(child), m.loadFirstOrderedSibling(child)} {
 			if c != nil {
@@ -103,10 +104,10 @@ func (m *Machine) traceChildrenForDrain(r *run) {
 			}
 		}
 	}
-	m.traceEntriesForDrain(ChildIndex, Entry{Key: int64(r.ID), Call: r.awaitedChild}, maxTracedCalls)
+	m.traceEntriesForDrain(record.ChildIndex, record.Entry{Key: int64(r.ID), Call: r.awaitedChild}, maxTracedCalls)
 }
 
-func (m *Machine) traceEntriesForDrain(index Index, first Entry, limit int) {
+func (m *Machine) traceEntriesForDrain(index record.Index, first record.Entry, limit int) {
 	for _, entry := range m.storage.ListEntries(index, first, first.Key, limit) {
 		if c := m.loadCall(entry.Call); c != nil {
 			m.traceCallForDrain(c)
@@ -117,7 +118,7 @@ func (m *Machine) traceEntriesForDrain(index Index, first Entry, limit int) {
 // traceCallForDrain follows a call that a drain waits for, or binds it if only a draining instance
 // can run it.
 func (m *Machine) traceCallForDrain(c *call) {
-	if c.Phase != PhaseBacklog {
+	if c.Phase != record.PhaseBacklog {
 		m.sendDependency(c, wire.Trace{})
 		return
 	}

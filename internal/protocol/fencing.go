@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/record"
 	"github.com/gulmarfreight/callkernel/internal/wire"
 )
 
@@ -31,7 +32,7 @@ type fencing struct {
 
 func (m *Machine) startVerification() {
 	m.fencing.verifying, m.fencing.asked = true, slices.Concat(m.witnesses.peers, m.listUnconfirmedPeers())
-	isOpen := map[ChannelID]bool{}
+	isOpen := map[record.ChannelID]bool{}
 	for _, c := range m.calls.All() {
 		isOpen[c.Channel] = true
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/record"
 	"github.com/gulmarfreight/callkernel/internal/wire"
 )
 
@@ -35,7 +36,7 @@ type handshake struct {
 	// acceptedAt is the peer's position when it said Ready.
 	acceptedAt base.Position
 	// presented is what the first Hello on this session said about the peer.
-	presented     ChannelRecord
+	presented     record.ChannelRecord
 	hasSentHello  bool
 	helloDue      bool
 	helloTimeouts int

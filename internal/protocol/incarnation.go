@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/record"
 )
 
 const (
@@ -55,8 +56,8 @@ func (m *Machine) replaceIncarnation(known []base.Incarnation) {
 			m.replaceChannel(ch, previous)
 		}
 	}
-	for index := range IndexCount {
-		for _, entry := range m.storage.ListEntries(index, Entry{}, math.MaxInt64, math.MaxInt) {
+	for index := range record.IndexCount {
+		for _, entry := range m.storage.ListEntries(index, record.Entry{}, math.MaxInt64, math.MaxInt) {
 			m.loadCall(entry.Call)
 		}
 	}
@@ -88,7 +89,7 @@ func (m *Machine) inheritCall(c *call) {
 	// A timer that is due has not fired until its hook has committed.
 	isUnfiredTimer := c.Method.IsTimer() && c.ResultPending
 	if !c.State.IsFinal() || isUnfiredTimer {
-		c.ResultPending, c.Hook, c.FinishedAt = false, Execution{}, 0
+		c.ResultPending, c.Hook, c.FinishedAt = false, record.Execution{}, 0
 		m.markInDoubt(c, "the call was open in a database that lost later commits")
 		c.Revision = max(c.Revision, m.computeFirstRevision())
 	}

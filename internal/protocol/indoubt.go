@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/record"
 )
 
 // markInDoubt stops an open call until a late result or ResolveCall. The call counts as bound, even
@@ -12,7 +13,7 @@ func (m *Machine) markInDoubt(c *call, cause string) {
 	m.events[eventCallInDoubt]++
 	m.editCall(c)
 	m.removeFromBacklog(c)
-	c.State, c.Phase = base.StateInDoubt, PhaseBound
+	c.State, c.Phase = base.StateInDoubt, record.PhaseBound
 	c.Error = &base.Error{Code: base.CodeInDoubt, Message: cause + `, so it may or may not have taken effect; find out and run "callkernel resolve"`}
 	m.updateTimerEntry(c)
 }
@@ -20,13 +21,13 @@ func (m *Machine) markInDoubt(c *call, cause string) {
 // ResolveCall gives the call id, which is in doubt, the state that an operator established.
 // StatePending says that it never took effect and is to be sent.
 func (m *Machine) ResolveCall(id base.CallID, state base.State, response []byte, reason string) error {
-	record, err := m.ReadCall(&Draft{}, id)
-	err = cmp.Or(m.CheckAvailable(), err, CheckSize("response", len(response), m.limits.MaxPayloadBytes))
+	stored, err := m.ReadCall(&Draft{}, id)
+	err = cmp.Or(m.CheckAvailable(), err, record.CheckSize("response", len(response), m.limits.MaxPayloadBytes))
 	switch {
 	case err != nil:
 		return err
-	case record.State != base.StateInDoubt:
-		return base.Errorf(base.CodeInvalidArgument, "call %s is %s, not in doubt", id, record.State)
+	case stored.State != base.StateInDoubt:
+		return base.Errorf(base.CodeInvalidArgument, "call %s is %s, not in doubt", id, stored.State)
 	case state != base.StateDone && len(response) > 0:
 		return base.Errorf(base.CodeInvalidArgument, "a call that is %s has no response", state)
 	}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/record"
 )
 
 // Job is one execution of an application function.
@@ -11,8 +12,8 @@ type Job struct {
 	Function Function
 	// Call is set for a ResultHook or CompensateHook, and Run for the other kinds. They point into
 	// the machine, and are valid until it is next modified.
-	Call *CallRecord
-	Run  *RunRecord
+	Call *record.CallRecord
+	Run  *record.RunRecord
 	// Timeout is the attempt timeout of a handler, or 0.
 	Timeout time.Duration
 	task    *task
@@ -158,12 +159,12 @@ func (m *Machine) failHook(t *task, err error) {
 
 func (m *Machine) scheduleRetry(t *task, hookErr *base.Error) {
 	execution, retry := m.editExecution(t), t.method.policy.Retry
-	*execution = Execution{Failures: execution.Failures + 1, LastError: hookErr}
+	*execution = record.Execution{Failures: execution.Failures + 1, LastError: hookErr}
 	m.delayExecution(execution, m.addJitter(computeBackoff(retry.InitialBackoff, retry.MaxBackoff, execution.Failures-1)))
 }
 
 func (m *Machine) completeHook(t *task, kind FunctionKind) {
-	*m.editExecution(t) = Execution{}
+	*m.editExecution(t) = record.Execution{}
 	switch {
 	case t.run != nil:
 		m.closeRun(t.run)

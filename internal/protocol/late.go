@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/record"
 	"github.com/gulmarfreight/callkernel/internal/wire"
 )
 
@@ -13,14 +14,14 @@ import (
 // a late result. Any other retained record is listed only for a peer that recovers and asks.
 
 // hasOutcomeForCaller reports whether the run decides its call.
-func (r *RunRecord) hasOutcomeForCaller() bool { return !r.Rejected && !r.Abandoned }
+func hasOutcomeForCaller(r *record.RunRecord) bool { return !r.Rejected && !r.Abandoned }
 
 // getDeliveryChannel returns the channel that carries the status of r, or nil if nobody needs it.
 func (r *run) getDeliveryChannel() *channel {
 	switch {
 	case !r.channel.Retired:
 		return r.channel
-	case r.State.IsFinal() && r.hasOutcomeForCaller():
+	case r.State.IsFinal() && hasOutcomeForCaller(&r.RunRecord):
 		return r.channel.peer.getLiveChannel()
 	}
 	return nil
@@ -54,7 +55,7 @@ func (m *Machine) finishInDoubtCall(s *session, c *call, result *wire.LateResult
 		c.Channel, c.Sequence = s.channel.ID, 0 // The channel only names the callee.
 	}
 	if c.Inherited {
-		c.RecoveredBinding = Binding{ChannelTag: result.ChannelTag, Sequence: status.Sequence}
+		c.RecoveredBinding = record.Binding{ChannelTag: result.ChannelTag, Sequence: status.Sequence}
 	}
 	if status.State == base.StateCancelled { // The request may be among the lost commits.
 		cause := cmp.Or(status.Error, &base.Error{Code: base.CodeCancelled})
@@ -75,7 +76,9 @@ func (m *Machine) receiveRecordQuery(s *session, query *wire.RecordQuery) {
 	if !s.isEstablished() {
 		return // The retirement is not stored yet. The peer asks again.
 	}
-	isListed := func(id ChannelID) bool { return id != 0 && m.getChannel(id).peer == s.peer && m.getChannel(id).Retired }
+	isListed := func(id record.ChannelID) bool {
+		return id != 0 && m.getChannel(id).peer == s.peer && m.getChannel(id).Retired
+	}
 	calls, runs, last := m.storage.ListRecords(query.After, m.limits.BatchSize)
 	page := &wire.RecordPage{After: query.After}
 	// A channel's records precede its retirement. Without that bound, a scan might never end under load.
@@ -84,28 +87,28 @@ func (m *Machine) receiveRecordQuery(s *session, query *wire.RecordQuery) {
 	}
 	payloadBytes := 0
 	for index := range runs {
-		record := &runs[index]
-		if !isListed(record.Channel) || !record.hasOutcomeForCaller() || !record.Response.Load(m.storage, record.ID, ResponseSlot) {
+		stored := &runs[index]
+		if !isListed(stored.Channel) || !hasOutcomeForCaller(stored) || !stored.Response.Load(m.storage, stored.ID, record.ResponseSlot) {
 			continue
 		}
 		page.Runs = append(page.Runs, wire.LateResult{
-			ChannelTag: m.computeIncomingTag(m.getChannel(record.Channel)), Method: record.Method, Status: record.buildStatus(),
+			ChannelTag: m.computeIncomingTag(m.getChannel(stored.Channel)), Method: stored.Method, Status: buildStatus(stored),
 		})
-		payloadBytes += record.Response.Size()
+		payloadBytes += stored.Response.Size()
 		if payloadBytes > frameTargetBytes {
-			page.Next = record.ID
+			page.Next = stored.ID
 			if len(page.Runs) > 1 { // A large response gets a page of its own.
-				page.Runs, page.Next = page.Runs[:len(page.Runs)-1], record.ID-1
+				page.Runs, page.Next = page.Runs[:len(page.Runs)-1], stored.ID-1
 			}
 			break
 		}
 	}
 	for index := range calls {
-		if record := &calls[index]; isListed(record.Channel) && record.State >= base.StateInDoubt {
-			if binding := m.getBinding(record); binding.Sequence != 0 {
+		if stored := &calls[index]; isListed(stored.Channel) && stored.State >= base.StateInDoubt {
+			if binding := m.getBinding(stored); binding.Sequence != 0 {
 				page.Calls = append(page.Calls, wire.RetainedCall{
 					ChannelTag: binding.ChannelTag, Sequence: binding.Sequence,
-					CallID: record.ID, Method: record.Method, State: record.State, RunID: record.RunID,
+					CallID: stored.ID, Method: stored.Method, State: stored.State, RunID: stored.RunID,
 				})
 			}
 		}
@@ -114,9 +117,9 @@ func (m *Machine) receiveRecordQuery(s *session, query *wire.RecordQuery) {
 }
 
 // getBinding returns how the callee knows a call that has a channel.
-func (m *Machine) getBinding(record *CallRecord) Binding {
-	ch := m.getChannel(record.Channel)
-	return cmp.Or(record.RecoveredBinding, Binding{computeChannelTag(m.getOwnIncarnation(ch), ch.Incarnation), record.Sequence})
+func (m *Machine) getBinding(stored *record.CallRecord) record.Binding {
+	ch := m.getChannel(stored.Channel)
+	return cmp.Or(stored.RecoveredBinding, record.Binding{ChannelTag: computeChannelTag(m.getOwnIncarnation(ch), ch.Incarnation), Sequence: stored.Sequence})
 }
 
 // computeIncomingTag returns the tag of the frames that the peer sends on ch.

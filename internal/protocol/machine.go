@@ -19,6 +19,7 @@ import (
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/directory"
+	"github.com/gulmarfreight/callkernel/internal/record"
 	"github.com/gulmarfreight/callkernel/internal/wire"
 )
 
@@ -27,7 +28,7 @@ type Host interface {
 	Dial(peer, address string)
 	AbandonDial(peer string)
 	// PublishCall reports the committed state of a call that may have changed.
-	PublishCall(call *CallRecord)
+	PublishCall(call *record.CallRecord)
 	// StartAttempt runs the function of attempt, which ends with [Machine.ReleaseAttempt].
 	StartAttempt(attempt *Attempt, job Job)
 	// ResumeAttempt ends the wait of a parked attempt.
@@ -42,7 +43,7 @@ type Options struct {
 	Directory    *directory.Snapshot
 	FileIdentity string
 	Limits       base.Limits
-	Storage      Storage
+	Storage      record.Storage
 	Host         Host
 	Random       *rand.Rand
 	Logger       *slog.Logger
@@ -56,19 +57,19 @@ type Machine struct {
 	directory    *directory.Snapshot
 	fileIdentity string
 	limits       base.Limits
-	storage      Storage
+	storage      record.Storage
 	host         Host
 	random       *rand.Rand
 	log          throttledLog
 	events       [eventCount]uint64
 
 	now      base.Instant
-	meta     Meta
+	meta     record.Meta
 	position base.Position // the last synced commit
 	lastID   base.RecordID // never rolled back, so an epoch issues no id twice
 	started  bool
 	stopping bool
-	// cancelToken is the token that the next cancel request may reuse, or noCancelToken.
+	// cancelToken is the token that the next cancel request may reuse, or NoCancelToken.
 	cancelToken uint64
 
 	calls    base.DenseMap[base.RecordID, call]
@@ -98,7 +99,7 @@ type Machine struct {
 }
 
 // New returns a machine in ModeVerifying. Its first cycle has begun.
-func New(options Options, snapshot Snapshot, now base.Instant) *Machine {
+func New(options Options, snapshot record.Snapshot, now base.Instant) *Machine {
 	m := &Machine{
 		self:         options.Self,
 		fileIdentity: options.FileIdentity,

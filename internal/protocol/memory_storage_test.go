@@ -5,45 +5,46 @@ import (
 	"slices"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/record"
 )
 
 // memoryStorage is the part of Storage that plain calls and cancels use. It opens in about a
 // microsecond, which the exhaustive search needs; the simulator covers the SQL.
 type memoryStorage struct {
-	Storage
+	record.Storage
 
-	meta     Meta
+	meta     record.Meta
 	position base.Position
 	epochs   map[base.Epoch]base.RecordID
-	channels map[ChannelID]ChannelRecord
-	calls    map[base.RecordID]CallRecord
-	runs     map[base.RecordID]RunRecord
+	channels map[record.ChannelID]record.ChannelRecord
+	calls    map[base.RecordID]record.CallRecord
+	runs     map[base.RecordID]record.RunRecord
 	// runStates outlives the release of a run, as the record that the checks compare with.
 	runStates map[base.CallID]base.State
-	entries   [IndexCount][]Entry
+	entries   [record.IndexCount][]record.Entry
 }
 
 func newMemoryStorage(name string, incarnation base.Incarnation) *memoryStorage {
 	return &memoryStorage{
-		meta:      Meta{Instance: name, Incarnation: incarnation},
+		meta:      record.Meta{Instance: name, Incarnation: incarnation},
 		epochs:    map[base.Epoch]base.RecordID{},
-		channels:  map[ChannelID]ChannelRecord{},
-		calls:     map[base.RecordID]CallRecord{},
-		runs:      map[base.RecordID]RunRecord{},
+		channels:  map[record.ChannelID]record.ChannelRecord{},
+		calls:     map[base.RecordID]record.CallRecord{},
+		runs:      map[base.RecordID]record.RunRecord{},
 		runStates: map[base.CallID]base.State{},
 	}
 }
 
-func (s *memoryStorage) openEpoch() Snapshot {
+func (s *memoryStorage) openEpoch() record.Snapshot {
 	s.epochs[s.position.Epoch] = s.position.Commit
 	s.position = base.Position{Epoch: s.position.Epoch + 1, Commit: s.position.Commit + 1}
-	return Snapshot{
+	return record.Snapshot{
 		Meta: s.meta, Position: s.position, Channels: listByKey(s.channels), Runs: listByKey(s.runs),
-		Calls: slices.DeleteFunc(listByKey(s.calls), func(call CallRecord) bool { return !call.IsResident() }),
+		Calls: slices.DeleteFunc(listByKey(s.calls), func(call record.CallRecord) bool { return !call.IsResident() }),
 	}
 }
 
-func (s *memoryStorage) Save(changes *Changes) {
+func (s *memoryStorage) Save(changes *record.Changes) {
 	s.position.Commit = changes.Commit
 	if changes.Meta != nil {
 		s.meta = *changes.Meta
@@ -62,14 +63,14 @@ func (s *memoryStorage) Save(changes *Changes) {
 	}
 }
 
-func (s *memoryStorage) FindCall(id base.CallID) (CallRecord, error) {
+func (s *memoryStorage) FindCall(id base.CallID) (record.CallRecord, error) {
 	if call := s.calls[id.Counter]; call.ID == id {
 		return call, nil
 	}
-	return CallRecord{}, base.Errorf(base.CodeUnknownCall, "no call %s", id)
+	return record.CallRecord{}, base.Errorf(base.CodeUnknownCall, "no call %s", id)
 }
 
-func (s *memoryStorage) LoadCall(id base.RecordID) (CallRecord, bool) {
+func (s *memoryStorage) LoadCall(id base.RecordID) (record.CallRecord, bool) {
 	call, ok := s.calls[id]
 	return call, ok
 }
@@ -80,21 +81,21 @@ func (s *memoryStorage) ContainsPosition(position base.Position) (contains, ok b
 
 func (*memoryStorage) GetMaintenanceTime() base.WallTime { return 0 }
 
-func compareEntries(a, b Entry) int {
+func compareEntries(a, b record.Entry) int {
 	return cmp.Or(cmp.Compare(a.Key, b.Key), cmp.Compare(a.Call, b.Call))
 }
 
 // AddEntry and RemoveEntry copy, so that a saved value of s.entries is a rollback image.
-func (s *memoryStorage) AddEntry(index Index, entry Entry) {
+func (s *memoryStorage) AddEntry(index record.Index, entry record.Entry) {
 	s.entries[index] = append(slices.Clone(s.entries[index]), entry)
 	slices.SortFunc(s.entries[index], compareEntries)
 }
 
-func (s *memoryStorage) RemoveEntry(index Index, entry Entry) {
-	s.entries[index] = slices.DeleteFunc(slices.Clone(s.entries[index]), func(other Entry) bool { return other == entry })
+func (s *memoryStorage) RemoveEntry(index record.Index, entry record.Entry) {
+	s.entries[index] = slices.DeleteFunc(slices.Clone(s.entries[index]), func(other record.Entry) bool { return other == entry })
 }
 
-func (s *memoryStorage) ListEntries(index Index, first Entry, lastKey int64, limit int) (entries []Entry) {
+func (s *memoryStorage) ListEntries(index record.Index, first record.Entry, lastKey int64, limit int) (entries []record.Entry) {
 	for _, entry := range s.entries[index] {
 		if compareEntries(entry, first) >= 0 && entry.Key <= lastKey && len(entries) < limit {
 			entries = append(entries, entry)

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/record"
 	"github.com/gulmarfreight/callkernel/internal/wire"
 )
 
@@ -96,7 +97,7 @@ func (n *testNode) Dial(string, string) {
 	}
 }
 
-func (*testNode) PublishCall(*CallRecord) {}
+func (*testNode) PublishCall(*record.CallRecord) {}
 
 func (n *testNode) StartAttempt(attempt *Attempt, job Job) {
 	n.attempts[job.GetCallID()] = attempt

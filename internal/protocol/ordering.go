@@ -4,6 +4,8 @@ import (
 	"hash/fnv"
 	"math"
 	"slices"
+
+	"github.com/gulmarfreight/callkernel/internal/record"
 )
 
 // The open calls that share an ordering key form a queue in OrderingIndex, of which only the first
@@ -21,28 +23,28 @@ func hashKey(parts ...string) int64 {
 	return max(1, int64(hash.Sum64()&math.MaxInt64))
 }
 
-func getOrderingEntry(c *call) (entry Entry, isOrdered bool) {
+func getOrderingEntry(c *call) (entry record.Entry, isOrdered bool) {
 	key := c.GetOptions().OrderingKey
 	if key == "" {
-		return Entry{}, false
+		return record.Entry{}, false
 	}
-	return Entry{Key: hashKey(c.Method.Service, key), Call: c.ID.Counter}, true
+	return record.Entry{Key: hashKey(c.Method.Service, key), Call: c.ID.Counter}, true
 }
 
 // getOvertakingEntry returns the second entry of c, which has an ordering key.
-func getOvertakingEntry(c *call) Entry {
-	return Entry{Key: hashKey("", c.Method.Service, c.Options.OrderingKey), Call: c.ID.Counter}
+func getOvertakingEntry(c *call) record.Entry {
+	return record.Entry{Key: hashKey("", c.Method.Service, c.Options.OrderingKey), Call: c.ID.Counter}
 }
 
 // listOvertakingEntries returns the entries of the open calls that have overtaken the queue of c.
-func (m *Machine) listOvertakingEntries(c *call) []Entry {
+func (m *Machine) listOvertakingEntries(c *call) []record.Entry {
 	key := getOvertakingEntry(c).Key
-	return m.storage.ListEntries(OrderingIndex, Entry{Key: key}, key, math.MaxInt)
+	return m.storage.ListEntries(record.OrderingIndex, record.Entry{Key: key}, key, math.MaxInt)
 }
 
 func (m *Machine) joinOrdering(c *call) {
 	if entry, isOrdered := getOrderingEntry(c); isOrdered {
-		m.storage.AddEntry(OrderingIndex, entry)
+		m.storage.AddEntry(record.OrderingIndex, entry)
 	}
 }
 
@@ -54,7 +56,7 @@ func (m *Machine) isFirstInOrder(c *call) bool {
 	if overtaking := m.listOvertakingEntries(c); len(overtaking) > 0 {
 		return slices.Contains(overtaking, getOvertakingEntry(c))
 	}
-	return m.loadFirstCall(OrderingIndex, entry.Key) == c
+	return m.loadFirstCall(record.OrderingIndex, entry.Key) == c
 }
 
 // leaveOrdering removes a finished call from its queue, and dispatches the next.
@@ -63,11 +65,11 @@ func (m *Machine) leaveOrdering(c *call) {
 	if !isOrdered {
 		return
 	}
-	m.storage.RemoveEntry(OrderingIndex, entry)
+	m.storage.RemoveEntry(record.OrderingIndex, entry)
 	if c.Options.Parent != 0 {
-		m.storage.RemoveEntry(OrderingIndex, getOvertakingEntry(c))
+		m.storage.RemoveEntry(record.OrderingIndex, getOvertakingEntry(c))
 	}
-	if next := m.loadFirstCall(OrderingIndex, entry.Key); next != nil && next.Phase == PhaseOrdered {
+	if next := m.loadFirstCall(record.OrderingIndex, entry.Key); next != nil && next.Phase == record.PhaseOrdered {
 		m.dispatchCall(next)
 	}
 }
@@ -80,8 +82,8 @@ func (m *Machine) leaveOrderingAfterHook(t *task) {
 }
 
 // loadFirstCall returns the oldest call under key in index, or nil.
-func (m *Machine) loadFirstCall(index Index, key int64) *call {
-	entries := m.storage.ListEntries(index, Entry{Key: key}, key, 1)
+func (m *Machine) loadFirstCall(index record.Index, key int64) *call {
+	entries := m.storage.ListEntries(index, record.Entry{Key: key}, key, 1)
 	if len(entries) == 0 {
 		return nil
 	}

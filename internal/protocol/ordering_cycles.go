@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/record"
 	"github.com/gulmarfreight/callkernel/internal/wire"
 )
 
@@ -35,7 +36,7 @@ type traceOrigin struct {
 }
 
 // watchOrderedChild must follow the start of a wait for child.
-func (m *Machine) watchOrderedChild(child *CallRecord) {
+func (m *Machine) watchOrderedChild(child *record.CallRecord) {
 	id := child.ID.Counter
 	if child.Options.OrderingKey == "" || m.tracer.orderedWaits[id] != nil {
 		return
@@ -113,26 +114,26 @@ func (m *Machine) breakOrderingCycle(c, blocker *call, isIndirect bool) {
 			blocker.ID, c.Options.OrderingKey)))
 		return
 	}
-	m.storage.AddEntry(OrderingIndex, getOvertakingEntry(c))
+	m.storage.AddEntry(record.OrderingIndex, getOvertakingEntry(c))
 	m.dispatchCall(c)
 }
 
 // loadBlocker returns the call that holds the ordering key for which c waits, or nil.
 func (m *Machine) loadBlocker(c *call) *call {
-	if c.Phase != PhaseOrdered {
+	if c.Phase != record.PhaseOrdered {
 		return nil
 	}
 	entry, _ := getOrderingEntry(c)
-	if first := m.loadFirstCall(OrderingIndex, entry.Key); first == nil || first.Phase != PhaseOrdered {
+	if first := m.loadFirstCall(record.OrderingIndex, entry.Key); first == nil || first.Phase != record.PhaseOrdered {
 		return first
 	}
-	return m.loadFirstCall(OrderingIndex, getOvertakingEntry(c).Key)
+	return m.loadFirstCall(record.OrderingIndex, getOvertakingEntry(c).Key)
 }
 
 // loadAwaitedCall returns the child that has to finish next for r to resume, or nil after a storage failure.
 func (m *Machine) loadAwaitedCall(r *run) *call {
 	child := m.loadCall(r.awaitedChild)
-	if child == nil || child.Phase != PhaseOrdered {
+	if child == nil || child.Phase != record.PhaseOrdered {
 		return child
 	}
 	return m.loadFirstOrderedSibling(child)
@@ -143,9 +144,9 @@ func (m *Machine) loadAwaitedCall(r *run) *call {
 func (m *Machine) loadFirstOrderedSibling(child *call) *call {
 	ordering, _ := getOrderingEntry(child)
 	parentKey := int64(child.Options.Parent)
-	for _, sibling := range m.storage.ListEntries(ChildIndex, Entry{Key: parentKey}, parentKey, math.MaxInt) {
+	for _, sibling := range m.storage.ListEntries(record.ChildIndex, record.Entry{Key: parentKey}, parentKey, math.MaxInt) {
 		ordering.Call = sibling.Call
-		if next := m.storage.ListEntries(OrderingIndex, ordering, ordering.Key, 1); len(next) > 0 && next[0] == ordering {
+		if next := m.storage.ListEntries(record.OrderingIndex, ordering, ordering.Key, 1); len(next) > 0 && next[0] == ordering {
 			return m.loadCall(sibling.Call)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/record"
 )
 
 // finding selects a list of a base.RecoveryReport.
@@ -38,14 +39,14 @@ func (m *Machine) addFinding(kind finding, entry base.RecoveryEntry) {
 	}
 }
 
-func (m *Machine) reportAbandonedRun(record *RunRecord) {
+func (m *Machine) reportAbandonedRun(record *record.RunRecord) {
 	m.addFinding(findingAbandonedRun, newRecoveryEntry(record.CallID, record.Method, m.GetPeerName(record.Channel), m.self.Name, base.StateInDoubt))
 }
 
 // findAbandonedRuns repeats the findings of an earlier recovery, which may have died before its report.
 func (m *Machine) findAbandonedRuns() {
 	for after, hasMore := base.RecordID(0), len(m.meta.Predecessors) > 0; hasMore; hasMore = after != 0 {
-		var runs []RunRecord
+		var runs []record.RunRecord
 		_, runs, after = m.storage.ListRecords(after, m.limits.BatchSize)
 		for index := range runs {
 			if runs[index].Abandoned {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/record"
 )
 
 var errPeerRetired = errors.New("the peer's incarnation was retired")
@@ -67,7 +68,7 @@ func (m *Machine) retireChannel(ch *channel, reason string) (inDoubt []base.Call
 		}
 	}
 	for _, c := range m.calls.ListByKey() {
-		if c.Phase == PhaseBound && c.Channel == ch.ID {
+		if c.Phase == record.PhaseBound && c.Channel == ch.ID {
 			m.markInDoubt(c, "the call was sent to instance "+ch.Peer+", whose database "+reason)
 			inDoubt = append(inDoubt, c.ID)
 		}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/record"
 	"github.com/gulmarfreight/callkernel/internal/wire"
 )
 
@@ -87,7 +88,7 @@ func (m *Machine) getMethodStats() []base.MethodStats {
 		switch stats := byMethod[c.task.method]; {
 		case c.State == base.StateInDoubt:
 			stats.InDoubtCalls++
-		case c.Phase == PhaseBound:
+		case c.Phase == record.PhaseBound:
 			stats.BoundCalls++
 		case c.Hook.LastError != nil:
 			stats.FailingHooks++

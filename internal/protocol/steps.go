@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/record"
 )
 
 // The methods in this file and CallChild act for an attempt that has passed CheckAttempt.
@@ -82,7 +83,7 @@ func (m *Machine) DisableCancel(a *Attempt) {
 // ReportProgress sets the progress text of the run of a, which has completed stepCount steps. It
 // ignores a report that a makes while it replays the steps before an earlier attempt's report.
 func (m *Machine) ReportProgress(a *Attempt, progress string, stepCount int) error {
-	if err := CheckSize("progress", len(progress), base.MaxTextBytes); err != nil {
+	if err := record.CheckSize("progress", len(progress), base.MaxTextBytes); err != nil {
 		return err
 	}
 	if r := a.run; r.Progress != progress && stepCount >= r.ProgressStepCount {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/record"
 )
 
 // task is the schedulable side of a record: the hooks of a call, or the handler and abort hook of
@@ -51,7 +52,7 @@ func (t *task) getCallID() base.CallID {
 	return t.run.CallID
 }
 
-func (t *task) getExecution() *Execution {
+func (t *task) getExecution() *record.Execution {
 	if t.call != nil {
 		return &t.call.Hook
 	}
@@ -59,7 +60,7 @@ func (t *task) getExecution() *Execution {
 }
 
 // editExecution returns the execution of t for a durable change.
-func (m *Machine) editExecution(t *task) *Execution {
+func (m *Machine) editExecution(t *task) *record.Execution {
 	if t.call != nil {
 		m.editCall(t.call)
 	} else {
@@ -69,7 +70,7 @@ func (m *Machine) editExecution(t *task) *Execution {
 }
 
 // adjustExecution returns the execution of t for a change that needs no write of its own.
-func (m *Machine) adjustExecution(t *task) *Execution {
+func (m *Machine) adjustExecution(t *task) *record.Execution {
 	if t.call != nil {
 		m.saveCallImage(t.call)
 	} else {
@@ -181,7 +182,7 @@ func (m *Machine) popTask() *task {
 }
 
 // delayExecution makes a task wait for delay. execution must be under edit or adjustment.
-func (m *Machine) delayExecution(execution *Execution, delay time.Duration) {
+func (m *Machine) delayExecution(execution *record.Execution, delay time.Duration) {
 	execution.WakeAt, execution.Delay = m.now.Wall.Add(delay), delay
 }
 

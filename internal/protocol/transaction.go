@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/record"
 	"github.com/gulmarfreight/callkernel/internal/wire"
 )
 
@@ -20,7 +21,7 @@ type transaction struct {
 	acks    []pendingAck
 	// changes accumulates what Flush saves. Its Channels and ReleasedRuns are lazy: they need no
 	// commit of their own, and stay until the next one or until lazyTimer forces it.
-	changes   Changes
+	changes   record.Changes
 	lazyTimer timer
 	forced    bool
 	flushed   bool
@@ -30,7 +31,7 @@ type transaction struct {
 type (
 	callImage struct {
 		call   *call
-		before CallRecord
+		before record.CallRecord
 	}
 	runImage struct {
 		run    *run
@@ -38,7 +39,7 @@ type (
 	}
 	channelImage struct {
 		channel *channel
-		before  ChannelRecord
+		before  record.ChannelRecord
 	}
 )
 
@@ -98,7 +99,7 @@ func (m *Machine) editChannel(ch *channel) {
 	}
 }
 
-func (m *Machine) editMeta() *Meta {
+func (m *Machine) editMeta() *record.Meta {
 	restoreOnRollback(m, &m.meta)
 	m.transaction.changes.Meta = &m.meta
 	return &m.meta

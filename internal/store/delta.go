@@ -5,7 +5,7 @@ import (
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/binenc"
-	"github.com/gulmarfreight/callkernel/internal/protocol"
+	"github.com/gulmarfreight/callkernel/internal/record"
 )
 
 // callDelta is the body of a closed call without its request, which never changes and is already in
@@ -28,7 +28,7 @@ func codeCallDelta(c *binenc.Coder, delta *callDelta) {
 type byteRange struct{ offset, length int }
 
 // encodeCall returns the body of call, and where that holds the request if it is inline.
-func encodeCall(buffer []byte, call *protocol.CallRecord) (body []byte, request byteRange) {
+func encodeCall(buffer []byte, call *record.CallRecord) (body []byte, request byteRange) {
 	coder := binenc.NewEncoder(buffer[:0])
 	codeCallThroughRequest(&coder, call)
 	if length := len(call.Request.Data); call.Request.ExternalSize == 0 {

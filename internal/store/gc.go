@@ -6,7 +6,7 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/base"
 )
 
-// GetMaintenanceTime implements protocol.Storage.
+// GetMaintenanceTime implements record.Storage.
 func (s *Store) GetMaintenanceTime() base.WallTime {
 	return base.PickEarliest(s.state.endAt, base.PickEarliest(s.getSweepTime(), s.state.nextKeyExpiry))
 }

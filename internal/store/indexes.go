@@ -3,16 +3,16 @@ package store
 import (
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/database"
-	"github.com/gulmarfreight/callkernel/internal/protocol"
+	"github.com/gulmarfreight/callkernel/internal/record"
 )
 
 type indexStatements struct{ add, remove, list string }
 
-var statementsByIndex = [protocol.IndexCount]indexStatements{
-	protocol.BacklogIndex:  buildIndexStatements("callkernel_backlog"),
-	protocol.OrderingIndex: buildIndexStatements("callkernel_ordering"),
-	protocol.TimerIndex:    buildIndexStatements("callkernel_timers"),
-	protocol.ChildIndex:    buildIndexStatements("callkernel_children"),
+var statementsByIndex = [record.IndexCount]indexStatements{
+	record.BacklogIndex:  buildIndexStatements("callkernel_backlog"),
+	record.OrderingIndex: buildIndexStatements("callkernel_ordering"),
+	record.TimerIndex:    buildIndexStatements("callkernel_timers"),
+	record.ChildIndex:    buildIndexStatements("callkernel_children"),
 }
 
 func buildIndexStatements(table string) indexStatements {
@@ -25,33 +25,33 @@ func buildIndexStatements(table string) indexStatements {
 }
 
 // ReadEntries returns, in order, up to limit entries of index from first through those of lastKey.
-func (r Reader) ReadEntries(index protocol.Index, first protocol.Entry, lastKey int64, limit int) (entries []protocol.Entry, err error) {
+func (r Reader) ReadEntries(index record.Index, first record.Entry, lastKey int64, limit int) (entries []record.Entry, err error) {
 	err = r.querier.Query(statementsByIndex[index].list, func(row database.Row) error {
-		entries = append(entries, protocol.Entry{Key: row.Int(0), Call: base.RecordID(row.Int(1))})
+		entries = append(entries, record.Entry{Key: row.Int(0), Call: base.RecordID(row.Int(1))})
 		return nil
 	}, first.Key, int64(first.Call), lastKey, int64(limit))
 	return entries, err
 }
 
-// ListEntries implements protocol.Storage.
-func (s *Store) ListEntries(index protocol.Index, first protocol.Entry, lastKey int64, limit int) []protocol.Entry {
+// ListEntries implements record.Storage.
+func (s *Store) ListEntries(index record.Index, first record.Entry, lastKey int64, limit int) []record.Entry {
 	entries, err := s.reader.ReadEntries(index, first, lastKey, limit)
 	s.check(err)
 	return entries
 }
 
-// AddEntry implements protocol.Storage.
-func (s *Store) AddEntry(index protocol.Index, entry protocol.Entry) {
+// AddEntry implements record.Storage.
+func (s *Store) AddEntry(index record.Index, entry record.Entry) {
 	s.exec(statementsByIndex[index].add, entry.Key, int64(entry.Call))
-	if index == protocol.TimerIndex {
+	if index == record.TimerIndex {
 		s.state.timerCount++
 	}
 }
 
-// RemoveEntry implements protocol.Storage.
-func (s *Store) RemoveEntry(index protocol.Index, entry protocol.Entry) {
+// RemoveEntry implements record.Storage.
+func (s *Store) RemoveEntry(index record.Index, entry record.Entry) {
 	s.exec(statementsByIndex[index].remove, entry.Key, int64(entry.Call))
-	if index == protocol.TimerIndex {
+	if index == record.TimerIndex {
 		s.state.timerCount--
 	}
 }

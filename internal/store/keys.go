@@ -5,7 +5,7 @@ import (
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/database"
-	"github.com/gulmarfreight/callkernel/internal/protocol"
+	"github.com/gulmarfreight/callkernel/internal/record"
 )
 
 // An idempotency key starts in the log of key_log.go, from which only the oldest can be deleted. One that has
@@ -19,8 +19,8 @@ const maxKeyExpiryDelay = 24 * time.Hour
 const keyHasRecord = `(EXISTS (SELECT 1 FROM callkernel_records WHERE id = call) OR call > (SELECT tail_start FROM callkernel_meta)
 	OR EXISTS (SELECT 1 FROM ` + closedPacks + ` WHERE id < call + ?3))`
 
-// LoadKey implements protocol.Storage.
-func (s *Store) LoadKey(key string) (record protocol.KeyRecord, found bool) {
+// LoadKey implements record.Storage.
+func (s *Store) LoadKey(key string) (record record.KeyRecord, found bool) {
 	const selectKey = `SELECT epoch, call, digest FROM `
 	scan := func(row database.Row) {
 		record.CallID, found = base.CallID{Epoch: base.Epoch(row.Int(0)), Counter: base.RecordID(row.Int(1))}, true
@@ -37,8 +37,8 @@ func (s *Store) LoadKey(key string) (record protocol.KeyRecord, found bool) {
 	return record, found
 }
 
-// SaveKey implements protocol.Storage.
-func (s *Store) SaveKey(key string, record protocol.KeyRecord, now base.WallTime) {
+// SaveKey implements record.Storage.
+func (s *Store) SaveKey(key string, record record.KeyRecord, now base.WallTime) {
 	s.state.lastKeyID++
 	entry, expiresAt := keyEntry{hash: hashKey(key), id: s.state.lastKeyID}, now.Add(s.limits.IdempotencyKeyRetention)
 	s.exec(`INSERT INTO callkernel_key_log VALUES (?, ?, ?, ?, ?, ?, ?)`,

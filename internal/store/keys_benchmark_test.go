@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/gulmarfreight/callkernel/internal/protocol"
+	"github.com/gulmarfreight/callkernel/internal/record"
 )
 
 // BenchmarkKeys looks up, saves and expires random keys, with a constant number of them stored.
@@ -21,7 +21,7 @@ func BenchmarkKeys(b *testing.B) {
 					key := fmt.Sprintf("payments/charge/%016x%016x", rand.Uint64(), rand.Uint64())
 					s.now = s.now.Add(s.limits.IdempotencyKeyRetention / time.Duration(storedCount))
 					s.LoadKey(key)
-					s.SaveKey(key, protocol.KeyRecord{}, s.now)
+					s.SaveKey(key, record.KeyRecord{}, s.now)
 					if index%keysPerCommit == 0 || index == keyCount {
 						s.commitCalls()
 						walBytes += s.db.GetCommitBytes()

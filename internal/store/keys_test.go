@@ -10,14 +10,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
-	"github.com/gulmarfreight/callkernel/internal/protocol"
+	"github.com/gulmarfreight/callkernel/internal/record"
 )
 
 func formatKey(number int) string { return fmt.Sprint("key-", number) }
 
 // newKeyRecord returns a record whose call is no longer stored.
-func newKeyRecord(number int) protocol.KeyRecord {
-	return protocol.KeyRecord{CallID: base.CallID{Epoch: base.Epoch(number + 1)}, Digest: [32]byte{31: byte(number)}}
+func newKeyRecord(number int) record.KeyRecord {
+	return record.KeyRecord{CallID: base.CallID{Epoch: base.Epoch(number + 1)}, Digest: [32]byte{31: byte(number)}}
 }
 
 func (s *testStore) saveKey(number int) { s.SaveKey(formatKey(number), newKeyRecord(number), s.now) }
@@ -54,7 +54,7 @@ func (s *testStore) runKeyTransaction(model keyModel, keyCount int, shouldRollBa
 		extended = append(extended, s.now)
 	}
 	s.requireKey(len(model), true)
-	s.saveChanges(protocol.Changes{})
+	s.saveChanges(record.Changes{})
 	if !shouldRollBack {
 		require.NoError(s.t, s.Commit())
 		require.NoError(s.t, s.db.Maintain())

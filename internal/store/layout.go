@@ -5,7 +5,7 @@ import (
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/binenc"
-	"github.com/gulmarfreight/callkernel/internal/protocol"
+	"github.com/gulmarfreight/callkernel/internal/record"
 )
 
 // Each function here both encodes and decodes a body column. Changing one needs a new
@@ -31,7 +31,7 @@ type storedRecord struct {
 
 // commitRecord carries the changes of a commit that would otherwise dirty further pages.
 type commitRecord struct {
-	channels     []*protocol.ChannelRecord
+	channels     []*record.ChannelRecord
 	releasedRuns []base.RecordID
 }
 
@@ -59,7 +59,7 @@ func checkDecoded[T any](coder *binenc.Coder) error {
 	return nil
 }
 
-func codeMeta(c *binenc.Coder, meta *protocol.Meta) {
+func codeMeta(c *binenc.Coder, meta *record.Meta) {
 	binenc.String(c, &meta.Instance)
 	binenc.Fixed64(c, &meta.Incarnation)
 	binenc.Slice(c, &meta.Predecessors, binenc.Fixed64)
@@ -100,23 +100,23 @@ func decodePack(body []byte, visit func(storedRecord) error) error {
 }
 
 func codeCommit(c *binenc.Coder, commit *commitRecord) {
-	binenc.Slice(c, &commit.channels, func(c *binenc.Coder, channel **protocol.ChannelRecord) {
+	binenc.Slice(c, &commit.channels, func(c *binenc.Coder, channel **record.ChannelRecord) {
 		if c.IsDecoding() {
-			*channel = &protocol.ChannelRecord{}
+			*channel = &record.ChannelRecord{}
 		}
 		codeChannel(c, *channel)
 	})
 	binenc.Slice(c, &commit.releasedRuns, binenc.Uint)
 }
 
-func codeChannel(c *binenc.Coder, channel *protocol.ChannelRecord) {
+func codeChannel(c *binenc.Coder, channel *record.ChannelRecord) {
 	binenc.Uint(c, &channel.ID)
 	binenc.String(c, &channel.Peer)
 	binenc.Fixed64(c, &channel.Incarnation)
 	c.Position(&channel.Position)
 	binenc.Uint(c, &channel.LastSequence)
 	binenc.Uint(c, &channel.Received.Watermark)
-	binenc.Slice(c, &channel.Received.Ranges, func(c *binenc.Coder, received *protocol.SequenceRange) {
+	binenc.Slice(c, &channel.Received.Ranges, func(c *binenc.Coder, received *record.SequenceRange) {
 		binenc.Uint(c, &received.First)
 		binenc.Uint(c, &received.Last)
 	})
@@ -133,12 +133,12 @@ func decodeState(body []byte) (state base.State, ok bool) {
 	return state, c.Err() == nil
 }
 
-func codeCall(c *binenc.Coder, call *protocol.CallRecord) {
+func codeCall(c *binenc.Coder, call *record.CallRecord) {
 	codeCallThroughRequest(c, call)
 	codeCallAfterRequest(c, call)
 }
 
-func codeCallThroughRequest(c *binenc.Coder, call *protocol.CallRecord) {
+func codeCallThroughRequest(c *binenc.Coder, call *record.CallRecord) {
 	c.CallID(&call.ID)
 	binenc.Uint(c, &call.State)
 	binenc.Uint(c, &call.Phase)
@@ -174,26 +174,26 @@ func codeCallThroughRequest(c *binenc.Coder, call *protocol.CallRecord) {
 	codePayload(c, &call.Request)
 }
 
-func codeCallAfterRequest(c *binenc.Coder, call *protocol.CallRecord) {
+func codeCallAfterRequest(c *binenc.Coder, call *record.CallRecord) {
 	codePayload(c, &call.Response)
 	codeCancelRanges(c, &call.CancelRanges)
 }
 
-func codeCancelRanges(c *binenc.Coder, ranges *[]protocol.CancelRange) {
+func codeCancelRanges(c *binenc.Coder, ranges *[]record.CancelRange) {
 	if hasTrailingField(c, len(*ranges) > 0) {
-		binenc.Slice(c, ranges, func(c *binenc.Coder, cancels *protocol.CancelRange) {
+		binenc.Slice(c, ranges, func(c *binenc.Coder, cancels *record.CancelRange) {
 			binenc.Uint(c, &cancels.FirstNumber)
 			binenc.Fixed64(c, &cancels.Token)
 		})
 	}
 }
 
-func codeCallOptions(c *binenc.Coder, pointer **protocol.CallOptions) {
+func codeCallOptions(c *binenc.Coder, pointer **record.CallOptions) {
 	if !codePresence(c, *pointer != nil) {
 		return
 	}
 	if c.IsDecoding() {
-		*pointer = &protocol.CallOptions{}
+		*pointer = &record.CallOptions{}
 	}
 	options := *pointer
 	binenc.String(c, &options.Instance)
@@ -204,7 +204,7 @@ func codeCallOptions(c *binenc.Coder, pointer **protocol.CallOptions) {
 	c.Bool(&options.Detached)
 }
 
-func codeRun(c *binenc.Coder, run *protocol.RunRecord) {
+func codeRun(c *binenc.Coder, run *record.RunRecord) {
 	c.CallID(&run.CallID) // First, so that SQL can match it as a prefix.
 	binenc.Uint(c, &run.State)
 	binenc.Uint(c, &run.ID)
@@ -232,8 +232,8 @@ func codeRun(c *binenc.Coder, run *protocol.RunRecord) {
 	codePayload(c, &run.Response)
 }
 
-func codeExecution(c *binenc.Coder, execution *protocol.Execution) {
-	if !codePresence(c, *execution != protocol.Execution{}) {
+func codeExecution(c *binenc.Coder, execution *record.Execution) {
+	if !codePresence(c, *execution != record.Execution{}) {
 		return
 	}
 	binenc.Int(c, &execution.Failures)
@@ -246,7 +246,7 @@ func codeExecution(c *binenc.Coder, execution *protocol.Execution) {
 	c.Bool(&execution.Suspended)
 }
 
-func codePayload(c *binenc.Coder, payload *protocol.Payload) {
+func codePayload(c *binenc.Coder, payload *record.Payload) {
 	binenc.Int(c, &payload.ExternalSize)
 	if payload.ExternalSize == 0 {
 		c.Bytes(&payload.Data)

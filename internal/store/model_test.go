@@ -14,7 +14,7 @@ import (
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/database"
-	"github.com/gulmarfreight/callkernel/internal/protocol"
+	"github.com/gulmarfreight/callkernel/internal/record"
 )
 
 // modelRecord is what the store must hold for one id.
@@ -34,7 +34,7 @@ type model struct {
 
 func (m *model) runTransaction() {
 	recordsBefore, residentBefore := maps.Clone(m.records), maps.Clone(m.resident)
-	var changes protocol.Changes
+	var changes record.Changes
 	for _, id := range slices.Sorted(maps.Keys(m.records)) {
 		if m.random.IntN(3) == 0 && (m.resident[id] || m.random.IntN(10) == 0) {
 			m.changeRecord(&changes, m.records[id].Record)
@@ -43,7 +43,7 @@ func (m *model) runTransaction() {
 	for range m.random.IntN(6) {
 		changes.Calls = append(changes.Calls, m.newBoundCall(strings.Repeat(fmt.Sprint(m.random.IntN(1000)), m.random.IntN(1+m.random.IntN(800)))))
 		state := []base.State{base.StateRunning, base.StateDone, base.StateDone}[m.random.IntN(3)]
-		changes.Runs = append(changes.Runs, &protocol.RunRecord{ID: m.allocateID(), State: state})
+		changes.Runs = append(changes.Runs, &record.RunRecord{ID: m.allocateID(), State: state})
 	}
 	m.saveChanges(changes)
 	if m.random.IntN(10) == 0 {
@@ -61,19 +61,19 @@ func (m *model) runTransaction() {
 }
 
 // changeRecord adds the record's next version to changes.
-func (m *model) changeRecord(changes *protocol.Changes, record Record) {
+func (m *model) changeRecord(changes *record.Changes, stored Record) {
 	switch {
-	case record.Call != nil:
-		call := new(*record.Call)
+	case stored.Call != nil:
+		call := new(*stored.Call)
 		call.Revision++
 		if m.random.IntN(4) != 0 {
 			finishCall(call)
 		}
 		changes.Calls = append(changes.Calls, call)
-	case !record.Run.IsClosed():
-		changes.Runs = append(changes.Runs, &protocol.RunRecord{ID: record.ID, State: base.StateDone, Counter: 1})
-	case m.resident[record.ID]:
-		changes.ReleasedRuns = append(changes.ReleasedRuns, record.ID)
+	case !stored.Run.IsClosed():
+		changes.Runs = append(changes.Runs, &record.RunRecord{ID: stored.ID, State: base.StateDone, Counter: 1})
+	case m.resident[stored.ID]:
+		changes.ReleasedRuns = append(changes.ReleasedRuns, stored.ID)
 	}
 }
 
@@ -97,7 +97,7 @@ func (m *model) checkLookups() {
 		if expected.Call != nil {
 			call, err := m.FindCall(expected.Call.ID)
 			actual, isStored = Record{Call: &call}, base.GetCode(err) != base.CodeExpired
-			require.True(m.t, call.Request.Load(m, id, protocol.RequestSlot))
+			require.True(m.t, call.Request.Load(m, id, record.RequestSlot))
 		}
 		if isStored {
 			require.Equal(m.t, describeRecord(expected.Record), describeRecord(actual))
@@ -158,16 +158,16 @@ func (m *model) checkRestart() {
 
 // checkGarbageCollected finishes everything, and expects empty tables and no further maintenance.
 func (m *model) checkGarbageCollected() {
-	var finishing, releasing protocol.Changes
-	for id, record := range m.records {
-		if record.Call != nil {
-			finishing.Calls = append(finishing.Calls, finishCall(record.Call))
+	var finishing, releasing record.Changes
+	for id, stored := range m.records {
+		if stored.Call != nil {
+			finishing.Calls = append(finishing.Calls, finishCall(stored.Call))
 		} else if m.resident[id] {
-			record.Run.State = base.StateDone
-			finishing.Runs, releasing.ReleasedRuns = append(finishing.Runs, record.Run), append(releasing.ReleasedRuns, id)
+			stored.Run.State = base.StateDone
+			finishing.Runs, releasing.ReleasedRuns = append(finishing.Runs, stored.Run), append(releasing.ReleasedRuns, id)
 		}
 	}
-	for _, changes := range []protocol.Changes{finishing, releasing} {
+	for _, changes := range []record.Changes{finishing, releasing} {
 		m.saveChanges(changes)
 		require.NoError(m.t, m.Commit())
 	}

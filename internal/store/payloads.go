@@ -5,7 +5,7 @@ import (
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/database"
-	"github.com/gulmarfreight/callkernel/internal/protocol"
+	"github.com/gulmarfreight/callkernel/internal/record"
 )
 
 const (
@@ -17,12 +17,12 @@ const (
 	idsPerPayload = 512
 )
 
-func computeFirstChunkID(id base.RecordID, slot protocol.PayloadSlot) int64 {
+func computeFirstChunkID(id base.RecordID, slot record.PayloadSlot) int64 {
 	return (2*int64(id) + int64(slot)) * idsPerPayload
 }
 
 // ReadPayload returns an external payload.
-func (r Reader) ReadPayload(id base.RecordID, slot protocol.PayloadSlot) (data []byte, err error) {
+func (r Reader) ReadPayload(id base.RecordID, slot record.PayloadSlot) (data []byte, err error) {
 	const chunks = `FROM callkernel_payloads WHERE id >= ?1 AND id < ?2`
 	firstID := computeFirstChunkID(id, slot)
 	err = r.querier.Query(`SELECT data, (SELECT sum(length(data)) `+chunks+`) `+chunks+` ORDER BY id`, func(row database.Row) error {
@@ -38,18 +38,18 @@ func (r Reader) ReadPayload(id base.RecordID, slot protocol.PayloadSlot) (data [
 	return data, err
 }
 
-// LoadPayload implements protocol.Storage.
-func (s *Store) LoadPayload(id base.RecordID, slot protocol.PayloadSlot) ([]byte, bool) {
+// LoadPayload implements record.Storage.
+func (s *Store) LoadPayload(id base.RecordID, slot record.PayloadSlot) ([]byte, bool) {
 	data, err := s.reader.ReadPayload(id, slot)
 	return data, s.check(err)
 }
 
 // savePayloads moves large payloads out of their record, and returns the size of all external ones.
-func (s *Store) savePayloads(id base.RecordID, request, response *protocol.Payload) (externalBytes int) {
-	for slot, payload := range [...]*protocol.Payload{protocol.RequestSlot: request, protocol.ResponseSlot: response} {
+func (s *Store) savePayloads(id base.RecordID, request, response *record.Payload) (externalBytes int) {
+	for slot, payload := range [...]*record.Payload{record.RequestSlot: request, record.ResponseSlot: response} {
 		if payload.ExternalSize == 0 && len(payload.Data) > s.limits.InlinePayloadBytes {
 			payload.ExternalSize = len(payload.Data)
-			chunkID := computeFirstChunkID(id, protocol.PayloadSlot(slot))
+			chunkID := computeFirstChunkID(id, record.PayloadSlot(slot))
 			for chunk := range slices.Chunk(payload.Data, payloadChunkBytes) {
 				s.exec(`INSERT INTO callkernel_payloads VALUES (?, ?)`, chunkID, chunk)
 				chunkID++

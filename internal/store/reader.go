@@ -4,7 +4,7 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/binenc"
 	"github.com/gulmarfreight/callkernel/internal/database"
-	"github.com/gulmarfreight/callkernel/internal/protocol"
+	"github.com/gulmarfreight/callkernel/internal/record"
 )
 
 // Reader reads the kernel's tables through any connection or snapshot.
@@ -18,7 +18,7 @@ func NewReader(querier database.Querier) Reader { return Reader{querier: querier
 
 // ReadMeta checks the format version and returns the instance's state. found is false if the
 // database has no kernel tables.
-func (r Reader) ReadMeta() (meta protocol.Meta, found bool, err error) {
+func (r Reader) ReadMeta() (meta record.Meta, found bool, err error) {
 	tableCount, err := r.readInt(`SELECT count(*) FROM sqlite_schema WHERE name = 'callkernel_meta'`)
 	if err != nil || tableCount == 0 {
 		return meta, false, err
@@ -35,12 +35,12 @@ func (r Reader) ReadMeta() (meta protocol.Meta, found bool, err error) {
 }
 
 // ReadCall returns the call whose id has the counter id.
-func (r Reader) ReadCall(id base.RecordID) (call protocol.CallRecord, found bool, err error) {
+func (r Reader) ReadCall(id base.RecordID) (call record.CallRecord, found bool, err error) {
 	return readRecordBody(r, id, kindCall, codeCall)
 }
 
 // ReadRun returns the run id.
-func (r Reader) ReadRun(id base.RecordID) (run protocol.RunRecord, found bool, err error) {
+func (r Reader) ReadRun(id base.RecordID) (run record.RunRecord, found bool, err error) {
 	return readRecordBody(r, id, kindRun, codeRun)
 }
 
@@ -82,7 +82,7 @@ func convertRow(row database.Row) storedRecord {
 }
 
 // FindCall returns the call id, or an error with CodeExpired or CodeUnknownCall.
-func (r Reader) FindCall(id base.CallID) (protocol.CallRecord, error) {
+func (r Reader) FindCall(id base.CallID) (record.CallRecord, error) {
 	call, found, err := r.ReadCall(id.Counter)
 	if err != nil || (found && call.ID == id) {
 		return call, err
@@ -91,23 +91,23 @@ func (r Reader) FindCall(id base.CallID) (protocol.CallRecord, error) {
 		WHERE epoch = ?1 AND ?2 > first_commit AND ?2 < min(gc_cursor, coalesce(last_commit, gc_cursor))`, int64(id.Epoch), int64(id.Counter))
 	switch {
 	case err != nil:
-		return protocol.CallRecord{}, err
+		return record.CallRecord{}, err
 	case sweptCount > 0:
-		return protocol.CallRecord{}, base.Errorf(base.CodeExpired, "the retention of call %s has ended", id)
+		return record.CallRecord{}, base.Errorf(base.CodeExpired, "the retention of call %s has ended", id)
 	}
-	return protocol.CallRecord{}, base.Errorf(base.CodeUnknownCall, "this instance has not committed a call with id %q", id)
+	return record.CallRecord{}, base.Errorf(base.CodeUnknownCall, "this instance has not committed a call with id %q", id)
 }
 
 // FindCallWithoutRequest is a faster FindCall, whose result has an empty request.
-func (r Reader) FindCallWithoutRequest(id base.CallID) (protocol.CallRecord, error) {
+func (r Reader) FindCallWithoutRequest(id base.CallID) (record.CallRecord, error) {
 	r.omitsRequests = true
 	call, err := r.FindCall(id)
-	call.Request = protocol.Payload{}
+	call.Request = record.Payload{}
 	return call, err
 }
 
 // ReadPeerName returns the instance at the other end of a channel, or "" for id 0.
-func (r Reader) ReadPeerName(id protocol.ChannelID) (string, error) {
+func (r Reader) ReadPeerName(id record.ChannelID) (string, error) {
 	channel, _, err := readBody(r, codeChannel, `SELECT body FROM callkernel_channels WHERE id = ?`, int64(id))
 	return channel.Peer, err
 }

@@ -4,14 +4,14 @@ import (
 	"math"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
-	"github.com/gulmarfreight/callkernel/internal/protocol"
+	"github.com/gulmarfreight/callkernel/internal/record"
 )
 
-// FindCall implements protocol.Storage.
-func (s *Store) FindCall(id base.CallID) (protocol.CallRecord, error) { return s.reader.FindCall(id) }
+// FindCall implements record.Storage.
+func (s *Store) FindCall(id base.CallID) (record.CallRecord, error) { return s.reader.FindCall(id) }
 
-// LoadCall implements protocol.Storage.
-func (s *Store) LoadCall(id base.RecordID) (protocol.CallRecord, bool) {
+// LoadCall implements record.Storage.
+func (s *Store) LoadCall(id base.RecordID) (record.CallRecord, bool) {
 	call, found, err := s.reader.ReadCall(id)
 	if err == nil && !found {
 		err = base.Errorf(base.CodeCorrupt, "an index refers to the missing call %d", id)
@@ -19,8 +19,8 @@ func (s *Store) LoadCall(id base.RecordID) (protocol.CallRecord, bool) {
 	return call, s.check(err)
 }
 
-// ListRecords implements protocol.Storage.
-func (s *Store) ListRecords(after base.RecordID, limit int) (calls []protocol.CallRecord, runs []protocol.RunRecord, last base.RecordID) {
+// ListRecords implements record.Storage.
+func (s *Store) ListRecords(after base.RecordID, limit int) (calls []record.CallRecord, runs []record.RunRecord, last base.RecordID) {
 	recordCount := 0
 	s.check(s.reader.scanFirst(Scan{After: after, Before: math.MaxInt64}, limit, func(record Record) bool {
 		recordCount++
@@ -39,8 +39,8 @@ func (s *Store) ListRecords(after base.RecordID, limit int) (calls []protocol.Ca
 
 const updateMeta = `UPDATE callkernel_meta SET body = ?`
 
-// Save implements protocol.Storage.
-func (s *Store) Save(changes *protocol.Changes) {
+// Save implements record.Storage.
+func (s *Store) Save(changes *record.Changes) {
 	// A small commit writes rows, which share a page with the commit's own row.
 	s.packs.isEnabled = len(changes.Calls)+len(changes.Runs) >= s.limits.PackRecords
 	for _, call := range changes.Calls {
@@ -69,7 +69,7 @@ func (s *Store) Save(changes *protocol.Changes) {
 	s.collectGarbage(changes.Time)
 }
 
-func (s *Store) saveCall(call *protocol.CallRecord, commit base.RecordID) {
+func (s *Store) saveCall(call *record.CallRecord, commit base.RecordID) {
 	id := call.ID.Counter
 	externalBytes := s.savePayloads(id, &call.Request, &call.Response)
 	var request byteRange
@@ -91,8 +91,8 @@ const finishGrowthBytes = 16
 
 // estimateRowGrowth returns the padding with which the row of a bound call can take a response like
 // the method's latest. Appends fill each page, so a row that grows makes SQLite rebalance three pages.
-func (s *Store) estimateRowGrowth(call *protocol.CallRecord) int {
-	if call.Phase == protocol.PhaseBound {
+func (s *Store) estimateRowGrowth(call *record.CallRecord) int {
+	if call.Phase == record.PhaseBound {
 		return finishGrowthBytes + s.responseBytes[call.Method]
 	}
 	if call.State == base.StateDone && call.Response.ExternalSize == 0 {
@@ -101,7 +101,7 @@ func (s *Store) estimateRowGrowth(call *protocol.CallRecord) int {
 	return 0
 }
 
-func (s *Store) saveRun(run *protocol.RunRecord, commit base.RecordID) {
+func (s *Store) saveRun(run *record.RunRecord, commit base.RecordID) {
 	externalBytes := s.savePayloads(run.ID, &run.Request, &run.Response)
 	s.buffer = encodeBody(s.buffer, run, codeRun)
 	record := s.newRecord(run.ID, kindRun, run.IsClosed(), commit, externalBytes)
@@ -138,7 +138,7 @@ func (s *Store) saveRow(record storedRecord) {
 	s.exec(`INSERT OR REPLACE INTO callkernel_records VALUES (?, ?, ?, ?)`, int64(record.id), record.kind, closedAt, record.body)
 }
 
-func (s *Store) saveChannel(channel *protocol.ChannelRecord) {
+func (s *Store) saveChannel(channel *record.ChannelRecord) {
 	s.buffer = encodeBody(s.buffer, channel, codeChannel)
 	s.exec(`INSERT OR REPLACE INTO callkernel_channels VALUES (?, ?)`, int64(channel.ID), s.buffer)
 }

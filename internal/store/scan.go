@@ -7,7 +7,7 @@ import (
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/database"
-	"github.com/gulmarfreight/callkernel/internal/protocol"
+	"github.com/gulmarfreight/callkernel/internal/record"
 )
 
 // Scans use only the indexes that the kernel keeps for itself, so they add nothing to a commit.
@@ -65,8 +65,8 @@ func (s Scan) getDirection() string {
 // Record is a decoded record. Call and Run are both nil for a commit.
 type Record struct {
 	ID   base.RecordID
-	Call *protocol.CallRecord
-	Run  *protocol.RunRecord
+	Call *record.CallRecord
+	Run  *record.RunRecord
 }
 
 // ScanBatch visits the first ScanBatchSize records of scan, until visit returns false.
@@ -77,8 +77,8 @@ func (r Reader) ScanBatch(scan Scan, visit func(Record) bool) error {
 func (r Reader) scanFirst(scan Scan, limit int, visit func(Record) bool) error {
 	batch, err := r.readBatch(scan, limit)
 	for _, stored := range batch {
-		record, err := decodeRecord(stored, new(protocol.CallRecord), new(protocol.RunRecord))
-		if err != nil || !visit(record) {
+		decoded, err := decodeRecord(stored, new(record.CallRecord), new(record.RunRecord))
+		if err != nil || !visit(decoded) {
 			return err
 		}
 	}
@@ -86,7 +86,7 @@ func (r Reader) scanFirst(scan Scan, limit int, visit func(Record) bool) error {
 }
 
 // decodeRecord decodes stored into call or run, according to its kind.
-func decodeRecord(stored storedRecord, call *protocol.CallRecord, run *protocol.RunRecord) (Record, error) {
+func decodeRecord(stored storedRecord, call *record.CallRecord, run *record.RunRecord) (Record, error) {
 	switch stored.kind {
 	case kindCall:
 		return Record{ID: stored.id, Call: call}, decodeBody(stored.body, call, codeCall)

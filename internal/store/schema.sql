@@ -48,7 +48,7 @@ CREATE TABLE callkernel_segments (
 -- Closed records below gc_cursor.
 CREATE TABLE callkernel_expiry (closed_at INTEGER, id INTEGER, PRIMARY KEY (closed_at, id)) WITHOUT ROWID;
 
--- One table per protocol.Index.
+-- One table per record.Index.
 CREATE TABLE callkernel_backlog  (key INTEGER, call INTEGER, PRIMARY KEY (key, call)) WITHOUT ROWID;
 CREATE TABLE callkernel_ordering (key INTEGER, call INTEGER, PRIMARY KEY (key, call)) WITHOUT ROWID;
 CREATE TABLE callkernel_timers   (key INTEGER, call INTEGER, PRIMARY KEY (key, call)) WITHOUT ROWID;

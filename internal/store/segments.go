@@ -7,7 +7,7 @@ import (
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/database"
-	"github.com/gulmarfreight/callkernel/internal/protocol"
+	"github.com/gulmarfreight/callkernel/internal/record"
 )
 
 const (
@@ -85,7 +85,7 @@ func (s *Store) loadOldestSegment() {
 }
 
 // advanceSegment ends the segment with the commit of changes if it is full or old.
-func (s *Store) advanceSegment(changes *protocol.Changes) {
+func (s *Store) advanceSegment(changes *record.Changes) {
 	state := &s.state
 	isOld := state.endAt != 0 && state.endAt <= changes.Time
 	isFull := state.openWrites >= s.limits.SegmentRecords || state.openBytes > s.limits.RetentionBytes/segmentsPerRetention
@@ -106,7 +106,7 @@ func (s *Store) advanceSegment(changes *protocol.Changes) {
 	}
 }
 
-func (s *Store) endSegment(changes *protocol.Changes, tailStart base.RecordID) {
+func (s *Store) endSegment(changes *record.Changes, tailStart base.RecordID) {
 	state := &s.state
 	channels := maps.Clone(s.channels)
 	for _, channel := range changes.Channels {

@@ -3,7 +3,7 @@ package store
 import (
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/database"
-	"github.com/gulmarfreight/callkernel/internal/protocol"
+	"github.com/gulmarfreight/callkernel/internal/record"
 )
 
 // skipIDCount is the number of ids that one SkipMismatches examines, which bounds its snapshot.
@@ -48,8 +48,8 @@ type recordSkipper struct {
 
 	// These are scratch space.
 	expandedBody []byte
-	call         protocol.CallRecord
-	run          protocol.RunRecord
+	call         record.CallRecord
+	run          record.RunRecord
 }
 
 func (s *recordSkipper) examineRange(r Reader) error {
@@ -81,10 +81,10 @@ func (s *recordSkipper) examineRecord(stored storedRecord) error {
 		return nil
 	}
 	// Decoding a method name allocates nothing if it equals the previous one.
-	s.call, s.run = protocol.CallRecord{Method: s.call.Method}, protocol.RunRecord{Method: s.run.Method}
-	record, err := decodeRecord(stored, &s.call, &s.run)
+	s.call, s.run = record.CallRecord{Method: s.call.Method}, record.RunRecord{Method: s.run.Method}
+	decoded, err := decodeRecord(stored, &s.call, &s.run)
 	switch {
-	case err != nil || !s.matcher.MatchesRecord(record):
+	case err != nil || !s.matcher.MatchesRecord(decoded):
 		return err
 	case s.skipped.Descending:
 		s.skipped.After = stored.id

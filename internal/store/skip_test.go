@@ -7,11 +7,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
-	"github.com/gulmarfreight/callkernel/internal/protocol"
+	"github.com/gulmarfreight/callkernel/internal/record"
 )
 
 // doneCallCollector is a Matcher that copies the done calls, and rejects them.
-type doneCallCollector []protocol.CallRecord
+type doneCallCollector []record.CallRecord
 
 func (*doneCallCollector) MatchesState(state base.State) bool { return state == base.StateDone }
 

@@ -3,31 +3,31 @@ package store
 import (
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/database"
-	"github.com/gulmarfreight/callkernel/internal/protocol"
+	"github.com/gulmarfreight/callkernel/internal/record"
 )
 
 // ReadSnapshot returns the channels, resident records and backlog sizes as of the last commit. It
 // leaves Meta and Position unset. Its cost does not depend on the number of finished records.
-func (r Reader) ReadSnapshot() (protocol.Snapshot, error) {
+func (r Reader) ReadSnapshot() (record.Snapshot, error) {
 	loader := snapshotLoader{releasedRuns: map[base.RecordID]bool{}}
 	if err := scanBodies(r, codeChannel, loader.addChannel, `SELECT body FROM callkernel_channels ORDER BY id`); err != nil {
-		return protocol.Snapshot{}, err
+		return record.Snapshot{}, err
 	}
 	if err := r.scanScope(ScopeResident, loader.addRecord); err != nil {
-		return protocol.Snapshot{}, err
+		return record.Snapshot{}, err
 	}
 	if err := loader.decodeRuns(); err != nil {
-		return protocol.Snapshot{}, err
+		return record.Snapshot{}, err
 	}
 	err := r.querier.Query(`SELECT key, count(*) FROM callkernel_backlog GROUP BY key`, func(row database.Row) error {
-		loader.Backlog = append(loader.Backlog, protocol.BacklogCount{Key: row.Int(0), Count: int(row.Int(1))})
+		loader.Backlog = append(loader.Backlog, record.BacklogCount{Key: row.Int(0), Count: int(row.Int(1))})
 		return nil
 	})
 	return loader.Snapshot, err
 }
 
 type snapshotLoader struct {
-	protocol.Snapshot
+	record.Snapshot
 
 	// storedRuns stay encoded until releasedRuns is complete, since nearly all of them are in it.
 	storedRuns   []storedRecord
@@ -35,32 +35,32 @@ type snapshotLoader struct {
 }
 
 func (l *snapshotLoader) decodeRuns() error {
-	for _, record := range l.storedRuns {
-		if l.releasedRuns[record.id] {
+	for _, stored := range l.storedRuns {
+		if l.releasedRuns[stored.id] {
 			continue
 		}
-		l.Runs = append(l.Runs, protocol.RunRecord{})
-		if err := decodeBody(record.body, &l.Runs[len(l.Runs)-1], codeRun); err != nil {
+		l.Runs = append(l.Runs, record.RunRecord{})
+		if err := decodeBody(stored.body, &l.Runs[len(l.Runs)-1], codeRun); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (l *snapshotLoader) addRecord(record storedRecord) error {
-	switch kind, body := record.kind, record.body; kind {
+func (l *snapshotLoader) addRecord(stored storedRecord) error {
+	switch kind, body := stored.kind, stored.body; kind {
 	case kindCall:
-		if record.closedAt != 0 {
+		if stored.closedAt != 0 {
 			return nil
 		}
-		var call protocol.CallRecord
+		var call record.CallRecord
 		err := decodeBody(body, &call, codeCall)
 		if call.IsResident() {
 			l.Calls = append(l.Calls, call)
 		}
 		return err
 	case kindRun:
-		l.storedRuns = append(l.storedRuns, record)
+		l.storedRuns = append(l.storedRuns, stored)
 		return nil
 	case kindCommit:
 		return l.addCommit(body)
@@ -85,7 +85,7 @@ func (l *snapshotLoader) addCommit(body []byte) error {
 	return nil
 }
 
-func (l *snapshotLoader) addChannel(channel *protocol.ChannelRecord) error {
+func (l *snapshotLoader) addChannel(channel *record.ChannelRecord) error {
 	switch index := int(channel.ID) - 1; {
 	case index == len(l.Channels):
 		l.Channels = append(l.Channels, *channel)

@@ -5,7 +5,7 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/database"
 )
 
-// LoadStep implements protocol.Storage.
+// LoadStep implements record.Storage.
 func (s *Store) LoadStep(run base.RecordID, name string) (value []byte, found bool) {
 	s.query(`SELECT value FROM callkernel_steps WHERE run = ? AND name = ?`, func(row database.Row) {
 		value, found = row.Bytes(0), true
@@ -13,12 +13,12 @@ func (s *Store) LoadStep(run base.RecordID, name string) (value []byte, found bo
 	return value, found
 }
 
-// SaveStep implements protocol.Storage.
+// SaveStep implements record.Storage.
 func (s *Store) SaveStep(run base.RecordID, name string, value []byte) {
 	s.exec(`INSERT OR REPLACE INTO callkernel_steps VALUES (?, ?, ?)`, int64(run), s.convertName(name), value)
 }
 
-// DeleteSteps implements protocol.Storage.
+// DeleteSteps implements record.Storage.
 func (s *Store) DeleteSteps(run base.RecordID) {
 	s.exec(`DELETE FROM callkernel_steps WHERE run = ?`, int64(run))
 }

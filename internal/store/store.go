@@ -1,4 +1,4 @@
-// Package store holds the kernel's schema and SQL, and implements protocol.Storage.
+// Package store holds the kernel's schema and SQL, and implements record.Storage.
 package store
 
 import (
@@ -7,7 +7,7 @@ import (
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/database"
-	"github.com/gulmarfreight/callkernel/internal/protocol"
+	"github.com/gulmarfreight/callkernel/internal/record"
 )
 
 // FormatVersion is the version of the schema and of the layout of its body columns.
@@ -20,7 +20,7 @@ var schema string
 var keyLogSchema string
 
 // Store is the kernel's tables on the writer connection. The first failure of a transaction is
-// kept in Err, as protocol.Storage describes.
+// kept in Err, as record.Storage describes.
 type Store struct {
 	db     *database.DB
 	reader Reader
@@ -36,15 +36,15 @@ type Store struct {
 	// state mirrors the current transaction, and committed the last commit.
 	state, committed storeState
 	// channels holds the latest value of each channel that has changed since the last segment ended.
-	channels map[protocol.ChannelID]protocol.ChannelRecord
+	channels map[record.ChannelID]record.ChannelRecord
 	// savedChannels are the channels of the current transaction, which Commit adds to channels.
-	savedChannels []*protocol.ChannelRecord
+	savedChannels []*record.ChannelRecord
 }
 
 // storeState caches what the next commit needs to know of the tables.
 type storeState struct {
 	lastCommit    base.RecordID
-	lastChannel   protocol.ChannelID
+	lastChannel   record.ChannelID
 	lastKeyID     int64
 	nextKeyExpiry base.WallTime
 	timerCount    int
@@ -61,15 +61,15 @@ type Identity struct {
 }
 
 // Open creates the schema if it is missing, commits a new epoch, and loads the resident state.
-func Open(db *database.DB, identity Identity, limits base.Limits, now base.WallTime) (*Store, protocol.Snapshot, error) {
+func Open(db *database.DB, identity Identity, limits base.Limits, now base.WallTime) (*Store, record.Snapshot, error) {
 	s := &Store{
 		db: db, reader: NewReader(db), limits: limits,
-		channels: map[protocol.ChannelID]protocol.ChannelRecord{}, responseBytes: map[base.MethodName]int{},
+		channels: map[record.ChannelID]record.ChannelRecord{}, responseBytes: map[base.MethodName]int{},
 		packs: packWriter{openCalls: map[base.RecordID]int{}},
 	}
 	meta, err := s.ensureSchema(identity)
 	if err != nil {
-		return nil, protocol.Snapshot{}, err
+		return nil, record.Snapshot{}, err
 	}
 	snapshot, err := s.reader.ReadSnapshot()
 	s.check(err)
@@ -90,7 +90,7 @@ func Open(db *database.DB, identity Identity, limits base.Limits, now base.WallT
 	return s, snapshot, s.Commit()
 }
 
-func (s *Store) ensureSchema(identity Identity) (protocol.Meta, error) {
+func (s *Store) ensureSchema(identity Identity) (record.Meta, error) {
 	meta, found, err := s.reader.ReadMeta()
 	switch {
 	case err != nil:
@@ -98,7 +98,7 @@ func (s *Store) ensureSchema(identity Identity) (protocol.Meta, error) {
 	case found && meta.Instance != identity.Instance:
 		return meta, base.Errorf(base.CodeWrongDatabase, "the database belongs to instance %s, not to %s", meta.Instance, identity.Instance)
 	case !found:
-		meta = protocol.Meta{Instance: identity.Instance, Incarnation: identity.Incarnation, FileIdentity: identity.FileIdentity}
+		meta = record.Meta{Instance: identity.Instance, Incarnation: identity.Incarnation, FileIdentity: identity.FileIdentity}
 		s.exec(schema + keyLogSchema)
 		s.exec(`INSERT INTO callkernel_meta (id, version, body) VALUES (1, ?, ?)`, int64(FormatVersion), encodeBody(nil, &meta, codeMeta))
 	default:
@@ -161,7 +161,7 @@ func (s *Store) queryInt(query string, args ...any) int64 {
 	return value
 }
 
-// ContainsPosition implements protocol.Storage.
+// ContainsPosition implements record.Storage.
 func (s *Store) ContainsPosition(position base.Position) (contains, ok bool) {
 	count := s.queryInt(`SELECT count(*) FROM callkernel_epochs WHERE epoch = ? AND last_commit >= ?`, int64(position.Epoch), int64(position.Commit))
 	return count > 0, s.Err() == nil

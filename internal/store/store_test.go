@@ -10,7 +10,7 @@ import (
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/database"
-	"github.com/gulmarfreight/callkernel/internal/protocol"
+	"github.com/gulmarfreight/callkernel/internal/record"
 )
 
 const testInstance = "booking-1"
@@ -46,7 +46,7 @@ func runOnRowsAndPacks(t *testing.T, test func(*testing.T, *testStore)) {
 	}
 }
 
-func (s *testStore) reopen() (snapshot protocol.Snapshot) {
+func (s *testStore) reopen() (snapshot record.Snapshot) {
 	var err error
 	s.Store, snapshot, err = Open(s.db, Identity{Instance: testInstance, Incarnation: 1, Epoch: s.position.Epoch + 1}, s.limits, s.now)
 	require.NoError(s.t, err)
@@ -59,19 +59,19 @@ func (s *testStore) allocateID() base.RecordID {
 	return s.position.Commit
 }
 
-func (s *testStore) newBoundCall(request string) *protocol.CallRecord {
-	return &protocol.CallRecord{
+func (s *testStore) newBoundCall(request string) *record.CallRecord {
+	return &record.CallRecord{
 		ID:    base.CallID{Epoch: s.position.Epoch, Counter: s.allocateID()},
-		State: base.StatePending, Phase: protocol.PhaseBound, Request: protocol.Payload{Data: []byte(request)},
+		State: base.StatePending, Phase: record.PhaseBound, Request: record.Payload{Data: []byte(request)},
 	}
 }
 
-func finishCall(call *protocol.CallRecord) *protocol.CallRecord {
-	call.State, call.Phase, call.Response.Data = base.StateDone, protocol.PhaseFinished, []byte("response")
+func finishCall(call *record.CallRecord) *record.CallRecord {
+	call.State, call.Phase, call.Response.Data = base.StateDone, record.PhaseFinished, []byte("response")
 	return call
 }
 
-func (s *testStore) saveChanges(changes protocol.Changes) {
+func (s *testStore) saveChanges(changes record.Changes) {
 	for _, call := range changes.Calls {
 		s.resident[call.ID.Counter] = call.IsResident()
 	}
@@ -85,8 +85,8 @@ func (s *testStore) saveChanges(changes protocol.Changes) {
 	s.Save(&changes)
 }
 
-func (s *testStore) commitCalls(calls ...*protocol.CallRecord) {
-	s.saveChanges(protocol.Changes{Calls: calls})
+func (s *testStore) commitCalls(calls ...*record.CallRecord) {
+	s.saveChanges(record.Changes{Calls: calls})
 	require.NoError(s.t, s.Commit())
 }
 
@@ -146,7 +146,7 @@ func TestRetentionBytesBoundsFileSize(t *testing.T) {
 	runOnRowsAndPacks(t, func(t *testing.T, s *testStore) {
 		s.limits.RetentionBytes = 256 << 10
 		for range 100 {
-			calls := make([]*protocol.CallRecord, 30)
+			calls := make([]*record.CallRecord, 30)
 			for index := range calls {
 				calls[index] = finishCall(s.newBoundCall(string(make([]byte, 700))))
 			}
@@ -160,7 +160,7 @@ func TestKeyOutlivesItsCall(t *testing.T) {
 	runOnRowsAndPacks(t, func(t *testing.T, s *testStore) {
 		s.limits.IdempotencyKeyRetention = time.Second
 		call := finishCall(s.newBoundCall("request"))
-		expected := protocol.KeyRecord{CallID: call.ID, Digest: [32]byte{1}}
+		expected := record.KeyRecord{CallID: call.ID, Digest: [32]byte{1}}
 		s.SaveKey("early", expected, s.now)
 		s.SaveKey("late", expected, s.now.Add(s.limits.Retention/2))
 		s.commitCalls(call)
@@ -181,8 +181,8 @@ func TestPayloadsRoundTripAtChunkBoundaries(t *testing.T) {
 		call := s.newBoundCall(string(bytes.Repeat([]byte("request"), size)[:size]))
 		call.Response.Data = make([]byte, size)
 		s.commitCalls(call)
-		for slot, expected := range [][]byte{protocol.RequestSlot: call.Request.Data, protocol.ResponseSlot: call.Response.Data} {
-			actual, _ := s.LoadPayload(call.ID.Counter, protocol.PayloadSlot(slot))
+		for slot, expected := range [][]byte{record.RequestSlot: call.Request.Data, record.ResponseSlot: call.Response.Data} {
+			actual, _ := s.LoadPayload(call.ID.Counter, record.PayloadSlot(slot))
 			require.True(t, bytes.Equal(expected, actual), "size %d, slot %d", size, slot)
 		}
 	}
@@ -215,6 +215,6 @@ func TestPackedCallStoresItsRequestOnce(t *testing.T) {
 	s.requireLookupCode(base.CodeCorrupt, call.ID)
 	actual, err = s.reader.FindCallWithoutRequest(call.ID)
 	require.NoError(t, err)
-	call.Request = protocol.Payload{}
+	call.Request = record.Payload{}
 	require.Equal(t, *call, actual)
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/gulmarfreight/callkernel"
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/database"
-	"github.com/gulmarfreight/callkernel/internal/protocol"
+	"github.com/gulmarfreight/callkernel/internal/record"
 	"github.com/gulmarfreight/callkernel/internal/store"
 	"github.com/gulmarfreight/callkernel/internal/testing/checker"
 	"github.com/gulmarfreight/callkernel/internal/testing/sim/disk"
@@ -166,7 +166,7 @@ func (o *operator) finishRecoveries() error {
 }
 
 // readKernelState returns the channels and resident records of the database in files.
-func (o *operator) readKernelState(files disk.Snapshot) (state protocol.Snapshot, err error) {
+func (o *operator) readKernelState(files disk.Snapshot) (state record.Snapshot, err error) {
 	err = o.InspectSnapshot(files, func(db *database.DB) error {
 		_, hasTables, err := store.NewReader(db).ReadMeta()
 		if hasTables {

@@ -1,4 +1,4 @@
-package protocol
+package record
 
 import "github.com/gulmarfreight/callkernel/internal/base"
 
@@ -22,8 +22,8 @@ type Payload struct {
 // Size returns the payload's length in bytes.
 func (p *Payload) Size() int { return max(len(p.Data), p.ExternalSize) }
 
-// unload frees the data of an external payload.
-func (p *Payload) unload() {
+// Unload frees the data of an external payload.
+func (p *Payload) Unload() {
 	if p.ExternalSize > 0 {
 		p.Data = nil
 	}

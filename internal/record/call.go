@@ -1,0 +1,113 @@
+package record
+
+import (
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/wire"
+)
+
+// Phase says where a call is in the outbox. The numbers are stored, so they never change.
+type Phase uint8
+
+// The phases. A call is unbound in the first three.
+const (
+	// PhaseDelayed waits for NotBefore.
+	PhaseDelayed Phase = 1
+	// PhaseOrdered waits for an earlier call with the same ordering key.
+	PhaseOrdered Phase = 2
+	// PhaseBacklog waits for a reachable instance or for credit.
+	PhaseBacklog Phase = 3
+	// PhaseBound belongs to one channel, whose callee decides the outcome.
+	PhaseBound Phase = 4
+	// PhaseFinished has a final state.
+	PhaseFinished Phase = 5
+)
+
+// CallOptions holds the immutable parameters that most calls lack.
+type CallOptions struct {
+	// Instance is the only instance that may run the call, or empty.
+	Instance    string
+	OrderingKey string
+	Metadata    map[string]string
+	Deadline    base.WallTime
+	// Parent is the local run that made this child call, or 0.
+	Parent   base.RecordID
+	Detached bool
+}
+
+// CallRecord is the caller's record of a call. A timer is a delayed call that finishes locally.
+type CallRecord struct {
+	ID         base.CallID
+	Method     base.MethodName
+	Shard      wire.Shard
+	Request    Payload
+	CreatedAt  base.WallTime
+	FinishedAt base.WallTime
+	// Options is nil if all of them are zero; see GetOptions.
+	Options *CallOptions
+
+	State    base.State
+	Phase    Phase
+	Revision uint64
+
+	NotBefore base.WallTime
+	// TimerKey and BacklogKey are the call's keys in TimerIndex and BacklogIndex, or 0.
+	TimerKey   int64
+	BacklogKey int64
+	// FirstRejectedAt is when a callee first lacked the handler or the shard.
+	FirstRejectedAt base.WallTime
+
+	Channel  ChannelID
+	Sequence wire.Sequence
+	// RunID, RunCounter, Attempt and Progress come from the callee's latest status. RunCounter is 0
+	// until the callee has acknowledged the call.
+	RunID      base.RecordID
+	RunCounter uint64
+	Attempt    int
+	Progress   string
+
+	// CancelCount is the number of the latest cancel request.
+	CancelCount uint64
+	// CancelRanges holds the tokens of the requests, by ascending number.
+	CancelRanges []CancelRange
+	// CancelCode is CodeCancelled or CodeDeadlineExceeded if the first request found the call open.
+	CancelCode base.Code
+	// StoppedBy is the number of the request that stopped the call, or 0.
+	StoppedBy uint64
+
+	Response Payload
+	// Error explains a failed, cancelled or in-doubt call, or is the latest error of an open one.
+	Error *base.Error
+
+	// ParentState is the final state of the parent run, StateInDoubt if that was abandoned, or 0.
+	ParentState       base.State
+	ResultPending     bool
+	CompensatePending bool
+	Hook              Execution
+	// Inherited says that the hooks may already have run, in commits that were lost.
+	Inherited bool
+	// RecoveredBinding comes from the late result of an inherited call. It overrides Channel and
+	// Sequence, since the lost commits may have bound the call.
+	RecoveredBinding Binding
+}
+
+// GetOptions returns the call's options.
+func (c *CallRecord) GetOptions() CallOptions {
+	if c.Options == nil {
+		return CallOptions{}
+	}
+	return *c.Options
+}
+
+// IsCancelRequested reports whether a cancel was requested while the call was open.
+func (c *CallRecord) IsCancelRequested() bool { return c.CancelCode != "" }
+
+// HasPendingHook reports whether a hook of the call has yet to commit.
+func (c *CallRecord) HasPendingHook() bool { return c.ResultPending || c.CompensatePending }
+
+// IsResident reports whether the call must be in memory. Other open calls are found by an Index.
+func (c *CallRecord) IsResident() bool { return c.Phase == PhaseBound || c.HasPendingHook() }
+
+// IsClosed reports whether only lookups still need the record, so that retention has begun.
+func (c *CallRecord) IsClosed() bool {
+	return c.State.IsFinal() && !c.HasPendingHook() && (c.GetOptions().Parent == 0 || c.ParentState != 0)
+}

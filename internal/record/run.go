@@ -1,0 +1,52 @@
+package record
+
+import (
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/wire"
+)
+
+// RunRecord is the callee's record of a call. It is resident until it is closed and the caller has
+// acknowledged its result.
+type RunRecord struct {
+	ID       base.RecordID
+	Channel  ChannelID
+	Sequence wire.Sequence
+	CallID   base.CallID
+	Method   base.MethodName
+	// Request and Metadata are dropped when the run is closed; the caller retains them.
+	Request    Payload
+	Metadata   map[string]string
+	Deadline   base.WallTime
+	CreatedAt  base.WallTime
+	FinishedAt base.WallTime
+
+	State base.State
+	// Counter increases with each change that the caller is told about.
+	Counter  uint64
+	Attempt  int
+	Progress string
+	// ProgressStepCount is the number of steps that preceded the report of Progress.
+	ProgressStepCount int
+	// CancelNumber is the cancel request that arrived while the run was open, or 0.
+	CancelNumber   uint64
+	CancelDisabled bool
+	// Rejected marks a failed run that started no long handler, and whose call may be bound again. It is not
+	// the final state of the call.
+	Rejected bool
+	Response Payload
+	// Error explains a failed or cancelled run, or is the latest error of an open one.
+	Error *base.Error
+
+	HasSteps     bool
+	AbortPending bool
+	// Inherited says that the abort hook may already have run, in commits that were lost.
+	Inherited bool
+	// Abandoned marks a failed run that such commits may have finished. It is not the final state of
+	// the call.
+	Abandoned bool
+	// Execution belongs to the handler while the run is open, and then to the abort hook.
+	Execution Execution
+}
+
+// IsClosed reports whether nothing is left to execute for the run.
+func (r *RunRecord) IsClosed() bool { return r.State.IsFinal() && !r.AbortPending }
