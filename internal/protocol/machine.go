@@ -117,7 +117,6 @@ func New(options Options, snapshot record.Snapshot, now base.Instant) *Machine {
 		sessions:     map[base.Conn]*session{},
 		tracer:       dependencyTracer{orderedWaits: map[base.RecordID]*orderedWait{}},
 	}
-	m.transaction.changes.IsResident = m.isResident
 	for _, record := range snapshot.Channels {
 		m.addChannel(record)
 	}

@@ -44,7 +44,7 @@ func (s *memoryStorage) openEpoch() record.Snapshot {
 	}
 }
 
-func (s *memoryStorage) Save(changes *record.Changes) {
+func (s *memoryStorage) Save(changes *record.Changes) record.IDRange {
 	s.position.Commit = changes.Commit
 	if changes.Meta != nil {
 		s.meta = *changes.Meta
@@ -61,7 +61,10 @@ func (s *memoryStorage) Save(changes *record.Changes) {
 	for _, id := range changes.ReleasedRuns {
 		delete(s.runs, id)
 	}
+	return record.IDRange{}
 }
+
+func (*memoryStorage) FinishSave([]base.RecordID, base.WallTime) {}
 
 func (s *memoryStorage) FindCall(id base.CallID) (record.CallRecord, error) {
 	if call := s.calls[id.Counter]; call.ID == id {

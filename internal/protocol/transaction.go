@@ -143,7 +143,9 @@ func (m *Machine) Flush(hasApplicationWrites bool) {
 	}
 	m.transaction.flushed = true
 	m.witnesses.flushedWork = hasApplicationWrites || len(changes.Calls)+len(changes.Runs) > 0
-	m.storage.Save(changes)
+	changes.ExternalizePayloads(m.limits.InlinePayloadBytes)
+	leavingTail := m.storage.Save(changes)
+	m.storage.FinishSave(leavingTail.Filter(m.isResident), changes.Time)
 }
 
 // Commit accepts the edits of the cycle, which are durable or needed no write.
@@ -203,6 +205,7 @@ func (m *Machine) endTransaction() {
 	t.calls, t.runs, t.channels = truncate(t.calls), truncate(t.runs), truncate(t.channels)
 	t.undo, t.replies, t.acks = truncate(t.undo), truncate(t.replies), truncate(t.acks)
 	t.changes.Meta, t.changes.Calls, t.changes.Runs = nil, truncate(t.changes.Calls), truncate(t.changes.Runs)
+	t.changes.Payloads = truncate(t.changes.Payloads)
 	t.forced, t.flushed = false, false
 }
 

@@ -34,8 +34,12 @@ type Storage interface {
 	LoadKey(key string) (KeyRecord, bool)
 	SaveKey(key string, record KeyRecord, now base.WallTime)
 
-	// Save writes the records that a transaction changed, and does a bounded amount of GC.
-	Save(changes *Changes)
+	// Save writes the records that a transaction changed. It returns the ids that Open will no longer
+	// read unless FinishSave lists them.
+	Save(changes *Changes) (leavingTail IDRange)
+	// FinishSave must follow Save. residentIDs are the sorted ids in leavingTail whose records are resident
+	// once the transaction has committed. It also does a bounded amount of GC.
+	FinishSave(residentIDs []base.RecordID, now base.WallTime)
 	// GetMaintenanceTime returns when GC next needs a Save, or 0 for never.
 	GetMaintenanceTime() base.WallTime
 }
@@ -68,7 +72,7 @@ type KeyRecord struct {
 	Digest [sha256.Size]byte
 }
 
-// Changes is what one transaction changed.
+// Changes is what one transaction changed. Storage does not modify it or its records.
 type Changes struct {
 	// Commit is higher than the id of every record.
 	Commit base.RecordID
@@ -76,13 +80,50 @@ type Changes struct {
 	// Meta is nil if it is unchanged.
 	Meta     *Meta
 	Channels []*ChannelRecord
-	// Save sets Payload.ExternalSize on the large payloads of Calls and Runs.
-	Calls []*CallRecord
-	Runs  []*RunRecord
+	Calls    []*CallRecord
+	Runs     []*RunRecord
 	// ReleasedRuns have stopped being resident since the previous commit.
 	ReleasedRuns []base.RecordID
-	// IsResident reports whether a record is resident once this transaction has committed.
-	IsResident func(base.RecordID) bool
+	// Payloads are the large payloads of Calls and Runs that are not stored yet.
+	Payloads []ExternalPayload
+}
+
+// ExternalPayload is a payload that is stored outside its record.
+type ExternalPayload struct {
+	Record base.RecordID
+	Slot   PayloadSlot
+	Data   []byte
+}
+
+// ExternalizePayloads marks each payload of more than maxInlineBytes as external, and lists it in Payloads.
+func (c *Changes) ExternalizePayloads(maxInlineBytes int) {
+	externalize := func(id base.RecordID, slot PayloadSlot, payload *Payload) {
+		if payload.ExternalSize == 0 && len(payload.Data) > maxInlineBytes {
+			payload.ExternalSize = len(payload.Data)
+			c.Payloads = append(c.Payloads, ExternalPayload{Record: id, Slot: slot, Data: payload.Data})
+		}
+	}
+	for _, call := range c.Calls {
+		externalize(call.ID.Counter, RequestSlot, &call.Request)
+		externalize(call.ID.Counter, ResponseSlot, &call.Response)
+	}
+	for _, run := range c.Runs {
+		externalize(run.ID, RequestSlot, &run.Request)
+		externalize(run.ID, ResponseSlot, &run.Response)
+	}
+}
+
+// IDRange holds the record ids from First up to, but excluding, End.
+type IDRange struct{ First, End base.RecordID }
+
+// Filter returns the ids for which isSelected is true, in order.
+func (r IDRange) Filter(isSelected func(base.RecordID) bool) (ids []base.RecordID) {
+	for id := r.First; id < r.End; id++ {
+		if isSelected(id) {
+			ids = append(ids, id)
+		}
+	}
+	return ids
 }
 
 // Snapshot is the durable state that a machine starts from.

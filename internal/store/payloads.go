@@ -44,18 +44,10 @@ func (s *Store) LoadPayload(id base.RecordID, slot record.PayloadSlot) ([]byte, 
 	return data, s.check(err)
 }
 
-// savePayloads moves large payloads out of their record, and returns the size of all external ones.
-func (s *Store) savePayloads(id base.RecordID, request, response *record.Payload) (externalBytes int) {
-	for slot, payload := range [...]*record.Payload{record.RequestSlot: request, record.ResponseSlot: response} {
-		if payload.ExternalSize == 0 && len(payload.Data) > s.limits.InlinePayloadBytes {
-			payload.ExternalSize = len(payload.Data)
-			chunkID := computeFirstChunkID(id, record.PayloadSlot(slot))
-			for chunk := range slices.Chunk(payload.Data, payloadChunkBytes) {
-				s.exec(`INSERT INTO callkernel_payloads VALUES (?, ?)`, chunkID, chunk)
-				chunkID++
-			}
-		}
-		externalBytes += payload.ExternalSize
+func (s *Store) savePayload(payload record.ExternalPayload) {
+	chunkID := computeFirstChunkID(payload.Record, payload.Slot)
+	for chunk := range slices.Chunk(payload.Data, payloadChunkBytes) {
+		s.exec(`INSERT INTO callkernel_payloads VALUES (?, ?)`, chunkID, chunk)
+		chunkID++
 	}
-	return externalBytes
 }

@@ -40,7 +40,10 @@ func (s *Store) ListRecords(after base.RecordID, limit int) (calls []record.Call
 const updateMeta = `UPDATE callkernel_meta SET body = ?`
 
 // Save implements record.Storage.
-func (s *Store) Save(changes *record.Changes) {
+func (s *Store) Save(changes *record.Changes) (leavingTail record.IDRange) {
+	for _, payload := range changes.Payloads {
+		s.savePayload(payload)
+	}
 	// A small commit writes rows, which share a page with the commit's own row.
 	s.packs.isEnabled = len(changes.Calls)+len(changes.Runs) >= s.limits.PackRecords
 	for _, call := range changes.Calls {
@@ -65,13 +68,24 @@ func (s *Store) Save(changes *record.Changes) {
 	}
 	s.savedChannels = changes.Channels
 	s.saveCommit(changes.Commit, &commitRecord{channels: changes.Channels, releasedRuns: changes.ReleasedRuns})
+	leavingTail.First = s.state.tailStart
 	s.advanceSegment(changes)
-	s.collectGarbage(changes.Time)
+	leavingTail.End = s.state.tailStart
+	return leavingTail
+}
+
+// FinishSave implements record.Storage. It gives each of residentIDs a row and an entry in callkernel_resident.
+func (s *Store) FinishSave(residentIDs []base.RecordID, now base.WallTime) {
+	for _, id := range residentIDs {
+		s.setResident(id, true)
+	}
+	s.unpackRecords(residentIDs)
+	s.collectGarbage(now)
 }
 
 func (s *Store) saveCall(call *record.CallRecord, commit base.RecordID) {
 	id := call.ID.Counter
-	externalBytes := s.savePayloads(id, &call.Request, &call.Response)
+	externalBytes := call.Request.ExternalSize + call.Response.ExternalSize
 	var request byteRange
 	s.buffer, request = encodeCall(s.buffer, call)
 	record := s.newRecord(id, kindCall, call.IsClosed(), commit, externalBytes)
@@ -102,7 +116,7 @@ func (s *Store) estimateRowGrowth(call *record.CallRecord) int {
 }
 
 func (s *Store) saveRun(run *record.RunRecord, commit base.RecordID) {
-	externalBytes := s.savePayloads(run.ID, &run.Request, &run.Response)
+	externalBytes := run.Request.ExternalSize + run.Response.ExternalSize
 	s.buffer = encodeBody(s.buffer, run, codeRun)
 	record := s.newRecord(run.ID, kindRun, run.IsClosed(), commit, externalBytes)
 	if !s.addToPack(record, byteRange{}, externalBytes == 0 && run.IsClosed()) {

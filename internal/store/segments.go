@@ -115,26 +115,12 @@ func (s *Store) endSegment(changes *record.Changes, tailStart base.RecordID) {
 	for _, id := range slices.Sorted(maps.Keys(channels)) {
 		s.saveChannel(new(channels[id]))
 	}
-	s.advanceTail(tailStart, changes.IsResident)
+	state.tailStart = tailStart
+	s.exec(`UPDATE callkernel_meta SET tail_start = ?`, int64(tailStart))
 
 	ended := segment{lastCommit: changes.Commit, endedAt: changes.Time, bytes: state.openBytes}
 	s.exec(`INSERT INTO callkernel_segments VALUES (?, ?, ?)`, int64(ended.lastCommit), int64(ended.endedAt), ended.bytes)
 	s.loadOldestSegment()
 	state.retainedBytes += ended.bytes
 	state.lastEnd, state.openWrites, state.openBytes = changes.Commit, 0, 0
-}
-
-// advanceTail gives each resident record that leaves the tail a row and an entry in callkernel_resident.
-func (s *Store) advanceTail(tailStart base.RecordID, isResident func(base.RecordID) bool) {
-	firstLeaving := s.state.tailStart
-	s.state.tailStart = tailStart
-	var residentIDs []base.RecordID
-	for id := firstLeaving; id < tailStart; id++ {
-		if isResident(id) {
-			s.setResident(id, true)
-			residentIDs = append(residentIDs, id)
-		}
-	}
-	s.unpackRecords(residentIDs)
-	s.exec(`UPDATE callkernel_meta SET tail_start = ?`, int64(tailStart))
 }

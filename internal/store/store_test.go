@@ -81,8 +81,9 @@ func (s *testStore) saveChanges(changes record.Changes) {
 	for _, id := range changes.ReleasedRuns {
 		s.resident[id] = false
 	}
-	changes.Commit, changes.Time, changes.IsResident = s.allocateID(), s.now, func(id base.RecordID) bool { return s.resident[id] }
-	s.Save(&changes)
+	changes.Commit, changes.Time = s.allocateID(), s.now
+	changes.ExternalizePayloads(s.limits.InlinePayloadBytes)
+	s.FinishSave(s.Save(&changes).Filter(func(id base.RecordID) bool { return s.resident[id] }), s.now)
 }
 
 func (s *testStore) commitCalls(calls ...*record.CallRecord) {
