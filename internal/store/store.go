@@ -11,7 +11,7 @@ import (
 )
 
 // FormatVersion is the version of the schema and of the layout of its body columns.
-const FormatVersion = 3
+const FormatVersion = 4
 
 //go:embed schema.sql
 var schema string

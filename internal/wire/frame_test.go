@@ -71,7 +71,7 @@ func encodeMessage(message Message) []byte {
 // these bytes, so it never changes.
 func TestEncodingMatchesFixtureOfEveryVersion(t *testing.T) {
 	var lines []string
-	for version := MinVersion; version <= MaxVersion; version++ {
+	for version := 1; version <= MaxVersion; version++ {
 		fixture, err := os.ReadFile(fmt.Sprintf("testdata/version%d.hex", version))
 		require.NoError(t, err)
 		lines = append(lines, strings.Fields(string(fixture))...)

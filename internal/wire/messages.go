@@ -9,7 +9,7 @@ import (
 // The wire format versions that this build speaks.
 const (
 	MinVersion = 1
-	MaxVersion = 2
+	MaxVersion = 3
 )
 
 // Frame is the unit that a connection carries: a header and any number of messages.
