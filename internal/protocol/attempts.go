@@ -42,7 +42,6 @@ func (m *Machine) beginAttempt(r *run, kind FunctionKind) {
 		m.editRun(r) // Saves Execution.Crashes.
 	}
 	r.current = &Attempt{run: r, kind: kind}
-	r.task.referenceCount++ // Never decremented, since the application can keep the attempt.
 	r.attempts = append(r.attempts, r.current)
 	m.setSlot(r.current, true)
 }

@@ -41,7 +41,7 @@ type run struct {
 }
 
 func (m *Machine) addRun(record *record.RunRecord) *run {
-	r := m.freeRuns.Get()
+	r := new(run)
 	r.RunRecord, r.channel = *record, m.getChannel(record.Channel)
 	target := m.methods[r.Method]
 	if !m.started {
@@ -208,5 +208,4 @@ func (r *run) reconcile(m *Machine) {
 		r.channel.peer.releasedAfter = m.position.Commit
 		m.scheduleLazyCommit()
 	}
-	m.recycleRun(r)
 }

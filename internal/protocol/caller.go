@@ -33,7 +33,7 @@ type call struct {
 }
 
 func (m *Machine) addCall(record *record.CallRecord) *call {
-	c := m.freeCalls.Get()
+	c := new(call)
 	c.CallRecord = *record
 	m.insertCall(c)
 	return c
@@ -151,7 +151,6 @@ func (m *Machine) finishCall(c *call, state base.State, response []byte, callErr
 		// Before Start, the hook may yet be registered.
 		c.ResultPending = !m.started || c.task.method.has(ResultHook)
 		m.transaction.finishedCalls.push(c)
-		c.task.referenceCount++
 	}
 	m.updateTimerEntry(c)
 	if !c.ResultPending { // Otherwise the next call waits for the hook, which keeps hooks in order too.
@@ -172,7 +171,6 @@ func (c *call) reconcile(m *Machine) {
 	c.Response.Unload()
 	if !c.IsResident() && m.calls.Get(c.ID.Counter) == c {
 		m.calls.Delete(c.ID.Counter)
-		m.recycleCall(c)
 	}
 }
 

@@ -195,7 +195,6 @@ func (m *Machine) admitSuspect(t *task, kind FunctionKind) bool {
 		}
 		restoreOnRollback(m, &detector.isolated)
 		detector.isolated = t
-		t.referenceCount++
 	}
 	m.events[eventSuspectMarked]++
 	m.editExecution(t).Marked = true

@@ -153,7 +153,6 @@ func (m *Machine) ensureCredit(c *call, s *session) bool {
 	if w := s.getWindow(c.task.method); c.credit.waitsIn != w {
 		c.credit.waitsIn = w
 		w.resends.push(c)
-		c.task.referenceCount++
 		m.touch(w)
 	}
 	return false
@@ -161,7 +160,7 @@ func (m *Machine) ensureCredit(c *call, s *session) bool {
 
 // peekResend returns the first call of w.resends that still has to be sent, or nil.
 func (w *window) peekResend() *call {
-	for ; w.resends.length() > 0; w.resends.pop().task.referenceCount-- {
+	for ; w.resends.length() > 0; w.resends.pop() {
 		if c := w.resends.peek(); c.credit.waitsIn == w {
 			if c.Phase == record.PhaseBound && c.Channel == w.session.channel.ID && c.RunCounter == 0 {
 				return c

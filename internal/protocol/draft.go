@@ -79,7 +79,7 @@ func (m *Machine) draftNewCall(draft *Draft, request *CallRequest, parent base.R
 			return base.CallID{}, err
 		}
 	}
-	c := m.freeCalls.Get()
+	c := new(call)
 	c.CallRecord = record.CallRecord{
 		ID:        base.CallID{Epoch: m.position.Epoch, Counter: m.allocateID()},
 		Method:    request.Method,

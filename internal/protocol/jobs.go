@@ -53,7 +53,6 @@ func (m *Machine) NextJob() (Job, bool) {
 func (m *Machine) NextResultJob() (Job, bool) {
 	for finished := &m.transaction.finishedCalls; finished.length() > 0; {
 		t := &finished.pop().task
-		t.referenceCount--
 		if t.queuedIn != nil {
 			t.queuedIn = nil
 			return m.serveTask(t), true

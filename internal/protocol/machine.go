@@ -79,9 +79,6 @@ type Machine struct {
 	peers    map[string]*peer
 	sessions map[base.Conn]*session
 
-	freeCalls base.FreeList[call]
-	freeRuns  base.FreeList[run]
-
 	transaction transaction
 	outputs     outputs
 	timers      timerHeap

@@ -17,8 +17,6 @@ type task struct {
 	queuedIn *taskQueue
 	// timer waits for Execution.WakeAt.
 	timer timer
-	// referenceCount keeps the call or run from being reused; see recycling.go.
-	referenceCount int
 }
 
 // taskQueue holds runnable tasks of one method.
@@ -129,7 +127,6 @@ func (m *Machine) enqueueTask(t *task, q *taskQueue) {
 		return
 	}
 	t.queuedIn = q
-	t.referenceCount++
 	q.tasks.push(t)
 	if t.method.name.IsTimer() {
 		m.scheduler.queuedTimers++
@@ -164,7 +161,6 @@ func (m *Machine) popTask() *task {
 			continue
 		}
 		t, isBacklog := q.tasks.pop()
-		t.referenceCount--
 		if isBacklog {
 			m.touch(&t.method.admission)
 		}
