@@ -111,7 +111,7 @@ func (m *Machine) detachAttempt(r *run) {
 }
 
 func (m *Machine) endAttempts(shouldEnd func(*run) bool) {
-	for _, r := range m.runs.ListByKey() {
+	for _, r := range listByKey(m.runs) {
 		if r.current != nil && shouldEnd(r) {
 			m.detachAttempt(r)
 		}

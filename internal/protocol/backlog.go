@@ -81,7 +81,7 @@ func (m *Machine) requestPump() { m.backlog.needsPump = len(m.backlog.queues) > 
 
 func (m *Machine) checkBacklogLimit(service string, parent base.RecordID) error {
 	if count := m.backlog.serviceCounts[service]; count >= m.limits.MaxBacklogCalls {
-		if r := m.runs.Get(parent); r != nil && r.isAwaitedByDrain {
+		if r := m.runs[parent]; r != nil && r.isAwaitedByDrain {
 			return nil // The backlog may not shrink until that drain has ended.
 		}
 		return base.Errorf(base.CodeBacklogFull, "%d calls wait for service %s; the limit is %d", count, service, m.limits.MaxBacklogCalls)

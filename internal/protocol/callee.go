@@ -50,8 +50,8 @@ func (m *Machine) addRun(record *record.RunRecord) *run {
 		target = newMethod(r.Method) // Not listed, so that a peer cannot grow m.methods.
 	}
 	r.task = task{run: r, method: target}
-	m.runs.Set(r.ID, r)
-	r.channel.runs.Set(r.Sequence, r)
+	m.runs[r.ID] = r
+	r.channel.runs[r.Sequence] = r
 	m.touch(r)
 	return r
 }
@@ -125,7 +125,7 @@ func (m *Machine) newMissingFunctionError(target *method, function string) error
 
 // receiveCancel runs on the writer, like the commit of an effect, so exactly one of the two wins.
 func (m *Machine) receiveCancel(s *session, cancel *wire.Cancel) {
-	r := s.channel.runs.Get(cancel.Sequence)
+	r := s.channel.runs[cancel.Sequence]
 	switch {
 	case !s.channel.Received.Contains(cancel.Sequence):
 		m.events[eventCancelBeforeCall]++
@@ -196,13 +196,13 @@ func (r *run) reconcile(m *Machine) {
 	r.detachRequest()
 	wasRolledBack := r.State == 0
 	staysResident := !wasRolledBack && (!r.IsClosed() || r.needsDelivery())
-	if staysResident || m.runs.Get(r.ID) != r {
+	if staysResident || m.runs[r.ID] != r {
 		return
 	}
 	m.stopTimer(&r.resendTimer)
 	r.ackedCounter = r.Counter // A later touch must not make a late result of a run that no ack can find.
-	m.runs.Delete(r.ID)
-	r.channel.runs.Delete(r.Sequence)
+	delete(m.runs, r.ID)
+	delete(r.channel.runs, r.Sequence)
 	if !wasRolledBack {
 		m.transaction.changes.ReleasedRuns = append(m.transaction.changes.ReleasedRuns, r.ID)
 		r.channel.peer.releasedAfter = m.position.Commit

@@ -84,7 +84,7 @@ func (m *Machine) delayStartReport(r *run, s *session) bool {
 }
 
 func (s *session) hasDelayedStartReport() bool {
-	r := s.channel.runs.Get(s.lastDelayedRun)
+	r := s.channel.runs[s.lastDelayedRun]
 	return r != nil && !r.announced
 }
 
@@ -127,7 +127,7 @@ func (r *run) handleTimer(m *Machine, _ *timer) {
 
 // answerInquiry answers a probe or a duplicate from the run, or with a refusal if there is none.
 func (m *Machine) answerInquiry(s *session, sequence wire.Sequence) (hasRun bool) {
-	if r := s.channel.runs.Get(sequence); r != nil {
+	if r := s.channel.runs[sequence]; r != nil {
 		r.inquired = true
 		m.touch(r)
 		return true
@@ -152,7 +152,7 @@ func (r *run) isAcknowledgedBy(ack *wire.Ack) bool {
 
 // receiveAck needs no edit: an ack stays true after a rollback, and losing it costs one resend.
 func (m *Machine) receiveAck(s *session, ack *wire.Ack) {
-	r := s.channel.runs.Get(ack.Sequence)
+	r := s.channel.runs[ack.Sequence]
 	if r == nil || !r.isAcknowledgedBy(ack) {
 		return
 	}

@@ -41,7 +41,7 @@ func (m *Machine) addCall(record *record.CallRecord) *call {
 
 func (m *Machine) insertCall(c *call) {
 	c.task = task{call: c, method: m.getMethod(c.Method)}
-	m.calls.Set(c.ID.Counter, c)
+	m.calls[c.ID.Counter] = c
 	m.touch(c)
 }
 
@@ -56,7 +56,7 @@ func (m *Machine) createCall(c *call) {
 
 // loadCall returns the call id for editing, or nil after a storage failure.
 func (m *Machine) loadCall(id base.RecordID) *call {
-	if c := m.calls.Get(id); c != nil {
+	if c := m.calls[id]; c != nil {
 		return c
 	}
 	record, ok := m.storage.LoadCall(id)
@@ -169,8 +169,8 @@ func (c *call) reconcile(m *Machine) {
 	m.scheduleTask(&c.task)
 	c.Request.Unload()
 	c.Response.Unload()
-	if !c.IsResident() && m.calls.Get(c.ID.Counter) == c {
-		m.calls.Delete(c.ID.Counter)
+	if !c.IsResident() && m.calls[c.ID.Counter] == c {
+		delete(m.calls, c.ID.Counter)
 	}
 }
 

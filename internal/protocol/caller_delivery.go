@@ -76,13 +76,13 @@ func (m *Machine) indexBinding(c *call) {
 		return
 	}
 	if d.channel != nil {
-		d.channel.calls.Delete(d.sequence)
+		delete(d.channel.calls, d.sequence)
 		d.setRetrying(false)
 	}
 	m.stopTimer(&d.timer)
 	*d = callDelivery{channel: ch, sequence: c.Sequence}
 	if ch != nil {
-		ch.calls.Set(c.Sequence, c)
+		ch.calls[c.Sequence] = c
 	}
 }
 
@@ -133,7 +133,7 @@ func (m *Machine) sendProbe(c *call, s *session) {
 
 // findBoundCall returns the open call that holds sequence on ch, or nil.
 func findBoundCall(ch *channel, sequence wire.Sequence) *call {
-	if c := ch.calls.Get(sequence); c != nil && c.Phase == record.PhaseBound && c.Channel == ch.ID && c.Sequence == sequence {
+	if c := ch.calls[sequence]; c != nil && c.Phase == record.PhaseBound && c.Channel == ch.ID && c.Sequence == sequence {
 		return c
 	}
 	return nil

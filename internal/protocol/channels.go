@@ -14,13 +14,13 @@ type channel struct {
 	editFlags
 
 	peer  *peer
-	calls base.DenseMap[wire.Sequence, call]
-	runs  base.DenseMap[wire.Sequence, run]
+	calls map[wire.Sequence]*call
+	runs  map[wire.Sequence]*run
 	// retryingCallCount counts the calls whose short handler has failed and will run again.
 	retryingCallCount int
 }
 
-func (ch *channel) hasOpenRecords() bool { return ch.calls.Len()+ch.runs.Len() > 0 }
+func (ch *channel) hasOpenRecords() bool { return len(ch.calls)+len(ch.runs) > 0 }
 
 // getLiveChannel returns the channel to the peer's current incarnation, or nil.
 func (p *peer) getLiveChannel() *channel {
@@ -41,7 +41,7 @@ func (m *Machine) GetPeerName(id record.ChannelID) string {
 }
 
 func (m *Machine) addChannel(record record.ChannelRecord) *channel {
-	ch := &channel{ChannelRecord: record, peer: m.getPeer(record.Peer)}
+	ch := &channel{ChannelRecord: record, peer: m.getPeer(record.Peer), calls: map[wire.Sequence]*call{}, runs: map[wire.Sequence]*run{}}
 	m.channels = append(m.channels, ch)
 	ch.peer.channels = append(ch.peer.channels, ch)
 	return ch

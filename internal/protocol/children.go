@@ -86,7 +86,7 @@ func (m *Machine) reportToParent(child *call) {
 	switch {
 	case parentID == 0: // The call is not a child.
 	case child.ParentState == 0:
-		if parent := m.runs.Get(parentID); parent != nil && parent.awaitedChild == child.ID.Counter {
+		if parent := m.runs[parentID]; parent != nil && parent.awaitedChild == child.ID.Counter {
 			m.saveRunImage(parent)
 			parent.awaitedChild = 0
 			m.scheduleTask(&parent.task)

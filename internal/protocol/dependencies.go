@@ -76,14 +76,14 @@ func (m *Machine) findRetiredRun(s *session, id base.CallID) *run {
 	if s.retiredRuns == nil && s.isEstablished() {
 		s.retiredRuns = map[base.CallID]base.RecordID{}
 		for _, ch := range s.peer.channels {
-			for _, r := range ch.runs.All() {
+			for _, r := range ch.runs {
 				if ch.Retired {
 					s.retiredRuns[r.CallID] = max(s.retiredRuns[r.CallID], r.ID) // Any earlier run of the call was rejected.
 				}
 			}
 		}
 	}
-	return m.runs.Get(s.retiredRuns[id])
+	return m.runs[s.retiredRuns[id]]
 }
 
 // traceRun continues trace at r, which is nil if the run has ended.

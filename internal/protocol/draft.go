@@ -113,11 +113,11 @@ func (m *Machine) checkRequestSize(request *CallRequest) error {
 }
 
 // HoldsCall reports whether the call id may be in memory. Otherwise storage has its current state.
-func (m *Machine) HoldsCall(id base.CallID) bool { return m.calls.Get(id.Counter) != nil }
+func (m *Machine) HoldsCall(id base.CallID) bool { return m.calls[id.Counter] != nil }
 
 // ReadCall returns the call id, with the calls and cancel requests of draft taken into account.
 func (m *Machine) ReadCall(draft *Draft, id base.CallID) (record record.CallRecord, err error) {
-	if c := cmp.Or(draft.findCall(id), m.calls.Get(id.Counter)); c != nil && c.ID == id {
+	if c := cmp.Or(draft.findCall(id), m.calls[id.Counter]); c != nil && c.ID == id {
 		record = c.CallRecord
 	} else if record, err = m.storage.FindCall(id); err != nil {
 		return record, err

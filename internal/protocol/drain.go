@@ -93,12 +93,12 @@ func (m *Machine) CheckDrained() error {
 }
 
 func (m *Machine) checkWorkFinished() error {
-	if m.runs.Len()+m.calls.Len()+len(m.backlog.queues) > 0 {
-		callCount := m.calls.Len()
+	if len(m.runs)+len(m.calls)+len(m.backlog.queues) > 0 {
+		callCount := len(m.calls)
 		for _, q := range m.backlog.queues {
 			callCount += q.count
 		}
-		return base.Errorf(base.CodeDraining, "open runs: %d; open calls and hooks: %d", m.runs.Len(), callCount)
+		return base.Errorf(base.CodeDraining, "open runs: %d; open calls and hooks: %d", len(m.runs), callCount)
 	}
 	m.loadNextDueTime()
 	if m.nextDueAt != 0 {

@@ -18,13 +18,13 @@ var errDrainRestarted = errors.New("the draining instance has further calls to w
 func (m *Machine) canAdvanceDrain() bool { return m.meta.Draining && m.canExecute() && !m.stopping }
 
 func (m *Machine) isDrainWaitingForCalls() bool {
-	return m.canAdvanceDrain() && m.calls.Len()+len(m.backlog.queues) > 0
+	return m.canAdvanceDrain() && len(m.calls)+len(m.backlog.queues) > 0
 }
 
 // scheduleDrainTrace keeps the rate of Dependency messages below one batch per minTraceInterval.
 func (m *Machine) scheduleDrainTrace() {
 	if m.isDrainWaitingForCalls() && !m.tracer.drainTimer.isArmed() {
-		batchCount := 1 + m.calls.Len()/m.limits.BatchSize
+		batchCount := 1 + len(m.calls)/m.limits.BatchSize
 		m.armTimer(&m.tracer.drainTimer, time.Duration(batchCount)*minTraceInterval, timerFunc((*Machine).traceDrain))
 	}
 }
@@ -35,7 +35,7 @@ func (m *Machine) traceDrain() {
 		return
 	}
 	m.returnToFirstDrainPhase()
-	for _, c := range m.calls.ListByKey() {
+	for _, c := range listByKey(m.calls) {
 		m.sendDependency(c, wire.Trace{})
 	}
 	for _, q := range listByKey(m.backlog.queues) {
@@ -58,7 +58,7 @@ func (m *Machine) returnToFirstDrainPhase() {
 func (m *Machine) listLostCallRuns(s *session) (runs []*run) {
 	for _, ch := range s.peer.channels {
 		if ch.Retired && s.supportsDependencies() {
-			runs = append(runs, ch.runs.ListByKey()...)
+			runs = append(runs, listByKey(ch.runs)...)
 		}
 	}
 	return slices.DeleteFunc(runs, func(r *run) bool { return r.State.IsFinal() })

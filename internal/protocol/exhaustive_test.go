@@ -176,13 +176,13 @@ func (s *searchState) computeFingerprint() string {
 		record := s.caller.storage.calls[call.id.Counter]
 		fmt.Fprint(&text, "|", record.State, record.Phase, record.RunCounter, record.CancelCount, record.CancelCode, call.hookCount,
 			call.calleeState, s.callee.attempts[call.id] != nil)
-		if c := s.caller.machine.calls.Get(call.id.Counter); c != nil {
+		if c := s.caller.machine.calls[call.id.Counter]; c != nil {
 			fmt.Fprint(&text, c.delivery.sentOn != nil, c.delivery.sentCancel, c.delivery.cancelReceived)
 		}
 	}
 	for _, stored := range listByKey(s.callee.storage.runs) {
 		fmt.Fprint(&text, "|", stored.Sequence, stored.Counter, stored.CancelNumber, stored.CancelDisabled)
-		if r := s.callee.machine.runs.Get(stored.ID); r != nil {
+		if r := s.callee.machine.runs[stored.ID]; r != nil {
 			fmt.Fprint(&text, " ", r.sentCounter, r.ackedCounter, r.announced)
 		}
 	}

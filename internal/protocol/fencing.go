@@ -33,13 +33,13 @@ type fencing struct {
 func (m *Machine) startVerification() {
 	m.fencing.verifying, m.fencing.asked = true, slices.Concat(m.witnesses.peers, m.listUnconfirmedPeers())
 	isOpen := map[record.ChannelID]bool{}
-	for _, c := range m.calls.All() {
+	for _, c := range m.calls {
 		isOpen[c.Channel] = true
 	}
 	byRecency := slices.SortedStableFunc(slices.Values(m.channels), func(a, b *channel) int { return cmp.Compare(b.UpdatedAt, a.UpdatedAt) })
 	for index, ch := range byRecency {
 		_, isListed := m.directory.GetInstance(ch.Peer)
-		isInUse := index < recentPeerCount || isOpen[ch.ID] || ch.runs.Len() > 0
+		isInUse := index < recentPeerCount || isOpen[ch.ID] || len(ch.runs) > 0
 		if isListed && !ch.Retired && isInUse {
 			m.fencing.asked = append(m.fencing.asked, ch.peer)
 		}

@@ -224,7 +224,7 @@ func (m *Machine) establishSession(s *session) {
 	p.handshakes--
 	p.session, p.failures, p.lastError, p.requested, p.drainConfirmed = s, 0, nil, false, false
 	m.touch(p)
-	for _, c := range s.channel.calls.ListByKey() {
+	for _, c := range listByKey(s.channel.calls) {
 		m.touch(c)
 	}
 	m.touchRuns(p)

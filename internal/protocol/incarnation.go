@@ -61,10 +61,10 @@ func (m *Machine) replaceIncarnation(known []base.Incarnation) {
 			m.loadCall(entry.Call)
 		}
 	}
-	for _, c := range m.calls.ListByKey() {
+	for _, c := range listByKey(m.calls) {
 		m.inheritCall(c)
 	}
-	for _, r := range m.runs.ListByKey() {
+	for _, r := range listByKey(m.runs) {
 		m.inheritRun(r)
 	}
 }

@@ -31,7 +31,7 @@ func (m *Machine) ResolveCall(id base.CallID, state base.State, response []byte,
 	case state != base.StateDone && len(response) > 0:
 		return base.Errorf(base.CodeInvalidArgument, "a call that is %s has no response", state)
 	}
-	c := m.calls.Get(id.Counter)
+	c := m.calls[id.Counter]
 	reason = truncateText(cmp.Or(reason, "resolved by an operator"), base.MaxTextBytes)
 	switch state {
 	case base.StateDone:

@@ -37,7 +37,7 @@ func (m *Machine) receiveLateResult(s *session, result *wire.LateResult) {
 func (m *Machine) applyLateResult(s *session, result *wire.LateResult) {
 	status := &result.Status
 	entry := newRecoveryEntry(status.CallID, result.Method, m.self.Name, s.peer.name, status.State)
-	if c := m.calls.Get(status.CallID.Counter); c != nil && c.ID == status.CallID && c.State == base.StateInDoubt {
+	if c := m.calls[status.CallID.Counter]; c != nil && c.ID == status.CallID && c.State == base.StateInDoubt {
 		if status.State.IsFinal() {
 			m.finishInDoubtCall(s, c, result)
 			m.addFinding(findingRecovered, entry)
@@ -65,7 +65,7 @@ func (m *Machine) finishInDoubtCall(s *session, c *call, result *wire.LateResult
 }
 
 func (m *Machine) receiveLateAck(s *session, ack *wire.LateAck) {
-	if r := m.runs.Get(ack.RunID); r != nil && r.channel.Retired && r.getDeliveryChannel() == s.channel {
+	if r := m.runs[ack.RunID]; r != nil && r.channel.Retired && r.getDeliveryChannel() == s.channel {
 		r.ackedCounter = r.Counter
 		m.touch(r)
 	}

@@ -69,7 +69,7 @@ func (m *Machine) getLoad(w *window) time.Duration {
 	}
 	unstartedCount := w.used[wire.LaneFresh].Calls + w.used[wire.LaneBacklog].Calls
 	if w.method.reportsStarts {
-		return load + time.Duration(s.channel.calls.Len()+unstartedCount)*latencyPerLongCall
+		return load + time.Duration(len(s.channel.calls)+unstartedCount)*latencyPerLongCall
 	}
 	return load + time.Duration(unstartedCount)*latencyPerShortCall + time.Duration(s.channel.retryingCallCount)*latencyPerRetryingCall
 }

@@ -72,8 +72,8 @@ type Machine struct {
 	// cancelToken is the token that the next cancel request may reuse, or NoCancelToken.
 	cancelToken uint64
 
-	calls    base.DenseMap[base.RecordID, call]
-	runs     base.DenseMap[base.RecordID, run]
+	calls    map[base.RecordID]*call
+	runs     map[base.RecordID]*run
 	channels []*channel // indexed by ChannelID-1
 	methods  map[base.MethodName]*method
 	peers    map[string]*peer
@@ -109,6 +109,8 @@ func New(options Options, snapshot record.Snapshot, now base.Instant) *Machine {
 		meta:         snapshot.Meta,
 		position:     snapshot.Position,
 		lastID:       snapshot.Position.Commit,
+		calls:        map[base.RecordID]*call{},
+		runs:         map[base.RecordID]*run{},
 		methods:      map[base.MethodName]*method{},
 		peers:        map[string]*peer{},
 		sessions:     map[base.Conn]*session{},

@@ -55,7 +55,7 @@ func (m *Machine) skipTraceBackoff(r *run) {
 
 func (w *orderedWait) handleTimer(m *Machine, _ *timer) {
 	var waiter *call
-	if parent := m.runs.Get(w.parent); parent != nil && parent.awaitedChild == w.child {
+	if parent := m.runs[w.parent]; parent != nil && parent.awaitedChild == w.child {
 		waiter = m.loadAwaitedCall(parent)
 	}
 	if waiter == nil || waiter.ID.Counter == w.child && m.isFirstInOrder(waiter) {

@@ -191,7 +191,7 @@ func (p *testPair) settle() {
 }
 
 func (p *testPair) isSettled() bool {
-	return p.caller.machine.calls.Len()+p.callee.machine.runs.Len() == 0 &&
+	return len(p.caller.machine.calls)+len(p.callee.machine.runs) == 0 &&
 		!slices.ContainsFunc(p.calls, func(call *testCall) bool { return call.hookCount == 0 })
 }
 

@@ -148,7 +148,7 @@ func (m *Machine) sendRecordQueries() {
 
 func (p *peer) hasLateResults() bool {
 	for _, ch := range p.channels {
-		for _, r := range ch.runs.All() {
+		for _, r := range ch.runs {
 			if ch.Retired && r.needsDelivery() {
 				return true
 			}

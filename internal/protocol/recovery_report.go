@@ -63,7 +63,7 @@ func (m *Machine) BuildRecoveryReport() (report base.RecoveryReport, isFinal boo
 	if m.meta.Fence != "" {
 		return report, false
 	}
-	for _, c := range m.calls.All() {
+	for _, c := range m.calls {
 		if c.State == base.StateInDoubt {
 			m.addFinding(findingInDoubt, newRecoveryEntry(c.ID, c.Method, m.self.Name, m.GetPeerName(c.Channel), c.State))
 		}

@@ -29,7 +29,7 @@ func (p *peer) isRetiredAndAbsent() bool {
 
 func (m *Machine) touchRuns(p *peer) {
 	for _, ch := range p.channels {
-		for _, r := range ch.runs.ListByKey() {
+		for _, r := range listByKey(ch.runs) {
 			m.touch(r)
 		}
 	}
@@ -67,7 +67,7 @@ func (m *Machine) retireChannel(ch *channel, reason string) (inDoubt []base.Call
 			m.closeSession(s, errPeerRetired)
 		}
 	}
-	for _, c := range m.calls.ListByKey() {
+	for _, c := range listByKey(m.calls) {
 		if c.Phase == record.PhaseBound && c.Channel == ch.ID {
 			m.markInDoubt(c, "the call was sent to instance "+ch.Peer+", whose database "+reason)
 			inDoubt = append(inDoubt, c.ID)

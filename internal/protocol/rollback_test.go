@@ -140,7 +140,7 @@ func TestSuspectsStayIsolatedAfterRollback(t *testing.T) {
 		pair.deliverMessage(index)
 	}
 	n := pair.callee
-	for _, r := range n.machine.runs.All() {
+	for _, r := range n.machine.runs {
 		r.Execution.Strikes = isolationStrikes
 	}
 	pair.runJobs(n, 1)

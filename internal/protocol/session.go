@@ -168,7 +168,7 @@ func (m *Machine) receiveMessage(s *session, message wire.Message) {
 	case *wire.DrainWait:
 		m.receiveDrainWait(s)
 	case *wire.Dependency:
-		m.traceRun(s.channel.runs.Get(message.Sequence), message.Trace)
+		m.traceRun(s.channel.runs[message.Sequence], message.Trace)
 	case *wire.LateDependency:
 		m.traceRun(m.findRetiredRun(s, message.CallID), message.Trace)
 	case *wire.DrainNotice:

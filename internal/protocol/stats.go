@@ -59,7 +59,7 @@ func (m *Machine) GetStats() base.Stats {
 	}
 	m.loadNextDueTime()
 	stats.NextTimerAt = m.nextDueAt.Time()
-	for _, c := range m.calls.All() {
+	for _, c := range m.calls {
 		if c.HasPendingHook() {
 			stats.PendingHooks++
 		}
@@ -84,7 +84,7 @@ func (m *Machine) getMethodStats() []base.MethodStats {
 	for _, q := range m.backlog.queues {
 		byMethod[q.route.method].BacklogCalls += q.count
 	}
-	for _, c := range m.calls.All() {
+	for _, c := range m.calls {
 		switch stats := byMethod[c.task.method]; {
 		case c.State == base.StateInDoubt:
 			stats.InDoubtCalls++
@@ -94,7 +94,7 @@ func (m *Machine) getMethodStats() []base.MethodStats {
 			stats.FailingHooks++
 		}
 	}
-	for _, r := range m.runs.All() {
+	for _, r := range m.runs {
 		switch stats := byMethod[r.task.method]; {
 		case stats == nil: // The run was rejected because its method is unknown.
 		case !r.State.IsFinal():
@@ -123,7 +123,7 @@ func (m *Machine) getPeerStats(p *peer, backlogCalls int) base.PeerStats {
 	}
 	if ch := p.getLiveChannel(); ch != nil {
 		stats.Retired, stats.Incarnation = false, ch.Incarnation.String()
-		stats.BoundCalls, stats.OpenRuns = ch.calls.Len(), ch.runs.Len()
+		stats.BoundCalls, stats.OpenRuns = len(ch.calls), len(ch.runs)
 	}
 	if s := p.session; s != nil {
 		stats.Connected, stats.Draining, stats.RoundTrip = true, s.peerIsDraining, s.roundTrip.mean

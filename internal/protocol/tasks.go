@@ -192,11 +192,11 @@ func (m *Machine) wakeTask(t *task) {
 
 // listTasks returns the tasks of all records in memory.
 func (m *Machine) listTasks() []*task {
-	tasks := make([]*task, 0, m.calls.Len()+m.runs.Len())
-	for _, c := range m.calls.ListByKey() {
+	tasks := make([]*task, 0, len(m.calls)+len(m.runs))
+	for _, c := range listByKey(m.calls) {
 		tasks = append(tasks, &c.task)
 	}
-	for _, r := range m.runs.ListByKey() {
+	for _, r := range listByKey(m.runs) {
 		tasks = append(tasks, &r.task)
 	}
 	return tasks

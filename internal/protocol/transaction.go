@@ -216,9 +216,9 @@ type editFlags struct {
 }
 
 func (m *Machine) isResident(id base.RecordID) bool {
-	if c := m.calls.Get(id); c != nil {
+	if c := m.calls[id]; c != nil {
 		return c.IsResident()
 	}
 	// A run whose creation was rolled back stays in m.runs until the next Release.
-	return m.runs.Get(id) != nil && m.runs.Get(id).State != 0
+	return m.runs[id] != nil && m.runs[id].State != 0
 }
