@@ -79,7 +79,10 @@ func (s *Store) FinishSave(residentIDs []base.RecordID, now base.WallTime) {
 	for _, id := range residentIDs {
 		s.setResident(id, true)
 	}
-	s.unpackRecords(residentIDs)
+	s.unpackRecords(residentIDs) // It reads the open packs of the stored tail, so tail_start changes afterwards.
+	if s.state.tailStart != s.committed.tailStart {
+		s.exec(`UPDATE callkernel_meta SET tail_start = ?`, int64(s.state.tailStart))
+	}
 	s.collectGarbage(now)
 }
 

@@ -116,7 +116,6 @@ func (s *Store) endSegment(changes *record.Changes, tailStart base.RecordID) {
 		s.saveChannel(new(channels[id]))
 	}
 	state.tailStart = tailStart
-	s.exec(`UPDATE callkernel_meta SET tail_start = ?`, int64(tailStart))
 
 	ended := segment{lastCommit: changes.Commit, endedAt: changes.Time, bytes: state.openBytes}
 	s.exec(`INSERT INTO callkernel_segments VALUES (?, ?, ?)`, int64(ended.lastCommit), int64(ended.endedAt), ended.bytes)

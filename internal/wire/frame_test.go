@@ -152,7 +152,7 @@ func TestHelloWithoutCommonVersion(t *testing.T) {
 	data := append(AppendHeader(nil, Header{}), byte(kindHello), 7, 9)
 	_, err := DecodeFrame(append(data, "\xff fields of a future layout"...))
 	require.Equal(t, base.CodeUnsupportedVersion, base.GetCode(err))
-	require.ErrorContains(t, err, "the peer supports wire versions 7 to 9; this build supports 1 to 2")
+	require.ErrorContains(t, err, "the peer supports wire versions 7 to 9; this build supports 1 to 3")
 }
 
 func FuzzDecodeFrame(f *testing.F) {

@@ -58,7 +58,7 @@ var faultMutations = []mutation{
 	{"stale_attempt_commits", "protocol", "CheckAttempt",
 		`a.run.current == a`, `a.run.current == a || !a.run.State.IsFinal() && a.cause == nil`},
 	{"caller_decides_cancel", "protocol", "requestCancel",
-		`c.Phase != PhaseBound`, `c.RunCounter == 0`},
+		`c.Phase != record.PhaseBound`, `c.RunCounter == 0`},
 	{"cancel_sent_once", "protocol", "sendCancel",
 		`d := &c.delivery`, `d := &c.delivery; d.cancelReceived = true`},
 	{"disabled_cancel_stops_run", "protocol", "receiveCancel",
