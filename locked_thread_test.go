@@ -13,7 +13,7 @@ import (
 func TestHandlerMayLeaveItsThreadLocked(t *testing.T) {
 	_, caller, callee := startPair(t, func(k *callkernel.Kernel) {
 		charge.HandleTx(k, func(ctx context.Context, tx *callkernel.Tx, request int) (int, error) {
-			for range request + 1 {
+			for range 40 {
 				runtime.LockOSThread()
 			}
 			return applyCharge(ctx, tx, request)
@@ -22,5 +22,11 @@ func TestHandlerMayLeaveItsThreadLocked(t *testing.T) {
 	for request := range 3 {
 		completeCall(t, caller, charge, request)
 	}
+	require.NoError(t, caller.Kernel.Update(t.Context(), func(context.Context, *callkernel.Tx) error {
+		for range 40 {
+			runtime.LockOSThread()
+		}
+		return nil
+	}))
 	require.Equal(t, []int{0, 1, 2}, listEffects(t, callee, "charge"))
 }

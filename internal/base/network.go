@@ -22,7 +22,6 @@ type NetworkHandler interface {
 	HandleDialError(peer string, err error)
 	// HandleFrame may retain a frame longer than MaxBorrowedFrameBytes, which the caller must then leave unchanged.
 	// An empty frame reports that part of a large frame has arrived, which shows that the peer is alive.
-	// HandleFrame may block for one commit, and call any Conn or Dial meanwhile.
 	HandleFrame(conn Conn, frame []byte)
 	HandleClose(conn Conn, err error)
 }

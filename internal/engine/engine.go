@@ -43,11 +43,8 @@ type Engine struct {
 	db        *database.DB
 	openedAt  base.WallTime
 
-	writer writerTask
-	// inlineFrom is the monotonic time from which a frame may resume the writer inline, or 0 for never.
-	inlineFrom atomic.Int64
-	inbox      inbox
-	watchers   watcherTable
+	inbox    inbox
+	watchers watcherTable
 	// signalPool holds the signals of operations that have ended. None is notified.
 	signalPool sync.Pool
 	// inFunction is set while the writer runs application code.

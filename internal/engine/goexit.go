@@ -22,9 +22,8 @@ type runningWork struct {
 // endWriter must be deferred by the writer's task.
 func (e *Engine) endWriter() {
 	panicValue := recover()
-	e.writer.leaveCaller() // tearDown waits for the goroutines of the connections.
 	if panicValue == nil && e.failRunningWork() {
-		e.writer.start(e.runWriter)
+		e.scheduler.Go(e.runWriter)
 		return
 	}
 	e.stop(errWriterExited)

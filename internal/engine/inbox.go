@@ -35,26 +35,23 @@ type inbox struct {
 type arrivals struct{ first, last time.Duration }
 
 // push queues in, or returns why the engine has stopped.
-func (b *inbox) push(in input) error {
-	wasEmpty, err := b.pushWithoutSignal(in, b.scheduler.Now().Monotonic)
-	if wasEmpty {
-		b.signal.Notify()
-	}
-	return err
-}
+func (b *inbox) push(in input) error { return b.pushAt(in, b.scheduler.Now().Monotonic) }
 
-// pushWithoutSignal is push for a caller that wakes the writer itself if wasEmpty is true.
-func (b *inbox) pushWithoutSignal(in input, now time.Duration) (wasEmpty bool, err error) {
+// pushAt is push for a caller that has already read the monotonic clock.
+func (b *inbox) pushAt(in input, now time.Duration) error {
 	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	wasEmpty, err = len(b.inputs) == 0, b.err
+	wasEmpty, err := len(b.inputs) == 0, b.err
 	if err == nil {
 		b.inputs = append(b.inputs, in)
 	}
 	if in.mayWrite() {
 		b.arrivals = arrivals{first: cmp.Or(b.arrivals.first, now), last: now}
 	}
-	return wasEmpty, err
+	b.mutex.Unlock()
+	if wasEmpty {
+		b.signal.Notify()
+	}
+	return err
 }
 
 func (b *inbox) getArrivals() arrivals {

@@ -33,11 +33,7 @@ func (h networkHandler) HandleFrame(conn base.Conn, data []byte) {
 			return
 		}
 	}
-	// A stopped engine drops the frame.
-	isInline := h.canResumeInline(received)
-	if wasEmpty, _ := h.inbox.pushWithoutSignal(received, received.receivedAt); wasEmpty && (!isInline || !h.writer.resumeInline()) {
-		h.Wake()
-	}
+	_ = h.inbox.pushAt(received, received.receivedAt) // A stopped engine drops the frame.
 }
 
 // connectionEvent changes only volatile state, so it is applied once and survives a rollback.

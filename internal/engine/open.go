@@ -29,11 +29,10 @@ func Open(ctx context.Context, options Options) (*Engine, error) {
 		signalPool: sync.Pool{New: func() any { return scheduler.NewSignal() }},
 		attempts:   map[*protocol.Attempt]*Run{},
 	}
-	e.writer = newWriterTask(options.Environment, e.inbox.signal)
 	if err := e.openResources(ctx); err != nil {
 		return nil, errors.Join(err, e.closeResources())
 	}
-	e.writer.start(e.runWriter)
+	scheduler.Go(e.runWriter)
 	if err := e.WaitUntil(ctx, checkVerified); err != nil {
 		_ = e.Shutdown(context.WithoutCancel(ctx)) // It can only repeat err.
 		return nil, err

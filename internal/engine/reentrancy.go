@@ -32,7 +32,6 @@ func (c *txContext) Value(key any) any {
 func (e *Engine) invokeOnWriter(tx *Tx, fn TxFunc) (err error) {
 	e.inFunction.Store(true)
 	defer e.inFunction.Store(false)
-	defer e.writer.unlockThread()
 	markTransactionStack(func() { err = e.invoke(&tx.context, tx, fn) })
 	return err
 }

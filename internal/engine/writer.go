@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"context"
 	"runtime"
 	"slices"
 	"time"
@@ -12,10 +13,8 @@ func (e *Engine) runWriter() {
 	defer e.endWriter()
 	for e.stopCause == nil {
 		e.yieldToSubmitters()
-		if e.step() {
-			e.writer.leaveCaller()
-		} else {
-			e.waitForInput()
+		if isDue := e.step(); !isDue {
+			_ = e.inbox.signal.Wait(context.Background()) // The context cannot end.
 			e.delayBatch()
 		}
 	}
@@ -25,38 +24,10 @@ func (e *Engine) runWriter() {
 // runs the writer right after the first of them, and each gets a commit of its own
 // (journal/dense-throughput.md). At low load on several processors, it would only wake a thread.
 func (e *Engine) yieldToSubmitters() {
-	if e.shouldYield() {
+	const busyBatchSize = 4
+	if e.batchDelay.meanBatchSize > busyBatchSize || runtime.GOMAXPROCS(0) == 1 {
 		runtime.Gosched()
 	}
-}
-
-func (e *Engine) shouldYield() bool {
-	const busyBatchSize = 4
-	return e.batchDelay.meanBatchSize > busyBatchSize || runtime.GOMAXPROCS(0) == 1
-}
-
-// A connection that resumes the writer inline reads nothing during that step, and the runtime may
-// poll no other socket during its sync. These limits confine that to isolated frames and short steps.
-const (
-	// minInlineIdleTime excludes the frames that queued during the previous step, which share a batch.
-	minInlineIdleTime = 100 * time.Microsecond
-	// maxInlineFrameBytes excludes a queued frame that takes longer than that to read.
-	maxInlineFrameBytes     = 4 << 10
-	maxInlineCommitDuration = 2 * time.Millisecond
-)
-
-func (e *Engine) waitForInput() {
-	// A read advances the simulator's clock, so it must not depend on GOMAXPROCS.
-	if now := e.scheduler.Now().Monotonic; !e.shouldYield() && e.batchDelay.meanCommit <= maxInlineCommitDuration {
-		e.inlineFrom.Store(int64(now + minInlineIdleTime))
-	}
-	e.writer.waitForSignal()
-	e.inlineFrom.Store(0)
-}
-
-func (e *Engine) canResumeInline(frame *frameInput) bool {
-	inlineFrom := time.Duration(e.inlineFrom.Load())
-	return inlineFrom != 0 && frame.receivedAt >= inlineFrom && frame.size > 0 && frame.size <= maxInlineFrameBytes
 }
 
 // delayBatch lets further inputs join the queued ones, if batchDelay asks for that.
@@ -69,7 +40,6 @@ func (e *Engine) delayBatch() {
 	if delay == 0 {
 		return
 	}
-	e.writer.leaveCaller()
 	e.sleeper.Sleep(start + delay - e.scheduler.Now().Monotonic)
 	e.batchDelay.recordDelay(delay, e.inbox.getArrivals().last-start)
 }
