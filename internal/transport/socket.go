@@ -2,7 +2,6 @@ package transport
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,7 +15,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
-	"github.com/gulmarfreight/callkernel/internal/rawio"
 )
 
 // lingerTimeout bounds the wait for the peer to close its side.
@@ -141,7 +139,7 @@ func (s *socket) abortHandshake() {
 
 func (s *socket) Read(data []byte) (int, error) {
 	if s.limiter == nil {
-		return s.readInput(data)
+		return s.TCPConn.Read(data)
 	}
 	s.limiter.cpuSlots.releaseSlot()
 	defer s.limiter.cpuSlots.acquireSlot(s.startTime)
@@ -170,25 +168,6 @@ func (s *socket) getEvictionTimeout() time.Duration {
 	default:
 		return firstReadTimeout
 	}
-}
-
-// readInput is TCPConn.Read through package rawio.
-func (s *socket) readInput(data []byte) (int, error) {
-	var size int
-	var readErr error
-	waitErr := s.raw.Read(func(descriptor uintptr) (isDone bool) {
-		for readErr = unix.EINTR; errors.Is(readErr, unix.EINTR); {
-			size, readErr = rawio.Read(descriptor, data)
-		}
-		return !errors.Is(readErr, unix.EAGAIN)
-	})
-	switch err := cmp.Or(waitErr, readErr); {
-	case err != nil:
-		return 0, err
-	case size == 0 && len(data) > 0:
-		return 0, io.EOF
-	}
-	return size, nil
 }
 
 func (s *socket) Write(data []byte) (int, error) {
@@ -221,7 +200,7 @@ func (s *socket) flushOutput() (remainder *bytes.Buffer) {
 }
 
 func (s *socket) writeOutput(descriptor uintptr) {
-	if size, err := rawio.Write(descriptor, s.output.Bytes()); err == nil {
+	if size, err := unix.Write(int(descriptor), s.output.Bytes()); err == nil {
 		s.output.Next(size)
 		delayNextAck(descriptor)
 	}
