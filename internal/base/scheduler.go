@@ -4,8 +4,6 @@ import (
 	"context"
 	"math"
 	"time"
-
-	"github.com/gulmarfreight/callkernel/internal/rawio"
 )
 
 // WallTime is a wall clock reading in Unix nanoseconds. Zero means unset.
@@ -51,14 +49,15 @@ type Instant struct {
 }
 
 // Scheduler is the kernel's only source of time and concurrency. The kernel blocks nowhere but in
-// [Signal.Wait] and [Sleeper.Sleep], and holds no mutex while it waits or does I/O, so a simulator can
+// [Signal.Wait] and Sleep, and holds no mutex while it waits or does I/O, so a simulator can
 // run all of its tasks as coroutines on one thread.
 type Scheduler interface {
 	Now() Instant
 	// Go starts task concurrently. It does not run task before it returns.
 	Go(task func())
 	NewSignal() Signal
-	NewSleeper() (Sleeper, error)
+	// Sleep suspends the calling task for duration on the monotonic clock.
+	Sleep(duration time.Duration)
 	// AfterFunc calls callback, which must not block, after delay on the monotonic clock.
 	AfterFunc(delay time.Duration, callback func()) Alarm
 }
@@ -69,12 +68,6 @@ type Signal interface {
 	Notify()
 	// Wait consumes a notification, or returns ctx.Err() when ctx ends first.
 	Wait(ctx context.Context) error
-}
-
-// Sleeper suspends one task at a time. For frequent short delays it is more precise and cheaper than an Alarm.
-type Sleeper interface {
-	Sleep(duration time.Duration)
-	Close() error
 }
 
 // Alarm is a pending callback with the semantics of a time.Timer from time.AfterFunc.
@@ -97,7 +90,7 @@ func (systemScheduler) Go(task func()) { go task() }
 
 func (systemScheduler) NewSignal() Signal { return make(channelSignal, 1) }
 
-func (systemScheduler) NewSleeper() (Sleeper, error) { return rawio.NewTimer() }
+func (systemScheduler) Sleep(duration time.Duration) { time.Sleep(duration) }
 
 func (systemScheduler) AfterFunc(delay time.Duration, callback func()) Alarm {
 	return time.AfterFunc(delay, callback)

@@ -67,8 +67,6 @@ type Engine struct {
 	// alarm wakes the writer at alarmAt.
 	alarm   base.Alarm
 	alarmAt time.Duration
-	// sleeper times the batch delay.
-	sleeper base.Sleeper
 	batchState
 	conditions []*conditionWaiter
 	attempts   map[*protocol.Attempt]*Run

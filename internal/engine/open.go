@@ -44,11 +44,6 @@ func (e *Engine) openResources(ctx context.Context) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	sleeper, err := e.scheduler.NewSleeper()
-	if err != nil {
-		return err
-	}
-	e.sleeper = sleeper
 	if err := e.loadMachine(); err != nil {
 		return fmt.Errorf("open %s: %w", e.options.Path, err)
 	}

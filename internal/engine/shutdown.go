@@ -114,9 +114,6 @@ func (e *Engine) closeResources() error {
 	if e.alarm != nil {
 		e.alarm.Stop()
 	}
-	if e.sleeper != nil {
-		err = errors.Join(err, e.sleeper.Close())
-	}
 	if e.db != nil {
 		err = errors.Join(err, e.db.Close())
 	}

@@ -40,7 +40,7 @@ func (e *Engine) delayBatch() {
 	if delay == 0 {
 		return
 	}
-	e.sleeper.Sleep(start + delay - e.scheduler.Now().Monotonic)
+	e.scheduler.Sleep(start + delay - e.scheduler.Now().Monotonic)
 	e.batchDelay.recordDelay(delay, e.inbox.getArrivals().last-start)
 }
 

@@ -4,7 +4,6 @@ package rawio
 
 import (
 	"errors"
-	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -30,29 +29,6 @@ func sleepOnProcessor(duration time.Duration) { _, _ = unix.Poll(nil, int(durati
 // SetLock takes or releases a lock on a local file without waiting.
 func SetLock(descriptor uintptr, lock *unix.Flock_t) error {
 	return unix.FcntlFlock(descriptor, unix.F_SETLK, lock)
-}
-
-// Timer uses the runtime's timers in this build.
-type Timer struct {
-	closed    chan struct{}
-	closeOnce sync.Once
-}
-
-// NewTimer returns a Timer.
-func NewTimer() (*Timer, error) { return &Timer{closed: make(chan struct{})}, nil }
-
-// Sleep returns after duration, or once the timer is closed.
-func (t *Timer) Sleep(duration time.Duration) {
-	select {
-	case <-time.After(duration):
-	case <-t.closed:
-	}
-}
-
-// Close may be called during Sleep.
-func (t *Timer) Close() error {
-	t.closeOnce.Do(func() { close(t.closed) })
-	return nil
 }
 
 // SyncThread does not exist in this build.

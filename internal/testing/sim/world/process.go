@@ -54,22 +54,14 @@ func (p *Process) Now() base.Instant {
 // NewSignal implements base.Scheduler.
 func (p *Process) NewSignal() base.Signal { return &signal{world: p.world} }
 
-// NewSleeper implements base.Scheduler.
-func (p *Process) NewSleeper() (base.Sleeper, error) { return sleeper{p, p.NewSignal()}, nil }
-
-type sleeper struct {
-	process *Process
-	elapsed base.Signal
-}
-
-func (s sleeper) Sleep(duration time.Duration) {
+// Sleep implements base.Scheduler.
+func (p *Process) Sleep(duration time.Duration) {
 	if duration > 0 {
-		s.process.AfterFunc(duration, s.elapsed.Notify)
-		_ = s.elapsed.Wait(context.Background()) // The context cannot end.
+		elapsed := p.NewSignal()
+		p.AfterFunc(duration, elapsed.Notify)
+		_ = elapsed.Wait(context.Background()) // The context cannot end.
 	}
 }
-
-func (sleeper) Close() error { return nil }
 
 // AfterFunc implements base.Scheduler.
 func (p *Process) AfterFunc(delay time.Duration, callback func()) base.Alarm {

@@ -14,7 +14,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/gulmarfreight/callkernel"
-	"github.com/gulmarfreight/callkernel/internal/rawio"
 	"github.com/gulmarfreight/callkernel/internal/testing/checker"
 	"github.com/gulmarfreight/callkernel/internal/testing/testbed/process"
 	"github.com/gulmarfreight/callkernel/internal/testing/workload"
@@ -87,7 +86,7 @@ func (i *instance) performArrivals(ctx context.Context, loadIndex int, start tim
 	if err != nil {
 		return err
 	}
-	timer, err := rawio.NewTimer()
+	timer, err := process.NewTimer()
 	if err != nil {
 		return err
 	}

@@ -1,19 +1,15 @@
-//go:build (amd64 || arm64) && !race && !asan && !msan
-
-package rawio
+package process
 
 import (
 	"os"
 	"syscall"
 	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
-// Timer sleeps on a timerfd, which wakes an idle process once. A runtime timer wakes it up to three times:
-// the poller's timeout is rounded down to whole milliseconds, a second timeout covers the remainder, and
-// the monitor thread has a timeout of its own.
+// Timer sleeps on a timerfd. In an idle process a runtime timer is up to a millisecond late, which a load
+// generator would count as latency, and wakes the process up to three times, which it would count as CPU time.
 type Timer struct {
 	file *os.File
 	conn syscall.RawConn
@@ -40,8 +36,7 @@ func (t *Timer) Sleep(duration time.Duration) {
 			return true
 		}
 		setting := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(remaining))}
-		_, _, errno := syscall.RawSyscall6(unix.SYS_TIMERFD_SETTIME, descriptor, 0, uintptr(unsafe.Pointer(&setting)), 0, 0, 0)
-		return errno != 0
+		return unix.TimerfdSettime(int(descriptor), 0, &setting, nil) != nil
 	})
 }
 
