@@ -39,27 +39,3 @@ func (l *FreeList[T]) Put(value *T, limit int) (isKept bool) {
 	*l = append(*l, value)
 	return true
 }
-
-// BoundedPool is a Pool for a few large values that pass between goroutines. A sync.Pool would lose most of
-// them, since it keeps one per processor and drops it at a garbage collection.
-type BoundedPool[T any] struct {
-	// Limit is the number of values that the pool keeps at most.
-	Limit int
-
-	mutex  sync.Mutex
-	values FreeList[T]
-}
-
-// Get returns the value that was last passed to Put, or a new zero value.
-func (p *BoundedPool[T]) Get() *T {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return p.values.Get()
-}
-
-// Put offers value for reuse. Nothing may refer to it any longer.
-func (p *BoundedPool[T]) Put(value *T) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.values.Put(value, p.Limit)
-}

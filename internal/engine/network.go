@@ -71,7 +71,7 @@ func findFirstFrameTime(inputs []input) time.Duration {
 	return 0
 }
 
-var frameInputPool = base.BoundedPool[frameInput]{Limit: 16}
+var frameInputPool base.Pool[frameInput]
 
 func (f *frameInput) mayWrite() bool { return f.size > 0 }
 

@@ -30,7 +30,7 @@ var (
 )
 
 // bufferPool lends buffers, so that an idle connection holds none.
-var bufferPool = base.BoundedPool[bytes.Buffer]{Limit: 8}
+var bufferPool base.Pool[bytes.Buffer]
 
 func releaseBuffer(buffer *bytes.Buffer) {
 	buffer.Reset()
