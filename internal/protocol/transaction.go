@@ -1,9 +1,8 @@
 package protocol
 
 import (
-	"slices"
-
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/protocol/undo"
 	"github.com/gulmarfreight/callkernel/internal/record"
 	"github.com/gulmarfreight/callkernel/internal/wire"
 )
@@ -13,7 +12,7 @@ type transaction struct {
 	calls    []callImage
 	runs     []runImage
 	channels []channelImage
-	undo     []func()
+	undo     undo.Log
 	// finishedCalls have reached their final state, and NextResultJob has yet to serve them.
 	finishedCalls queue[*call]
 	// replies and acks depend on the edits, so a rollback drops them.
@@ -106,7 +105,7 @@ func (m *Machine) editMeta() *record.Meta {
 }
 
 // onRollback registers the inverse of a change outside any record.
-func (m *Machine) onRollback(undo func()) { m.transaction.undo = append(m.transaction.undo, undo) }
+func (m *Machine) onRollback(inverse func()) { m.transaction.undo.Add(inverse) }
 
 // restoreOnRollback makes a rollback give variable its current value again.
 func restoreOnRollback[T any](m *Machine, variable *T) {
@@ -160,6 +159,7 @@ func (m *Machine) Commit() {
 		m.stopTimer(&t.lazyTimer)
 		m.noteCommitForWitnesses()
 	}
+	t.undo.Commit()
 	m.countTransitions()
 	m.outputs.replies = append(m.outputs.replies, t.replies...)
 	m.outputs.acks = append(m.outputs.acks, t.acks...)
@@ -184,9 +184,7 @@ func (m *Machine) Rollback() {
 		}
 		ch.ChannelRecord = before
 	}
-	for _, undo := range slices.Backward(t.undo) {
-		undo()
-	}
+	t.undo.Rollback()
 	m.requestPump()
 	m.endTransaction()
 }
@@ -203,7 +201,7 @@ func (m *Machine) endTransaction() {
 		t.channels[index].channel.hasImage = false
 	}
 	t.calls, t.runs, t.channels = truncate(t.calls), truncate(t.runs), truncate(t.channels)
-	t.undo, t.replies, t.acks = truncate(t.undo), truncate(t.replies), truncate(t.acks)
+	t.replies, t.acks = truncate(t.replies), truncate(t.acks)
 	t.changes.Meta, t.changes.Calls, t.changes.Runs = nil, truncate(t.changes.Calls), truncate(t.changes.Runs)
 	t.changes.Payloads = truncate(t.changes.Payloads)
 	t.forced, t.flushed = false, false
