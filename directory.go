@@ -9,7 +9,8 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/directory"
 )
 
-// Instance is one process with its own database, as listed in a [Directory].
+// Instance is an entry of a [Directory]: a node, which is a process, and the instance of the same name, which is
+// a database. In a service that sets [Service.Instances], the entry is only a node.
 type Instance struct {
 	// Name is unique in the directory and stays with the instance's database. Instance and service
 	// names have at most 128 ASCII letters, digits, '.', '_' and '-', and start with a letter or digit.
@@ -25,6 +26,25 @@ type Instance struct {
 	// of several instances assigns either every shard exactly once, or none; with none, it takes no
 	// calls that have a routing key.
 	Shards string `json:"shards,omitempty"`
+	// Zone optionally names the node's failure domain. The replicas of an instance are spread over zones and hosts.
+	Zone string `json:"zone,omitempty"`
+}
+
+// Service holds the optional settings of one service in a [Directory].
+type Service struct {
+	Name string `json:"name"`
+	// Replicas is the number of copies of each instance's database: 1, 3 or 5. Default: 3 for a service that has
+	// three or more nodes or a DNS name, and otherwise 1.
+	Replicas int `json:"replicas,omitempty"`
+	// Instances is a fixed number of instances, at most 1024, which the service's nodes divide among themselves.
+	// They are named "SERVICE.0", "SERVICE.1" and so on, and need [OpenNode]. The number cannot change later.
+	// Default: one instance for each listed node.
+	Instances int `json:"instances,omitempty"`
+	// Keyed splits the routing keys evenly among the Instances.
+	Keyed bool `json:"keyed,omitempty"`
+	// DNS is a HOST:PORT whose A and AAAA records are the service's nodes, which are then not listed. It
+	// needs Instances.
+	DNS string `json:"dns,omitempty"`
 }
 
 // Directory lists the instances that can call each other. Create one with [NewDirectory] or
@@ -41,8 +61,13 @@ type Directory struct {
 
 // NewDirectory returns a directory of instances, or an error that names the invalid one.
 func NewDirectory(instances ...Instance) (*Directory, error) {
+	return NewDirectoryWithServices(nil, instances...)
+}
+
+// NewDirectoryWithServices is [NewDirectory] with settings for some of the services.
+func NewDirectoryWithServices(services []Service, instances ...Instance) (*Directory, error) {
 	created := new(Directory)
-	if err := created.Replace(instances...); err != nil {
+	if err := created.ReplaceWithServices(services, instances...); err != nil {
 		return nil, err
 	}
 	return created, nil
@@ -56,6 +81,10 @@ func NewDirectory(instances ...Instance) (*Directory, error) {
 //	    address: 10.0.0.5:7001
 //	    admin_address: 10.0.0.5:7101 # optional
 //	    shards: 0-1023               # optional
+//	    zone: a                      # optional
+//	services:                        # optional
+//	  - {name: payments, replicas: 1}
+//	  - {name: trucks, instances: 32, keyed: true, dns: "trucks.freight.svc:7000"}
 func LoadDirectory(path string) (*Directory, error) {
 	loaded := &Directory{path: path}
 	if err := loaded.Reload(); err != nil {
@@ -80,13 +109,35 @@ func (d *Directory) Reload() error {
 	return d.updateSnapshot(func() (*directory.Snapshot, error) { return directory.Load(d.path) })
 }
 
-// Replace replaces all instances and applies them to every kernel that uses d. After an error, the
-// last good directory stays in effect.
+// Replace replaces all instances and applies them to every kernel that uses d. It keeps the settings of the
+// services. After an error, the last good directory stays in effect.
 func (d *Directory) Replace(instances ...Instance) error {
-	return d.updateSnapshot(func() (*directory.Snapshot, error) { return directory.New(importInstances(instances)...) })
+	return d.updateSnapshot(func() (*directory.Snapshot, error) {
+		return directory.NewWithServices(d.getSnapshot().ListServices(), importInstances(instances)...)
+	})
 }
 
-// ListInstances returns a copy of the instances, sorted by name.
+// ReplaceWithServices is [Directory.Replace], and also replaces the settings of the services.
+func (d *Directory) ReplaceWithServices(services []Service, instances ...Instance) error {
+	imported := make([]directory.Service, len(services))
+	for index, service := range services {
+		imported[index] = directory.Service(service)
+	}
+	return d.updateSnapshot(func() (*directory.Snapshot, error) {
+		return directory.NewWithServices(imported, importInstances(instances)...)
+	})
+}
+
+// ListServices returns a copy of the settings of the services that have any.
+func (d *Directory) ListServices() []Service {
+	var exported []Service
+	for _, service := range d.getSnapshot().ListServices() {
+		exported = append(exported, Service(service))
+	}
+	return exported
+}
+
+// ListInstances returns a copy of the listed entries, sorted by name.
 func (d *Directory) ListInstances() []Instance {
 	return exportInstances(d.getSnapshot().ListInstances())
 }

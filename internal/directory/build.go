@@ -12,17 +12,27 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/base"
 )
 
-// fieldError locates a validation error in the list of instances.
+// The sections of a directory file.
+const (
+	instancesSection = "instances"
+	servicesSection  = "services"
+)
+
+// fieldError locates a validation error.
 type fieldError struct {
-	// instanceIndex is an index into the unsorted input.
-	instanceIndex int
-	key           string
-	cause         error
+	section string
+	// index is an index into the unsorted input of section.
+	index int
+	key   string
+	cause error
 }
 
 // New validates instances and returns their directory. Errors have CodeInvalidArgument.
-func New(instances ...Instance) (*Snapshot, error) {
-	snapshot, invalid := buildSnapshot(instances)
+func New(instances ...Instance) (*Snapshot, error) { return NewWithServices(nil, instances...) }
+
+// NewWithServices is New with a "services" section.
+func NewWithServices(services []Service, instances ...Instance) (*Snapshot, error) {
+	snapshot, invalid := buildSnapshot(services, instances)
 	if invalid == nil {
 		return snapshot, nil
 	}
@@ -32,25 +42,46 @@ func New(instances ...Instance) (*Snapshot, error) {
 	return nil, base.Errorf(base.CodeInvalidArgument, "%w", invalid.cause)
 }
 
-func buildSnapshot(instances []Instance) (*Snapshot, *fieldError) {
-	if invalid := validateInstances(instances); invalid != nil {
+func buildSnapshot(services []Service, listed []Instance) (*Snapshot, *fieldError) {
+	if len(listed)+len(services) == 0 {
+		return nil, &fieldError{section: instancesSection, cause: errors.New("the directory has no instances")}
+	}
+	if invalid := validateInstances(listed); invalid != nil {
 		return nil, invalid
 	}
 	snapshot := &Snapshot{
-		instances: slices.SortedFunc(slices.Values(instances), func(a, b Instance) int { return cmp.Compare(a.Name, b.Name) }),
-		entries:   make(map[string]entry, len(instances)),
-		services:  map[string]service{},
+		listedEntries:  sortByName(listed),
+		listedServices: slices.Clone(services),
+		nodes:          make(map[string]Instance, len(listed)),
+		entries:        make(map[string]entry, len(listed)),
+		services:       map[string]service{},
 	}
+	snapshot.addNodes()
+	derived, invalid := snapshot.applyServices(services, listed)
+	if invalid != nil {
+		return nil, invalid
+	}
+	// The listed entries come first, so that an error has their index.
+	instances := slices.Concat(listed, derived)
+	isOnlyNode := func(instance Instance) bool {
+		return instance.Address != "" && snapshot.services[instance.Service].settings.Instances > 0
+	}
+	snapshot.instances = slices.DeleteFunc(sortByName(instances), isOnlyNode)
 	for index, instance := range snapshot.instances {
 		snapshot.names = append(snapshot.names, instance.Name)
 		snapshot.entries[instance.Name] = entry{instanceIndex: index}
 	}
 	for _, memberIndexes := range groupByService(instances) {
-		if invalid := snapshot.addService(instances, memberIndexes); invalid != nil {
+		memberIndexes = slices.DeleteFunc(memberIndexes, func(index int) bool { return isOnlyNode(instances[index]) })
+		if invalid := snapshot.addMembers(instances, memberIndexes); invalid != nil {
 			return nil, invalid
 		}
 	}
 	return snapshot, nil
+}
+
+func sortByName(instances []Instance) []Instance {
+	return slices.SortedFunc(slices.Values(instances), func(a, b Instance) int { return cmp.Compare(a.Name, b.Name) })
 }
 
 // groupByService returns the indexes of each service's instances, in input order.
@@ -70,42 +101,56 @@ func groupByService(instances []Instance) [][]int {
 }
 
 func validateInstances(instances []Instance) *fieldError {
-	if len(instances) == 0 {
-		return &fieldError{cause: errors.New("the directory has no instances")}
-	}
 	seenNames := make(map[string]bool, len(instances))
 	addresses := make(addressTable, len(instances))
 	for index, instance := range instances {
 		if err := base.ValidateName("instance", instance.Name); err != nil {
-			return &fieldError{index, "name", err}
+			return &fieldError{instancesSection, index, "name", err}
 		}
 		if seenNames[instance.Name] {
-			return &fieldError{index, "name", fmt.Errorf("duplicate instance name %q", instance.Name)}
+			return &fieldError{instancesSection, index, "name", fmt.Errorf("duplicate instance name %q", instance.Name)}
 		}
 		seenNames[instance.Name] = true
 		if err := base.ValidateName(fmt.Sprintf("instance %q: service", instance.Name), instance.Service); err != nil {
-			return &fieldError{index, "service", err}
+			return &fieldError{instancesSection, index, "service", err}
 		}
 		if err := addresses.addAddress(instance.Name, instance.Address); err != nil {
-			return &fieldError{index, "address", err}
+			return &fieldError{instancesSection, index, "address", err}
+		}
+		if err := ValidateZone(instance.Zone); err != nil {
+			return &fieldError{instancesSection, index, "zone", err}
 		}
 		if instance.AdminAddress == "" {
 			continue
 		}
 		if err := addresses.addAddress(instance.Name, instance.AdminAddress); err != nil {
-			return &fieldError{index, "admin_address", err}
+			return &fieldError{instancesSection, index, "admin_address", err}
 		}
 	}
 	return nil
+}
+
+// ValidateZone checks the optional name of a node's zone.
+func ValidateZone(zone string) error {
+	if zone == "" {
+		return nil
+	}
+	return base.ValidateName("zone", zone)
+}
+
+// parseAddress splits HOST:PORT.
+func parseAddress(address string) (host string, port uint64, ok bool) {
+	host, portText, splitErr := net.SplitHostPort(address)
+	port, portErr := strconv.ParseUint(portText, 10, 16)
+	return host, port, splitErr == nil && portErr == nil && !strings.ContainsFunc(host, isInvalidInHost)
 }
 
 // addressTable maps each normalized address to the name of the instance that uses it.
 type addressTable map[string]string
 
 func (t addressTable) addAddress(instanceName, address string) error {
-	host, portText, splitErr := net.SplitHostPort(address)
-	port, portErr := strconv.ParseUint(portText, 10, 16)
-	if splitErr != nil || portErr != nil || strings.ContainsFunc(host, isInvalidInHost) {
+	host, port, ok := parseAddress(address)
+	if !ok {
 		return fmt.Errorf("instance %q: address %q is not HOST:PORT with a port of at most 65535", instanceName, address)
 	}
 	if port == 0 {
@@ -123,10 +168,11 @@ func isInvalidInHost(character rune) bool {
 	return character <= ' ' || character > '~' || character == '/'
 }
 
-// addService adds the service that consists of the instances at memberIndexes.
-func (s *Snapshot) addService(instances []Instance, memberIndexes []int) *fieldError {
+// addMembers adds the instances at memberIndexes to their service.
+func (s *Snapshot) addMembers(instances []Instance, memberIndexes []int) *fieldError {
 	serviceName := instances[memberIndexes[0]].Service
-	added := service{owners: new([base.ShardCount]int32)}
+	added := s.services[serviceName]
+	added.owners = new([base.ShardCount]int32)
 	var assigned shardSet
 	for _, index := range memberIndexes {
 		instance := instances[index]
@@ -138,13 +184,13 @@ func (s *Snapshot) addService(instances []Instance, memberIndexes []int) *fieldE
 			continue
 		}
 		if err := s.addOwner(instance, added.owners, &assigned); err != nil {
-			return &fieldError{index, "shards", fmt.Errorf("instance %q: %w", instance.Name, err)}
+			return &fieldError{instancesSection, index, "shards", fmt.Errorf("instance %q: %w", instance.Name, err)}
 		}
 	}
 	if assigned == (shardSet{}) {
 		added.owners = nil
 	} else if gap, ok := assigned.findGap(); ok {
-		return &fieldError{memberIndexes[0], "shards", fmt.Errorf(
+		return &fieldError{instancesSection, memberIndexes[0], "shards", fmt.Errorf(
 			"service %q: no instance owns shards %s; assign each of 0-%d exactly once, or none", serviceName, gap, base.ShardCount-1)}
 	}
 	slices.Sort(added.instanceNames)

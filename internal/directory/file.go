@@ -9,6 +9,7 @@ import (
 // document is the content of a directory file.
 type document struct {
 	Instances []Instance `yaml:"instances"`
+	Services  []Service  `yaml:"services,omitempty"`
 }
 
 // Load reads a directory from a YAML or JSON file. Errors name the file, the line and the cause,
@@ -19,14 +20,17 @@ func Load(path string) (*Snapshot, error) {
 	if err != nil {
 		return nil, err
 	}
-	snapshot, invalid := buildSnapshot(content.Instances)
+	snapshot, invalid := buildSnapshot(content.Services, content.Instances)
 	if invalid != nil {
-		return nil, file.WrapError(invalid.cause, "instances", invalid.instanceIndex, invalid.key)
+		return nil, file.WrapError(invalid.cause, invalid.section, invalid.index, invalid.key)
 	}
 	return snapshot, nil
 }
 
 // Marshal returns the content of a directory file that lists instances.
-func Marshal(instances []Instance) ([]byte, error) {
-	return yaml.Marshal(document{Instances: instances})
+func Marshal(instances []Instance) ([]byte, error) { return MarshalWithServices(nil, instances) }
+
+// MarshalWithServices returns the content of a directory file that lists services and instances.
+func MarshalWithServices(services []Service, instances []Instance) ([]byte, error) {
+	return yaml.Marshal(document{Instances: instances, Services: services})
 }

@@ -16,11 +16,19 @@ type Instance struct {
 	Address      string `json:"address"                 yaml:"address"`
 	AdminAddress string `json:"admin_address,omitempty" yaml:"admin_address,omitempty"`
 	Shards       string `json:"shards,omitempty"        yaml:"shards,omitempty"`
+	Zone         string `json:"zone,omitempty"          yaml:"zone,omitempty"`
 }
 
 // Snapshot is an immutable, valid directory. Its methods take constant time and do not allocate;
 // callers must not modify the slices that they return.
+//
+// A listed entry is a node and the instance of the same name. In a service with an instance count, it is only a
+// node, and the instances are derived from the count.
 type Snapshot struct {
+	listedEntries  []Instance
+	listedServices []Service
+	nodes          map[string]Instance
+
 	instances []Instance
 	names     []string
 	entries   map[string]entry
@@ -33,12 +41,15 @@ type entry struct {
 }
 
 type service struct {
+	// settings has every default applied.
+	settings      Service
+	nodes         []Instance
 	instanceNames []string
 	// owners holds an index into Snapshot.names for each shard. It is nil if no shard is assigned.
 	owners *[base.ShardCount]int32
 }
 
-// GetInstance returns the instance called name.
+// GetInstance returns the instance called name. One that is derived from an instance count has no address.
 func (s *Snapshot) GetInstance(name string) (Instance, bool) {
 	found, ok := s.entries[name]
 	if !ok {
@@ -55,13 +66,33 @@ func (s *Snapshot) AreOnSameHost(firstName, secondName string) bool {
 
 func (s *Snapshot) getHost(name string) (host string) {
 	if instance, ok := s.GetInstance(name); ok {
-		host, _, _ = net.SplitHostPort(instance.Address) // The address is valid.
+		host, _, _ = net.SplitHostPort(instance.Address) // The address is valid or empty.
 	}
 	return host
 }
 
-// ListInstances returns all instances, sorted by name.
-func (s *Snapshot) ListInstances() []Instance { return slices.Clip(s.instances) }
+// ListInstances returns the entries of the "instances" section, sorted by name. Each is a node.
+func (s *Snapshot) ListInstances() []Instance { return slices.Clip(s.listedEntries) }
+
+// ListServices returns the entries of the "services" section as they were given.
+func (s *Snapshot) ListServices() []Service { return slices.Clip(s.listedServices) }
+
+// GetService returns the settings of a service, listed or not, with Replicas set to its default if it was 0.
+func (s *Snapshot) GetService(name string) (Service, bool) {
+	found, ok := s.services[name]
+	return found.settings, ok
+}
+
+// GetNode returns the listed node called name.
+func (s *Snapshot) GetNode(name string) (Instance, bool) {
+	node, ok := s.nodes[name]
+	return node, ok
+}
+
+// ListNodes returns the listed nodes of service, sorted by name. A service with a DNS name has none.
+func (s *Snapshot) ListNodes(service string) []Instance {
+	return slices.Clip(s.services[service].nodes)
+}
 
 // ListNames returns the sorted names of all instances.
 func (s *Snapshot) ListNames() []string { return slices.Clip(s.names) }
