@@ -74,7 +74,7 @@ func TestRunInjectsEveryFaultAndCheckFindsALostDatabase(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()
 	result := startTestbed(t, "run", "testdata/every-fault.yaml", "--json", "--data-dir", directory).requireReport(t)
-	require.Len(t, result.Faults, 14)
+	require.Len(t, result.Faults, 15)
 	require.GreaterOrEqual(t, result.Kills, 5)
 	require.Positive(t, result.MessagesDropped)
 	require.Positive(t, result.CancelsStopped)

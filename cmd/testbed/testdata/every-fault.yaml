@@ -33,6 +33,7 @@ faults:
   - {kind: pause, targets: [booking-3], at: 2s, for: 300ms}
   - {kind: full_disk, targets: [booking-1], at: 4s, for: 500ms}
   - {kind: slow_disk, at: 2s, for: 1s, sync_delay: 20ms}
+  - {kind: slow_cpu, targets: [booking-3], at: 1500ms, for: 1500ms, share: 0.5}
   - {kind: clock_step, targets: [booking-2], at: 2s, step: -720h}
   - {kind: partition, at: 2s, for: 500ms, direction: inbound}
   - {kind: network, until: 4s, messages: {loss: 0.05, duplication: 0.05, reordering: 0.05, jitter: 2ms, capture: 0.2}}

@@ -21,11 +21,11 @@ type Report struct {
 	// CollectedBytesPerCall is what GC deleted. It is 0 if the retention outlasts the run.
 	CollectedBytesPerCall float64 `json:"collected_bytes_per_call"`
 
-	FloorCallsPerSecond         float64 `json:"floor_calls_per_second,omitempty"`
-	FloorCPUMicrosecondsPerCall float64 `json:"floor_cpu_us_per_call,omitempty"`
-	FloorSyncsPerCall           float64 `json:"floor_syncs_per_call,omitempty"`
-	FloorP50Ms                  float64 `json:"floor_p50_ms,omitempty"`
-	FloorP99Ms                  float64 `json:"floor_p99_ms,omitempty"`
+	FloorCallsPerSecond         float64         `json:"floor_calls_per_second,omitempty"`
+	FloorCPUMicrosecondsPerCall float64         `json:"floor_cpu_us_per_call,omitempty"`
+	FloorSyncsPerCall           float64         `json:"floor_syncs_per_call,omitempty"`
+	FloorP50Ms                  report.Quantile `json:"floor_p50_ms"`
+	FloorP99Ms                  report.Quantile `json:"floor_p99_ms"`
 }
 
 func computeRates(measured *measurement, window time.Duration) report.Calls {
@@ -62,10 +62,10 @@ func (r *Report) WriteText(output io.Writer) {
 	r.Calls.WriteText(output)
 	fmt.Fprintf(output, "GC          %.0f bytes of records deleted per call\n", r.CollectedBytesPerCall)
 	if r.FloorCallsPerSecond > 0 {
-		fmt.Fprintf(output, "floor       %.0f calls/s; per call %.0f µs of CPU, %.3g syncs; p50 %.2f ms, p99 %.2f ms\n",
+		fmt.Fprintf(output, "floor       %.0f calls/s; per call %.0f µs of CPU, %.3g syncs; p50 %s, p99 %s\n",
 			r.FloorCallsPerSecond, r.FloorCPUMicrosecondsPerCall, r.FloorSyncsPerCall, r.FloorP50Ms, r.FloorP99Ms)
 		fmt.Fprintf(output, "ratio       %.2f times the floor's CPU per call, %.2f times its p50\n",
-			report.Divide(r.CPUMicrosecondsPerCall, r.FloorCPUMicrosecondsPerCall), report.Divide(r.OverheadP50Ms, r.FloorP50Ms))
+			report.Divide(r.CPUMicrosecondsPerCall, r.FloorCPUMicrosecondsPerCall), report.Divide(float64(r.OverheadP50Ms), float64(r.FloorP50Ms)))
 	}
 	fmt.Fprintf(output, "violations  %d\n", r.Violations)
 }

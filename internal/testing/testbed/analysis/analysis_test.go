@@ -2,6 +2,7 @@ package analysis
 
 import (
 	"encoding/json"
+	"slices"
 	"testing"
 	"time"
 
@@ -43,17 +44,57 @@ func TestOverheadExcludesTheHandlerAndSeparatesTouchedCalls(t *testing.T) {
 	long := newCall("trucks-1", base.StateDone, 12, 13.01)
 	long.HandlerDuration = time.Second
 	result := reportCalls(long, newCall("payments-1", base.StateDone, 12, 21))
-	require.InEpsilon(t, 10, result.OverheadP99Ms, 0.02)
+	require.InEpsilon(t, 10, float64(result.OverheadP99Ms), 0.02)
 	require.EqualValues(t, 1, result.CallsTouched)
-	require.InEpsilon(t, 9000, result.TouchedP99Ms, 0.02)
+	require.InEpsilon(t, 9000, float64(result.TouchedP99Ms), 0.02)
 }
 
 func TestRefusedAndUnfinishedCallsCountUntilTheEndOfTheRun(t *testing.T) {
 	for _, state := range []base.State{0, base.StateRunning} {
 		result := reportCalls(newCall("", state, 30, 30))
-		require.InEpsilon(t, 30_000, result.OverheadP50Ms, 0.02)
+		require.InEpsilon(t, 30_000, float64(result.OverheadP50Ms), 0.02)
 		require.Zero(t, result.CallsPerSecond)
 	}
+}
+
+func TestQuantileOfNoCallsIsNull(t *testing.T) {
+	content, err := json.Marshal(reportCalls(newCall("payments-1", base.StateDone, 12, 21)))
+	require.NoError(t, err)
+	var fields map[string]any
+	require.NoError(t, json.Unmarshal(content, &fields))
+	require.Subset(t, fields, map[string]any{"overhead_p50_ms": nil, "overhead_p999_ms": nil, "cancel_p99_ms": nil, "goodput_ratio": nil})
+	require.InEpsilon(t, 9000, fields["all_p50_ms"], 0.02)
+}
+
+// reportQueue offers 20 calls in each of the first 25 seconds to a queue that finishes getCapacity(second).
+func reportQueue(getCapacity func(second int) int) *Report {
+	var calls []checker.Call
+	for second := range 50 {
+		for range min(getCapacity(second), 500-len(calls)) {
+			calls = append(calls, newCall("trucks-1", base.StateDone, float64(len(calls)/20), float64(second)+0.5))
+		}
+	}
+	for len(calls) < 500 {
+		calls = append(calls, newCall("trucks-1", base.StatePending, float64(len(calls)/20), 0))
+	}
+	return reportCalls(calls...)
+}
+
+func TestGoodputComparesTheWorstWindowOfAnOverloadWithTheBest(t *testing.T) {
+	reportDip := func(start, end, capacity int) *Report {
+		return reportQueue(func(second int) int {
+			if start <= second && second < end {
+				return capacity
+			}
+			return 10
+		})
+	}
+	dip := reportDip(30, 35, 4)
+	require.Equal(t, Goodput{GoodputRatio: new(0.4), GoodputBestPerSecond: 10, GoodputWorstAtSeconds: 30, OverloadSeconds: 33}, dip.Goodput)
+	require.Equal(t, new(0.0), reportDip(30, 50, 0).GoodputRatio, "a collapse that outlasts the burst")
+	require.Equal(t, new(1.0), reportDip(10, 25, 0).GoodputRatio, "the outage and the window after it are a restart")
+	require.Equal(t, new(0.8), reportDip(10, 26, 0).GoodputRatio)
+	require.Nil(t, reportQueue(func(int) int { return 20 }).GoodputRatio, "an idle end is no overload")
 }
 
 func TestBacklogFiguresRunFromTheEndOfTheOutage(t *testing.T) {
@@ -68,7 +109,7 @@ func TestBacklogFiguresRunFromTheEndOfTheOutage(t *testing.T) {
 	require.InDelta(t, 8, result.BacklogDrainSeconds, 1e-6)
 	require.InDelta(t, 1, result.SenderProgressSeconds, 1e-6)
 	require.EqualValues(t, 1, result.FreshCalls)
-	require.InEpsilon(t, 40, result.FreshP99Ms, 0.02)
+	require.InEpsilon(t, 40, float64(result.FreshP99Ms), 0.02)
 }
 
 func TestGrowthComparesTheLastFifthWithTheSecond(t *testing.T) {
@@ -105,7 +146,11 @@ func TestCallFiguresFitInHalfOfASummary(t *testing.T) {
 	for index := range wide.Counts {
 		wide.Counts[index] = 999
 	}
-	content, err := json.Marshal(callFigures{Untouched: wide, Touched: wide, CancelRaces: wide, Backlog: backlogFigures{Fresh: wide}})
+	busy := histogram.Counts(slices.Repeat([]int64{9999}, maxIntervalCount))
+	content, err := json.Marshal(callFigures{
+		Untouched: wide, Touched: wide, WarmUp: wide, CancelRaces: wide, Backlog: backlogFigures{Fresh: wide},
+		Goodput: goodputFigures{Finished: busy, WaitsStarted: busy, WaitsEnded: busy, Restarts: make(histogram.Counts, maxIntervalCount)},
+	})
 	require.NoError(t, err)
 	require.Less(t, len(content), 22<<10)
 }

@@ -17,8 +17,8 @@ const recoveryAllowance = 2 * time.Second
 
 // callFigures describes the calls that a host's instances made.
 type callFigures struct {
-	// Every call is in one of Untouched and Touched.
-	Untouched, Touched histogram.Histogram
+	// Every call is in one of Untouched, Touched and WarmUp.
+	Untouched, Touched, WarmUp histogram.Histogram
 	// CancelRaces runs from each first cancel of an open call to the call's final state.
 	CancelRaces        histogram.Histogram
 	CancelRacesStopped int64
@@ -26,11 +26,14 @@ type callFigures struct {
 	FinishedInTime, CancelledInTime int64
 	LongestCall                     time.Duration
 	Backlog                         backlogFigures
+	Goodput                         goodputFigures
 }
 
 func (f *callFigures) mergeFigures(other *callFigures) {
 	f.Untouched.Merge(&other.Untouched)
 	f.Touched.Merge(&other.Touched)
+	f.WarmUp.Merge(&other.WarmUp)
+	f.Goodput.mergeFigures(&other.Goodput)
 	f.CancelRaces.Merge(&other.CancelRaces)
 	f.CancelRacesStopped += other.CancelRacesStopped
 	f.FinishedInTime += other.FinishedInTime
@@ -61,6 +64,8 @@ func newCallAnalyzer(manifest *instance.Manifest, ledger *supervisor.Ledger, sta
 		start: base.NewWallTime(start), measured: span{manifest.WarmUp, manifest.Duration}, runEnd: ledger.EndedAt.Sub(start),
 		faults: make(map[string][]span), backlog: newBacklogAnalyzer(&manifest.Plan),
 	}
+	a.figures.Goodput = newGoodputFigures(a.measured)
+	a.addRestarts(manifest, ledger)
 	for _, event := range manifest.Events {
 		for _, name := range event.Instances {
 			a.faults[name] = append(a.faults[name], span{event.Start, event.End + recoveryAllowance})
@@ -73,6 +78,21 @@ func newCallAnalyzer(manifest *instance.Manifest, ledger *supervisor.Ledger, sta
 		spans[index].end = max(spans[index].end, recoveredAt+recoveryAllowance)
 	}
 	return a
+}
+
+// addRestarts leaves the time without a process out of the goodput. It uses the actual start of each new
+// process, which can be late on a slow CPU.
+func (a *callAnalyzer) addRestarts(manifest *instance.Manifest, ledger *supervisor.Ledger) {
+	for _, event := range manifest.Events {
+		if event.Kind.StopsProcess() {
+			a.figures.Goodput.addRestart(span{event.Start, event.End})
+		}
+	}
+	for _, record := range ledger.Processes {
+		if launch := a.getOffset(base.NewWallTime(record.LaunchedAt)); launch > 0 {
+			a.figures.Goodput.addRestart(span{launch, launch + record.StartedAfter})
+		}
+	}
 }
 
 func (a *callAnalyzer) getOffset(wall base.WallTime) time.Duration {
@@ -93,10 +113,19 @@ func (a *callAnalyzer) visitCall(call checker.Call) {
 			overhead = cancelLatency
 		}
 	}
-	if call.IsDelayedByPlan || lifetime.start < a.measured.start || a.hasFault(call.Caller, lifetime) || a.hasFault(call.Callee, lifetime) {
+	switch {
+	case lifetime.start < a.measured.start:
+		a.figures.WarmUp.Record(overhead)
+	case call.IsDelayedByPlan || a.hasFault(call.Caller, lifetime) || a.hasFault(call.Callee, lifetime):
 		a.figures.Touched.Record(overhead)
-	} else {
+	default:
 		a.figures.Untouched.Record(overhead)
+	}
+	if isRefused := call.State == 0; !isRefused && !call.IsDelayedByPlan {
+		a.figures.Goodput.addWait(span{lifetime.end - max(overhead, 0), lifetime.end})
+	}
+	if call.State.IsFinal() {
+		a.figures.Goodput.countAt(&a.figures.Goodput.Finished, lifetime.end)
 	}
 	if call.State.IsFinal() && a.measured.containsOffset(lifetime.end) {
 		a.figures.FinishedInTime++

@@ -3,8 +3,10 @@ package analysis
 import (
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/gulmarfreight/callkernel/internal/testing/checker"
+	"github.com/gulmarfreight/callkernel/internal/testing/testbed/histogram"
 	"github.com/gulmarfreight/callkernel/internal/testing/testbed/instance"
 	"github.com/gulmarfreight/callkernel/internal/testing/testbed/report"
 	"github.com/gulmarfreight/callkernel/internal/testing/testbed/scenario"
@@ -19,12 +21,21 @@ type Report struct {
 
 	report.Calls
 
-	OverheadP999Ms     float64 `json:"overhead_p999_ms"`
-	CallsTouched       int64   `json:"calls_touched"`
-	TouchedP50Ms       float64 `json:"touched_p50_ms"`
-	TouchedP99Ms       float64 `json:"touched_p99_ms"`
-	TouchedP999Ms      float64 `json:"touched_p999_ms"`
-	LongestCallSeconds float64 `json:"longest_call_seconds"`
+	OverheadP999Ms     report.Quantile `json:"overhead_p999_ms"`
+	CallsTouched       int64           `json:"calls_touched"`
+	TouchedP50Ms       report.Quantile `json:"touched_p50_ms"`
+	TouchedP99Ms       report.Quantile `json:"touched_p99_ms"`
+	TouchedP999Ms      report.Quantile `json:"touched_p999_ms"`
+	AllP50Ms           report.Quantile `json:"all_p50_ms"`
+	AllP99Ms           report.Quantile `json:"all_p99_ms"`
+	AllP999Ms          report.Quantile `json:"all_p999_ms"`
+	LongestCallSeconds float64         `json:"longest_call_seconds"`
+
+	Goodput
+
+	ResendsPerCall float64 `json:"resends_per_call"`
+	ProbesPerCall  float64 `json:"probes_per_call"`
+	DialsPerCall   float64 `json:"dials_per_call"`
 
 	Faults             map[scenario.Kind]int `json:"faults"`
 	Kills              int                   `json:"kills"`
@@ -45,21 +56,21 @@ type Report struct {
 	ReplaysRepeated          int64 `json:"replays_repeated"`
 	DuplicatesRefusedAfterGC int64 `json:"duplicates_refused_after_gc"`
 
-	CancelsPerSecond       float64 `json:"cancels_per_second"`
-	CancelsStopped         int64   `json:"cancels_stopped"`
-	CancelsAlreadyFinished int64   `json:"cancels_already_finished"`
-	CancelRaces            int64   `json:"cancel_races"`
-	CancelRacesStopped     int64   `json:"cancel_races_stopped"`
-	CancelP50Ms            float64 `json:"cancel_p50_ms"`
-	CancelP99Ms            float64 `json:"cancel_p99_ms"`
+	CancelsPerSecond       float64         `json:"cancels_per_second"`
+	CancelsStopped         int64           `json:"cancels_stopped"`
+	CancelsAlreadyFinished int64           `json:"cancels_already_finished"`
+	CancelRaces            int64           `json:"cancel_races"`
+	CancelRacesStopped     int64           `json:"cancel_races_stopped"`
+	CancelP50Ms            report.Quantile `json:"cancel_p50_ms"`
+	CancelP99Ms            report.Quantile `json:"cancel_p99_ms"`
 
-	BacklogCalls          int64   `json:"backlog_calls,omitzero"`
-	BacklogDrainSeconds   float64 `json:"backlog_drain_seconds,omitzero"`
-	SenderProgressSeconds float64 `json:"sender_progress_seconds,omitzero"`
-	FreshCalls            int64   `json:"fresh_calls,omitzero"`
-	FreshP99Ms            float64 `json:"fresh_p99_ms,omitzero"`
-	StorageGrowthRatio    float64 `json:"storage_growth_ratio,omitzero"`
-	MemoryGrowthRatio     float64 `json:"memory_growth_ratio,omitzero"`
+	BacklogCalls          int64           `json:"backlog_calls,omitzero"`
+	BacklogDrainSeconds   float64         `json:"backlog_drain_seconds,omitzero"`
+	SenderProgressSeconds float64         `json:"sender_progress_seconds,omitzero"`
+	FreshCalls            int64           `json:"fresh_calls,omitzero"`
+	FreshP99Ms            report.Quantile `json:"fresh_p99_ms"`
+	StorageGrowthRatio    float64         `json:"storage_growth_ratio,omitzero"`
+	MemoryGrowthRatio     float64         `json:"memory_growth_ratio,omitzero"`
 
 	Counters instance.Counters `json:"counters"`
 	Check    checker.Report    `json:"check"`
@@ -127,18 +138,24 @@ func validateHosts(summaries []*Summary) error {
 }
 
 func (r *Report) setCallFigures(calls *callFigures) {
-	r.OverheadP999Ms = calls.Untouched.QuantileMilliseconds(0.999)
+	r.OverheadP999Ms = report.GetQuantile(&calls.Untouched, 0.999)
+	var all histogram.Histogram
+	all.Merge(&calls.Untouched)
+	all.Merge(&calls.Touched)
+	r.AllP50Ms, r.AllP99Ms, r.AllP999Ms = report.GetQuantile(&all, 0.5), report.GetQuantile(&all, 0.99), report.GetQuantile(&all, 0.999)
+	r.Goodput = calls.Goodput.computeGoodput()
+	calls.Touched.Merge(&calls.WarmUp)
 	r.CallsTouched = calls.Touched.Count()
-	r.TouchedP50Ms = calls.Touched.QuantileMilliseconds(0.5)
-	r.TouchedP99Ms = calls.Touched.QuantileMilliseconds(0.99)
-	r.TouchedP999Ms = calls.Touched.QuantileMilliseconds(0.999)
+	r.TouchedP50Ms = report.GetQuantile(&calls.Touched, 0.5)
+	r.TouchedP99Ms = report.GetQuantile(&calls.Touched, 0.99)
+	r.TouchedP999Ms = report.GetQuantile(&calls.Touched, 0.999)
 	r.LongestCallSeconds = calls.LongestCall.Seconds()
 	r.CancelRaces, r.CancelRacesStopped = calls.CancelRaces.Count(), calls.CancelRacesStopped
-	r.CancelP50Ms = calls.CancelRaces.QuantileMilliseconds(0.5)
-	r.CancelP99Ms = calls.CancelRaces.QuantileMilliseconds(0.99)
+	r.CancelP50Ms = report.GetQuantile(&calls.CancelRaces, 0.5)
+	r.CancelP99Ms = report.GetQuantile(&calls.CancelRaces, 0.99)
 	backlog := &calls.Backlog
 	r.BacklogCalls, r.BacklogDrainSeconds, r.SenderProgressSeconds = backlog.Calls, backlog.Drain.Seconds(), backlog.SenderProgress.Seconds()
-	r.FreshCalls, r.FreshP99Ms = backlog.Fresh.Count(), backlog.Fresh.QuantileMilliseconds(0.99)
+	r.FreshCalls, r.FreshP99Ms = backlog.Fresh.Count(), report.GetQuantile(&backlog.Fresh, 0.99)
 }
 
 func (r *Report) setProcessFigures(processes *processFigures) {
@@ -146,6 +163,16 @@ func (r *Report) setProcessFigures(processes *processFigures) {
 	r.RecoverySeconds, r.FirstResultSeconds = processes.Recovery.Seconds(), processes.FirstResult.Seconds()
 	r.StorageGrowthRatio, r.MemoryGrowthRatio = processes.StorageGrowth, processes.MemoryGrowth
 	r.Counters = processes.Counters
+	var resendCount int64
+	for name, count := range r.Counters {
+		if strings.HasSuffix(name, report.EventSuffixResent) {
+			resendCount += count
+		}
+	}
+	finishedCount := float64(r.CountFinished())
+	r.ResendsPerCall = report.Divide(float64(resendCount), finishedCount)
+	r.ProbesPerCall = report.Divide(float64(r.Counters[report.EventProbeSent]), finishedCount)
+	r.DialsPerCall = report.Divide(float64(r.Counters[report.EventDialStarted]), finishedCount)
 	r.MessagesDropped = r.Counters[instance.CounterDropped]
 	r.MessagesDelayed = r.Counters[instance.CounterDelayed]
 	r.MessagesDuplicated = r.Counters[instance.CounterDuplicated]

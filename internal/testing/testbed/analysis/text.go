@@ -11,9 +11,15 @@ import (
 func (r *Report) WriteText(output io.Writer) {
 	fmt.Fprintf(output, "\n%s\n", r.Check)
 	r.Calls.WriteText(output)
-	fmt.Fprintf(output, "touched     %d calls met a fault: p50 %.2f ms, p99 %.2f ms, p99.9 %.2f ms\n",
+	fmt.Fprintf(output, "touched     %d calls met a fault: p50 %s, p99 %s, p99.9 %s\n",
 		r.CallsTouched, r.TouchedP50Ms, r.TouchedP99Ms, r.TouchedP999Ms)
-	fmt.Fprintf(output, "cancels     %.0f/s: %d stopped the call, %d found it finished; p50 %.2f ms, p99 %.2f ms\n",
+	fmt.Fprintf(output, "all calls   p50 %s, p99 %s, p99.9 %s; per call %.3g resends, %.3g probes, %.3g dials\n",
+		r.AllP50Ms, r.AllP99Ms, r.AllP999Ms, r.ResendsPerCall, r.ProbesPerCall, r.DialsPerCall)
+	if r.GoodputRatio != nil {
+		fmt.Fprintf(output, "overload    %.0f s; the worst 5 s, from %.0f s, had %.2f times the best goodput of %.0f calls/s\n",
+			r.OverloadSeconds, r.GoodputWorstAtSeconds, *r.GoodputRatio, r.GoodputBestPerSecond)
+	}
+	fmt.Fprintf(output, "cancels     %.0f/s: %d stopped the call, %d found it finished; p50 %s, p99 %s\n",
 		r.CancelsPerSecond, r.CancelsStopped, r.CancelsAlreadyFinished, r.CancelP50Ms, r.CancelP99Ms)
 	fmt.Fprintf(output, "messages    %d dropped, %d delayed, %d duplicated, %d reordered, %d replayed (%d calls); %d calls refused after GC\n",
 		r.MessagesDropped, r.MessagesDelayed, r.MessagesDuplicated, r.MessagesReordered, r.MessagesReplayed, r.CallsReplayed, r.DuplicatesRefusedAfterGC)
@@ -30,7 +36,7 @@ func (r *Report) WriteText(output io.Writer) {
 		fmt.Fprintln(output)
 	}
 	if r.BacklogCalls > 0 {
-		fmt.Fprintf(output, "backlog     %d calls drained in %.1f s; every sender progressed within %.1f s; fresh calls p99 %.2f ms\n",
+		fmt.Fprintf(output, "backlog     %d calls drained in %.1f s; every sender progressed within %.1f s; fresh calls p99 %s\n",
 			r.BacklogCalls, r.BacklogDrainSeconds, r.SenderProgressSeconds, r.FreshP99Ms)
 	}
 	if r.StorageGrowthRatio > 0 {

@@ -13,31 +13,18 @@ const precisionBits = 6
 // Histogram counts durations at a resolution of one microsecond. The zero value is empty. It is not
 // safe for concurrent use.
 type Histogram struct {
-	Counts []int64 `json:"counts,omitempty"`
+	Counts Counts `json:"counts,omitempty"`
 }
 
 // Record adds duration. A negative duration counts as zero.
 func (h *Histogram) Record(duration time.Duration) {
 	microseconds := uint64(max(duration.Microseconds(), 0))
 	shift := max(bits.Len64(microseconds)-precisionBits-1, 0)
-	index := shift<<precisionBits + int(microseconds>>shift)
-	h.growTo(index + 1)
-	h.Counts[index]++
-}
-
-func (h *Histogram) growTo(length int) {
-	if length > len(h.Counts) {
-		h.Counts = append(h.Counts, make([]int64, length-len(h.Counts))...)
-	}
+	h.Counts.Increment(shift<<precisionBits + int(microseconds>>shift))
 }
 
 // Merge adds the durations of other.
-func (h *Histogram) Merge(other *Histogram) {
-	h.growTo(len(other.Counts))
-	for index, count := range other.Counts {
-		h.Counts[index] += count
-	}
-}
+func (h *Histogram) Merge(other *Histogram) { h.Counts.Merge(other.Counts) }
 
 // Count returns the number of durations.
 func (h *Histogram) Count() (total int64) {

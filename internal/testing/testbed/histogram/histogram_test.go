@@ -1,6 +1,7 @@
 package histogram
 
 import (
+	"encoding/json"
 	"testing"
 	"time"
 
@@ -27,4 +28,14 @@ func TestMergeKeepsEveryDuration(t *testing.T) {
 	require.EqualValues(t, 100, fast.Count())
 	require.InEpsilon(t, 1, fast.QuantileMilliseconds(0.99), 0.02)
 	require.InEpsilon(t, 1000, fast.QuantileMilliseconds(0.991), 0.02)
+}
+
+func TestCountsSurviveJSON(t *testing.T) {
+	expected := Counts{0, 1, 128, 1 << 40}
+	content, err := json.Marshal(expected)
+	require.NoError(t, err)
+	var decoded Counts
+	require.NoError(t, json.Unmarshal(content, &decoded))
+	require.Equal(t, expected, decoded)
+	require.ErrorContains(t, json.Unmarshal([]byte(`"gA=="`), &decoded), "invalid varint")
 }

@@ -65,6 +65,9 @@ type Process struct {
 	command *exec.Cmd
 	done    chan struct{}
 	err     error
+
+	stopMutex   sync.Mutex
+	stopReasons stopReason
 }
 
 // Start starts a child in its own process group, so that Ctrl-C reaches only the parent.
@@ -156,12 +159,6 @@ func (p *Process) Kill() {
 	p.SendSignal(syscall.SIGKILL)
 	<-p.done
 }
-
-// Pause sends SIGSTOP.
-func (p *Process) Pause() { p.SendSignal(syscall.SIGSTOP) }
-
-// Resume sends SIGCONT.
-func (p *Process) Resume() { p.SendSignal(syscall.SIGCONT) }
 
 // Terminate sends SIGTERM and returns the result of Wait. It kills the process when ctx ends.
 func (p *Process) Terminate(ctx context.Context) error {

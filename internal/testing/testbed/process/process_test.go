@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"runtime"
 	"testing"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 )
 
 // TestMain makes a child print a line and sleep. With the argument "nest", its own child prints the line.
+// With "spin", it uses a core instead of sleeping.
 func TestMain(m *testing.M) {
 	if !IsChild() {
 		os.Exit(m.Run())
@@ -23,6 +25,9 @@ func TestMain(m *testing.M) {
 		fmt.Println("ready")
 	} else if _, err := new(Group).Start(Spec{Args: []string{"sleep"}, Stdout: os.Stdout}); err != nil {
 		panic(err)
+	}
+	for os.Args[1] == "spin" {
+		runtime.Gosched()
 	}
 	time.Sleep(time.Hour)
 }
@@ -84,4 +89,32 @@ func TestJSONLineWriterJoinsPartialWrites(t *testing.T) {
 		require.NoError(t, err)
 	}
 	require.Equal(t, []int{1, 23, 4}, values)
+}
+
+// A busy machine only lowers the CPU time, so the upper bounds hold on any.
+func TestLimitCPUBoundsABusyChildAndKeepsItsPause(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("LimitCPU needs Linux")
+	}
+	var group Group
+	defer group.Close()
+	child, _ := startChild(t, &group, "spin")
+	measureShare := func() float64 {
+		before, err := child.readCPUClock()
+		require.NoError(t, err)
+		start := time.Now()
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		require.NoError(t, child.LimitCPU(ctx, 0.1))
+		after, err := child.readCPUClock()
+		require.NoError(t, err)
+		return float64(after-before) / float64(time.Since(start))
+	}
+	share := measureShare()
+	require.Positive(t, share)
+	require.Less(t, share, 0.4)
+	child.Pause()
+	require.Less(t, measureShare(), 0.05)
+	child.Kill()
+	require.NoError(t, child.LimitCPU(t.Context(), 0.1))
 }

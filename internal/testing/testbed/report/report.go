@@ -17,6 +17,10 @@ import (
 const (
 	EventCallReceived     = "call_received"
 	EventDuplicateRefused = "duplicate_refused"
+	EventProbeSent        = "probe_sent"
+	EventDialStarted      = "dial_started"
+	// EventSuffixResent ends the name of each event that counts repeated messages.
+	EventSuffixResent = "_resent"
 )
 
 // Calls holds the fields that scenarios and benchmarks share. Embed it to add others.
@@ -31,13 +35,13 @@ type Calls struct {
 	CallsRefused    int64 `json:"calls_refused"`
 	CallsUnfinished int64 `json:"calls_unfinished"`
 
-	CallsPerSecond         float64 `json:"calls_per_second"`
-	CPUMicrosecondsPerCall float64 `json:"cpu_us_per_call"`
-	SyncsPerCall           float64 `json:"syncs_per_call"`
-	DeliveriesPerCall      float64 `json:"deliveries_per_call"`
-	OverheadP50Ms          float64 `json:"overhead_p50_ms"`
-	OverheadP99Ms          float64 `json:"overhead_p99_ms"`
-	PeakRSSMiB             float64 `json:"peak_rss_mib"`
+	CallsPerSecond         float64  `json:"calls_per_second"`
+	CPUMicrosecondsPerCall float64  `json:"cpu_us_per_call"`
+	SyncsPerCall           float64  `json:"syncs_per_call"`
+	DeliveriesPerCall      float64  `json:"deliveries_per_call"`
+	OverheadP50Ms          Quantile `json:"overhead_p50_ms"`
+	OverheadP99Ms          Quantile `json:"overhead_p99_ms"`
+	PeakRSSMiB             float64  `json:"peak_rss_mib"`
 }
 
 // Measurements are the totals from which [Calls.SetRates] derives rates.
@@ -61,8 +65,8 @@ func (c *Calls) SetRates(measured Measurements) {
 	c.CPUMicrosecondsPerCall = Divide(float64(measured.Usage.CPU.Microseconds()), finished)
 	c.SyncsPerCall = Divide(float64(measured.Syncs), finished)
 	c.DeliveriesPerCall = Divide(float64(measured.Deliveries), finished)
-	c.OverheadP50Ms = measured.Overhead.QuantileMilliseconds(0.5)
-	c.OverheadP99Ms = measured.Overhead.QuantileMilliseconds(0.99)
+	c.OverheadP50Ms = GetQuantile(measured.Overhead, 0.5)
+	c.OverheadP99Ms = GetQuantile(measured.Overhead, 0.99)
 	c.PeakRSSMiB = Divide(float64(measured.Usage.PeakRSSBytes), 1<<20)
 }
 
@@ -88,7 +92,7 @@ func (c *Calls) WriteText(output io.Writer) {
 		c.CallsOffered, c.CallsCommitted, c.CallsDone, c.CallsFailed, c.CallsCancelled, c.CallsUnfinished, c.CallsRefused)
 	fmt.Fprintf(output, "throughput  %.0f calls/s; per call %.0f µs of CPU, %.3g syncs, %.3g deliveries; peak RSS %.0f MiB\n",
 		c.CallsPerSecond, c.CPUMicrosecondsPerCall, c.SyncsPerCall, c.DeliveriesPerCall, c.PeakRSSMiB)
-	fmt.Fprintf(output, "overhead    p50 %.2f ms, p99 %.2f ms\n", c.OverheadP50Ms, c.OverheadP99Ms)
+	fmt.Fprintf(output, "overhead    p50 %s, p99 %s\n", c.OverheadP50Ms, c.OverheadP99Ms)
 }
 
 // WriteJSON prints value as one indented JSON object.

@@ -24,6 +24,7 @@ const (
 	Replay         Kind = "replay"
 	PowerLoss      Kind = "power_loss"
 	SlowDisk       Kind = "slow_disk"
+	SlowCPU        Kind = "slow_cpu"
 	FullDisk       Kind = "full_disk"
 	FailedSync     Kind = "failed_sync"
 	OldSnapshot    Kind = "old_snapshot"
@@ -56,6 +57,7 @@ var kindRules = map[Kind]kindRule{
 	Replay:         {},
 	PowerLoss:      {stopsProcess: true, selectsOne: true},
 	SlowDisk:       {selectsOne: true, needsLength: true},
+	SlowCPU:        {selectsOne: true, needsLength: true},
 	FullDisk:       {selectsOne: true, needsLength: true},
 	FailedSync:     {stopsProcess: true, selectsOne: true},
 	OldSnapshot:    {stopsProcess: true, selectsOne: true},
@@ -99,6 +101,7 @@ type Fault struct {
 	Messages    netfault.Faults  `yaml:"messages"`
 	Step        time.Duration    `yaml:"step"`
 	SyncDelay   time.Duration    `yaml:"sync_delay"`
+	Share       float64          `yaml:"share"`
 	SnapshotAge time.Duration    `yaml:"snapshot_age"`
 	InPlace     bool             `yaml:"in_place"`
 }
@@ -111,5 +114,5 @@ func (k Kind) excludes(other Kind) bool {
 	if k == Clone {
 		return other == Clone || other == Add || other == Drain || other.ReplacesDatabase()
 	}
-	return k.StopsProcess() && other.StopsProcess()
+	return k == SlowCPU && other == SlowCPU || k.StopsProcess() && other.StopsProcess()
 }

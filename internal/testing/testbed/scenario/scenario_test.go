@@ -48,6 +48,8 @@ func TestErrorsNameTheLineAndTheCause(t *testing.T) {
 		"faults:\n  - {kind: kill, targets: [booking], count: 3}": ":8: count: expected a value from 0 to 2",
 		"faults:\n  - {kind: kill, point: commit}":                `:8: point: "commit" is not one of`,
 		"faults:\n  - kind: kill\n    step: 1h":                   ":9: step: applies to [clock_step]",
+		"faults:\n  - {kind: slow_cpu, for: 1s}":                  ":8: share: a slow_cpu fault needs this key",
+		"faults:\n  - {kind: slow_cpu, for: 1s, share: 10}":       ":8: share: expected a value from 0.01 to 1",
 		"faults:\n  - {kind: pause}":                              ":8: for: a pause fault needs a length",
 		"faults:\n  - {kind: network, for: 1s}":                   ":8: messages: a network fault needs this key",
 		"faults:\n  - {kind: drain, targets: [trucks]}":           ":8: targets: drain needs unkeyed services",

@@ -17,6 +17,7 @@ const (
 	maxDuration   = 7 * 24 * time.Hour
 	maxRate       = 1e7
 	maxRateFactor = 1000
+	minCPUShare   = 0.01
 )
 
 // validator keeps the first error, with the line of the element that it is checking.
@@ -162,6 +163,7 @@ func (v *validator) validateParameters(fault *Fault) {
 		{"messages", fault.Messages != netfault.Faults{}, true, []Kind{Network}},
 		{"step", fault.Step != 0, true, []Kind{ClockStep}},
 		{"sync_delay", fault.SyncDelay != 0, true, []Kind{SlowDisk}},
+		{"share", fault.Share != 0, true, []Kind{SlowCPU}},
 		{"snapshot_age", fault.SnapshotAge != 0, true, []Kind{OldSnapshot, Clone}},
 		{"in_place", fault.InPlace, false, []Kind{OldSnapshot}},
 	} {
@@ -175,6 +177,9 @@ func (v *validator) validateParameters(fault *Fault) {
 	v.requireThat(fault.Point == "" || slices.Contains(points, fault.Point), "point", "%q is not one of %v", fault.Point, points)
 	v.requireThat(fault.ListDirections() != nil, "direction", "%q is not one of [both outbound inbound]", fault.Direction)
 	requireRange(v, "sync_delay", fault.SyncDelay, 0, time.Minute)
+	if fault.Kind == SlowCPU {
+		requireRange(v, "share", fault.Share, minCPUShare, 1)
+	}
 	requireRange(v, "snapshot_age", fault.SnapshotAge, 0, fault.At)
 	v.recordError("messages", fault.Messages.Validate())
 }

@@ -17,11 +17,6 @@ const CloneCommand = "clone"
 
 // runClones runs the instance's clones in turn, while followTimeline keeps the original running.
 func (m *member) runClones(ctx context.Context) error {
-	select {
-	case <-m.startFixed:
-	case <-ctx.Done():
-		return ctx.Err()
-	}
 	for index, event := range m.events {
 		if event.Kind != scenario.Clone {
 			continue
@@ -35,7 +30,7 @@ func (m *member) runClones(ctx context.Context) error {
 }
 
 func (m *member) runClone(ctx context.Context, event *scenario.Event, path string) error {
-	if err := process.SleepUntil(ctx, m.StartAt.Add(max(event.Start-event.SnapshotAge, 0))); err != nil {
+	if err := m.waitForOffset(ctx, max(event.Start-event.SnapshotAge, 0)); err != nil {
 		return err
 	}
 	if _, err := backUpDatabase(ctx, m.manifest.Layout.DatabaseFile(m.name), path); err != nil {

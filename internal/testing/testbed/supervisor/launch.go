@@ -11,6 +11,7 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/testing/testbed/instance"
 	"github.com/gulmarfreight/callkernel/internal/testing/testbed/process"
+	"github.com/gulmarfreight/callkernel/internal/testing/testbed/scenario"
 )
 
 // InstanceCommand is the subcommand that must call instance.Run with its three arguments.
@@ -42,7 +43,27 @@ func (m *member) launchProcess() (err error) {
 		Env:    []string{fmt.Sprint("GOMAXPROCS=", min(runtime.GOMAXPROCS(0), max(2, runtime.GOMAXPROCS(0)/len(m.members))))},
 		Stdout: process.NewJSONLineWriter(func(sample instance.Sample) { m.recordSample(record, sample) }),
 	}, m.getLogPath())
+	if err == nil {
+		m.limitCPU(m.process)
+	}
 	return err
+}
+
+// limitCPU applies the slow_cpu faults to child, in the background.
+func (m *member) limitCPU(child *process.Process) {
+	for _, event := range m.events {
+		if event.Kind != scenario.SlowCPU {
+			continue
+		}
+		m.tasks.Go(func() error {
+			if err := m.waitForOffset(m.tasksContext, event.Start); err != nil {
+				return err
+			}
+			ctx, cancel := context.WithDeadline(m.tasksContext, m.StartAt.Add(event.End))
+			defer cancel()
+			return child.LimitCPU(ctx, event.Share)
+		})
+	}
 }
 
 func (m *member) recordSample(record *ProcessRecord, sample instance.Sample) {

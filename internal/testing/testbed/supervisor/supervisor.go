@@ -48,6 +48,9 @@ type supervisor struct {
 	manifest  *instance.Manifest
 	processes process.Group
 	members   []*member
+	// tasks holds the goroutines of the run, and tasksContext ends with the first error or with the run.
+	tasks        *errgroup.Group
+	tasksContext context.Context
 	// startFixed is closed once StartAt is valid.
 	startFixed chan struct{}
 	// resumedAt is when this supervisor took over from one that was killed, or zero.
@@ -89,6 +92,7 @@ func Run(ctx context.Context, options Options) error {
 func (s *supervisor) superviseMembers(ctx context.Context) error {
 	errFinished := errors.New("the run has finished")
 	tasks, ctx := errgroup.WithContext(ctx)
+	s.tasks, s.tasksContext = tasks, ctx
 	for _, member := range s.members {
 		tasks.Go(func() error { return member.followTimeline(ctx) })
 		tasks.Go(func() error { return member.runClones(ctx) })
@@ -124,6 +128,16 @@ func (s *supervisor) fixStartTime(ctx context.Context) error {
 	}
 	close(s.startFixed)
 	return instance.WriteJSON(s.manifest.GetPath(instance.StartTimeFile), s.StartAt)
+}
+
+// waitForOffset returns nil at offset from the start of the load.
+func (s *supervisor) waitForOffset(ctx context.Context, offset time.Duration) error {
+	select {
+	case <-s.startFixed:
+		return process.SleepUntil(ctx, s.StartAt.Add(offset))
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }
 
 func (s *supervisor) printLine(format string, args ...any) {
