@@ -1,6 +1,6 @@
-# One callee on half a core, with 900 senders, gets twice the load that it can take for 30 s, and is
+# One callee on a quarter of a core, with 900 senders, gets twice the load that it can take for 30 s, and is
 # killed meanwhile. The limit lasts to the end, so that the backlog drains under it.
-# The rates suit a core of which half finishes about 1,000 calls a second; scale them with --rate-factor.
+# The rates suit a core of which a quarter finishes about 2,000 calls a second; scale them with --rate-factor.
 duration: 120s
 warm_up: 20s
 drain_timeout: 20s
@@ -13,7 +13,7 @@ loads:
     schedule:
       - {duration: 20s, rate: 0, end_rate: 400}
       - {duration: 10s, rate: 400}
-      - {duration: 30s, rate: 2200}
+      - {duration: 30s, rate: 4000}
       - {duration: 60s, rate: 400}
     mix:
       request_bytes: {median: 256, sigma: 0.6, max: 16384}
@@ -27,5 +27,5 @@ loads:
     to: [booking]
     rate: 50
 faults:
-  - {kind: slow_cpu, targets: [tracking], share: 0.5, until: 120s}
+  - {kind: slow_cpu, targets: [tracking], share: 0.25, until: 120s}
   - {kind: kill, targets: [tracking], at: 45s, for: 1s}
