@@ -1,4 +1,4 @@
-// Package disk simulates a disk and its page cache behind an SQLite VFS. A killed process leaves the
+// Package disk simulates a disk and its page cache behind an SQLite VFS and a base.FileSystem. A killed process leaves the
 // cache intact, and a power loss keeps an arbitrary subset of the unsynced sectors.
 package disk
 
@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"maps"
 	"math"
+	"path"
 	"slices"
 	"time"
 
@@ -19,7 +20,7 @@ const (
 	NoOverwrites = -1
 )
 
-// Disk is one directory of files. It outlives the processes that mount it.
+// Disk is a set of files, whose directories exist implicitly. It outlives the processes that mount it.
 type Disk struct {
 	// SyncLatency is the time that a sync takes. Other tasks run meanwhile.
 	SyncLatency world.Latency
@@ -36,14 +37,14 @@ type Disk struct {
 	SyncEndsAt time.Duration
 
 	world *world.World
-	files map[string]*file
-	// unlinked holds the deleted files that a power loss can bring back.
-	unlinked map[string]*file
+	// files holds the names that processes see, and linked those that are durable.
+	files, linked map[string]*file
+	lockHolders   map[string]*world.Process
 }
 
 // New returns an empty disk.
 func New(w *world.World) *Disk {
-	return &Disk{FreeBytes: Unlimited, world: w, files: map[string]*file{}, unlinked: map[string]*file{}}
+	return &Disk{FreeBytes: Unlimited, world: w, files: map[string]*file{}, linked: map[string]*file{}, lockHolders: map[string]*world.Process{}}
 }
 
 // LosePower discards the page cache after a random part of it has reached the medium. The process
@@ -51,10 +52,9 @@ func New(w *world.World) *Disk {
 func (d *Disk) LosePower() {
 	random := d.world.Random()
 	if random.IntN(2) == 0 {
-		maps.DeleteFunc(d.files, func(_ string, content *file) bool { return !content.isLinked })
-		maps.Copy(d.files, d.unlinked)
+		d.files = d.linked
 	}
-	d.syncDirectory()
+	d.linked = maps.Clone(d.files)
 	for _, name := range slices.Sorted(maps.Keys(d.files)) {
 		content := d.files[name]
 		content.flushPartially(random)
@@ -62,10 +62,12 @@ func (d *Disk) LosePower() {
 	}
 }
 
-func (d *Disk) syncDirectory() {
-	clear(d.unlinked)
-	for _, content := range d.files {
-		content.isLinked = true
+func (d *Disk) syncDirectory(directory string) {
+	maps.DeleteFunc(d.linked, func(name string, _ *file) bool { return path.Dir(name) == directory })
+	for name, content := range d.files {
+		if path.Dir(name) == directory {
+			d.linked[name] = content
+		}
 	}
 }
 
@@ -96,5 +98,5 @@ func (d *Disk) RestoreSnapshot(snapshot Snapshot) {
 	for name, data := range snapshot {
 		d.files[name] = &file{cached: bytes.Clone(data), durable: bytes.Clone(data)}
 	}
-	d.syncDirectory()
+	d.linked = maps.Clone(d.files)
 }

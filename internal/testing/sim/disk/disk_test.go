@@ -18,7 +18,7 @@ const testFileName = "test.db"
 // openSyncedFile returns a file of two durable sectors of 'a'.
 func openSyncedFile(t *testing.T, seed uint64) (mount, vfs.File) {
 	w := world.New(world.Options{Seed: seed})
-	mounted := mount{disk: New(w), process: w.NewProcess("owner", new(world.Clock))}
+	mounted := mount{&fileSystem{disk: New(w), process: w.NewProcess("owner", new(world.Clock))}}
 	opened, _, err := mounted.Open(testFileName, vfs.OpenCreate)
 	require.NoError(t, err)
 	overwriteSectors(t, opened, 'a')

@@ -19,8 +19,6 @@ type file struct {
 	cached, durable []byte
 	// dirty lists the ranges of cached that the next sync writes.
 	dirty []extent
-	// isLinked says that the directory entry is durable.
-	isLinked bool
 }
 
 func (f *file) write(data []byte, offset int) {
