@@ -10,7 +10,6 @@ import (
 
 	"github.com/gulmarfreight/callkernel"
 	"github.com/gulmarfreight/callkernel/internal/testing/kerneltest"
-	"github.com/gulmarfreight/callkernel/internal/wire"
 )
 
 var hold = callkernel.NewMethod[int, int]("trucks", "hold")
@@ -119,42 +118,6 @@ func TestRepeatedDrainFinishesCallThatDrainedInstanceMade(t *testing.T) {
 	kerneltest.Call(payments, book, 1)
 	require.NoError(t, payments.Kernel.Drain(ctx))
 	require.Equal(t, []int{0, 1}, listEffects(t, payments, "refund"))
-}
-
-func TestDrainSendsVersion1PeerOnlyVersion1Messages(t *testing.T) {
-	_, booking, payments := newPair(t)
-	filterInboundMessages(payments, func(messages []wire.Message) []wire.Message {
-		for _, message := range messages {
-			if hello, ok := message.(*wire.Hello); ok {
-				hello.MaxVersion = 1
-			}
-		}
-		return messages
-	})
-	drains := make(chan struct{}, 4096)
-	filterInboundMessages(booking, func(messages []wire.Message) []wire.Message {
-		for _, message := range messages {
-			switch message.(type) {
-			case *wire.Drain:
-				drains <- struct{}{}
-			case *wire.DrainNotice, *wire.Dependency:
-				t.Errorf("a version 1 peer received %T", message)
-			}
-		}
-		return messages
-	})
-	blocker := newLatch()
-	startNode(payments)
-	startNode(booking, handleLong(book, blocker.blockAttempt))
-	kerneltest.Call(payments, book, 1)
-	receiveValue(t, blocker.arrivals)
-
-	drained := startDrain(t, payments, booking)
-	for range 3 { // The resends take longer than the interval of traces.
-		receiveValue(t, drains)
-	}
-	blocker.release()
-	require.NoError(t, receiveValue(t, drained))
 }
 
 func TestChildrenOvertakeParentWithSameOrderingKeyInOrder(t *testing.T) {

@@ -10,7 +10,10 @@ import (
 // stackKeyCount is the number of map keys that are sorted without a heap allocation.
 const stackKeyCount = 8
 
-var errUnsortedKeys = errors.New("map keys are not strictly ascending")
+var (
+	errUnsortedKeys = errors.New("map keys are not strictly ascending")
+	errUnknownFlag  = errors.New("an unknown flag is set")
+)
 
 // StringMap codes a count and the entries in ascending key order, so equal maps have equal
 // encodings. An empty map decodes as nil.
@@ -87,5 +90,33 @@ func (c *Coder) OptionalError(value **base.Error) {
 	if isPresent {
 		String(c, &(*value).Code)
 		String(c, &(*value).Message)
+	}
+}
+
+// Array codes bytes whose count is fixed.
+func (c *Coder) Array(value []byte) {
+	if c.isDecoding {
+		copy(value, c.readBytes(uint64(len(value))))
+	} else {
+		c.buffer = append(c.buffer, value...)
+	}
+}
+
+// Flags codes flags as the bits of one number. One flag has the encoding of [Coder.Bool], so a format can add flags to a stored one.
+func (c *Coder) Flags(flags ...*bool) {
+	var bits uint64
+	for index, flag := range flags {
+		if *flag {
+			bits |= 1 << index
+		}
+	}
+	if Uint(c, &bits); !c.isDecoding {
+		return
+	}
+	if bits>>len(flags) != 0 {
+		c.setError(errUnknownFlag)
+	}
+	for index, flag := range flags {
+		*flag = bits>>index&1 != 0
 	}
 }

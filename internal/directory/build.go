@@ -173,7 +173,7 @@ func (s *Snapshot) addMembers(instances []Instance, memberIndexes []int) *fieldE
 	serviceName := instances[memberIndexes[0]].Service
 	added := s.services[serviceName]
 	added.owners = new([base.ShardCount]int32)
-	var assigned shardSet
+	var assigned ShardSet
 	for _, index := range memberIndexes {
 		instance := instances[index]
 		added.instanceNames = append(added.instanceNames, instance.Name)
@@ -187,7 +187,7 @@ func (s *Snapshot) addMembers(instances []Instance, memberIndexes []int) *fieldE
 			return &fieldError{instancesSection, index, "shards", fmt.Errorf("instance %q: %w", instance.Name, err)}
 		}
 	}
-	if assigned == (shardSet{}) {
+	if assigned == (ShardSet{}) {
 		added.owners = nil
 	} else if gap, ok := assigned.findGap(); ok {
 		return &fieldError{instancesSection, memberIndexes[0], "shards", fmt.Errorf(
@@ -198,17 +198,17 @@ func (s *Snapshot) addMembers(instances []Instance, memberIndexes []int) *fieldE
 	return nil
 }
 
-func (s *Snapshot) addOwner(instance Instance, owners *[base.ShardCount]int32, assigned *shardSet) error {
+func (s *Snapshot) addOwner(instance Instance, owners *[base.ShardCount]int32, assigned *ShardSet) error {
 	shards, err := parseShards(instance.Shards)
 	if err != nil {
 		return err
 	}
 	instanceIndex := s.entries[instance.Name].instanceIndex
-	for shard := range shards.iterateShards {
-		if assigned.hasShard(shard) {
+	for shard := range shards.All {
+		if assigned.Contains(shard) {
 			return fmt.Errorf("shard %d is already owned by instance %q", shard, s.names[owners[shard]])
 		}
-		assigned.addShard(shard)
+		assigned.Add(shard)
 		owners[shard] = int32(instanceIndex)
 	}
 	s.entries[instance.Name] = entry{instanceIndex: instanceIndex, shardFingerprint: shards.getFingerprint()}

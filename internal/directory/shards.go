@@ -3,7 +3,6 @@ package directory
 import (
 	"cmp"
 	"fmt"
-	"math/bits"
 	"slices"
 	"strconv"
 	"strings"
@@ -70,12 +69,9 @@ func formatShardRange(first, last int) string {
 	}
 }
 
-// shardSet is a bit set of shards.
-type shardSet [base.ShardCount / 8]byte
-
 // parseShards parses a comma-separated list of shards and inclusive ranges.
-func parseShards(text string) (shardSet, error) {
-	var shards shardSet
+func parseShards(text string) (ShardSet, error) {
+	var shards ShardSet
 	for element := range strings.SplitSeq(text, ",") {
 		firstText, lastText, isRange := strings.Cut(element, "-")
 		if !isRange {
@@ -88,41 +84,11 @@ func parseShards(text string) (shardSet, error) {
 				element, base.ShardCount-1)
 		}
 		for shard := first; shard <= last; shard++ {
-			if shards.hasShard(shard) {
+			if shards.Contains(shard) {
 				return shards, fmt.Errorf("shard %d is listed twice", shard)
 			}
-			shards.addShard(shard)
+			shards.Add(shard)
 		}
 	}
 	return shards, nil
-}
-
-func (s *shardSet) addShard(shard int) { s[shard/8] |= 1 << (shard % 8) }
-
-func (s *shardSet) hasShard(shard int) bool { return s[shard/8]&(1<<(shard%8)) != 0 }
-
-// iterateShards yields the shards of s in ascending order.
-func (s *shardSet) iterateShards(yield func(shard int) bool) {
-	for index, remaining := range s {
-		for ; remaining != 0; remaining &= remaining - 1 {
-			if !yield(8*index + bits.TrailingZeros8(remaining)) {
-				return
-			}
-		}
-	}
-}
-
-func (s *shardSet) getFingerprint() uint64 { return max(1, xxhash.Sum64(s[:])) }
-
-// findGap formats the first range of shards that is not in s.
-func (s *shardSet) findGap() (gap string, ok bool) {
-	first := 0
-	for first < base.ShardCount && s.hasShard(first) {
-		first++
-	}
-	end := first
-	for end < base.ShardCount && !s.hasShard(end) {
-		end++
-	}
-	return formatShardRange(first, end-1), first < end
 }

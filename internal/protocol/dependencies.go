@@ -44,14 +44,12 @@ type runVisit struct {
 	waiter base.CallID
 }
 
-func (s *session) supportsDependencies() bool { return s.hello.MaxVersion >= wire.DependencyVersion }
-
 // sendDependency passes trace on to the run of c, if c is bound to a connected peer.
 func (m *Machine) sendDependency(c *call, trace wire.Trace) {
 	if c.State == base.StateInDoubt {
 		m.sendLateDependency(c, trace)
 	} else if c.Phase == record.PhaseBound {
-		if s := m.requireSession(m.getChannel(c.Channel)); s != nil && s.supportsDependencies() {
+		if s := m.requireSession(m.getChannel(c.Channel)); s != nil {
 			m.sendAfterCommit(s, &wire.Dependency{Sequence: c.Sequence, Trace: trace})
 		}
 	}
@@ -64,7 +62,7 @@ func (m *Machine) sendLateDependency(c *call, trace wire.Trace) {
 		return
 	}
 	for _, name := range m.getRanking(c.Method.Service) {
-		if p := m.peers[name]; p != nil && p.session != nil && p.session.supportsDependencies() {
+		if p := m.peers[name]; p != nil && p.session != nil {
 			m.sendAfterCommit(p.session, &wire.LateDependency{CallID: c.ID, Trace: trace})
 		}
 	}

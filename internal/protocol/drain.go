@@ -38,7 +38,7 @@ func (d *sessionDrain) acceptsDependencies() bool { return d.hasReceivedNotice &
 
 // isInFirstDrainPhase reports whether this instance drains, but still accepts what the peer binds on s.
 func (m *Machine) isInFirstDrainPhase(s *session) bool {
-	return m.needsDrainAck(s.peer) && s.supportsDependencies() && !s.hasSentDrain && m.started && !m.stopping
+	return m.needsDrainAck(s.peer) && !s.hasSentDrain && m.started && !m.stopping
 }
 
 var errDrainCancelled = errors.New("the drain was cancelled")

@@ -47,7 +47,7 @@ func (m *Machine) traceDrain() {
 
 func (m *Machine) returnToFirstDrainPhase() {
 	for _, s := range m.listSessions() {
-		if s.hasSentDrain && s.supportsDependencies() {
+		if s.hasSentDrain {
 			m.closeSession(s, errDrainRestarted) // Only a new session can return to the first phase.
 		}
 	}
@@ -57,7 +57,7 @@ func (m *Machine) returnToFirstDrainPhase() {
 // peer's drain waits for them, although it may have no record from which to start a trace.
 func (m *Machine) listLostCallRuns(s *session) (runs []*run) {
 	for _, ch := range s.peer.channels {
-		if ch.Retired && s.supportsDependencies() {
+		if ch.Retired {
 			runs = append(runs, listByKey(ch.runs)...)
 		}
 	}

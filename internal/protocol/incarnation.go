@@ -56,7 +56,7 @@ func (m *Machine) replaceIncarnation(known []base.Incarnation) {
 			m.replaceChannel(ch, previous)
 		}
 	}
-	for index := range record.IndexCount {
+	for _, index := range []record.Index{record.BacklogIndex, record.OrderingIndex, record.TimerIndex, record.ChildIndex} {
 		for _, entry := range m.storage.ListEntries(index, record.Entry{}, math.MaxInt64, math.MaxInt) {
 			m.loadCall(entry.Call)
 		}

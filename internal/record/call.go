@@ -22,6 +22,20 @@ const (
 	PhaseFinished Phase = 5
 )
 
+// Risk is a reason to refuse the resolution of a call in doubt. The numbers are stored, so they never change.
+type Risk uint8
+
+// The risks.
+const (
+	NoRisk Risk = 0
+	// RiskOfRun says that a callee which lost nothing has received the call.
+	RiskOfRun Risk = 1
+	// RiskOfChildren says that an abandoned run of the call had made children.
+	RiskOfChildren Risk = 2
+	// RiskOfDuplicate says that lost commits may have made the same call under another id.
+	RiskOfDuplicate Risk = 3
+)
+
 // CallOptions holds the immutable parameters that most calls lack.
 type CallOptions struct {
 	// Instance is the only instance that may run the call, or empty.
@@ -32,6 +46,8 @@ type CallOptions struct {
 	// Parent is the local run that made this child call, or 0.
 	Parent   base.RecordID
 	Detached bool
+	// HasIdempotencyKey keeps the closed record for as long as the key lasts.
+	HasIdempotencyKey bool
 }
 
 // CallRecord is the caller's record of a call. A timer is a delayed call that finishes locally.
@@ -85,6 +101,8 @@ type CallRecord struct {
 	Hook              Execution
 	// Inherited says that the hooks may already have run, in commits that were lost.
 	Inherited bool
+	// Risk is what a resolution of the call, while it is in doubt, is known to risk.
+	Risk Risk
 	// RecoveredBinding comes from the late result of an inherited call. It overrides Channel and
 	// Sequence, since the lost commits may have bound the call.
 	RecoveredBinding Binding

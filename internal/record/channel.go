@@ -24,6 +24,9 @@ type ChannelRecord struct {
 	Retired bool
 	// Predecessor is the earlier incarnation of this instance to which the channel belongs, or 0.
 	Predecessor base.Incarnation
+	// Service is the peer's service. It is empty until a session of wire.HandoffVersion.
+	Service string
+	Drain   wire.DrainState
 	// UpdatedAt is the local commit that last stored the record.
 	UpdatedAt base.RecordID
 }

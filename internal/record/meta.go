@@ -2,6 +2,7 @@ package record
 
 import (
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/directory"
 )
 
 // Meta is the durable state of the instance itself.
@@ -17,6 +18,9 @@ type Meta struct {
 	// Fence explains how the database was proven to have lost commits, or is empty.
 	Fence    string
 	Draining bool
+	// DrainStartedAfter is a record id that precedes the commit of the latest drain.
+	DrainStartedAfter base.RecordID
+	Shards            ShardState
 	// Running is set from Start until a clean shutdown.
 	Running bool
 	// UncleanExits counts the consecutive processes that died soon after Start.
@@ -25,4 +29,14 @@ type Meta struct {
 	InQuietPeriod bool
 	// FunctionStoppedAt is when such a function was last stopped, or 0 after a crash in a quiet period.
 	FunctionStoppedAt base.WallTime
+}
+
+// ShardState says for which shards an instance may run calls; see package handoff.
+type ShardState struct {
+	// IsTracked is false in a database of format 3 or earlier, which owns what its directory assigns to it.
+	IsTracked bool
+	// Held has the shards that are owned or claimed. No other instance acquires them.
+	Held directory.ShardSet
+	// Owned is the subset that no other instance held after the claim.
+	Owned directory.ShardSet
 }

@@ -13,6 +13,9 @@ type RunRecord struct {
 	Sequence wire.Sequence
 	CallID   base.CallID
 	Method   base.MethodName
+	// Shard is that of the call's routing key, if HasShard is set.
+	Shard    wire.Shard
+	HasShard bool
 	// Request and Metadata are dropped when the run is closed; the caller retains them.
 	Request    Payload
 	Metadata   map[string]string
@@ -44,6 +47,8 @@ type RunRecord struct {
 	// Abandoned marks a failed run that such commits may have finished. It is not the final state of
 	// the call.
 	Abandoned bool
+	// HadChildren says that the run had made children when it was abandoned.
+	HadChildren bool
 	// Execution belongs to the handler while the run is open, and then to the abort hook.
 	Execution Execution
 }

@@ -57,6 +57,10 @@ const (
 	TimerIndex
 	// ChildIndex has the id of the open parent run.
 	ChildIndex
+	// CalleeIndex has the result of GetCalleeKey.
+	CalleeIndex
+	// ShardIndex has a shard. Its entries refer to runs, not to calls.
+	ShardIndex
 	IndexCount
 )
 

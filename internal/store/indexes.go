@@ -13,6 +13,8 @@ var statementsByIndex = [record.IndexCount]indexStatements{
 	record.OrderingIndex: buildIndexStatements("callkernel_ordering"),
 	record.TimerIndex:    buildIndexStatements("callkernel_timers"),
 	record.ChildIndex:    buildIndexStatements("callkernel_children"),
+	record.CalleeIndex:   buildIndexStatements("callkernel_callees"),
+	record.ShardIndex:    buildIndexStatements("callkernel_shard_runs"),
 }
 
 func buildIndexStatements(table string) indexStatements {

@@ -66,7 +66,15 @@ func codeMeta(c *binenc.Coder, meta *record.Meta) {
 	binenc.String(c, &meta.FileIdentity)
 	c.Bool(&meta.Confirmed)
 	binenc.String(c, &meta.Fence)
-	c.Bool(&meta.Draining)
+	hasDrainStart := meta.DrainStartedAfter != 0
+	c.Flags(&meta.Draining, &hasDrainStart, &meta.Shards.IsTracked)
+	if hasDrainStart {
+		binenc.Uint(c, &meta.DrainStartedAfter)
+	}
+	if meta.Shards.IsTracked {
+		c.Array(meta.Shards.Held[:])
+		c.Array(meta.Shards.Owned[:])
+	}
 	c.Bool(&meta.Running)
 	binenc.Int(c, &meta.UncleanExits)
 	c.Bool(&meta.InQuietPeriod)
@@ -120,7 +128,12 @@ func codeChannel(c *binenc.Coder, channel *record.ChannelRecord) {
 		binenc.Uint(c, &received.First)
 		binenc.Uint(c, &received.Last)
 	})
-	c.Bool(&channel.Retired)
+	hasService := channel.Service != "" || channel.Drain != 0
+	c.Flags(&channel.Retired, &hasService)
+	if hasService {
+		binenc.String(c, &channel.Service)
+		binenc.Uint(c, &channel.Drain)
+	}
 	binenc.Uint(c, &channel.Predecessor)
 	binenc.Uint(c, &channel.UpdatedAt)
 }
@@ -165,7 +178,11 @@ func codeCallThroughRequest(c *binenc.Coder, call *record.CallRecord) {
 	binenc.Uint(c, &call.ParentState)
 	c.Bool(&call.ResultPending)
 	c.Bool(&call.CompensatePending)
-	c.Bool(&call.Inherited)
+	hasRisk := call.Risk != record.NoRisk
+	c.Flags(&call.Inherited, &hasRisk)
+	if hasRisk {
+		binenc.Uint(c, &call.Risk)
+	}
 	if call.Inherited {
 		binenc.Fixed64(c, &call.RecoveredBinding.ChannelTag)
 		binenc.Uint(c, &call.RecoveredBinding.Sequence)
@@ -201,7 +218,7 @@ func codeCallOptions(c *binenc.Coder, pointer **record.CallOptions) {
 	c.StringMap(&options.Metadata)
 	binenc.Int(c, &options.Deadline)
 	binenc.Uint(c, &options.Parent)
-	c.Bool(&options.Detached)
+	c.Flags(&options.Detached, &options.HasIdempotencyKey)
 }
 
 func codeRun(c *binenc.Coder, run *record.RunRecord) {
@@ -226,7 +243,10 @@ func codeRun(c *binenc.Coder, run *record.RunRecord) {
 	c.Bool(&run.HasSteps)
 	c.Bool(&run.AbortPending)
 	c.Bool(&run.Inherited)
-	c.Bool(&run.Abandoned)
+	c.Flags(&run.Abandoned, &run.HadChildren, &run.HasShard)
+	if run.HasShard {
+		binenc.Int(c, &run.Shard)
+	}
 	codeExecution(c, &run.Execution)
 	codePayload(c, &run.Request)
 	codePayload(c, &run.Response)

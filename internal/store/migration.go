@@ -9,5 +9,6 @@ const minFormatVersion = 1
 // kindCallDelta. Version 3 allows wider packs, and adds the tables of key_log.sql. Neither changes a stored row.
 func (s *Store) migrateFormat() {
 	s.exec(keyLogSchema)
+	s.addRemovalIndexes()
 	s.exec(`UPDATE callkernel_meta SET version = ?1 WHERE version < ?1`, int64(FormatVersion))
 }

@@ -99,7 +99,8 @@ func (s *Store) ensureSchema(identity Identity) (record.Meta, error) {
 		return meta, base.Errorf(base.CodeWrongDatabase, "the database belongs to instance %s, not to %s", meta.Instance, identity.Instance)
 	case !found:
 		meta = record.Meta{Instance: identity.Instance, Incarnation: identity.Incarnation, FileIdentity: identity.FileIdentity}
-		s.exec(schema + keyLogSchema)
+		meta.Shards.IsTracked = true
+		s.exec(schema + removalSchema + keyLogSchema)
 		s.exec(`INSERT INTO callkernel_meta (id, version, body) VALUES (1, ?, ?)`, int64(FormatVersion), encodeBody(nil, &meta, codeMeta))
 	default:
 		s.migrateFormat()

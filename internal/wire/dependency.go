@@ -7,15 +7,12 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/binenc"
 )
 
-// DependencyVersion is the first version that has the messages of this file.
-const DependencyVersion = 2
-
 // DrainNotice asks the peer to bind, on this connection, only the calls that a drain depends on.
 // A Drain ends that permission.
 type DrainNotice struct{}
 
-// DrainWait answers a DrainNotice or a Drain while the sender runs a call that the draining instance
-// made in lost commits. That run can depend on calls to the draining instance.
+// DrainWait answers a DrainNotice or a Drain while the sender may still have to call the draining
+// instance: for a compensation, for a call that only it may run, or from the run of a call that it made in lost commits.
 type DrainWait struct{}
 
 // Trace describes what waits. It is passed on from one Dependency to the next.

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/directory"
 )
 
 // newSampleFrame returns one message of each kind, with every field set.
@@ -59,6 +60,10 @@ func newSampleFrame() Frame {
 			&Dependency{Sequence: 13, Trace: Trace{Waiter: id, Blocker: 299, IsIndirect: true}},
 			&LateDependency{CallID: base.CallID{Epoch: 7, Counter: 8}, Trace: Trace{Waiter: id, Blocker: 299, IsIndirect: true}},
 			&DrainWait{},
+			&Hello{MinVersion: 2, MaxVersion: 3, From: "a", To: "b", Incarnation: 11, SeenIncarnation: 22, SeenDrain: DrainedAndRemoved},
+			&Drain{IsRemoval: true},
+			&ShardQuery{Nonce: 14},
+			&ShardReport{Nonce: 14, Held: directory.ShardSet{1, 128}, Instances: []string{"trucks-1", "trucks-2"}},
 		},
 	}
 }
@@ -118,8 +123,8 @@ func TestTruncatedFramesAreRefused(t *testing.T) {
 func TestInvalidFieldsAreRefused(t *testing.T) {
 	longText := strings.Repeat("x", base.MaxTextBytes+1)
 	for expectedText, message := range map[string]Message{
-		`From is "a\nb"`:       &Hello{MinVersion: 1, MaxVersion: 1, From: "a\nb", To: "b", Incarnation: 1},
-		"Retired is 0":         &Hello{MinVersion: 1, MaxVersion: 1, From: "a", To: "b"},
+		`From is "a\nb"`:       &Hello{MinVersion: 2, MaxVersion: 2, From: "a\nb", To: "b", Incarnation: 1},
+		"Retired is 0":         &Hello{MinVersion: 2, MaxVersion: 2, From: "a", To: "b"},
 		"Sequence is 0":        &Probe{},
 		"Shard is 1024":        &Call{Sequence: 1, Shard: base.ShardCount},
 		"Shard is -2":          &Call{Sequence: 1, Shard: -2},
@@ -152,7 +157,7 @@ func TestHelloWithoutCommonVersion(t *testing.T) {
 	data := append(AppendHeader(nil, Header{}), byte(kindHello), 7, 9)
 	_, err := DecodeFrame(append(data, "\xff fields of a future layout"...))
 	require.Equal(t, base.CodeUnsupportedVersion, base.GetCode(err))
-	require.ErrorContains(t, err, "the peer supports wire versions 7 to 9; this build supports 1 to 3")
+	require.ErrorContains(t, err, "the peer supports wire versions 7 to 9; this build supports 2 to 3")
 }
 
 func FuzzDecodeFrame(f *testing.F) {

@@ -30,9 +30,13 @@ const (
 	kindLateAck     messageKind = 21
 	kindRecordQuery messageKind = 22
 	kindRecordPage  messageKind = 23
+
+	kindHelloAfterDrain messageKind = 40
+	kindRemovalDrain    messageKind = 41
+	kindShardQuery      messageKind = 42
+	kindShardReport     messageKind = 43
 )
 
-func (*Hello) getKind() messageKind        { return kindHello }
 func (*Call) getKind() messageKind         { return kindCall }
 func (*Cancel) getKind() messageKind       { return kindCancel }
 func (*Probe) getKind() messageKind        { return kindProbe }
@@ -43,10 +47,24 @@ func (*Demand) getKind() messageKind       { return kindDemand }
 func (*Grant) getKind() messageKind        { return kindGrant }
 func (*Report) getKind() messageKind       { return kindReport }
 func (*ReportAck) getKind() messageKind    { return kindReportAck }
-func (*Drain) getKind() messageKind        { return kindDrain }
 func (*DrainAck) getKind() messageKind     { return kindDrainAck }
 func (*LeaseRequest) getKind() messageKind { return kindLeaseRequest }
 func (*Lease) getKind() messageKind        { return kindLease }
+
+// A peer of version 2 can receive a Hello and a Drain, so their later fields select another kind.
+func (m *Hello) getKind() messageKind {
+	if m.SeenDrain != NotDrained {
+		return kindHelloAfterDrain
+	}
+	return kindHello
+}
+
+func (m *Drain) getKind() messageKind {
+	if m.IsRemoval {
+		return kindRemovalDrain
+	}
+	return kindDrain
+}
 
 // newInfrequentMessage returns an empty message of a kind whose memory a Decoder does not reuse, or nil.
 func newInfrequentMessage(kind messageKind) Message {
@@ -73,6 +91,14 @@ func newInfrequentMessage(kind messageKind) Message {
 		return new(ReportAck)
 	case kindDrain:
 		return new(Drain)
+	case kindHelloAfterDrain:
+		return &Hello{SeenDrain: Drained}
+	case kindRemovalDrain:
+		return &Drain{IsRemoval: true}
+	case kindShardQuery:
+		return new(ShardQuery)
+	case kindShardReport:
+		return new(ShardReport)
 	case kindDrainAck:
 		return new(DrainAck)
 	case kindDrainNotice:
@@ -125,6 +151,9 @@ func (m *Hello) codeFields(c binenc.Coder) binenc.Coder {
 	c.Bool(&m.Established)
 	c.Bool(&m.Draining)
 	codeCredit(&c, &m.StandingCredit)
+	if m.SeenDrain != NotDrained {
+		binenc.Uint(&c, &m.SeenDrain)
+	}
 	return c
 }
 

@@ -8,7 +8,7 @@ import (
 
 // The wire format versions that this build speaks.
 const (
-	MinVersion = 1
+	MinVersion = 2
 	MaxVersion = 3
 )
 
@@ -81,6 +81,8 @@ type Hello struct {
 	// SeenIncarnation and SeenPosition are the latest that the sender knows of the receiver.
 	SeenIncarnation base.Incarnation
 	SeenPosition    base.Position
+	// SeenDrain is what the sender has stored of the drain of SeenIncarnation.
+	SeenDrain DrainState
 	// Retired lists the incarnations of the receiver that the sender no longer accepts.
 	Retired []base.Incarnation
 	// Ready says that the sender is active and has checked the receiver's Hello.
@@ -197,7 +199,10 @@ type ReportAck struct {
 }
 
 // Drain asks the peer to bind no more calls on this connection.
-type Drain struct{}
+type Drain struct {
+	// IsRemoval says that the sender is drained for its removal, holds no shard, and waits for a DrainAck.
+	IsRemoval bool
+}
 
 // DrainAck answers a Drain once the sender has no call or run open with the draining instance.
 type DrainAck struct{}

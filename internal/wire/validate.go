@@ -65,6 +65,7 @@ func (m *Hello) validateFields() error {
 		checkInstanceName("To", m.To),
 		checkRange("Predecessors length", len(m.Predecessors), 0, maxIncarnations),
 		checkRange("SeenPosition.Commit", m.SeenPosition.Commit, 0, maxCounter),
+		checkRange("SeenDrain", m.SeenDrain, NotDrained, DrainedAndRemoved),
 		checkRange("Retired length", len(m.Retired), 0, maxIncarnations),
 		checkCredit(m.StandingCredit))
 }

@@ -71,7 +71,7 @@ func newFixture(t testing.TB, layer *Layer) *fixture {
 	require.NoError(t, layer.Wrap(f, base.NewSystemScheduler()).Listen("", f))
 	f.inner = &fakeConn{send: func(frame []byte) { f.collectProbes(Outbound, frame) }}
 	f.layerHandler.HandleOpen(f.inner)
-	f.transferMessages(Inbound, &wire.Hello{MinVersion: 1, MaxVersion: 1, From: peerName, To: "booking-1", Incarnation: 1})
+	f.transferMessages(Inbound, &wire.Hello{MinVersion: wire.MinVersion, MaxVersion: wire.MaxVersion, From: peerName, To: "booking-1", Incarnation: 1})
 	return f
 }
 

@@ -1,0 +1,45 @@
+package record
+
+import (
+	"math"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+)
+
+// The entries of CalleeIndex and ShardIndex are functions of the records. They say what keeps a callee from being
+// removed, and a shard from being released.
+
+// GetCalleeKey returns the key in CalleeIndex of the done children of method that callee has run. With the zero
+// method, it is that of the unsent calls and pending hooks that may need callee. The hash is part of the storage format.
+func GetCalleeKey(callee string, method base.MethodName) int64 {
+	return int64(xxhash.Sum64String(callee+"\x00"+method.Service+"\x00"+method.Name) & math.MaxInt64)
+}
+
+// GetCalleeEntry returns the entry of the call in CalleeIndex, or zero.
+func (c *CallRecord) GetCalleeEntry(getPeerName func(ChannelID) string) Entry {
+	var callee string
+	var method base.MethodName
+	switch {
+	case c.HasPendingHook():
+		callee = getPeerName(c.Channel)
+	case c.Options == nil: // The call is neither a child nor restricted to one instance.
+	case !c.State.IsFinal() && c.Phase != PhaseBound:
+		callee = c.Options.Instance
+	case c.State == base.StateDone && c.Options.Parent != 0 && c.ParentState == 0:
+		callee, method = getPeerName(c.Channel), c.Method
+	}
+	if callee == "" {
+		return Entry{}
+	}
+	return Entry{Key: GetCalleeKey(callee, method), Call: c.ID.Counter}
+}
+
+// GetShardEntry returns the entry of the run in ShardIndex, or zero.
+func (r *RunRecord) GetShardEntry() Entry {
+	if !r.HasShard || r.IsClosed() {
+		return Entry{}
+	}
+	return Entry{Key: int64(r.Shard), Call: r.ID}
+}

@@ -1,0 +1,63 @@
+package wire
+
+import (
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/binenc"
+	"github.com/gulmarfreight/callkernel/internal/directory"
+)
+
+// HandoffVersion is the first version that has the messages of this file, Hello.SeenDrain and Drain.IsRemoval.
+const HandoffVersion = 3
+
+// DrainState is what an instance has stored of a peer's drain. The numbers are stored and sent.
+type DrainState uint8
+
+// The drain states.
+const (
+	NotDrained DrainState = 0
+	// Drained says that the peer has released its shards, and that nothing was open between the two.
+	Drained DrainState = 1
+	// DrainedAndRemoved says that the peer has left the directory since.
+	DrainedAndRemoved DrainState = 2
+)
+
+// ShardQuery asks for a ShardReport. The sender has committed its claim of shards before.
+type ShardQuery struct {
+	// Nonce identifies the claim.
+	Nonce uint64
+}
+
+// ShardReport answers a ShardQuery from the committed state.
+type ShardReport struct {
+	Nonce uint64
+	// Held has the shards of the asker's service that the sender owns or has claimed.
+	Held directory.ShardSet
+	// Instances lists the instances of that service that the sender has met, and that were neither drained nor retired.
+	Instances []string
+}
+
+func (*ShardQuery) getKind() messageKind  { return kindShardQuery }
+func (*ShardReport) getKind() messageKind { return kindShardReport }
+
+func (m *ShardQuery) codeFields(c binenc.Coder) binenc.Coder {
+	binenc.Fixed64(&c, &m.Nonce)
+	return c
+}
+
+func (m *ShardReport) codeFields(c binenc.Coder) binenc.Coder {
+	binenc.Fixed64(&c, &m.Nonce)
+	c.Array(m.Held[:])
+	binenc.Slice(&c, &m.Instances, binenc.String)
+	return c
+}
+
+func (*ShardQuery) validateFields() error { return nil }
+
+func (m *ShardReport) validateFields() error {
+	// A service has at most one owner per shard. The factor leaves room for former owners.
+	err := checkRange("Instances length", len(m.Instances), 0, 64*base.ShardCount)
+	for index := 0; index < len(m.Instances) && err == nil; index++ {
+		err = checkInstanceName("Instances", m.Instances[index])
+	}
+	return err
+}
