@@ -23,6 +23,8 @@ type Environment struct {
 	AdjustLimits func(*Limits)
 	// ReachCommitPoint is called on the writer at each CommitPoint.
 	ReachCommitPoint func(CommitPoint)
+	// ChargeWork is called on the writer before count units of work, for which a simulator lets time pass.
+	ChargeWork func(work Work, count int)
 	// ExposeEvents receives a function that returns Stats.Events without waiting for the writer. Only a
 	// scheduler that runs one task at a time can call that safely.
 	ExposeEvents func(getEvents func() map[string]uint64)
@@ -38,6 +40,17 @@ const (
 	AfterSend    CommitPoint = "after_send"
 )
 
+// Work is a kind of the writer's work.
+type Work uint8
+
+// The kinds of work. An input is a frame, a connection event or an operation.
+const (
+	WorkInput Work = iota
+	WorkMessage
+	WorkJob
+	WorkCommit
+)
+
 type environmentKey struct{}
 
 // WithEnvironment returns a context that makes callkernel.Open use environment.
@@ -45,8 +58,8 @@ func WithEnvironment(ctx context.Context, environment Environment) context.Conte
 	return context.WithValue(ctx, environmentKey{}, environment)
 }
 
-// GetEnvironment returns the environment in ctx, with defaults for Scheduler, Random and
-// ReachCommitPoint.
+// GetEnvironment returns the environment in ctx, with defaults for Scheduler, Random,
+// ReachCommitPoint and ChargeWork.
 func GetEnvironment(ctx context.Context) Environment {
 	environment, _ := ctx.Value(environmentKey{}).(Environment)
 	if environment.Scheduler == nil {
@@ -57,6 +70,9 @@ func GetEnvironment(ctx context.Context) Environment {
 	}
 	if environment.ReachCommitPoint == nil {
 		environment.ReachCommitPoint = func(CommitPoint) {}
+	}
+	if environment.ChargeWork == nil {
+		environment.ChargeWork = func(Work, int) {}
 	}
 	return environment
 }

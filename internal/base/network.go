@@ -44,6 +44,10 @@ type Conn interface {
 	Send(frame []byte)
 	// BufferedBytes returns the number of queued bytes that the operating system has not accepted.
 	BufferedBytes() int
+	// PauseReading stops the delivery of frames, so that TCP slows the peer, until ResumeReading or Close.
+	// Frames that were already read may still be delivered. Both methods are idempotent.
+	PauseReading()
+	ResumeReading()
 	// Close ends the connection. Frames that the operating system has accepted are still sent.
 	Close()
 }

@@ -3,6 +3,7 @@ package engine
 import (
 	"time"
 
+	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/database"
 	"github.com/gulmarfreight/callkernel/internal/protocol"
 )
@@ -134,6 +135,7 @@ func (e *Engine) applyBatch(b *batch) {
 		current := b.inputs[b.inputCount : b.inputCount+1]
 		b.inputCount++
 		if current[0] != nil {
+			e.options.Environment.ChargeWork(base.WorkInput, 1)
 			e.running.input = current
 			current[0].apply(e)
 			e.running.input = nil
@@ -161,6 +163,7 @@ func (e *Engine) applyBatch(b *batch) {
 			return
 		}
 		b.jobCount++
+		e.options.Environment.ChargeWork(base.WorkJob, 1)
 		if job.Function != nil {
 			b.lastJob = job
 			e.runJob(b, job)

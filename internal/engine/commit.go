@@ -38,6 +38,7 @@ func (e *Engine) commit() (hasWritten bool, err error) {
 		e.machine.Flush(hasStatements)
 		e.options.Environment.ReachCommitPoint(base.BeforeCommit)
 		start := e.scheduler.Now()
+		e.options.Environment.ChargeWork(base.WorkCommit, 1)
 		if err := e.store.Commit(); err != nil {
 			return false, err
 		}

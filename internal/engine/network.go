@@ -77,6 +77,7 @@ func (f *frameInput) mayWrite() bool { return f.size > 0 }
 
 func (f *frameInput) apply(e *Engine) {
 	e.batchBytes += f.size
+	e.options.Environment.ChargeWork(base.WorkMessage, len(f.frame.Messages))
 	e.machine.HandleFrame(f.conn, f.frame)
 }
 
@@ -111,4 +112,6 @@ func (c *loopbackConn) Peer() string      { return c.handler.options.Self.Name }
 func (c *loopbackConn) Send(frame []byte) { c.handler.HandleFrame(c, bytes.Clone(frame)) }
 func (*loopbackConn) IsOutbound() bool    { return true }
 func (*loopbackConn) BufferedBytes() int  { return 0 }
+func (*loopbackConn) PauseReading()       {}
+func (*loopbackConn) ResumeReading()      {}
 func (*loopbackConn) Close()              {}

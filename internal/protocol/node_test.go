@@ -116,6 +116,8 @@ type testConn struct {
 func (c *testConn) Peer() string     { return c.node.other.name }
 func (c *testConn) IsOutbound() bool { return c.isOutbound }
 func (*testConn) BufferedBytes() int { return 0 }
+func (*testConn) PauseReading()      {}
+func (*testConn) ResumeReading()     {}
 
 func (c *testConn) Close() {
 	c.runAtRemote(func(m *Machine) { m.HandleClose(c.remote, errPeerSilent) })

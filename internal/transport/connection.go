@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bytes"
+	"context"
 	"io"
 	"net"
 	"sync"
@@ -35,6 +36,8 @@ type connection struct {
 	// hasWriter is set while the writer goroutine runs. Otherwise nothing waits to be sent.
 	hasWriter      bool
 	isOutputClosed bool
+	// resumed is nil unless reading is paused. Closing it ends the pause.
+	resumed chan struct{}
 }
 
 func (c *connection) Peer() string { return c.peer }
@@ -66,7 +69,38 @@ func (c *connection) Send(frame []byte) {
 	}
 }
 
+func (c *connection) PauseReading() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.resumed == nil && !c.isClosed.Load() {
+		c.resumed = make(chan struct{})
+	}
+}
+
+func (c *connection) ResumeReading() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.resumed != nil {
+		close(c.resumed)
+		c.resumed = nil
+	}
+}
+
+// waitWhilePaused also returns when ctx ends, which closes the socket.
+func (c *connection) waitWhilePaused(ctx context.Context) {
+	c.mutex.Lock()
+	resumed := c.resumed
+	c.mutex.Unlock()
+	if resumed != nil {
+		select {
+		case <-resumed:
+		case <-ctx.Done():
+		}
+	}
+}
+
 func (c *connection) Close() {
+	defer c.ResumeReading()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if !c.isClosed.Swap(true) {
@@ -130,18 +164,19 @@ func (c *connection) continueWriting(previous *bytes.Buffer) (remainder *bytes.B
 }
 
 // deliverEvents reports the connection's whole life to handler, then closes the socket.
-func (c *connection) deliverEvents(handler base.NetworkHandler) {
+func (c *connection) deliverEvents(ctx context.Context, handler base.NetworkHandler) {
 	handler.HandleOpen(c)
-	err := c.deliverFrames(handler)
+	err := c.deliverFrames(ctx, handler)
 	c.Close()
 	handler.HandleClose(c, err)
 	c.socket.closeAfterPeer()
 }
 
 // deliverFrames returns why the connection ended: net.ErrClosed after a local Close.
-func (c *connection) deliverFrames(handler base.NetworkHandler) error {
+func (c *connection) deliverFrames(ctx context.Context, handler base.NetworkHandler) error {
 	reader := frameReader{source: c.reader}
 	for {
+		c.waitWhilePaused(ctx)
 		frame, err := reader.readSegment()
 		if c.isClosed.Load() {
 			return net.ErrClosed

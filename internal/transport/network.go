@@ -159,7 +159,7 @@ func (n *network) openConnection(c *connection, runHandshake func(*connection) e
 	}
 	// A new goroutine does not keep the stack that the handshake has grown.
 	n.tasks.Go(func() {
-		c.deliverEvents(n.handler)
+		c.deliverEvents(n.lifetime, n.handler)
 		n.tlsConnections.Delete(c)
 	})
 	return nil

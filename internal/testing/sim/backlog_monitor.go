@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -55,19 +54,7 @@ func newBacklogMonitor(s *simulation) *backlogMonitor {
 			m.queuedCalls[event.CallID], m.stalledSenders[event.Instance] = true, true
 		}
 	}
-	traceFrame := s.Network.ObserveFrame
-	s.Network.ObserveFrame = func(sender, receiver string, encoded []byte) {
-		if traceFrame != nil {
-			traceFrame(sender, receiver, encoded)
-		}
-		frame, err := wire.DecodeFrame(encoded)
-		if err != nil {
-			s.Fail(err)
-		}
-		for _, message := range frame.Messages {
-			m.observeMessage(sender, receiver, message)
-		}
-	}
+	s.observeMessages(m.observeMessage)
 	return m
 }
 
@@ -119,25 +106,16 @@ func (m *backlogMonitor) startFreshCall(sender string) (finishCall func(handlerD
 }
 
 // checkBounds records each figure as a counter, and returns an error for those above their limit.
-func (m *backlogMonitor) checkBounds(drainLimit time.Duration) (err error) {
+func (m *backlogMonitor) checkBounds(drainLimit time.Duration) error {
 	if !m.isDrained() || len(m.freshOverheads) == 0 {
 		return fmt.Errorf("after %s, %d queued calls are open and %d fresh calls have finished", drainLimit, len(m.queuedCalls), len(m.freshOverheads))
 	}
 	slices.Sort(m.freshOverheads)
-	for _, figure := range []struct {
-		name         string
-		value, limit int64
-	}{
-		{"backlog_drain_ms", (m.drainedAt - m.returnedAt).Milliseconds(), drainLimit.Milliseconds()},
-		{"backlog_sender_progress_ms", m.progressDelay.Milliseconds(), maxSenderProgressDelay.Milliseconds()},
-		{"backlog_fresh_p99_us", m.freshOverheads[len(m.freshOverheads)*99/100].Microseconds(), maxFreshP99.Microseconds()},
-		{"backlog_peak_admitted_calls", int64(m.peakAdmitted), maxAdmittedCalls},
-		{"backlog_deliveries_per_1000_calls", int64(1000 * m.deliveryCount / len(m.deliveredCalls)), maxDeliveriesPerMille},
-	} {
-		m.simulation.Counters[figure.name] = uint64(figure.value)
-		if figure.value > figure.limit {
-			err = errors.Join(err, fmt.Errorf("%s is %d; the limit is %d", figure.name, figure.value, figure.limit))
-		}
-	}
-	return err
+	return m.simulation.checkFigures(
+		figure{"backlog_drain_ms", (m.drainedAt - m.returnedAt).Milliseconds(), 0, drainLimit.Milliseconds()},
+		figure{"backlog_sender_progress_ms", m.progressDelay.Milliseconds(), 0, maxSenderProgressDelay.Milliseconds()},
+		figure{"backlog_fresh_p99_us", m.freshOverheads[len(m.freshOverheads)*99/100].Microseconds(), 0, maxFreshP99.Microseconds()},
+		figure{"backlog_peak_admitted_calls", int64(m.peakAdmitted), 0, maxAdmittedCalls},
+		figure{"backlog_deliveries_per_1000_calls", int64(1000 * m.deliveryCount / len(m.deliveredCalls)), 0, maxDeliveriesPerMille},
+	)
 }

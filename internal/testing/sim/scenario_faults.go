@@ -21,7 +21,7 @@ var faultsScenario = Scenario{
 	run:  runFaultsScenario,
 	requiredCounters: []string{
 		"fault_kill", "fault_power_loss", "fault_graceful_restart", "fault_pause", "fault_clock_step", "fault_full_disk", "fault_slow_disk",
-		"fault_failed_sync", "fault_connection_reset", "fault_partition", "fault_unreliable_link", "fault_replay", "fault_handler_exit",
+		"fault_slow_cpu", "fault_failed_sync", "fault_connection_reset", "fault_partition", "fault_unreliable_link", "fault_replay", "fault_handler_exit",
 		"fault_at_before_commit", "fault_at_during_sync", "fault_at_after_commit", "fault_at_after_send",
 		"operation_deploy", "operation_scale_in", "operation_scale_out", "operation_drain_cancelled", "messages_replayed_after_gc",
 		"call_backlogged", "call_rebound", "call_rerouted", "call_resent", "status_resent", "stale_status_dropped",
@@ -46,6 +46,10 @@ func (s *simulation) runUnderFaults(drawMix func() workload.Mix, scheduleOperati
 	duration := world.DrawLogUniform(random, time.Second, 16*time.Second)
 	if err := s.scheduleLoad(drawMix(), world.DrawLogUniform(random, 16, 127), duration); err != nil {
 		return err
+	}
+	if random.IntN(16) == 0 { // A burst: as many plans again, within a few milliseconds.
+		burstMix := drawMix()
+		s.scheduleAction(s.drawOffset(duration), func() error { return s.scheduleLoad(burstMix, 127, 10*time.Millisecond) })
 	}
 	checkOperationFinished := scheduleOperation(s, duration)
 	injector := s.scheduleFaults(duration)

@@ -31,6 +31,8 @@ var scenarios = []*Scenario{
 	&waitCyclesScenario,
 	&backlogScenario,
 	&fullBacklogScenario,
+	&overloadScenario,
+	&fullOverloadScenario,
 }
 
 // ListScenarioNames returns the names that GetScenario accepts.

@@ -27,6 +27,7 @@ func ListFaults(maxClockStep time.Duration) []Fault {
 		{"clock_step", func(instance *Instance) func() { return injectClockStep(instance, maxClockStep) }},
 		{"full_disk", injectFullDisk},
 		{"slow_disk", injectSlowDisk},
+		{"slow_cpu", injectSlowCPU},
 		{"failed_sync", injectFailedSync},
 		{"connection_reset", injectConnectionReset},
 		{"partition", injectPartition},
@@ -93,6 +94,13 @@ func injectSlowDisk(instance *Instance) func() {
 		instance.Disk.SyncLatency = normal
 		instance.noteFaultUntil(instance.Disk.SyncEndsAt) // A slow sync that has begun outlasts the repair.
 	}
+}
+
+func injectSlowCPU(instance *Instance) func() {
+	normal := instance.CPU
+	instance.CPU.Slowdown = world.DrawLogUniform(instance.Cluster.Random(), 10, 1000)
+	instance.Tracef("slowdown=%d", instance.CPU.Slowdown)
+	return func() { instance.CPU = normal }
 }
 
 func injectFailedSync(instance *Instance) func() {

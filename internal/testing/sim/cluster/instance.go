@@ -41,6 +41,7 @@ type Instance struct {
 	Disk          *disk.Disk
 	Host          *network.Host
 	Clock         world.Clock
+	CPU           world.CPU
 	MessageFaults *netfault.Layer
 	// FileIdentity is the identity of the database file. A copy of the file has another.
 	FileIdentity string

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"time"
 
 	"github.com/gulmarfreight/callkernel"
 	"github.com/gulmarfreight/callkernel/internal/base"
@@ -33,6 +34,7 @@ type Process struct {
 
 func startProcess(instance *Instance) *Process {
 	process := &Process{Process: instance.Cluster.NewProcess(instance.Name, &instance.Clock), Instance: instance}
+	process.CPU = &instance.CPU
 	process.serving, process.requestShutdown = context.WithCancel(process.Context())
 	process.Go(process.runMain)
 	return process
@@ -127,6 +129,7 @@ func (p *Process) prepareKernel() (context.Context, callkernel.Config, error) {
 		FileIdentity:     instance.FileIdentity,
 		AdjustLimits:     cluster.AdjustLimits,
 		ReachCommitPoint: p.reachCommitPoint,
+		ChargeWork:       p.chargeWork,
 		ExposeEvents:     p.countEventsOnKill,
 	}), config, nil
 }
@@ -136,6 +139,18 @@ func (p *Process) newNetwork() base.Network {
 	// Otherwise the fault layer would deliver delayed messages while the process unwinds.
 	p.OnKill(func() { _ = wrapped.Close() }) // A simulated Close never fails.
 	return wrapped
+}
+
+// workCosts are the writer's CPU times on a core whose world.CPU.Slowdown is 1, rounded from profiles of the benchmarks.
+var workCosts = [...]time.Duration{
+	base.WorkInput:   3 * time.Microsecond,
+	base.WorkMessage: 5 * time.Microsecond,
+	base.WorkJob:     25 * time.Microsecond,
+	base.WorkCommit:  60 * time.Microsecond,
+}
+
+func (p *Process) chargeWork(work base.Work, count int) {
+	p.ConsumeCPU(time.Duration(count) * workCosts[work])
 }
 
 func (p *Process) countEventsOnKill(getEvents func() map[string]uint64) {

@@ -8,17 +8,29 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/testing/sim/world"
 )
 
+// The CPU costs of one end, on a core whose world.CPU.Slowdown is 1.
+const (
+	handshakeCost    = 600 * time.Microsecond
+	sendFrameCost    = 20 * time.Microsecond
+	receiveFrameCost = 15 * time.Microsecond
+	costPerByte      = 2 * time.Nanosecond
+)
+
 // connection is one end of a connection. It implements base.Conn.
 type connection struct {
 	endpoint   *Endpoint
 	remote     *connection
 	isOutbound bool
 	isClosed   bool
-	// openTime is when this end's handler gets HandleOpen.
-	openTime time.Duration
 	// lastArrivalTime is when the latest packet reaches this end. No later one overtakes it.
 	lastArrivalTime  time.Duration
 	undeliveredBytes int
+	// unreadFrames have arrived. isReading is set while the handshake or the first of them waits for the CPU.
+	unreadFrames        [][]byte
+	isReading, isPaused bool
+	// hasReportedOpen says that the handler has had HandleOpen.
+	hasReportedOpen bool
+	closeCause      error
 }
 
 func connectEndpoints(dialer, listener *Endpoint) {
@@ -31,12 +43,45 @@ func connectEndpoints(dialer, listener *Endpoint) {
 func (c *connection) open() {
 	c.endpoint.connections = append(c.endpoint.connections, c)
 	c.scheduleArrival(func() {
-		if !c.endpoint.isClosed {
+		c.read(handshakeCost, func() {
 			c.trace("opened")
 			c.endpoint.handler.HandleOpen(c)
-		}
+			if c.hasReportedOpen = true; c.isClosed {
+				c.reportClose()
+			}
+		})
 	})
-	c.openTime = c.lastArrivalTime
+}
+
+// read runs handle after work of cost, as the connection's goroutine would, and then reads the next frame.
+func (c *connection) read(cost time.Duration, handle func()) {
+	c.isReading = true
+	c.endpoint.process.RunOnCPU(cost, func() {
+		if !c.endpoint.isClosed {
+			handle()
+		}
+		c.isReading = false
+		c.readNextFrame()
+	})
+}
+
+func (c *connection) readNextFrame() {
+	if c.isReading || c.isPaused || len(c.unreadFrames) == 0 {
+		return
+	}
+	frame := c.unreadFrames[0]
+	c.unreadFrames = c.unreadFrames[1:]
+	c.remote.undeliveredBytes -= len(frame)
+	c.read(receiveFrameCost+time.Duration(len(frame))*costPerByte, func() { c.receiveFrame(frame) })
+}
+
+func (c *connection) PauseReading() { c.isPaused = true }
+
+func (c *connection) ResumeReading() {
+	if c.isPaused {
+		c.isPaused = false
+		c.endpoint.postEvent(0, c.readNextFrame)
+	}
 }
 
 // scheduleArrival runs callback at this end after the network's latency, and after earlier arrivals.
@@ -57,15 +102,19 @@ func (c *connection) Send(frame []byte) {
 	}
 	frame = bytes.Clone(frame)
 	c.undeliveredBytes += len(frame)
+	c.endpoint.process.ChargeCPU(sendFrameCost + time.Duration(len(frame))*costPerByte)
 	c.remote.scheduleArrival(func() {
-		c.undeliveredBytes -= len(frame)
-		c.remote.receiveFrame(frame)
+		if remote := c.remote; remote.isClosed {
+			remote.sendReset()
+		} else {
+			remote.unreadFrames = append(remote.unreadFrames, frame)
+			remote.readNextFrame()
+		}
 	})
 }
 
 func (c *connection) receiveFrame(frame []byte) {
 	if c.isClosed {
-		c.sendReset()
 		return
 	}
 	network := c.getNetwork()
@@ -86,12 +135,18 @@ func (c *connection) closeWithError(cause error) {
 	if c.isClosed {
 		return
 	}
-	c.isClosed = true
+	c.isClosed, c.closeCause, c.unreadFrames = true, cause, nil
 	c.trace(cause.Error())
 	endpoint := c.endpoint
 	endpoint.connections = slices.DeleteFunc(endpoint.connections, func(other *connection) bool { return other == c })
-	endpoint.postEvent(c.openTime-c.getNetwork().world.Elapsed(), func() { endpoint.handler.HandleClose(c, cause) })
+	if c.hasReportedOpen {
+		c.reportClose()
+	}
 	c.sendReset()
+}
+
+func (c *connection) reportClose() {
+	c.endpoint.postEvent(0, func() { c.endpoint.handler.HandleClose(c, c.closeCause) })
 }
 
 func (c *connection) sendReset() {

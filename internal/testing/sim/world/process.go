@@ -12,6 +12,10 @@ import (
 // Process is a group of tasks and alarms that are paused and killed together. It implements
 // base.Scheduler.
 type Process struct {
+	// CPU is nil if all work is free.
+	CPU      *CPU
+	cpuQueue cpuQueue
+
 	world  *World
 	name   string
 	clock  *Clock

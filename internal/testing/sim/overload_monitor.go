@@ -1,0 +1,144 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/wire"
+)
+
+// The bounds on an overload and the drain of its backlog.
+const (
+	minGoodputPercent      = 80
+	maxRetriesPer1000Calls = 200
+	maxOverloadFreshP99    = 250 * time.Millisecond
+	// goodputWindow is in seconds.
+	goodputWindow = 5
+	// settlingDuration is how long after an overload its senders may still be refused the fresh lane.
+	settlingDuration = 2 * time.Second
+)
+
+// retryCounters name the work that a failure or a timeout causes.
+var retryCounters = []string{"call_resent", "status_resent", "probe_sent", "demand_repeated", "dial_started"}
+
+// overloadMonitor measures an overload and its drain from the messages on the network.
+type overloadMonitor struct {
+	simulation *simulation
+	// capacity is in calls per second.
+	capacity int
+
+	// reconnectedAt is when the restarted callee last established a session during the overload.
+	startedAt, killedAt, reconnectedAt, endedAt, drainedAt time.Duration
+	initialRetryCount                                      uint64
+	// finishedCounts holds the first results in each second of virtual time.
+	finishedCounts map[time.Duration]int
+	finishedCalls  map[base.CallID]bool
+	// queuedCalls holds the calls from before endedAt that have no result yet.
+	queuedCalls map[base.CallID]bool
+	// freshLatencies has math.MaxInt64 for a call that has not finished.
+	freshLatencies []time.Duration
+}
+
+func newOverloadMonitor(s *simulation, capacity int) *overloadMonitor {
+	m := &overloadMonitor{
+		simulation: s, capacity: capacity,
+		finishedCounts: map[time.Duration]int{}, finishedCalls: map[base.CallID]bool{}, queuedCalls: map[base.CallID]bool{},
+	}
+	s.observeMessages(m.observeMessage)
+	return m
+}
+
+func (m *overloadMonitor) observeMessage(_, _ string, message wire.Message) {
+	now := m.simulation.Elapsed()
+	switch message := message.(type) {
+	case *wire.Hello:
+		if m.endedAt == 0 {
+			m.reconnectedAt = now
+		}
+	case *wire.Status:
+		if message.State.IsFinal() && !m.finishedCalls[message.CallID] {
+			m.finishedCalls[message.CallID] = true
+			m.finishedCounts[now/time.Second]++
+			if m.queuedCalls[message.CallID] {
+				m.drainedAt = now
+				delete(m.queuedCalls, message.CallID)
+			}
+		}
+	}
+}
+
+func (m *overloadMonitor) addQueuedCall(id base.CallID) {
+	if !m.finishedCalls[id] {
+		m.queuedCalls[id] = true
+	}
+}
+
+func (m *overloadMonitor) countRetries() (count uint64) {
+	for _, name := range retryCounters {
+		count += m.simulation.GetCounter(name)
+	}
+	return count
+}
+
+func (m *overloadMonitor) startOverload() {
+	m.startedAt, m.initialRetryCount = m.simulation.Elapsed(), m.countRetries()
+}
+
+func (m *overloadMonitor) noteKill() { m.killedAt = m.simulation.Elapsed() }
+
+// endOverload returns the time in which the backlog has to drain beside the base load.
+func (m *overloadMonitor) endOverload() (drainLimit time.Duration) {
+	m.endedAt = m.simulation.Elapsed()
+	spareRate := m.capacity * (minGoodputPercent - baseLoadPercent) / 100
+	return settlingDuration + time.Duration(len(m.queuedCalls))*time.Second/time.Duration(spareRate)
+}
+
+func (m *overloadMonitor) isDrained() bool { return len(m.queuedCalls) == 0 }
+
+func (m *overloadMonitor) startFreshCall() (finishCall func()) {
+	startedAt, index := m.simulation.Elapsed(), len(m.freshLatencies)
+	if startedAt < m.endedAt+settlingDuration {
+		return func() {}
+	}
+	m.freshLatencies = append(m.freshLatencies, math.MaxInt64)
+	return func() { m.freshLatencies[index] = m.simulation.Elapsed() - startedAt }
+}
+
+// getWorstPercent returns the lowest rate of any goodputWindow seconds from start to end, relative to the capacity.
+func (m *overloadMonitor) getWorstPercent(start, end time.Duration) int64 {
+	worst := int64(math.MaxInt64)
+	for first := start/time.Second + 1; first+goodputWindow <= end/time.Second; first++ {
+		count := 0
+		for offset := range time.Duration(goodputWindow) {
+			count += m.finishedCounts[first+offset]
+		}
+		worst = min(worst, int64(100*count/goodputWindow/m.capacity))
+	}
+	return worst
+}
+
+// checkBounds records each figure as a counter, and returns an error for those outside their limits.
+func (m *overloadMonitor) checkBounds() (err error) {
+	if !m.isDrained() {
+		err = fmt.Errorf("%d calls from the overload are still open", len(m.queuedCalls))
+		m.drainedAt = m.simulation.Elapsed()
+	}
+	// The restart ends with the last handshake, but always leaves one window to measure.
+	restartEnd := min(m.reconnectedAt, m.endedAt-(goodputWindow+1)*time.Second)
+	goodput := min(m.getWorstPercent(m.startedAt, m.killedAt), m.getWorstPercent(restartEnd, max(m.drainedAt, m.endedAt)))
+	slices.Sort(m.freshLatencies)
+	freshP99 := time.Duration(0)
+	if count := len(m.freshLatencies); count > 0 {
+		freshP99 = m.freshLatencies[count*99/100]
+	}
+	return errors.Join(err, m.simulation.checkFigures(
+		figure{"overload_goodput_percent", goodput, minGoodputPercent, math.MaxInt64},
+		figure{"overload_drain_ms", (m.drainedAt - m.endedAt).Milliseconds(), math.MinInt64, math.MaxInt64},
+		figure{"overload_fresh_p99_ms", freshP99.Milliseconds(), 0, maxOverloadFreshP99.Milliseconds()},
+		figure{"overload_retries_per_1000_calls", int64(1000*(m.countRetries()-m.initialRetryCount)) / int64(len(m.finishedCalls)), 0, maxRetriesPer1000Calls},
+	))
+}

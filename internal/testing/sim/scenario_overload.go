@@ -1,0 +1,136 @@
+package sim
+
+import (
+	"runtime/debug"
+	"time"
+
+	"github.com/gulmarfreight/callkernel"
+	"github.com/gulmarfreight/callkernel/internal/testing/checker"
+	"github.com/gulmarfreight/callkernel/internal/testing/workload"
+)
+
+// Both scenarios overload one callee on a slow core, kill it in the middle, and let it drain the backlog
+// beside fresh calls. Consecutive seeds cycle through overloadVariants.
+var (
+	overloadScenario     = Scenario{Name: "overload", run: overloadShape{senderCount: 200, slowdown: 40}.runScenario}
+	fullOverloadScenario = Scenario{Name: "overload-3000", run: overloadShape{senderCount: 3000, slowdown: 10}.runScenario}
+)
+
+const (
+	overloadService = "tracking"
+	// isolatedCallCost is what the callee spends on a call that has frames of its own and shares its commit.
+	isolatedCallCost = 85 * time.Microsecond
+	// baseLoadPercent of the capacity is offered before and after the overload.
+	baseLoadPercent      = 50
+	overloadRampDuration = 20 * time.Second
+	overloadDuration     = 30 * time.Second
+	overloadKillDuration = time.Second
+)
+
+type overloadShape struct {
+	senderCount int
+	// slowdown is the callee's world.CPU.Slowdown.
+	slowdown int
+}
+
+type overloadVariant struct {
+	name string
+	// loadPercent is the offered load during the overload, relative to the capacity.
+	loadPercent     int
+	hasSingleSender bool
+}
+
+var overloadVariants = []overloadVariant{
+	{name: "3x", loadPercent: 300},
+	{name: "1.5x", loadPercent: 150},
+	{name: "10x", loadPercent: 1000},
+	{name: "3x_single_sender", loadPercent: 300, hasSingleSender: true},
+	{name: "10x_single_sender", loadPercent: 1000, hasSingleSender: true},
+}
+
+// overloadRun is one seed of an overload scenario.
+type overloadRun struct {
+	*simulation
+	overloadShape
+	overloadVariant
+
+	senders []*node
+	callee  *node
+	monitor *overloadMonitor
+}
+
+func (shape overloadShape) runScenario(s *simulation) error {
+	defer debug.SetGCPercent(debug.SetGCPercent(backlogGCPercent))
+	r := &overloadRun{simulation: s, overloadShape: shape, overloadVariant: overloadVariants[s.seed%uint64(len(overloadVariants))]}
+	if err := r.startCluster(); err != nil {
+		return err
+	}
+	r.monitor = newOverloadMonitor(s, r.getCapacity())
+	r.offerLoad(baseLoadPercent, r.newDeadline(overloadRampDuration), r.startUnobservedCall)
+	r.monitor.startOverload()
+	r.offerLoad(r.loadPercent, r.newDeadline(overloadDuration/2), r.startUnobservedCall)
+	r.monitor.noteKill()
+	r.callee.Kill()
+	r.Controller().AfterFunc(overloadKillDuration, r.callee.BeginOutage())
+	r.offerLoad(r.loadPercent, r.newDeadline(overloadDuration/2), r.startUnobservedCall)
+
+	isOverdue := r.newDeadline(r.monitor.endOverload())
+	r.offerLoad(baseLoadPercent, func() bool { return r.monitor.isDrained() || isOverdue() }, r.startFreshCall)
+	r.Sleep(backlogDrainTimeout) // The slowest fresh calls have to count too.
+	if err := r.monitor.checkBounds(); err != nil {
+		return err
+	}
+	if err := r.checkFullLiveness(); err != nil {
+		return err
+	}
+	return r.checkHistory(checker.Options{})
+}
+
+// getCapacity returns the calls per second that the callee can finish if no two share a frame.
+func (r *overloadRun) getCapacity() int {
+	return int(time.Second / (isolatedCallCost * time.Duration(r.slowdown)))
+}
+
+func (r *overloadRun) startCluster() (err error) {
+	r.addService(workload.Target{Service: overloadService, Weight: 1})
+	r.callee = r.addNode(overloadService)
+	r.callee.CPU.Slowdown = r.slowdown
+	for range r.senderCount {
+		if r.senders = append(r.senders, r.addNode("booking")); r.hasSingleSender {
+			break
+		}
+	}
+	if r.SharedDirectory, err = callkernel.NewDirectory(r.ListEntries()...); err != nil {
+		return err
+	}
+	// Thousands of simulated disks share one memory, so all instances get a small WAL and cache.
+	r.limits.CheckpointPages, r.limits.CacheBytes = 64, 256<<10
+	r.Start()
+	r.Sleep(5 * time.Second)
+	return nil
+}
+
+func (r *overloadRun) newDeadline(duration time.Duration) (hasPassed func() bool) {
+	deadline := r.Elapsed() + duration
+	return func() bool { return r.Elapsed() >= deadline }
+}
+
+// offerLoad starts calls on random senders, at loadPercent of the capacity, until isFinished returns true.
+func (r *overloadRun) offerLoad(loadPercent int, isFinished func() bool, startCall func(*node, workload.Plan)) {
+	meanInterval := time.Second * 100 / time.Duration(loadPercent*r.getCapacity())
+	for !isFinished() {
+		plan := workload.Plan{Call: workload.Call{Service: overloadService, RequestBytes: backlogRequestBytes}, Token: r.Random().Uint64()}
+		startCall(r.senders[r.Random().IntN(len(r.senders))], plan)
+		r.Sleep(r.drawOffset(2 * meanInterval))
+	}
+}
+
+func (r *overloadRun) startUnobservedCall(sender *node, plan workload.Plan) {
+	plan.Observation = workload.ObserveNothing
+	sender.startPlan(plan, func(outcome workload.Outcome) { r.monitor.addQueuedCall(outcome.CallID) })
+}
+
+func (r *overloadRun) startFreshCall(sender *node, plan workload.Plan) {
+	finishCall := r.monitor.startFreshCall()
+	sender.startPlan(plan, func(workload.Outcome) { finishCall() })
+}
