@@ -26,6 +26,7 @@ const (
 	CodeProcessCrashed      = base.CodeProcessCrashed
 	CodeAttemptTimeout      = base.CodeAttemptTimeout
 	CodeAttemptEnded        = base.CodeAttemptEnded
+	CodeSuspended           = base.CodeSuspended
 	CodeInTransaction       = base.CodeInTransaction
 	CodeTransactionAborted  = base.CodeTransactionAborted
 	CodeStatementDenied     = base.CodeStatementDenied
@@ -87,6 +88,8 @@ var (
 	ErrAttemptTimeout = NewError(CodeAttemptTimeout, "")
 	// ErrAttemptEnded means that the attempt is no longer current, and a later one continues the run.
 	ErrAttemptEnded = NewError(CodeAttemptEnded, "")
+	// ErrSuspended means that an open run does not fit the deployed code. It continues once code that fits runs.
+	ErrSuspended = NewError(CodeSuspended, "")
 	// ErrInTransaction means that a method that waits for the writer was called inside a transaction function.
 	ErrInTransaction = NewError(CodeInTransaction, "")
 	// ErrTransactionAborted means that a statement made SQLite roll back, as INSERT OR ROLLBACK does,

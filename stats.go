@@ -53,6 +53,10 @@ type StorageStats = base.StorageStats
 //	OpenRuns       int
 //	ActiveAttempts int       // hold a concurrency slot
 //	FailingHooks   int       // have failed at least once and have not committed
+//
+//	SuspendedRuns        int // open runs that do not fit the deployed code; see [ErrSuspended]
+//	SuspendedHooks       int // failing hooks whose payload does not fit the deployed code
+//	FailingCompensations int // open calls and runs of compensations whose latest attempt has failed
 type MethodStats = base.MethodStats
 
 // PeerStats describes the link to another instance. Its fields are:

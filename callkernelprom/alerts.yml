@@ -25,6 +25,18 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Hooks keep failing. Run `callkernel hooks list`.
+      - alert: CallkernelRunsSuspended
+        expr: callkernel_suspended_runs > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: Open runs do not fit the deployed code. `callkernel calls list --state running` shows the reason.
+      - alert: CallkernelCompensationsFailing
+        expr: callkernel_failing_compensations > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: A compensation keeps failing. `callkernel calls list --state running` shows its error.
       - alert: CallkernelPeerUnreachable
         expr: callkernel_peers{state="unreachable"} > 0
         for: 5m

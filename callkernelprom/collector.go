@@ -45,6 +45,10 @@ var (
 	activeAttemptsMetric = declareMetric("active_attempts", "Attempts that hold a concurrency slot.", "method")
 	failingHooksMetric   = declareMetric("failing_hooks", "Hooks that have failed and not yet committed.", "method")
 
+	suspendedRunsMetric        = declareMetric("suspended_runs", "Open runs that do not fit the deployed code.", "method")
+	suspendedHooksMetric       = declareMetric("suspended_hooks", "Failing hooks whose payload does not fit the deployed code.", "method")
+	failingCompensationsMetric = declareMetric("failing_compensations", "Calls and runs of compensations that are being retried.", "method")
+
 	peersMetric           = declareMetric("peers", "Peers that are connected, or unreachable while calls or runs wait for them.", "state")
 	creditCallsMetric     = declareMetric("credit_calls", "Credit that all peers grant to this instance.")
 	creditCallsUsedMetric = declareMetric("credit_used_calls", "Credit in use.")
@@ -114,6 +118,9 @@ func (s metricSink) addMethod(stats *callkernel.MethodStats) {
 	s.addGauge(openRunsMetric, float64(stats.OpenRuns), stats.Method)
 	s.addGauge(activeAttemptsMetric, float64(stats.ActiveAttempts), stats.Method)
 	s.addGauge(failingHooksMetric, float64(stats.FailingHooks), stats.Method)
+	s.addGauge(suspendedRunsMetric, float64(stats.SuspendedRuns), stats.Method)
+	s.addGauge(suspendedHooksMetric, float64(stats.SuspendedHooks), stats.Method)
+	s.addGauge(failingCompensationsMetric, float64(stats.FailingCompensations), stats.Method)
 }
 
 // addPeers sums over the peers, because a label per peer makes a fleet's series quadratic.

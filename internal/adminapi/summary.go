@@ -31,6 +31,9 @@ type Summary struct {
 	RunsFinished  base.FinalCounts `json:"runs_finished"`
 	CallDuration  base.Histogram   `json:"call_duration"`
 
+	SuspendedRuns        int `json:"suspended_runs"`
+	FailingCompensations int `json:"failing_compensations"`
+
 	// Problems lists what needs an operator's attention.
 	Problems []string `json:"problems"`
 }
@@ -47,6 +50,8 @@ func Summarize(stats base.Stats) Summary {
 		summary.InDoubtCalls += method.InDoubtCalls
 		summary.OpenRuns += method.OpenRuns
 		summary.FailingHooks += method.FailingHooks
+		summary.SuspendedRuns += method.SuspendedRuns
+		summary.FailingCompensations += method.FailingCompensations
 		addFinalCounts(&summary.CallsFinished, method.CallsFinished)
 		addFinalCounts(&summary.RunsFinished, method.RunsFinished)
 		summary.CallDuration.SumSeconds += method.CallDuration.SumSeconds
@@ -85,6 +90,8 @@ func (s *Summary) listProblems() []string {
 		}
 	}
 	addCount("calls in doubt", s.InDoubtCalls)
+	addCount("suspended runs", s.SuspendedRuns)
+	addCount("failing compensations", s.FailingCompensations)
 	addCount("failing hooks", s.FailingHooks)
 	addCount("unreachable peers", s.UnreachablePeers)
 	return problems

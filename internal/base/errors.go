@@ -32,6 +32,7 @@ const (
 	CodeProcessCrashed      Code = "process_crashed"
 	CodeAttemptTimeout      Code = "attempt_timeout"
 	CodeAttemptEnded        Code = "attempt_ended"
+	CodeSuspended           Code = "suspended"
 	CodeInTransaction       Code = "in_transaction"
 	CodeTransactionAborted  Code = "transaction_aborted"
 	CodeStatementDenied     Code = "statement_denied"

@@ -49,8 +49,10 @@ type Limits struct {
 	// CheckpointPages is the WAL size that triggers a checkpoint.
 	CheckpointPages int
 	// MaxParkedAttempts bounds the goroutines that wait in a Sleep or for a child. Further
-	// attempts are suspended and replayed from their steps.
+	// attempts are ended, and replayed from their steps.
 	MaxParkedAttempts int
+	// MinEvictedSleep is the remaining sleep from which a run without a goroutine leaves memory.
+	MinEvictedSleep time.Duration
 
 	// WindowCalls and WindowBytes bound the credit per connection, method and lane. A callee's
 	// budgets are multiples of them.
@@ -99,6 +101,7 @@ func NewDefaultLimits() Limits {
 		PackRecords:        16,
 		CheckpointPages:    1000,
 		MaxParkedAttempts:  4096,
+		MinEvictedSleep:    5 * time.Second,
 
 		WindowCalls:      1024,
 		WindowBytes:      4 << 20,

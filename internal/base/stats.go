@@ -62,6 +62,12 @@ type MethodStats struct {
 	ActiveAttempts int `json:"active_attempts"`
 	// FailingHooks have failed at least once and have not committed.
 	FailingHooks int `json:"failing_hooks"`
+	// SuspendedRuns do not fit the deployed code. OpenRuns includes them.
+	SuspendedRuns int `json:"suspended_runs"`
+	// SuspendedHooks have a payload that does not fit the deployed code. FailingHooks includes them.
+	SuspendedHooks int `json:"suspended_hooks"`
+	// FailingCompensations are the open calls and runs of compensations whose latest attempt has failed.
+	FailingCompensations int `json:"failing_compensations"`
 }
 
 // FinalCounts holds a total per final state.

@@ -37,6 +37,10 @@ const (
 	eventCompensationQueued
 	eventAttemptTimedOut
 	eventAttemptSuspended
+	eventRunSuspended
+	eventRunEvicted
+	eventRunExpired
+	eventCompensationFailed
 	eventStaleAttemptFenced
 	eventSuspectMarked
 	eventCrashLoopEnded
@@ -81,6 +85,10 @@ var eventNames = [eventCount]string{
 	eventCompensationQueued:   "compensation_queued",
 	eventAttemptTimedOut:      "attempt_timed_out",
 	eventAttemptSuspended:     "attempt_suspended",
+	eventRunSuspended:         "run_suspended",
+	eventRunEvicted:           "run_evicted",
+	eventRunExpired:           "run_expired",
+	eventCompensationFailed:   "compensation_failed",
 	eventStaleAttemptFenced:   "stale_attempt_fenced",
 	eventSuspectMarked:        "suspect_marked",
 	eventCrashLoopEnded:       "crash_loop_ended",

@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"encoding/binary"
+	"strings"
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
@@ -22,14 +23,17 @@ func (m *Machine) loadStep(r *run, name string) ([]byte, bool) {
 	if !r.HasSteps {
 		return nil, false
 	}
-	return m.storage.LoadStep(r.ID, name)
+	kind, name, _ := strings.Cut(name, ":")
+	step, found := m.storage.LoadStep(r.ID, record.StepKey{Kind: record.StepKind(kind), Name: name})
+	return step.Value, found
 }
 
 func (m *Machine) saveStep(r *run, name string, value []byte) {
 	m.editRun(r)
 	r.HasSteps = true
 	m.clearSuspicion(r)
-	m.storage.SaveStep(r.ID, name, value)
+	kind, name, _ := strings.Cut(name, ":")
+	m.storage.SaveStep(r.ID, record.Step{StepKey: record.StepKey{Kind: record.StepKind(kind), Name: name}, Value: value})
 }
 
 // LoadValue returns the result that an earlier attempt saved for the step name.

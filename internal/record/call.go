@@ -48,6 +48,8 @@ type CallOptions struct {
 	Detached bool
 	// HasIdempotencyKey keeps the closed record for as long as the key lasts.
 	HasIdempotencyKey bool
+	// IsCompensation marks a call that OnCompensate or OnAbort made, and its descendants. It has no retry limit.
+	IsCompensation bool
 }
 
 // CallRecord is the caller's record of a call. A timer is a delayed call that finishes locally.

@@ -27,9 +27,13 @@ type Storage interface {
 	// ListEntries returns, in order, up to limit entries from first through those of lastKey.
 	ListEntries(index Index, first Entry, lastKey int64, limit int) []Entry
 
-	LoadStep(run base.RecordID, name string) ([]byte, bool)
-	SaveStep(run base.RecordID, name string, value []byte)
+	// ListSteps returns the steps of run, in an order that depends only on their keys.
+	ListSteps(run base.RecordID) []Step
+	LoadStep(run base.RecordID, key StepKey) (Step, bool)
+	SaveStep(run base.RecordID, step Step)
+	DeleteStep(run base.RecordID, key StepKey)
 	DeleteSteps(run base.RecordID)
+	RunEvictor
 
 	LoadKey(key string) (KeyRecord, bool)
 	SaveKey(key string, record KeyRecord, now base.WallTime)
@@ -141,6 +145,8 @@ type Snapshot struct {
 	Runs     []RunRecord
 	// Backlog is sorted by key.
 	Backlog []BacklogCount
+	// EvictedRuns is sorted by channel and method.
+	EvictedRuns []EvictedRunCount
 }
 
 // BacklogCount is the number of entries of BacklogIndex that have Key.

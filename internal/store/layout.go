@@ -218,7 +218,7 @@ func codeCallOptions(c *binenc.Coder, pointer **record.CallOptions) {
 	c.StringMap(&options.Metadata)
 	binenc.Int(c, &options.Deadline)
 	binenc.Uint(c, &options.Parent)
-	c.Flags(&options.Detached, &options.HasIdempotencyKey)
+	c.Flags(&options.Detached, &options.HasIdempotencyKey, &options.IsCompensation)
 }
 
 func codeRun(c *binenc.Coder, run *record.RunRecord) {
@@ -243,7 +243,11 @@ func codeRun(c *binenc.Coder, run *record.RunRecord) {
 	c.Bool(&run.HasSteps)
 	c.Bool(&run.AbortPending)
 	c.Bool(&run.Inherited)
-	c.Flags(&run.Abandoned, &run.HadChildren, &run.HasShard)
+	hasExpiry := run.ExpiresAt != 0
+	c.Flags(&run.Abandoned, &run.HadChildren, &run.HasShard, &run.IsCompensation, &run.IsEvicted, &hasExpiry)
+	if hasExpiry {
+		binenc.Int(c, &run.ExpiresAt)
+	}
 	if run.HasShard {
 		binenc.Int(c, &run.Shard)
 	}

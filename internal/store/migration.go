@@ -6,9 +6,13 @@ const minFormatVersion = 1
 // migrateFormat raises the database to FormatVersion, in the first transaction of an epoch.
 //
 // Version 2 appends an optional field to the bodies of calls and of callkernel_meta, and adds
-// kindCallDelta. Version 3 allows wider packs, and adds the tables of key_log.sql. Neither changes a stored row.
+// kindCallDelta. Version 3 allows wider packs, and adds the tables of key_log.sql. Version 4 adds
+// runs.sql and optional fields of calls and runs. None changes a stored row.
 func (s *Store) migrateFormat() {
 	s.exec(keyLogSchema)
+	if hasSchema, err := s.reader.hasRunsSchema(); s.check(err) && !hasSchema {
+		s.exec(runsSchema)
+	}
 	s.addRemovalIndexes()
 	s.exec(`UPDATE callkernel_meta SET version = ?1 WHERE version < ?1`, int64(FormatVersion))
 }

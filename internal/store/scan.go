@@ -23,14 +23,17 @@ const (
 	ScopeAll Scope = iota
 	// ScopeOpen includes every open call and timer, and ScopeResident.
 	ScopeOpen
-	// ScopeResident includes every bound call, unacknowledged run and record with a pending hook.
+	// ScopeResident includes every bound call, open or unacknowledged run, and record with a pending hook.
 	ScopeResident
+	// scopeLoaded is what Open reads: ScopeResident without the evicted runs.
+	scopeLoaded
 )
 
-// In these formats, operand 1 is the range and order of the column id.
+// In these formats, operand 1 is the range and order of the column id. Operand 2 is selectEvictedIDs or empty.
 const (
 	selectResidentIDs = `SELECT * FROM (SELECT id FROM callkernel_resident WHERE %[1]s)
-		UNION ALL SELECT id FROM callkernel_records WHERE id >= (SELECT tail_start FROM callkernel_meta)`
+		UNION ALL SELECT id FROM callkernel_records WHERE id >= (SELECT tail_start FROM callkernel_meta) %[2]s`
+	selectEvictedIDs = `UNION ALL SELECT * FROM (SELECT id FROM callkernel_evicted_runs WHERE %s)`
 	// The backlog has few keys and can have millions of entries, so it is read key by key.
 	selectUnboundIDs = `SELECT * FROM (SELECT call AS id FROM callkernel_timers WHERE %[1]s)
 		UNION ALL SELECT * FROM (SELECT call AS id FROM callkernel_ordering WHERE %[1]s)
@@ -43,9 +46,10 @@ const (
 )
 
 var scanFormats = [...]string{
-	ScopeAll:      selectRows + `%[1]s`,
+	ScopeAll:      selectRows + `%[1]s %[2]s`,
 	ScopeOpen:     selectRows + `id IN (` + selectResidentIDs + ` UNION ALL ` + selectUnboundIDs + `) AND %[1]s`,
 	ScopeResident: selectRows + `id IN (` + selectResidentIDs + `) AND %[1]s`,
+	scopeLoaded:   selectRows + `id IN (` + selectResidentIDs + `) AND %[1]s`,
 }
 
 // Scan selects the records of Scope whose ids are strictly between After and Before.
@@ -116,7 +120,15 @@ func (r Reader) scanScope(scope Scope, visit func(storedRecord) error) error {
 // readBatch merges the first limit records of scan from rows and packs. It returns none on an error.
 func (r Reader) readBatch(scan Scan, limit int) (batch []storedRecord, _ error) {
 	bounds := fmt.Sprintf("id > ?1 AND id < ?2 ORDER BY id %s LIMIT %d", scan.getDirection(), limit)
-	if err := r.querier.Query(fmt.Sprintf(scanFormats[scan.Scope], bounds), func(row database.Row) error {
+	evictedIDs := ""
+	if scan.Scope == ScopeOpen || scan.Scope == ScopeResident {
+		if hasSchema, err := r.hasRunsSchema(); err != nil {
+			return nil, err
+		} else if hasSchema {
+			evictedIDs = fmt.Sprintf(selectEvictedIDs, bounds)
+		}
+	}
+	if err := r.querier.Query(fmt.Sprintf(scanFormats[scan.Scope], bounds, evictedIDs), func(row database.Row) error {
 		batch = append(batch, convertRow(row))
 		return nil
 	}, int64(scan.After), int64(scan.Before)); err != nil {

@@ -13,13 +13,17 @@ func (r Reader) ReadSnapshot() (record.Snapshot, error) {
 	if err := scanBodies(r, codeChannel, loader.addChannel, `SELECT body FROM callkernel_channels ORDER BY id`); err != nil {
 		return record.Snapshot{}, err
 	}
-	if err := r.scanScope(ScopeResident, loader.addRecord); err != nil {
+	if err := r.scanScope(scopeLoaded, loader.addRecord); err != nil {
 		return record.Snapshot{}, err
 	}
 	if err := loader.decodeRuns(); err != nil {
 		return record.Snapshot{}, err
 	}
-	err := r.querier.Query(`SELECT key, count(*) FROM callkernel_backlog GROUP BY key`, func(row database.Row) error {
+	var err error
+	if loader.EvictedRuns, err = r.readEvictedRunCounts(); err != nil {
+		return record.Snapshot{}, err
+	}
+	err = r.querier.Query(`SELECT key, count(*) FROM callkernel_backlog GROUP BY key`, func(row database.Row) error {
 		loader.Backlog = append(loader.Backlog, record.BacklogCount{Key: row.Int(0), Count: int(row.Int(1))})
 		return nil
 	})
@@ -39,9 +43,12 @@ func (l *snapshotLoader) decodeRuns() error {
 		if l.releasedRuns[stored.id] {
 			continue
 		}
-		l.Runs = append(l.Runs, record.RunRecord{})
-		if err := decodeBody(stored.body, &l.Runs[len(l.Runs)-1], codeRun); err != nil {
+		var run record.RunRecord
+		if err := decodeBody(stored.body, &run, codeRun); err != nil {
 			return err
+		}
+		if !run.IsEvicted {
+			l.Runs = append(l.Runs, run)
 		}
 	}
 	return nil

@@ -117,6 +117,8 @@ func (d *Decoder) allocateMessage(kind messageKind) Message {
 	switch kind {
 	case kindCall:
 		return appendElement(&d.calls, Call{Method: d.method})
+	case kindCallWithTerms:
+		return appendElement(&d.calls, Call{Method: d.method, Terms: &CallTerms{}})
 	case kindStatus:
 		return appendElement(&d.statuses, Status{})
 	case kindAck:

@@ -64,6 +64,7 @@ func newSampleFrame() Frame {
 			&Drain{IsRemoval: true},
 			&ShardQuery{Nonce: 14},
 			&ShardReport{Nonce: 14, Held: directory.ShardSet{1, 128}, Instances: []string{"trucks-1", "trucks-2"}},
+			&Call{Sequence: 14, CallID: id, Method: method, Terms: &CallTerms{Timeout: 300_000_000, IsCompensation: true}},
 		},
 	}
 }

@@ -37,7 +37,6 @@ const (
 	kindShardReport     messageKind = 43
 )
 
-func (*Call) getKind() messageKind         { return kindCall }
 func (*Cancel) getKind() messageKind       { return kindCancel }
 func (*Probe) getKind() messageKind        { return kindProbe }
 func (*Refusal) getKind() messageKind      { return kindRefusal }
@@ -166,6 +165,7 @@ func (m *Call) codeFields(c binenc.Coder) binenc.Coder {
 	binenc.Int(&c, &m.Deadline)
 	c.StringMap(&m.Metadata)
 	c.Bytes(&m.Request)
+	m.Terms.codeFields(&c)
 	return c
 }
 

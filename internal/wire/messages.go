@@ -107,6 +107,8 @@ type Call struct {
 	Deadline base.WallTime
 	Metadata map[string]string
 	Request  []byte
+	// Terms is nil if all of its fields are zero, and in a session before CallTermsVersion.
+	Terms *CallTerms
 }
 
 // Cancel asks the callee to stop a call. It can arrive before the Call, or instead of it.

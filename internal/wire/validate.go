@@ -82,6 +82,7 @@ func (m *Call) validateFields() error {
 		checkRange("Shard", m.Shard, NoShard, base.ShardCount-1),
 		checkRange("Lane", m.Lane, 0, LaneCount-1),
 		checkRange("Deadline", m.Deadline, 0, math.MaxInt64),
+		m.Terms.validateFields(),
 		checkRange("Metadata length", metadataBytes, 0, base.MaxTextBytes),
 		checkRange("Request length", len(m.Request), 0, base.PayloadBytesCeiling))
 }

@@ -1,0 +1,43 @@
+package wire
+
+import (
+	"math"
+	"time"
+
+	"github.com/gulmarfreight/callkernel/internal/binenc"
+)
+
+// CallTermsVersion is the first wire version that has Call.Terms.
+const CallTermsVersion = 3
+
+// kindCallWithTerms is a Call that is followed by its Terms.
+const kindCallWithTerms messageKind = 24
+
+// CallTerms holds the fields that most calls lack.
+type CallTerms struct {
+	// Timeout is the time that was left until Call.Deadline when the message was sent, or 0 without a deadline.
+	Timeout time.Duration
+	// IsCompensation lifts the handler's retry limit.
+	IsCompensation bool
+}
+
+func (m *Call) getKind() messageKind {
+	if m.Terms != nil {
+		return kindCallWithTerms
+	}
+	return kindCall
+}
+
+func (t *CallTerms) codeFields(c *binenc.Coder) {
+	if t != nil {
+		binenc.Int(c, &t.Timeout)
+		c.Bool(&t.IsCompensation)
+	}
+}
+
+func (t *CallTerms) validateFields() error {
+	if t == nil {
+		return nil
+	}
+	return checkRange("Timeout", t.Timeout, 0, math.MaxInt64)
+}
