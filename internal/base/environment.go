@@ -25,6 +25,11 @@ type Environment struct {
 	ReachCommitPoint func(CommitPoint)
 	// ChargeWork is called on the writer before count units of work, for which a simulator lets time pass.
 	ChargeWork func(work Work, count int)
+	// ReportViolation makes the writer check the machine's invariants, and compare it with the database, in
+	// each cycle. It receives what does not hold.
+	ReportViolation func(error)
+	// ShouldRollBack is asked before each group commit. If it returns true, the batch is rolled back and run again.
+	ShouldRollBack func() bool
 	// ExposeEvents receives a function that returns Stats.Events without waiting for the writer. Only a
 	// scheduler that runs one task at a time can call that safely.
 	ExposeEvents func(getEvents func() map[string]uint64)

@@ -94,6 +94,9 @@ func (e *Engine) commitBatch(b *batch) error {
 		*b = batch{inputs: b.inputs, advance: b.advance, jobLimit: b.jobLimit}
 		e.applyBatch(b)
 		e.batchSize = b.inputCount + b.jobCount
+		if e.rollBackIfInjected() {
+			continue
+		}
 		err := e.endTransaction()
 		if err != nil && b.abortedByFunction {
 			continue

@@ -12,12 +12,15 @@ func (e *Engine) endTransaction() error {
 		e.stopFenced()
 		return e.stopCause
 	}
+	e.checkImages()
 	hasWritten, err := e.commit()
 	if err != nil {
 		if code := base.GetCode(err); code != base.CodeDiskFull && code != base.CodeTransactionAborted {
 			e.stop(err)
 		}
 		e.rollBack()
+	} else {
+		e.checkStored(true, hasWritten)
 	}
 	e.release()
 	if hasWritten {
@@ -56,12 +59,14 @@ func (e *Engine) commit() (hasWritten bool, err error) {
 func (e *Engine) rollBack() {
 	e.stop(e.store.Rollback())
 	e.machine.Rollback()
+	e.checkStored(false, false)
 }
 
 // release sends the outputs. A read that fails outside a transaction stops the engine.
 func (e *Engine) release() {
 	if e.stopCause == nil {
 		e.machine.Release()
+		e.checkReleased()
 		e.stop(e.store.Err())
 	}
 }

@@ -68,6 +68,7 @@ type Engine struct {
 	alarm   base.Alarm
 	alarmAt time.Duration
 	batchState
+	checker    cycleChecker
 	conditions []*conditionWaiter
 	attempts   map[*protocol.Attempt]*Run
 	// attemptCount numbers the attempts, which gives them a deterministic order.

@@ -44,6 +44,7 @@ func (s *simulation) drawCluster() (err error) {
 	random := s.Random()
 	s.limits = drawLimits(random)
 	s.Tracef(world.TopicFault, "all", "limits %+v", s.limits)
+	s.ChecksInvariants, s.RollbackProbability = true, world.DrawElement(random, 0, 0, 0.02, 0.3)
 	s.WakeDelay = s.drawLatency(time.Microsecond, 200*time.Microsecond)
 	s.ClockReadCost = world.DrawElement(random, 0, time.Microsecond, 10*time.Microsecond)
 	s.Network.Latency = s.drawLatency(50*time.Microsecond, 20*time.Millisecond)

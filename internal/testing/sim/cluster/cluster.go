@@ -23,6 +23,10 @@ type Cluster struct {
 	AdjustLimits func(*base.Limits)
 	// ReachPoint, if set, is called when a live process reaches a Point.
 	ReachPoint func(*Instance, Point)
+	// ChecksInvariants makes each kernel check its invariants in each cycle, at a cost that is proportional to its open records.
+	ChecksInvariants bool
+	// RollbackProbability is the probability that a group commit is rolled back and run again.
+	RollbackProbability float64
 	// SharedDirectory, if set, replaces the copy of each process, whose memory is quadratic in a large cluster.
 	SharedDirectory *callkernel.Directory
 

@@ -130,6 +130,8 @@ func (p *Process) prepareKernel() (context.Context, callkernel.Config, error) {
 		AdjustLimits:     cluster.AdjustLimits,
 		ReachCommitPoint: p.reachCommitPoint,
 		ChargeWork:       p.chargeWork,
+		ReportViolation:  p.getViolationHandler(),
+		ShouldRollBack:   p.shouldRollBack,
 		ExposeEvents:     p.countEventsOnKill,
 	}), config, nil
 }
@@ -160,6 +162,26 @@ func (p *Process) countEventsOnKill(getEvents func() map[string]uint64) {
 			p.Instance.Cluster.Counters[name] += count
 		}
 	})
+}
+
+func (p *Process) getViolationHandler() func(error) {
+	if !p.Instance.Cluster.ChecksInvariants {
+		return nil
+	}
+	return func(err error) {
+		if p.IsAlive() {
+			p.Instance.Cluster.Fail(fmt.Errorf("invariant of %s: %w", p.Instance.Name, err))
+		}
+	}
+}
+
+func (p *Process) shouldRollBack() bool {
+	cluster := p.Instance.Cluster
+	if cluster.RollbackProbability == 0 || !p.IsAlive() || cluster.Random().Float64() >= cluster.RollbackProbability {
+		return false
+	}
+	cluster.Counters["fault_rollback"]++
+	return true
 }
 
 func (p *Process) reachCommitPoint(point base.CommitPoint) {
