@@ -62,7 +62,7 @@ func TestWALStaysBoundedUnderOverlappingViews(t *testing.T) {
 func (p *readerPool) isPausedWithSnapshots() bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return p.resumed != nil && p.activeCount > 0
+	return p.isPaused && p.activeCount > 0
 }
 
 func TestPauseRestartsWALOfIdleWriter(t *testing.T) {

@@ -28,18 +28,17 @@ func openConnection(path, vfs string, access sqlite.Access) (*connection, error)
 		return nil, err
 	}
 	conn.SetBusyTimeout(busyTimeout)
-	return &connection{
-		Conn:          conn,
-		kernelScripts: newScriptCache(func(query string) (*sqlite.Statement, string, error) { return conn.Prepare(query, nil) }),
-		updateScripts: newScriptCache((&guard{conn: conn}).prepare),
-		viewScripts:   newScriptCache((&guard{conn: conn, isReadOnly: true}).prepare),
-	}, nil
+	c := &connection{Conn: conn}
+	c.kernelScripts = newScriptCache(func(query string) (*sqlite.Statement, string, error) { return conn.Prepare(query, nil) })
+	c.updateScripts = newScriptCache((&guard{conn: c}).prepare)
+	c.viewScripts = newScriptCache((&guard{conn: c, isReadOnly: true}).prepare)
+	return c, nil
 }
 
-// configureMemory sizes the page cache. Temporary data stays in memory, because a container may
-// have no writable temporary directory.
+// configureMemory sizes the page cache. Sorts, temporary tables and savepoint journals spill to files. In
+// memory they are unbounded, and SQLite walks a savepoint's whole journal after each statement with a trigger.
 func (c *connection) configureMemory(cacheBytes int) error {
-	return c.exec(fmt.Sprintf("PRAGMA cache_size = -%d; PRAGMA temp_store = MEMORY", max(1, cacheBytes>>10)))
+	return c.exec(fmt.Sprintf("PRAGMA cache_size = -%d; PRAGMA temp_store = FILE", max(1, cacheBytes>>10)))
 }
 
 func (c *connection) exec(query string) error {

@@ -29,6 +29,8 @@ type Options struct {
 	CacheBytes int
 	// CheckpointPages is the WAL length at which Maintain checkpoints.
 	CheckpointPages int
+	// Scheduler suspends the Views that have to wait. Default: the system's.
+	Scheduler base.Scheduler
 }
 
 // Stats describes the files, and counts events since Open.
@@ -67,7 +69,7 @@ func Open(options Options) (*DB, error) {
 	defaults := base.NewDefaultLimits()
 	options.CacheBytes = cmp.Or(options.CacheBytes, defaults.CacheBytes)
 	options.CheckpointPages = cmp.Or(options.CheckpointPages, defaults.CheckpointPages)
-	if err := validatePath(options.Path); err != nil {
+	if err := ValidatePath(options.Path); err != nil {
 		return nil, err
 	}
 	db := &DB{}
@@ -79,7 +81,7 @@ func Open(options Options) (*DB, error) {
 		if db.lockFile, err = acquireLockFile(options.Path); err != nil {
 			return nil, err
 		}
-		db.readers = newReaderPool(options.Path)
+		db.readers = newReaderPool(options.Path, cmp.Or(options.Scheduler, base.NewSystemScheduler()))
 	}
 	if err := db.openWriter(options); err != nil {
 		db.hasFatalError = true

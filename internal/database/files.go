@@ -5,7 +5,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"strings"
 
 	"github.com/gofrs/flock"
 
@@ -14,17 +13,6 @@ import (
 
 // fileMode keeps payloads private. SQLite gives the WAL the mode of the database file.
 const fileMode = 0o600
-
-func validatePath(path string) error {
-	switch {
-	case path == "" || path == ":memory:":
-		return base.Errorf(base.CodeInvalidArgument, "database path %q must name a file: calls in memory would not survive a restart", path)
-	case strings.HasPrefix(path, "file:"):
-		return base.Errorf(base.CodeInvalidArgument, "database path %q must be a file path, not an SQLite URI", path)
-	default:
-		return nil
-	}
-}
 
 // createFile creates the database file unless it exists, and returns its resolved path. It never
 // opens an existing file: closing any descriptor drops all of this process's POSIX locks on it.

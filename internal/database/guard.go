@@ -35,14 +35,17 @@ var (
 // guard compiles an application's statements, and denies those that could affect another function
 // in the batch, the kernel's tables or durability.
 type guard struct {
-	conn       *sqlite.Conn
-	isReadOnly bool
+	conn        *connection
+	isReadOnly  bool
+	isMigration bool
+	// droppedTable is set while a DROP TABLE is compiled.
+	droppedTable string
 	// definesTable is set while a CREATE TABLE or ALTER TABLE is compiled.
 	definesTable bool
 }
 
 func (g *guard) prepare(query string) (*sqlite.Statement, string, error) {
-	g.definesTable = false
+	g.definesTable, g.droppedTable = false, ""
 	prepared, tail, err := g.conn.Prepare(query, g.authorize)
 	if prepared == nil {
 		return nil, tail, err
@@ -57,6 +60,9 @@ func (g *guard) prepare(query string) (*sqlite.Statement, string, error) {
 func (g *guard) checkStatement(prepared *sqlite.Statement, text string) error {
 	if g.isReadOnly && !prepared.IsReadOnly() {
 		return base.Errorf(base.CodeStatementDenied, "a write is not allowed in View; use Update")
+	}
+	if g.droppedTable != "" && !g.isMigration {
+		return g.conn.checkDropTable(g.droppedTable)
 	}
 	if g.definesTable {
 		if match := kernelTargetPattern.FindStringSubmatch(text); match != nil {
@@ -76,7 +82,7 @@ func (g *guard) authorize(action sqlite.Action) error {
 	case sqlite3.SQLITE_ATTACH, sqlite3.SQLITE_DETACH:
 		return base.Errorf(base.CodeStatementDenied, "ATTACH and DETACH are not allowed: a commit is atomic in one file only")
 	case sqlite3.SQLITE_PRAGMA:
-		return checkPragma(strings.ToLower(action.First), action.HasSecond)
+		return g.checkPragma(strings.ToLower(action.First), action.HasSecond)
 	case sqlite3.SQLITE_INSERT, sqlite3.SQLITE_UPDATE, sqlite3.SQLITE_DELETE:
 		return checkNames("a write to", action.First)
 	case sqlite3.SQLITE_ALTER_TABLE:
@@ -89,7 +95,10 @@ func (g *guard) authorize(action sqlite.Action) error {
 		return checkNames("creating", action.First)
 	case sqlite3.SQLITE_CREATE_INDEX, sqlite3.SQLITE_CREATE_TEMP_INDEX, sqlite3.SQLITE_CREATE_TRIGGER, sqlite3.SQLITE_CREATE_TEMP_TRIGGER:
 		return checkNames("an index or trigger that uses the name", action.First, action.Second)
-	case sqlite3.SQLITE_DROP_TABLE, sqlite3.SQLITE_DROP_VIEW, sqlite3.SQLITE_DROP_INDEX, sqlite3.SQLITE_DROP_TRIGGER:
+	case sqlite3.SQLITE_DROP_TABLE:
+		g.droppedTable = action.First
+		return checkNames("dropping", action.First)
+	case sqlite3.SQLITE_DROP_VIEW, sqlite3.SQLITE_DROP_INDEX, sqlite3.SQLITE_DROP_TRIGGER:
 		return checkNames("dropping", action.First, action.Second)
 	case sqlite3.SQLITE_ANALYZE:
 		// Statistics from a moment when a queue was empty would make the kernel's queries scan it.
@@ -100,11 +109,17 @@ func (g *guard) authorize(action sqlite.Action) error {
 	return nil
 }
 
-func checkPragma(name string, hasArgument bool) error {
-	if slices.Contains(pragmasWithArgument, name) || !hasArgument && slices.Contains(pragmasWithoutArgument, name) {
+func (g *guard) checkPragma(name string, hasArgument bool) error {
+	switch {
+	case slices.Contains(pragmasWithArgument, name), !hasArgument && slices.Contains(pragmasWithoutArgument, name):
 		return nil
+	case name != "foreign_keys" && name != "defer_foreign_keys":
+		return base.Errorf(base.CodeStatementDenied, "PRAGMA %s is not allowed: only read-only pragmas, optimize and user_version are", name)
+	case g.isMigration: // A script that follows SQLite's manual asks for what RunMigration does anyway.
+		return sqlite.ErrSkipAction
+	default:
+		return base.Errorf(base.CodeStatementDenied, "PRAGMA %s is not allowed here: use Kernel.Migrate, which suspends foreign keys", name)
 	}
-	return base.Errorf(base.CodeStatementDenied, "PRAGMA %s is not allowed: only read-only pragmas, optimize and user_version are", name)
 }
 
 func checkNames(operation string, names ...string) error {

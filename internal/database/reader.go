@@ -17,14 +17,14 @@ type Reader struct{ pool *readerPool }
 
 // OpenReader opens an existing database read-only. It takes no lock file.
 func OpenReader(path string) (*Reader, error) {
-	if err := validatePath(path); err != nil {
+	if err := ValidatePath(path); err != nil {
 		return nil, err
 	}
 	resolved, err := resolvePath(path)
 	if err != nil {
 		return nil, err
 	}
-	reader := &Reader{pool: newReaderPool(resolved)}
+	reader := &Reader{pool: newReaderPool(resolved, base.NewSystemScheduler())}
 	if err := reader.Read(context.Background(), func(Querier) error { return nil }); err != nil {
 		_ = reader.Close() // The error of Read is the cause.
 		return nil, err
@@ -46,7 +46,7 @@ func (r *Reader) Read(ctx context.Context, read func(Querier) error) error {
 // Backup writes one snapshot to the new file destination and syncs it. A partial copy never has
 // that name. Each of edits can write to the copy before it gets the name.
 func (r *Reader) Backup(ctx context.Context, destination string, edits ...func(Querier) error) error {
-	if err := validatePath(destination); err != nil {
+	if err := ValidatePath(destination); err != nil {
 		return err
 	}
 	// SQLite would apply another database's leftover WAL or journal to the copy.

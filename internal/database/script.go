@@ -21,6 +21,9 @@ const (
 // blankPattern matches SQL text without a statement.
 var blankPattern = regexp.MustCompile(`^(?:[\s;\x{feff}]|` + commentPattern + `)*$`)
 
+// dropPattern matches SQL text that is never cached, because the guard's verdict on it depends on the current schema.
+var dropPattern = regexp.MustCompile(`(?i)\bdrop\b`)
+
 // statement is a prepared statement and the source of each of its parameters.
 type statement struct {
 	*sqlite.Statement
@@ -158,7 +161,7 @@ func (c *scriptCache) acquire(query string) *script {
 		return cached
 	}
 	created := &script{cache: c, tail: query, isInUse: true}
-	if cached == nil && len(query) <= maxCachedQueryBytes && c.reserveEntry() {
+	if cached == nil && len(query) <= maxCachedQueryBytes && !dropPattern.MatchString(query) && c.reserveEntry() {
 		created.isCached = true
 		c.scripts[query] = created
 	}
