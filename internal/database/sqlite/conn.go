@@ -105,9 +105,6 @@ func (c *Conn) Close() (err error) {
 		err = c.unpinFiles() // The last connection needs an exclusive lock to delete the WAL.
 	}
 	err = cmp.Or(c.checkResult(sqlite3.Xsqlite3_close(c.tls, c.handle)), err)
-	if c.wal != nil && c.wal.syncThread != nil {
-		err = cmp.Or(err, c.wal.syncThread.Close())
-	}
 	for _, owned := range c.ownedBuffers {
 		owned.free(c.tls)
 	}

@@ -13,7 +13,7 @@ func TestFullWALIndexIsRecognizedAndStaysAnIOError(t *testing.T) {
 	tls := libc.NewTLS()
 	defer tls.Close()
 	for errno, expected := range map[syscall.Errno]bool{syscall.ENOSPC: true, syscall.EDQUOT: true, syscall.EIO: false} {
-		setErrno(tls, errno)
+		*getErrno(tls) = int32(errno)
 		err := newError(tls, sqlite3.SQLITE_IOERR_SHMSIZE)
 		assert.Equal(t, expected, IsWALIndexFull(err), errno)
 		assert.Equal(t, ClassIO, GetClass(err), errno)

@@ -7,8 +7,6 @@ import (
 
 	"modernc.org/libc"
 	sqlite3 "modernc.org/sqlite/lib"
-
-	"github.com/gulmarfreight/callkernel/internal/rawio"
 )
 
 // FileHooks injects faults into the I/O on databases and their WALs. A nil hook is skipped.
@@ -45,9 +43,6 @@ type file struct {
 	index   walIndex
 	// knownSize is at most the size of the WAL.
 	knownSize int64
-	// syncThread is nil unless this is the WAL of the unix VFS.
-	syncThread  *rawio.SyncThread
-	syncHistory syncHistory
 }
 
 // methodTable is allocated outside the Go heap, where the library's pointer conversions would fail

@@ -24,10 +24,5 @@ var initializeLibrary = sync.OnceValue(func() error {
 	defer tls.Close()
 	// fdatasync omits only timestamps. The setting has no effect on macOS.
 	sqlite3.Xmodernc_fdatasync(tls, 1)
-	if err := checkCode(tls, sqlite3.Xsqlite3_initialize(tls)); err != nil {
-		return err
-	}
-	// This needs the initialized library. It stores one word, so a concurrent reader gets the old or the
-	// new function, which are equivalent.
-	return installFcntl(tls)
+	return checkCode(tls, sqlite3.Xsqlite3_initialize(tls))
 })

@@ -22,7 +22,7 @@ func (c *Conn) AttachWAL(onCommit func(walFrames int)) (err error) {
 	}
 	c.database.index.walBuffer = &c.wal.pending
 	c.wal.isWAL, c.wal.pending.isEnabled = true, true
-	return c.startSyncThread()
+	return nil
 }
 
 // IsInRollbackMode reports whether the database file's header selects a rollback journal. Unlike a

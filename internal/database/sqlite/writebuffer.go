@@ -107,12 +107,6 @@ func (f *file) verifyFailedWrite(failed writeBuffer, writeCode int32) int32 {
 func handleSync(_ *libc.TLS, address uintptr, flags int32) int32 {
 	f := findFile(address)
 	f.syncedBytes, f.unsyncedBytes = f.unsyncedBytes, 0
-	if f.syncThread != nil {
-		defer f.syncHistory.recordEnd()
-		if code, isHandled := f.syncOnThread(); isHandled {
-			return code
-		}
-	}
 	hadPendingData := f.pending.length > 0
 	code := f.flush()
 	if code == sqlite3.SQLITE_OK && f.isWAL && hadPendingData {
