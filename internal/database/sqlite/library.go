@@ -12,10 +12,7 @@ import (
 // init makes the changes that are not thread-safe, before the service's goroutines can use the library.
 // It does not initialize the library, so the service can still configure it, the page cache included.
 func init() {
-	tls := libc.NewTLS()
-	defer tls.Close()
 	sqlite3.PatchIssue199() // Corrects the page size on linux/arm64, as the module's driver does.
-	installPageCache(tls)
 }
 
 // initializeLibrary makes the changes that are safe while other goroutines use the library.
