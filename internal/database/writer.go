@@ -116,7 +116,7 @@ func (db *DB) beginWrite() error {
 	switch {
 	case db.err != nil: // The transaction has already failed.
 	case !db.inTransaction:
-		err := db.writer.RunWithWriteLock(func() error { return db.writer.exec("BEGIN IMMEDIATE") })
+		err := db.writer.exec("BEGIN IMMEDIATE")
 		db.inTransaction = db.recordFailure(err) == nil
 		if db.function != nil {
 			db.isolation = isolationTransaction

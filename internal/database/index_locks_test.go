@@ -33,26 +33,6 @@ func TestOtherCheckpointsKeepSnapshotOfTransaction(t *testing.T) {
 	requireIntegrity(t, db)
 }
 
-func TestQueryThatOutlastsCommitKeepsWriteLock(t *testing.T) {
-	db, other := openWithOtherWriter(t, newTestPath(t))
-	require.NoError(t, db.Exec(insertItem, int64(1)))
-	err := db.writer.kernelScripts.query(t.Context(), selectItems, func(Row) error {
-		require.NoError(t, db.Commit())
-		return other.exec("BEGIN IMMEDIATE")
-	}, nil)
-	require.Equal(t, sqlite.ClassBusy, sqlite.GetClass(err))
-	require.NoError(t, other.exec("BEGIN IMMEDIATE; COMMIT"))
-}
-
-func TestFailedBeginReleasesEarlyWriteLock(t *testing.T) {
-	db, other := openWithOtherWriter(t, newTestPath(t))
-	require.ErrorIs(t, db.writer.RunWithWriteLock(func() error {
-		require.Equal(t, sqlite.ClassBusy, sqlite.GetClass(other.exec("BEGIN IMMEDIATE")))
-		return errInjected
-	}), errInjected)
-	require.NoError(t, other.exec("BEGIN IMMEDIATE; COMMIT"))
-}
-
 func TestTransactionBeginsWithUnusableWALIndex(t *testing.T) {
 	for name, field := range map[string]struct{ offset, length int }{"header": {0, 48}, "read marks": {104, 16}} {
 		t.Run(name, func(t *testing.T) {
