@@ -19,7 +19,5 @@ func init() {
 var initializeLibrary = sync.OnceValue(func() error {
 	tls := libc.NewTLS()
 	defer tls.Close()
-	// fdatasync omits only timestamps. The setting has no effect on macOS.
-	sqlite3.Xmodernc_fdatasync(tls, 1)
 	return checkCode(tls, sqlite3.Xsqlite3_initialize(tls))
 })
