@@ -3,7 +3,6 @@ package database
 import (
 	"errors"
 	"fmt"
-	"sync/atomic"
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/database/sqlite"
@@ -16,9 +15,6 @@ const (
 	// which a longer file is truncated. Below it the file is reused, since overwriting syncs faster
 	// than appending.
 	walLimitFactor = 4
-	// The threshold divided by writerShareDivisor is the most frames that the writer copies itself while
-	// the WAL is below that limit.
-	writerShareDivisor = 4
 	// syncsPerCheckpoint counts the sync of the WAL before the copy, and of the database file after it.
 	syncsPerCheckpoint = 2
 )
@@ -26,19 +22,15 @@ const (
 // ErrCheckpoint is in the chain of a checkpoint's fatal error, which leaves no commit in doubt.
 var ErrCheckpoint = errors.New("checkpoint")
 
-// checkpointer keeps the WAL bounded. Its copier does most of the work in the background. If commits
-// keep the copier from reaching the end of the WAL, the writer copies the rest.
+// checkpointer keeps the WAL bounded.
 //
 // The WAL restarts only at a moment when no reader uses it, which overlapping readers never offer by
 // themselves. So the writer waits briefly for short readers, and if the WAL still grows, new Views
 // wait for the running ones. A reader that outlasts both lets the WAL grow until it ends.
 type checkpointer struct {
 	conn *connection
-	// readers and copier are nil if the database has one connection.
-	readers *readerPool
-	copier  *walCopier
-	// copyResults is non-nil from the start of a background copy until its result is received.
-	copyResults     <-chan copyResult
+	// readers is nil if the database has one connection.
+	readers         *readerPool
 	thresholdFrames int
 
 	// walFrames is the WAL's length. It is compared with dueFrames for the next attempt, and with
@@ -47,8 +39,6 @@ type checkpointer struct {
 	// copiedFrames is how far the latest blocked attempt got, or -1.
 	copiedFrames int
 	stats        Stats
-	// hasIdleCopyFailed asks for an attempt by the writer, which reports a fatal error of the copier.
-	hasIdleCopyFailed atomic.Bool
 }
 
 // start makes the WAL durable and checkpoints it. After a kill or a failed sync, the page cache can
@@ -96,49 +86,23 @@ func (c *checkpointer) recordCommit(walFrames int) {
 func (c *checkpointer) requestCheckpoint() { c.dueFrames = 1 }
 
 func (c *checkpointer) isDue() bool {
-	if c.walFrames >= c.dueFrames || c.hasIdleCopyFailed.Load() {
+	if c.walFrames >= c.dueFrames {
 		return true
 	}
 	wasBlocked := c.copiedFrames >= 0
 	return wasBlocked && c.readers != nil && c.readers.isDrained()
 }
 
-// maintain starts or continues a checkpoint that is due. It returns only fatal errors.
+// maintain makes a checkpoint that is due. It returns only fatal errors.
 func (c *checkpointer) maintain() error {
-	isBelowLimit := c.walFrames < walLimitFactor*c.thresholdFrames
-	if c.copyResults != nil {
-		if len(c.copyResults) == 0 && isBelowLimit {
-			return nil
-		}
-		if c.waitForCopy() == sqlite.CheckpointBlocked {
-			return c.checkpoint()
-		}
-	}
 	if !c.isDue() {
-		return nil
-	}
-	// Any other value of dueFrames comes from a full disk or a blocked attempt.
-	if c.copier != nil && isBelowLimit && c.dueFrames == c.thresholdFrames &&
-		c.conn.CountUncopiedFrames() > c.thresholdFrames/writerShareDivisor {
-		c.copyResults = c.copier.startCopy()
 		return nil
 	}
 	return c.checkpoint()
 }
 
-func (c *checkpointer) waitForCopy() sqlite.CheckpointOutcome {
-	result := <-c.copyResults
-	c.copyResults = nil
-	c.stats.Syncs += result.syncCount
-	if result.outcome == sqlite.CheckpointComplete {
-		c.stats.Checkpoints++
-	}
-	return result.outcome
-}
-
 // checkpoint makes one attempt on the writer and schedules the next. It returns only fatal errors.
 func (c *checkpointer) checkpoint() error {
-	c.hasIdleCopyFailed.Store(false)
 	copiedFrames, err := c.copyFrames(0)
 	// Without progress since the last attempt, the same long reader blocks, and waiting is useless.
 	if sqlite.GetClass(err) == sqlite.ClassBusy && copiedFrames != c.copiedFrames {
@@ -152,6 +116,8 @@ func (c *checkpointer) checkpoint() error {
 	case class == sqlite.ClassBusy:
 		c.recordBlockedAttempt(copiedFrames)
 	case class != sqlite.ClassFull:
+		// Until the writer stops, reads must not rely on the pages that the failure may have lost.
+		c.conn.ResetCheckpointProgress()
 		return fmt.Errorf("%w: %w", ErrCheckpoint, err)
 	}
 	return nil
@@ -160,22 +126,7 @@ func (c *checkpointer) checkpoint() error {
 func (c *checkpointer) copyFrames(timeout time.Duration) (copiedFrames int, err error) {
 	c.conn.SetBusyTimeout(timeout)
 	defer c.conn.SetBusyTimeout(busyTimeout)
-	if c.copier == nil {
-		return c.conn.Checkpoint()
-	}
-	err = c.copier.runExclusively(func() (err error) {
-		copiedFrames, err = c.conn.Checkpoint()
-		return err
-	})
-	return copiedFrames, err
-}
-
-// checkpointWithoutWriter uses a pause of Views that an idle writer would miss. It runs on a timer's
-// goroutine.
-func (c *checkpointer) checkpointWithoutWriter() {
-	if c.copier.copyWithWriteLock() != nil {
-		c.hasIdleCopyFailed.Store(true)
-	}
+	return c.conn.Checkpoint()
 }
 
 func (c *checkpointer) recordCompletion(copiedFrames int) {
@@ -198,6 +149,6 @@ func (c *checkpointer) recordBlockedAttempt(copiedFrames int) {
 		c.readers.resume() // The blocking reader is not a View.
 	case c.walFrames >= c.pauseFrames:
 		c.pauseFrames = 2 * c.walFrames
-		c.readers.pause(c.checkpointWithoutWriter)
+		c.readers.pause(func() {})
 	}
 }

@@ -73,6 +73,7 @@ func TestPauseRestartsWALOfIdleWriter(t *testing.T) {
 		}
 		return nil
 	}))
+	require.NoError(t, db.Maintain())
 	require.NoError(t, db.View(t.Context(), func(*Tx) error {
 		commitStatement(t, db, insertLargeItem)
 		require.Less(t, db.checkpointer.walFrames, testCheckpointPages)

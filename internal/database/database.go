@@ -124,9 +124,6 @@ func (db *DB) openWriter(options Options) (err error) {
 	if err := db.checkpointer.start(db.pageBytes); err != nil || options.VFS != "" {
 		return err
 	}
-	if db.checkpointer.copier, err = openWALCopier(options.Path); err != nil {
-		return err
-	}
 	return errors.Join(db.writer.PinFiles(), db.presence.start(options.Path))
 }
 
@@ -158,9 +155,6 @@ func (db *DB) closeWriter() error {
 	if db.hasFatalError {
 		// A sync that follows a failed one can succeed without writing, so the WAL must survive.
 		err = errors.Join(err, db.writer.DisableCheckpointOnClose())
-	}
-	if copier := db.checkpointer.copier; copier != nil {
-		err = errors.Join(err, copier.close())
 	}
 	return errors.Join(err, db.writer.close())
 }

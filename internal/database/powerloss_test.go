@@ -26,7 +26,7 @@ type crashImage struct {
 }
 
 // crashRecorder takes a crashImage just before each sync of the database at path completes. Unlike
-// faultDisk, it works on the operating system's files, so the database has its copier.
+// faultDisk, it works on the operating system's files.
 type crashRecorder struct {
 	t           *testing.T
 	path        string
@@ -103,21 +103,15 @@ func requireRecovery(t *testing.T, image crashImage) {
 	require.GreaterOrEqual(t, queryIntegers(t, db, "SELECT count(*) FROM items")[0], image.commitCount)
 }
 
-func TestEveryCommitSurvivesPowerLossDuringBackgroundCopies(t *testing.T) {
-	const copyCount = 12
+func TestEveryCommitSurvivesPowerLossOnSystemFiles(t *testing.T) {
+	const checkpointCount = 12
 	recorder := &crashRecorder{t: t, path: newTestPath(t), synced: map[string][]byte{}}
 	sqlite.InterceptFiles(sqlite.FileHooks{BeforeWrite: recorder.handleWrite, BeforeSync: recorder.handleSync})
 	db := openTestDB(t, Options{Path: recorder.path, CheckpointPages: testCheckpointPages})
 	sqlite.InterceptFiles(sqlite.FileHooks{})
 
-	for range copyCount {
-		for db.checkpointer.copyResults == nil {
-			recorder.commitItem(db)
-		}
-		for db.checkpointer.copyResults != nil {
-			time.Sleep(rand.N(15 * time.Millisecond))
-			recorder.commitItem(db)
-		}
+	for db.GetStats().Checkpoints < checkpointCount {
+		recorder.commitItem(db)
 	}
 	require.NoError(t, db.Close())
 

@@ -107,7 +107,6 @@ func TestTemporaryTableOutgrowsCache(t *testing.T) {
 func losePartiallyCheckpointedPage(t *testing.T, path string) *DB {
 	t.Helper()
 	db := openTestDB(t, Options{Path: path, CheckpointPages: 1})
-	db.checkpointer.waitForCopy() // It would otherwise sync the next commit's pages too.
 	// The descriptor stays open to the end, since closing it would drop SQLite's locks.
 	file, err := os.OpenFile(path, os.O_WRONLY, 0)
 	require.NoError(t, err)

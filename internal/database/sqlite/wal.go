@@ -61,43 +61,6 @@ func (c *Conn) Checkpoint() (copiedFrames int, err error) {
 	return int(*getPointer[int32](output)), c.checkResult(code)
 }
 
-// CheckpointOutcome says how far a passive checkpoint got.
-type CheckpointOutcome int
-
-// The outcomes of a passive checkpoint.
-const (
-	// CheckpointBlocked means that a reader still needs pages that the WAL would replace.
-	CheckpointBlocked CheckpointOutcome = iota
-	// CheckpointBehind means that a commit extended the WAL during the copy.
-	CheckpointBehind
-	// CheckpointComplete means that the copy reached the end of the WAL. A transaction that begins
-	// before any further commit restarts the WAL.
-	CheckpointComplete
-)
-
-// CheckpointPassively copies as much of the WAL as readers allow, without the write lock. Unless the
-// outcome is CheckpointBlocked, the copied pages are synced.
-func (c *Conn) CheckpointPassively() (CheckpointOutcome, error) {
-	output := c.tls.Alloc(2 * wordBytes)
-	defer c.tls.Free(2 * wordBytes)
-	syncCount := c.database.syncCount
-	code := sqlite3.Xsqlite3_wal_checkpoint_v2(c.tls, c.handle, 0, sqlite3.SQLITE_CHECKPOINT_PASSIVE, output, output+wordBytes)
-	walFrames, copiedFrames := *getPointer[int32](output), *getPointer[int32](output + wordBytes)
-	if code != sqlite3.SQLITE_OK || copiedFrames < walFrames {
-		return CheckpointBlocked, c.checkResult(code)
-	}
-	if c.database.syncCount == syncCount { // SQLite syncs only at the end of the WAL.
-		if err := checkCode(c.tls, c.database.sync(sqlite3.SQLITE_SYNC_FULL)); err != nil {
-			return CheckpointBlocked, err
-		}
-	}
-	// A restart of the WAL resets the count of copied frames.
-	if current, _ := c.database.readIndexField(copiedFramesOffset); current == uint32(copiedFrames) && c.CountUncopiedFrames() > 0 {
-		return CheckpointBehind, nil
-	}
-	return CheckpointComplete, nil
-}
-
 // GetSyncedBytes returns the number of bytes that were written to the WAL between its last two syncs.
 func (c *Conn) GetSyncedBytes() int64 { return c.wal.syncedBytes }
 

@@ -50,14 +50,6 @@ func (c *Conn) ResetCheckpointProgress() {
 	}
 }
 
-// CountUncopiedFrames returns the number of frames that no checkpoint has copied. It takes no lock, so
-// it is an estimate. It requires the operating system's VFS.
-func (c *Conn) CountUncopiedFrames() int {
-	lastFrame, _ := c.database.readIndexField(lastFrameOffset)
-	copiedFrames, _ := c.database.readIndexField(copiedFramesOffset)
-	return max(0, int(lastFrame)-int(copiedFrames))
-}
-
 // isCheckpointComplete reports whether the starting checkpoint copies the whole WAL, and thus ends
 // with a sync. Without the write lock, another program could extend the WAL meanwhile.
 func (f *file) isCheckpointComplete() bool {
