@@ -17,6 +17,10 @@ type Environment struct {
 	WrapNetwork func(Network) Network
 	// VFS names a registered SQLite VFS. The database then has one connection and no lock file.
 	VFS string
+	// FileSystem replaces the operating system's files. It must show the same files as VFS.
+	FileSystem FileSystem
+	// FileHooks apply to the databases and to the default FileSystem.
+	FileHooks FileHooks
 	// FileIdentity replaces the identity that is read from the file system.
 	FileIdentity string
 	// AdjustLimits changes the limits after the configuration has been applied.
@@ -63,7 +67,7 @@ func WithEnvironment(ctx context.Context, environment Environment) context.Conte
 	return context.WithValue(ctx, environmentKey{}, environment)
 }
 
-// GetEnvironment returns the environment in ctx, with defaults for Scheduler, Random,
+// GetEnvironment returns the environment in ctx, with defaults for Scheduler, Random, FileSystem,
 // ReachCommitPoint and ChargeWork.
 func GetEnvironment(ctx context.Context) Environment {
 	environment, _ := ctx.Value(environmentKey{}).(Environment)
@@ -72,6 +76,9 @@ func GetEnvironment(ctx context.Context) Environment {
 	}
 	if environment.Random == nil {
 		environment.Random = rand.NewPCG(rand.Uint64(), rand.Uint64())
+	}
+	if environment.FileSystem == nil {
+		environment.FileSystem = NewSystemFileSystem(environment.FileHooks)
 	}
 	if environment.ReachCommitPoint == nil {
 		environment.ReachCommitPoint = func(CommitPoint) {}

@@ -126,6 +126,7 @@ func (p *Process) prepareKernel() (context.Context, callkernel.Config, error) {
 		Random:           rand.NewPCG(cluster.Random().Uint64(), 0),
 		Network:          p.newNetwork(),
 		VFS:              vfsName,
+		FileSystem:       instance.Disk.NewFileSystem(p.Process),
 		FileIdentity:     instance.FileIdentity,
 		AdjustLimits:     cluster.AdjustLimits,
 		ReachCommitPoint: p.reachCommitPoint,
