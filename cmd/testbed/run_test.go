@@ -86,6 +86,12 @@ func TestRunInjectsEveryFaultAndCheckFindsALostDatabase(t *testing.T) {
 	startTestbed(t, "check", directory).requireFailure(t, `testbed: [1-9]\d* violations`)
 }
 
+func TestPendingWorkFailsTheRunWithoutAViolation(t *testing.T) {
+	t.Parallel()
+	run := startTestbed(t, "run", "testdata/undrained.yaml")
+	run.requireFailure(t, `testbed: 0 violations, [1-9]\d* unfinished calls\n[1-9]\d* hooks were still pending`)
+}
+
 func TestRestoredInstanceIsRecoveredDespiteAPowerLoss(t *testing.T) {
 	t.Parallel()
 	run := startTestbed(t, "run", "testdata/restore.yaml")

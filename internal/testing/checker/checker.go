@@ -64,8 +64,8 @@ func (c *Checker) Check(options Options) (Summary, error) {
 	if c.err != nil {
 		return Summary{}, c.err
 	}
-	if options.IsLocal != nil && (options.PartialRunStates || len(options.Losses) > 0) {
-		return Summary{}, errors.New("Options.IsLocal cannot be combined with PartialRunStates or Losses")
+	if options.GetHostIndex != nil && (options.PartialRunStates || len(options.Losses) > 0) {
+		return Summary{}, errors.New("Options.GetHostIndex cannot be combined with PartialRunStates or Losses")
 	}
 	if options.VisitCall != nil {
 		options.VisitCall = serializeVisits(options.VisitCall)
@@ -101,9 +101,12 @@ func (c *Checker) checkPartitions(options Options, lineage lineage) (Summary, er
 		})
 	}
 	err := workers.Wait()
-	var summary Summary
+	summary := Summary{HostIndex: options.HostIndex}
 	for index := range evaluators {
 		summary.addSummary(&evaluators[index].summary)
+		for hostIndex, word := range evaluators[index].summary.Links {
+			summary.Links.addWord(hostIndex, word)
+		}
 	}
 	return summary, err
 }

@@ -12,9 +12,10 @@ import (
 )
 
 const (
-	callerName = "booking-1"
-	calleeName = "payments-1"
-	testDigest = 77
+	callerName      = "booking-1"
+	calleeName      = "payments-1"
+	otherCalleeName = "payments-2"
+	testDigest      = 77
 )
 
 var (
@@ -107,11 +108,19 @@ func checkHistory(t testing.TB, history History, options Options) Summary {
 }
 
 // checkPerMachine checks each instance alone and passes its summary through JSON.
-func checkPerMachine(t *testing.T, history History) (summaries []Summary) {
+func checkPerMachine(t *testing.T, history History) []Summary {
 	t.Helper()
-	for _, instance := range []string{callerName, calleeName} {
+	return checkPerMachineWithPending(t, history, nil)
+}
+
+func checkPerMachineWithPending(t *testing.T, history History, pending *PendingWork) (summaries []Summary) {
+	t.Helper()
+	instances := []string{callerName, calleeName, otherCalleeName}
+	for hostIndex, instance := range instances {
 		local := slices.DeleteFunc(slices.Clone(history), func(event Event) bool { return event.Instance != instance })
-		encoded, err := json.Marshal(checkHistory(t, local, Options{IsLocal: func(name string) bool { return name == instance }}))
+		encoded, err := json.Marshal(checkHistory(t, local, Options{
+			HostIndex: hostIndex, GetHostIndex: func(name string) int { return slices.Index(instances, name) }, Pending: pending,
+		}))
 		require.NoError(t, err)
 		require.Less(t, len(encoded), 24<<10)
 		summaries = append(summaries, Summary{})
@@ -168,7 +177,7 @@ func TestMergeListsDifferencesBetweenMachines(t *testing.T) {
 	summaries := checkPerMachine(t, buildManyCalls(2000, func(index int) bool { return index%40 != 0 }))
 	assert.EqualValues(t, 50, Merge(summaries...).Verdicts[G1].ViolationCount)
 	require.NoError(t, BuildLocalReport(summaries[0]).Err())
-	require.ErrorContains(t, Merge(summaries[0]).Err(), "too many calls to list")
+	require.ErrorContains(t, Merge(summaries[0]).Err(), "hosts 0 and 1 disagree")
 }
 
 func TestSpilledHistoryGivesTheSameReport(t *testing.T) {

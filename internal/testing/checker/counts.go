@@ -36,6 +36,10 @@ type Counts struct {
 	RolledBack int64 `json:"calls_rolled_back"`
 	// Unfinished calls are committed and have no final state. They include calls still in doubt.
 	Unfinished int64 `json:"calls_unfinished"`
+	// PendingHooks had yet to commit when the run stopped, according to Options.Pending.
+	PendingHooks int64 `json:"hooks_pending"`
+	// LinksNotCompared counts the pairs of hosts whose differences can be due to unfinished calls.
+	LinksNotCompared int64 `json:"host_pairs_not_compared"`
 	// InDoubt calls were seen in doubt at some time.
 	InDoubt int64 `json:"calls_in_doubt"`
 	// LostCalls and LostEffects were lost with the caller's and the callee's disk.
@@ -81,7 +85,7 @@ func (e *evaluator) countCall(commit, final *Event) {
 		e.summary.Cancelled++
 	default:
 		call.State = base.StatePending
-		e.summary.addUnfinished(e.subject.id, func() Violation { return e.describeGroup(G2, "the call has no final state") })
+		e.countUnfinished()
 	}
 	if e.options.VisitCall != nil {
 		e.options.VisitCall(call)

@@ -125,21 +125,23 @@ func (e *evaluator) reportViolation(property Property, format string, args ...an
 	e.summary.addViolation(property, func() Violation { return e.describeGroup(property, fmt.Sprintf(format, args...)) })
 }
 
-func (g *group) describeGroup(property Property, message string) Violation {
+func (e *evaluator) describeGroup(property Property, message string) Violation {
 	violation := Violation{Property: property, Message: message}
-	if g.subject.kind == subjectCall {
-		violation.CallID = g.subject.id
+	if e.subject.kind == subjectCall {
+		violation.CallID = e.subject.id
 	}
-	events := slices.Clone(g.events)
+	events := slices.Clone(e.events)
 	slices.SortStableFunc(events, func(a, b Event) int { return cmp.Compare(a.Time, b.Time) })
-	timelineBytes := 0
+	remainingBytes := maxTimelineBytes
+	if e.options.GetHostIndex != nil {
+		remainingBytes = maxRemoteTimelineBytes
+	}
 	for index := len(events) - 1; index >= 0; index-- {
 		if events[index].CallID == violation.CallID {
 			events[index].CallID, events[index].Token = base.CallID{}, 0
 		}
 		line := events[index].String()
-		timelineBytes += len(line)
-		if timelineBytes > maxTimelineBytes {
+		if remainingBytes -= len(line); remainingBytes < 0 {
 			violation.Timeline = append(violation.Timeline, fmt.Sprintf("(%d earlier events)", index+1))
 			break
 		}

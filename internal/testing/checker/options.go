@@ -7,13 +7,17 @@ import (
 // Options describes the run that produced a history. The zero value is the strictest: a drained
 // run on one machine that lost no disk.
 type Options struct {
-	// IsLocal reports whether the history includes the events of instance. Outcomes of calls with
-	// any other instance are compared when summaries are merged. Default: every instance is local.
-	IsLocal func(instance string) bool
+	// GetHostIndex returns the host whose history includes the events of instance, and HostIndex is this one.
+	// Outcomes of calls between hosts are compared when summaries are merged. Default: every instance is local.
+	GetHostIndex func(instance string) int
+	HostIndex    int
+	// Pending, if set, separates work that was pending when the run stopped from violations. It is needed with
+	// GetHostIndex if calls are unfinished.
+	Pending *PendingWork
 	// InProgress says that the run has not drained, so hooks and timers may still be pending.
 	InProgress bool
 	// PartialRunStates says that some runs have no KindRunEnded event. Like Losses, it cannot be combined with
-	// IsLocal.
+	// GetHostIndex.
 	PartialRunStates bool
 	// SteppedClocks lists the instances whose wall clock was stepped.
 	SteppedClocks []string

@@ -100,7 +100,10 @@ func Merge(summaries ...Summary) Report {
 		total.addSummary(&summaries[index])
 		unfinishedIDs = append(unfinishedIDs, summaries[index].UnfinishedIDs...)
 	}
-	total.checkRemoteClaims(unfinishedIDs)
+	areUnfinishedListed := int64(len(unfinishedIDs)) == total.Unfinished
+	if isDecoded := total.checkRemoteClaims(unfinishedIDs, areUnfinishedListed); !isDecoded || !areUnfinishedListed {
+		total.checkLinks(summaries)
+	}
 	report := Report{Counts: total.Counts, ViolationCount: total.ViolationCount, Examples: total.Examples, UnfinishedExamples: total.UnfinishedExamples}
 	for property, text := range properties {
 		report.Verdicts = append(report.Verdicts, Verdict{text.name, text.statement, total.Checks[property], total.Violations[property]})
@@ -111,12 +114,12 @@ func Merge(summaries ...Summary) Report {
 // BuildLocalReport returns the report for one machine of several. It leaves out the comparison of
 // callers and callees across machines, which only [Merge] of all summaries can make.
 func BuildLocalReport(summary Summary) Report {
-	summary.RemoteClaims = sketch{}
+	summary.RemoteClaims, summary.Links = sketch{}, nil
 	return Merge(summary)
 }
 
-// checkRemoteClaims reports the claims that no machine matched.
-func (s *Summary) checkRemoteClaims(unfinishedIDs []base.CallID) {
+// checkRemoteClaims reports the claims that no machine matched, and returns whether it could list them all.
+func (s *Summary) checkRemoteClaims(unfinishedIDs []base.CallID, areUnfinishedListed bool) (isDecoded bool) {
 	var callIDs []base.CallID
 	unmatched := make(map[base.CallID][]sidedClaim)
 	for entry, ok := s.RemoteClaims.removeClaim(); ok; entry, ok = s.RemoteClaims.removeClaim() {
@@ -126,14 +129,14 @@ func (s *Summary) checkRemoteClaims(unfinishedIDs []base.CallID) {
 		unmatched[entry.callID] = append(unmatched[entry.callID], entry)
 	}
 	for _, id := range callIDs {
+		isFinalAtCaller := slices.ContainsFunc(unmatched[id], func(entry sidedClaim) bool { return entry.side == callerSide })
+		if !isFinalAtCaller && !areUnfinishedListed {
+			continue // The call may be one of the unfinished calls that are not listed.
+		}
 		property, message := describeDisagreement(unmatched[id])
 		s.addViolation(property, func() Violation { return Violation{Property: property, CallID: id, Message: message} })
 	}
-	if s.RemoteClaims != (sketch{}) {
-		s.addViolation(G2, func() Violation {
-			return Violation{Property: G2, Message: "callers and callees disagree on too many calls to list, or a machine's summary is missing"}
-		})
-	}
+	return s.RemoteClaims == (sketch{})
 }
 
 // String returns a line per property, followed by the examples.
@@ -153,10 +156,10 @@ func (r Report) formatExamples() string {
 	return text.String()
 }
 
-// Err returns an error with the examples if there is a violation or an unfinished call.
+// Err returns an error with the examples if there is a violation, an unfinished call or a pending hook.
 func (r Report) Err() error {
-	if r.ViolationCount == 0 && r.Unfinished == 0 {
+	if r.ViolationCount == 0 && r.Unfinished == 0 && r.PendingHooks == 0 {
 		return nil
 	}
-	return fmt.Errorf("%d violations and %d unfinished calls\n%s", r.ViolationCount, r.Unfinished, r.formatExamples())
+	return fmt.Errorf("%d violations and %d unfinished calls, %d pending hooks\n%s", r.ViolationCount, r.Unfinished, r.PendingHooks, r.formatExamples())
 }

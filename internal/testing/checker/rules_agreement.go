@@ -95,11 +95,17 @@ type sidedClaim struct {
 
 // routeClaim defers a claim to Merge if peer is on another machine, or else appends it to unmatched.
 func (e *evaluator) routeClaim(unmatched []sidedClaim, candidate sidedClaim, peer string) []sidedClaim {
-	if e.options.IsLocal == nil || e.options.IsLocal(peer) {
+	if e.isLocal(peer) {
 		return append(unmatched, candidate)
 	}
 	e.summary.RemoteClaims.addClaim(candidate)
+	e.summary.Links.addClaim(e.options.GetHostIndex(peer), candidate)
 	return unmatched
+}
+
+// isLocal reports whether this history holds the events of instance, or instance is unknown.
+func (e *evaluator) isLocal(instance string) bool {
+	return instance == "" || e.options.GetHostIndex == nil || e.options.GetHostIndex(instance) == e.options.HostIndex
 }
 
 // describeDisagreement explains the claims on one call that the other side does not match.

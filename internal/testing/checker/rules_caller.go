@@ -15,6 +15,9 @@ func (e *evaluator) checkCall() {
 	isAnyLossUndetected := e.isLossUndetected
 	e.isLossUndetected = e.isCallerLossUndetected
 	final := e.checkFinalState()
+	if final.State == base.StateDone && final.Digest == 0 && e.isHookPending(PendingHook{e.subject.id, KindResultRow}) {
+		final = Event{} // Nobody has seen the response, so it cannot be compared with the effect yet.
+	}
 	commit := e.findEvent(KindCallRow, KindCommitted, KindResultRow)
 	e.checkCommit(commit)
 	e.checkRevisions()

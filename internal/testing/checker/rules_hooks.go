@@ -17,8 +17,8 @@ func (e *evaluator) checkHookRows(kind Kind, isAllowed, isRequired bool) {
 		e.reportViolation(Hooks, "expected one %s, found %d", kind, rowCount)
 	case rowCount == 1 && !isAllowed:
 		e.reportViolation(Hooks, "expected no %s, found one", kind)
-	case rowCount == 0 && isRequired && !e.options.InProgress:
-		e.reportViolation(Hooks, "expected one %s, found none", kind)
+	case rowCount == 0 && isRequired:
+		e.reportMissingHook(PendingHook{e.subject.id, kind}, "expected one %s, found none", kind)
 	}
 }
 
@@ -37,9 +37,9 @@ func (e *evaluator) checkCalleeHooks() {
 		if row.Kind == KindCompensationRow && hasEffect {
 			e.reportViolation(Hooks, "child %s was compensated although its parent is done", row.CallID)
 		}
-		if row.Kind == KindResultRow && row.State == base.StateDone && !row.HasFlag(FlagDetached) && isAborted && !e.options.InProgress &&
+		if row.Kind == KindResultRow && row.State == base.StateDone && !row.HasFlag(FlagDetached) && isAborted &&
 			!slices.ContainsFunc(e.childRows, func(other *Event) bool { return other.Kind == KindCompensationRow && other.CallID == row.CallID }) {
-			e.reportViolation(Hooks, "child %s is done under an aborted parent and was not compensated", row.CallID)
+			e.reportMissingHook(PendingHook{row.CallID, KindCompensationRow}, "child %s is done under an aborted parent and was not compensated", row.CallID)
 		}
 	}
 }

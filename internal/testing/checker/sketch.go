@@ -31,8 +31,12 @@ func (c *sketchCell) addCell(other sketchCell, weight side) {
 	}
 }
 
+func (c claim) buildCell() sketchCell {
+	return newSketchCell(uint64(c.callID.Epoch), uint64(c.callID.Counter), c.fingerprint<<stateBits|uint64(c.state))
+}
+
 func (s *sketch) addClaim(entry sidedClaim) {
-	cell := newSketchCell(uint64(entry.callID.Epoch), uint64(entry.callID.Counter), entry.fingerprint<<stateBits|uint64(entry.state))
+	cell := entry.buildCell()
 	for row := range s {
 		s[row][HashWords(cell[4], uint64(row))%sketchColumnCount].addCell(cell, entry.side)
 	}

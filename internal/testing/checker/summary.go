@@ -11,7 +11,9 @@ const (
 	maxExampleCount           = 3
 	maxUnfinishedExampleCount = 1
 	maxTimelineBytes          = 2500
-	maxUnfinishedIDCount      = 64
+	// maxRemoteTimelineBytes applies on several hosts, and leaves room for the links.
+	maxRemoteTimelineBytes = 1250
+	maxUnfinishedIDCount   = 64
 )
 
 // Summary is the result of checking one machine's history. It is encoded as JSON.
@@ -26,6 +28,8 @@ type Summary struct {
 	// UnfinishedIDs lets Merge tell a result that has not arrived from a disagreement.
 	UnfinishedIDs []base.CallID `json:"unfinished_ids,omitzero"`
 	RemoteClaims  sketch        `json:"remote_claims,omitzero"`
+	HostIndex     int           `json:"host_index"`
+	Links         linkDigests   `json:"links,omitzero"`
 }
 
 func (s *Summary) addViolation(property Property, describe func() Violation) {
@@ -36,9 +40,7 @@ func (s *Summary) addViolation(property Property, describe func() Violation) {
 	}
 }
 
-func (s *Summary) addUnfinished(id base.CallID, describe func() Violation) {
-	s.Unfinished++
-	s.UnfinishedIDs = appendUpTo(maxUnfinishedIDCount, s.UnfinishedIDs, id)
+func (s *Summary) addUnfinishedExample(describe func() Violation) {
 	if len(s.UnfinishedExamples) < maxUnfinishedExampleCount {
 		s.UnfinishedExamples = append(s.UnfinishedExamples, describe())
 	}

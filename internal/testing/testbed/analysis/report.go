@@ -21,6 +21,8 @@ type Report struct {
 
 	report.Calls
 
+	HooksPending int64 `json:"hooks_pending"`
+
 	OverheadP999Ms     report.Quantile `json:"overhead_p999_ms"`
 	CallsTouched       int64           `json:"calls_touched"`
 	TouchedP50Ms       report.Quantile `json:"touched_p50_ms"`
@@ -106,6 +108,7 @@ func buildReport(check checker.Report, summaries ...*Summary) *Report {
 		Violations: check.ViolationCount, CallsOffered: check.Offered, CallsCommitted: check.Committed, CallsDone: check.Done,
 		CallsFailed: check.Failed, CallsCancelled: check.Cancelled, CallsRefused: check.Refused, CallsUnfinished: check.Unfinished,
 	}
+	r.HooksPending = check.PendingHooks
 	r.CancelsStopped, r.CancelsAlreadyFinished = check.CancelsStopped, check.CancelsAlreadyFinished
 	r.SetRates(report.Measurements{
 		Usage: processes.Usage, Overhead: &calls.Untouched,
@@ -186,10 +189,14 @@ func (r *Report) setProcessFigures(processes *processFigures) {
 	r.DuplicatesRefusedAfterGC = r.Counters[report.EventDuplicateRefused]
 }
 
-// Err returns an error after a violation, an unfinished call or an unexpected exit.
+// Err returns an error after a violation, an unfinished call, a pending hook or an unexpected exit.
 func (r *Report) Err() error {
-	if r.UnexpectedExits > 0 {
-		return errors.Join(r.Calls.Err(), fmt.Errorf("%d instance processes exited unexpectedly", r.UnexpectedExits))
+	errs := []error{r.Calls.Err()}
+	if r.HooksPending > 0 {
+		errs = append(errs, fmt.Errorf("%d hooks were still pending when the run stopped", r.HooksPending))
 	}
-	return r.Calls.Err()
+	if r.UnexpectedExits > 0 {
+		errs = append(errs, fmt.Errorf("%d instance processes exited unexpectedly", r.UnexpectedExits))
+	}
+	return errors.Join(errs...)
 }

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/testing/checker"
@@ -91,12 +90,16 @@ func summarizeHistory(ctx context.Context, manifest *instance.Manifest) (*Summar
 func checkHistory(ctx context.Context, manifest *instance.Manifest, options checker.Options) (checker.Summary, error) {
 	history := checker.New(manifest.HistoryDirectory)
 	defer history.Close()
-	if err := manifest.ReadHistory(ctx, history); err != nil {
+	options.Pending = checker.NewPendingWork()
+	if err := manifest.ReadHistory(ctx, history, options.Pending); err != nil {
 		return checker.Summary{}, err
 	}
 	if manifest.HostCount > 1 {
-		names := manifest.ListLocalInstances()
-		options.IsLocal = func(name string) bool { return slices.Contains(names, name) }
+		hostIndexes := make(map[string]int)
+		for _, planned := range manifest.Instances {
+			hostIndexes[planned.Name] = planned.HostIndex
+		}
+		options.HostIndex, options.GetHostIndex = manifest.HostIndex, func(name string) int { return hostIndexes[name] }
 	}
 	for _, event := range manifest.Events {
 		if event.Kind == scenario.ClockStep {

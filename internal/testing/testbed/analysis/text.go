@@ -46,5 +46,8 @@ func (r *Report) WriteText(output io.Writer) {
 		fmt.Fprintf(output, "lost disks  %d calls and %d effects lost, %d calls in doubt, %d inside the limit of G8\n",
 			counts.LostCalls, counts.LostEffects, counts.InDoubt, counts.WithinLimit)
 	}
-	fmt.Fprintf(output, "\n%d violations, %d unfinished calls\n", r.Violations, r.CallsUnfinished)
+	if r.Check.LinksNotCompared > 0 {
+		fmt.Fprintf(output, "unchecked   %d pairs of hosts differ, which their unfinished calls can explain\n", r.Check.LinksNotCompared)
+	}
+	fmt.Fprintf(output, "\n%d violations, %d unfinished calls, %d pending hooks\n", r.Violations, r.CallsUnfinished, r.HooksPending)
 }

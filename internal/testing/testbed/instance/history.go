@@ -25,14 +25,15 @@ func QueryDatabase(ctx context.Context, path string, query func(*database.Tx) er
 	return nil
 }
 
-// ReadHistory passes the observations and the rows of this host's instances to recorder.
-func (m *Manifest) ReadHistory(ctx context.Context, recorder checker.Recorder) error {
+// ReadHistory passes the observations and the rows of this host's instances to recorder, and adds their
+// unfinished work to pending.
+func (m *Manifest) ReadHistory(ctx context.Context, recorder checker.Recorder, pending *checker.PendingWork) error {
 	for _, name := range m.ListLocalInstances() {
 		if err := checker.ReadLog(m.GetObservationsPath(name), recorder); err != nil {
 			return err
 		}
 		if err := QueryDatabase(ctx, m.Layout.DatabaseFile(name), func(snapshot *database.Tx) error {
-			return workload.ReadRows(ctx, snapshot, recorder)
+			return errors.Join(workload.ReadRows(ctx, snapshot, recorder), readPendingWork(snapshot, pending))
 		}); err != nil {
 			return err
 		}

@@ -34,7 +34,7 @@ func (s *supervisor) writeResolutions(ctx context.Context) error {
 	for _, id := range idsWithRun {
 		delete(resolutions, id)
 	}
-	if err := s.manifest.ReadHistory(ctx, resolutions); err != nil {
+	if err := s.manifest.ReadHistory(ctx, resolutions, checker.NewPendingWork()); err != nil {
 		return err
 	}
 	return instance.WriteJSON(s.manifest.GetPath(instance.ResolutionsFile), resolutions)
