@@ -17,7 +17,8 @@ const (
 
 // batchState is the writer's state across transactions.
 type batchState struct {
-	// pending holds the inputs taken from the inbox. A finished one is replaced by nil.
+	queue inputQueue
+	// pending holds the inputs that a batch has taken from queue. A finished one is replaced by nil.
 	pending []input
 	running runningWork
 	// batchBytes counts the payload bytes of the current transaction.
@@ -28,6 +29,9 @@ type batchState struct {
 	pausedUntil      time.Duration
 	needsMaintenance bool
 	batchDelay       batchDelay
+	batchLimits      batchLimits
+	// batchStart is when the work of the current transaction began.
+	batchStart time.Duration
 	// batchSize counts the inputs and jobs of the latest transaction.
 	batchSize int
 }
@@ -35,6 +39,8 @@ type batchState struct {
 // batch describes one transaction, and records how far it got.
 type batch struct {
 	inputs []input
+	// inputLimit is the length up to which inputs, which is then Engine.pending, grows from the queue.
+	inputLimit int
 	// advance includes the machine's timers, backlog and GC.
 	advance  bool
 	jobLimit int
@@ -51,9 +57,9 @@ type batch struct {
 // runBatch is the group commit: everything that is ready shares one transaction. If that fails and
 // no single function is the cause, as on a full disk, each part gets a transaction of its own.
 func (e *Engine) runBatch() {
-	whole := batch{inputs: e.pending[:min(len(e.pending), e.options.Limits.BatchSize)]}
+	whole := batch{inputs: e.pending, inputLimit: e.batchLimits.getSize(&e.options.Limits)}
 	if e.scheduler.Now().Monotonic >= e.pausedUntil {
-		whole.advance, whole.jobLimit = true, e.options.Limits.BatchSize
+		whole.advance, whole.jobLimit = true, whole.inputLimit
 	}
 	err := e.commitBatch(&whole)
 	if err == nil || e.stopCause != nil {
@@ -91,7 +97,7 @@ func (e *Engine) runOwnWorkSingly(jobCount int) {
 // commitBatch commits b, without the functions that abort it, and finishes its inputs.
 func (e *Engine) commitBatch(b *batch) error {
 	for e.stopCause == nil {
-		*b = batch{inputs: b.inputs, advance: b.advance, jobLimit: b.jobLimit}
+		*b = batch{inputs: b.inputs, inputLimit: b.inputLimit, advance: b.advance, jobLimit: b.jobLimit}
 		e.applyBatch(b)
 		e.batchSize = b.inputCount + b.jobCount
 		if e.rollBackIfInjected() {
@@ -134,7 +140,12 @@ func (e *Engine) finishInputs(inputs []input, err error) {
 // applyBatch runs as much of b as the batch limits allow, and stops at the first failure.
 func (e *Engine) applyBatch(b *batch) {
 	deadline := e.startBudget()
-	for b.inputCount < len(b.inputs) && (b.inputCount == 0 || e.hasBudget(deadline)) {
+	e.batchStart = deadline - e.getBatchDuration()
+	for e.hasInput(b) && (b.inputCount == 0 || e.hasBudget(deadline)) {
+		if b.inputCount == len(b.inputs) {
+			e.pending = append(e.pending, e.queue.pop())
+			b.inputs = e.pending
+		}
 		current := b.inputs[b.inputCount : b.inputCount+1]
 		b.inputCount++
 		if current[0] != nil {
@@ -156,7 +167,7 @@ func (e *Engine) applyBatch(b *batch) {
 		}
 	}
 	if b.advance {
-		e.machine.Advance(findFirstFrameTime(e.pending[b.inputCount:]))
+		e.machine.Advance(e.queue.getOldestEventTime())
 		e.runResultJobs(b)
 	}
 	deadline = e.startBudget()
@@ -173,6 +184,10 @@ func (e *Engine) applyBatch(b *batch) {
 		}
 		e.runResultJobs(b)
 	}
+}
+
+func (e *Engine) hasInput(b *batch) bool {
+	return b.inputCount < len(b.inputs) || b.inputCount < b.inputLimit && e.queue.length > 0
 }
 
 func (e *Engine) runResultJobs(b *batch) {
@@ -192,7 +207,11 @@ func (e *Engine) startBudget() (deadline time.Duration) {
 	now := e.scheduler.Now()
 	e.machine.SetTime(now)
 	e.batchBytes = 0
-	return now.Monotonic + e.batchDelay.extendBudget(e.options.Limits.BatchDuration)
+	return now.Monotonic + e.getBatchDuration()
+}
+
+func (e *Engine) getBatchDuration() time.Duration {
+	return e.batchLimits.getDuration(&e.options.Limits)
 }
 
 func (e *Engine) hasBudget(deadline time.Duration) bool {

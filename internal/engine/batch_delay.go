@@ -12,8 +12,6 @@ const (
 	// amortizedBatchSize is the number of inputs and jobs from which a commit is a small part of
 	// their cost.
 	amortizedBatchSize = 16
-	// budgetPerCommit is how many times the duration of a commit a batch may work before it.
-	budgetPerCommit = 2
 	// minHitRate is the share of delays that must gain an input for delays to continue.
 	minHitRate = 0.15
 	// While the hit rate is lower, two delays are at least probeInterval batches and minProbeGap apart. The
@@ -58,12 +56,6 @@ func (d *batchDelay) recordCommit(duration time.Duration, batchSize int) {
 	duration = min(duration, uncontendedFactor*(d.meanCommit+d.fastestCommit))
 	d.meanCommit += (duration - d.meanCommit) / smoothingFactor
 	d.meanBatchSize += (float64(batchSize) - d.meanBatchSize) / smoothingFactor
-}
-
-// extendBudget returns the time that a batch may spend on work that is already queued. With a fixed
-// budget, slow commits would bound the throughput however long the queue grew.
-func (d *batchDelay) extendBudget(budget time.Duration) time.Duration {
-	return max(budget, budgetPerCommit*d.meanCommit)
 }
 
 // chooseDelay returns how long after start, the arrival of its first input, the next batch begins, or 0.

@@ -76,12 +76,3 @@ func TestBatchDelayProbesFastClosedLoopByTime(t *testing.T) {
 	}
 	assert.Equal(t, probeCount, delayedCount)
 }
-
-func TestBudgetGrowsOnlyWithSlowCommits(t *testing.T) {
-	const budget = 5 * time.Millisecond
-	d := newUncontendedDelay()
-	d.recordCommit(time.Minute, 1)
-	assert.Equal(t, budget, d.extendBudget(budget))
-	runBatches(d, convergenceCount, 50*time.Millisecond, 1, 1)
-	assert.InEpsilon(t, 100*time.Millisecond, d.extendBudget(budget), 0.01)
-}

@@ -50,6 +50,7 @@ func (e *Engine) commit() (hasWritten bool, err error) {
 		if e.db.GetCommitBytes() < largeCommitBytes {
 			e.batchDelay.recordCommit(end.Monotonic-start.Monotonic, e.batchSize)
 		}
+		e.batchLimits.recordCommit(end.Monotonic-start.Monotonic, start.Monotonic-e.batchStart)
 		e.machine.SetTime(end)
 	}
 	e.machine.Commit()

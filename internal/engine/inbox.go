@@ -18,11 +18,12 @@ type input interface {
 	finish(e *Engine, err error)
 }
 
-// inbox is the writer's queue. It needs no bound: credit limits the frames in it, and each
-// operation has a task that waits for it.
+// inbox passes inputs to the writer. Its backpressure limits the frames, and each operation has a
+// task that waits for it.
 type inbox struct {
 	signal    base.Signal
 	scheduler base.Scheduler
+	backpressure
 
 	mutex    sync.Mutex
 	inputs   []input
@@ -60,22 +61,22 @@ func (b *inbox) getArrivals() arrivals {
 	return b.arrivals
 }
 
-// moveTo appends the queued inputs to pending.
-func (b *inbox) moveTo(pending []input) []input {
+// moveTo passes the inputs to queue.
+func (b *inbox) moveTo(queue *inputQueue) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	pending = append(pending, b.inputs...)
+	for _, in := range b.inputs {
+		queue.push(in)
+	}
 	clear(b.inputs)
 	b.inputs, b.arrivals = b.inputs[:0], arrivals{}
-	return pending
 }
 
-// close refuses further inputs with err, and returns the queued ones.
-func (b *inbox) close(err error) []input {
+// close refuses further inputs with err.
+func (b *inbox) close(err error) {
 	b.mutex.Lock()
+	defer b.mutex.Unlock()
 	b.err = err
-	b.mutex.Unlock()
-	return b.moveTo(nil)
 }
 
 func (b *inbox) getError() error {

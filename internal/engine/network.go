@@ -12,15 +12,20 @@ import (
 type networkHandler struct{ *Engine }
 
 func (h networkHandler) HandleOpen(conn base.Conn) {
-	h.post(&connectionEvent{handle: func() { h.machine.HandleOpen(conn) }})
+	h.postConnectionEvent(func() { h.machine.HandleOpen(conn) })
 }
 
 func (h networkHandler) HandleDialError(peer string, err error) {
-	h.post(&connectionEvent{handle: func() { h.machine.HandleDialError(peer, err) }})
+	h.postConnectionEvent(func() { h.machine.HandleDialError(peer, err) })
 }
 
 func (h networkHandler) HandleClose(conn base.Conn, err error) {
-	h.post(&connectionEvent{handle: func() { h.machine.HandleClose(conn, err) }})
+	h.postConnectionEvent(func() { h.machine.HandleClose(conn, err) })
+}
+
+func (h networkHandler) postConnectionEvent(handle func()) {
+	now := h.scheduler.Now().Monotonic
+	_ = h.inbox.pushAt(&connectionEvent{handle: handle, receivedAt: now}, now) // A stopped engine drops the event.
 }
 
 func (h networkHandler) HandleFrame(conn base.Conn, data []byte) {
@@ -33,12 +38,16 @@ func (h networkHandler) HandleFrame(conn base.Conn, data []byte) {
 			return
 		}
 	}
-	_ = h.inbox.pushAt(received, received.receivedAt) // A stopped engine drops the frame.
+	h.inbox.admitFrame(received)
+	if h.inbox.pushAt(received, received.receivedAt) != nil { // A stopped engine drops the frame.
+		h.inbox.releaseFrame(received)
+	}
 }
 
 // connectionEvent changes only volatile state, so it is applied once and survives a rollback.
 type connectionEvent struct {
-	handle func()
+	handle     func()
+	receivedAt time.Duration
 }
 
 func (*connectionEvent) mayWrite() bool { return false }
@@ -54,21 +63,24 @@ func (*connectionEvent) finish(*Engine, error) {}
 
 // frameInput is a received frame. If it cannot be committed, it counts as lost.
 type frameInput struct {
-	conn       base.Conn
-	frame      wire.Frame
-	size       int
-	decoder    wire.Decoder
-	receivedAt time.Duration
+	conn             base.Conn
+	frame            wire.Frame
+	size             int
+	decoder          wire.Decoder
+	hasPausedReading bool
+	receivedAt       time.Duration
 }
 
-// findFirstFrameTime returns when the first frame among inputs was received, or 0 if there is none.
-func findFirstFrameTime(inputs []input) time.Duration {
-	for _, in := range inputs {
-		if frame, ok := in.(*frameInput); ok {
-			return frame.receivedAt
-		}
+// getReceiveTime returns when a frame or connection event was received, or 0 for any other input.
+func getReceiveTime(in input) time.Duration {
+	switch in := in.(type) {
+	case *frameInput:
+		return in.receivedAt
+	case *connectionEvent:
+		return in.receivedAt
+	default:
+		return 0
 	}
-	return 0
 }
 
 var frameInputPool base.Pool[frameInput]
@@ -81,7 +93,8 @@ func (f *frameInput) apply(e *Engine) {
 	e.machine.HandleFrame(f.conn, f.frame)
 }
 
-func (f *frameInput) finish(*Engine, error) {
+func (f *frameInput) finish(e *Engine, _ error) {
+	e.inbox.releaseFrame(f)
 	if f.size <= base.MaxBorrowedFrameBytes { // The decoder of a larger frame can hold much memory.
 		f.decoder.Reset()
 		f.conn, f.frame = nil, wire.Frame{}

@@ -14,8 +14,8 @@ type operation struct {
 	change func() error
 	// afterCommit, if set, runs once change has succeeded and is durable. It must ensure that
 	// complete is called, then or later.
-	afterCommit   func(*operation)
-	isFromAttempt bool
+	afterCommit func(*operation)
+	class       inputClass
 
 	owner  atomic.Int32
 	signal base.Signal

@@ -92,7 +92,9 @@ func (e *Engine) tearDown() {
 	if !errors.Is(cause, errShutDown) {
 		e.options.Logger.Error("kernel stopped", "error", cause)
 	}
-	unfinished := slices.Concat(e.pending, e.inbox.close(cause))
+	e.inbox.close(cause)
+	e.inbox.moveTo(&e.queue)
+	unfinished := slices.Concat(e.pending, e.queue.popAll())
 	if err := e.closeResources(); err != nil && errors.Is(cause, errShutDown) {
 		e.options.Logger.Warn("closing the kernel failed", "error", err)
 	}

@@ -47,7 +47,7 @@ func (u *update) run() error {
 // Update runs fn in the next group commit.
 func (e *Engine) Update(ctx context.Context, fn TxFunc) error {
 	u := updatePool.Get()
-	u.change, u.engine, u.ctx, u.fn = u.run, e, ctx, fn
+	u.change, u.class, u.engine, u.ctx, u.fn = u.run, classClient, e, ctx, fn
 	if err := e.execute(ctx, &u.operation); err != nil {
 		return err // The inbox may still refer to u.
 	}

@@ -54,6 +54,7 @@ func (e *Engine) submitWatcher(ctx context.Context, watcher *callWatcher) error 
 	if e.wasAvailable.Load() && e.watchers.addIfUnsatisfied(watcher) {
 		return nil
 	}
+	watcher.class = classClient
 	watcher.afterCommit = func(*operation) { e.startWatcher(watcher) }
 	return e.inbox.push(&watcher.operation)
 }

@@ -47,21 +47,19 @@ func (e *Engine) delayBatch() {
 // step runs one batch. It reports whether the next step is due at once, and otherwise sets the
 // alarm for it.
 func (e *Engine) step() (isDue bool) {
-	isBehind := len(e.pending) > 0
-	e.pending = e.inbox.moveTo(e.pending)
-	if isBehind {
-		interleaveInputs(e.pending)
-	}
+	e.inbox.moveTo(&e.queue)
 	e.machine.SetTime(e.scheduler.Now())
 	e.machine.SetDirectory(e.options.GetDirectory())
 	e.runBatch()
 	e.pending = slices.DeleteFunc(e.pending, func(in input) bool { return in == nil })
+	oldestEventTime := e.queue.getOldestEventTime()
+	e.inbox.isBehind.Store(oldestEventTime != 0 && e.scheduler.Now().Monotonic-oldestEventTime > maxFrameDelay+e.getBatchDuration())
 	if e.stopCause == nil {
 		e.checkConditions()
 		e.maintainDatabase()
 		e.advanceShutdown()
 	}
-	return e.stopCause != nil || len(e.pending) > 0 || e.setAlarm(e.getWakeTime())
+	return e.stopCause != nil || len(e.pending)+e.queue.length > 0 || e.setAlarm(e.getWakeTime())
 }
 
 // getWakeTime returns when the next step is due without an input, or 0 for never.

@@ -1,0 +1,41 @@
+package engine
+
+import (
+	"slices"
+	"time"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+)
+
+const (
+	// budgetPerCommitWait is how many times the fixed duration of a commit a batch may spend on inputs, and again on jobs.
+	budgetPerCommitWait = 4
+	// commitWaitPerBatchSize is the fixed duration of a commit that one Limits.BatchSize of calls amortizes.
+	commitWaitPerBatchSize = 2500 * time.Microsecond
+	maxBatchSizeFactor     = 64
+)
+
+// batchLimits scales a batch with the fixed duration of a commit, so that a slow disk or a distant replica costs
+// latency instead of throughput (journal/overload.md).
+type batchLimits struct {
+	// commitWaits holds the latest samples. Their minimum counts, so a single stall changes nothing.
+	commitWaits [2]time.Duration
+}
+
+// recordCommit takes the durations of a commit and of the work before it. Up to half as long as the work is
+// attributed to writing its pages. Otherwise a large batch would cause a slow commit, and that a larger batch.
+func (l *batchLimits) recordCommit(commitDuration, workDuration time.Duration) {
+	l.commitWaits = [...]time.Duration{l.commitWaits[1], max(commitDuration-workDuration/2, 0)}
+}
+
+func (l *batchLimits) getCommitWait() time.Duration { return slices.Min(l.commitWaits[:]) }
+
+// getDuration returns the time that a batch may spend on queued inputs, and again on jobs.
+func (l *batchLimits) getDuration(limits *base.Limits) time.Duration {
+	return max(limits.BatchDuration, budgetPerCommitWait*l.getCommitWait())
+}
+
+// getSize returns how many inputs, jobs or bindings a batch may have.
+func (l *batchLimits) getSize(limits *base.Limits) int {
+	return limits.BatchSize * min(max(int(l.getCommitWait()/commitWaitPerBatchSize), 1), maxBatchSizeFactor)
+}

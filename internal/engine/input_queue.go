@@ -1,0 +1,124 @@
+package engine
+
+import (
+	"slices"
+	"time"
+
+	"github.com/gulmarfreight/callkernel/internal/deque"
+	"github.com/gulmarfreight/callkernel/internal/wire"
+)
+
+// inputClass selects the queue of an input.
+type inputClass uint8
+
+const (
+	// classControl holds notices and the operations that have no other class.
+	classControl inputClass = iota
+	// classNetwork holds frames and connection events.
+	classNetwork
+	// classAttempt holds the operations of long handlers and abort hooks.
+	classAttempt
+	// classClient holds the application's transactions and waits. Each has a task of its own, so any order is valid.
+	classClient
+	classCount
+)
+
+// maxFIFOClientInputs is the length up to which classClient is served in order of arrival.
+const maxFIFOClientInputs = 1024
+
+// inputQueue orders the inputs that the writer has taken from the inbox (journal/input-fairness.md).
+//
+// The classes take turns, so a burst in one delays another by at most one input per input. A frame holds many
+// results, acks or cancels, so that favors the work that finishes calls. Taking an input costs constant time.
+//
+// Invariants:
+//   - Each class keeps its order, except that a long classClient is served from both ends.
+//   - No input overtakes a Hello, which may prove that the database has lost commits (G8).
+//   - No input of classControl overtakes one of classClient, so a shutdown follows the transactions before it.
+type inputQueue struct {
+	classes [classCount]deque.Deque[queuedInput]
+	// hellos holds the numbers of the queued frames that contain a Hello.
+	hellos     deque.Deque[uint64]
+	lastNumber uint64
+	lastClass  inputClass
+	length     int
+}
+
+type queuedInput struct {
+	input
+	// number gives the order of arrival.
+	number uint64
+}
+
+func (q *inputQueue) push(in input) {
+	q.lastNumber++
+	q.length++
+	q.classes[getInputClass(in)].PushBack(queuedInput{in, q.lastNumber})
+	if containsHello(in) {
+		q.hellos.PushBack(q.lastNumber)
+	}
+}
+
+// pop requires a queue that is not empty. The oldest input is always eligible, so the loop ends.
+func (q *inputQueue) pop() input {
+	q.lastClass = (q.lastClass + 1) % classCount
+	for !q.isEligible(q.lastClass) {
+		q.lastClass = (q.lastClass + 1) % classCount
+	}
+	q.length--
+	inputs := &q.classes[q.lastClass]
+	if q.lastClass == classClient && inputs.Len() > maxFIFOClientInputs && !q.followsHello(inputs.Back()) {
+		return inputs.PopAlternating().input
+	}
+	next := inputs.PopFront()
+	if q.hellos.Len() > 0 && q.hellos.Front() == next.number {
+		q.hellos.PopFront()
+	}
+	return next.input
+}
+
+func (q *inputQueue) isEligible(class inputClass) bool {
+	inputs, clients := &q.classes[class], &q.classes[classClient]
+	if inputs.Len() == 0 || q.followsHello(inputs.Front()) {
+		return false
+	}
+	return class != classControl || clients.Len() == 0 || inputs.Front().number < clients.Front().number
+}
+
+func (q *inputQueue) followsHello(queued queuedInput) bool {
+	return q.hellos.Len() > 0 && q.hellos.Front() < queued.number
+}
+
+// getOldestEventTime returns when the oldest queued frame or connection event was received, or 0 if there is none.
+func (q *inputQueue) getOldestEventTime() time.Duration {
+	if events := &q.classes[classNetwork]; events.Len() > 0 {
+		return getReceiveTime(events.Front().input)
+	}
+	return 0
+}
+
+func (q *inputQueue) popAll() (inputs []input) {
+	for q.length > 0 {
+		inputs = append(inputs, q.pop())
+	}
+	return inputs
+}
+
+func getInputClass(in input) inputClass {
+	switch in := in.(type) {
+	case *frameInput, *connectionEvent:
+		return classNetwork
+	case *operation:
+		return in.class
+	default:
+		return classControl
+	}
+}
+
+func containsHello(in input) bool {
+	received, ok := in.(*frameInput)
+	return ok && slices.ContainsFunc(received.frame.Messages, func(message wire.Message) bool {
+		_, isHello := message.(*wire.Hello)
+		return isHello
+	})
+}
