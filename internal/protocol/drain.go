@@ -86,8 +86,8 @@ func (m *Machine) CheckDrained() error {
 	if err := m.checkWorkFinished(); err != nil {
 		return err
 	}
-	if missing := slices.DeleteFunc(m.listPeers(), func(p *peer) bool { return !m.needsDrainAck(p) }); len(missing) > 0 {
-		return base.Errorf(base.CodeDraining, "%s must still confirm that nothing is open", describePeers(missing))
+	if missing := slices.DeleteFunc(listKeys(m.peers), func(name string) bool { return !m.needsDrainAck(m.peers[name]) }); len(missing) > 0 {
+		return base.Errorf(base.CodeDraining, "%s must still confirm that nothing is open", base.DescribePeers(missing))
 	}
 	return nil
 }

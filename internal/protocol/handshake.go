@@ -72,7 +72,7 @@ func (m *Machine) receiveHello(s *session, position base.Position, hello *wire.H
 	if s.peer == nil {
 		m.attachPeer(s, hello.From)
 	}
-	if hello.From == m.self.Name && (m.IsCopy() || position.Epoch != m.position.Epoch) {
+	if hello.From == m.self.Name && (m.fencing.IsCopy() || position.Epoch != m.position.Epoch) {
 		m.receiveAddressProbe(s, position.Epoch)
 		return
 	}
@@ -102,7 +102,7 @@ func (m *Machine) receiveHello(s *session, position base.Position, hello *wire.H
 func (m *Machine) receiveAddressProbe(s *session, senderEpoch base.Epoch) {
 	switch {
 	case senderEpoch == m.position.Epoch:
-		s.peer.confirmed = true
+		m.fencing.NoteOwnAddress()
 		m.closeSession(s, nil)
 	case s.conn.IsOutbound():
 		m.closeSession(s, errOtherProcess)
@@ -195,7 +195,7 @@ func (m *Machine) sendHello(s *session) {
 			SeenIncarnation: seen.Incarnation, SeenPosition: seen.Position,
 			Retired:        s.peer.listRetiredIncarnations(),
 			Ready:          s.hello != nil && m.isReady(),
-			Claim:          s.hello != nil && m.fencing.isClaiming && !s.peer.hasStoredEpoch,
+			Claim:          s.hello != nil && m.fencing.IsClaimPending(s.peer.name),
 			Established:    s.channel != nil,
 			Draining:       m.refusesCalls(s.peer),
 			StandingCredit: m.getStandingCredit(),

@@ -47,21 +47,23 @@ type Options struct {
 	Host         Host
 	Random       *rand.Rand
 	Logger       *slog.Logger
+	// IsReplicated says that a majority of replicas has shown the database to be current. The machine then ignores
+	// FileIdentity, waits for no objection and sends no report. A peer's proof of lost commits still fences it.
+	IsReplicated bool
 	// Recovery, if set, opens the machine to catch up from its peers instead of to be started.
 	Recovery *base.RecoverOptions
 }
 
 // Machine is the protocol state of one instance. It is not safe for concurrent use.
 type Machine struct {
-	self         directory.Instance
-	directory    *directory.Snapshot
-	fileIdentity string
-	limits       base.Limits
-	storage      record.Storage
-	host         Host
-	random       *rand.Rand
-	log          throttledLog
-	events       [eventCount]uint64
+	self      directory.Instance
+	directory *directory.Snapshot
+	limits    base.Limits
+	storage   record.Storage
+	host      Host
+	random    *rand.Rand
+	log       throttledLog
+	events    [eventCount]uint64
 
 	now      base.Instant
 	meta     record.Meta
@@ -90,32 +92,31 @@ type Machine struct {
 	sharedDialAt time.Duration
 	scheduler    taskScheduler
 	tracer       dependencyTracer
-	fencing      fencing
-	witnesses    witnesses
+	fencing      fencingState
 	recovery     *recovery // nil unless Options.Recovery is set
 }
 
-// New returns a machine in ModeVerifying. Its first cycle has begun.
+// New returns a machine, in ModeVerifying unless it is replicated. Its first cycle has begun.
 func New(options Options, snapshot record.Snapshot, now base.Instant) *Machine {
 	m := &Machine{
-		self:         options.Self,
-		fileIdentity: options.FileIdentity,
-		limits:       options.Limits,
-		storage:      options.Storage,
-		host:         options.Host,
-		random:       options.Random,
-		log:          throttledLog{logger: options.Logger, topics: map[string]*logTopic{}},
-		now:          now,
-		meta:         snapshot.Meta,
-		position:     snapshot.Position,
-		lastID:       snapshot.Position.Commit,
-		calls:        map[base.RecordID]*call{},
-		runs:         map[base.RecordID]*run{},
-		methods:      map[base.MethodName]*method{},
-		peers:        map[string]*peer{},
-		sessions:     map[base.Conn]*session{},
-		tracer:       dependencyTracer{orderedWaits: map[base.RecordID]*orderedWait{}},
+		self:     options.Self,
+		limits:   options.Limits,
+		storage:  options.Storage,
+		host:     options.Host,
+		random:   options.Random,
+		log:      throttledLog{logger: options.Logger, topics: map[string]*logTopic{}},
+		now:      now,
+		meta:     snapshot.Meta,
+		position: snapshot.Position,
+		lastID:   snapshot.Position.Commit,
+		calls:    map[base.RecordID]*call{},
+		runs:     map[base.RecordID]*run{},
+		methods:  map[base.MethodName]*method{},
+		peers:    map[string]*peer{},
+		sessions: map[base.Conn]*session{},
+		tracer:   dependencyTracer{orderedWaits: map[base.RecordID]*orderedWait{}},
 	}
+	m.createGuard(options)
 	for _, record := range snapshot.Channels {
 		m.addChannel(record)
 	}
@@ -131,8 +132,6 @@ func New(options Options, snapshot record.Snapshot, now base.Instant) *Machine {
 	m.loadNextDueTime()
 	if options.Recovery != nil {
 		m.startRecovery(*options.Recovery)
-	} else {
-		m.fencing.reason = m.meta.Fence
 	}
 	m.startVerification()
 	return m

@@ -45,15 +45,6 @@ type peer struct {
 	// slowDialTimer is armed only while dialing is set.
 	slowDialTimer timer
 
-	// responded says that a handshake or a dial has ended since Open, and confirmed that the peer
-	// had no objection to this database.
-	responded, confirmed bool
-	// isRetiredSinceOpen says that RetirePeer has named the peer in this process.
-	isRetiredSinceOpen bool
-	// hasStoredEpoch says that the peer has committed the epoch of this process.
-	hasStoredEpoch bool
-	// reportedCommit is the latest local commit that the peer, as a witness, has acknowledged.
-	reportedCommit base.RecordID
 	drainConfirmed bool
 	// releasedAfter is the commit that preceded the latest release of a run of the peer.
 	releasedAfter base.RecordID
@@ -108,7 +99,7 @@ func newUnlistedError(name string) error {
 }
 
 func (m *Machine) needsConnection(p *peer) bool {
-	return p.requested || m.needsConfirmation(p) || p.hasOpenRecords() || m.needsDrainAck(p) || m.findScan(p) != nil
+	return p.requested || m.fencing.NeedsAnswer(p.name) || p.hasOpenRecords() || m.needsDrainAck(p) || m.findScan(p) != nil
 }
 
 // hasOpenRecords reports whether a record needs messages with p, now or as a late result.
@@ -156,7 +147,8 @@ func (m *Machine) noteConnectionFailure(p *peer, err error) {
 	if p.session != nil || p.dialing || p.handshakes > 0 {
 		return
 	}
-	p.responded, p.lastError = true, err
+	m.fencing.NoteConnectionFailure(p.name, errors.Is(err, errOtherProcess))
+	p.lastError = err
 	p.failures, p.failedAt = p.failures+1, m.now.Monotonic
 	m.armTimer(&p.timer, m.chooseDialBackoff(p), p)
 	m.requestPump()

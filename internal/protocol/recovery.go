@@ -89,15 +89,15 @@ func (m *Machine) CheckRecoveryPhase() error {
 	if !state.timeoutTimer.isArmed() || mustRestartCatchUp {
 		return nil
 	}
-	var awaited []*peer
+	var awaited []string
 	for _, scan := range listByKey(state.scans) {
 		// Phase 2 does not wait again for a peer that phase 1 gave up on.
 		if m.findScan(scan.peer) != nil && scan.hasAnswered == state.isCatchingUp {
-			awaited = append(awaited, scan.peer)
+			awaited = append(awaited, scan.peer.name)
 		}
 	}
 	if len(awaited) > 0 {
-		return fmt.Errorf("the recovery waits for %s", describePeers(awaited))
+		return fmt.Errorf("the recovery waits for %s", base.DescribePeers(awaited))
 	}
 	return nil
 }
@@ -123,12 +123,12 @@ func (m *Machine) StartCatchUp() error {
 // findLossCause returns why the database needs a new incarnation, or "".
 func (m *Machine) findLossCause() string {
 	state := m.recovery
-	silent := slices.DeleteFunc(m.listUnconfirmedPeers(), func(p *peer) bool { return p.confirmed })
+	silent := slices.DeleteFunc(m.fencing.ListMissingPeers(), m.fencing.HasConfirmed)
 	switch {
 	case m.meta.Fence != "":
 		return m.meta.Fence
-	case m.IsCopy() && len(silent) > 0:
-		return fmt.Sprintf("the database is a copy that %s did not confirm", describePeers(silent))
+	case m.fencing.IsCopy() && len(silent) > 0:
+		return fmt.Sprintf("the database is a copy that %s did not confirm", base.DescribePeers(silent))
 	case state.Force && state.reason == "":
 		return "the operator declared that commits were lost"
 	}

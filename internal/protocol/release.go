@@ -44,7 +44,7 @@ func (m *Machine) touch(object reconciler) {
 // Release produces the outputs that follow from the committed state. The engine calls it after
 // Commit or Rollback, outside any transaction.
 func (m *Machine) Release() {
-	if m.fencing.reason != "" {
+	if m.isFenced() {
 		return
 	}
 	out := &m.outputs

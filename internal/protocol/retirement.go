@@ -21,12 +21,6 @@ func (p *peer) listRetiredIncarnations() (retired []base.Incarnation) {
 	return slices.Compact(retired)
 }
 
-// isRetiredAndAbsent reports whether a copy need not wait for p. A stored retirement is not enough,
-// because commits that the copy lacks may have accepted a successor.
-func (p *peer) isRetiredAndAbsent() bool {
-	return p.isRetiredSinceOpen && p.getLiveChannel() == nil && p.responded && !p.confirmed
-}
-
 func (m *Machine) touchRuns(p *peer) {
 	for _, ch := range p.channels {
 		for _, r := range listByKey(ch.runs) {
@@ -45,8 +39,7 @@ func (m *Machine) RetirePeer(name string) ([]base.CallID, error) {
 	if name == m.self.Name || p.session != nil && p.session.silentSince == 0 {
 		return nil, base.Errorf(base.CodeInvalidArgument, "instance %s is running and connected, so it is not lost", name)
 	}
-	restoreOnRollback(m, &p.isRetiredSinceOpen)
-	p.isRetiredSinceOpen = true
+	m.fencing.NoteRetirement(name)
 	if len(p.channels) == 0 {
 		m.createChannel(p, 0) // Only records the retirement.
 	}

@@ -115,7 +115,7 @@ func (m *Machine) HandleFrame(conn base.Conn, frame wire.Frame) {
 		m.requestPump()
 	}
 	for _, message := range frame.Messages {
-		if s.closed || m.fencing.reason != "" {
+		if s.closed || m.isFenced() {
 			return
 		}
 		if hello, ok := message.(*wire.Hello); ok {
@@ -164,7 +164,7 @@ func (m *Machine) receiveMessage(s *session, message wire.Message) {
 	case *wire.Report:
 		m.receiveReport(s)
 	case *wire.ReportAck:
-		s.peer.reportedCommit = max(s.peer.reportedCommit, message.Commit)
+		m.fencing.NoteReportAck(s.peer.name, message.Commit)
 	case *wire.DrainWait:
 		m.receiveDrainWait(s)
 	case *wire.Dependency:

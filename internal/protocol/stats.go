@@ -114,7 +114,7 @@ func (m *Machine) getMethodStats() []base.MethodStats {
 func (m *Machine) getPeerStats(p *peer, backlogCalls int) base.PeerStats {
 	stats := base.PeerStats{
 		Instance:     p.name,
-		Witness:      slices.Contains(m.witnesses.peers, p),
+		Witness:      m.fencing.IsWitness(p.name),
 		Retired:      len(p.channels) > 0,
 		BacklogCalls: backlogCalls,
 	}

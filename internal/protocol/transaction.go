@@ -141,7 +141,7 @@ func (m *Machine) Flush(hasApplicationWrites bool) {
 		record.UpdatedAt = changes.Commit
 	}
 	m.transaction.flushed = true
-	m.witnesses.flushedWork = hasApplicationWrites || len(changes.Calls)+len(changes.Runs) > 0
+	m.fencing.hasFlushedWork = hasApplicationWrites || len(changes.Calls)+len(changes.Runs) > 0
 	changes.ExternalizePayloads(m.limits.InlinePayloadBytes)
 	leavingTail := m.storage.Save(changes)
 	m.storage.FinishSave(leavingTail.Filter(m.isResident), changes.Time)

@@ -5,6 +5,9 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/directory"
 )
 
+// BackupFileIdentity is the Meta.FileIdentity of a backup, which no file has.
+const BackupFileIdentity = "backup"
+
 // Meta is the durable state of the instance itself.
 type Meta struct {
 	Instance    string
@@ -13,7 +16,7 @@ type Meta struct {
 	Predecessors []base.Incarnation
 	// FileIdentity identifies the file in which the database was last trusted.
 	FileIdentity string
-	// Confirmed says that a witness knew of no other incarnation.
+	// Confirmed says that a peer knew of no other incarnation.
 	Confirmed bool
 	// Fence explains how the database was proven to have lost commits, or is empty.
 	Fence    string

@@ -176,7 +176,7 @@ func MarkAsCopy(writer database.Querier) error {
 	if err != nil {
 		return err
 	}
-	meta.FileIdentity = "backup"
+	meta.FileIdentity = record.BackupFileIdentity
 	if meta.Running && meta.Fence == "" {
 		meta.Fence = "it is a backup of an instance that had not shut down"
 	}

@@ -75,10 +75,10 @@ var faultMutations = []mutation{
 
 // lostDiskMutations break G8.
 var lostDiskMutations = []mutation{
-	{"lost_position_is_ignored", "protocol", "checkSeenPosition",
-		`ok && !contains`, `ok && !contains && seen.Epoch == m.position.Epoch`},
-	{"open_does_not_wait_for_peers", "protocol", "advanceMode",
-		`return !p.responded`, `return false`},
+	{"lost_position_is_ignored", "protocol", "containsPosition",
+		`return m.storage.ContainsPosition(position)`, `return true, true`},
+	{"open_does_not_wait_for_peers", "protocol/fencing", "Advance",
+		`g.haveResponded(g.awaited)`, `true`},
 	{"call_in_doubt_is_sent_again", "protocol", "markInDoubt",
 		`m.updateTimerEntry(c)`, `m.updateTimerEntry(c); if m.recovery == nil { m.reopenCall(c) }`},
 }
