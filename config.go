@@ -5,12 +5,12 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"net"
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/certs"
-	"github.com/gulmarfreight/callkernel/internal/engine"
-	"github.com/gulmarfreight/callkernel/internal/transport"
+	"github.com/gulmarfreight/callkernel/internal/node"
 )
 
 // Config configures a [Kernel]. Instance, Path, Directory and one of TLS and Insecure are
@@ -23,6 +23,8 @@ type Config struct {
 	Directory *Directory
 	// ListenAddress is the local address to bind. Default: the instance's address in Directory.
 	ListenAddress string
+	// Resolver looks up the DNS names of services. Default: net.DefaultResolver.
+	Resolver *net.Resolver
 
 	// TLS names the certificates for mutual TLS.
 	TLS *TLSConfig
@@ -60,8 +62,6 @@ type Config struct {
 
 func (c *Config) validate() error {
 	switch {
-	case c.Path == "":
-		return base.Errorf(CodeInvalidArgument, "Config.Path is empty")
 	case c.Directory == nil:
 		return base.Errorf(CodeInvalidArgument, "Config.Directory is nil")
 	case c.Insecure == (c.TLS != nil):
@@ -72,35 +72,43 @@ func (c *Config) validate() error {
 	return nil
 }
 
-func (c *Config) buildEngineOptions(ctx context.Context) (engine.Options, error) {
-	if err := c.validate(); err != nil {
-		return engine.Options{}, err
+func (c *Config) buildNodeOptions(ctx context.Context) (node.Options, error) {
+	if c.Path == "" {
+		return node.Options{}, base.Errorf(CodeInvalidArgument, "Config.Path is empty")
 	}
-	self, ok := c.Directory.getSnapshot().GetInstance(c.Instance)
+	options, err := c.buildCommonOptions(ctx)
+	if err != nil {
+		return options, err
+	}
+	snapshot := c.Directory.getSnapshot()
+	self, ok := snapshot.GetNode(c.Instance)
 	if !ok {
-		return engine.Options{}, base.Errorf(CodeInvalidArgument, "Config.Instance %q is not in the directory", c.Instance)
+		return options, base.Errorf(CodeInvalidArgument, "Config.Instance %q is not in the directory", c.Instance)
 	}
-	environment := base.GetEnvironment(ctx)
-	limits, err := c.buildLimits(environment)
-	if err != nil {
-		return engine.Options{}, err
+	if service, _ := snapshot.GetService(self.Service); service.Instances > 0 {
+		return options, base.Errorf(CodeInvalidArgument, `service %q sets "instances", so its nodes need OpenNode, not Open`, self.Service)
 	}
-	logger := cmp.Or(c.Logger, slog.Default()).With("instance", c.Instance)
-	network, err := c.buildNetwork(environment, logger)
-	if err != nil {
-		return engine.Options{}, err
+	options.Self, options.Path, options.ListenAddress = self, c.Path, cmp.Or(c.ListenAddress, self.Address)
+	return options, nil
+}
+
+// buildCommonOptions converts the fields that Config shares with NodeConfig.
+func (c *Config) buildCommonOptions(ctx context.Context) (options node.Options, err error) {
+	if err := c.validate(); err != nil {
+		return options, err
 	}
-	return engine.Options{
-		Self:          self,
-		Path:          c.Path,
-		ListenAddress: cmp.Or(c.ListenAddress, self.Address),
-		GetDirectory:  c.Directory.getSnapshot,
-		Network:       network,
-		Environment:   environment,
-		Limits:        limits,
-		Logger:        logger,
-		Interceptor:   c.Interceptor,
-	}, nil
+	options = node.Options{
+		GetDirectory: c.Directory.getSnapshot,
+		Resolver:     c.Resolver,
+		Environment:  base.GetEnvironment(ctx),
+		Logger:       cmp.Or(c.Logger, slog.Default()),
+		Interceptor:  c.Interceptor,
+	}
+	options.Limits, err = c.buildLimits(options.Environment)
+	if err == nil && c.TLS != nil && options.Environment.Network == nil {
+		options.Credentials, err = certs.LoadCredentials(c.TLS.CAFile, c.TLS.CertFile, c.TLS.KeyFile)
+	}
+	return options, err
 }
 
 func (c *Config) buildLimits(environment base.Environment) (base.Limits, error) {
@@ -127,23 +135,4 @@ func overrideLimit[T ~int | ~int64](limit *T, value T, field string) error {
 	}
 	*limit = cmp.Or(value, *limit)
 	return nil
-}
-
-func (c *Config) buildNetwork(environment base.Environment, logger *slog.Logger) (network base.Network, err error) {
-	network = environment.Network
-	if network == nil {
-		options := transport.Options{Instance: c.Instance, Logger: logger}
-		if c.TLS != nil {
-			if options.Credentials, err = certs.LoadCredentials(c.TLS.CAFile, c.TLS.CertFile, c.TLS.KeyFile); err != nil {
-				return nil, err
-			}
-		}
-		if network, err = transport.New(options); err != nil {
-			return nil, err
-		}
-	}
-	if environment.WrapNetwork != nil {
-		network = environment.WrapNetwork(network)
-	}
-	return network, nil
 }

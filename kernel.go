@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/gulmarfreight/callkernel/internal/engine"
+	"github.com/gulmarfreight/callkernel/internal/node"
 )
 
 // Kernel is one instance's inbox, outbox and database. Its methods are safe for concurrent use.
@@ -24,11 +25,11 @@ type Kernel struct {
 // Transactions work at once, unless the database is a copy that a peer has yet to confirm; see
 // [Kernel.WaitActive]. A copy can take one more second. No call is sent or run until [Kernel.Start].
 func Open(ctx context.Context, config Config) (*Kernel, error) {
-	options, err := config.buildEngineOptions(ctx)
+	options, err := config.buildNodeOptions(ctx)
 	if err != nil {
 		return nil, err
 	}
-	opened, err := engine.Open(ctx, options)
+	opened, err := node.OpenKernel(ctx, options)
 	if err != nil {
 		return nil, err
 	}

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
-	"github.com/gulmarfreight/callkernel/internal/engine"
+	"github.com/gulmarfreight/callkernel/internal/node"
 )
 
 const defaultRecoverTimeout = 5 * time.Second
@@ -57,10 +57,9 @@ func Recover(ctx context.Context, config Config, options RecoverOptions) (Recove
 	if options.Timeout < 0 {
 		return RecoveryReport{}, base.Errorf(CodeInvalidArgument, "RecoverOptions.Timeout is negative: %v", options.Timeout)
 	}
-	engineOptions, err := config.buildEngineOptions(ctx)
+	nodeOptions, err := config.buildNodeOptions(ctx)
 	if err != nil {
 		return RecoveryReport{}, err
 	}
-	engineOptions.Recovery = &options
-	return engine.Recover(ctx, engineOptions)
+	return node.Recover(ctx, nodeOptions, options)
 }

@@ -11,7 +11,8 @@ type TLSConfig struct {
 	// CAFile holds the certificates of the trusted authorities. List both while changing authority.
 	CAFile string
 	// CertFile holds this instance's certificate, followed by any intermediates. It is valid for
-	// client and server use, and has the URI "callkernel://instance/NAME" as an alternative name.
+	// client and server use, and has the URI "callkernel://instance/NAME" as an alternative name. All
+	// nodes of a service can instead share one with "callkernel://service/NAME", which a service with a DNS name needs.
 	CertFile string
 	// KeyFile holds the private key of CertFile.
 	KeyFile string

@@ -37,7 +37,7 @@ func (f *issueFlags) getAuthorityStem() string { return filepath.Join(f.certsDir
 
 func newCertsCommand(c *cli) *cobra.Command {
 	return newGroupCommand("certs", "Create a certificate authority and issue certificates",
-		newCertsInitCommand(c), newCertsInstanceCommand(c), newCertsOperatorCommand(c),
+		newCertsInitCommand(c), newCertsInstanceCommand(c), newCertsServiceCommand(c), newCertsOperatorCommand(c),
 		&cobra.Command{
 			Use:   "show FILE...",
 			Short: "Print the holder and the expiry of certificates",
@@ -86,6 +86,19 @@ func newCertsInstanceCommand(c *cli) *cobra.Command {
 				}
 			}
 			return c.issueCertificates(flags, certs.RoleInstance, holders)
+		},
+	}, year)
+}
+
+func newCertsServiceCommand(c *cli) *cobra.Command {
+	var flags issueFlags
+	return flags.registerFlags(&cobra.Command{
+		Use:               "service NAME...",
+		Short:             "Issue or renew services/NAME.crt and .key, which every node of the service can use",
+		Args:              cobra.MinimumNArgs(1),
+		ValidArgsFunction: c.completeServiceName,
+		RunE: func(_ *cobra.Command, names []string) error {
+			return c.issueCertificates(flags, certs.RoleService, convertToHolders(names))
 		},
 	}, year)
 }

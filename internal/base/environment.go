@@ -15,6 +15,10 @@ type Environment struct {
 	Network Network
 	// WrapNetwork decorates the network, for example with a fault layer.
 	WrapNetwork func(Network) Network
+	// WrapInstanceNetwork decorates the network of each instance, which carries only frames of package wire.
+	WrapInstanceNetwork func(instance string, network Network) Network
+	// LookupHost replaces DNS. It runs on a task of Scheduler.
+	LookupHost func(ctx context.Context, host string) ([]string, error)
 	// VFS names a registered SQLite VFS. The database then has one connection and no lock file.
 	VFS string
 	// FileSystem replaces the operating system's files. It must show the same files as VFS.

@@ -1,6 +1,9 @@
 package base
 
-import "regexp"
+import (
+	"regexp"
+	"strings"
+)
 
 var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]*$`)
 
@@ -15,6 +18,12 @@ func ValidateName(kind, name string) error {
 	}
 	return nil
 }
+
+// FormatServicePeer returns the result of Conn.Peer for a client that has the certificate of service. It is not a valid name.
+func FormatServicePeer(service string) string { return "service/" + service }
+
+// IsAddress reports whether a dialed peer is the HOST:PORT of a node whose name is not known, as opposed to a name.
+func IsAddress(peer string) bool { return strings.Contains(peer, ":") }
 
 // ValidateKey checks a routing, ordering or idempotency key, or a step name. kind names it in the
 // error.

@@ -76,6 +76,22 @@ type Alarm interface {
 	Stop() bool
 }
 
+// WithTimeout is context.WithTimeout on the clock of scheduler. The timeout appears in context.Cause only.
+func WithTimeout(parent context.Context, scheduler Scheduler, timeout time.Duration) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancelCause(parent)
+	alarm := scheduler.AfterFunc(timeout, func() { cancel(context.DeadlineExceeded) })
+	return ctx, func() {
+		alarm.Stop()
+		cancel(nil)
+	}
+}
+
+// WaitWithTimeout waits for signal for at most timeout. It returns an error only if ctx has ended.
+func WaitWithTimeout(ctx context.Context, scheduler Scheduler, signal Signal, timeout time.Duration) error {
+	defer scheduler.AfterFunc(timeout, signal.Notify).Stop()
+	return signal.Wait(ctx)
+}
+
 type systemScheduler struct{ origin time.Time }
 
 // NewSystemScheduler returns the scheduler that uses goroutines and the system clocks.

@@ -104,7 +104,7 @@ func (a *Authority) IssueKeyPair(identity Identity, validity time.Duration, host
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
 	}
 	template.URIs = append(template.URIs, identity.getURI())
-	if identity.Role == RoleInstance {
+	if identity.IsNode() {
 		template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
 	}
 	for _, host := range hosts {

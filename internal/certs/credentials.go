@@ -88,12 +88,17 @@ func newServerConfig(clientAuth tls.ClientAuthType, loadSet func() *credentialSe
 }
 
 // NewClientConfig returns a TLS 1.3 client configuration that follows rotations and accepts only
-// the instance called instanceName, or any instance if instanceName is empty.
+// the instance called instanceName, or any node if instanceName is empty.
 func (c *Credentials) NewClientConfig(instanceName string) *tls.Config {
-	return c.newClientConfig(instanceName, c.reloadSet)
+	return c.NewNodeClientConfig(instanceName, "")
 }
 
-func (c *Credentials) newClientConfig(instanceName string, loadSet func() *credentialSet) *tls.Config {
+// NewNodeClientConfig is like [Credentials.NewClientConfig], and also accepts the certificate of service.
+func (c *Credentials) NewNodeClientConfig(node, service string) *tls.Config {
+	return c.newClientConfig(node, service, c.reloadSet)
+}
+
+func (c *Credentials) newClientConfig(node, service string, loadSet func() *credentialSet) *tls.Config {
 	return &tls.Config{
 		MinVersion: tls.VersionTLS13,
 		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
@@ -105,10 +110,13 @@ func (c *Credentials) newClientConfig(instanceName string, loadSet func() *crede
 			if err != nil {
 				return fmt.Errorf("verify the server's certificate against %s: %w", c.caFile, err)
 			}
-			if identity.Role != RoleInstance || instanceName != "" && identity.Name != instanceName {
-				return fmt.Errorf("the server's certificate names %s; expected instance %q", identity, instanceName)
+			switch {
+			case identity.CanActAs(node, service) || node == "" && identity.IsNode():
+				return nil
+			case service == "":
+				return fmt.Errorf("the server's certificate names %s; expected instance %q", identity, node)
 			}
-			return nil
+			return fmt.Errorf("the server's certificate names %s; expected instance %q or service %q", identity, node, service)
 		},
 	}
 }
@@ -201,7 +209,7 @@ func (s *credentialSet) parseFiles(caPEM []byte, pair KeyPair) (err error) {
 		return err
 	}
 	s.identity, _, err = verifyChain(chain, s.roots, x509.ExtKeyUsageClientAuth)
-	if s.identity.Role == RoleInstance {
+	if s.identity.IsNode() {
 		_, _, err = verifyChain(chain, s.roots, x509.ExtKeyUsageServerAuth)
 	}
 	return err

@@ -25,9 +25,9 @@ func (h *Handshake) NewServerConfig() *tls.Config {
 	return newServerConfig(tls.RequireAndVerifyClientCert, h.loadSet)
 }
 
-// NewClientConfig is like [Credentials.NewClientConfig].
-func (h *Handshake) NewClientConfig(instanceName string) *tls.Config {
-	return h.credentials.newClientConfig(instanceName, h.loadSet)
+// NewClientConfig is like [Credentials.NewNodeClientConfig].
+func (h *Handshake) NewClientConfig(node, service string) *tls.Config {
+	return h.credentials.newClientConfig(node, service, h.loadSet)
 }
 
 // loadSet reads the files unless a read has begun since startTime, so a burst of connections shares one.

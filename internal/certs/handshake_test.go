@@ -21,7 +21,7 @@ func runHandshake(t *testing.T, credentials *certs.Credentials) []*certs.PeerCha
 	clientPipe, serverPipe := net.Pipe()
 	defer clientPipe.Close()
 	outbound, inbound := credentials.NewHandshake(time.Now()), credentials.NewHandshake(time.Now())
-	client, server := tls.Client(clientPipe, outbound.NewClientConfig("a")), tls.Server(serverPipe, inbound.NewServerConfig())
+	client, server := tls.Client(clientPipe, outbound.NewClientConfig("a", "")), tls.Server(serverPipe, inbound.NewServerConfig())
 	var group errgroup.Group
 	group.Go(client.Handshake)
 	group.Go(server.Handshake)

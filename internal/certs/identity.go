@@ -21,6 +21,8 @@ type Role string
 const (
 	// RoleInstance exchanges calls and serves the admin API.
 	RoleInstance Role = "instance"
+	// RoleService does the same as any node of the named service, for any of its instances.
+	RoleService Role = "service"
 	// RoleOperator uses the admin API.
 	RoleOperator Role = "operator"
 )
@@ -32,6 +34,14 @@ type Identity struct {
 	Name string
 }
 
+// IsNode reports whether the holder may exchange calls, and so acts as both a client and a server.
+func (i Identity) IsNode() bool { return i.Role == RoleInstance || i.Role == RoleService }
+
+// CanActAs reports whether the holder may act as the named node of service.
+func (i Identity) CanActAs(node, service string) bool {
+	return i == Identity{RoleInstance, node} || i == Identity{RoleService, service}
+}
+
 // String returns the role and the quoted name.
 func (i Identity) String() string { return fmt.Sprintf("%s %q", i.Role, i.Name) }
 
@@ -40,8 +50,8 @@ func (i Identity) getURI() *url.URL {
 }
 
 func (i Identity) validateFields() error {
-	if i.Role != RoleInstance && i.Role != RoleOperator {
-		return base.Errorf(base.CodeInvalidArgument, "role %q is neither %q nor %q", i.Role, RoleInstance, RoleOperator)
+	if !i.IsNode() && i.Role != RoleOperator {
+		return base.Errorf(base.CodeInvalidArgument, "role %q is not %q, %q or %q", i.Role, RoleInstance, RoleService, RoleOperator)
 	}
 	return base.ValidateName(string(i.Role), i.Name)
 }

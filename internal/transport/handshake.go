@@ -9,6 +9,7 @@ import (
 	"net"
 	"strings"
 
+	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/certs"
 )
 
@@ -33,7 +34,7 @@ var (
 func (n *network) runClientHandshake(c *connection) error {
 	if n.Credentials != nil {
 		handshake := n.Credentials.NewHandshake(c.socket.startTime)
-		if err := c.startTLS(handshake, tls.Client, handshake.NewClientConfig(c.peer)); err != nil {
+		if err := c.startTLS(handshake, tls.Client, handshake.NewClientConfig(c.peer, n.GetDialedService(c.peer))); err != nil {
 			return err
 		}
 	} else {
@@ -43,7 +44,7 @@ func (n *network) runClientHandshake(c *connection) error {
 		}
 	}
 	serverName, err := readGreeting(c.reader)
-	if err == nil && serverName != c.peer {
+	if err == nil && serverName != c.peer && !base.IsAddress(c.peer) {
 		return fmt.Errorf("the server is instance %q; expected instance %q", serverName, c.peer)
 	}
 	return err
@@ -74,10 +75,12 @@ func (n *network) runServerHandshake(c *connection) error {
 
 func (c *connection) identifyClient(state tls.ConnectionState) error {
 	identity, err := certs.GetClientIdentity(&state)
-	if err == nil && identity.Role != certs.RoleInstance {
-		return fmt.Errorf("the client's certificate names %s; expected an instance", identity)
+	if err == nil && !identity.IsNode() {
+		return fmt.Errorf("the client's certificate names %s; expected an instance or a service", identity)
 	}
-	c.peer = identity.Name
+	if c.peer = identity.Name; identity.Role == certs.RoleService {
+		c.peer = base.FormatServicePeer(identity.Name)
+	}
 	return err
 }
 

@@ -30,9 +30,11 @@ const (
 
 // Options configures a network.
 type Options struct {
-	// Instance is the name of the local instance.
-	Instance string
-	// Credentials must name Instance. Nil selects plain TCP, without authentication.
+	// Instance is the name of the local node, and Service that of its service.
+	Instance, Service string
+	// GetDialedService returns the service whose certificate a dialed peer may present. If it is nil, none may.
+	GetDialedService func(peer string) string
+	// Credentials must name Instance or Service. Nil selects plain TCP, without authentication.
 	Credentials *certs.Credentials
 	// Logger receives rate-limited warnings about inbound connections and certificate rotation.
 	// Nil discards them.
@@ -67,9 +69,12 @@ func New(options Options) (base.Network, error) {
 		return nil, err
 	}
 	expected := certs.Identity{Role: certs.RoleInstance, Name: options.Instance}
-	if options.Credentials != nil && options.Credentials.GetIdentity() != expected {
+	if options.Credentials != nil && !options.Credentials.GetIdentity().CanActAs(options.Instance, options.Service) {
 		return nil, base.Errorf(base.CodeInvalidArgument,
-			"the certificate names %s; expected %s", options.Credentials.GetIdentity(), expected)
+			"the certificate names %s; expected %s or service %q", options.Credentials.GetIdentity(), expected, options.Service)
+	}
+	if options.GetDialedService == nil {
+		options.GetDialedService = func(string) string { return "" }
 	}
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	n := &network{Options: options, handshakes: newHandshakeLimiter(), warningTimes: map[string]time.Time{}}

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/mux"
 	"github.com/gulmarfreight/callkernel/internal/wire"
 )
 
@@ -108,8 +109,11 @@ func (c *connection) transferFrame(direction Direction, data []byte) {
 	}
 }
 
-// decodeFrame returns no messages for an empty or malformed frame, which is left to the kernel.
+// decodeFrame returns no messages for an empty, malformed or multiplexed frame, which is left to the node.
 func decodeFrame(data []byte) wire.Frame {
+	if mux.IsMultiplexed(data) {
+		return wire.Frame{}
+	}
 	frame, _ := wire.DecodeFrame(data)
 	return frame
 }
@@ -152,7 +156,7 @@ var decoderPool base.Pool[wire.Decoder]
 
 func (c *connection) observeFrame(direction Direction, data []byte) {
 	observe := c.network.layer.observers[direction]
-	if observe == nil {
+	if observe == nil || mux.IsMultiplexed(data) {
 		return
 	}
 	decoder := decoderPool.Get()

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/gulmarfreight/callkernel/internal/mux"
 	"github.com/gulmarfreight/callkernel/internal/testing/sim/world"
 )
 
@@ -20,6 +21,7 @@ const (
 type connection struct {
 	endpoint   *Endpoint
 	remote     *connection
+	peer       string
 	isOutbound bool
 	isClosed   bool
 	// lastArrivalTime is when the latest packet reaches this end. No later one overtakes it.
@@ -33,9 +35,9 @@ type connection struct {
 	closeCause      error
 }
 
-func connectEndpoints(dialer, listener *Endpoint) {
-	outbound := &connection{endpoint: dialer, isOutbound: true}
-	outbound.remote = &connection{endpoint: listener, remote: outbound}
+func connectEndpoints(dialer, listener *Endpoint, dialedPeer string) {
+	outbound := &connection{endpoint: dialer, peer: dialedPeer, isOutbound: true}
+	outbound.remote = &connection{endpoint: listener, peer: dialer.host.Identity, remote: outbound}
 	outbound.open()
 	outbound.remote.open()
 }
@@ -92,7 +94,7 @@ func (c *connection) scheduleArrival(callback func()) {
 	c.endpoint.process.AfterFunc(c.lastArrivalTime-now, callback)
 }
 
-func (c *connection) Peer() string { return c.remote.endpoint.host.name }
+func (c *connection) Peer() string { return c.peer }
 
 func (c *connection) IsOutbound() bool { return c.isOutbound }
 
@@ -119,8 +121,8 @@ func (c *connection) receiveFrame(frame []byte) {
 	}
 	network := c.getNetwork()
 	network.world.HashBytes(frame)
-	if network.ObserveFrame != nil {
-		network.ObserveFrame(c.Peer(), c.endpoint.host.name, frame)
+	if content := mux.GetStreamContent(frame); network.ObserveFrame != nil && content != nil {
+		network.ObserveFrame(c.remote.endpoint.host.name, c.endpoint.host.name, content)
 	}
 	c.endpoint.handler.HandleFrame(c, frame)
 }

@@ -51,6 +51,8 @@ func New(w *world.World) *Network {
 type Host struct {
 	// IsPoweredOff makes the host send nothing, not even a reset.
 	IsPoweredOff bool
+	// Identity is what the host's certificate shows to the hosts that it dials. Default: its name.
+	Identity string
 
 	network *Network
 	name    string
@@ -60,7 +62,7 @@ type Host struct {
 
 // AddHost returns the host at address. Its peers see name as its authenticated identity.
 func (n *Network) AddHost(name, address string) *Host {
-	n.hosts[address] = &Host{network: n, name: name}
+	n.hosts[address] = &Host{network: n, name: name, Identity: name}
 	return n.hosts[address]
 }
 
@@ -109,7 +111,7 @@ func (e *Endpoint) Dial(peer, address string) {
 		case target.listener == nil:
 			e.postEvent(network.drawLatency(), func() { e.handler.HandleDialError(peer, errRefused) })
 		default:
-			connectEndpoints(e, target.listener)
+			connectEndpoints(e, target.listener, peer)
 		}
 	})
 }

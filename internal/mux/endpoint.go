@@ -1,0 +1,181 @@
+package mux
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"net"
+	"slices"
+	"sync"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+)
+
+// Endpoint is the base.Network of an instance, or of a protocol between the nodes of one service.
+type Endpoint struct {
+	mux        *Mux
+	name       string
+	isInstance bool
+	isInternal bool
+	term       uint64
+
+	// Mux.mutex guards streams, and dials, which holds the latest unanswered dial to each peer.
+	streams map[*stream]struct{}
+	dials   map[string]*stream
+
+	// deliveryMutex is held for reading during each event, and guards isClosed.
+	deliveryMutex sync.RWMutex
+	isClosed      bool
+	handler       base.NetworkHandler
+}
+
+// NewInstanceEndpoint returns the network of an instance that this node runs in a Raft term, or with term 0 if it
+// has one copy. Its Dial ignores the address, and finds the node that runs the peer.
+func (m *Mux) NewInstanceEndpoint(instance string, term uint64) *Endpoint {
+	return &Endpoint{mux: m, name: instance, isInstance: true, term: term, streams: map[*stream]struct{}{}, dials: map[string]*stream{}}
+}
+
+// NewNodeEndpoint returns the network of the named protocol. Its peers are the nodes of the same service, dialed by name
+// or by an address from DNS. An internal endpoint shares no link with instances.
+func (m *Mux) NewNodeEndpoint(protocol string, isInternal bool) *Endpoint {
+	endpoint := m.NewInstanceEndpoint("/"+protocol, 0)
+	endpoint.isInstance, endpoint.isInternal = false, isInternal
+	return endpoint
+}
+
+// Listen implements base.Network. The address is that of the Mux.
+func (e *Endpoint) Listen(_ string, handler base.NetworkHandler) error {
+	e.mux.mutex.Lock()
+	defer e.mux.mutex.Unlock()
+	if e.mux.endpoints[e.name] != nil {
+		return fmt.Errorf("node %q already runs %q", e.mux.options.Node, e.name)
+	}
+	e.handler, e.mux.endpoints[e.name] = handler, e
+	return nil
+}
+
+// Dial implements base.Network.
+func (e *Endpoint) Dial(peer, _ string) {
+	e.mux.updateFromEndpoint(func(due *events) {
+		if e.mux.endpoints[e.name] == e {
+			s := &stream{endpoint: e, peer: peer, isOutbound: true}
+			e.dials[peer] = s
+			e.mux.routeDial(s, due)
+		}
+	})
+}
+
+// AbandonDial implements base.Network.
+func (e *Endpoint) AbandonDial(peer string) {
+	m := e.mux
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if s := e.dials[peer]; s != nil && s.link.conn == nil {
+		m.network.AbandonDial(s.link.dialedTarget)
+	}
+}
+
+// Close implements base.Network. It closes the endpoint's streams, and leaves shared links open.
+func (e *Endpoint) Close() error {
+	e.deliveryMutex.Lock()
+	e.isClosed = true
+	e.deliveryMutex.Unlock()
+	m := e.mux
+	m.updateFromEndpoint(func(due *events) {
+		if m.endpoints[e.name] == e {
+			delete(m.endpoints, e.name)
+		}
+		for _, s := range sortStreams(slices.Collect(maps.Keys(e.streams))) {
+			m.closeStream(s, net.ErrClosed, due)
+		}
+	})
+	return nil
+}
+
+func sortStreams(streams []*stream) []*stream {
+	slices.SortFunc(streams, func(a, b *stream) int {
+		return cmp.Or(cmp.Compare(a.link.number, b.link.number), cmp.Compare(a.id, b.id))
+	})
+	return streams
+}
+
+// routeDial attaches the dial s to a link to the node that most likely has its peer.
+func (m *Mux) routeDial(s *stream, due *events) {
+	endpoint := s.endpoint
+	key, service := linkKey{s.peer, endpoint.isInternal}, m.options.Service
+	var err error
+	if endpoint.isInstance {
+		key.target, service, err = m.chooseTarget(s.peer)
+	}
+	isDirect := m.shouldDialDirectly(s, key)
+	var l *link
+	if err == nil && isDirect {
+		l, err = m.dialLink(key, service)
+	} else if err == nil {
+		l, err = m.getLink(key, service)
+	}
+	if err != nil {
+		m.closeStream(s, err, due)
+		return
+	}
+	if isDirect {
+		l.hasUsedDirectStream = true
+		s.attach(l, directStreamID)
+	} else {
+		s.attach(l, l.allocateStreamID(endpoint))
+	}
+	if s.silentRetryCount = 0; s.alarm == nil && (!isDirect || m.canSearch(s.peer)) {
+		s.alarm = m.options.Scheduler.AfterFunc(retryInterval, func() { m.update(func(due *events) { m.retryDial(s, due) }) })
+	}
+	if l.isMultiplexed {
+		m.sendOpen(s, due)
+	}
+}
+
+// shouldDialDirectly reports whether s gets a new link, as its direct stream.
+func (m *Mux) shouldDialDirectly(s *stream, key linkKey) bool {
+	if s.endpoint.name != m.options.Node || key.target != s.peer || m.options.HasServiceCertificate {
+		return false
+	}
+	// A copy dials its own name to learn whether its original answers at that address, which no shared link can show.
+	shared := m.sharedLinks[key]
+	return s.peer == m.options.Node || shared == nil || !shared.isMultiplexed || !m.options.IsMobile && m.pinnedNodes[s.peer]
+}
+
+func (l *link) allocateStreamID(endpoint *Endpoint) uint64 {
+	l.streamCount++
+	id := l.streamCount << streamFlagBits
+	if l.dialedTarget != "" {
+		id |= dialerStreamFlag
+	}
+	if !endpoint.isInstance {
+		id |= nodeStreamFlag
+	}
+	return id
+}
+
+// retryDial runs every retryInterval until s is open or has ended. The underlying network bounds the dial of its link.
+func (m *Mux) retryDial(s *stream, due *events) {
+	if s.isOpen || s.hasEnded.Load() {
+		return
+	}
+	s.alarm.Reset(retryInterval)
+	s.retryCount++
+	l := s.link
+	if l.conn != nil && l.pausedCount == 0 && l.frameCount == s.lastFrameCount {
+		s.silentRetryCount++
+	} else {
+		s.silentRetryCount, s.lastFrameCount = 0, l.frameCount
+	}
+	switch {
+	case s.silentRetryCount >= int(answerTimeout/retryInterval):
+		m.closeLink(l, errUnanswered, due)
+	case l.isMultiplexed:
+		m.sendOpen(s, due)
+	case l.conn != nil:
+		l.sendOffer()
+	}
+	if s.endpoint.isInstance && !s.hasEnded.Load() {
+		m.searchInstance(s.peer, l)
+	}
+}

@@ -1,0 +1,111 @@
+package mux
+
+import (
+	"encoding/binary"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/binenc"
+)
+
+// frameKind is the first byte of a frame of the multiplexer. It is even and not zero, whereas a frame of package
+// wire starts with the low byte of a channel tag, which is odd or zero.
+type frameKind byte
+
+const (
+	kindOffer frameKind = 2 * (iota + 1)
+	kindGreeting
+	kindOpen
+	kindAccept
+	kindClose
+	kindData
+	kindLocate
+	kindLocation
+)
+
+// offerFrame asks for a greeting. It is also a valid wire frame without messages, which a peer of wire version 2 ignores.
+var offerFrame = [17]byte{byte(kindOffer)}
+
+// IsMultiplexed reports whether frame belongs to the multiplexer, as opposed to a link's direct stream.
+func IsMultiplexed(frame []byte) bool { return len(frame) > 0 && frame[0] != 0 && frame[0]%2 == 0 }
+
+// controlFrame holds the fields of every kind except kindOffer and kindData.
+type controlFrame struct {
+	kind frameKind
+
+	// The fields of kindGreeting.
+	node, service        string
+	isMobile, isInternal bool
+	needsReply           bool
+
+	streamID uint64
+	// from and to name the endpoints of kindOpen. to is also the instance of kindLocate and kindLocation.
+	from, to string
+	// term is that of the sender's endpoint, or of the leader that kindLocation names.
+	term uint64
+	// target is the node name or address of kindLocation.
+	target string
+	// reason explains kindClose.
+	reason string
+}
+
+func (f *controlFrame) codeFields(c *binenc.Coder) {
+	switch f.kind {
+	case kindGreeting:
+		binenc.String(c, &f.node)
+		binenc.String(c, &f.service)
+		c.Bool(&f.isMobile)
+		c.Bool(&f.isInternal)
+		c.Bool(&f.needsReply)
+	case kindOpen, kindAccept:
+		binenc.Uint(c, &f.streamID)
+		binenc.String(c, &f.from)
+		binenc.String(c, &f.to)
+		binenc.Uint(c, &f.term)
+	case kindClose:
+		binenc.Uint(c, &f.streamID)
+		binenc.String(c, &f.reason)
+	case kindLocate, kindLocation:
+		binenc.String(c, &f.to)
+		binenc.String(c, &f.target)
+		binenc.Uint(c, &f.term)
+	default: // The receiver ignores a kind of a later version.
+	}
+}
+
+func (f controlFrame) encode() []byte {
+	encoder := binenc.NewEncoder([]byte{byte(f.kind)})
+	f.codeFields(&encoder)
+	return encoder.Buffer()
+}
+
+// decodeControlFrame ignores trailing bytes, in which a later version can add fields.
+func decodeControlFrame(data []byte) (controlFrame, error) {
+	frame, decoder := controlFrame{kind: frameKind(data[0])}, binenc.NewDecoder(data[1:])
+	if frame.codeFields(&decoder); decoder.Err() != nil {
+		return frame, base.Errorf(base.CodeMalformedFrame, "multiplexer frame of kind %d: %w", frame.kind, decoder.Err())
+	}
+	return frame, nil
+}
+
+func appendDataFrame(buffer []byte, streamID uint64, content []byte) []byte {
+	return append(binary.AppendUvarint(append(buffer, byte(kindData)), streamID), content...)
+}
+
+// GetStreamContent returns what frame carries for an instance, or nil. It serves the tracing of a simulated network.
+func GetStreamContent(frame []byte) []byte {
+	if !IsMultiplexed(frame) {
+		return frame
+	}
+	if streamID, content, err := decodeDataFrame(frame); frameKind(frame[0]) == kindData && err == nil && streamID&nodeStreamFlag == 0 {
+		return content
+	}
+	return nil
+}
+
+func decodeDataFrame(data []byte) (streamID uint64, content []byte, err error) {
+	streamID, length := binary.Uvarint(data[1:])
+	if length <= 0 {
+		return 0, nil, base.Errorf(base.CodeMalformedFrame, "a data frame has no valid stream id")
+	}
+	return streamID, data[1+length:], nil
+}

@@ -1,0 +1,216 @@
+package mux
+
+import (
+	"cmp"
+	"maps"
+	"net"
+	"slices"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+)
+
+const (
+	// directStreamID is the id of the stream whose frames have no prefix.
+	directStreamID = 0
+	// Other ids consist of a counter and these flags, which say that the link's dialer has opened the stream, and that
+	// it connects node endpoints.
+	dialerStreamFlag = 1
+	nodeStreamFlag   = 2
+	streamFlagBits   = 2
+)
+
+// link is one connection to a node. Mux.mutex guards its fields.
+type link struct {
+	number uint64
+	// conn is nil while the link is being dialed.
+	conn base.Conn
+	// dialedTarget is empty on an inbound link.
+	dialedTarget string
+	// node is set by the peer's greeting. service is too, unless the dial has set it.
+	node, service string
+	isInternal    bool
+
+	hasOffered    bool
+	isMultiplexed bool
+	isClosed      bool
+	// hasUsedDirectStream says that the direct stream has been opened or refused. It cannot open again.
+	hasUsedDirectStream bool
+	streams             map[uint64]*stream
+	streamCount         uint64
+	// pendingLocates holds the instances to ask for once the link is multiplexed.
+	pendingLocates []string
+	frameCount     uint64
+	// pausedCount counts the streams that have paused reading.
+	pausedCount int
+	// alarm closes a link that gets neither a direct stream nor a greeting.
+	alarm base.Alarm
+}
+
+func (m *Mux) newLink() *link {
+	m.linkCount++
+	return &link{number: m.linkCount, streams: map[uint64]*stream{}}
+}
+
+// getTarget returns the name or address by which a new stream finds the link's node.
+func (l *link) getTarget() string { return cmp.Or(l.dialedTarget, l.node) }
+
+func (l *link) listStreams() []*stream {
+	return slices.SortedFunc(maps.Values(l.streams), func(a, b *stream) int { return cmp.Compare(a.id, b.id) })
+}
+
+func (l *link) stopAlarm() {
+	if l.alarm != nil {
+		l.alarm.Stop()
+		l.alarm = nil
+	}
+}
+
+func (l *link) sendOffer() {
+	l.hasOffered = true
+	l.conn.Send(offerFrame[:])
+}
+
+func (l *link) sendControl(frame controlFrame) { l.conn.Send(frame.encode()) }
+
+func (m *Mux) sendGreeting(l *link) {
+	l.hasOffered = true
+	l.sendControl(controlFrame{
+		kind: kindGreeting, node: m.options.Node, service: m.options.Service,
+		isMobile: m.options.IsMobile, isInternal: l.isInternal, needsReply: !l.isMultiplexed,
+	})
+}
+
+func (m *Mux) openLink(l *link, conn base.Conn, due *events) {
+	if l.isClosed || m.isClosed {
+		conn.Close()
+		return
+	}
+	l.conn, m.openLinks[conn] = conn, l
+	direct := l.streams[directStreamID]
+	if m.options.IsMobile || conn.IsOutbound() && direct == nil {
+		l.sendOffer()
+	}
+	if direct != nil {
+		m.openStream(direct, due)
+		return
+	}
+	l.alarm = m.options.Scheduler.AfterFunc(answerTimeout, func() {
+		m.update(func(due *events) {
+			if l.alarm != nil {
+				m.closeLink(l, errUnanswered, due)
+			}
+		})
+	})
+}
+
+func (m *Mux) closeLink(l *link, cause error, due *events) {
+	if l.isClosed {
+		return
+	}
+	l.isClosed = true
+	l.stopAlarm()
+	if l.conn != nil {
+		l.conn.Close()
+		delete(m.openLinks, l.conn)
+	}
+	for _, target := range []string{l.dialedTarget, l.node} {
+		if key := (linkKey{target, l.isInternal}); m.sharedLinks[key] == l {
+			delete(m.sharedLinks, key)
+		}
+	}
+	for _, s := range l.listStreams() {
+		m.endStream(s, cause, due)
+	}
+}
+
+func (m *Mux) receiveGreeting(l *link, greeting controlFrame, due *events) error {
+	wasMultiplexed := l.isMultiplexed
+	if !wasMultiplexed {
+		if err := m.checkGreeting(l, greeting); err != nil {
+			return err
+		}
+		l.isMultiplexed, l.node, l.service = true, greeting.node, greeting.service
+		l.isInternal = l.isInternal || !l.conn.IsOutbound() && greeting.isInternal
+	}
+	if greeting.needsReply {
+		m.sendGreeting(l)
+	}
+	if wasMultiplexed {
+		return nil
+	}
+	l.stopAlarm()
+	m.shareLink(l)
+	if _, isListed := m.options.GetDirectory().GetNode(l.node); isListed {
+		m.pinnedNodes[l.node] = !greeting.isMobile
+	}
+	if l.hasUsedDirectStream && l.streams[directStreamID] == nil {
+		m.refuseStream(l, directStreamID, m.options.Node)
+	}
+	for _, s := range l.listStreams() {
+		if !s.isOpen {
+			m.sendOpen(s, due)
+		}
+	}
+	for _, instance := range l.pendingLocates {
+		l.sendControl(controlFrame{kind: kindLocate, to: instance})
+	}
+	l.pendingLocates = nil
+	return nil
+}
+
+// shareLink makes new streams to the node of l use it. It replaces an older link, which may be dead.
+func (m *Mux) shareLink(l *link) {
+	if base.IsAddress(l.dialedTarget) {
+		maps.DeleteFunc(m.addresses, func(_, address string) bool { return address == l.dialedTarget })
+		m.addresses[l.node] = l.dialedTarget
+	}
+	if l.node != m.options.Node {
+		m.sharedLinks[linkKey{l.node, l.isInternal}] = l
+	}
+}
+
+// checkGreeting compares the claims of a greeting with the dial, the peer's certificate and the directory.
+func (m *Mux) checkGreeting(l *link, greeting controlFrame) error {
+	if err := cmp.Or(base.ValidateName("node", greeting.node), base.ValidateName("service", greeting.service)); err != nil {
+		return err
+	}
+	listed, isListed := m.options.GetDirectory().GetNode(greeting.node)
+	isValid, identity := !isListed || listed.Service == greeting.service, l.conn.Peer()
+	switch {
+	case l.conn.IsOutbound():
+		isValid = isValid && greeting.service == l.service && (base.IsAddress(identity) || identity == greeting.node)
+	case identity != "" && identity != base.FormatServicePeer(greeting.service):
+		isValid = isValid && isListed && identity == greeting.node
+	}
+	if !isValid {
+		return base.Errorf(base.CodePermissionDenied, "the connection belongs to %q, but the peer calls itself node %q of service %q",
+			identity, greeting.node, greeting.service)
+	}
+	return nil
+}
+
+// findDirectStream returns the receiver of a frame without a prefix. The first one opens the stream of an inbound link.
+func (m *Mux) findDirectStream(l *link, due *events) *stream {
+	if l.frameCount == 1 && l.conn.IsOutbound() {
+		m.pinnedNodes[l.dialedTarget] = true // A mobile node would have sent an offer first.
+	}
+	if s := l.streams[directStreamID]; s != nil {
+		return s
+	}
+	endpoint := m.endpoints[m.options.Node]
+	canOpen := !l.hasUsedDirectStream && !l.conn.IsOutbound() && endpoint != nil
+	l.hasUsedDirectStream = true
+	switch {
+	case canOpen:
+		s := &stream{endpoint: endpoint, peer: l.conn.Peer()}
+		s.attach(l, directStreamID)
+		l.stopAlarm()
+		m.openStream(s, due)
+		return s
+	case l.isMultiplexed:
+		m.refuseStream(l, directStreamID, m.options.Node)
+	case !l.hasOffered:
+		m.closeLink(l, net.ErrClosed, due)
+	}
+	return nil
+}

@@ -1,0 +1,159 @@
+package mux
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/directory"
+)
+
+const (
+	// maxRedirects bounds the nodes that one dial tries, since two nodes can each name the other as the leader.
+	maxRedirects = 3
+	// searchLinkCount is the number of nodes that are asked for an instance whose node does not answer.
+	searchLinkCount = 2
+)
+
+// location is what this node knows of where an instance that can move runs.
+type location struct {
+	// target is empty if the node is not known.
+	target string
+	// term orders leaders. It is 0 once target has failed to answer, so that any other node can replace it.
+	term uint64
+	// failureCount rotates the node that is dialed without a target.
+	failureCount int
+}
+
+// getMobileService returns the service of instance, and whether a node with another name may run it.
+func (m *Mux) getMobileService(instance string) (service directory.Service, canMove bool) {
+	snapshot := m.options.GetDirectory()
+	listed, _ := snapshot.GetInstance(instance)
+	service, _ = snapshot.GetService(listed.Service)
+	return service, service.Replicas > 1 || service.Instances > 0
+}
+
+func (m *Mux) canSearch(instance string) bool {
+	_, canMove := m.getMobileService(instance)
+	return canMove && !m.pinnedNodes[instance]
+}
+
+func (m *Mux) getLocation(instance string) *location {
+	if m.locations[instance] == nil {
+		m.locations[instance] = new(location)
+	}
+	return m.locations[instance]
+}
+
+// listTargets returns the nodes of service, in the order in which placement prefers them for instance.
+func (m *Mux) listTargets(service directory.Service, instance string) (targets []string, err error) {
+	if service.DNS != "" {
+		targets, err = m.options.ListAddresses(service)
+	}
+	for _, node := range m.options.GetDirectory().ListNodes(service.Name) {
+		targets = append(targets, node.Name)
+	}
+	return directory.Rank(instance, targets), err
+}
+
+// chooseTarget returns the node to dial for instance.
+func (m *Mux) chooseTarget(instance string) (target, serviceName string, err error) {
+	service, canMove := m.getMobileService(instance)
+	if !canMove {
+		return instance, service.Name, nil
+	}
+	known := m.getLocation(instance)
+	switch {
+	case m.endpoints[instance] != nil:
+		return m.options.Node, service.Name, nil
+	case known.target != "":
+		return known.target, service.Name, nil
+	case service.Instances == 0:
+		return instance, service.Name, nil
+	}
+	targets, err := m.listTargets(service, instance)
+	if len(targets) == 0 {
+		return "", "", fmt.Errorf("service %q has no known node: %w", service.Name, err)
+	}
+	return targets[known.failureCount%len(targets)], service.Name, nil
+}
+
+// setLocation records that instance runs at target, unless a later term is known, and redirects the dials to it.
+func (m *Mux) setLocation(instance, target string, term uint64, due *events) {
+	if _, canMove := m.getMobileService(instance); !canMove || term < m.getLocation(instance).term {
+		return
+	}
+	known := m.getLocation(instance)
+	known.target, known.term = target, term
+	for _, name := range slices.Sorted(maps.Keys(m.endpoints)) {
+		s := m.endpoints[name].dials[instance]
+		if s != nil && s.endpoint.isInstance && s.link.dialedTarget != target && s.link.node != target && s.redirectCount < maxRedirects {
+			s.redirectCount++
+			m.detach(s, due)
+			m.routeDial(s, due)
+		}
+	}
+}
+
+func (m *Mux) noteDialFailure(s *stream) {
+	if known := m.locations[s.peer]; known != nil {
+		known.target = ""
+		known.failureCount++
+		m.searchInstance(s.peer, s.link)
+	}
+}
+
+// searchInstance asks a few nodes other than that of failed for the location of instance. It prefers nodes that have a link.
+func (m *Mux) searchInstance(instance string, failed *link) {
+	if !m.canSearch(instance) {
+		return
+	}
+	m.getLocation(instance).term = 0
+	service, _ := m.getMobileService(instance)
+	targets, _ := m.listTargets(service, instance) // The dial itself reports a failed lookup.
+	targets = slices.DeleteFunc(targets, func(target string) bool { return target == failed.getTarget() })
+	linked := slices.DeleteFunc(slices.Clone(targets), func(target string) bool { return m.sharedLinks[linkKey{target: target}] == nil })
+	if len(linked) > searchLinkCount {
+		targets = linked
+	}
+	for range min(searchLinkCount, len(targets)) {
+		m.searchCount++
+		switch l, err := m.getLink(linkKey{target: targets[m.searchCount%len(targets)]}, service.Name); {
+		case err != nil: // The next search tries another node.
+		case l.isMultiplexed:
+			l.sendControl(controlFrame{kind: kindLocate, to: instance})
+		case !slices.Contains(l.pendingLocates, instance):
+			l.pendingLocates = append(l.pendingLocates, instance)
+		}
+	}
+}
+
+// sendLocation names the node that runs instance, if this node knows it.
+func (m *Mux) sendLocation(l *link, instance string) {
+	var node string
+	var term uint64
+	if endpoint := m.endpoints[instance]; endpoint != nil {
+		node, term = m.options.Node, endpoint.term
+	} else if node, term = m.options.FindLeader(instance); node == m.options.Node {
+		return // It is not running yet, and will announce itself.
+	}
+	if _, isListed := m.options.GetDirectory().GetNode(node); !isListed {
+		node = m.addresses[node]
+	}
+	if node != "" {
+		l.sendControl(controlFrame{kind: kindLocation, to: instance, target: node, term: term})
+	}
+}
+
+func (m *Mux) receiveLocation(l *link, frame controlFrame, due *events) {
+	service, _ := m.getMobileService(frame.to)
+	node, _ := m.options.GetDirectory().GetNode(frame.target)
+	if service.Name != l.service || node.Service != service.Name && (service.DNS == "" || !base.IsAddress(frame.target)) {
+		return
+	}
+	if known := m.locations[frame.to]; known != nil && known.target == l.getTarget() {
+		known.term = 0 // The node that was thought to run the instance knows better.
+	}
+	m.setLocation(frame.to, frame.target, frame.term, due)
+}
