@@ -67,6 +67,9 @@ func Summarize(stats base.Stats) Summary {
 		}
 	}
 	summary.Problems = summary.listProblems()
+	if stats.ShardHandoff != "" {
+		summary.Problems = append(summary.Problems, stats.ShardHandoff)
+	}
 	return summary
 }
 

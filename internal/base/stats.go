@@ -16,6 +16,10 @@ type Stats struct {
 	Started     bool      `json:"started"`
 	Draining    bool      `json:"draining"`
 	OpenedAt    time.Time `json:"opened_at"`
+	// OwnedShards lists the shards whose calls the instance runs, as in "0-511,700".
+	OwnedShards string `json:"owned_shards,omitempty"`
+	// ShardHandoff says why those differ from the shards that the directory assigns, or is empty.
+	ShardHandoff string `json:"shard_handoff,omitempty"`
 	// CollectedBytes is the size of the finished records that GC has deleted.
 	CollectedBytes int64 `json:"collected_bytes"`
 	// NextTimerAt is when the next timer or delayed call is due, or zero if there is none.

@@ -94,6 +94,7 @@ func (m *Machine) receiveCall(s *session, message *wire.Call) {
 		return
 	}
 	r.Request, r.Metadata, r.Deadline = record.Payload{Data: message.Request}, message.Metadata, message.Deadline
+	r.Shard, r.HasShard = max(message.Shard, 0), message.Shard != wire.NoShard
 	r.sharesFrame, r.isFresh = true, message.Lane == wire.LaneFresh
 	m.scheduleTask(&r.task)
 }
@@ -107,8 +108,8 @@ func (m *Machine) checkCall(s *session, target *method, message *wire.Call) (may
 		return true, m.newMissingFunctionError(target, "handler")
 	}
 	if message.Shard != wire.NoShard {
-		if owner, _ := m.directory.GetOwner(m.self.Service, int(message.Shard)); owner != m.self.Name {
-			return true, base.Errorf(base.CodeWrongShard, "instance %s does not own shard %d", m.self.Name, message.Shard)
+		if err := m.checkShard(int(message.Shard)); err != nil {
+			return true, err
 		}
 	}
 	if target.policy.RestrictsCallers {

@@ -33,8 +33,6 @@ type dependencyTracer struct {
 	visited    map[runVisit]bool
 	visitTimer timer
 	drainTimer timer
-	// lostCallsExpireAt is when the latest DrainWait stops holding the drain in its first phase.
-	lostCallsExpireAt time.Duration
 	// orderedWaits is indexed by the id of the awaited child.
 	orderedWaits map[base.RecordID]*orderedWait
 }

@@ -11,8 +11,8 @@ import (
 
 // A drain has two phases on each session:
 //
-//  1. While the instance has work left, it repeats a DrainNotice. The peer then binds only the calls
-//     that a drain waits for; see drain_dependencies.go.
+//  1. While the instance has work left, or a peer answers with a DrainWait, it repeats a DrainNotice. The peer then
+//     binds only the calls that a drain waits for; see drain_dependencies.go and removal.go.
 //  2. An empty inbox does not complete the drain: the peer may have bound a call that has yet to
 //     arrive, or may hold a result whose ack was lost. So the instance repeats a Drain, after which
 //     the peer binds nothing, until the peer confirms that nothing is open.
@@ -28,6 +28,8 @@ const (
 type sessionDrain struct {
 	peerIsDraining                      bool
 	hasReceivedNotice, hasReceivedDrain bool
+	// dependentCursors has the next call to trace for each key of record.CalleeIndex.
+	dependentCursors map[int64]base.RecordID
 
 	sentNoticeCount int
 	hasSentDrain    bool
@@ -57,7 +59,10 @@ func (m *Machine) StartDrain() error {
 	if err := m.CheckAvailable(); err != nil {
 		return err
 	}
-	m.editMeta().Draining = true
+	if !m.meta.Draining {
+		meta := m.editMeta()
+		meta.Draining, meta.DrainStartedAfter = true, m.lastID
+	}
 	for _, p := range m.listPeers() {
 		m.touch(p)
 	}
@@ -71,8 +76,11 @@ func (m *Machine) CancelDrain() error {
 		for _, s := range m.listSessions() {
 			m.closeSession(s, errDrainCancelled)
 		}
-		for _, p := range m.peers {
-			p.drainConfirmed = false
+		for _, p := range m.listPeers() {
+			p.drainConfirmed, p.hasSentDrainWait = false, false
+			if p.getLiveChannel() != nil && p.name != m.self.Name {
+				m.requestConnection(p) // It may have stored the drain.
+			}
 		}
 	}
 	return nil
@@ -86,10 +94,34 @@ func (m *Machine) CheckDrained() error {
 	if err := m.checkWorkFinished(); err != nil {
 		return err
 	}
-	if missing := slices.DeleteFunc(listKeys(m.peers), func(name string) bool { return !m.needsDrainAck(m.peers[name]) }); len(missing) > 0 {
+	missing := slices.DeleteFunc(listKeys(m.peers), func(name string) bool { return !m.needsDrainAck(m.peers[name]) })
+	dependent := slices.DeleteFunc(slices.Clone(missing), func(name string) bool { return !m.peers[name].hasSentDrainWait })
+	switch {
+	case len(dependent) > 0 && m.hasDrainWork():
+		return base.Errorf(base.CodeDraining, "%s may still need the instance: for the compensation of a child whose parent is open, "+
+			"or for a call that only this instance may run", base.DescribePeers(dependent))
+	case len(missing) > 0:
 		return base.Errorf(base.CodeDraining, "%s must still confirm that nothing is open", base.DescribePeers(missing))
+	case !m.meta.Shards.Held.IsEmpty():
+		return base.Errorf(base.CodeDraining, "shards %s have yet to be released", &m.meta.Shards.Held)
 	}
 	return nil
+}
+
+// hasDrainWork reports whether the drain has to stay in its first phase.
+func (m *Machine) hasDrainWork() bool {
+	return m.now.Monotonic < m.drainWaitExpiresAt || m.checkWorkFinished() != nil
+}
+
+// repeatDrainRequests follows a change of the held shards. Peers store a drain only while it holds none.
+func (m *Machine) repeatDrainRequests() {
+	if !m.meta.Draining {
+		return
+	}
+	for _, p := range m.listPeers() {
+		p.drainConfirmed = false
+		m.touch(p)
+	}
 }
 
 func (m *Machine) checkWorkFinished() error {
@@ -118,12 +150,12 @@ func (m *Machine) needsDrainAck(p *peer) bool {
 func (m *Machine) askForDrainAck(p *peer) {
 	switch s := p.session; {
 	case !m.needsDrainAck(p) || !m.noteTimeout(s): // No message is due, or the timeout has closed s.
-	case m.isInFirstDrainPhase(s) && (m.checkWorkFinished() != nil || m.now.Monotonic < m.tracer.lostCallsExpireAt):
+	case m.isInFirstDrainPhase(s) && m.hasDrainWork():
 		m.send(s, &wire.DrainNotice{})
 		m.armTimer(&p.timer, computeBackoff(minDrainNoticeInterval, maxDrainNoticeInterval, s.sentNoticeCount), p)
 		s.sentNoticeCount++
 	default:
-		m.send(s, &wire.Drain{})
+		m.send(s, &wire.Drain{IsRemoval: s.supportsHandoff() && m.meta.Shards.Held.IsEmpty()})
 		m.armTimer(&p.timer, drainResendInterval, p)
 		s.hasSentDrain = true
 	}
@@ -131,11 +163,14 @@ func (m *Machine) askForDrainAck(p *peer) {
 
 func (m *Machine) receiveDrainNotice(s *session) {
 	s.peerIsDraining, s.hasReceivedNotice = true, true
-	m.traceLostCalls(s)
+	if !s.hasReceivedDrain {
+		m.storeDrainState(s.channel, wire.NotDrained)
+	}
+	m.traceForDrainingPeer(s)
 	m.receiveReport(s) // The answer shows that the connection is alive, and carries the delayed acks.
 }
 
-func (m *Machine) receiveDrain(s *session) {
+func (m *Machine) receiveDrain(s *session, drain *wire.Drain) {
 	s.peerIsDraining, s.hasReceivedDrain = true, true
 	if s.peer.handshakes > 0 {
 		// Another connection could replace s with a Hello from before the drain, and take new calls.
@@ -145,7 +180,13 @@ func (m *Machine) receiveDrain(s *session) {
 			}
 		}
 	}
-	m.traceLostCalls(s)
+	if !drain.IsRemoval && s.supportsHandoff() { // The peer shuts down, or will ask again.
+		m.receiveReport(s)
+		return
+	}
+	if isNeeded := m.traceForDrainingPeer(s); !isNeeded && drain.IsRemoval {
+		m.storeDrainState(s.channel, max(s.channel.Drain, wire.Drained))
+	}
 	if m.hasUnsavedRelease(s.peer) {
 		m.forceCommit()
 	}
@@ -160,7 +201,7 @@ func (m *Machine) hasUnsavedRelease(p *peer) bool { return p.releasedAfter == m.
 func (m *Machine) answerDrain(s *session) {
 	switch {
 	case !s.isEstablished(): // The peer repeats the Drain on its next session.
-	case s.peer.hasOpenRecords() || m.hasUnsavedRelease(s.peer):
+	case s.peer.hasOpenRecords() || m.hasUnsavedRelease(s.peer) || m.hasDependentCalls(s.peer) || s.supportsHandoff() && s.channel.Drain == wire.NotDrained:
 		m.sendFrame(s, nil) // Shows that the connection is alive.
 	default:
 		m.send(s, &wire.DrainAck{})

@@ -64,21 +64,24 @@ func (m *Machine) listLostCallRuns(s *session) (runs []*run) {
 	return slices.DeleteFunc(runs, func(r *run) bool { return r.State.IsFinal() })
 }
 
-func (m *Machine) traceLostCalls(s *session) {
+// traceForDrainingPeer starts a trace at the work that may yet call the peer of s. It reports whether there is any.
+func (m *Machine) traceForDrainingPeer(s *session) (isNeeded bool) {
 	runs := m.listLostCallRuns(s)
 	for _, r := range runs {
 		m.traceRun(r, wire.Trace{})
 	}
-	if len(runs) > 0 {
+	m.traceDependentCalls(s)
+	if isNeeded = len(runs) > 0 || m.hasDependentCalls(s.peer); isNeeded {
 		m.sendAfterCommit(s, &wire.DrainWait{})
 	}
+	return isNeeded
 }
 
 // receiveDrainWait relies on the answers to further notices to extend the wait. A DrainWait after the
 // peer's DrainAck is stale, and an instance that runs nothing would only get another on each new session.
 func (m *Machine) receiveDrainWait(s *session) {
 	if m.needsDrainAck(s.peer) && m.canAdvanceDrain() {
-		m.tracer.lostCallsExpireAt = m.now.Monotonic + 2*maxDrainNoticeInterval
+		m.drainWaitExpiresAt, s.peer.hasSentDrainWait = m.now.Monotonic+2*maxDrainNoticeInterval, true
 		m.returnToFirstDrainPhase()
 	}
 }
@@ -89,9 +92,13 @@ func (m *Machine) traceRunForDrain(r *run) {
 	}
 	for _, wait := range r.listCallWaits() {
 		if c := wait.loadOpenCall(m); c != nil {
-			m.traceCallForDrain(cmp.Or(m.loadBlocker(c), c))
+			m.traceCallOrBlockerForDrain(c)
 		}
 	}
+}
+
+func (m *Machine) traceCallOrBlockerForDrain(c *call) {
+	m.traceCallForDrain(cmp.Or(m.loadBlocker(c), c))
 }
 
 // traceChildrenForDrain also takes the children after the awaited one, for which r probably waits next.

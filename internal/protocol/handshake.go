@@ -46,6 +46,7 @@ type handshake struct {
 func (m *Machine) attachPeer(s *session, name string) {
 	s.peer, s.isOnSameHost = m.getPeer(name), m.isOnSameHost(name)
 	s.peer.handshakes++
+	m.handoff.NoteConnection(name)
 }
 
 func (m *Machine) scheduleHandshake(s *session, sendHello bool) {
@@ -79,6 +80,10 @@ func (m *Machine) receiveHello(s *session, position base.Position, hello *wire.H
 	if !m.checkOwnHistory(s.peer, hello) {
 		return
 	}
+	if m.wasListedAgain(hello) {
+		_ = m.CancelDrain() // It returns no error, and closes s.
+		return
+	}
 	peerAwaitsReady := m.isReady() && !hello.Established
 	m.scheduleHandshake(s, s.hello == nil || hello.Claim || peerAwaitsReady)
 	s.hello = hello
@@ -92,6 +97,7 @@ func (m *Machine) receiveHello(s *session, position base.Position, hello *wire.H
 	}
 	if areBothReady && hello.SeenIncarnation == m.meta.Incarnation {
 		s.channel, s.peerIsDraining, s.acceptedAt = s.peer.getLiveChannel(), hello.Draining, position
+		m.storePeerState(s)
 	}
 	// After a rollback only the timer answers. An immediate answer would lack Established, and so
 	// ask for the same Hello again for as long as the disk is full.
@@ -145,6 +151,9 @@ func (m *Machine) storePeerEpoch(s *session, position base.Position) error {
 	case slices.Contains(hello.Predecessors, ch.Incarnation):
 		m.retireChannel(ch, "was recovered from an older copy")
 		ch = m.createChannel(p, hello.Incarnation)
+	case ch.Incarnation != hello.Incarnation && p.getSeenDrain() != wire.NotDrained:
+		m.retireChannel(ch, "was drained and replaced")
+		ch = m.createChannel(p, hello.Incarnation)
 	case ch.Incarnation != hello.Incarnation:
 		return base.Errorf(base.CodeFenced, "instance %s has incarnation %s instead of %s", p.name, hello.Incarnation, ch.Incarnation)
 	}
@@ -192,7 +201,7 @@ func (m *Machine) sendHello(s *session) {
 			MinVersion: wire.MinVersion, MaxVersion: wire.MaxVersion,
 			From: m.self.Name, To: s.peer.name,
 			Incarnation: m.meta.Incarnation, Predecessors: m.meta.Predecessors,
-			SeenIncarnation: seen.Incarnation, SeenPosition: seen.Position,
+			SeenIncarnation: seen.Incarnation, SeenPosition: seen.Position, SeenDrain: s.peer.getSeenDrain(),
 			Retired:        s.peer.listRetiredIncarnations(),
 			Ready:          s.hello != nil && m.isReady(),
 			Claim:          s.hello != nil && m.fencing.IsClaimPending(s.peer.name),

@@ -48,6 +48,7 @@ func (m *Machine) replaceIncarnation(known []base.Incarnation) {
 	previous, meta := m.meta.Incarnation, m.editMeta()
 	meta.Incarnation = DrawIncarnation(m.random, meta.Predecessors...)
 	meta.Fence, meta.FileIdentity, meta.Confirmed, meta.Running = "", m.fencing.FileIdentity, true, false
+	meta.Shards = record.ShardState{IsTracked: true} // The lost commits may have released any shard.
 	for _, s := range m.listSessions() {
 		m.closeSession(s, errIncarnationReplaced)
 	}
@@ -78,7 +79,8 @@ func (m *Machine) replaceChannel(ch *channel, previous base.Incarnation) {
 	case ch.Peer == m.self.Name:
 		m.createChannel(ch.peer, m.meta.Incarnation).Position = m.position
 	default:
-		m.createChannel(ch.peer, ch.Incarnation).Position = ch.Position
+		successor := m.createChannel(ch.peer, ch.Incarnation)
+		successor.Position, successor.Service, successor.Drain = ch.Position, ch.Service, ch.Drain
 	}
 	ch.Predecessor, ch.Retired = previous, true
 }

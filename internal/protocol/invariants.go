@@ -19,6 +19,8 @@ func (m *Machine) CheckInvariants() error {
 		m.checkCalls(),
 		m.checkRuns(),
 		m.checkChannels(),
+		m.fencing.CheckInvariants(),
+		m.handoff.CheckInvariants(m.meta.Shards),
 	)
 }
 

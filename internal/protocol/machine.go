@@ -19,6 +19,8 @@ import (
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/directory"
+	"github.com/gulmarfreight/callkernel/internal/protocol/handoff"
+	"github.com/gulmarfreight/callkernel/internal/protocol/undo"
 	"github.com/gulmarfreight/callkernel/internal/record"
 	"github.com/gulmarfreight/callkernel/internal/wire"
 )
@@ -93,7 +95,12 @@ type Machine struct {
 	scheduler    taskScheduler
 	tracer       dependencyTracer
 	fencing      fencingState
-	recovery     *recovery // nil unless Options.Recovery is set
+	handoff      shardHandoff
+	// drainWaitExpiresAt is when the latest DrainWait stops holding the drain in its first phase.
+	drainWaitExpiresAt time.Duration
+	// checkedDirectory is the directory of the latest checkListedPeers.
+	checkedDirectory undo.Value[*directory.Snapshot]
+	recovery         *recovery // nil unless Options.Recovery is set
 }
 
 // New returns a machine, in ModeVerifying unless it is replicated. Its first cycle has begun.
@@ -117,6 +124,7 @@ func New(options Options, snapshot record.Snapshot, now base.Instant) *Machine {
 		tracer:   dependencyTracer{orderedWaits: map[base.RecordID]*orderedWait{}},
 	}
 	m.createGuard(options)
+	m.handoff.Tracker = handoff.New(m.self.Name, m.random)
 	for _, record := range snapshot.Channels {
 		m.addChannel(record)
 	}
@@ -153,6 +161,7 @@ func (m *Machine) SetDirectory(snapshot *directory.Snapshot) {
 	}
 	m.backlog.invalidateRoutes()
 	m.chooseWitnesses()
+	m.loadListedShards()
 	for _, p := range m.listPeers() {
 		m.touch(p)
 	}
@@ -198,6 +207,8 @@ func (m *Machine) Advance(queuedFrameTime time.Duration) {
 	if !m.canExecute() {
 		return
 	}
+	m.checkListedPeers()
+	m.advanceHandoff()
 	m.wakeDueCalls()
 	m.pumpBacklog()
 	if due := m.storage.GetMaintenanceTime(); due != 0 && due <= m.now.Wall {

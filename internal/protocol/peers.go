@@ -46,6 +46,8 @@ type peer struct {
 	slowDialTimer timer
 
 	drainConfirmed bool
+	// hasSentDrainWait says that the peer has answered this instance's drain with a DrainWait.
+	hasSentDrainWait bool
 	// releasedAfter is the commit that preceded the latest release of a run of the peer.
 	releasedAfter base.RecordID
 }
@@ -148,6 +150,7 @@ func (m *Machine) noteConnectionFailure(p *peer, err error) {
 		return
 	}
 	m.fencing.NoteConnectionFailure(p.name, errors.Is(err, errOtherProcess))
+	m.handoff.NoteConnectionFailure(p.name)
 	p.lastError = err
 	p.failures, p.failedAt = p.failures+1, m.now.Monotonic
 	m.armTimer(&p.timer, m.chooseDialBackoff(p), p)

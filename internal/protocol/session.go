@@ -134,6 +134,8 @@ func (s *session) isObsolete(message wire.Message, sentAt base.Position) bool {
 	switch message.(type) {
 	case *wire.DrainNotice, *wire.Drain, *wire.DrainWait, *wire.DrainAck:
 		return sentAt.Epoch != s.acceptedAt.Epoch || sentAt.Commit < s.acceptedAt.Commit
+	case *wire.ShardQuery: // The peer may have released the claim since.
+		return sentAt != s.channel.Position
 	default:
 		return false
 	}
@@ -174,9 +176,13 @@ func (m *Machine) receiveMessage(s *session, message wire.Message) {
 	case *wire.DrainNotice:
 		m.receiveDrainNotice(s)
 	case *wire.Drain:
-		m.receiveDrain(s)
+		m.receiveDrain(s, message)
 	case *wire.DrainAck:
 		m.receiveDrainAck(s)
+	case *wire.ShardQuery:
+		m.receiveShardQuery(s, message)
+	case *wire.ShardReport:
+		m.receiveShardReport(s, message)
 	case *wire.LateResult:
 		m.receiveLateResult(s, message)
 	case *wire.LateAck:

@@ -57,6 +57,7 @@ func (m *Machine) GetStats() base.Stats {
 		Events:      m.GetEvents(),
 		Methods:     m.getMethodStats(),
 	}
+	stats.OwnedShards, stats.ShardHandoff = m.meta.Shards.Owned.String(), m.describeHandoff()
 	m.loadNextDueTime()
 	stats.NextTimerAt = m.nextDueAt.Time()
 	for _, c := range m.calls {

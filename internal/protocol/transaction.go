@@ -136,6 +136,7 @@ func (m *Machine) NeedsCommit() bool {
 // hasApplicationWrites says whether the transaction has executed a statement before.
 func (m *Machine) Flush(hasApplicationWrites bool) {
 	changes := &m.transaction.changes
+	m.updateRemovalIndexes()
 	changes.Commit, changes.Time = m.allocateID(), m.now.Wall
 	for _, record := range changes.Channels {
 		record.UpdatedAt = changes.Commit

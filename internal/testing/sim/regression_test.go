@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"context"
 	"math"
 	"slices"
 	"testing"
@@ -59,15 +60,18 @@ func TestShortKeyRetentionDoesNotRewriteKeysContinually(t *testing.T) {
 
 func TestCallPinnedToRemovedInstanceFails(t *testing.T) {
 	runScript(t, func(s *script) {
-		plan := newLongPlan(workload.Behavior{Duration: 10 * time.Second})
-		plan.FollowsUp = true
-		s.startPlan(plan)
-		s.Sleep(time.Second)
+		firstID := s.commitCall(shortPlan)
 		s.addPeer("payments")
 		require.NoError(t, s.callee.Process.Kernel.Drain(s.callee.Process.Context()))
 		s.removeNode(s.callee)
-		s.Sleep(s.limits.RejectionTimeout + time.Minute)
-		assert.EqualValues(t, 1, s.caller.app.GetCounters().Failed)
+		s.Sleep(time.Second)
+		var pinnedID callkernel.CallID
+		require.NoError(t, s.caller.Process.Kernel.Update(s.caller.Process.Context(), func(ctx context.Context, tx *callkernel.Tx) (err error) {
+			pinnedID, err = callkernel.NewMethod[int, int]("payments", "release").Call(ctx, tx, 1, callkernel.WithSameInstanceAs(firstID))
+			return err
+		}))
+		status := s.requireStateAfter(s.limits.RejectionTimeout+time.Minute, pinnedID, callkernel.StateFailed)
+		assert.ErrorIs(t, status.Err, callkernel.ErrUnknownService)
 	})
 }
 

@@ -1,0 +1,148 @@
+package protocol
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/record"
+	"github.com/gulmarfreight/callkernel/internal/wire"
+)
+
+// A peer stores the end of an instance's drain in their channel, so that the name can be used again:
+//
+//   - A new database of that name is accepted as the successor, since the old one left nothing open.
+//   - The old database is told when it has been removed from the directory and listed again, which ends its drain.
+
+var errPeerListedAgain = errors.New("the drained peer is in the directory again")
+
+// storeDrainState sets what is known of the drain of the peer of ch.
+func (m *Machine) storeDrainState(ch *channel, state wire.DrainState) {
+	if ch.Drain != state {
+		m.editChannel(ch)
+		ch.Drain = state
+		m.forceCommit()
+	}
+}
+
+// getSeenDrain returns the value of Hello.SeenDrain for p.
+func (p *peer) getSeenDrain() wire.DrainState {
+	if p.hasOpenRecords() {
+		return wire.NotDrained
+	}
+	return p.getLiveRecord().Drain
+}
+
+// checkListedPeers applies a new directory to the channels of drained peers.
+func (m *Machine) checkListedPeers() {
+	if m.checkedDirectory.Get() == m.directory {
+		return
+	}
+	m.checkedDirectory.Set(&m.transaction.undo, m.directory)
+	for _, ch := range m.channels {
+		switch _, isListed := m.directory.GetInstance(ch.Peer); {
+		case ch.Retired || ch.Drain == wire.NotDrained: // The peer's removal needs no record.
+		case !isListed:
+			m.storeDrainState(ch, wire.DrainedAndRemoved)
+		case ch.Drain == wire.DrainedAndRemoved:
+			if s := ch.peer.session; s != nil {
+				m.closeSession(s, errPeerListedAgain) // Only a Hello carries the state.
+			}
+			m.requestConnection(ch.peer)
+		}
+	}
+}
+
+// wasListedAgain reports whether hello shows that the instance was removed after its current drain.
+func (m *Machine) wasListedAgain(hello *wire.Hello) bool {
+	return m.meta.Draining && hello.SeenDrain == wire.DrainedAndRemoved && m.recovery == nil &&
+		hello.SeenIncarnation == m.meta.Incarnation && hello.SeenPosition.Commit > m.meta.DrainStartedAfter
+}
+
+// storePeerState records what the accepted Hello of s says about the peer, which has checked this instance's Hello.
+func (m *Machine) storePeerState(s *session) {
+	ch := s.channel
+	if listed, _ := m.directory.GetInstance(ch.Peer); s.supportsHandoff() && ch.Service != listed.Service {
+		m.editChannel(ch)
+		ch.Service = listed.Service
+		m.forceCommit()
+	}
+	if s.hello.Draining {
+		m.storeDrainState(ch, min(ch.Drain, wire.Drained))
+	} else {
+		m.storeDrainState(ch, wire.NotDrained)
+	}
+	m.handoff.hasNews = true
+}
+
+// updateRemovalIndexes derives the changes of record.CalleeIndex and record.ShardIndex from those of the transaction.
+func (m *Machine) updateRemovalIndexes() {
+	getPeerName := m.GetPeerName
+	for index := range m.transaction.calls {
+		image := &m.transaction.calls[index]
+		if image.call.dirty {
+			m.replaceEntry(record.CalleeIndex, image.before.GetCalleeEntry(getPeerName), image.call.GetCalleeEntry(getPeerName))
+		}
+	}
+	for index := range m.transaction.runs {
+		image := &m.transaction.runs[index]
+		if image.run.dirty {
+			m.replaceEntry(record.ShardIndex, image.before.GetShardEntry(), image.run.GetShardEntry())
+		}
+	}
+}
+
+func (m *Machine) replaceEntry(index record.Index, before, after record.Entry) {
+	if before != after && before.Call != 0 {
+		m.storage.RemoveEntry(index, before)
+	}
+	if before != after && after.Call != 0 {
+		m.storage.AddEntry(index, after)
+	}
+}
+
+// listCalleeKeys returns the keys of the entries of record.CalleeIndex that keep p from being removed.
+func (m *Machine) listCalleeKeys(p *peer) []int64 {
+	keys := []int64{record.GetCalleeKey(p.name, base.MethodName{})}
+	for name, target := range m.methods {
+		if target.has(CompensateHook) {
+			keys = append(keys, record.GetCalleeKey(p.name, name))
+		}
+	}
+	slices.Sort(keys)
+	return keys
+}
+
+// hasDependentCalls reports whether this instance may yet need p for a compensation, or for a call that only p may run.
+func (m *Machine) hasDependentCalls(p *peer) bool {
+	for _, key := range m.listCalleeKeys(p) {
+		if len(m.storage.ListEntries(record.CalleeIndex, record.Entry{Key: key}, key, 1)) > 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// traceDependentCalls binds the calls that only the draining peer of s may run, and starts a trace at each parent that
+// can still compensate there. Each call of it continues with the next batch.
+func (m *Machine) traceDependentCalls(s *session) {
+	if s.dependentCursors == nil {
+		s.dependentCursors = map[int64]base.RecordID{}
+	}
+	for _, key := range m.listCalleeKeys(s.peer) {
+		entries := m.storage.ListEntries(record.CalleeIndex, record.Entry{Key: key, Call: s.dependentCursors[key]}, key, m.limits.BatchSize)
+		s.dependentCursors[key] = 0
+		if len(entries) == m.limits.BatchSize {
+			s.dependentCursors[key] = entries[len(entries)-1].Call + 1
+		}
+		for _, entry := range entries {
+			switch c := m.loadCall(entry.Call); {
+			case c == nil: // The storage has failed.
+			case c.State.IsFinal():
+				m.traceRun(m.runs[c.GetOptions().Parent], wire.Trace{})
+			default:
+				m.traceCallOrBlockerForDrain(c)
+			}
+		}
+	}
+}

@@ -1,0 +1,165 @@
+package protocol
+
+import (
+	"slices"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/directory"
+	"github.com/gulmarfreight/callkernel/internal/protocol/handoff"
+	"github.com/gulmarfreight/callkernel/internal/record"
+	"github.com/gulmarfreight/callkernel/internal/wire"
+)
+
+// shardHandoff is the machine's handoff.Tracker, with what decides when to advance it.
+type shardHandoff struct {
+	*handoff.Tracker
+	// listed has the shards that the directory assigns to the instance.
+	listed directory.ShardSet
+	// isNeeded is false for the only instance of a service, which has all shards by default, until it gets a keyed call.
+	isNeeded bool
+	// hasNews makes the next step advance the tracker before timer has fired.
+	hasNews bool
+	timer   timer
+}
+
+func (s *session) supportsHandoff() bool { return s.hello.MaxVersion >= wire.HandoffVersion }
+
+func (m *Machine) loadListedShards() {
+	listed, _ := m.directory.GetInstance(m.self.Name)
+	h := &m.handoff
+	h.listed, h.isNeeded, h.hasNews = m.directory.GetShards(m.self.Name), h.isNeeded || listed.Shards != "", true
+}
+
+// getShardState lets a database of an earlier format keep the shards that it has served so far.
+func (m *Machine) getShardState() record.ShardState {
+	if m.meta.Shards.IsTracked {
+		return m.meta.Shards
+	}
+	return record.ShardState{IsTracked: true, Held: m.handoff.listed, Owned: m.handoff.listed}
+}
+
+// getAssignedShards returns the shards that the instance should own. The end of a drain releases all of them, so that a
+// successor need not reach the instance.
+func (m *Machine) getAssignedShards() directory.ShardSet {
+	if isUnused := !m.handoff.isNeeded && m.meta.Shards.IsTracked && m.meta.Shards.Held.IsEmpty(); isUnused || m.meta.Draining && !m.hasDrainWork() {
+		return directory.ShardSet{}
+	}
+	return m.handoff.listed
+}
+
+func (m *Machine) hasAssignedShards() bool {
+	assigned := m.getAssignedShards()
+	return m.meta.Shards.IsTracked && m.meta.Shards.Held == assigned && m.meta.Shards.Owned == assigned
+}
+
+func (m *Machine) isHandoffDue() bool {
+	return m.started && m.isReady() && !m.stopping && (m.handoff.hasNews || !m.handoff.timer.isArmed()) && !m.hasAssignedShards()
+}
+
+// scheduleHandoff causes another cycle if this one has made the handoff due.
+func (m *Machine) scheduleHandoff() {
+	if m.isHandoffDue() {
+		m.armTimer(&m.handoff.timer, 0, timerFunc(func(*Machine) {}))
+	}
+}
+
+func (m *Machine) advanceHandoff() {
+	h := &m.handoff
+	if !m.isHandoffDue() {
+		return
+	}
+	h.hasNews = false
+	step := h.Advance(m.getShardState(), m.getAssignedShards(), handoffEnvironment{m}, m.now.Monotonic)
+	if step.State != m.meta.Shards {
+		m.editMeta().Shards = step.State
+		m.repeatDrainRequests()
+	}
+	for _, name := range step.Connect {
+		m.requestConnection(m.getPeer(name))
+	}
+	for _, name := range step.Ask {
+		if s := m.getPeer(name).session; m.noteTimeout(s) {
+			m.sendAfterCommit(s, &step.Query)
+		}
+	}
+	m.armTimer(&h.timer, step.Delay, timerFunc(func(*Machine) {}))
+}
+
+// describeHandoff says what keeps the instance from owning exactly its assigned shards, or returns "".
+func (m *Machine) describeHandoff() string {
+	if m.hasAssignedShards() {
+		return ""
+	}
+	return m.handoff.GetObstacle()
+}
+
+// checkShard returns why a call with a routing key in shard must not run here.
+func (m *Machine) checkShard(shard int) error {
+	h := &m.handoff
+	if !h.listed.Contains(shard) {
+		return base.Errorf(base.CodeWrongShard, "instance %s does not own shard %d", m.self.Name, shard)
+	}
+	if state := &m.meta.Shards; state.IsTracked && !state.Owned.Contains(shard) {
+		h.isNeeded = true
+		return base.Errorf(base.CodeWrongShard, `instance %s waits for the release of shard %d; see "callkernel status"`, m.self.Name, shard)
+	}
+	return nil
+}
+
+func (m *Machine) receiveShardQuery(s *session, query *wire.ShardQuery) {
+	m.storeDrainState(s.channel, wire.NotDrained)
+	report := &wire.ShardReport{Nonce: query.Nonce, Instances: m.listMetInstances(s.channel.Service)}
+	if s.channel.Service == m.self.Service {
+		report.Held = m.getShardState().Held
+	}
+	m.sendAfterCommit(s, report)
+}
+
+func (m *Machine) receiveShardReport(s *session, report *wire.ShardReport) {
+	m.handoff.NoteReport(s.peer.name, report)
+	m.handoff.hasNews = true
+}
+
+// listMetInstances returns the instances of service that have a live channel and are not drained.
+func (m *Machine) listMetInstances(service string) (names []string) {
+	for _, ch := range m.channels {
+		if ch.Service == service && service != "" && !ch.Retired && ch.Drain == wire.NotDrained {
+			names = append(names, ch.Peer)
+		}
+	}
+	return names
+}
+
+// handoffEnvironment implements handoff.Environment.
+type handoffEnvironment struct{ machine *Machine }
+
+func (e handoffEnvironment) GetPeer(name string) handoff.Peer {
+	p := e.machine.getPeer(name)
+	_, isListed := e.machine.directory.GetInstance(name)
+	live := p.getLiveChannel()
+	return handoff.Peer{
+		IsListed: isListed, HasSession: p.session != nil, IsOld: p.session != nil && !p.session.supportsHandoff(),
+		HasChannel: len(p.channels) > 0, HasLeft: len(p.channels) > 0 && (live == nil || live.Drain != wire.NotDrained),
+	}
+}
+
+func (e handoffEnvironment) ListServicePeers() []string {
+	service := e.machine.self.Service
+	return slices.Concat(e.machine.directory.ListServiceNames(service), e.machine.listMetInstances(service))
+}
+
+func (e handoffEnvironment) ListConnectedPeers() []string {
+	return slices.DeleteFunc(listKeys(e.machine.peers), func(name string) bool { return e.machine.peers[name].session == nil })
+}
+
+func (e handoffEnvironment) ListWitnesses(name string) []string {
+	ranking := slices.DeleteFunc(directory.Rank(name, e.machine.directory.ListNames()), func(other string) bool { return other == name })
+	return ranking[:min(len(ranking), e.machine.limits.WitnessCount)]
+}
+
+func (e handoffEnvironment) HasOpenRuns(shard int) bool {
+	m := e.machine
+	isUnsavedRun := func(r *record.RunRecord) bool { return r.HasShard && int(r.Shard) == shard }
+	return slices.ContainsFunc(m.transaction.changes.Runs, isUnsavedRun) ||
+		len(m.storage.ListEntries(record.ShardIndex, record.Entry{Key: int64(shard)}, int64(shard), 1)) > 0
+}
