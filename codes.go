@@ -39,6 +39,8 @@ const (
 	CodeCorrupt             = base.CodeCorrupt
 	CodeFenced              = base.CodeFenced
 	CodeStopped             = base.CodeStopped
+	CodeMoved               = base.CodeMoved
+	CodeCommitUnknown       = base.CodeCommitUnknown
 )
 
 // Sentinels for errors.Is, which compares codes.
@@ -115,4 +117,9 @@ var (
 	ErrFenced = NewError(CodeFenced, "")
 	// ErrStopped means that the kernel has stopped.
 	ErrStopped = NewError(CodeStopped, "")
+	// ErrMoved means that the kernel has stopped because another node runs its instance. The operation committed nothing.
+	ErrMoved = NewError(CodeMoved, "")
+	// ErrCommitUnknown means that the context ended or the kernel stopped while a commit had no majority of the
+	// replicas, so it may or may not take effect. It also matches ErrSyncFailed.
+	ErrCommitUnknown = NewError(CodeCommitUnknown, "")
 )

@@ -50,6 +50,7 @@ var statusCodes = map[base.Code]int{
 	base.CodeExpired:          http.StatusGone,
 	base.CodeFenced:           http.StatusServiceUnavailable,
 	base.CodeStopped:          http.StatusServiceUnavailable,
+	base.CodeMoved:            http.StatusServiceUnavailable,
 	CodeUnreachable:           http.StatusBadGateway,
 }
 

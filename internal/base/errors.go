@@ -46,6 +46,8 @@ const (
 	CodeCorrupt             Code = "corrupt"
 	CodeFenced              Code = "fenced"
 	CodeStopped             Code = "stopped"
+	CodeMoved               Code = "moved"
+	CodeCommitUnknown       Code = "commit_unknown"
 )
 
 // Error is an error with a stable code. Code and Message survive storage and the wire.
@@ -69,10 +71,12 @@ func (e *Error) Error() string {
 }
 
 // Is reports whether target is an Error with the same code. A deadline is a kind of cancel, so
-// CodeDeadlineExceeded also matches CodeCancelled.
+// CodeDeadlineExceeded also matches CodeCancelled. CodeCommitUnknown also matches CodeSyncFailed, which
+// was the only unknown outcome before replication.
 func (e *Error) Is(target error) bool {
 	other, ok := target.(*Error)
-	return ok && (other.Code == e.Code || (other.Code == CodeCancelled && e.Code == CodeDeadlineExceeded))
+	return ok && (other.Code == e.Code || other.Code == CodeCancelled && e.Code == CodeDeadlineExceeded ||
+		other.Code == CodeSyncFailed && e.Code == CodeCommitUnknown)
 }
 
 // Unwrap returns the local cause, which does not cross the wire.

@@ -107,6 +107,9 @@ func (e *Engine) commitBatch(b *batch) error {
 		if err != nil && b.abortedByFunction {
 			continue
 		}
+		if base.GetCode(err) == base.CodeCommitUnknown {
+			e.finishInputs(b.inputs[:b.inputCount], err)
+		}
 		if err != nil {
 			return err
 		}

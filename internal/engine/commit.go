@@ -1,6 +1,10 @@
 package engine
 
-import "github.com/gulmarfreight/callkernel/internal/base"
+import (
+	"cmp"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+)
 
 // largeCommitBytes is the size from which the duration of a commit is no sign of contention.
 const largeCommitBytes = 1 << 20
@@ -13,10 +17,14 @@ func (e *Engine) endTransaction() error {
 		return e.stopCause
 	}
 	e.checkImages()
+	e.majority.hasCommitted = false
 	hasWritten, err := e.commit()
 	if err != nil {
-		if code := base.GetCode(err); code != base.CodeDiskFull && code != base.CodeTransactionAborted {
-			e.stop(err)
+		switch code := base.GetCode(err); {
+		case code == base.CodeDiskFull && e.options.NoteDiskFull != nil:
+			e.options.NoteDiskFull()
+		case code != base.CodeDiskFull && code != base.CodeTransactionAborted:
+			e.stopAfterFailedCommit(err)
 		}
 		e.rollBack()
 	} else {
@@ -43,7 +51,7 @@ func (e *Engine) commit() (hasWritten bool, err error) {
 		start := e.scheduler.Now()
 		e.options.Environment.ChargeWork(base.WorkCommit, 1)
 		if err := e.store.Commit(); err != nil {
-			return false, err
+			return false, cmp.Or(e.majority.err, err)
 		}
 		e.options.Environment.ReachCommitPoint(base.AfterCommit)
 		end := e.scheduler.Now()
@@ -73,12 +81,16 @@ func (e *Engine) release() {
 }
 
 // stopFenced discards the transaction that met the proof of lost commits, and saves the fence. If
-// that fails, the peer presents its proof again at the next Open.
+// that fails, the peer presents its proof again at the next Open. A deposed leader meets such
+// a proof too, in the position of its successor, but cannot commit the fence.
 func (e *Engine) stopFenced() {
 	e.stop(e.machine.CheckActive())
 	e.rollBack()
 	e.machine.SaveFence()
-	if _, err := e.commit(); err != nil {
+	if _, err := e.commit(); e.majority.err != nil {
+		e.stopCause = nil
+		e.stopAfterFailedCommit(err)
+	} else if err != nil {
 		e.options.Logger.Error("saving the fence failed", "error", err)
 	}
 }

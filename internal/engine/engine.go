@@ -20,7 +20,7 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/store"
 )
 
-// Options configures an Engine. Only Interceptor and Recovery may be nil.
+// Options configures an Engine. Interceptor and the fields after it may be zero.
 type Options struct {
 	Self          directory.Instance
 	Path          string
@@ -34,6 +34,14 @@ type Options struct {
 	Interceptor  Interceptor
 	// Recovery is set for [Recover].
 	Recovery *base.RecoverOptions
+	// AcquireLeadership is set for a replicated database. It waits until this node may write that.
+	AcquireLeadership func(context.Context) (*Leadership, error)
+	// SchemaVersion is stored with the application's first write. A database that has a higher one is refused.
+	SchemaVersion int
+	// NoteDiskFull is called on the writer for each transaction that fails for lack of space.
+	NoteDiskFull func()
+	// NoteStop is called once the database is closed, before Done.
+	NoteStop func()
 }
 
 // Engine is a running instance. Its exported methods are safe for concurrent use.
@@ -42,6 +50,10 @@ type Engine struct {
 	scheduler base.Scheduler
 	db        *database.DB
 	openedAt  base.WallTime
+
+	// leadership is nil for a single copy. Other tasks read it only after an operation has completed.
+	leadership *Leadership
+	majority   majorityWait
 
 	inbox    inbox
 	watchers watcherTable
@@ -84,7 +96,7 @@ func (e *Engine) Wake() { e.inbox.signal.Notify() }
 // Apply runs change on the machine in a transaction. If change returns an error, it must have
 // changed nothing.
 func (e *Engine) Apply(ctx context.Context, change func(*protocol.Machine) error) error {
-	return e.execute(ctx, &operation{change: func() error { return change(e.machine) }})
+	return e.execute(ctx, &operation{change: func() error { return change(e.machine) }, mayDetach: true})
 }
 
 // GetStats returns the instance's current figures.

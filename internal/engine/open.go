@@ -18,6 +18,39 @@ import (
 // Open opens the database, starts the writer and waits until the machine has left ModeVerifying.
 // It owns options.Network, even if it fails.
 func Open(ctx context.Context, options Options) (*Engine, error) {
+	e := newEngine(options)
+	if e.isReplicated() {
+		e.scheduler.Go(e.runReplicatedWriter)
+	} else if err := e.openResources(ctx); err != nil {
+		return nil, errors.Join(err, e.closeResources())
+	} else {
+		e.scheduler.Go(e.runWriter)
+	}
+	if err := e.WaitVerified(ctx); err != nil {
+		e.Abandon(ctx)
+		return nil, err
+	}
+	return e, nil
+}
+
+// OpenReplicated returns an engine whose operations wait until options.AcquireLeadership has returned and the
+// database is loaded. An error in either stops the engine.
+func OpenReplicated(options Options) *Engine {
+	e := newEngine(options)
+	e.scheduler.Go(e.runReplicatedWriter)
+	return e
+}
+
+// WaitVerified waits until the machine has left ModeVerifying.
+func (e *Engine) WaitVerified(ctx context.Context) error { return e.WaitUntil(ctx, checkVerified) }
+
+// Abandon stops an engine that has not been started, and waits for that even if ctx has ended.
+func (e *Engine) Abandon(ctx context.Context) {
+	e.Abort(errShutDown)
+	_ = e.waitUntilStopped(context.WithoutCancel(ctx)) // The context cannot end.
+}
+
+func newEngine(options Options) *Engine {
 	scheduler := options.Environment.Scheduler
 	e := &Engine{
 		options:    options,
@@ -29,15 +62,8 @@ func Open(ctx context.Context, options Options) (*Engine, error) {
 		signalPool: sync.Pool{New: func() any { return scheduler.NewSignal() }},
 		attempts:   map[*protocol.Attempt]*Run{},
 	}
-	if err := e.openResources(ctx); err != nil {
-		return nil, errors.Join(err, e.closeResources())
-	}
-	scheduler.Go(e.runWriter)
-	if err := e.WaitUntil(ctx, checkVerified); err != nil {
-		_ = e.Shutdown(context.WithoutCancel(ctx)) // It can only repeat err.
-		return nil, err
-	}
-	return e, nil
+	e.majority.ctx, e.majority.cancel = context.WithCancelCause(context.Background())
+	return e
 }
 
 func (e *Engine) openResources(ctx context.Context) error {
@@ -71,13 +97,24 @@ func (e *Engine) loadMachine() (err error) {
 		Incarnation:  protocol.DrawIncarnation(random),
 		Epoch:        base.Epoch(1 + random.Uint64N(math.MaxUint64)),
 	}
+	isVouchedFor := false
+	identity.PrepareMeta = func(meta *record.Meta) error {
+		if e.isReplicated() {
+			isVouchedFor, fileIdentity = e.prepareMeta(meta, fileIdentity), groupIdentityPrefix+e.leadership.Lineage
+		}
+		if meta.SchemaVersion > options.SchemaVersion && options.Recovery == nil {
+			return base.Errorf(base.CodeUnsupportedVersion, "the instance has schema version %d, but this node has %d",
+				meta.SchemaVersion, options.SchemaVersion)
+		}
+		return nil
+	}
 	var snapshot record.Snapshot
 	if e.store, snapshot, err = store.Open(e.db, identity, options.Limits, e.openedAt); err != nil {
 		return err
 	}
 	e.machine = protocol.New(protocol.Options{
 		Self: options.Self, Directory: options.GetDirectory(), FileIdentity: fileIdentity, Limits: options.Limits,
-		Storage: e.store, Host: machineHost{e}, Random: random, Logger: options.Logger, Recovery: options.Recovery,
+		Storage: e.store, Host: machineHost{e}, Random: random, Logger: options.Logger, Recovery: options.Recovery, IsReplicated: isVouchedFor,
 	}, snapshot, e.scheduler.Now())
 	if environment.ExposeEvents != nil {
 		environment.ExposeEvents(e.machine.GetEvents)

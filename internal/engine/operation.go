@@ -16,10 +16,15 @@ type operation struct {
 	// complete is called, then or later.
 	afterCommit func(*operation)
 	class       inputClass
+	// mayDetach lets the submitter return while the operation's commit waits for a majority. The operation must then
+	// write nothing that the submitter still reads.
+	mayDetach bool
 
 	owner  atomic.Int32
 	signal base.Signal
 	err    error
+	// isConfirmed says that a majority has committed the transaction in which the operation ran.
+	isConfirmed bool
 }
 
 // The values of operation.owner. Whoever replaces ownerNone decides whether the operation runs.
@@ -41,9 +46,13 @@ func (op *operation) apply(*Engine) {
 	}
 }
 
-func (op *operation) finish(_ *Engine, err error) {
+func (op *operation) finish(e *Engine, err error) {
 	if !op.claim() {
 		return
+	}
+	op.isConfirmed = e.majority.hasCommitted
+	if op.change == nil && base.GetCode(err) == base.CodeCommitUnknown {
+		err = e.stopCause
 	}
 	if err == nil && op.err == nil && op.afterCommit != nil {
 		op.afterCommit(op)
@@ -83,18 +92,26 @@ func (e *Engine) executeInterruptible(ctx context.Context, op *operation, interr
 	return e.waitForOperation(ctx, op, interrupt)
 }
 
-// waitForOperation is the second half of executeInterruptible. On return, the writer has either
-// notified op.signal once, which was consumed, or will never do so.
+// waitForOperation is the second half of executeInterruptible. It reuses op.signal if the writer has either
+// notified that once, which was consumed, or will never do so.
 func (e *Engine) waitForOperation(ctx context.Context, op *operation, interrupt func()) error {
-	defer e.signalPool.Put(op.signal)
-	if err := op.signal.Wait(ctx); err != nil {
-		if op.owner.CompareAndSwap(ownerNone, ownerSubmitter) {
-			return err
-		}
+	isDetached, err := false, op.signal.Wait(ctx)
+	switch {
+	case err == nil:
+		err = op.err
+	case op.owner.CompareAndSwap(ownerNone, ownerSubmitter):
+	case e.isReplicated() && op.mayDetach:
+		interrupt()
+		isDetached, err = e.waitOrDetach(op, err)
+	default:
 		interrupt()
 		_ = op.signal.Wait(context.WithoutCancel(ctx)) // The context cannot end.
+		err = op.err
 	}
-	return op.err
+	if !isDetached {
+		e.signalPool.Put(op.signal)
+	}
+	return err
 }
 
 // read runs fn on the writer between transactions, where it sees only committed state.

@@ -28,6 +28,8 @@ type shutdownState struct {
 	attemptsEnded bool
 	// isImmediate skips both waits.
 	isImmediate bool
+	// handOverCause is set by HandOver.
+	handOverCause error
 }
 
 // Done returns a channel that is closed once the engine has stopped.
@@ -39,9 +41,13 @@ func (e *Engine) Err() error { return e.inbox.getError() }
 // Shutdown stops the engine. The end of ctx cuts its waits for attempts short.
 func (e *Engine) Shutdown(ctx context.Context) error {
 	background := context.WithoutCancel(ctx)
-	if err := e.Apply(background, e.beginShutdown); base.GetCode(err) == base.CodeInTransaction {
+	if err := e.checkOutsideTransaction(ctx); err != nil {
 		return err
 	}
+	if e.isReplicated() {
+		e.boundMajorityWaits(ctx)
+	}
+	_ = e.Apply(background, e.beginShutdown) // Err has the cause of a stop, and the deadline is set even if the commit fails.
 	if e.waitUntilStopped(ctx) != nil {
 		e.post(notice(func() { e.shutdown.isImmediate = true }))
 		_ = e.waitUntilStopped(background) // The context cannot end.
@@ -63,6 +69,10 @@ func (e *Engine) beginShutdown(machine *protocol.Machine) error {
 // advanceShutdown runs after each step.
 func (e *Engine) advanceShutdown() {
 	state := &e.shutdown
+	if state.handOverCause != nil {
+		e.finishHandOver()
+		return
+	}
 	if state.deadline == 0 {
 		return
 	}
@@ -89,7 +99,7 @@ func (e *Engine) stop(cause error) {
 // tearDown fails everything that waits for the writer, and closes the network and the database.
 func (e *Engine) tearDown() {
 	cause := e.stopCause
-	if !errors.Is(cause, errShutDown) {
+	if !errors.Is(cause, errShutDown) && !isMoved(cause) {
 		e.options.Logger.Error("kernel stopped", "error", cause)
 	}
 	e.inbox.close(cause)
@@ -97,6 +107,9 @@ func (e *Engine) tearDown() {
 	unfinished := slices.Concat(e.pending, e.queue.popAll())
 	if err := e.closeResources(); err != nil && errors.Is(cause, errShutDown) {
 		e.options.Logger.Warn("closing the kernel failed", "error", err)
+	}
+	if e.options.NoteStop != nil {
+		e.options.NoteStop()
 	}
 	e.finishInputs(unfinished, cause)
 	e.failWaiters(cause)

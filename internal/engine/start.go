@@ -38,11 +38,14 @@ func (e *Engine) Start(ctx context.Context) error {
 	if wasCalled {
 		return base.Errorf(base.CodeInvalidArgument, "Start was called twice")
 	}
-	ctx = context.WithoutCancel(ctx)
+	if !e.isReplicated() { // Otherwise the wait for other nodes has no bound.
+		ctx = context.WithoutCancel(ctx)
+	}
 	if err := e.read(ctx, e.applyRegistrations); err != nil {
 		return err
 	}
 	return e.Apply(ctx, func(machine *protocol.Machine) error {
+		machine.RaiseSchemaVersion(e.options.SchemaVersion)
 		machine.Start()
 		return nil
 	})

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"context"
 	"sync/atomic"
 
@@ -41,14 +42,24 @@ func (u *update) run() error {
 	if err := u.engine.machine.CheckAvailable(); err != nil {
 		return err
 	}
-	return u.engine.runFunction(u.ctx, u.fn)
+	err := u.engine.runFunction(u.ctx, u.fn)
+	if err == nil && u.engine.db.InTransaction() {
+		u.engine.machine.RaiseSchemaVersion(u.engine.options.SchemaVersion)
+	}
+	return err
 }
 
 // Update runs fn in the next group commit.
 func (e *Engine) Update(ctx context.Context, fn TxFunc) error {
 	u := updatePool.Get()
 	u.change, u.class, u.engine, u.ctx, u.fn = u.run, classClient, e, ctx, fn
-	if err := e.execute(ctx, &u.operation); err != nil {
+	u.mayDetach = true
+	err := e.execute(ctx, &u.operation)
+	// Without a commit, nothing shows that fn has read the latest state.
+	if u.owner.Load() == ownerWriter && !u.isConfirmed && e.isReplicated() && (err == nil || e.Err() == nil && base.GetCode(err) != base.CodeCommitUnknown) {
+		err = cmp.Or(e.confirmLeadership(ctx), err)
+	}
+	if err != nil {
 		return err // The inbox may still refer to u.
 	}
 	*u = update{}
@@ -86,9 +97,12 @@ func (e *Engine) View(ctx context.Context, fn TxFunc) error {
 	}
 	// A database that has become available stays so until the engine stops.
 	if !e.wasAvailable.Load() {
-		if err := e.read(ctx, e.machine.CheckAvailable); err != nil {
+		if err := e.read(ctx, func() error { return e.machine.CheckAvailable() }); err != nil {
 			return err
 		}
+	}
+	if err := e.confirmLeadership(ctx); err != nil {
+		return err
 	}
 	if e.options.Environment.VFS != "" { // The writer has the only connection.
 		return e.read(ctx, view)

@@ -22,6 +22,7 @@ type conditionWaiter struct {
 // first, the error includes the last one of check.
 func (e *Engine) WaitUntil(ctx context.Context, check func(*protocol.Machine) error) error {
 	waiter := &conditionWaiter{check: check}
+	waiter.mayDetach = true
 	waiter.afterCommit = func(*operation) { e.conditions = append(e.conditions, waiter) }
 	return e.executeInterruptible(ctx, &waiter.operation, func() {
 		e.post(notice(func() { waiter.contextErr = ctx.Err() }))

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -31,15 +32,21 @@ func (e *Engine) WaitForCall(
 ) error {
 	watcher := watcherPool.Get()
 	watcher.id, watcher.payloads, watcher.isSatisfied = id, payloads, isSatisfied
+	watcher.mayDetach = true
 	if err := e.submitWatcher(ctx, watcher); err != nil {
 		return err
 	}
-	if err := e.waitForOperation(ctx, &watcher.operation, func() {
+	err := e.waitForOperation(ctx, &watcher.operation, func() {
 		e.post(notice(func() { e.removeWatcher(watcher, ctx.Err()) }))
-	}); err != nil {
+	})
+	// A final state never changes, but a later leader can have changed anything else (G4).
+	if err == nil && !watcher.call.State.IsFinal() || base.GetCode(err) == base.CodeUnknownCall {
+		err = cmp.Or(e.confirmLeadership(ctx), err)
+	}
+	if err != nil {
 		return err
 	}
-	err := read(&watcher.call)
+	err = read(&watcher.call)
 	if ctx.Err() == nil { // Otherwise the notice may still refer to watcher.
 		*watcher = callWatcher{}
 		watcherPool.Put(watcher)

@@ -32,6 +32,10 @@ type Meta struct {
 	InQuietPeriod bool
 	// FunctionStoppedAt is when such a function was last stopped, or 0 after a crash in a quiet period.
 	FunctionStoppedAt base.WallTime
+	// SchemaVersion is the highest NodeConfig.SchemaVersion with which the application has written the database.
+	SchemaVersion int
+	// CrashTakeovers counts the consecutive takeovers after a crash, of which all but the last soon ended in another.
+	CrashTakeovers int
 }
 
 // ShardState says for which shards an instance may run calls; see package handoff.

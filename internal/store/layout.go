@@ -78,8 +78,13 @@ func codeMeta(c *binenc.Coder, meta *record.Meta) {
 	c.Bool(&meta.Running)
 	binenc.Int(c, &meta.UncleanExits)
 	c.Bool(&meta.InQuietPeriod)
-	if hasTrailingField(c, meta.FunctionStoppedAt != 0) {
+	hasNodeFields := meta.SchemaVersion != 0 || meta.CrashTakeovers != 0
+	if hasTrailingField(c, meta.FunctionStoppedAt != 0 || hasNodeFields) {
 		binenc.Int(c, &meta.FunctionStoppedAt)
+	}
+	if hasTrailingField(c, hasNodeFields) {
+		binenc.Int(c, &meta.SchemaVersion)
+		binenc.Int(c, &meta.CrashTakeovers)
 	}
 }
 

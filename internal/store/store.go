@@ -58,6 +58,8 @@ type Identity struct {
 	Incarnation  base.Incarnation
 	FileIdentity string
 	Epoch        base.Epoch
+	// PrepareMeta, if set, can change the meta record in the commit of the epoch, or refuse the database.
+	PrepareMeta func(*record.Meta) error
 }
 
 // Open creates the schema if it is missing, commits a new epoch, and loads the resident state.
@@ -68,6 +70,10 @@ func Open(db *database.DB, identity Identity, limits base.Limits, now base.WallT
 		packs: packWriter{openCalls: map[base.RecordID]int{}},
 	}
 	meta, err := s.ensureSchema(identity)
+	if err == nil && identity.PrepareMeta != nil {
+		err = identity.PrepareMeta(&meta)
+		s.exec(updateMeta, encodeBody(nil, &meta, codeMeta))
+	}
 	if err != nil {
 		return nil, record.Snapshot{}, err
 	}

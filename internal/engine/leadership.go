@@ -1,0 +1,204 @@
+package engine
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/protocol"
+	"github.com/gulmarfreight/callkernel/internal/record"
+)
+
+const (
+	// majorityTimeout is how long a commit may still wait for its majority once its submitter's context has ended. A
+	// context that ends during an ordinary commit thus gets the true outcome, not CodeCommitUnknown.
+	majorityTimeout = 500 * time.Millisecond
+	// shutdownMajorityTimeout applies instead to a Shutdown whose context has not ended.
+	shutdownMajorityTimeout = 3 * time.Second
+	// groupIdentityPrefix starts the file identity of a replicated database, which names its group instead of a file.
+	groupIdentityPrefix = "group:"
+)
+
+// Leadership is a node's exclusive right to write a replicated database. An error with CodeMoved says that it has ended.
+type Leadership struct {
+	// Commit returns the log index of changes once a majority has synced them. An error has CodeDiskFull or
+	// CodeMoved if they will never be committed, and otherwise CodeCommitUnknown.
+	Commit func(ctx context.Context, changes []byte) (index uint64, err error)
+	// Confirm returns nil if no other node had committed a later change when it was called.
+	Confirm func(ctx context.Context) error
+	// Lineage identifies the group. It changes when the group continues without a majority.
+	Lineage string
+	// IsSoleVoter says that no other replica vouches for the database, so peers are asked as for a single copy.
+	IsSoleVoter bool
+	// IsPredecessorAlive says that the previous leader lost its leadership, but not its process, which is no crash.
+	IsPredecessorAlive bool
+}
+
+// majorityWait is the writer's wait for other nodes: for its Leadership, or for a commit's majority.
+type majorityWait struct {
+	// ctx bounds every wait. Its cause says why the engine stops.
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+	// hasCommitted says that the latest transaction reached a majority, and err why it did not. They belong to the writer.
+	hasCommitted bool
+	err          error
+
+	// mutex guards startTime, which is 0 unless the writer waits. The writer runs no operation while it does.
+	mutex     sync.Mutex
+	startTime time.Duration
+}
+
+func (e *Engine) isReplicated() bool { return e.options.AcquireLeadership != nil }
+
+func (e *Engine) waitForMajority(wait func(context.Context)) {
+	e.majority.setStartTime(e.scheduler.Now().Monotonic)
+	defer e.majority.setStartTime(0)
+	wait(e.majority.ctx)
+}
+
+func (w *majorityWait) setStartTime(startTime time.Duration) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.startTime = startTime
+}
+
+// runIfWaiting runs action, during which the writer cannot continue, if that has waited for at least duration.
+func (e *Engine) runIfWaiting(duration time.Duration, action func() bool) bool {
+	e.majority.mutex.Lock()
+	defer e.majority.mutex.Unlock()
+	return e.majority.startTime != 0 && e.scheduler.Now().Monotonic-e.majority.startTime >= duration && action()
+}
+
+// IsWaitingForMajority reports whether the writer has waited for other nodes for longer than a healthy group takes.
+func (e *Engine) IsWaitingForMajority() bool {
+	return e.runIfWaiting(majorityTimeout, func() bool { return true })
+}
+
+// runReplicatedWriter is the writer's task. Operations queue until it has loaded the database.
+func (e *Engine) runReplicatedWriter() {
+	var err error
+	e.waitForMajority(func(ctx context.Context) { e.leadership, err = e.options.AcquireLeadership(ctx) })
+	if err == nil {
+		err = e.openResources(e.majority.ctx)
+	}
+	if err != nil {
+		e.stop(cmp.Or(context.Cause(e.majority.ctx), e.majority.err, err))
+	}
+	e.runWriter()
+}
+
+// replicateCommit is the database's commit hook.
+func (e *Engine) replicateCommit(changes []byte) (index uint64, err error) {
+	e.waitForMajority(func(ctx context.Context) { index, err = e.leadership.Commit(ctx, changes) })
+	if e.majority.hasCommitted = err == nil; base.GetCode(err) != base.CodeDiskFull {
+		e.majority.err = err
+	}
+	return index, err
+}
+
+// stopAfterFailedCommit stops the engine. Only the inputs of the failed transaction have an unknown outcome.
+func (e *Engine) stopAfterFailedCommit(err error) {
+	if base.GetCode(err) == base.CodeCommitUnknown {
+		err = cmp.Or(context.Cause(e.majority.ctx), error(errLeadershipLost))
+	}
+	e.stop(err)
+}
+
+var errLeadershipLost = base.Errorf(base.CodeMoved, "this node no longer leads the instance")
+
+// confirmLeadership returns once everything that the caller has read from the engine is known to have been current.
+func (e *Engine) confirmLeadership(ctx context.Context) error {
+	if !e.isReplicated() {
+		return nil
+	}
+	err := e.leadership.Confirm(ctx)
+	if err != nil && ctx.Err() == nil {
+		return cmp.Or(e.Err(), context.Cause(e.majority.ctx), err)
+	}
+	return err
+}
+
+// waitOrDetach waits for op, whose context has ended with contextErr. If the writer lacks a majority, it
+// instead takes op from the writer, which then never runs it again but may still notify its signal.
+func (e *Engine) waitOrDetach(op *operation, contextErr error) (isDetached bool, err error) {
+	for {
+		ctx, cancel := base.WithTimeout(context.Background(), e.scheduler, majorityTimeout/4)
+		err := op.signal.Wait(ctx)
+		cancel()
+		switch {
+		case err == nil:
+			return false, op.err
+		case !e.runIfWaiting(majorityTimeout, func() bool { return op.owner.CompareAndSwap(ownerWriter, ownerSubmitter) }):
+		case op.change == nil:
+			return true, contextErr
+		default:
+			return true, base.Errorf(base.CodeCommitUnknown, "no majority of the replicas has confirmed the commit yet: %w", contextErr)
+		}
+	}
+}
+
+// boundMajorityWaits makes a shutdown give up a commit that gets no majority. It repeats itself until the engine has stopped.
+func (e *Engine) boundMajorityWaits(ctx context.Context) {
+	timeout := shutdownMajorityTimeout
+	if ctx.Err() != nil {
+		timeout = majorityTimeout
+	}
+	hasGivenUp := e.runIfWaiting(timeout, func() bool {
+		e.majority.cancel(errShutDown)
+		return true
+	})
+	if !hasGivenUp && e.Err() == nil {
+		e.scheduler.AfterFunc(majorityTimeout/4, func() { e.boundMajorityWaits(ctx) })
+	}
+}
+
+// Abort stops the engine with cause, without another commit. It does not block.
+func (e *Engine) Abort(cause error) {
+	e.majority.cancel(cause)
+	e.post(notice(func() { e.stop(cause) }))
+}
+
+// HandOver stops the engine with cause after a commit that records a clean exit. It does not block, and does not wait for
+// attempts: calls would wait meanwhile, and the next leader starts them again.
+func (e *Engine) HandOver(cause error) {
+	e.post(notice(func() { e.shutdown.handOverCause = cause }))
+	e.boundMajorityWaits(context.Background())
+}
+
+func (e *Engine) finishHandOver() {
+	e.commitAlone(func() {
+		e.machine.BeginShutdown()
+		e.machine.FinishShutdown()
+	})
+	e.stop(e.shutdown.handOverCause)
+}
+
+// isMoved reports whether an engine that stopped with cause continues on another node.
+func isMoved(cause error) bool { return errors.Is(cause, errLeadershipLost) }
+
+// prepareMeta adapts the stored meta of a replicated database to a new leader. fileIdentity is that of the local file.
+// It reports whether the group vouches for the database.
+func (e *Engine) prepareMeta(meta *record.Meta, fileIdentity string) (isVouchedFor bool) {
+	groupIdentity := groupIdentityPrefix + e.leadership.Lineage
+	isVouchedFor = meta.FileIdentity == groupIdentity && !e.leadership.IsSoleVoter
+	if meta.FileIdentity == fileIdentity {
+		meta.FileIdentity = groupIdentity // A single copy has become a group.
+	}
+	if meta.Running = meta.Running && !e.leadership.IsPredecessorAlive; meta.Running {
+		meta.CrashTakeovers++
+	} else {
+		meta.CrashTakeovers = 0
+	}
+	return isVouchedFor
+}
+
+// Read runs fn on the writer between transactions.
+func (e *Engine) Read(ctx context.Context, fn func(*protocol.Machine)) error {
+	return e.read(ctx, func() error {
+		fn(e.machine)
+		return nil
+	})
+}

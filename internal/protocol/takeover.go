@@ -1,0 +1,39 @@
+package protocol
+
+import "slices"
+
+// The evidence against a single function from which it is taken to kill its process. A process that is killed from
+// outside now and then does not produce it.
+const (
+	culpritMarkedCrashes = 2
+	culpritCrashes       = 4
+)
+
+// GetSchemaVersion returns the highest schema version of any node that has written the database.
+func (m *Machine) GetSchemaVersion() int { return m.meta.SchemaVersion }
+
+// RaiseSchemaVersion keeps nodes with a lower version from running the instance.
+func (m *Machine) RaiseSchemaVersion(version int) {
+	if version > m.meta.SchemaVersion {
+		m.editMeta().SchemaVersion = version
+	}
+}
+
+// GetCrashTakeovers returns the number of takeovers after a crash since ResetCrashTakeovers, including the current one.
+func (m *Machine) GetCrashTakeovers() int { return m.meta.CrashTakeovers }
+
+// ResetCrashTakeovers records that the process has survived the current takeover.
+func (m *Machine) ResetCrashTakeovers() error {
+	if m.meta.CrashTakeovers != 0 {
+		m.editMeta().CrashTakeovers = 0
+	}
+	return nil
+}
+
+// HasCrashCulprit reports whether a function that is still to run has repeatedly been running when the process died.
+func (m *Machine) HasCrashCulprit() bool {
+	return slices.ContainsFunc(m.listTasks(), func(t *task) bool {
+		execution := t.getExecution()
+		return !execution.Suspended && (execution.Strikes >= culpritMarkedCrashes || execution.Crashes >= culpritCrashes)
+	})
+}
