@@ -65,6 +65,11 @@ func newSampleFrame() Frame {
 			&ShardQuery{Nonce: 14},
 			&ShardReport{Nonce: 14, Held: directory.ShardSet{1, 128}, Instances: []string{"trucks-1", "trucks-2"}},
 			&Call{Sequence: 14, CallID: id, Method: method, Terms: &CallTerms{Timeout: 300_000_000, IsCompensation: true}},
+			&BatchProbe{Number: 2, Sequences: []Sequence{15, 16, 300}},
+			&BatchProbeReply{Number: 2, Missing: []Sequence{15}, Held: []Sequence{300}},
+			&Throttle{Method: method, IsActive: true},
+			&LeaseRequest{Method: method, Calls: 2000},
+			&Demand{Method: method, Turn: 11, Calls: 500_000, RequestBytes: 256, HasSpareCredit: true},
 		},
 	}
 }
@@ -127,6 +132,7 @@ func TestInvalidFieldsAreRefused(t *testing.T) {
 		`From is "a\nb"`:       &Hello{MinVersion: 2, MaxVersion: 2, From: "a\nb", To: "b", Incarnation: 1},
 		"Retired is 0":         &Hello{MinVersion: 2, MaxVersion: 2, From: "a", To: "b"},
 		"Sequence is 0":        &Probe{},
+		"Held length is 4097":  &BatchProbeReply{Held: make([]Sequence, MaxProbedCalls+1)},
 		"Shard is 1024":        &Call{Sequence: 1, Shard: base.ShardCount},
 		"Shard is -2":          &Call{Sequence: 1, Shard: -2},
 		"Lane is 2":            &Call{Sequence: 1, Lane: LaneCount},

@@ -31,24 +31,28 @@ const (
 	kindRecordQuery messageKind = 22
 	kindRecordPage  messageKind = 23
 
+	kindBatchProbe        messageKind = 50
+	kindBatchProbeReply   messageKind = 51
+	kindThrottle          messageKind = 52
+	kindSizedLeaseRequest messageKind = 53
+	kindSpareCreditDemand messageKind = 54
+
 	kindHelloAfterDrain messageKind = 40
 	kindRemovalDrain    messageKind = 41
 	kindShardQuery      messageKind = 42
 	kindShardReport     messageKind = 43
 )
 
-func (*Cancel) getKind() messageKind       { return kindCancel }
-func (*Probe) getKind() messageKind        { return kindProbe }
-func (*Refusal) getKind() messageKind      { return kindRefusal }
-func (*Status) getKind() messageKind       { return kindStatus }
-func (*Ack) getKind() messageKind          { return kindAck }
-func (*Demand) getKind() messageKind       { return kindDemand }
-func (*Grant) getKind() messageKind        { return kindGrant }
-func (*Report) getKind() messageKind       { return kindReport }
-func (*ReportAck) getKind() messageKind    { return kindReportAck }
-func (*DrainAck) getKind() messageKind     { return kindDrainAck }
-func (*LeaseRequest) getKind() messageKind { return kindLeaseRequest }
-func (*Lease) getKind() messageKind        { return kindLease }
+func (*Cancel) getKind() messageKind    { return kindCancel }
+func (*Probe) getKind() messageKind     { return kindProbe }
+func (*Refusal) getKind() messageKind   { return kindRefusal }
+func (*Status) getKind() messageKind    { return kindStatus }
+func (*Ack) getKind() messageKind       { return kindAck }
+func (*Grant) getKind() messageKind     { return kindGrant }
+func (*Report) getKind() messageKind    { return kindReport }
+func (*ReportAck) getKind() messageKind { return kindReportAck }
+func (*DrainAck) getKind() messageKind  { return kindDrainAck }
+func (*Lease) getKind() messageKind     { return kindLease }
 
 // A peer of version 2 can receive a Hello and a Drain, so their later fields select another kind.
 func (m *Hello) getKind() messageKind {
@@ -63,6 +67,20 @@ func (m *Drain) getKind() messageKind {
 		return kindRemovalDrain
 	}
 	return kindDrain
+}
+
+func (m *LeaseRequest) getKind() messageKind {
+	if m.Calls != 0 {
+		return kindSizedLeaseRequest
+	}
+	return kindLeaseRequest
+}
+
+func (m *Demand) getKind() messageKind {
+	if m.HasSpareCredit {
+		return kindSpareCreditDemand
+	}
+	return kindDemand
 }
 
 // newInfrequentMessage returns an empty message of a kind whose memory a Decoder does not reuse, or nil.
@@ -94,6 +112,16 @@ func newInfrequentMessage(kind messageKind) Message {
 		return &Hello{SeenDrain: Drained}
 	case kindRemovalDrain:
 		return &Drain{IsRemoval: true}
+	case kindBatchProbe:
+		return new(BatchProbe)
+	case kindBatchProbeReply:
+		return new(BatchProbeReply)
+	case kindThrottle:
+		return new(Throttle)
+	case kindSizedLeaseRequest:
+		return &LeaseRequest{Calls: 1} // Any count but 0 makes codeFields read the field.
+	case kindSpareCreditDemand:
+		return &Demand{HasSpareCredit: true}
 	case kindShardQuery:
 		return new(ShardQuery)
 	case kindShardReport:
@@ -216,6 +244,9 @@ func (m *Ack) codeFields(c binenc.Coder) binenc.Coder {
 
 func (m *LeaseRequest) codeFields(c binenc.Coder) binenc.Coder {
 	c.MethodName(&m.Method)
+	if m.Calls != 0 {
+		binenc.Int(&c, &m.Calls)
+	}
 	return c
 }
 

@@ -121,7 +121,7 @@ type Cancel struct {
 	IsDeadline bool
 }
 
-// Probe asks for the Status of a call whose acknowledgement is overdue.
+// Probe asks for the Status of a call again.
 type Probe struct {
 	Sequence Sequence
 }
@@ -167,6 +167,8 @@ type Ack struct {
 // LeaseRequest asks for a larger window in the fresh lane of Method.
 type LeaseRequest struct {
 	Method base.MethodName
+	// Calls is the window that the caller could use, or 0 in version 2.
+	Calls int
 }
 
 // Lease answers a LeaseRequest. Credit replaces the standing credit for a limited time.
@@ -175,14 +177,17 @@ type Lease struct {
 	Credit Credit
 }
 
-// Demand ends turn number Turn of the backlog lane of Method on this connection, and asks for the
-// next turn unless Calls is 0. The caller repeats it while calls wait.
+// Demand ends the turns up to number Turn of the backlog lane of Method on this connection, and asks for
+// further turns unless Calls is 0. The caller repeats it while calls wait.
 type Demand struct {
 	Method base.MethodName
 	Turn   uint64
-	Calls  int
+	// Calls counts the waiting calls, including those that later turns will admit.
+	Calls int
 	// RequestBytes is the size of a request that the next turn has to admit.
 	RequestBytes int
+	// HasSpareCredit says that the caller is slower than its turns arrive.
+	HasSpareCredit bool
 }
 
 // Grant starts turn number Turn, in which the caller may spend Credit once.

@@ -130,7 +130,9 @@ func (m *Ack) validateFields() error {
 	return errors.Join(checkSequence(m.Sequence), checkRange("Counter", m.Counter, 0, maxCounter))
 }
 
-func (m *LeaseRequest) validateFields() error { return checkMethod(m.Method) }
+func (m *LeaseRequest) validateFields() error {
+	return errors.Join(checkMethod(m.Method), checkRange("Calls", m.Calls, 0, maxCount))
+}
 
 func (m *Lease) validateFields() error {
 	return errors.Join(checkMethod(m.Method), checkCredit(m.Credit))
