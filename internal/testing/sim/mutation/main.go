@@ -1,6 +1,9 @@
 // Command mutation plants bugs in the kernel, one at a time, and fails unless the simulator detects
 // each within sim.CoverageSeedCount seeds. It builds with an overlay, so the source files never change.
 // Run it from the module's root directory. Arguments select mutations by name.
+//
+// With -deletions N, it instead deletes N randomly drawn edit or undo statements of the protocol, one at a
+// time, and fails unless a test or a seed detects each.
 package main
 
 import (
@@ -8,6 +11,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"flag"
 	"fmt"
 	"os"
 	"os/exec"
@@ -24,17 +28,29 @@ import (
 )
 
 func main() {
-	if err := runMutations(os.Args[1:]); err != nil {
+	deletionCount := flag.Int("deletions", 0, "the number of edit or undo statements to delete, in place of the named mutations")
+	seed := flag.Uint64("seed", 1, "the seed that selects the deletions")
+	flag.Parse()
+	selected, err := selectMutations(flag.Args())
+	if *deletionCount > 0 {
+		selected, err = drawDeletions(*deletionCount, *seed)
+	}
+	if err == nil {
+		err = detectBugs(selected)
+	}
+	if err != nil {
 		fmt.Fprintln(os.Stderr, err)
 		os.Exit(1)
 	}
 }
 
-func runMutations(names []string) error {
-	selected, err := selectMutations(names)
-	if err != nil {
-		return err
-	}
+// plantedBug is a mutation or a deletion. detect returns how it was detected, or an error if it was not.
+type plantedBug struct {
+	name   string
+	detect func(context.Context) (string, error)
+}
+
+func detectBugs(selected []plantedBug) error {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
 	defer stop()
 	failures := make([]error, len(selected))
@@ -42,7 +58,7 @@ func runMutations(names []string) error {
 	workers.SetLimit(runtime.GOMAXPROCS(0))
 	for index, planted := range selected {
 		workers.Go(func() error {
-			if detection, err := planted.detectInSimulator(ctx); err != nil {
+			if detection, err := planted.detect(ctx); err != nil {
 				failures[index] = fmt.Errorf("mutation %s: %w", planted.name, err)
 			} else {
 				fmt.Printf("%-32s %.140s\n", planted.name, detection)
@@ -56,17 +72,17 @@ func runMutations(names []string) error {
 	return errors.Join(failures...)
 }
 
-func selectMutations(names []string) ([]mutation, error) {
-	if len(names) == 0 {
-		return mutations, nil
-	}
-	var selected []mutation
+// selectMutations returns the mutations that have names, or all if there is no name.
+func selectMutations(names []string) (selected []plantedBug, _ error) {
 	for _, name := range names {
-		index := slices.IndexFunc(mutations, func(candidate mutation) bool { return candidate.name == name })
-		if index < 0 {
+		if !slices.ContainsFunc(mutations, func(candidate mutation) bool { return candidate.name == name }) {
 			return nil, fmt.Errorf("no mutation has the name %q", name)
 		}
-		selected = append(selected, mutations[index])
+	}
+	for _, candidate := range mutations {
+		if len(names) == 0 || slices.Contains(names, candidate.name) {
+			selected = append(selected, plantedBug{candidate.name, candidate.detectInSimulator})
+		}
 	}
 	return selected, nil
 }
