@@ -1,20 +1,10 @@
 package transport
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"net"
-	"os"
-	"syscall"
 	"time"
-)
-
-const (
-	// connectTimeout starts once the address is resolved. dialTimeout includes the lookup, in which
-	// each silent name server takes 5 seconds.
-	connectTimeout = 2 * time.Second
-	dialTimeout    = 15 * time.Second
 )
 
 func (n *network) Dial(peer, address string) {
@@ -45,20 +35,6 @@ func (n *network) connectPeer(ctx context.Context, peer, address string) error {
 	defer context.AfterFunc(ctx, outbound.resetIfUnanswered)()
 	established := &connection{socket: outbound, startTask: n.startTask, peer: peer, isOutbound: true}
 	return n.openConnection(established, n.runClientHandshake)
-}
-
-func dialAddress(ctx context.Context, address string) (net.Conn, error) {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	dialer := net.Dialer{Timeout: dialTimeout, KeepAlive: keepAliveUnset, Control: func(string, string, syscall.RawConn) error {
-		time.AfterFunc(connectTimeout, func() { cancel(os.ErrDeadlineExceeded) })
-		return nil
-	}}
-	conn, err := dialer.DialContext(ctx, "tcp", address)
-	if err != nil {
-		return nil, cmp.Or(context.Cause(ctx), err)
-	}
-	return conn, nil
 }
 
 // AbandonDial implements base.Network. It is also called once peer's own dial has delivered a frame. A
