@@ -25,7 +25,7 @@ func GetCallInfo(ctx context.Context) (CallInfo, bool) { return engine.GetCallIn
 // Its methods must be quick and safe for concurrent use.
 type Interceptor interface {
 	// InterceptCall runs when a call or timer is created. It can attach metadata, which is stored
-	// with the call and so survives restarts.
+	// with the call and so survives restarts. An entry that would take the call's metadata past 8 KiB is dropped.
 	InterceptCall(ctx context.Context, method string, setMetadata func(key, value string))
 	// InterceptExecution runs before each execution of a handler or hook. It returns the context
 	// for that execution, and a function that receives its error. Either can be nil.

@@ -8,6 +8,9 @@ package callkernelotel
 import (
 	"cmp"
 	"context"
+	"errors"
+	"maps"
+	"slices"
 	"strings"
 
 	"go.opentelemetry.io/otel"
@@ -51,8 +54,11 @@ func NewInterceptor(options Options) callkernel.Interceptor {
 func (i *interceptor) InterceptCall(ctx context.Context, _ string, setMetadata func(key, value string)) {
 	carrier := propagation.MapCarrier{}
 	i.propagator.Inject(ctx, carrier)
-	for key, value := range carrier {
-		setMetadata(key, value)
+	// The kernel drops what exceeds the limit of the metadata, so the small traceparent must precede a large baggage.
+	keys := slices.Sorted(maps.Keys(carrier))
+	slices.SortStableFunc(keys, func(a, b string) int { return cmp.Compare(len(carrier[a]), len(carrier[b])) })
+	for _, key := range keys {
+		setMetadata(key, carrier[key])
 	}
 }
 
@@ -70,7 +76,11 @@ func (i *interceptor) InterceptExecution(ctx context.Context, info callkernel.Ca
 		attribute.Int("callkernel.attempt", info.Attempt),
 	))
 	return ctx, func(err error) {
-		if err != nil {
+		switch {
+		case errors.Is(err, callkernel.ErrStopped), errors.Is(err, callkernel.ErrAttemptEnded):
+			// Nothing has failed: after a shutdown or a long wait, a later attempt continues the run.
+			span.SetAttributes(attribute.Bool("callkernel.interrupted", true))
+		case err != nil:
 			span.SetAttributes(attribute.String("error.type", string(cmp.Or(callkernel.GetCode(err), callkernel.CodeHandlerFailed))))
 			span.SetStatus(codes.Error, err.Error())
 		}

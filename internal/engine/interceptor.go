@@ -34,11 +34,29 @@ func (e *Engine) interceptExecution(ctx context.Context, job *jobContext) (execu
 	return executionCtx, endExecution
 }
 
+// interceptCall adds the interceptor's metadata to request. An entry that exceeds the limit is dropped: its
+// size can come from a client, as that of a baggage header does, and an observer must not fail the call.
 func (e *Engine) interceptCall(ctx context.Context, request *protocol.CallRequest) {
-	if e.options.Interceptor != nil {
-		// request is reused for other calls, which an interceptor that keeps setMetadata must not reach.
-		own := protocol.CallRequest{Metadata: request.Metadata}
-		e.options.Interceptor.InterceptCall(ctx, request.Method.String(), own.SetMetadata)
-		request.Metadata = own.Metadata
+	if e.options.Interceptor == nil {
+		return
 	}
+	// request is reused for other calls, which an interceptor that keeps setMetadata must not reach.
+	own := protocol.CallRequest{Metadata: request.Metadata}
+	method := request.Method.String()
+	e.options.Interceptor.InterceptCall(ctx, method, func(key, value string) {
+		size := len(key) + len(value)
+		for otherKey, otherValue := range own.Metadata {
+			if otherKey != key {
+				size += len(otherKey) + len(otherValue)
+			}
+		}
+		if size <= base.MaxTextBytes {
+			own.SetMetadata(key, value)
+			return
+		}
+		e.post(notice(func() {
+			e.machine.Warn("an interceptor's metadata entry exceeds the limit and was dropped", "method", method, "key", key)
+		}))
+	})
+	request.Metadata = own.Metadata
 }
