@@ -29,6 +29,8 @@ const (
 	CodeSuspended           = base.CodeSuspended
 	CodeInTransaction       = base.CodeInTransaction
 	CodeTransactionAborted  = base.CodeTransactionAborted
+	CodeTransactionTooLarge = base.CodeTransactionTooLarge
+	CodeUnresponsive        = base.CodeUnresponsive
 	CodeStatementDenied     = base.CodeStatementDenied
 	CodeDatabaseLocked      = base.CodeDatabaseLocked
 	CodeWrongDatabase       = base.CodeWrongDatabase
@@ -97,6 +99,11 @@ var (
 	// ErrTransactionAborted means that a statement made SQLite roll back, as INSERT OR ROLLBACK does,
 	// or that another program held the database's write lock for 2 seconds.
 	ErrTransactionAborted = NewError(CodeTransactionAborted, "")
+	// ErrTransactionTooLarge means that one transaction function added more than 100,000 calls and timers, or
+	// more than 256 MiB of payloads.
+	ErrTransactionTooLarge = NewError(CodeTransactionTooLarge, "")
+	// ErrUnresponsive means that the writer is blocked, usually by a transaction function that does not return.
+	ErrUnresponsive = NewError(CodeUnresponsive, "")
 	// ErrStatementDenied means that the operation is not allowed on this Tx.
 	ErrStatementDenied = NewError(CodeStatementDenied, "")
 	// ErrDatabaseLocked means that another kernel has the database open.

@@ -51,6 +51,10 @@ func (k *Kernel) Start(ctx context.Context) error { return k.engine.Start(ctx) }
 //
 // Shutdown is not a cancel: every open call and run continues after the next Open. It can be
 // called more than once, and returns an error if the kernel had stopped because of a failure.
+//
+// If a transaction function still blocks the writer when ctx ends, Shutdown returns [ErrUnresponsive]
+// with its name. Exiting the process is then as safe as a crash. Otherwise it waits at most 5 more seconds
+// for the database to close.
 func (k *Kernel) Shutdown(ctx context.Context) error {
 	k.unsubscribe()
 	return k.engine.Shutdown(ctx)
@@ -63,6 +67,10 @@ func (k *Kernel) Done() <-chan struct{} { return k.engine.Done() }
 // Err returns nil while the kernel runs, and then the reason why it stopped.
 func (k *Kernel) Err() error { return k.engine.Err() }
 
+// CheckHealth is the liveness check. It returns the result of [Kernel.Err], or [ErrUnresponsive] while one
+// transaction function other than a migration has run for more than 10 seconds. It never waits.
+func (k *Kernel) CheckHealth() error { return k.engine.CheckHealth() }
+
 // Update runs fn in a write transaction, and returns once that is synced to disk. See "Transaction
 // functions" in the package documentation for what fn may do.
 //
@@ -73,7 +81,19 @@ func (k *Kernel) Update(ctx context.Context, fn TxFunc) error {
 	return k.engine.Update(ctx, adaptTxFunc(fn))
 }
 
-// View runs fn on a read-only snapshot of the committed state, concurrently with the writer.
+// Migrate is [Kernel.Update] for changes of the service's schema. It follows SQLite's procedure for them
+// (https://sqlite.org/lang_altertable.html#otheralter): foreign keys are not enforced while fn runs, so fn can
+// rebuild a table without triggering ON DELETE actions, and all foreign keys are checked before the commit.
+// A violation, like any error, discards everything that fn did.
+//
+// Memory stays bounded whatever the size of the tables. The instance commits nothing else meanwhile, so call
+// Migrate before [Kernel.Start]. If fn changes no table and no row, the check is skipped.
+func (k *Kernel) Migrate(ctx context.Context, fn TxFunc) error {
+	return k.engine.Migrate(ctx, adaptTxFunc(fn))
+}
+
+// View runs fn on a read-only snapshot of the committed state, concurrently with the writer. At most 64
+// Views run at once, and further ones wait in order of arrival. A View inside another does not wait for those.
 func (k *Kernel) View(ctx context.Context, fn TxFunc) error {
 	return k.engine.View(ctx, adaptTxFunc(fn))
 }

@@ -1,7 +1,7 @@
 // Package admin serves an instance's health checks, JSON API and status page. The callkernel
 // command is a client of it.
 //
-//	GET /healthz  200 while the kernel runs
+//	GET /healthz  200 while the kernel runs and no transaction function blocks it
 //	GET /readyz   200 while it is started, active and not draining
 //	GET /metrics  Options.Metrics
 //	GET /         the status page
@@ -95,7 +95,7 @@ func buildHandler(k *callkernel.Kernel, options Options, credentials *certs.Cred
 		IdentifyOperator: access.identifyOperator,
 		Logger:           getLogger(config),
 	}.NewHandler())
-	mux.Handle("GET /healthz", serveCheck(func(context.Context) error { return k.Err() }))
+	mux.Handle("GET /healthz", serveCheck(func(context.Context) error { return k.CheckHealth() }))
 	mux.Handle("GET /readyz", serveCheck(func(ctx context.Context) error { return checkReadiness(ctx, k) }))
 	if options.Metrics != nil {
 		mux.Handle("GET /metrics", access.requireKnownHost(options.Metrics))
@@ -107,7 +107,7 @@ func buildHandler(k *callkernel.Kernel, options Options, credentials *certs.Cred
 func serveCheck(check func(context.Context) error) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
 		if err := check(request.Context()); err != nil {
-			http.Error(writer, string(cmp.Or(base.GetCode(err), "unresponsive")), http.StatusServiceUnavailable)
+			http.Error(writer, string(cmp.Or(base.GetCode(err), base.CodeUnresponsive)), http.StatusServiceUnavailable)
 			return
 		}
 		fmt.Fprintln(writer, "ok")

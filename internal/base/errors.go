@@ -35,6 +35,8 @@ const (
 	CodeSuspended           Code = "suspended"
 	CodeInTransaction       Code = "in_transaction"
 	CodeTransactionAborted  Code = "transaction_aborted"
+	CodeTransactionTooLarge Code = "transaction_too_large"
+	CodeUnresponsive        Code = "unresponsive"
 	CodeStatementDenied     Code = "statement_denied"
 	CodeDatabaseLocked      Code = "database_locked"
 	CodeWrongDatabase       Code = "wrong_database"

@@ -14,6 +14,10 @@ const (
 	MaxTextBytes = 8 << 10
 	// PayloadBytesCeiling is the highest value of Limits.MaxPayloadBytes.
 	PayloadBytesCeiling = 64 << 20
+	// MaxTransactionCalls and MaxTransactionBytes bound the calls and timers that one transaction function adds,
+	// and the sum of their payloads. All of them are in memory until the commit.
+	MaxTransactionCalls = 100_000
+	MaxTransactionBytes = 256 << 20
 	// MaxFrameBytes bounds one frame.
 	MaxFrameBytes = PayloadBytesCeiling + 1<<20
 )
@@ -40,6 +44,8 @@ type Limits struct {
 	BatchBytes int
 	// MaxBatchDelay bounds how long a batch waits for further inputs on a saturated disk or core.
 	MaxBatchDelay time.Duration
+	// StallTimeout is how long one transaction function runs before it is reported and the health check fails.
+	StallTimeout time.Duration
 	// InlinePayloadBytes is the largest payload that is stored in its record and kept in memory.
 	InlinePayloadBytes int
 	// SegmentRecords is the number of record ids in one segment, the unit of GC.
@@ -96,6 +102,7 @@ func NewDefaultLimits() Limits {
 		BatchDuration:      5 * time.Millisecond,
 		BatchBytes:         4 << 20,
 		MaxBatchDelay:      12 * time.Millisecond,
+		StallTimeout:       10 * time.Second,
 		InlinePayloadBytes: 1024,
 		SegmentRecords:     2048,
 		PackRecords:        16,

@@ -58,9 +58,8 @@ type Engine struct {
 	inbox    inbox
 	watchers watcherTable
 	// signalPool holds the signals of operations that have ended. None is notified.
-	signalPool sync.Pool
-	// inFunction is set while the writer runs application code.
-	inFunction atomic.Bool
+	signalPool   sync.Pool
+	stallMonitor stallMonitor
 	// wasAvailable is set once the machine has allowed transactions.
 	wasAvailable atomic.Bool
 	// done is closed once the database is closed.

@@ -2,6 +2,8 @@ package engine
 
 import (
 	"context"
+	"regexp"
+	"runtime"
 	"runtime/debug"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
@@ -58,8 +60,23 @@ func inspectError(err error) error {
 // recoverPanic, when deferred, turns a panic of application code into *err.
 func (e *Engine) recoverPanic(err *error) {
 	if value := recover(); value != nil {
-		panicErr, stack := base.Errorf(base.CodePanic, "%v", value), string(debug.Stack())
+		panicErr, stack := describePanic(value), removeArguments(string(debug.Stack()))
 		*err = panicErr
 		e.post(notice(func() { e.machine.Warn("application function panicked", "error", panicErr, "stack", stack) }))
+	}
+}
+
+var numberPattern = regexp.MustCompile(`\b\d+\b`)
+
+// describePanic keeps a message that the application has written, like that of a returned error. Any other value,
+// and an index or a length in the runtime's own message, can come from a payload.
+func describePanic(value any) *base.Error {
+	switch value := value.(type) {
+	case runtime.Error:
+		return base.Errorf(base.CodePanic, "%s", numberPattern.ReplaceAllString(value.Error(), "N"))
+	case error, string:
+		return base.Errorf(base.CodePanic, "%v", value)
+	default:
+		return base.Errorf(base.CodePanic, "a value of type %T", value)
 	}
 }

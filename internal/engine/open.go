@@ -47,7 +47,7 @@ func (e *Engine) WaitVerified(ctx context.Context) error { return e.WaitUntil(ct
 // Abandon stops an engine that has not been started, and waits for that even if ctx has ended.
 func (e *Engine) Abandon(ctx context.Context) {
 	e.Abort(errShutDown)
-	_ = e.waitUntilStopped(context.WithoutCancel(ctx)) // The context cannot end.
+	e.waitUntilStopped(context.WithoutCancel(ctx), 0)
 }
 
 func newEngine(options Options) *Engine {
@@ -69,6 +69,9 @@ func newEngine(options Options) *Engine {
 func (e *Engine) openResources(ctx context.Context) error {
 	if err := ctx.Err(); err != nil {
 		return err
+	}
+	if err := database.ValidatePath(e.options.Path); err != nil {
+		return err // It must not name the path, which can hold a password.
 	}
 	if err := e.loadMachine(); err != nil {
 		return fmt.Errorf("open %s: %w", e.options.Path, err)

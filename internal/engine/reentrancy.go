@@ -30,14 +30,15 @@ func (c *txContext) Value(key any) any {
 }
 
 func (e *Engine) invokeOnWriter(tx *Tx, fn TxFunc) (err error) {
-	e.inFunction.Store(true)
-	defer e.inFunction.Store(false)
+	e.stallMonitor.runningTx.Store(tx)
+	defer e.stallMonitor.runningTx.Store(nil)
+	e.armStallCheck(nil, 0)
 	markTransactionStack(func() { err = e.invoke(&tx.context, tx, fn) })
 	return err
 }
 
 func (e *Engine) checkOutsideTransaction(ctx context.Context) error {
-	if !e.inFunction.Load() {
+	if e.stallMonitor.runningTx.Load() == nil {
 		return nil
 	}
 	tx, ok := ctx.Value(txContextKey{}).(*Tx)

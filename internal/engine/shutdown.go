@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -14,6 +15,13 @@ import (
 
 // attemptExitTimeout is how long a shutdown waits for attempts whose contexts it has cancelled.
 const attemptExitTimeout = time.Second
+
+// Once the context of Shutdown has ended, it samples the writer every closePollInterval. It returns when one
+// transaction function spans two samples, or after closePollCount samples.
+const (
+	closePollInterval = 100 * time.Millisecond
+	closePollCount    = 50
+)
 
 // maxGracePeriod keeps shutdownState.deadline from overflowing.
 const maxGracePeriod time.Duration = 1 << 62
@@ -38,24 +46,46 @@ func (e *Engine) Done() <-chan struct{} { return e.done }
 // Err returns nil while the engine runs, and then why it stopped.
 func (e *Engine) Err() error { return e.inbox.getError() }
 
-// Shutdown stops the engine. The end of ctx cuts its waits for attempts short.
+// Shutdown stops the engine. The end of ctx cuts its waits for attempts short. If the writer is blocked then,
+// Shutdown returns an error, and the engine stops once the writer continues.
 func (e *Engine) Shutdown(ctx context.Context) error {
-	background := context.WithoutCancel(ctx)
 	if err := e.checkOutsideTransaction(ctx); err != nil {
 		return err
 	}
 	if e.isReplicated() {
 		e.boundMajorityWaits(ctx)
 	}
-	_ = e.Apply(background, e.beginShutdown) // Err has the cause of a stop, and the deadline is set even if the commit fails.
-	if e.waitUntilStopped(ctx) != nil {
+	start, running := e.scheduler.Now().Monotonic, e.stallMonitor.runningTx.Load()
+	e.post(&operation{change: func() error { return e.beginShutdown(e.machine) }, signal: e.scheduler.NewSignal()})
+	if !e.waitUntilStopped(ctx, 0) {
 		e.post(notice(func() { e.shutdown.isImmediate = true }))
-		_ = e.waitUntilStopped(background) // The context cannot end.
+		if e.scheduler.Now().Monotonic-start < closePollInterval {
+			running = nil // It is too recent to count as a sample.
+		}
+		if err := e.waitForClose(running); err != nil {
+			return base.Errorf(base.CodeUnresponsive, "%w: %w", ctx.Err(), err)
+		}
 	}
 	if err := e.Err(); !errors.Is(err, errShutDown) {
 		return err
 	}
 	return nil
+}
+
+// waitForClose waits for a writer that has nothing left to do but to close. sampled is the previous sample.
+func (e *Engine) waitForClose(sampled *Tx) error {
+	for pollCount := 0; ; pollCount++ {
+		running := e.stallMonitor.runningTx.Load()
+		if running != nil && running == sampled || pollCount == closePollCount {
+			name, stack := e.describeWriter(running)
+			e.options.Logger.Error("the shutdown is incomplete", "function", name, "stack", stack)
+			return fmt.Errorf("the database is still open, because %s has not returned", name)
+		}
+		if e.waitUntilStopped(context.Background(), closePollInterval) {
+			return nil
+		}
+		sampled = running
+	}
 }
 
 func (e *Engine) beginShutdown(machine *protocol.Machine) error {
@@ -80,6 +110,9 @@ func (e *Engine) advanceShutdown() {
 		return
 	}
 	if state.attemptsEnded {
+		if running := e.listAttempts(); len(running) > 0 && !state.isImmediate {
+			e.options.Logger.Warn("handlers have not returned at shutdown", "count", len(running), "oldest", describeExecution(running[0].Info()))
+		}
 		e.stop(errShutDown)
 		return
 	}
@@ -113,7 +146,7 @@ func (e *Engine) tearDown() {
 	}
 	e.finishInputs(unfinished, cause)
 	e.failWaiters(cause)
-	for _, run := range slices.SortedFunc(maps.Values(e.attempts), func(a, b *Run) int { return cmp.Compare(a.number, b.number) }) {
+	for _, run := range e.listAttempts() {
 		run.end(cause)
 	}
 	e.mutex.Lock()
@@ -122,6 +155,11 @@ func (e *Engine) tearDown() {
 	for _, signal := range e.stopSignals {
 		signal.Notify()
 	}
+}
+
+// listAttempts returns the attempts that have not returned, oldest first.
+func (e *Engine) listAttempts() []*Run {
+	return slices.SortedFunc(maps.Values(e.attempts), func(a, b *Run) int { return cmp.Compare(a.number, b.number) })
 }
 
 func (e *Engine) closeResources() error {
@@ -135,15 +173,26 @@ func (e *Engine) closeResources() error {
 	return err
 }
 
-func (e *Engine) waitUntilStopped(ctx context.Context) error {
+// waitUntilStopped also returns when ctx ends, and after timeout unless that is 0.
+func (e *Engine) waitUntilStopped(ctx context.Context, timeout time.Duration) (isStopped bool) {
 	signal := e.scheduler.NewSignal()
 	e.mutex.Lock()
+	e.stopSignals = append(e.stopSignals, signal)
+	e.mutex.Unlock()
+	if timeout > 0 {
+		defer e.scheduler.AfterFunc(timeout, signal.Notify).Stop()
+	}
+	if !e.isDone() {
+		_ = signal.Wait(ctx) // The result depends on done alone.
+	}
+	return e.isDone()
+}
+
+func (e *Engine) isDone() bool {
 	select {
 	case <-e.done:
-		signal.Notify()
+		return true
 	default:
-		e.stopSignals = append(e.stopSignals, signal)
+		return false
 	}
-	e.mutex.Unlock()
-	return signal.Wait(ctx)
 }

@@ -14,6 +14,9 @@ import (
 var (
 	errTxEnded    = base.Errorf(base.CodeStatementDenied, "the Tx was used after its function returned")
 	errTxReadOnly = base.Errorf(base.CodeStatementDenied, "a call, cancel or timer needs Update, not View")
+	errTxTooLarge = base.Errorf(base.CodeTransactionTooLarge,
+		"one transaction function can add %d calls and timers with %d MiB of payloads; split the work into several transactions",
+		base.MaxTransactionCalls, base.MaxTransactionBytes>>20)
 )
 
 // Tx is the access of one application function to a transaction.
@@ -21,19 +24,23 @@ type Tx struct {
 	engine *Engine
 	sql    *database.Tx
 	// draft is shared by all functions of the writer, and valid until ended is set.
-	draft    *protocol.Draft
-	context  txContext
-	readOnly bool
-	ended    atomic.Bool
+	draft       *protocol.Draft
+	context     txContext
+	readOnly    bool
+	isMigration bool
+	ended       atomic.Bool
+	// callCount and callBytes sum the calls and timers of the function.
+	callCount, callBytes int
 }
 
 // update is the operation of Update.
 type update struct {
 	operation
 
-	engine *Engine
-	ctx    context.Context
-	fn     TxFunc
+	engine      *Engine
+	ctx         context.Context
+	fn          TxFunc
+	isMigration bool
 }
 
 var updatePool base.Pool[update]
@@ -42,7 +49,7 @@ func (u *update) run() error {
 	if err := u.engine.machine.CheckAvailable(); err != nil {
 		return err
 	}
-	err := u.engine.runFunction(u.ctx, u.fn)
+	err := u.engine.runTx(u.ctx, &Tx{isMigration: u.isMigration}, u.fn)
 	if err == nil && u.engine.db.InTransaction() {
 		u.engine.machine.RaiseSchemaVersion(u.engine.options.SchemaVersion)
 	}
@@ -50,10 +57,15 @@ func (u *update) run() error {
 }
 
 // Update runs fn in the next group commit.
-func (e *Engine) Update(ctx context.Context, fn TxFunc) error {
+func (e *Engine) Update(ctx context.Context, fn TxFunc) error { return e.submitUpdate(ctx, fn, false) }
+
+// Migrate is Update with foreign keys checked at the end of fn instead of enforced.
+func (e *Engine) Migrate(ctx context.Context, fn TxFunc) error { return e.submitUpdate(ctx, fn, true) }
+
+func (e *Engine) submitUpdate(ctx context.Context, fn TxFunc, isMigration bool) error {
 	u := updatePool.Get()
 	u.change, u.class, u.engine, u.ctx, u.fn = u.run, classClient, e, ctx, fn
-	u.mayDetach = true
+	u.mayDetach, u.isMigration = true, isMigration
 	err := e.execute(ctx, &u.operation)
 	// Without a commit, nothing shows that fn has read the latest state.
 	if u.owner.Load() == ownerWriter && !u.isConfirmed && e.isReplicated() && (err == nil || e.Err() == nil && base.GetCode(err) != base.CodeCommitUnknown) {
@@ -68,16 +80,27 @@ func (e *Engine) Update(ctx context.Context, fn TxFunc) error {
 }
 
 // runFunction runs fn on the writer. If it fails, its statements, calls and cancels are discarded.
-func (e *Engine) runFunction(ctx context.Context, fn TxFunc) error {
+func (e *Engine) runFunction(ctx context.Context, fn TxFunc) error { return e.runTx(ctx, &Tx{}, fn) }
+
+func (e *Engine) runTx(ctx context.Context, tx *Tx, fn TxFunc) (err error) {
 	e.draft.Reset()
-	tx := &Tx{engine: e, draft: &e.draft}
-	tx.context = txContext{Context: ctx, tx: tx}
-	err := e.db.RunFunction(func(sqlTx *database.Tx) error {
+	tx.engine, tx.draft, tx.context = e, &e.draft, txContext{Context: ctx, tx: tx}
+	var functionErr error
+	run := func(sqlTx *database.Tx) error {
 		tx.sql = sqlTx
-		return e.invokeOnWriter(tx, fn)
-	})
-	if err == nil {
+		functionErr = e.invokeOnWriter(tx, fn)
+		return functionErr
+	}
+	if tx.isMigration {
+		err = e.db.RunMigration(run)
+	} else {
+		err = e.db.RunFunction(run)
+	}
+	switch {
+	case err == nil:
 		e.machine.ApplyDraft(tx.draft)
+	case functionErr != nil && database.IsAbortedByFunction(err):
+		return functionErr // The function has seen the rollback, and decides whether it is permanent.
 	}
 	return err
 }
@@ -90,9 +113,13 @@ func (e *Engine) invoke(ctx context.Context, tx *Tx, fn TxFunc) (err error) {
 
 // View runs fn on a read-only snapshot.
 func (e *Engine) View(ctx context.Context, fn TxFunc) error {
+	depth := countEnclosingFunctions(ctx)
 	view := func() error {
-		return e.db.View(ctx, func(sqlTx *database.Tx) error {
-			return e.invoke(ctx, &Tx{engine: e, sql: sqlTx, readOnly: true}, fn)
+		return e.db.View(database.WithSnapshotDepth(ctx, depth), func(sqlTx *database.Tx) (err error) {
+			markViewStack(func() {
+				err = e.invoke(database.WithSnapshotDepth(ctx, depth+1), &Tx{engine: e, sql: sqlTx, readOnly: true}, fn)
+			})
+			return err
 		})
 	}
 	// A database that has become available stays so until the engine stops.
@@ -113,6 +140,16 @@ func (e *Engine) View(ctx context.Context, fn TxFunc) error {
 	return view()
 }
 
+// countEnclosingFunctions returns the number of Views and transaction functions that wait for a View with ctx.
+// The context reveals those of other goroutines, and the stack those whose context was not passed on.
+func countEnclosingFunctions(ctx context.Context) int {
+	depth := database.GetSnapshotDepth(ctx)
+	if ctx.Value(txContextKey{}) != nil {
+		depth++
+	}
+	return max(depth, countMarks(viewMark, transactionMark))
+}
+
 // SQL returns the application's access to the database.
 func (tx *Tx) SQL() *database.Tx { return tx.sql }
 
@@ -131,6 +168,10 @@ func (tx *Tx) Call(ctx context.Context, request *protocol.CallRequest) (base.Cal
 	if err := tx.checkWritable(); err != nil {
 		return base.CallID{}, err
 	}
+	if tx.callCount == base.MaxTransactionCalls || tx.callBytes+len(request.Payload) > base.MaxTransactionBytes {
+		return base.CallID{}, errTxTooLarge
+	}
+	tx.callCount, tx.callBytes = tx.callCount+1, tx.callBytes+len(request.Payload)
 	tx.engine.interceptCall(ctx, request)
 	tx.engine.batchBytes += len(request.Payload)
 	return tx.engine.machine.DraftCall(tx.draft, request)

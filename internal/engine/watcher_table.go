@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"maps"
 	"slices"
 	"sync"
 
@@ -12,8 +13,8 @@ import (
 // use, so that the usual wait, which follows its call's commit, need not wake the writer.
 type watcherTable struct {
 	mutex sync.Mutex
-	// byCall holds the first of each call's list of watchers.
-	byCall base.DenseMap[base.RecordID, callWatcher]
+	// byCall holds the first of each call's doubly linked list of watchers.
+	byCall map[base.RecordID]*callWatcher
 	// published caches the latest published summary of open calls, indexed by their id. Each later
 	// change of such a call is yet to be published. The summary can be older than what a View has
 	// seen, so it never completes a watcher (G4).
@@ -55,12 +56,18 @@ func (t *watcherTable) addIfUnsatisfied(watcher *callWatcher) (isAdded bool) {
 
 func (t *watcherTable) addLocked(watcher *callWatcher) {
 	watcher.claim()
-	watcher.next = t.byCall.Get(watcher.id.Counter)
-	t.byCall.Set(watcher.id.Counter, watcher)
+	if t.byCall == nil {
+		t.byCall = map[base.RecordID]*callWatcher{}
+	}
+	watcher.next, watcher.isListed = t.byCall[watcher.id.Counter], true
+	if watcher.next != nil {
+		watcher.next.previous = watcher
+	}
+	t.byCall[watcher.id.Counter] = watcher
 }
 
 // publish caches call, and removes and returns the list of watchers that it satisfies.
-func (t *watcherTable) publish(call record.CallSummary) *callWatcher {
+func (t *watcherTable) publish(call record.CallSummary) (satisfied *callWatcher) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if cached := t.getCacheEntry(call.ID); !call.State.IsFinal() {
@@ -68,30 +75,38 @@ func (t *watcherTable) publish(call record.CallSummary) *callWatcher {
 	} else if cached.ID == call.ID {
 		*cached = record.CallSummary{}
 	}
-	return t.removeLocked(call.ID.Counter, func(watcher *callWatcher) bool { return watcher.isSatisfied(call) })
-}
-
-func (t *watcherTable) remove(watcher *callWatcher) (wasPresent bool) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return t.removeLocked(watcher.id.Counter, func(other *callWatcher) bool { return other == watcher }) != nil
-}
-
-func (t *watcherTable) removeLocked(id base.RecordID, shouldRemove func(*callWatcher) bool) (removed *callWatcher) {
-	var remaining *callWatcher
-	for watcher := range t.byCall.Get(id).iterateList {
-		if shouldRemove(watcher) {
-			watcher.next, removed = removed, watcher
-		} else {
-			watcher.next, remaining = remaining, watcher
+	for watcher := range t.byCall[call.ID.Counter].iterateList {
+		if watcher.isSatisfied(call) {
+			t.unlinkLocked(watcher)
+			watcher.next, satisfied = satisfied, watcher
 		}
 	}
-	if remaining != nil {
-		t.byCall.Set(id, remaining)
-	} else if removed != nil {
-		t.byCall.Delete(id)
+	return satisfied
+}
+
+// remove takes constant time, however many watchers the call has.
+func (t *watcherTable) remove(watcher *callWatcher) (wasListed bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if wasListed = watcher.isListed; wasListed {
+		t.unlinkLocked(watcher)
 	}
-	return removed
+	return wasListed
+}
+
+func (t *watcherTable) unlinkLocked(watcher *callWatcher) {
+	switch {
+	case watcher.previous != nil:
+		watcher.previous.next = watcher.next
+	case watcher.next != nil:
+		t.byCall[watcher.id.Counter] = watcher.next
+	default:
+		delete(t.byCall, watcher.id.Counter)
+	}
+	if watcher.next != nil {
+		watcher.next.previous = watcher.previous
+	}
+	watcher.previous, watcher.next, watcher.isListed = nil, nil, false
 }
 
 // removeAll returns every watcher in a deterministic order. It also empties the cache, so that later
@@ -99,9 +114,11 @@ func (t *watcherTable) removeLocked(id base.RecordID, shouldRemove func(*callWat
 func (t *watcherTable) removeAll() (removed []*callWatcher) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	for _, first := range t.byCall.ListByKey() {
-		removed = slices.AppendSeq(removed, first.iterateList)
-		t.byCall.Delete(first.id.Counter)
+	for _, id := range slices.Sorted(maps.Keys(t.byCall)) {
+		for watcher := range t.byCall[id].iterateList {
+			t.unlinkLocked(watcher)
+			removed = append(removed, watcher)
+		}
 	}
 	clear(t.published[:])
 	return removed

@@ -18,9 +18,10 @@ type callWatcher struct {
 	id          base.CallID
 	payloads    Payloads
 	isSatisfied func(record.CallSummary) bool
-	// next links the watchers of one call in watcherTable.
-	next *callWatcher
-	call Call
+	// previous and next link the watchers of one call while isListed is set. watcherTable.mutex guards all three.
+	previous, next *callWatcher
+	isListed       bool
+	call           Call
 }
 
 var watcherPool base.Pool[callWatcher]

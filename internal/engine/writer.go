@@ -11,6 +11,7 @@ import (
 
 func (e *Engine) runWriter() {
 	defer e.endWriter()
+	e.stallMonitor.writerGoroutine.Store(getGoroutineID())
 	for e.stopCause == nil {
 		e.yieldToSubmitters()
 		if isDue := e.step(); !isDue {
