@@ -2,15 +2,18 @@ package callkernel
 
 import (
 	"bytes"
-	"encoding/json"
+	"errors"
 	"fmt"
-
-	gojson "github.com/goccy/go-json"
+	"reflect"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/jsoncodec"
 )
 
 // Codec encodes the requests and responses of a method. Package protocodec has one for protobuf.
+//
+// A parser's error often quotes its input. So the kernel stores and logs the text of a codec's error only if
+// that has the code [CodeInvalidPayload], and otherwise its type. errors.Is and errors.As find it either way.
 type Codec interface {
 	// Marshal encodes value. The kernel keeps the returned slice.
 	Marshal(value any) ([]byte, error)
@@ -19,16 +22,38 @@ type Codec interface {
 	Unmarshal(data []byte, target any) error
 }
 
-// JSONCodec is the default codec, with the rules of encoding/json.
+// JSONCodec is the default codec. It uses encoding/json, and returns [ErrInvalidPayload] where that package
+// would change a value silently.
+//
+// Marshal refuses invalid UTF-8, an integer beyond 2^53 in an interface value, and other values that would be
+// decoded differently. Unmarshal accepts a payload with added fields and one with removed fields. It refuses an
+// object with both, because that is how a renamed field appears. Struct tags declare such changes:
+//
+//	type Charge struct {
+//		AmountCents int      `json:"amount_cents" callkernel:"formerly=cents"`
+//		_           struct{} `callkernel:"removed=coupon,removed=note"`
+//	}
 type JSONCodec struct{}
 
 // Marshal implements [Codec].
-func (JSONCodec) Marshal(value any) ([]byte, error) { return json.Marshal(value) }
+func (c JSONCodec) Marshal(value any) ([]byte, error) {
+	return c.marshalAs(value, reflect.TypeOf(value))
+}
+
+func (JSONCodec) marshalAs(value any, declaredType reflect.Type) ([]byte, error) {
+	data, err := jsoncodec.Marshal(value, declaredType)
+	if err != nil {
+		return nil, base.Errorf(CodeInvalidPayload, "%w", err)
+	}
+	return data, nil
+}
 
 // Unmarshal implements [Codec].
 func (JSONCodec) Unmarshal(data []byte, target any) error {
-	// Only this library's decoder matches encoding/json; its encoder does not (journal/json-codec.md).
-	return gojson.Unmarshal(data, target)
+	if err := jsoncodec.Unmarshal(data, target); err != nil {
+		return base.Errorf(CodeInvalidPayload, "%w", err)
+	}
+	return nil
 }
 
 // BytesCodec sends payloads of type []byte as they are.
@@ -38,7 +63,7 @@ type BytesCodec struct{}
 func (BytesCodec) Marshal(value any) ([]byte, error) {
 	data, ok := value.([]byte)
 	if !ok {
-		return nil, fmt.Errorf("BytesCodec needs []byte, not %T", value)
+		return nil, base.Errorf(CodeInvalidPayload, "BytesCodec needs []byte, not %T", value)
 	}
 	return bytes.Clone(data), nil
 }
@@ -47,24 +72,64 @@ func (BytesCodec) Marshal(value any) ([]byte, error) {
 func (BytesCodec) Unmarshal(data []byte, target any) error {
 	pointer, ok := target.(*[]byte)
 	if !ok {
-		return fmt.Errorf("BytesCodec needs *[]byte, not %T", target)
+		return base.Errorf(CodeInvalidPayload, "BytesCodec needs *[]byte, not %T", target)
 	}
 	*pointer = bytes.Clone(data)
 	return nil
 }
 
-func encodePayload[T any](codec Codec, role string, value T) ([]byte, error) {
-	payload, err := codec.Marshal(value)
-	if err != nil {
-		return nil, base.Errorf(CodeInvalidPayload, "encode %s of type %T: %w", role, value, err)
+func encodePayload[T any](codec Codec, role string, value T) (payload []byte, err error) {
+	defer finishCodecCall(&err, "encode", role, reflect.TypeFor[T]())
+	if jsonCodec, ok := codec.(JSONCodec); ok {
+		return jsonCodec.marshalAs(value, reflect.TypeFor[T]()) // The conversion to any hides that T is an interface.
 	}
-	return payload, nil
+	return codec.Marshal(value)
 }
 
 func decodePayload[T any](codec Codec, role string, payload []byte) (T, error) {
 	var value T
-	if err := codec.Unmarshal(payload, &value); err != nil {
-		return *new(T), base.MarkMismatch(base.Errorf(CodeInvalidPayload, "decode %s as %T: %w", role, value, err))
+	if err := decodeInto(codec, role, payload, &value); err != nil {
+		return *new(T), base.MarkMismatch(err)
 	}
 	return value, nil
+}
+
+func decodeInto[T any](codec Codec, role string, payload []byte, target *T) (err error) {
+	defer finishCodecCall(&err, "decode", role, reflect.TypeFor[T]())
+	return codec.Unmarshal(payload, target)
+}
+
+// finishCodecCall, when deferred, replaces a codec's error or panic by an error whose text has no value.
+func finishCodecCall(err *error, operation, role string, payloadType reflect.Type) {
+	var problem string
+	switch value := recover(); {
+	case value != nil:
+		problem = fmt.Sprintf("the codec or a method of the type panicked with a value of type %T", value)
+	case *err == nil:
+		return
+	default:
+		problem = fmt.Sprintf("the codec returned an error of type %T", *err)
+		if coded, ok := errors.AsType[*Error](*err); ok && coded.Code == CodeInvalidPayload {
+			problem = coded.Message
+		}
+	}
+	*err = base.Errorf(CodeInvalidPayload, "%s %s of type %v: %w", operation, role, payloadType, redactedError{problem, *err})
+}
+
+// redactedError hides the text of cause.
+type redactedError struct {
+	text  string
+	cause error
+}
+
+func (e redactedError) Error() string { return e.text }
+
+func (e redactedError) Unwrap() error { return e.cause }
+
+// countTrailerBytes returns the length of the end of payload that describes its type rather than its value.
+func countTrailerBytes(codec Codec, payload []byte) int {
+	if _, ok := codec.(JSONCodec); ok {
+		return len(payload) - len(jsoncodec.TrimTrailer(payload))
+	}
+	return 0
 }

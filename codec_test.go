@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net/netip"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -91,7 +92,9 @@ func generateJSON(random *rand.Rand, target reflect.Type) string {
 	return pickRandom(random, literals)
 }
 
-func FuzzJSONCodecDecodesLikeStandardLibrary(f *testing.F) {
+// FuzzJSONCodecAgreesWithStandardLibrary checks that the codec returns what encoding/json does or an error, and
+// that it decodes each payload that it has encoded from the same type.
+func FuzzJSONCodecAgreesWithStandardLibrary(f *testing.F) {
 	for seed := range uint64(50) {
 		f.Add(seed)
 	}
@@ -108,14 +111,81 @@ func FuzzJSONCodecDecodesLikeStandardLibrary(f *testing.F) {
 
 func compareDecoders(t *testing.T, target reflect.Type, document []byte) {
 	t.Helper()
+	var codec callkernel.JSONCodec
 	expected, actual, input := reflect.New(target).Interface(), reflect.New(target).Interface(), bytes.Clone(document)
-	expectedErr, err := json.Unmarshal(document, expected), callkernel.JSONCodec{}.Unmarshal(input, actual)
+	expectedErr, err := json.Unmarshal(document, expected), codec.Unmarshal(input, actual)
 	require.Equal(t, document, input)
 	clear(input) // The codec may not retain it.
 	if expectedErr != nil {
-		require.Error(t, err, "%s as %v", document, target)
+		require.ErrorIs(t, err, callkernel.ErrInvalidPayload, "%s as %v", document, target)
 		return
 	}
-	require.NoError(t, err, "%s as %v", document, target)
-	require.Equal(t, expected, actual, "%s as %v", document, target)
+	if err == nil {
+		require.Equal(t, expected, actual, "%s as %v", document, target)
+	} else {
+		require.Regexp(t, "lacks its field|has moved|cannot hold the JSON number|more elements", err.Error(), "%s as %v", document, target)
+	}
+	value := reflect.ValueOf(expected).Elem().Interface()
+	if payload, err := codec.Marshal(value); err == nil {
+		standard, _ := json.Marshal(value)
+		require.Equal(t, string(standard), strings.TrimSpace(string(payload)))
+		if json.Unmarshal(payload, reflect.New(target).Interface()) == nil {
+			require.NoError(t, codec.Unmarshal(payload, reflect.New(target).Interface()), "%s as %v", payload, target)
+		}
+	}
 }
+
+func BenchmarkJSONCodec(b *testing.B) {
+	type stop struct {
+		City string
+		At   time.Time
+		Note string `json:",omitempty"`
+	}
+	type booking struct {
+		ID     int64
+		Stops  []stop
+		Labels map[string]string
+	}
+	type request struct {
+		Token   uint64
+		Padding []byte
+	}
+	stops := []stop{{City: "Oslo", At: time.Unix(1e9, 0).UTC()}, {City: "Malmö", At: time.Unix(2e9, 0).UTC(), Note: "gate 4"}}
+	extended := struct {
+		booking
+
+		Coupon string
+	}{booking{1, stops, map[string]string{"tier": "gold"}}, "spring"}
+	large := booking{Stops: slices.Repeat(stops, 5000)}
+	for _, test := range []struct {
+		name          string
+		value, target any
+	}{
+		{"bytes", request{1, make([]byte, 256)}, request{}}, {"booking", extended.booking, booking{}},
+		{"added_field", extended, booking{}}, {"large", large, booking{}},
+	} {
+		payload, err := callkernel.JSONCodec{}.Marshal(test.value)
+		require.NoError(b, err)
+		for name, codec := range map[string]callkernel.Codec{"checked": callkernel.JSONCodec{}, "standard": standardCodec{}} {
+			b.Run(test.name+"/encode/"+name, func(b *testing.B) {
+				for b.Loop() {
+					_, err = codec.Marshal(test.value)
+				}
+				require.NoError(b, err)
+			})
+			b.Run(test.name+"/decode/"+name, func(b *testing.B) {
+				for b.Loop() {
+					err = codec.Unmarshal(payload, reflect.New(reflect.TypeOf(test.target)).Interface())
+				}
+				require.NoError(b, err)
+			})
+		}
+	}
+}
+
+// standardCodec is encoding/json without checks.
+type standardCodec struct{}
+
+func (standardCodec) Marshal(value any) ([]byte, error) { return json.Marshal(value) }
+
+func (standardCodec) Unmarshal(data []byte, target any) error { return json.Unmarshal(data, target) }

@@ -54,6 +54,7 @@ func (m *Method[Req, Resp]) fillCall(call *protocol.CallRequest, request Req, op
 	}
 	call.Method = m.name
 	call.Payload, err = encodePayload(m.options.codec, "request", request)
+	call.TrailerBytes = countTrailerBytes(m.options.codec, call.Payload)
 	for _, option := range options {
 		if err == nil && option.apply != nil {
 			err = option.apply(call)

@@ -91,7 +91,7 @@ func (k *Kernel) ResolveCall(ctx context.Context, id CallID, resolution Resoluti
 type responseChecker interface{ checkResponse(response []byte) error }
 
 func (m *Method[Req, Resp]) checkResponse(response []byte) error {
-	if err := m.options.codec.Unmarshal(response, new(Resp)); err != nil {
+	if err := decodeInto(m.options.codec, "response", response, new(Resp)); err != nil {
 		return base.Errorf(CodeInvalidArgument, "the response is not of type %T, which %s returns: %w", *new(Resp), m.name, err)
 	}
 	return nil

@@ -5,10 +5,11 @@
 package protocodec
 
 import (
-	"fmt"
 	"reflect"
 
 	"google.golang.org/protobuf/proto"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
 )
 
 // Codec is a callkernel.Codec for request and response types that are pointers to generated
@@ -20,19 +21,32 @@ type Codec struct{}
 func (Codec) Marshal(value any) ([]byte, error) {
 	message, ok := value.(proto.Message)
 	if !ok {
-		return nil, fmt.Errorf("protocodec: value has type %T, which is not a pointer to a generated message", value)
+		return nil, base.Errorf(base.CodeInvalidPayload, "protocodec: value has type %T, which is not a pointer to a generated message", value)
 	}
-	return proto.MarshalOptions{Deterministic: true}.Marshal(message)
+	data, err := proto.MarshalOptions{Deterministic: true}.Marshal(message)
+	return data, addCode(err)
 }
 
-// Unmarshal decodes data into a new message and stores its pointer in target.
+// Unmarshal decodes data into a new message and stores its pointer in target. It refuses a field whose
+// type has changed so that its value would be dropped or truncated.
 func (Codec) Unmarshal(data []byte, target any) error {
 	if pointer := reflect.Indirect(reflect.ValueOf(target)); pointer.Kind() == reflect.Pointer {
 		if prototype, ok := reflect.TypeAssert[proto.Message](pointer); ok {
 			message := prototype.ProtoReflect().New().Interface()
 			pointer.Set(reflect.ValueOf(message))
-			return proto.Unmarshal(data, message)
+			if err := proto.Unmarshal(data, message); err != nil {
+				return addCode(err)
+			}
+			return addCode(checkFields(data, message.ProtoReflect().Descriptor()))
 		}
 	}
-	return fmt.Errorf("protocodec: target has type %T, which is not the address of a pointer to a generated message", target)
+	return base.Errorf(base.CodeInvalidPayload, "protocodec: target has type %T, which is not the address of a pointer to a generated message", target)
+}
+
+// addCode lets the kernel keep the text of err. Protobuf's errors name fields, but quote no value.
+func addCode(err error) error {
+	if err == nil {
+		return nil
+	}
+	return base.Errorf(base.CodeInvalidPayload, "%w", err)
 }

@@ -33,8 +33,10 @@ func (t TimeSpec) resolve(now base.WallTime) base.WallTime {
 
 // CallRequest holds an application's arguments for a new call or timer.
 type CallRequest struct {
-	Method         base.MethodName
-	Payload        []byte
+	Method  base.MethodName
+	Payload []byte
+	// TrailerBytes is the length of the end of Payload that the comparison under an idempotency key ignores.
+	TrailerBytes   int
 	RoutingKey     string
 	SameInstanceAs base.CallID
 	IdempotencyKey string
@@ -56,7 +58,7 @@ func (r *CallRequest) SetMetadata(key, value string) {
 func (r *CallRequest) computeDigest() (digest [sha256.Size]byte) {
 	hash := sha256.New()
 	hash.Write(append(binary.AppendUvarint(nil, uint64(len(r.RoutingKey))), r.RoutingKey...))
-	hash.Write(r.Payload)
+	hash.Write(r.Payload[:len(r.Payload)-r.TrailerBytes])
 	hash.Sum(digest[:0])
 	return digest
 }

@@ -1,0 +1,14 @@
+// Package jsoncodec encodes and decodes payloads with encoding/json, and refuses what that package
+// would change silently (journal/json-codec.md). It has no JSON parser or encoder of its own.
+//
+// Invariants:
+//
+//   - Marshal returns the bytes of json.Marshal, followed only by whitespace (see omitted.go).
+//   - Marshal refuses a value that its own type would decode as another value.
+//   - Unmarshal refuses a document that lacks a field of the target and has one that the target lacks,
+//     which is how a rename appears. Either difference alone is an added or a removed field.
+//   - The text of an error names fields and types, and never contains a value or a map key.
+//
+// Unmarshal encodes its result again. If that reproduces the document, as it does whenever both sides
+// have the same type, nothing was lost. Only a difference leads to a comparison of the two documents.
+package jsoncodec

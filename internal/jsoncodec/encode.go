@@ -1,0 +1,203 @@
+package jsoncodec
+
+import (
+	"bytes"
+	"encoding/json"
+	"math"
+	"reflect"
+	"unicode/utf8"
+)
+
+const (
+	// maxNestingDepth is the deepest nesting that encoding/json decodes.
+	maxNestingDepth = 10_000
+	// maxExactInteger bounds the range in which a float64 holds every integer.
+	maxExactInteger = 1 << 53
+	// maxHiddenDepth bounds the search for strings in the fields of a type that has its own marshaler.
+	maxHiddenDepth = 8
+)
+
+// Marshal encodes value, which the receiver decodes as declaredType.
+func Marshal(value any, declaredType reflect.Type) ([]byte, error) {
+	if value == nil {
+		return []byte("null"), nil
+	}
+	p := getPlan(reflect.TypeOf(value))
+	if p.err != nil {
+		return nil, p.err
+	}
+	document, encodeErr := json.Marshal(value)
+	var inspector valueInspector
+	inspector.hasReplacement = bytes.Contains(document, []byte(`\ufffd`)) || bytes.Contains(document, []byte(string(utf8.RuneError)))
+	inspector.visitsAll = encodeErr != nil || inspector.hasReplacement ||
+		len(document) > maxNestingDepth && bytes.Count(document, []byte("{"))+bytes.Count(document, []byte("[")) > maxNestingDepth
+	if err := inspector.inspectValue(reflect.ValueOf(value), p, position{isUntyped: declaredType.Kind() == reflect.Interface}); err != nil {
+		err.cause = encodeErr
+		return nil, err
+	}
+	if encodeErr != nil {
+		return nil, describeEncodeError(encodeErr)
+	}
+	if inspector.omitted != nil {
+		document = appendTrailer(document, inspector.omitted)
+	}
+	return document, nil
+}
+
+// valueInspector searches a value for what its document does not preserve, and for its omitted fields.
+type valueInspector struct {
+	// visitsAll includes the types that lack canLoseOnEncode.
+	visitsAll bool
+	// hasReplacement says that the document contains U+FFFD, which encoding/json writes for invalid UTF-8.
+	hasReplacement bool
+	omitted        omittedSet
+}
+
+// position describes where a value lies in its document.
+type position struct {
+	path pathHash
+	// depth counts the enclosing objects and arrays, and pointerCount the pointers followed since the last.
+	depth, pointerCount int
+	// isUntyped says that the value is held by an interface, so that its numbers are decoded as float64.
+	isUntyped bool
+	// isCustom says that an enclosing type has its own marshaler, which decides what becomes of the value.
+	isCustom bool
+}
+
+func (i *valueInspector) inspectValue(value reflect.Value, p *plan, at position) *fieldError {
+	switch {
+	case !i.visitsAll && !at.isUntyped && p.traits&canLoseOnEncode == 0:
+		return nil
+	case at.isCustom && at.depth+at.pointerCount > maxHiddenDepth:
+		return nil
+	case at.depth > maxNestingDepth || at.pointerCount > maxNestingDepth:
+		return newFieldError("the value has a cycle or more than %d levels", maxNestingDepth)
+	}
+	if !at.isCustom && value.CanInterface() {
+		if err := i.inspectMarshaler(value, p, &at); err != nil {
+			return err
+		}
+	}
+	switch value.Kind() {
+	case reflect.Pointer, reflect.Interface:
+		if value.IsNil() {
+			return nil
+		}
+		at.pointerCount++
+		if p.element != nil {
+			return i.inspectValue(value.Elem(), p.element, at)
+		}
+		at.isUntyped = true
+		return i.inspectValue(value.Elem(), getPlan(value.Elem().Type()), at)
+	case reflect.Struct:
+		return i.inspectStruct(value, p, at.descend())
+	case reflect.Slice, reflect.Array, reflect.Map:
+		return i.inspectElements(value, p, at.descend()).addParent(anyElement)
+	default:
+		if at.isCustom {
+			return nil
+		}
+		return inspectScalar(value, at)
+	}
+}
+
+func (at position) descend() position {
+	at.depth, at.pointerCount = at.depth+1, 0
+	return at
+}
+
+const invalidTextProblem = "the string is not valid UTF-8; use []byte for binary data"
+
+func inspectScalar(value reflect.Value, at position) *fieldError {
+	switch {
+	case value.Kind() == reflect.String && !utf8.ValidString(value.String()):
+		return newFieldError(invalidTextProblem)
+	case value.CanFloat() && (math.IsNaN(value.Float()) || math.IsInf(value.Float(), 0)):
+		return newFieldError("JSON has no NaN or infinity")
+	case !at.isUntyped:
+		return nil
+	case value.CanInt() && (value.Int() > maxExactInteger || value.Int() < -maxExactInteger), value.CanUint() && value.Uint() > maxExactInteger:
+		return newFieldError("an interface value is decoded as float64, which cannot hold an integer beyond 2^53; use a typed field or a string")
+	case value.Type() == numberType:
+		return checkUntypedNumbers(value)
+	}
+	return nil
+}
+
+// checkUntypedNumbers refuses a value whose numbers change when it is decoded into an interface.
+func checkUntypedNumbers(value reflect.Value) *fieldError {
+	if value.CanAddr() {
+		value = value.Addr()
+	}
+	if document, err := json.Marshal(value.Interface()); err == nil && Unmarshal(document, new(any)) != nil {
+		return newFieldError("an interface value is decoded as float64, which cannot hold this number; use a typed field or a string")
+	}
+	return nil
+}
+
+func (i *valueInspector) inspectElements(value reflect.Value, p *plan, at position) *fieldError {
+	if p.key == nil {
+		if p.element.goType.Kind() == reflect.Uint8 && !p.element.hasMarshaler {
+			return nil
+		}
+		for index := range value.Len() {
+			if err := i.inspectValue(value.Index(index), p.element, at); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	keyPosition := at
+	keyPosition.isUntyped = false // A key is written as a string.
+	for entries := value.MapRange(); entries.Next(); {
+		if i.hasReplacement {
+			if err := i.inspectValue(entries.Key(), p.key, keyPosition); err != nil {
+				return err
+			}
+		}
+		if err := i.inspectValue(entries.Value(), p.element, at); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (i *valueInspector) inspectStruct(value reflect.Value, p *plan, at position) *fieldError {
+	if !at.isCustom {
+		if p.isOpaque && !value.IsZero() {
+			return newFieldError("type %v has no exported field and no marshaler, so its content would be lost", p.goType)
+		}
+		for _, dropped := range p.dropped {
+			if content, err := value.FieldByIndexErr(dropped.index); err == nil && !content.IsZero() {
+				return newFieldError("encoding/json skips the field, because %s", dropped.reason).addParent(dropped.name)
+			}
+		}
+	}
+	for index := range p.fields {
+		f, fieldPosition := &p.fields[index], at
+		fieldPosition.path = at.path.extend(f.nameHash)
+		content, err := value.FieldByIndexErr(f.index)
+		if f.isOptional && (err != nil || mayBeOmitted(content)) {
+			if i.omitted == nil {
+				i.omitted = omittedSet{}
+			}
+			i.omitted[fieldPosition.path.truncate()] = struct{}{}
+		}
+		if err != nil { // An embedded pointer is nil.
+			continue
+		}
+		if err := i.inspectValue(content, f.plan, fieldPosition); err != nil {
+			return err.addParent(f.name)
+		}
+	}
+	return nil
+}
+
+// mayBeOmitted is true for every value that omitempty or omitzero omits. Listing another one does no harm.
+func mayBeOmitted(value reflect.Value) bool {
+	if kind := value.Kind(); value.IsZero() || (kind == reflect.Slice || kind == reflect.Map) && value.Len() == 0 {
+		return true
+	}
+	zeroerType := reflect.TypeFor[interface{ IsZero() bool }]()
+	return value.Type().Implements(zeroerType) || reflect.PointerTo(value.Type()).Implements(zeroerType)
+}

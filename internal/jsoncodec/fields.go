@@ -1,0 +1,160 @@
+package jsoncodec
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"reflect"
+	"slices"
+	"strings"
+)
+
+// tagKey is the key of the struct tag that declares changes of a type.
+const tagKey = "callkernel"
+
+// supportsEmbedOption is true from Go 1.27 on, where the tag option embed promotes a field's members.
+var supportsEmbedOption = func() bool {
+	data, _ := json.Marshal(struct {
+		Inner struct{} `json:",embed"` //nolint:staticcheck,revive // Go 1.26 ignores the option.
+	}{})
+	return string(data) == "{}"
+}()
+
+// field is a member of the JSON object of a struct.
+type field struct {
+	name     string
+	nameHash uint64
+	// formerNames come from the tag option formerly.
+	formerNames []string
+	index       []int
+	plan        *plan
+	isTagged    bool
+	// isQuoted comes from the tag option string.
+	isQuoted bool
+	// isOptional says that the member can be absent from a document of this very type.
+	isOptional bool
+}
+
+// droppedField is a field that is meant to be encoded, but that encoding/json skips.
+type droppedField struct {
+	name   string
+	index  []int
+	reason string
+}
+
+// structFields is the part of a plan that describes a struct.
+type structFields struct {
+	fields  []field
+	dropped []droppedField
+	// removedNames come from the tag option removed.
+	removedNames []string
+	// isOpaque marks a struct that has only unexported fields and no json tag.
+	isOpaque bool
+	// embeddedMarshaler is the index of an embedded field whose marshaler the struct may inherit, or nil.
+	embeddedMarshaler []int
+}
+
+// resolveFields applies encoding/json's rules for names, embedding and conflicts to the struct of p.
+func (b planBuilder) resolveFields(p *plan) {
+	p.isOpaque = p.goType.NumField() > 0
+	var candidates []field
+	b.collectFields(p, &candidates, []reflect.Type{p.goType}, field{})
+	for _, candidate := range candidates {
+		isHidden, isAmbiguous := false, false
+		for _, other := range candidates {
+			if other.name == candidate.name && !slices.Equal(other.index, candidate.index) {
+				order := comparePrecedence(other, candidate)
+				isHidden, isAmbiguous = isHidden || order < 0, isAmbiguous || order == 0
+			}
+		}
+		switch {
+		case isHidden: // An outer field shadows it, as in Go.
+		case isAmbiguous:
+			p.dropped = append(p.dropped, droppedField{candidate.name, candidate.index, "two fields have this name"})
+		default:
+			p.fields = append(p.fields, candidate)
+		}
+	}
+	p.traits |= canLoseOnDecode
+	if p.isOpaque || p.dropped != nil || p.embeddedMarshaler != nil || slices.ContainsFunc(p.fields, func(f field) bool { return f.isOptional }) {
+		p.traits |= canLoseOnEncode
+	}
+}
+
+func comparePrecedence(a, b field) int {
+	if order := cmp.Compare(len(a.index), len(b.index)); order != 0 || a.isTagged == b.isTagged {
+		return order
+	}
+	if a.isTagged {
+		return -1
+	}
+	return 1
+}
+
+// collectFields appends the fields of the last type in embeddings, which parent embeds in the struct of p.
+func (b planBuilder) collectFields(p *plan, candidates *[]field, embeddings []reflect.Type, parent field) {
+	for declared := range embeddings[len(embeddings)-1].Fields() {
+		tag, hasTag := declared.Tag.Lookup("json")
+		name, optionList, _ := strings.Cut(tag, ",")
+		options := strings.Split(optionList, ",")
+		f := field{name: cmp.Or(name, declared.Name), index: slices.Concat(parent.index, declared.Index), isTagged: name != ""}
+		p.parseChanges(&f, declared)
+		inner := declared.Type
+		if inner.Kind() == reflect.Pointer {
+			inner = inner.Elem()
+		}
+		isEmbedded := inner.Kind() == reflect.Struct && name == "" && (declared.Anonymous || supportsEmbedOption && slices.Contains(options, "embed"))
+		isVisible := declared.IsExported() || declared.Anonymous && inner.Kind() == reflect.Struct
+		p.isOpaque = p.isOpaque && !hasTag && !isVisible
+		if declared.Anonymous && declared.IsExported() && parent.index == nil && isMarshaler(reflect.PointerTo(inner)) {
+			p.embeddedMarshaler = f.index
+		}
+		switch {
+		case tag == "-", !isVisible && !hasTag: // The type excludes the field.
+		case !isVisible:
+			p.dropped = append(p.dropped, droppedField{declared.Name, f.index, "it has a json tag, but is not exported"})
+		case isEmbedded && !slices.Contains(embeddings, inner):
+			f.isOptional = parent.isOptional || declared.Type.Kind() == reflect.Pointer
+			b.collectFields(p, candidates, append(slices.Clip(embeddings), inner), f)
+		case !isEmbedded:
+			f.isOptional = parent.isOptional || slices.Contains(options, "omitempty") || slices.Contains(options, "omitzero")
+			f.nameHash, f.plan, f.isQuoted = hashName(f.name), b.buildPlan(declared.Type), slices.Contains(options, "string")
+			*candidates = append(*candidates, f)
+		}
+	}
+}
+
+// parseChanges reads the options formerly=NAME and removed=NAME.
+func (p *plan) parseChanges(f *field, declared reflect.StructField) {
+	tag, hasTag := declared.Tag.Lookup(tagKey)
+	if !hasTag {
+		return
+	}
+	for option := range strings.SplitSeq(tag, ",") {
+		switch key, name, _ := strings.Cut(strings.TrimSpace(option), "="); {
+		case key == "formerly" && name != "":
+			f.formerNames, p.traits = append(f.formerNames, name), p.traits|hasFormerNames
+		case key == "removed" && name != "":
+			p.removedNames = append(p.removedNames, name)
+		default:
+			p.err = fmt.Errorf("the %s tag of field %s of %v has the option %q; expected formerly=NAME or removed=NAME",
+				tagKey, declared.Name, p.goType, option)
+		}
+	}
+}
+
+// findField returns the field into which encoding/json decodes the member name, or nil.
+func (p *plan) findField(name string) *field {
+	index := slices.IndexFunc(p.fields, func(f field) bool { return f.name == name })
+	if index < 0 {
+		index = slices.IndexFunc(p.fields, func(f field) bool { return strings.EqualFold(f.name, name) })
+	}
+	if index < 0 {
+		return nil
+	}
+	return &p.fields[index]
+}
+
+func containsFold(names []string, name string) bool {
+	return slices.ContainsFunc(names, func(other string) bool { return strings.EqualFold(other, name) })
+}

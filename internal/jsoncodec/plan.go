@@ -1,0 +1,126 @@
+package jsoncodec
+
+import (
+	"encoding"
+	"encoding/json"
+	"errors"
+	"reflect"
+	"sync"
+	"time"
+)
+
+// traits are the properties of a type that select checks.
+type traits uint8
+
+const (
+	// canLoseOnEncode marks a type whose values Marshal must inspect.
+	canLoseOnEncode traits = 1 << iota
+	// canLoseOnDecode marks a type whose documents Unmarshal must compare.
+	canLoseOnDecode
+	hasFormerNames
+)
+
+// plan describes how encoding/json treats one Go type. It is immutable once it is cached.
+type plan struct {
+	goType reflect.Type
+	// element belongs to a pointer, slice, array or map, and key to a map.
+	element, key *plan
+	structFields
+
+	hasMarshaler bool
+	// hasPointerMarshaler marks a marshaler that encoding/json calls only on an addressable value.
+	hasPointerMarshaler bool
+	hasUnmarshaler      bool
+
+	// traits and err include those of every type that is reachable from this one.
+	traits traits
+	err    error
+}
+
+var (
+	timeType   = reflect.TypeFor[time.Time]()
+	numberType = reflect.TypeFor[json.Number]()
+
+	// planCache maps a reflect.Type to its *plan.
+	planCache sync.Map
+)
+
+func getPlan(goType reflect.Type) *plan {
+	if cached, ok := planCache.Load(goType); ok {
+		return cached.(*plan)
+	}
+	builder := planBuilder{}
+	root := builder.buildPlan(goType)
+	for builder.propagateTraits() { //nolint:revive // Recursive types need several rounds.
+	}
+	planCache.Store(goType, root)
+	return root
+}
+
+// planBuilder holds the plans that are reachable from one root.
+type planBuilder map[reflect.Type]*plan
+
+func (b planBuilder) buildPlan(goType reflect.Type) *plan {
+	if existing := b[goType]; existing != nil {
+		return existing
+	}
+	pointerType := reflect.PointerTo(goType)
+	p := &plan{goType: goType}
+	b[goType] = p
+	if kind := goType.Kind(); kind != reflect.Pointer && kind != reflect.Interface {
+		p.hasMarshaler = isMarshaler(goType)
+		p.hasPointerMarshaler = !p.hasMarshaler && isMarshaler(pointerType)
+		p.hasUnmarshaler = pointerType.Implements(reflect.TypeFor[json.Unmarshaler]()) ||
+			pointerType.Implements(reflect.TypeFor[encoding.TextUnmarshaler]())
+	}
+	switch goType.Kind() {
+	case reflect.Pointer, reflect.Slice:
+		p.element = b.buildPlan(goType.Elem())
+	case reflect.Array:
+		p.element, p.traits = b.buildPlan(goType.Elem()), canLoseOnDecode
+	case reflect.Map:
+		p.key, p.element = b.buildPlan(goType.Key()), b.buildPlan(goType.Elem())
+	case reflect.Float32, reflect.Float64:
+		p.traits = canLoseOnDecode
+	case reflect.Interface:
+		p.traits = canLoseOnEncode | canLoseOnDecode
+	case reflect.Struct:
+		b.resolveFields(p)
+	default: // Other scalars decode exactly or fail.
+	}
+	if p.hasUnmarshaler {
+		p.traits |= canLoseOnDecode
+	}
+	if goType == timeType || p.hasPointerMarshaler {
+		p.traits |= canLoseOnEncode
+	}
+	return p
+}
+
+// propagateTraits gives each plan the traits and the error of its children.
+func (b planBuilder) propagateTraits() (hasChanged bool) {
+	for _, parent := range b {
+		children := []*plan{parent.element}
+		for _, f := range parent.fields {
+			children = append(children, f.plan)
+		}
+		for _, child := range children {
+			if child != nil && (child.traits&^parent.traits != 0 || child.err != nil && parent.err == nil) {
+				parent.traits, parent.err, hasChanged = parent.traits|child.traits, errors.Join(parent.err, child.err), true
+			}
+		}
+	}
+	return hasChanged
+}
+
+func isMarshaler(goType reflect.Type) bool {
+	return goType.Implements(reflect.TypeFor[json.Marshaler]()) || goType.Implements(reflect.TypeFor[encoding.TextMarshaler]())
+}
+
+// dereference returns the plan behind any pointers.
+func (p *plan) dereference() *plan {
+	for p.goType.Kind() == reflect.Pointer && p.element != p {
+		p = p.element
+	}
+	return p
+}
