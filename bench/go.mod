@@ -1,6 +1,6 @@
 module github.com/gulmarfreight/callkernel/bench
 
-go 1.26.8
+go 1.26.0
 
 require (
 	github.com/dbos-inc/dbos-transact-golang v1.9.0
