@@ -205,7 +205,7 @@ func TestDetachedChildOfFailedParentFinishesAndIsCompensated(t *testing.T) {
 	require.Equal(t, []int{1}, listEffects(t, callee, "refund"))
 }
 
-func TestChildStepOfAnotherMethodFailsParent(t *testing.T) {
+func TestChildStepOfAnotherMethodSuspendsParent(t *testing.T) {
 	_, node := startSingleNode(t, handleRefund, handleLong(charge, func(ctx context.Context, run *callkernel.Run, request int) error {
 		if run.Info().Attempt > 1 {
 			_, err := charge.RunChild(ctx, run, "payment", request)
@@ -214,7 +214,6 @@ func TestChildStepOfAnotherMethodFailsParent(t *testing.T) {
 		_, err := refund.RunChild(ctx, run, "payment", request)
 		return errors.Join(err, errors.New("retry"))
 	}))
-	_, err := kerneltest.CallAndWait(node, charge, 1)
-	require.ErrorIs(t, err, callkernel.ErrInvalidArgument)
-	require.ErrorContains(t, err, refund.String())
+	status := node.WaitForStatus(kerneltest.Call(node, charge, 1), isSuspended)
+	require.ErrorContains(t, status.Err, refund.String())
 }

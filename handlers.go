@@ -5,6 +5,7 @@ import (
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/engine"
+	"github.com/gulmarfreight/callkernel/internal/protocol"
 )
 
 // CommitFunc is the transaction function that commits the effect and the response of a long
@@ -13,7 +14,8 @@ type CommitFunc[Resp any] func(ctx context.Context, tx *Tx) (Resp, error)
 
 // HandleTx registers a short handler. Deduplication, the handler's effect and the result are one
 // transaction, so handler is a transaction function. An error discards its work and is retried
-// under the method's [RetryPolicy], unless it is [Permanent].
+// under the method's [RetryPolicy], unless it is [Permanent]. A call whose request does not fit Req is
+// offered again, like one without a handler, for up to Config.RejectionTimeout.
 //
 // options extend those of [NewMethod]. Like every registration, HandleTx panics after
 // [Kernel.Start], and Start reports any other misuse.
@@ -34,14 +36,15 @@ func (m *Method[Req, Resp]) HandleTx(
 // when the call is cancelled, the attempt times out or the kernel stops.
 //
 // After a crash or an error the handler runs again from its start, so its outside work happens at
-// least once. [Run] has the means to make that safe.
+// least once. [Run] has the means to make that safe. A run whose request does not fit Req is suspended.
 func (m *Method[Req, Resp]) Handle(
 	k *Kernel, handler func(ctx context.Context, run *Run, request Req) (CommitFunc[Resp], error), options ...HandlerOption,
 ) {
+	k.engine.GetBuild()
 	m.register(k, options, handler == nil, engine.LongHandler(func(ctx context.Context, run *engine.Run, payload []byte) (engine.CommitFunc, error) {
 		request, err := m.decodeRequest(payload)
 		if err != nil {
-			return nil, err
+			return nil, protocol.NewRequestError(err)
 		}
 		commit, err := handler(ctx, (*Run)(run), request)
 		return func(ctx context.Context, tx *engine.Tx) ([]byte, error) {
@@ -66,6 +69,10 @@ func (m *Method[Req, Resp]) OnResult(k *Kernel, hook func(ctx context.Context, t
 // child call of the method that is done although its parent was cancelled or failed, whichever
 // happened first. It typically calls the method that undoes the child, with [WithSameInstanceAs].
 // It is retried like the hook of [Method.OnResult].
+//
+// The calls that it makes are compensations, and so are the calls that their handlers and hooks make. No
+// retry limit, crash or Config.RejectionTimeout ends one. Only a cancel, a deadline, [ErrPermissionDenied] or
+// an error that its handler marks as [Permanent] does, and the caller logs such a failure as an error.
 func (m *Method[Req, Resp]) OnCompensate(k *Kernel, hook func(ctx context.Context, tx *Tx, child Result[Req, Resp]) error) {
 	k.responseCheckers.Store(m.String(), m)
 	m.register(k, nil, hook == nil, engine.CompensateHook(m.adaptHook(hook)))
@@ -75,15 +82,13 @@ func (m *Method[Req, Resp]) OnCompensate(k *Kernel, hook func(ctx context.Contex
 // for each started run that ends cancelled or failed, once its attempts have returned or their
 // process has died. Like a long handler it works outside any transaction, at least once, and
 // returns a transaction function, or nil, that commits exactly once. Errors are retried without
-// limit.
+// limit. The calls that it makes are compensations, like those of [Method.OnCompensate].
 func (m *Method[Req, Resp]) OnAbort(k *Kernel, hook func(ctx context.Context, run *AbortedRun, request Req) (TxFunc, error)) {
 	m.register(k, nil, hook == nil, engine.AbortHook(func(ctx context.Context, run *engine.Run, payload []byte) (engine.CommitFunc, error) {
 		request, err := m.decodeRequest(payload)
 		var commit TxFunc
 		if err == nil {
 			commit, err = hook(ctx, (*AbortedRun)(run), request)
-		} else if run.Record().Error.Code == CodeInvalidPayload {
-			err = nil // The handler never saw this request, so there is nothing to undo.
 		}
 		return func(ctx context.Context, tx *engine.Tx) ([]byte, error) {
 			if commit == nil {
@@ -117,8 +122,7 @@ func (m *Method[Req, Resp]) adaptHook(hook func(context.Context, *Tx, Result[Req
 }
 
 func (m *Method[Req, Resp]) decodeRequest(payload []byte) (Req, error) {
-	request, err := decodePayload[Req](m.options.codec, "request", payload)
-	return request, Permanent(err)
+	return decodePayload[Req](m.options.codec, "request", payload)
 }
 
 func (m *Method[Req, Resp]) encodeResponse(response Resp, handlerErr error) ([]byte, error) {

@@ -213,6 +213,10 @@ func getPeerStats(node, peer *kerneltest.Node) callkernel.PeerStats {
 
 func hasError(status callkernel.Status) bool { return status.Err != nil }
 
+func isSuspended(status callkernel.Status) bool {
+	return status.State == callkernel.StateRunning && errors.Is(status.Err, callkernel.ErrSuspended)
+}
+
 func receiveValue[T any](t *testing.T, channel <-chan T) (value T) {
 	t.Helper()
 	select {

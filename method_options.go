@@ -44,8 +44,9 @@ func WithCodec(codec Codec) MethodOption { return codecOption{codec} }
 // RetryPolicy says how errors of a handler or hook are retried. The backoff doubles with each
 // error, and a random part of up to half is subtracted. A zero field selects its default.
 type RetryPolicy struct {
-	// MaxAttempts is the number of errors after which the call fails. Attempts that a crash or a
-	// shutdown interrupted do not count, and hooks have no limit. Default: 10.
+	// MaxAttempts is the number of consecutive errors after which the call fails. A new step resets
+	// the count, and attempts that a crash, a shutdown or a suspension ended do not count. Hooks and
+	// compensations have no limit. Default: 12, which with the default delays takes about a minute.
 	MaxAttempts int
 	// InitialBackoff is the delay after the first error. Default: 50 ms.
 	InitialBackoff time.Duration
@@ -65,7 +66,8 @@ func WithAttemptTimeout(timeout time.Duration) HandlerOption {
 }
 
 // WithConcurrencyLimit bounds the attempts of a long handler that work at once on one instance. An
-// attempt that sleeps or waits for a child does not count. Default: 4,096.
+// attempt does not count while it sleeps, or waits in [Child.Wait], [Method.Wait] or [Kernel.WaitCancel].
+// Default: 4,096.
 func WithConcurrencyLimit(limit int) HandlerOption {
 	return func(policy *protocol.Policy) { policy.ConcurrencyLimit = limit }
 }

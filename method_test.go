@@ -127,14 +127,20 @@ func TestPayloadOverCalleeLimitFailsWithoutEffect(t *testing.T) {
 	require.Empty(t, listEffects(t, callee, "echo"))
 }
 
-func TestUndecodableRequestFailsWithoutRetry(t *testing.T) {
-	_, caller, callee := newPair(t)
-	startNode(callee, handleCharge)
+func TestUndecodableRequestFailsAfterRejectionTimeout(t *testing.T) {
+	ctx, caller, callee := startPair(t, handleCharge)
+	textCharge := callkernel.NewMethod[string, int]("payments", "charge")
+	caller.Stop()
 	startNode(caller)
-	id := kerneltest.Call(caller, callkernel.NewMethod[string, int]("payments", "charge"), "text")
-	status := caller.WaitForState(id, callkernel.StateFailed)
+	id := kerneltest.Call(caller, textCharge, "ten")
+	status := caller.WaitForStatus(id, hasError)
 	require.ErrorIs(t, status.Err, callkernel.ErrInvalidPayload)
-	require.Equal(t, 1, status.Attempt)
+	require.Equal(t, callkernel.StatePending, status.State)
+
+	installClock(caller).restartAfter(16 * time.Minute)
+	_, err := textCharge.Wait(ctx, caller.Kernel, id)
+	require.ErrorIs(t, err, callkernel.ErrInvalidPayload)
+	require.Empty(t, listEffects(t, callee, "charge"))
 }
 
 func TestUndecodableResponseIsKept(t *testing.T) {

@@ -2,6 +2,7 @@ package callkernel
 
 import (
 	"context"
+	"strconv"
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/engine"
@@ -15,6 +16,15 @@ import (
 // [Do], [Run.Sleep] and [Method.CallChild] are steps. Each takes a name that is unique in the run,
 // by which a later attempt finds what an earlier one completed. Use a Run from one goroutine at a
 // time; for parallel work, start several children before waiting for them.
+//
+// If a step or [Child.Wait] returns an error and the handler continues, later attempts get that error
+// again, and so take the same branch. Test it with errors.Is or [GetCode]; errors.As works for a type
+// whose exported fields determine its text. If the handler returns the error, the step is retried.
+//
+// A run whose saved steps do not fit the deployed handler is suspended with [ErrSuspended], until code that
+// fits runs. That happens if a step has another kind, result type or method than it was saved with, or
+// if a new step resembles a saved one that the handler has not reached, and so may be its new name.
+// [Run.DeclareRenamedStep], [Run.DeclareAddedStep], [Run.DeclareRemovedStep] and [Run.Predates] say what a deploy changed.
 type Run engine.Run
 
 func (r *Run) unwrap() *engine.Run { return (*engine.Run)(r) }
@@ -48,44 +58,83 @@ func (r *Run) Sleep(ctx context.Context, name string, duration time.Duration) er
 	return r.unwrap().Sleep(ctx, name, duration)
 }
 
+// DeclareRenamedStep makes the step newName use what an earlier release saved as oldName. Like the other
+// declarations, call it at the start of the handler, and keep it while runs of that release are open.
+func (r *Run) DeclareRenamedStep(oldName, newName string) {
+	r.unwrap().History().DeclareRenamed(oldName, newName)
+}
+
+// DeclareAddedStep states that the step name is further work, and not a saved step under a new name. It is
+// needed only for a step that comes before a saved one which it resembles: a child of the same method, a
+// [Do] whose type can hold the same result, or a sleep of the same duration.
+func (r *Run) DeclareAddedStep(name string) { r.unwrap().History().DeclareAdded(name) }
+
+// DeclareRemovedStep states that the handler no longer has the step name, and that no other step replaces it.
+func (r *Run) DeclareRemovedStep(name string) { r.unwrap().History().DeclareRemoved(name) }
+
+// Predates reports whether the run got beyond this point under a release that lacked this call, and so has
+// to take the old path. change names the deploy's change. The answer is saved, so it is the same in every attempt.
+func (r *Run) Predates(ctx context.Context, change string) (bool, error) {
+	return r.unwrap().Predates(ctx, change)
+}
+
 // Do runs fn as the step name and saves its result as JSON. Later attempts get the saved result
-// without running fn. An error is not saved. A crash between fn and the save runs fn again, so
-// outside effects still need [Run.IdempotencyKey].
+// without running fn. A crash between fn and the save runs fn again, so outside effects still need
+// [Run.IdempotencyKey].
 func Do[T any](ctx context.Context, run *Run, name string, fn func(ctx context.Context) (T, error)) (T, error) {
-	payload, err := run.unwrap().Do(ctx, name, func() ([]byte, error) {
-		value, err := fn(ctx)
-		if err != nil {
-			return nil, err
-		}
-		payload, err := encodePayload(JSONCodec{}, "step result", value)
-		return payload, Permanent(err)
-	})
+	step := valueStep[T]{name: name, compute: func() (T, error) { return fn(ctx) }}
+	err := run.unwrap().Do(ctx, name, &step)
+	return step.result, err
+}
+
+// valueStep implements engine.ValueStep.
+type valueStep[T any] struct {
+	name    string
+	compute func() (T, error)
+	result  T
+}
+
+func (s *valueStep[T]) Compute() ([]byte, error) {
+	value, err := s.compute()
 	if err != nil {
-		return *new(T), err
+		return nil, err
 	}
-	return decodePayload[T](JSONCodec{}, "step result", payload)
+	payload, err := encodePayload(JSONCodec{}, "step result", value)
+	return payload, Permanent(err)
+}
+
+func (s *valueStep[T]) Decode(payload []byte) (err error) {
+	s.result, err = decodePayload[T](JSONCodec{}, "the result of step "+strconv.Quote(s.name), payload)
+	return err
+}
+
+// CanBeResult also refuses an object of which decoding keeps nothing, since struct{} would accept every one.
+func (*valueStep[T]) CanBeResult(payload []byte) bool {
+	value, err := decodePayload[T](JSONCodec{}, "step result", payload)
+	encoded, _ := JSONCodec{}.Marshal(value)
+	return err == nil && (string(encoded) != "{}" || string(payload) == "{}")
 }
 
 // Child is a call that belongs to a run.
 type Child[Resp any] struct {
-	id     CallID
+	call   engine.Child
 	run    *Run
 	decode func(*engine.Call) (Resp, error)
 }
 
 // CallChild commits a call as the step name of run. A later attempt gets the same child, whatever
-// its request, or a [Permanent] error if it uses name for another method. When the run ends, its open
-// children are cancelled, unless [WithDetached]; see also [Method.OnCompensate].
+// its request. When the run ends, its open children are cancelled, unless [WithDetached]; see also
+// [Method.OnCompensate].
 func (m *Method[Req, Resp]) CallChild(ctx context.Context, run *Run, name string, request Req, options ...CallOption) (*Child[Resp], error) {
 	var call protocol.CallRequest
 	if err := m.fillCall(&call, request, options); err != nil {
 		return nil, Permanent(err)
 	}
-	id, err := run.unwrap().CallChild(ctx, name, &call)
+	child, err := run.unwrap().CallChild(ctx, name, &call)
 	if err != nil {
 		return nil, err
 	}
-	return &Child[Resp]{id: id, run: run, decode: m.decodeResponse}, nil
+	return &Child[Resp]{call: child, run: run, decode: m.decodeResponse}, nil
 }
 
 // RunChild is [Method.CallChild] followed by [Child.Wait].
@@ -98,17 +147,16 @@ func (m *Method[Req, Resp]) RunChild(ctx context.Context, run *Run, name string,
 }
 
 // ID returns the child's call id.
-func (c *Child[Resp]) ID() CallID { return c.id }
+func (c *Child[Resp]) ID() CallID { return c.call.ID }
 
 // Wait returns the child's response once it is done. The error of a failed or cancelled child is
 // [Permanent], so returning it fails the parent. Wait continues while the child is in doubt.
-func (c *Child[Resp]) Wait(ctx context.Context) (Resp, error) {
-	call, err := c.run.unwrap().WaitForChild(ctx, c.id)
-	if err != nil {
-		return *new(Resp), err
-	}
-	response, err := c.decode(&call)
-	return response, Permanent(err)
+func (c *Child[Resp]) Wait(ctx context.Context) (response Resp, err error) {
+	err = c.run.unwrap().WaitForChild(ctx, c.call, func(call *engine.Call) (err error) {
+		response, err = c.decode(call)
+		return Permanent(err)
+	})
+	return response, err
 }
 
 // AbortedRun describes a cancelled or failed run to the hook of [Method.OnAbort].

@@ -27,6 +27,8 @@ type Environment struct {
 	FileHooks FileHooks
 	// FileIdentity replaces the identity that is read from the file system.
 	FileIdentity string
+	// Build replaces the checksum of the executable, by which a run notices a deploy.
+	Build uint64
 	// AdjustLimits changes the limits after the configuration has been applied.
 	AdjustLimits func(*Limits)
 	// ReachCommitPoint is called on the writer at each CommitPoint.

@@ -8,6 +8,7 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/protocol"
 	"github.com/gulmarfreight/callkernel/internal/record"
+	"github.com/gulmarfreight/callkernel/internal/replay"
 )
 
 // StartAttempt implements protocol.Host.
@@ -25,25 +26,45 @@ func (h machineHost) StartAttempt(attempt *protocol.Attempt, job protocol.Job) {
 	}
 	h.attemptCount++
 	run := &Run{engine: h.Engine, attempt: attempt, number: h.attemptCount, record: *job.Run, root: h.newJobContext(job)}
-	ctx, cancel := context.WithCancelCause(context.WithValue(run.root, runContextKey{}, run))
-	run.cancel, run.done, h.attempts[attempt] = cancel, ctx.Done(), run
-	h.scheduler.Go(func() { run.execute(ctx, function, request) })
+	run.ctx, run.cancel = context.WithCancelCause(context.WithValue(run.root, runContextKey{}, run))
+	h.attempts[attempt] = run
+	var steps []record.Step
+	var epoch base.Epoch
+	if job.Function.Kind() == protocol.LongHandler {
+		if steps, epoch = h.machine.ListSteps(attempt); h.store.Err() != nil {
+			return // release stops the engine.
+		}
+	}
+	knownNames := h.stepNames[job.Run.Method]
+	h.scheduler.Go(func() {
+		run.history = replay.NewHistory(steps, epoch, knownNames)
+		steps = nil
+		run.execute(run.ctx, function, request)
+	})
 }
 
 type runContextKey struct{}
 
 // WaitForOutcome is WaitForCall for a wait that lasts until the call has finished. If ctx belongs to an
-// attempt, the machine learns that its run depends on the call.
+// attempt, that holds no concurrency slot meanwhile, and the machine learns that its run depends on the call.
 func (e *Engine) WaitForOutcome(
 	ctx context.Context, id base.CallID, payloads Payloads, isSatisfied func(record.CallSummary) bool, read func(*Call) error,
 ) error {
-	if run, ok := ctx.Value(runContextKey{}).(*Run); ok && run.engine == e {
-		// The handler can abandon a wait that has a deadline or a cancel function, or that another goroutine performs.
-		wait := &protocol.CallWait{Attempt: run.attempt, Call: id, IsOptional: ctx.Done() != run.done || !attemptMark.isOnStack()}
-		e.post(notice(func() { e.machine.BeginWait(wait) }))
-		defer e.post(notice(func() { e.machine.EndWait(wait) }))
+	run, ok := ctx.Value(runContextKey{}).(*Run)
+	if !ok || run.engine != e || e.checkOutsideTransaction(ctx) != nil {
+		return e.WaitForCall(ctx, id, payloads, isSatisfied, read)
 	}
-	return e.WaitForCall(ctx, id, payloads, isSatisfied, read)
+	hasSlot := e.scheduler.NewSignal()
+	// The handler can abandon a wait that has a deadline or a cancel function, or that another goroutine performs.
+	isOptional := ctx.Done() != run.ctx.Done() || !attemptMark.isOnStack()
+	wait := &protocol.CallWait{Attempt: run.attempt, Call: id, IsOptional: isOptional, Resume: hasSlot.Notify}
+	e.post(notice(func() { e.machine.BeginWait(wait) }))
+	err := e.WaitForCall(ctx, id, payloads, isSatisfied, read)
+	e.post(notice(func() { e.machine.EndWait(wait) }))
+	if ctx.Err() == nil {
+		_ = hasSlot.Wait(run.ctx) // An attempt that has ended needs no slot.
+	}
+	return run.suspendOnMismatch(err)
 }
 
 // ResumeAttempt implements protocol.Host.
@@ -72,8 +93,10 @@ func (r *Run) execute(ctx context.Context, function LongHandler, request []byte)
 	ctx, endExecution := e.interceptExecution(ctx, r.root)
 	var commit CommitFunc
 	var err error = errFunctionExited
+	var retried []record.StepKey
 	defer func() {
-		endExecution(r.commitOutcome(ctx, commit, err))
+		endExecution(r.commitOutcome(ctx, commit, err, retried))
+		r.cancel(context.Canceled)
 		e.post(notice(func() {
 			delete(e.attempts, r.attempt)
 			e.machine.ReleaseAttempt(r.attempt)
@@ -81,11 +104,12 @@ func (r *Run) execute(ctx context.Context, function LongHandler, request []byte)
 	}()
 	defer e.recoverPanic(&err)
 	markAttemptStack(func() { commit, err = function(ctx, r, request) })
-	err = inspectError(err)
+	retried, err = r.checkOutcome(inspectError(err))
 }
 
-// commitOutcome commits the effect or the error of the attempt, unless that is fenced.
-func (r *Run) commitOutcome(ctx context.Context, commit CommitFunc, functionErr error) error {
+// commitOutcome commits the effect or the error of the attempt, unless that is fenced. retried are the saved
+// errors that functionErr passes on.
+func (r *Run) commitOutcome(ctx context.Context, commit CommitFunc, functionErr error, retried []record.StepKey) error {
 	e := r.engine
 	for {
 		var outcome error
@@ -97,6 +121,9 @@ func (r *Run) commitOutcome(ctx context.Context, commit CommitFunc, functionErr 
 					tx.draft.MayRepeat = r.Record().Inherited
 					return commit(ctx, tx)
 				})
+			}
+			for _, key := range retried {
+				e.machine.SaveStep(r.attempt, record.Step{StepKey: key})
 			}
 			e.machine.FinishAttempt(r.attempt, response, outcome)
 			return nil

@@ -17,6 +17,7 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/database"
 	"github.com/gulmarfreight/callkernel/internal/directory"
 	"github.com/gulmarfreight/callkernel/internal/protocol"
+	"github.com/gulmarfreight/callkernel/internal/replay"
 	"github.com/gulmarfreight/callkernel/internal/store"
 )
 
@@ -82,6 +83,8 @@ type Engine struct {
 	checker    cycleChecker
 	conditions []*conditionWaiter
 	attempts   map[*protocol.Attempt]*Run
+	// stepNames holds the step names that the handler of each method has asked for.
+	stepNames map[base.MethodName]*replay.NameSet
 	// attemptCount numbers the attempts, which gives them a deterministic order.
 	attemptCount uint64
 	shutdown     shutdownState

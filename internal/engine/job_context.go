@@ -19,6 +19,8 @@ type jobContext struct {
 	attempt  int
 	deadline base.WallTime
 	metadata map[string]string
+	// isCompensation says that the calls of the function are compensations.
+	isCompensation bool
 }
 
 type jobContextKey struct{}
@@ -28,10 +30,12 @@ func (e *Engine) newJobContext(job protocol.Job) *jobContext {
 	if run := job.Run; run != nil {
 		ctx.method, ctx.caller, ctx.attempt = run.Method, e.machine.GetPeerName(run.Channel), run.Attempt
 		ctx.deadline, ctx.metadata = run.Deadline, run.Metadata
+		ctx.isCompensation = run.IsCompensation || ctx.kind == protocol.AbortHook
 	} else {
 		options := job.Call.GetOptions()
 		ctx.method, ctx.caller, ctx.attempt = job.Call.Method, e.options.Self.Name, job.Call.Attempt
 		ctx.deadline, ctx.metadata = options.Deadline, options.Metadata
+		ctx.isCompensation = options.IsCompensation || ctx.kind == protocol.CompensateHook
 	}
 	return ctx
 }
@@ -60,4 +64,10 @@ func GetCallInfo(ctx context.Context) (base.CallInfo, bool) {
 		return job.buildInfo(), true
 	}
 	return base.CallInfo{}, false
+}
+
+// isCompensating reports whether ctx belongs to OnCompensate, OnAbort or one of their descendants.
+func isCompensating(ctx context.Context) bool {
+	job, ok := ctx.Value(jobContextKey{}).(*jobContext)
+	return ok && job.isCompensation
 }

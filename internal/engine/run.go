@@ -10,10 +10,8 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/database"
 	"github.com/gulmarfreight/callkernel/internal/protocol"
 	"github.com/gulmarfreight/callkernel/internal/record"
+	"github.com/gulmarfreight/callkernel/internal/replay"
 )
-
-var errConcurrentSteps = base.MarkPermanent(base.Errorf(base.CodeInvalidArgument,
-	"a Run executes one step or wait at a time; do not nest steps or use it from several goroutines"))
 
 // Run is the access of one attempt to its run.
 type Run struct {
@@ -22,12 +20,13 @@ type Run struct {
 	number  uint64
 	record  record.RunRecord
 	root    *jobContext
-	cancel  context.CancelCauseFunc
-	// done is the channel that cancel closes.
-	done <-chan struct{}
+	// ctx is the attempt's context, before any interceptor.
+	ctx    context.Context
+	cancel context.CancelCauseFunc
 
-	// inStep is set during a step or a wait, and guards completedSteps.
+	// inStep is set during a step or a wait, and guards history and completedSteps.
 	inStep         atomic.Bool
+	history        *replay.History
 	completedSteps map[string]bool
 	// stepCount counts completedSteps for ReportProgress, which can run during a step.
 	stepCount atomic.Int64
@@ -124,95 +123,4 @@ func (r *Run) DisableCancel(ctx context.Context) error {
 // ReportProgress commits progress.
 func (r *Run) ReportProgress(ctx context.Context, progress string) error {
 	return r.apply(ctx, func() error { return r.engine.machine.ReportProgress(r.attempt, progress, int(r.stepCount.Load())) })
-}
-
-// runStep runs step unless name is invalid or taken. A reused name would silently skip the work.
-func (r *Run) runStep(name string, step func() error) error {
-	if err := base.ValidateKey("step name", name); err != nil {
-		return base.MarkPermanent(err)
-	}
-	if !r.inStep.CompareAndSwap(false, true) {
-		return errConcurrentSteps
-	}
-	defer r.inStep.Store(false)
-	if r.completedSteps[name] {
-		return base.MarkPermanent(base.Errorf(base.CodeInvalidArgument, "step name %q is used twice in one run", name))
-	}
-	if err := step(); err != nil {
-		return err
-	}
-	if r.completedSteps == nil {
-		r.completedSteps = map[string]bool{}
-	}
-	r.completedSteps[name] = true
-	r.stepCount.Add(1)
-	return nil
-}
-
-// Do returns the saved result of the step name, or else runs compute and saves its result.
-func (r *Run) Do(ctx context.Context, name string, compute func() ([]byte, error)) (value []byte, err error) {
-	machine := r.engine.machine
-	err = r.runStep(name, func() (err error) {
-		found := false
-		err = r.apply(ctx, func() error {
-			value, found = machine.LoadValue(r.attempt, name)
-			return nil
-		})
-		if err != nil || found {
-			return err
-		}
-		if value, err = compute(); err != nil {
-			return err
-		}
-		if err := record.CheckSize("step result", len(value), r.engine.options.Limits.MaxPayloadBytes); err != nil {
-			return base.MarkPermanent(err)
-		}
-		// The work is done, so its result is saved even if ctx has just ended.
-		return r.apply(context.WithoutCancel(ctx), func() error {
-			machine.SaveValue(r.attempt, name, value)
-			return nil
-		})
-	})
-	return value, err
-}
-
-// Sleep is the durable sleep of the step name.
-func (r *Run) Sleep(ctx context.Context, name string, duration time.Duration) error {
-	return r.runStep(name, func() error {
-		return r.applyAndPark(ctx, func() error {
-			r.engine.machine.Sleep(r.attempt, name, duration)
-			return nil
-		})
-	})
-}
-
-// CallChild returns the child call of the step name.
-func (r *Run) CallChild(ctx context.Context, name string, request *protocol.CallRequest) (id base.CallID, err error) {
-	r.engine.interceptCall(ctx, request)
-	err = r.runStep(name, func() error {
-		return r.apply(ctx, func() (err error) {
-			r.engine.batchBytes += len(request.Payload)
-			id, err = r.engine.machine.CallChild(r.attempt, name, request)
-			return err
-		})
-	})
-	return id, err
-}
-
-// WaitForChild returns the child id once it has finished.
-func (r *Run) WaitForChild(ctx context.Context, id base.CallID) (child Call, err error) {
-	if !r.inStep.CompareAndSwap(false, true) {
-		return child, errConcurrentSteps
-	}
-	defer r.inStep.Store(false)
-	for err == nil && !child.State.IsFinal() {
-		err = r.applyAndPark(ctx, func() error {
-			record, err := r.engine.machine.AwaitChild(r.attempt, id)
-			if err != nil {
-				return err
-			}
-			return r.engine.fillCall(&child, &record, ResponsePayload)
-		})
-	}
-	return child, err
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/protocol"
+	"github.com/gulmarfreight/callkernel/internal/replay"
 )
 
 type registration struct {
@@ -53,7 +54,9 @@ func (e *Engine) Start(ctx context.Context) error {
 
 func (e *Engine) applyRegistrations() error {
 	var errs []error
+	e.stepNames = map[base.MethodName]*replay.NameSet{}
 	for _, r := range e.registrations {
+		e.stepNames[r.name] = new(replay.NameSet)
 		if r.err == nil {
 			r.err = e.machine.Register(r.name, r.policy, r.function)
 		}

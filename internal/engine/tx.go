@@ -173,6 +173,7 @@ func (tx *Tx) Call(ctx context.Context, request *protocol.CallRequest) (base.Cal
 	}
 	tx.callCount, tx.callBytes = tx.callCount+1, tx.callBytes+len(request.Payload)
 	tx.engine.interceptCall(ctx, request)
+	request.IsCompensation = isCompensating(tx.context.Context)
 	tx.engine.batchBytes += len(request.Payload)
 	return tx.engine.machine.DraftCall(tx.draft, request)
 }

@@ -99,7 +99,7 @@ func (e explainer) explainEntry(entry *entry) string {
 func (e explainer) explainHook(entry *entry) string {
 	switch hook, subject := entry.Hook, "hook "+entry.Hook.Name+" on "+entry.Instance; {
 	case hook.Suspended:
-		return fmt.Sprintf("%s is suspended until 'callkernel hooks retry': %v", subject, hook.Error)
+		return fmt.Sprintf("%s is suspended until code that fits is deployed: %s", subject, hook.Error.Message)
 	case hook.Error != nil:
 		return fmt.Sprintf("%s is retried %s, after failure %d: %v", subject, e.formatWakeTime(entry), hook.Failures, hook.Error)
 	case entry.Kind == adminapi.KindRun:
@@ -111,6 +111,8 @@ func (e explainer) explainHook(entry *entry) string {
 
 func (e explainer) explainRun(run *entry) (reason string) {
 	switch subject := fmt.Sprintf("attempt %d on %s", run.Attempt, run.Instance); {
+	case run.stored.Run.Execution.Suspended:
+		reason = fmt.Sprintf("is suspended on %s until code that fits is deployed: %s", run.Instance, run.Error.Message)
 	case !run.WakeAt.IsZero() && run.Error != nil:
 		reason = fmt.Sprintf("the handler on %s continues %s, after failure %d: %v",
 			run.Instance, e.formatWakeTime(run), run.stored.Run.Execution.Failures, run.Error)

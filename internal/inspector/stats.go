@@ -76,6 +76,12 @@ func (q *query) countRecords(counts recordCounts) error {
 	for index := range snapshot.Runs {
 		counts.addEntry(q.newEntry(store.Record{Run: &snapshot.Runs[index]}), 0)
 	}
+	for _, evicted := range snapshot.EvictedRuns {
+		methodName, peerName := evicted.Method.String(), q.getPeerName(evicted.Channel)
+		method, peer := counts.methods[methodName], counts.peers[peerName]
+		method.Method, method.OpenRuns, peer.OpenRuns = methodName, method.OpenRuns+evicted.Count, peer.OpenRuns+evicted.Count
+		counts.methods[methodName], counts.peers[peerName] = method, peer
+	}
 	for _, queue := range snapshot.Backlog {
 		// The calls of a queue share their method and route, so the first stands for all.
 		heads, err := q.reader.ReadEntries(record.BacklogIndex, record.Entry{Key: queue.Key}, queue.Key, 1)
@@ -101,9 +107,12 @@ func (c recordCounts) addEntry(entry *entry, backlogCalls int) {
 	if entry.Kind == adminapi.KindRun {
 		peer.OpenRuns++
 	}
+	if run := entry.stored.Run; run != nil {
+		run.CountProblems(&method)
+	} else if backlogCalls == 0 {
+		entry.stored.Call.CountProblems(&method)
+	}
 	switch {
-	case entry.Hook != nil && entry.Hook.Error != nil:
-		method.FailingHooks++
 	case entry.State.IsFinal(): // The other counts cover only open records.
 	case entry.State == base.StateInDoubt:
 		method.InDoubtCalls++

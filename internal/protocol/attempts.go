@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/protocol/scheduler"
+	"github.com/gulmarfreight/callkernel/internal/record"
 )
 
 // The reasons for which an attempt stops being current. They wrap the error of its context.
@@ -22,13 +24,14 @@ type Attempt struct {
 	kind FunctionKind
 	// cause is why the attempt stopped being current, if not for the usual reasons.
 	cause *base.Error
-	// sleepStep is the stored name of the latest Sleep.
-	sleepStep string
+	// sleepStep is the latest Sleep.
+	sleepStep record.Step
 	waits     []*CallWait
+	// resumingWait has ended, and its goroutine waits for a concurrency slot.
+	resumingWait *CallWait
 
 	// These say what the host has been told.
 	started, parked, ended bool
-	holdsSlot              bool
 
 	timeoutTimer timer
 	markerTimer  timer
@@ -39,7 +42,7 @@ func (m *Machine) beginAttempt(r *run, kind FunctionKind) {
 		m.countAttempt(r)
 	} else {
 		m.events[eventAbortHookStarted]++
-		m.editRun(r) // Saves Execution.Crashes.
+		m.editRun(r) // Saves Execution.CrashCount.
 	}
 	r.current = &Attempt{run: r, kind: kind}
 	r.attempts = append(r.attempts, r.current)
@@ -47,16 +50,13 @@ func (m *Machine) beginAttempt(r *run, kind FunctionKind) {
 }
 
 func (m *Machine) setSlot(a *Attempt, holdsSlot bool) {
-	if a.holdsSlot == holdsSlot {
-		return
-	}
-	target := a.run.task.method
-	a.holdsSlot = holdsSlot
-	if holdsSlot {
-		target.usedSlots++
-	} else {
-		target.usedSlots--
-		m.markQueueReady(&target.attemptTasks)
+	switch holders, tasks := m.scheduler.slotHolders, &a.run.task.method.tasks; {
+	case holdsSlot && !holders[a]:
+		holders[a] = true
+		m.scheduler.AcquireSlot(tasks)
+	case !holdsSlot && holders[a]:
+		delete(holders, a)
+		m.scheduler.ReleaseSlot(tasks)
 	}
 }
 
@@ -75,6 +75,9 @@ func (m *Machine) setParked(a *Attempt, parked bool) {
 // CheckAttempt is the fence: it returns an error unless a is the current attempt of its run.
 func (m *Machine) CheckAttempt(a *Attempt) error {
 	if a.run.current == a {
+		if m.isExpiryDue(a.run) {
+			return errRunExpired
+		}
 		return nil
 	}
 	m.events[eventStaleAttemptFenced]++
@@ -94,12 +97,17 @@ func (a *Attempt) IsParked() bool { return a.parked }
 // FinishAttempt records the outcome of an attempt that has passed CheckAttempt.
 func (m *Machine) FinishAttempt(a *Attempt, response []byte, err error) {
 	m.detachAttempt(a.run)
+	if base.IsMismatch(err) {
+		a.cause = convertMismatch(err)
+	}
 	m.finishFunction(&a.run.task, a.kind, response, err)
 }
 
 // ReleaseAttempt reports that the function of a has returned and has nothing left to commit.
 func (m *Machine) ReleaseAttempt(a *Attempt) {
 	m.setSlot(a, false)
+	m.stopTimer(&a.timeoutTimer)
+	m.stopTimer(&a.markerTimer)
 	a.run.attempts = slices.DeleteFunc(slices.Clone(a.run.attempts), func(other *Attempt) bool { return other == a })
 	m.touch(a.run)
 }
@@ -118,9 +126,9 @@ func (m *Machine) endAttempts(shouldEnd func(*run) bool) {
 	}
 }
 
-// parkRun makes the current attempt wait. If too many do, it suspends the attempt instead.
+// parkRun makes the current attempt wait. If too many do, it ends the attempt instead.
 func (m *Machine) parkRun(r *run) {
-	m.clearSuspicion(r)
+	m.markRunHealthy(r)
 	if m.stopping || m.scheduler.parkedAttempts >= m.limits.MaxParkedAttempts {
 		m.events[eventAttemptSuspended]++
 		m.detachAttempt(r)
@@ -139,6 +147,7 @@ func (m *Machine) unparkRun(r *run) {
 
 func (m *Machine) reconcileAttempts(r *run) {
 	for _, a := range r.attempts {
+		m.reconcileWaits(a)
 		switch {
 		case a == r.current:
 			m.reconcileCurrentAttempt(a)
@@ -167,8 +176,8 @@ func (m *Machine) reconcileCurrentAttempt(a *Attempt) {
 		return
 	case !a.started:
 		a.started = true
-		if r.Execution.Marked {
-			m.armTimer(&a.markerTimer, getMarkerWindow(&r.Execution), a)
+		if r.Execution.HasCrashMarker {
+			m.armTimer(&a.markerTimer, scheduler.GetMarkerWindow(&r.Execution), a)
 		}
 		r.detachRequest()
 		m.host.StartAttempt(a, job)

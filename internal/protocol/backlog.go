@@ -156,7 +156,7 @@ func (m *Machine) pumpBacklog() {
 		switch {
 		case !m.checkRoute(q):
 			budget -= m.rerouteQueuedCalls(q, budget)
-		case q.route.method.txTasks.tasks.fresh.length() > m.limits.BatchSize:
+		case q.route.method.countFreshTransactions() > m.limits.BatchSize:
 			m.requestPump() // Further results would only wait in memory for their hooks.
 		default:
 			budget -= m.pumpQueue(q, budget)

@@ -7,12 +7,15 @@ import (
 )
 
 // CallWait is the wait of an attempt for a call that it has not made with CallChild. Unlike the wait for
-// a child, it does not park the attempt. It is only an edge for the traces of dependencies.go.
+// a child, it does not park the attempt, which can have several. It releases the attempt's concurrency slot,
+// which the call may need, and is an edge of the wait-for graph.
 type CallWait struct {
 	Attempt *Attempt
 	Call    base.CallID
 	// IsOptional says that the run can finish before the call, so that a cycle through the wait is no deadlock.
 	IsOptional bool
+	// Resume is called once after EndWait, when the attempt may continue. It must not modify the machine.
+	Resume func()
 
 	origin traceOrigin
 }
@@ -21,12 +24,43 @@ type CallWait struct {
 func (m *Machine) BeginWait(wait *CallWait) {
 	wait.Attempt.waits = append(wait.Attempt.waits, wait)
 	m.armTimer(&wait.origin.timer, 0, wait)
+	m.touch(wait.Attempt.run)
 }
 
 // EndWait removes wait.
 func (m *Machine) EndWait(wait *CallWait) {
 	wait.Attempt.waits = slices.DeleteFunc(wait.Attempt.waits, func(other *CallWait) bool { return other == wait })
 	m.stopTimer(&wait.origin.timer)
+	a := wait.Attempt
+	a.resumeWait()
+	if a != a.run.current || !slices.Contains(a.run.attempts, a) {
+		wait.Resume()
+		return
+	}
+	a.resumingWait = wait
+	m.touch(a.run)
+}
+
+func (a *Attempt) resumeWait() {
+	if wait := a.resumingWait; wait != nil {
+		a.resumingWait = nil
+		wait.Resume()
+	}
+}
+
+// reconcileWaits takes the slot from an attempt that waits, and resumes its last wait once it has one again.
+func (m *Machine) reconcileWaits(a *Attempt) {
+	switch r := a.run; {
+	case a != r.current || r.parked:
+	case len(a.waits) > 0:
+		m.setSlot(a, false)
+	case a.resumingWait == nil:
+	case m.scheduler.slotHolders[a] || r.task.method.tasks.HasFreeSlot():
+		m.setSlot(a, true)
+	default:
+		return // The task is queued for a slot.
+	}
+	a.resumeWait()
 }
 
 // loadOpenCall returns the call of w, or nil if that has finished.

@@ -32,6 +32,7 @@ type run struct {
 	// attempts have not returned yet. All but current are fenced.
 	attempts []*Attempt
 	runDelivery
+	expiryTimer, evictionTimer timer
 	// sharesFrame says that Request.Data is a slice of a received frame.
 	sharesFrame bool
 	// isFresh says that the call arrived in the fresh lane, in this process.
@@ -96,6 +97,7 @@ func (m *Machine) receiveCall(s *session, message *wire.Call) {
 	r.Request, r.Metadata, r.Deadline = record.Payload{Data: message.Request}, message.Metadata, message.Deadline
 	r.Shard, r.HasShard = max(message.Shard, 0), message.Shard != wire.NoShard
 	r.sharesFrame, r.isFresh = true, message.Lane == wire.LaneFresh
+	m.applyCallTerms(r, message.Terms)
 	m.scheduleTask(&r.task)
 }
 
@@ -126,7 +128,7 @@ func (m *Machine) newMissingFunctionError(target *method, function string) error
 
 // receiveCancel runs on the writer, like the commit of an effect, so exactly one of the two wins.
 func (m *Machine) receiveCancel(s *session, cancel *wire.Cancel) {
-	r := s.channel.runs[cancel.Sequence]
+	r := m.findRun(s.channel, cancel.Sequence)
 	switch {
 	case !s.channel.Received.Contains(cancel.Sequence):
 		m.events[eventCancelBeforeCall]++
@@ -192,11 +194,13 @@ func (r *run) reconcile(m *Machine) {
 	m.reconcileAttempts(r)
 	m.scheduleTask(&r.task)
 	m.deliverStatus(r)
+	m.updateExpiryTimer(r)
+	m.updateEvictionTimer(r)
 	r.Request.Unload()
 	r.Response.Unload()
 	r.detachRequest()
 	wasRolledBack := r.State == 0
-	staysResident := !wasRolledBack && (!r.IsClosed() || r.needsDelivery())
+	staysResident := !wasRolledBack && !r.IsEvicted && (!r.IsClosed() || r.needsDelivery())
 	if staysResident || m.runs[r.ID] != r {
 		return
 	}
@@ -204,7 +208,7 @@ func (r *run) reconcile(m *Machine) {
 	r.ackedCounter = r.Counter // A later touch must not make a late result of a run that no ack can find.
 	delete(m.runs, r.ID)
 	delete(r.channel.runs, r.Sequence)
-	if !wasRolledBack {
+	if !wasRolledBack && !r.IsEvicted {
 		m.transaction.changes.ReleasedRuns = append(m.transaction.changes.ReleasedRuns, r.ID)
 		r.channel.peer.releasedAfter = m.position.Commit
 		m.scheduleLazyCommit()

@@ -127,7 +127,7 @@ func (r *run) handleTimer(m *Machine, _ *timer) {
 
 // answerInquiry answers a probe or a duplicate from the run, or with a refusal if there is none.
 func (m *Machine) answerInquiry(s *session, sequence wire.Sequence) (hasRun bool) {
-	if r := s.channel.runs[sequence]; r != nil {
+	if r := m.findRun(s.channel, sequence); r != nil {
 		r.inquired = true
 		m.touch(r)
 		return true

@@ -109,7 +109,7 @@ func (m *Machine) unbindCall(c *call, rejection *base.Error) {
 	if rejection.Code != base.CodeDraining {
 		c.FirstRejectedAt = base.PickEarliest(c.FirstRejectedAt, m.now.Wall)
 		elapsed := time.Duration(m.now.Wall - c.FirstRejectedAt)
-		if elapsed >= m.limits.RejectionTimeout {
+		if elapsed >= m.limits.RejectionTimeout && !c.GetOptions().IsCompensation {
 			m.finishCall(c, base.StateFailed, nil, rejection)
 			return
 		}

@@ -94,7 +94,7 @@ func (m *Machine) sendCall(c *call, s *session) {
 	m.events[eventCallSent]++
 	m.outputs.call = wire.Call{
 		Sequence: c.Sequence, CallID: c.ID, Method: c.Method, Shard: c.Shard, Lane: c.credit.lane,
-		Deadline: options.Deadline, Metadata: options.Metadata, Request: c.Request.Data,
+		Deadline: options.Deadline, Metadata: options.Metadata, Request: c.Request.Data, Terms: m.buildCallTerms(c, s),
 	}
 	m.send(s, &m.outputs.call)
 	d := &c.delivery
@@ -175,7 +175,7 @@ func isExpectedStatus(ch *channel, c *call, status *wire.Status) bool {
 	if c == nil {
 		return status.Sequence <= ch.LastSequence
 	}
-	return c.ID == status.CallID && (status.State != base.StateCancelled || c.IsCancelRequested())
+	return c.ID == status.CallID && (status.State != base.StateCancelled || c.IsCancelRequested() || isExpiryStatus(c, status))
 }
 
 func (m *Machine) applyStatus(s *session, c *call, status *wire.Status) {
@@ -202,12 +202,14 @@ func (m *Machine) copyStatus(c *call, status *wire.Status) {
 	c.RunID, c.RunCounter, c.Attempt, c.Progress = status.RunID, status.Counter, status.Attempt, status.Progress
 	switch {
 	case status.State == base.StateCancelled:
+		m.applyDeadline(c) // Without a cancel request, the callee has noticed the deadline first.
 		m.finishCancelled(c, status.CancelNumber)
 	case status.State.IsFinal():
 		m.finishCall(c, status.State, status.Response, status.Error)
 	default:
 		c.State, c.Error = status.State, status.Error
 	}
+	m.reportCompensationCall(c)
 }
 
 // pendingAck acknowledges a status once the transaction that applied it has committed.

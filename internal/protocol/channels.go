@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/protocol/undo"
 	"github.com/gulmarfreight/callkernel/internal/record"
 	"github.com/gulmarfreight/callkernel/internal/wire"
 )
@@ -16,11 +17,13 @@ type channel struct {
 	peer  *peer
 	calls map[wire.Sequence]*call
 	runs  map[wire.Sequence]*run
+	// evictedRunCount counts the further runs that sleep on disk.
+	evictedRunCount undo.Value[int]
 	// retryingCallCount counts the calls whose short handler has failed and will run again.
 	retryingCallCount int
 }
 
-func (ch *channel) hasOpenRecords() bool { return len(ch.calls)+len(ch.runs) > 0 }
+func (ch *channel) hasOpenRecords() bool { return len(ch.calls)+ch.countRuns() > 0 }
 
 // getLiveChannel returns the channel to the peer's current incarnation, or nil.
 func (p *peer) getLiveChannel() *channel {

@@ -8,14 +8,11 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/record"
 )
 
-// CallChild returns the call of the step name, which it creates unless an earlier attempt has.
-func (m *Machine) CallChild(a *Attempt, name string, request *CallRequest) (base.CallID, error) {
+// CallChild makes a call, and saves step with its id as the value.
+func (m *Machine) CallChild(a *Attempt, step record.Step, request *CallRequest) (base.CallID, error) {
 	r := a.run
 	if request.IdempotencyKey != "" {
-		return base.CallID{}, base.Errorf(base.CodeInvalidArgument, "a child call takes no idempotency key; its step name %q is one", name)
-	}
-	if value, found := m.loadStep(r, childStepPrefix+name); found {
-		return m.findSavedChild(name, string(value), request.Method)
+		return base.CallID{}, base.Errorf(base.CodeInvalidArgument, "a child call takes no idempotency key; its step name %q is one", step.Name)
 	}
 	var draft Draft
 	id, err := m.draftNewCall(&draft, request, r.ID)
@@ -23,22 +20,10 @@ func (m *Machine) CallChild(a *Attempt, name string, request *CallRequest) (base
 		return id, err
 	}
 	m.ApplyDraft(&draft)
-	m.saveStep(r, childStepPrefix+name, []byte(id.String()))
+	step.Value = []byte(id.String())
+	m.SaveNewStep(a, step)
 	m.storage.AddEntry(record.ChildIndex, record.Entry{Key: int64(r.ID), Call: id.Counter})
 	return id, nil
-}
-
-// findSavedChild refuses a child of another method, whose response would be decoded as the wrong type.
-func (m *Machine) findSavedChild(name, savedID string, method base.MethodName) (base.CallID, error) {
-	id, err := base.ParseCallID(savedID)
-	if err != nil {
-		return id, err
-	}
-	child, err := m.ReadCall(&Draft{}, id)
-	if err == nil && child.Method != method {
-		err = base.MarkPermanent(base.Errorf(base.CodeInvalidArgument, "step %q called %s in an earlier attempt, not %s", name, child.Method, method))
-	}
-	return id, err
 }
 
 // AwaitChild returns the child id of the run of a, and parks a if that has not finished.

@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/protocol/scheduler"
 	"github.com/gulmarfreight/callkernel/internal/record"
 )
 
@@ -64,7 +65,7 @@ func (m *Machine) wakeDueCalls() {
 	if m.nextDueAt == 0 || m.nextDueAt > m.now.Wall {
 		return
 	}
-	limit := max(m.limits.BatchSize/2, 1) - m.scheduler.queuedTimers
+	limit := max(m.limits.BatchSize/2, 1) - m.scheduler.CountQueued(scheduler.Timer)
 	if limit <= 0 {
 		return
 	}

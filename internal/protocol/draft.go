@@ -91,10 +91,10 @@ func (m *Machine) draftNewCall(draft *Draft, request *CallRequest, parent base.R
 		Revision:  1,
 	}
 	deadline := request.Deadline.resolve(m.now.Wall)
-	if instance != "" || request.OrderingKey != "" || len(request.Metadata) > 0 || deadline != 0 || parent != 0 {
+	if instance != "" || request.OrderingKey != "" || len(request.Metadata) > 0 || deadline != 0 || parent != 0 || request.IsCompensation {
 		c.Options = &record.CallOptions{
 			Instance: instance, OrderingKey: request.OrderingKey, Metadata: request.Metadata,
-			Deadline: deadline, Parent: parent, Detached: request.Detached,
+			Deadline: deadline, Parent: parent, Detached: request.Detached, IsCompensation: request.IsCompensation,
 		}
 	}
 	draft.calls = append(draft.calls, c)

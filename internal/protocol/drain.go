@@ -125,12 +125,12 @@ func (m *Machine) repeatDrainRequests() {
 }
 
 func (m *Machine) checkWorkFinished() error {
-	if len(m.runs)+len(m.calls)+len(m.backlog.queues) > 0 {
+	if m.countRuns()+len(m.calls)+len(m.backlog.queues) > 0 {
 		callCount := len(m.calls)
 		for _, q := range m.backlog.queues {
 			callCount += q.count
 		}
-		return base.Errorf(base.CodeDraining, "open runs: %d; open calls and hooks: %d", len(m.runs), callCount)
+		return base.Errorf(base.CodeDraining, "open runs: %d; open calls and hooks: %d", m.countRuns(), callCount)
 	}
 	m.loadNextDueTime()
 	if m.nextDueAt != 0 {

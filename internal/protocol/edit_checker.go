@@ -74,6 +74,7 @@ func (k *EditChecker) CheckStored(stored *record.Snapshot, isCommitted bool) err
 		k.checkStoredChannels(stored.Channels),
 		k.checkStoredCalls(stored.Calls),
 		k.checkStoredRuns(stored.Runs),
+		m.checkEvictedRuns(stored.EvictedRuns),
 		k.checkStoredIndexes(stored.Backlog),
 	)
 }
@@ -153,7 +154,7 @@ func (k *EditChecker) checkStoredRuns(resident []record.RunRecord) error {
 		}
 	}
 	for _, r := range listByKey(m.runs) {
-		if r.State != 0 && !isStored[r.ID] {
+		if m.isResident(r.ID) && !isStored[r.ID] {
 			errs = append(errs, fmt.Errorf("a restart would not load the run of call %s", r.CallID))
 		}
 	}

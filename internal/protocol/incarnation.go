@@ -62,6 +62,7 @@ func (m *Machine) replaceIncarnation(known []base.Incarnation) {
 			m.loadCall(entry.Call)
 		}
 	}
+	m.restoreAllRuns()
 	for _, c := range listByKey(m.calls) {
 		m.inheritCall(c)
 	}

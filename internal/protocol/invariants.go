@@ -19,6 +19,7 @@ func (m *Machine) CheckInvariants() error {
 		m.checkCalls(),
 		m.checkRuns(),
 		m.checkChannels(),
+		m.checkScheduler(),
 		m.fencing.CheckInvariants(),
 		m.handoff.CheckInvariants(m.meta.Shards),
 	)
@@ -54,6 +55,8 @@ func (m *Machine) checkRuns() error {
 		switch {
 		case r.State == 0:
 			return fmt.Errorf("the run of call %s is in memory after its creation was rolled back", r.CallID)
+		case r.IsEvicted:
+			return fmt.Errorf("the run of call %s is in memory after its eviction", r.CallID)
 		case r.channel.runs[r.Sequence] != r:
 			return fmt.Errorf("the run of call %s is missing from its channel", r.CallID)
 		case !r.channel.Received.Contains(r.Sequence):

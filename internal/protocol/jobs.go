@@ -53,8 +53,8 @@ func (m *Machine) NextJob() (Job, bool) {
 func (m *Machine) NextResultJob() (Job, bool) {
 	for finished := &m.transaction.finishedCalls; finished.length() > 0; {
 		t := &finished.pop().task
-		if t.queuedIn != nil {
-			t.queuedIn = nil
+		if t.entry.IsQueued() {
+			m.dequeueTask(t)
 			return m.serveTask(t), true
 		}
 	}
@@ -63,11 +63,15 @@ func (m *Machine) NextResultJob() (Job, bool) {
 
 func (m *Machine) serveTask(t *task) Job {
 	switch kind, _ := t.getNextFunction(); {
+	case t.run != nil && m.isExpiryDue(t.run):
+		m.expireRun(t.run)
 	case !t.method.has(kind):
 		m.handleMissingFunction(t, kind)
 	case t.run != nil && t.run.parked:
 		m.unparkRun(t.run)
-	case !m.admitSuspect(t, kind): // Release schedules the task again.
+	case t.run != nil && t.run.current != nil: // A CallWait has ended.
+		m.setSlot(t.run.current, true)
+	case !m.ensureCrashMarker(t, kind): // Release schedules the task again.
 	case kind.runsAsAttempt():
 		m.beginAttempt(t.run, kind)
 	default:
@@ -80,7 +84,7 @@ func (m *Machine) serveTask(t *task) Job {
 }
 
 func (m *Machine) countAttempt(r *run) {
-	if r.Attempt == 0 {
+	if r.State == base.StatePending {
 		r.task.method.admission.starts.addEvent(m.now.Monotonic)
 	}
 	m.updateRun(r)
@@ -92,13 +96,19 @@ func (m *Machine) countAttempt(r *run) {
 func (m *Machine) handleMissingFunction(t *task, kind FunctionKind) {
 	switch {
 	case kind == ShortHandler:
-		m.finishRun(t.run, base.StateFailed, nil, convertError(m.newMissingFunctionError(t.method, "handler")))
-		t.run.Rejected = true
+		m.rejectRun(t.run, m.newMissingFunctionError(t.method, "handler"))
 	case t.requiresHook(kind):
 		m.failHook(t, m.newMissingFunctionError(t.method, "hook"))
 	default:
 		m.completeHook(t, kind)
 	}
+}
+
+// rejectRun lets the caller bind the call again. The caller must not have seen r running.
+func (m *Machine) rejectRun(r *run, cause error) {
+	m.editRun(r)
+	r.Rejected, r.Attempt = true, 0
+	m.finishRun(r, base.StateFailed, nil, convertError(cause))
 }
 
 // requiresHook reports whether t has to wait for a release that registers the hook of kind.
@@ -122,6 +132,10 @@ func (m *Machine) finishFunction(t *task, kind FunctionKind, response []byte, er
 	switch {
 	case kind.isHandler() && err == nil:
 		m.finishRun(t.run, base.StateDone, response, nil)
+	case kind == ShortHandler && base.IsMismatch(err) && t.run.Attempt == 1:
+		m.rejectRun(t.run, err) // Another instance may already have the code that fits.
+	case base.IsMismatch(err):
+		m.suspendTask(t, err)
 	case kind.isHandler():
 		m.failHandler(t.run, err)
 	case err == nil:
@@ -138,7 +152,7 @@ func (m *Machine) PostponeJob(job Job, delay time.Duration) {
 }
 
 func (m *Machine) failHandler(r *run, err error) {
-	isExhausted := r.Execution.Failures+1 >= r.task.method.policy.Retry.MaxAttempts && !r.CancelDisabled
+	isExhausted := r.Execution.Failures+1 >= r.task.method.policy.Retry.MaxAttempts && r.hasRetryLimit()
 	if isExhausted || base.IsPermanent(err) {
 		m.finishRun(r, base.StateFailed, nil, convertHandlerError(err))
 		return
@@ -147,6 +161,24 @@ func (m *Machine) failHandler(r *run, err error) {
 	m.updateRun(r)
 	r.Error = convertHandlerError(err)
 	m.scheduleRetry(&r.task, nil)
+	if r.IsCompensation {
+		m.Warn("a compensation failed and will be retried", "method", r.Method.String(), "call", r.CallID, "error", err)
+	}
+}
+
+// hasRetryLimit reports whether errors and crashes may end r.
+func (r *run) hasRetryLimit() bool { return !r.CancelDisabled && !r.IsCompensation }
+
+// reportCompensationCall logs the error that a status has given c, if c compensates.
+func (m *Machine) reportCompensationCall(c *call) {
+	switch {
+	case c.Error == nil || !c.GetOptions().IsCompensation:
+	case c.State == base.StateFailed:
+		m.events[eventCompensationFailed]++
+		m.log.logger.Error("a compensation has failed permanently", "method", c.Method.String(), "call", c.ID, "error", c.Error)
+	case !c.State.IsFinal():
+		m.Warn("a compensation is still open after an error", "method", c.Method.String(), "call", c.ID, "error", c.Error)
+	}
 }
 
 func (m *Machine) failHook(t *task, err error) {
@@ -176,11 +208,11 @@ func (m *Machine) completeHook(t *task, kind FunctionKind) {
 	m.scheduleTask(t)
 }
 
-// RetryHooks ends the backoff or suspension of every hook that has failed.
+// RetryHooks ends the backoff of every hook that has failed, and of every run that is suspended or has crashed.
 func (m *Machine) RetryHooks() error {
 	for _, t := range m.listTasks() {
 		if t.getExecution().LastError != nil {
-			m.editExecution(t).Suspended = false
+			m.editExecution(t)
 			m.wakeTask(t)
 		}
 	}

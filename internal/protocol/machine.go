@@ -106,22 +106,23 @@ type Machine struct {
 // New returns a machine, in ModeVerifying unless it is replicated. Its first cycle has begun.
 func New(options Options, snapshot record.Snapshot, now base.Instant) *Machine {
 	m := &Machine{
-		self:     options.Self,
-		limits:   options.Limits,
-		storage:  options.Storage,
-		host:     options.Host,
-		random:   options.Random,
-		log:      throttledLog{logger: options.Logger, topics: map[string]*logTopic{}},
-		now:      now,
-		meta:     snapshot.Meta,
-		position: snapshot.Position,
-		lastID:   snapshot.Position.Commit,
-		calls:    map[base.RecordID]*call{},
-		runs:     map[base.RecordID]*run{},
-		methods:  map[base.MethodName]*method{},
-		peers:    map[string]*peer{},
-		sessions: map[base.Conn]*session{},
-		tracer:   dependencyTracer{orderedWaits: map[base.RecordID]*orderedWait{}},
+		self:      options.Self,
+		limits:    options.Limits,
+		storage:   options.Storage,
+		host:      options.Host,
+		random:    options.Random,
+		log:       throttledLog{logger: options.Logger, topics: map[string]*logTopic{}},
+		now:       now,
+		meta:      snapshot.Meta,
+		position:  snapshot.Position,
+		lastID:    snapshot.Position.Commit,
+		calls:     map[base.RecordID]*call{},
+		runs:      map[base.RecordID]*run{},
+		scheduler: taskScheduler{slotHolders: map[*Attempt]bool{}},
+		methods:   map[base.MethodName]*method{},
+		peers:     map[string]*peer{},
+		sessions:  map[base.Conn]*session{},
+		tracer:    dependencyTracer{orderedWaits: map[base.RecordID]*orderedWait{}},
 	}
 	m.createGuard(options)
 	m.handoff.Tracker = handoff.New(m.self.Name, m.random)
@@ -138,6 +139,7 @@ func New(options Options, snapshot record.Snapshot, now base.Instant) *Machine {
 	m.SetDirectory(options.Directory)
 	m.loadBacklog(snapshot.Backlog)
 	m.loadNextDueTime()
+	m.loadEvictedCounts(snapshot.EvictedRuns)
 	if options.Recovery != nil {
 		m.startRecovery(*options.Recovery)
 	}
@@ -172,11 +174,13 @@ func (m *Machine) Start() {
 	m.started = true
 	m.onRollback(func() { m.started = false })
 	m.accountForLastExit()
+	m.resumeSuspendedTasks()
 }
 
 // BeginShutdown starts no further attempt, ends the parked ones and rejects new calls.
 func (m *Machine) BeginShutdown() {
 	m.stopping = true
+	m.scheduler.Stop()
 	m.endAttempts(func(r *run) bool { return r.parked })
 	for _, s := range m.listSessions() {
 		if s.isEstablished() && m.refusesCalls(s.peer) {
@@ -210,6 +214,7 @@ func (m *Machine) Advance(queuedFrameTime time.Duration) {
 	m.checkListedPeers()
 	m.advanceHandoff()
 	m.wakeDueCalls()
+	m.restoreDueRuns()
 	m.pumpBacklog()
 	if due := m.storage.GetMaintenanceTime(); due != 0 && due <= m.now.Wall {
 		m.forceCommit()
@@ -225,10 +230,11 @@ func (m *Machine) GetWakeTime() time.Duration {
 	if !m.canExecute() {
 		return wakeAt
 	}
-	if m.backlog.needsPump || m.scheduler.ready.length() > 0 {
+	if m.backlog.needsPump || m.scheduler.HasReadyTask() {
 		return m.now.Monotonic
 	}
-	if due := base.PickEarliest(m.nextDueAt, m.storage.GetMaintenanceTime()); due != 0 {
+	due := base.PickEarliest(m.nextDueAt, m.scheduler.nextEvictedDueAt.Get())
+	if due = base.PickEarliest(due, m.storage.GetMaintenanceTime()); due != 0 {
 		wakeAt = base.PickEarliest(wakeAt, m.now.Monotonic+min(m.getDelayUntil(due), wallClockRecheck))
 	}
 	return wakeAt

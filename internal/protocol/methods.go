@@ -5,6 +5,9 @@ import (
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/protocol/scheduler"
+	"github.com/gulmarfreight/callkernel/internal/protocol/undo"
+	"github.com/gulmarfreight/callkernel/internal/wire"
 )
 
 // FunctionKind distinguishes the functions that an application can register for a method.
@@ -49,7 +52,7 @@ type Policy struct {
 }
 
 func (p Policy) withDefaults() Policy {
-	p.Retry.MaxAttempts = cmp.Or(p.Retry.MaxAttempts, 10)
+	p.Retry.MaxAttempts = cmp.Or(p.Retry.MaxAttempts, 12)
 	p.Retry.InitialBackoff = cmp.Or(p.Retry.InitialBackoff, 50*time.Millisecond)
 	p.Retry.MaxBackoff = cmp.Or(p.Retry.MaxBackoff, max(30*time.Second, p.Retry.InitialBackoff))
 	p.ConcurrencyLimit = cmp.Or(p.ConcurrencyLimit, 4096)
@@ -62,10 +65,10 @@ type method struct {
 	policy    Policy
 	functions [functionKindCount]Function
 
-	// txTasks run inside a transaction, and attemptTasks need a concurrency slot.
-	txTasks, attemptTasks taskQueue
-	usedSlots             int
-	admission             admission
+	tasks scheduler.Method[*task]
+	// evictedRunCount counts the method's runs that sleep on disk.
+	evictedRunCount undo.Value[int]
+	admission       admission
 	// rotation breaks ties between equally loaded instances.
 	rotation int
 	// reportsStarts says that a callee has reported a running attempt, so the handler is a long one.
@@ -77,7 +80,7 @@ type method struct {
 
 func newMethod(name base.MethodName) *method {
 	created := &method{name: name, policy: Policy{}.withDefaults()}
-	created.attemptTasks.limitedBy = created
+	created.tasks.SlotLimit = created.policy.ConcurrencyLimit
 	created.admission = newAdmission(created)
 	return created
 }
@@ -95,6 +98,18 @@ func (m *method) has(kind FunctionKind) bool { return m.functions[kind] != nil }
 
 func (m *method) hasHandler() bool { return m.has(ShortHandler) || m.has(LongHandler) }
 
+// countQueued returns the number of handlers and call hooks that wait in lane. The backlog lane has only runs.
+func (m *method) countQueued(lane wire.Lane) int {
+	return m.tasks.CountQueued(scheduler.Transaction, lane) + m.tasks.CountQueued(scheduler.Attempt, lane)
+}
+
+func (m *method) countBacklogRuns() int { return m.countQueued(wire.LaneBacklog) }
+
+// countFreshTransactions returns the number of hooks and fresh short handlers that wait for the writer.
+func (m *method) countFreshTransactions() int {
+	return m.tasks.CountQueued(scheduler.Transaction, wire.LaneFresh)
+}
+
 // Register adds function to the method name. The policy of a handler overrides that of a hook.
 func (m *Machine) Register(name base.MethodName, policy Policy, function Function) error {
 	kind, target := function.Kind(), m.getMethod(name)
@@ -108,6 +123,7 @@ func (m *Machine) Register(name base.MethodName, policy Policy, function Functio
 	}
 	if !target.hasHandler() {
 		target.policy = policy.withDefaults()
+		target.tasks.SlotLimit = target.policy.ConcurrencyLimit
 	}
 	target.functions[kind] = function
 	return nil

@@ -45,6 +45,7 @@ type CallRequest struct {
 	Start          TimeSpec
 	Deadline       TimeSpec
 	Detached       bool
+	IsCompensation bool
 }
 
 // SetMetadata adds or replaces a metadata entry.

@@ -133,7 +133,7 @@ func TestRetiredRunIsFoundAfterItsEndIsRolledBack(t *testing.T) {
 	require.NotNil(t, m.findRetiredRun(s, id))
 }
 
-func TestSuspectsStayIsolatedAfterRollback(t *testing.T) {
+func TestCrashCandidatesStayIsolatedAfterRollback(t *testing.T) {
 	pair := newTestPair(LongHandler)
 	for index := range 2 {
 		pair.startCall()
@@ -141,7 +141,7 @@ func TestSuspectsStayIsolatedAfterRollback(t *testing.T) {
 	}
 	n := pair.callee
 	for _, r := range n.machine.runs {
-		r.Execution.Strikes = isolationStrikes
+		r.Execution.AttributedCrashCount = 3 // Such functions run singly.
 	}
 	pair.runJobs(n, 1)
 

@@ -194,7 +194,7 @@ func (m *Machine) chooseWindow(windows []*window, lane wire.Lane, c *call) *wind
 }
 
 func (m *Machine) noteRejection(s *session, target *method, code base.Code) {
-	if code == base.CodeUnknownMethod {
+	if code == base.CodeUnknownMethod || code == base.CodeInvalidPayload {
 		s.getWindow(target).avoidUntil = m.now.Monotonic + rejectionAvoidancePeriod
 	}
 }

@@ -79,29 +79,29 @@ func (m *Machine) getMethodStats() []base.MethodStats {
 	byMethod := make(map[*method]*base.MethodStats, len(m.methods))
 	for _, target := range m.methods {
 		stats := target.stats
-		stats.Method, stats.ActiveAttempts = target.name.String(), target.usedSlots
+		stats.Method, stats.ActiveAttempts, stats.OpenRuns = target.name.String(), target.tasks.CountUsedSlots(), target.evictedRunCount.Get()
 		byMethod[target] = &stats
 	}
 	for _, q := range m.backlog.queues {
 		byMethod[q.route.method].BacklogCalls += q.count
 	}
 	for _, c := range m.calls {
-		switch stats := byMethod[c.task.method]; {
+		stats := byMethod[c.task.method]
+		c.CountProblems(stats)
+		switch {
 		case c.State == base.StateInDoubt:
 			stats.InDoubtCalls++
 		case c.Phase == record.PhaseBound:
 			stats.BoundCalls++
-		case c.Hook.LastError != nil:
-			stats.FailingHooks++
 		}
 	}
 	for _, r := range m.runs {
-		switch stats := byMethod[r.task.method]; {
-		case stats == nil: // The run was rejected because its method is unknown.
-		case !r.State.IsFinal():
+		stats := byMethod[r.task.method]
+		if stats == nil {
+			continue // The run was rejected because its method is unknown.
+		}
+		if r.CountProblems(stats); !r.State.IsFinal() {
 			stats.OpenRuns++
-		case r.Execution.LastError != nil:
-			stats.FailingHooks++
 		}
 	}
 	list := make([]base.MethodStats, 0, len(byMethod))
@@ -124,7 +124,7 @@ func (m *Machine) getPeerStats(p *peer, backlogCalls int) base.PeerStats {
 	}
 	if ch := p.getLiveChannel(); ch != nil {
 		stats.Retired, stats.Incarnation = false, ch.Incarnation.String()
-		stats.BoundCalls, stats.OpenRuns = len(ch.calls), len(ch.runs)
+		stats.BoundCalls, stats.OpenRuns = len(ch.calls), ch.countRuns()
 	}
 	if s := p.session; s != nil {
 		stats.Connected, stats.Draining, stats.RoundTrip = true, s.peerIsDraining, s.roundTrip.mean

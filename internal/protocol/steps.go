@@ -2,7 +2,6 @@ package protocol
 
 import (
 	"encoding/binary"
-	"strings"
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
@@ -11,56 +10,68 @@ import (
 
 // The methods in this file and CallChild act for an attempt that has passed CheckAttempt.
 
-// The prefixes of stored step names. They keep a release that reuses a name for another kind of
-// step from misreading the old value.
-const (
-	valueStepPrefix = "do:"
-	sleepStepPrefix = "sleep:"
-	childStepPrefix = "child:"
-)
-
-func (m *Machine) loadStep(r *run, name string) ([]byte, bool) {
-	if !r.HasSteps {
-		return nil, false
+// ListSteps returns the saved steps of the run of a, and the epoch that SaveStep gives new ones.
+func (m *Machine) ListSteps(a *Attempt) (steps []record.Step, epoch base.Epoch) {
+	if a.run.HasSteps {
+		steps = m.storage.ListSteps(a.run.ID)
 	}
-	kind, name, _ := strings.Cut(name, ":")
-	step, found := m.storage.LoadStep(r.ID, record.StepKey{Kind: record.StepKind(kind), Name: name})
-	return step.Value, found
+	return steps, m.position.Epoch
 }
 
-func (m *Machine) saveStep(r *run, name string, value []byte) {
-	m.editRun(r)
-	r.HasSteps = true
-	m.clearSuspicion(r)
-	kind, name, _ := strings.Cut(name, ":")
-	m.storage.SaveStep(r.ID, record.Step{StepKey: record.StepKey{Kind: record.StepKind(kind), Name: name}, Value: value})
-}
-
-// LoadValue returns the result that an earlier attempt saved for the step name.
-func (m *Machine) LoadValue(a *Attempt, name string) ([]byte, bool) {
-	return m.loadStep(a.run, valueStepPrefix+name)
-}
-
-// SaveValue saves the result of the step name.
-func (m *Machine) SaveValue(a *Attempt, name string, value []byte) {
-	m.saveStep(a.run, valueStepPrefix+name, value)
-}
-
-// Sleep parks a for duration. No attempt starts before a sleep has ended, so a step that already
-// exists is complete, unless it holds the wake time of a sleep that was abandoned.
-func (m *Machine) Sleep(a *Attempt, name string, duration time.Duration) {
+// SaveStep adds or replaces a step, without counting it as progress.
+func (m *Machine) SaveStep(a *Attempt, step record.Step) {
 	r := a.run
-	a.sleepStep = sleepStepPrefix + name
-	if value, found := m.loadStep(r, a.sleepStep); found {
-		wakeAt, _ := binary.Varint(value) // It is 0 for a complete step.
+	m.editRun(r)
+	r.HasSteps, step.Epoch = true, m.position.Epoch
+	m.storage.SaveStep(r.ID, step)
+}
+
+// SaveNewStep adds a step. That is progress, so the errors before it stop counting towards the retry limit.
+func (m *Machine) SaveNewStep(a *Attempt, step record.Step) {
+	r := a.run
+	m.SaveStep(a, step)
+	m.markRunHealthy(r)
+	m.editRun(r)
+	if r.Execution.Failures = 0; r.Error != nil {
+		m.updateRun(r)
+		r.Error = nil
+	}
+}
+
+// markRunHealthy records that the current attempt of r neither kills the process nor mismatches its steps.
+func (m *Machine) markRunHealthy(r *run) {
+	healthy := record.Execution{Failures: r.Execution.Failures, WakeAt: r.Execution.WakeAt, Delay: r.Execution.Delay}
+	if r.Execution.LastError != nil {
+		m.updateRun(r)
+		r.Error = nil
+	}
+	if r.Execution != healthy {
+		m.editRun(r)
+		r.Execution = healthy
+	}
+}
+
+// Sleep parks a for duration, and reports whether it has added the step name. No attempt starts before a sleep
+// has ended, so a step that already exists is complete, unless it holds the wake time of an interrupted sleep.
+func (m *Machine) Sleep(a *Attempt, name string, duration time.Duration) (isNew bool) {
+	r := a.run
+	a.sleepStep = record.Step{StepKey: record.StepKey{Kind: record.SleepStep, Name: name}, Duration: duration}
+	saved, isSaved := m.storage.LoadStep(r.ID, a.sleepStep.StepKey)
+	if isSaved {
+		wakeAt, _ := binary.Varint(saved.Value) // It is 0 for a complete step.
 		duration = min(duration, time.Duration(base.WallTime(wakeAt)-m.now.Wall))
 	}
-	if duration <= 0 {
-		return
+	switch {
+	case duration <= 0:
+		return false
+	case isSaved:
+		m.SaveStep(a, a.sleepStep)
+	default:
+		m.SaveNewStep(a, a.sleepStep)
 	}
-	m.saveStep(r, a.sleepStep, nil)
-	m.delayExecution(&r.Execution, duration)
+	m.delayExecution(m.editExecution(&r.task), duration)
 	m.parkRun(r)
+	return !isSaved
 }
 
 // AbandonWait lets a parked attempt continue because the context of its wait has ended.
@@ -70,9 +81,10 @@ func (m *Machine) AbandonWait(a *Attempt) {
 		return
 	}
 	if wakeAt := r.Execution.WakeAt; wakeAt != 0 {
-		m.saveStep(r, a.sleepStep, binary.AppendVarint(nil, int64(wakeAt)))
+		interrupted := a.sleepStep
+		interrupted.Value = binary.AppendVarint(nil, int64(wakeAt))
+		m.SaveStep(a, interrupted)
 	}
-	m.editRun(r)
 	m.unparkRun(r)
 }
 

@@ -34,6 +34,6 @@ func (m *Machine) ResetCrashTakeovers() error {
 func (m *Machine) HasCrashCulprit() bool {
 	return slices.ContainsFunc(m.listTasks(), func(t *task) bool {
 		execution := t.getExecution()
-		return !execution.Suspended && (execution.Strikes >= culpritMarkedCrashes || execution.Crashes >= culpritCrashes)
+		return !execution.Suspended && (execution.AttributedCrashCount >= culpritMarkedCrashes || execution.CrashCount >= culpritCrashes)
 	})
 }

@@ -1,10 +1,16 @@
 package protocol
 
 import (
+	"errors"
+	"fmt"
+	"slices"
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/protocol/scheduler"
+	"github.com/gulmarfreight/callkernel/internal/protocol/undo"
 	"github.com/gulmarfreight/callkernel/internal/record"
+	"github.com/gulmarfreight/callkernel/internal/wire"
 )
 
 // task is the schedulable side of a record: the hooks of a call, or the handler and abort hook of
@@ -13,27 +19,25 @@ type task struct {
 	call   *call
 	run    *run
 	method *method
-	// queuedIn is the queue whose entry for the task counts. Entries in other queues are skipped.
-	queuedIn *taskQueue
+	entry  scheduler.Entry[*task]
 	// timer waits for Execution.WakeAt.
 	timer timer
+	// suspensionCount sets the backoff of a suspended function.
+	suspensionCount int
 }
 
-// taskQueue holds runnable tasks of one method.
-type taskQueue struct {
-	tasks laneQueue
-	// limitedBy is the method whose concurrency slots the tasks need, or nil.
-	limitedBy *method
-	isReady   bool
-}
-
-// taskScheduler serves the task queues in turn, so that no method starves another.
+// taskScheduler is the machine's volatile state for running functions.
 type taskScheduler struct {
-	ready queue[*taskQueue]
-	// queuedTimers counts the queue entries that belong to timers.
-	queuedTimers   int
-	parkedAttempts int
-	crashes        crashDetector
+	scheduler.Scheduler[*task]
+
+	crashes scheduler.CrashDetector
+	// stableTimer resets Meta.UncleanExits, and quietTimer Meta.InQuietPeriod.
+	stableTimer, quietTimer timer
+	parkedAttempts          int
+	// slotHolders includes fenced attempts that have not returned, whose runs may have left memory.
+	slotHolders map[*Attempt]bool
+	// nextEvictedDueAt is at most the earliest due time of an evicted run, and 0 only if there is none.
+	nextEvictedDueAt undo.Value[base.WallTime]
 }
 
 func (t *task) getOwner() reconciler {
@@ -79,9 +83,6 @@ func (m *Machine) adjustExecution(t *task) *record.Execution {
 
 // getNextFunction returns what t has to run once Execution.WakeAt has passed.
 func (t *task) getNextFunction() (kind FunctionKind, isPending bool) {
-	if t.getExecution().Suspended {
-		return 0, false
-	}
 	if c := t.call; c != nil {
 		// With both hooks pending, failures alternate between them, so one cannot block the other.
 		if c.ResultPending && (!c.CompensatePending || c.Hook.Failures%2 == 0) {
@@ -92,12 +93,12 @@ func (t *task) getNextFunction() (kind FunctionKind, isPending bool) {
 	switch r := t.run; {
 	case r.State.IsFinal():
 		return AbortHook, r.AbortPending && len(r.attempts) == 0
-	case r.State == 0, r.awaitedChild != 0, r.current != nil && !r.parked:
+	case r.State == 0, r.IsEvicted, r.awaitedChild != 0, r.current != nil && !r.parked && r.current.resumingWait == nil:
 		return 0, false
 	case t.method.has(LongHandler):
 		return LongHandler, true
 	default: // A started run whose handler is missing waits for a release that has it.
-		return ShortHandler, t.method.has(ShortHandler) || r.Attempt == 0
+		return ShortHandler, t.method.has(ShortHandler) || r.State == base.StatePending
 	}
 }
 
@@ -108,73 +109,58 @@ func (m *Machine) scheduleTask(t *task) {
 	switch {
 	case !isPending || !m.canExecute():
 		m.stopTimer(&t.timer)
-		t.queuedIn = nil
+		m.dequeueTask(t)
 	case execution.WakeAt != 0:
-		t.queuedIn = nil
+		m.dequeueTask(t)
 		if !t.timer.isArmed() {
 			m.armTimer(&t.timer, min(m.getDelayUntil(execution.WakeAt), execution.Delay), t)
 		}
-	case kind.runsAsAttempt():
-		m.enqueueTask(t, &t.method.attemptTasks)
 	default:
-		m.enqueueTask(t, &t.method.txTasks)
+		m.stopTimer(&t.timer)
+		m.scheduler.Enqueue(&t.entry, t, &t.method.tasks, t.getClass(kind), t.getLane())
 	}
 }
 
-func (m *Machine) enqueueTask(t *task, q *taskQueue) {
-	m.stopTimer(&t.timer)
-	if t.queuedIn == q {
+func (t *task) getClass(kind FunctionKind) scheduler.Class {
+	switch {
+	case kind == LongHandler:
+		return scheduler.Attempt
+	case kind == AbortHook:
+		return scheduler.Abort
+	case t.method.name.IsTimer():
+		return scheduler.Timer
+	default:
+		return scheduler.Transaction
+	}
+}
+
+// getLane keeps only runs that have not started in the backlog lane, so that a retry, a resumed run or a
+// hook does not wait behind a backlog.
+func (t *task) getLane() wire.Lane {
+	if t.run != nil && t.run.State == base.StatePending && !t.run.isFresh {
+		return wire.LaneBacklog
+	}
+	return wire.LaneFresh
+}
+
+func (m *Machine) dequeueTask(t *task) {
+	if !t.entry.IsQueued() {
 		return
 	}
-	t.queuedIn = q
-	q.tasks.push(t)
-	if t.method.name.IsTimer() {
-		m.scheduler.queuedTimers++
-	}
-	m.markQueueReady(q)
-}
-
-func (m *Machine) canServe(q *taskQueue) bool {
-	limited := q.limitedBy
-	switch {
-	case q.tasks.length() == 0:
-		return false
-	case limited == nil:
-		return true
-	}
-	return !m.stopping && limited.usedSlots < q.tasks.getSlotLimit(limited.policy.ConcurrencyLimit)
-}
-
-func (m *Machine) markQueueReady(q *taskQueue) {
-	if !q.isReady && m.canServe(q) {
-		q.isReady = true
-		m.scheduler.ready.push(q)
+	m.scheduler.Remove(&t.entry)
+	if t.run != nil {
+		m.touch(&t.method.admission) // A shorter queue can allow a grant.
 	}
 }
 
 // popTask returns the next runnable task, or nil. After a rollback, Release queues it again.
 func (m *Machine) popTask() *task {
-	for m.scheduler.ready.length() > 0 {
-		q := m.scheduler.ready.pop()
-		q.isReady = false
-		if !m.canServe(q) {
-			continue
-		}
-		t, isBacklog := q.tasks.pop()
-		if isBacklog {
-			m.touch(&t.method.admission)
-		}
-		m.markQueueReady(q)
-		if t.method.name.IsTimer() {
-			m.scheduler.queuedTimers--
-		}
-		if t.queuedIn == q {
-			t.queuedIn = nil
-			m.touch(t.getOwner())
-			return t
-		}
+	t, found := m.scheduler.Next()
+	if found {
+		m.dequeueTask(t)
+		m.touch(t.getOwner())
 	}
-	return nil
+	return t
 }
 
 // delayExecution makes a task wait for delay. execution must be under edit or adjustment.
@@ -200,4 +186,37 @@ func (m *Machine) listTasks() []*task {
 		tasks = append(tasks, &r.task)
 	}
 	return tasks
+}
+
+// checkScheduler is part of CheckInvariants.
+func (m *Machine) checkScheduler() error {
+	heldSlots := map[*scheduler.Method[*task]]int{}
+	var executions []*record.Execution
+	entryCount, parkedCount := 0, 0
+	for _, t := range m.listTasks() {
+		_, isPending := t.getNextFunction()
+		if isWaiting := t.entry.IsQueued() || t.timer.isArmed(); isWaiting != (isPending && m.canExecute()) {
+			return fmt.Errorf("the task of call %s: has a function to run: %t; is queued or has a timer: %t", t.getCallID(), isPending, isWaiting)
+		}
+		if t.entry.IsQueued() {
+			entryCount++
+		}
+		if m.started { // Start has handled the markers of the previous process.
+			executions = append(executions, t.getExecution())
+		}
+		if t.run != nil && t.run.parked {
+			parkedCount++
+		}
+		heldSlots[&t.method.tasks] += 0
+	}
+	for a := range m.scheduler.slotHolders {
+		if !slices.Contains(a.run.attempts, a) || a.parked || len(a.waits) > 0 && a == a.run.current {
+			return fmt.Errorf("an attempt of call %s holds a slot, although it has returned or waits", a.run.CallID)
+		}
+		heldSlots[&a.run.task.method.tasks]++
+	}
+	if parkedCount != m.scheduler.parkedAttempts {
+		return fmt.Errorf("%d runs are parked, but parkedAttempts is %d", parkedCount, m.scheduler.parkedAttempts)
+	}
+	return errors.Join(m.scheduler.CheckInvariants(heldSlots, entryCount), m.scheduler.crashes.CheckInvariants(executions))
 }

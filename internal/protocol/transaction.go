@@ -219,5 +219,5 @@ func (m *Machine) isResident(id base.RecordID) bool {
 		return c.IsResident()
 	}
 	// A run whose creation was rolled back stays in m.runs until the next Release.
-	return m.runs[id] != nil && m.runs[id].State != 0
+	return m.runs[id] != nil && m.runs[id].State != 0 && !m.runs[id].IsEvicted
 }

@@ -15,10 +15,12 @@ type Execution struct {
 	WakeAt base.WallTime
 	Delay  time.Duration
 
-	// Crashes, Strikes and Marked find functions that kill the process; see crashes.go.
-	Crashes int
-	Strikes int
-	Marked  bool
-	// Suspended stops a hook that kills the process, until a clean restart or RetryHooks.
+	// These belong to scheduler.CrashDetector. CrashCount counts the crashes since the function last made
+	// progress, and AttributedCrashCount the consecutive ones that found its marker.
+	CrashCount           int
+	AttributedCrashCount int
+	HasCrashMarker       bool
+	// Suspended says that the deployed code does not fit the record. The function is tried again at the
+	// next start, and meanwhile with a backoff.
 	Suspended bool
 }

@@ -269,9 +269,9 @@ func codeExecution(c *binenc.Coder, execution *record.Execution) {
 	c.OptionalError(&execution.LastError)
 	binenc.Int(c, &execution.WakeAt)
 	binenc.Int(c, &execution.Delay)
-	binenc.Int(c, &execution.Crashes)
-	binenc.Int(c, &execution.Strikes)
-	c.Bool(&execution.Marked)
+	binenc.Int(c, &execution.CrashCount)
+	binenc.Int(c, &execution.AttributedCrashCount)
+	c.Bool(&execution.HasCrashMarker)
 	c.Bool(&execution.Suspended)
 }
 

@@ -57,11 +57,6 @@ func (s *Store) SaveStep(run base.RecordID, step record.Step) {
 	s.exec(`INSERT OR REPLACE INTO callkernel_steps VALUES (?, ?, ?, ?)`, int64(run), s.convertStepKey(step.StepKey), step.Value, s.buffer)
 }
 
-// DeleteStep implements record.Storage.
-func (s *Store) DeleteStep(run base.RecordID, key record.StepKey) {
-	s.exec(`DELETE FROM callkernel_steps WHERE run = ? AND name = ?`, int64(run), s.convertStepKey(key))
-}
-
 // DeleteSteps implements record.Storage.
 func (s *Store) DeleteSteps(run base.RecordID) {
 	s.exec(`DELETE FROM callkernel_steps WHERE run = ?`, int64(run))

@@ -38,6 +38,7 @@ func drawLimits(random *rand.Rand) base.Limits {
 	limits.CheckpointPages = world.DrawLogUniform(random, 4, 128)
 	limits.IdempotencyKeyRetention = world.DrawLogUniform(random, 10*time.Millisecond, 10*time.Minute)
 	shrinkLimit(random, &limits.StartReportDelay, time.Microsecond, 10*time.Millisecond)
+	shrinkLimit(random, &limits.MinEvictedSleep, time.Microsecond, 10*time.Millisecond)
 	return limits
 }
 

@@ -1,0 +1,200 @@
+package engine
+
+import (
+	"context"
+	"time"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/record"
+	"github.com/gulmarfreight/callkernel/internal/replay"
+)
+
+var errConcurrentSteps = base.MarkPermanent(base.Errorf(base.CodeInvalidArgument,
+	"a Run executes one step or wait at a time; do not nest steps or use it from several goroutines"))
+
+// History returns the attempt's view of its saved steps, for declarations between steps.
+func (r *Run) History() *replay.History { return r.history }
+
+// runExclusively runs a step or a wait, unless another is running or the attempt has ended. A mismatch error
+// suspends the run at once, so that the handler cannot continue past it.
+func (r *Run) runExclusively(function func() error) error {
+	if !r.inStep.CompareAndSwap(false, true) {
+		return errConcurrentSteps
+	}
+	defer r.inStep.Store(false)
+	if r.ctx.Err() != nil {
+		return context.Cause(r.ctx)
+	}
+	return r.suspendOnMismatch(function())
+}
+
+// suspendOnMismatch returns err, or the end cause of the attempt that it has ended if err is a mismatch.
+func (r *Run) suspendOnMismatch(err error) error {
+	if !base.IsMismatch(err) {
+		return err
+	}
+	if applyErr := r.apply(context.Background(), func() error {
+		r.engine.machine.FinishAttempt(r.attempt, nil, err)
+		return nil
+	}); applyErr != nil {
+		return applyErr
+	}
+	return base.Errorf(base.CodeSuspended, "%w", err)
+}
+
+// runOperation runs execute and saves its error, unless an earlier attempt got an error at this point.
+func (r *Run) runOperation(ctx context.Context, operation record.StepKey, execute func() error) error {
+	if err := r.history.BeginOperation(operation); err != nil {
+		return err
+	}
+	cause := inspectError(execute())
+	if cause == nil || base.IsMismatch(cause) || r.ctx.Err() != nil {
+		return cause
+	}
+	step, err := r.history.FailOperation(operation, cause)
+	// If this fails, the attempt has ended, and can commit nothing that depends on the error.
+	_ = r.saveStep(ctx, step)
+	return err
+}
+
+// saveStep commits step even if ctx has just ended.
+func (r *Run) saveStep(ctx context.Context, step record.Step) error {
+	return r.apply(context.WithoutCancel(ctx), func() error {
+		r.engine.machine.SaveStep(r.attempt, step)
+		return nil
+	})
+}
+
+// runStep runs step unless name is invalid or taken. A reused name would silently skip the work. step gets the
+// key under which it is stored, which differs from name after a declared rename, and its saved form or nil.
+func (r *Run) runStep(ctx context.Context, kind record.StepKind, name string, step func(record.StepKey, *replay.SavedStep) error) error {
+	if err := base.ValidateKey("step name", name); err != nil {
+		return base.MarkPermanent(err)
+	}
+	return r.runExclusively(func() error {
+		if r.completedSteps[name] {
+			return base.MarkPermanent(base.Errorf(base.CodeInvalidArgument, "step name %q is used twice in one run", name))
+		}
+		key, saved, err := r.history.VisitStep(record.StepKey{Kind: kind, Name: name})
+		if err != nil {
+			return err
+		}
+		if err := r.runOperation(ctx, key, func() error { return step(key, saved) }); err != nil {
+			return err
+		}
+		if r.completedSteps == nil {
+			r.completedSteps = map[string]bool{}
+		}
+		r.completedSteps[name] = true
+		r.stepCount.Add(1)
+		return nil
+	})
+}
+
+// ValueStep is the typed part of a step that saves a result.
+type ValueStep interface {
+	// Compute runs the application's function and encodes its result.
+	Compute() ([]byte, error)
+	// Decode sets the step's result.
+	Decode(value []byte) error
+	// CanBeResult reports whether the saved value of another step can be of this step's type.
+	CanBeResult(value []byte) bool
+}
+
+// Do decodes the saved result of the step name, which it first computes and saves if there is none.
+func (r *Run) Do(ctx context.Context, name string, step ValueStep) error {
+	return r.runStep(ctx, record.ValueStep, name, func(key record.StepKey, saved *replay.SavedStep) error {
+		if saved != nil {
+			value := saved.Value
+			saved.Value = nil // The attempt can last long.
+			return step.Decode(value)
+		}
+		if err := r.history.CheckNewStep(key, func(other *replay.SavedStep) bool { return step.CanBeResult(other.Value) }); err != nil {
+			return err
+		}
+		value, err := r.computeValue(ctx, key, step)
+		if err != nil {
+			return err
+		}
+		return step.Decode(value)
+	})
+}
+
+func (r *Run) computeValue(ctx context.Context, key record.StepKey, step ValueStep) (value []byte, err error) {
+	if err := r.apply(ctx, func() error { return nil }); err != nil { // A fenced attempt starts no outside work.
+		return nil, err
+	}
+	if value, err = step.Compute(); err != nil {
+		return nil, err
+	}
+	if err := record.CheckSize("step result", len(value), r.engine.options.Limits.MaxPayloadBytes); err != nil {
+		return nil, base.MarkPermanent(err)
+	}
+	added := record.Step{StepKey: key, Value: value}
+	// The work is done, so its result is saved even if ctx has just ended.
+	if err := r.apply(context.WithoutCancel(ctx), func() error {
+		r.engine.machine.SaveNewStep(r.attempt, added)
+		return nil
+	}); err != nil {
+		return nil, err
+	}
+	r.history.NoteSavedStep(added)
+	return value, nil
+}
+
+// Sleep is the durable sleep of the step name.
+func (r *Run) Sleep(ctx context.Context, name string, duration time.Duration) error {
+	return r.runStep(ctx, record.SleepStep, name, func(key record.StepKey, saved *replay.SavedStep) error {
+		if saved == nil && duration > 0 {
+			// A step of format versions 1 to 3 has no duration, and so resembles no other.
+			if err := r.history.CheckNewStep(key, func(other *replay.SavedStep) bool { return other.Duration == duration }); err != nil {
+				return err
+			}
+		}
+		isNew := false
+		err := r.applyAndPark(ctx, func() error {
+			isNew = r.engine.machine.Sleep(r.attempt, key.Name, duration)
+			return nil
+		})
+		if isNew {
+			r.history.NoteSavedStep(record.Step{StepKey: key})
+		}
+		return err
+	})
+}
+
+// Predates reports whether an earlier process ran the handler beyond this point without asking for change.
+func (r *Run) Predates(ctx context.Context, change string) (predates bool, err error) {
+	if err := base.ValidateKey("change name", change); err != nil {
+		return false, base.MarkPermanent(err)
+	}
+	err = r.runExclusively(func() error {
+		var isSaved bool
+		if predates, isSaved = r.history.GetChange(change); isSaved {
+			return nil
+		}
+		step := replay.NewChangeStep(change, predates)
+		err := r.saveStep(ctx, step)
+		if err == nil {
+			r.history.NoteChange(step)
+		}
+		return err
+	})
+	return predates, err
+}
+
+// checkOutcome returns the error with which the attempt ends, given that the handler has returned handlerErr,
+// and the saved errors that the next attempt must not replay.
+func (r *Run) checkOutcome(handlerErr error) (retried []record.StepKey, err error) {
+	if !r.inStep.CompareAndSwap(false, true) { // Another goroutine of the handler is in a step.
+		return nil, handlerErr
+	}
+	defer r.inStep.Store(false)
+	if handlerErr == nil {
+		return nil, r.checkSkippedChildren()
+	}
+	if retried, err = r.history.ListRetriedErrors(handlerErr); err != nil {
+		return nil, err
+	}
+	return retried, handlerErr
+}

@@ -1,0 +1,75 @@
+package protocol
+
+import (
+	"context"
+	"time"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/wire"
+)
+
+// The callee enforces a deadline too, since the caller may be down when it passes. The call message has the
+// time that is left, not the caller's clock reading. So the run expires late by the message's transit time,
+// and never early.
+
+var errRunExpired = base.Errorf(base.CodeDeadlineExceeded, "the deadline of the call has passed: %w", context.Canceled)
+
+// buildCallTerms returns wire.Call.Terms for sending c on s.
+func (m *Machine) buildCallTerms(c *call, s *session) *wire.CallTerms {
+	options := c.GetOptions()
+	if options.Deadline == 0 && !options.IsCompensation || s.hello.MaxVersion < wire.CallTermsVersion {
+		return nil
+	}
+	terms := &wire.CallTerms{IsCompensation: options.IsCompensation}
+	if options.Deadline != 0 {
+		terms.Timeout = max(m.getDelayUntil(options.Deadline), time.Nanosecond)
+	}
+	return terms
+}
+
+// applyCallTerms completes the new run r.
+func (m *Machine) applyCallTerms(r *run, terms *wire.CallTerms) {
+	if terms == nil {
+		return
+	}
+	m.editRun(r)
+	r.IsCompensation = terms.IsCompensation
+	if terms.Timeout > 0 {
+		r.ExpiresAt = m.now.Wall.Add(terms.Timeout)
+	}
+}
+
+func (r *run) canExpire() bool {
+	return r.ExpiresAt != 0 && r.State != 0 && !r.State.IsFinal() && !r.CancelDisabled && !r.IsEvicted
+}
+
+// isExpiryDue reports whether the timer of r is about to cancel it. Inputs and jobs can precede a due timer.
+func (m *Machine) isExpiryDue(r *run) bool {
+	return r.canExpire() && r.expiryTimer.isArmed() && r.expiryTimer.at <= m.now.Monotonic
+}
+
+func (m *Machine) updateExpiryTimer(r *run) {
+	if !r.canExpire() || !m.canExecute() {
+		m.stopTimer(&r.expiryTimer)
+	} else if !r.expiryTimer.isArmed() {
+		m.armTimer(&r.expiryTimer, m.getDelayUntil(r.ExpiresAt), (*runExpiry)(r))
+	}
+}
+
+// runExpiry is the handler of run.expiryTimer.
+type runExpiry run
+
+func (e *runExpiry) handleTimer(m *Machine, _ *timer) { m.expireRun((*run)(e)) }
+
+// expireRun acts as the cancel that the caller sends at the deadline.
+func (m *Machine) expireRun(r *run) {
+	if m.touch(r); r.canExpire() {
+		m.events[eventRunExpired]++
+		m.stopRun(r, &wire.Cancel{Number: decidingCancel, IsDeadline: true})
+	}
+}
+
+// isExpiryStatus reports whether the callee has cancelled c by itself, at the deadline.
+func isExpiryStatus(c *call, status *wire.Status) bool {
+	return c.GetOptions().Deadline != 0 && status.Error != nil && status.Error.Code == base.CodeDeadlineExceeded
+}

@@ -1,0 +1,160 @@
+// Package scheduler decides which task of an instance runs next, and which function has killed the process.
+// It has no clock, timer or storage; package protocol applies its decisions to records.
+package scheduler
+
+import "github.com/gulmarfreight/callkernel/internal/wire"
+
+// Class selects one of the queues of a method.
+type Class uint8
+
+// The classes.
+const (
+	// Transaction has the short handlers and the hooks of calls.
+	Transaction Class = iota
+	// Timer has the hooks of timers.
+	Timer
+	// Attempt has the long handlers, which need a concurrency slot.
+	Attempt
+	// Abort has the abort hooks, which share the slots with Attempt.
+	Abort
+	classCount
+)
+
+func (c Class) needsSlot() bool { return c == Attempt || c == Abort }
+
+// Scheduler orders the runnable tasks, whose type is T.
+//
+// Each method has one queue per class, and each queue a FIFO list per lane. The queues that can be served
+// form a round robin, so no method or class starves another, and every operation takes constant time.
+//
+// Invariants:
+//
+//  1. An entry is in at most one queue.
+//  2. A queue that can be served is in the round robin. One that no longer can is skipped when it is reached.
+//  3. A task that needs a slot is returned only while its method has a free one, and not after Stop.
+//
+// The state is volatile. It follows from the records, so a rollback needs no undo: the machine queues each
+// task that the transaction has touched again. The zero value is empty.
+type Scheduler[T any] struct {
+	ready list[*queue[T]]
+	// queuedCounts has the number of entries of each class.
+	queuedCounts [classCount]int
+	isStopped    bool
+}
+
+// Entry is the handle of one task. It must not be copied while it is queued.
+type Entry[T any] struct {
+	node  node[T]
+	queue *queue[T]
+	lane  wire.Lane
+}
+
+// IsQueued reports whether the task waits for Next.
+func (e *Entry[T]) IsQueued() bool { return e.queue != nil }
+
+// Method holds the queues and the concurrency slots of one method. It must not be copied once it is used.
+type Method[T any] struct {
+	// SlotLimit is the number of concurrency slots. It must not change while a task is queued.
+	SlotLimit int
+
+	queues    [classCount]queue[T]
+	usedSlots int
+	// lastSlotClass is the class of the latest task from Next that needed a slot.
+	lastSlotClass Class
+}
+
+// CountUsedSlots returns the number of acquired slots. AcquireSlot can take it above SlotLimit.
+func (m *Method[T]) CountUsedSlots() int { return m.usedSlots }
+
+// HasFreeSlot reports whether fewer than SlotLimit slots are used.
+func (m *Method[T]) HasFreeSlot() bool { return m.usedSlots < m.SlotLimit }
+
+// CountQueued returns the number of the method's tasks of class in lane.
+func (m *Method[T]) CountQueued(class Class, lane wire.Lane) int {
+	return m.queues[class].lanes[lane].length
+}
+
+// CountQueued returns the number of queued tasks of class, over all methods.
+func (s *Scheduler[T]) CountQueued(class Class) int { return s.queuedCounts[class] }
+
+// Enqueue appends task to a queue of method. If entry is already in that queue, it keeps its position and lane.
+func (s *Scheduler[T]) Enqueue(entry *Entry[T], task T, method *Method[T], class Class, lane wire.Lane) {
+	q := &method.queues[class]
+	if entry.queue == q {
+		return
+	}
+	s.Remove(entry)
+	q.method, q.class = method, class
+	entry.queue, entry.lane, entry.node.value = q, lane, task
+	q.lanes[lane].push(&entry.node)
+	s.queuedCounts[class]++
+	s.markReady(q)
+}
+
+// Remove takes entry out of its queue, if it is in one.
+func (s *Scheduler[T]) Remove(entry *Entry[T]) {
+	if q := entry.queue; q != nil {
+		q.lanes[entry.lane].remove(&entry.node)
+		s.queuedCounts[q.class]--
+		entry.queue = nil
+	}
+}
+
+// Next returns the task to run next, which the caller must Remove. It moves the task's queue to the end of the
+// round robin.
+func (s *Scheduler[T]) Next() (task T, found bool) {
+	for s.ready.length > 0 {
+		q := s.ready.first.value
+		s.ready.remove(&q.readyNode)
+		if q.isReady = s.canServe(q); q.isReady {
+			s.ready.push(&q.readyNode)
+			if q.class.needsSlot() {
+				q.method.lastSlotClass = q.class
+			}
+			return q.selectTask(), true
+		}
+	}
+	return task, false
+}
+
+// HasReadyTask reports whether Next would find a task.
+func (s *Scheduler[T]) HasReadyTask() bool {
+	for s.ready.length > 0 && !s.canServe(s.ready.first.value) {
+		s.ready.first.value.isReady = false
+		s.ready.remove(s.ready.first)
+	}
+	return s.ready.length > 0
+}
+
+// AcquireSlot takes a slot of method, even if none is free.
+func (*Scheduler[T]) AcquireSlot(method *Method[T]) { method.usedSlots++ }
+
+// ReleaseSlot returns a slot of method. The class that did not get the previous slot is offered it first.
+func (s *Scheduler[T]) ReleaseSlot(method *Method[T]) {
+	method.usedSlots--
+	if method.lastSlotClass == Attempt {
+		s.markReady(&method.queues[Abort])
+	}
+	s.markReady(&method.queues[Attempt])
+	s.markReady(&method.queues[Abort])
+}
+
+// Stop makes Next skip every task that needs a slot.
+func (s *Scheduler[T]) Stop() { s.isStopped = true }
+
+func (s *Scheduler[T]) canServe(q *queue[T]) bool {
+	switch {
+	case q.countTasks() == 0:
+		return false
+	case !q.class.needsSlot():
+		return true
+	}
+	return !s.isStopped && q.method.usedSlots < q.getSlotLimit()
+}
+
+func (s *Scheduler[T]) markReady(q *queue[T]) {
+	if !q.isReady && s.canServe(q) {
+		q.isReady, q.readyNode.value = true, q
+		s.ready.push(&q.readyNode)
+	}
+}

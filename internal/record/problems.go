@@ -1,0 +1,36 @@
+package record
+
+import "github.com/gulmarfreight/callkernel/internal/base"
+
+// CountProblems adds the call to the counts of failing and suspended work in stats.
+func (c *CallRecord) CountProblems(stats *base.MethodStats) {
+	switch {
+	case c.HasPendingHook():
+		c.Hook.countFailingHook(stats)
+	case c.GetOptions().IsCompensation && c.Error != nil && c.State < base.StateInDoubt:
+		stats.FailingCompensations++
+	}
+}
+
+// CountProblems adds the run to the counts of failing and suspended work in stats.
+func (r *RunRecord) CountProblems(stats *base.MethodStats) {
+	if r.State.IsFinal() {
+		r.Execution.countFailingHook(stats)
+		return
+	}
+	if r.Execution.Suspended {
+		stats.SuspendedRuns++
+	}
+	if r.IsCompensation && r.Error != nil {
+		stats.FailingCompensations++
+	}
+}
+
+func (e *Execution) countFailingHook(stats *base.MethodStats) {
+	if e.LastError != nil {
+		stats.FailingHooks++
+	}
+	if e.Suspended {
+		stats.SuspendedHooks++
+	}
+}
