@@ -1,0 +1,121 @@
+package replication
+
+import (
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/gulmarfreight/callkernel/internal/binenc"
+)
+
+// configuration is a committed list of a group's members. Its Members are never changed in place.
+type configuration struct {
+	// Index is that of the entry that committed it, or 0 if the group is unknown.
+	Index uint64
+	// GroupID is drawn when the group forms.
+	GroupID uint64
+	// Continuation counts the calls of ForceGroup, each of which draws a new Lineage.
+	Continuation uint64
+	// Lineage identifies the history of the log. Replicas of different lineages exchange no entries.
+	Lineage uint64
+	// IsForming is set until a group that began empty has all its voters. It commits no change before that.
+	IsForming bool
+	Members   []member
+}
+
+// member is a voter or a learner. WasVoter marks the outgoing voters of a joint configuration.
+type member struct {
+	Node              string
+	IsVoter, WasVoter bool
+}
+
+func (m member) hasVote() bool { return m.IsVoter || m.WasVoter }
+
+// getRaftID returns the id of node in every group. A replica that has lost its state keeps the id, which is
+// safe because it is confirmed before it acts. The ids that Raft reserves cannot occur.
+func getRaftID(node string) uint64 { return xxhash.Sum64String(node)>>1 | 1 }
+
+func getMajority(count int) int { return count/2 + 1 }
+
+func (c *configuration) isKnown() bool { return c.Index != 0 }
+
+func (c *configuration) findMember(node string) (member, bool) {
+	if index := slices.IndexFunc(c.Members, func(m member) bool { return m.Node == node }); index >= 0 {
+		return c.Members[index], true
+	}
+	return member{}, false
+}
+
+func (c *configuration) hasVoter(node string) bool {
+	found, _ := c.findMember(node)
+	return found.hasVote()
+}
+
+func (c *configuration) isJoint() bool {
+	return slices.ContainsFunc(c.Members, func(m member) bool { return m.WasVoter })
+}
+
+func (c *configuration) countMembers(matches func(member) bool) (count int) {
+	for _, m := range c.Members {
+		if matches(m) {
+			count++
+		}
+	}
+	return count
+}
+
+func (c *configuration) countVoters() int {
+	return c.countMembers(func(m member) bool { return m.IsVoter })
+}
+
+func (c *configuration) isSoleVoter(node string) bool {
+	return c.hasVoter(node) && c.countMembers(member.hasVote) == 1
+}
+
+// hasQuorum reports whether the nodes that match are a majority of the incoming and of the outgoing voters.
+func (c *configuration) hasQuorum(matches func(node string) bool) bool {
+	outgoingCount := c.countMembers(func(m member) bool { return m.WasVoter })
+	return c.countMembers(func(m member) bool { return m.IsVoter && matches(m.Node) }) >= getMajority(c.countVoters()) &&
+		(outgoingCount == 0 || c.countMembers(func(m member) bool { return m.WasVoter && matches(m.Node) }) >= getMajority(outgoingCount))
+}
+
+// intersectsEveryQuorum reports whether each majority of the incoming voters, and each of the outgoing ones,
+// contains a node that matches.
+func (c *configuration) intersectsEveryQuorum(matches func(node string) bool) bool {
+	outgoingCount := c.countMembers(func(m member) bool { return m.WasVoter })
+	return c.countMembers(func(m member) bool { return m.IsVoter && !matches(m.Node) }) < getMajority(c.countVoters()) &&
+		c.countMembers(func(m member) bool { return m.WasVoter && !matches(m.Node) }) < getMajority(outgoingCount)
+}
+
+func (c *configuration) getConfState() *raftpb.ConfState {
+	state := &raftpb.ConfState{AutoLeave: new(false)}
+	for _, m := range c.Members {
+		id := getRaftID(m.Node)
+		switch {
+		case m.IsVoter:
+			state.Voters = append(state.Voters, id)
+		case m.WasVoter:
+			state.LearnersNext = append(state.LearnersNext, id)
+		default:
+			state.Learners = append(state.Learners, id)
+		}
+		if m.WasVoter {
+			state.VotersOutgoing = append(state.VotersOutgoing, id)
+		}
+	}
+	return state
+}
+
+func codeConfiguration(c *binenc.Coder, value *configuration) {
+	binenc.Uint(c, &value.Index)
+	binenc.Fixed64(c, &value.GroupID)
+	binenc.Uint(c, &value.Continuation)
+	binenc.Fixed64(c, &value.Lineage)
+	c.Bool(&value.IsForming)
+	binenc.Slice(c, &value.Members, func(c *binenc.Coder, m *member) {
+		binenc.String(c, &m.Node)
+		c.Bool(&m.IsVoter)
+		c.Bool(&m.WasVoter)
+	})
+}

@@ -1,0 +1,307 @@
+package replication
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/gulmarfreight/callkernel/internal/binenc"
+)
+
+// start identifies one period in which a process acts as a node's replica. A later start supersedes an earlier one.
+type start struct{ Generation, Nonce uint64 }
+
+func (s start) isBefore(other start) bool {
+	return cmp.Or(cmp.Compare(s.Generation, other.Generation), cmp.Compare(s.Nonce, other.Nonce)) < 0
+}
+
+// startTable has the latest known start of each node. It is never changed in place.
+type startTable []nodeStart
+
+type nodeStart struct {
+	Node  string
+	Start start
+}
+
+func (t startTable) get(node string) start {
+	for _, known := range t {
+		if known.Node == node {
+			return known.Start
+		}
+	}
+	return start{}
+}
+
+func (t startTable) with(node string, value start) startTable {
+	return append(slices.DeleteFunc(slices.Clone(t), func(known nodeStart) bool { return known.Node == node }), nodeStart{node, value})
+}
+
+func codeStart(c *binenc.Coder, value *start) {
+	binenc.Uint(c, &value.Generation)
+	binenc.Fixed64(c, &value.Nonce)
+}
+
+func codeStartTable(c *binenc.Coder, table *startTable) {
+	binenc.Slice(c, (*[]nodeStart)(table), func(c *binenc.Coder, known *nodeStart) {
+		binenc.String(c, &known.Node)
+		codeStart(c, &known.Start)
+	})
+}
+
+// confirmation is the state of a replica that may not take part in Raft yet.
+//
+// Raft assumes that a voter remembers its votes and acknowledgements, but a process cannot tell a restart from a
+// disk that was rolled back or cloned. If an entry is on A and B, B is rolled back and A is cut off, then B and C
+// would elect a leader without it. So each replica begins by sending a new start to every other voter:
+//
+//  1. A voter records the start, and from then on ignores that node's earlier starts, which excludes a clone.
+//  2. It replies, after a sync, with its term, the end of its log, its configuration and the starts that it knows.
+//  3. A reply counts only while no later start of its sender is known, since that one may not have recorded ours.
+//  4. With replies from all other voters of the latest configuration, the replica takes the highest term, in which
+//     it does not vote again, and the latest log end as its Floor. Whatever it has promised before, it promised to
+//     one of them.
+//
+// Step 4 assumes that only a minority has lost anything. Once a voter is known to have lost its log, one unnoticed
+// rollback would break that, so the replies of the replicas that are already confirmed must then suffice alone.
+// Otherwise the group waits for an operator.
+//
+// Voters change only through joint configurations. A quorum that the replica may have been part of therefore
+// contains a quorum of the latest configuration that the voters report.
+type confirmation struct {
+	replies map[string]*reply
+	// queried lists the nodes that were asked since the last tick.
+	queried []string
+	// configuration is the latest one that this replica or a reply has.
+	configuration configuration
+	// contact is a node that knows the group.
+	contact string
+	// startedAt is on Node.clock, and lies in the future while a superseded replica leaves the group to its clone.
+	startedAt time.Duration
+}
+
+func (c *confirmation) forgetQuery(node string) {
+	c.queried = slices.DeleteFunc(c.queried, func(name string) bool { return name == node })
+}
+
+// startConfirmation stops Raft, and draws a start that supersedes those that the replica knows.
+func (g *group) startConfirmation() {
+	g.stopRaft()
+	g.setLeader(nil)
+	self := g.node.options.Name
+	g.Starts = g.Starts.with(self, start{Generation: g.Starts.get(self).Generation + 1, Nonce: g.node.drawID()})
+	next := &confirmation{replies: map[string]*reply{}, configuration: g.Configuration, startedAt: g.node.clock}
+	if previous := g.confirmation; previous != nil {
+		next.contact, next.startedAt = previous.contact, previous.startedAt
+	}
+	g.confirmation = next
+}
+
+// recordStart reports whether value is new.
+func (g *group) recordStart(node string, value start) bool {
+	if !g.Starts.get(node).isBefore(value) {
+		return false
+	}
+	g.Starts = g.Starts.with(node, value)
+	if g.isLogged {
+		g.logState()
+	}
+	if g.leadership != nil {
+		g.leadership.handleRestart(node)
+	}
+	return true
+}
+
+func (g *group) handleQuery(p *peer, m *message) {
+	isNew := (m.Lineage == 0 || g.Configuration.Lineage == 0 || m.Lineage == g.Configuration.Lineage) && g.recordStart(p.name, m.Start)
+	g.sendReply(p, m.Start.Nonce)
+	if c := g.confirmation; c != nil && (isNew || m.Start != start{} && c.replies[p.name] == nil) {
+		if isNew {
+			c.forgetQuery(p.name)
+		}
+		g.advanceConfirmation()
+	}
+}
+
+func (g *group) sendReply(p *peer, queryID uint64) {
+	state := &reply{
+		QueryID: queryID, HasHistory: g.HasHistory, IsConfirmed: g.raft != nil, IsLeader: g.leadership != nil, Term: g.Term,
+		Last: pickLatest(g.log.getLast(), g.Floor), Configuration: g.Configuration, Starts: g.Starts,
+	}
+	g.node.runAfterSync(func() { g.send(p, &message{Kind: kindReply, Reply: state}) })
+}
+
+func (g *group) handleReply(p *peer, received *reply) {
+	if !g.reconcileLineage(p, received) || g.handleRemoval(received) {
+		return
+	}
+	self := g.node.options.Name
+	if known := received.Starts.get(self); g.Starts.get(self).isBefore(known) {
+		wasConfirmed := g.raft != nil
+		g.Starts = g.Starts.with(self, known)
+		g.startConfirmation()
+		if wasConfirmed {
+			g.logWarning("another process acts as this replica", "reported_by", p.name)
+			g.confirmation.startedAt += 2 * g.node.limits.ElectionTimeout
+		}
+	}
+	c := g.confirmation
+	if c == nil {
+		return
+	}
+	for _, known := range received.Starts {
+		if known.Node != self && g.recordStart(known.Node, known.Start) {
+			c.forgetQuery(known.Node)
+		}
+	}
+	if received.QueryID == g.Starts.get(self).Nonce {
+		c.replies[p.name] = received
+	}
+	if received.Configuration.Lineage == g.Configuration.Lineage && received.Configuration.Index > c.configuration.Index {
+		c.configuration = received.Configuration
+	}
+	g.advanceConfirmation()
+}
+
+// getReply returns the reply of node, unless it has started again since.
+func (g *group) getReply(node string) *reply {
+	if received := g.confirmation.replies[node]; received != nil && !received.Starts.get(node).isBefore(g.Starts.get(node)) {
+		return received
+	}
+	return nil
+}
+
+// listKnownNodes returns the other members of c and the other nodes that should have a replica.
+func (g *group) listKnownNodes(c *configuration) []string {
+	placement := g.settings.placement
+	names := slices.Clone(placement.Nodes[:min(len(placement.Nodes), placement.ReplicaCount)])
+	for _, m := range c.Members {
+		names = append(names, m.Node)
+	}
+	if g.confirmation != nil {
+		names = append(names, g.confirmation.contact)
+	}
+	if g.creation != 0 {
+		names = append(names, placement.Nodes...)
+	}
+	slices.Sort(names)
+	return slices.DeleteFunc(slices.Compact(names), func(name string) bool { return name == "" || name == g.node.options.Name })
+}
+
+func (g *group) tickConfirmation() {
+	c := g.confirmation
+	if !g.isLogged && g.creation == 0 && !c.configuration.isKnown() && g.node.clock-c.startedAt > g.node.limits.DemotionTimeout {
+		g.remove()
+		return
+	}
+	c.queried = c.queried[:0]
+	if g.node.clock >= c.startedAt {
+		for _, name := range g.listKnownNodes(&c.configuration) {
+			g.sendQuery(name) // A reply changes when its sender is confirmed or learns of a new configuration.
+		}
+	}
+	g.advanceConfirmation()
+}
+
+func (g *group) sendQuery(name string) {
+	if c, p := g.confirmation, g.node.getPeer(name); p.isConnected() && !slices.Contains(c.queried, name) {
+		c.queried = append(c.queried, name)
+		g.send(p, &message{Kind: kindQuery, Start: g.Starts.get(g.node.options.Name)})
+	}
+}
+
+// advanceConfirmation asks the nodes whose replies are missing, and starts Raft once the replies suffice.
+func (g *group) advanceConfirmation() {
+	c := g.confirmation
+	if c == nil || g.node.clock < c.startedAt {
+		return
+	}
+	for _, name := range g.listKnownNodes(&c.configuration) {
+		if g.getReply(name) == nil {
+			g.sendQuery(name)
+		}
+	}
+	switch {
+	case g.canFormGroup():
+		g.wakeDatabaseTask()
+	case c.configuration.isKnown() && len(g.listMissingVoters()) == 0 && g.hasTrustworthyReplies() &&
+		(!c.configuration.isSoleVoter(g.node.options.Name) || g.hasAskedReachableNodes()):
+		g.finishConfirmation()
+	}
+}
+
+func (g *group) listMissingVoters() (names []string) {
+	for _, m := range g.confirmation.configuration.Members {
+		if m.hasVote() && m.Node != g.node.options.Name && g.getReply(m.Node) == nil {
+			names = append(names, m.Node)
+		}
+	}
+	return names
+}
+
+// listVotersWithoutHistory returns the voters that are known to have lost their logs.
+func (g *group) listVotersWithoutHistory() (names []string) {
+	for _, m := range g.confirmation.configuration.Members {
+		received := g.getReply(m.Node)
+		if m.hasVote() && (m.Node == g.node.options.Name && !g.HasHistory || received != nil && !g.isOfSameHistory(received)) {
+			names = append(names, m.Node)
+		}
+	}
+	return names
+}
+
+func (g *group) isOfSameHistory(received *reply) bool {
+	return received.HasHistory && received.Configuration.Lineage == g.Configuration.Lineage
+}
+
+func (g *group) hasTrustworthyReplies() bool {
+	return len(g.listVotersWithoutHistory()) == 0 || g.confirmation.configuration.intersectsEveryQuorum(func(node string) bool {
+		received := g.getReply(node)
+		return received != nil && received.IsConfirmed && g.isOfSameHistory(received)
+	})
+}
+
+// hasAskedReachableNodes lets a replica that needs no reply learn whether its disk predates the growth of its
+// group. It does not wait for nodes that refuse connections, and for the others at most one election timeout.
+func (g *group) hasAskedReachableNodes() bool {
+	c, n := g.confirmation, g.node
+	return n.clock-c.startedAt > n.limits.ElectionTimeout || !slices.ContainsFunc(g.listKnownNodes(&c.configuration), func(name string) bool {
+		p := n.getPeer(name)
+		return g.getReply(name) == nil && (p.isDialing || p.isConnected())
+	})
+}
+
+func (g *group) finishConfirmation() {
+	c := g.confirmation
+	var leader *peer
+	for _, name := range g.listKnownNodes(&c.configuration) {
+		received := g.getReply(name)
+		if received == nil || !g.isOfSameHistory(received) {
+			continue
+		}
+		if received.Term > g.Term {
+			g.Term, g.Vote, leader = received.Term, 0, nil
+		}
+		// A learner's log can end with entries that no voter has, and that no leader would replace.
+		if c.configuration.hasVoter(name) {
+			g.Floor = pickLatest(g.Floor, received.Last)
+		}
+		if received.IsLeader && received.Term == g.Term {
+			leader = g.node.getPeer(name)
+		}
+	}
+	if g.Vote == 0 {
+		g.Vote = getRaftID(g.node.options.Name)
+	}
+	if !g.HasHistory {
+		g.Configuration = c.configuration
+	}
+	g.HasHistory, g.creation = true, 0
+	g.recoveryTarget = pickLatest(g.Floor, g.log.getLast())
+	g.logState()
+	g.startRaft()
+	g.logEvent("replica is confirmed", "term", g.Term, "last_index", g.log.getLastIndex(), "floor_index", g.Floor.Index)
+	if g.setLeader(leader); leader == nil {
+		g.startElection()
+	}
+	g.sendReport()
+}

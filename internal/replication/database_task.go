@@ -1,0 +1,338 @@
+package replication
+
+import (
+	"errors"
+	"math"
+	"time"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+)
+
+// applyBatchBytes is the size from which committed changes are applied before the next tick.
+const applyBatchBytes = 4 << 20
+
+// errInterrupted reports that the replica's data was discarded during an operation on it.
+var errInterrupted = errors.New("the replica was reset")
+
+// databaseState belongs to the task that does all I/O on a group's database, one step at a time. The task exists
+// only while it has work.
+type databaseState struct {
+	database Database
+	// dataVersion changes whenever the result of a running step becomes void.
+	dataVersion uint64
+	hasTask     bool
+	// mustClose asks for database to be closed. It is then opened again if the replica has data.
+	mustClose bool
+	isRemoved bool
+	// databaseErr is the failure of the latest step. The next tick clears isFailing, and the task tries again.
+	databaseErr error
+	isFailing   bool
+
+	// writtenIndex is the entry up to which the database has the changes, not necessarily synced.
+	writtenIndex uint64
+	// requestedIndex is the change up to which the task is to apply. It becomes applyIndex once the log is synced,
+	// so that the database is never ahead of the log.
+	requestedIndex, applyIndex uint64
+	// recoveryTarget is an entry that follows every change that the files can have had when they were opened.
+	recoveryTarget              position
+	canFinishRecovery, isUsable bool
+	// checkpointIndex is the entry up to which the database must be durable before the log's older file is reused.
+	checkpointIndex uint64
+	// nextSyncAt and verifyAt are on Node.clock.
+	nextSyncAt, verifyAt time.Duration
+
+	installation *installation
+	// snapshotWriter is that of the installation with the id writtenStreamID.
+	snapshotWriter  SnapshotWriter
+	writtenStreamID uint64
+}
+
+func (g *group) needsSync() bool {
+	return g.HasData && !g.isRemoved && g.Durable.Index < g.checkpointIndex
+}
+
+func (g *group) wakeDatabaseTask() {
+	if !g.hasTask && g.chooseDatabaseStep() != nil {
+		g.hasTask = true
+		g.node.startTask(g.runDatabaseTask)
+	}
+}
+
+func (g *group) runDatabaseTask() {
+	for step := g.chooseDatabaseStep(); step != nil; step = g.chooseDatabaseStep() {
+		if err := step(); err != nil && !errors.Is(err, errInterrupted) {
+			g.handleDatabaseError(err)
+		}
+	}
+	g.hasTask = false
+}
+
+// chooseDatabaseStep returns the most urgent step, or nil.
+func (g *group) chooseDatabaseStep() func() error {
+	n := g.node
+	switch {
+	case g.snapshotWriter != nil && (n.isClosed || !g.installation.isActive(g.writtenStreamID)):
+		return g.abortSnapshot
+	case g.database != nil && (g.mustClose || n.isClosed):
+		if g.writer != nil {
+			return nil
+		}
+		return g.closeDatabase
+	case n.isClosed || g.isFailing || n.groupsByInstance[g.instance] != g:
+		return nil
+	case g.isRemoved:
+		return g.removeDatabase
+	case g.canFormGroup():
+		return g.formGroup
+	case g.installation.hasPiece():
+		return g.writeSnapshotPiece
+	case !g.HasData:
+		return nil
+	case g.database == nil:
+		return g.openDatabase
+	}
+	return g.chooseStepOnOpenDatabase()
+}
+
+func (g *group) chooseStepOnOpenDatabase() func() error {
+	switch clock := g.node.clock; {
+	case g.writer == nil && (g.applyIndex > g.writtenIndex || g.canFinishRecovery && !g.isUsable):
+		return g.applyChanges
+	case g.needsSync() && clock >= g.nextSyncAt:
+		return g.syncDatabase
+	case !g.isUsable:
+		return nil
+	case g.findWaitingStream() != nil:
+		return g.sendSnapshotPiece
+	case clock >= g.verifyAt:
+		return g.verifyDatabase
+	}
+	return nil
+}
+
+// runUnlocked runs operation without the mutex.
+func (g *group) runUnlocked(operation func() error) error {
+	version := g.dataVersion
+	g.node.unlock()
+	err := operation()
+	g.node.mutex.Lock()
+	if g.dataVersion != version || g.node.isClosed {
+		return errInterrupted
+	}
+	return err
+}
+
+func (g *group) tickDatabase() {
+	g.isFailing = false
+	g.refreshWrittenIndex()
+	g.requestApply()
+	if g.installation != nil && g.node.clock-g.installation.receivedAt > g.node.limits.DemotionTimeout && !g.installation.hasPiece() {
+		g.installation = nil
+	}
+	g.wakeDatabaseTask()
+}
+
+// refreshWrittenIndex accounts for the commits of a Writer's holder.
+func (g *group) refreshWrittenIndex() {
+	if g.writer != nil && !g.mustClose {
+		g.writtenIndex = max(g.writtenIndex, min(g.database.GetVersion().Index, g.changeIndex))
+	}
+}
+
+// requestApply lets the task apply the changes that are committed now.
+func (g *group) requestApply() {
+	isRecovered := g.raft != nil && !g.log.getPosition(g.commitIndex).isBefore(g.recoveryTarget)
+	if !g.HasData || g.writer != nil || g.changeIndex <= max(g.requestedIndex, g.writtenIndex) && (g.canFinishRecovery || !isRecovered) {
+		return
+	}
+	index, version := g.changeIndex, g.dataVersion
+	g.requestedIndex = index
+	g.node.runAfterSync(func() {
+		if g.dataVersion == version {
+			g.applyIndex, g.canFinishRecovery = index, g.canFinishRecovery || isRecovered
+			g.wakeDatabaseTask()
+		}
+	})
+}
+
+func (g *group) applyChanges() error {
+	database, last, finishesRecovery := g.database, max(g.applyIndex, g.writtenIndex), g.canFinishRecovery && !g.isUsable
+	// The database is ahead of writtenIndex if it was closed cleanly, or if a commit's outcome was unknown.
+	entries := g.log.copyEntries(min(max(g.writtenIndex, database.GetVersion().Index), last), last, math.MaxInt)
+	if err := g.runUnlocked(func() error {
+		if changes := new(changeAssembler).addEntries(entries); len(changes) > 0 {
+			if err := database.Apply(changes); err != nil {
+				return err
+			}
+		}
+		if !finishesRecovery {
+			return nil
+		}
+		if index := database.GetVersion().Index; index > last {
+			return base.Errorf(base.CodeCorrupt, "the database is at entry %d, but the latest committed change is entry %d", index, last)
+		}
+		return database.FinishRecovery()
+	}); err != nil {
+		return err
+	}
+	g.writtenIndex, g.isUsable = last, g.isUsable || finishesRecovery
+	g.clearDatabaseError()
+	if g.leadership != nil {
+		g.node.options.Notify()
+	}
+	return nil
+}
+
+func (g *group) openDatabase() error {
+	var database Database
+	durable := g.Durable
+	err := g.runUnlocked(func() (err error) {
+		database, err = g.node.options.Storage.Open(g.instance, durable)
+		return err
+	})
+	if g.database = database; err != nil {
+		return err
+	}
+	index := database.GetVersion().Index
+	if index < g.log.base.Index {
+		return base.Errorf(base.CodeCorrupt, "the database is at entry %d, but the log begins after entry %d", index, g.log.base.Index)
+	}
+	g.writtenIndex = min(index, g.changeIndex)
+	g.mustClose = false
+	g.clearDatabaseError()
+	g.requestApply()
+	return nil
+}
+
+func (g *group) closeDatabase() error {
+	database := g.database
+	g.database, g.mustClose = nil, false
+	g.node.unlock()
+	err := database.Close()
+	g.node.mutex.Lock()
+	if err != nil {
+		g.logWarning("closing the replica failed", "error", err)
+	}
+	return nil
+}
+
+func (g *group) removeDatabase() error {
+	if g.isLogged {
+		if err := g.runUnlocked(func() error { return g.node.options.Storage.Remove(g.instance) }); err != nil {
+			return err
+		}
+		g.node.appendRecord(&logRecord{Kind: recordRemoval, Instance: g.instance})
+	}
+	g.node.deleteGroup(g)
+	g.node.finishCheckpoint()
+	g.node.options.Notify()
+	return nil
+}
+
+func (g *group) syncDatabase() error {
+	var version Version
+	database := g.database
+	g.nextSyncAt = g.node.clock + 1
+	if err := g.runUnlocked(func() (err error) {
+		database.RequestCheckpoint()
+		version, err = database.Sync()
+		return err
+	}); err != nil {
+		if !errors.Is(err, errInterrupted) {
+			g.invalidateDatabase() // The failed sync may have dropped writes.
+		}
+		return err
+	}
+	g.node.counters.DatabaseSyncs++
+	if version.Index > g.Durable.Index {
+		g.Durable = version
+		g.logState()
+		g.node.finishCheckpoint()
+	}
+	return nil
+}
+
+func (g *group) verifyDatabase() error {
+	n, database, isDone := g.node, g.database, false
+	g.verifyAt = n.clock + 1
+	err := g.runUnlocked(func() (err error) {
+		isDone, err = database.VerifyNext(int(float64(n.limits.VerifyBytesPerSecond) * n.limits.HeartbeatInterval.Seconds()))
+		return err
+	})
+	if err == nil {
+		g.clearDatabaseError()
+	}
+	if isDone && err == nil {
+		g.verifyAt = n.clock + n.limits.VerifyInterval
+		n.counters.Verifications++
+	}
+	return err
+}
+
+// invalidateDatabase ends all use of the open database.
+func (g *group) invalidateDatabase() {
+	g.abandonWriter(errReplaced)
+	g.dataVersion++
+	g.mustClose, g.isUsable, g.canFinishRecovery, g.installation = true, false, false, nil
+	g.requestedIndex, g.applyIndex = 0, 0
+	g.recoveryTarget = pickLatest(g.recoveryTarget, g.log.getPosition(g.commitIndex))
+	if g.leadership != nil {
+		g.leadership.abortStreams()
+	}
+	g.wakeDatabaseTask()
+}
+
+// installDatabase continues from a database that is durable at version, whose entry is at.
+func (g *group) installDatabase(database Database, at position, version Version, recoveryTarget position) {
+	g.stopRaft()
+	if !g.log.contains(at) {
+		g.log, g.commitIndex, g.changeIndex = memoryLog{base: at}, at.Index, at.Index
+	}
+	g.commitWithoutRaft(at.Index)
+	g.changeIndex = max(g.changeIndex, at.Index)
+	g.log.trim(at.Index)
+	g.dataVersion++
+	g.database, g.mustClose, g.HasData, g.Durable, g.writtenIndex = database, false, true, version, at.Index
+	g.isUsable, g.canFinishRecovery, g.recoveryTarget, g.requestedIndex, g.applyIndex = false, false, recoveryTarget, 0, 0
+	g.databaseErr = nil
+	g.logState()
+	g.logBase()
+	g.node.finishCheckpoint()
+	g.startRaft()
+	g.requestApply()
+}
+
+func (g *group) clearDatabaseError() {
+	if g.databaseErr != nil {
+		g.databaseErr = nil
+		g.node.options.Notify()
+	}
+}
+
+func (g *group) handleDatabaseError(err error) {
+	self := g.node.options.Name
+	isDamaged := base.GetCode(err) == base.CodeCorrupt && g.HasData
+	switch {
+	case isDamaged && !g.Configuration.isSoleVoter(self):
+		g.node.options.Logger.Error("replica is damaged, and will be replaced with a snapshot", "replica", g.instance, "error", err)
+		g.node.counters.DamagedReplicas++
+		g.HasData, g.databaseErr = false, nil
+		g.logState()
+		g.invalidateDatabase()
+		g.node.finishCheckpoint()
+		g.sendReport()
+		g.maintainLeadership()
+	case isDamaged && g.database == nil && g.Configuration.Continuation == 0:
+		// There is no other copy, so an operator has probably put a backup in its place.
+		g.logWarning("the only replica does not match the log, and starts a new group", "error", err)
+		g.forgetGroup("")
+		g.creation = AdoptDatabase
+		g.advanceConfirmation()
+	default:
+		if g.databaseErr == nil {
+			g.node.options.Logger.Error("replica cannot use its database", "replica", g.instance, "error", err)
+		}
+		g.databaseErr, g.isFailing = err, true
+		g.node.options.Notify()
+	}
+}

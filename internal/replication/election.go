@@ -1,0 +1,133 @@
+package replication
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+)
+
+// campaignJitter spreads the first campaigns of the followers that have lost their leader at the same moment.
+const campaignJitter = 10 * time.Millisecond
+
+// election is a replica's view of who leads. Campaigns begin with Raft's pre-vote, which a replica ignores while
+// it hears its leader, so a campaign that starts too early changes nothing.
+type election struct {
+	// leader is nil if this node leads or knows no leader.
+	leader *peer
+	// leaderSeenAt is on Node.clock.
+	leaderSeenAt  time.Duration
+	campaignAlarm base.Alarm
+	isCampaigning bool
+	campaignCount int
+}
+
+func (g *group) setLeader(p *peer) {
+	if g.leader != p {
+		g.leader = p
+		g.node.options.Notify()
+	}
+	if p == nil {
+		return
+	}
+	g.leaderSeenAt = g.node.clock
+	if g.isCampaigning {
+		g.isCampaigning = false
+		g.campaignAlarm.Stop()
+	}
+}
+
+func (g *group) handleRole(role raft.StateType) {
+	switch {
+	case role != raft.StateLeader:
+		g.endLeadership()
+	case g.leadership == nil:
+		g.setLeader(nil)
+		g.isCampaigning = false
+		g.campaignAlarm.Stop()
+		g.beginLeadership()
+	}
+}
+
+func (g *group) tickFollower() {
+	n := g.node
+	silence := n.clock - g.leaderSeenAt
+	if g.leader != nil && silence > n.getTimeout(g.leader) {
+		g.setLeader(nil)
+	}
+	if g.leader != nil {
+		return
+	}
+	g.startElection()
+	// The replies show whether the group has removed this replica, or continues without it.
+	if silence >= n.limits.ElectionTimeout && silence%n.limits.ElectionTimeout < n.limits.HeartbeatInterval {
+		for _, name := range g.listKnownNodes(&g.Configuration) {
+			g.send(n.getPeer(name), &message{Kind: kindQuery})
+		}
+	}
+}
+
+func (g *group) startElection() {
+	if g.isCampaigning || g.raft == nil {
+		return
+	}
+	g.campaignCount = 0
+	delay := time.Duration(g.node.random.Int64N(int64(campaignJitter)))
+	switch {
+	case g.Configuration.isSoleVoter(g.node.options.Name):
+		delay = 0
+	case !g.canRun():
+		delay += 2 * campaignJitter
+	}
+	g.scheduleCampaign(delay)
+}
+
+func (g *group) scheduleCampaign(delay time.Duration) {
+	if g.leadership == nil {
+		g.isCampaigning = true
+		g.campaignAlarm.Reset(delay)
+	}
+}
+
+// drawRetryDelay doubles with each campaign, until an election has the time to finish.
+func (g *group) drawRetryDelay() time.Duration {
+	delay := min(4*campaignJitter<<min(g.campaignCount, 16), g.node.limits.ElectionTimeout) + 4*g.node.log.meanSync
+	return delay + time.Duration(g.node.random.Int64N(int64(delay)))
+}
+
+func (g *group) canCampaign() bool {
+	return g.Configuration.hasVoter(g.node.options.Name) && !g.log.getLast().isBefore(g.Floor) && !g.node.isLogStalled()
+}
+
+func (g *group) campaign() {
+	if !g.isCampaigning {
+		return
+	}
+	if g.isCampaigning = false; !g.canCampaign() {
+		return
+	}
+	g.scheduleCampaign(g.drawRetryDelay())
+	g.campaignCount++
+	_ = g.raft.Campaign() // It cannot be refused.
+	g.handleReady()
+}
+
+func (g *group) handleVoteRequest(p *peer, m *raftpb.Message) {
+	if (position{m.GetLogTerm(), m.GetIndex()}).isBefore(g.Floor) || m.GetType() == raftpb.MsgPreVote && g.hasLiveLeaderOtherThan(p) {
+		return
+	}
+	g.step(m)
+	if m.GetType() == raftpb.MsgVote && g.Vote == m.GetFrom() {
+		g.scheduleCampaign(g.drawRetryDelay())
+	}
+}
+
+func (g *group) hasLiveLeaderOtherThan(candidate *peer) bool {
+	if g.leadership != nil {
+		return g.leadership.hasQuorum() && !g.node.isLogStalled()
+	}
+	// The followers' ticks are not aligned, so the first one to time out is up to one interval ahead.
+	return g.leader != nil && g.leader != candidate && g.node.clock-g.leaderSeenAt < g.node.getTimeout(g.leader)-g.node.limits.HeartbeatInterval
+}

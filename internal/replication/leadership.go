@@ -1,0 +1,284 @@
+package replication
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+)
+
+// leadership is the state of a leader during one term. Its times are on Node.clock.
+type leadership struct {
+	*group
+	followers []*follower
+	shipping
+	// previousCommitIndex is the commit index at the last tick, which a follower must have to count as current.
+	previousCommitIndex uint64
+	// proposedConfigurationIndex is the entry of the latest proposed configuration.
+	proposedConfigurationIndex uint64
+	// successor is a follower that should lead instead, and transferAt is when the transfer to it began, or 0.
+	successor  *follower
+	transferAt time.Duration
+}
+
+// follower is a leader's view of another member.
+type follower struct {
+	peer *peer
+	// matchIndex is the entry up to which Raft considers the follower's log equal to the leader's.
+	matchIndex uint64
+	// retainedIndex is the entry after which the leader keeps its log for the follower.
+	retainedIndex uint64
+	// isRestarted is set from a new start until a report has shown that the follower still has matchIndex.
+	isRestarted bool
+
+	// report is the latest one, and its Term is 0 if there is none.
+	report                         report
+	respondedAt                    time.Duration
+	needsSnapshot, wasSentSnapshot bool
+	stream                         *stream
+	// retryStreamAt and retryTransferAt delay the next attempt after a failure.
+	retryStreamAt, retryTransferAt time.Duration
+
+	// isEager says that the follower gets each entry at once. For the others, held collects them.
+	isEager   bool
+	held      *raftpb.Message
+	heldBytes int
+	// mayProbe lets an append without entries pass, with which Raft detects lost messages.
+	mayProbe bool
+}
+
+func (g *group) beginLeadership() {
+	g.leadership = &leadership{group: g, previousCommitIndex: g.commitIndex}
+	g.leadership.updateFollowers()
+	g.node.counters.ElectionsWon++
+	g.logEvent("replica leads", "term", g.Term)
+	g.node.options.Notify()
+}
+
+func (g *group) endLeadership() {
+	if g.leadership == nil {
+		return
+	}
+	g.leadership.abortStreams()
+	g.leadership, g.leaderSeenAt = nil, g.node.clock
+	g.hedgeAlarm.Stop()
+	if g.writer != nil {
+		g.writer.cancelReadRound()
+	}
+	g.node.options.Notify()
+}
+
+// stepDown ends the term's leadership. A later one starts without any record of the followers' logs.
+func (l *leadership) stepDown(reason string) {
+	l.logWarning("leader steps down", "reason", reason)
+	l.startRaft()
+	l.startElection()
+}
+
+// isReady reports whether the leader has committed an entry of its term, and so knows all committed entries.
+func (l *leadership) isReady() bool {
+	return l != nil && l.log.getPosition(l.commitIndex).Term == l.Term
+}
+
+func (l *leadership) updateFollowers() {
+	var followers []*follower
+	for _, m := range l.Configuration.Members {
+		f := l.findFollower(m.Node)
+		if f == nil && m.Node != l.node.options.Name {
+			f = &follower{peer: l.node.getPeer(m.Node), retainedIndex: l.log.base.Index, respondedAt: l.node.clock}
+		}
+		if f != nil {
+			followers = append(followers, f)
+		}
+	}
+	l.followers = followers
+	l.selectEagerFollowers()
+}
+
+func (l *leadership) findFollower(node string) *follower {
+	if index := slices.IndexFunc(l.followers, func(f *follower) bool { return f.peer.name == node }); index >= 0 {
+		return l.followers[index]
+	}
+	return nil
+}
+
+func (l *leadership) isResponding(f *follower) bool {
+	return f.peer.isConnected() && l.node.clock-f.respondedAt <= l.node.getTimeout(f.peer)
+}
+
+// isCurrent reports whether f has a working copy that is at most one tick behind.
+func (l *leadership) isCurrent(f *follower) bool {
+	return f.report.HasData && l.isResponding(f) && !f.needsSnapshot && !f.isRestarted &&
+		f.matchIndex >= max(l.previousCommitIndex, l.Configuration.Index)
+}
+
+func (l *leadership) hasQuorum() bool {
+	return l.Configuration.hasQuorum(func(node string) bool {
+		f := l.findFollower(node)
+		return f == nil || l.isResponding(f)
+	})
+}
+
+func (l *leadership) tick() {
+	n := l.node
+	hasRecentQuorum := l.Configuration.hasQuorum(func(node string) bool {
+		f := l.findFollower(node)
+		return f == nil || n.clock-f.respondedAt <= 2*n.getTimeout(f.peer)
+	})
+	if !hasRecentQuorum {
+		l.stepDown("no majority responds")
+		return
+	}
+	for _, f := range l.followers {
+		if s := f.stream; s != nil && s.sentCount > s.writtenCount && n.clock-s.progressAt > 2*n.getTimeout(f.peer) {
+			f.abortStream()
+		}
+	}
+	l.selectEagerFollowers()
+	l.maintainLeadership()
+	if l.leadership != l {
+		return
+	}
+	l.previousCommitIndex = l.commitIndex
+	l.sendHeartbeats()
+	l.refreshWrittenIndex()
+	l.log.trim(min(l.getTrimIndex(), l.writtenIndex))
+	l.writer.resume()
+}
+
+// getTrimIndex returns the entry up to which no follower needs the log. One that needs earlier entries than the
+// log has does not count, because it gets a snapshot.
+func (l *leadership) getTrimIndex() uint64 {
+	index := l.commitIndex
+	for _, f := range l.followers {
+		needed := f.retainedIndex
+		if f.stream != nil {
+			needed = f.stream.sentIndex
+		} else if f.needsSnapshot {
+			continue
+		}
+		if needed >= l.log.base.Index {
+			index = min(index, needed)
+		}
+	}
+	return index
+}
+
+// handleLeaderProgress follows the commit of a configuration, or of the term's first entry.
+func (g *group) handleLeaderProgress() {
+	g.leadership.sendHeartbeats()
+	g.requestApply()
+	g.maintainLeadership()
+	g.writer.resume()
+	g.node.options.Notify()
+}
+
+func (l *leadership) handleResponse(p *peer, m *raftpb.Message) {
+	f := l.findFollower(p.name)
+	if f == nil || m.GetIndex() > l.log.getLastIndex() {
+		return
+	}
+	isAcknowledgement := m.GetType() == raftpb.MsgAppResp && !m.GetReject()
+	hasAdvanced, wasCurrent := isAcknowledgement && m.GetIndex() > f.matchIndex, l.isCurrent(f)
+	if hasAdvanced {
+		f.matchIndex, f.retainedIndex, f.respondedAt, f.isRestarted = m.GetIndex(), m.GetIndex(), l.node.clock, false
+	}
+	l.step(m)
+	if m.GetType() == raftpb.MsgHeartbeatResp {
+		f.mayProbe = false
+	}
+	if hasAdvanced && !wasCurrent && l.leadership == l && l.isCurrent(f) {
+		l.maintainLeadership()
+	}
+}
+
+func (l *leadership) handleRestart(node string) {
+	if f := l.findFollower(node); f != nil {
+		f.isRestarted, f.report = f.matchIndex > 0, report{}
+		f.abortStream()
+		f.retryStreamAt = 0
+	}
+}
+
+func (l *leadership) handleDisconnection(p *peer) {
+	if f := l.findFollower(p.name); f != nil {
+		f.abortStream()
+		f.held, f.heldBytes = nil, 0
+		l.raft.ReportUnreachable(getRaftID(p.name))
+		l.selectEagerFollowers()
+		l.sendToAllFollowers()
+	}
+}
+
+func (l *leadership) handleReport(p *peer, received report) {
+	f := l.findFollower(p.name)
+	if f == nil {
+		return
+	}
+	isFirst, neededSnapshot := f.report.Term == 0, f.needsSnapshot
+	f.report, f.respondedAt, f.mayProbe = received, l.node.clock, true
+	l.updateStream(f)
+	isMatching := received.HasData && l.log.contains(received.Last)
+	f.needsSnapshot = !received.HasData || !isMatching && l.needsCompactedEntries(f)
+	switch {
+	case f.needsSnapshot:
+		f.isRestarted = f.matchIndex > 0
+	case f.isRestarted && (!isMatching || received.Last.Index < f.matchIndex):
+		// Raft never lowers its record of a follower's log within a term.
+		l.stepDown("a follower has lost entries that it acknowledged")
+		return
+	default:
+		f.isRestarted = false
+		f.stream = nil
+	}
+	if isMatching && (neededSnapshot || isFirst) {
+		// The entry is committed, so this acknowledgement needs no sync. It tells Raft where to continue.
+		fields := raftFields{messageType: raftpb.MsgAppResp, from: getRaftID(p.name), term: l.Term, index: min(received.Last.Index, l.commitIndex)}
+		l.handleResponse(p, newRaftMessage(fields))
+		l.sendHeartbeats()
+	}
+	l.maintainLeadership()
+}
+
+func (l *leadership) needsCompactedEntries(f *follower) (isNeeded bool) {
+	l.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		isNeeded = isNeeded || id == getRaftID(f.peer.name) && progress.Next <= l.log.base.Index
+	})
+	return isNeeded || f.report.Last.Index < l.log.base.Index
+}
+
+func (l *leadership) updateStream(f *follower) {
+	s, state := f.stream, &f.report
+	if s == nil || state.StreamID != s.id {
+		return
+	}
+	if state.IsWriting || state.PieceCount > s.writtenCount {
+		s.progressAt = l.node.clock
+	}
+	s.writtenCount = min(max(s.writtenCount, state.PieceCount), s.sentCount)
+	if state.HasFailed || s.isSent && s.writtenCount == s.sentCount {
+		f.abortStream()
+	}
+	l.wakeDatabaseTask()
+}
+
+func (l *leadership) startStream(f *follower) {
+	n := l.node
+	if f.wasSentSnapshot && !f.report.HasData {
+		l.verifyAt = min(l.verifyAt, n.clock) // The follower may have refused a copy of a damaged database.
+	}
+	f.stream = &stream{id: n.drawID(), sentIndex: l.log.base.Index, progressAt: n.clock}
+	f.retryStreamAt, f.wasSentSnapshot = n.clock+n.limits.ElectionTimeout, true
+	l.logEvent("snapshot is being sent", "peer", f.peer.name)
+	l.wakeDatabaseTask()
+}
+
+func (f *follower) abortStream() { f.stream = nil }
+
+func (l *leadership) abortStreams() {
+	for _, f := range l.followers {
+		f.abortStream()
+	}
+}

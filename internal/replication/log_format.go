@@ -1,0 +1,174 @@
+package replication
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/cespare/xxhash/v2"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/binenc"
+)
+
+// A file of the log is a sequence of batches, each of which one sync made durable:
+//
+//	checksum (8 bytes) | length of the records (8 bytes) | records
+//
+// The checksum covers the length and the records, and is seeded with that of the previous batch. Files are
+// overwritten in place, and a batch that remains from earlier use therefore fails its checksum.
+const (
+	batchHeaderBytes = 16
+	logVersion       = 1
+)
+
+type recordKind uint8
+
+const (
+	// recordHeader begins a file. Its batch also has the state, base and later entries of every group.
+	recordHeader recordKind = iota + 1
+	// recordOpen follows each Open. Its random value keeps later batches from matching earlier ones.
+	recordOpen
+	// recordCheckpoint says that every database is durable up to its base in this file, which makes the other file obsolete.
+	recordCheckpoint
+	recordState
+	// recordBase says that the database has the entries up to the given one, and that the log continues from there.
+	recordBase
+	recordEntries
+	recordCommit
+	// recordRemoval discards all earlier records of a group.
+	recordRemoval
+)
+
+// logHeader identifies a file of the log.
+type logHeader struct {
+	Version uint64
+	// Sequence numbers the files in the order of their use.
+	Sequence      uint64
+	Service, Name string
+}
+
+// logRecord holds the fields of every kind of record.
+type logRecord struct {
+	Kind        recordKind
+	Header      logHeader
+	Nonce       uint64
+	Instance    string
+	State       durableState
+	Base        position
+	Entries     []*raftpb.Entry
+	CommitIndex uint64
+}
+
+// codeRecord returns false for an unknown kind.
+func codeRecord(c *binenc.Coder, record *logRecord) bool {
+	binenc.Uint(c, &record.Kind)
+	if record.Kind >= recordState {
+		binenc.String(c, &record.Instance)
+	}
+	switch record.Kind {
+	case recordHeader:
+		binenc.Uint(c, &record.Header.Version)
+		binenc.Uint(c, &record.Header.Sequence)
+		binenc.String(c, &record.Header.Service)
+		binenc.String(c, &record.Header.Name)
+		binenc.Fixed64(c, &record.Nonce)
+	case recordOpen:
+		binenc.Fixed64(c, &record.Nonce)
+	case recordState:
+		codeDurableState(c, &record.State)
+	case recordBase:
+		codePosition(c, &record.Base)
+	case recordEntries:
+		codeEntries(c, &record.Entries)
+	case recordCommit:
+		binenc.Uint(c, &record.CommitIndex)
+	case recordCheckpoint, recordRemoval: // They have no further fields.
+	default:
+		return false
+	}
+	return true
+}
+
+func codeVersion(c *binenc.Coder, value *Version) {
+	binenc.Uint(c, &value.Index)
+	binenc.Fixed64(c, &value.Checksum)
+}
+
+func codeDurableState(c *binenc.Coder, state *durableState) {
+	binenc.Uint(c, &state.Term)
+	binenc.Fixed64(c, &state.Vote)
+	codePosition(c, &state.Floor)
+	codeStartTable(c, &state.Starts)
+	codeConfiguration(c, &state.Configuration)
+	c.Bool(&state.HasHistory)
+	c.Bool(&state.HasData)
+	codeVersion(c, &state.Durable)
+}
+
+func decodeRecords(data []byte) (records []logRecord, err error) {
+	for decoder := binenc.NewDecoder(data); len(decoder.Buffer()) > 0; {
+		var record logRecord
+		isKnown := codeRecord(&decoder, &record)
+		switch {
+		case record.Kind == recordHeader && record.Header.Version != logVersion:
+			return nil, fmt.Errorf("its version is %d, and this build reads version %d", record.Header.Version, logVersion)
+		case decoder.Err() != nil:
+			return nil, decoder.Err()
+		case !isKnown:
+			return nil, fmt.Errorf("record kind %d is unknown", record.Kind)
+		}
+		records = append(records, record)
+	}
+	return records, nil
+}
+
+// sealBatch fills in the header of batch, and returns its checksum.
+func sealBatch(batch []byte, previousChecksum uint64) uint64 {
+	binary.LittleEndian.PutUint64(batch[8:], uint64(len(batch)-batchHeaderBytes))
+	checksum := computeBatchChecksum(batch, previousChecksum)
+	binary.LittleEndian.PutUint64(batch, checksum)
+	return checksum
+}
+
+func computeBatchChecksum(batch []byte, previousChecksum uint64) uint64 {
+	var digest xxhash.Digest
+	digest.ResetWithSeed(previousChecksum)
+	_, _ = digest.Write(batch[8:]) // A Digest never fails.
+	return digest.Sum64()
+}
+
+// logFile is a file of the log, and the end of its valid batches.
+type logFile struct {
+	base.File
+	size, offset int64
+	checksum     uint64
+}
+
+// readBatch returns the records of the next batch, or nil at the end of the valid ones. A damaged batch cannot
+// be told from a torn one. It ends the log, which has the effect of a rollback of the disk.
+func (f *logFile) readBatch() ([]byte, error) {
+	var header [batchHeaderBytes]byte
+	if f.size-f.offset <= batchHeaderBytes {
+		return nil, nil
+	}
+	if _, err := f.ReadAt(header[:], f.offset); err != nil {
+		return nil, err
+	}
+	length := binary.LittleEndian.Uint64(header[8:])
+	if length == 0 || length > uint64(f.size-f.offset-batchHeaderBytes) {
+		return nil, nil
+	}
+	batch := make([]byte, batchHeaderBytes+length)
+	if count, err := f.ReadAt(batch, f.offset); err != nil && (count < len(batch) || !errors.Is(err, io.EOF)) {
+		return nil, err
+	}
+	checksum := computeBatchChecksum(batch, f.checksum)
+	if checksum != binary.LittleEndian.Uint64(batch) {
+		return nil, nil
+	}
+	f.offset, f.checksum = f.offset+int64(len(batch)), checksum
+	return batch[batchHeaderBytes:], nil
+}

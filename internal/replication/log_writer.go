@@ -1,0 +1,237 @@
+package replication
+
+import (
+	"context"
+	"errors"
+	"io"
+	"math"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/binenc"
+)
+
+const (
+	// growthBytes is by how many zeros a file grows, so that most syncs need no update of its metadata.
+	growthBytes = 256 << 10
+	// maxReusedBufferBytes bounds the buffers that are kept for reuse.
+	maxReusedBufferBytes = 4 << 20
+	// A rotation syncs every database. Within minRotationInterval of the previous one, it therefore waits until
+	// the file has urgentRotationFactor times Limits.RotationBytes.
+	minRotationInterval  = 2 * time.Second
+	urgentRotationFactor = 16
+)
+
+// logWriter appends the records of all groups to one of two files, with one sync for each batch.
+//
+// When that file is full, the log continues at the start of the other one, with each group's state and the entries
+// that its database does not have yet. The databases are then synced in the background, and a recordCheckpoint
+// frees the first file. The log's size therefore does not depend on any follower.
+type logWriter struct {
+	// files belong to the task that has set isFlushing.
+	files [2]logFile
+	lock  io.Closer
+	// fileIndex and sequence describe the file that receives next.
+	fileIndex      int
+	sequence       uint64
+	isCheckpointed bool
+	rotatedAt      time.Duration
+	// next collects records while current is being written.
+	next, current logBatch
+	isFlushing    bool
+	// flushStartedAt is on Node.clock, and includes failed attempts.
+	flushStartedAt time.Duration
+	meanSync       time.Duration
+	// err is the failure of the latest attempt to write current, which each tick repeats.
+	err    error
+	signal base.Signal
+}
+
+type logBatch struct {
+	// data is empty, or begins with space for the header.
+	data       []byte
+	fileIndex  int
+	beginsFile bool
+	callbacks  []func()
+}
+
+func (b *logBatch) isEmpty() bool { return len(b.data) == 0 && len(b.callbacks) == 0 }
+
+func (n *Node) appendRecord(record *logRecord) {
+	next := &n.log.next
+	if len(next.data) == 0 {
+		next.data, next.fileIndex = append(next.data, make([]byte, batchHeaderBytes)...), n.log.fileIndex
+	}
+	n.encoder = binenc.NewEncoder(next.data)
+	codeRecord(&n.encoder, record)
+	next.data = n.encoder.Buffer()
+}
+
+// runAfterSync calls callback, with the mutex, once all records that were appended so far are durable.
+func (n *Node) runAfterSync(callback func()) {
+	n.log.next.callbacks = append(n.log.next.callbacks, callback)
+}
+
+func (n *Node) canFlushLog() bool {
+	return !n.log.isFlushing && n.log.err == nil && !n.log.next.isEmpty() && !n.isClosed
+}
+
+// isLogStalled reports whether the disk has failed, or has taken far longer than usual.
+func (n *Node) isLogStalled() bool {
+	log := &n.log
+	return (log.isFlushing || log.err != nil) && n.clock-log.flushStartedAt >= max(n.limits.ElectionTimeout, 4*log.meanSync)
+}
+
+func (n *Node) runLogTask() {
+	for !n.isClosed {
+		if n.canFlushLog() {
+			n.flushLog()
+			continue
+		}
+		n.unlock()
+		_ = n.log.signal.Wait(context.Background()) // The context cannot end.
+		n.mutex.Lock()
+		if n.log.err != nil && !n.log.isFlushing && !n.isClosed {
+			n.writeCurrentBatch()
+		}
+	}
+	for n.log.isFlushing {
+		n.mutex.Unlock()
+		_ = n.log.signal.Wait(context.Background()) // The context cannot end.
+		n.mutex.Lock()
+	}
+	if n.log.err == nil {
+		n.flushLog() // A replica that was found damaged stays marked.
+	}
+}
+
+// flushLog makes the next batch durable, and releases the mutex meanwhile. It requires canFlushLog.
+func (n *Node) flushLog() {
+	log := &n.log
+	log.current, log.next = log.next, log.current
+	log.flushStartedAt = n.clock
+	if size := log.files[log.fileIndex].offset; log.isCheckpointed && !log.current.beginsFile && size >= int64(n.limits.RotationBytes) &&
+		(n.clock-log.rotatedAt >= minRotationInterval || size >= int64(n.limits.RotationBytes)*urgentRotationFactor) {
+		n.rotateLog()
+	}
+	n.writeCurrentBatch()
+}
+
+func (n *Node) writeCurrentBatch() {
+	log, batch := &n.log, &n.log.current
+	if len(batch.data) > 0 {
+		log.isFlushing = true
+		n.unlock()
+		start := n.scheduler.Now().Monotonic
+		err := log.writeBatch(batch, int64(n.limits.RotationBytes))
+		duration := n.scheduler.Now().Monotonic - start
+		n.mutex.Lock()
+		if log.isFlushing = false; n.isClosed {
+			log.signal.Notify()
+		}
+		if errors.Is(err, syscall.ENOSPC) {
+			err = base.Errorf(base.CodeDiskFull, "write the replication log: %w", err)
+		}
+		if err != nil && log.err == nil {
+			n.options.Logger.Error("writing the replication log failed", "error", err)
+		}
+		if log.err = err; err != nil {
+			return
+		}
+		log.meanSync += (min(duration, n.limits.ElectionTimeout+log.meanSync) - log.meanSync) / 8
+		n.counters.LogSyncs++
+		n.counters.LogBytes += uint64(len(batch.data))
+	}
+	if !n.isClosed {
+		for _, callback := range batch.callbacks {
+			callback()
+		}
+	}
+	clear(batch.callbacks)
+	*batch = logBatch{data: reuseBuffer(batch.data), callbacks: batch.callbacks[:0]}
+	n.sendFrames()
+}
+
+func reuseBuffer(buffer []byte) []byte {
+	if cap(buffer) > maxReusedBufferBytes {
+		return nil
+	}
+	return buffer[:0]
+}
+
+// writeBatch can be repeated after a failure. It then writes the same bytes again, because a failed sync
+// may have marked their pages as clean.
+func (l *logWriter) writeBatch(batch *logBatch, rotationBytes int64) error {
+	file := &l.files[batch.fileIndex]
+	if batch.beginsFile {
+		file.offset, file.checksum = 0, 0
+		if expectedSize := max(l.files[1-batch.fileIndex].offset, rotationBytes); file.size > 2*expectedSize+growthBytes {
+			if err := file.Truncate(expectedSize); err != nil {
+				return err
+			}
+			file.size = expectedSize
+		}
+	}
+	checksum := sealBatch(batch.data, file.checksum)
+	end := file.offset + int64(len(batch.data))
+	if _, err := file.WriteAt(batch.data, file.offset); err != nil {
+		return err
+	}
+	if end > file.size {
+		// On a disk that is almost full, the file grows with each batch instead.
+		count, _ := file.WriteAt(make([]byte, min(growthBytes, rotationBytes)), end)
+		file.size = end + int64(count)
+	}
+	if err := file.Sync(); err != nil {
+		return err
+	}
+	file.offset, file.checksum = end, checksum
+	return nil
+}
+
+// rotateLog makes the next batch, which must be empty, begin the other file.
+func (n *Node) rotateLog() {
+	log := &n.log
+	log.fileIndex, log.sequence, log.rotatedAt = 1-log.fileIndex, log.sequence+1, n.clock
+	log.isCheckpointed, log.next.beginsFile = false, true
+	header := logHeader{Version: logVersion, Sequence: log.sequence, Service: n.options.Service, Name: n.options.Name}
+	n.appendRecord(&logRecord{Kind: recordHeader, Header: header, Nonce: n.random.Uint64()})
+	for _, g := range n.groups {
+		if g.isLogged {
+			g.refreshWrittenIndex()
+			g.logState()
+			g.logBase()
+			g.wakeDatabaseTask()
+		}
+	}
+	n.finishCheckpoint()
+}
+
+// finishCheckpoint frees the older file once no database depends on it.
+func (n *Node) finishCheckpoint() {
+	if !n.log.isCheckpointed && !slices.ContainsFunc(n.groups, (*group).needsSync) {
+		n.log.isCheckpointed = true
+		n.appendRecord(&logRecord{Kind: recordCheckpoint})
+	}
+}
+
+func (g *group) logState() {
+	g.isLogged = true
+	g.node.appendRecord(&logRecord{Kind: recordState, Instance: g.instance, State: g.durableState})
+}
+
+// logBase records how far the database is written, and repeats the entries that follow.
+func (g *group) logBase() {
+	g.checkpointIndex = g.writtenIndex
+	g.node.appendRecord(&logRecord{Kind: recordBase, Instance: g.instance, Base: g.log.getPosition(g.writtenIndex)})
+	entries := g.log.copyEntries(g.writtenIndex, g.log.getLastIndex(), math.MaxInt)
+	g.node.appendRecord(&logRecord{Kind: recordEntries, Instance: g.instance, Entries: entries})
+	g.logCommitIndex()
+}
+
+func (g *group) logCommitIndex() {
+	g.loggedCommitIndex = g.commitIndex
+	g.node.appendRecord(&logRecord{Kind: recordCommit, Instance: g.instance, CommitIndex: g.commitIndex})
+}

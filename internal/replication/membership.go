@@ -1,0 +1,257 @@
+package replication
+
+import (
+	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/gulmarfreight/callkernel/internal/binenc"
+)
+
+// maintainLeadership takes the next step toward the group's placement, if this node leads.
+func (g *group) maintainLeadership() {
+	l := g.leadership
+	if l == nil {
+		return
+	}
+	l.maintainSuccessor()
+	if g.leadership != l {
+		return
+	}
+	hasProposed := l.isReady() && l.transferAt == 0 && l.proposedConfigurationIndex <= g.commitIndex && l.proposeNextConfiguration()
+	if g.leadership != l || hasProposed {
+		return
+	}
+	for _, f := range l.followers {
+		if f.needsSnapshot && f.stream == nil && f.report.Term != 0 && l.isResponding(f) && g.node.clock >= f.retryStreamAt && g.isUsable {
+			l.startStream(f)
+		}
+	}
+}
+
+// isAvailable reports whether node has responded within Limits.DemotionTimeout.
+func (l *leadership) isAvailable(node string) bool {
+	n := l.node
+	if f := l.findFollower(node); f != nil {
+		return n.clock-f.respondedAt < n.limits.DemotionTimeout
+	}
+	return node == n.options.Name || n.clock-n.getPeer(node).heardAt < n.limits.DemotionTimeout
+}
+
+// listDesiredNodes returns the nodes that should vote, and the candidates up to the last of them. Those include
+// the preferred nodes that are unavailable.
+func (l *leadership) listDesiredNodes() (desired, candidates []string) {
+	placement := l.settings.placement
+	if len(placement.Nodes) == 0 {
+		for _, m := range l.Configuration.Members {
+			placement.Nodes = append(placement.Nodes, m.Node)
+		}
+	}
+	for index, node := range placement.Nodes {
+		if l.isAvailable(node) {
+			if desired = append(desired, node); len(desired) == l.getReplicaCount() {
+				return desired, placement.Nodes[:index+1]
+			}
+		}
+	}
+	return desired, placement.Nodes
+}
+
+func (g *group) getReplicaCount() int {
+	if placement := g.settings.placement; len(placement.Nodes) > 0 {
+		return placement.ReplicaCount
+	}
+	return len(g.Configuration.Members)
+}
+
+// proposeNextConfiguration reports whether it has proposed a change. Learners are added and removed singly, and
+// voters change through a joint configuration.
+func (l *leadership) proposeNextConfiguration() bool {
+	next := l.Configuration
+	next.Members = slices.Clone(next.Members)
+	if next.isJoint() {
+		for index := range next.Members {
+			next.Members[index].WasVoter = false
+		}
+		next.IsForming = false
+		return l.proposeConfiguration(next, &raftpb.ConfChangeV2{})
+	}
+	desired, candidates := l.listDesiredNodes()
+	joint := slices.Clone(next.Members)
+	if changes := l.changeVoters(joint, desired); len(changes) > 0 {
+		next.Members = joint
+		return l.proposeConfiguration(next, &raftpb.ConfChangeV2{Transition: raftpb.ConfChangeTransitionJointExplicit.Enum(), Changes: changes})
+	}
+	change := l.changeLearners(&next, desired, candidates)
+	return change != nil && l.proposeConfiguration(next, &raftpb.ConfChangeV2{Changes: []*raftpb.ConfChangeSingle{change}})
+}
+
+func newMemberChange(changeType raftpb.ConfChangeType, node string) *raftpb.ConfChangeSingle {
+	return &raftpb.ConfChangeSingle{Type: changeType.Enum(), NodeId: new(getRaftID(node))}
+}
+
+// changeVoters turns members into a joint configuration, and returns its changes, if there should be any.
+func (l *leadership) changeVoters(members []member, desired []string) (changes []*raftpb.ConfChangeSingle) {
+	replicaCount, voterCount := l.getReplicaCount(), l.Configuration.countVoters()
+	setVoters := func(isVoter bool, matches func(*follower) bool) {
+		changeType, step := raftpb.ConfChangeAddLearnerNode, -1
+		if isVoter {
+			changeType, step = raftpb.ConfChangeAddNode, 1
+		}
+		for index, m := range members {
+			if f := l.findFollower(m.Node); f != nil && m.IsVoter != isVoter && matches(f) {
+				members[index].IsVoter, voterCount = isVoter, voterCount+step
+				changes = append(changes, newMemberChange(changeType, m.Node))
+			}
+		}
+	}
+	for index := range members {
+		members[index].WasVoter = members[index].IsVoter
+	}
+	setVoters(true, func(f *follower) bool { return l.isCurrent(f) && slices.Contains(desired, f.peer.name) })
+	// A group of one gains its voters together, so that no commit depends on a second node before there is a third.
+	if l.Configuration.IsForming && voterCount < replicaCount || l.Configuration.countVoters() == 1 && voterCount < min(replicaCount, 3) {
+		return nil
+	}
+	setVoters(false, func(f *follower) bool {
+		return voterCount > getMajority(replicaCount) && (!l.isAvailable(f.peer.name) || f.needsSnapshot)
+	})
+	areDesiredCurrent := !slices.ContainsFunc(l.followers, func(f *follower) bool { return slices.Contains(desired, f.peer.name) && !l.isCurrent(f) })
+	setVoters(false, func(f *follower) bool {
+		return voterCount > replicaCount && areDesiredCurrent && !slices.Contains(desired, f.peer.name)
+	})
+	// A change that cannot commit would block the snapshot that the group needs in order to commit anything.
+	joint := configuration{Members: members}
+	if !joint.hasQuorum(func(node string) bool {
+		f := l.findFollower(node)
+		return f == nil || l.isResponding(f) && !f.needsSnapshot
+	}) {
+		return nil
+	}
+	return changes
+}
+
+// changeLearners adds a learner to next or removes one, or returns nil.
+func (l *leadership) changeLearners(next *configuration, desired, candidates []string) *raftpb.ConfChangeSingle {
+	for index, m := range next.Members {
+		if !m.IsVoter && !slices.Contains(candidates, m.Node) {
+			next.Members = slices.Delete(next.Members, index, index+1)
+			return newMemberChange(raftpb.ConfChangeRemoveNode, m.Node)
+		}
+	}
+	// A group that has all its copies moves one at a time.
+	if next.countMembers(func(m member) bool { return l.isAvailable(m.Node) }) > l.getReplicaCount() &&
+		next.countMembers(func(m member) bool { return !m.IsVoter && l.isAvailable(m.Node) }) > 0 {
+		return nil
+	}
+	for _, node := range desired {
+		if _, isMember := next.findMember(node); !isMember && l.node.getPeer(node).isConnected() {
+			next.Members = append(next.Members, member{Node: node})
+			return newMemberChange(raftpb.ConfChangeAddLearnerNode, node)
+		}
+	}
+	return nil
+}
+
+func (l *leadership) proposeConfiguration(next configuration, change *raftpb.ConfChangeV2) bool {
+	encoder := binenc.NewEncoder(nil)
+	codeConfiguration(&encoder, &next)
+	change.Context = encoder.Buffer()
+	if l.raft.ProposeConfChange(change) != nil {
+		return false
+	}
+	l.proposedConfigurationIndex = l.log.getLastIndex() + 1
+	l.handleReady()
+	return true
+}
+
+func (g *group) commitConfiguration(entry *raftpb.Entry) {
+	var change raftpb.ConfChangeV2
+	var next configuration
+	err := proto.Unmarshal(entry.GetData(), &change)
+	decoder := binenc.NewDecoder(change.GetContext())
+	if codeConfiguration(&decoder, &next); err != nil || decoder.Err() != nil {
+		panic(fmt.Sprintf("committed entry %d of instance %s is not a configuration", entry.GetIndex(), g.instance))
+	}
+	if g.raft != nil {
+		g.raft.ApplyConfChange(&change)
+	}
+	next.Index = entry.GetIndex()
+	g.Configuration = next
+	g.Starts = slices.DeleteFunc(slices.Clone(g.Starts), func(known nodeStart) bool {
+		_, isMember := next.findMember(known.Node)
+		return !isMember && known.Node != g.node.options.Name
+	})
+	if g.raft == nil {
+		return
+	}
+	g.logState()
+	g.connectMembers()
+	if g.leadership != nil {
+		g.logEvent("members have changed", "members", next.Members)
+		g.leadership.updateFollowers()
+	}
+}
+
+// chooseSuccessor returns the follower that should lead instead, or nil.
+func (l *leadership) chooseSuccessor() *follower {
+	isStalled := l.node.isLogStalled()
+	canLead := func(f *follower) bool {
+		m, _ := l.Configuration.findMember(f.peer.name)
+		if isStalled { // Without heartbeats there are no reports.
+			return m.IsVoter && f.peer.isConnected() && f.matchIndex == l.log.getLastIndex()
+		}
+		return m.IsVoter && l.isCurrent(f) && l.node.clock >= f.retryTransferAt
+	}
+	canRun := l.canRun() && !isStalled
+	desired, _ := l.listDesiredNodes()
+	for _, node := range desired {
+		switch f := l.findFollower(node); {
+		case canRun && (node == l.node.options.Name || len(l.settings.placement.Nodes) == 0):
+			return nil
+		case f != nil && f.report.CanRun && canLead(f):
+			return f
+		}
+	}
+	// A leader that nobody can replace in running the instance stays, unless it cannot even send snapshots or
+	// has to be removed.
+	mustLeave := isStalled || !l.HasData || l.databaseErr != nil
+	for _, f := range l.followers {
+		isPreferred := slices.Contains(desired, f.peer.name) && !slices.Contains(desired, l.node.options.Name) && !l.hasFollowerThatCanRun()
+		if !canRun && canLead(f) && (f.report.CanRun || mustLeave || isPreferred) {
+			return f
+		}
+	}
+	return nil
+}
+
+func (l *leadership) hasFollowerThatCanRun() bool {
+	return slices.ContainsFunc(l.followers, func(f *follower) bool { return f.report.CanRun && l.isResponding(f) })
+}
+
+func (l *leadership) maintainSuccessor() {
+	n := l.node
+	if l.transferAt != 0 {
+		if n.clock-l.transferAt <= n.limits.ElectionTimeout {
+			return
+		}
+		l.successor.retryTransferAt, l.transferAt = n.clock+2*n.limits.ElectionTimeout, 0
+		l.raft.TransferLeader(getRaftID(n.options.Name)) // This aborts the transfer.
+	}
+	successor := l.chooseSuccessor()
+	if successor != l.successor {
+		l.successor = successor
+		n.options.Notify()
+	}
+	isHeld := l.writer != nil && l.writer.err == nil && !n.isLogStalled()
+	if successor == nil || isHeld || l.Configuration.isJoint() && !n.isLogStalled() {
+		return
+	}
+	l.logEvent("leadership is being transferred", "successor", successor.peer.name)
+	l.transferAt = n.clock
+	l.sendHeldEntries(successor)
+	l.raft.TransferLeader(getRaftID(successor.peer.name))
+	l.handleReady()
+}

@@ -1,0 +1,130 @@
+package replication
+
+import (
+	"io"
+	"log/slog"
+	"time"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+)
+
+// Options configures a Node.
+type Options struct {
+	// Name identifies the node within Service. A log or a peer of another Service is refused.
+	Name, Service string
+	// Environment supplies the Scheduler, the FileSystem and a seed from Random.
+	Environment base.Environment
+	Logger      *slog.Logger
+	// Network connects the nodes of Service. It resolves the names itself, and the Node closes it.
+	Network base.Network
+	// CanBlockInHandler lets an idle node sync its log inside NetworkHandler.HandleFrame, which saves a
+	// switch of goroutines. It must be false if Network does not call its handler from a task of Scheduler.
+	CanBlockInHandler bool
+	// LogDirectory receives the files of the log. Open creates it.
+	LogDirectory string
+	Storage      Storage
+	// Notify is called when the result of AcquireWriter or Writer.Err, or the leader or Successor of a
+	// group, may have changed. It must not block or call the Node.
+	Notify func()
+	Limits Limits
+}
+
+// Version is a state of a database: the index of the latest entry that it reflects, and its checksum.
+type Version struct{ Index, Checksum uint64 }
+
+// Change is the effect of one commit, as absolute values of bytes. Only a Database interprets Data.
+type Change struct {
+	// Index is that of the change's last entry.
+	Index uint64
+	Data  []byte
+}
+
+// Storage holds a node's copies of databases. An error with base.CodeCorrupt, also from a Database, makes the Node
+// replace the copy with a snapshot. It retries after any other.
+type Storage interface {
+	// Open opens a copy at durable or a later version. With the zero Version it accepts any database, or creates one.
+	Open(instance string, durable Version) (Database, error)
+	CreateSnapshot(instance string) (SnapshotWriter, error)
+	// Remove deletes a copy that is closed.
+	Remove(instance string) error
+}
+
+// Database is one node's copy of an instance. While a Writer is held, its holder writes the database, and the Node
+// does not call Apply, FinishRecovery or Close.
+type Database interface {
+	// GetVersion does not block.
+	GetVersion() Version
+	// Apply writes the committed changes that follow GetVersion. One without Data only advances the index.
+	Apply(changes []Change) error
+	// FinishRecovery is called once everything has been applied that was committed when the copy was opened. Until
+	// then, it may be a mixture of versions.
+	FinishRecovery() error
+	// Sync returns the version up to which the copy is durable.
+	Sync() (Version, error)
+	// RequestCheckpoint lets Sync and OpenSnapshot advance to GetVersion soon, while a Writer is held.
+	RequestCheckpoint()
+	// OpenSnapshot returns content in which each byte is of the returned version or a later one.
+	OpenSnapshot() (Version, *io.SectionReader, error)
+	// VerifyNext compares about byteCount further bytes with their checksums. After the last ones it starts again.
+	VerifyNext(byteCount int) (isDone bool, err error)
+	Close() error
+}
+
+// SnapshotWriter builds a copy beside the present one.
+type SnapshotWriter interface {
+	io.Writer
+	// Apply replays changes over the bytes that were written so far.
+	Apply(changes []Change) error
+	Sync() error
+	// Install durably replaces the present copy, which must be closed.
+	Install(version Version, size int64) (Database, error)
+	Abort() error
+}
+
+// Placement says where the replicas of a group belong. Only that of the group's leader takes effect.
+type Placement struct {
+	// Nodes are the candidates, in order of preference. The group keeps a replica on the first ReplicaCount of
+	// them that respond, and the first of those that can run the instance leads.
+	Nodes        []string
+	ReplicaCount int
+}
+
+// Limits holds the timeouts and bounds of a Node.
+type Limits struct {
+	// HeartbeatInterval is also the longest time for which entries are held back for a batch.
+	HeartbeatInterval time.Duration
+	// ElectionTimeout is the leader's silence after which a follower campaigns. Measured delays extend it.
+	ElectionTimeout time.Duration
+	// DemotionTimeout is the silence after which a voter becomes a learner.
+	DemotionTimeout time.Duration
+	// BatchBytes is the size at which held entries are sent to a follower that the majority does not need.
+	// With 0, every follower gets each entry at once.
+	BatchBytes int
+	// ChunkBytes bounds an entry, a message and a piece of a snapshot. It is a multiple of the page size.
+	ChunkBytes int
+	// RetainedBytes bounds the applied entries that the node keeps in memory for followers that are behind.
+	RetainedBytes int
+	// RotationBytes is the size from which the log continues in its other file.
+	RotationBytes int
+	// SnapshotBytesPerSecond bounds the snapshots that the node sends, together.
+	SnapshotBytesPerSecond int
+	// VerifyBytesPerSecond bounds the verification of each replica, which starts every VerifyInterval.
+	VerifyBytesPerSecond int
+	VerifyInterval       time.Duration
+}
+
+// GetDefaultLimits returns the limits of production.
+func GetDefaultLimits() Limits {
+	return Limits{
+		HeartbeatInterval:      200 * time.Millisecond,
+		ElectionTimeout:        time.Second,
+		DemotionTimeout:        10 * time.Second,
+		BatchBytes:             256 << 10,
+		ChunkBytes:             256 << 10,
+		RetainedBytes:          128 << 20,
+		RotationBytes:          4 << 20,
+		SnapshotBytesPerSecond: 128 << 20,
+		VerifyBytesPerSecond:   8 << 20,
+		VerifyInterval:         10 * time.Minute,
+	}
+}

@@ -1,0 +1,278 @@
+package replication
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/binenc"
+)
+
+// maxInlineSyncDuration is the mean sync time up to which a connection may stop reading to sync the log.
+const maxInlineSyncDuration = 2 * time.Millisecond
+
+// peer is another node of the service.
+//
+// Both nodes dial, and both then send on the connection that the lower name has dialed, so that TCP's
+// acknowledgements ride on replies. The outbound connection reaches the process at the peer's address. While it is
+// open, connections from any other process of that name, which can only be a clone, are refused.
+type peer struct {
+	name string
+	// outbound and inbound are nil until their hello has arrived.
+	outbound, inbound *link
+	// isDialing lasts until the outbound connection closes.
+	isDialing bool
+	// frame collects the messages of one step.
+	frame []byte
+
+	// The times are on Node.clock.
+	neededAt, heardAt, sentAt, dialAt time.Duration
+	// longestSilence is a decaying maximum of the time between the peer's frames.
+	longestSilence time.Duration
+	owesPong       bool
+}
+
+// link is a connection to a peer.
+type link struct {
+	conn base.Conn
+	peer *peer
+	// processID is 0 until the hello has arrived.
+	processID uint64
+	openedAt  time.Duration
+}
+
+func (p *peer) isConnected() bool { return p.outbound != nil || p.inbound != nil }
+
+// getPeer returns the peer, and keeps a connection to it for a while.
+func (n *Node) getPeer(name string) *peer {
+	p := n.findPeer(name)
+	p.neededAt = n.clock
+	n.dialPeer(p)
+	return p
+}
+
+func (n *Node) findPeer(name string) *peer {
+	id := getRaftID(name)
+	p := n.peersByID[id]
+	if p == nil {
+		p = &peer{name: name, heardAt: n.clock, neededAt: n.clock}
+		n.peersByID[id], n.peers = p, append(n.peers, p)
+	}
+	return p
+}
+
+func (n *Node) dialPeer(p *peer) {
+	if !p.isDialing && n.clock >= p.dialAt {
+		p.isDialing, p.dialAt = true, n.clock+min(max(1, (n.clock-p.heardAt)/8), n.limits.ElectionTimeout)
+		n.options.Network.Dial(p.name, "")
+	}
+}
+
+// getTimeout returns the silence after which p counts as unreachable.
+func (n *Node) getTimeout(p *peer) time.Duration {
+	return min(max(n.limits.ElectionTimeout, 2*p.longestSilence), n.limits.DemotionTimeout/2)
+}
+
+// send adds m to the frame that sendFrames sends. Without a connection, m is lost.
+func (n *Node) send(p *peer, m *message) {
+	if !p.isConnected() {
+		return
+	}
+	if len(p.frame) == 0 {
+		n.peersWithFrames = append(n.peersWithFrames, p)
+	}
+	n.encoder = binenc.NewEncoder(p.frame)
+	codeMessage(&n.encoder, m)
+	if p.frame = n.encoder.Buffer(); len(p.frame) >= n.limits.ChunkBytes {
+		n.sendFrame(p)
+	}
+}
+
+func (n *Node) sendFrames() {
+	for _, p := range n.peersWithFrames {
+		n.sendFrame(p)
+	}
+	n.peersWithFrames = n.peersWithFrames[:0]
+}
+
+func (n *Node) sendFrame(p *peer) {
+	chosen := p.outbound
+	if chosen == nil || p.inbound != nil && p.name < n.options.Name {
+		chosen = p.inbound
+	}
+	if chosen != nil && len(p.frame) > 0 {
+		chosen.conn.Send(p.frame)
+		p.sentAt, p.owesPong = n.clock, false
+		n.counters.FramesSent++
+		n.counters.BytesSent += uint64(len(p.frame))
+	}
+	if len(p.frame) > base.MaxCopiedFrameBytes {
+		p.frame = nil
+	}
+	p.frame = p.frame[:0]
+}
+
+// tickPeers follows the groups' ticks, whose messages make a ping unnecessary.
+func (n *Node) tickPeers() {
+	for _, l := range slices.Clone(n.links) {
+		if l.processID == 0 && n.clock-l.openedAt > 2*n.limits.ElectionTimeout {
+			n.closeLink(l)
+		}
+	}
+	n.peers = slices.DeleteFunc(n.peers, func(p *peer) bool {
+		p.longestSilence -= p.longestSilence / 32
+		if p.isConnected() && n.clock-p.heardAt > 2*n.getTimeout(p) {
+			n.disconnectPeer(p)
+		}
+		isNeeded := n.clock-p.neededAt < n.limits.DemotionTimeout
+		switch {
+		case len(p.frame) > 0 || n.clock-p.sentAt <= n.limits.HeartbeatInterval && !p.owesPong && p.heardAt >= p.sentAt:
+		case isNeeded:
+			n.send(p, &message{Kind: kindPing})
+		case p.owesPong:
+			n.send(p, &message{Kind: kindPong})
+		}
+		isUnused := !isNeeded && !p.isConnected() && !p.isDialing
+		if isUnused {
+			delete(n.peersByID, getRaftID(p.name))
+		}
+		return isUnused
+	})
+}
+
+func (n *Node) closeLink(l *link) {
+	if l == nil || n.linksByConn[l.conn] == nil {
+		return
+	}
+	delete(n.linksByConn, l.conn)
+	n.links = slices.DeleteFunc(n.links, func(other *link) bool { return other == l })
+	l.conn.Close()
+	switch p := l.peer; {
+	case l.conn.IsOutbound():
+		p.outbound, p.isDialing = nil, false
+	case p.inbound == l:
+		p.inbound = nil
+	}
+}
+
+func (n *Node) disconnectPeer(p *peer) {
+	n.closeLink(p.outbound)
+	n.closeLink(p.inbound)
+	for _, g := range n.groups {
+		g.handleDisconnection(p)
+	}
+}
+
+func (n *Node) handleHello(l *link, received hello) error {
+	p := l.peer
+	switch {
+	case received.Version != protocolVersion:
+		return base.Errorf(base.CodeUnsupportedVersion, "it has replication version %d, and this build has %d", received.Version, protocolVersion)
+	case received.Service != n.options.Service || received.ProcessID == 0:
+		return base.Errorf(base.CodePermissionDenied, "it belongs to service %q, not to %q", received.Service, n.options.Service)
+	case !l.conn.IsOutbound() && p.outbound != nil && p.outbound.processID != received.ProcessID:
+		n.send(p, &message{Kind: kindPing}) // If the peer has restarted, this breaks the old connection.
+		n.closeLink(l)
+		return nil
+	}
+	if p.inbound != nil && (!l.conn.IsOutbound() || p.inbound.processID != received.ProcessID) {
+		n.closeLink(p.inbound)
+	}
+	wasConnected := p.isConnected()
+	l.processID, p.heardAt = received.ProcessID, n.clock
+	if l.conn.IsOutbound() {
+		p.outbound = l
+	} else {
+		p.inbound, p.dialAt = l, 0
+		n.dialPeer(p)
+	}
+	if !wasConnected {
+		for _, g := range n.groups {
+			g.handleConnection(p)
+		}
+	}
+	return nil
+}
+
+// networkHandler receives the events of a Node's network.
+type networkHandler struct{ *Node }
+
+func (n networkHandler) HandleOpen(conn base.Conn) {
+	n.mutex.Lock()
+	defer n.unlock()
+	if n.isClosed || conn.Peer() == n.options.Name {
+		conn.Close()
+		return
+	}
+	l := &link{conn: conn, peer: n.findPeer(conn.Peer()), openedAt: n.clock}
+	l.peer.neededAt = n.clock
+	n.linksByConn[conn], n.links = l, append(n.links, l)
+	encoder := binenc.NewEncoder(nil)
+	codeMessage(&encoder, &message{Kind: kindHello, Hello: hello{Version: protocolVersion, Service: n.options.Service, ProcessID: n.processID}})
+	conn.Send(encoder.Buffer())
+}
+
+func (n networkHandler) HandleDialError(name string, _ error) {
+	n.mutex.Lock()
+	defer n.unlock()
+	n.findPeer(name).isDialing = false
+}
+
+func (n networkHandler) HandleClose(conn base.Conn, _ error) {
+	n.mutex.Lock()
+	defer n.unlock()
+	switch l := n.linksByConn[conn]; {
+	case l == nil || n.isClosed:
+	case l.processID == 0:
+		n.closeLink(l)
+	default:
+		n.disconnectPeer(l.peer)
+	}
+}
+
+func (n networkHandler) HandleFrame(conn base.Conn, frame []byte) {
+	if len(frame) <= base.MaxBorrowedFrameBytes {
+		frame = bytes.Clone(frame)
+	}
+	n.mutex.Lock()
+	defer n.unlock()
+	l := n.linksByConn[conn]
+	if l == nil || n.isClosed {
+		return
+	}
+	if err := n.handleMessages(l, frame); err != nil {
+		n.options.Logger.Warn("replication connection is refused", "peer", l.peer.name, "error", err)
+		l.peer.dialAt = n.clock + n.limits.ElectionTimeout
+		n.closeLink(l)
+	}
+	// While this connection is blocked, it cannot deliver the acknowledgements that a local commit waits for.
+	if n.options.CanBlockInHandler && n.waitingCount == 0 && n.log.meanSync <= maxInlineSyncDuration && n.canFlushLog() {
+		n.flushLog()
+	}
+}
+
+func (n *Node) handleMessages(l *link, frame []byte) error {
+	p, m := l.peer, &n.received
+	if l.processID != 0 {
+		p.longestSilence, p.heardAt = max(p.longestSilence, min(n.clock-p.heardAt, n.getTimeout(p))), n.clock
+	}
+	for n.decoder = binenc.NewDecoder(frame); len(n.decoder.Buffer()) > 0 && n.linksByConn[l.conn] != nil; {
+		if err := decodeMessage(&n.decoder, m); err != nil {
+			return err
+		}
+		switch {
+		case m.Kind == kindHello && l.processID == 0:
+			if err := n.handleHello(l, m.Hello); err != nil {
+				return err
+			}
+		case l.processID == 0: // The hello was lost.
+			n.closeLink(l)
+		case m.Kind == kindPing:
+			p.owesPong = true
+		case m.Kind >= kindRaft:
+			n.handleGroupMessage(p, m)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,167 @@
+package replication
+
+import (
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+func (n *Node) handleGroupMessage(p *peer, m *message) {
+	g := n.groupsByInstance[m.Instance]
+	if g == nil {
+		isInvitation := m.Lineage != 0 && (m.Kind == kindQuery && m.Start != start{} || m.Raft != nil && m.Raft.GetType() == raftpb.MsgHeartbeat)
+		if !isInvitation {
+			if m.Kind == kindQuery {
+				n.send(p, &message{Kind: kindReply, Instance: m.Instance, Reply: &reply{QueryID: m.Start.Nonce}})
+			}
+			return
+		}
+		g = n.addGroup(m.Instance)
+		g.startConfirmation()
+	}
+	if g.isRemoved {
+		return
+	}
+	if c := g.confirmation; c != nil && m.Lineage != 0 && c.contact == "" {
+		c.contact = p.name
+		g.advanceConfirmation()
+	}
+	switch {
+	case m.Kind == kindQuery:
+		g.handleQuery(p, m)
+	case m.Kind == kindReply:
+		g.handleReply(p, m.Reply)
+	case !g.admitSender(p, m):
+	case m.Kind == kindRaft:
+		g.handleRaftMessage(p, m)
+	case m.Kind == kindSnapshotPiece:
+		g.handleSnapshotPiece(p, m.Piece)
+	case g.leadership != nil && m.Report.Term == g.Term:
+		g.leadership.handleReport(p, m.Report)
+	}
+}
+
+// admitSender reports whether both replicas are confirmed members of one lineage, and the sender has not been superseded.
+func (g *group) admitSender(p *peer, m *message) bool {
+	isHeartbeat := m.Kind == kindRaft && m.Heartbeat.IsPeriodic
+	switch {
+	case m.Lineage != g.Configuration.Lineage:
+		if isHeartbeat {
+			g.send(p, &message{Kind: kindQuery})
+			g.sendReply(p, 0)
+		}
+		return false
+	case g.raft == nil:
+		return false
+	case m.Start.isBefore(g.Starts.get(p.name)):
+		g.sendReply(p, 0)
+		return false
+	}
+	g.recordStart(p.name, m.Start)
+	return true
+}
+
+func (g *group) handleRaftMessage(p *peer, received *message) {
+	m := received.Raft
+	*m.From, *m.To = getRaftID(p.name), getRaftID(g.node.options.Name)
+	switch m.GetType() {
+	case raftpb.MsgApp, raftpb.MsgHeartbeat:
+		g.handleLeaderMessage(p, m, received.Heartbeat)
+	case raftpb.MsgPreVote, raftpb.MsgVote:
+		g.handleVoteRequest(p, m)
+	case raftpb.MsgTimeoutNow:
+		if g.canCampaign() {
+			g.step(m)
+			g.scheduleCampaign(g.drawRetryDelay())
+		}
+	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
+		if g.leadership != nil && m.GetTerm() == g.Term {
+			g.leadership.handleResponse(p, m)
+		} else {
+			g.step(m)
+		}
+	default:
+		g.step(m)
+	}
+}
+
+func (g *group) handleLeaderMessage(p *peer, m *raftpb.Message, extension heartbeat) {
+	if m.GetTerm() < g.Term {
+		g.step(m)
+		return
+	}
+	switch {
+	case m.GetType() == raftpb.MsgHeartbeat:
+		// The leader's record of this log can predate a rollback. An entry of its own term proves that the logs match.
+		index := min(m.GetCommit(), g.log.getLastIndex())
+		if *m.Commit = 0; g.log.contains(position{m.GetTerm(), index}) {
+			*m.Commit = index
+		}
+	case !g.canAcceptEntries():
+		return
+	case g.conflictsWithCommittedEntries(m):
+		g.logWarning("the leader's log differs from committed entries of this replica", "leader", p.name)
+		g.forgetGroup(p.name)
+		return
+	}
+	g.step(m)
+	g.setLeader(p)
+	if extension.CanRun && g.writer != nil {
+		g.writer.end(errSuperseded)
+	}
+	if extension.IsPeriodic {
+		g.log.trim(min(extension.TrimIndex, g.writtenIndex))
+		g.sendReport()
+	}
+}
+
+// canAcceptEntries bounds the memory of a replica whose disk is behind. The leader sends the entries again.
+func (g *group) canAcceptEntries() bool {
+	return g.HasData && g.node.log.err == nil && len(g.node.log.next.data) <= g.node.limits.RetainedBytes &&
+		g.log.countBytes(g.writtenIndex, g.changeIndex) <= g.node.limits.RetainedBytes
+}
+
+// conflictsWithCommittedEntries can be true only after more faults than the group tolerates.
+func (g *group) conflictsWithCommittedEntries(m *raftpb.Message) bool {
+	last := position{m.GetLogTerm(), m.GetIndex()}
+	for _, entry := range m.GetEntries() {
+		if entry.GetIndex() <= g.commitIndex {
+			last = getPosition(entry)
+		}
+	}
+	return g.log.base.Index <= last.Index && last.Index <= g.commitIndex && !g.log.contains(last)
+}
+
+// sendReport tells the leader this replica's state, unless its disk does not work.
+func (g *group) sendReport() {
+	if g.raft == nil || g.leader == nil || g.node.isLogStalled() || g.databaseErr != nil {
+		return
+	}
+	state := report{Term: g.Term, Last: g.log.getLast(), HasData: g.HasData, CanRun: g.canRun()}
+	if i := g.installation; i != nil {
+		state.StreamID, state.PieceCount, state.IsWriting, state.HasFailed = i.streamID, i.writtenCount, len(i.pieces) > 0, i.hasFailed
+	}
+	g.send(g.leader, &message{Kind: kindReport, Report: state})
+}
+
+func (g *group) canRun() bool { return g.settings.canRun && g.HasData && g.databaseErr == nil }
+
+func (g *group) handleConnection(p *peer) {
+	switch {
+	case g.isRemoved:
+	case g.confirmation != nil:
+		g.confirmation.forgetQuery(p.name)
+		g.advanceConfirmation()
+	case g.leadership != nil:
+		g.leadership.sendHeartbeats()
+		g.maintainLeadership()
+	}
+}
+
+func (g *group) handleDisconnection(p *peer) {
+	switch {
+	case g.leadership != nil:
+		g.leadership.handleDisconnection(p)
+	case g.leader == p:
+		g.setLeader(nil)
+		g.startElection()
+	}
+}

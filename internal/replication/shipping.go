@@ -1,0 +1,142 @@
+package replication
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// minHedgeDelay is the least time for which a commit or a read waits for the eager followers alone.
+const minHedgeDelay = 3 * time.Millisecond
+
+// shipping decides when a leader's messages leave.
+//
+// Only the followers that a majority needs are eager, and get each entry at once. The others get one message for
+// each tick or Limits.BatchBytes, and so sync and reply that rarely. If an eager follower is late, all get what is
+// held, and the fastest become eager (journal/replication-shipping.md). A commit index has no message of its own.
+type shipping struct {
+	// isBatching is set while Raft handles a change or a read, whose messages only eager followers get at once.
+	isBatching bool
+	isPeriodic bool
+	// hasHedged says that the eager followers were late since they were selected.
+	hasHedged bool
+	// meanDelay is the mean time of a commit.
+	meanDelay time.Duration
+}
+
+func (l *leadership) selectEagerFollowers() {
+	l.hasHedged = false
+	rank := func(f *follower) int {
+		if l.Configuration.hasVoter(f.peer.name) && f.peer.isConnected() && !f.needsSnapshot {
+			return 0
+		}
+		return 1
+	}
+	ranked := slices.SortedStableFunc(slices.Values(l.followers), func(a, b *follower) int {
+		return cmp.Or(cmp.Compare(rank(a), rank(b)), cmp.Compare(b.matchIndex, a.matchIndex), cmp.Compare(b.respondedAt, a.respondedAt))
+	})
+	for index, f := range ranked {
+		f.isEager = index < getMajority(l.Configuration.countVoters())-1 || l.Configuration.isJoint() || l.node.limits.BatchBytes == 0
+		if f.isEager {
+			l.sendHeldEntries(f)
+		}
+	}
+}
+
+// runBatched runs an operation on Raft whose messages need to reach a majority only.
+func (l *leadership) runBatched(operation func()) {
+	l.isBatching = true
+	operation()
+	l.handleReady()
+	l.isBatching = false
+	if slices.ContainsFunc(l.followers, func(f *follower) bool { return !f.isEager && l.Configuration.hasVoter(f.peer.name) }) {
+		l.hedgeAlarm.Reset(max(minHedgeDelay, 3*l.meanDelay))
+	}
+}
+
+// finishBatched follows the end of a commit or read that runBatched began.
+func (l *leadership) finishBatched(hasOthers bool) {
+	if !hasOthers {
+		l.hedgeAlarm.Stop()
+	}
+	if l.hasHedged {
+		l.selectEagerFollowers()
+	}
+}
+
+// sendToAllFollowers ends the wait for the eager followers.
+func (g *group) sendToAllFollowers() {
+	l := g.leadership
+	if l == nil {
+		return
+	}
+	l.hasHedged = true
+	g.node.counters.Hedges++
+	for _, f := range l.followers {
+		l.sendHeldEntries(f)
+	}
+	if g.writer != nil && g.writer.readRound != 0 {
+		g.raft.Tick()
+		g.handleReady()
+	}
+}
+
+// sendHeartbeats stops while the disk is stalled, so that the followers elect another leader.
+func (l *leadership) sendHeartbeats() {
+	if l.leadership != l || l.node.isLogStalled() {
+		return
+	}
+	l.isPeriodic = true
+	l.raft.Tick()
+	l.handleReady()
+	l.isPeriodic = false
+}
+
+func (l *leadership) sendToFollower(m *raftpb.Message) {
+	var f *follower
+	if p := l.node.peersByID[m.GetTo()]; p != nil {
+		f = l.findFollower(p.name)
+	}
+	switch {
+	case f == nil:
+		l.sendRaftMessage(m)
+	case m.GetType() == raftpb.MsgApp:
+		l.sendEntries(f, m)
+	case m.GetType() != raftpb.MsgHeartbeat:
+		l.sendHeldEntries(f)
+		l.sendRaftMessage(m)
+	case l.isPeriodic:
+		l.sendHeldEntries(f)
+		l.send(f.peer, &message{Kind: kindRaft, Raft: m, Heartbeat: heartbeat{IsPeriodic: true, CanRun: l.canRun(), TrimIndex: l.getTrimIndex()}})
+	case f.isEager || !l.isBatching:
+		l.sendRaftMessage(m)
+	}
+}
+
+func (l *leadership) sendEntries(f *follower, m *raftpb.Message) {
+	if f.needsSnapshot || len(m.GetEntries()) == 0 && !f.mayProbe {
+		return
+	}
+	if held := f.held; held != nil && held.GetIndex()+uint64(len(held.GetEntries())) == m.GetIndex() {
+		held.Entries, held.Commit = append(held.Entries, m.GetEntries()...), m.Commit
+	} else {
+		l.sendHeldEntries(f)
+		f.held = m
+		m.Entries = slices.Clip(m.Entries) // Raft may share their array.
+	}
+	for _, entry := range m.GetEntries() {
+		f.heldBytes += len(entry.GetData())
+	}
+	if f.isEager || !l.isBatching || f.heldBytes >= l.node.limits.BatchBytes {
+		l.sendHeldEntries(f)
+	}
+}
+
+func (l *leadership) sendHeldEntries(f *follower) {
+	if f.held != nil {
+		l.send(f.peer, &message{Kind: kindRaft, Raft: f.held})
+		f.held, f.heldBytes = nil, 0
+	}
+}

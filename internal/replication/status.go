@@ -1,0 +1,180 @@
+package replication
+
+import (
+	"fmt"
+	"strings"
+)
+
+// Status is one node's view of a group.
+type Status struct {
+	Instance string `json:"instance"`
+	// Leader is empty if this node knows none.
+	Leader   string `json:"leader"`
+	Term     uint64 `json:"term"`
+	IsLeader bool   `json:"is_leader"`
+	// HasQuorum says that this node hears a leader, or leads and hears a majority.
+	HasQuorum bool `json:"has_quorum"`
+	// Successor is the node to which this one hands leadership as soon as no Writer is held.
+	Successor string `json:"successor,omitempty"`
+	// HasData is false while this replica needs a snapshot.
+	HasData bool `json:"has_data"`
+	// LastTerm and LastIndex describe the end of this replica's log. The best replica has the highest pair.
+	LastTerm    uint64 `json:"last_term"`
+	LastIndex   uint64 `json:"last_index"`
+	CommitIndex uint64 `json:"commit_index"`
+	// AppliedIndex and Checksum describe this replica's database. Replicas with equal indexes have equal checksums.
+	AppliedIndex  uint64 `json:"applied_index"`
+	Checksum      uint64 `json:"checksum,string"`
+	DesiredCopies int    `json:"desired_copies"`
+	// Copies counts the voters. A leader counts only those that are current.
+	Copies  int            `json:"copies"`
+	Members []MemberStatus `json:"members"`
+	// Problem says why the replica waits or lacks copies, or is empty.
+	Problem string `json:"problem,omitempty"`
+	// Err is set if the database cannot be used, and no other replica can replace it.
+	Err error `json:"-"`
+}
+
+// MemberStatus describes a replica. Only a leader knows IsResponding, IsCurrent and LagEntries.
+type MemberStatus struct {
+	Node         string `json:"node"`
+	IsVoter      bool   `json:"is_voter"`
+	IsResponding bool   `json:"is_responding"`
+	IsCurrent    bool   `json:"is_current"`
+	LagEntries   uint64 `json:"lag_entries"`
+}
+
+// Counters are totals since Open, and the current sizes of the log.
+type Counters struct {
+	Commits      uint64 `json:"commits"`
+	ReadRounds   uint64 `json:"read_rounds"`
+	ElectionsWon uint64 `json:"elections_won"`
+	// Hedges counts how often a commit or read stopped waiting for its usual followers alone.
+	Hedges             uint64 `json:"hedges"`
+	LogSyncs           uint64 `json:"log_syncs"`
+	LogBytes           uint64 `json:"log_bytes"`
+	DatabaseSyncs      uint64 `json:"database_syncs"`
+	FramesSent         uint64 `json:"frames_sent"`
+	BytesSent          uint64 `json:"bytes_sent"`
+	SnapshotBytesSent  uint64 `json:"snapshot_bytes_sent"`
+	SnapshotsInstalled uint64 `json:"snapshots_installed"`
+	Verifications      uint64 `json:"verifications"`
+	DamagedReplicas    uint64 `json:"damaged_replicas"`
+	// RetainedBytes is the memory of the entries that the node holds.
+	RetainedBytes uint64 `json:"retained_bytes"`
+}
+
+// GetCounters returns the node's totals.
+func (n *Node) GetCounters() Counters {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	counters := n.counters
+	for _, g := range n.groups {
+		counters.RetainedBytes += uint64(g.log.countBytes(g.log.base.Index, g.log.getLastIndex()))
+	}
+	return counters
+}
+
+// GetStatus returns false if the node has no replica of instance.
+func (n *Node) GetStatus(instance string) (Status, bool) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if g := n.groupsByInstance[instance]; g != nil {
+		return g.getStatus(), true
+	}
+	return Status{}, false
+}
+
+// ListStatuses returns the status of each replica on the node, sorted by instance.
+func (n *Node) ListStatuses() []Status {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	statuses := make([]Status, len(n.groups))
+	for index, g := range n.groups {
+		statuses[index] = g.getStatus()
+	}
+	return statuses
+}
+
+func (g *group) getStatus() Status {
+	self, l, last := g.node.options.Name, g.leadership, g.log.getLast()
+	status := Status{
+		Instance: g.instance, Term: g.Term, HasData: g.HasData, LastTerm: last.Term, LastIndex: last.Index, CommitIndex: g.commitIndex,
+		DesiredCopies: g.getReplicaCount(),
+	}
+	if g.database != nil && !g.mustClose {
+		version := g.database.GetVersion()
+		status.AppliedIndex, status.Checksum = version.Index, version.Checksum
+	}
+	switch {
+	case l != nil:
+		status.Leader, status.IsLeader, status.HasQuorum = self, true, l.hasQuorum()
+		if l.successor != nil {
+			status.Successor = l.successor.peer.name
+		}
+	case g.leader != nil:
+		status.Leader, status.HasQuorum = g.leader.name, true
+	}
+	for _, m := range g.Configuration.Members {
+		entry := MemberStatus{Node: m.Node, IsVoter: m.IsVoter}
+		if l != nil {
+			entry.IsResponding, entry.IsCurrent = true, g.HasData
+			if f := l.findFollower(m.Node); f != nil {
+				entry.IsResponding, entry.IsCurrent, entry.LagEntries = l.isResponding(f), l.isCurrent(f), g.commitIndex-min(f.matchIndex, g.commitIndex)
+			}
+		}
+		if entry.IsVoter && (l == nil || entry.IsCurrent) {
+			status.Copies++
+		}
+		status.Members = append(status.Members, entry)
+	}
+	if !g.Configuration.isKnown() || g.Configuration.isSoleVoter(self) {
+		status.Err = g.databaseErr
+	}
+	status.Problem = g.describeProblem(&status)
+	return status
+}
+
+func (g *group) describeProblem(status *Status) string {
+	switch n := g.node; {
+	case n.log.err != nil:
+		return fmt.Sprintf("The replication log cannot be written: %v.", n.log.err)
+	case g.databaseErr != nil:
+		return fmt.Sprintf("The database cannot be used: %v.", g.databaseErr)
+	case g.conflict != "" && n.clock-g.conflictAt < n.limits.DemotionTimeout:
+		return g.conflict
+	case g.confirmation != nil:
+		return g.describeConfirmation()
+	case !g.HasData:
+		return "The replica waits for a snapshot."
+	case !status.HasQuorum:
+		return "No majority of the voters can be reached."
+	case status.Copies < status.DesiredCopies:
+		return fmt.Sprintf("The instance has %d of its %d copies.", status.Copies, status.DesiredCopies)
+	}
+	return ""
+}
+
+func (g *group) describeConfirmation() string {
+	c, placement := g.confirmation, g.settings.placement
+	if missing := g.listMissingVoters(); len(missing) > 0 {
+		return fmt.Sprintf("The replica has restarted, and waits until %s can confirm that it has lost nothing.", strings.Join(missing, " and "))
+	}
+	switch lost := g.listVotersWithoutHistory(); {
+	case len(lost) > 0:
+		return fmt.Sprintf("The log on %s is lost, and the other replicas cannot prove that they have every commit. "+
+			"An operator must choose the replica to continue from.", strings.Join(lost, " and "))
+	case g.creation == CreateEmpty && len(placement.Nodes) < placement.ReplicaCount:
+		return fmt.Sprintf("The instance needs %d replicas, but its service has %d nodes.", placement.ReplicaCount, len(placement.Nodes))
+	}
+	var silent []string
+	for _, name := range g.listKnownNodes(&c.configuration) {
+		if g.getReply(name) == nil {
+			silent = append(silent, name)
+		}
+	}
+	if len(silent) == 0 {
+		return "The replica is starting."
+	}
+	return fmt.Sprintf("The replica is empty, and waits until %s can say whether the instance exists.", strings.Join(silent, " and "))
+}

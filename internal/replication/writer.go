@@ -1,0 +1,313 @@
+package replication
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+)
+
+var (
+	// ErrNotCommitted means that the Writer has ended, and that the operation had no effect.
+	ErrNotCommitted = errors.New("this node no longer writes the instance")
+	// ErrOutcomeUnknown means that the Writer has ended, and that the change may still be committed.
+	ErrOutcomeUnknown = errors.New("the change has not reached a majority of the replicas yet")
+
+	errSuperseded = fmt.Errorf("%w: another node has taken it over", ErrNotCommitted)
+	errReplaced   = fmt.Errorf("%w: its replica is being replaced", ErrNotCommitted)
+	errReleased   = fmt.Errorf("%w: it has released the database", ErrNotCommitted)
+	errAbandoned  = fmt.Errorf("%w: the outcome of an earlier commit is unknown", ErrNotCommitted)
+	errClosed     = fmt.Errorf("%w: the node is closed", ErrNotCommitted)
+)
+
+// Writer is the right to write an instance's database on this node.
+//
+// It outlasts changes of term, and waits through them, for as long as the database has every committed change. It
+// ends when another node's change is committed, or a node that can run the instance leads.
+type Writer struct {
+	// Term is the one in which the Writer was acquired.
+	Term uint64
+	// Lineage identifies the history of the database. It changes only when a group forms or is forced to continue.
+	Lineage uint64
+	// IsSoleVoter says that no other replica has confirmed that the database is current.
+	IsSoleVoter bool
+	Database    Database
+
+	group *group
+	err   error
+	// proposal is the change that Commit waits for.
+	proposal proposal
+	buffer   []byte
+
+	// readRound identifies the confirmation that is under way, or is 0. It answers activeReads, and the next one queuedReads.
+	readRound                uint64
+	activeReads, queuedReads []*read
+}
+
+type proposal struct {
+	data []byte
+	// last is the change's last entry, or zero while the change is in no log.
+	last                             position
+	isPending, isCommitted, isSynced bool
+	// err ends the wait.
+	err error
+	// signal is notified only while isWaiting, so that no notification is left over.
+	signal    base.Signal
+	isWaiting bool
+}
+
+type read struct {
+	signal base.Signal
+	isDone bool
+}
+
+// AcquireWriter returns a Writer if this node leads instance, can run it and has applied all its changes. Otherwise,
+// and until an earlier Writer is released, it returns nil.
+func (n *Node) AcquireWriter(instance string) *Writer {
+	n.mutex.Lock()
+	defer n.unlock()
+	g := n.groupsByInstance[instance]
+	if g == nil || g.writer != nil || !g.leadership.isReady() || g.leadership.successor != nil || g.Configuration.IsForming ||
+		!g.canRun() || !g.isUsable || g.writtenIndex < g.changeIndex {
+		return nil
+	}
+	g.writer = &Writer{
+		Term: g.Term, Lineage: g.Configuration.Lineage, IsSoleVoter: g.Configuration.isSoleVoter(n.options.Name), Database: g.database,
+		group: g, proposal: proposal{signal: n.scheduler.NewSignal()},
+	}
+	n.taskCount++ // Close waits until the database can be closed.
+	return g.writer
+}
+
+// Release returns the database, which its holder must have closed.
+func (w *Writer) Release() {
+	g := w.group
+	g.node.mutex.Lock()
+	defer g.node.unlock()
+	if g.writer != w {
+		return
+	}
+	g.abandonWriter(errReleased)
+	g.refreshWrittenIndex()
+	g.writer = nil
+	g.wakeDatabaseTask()
+	g.node.endTask()
+	if !g.node.isClosed {
+		g.requestApply()
+		g.maintainLeadership()
+	}
+}
+
+// ReportDamage says that the holder has found the database damaged. Unless this is the only replica, the Writer ends,
+// and the database is replaced with a snapshot, also after a Close.
+func (w *Writer) ReportDamage(cause error) {
+	g, n := w.group, w.group.node
+	n.mutex.Lock()
+	defer n.unlock()
+	if g.writer == w && !n.isClosed {
+		g.handleDatabaseError(base.Errorf(base.CodeCorrupt, "%w", cause))
+	}
+}
+
+// Err returns nil, or an error that matches ErrNotCommitted once the Writer has ended.
+func (w *Writer) Err() error {
+	w.group.node.mutex.Lock()
+	defer w.group.node.mutex.Unlock()
+	return w.err
+}
+
+// Commit returns the index of a change once it is synced on a majority of the voters and on this node. Calls must
+// not overlap. With base.CodeDiskFull the change was refused and the Writer stays valid. Any other error matches
+// ErrNotCommitted or ErrOutcomeUnknown.
+func (w *Writer) Commit(ctx context.Context, change []byte) (index uint64, err error) {
+	n, p := w.group.node, &w.proposal
+	n.mutex.Lock()
+	defer n.unlock()
+	switch {
+	case w.err != nil:
+		return 0, w.err
+	case base.GetCode(n.log.err) == base.CodeDiskFull:
+		return 0, n.log.err
+	}
+	start := n.scheduler.Now().Monotonic
+	*p = proposal{data: change, isPending: true, signal: p.signal}
+	n.waitingCount++
+	w.propose()
+	// The leader syncs while its followers do. Unlike a task of its own, this goroutine needs no waking for that.
+	if n.canFlushLog() {
+		n.flushLog()
+	}
+	for !p.isResolved() {
+		p.isWaiting = true
+		n.unlock()
+		err := p.signal.Wait(ctx)
+		n.mutex.Lock()
+		if p.isWaiting = false; err != nil && !p.isResolved() {
+			w.group.abandonWriter(errAbandoned)
+		}
+	}
+	n.waitingCount--
+	p.isPending, p.data = false, nil
+	if p.err != nil {
+		return 0, p.err
+	}
+	n.counters.Commits++
+	if l := w.group.leadership; l != nil {
+		l.meanDelay += (min(n.scheduler.Now().Monotonic-start, 4*l.meanDelay+minHedgeDelay) - l.meanDelay) / 8
+	}
+	return p.last.Index, nil
+}
+
+func (p *proposal) isResolved() bool { return p.err != nil || p.isCommitted && p.isSynced }
+
+func (p *proposal) wakeIfResolved() {
+	if p.isWaiting && p.isResolved() {
+		p.isWaiting = false
+		p.signal.Notify()
+	}
+}
+
+// resume continues the operations that wait for this node to lead. w may be nil.
+func (w *Writer) resume() {
+	if w != nil && w.err == nil {
+		w.propose()
+		w.startReadRound()
+	}
+}
+
+func (w *Writer) propose() {
+	g, p := w.group, &w.proposal
+	l := g.leadership
+	if !p.isPending || p.last.Index != 0 || !l.isReady() || l.transferAt != 0 {
+		return
+	}
+	var entries []*raftpb.Entry
+	entries, w.buffer = splitChange(p.data, g.node.limits.ChunkBytes, w.buffer) // Raft copies them.
+	w.buffer = reuseBuffer(w.buffer)
+	l.runBatched(func() {
+		last := position{Term: g.Term, Index: g.log.getLastIndex() + uint64(len(entries))}
+		if g.raft.Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), Entries: entries}) == nil {
+			p.last = last
+		}
+	})
+	last := p.last
+	g.node.runAfterSync(func() {
+		if p.last == last && last.Index != 0 {
+			p.isSynced = true
+			p.wakeIfResolved()
+		}
+	})
+}
+
+func (w *Writer) handleCommit(entry position, isChange bool) {
+	p := &w.proposal
+	isProposed := p.isPending && p.last.Index != 0 && !p.isCommitted && p.err == nil
+	if isProposed && entry == p.last {
+		p.isCommitted = true
+		p.wakeIfResolved()
+		if l := w.group.leadership; l != nil {
+			l.finishBatched(w.readRound != 0)
+		}
+		return
+	}
+	if isProposed && entry.Term > p.last.Term {
+		// Terms never decrease along a log, so the change would have been committed before this entry.
+		p.last, p.isSynced = position{}, false
+	}
+	if isChange {
+		w.end(errSuperseded)
+	} else if w.err != nil {
+		w.end(w.err)
+	}
+}
+
+// end refuses further operations. A change that is in a log keeps waiting for its outcome.
+func (w *Writer) end(cause error) {
+	if w.err == nil {
+		w.err = cause
+		for _, waiting := range slices.Concat(w.activeReads, w.queuedReads) {
+			waiting.signal.Notify()
+		}
+		w.readRound, w.activeReads, w.queuedReads = 0, nil, nil
+		w.group.node.options.Notify()
+	}
+	if p := &w.proposal; p.isPending && p.last.Index == 0 && p.err == nil {
+		p.err = w.err
+		p.wakeIfResolved()
+	}
+}
+
+// abandonWriter ends the Writer, if there is one, without waiting for the outcome of its change.
+func (g *group) abandonWriter(cause error) {
+	w := g.writer
+	if w == nil {
+		return
+	}
+	w.end(cause)
+	if p := &w.proposal; p.isPending && !p.isResolved() {
+		p.err = ErrOutcomeUnknown
+		p.wakeIfResolved()
+	}
+}
+
+// Confirm returns once a majority has confirmed that no other node had committed a change when it was called. It
+// uses no lease. Concurrent calls share their messages.
+func (w *Writer) Confirm(ctx context.Context) error {
+	n := w.group.node
+	n.mutex.Lock()
+	defer n.unlock()
+	if w.err != nil || w.group.leadership.isReady() && w.group.Configuration.isSoleVoter(n.options.Name) {
+		return w.err
+	}
+	waiting := &read{signal: n.scheduler.NewSignal()}
+	w.queuedReads = append(w.queuedReads, waiting)
+	w.startReadRound()
+	n.waitingCount++
+	n.unlock()
+	err := waiting.signal.Wait(ctx)
+	n.mutex.Lock()
+	n.waitingCount--
+	switch {
+	case waiting.isDone:
+		return nil
+	case err == nil:
+		return w.err
+	}
+	w.queuedReads = slices.DeleteFunc(w.queuedReads, func(other *read) bool { return other == waiting })
+	return err
+}
+
+func (w *Writer) startReadRound() {
+	g := w.group
+	if w.readRound != 0 || len(w.queuedReads) == 0 || !g.leadership.isReady() {
+		return
+	}
+	g.node.counters.ReadRounds++
+	w.readRound = g.node.counters.ReadRounds
+	w.activeReads, w.queuedReads = w.queuedReads, nil
+	g.leadership.runBatched(func() { g.raft.ReadIndex(binary.LittleEndian.AppendUint64(nil, w.readRound)) })
+}
+
+// finishRead follows Raft's confirmation of a round. w may be nil.
+func (w *Writer) finishRead(round []byte) {
+	if w == nil || binary.LittleEndian.Uint64(round) != w.readRound {
+		return
+	}
+	for _, waiting := range w.activeReads {
+		waiting.isDone = true
+		waiting.signal.Notify()
+	}
+	w.readRound, w.activeReads = 0, nil
+	if l := w.group.leadership; l != nil {
+		l.finishBatched(w.proposal.isPending && !w.proposal.isCommitted)
+	}
+}
+
+func (w *Writer) cancelReadRound() {
+	w.readRound, w.activeReads, w.queuedReads = 0, nil, append(w.activeReads, w.queuedReads...)
+}
