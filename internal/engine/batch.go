@@ -6,6 +6,7 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/database"
 	"github.com/gulmarfreight/callkernel/internal/protocol"
+	"github.com/gulmarfreight/callkernel/internal/protocol/flowcontrol"
 )
 
 const (
@@ -170,7 +171,7 @@ func (e *Engine) applyBatch(b *batch) {
 		}
 	}
 	if b.advance {
-		e.machine.Advance(e.queue.getOldestEventTime())
+		e.machine.Advance(e.getWriterLoad())
 		e.runResultJobs(b)
 	}
 	deadline = e.startBudget()
@@ -187,6 +188,14 @@ func (e *Engine) applyBatch(b *batch) {
 		}
 		e.runResultJobs(b)
 	}
+}
+
+func (e *Engine) getWriterLoad() flowcontrol.WriterLoad {
+	load := flowcontrol.WriterLoad{BatchSize: e.batchLimits.getSize(&e.options.Limits), BatchDuration: e.getBatchDuration()}
+	if oldest := e.queue.getOldestEventTime(); oldest != 0 {
+		load.QueueDelay = max(e.batchStart-oldest, 1)
+	}
+	return load
 }
 
 func (e *Engine) hasInput(b *batch) bool {

@@ -1,86 +1,56 @@
 package protocol
 
 import (
-	"time"
+	"math"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/protocol/flowcontrol"
+	"github.com/gulmarfreight/callkernel/internal/protocol/routing"
 	"github.com/gulmarfreight/callkernel/internal/record"
 	"github.com/gulmarfreight/callkernel/internal/wire"
 )
 
 const (
-	// pumpBatchDivisor limits the bindings of one transaction to this fraction of Limits.BatchSize.
-	// Their results return at the same rate, and the caller's other work waits for both.
-	pumpBatchDivisor = 4
+	// A transaction binds at most 1/bindingBatchDivisor of its batch size from the backlog, and a further
+	// 1/busyBindingDivisor of that while received frames wait, since their results finish calls.
+	bindingBatchDivisor = 2
+	busyBindingDivisor  = 4
 	// callsPerExtraInstance spreads a large backlog without routing keys beyond Limits.SubsetSize.
 	callsPerExtraInstance = 1024
-	// Up to maxRecentCalls per queue may still take the fresh lane for recentCallAge.
-	maxRecentCalls = 64
-	recentCallAge  = time.Second
 )
 
-// backlog tracks the unbound calls that wait on disk, in one queue per route. Its memory depends
-// on the number of routes, not of calls.
+// backlog connects the queues of package routing to the stored calls and the windows.
 type backlog struct {
-	queues map[int64]*backlogQueue // only those with calls
-	// serviceCounts sums the queues by called service.
-	serviceCounts map[string]int
-	needsPump     bool
-	// openTurns are the windows whose allowance waits for the next pump.
-	openTurns []*window
-	// timer requests a pump when a postponed dial is due.
+	routing.Backlog[route]
+
+	// needsBinding says that bindBacklogCalls has work.
+	needsBinding bool
+	// openWindows have turns that wait for the next bindBacklogCalls.
+	openWindows []*window
+	// timer waits for a postponed dial.
 	timer timer
 }
 
-type backlogQueue struct {
-	key   int64
-	count int
-	route route
-	// requestBytes is the size of the last call that was examined at the head of the queue.
-	requestBytes int
-	// routeChecked is false until route is known to hash to key under the current directory.
-	routeChecked bool
-	// recent lists the newest calls, so that a short stall or a reconnect does not put a fresh call
-	// behind the whole backlog.
-	recent queue[recentCall]
-}
+type backlogQueue = routing.Queue[route]
 
-type recentCall struct {
-	id         base.RecordID
-	enqueuedAt time.Duration
+func newBacklogQueue(key int64, r route) *backlogQueue {
+	return routing.NewQueue(key, r.method.name.Service, r)
 }
 
 func (m *Machine) loadBacklog(counts []record.BacklogCount) {
-	m.backlog = backlog{queues: map[int64]*backlogQueue{}, serviceCounts: map[string]int{}}
+	m.backlog = backlog{Backlog: routing.NewBacklog[route]()}
 	for _, stored := range counts {
 		if first := m.loadFirstCall(record.BacklogIndex, stored.Key); first != nil {
-			m.backlog.adjustCount(&backlogQueue{key: stored.Key, route: m.getRoute(first)}, stored.Count)
+			m.backlog.LoadQueue(newBacklogQueue(stored.Key, m.getRoute(first)), stored.Count)
 		}
 	}
 }
 
-func (b *backlog) adjustCount(q *backlogQueue, delta int) {
-	q.count += delta
-	b.serviceCounts[q.route.method.name.Service] += delta
-	if q.count == 0 {
-		delete(b.queues, q.key)
-	} else {
-		b.queues[q.key] = q
-	}
-}
-
-func (b *backlog) invalidateRoutes() {
-	for _, q := range b.queues {
-		q.routeChecked = false
-		b.needsPump = true
-	}
-}
-
-// requestPump notes that a waiting call may have become bindable.
-func (m *Machine) requestPump() { m.backlog.needsPump = len(m.backlog.queues) > 0 }
+// requestBinding notes that a waiting call may have become bindable.
+func (m *Machine) requestBinding() { m.backlog.needsBinding = !m.backlog.IsEmpty() }
 
 func (m *Machine) checkBacklogLimit(service string, parent base.RecordID) error {
-	if count := m.backlog.serviceCounts[service]; count >= m.limits.MaxBacklogCalls {
+	if count := m.backlog.CountServiceCalls(service); count >= m.limits.MaxBacklogCalls {
 		if r := m.runs[parent]; r != nil && r.isAwaitedByDrain {
 			return nil // The backlog may not shrink until that drain has ended.
 		}
@@ -102,28 +72,24 @@ func (m *Machine) bindOrEnqueue(c *call) {
 		return
 	}
 	m.events[eventCallBacklogged]++
-	m.addToBacklog(c, r)
+	m.addToBacklog(c, r, len(windows) > 0)
 }
 
-func (m *Machine) addToBacklog(c *call, r route) {
+func (m *Machine) addToBacklog(c *call, r route, isReachable bool) {
 	if r.isFixed && r.instance == "" {
 		// No callee is left to reject the call, which would otherwise wait for ever.
 		m.unbindCall(c, &base.Error{Code: base.CodeUnknownService, Message: "the only instance that may run the call is not in the directory"})
 		return
 	}
 	c.Phase, c.BacklogKey = record.PhaseBacklog, r.getBacklogKey()
-	q := m.backlog.queues[c.BacklogKey]
+	q := m.backlog.GetQueue(c.BacklogKey)
 	if q == nil {
-		q = &backlogQueue{key: c.BacklogKey, route: r, routeChecked: true, requestBytes: c.Request.Size()}
+		q = newBacklogQueue(c.BacklogKey, r)
+		q.IsRouteChecked, q.RequestBytes = true, c.Request.Size()
 	}
-	m.storage.AddEntry(record.BacklogIndex, record.Entry{Key: q.key, Call: c.ID.Counter})
-	m.backlog.adjustCount(q, 1)
-	m.onRollback(func() { m.backlog.adjustCount(q, -1) })
-	m.requestPump()
-	q.recent.push(recentCall{c.ID.Counter, m.now.Monotonic})
-	if q.recent.length() > maxRecentCalls {
-		q.recent.pop()
-	}
+	m.storage.AddEntry(record.BacklogIndex, record.Entry{Key: q.Key, Call: c.ID.Counter})
+	m.backlog.AddCall(&m.transaction.undo, q, c.ID.Counter, m.now.Monotonic, isReachable)
+	m.requestBinding()
 }
 
 // removeFromBacklog does nothing for a call in another phase. c must be under edit.
@@ -131,117 +97,134 @@ func (m *Machine) removeFromBacklog(c *call) {
 	if c.BacklogKey == 0 {
 		return
 	}
-	q := m.backlog.queues[c.BacklogKey]
+	q := m.backlog.GetQueue(c.BacklogKey)
 	c.BacklogKey = 0
-	m.storage.RemoveEntry(record.BacklogIndex, record.Entry{Key: q.key, Call: c.ID.Counter})
-	m.backlog.adjustCount(q, -1)
-	m.onRollback(func() { m.backlog.adjustCount(q, 1) })
+	m.storage.RemoveEntry(record.BacklogIndex, record.Entry{Key: q.Key, Call: c.ID.Counter})
+	m.backlog.RemoveCall(&m.transaction.undo, q)
 }
 
-// pumpBacklog binds waiting calls as far as the open turns allow, oldest first in each queue, and
-// asks for turns for the rest.
-func (m *Machine) pumpBacklog() {
+// bindBacklogCalls binds waiting calls as far as the open turns allow, and asks for turns for the rest.
+func (m *Machine) bindBacklogCalls() {
 	b := &m.backlog
-	for _, w := range b.openTurns {
+	for _, w := range b.openWindows {
 		m.touch(w)
 	}
-	b.openTurns = truncate(b.openTurns)
-	if !b.needsPump {
+	b.openWindows = truncate(b.openWindows)
+	if !b.needsBinding {
 		return
 	}
-	b.needsPump = false
-	queues, budget := listByKey(b.queues), max(m.limits.BatchSize/pumpBatchDivisor, 1)
+	b.needsBinding = false
+	queues, budget := b.ListQueues(), m.writerLoad.BatchSize/bindingBatchDivisor
+	if m.writerLoad.QueueDelay > 0 {
+		budget /= busyBindingDivisor
+	}
+	budget = max(budget, 1)
 	m.random.Shuffle(len(queues), func(i, j int) { queues[i], queues[j] = queues[j], queues[i] })
 	for _, q := range queues {
 		switch {
 		case !m.checkRoute(q):
 			budget -= m.rerouteQueuedCalls(q, budget)
-		case q.route.method.countFreshTransactions() > m.limits.BatchSize:
-			m.requestPump() // Further results would only wait in memory for their hooks.
+		case q.Route.method.countFreshTransactions() > m.writerLoad.BatchSize:
+			m.requestBinding() // Further results would only wait in memory for their hooks.
 		default:
-			budget -= m.pumpQueue(q, budget)
+			budget -= m.bindQueue(q, budget)
 		}
 	}
 	if budget == 0 {
-		m.requestPump()
+		m.requestBinding()
 	}
 }
 
 func (m *Machine) checkRoute(q *backlogQueue) bool {
-	if !q.routeChecked {
-		if first := m.loadFirstCall(record.BacklogIndex, q.key); first != nil {
-			q.route = m.getRoute(first)
-			q.routeChecked = q.route.getBacklogKey() == q.key
+	if !q.IsRouteChecked {
+		if first := m.loadFirstCall(record.BacklogIndex, q.Key); first != nil {
+			q.Route = m.getRoute(first)
+			q.IsRouteChecked = q.Route.getBacklogKey() == q.Key
 		}
 	}
-	return q.routeChecked
+	return q.IsRouteChecked
 }
 
-func (m *Machine) pumpQueue(q *backlogQueue, limit int) (count int) {
-	windows := m.appendWindows(nil, q.route, m.limits.SubsetSize+q.count/callsPerExtraInstance)
-	count, _ = m.bindQueuedCalls(q, windows, wire.LaneBacklog, 0, limit)
-	for q.recent.length() > 0 && m.now.Monotonic-q.recent.peek().enqueuedAt > recentCallAge {
-		q.recent.pop()
+// bindQueue binds up to limit calls of q, and returns their count.
+func (m *Machine) bindQueue(q *backlogQueue, limit int) (count int) {
+	windows, now := m.appendWindows(nil, q.Route, m.limits.SubsetSize+q.CountCalls()/callsPerExtraInstance), m.now.Monotonic
+	if len(windows) == 0 {
+		return 0
 	}
-	if q.recent.length() > 0 {
-		recentCount, lastID := m.bindQueuedCalls(q, windows, wire.LaneFresh, q.recent.peek().id, limit-count)
-		count += recentCount
-		for q.recent.length() > 0 && q.recent.peek().id <= lastID {
-			q.recent.pop()
-		}
+	bindRange := func(ids routing.IDRange, lane wire.Lane) (nextID base.RecordID) {
+		boundCount, nextID := m.bindQueuedCalls(q, windows, lane, ids, limit-count)
+		count += boundCount
+		return nextID
+	}
+	if recent := q.GetRecentCalls(now); recent.First != 0 {
+		q.RemoveRecentCalls(bindRange(recent, wire.LaneFresh))
+	}
+	if outage := q.GetOutageCalls(now); outage.First != 0 {
+		q.RemoveOutageCalls(bindRange(outage, wire.LaneBacklog))
+	}
+	if q.GetOutageCalls(now).First == 0 {
+		bindRange(routing.IDRange{Last: math.MaxInt64}, wire.LaneBacklog)
 	}
 	for _, w := range windows {
-		w.demand.addCalls(q.count, q.requestBytes)
+		w.demand = w.demand.Add(flowcontrol.Demand{Calls: q.CountCalls(), RequestBytes: q.RequestBytes})
+		w.hasBindableCalls = w.hasBindableCalls || count == limit && q.CountCalls() > 0
 		m.touch(w)
 	}
 	return count
 }
 
-// bindQueuedCalls binds up to limit calls of q, from firstID on, until one finds no credit in lane.
-// It returns their count and the id of the last.
-func (m *Machine) bindQueuedCalls(q *backlogQueue, windows []*window, lane wire.Lane, firstID base.RecordID, limit int) (int, base.RecordID) {
+// bindQueuedCalls binds up to limit calls of q among ids, until one finds no credit in lane. It returns their
+// count, and an id before which none of ids is left.
+func (m *Machine) bindQueuedCalls(
+	q *backlogQueue, windows []*window, lane wire.Lane, ids routing.IDRange, limit int,
+) (count int, nextID base.RecordID) {
 	available := 0
 	for _, w := range windows {
-		available += max(m.getAvailable(w, lane).Calls, 0)
+		available += max(w.GetAvailable(lane, m.now.Monotonic).Calls, 0)
 	}
-	limit = min(limit, available, q.count)
-	if limit == 0 {
-		return 0, 0
+	if limit = min(limit, available, q.CountCalls()); limit == 0 {
+		return 0, ids.First
 	}
-	count, lastID := 0, base.RecordID(0)
-	for _, entry := range m.storage.ListEntries(record.BacklogIndex, record.Entry{Key: q.key, Call: firstID}, q.key, limit) {
+	entries := m.storage.ListEntries(record.BacklogIndex, record.Entry{Key: q.Key, Call: ids.First}, q.Key, limit)
+	for _, entry := range entries {
+		if entry.Call > ids.Last {
+			return count, entry.Call
+		}
 		c := m.loadCall(entry.Call)
 		if c == nil {
-			break
+			return count, entry.Call
 		}
 		if lane == wire.LaneBacklog {
-			q.requestBytes = c.Request.Size()
+			q.RequestBytes = c.Request.Size()
 		}
 		w := m.chooseWindow(windows, lane, c)
 		if w == nil {
-			break
+			return count, entry.Call
 		}
-		count, lastID = count+1, entry.Call
+		count, nextID = count+1, entry.Call+1
 		if m.isPastDeadline(c) {
 			m.applyDeadline(c)
-			m.requestPump()
+			m.requestBinding()
 			continue
 		}
 		m.bindCall(c, w, lane)
 		m.removeFromBacklog(c)
 	}
-	return count, lastID
+	if len(entries) < limit {
+		return count, ids.Last + 1
+	}
+	return count, nextID
 }
 
 // rerouteQueuedCalls moves calls whose route the directory has changed to their new queues.
 func (m *Machine) rerouteQueuedCalls(q *backlogQueue, limit int) (count int) {
-	entries := m.storage.ListEntries(record.BacklogIndex, record.Entry{Key: q.key}, q.key, limit)
+	entries := m.storage.ListEntries(record.BacklogIndex, record.Entry{Key: q.Key}, q.Key, limit)
 	for _, entry := range entries {
 		if c := m.loadCall(entry.Call); c != nil {
 			m.events[eventCallRerouted]++
 			m.editCall(c)
 			m.removeFromBacklog(c)
-			m.addToBacklog(c, m.getRoute(c))
+			m.addToBacklog(c, m.getRoute(c), true)
 		}
 	}
 	return len(entries)

@@ -76,7 +76,7 @@ func (m *Machine) updateRun(r *run) {
 func (m *Machine) receiveCall(s *session, message *wire.Call) {
 	m.events[eventCallReceived]++
 	if s.channel.Received.Contains(message.Sequence) {
-		if m.answerInquiry(s, message.Sequence) {
+		if m.replyToProbe(s, message.Sequence) {
 			m.events[eventDuplicateAnswered]++
 		} else {
 			m.events[eventDuplicateRefused]++
@@ -99,6 +99,7 @@ func (m *Machine) receiveCall(s *session, message *wire.Call) {
 	r.sharesFrame, r.isFresh = true, message.Lane == wire.LaneFresh
 	m.applyCallTerms(r, message.Terms)
 	m.scheduleTask(&r.task)
+	m.noteAcceptedCall(s, r.task.method, message.Lane)
 }
 
 // checkCall returns why message must not run here, and whether it may be offered again.
@@ -134,10 +135,10 @@ func (m *Machine) receiveCancel(s *session, cancel *wire.Cancel) {
 		m.events[eventCancelBeforeCall]++
 		m.stopRun(m.createRun(s.channel, cancel.Sequence, cancel.CallID, cancel.Method), cancel)
 	case r != nil && r.CancelNumber != 0:
-		m.answerInquiry(s, cancel.Sequence)
+		m.replyToProbe(s, cancel.Sequence)
 	case r == nil || r.State.IsFinal():
 		m.events[eventCancelAfterFinish]++
-		m.answerInquiry(s, cancel.Sequence)
+		m.replyToProbe(s, cancel.Sequence)
 	case r.CancelDisabled:
 		m.events[eventCancelAfterDisable]++
 		m.updateRun(r)

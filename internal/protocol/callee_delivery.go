@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	sessionstate "github.com/gulmarfreight/callkernel/internal/protocol/session"
 	"github.com/gulmarfreight/callkernel/internal/record"
 	"github.com/gulmarfreight/callkernel/internal/wire"
 )
@@ -21,14 +22,16 @@ type runDelivery struct {
 	sentAt time.Duration
 	// announced says that the caller may have stopped probing, so that only a resend repairs a loss.
 	announced bool
-	// inquired says that the caller has asked for the status.
-	inquired bool
+	// isStatusRequested says that the caller has asked for the status.
+	isStatusRequested bool
 	// reportStartAt is when the first status is due if it reports only the start, or 0 before that.
 	reportStartAt time.Duration
 
-	resendTimer timer
-	timeouts    int
-	overdue     bool
+	// resendTimer sets isOverdue, which adds probe to the session's next probe. The reply to that sets isUnanswered.
+	resendTimer             timer
+	probe                   probeItem
+	isOverdue, isUnanswered bool
+	resendCount             int
 }
 
 func (r *run) needsDelivery() bool {
@@ -38,28 +41,44 @@ func (r *run) needsDelivery() bool {
 // deliverStatus sends r's status if the caller lacks it. The arrival of a call is not reported
 // unless the caller asks, since its start or its result usually follows at once.
 func (m *Machine) deliverStatus(r *run) {
-	inquired, overdue := r.inquired, r.overdue
-	r.inquired, r.overdue = false, false
+	isRequested, isOverdue, isUnanswered := r.isStatusRequested, r.isOverdue, r.isUnanswered
+	r.isStatusRequested, r.isOverdue, r.isUnanswered = false, false, false
 	var s *session
 	hasUpdate := r.needsDelivery() && r.State != base.StatePending
-	if ch := r.getDeliveryChannel(); ch != nil && r.State != 0 && (inquired || hasUpdate) {
+	if ch := r.getDeliveryChannel(); ch != nil && r.State != 0 && (isRequested || hasUpdate) {
 		s = m.requireSession(ch)
 	}
 	switch {
 	case s == nil:
 		m.stopTimer(&r.resendTimer)
-	case !inquired && m.delayStartReport(r, s):
+		r.probe.Reset()
+	case !isRequested && m.delayStartReport(r, s):
 		m.armTimer(&r.resendTimer, r.reportStartAt-m.now.Monotonic, r)
 	case r.sentOn != s || r.sentCounter != r.Counter:
-		r.timeouts = 0
+		r.resendCount = 0
 		m.sendStatus(r, s)
-	case !inquired && !overdue: // The status was sent on s, and its ack is not due yet.
-	case s.mayBeTransferring(r.Response.Size()):
+	case !isRequested && !isOverdue && !isUnanswered: // The status was sent on s, and its ack is not due yet.
+	case s.outbox.MayBeTransferring(r.Response.Size()):
 		m.armTimer(&r.resendTimer, m.limits.MaxResendTimeout, r)
-	case inquired || m.noteTimeout(s):
+	case isRequested || isUnanswered:
 		m.events[eventStatusResent]++
-		r.timeouts++
+		r.resendCount++
 		m.sendStatus(r, s)
+	default:
+		m.reportOverdue(s, &r.probe, r, 0)
+	}
+}
+
+func (r *run) handleProbeResult(m *Machine, _ *session, _ sessionstate.ProbeResult) {
+	r.isUnanswered = true
+	m.touch(r)
+}
+
+// takeOverDelivery records that the caller stops probing for r, so a status that is lost must be noticed here.
+func (m *Machine) takeOverDelivery(r *run, s *session) {
+	r.announced = true
+	if r.sentOn == s {
+		m.armTimer(&r.resendTimer, m.limits.MaxResendTimeout, r)
 	}
 }
 
@@ -75,7 +94,7 @@ func (m *Machine) delayStartReport(r *run, s *session) bool {
 	now := m.now.Monotonic
 	if r.reportStartAt == 0 {
 		r.reportStartAt = now
-		isSmall := m.getStandingCredit().Covers(wire.Credit{Calls: smallCallDivisor, Bytes: smallCallDivisor * r.Request.Size()})
+		isSmall := m.creditLimits.Standing.Covers(wire.Credit{Calls: smallCallDivisor, Bytes: smallCallDivisor * r.Request.Size()})
 		if r.isFresh && isSmall && !s.hasDelayedStartReport() {
 			r.reportStartAt, s.lastDelayedRun = now+m.limits.StartReportDelay, r.Sequence
 		}
@@ -109,26 +128,27 @@ func (m *Machine) sendStatus(r *run, s *session) {
 		status.AckNow = r.announced
 		m.send(s, status)
 	}
-	timeout := m.getResendTimeout(s, r.timeouts, r.Response.Size())
+	timeout := m.getResendTimeout(s, r.resendCount, r.Response.Size())
 	r.sentAt = 0
 	if !r.announced {
 		timeout += m.limits.AckDelay + m.limits.MaxResendTimeout
-	} else if r.timeouts == 0 {
+	} else if r.resendCount == 0 {
 		r.sentAt = m.now.Monotonic
 	}
 	r.sentOn, r.sentCounter, r.announced = s, r.Counter, true
+	r.probe.Reset()
 	m.armTimer(&r.resendTimer, timeout, r)
 }
 
 func (r *run) handleTimer(m *Machine, _ *timer) {
-	r.overdue = true
+	r.isOverdue = true
 	m.touch(r)
 }
 
-// answerInquiry answers a probe or a duplicate from the run, or with a refusal if there is none.
-func (m *Machine) answerInquiry(s *session, sequence wire.Sequence) (hasRun bool) {
+// replyToProbe answers a probe or a duplicate from the run, or with a refusal if there is none.
+func (m *Machine) replyToProbe(s *session, sequence wire.Sequence) (hasRun bool) {
 	if r := m.findRun(s.channel, sequence); r != nil {
-		r.inquired = true
+		r.isStatusRequested = true
 		m.touch(r)
 		return true
 	}
@@ -136,7 +156,7 @@ func (m *Machine) answerInquiry(s *session, sequence wire.Sequence) (hasRun bool
 	if s.channel.Received.Contains(sequence) {
 		code = base.CodeExpired
 	} else {
-		s.hasLostMessage = true
+		s.timeouts.NoteLoss(m.now.Monotonic)
 	}
 	m.sendAfterCommit(s, &wire.Refusal{Sequence: sequence, Code: code})
 	return false
@@ -157,7 +177,7 @@ func (m *Machine) receiveAck(s *session, ack *wire.Ack) {
 		return
 	}
 	if r.sentAt != 0 && r.sentOn == s {
-		s.roundTrip.addSample(m.now.Monotonic - r.sentAt)
+		s.timeouts.AddRoundTrip(m.now.Monotonic - r.sentAt)
 	}
 	r.ackedCounter, r.sentAt = r.Counter, 0
 	m.touch(r)

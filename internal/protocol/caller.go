@@ -179,6 +179,6 @@ func (c *call) handleTimer(m *Machine, fired *timer) {
 	if fired == &c.deadlineTimer {
 		m.applyDeadline(c)
 	} else {
-		c.delivery.overdue = true
+		c.delivery.isOverdue = true
 	}
 }

@@ -4,14 +4,15 @@ import (
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	sessionstate "github.com/gulmarfreight/callkernel/internal/protocol/session"
 	"github.com/gulmarfreight/callkernel/internal/record"
 	"github.com/gulmarfreight/callkernel/internal/wire"
 )
 
 // callDelivery is the volatile state of a call's current binding.
 //
-// The caller is responsible for a call until any status arrives, and for a cancel until a status
-// names it. From then on the callee repeats each status until it is acknowledged.
+// The caller is responsible for a call until any status arrives or a probe's reply lists it as held, and for a
+// cancel until a status names it. From then on the callee delivers each status until it is acknowledged.
 type callDelivery struct {
 	channel  *channel
 	sequence wire.Sequence
@@ -24,14 +25,28 @@ type callDelivery struct {
 	// sentAt is 0 if the next status is no valid round-trip sample.
 	sentAt         time.Duration
 	cancelReceived bool
+	// cancelOn is the session whose CancelWindow lists the call, or nil.
+	cancelOn *session
 
-	timer    timer
-	timeouts int
-	overdue  bool
-	// probed says that a refusal would prove the loss of the call message.
-	probed bool
-	// wasRefused says that such a refusal has arrived, and that the resend is still due.
-	wasRefused bool
+	// timer sets isOverdue, which adds probe to the session's next probe. The reply to that sets isUnanswered.
+	timer                   timer
+	probe                   probeItem
+	isOverdue, isUnanswered bool
+	resendCount             int
+	// canProveLoss says that the call message is not in the transport, where a probe could overtake it.
+	canProveLoss bool
+	// isMissing says that its loss was proven, and that the resend is still due.
+	isMissing bool
+}
+
+func (d *callDelivery) setRetrying(isRetrying bool) {
+	switch {
+	case isRetrying && !d.isRetrying:
+		d.channel.retryingCallCount++
+	case !isRetrying && d.isRetrying:
+		d.channel.retryingCallCount--
+	}
+	d.isRetrying = isRetrying
 }
 
 // deliverCall sends whatever the callee has yet to acknowledge of c.
@@ -41,28 +56,60 @@ func (m *Machine) deliverCall(c *call) {
 	var s *session
 	if d.channel != nil {
 		s = m.requireSession(d.channel)
-		d.setRetrying(c.RunCounter > 0 && c.Error != nil && !c.task.method.reportsStarts)
+		d.setRetrying(c.RunCounter > 0 && c.Error != nil && !c.task.method.balancer.IsLong())
 	}
 	needsCancel := c.IsCancelRequested() && !d.cancelReceived
 	needsCall := !c.IsCancelRequested() && c.RunCounter == 0
 	if c.credit.window != nil && (c.credit.window.session != s || c.State != base.StatePending) {
 		m.releaseCredit(c)
 	}
-	overdue := d.overdue
-	d.overdue = false
+	if !needsCancel || d.cancelOn != s {
+		m.releaseCancel(c)
+	}
+	isOverdue, isUnanswered := d.isOverdue, d.isUnanswered
+	d.isOverdue, d.isUnanswered = false, false
 	switch {
-	case s == nil, !needsCancel && !needsCall:
+	case s == nil, !needsCancel && !needsCall, needsCancel && !m.admitCancel(c, s):
 		m.stopTimer(&d.timer)
-	case overdue && d.sentOn == s && !m.noteTimeout(s): // The timeout has closed s.
-	case needsCancel && (d.sentOn != s || !d.sentCancel || overdue):
-		m.sendCancel(c, s, overdue)
+		d.probe.Reset()
+	case needsCancel && (d.sentOn != s || !d.sentCancel || isUnanswered):
+		m.sendCancel(c, s)
 	case d.sentOn != s:
 		if m.ensureCredit(c, s) {
 			m.sendCall(c, s)
 		}
-	case overdue:
+	case isUnanswered:
 		m.sendProbe(c, s)
+	case isOverdue && needsCancel:
+		m.reportOverdue(s, &d.probe, c, 0)
+	case isOverdue:
+		d.canProveLoss = !s.outbox.MayBeTransferring(c.Request.Size())
+		m.reportOverdue(s, &d.probe, c, c.Sequence)
 	}
+}
+
+// awaitAnswer starts the timeout of a message about c that was just sent on s.
+func (m *Machine) awaitAnswer(c *call, s *session, payloadBytes int) {
+	c.delivery.probe.Reset()
+	m.armTimer(&c.delivery.timer, m.getResendTimeout(s, c.delivery.resendCount, payloadBytes), c)
+}
+
+func (c *call) handleProbeResult(m *Machine, s *session, result sessionstate.ProbeResult) {
+	switch {
+	case result == sessionstate.Held: // The callee has taken over.
+	case result == sessionstate.Missing && c.delivery.canProveLoss:
+		m.noteMissingCall(s, c)
+	default:
+		c.delivery.isUnanswered = true
+		m.touch(c)
+	}
+}
+
+func (m *Machine) noteMissingCall(s *session, c *call) {
+	m.events[eventCallResent]++
+	s.timeouts.NoteLoss(m.now.Monotonic)
+	c.delivery.sentOn, c.delivery.canProveLoss, c.delivery.isMissing = nil, false, true
+	m.touch(c)
 }
 
 // indexBinding lists c in the channel that may still decide it, and in no other.
@@ -80,6 +127,7 @@ func (m *Machine) indexBinding(c *call) {
 		d.setRetrying(false)
 	}
 	m.stopTimer(&d.timer)
+	m.releaseCancel(c)
 	*d = callDelivery{channel: ch, sequence: c.Sequence}
 	if ch != nil {
 		ch.calls[c.Sequence] = c
@@ -99,36 +147,36 @@ func (m *Machine) sendCall(c *call, s *session) {
 	m.send(s, &m.outputs.call)
 	d := &c.delivery
 	// A resend keeps the backoff, since a callee with a full disk loses every copy.
-	if !d.wasRefused {
-		d.timeouts = 0
+	if d.resendCount++; !d.isMissing {
+		d.resendCount = 0
 	}
-	d.sentOn, d.sentAt, d.probed, d.wasRefused = s, m.now.Monotonic, false, false
-	m.armTimer(&d.timer, m.getResendTimeout(s, d.timeouts, c.Request.Size()), c)
+	d.sentOn, d.sentAt, d.canProveLoss, d.isMissing = s, m.now.Monotonic, false, false
+	m.awaitAnswer(c, s, c.Request.Size())
 }
 
 // sendCancel also stands in for a call message that has not been acknowledged.
-func (m *Machine) sendCancel(c *call, s *session, isResend bool) {
+func (m *Machine) sendCancel(c *call, s *session) {
 	d := &c.delivery
-	if isResend {
-		d.timeouts++
+	if d.resendCount++; d.sentOn == s && d.sentCancel {
+		m.events[eventCancelResent]++
 	} else {
-		d.timeouts = 0
+		d.resendCount = 0
 	}
 	m.send(s, &wire.Cancel{
 		Sequence: c.Sequence, CallID: c.ID, Method: c.Method, Number: decidingCancel, IsDeadline: c.CancelCode == base.CodeDeadlineExceeded,
 	})
-	d.sentOn, d.sentCancel, d.sentAt = s, true, 0
-	m.armTimer(&d.timer, m.getResendTimeout(s, d.timeouts, 0), c)
+	d.sentOn, d.sentCancel, d.sentAt, d.canProveLoss = s, true, 0, false
+	m.awaitAnswer(c, s, 0)
 }
 
-// sendProbe asks before the payload is sent again, so a slow callee gets no duplicate load.
+// sendProbe asks for a status that was lost. A callee of version 2 may instead reveal that the call was.
 func (m *Machine) sendProbe(c *call, s *session) {
 	d := &c.delivery
-	d.timeouts++
-	d.probed = !s.mayBeTransferring(c.Request.Size())
+	d.resendCount++
+	d.canProveLoss = !s.outbox.MayBeTransferring(c.Request.Size())
 	m.events[eventProbeSent]++
 	m.send(s, &wire.Probe{Sequence: c.Sequence})
-	m.armTimer(&d.timer, m.getResendTimeout(s, d.timeouts, 0), c)
+	m.awaitAnswer(c, s, 0)
 }
 
 // findBoundCall returns the open call that holds sequence on ch, or nil.
@@ -144,11 +192,8 @@ func (m *Machine) receiveRefusal(s *session, refusal *wire.Refusal) {
 	case c == nil: // The call has finished or was bound again.
 	case refusal.Code == base.CodeExpired:
 		m.fence(s.peer, "had the result of call %s acknowledged, which is open in this database", c.ID)
-	case c.delivery.probed && c.delivery.sentOn == s:
-		m.events[eventCallResent]++
-		s.hasLostMessage = true
-		c.delivery.sentOn, c.delivery.probed, c.delivery.wasRefused = nil, false, true
-		m.touch(c)
+	case c.delivery.canProveLoss && c.delivery.sentOn == s:
+		m.noteMissingCall(s, c)
 	}
 }
 
@@ -181,7 +226,7 @@ func isExpectedStatus(ch *channel, c *call, status *wire.Status) bool {
 func (m *Machine) applyStatus(s *session, c *call, status *wire.Status) {
 	d := &c.delivery
 	if d.sentAt != 0 && d.sentOn == s {
-		s.roundTrip.addSample(m.now.Monotonic - d.sentAt)
+		s.timeouts.AddRoundTrip(m.now.Monotonic - d.sentAt)
 		m.sampleLatency(c, status)
 	}
 	d.sentAt, d.cancelReceived = 0, status.CancelNumber != 0
@@ -225,8 +270,7 @@ func (m *Machine) queueAck(pending pendingAck) {
 	if !s.isEstablished() {
 		return
 	}
-	s.acks = append(s.acks, pending.ack)
-	if pending.isUrgent || len(s.acks) >= m.limits.BatchSize {
+	if delayedCount := s.outbox.DelayAck(pending.ack); pending.isUrgent || delayedCount >= m.limits.BatchSize {
 		m.scheduleFlush(s)
 	} else if !s.timer.isArmed() {
 		m.armTimer(&s.timer, m.limits.AckDelay, s)

@@ -59,7 +59,7 @@ func (m *Machine) sendLateDependency(c *call, trace wire.Trace) {
 	if !c.Inherited || c.Method.IsTimer() {
 		return
 	}
-	for _, name := range m.getRanking(c.Method.Service) {
+	for _, name := range m.rankings.Get(c.Method.Service) {
 		if p := m.peers[name]; p != nil && p.session != nil {
 			m.sendAfterCommit(p.session, &wire.LateDependency{CallID: c.ID, Trace: trace})
 		}

@@ -125,10 +125,10 @@ func (m *Machine) repeatDrainRequests() {
 }
 
 func (m *Machine) checkWorkFinished() error {
-	if m.countRuns()+len(m.calls)+len(m.backlog.queues) > 0 {
+	if m.countRuns()+len(m.calls) > 0 || !m.backlog.IsEmpty() {
 		callCount := len(m.calls)
-		for _, q := range m.backlog.queues {
-			callCount += q.count
+		for _, q := range m.backlog.ListQueues() {
+			callCount += q.CountCalls()
 		}
 		return base.Errorf(base.CodeDraining, "open runs: %d; open calls and hooks: %d", m.countRuns(), callCount)
 	}
@@ -152,7 +152,7 @@ func (m *Machine) askForDrainAck(p *peer) {
 	case !m.needsDrainAck(p) || !m.noteTimeout(s): // No message is due, or the timeout has closed s.
 	case m.isInFirstDrainPhase(s) && m.hasDrainWork():
 		m.send(s, &wire.DrainNotice{})
-		m.armTimer(&p.timer, computeBackoff(minDrainNoticeInterval, maxDrainNoticeInterval, s.sentNoticeCount), p)
+		m.armTimer(&p.timer, base.ComputeBackoff(minDrainNoticeInterval, maxDrainNoticeInterval, s.sentNoticeCount), p)
 		s.sentNoticeCount++
 	default:
 		m.send(s, &wire.Drain{IsRemoval: s.supportsHandoff() && m.meta.Shards.Held.IsEmpty()})
@@ -202,7 +202,7 @@ func (m *Machine) answerDrain(s *session) {
 	switch {
 	case !s.isEstablished(): // The peer repeats the Drain on its next session.
 	case s.peer.hasOpenRecords() || m.hasUnsavedRelease(s.peer) || m.hasDependentCalls(s.peer) || s.supportsHandoff() && s.channel.Drain == wire.NotDrained:
-		m.sendFrame(s, nil) // Shows that the connection is alive.
+		s.conn.Send(nil) // Shows that the connection is alive.
 	default:
 		m.send(s, &wire.DrainAck{})
 	}

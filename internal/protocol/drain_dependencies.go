@@ -18,7 +18,7 @@ var errDrainRestarted = errors.New("the draining instance has further calls to w
 func (m *Machine) canAdvanceDrain() bool { return m.meta.Draining && m.canExecute() && !m.stopping }
 
 func (m *Machine) isDrainWaitingForCalls() bool {
-	return m.canAdvanceDrain() && len(m.calls)+len(m.backlog.queues) > 0
+	return m.canAdvanceDrain() && (len(m.calls) > 0 || !m.backlog.IsEmpty())
 }
 
 // scheduleDrainTrace keeps the rate of Dependency messages below one batch per minTraceInterval.
@@ -38,9 +38,9 @@ func (m *Machine) traceDrain() {
 	for _, c := range listByKey(m.calls) {
 		m.sendDependency(c, wire.Trace{})
 	}
-	for _, q := range listByKey(m.backlog.queues) {
-		if m.findDrainingWindow(q.route) != nil {
-			m.traceEntriesForDrain(record.BacklogIndex, record.Entry{Key: q.key}, maxTracedCalls)
+	for _, q := range m.backlog.ListQueues() {
+		if m.findDrainingWindow(q.Route) != nil {
+			m.traceEntriesForDrain(record.BacklogIndex, record.Entry{Key: q.Key}, maxTracedCalls)
 		}
 	}
 }
@@ -131,7 +131,7 @@ func (m *Machine) traceCallForDrain(c *call) {
 	}
 	w := m.findDrainingWindow(m.getRoute(c))
 	// An empty window takes a request of any size, since a draining peer is asked for no turn.
-	if w != nil && !m.isPastDeadline(c) && (w.used[wire.LaneFresh].Calls == 0 || m.hasCredit(w, wire.LaneFresh, c)) {
+	if w != nil && !m.isPastDeadline(c) && (w.GetUsed(wire.LaneFresh).Calls == 0 || m.hasCredit(w, wire.LaneFresh, c)) {
 		m.events[eventDrainDependencyBound]++
 		m.bindCall(c, w, wire.LaneFresh)
 		m.removeFromBacklog(c)
@@ -146,11 +146,11 @@ func (m *Machine) findDrainingWindow(r route) *window {
 	}
 	names := []string{r.instance}
 	if !r.isFixed {
-		names = m.getRanking(r.method.name.Service)
+		names = m.rankings.Get(r.method.name.Service)
 	}
 	for _, name := range names {
 		if p := m.peers[name]; p != nil && p.session != nil && p.session.acceptsDependencies() {
-			return p.session.getWindow(r.method)
+			return m.getWindow(p.session, r.method)
 		}
 	}
 	return nil

@@ -164,8 +164,8 @@ func (k *EditChecker) checkStoredRuns(resident []record.RunRecord) error {
 func (k *EditChecker) checkStoredIndexes(backlog []record.BacklogCount) error {
 	m := k.machine
 	var counts []record.BacklogCount
-	for _, q := range listByKey(m.backlog.queues) {
-		counts = append(counts, record.BacklogCount{Key: q.key, Count: q.count})
+	for _, q := range m.backlog.ListQueues() {
+		counts = append(counts, record.BacklogCount{Key: q.Key, Count: q.CountCalls()})
 	}
 	if !slices.Equal(counts, backlog) {
 		return fmt.Errorf("the backlog has the counts %v in memory and %v in storage", counts, backlog)

@@ -16,7 +16,9 @@ const (
 	eventLeaseGranted
 	eventTurnGranted
 	eventTurnExpired
-	eventDemandRepeated
+	eventDemandResent
+	eventCallerThrottled
+	eventCancelResent
 	eventProbeSent
 	eventStatusResent
 	eventStaleStatusDropped
@@ -64,7 +66,9 @@ var eventNames = [eventCount]string{
 	eventLeaseGranted:         "lease_granted",
 	eventTurnGranted:          "turn_granted",
 	eventTurnExpired:          "turn_expired",
-	eventDemandRepeated:       "demand_repeated",
+	eventDemandResent:         "demand_resent",
+	eventCallerThrottled:      "caller_throttled",
+	eventCancelResent:         "cancel_resent",
 	eventProbeSent:            "probe_sent",
 	eventStatusResent:         "status_resent",
 	eventStaleStatusDropped:   "stale_status_dropped",

@@ -187,7 +187,7 @@ func (s *searchState) computeFingerprint() string {
 		}
 	}
 	waitingAcks := map[string]bool{}
-	for _, ack := range s.caller.getSession().acks {
+	for _, ack := range s.caller.getSession().outbox.ListDelayedAcks() {
 		waitingAcks[describeMessage(&ack)] = true
 	}
 	fmt.Fprint(&text, listKeys(waitingAcks))

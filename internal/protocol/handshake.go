@@ -44,7 +44,7 @@ type handshake struct {
 }
 
 func (m *Machine) attachPeer(s *session, name string) {
-	s.peer, s.isOnSameHost = m.getPeer(name), m.isOnSameHost(name)
+	s.peer, s.isOnSameHost = m.getPeer(name), m.rankings.IsOnSameHost(name)
 	s.peer.handshakes++
 	m.handoff.NoteConnection(name)
 }
@@ -171,7 +171,7 @@ func (m *Machine) advanceHandshakes() {
 	out := &m.outputs
 	if isReady := m.isReady(); isReady != out.wasReady {
 		out.wasReady = isReady
-		m.requestPump()
+		m.requestBinding()
 		m.repeatHellos()
 	}
 	for _, s := range out.handshakes {
@@ -207,7 +207,7 @@ func (m *Machine) sendHello(s *session) {
 			Claim:          s.hello != nil && m.fencing.IsClaimPending(s.peer.name),
 			Established:    s.channel != nil,
 			Draining:       m.refusesCalls(s.peer),
-			StandingCredit: m.getStandingCredit(),
+			StandingCredit: m.creditLimits.Standing,
 		}},
 	}))
 }
@@ -231,11 +231,12 @@ func (m *Machine) establishSession(s *session) {
 	m.stopTimer(&p.timer)
 	s.establishedAt = m.now.Monotonic
 	p.handshakes--
-	p.session, p.failures, p.lastError, p.requested, p.drainConfirmed = s, 0, nil, false, false
+	p.session, p.requested, p.drainConfirmed = s, false, false
+	p.dialer.NoteEstablished()
 	m.touch(p)
 	for _, c := range listByKey(s.channel.calls) {
 		m.touch(c)
 	}
 	m.touchRuns(p)
-	m.requestPump()
+	m.requestBinding()
 }

@@ -19,6 +19,7 @@ func (m *Machine) CheckInvariants() error {
 		m.checkCalls(),
 		m.checkRuns(),
 		m.checkChannels(),
+		m.checkDelivery(),
 		m.checkScheduler(),
 		m.fencing.CheckInvariants(),
 		m.handoff.CheckInvariants(m.meta.Shards),

@@ -85,7 +85,7 @@ func (m *Machine) serveTask(t *task) Job {
 
 func (m *Machine) countAttempt(r *run) {
 	if r.State == base.StatePending {
-		r.task.method.admission.starts.addEvent(m.now.Monotonic)
+		m.noteFirstAttempt(r.task.method)
 	}
 	m.updateRun(r)
 	r.State = base.StateRunning
@@ -191,7 +191,7 @@ func (m *Machine) failHook(t *task, err error) {
 func (m *Machine) scheduleRetry(t *task, hookErr *base.Error) {
 	execution, retry := m.editExecution(t), t.method.policy.Retry
 	*execution = record.Execution{Failures: execution.Failures + 1, LastError: hookErr}
-	m.delayExecution(execution, m.addJitter(computeBackoff(retry.InitialBackoff, retry.MaxBackoff, execution.Failures-1)))
+	m.delayExecution(execution, m.addJitter(base.ComputeBackoff(retry.InitialBackoff, retry.MaxBackoff, execution.Failures-1)))
 }
 
 func (m *Machine) completeHook(t *task, kind FunctionKind) {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	sessionstate "github.com/gulmarfreight/callkernel/internal/protocol/session"
 	"github.com/gulmarfreight/callkernel/internal/record"
 	"github.com/gulmarfreight/callkernel/internal/wire"
 )
@@ -95,7 +96,7 @@ func (m *Machine) receiveRecordQuery(s *session, query *wire.RecordQuery) {
 			ChannelTag: m.computeIncomingTag(m.getChannel(stored.Channel)), Method: stored.Method, Status: buildStatus(stored),
 		})
 		payloadBytes += stored.Response.Size()
-		if payloadBytes > frameTargetBytes {
+		if payloadBytes > sessionstate.FrameTargetBytes {
 			page.Next = stored.ID
 			if len(page.Runs) > 1 { // A large response gets a page of its own.
 				page.Runs, page.Next = page.Runs[:len(page.Runs)-1], stored.ID-1

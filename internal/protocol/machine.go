@@ -19,7 +19,10 @@ import (
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/directory"
+	"github.com/gulmarfreight/callkernel/internal/protocol/flowcontrol"
 	"github.com/gulmarfreight/callkernel/internal/protocol/handoff"
+	"github.com/gulmarfreight/callkernel/internal/protocol/routing"
+	sessionstate "github.com/gulmarfreight/callkernel/internal/protocol/session"
 	"github.com/gulmarfreight/callkernel/internal/protocol/undo"
 	"github.com/gulmarfreight/callkernel/internal/record"
 	"github.com/gulmarfreight/callkernel/internal/wire"
@@ -89,13 +92,16 @@ type Machine struct {
 	// nextDueAt is at most the lowest key of TimerIndex, and 0 only if that is empty.
 	nextDueAt base.WallTime
 	backlog   backlog
-	rankings  map[string][]string // by service, see getRanking
-	// sharedDialAt is the time of the next dials to peers that have long been unreachable.
-	sharedDialAt time.Duration
-	scheduler    taskScheduler
-	tracer       dependencyTracer
-	fencing      fencingState
-	handoff      shardHandoff
+	// rankings and creditLimits follow the directory.
+	rankings     routing.Rankings
+	creditLimits flowcontrol.Limits
+	dialSchedule sessionstate.DialSchedule
+	// writerLoad comes from the latest Advance.
+	writerLoad flowcontrol.WriterLoad
+	scheduler  taskScheduler
+	tracer     dependencyTracer
+	fencing    fencingState
+	handoff    shardHandoff
 	// drainWaitExpiresAt is when the latest DrainWait stops holding the drain in its first phase.
 	drainWaitExpiresAt time.Duration
 	// checkedDirectory is the directory of the latest checkListedPeers.
@@ -157,11 +163,13 @@ func (m *Machine) SetDirectory(snapshot *directory.Snapshot) {
 	}
 	m.abandonObsoleteDials(snapshot)
 	m.directory = snapshot
-	m.rankings = map[string][]string{}
+	m.rankings = routing.NewRankings(m.self.Name, snapshot, m.limits.SubsetSize)
+	m.creditLimits = flowcontrol.NewLimits(&m.limits, len(snapshot.ListNames()))
 	for _, s := range m.listSessions() {
-		s.isOnSameHost = s.peer != nil && m.isOnSameHost(s.peer.name)
+		s.isOnSameHost = s.peer != nil && m.rankings.IsOnSameHost(s.peer.name)
 	}
-	m.backlog.invalidateRoutes()
+	m.backlog.InvalidateRoutes()
+	m.requestBinding()
 	m.chooseWitnesses()
 	m.loadListedShards()
 	for _, p := range m.listPeers() {
@@ -203,10 +211,11 @@ func (m *Machine) FinishShutdown() {
 
 // Advance does a bounded amount of the work that no input triggers.
 //
-// queuedFrameTime is when the oldest frame that still waits for HandleFrame was received, or 0. Later timers
-// wait for that frame: an overloaded instance would otherwise ask again for answers that are in its own queue.
-func (m *Machine) Advance(queuedFrameTime time.Duration) {
-	m.fireTimers(base.PickEarliest(m.now.Monotonic, queuedFrameTime))
+// Timers that are later than the oldest queued frame wait for it: an overloaded instance would otherwise ask again
+// for answers that are in its own queue.
+func (m *Machine) Advance(load flowcontrol.WriterLoad) {
+	m.writerLoad = load
+	m.fireTimers(m.now.Monotonic - load.QueueDelay)
 	m.advanceMode()
 	if !m.canExecute() {
 		return
@@ -215,7 +224,7 @@ func (m *Machine) Advance(queuedFrameTime time.Duration) {
 	m.advanceHandoff()
 	m.wakeDueCalls()
 	m.restoreDueRuns()
-	m.pumpBacklog()
+	m.bindBacklogCalls()
 	if due := m.storage.GetMaintenanceTime(); due != 0 && due <= m.now.Wall {
 		m.forceCommit()
 	}
@@ -230,7 +239,7 @@ func (m *Machine) GetWakeTime() time.Duration {
 	if !m.canExecute() {
 		return wakeAt
 	}
-	if m.backlog.needsPump || m.scheduler.HasReadyTask() {
+	if m.backlog.needsBinding || m.scheduler.HasReadyTask() {
 		return m.now.Monotonic
 	}
 	due := base.PickEarliest(m.nextDueAt, m.scheduler.nextEvictedDueAt.Get())

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/protocol/routing"
 	"github.com/gulmarfreight/callkernel/internal/protocol/scheduler"
 	"github.com/gulmarfreight/callkernel/internal/protocol/undo"
 	"github.com/gulmarfreight/callkernel/internal/wire"
@@ -69,13 +70,8 @@ type method struct {
 	// evictedRunCount counts the method's runs that sleep on disk.
 	evictedRunCount undo.Value[int]
 	admission       admission
-	// rotation breaks ties between equally loaded instances.
-	rotation int
-	// reportsStarts says that a callee has reported a running attempt, so the handler is a long one.
-	reportsStarts bool
-	// prefersSameHostUntil is latencyHalfLife after the latest first status of a call, from any callee.
-	prefersSameHostUntil time.Duration
-	stats                base.MethodStats
+	balancer        routing.Balancer
+	stats           base.MethodStats
 }
 
 func newMethod(name base.MethodName) *method {
@@ -102,8 +98,6 @@ func (m *method) hasHandler() bool { return m.has(ShortHandler) || m.has(LongHan
 func (m *method) countQueued(lane wire.Lane) int {
 	return m.tasks.CountQueued(scheduler.Transaction, lane) + m.tasks.CountQueued(scheduler.Attempt, lane)
 }
-
-func (m *method) countBacklogRuns() int { return m.countQueued(wire.LaneBacklog) }
 
 // countFreshTransactions returns the number of hooks and fresh short handlers that wait for the writer.
 func (m *method) countFreshTransactions() int {

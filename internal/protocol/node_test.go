@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/protocol/flowcontrol"
 	"github.com/gulmarfreight/callkernel/internal/record"
 	"github.com/gulmarfreight/callkernel/internal/wire"
 )
@@ -56,7 +57,7 @@ func (n *testNode) runCycle(input func()) {
 	m, entries := n.machine, n.storage.entries
 	m.SetTime(n.pair.now)
 	input()
-	m.Advance(0)
+	m.Advance(flowcontrol.WriterLoad{BatchSize: m.limits.BatchSize})
 	if n.pair.failNextCommit {
 		n.pair.failNextCommit, n.storage.entries = false, entries
 		m.Rollback()

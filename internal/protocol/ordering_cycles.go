@@ -73,7 +73,7 @@ func (m *Machine) startOrderingTrace(origin *traceOrigin, waiter *call, handler 
 	if blocker := m.loadBlocker(waiter); blocker != nil {
 		m.sendDependency(blocker, wire.Trace{Waiter: waiter.ID, Blocker: blocker.ID.Counter})
 	}
-	m.armTimer(&origin.timer, computeBackoff(minTraceInterval, maxTraceInterval, origin.traceCount), handler)
+	m.armTimer(&origin.timer, base.ComputeBackoff(minTraceInterval, maxTraceInterval, origin.traceCount), handler)
 	origin.traceCount++
 }
 

@@ -240,6 +240,10 @@ func describeMessage(message wire.Message) string {
 		return fmt.Sprintf("Cancel sequence=%d number=%d", message.Sequence, message.Number)
 	case *wire.Probe:
 		return fmt.Sprintf("Probe sequence=%d", message.Sequence)
+	case *wire.BatchProbe:
+		return fmt.Sprintf("BatchProbe number=%d sequences=%v", message.Number, message.Sequences)
+	case *wire.BatchProbeReply:
+		return fmt.Sprintf("BatchProbeReply number=%d missing=%v held=%v", message.Number, message.Missing, message.Held)
 	case *wire.Refusal:
 		return fmt.Sprintf("Refusal sequence=%d code=%s", message.Sequence, message.Code)
 	case *wire.Status:

@@ -3,22 +3,15 @@ package protocol
 import (
 	"errors"
 	"slices"
-	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/directory"
+	sessionstate "github.com/gulmarfreight/callkernel/internal/protocol/session"
 )
 
-const (
-	minDialBackoff = 10 * time.Millisecond
-	// maxRestartFailures is the number of failed connections in a row that a restart of the peer explains.
-	maxRestartFailures = 12
-	// slowDialFactor multiplies Limits.PeerTimeout to give the time after which calls without a key stop
-	// waiting for a dial. The dial continues, since a new one would lose its position in a busy peer's queue.
-	slowDialFactor = 2
-)
-
-var errDialSlow = errors.New("the connection's handshake has not completed; this instance or the peer is overloaded or paused")
+// slowDialFactor multiplies Limits.PeerTimeout to give the time after which calls without a key stop
+// waiting for a dial. The dial continues, since a new one would lose its position in a busy peer's queue.
+const slowDialFactor = 2
 
 // peer is another instance, or this one, by name. An unreachable peer gets one dial at a time,
 // however many messages wait for it.
@@ -33,16 +26,12 @@ type peer struct {
 	// handshakes counts the sessions that are not established yet.
 	handshakes int
 
-	dialing       bool
-	dialedAddress string
+	dialer sessionstate.Dialer
 	// requested asks for one dial even if nothing is open with the peer.
 	requested bool
-	failures  int
-	failedAt  time.Duration
-	lastError error
 	// timer is the backoff before the next dial, or before the next Drain message.
 	timer timer
-	// slowDialTimer is armed only while dialing is set.
+	// slowDialTimer is armed only during a dial.
 	slowDialTimer timer
 
 	drainConfirmed bool
@@ -84,14 +73,15 @@ func (p *peer) reconcile(m *Machine) {
 	case p.timer.isArmed(): // The backoff has not ended.
 	case p.session != nil:
 		m.askForDrainAck(p)
-	case !p.dialing && p.handshakes == 0 && m.needsConnection(p):
+	case !p.dialer.IsDialing() && p.handshakes == 0 && m.needsConnection(p):
 		if instance, ok := m.directory.GetInstance(p.name); ok {
 			m.events[eventDialStarted]++
-			p.dialing, p.dialedAddress, p.requested = true, instance.Address, false
+			p.requested = false
+			p.dialer.StartDial(instance.Address)
 			m.armTimer(&p.slowDialTimer, slowDialFactor*m.limits.PeerTimeout, timerFunc(p.noteSlowDial))
 			m.host.Dial(p.name, instance.Address)
 		} else {
-			p.lastError = newUnlistedError(p.name)
+			p.dialer.LastError = newUnlistedError(p.name)
 		}
 	}
 }
@@ -111,14 +101,15 @@ func (p *peer) hasOpenRecords() bool {
 
 func (p *peer) handleTimer(m *Machine, _ *timer) {
 	m.touch(p)
-	m.requestPump() // A backlog that still waits for p requests the next dial.
+	m.requestBinding() // A backlog that still waits for p requests the next dial.
 }
 
 func (p *peer) noteSlowDial(m *Machine) {
-	if p.dialing && p.session == nil {
-		p.failures, p.lastError = max(p.failures, 1), errDialSlow
-		m.requestPump()
-		m.Warn("peer is unreachable", "peer", p.name, "error", errDialSlow)
+	if p.dialer.IsDialing() && p.session == nil {
+		p.dialer.NoteSlowConnection()
+		p.dialer.LastError = sessionstate.ErrSlowDial
+		m.requestBinding()
+		m.Warn("peer is unreachable", "peer", p.name, "error", sessionstate.ErrSlowDial)
 	}
 }
 
@@ -126,14 +117,14 @@ func (p *peer) noteSlowDial(m *Machine) {
 // connection and stay silent for the whole handshake timeout.
 func (m *Machine) abandonObsoleteDials(next *directory.Snapshot) {
 	for _, p := range m.listPeers() {
-		if instance, _ := next.GetInstance(p.name); p.dialing && instance.Address != p.dialedAddress {
+		if instance, _ := next.GetInstance(p.name); p.dialer.IsDialingOtherAddress(instance.Address) {
 			m.host.AbandonDial(p.name)
 		}
 	}
 }
 
 func (m *Machine) endDial(p *peer) {
-	p.dialing = false
+	p.dialer.EndDial()
 	m.stopTimer(&p.slowDialTimer)
 }
 
@@ -146,31 +137,17 @@ func (m *Machine) HandleDialError(name string, err error) {
 
 func (m *Machine) noteConnectionFailure(p *peer, err error) {
 	m.touch(p)
-	if p.session != nil || p.dialing || p.handshakes > 0 {
+	if p.session != nil || p.dialer.IsDialing() || p.handshakes > 0 {
 		return
 	}
 	m.fencing.NoteConnectionFailure(p.name, errors.Is(err, errOtherProcess))
 	m.handoff.NoteConnectionFailure(p.name)
-	p.lastError = err
-	p.failures, p.failedAt = p.failures+1, m.now.Monotonic
-	m.armTimer(&p.timer, m.chooseDialBackoff(p), p)
-	m.requestPump()
+	p.dialer.NoteFailure(m.now.Monotonic, err)
+	m.armTimer(&p.timer, m.dialSchedule.ChooseBackoff(&p.dialer, m.now.Monotonic, m.limits.MaxDialBackoff, m.random), p)
+	m.requestBinding()
 	if base.GetCode(err) != "" {
 		m.Warn("connection to a peer was refused", "peer", p.name, "error", err)
-	} else if p.failures > maxRestartFailures {
+	} else if p.dialer.GetLongOutageFailureTime() != 0 {
 		m.Warn("peer is unreachable", "peer", p.name, "error", err)
 	}
-}
-
-// chooseDialBackoff gives all peers that have long been unreachable the same time for their next dial.
-// Each separate round of system calls would wake an idle process's monitor thread (journal/fleet-tail.md).
-func (m *Machine) chooseDialBackoff(p *peer) time.Duration {
-	backoff := m.addJitter(computeBackoff(minDialBackoff, m.limits.MaxDialBackoff, p.failures-1))
-	if p.failures <= maxRestartFailures {
-		return backoff
-	}
-	if m.sharedDialAt <= m.now.Monotonic {
-		m.sharedDialAt = m.now.Monotonic + backoff
-	}
-	return m.sharedDialAt - m.now.Monotonic
 }

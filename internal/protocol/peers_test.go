@@ -1,15 +1,12 @@
 package protocol
 
 import (
-	"math/rand/v2"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmarfreight/callkernel/internal/directory"
-
-	"github.com/gulmarfreight/callkernel/internal/base"
+	sessionstate "github.com/gulmarfreight/callkernel/internal/protocol/session"
 )
 
 // dialRecorder is a host whose dials never end.
@@ -33,7 +30,7 @@ func TestSlowDialContinuesWhileCallsTryAnotherInstance(t *testing.T) {
 	require.NoError(t, err)
 	m.SetDirectory(instances)
 	pair.startCall()
-	ranking := m.getRanking("callee")
+	ranking := m.rankings.Get("callee")
 	require.Equal(t, ranking[:1], recorder.dialedPeers)
 
 	for range 3 {
@@ -41,18 +38,19 @@ func TestSlowDialContinuesWhileCallsTryAnotherInstance(t *testing.T) {
 		pair.commit(pair.caller, func() {})
 		require.Equal(t, ranking, recorder.dialedPeers)
 	}
-	require.ErrorIs(t, m.getPeer(ranking[0]).lastError, errDialSlow)
+	require.ErrorIs(t, m.getPeer(ranking[0]).dialer.LastError, sessionstate.ErrSlowDial)
 }
 
-func TestLongUnreachablePeersShareDialTime(t *testing.T) {
-	m := &Machine{limits: base.NewDefaultLimits(), random: rand.New(rand.NewPCG(1, 1))}
-	for range 10 {
-		backoff := m.chooseDialBackoff(&peer{failures: maxRestartFailures + 1})
-		require.GreaterOrEqual(t, backoff, m.limits.MaxDialBackoff/2)
-		require.LessOrEqual(t, backoff, m.limits.MaxDialBackoff)
-		m.now.Monotonic += time.Millisecond
-		require.Equal(t, backoff-time.Millisecond, m.chooseDialBackoff(&peer{failures: 100}))
-		require.LessOrEqual(t, m.chooseDialBackoff(&peer{failures: 1}), minDialBackoff)
-		m.now.Monotonic += backoff - time.Millisecond
+func TestOpenSessionFollowsHostInNewDirectory(t *testing.T) {
+	pair := newTestPair(ShortHandler)
+	pair.startCall()
+	m, s := pair.caller.machine, pair.caller.getSession()
+	caller, callee := m.self, pair.callee.machine.self
+	for _, calleeHost := range []string{"other", "proxy"} {
+		caller.Address, callee.Address = "proxy:1", calleeHost+":2"
+		snapshot, err := directory.New(caller, callee)
+		require.NoError(t, err)
+		m.SetDirectory(snapshot)
+		require.Equal(t, calleeHost == "proxy", s.isOnSameHost)
 	}
 }

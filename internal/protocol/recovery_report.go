@@ -76,7 +76,7 @@ func (m *Machine) BuildRecoveryReport() (report base.RecoveryReport, isFinal boo
 	}
 	for _, scan := range listByKey(state.scans) {
 		if p := scan.peer; m.findScan(p) != nil {
-			unreachable := base.UnreachablePeer{Instance: p.name, Error: cmp.Or(p.lastError, errPeerNotReady).Error()}
+			unreachable := base.UnreachablePeer{Instance: p.name, Error: cmp.Or(p.dialer.LastError, errPeerNotReady).Error()}
 			report.UnreachablePeers = append(report.UnreachablePeers, unreachable)
 		}
 	}

@@ -1,6 +1,9 @@
 package protocol
 
-import "github.com/gulmarfreight/callkernel/internal/wire"
+import (
+	sessionstate "github.com/gulmarfreight/callkernel/internal/protocol/session"
+	"github.com/gulmarfreight/callkernel/internal/wire"
+)
 
 // reconciler is an object whose volatile state and outputs follow from the committed state.
 type reconciler interface {
@@ -28,7 +31,7 @@ type outputs struct {
 	unflushed     []*session
 	// wasReady and couldExecute are the values of isReady and canExecute at the last Release.
 	wasReady, couldExecute bool
-	frame                  []byte // scratch space for encoding
+	frame                  sessionstate.FrameBuffer
 	lastSessionID          uint64
 	// call and status are scratch space for the frequent messages, which would otherwise be allocated.
 	call   wire.Call

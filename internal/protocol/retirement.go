@@ -36,7 +36,7 @@ func (m *Machine) RetirePeer(name string) ([]base.CallID, error) {
 		return nil, newUnlistedError(name)
 	}
 	p := m.getPeer(name)
-	if name == m.self.Name || p.session != nil && p.session.silentSince == 0 {
+	if name == m.self.Name || p.session != nil && !p.session.timeouts.IsSilent() {
 		return nil, base.Errorf(base.CodeInvalidArgument, "instance %s is running and connected, so it is not lost", name)
 	}
 	m.fencing.NoteRetirement(name)

@@ -1,12 +1,12 @@
 package protocol
 
 import (
-	"slices"
 	"strconv"
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/directory"
+	"github.com/gulmarfreight/callkernel/internal/protocol/routing"
 	"github.com/gulmarfreight/callkernel/internal/wire"
 )
 
@@ -15,10 +15,6 @@ const rejectionAvoidancePeriod = 10 * time.Second
 
 // fallbackBackoffFactor multiplies Limits.MaxDialBackoff for the instances outside a caller's subset.
 const fallbackBackoffFactor = 2
-
-// maxSubsetDemandTimeouts is the number of Demands without a turn from which an instance no longer counts
-// towards a caller's subset. One with a full disk can keep its session alive and never grant a turn.
-const maxSubsetDemandTimeouts = 10
 
 // resolveTarget validates where request may go. It returns the shard or the instance, if any.
 func (m *Machine) resolveTarget(draft *Draft, request *CallRequest) (wire.Shard, string, error) {
@@ -95,26 +91,24 @@ func (m *Machine) appendWindows(windows []*window, r route, subsetLimit int) []*
 			return windows
 		}
 		if s := m.findUsableSession(m.getPeer(r.instance)); s != nil {
-			windows = append(windows, s.getWindow(r.method))
+			windows = append(windows, m.getWindow(s, r.method))
 		}
 		return windows
 	}
 	var fallback *window
-	subsetSize := 0
-	for rank, name := range m.getRanking(r.method.name.Service) {
+	subsetSize, now := 0, m.now.Monotonic
+	for rank, name := range m.rankings.Get(r.method.name.Service) {
 		p := m.getPeer(name)
 		if rank >= m.limits.SubsetSize && m.postponeDial(p) {
 			continue
 		}
-		switch s := m.findUsableSession(p); {
-		case s != nil && s.getWindow(r.method).avoidUntil > m.now.Monotonic:
-			fallback = s.getWindow(r.method)
-		case s != nil && (m.isStalled(s.getWindow(r.method)) || s.getWindow(r.method).demandTimeouts >= maxSubsetDemandTimeouts):
-			windows = append(windows, s.getWindow(r.method))
-		case s != nil:
-			windows = append(windows, s.getWindow(r.method))
-			subsetSize++
-		case p.session == nil && p.failures == 0: // The first dial is under way.
+		if s := m.findUsableSession(p); s == nil {
+			if p.session == nil && !p.dialer.HasFailed() { // The first dial is under way.
+				subsetSize++
+			}
+		} else if w := m.getWindow(s, r.method); w.avoidUntil > now {
+			fallback = w
+		} else if windows = append(windows, w); !w.IsStalled(now) && !w.IsStarved(now) {
 			subsetSize++
 		}
 		if subsetSize == subsetLimit {
@@ -130,31 +124,16 @@ func (m *Machine) appendWindows(windows []*window, r route, subsetLimit int) []*
 // postponeDial reports whether p, which is not among the preferred instances, has been down for long
 // and was dialed recently. In an outage, every caller would otherwise dial every instance each second.
 func (m *Machine) postponeDial(p *peer) bool {
-	delay := p.failedAt + fallbackBackoffFactor*m.limits.MaxDialBackoff - m.now.Monotonic
-	if p.failures <= maxRestartFailures || delay <= 0 {
+	failedAt := p.dialer.GetLongOutageFailureTime()
+	delay := failedAt + fallbackBackoffFactor*m.limits.MaxDialBackoff - m.now.Monotonic
+	if failedAt == 0 || delay <= 0 {
 		return false
 	}
 	if !p.timer.isArmed() && !m.backlog.timer.isArmed() {
-		m.armTimer(&m.backlog.timer, delay, timerFunc((*Machine).requestPump))
+		m.armTimer(&m.backlog.timer, delay, timerFunc((*Machine).requestBinding))
 	}
 	return true
 }
-
-// getRanking returns the instances of service in this caller's stable order of preference. The subset
-// includes an instance on the caller's host, if there is one.
-func (m *Machine) getRanking(service string) []string {
-	ranking, ok := m.rankings[service]
-	if !ok {
-		ranking = directory.Rank(m.self.Name, m.directory.ListServiceNames(service))
-		if index, last := slices.IndexFunc(ranking, m.isOnSameHost), m.limits.SubsetSize-1; index > last {
-			ranking[last], ranking[index] = ranking[index], ranking[last]
-		}
-		m.rankings[service] = ranking
-	}
-	return ranking
-}
-
-func (m *Machine) isOnSameHost(name string) bool { return m.directory.AreOnSameHost(m.self.Name, name) }
 
 // findUsableSession returns p's session if new calls may be bound to it. It connects on demand.
 func (m *Machine) findUsableSession(p *peer) *session {
@@ -181,20 +160,35 @@ func (m *Machine) probePeer(p *peer) {
 
 // chooseWindow returns the least loaded of windows that has credit for c in lane, or nil.
 func (m *Machine) chooseWindow(windows []*window, lane wire.Lane, c *call) *window {
-	var best *window
-	target := c.task.method
-	target.rotation++
-	for index := range windows {
-		w := windows[(index+target.rotation)%len(windows)]
-		if m.hasCredit(w, lane, c) && (best == nil || m.getLoad(w) < m.getLoad(best)) {
-			best = w
-		}
+	index := c.task.method.balancer.Choose(m.now.Monotonic, len(windows), func(index int) (routing.Callee, bool) {
+		return windows[index].describeCallee(), m.hasCredit(windows[index], lane, c)
+	})
+	if index < 0 {
+		return nil
 	}
-	return best
+	return windows[index]
+}
+
+func (w *window) describeCallee() routing.Callee {
+	s := w.session
+	return routing.Callee{
+		WriterLatency: &s.latency, MethodLatency: &w.latency, IsOnSameHost: s.isOnSameHost,
+		UnstartedCalls: w.GetUsed(wire.LaneFresh).Calls + w.GetUsed(wire.LaneBacklog).Calls,
+		OpenCalls:      len(s.channel.calls), RetryingCalls: s.channel.retryingCallCount,
+	}
+}
+
+// sampleLatency takes the first status of c.
+func (m *Machine) sampleLatency(c *call, status *wire.Status) {
+	balancer, now := &c.task.method.balancer, m.now.Monotonic
+	balancer.NoteFirstStatus(now, status.State == base.StateRunning && status.Error == nil)
+	if w := c.credit.window; w != nil {
+		balancer.AddSample(w.describeCallee(), now, now-c.delivery.sentAt, m.limits.StartReportDelay)
+	}
 }
 
 func (m *Machine) noteRejection(s *session, target *method, code base.Code) {
 	if code == base.CodeUnknownMethod || code == base.CodeInvalidPayload {
-		s.getWindow(target).avoidUntil = m.now.Monotonic + rejectionAvoidancePeriod
+		m.getWindow(s, target).avoidUntil = m.now.Monotonic + rejectionAvoidancePeriod
 	}
 }

@@ -6,14 +6,13 @@ import (
 	"maps"
 	"math/bits"
 	"slices"
-	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/protocol/flowcontrol"
+	"github.com/gulmarfreight/callkernel/internal/protocol/routing"
+	sessionstate "github.com/gulmarfreight/callkernel/internal/protocol/session"
 	"github.com/gulmarfreight/callkernel/internal/wire"
 )
-
-// frameTargetBytes is the size at which a frame is sent without waiting for more messages.
-const frameTargetBytes = 32 << 10
 
 // slowHandshakeTimeouts is the number of repeated Hellos after which calls without a key stop waiting
 // for a peer that answers but does not complete the handshake.
@@ -23,6 +22,8 @@ var errPeerSilent = errors.New("the peer stopped answering")
 
 // session is the protocol state of one connection.
 type session struct {
+	touchFlag
+
 	id   uint64
 	conn base.Conn
 	// peer is nil on an inbound connection until its first Hello.
@@ -38,24 +39,28 @@ type session struct {
 	// timer repeats the Hello, and then bounds the delay of acks.
 	timer timer
 
-	// messages holds the encoded messages of the next frame, and acks the acks that are appended to it.
-	messages   []byte
-	acks       []wire.Ack
+	outbox     sessionstate.Outbox
 	needsFlush bool
 	// lastDelayedRun is the latest run whose start was not reported at once.
 	lastDelayedRun wire.Sequence
 
-	windows   map[*method]*window
-	flows     map[*method]*flow
-	roundTrip roundTripEstimator
-	latency   latencyEstimator
-	// hasLostMessage says that a probe has found a call missing, in either direction.
-	hasLostMessage bool
-	// silentSince is the first timeout since the peer's last frame, or 0.
-	silentSince time.Duration
+	windows map[*method]*window
+	flows   map[*method]*flow
+	cancels flowcontrol.CancelWindow
+	latency routing.Latency
+
+	timeouts sessionstate.Timeouts
+	prober   sessionstate.Prober[probeOwner]
+	// probeTimer is armed while a probe awaits its reply.
+	probeTimer timer
+	// receivedProbe awaits its reply in the next Release, or is nil.
+	receivedProbe *wire.BatchProbe
 }
 
 func (s *session) isEstablished() bool { return s.peer != nil && s.peer.session == s }
+
+// hasDeliveryVersion requires the peer's Hello.
+func (s *session) hasDeliveryVersion() bool { return s.hello.MaxVersion >= wire.DeliveryVersion }
 
 func (m *Machine) listSessions() []*session {
 	return slices.SortedFunc(maps.Values(m.sessions), func(a, b *session) int { return cmp.Compare(a.id, b.id) })
@@ -65,6 +70,7 @@ func (m *Machine) listSessions() []*session {
 func (m *Machine) HandleOpen(conn base.Conn) {
 	m.outputs.lastSessionID++
 	s := &session{id: m.outputs.lastSessionID, conn: conn, windows: map[*method]*window{}, flows: map[*method]*flow{}}
+	s.outbox, s.timeouts = sessionstate.NewOutbox(conn, &m.outputs.frame), sessionstate.NewTimeouts(&m.limits)
 	m.sessions[conn] = s
 	if conn.IsOutbound() {
 		m.attachPeer(s, conn.Peer())
@@ -88,6 +94,8 @@ func (m *Machine) closeSession(s *session, err error) {
 	s.conn.Close()
 	delete(m.sessions, s.conn)
 	m.stopTimer(&s.timer)
+	m.stopTimer(&s.probeTimer)
+	m.closeFlows(s)
 	switch {
 	case s.peer == nil:
 		if base.GetCode(err) != "" {
@@ -110,9 +118,8 @@ func (m *Machine) HandleFrame(conn base.Conn, frame wire.Frame) {
 		m.checkLateHellos(conn, frame)
 		return
 	}
-	if s.silentSince != 0 {
-		s.silentSince = 0
-		m.requestPump()
+	if wasSilent := s.timeouts.NoteFrame(); wasSilent {
+		m.requestBinding()
 	}
 	for _, message := range frame.Messages {
 		if s.closed || m.isFenced() {
@@ -152,7 +159,13 @@ func (m *Machine) receiveMessage(s *session, message wire.Message) {
 	case *wire.Cancel:
 		m.receiveCancel(s, message)
 	case *wire.Probe:
-		m.answerInquiry(s, message.Sequence)
+		m.replyToProbe(s, message.Sequence)
+	case *wire.BatchProbe:
+		m.receiveBatchProbe(s, message)
+	case *wire.BatchProbeReply:
+		m.receiveProbeReply(s, message)
+	case *wire.Throttle:
+		m.receiveThrottle(s, message)
 	case *wire.Refusal:
 		m.receiveRefusal(s, message)
 	case *wire.LeaseRequest:
@@ -166,7 +179,7 @@ func (m *Machine) receiveMessage(s *session, message wire.Message) {
 	case *wire.Report:
 		m.receiveReport(s)
 	case *wire.ReportAck:
-		m.fencing.NoteReportAck(s.peer.name, message.Commit)
+		m.receiveReportAck(s, message)
 	case *wire.DrainWait:
 		m.receiveDrainWait(s)
 	case *wire.Dependency:
@@ -200,16 +213,10 @@ func computeChannelTag(sender, receiver base.Incarnation) uint64 {
 
 // send adds message to the next frame of s. Only Release may call it.
 func (m *Machine) send(s *session, message wire.Message) {
-	if !s.isEstablished() {
-		return
+	if s.isEstablished() {
+		s.outbox.Send(m.getHeader(s), message)
+		m.scheduleFlush(s)
 	}
-	if wire.GetPayloadBytes(message) >= frameTargetBytes {
-		// A large message gets its own frame, which the transport lets small ones overtake.
-		m.sendFrame(s, wire.AppendMessage(m.startFrame(s), message))
-	} else if s.messages = wire.AppendMessage(s.messages, message); len(s.messages) >= frameTargetBytes {
-		m.flushSession(s)
-	}
-	m.scheduleFlush(s)
 }
 
 func (m *Machine) scheduleFlush(s *session) {
@@ -220,41 +227,26 @@ func (m *Machine) scheduleFlush(s *session) {
 }
 
 func (m *Machine) flushSession(s *session) {
-	if !s.isEstablished() {
-		return
-	}
-	for index := range s.acks {
-		s.messages = wire.AppendMessage(s.messages, &s.acks[index])
-	}
-	s.acks = s.acks[:0]
-	m.stopTimer(&s.timer)
-	if len(s.messages) > 0 {
-		m.sendFrame(s, append(m.startFrame(s), s.messages...))
-		s.messages = s.messages[:0]
+	if m.replyToBatchProbe(s); s.isEstablished() {
+		m.stopTimer(&s.timer)
+		s.outbox.Flush(m.getHeader(s))
 	}
 }
 
-// startFrame returns the header of a frame, in a buffer that sendFrame takes back.
-func (m *Machine) startFrame(s *session) []byte {
-	header := wire.Header{ChannelTag: computeChannelTag(m.meta.Incarnation, s.channel.Incarnation), Position: m.position}
-	return wire.AppendHeader(m.outputs.frame[:0], header)
+func (m *Machine) getHeader(s *session) wire.Header {
+	return wire.Header{ChannelTag: computeChannelTag(m.meta.Incarnation, s.channel.Incarnation), Position: m.position}
 }
 
-func (m *Machine) sendFrame(s *session, frame []byte) {
-	s.conn.Send(frame)
-	if cap(frame) <= base.MaxCopiedFrameBytes {
-		m.outputs.frame = frame
-	}
-}
-
-func (s *session) handleTimer(m *Machine, _ *timer) {
-	if s.isEstablished() {
+func (s *session) handleTimer(m *Machine, fired *timer) {
+	if fired == &s.probeTimer {
+		m.touch(s)
+	} else if s.isEstablished() {
 		m.scheduleFlush(s)
 	} else if !s.closed && m.noteTimeout(s) {
 		s.helloTimeouts++
 		if s.helloTimeouts == slowHandshakeTimeouts && s.peer != nil {
-			s.peer.failures = max(s.peer.failures, 1)
-			m.requestPump()
+			s.peer.dialer.NoteSlowConnection()
+			m.requestBinding()
 		}
 		m.scheduleHandshake(s, s.peer != nil)
 	}

@@ -66,8 +66,8 @@ func (m *Machine) GetStats() base.Stats {
 		}
 	}
 	backlogCounts := map[string]int{}
-	for _, q := range m.backlog.queues {
-		backlogCounts[q.route.instance] += q.count
+	for _, q := range m.backlog.ListQueues() {
+		backlogCounts[q.Route.instance] += q.CountCalls()
 	}
 	for _, p := range m.listPeers() {
 		stats.Peers = append(stats.Peers, m.getPeerStats(p, backlogCounts[p.name]))
@@ -82,8 +82,8 @@ func (m *Machine) getMethodStats() []base.MethodStats {
 		stats.Method, stats.ActiveAttempts, stats.OpenRuns = target.name.String(), target.tasks.CountUsedSlots(), target.evictedRunCount.Get()
 		byMethod[target] = &stats
 	}
-	for _, q := range m.backlog.queues {
-		byMethod[q.route.method].BacklogCalls += q.count
+	for _, q := range m.backlog.ListQueues() {
+		byMethod[q.Route.method].BacklogCalls += q.CountCalls()
 	}
 	for _, c := range m.calls {
 		stats := byMethod[c.task.method]
@@ -119,19 +119,19 @@ func (m *Machine) getPeerStats(p *peer, backlogCalls int) base.PeerStats {
 		Retired:      len(p.channels) > 0,
 		BacklogCalls: backlogCalls,
 	}
-	if p.lastError != nil {
-		stats.LastError = p.lastError.Error()
+	if p.dialer.LastError != nil {
+		stats.LastError = p.dialer.LastError.Error()
 	}
 	if ch := p.getLiveChannel(); ch != nil {
 		stats.Retired, stats.Incarnation = false, ch.Incarnation.String()
 		stats.BoundCalls, stats.OpenRuns = len(ch.calls), ch.countRuns()
 	}
 	if s := p.session; s != nil {
-		stats.Connected, stats.Draining, stats.RoundTrip = true, s.peerIsDraining, s.roundTrip.mean
+		stats.Connected, stats.Draining, stats.RoundTrip = true, s.peerIsDraining, s.timeouts.GetMeanRoundTrip()
 		for _, w := range s.windows {
 			for lane := range wire.LaneCount {
-				stats.CreditCalls += w.used[lane].Calls + max(m.getAvailable(w, lane).Calls, 0)
-				stats.CreditCallsUsed += w.used[lane].Calls
+				stats.CreditCalls += w.GetUsed(lane).Calls + max(w.GetAvailable(lane, m.now.Monotonic).Calls, 0)
+				stats.CreditCallsUsed += w.GetUsed(lane).Calls
 			}
 		}
 	}

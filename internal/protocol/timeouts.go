@@ -1,68 +1,31 @@
 package protocol
 
-import "time"
+import (
+	"time"
 
-const (
-	// initialRoundTrip stands in for the first sample.
-	initialRoundTrip = 25 * time.Millisecond
-	// losslessTimeoutFactor raises the shortest timeout until a session has lost a message. TCP loses
-	// none, so a timeout there means a busy peer, to which a resend only adds load.
-	losslessTimeoutFactor = 10
-	// establishedTimeoutFactor multiplies Limits.PeerTimeout after the handshake. An instance that was
-	// paused or cut off then catches up without a new TLS handshake with each of its peers.
-	establishedTimeoutFactor = 3
-	// transferTimePerByte extends a timeout for a large payload, as on a link of 10 MB/s.
-	transferTimePerByte = 100 * time.Nanosecond
+	sessionstate "github.com/gulmarfreight/callkernel/internal/protocol/session"
+	"github.com/gulmarfreight/callkernel/internal/wire"
 )
 
-// roundTripEstimator is the smoothed estimator of RFC 6298. A sample includes the peer's commit.
-type roundTripEstimator struct {
-	mean, deviation time.Duration
+// This file connects the timeouts and probes of package session to the calls and runs.
+
+// probeOwner is a call or a run with a message that can be overdue.
+type probeOwner interface {
+	handleProbeResult(m *Machine, s *session, result sessionstate.ProbeResult)
 }
 
-func (e *roundTripEstimator) addSample(sample time.Duration) {
-	if e.mean == 0 {
-		e.mean, e.deviation = max(sample, 1), sample/2
-		return
-	}
-	e.deviation += ((e.mean - sample).Abs() - e.deviation) / 4
-	e.mean += (sample - e.mean) / 8
-}
-
-func (e *roundTripEstimator) getUpperBound() time.Duration {
-	if e.mean == 0 {
-		return 3 * initialRoundTrip
-	}
-	return e.mean + 4*e.deviation
-}
+type probeItem = sessionstate.ProbeItem[probeOwner]
 
 // getResendTimeout returns how long to wait for the answer to a message with payloadBytes, after
 // timeoutCount consecutive timeouts.
 func (m *Machine) getResendTimeout(s *session, timeoutCount, payloadBytes int) time.Duration {
-	minTimeout := m.limits.MinResendTimeout
-	if !s.hasLostMessage {
-		minTimeout *= losslessTimeoutFactor
-	}
-	first := max(s.roundTrip.getUpperBound(), minTimeout)
-	return computeBackoff(first, m.limits.MaxResendTimeout, timeoutCount) + time.Duration(payloadBytes)*transferTimePerByte
-}
-
-// mayBeTransferring reports whether a message with payloadBytes can still be in the transport,
-// where later messages overtake it.
-func (s *session) mayBeTransferring(payloadBytes int) bool {
-	return payloadBytes >= frameTargetBytes && s.conn.BufferedBytes() > 0
+	return s.timeouts.GetResendTimeout(m.now.Monotonic, timeoutCount, payloadBytes)
 }
 
 // noteTimeout records an overdue answer. If the peer has been silent for too long, it closes s
 // and returns false.
 func (m *Machine) noteTimeout(s *session) (isOpen bool) {
-	timeout := m.limits.PeerTimeout
-	if s.isEstablished() {
-		timeout *= establishedTimeoutFactor
-	}
-	if s.silentSince == 0 {
-		s.silentSince = m.now.Monotonic
-	} else if m.now.Monotonic-s.silentSince >= timeout {
+	if !s.closed && !s.timeouts.NoteTimeout(m.now.Monotonic) {
 		m.events[eventSessionTimedOut]++
 		m.closeSession(s, errPeerSilent)
 	}
@@ -72,5 +35,69 @@ func (m *Machine) noteTimeout(s *session) (isOpen bool) {
 // isUnresponsive reports whether new calls should stay unbound rather than be bound to s. On a
 // channel without open records the silence can be long past, so the next call tests it.
 func (m *Machine) isUnresponsive(s *session) bool {
-	return s.silentSince != 0 && m.now.Monotonic-s.silentSince > m.getResendTimeout(s, 1, 0) && s.channel.hasOpenRecords()
+	return s.timeouts.IsUnresponsive(m.now.Monotonic) && s.channel.hasOpenRecords()
+}
+
+// reportOverdue adds a message to the next probe of s. sequence is 0 unless the probe has to ask about a call.
+func (m *Machine) reportOverdue(s *session, item *probeItem, owner probeOwner, sequence wire.Sequence) {
+	s.prober.Add(item, owner, sequence)
+	m.touch(s)
+}
+
+// reconcile sends the probe that is due. A peer of version 2 gets a Report, whose answer also follows all earlier ones.
+func (s *session) reconcile(m *Machine) {
+	if !s.isEstablished() || s.probeTimer.isArmed() {
+		return
+	}
+	probe, repeatCount := s.prober.NextProbe()
+	if probe == nil || !m.noteTimeout(s) {
+		return
+	}
+	m.events[eventProbeSent]++
+	if s.hasDeliveryVersion() {
+		m.send(s, probe)
+	} else {
+		m.send(s, &wire.Report{})
+	}
+	m.armTimer(&s.probeTimer, m.getResendTimeout(s, repeatCount+1, 0), s)
+}
+
+func (m *Machine) receiveProbeReply(s *session, reply *wire.BatchProbeReply) {
+	if s.prober.ReceiveReply(reply, func(owner probeOwner, result sessionstate.ProbeResult) { owner.handleProbeResult(m, s, result) }) {
+		m.stopTimer(&s.probeTimer)
+		m.touch(s)
+	}
+}
+
+func (m *Machine) receiveReportAck(s *session, ack *wire.ReportAck) {
+	m.fencing.NoteReportAck(s.peer.name, ack.Commit)
+	if !s.hasDeliveryVersion() {
+		m.receiveProbeReply(s, &wire.BatchProbeReply{Number: s.prober.GetNumber()})
+	}
+}
+
+// receiveBatchProbe keeps only the latest probe of a batch, so a queue of repetitions costs one reply.
+func (m *Machine) receiveBatchProbe(s *session, probe *wire.BatchProbe) {
+	s.receivedProbe = probe
+	m.scheduleFlush(s)
+}
+
+// replyToBatchProbe runs last in Release, so the reply follows every status and ack of the batch.
+func (m *Machine) replyToBatchProbe(s *session) {
+	probe := s.receivedProbe
+	if s.receivedProbe = nil; probe == nil || !s.isEstablished() {
+		return
+	}
+	reply := &wire.BatchProbeReply{Number: probe.Number}
+	for _, sequence := range probe.Sequences {
+		switch r := s.channel.runs[sequence]; {
+		case !s.channel.Received.Contains(sequence):
+			s.timeouts.NoteLoss(m.now.Monotonic)
+			reply.Missing = append(reply.Missing, sequence)
+		case r != nil && (r.sentOn != s || s.outbox.MayBeTransferring(r.Response.Size())):
+			m.takeOverDelivery(r, s)
+			reply.Held = append(reply.Held, sequence)
+		}
+	}
+	s.outbox.SendAfterAcks(m.getHeader(s), reply)
 }

@@ -60,17 +60,8 @@ func (m *Machine) getDelayUntil(due base.WallTime) time.Duration {
 	return time.Duration(max(due-m.now.Wall, 0))
 }
 
-// computeBackoff returns initial doubled count times, up to limit.
-func computeBackoff(initial, limit time.Duration, count int) time.Duration {
-	if initial > limit>>count {
-		return limit
-	}
-	return initial << count
-}
-
-// addJitter returns a random duration from half of delay to delay.
 func (m *Machine) addJitter(delay time.Duration) time.Duration {
-	return delay - time.Duration(m.random.Int64N(int64(delay/2)+1))
+	return base.AddJitter(m.random, delay)
 }
 
 // timerEntry repeats the time of its timer, so that a comparison reads no other memory.

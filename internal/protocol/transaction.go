@@ -186,7 +186,7 @@ func (m *Machine) Rollback() {
 		ch.ChannelRecord = before
 	}
 	t.undo.Rollback()
-	m.requestPump()
+	m.requestBinding()
 	m.endTransaction()
 }
 

@@ -23,7 +23,7 @@ const (
 )
 
 // retryCounters name the work that a failure or a timeout causes.
-var retryCounters = []string{"call_resent", "status_resent", "probe_sent", "demand_repeated", "dial_started"}
+var retryCounters = []string{"call_resent", "status_resent", "probe_sent", "demand_resent", "cancel_resent", "dial_started"}
 
 // overloadMonitor measures an overload and its drain from the messages on the network.
 type overloadMonitor struct {

@@ -25,7 +25,7 @@ var faultsScenario = Scenario{
 		"fault_at_before_commit", "fault_at_during_sync", "fault_at_after_commit", "fault_at_after_send",
 		"operation_deploy", "operation_scale_in", "operation_scale_out", "operation_drain_cancelled", "messages_replayed_after_gc",
 		"call_backlogged", "call_rebound", "call_rerouted", "call_resent", "status_resent", "stale_status_dropped",
-		"lease_granted", "turn_granted", "turn_expired", "demand_repeated",
+		"lease_granted", "turn_granted", "turn_expired", "demand_resent", "cancel_resent", "caller_throttled",
 		"duplicate_answered", "duplicate_refused", "key_resubmitted", "deadline_reached",
 		"cancelled_locally", "cancel_before_call", "cancel_stopped_run", "cancel_after_finish", "cancel_after_disable",
 		"handler_retried", "hook_failed", "abort_hook_started", "compensation_queued", "attempt_timed_out", "attempt_suspended",

@@ -49,7 +49,7 @@ var faultMutations = []mutation{
 		`|| r.needsDelivery()`, `|| r.sentCounter < r.Counter`},
 	{"gc_skips_long_lived_records", "store", "scheduleExpiry",
 		`id < s.state.gcCursor`, `false`},
-	{"unreceived_call_is_bound_again", "protocol", "receiveRefusal",
+	{"unreceived_call_is_bound_again", "protocol", "noteMissingCall",
 		`m.events[eventCallResent]++`, `m.unbindCall(c, &base.Error{Code: base.CodeDraining})`},
 
 	// Cancels and attempts.

@@ -1,0 +1,244 @@
+package flowcontrol
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/deque"
+	"github.com/gulmarfreight/callkernel/internal/wire"
+)
+
+const (
+	// TypicalTurnCalls amortizes a frame and a sync, and takes only a few milliseconds of either writer.
+	TypicalTurnCalls = 64
+	// turnsPerShare divides the part of the window that one caller may hold, so that its turns overlap.
+	turnsPerShare = 4
+	// All waiting callers should get their first turn within firstRoundDuration, and each later one within
+	// roundDuration. The longer rounds have larger turns, which cost less per call.
+	firstRoundDuration = time.Second
+	roundDuration      = 8 * time.Second
+	// A turn keeps its reservation for minTurnTimeout, plus the transfer time and twice the caller's last turnaround.
+	minTurnTimeout      = 500 * time.Millisecond
+	maxTurnaround       = 5 * time.Second
+	transferTimePerByte = 100 * time.Nanosecond
+	// pollInterval is the resolution of expiry and throttling.
+	pollInterval = 100 * time.Millisecond
+	// startRatePeriod is the least period over which the rate of first attempts is measured.
+	startRatePeriod = 500 * time.Millisecond
+	// runQueueDelay is how long runs may wait for their handler in either lane before that lane is limited.
+	runQueueDelay = 100 * time.Millisecond
+)
+
+// Admission is the callee's flow control for one method. T identifies a connection.
+//
+// Invariants:
+//   - reserved is the sum of the open turns. It is within the budget, unless a single turn exceeds that.
+//   - flows lists each flow that has an open turn or a demand.
+//   - A flow with a demand is in waiting, or has an open turn whose end or expiry re-examines it.
+type Admission[T any] struct {
+	method base.MethodName
+	load   Load
+	starts rateMeter
+	// leaseRequests gives the number of busy callers.
+	leaseRequests rateMeter
+
+	// flows can also hold flows that have become idle since the latest poll.
+	flows      []*Flow[T]
+	waiting    deque.Deque[*Flow[T]]
+	reserved   wire.Credit
+	window     congestionWindow
+	throttle   throttle[T]
+	nextPollAt time.Duration
+}
+
+// Flow is the state of one method on one connection, at the callee.
+type Flow[T any] struct {
+	connection T
+	// isPipelined says that the caller has wire.DeliveryVersion.
+	isPipelined                  bool
+	isListed, isWaiting, hasTurn bool
+	// demand is what no turn covers yet.
+	demand    Demand
+	turns     deque.Deque[openTurn]
+	reserved  wire.Credit
+	lastGrant wire.Grant
+	endedTurn uint64
+	// turnaround is the duration of the latest turn.
+	turnaround time.Duration
+	flowThrottle
+}
+
+type openTurn struct {
+	number    uint64
+	credit    wire.Credit
+	grantedAt time.Duration
+}
+
+// NewAdmission returns the state of a method that has had no call.
+func NewAdmission[T any](method base.MethodName) Admission[T] {
+	return Admission[T]{method: method, starts: rateMeter{period: startRatePeriod}, leaseRequests: rateMeter{period: leaseRequestInterval}}
+}
+
+// NewFlow returns the state of a connection. CloseFlow must follow when that closes.
+func (a *Admission[T]) NewFlow(connection T, isPipelined bool) *Flow[T] {
+	return &Flow[T]{connection: connection, isPipelined: isPipelined, lastGrant: wire.Grant{Method: a.method}}
+}
+
+// CloseFlow releases the credit of f.
+func (a *Admission[T]) CloseFlow(f *Flow[T]) {
+	a.dropTurns(f)
+	f.isThrottled = false
+}
+
+// NoteStart records the first attempt of a run.
+func (a *Admission[T]) NoteStart(now time.Duration) { a.starts.addEvent(now) }
+
+// ReceiveDemand returns nil, or for a repeated Demand the latest Grant, which replaces a lost one or shows
+// that the callee is alive.
+func (a *Admission[T]) ReceiveDemand(f *Flow[T], message *wire.Demand, now time.Duration) (repeatedGrant *wire.Grant) {
+	isAnswered := f.demand.Calls > 0 || f.lastGrant.Turn > message.Turn
+	if message.Turn < f.endedTurn || message.Turn == f.endedTurn && isAnswered {
+		return new(f.lastGrant)
+	}
+	f.endedTurn, f.lastGrant.Turn = message.Turn, max(f.lastGrant.Turn, message.Turn)
+	for f.turns.Len() > 0 && f.turns.Front().number <= message.Turn {
+		ended := a.releaseTurn(f)
+		f.turnaround = min(now-ended.grantedAt, maxTurnaround)
+		a.window.noteEndedTurn(ended.credit.Calls, message.HasSpareCredit)
+	}
+	f.demand = Demand{Calls: max(message.Calls-f.reserved.Calls, 0), RequestBytes: message.RequestBytes}
+	f.isThrottled = f.isThrottled && message.Calls > 0
+	if f.demand.Calls > 0 && !f.isListed {
+		f.isListed, a.flows = true, append(a.flows, f)
+	}
+	a.enqueueFlow(f)
+	return nil
+}
+
+func (a *Admission[T]) enqueueFlow(f *Flow[T]) {
+	if f.demand.Calls > 0 && !f.isWaiting {
+		f.isWaiting = true
+		a.waiting.PushBack(f)
+	}
+}
+
+// releaseTurn ends the oldest turn of f. The calls that used it are runs by now, unless it has expired.
+func (a *Admission[T]) releaseTurn(f *Flow[T]) openTurn {
+	ended := f.turns.PopFront()
+	f.reserved, a.reserved = f.reserved.Sub(ended.credit), a.reserved.Sub(ended.credit)
+	return ended
+}
+
+func (a *Admission[T]) dropTurns(f *Flow[T]) {
+	for f.demand = (Demand{}); f.turns.Len() > 0; {
+		a.releaseTurn(f)
+	}
+}
+
+// Output receives the messages and events of Reconcile.
+type Output[T any] interface {
+	Send(connection T, message wire.Message)
+	NoteExpiry()
+}
+
+// Reconcile sends the messages that are due. It must follow each batch that has changed a or load, and be repeated
+// at wakeAt unless that is 0.
+func (a *Admission[T]) Reconcile(now time.Duration, limits Limits, load Load, output Output[T]) (wakeAt time.Duration) {
+	a.load, a.starts.period = load, max(startRatePeriod, 2*load.BatchDuration)
+	a.throttle.observePressure(now, a.getFreshPressure(now, limits))
+	if now >= a.nextPollAt {
+		a.nextPollAt = now + pollInterval
+		a.expireTurns(now-load.QueueDelay, output) // The Demand that ends a turn may be in the queue.
+		a.throttle.liftFlows(now, a.method, output)
+	}
+	if len(a.flows) > 0 {
+		allowedTasks := min(a.estimateRunQueueLimit(now), load.BatchSize)
+		a.window.adjust(now, limits, max(getWriterPressure(load.WriterLoad), getPressure(load.BacklogTasks, max(allowedTasks, 1))))
+		a.grantTurns(now, limits, max(load.BacklogTasks-allowedTasks, 0), output)
+	}
+	if len(a.flows) == 0 && a.throttle.isIdle() {
+		return 0
+	}
+	return a.nextPollAt
+}
+
+func (a *Admission[T]) estimateRunQueueLimit(now time.Duration) int {
+	return a.starts.estimateCount(now, max(runQueueDelay, a.load.BatchDuration))
+}
+
+// expireTurns frees the credit of callers that do not answer. Such a caller gets no turn until its next Demand.
+func (a *Admission[T]) expireTurns(now time.Duration, output Output[T]) {
+	timeout := minTurnTimeout + time.Duration(a.reserved.Bytes)*transferTimePerByte
+	a.flows = slices.DeleteFunc(a.flows, func(f *Flow[T]) bool {
+		if f.turns.Len() > 0 && now-f.turns.Front().grantedAt >= timeout+2*f.turnaround {
+			output.NoteExpiry()
+			f.turnaround = min(now-f.turns.Front().grantedAt, maxTurnaround)
+			a.dropTurns(f)
+		}
+		f.isListed = f.turns.Len()+f.demand.Calls > 0
+		return !f.isListed
+	})
+}
+
+// grantTurns serves the waiting flows in turn, until the open turns and excessTasks fill the window.
+func (a *Admission[T]) grantTurns(now time.Duration, limits Limits, excessTasks int, output Output[T]) {
+	share := max(a.window.calls/len(a.flows), 1)
+	for a.waiting.Len() > 0 {
+		f := a.waiting.Front()
+		hasShare := f.turns.Len() > 0 && (!f.isPipelined || f.reserved.Calls >= share)
+		if f.demand.Calls == 0 || hasShare {
+			a.window.isLimiting = a.window.isLimiting || f.demand.Calls > 0
+			a.waiting.PopFront().isWaiting = false
+			continue
+		}
+		credit := limits.SizeTurn(f.demand, a.getTurnCalls(f, now, limits, share))
+		if usedCalls := a.reserved.Calls + excessTasks; usedCalls > 0 && usedCalls+credit.Calls > a.window.calls {
+			a.window.isLimiting = true
+			return
+		}
+		if a.reserved.Calls > 0 && !limits.getBudget().Covers(a.reserved.Add(credit)) {
+			return
+		}
+		a.waiting.PopFront().isWaiting = false
+		f.lastGrant.Turn, f.lastGrant.Credit, f.hasTurn = f.lastGrant.Turn+1, credit, true
+		f.turns.PushBack(openTurn{f.lastGrant.Turn, credit, now})
+		f.demand.Calls, f.reserved, a.reserved = f.demand.Calls-credit.Calls, f.reserved.Add(credit), a.reserved.Add(credit)
+		output.Send(f.connection, &f.lastGrant)
+		a.enqueueFlow(f)
+	}
+}
+
+// getTurnCalls divides the calls that start in a round among the callers. A turn exceeds TypicalTurnCalls only if
+// the window is large.
+func (a *Admission[T]) getTurnCalls(f *Flow[T], now time.Duration, limits Limits, share int) int {
+	round := firstRoundDuration
+	if f.hasTurn {
+		round = roundDuration
+	}
+	if f.isPipelined {
+		share /= turnsPerShare
+	}
+	roundCalls := max(a.starts.estimateCount(now, round), TypicalTurnCalls)
+	return clamp(roundCalls/len(a.flows), 1, min(max(share, TypicalTurnCalls), limits.Window.Calls))
+}
+
+// CheckInvariants must follow Reconcile.
+func (a *Admission[T]) CheckInvariants(limits Limits) error {
+	var reserved wire.Credit
+	turnCount := 0
+	for _, f := range a.flows {
+		if f.demand.Calls > 0 && !f.isWaiting && f.turns.Len() == 0 {
+			return fmt.Errorf("a caller of %s has %d waiting calls, and neither a turn nor a position in the queue", a.method, f.demand.Calls)
+		}
+		for turn := range f.turns.All() {
+			reserved, turnCount = reserved.Add(turn.credit), turnCount+1
+		}
+	}
+	if reserved != a.reserved || turnCount > 1 && !limits.getBudget().Covers(reserved) {
+		return fmt.Errorf("the %d open turns of %s sum to %+v, with %+v reserved of a budget of %+v",
+			turnCount, a.method, reserved, a.reserved, limits.getBudget())
+	}
+	return nil
+}

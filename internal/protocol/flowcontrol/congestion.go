@@ -1,0 +1,58 @@
+package flowcontrol
+
+import "time"
+
+const (
+	// fullPressure is the pressure of a queue that is at its target.
+	fullPressure = 1000
+	// writerQueueBatches is the target of the writer's queue, in multiples of the batch duration.
+	writerQueueBatches = 3
+	// windowIdleTimeout is the time without a caller after which the window starts small again.
+	windowIdleTimeout = 2 * time.Second
+)
+
+// getPressure returns the length of a queue relative to its target.
+func getPressure[T ~int | ~int64](length, target T) int {
+	return int(min(length, 2*target) * fullPressure / target)
+}
+
+func getWriterPressure(load WriterLoad) int {
+	return getPressure(load.QueueDelay, writerQueueBatches*max(load.BatchDuration, time.Millisecond))
+}
+
+// congestionWindow bounds the calls in the open turns of one method.
+//
+// Its signal is the callee's own queue, not the round trip, so a slow disk or a long link at a caller does not look
+// like congestion. Without a queue the window doubles per round trip. The growth falls to zero as the queue reaches
+// its target, and at twice the target the window halves per round trip.
+type congestionWindow struct {
+	calls int
+	// isLimiting says that the window has held back a turn since the latest adjustment.
+	isLimiting bool
+	// endedCalls sums the turns that have ended since then, and promptCalls those whose caller had no spare credit.
+	endedCalls, promptCalls int
+	adjustedAt              time.Duration
+}
+
+func (w *congestionWindow) noteEndedTurn(calls int, hasSpareCredit bool) {
+	w.endedCalls += calls
+	if !hasSpareCredit {
+		w.promptCalls += calls
+	}
+}
+
+func (w *congestionWindow) adjust(now time.Duration, limits Limits, pressure int) {
+	switch {
+	case now-w.adjustedAt > windowIdleTimeout && w.endedCalls == 0:
+		w.calls = 0
+	case pressure > fullPressure:
+		w.calls -= w.endedCalls * (pressure - fullPressure) / fullPressure / 2
+	case w.isLimiting:
+		w.calls += w.promptCalls * (fullPressure - pressure) / fullPressure
+	}
+	maxCalls := limits.getBudget().Calls
+	w.calls, w.adjustedAt = clamp(w.calls, min(TypicalTurnCalls, maxCalls), maxCalls), now
+	if w.endedCalls > 0 {
+		w.endedCalls, w.promptCalls, w.isLimiting = 0, 0, false
+	}
+}

@@ -1,0 +1,121 @@
+package flowcontrol
+
+import (
+	"time"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/deque"
+	"github.com/gulmarfreight/callkernel/internal/wire"
+)
+
+// This file is the callee's side of the fresh lane.
+
+const (
+	// maxLeaseLatency is the longest time from the binding of a call to its first status that leases cover.
+	maxLeaseLatency = 2 * time.Second
+	// congestionDuration is how long the queue must stay above its target, so that a single stall throttles nobody.
+	congestionDuration = 100 * time.Millisecond
+	// throttleRepeatInterval is how long after a Throttle further fresh calls suggest that it was lost.
+	throttleRepeatInterval = 250 * time.Millisecond
+	// After congestion, no throttle is lifted for minLiftDelay plus liftDelayPerFlow each, up to maxLiftDelay. That
+	// bounds the part of a lasting overload that is spent on trying the fresh lane again.
+	minLiftDelay     = 100 * time.Millisecond
+	liftDelayPerFlow = time.Millisecond
+	maxLiftDelay     = 500 * time.Millisecond
+	// firstLiftDivisor gives the fraction of the throttles that are lifted first. It doubles with each poll.
+	firstLiftDivisor = 32
+)
+
+// throttle bounds the delay of the fresh lane. Windows alone cannot: a thousand callers with one call each are a
+// second of work for a small instance. While the lane is congested, each caller that uses it is moved to the backlog
+// lane, whose large turns also cost less per call. Afterwards callers return in growing groups.
+type throttle[T any] struct {
+	// flows holds the throttled flows, oldest first, and some that have since returned by themselves.
+	flows    deque.Deque[*Flow[T]]
+	pressure int
+	// aboveTargetSince is 0 while the queue is within its target.
+	aboveTargetSince time.Duration
+	isCongested      bool
+	congestedAt      time.Duration
+	// liftCount is the size of the latest group, or 0 after congestion.
+	liftCount int
+}
+
+type flowThrottle struct {
+	isThrottled, isInThrottleQueue bool
+	throttledAt                    time.Duration
+}
+
+func (a *Admission[T]) getFreshPressure(now time.Duration, limits Limits) int {
+	return max(
+		getPressure(a.load.QueueDelay, runQueueDelay+2*a.load.BatchDuration),
+		getPressure(a.load.FreshTasks, a.estimateRunQueueLimit(now)+limits.Standing.Calls),
+	)
+}
+
+// ReceiveFreshCall returns the Throttle that answers a call in the fresh lane, or nil. getFlow returns the call's flow.
+func (a *Admission[T]) ReceiveFreshCall(getFlow func() *Flow[T], now time.Duration) *wire.Throttle {
+	if !a.throttle.isCongested {
+		return nil
+	}
+	f := getFlow()
+	if !f.isPipelined || f.isThrottled && now-f.throttledAt < throttleRepeatInterval {
+		return nil
+	}
+	f.isThrottled, f.throttledAt = true, now
+	if !f.isInThrottleQueue {
+		f.isInThrottleQueue = true
+		a.throttle.flows.PushBack(f)
+	}
+	return &wire.Throttle{Method: a.method, IsActive: true}
+}
+
+// ReceiveLeaseRequest gives a caller its share of the calls that start in runQueueDelay. While the queue is short,
+// it gives what the caller asks for, so that the window follows the bandwidth-delay product.
+func (a *Admission[T]) ReceiveLeaseRequest(request *wire.LeaseRequest, now time.Duration, limits Limits) *wire.Lease {
+	callerCount, budget := max(a.leaseRequests.estimateCount(now, leaseRequestInterval), 1), limits.getBudget()
+	a.leaseRequests.addEvent(now)
+	calls := a.estimateRunQueueLimit(now) / callerCount
+	if a.throttle.hasShortQueue() {
+		requested := request.Calls
+		if requested == 0 {
+			requested = limits.Window.Calls
+		}
+		calls = max(calls, min(requested, a.starts.estimateCount(now, maxLeaseLatency)/callerCount))
+	}
+	calls = clamp(calls, limits.Standing.Calls, budget.Calls/callerCount)
+	maxBytes := min(max(calls*(budget.Bytes/budget.Calls), limits.Window.Bytes), budget.Bytes/callerCount)
+	return &wire.Lease{Method: a.method, Credit: wire.Credit{Calls: calls, Bytes: max(maxBytes, limits.Standing.Bytes)}}
+}
+
+func (t *throttle[T]) isIdle() bool { return t.aboveTargetSince == 0 && t.flows.Len() == 0 }
+
+func (t *throttle[T]) hasShortQueue() bool { return t.pressure < fullPressure/2 }
+
+func (t *throttle[T]) observePressure(now time.Duration, pressure int) {
+	if t.pressure = pressure; pressure <= fullPressure {
+		t.aboveTargetSince, t.isCongested = 0, false
+		return
+	}
+	t.aboveTargetSince = base.PickEarliest(t.aboveTargetSince, now)
+	if t.isCongested = t.flows.Len() > 0 || now-t.aboveTargetSince >= congestionDuration; t.isCongested {
+		t.congestedAt, t.liftCount = now, 0
+	}
+}
+
+// liftFlows runs once per pollInterval.
+func (t *throttle[T]) liftFlows(now time.Duration, method base.MethodName, output Output[T]) {
+	delay := min(minLiftDelay+time.Duration(t.flows.Len())*liftDelayPerFlow, maxLiftDelay)
+	if t.flows.Len() == 0 || !t.hasShortQueue() || now-t.congestedAt < delay {
+		return
+	}
+	t.liftCount = max(2*t.liftCount, t.flows.Len()/firstLiftDivisor, 1)
+	for remaining := t.liftCount; remaining > 0 && t.flows.Len() > 0; {
+		f := t.flows.PopFront()
+		if f.isInThrottleQueue = false; f.isThrottled {
+			f.isThrottled = false
+			output.Send(f.connection, &wire.Throttle{Method: method})
+			remaining--
+		}
+	}
+}

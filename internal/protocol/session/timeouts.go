@@ -1,0 +1,92 @@
+package session
+
+import (
+	"time"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+)
+
+const (
+	// initialRoundTrip stands in for the first sample.
+	initialRoundTrip = 25 * time.Millisecond
+	// losslessTimeoutFactor raises the shortest timeout unless the connection has lost a message within
+	// lossMemory. TCP loses none, so a timeout there means a busy peer, to which a probe only adds load.
+	losslessTimeoutFactor = 10
+	lossMemory            = 30 * time.Second
+	// silenceTimeoutFactor multiplies Limits.PeerTimeout. An instance that was paused, cut off or busy then
+	// catches up without a new TLS handshake with each of its peers.
+	silenceTimeoutFactor = 3
+	// TransferTimePerByte extends a timeout for a large payload, as on a link of 10 MB/s.
+	TransferTimePerByte = 100 * time.Nanosecond
+)
+
+// Timeouts derives the timeouts of one connection from its round trips, with the smoothed estimator of RFC 6298,
+// and tracks how long the peer has left an overdue answer outstanding.
+type Timeouts struct {
+	limits *base.Limits
+	// mean, deviation and minimum describe the round trips. A sample includes the peer's commit.
+	mean, deviation, minimum time.Duration
+	// lossyUntil is lossMemory after the latest proven loss, in either direction.
+	lossyUntil time.Duration
+	// silentSince is the first timeout since the peer's last frame, or 0.
+	silentSince time.Duration
+}
+
+// NewTimeouts returns the state of a new connection.
+func NewTimeouts(limits *base.Limits) Timeouts { return Timeouts{limits: limits} }
+
+// AddRoundTrip takes the time from a message that was sent once to its answer.
+func (t *Timeouts) AddRoundTrip(sample time.Duration) {
+	if t.mean == 0 {
+		t.mean, t.deviation, t.minimum = max(sample, 1), sample/2, sample
+		return
+	}
+	t.deviation += ((t.mean - sample).Abs() - t.deviation) / 4
+	t.mean += (sample - t.mean) / 8
+	t.minimum = min(t.minimum, sample)
+}
+
+// GetMeanRoundTrip returns 0 before the first sample.
+func (t *Timeouts) GetMeanRoundTrip() time.Duration { return t.mean }
+
+// GetMinRoundTrip returns 0 before the first sample.
+func (t *Timeouts) GetMinRoundTrip() time.Duration { return t.minimum }
+
+// NoteLoss records that a message was proven lost.
+func (t *Timeouts) NoteLoss(now time.Duration) { t.lossyUntil = now + lossMemory }
+
+// GetResendTimeout returns how long to wait for the answer to a message with payloadBytes, after
+// timeoutCount consecutive timeouts.
+func (t *Timeouts) GetResendTimeout(now time.Duration, timeoutCount, payloadBytes int) time.Duration {
+	first := t.mean + 4*t.deviation
+	if t.mean == 0 {
+		first = 3 * initialRoundTrip
+	}
+	minTimeout := t.limits.MinResendTimeout
+	if now >= t.lossyUntil {
+		minTimeout *= losslessTimeoutFactor
+	}
+	return base.ComputeBackoff(max(first, minTimeout), t.limits.MaxResendTimeout, timeoutCount) + time.Duration(payloadBytes)*TransferTimePerByte
+}
+
+// NoteFrame records a sign of life, and reports whether it ends a silence.
+func (t *Timeouts) NoteFrame() (wasSilent bool) {
+	wasSilent, t.silentSince = t.silentSince != 0, 0
+	return wasSilent
+}
+
+// NoteTimeout records an overdue answer, and returns false if the peer has been silent for too long.
+func (t *Timeouts) NoteTimeout(now time.Duration) (isAlive bool) {
+	if t.silentSince == 0 {
+		t.silentSince = now
+	}
+	return now-t.silentSince < silenceTimeoutFactor*t.limits.PeerTimeout
+}
+
+// IsUnresponsive reports whether the peer has been silent for two timeouts in a row.
+func (t *Timeouts) IsUnresponsive(now time.Duration) bool {
+	return t.silentSince != 0 && now-t.silentSince > t.GetResendTimeout(now, 1, 0)
+}
+
+// IsSilent reports whether an answer has become overdue since the peer's last frame.
+func (t *Timeouts) IsSilent() bool { return t.silentSince != 0 }
