@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -37,7 +38,7 @@ func installDiskFaults() {
 func injectDiskFault(t *testing.T, directories *sync.Map, node *kerneltest.Node) (repair func()) {
 	directory, err := filepath.EvalSymlinks(filepath.Dir(node.Config.Path))
 	require.NoError(t, err)
-	directories.Store(directory, errTransient)
+	directories.Store(directory, syscall.ENOSPC)
 	return func() { directories.Delete(directory) }
 }
 

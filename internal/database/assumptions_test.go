@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
-	"github.com/gulmarfreight/callkernel/internal/database/sqlite"
 )
 
 // These tests cover the cases in which SQLite's result codes, counters and locks are easy to misread.
@@ -20,7 +19,7 @@ func TestOpenDoesNotOverwriteCommitOfOtherWriter(t *testing.T) {
 	require.NoError(t, other.exec("PRAGMA journal_mode = WAL;"+testSchema+"\nPRAGMA wal_checkpoint(RESTART)"))
 	var committedIDs []int64
 	hasAttempted := false
-	sqlite.InterceptFiles(sqlite.FileHooks{BeforeWrite: func(name string, _ int64, _ int) error {
+	options := newHookedOptions(path, base.FileHooks{BeforeWrite: func(name string, _ int64, _ int) error {
 		if strings.HasSuffix(name, "-wal") && !hasAttempted {
 			hasAttempted = true
 			if other.exec("INSERT INTO items (id) VALUES (1)") == nil {
@@ -29,8 +28,7 @@ func TestOpenDoesNotOverwriteCommitOfOtherWriter(t *testing.T) {
 		}
 		return nil
 	}})
-	defer sqlite.InterceptFiles(sqlite.FileHooks{})
-	db := openTestDB(t, Options{Path: path})
+	db := openTestDB(t, options)
 	require.True(t, hasAttempted)
 	require.Equal(t, committedIDs, queryIntegers(t, db, selectItems))
 	requireIntegrity(t, db)

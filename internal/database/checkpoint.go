@@ -3,6 +3,7 @@ package database
 import (
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/database/sqlite"
@@ -15,8 +16,6 @@ const (
 	// which a longer file is truncated. Below it the file is reused, since overwriting syncs faster
 	// than appending.
 	walLimitFactor = 4
-	// syncsPerCheckpoint counts the sync of the WAL before the copy, and of the database file after it.
-	syncsPerCheckpoint = 2
 )
 
 // ErrCheckpoint is in the chain of a checkpoint's fatal error, which leaves no commit in doubt.
@@ -28,10 +27,13 @@ var ErrCheckpoint = errors.New("checkpoint")
 // themselves. So the writer waits briefly for short readers, and if the WAL still grows, new Views
 // wait for the running ones. A reader that outlasts both lets the WAL grow until it ends.
 type checkpointer struct {
-	conn *connection
-	// readers is nil if the database has one connection.
-	readers         *readerPool
-	thresholdFrames int
+	files   fileSet
+	conn    *connection
+	readers *readerPool
+	// wake makes the writer call Maintain soon. It is safe for concurrent use, as are the two requests.
+	wake                        func()
+	isRequested, shouldTruncate atomic.Bool
+	thresholdFrames             int
 
 	// walFrames is the WAL's length. It is compared with dueFrames for the next attempt, and with
 	// pauseFrames for the next pause of Views.
@@ -41,14 +43,9 @@ type checkpointer struct {
 	stats        Stats
 }
 
-// start makes the WAL durable and checkpoints it. After a kill or a failed sync, the page cache can
-// hold commits that are not on disk. They must reach the WAL first: a power loss in the middle of
-// the checkpoint would otherwise leave a part of them in the database file.
+// start checkpoints what an earlier process has left in the WAL.
 func (c *checkpointer) start(pageBytes int64) error {
 	c.resetSchedule()
-	if err := c.conn.AttachWAL(c.recordCommit); err != nil {
-		return err
-	}
 	limitBytes := walLimitFactor * int64(c.thresholdFrames) * pageBytes
 	if err := c.conn.exec(fmt.Sprintf("PRAGMA journal_size_limit = %d", limitBytes)); err != nil {
 		return err
@@ -56,17 +53,10 @@ func (c *checkpointer) start(pageBytes int64) error {
 	if err := c.rewriteWAL(); err != nil {
 		return err
 	}
-	c.conn.ResetCheckpointProgress()
 	return c.checkpoint()
 }
 
-// rewriteWAL holds the write lock, since it would otherwise write old frames over another program's commit.
-func (c *checkpointer) rewriteWAL() error {
-	if err := c.conn.exec("BEGIN IMMEDIATE"); err != nil {
-		return err
-	}
-	return errors.Join(c.conn.RewriteWAL(), c.conn.rollback())
-}
+func (c *checkpointer) rewriteWAL() error { return c.files.rewriteWAL(c.conn) }
 
 func (c *checkpointer) resetSchedule() {
 	c.walFrames, c.copiedFrames = 0, -1
@@ -76,21 +66,31 @@ func (c *checkpointer) resetSchedule() {
 func (c *checkpointer) recordCommit(walFrames int) {
 	if c.walFrames == 0 || walFrames <= c.walFrames {
 		c.resetSchedule()
-		c.stats.Syncs++ // The commit restarted the WAL and synced its header.
 	}
 	c.walFrames = walFrames
-	c.stats.Syncs++
 }
 
 // requestCheckpoint makes a non-empty WAL due, so that a full disk can reuse its space.
 func (c *checkpointer) requestCheckpoint() { c.dueFrames = 1 }
 
+// requestMaintenance reaches a writer that is idle.
+func (c *checkpointer) requestMaintenance() {
+	c.isRequested.Store(true)
+	c.wake()
+}
+
+// requestTruncation asks for one attempt to empty the WAL.
+func (c *checkpointer) requestTruncation() {
+	c.shouldTruncate.Store(true)
+	c.requestMaintenance()
+}
+
 func (c *checkpointer) isDue() bool {
-	if c.walFrames >= c.dueFrames {
+	if c.walFrames >= c.dueFrames || c.shouldTruncate.Load() {
 		return true
 	}
 	wasBlocked := c.copiedFrames >= 0
-	return wasBlocked && c.readers != nil && c.readers.isDrained()
+	return wasBlocked && c.readers.isDrained()
 }
 
 // maintain makes a checkpoint that is due. It returns only fatal errors.
@@ -103,10 +103,14 @@ func (c *checkpointer) maintain() error {
 
 // checkpoint makes one attempt on the writer and schedules the next. It returns only fatal errors.
 func (c *checkpointer) checkpoint() error {
-	copiedFrames, err := c.copyFrames(0)
+	mode := sqlite.RestartWAL
+	if c.shouldTruncate.Swap(false) {
+		mode = sqlite.TruncateWAL
+	}
+	copiedFrames, err := c.copyFrames(mode, 0)
 	// Without progress since the last attempt, the same long reader blocks, and waiting is useless.
 	if sqlite.GetClass(err) == sqlite.ClassBusy && copiedFrames != c.copiedFrames {
-		copiedFrames, err = c.copyFrames(readerWaitTimeout)
+		copiedFrames, err = c.copyFrames(mode, readerWaitTimeout)
 	}
 	// An attempt costs time in proportion to the WAL's length, so the interval grows with it.
 	c.dueFrames = max(c.thresholdFrames, c.walFrames+c.walFrames/8+1)
@@ -123,32 +127,28 @@ func (c *checkpointer) checkpoint() error {
 	return nil
 }
 
-func (c *checkpointer) copyFrames(timeout time.Duration) (copiedFrames int, err error) {
+func (c *checkpointer) copyFrames(mode sqlite.CheckpointMode, timeout time.Duration) (copiedFrames int, err error) {
 	c.conn.SetBusyTimeout(timeout)
 	defer c.conn.SetBusyTimeout(busyTimeout)
-	return c.conn.Checkpoint()
+	return c.conn.Checkpoint(mode)
 }
 
 func (c *checkpointer) recordCompletion(copiedFrames int) {
-	if copiedFrames > 0 {
+	if copiedFrames > 0 || c.walFrames > 0 {
 		c.stats.Checkpoints++
-		c.stats.Syncs += syncsPerCheckpoint
 	}
 	c.resetSchedule()
-	if c.readers != nil {
-		c.readers.resume()
-	}
+	c.readers.resume()
 }
 
 func (c *checkpointer) recordBlockedAttempt(copiedFrames int) {
 	c.stats.BlockedCheckpoints++
 	c.copiedFrames = copiedFrames
 	switch {
-	case c.readers == nil: // There is no reader pool to pause.
 	case c.readers.isDrained():
 		c.readers.resume() // The blocking reader is not a View.
 	case c.walFrames >= c.pauseFrames:
 		c.pauseFrames = 2 * c.walFrames
-		c.readers.pause(func() {})
+		c.readers.pause(c.requestMaintenance)
 	}
 }

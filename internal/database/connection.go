@@ -22,8 +22,8 @@ type connection struct {
 	idleAdapter *adapter
 }
 
-func openConnection(path, vfs string, access sqlite.Access) (*connection, error) {
-	conn, err := sqlite.Open(path, vfs, access)
+func openConnection(options sqlite.Options) (*connection, error) {
+	conn, err := sqlite.Open(options)
 	if err != nil {
 		return nil, err
 	}

@@ -8,29 +8,32 @@ import (
 	"context"
 	"errors"
 	"fmt"
-
-	"github.com/gofrs/flock"
+	"io"
+	"sync/atomic"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/database/pagefile"
 	"github.com/gulmarfreight/callkernel/internal/database/sqlite"
 )
 
-// durabilitySettings apply to every connection that writes. fullfsync has an effect only on macOS,
-// whose fsync does not flush the drive's cache.
-const durabilitySettings = "PRAGMA synchronous = FULL; PRAGMA fullfsync = ON"
+// durabilitySettings apply to every connection that writes.
+const durabilitySettings = "PRAGMA synchronous = FULL"
 
 // Options configures Open. A zero number selects the default limit.
 type Options struct {
 	Path string
-	// VFS names a registered SQLite VFS. The database then has one connection, no lock file and no
-	// dependence on time.
-	VFS string
+	// Environment supplies the files, their hooks and the scheduler. A zero field selects the operating system's.
+	Environment base.Environment
 	// CacheBytes is the size of the writer's page cache.
 	CacheBytes int
 	// CheckpointPages is the WAL length at which Maintain checkpoints.
 	CheckpointPages int
-	// Scheduler suspends the Views that have to wait. Default: the system's.
-	Scheduler base.Scheduler
+	// Wake is optional. It asks an idle writer to call Maintain, from any goroutine, and must not block.
+	Wake func()
+	// Replica and CommitHook are set together, and then replace Path and Environment. The DB syncs nothing, and
+	// other programs cannot write while it is open.
+	Replica    *Replica
+	CommitHook CommitHook
 }
 
 // Stats describes the files, and counts events since Open.
@@ -45,10 +48,16 @@ type Stats struct {
 // DB is the only writer of a database. View is safe for concurrent use; calls of all other methods
 // must be serialized.
 type DB struct {
-	writer *connection
-	// lockFile and readers are nil with Options.VFS.
-	lockFile *flock.Flock
-	readers  *readerPool
+	writer  *connection
+	layer   pagefile.WriteLayer
+	readers *readerPool
+	// lock is nil if replica is not.
+	lock    io.Closer
+	replica *Replica
+	// hookErr passes the error of the CommitHook to Commit.
+	hookErr error
+	// isFileReturned says that the replica may change the file below a running View.
+	isFileReturned atomic.Bool
 
 	checkpointer checkpointer
 	presence     presenceCheck
@@ -59,88 +68,142 @@ type DB struct {
 	function  *Tx
 	isolation isolation
 	err       error
-	// hasFatalError outlasts Rollback: the files are in an unknown state until the next Open.
-	hasFatalError bool
-	isClosed      bool
+	// fatalErr outlasts Rollback: the files are in an unknown state until the next Open.
+	fatalErr error
+	isClosed bool
 }
 
-// Open opens or creates the database. Everything that it can read on return is on disk.
+// Open opens or creates the database. Without a Replica, everything that it can read on return is on disk.
 func Open(options Options) (*DB, error) {
-	defaults := base.NewDefaultLimits()
-	options.CacheBytes = cmp.Or(options.CacheBytes, defaults.CacheBytes)
-	options.CheckpointPages = cmp.Or(options.CheckpointPages, defaults.CheckpointPages)
-	if err := ValidatePath(options.Path); err != nil {
+	if options.Replica != nil {
+		return openFiles(options.Replica.files, options)
+	}
+	files, err := newFileSet(options.Path, options.Environment)
+	if err != nil {
 		return nil, err
 	}
-	db := &DB{}
-	if options.VFS == "" {
-		var err error
-		if options.Path, err = createFile(options.Path); err != nil {
-			return nil, err
-		}
-		if db.lockFile, err = acquireLockFile(options.Path); err != nil {
-			return nil, err
-		}
-		db.readers = newReaderPool(options.Path, cmp.Or(options.Scheduler, base.NewSystemScheduler()))
+	lock, err := files.lock()
+	if err != nil {
+		return nil, err
 	}
-	if err := db.openWriter(options); err != nil {
-		db.hasFatalError = true
+	db, err := openFiles(files, options)
+	if err != nil {
+		_ = lock.Close() // err is the cause.
+		return nil, err
+	}
+	db.lock = lock
+	return db, nil
+}
+
+// openFiles requires the caller to hold the lock file.
+func openFiles(files fileSet, options Options) (*DB, error) {
+	defaults := base.NewDefaultLimits()
+	db := &DB{}
+	db.readers = newReaderPool(files, func() (*connection, error) {
+		return files.connect(sqlite.ReadOnly, &pagefile.ReadLayer{CheckAccess: db.checkReaderAccess}, 0)
+	})
+	db.checkpointer.readers, db.checkpointer.thresholdFrames = db.readers, cmp.Or(options.CheckpointPages, defaults.CheckpointPages)
+	if db.checkpointer.wake = options.Wake; options.Wake == nil {
+		db.checkpointer.wake = func() {}
+	}
+	if options.Replica != nil {
+		if err := db.borrowReplica(options.Replica, options.CommitHook); err != nil {
+			return nil, err
+		}
+	} else if err := files.prepare(); err != nil {
+		return nil, describeOpenError(files.path, err)
+	}
+	if err := db.openWriter(files, cmp.Or(options.CacheBytes, defaults.CacheBytes)); err != nil {
+		db.fatalErr = describeOpenError(files.path, err)
 		_ = db.Close() // The error of openWriter is the cause.
-		return nil, describeOpenError(options.Path, err)
+		return nil, db.fatalErr
 	}
 	return db, nil
 }
 
-func (db *DB) openWriter(options Options) (err error) {
-	if db.writer, err = openConnection(options.Path, options.VFS, sqlite.ReadWrite); err != nil {
+func (db *DB) borrowReplica(replica *Replica, hook CommitHook) (err error) {
+	db.replica = replica
+	db.layer.Capture, err = replica.lendFile(db, func(changes []byte) (index uint64, _ error) {
+		index, db.hookErr = hook(changes)
+		return index, db.hookErr
+	})
+	return err
+}
+
+func (db *DB) checkReaderAccess() error {
+	if db.isFileReturned.Load() {
+		return errClosed
+	}
+	return nil
+}
+
+func (db *DB) openWriter(files fileSet, cacheBytes int) (err error) {
+	// Another program's checkpoint would copy its own frames into the file without checksums, and its commit would
+	// bypass the hook.
+	retainedLocks := sqlite.CheckpointLock
+	if db.replica != nil {
+		retainedLocks |= sqlite.WriteLock
+	}
+	db.layer.OpenWAL = func() (base.File, error) { return files.OpenFile(files.path + walSuffix) }
+	if db.writer, err = files.connect(sqlite.ReadWrite, &db.layer, retainedLocks); err != nil {
 		return err
 	}
-	settings := durabilitySettings + "; PRAGMA foreign_keys = ON"
-	if options.VFS != "" {
-		// A Go VFS has no shared memory, so the WAL index must be private before the first read.
-		settings = "PRAGMA locking_mode = EXCLUSIVE; " + settings
-		db.writer.AssumePowersafeOverwrite()
-	} else if err := checkForLeftoverWAL(db.writer, options.Path); err != nil {
+	db.checkpointer.files, db.checkpointer.conn = files, db.writer
+	db.writer.SetCommitCallback(db.recordCommit)
+	if err := db.writer.exec(durabilitySettings + "; PRAGMA foreign_keys = ON"); err != nil {
 		return err
 	}
-	if err := db.writer.exec(settings); err != nil {
+	if err := errors.Join(db.writer.configureMemory(cacheBytes), db.enterWALMode()); err != nil {
 		return err
 	}
-	if err := db.writer.configureMemory(options.CacheBytes); err != nil {
-		return err
-	}
-	mode, err := queryValue[string](db.writer, "PRAGMA journal_mode = WAL")
-	if err != nil {
-		return err
-	}
-	if mode != "wal" {
-		return fmt.Errorf("journal_mode is %q: the file system does not support WAL mode", mode)
-	}
-	// Reading the schema version opens the WAL of a new database.
+	// Reading the schema version opens the WAL.
 	if db.pageBytes, err = queryValue[int64](db.writer, "PRAGMA schema_version; PRAGMA page_size"); err != nil {
 		return err
 	}
-	db.checkpointer = checkpointer{conn: db.writer, readers: db.readers, thresholdFrames: options.CheckpointPages}
-	if err := db.checkpointer.start(db.pageBytes); err != nil || options.VFS != "" {
+	if err := files.syncDirectory(); err != nil {
 		return err
 	}
-	return errors.Join(db.writer.PinFiles(), db.presence.start(options.Path))
+	if err := db.checkpointer.start(db.pageBytes); err != nil || files.vfs != "" {
+		return err
+	}
+	return errors.Join(db.writer.PinFiles(), db.presence.start(files.path))
 }
 
-// Close rolls back an open transaction and releases the files. A running View keeps its snapshot.
+// enterWALMode converts a restored backup. It needs no rollback journal, since it changes only the header's local fields.
+func (db *DB) enterWALMode() error {
+	mode, err := queryValue[string](db.writer, "PRAGMA journal_mode")
+	if err == nil && mode != "wal" {
+		mode, err = queryValue[string](db.writer, "PRAGMA journal_mode = MEMORY; PRAGMA journal_mode = WAL")
+	}
+	if err == nil && mode != "wal" {
+		return fmt.Errorf("journal_mode is %q: the file system does not support WAL mode", mode)
+	}
+	return err
+}
+
+func (db *DB) recordCommit(walFrames int) {
+	db.checkpointer.recordCommit(walFrames)
+	if db.replica != nil {
+		db.replica.finishCommit(db.layer.Capture)
+	}
+}
+
+// Close rolls back an open transaction and releases the files. A running View keeps its snapshot, or on a Replica
+// fails at its next read from a file.
 func (db *DB) Close() error {
 	if db.isClosed {
 		return nil
 	}
-	var err error
-	if db.readers != nil {
-		err = db.readers.close()
-	}
+	err := db.readers.close()
 	if db.writer != nil {
 		err = errors.Join(err, db.closeWriter())
 	}
-	if db.lockFile != nil {
-		err = errors.Join(err, db.lockFile.Close())
+	if db.replica != nil {
+		db.isFileReturned.Store(true)
+		db.replica.returnFile(db.layer.Capture, db.fatalErr)
+	}
+	if db.lock != nil {
+		err = errors.Join(err, db.lock.Close())
 	}
 	db.isClosed, db.err = true, errClosed
 	return classifyError(err)
@@ -148,47 +211,36 @@ func (db *DB) Close() error {
 
 func (db *DB) closeWriter() error {
 	err := db.Rollback()
-	if !db.hasFatalError {
+	if db.fatalErr == nil {
 		// SQLite checkpoints on close too, but discards the error.
 		err = db.recordFailure(db.checkpointer.checkpoint())
 	}
-	if db.hasFatalError {
+	if db.fatalErr != nil {
 		// A sync that follows a failed one can succeed without writing, so the WAL must survive.
 		err = errors.Join(err, db.writer.DisableCheckpointOnClose())
 	}
 	return errors.Join(err, db.writer.close())
 }
 
-// View runs fn on a read-only snapshot of the committed state. With Options.VFS it uses the writer's
-// connection, and must be called between transactions.
+// View runs fn on a read-only snapshot of the committed state.
 func (db *DB) View(ctx context.Context, fn func(*Tx) error) error {
-	read := func(conn *connection) error { return newViewTx(ctx, conn).run(fn) }
-	switch {
-	case ctx.Err() != nil:
-		return ctx.Err()
-	case db.readers != nil:
-		return db.readers.runInSnapshot(ctx, read)
-	case db.err != nil:
-		return db.err
-	case db.inTransaction:
-		return base.Errorf(base.CodeInTransaction, "View cannot share the only connection with a write transaction")
-	case db.writer.InTransaction():
-		return read(db.writer) // A nested View shares the snapshot.
-	default:
-		return db.writer.runInSnapshot(read)
+	if err := ctx.Err(); err != nil {
+		return err
 	}
+	return db.readers.runInSnapshot(ctx, func(conn *connection) error { return newViewTx(ctx, conn).run(fn) })
 }
 
 // GetStats returns the current statistics. A size that cannot be read is 0.
 func (db *DB) GetStats() Stats {
 	stats := db.checkpointer.stats
+	stats.Syncs = db.layer.SyncCount
 	if db.err != nil {
 		return stats
 	}
 	pageCount, _ := queryValue[int64](db.writer, "PRAGMA page_count")
 	freePageCount, _ := queryValue[int64](db.writer, "PRAGMA freelist_count")
 	stats.DatabaseBytes, stats.FreeBytes = pageCount*db.pageBytes, freePageCount*db.pageBytes
-	if size, err := db.writer.GetWALSize(); err == nil {
+	if size, err := db.layer.GetWALSize(); err == nil {
 		stats.WALBytes = size
 	}
 	return stats

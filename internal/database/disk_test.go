@@ -3,13 +3,18 @@ package database
 import (
 	"bytes"
 	"errors"
+	"io"
+	"io/fs"
 	"math"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	"modernc.org/sqlite/vfs"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
 )
 
 var errInjected = errors.New("injected I/O error")
@@ -41,7 +46,7 @@ func newFaultDisk(t *testing.T) *faultDisk {
 	name, registration, err := vfs.Register(disk)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, registration.Close()) })
-	disk.options = Options{Path: "test.db", VFS: name}
+	disk.options = Options{Path: "test.db", Environment: base.Environment{VFS: name, FileSystem: faultFileSystem{disk: disk}}}
 	return disk
 }
 
@@ -90,7 +95,7 @@ func (f *faultFile) WriteAt(data []byte, offset int64) (int, error) {
 	end := int(offset) + len(data)
 	if growth := end - len(f.cached); growth > 0 {
 		if growth > f.disk.freeBytes {
-			return 0, vfs.ErrFull
+			return 0, errors.Join(vfs.ErrFull, syscall.ENOSPC)
 		}
 		f.disk.freeBytes -= growth
 		f.cached = resizeBytes(f.cached, end)
@@ -123,6 +128,35 @@ func (f *faultFile) Truncate(size int64) error {
 func (f *faultFile) Size() (int64, error) { return int64(len(f.cached)), nil }
 
 func (f *faultFile) Close() error { return nil }
+
+// faultFileSystem shows the files of disk. It has only the methods that a DB uses.
+type faultFileSystem struct {
+	base.FileSystem
+	disk *faultDisk
+}
+
+// faultDescriptor gives a faultFile the Sync of base.File.
+type faultDescriptor struct{ *faultFile }
+
+func (d faultDescriptor) Sync() error { return d.faultFile.Sync(vfs.SyncFull) }
+
+func (s faultFileSystem) OpenFile(path string) (base.File, error) {
+	if s.disk.files[path] == nil {
+		return nil, fs.ErrNotExist
+	}
+	return faultDescriptor{s.disk.files[path]}, nil
+}
+
+func (s faultFileSystem) CreateFile(path string) (base.File, error) {
+	_, _, _ = s.disk.Open(path, vfs.OpenCreate)
+	return s.OpenFile(path)
+}
+
+func (s faultFileSystem) Remove(path string) error { return s.disk.Delete(path, true) }
+
+func (faultFileSystem) SyncDirectory(string) error { return nil }
+
+func (faultFileSystem) LockFile(string) (io.Closer, error) { return io.NopCloser(nil), nil }
 
 func resizeBytes(data []byte, size int) []byte {
 	return append(data, make([]byte, max(0, size-len(data)))...)[:size]

@@ -3,9 +3,9 @@ package database
 import (
 	"database/sql"
 	"errors"
-	"syscall"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/database/pagefile"
 	"github.com/gulmarfreight/callkernel/internal/database/sqlite"
 )
 
@@ -32,7 +32,7 @@ func getStorageCode(err error) base.Code {
 	switch class, code := sqlite.GetClass(err), base.GetCode(err); {
 	case code == base.CodeCorrupt, code == base.CodeSyncFailed, isRecoverable(code):
 		return code
-	case class == sqlite.ClassFull, errors.Is(err, syscall.ENOSPC):
+	case class == sqlite.ClassFull, class == sqlite.ClassOther && pagefile.IsDiskFull(err):
 		return base.CodeDiskFull
 	case class == sqlite.ClassBusy:
 		return base.CodeTransactionAborted
@@ -62,12 +62,15 @@ func IsAbortedByFunction(err error) bool {
 
 // describeOpenError names the file that could not be opened.
 func describeOpenError(path string, err error) error {
-	if sqlite.GetClass(err) == sqlite.ClassBusy {
+	if sqlite.GetClass(err) == sqlite.ClassBusy || errors.Is(err, ErrReplicaBusy) {
 		return base.Errorf(base.CodeDatabaseLocked, "another program holds a lock on database %q: %w", path, err)
 	}
 	code := getStorageCode(err)
 	if sqlite.IsWALIndexFull(err) {
 		code = base.CodeDiskFull
+	}
+	if inner := base.GetCode(err); inner == base.CodeInvalidArgument || inner == base.CodeUnsupportedVersion || inner == base.CodeDatabaseLocked {
+		code = inner
 	}
 	return base.Errorf(code, "open database %q: %w", path, err)
 }

@@ -34,7 +34,7 @@ func TestFilesArePrivateAndNamedLiterally(t *testing.T) {
 	for _, suffix := range []string{"", "-wal", "-shm", "-lock"} {
 		info, err := os.Stat(path + suffix)
 		require.NoError(t, err)
-		require.EqualValues(t, fileMode, info.Mode().Perm(), suffix)
+		require.EqualValues(t, base.FileMode, info.Mode().Perm(), suffix)
 	}
 }
 
@@ -57,7 +57,7 @@ func TestInvalidPathIsRefused(t *testing.T) {
 
 func TestForeignFileIsRefusedAndUnchanged(t *testing.T) {
 	path, content := newTestPath(t), []byte(strings.Repeat("id,weight\n", 100))
-	require.NoError(t, os.WriteFile(path, content, fileMode))
+	require.NoError(t, os.WriteFile(path, content, base.FileMode))
 	_, err := Open(Options{Path: path})
 	requireCode(t, base.CodeCorrupt, err)
 	_, err = OpenReader(path)
@@ -69,7 +69,7 @@ func TestForeignFileIsRefusedAndUnchanged(t *testing.T) {
 
 func TestFileIdentityChangesOnlyForNewFile(t *testing.T) {
 	writeAndIdentify := func(path string) string {
-		require.NoError(t, os.WriteFile(path, []byte("content"), fileMode))
+		require.NoError(t, os.WriteFile(path, []byte("content"), base.FileMode))
 		identity, err := GetFileIdentity(path)
 		require.NoError(t, err)
 		return identity

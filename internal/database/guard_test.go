@@ -104,7 +104,7 @@ func TestGuardDeniesStatements(t *testing.T) {
 	}
 	require.NoError(t, db.Commit())
 	require.Equal(t, []int64{1}, queryIntegers(t, db, "SELECT id FROM callkernel_records"))
-	for pragma, expected := range map[string]int64{"synchronous": 2, "fullfsync": 1, "foreign_keys": 1} {
+	for pragma, expected := range map[string]int64{"synchronous": 2, "foreign_keys": 1} {
 		require.Equal(t, []int64{expected}, queryIntegers(t, db, "PRAGMA "+pragma), pragma)
 	}
 }

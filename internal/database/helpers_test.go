@@ -29,11 +29,15 @@ func newTestPath(tb testing.TB) string {
 	return filepath.Join(tb.TempDir(), "test.db")
 }
 
+func newHookedOptions(path string, hooks base.FileHooks) Options {
+	return Options{Path: path, Environment: base.Environment{FileHooks: hooks}}
+}
+
 func copyFile(tb testing.TB, source, destination string) {
 	tb.Helper()
 	content, err := os.ReadFile(source)
 	require.NoError(tb, err)
-	require.NoError(tb, os.WriteFile(destination, content, fileMode))
+	require.NoError(tb, os.WriteFile(destination, content, base.FileMode))
 }
 
 // openTestDB opens a database with testSchema, at a new path unless options has one.

@@ -50,7 +50,7 @@ func TestTransactionBeginsWithUnusableWALIndex(t *testing.T) {
 			require.NoError(t, other.exec("INSERT INTO items (id) VALUES (2)"))
 			isBlocked, err := queryValue[int64](other, "PRAGMA wal_checkpoint(TRUNCATE)")
 			require.NoError(t, err)
-			require.Zero(t, isBlocked)
+			require.EqualValues(t, 1, isBlocked, "another program must not checkpoint its frames without checksums")
 			require.Equal(t, []int64{1, 2}, queryIntegers(t, db, selectItems))
 		})
 	}

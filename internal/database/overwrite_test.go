@@ -8,21 +8,19 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
-	"github.com/gulmarfreight/callkernel/internal/database/sqlite"
 )
 
 func TestCommitResultMatchesRecoveryAfterFailedOverwrite(t *testing.T) {
 	path := newTestPath(t)
 	isFull := false
-	sqlite.InterceptFiles(sqlite.FileHooks{BeforeWrite: func(name string, offset int64, length int) error {
+	options := newHookedOptions(path, base.FileHooks{BeforeWrite: func(name string, offset int64, length int) error {
 		if isFull && strings.HasSuffix(name, "-wal") && offset > 0 && offset%(64<<10) == 0 && length < 4096 {
 			isFull = false
 			return syscall.ENOSPC
 		}
 		return nil
 	}})
-	defer sqlite.InterceptFiles(sqlite.FileHooks{})
-	db := openTestDB(t, Options{Path: path})
+	db := openTestDB(t, options)
 	commitStatement(t, db, "CREATE TABLE blobs(content)")
 	isFull = true
 	var committedCount int64

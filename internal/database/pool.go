@@ -7,15 +7,14 @@ import (
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
-	"github.com/gulmarfreight/callkernel/internal/database/sqlite"
 )
 
 const (
 	readerCacheBytes = 2 << 20
 	// pauseTimeout ends a pause whose running snapshots do not end, and drainedTimeout one that the
-	// writer does not use because it is idle.
+	// writer does not use because it is busy.
 	pauseTimeout   = 500 * time.Millisecond
-	drainedTimeout = 10 * time.Millisecond
+	drainedTimeout = 50 * time.Millisecond
 )
 
 // readerPool runs snapshots on read-only connections that it opens on demand. It is safe for
@@ -23,6 +22,7 @@ const (
 type readerPool struct {
 	path      string
 	scheduler base.Scheduler
+	connect   func() (*connection, error)
 
 	mutex sync.Mutex
 	idle  []*connection
@@ -33,12 +33,12 @@ type readerPool struct {
 	// isPaused is cleared by resume, or at the latest by resumeAlarm.
 	isPaused    bool
 	resumeAlarm base.Alarm
-	// onIdle is called, with mutex held, if a pause times out with no snapshot running.
-	onIdle func()
+	// onDrained is called, with mutex held, when the last snapshot of a pause ends.
+	onDrained func()
 }
 
-func newReaderPool(path string, scheduler base.Scheduler) *readerPool {
-	return &readerPool{path: path, scheduler: scheduler}
+func newReaderPool(files fileSet, connect func() (*connection, error)) *readerPool {
+	return &readerPool{path: files.path, scheduler: files.scheduler, connect: connect}
 }
 
 func (p *readerPool) runInSnapshot(ctx context.Context, read func(*connection) error) error {
@@ -70,7 +70,7 @@ func (p *readerPool) acquireConnection() (*connection, error) {
 	if isClosed {
 		return nil, errClosed
 	}
-	conn, err := openConnection(p.path, "", sqlite.ReadOnly)
+	conn, err := p.connect()
 	if err != nil {
 		return nil, describeOpenError(p.path, err)
 	}
@@ -94,25 +94,17 @@ func (p *readerPool) release(ticket *snapshotTicket, conn *connection) {
 	p.releaseTicketLocked(ticket)
 	if p.activeCount == 0 && p.isPaused {
 		p.resumeAlarm.Reset(drainedTimeout)
+		p.onDrained()
 	}
 }
 
 // pause delays new snapshots until resume or a timeout, if any snapshot is running.
-func (p *readerPool) pause(onIdle func()) {
+func (p *readerPool) pause(onDrained func()) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if !p.isPaused && p.activeCount > 0 && !p.isClosed {
-		p.isPaused, p.resumeAlarm, p.onIdle = true, p.scheduler.AfterFunc(pauseTimeout, p.expirePause), onIdle
+		p.isPaused, p.resumeAlarm, p.onDrained = true, p.scheduler.AfterFunc(pauseTimeout, p.resume), onDrained
 	}
-}
-
-func (p *readerPool) expirePause() {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if p.isPaused && p.activeCount == 0 {
-		p.onIdle()
-	}
-	p.resumeLocked()
 }
 
 func (p *readerPool) resume() {

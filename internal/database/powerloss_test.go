@@ -14,7 +14,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/gulmarfreight/callkernel/internal/database/sqlite"
+	"github.com/gulmarfreight/callkernel/internal/base"
 )
 
 // crashImage is what a power loss can leave of a database.
@@ -67,6 +67,9 @@ func (r *crashRecorder) handleSync(name string) error {
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	if _, err := os.Stat(r.path + "-wal"); err != nil {
+		delete(r.synced, "-wal") // Its removal has been synced.
+	}
 	if image := (crashImage{map[string][]byte{}, r.commitCount.Load()}); image.commitCount > 0 {
 		for suffix, synced := range r.synced {
 			image.files[suffix] = mixSectors(synced, r.readFile(suffix))
@@ -94,7 +97,7 @@ func requireRecovery(t *testing.T, image crashImage) {
 	t.Helper()
 	path := newTestPath(t)
 	for suffix, content := range image.files {
-		require.NoError(t, os.WriteFile(path+suffix, content, fileMode))
+		require.NoError(t, os.WriteFile(path+suffix, content, base.FileMode))
 	}
 	db, err := Open(Options{Path: path})
 	require.NoError(t, err)
@@ -106,9 +109,9 @@ func requireRecovery(t *testing.T, image crashImage) {
 func TestEveryCommitSurvivesPowerLossOnSystemFiles(t *testing.T) {
 	const checkpointCount = 12
 	recorder := &crashRecorder{t: t, path: newTestPath(t), synced: map[string][]byte{}}
-	sqlite.InterceptFiles(sqlite.FileHooks{BeforeWrite: recorder.handleWrite, BeforeSync: recorder.handleSync})
-	db := openTestDB(t, Options{Path: recorder.path, CheckpointPages: testCheckpointPages})
-	sqlite.InterceptFiles(sqlite.FileHooks{})
+	options := newHookedOptions(recorder.path, base.FileHooks{BeforeWrite: recorder.handleWrite, BeforeSync: recorder.handleSync})
+	options.CheckpointPages = testCheckpointPages
+	db := openTestDB(t, options)
 
 	for db.GetStats().Checkpoints < checkpointCount {
 		recorder.commitItem(db)

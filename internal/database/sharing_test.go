@@ -19,7 +19,7 @@ import (
 // openOtherConnection returns a connection that locks and writes as any other program would.
 func openOtherConnection(t *testing.T, path string) *connection {
 	t.Helper()
-	other, err := openConnection(path, "", sqlite.ReadWrite)
+	other, err := openConnection(sqlite.Options{Path: path, Access: sqlite.ReadWrite, Sleep: time.Sleep})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, other.close()) })
 	other.SetBusyTimeout(time.Minute)
@@ -104,9 +104,10 @@ func TestTemporaryTableOutgrowsCache(t *testing.T) {
 
 // losePartiallyCheckpointedPage makes a checkpoint that a reader limits, and then drops one of its unsynced
 // pages, as the page cache can after a failed write. The reader keeps the WAL index, which counts the page as copied.
-func losePartiallyCheckpointedPage(t *testing.T, path string) *DB {
+func losePartiallyCheckpointedPage(t *testing.T, options Options) *DB {
 	t.Helper()
-	db := openTestDB(t, Options{Path: path, CheckpointPages: 1})
+	options.CheckpointPages = 1
+	db, path := openTestDB(t, options), options.Path
 	// The descriptor stays open to the end, since closing it would drop SQLite's locks.
 	file, err := os.OpenFile(path, os.O_WRONLY, 0)
 	require.NoError(t, err)
@@ -125,23 +126,22 @@ func losePartiallyCheckpointedPage(t *testing.T, path string) *DB {
 
 func TestOpenRepeatsPartialCheckpointWhileReaderKeepsWALIndex(t *testing.T) {
 	path := newTestPath(t)
-	db := losePartiallyCheckpointedPage(t, path)
-	db.hasFatalError = true // Close then leaves the files as a kill does.
+	db := losePartiallyCheckpointedPage(t, Options{Path: path})
+	db.fatalErr = errInjected // Close then leaves the files as a kill does.
 	require.NoError(t, db.Close())
 	requireIntegrity(t, openTestDB(t, Options{Path: path}))
 }
 
 func TestReadsAfterFailedCheckpointIgnorePartialOne(t *testing.T) {
 	var failsSync atomic.Bool
-	sqlite.InterceptFiles(sqlite.FileHooks{BeforeSync: func(path string) error {
+	path := newTestPath(t)
+	options := newHookedOptions(path, base.FileHooks{BeforeSync: func(path string) error {
 		if failsSync.Load() && strings.HasSuffix(path, ".db") {
 			return errInjected
 		}
 		return nil
 	}})
-	defer sqlite.InterceptFiles(sqlite.FileHooks{})
-	path := newTestPath(t)
-	db := losePartiallyCheckpointedPage(t, path)
+	db := losePartiallyCheckpointedPage(t, options)
 	failsSync.Store(true)
 	requireCode(t, base.CodeStorageFailed, db.Close())
 	failsSync.Store(false)

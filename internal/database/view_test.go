@@ -11,7 +11,7 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/base"
 )
 
-// runOnFilesAndVFS covers both implementations of View.
+// runOnFilesAndVFS covers both kinds of WAL index.
 func runOnFilesAndVFS(t *testing.T, test func(*testing.T, *DB)) {
 	t.Run("files", func(t *testing.T) { test(t, openTestDB(t, Options{})) })
 	t.Run("vfs", func(t *testing.T) { test(t, openTestDB(t, newFaultDisk(t).options)) })

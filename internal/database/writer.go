@@ -51,6 +51,13 @@ func (db *DB) Commit() error {
 	switch {
 	case err == nil:
 		db.inTransaction = false
+	case db.hookErr != nil:
+		if err, db.hookErr = db.hookErr, nil; !isRecoverable(base.GetCode(err)) {
+			err = base.Errorf(base.CodeSyncFailed, "the commit is not in this replica, and may be in others: %w", err)
+		}
+	case db.hasUnfinishedCommit():
+		err = base.Errorf(base.CodeSyncFailed, "the commit is replicated, but this replica could not store it: %w", err)
+	case sqlite.GetClass(err) == sqlite.ClassCorrupt: // A read has failed before the commit frame.
 	case sqlite.GetClass(err) == sqlite.ClassFull:
 		// The frame that marks the commit is the last write, so it is incomplete.
 		db.checkpointer.requestCheckpoint()
@@ -60,8 +67,16 @@ func (db *DB) Commit() error {
 	return db.recordFailure(err)
 }
 
+func (db *DB) hasUnfinishedCommit() bool {
+	if db.layer.Capture == nil {
+		return false
+	}
+	_, ok := db.layer.Capture.GetUnfinishedIndex()
+	return ok
+}
+
 // GetCommitBytes returns the size of what the latest commit appended to the WAL.
-func (db *DB) GetCommitBytes() int64 { return db.writer.GetSyncedBytes() }
+func (db *DB) GetCommitBytes() int64 { return db.layer.GetCommitBytes() }
 
 // Rollback discards the transaction, if there is one, and clears Err.
 func (db *DB) Rollback() error {
@@ -76,7 +91,8 @@ func (db *DB) Rollback() error {
 // which therefore never wait for it. Any error is fatal; a reader or a full disk only postpones the
 // checkpoint.
 func (db *DB) Maintain() error {
-	if db.err != nil || db.hasFatalError || db.writer.InTransaction() {
+	db.checkpointer.isRequested.Store(false)
+	if db.err != nil || db.fatalErr != nil || db.writer.InTransaction() {
 		return nil
 	}
 	if err := db.presence.checkIfDue(); err != nil {
@@ -86,6 +102,9 @@ func (db *DB) Maintain() error {
 	}
 	return db.recordFailure(db.checkpointer.maintain())
 }
+
+// NeedsMaintenance reports whether Options.Wake has been called since the latest Maintain.
+func (db *DB) NeedsMaintenance() bool { return db.checkpointer.isRequested.Load() }
 
 // RunFunction runs fn in the transaction, which its first statement begins if necessary. If the result is an
 // error, fn's changes are discarded, and unless Err is set the transaction remains usable.
@@ -149,7 +168,7 @@ func (db *DB) endIsolation(keepChanges bool) error {
 // that statement. It returns the error for the application.
 func (db *DB) checkApplicationError(err error) error {
 	switch {
-	case !db.writer.IsStatementFailure(err):
+	case !sqlite.IsStatementFailure(err):
 		return db.recordFailure(err)
 	case db.inTransaction && !db.writer.InTransaction():
 		return db.recordFailure(base.Errorf(base.CodeTransactionAborted, "a statement rolled back the whole transaction: %w", err))
@@ -162,7 +181,9 @@ func (db *DB) checkApplicationError(err error) error {
 func (db *DB) recordFailure(err error) error {
 	if err != nil && db.err == nil {
 		db.err = classifyError(err)
-		db.hasFatalError = db.hasFatalError || !isRecoverable(base.GetCode(db.err))
+		if db.fatalErr == nil && !isRecoverable(base.GetCode(db.err)) {
+			db.fatalErr = db.err
+		}
 	}
 	return db.err
 }

@@ -97,7 +97,7 @@ func (e *Engine) stopFenced() {
 
 // maintainDatabase runs checkpoints once the outputs of a commit are on their way.
 func (e *Engine) maintainDatabase() {
-	if e.needsMaintenance {
+	if e.needsMaintenance || e.db.NeedsMaintenance() {
 		e.needsMaintenance = false
 		e.stop(e.db.Maintain())
 	}

@@ -82,7 +82,8 @@ func (e *Engine) openResources(ctx context.Context) error {
 func (e *Engine) loadMachine() (err error) {
 	options, environment := &e.options, &e.options.Environment
 	e.db, err = database.Open(database.Options{
-		Path: options.Path, VFS: environment.VFS, CacheBytes: options.Limits.CacheBytes, CheckpointPages: options.Limits.CheckpointPages,
+		Path: options.Path, Environment: *environment, Wake: e.Wake,
+		CacheBytes: options.Limits.CacheBytes, CheckpointPages: options.Limits.CheckpointPages,
 	})
 	if err != nil {
 		return err

@@ -131,9 +131,6 @@ func (e *Engine) View(ctx context.Context, fn TxFunc) error {
 	if err := e.confirmLeadership(ctx); err != nil {
 		return err
 	}
-	if e.options.Environment.VFS != "" { // The writer has the only connection.
-		return e.read(ctx, view)
-	}
 	if err := e.Err(); err != nil {
 		return err
 	}

@@ -6,12 +6,13 @@
 package sqlite
 
 import (
-	"cmp"
 	"context"
 	"time"
 
 	"modernc.org/libc"
 	sqlite3 "modernc.org/sqlite/lib"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
 )
 
 // Conn is a database connection.
@@ -25,11 +26,37 @@ type Conn struct {
 	callbackErr error
 	onCommit    func(walFrames int)
 
-	// database is nil on a read-only connection, and wal until AttachWAL.
-	database, wal *file
+	options  Options
+	observer WriteObserver
+	// vfs is the address of the privateVFS, and files holds what it has opened.
+	vfs      uintptr
+	files    map[*file]struct{}
+	database *file
+	index    indexState
+	// fileErr is the cause of the latest failure of a file, which SQLite knows only by its code.
+	fileErr        *Error
+	temporaryName  uintptr
+	transferBuffer buffer
 	// ownedBuffers are freed after the files are closed.
-	ownedBuffers []buffer
-	isPinned     bool
+	ownedBuffers        []buffer
+	isPinned, isClosing bool
+}
+
+// Options configures Open.
+type Options struct {
+	// Path must be absolute and free of symbolic links, unless VFS is set.
+	Path   string
+	Access Access
+	// VFS names a registered VFS, which needs a MemoryIndex. Default: the operating system's files.
+	VFS         string
+	MemoryIndex *MemoryIndex
+	// Layer is optional, and may be a WriteObserver.
+	Layer Layer
+	Hooks base.FileHooks
+	// RetainedLocks are kept from their first use until Close.
+	RetainedLocks IndexLocks
+	// Sleep waits between the attempts to get a lock.
+	Sleep func(time.Duration)
 }
 
 // Access selects whether a connection can write.
@@ -41,14 +68,14 @@ const (
 	ReadWrite Access = sqlite3.SQLITE_OPEN_READWRITE | sqlite3.SQLITE_OPEN_CREATE
 )
 
-// Open opens the file at path in defensive mode, in which no SQL statement can corrupt it. An empty
-// vfs selects the operating system's files.
-func Open(path, vfs string, access Access) (*Conn, error) {
-	if err := initializeLibrary(); err != nil {
+// Open opens a database in defensive mode, in which no SQL statement can corrupt it. It reads only the header.
+func Open(options Options) (*Conn, error) {
+	if err := checkVersion(sqlite3.SQLITE_VERSION_NUMBER); err != nil {
 		return nil, err
 	}
-	conn := &Conn{tls: libc.NewTLS()}
-	if err := conn.openHandle(path, vfs, access); err != nil {
+	conn := &Conn{tls: libc.NewTLS(), options: options, files: map[*file]struct{}{}}
+	conn.observer, _ = options.Layer.(WriteObserver)
+	if err := conn.openHandle(); err != nil {
 		_ = conn.Close() // The error of openHandle is the cause.
 		return nil, err
 	}
@@ -56,33 +83,37 @@ func Open(path, vfs string, access Access) (*Conn, error) {
 	return conn, nil
 }
 
-func (c *Conn) openHandle(path, vfs string, access Access) error {
-	var pathBuffer, vfsBuffer buffer
-	defer pathBuffer.free(c.tls)
-	defer vfsBuffer.free(c.tls)
-	if err := pathBuffer.setText(c.tls, path); err != nil {
+func (c *Conn) openHandle() error {
+	if err := c.registerVFS(); err != nil {
 		return err
 	}
-	if vfs != "" {
-		if err := vfsBuffer.setText(c.tls, vfs); err != nil {
-			return err
-		}
+	path, err := c.allocateText(c.options.Path)
+	if err != nil {
+		return err
 	}
 	output := c.tls.Alloc(wordBytes)
 	defer c.tls.Free(wordBytes)
-	flags := int32(access) | sqlite3.SQLITE_OPEN_NOMUTEX | sqlite3.SQLITE_OPEN_EXRESCODE
-	code := sqlite3.Xsqlite3_open_v2(c.tls, pathBuffer.address, output, flags, vfsBuffer.address)
+	flags := int32(c.options.Access) | sqlite3.SQLITE_OPEN_NOMUTEX | sqlite3.SQLITE_OPEN_EXRESCODE | sqlite3.SQLITE_OPEN_PRIVATECACHE
+	code := sqlite3.Xsqlite3_open_v2(c.tls, path, output, flags, getPointer[privateVFS](c.vfs).FzName)
 	c.handle = *getPointer[uintptr](output)
 	if err := c.checkResult(code); err != nil {
 		return err
 	}
-	if access == ReadWrite {
-		var err error
-		if c.database, err = c.wrapFile(sqlite3.SQLITE_FCNTL_FILE_POINTER, path); err != nil {
-			return err
-		}
-	}
 	return c.enableOption(sqlite3.SQLITE_DBCONFIG_DEFENSIVE)
+}
+
+// GetDatabaseFile returns the database file below the Layer. Opening that file again would be unsafe, since closing
+// any descriptor drops all of this process's POSIX locks on it.
+func (c *Conn) GetDatabaseFile() base.File {
+	return c.options.Hooks.WrapFile(c.database, c.options.Path)
+}
+
+// allocateText returns a C string that Close frees.
+func (c *Conn) allocateText(text string) (address uintptr, err error) {
+	var owned buffer
+	err = owned.setText(c.tls, text)
+	c.ownedBuffers = append(c.ownedBuffers, owned)
+	return owned.address, err
 }
 
 // allocateOwned returns size bytes outside the Go heap, which Close frees.
@@ -104,7 +135,14 @@ func (c *Conn) Close() (err error) {
 	if c.isPinned {
 		err = c.unpinFiles() // The last connection needs an exclusive lock to delete the WAL.
 	}
-	err = cmp.Or(c.checkResult(sqlite3.Xsqlite3_close(c.tls, c.handle)), err)
+	c.isClosing = true
+	if closeErr := c.checkResult(sqlite3.Xsqlite3_close(c.tls, c.handle)); closeErr != nil {
+		return closeErr // The files are still open, and need the memory below.
+	}
+	if c.vfs != 0 {
+		sqlite3.Xsqlite3_vfs_unregister(c.tls, c.vfs)
+	}
+	c.transferBuffer.free(c.tls)
 	for _, owned := range c.ownedBuffers {
 		owned.free(c.tls)
 	}
@@ -133,33 +171,4 @@ func (c *Conn) GetChangeCount() int64 { return sqlite3.Xsqlite3_changes64(c.tls,
 func (c *Conn) HasDeferredViolation() bool {
 	state := getPointer[sqlite3.Tsqlite3](c.handle)
 	return state.FnDeferredCons+state.FnDeferredImmCons != 0
-}
-
-// backupStepPages is the number of pages that CopyTo copies between checks of its context.
-const backupStepPages = 1024
-
-// CopyTo replaces the content of destination with the snapshot that c has open.
-func (c *Conn) CopyTo(ctx context.Context, destination *Conn) error {
-	var schema buffer
-	defer schema.free(c.tls)
-	if err := schema.setText(c.tls, "main"); err != nil {
-		return err
-	}
-	backup := sqlite3.Xsqlite3_backup_init(c.tls, destination.handle, schema.address, c.handle, schema.address)
-	if backup == 0 {
-		return destination.checkResult(sqlite3.SQLITE_ERROR)
-	}
-	code := int32(sqlite3.SQLITE_OK)
-	for code == sqlite3.SQLITE_OK && ctx.Err() == nil {
-		code = sqlite3.Xsqlite3_backup_step(c.tls, backup, backupStepPages)
-	}
-	finishCode := sqlite3.Xsqlite3_backup_finish(c.tls, backup)
-	switch code {
-	case sqlite3.SQLITE_OK:
-		return ctx.Err()
-	case sqlite3.SQLITE_DONE:
-		return checkCode(c.tls, finishCode)
-	default:
-		return newError(c.tls, code)
-	}
 }

@@ -7,6 +7,9 @@ import (
 
 	"modernc.org/libc"
 	sqlite3 "modernc.org/sqlite/lib"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/database/pagefile"
 )
 
 // Class groups result codes by the reaction that they require.
@@ -27,6 +30,8 @@ type Error struct {
 	code    int32
 	errno   syscall.Errno
 	message string
+	// cause is the error of a file, or nil.
+	cause error
 }
 
 func newError(tls *libc.TLS, code int32) *Error {
@@ -40,10 +45,21 @@ func newError(tls *libc.TLS, code int32) *Error {
 func getErrno(tls *libc.TLS) *int32 { return getPointer[int32](libc.X__errno_location(tls)) }
 
 func (e *Error) Error() string {
+	if e.cause != nil {
+		return e.cause.Error()
+	}
 	if e.errno != 0 {
 		return fmt.Sprintf("%s: %v (SQLite code %d)", e.message, e.errno, e.code)
 	}
 	return fmt.Sprintf("%s (SQLite code %d)", e.message, e.code)
+}
+
+// Unwrap returns the error of the file or of the system call that failed, if any.
+func (e *Error) Unwrap() error {
+	if e.cause == nil && e.errno != 0 {
+		return e.errno
+	}
+	return e.cause
 }
 
 // Code returns the extended result code, like the method of modernc.org/sqlite's error type.
@@ -63,8 +79,8 @@ func GetClass(err error) Class {
 	case !ok, failure.code == sqlite3.SQLITE_CORRUPT_VTAB:
 		// A full-text index that disagrees with its content table is no damage to the file.
 		return ClassOther
-	case failure.code == sqlite3.SQLITE_IOERR_WRITE && (failure.errno == syscall.EDQUOT || failure.errno == syscall.EFBIG):
-		return ClassFull
+	case base.GetCode(failure.cause) == base.CodeCorrupt:
+		return ClassCorrupt
 	}
 	switch failure.code & 0xff {
 	case sqlite3.SQLITE_BUSY, sqlite3.SQLITE_PROTOCOL:
@@ -80,12 +96,11 @@ func GetClass(err error) Class {
 	}
 }
 
-// IsStatementFailure reports whether the statement that has just returned err is itself the cause. SQLite
-// also returns SQLITE_FULL without a failed write, such as for an AUTOINCREMENT column that has reached
-// the largest integer. It must follow AttachWAL.
-func (c *Conn) IsStatementFailure(err error) bool {
+// IsStatementFailure reports whether the statement that has returned err is itself the cause. SQLite also returns
+// SQLITE_FULL without a failed write, such as for an AUTOINCREMENT column that has reached the largest integer.
+func IsStatementFailure(err error) bool {
 	class := GetClass(err)
-	return class == ClassOther || class == ClassFull && !c.wal.hasFailedWrite
+	return class == ClassOther || class == ClassFull && !pagefile.IsDiskFull(err)
 }
 
 // checkCode converts the result of a function that leaves no message on the connection.
@@ -108,5 +123,28 @@ func (c *Conn) checkResult(code int32) error {
 	}
 	err := newError(c.tls, code)
 	err.message = libc.GoString(sqlite3.Xsqlite3_errmsg(c.tls, c.handle))
+	return c.attachFileError(err)
+}
+
+// convertFileError returns the result code for the outcome of an operation on a file, and keeps err for the
+// statement that fails because of it.
+func (c *Conn) convertFileError(err error, failureCode int32) int32 {
+	switch {
+	case err == nil:
+		return sqlite3.SQLITE_OK
+	case pagefile.IsDiskFull(err):
+		failureCode = sqlite3.SQLITE_FULL
+	case base.GetCode(err) == base.CodeCorrupt:
+		failureCode = sqlite3.SQLITE_IOERR_DATA // SQLite continues after SQLITE_CORRUPT in some statements.
+	}
+	c.fileErr = &Error{code: failureCode, cause: err}
+	return failureCode
+}
+
+func (c *Conn) attachFileError(err *Error) *Error {
+	if c.fileErr != nil && c.fileErr.code == err.code {
+		err.cause = c.fileErr.cause
+	}
+	c.fileErr = nil
 	return err
 }

@@ -30,7 +30,7 @@ func runInNewProcesses(t *testing.T, processCount int, body func()) {
 }
 
 func openAndClose(t *testing.T, directory string) {
-	conn, err := Open(filepath.Join(directory, "kernel.db"), "", ReadWrite)
+	conn, err := Open(Options{Path: filepath.Join(directory, "kernel.db"), Access: ReadWrite})
 	if assert.NoError(t, err) {
 		assert.NoError(t, conn.Close())
 	}

@@ -19,7 +19,7 @@ const (
 // as a copy or a checksum does. The next SQLite program to close the database then deletes the WAL,
 // and with it all later commits. So PinFiles adds open file description locks, which survive that.
 //
-// It requires the operating system's VFS, and must follow AttachWAL.
+// It requires the operating system's VFS, and must follow the first read in WAL mode.
 func (c *Conn) PinFiles() error {
 	c.isPinned = true
 	return c.setPinLocks(unix.F_RDLCK)

@@ -10,53 +10,133 @@ import (
 // The layout of the WAL index, from https://sqlite.org/walformat.html.
 const (
 	indexRegionBytes      = 32 << 10
+	indexHeaderBytes      = 48  // The header is stored twice.
+	isInitializedOffset   = 12  // isInit
 	lastFrameOffset       = 16  // mxFrame
 	copiedFramesOffset    = 96  // nBackfill
 	attemptedFramesOffset = 128 // nBackfillAttempted
+	checkpointLockIndex   = 1
+
+	lockExclusive   = sqlite3.SQLITE_SHM_LOCK | sqlite3.SQLITE_SHM_EXCLUSIVE
+	unlockExclusive = sqlite3.SQLITE_SHM_UNLOCK | sqlite3.SQLITE_SHM_EXCLUSIVE
 )
 
-// walIndex is what the write buffers need to know of the WAL index, which belongs to the database file.
-type walIndex struct {
-	locks indexLocks
-	// region is the address of the index header, or 0 before its first use.
-	region    uintptr
-	walBuffer *writeBuffer
+// IndexLocks is a set of the WAL index's locks.
+type IndexLocks uint8
+
+// The locks that exclude other connections' commits and checkpoints.
+const (
+	WriteLock IndexLocks = 1 << iota
+	CheckpointLock
+)
+
+// indexState is a connection's use of the WAL index.
+type indexState struct {
+	// region is the address of the index header, or 0 while none is mapped.
+	region uintptr
+	// hasWriteLock is SQLite's view. retained holds the locks of Options.RetainedLocks that the VFS has granted.
+	hasWriteLock bool
+	retained     IndexLocks
 }
 
-func (f *file) hasSharedIndex() bool { return f.inner.FiVersion >= 2 && f.inner.FxShmMap != 0 }
-
-func (f *file) readIndexField(offset uintptr) (value uint32, ok bool) {
-	if f.index.region == 0 {
-		output := f.tls.Alloc(wordBytes)
-		defer f.tls.Free(wordBytes)
-		mapRegion := getFunction[func(tls *libc.TLS, address uintptr, index, size, extend int32, output uintptr) int32](f.inner.FxShmMap)
-		if mapRegion(f.tls, f.address, 0, indexRegionBytes, 0, output) != sqlite3.SQLITE_OK || *getPointer[uintptr](output) == 0 {
-			return 0, false
-		}
-		f.index.region = *getPointer[uintptr](output)
+func (c *Conn) installIndexMethods(table *methodTable) {
+	// Version 2 has the WAL index and no memory-mapped reads, which would bypass the Layer.
+	table.FiVersion = 2
+	table.FxShmMap, table.FxShmUnmap = getFunctionAddress(handleIndexMap), getFunctionAddress(handleIndexUnmap)
+	table.FxShmLock = getFunctionAddress(handleIndexLock)
+	if c.options.MemoryIndex != nil {
+		table.FxShmBarrier = getFunctionAddress(handleMemoryBarrier)
 	}
-	return atomic.LoadUint32(getPointer[uint32](f.index.region + offset)), true
+}
+
+func handleIndexMap(tls *libc.TLS, address uintptr, regionIndex, size, extend int32, output uintptr) (code int32) {
+	f := findFile(address)
+	if index := f.conn.options.MemoryIndex; index != nil {
+		code = index.mapRegion(f.conn, int(regionIndex), getPointer[uintptr](output))
+	} else {
+		mapRegion := getFunction[func(*libc.TLS, uintptr, int32, int32, int32, uintptr) int32](f.inner.FxShmMap)
+		code = mapRegion(tls, address, regionIndex, size, extend, output)
+	}
+	if regionIndex == 0 && code == sqlite3.SQLITE_OK {
+		f.conn.index.region = *getPointer[uintptr](output)
+	}
+	return code
+}
+
+func handleIndexUnmap(tls *libc.TLS, address uintptr, shouldDelete int32) int32 {
+	f := findFile(address)
+	f.releaseRetainedLocks(WriteLock | CheckpointLock)
+	f.conn.index = indexState{}
+	if index := f.conn.options.MemoryIndex; index != nil {
+		index.unmap(f.conn)
+		return sqlite3.SQLITE_OK
+	}
+	return getFunction[func(*libc.TLS, uintptr, int32) int32](f.inner.FxShmUnmap)(tls, address, shouldDelete)
+}
+
+func handleIndexLock(_ *libc.TLS, address uintptr, firstIndex, lockCount, flags int32) (code int32) {
+	f := findFile(address)
+	c, locks := f.conn, IndexLocks((1<<lockCount-1)<<firstIndex)
+	if locks == WriteLock && flags == unlockExclusive && c.observer != nil {
+		c.observer.EndTransaction()
+	}
+	switch {
+	case locks&c.index.retained == locks: // The VFS keeps the lock, whether SQLite requests or releases it.
+	case locks&c.options.RetainedLocks == locks && flags == lockExclusive:
+		if code = f.lockIndex(firstIndex, lockCount, flags); code == sqlite3.SQLITE_OK {
+			c.index.retained |= locks
+		}
+	default:
+		f.releaseRetainedLocks(locks) // Recovery locks a range that includes the checkpoint lock.
+		code = f.lockIndex(firstIndex, lockCount, flags)
+		if locks&c.options.RetainedLocks&CheckpointLock != 0 && flags == unlockExclusive {
+			handleIndexLock(nil, address, checkpointLockIndex, 1, lockExclusive) // The next checkpoint tries again.
+		}
+	}
+	if locks == WriteLock {
+		c.index.hasWriteLock = flags == lockExclusive && code == sqlite3.SQLITE_OK
+	}
+	return code
+}
+
+func (f *file) releaseRetainedLocks(locks IndexLocks) {
+	for index := int32(0); f.conn.index.retained&locks != 0; index++ {
+		if lock := IndexLocks(1 << index); f.conn.index.retained&locks&lock != 0 {
+			f.conn.index.retained &^= lock
+			f.lockIndex(index, 1, unlockExclusive)
+		}
+	}
+}
+
+func (f *file) lockIndex(firstIndex, lockCount, flags int32) int32 {
+	if index := f.conn.options.MemoryIndex; index != nil {
+		return index.setLocks(f.conn, IndexLocks((1<<lockCount-1)<<firstIndex), flags)
+	}
+	return getFunction[func(*libc.TLS, uintptr, int32, int32, int32) int32](f.inner.FxShmLock)(f.conn.tls, f.address, firstIndex, lockCount, flags)
+}
+
+// getIndexField returns a variable that is not shared if no index is mapped.
+func (c *Conn) getIndexField(offset uintptr) *atomic.Uint32 {
+	if c.index.region == 0 {
+		return new(atomic.Uint32)
+	}
+	return getPointer[atomic.Uint32](c.index.region + offset)
 }
 
 // ResetCheckpointProgress makes the next checkpoint copy the whole WAL. A partial checkpoint does not
 // sync what it copies, so a later failed sync can lose those pages, while a reader in another process
 // keeps the WAL index that counts them as copied.
-func (c *Conn) ResetCheckpointProgress() {
-	if !c.database.hasSharedIndex() {
-		return
-	}
-	if _, ok := c.database.readIndexField(copiedFramesOffset); ok {
-		atomic.StoreUint32(getPointer[uint32](c.database.index.region+copiedFramesOffset), 0)
-	}
+func (c *Conn) ResetCheckpointProgress() { c.getIndexField(copiedFramesOffset).Store(0) }
+
+// InvalidateWALIndex makes the next reader rebuild the index from the WAL, which must be empty. The index holds
+// the size of the database, so it must not outlast writes to the file that bypass SQLite.
+func (c *Conn) InvalidateWALIndex() {
+	c.getIndexField(isInitializedOffset).Store(0)
+	c.getIndexField(indexHeaderBytes + isInitializedOffset).Store(0)
 }
 
 // isCheckpointComplete reports whether the starting checkpoint copies the whole WAL, and thus ends
 // with a sync. Without the write lock, another program could extend the WAL meanwhile.
-func (f *file) isCheckpointComplete() bool {
-	if !f.hasSharedIndex() {
-		return true // There is no reader that could limit it.
-	}
-	attemptedFrames, _ := f.readIndexField(attemptedFramesOffset)
-	lastFrame, ok := f.readIndexField(lastFrameOffset)
-	return ok && attemptedFrames == lastFrame && f.index.locks.hasWriteLock
+func (c *Conn) isCheckpointComplete() bool {
+	return c.index.hasWriteLock && c.getIndexField(attemptedFramesOffset).Load() == c.getIndexField(lastFrameOffset).Load()
 }

@@ -3,6 +3,7 @@ package cluster
 import (
 	"errors"
 
+	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/database"
 	"github.com/gulmarfreight/callkernel/internal/testing/sim/disk"
 	"github.com/gulmarfreight/callkernel/internal/testing/sim/world"
@@ -19,7 +20,8 @@ func (c *Cluster) InspectSnapshot(snapshot disk.Snapshot, inspect func(*database
 	if err != nil {
 		return err
 	}
-	db, err := database.Open(database.Options{Path: DatabasePath, VFS: vfsName})
+	environment := base.Environment{Scheduler: process, VFS: vfsName, FileSystem: scratch.NewFileSystem(process)}
+	db, err := database.Open(database.Options{Path: DatabasePath, Environment: environment})
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,108 @@
+package database
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/database/pagefile"
+)
+
+// Backup writes one snapshot to the new file destination and syncs it. A partial copy never has
+// that name. Each of edits can write to the copy before it gets the name.
+func (r *Reader) Backup(ctx context.Context, destination string, edits ...func(Querier) error) error {
+	if err := ValidatePath(destination); err != nil {
+		return err
+	}
+	// SQLite would apply another database's leftover WAL or journal to the copy.
+	for _, path := range []string{destination, destination + "-wal", destination + "-journal"} {
+		if _, err := os.Lstat(path); err == nil {
+			return base.Errorf(base.CodeInvalidArgument, "backup destination %q: %w", path, fs.ErrExist)
+		}
+	}
+	switch err := r.writeBackup(ctx, destination, edits); {
+	case err == nil || errors.Is(err, ctx.Err()):
+		return err
+	case errors.Is(err, fs.ErrNotExist):
+		return base.Errorf(base.CodeInvalidArgument, "the directory of backup destination %q does not exist", destination)
+	default:
+		return base.Errorf(getStorageCode(err), "back up to %q: %w", destination, err)
+	}
+}
+
+func (r *Reader) writeBackup(ctx context.Context, destination string, edits []func(Querier) error) error {
+	directory := filepath.Dir(destination)
+	temporaryDirectory, err := os.MkdirTemp(directory, ".callkernel-backup-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(temporaryDirectory)
+	partial := r.files.withPath(filepath.Join(temporaryDirectory, "partial"))
+	if partial.path, err = resolvePath(partial.path); err != nil {
+		return err
+	}
+	if err := partial.createFile(); err != nil {
+		return err
+	}
+	if err := r.copyDatabase(ctx, partial); err != nil {
+		return err
+	}
+	if err := partial.runWithoutLayer(func(target *connection) error { return finishCopy(ctx, target, edits) }); err != nil {
+		return err
+	}
+	// Rename overwrites, so the name is claimed exclusively first.
+	claimed, err := os.OpenFile(destination, os.O_WRONLY|os.O_CREATE|os.O_EXCL, base.FileMode)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(claimed.Close(), os.Rename(partial.path, destination)); err != nil {
+		return err
+	}
+	return r.files.SyncDirectory(directory)
+}
+
+// copyDatabase does not sync, so that the snapshot blocks checkpoints as briefly as possible.
+func (r *Reader) copyDatabase(ctx context.Context, partial fileSet) error {
+	return partial.runWithoutLayer(func(target *connection) error {
+		if err := target.exec("PRAGMA synchronous = OFF"); err != nil {
+			return err
+		}
+		return r.pool.runInSnapshot(ctx, func(source *connection) error { return source.CopyTo(ctx, target.Conn) })
+	})
+}
+
+// finishCopy makes the copy an unreplicated database with valid checksums, and syncs it.
+func finishCopy(ctx context.Context, target *connection, edits []func(Querier) error) error {
+	// Outside WAL mode the copy is readable in a read-only directory.
+	if err := target.exec("PRAGMA synchronous = OFF; PRAGMA journal_mode = DELETE"); err != nil {
+		return err
+	}
+	for _, edit := range edits {
+		if err := editCopy(ctx, target, edit); err != nil {
+			return err
+		}
+	}
+	file := target.GetDatabaseFile()
+	header, err := pagefile.ReadHeader(file)
+	switch {
+	case err != nil:
+		return err
+	case header.HasLabel():
+		return pagefile.StampPages(file)
+	default:
+		return file.Sync()
+	}
+}
+
+func editCopy(ctx context.Context, target *connection, edit func(Querier) error) error {
+	if err := target.exec("BEGIN"); err != nil {
+		return err
+	}
+	if err := newViewTx(ctx, target).run(func(tx *Tx) error { return edit(tx) }); err != nil {
+		return err
+	}
+	return target.exec("COMMIT")
+}

@@ -1,0 +1,146 @@
+package database
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"path/filepath"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/database/pagefile"
+	"github.com/gulmarfreight/callkernel/internal/database/sqlite"
+)
+
+// The suffixes of the files beside a database.
+const (
+	walSuffix     = "-wal"
+	indexSuffix   = "-shm"
+	journalSuffix = "-journal"
+	lockSuffix    = "-lock"
+)
+
+// fileSet locates a database and the files beside it, on the operating system's files or in a simulator.
+type fileSet struct {
+	base.FileSystem
+	path      string
+	scheduler base.Scheduler
+	hooks     base.FileHooks
+	// vfs and memoryIndex are zero on the operating system's files.
+	vfs         string
+	memoryIndex *sqlite.MemoryIndex
+}
+
+// newFileSet creates no file.
+func newFileSet(path string, environment base.Environment) (files fileSet, err error) {
+	if err := ValidatePath(path); err != nil {
+		return files, err
+	}
+	files = fileSet{FileSystem: environment.FileSystem, path: path, scheduler: environment.Scheduler, hooks: environment.FileHooks, vfs: environment.VFS}
+	if hooks := sqlite.GetInterceptedHooks(); hooks != nil {
+		files.hooks, files.FileSystem = *hooks, nil
+	}
+	if files.FileSystem == nil {
+		files.FileSystem = base.NewSystemFileSystem(files.hooks)
+	}
+	if files.scheduler == nil {
+		files.scheduler = base.NewSystemScheduler()
+	}
+	if files.vfs != "" {
+		files.memoryIndex = &sqlite.MemoryIndex{}
+		return files, nil
+	}
+	files.path, err = resolvePath(path)
+	return files, err
+}
+
+// withPath returns the set of another database in the same file system.
+func (f fileSet) withPath(path string) fileSet {
+	if f.path = path; f.memoryIndex != nil {
+		f.memoryIndex = &sqlite.MemoryIndex{}
+	}
+	return f
+}
+
+// lock excludes every other writer, in this process too. The file is never deleted, since two processes could
+// then lock different files of the same name.
+func (f fileSet) lock() (io.Closer, error) {
+	lock, err := f.LockFile(f.path + lockSuffix)
+	if errors.Is(err, base.ErrFileLocked) {
+		return nil, base.Errorf(base.CodeDatabaseLocked, "database %q is open in another kernel, which holds %q", f.path, f.path+lockSuffix)
+	}
+	if err != nil {
+		return nil, describeOpenError(f.path, err)
+	}
+	return lock, nil
+}
+
+// connect opens a connection. Without a layer, it reads and writes as any other program would.
+func (f fileSet) connect(access sqlite.Access, layer sqlite.Layer, retainedLocks sqlite.IndexLocks) (*connection, error) {
+	return openConnection(sqlite.Options{
+		Path: f.path, Access: access, VFS: f.vfs, MemoryIndex: f.memoryIndex,
+		Layer: layer, Hooks: f.hooks, RetainedLocks: retainedLocks, Sleep: f.scheduler.Sleep,
+	})
+}
+
+// runWithoutLayer calls use with a connection that neither verifies nor stores checksums, and that syncs.
+func (f fileSet) runWithoutLayer(use func(*connection) error) error {
+	conn, err := f.connect(sqlite.ReadWrite, nil, 0)
+	if err != nil {
+		return err
+	}
+	if err = use(conn); err != nil {
+		_ = conn.DisableCheckpointOnClose() // A sync that follows a failed one can succeed without writing.
+	}
+	return errors.Join(err, conn.close())
+}
+
+// useFile calls use with the file that has suffix, if that exists. It must not be the database file or the WAL
+// index, whose POSIX locks this process would lose.
+func (f fileSet) useFile(suffix string, use func(base.File) error) (exists bool, err error) {
+	file, err := f.OpenFile(f.path + suffix)
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	if err != nil {
+		return false, err
+	}
+	return true, errors.Join(use(file), file.Close())
+}
+
+// getFileSize returns -1 if no file has suffix.
+func (f fileSet) getFileSize(suffix string) (size int64, err error) {
+	size = -1
+	_, err = f.useFile(suffix, func(file base.File) (err error) {
+		size, err = file.Size()
+		return err
+	})
+	return size, err
+}
+
+// removeFiles removes those of the files with suffixes that exist.
+func (f fileSet) removeFiles(suffixes ...string) error {
+	for _, suffix := range suffixes {
+		if err := f.Remove(f.path + suffix); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
+}
+
+func (f fileSet) removeDatabase() error {
+	return errors.Join(f.removeFiles(walSuffix, indexSuffix, journalSuffix, ""), f.syncDirectory())
+}
+
+func (f fileSet) syncDirectory() error { return f.SyncDirectory(filepath.Dir(f.path)) }
+
+// rewriteWAL makes the WAL durable. After a kill or a failed sync, the page cache can hold commits that are not on
+// disk. They must reach the WAL before a checkpoint: a power loss in the middle of that would otherwise leave a part
+// of them in the database file. It holds the write lock, so that it cannot overwrite another program's commit.
+func (f fileSet) rewriteWAL(conn *connection) error {
+	if err := conn.exec("BEGIN IMMEDIATE"); err != nil {
+		return err
+	}
+	_, err := f.useFile(walSuffix, pagefile.RewriteFile)
+	conn.ResetCheckpointProgress()
+	return errors.Join(err, conn.rollback())
+}

@@ -1,0 +1,182 @@
+package pagefile
+
+import (
+	"slices"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+)
+
+// cachedPageCount is the number of committed pages that a Capture can keep, which saves reading them again.
+const cachedPageCount = 256
+
+// CommitHook receives the changes of a commit, which it may keep. It returns the commit's index once the commit is
+// durable elsewhere. An error leaves the transaction uncommitted.
+type CommitHook func(changes []byte) (index uint64, err error)
+
+// Capture derives each commit's changes by comparing its frames with the stored pages. SQLite's cache is no
+// substitute for those, since it zeroes a free page that it reuses. No other connection may write meanwhile.
+//
+// Invariant: between commits, the database file and the first frameCount frames of the WAL hold the state at
+// position, and each cached page equals the stored one.
+type Capture struct {
+	replica *ReplicaFile
+	hook    CommitHook
+	// onWALRestart receives a position that the database file has reached, and that no frame in the WAL precedes.
+	onWALRestart func(Position)
+
+	captureState
+	// latestFrames holds the index of each page's last committed frame.
+	latestFrames map[uint32]int
+	cache        [cachedPageCount]cachedPage
+
+	// next is the state after the running commit, whose pages are in written.
+	next captureState
+	// written holds a page's number in the upper half of each element, and the index of its frame in the lower.
+	written    []uint64
+	isAccepted bool
+
+	encoder                  changesEncoder
+	pageBuffer, storedBuffer []byte
+}
+
+type captureState struct {
+	position   Position
+	pageCount  uint32
+	frameCount int
+}
+
+type cachedPage struct {
+	number uint32
+	page   []byte
+}
+
+// NewCapture starts at position, which replica must hold exactly, with an empty WAL.
+func NewCapture(replica *ReplicaFile, position Position, hook CommitHook, onWALRestart func(Position)) (*Capture, error) {
+	pageBytes, pageCount, err := readGeometry(replica)
+	return &Capture{
+		replica: replica, hook: hook, onWALRestart: onWALRestart,
+		captureState: captureState{position: position, pageCount: pageCount},
+		latestFrames: map[uint32]int{}, pageBuffer: make([]byte, pageBytes), storedBuffer: make([]byte, pageBytes),
+	}, err
+}
+
+// FinishCommit must be called once SQLite has published a commit. It returns the new position.
+func (c *Capture) FinishCommit() Position {
+	for _, entry := range c.written {
+		c.latestFrames[uint32(entry>>32)] = int(uint32(entry))
+	}
+	c.captureState, c.isAccepted = c.next, false
+	return c.position
+}
+
+// GetUnfinishedIndex returns the index of a commit that the hook has accepted and SQLite has not published.
+func (c *Capture) GetUnfinishedIndex() (index uint64, ok bool) {
+	return c.next.position.Index, c.isAccepted
+}
+
+func (c *Capture) restartWAL() {
+	clear(c.latestFrames)
+	c.frameCount = 0
+	c.onWALRestart(c.position)
+}
+
+// buildChanges encodes the commit that extends the WAL to the frames of pageNumbers.
+func (c *Capture) buildChanges(wal *walWriter, pageNumbers []uint32, pageCount uint32) ([]byte, error) {
+	c.written = c.written[:0]
+	for index := c.frameCount; index < len(pageNumbers); index++ {
+		if pageNumbers[index] <= pageCount {
+			c.written = append(c.written, uint64(pageNumbers[index])<<32|uint64(index))
+		}
+	}
+	slices.Sort(c.written)
+	c.next = captureState{position: c.position, pageCount: pageCount, frameCount: len(pageNumbers)}
+	c.encoder.begin(wal.pageBytes, c.position.Checksum, pageCount)
+	for index, entry := range c.written {
+		if index+1 == len(c.written) || c.written[index+1]>>32 != entry>>32 { // The last frame of a page counts.
+			if err := c.encodePage(wal, uint32(entry>>32), int(uint32(entry))); err != nil {
+				return nil, err
+			}
+		}
+	}
+	for number := pageCount + 1; number <= c.pageCount; number++ { // With auto_vacuum, a commit can shrink the database.
+		if getPageOffset(number, wal.pageBytes) != lockByteOffset {
+			stored, err := c.readStoredPage(wal, number)
+			if err != nil {
+				return nil, err
+			}
+			c.next.position.Checksum ^= getStoredChecksum(number, stored)
+		}
+	}
+	return c.encoder.finish(c.next.position.Checksum), nil
+}
+
+func (c *Capture) encodePage(wal *walWriter, number uint32, frameIndex int) (err error) {
+	var stored []byte
+	var storedChecksum uint64
+	if number <= c.pageCount {
+		if stored, err = c.readStoredPage(wal, number); err != nil {
+			return err
+		}
+		storedChecksum = getStoredChecksum(number, stored)
+	}
+	page, err := wal.readPage(frameIndex, c.pageBuffer)
+	if err != nil {
+		return err
+	}
+	if number == 1 { // The local fields are no change.
+		(*Header)(stored).copyLocalFields((*Header)(page))
+	}
+	if checksum := getStoredChecksum(number, page); checksum != storedChecksum {
+		c.encoder.appendPage(number, stored, page, checksum)
+		c.next.position.Checksum ^= storedChecksum ^ checksum
+	}
+	cached := &c.cache[number%cachedPageCount]
+	cached.number, cached.page = number, append(cached.page[:0], page...)
+	return nil
+}
+
+// readStoredPage returns the page as of the latest commit.
+func (c *Capture) readStoredPage(wal *walWriter, number uint32) ([]byte, error) {
+	if cached := &c.cache[number%cachedPageCount]; cached.number == number {
+		return cached.page, nil
+	}
+	if index, ok := c.latestFrames[number]; ok {
+		return wal.readPage(index, c.storedBuffer)
+	}
+	_, err := checkedDatabase{File: c.replica}.ReadAt(c.storedBuffer, getPageOffset(number, wal.pageBytes))
+	return c.storedBuffer, err
+}
+
+func (c *Capture) runHook(changes []byte) (err error) {
+	c.next.position.Index, err = c.hook(changes)
+	c.isAccepted = err == nil
+	return err
+}
+
+// abortCommit forgets the pages that buildChanges has cached.
+func (c *Capture) abortCommit() {
+	for index := range c.cache {
+		c.cache[index].number = 0
+	}
+}
+
+// BuildForeignChanges returns the changes that another program has made to a file whose checksum was before. They
+// consist of every page that differs from its checksum.
+func BuildForeignChanges(file base.File, before uint64) ([]byte, error) {
+	pageBytes, pageCount, err := readGeometry(file)
+	if err != nil {
+		return nil, err
+	}
+	var encoder changesEncoder
+	var after uint64
+	encoder.begin(pageBytes, before, pageCount)
+	err = visitPages(file, pageBytes, 1, pageCount, func(number uint32, page []byte) (bool, error) {
+		checksum := computeChecksum(number, page)
+		after ^= checksum
+		if number == 1 || checksum != getStoredChecksum(number, page) {
+			encoder.appendPage(number, nil, page, checksum)
+		}
+		return false, nil
+	})
+	return encoder.finish(after), err
+}

@@ -1,0 +1,104 @@
+package pagefile
+
+import (
+	"cmp"
+	"errors"
+	"io"
+	"slices"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+)
+
+// ReadLayer verifies each page that one connection reads, from the database file or from the WAL.
+type ReadLayer struct {
+	// IsDisabled lets a connection read a database whose checksums are absent or outdated.
+	IsDisabled bool
+	// CheckAccess, if set, is called after each read, which fails with its error.
+	CheckAccess func() error
+}
+
+// WrapDatabase returns the file that SQLite uses as the database.
+func (l *ReadLayer) WrapDatabase(file base.File) base.File { return checkedDatabase{file, l} }
+
+// WrapWAL returns the file that SQLite uses as the WAL.
+func (l *ReadLayer) WrapWAL(file base.File) (base.File, error) {
+	return &checkedWAL{File: file, layer: l}, nil
+}
+
+func (l *ReadLayer) isDisabled() bool { return l != nil && l.IsDisabled }
+
+func (l *ReadLayer) checkAccess() error {
+	if l == nil || l.CheckAccess == nil {
+		return nil
+	}
+	return l.CheckAccess()
+}
+
+type checkedDatabase struct {
+	base.File
+	layer *ReadLayer // It is nil on the writer.
+}
+
+func (d checkedDatabase) ReadAt(page []byte, offset int64) (int, error) {
+	if !isPageSize(len(page)) || d.layer.isDisabled() { // SQLite also reads fields of the header.
+		return d.File.ReadAt(page, offset)
+	}
+	err := readWithZeroFill(d.File, page, offset)
+	if err == nil {
+		err = d.layer.checkAccess()
+	}
+	if number := uint32(offset/int64(len(page))) + 1; err == nil && !isPageValid(number, page) {
+		err = newPageError(number)
+	}
+	return len(page), err
+}
+
+type checkedWAL struct {
+	base.File
+	layer *ReadLayer // It is nil on the writer.
+	frame []byte
+}
+
+func (w *checkedWAL) ReadAt(page []byte, offset int64) (int, error) {
+	if !isPageSize(len(page)) || w.layer.isDisabled() { // SQLite checks the headers and the whole frames that it reads.
+		return w.File.ReadAt(page, offset)
+	}
+	w.frame = slices.Grow(w.frame[:0], frameHeaderBytes+len(page))[:frameHeaderBytes+len(page)]
+	err := readFrame(w.File, w.frame, offset-frameHeaderBytes)
+	if accessErr := w.layer.checkAccess(); accessErr != nil {
+		err = accessErr
+	}
+	return copy(page, w.frame[frameHeaderBytes:]), err
+}
+
+// readFrame returns a frame whose page has a valid checksum. Another program's frame gets one if the WAL's own
+// checksum shows it to be intact, so the next checkpoint adopts that program's commit.
+func readFrame(wal io.ReaderAt, frame []byte, offset int64) error {
+	if err := readWithZeroFill(wal, frame, offset); err != nil {
+		return err
+	}
+	number, page := (*frameHeader)(frame).getPageNumber(), frame[frameHeaderBytes:]
+	if isPageValid(number, page) {
+		if number == 1 {
+			storeChecksum(1, page, getStoredChecksum(1, page)) // Another program can change only the counter.
+		}
+		return nil
+	}
+	if isValid, err := checkFrameSum(wal, frame, offset); err != nil || !isValid {
+		return cmp.Or(err, newWALError(getFrameIndex(offset, len(page))+1))
+	}
+	stampPage(number, page)
+	return nil
+}
+
+// checkFrameSum applies SQLite's test to the frame at offset.
+func checkFrameSum(wal io.ReaderAt, frame []byte, offset int64) (isValid bool, err error) {
+	var header walHeader
+	var previous walSum
+	previousOffset := offset - walSumBytes
+	if offset > walHeaderBytes {
+		previousOffset -= int64(len(frame) - frameHeaderBytes)
+	}
+	err = errors.Join(readWithZeroFill(wal, header[:], 0), readWithZeroFill(wal, previous[:], previousOffset))
+	return header.isFrameValid(frame, previous), err
+}

@@ -1,0 +1,221 @@
+package pagefile
+
+import (
+	"cmp"
+	"errors"
+	"io"
+	"slices"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+)
+
+// maxPreallocatedBytes bounds the zeros that one commit appends to the WAL.
+const maxPreallocatedBytes = 4 * windowBytes
+
+var zeroWindow [windowBytes]byte
+
+// walWriter is the WAL of a WriteLayer. SQLite writes the WAL's header, a frame's header and a page with one call
+// each, so the length of a write tells its kind. It writes a page alone if the transaction has already written
+// that page, and then rewrites the later headers at the commit.
+type walWriter struct {
+	writeBuffer
+	layer     *WriteLayer
+	pageBytes int
+	// pageNumbers is indexed by frame. It is valid for the frames that this connection has written.
+	pageNumbers []uint32
+	// firstOffset is that of the transaction's first frame, or 0 until SQLite has written one.
+	firstOffset int64
+	// commit is the header that ends the transaction, and commitOffset its offset, or 0 until SQLite has written it.
+	commit       frameHeader
+	commitOffset int64
+	// knownSize is at most the size of the file.
+	knownSize int64
+	// commitBytes counts what SQLite wrote between its last two syncs, and unsyncedBytes since then.
+	commitBytes, unsyncedBytes int64
+}
+
+func (w *walWriter) WriteAt(data []byte, offset int64) (int, error) {
+	w.unsyncedBytes += int64(len(data))
+	buffered, err := w.add(data, offset)
+	if err != nil {
+		return 0, err
+	}
+	switch index := getFrameIndex(offset, w.pageBytes); len(data) {
+	case frameHeaderBytes:
+		header := frameHeader(data)
+		if index >= len(w.pageNumbers) {
+			w.pageNumbers = slices.Grow(w.pageNumbers, index+1-len(w.pageNumbers))[:index+1]
+		}
+		w.firstOffset = base.PickEarliest(w.firstOffset, offset)
+		w.pageNumbers[index] = header.getPageNumber()
+		if header.getCommittedPageCount() != 0 {
+			w.commit, w.commitOffset = header, offset
+			if w.layer.Capture != nil {
+				clear(buffered)
+			}
+		}
+	case w.pageBytes:
+		stampFramePage(w.pageNumbers[index], buffered)
+	}
+	return len(data), nil
+}
+
+// ReadAt shows SQLite the commit's header while the file lacks it.
+func (w *walWriter) ReadAt(data []byte, offset int64) (int, error) {
+	length, err := w.writeBuffer.ReadAt(data, offset)
+	if offset == w.commitOffset && offset != 0 {
+		copy(data, w.commit[:])
+	}
+	return length, err
+}
+
+func (w *walWriter) Truncate(size int64) error {
+	w.knownSize = 0
+	err := w.writeBuffer.Truncate(size)
+	if capture := w.layer.Capture; err == nil && size == 0 && capture != nil {
+		capture.restartWAL()
+	}
+	return err
+}
+
+// Sync follows a commit or a new header of the WAL, or precedes a checkpoint.
+func (w *walWriter) Sync() error {
+	w.commitBytes, w.unsyncedBytes = w.unsyncedBytes, 0
+	capture := w.layer.Capture
+	switch {
+	case w.commitOffset != 0 && capture != nil:
+		return w.commitThroughHook(capture)
+	case w.commitOffset != 0:
+		return w.commitWithSync()
+	}
+	hasNewHeader := w.find(0, walHeaderBytes) != nil
+	if err := w.flush(); err != nil {
+		return err
+	}
+	if hasNewHeader && capture != nil {
+		capture.restartWAL()
+	}
+	return w.layer.syncFile(w.File)
+}
+
+func (w *walWriter) getCommitEnd() int64 {
+	return w.commitOffset + frameHeaderBytes + int64(w.pageBytes)
+}
+
+func (w *walWriter) commitWithSync() error {
+	err := w.flushAndPreallocate()
+	if IsDiskFull(err) {
+		err = w.verifyFailedCommit(err)
+	}
+	if err != nil {
+		return err
+	}
+	if err := w.layer.syncFile(w.File); err != nil {
+		return err
+	}
+	end := w.getCommitEnd()
+	marker := buildSyncMarker(w.commit.getSalt(), getFrameIndex(end, w.pageBytes))
+	_ = writeAt(w.File, marker[:], end) // The commit is durable. Without the marker, damage to it looks like a torn write.
+	w.commitOffset = 0
+	return nil
+}
+
+// verifyFailedCommit returns writeErr only if recovery would discard the commit. On a copy-on-write file system, an
+// overwrite can fail although the file already holds the rest of the commit, such as preallocated zeros.
+func (w *walWriter) verifyFailedCommit(writeErr error) error {
+	frame := make([]byte, frameHeaderBytes+w.pageBytes)
+	for offset := w.firstOffset; offset <= w.commitOffset; offset += int64(len(frame)) {
+		if err := readWithZeroFill(w.File, frame, offset); err != nil {
+			return err
+		}
+		if isValid, err := checkFrameSum(w.File, frame, offset); err != nil || !isValid {
+			return cmp.Or(err, writeErr)
+		}
+	}
+	if size, err := w.File.Size(); err != nil || size < w.getCommitEnd() || frameHeader(frame) != w.commit {
+		return cmp.Or(err, writeErr)
+	}
+	return nil
+}
+
+func (w *walWriter) commitThroughHook(capture *Capture) error {
+	if getFrameIndex(w.firstOffset, w.pageBytes) != capture.frameCount {
+		// The process loses its write lock if any of its code closes a descriptor of the WAL index.
+		return base.Errorf(base.CodeCorrupt, "another program has written to the replicated database")
+	}
+	frames := w.pageNumbers[:getFrameIndex(w.commitOffset, w.pageBytes)+1]
+	changes, err := capture.buildChanges(w, frames, w.commit.getCommittedPageCount())
+	// A full disk must fail the commit before the hook has accepted it.
+	if err == nil && w.getCommitEnd() > w.knownSize {
+		err = w.flushAndPreallocate()
+	}
+	if err == nil {
+		err = capture.runHook(changes)
+	}
+	if err != nil {
+		capture.abortCommit()
+		return err
+	}
+	offset := w.commitOffset
+	w.commitOffset = 0
+	if _, err := w.add(w.commit[:], offset); err != nil {
+		return err
+	}
+	return w.flush()
+}
+
+// flushAndPreallocate appends zeros after a commit that has extended the WAL. The next commits then overwrite, and
+// their syncs need not write the file's metadata. fallocate does not achieve that.
+func (w *walWriter) flushAndPreallocate() (err error) {
+	end := w.getCommitEnd()
+	if err := w.flush(); err != nil || end+frameHeaderBytes <= w.knownSize {
+		return err
+	}
+	if w.knownSize, err = w.Size(); err != nil || w.knownSize >= end+frameHeaderBytes {
+		return err
+	}
+	for targetSize := end + min(end, maxPreallocatedBytes); w.knownSize < targetSize; {
+		length := min(targetSize-w.knownSize, windowBytes-w.knownSize%windowBytes)
+		if writeAt(w.File, zeroWindow[:length], w.knownSize) != nil {
+			break // The commit's frames are complete, so this must not fail it.
+		}
+		w.knownSize += length
+	}
+	return nil
+}
+
+// readPage returns the page of a frame that this connection has written. It may return buffer.
+func (w *walWriter) readPage(index int, buffer []byte) ([]byte, error) {
+	offset := getFrameOffset(index, w.pageBytes)
+	if page := w.find(offset+frameHeaderBytes, w.pageBytes); page != nil {
+		return page, nil
+	}
+	page := buffer[:w.pageBytes]
+	if err := readWithZeroFill(w, page, offset+frameHeaderBytes); err != nil {
+		return nil, err
+	}
+	if !isPageValid(w.pageNumbers[index], page) {
+		return nil, newWALError(index + 1)
+	}
+	return page, nil
+}
+
+// RewriteFile writes the content of wal over itself and syncs it. A sync alone is not enough after a failed one,
+// since Linux then marks the unwritten pages as clean.
+func RewriteFile(wal base.File) error {
+	chunk := make([]byte, windowBytes)
+	for offset := int64(0); ; offset += windowBytes {
+		length, err := wal.ReadAt(chunk, offset)
+		if ignoreEOF(err) != nil || offset+int64(length) == 0 {
+			return ignoreEOF(err)
+		}
+		if length > 0 {
+			if err := writeAt(wal, chunk[:length], offset); err != nil {
+				return err
+			}
+		}
+		if errors.Is(err, io.EOF) {
+			return wal.Sync()
+		}
+	}
+}

@@ -1,0 +1,135 @@
+package pagefile
+
+import (
+	"errors"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+)
+
+// WriteLayer is the layer of a database's one writing connection. It verifies reads as ReadLayer does, gives
+// each written page its checksum, and merges small writes. SQLite must run with synchronous=FULL, because its
+// request for a sync is what ends a commit or a checkpoint here.
+//
+// Invariants:
+//   - Every page in the database file has a valid checksum, unless the WAL or a Capture's log replaces it.
+//   - Without a Capture, a commit is synced before SQLite publishes it.
+//   - With a Capture, no commit frame reaches the file before the hook has accepted that commit, and nothing is synced.
+type WriteLayer struct {
+	// OpenWAL opens the WAL that SQLite has just opened.
+	OpenWAL func() (base.File, error)
+	// Capture is nil unless the database is replicated.
+	Capture *Capture
+
+	database *databaseWriter
+	wal      *walWriter
+	// SyncCount counts the syncs of both files.
+	SyncCount uint64
+}
+
+// WrapDatabase returns the file that SQLite uses as the database.
+func (l *WriteLayer) WrapDatabase(file base.File) base.File {
+	if l.Capture != nil {
+		file = l.Capture.replica
+	}
+	l.database = &databaseWriter{writeBuffer: writeBuffer{File: file}, layer: l}
+	return checkedDatabase{File: l.database}
+}
+
+// WrapWAL returns the file that SQLite uses as the WAL. It opens that file again, since base.File has the
+// cheaper sync.
+func (l *WriteLayer) WrapWAL(base.File) (base.File, error) {
+	file, err := l.OpenWAL()
+	if err != nil {
+		return nil, err
+	}
+	header, err := ReadHeader(l.database)
+	l.wal = &walWriter{writeBuffer: writeBuffer{File: file}, layer: l, pageBytes: header.GetPageBytes()}
+	if err != nil {
+		_ = file.Close() // The error of ReadHeader is the cause.
+		return nil, err
+	}
+	return &checkedWAL{File: l.wal}, nil
+}
+
+// BeginCheckpoint precedes a checkpoint's writes. Only a complete checkpoint ends with a sync.
+func (l *WriteLayer) BeginCheckpoint(isComplete bool) {
+	l.database.discard() // What a failed checkpoint has left is copied again.
+	l.database.isInCheckpoint, l.database.canBuffer = true, isComplete
+}
+
+// EndCheckpoint follows a checkpoint's writes, and precedes its sync.
+func (l *WriteLayer) EndCheckpoint() { l.database.isInCheckpoint, l.database.canBuffer = false, false }
+
+// EndTransaction precedes the release of the write lock. What remains of a rolled-back transaction must not
+// overwrite the next writer's frames.
+func (l *WriteLayer) EndTransaction() {
+	if l.wal != nil {
+		l.wal.discard()
+		l.wal.firstOffset, l.wal.commitOffset = 0, 0
+	}
+}
+
+// FinishClose follows the removal of the WAL by the last connection, which still excludes all others. It seals the
+// file, so that the next Open recognizes another program's writes.
+func (l *WriteLayer) FinishClose() error {
+	if l.Capture != nil {
+		return nil
+	}
+	if err := UpdateHeader(l.database.File, func(header *Header) { header.setSealed(true) }); err != nil {
+		return err
+	}
+	return l.database.Sync()
+}
+
+// GetCommitBytes returns the size of what the latest commit appended to the WAL.
+func (l *WriteLayer) GetCommitBytes() int64 { return l.wal.commitBytes }
+
+// GetWALSize returns the size of the WAL file.
+func (l *WriteLayer) GetWALSize() (int64, error) { return l.wal.Size() }
+
+func (l *WriteLayer) syncFile(file base.File) error {
+	if l.Capture != nil {
+		return nil
+	}
+	l.SyncCount++
+	if err := file.Sync(); err != nil {
+		// The cause is not wrapped: a sync that fails for lack of space is as fatal as any other.
+		return errors.New("sync failed: " + err.Error())
+	}
+	return nil
+}
+
+// databaseWriter is the database file of a WriteLayer.
+type databaseWriter struct {
+	writeBuffer
+	layer                     *WriteLayer
+	isInCheckpoint, canBuffer bool
+}
+
+func (d *databaseWriter) WriteAt(page []byte, offset int64) (int, error) {
+	buffered, err := d.add(page, offset)
+	if err != nil {
+		return 0, err
+	}
+	// A checkpoint has just read the page with its checksum. Any other write is in rollback mode, before the WAL exists.
+	if !d.isInCheckpoint && isPageSize(len(page)) {
+		stampPage(uint32(offset/int64(len(page)))+1, buffered)
+	}
+	if !d.canBuffer {
+		err = d.flush()
+	}
+	return len(page), err
+}
+
+func (d *databaseWriter) Sync() error {
+	if err := d.flush(); err != nil {
+		return err
+	}
+	if capture := d.layer.Capture; capture != nil {
+		capture.replica.MarkConsistent(capture.position.Checksum)
+	}
+	return d.layer.syncFile(d.File)
+}
+
+// Close leaves the file to its owner, which is SQLite or a replica.
+func (*databaseWriter) Close() error { return nil }

@@ -1,0 +1,267 @@
+package database
+
+import (
+	"errors"
+	"io"
+	"math"
+	"sync"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/database/pagefile"
+)
+
+// Position identifies a state of a replicated database by the caller's log index and the checksum of all pages.
+type Position = pagefile.Position
+
+// CommitHook makes a commit durable elsewhere, and returns its log index. It runs inside DB.Commit and may block.
+// After an error the transaction is not committed here. CodeDiskFull and CodeTransactionAborted promise that it is
+// committed nowhere; after any other error the DB must be closed.
+type CommitHook = pagefile.CommitHook
+
+// Entry is one committed entry of the log. Without Changes, it only advances the index.
+type Entry struct {
+	Index   uint64
+	Changes []byte
+}
+
+// ErrReplicaBusy says that a reader or an unfinished operation delays the request, which has changed nothing.
+var ErrReplicaBusy = errors.New("the replica is in use")
+
+// CheckChanges validates what a CommitHook has received, and returns the database's checksum before and after it.
+func CheckChanges(changes []byte) (before, after uint64, err error) {
+	parsed, err := pagefile.ParseChanges(changes)
+	return parsed.Before, parsed.After, err
+}
+
+// GetEmptyChecksum returns the checksum of every new replica.
+func GetEmptyChecksum() uint64 { return pagefile.GetEmptyChecksum() }
+
+// Replica is one copy of a replicated database. As a follower it applies entries without SQLite. As the leader it
+// lends its file to a DB, whose checkpoints write the same bytes. The caller's log makes commits durable, and the
+// file is synced only so that the log can be truncated (journal/change-capture.md).
+//
+// Invariants:
+//   - Each byte of the file, on disk and in the cache, has its value at the position that Sync last returned, or at a
+//     later committed one. Entries hold absolute values, so replaying the log from there repairs any torn page.
+//   - The same holds for every valid frame of the WAL, so any program may checkpoint the WAL after a crash.
+//   - Once the position has reached uncertainUntil, the file and the WAL hold exactly that position.
+//
+// One task at a time may call Apply, FinishRecovery, Close and Remove, or open and close a DB. One task at a time may
+// call Sync. The other methods are safe for concurrent use.
+type Replica struct {
+	files fileSet
+	lock  io.Closer
+	file  *pagefile.ReplicaFile
+
+	// uncertainUntil is the highest index whose bytes the file may already hold. It is unknown after a crash.
+	uncertainUntil uint64
+	invalidPages   pagefile.InvalidPages
+	// needsWALMerge says that a WAL may hold commits up to position.
+	needsWALMerge bool
+
+	// mutex guards the fields below, which Sync and the other concurrent methods read.
+	mutex    sync.Mutex
+	position Position
+	// written is the latest position that the file holds without the WAL, and that no frame precedes.
+	written Position
+	// needsScan says that only a comparison of the whole file with position can show it to be right.
+	needsScan bool
+	// foreignChecksum is not 0 while the file holds another program's changes that are not in the log.
+	foreignChecksum uint64
+	// db is the DB to which the file is lent, or nil.
+	db *DB
+	// err is the failure after which the file's state is unknown.
+	err error
+}
+
+const unknownIndex = math.MaxUint64
+
+// GetPosition returns the state that the replica has reached. The next entry to apply has a higher index.
+func (r *Replica) GetPosition() Position {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.position
+}
+
+// IsEmpty reports whether the database has never had a table.
+func (r *Replica) IsEmpty() bool { return r.GetPosition().Checksum == GetEmptyChecksum() }
+
+// Apply writes committed entries, in order of their indexes and without a sync. After ErrReplicaBusy or CodeDiskFull
+// the position is unchanged, and the call can be repeated. After CodeCorrupt the replica needs a snapshot.
+func (r *Replica) Apply(entries []Entry) error {
+	position := r.GetPosition()
+	batch := pagefile.Batch{Checksum: position.Checksum}
+	for _, entry := range entries {
+		if entry.Index <= position.Index {
+			return base.Errorf(base.CodeInvalidArgument, "entry %d does not follow index %d", entry.Index, position.Index)
+		}
+		if position.Index = entry.Index; len(entry.Changes) == 0 {
+			continue
+		}
+		isFirst := batch.IsEmpty()
+		if err := batch.Add(entry.Changes); err != nil {
+			return base.Errorf(base.GetCode(err), "entry %d for %q: %w", entry.Index, r.files.path, err)
+		}
+		if isFirst && r.foreignChecksum != 0 && r.foreignChecksum != batch.Checksum {
+			return base.Errorf(base.CodeCorrupt, "another program has written to replica %q, and the log has continued without that", r.files.path)
+		}
+	}
+	position.Checksum = batch.Checksum
+	return r.classifyError(r.applyBatch(&batch, position))
+}
+
+func (r *Replica) applyBatch(batch *pagefile.Batch, position Position) error {
+	if err := r.prepareWrite(); err != nil {
+		return err
+	}
+	if !batch.IsEmpty() {
+		r.uncertainUntil = max(r.uncertainUntil, position.Index)
+		if err := r.writeBatch(batch); err != nil {
+			return err
+		}
+	}
+	r.update(func() { r.position, r.written = position, position })
+	if position.Index < r.uncertainUntil {
+		return nil
+	}
+	return r.checkWrittenPages()
+}
+
+func (r *Replica) writeBatch(batch *pagefile.Batch) error {
+	if r.foreignChecksum != 0 { // The batch starts with the other program's changes.
+		if err := r.markOpen(); err != nil {
+			return err
+		}
+		r.update(func() { r.foreignChecksum = 0 })
+	}
+	return r.file.Apply(batch, r.invalidPages)
+}
+
+// prepareWrite fails unless the file alone holds the replica.
+func (r *Replica) prepareWrite() error {
+	r.mutex.Lock()
+	err, isLent := r.err, r.db != nil
+	r.mutex.Unlock()
+	switch {
+	case err != nil:
+		return err
+	case isLent:
+		return base.Errorf(base.CodeInvalidArgument, "replica %q is open as a database", r.files.path)
+	case r.needsWALMerge:
+		return r.mergeWAL()
+	default:
+		return nil
+	}
+}
+
+// checkWrittenPages requires the position to have reached uncertainUntil.
+func (r *Replica) checkWrittenPages() error {
+	if err := r.invalidPages.Err(); err != nil {
+		return err
+	}
+	if r.foreignChecksum == 0 {
+		r.file.MarkConsistent(r.position.Checksum)
+	}
+	return nil
+}
+
+// FinishRecovery declares that every entry that was committed when the replica was opened has been applied. It fails
+// with CodeCorrupt if a page is still invalid. It reads the whole file only if that came from a snapshot or may be
+// an older copy.
+func (r *Replica) FinishRecovery() error { return r.classifyError(r.finishRecovery()) }
+
+func (r *Replica) finishRecovery() error {
+	if err := r.prepareWrite(); err != nil {
+		return err
+	}
+	if r.uncertainUntil == unknownIndex {
+		r.uncertainUntil = r.position.Index
+	}
+	if r.position.Index < r.uncertainUntil {
+		return ErrReplicaBusy
+	}
+	if r.foreignChecksum != 0 {
+		return nil
+	}
+	if err := errors.Join(r.checkWrittenPages(), pagefile.VerifyFirstPage(r.file)); err != nil || !r.needsScan {
+		return err
+	}
+	result, err := pagefile.Scan(r.file)
+	if err != nil {
+		return err
+	}
+	if err := result.Err(); err != nil {
+		return err
+	}
+	if err := pagefile.CompareChecksums(result.Checksum, r.position.Checksum); err != nil {
+		return err
+	}
+	r.update(func() { r.needsScan = false })
+	return nil
+}
+
+// Sync returns the position from which a replay of the log restores the replica after a power loss. While a DB is
+// open, that advances only with its checkpoints. After an error the replica must be opened again.
+func (r *Replica) Sync() (Position, error) {
+	r.mutex.Lock()
+	position, label, isForeign, err := r.written, r.getLabelLocked(), r.foreignChecksum != 0, r.err
+	r.mutex.Unlock()
+	if err != nil || isForeign {
+		return position, err
+	}
+	if err := r.file.WriteLabel(label); err != nil {
+		return Position{}, r.classifyError(err)
+	}
+	// The disk must not keep frames from before position, which a recovery would copy over later pages.
+	if _, err = r.files.useFile(walSuffix, base.File.Sync); err == nil {
+		err = r.file.Sync()
+	}
+	if err != nil {
+		return Position{}, r.classifyError(base.Errorf(base.CodeSyncFailed, "sync replica %q: %w", r.files.path, err))
+	}
+	return position, nil
+}
+
+// unverifiedLabel precedes every position, so a file with this label is scanned after a crash too.
+var unverifiedLabel = pagefile.Label{Position: Position{Checksum: 1}}
+
+func (r *Replica) getLabelLocked() pagefile.Label {
+	if r.needsScan {
+		return unverifiedLabel
+	}
+	return pagefile.Label{Position: r.written}
+}
+
+// RequestCheckpoint makes an open DB advance the position of Sync and OpenSnapshot to its latest commit soon.
+func (r *Replica) RequestCheckpoint() {
+	r.mutex.Lock()
+	db, isBehind := r.db, r.written != r.position
+	r.mutex.Unlock()
+	if db != nil && isBehind {
+		db.checkpointer.requestTruncation()
+	}
+}
+
+// VerifyNext checks about maxBytes of the file, and reports isDone after each complete pass. It makes no progress
+// during recovery or between the parts of a checkpoint.
+func (r *Replica) VerifyNext(maxBytes int) (isDone bool, err error) {
+	isDone, err = r.file.VerifyNext(maxBytes)
+	return isDone, r.classifyError(err)
+}
+
+func (r *Replica) update(edit func()) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	edit()
+}
+
+// classifyError gives err its code, and remembers it unless the operation can be repeated.
+func (r *Replica) classifyError(err error) error {
+	if err == nil || errors.Is(err, ErrReplicaBusy) || base.GetCode(err) == base.CodeInvalidArgument {
+		return err
+	}
+	if err = classifyError(err); !isRecoverable(base.GetCode(err)) {
+		r.update(func() { r.err = err })
+	}
+	return err
+}

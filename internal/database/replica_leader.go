@@ -1,0 +1,71 @@
+package database
+
+import (
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/database/pagefile"
+)
+
+// lendFile prepares the replica for db, whose commits go through hook. returnFile must follow a success.
+func (r *Replica) lendFile(db *DB, hook CommitHook) (*pagefile.Capture, error) {
+	if err := r.prepareWrite(); err != nil {
+		return nil, err
+	}
+	// Another program has opened the follower's file if that has a WAL, and has written if the WAL is not empty.
+	walBytes, err := r.files.getFileSize(walSuffix)
+	if err != nil {
+		return nil, r.classifyError(err)
+	}
+	r.needsWALMerge = walBytes >= 0
+	r.update(func() { r.needsScan = r.needsScan || walBytes > 0 })
+	if err := r.FinishRecovery(); err != nil {
+		return nil, err
+	}
+	if r.foreignChecksum != 0 {
+		if err := r.commitForeignChanges(hook); err != nil {
+			return nil, err
+		}
+	}
+	capture, err := pagefile.NewCapture(r.file, r.position, hook, func(position Position) { r.update(func() { r.written = position }) })
+	if err != nil {
+		return nil, r.classifyError(err)
+	}
+	r.update(func() { r.db = db })
+	return capture, nil
+}
+
+// commitForeignChanges replicates what another program has written to the closed file, such as a migration.
+func (r *Replica) commitForeignChanges(hook CommitHook) error {
+	changes, err := pagefile.BuildForeignChanges(r.file, r.position.Checksum)
+	if err != nil {
+		return r.classifyError(err)
+	}
+	index, err := hook(changes)
+	if err != nil {
+		return err
+	}
+	return r.Apply([]Entry{{Index: index, Changes: changes}})
+}
+
+// finishCommit follows each commit that SQLite has published.
+func (r *Replica) finishCommit(capture *pagefile.Capture) {
+	position := capture.FinishCommit()
+	r.update(func() { r.position = position })
+}
+
+// returnFile makes the replica a follower again. failure is the fatal error of the DB's files, or nil.
+func (r *Replica) returnFile(capture *pagefile.Capture, failure error) {
+	if index, ok := capture.GetUnfinishedIndex(); ok {
+		r.uncertainUntil = index // The WAL may hold that commit.
+	}
+	r.needsWALMerge = true
+	r.update(func() {
+		r.db = nil
+		if code := base.GetCode(failure); code == base.CodeCorrupt || code == base.CodeStorageFailed {
+			r.err = failure
+		}
+	})
+	// The next Apply repeats what a running View prevents here, and reports any other error.
+	if r.classifyError(r.prepareWrite()) == nil && r.position.Index >= r.uncertainUntil {
+		r.file.MarkConsistent(r.position.Checksum)
+	}
+}

@@ -1,0 +1,154 @@
+package database
+
+import (
+	"errors"
+	"io"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/database/pagefile"
+)
+
+const snapshotSuffix = "-snapshot"
+
+// OpenSnapshot returns the file as it changes. Each byte has its value at position or later, so a replay of the
+// entries after position makes a copy exact. It takes no lock, and is readable until the replica is closed.
+func (r *Replica) OpenSnapshot() (position Position, content *io.SectionReader, err error) {
+	r.mutex.Lock()
+	position, isForeign, err := r.written, r.foreignChecksum != 0, r.err
+	r.mutex.Unlock()
+	if err == nil && isForeign {
+		err = ErrReplicaBusy
+	}
+	if err != nil {
+		return Position{}, nil, err
+	}
+	size, err := r.file.GetWholePagesSize()
+	return position, io.NewSectionReader(zeroExtendedFile{r.file}, 0, size), r.classifyError(err)
+}
+
+// zeroExtendedFile stays readable if the file shrinks.
+type zeroExtendedFile struct{ file io.ReaderAt }
+
+func (f zeroExtendedFile) ReadAt(data []byte, offset int64) (int, error) {
+	length, err := f.file.ReadAt(data, offset)
+	if errors.Is(err, io.EOF) {
+		clear(data[length:])
+		return len(data), nil
+	}
+	return length, classifyError(err)
+}
+
+// SnapshotWriter receives the content from another replica's OpenSnapshot in a file beside the database. Install or
+// Abort must follow.
+type SnapshotWriter struct {
+	files fileSet
+	file  base.File
+	size  int64
+	// err is the first failure of a sync.
+	err error
+}
+
+// CreateSnapshotWriter ignores options.Durable. The replica that the snapshot will replace can stay open.
+func CreateSnapshotWriter(options ReplicaOptions) (*SnapshotWriter, error) {
+	files, err := newFileSet(options.Path, options.Environment)
+	if err != nil {
+		return nil, err
+	}
+	if err := files.removeFiles(snapshotSuffix); err != nil {
+		return nil, classifyError(err)
+	}
+	file, err := files.CreateFile(files.path + snapshotSuffix)
+	if err != nil {
+		return nil, classifyError(err)
+	}
+	return &SnapshotWriter{files: files, file: file}, nil
+}
+
+// Write appends data. After CodeDiskFull it has appended nothing, and can be repeated.
+func (w *SnapshotWriter) Write(data []byte) (int, error) {
+	if _, err := w.file.WriteAt(data, w.size); err != nil {
+		return 0, classifyError(err)
+	}
+	w.size += int64(len(data))
+	return len(data), nil
+}
+
+// Apply brings the bytes written so far up to date, so that a long transfer needs no long log. The next Write must
+// come from an OpenSnapshot at the position of the last entry.
+func (w *SnapshotWriter) Apply(entries []Entry) error {
+	var batch pagefile.Batch
+	for _, entry := range entries {
+		if len(entry.Changes) > 0 {
+			if err := batch.Add(entry.Changes); err != nil {
+				return err
+			}
+		}
+	}
+	if batch.IsEmpty() || w.size == 0 {
+		return nil
+	}
+	file, err := w.wrapFile()
+	if err == nil {
+		err = file.ApplyToPrefix(&batch, w.size)
+	}
+	return classifyError(err)
+}
+
+// Sync shortens the sync of Install, and keeps a large writeback from delaying the syncs of the log.
+func (w *SnapshotWriter) Sync() error {
+	if err := w.file.Sync(); err != nil {
+		w.err = base.Errorf(base.CodeSyncFailed, "sync the snapshot for %q: %w", w.files.path, err)
+	}
+	return w.err
+}
+
+func (w *SnapshotWriter) wrapFile() (*pagefile.ReplicaFile, error) {
+	header, err := pagefile.ReadHeader(w.file)
+	if err == nil && !header.IsDatabase() {
+		err = base.Errorf(base.CodeCorrupt, "the snapshot for %q is not a database", w.files.path)
+	}
+	return pagefile.NewReplicaFile(w.file, header.GetPageBytes(), unverifiedLabel), err
+}
+
+// Abort removes the received content.
+func (w *SnapshotWriter) Abort() error {
+	return classifyError(errors.Join(w.file.Close(), w.files.removeFiles(snapshotSuffix)))
+}
+
+// Install replaces the database, whose Replica must be closed, and opens it at the position and the size of the
+// last OpenSnapshot. That is then the durable position. The replica's FinishRecovery verifies the whole file.
+func (w *SnapshotWriter) Install(position Position, size int64) (*Replica, error) {
+	lock, err := w.files.lock()
+	if err != nil {
+		return nil, errors.Join(err, w.Abort())
+	}
+	if err := w.replaceDatabase(size); err != nil {
+		_, _ = w.Abort(), lock.Close() // err is the cause.
+		return nil, classifyError(err)
+	}
+	if err := w.file.Close(); err != nil {
+		return nil, classifyError(errors.Join(err, lock.Close()))
+	}
+	return openLockedReplica(w.files, lock, position)
+}
+
+func (w *SnapshotWriter) replaceDatabase(size int64) error {
+	file, err := w.wrapFile()
+	if err != nil {
+		return err
+	}
+	if err := file.WriteLabel(unverifiedLabel); err != nil {
+		return err
+	}
+	for _, step := range []func() error{
+		func() error { return w.file.Truncate(size) }, w.Sync,
+		// SQLite would apply the old WAL to the new file.
+		func() error { return w.files.removeFiles(walSuffix, indexSuffix, journalSuffix) }, w.files.syncDirectory,
+		func() error { return w.files.Rename(w.files.path+snapshotSuffix, w.files.path) }, w.files.syncDirectory,
+	} {
+		if err := step(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
