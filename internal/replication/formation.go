@@ -13,8 +13,8 @@ type Creation int
 
 const (
 	// CreateEmpty forms a group with an empty database. An empty disk does not show whether this is the first start,
-	// so every node that should have a replica must first say that it has none. The group commits nothing until all
-	// of them are voters, and until then can be replaced by another attempt.
+	// so every node that should have a replica, and all but one of the other candidates, must first say that they
+	// have none. The group commits nothing until it has all its voters, and until then another attempt can replace it.
 	CreateEmpty Creation = iota + 1
 	// AdoptDatabase forms a group of one from a database that was never replicated, unless a node that can be
 	// reached has the group. It does not wait for nodes that are down or run an older build.
@@ -45,12 +45,17 @@ func (g *group) canFormGroup() bool {
 	if g.creation == 0 || c == nil {
 		return false
 	}
+	// An existing group has two voters beside this node, so one of the other candidates may be silent.
+	silentCount := 0
 	for _, name := range g.listKnownNodes(&c.configuration) {
-		received := g.getReply(name)
-		index := slices.Index(placement.Nodes, name)
-		if received != nil && !g.permitsFormation(&received.Configuration) ||
-			received == nil && g.creation == CreateEmpty && 0 <= index && index < placement.ReplicaCount {
+		received, index := g.getReply(name), slices.Index(placement.Nodes, name)
+		if received != nil && !g.permitsFormation(&received.Configuration) {
 			return false
+		}
+		if received == nil && g.creation == CreateEmpty && index >= 0 {
+			if silentCount++; silentCount > 1 || index < placement.ReplicaCount {
+				return false
+			}
 		}
 	}
 	return g.permitsFormation(&c.configuration) && g.hasAskedReachableNodes() &&

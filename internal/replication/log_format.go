@@ -144,7 +144,9 @@ func computeBatchChecksum(batch []byte, previousChecksum uint64) uint64 {
 type logFile struct {
 	base.File
 	size, offset int64
-	checksum     uint64
+	checksum uint64
+	// lastBatch is the one that readBatch returned last.
+	lastBatch []byte
 }
 
 // readBatch returns the records of the next batch, or nil at the end of the valid ones. A damaged batch cannot
@@ -169,6 +171,6 @@ func (f *logFile) readBatch() ([]byte, error) {
 	if checksum != binary.LittleEndian.Uint64(batch) {
 		return nil, nil
 	}
-	f.offset, f.checksum = f.offset+int64(len(batch)), checksum
+	f.offset, f.checksum, f.lastBatch = f.offset+int64(len(batch)), checksum, batch
 	return batch[batchHeaderBytes:], nil
 }

@@ -115,6 +115,7 @@ func (n *Node) loadLog() (err error) {
 		}
 		all = append(records[older], all...)
 	}
+	log.files[1-newer].lastBatch = nil
 	for index := range all {
 		if err := n.loadRecord(&all[index]); err != nil {
 			return base.Errorf(base.CodeCorrupt, "the replication log of instance %q is inconsistent: %w", all[index].Instance, err)
@@ -123,9 +124,18 @@ func (n *Node) loadLog() (err error) {
 	for _, g := range n.groups {
 		g.finishLoading()
 	}
-	// Its sync also covers what a killed process left unsynced, before anything relies on that.
 	n.appendRecord(&logRecord{Kind: recordOpen, Nonce: n.random.Uint64()})
-	return nil
+	return log.files[newer].rewriteLastBatch()
+}
+
+// rewriteLastBatch makes the only batch durable that can be in the page cache alone, even after a failed sync.
+func (f *logFile) rewriteLastBatch() error {
+	batch := f.lastBatch
+	f.lastBatch = nil
+	if _, err := f.WriteAt(batch, f.offset-int64(len(batch))); err != nil {
+		return err
+	}
+	return f.Sync()
 }
 
 func (n *Node) loadRecord(record *logRecord) error {

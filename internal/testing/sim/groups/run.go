@@ -1,0 +1,257 @@
+// Package groups simulates package replication alone, on databases that are plain bytes, which lets a seed cover
+// many more faults than one with kernels.
+//
+// It checks these invariants:
+//
+//  1. Each commit number has one value, in every database and for every client. So no confirmed commit is lost.
+//  2. A change that was reported as not committed is never applied.
+//  3. A confirmed read sees every commit that was visible before it began.
+//  4. A group forms once. Only an operator starts a new lineage, which keeps every commit unless a majority was lost.
+//  5. A database differs from its checksum only if a fault has damaged it.
+//  6. Without a double fault, no operator is needed: once the faults end, every instance commits, its voters and its
+//     leader are those of its placement, their databases are equal, and no other node keeps a replica.
+//  7. The log's files and the retained entries stay bounded.
+package groups
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/gulmarfreight/callkernel/internal/replication"
+	"github.com/gulmarfreight/callkernel/internal/testing/sim/disk"
+	"github.com/gulmarfreight/callkernel/internal/testing/sim/network"
+	"github.com/gulmarfreight/callkernel/internal/testing/sim/world"
+)
+
+const convergenceTimeout = 2 * time.Minute
+
+// RequiredCounters names the faults and rare paths that a few thousand seeds reach.
+var RequiredCounters = []string{
+	"snapshots", "damaged_replicas_found", "hedges", "database_syncs", "commits_unknown", "commits_refused", "commits_not_written", "reads",
+	"fault_destroy", "fault_rollback", "fault_clone", "fault_damage", "fault_double", "fault_lost_majority", "forced_continuations",
+}
+
+// run is the state of one seed.
+type run struct {
+	*world.World
+	counters  map[string]uint64
+	network   *network.Network
+	limits    replication.Limits
+	hosts     []*host
+	instances []*instance
+	// addresses has the address of each node, and blockedLinks counts the partitions between a sender and a receiver.
+	addresses    map[string]string
+	blockedLinks map[[2]string]int
+	hostCount    int
+
+	// isPinned lets only its home run an instance, and isUpgrade gives the home a database before the first start.
+	isPinned, isUpgrade, canBlockInHandler bool
+	maxPause                               time.Duration
+	frameFaultRate                         float64
+	// hasDamage is set once a fault has corrupted a file, and mayNeedOperator after a double fault.
+	hasDamage, mayNeedOperator bool
+	// isStable suspends the faults that restart nodes, isHealed ends all faults, and isQuiet the clients' work.
+	isStable, isHealed, isQuiet bool
+}
+
+// Run simulates one seed of w on a task of its controller, and adds to counters.
+func Run(w *world.World, counters map[string]uint64) error {
+	r := &run{World: w, counters: counters, network: network.New(w), addresses: map[string]string{}, blockedLinks: map[[2]string]int{}}
+	r.drawCluster()
+	for _, h := range r.hosts {
+		r.scheduleAction(r.drawDuration(time.Millisecond, 2*time.Second), h.start)
+	}
+	r.injectFaults(r.drawDuration(5*time.Second, time.Minute))
+	if err := r.waitForConvergence(); err != nil {
+		return err
+	}
+	r.isQuiet = true
+	return errors.Join(r.WaitUntil(convergenceTimeout, r.checkReplicasAreEqual), r.checkBounds())
+}
+
+func (r *run) drawDuration(low, high time.Duration) time.Duration {
+	return world.DrawLogUniform(r.Random(), low, high)
+}
+
+func (r *run) drawLatency(low, high time.Duration) world.Latency {
+	typical := r.drawDuration(low, high)
+	return world.Latency{Typical: typical, Tail: world.DrawElement(r.Random(), 0, 10*typical, 50*time.Millisecond)}
+}
+
+func (r *run) scheduleAction(delay time.Duration, action func()) {
+	r.Controller().AfterFunc(delay, func() {
+		if r.Controller().IsAlive() {
+			action()
+		}
+	})
+}
+
+func (r *run) drawCluster() {
+	random := r.Random()
+	r.WakeDelay = r.drawLatency(time.Microsecond, 200*time.Microsecond)
+	r.network.Latency = r.drawLatency(50*time.Microsecond, 20*time.Millisecond)
+	r.limits = replication.GetDefaultLimits()
+	r.limits.DemotionTimeout = world.DrawElement(random, 4*time.Second, 10*time.Second)
+	r.limits.BatchBytes = world.DrawElement(random, 0, 1<<10, 256<<10, 256<<10)
+	r.limits.ChunkBytes = world.DrawElement(random, 1<<10, 4<<10, 256<<10)
+	r.limits.RetainedBytes = world.DrawElement(random, 256<<10, 512<<10, 128<<20)
+	r.limits.RotationBytes = world.DrawElement(random, 4<<10, 64<<10)
+	r.limits.SnapshotBytesPerSecond = world.DrawElement(random, 32<<10, 128<<20)
+	r.limits.VerifyInterval = 2 * time.Second
+	r.isPinned, r.isUpgrade, r.canBlockInHandler = random.IntN(3) == 0, random.IntN(4) == 0, random.IntN(2) == 0
+	r.maxPause = r.drawDuration(300*time.Millisecond, 10*time.Second)
+	replicaCount := world.DrawElement(random, 3, 3, 3, 3, 5)
+	var names []string
+	for index := range replicaCount + world.DrawElement(random, 0, 0, 1, 3) {
+		names = append(names, string(rune('a'+index)))
+		h := r.addHost(names[index])
+		r.hosts, r.addresses[h.name] = append(r.hosts, h), h.address
+	}
+	for index := range world.DrawElement(random, 1, 1, 2, 3) {
+		i := &instance{
+			name: fmt.Sprintf("instance-%d", index), home: names[index], placement: replication.Placement{Nodes: names, ReplicaCount: replicaCount},
+			attempts: map[uint64]*attempt{}, states: map[stateKey]uint64{}, visibleSequences: map[uint64]uint64{},
+		}
+		r.shufflePlacement(i, true)
+		r.instances = append(r.instances, i)
+		if r.isUpgrade {
+			_, content := drawChange(random, nil)
+			r.hosts[index].disk.RestoreSnapshot(disk.Snapshot{i.name: content})
+		}
+	}
+	r.Tracef(world.TopicFault, "all", "%d nodes, %d replicas, pinned %t, upgrade %t, limits %+v",
+		len(names), replicaCount, r.isPinned, r.isUpgrade, r.limits)
+}
+
+func (r *run) addHost(name string) *host {
+	r.hostCount++
+	h := &host{run: r, name: name, address: fmt.Sprintf("%s@%d", name, r.hostCount), disk: disk.New(r.World)}
+	h.network = r.network.AddHost(name, h.address)
+	h.disk.SyncLatency = r.drawLatency(100*time.Microsecond, 20*time.Millisecond)
+	return h
+}
+
+func (r *run) shufflePlacement(i *instance, keepsHomeFirst bool) {
+	nodes := slices.Clone(i.placement.Nodes)
+	r.Random().Shuffle(len(nodes), func(a, b int) { nodes[a], nodes[b] = nodes[b], nodes[a] })
+	if index := slices.Index(nodes, i.home); keepsHomeFirst {
+		nodes[0], nodes[index] = nodes[index], nodes[0]
+	}
+	i.placement.Nodes = nodes
+	r.Tracef(world.TopicFault, "all", "%s is placed on %v", i.name, nodes)
+}
+
+func (r *run) findHost(name string) *host {
+	return r.hosts[slices.IndexFunc(r.hosts, func(h *host) bool { return h.name == name })]
+}
+
+// waitForConvergence calls an operator only after a double fault.
+func (r *run) waitForConvergence() error {
+	commitCounts := make([]int, len(r.instances))
+	for index, i := range r.instances {
+		commitCounts[index] = i.commitCount
+	}
+	check := func() error {
+		for _, h := range r.hosts {
+			h.start()
+		}
+		for index, i := range r.instances {
+			if err := r.checkPlacement(i); err != nil {
+				return err
+			}
+			if i.commitCount == commitCounts[index] {
+				return fmt.Errorf("%s commits nothing%s", i.name, r.describeReplicas(i))
+			}
+		}
+		return nil
+	}
+	if r.mayNeedOperator && r.WaitUntil(30*time.Second, check) != nil {
+		for _, i := range r.instances {
+			if err := r.forceContinuation(i); err != nil {
+				return err
+			}
+		}
+	}
+	return r.WaitUntil(convergenceTimeout, check)
+}
+
+// forceContinuation does what the operator of an instance without a leader would.
+func (r *run) forceContinuation(i *instance) error {
+	var best *host
+	var bestStatus replication.Status
+	for _, h := range r.hosts {
+		status, hasReplica := h.getStatus(i.name)
+		switch {
+		case status.HasQuorum:
+			return nil
+		case hasReplica && status.Problem == "":
+			return fmt.Errorf("%s waits, but %s reports no problem", i.name, h.name)
+		case status.HasData && slices.Compare([]uint64{status.LastTerm, status.LastIndex}, []uint64{bestStatus.LastTerm, bestStatus.LastIndex}) > 0:
+			best, bestStatus = h, status
+		}
+	}
+	if best == nil {
+		return fmt.Errorf("%s has no replica left%s", i.name, r.describeReplicas(i))
+	}
+	r.counters["forced_continuations"]++
+	i.forcedCount++
+	r.Tracef(world.TopicFault, best.address, "an operator continues %s from here%s", i.name, r.describeReplicas(i))
+	return best.process.node.ForceGroup(r.Controller().Context(), i.name)
+}
+
+func (r *run) checkPlacement(i *instance) error {
+	desired := i.placement.Nodes[:i.placement.ReplicaCount]
+	status, _ := r.findHost(desired[0]).getStatus(i.name)
+	isPlaced := status.IsLeader && status.Problem == "" && len(status.Members) == len(desired)
+	for _, member := range status.Members {
+		isPlaced = isPlaced && member.IsVoter && slices.Contains(desired, member.Node)
+	}
+	for _, h := range r.hosts {
+		own, hasReplica := h.getStatus(i.name)
+		isPlaced = isPlaced && hasReplica == slices.Contains(desired, h.name) && own.Problem == ""
+	}
+	if !isPlaced {
+		return fmt.Errorf("%s has not reached its placement %v%s", i.name, desired, r.describeReplicas(i))
+	}
+	return nil
+}
+
+func (r *run) checkReplicasAreEqual() error {
+	for _, i := range r.instances {
+		for _, name := range i.placement.Nodes[:i.placement.ReplicaCount] {
+			d := r.findHost(name).process.databases[i.name]
+			if d == nil {
+				return fmt.Errorf("%s is closed on %s%s", i.name, name, r.describeReplicas(i))
+			}
+			if content, err := d.readContent(); err != nil || getSequence(content) < i.lastSequence {
+				return fmt.Errorf("%s lacks commit %d on %s: %w%s", i.name, i.lastSequence, name, err, r.describeReplicas(i))
+			}
+		}
+	}
+	return nil
+}
+
+func (r *run) checkBounds() error {
+	r.Sleep(2 * time.Second)
+	for _, h := range r.hosts {
+		if retainedBytes := h.process.node.GetCounters().RetainedBytes; retainedBytes > uint64(len(r.instances))*3*maxContentBytes {
+			return fmt.Errorf("%s retains %d bytes of entries, although every follower has them", h.name, retainedBytes)
+		}
+		files := h.disk.TakeSnapshot()
+		if logBytes := len(files["log-0"]) + len(files["log-1"]); logBytes > 8<<20 {
+			return fmt.Errorf("the log of %s has %d bytes", h.name, logBytes)
+		}
+	}
+	return nil
+}
+
+func (r *run) describeReplicas(i *instance) (description string) {
+	for _, h := range r.hosts {
+		if status, hasReplica := h.getStatus(i.name); hasReplica {
+			description += fmt.Sprintf("\n  %s: %+v", h.address, status)
+		}
+	}
+	return description
+}

@@ -1,0 +1,304 @@
+package groups
+
+import (
+	"encoding/binary"
+	"errors"
+	"io"
+	"io/fs"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/binenc"
+	"github.com/gulmarfreight/callkernel/internal/replication"
+	"github.com/gulmarfreight/callkernel/internal/testing/sim/world"
+)
+
+const (
+	sequenceBytes   = 8
+	maxContentBytes = 16 << 10
+	// maxWALLength is the number of a leader's commits after which they reach its file.
+	maxWALLength = 8
+)
+
+// delta is a change of a database, whose content begins with the number of its commits.
+type delta struct {
+	Before, After, Size uint64
+	Writes              []write
+}
+
+type write struct {
+	Offset uint64
+	Data   []byte
+}
+
+func codeDelta(c *binenc.Coder, d *delta) {
+	binenc.Fixed64(c, &d.Before)
+	binenc.Fixed64(c, &d.After)
+	binenc.Uint(c, &d.Size)
+	binenc.Slice(c, &d.Writes, func(c *binenc.Coder, w *write) {
+		binenc.Uint(c, &w.Offset)
+		c.Bytes(&w.Data)
+	})
+}
+
+func decodeDelta(data []byte) (d delta) {
+	decoder := binenc.NewDecoder(data)
+	codeDelta(&decoder, &d)
+	return d
+}
+
+func getSequence(content []byte) uint64 {
+	if len(content) < sequenceBytes {
+		return 0
+	}
+	return binary.LittleEndian.Uint64(content)
+}
+
+// drawChange returns a random change of content, and its result.
+func drawChange(random *rand.Rand, content []byte) (change, result []byte) {
+	size := len(content)
+	if size == 0 || random.IntN(8) == 0 {
+		size = world.DrawLogUniform(random, 2*sequenceBytes, maxContentBytes)
+	}
+	result = make([]byte, size)
+	copy(result, content)
+	d := delta{Before: xxhash.Sum64(content), Size: uint64(size)}
+	overwrite := func(start, end int) {
+		for index := start; index < end; index++ {
+			result[index] = byte(random.Uint32())
+		}
+		d.Writes = append(d.Writes, write{uint64(start), result[start:end]})
+	}
+	overwrite(min(len(content), size), size)
+	start := random.IntN(size)
+	overwrite(start, min(size, start+world.DrawLogUniform(random, 1, 512)))
+	overwrite(0, 2*sequenceBytes)
+	binary.LittleEndian.PutUint64(result, getSequence(content)+1)
+	d.After = xxhash.Sum64(result)
+	encoder := binenc.NewEncoder(nil)
+	codeDelta(&encoder, &d)
+	return encoder.Buffer(), result
+}
+
+func readFile(file base.File) ([]byte, error) {
+	size, err := file.Size()
+	if err != nil {
+		return nil, err
+	}
+	return io.ReadAll(io.NewSectionReader(file, 0, size))
+}
+
+// replayDelta writes the bytes of d that lie before limit.
+func replayDelta(file base.File, d delta, limit uint64) error {
+	for _, w := range d.Writes {
+		if w.Offset < limit {
+			if _, err := file.WriteAt(w.Data[:min(uint64(len(w.Data)), limit-w.Offset)], int64(w.Offset)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// storage implements replication.Storage with plain files, which a power loss tears.
+type storage struct {
+	process    *process
+	fileSystem base.FileSystem
+}
+
+func (s storage) Open(instance string, durable replication.Version) (replication.Database, error) {
+	open := s.fileSystem.OpenFile
+	if durable == (replication.Version{}) {
+		open = s.fileSystem.CreateFile
+	}
+	file, err := open(instance)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, base.Errorf(base.CodeCorrupt, "%w", err)
+	}
+	if err != nil {
+		return nil, err
+	}
+	content, err := readFile(file)
+	if err != nil {
+		return nil, err
+	}
+	if durable == (replication.Version{}) {
+		durable.Checksum = xxhash.Sum64(content)
+	}
+	return s.newDatabase(instance, file, durable), s.fileSystem.SyncDirectory(".")
+}
+
+func (s storage) newDatabase(instance string, file base.File, version replication.Version) *database {
+	d := &database{process: s.process, instance: instance, file: file, version: version, fileVersion: version, isRecovering: true}
+	s.process.databases[instance] = d
+	return d
+}
+
+func (s storage) CreateSnapshot(instance string) (replication.SnapshotWriter, error) {
+	file, err := s.fileSystem.CreateFile(instance + "-snapshot")
+	if err != nil {
+		return nil, err
+	}
+	return &snapshotWriter{storage: s, instance: instance, File: file}, file.Truncate(0)
+}
+
+func (s storage) Remove(instance string) error {
+	if err := s.fileSystem.Remove(instance); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+// database implements replication.Database.
+type database struct {
+	process  *process
+	instance string
+	file     base.File
+	// wal has the commits from fileVersion to version. A crash loses them.
+	wal                  []replication.Change
+	version, fileVersion replication.Version
+	isRecovering, isHeld bool
+}
+
+func (d *database) GetVersion() replication.Version { return d.version }
+
+func (d *database) Apply(changes []replication.Change) error {
+	d.checkNotHeld()
+	if err := d.checkpoint(); err != nil {
+		return err
+	}
+	version := d.version
+	for _, change := range changes {
+		if change.Index <= version.Index {
+			d.process.failf("%s: change %d is applied after change %d", d.instance, change.Index, version.Index)
+		}
+		if version.Index = change.Index; len(change.Data) == 0 {
+			continue
+		}
+		decoded := decodeDelta(change.Data)
+		if decoded.Before != version.Checksum {
+			d.process.failf("%s: change %d does not follow the previous one", d.instance, change.Index)
+		}
+		d.process.recordWrite(d.instance, decoded.After)
+		if err := errors.Join(replayDelta(d.file, decoded, decoded.Size), d.file.Truncate(int64(decoded.Size))); err != nil {
+			d.isRecovering = true
+			return err
+		}
+		version.Checksum = decoded.After
+	}
+	d.version, d.fileVersion = version, version
+	return nil
+}
+
+func (d *database) checkNotHeld() {
+	if d.isHeld {
+		d.process.failf("%s: the node uses the database while a Writer is held", d.instance)
+	}
+}
+
+// commit is the write of a Writer's holder.
+func (d *database) commit(change replication.Change) {
+	d.wal, d.version = append(d.wal, change), replication.Version{Index: change.Index, Checksum: decodeDelta(change.Data).After}
+	if len(d.wal) >= maxWALLength {
+		d.RequestCheckpoint()
+	}
+}
+
+func (d *database) checkpoint() error {
+	for _, change := range d.wal {
+		decoded := decodeDelta(change.Data)
+		if err := errors.Join(replayDelta(d.file, decoded, decoded.Size), d.file.Truncate(int64(decoded.Size))); err != nil {
+			return err
+		}
+	}
+	d.wal, d.fileVersion = nil, d.version
+	return nil
+}
+
+func (d *database) RequestCheckpoint() { _ = d.checkpoint() } // The next call repeats a failed one.
+
+// readContent returns the current content, or base.CodeCorrupt.
+func (d *database) readContent() ([]byte, error) {
+	if err := d.checkpoint(); err != nil {
+		return nil, err
+	}
+	content, err := readFile(d.file)
+	if err == nil && xxhash.Sum64(content) != d.version.Checksum {
+		if !d.process.host.run.hasDamage && d.process.IsAlive() {
+			d.process.failf("%s: the database differs from its checksum at change %d", d.instance, d.version.Index)
+		}
+		err = base.Errorf(base.CodeCorrupt, "the database differs from its checksum")
+	}
+	return content, err
+}
+
+func (d *database) FinishRecovery() error {
+	d.checkNotHeld()
+	_, err := d.readContent()
+	d.isRecovering = err != nil
+	return err
+}
+
+func (d *database) Sync() (replication.Version, error) {
+	version := d.fileVersion
+	return version, d.file.Sync()
+}
+
+// OpenSnapshot lets later changes reach the file before the caller reads it.
+func (d *database) OpenSnapshot() (replication.Version, *io.SectionReader, error) {
+	version, w := d.fileVersion, d.process.host.run.World
+	size, err := d.file.Size()
+	w.Sleep(d.process.host.disk.SyncLatency.Draw(w.Random()))
+	return version, io.NewSectionReader(d.file, 0, size), err
+}
+
+func (d *database) VerifyNext(int) (bool, error) {
+	if d.isRecovering {
+		return false, nil
+	}
+	_, err := d.readContent()
+	return true, err
+}
+
+func (d *database) Close() error {
+	d.checkNotHeld()
+	delete(d.process.databases, d.instance)
+	return nil
+}
+
+// snapshotWriter implements replication.SnapshotWriter.
+type snapshotWriter struct {
+	base.File
+	storage  storage
+	instance string
+	size     uint64
+}
+
+func (w *snapshotWriter) Write(data []byte) (int, error) {
+	count, err := w.WriteAt(slices.Clone(data), int64(w.size))
+	w.size += uint64(count)
+	return count, err
+}
+
+func (w *snapshotWriter) Apply(changes []replication.Change) (err error) {
+	for _, change := range changes {
+		err = errors.Join(err, replayDelta(w.File, decodeDelta(change.Data), w.size))
+	}
+	return err
+}
+
+func (w *snapshotWriter) Install(version replication.Version, size int64) (replication.Database, error) {
+	fileSystem := w.storage.fileSystem
+	if err := errors.Join(w.Truncate(size), w.Sync()); err != nil {
+		return nil, err
+	}
+	if err := errors.Join(fileSystem.Rename(w.instance+"-snapshot", w.instance), fileSystem.SyncDirectory(".")); err != nil {
+		return nil, err
+	}
+	return w.storage.newDatabase(w.instance, w.File, version), nil
+}
+
+func (w *snapshotWriter) Abort() error { return w.storage.fileSystem.Remove(w.instance + "-snapshot") }
