@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	db "github.com/gulmarfreight/callkernel/internal/database"
 )
 
 // applyBatchBytes is the size from which committed changes are applied before the next tick.
@@ -49,6 +50,15 @@ type databaseState struct {
 
 func (g *group) needsSync() bool {
 	return g.HasData && !g.isRemoved && g.Durable.Index < g.checkpointIndex
+}
+
+// getTrimLimit returns the entry up to which this replica does not need its memory log. A sole voter can get no
+// snapshot, so it keeps what it must replay after a failed sync.
+func (g *group) getTrimLimit() uint64 {
+	if g.Configuration.isSoleVoter(g.node.options.Name) {
+		return max(g.log.base.Index, min(g.writtenIndex, g.Durable.Index))
+	}
+	return g.writtenIndex
 }
 
 func (g *group) wakeDatabaseTask() {
@@ -135,7 +145,7 @@ func (g *group) tickDatabase() {
 // refreshWrittenIndex accounts for the commits of a Writer's holder.
 func (g *group) refreshWrittenIndex() {
 	if g.writer != nil && !g.mustClose {
-		g.writtenIndex = max(g.writtenIndex, min(g.database.GetVersion().Index, g.changeIndex))
+		g.writtenIndex = max(g.writtenIndex, min(g.database.GetPosition().Index, g.changeIndex))
 	}
 }
 
@@ -158,7 +168,7 @@ func (g *group) requestApply() {
 func (g *group) applyChanges() error {
 	database, last, finishesRecovery := g.database, max(g.applyIndex, g.writtenIndex), g.canFinishRecovery && !g.isUsable
 	// The database is ahead of writtenIndex if it was closed cleanly, or if a commit's outcome was unknown.
-	entries := g.log.copyEntries(min(max(g.writtenIndex, database.GetVersion().Index), last), last, math.MaxInt)
+	entries := g.log.copyEntries(min(max(g.writtenIndex, database.GetPosition().Index), last), last, math.MaxInt)
 	if err := g.runUnlocked(func() error {
 		if changes := new(changeAssembler).addEntries(entries); len(changes) > 0 {
 			if err := database.Apply(changes); err != nil {
@@ -168,7 +178,7 @@ func (g *group) applyChanges() error {
 		if !finishesRecovery {
 			return nil
 		}
-		if index := database.GetVersion().Index; index > last {
+		if index := database.GetPosition().Index; index > last {
 			return base.Errorf(base.CodeCorrupt, "the database is at entry %d, but the latest committed change is entry %d", index, last)
 		}
 		return database.FinishRecovery()
@@ -193,7 +203,7 @@ func (g *group) openDatabase() error {
 	if g.database = database; err != nil {
 		return err
 	}
-	index := database.GetVersion().Index
+	index := database.GetPosition().Index
 	if index < g.log.base.Index {
 		return base.Errorf(base.CodeCorrupt, "the database is at entry %d, but the log begins after entry %d", index, g.log.base.Index)
 	}
@@ -238,12 +248,10 @@ func (g *group) syncDatabase() error {
 		version, err = database.Sync()
 		return err
 	}); err != nil {
-		if !errors.Is(err, errInterrupted) {
-			g.invalidateDatabase() // The failed sync may have dropped writes.
-		}
 		return err
 	}
 	g.node.counters.DatabaseSyncs++
+	g.clearDatabaseError()
 	if version.Index > g.Durable.Index {
 		g.Durable = version
 		g.logState()
@@ -313,6 +321,8 @@ func (g *group) handleDatabaseError(err error) {
 	self := g.node.options.Name
 	isDamaged := base.GetCode(err) == base.CodeCorrupt && g.HasData
 	switch {
+	case errors.Is(err, db.ErrReplicaBusy):
+		g.isFailing = true
 	case isDamaged && !g.Configuration.isSoleVoter(self):
 		g.node.options.Logger.Error("replica is damaged, and will be replaced with a snapshot", "replica", g.instance, "error", err)
 		g.node.counters.DamagedReplicas++
@@ -333,6 +343,9 @@ func (g *group) handleDatabaseError(err error) {
 			g.node.options.Logger.Error("replica cannot use its database", "replica", g.instance, "error", err)
 		}
 		g.databaseErr, g.isFailing = err, true
+		if g.database != nil && !isDamaged && base.GetCode(err) != base.CodeDiskFull {
+			g.invalidateDatabase()
+		}
 		g.node.options.Notify()
 	}
 }

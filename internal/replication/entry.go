@@ -83,7 +83,7 @@ func (a *changeAssembler) addEntries(entries []*raftpb.Entry) (changes []Change)
 		if len(a.parts) > 0 {
 			data, a.parts = slices.Concat(append(a.parts, data)...), nil
 		}
-		changes = append(changes, Change{Index: entry.GetIndex(), Data: data})
+		changes = append(changes, Change{Index: entry.GetIndex(), Changes: data})
 	}
 	return changes
 }

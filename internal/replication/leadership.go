@@ -144,7 +144,7 @@ func (l *leadership) tick() {
 	l.previousCommitIndex = l.commitIndex
 	l.sendHeartbeats()
 	l.refreshWrittenIndex()
-	l.log.trim(min(l.getTrimIndex(), l.writtenIndex))
+	l.log.trim(min(l.getTrimIndex(), l.getTrimLimit()))
 	l.writer.resume()
 }
 

@@ -144,7 +144,7 @@ func computeBatchChecksum(batch []byte, previousChecksum uint64) uint64 {
 type logFile struct {
 	base.File
 	size, offset int64
-	checksum uint64
+	checksum     uint64
 	// lastBatch is the one that readBatch returned last.
 	lastBatch []byte
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/database"
 )
 
 // Options configures a Node.
@@ -30,17 +31,14 @@ type Options struct {
 }
 
 // Version is a state of a database: the index of the latest entry that it reflects, and its checksum.
-type Version struct{ Index, Checksum uint64 }
+type Version = database.Position
 
-// Change is the effect of one commit, as absolute values of bytes. Only a Database interprets Data.
-type Change struct {
-	// Index is that of the change's last entry.
-	Index uint64
-	Data  []byte
-}
+// Change is the effect of one commit, as absolute values of bytes, with the index of its last entry.
+type Change = database.Entry
 
 // Storage holds a node's copies of databases. An error with base.CodeCorrupt, also from a Database, makes the Node
-// replace the copy with a snapshot. It retries after any other.
+// replace the copy with a snapshot. After base.CodeDiskFull and database.ErrReplicaBusy it repeats the call, and after
+// any other error it opens the copy again.
 type Storage interface {
 	// Open opens a copy at durable or a later version. With the zero Version it accepts any database, or creates one.
 	Open(instance string, durable Version) (Database, error)
@@ -52,16 +50,16 @@ type Storage interface {
 // Database is one node's copy of an instance. While a Writer is held, its holder writes the database, and the Node
 // does not call Apply, FinishRecovery or Close.
 type Database interface {
-	// GetVersion does not block.
-	GetVersion() Version
-	// Apply writes the committed changes that follow GetVersion. One without Data only advances the index.
+	// GetPosition does not block.
+	GetPosition() Version
+	// Apply writes the committed changes that follow GetPosition. One without Changes only advances the index.
 	Apply(changes []Change) error
 	// FinishRecovery is called once everything has been applied that was committed when the copy was opened. Until
 	// then, it may be a mixture of versions.
 	FinishRecovery() error
 	// Sync returns the version up to which the copy is durable.
 	Sync() (Version, error)
-	// RequestCheckpoint lets Sync and OpenSnapshot advance to GetVersion soon, while a Writer is held.
+	// RequestCheckpoint lets Sync and OpenSnapshot advance to GetPosition soon, while a Writer is held.
 	RequestCheckpoint()
 	// OpenSnapshot returns content in which each byte is of the returned version or a later one.
 	OpenSnapshot() (Version, *io.SectionReader, error)

@@ -103,7 +103,7 @@ func (g *group) getStatus() Status {
 		DesiredCopies: g.getReplicaCount(),
 	}
 	if g.database != nil && !g.mustClose {
-		version := g.database.GetVersion()
+		version := g.database.GetPosition()
 		status.AppliedIndex, status.Checksum = version.Index, version.Checksum
 	}
 	switch {

@@ -94,7 +94,7 @@ func (w *Writer) Release() {
 	}
 	g.abandonWriter(errReleased)
 	g.refreshWrittenIndex()
-	g.writer = nil
+	g.writer, g.isUsable = nil, false // FinishRecovery reports what has failed while the holder had the database.
 	g.wakeDatabaseTask()
 	g.node.endTask()
 	if !g.node.isClosed {

@@ -28,6 +28,7 @@ const DefaultScenario = "faults"
 var scenarios = []*Scenario{
 	&faultsScenario,
 	&lostDisksScenario,
+	&groupsScenario,
 	&waitCyclesScenario,
 	&backlogScenario,
 	&fullBacklogScenario,

@@ -75,7 +75,7 @@ func (r *run) checkHealth() error {
 			}
 			hasLeader = hasLeader || status.IsLeader && status.Copies == len(status.Members)
 			if d := h.process.databases[i.name]; d != nil {
-				if d.isRecovering {
+				if d.isRecovering || d.isTorn {
 					return errors.New("a replica is recovering")
 				}
 				if _, err := d.readContent(); err != nil {

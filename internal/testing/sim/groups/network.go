@@ -52,7 +52,9 @@ func (n *faultyNetwork) Dial(peer, _ string) {
 	n.Network.Dial(peer, r.addresses[peer])
 }
 
-func (n *faultyNetwork) HandleOpen(conn base.Conn) { n.postEvent(func() { n.handler.HandleOpen(conn) }) }
+func (n *faultyNetwork) HandleOpen(conn base.Conn) {
+	n.postEvent(func() { n.handler.HandleOpen(conn) })
+}
 
 func (n *faultyNetwork) HandleDialError(peer string, err error) {
 	n.postEvent(func() { n.handler.HandleDialError(peer, err) })

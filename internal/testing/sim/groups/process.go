@@ -235,7 +235,7 @@ func (c *client) runCommits() {
 				r.counters["commits_not_written"]++
 				return
 			}
-			c.database.commit(replication.Change{Index: index, Data: change})
+			c.database.commit(replication.Change{Index: index, Changes: change})
 			c.content = result
 			c.instance.recordVisible(attempt)
 			continue

@@ -6,7 +6,7 @@ import (
 	"io"
 	"io/fs"
 	"math/rand/v2"
-	"slices"
+	"syscall"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -160,10 +160,11 @@ type database struct {
 	// wal has the commits from fileVersion to version. A crash loses them.
 	wal                  []replication.Change
 	version, fileVersion replication.Version
-	isRecovering, isHeld bool
+	// isTorn is set after a failed Apply.
+	isRecovering, isTorn, isHeld bool
 }
 
-func (d *database) GetVersion() replication.Version { return d.version }
+func (d *database) GetPosition() replication.Version { return d.version }
 
 func (d *database) Apply(changes []replication.Change) error {
 	d.checkNotHeld()
@@ -175,22 +176,30 @@ func (d *database) Apply(changes []replication.Change) error {
 		if change.Index <= version.Index {
 			d.process.failf("%s: change %d is applied after change %d", d.instance, change.Index, version.Index)
 		}
-		if version.Index = change.Index; len(change.Data) == 0 {
+		if version.Index = change.Index; len(change.Changes) == 0 {
 			continue
 		}
-		decoded := decodeDelta(change.Data)
+		decoded := decodeDelta(change.Changes)
 		if decoded.Before != version.Checksum {
 			d.process.failf("%s: change %d does not follow the previous one", d.instance, change.Index)
 		}
 		d.process.recordWrite(d.instance, decoded.After)
-		if err := errors.Join(replayDelta(d.file, decoded, decoded.Size), d.file.Truncate(int64(decoded.Size))); err != nil {
-			d.isRecovering = true
+		if err := d.writeDelta(decoded); err != nil {
+			d.isTorn = true
 			return err
 		}
 		version.Checksum = decoded.After
 	}
-	d.version, d.fileVersion = version, version
+	d.version, d.fileVersion, d.isTorn = version, version, false
 	return nil
+}
+
+func (d *database) writeDelta(decoded delta) error {
+	err := replayDelta(d.file, decoded, decoded.Size)
+	if errors.Is(err, syscall.ENOSPC) {
+		return base.Errorf(base.CodeDiskFull, "%w", err)
+	}
+	return errors.Join(err, d.file.Truncate(int64(decoded.Size)))
 }
 
 func (d *database) checkNotHeld() {
@@ -201,7 +210,7 @@ func (d *database) checkNotHeld() {
 
 // commit is the write of a Writer's holder.
 func (d *database) commit(change replication.Change) {
-	d.wal, d.version = append(d.wal, change), replication.Version{Index: change.Index, Checksum: decodeDelta(change.Data).After}
+	d.wal, d.version = append(d.wal, change), replication.Version{Index: change.Index, Checksum: decodeDelta(change.Changes).After}
 	if len(d.wal) >= maxWALLength {
 		d.RequestCheckpoint()
 	}
@@ -209,8 +218,7 @@ func (d *database) commit(change replication.Change) {
 
 func (d *database) checkpoint() error {
 	for _, change := range d.wal {
-		decoded := decodeDelta(change.Data)
-		if err := errors.Join(replayDelta(d.file, decoded, decoded.Size), d.file.Truncate(int64(decoded.Size))); err != nil {
+		if err := d.writeDelta(decodeDelta(change.Changes)); err != nil {
 			return err
 		}
 	}
@@ -256,7 +264,7 @@ func (d *database) OpenSnapshot() (replication.Version, *io.SectionReader, error
 }
 
 func (d *database) VerifyNext(int) (bool, error) {
-	if d.isRecovering {
+	if d.isRecovering || d.isTorn {
 		return false, nil
 	}
 	_, err := d.readContent()
@@ -278,14 +286,14 @@ type snapshotWriter struct {
 }
 
 func (w *snapshotWriter) Write(data []byte) (int, error) {
-	count, err := w.WriteAt(slices.Clone(data), int64(w.size))
+	count, err := w.WriteAt(data, int64(w.size))
 	w.size += uint64(count)
 	return count, err
 }
 
 func (w *snapshotWriter) Apply(changes []replication.Change) (err error) {
 	for _, change := range changes {
-		err = errors.Join(err, replayDelta(w.File, decodeDelta(change.Data), w.size))
+		err = errors.Join(err, replayDelta(w.File, decodeDelta(change.Changes), w.size))
 	}
 	return err
 }
