@@ -24,7 +24,8 @@ func newBenchCommand() *cobra.Command {
   latency   two instances, one call at a time
 
 The floor is a program that does only three synced writes and one TLS round trip per call,
-under the same load. It runs after the kernel, or for latency in turns with it.`,
+under the same load. With replicas, it syncs each write on a majority of them.
+It runs after the kernel, or for latency in turns with it.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			options.Name, options.Progress = arguments[0], command.ErrOrStderr()
@@ -41,6 +42,7 @@ under the same load. It runs after the kernel, or for latency in turns with it.`
 	flags.DurationVar(&options.Retention, "retention", 2*time.Second, "retention of finished calls; it is short so that GC runs within the measurement")
 	flags.IntVar(&options.InstanceCount, "instances", 0, "number of instances (default: by benchmark)")
 	flags.IntVar(&options.Concurrency, "concurrency", 0, "calls in flight per calling instance (default: 256 in dense, 1 in latency)")
+	addReplicasFlag(command, &options.Replicas)
 	flags.BoolVar(&options.SkipFloor, "skip-floor", false, "do not measure the floor")
 	flags.StringVar(&options.DataDirectory, "data-dir", "", "existing directory on the disk to measure (default: the temporary directory)")
 	addJSONFlag(command, &asJSON)

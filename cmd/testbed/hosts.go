@@ -30,7 +30,7 @@ func (f *hostFlags) addHostFlags(command *cobra.Command) {
 	command.MarkFlagsRequiredTogether("hosts", "host-index", "start-at")
 }
 
-// applyHostFlags places the instances of plan on the hosts, and adds the external faults to it.
+// applyHostFlags places the nodes of plan on the hosts, and adds the external faults to it.
 func (f *hostFlags) applyHostFlags(plan *scenario.Plan) error {
 	hostCount := max(len(f.hosts), 1)
 	if f.hostIndex < 0 || f.hostIndex >= hostCount {
@@ -40,11 +40,13 @@ func (f *hostFlags) applyHostFlags(plan *scenario.Plan) error {
 		f.hosts[index] = strings.TrimSpace(host)
 	}
 	for _, fault := range plan.Faults {
-		if hostCount > 1 && (fault.Kind.ReplacesDatabase() || fault.Kind == scenario.Clone) {
-			return fmt.Errorf("a fault of kind %s can be checked only in a run on one host", fault.Kind)
+		for _, service := range plan.ListTargetServices(&fault) {
+			if hostCount > 1 && (fault.Kind.ReplacesDatabase() || fault.Kind == scenario.Clone) && !service.IsReplicated() {
+				return fmt.Errorf("a %s fault of service %q, which has one copy, can be checked only in a run on one host", fault.Kind, service.Name)
+			}
 		}
 	}
-	if err := plan.PlaceInstances(hostCount); err != nil {
+	if err := plan.PlaceNodes(hostCount); err != nil {
 		return err
 	}
 	for _, text := range f.externalFaults {
@@ -67,7 +69,9 @@ func addExternalFault(plan *scenario.Plan, text string, hostCount int) (isValid 
 		if err != nil || index < 0 || index >= hostCount {
 			return false
 		}
-		targets = append(targets, plan.ListHostInstances(index)...)
+		for _, node := range plan.ListHostNodes(index) {
+			targets = append(targets, node.Name)
+		}
 	}
 	if errors.Join(startErr, lengthErr) != nil || start < 0 || start >= plan.Duration || length <= 0 || len(targets) == 0 {
 		return false

@@ -20,7 +20,7 @@ func newInstanceCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return instance.Run(cmd.Context(), args[0], args[1], launchedAt, cmd.OutOrStdout())
+			return instance.Run(cmd.Context(), instance.Launch{HistoryDirectory: args[0], Name: args[1], Time: launchedAt}, cmd.OutOrStdout())
 		},
 	}
 }
@@ -31,11 +31,11 @@ func newCloneCommand() *cobra.Command {
 		Hidden: true,
 		Args:   cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			var clone instance.Clone
-			if err := json.Unmarshal([]byte(args[0]), &clone); err != nil {
+			var launch instance.Launch
+			if err := json.Unmarshal([]byte(args[0]), &launch); err != nil {
 				return err
 			}
-			return clone.Run(cmd.Context(), cmd.OutOrStdout())
+			return instance.Run(cmd.Context(), launch, cmd.OutOrStdout())
 		},
 	}
 }

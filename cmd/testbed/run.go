@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -25,6 +27,8 @@ type runFlags struct {
 	seed                            uint64
 	duration                        time.Duration
 	rateFactor                      float64
+	replicaCount                    int
+	oldExecutable                   string
 	dataDirectory, historyDirectory string
 	profileCPU, asJSON              bool
 }
@@ -43,9 +47,11 @@ func newRunCommand() *cobra.Command {
 	set.Uint64Var(&flags.seed, "seed", 1, "seed of the topology, load and faults")
 	set.DurationVar(&flags.duration, "duration", 0, "scale the scenario's timeline to this duration")
 	set.Float64Var(&flags.rateFactor, "rate-factor", 1, "multiply every arrival rate")
+	addReplicasFlag(command, &flags.replicaCount)
+	set.StringVar(&flags.oldExecutable, "old-testbed", "", "testbed executable of an earlier release, which a node runs until its upgrade fault")
 	set.StringVar(&flags.dataDirectory, "data-dir", "", "keep the databases in this directory (default: temporary, kept only after a failure)")
 	set.StringVar(&flags.historyDirectory, "history-dir", "", "keep the history in this directory (default: the data directory)")
-	set.BoolVar(&flags.profileCPU, "cpu-profile", false, "write a CPU profile of each instance to the history directory")
+	set.BoolVar(&flags.profileCPU, "cpu-profile", false, "write a CPU profile of each node to the history directory")
 	addJSONFlag(command, &flags.asJSON)
 	flags.addHostFlags(command)
 	return command
@@ -53,7 +59,7 @@ func newRunCommand() *cobra.Command {
 
 func (f *runFlags) runScenario(cmd *cobra.Command, name string) error {
 	if name == freightScenario {
-		if len(f.hosts) > 0 || f.rateFactor != 1 || f.historyDirectory != "" || f.profileCPU || f.duration < 0 {
+		if len(f.hosts) > 0 || f.rateFactor != 1 || f.historyDirectory != "" || f.profileCPU || f.duration < 0 || f.oldExecutable != "" {
 			return errors.New("scenario freight takes only --seed, a positive --duration, --data-dir and --json")
 		}
 		return f.useDataDirectory(cmd, func() error { return runFreight(cmd, f.seed, f.duration, f.dataDirectory, f.asJSON) })
@@ -77,6 +83,8 @@ func (f *runFlags) buildPlan(name string) (*scenario.Plan, error) {
 	if err := errors.Join(
 		definition.SetDuration(cmp.Or(f.duration, definition.Duration)),
 		definition.MultiplyRates(f.rateFactor),
+		definition.SetDefaultReplicas(f.replicaCount),
+		f.validateUpgrade(definition),
 	); err != nil {
 		return nil, err
 	}
@@ -85,6 +93,20 @@ func (f *runFlags) buildPlan(name string) (*scenario.Plan, error) {
 		return nil, err
 	}
 	return plan, f.applyHostFlags(plan)
+}
+
+func (f *runFlags) validateUpgrade(definition *scenario.Scenario) error {
+	hasUpgrade := slices.ContainsFunc(definition.Faults, func(fault scenario.Fault) bool { return fault.Kind == scenario.Upgrade })
+	switch {
+	case hasUpgrade != (f.oldExecutable != ""):
+		return errors.New("--old-testbed is needed for a scenario with an upgrade fault, and for no other")
+	case !hasUpgrade:
+		return nil
+	case slices.ContainsFunc(definition.Services, func(service scenario.Service) bool { return service.Replicas+service.Nodes > 0 }):
+		return errors.New(`an earlier release cannot read a directory for "nodes", "replicas" or --replicas`)
+	}
+	_, err := exec.LookPath(f.oldExecutable)
+	return err
 }
 
 // useDataDirectory removes a temporary directory afterwards, unless it holds the evidence of a failure or
@@ -108,7 +130,7 @@ func (f *runFlags) useDataDirectory(cmd *cobra.Command, run func() error) (err e
 		err = fmt.Errorf("%w; the data is kept in %s", err, f.dataDirectory)
 	}
 	if isInterrupted {
-		return errors.New("interrupted; every instance has been stopped")
+		return errors.New("interrupted; every node has been stopped")
 	}
 	return err
 }
@@ -127,7 +149,8 @@ func (f *runFlags) runPlan(cmd *cobra.Command, plan *scenario.Plan, startAt time
 	}
 	if err := supervisor.Run(cmd.Context(), supervisor.Options{
 		Plan: plan, DataDirectory: f.dataDirectory, HistoryDirectory: historyDirectory,
-		Hosts: f.hosts, HostIndex: f.hostIndex, StartAt: startAt, ProfileCPU: f.profileCPU, Progress: cmd.ErrOrStderr(),
+		Hosts: f.hosts, HostIndex: f.hostIndex, StartAt: startAt, OldExecutable: f.oldExecutable,
+		ProfileCPU: f.profileCPU, Progress: cmd.ErrOrStderr(),
 	}); err != nil {
 		return err
 	}

@@ -92,9 +92,13 @@ func (s soleNetwork) Close() error {
 
 func (n *Node) buildEngineOptions() engine.Options {
 	options := &n.options
+	var network base.Network = n.mux.NewInstanceEndpoint(options.Self.Name, 0)
+	if wrap := options.Environment.WrapInstanceNetwork; wrap != nil {
+		network = wrap(options.Self.Name, network)
+	}
 	return engine.Options{
 		Self: options.Self, Path: options.Path, GetDirectory: options.GetDirectory,
-		Network:     soleNetwork{n.mux.NewInstanceEndpoint(options.Self.Name, 0), n},
+		Network:     soleNetwork{network, n},
 		Environment: options.Environment, Limits: options.Limits,
 		Logger: options.Logger.With("instance", options.Self.Name), Interceptor: options.Interceptor,
 	}

@@ -3,15 +3,19 @@ package bench
 import (
 	"context"
 	"database/sql"
+	"fmt"
 	"io"
 	"log"
 	"os"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/gulmarfreight/callkernel/internal/directory"
 	"github.com/gulmarfreight/callkernel/internal/testing/testbed/deployment"
 	"github.com/gulmarfreight/callkernel/internal/testing/testbed/process"
 )
@@ -48,6 +52,55 @@ func TestRunChecksCallsAndMeasuresFloor(t *testing.T) {
 	}
 }
 
+// With one call at a time, no sync is shared. Calls at the ends of the window count in part.
+func TestFloorSyncsEachWriteOnAMajority(t *testing.T) {
+	for replicaCount, expectedSyncCount := range map[int]int64{1: 3, 3: 6, 5: 9} {
+		instances, loads := benchmarks["latency"].buildTopology()
+		layout := deployment.Layout(t.TempDir())
+		nodes, releasePorts, err := deploy(layout, instances, replicaCount)
+		require.NoError(t, err)
+		defer releasePorts()
+		var configs []instanceConfig
+		for _, node := range nodes {
+			configs = append(configs, instanceConfig{
+				Name: node.Name, Layout: layout, IsFloor: true, Replicas: replicaCount, Load: loads[node.Name], Duration: time.Second,
+			})
+		}
+		measured, err := measureProcesses(t.Context(), nil, configs)
+		require.NoError(t, err)
+		assert.Len(t, nodes, 2*replicaCount)
+		assert.InEpsilon(t, expectedSyncCount*measured.FinishedCount, measured.Counters.Syncs, 0.15, "%d replicas", replicaCount)
+	}
+}
+
+// The expected values were computed at 79e4adc. Releases are compared by these calls, so they must not change.
+func TestBenchmarksPlanTheSameCallsAsEarlierReleases(t *testing.T) {
+	selected := benchmarks["sparse"]
+	instances, loads := selected.buildTopology()
+	for index := range instances {
+		instances[index].Address = fmt.Sprint("127.0.0.1:", index+1)
+	}
+	snapshot, err := directory.New(directory.AssignShards(instances...)...)
+	require.NoError(t, err)
+	start, recorded := time.Now().Add(-time.Hour), new(recordingSystem)
+	runner := &loadRunner{load: loads[instances[1].Name], system: recorded, directory: snapshot, windowEnd: start.Add(10 * time.Second)}
+	require.NoError(t, runner.run(t.Context(), start))
+	assert.EqualValues(t, 961, runner.callCount.Load())
+	assert.Equal(t, uint64(0x630c9414956e14c2), recorded.digest.Load())
+}
+
+// recordingSystem sums the hashes of its calls, which start in any order.
+type recordingSystem struct {
+	system
+
+	digest atomic.Uint64
+}
+
+func (s *recordingSystem) executeCall(_ context.Context, call plannedCall) error {
+	s.digest.Add(xxhash.Sum64String(fmt.Sprint(call)))
+	return nil
+}
+
 func TestRunRefusesInvalidOptions(t *testing.T) {
 	for expected, options := range map[string]Options{
 		"expected one of dense, latency, sparse": {Name: "fast", Duration: time.Second},
@@ -55,6 +108,7 @@ func TestRunRefusesInvalidOptions(t *testing.T) {
 		"instances is 1":                         {Name: "dense", Duration: time.Second, InstanceCount: 1},
 		"retention is -1s":                       {Name: "dense", Duration: time.Second, Retention: -time.Second},
 		"concurrency is -1":                      {Name: "dense", Duration: time.Second, Concurrency: -1},
+		"replicas is 2":                          {Name: "dense", Duration: time.Second, Replicas: 2},
 		"is an open loop":                        {Name: "sparse", Duration: time.Second, Concurrency: 8},
 	} {
 		options.Progress = io.Discard

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"crypto/tls"
 	"encoding/binary"
@@ -23,7 +24,8 @@ const (
 
 // floor does the least that a durable call needs: a synced write at the caller, a TLS message, a
 // synced write at the callee, a reply, and a synced write at the caller. It has no database, codec,
-// deduplication, cancel or recovery.
+// deduplication, cancel or recovery. With replicas, each write is also synced on as many nodes as complete a
+// majority, in parallel, and shares the syncs of their own writes.
 type floor struct {
 	log      *floorLog
 	listener net.Listener
@@ -32,6 +34,8 @@ type floor struct {
 	// results maps the token of each open call to the channel that its response closes.
 	results sync.Map
 }
+
+type dialFunc func(peer directory.Instance) (net.Conn, error)
 
 func openFloor(config instanceConfig, self directory.Instance, instances *directory.Snapshot) (*floor, error) {
 	layout := config.Layout
@@ -43,13 +47,17 @@ func openFloor(config instanceConfig, self directory.Instance, instances *direct
 	if f.log, err = createFloorLog(layout.InstanceFile(self.Name, "floor.log")); err != nil {
 		return nil, err
 	}
+	dial := func(peer directory.Instance) (net.Conn, error) {
+		return tls.Dial("tcp", peer.Address, credentials.NewClientConfig(peer.Name))
+	}
+	f.log.followers = newFloorFollowers(self, instances.ListNodes(self.Service), config.Replicas, dial)
 	for _, peer := range instances.ListInstances() {
 		f.dialers[peer.Name] = sync.OnceValues(func() (net.Conn, error) {
-			conn, err := tls.Dial("tcp", peer.Address, credentials.NewClientConfig(peer.Name))
+			conn, err := dial(peer)
 			if err != nil {
 				return nil, err
 			}
-			go f.readMessages(conn, floorResponseBytes, f.addResponse)
+			go f.readMessages(conn, bufio.NewReaderSize(conn, floorReadBytes), floorResponseBytes, f.addResponse)
 			return conn, nil
 		})
 	}
@@ -66,17 +74,27 @@ func (f *floor) acceptConnections() {
 		if err != nil {
 			return
 		}
-		go f.readMessages(conn, floorRequestBytes, func(batch *floorBatch, request []byte) {
-			batch.records = append(batch.records, request...)
-			batch.addMessage(conn, request[:floorResponseBytes])
-		})
+		go f.serveConnection(conn)
 	}
 }
 
-// readMessages commits the messages that arrive together in one batch, until conn ends.
-func (f *floor) readMessages(conn net.Conn, messageBytes int, addMessage func(batch *floorBatch, message []byte)) {
-	defer conn.Close()
+func (f *floor) serveConnection(conn net.Conn) {
 	reader := bufio.NewReaderSize(conn, floorReadBytes)
+	if first, _ := reader.Peek(len(floorReplicationHello)); bytes.Equal(first, floorReplicationHello) {
+		defer conn.Close()
+		_, _ = reader.Discard(len(first)) // It is buffered.
+		f.storeReplicas(conn, reader)
+		return
+	}
+	f.readMessages(conn, reader, floorRequestBytes, func(batch *floorBatch, request []byte) {
+		batch.records = append(batch.records, request...)
+		batch.addMessage(conn, request[:floorResponseBytes])
+	})
+}
+
+// readMessages commits the messages that arrive together in one batch, until conn ends.
+func (f *floor) readMessages(conn net.Conn, reader *bufio.Reader, messageBytes int, addMessage func(batch *floorBatch, message []byte)) {
+	defer conn.Close()
 	for {
 		if _, err := reader.Peek(messageBytes); err != nil {
 			return

@@ -16,9 +16,18 @@ type floorBatch struct {
 	records  []byte
 	messages map[net.Conn][]byte
 	results  []chan struct{}
+	// replicaRecords are those of other nodes. Each gets its acknowledgements as soon as they are synced here.
+	replicaRecords   []byte
+	acknowledgements map[net.Conn][]byte
+	// unsyncedCount is the number of nodes that have yet to sync records.
+	unsyncedCount atomic.Int64
 }
 
-func newFloorBatch() *floorBatch { return &floorBatch{messages: map[net.Conn][]byte{}} }
+var floorBatchPool = sync.Pool{New: func() any {
+	return &floorBatch{messages: map[net.Conn][]byte{}, acknowledgements: map[net.Conn][]byte{}}
+}}
+
+func newFloorBatch() *floorBatch { return floorBatchPool.Get().(*floorBatch) }
 
 func (b *floorBatch) addMessage(conn net.Conn, message []byte) {
 	b.messages[conn] = append(b.messages[conn], message...)
@@ -29,9 +38,10 @@ func (b *floorBatch) addMessage(conn net.Conn, message []byte) {
 type floorLog struct {
 	file      *os.File
 	syncCount atomic.Int64
-	// offset and committing belong to the goroutine that set isCommitting.
-	offset     int64
-	committing *floorBatch
+	// followers are as many as complete a majority.
+	followers []*floorFollower
+	// offset belongs to the goroutine that set isCommitting.
+	offset int64
 
 	// mutex guards the fields below.
 	mutex        sync.Mutex
@@ -52,7 +62,7 @@ func createFloorLog(path string) (*floorLog, error) {
 			return nil, err
 		}
 	}
-	return &floorLog{file: file, committing: newFloorBatch(), pending: newFloorBatch()}, file.Sync()
+	return &floorLog{file: file, pending: newFloorBatch()}, file.Sync()
 }
 
 // submit lets fill add to the next batch, and makes sure that the batch is committed.
@@ -74,18 +84,30 @@ func (l *floorLog) submit(fill func(*floorBatch)) {
 // commitPending commits one batch. If hasMore is true, the caller must call it again.
 func (l *floorLog) commitPending() (hasMore bool) {
 	l.mutex.Lock()
-	l.committing, l.pending = l.pending, l.committing
+	batch := l.pending
+	l.pending = newFloorBatch()
 	l.mutex.Unlock()
-	err := l.commitBatch(l.committing)
+	err := l.commitBatch(batch)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.err = cmp.Or(l.err, err)
-	l.isCommitting = err == nil && len(l.pending.records) > 0
+	l.isCommitting = err == nil && len(l.pending.records)+len(l.pending.replicaRecords) > 0
 	return l.isCommitting
 }
 
-// commitBatch writes and syncs batch, releases its outputs and empties it.
+// commitBatch syncs batch here while the followers sync it too. It does not wait for them.
 func (l *floorLog) commitBatch(batch *floorBatch) error {
+	followers := l.followers
+	if len(batch.records) == 0 {
+		followers = nil
+	}
+	batch.unsyncedCount.Store(int64(1 + len(followers)))
+	for _, follower := range followers {
+		if err := follower.sendBatch(batch); err != nil {
+			return err
+		}
+	}
+	batch.records = append(batch.records, batch.replicaRecords...)
 	if l.offset+int64(len(batch.records)) > floorLogBytes {
 		l.offset = 0
 	}
@@ -97,19 +119,36 @@ func (l *floorLog) commitBatch(batch *floorBatch) error {
 	}
 	l.offset += int64(len(batch.records))
 	l.syncCount.Add(1)
-	for conn, messages := range batch.messages {
+	return cmp.Or(sendMessages(batch.acknowledgements), batch.countSync())
+}
+
+// countSync releases the outputs of b, and b itself, once the last node has synced it.
+func (b *floorBatch) countSync() error {
+	if b.unsyncedCount.Add(-1) > 0 {
+		return nil
+	}
+	if err := sendMessages(b.messages); err != nil {
+		return err
+	}
+	for _, result := range b.results {
+		close(result)
+	}
+	b.records, b.replicaRecords, b.results = b.records[:0], b.replicaRecords[:0], b.results[:0]
+	floorBatchPool.Put(b)
+	return nil
+}
+
+// sendMessages writes and empties each buffer.
+func sendMessages(buffers map[net.Conn][]byte) error {
+	for conn, messages := range buffers {
 		if len(messages) == 0 {
 			continue
 		}
 		if _, err := conn.Write(messages); err != nil {
 			return err
 		}
-		batch.messages[conn] = messages[:0]
+		buffers[conn] = messages[:0]
 	}
-	for _, result := range batch.results {
-		close(result)
-	}
-	batch.records, batch.results = batch.records[:0], batch.results[:0]
 	return nil
 }
 

@@ -45,6 +45,7 @@ type instanceConfig struct {
 	Name                        string
 	Layout                      deployment.Layout
 	IsFloor                     bool
+	Replicas                    int
 	Load                        load
 	Slices                      timeSlices
 	Warmup, Duration, Retention time.Duration

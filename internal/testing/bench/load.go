@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"math/rand/v2"
@@ -12,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/gulmarfreight/callkernel/internal/directory"
+	"github.com/gulmarfreight/callkernel/internal/testing/loadgen"
 	"github.com/gulmarfreight/callkernel/internal/testing/testbed/histogram"
 	"github.com/gulmarfreight/callkernel/internal/testing/workload"
 )
@@ -73,24 +75,34 @@ func (r *loadRunner) run(ctx context.Context, start time.Time) error {
 		})
 	}
 	if r.load.CallsPerSecond > 0 {
-		r.runOpenLoop(ctx, group, start)
+		group.Go(func() error { return r.runOpenLoop(ctx, start) })
 	}
 	return group.Wait()
 }
 
-// runOpenLoop starts each call at its scheduled time on a new goroutine, as a server would.
-func (r *loadRunner) runOpenLoop(ctx context.Context, group *errgroup.Group, start time.Time) {
+func (r *loadRunner) runOpenLoop(parent context.Context, start time.Time) error {
+	ctx, fail := context.WithCancelCause(parent)
+	defer fail(nil)
+	var clients sync.WaitGroup
 	planCall := r.newPlanner(uint64(r.load.Concurrency))
-	schedule := workload.Schedule{{Duration: r.windowEnd.Sub(start), Rate: r.load.CallsPerSecond}}
-	for offset := range schedule.Arrivals(r.load.Seed, 1) {
-		scheduledAt := start.Add(offset)
-		time.Sleep(time.Until(scheduledAt))
-		if ctx.Err() != nil {
-			return
-		}
-		call := planCall()
-		group.Go(func() error { return r.measureCall(ctx, call, scheduledAt) })
+	loop := loadgen.OpenLoop{
+		Schedule: workload.Schedule{{Duration: r.windowEnd.Sub(start), Rate: r.load.CallsPerSecond}}, Seed: r.load.Seed, Share: 1, Start: start,
 	}
+	err := loop.Run(ctx, func(arrival loadgen.Arrival) func() {
+		call := planCall()
+		clients.Add(1)
+		return func() {
+			defer clients.Done()
+			if err := r.measureCall(ctx, call, arrival.ScheduledAt); err != nil {
+				fail(err)
+			}
+		}
+	})
+	clients.Wait()
+	if parent.Err() != nil {
+		return err // After the drain's timeout, the checker reports the unfinished calls.
+	}
+	return cmp.Or(context.Cause(ctx), err)
 }
 
 // newPlanner returns a source of calls for one goroutine. Each stream gives different calls.

@@ -5,7 +5,6 @@ import (
 	"io"
 	"time"
 
-	"github.com/gulmarfreight/callkernel/internal/testing/checker"
 	"github.com/gulmarfreight/callkernel/internal/testing/testbed/report"
 )
 
@@ -49,12 +48,6 @@ func (r *Report) setFloorRates(measured *measurement, window time.Duration) {
 	rates := computeRates(measured, window)
 	r.FloorCallsPerSecond, r.FloorCPUMicrosecondsPerCall, r.FloorSyncsPerCall = rates.CallsPerSecond, rates.CPUMicrosecondsPerCall, rates.SyncsPerCall
 	r.FloorP50Ms, r.FloorP99Ms = rates.OverheadP50Ms, rates.OverheadP99Ms
-}
-
-func (r *Report) setCounts(verdict *checker.Report) {
-	r.Violations = verdict.ViolationCount
-	r.CallsOffered, r.CallsCommitted, r.CallsRefused = verdict.Offered, verdict.Committed, verdict.Refused
-	r.CallsDone, r.CallsFailed, r.CallsCancelled, r.CallsUnfinished = verdict.Done, verdict.Failed, verdict.Cancelled, verdict.Unfinished
 }
 
 // WriteText prints the report for a terminal.

@@ -13,6 +13,7 @@ import (
 
 	"github.com/gulmarfreight/callkernel/internal/directory"
 	"github.com/gulmarfreight/callkernel/internal/testing/testbed/deployment"
+	"github.com/gulmarfreight/callkernel/internal/testing/testbed/scenario"
 )
 
 // Options configures [Run].
@@ -27,7 +28,9 @@ type Options struct {
 	InstanceCount int
 	Concurrency   int
 	Warmup        time.Duration
-	SkipFloor     bool
+	// Replicas is the number of copies of each database. Default: that of the library.
+	Replicas  int
+	SkipFloor bool
 	// DataDirectory is the parent of the run's temporary directory. Default: os.TempDir().
 	DataDirectory string
 	// InstanceArguments make the current executable call [RunInstance].
@@ -55,7 +58,8 @@ func (o *Options) validate() error {
 // Violations are part of the report, not an error.
 func Run(ctx context.Context, options Options) (*Report, error) {
 	selected, err := getBenchmark(options.Name)
-	if err = cmp.Or(err, options.validate()); err != nil {
+	options.Replicas = cmp.Or(options.Replicas, scenario.DefaultReplicaCount)
+	if err = cmp.Or(err, options.validate(), scenario.ValidateReplicaCount(options.Replicas)); err != nil {
 		return nil, err
 	}
 	selected.instanceCount = cmp.Or(options.InstanceCount, selected.instanceCount)
@@ -86,7 +90,8 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 	if verdict.Err() != nil {
 		fmt.Fprintln(options.Progress, verdict)
 	}
-	result.setCounts(verdict)
+	result.Replicas = options.Replicas
+	result.SetCounts(verdict)
 	return result, nil
 }
 
@@ -128,7 +133,7 @@ func (r *systemRun) measure(ctx context.Context, options *Options, selected benc
 		return err
 	}
 	instances, loads := selected.buildTopology()
-	instances, releasePorts, err := r.layout.WriteLocal(instances)
+	instances, releasePorts, err := deploy(r.layout, instances, options.Replicas)
 	if err != nil {
 		return err
 	}
@@ -137,7 +142,7 @@ func (r *systemRun) measure(ctx context.Context, options *Options, selected benc
 	for index, instance := range instances {
 		configs[index] = instanceConfig{
 			Name: instance.Name, Layout: r.layout, IsFloor: r.isFloor, Load: loads[instance.Name], Slices: r.slices,
-			Warmup: selected.warmup, Duration: options.Duration, Retention: options.Retention,
+			Warmup: selected.warmup, Duration: options.Duration, Retention: options.Retention, Replicas: options.Replicas,
 		}
 	}
 	r.instances = instances

@@ -3,6 +3,7 @@ package checker
 import (
 	"errors"
 	"runtime"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -64,8 +65,11 @@ func (c *Checker) Check(options Options) (Summary, error) {
 	if c.err != nil {
 		return Summary{}, c.err
 	}
-	if options.GetHostIndex != nil && (options.PartialRunStates || len(options.Losses) > 0) {
-		return Summary{}, errors.New("Options.GetHostIndex cannot be combined with PartialRunStates or Losses")
+	if options.IsReplicated != nil {
+		options.Losses = slices.DeleteFunc(slices.Clone(options.Losses), func(loss Loss) bool { return options.IsReplicated(loss.Instance) })
+	}
+	if options.Hosts != nil && (options.PartialRunStates || len(options.Losses) > 0) {
+		return Summary{}, errors.New("Options.Hosts cannot be combined with PartialRunStates or Losses")
 	}
 	if options.VisitCall != nil {
 		options.VisitCall = serializeVisits(options.VisitCall)
@@ -101,7 +105,10 @@ func (c *Checker) checkPartitions(options Options, lineage lineage) (Summary, er
 		})
 	}
 	err := workers.Wait()
-	summary := Summary{HostIndex: options.HostIndex}
+	var summary Summary
+	if options.Hosts != nil {
+		summary.HostIndex, summary.HasMovedInstances = options.Hosts.Index, options.Hosts.hasMovedInstances()
+	}
 	for index := range evaluators {
 		summary.addSummary(&evaluators[index].summary)
 		for hostIndex, word := range evaluators[index].summary.Links {

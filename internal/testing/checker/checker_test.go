@@ -22,6 +22,8 @@ var (
 	firstID  = base.CallID{Epoch: 0xabc, Counter: 1}
 	secondID = base.CallID{Epoch: 0xabc, Counter: 2}
 	childID  = base.CallID{Epoch: 0xdef, Counter: 9}
+
+	plannedHosts = map[string]int{callerName: 0, calleeName: 1, otherCalleeName: 2}
 )
 
 // completeEvents gives events increasing times, and defaults for the call id and the instances.
@@ -119,7 +121,7 @@ func checkPerMachineWithPending(t *testing.T, history History, pending *PendingW
 	for hostIndex, instance := range instances {
 		local := slices.DeleteFunc(slices.Clone(history), func(event Event) bool { return event.Instance != instance })
 		encoded, err := json.Marshal(checkHistory(t, local, Options{
-			HostIndex: hostIndex, GetHostIndex: func(name string) int { return slices.Index(instances, name) }, Pending: pending,
+			Hosts: &Hosts{Index: hostIndex, Planned: plannedHosts, Local: map[string]bool{instance: true}}, Pending: pending,
 		}))
 		require.NoError(t, err)
 		require.Less(t, len(encoded), 24<<10)

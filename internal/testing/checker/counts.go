@@ -45,6 +45,8 @@ type Counts struct {
 	// LostCalls and LostEffects were lost with the caller's and the callee's disk.
 	LostCalls   int64 `json:"calls_lost_with_disk"`
 	LostEffects int64 `json:"effects_lost_with_disk"`
+	// LostCommits were confirmed to a client or a peer, and are neither in the rows nor explained by a Loss.
+	LostCommits int64 `json:"commits_lost_without_cause"`
 	// WithinLimit counts the calls that break a rule after a Loss that is Undetected.
 	WithinLimit int64 `json:"calls_within_limit"`
 	// DuplicatesWithinLimit counts those of them that have two surviving effects.

@@ -115,6 +115,9 @@ func (e *evaluator) reportViolation(property Property, format string, args ...an
 		}
 		return
 	}
+	if property == G7 {
+		e.summary.LostCommits++
+	}
 	// G6 and G8 say that the other guarantees hold under clock steps and lost disks.
 	if e.hasSteppedClock {
 		e.summary.Violations[G6]++
@@ -133,7 +136,7 @@ func (e *evaluator) describeGroup(property Property, message string) Violation {
 	events := slices.Clone(e.events)
 	slices.SortStableFunc(events, func(a, b Event) int { return cmp.Compare(a.Time, b.Time) })
 	remainingBytes := maxTimelineBytes
-	if e.options.GetHostIndex != nil {
+	if e.options.Hosts != nil {
 		remainingBytes = maxRemoteTimelineBytes
 	}
 	for index := len(events) - 1; index >= 0; index-- {

@@ -23,6 +23,9 @@ type linkDigests []uint32
 
 const linkHasUnfinished = 1
 
+// movedLinks stands for every pair with a host whose instances have moved.
+var movedLinks = [2]int{-1, -1}
+
 func (d *linkDigests) addWord(hostIndex int, word uint32) {
 	index := hostIndex % maxLinkCount
 	if index >= len(*d) {
@@ -43,11 +46,21 @@ func (d *linkDigests) markUnfinished(hostIndex int) { d.addWord(hostIndex, linkH
 
 // checkLinks reports each pair of hosts that disagree although neither waits for the other.
 func (s *Summary) checkLinks(summaries []Summary) {
+	// The peers of an instance that has moved count it for its planned host, so all such links are compared as one.
+	hasMoved := make(map[int]bool)
+	for index := range summaries {
+		if summaries[index].HasMovedInstances {
+			hasMoved[summaries[index].HostIndex%maxLinkCount] = true
+		}
+	}
 	words := make(map[[2]int]uint32)
 	for index := range summaries {
 		own := summaries[index].HostIndex % maxLinkCount
 		for peer, word := range summaries[index].Links {
 			pair := [2]int{min(own, peer), max(own, peer)}
+			if hasMoved[own] || hasMoved[peer] {
+				pair = movedLinks
+			}
 			words[pair] = addLinkWords(words[pair], word)
 		}
 	}
@@ -58,6 +71,9 @@ func (s *Summary) checkLinks(summaries []Summary) {
 			continue
 		}
 		s.addViolation(G2, func() Violation {
+			if pair == movedLinks {
+				return Violation{Property: G2, Message: "hosts whose instances have moved disagree with their peers on calls that have finished"}
+			}
 			return Violation{Property: G2, Message: fmt.Sprintf("hosts %d and %d disagree on calls that have finished", pair[0], pair[1])}
 		})
 	}

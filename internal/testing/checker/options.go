@@ -7,23 +7,46 @@ import (
 // Options describes the run that produced a history. The zero value is the strictest: a drained
 // run on one machine that lost no disk.
 type Options struct {
-	// GetHostIndex returns the host whose history includes the events of instance, and HostIndex is this one.
-	// Outcomes of calls between hosts are compared when summaries are merged. Default: every instance is local.
-	GetHostIndex func(instance string) int
-	HostIndex    int
+	// Hosts is nil unless the history is that of one host of several.
+	Hosts *Hosts
+	// IsReplicated, if set, selects the instances whose Losses excuse nothing, because another replica has their data.
+	IsReplicated func(instance string) bool
 	// Pending, if set, separates work that was pending when the run stopped from violations. It is needed with
-	// GetHostIndex if calls are unfinished.
+	// Hosts if calls are unfinished.
 	Pending *PendingWork
 	// InProgress says that the run has not drained, so hooks and timers may still be pending.
 	InProgress bool
 	// PartialRunStates says that some runs have no KindRunEnded event. Like Losses, it cannot be combined with
-	// GetHostIndex.
+	// Hosts.
 	PartialRunStates bool
 	// SteppedClocks lists the instances whose wall clock was stepped.
 	SteppedClocks []string
 	Losses        []Loss
 	// VisitCall, if set, receives each committed or refused call, in no particular order.
 	VisitCall func(Call)
+}
+
+// Hosts says how a run is divided among hosts. Outcomes of calls between hosts are compared when summaries are merged.
+type Hosts struct {
+	// Index is that of this host.
+	Index int
+	// Planned maps every instance to the host on which it starts.
+	Planned map[string]int
+	// Local is the set of instances whose rows are in this history.
+	Local map[string]bool
+	// PartlyObserved is the set of instances whose observations can be on another host, or lost with one. A caller
+	// records the results without an effect that it receives from them, so those are compared on its host.
+	PartlyObserved map[string]bool
+}
+
+// hasMovedInstances reports whether Local differs from the plan.
+func (h *Hosts) hasMovedInstances() bool {
+	for instance, hostIndex := range h.Planned {
+		if h.Local[instance] != (hostIndex == h.Index) {
+			return true
+		}
+	}
+	return false
 }
 
 // Loss says that an instance's database was replaced by an old copy or an empty one.

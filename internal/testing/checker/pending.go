@@ -53,6 +53,6 @@ func (e *evaluator) countUnfinished() {
 		e.reportViolation(G1, "the call was lost: it has no final state, and its caller has no open record of it")
 	}
 	if !e.isLocal(callee) {
-		e.summary.Links.markUnfinished(e.options.GetHostIndex(callee))
+		e.summary.Links.markUnfinished(e.options.Hosts.Planned[callee])
 	}
 }

@@ -104,6 +104,7 @@ func Merge(summaries ...Summary) Report {
 	if isDecoded := total.checkRemoteClaims(unfinishedIDs, areUnfinishedListed); !isDecoded || !areUnfinishedListed {
 		total.checkLinks(summaries)
 	}
+	total.checkConfirmedCalls(summaries)
 	report := Report{Counts: total.Counts, ViolationCount: total.ViolationCount, Examples: total.Examples, UnfinishedExamples: total.UnfinishedExamples}
 	for property, text := range properties {
 		report.Verdicts = append(report.Verdicts, Verdict{text.name, text.statement, total.Checks[property], total.Violations[property]})
@@ -114,7 +115,7 @@ func Merge(summaries ...Summary) Report {
 // BuildLocalReport returns the report for one machine of several. It leaves out the comparison of
 // callers and callees across machines, which only [Merge] of all summaries can make.
 func BuildLocalReport(summary Summary) Report {
-	summary.RemoteClaims, summary.Links = sketch{}, nil
+	summary.RemoteClaims, summary.Links, summary.ConfirmedCalls = sketch{}, nil, nil
 	return Merge(summary)
 }
 
@@ -133,10 +134,20 @@ func (s *Summary) checkRemoteClaims(unfinishedIDs []base.CallID, areUnfinishedLi
 		if !isFinalAtCaller && !areUnfinishedListed {
 			continue // The call may be one of the unfinished calls that are not listed.
 		}
+		if isEffectLost(unmatched[id]) {
+			s.LostCommits++
+		}
 		property, message := describeDisagreement(unmatched[id])
 		s.addViolation(property, func() Violation { return Violation{Property: property, CallID: id, Message: message} })
 	}
 	return s.RemoteClaims == (sketch{})
+}
+
+// AddViolation adds a violation that was found outside the history.
+func (r *Report) AddViolation(property Property, message string) {
+	r.ViolationCount++
+	r.Verdicts[property].ViolationCount++
+	r.Examples = append(r.Examples, Violation{Property: property, Message: message})
 }
 
 // String returns a line per property, followed by the examples.

@@ -70,9 +70,11 @@ func (e *evaluator) checkAgreement(commit, final *Event) {
 		e.findEvent(KindRolledBack, KindRefused) == nil
 	isUnfinished := final.State == 0 && (commit != nil || mayBeUnseenChild)
 	// The result of a call to the caller's own instance is never seen on the network.
-	mayLackRunState := e.options.PartialRunStates || e.isAffectedByLoss || final.Peer == final.Instance
+	mayLackRunState := e.options.PartialRunStates || e.isAffectedByLoss || final.Peer == final.Instance || e.isPartlyObserved(final.Peer)
 	isRunUnobserved := calleeEvent == nil && final.State != base.StateDone && mayLackRunState
-	if callerClaim == calleeClaim || isUnfinished || isRunUnobserved {
+	isComparedByCaller := calleeEvent != nil && calleeClaim.state != base.StateDone && e.isPartlyObserved(calleeEvent.Instance) &&
+		!e.isLocal(calleeEvent.Peer)
+	if callerClaim == calleeClaim || isUnfinished || isRunUnobserved || isComparedByCaller {
 		return
 	}
 	var unmatched []sidedClaim
@@ -85,6 +87,10 @@ func (e *evaluator) checkAgreement(commit, final *Event) {
 	if len(unmatched) > 0 {
 		property, message := describeDisagreement(unmatched)
 		e.reportViolation(property, "%s", message)
+		// With a KindRunEnded event, checkRuns has counted the loss.
+		if isEffectLost(unmatched) && e.findEvent(KindRunEnded) == nil && !e.isLossUndetected {
+			e.summary.LostCommits++
+		}
 	}
 }
 
@@ -99,13 +105,22 @@ func (e *evaluator) routeClaim(unmatched []sidedClaim, candidate sidedClaim, pee
 		return append(unmatched, candidate)
 	}
 	e.summary.RemoteClaims.addClaim(candidate)
-	e.summary.Links.addClaim(e.options.GetHostIndex(peer), candidate)
+	e.summary.Links.addClaim(e.options.Hosts.Planned[peer], candidate)
 	return unmatched
 }
 
 // isLocal reports whether this history holds the events of instance, or instance is unknown.
 func (e *evaluator) isLocal(instance string) bool {
-	return instance == "" || e.options.GetHostIndex == nil || e.options.GetHostIndex(instance) == e.options.HostIndex
+	return instance == "" || e.options.Hosts == nil || e.options.Hosts.Local[instance]
+}
+
+func (e *evaluator) isPartlyObserved(instance string) bool {
+	return e.options.Hosts != nil && e.options.Hosts.PartlyObserved[instance]
+}
+
+// isEffectLost reports whether the unmatched claims on one call say that it is done and has no effect.
+func isEffectLost(unmatched []sidedClaim) bool {
+	return len(unmatched) == 1 && unmatched[0].side == callerSide && unmatched[0].state == base.StateDone
 }
 
 // describeDisagreement explains the claims on one call that the other side does not match.

@@ -30,6 +30,12 @@ type Summary struct {
 	RemoteClaims  sketch        `json:"remote_claims,omitzero"`
 	HostIndex     int           `json:"host_index"`
 	Links         linkDigests   `json:"links,omitzero"`
+	// HasMovedInstances says that the host checked other instances than the plan gave it.
+	HasMovedInstances bool `json:"has_moved_instances,omitzero"`
+	// ConfirmedCalls come from the observations of instances that another host checks, and StoredCalls from the rows
+	// of instances that another host can have observed.
+	ConfirmedCalls EpochTotals `json:"confirmed_calls,omitzero"`
+	StoredCalls    EpochTotals `json:"stored_calls,omitzero"`
 }
 
 func (s *Summary) addViolation(property Property, describe func() Violation) {

@@ -36,12 +36,16 @@ type Config struct {
 }
 
 // NewOwnerLookup returns a Config.GetOwner for a directory whose shards do not move.
-func NewOwnerLookup(instances []callkernel.Instance) (func(service, key string) string, error) {
+func NewOwnerLookup(instances []callkernel.Instance, services ...callkernel.Service) (func(service, key string) string, error) {
 	entries := make([]directory.Instance, len(instances))
 	for index, instance := range instances {
 		entries[index] = directory.Instance(instance)
 	}
-	snapshot, err := directory.New(entries...)
+	settings := make([]directory.Service, len(services))
+	for index, service := range services {
+		settings[index] = directory.Service(service)
+	}
+	snapshot, err := directory.NewWithServices(settings, entries...)
 	if err != nil {
 		return nil, err
 	}

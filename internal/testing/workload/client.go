@@ -137,7 +137,9 @@ func (c *client) enqueueCalls(ctx context.Context, tx *callkernel.Tx) (err error
 		if call.id, err = call.method.Call(ctx, tx, call.request, call.options...); err != nil {
 			return err
 		}
-		if err := c.app.insertRow(ctx, tx, checker.KindCallRow, c.newEvent(call)); err != nil {
+		row := c.newEvent(call)
+		row.Number = c.plan.Stream
+		if err := c.app.insertRow(ctx, tx, checker.KindCallRow, row); err != nil {
 			return err
 		}
 	}

@@ -131,6 +131,8 @@ type Plan struct {
 	Token uint64
 	// ScheduledAt is the planned start. Default: now.
 	ScheduledAt time.Time
+	// Stream identifies the sequence of arrivals that the plan belongs to, for [App.ReadCommittedArrivals].
+	Stream uint64
 	// Copies is the number of further, equal calls. All are made in one transaction, and cancelled
 	// in one.
 	Copies int

@@ -31,9 +31,9 @@ func reportCalls(calls ...checker.Call) *Report {
 	manifest := new(instance.Manifest)
 	manifest.Duration = 50 * time.Second
 	manifest.Events = []scenario.Event{
-		{Fault: scenario.Fault{Kind: scenario.Outage}, Instances: []string{"payments-1"}, Start: 10 * time.Second, End: 20 * time.Second},
+		{Fault: scenario.Fault{Kind: scenario.Outage}, Nodes: []string{"payments-1"}, Start: 10 * time.Second, End: 20 * time.Second},
 	}
-	analyzer := newCallAnalyzer(manifest, &supervisor.Ledger{EndedAt: testStart.Add(time.Minute)}, testStart)
+	analyzer := newCallAnalyzer(manifest, &supervisor.Ledger{EndedAt: testStart.Add(time.Minute)}, testStart, nil)
 	for _, call := range calls {
 		analyzer.visitCall(call)
 	}
@@ -124,7 +124,8 @@ func TestGrowthComparesTheLastFifthWithTheSecond(t *testing.T) {
 }
 
 func TestMergeNeedsEachHostOfOneRunOnce(t *testing.T) {
-	first, second := &Summary{RunID: "a", HostCount: 2}, &Summary{RunID: "a", HostIndex: 1, HostCount: 2}
+	first := &Summary{RunID: "a", HostCount: 2, InstanceCount: 2, CheckedInstances: []string{"trucks-1"}}
+	second := &Summary{RunID: "a", HostIndex: 1, HostCount: 2, InstanceCount: 2, CheckedInstances: []string{"trucks-2"}}
 	for expected, summaries := range map[string][]*Summary{
 		"host 1 is missing": {first},
 		"given twice":       {first, second, second},
@@ -137,6 +138,23 @@ func TestMergeNeedsEachHostOfOneRunOnce(t *testing.T) {
 	result, err := Merge(first, second)
 	require.NoError(t, err)
 	require.ErrorContains(t, result.Err(), "exited unexpectedly")
+}
+
+func TestEachInstanceMustEndOnExactlyOneHost(t *testing.T) {
+	mergeHolders := func(holdings ...[]string) *Report {
+		var summaries []*Summary
+		for index, names := range holdings {
+			summaries = append(summaries, &Summary{HostIndex: index, HostCount: 2, InstanceCount: 2, CheckedInstances: names})
+		}
+		result, err := Merge(summaries...)
+		require.NoError(t, err)
+		return result
+	}
+	both := []string{"trucks-1", "trucks-2"}
+	require.NoError(t, mergeHolders(both).Err())
+	require.Equal(t, 1, mergeHolders(both).HostsMissing)
+	require.ErrorContains(t, mergeHolders(both, both[1:]).Check.Err(), "2 nodes ran instance trucks-2")
+	require.ErrorContains(t, mergeHolders(both[1:], nil).Check.Err(), "no node ran 1 of the instances")
 }
 
 // The checker's part of a summary has the other 24 KiB.

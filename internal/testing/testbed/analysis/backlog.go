@@ -49,8 +49,10 @@ func newBacklogAnalyzer(plan *scenario.Plan) *backlogAnalyzer {
 	a := &backlogAnalyzer{isTarget: make(map[string]bool), senders: make(map[[2]string]*sender)}
 	if index := slices.IndexFunc(plan.Events, func(event scenario.Event) bool { return event.Kind == scenario.Outage }); index >= 0 {
 		a.outageEnd = plan.Events[index].End
-		for _, name := range plan.Events[index].Instances {
-			a.isTarget[name] = true
+		for _, node := range plan.Events[index].Nodes {
+			for _, name := range listPossibleInstances(plan, node) {
+				a.isTarget[name] = true
+			}
 		}
 	}
 	return a

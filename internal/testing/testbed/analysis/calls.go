@@ -9,6 +9,7 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/testing/checker"
 	"github.com/gulmarfreight/callkernel/internal/testing/testbed/histogram"
 	"github.com/gulmarfreight/callkernel/internal/testing/testbed/instance"
+	"github.com/gulmarfreight/callkernel/internal/testing/testbed/scenario"
 	"github.com/gulmarfreight/callkernel/internal/testing/testbed/supervisor"
 )
 
@@ -27,6 +28,7 @@ type callFigures struct {
 	LongestCall                     time.Duration
 	Backlog                         backlogFigures
 	Goodput                         goodputFigures
+	Mobility                        Mobility
 }
 
 func (f *callFigures) mergeFigures(other *callFigures) {
@@ -34,6 +36,7 @@ func (f *callFigures) mergeFigures(other *callFigures) {
 	f.Touched.Merge(&other.Touched)
 	f.WarmUp.Merge(&other.WarmUp)
 	f.Goodput.mergeFigures(&other.Goodput)
+	f.Mobility.mergeFigures(&other.Mobility)
 	f.CancelRaces.Merge(&other.CancelRaces)
 	f.CancelRacesStopped += other.CancelRacesStopped
 	f.FinishedInTime += other.FinishedInTime
@@ -55,20 +58,23 @@ type callAnalyzer struct {
 	// measured is the load without its warm-up.
 	measured span
 	runEnd   time.Duration
-	faults   map[string][]span
-	backlog  *backlogAnalyzer
+	// faults holds, by instance, the spans in which its calls count as touched.
+	faults    map[string][]span
+	failovers *failoverAnalyzer
+	backlog   *backlogAnalyzer
 }
 
-func newCallAnalyzer(manifest *instance.Manifest, ledger *supervisor.Ledger, start time.Time) *callAnalyzer {
+func newCallAnalyzer(manifest *instance.Manifest, ledger *supervisor.Ledger, start time.Time, activations map[string][]activation) *callAnalyzer {
 	a := &callAnalyzer{
 		start: base.NewWallTime(start), measured: span{manifest.WarmUp, manifest.Duration}, runEnd: ledger.EndedAt.Sub(start),
-		faults: make(map[string][]span), backlog: newBacklogAnalyzer(&manifest.Plan),
+		faults: make(map[string][]span), backlog: newBacklogAnalyzer(&manifest.Plan), failovers: newFailoverAnalyzer(manifest, activations),
 	}
 	a.figures.Goodput = newGoodputFigures(a.measured)
 	a.addRestarts(manifest, ledger)
 	for _, event := range manifest.Events {
-		for _, name := range event.Instances {
-			a.faults[name] = append(a.faults[name], span{event.Start, event.End + recoveryAllowance})
+		// A move is not a fault.
+		if !event.Kind.ScalesService() {
+			a.addFault(manifest, &event, activations)
 		}
 	}
 	for _, loss := range ledger.Losses {
@@ -80,11 +86,31 @@ func newCallAnalyzer(manifest *instance.Manifest, ledger *supervisor.Ledger, sta
 	return a
 }
 
+// addFault marks the instances that the targets of event ran. On several hosts, those are known only from the plan.
+func (a *callAnalyzer) addFault(manifest *instance.Manifest, event *scenario.Event, activations map[string][]activation) {
+	fault := span{event.Start, event.End + recoveryAllowance}
+	for _, node := range event.Nodes {
+		for _, name := range listPossibleInstances(&manifest.Plan, node) {
+			if manifest.HostCount > 1 || activations[name] == nil {
+				a.faults[name] = append(a.faults[name], fault)
+			}
+		}
+		for name, list := range activations {
+			for _, current := range list {
+				if manifest.HostCount == 1 && current.node == node && current.overlapsWith(span{event.Start, event.End}) {
+					// The fault ends for an instance that has been taken over.
+					a.faults[name] = append(a.faults[name], span{max(event.Start, current.start), min(event.End, current.end) + recoveryAllowance})
+				}
+			}
+		}
+	}
+}
+
 // addRestarts leaves the time without a process out of the goodput. It uses the actual start of each new
 // process, which can be late on a slow CPU.
 func (a *callAnalyzer) addRestarts(manifest *instance.Manifest, ledger *supervisor.Ledger) {
 	for _, event := range manifest.Events {
-		if event.Kind.StopsProcess() {
+		if event.Kind.StopsProcess() && !event.Kind.DelaysStart() {
 			a.figures.Goodput.addRestart(span{event.Start, event.End})
 		}
 	}
@@ -122,7 +148,9 @@ func (a *callAnalyzer) visitCall(call checker.Call) {
 		a.figures.Untouched.Record(overhead)
 	}
 	if isRefused := call.State == 0; !isRefused && !call.IsDelayedByPlan {
-		a.figures.Goodput.addWait(span{lifetime.end - max(overhead, 0), lifetime.end})
+		wait := span{lifetime.end - max(overhead, 0), lifetime.end}
+		a.figures.Goodput.addWait(wait)
+		a.failovers.visitCall(call, wait)
 	}
 	if call.State.IsFinal() {
 		a.figures.Goodput.countAt(&a.figures.Goodput.Finished, lifetime.end)
@@ -153,6 +181,6 @@ func (a *callAnalyzer) hasFault(name string, lifetime span) bool {
 }
 
 func (a *callAnalyzer) finishFigures() callFigures {
-	a.figures.Backlog = a.backlog.finishFigures()
+	a.figures.Backlog, a.figures.Mobility = a.backlog.finishFigures(), a.failovers.finishFigures()
 	return a.figures
 }

@@ -3,6 +3,8 @@ package analysis
 import (
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 
 	"github.com/gulmarfreight/callkernel/internal/testing/checker"
@@ -18,10 +20,16 @@ type Report struct {
 	Seed      uint64 `json:"seed"`
 	Hosts     int    `json:"hosts"`
 	Instances int    `json:"instances"`
+	Nodes     int    `json:"nodes"`
+	// HostsMissing have no summary, and left all their instances to others.
+	HostsMissing int `json:"hosts_missing,omitzero"`
 
 	report.Calls
 
-	HooksPending int64 `json:"hooks_pending"`
+	HooksPending    int64 `json:"hooks_pending"`
+	OperatorActions int64 `json:"operator_actions"`
+
+	Mobility
 
 	OverheadP999Ms     report.Quantile `json:"overhead_p999_ms"`
 	CallsTouched       int64           `json:"calls_touched"`
@@ -78,7 +86,8 @@ type Report struct {
 	Check    checker.Report    `json:"check"`
 }
 
-// Merge returns the report for summaries, which must hold one for each host of a run.
+// Merge returns the report for summaries, which must hold one for each host of a run that still had an instance at
+// its end.
 func Merge(summaries ...*Summary) (*Report, error) {
 	if err := validateHosts(summaries); err != nil {
 		return nil, err
@@ -87,12 +96,44 @@ func Merge(summaries ...*Summary) (*Report, error) {
 	for _, summary := range summaries {
 		checks = append(checks, summary.Check)
 	}
-	return buildReport(checker.Merge(checks...), summaries...), nil
+	check := checker.Merge(checks...)
+	checkCoverage(&check, summaries)
+	merged := buildReport(check, summaries...)
+	merged.HostsMissing = merged.Hosts - len(summaries)
+	return merged, nil
+}
+
+// countHolders returns, by instance, the number of hosts that checked it.
+func countHolders(summaries []*Summary) map[string]int {
+	holderCounts := make(map[string]int)
+	for _, summary := range summaries {
+		for _, name := range summary.CheckedInstances {
+			holderCounts[name]++
+		}
+	}
+	return holderCounts
+}
+
+// checkCoverage reports instances that ended the run on no node or on several.
+func checkCoverage(check *checker.Report, summaries []*Summary) {
+	holderCounts := countHolders(summaries)
+	if missingCount := summaries[0].InstanceCount - len(holderCounts); missingCount > 0 {
+		check.AddViolation(checker.G8, fmt.Sprintf("no node ran %d of the instances at the end of the run", missingCount))
+	}
+	for _, name := range slices.Sorted(maps.Keys(holderCounts)) {
+		if holderCounts[name] > 1 {
+			check.AddViolation(checker.G8, fmt.Sprintf("%d nodes ran instance %s at the end of the run", holderCounts[name], name))
+		}
+	}
 }
 
 // BuildHostReport returns the report for one host. Calls with other hosts are checked on one side only.
 func BuildHostReport(summary *Summary) *Report {
-	return buildReport(checker.BuildLocalReport(summary.Check), summary)
+	check := checker.BuildLocalReport(summary.Check)
+	if summary.HostCount == 1 {
+		checkCoverage(&check, []*Summary{summary})
+	}
+	return buildReport(check, summary)
 }
 
 func buildReport(check checker.Report, summaries ...*Summary) *Report {
@@ -103,11 +144,11 @@ func buildReport(check checker.Report, summaries ...*Summary) *Report {
 		processes.mergeFigures(&summary.Processes)
 	}
 	first := summaries[0]
-	r := &Report{Scenario: first.Scenario, Seed: first.Seed, Hosts: first.HostCount, Instances: first.InstanceCount, Check: check}
-	r.Calls = report.Calls{
-		Violations: check.ViolationCount, CallsOffered: check.Offered, CallsCommitted: check.Committed, CallsDone: check.Done,
-		CallsFailed: check.Failed, CallsCancelled: check.Cancelled, CallsRefused: check.Refused, CallsUnfinished: check.Unfinished,
+	r := &Report{
+		Scenario: first.Scenario, Seed: first.Seed, Hosts: first.HostCount, Instances: first.InstanceCount, Nodes: first.NodeCount, Check: check,
 	}
+	r.Replicas = first.ReplicaCount
+	r.SetCounts(&check)
 	r.HooksPending = check.PendingHooks
 	r.CancelsStopped, r.CancelsAlreadyFinished = check.CancelsStopped, check.CancelsAlreadyFinished
 	r.SetRates(report.Measurements{
@@ -132,6 +173,9 @@ func validateHosts(summaries []*Summary) error {
 		}
 		isPresent[summary.HostIndex] = true
 	}
+	if len(countHolders(summaries)) == first.InstanceCount {
+		return nil
+	}
 	for index := range first.HostCount {
 		if !isPresent[index] {
 			return fmt.Errorf("the run had %d hosts, but %d summaries are given; host %d is missing", first.HostCount, len(summaries), index)
@@ -146,6 +190,7 @@ func (r *Report) setCallFigures(calls *callFigures) {
 	all.Merge(&calls.Untouched)
 	all.Merge(&calls.Touched)
 	r.AllP50Ms, r.AllP99Ms, r.AllP999Ms = report.GetQuantile(&all, 0.5), report.GetQuantile(&all, 0.99), report.GetQuantile(&all, 0.999)
+	r.Mobility = calls.Mobility
 	r.Goodput = calls.Goodput.computeGoodput()
 	calls.Touched.Merge(&calls.WarmUp)
 	r.CallsTouched = calls.Touched.Count()
@@ -166,6 +211,7 @@ func (r *Report) setProcessFigures(processes *processFigures) {
 	r.RecoverySeconds, r.FirstResultSeconds = processes.Recovery.Seconds(), processes.FirstResult.Seconds()
 	r.StorageGrowthRatio, r.MemoryGrowthRatio = processes.StorageGrowth, processes.MemoryGrowth
 	r.Counters = processes.Counters
+	r.OperatorActions = int64(processes.RecoverCommands) + r.Counters[instance.CounterResolutions]
 	var resendCount int64
 	for name, count := range r.Counters {
 		if strings.HasSuffix(name, report.EventSuffixResent) {
@@ -196,7 +242,7 @@ func (r *Report) Err() error {
 		errs = append(errs, fmt.Errorf("%d hooks were still pending when the run stopped", r.HooksPending))
 	}
 	if r.UnexpectedExits > 0 {
-		errs = append(errs, fmt.Errorf("%d instance processes exited unexpectedly", r.UnexpectedExits))
+		errs = append(errs, fmt.Errorf("%d node processes exited unexpectedly", r.UnexpectedExits))
 	}
 	return errors.Join(errs...)
 }

@@ -23,12 +23,14 @@ const SummaryFile = "summary.json"
 
 // Summary is all that the report needs of one host. Its size does not depend on the number of calls.
 type Summary struct {
-	RunID                string
-	Scenario             string
-	Seed                 uint64
-	MeasuredDuration     time.Duration
-	HostIndex, HostCount int
-	InstanceCount        int
+	RunID                                  string
+	Scenario                               string
+	Seed                                   uint64
+	MeasuredDuration                       time.Duration
+	HostIndex, HostCount                   int
+	InstanceCount, NodeCount, ReplicaCount int
+	// CheckedInstances are those whose final state was on this host.
+	CheckedInstances []string
 
 	Check     checker.Summary
 	Calls     callFigures
@@ -39,9 +41,9 @@ type Summary struct {
 type processFigures struct {
 	Usage    process.Usage
 	Counters instance.Counters
-	// Faults counts, per kind, each instance that an event targeted.
-	Faults                               map[scenario.Kind]int
-	Kills, UnexpectedExits, HostRestarts int
+	// Faults counts, per kind, each node that an event targeted.
+	Faults                                                map[scenario.Kind]int
+	Kills, UnexpectedExits, HostRestarts, RecoverCommands int
 	// Recovery and FirstResult are the worst of the processes launched during the load.
 	Recovery, FirstResult       time.Duration
 	StorageGrowth, MemoryGrowth float64
@@ -78,41 +80,26 @@ func summarizeHistory(ctx context.Context, manifest *instance.Manifest) (*Summar
 	if err != nil {
 		return nil, err
 	}
-	calls := newCallAnalyzer(manifest, ledger, start)
-	check, err := checkHistory(ctx, manifest, checker.Options{Losses: ledger.Losses, VisitCall: calls.visitCall})
-	return &Summary{
+	activations, err := readActivations(manifest, start)
+	if err != nil {
+		return nil, err
+	}
+	summary := &Summary{
 		RunID: manifest.GetRunID(start), Scenario: manifest.Name, Seed: manifest.Seed, MeasuredDuration: manifest.Duration - manifest.WarmUp,
-		HostIndex: manifest.HostIndex, HostCount: manifest.HostCount, InstanceCount: len(manifest.Instances),
-		Check: check, Calls: calls.finishFigures(), Processes: summarizeProcesses(manifest, ledger, start),
-	}, err
-}
-
-func checkHistory(ctx context.Context, manifest *instance.Manifest, options checker.Options) (checker.Summary, error) {
-	history := checker.New(manifest.HistoryDirectory)
-	defer history.Close()
-	options.Pending = checker.NewPendingWork()
-	if err := manifest.ReadHistory(ctx, history, options.Pending); err != nil {
-		return checker.Summary{}, err
+		HostIndex: manifest.HostIndex, HostCount: manifest.HostCount, InstanceCount: len(manifest.Instances), NodeCount: len(manifest.Nodes),
+		ReplicaCount: manifest.GetMaxReplicaCount(), Processes: summarizeProcesses(manifest, ledger, start),
 	}
-	if manifest.HostCount > 1 {
-		hostIndexes := make(map[string]int)
-		for _, planned := range manifest.Instances {
-			hostIndexes[planned.Name] = planned.HostIndex
-		}
-		options.HostIndex, options.GetHostIndex = manifest.HostIndex, func(name string) int { return hostIndexes[name] }
-	}
-	for _, event := range manifest.Events {
-		if event.Kind == scenario.ClockStep {
-			options.SteppedClocks = append(options.SteppedClocks, event.Instances...)
-		}
-	}
-	return history.Check(options)
+	calls := newCallAnalyzer(manifest, ledger, start, activations)
+	err = summary.checkHistory(ctx, manifest, checker.Options{Losses: ledger.Losses, VisitCall: calls.visitCall})
+	summary.Calls = calls.finishFigures()
+	return summary, err
 }
 
 func summarizeProcesses(manifest *instance.Manifest, ledger *supervisor.Ledger, start time.Time) processFigures {
 	figures := processFigures{
 		Counters: ledger.SumCounters(), Faults: make(map[scenario.Kind]int),
 		Kills: ledger.Kills, UnexpectedExits: ledger.UnexpectedExits, HostRestarts: len(ledger.SupervisorCPU) - 1,
+		RecoverCommands: ledger.RecoverCommands,
 	}
 	for _, cpu := range ledger.SupervisorCPU {
 		figures.Usage.CPU += cpu
@@ -120,16 +107,16 @@ func summarizeProcesses(manifest *instance.Manifest, ledger *supervisor.Ledger, 
 	footprints := make(map[string][]supervisor.TimedFootprint)
 	for _, record := range ledger.Processes {
 		figures.Usage.Add(record.Usage)
-		footprints[record.Instance] = append(footprints[record.Instance], record.Footprints...)
+		footprints[record.Node] = append(footprints[record.Node], record.Footprints...)
 		if record.LaunchedAt.After(start) {
 			figures.Recovery = max(figures.Recovery, record.StartedAfter)
 			figures.FirstResult = max(figures.FirstResult, record.FirstResultAfter)
 		}
 	}
-	for _, name := range manifest.ListLocalInstances() {
-		storage, memory := measureGrowth(footprints[name], start, manifest.Duration)
+	for _, node := range manifest.ListLocalNodes() {
+		storage, memory := measureGrowth(footprints[node.Name], start, manifest.Duration)
 		figures.StorageGrowth, figures.MemoryGrowth = max(figures.StorageGrowth, storage), max(figures.MemoryGrowth, memory)
-		for _, event := range manifest.ListEvents(name) {
+		for _, event := range manifest.ListEvents(node.Name) {
 			figures.Faults[event.Kind]++
 		}
 	}
@@ -164,6 +151,7 @@ func (f *processFigures) mergeFigures(other *processFigures) {
 	f.Kills += other.Kills
 	f.UnexpectedExits += other.UnexpectedExits
 	f.HostRestarts += other.HostRestarts
+	f.RecoverCommands += other.RecoverCommands
 	f.Recovery, f.FirstResult = max(f.Recovery, other.Recovery), max(f.FirstResult, other.FirstResult)
 	f.StorageGrowth, f.MemoryGrowth = max(f.StorageGrowth, other.StorageGrowth), max(f.MemoryGrowth, other.MemoryGrowth)
 }

@@ -27,7 +27,10 @@ func (r *Report) WriteText(output io.Writer) {
 		fmt.Fprintf(output, "replays     %d calls: %d refused, %d answered from a run, %d unanswered; %d repeats after a lost call or answer\n",
 			r.CallsReplayed, r.ReplaysRefused, r.ReplaysAnswered, r.ReplaysUnanswered, r.ReplaysRepeated)
 	}
-	fmt.Fprintf(output, "processes   %d instances, %d kills, slowest restart %.2f s\n", r.Instances, r.Kills, r.RecoverySeconds)
+	fmt.Fprintf(output, "processes   %d nodes for %d instances, %d kills, slowest restart %.2f s\n", r.Nodes, r.Instances, r.Kills, r.RecoverySeconds)
+	fmt.Fprintf(output, "replicas    %d; %d commits lost, %d calls in doubt, %d operator actions\n",
+		r.Replicas, r.CommitsLost, r.CallsInDoubt, r.OperatorActions)
+	r.writeMobility(output)
 	if len(r.Faults) > 0 {
 		fmt.Fprint(output, "faults     ")
 		for _, kind := range slices.Sorted(maps.Keys(r.Faults)) {
@@ -50,4 +53,15 @@ func (r *Report) WriteText(output io.Writer) {
 		fmt.Fprintf(output, "unchecked   %d pairs of hosts differ, which their unfinished calls can explain\n", r.Check.LinksNotCompared)
 	}
 	fmt.Fprintf(output, "\n%d violations, %d unfinished calls, %d pending hooks\n", r.Violations, r.CallsUnfinished, r.HooksPending)
+}
+
+func (f *Mobility) writeMobility(output io.Writer) {
+	if f.Failovers+f.FailoversMissed > 0 {
+		fmt.Fprintf(output, "failovers   %d, and %d missed; the slowest took %.2f s: %s\n",
+			f.Failovers, f.FailoversMissed, f.FailoverMaxSeconds, f.FailoverSlowest)
+	}
+	if f.Moves > 0 {
+		fmt.Fprintf(output, "moves       %d, and %d migrations; the busiest node ran %.2f instances more than its share\n",
+			f.Moves, f.Migrations, f.BusiestNodeExcess)
+	}
 }

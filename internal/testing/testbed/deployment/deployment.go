@@ -3,8 +3,10 @@
 package deployment
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/gulmarfreight/callkernel"
@@ -15,6 +17,9 @@ import (
 
 // CertificateValidity outlasts any run.
 const CertificateValidity = 30 * 24 * time.Hour
+
+// databaseName starts the name of everything that the library stores for a node.
+const databaseName = "instance.db"
 
 // Layout is the root directory of a deployment. Its methods return the paths below it.
 type Layout string
@@ -37,7 +42,18 @@ func (l Layout) CertFile(instance string) string { return l.InstanceFile(instanc
 func (l Layout) KeyFile(instance string) string { return l.InstanceFile(instance, "key.pem") }
 
 // DatabaseFile returns the path of the database of instance.
-func (l Layout) DatabaseFile(instance string) string { return l.InstanceFile(instance, "instance.db") }
+func (l Layout) DatabaseFile(instance string) string { return l.InstanceFile(instance, databaseName) }
+
+// ListDiskFiles returns the files and directories in which the library stores the data of node.
+func (l Layout) ListDiskFiles(node string) (paths []string, err error) {
+	entries, err := os.ReadDir(l.InstanceFile(node, ""))
+	for _, entry := range entries {
+		if strings.HasPrefix(entry.Name(), databaseName) {
+			paths = append(paths, l.InstanceFile(node, entry.Name()))
+		}
+	}
+	return paths, err
+}
 
 // BuildConfig returns the kernel configuration of instance, with the entries of [Layout.DirectoryFile] in instances.
 func (l Layout) BuildConfig(instance string, instances *callkernel.Directory) callkernel.Config {
@@ -60,41 +76,32 @@ func (l Layout) WriteLocal(instances []directory.Instance) (deployed []directory
 		return nil, nil, err
 	}
 	deployed = directory.AssignShards(instances...)
-	names := make([]string, len(deployed))
 	for index := range deployed {
-		deployed[index].Address, names[index] = addresses[index], deployed[index].Name
+		deployed[index].Address = addresses[index]
+		err = errors.Join(err, l.WriteKeyPair(authority, deployed[index].Name, certs.Identity{Role: certs.RoleInstance, Name: deployed[index].Name}))
 	}
-	if err = l.WriteCredentials(authority, names); err == nil {
-		err = l.WriteDirectory(deployed)
-	}
-	if err != nil {
+	if err := errors.Join(err, authority.WriteCertFile(l.CAFile()), l.WriteDirectory(deployed, nil)); err != nil {
 		release()
 		return nil, nil, err
 	}
 	return deployed, release, nil
 }
 
-// WriteCredentials creates the subdirectory, certificate and key of each instance in names, and
-// writes the certificate of authority.
-func (l Layout) WriteCredentials(authority *certs.Authority, names []string) error {
-	for _, name := range names {
-		if err := os.MkdirAll(l.InstanceFile(name, ""), 0o700); err != nil {
-			return err
-		}
-		keyPair, err := authority.IssueKeyPair(certs.Identity{Role: certs.RoleInstance, Name: name}, CertificateValidity)
-		if err != nil {
-			return err
-		}
-		if err := keyPair.WriteFiles(l.CertFile(name), l.KeyFile(name)); err != nil {
-			return err
-		}
+// WriteKeyPair creates the subdirectory of node, with a certificate for identity and its key.
+func (l Layout) WriteKeyPair(authority *certs.Authority, node string, identity certs.Identity) error {
+	if err := os.MkdirAll(l.InstanceFile(node, ""), 0o700); err != nil {
+		return err
 	}
-	return authority.WriteCertFile(l.CAFile())
+	keyPair, err := authority.IssueKeyPair(identity, CertificateValidity)
+	if err != nil {
+		return err
+	}
+	return keyPair.WriteFiles(l.CertFile(node), l.KeyFile(node))
 }
 
-// WriteDirectory writes the directory file. Call it after [Layout.WriteCredentials].
-func (l Layout) WriteDirectory(instances []directory.Instance) error {
-	content, err := directory.Marshal(instances)
+// WriteDirectory writes the directory file.
+func (l Layout) WriteDirectory(instances []directory.Instance, services []directory.Service) error {
+	content, err := directory.MarshalWithServices(services, instances)
 	if err != nil {
 		return err
 	}

@@ -6,13 +6,12 @@ import (
 	"log"
 	"math/rand/v2"
 	"os"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
 
-	"github.com/gulmarfreight/callkernel/internal/database/sqlite"
+	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/testing/testbed/process"
 	"github.com/gulmarfreight/callkernel/internal/testing/testbed/scenario"
 )
@@ -20,12 +19,14 @@ import (
 // blockBytes is the unit in which a power loss keeps or discards unsynced data.
 const blockBytes = 4096
 
-// disk injects storage faults into SQLite's writes and syncs on real files.
+// disk injects storage faults into the writes and syncs of the process's databases and logs.
 type disk struct {
 	hasFailedSync atomic.Bool
 
 	mutex     sync.Mutex
 	syncDelay time.Duration
+	// slowUntil ends a sync that is still delayed when its fault ends.
+	slowUntil time.Time
 	isFull    bool
 	// nextSyncFault is PowerLoss, FailedSync or empty.
 	nextSyncFault scenario.Kind
@@ -40,27 +41,28 @@ type trackedFile struct {
 	syncedBlocks map[int64]*[blockBytes]byte
 }
 
-func (d *disk) installHooks(events []*scenario.Event) {
-	hasKind := func(kinds ...scenario.Kind) bool {
-		return slices.ContainsFunc(events, func(event *scenario.Event) bool { return slices.Contains(kinds, event.Kind) })
-	}
-	if hasKind(scenario.PowerLoss) {
+func (d *disk) buildHooks(events []*scenario.Event) base.FileHooks {
+	if hasEvent(events, scenario.PowerLoss) {
 		d.files = make(map[string]*trackedFile)
-	} else if !hasKind(scenario.SlowDisk, scenario.FullDisk, scenario.FailedSync) {
-		return
+	} else if !hasEvent(events, scenario.SlowDisk, scenario.FullDisk, scenario.FailedSync) {
+		return base.FileHooks{}
 	}
-	sqlite.InterceptFiles(sqlite.FileHooks{BeforeWrite: d.interceptWrite, BeforeSync: d.interceptSync})
+	return base.FileHooks{BeforeWrite: d.interceptWrite, BeforeSync: d.interceptSync}
 }
 
-func (d *disk) applyFaults(events []*scenario.Event, offset time.Duration) {
+func (d *disk) applyFaults(events []*scenario.Event, start time.Time, offset time.Duration) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.syncDelay, d.isFull = 0, false
 	for _, event := range events {
-		if event.IsActive(offset) {
-			d.syncDelay += event.SyncDelay
-			d.isFull = d.isFull || event.Kind == scenario.FullDisk
+		if !event.IsActive(offset) {
+			continue
 		}
+		if end := start.Add(event.End); event.Kind == scenario.SlowDisk && end.After(d.slowUntil) {
+			d.slowUntil = end
+		}
+		d.syncDelay += event.SyncDelay
+		d.isFull = d.isFull || event.Kind == scenario.FullDisk
 	}
 }
 
@@ -80,7 +82,7 @@ func (d *disk) interceptWrite(path string, offset int64, length int) error {
 	if d.files == nil {
 		return nil
 	}
-	if d.files[path] == nil {
+	if tracked := d.files[path]; tracked == nil || len(tracked.syncedBlocks) == 0 && tracked.isReplaced(path) {
 		file, err := os.OpenFile(path, os.O_RDWR, 0)
 		if err != nil {
 			return err
@@ -93,7 +95,7 @@ func (d *disk) interceptWrite(path string, offset int64, length int) error {
 func (d *disk) interceptSync(path string) error {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	time.Sleep(d.syncDelay)
+	time.Sleep(min(d.syncDelay, time.Until(d.slowUntil)))
 	switch d.nextSyncFault {
 	case scenario.FailedSync:
 		d.nextSyncFault = ""
@@ -111,6 +113,13 @@ func (d *disk) interceptSync(path string) error {
 		clear(tracked.syncedBlocks)
 	}
 	return nil
+}
+
+// isReplaced reports whether path now names another file, as after the rebuild of a replica.
+func (f *trackedFile) isReplaced(path string) bool {
+	tracked, trackedErr := f.file.Stat()
+	current, err := os.Stat(path)
+	return trackedErr == nil && err == nil && !os.SameFile(tracked, current)
 }
 
 func (f *trackedFile) saveBlocks(offset int64, length int) error {

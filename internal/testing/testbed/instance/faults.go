@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/testing/testbed/process"
 	"github.com/gulmarfreight/callkernel/internal/testing/testbed/scenario"
@@ -36,34 +38,71 @@ func (t *crashTrigger) reachPoint(point base.CommitPoint) {
 	}
 }
 
+func hasEvent(events []*scenario.Event, kinds ...scenario.Kind) bool {
+	return slices.ContainsFunc(events, func(event *scenario.Event) bool { return slices.Contains(kinds, event.Kind) })
+}
+
 // injectFaults derives the lasting faults from the time alone, so that a restarted process gets those
 // that are in force. It skips the one-time faults that were due before its launch.
-func (i *instance) injectFaults(ctx context.Context, start time.Time) error {
-	launchOffset := i.progress.launchedAt.Sub(start)
-	for _, offset := range i.listChangeOffsets(launchOffset) {
+//
+// The network's faults begin and end on time even while the process waits for its peers. The others apply once it
+// has started, since a program cannot create its tables on a full disk.
+func (n *node) injectFaults(ctx context.Context) error {
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.Go(func() error {
+		return n.followEvents(ctx, func(_ time.Time, offset time.Duration) error {
+			n.applyNetworkFaults(offset)
+			return n.updateDirectory(offset)
+		})
+	})
+	tasks.Go(func() error {
+		select {
+		case <-n.sampler.hasStarted:
+			return n.followEvents(ctx, func(start time.Time, offset time.Duration) error { return n.applyLocalFaults(ctx, start, offset) })
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	})
+	return tasks.Wait()
+}
+
+// applyLocalFaults returns errDrained once this node's instance has left.
+func (n *node) applyLocalFaults(ctx context.Context, start time.Time, offset time.Duration) error {
+	n.disk.applyFaults(n.events, start, offset)
+	n.applyClockSteps(offset)
+	if _, leavesAt := getMembership(n.events); offset >= leavesAt {
+		return n.getActivation(n.Name).drainKernel(ctx)
+	}
+	for _, event := range n.events {
+		if event.Start == offset {
+			n.triggerFault(event)
+		}
+	}
+	return nil
+}
+
+// followEvents calls apply at each offset from the start of the load at which a fault changes something here.
+func (n *node) followEvents(ctx context.Context, apply func(start time.Time, offset time.Duration) error) error {
+	start, err := n.waitForStartTime(ctx)
+	if err != nil {
+		return err
+	}
+	for _, offset := range n.listChangeOffsets(n.launch.Time.Sub(start)) {
 		if err := process.SleepUntil(ctx, start.Add(offset)); err != nil {
 			return err
 		}
-		i.applyNetworkFaults(offset)
-		i.disk.applyFaults(i.events, offset)
-		i.applyClockSteps(offset)
-		if err := i.applyMembership(ctx, offset); err != nil {
+		if err := apply(start, offset); err != nil {
 			return err
-		}
-		for _, event := range i.events {
-			if event.Start == offset {
-				i.triggerFault(event)
-			}
 		}
 	}
 	return nil
 }
 
 // listChangeOffsets returns first and every later offset at which a fault changes something here.
-func (i *instance) listChangeOffsets(first time.Duration) []time.Duration {
+func (n *node) listChangeOffsets(first time.Duration) []time.Duration {
 	offsets := []time.Duration{first}
-	for _, event := range i.manifest.Events {
-		if event.Kind == scenario.Add || slices.Contains(event.Instances, i.Name) {
+	for index := range n.manifest.Events {
+		if event := &n.manifest.Events[index]; event.Kind == scenario.Add || event.Kind.ScalesService() || slices.Contains(n.events, event) {
 			offsets = append(offsets, max(event.Start, first), max(event.End, first))
 		}
 	}
@@ -71,60 +110,26 @@ func (i *instance) listChangeOffsets(first time.Duration) []time.Duration {
 	return slices.Compact(offsets)
 }
 
-func (i *instance) triggerFault(event *scenario.Event) {
+func (n *node) triggerFault(event *scenario.Event) {
 	switch {
 	case event.Point != "":
-		i.crash.point.Store(&event.Point)
+		n.crash.point.Store(&event.Point)
 	case event.Kind == scenario.Replay:
-		i.network.ReplayCaptures(math.MaxInt)
+		for _, opened := range n.listActivations() {
+			opened.messages.ReplayCaptures(math.MaxInt)
+		}
 	case event.Kind == scenario.PowerLoss || event.Kind == scenario.FailedSync:
-		i.disk.failNextSync(event.Kind)
+		n.disk.failNextSync(event.Kind)
 	}
 }
 
-func (i *instance) applyNetworkFaults(offset time.Duration) {
-	var active []*scenario.Event
-	for _, event := range i.events {
-		if (event.Kind == scenario.Network || event.Kind == scenario.Partition) && event.IsActive(offset) {
-			active = append(active, event)
-		}
-	}
-	// Healing and applying the same faults again would let a message through a partition.
-	if slices.Equal(active, i.networkEvents) {
-		return
-	}
-	i.networkEvents = active
-	i.network.Heal()
-	for _, event := range active {
-		for _, peer := range i.listPeers(event) {
-			for _, direction := range event.ListDirections() {
-				if event.Kind == scenario.Partition {
-					i.network.SetPartitioned(peer, direction, true)
-				} else {
-					i.network.SetFaults(peer, direction, event.Messages)
-				}
-			}
-		}
-	}
-}
-
-// listPeers returns the other ends of the links of event. The targets of a partition reach each other.
-func (i *instance) listPeers(event *scenario.Event) (peers []string) {
-	for _, peer := range i.manifest.Instances {
-		if peer.Matches(event.Peers) && (event.Kind != scenario.Partition || !slices.Contains(event.Instances, peer.Name)) {
-			peers = append(peers, peer.Name)
-		}
-	}
-	return peers
-}
-
-func (i *instance) applyClockSteps(offset time.Duration) {
+func (n *node) applyClockSteps(offset time.Duration) {
 	var total time.Duration
-	for _, event := range i.events {
+	for _, event := range n.events {
 		// A step without a length is never undone.
 		if event.IsActive(offset) || event.Start == event.End && event.Start <= offset {
 			total += event.Step
 		}
 	}
-	i.clock.offset.Store(int64(total))
+	n.clock.offset.Store(int64(total))
 }

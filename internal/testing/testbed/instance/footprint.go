@@ -18,17 +18,19 @@ type Footprint struct {
 	MemoryBytes int64
 }
 
-func (i *instance) measureFootprint(ctx context.Context) (*Footprint, error) {
-	stats, err := i.kernel.GetStats(ctx)
-	if err != nil {
-		return nil, err
-	}
+// addFootprint returns total, which may be nil, with this kernel's storage added. A kernel that does not answer
+// adds nothing.
+func (a *activation) addFootprint(ctx context.Context, total *Footprint) *Footprint {
+	stats, statsErr := a.kernel.GetStats(ctx)
 	var tableBytes int64
-	err = i.kernel.View(ctx, func(ctx context.Context, tx *callkernel.Tx) error {
+	if err := a.kernel.View(ctx, func(ctx context.Context, tx *callkernel.Tx) error {
 		return tx.QueryRowContext(ctx, kernelBytesQuery).Scan(&tableBytes)
-	})
-	return &Footprint{
-		StorageBytes: tableBytes + stats.Storage.FreeBytes + stats.Storage.WALBytes,
-		MemoryBytes:  process.GetOwnAnonymousBytes(),
-	}, err
+	}); err != nil || statsErr != nil {
+		return total
+	}
+	if total == nil {
+		total = &Footprint{MemoryBytes: process.GetOwnAnonymousBytes()}
+	}
+	total.StorageBytes += tableBytes + stats.Storage.FreeBytes + stats.Storage.WALBytes
+	return total
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"path/filepath"
 
 	"github.com/gulmarfreight/callkernel"
 	"github.com/gulmarfreight/callkernel/internal/database"
@@ -25,36 +26,76 @@ func QueryDatabase(ctx context.Context, path string, query func(*database.Tx) er
 	return nil
 }
 
-// ReadHistory passes the observations and the rows of this host's instances to recorder, and adds their
-// unfinished work to pending.
-func (m *Manifest) ReadHistory(ctx context.Context, recorder checker.Recorder, pending *checker.PendingWork) error {
-	for _, name := range m.ListLocalInstances() {
-		if err := checker.ReadLog(m.GetObservationsPath(name), recorder); err != nil {
+// Holding is an instance whose final state is on this host.
+type Holding struct{ Instance, DatabasePath string }
+
+// ListHoldings returns the instances that this host checks. A movable instance is checked in the database of its
+// last activation.
+func (m *Manifest) ListHoldings() (holdings []Holding, err error) {
+	for _, planned := range m.Instances {
+		if !m.GetService(planned.Service).HasMovableInstances() {
+			if planned.HostIndex == m.HostIndex {
+				holdings = append(holdings, Holding{planned.Name, m.Layout.DatabaseFile(planned.Name)})
+			}
+			continue
+		}
+		records, err := m.ReadActivations(planned.Name)
+		if err != nil {
+			return nil, err
+		}
+		if last := len(records) - 1; last >= 0 && (m.HostCount == 1 || records[last].IsFinal) {
+			holdings = append(holdings, Holding{planned.Name, filepath.Join(string(m.Layout), records[last].DatabasePath)})
+		}
+	}
+	return holdings, nil
+}
+
+// ReadObservations passes recorder what the activations of the instance called name observed on this host, in order.
+func (m *Manifest) ReadObservations(name string, recorder checker.Recorder) error {
+	paths, err := m.listFiles(name, observationsPrefix)
+	for _, path := range paths {
+		err = errors.Join(err, checker.ReadLog(path, recorder))
+	}
+	return err
+}
+
+// ReadHistory passes the observations and the rows of holding to recorder, and adds its unfinished work to pending.
+func (m *Manifest) ReadHistory(ctx context.Context, holding Holding, recorder checker.Recorder, pending *checker.PendingWork) error {
+	if err := m.ReadObservations(holding.Instance, recorder); err != nil {
+		return err
+	}
+	return QueryDatabase(ctx, holding.DatabasePath, func(snapshot *database.Tx) error {
+		return errors.Join(workload.ReadRows(ctx, snapshot, recorder), readPendingWork(snapshot, pending))
+	})
+}
+
+// applyResolutions resolves the calls in doubt for which the supervisor has established an outcome.
+func (n *node) applyResolutions(ctx context.Context) error {
+	for _, opened := range n.listActivations() {
+		if opened.lastSample.InDoubtCalls == 0 {
+			continue
+		}
+		var resolutions checker.Resolutions
+		if err := ReadJSON(n.manifest.GetPath(ResolutionsFile), &resolutions); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
-		if err := QueryDatabase(ctx, m.Layout.DatabaseFile(name), func(snapshot *database.Tx) error {
-			return errors.Join(workload.ReadRows(ctx, snapshot, recorder), readPendingWork(snapshot, pending))
-		}); err != nil {
+		if err := opened.resolveCalls(ctx, resolutions); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// applyResolutions resolves the calls in doubt for which the supervisor has established an outcome.
-func (i *instance) applyResolutions(ctx context.Context) error {
-	var resolutions checker.Resolutions
-	if err := ReadJSON(i.manifest.GetPath(ResolutionsFile), &resolutions); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
+func (a *activation) resolveCalls(ctx context.Context, resolutions checker.Resolutions) error {
 	for id := range resolutions {
 		// The file also lists the calls of other instances, and those that are resolved already.
-		if status, _ := i.kernel.GetStatus(ctx, id); status.State != callkernel.StateInDoubt {
+		if status, _ := a.kernel.GetStatus(ctx, id); status.State != callkernel.StateInDoubt {
 			continue
 		}
-		if err := i.kernel.ResolveCall(ctx, id, workload.NewResolution(resolutions.GetState(id))); err != nil {
+		if err := a.kernel.ResolveCall(ctx, id, workload.NewResolution(resolutions.GetState(id))); err != nil {
 			return err
 		}
+		a.resolutionCount++
 	}
 	return nil
 }

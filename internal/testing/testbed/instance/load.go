@@ -10,39 +10,46 @@ import (
 	"unsafe"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/sys/unix"
 
 	"github.com/gulmarfreight/callkernel"
 	"github.com/gulmarfreight/callkernel/internal/testing/checker"
+	"github.com/gulmarfreight/callkernel/internal/testing/loadgen"
 	"github.com/gulmarfreight/callkernel/internal/testing/testbed/process"
 	"github.com/gulmarfreight/callkernel/internal/testing/workload"
 )
 
 const (
 	defaultMaxClients = 10_000
-	reusedClientCount = 8
 	// heldCallSleep outlasts any scenario.
 	heldCallSleep = 365 * 24 * time.Hour
 )
 
 // generateLoad returns when every arrival has been started.
-func (i *instance) generateLoad(ctx context.Context, start time.Time) error {
-	cursors, err := mapCursors(i.manifest.GetPath(i.Name, "cursors"), len(i.Shares))
+func (a *activation) generateLoad(ctx context.Context) error {
+	manifest := a.node.manifest
+	start, err := a.node.waitForStartTime(ctx)
 	if err != nil {
 		return err
+	}
+	cursors := make([]uint64, len(a.Shares))
+	// The next activation of a movable instance can be on another host, and a clone runs beside its original.
+	if !a.node.service.HasMovableInstances() && a.node.launch.Clone == nil {
+		if cursors, err = mapCursors(manifest.GetPath(a.Name, "cursors"), len(a.Shares)); err != nil {
+			return err
+		}
 	}
 	if err := process.SleepUntil(ctx, start); err != nil {
 		return err
 	}
-	heldCalls, err := i.openHeldCalls(ctx)
+	heldCalls, err := a.openHeldCalls(ctx)
 	if err != nil {
 		return err
 	}
 	var loads errgroup.Group
-	for index, share := range i.Shares {
-		if share > 0 && !i.manifest.Loads[index].HoldOpen {
-			loads.Go(func() error { return i.performArrivals(ctx, index, start, &cursors[index]) })
+	for index, share := range a.Shares {
+		if share > 0 && !manifest.Loads[index].HoldOpen {
+			loads.Go(func() error { return a.performArrivals(ctx, index, start, &cursors[index]) })
 		}
 	}
 	if err := loads.Wait(); err != nil {
@@ -50,11 +57,11 @@ func (i *instance) generateLoad(ctx context.Context, start time.Time) error {
 	}
 	for _, id := range heldCalls {
 		// An earlier process may have cancelled the call longer ago than its retention.
-		if err := i.app.CancelCall(ctx, id); err != nil && !errors.Is(err, callkernel.ErrExpired) {
+		if err := a.app.CancelCall(ctx, id); err != nil && !errors.Is(err, callkernel.ErrExpired) {
 			return err
 		}
 	}
-	i.progress.hasLoadEnded.Store(true)
+	a.hasLoadEnded.Store(true)
 	return nil
 }
 
@@ -77,86 +84,68 @@ func mapCursors(path string, loadCount int) ([]uint64, error) {
 	return unsafe.Slice((*uint64)(unsafe.Pointer(&mapping[0])), loadCount), nil
 }
 
-// performArrivals is an open loop: arrivals that were due while the process was down or saturated start
-// late, and keep their scheduled time.
-func (i *instance) performArrivals(ctx context.Context, loadIndex int, start time.Time, cursor *uint64) error {
-	load, seed := &i.manifest.Loads[loadIndex], checker.HashWords(i.seed, uint64(loadIndex))
-	// The cursor has advanced if an earlier process used a plan, so no token is used twice.
-	generator, err := workload.NewGenerator(load.Mix, i.manifest.Callees[loadIndex][i.Service], checker.HashWords(seed, *cursor))
-	if err != nil {
-		return err
-	}
-	timer, err := process.NewTimer()
-	if err != nil {
-		return err
-	}
-	context.AfterFunc(ctx, func() { _ = timer.Close() })
-	clients := semaphore.NewWeighted(int64(cmp.Or(load.MaxClients, defaultMaxClients)))
-	performPlan := func(plan workload.Plan) {
-		i.app.Perform(ctx, plan)
-		i.progress.clientCount.Add(-1)
-		clients.Release(1)
-	}
-	plans := startReusedClients(performPlan)
-	defer close(plans)
-	joinsAt, leavesAt := getMembership(i.events)
-	var arrivalCount uint64
-	for offset := range load.Schedule.Arrivals(seed, i.Shares[loadIndex]) {
-		arrivalCount++
-		if arrivalCount <= *cursor || offset < joinsAt || offset >= leavesAt {
-			continue
+// performArrivals continues one load. Arrivals that were due while the instance was down or saturated start late,
+// and keep their scheduled time.
+func (a *activation) performArrivals(ctx context.Context, loadIndex int, start time.Time, cursor *uint64) (err error) {
+	manifest, stream := a.node.manifest, uint64(loadIndex+1)
+	load, seed := &manifest.Loads[loadIndex], checker.HashWords(a.seed, uint64(loadIndex))
+	// Without a cursor, the rows tell which arrivals have been committed. Either has advanced if an earlier
+	// activation committed a plan, so no token is used twice.
+	startedCount, generation := *cursor, *cursor
+	var committed workload.CommittedArrivals
+	if startedCount == 0 {
+		if committed, err = a.app.ReadCommittedArrivals(ctx, stream); err != nil {
+			return err
 		}
+		generation = uint64(committed.RowCount) << 32
+	}
+	generator, err := workload.NewGenerator(load.Mix, manifest.Callees[loadIndex][a.Service], checker.HashWords(seed, generation))
+	if err != nil {
+		return err
+	}
+	joinsAt, leavesAt := getMembership(a.node.events)
+	loop := loadgen.OpenLoop{
+		Schedule: load.Schedule, Seed: seed, Share: a.Shares[loadIndex], Start: start, MaxClients: cmp.Or(load.MaxClients, defaultMaxClients),
+		IsLean: true,
+		IsSkipped: func(arrival loadgen.Arrival) bool {
+			offset := arrival.ScheduledAt.Sub(start)
+			return arrival.Number <= startedCount || offset < joinsAt || offset >= leavesAt || committed.Includes(arrival.ScheduledAt)
+		},
+	}
+	return loop.Run(ctx, func(arrival loadgen.Arrival) func() {
 		plan := generator.NextPlan()
-		plan.ScheduledAt = start.Add(offset)
+		plan.ScheduledAt, plan.Stream = arrival.ScheduledAt, stream
 		if load.Unobserved {
 			plan.Observation = workload.ObserveNothing
 		}
-		timer.Sleep(time.Until(plan.ScheduledAt))
-		if err := clients.Acquire(ctx, 1); err != nil {
-			return err
-		}
-		*cursor = arrivalCount
-		i.progress.clientCount.Add(1)
-		select {
-		case plans <- plan:
-		default:
-			go performPlan(plan)
-		}
-	}
-	return nil
-}
-
-// startReusedClients starts goroutines that perform the plans of the returned channel. A new goroutine for
-// each plan would have to grow its stack.
-func startReusedClients(performPlan func(workload.Plan)) chan<- workload.Plan {
-	plans := make(chan workload.Plan)
-	for range reusedClientCount {
-		go func() {
-			for plan := range plans {
-				performPlan(plan)
+		*cursor = arrival.Number
+		a.clientCount.Add(1)
+		return func() {
+			defer a.clientCount.Add(-1)
+			if outcome := a.app.Perform(ctx, plan); !a.isCallee && outcome.State.IsFinal() {
+				a.markResult()
 			}
-		}()
-	}
-	return plans
+		}
+	})
 }
 
 // openHeldCalls makes the call of each hold_open load, unless an earlier process has.
-func (i *instance) openHeldCalls(ctx context.Context) (ids []callkernel.CallID, err error) {
-	path := i.manifest.GetPath(i.Name, "held-calls.json")
+func (a *activation) openHeldCalls(ctx context.Context) (ids []callkernel.CallID, err error) {
+	path := a.node.manifest.GetPath(a.Name, "held-calls.json")
 	if err := ReadJSON(path, &ids); !errors.Is(err, fs.ErrNotExist) {
 		return ids, err
 	}
-	for index, load := range i.manifest.Loads {
-		if !load.HoldOpen || i.Shares[index] == 0 {
+	for index, load := range a.node.manifest.Loads {
+		if !load.HoldOpen || a.Shares[index] == 0 {
 			continue
 		}
-		outcome := i.app.Perform(ctx, workload.Plan{
+		outcome := a.app.Perform(ctx, workload.Plan{
 			Call: workload.Call{
-				Service:  i.manifest.Callees[index][i.Service][0].Service,
+				Service:  a.node.manifest.Callees[index][a.Service][0].Service,
 				Method:   workload.MethodLong,
 				Behavior: workload.Behavior{Sleep: heldCallSleep},
 			},
-			Token:       checker.HashWords(i.seed, uint64(time.Now().UnixNano())),
+			Token:       checker.HashWords(a.seed, uint64(time.Now().UnixNano())),
 			Observation: workload.ObserveNothing,
 		})
 		if outcome.Err != nil {

@@ -4,11 +4,16 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"io/fs"
+	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/gulmarfreight/callkernel"
+	"github.com/gulmarfreight/callkernel/internal/testing/dnsserver"
 	"github.com/gulmarfreight/callkernel/internal/testing/testbed/deployment"
 	"github.com/gulmarfreight/callkernel/internal/testing/testbed/scenario"
 )
@@ -20,6 +25,10 @@ const (
 	StartTimeFile = "start-time.json"
 	// ResolutionsFile holds the checker.Resolutions of the calls in doubt.
 	ResolutionsFile = "resolutions.json"
+
+	// Each activation has a file with each of these prefixes in the subdirectory of its instance.
+	observationsPrefix = "observations"
+	activationPrefix   = "activation"
 )
 
 // Manifest describes one host's share of a run.
@@ -32,6 +41,10 @@ type Manifest struct {
 	// HistoryDirectory holds the manifest and everything else that the testbed records.
 	HistoryDirectory string
 	ProfileCPU       bool
+	// DNSAddress is that of this host's DNS server, if a service uses one.
+	DNSAddress string
+	// ListenAddresses holds the addresses of the nodes that only that server lists.
+	ListenAddresses map[string]string
 }
 
 // ReadManifest reads the manifest in historyDirectory, which may have been moved since the run.
@@ -55,12 +68,39 @@ func (m *Manifest) GetPath(elements ...string) string {
 	return filepath.Join(m.HistoryDirectory, filepath.Join(elements...))
 }
 
-// GetObservationsPath returns the path of the log of what the instance's processes observed.
-func (m *Manifest) GetObservationsPath(name string) string { return m.GetPath(name, "observations") }
+// GetObservationsPath returns the path of the log of the activation of the instance called name that was opened at
+// openedAt.
+func (m *Manifest) GetObservationsPath(name string, openedAt time.Time) string {
+	return m.GetPath(name, fmt.Sprintf("%s-%020d", observationsPrefix, openedAt.UnixNano()))
+}
 
-// ListLocalInstances returns the names of this host's instances.
-func (m *Manifest) ListLocalInstances() []string {
-	return m.ListHostInstances(m.HostIndex)
+// listFiles returns the sorted paths of the files of the instance called name that start with prefix.
+func (m *Manifest) listFiles(name, prefix string) (paths []string, err error) {
+	entries, err := os.ReadDir(m.GetPath(name))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	for _, entry := range entries {
+		if strings.HasPrefix(entry.Name(), prefix) {
+			paths = append(paths, m.GetPath(name, entry.Name()))
+		}
+	}
+	return paths, err
+}
+
+// ListLocalNodes returns this host's nodes.
+func (m *Manifest) ListLocalNodes() []scenario.Node { return m.ListHostNodes(m.HostIndex) }
+
+// FindPartlyObservedInstances returns the set of instances whose observations can be missing from the host that
+// checks them, because they can move between hosts or outlive one.
+func (m *Manifest) FindPartlyObservedInstances() map[string]bool {
+	isPartlyObserved := make(map[string]bool)
+	for _, planned := range m.Instances {
+		if service := m.GetService(planned.Service); m.HostCount > 1 && (service.IsReplicated() || service.HasMovableInstances()) {
+			isPartlyObserved[planned.Name] = true
+		}
+	}
+	return isPartlyObserved
 }
 
 // ReadStartTime returns the start of the load, or fs.ErrNotExist while that is not fixed.
@@ -78,10 +118,14 @@ func (m *Manifest) GetRunID(start time.Time) string {
 	return hex.EncodeToString(digest.Sum(nil)[:16])
 }
 
-// BuildConfig returns the kernel configuration of the instance called name.
+// BuildConfig returns the kernel configuration of the node called name.
 func (m *Manifest) BuildConfig(name string) (callkernel.Config, error) {
 	directory, err := callkernel.LoadDirectory(m.Layout.DirectoryFile())
 	config := m.Layout.BuildConfig(name, directory)
 	config.Retention, config.RetentionBytes = m.Retention, m.RetentionBytes
+	config.ListenAddress = m.ListenAddresses[name]
+	if m.DNSAddress != "" {
+		config.Resolver = dnsserver.NewResolver(m.DNSAddress)
+	}
 	return config, err
 }

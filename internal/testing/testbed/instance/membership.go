@@ -24,29 +24,25 @@ func getMembership(events []*scenario.Event) (joinsAt, leavesAt time.Duration) {
 	return joinsAt, leavesAt
 }
 
-// applyMembership hides the instances that have not been added yet, and returns errDrained once this
-// instance has left.
-func (i *instance) applyMembership(ctx context.Context, offset time.Duration) error {
-	if _, leavesAt := getMembership(i.events); offset >= leavesAt {
-		return i.drainKernel(ctx)
-	}
-	members := slices.Clone(i.allInstances)
-	for _, event := range i.manifest.Events {
-		if event.Kind == scenario.Add && offset < event.End {
-			members = slices.DeleteFunc(members, func(member callkernel.Instance) bool { return slices.Contains(event.Instances, member.Name) })
-		}
-	}
-	if len(members) == len(i.directory.ListInstances()) {
+// updateDirectory hides the other nodes that have not been added by offset or have been removed. While the load has
+// not started, it lists the nodes of add faults, as a directory does that is distributed ahead of a deployment.
+func (n *node) updateDirectory(offset time.Duration) error {
+	unlisted := n.manifest.ListUnlistedNodes(offset)
+	members := slices.DeleteFunc(slices.Clone(n.allNodes), func(member callkernel.Instance) bool {
+		return member.Name != n.Name && slices.Contains(unlisted, member.Name) &&
+			(offset >= 0 || !hasEvent(n.manifest.ListEvents(member.Name), scenario.Add))
+	})
+	if slices.Equal(members, n.config.Directory.ListInstances()) {
 		return nil
 	}
-	return i.directory.Replace(members...)
+	return n.config.Directory.Replace(members...)
 }
 
-func (i *instance) drainKernel(ctx context.Context) error {
+func (a *activation) drainKernel(ctx context.Context) error {
 	for {
 		// A client that is still at work can make a call after Drain has returned.
-		wasIdle := i.countClients() == 0
-		if err := i.kernel.Drain(ctx); err != nil {
+		wasIdle := a.countClients() == 0
+		if err := a.kernel.Drain(ctx); err != nil {
 			return err
 		}
 		if wasIdle {

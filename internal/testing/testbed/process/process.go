@@ -3,6 +3,7 @@
 package process
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -41,6 +42,8 @@ func KillSelf() {
 
 // Spec describes a child process.
 type Spec struct {
+	// Executable defaults to that of this process.
+	Executable string
 	// Args follow the executable's name.
 	Args []string
 	// Env is added to the parent's environment.
@@ -87,7 +90,7 @@ func (g *Group) Start(spec Spec) (*Process, error) {
 	}
 	defer childEnd.Close()
 
-	command := exec.Command(executable, spec.Args...)
+	command := exec.Command(cmp.Or(spec.Executable, executable), spec.Args...)
 	command.Env = append(append(os.Environ(), spec.Env...), childVariable+"=1")
 	command.Stdin, command.Stdout, command.Stderr = spec.Stdin, spec.Stdout, spec.Stderr
 	command.ExtraFiles = []*os.File{childEnd, g.lockFile}

@@ -15,6 +15,8 @@ const (
 	// throttlePeriod is the time whose share a limited process may use at once. A shorter one would spend much
 	// of a small share on stopping and waking threads. A container's CPU limit has a period of 100 ms.
 	throttlePeriod = 50 * time.Millisecond
+	// stopDelay lets the threads of a process end the writes that they were in when SIGSTOP arrived.
+	stopDelay = 10 * time.Millisecond
 )
 
 // stopReason is a set of reasons for which a process is stopped. It runs when the set is empty.
@@ -23,6 +25,7 @@ type stopReason uint8
 const (
 	stoppedByPause stopReason = 1 << iota
 	stoppedByThrottle
+	stoppedByCaller
 )
 
 // Pause stops the process with SIGSTOP.
@@ -30,6 +33,14 @@ func (p *Process) Pause() { p.setStopped(stoppedByPause, true) }
 
 // Resume ends a Pause.
 func (p *Process) Resume() { p.setStopped(stoppedByPause, false) }
+
+// RunWhileStopped calls action while the process writes nothing.
+func (p *Process) RunWhileStopped(action func() error) error {
+	p.setStopped(stoppedByCaller, true)
+	defer p.setStopped(stoppedByCaller, false)
+	time.Sleep(stopDelay)
+	return action()
+}
 
 func (p *Process) setStopped(reason stopReason, isStopped bool) {
 	p.stopMutex.Lock()

@@ -9,6 +9,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/gulmarfreight/callkernel/internal/testing/checker"
 	"github.com/gulmarfreight/callkernel/internal/testing/testbed/histogram"
 	"github.com/gulmarfreight/callkernel/internal/testing/testbed/process"
 )
@@ -26,6 +27,10 @@ const (
 // Calls holds the fields that scenarios and benchmarks share. Embed it to add others.
 type Calls struct {
 	Violations int64 `json:"violations"`
+	Replicas   int   `json:"replicas"`
+	// CommitsLost includes those that the loss of a single copy explains.
+	CommitsLost  int64 `json:"commits_lost"`
+	CallsInDoubt int64 `json:"calls_in_doubt"`
 
 	CallsOffered    int64 `json:"calls_offered"`
 	CallsCommitted  int64 `json:"calls_committed"`
@@ -53,6 +58,13 @@ type Measurements struct {
 	// Deliveries counts the call messages that callees received, duplicates included.
 	Deliveries int64
 	Overhead   *histogram.Histogram
+}
+
+// SetCounts copies the totals of a checked history.
+func (c *Calls) SetCounts(check *checker.Report) {
+	c.Violations, c.CommitsLost, c.CallsInDoubt = check.ViolationCount, check.LostCommits+check.LostCalls+check.LostEffects, check.InDoubt
+	c.CallsOffered, c.CallsCommitted, c.CallsRefused = check.Offered, check.Committed, check.Refused
+	c.CallsDone, c.CallsFailed, c.CallsCancelled, c.CallsUnfinished = check.Done, check.Failed, check.Cancelled, check.Unfinished
 }
 
 // CountFinished returns the number of calls that reached a final state.

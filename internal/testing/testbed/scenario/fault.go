@@ -31,17 +31,25 @@ const (
 	EmptyDisk      Kind = "empty_disk"
 	MovedDatabase  Kind = "moved_database"
 	Clone          Kind = "clone"
+	Destroy        Kind = "destroy"
+	Rollback       Kind = "rollback"
+	BitFlip        Kind = "bit_flip"
+	AddNode        Kind = "add_node"
+	RemoveNode     Kind = "remove_node"
+	Upgrade        Kind = "upgrade"
 	// External injects nothing. It declares a fault that something other than the testbed causes.
 	External Kind = "external"
 )
 
 type kindRule struct {
-	// stopsProcess kinds never overlap on one instance.
+	// stopsProcess kinds never overlap on one node.
 	stopsProcess bool
 	// selectsOne kinds have a default count of 1 instead of all targets.
 	selectsOne bool
 	// needsLength kinds have no effect without "for" or "until".
 	needsLength bool
+	// needsReplicas kinds lose or damage a disk, and no operator steps in.
+	needsReplicas bool
 }
 
 var kindRules = map[Kind]kindRule{
@@ -64,16 +72,34 @@ var kindRules = map[Kind]kindRule{
 	EmptyDisk:      {stopsProcess: true, selectsOne: true},
 	MovedDatabase:  {stopsProcess: true, selectsOne: true},
 	Clone:          {selectsOne: true, needsLength: true},
+	Destroy:        {stopsProcess: true, selectsOne: true, needsReplicas: true},
+	Rollback:       {stopsProcess: true, selectsOne: true, needsReplicas: true},
+	BitFlip:        {stopsProcess: true, selectsOne: true, needsReplicas: true},
+	AddNode:        {stopsProcess: true, selectsOne: true},
+	RemoveNode:     {stopsProcess: true, selectsOne: true},
+	Upgrade:        {stopsProcess: true, needsLength: true},
 	External:       {needsLength: true},
 }
 
-// StopsProcess reports whether the instance's process is absent or paused during a fault of this kind.
+// StopsProcess reports whether the node's process is absent or paused during a fault of this kind.
 func (k Kind) StopsProcess() bool { return kindRules[k].stopsProcess }
 
 // ReplacesDatabase reports whether a fault of this kind swaps the instance's database file.
 func (k Kind) ReplacesDatabase() bool {
 	return k == OldSnapshot || k == EmptyDisk || k == MovedDatabase
 }
+
+// ChangesDisk reports whether a fault of this kind replaces, deletes or damages the node's files.
+func (k Kind) ChangesDisk() bool { return k.ReplacesDatabase() || kindRules[k].needsReplicas }
+
+// DelaysStart reports whether an event of this kind is the absence of a node until it is added.
+func (k Kind) DelaysStart() bool { return k == Add || k == AddNode }
+
+// RestartsInTurn reports whether a fault of this kind shuts down and restarts one target after another.
+func (k Kind) RestartsInTurn() bool { return k == RollingRestart || k == Upgrade }
+
+// ScalesService reports whether a fault of this kind changes the nodes among which instances are divided.
+func (k Kind) ScalesService() bool { return k == AddNode || k == RemoveNode }
 
 var directions = map[string][]netfault.Direction{
 	"":         {netfault.Outbound, netfault.Inbound},
@@ -85,7 +111,7 @@ var directions = map[string][]netfault.Direction{
 // Fault is one fault, or a series of them if Every is set.
 type Fault struct {
 	Kind Kind `yaml:"kind"`
-	// Targets names services and instances. Count of them are drawn for each occurrence.
+	// Targets names services and nodes. Count of them are drawn for each occurrence.
 	Targets []string `yaml:"targets"`
 	Count   int      `yaml:"count"`
 
@@ -104,15 +130,17 @@ type Fault struct {
 	Share       float64          `yaml:"share"`
 	SnapshotAge time.Duration    `yaml:"snapshot_age"`
 	InPlace     bool             `yaml:"in_place"`
+	// SchemaVersion is that of the build which a rolling restart deploys.
+	SchemaVersion int `yaml:"schema_version"`
 }
 
 // ListDirections returns the directions, as seen from a target, in which the fault applies.
 func (f *Fault) ListDirections() []netfault.Direction { return directions[f.Direction] }
 
-// excludes reports whether faults of the two kinds cannot overlap on one instance.
+// excludes reports whether faults of the two kinds cannot overlap on one node.
 func (k Kind) excludes(other Kind) bool {
 	if k == Clone {
-		return other == Clone || other == Add || other == Drain || other.ReplacesDatabase()
+		return other == Clone || other.DelaysStart() || other == Drain || other == RemoveNode || other.ChangesDisk()
 	}
 	return k == SlowCPU && other == SlowCPU || k.StopsProcess() && other.StopsProcess()
 }

@@ -13,48 +13,60 @@ import (
 const keySampleCount = 20_000
 
 type host struct {
-	index, instanceCount int
-	serviceCounts        map[string]int
-	callRate             float64
+	index, nodeCount int
+	serviceCounts    map[string]int
+	callRate         float64
 }
 
-// PlaceInstances assigns each instance to one of hostCount hosts, as a scheduler does that knows the
-// instances' load but not the hosts' speed. Hosts get equal numbers of instances, each service is spread
-// over them, and the busiest remaining instance goes to the least busy host.
-func (p *Plan) PlaceInstances(hostCount int) error {
+// PlaceNodes assigns each node to one of hostCount hosts, as a scheduler does that knows the nodes' load but not
+// the hosts' speed. Hosts get equal numbers of nodes, each service is spread over them, and the busiest remaining
+// node goes to the least busy host.
+func (p *Plan) PlaceNodes(hostCount int) error {
 	rates, err := p.estimateCallRates()
 	if err != nil {
 		return err
 	}
-	hosts, instances := make([]*host, hostCount), make([]*Instance, len(p.Instances))
+	for _, service := range p.Services {
+		if service.Nodes > 0 {
+			divideRates(rates, p.SelectInstances([]string{service.Name}), p.SelectNodes([]string{service.Name}))
+		}
+	}
+	hosts, nodes := make([]*host, hostCount), make([]*Node, len(p.Nodes))
 	for index := range hosts {
 		hosts[index] = &host{index: index, serviceCounts: map[string]int{}}
 	}
-	for index := range instances {
-		instances[index] = &p.Instances[index]
+	for index := range nodes {
+		nodes[index] = &p.Nodes[index]
 	}
-	slices.SortStableFunc(instances, func(a, b *Instance) int { return cmp.Compare(rates[b.Name], rates[a.Name]) })
-	for _, instance := range instances {
+	slices.SortStableFunc(nodes, func(a, b *Node) int { return cmp.Compare(rates[b.Name], rates[a.Name]) })
+	hostIndexes := make(map[string]int)
+	for _, node := range nodes {
 		best := slices.MinFunc(hosts, func(a, b *host) int {
-			return cmp.Or(a.instanceCount-b.instanceCount,
-				a.serviceCounts[instance.Service]-b.serviceCounts[instance.Service], cmp.Compare(a.callRate, b.callRate))
+			return cmp.Or(a.nodeCount-b.nodeCount, a.serviceCounts[node.Service]-b.serviceCounts[node.Service], cmp.Compare(a.callRate, b.callRate))
 		})
-		best.instanceCount++
-		best.serviceCounts[instance.Service]++
-		best.callRate += rates[instance.Name]
-		instance.HostIndex = best.index
+		best.nodeCount++
+		best.serviceCounts[node.Service]++
+		best.callRate += rates[node.Name]
+		node.HostIndex, hostIndexes[node.Name] = best.index, best.index
+	}
+	for index, instance := range p.Instances {
+		p.Instances[index].HostIndex = hostIndexes[instance.Name]
 	}
 	return nil
 }
 
-// ListHostInstances returns the names of the instances that run on a host.
-func (p *Plan) ListHostInstances(hostIndex int) (names []string) {
-	for _, instance := range p.Instances {
-		if instance.HostIndex == hostIndex {
-			names = append(names, instance.Name)
+// divideRates gives each of nodes an equal part of the rates of instances.
+func divideRates(rates map[string]float64, instances, nodes []string) {
+	for _, instance := range instances {
+		for _, node := range nodes {
+			rates[node] += rates[instance] / float64(len(nodes))
 		}
 	}
-	return names
+}
+
+// ListHostNodes returns the nodes that run on a host.
+func (p *Plan) ListHostNodes(hostIndex int) []Node {
+	return slices.DeleteFunc(slices.Clone(p.Nodes), func(node Node) bool { return node.HostIndex != hostIndex })
 }
 
 // estimateCallRates returns, by instance name, the calls made and received per second at the peak of all loads.

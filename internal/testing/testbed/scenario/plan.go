@@ -5,17 +5,23 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
-	"strconv"
 
 	"github.com/gulmarfreight/callkernel/internal/testing/workload"
 )
 
-// Instance is one instance of a plan.
+// Instance is one database of a plan, with its share of the load.
 type Instance struct {
 	Name, Service string
 	// Shares holds the instance's fraction of each load.
 	Shares []float64
-	// HostIndex is 0 until PlaceInstances is called.
+	// HostIndex is that of the node with the instance's name, or 0 if there is none.
+	HostIndex int
+}
+
+// Node is one process of a plan.
+type Node struct {
+	Name, Service string
+	// HostIndex is 0 until PlaceNodes is called.
 	HostIndex int
 }
 
@@ -25,6 +31,8 @@ type Plan struct {
 
 	Seed      uint64
 	Instances []Instance
+	// Nodes includes those that a fault adds.
+	Nodes []Node
 	// Callees holds, for each load, the services that each calling service uses.
 	Callees []map[string][]workload.Target
 	// Events are sorted by Start.
@@ -33,7 +41,7 @@ type Plan struct {
 
 // NewPlan expands scenario.
 func NewPlan(scenario *Scenario, seed uint64) (*Plan, error) {
-	plan := &Plan{Scenario: *scenario, Seed: seed, Instances: listInstances(scenario)}
+	plan := &Plan{Scenario: *scenario, Seed: seed, Instances: scenario.listInstances(), Nodes: scenario.listInitialNodes()}
 	random := rand.New(rand.NewPCG(seed, 0))
 	for _, load := range scenario.Loads {
 		plan.drawShares(&load, random)
@@ -42,27 +50,52 @@ func NewPlan(scenario *Scenario, seed uint64) (*Plan, error) {
 	return plan, plan.drawEvents(random)
 }
 
-func formatInstanceName(service Service, number int) string {
-	return service.Name + "-" + strconv.Itoa(number)
-}
-
-func listInstances(scenario *Scenario) (instances []Instance) {
-	for _, service := range scenario.Services {
+func (s *Scenario) listInstances() (instances []Instance) {
+	for _, service := range s.Services {
 		for index := range service.Instances {
-			instances = append(instances, Instance{Name: formatInstanceName(service, index+1), Service: service.Name})
+			instances = append(instances, Instance{Name: service.GetInstanceName(index), Service: service.Name})
 		}
 	}
 	return instances
 }
 
+func (s *Scenario) listInitialNodes() (nodes []Node) {
+	for _, service := range s.Services {
+		for index := range service.CountInitialNodes() {
+			nodes = append(nodes, Node{Name: service.getNodeName(index), Service: service.Name})
+		}
+	}
+	return nodes
+}
+
+// matchesSelector reports whether selector is empty, or has name or service.
+func matchesSelector(selector []string, name, service string) bool {
+	return len(selector) == 0 || slices.Contains(selector, name) || slices.Contains(selector, service)
+}
+
 // Matches reports whether selector is empty, or names the instance or its service.
 func (i Instance) Matches(selector []string) bool {
-	return len(selector) == 0 || slices.Contains(selector, i.Name) || slices.Contains(selector, i.Service)
+	return matchesSelector(selector, i.Name, i.Service)
+}
+
+// Matches reports whether selector is empty, or names the node or its service.
+func (n Node) Matches(selector []string) bool { return matchesSelector(selector, n.Name, n.Service) }
+
+// SelectNodes returns the names of the nodes that match selector.
+func (p *Plan) SelectNodes(selector []string) []string { return selectNodes(p.Nodes, selector) }
+
+func selectNodes(nodes []Node, selector []string) (names []string) {
+	for _, node := range nodes {
+		if node.Matches(selector) {
+			names = append(names, node.Name)
+		}
+	}
+	return names
 }
 
 // SelectInstances returns the names of the instances that match selector.
-func (s *Scenario) SelectInstances(selector []string) (names []string) {
-	for _, instance := range listInstances(s) {
+func (p *Plan) SelectInstances(selector []string) (names []string) {
+	for _, instance := range p.Instances {
 		if instance.Matches(selector) {
 			names = append(names, instance.Name)
 		}
@@ -70,9 +103,30 @@ func (s *Scenario) SelectInstances(selector []string) (names []string) {
 	return names
 }
 
+// GetNode returns the node called name.
+func (p *Plan) GetNode(name string) (Node, bool) {
+	index := slices.IndexFunc(p.Nodes, func(node Node) bool { return node.Name == name })
+	if index < 0 {
+		return Node{}, false
+	}
+	return p.Nodes[index], true
+}
+
+// IsCallee reports whether any load calls service.
+func (p *Plan) IsCallee(service string) bool {
+	for _, callees := range p.Callees {
+		for _, targets := range callees {
+			if slices.ContainsFunc(targets, func(target workload.Target) bool { return target.Service == service }) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 func (s *Scenario) selectServices(selector []string) []Service {
 	return slices.DeleteFunc(slices.Clone(s.Services), func(service Service) bool {
-		return !Instance{Service: service.Name}.Matches(selector)
+		return !matchesSelector(selector, service.Name, service.Name)
 	})
 }
 

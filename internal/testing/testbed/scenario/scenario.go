@@ -1,5 +1,5 @@
-// Package scenario reads scenario files, and expands a scenario and a seed into a [Plan] of instances
-// and fault events. Every host of a run derives the same plan, so none needs a controller.
+// Package scenario reads scenario files, and expands a scenario and a seed into a [Plan] of nodes,
+// instances and fault events. Every host of a run derives the same plan, so none needs a controller.
 package scenario
 
 import (
@@ -31,14 +31,6 @@ type Scenario struct {
 	Services       []Service     `yaml:"services"`
 	Loads          []Load        `yaml:"loads"`
 	Faults         []Fault       `yaml:"faults"`
-}
-
-// Service is a set of instances named NAME-1, NAME-2 and so on.
-type Service struct {
-	Name        string `yaml:"name"`
-	Instances   int    `yaml:"instances"`
-	Keyed       bool   `yaml:"keyed"`
-	Concurrency int    `yaml:"concurrency"`
 }
 
 // Load is a stream of arrivals that is divided among the instances of the calling services.

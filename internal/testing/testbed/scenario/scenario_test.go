@@ -3,6 +3,7 @@ package scenario
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -70,12 +71,12 @@ func TestBuiltInPlansDependOnlyOnTheSeed(t *testing.T) {
 
 func TestHostsShareTheInstancesAndTheLoad(t *testing.T) {
 	plan := buildPlan(t, "fleet", 1)
-	require.NoError(t, plan.PlaceInstances(100))
+	require.NoError(t, plan.PlaceNodes(100))
 	rates, err := plan.estimateCallRates()
 	require.NoError(t, err)
 	var names []string
 	for hostIndex := range 100 {
-		local, hostRate := plan.ListHostInstances(hostIndex), 0.0
+		local, hostRate := selectNodes(plan.ListHostNodes(hostIndex), nil), 0.0
 		for _, name := range local {
 			hostRate += rates[name]
 		}
@@ -83,7 +84,7 @@ func TestHostsShareTheInstancesAndTheLoad(t *testing.T) {
 		require.Len(t, local, 6)
 		names = append(names, local...)
 	}
-	require.ElementsMatch(t, plan.SelectInstances(nil), names)
+	require.ElementsMatch(t, plan.SelectNodes(nil), names)
 	totalShare := 0.0
 	for _, instance := range plan.Instances {
 		totalShare += instance.Shares[0]
@@ -104,7 +105,63 @@ func TestStoppedInstancesAreNotDrawnAgain(t *testing.T) {
 	require.Equal(t, 20*time.Second, plan.Loads[0].Schedule[0].Duration)
 	require.Len(t, plan.Events, 1+12, "the interval of a series is not scaled")
 	for _, kill := range plan.Events[1:] {
-		require.Len(t, kill.Instances, 1)
-		require.Contains(t, kill.Instances[0], "booking")
+		require.Len(t, kill.Nodes, 1)
+		require.Contains(t, kill.Nodes[0], "booking")
+	}
+}
+
+func TestReplicaCountFollowsTheFlagWithinTheNodeCount(t *testing.T) {
+	for flag, expected := range map[int][]int{1: {1, 1, 1, 3}, 3: {1, 3, 3, 3}, 5: {1, 3, 5, 3}} {
+		scenario := Scenario{Services: []Service{{Instances: 2}, {Instances: 32, Nodes: 4}, {Instances: 6}, {Instances: 6, Replicas: 3}}}
+		require.NoError(t, scenario.SetDefaultReplicas(flag))
+		for index, service := range scenario.Services {
+			require.Equal(t, expected[index], service.GetReplicaCount(), "service %d with --replicas %d", index, flag)
+		}
+	}
+	require.ErrorContains(t, new(Scenario).SetDefaultReplicas(2), "expected one of [1 3 5]")
+}
+
+const scalablePrefix = `duration: 10s
+services:
+  - {name: booking, instances: 2}
+  - {name: docks, instances: 3}
+  - {name: trucks, instances: 8, nodes: 3}
+loads:
+  - {rate: 100}
+faults:
+`
+
+func TestScalingNamesNewNodesAndRemovesTheNewestFirst(t *testing.T) {
+	scenario, err := readText(t, scalablePrefix+`  - {kind: kill, targets: [trucks], count: 3, at: 1s, every: 100ms}
+  - {kind: remove_node, targets: [trucks], at: 5s}
+  - {kind: add_node, targets: [trucks], at: 2s, every: 2s, until: 7s}`)
+	require.NoError(t, err)
+	plan, err := NewPlan(scenario, 1)
+	require.NoError(t, err)
+	require.Equal(t, []string{"trucks-4", "trucks-5", "trucks-6"}, plan.ListUnlistedNodes(0))
+	require.Equal(t, []string{"trucks-5"}, plan.ListUnlistedNodes(7*time.Second))
+	require.Contains(t, plan.SelectInstances([]string{"trucks"}), "trucks.7")
+	for _, event := range plan.Events {
+		for _, name := range event.Nodes {
+			require.True(t, event.Kind != Kill || !slices.Contains(plan.ListUnlistedNodes(event.Start), name), "%s at %s", name, event.Start)
+		}
+	}
+}
+
+func TestFaultsThatDoNotSuitTheirServiceAreRefused(t *testing.T) {
+	for fault, expected := range map[string]string{
+		"{kind: destroy, for: 1s}":                                    `needs replicas, but service "booking" has one copy`,
+		"{kind: destroy, targets: [docks-1]}":                         `needs "for"`,
+		"{kind: empty_disk, targets: [trucks]}":                       "run only their own instance",
+		"{kind: add_node, targets: [docks]}":                          `exactly one service, which sets "nodes"`,
+		"{kind: remove_node, targets: [trucks]}":                      "fewer nodes than its 3 replicas",
+		"{kind: rolling_restart, for: 1s, schema_version: 2}":         "has a schema_version",
+		"{kind: add_node, targets: [trucks], count: 99, every: 10ms}": "more than the limit",
+	} {
+		scenario, err := readText(t, scalablePrefix+"  - "+fault)
+		if err == nil {
+			_, err = NewPlan(scenario, 1)
+		}
+		require.ErrorContains(t, err, expected)
 	}
 }

@@ -27,7 +27,7 @@ type validator struct {
 	file *yamlfile.File
 	// path locates the current list element in file.
 	path []any
-	// services maps each service and instance name to its service.
+	// services maps each service and node name to its service.
 	services map[string]Service
 	err      error
 }
@@ -44,7 +44,7 @@ func validateScenario(scenario *Scenario, file *yamlfile.File) error {
 	instanceCount := 0
 	for index, service := range v.Services {
 		v.path = []any{"services", index}
-		instanceCount += service.Instances
+		instanceCount += max(service.Instances, service.Nodes)
 		v.requireThat(instanceCount <= maxInstances, "instances", "the total exceeds the limit of %d", maxInstances)
 		v.validateService(service)
 	}
@@ -82,13 +82,21 @@ func (v *validator) validateService(service Service) {
 	v.recordError("name", base.ValidateName("service", service.Name))
 	requireRange(v, "instances", service.Instances, 1, base.ShardCount)
 	requireRange(v, "concurrency", service.Concurrency, 0, 1_000_000)
-	for number := 0; number <= service.Instances && v.err == nil; number++ {
+	requireRange(v, "nodes", service.Nodes, 0, base.ShardCount)
+	requireRange(v, "filler_bytes", service.FillerBytes, 0, 1<<40)
+	v.requireThat(!service.DNS || service.Nodes >= DefaultReplicaCount, "dns", `needs at least %d "nodes"`, DefaultReplicaCount)
+	if service.Replicas != 0 {
+		v.recordError("replicas", ValidateReplicaCount(service.Replicas))
+		v.requireThat(service.Replicas <= service.CountInitialNodes(), "replicas", "%d replicas need as many nodes, but there are %d",
+			service.Replicas, service.CountInitialNodes())
+	}
+	for index := -1; index < service.CountInitialNodes() && v.err == nil; index++ {
 		name := service.Name
-		if number > 0 {
-			name = formatInstanceName(service, number)
+		if index >= 0 {
+			name = service.getNodeName(index)
 		}
 		_, isTaken := v.services[name]
-		v.requireThat(!isTaken, "name", "%q already names a service or an instance", name)
+		v.requireThat(!isTaken, "name", "%q already names a service or a node", name)
 		v.services[name] = service
 	}
 }
@@ -103,6 +111,9 @@ func (v *validator) validateLoad(load *Load) {
 	requireRange(v, "rate", load.Rate, 0, maxRate)
 	sources := slices.DeleteFunc([]bool{load.Rate > 0, len(load.Schedule) > 0, load.HoldOpen}, func(isSet bool) bool { return !isSet })
 	v.requireThat(len(sources) == 1, "rate", "a load needs exactly one of rate, schedule and hold_open")
+	for _, caller := range v.selectServices(load.From) {
+		v.requireThat(!load.HoldOpen || caller.Nodes == 0 && !caller.Failover, "hold_open", `service %q sets "nodes" or "failover"`, caller.Name)
+	}
 	requireRange(v, "dependencies", load.Dependencies, 0, len(v.Services))
 	requireRange(v, "caller_skew", load.CallerSkew, 0, 5)
 	requireRange(v, "max_clients", load.MaxClients, 0, 1_000_000)
@@ -121,16 +132,22 @@ func (v *validator) validateFault(fault *Fault) {
 	rule, isKnown := kindRules[fault.Kind]
 	v.requireThat(isKnown, "kind", "%q is not one of %v", fault.Kind, slices.Sorted(maps.Keys(kindRules)))
 	for _, name := range fault.Targets {
-		v.requireThat(v.services[name].Name != "", "targets", "%q is neither a service nor an instance", name)
+		v.requireThat(v.services[name].Name != "", "targets", "%q is neither a service nor a node", name)
 	}
 	for _, name := range fault.Peers {
-		v.requireThat(v.services[name].Name != "", "peers", "%q is neither a service nor an instance", name)
+		v.requireThat(v.services[name].Name != "", "peers", "%q is neither a service nor a node", name)
 	}
 	if v.err != nil {
 		return
 	}
-	targets := v.SelectInstances(fault.Targets)
-	requireRange(v, "count", fault.Count, 0, len(targets))
+	targets := selectNodes(v.listInitialNodes(), fault.Targets)
+	if fault.Kind.ScalesService() {
+		requireRange(v, "count", fault.Count, 0, base.ShardCount)
+		isScalable := len(fault.Targets) == 1 && v.services[fault.Targets[0]].Name == fault.Targets[0] && v.services[fault.Targets[0]].Nodes > 0
+		v.requireThat(isScalable, "targets", `%s needs exactly one service, which sets "nodes"`, fault.Kind)
+	} else {
+		requireRange(v, "count", fault.Count, 0, len(targets))
+	}
 	if fault.Kind == Add || fault.Kind == Drain {
 		for _, name := range targets {
 			v.requireThat(!v.services[name].Keyed, "targets", "%s needs unkeyed services, but instance %q owns shards", fault.Kind, name)
@@ -164,7 +181,8 @@ func (v *validator) validateParameters(fault *Fault) {
 		{"step", fault.Step != 0, true, []Kind{ClockStep}},
 		{"sync_delay", fault.SyncDelay != 0, true, []Kind{SlowDisk}},
 		{"share", fault.Share != 0, true, []Kind{SlowCPU}},
-		{"snapshot_age", fault.SnapshotAge != 0, true, []Kind{OldSnapshot, Clone}},
+		{"snapshot_age", fault.SnapshotAge != 0, true, []Kind{OldSnapshot, Rollback, Clone}},
+		{"schema_version", fault.SchemaVersion != 0, false, []Kind{RollingRestart}},
 		{"in_place", fault.InPlace, false, []Kind{OldSnapshot}},
 	} {
 		if slices.Contains(parameter.kinds, fault.Kind) {
@@ -180,6 +198,7 @@ func (v *validator) validateParameters(fault *Fault) {
 	if fault.Kind == SlowCPU {
 		requireRange(v, "share", fault.Share, minCPUShare, 1)
 	}
+	requireRange(v, "schema_version", fault.SchemaVersion, 0, 1000)
 	requireRange(v, "snapshot_age", fault.SnapshotAge, 0, fault.At)
 	v.recordError("messages", fault.Messages.Validate())
 }

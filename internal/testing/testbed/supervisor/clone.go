@@ -5,23 +5,26 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
+	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/testing/testbed/instance"
 	"github.com/gulmarfreight/callkernel/internal/testing/testbed/process"
 	"github.com/gulmarfreight/callkernel/internal/testing/testbed/scenario"
 )
 
-// CloneCommand is the subcommand that must decode its argument as an instance.Clone and run it.
+// CloneCommand is the subcommand that must decode its argument as an instance.Launch and run it.
 const CloneCommand = "clone"
 
-// runClones runs the instance's clones in turn, while followTimeline keeps the original running.
+// runClones runs the node's clones in turn, while followTimeline keeps the original running.
 func (m *member) runClones(ctx context.Context) error {
 	for index, event := range m.events {
 		if event.Kind != scenario.Clone {
 			continue
 		}
-		if err := m.runClone(ctx, event, m.manifest.Layout.InstanceFile(m.name, fmt.Sprintf("clone-%d.db", index))); err != nil {
+		if err := m.runClone(ctx, event, m.manifest.Layout.InstanceFile(m.name, fmt.Sprintf("clone-%d", index))); err != nil {
 			return m.wrapFaultError(event, err)
 		}
 	}
@@ -29,31 +32,44 @@ func (m *member) runClones(ctx context.Context) error {
 	return nil
 }
 
-func (m *member) runClone(ctx context.Context, event *scenario.Event, path string) error {
+func (m *member) runClone(ctx context.Context, event *scenario.Event, directory string) (err error) {
 	if err := m.waitForOffset(ctx, max(event.Start-event.SnapshotAge, 0)); err != nil {
 		return err
 	}
-	if _, err := backUpDatabase(ctx, m.manifest.Layout.DatabaseFile(m.name), path); err != nil {
-		return err
-	}
-	process.Sleep(ctx, event.SnapshotAge)
-	clone := instance.Clone{HistoryDirectory: m.HistoryDirectory, Name: m.name, DatabasePath: path, Duration: event.End - event.Start}
+	original := m.manifest.Layout.DatabaseFile(m.name)
+	clone := instance.Clone{DatabasePath: filepath.Join(directory, filepath.Base(original)), Duration: event.End - event.Start}
 	if len(event.Peers) > 0 {
-		clone.UnreachablePeers = m.Plan.SelectInstances(event.Peers)
+		clone.UnreachablePeers = m.Plan.SelectNodes(event.Peers)
 	}
-	argument, err := json.Marshal(clone)
+	if err = os.MkdirAll(directory, 0o700); err == nil && m.service.IsReplicated() {
+		err = m.copyDisk(directory)
+	} else if err == nil {
+		_, err = backUpDatabase(ctx, original, clone.DatabasePath)
+	}
 	if err != nil {
 		return err
 	}
-	var mode, log strings.Builder
-	child, err := m.processes.Start(process.Spec{Args: []string{CloneCommand, string(argument)}, Stdout: &mode, Stderr: &log})
+	process.Sleep(ctx, event.SnapshotAge)
+	argument, err := json.Marshal(instance.Launch{HistoryDirectory: m.HistoryDirectory, Name: m.name, Time: time.Now(), Clone: &clone})
+	if err != nil {
+		return err
+	}
+	var output strings.Builder
+	logPath := m.manifest.GetPath(m.name, "clone-stderr.log")
+	child, err := m.processes.StartWithLog(process.Spec{Args: []string{CloneCommand, string(argument)}, Stdout: &output}, logPath)
 	if err != nil {
 		return err
 	}
 	defer context.AfterFunc(ctx, child.Kill)()
-	if err := child.Wait(); err != nil {
-		return cmp.Or(ctx.Err(), fmt.Errorf("%w\n%s", err, &log))
+	if m.service.IsReplicated() {
+		// The clone may wait, serve or be refused. The history shows whether it broke a guarantee.
+		defer time.AfterFunc(clone.Duration, child.Kill).Stop()
+		m.printLine("the clone of %s has ended: %v", m.name, child.Wait())
+		return ctx.Err()
 	}
-	m.printLine("the clone of %s committed nothing and ended %s", m.name, &mode)
+	if err := child.Wait(); err != nil {
+		return cmp.Or(ctx.Err(), fmt.Errorf("%w; see %s", err, logPath))
+	}
+	m.printLine("the clone of %s committed nothing and ended %s", m.name, &output)
 	return nil
 }

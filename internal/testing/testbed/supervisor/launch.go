@@ -20,6 +20,9 @@ const InstanceCommand = "instance"
 // signalledStatus is the exit status that os/exec reports for a process that a signal ended.
 const signalledStatus = -1
 
+// signalReadyTimeout is the age from which a process handles SIGTERM, even if it still waits for its replicas.
+const signalReadyTimeout = 5 * time.Second
+
 // exitRule reports whether an exit is the expected one.
 type exitRule func(status int, last *instance.Sample) bool
 
@@ -33,20 +36,26 @@ func exitsByFault(status int, last *instance.Sample) bool {
 
 func (m *member) getLogPath() string { return m.manifest.GetPath(m.name, "stderr.log") }
 
-func (m *member) launchProcess() (err error) {
-	record := &ProcessRecord{Instance: m.name, LaunchedAt: time.Now()}
+func (m *member) launchProcess() error {
+	record := &ProcessRecord{Node: m.name, LaunchedAt: time.Now()}
 	m.record = record
 	m.runLocked(func() { m.ledger.Processes, m.isAbsent = append(m.ledger.Processes, record), false })
-	m.process, err = m.processes.StartWithLog(process.Spec{
+	spec := process.Spec{
 		Args: []string{InstanceCommand, m.HistoryDirectory, m.name, record.LaunchedAt.Format(time.RFC3339Nano)},
-		// Each instance gets its share of the cores, as it would in a container.
+		// Each node gets its share of the cores, as it would in a container.
 		Env:    []string{fmt.Sprint("GOMAXPROCS=", min(runtime.GOMAXPROCS(0), max(2, runtime.GOMAXPROCS(0)/len(m.members))))},
 		Stdout: process.NewJSONLineWriter(func(sample instance.Sample) { m.recordSample(record, sample) }),
-	}, m.getLogPath())
-	if err == nil {
-		m.limitCPU(m.process)
 	}
-	return err
+	if m.isOld {
+		spec.Executable = m.OldExecutable
+	}
+	child, err := m.processes.StartWithLog(spec, m.getLogPath())
+	if err != nil {
+		return err
+	}
+	m.runLocked(func() { m.process = child })
+	m.limitCPU(child)
+	return nil
 }
 
 // limitCPU applies the slow_cpu faults to child, in the background.
@@ -76,8 +85,10 @@ func (m *member) recordSample(record *ProcessRecord, sample instance.Sample) {
 }
 
 func (m *member) killProcess() {
-	m.process.Kill()
-	m.recordExit(exitsByFault)
+	if m.process != nil {
+		m.process.Kill()
+		m.recordExit(exitsByFault)
+	}
 }
 
 func (m *member) terminateProcess(ctx context.Context) {
@@ -86,9 +97,11 @@ func (m *member) terminateProcess(ctx context.Context) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, processTimeout)
 	defer cancel()
-	// A process that has not started yet may not handle SIGTERM.
-	m.waitForStart(ctx)
-	_ = m.process.Terminate(ctx) // recordExit judges the status.
+	// A process that was just launched may not handle SIGTERM yet.
+	startContext, cancelStart := context.WithDeadline(ctx, m.record.LaunchedAt.Add(signalReadyTimeout))
+	defer cancelStart()
+	m.waitForStart(startContext)
+	_ = m.process.Terminate(ctx) // recordExit checks the status.
 	m.recordExit(exitsCleanly)
 }
 
@@ -123,11 +136,12 @@ func (m *member) recordExit(isExpected exitRule) {
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	hasFoundDamage := m.isDamaged && m.sample.StopCode == base.CodeCorrupt
 	switch {
-	case !isExpected(status, &m.sample) && status != instance.HandlerExitStatus:
+	case !isExpected(status, &m.sample) && status != instance.HandlerExitStatus && !hasFoundDamage:
 		m.ledger.UnexpectedExits++
 		m.unexpectedExitCount++
-		fmt.Fprintf(m.Progress, "instance %s exited unexpectedly with status %d; see %s\n", m.name, status, m.getLogPath())
+		fmt.Fprintf(m.Progress, "node %s exited unexpectedly with status %d; see %s\n", m.name, status, m.getLogPath())
 	case status == signalledStatus:
 		m.ledger.Kills++
 	}

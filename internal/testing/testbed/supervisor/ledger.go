@@ -20,16 +20,18 @@ type Ledger struct {
 	// Kills counts the processes that ended by SIGKILL as planned.
 	Kills           int
 	UnexpectedExits int
+	// RecoverCommands counts the recoveries that the supervisor ran in place of an operator.
+	RecoverCommands int
 	// EndedAt is zero until the run is complete.
 	EndedAt time.Time
 }
 
-// ProcessRecord describes one process of an instance.
+// ProcessRecord describes one process of a node.
 type ProcessRecord struct {
 	// Sample is the latest one.
 	instance.Sample
 
-	Instance   string
+	Node       string
 	LaunchedAt time.Time
 	Footprints []TimedFootprint `json:",omitempty"`
 }

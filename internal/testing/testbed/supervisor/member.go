@@ -14,31 +14,45 @@ import (
 const (
 	// commitTimeout is how long a fault that needs a commit waits for one, before a kill replaces it.
 	commitTimeout = 2 * time.Second
-	// maxUnexpectedExits of one instance end the run, which would otherwise restart it for ever.
+	// maxUnexpectedExits of one node end the run, which would otherwise restart it for ever.
 	maxUnexpectedExits = 3
 )
 
-// member supervises the successive processes of one instance.
+// member supervises the successive processes of one node.
 type member struct {
 	*supervisor
 
-	name   string
-	events []*scenario.Event
-	// process is nil while the instance is down.
-	process             *process.Process
+	name    string
+	service scenario.Service
+	events  []*scenario.Event
+	// isOld holds until the node's upgrade, and isDamaged from its first bit flip on.
+	isOld, isDamaged    bool
 	record              *ProcessRecord
 	unexpectedExitCount int
 
 	// supervisor.mutex guards the remaining fields.
 
+	// process is nil while the node is down. Only followTimeline changes it, so that reads it without the mutex.
+	process *process.Process
 	// sample is the latest of the running process, or zero.
 	sample instance.Sample
-	// isAbsent holds before the instance is added and after it has drained.
+	// isAbsent holds before the node is added and after it has left.
 	isAbsent                          bool
 	hasTimelineEnded, haveClonesEnded bool
 }
 
-// followTimeline runs until ctx ends, or until the instance cannot be run.
+func (s *supervisor) newMember(node scenario.Node) *member {
+	m := &member{supervisor: s, name: node.Name, service: s.Plan.GetService(node.Service), events: s.Plan.ListEvents(node.Name)}
+	m.isOld = slices.ContainsFunc(m.events, func(event *scenario.Event) bool { return event.Kind == scenario.Upgrade && !m.hasMissed(event) })
+	return m
+}
+
+// hasMissed reports whether event was over when this supervisor took over.
+func (m *member) hasMissed(event *scenario.Event) bool {
+	return !event.IsPermanent() && m.StartAt.Add(event.End).Before(m.resumedAt)
+}
+
+// followTimeline runs until ctx ends, or until the node cannot be run.
 func (m *member) followTimeline(ctx context.Context) error {
 	if slices.ContainsFunc(m.events, m.preventsLaunch) {
 		m.runLocked(func() { m.isAbsent = true })
@@ -49,7 +63,7 @@ func (m *member) followTimeline(ctx context.Context) error {
 		return err
 	}
 	for _, event := range m.events {
-		if !event.Kind.StopsProcess() || event.Kind != scenario.Drain && m.StartAt.Add(event.End).Before(m.resumedAt) {
+		if !event.Kind.StopsProcess() || m.hasMissed(event) {
 			continue
 		}
 		if err := m.injectFault(ctx, event); err != nil {
@@ -64,23 +78,29 @@ func (m *member) wrapFaultError(event *scenario.Event, err error) error {
 	return fmt.Errorf("%s of %s at %s: %w", event.Kind, m.name, event.Start, err)
 }
 
-// preventsLaunch reports whether event keeps the instance down at the start of this supervisor.
+// preventsLaunch reports whether event keeps the node down at the start of this supervisor.
 func (m *member) preventsLaunch(event *scenario.Event) bool {
 	if m.resumedAt.IsZero() {
-		return event.Kind == scenario.Add
+		return event.Kind.DelaysStart()
 	}
-	return event.Kind.StopsProcess() && event.Kind != scenario.Pause && event.IsActive(max(m.resumedAt.Sub(m.StartAt), 0))
+	offset := max(m.resumedAt.Sub(m.StartAt), 0)
+	// A draining instance starts again, since it may have work left.
+	hasLeft := event.IsPermanent() && event.Kind != scenario.Drain && event.Start <= offset
+	return hasLeft || event.Kind.StopsProcess() && event.Kind != scenario.Pause && event.IsActive(offset)
 }
 
 func (m *member) injectFault(ctx context.Context, event *scenario.Event) error {
 	if event.Kind.ReplacesDatabase() {
 		return m.replaceDatabase(ctx, event)
 	}
+	if event.Kind.ChangesDisk() || event.Kind == scenario.RemoveNode {
+		return m.injectDiskFault(ctx, event)
+	}
 	if err := m.superviseUntil(ctx, event.Start); err != nil {
 		return err
 	}
 	switch {
-	case m.process == nil: // The instance is not running.
+	case m.process == nil: // The node is not running.
 	case event.Kind == scenario.Pause:
 		m.process.Pause()
 		defer m.process.Resume()
@@ -89,7 +109,7 @@ func (m *member) injectFault(ctx context.Context, event *scenario.Event) error {
 		m.waitForExit(ctx, exitsCleanly)
 		m.runLocked(func() { m.isAbsent = true })
 		return nil
-	case event.Kind == scenario.RollingRestart:
+	case event.Kind.RestartsInTurn():
 		m.terminateProcess(ctx)
 	case event.Point != "" || event.Kind == scenario.PowerLoss || event.Kind == scenario.FailedSync:
 		// The process injects these itself.
@@ -99,6 +119,12 @@ func (m *member) injectFault(ctx context.Context, event *scenario.Event) error {
 	default:
 		m.killProcess()
 	}
+	m.isOld = m.isOld && event.Kind != scenario.Upgrade
+	return m.launchAfter(ctx, event)
+}
+
+// launchAfter starts the node at the end of event.
+func (m *member) launchAfter(ctx context.Context, event *scenario.Event) error {
 	if err := m.superviseUntil(ctx, event.End); err != nil {
 		return err
 	}
@@ -139,5 +165,5 @@ func (m *member) restartOnExit(ctx context.Context, end <-chan struct{}, isUnpla
 			return err
 		}
 	}
-	return fmt.Errorf("instance %s exited unexpectedly %d times; see %s", m.name, m.unexpectedExitCount, m.getLogPath())
+	return fmt.Errorf("node %s exited unexpectedly %d times; see %s", m.name, m.unexpectedExitCount, m.getLogPath())
 }

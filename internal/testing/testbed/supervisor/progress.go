@@ -47,6 +47,7 @@ func (s *supervisor) waitForDrain(ctx context.Context) error {
 
 // status sums the latest samples.
 type status struct {
+	// startingCount includes the movable instances that no node runs.
 	servingCount, startingCount int
 	killCount                   int
 	openCalls, inDoubtCalls     int64
@@ -58,8 +59,12 @@ func (s *supervisor) getStatus() status {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	total := status{counters: s.ledger.SumCounters(), killCount: s.ledger.Kills, haveFaultsEnded: true, isIdle: true}
+	isRunning := make(map[string]bool)
 	for _, member := range s.members {
 		sample := member.sample
+		for _, name := range sample.Instances {
+			isRunning[name] = true
+		}
 		switch {
 		case sample.StartedAfter > 0:
 			total.servingCount++
@@ -71,6 +76,11 @@ func (s *supervisor) getStatus() status {
 		isIdle := member.isAbsent || sample.HasLoadEnded && sample.OpenCalls+sample.OtherWork == 0
 		total.haveFaultsEnded = total.haveFaultsEnded && member.hasTimelineEnded
 		total.isIdle = total.isIdle && isIdle && member.hasTimelineEnded && member.haveClonesEnded
+	}
+	for _, planned := range s.Plan.Instances {
+		if !isRunning[planned.Name] && s.Plan.GetService(planned.Service).HasMovableInstances() {
+			total.startingCount, total.isIdle = total.startingCount+1, false
+		}
 	}
 	return total
 }

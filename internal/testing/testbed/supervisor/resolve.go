@@ -15,8 +15,12 @@ import (
 func (s *supervisor) writeResolutions(ctx context.Context) error {
 	resolutions := make(checker.Resolutions)
 	var idsWithRun []base.CallID
-	for _, member := range s.members {
-		if err := instance.QueryDatabase(ctx, s.manifest.Layout.DatabaseFile(member.name), func(snapshot *database.Tx) error {
+	holdings, err := s.manifest.ListHoldings()
+	if err != nil {
+		return err
+	}
+	for _, holding := range holdings {
+		if err := instance.QueryDatabase(ctx, holding.DatabasePath, func(snapshot *database.Tx) error {
 			state, err := store.NewReader(snapshot).ReadSnapshot()
 			for _, call := range state.Calls {
 				if call.State == base.StateInDoubt {
@@ -34,8 +38,10 @@ func (s *supervisor) writeResolutions(ctx context.Context) error {
 	for _, id := range idsWithRun {
 		delete(resolutions, id)
 	}
-	if err := s.manifest.ReadHistory(ctx, resolutions, checker.NewPendingWork()); err != nil {
-		return err
+	for _, holding := range holdings {
+		if err := s.manifest.ReadHistory(ctx, holding, resolutions, checker.NewPendingWork()); err != nil {
+			return err
+		}
 	}
 	return instance.WriteJSON(s.manifest.GetPath(instance.ResolutionsFile), resolutions)
 }

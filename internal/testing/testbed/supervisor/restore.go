@@ -16,8 +16,8 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/testing/workload"
 )
 
-// replaceDatabase gives the instance a copy of its database or none, and then does what
-// docs/recovery.md asks of an operator.
+// replaceDatabase gives the instance a copy of its database or none, and for a single copy then does
+// what docs/recovery.md asks of an operator.
 func (m *member) replaceDatabase(ctx context.Context, event *scenario.Event) error {
 	if err := m.superviseUntil(ctx, max(event.Start-event.SnapshotAge, 0)); err != nil {
 		return err
@@ -29,7 +29,7 @@ func (m *member) replaceDatabase(ctx context.Context, event *scenario.Event) err
 	if err := m.swapDatabaseFile(ctx, event); err != nil {
 		return err
 	}
-	if err := errors.Join(m.superviseUntil(ctx, event.End), m.launchProcess()); err != nil || event.Kind == scenario.MovedDatabase {
+	if err := m.launchAfter(ctx, event); err != nil || event.Kind == scenario.MovedDatabase || m.service.IsReplicated() {
 		return err
 	}
 	// A partition can hide the loss until the load ends.
@@ -96,7 +96,7 @@ func (m *member) swapDatabaseFile(ctx context.Context, event *scenario.Event) (e
 	case event.Kind == scenario.EmptyDisk:
 		return os.Remove(path)
 	case event.InPlace:
-		return overwriteFile(backupPath, path)
+		return errors.Join(copyFile(backupPath, path), os.Remove(backupPath))
 	default:
 		return os.Rename(backupPath, path)
 	}
@@ -117,17 +117,11 @@ func backUpDatabase(ctx context.Context, path, backupPath string) (rowCount int6
 	return rowCount, err
 }
 
-// overwriteFile moves the content of source into destination, which keeps its file identity.
-func overwriteFile(source, destination string) error {
-	content, err := os.ReadFile(source)
-	if err != nil {
-		return err
-	}
-	return errors.Join(os.WriteFile(destination, content, 0o600), os.Remove(source))
-}
-
 func (m *member) recordLostRows(ctx context.Context, path string, keptRowCount int64) error {
-	observations, err := checker.OpenLog(m.manifest.GetObservationsPath(m.name))
+	if m.service.IsReplicated() {
+		return nil // The rows have to be in the final database.
+	}
+	observations, err := checker.OpenLog(m.manifest.GetObservationsPath(m.name, time.Now()))
 	if err != nil {
 		return err
 	}
@@ -143,6 +137,7 @@ func (m *member) recoverInstance(ctx context.Context) error {
 		return err
 	}
 	for {
+		m.runLocked(func() { m.ledger.RecoverCommands++ })
 		result, err := callkernel.Recover(ctx, config, callkernel.RecoverOptions{})
 		if err != nil {
 			return err

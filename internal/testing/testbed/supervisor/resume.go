@@ -30,6 +30,9 @@ func (s *supervisor) openLedger(ctx context.Context) error {
 		if s.ledger, err = ReadLedger(s.manifest); err != nil {
 			return err
 		}
+	}
+	// A host that replaces a destroyed one has no files, and must not repeat the faults of the past either.
+	if isResumed || len(s.Hosts) > 0 && time.Now().After(s.StartAt) {
 		s.resumedAt = time.Now()
 	}
 	s.ledger.SupervisorCPU = append(s.ledger.SupervisorCPU, 0)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/gulmarfreight/callkernel/internal/certs"
 	"github.com/gulmarfreight/callkernel/internal/directory"
+	"github.com/gulmarfreight/callkernel/internal/testing/loopback"
 	"github.com/gulmarfreight/callkernel/internal/testing/testbed/deployment"
 	"github.com/gulmarfreight/callkernel/internal/testing/testbed/instance"
 )
@@ -21,77 +22,111 @@ const (
 	secretVariable = "CALLKERNEL_TESTBED_SECRET"
 )
 
-func (s *supervisor) prepareDirectories(ctx context.Context) (releasePorts func(), err error) {
+// prepareDirectories adds what it has to release afterwards to s.cleanups.
+func (s *supervisor) prepareDirectories(ctx context.Context) error {
 	s.manifest = &instance.Manifest{
 		Plan: *s.Plan, HostIndex: s.HostIndex, HostCount: max(len(s.Hosts), 1),
 		Layout: deployment.Layout(s.DataDirectory), HistoryDirectory: s.HistoryDirectory, ProfileCPU: s.ProfileCPU,
 	}
 	if err := s.openLedger(ctx); err != nil {
-		return nil, err
+		return err
 	}
-	entries := make([]directory.Instance, len(s.Plan.Instances))
-	for index, planned := range s.Plan.Instances {
-		entries[index] = directory.Instance{Name: planned.Name, Service: planned.Service}
-	}
-	if len(s.Hosts) == 0 {
-		entries, releasePorts, err = s.manifest.Layout.WriteLocal(entries)
-	} else {
-		releasePorts = func() {}
-		entries, err = s.deployOnHosts(entries)
-	}
+	addresses, err := s.assignAddresses()
 	if err != nil {
-		return nil, err
+		return err
 	}
-	if err := s.writeFiles(entries); err != nil {
-		releasePorts()
-		return nil, err
+	dnsNames, err := s.startDNSServer(ctx, addresses)
+	if err != nil {
+		return err
 	}
-	return releasePorts, nil
+	entries, services := s.buildDirectory(addresses, dnsNames)
+	if _, err := directory.NewWithServices(services, entries...); err != nil {
+		return fmt.Errorf("the list of hosts is not valid: %w", err)
+	}
+	return errors.Join(
+		s.writeCredentials(),
+		s.manifest.Layout.WriteDirectory(entries, services),
+		s.saveLedger(),
+		instance.WriteJSON(s.manifest.GetPath(instance.ManifestFile), s.manifest))
 }
 
-func (s *supervisor) deployOnHosts(entries []directory.Instance) ([]directory.Instance, error) {
+// assignAddresses returns the address of each node by its name.
+func (s *supervisor) assignAddresses() (map[string]string, error) {
 	addresses := make(map[string]string)
+	if len(s.Hosts) == 0 {
+		reserved, release, err := loopback.ReserveAddresses(len(s.Plan.Nodes))
+		if err != nil {
+			return nil, err
+		}
+		s.cleanups = append(s.cleanups, release)
+		for index, node := range s.Plan.Nodes {
+			addresses[node.Name] = reserved[index]
+		}
+	}
 	for hostIndex, entry := range s.Hosts {
 		host, portText, err := net.SplitHostPort(entry)
 		if err != nil {
 			host, portText = entry, defaultFirstPort
 		}
-		names := s.Plan.ListHostInstances(hostIndex)
+		nodes := s.Plan.ListHostNodes(hostIndex)
 		firstPort, err := strconv.Atoi(portText)
-		if err != nil || host == "" || firstPort < 1 || firstPort+len(names)-1 > math.MaxUint16 {
-			return nil, fmt.Errorf("host %q is not HOST or HOST:FIRST_PORT with room for %d ports", entry, len(names))
+		if err != nil || host == "" || firstPort < 1 || firstPort+len(nodes)-1 > math.MaxUint16 {
+			return nil, fmt.Errorf("host %q is not HOST or HOST:FIRST_PORT with room for %d ports", entry, len(nodes))
 		}
-		for index, name := range names {
-			addresses[name] = net.JoinHostPort(host, strconv.Itoa(firstPort+index))
+		for index, node := range nodes {
+			addresses[node.Name] = net.JoinHostPort(host, strconv.Itoa(firstPort+index))
 		}
 	}
-	for index := range entries {
-		entries[index].Address = addresses[entries[index].Name]
-	}
-	if _, err := directory.New(entries...); err != nil {
-		return nil, fmt.Errorf("the list of hosts is not valid: %w", err)
-	}
-	secret := fmt.Sprint(s.manifest.GetRunID(s.StartAt), s.Hosts, os.Getenv(secretVariable))
-	authority, err := certs.DeriveAuthority([]byte(secret), deployment.CertificateValidity)
-	if err != nil {
-		return nil, err
-	}
-	return directory.AssignShards(entries...), s.manifest.Layout.WriteCredentials(authority, s.manifest.ListLocalInstances())
+	return addresses, nil
 }
 
-func (s *supervisor) writeFiles(entries []directory.Instance) error {
+// buildDirectory leaves out the services that have only default settings.
+func (s *supervisor) buildDirectory(addresses, dnsNames map[string]string) (entries []directory.Instance, services []directory.Service) {
+	for _, node := range s.Plan.Nodes {
+		if !s.Plan.GetService(node.Service).DNS {
+			entries = append(entries, directory.Instance{Name: node.Name, Service: node.Service, Address: addresses[node.Name]})
+		}
+	}
+	entries = directory.AssignShards(entries...)
 	for index, entry := range entries {
-		if !s.Plan.GetService(entry.Service).Keyed {
+		if service := s.Plan.GetService(entry.Service); !service.Keyed || service.Nodes > 0 {
 			entries[index].Shards = ""
 		}
 	}
-	for _, name := range s.manifest.ListLocalInstances() {
-		if err := os.MkdirAll(s.manifest.GetPath(name), 0o700); err != nil {
+	for _, service := range s.Plan.Services {
+		settings := directory.Service{Name: service.Name, Replicas: service.Replicas, DNS: dnsNames[service.Name]}
+		if service.Nodes > 0 {
+			// The default count would change as nodes are added.
+			settings.Instances, settings.Keyed, settings.Replicas = service.Instances, service.Keyed, service.GetReplicaCount()
+		}
+		if settings != (directory.Service{Name: service.Name}) {
+			services = append(services, settings)
+		}
+	}
+	return entries, services
+}
+
+// writeCredentials also creates the history directory of each local node.
+func (s *supervisor) writeCredentials() (err error) {
+	var authority *certs.Authority
+	if len(s.Hosts) == 0 {
+		authority, err = certs.NewAuthority(deployment.CertificateValidity)
+	} else {
+		secret := fmt.Sprint(s.manifest.GetRunID(s.StartAt), s.Hosts, os.Getenv(secretVariable))
+		authority, err = certs.DeriveAuthority([]byte(secret), deployment.CertificateValidity)
+	}
+	if err != nil {
+		return err
+	}
+	for _, node := range s.manifest.ListLocalNodes() {
+		identity := certs.Identity{Role: certs.RoleInstance, Name: node.Name}
+		if s.Plan.GetService(node.Service).DNS {
+			identity = certs.Identity{Role: certs.RoleService, Name: node.Service}
+		}
+		err := errors.Join(s.manifest.Layout.WriteKeyPair(authority, node.Name, identity), os.MkdirAll(s.manifest.GetPath(node.Name), 0o700))
+		if err != nil {
 			return err
 		}
 	}
-	return errors.Join(
-		s.manifest.Layout.WriteDirectory(entries),
-		s.saveLedger(),
-		instance.WriteJSON(s.manifest.GetPath(instance.ManifestFile), s.manifest))
+	return authority.WriteCertFile(s.manifest.Layout.CAFile())
 }

@@ -1,4 +1,4 @@
-// Package supervisor runs one host's share of a scenario. It starts the instance processes, injects the
+// Package supervisor runs one host's share of a scenario. It starts the node processes, injects the
 // faults that act on a process from outside, waits for the drain, and leaves a history directory.
 package supervisor
 
@@ -18,8 +18,10 @@ import (
 )
 
 const (
-	// processTimeout bounds the start of all instances, and the shutdown or recovery of one.
+	// processTimeout bounds the start of all nodes, and the shutdown or recovery of one.
 	processTimeout = time.Minute
+	// minFillerBytesPerSecond extends that for a start that writes a large table.
+	minFillerBytesPerSecond = 10 << 20
 	// idleConfirmation is how long all instances must report no work. Their samples are not simultaneous,
 	// so one idle round could miss a call that moved between them.
 	idleConfirmation = 3 * instance.SampleInterval
@@ -33,13 +35,15 @@ type Options struct {
 	Plan *scenario.Plan
 	// DataDirectory and HistoryDirectory exist, and may be the same.
 	DataDirectory, HistoryDirectory string
-	// Hosts lists each host as HOST or HOST:FIRST_PORT. If it is empty, this host runs every instance, and
+	// Hosts lists each host as HOST or HOST:FIRST_PORT. If it is empty, this host runs every node, and
 	// the load starts as soon as they are ready instead of at StartAt.
-	Hosts      []string
-	HostIndex  int
-	StartAt    time.Time
-	ProfileCPU bool
-	Progress   io.Writer
+	Hosts     []string
+	HostIndex int
+	StartAt   time.Time
+	// OldExecutable is the testbed that a node runs until its upgrade fault.
+	OldExecutable string
+	ProfileCPU    bool
+	Progress      io.Writer
 }
 
 type supervisor struct {
@@ -48,12 +52,13 @@ type supervisor struct {
 	manifest  *instance.Manifest
 	processes process.Group
 	members   []*member
+	cleanups  []func()
 	// tasks holds the goroutines of the run, and tasksContext ends with the first error or with the run.
 	tasks        *errgroup.Group
 	tasksContext context.Context
 	// startFixed is closed once StartAt is valid.
 	startFixed chan struct{}
-	// resumedAt is when this supervisor took over from one that was killed, or zero.
+	// resumedAt is when this supervisor took over from one that was killed or destroyed, or zero.
 	resumedAt time.Time
 
 	// mutex guards ledger, the members' shared fields and Progress.
@@ -65,17 +70,20 @@ type supervisor struct {
 // history shows them.
 func Run(ctx context.Context, options Options) error {
 	s := &supervisor{Options: options, startFixed: make(chan struct{})}
-	defer s.processes.Close()
-	releasePorts, err := s.prepareDirectories(ctx)
-	if err != nil {
+	defer func() {
+		s.processes.Close()
+		for _, release := range s.cleanups {
+			release()
+		}
+	}()
+	if err := s.prepareDirectories(ctx); err != nil {
 		return err
 	}
-	defer releasePorts()
 
-	for _, name := range s.manifest.ListLocalInstances() {
-		s.members = append(s.members, &member{supervisor: s, name: name, events: s.Plan.ListEvents(name)})
+	for _, node := range s.manifest.ListLocalNodes() {
+		s.members = append(s.members, s.newMember(node))
 	}
-	fmt.Fprintf(s.Progress, "%s: seed %d, %d instances here, %s of load, history in %s\n",
+	fmt.Fprintf(s.Progress, "%s: seed %d, %d nodes here, %s of load, history in %s\n",
 		s.Plan.Name, s.Plan.Seed, len(s.members), s.Plan.Duration, s.HistoryDirectory)
 	if err := s.superviseMembers(ctx); err != nil {
 		return err
@@ -115,10 +123,14 @@ func (s *supervisor) superviseMembers(ctx context.Context) error {
 func (s *supervisor) fixStartTime(ctx context.Context) error {
 	const pollInterval, noticeDelay = 50 * time.Millisecond, 250 * time.Millisecond
 	if len(s.Hosts) == 0 {
-		deadline := time.Now().Add(processTimeout)
+		timeout := processTimeout
+		for _, service := range s.Plan.Services {
+			timeout += time.Duration(service.FillerBytes/minFillerBytesPerSecond) * time.Second
+		}
+		deadline := time.Now().Add(timeout)
 		for s.getStatus().startingCount > 0 {
 			if time.Now().After(deadline) {
-				return fmt.Errorf("%d instances did not start within %s", s.getStatus().startingCount, processTimeout)
+				return fmt.Errorf("%d nodes and instances did not start within %s", s.getStatus().startingCount, timeout)
 			}
 			if err := process.SleepUntil(ctx, time.Now().Add(pollInterval)); err != nil {
 				return err

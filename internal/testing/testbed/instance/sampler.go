@@ -1,0 +1,147 @@
+package instance
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"maps"
+	"math/rand/v2"
+	"time"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/database"
+	"github.com/gulmarfreight/callkernel/internal/testing/netfault"
+	"github.com/gulmarfreight/callkernel/internal/testing/testbed/process"
+)
+
+// replicatedStatsTimeout bounds the wait for kernels whose commits have no majority.
+const replicatedStatsTimeout = 2 * time.Second
+
+// sampler writes the samples of one process.
+type sampler struct {
+	output io.Writer
+	// hasStarted is closed once startedAfter is set.
+	hasStarted   chan struct{}
+	startedAfter time.Duration
+	lastSample   Sample
+}
+
+func (s *sampler) markStarted(launch Launch) {
+	s.startedAfter = time.Since(launch.Time)
+	close(s.hasStarted)
+}
+
+func (s *sampler) writeSample(sample Sample) error {
+	sample.Usage = process.GetOwnUsage()
+	s.lastSample = sample
+	return json.NewEncoder(s.output).Encode(sample)
+}
+
+func (s *sampler) writeLastSample(cause error, hasInjectedSyncFailure bool) error {
+	s.lastSample.StopCode, s.lastSample.Footprint = base.GetCode(cause), nil
+	s.lastSample.HasInjectedCheckpointFailure = hasInjectedSyncFailure && errors.Is(cause, database.ErrCheckpoint)
+	return s.writeSample(s.lastSample)
+}
+
+// writeSamples starts when the process has started, and takes one more sample after ctx has ended.
+func (n *node) writeSamples(ctx context.Context) error {
+	select {
+	case <-n.sampler.hasStarted:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	var footprintTime time.Time
+	for {
+		isLast := ctx.Err() != nil
+		measuresGrowth := n.manifest.MeasureGrowth && time.Since(footprintTime) >= growthInterval
+		sample := n.takeSample(context.WithoutCancel(ctx), measuresGrowth)
+		if sample.Footprint != nil {
+			footprintTime = time.Now()
+		}
+		if err := n.sampler.writeSample(sample); err != nil || isLast {
+			return err
+		}
+		if err := n.applyResolutions(ctx); err != nil {
+			return err
+		}
+		process.Sleep(ctx, n.chooseSampleDelay())
+	}
+}
+
+// chooseSampleDelay is random on many hosts. A host's nodes start together, and would otherwise
+// occupy its core with simultaneous samples. The early samples are frequent, since they time a restart.
+func (n *node) chooseSampleDelay() time.Duration {
+	if n.manifest.HostCount == 1 {
+		return SampleInterval
+	}
+	mean := min(max(time.Since(n.launch.Time)/2, SampleInterval), multiHostSampleInterval)
+	return mean/2 + rand.N(mean)
+}
+
+func (n *node) takeSample(ctx context.Context, measuresGrowth bool) Sample {
+	if n.service.IsReplicated() {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, replicatedStatsTimeout)
+		defer cancel()
+	}
+	sample := Sample{StartedAfter: n.sampler.startedAfter, HasLoadEnded: true, Counters: convertMessageCounters(n.partitions.GetCounters())}
+	for _, opened := range n.listActivations() {
+		opened.updateSample(ctx)
+		sample.add(&opened.lastSample)
+		select {
+		case <-opened.firstResult:
+			if opened.isCallee && !n.service.HasMovableInstances() {
+				sample.FirstResultAfter = opened.firstResultAt.Sub(n.launch.Time)
+			}
+		default:
+		}
+		if hasWork := !opened.lastSample.HasLoadEnded || opened.lastSample.OtherWork > 0; measuresGrowth && hasWork && opened.isRunning() {
+			sample.Footprint = opened.addFootprint(ctx, sample.Footprint)
+		}
+	}
+	maps.DeleteFunc(sample.Counters, func(_ string, count int64) bool { return count == 0 })
+	return sample
+}
+
+func (a *activation) countClients() int64 {
+	return a.clientCount.Load() + a.app.GetCounters().ActiveTasks
+}
+
+// updateSample sets lastSample. A kernel that has stopped or does not answer keeps its last counters.
+func (a *activation) updateSample(ctx context.Context) {
+	if !a.isRunning() {
+		a.lastSample = Sample{HasLoadEnded: true, Counters: a.lastSample.Counters}
+		return
+	}
+	// Work moves from the load to clients to the kernel, so reading in that order misses none.
+	sample := Sample{HasLoadEnded: a.hasLoadEnded.Load(), OtherWork: a.countClients(), Instances: []string{a.Name}}
+	stats, err := a.kernel.GetStats(ctx)
+	if err != nil {
+		a.lastSample.OtherWork, a.lastSample.Instances = max(sample.OtherWork, 1), nil
+		return
+	}
+	sample.Counters = convertMessageCounters(a.messages.GetCounters())
+	sample.Counters[CounterCancels], sample.Counters[CounterSyncs] = a.app.GetCounters().Cancels, int64(stats.Storage.Syncs)
+	sample.Counters[CounterResolutions] = a.resolutionCount
+	sample.OtherWork += int64(stats.PendingHooks)
+	for name, count := range stats.Events {
+		sample.Counters[name] = int64(count)
+	}
+	for _, method := range stats.Methods {
+		sample.Counters[counterCommitted] += int64(method.CallsStarted)
+		sample.Counters[CounterFinished] += int64(method.CallsFinished.Done + method.CallsFinished.Failed + method.CallsFinished.Cancelled)
+		sample.OpenCalls += int64(method.BacklogCalls + method.BoundCalls + method.InDoubtCalls)
+		sample.InDoubtCalls += int64(method.InDoubtCalls)
+		sample.OtherWork += int64(method.OpenRuns + method.FailingHooks)
+	}
+	a.lastSample = sample
+}
+
+func convertMessageCounters(messages netfault.Counters) Counters {
+	return Counters{
+		CounterDropped: messages.Dropped, CounterDelayed: messages.Delayed, CounterDuplicated: messages.Duplicated,
+		CounterReordered: messages.Reordered, CounterReplayed: messages.Replayed, CounterReplayedCalls: messages.ReplayedCalls,
+		CounterReplaysRefused: messages.ReplaysRefused, CounterReplaysAnswered: messages.ReplaysAnswered, CounterReplaysRepeated: messages.ReplaysRepeated,
+	}
+}
