@@ -51,6 +51,8 @@ func (p *legacyPrice) UnmarshalJSON(data []byte) error {
 	return err
 }
 
+func wrap[T any](item T) wrapper[T] { return wrapper[T]{item} }
+
 // convertPayload encodes sent, and decodes the payload as the type of target.
 func convertPayload(t *testing.T, sent, target any) (any, error) {
 	t.Helper()
@@ -130,12 +132,12 @@ func TestCompatibleChangesKeepWorking(t *testing.T) {
 		"removed":                  {order{7, "note"}, identifiedOrder{7}},
 		"added":                    {identifiedOrder{7}, extendedOrder{order: order{ID: 7}}},
 		"unknown beside omitted":   {extended, order{ID: 7}},
-		"the same at depth":        {wrapper[map[int][]extendedOrder]{map[int][]extendedOrder{1: {extended}}}, wrapper[map[int][]order]{map[int][]order{1: {{ID: 7}}}}},
+		"the same at depth":        {wrap(map[int][]extendedOrder{1: {extended}}), wrap(map[int][]order{1: {{ID: 7}}})},
 		"added and removed apart":  {struct{ A, B any }{extended, struct{}{}}, struct{ A, B identifiedOrder }{A: identifiedOrder{7}}},
 		"declared removal":         {extended, replacedOrder{order: order{ID: 7}}},
 		"declared rename":          {price, declaredPrice{1500}},
-		"declared rename at depth": {wrapper[map[string][]*oldPrice]{map[string][]*oldPrice{"a": {&price, nil}}}, wrapper[map[string][]*declaredPrice]{map[string][]*declaredPrice{"a": {{1500}, nil}}}},
-		"raw beside a rename":      {json.RawMessage(`{"cents":1,"Body":{"z":1.0,"a":2}}`), signedPrice{declaredPrice{1}, json.RawMessage(`{"z":1.0,"a":2}`)}},
+		"declared rename at depth": {wrap(map[int][]*oldPrice{1: {&price, nil}}), wrap(map[int][]*declaredPrice{1: {{1500}, nil}})},
+		"raw beside a rename":      {json.RawMessage(`{"cents":1,"Body":{"z":1.0,"a":2}}`), signedPrice{declaredPrice{1}, []byte(`{"z":1.0,"a":2}`)}},
 		"both names":               {json.RawMessage(`{"cents":1,"amount_cents":2}`), declaredPrice{2}},
 		"case":                     {price, upperCasePrice{1500}},
 		"own legacy unmarshaler":   {price, legacyPrice{1500}},

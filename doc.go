@@ -6,7 +6,7 @@
 // Instances talk to each other directly; there is no broker and no shared store.
 //
 // A program declares each [Method], opens a kernel with [Open], creates its tables with
-// [Kernel.Update], registers handlers and hooks, and calls [Kernel.Start].
+// [Kernel.Migrate], registers handlers and hooks, and calls [Kernel.Start].
 //
 // # Transaction functions
 //

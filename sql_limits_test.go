@@ -90,7 +90,8 @@ func TestTransactionHasLimitOfCallsAndBytes(t *testing.T) {
 	for expectedCount, payload := range map[int][]byte{100_000: nil, 64: make([]byte, 4<<20)} {
 		callCount := 0
 		err := node.Kernel.Update(ctx, func(ctx context.Context, tx *callkernel.Tx) error {
-			for callCount = 0; callCount <= expectedCount; callCount++ {
+			for index := range expectedCount + 1 {
+				callCount = index
 				if _, err := upload.Call(ctx, tx, payload); err != nil {
 					return err
 				}

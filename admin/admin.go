@@ -2,7 +2,7 @@
 // command is a client of it.
 //
 //	GET /healthz  200 while the kernel runs and no transaction function blocks it
-//	GET /readyz   200 while it is started, active and not draining
+//	GET /readyz   200 while it is started, accepts transactions and is not draining
 //	GET /metrics  Options.Metrics
 //	GET /         the status page
 //	    /api/v1/  the JSON API
@@ -122,7 +122,9 @@ func checkReadiness(ctx context.Context, k *callkernel.Kernel) error {
 		return err
 	case !stats.Started:
 		return &base.Error{Code: "not_started"}
-	case stats.Mode != base.ModeActive:
+	case stats.Mode != base.ModeActive && stats.Mode != base.ModeUnconfirmed:
+		// An unconfirmed instance commits, and its calls wait as for any peer that is down. That peer may be
+		// waiting for this one to become ready, as in the ordered start of a StatefulSet.
 		return &base.Error{Code: base.Code(stats.Mode)}
 	case stats.Draining:
 		return &base.Error{Code: base.CodeDraining}

@@ -24,9 +24,9 @@ func TestRemovingWatcherChangesOnlyItsNeighbor(t *testing.T) {
 			links[watcher] = watcher.next
 		}
 		require.True(t, table.remove(removed))
-		require.False(t, table.remove(removed))
 		changed := slices.DeleteFunc(slices.Clone(watchers), func(watcher *callWatcher) bool { return links[watcher] == watcher.next })
 		require.LessOrEqual(t, len(changed), 1)
+		require.False(t, table.remove(removed))
 	}
 	slices.Reverse(watchers)
 	require.True(t, slices.Equal(watchers, table.removeAll()))

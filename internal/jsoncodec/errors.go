@@ -98,7 +98,7 @@ func splitDocument(document []byte, p *plan) (children []childDocument) {
 		children = append(children, childDocument{anyElement, element, p.element})
 	}
 	for _, name := range slices.Sorted(maps.Keys(members)) {
-		if f := p.findField(name); f != nil && !(f.isQuoted && isValidQuoted(members[name], f.plan)) {
+		if f := p.findField(name); f != nil && (!f.isQuoted || !isValidQuoted(members[name], f.plan)) {
 			children = append(children, childDocument{f.name, members[name], f.plan})
 		} else if p.key != nil {
 			children = append(children, childDocument{anyElement, members[name], p.element})

@@ -51,7 +51,8 @@ func getPlan(goType reflect.Type) *plan {
 	}
 	builder := planBuilder{}
 	root := builder.buildPlan(goType)
-	for builder.propagateTraits() { //nolint:revive // Recursive types need several rounds.
+	for hasChanged := true; hasChanged; { // Recursive types need several rounds.
+		hasChanged = builder.propagateTraits()
 	}
 	planCache.Store(goType, root)
 	return root
