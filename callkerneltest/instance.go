@@ -19,6 +19,8 @@ type KernelFunc = func(ctx context.Context, k *callkernel.Kernel) error
 type Instance struct {
 	sim     *Simulation
 	machine *cluster.Instance
+	// setUps has the setUp function of each release. That of cluster.Instance.Build n is at index n-1.
+	setUps []KernelFunc
 }
 
 // AddInstance adds an instance of service, before [Simulation.Start]. The shards of a service are
@@ -31,17 +33,35 @@ func (s *Simulation) AddInstance(name, service string, setUp KernelFunc) *Instan
 	if s.isStarted {
 		s.t.Fatalf("AddInstance(%q) was called after Simulation.Start", name)
 	}
-	return &Instance{sim: s, machine: s.cluster.AddInstance(name, service, cluster.Application{
-		Configure: s.options.Configure,
+	instance := &Instance{sim: s, setUps: []KernelFunc{setUp}}
+	instance.machine = s.cluster.AddInstance(name, service, cluster.Application{
+		Configure: s.configureKernel,
 		StartKernel: func(process *cluster.Process) error {
-			if setUp != nil {
+			if setUp := instance.setUps[process.Build-1]; setUp != nil {
 				if err := setUp(process.Context(), process.Kernel); err != nil {
 					return err
 				}
 			}
 			return process.Kernel.Start(process.Context())
 		},
-	})}
+	})
+	return instance
+}
+
+// Deploy replaces the instance's release by one whose processes run setUp, and returns once such a process
+// is serving. The open runs stay, so [Simulation.WaitUntilIdle] fails the test if they do not fit the new
+// handlers. Deploy the previous setUp to roll back.
+func (i *Instance) Deploy(setUp KernelFunc) {
+	s := i.sim
+	s.t.Helper()
+	if !s.isStarted {
+		s.t.Fatalf("Deploy was called on %s before Simulation.Start", i.machine.Name)
+	}
+	i.setUps = append(i.setUps, setUp)
+	i.machine.Build++
+	i.machine.Tracef("Instance.Deploy of release %d", i.machine.Build)
+	i.machine.Restart()
+	s.waitUntilServing(i.machine)
 }
 
 // RunClient runs client in the instance's process, like the handler of an HTTP request, and returns

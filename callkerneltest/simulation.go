@@ -35,6 +35,7 @@ type Simulation struct {
 	faultPeriod int
 	taskCount   int
 	isStarted   bool
+	suspensions suspensionLog
 }
 
 func newSimulation(t testing.TB, options Options, seed uint64, trace func(world.TraceEntry)) *Simulation {
@@ -123,7 +124,7 @@ func (s *Simulation) SleepContext(ctx context.Context, duration time.Duration) e
 
 // WaitUntilIdle waits until every task of [Simulation.Go] has returned and every call, run, timer and
 // hook has ended. It then ends the seeded faults, so that the scenario can check the final state. It
-// fails the test with what is left after 30 virtual days.
+// fails the test with what is left after 30 virtual days, and with the reason if a run or hook stays suspended.
 func (s *Simulation) WaitUntilIdle() {
 	s.t.Helper()
 	s.requireWaitSuccess(s.cluster.WaitUntil(waitTimeout, func() error {
@@ -132,7 +133,7 @@ func (s *Simulation) WaitUntilIdle() {
 		}
 		return nil
 	}))
-	s.requireWaitSuccess(s.cluster.WaitUntil(waitTimeout, s.cluster.CheckIdle))
+	s.waitForInstances()
 	s.cluster.ReachPoint = nil
 	for _, instance := range s.cluster.Instances {
 		s.injector.RepairInstance(instance)

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -48,13 +49,14 @@ func (r *Run) runOperation(ctx context.Context, operation record.StepKey, execut
 		return err
 	}
 	cause := inspectError(execute())
-	if cause == nil || base.IsMismatch(cause) || r.ctx.Err() != nil {
+	switch {
+	case cause == nil || base.IsMismatch(cause):
 		return cause
+	case r.ctx.Err() != nil:
+		return context.Cause(r.ctx)
 	}
 	step, err := r.history.FailOperation(operation, cause)
-	// If this fails, the attempt has ended, and can commit nothing that depends on the error.
-	_ = r.saveStep(ctx, step)
-	return err
+	return cmp.Or(r.saveStep(ctx, step), err) // The handler must not see an error that a later attempt lacks.
 }
 
 // saveStep commits step even if ctx has just ended.

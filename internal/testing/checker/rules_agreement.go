@@ -30,7 +30,7 @@ type claim struct {
 // keeps no final state.
 func isRejection(code base.Code) bool {
 	return code == base.CodeUnknownMethod || code == base.CodeWrongShard || code == base.CodePermissionDenied || code == base.CodeDraining ||
-		code == base.CodeUnknownService
+		code == base.CodeUnknownService || code == base.CodeInvalidPayload
 }
 
 func (e *evaluator) buildClaim(callee string, state base.State, digest uint64) claim {

@@ -20,6 +20,8 @@ type node struct {
 	app *workload.App
 	// omitsHandlers makes the next process run a release that has none of its service's methods.
 	omitsHandlers bool
+	// releases has the changes that deploys have made to the handlers. That of Build n is at index n-2.
+	releases []workload.Release
 	// isLeaving stops the node's load, for a scale-in.
 	isLeaving bool
 	// onAvailable, if set, is called when the kernel of a process first allows transactions.
@@ -70,6 +72,9 @@ func (n *node) startKernel(process *cluster.Process) error {
 	environment.Runtime = workload.NewRuntime(process, environment.killProcess)
 	config := n.simulation.appConfig
 	config.Instance, config.Service, config.OmitHandlers = n.Name, n.Service, n.omitsHandlers
+	if process.Build > 1 {
+		config.Release = n.releases[process.Build-2]
+	}
 	config.Runtime, config.Recorder = environment, environment
 	app, err := workload.New(process.Context(), process.Kernel, config)
 	if err != nil {

@@ -30,6 +30,7 @@ var scenarios = []*Scenario{
 	&lostDisksScenario,
 	&groupsScenario,
 	&waitCyclesScenario,
+	&deploysScenario,
 	&backlogScenario,
 	&fullBacklogScenario,
 	&overloadScenario,

@@ -33,6 +33,11 @@ type Config struct {
 	AttemptTimeout time.Duration
 	// OmitHandlers makes the process an old release that has none of its service's methods.
 	OmitHandlers bool
+	Release      Release
+	// ContinuesPastErrors makes a third of the steps fail, which their handlers ignore.
+	ContinuesPastErrors bool
+	// Compensates makes OnCompensate call a handler that fails for longer than the retry limit allows.
+	Compensates bool
 }
 
 // NewOwnerLookup returns a Config.GetOwner for a directory whose shards do not move.
@@ -103,7 +108,9 @@ func New(ctx context.Context, kernel *callkernel.Kernel, config Config) (*App, e
 		}
 	}
 	tokenTimer.OnFire(kernel, app.handleTimer)
-	if !config.OmitHandlers {
+	if config.Release == ReleaseChangedRequestType {
+		app.registerChangedHandlers()
+	} else if !config.OmitHandlers {
 		app.registerHandlers()
 	}
 	return app, nil

@@ -74,9 +74,7 @@ func (a *App) handleLongCall(ctx context.Context, run *callkernel.Run, input req
 	if input.Behavior.IgnoresContext {
 		ctx = context.WithoutCancel(ctx)
 	}
-	for _, runPhase := range [...]func(*attempt, context.Context) error{
-		(*attempt).runSteps, (*attempt).disableCancel, (*attempt).runChildren, (*attempt).sleepDurably, (*attempt).simulateWork, (*attempt).injectFailure,
-	} {
+	for _, runPhase := range a.config.Release.listPhases() {
 		if err := runPhase(current, ctx); err != nil {
 			return nil, err
 		}
@@ -94,9 +92,7 @@ func (t *attempt) recordEvent(kind checker.Kind, event checker.Event) {
 
 func (t *attempt) runSteps(ctx context.Context) error {
 	for index := range t.input.Behavior.Steps {
-		result, err := callkernel.Do(ctx, t.run, "step-"+strconv.Itoa(index), func(context.Context) (uint64, error) {
-			return checker.HashWords(uint64(t.app.config.Runtime.Now().UnixNano()), uint64(t.info.Attempt)), nil
-		})
+		result, err := t.runStep(ctx, index)
 		if err != nil {
 			return err
 		}
@@ -117,7 +113,7 @@ func (t *attempt) disableCancel(ctx context.Context) error {
 }
 
 func (t *attempt) runChildren(ctx context.Context) error {
-	var awaited []*callkernel.Child[response]
+	var waits []func() error
 	for index, call := range t.input.Behavior.Children {
 		prepared, err := t.app.prepareCall(&call, checker.HashWords(t.input.Token, childTokenBase+uint64(index)))
 		if err != nil {
@@ -128,19 +124,19 @@ func (t *attempt) runChildren(ctx context.Context) error {
 			prepared.request.OrderingKey, prepared.request.Flags = 0, prepared.request.Flags|checker.FlagMayDeadlock
 		}
 		scheduledAt := base.NewWallTime(t.app.config.Runtime.Now())
-		child, err := prepared.method.CallChild(ctx, t.run, "child-"+strconv.Itoa(index), prepared.request, prepared.options...)
+		id, wait, err := t.callChild(ctx, t.getStepName("child-"+strconv.Itoa(index)), &call, &prepared)
 		if err != nil {
 			return err
 		}
-		event := prepared.request.newEvent(child.ID())
+		event := prepared.request.newEvent(id)
 		event.ScheduledAt = scheduledAt
 		t.app.recordEvent(checker.KindCommitted, event)
 		if !call.Detached {
-			awaited = append(awaited, child)
+			waits = append(waits, wait)
 		}
 	}
-	for _, child := range awaited {
-		if _, err := child.Wait(ctx); err != nil {
+	for _, wait := range waits {
+		if err := wait(); err != nil {
 			return err
 		}
 	}
@@ -151,7 +147,7 @@ func (t *attempt) sleepDurably(ctx context.Context) error {
 	if t.input.Behavior.Sleep == 0 {
 		return nil
 	}
-	return t.run.Sleep(ctx, "sleep", t.input.Behavior.Sleep)
+	return t.run.Sleep(ctx, t.getStepName("sleep"), t.input.Behavior.Sleep)
 }
 
 func (t *attempt) simulateWork(ctx context.Context) error {

@@ -22,6 +22,11 @@ func (a *App) newCallHook(kind checker.Kind) func(context.Context, *callkernel.T
 		row := result.Request.newEvent(result.CallID)
 		row.State, row.Code, row.Peer, row.Revision = result.State, callkernel.GetCode(result.Err), status.Instance, status.Revision
 		result.Request.addResponse(&row, &result.Response)
+		if kind == checker.KindCompensationRow && a.config.Compensates {
+			if err := a.callCompensation(ctx, tx, result.Request.Token); err != nil {
+				return err
+			}
+		}
 		return a.insertHookRow(ctx, tx, kind, row, result.Request.Behavior.HookFailures)
 	}
 }

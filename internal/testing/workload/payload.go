@@ -27,6 +27,7 @@ const (
 	copyTokenBase uint64 = iota << 32
 	childTokenBase
 	followUpTokenBase
+	compensationTokenBase
 )
 
 var sharedPadding = strings.Repeat(paddingAlphabet, 1024)

@@ -45,6 +45,8 @@ type Instance struct {
 	MessageFaults *netfault.Layer
 	// FileIdentity is the identity of the database file. A copy of the file has another.
 	FileIdentity string
+	// Build identifies the executable of the next process. A deploy increments it.
+	Build uint64
 	// HandleFence is called when a process stops fenced. If it is nil, that fails the world.
 	HandleFence func()
 	// Process is the live process, or nil.
@@ -74,6 +76,7 @@ func (c *Cluster) newInstance(entry Entry, application Application) *Instance {
 		Cluster:      c,
 		Disk:         disk.New(c.World),
 		FileIdentity: "original",
+		Build:        1,
 		application:  application,
 	}
 	instance.Host = c.Network.AddHost(instance.Name, instance.Address)

@@ -20,6 +20,8 @@ type Process struct {
 	Instance *Instance
 	// Kernel is nil until Open has returned.
 	Kernel *callkernel.Kernel
+	// Build is Instance.Build at the start of the process.
+	Build uint64
 
 	directory callkernel.Directory
 	isStarted bool
@@ -33,7 +35,7 @@ type Process struct {
 }
 
 func startProcess(instance *Instance) *Process {
-	process := &Process{Process: instance.Cluster.NewProcess(instance.Name, &instance.Clock), Instance: instance}
+	process := &Process{Process: instance.Cluster.NewProcess(instance.Name, &instance.Clock), Instance: instance, Build: instance.Build}
 	process.CPU = &instance.CPU
 	process.serving, process.requestShutdown = context.WithCancel(process.Context())
 	process.Go(process.runMain)
@@ -128,6 +130,7 @@ func (p *Process) prepareKernel() (context.Context, callkernel.Config, error) {
 		VFS:              vfsName,
 		FileSystem:       instance.Disk.NewFileSystem(p.Process),
 		FileIdentity:     instance.FileIdentity,
+		Build:            p.Build,
 		AdjustLimits:     cluster.AdjustLimits,
 		ReachCommitPoint: p.reachCommitPoint,
 		ChargeWork:       p.chargeWork,

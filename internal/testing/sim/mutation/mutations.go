@@ -8,12 +8,15 @@ import (
 
 // Each mutation is a mistake that a real implementation could make. Most fail only after a fault, a race
 // or GC.
-var mutations = slices.Concat(faultMutations, lostDiskMutations)
+var mutations = slices.Concat(faultMutations, lostDiskMutations, deployMutations)
 
 // getScenarioName returns the scenario that must detect m.
 func (m mutation) getScenarioName() string {
 	if slices.Contains(lostDiskMutations, m) {
 		return "lost-disks"
+	}
+	if slices.Contains(deployMutations, m) {
+		return "deploys"
 	}
 	return sim.DefaultScenario
 }

@@ -1,0 +1,57 @@
+package callkerneltest
+
+import (
+	"bytes"
+	"cmp"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/gulmarfreight/callkernel"
+	"github.com/gulmarfreight/callkernel/internal/testing/sim/cluster"
+)
+
+// suspensionTimeout is the virtual time after which WaitUntilIdle gives up on a suspended run or hook. It
+// covers several of the kernel's retries.
+const suspensionTimeout = time.Hour
+
+// suspensionLog keeps the latest log record about a suspension, which has the reason.
+type suspensionLog struct{ latest []byte }
+
+func (l *suspensionLog) Write(line []byte) (int, error) {
+	if bytes.Contains(line, []byte(" is suspended ")) {
+		l.latest = bytes.Clone(line[bytes.Index(line, []byte("msg=")):])
+	}
+	return len(line), nil
+}
+
+func (s *Simulation) configureKernel(config *callkernel.Config) {
+	if s.options.Configure != nil {
+		s.options.Configure(config)
+	}
+	recorder := slog.NewTextHandler(&s.suspensions, &slog.HandlerOptions{Level: slog.LevelWarn})
+	config.Logger = slog.New(slog.NewMultiHandler(cmp.Or(config.Logger, slog.Default()).Handler(), recorder))
+}
+
+func hasSuspendedWork(instance *cluster.Instance) bool {
+	stats, _ := instance.GetStats() // An instance that is down reports nothing.
+	return slices.ContainsFunc(stats.Methods, func(method callkernel.MethodStats) bool { return method.SuspendedRuns+method.SuspendedHooks > 0 })
+}
+
+// waitForInstances waits until the instances are idle, or have had suspended work for suspensionTimeout.
+func (s *Simulation) waitForInstances() {
+	s.t.Helper()
+	fittedAt, isSuspended := s.Now(), false
+	s.requireWaitSuccess(s.cluster.WaitUntil(waitTimeout, func() error {
+		if len(s.suspensions.latest) == 0 || !slices.ContainsFunc(s.cluster.Instances, hasSuspendedWork) {
+			fittedAt = s.Now()
+		}
+		if isSuspended = s.Now().Sub(fittedAt) >= suspensionTimeout; isSuspended {
+			return nil
+		}
+		return s.cluster.CheckIdle()
+	}))
+	if isSuspended {
+		s.t.Fatalf("a run or hook does not fit the deployed handlers: %s", s.suspensions.latest)
+	}
+}

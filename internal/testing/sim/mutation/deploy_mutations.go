@@ -1,0 +1,19 @@
+package main
+
+// deployMutations break runs that outlive a release, a retry limit or an eviction.
+var deployMutations = []mutation{
+	{"renamed_child_is_called_again", "replay", "CheckNewChild",
+		`return *saved.Child == child ||`, `return isSameBuild &&`},
+	{"renamed_step_runs_again", "engine", "Do",
+		`step.CanBeResult(other.Value)`, `false`},
+	{"declared_rename_is_ignored", "replay", "VisitStep",
+		`h.listNames(requested.Name)`, `[]string{requested.Name}`},
+	{"mismatch_fails_the_run", "protocol", "finishFunction",
+		`case base.IsMismatch(err):`, `case base.IsMismatch(err) && !kind.isHandler():`},
+	{"step_error_is_not_replayed", "replay", "BeginOperation",
+		`h.returnedCounts[operation] >= stored.Count`, `true`},
+	{"compensation_has_retry_limit", "protocol", "hasRetryLimit",
+		`&& !r.IsCompensation`, ``},
+	{"cancel_misses_evicted_run", "protocol", "findRun",
+		`ch.evictedRunCount.Get() == 0`, `true`},
+}
