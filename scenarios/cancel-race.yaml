@@ -1,6 +1,7 @@
 # Every call is cancelled at about the moment its handler ends, while both sides are killed.
 duration: 60s
 retention: 10s
+failover: true
 services:
   - {name: booking, instances: 3}
   - {name: trucks, instances: 3, keyed: true}

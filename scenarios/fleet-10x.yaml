@@ -1,6 +1,7 @@
 # The services of fleet with five times the instances and ten times the load, for 1,000 one-core hosts.
 duration: 6m30s
 warm_up: 90s # Every instance starts at once, and opens its connections in this time.
+failover: true
 services:
   - {name: booking, instances: 300}
   - {name: tracking, instances: 225, keyed: true}

@@ -2,6 +2,7 @@
 # On one machine, lower the load: testbed run fleet --rate-factor 0.05
 duration: 5m30s
 warm_up: 30s # Every instance starts at once, and opens its connections in this time.
+failover: true
 services:
   - {name: booking, instances: 60}
   - {name: tracking, instances: 45, keyed: true}

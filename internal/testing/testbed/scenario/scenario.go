@@ -28,9 +28,11 @@ type Scenario struct {
 	Retention      time.Duration `yaml:"retention"`
 	RetentionBytes int64         `yaml:"retention_bytes"`
 	MeasureGrowth  bool          `yaml:"measure_growth"`
-	Services       []Service     `yaml:"services"`
-	Loads          []Load        `yaml:"loads"`
-	Faults         []Fault       `yaml:"faults"`
+	// Failover sets the key of that name in every service.
+	Failover bool      `yaml:"failover"`
+	Services []Service `yaml:"services"`
+	Loads    []Load    `yaml:"loads"`
+	Faults   []Fault   `yaml:"faults"`
 }
 
 // Load is a stream of arrivals that is divided among the instances of the calling services.
@@ -69,6 +71,9 @@ func Read(name string) (*Scenario, error) {
 	file, err := decodeScenario(name, scenario)
 	if err != nil {
 		return nil, err
+	}
+	for index := range scenario.Services {
+		scenario.Services[index].Failover = scenario.Services[index].Failover || scenario.Failover
 	}
 	if err := validateScenario(scenario, file); err != nil {
 		return nil, err
