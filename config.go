@@ -99,6 +99,7 @@ func (c *Config) buildCommonOptions(ctx context.Context) (options node.Options, 
 	}
 	options = node.Options{
 		GetDirectory: c.Directory.getSnapshot,
+		Subscribe:    c.Directory.subscribe,
 		Resolver:     c.Resolver,
 		Environment:  base.GetEnvironment(ctx),
 		Logger:       cmp.Or(c.Logger, slog.Default()),

@@ -154,6 +154,9 @@ func (d *Directory) updateSnapshot(buildSnapshot func() (*directory.Snapshot, er
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	snapshot, err := buildSnapshot()
+	if err == nil {
+		err = snapshot.CheckSuccessorOf(d.getSnapshot())
+	}
 	if err != nil {
 		return err
 	}

@@ -10,10 +10,10 @@ import (
 
 // Kernel is one instance's inbox, outbox and database. Its methods are safe for concurrent use.
 type Kernel struct {
-	config      Config
-	engine      *engine.Engine
-	instance    Instance
-	unsubscribe func()
+	config   Config
+	runtime  *node.Node
+	engine   *engine.Engine
+	instance Instance
 	// responseCheckers maps the name of each method that has a hook at the caller to its responseChecker.
 	responseCheckers sync.Map
 }
@@ -24,19 +24,24 @@ type Kernel struct {
 //
 // Transactions work at once, unless the database is a copy that a peer has yet to confirm; see
 // [Kernel.WaitActive]. A copy can take one more second. No call is sent or run until [Kernel.Start].
+//
+// In a service of three or more nodes, the database is replicated, and this process also holds replicas of other
+// instances, in the directory PATH.replicas. An empty, old or damaged disk is restored from the other nodes. If no
+// majority answers within two seconds, Open returns a kernel whose methods wait for one. The first start of an instance
+// needs all of its replicas' nodes.
 func Open(ctx context.Context, config Config) (*Kernel, error) {
 	options, err := config.buildNodeOptions(ctx)
 	if err != nil {
 		return nil, err
 	}
-	opened, err := node.OpenKernel(ctx, options)
+	runtime, opened, err := node.OpenKernel(ctx, options)
 	if err != nil {
 		return nil, err
 	}
-	return &Kernel{config: config, engine: opened, instance: Instance(options.Self), unsubscribe: config.Directory.subscribe(opened.Wake)}, nil
+	return &Kernel{config: config, runtime: runtime, engine: opened, instance: Instance(options.Self)}, nil
 }
 
-// Config returns the configuration that was passed to [Open].
+// Config returns the configuration that was passed to [Open]. For a kernel of a [Node], it has the instance's name and file.
 func (k *Kernel) Config() Config { return k.config }
 
 // Instance returns the kernel's own entry in the directory, as it was at [Open].
@@ -56,7 +61,6 @@ func (k *Kernel) Start(ctx context.Context) error { return k.engine.Start(ctx) }
 // with its name. Exiting the process is then as safe as a crash. Otherwise it waits at most 5 more seconds
 // for the database to close.
 func (k *Kernel) Shutdown(ctx context.Context) error {
-	k.unsubscribe()
 	return k.engine.Shutdown(ctx)
 }
 

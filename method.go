@@ -69,9 +69,13 @@ func (m *Method[Req, Resp]) fillCall(call *protocol.CallRequest, request Req, op
 //
 // In a long handler, prefer [Method.RunChild]. If you use Wait there, derive ctx from the handler's: the
 // kernel otherwise cannot see that the run waits, and a drain or an ordering key can block both for ever.
-func (m *Method[Req, Resp]) Wait(ctx context.Context, k *Kernel, id CallID) (response Resp, err error) {
+func (m *Method[Req, Resp]) Wait(ctx context.Context, k *Kernel, id CallID) (Resp, error) {
+	return m.waitForResponse(ctx, k.engine.WaitForOutcome, id)
+}
+
+func (m *Method[Req, Resp]) waitForResponse(ctx context.Context, wait callWaiter, id CallID) (response Resp, err error) {
 	isSatisfied := func(call record.CallSummary) bool { return call.Method != m.name || hasOutcome(call.State) }
-	err = k.engine.WaitForOutcome(ctx, id, engine.ResponsePayload, isSatisfied, func(call *engine.Call) (err error) {
+	err = wait(ctx, id, engine.ResponsePayload, isSatisfied, func(call *engine.Call) (err error) {
 		if err = m.checkOwnCall(call); err == nil {
 			response, err = m.decodeResponse(call)
 		}

@@ -52,14 +52,23 @@ type UnreachablePeer = base.UnreachablePeer
 // No call, run or timer that was open in the database executes again: each gets its outcome from a
 // peer or is in doubt. Recover runs no handler or hook, and changes no call of a database that lost
 // nothing. Call it again after an error, or to include peers that were unreachable.
+//
+// A replicated instance needs it only after the loss of a majority. If that instance gets no leader within the timeout,
+// Recover first continues it from this node's replica, like [Kernel.ForceInstance].
 func Recover(ctx context.Context, config Config, options RecoverOptions) (RecoveryReport, error) {
-	options.Timeout = cmp.Or(options.Timeout, defaultRecoverTimeout)
-	if options.Timeout < 0 {
-		return RecoveryReport{}, base.Errorf(CodeInvalidArgument, "RecoverOptions.Timeout is negative: %v", options.Timeout)
+	if err := applyRecoverDefaults(&options); err != nil {
+		return RecoveryReport{}, err
 	}
 	nodeOptions, err := config.buildNodeOptions(ctx)
 	if err != nil {
 		return RecoveryReport{}, err
 	}
 	return node.Recover(ctx, nodeOptions, options)
+}
+
+func applyRecoverDefaults(options *RecoverOptions) error {
+	if options.Timeout = cmp.Or(options.Timeout, defaultRecoverTimeout); options.Timeout < 0 {
+		return base.Errorf(CodeInvalidArgument, "RecoverOptions.Timeout is negative: %v", options.Timeout)
+	}
+	return nil
 }

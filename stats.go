@@ -6,8 +6,14 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/base"
 )
 
-// GetStats returns the instance's current statistics.
-func (k *Kernel) GetStats(ctx context.Context) (Stats, error) { return k.engine.GetStats(ctx) }
+// GetStats returns the instance's current statistics. While the instance waits for a majority of its replicas, they
+// have [ModeWaiting], and otherwise only Instance, Service, Path and Node.
+func (k *Kernel) GetStats(ctx context.Context) (Stats, error) {
+	return k.runtime.GetEngineStats(ctx, k.engine, k.instance.Name)
+}
+
+// ModeWaiting is the mode in [Stats] of an instance that waits for a majority of its replicas.
+const ModeWaiting = base.ModeWaiting
 
 // Stats describes a running instance. Totals count from [Open]. Its fields are:
 //
@@ -30,7 +36,40 @@ func (k *Kernel) GetStats(ctx context.Context) (Stats, error) { return k.engine.
 //	Storage        StorageStats
 //	Methods        []MethodStats
 //	Peers          []PeerStats
+//	Node           NodeStats
 type Stats = base.Stats
+
+// NodeStats describes a node and the replicas that it holds. Its fields are:
+//
+//	Node      string
+//	Service   string
+//	Syncs     uint64 // of the node's log and replicas; those of a single copy are in StorageStats
+//	Takeovers uint64 // how often a node from OpenNode has begun to run an instance
+//	Problem   string // why the service's instances do not exist yet, or ""
+//	Replicas  []ReplicaStats
+type NodeStats = base.NodeStats
+
+// ReplicaStats is one node's view of an instance of which it holds a copy. Its fields are:
+//
+//	Instance      string
+//	Leader        string // the node that leads the instance, or "" if none is known
+//	Term          uint64
+//	Running       bool   // the instance's kernel runs on this node
+//	Copies        int    // the voters; the leader counts only those that are current
+//	DesiredCopies int
+//	CommitIndex   uint64
+//	AppliedIndex  uint64
+//	Problem       string // why the instance waits or lacks copies, or why this node cannot run it, or ""
+//	Members       []MemberStats
+type ReplicaStats = base.ReplicaStats
+
+// MemberStats describes one replica of an instance. Only the leader knows Responding and LagEntries. Its fields are:
+//
+//	Node       string
+//	Voter      bool
+//	Responding bool
+//	LagEntries uint64 // the commits that the replica lacks
+type MemberStats = base.MemberStats
 
 // StorageStats describes an instance's database. Its fields are:
 //

@@ -91,15 +91,24 @@ func newStatus(call *engine.Call) Status {
 // GetStatus returns the status of a call that this instance made. It returns [ErrExpired] once
 // retention has ended, and [ErrUnknownCall] for any other id.
 func (k *Kernel) GetStatus(ctx context.Context, id CallID) (Status, error) {
-	return k.waitForRevision(ctx, id, 0)
+	return waitForRevision(ctx, k.engine.WaitForCall, id, 0)
 }
 
 // WatchStatus yields the current status of a call and then its changes, with increasing revisions.
 // A slow consumer skips to the latest. The sequence ends after a final state or an error.
 func (k *Kernel) WatchStatus(ctx context.Context, id CallID) iter.Seq2[Status, error] {
+	return watchStatus(ctx, k.engine.WaitForCall, id)
+}
+
+// callWaiter waits until a call satisfies isSatisfied, on one instance or on any of a service, and passes it to read.
+type callWaiter func(
+	ctx context.Context, id CallID, payloads engine.Payloads, isSatisfied func(record.CallSummary) bool, read func(*engine.Call) error,
+) error
+
+func watchStatus(ctx context.Context, wait callWaiter, id CallID) iter.Seq2[Status, error] {
 	return func(yield func(Status, error) bool) {
 		for revision := uint64(0); ; {
-			status, err := k.waitForRevision(ctx, id, revision)
+			status, err := waitForRevision(ctx, wait, id, revision)
 			if !yield(status, err) || err != nil || status.State.IsFinal() {
 				return
 			}
@@ -108,9 +117,9 @@ func (k *Kernel) WatchStatus(ctx context.Context, id CallID) iter.Seq2[Status, e
 	}
 }
 
-func (k *Kernel) waitForRevision(ctx context.Context, id CallID, revision uint64) (status Status, err error) {
+func waitForRevision(ctx context.Context, wait callWaiter, id CallID, revision uint64) (status Status, err error) {
 	isSatisfied := func(call record.CallSummary) bool { return call.Revision >= revision }
-	err = k.engine.WaitForCall(ctx, id, engine.NoPayloads, isSatisfied, func(call *engine.Call) error {
+	err = wait(ctx, id, engine.NoPayloads, isSatisfied, func(call *engine.Call) error {
 		status = newStatus(call)
 		return nil
 	})
@@ -129,9 +138,13 @@ type CancelOutcome struct {
 // WaitCancel waits for the outcome of a committed cancel request, also after a restart. It returns
 // [ErrUnknownCall] for a request that was rolled back, and [ErrInDoubt] for a call that is in doubt.
 // ctx ends the wait, not the request.
-func (k *Kernel) WaitCancel(ctx context.Context, id CancelID) (outcome CancelOutcome, err error) {
+func (k *Kernel) WaitCancel(ctx context.Context, id CancelID) (CancelOutcome, error) {
+	return waitForCancel(ctx, k.engine.WaitForOutcome, id)
+}
+
+func waitForCancel(ctx context.Context, wait callWaiter, id CancelID) (outcome CancelOutcome, err error) {
 	isSatisfied := func(call record.CallSummary) bool { return !call.HasCancel(id) || hasOutcome(call.State) }
-	err = k.engine.WaitForOutcome(ctx, id.CallID, engine.NoPayloads, isSatisfied, func(call *engine.Call) error {
+	err = wait(ctx, id.CallID, engine.NoPayloads, isSatisfied, func(call *engine.Call) error {
 		switch {
 		case !call.Summarize().HasCancel(id):
 			return base.Errorf(CodeUnknownCall, "cancel request %s was not committed", id)

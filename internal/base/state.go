@@ -59,4 +59,6 @@ const (
 	ModeActive Mode = "active"
 	// ModeFenced is a database that is proven to have lost commits. It runs nothing.
 	ModeFenced Mode = "fenced"
+	// ModeWaiting is reported in place of the others while the instance waits for a majority of its replicas.
+	ModeWaiting Mode = "waiting"
 )

@@ -34,6 +34,7 @@ type Stats struct {
 	Storage StorageStats      `json:"storage"`
 	Methods []MethodStats     `json:"methods"`
 	Peers   []PeerStats       `json:"peers"`
+	Node    NodeStats         `json:"node"`
 }
 
 // StorageStats describes an instance's database.

@@ -112,3 +112,16 @@ func (s Service) deriveInstances() []Instance {
 	}
 	return instances
 }
+
+// CheckSuccessorOf returns an error if s changes how a service of previous divides its data among instances.
+func (s *Snapshot) CheckSuccessorOf(previous *Snapshot) error {
+	for _, listed := range slices.Concat(previous.listedServices, s.listedServices) {
+		before, wasKnown := previous.GetService(listed.Name)
+		after, isKnown := s.GetService(listed.Name)
+		if wasKnown && isKnown && (before.Instances != after.Instances || before.Keyed != after.Keyed) {
+			return base.Errorf(base.CodeInvalidArgument, "service %q has instances: %d and keyed: %t, which cannot change to %d and %t",
+				listed.Name, before.Instances, before.Keyed, after.Instances, after.Keyed)
+		}
+	}
+	return nil
+}

@@ -42,7 +42,7 @@ type Options struct {
 	// NoteDiskFull is called on the writer for each transaction that fails for lack of space.
 	NoteDiskFull func()
 	// NoteStop is called once the database is closed, before Done.
-	NoteStop func()
+	NoteStop func(cause error)
 }
 
 // Engine is a running instance. Its exported methods are safe for concurrent use.
@@ -88,6 +88,8 @@ type Engine struct {
 	// attemptCount numbers the attempts, which gives them a deterministic order.
 	attemptCount uint64
 	shutdown     shutdownState
+	// hasLoaded is false if the engine stops because it cannot open. Its opener then reports that.
+	hasLoaded bool
 	// stopCause ends the writer once it is set.
 	stopCause error
 }

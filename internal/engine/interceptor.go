@@ -37,13 +37,20 @@ func (e *Engine) interceptExecution(ctx context.Context, job *jobContext) (execu
 // interceptCall adds the interceptor's metadata to request. An entry that exceeds the limit is dropped: its
 // size can come from a client, as that of a baggage header does, and an observer must not fail the call.
 func (e *Engine) interceptCall(ctx context.Context, request *protocol.CallRequest) {
-	if e.options.Interceptor == nil {
+	InterceptCall(ctx, e.options.Interceptor, request, func(message string, args ...any) {
+		e.post(notice(func() { e.machine.Warn(message, args...) }))
+	})
+}
+
+// InterceptCall lets interceptor, which may be nil, add metadata to request.
+func InterceptCall(ctx context.Context, interceptor Interceptor, request *protocol.CallRequest, warn func(message string, args ...any)) {
+	if interceptor == nil {
 		return
 	}
 	// request is reused for other calls, which an interceptor that keeps setMetadata must not reach.
 	own := protocol.CallRequest{Metadata: request.Metadata}
 	method := request.Method.String()
-	e.options.Interceptor.InterceptCall(ctx, method, func(key, value string) {
+	interceptor.InterceptCall(ctx, method, func(key, value string) {
 		size := len(key) + len(value)
 		for otherKey, otherValue := range own.Metadata {
 			if otherKey != key {
@@ -54,9 +61,7 @@ func (e *Engine) interceptCall(ctx context.Context, request *protocol.CallReques
 			own.SetMetadata(key, value)
 			return
 		}
-		e.post(notice(func() {
-			e.machine.Warn("an interceptor's metadata entry exceeds the limit and was dropped", "method", method, "key", key)
-		}))
+		warn("an interceptor's metadata entry exceeds the limit and was dropped", "method", method, "key", key)
 	})
 	request.Metadata = own.Metadata
 }

@@ -8,8 +8,7 @@ import (
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
-	"github.com/gulmarfreight/callkernel/internal/protocol"
-	"github.com/gulmarfreight/callkernel/internal/record"
+	"github.com/gulmarfreight/callkernel/internal/database"
 )
 
 const (
@@ -18,12 +17,11 @@ const (
 	majorityTimeout = 500 * time.Millisecond
 	// shutdownMajorityTimeout applies instead to a Shutdown whose context has not ended.
 	shutdownMajorityTimeout = 3 * time.Second
-	// groupIdentityPrefix starts the file identity of a replicated database, which names its group instead of a file.
-	groupIdentityPrefix = "group:"
 )
 
 // Leadership is a node's exclusive right to write a replicated database. An error with CodeMoved says that it has ended.
 type Leadership struct {
+	Replica *database.Replica
 	// Commit returns the log index of changes once a majority has synced them. An error has CodeDiskFull or
 	// CodeMoved if they will never be committed, and otherwise CodeCommitUnknown.
 	Commit func(ctx context.Context, changes []byte) (index uint64, err error)
@@ -77,19 +75,6 @@ func (e *Engine) IsWaitingForMajority() bool {
 	return e.runIfWaiting(majorityTimeout, func() bool { return true })
 }
 
-// runReplicatedWriter is the writer's task. Operations queue until it has loaded the database.
-func (e *Engine) runReplicatedWriter() {
-	var err error
-	e.waitForMajority(func(ctx context.Context) { e.leadership, err = e.options.AcquireLeadership(ctx) })
-	if err == nil {
-		err = e.openResources(e.majority.ctx)
-	}
-	if err != nil {
-		e.stop(cmp.Or(context.Cause(e.majority.ctx), e.majority.err, err))
-	}
-	e.runWriter()
-}
-
 // replicateCommit is the database's commit hook.
 func (e *Engine) replicateCommit(changes []byte) (index uint64, err error) {
 	e.waitForMajority(func(ctx context.Context) { index, err = e.leadership.Commit(ctx, changes) })
@@ -141,31 +126,32 @@ func (e *Engine) waitOrDetach(op *operation, contextErr error) (isDetached bool,
 }
 
 // boundMajorityWaits makes a shutdown give up a commit that gets no majority. It repeats itself until the engine has stopped.
-func (e *Engine) boundMajorityWaits(ctx context.Context) {
+func (e *Engine) boundMajorityWaits(ctx context.Context, cause error) {
 	timeout := shutdownMajorityTimeout
 	if ctx.Err() != nil {
 		timeout = majorityTimeout
 	}
 	hasGivenUp := e.runIfWaiting(timeout, func() bool {
-		e.majority.cancel(errShutDown)
+		e.majority.cancel(cause)
 		return true
 	})
 	if !hasGivenUp && e.Err() == nil {
-		e.scheduler.AfterFunc(majorityTimeout/4, func() { e.boundMajorityWaits(ctx) })
+		e.scheduler.AfterFunc(majorityTimeout/4, func() { e.boundMajorityWaits(ctx, cause) })
 	}
 }
 
-// Abort stops the engine with cause, without another commit. It does not block.
+// Abort stops the engine with cause, without a final commit. It does not block. A commit that is under way gets
+// majorityTimeout to learn its outcome.
 func (e *Engine) Abort(cause error) {
-	e.majority.cancel(cause)
 	e.post(notice(func() { e.stop(cause) }))
+	e.scheduler.AfterFunc(majorityTimeout, func() { e.majority.cancel(cause) })
 }
 
 // HandOver stops the engine with cause after a commit that records a clean exit. It does not block, and does not wait for
 // attempts: calls would wait meanwhile, and the next leader starts them again.
 func (e *Engine) HandOver(cause error) {
 	e.post(notice(func() { e.shutdown.handOverCause = cause }))
-	e.boundMajorityWaits(context.Background())
+	e.boundMajorityWaits(context.Background(), cause)
 }
 
 func (e *Engine) finishHandOver() {
@@ -178,27 +164,3 @@ func (e *Engine) finishHandOver() {
 
 // isMoved reports whether an engine that stopped with cause continues on another node.
 func isMoved(cause error) bool { return errors.Is(cause, errLeadershipLost) }
-
-// prepareMeta adapts the stored meta of a replicated database to a new leader. fileIdentity is that of the local file.
-// It reports whether the group vouches for the database.
-func (e *Engine) prepareMeta(meta *record.Meta, fileIdentity string) (isVouchedFor bool) {
-	groupIdentity := groupIdentityPrefix + e.leadership.Lineage
-	isVouchedFor = meta.FileIdentity == groupIdentity && !e.leadership.IsSoleVoter
-	if meta.FileIdentity == fileIdentity {
-		meta.FileIdentity = groupIdentity // A single copy has become a group.
-	}
-	if meta.Running = meta.Running && !e.leadership.IsPredecessorAlive; meta.Running {
-		meta.CrashTakeovers++
-	} else {
-		meta.CrashTakeovers = 0
-	}
-	return isVouchedFor
-}
-
-// Read runs fn on the writer between transactions.
-func (e *Engine) Read(ctx context.Context, fn func(*protocol.Machine)) error {
-	return e.read(ctx, func() error {
-		fn(e.machine)
-		return nil
-	})
-}

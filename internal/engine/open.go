@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,14 +19,7 @@ import (
 // Open opens the database, starts the writer and waits until the machine has left ModeVerifying.
 // It owns options.Network, even if it fails.
 func Open(ctx context.Context, options Options) (*Engine, error) {
-	e := newEngine(options)
-	if e.isReplicated() {
-		e.scheduler.Go(e.runReplicatedWriter)
-	} else if err := e.openResources(ctx); err != nil {
-		return nil, errors.Join(err, e.closeResources())
-	} else {
-		e.scheduler.Go(e.runWriter)
-	}
+	e := OpenInBackground(options)
 	if err := e.WaitVerified(ctx); err != nil {
 		e.Abandon(ctx)
 		return nil, err
@@ -33,20 +27,26 @@ func Open(ctx context.Context, options Options) (*Engine, error) {
 	return e, nil
 }
 
-// OpenReplicated returns an engine whose operations wait until options.AcquireLeadership has returned and the
+// OpenInBackground returns an engine whose operations wait until any options.AcquireLeadership has returned and the
 // database is loaded. An error in either stops the engine.
-func OpenReplicated(options Options) *Engine {
+func OpenInBackground(options Options) *Engine {
 	e := newEngine(options)
-	e.scheduler.Go(e.runReplicatedWriter)
+	e.scheduler.Go(e.loadAndRunWriter)
 	return e
 }
 
 // WaitVerified waits until the machine has left ModeVerifying.
 func (e *Engine) WaitVerified(ctx context.Context) error { return e.WaitUntil(ctx, checkVerified) }
 
+// WaitAvailable waits until the machine allows transactions.
+func (e *Engine) WaitAvailable(ctx context.Context) error {
+	return e.WaitUntil(ctx, (*protocol.Machine).CheckAvailable)
+}
+
 // Abandon stops an engine that has not been started, and waits for that even if ctx has ended.
 func (e *Engine) Abandon(ctx context.Context) {
-	e.Abort(errShutDown)
+	e.majority.cancel(errShutDown)
+	e.post(notice(func() { e.stop(errShutDown) }))
 	e.waitUntilStopped(context.WithoutCancel(ctx), 0)
 }
 
@@ -66,10 +66,23 @@ func newEngine(options Options) *Engine {
 	return e
 }
 
-func (e *Engine) openResources(ctx context.Context) error {
-	if err := ctx.Err(); err != nil {
-		return err
+// loadAndRunWriter is the writer's task. Operations queue until it has loaded the database.
+func (e *Engine) loadAndRunWriter() {
+	var err error
+	if e.isReplicated() {
+		e.waitForMajority(func(ctx context.Context) { e.leadership, err = e.options.AcquireLeadership(ctx) })
 	}
+	if err == nil {
+		err = e.openResources()
+	}
+	if err != nil {
+		e.stopAfterFailedCommit(cmp.Or(context.Cause(e.majority.ctx), e.majority.err, err))
+	}
+	e.hasLoaded = err == nil
+	e.runWriter()
+}
+
+func (e *Engine) openResources() error {
 	if err := database.ValidatePath(e.options.Path); err != nil {
 		return err // It must not name the path, which can hold a password.
 	}
@@ -81,11 +94,14 @@ func (e *Engine) openResources(ctx context.Context) error {
 
 func (e *Engine) loadMachine() (err error) {
 	options, environment := &e.options, &e.options.Environment
-	e.db, err = database.Open(database.Options{
+	databaseOptions := database.Options{
 		Path: options.Path, Environment: *environment, Wake: e.Wake,
 		CacheBytes: options.Limits.CacheBytes, CheckpointPages: options.Limits.CheckpointPages,
-	})
-	if err != nil {
+	}
+	if e.isReplicated() {
+		databaseOptions.Replica, databaseOptions.CommitHook = e.leadership.Replica, e.replicateCommit
+	}
+	if e.db, err = database.Open(databaseOptions); err != nil {
 		return err
 	}
 	fileIdentity := environment.FileIdentity
@@ -107,8 +123,7 @@ func (e *Engine) loadMachine() (err error) {
 			isVouchedFor, fileIdentity = e.prepareMeta(meta, fileIdentity), groupIdentityPrefix+e.leadership.Lineage
 		}
 		if meta.SchemaVersion > options.SchemaVersion && options.Recovery == nil {
-			return base.Errorf(base.CodeUnsupportedVersion, "the instance has schema version %d, but this node has %d",
-				meta.SchemaVersion, options.SchemaVersion)
+			return base.Errorf(base.CodeUnsupportedVersion, "%w, but this node has %d", schemaVersionError(meta.SchemaVersion), options.SchemaVersion)
 		}
 		return nil
 	}

@@ -53,7 +53,7 @@ func (e *Engine) Shutdown(ctx context.Context) error {
 		return err
 	}
 	if e.isReplicated() {
-		e.boundMajorityWaits(ctx)
+		e.boundMajorityWaits(ctx, errShutDown)
 	}
 	start, running := e.scheduler.Now().Monotonic, e.stallMonitor.runningTx.Load()
 	e.post(&operation{change: func() error { return e.beginShutdown(e.machine) }, signal: e.scheduler.NewSignal()})
@@ -132,7 +132,7 @@ func (e *Engine) stop(cause error) {
 // tearDown fails everything that waits for the writer, and closes the network and the database.
 func (e *Engine) tearDown() {
 	cause := e.stopCause
-	if !errors.Is(cause, errShutDown) && !isMoved(cause) {
+	if !errors.Is(cause, errShutDown) && !isMoved(cause) && e.hasLoaded {
 		e.options.Logger.Error("kernel stopped", "error", cause)
 	}
 	e.inbox.close(cause)
@@ -142,7 +142,7 @@ func (e *Engine) tearDown() {
 		e.options.Logger.Warn("closing the kernel failed", "error", err)
 	}
 	if e.options.NoteStop != nil {
-		e.options.NoteStop()
+		e.options.NoteStop(cause)
 	}
 	e.finishInputs(unfinished, cause)
 	e.failWaiters(cause)

@@ -68,7 +68,8 @@ func (e *Engine) submitUpdate(ctx context.Context, fn TxFunc, isMigration bool) 
 	u.mayDetach, u.isMigration = true, isMigration
 	err := e.execute(ctx, &u.operation)
 	// Without a commit, nothing shows that fn has read the latest state.
-	if u.owner.Load() == ownerWriter && !u.isConfirmed && e.isReplicated() && (err == nil || e.Err() == nil && base.GetCode(err) != base.CodeCommitUnknown) {
+	isUnconfirmed := e.isReplicated() && u.owner.Load() == ownerWriter && !u.isConfirmed
+	if isUnconfirmed && (err == nil || e.Err() == nil && base.GetCode(err) != base.CodeCommitUnknown) {
 		err = cmp.Or(e.confirmLeadership(ctx), err)
 	}
 	if err != nil {
@@ -170,6 +171,11 @@ func (tx *Tx) Call(ctx context.Context, request *protocol.CallRequest) (base.Cal
 	}
 	tx.callCount, tx.callBytes = tx.callCount+1, tx.callBytes+len(request.Payload)
 	tx.engine.interceptCall(ctx, request)
+	return tx.CallWithoutInterceptor(request)
+}
+
+// CallWithoutInterceptor is Call for a request that has passed InterceptCall, in a transaction of Update.
+func (tx *Tx) CallWithoutInterceptor(request *protocol.CallRequest) (base.CallID, error) {
 	request.IsCompensation = isCompensating(tx.context.Context)
 	tx.engine.batchBytes += len(request.Payload)
 	return tx.engine.machine.DraftCall(tx.draft, request)

@@ -33,6 +33,8 @@ type link struct {
 	hasOffered    bool
 	isMultiplexed bool
 	isClosed      bool
+	// hasContact says that the link has delivered a frame of another service.
+	hasContact bool
 	// hasUsedDirectStream says that the direct stream has been opened or refused. It cannot open again.
 	hasUsedDirectStream bool
 	streams             map[uint64]*stream

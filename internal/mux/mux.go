@@ -72,6 +72,9 @@ type Mux struct {
 	// searchCount rotates the nodes that are asked for a location.
 	searchCount int
 	linkCount   uint64
+	// hasContact is the result of TakeContact, and probeCount rotates the links that are probed.
+	hasContact bool
+	probeCount int
 }
 
 // linkKey identifies a shared link. A target is the name of a node, or an address from DNS.
@@ -205,6 +208,7 @@ func (m *Mux) receiveFrame(conn base.Conn, frame []byte, due *events) (receiver 
 		return nil, nil
 	}
 	l.frameCount++
+	m.noteContact(l, frame)
 	var err error
 	switch {
 	case len(frame) == 0: // Part of a large frame has arrived, which shows every stream that its peer is alive.

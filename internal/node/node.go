@@ -1,57 +1,182 @@
 // Package node is the runtime of one process: its listener, its replicas and the engines of the instances that it runs.
+//
+// A fixed node (OpenKernel) runs only the instance of its name, and stops with that engine. A mobile node (Open) runs
+// any instance of its service that it leads. Both are the same Node. Whenever something changes, one task compares
+// what the node does with what it should do (reconcile), and every other task only records facts and wakes it.
+//
+// Invariants:
+//   - An engine of a replicated instance writes only through a replication.Writer, which is released after the
+//     engine has closed the database. Safety rests on that alone.
+//   - Reports between nodes, placement and locations only decide who tries to lead and where requests go.
+//   - Locks are taken in the order Node.mutex, replication, mux, discovery. No task waits while it holds Node.mutex.
 package node
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"io"
 	"log/slog"
+	"math/rand/v2"
 	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/certs"
 	"github.com/gulmarfreight/callkernel/internal/directory"
 	"github.com/gulmarfreight/callkernel/internal/engine"
 	"github.com/gulmarfreight/callkernel/internal/mux"
+	"github.com/gulmarfreight/callkernel/internal/replication"
 	"github.com/gulmarfreight/callkernel/internal/transport"
 )
 
+// tickInterval is the period of a mobile node's checks of timeouts.
+const tickInterval = 200 * time.Millisecond
+
 // Options configures a node. Credentials, Resolver and Interceptor may be nil.
 type Options struct {
-	Self          directory.Instance
+	// Self has no address if the node is found through DNS.
+	Self directory.Instance
+	// Host optionally names the machine of a node from DNS.
+	Host string
+	// Path is the database of the instance of the node's name. The names of all other files start with it.
 	Path          string
 	ListenAddress string
 	GetDirectory  func() *directory.Snapshot
-	Credentials   *certs.Credentials
-	Resolver      *net.Resolver
-	Environment   base.Environment
-	Limits        base.Limits
-	Logger        *slog.Logger
-	Interceptor   engine.Interceptor
+	// Subscribe registers a function for each change of the directory.
+	Subscribe   func(onChange func()) (unsubscribe func())
+	Credentials *certs.Credentials
+	Resolver    *net.Resolver
+	Environment base.Environment
+	Limits      base.Limits
+	Logger      *slog.Logger
+	Interceptor engine.Interceptor
+
+	// SchemaVersion and Setup are set for a mobile node. Setup returns the application's handle of the kernel.
+	SchemaVersion int
+	Setup         func(context.Context, Kernel) (handle any, err error)
+	// IsObserver is set by InitService.
+	IsObserver bool
 }
 
-// Node is a running node.
+// Kernel is an instance that a node is about to start.
+type Kernel struct {
+	Node   *Node
+	Engine *engine.Engine
+	Self   directory.Instance
+	Path   string
+}
+
+// Node is a running node. Its methods are safe for concurrent use.
 type Node struct {
-	options     Options
-	scheduler   base.Scheduler
-	mux         *mux.Mux
-	discovery   *discovery
+	options   Options
+	scheduler base.Scheduler
+	logger    *slog.Logger
+	// layout names the service with its fixed settings. Nodes with different layouts share nothing.
+	layout    string
+	processID uint64
+	startTime time.Duration
+	mux       *mux.Mux
+	discovery *discovery
+	// replicas is nil if the node's only instance has a single copy and has never had more.
+	replicas *replication.Node
+	lock     io.Closer
+	// leaders is read by the multiplexer, which cannot take mutex.
+	leaders atomic.Pointer[map[string]leader]
+
+	// lifetime ends when the node begins to close, and done is closed when it has.
+	lifetime    context.Context
 	endLifetime context.CancelFunc
+	done        chan struct{}
+	unsubscribe func()
+	signal      base.Signal
+
+	// mutex guards the remaining fields.
+	mutex     sync.Mutex
+	random    *rand.Rand
+	instances map[string]*instance
+	// snapshot is the directory at the latest reconcile.
+	snapshot *directory.Snapshot
+	// statuses is the state of the node's replicas at the latest reconcile.
+	statuses map[string]replication.Status
+	members  memberTable
+	targets  targetCache
+	requests requestTable
+	// waiters are notified after each reconcile, and routeWaiters when an instance starts or stops anywhere.
+	waiters, routeWaiters []base.Signal
+	takeoverCount         uint64
+	nextTickTime          time.Duration
+	// silentTicks counts the ticks since a node of another service has reached this one.
+	silentTicks int
+	hadContact  bool
+	// isFormed says that each instance has been seen on some node, and wantsInit that InitService waits for that.
+	isFormed, wantsInit bool
+	// initRequestExpiry is when the latest request of another process for InitService lapses.
+	initRequestExpiry                 time.Duration
+	isLeaving, isClosed, isRecovering bool
+	closeErr                          error
+}
+
+// leader is the node that runs or leads an instance.
+type leader struct {
+	node string
+	term uint64
+	// isReady says that the instance's kernel has started there.
+	isReady bool
 }
 
 func newNode(options Options) *Node {
-	environment := options.Environment
-	n := &Node{options: options, scheduler: environment.Scheduler}
-	n.discovery = &discovery{scheduler: n.scheduler, lookupHost: environment.LookupHost, answers: map[string]*dnsAnswer{}}
+	environment := &options.Environment
+	n := &Node{
+		scheduler: environment.Scheduler, logger: options.Logger.With("node", options.Self.Name), random: rand.New(environment.Random),
+		done: make(chan struct{}), unsubscribe: func() {}, signal: environment.Scheduler.NewSignal(), instances: map[string]*instance{},
+	}
+	n.options = options
+	n.layout, n.processID, n.startTime = formatLayout(n.getService()), n.random.Uint64(), n.getTime()
+	n.lifetime, n.endLifetime = context.WithCancel(context.Background())
+	n.leaders.Store(&map[string]leader{})
+	n.discovery = &discovery{lifetime: n.lifetime, scheduler: n.scheduler, lookupHost: environment.LookupHost, answers: map[string]*dnsAnswer{}}
 	if environment.LookupHost == nil {
 		n.discovery.lookupHost = options.Resolver.LookupHost
 	}
-	n.discovery.lifetime, n.endLifetime = context.WithCancel(context.Background())
 	n.mux = mux.New(mux.Options{
-		Node: options.Self.Name, Service: options.Self.Service, Scheduler: n.scheduler, GetDirectory: options.GetDirectory,
+		Node: options.Self.Name, Service: options.Self.Service, IsMobile: n.isMobile(), Scheduler: n.scheduler, GetDirectory: options.GetDirectory,
 		HasServiceCertificate: options.Credentials != nil && options.Credentials.GetIdentity().Role == certs.RoleService,
-		ListAddresses:         n.discovery.listAddresses, FindLeader: func(string) (string, uint64) { return "", 0 },
+		ListAddresses:         n.discovery.listAddresses,
+		FindLeader: func(instance string) (string, uint64) {
+			found := (*n.leaders.Load())[instance]
+			return found.node, found.term
+		},
 	})
+	n.members, n.requests = newMemberTable(n), newRequestTable(n)
 	return n
 }
+
+func formatLayout(service directory.Service) string {
+	switch {
+	case service.Keyed:
+		return fmt.Sprintf("%s (%d keyed instances)", service.Name, service.Instances)
+	case service.Instances > 0:
+		return fmt.Sprintf("%s (%d instances)", service.Name, service.Instances)
+	}
+	return service.Name
+}
+
+func (n *Node) isMobile() bool { return n.options.Setup != nil || n.options.IsObserver }
+
+func (n *Node) getTime() time.Duration { return n.scheduler.Now().Monotonic }
+
+func (n *Node) getService() directory.Service {
+	service, _ := n.options.GetDirectory().GetService(n.options.Self.Service)
+	service.Name = n.options.Self.Service // It can have left the directory.
+	return service
+}
+
+// newRandom returns a source for another task. The caller holds the mutex, or no other task runs yet.
+func (n *Node) newRandom() rand.Source { return rand.NewPCG(n.random.Uint64(), n.random.Uint64()) }
 
 func (n *Node) listen() (err error) {
 	options := &n.options
@@ -59,7 +184,7 @@ func (n *Node) listen() (err error) {
 	if network == nil {
 		if network, err = transport.New(transport.Options{
 			Instance: options.Self.Name, Service: options.Self.Service, GetDialedService: n.mux.GetDialedService,
-			Credentials: options.Credentials, Logger: options.Logger.With("instance", options.Self.Name),
+			Credentials: options.Credentials, Logger: n.logger,
 		}); err != nil {
 			return err
 		}
@@ -70,48 +195,129 @@ func (n *Node) listen() (err error) {
 	return n.mux.Listen(network, options.ListenAddress)
 }
 
-// soleNetwork is the network of a node that consists of one engine. The node listens only once the engine has locked
-// its database, and closes before the engine reports that it has stopped.
-type soleNetwork struct {
-	base.Network
-	node *Node
-}
-
-func (s soleNetwork) Listen(address string, handler base.NetworkHandler) error {
-	if err := s.Network.Listen(address, handler); err != nil {
+// start begins to serve, once the node's files are locked.
+func (n *Node) start(isReplicated bool) error {
+	if err := errors.Join(n.members.listen(), n.requests.listen(), n.listen()); err != nil {
 		return err
 	}
-	return s.node.listen()
-}
-
-func (s soleNetwork) Close() error {
-	_ = s.Network.Close() // That of an endpoint never fails.
-	s.node.endLifetime()
-	return s.node.mux.Close()
-}
-
-func (n *Node) buildEngineOptions() engine.Options {
-	options := &n.options
-	var network base.Network = n.mux.NewInstanceEndpoint(options.Self.Name, 0)
-	if wrap := options.Environment.WrapInstanceNetwork; wrap != nil {
-		network = wrap(options.Self.Name, network)
+	if isReplicated {
+		if err := n.openReplicas(); err != nil {
+			return err
+		}
+		if err := n.createOwnGroup(); err != nil {
+			return err
+		}
 	}
-	return engine.Options{
-		Self: options.Self, Path: options.Path, GetDirectory: options.GetDirectory,
-		Network:     soleNetwork{network, n},
-		Environment: options.Environment, Limits: options.Limits,
-		Logger: options.Logger.With("instance", options.Self.Name), Interceptor: options.Interceptor,
+	n.unsubscribe = n.options.Subscribe(n.signal.Notify)
+	n.update(n.reconcile)
+	n.scheduler.Go(n.runReconciler)
+	return nil
+}
+
+// update runs change under the mutex, and then wakes the reconciler.
+func (n *Node) update(change func()) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	change()
+	n.signal.Notify()
+}
+
+func (n *Node) runReconciler() {
+	for n.lifetime.Err() == nil {
+		if n.isMobile() {
+			_ = base.WaitWithTimeout(n.lifetime, n.scheduler, n.signal, tickInterval) // The loop checks the context.
+		} else {
+			_ = n.signal.Wait(n.lifetime) // The same.
+		}
+		n.mutex.Lock()
+		if n.lifetime.Err() == nil {
+			n.reconcile()
+		}
+		n.mutex.Unlock()
 	}
 }
 
-// OpenKernel opens a node that runs only the instance of its own name, and stops with that engine.
-func OpenKernel(ctx context.Context, options Options) (*engine.Engine, error) {
-	return engine.Open(ctx, newNode(options).buildEngineOptions())
+func (n *Node) reconcile() {
+	n.readStatuses()
+	if snapshot := n.options.GetDirectory(); snapshot != n.snapshot {
+		n.snapshot = snapshot
+		for _, running := range n.listRunningInstances() {
+			running.engine.Wake()
+		}
+	}
+	if now := n.getTime(); n.isMobile() && now >= n.nextTickTime {
+		n.nextTickTime = now + tickInterval*9/10
+		n.checkContact()
+		n.members.maintainConnections()
+	}
+	n.updatePlacements()
+	n.formGroups()
+	for _, name := range n.listLocalInstances() {
+		n.reconcileInstance(n.getInstance(name))
+	}
+	n.members.publishReport()
+	n.updateLeaders()
+	notifyAll(&n.waiters)
 }
 
-// Recover runs engine.Recover on the instance of the node's name.
-func Recover(ctx context.Context, options Options, recovery base.RecoverOptions) (base.RecoveryReport, error) {
-	engineOptions := newNode(options).buildEngineOptions()
-	engineOptions.Recovery = &recovery
-	return engine.Recover(ctx, engineOptions)
+func notifyAll(signals *[]base.Signal) {
+	for _, signal := range *signals {
+		signal.Notify()
+	}
+	*signals = nil
+}
+
+// waitUntil calls isSatisfied under the mutex, now and whenever waiters is notified, until it returns true.
+func (n *Node) waitUntil(ctx context.Context, waiters *[]base.Signal, isSatisfied func() bool) error {
+	signal := n.scheduler.NewSignal()
+	for {
+		n.mutex.Lock()
+		isDone, isClosed := isSatisfied(), n.isClosed
+		if !isDone && !isClosed {
+			*waiters = append(*waiters, signal)
+		}
+		n.mutex.Unlock()
+		switch {
+		case isDone:
+			return nil
+		case isClosed:
+			return errClosed
+		}
+		if err := signal.Wait(ctx); err != nil {
+			n.removeWaiter(waiters, signal)
+			return err
+		}
+	}
+}
+
+func (n *Node) removeWaiter(waiters *[]base.Signal, signal base.Signal) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if index := slices.Index(*waiters, signal); index >= 0 {
+		*waiters = slices.Delete(*waiters, index, index+1)
+	}
+}
+
+var errClosed = base.Errorf(base.CodeStopped, "the node was shut down")
+
+// close releases everything. Every engine has stopped.
+func (n *Node) close() error {
+	n.update(n.endLifetime)
+	n.unsubscribe()
+	err := errors.Join(n.members.network.Close(), n.requests.network.Close())
+	if n.replicas != nil {
+		err = errors.Join(err, n.replicas.Close())
+	}
+	err = errors.Join(err, n.mux.Close())
+	if n.lock != nil {
+		err = errors.Join(err, n.lock.Close())
+	}
+	n.update(func() {
+		n.isClosed, n.closeErr = true, err
+		close(n.done)
+		notifyAll(&n.waiters)
+		notifyAll(&n.routeWaiters)
+		n.requests.wakePending()
+	})
+	return err
 }

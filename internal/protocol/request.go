@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/binenc"
 )
 
 // TimeSpec is a point in time that can be relative to the creation of a call. The zero value is
@@ -46,6 +47,24 @@ type CallRequest struct {
 	Deadline       TimeSpec
 	Detached       bool
 	IsCompensation bool
+}
+
+// CodeFields encodes or decodes the request, for a node that forwards it.
+func (r *CallRequest) CodeFields(c *binenc.Coder) {
+	c.MethodName(&r.Method)
+	c.Bytes(&r.Payload)
+	binenc.Int(c, &r.TrailerBytes)
+	binenc.String(c, &r.RoutingKey)
+	c.CallID(&r.SameInstanceAs)
+	binenc.String(c, &r.IdempotencyKey)
+	binenc.String(c, &r.OrderingKey)
+	c.StringMap(&r.Metadata)
+	for _, spec := range []*TimeSpec{&r.Start, &r.Deadline} {
+		binenc.Int(c, &spec.absolute)
+		binenc.Int(c, &spec.offset)
+		c.Bool(&spec.isRelative)
+	}
+	c.Bool(&r.Detached)
 }
 
 // SetMetadata adds or replaces a metadata entry.

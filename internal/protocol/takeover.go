@@ -9,8 +9,16 @@ const (
 	culpritCrashes       = 4
 )
 
-// GetSchemaVersion returns the highest schema version of any node that has written the database.
-func (m *Machine) GetSchemaVersion() int { return m.meta.SchemaVersion }
+// AnnounceTakeover dials every peer that has a channel. One whose connection to a silent leader is still open would
+// otherwise wait for its timeout.
+func (m *Machine) AnnounceTakeover() error {
+	for _, p := range m.listPeers() {
+		if _, isListed := m.directory.GetInstance(p.name); isListed && p.getLiveChannel() != nil {
+			m.requestConnection(p)
+		}
+	}
+	return nil
+}
 
 // RaiseSchemaVersion keeps nodes with a lower version from running the instance.
 func (m *Machine) RaiseSchemaVersion(version int) {
@@ -34,6 +42,6 @@ func (m *Machine) ResetCrashTakeovers() error {
 func (m *Machine) HasCrashCulprit() bool {
 	return slices.ContainsFunc(m.listTasks(), func(t *task) bool {
 		execution := t.getExecution()
-		return !execution.Suspended && (execution.AttributedCrashCount >= culpritMarkedCrashes || execution.CrashCount >= culpritCrashes)
+		return execution.AttributedCrashCount >= culpritMarkedCrashes || execution.CrashCount >= culpritCrashes
 	})
 }

@@ -1,0 +1,41 @@
+package base
+
+// NodeStats describes a node and the replicas that it holds. It is available while the node's instances wait.
+type NodeStats struct {
+	Node    string `json:"node"`
+	Service string `json:"service"`
+	// Syncs counts the syncs of the node's log and replicas. Those of a single copy are in StorageStats.
+	Syncs uint64 `json:"syncs"`
+	// Takeovers counts the times that the node has begun to run an instance.
+	Takeovers uint64 `json:"takeovers"`
+	// Problem says why the node lacks instances that it should have, or is empty.
+	Problem  string         `json:"problem,omitempty"`
+	Replicas []ReplicaStats `json:"replicas"`
+}
+
+// ReplicaStats is one node's view of an instance of which it holds a copy.
+type ReplicaStats struct {
+	Instance string `json:"instance"`
+	// Leader is the node that leads the instance, or is empty if none is known.
+	Leader string `json:"leader"`
+	Term   uint64 `json:"term"`
+	// Running says that the instance's kernel runs on this node.
+	Running bool `json:"running"`
+	// Copies counts the voters. The leader counts only those that are current.
+	Copies        int    `json:"copies"`
+	DesiredCopies int    `json:"desired_copies"`
+	CommitIndex   uint64 `json:"commit_index"`
+	AppliedIndex  uint64 `json:"applied_index"`
+	// Problem says why the instance waits or this node cannot run it, or is empty.
+	Problem string        `json:"problem,omitempty"`
+	Members []MemberStats `json:"members,omitempty"`
+}
+
+// MemberStats describes one replica, as its leader sees it.
+type MemberStats struct {
+	Node       string `json:"node"`
+	Voter      bool   `json:"voter"`
+	Responding bool   `json:"responding"`
+	// LagEntries counts the commits that the replica lacks.
+	LagEntries uint64 `json:"lag_entries"`
+}

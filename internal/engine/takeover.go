@@ -1,0 +1,81 @@
+package engine
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"strings"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/database"
+	"github.com/gulmarfreight/callkernel/internal/protocol"
+	"github.com/gulmarfreight/callkernel/internal/record"
+	"github.com/gulmarfreight/callkernel/internal/store"
+)
+
+// groupIdentityPrefix starts the file identity of a replicated database, which names its group instead of a file.
+const groupIdentityPrefix = "group:"
+
+// IsSingleCopy reports whether path holds instance as a database that has never been replicated and is no backup.
+// It returns CodeWrongDatabase for that of another instance.
+func IsSingleCopy(path, instance string, environment base.Environment) (bool, error) {
+	file, err := environment.FileSystem.OpenFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	_ = file.Close() // Nothing was written.
+	db, err := database.Open(database.Options{Path: path, Environment: environment})
+	if err != nil {
+		return false, err
+	}
+	meta, isFound, err := store.NewReader(db).ReadMeta()
+	if err = errors.Join(err, db.Close()); err == nil && isFound && meta.Instance != instance {
+		err = base.Errorf(base.CodeWrongDatabase, "the database belongs to instance %s, not to %s", meta.Instance, instance)
+	}
+	return err == nil && isFound && !strings.HasPrefix(meta.FileIdentity, groupIdentityPrefix) && meta.FileIdentity != record.BackupFileIdentity, err
+}
+
+// schemaVersionError is the version of a database that Options.SchemaVersion does not reach.
+type schemaVersionError int
+
+func (e schemaVersionError) Error() string {
+	return fmt.Sprintf("the instance has schema version %d", int(e))
+}
+
+// GetRefusedSchemaVersion returns the database's version if that is why an engine has stopped with cause.
+func GetRefusedSchemaVersion(cause error) (version int, ok bool) {
+	refused, ok := errors.AsType[schemaVersionError](cause)
+	return int(refused), ok
+}
+
+// Announce connects to every peer in the channel table, which may still be waiting for the previous leader.
+func (e *Engine) Announce(ctx context.Context) error {
+	return e.Apply(ctx, (*protocol.Machine).AnnounceTakeover)
+}
+
+// prepareMeta adapts the stored meta of a replicated database to a new leader. fileIdentity is that of the local file.
+// It reports whether the group vouches for the database.
+func (e *Engine) prepareMeta(meta *record.Meta, fileIdentity string) (isVouchedFor bool) {
+	groupIdentity := groupIdentityPrefix + e.leadership.Lineage
+	isVouchedFor = meta.FileIdentity == groupIdentity && !e.leadership.IsSoleVoter
+	if meta.FileIdentity == fileIdentity {
+		meta.FileIdentity = groupIdentity // A single copy has become a group.
+	}
+	if meta.Running = meta.Running && !e.leadership.IsPredecessorAlive; meta.Running {
+		meta.CrashTakeovers++
+	} else {
+		meta.CrashTakeovers = 0
+	}
+	return isVouchedFor
+}
+
+// Read runs fn on the writer between transactions.
+func (e *Engine) Read(ctx context.Context, fn func(*protocol.Machine)) error {
+	return e.read(ctx, func() error {
+		fn(e.machine)
+		return nil
+	})
+}

@@ -1,0 +1,174 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/directory"
+	"github.com/gulmarfreight/callkernel/internal/engine"
+	"github.com/gulmarfreight/callkernel/internal/protocol"
+	"github.com/gulmarfreight/callkernel/internal/record"
+)
+
+// maxCachedEpochs bounds requestTable.owners. Each takeover adds one epoch.
+const maxCachedEpochs = 1 << 14
+
+// Submit commits call on the instance that owns its idempotency key.
+func (n *Node) Submit(ctx context.Context, call *protocol.CallRequest) (base.CallID, error) {
+	if err := record.CheckSize("request", len(call.Payload), n.options.Limits.MaxPayloadBytes); err != nil {
+		return base.CallID{}, err
+	}
+	engine.InterceptCall(ctx, n.options.Interceptor, call, n.logger.Debug)
+	snapshot, service := n.options.GetDirectory(), n.options.Self.Service
+	owner, isKeyed := snapshot.GetOwner(service, directory.GetShard(call.IdempotencyKey))
+	if names := snapshot.ListServiceNames(service); len(names) == 0 {
+		return base.CallID{}, base.Errorf(base.CodeUnknownService, "the node's service %q is not in the directory", service)
+	} else if !isKeyed {
+		owner = directory.Rank(call.IdempotencyKey, names)[0]
+	}
+	answer, err := n.sendRequest(ctx, request{kind: kindSubmit, instance: owner, call: *call})
+	if err == nil {
+		n.rememberOwner(answer.call.ID, owner)
+	}
+	return answer.call.ID, err
+}
+
+// Cancel commits a cancel request on the instance that made the call id.
+func (n *Node) Cancel(ctx context.Context, id base.CallID) (base.CancelID, error) {
+	owner, err := n.findOwner(ctx, id)
+	if err != nil {
+		return base.CancelID{}, err
+	}
+	answer, err := n.sendRequest(ctx, request{kind: kindCancel, instance: owner, callID: id})
+	return answer.cancelID, err
+}
+
+// WaitForCall is engine.WaitForCall on the instance that made the call id.
+func (n *Node) WaitForCall(
+	ctx context.Context, id base.CallID, payloads engine.Payloads, isSatisfied func(record.CallSummary) bool, read func(*engine.Call) error,
+) error {
+	owner, err := n.findOwner(ctx, id)
+	for message := (request{kind: kindRead, instance: owner, callID: id, payloads: payloads}); err == nil; {
+		var answer response
+		if answer, err = n.sendRequest(ctx, message); err == nil && isSatisfied(answer.call.Summarize()) {
+			return read(&answer.call)
+		}
+		message.minRevision = answer.call.Revision + 1
+	}
+	return err
+}
+
+func (n *Node) rememberOwner(id base.CallID, instance string) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if len(n.requests.owners) == maxCachedEpochs {
+		clear(n.requests.owners)
+	}
+	n.requests.owners[id.Epoch] = instance
+}
+
+// findOwner returns the instance that made the call id. For an epoch that is new to it, the node asks all of them at once.
+func (n *Node) findOwner(ctx context.Context, id base.CallID) (owner string, err error) {
+	n.mutex.Lock()
+	owner = n.requests.owners[id.Epoch]
+	n.mutex.Unlock()
+	if owner != "" {
+		return owner, nil
+	}
+	searchCtx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	names, ended := n.options.GetDirectory().ListServiceNames(n.options.Self.Service), n.scheduler.NewSignal()
+	search := &ownerSearch{remainingCount: len(names)}
+	for _, name := range names {
+		n.scheduler.Go(func() {
+			_, err := n.sendRequest(searchCtx, request{kind: kindRead, instance: name, callID: id})
+			n.mutex.Lock()
+			defer n.mutex.Unlock()
+			if search.addAnswer(name, err) {
+				ended.Notify()
+			}
+		})
+	}
+	if len(names) > 0 {
+		if err := ended.Wait(ctx); err != nil {
+			return "", err
+		}
+	}
+	n.mutex.Lock()
+	owner, err = search.owner, search.err
+	n.mutex.Unlock()
+	if owner == "" {
+		return "", cmp.Or(err, error(base.Errorf(base.CodeUnknownCall, "no instance of service %s has made call %q", n.options.Self.Service, id)))
+	}
+	n.rememberOwner(id, owner)
+	return owner, nil
+}
+
+// ownerSearch collects the answers of findOwner. Node.mutex guards it.
+type ownerSearch struct {
+	remainingCount int
+	owner          string
+	// err is the failure of an instance that may be the owner.
+	err error
+}
+
+func (s *ownerSearch) addAnswer(instance string, err error) (isDone bool) {
+	s.remainingCount--
+	switch code := base.GetCode(err); {
+	case err == nil || code == base.CodeExpired:
+		s.owner = instance
+	case code != base.CodeUnknownCall:
+		s.err = err
+	}
+	return s.owner != "" || s.remainingCount == 0
+}
+
+// executeRequest runs message on this node. An error has CodeMoved if another attempt may succeed.
+func (n *Node) executeRequest(ctx context.Context, message request) (answer response) {
+	var running *engine.Engine
+	n.mutex.Lock()
+	if known := n.instances[message.instance]; known != nil && known.isReady() {
+		running = known.engine
+	}
+	n.mutex.Unlock()
+	if running == nil {
+		return response{err: errRerouted}
+	}
+	answer, err := executeOnEngine(ctx, running, &message)
+	if cause := running.Err(); cause != nil && errors.Is(err, cause) {
+		err = errRerouted
+	}
+	answer.err = err
+	return answer
+}
+
+func executeOnEngine(ctx context.Context, running *engine.Engine, message *request) (response, error) {
+	var answer response
+	var err error
+	switch message.kind {
+	case kindSubmit:
+		err = running.Update(ctx, func(_ context.Context, tx *engine.Tx) (err error) {
+			answer.call.ID, err = tx.CallWithoutInterceptor(&message.call)
+			return err
+		})
+	case kindCancel:
+		err = running.Update(ctx, func(_ context.Context, tx *engine.Tx) (err error) {
+			answer.cancelID, err = tx.Cancel(message.callID)
+			return err
+		})
+	case kindRead:
+		isSatisfied := func(call record.CallSummary) bool { return call.Revision >= message.minRevision }
+		err = running.WaitForCall(ctx, message.callID, message.payloads, isSatisfied, func(call *engine.Call) error {
+			answer.call = *call
+			return nil
+		})
+	default:
+		err = base.Errorf(base.CodeUnsupportedVersion, "the node does not know requests of kind %d", message.kind)
+	}
+	if err != nil {
+		return response{}, err
+	}
+	return answer, nil
+}

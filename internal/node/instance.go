@@ -1,0 +1,277 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"runtime/debug"
+	"slices"
+	"time"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/engine"
+	"github.com/gulmarfreight/callkernel/internal/replication"
+)
+
+const (
+	// A node does not run an instance for a backoff after it has failed with it.
+	minBackoff = time.Second
+	maxBackoff = 30 * time.Second
+	// quorumTimeout is how long a mobile node keeps running an instance whose followers it cannot reach. Another node
+	// has taken over by then, unless no majority exists at all.
+	quorumTimeout = 2 * time.Second
+	// diskFullTimeout is how long transactions must keep failing for lack of space before the instance is handed over.
+	diskFullTimeout = 300 * time.Millisecond
+)
+
+// instance is what the node knows of one instance of its service. Node.mutex guards it.
+type instance struct {
+	name string
+	// execution is zero unless the node runs the instance.
+	execution
+
+	failureCount int
+	backoffEnd   time.Duration
+	// problem is the latest failure.
+	problem error
+	// schemaVersion is the highest version that the instance is known to have reached.
+	schemaVersion int
+	// runner is the latest process that is known to have run the instance.
+	runner runner
+	// pin names the only node that may run the instance, until its expiry.
+	pin pin
+	// isRecovering reserves the instance for RecoverInstance.
+	isRecovering bool
+}
+
+// execution is one period in which the node runs an instance.
+type execution struct {
+	engine *engine.Engine
+	// writer is nil for an instance that is not replicated.
+	writer *replication.Writer
+	// handle is set once the kernel has started.
+	handle any
+	// endSetup cancels the context of Options.Setup.
+	endSetup              context.CancelFunc
+	isStopping, isAborted bool
+	// lastQuorumTime is when the group last had a quorum.
+	lastQuorumTime time.Duration
+	// firstDiskFullTime and lastDiskFullTime bound the latest series of transactions that found the disk full.
+	firstDiskFullTime, lastDiskFullTime time.Duration
+}
+
+type runner struct {
+	node      string
+	processID uint64
+	term      uint64
+}
+
+func (e *execution) isReady() bool { return e.handle != nil && !e.isStopping }
+
+func (e *execution) getTerm() uint64 {
+	if e.writer == nil {
+		return 0
+	}
+	return e.writer.Term
+}
+
+func (n *Node) getInstance(name string) *instance {
+	if n.instances[name] == nil {
+		n.instances[name] = &instance{name: name}
+	}
+	return n.instances[name]
+}
+
+// listLocalInstances returns the sorted names of the instances that the node holds or runs.
+func (n *Node) listLocalInstances() []string {
+	if n.replicas == nil {
+		return []string{n.options.Self.Name}
+	}
+	names := slices.Collect(maps.Keys(n.statuses))
+	for _, running := range n.listRunningInstances() {
+		names = append(names, running.name)
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
+func (n *Node) buildEngineOptions(running *instance, term uint64) engine.Options {
+	options := &n.options
+	self, _ := options.GetDirectory().GetInstance(running.name)
+	environment := options.Environment
+	environment.Random = n.newRandom()
+	var network base.Network = n.mux.NewInstanceEndpoint(running.name, term)
+	if environment.WrapInstanceNetwork != nil {
+		network = environment.WrapInstanceNetwork(running.name, network)
+	}
+	return engine.Options{
+		Self: self, Path: n.getDatabasePath(running.name), GetDirectory: options.GetDirectory, Network: network, Environment: environment,
+		Limits: options.Limits, Logger: options.Logger.With("instance", running.name), Interceptor: options.Interceptor,
+		SchemaVersion: options.SchemaVersion,
+	}
+}
+
+func (n *Node) reconcileInstance(current *instance) {
+	canRun := n.canRun(current)
+	if n.replicas != nil {
+		n.replicas.SetCanRun(current.name, canRun)
+	}
+	switch {
+	case current.writer != nil:
+		n.superviseLeadership(current)
+	case current.engine == nil && canRun && n.isMobile() && !current.isRecovering:
+		n.startInstance(current)
+	}
+}
+
+// canRun reports whether the node should run the instance if it leads it.
+func (n *Node) canRun(candidate *instance) bool {
+	self, service, now := n.options.Self.Name, n.getService(), n.getTime()
+	if !n.isMobile() {
+		return candidate.name == self
+	}
+	_, isListed := n.options.GetDirectory().GetInstance(candidate.name)
+	switch {
+	case candidate.isRecovering:
+		return true
+	case n.isLeaving || !isListed || now < candidate.backoffEnd || candidate.schemaVersion > n.options.SchemaVersion:
+		return false
+	case candidate.name != self && service.Instances == 0 && (service.Replicas == 1 || n.members.isFixed(candidate.name)):
+		return false
+	case now < candidate.pin.expiry:
+		return candidate.pin.node == self
+	}
+	return !n.isIsolated() && !(n.hasPinnedInstance() && len(n.members.listAvailable()) > 0)
+}
+
+func (n *Node) superviseLeadership(running *instance) {
+	status, now := n.statuses[running.name], n.getTime()
+	if status.HasQuorum && status.IsLeader {
+		running.lastQuorumTime = now
+	}
+	switch err := running.writer.Err(); {
+	case running.engine == nil || running.isAborted: // A recovery holds the writer, or the engine is about to release it.
+	case err != nil:
+		running.isStopping, running.isAborted = true, true
+		running.engine.Abort(n.newMovedError(running.name, err))
+	case !n.isMobile():
+	case now-running.lastQuorumTime > quorumTimeout && !status.HasQuorum:
+		running.isStopping, running.isAborted = true, true
+		running.engine.Abort(base.Errorf(base.CodeMoved, "node %s has lost the majority of instance %s", n.options.Self.Name, running.name))
+	case status.Successor != "" && !running.isStopping:
+		running.isStopping = true
+		running.engine.HandOver(base.Errorf(base.CodeMoved, "instance %s has moved to node %s", running.name, status.Successor))
+	}
+}
+
+func (n *Node) startInstance(started *instance) {
+	var leadership *engine.Leadership
+	if n.replicas != nil {
+		if leadership = n.acquireLeadership(started); leadership == nil {
+			return
+		}
+	}
+	options := n.buildEngineOptions(started, started.getTerm())
+	if leadership != nil {
+		options.AcquireLeadership = func(context.Context) (*engine.Leadership, error) { return leadership, nil }
+	}
+	options.NoteDiskFull = func() { n.update(func() { n.noteDiskFull(started) }) }
+	options.NoteStop = func(cause error) { n.update(func() { n.releaseInstance(started, cause) }) }
+	ctx, cancel := context.WithCancel(n.lifetime)
+	opened := engine.OpenInBackground(options)
+	started.engine, started.endSetup = opened, cancel
+	n.takeoverCount++
+	n.scheduler.Go(func() {
+		err := errSetupExited
+		defer func() { n.handleSetupError(started, opened, err) }()
+		err = n.runInstance(ctx, started, opened, options)
+	})
+}
+
+var errSetupExited error = base.Errorf(base.CodePanic, "NodeConfig.Setup called runtime.Goexit")
+
+// runInstance is the task that takes an opened engine to its start.
+func (n *Node) runInstance(ctx context.Context, started *instance, opened *engine.Engine, options engine.Options) error {
+	if err := opened.WaitVerified(ctx); err != nil {
+		return err
+	}
+	isPinned, err := n.pinIfCrashing(ctx, started, opened)
+	if err != nil {
+		return err
+	}
+	// Setup migrates, which a copy allows only once its peers have confirmed it.
+	if err := opened.WaitAvailable(ctx); err != nil {
+		return err
+	}
+	handle, err := n.callSetup(ctx, opened, options)
+	if err != nil {
+		return fmt.Errorf("NodeConfig.Setup: %w", err)
+	}
+	if err := cmp.Or(opened.Start(ctx), opened.Announce(ctx)); err != nil {
+		return err
+	}
+	n.update(func() {
+		if started.engine == opened {
+			started.handle, started.problem, started.schemaVersion = handle, nil, n.options.SchemaVersion
+		}
+	})
+	return n.waitForStability(ctx, started, opened, isPinned)
+}
+
+func (n *Node) callSetup(ctx context.Context, opened *engine.Engine, options engine.Options) (handle any, err error) {
+	defer func() {
+		if value := recover(); value != nil {
+			err = base.Errorf(base.CodePanic, "%v\n%s", value, debug.Stack())
+		}
+	}()
+	return n.options.Setup(ctx, Kernel{Node: n, Engine: opened, Self: options.Self, Path: options.Path})
+}
+
+func (n *Node) handleSetupError(started *instance, opened *engine.Engine, err error) {
+	n.update(func() {
+		if err != nil && started.engine == opened && started.handle == nil && opened.Err() == nil {
+			started.isStopping = true
+			opened.Abort(err)
+		}
+	})
+}
+
+func (n *Node) noteDiskFull(running *instance) {
+	now := n.getTime()
+	if now-running.lastDiskFullTime > 2*minBackoff {
+		running.firstDiskFullTime = now
+	}
+	if running.lastDiskFullTime = now; now-running.firstDiskFullTime >= diskFullTimeout && now >= running.backoffEnd {
+		n.startBackoff(running, base.Errorf(base.CodeDiskFull, "the disk of node %s is full", n.options.Self.Name))
+	}
+}
+
+func (n *Node) startBackoff(failed *instance, cause error) {
+	failed.problem, failed.backoffEnd = cause, n.getTime()+min(minBackoff<<min(failed.failureCount, 8), maxBackoff)
+	failed.failureCount++
+	if n.replicas != nil {
+		n.replicas.SetCanRun(failed.name, false)
+	}
+}
+
+// releaseInstance runs once the instance's engine has closed its database.
+func (n *Node) releaseInstance(stopped *instance, cause error) {
+	if base.GetCode(cause) != base.CodeMoved && n.isMobile() && !n.isLeaving {
+		n.logger.Warn("the node does not run the instance until a backoff has passed", "instance", stopped.name, "error", cause)
+		n.startBackoff(stopped, cause)
+	}
+	if version, isTooNew := engine.GetRefusedSchemaVersion(cause); isTooNew {
+		stopped.schemaVersion = max(stopped.schemaVersion, version)
+	}
+	if stopped.writer != nil {
+		if base.GetCode(cause) == base.CodeCorrupt {
+			stopped.writer.ReportDamage(cause)
+		}
+		stopped.writer.Release()
+	}
+	if stopped.endSetup != nil {
+		stopped.endSetup()
+	}
+	stopped.execution = execution{}
+}

@@ -1,0 +1,149 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"time"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/engine"
+	"github.com/gulmarfreight/callkernel/internal/replication"
+)
+
+// getReplicaDirectory returns the directory of the node's log, and of the instances that do not have its name.
+func (n *Node) getReplicaDirectory() string { return n.options.Path + ".replicas" }
+
+func (n *Node) getDatabasePath(instance string) string {
+	if instance == n.options.Self.Name {
+		return n.options.Path
+	}
+	return filepath.Join(n.getReplicaDirectory(), instance+".db")
+}
+
+func (n *Node) hasLog() (bool, error) {
+	return replication.HasLog(n.options.Environment.FileSystem, n.getReplicaDirectory())
+}
+
+func (n *Node) lockFiles() (err error) {
+	files, directory := n.options.Environment.FileSystem, n.getReplicaDirectory()
+	// Open has never created the directory of its database, whose absence can mean that a volume is not mounted.
+	if _, err := files.ListDirectory(filepath.Dir(directory)); errors.Is(err, fs.ErrNotExist) && !n.isMobile() {
+		return base.Errorf(base.CodeInvalidArgument, "the directory of %s does not exist", n.options.Path)
+	}
+	if err = files.CreateDirectory(directory); err == nil {
+		n.lock, err = files.LockFile(filepath.Join(directory, "lock"))
+	}
+	if errors.Is(err, base.ErrFileLocked) {
+		return base.Errorf(base.CodeDatabaseLocked, "another process or kernel has %s open", directory)
+	}
+	return err
+}
+
+func (n *Node) openReplicas() (err error) {
+	environment := n.options.Environment
+	environment.Random = n.newRandom()
+	limits := replication.GetDefaultLimits()
+	if n.replicas, err = replication.Open(replication.Options{
+		Name: n.options.Self.Name, Service: n.layout, Environment: environment, Logger: n.logger,
+		Network: n.mux.NewNodeEndpoint("replication", true), CanBlockInHandler: environment.Network == nil && environment.WrapNetwork == nil,
+		LogDirectory: n.getReplicaDirectory(), Storage: replication.NewFileStorage(environment, n.getDatabasePath),
+		Notify: n.signal.Notify, Limits: limits,
+	}); err != nil {
+		return fmt.Errorf("open %s: %w", n.getReplicaDirectory(), err)
+	}
+	return nil
+}
+
+// chooseCreation says how the group of the node's own instance forms if the node has no log of it. Only a database that has
+// run as a single copy proves that no group exists.
+func (n *Node) chooseCreation() (replication.Creation, error) {
+	isSingleCopy, err := engine.IsSingleCopy(n.options.Path, n.options.Self.Name, n.options.Environment)
+	switch {
+	case isSingleCopy:
+		return replication.AdoptDatabase, nil
+	case base.GetCode(err) == base.CodeCorrupt: // Another replica replaces it, or the group reports it.
+		return replication.CreateEmpty, nil
+	}
+	return replication.CreateEmpty, err
+}
+
+// createOwnGroup forms or finds the group of the instance that has the node's name, if there is one.
+func (n *Node) createOwnGroup() error {
+	self := n.options.Self.Name
+	if status, _ := n.replicas.GetStatus(self); status.HasData || status.Term > 0 || n.getService().Instances > 0 {
+		return nil
+	}
+	creation, err := n.chooseCreation()
+	if err != nil {
+		return fmt.Errorf("open %s: %w", n.options.Path, err)
+	}
+	n.update(n.updatePlacements)
+	n.replicas.CreateGroup(self, creation)
+	return nil
+}
+
+func (n *Node) readStatuses() {
+	if n.replicas != nil {
+		n.statuses = map[string]replication.Status{}
+		for _, status := range n.replicas.ListStatuses() {
+			n.statuses[status.Instance] = status
+		}
+	}
+}
+
+// acquireLeadership returns nil unless the node may write the instance now.
+func (n *Node) acquireLeadership(acquired *instance) *engine.Leadership {
+	writer := n.replicas.AcquireWriter(acquired.name)
+	if writer == nil {
+		return nil
+	}
+	isPredecessorAlive := n.members.isAlive(acquired.runner)
+	acquired.writer, acquired.lastQuorumTime = writer, n.getTime()
+	acquired.runner = runner{n.options.Self.Name, n.processID, writer.Term}
+	convertError := func(err error) error {
+		switch {
+		case errors.Is(err, replication.ErrNotCommitted):
+			return n.newMovedError(acquired.name, err)
+		case errors.Is(err, replication.ErrOutcomeUnknown):
+			return base.Errorf(base.CodeCommitUnknown, "instance %s: %w", acquired.name, err)
+		}
+		return err
+	}
+	return &engine.Leadership{
+		Replica: writer.GetReplica(), Lineage: fmt.Sprintf("%016x", writer.Lineage), IsSoleVoter: writer.IsSoleVoter,
+		IsPredecessorAlive: isPredecessorAlive,
+		Commit: func(ctx context.Context, changes []byte) (uint64, error) {
+			index, err := writer.Commit(ctx, changes)
+			return index, convertError(err)
+		},
+		Confirm: func(ctx context.Context) error { return convertError(writer.Confirm(ctx)) },
+	}
+}
+
+func (n *Node) newMovedError(instance string, cause error) error {
+	return base.Errorf(base.CodeMoved, "instance %s on node %s: %w", instance, n.options.Self.Name, cause)
+}
+
+// ForceInstance continues an instance that has no majority from this node's replica. Later commits of other replicas are lost.
+func (n *Node) ForceInstance(ctx context.Context, instance string) error {
+	if n.replicas == nil {
+		return base.Errorf(base.CodeInvalidArgument, "node %s holds no replica", n.options.Self.Name)
+	}
+	return n.replicas.ForceGroup(ctx, instance)
+}
+
+// requireLeader waits up to timeout for the instance to have a leader, and then forces it to continue here.
+func (n *Node) requireLeader(ctx context.Context, instance string, timeout time.Duration) error {
+	hasLeader := false
+	n.waitAtMost(ctx, timeout, func() bool {
+		hasLeader = n.statuses[instance].HasQuorum
+		return hasLeader
+	})
+	if hasLeader || ctx.Err() != nil {
+		return ctx.Err()
+	}
+	return n.ForceInstance(ctx, instance)
+}

@@ -1,0 +1,116 @@
+package node
+
+import (
+	"bytes"
+	"errors"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/binenc"
+	"github.com/gulmarfreight/callkernel/internal/engine"
+	"github.com/gulmarfreight/callkernel/internal/protocol"
+	"github.com/gulmarfreight/callkernel/internal/record"
+)
+
+type requestKind uint8
+
+const (
+	kindSubmit requestKind = iota + 1
+	kindCancel
+	// kindRead returns the call once it has reached minRevision.
+	kindRead
+	// kindAbandon ends the request with the same id.
+	kindAbandon
+)
+
+// request is an operation on an instance that another node may run.
+type request struct {
+	id       uint64
+	kind     requestKind
+	instance string
+
+	call        protocol.CallRequest
+	callID      base.CallID
+	minRevision uint64
+	payloads    engine.Payloads
+}
+
+type response struct {
+	err error
+	// cancelID answers kindCancel. call answers kindRead, and its id kindSubmit.
+	cancelID base.CancelID
+	call     engine.Call
+}
+
+func (r *request) codeFields(c *binenc.Coder) {
+	binenc.Uint(c, &r.id)
+	binenc.Uint(c, &r.kind)
+	binenc.String(c, &r.instance)
+	if r.kind == kindSubmit {
+		r.call.CodeFields(c)
+		return
+	}
+	c.CallID(&r.callID)
+	binenc.Uint(c, &r.minRevision)
+	binenc.Uint(c, &r.payloads)
+}
+
+func (r *request) encode() []byte {
+	encoder := binenc.NewEncoder(nil)
+	r.codeFields(&encoder)
+	return encoder.Buffer()
+}
+
+func decodeRequest(frame []byte) (message request, err error) {
+	decoder := binenc.NewDecoder(bytes.Clone(frame))
+	if message.codeFields(&decoder); message.call.TrailerBytes < 0 || message.call.TrailerBytes > len(message.call.Payload) {
+		return message, base.Errorf(base.CodeMalformedFrame, "a request's trailer of %d bytes is outside its payload", message.call.TrailerBytes)
+	}
+	return message, decoder.Err()
+}
+
+// codeFields covers what the public API shows of a call.
+func (r *response) codeFields(c *binenc.Coder, id *uint64, failure **base.Error) {
+	binenc.Uint(c, id)
+	c.OptionalError(failure)
+	c.CallID(&r.cancelID.CallID)
+	binenc.Uint(c, &r.cancelID.Number)
+	binenc.Uint(c, &r.cancelID.Token)
+	call := &r.call
+	c.CallID(&call.ID)
+	c.MethodName(&call.Method)
+	binenc.String(c, &call.Callee)
+	binenc.Uint(c, &call.State)
+	binenc.Uint(c, &call.Revision)
+	binenc.Int(c, &call.Attempt)
+	binenc.String(c, &call.Progress)
+	binenc.Int(c, &call.CreatedAt)
+	binenc.Int(c, &call.FinishedAt)
+	binenc.Uint(c, &call.CancelCount)
+	binenc.Slice(c, &call.CancelRanges, func(c *binenc.Coder, cancels *record.CancelRange) {
+		binenc.Uint(c, &cancels.FirstNumber)
+		binenc.Uint(c, &cancels.Token)
+	})
+	binenc.String(c, &call.CancelCode)
+	binenc.Uint(c, &call.StoppedBy)
+	c.OptionalError(&call.Error)
+	c.Bytes(&call.Response.Data)
+}
+
+func (r *response) encode(id uint64) []byte {
+	failure, isCoded := errors.AsType[*base.Error](r.err)
+	if r.err != nil && !isCoded {
+		failure = base.Errorf(base.CodeStorageFailed, "%w", r.err)
+	}
+	encoder := binenc.NewEncoder(nil)
+	r.codeFields(&encoder, &id, &failure)
+	return encoder.Buffer()
+}
+
+func decodeResponse(frame []byte) (id uint64, answer response, err error) {
+	var failure *base.Error
+	decoder := binenc.NewDecoder(bytes.Clone(frame))
+	if answer.codeFields(&decoder, &id, &failure); failure != nil {
+		answer.err = failure
+	}
+	return id, answer, decoder.Err()
+}

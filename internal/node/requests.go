@@ -1,0 +1,246 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+)
+
+const (
+	// A request is repeated, with the same id, after a timeout that doubles.
+	minResendTimeout = time.Second
+	maxResendTimeout = 30 * time.Second
+	// requestRetryDelay is the pause before a request goes to a node that has just refused it or could not be reached.
+	requestRetryDelay = 50 * time.Millisecond
+)
+
+// errRerouted ends one attempt of a request, which is then sent to the instance's current node.
+var errRerouted = base.Errorf(base.CodeMoved, "the request did not reach the node that runs the instance")
+
+// requestTable sends requests to the node that runs their instance, and serves those of other nodes. Every request
+// may be executed more than once. Node.mutex guards the table.
+type requestTable struct {
+	node    *Node
+	network base.Network
+	// conns holds the outbound connection to each node, which is nil during its dial.
+	conns map[string]base.Conn
+	// pending holds the requests that wait for an answer, and served the ones that this node executes.
+	pending map[uint64]*pendingRequest
+	served  map[servedKey]context.CancelFunc
+	lastID  uint64
+	// owners caches the instance of each epoch.
+	owners map[base.Epoch]string
+}
+
+type pendingRequest struct {
+	target string
+	frame  []byte
+	signal base.Signal
+	// answer is set by the response, or by the end of the connection.
+	answer *response
+}
+
+type servedKey struct {
+	conn base.Conn
+	id   uint64
+}
+
+func newRequestTable(n *Node) requestTable {
+	return requestTable{
+		node: n, network: n.mux.NewNodeEndpoint("requests", false), conns: map[string]base.Conn{},
+		pending: map[uint64]*pendingRequest{}, served: map[servedKey]context.CancelFunc{}, owners: map[base.Epoch]string{},
+	}
+}
+
+func (t *requestTable) listen() error { return t.network.Listen("", t) }
+
+// sendRequest executes message wherever its instance runs, and repeats that across failovers until ctx ends.
+func (n *Node) sendRequest(ctx context.Context, message request) (response, error) {
+	for {
+		var target leader
+		if err := n.waitUntil(ctx, &n.routeWaiters, func() bool {
+			target = (*n.leaders.Load())[message.instance]
+			return target.isReady
+		}); err != nil {
+			return response{}, err
+		}
+		var answer response
+		if target.node == n.options.Self.Name {
+			answer = n.executeRequest(ctx, message)
+		} else {
+			answer = n.requests.forward(ctx, message, target)
+		}
+		if code := base.GetCode(answer.err); code != base.CodeMoved && code != base.CodeCommitUnknown || ctx.Err() != nil {
+			return answer, answer.err
+		}
+		n.waitForOtherLeader(ctx, message.instance, target)
+	}
+}
+
+func (n *Node) waitForOtherLeader(ctx context.Context, instance string, previous leader) {
+	ctx, cancel := base.WithTimeout(ctx, n.scheduler, requestRetryDelay)
+	defer cancel()
+	_ = n.waitUntil(ctx, &n.routeWaiters, func() bool { return (*n.leaders.Load())[instance] != previous }) // The caller tries again either way.
+}
+
+// forward sends message to target, and returns its answer, or errRerouted once the instance has left that node.
+func (t *requestTable) forward(ctx context.Context, message request, target leader) response {
+	n := t.node
+	pending := &pendingRequest{target: target.node, signal: n.scheduler.NewSignal()}
+	n.mutex.Lock()
+	t.lastID++
+	message.id = t.lastID
+	pending.frame, t.pending[message.id] = message.encode(), pending
+	n.mutex.Unlock()
+	defer t.endRequest(message.id, pending)
+
+	for timeout, resendTime := minResendTimeout, time.Duration(0); ; {
+		n.mutex.Lock()
+		answer, now := pending.answer, n.getTime()
+		if answer == nil && (n.isClosed || (*n.leaders.Load())[message.instance].node != target.node) {
+			answer = &response{err: errRerouted}
+		}
+		if answer == nil && now >= resendTime {
+			t.sendFrame(pending)
+			resendTime, timeout = now+timeout, min(2*timeout, maxResendTimeout)
+		}
+		n.mutex.Unlock()
+		if answer != nil {
+			return *answer
+		}
+		if err := base.WaitWithTimeout(ctx, n.scheduler, pending.signal, resendTime-now); err != nil {
+			return response{err: err}
+		}
+	}
+}
+
+// wakePending makes each pending request check whether its instance has moved.
+func (t *requestTable) wakePending() {
+	for _, pending := range t.listPending() {
+		pending.signal.Notify()
+	}
+}
+
+func (t *requestTable) listPending() (pending []*pendingRequest) {
+	for _, id := range slices.Sorted(maps.Keys(t.pending)) {
+		pending = append(pending, t.pending[id])
+	}
+	return pending
+}
+
+func (t *requestTable) sendFrame(pending *pendingRequest) {
+	switch conn, isKnown := t.conns[pending.target]; {
+	case conn != nil:
+		conn.Send(pending.frame)
+	case !isKnown:
+		t.conns[pending.target] = nil
+		t.network.Dial(pending.target, "")
+	}
+}
+
+func (t *requestTable) endRequest(id uint64, pending *pendingRequest) {
+	t.node.mutex.Lock()
+	defer t.node.mutex.Unlock()
+	delete(t.pending, id)
+	if conn := t.conns[pending.target]; conn != nil && pending.answer == nil {
+		conn.Send((&request{id: id, kind: kindAbandon}).encode())
+	}
+}
+
+func (t *requestTable) HandleOpen(conn base.Conn) {
+	t.node.mutex.Lock()
+	defer t.node.mutex.Unlock()
+	if !conn.IsOutbound() {
+		return
+	}
+	t.conns[conn.Peer()] = conn
+	for _, pending := range t.listPending() {
+		if pending.target == conn.Peer() {
+			conn.Send(pending.frame)
+		}
+	}
+}
+
+func (t *requestTable) HandleDialError(peer string, _ error) {
+	t.node.mutex.Lock()
+	defer t.node.mutex.Unlock()
+	delete(t.conns, peer)
+	for _, pending := range t.listPending() {
+		if pending.target == peer && pending.answer == nil {
+			pending.answer = &response{err: errRerouted}
+			pending.signal.Notify()
+		}
+	}
+}
+
+func (t *requestTable) HandleClose(conn base.Conn, err error) {
+	if conn.IsOutbound() {
+		t.HandleDialError(conn.Peer(), err)
+		return
+	}
+	t.node.mutex.Lock()
+	defer t.node.mutex.Unlock()
+	for key, cancel := range t.served {
+		if key.conn == conn {
+			cancel()
+		}
+	}
+}
+
+func (t *requestTable) HandleFrame(conn base.Conn, frame []byte) {
+	var err error
+	switch {
+	case len(frame) == 0: // Part of a large frame has arrived.
+	case conn.IsOutbound():
+		err = t.receiveResponse(frame)
+	default:
+		err = t.receiveRequest(conn, frame)
+	}
+	if err != nil {
+		t.node.logger.Warn("a node sent a malformed frame", "peer", conn.Peer(), "error", err)
+		conn.Close()
+	}
+}
+
+func (t *requestTable) receiveResponse(frame []byte) error {
+	id, answer, err := decodeResponse(frame)
+	t.node.mutex.Lock()
+	defer t.node.mutex.Unlock()
+	if pending := t.pending[id]; err == nil && pending != nil {
+		pending.answer = &answer
+		pending.signal.Notify()
+	}
+	return err
+}
+
+func (t *requestTable) receiveRequest(conn base.Conn, frame []byte) error {
+	message, err := decodeRequest(frame)
+	if err != nil {
+		return err
+	}
+	n, key := t.node, servedKey{conn, message.id}
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if cancel := t.served[key]; cancel != nil || message.kind == kindAbandon {
+		if cancel != nil && message.kind == kindAbandon {
+			cancel()
+		}
+		return nil
+	}
+	ctx, cancel := context.WithCancel(n.lifetime)
+	t.served[key] = cancel
+	n.scheduler.Go(func() {
+		if answer := n.executeRequest(ctx, message); !errors.Is(answer.err, context.Canceled) {
+			conn.Send(answer.encode(message.id))
+		}
+		cancel()
+		n.mutex.Lock()
+		defer n.mutex.Unlock()
+		delete(t.served, key)
+	})
+	return nil
+}

@@ -1,0 +1,79 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/engine"
+)
+
+// GetStats describes the node. It waits for no engine and no other node.
+func (n *Node) GetStats() base.NodeStats {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	stats := base.NodeStats{Node: n.options.Self.Name, Service: n.options.Self.Service, Takeovers: n.takeoverCount, Problem: n.explainMissingInstances()}
+	if n.replicas == nil {
+		own := n.getInstance(stats.Node)
+		stats.Replicas = []base.ReplicaStats{{
+			Instance: own.name, Leader: stats.Node, Running: own.engine != nil, Copies: 1, DesiredCopies: 1, Problem: n.explainRefusal(own),
+		}}
+		return stats
+	}
+	counters := n.replicas.GetCounters()
+	stats.Syncs = counters.LogSyncs + counters.DatabaseSyncs
+	for _, status := range n.replicas.ListStatuses() {
+		known := n.getInstance(status.Instance)
+		replica := base.ReplicaStats{
+			Instance: status.Instance, Leader: status.Leader, Term: status.Term, Running: known.writer != nil, Copies: status.Copies,
+			DesiredCopies: status.DesiredCopies, CommitIndex: status.CommitIndex, AppliedIndex: status.AppliedIndex, Problem: status.Problem,
+		}
+		if refusal := n.explainRefusal(known); refusal != "" && (status.IsLeader || status.Problem == "") {
+			replica.Problem = refusal
+		}
+		for _, member := range status.Members {
+			replica.Members = append(replica.Members,
+				base.MemberStats{Node: member.Node, Voter: member.IsVoter, Responding: member.IsResponding, LagEntries: member.LagEntries})
+		}
+		stats.Replicas = append(stats.Replicas, replica)
+	}
+	return stats
+}
+
+// explainRefusal says why the node does not run an instance that it leads, or returns "".
+func (n *Node) explainRefusal(known *instance) string {
+	switch now := n.getTime(); {
+	case now < known.pin.expiry:
+		return fmt.Sprintf("Only node %s runs the instance, until the function that kills its process is found.", known.pin.node)
+	case known.schemaVersion > n.options.SchemaVersion && n.isMobile():
+		return fmt.Sprintf("The instance has schema version %d, but this node has %d.", known.schemaVersion, n.options.SchemaVersion)
+	case known.problem != nil && (now < known.backoffEnd || n.statuses[known.name].IsLeader):
+		return fmt.Sprintf("The instance failed on this node: %v.", known.problem)
+	}
+	return ""
+}
+
+// GetEngineStats describes an engine of the node. While that waits for a majority, the result has only the node's part.
+func (n *Node) GetEngineStats(ctx context.Context, running *engine.Engine, instance string) (base.Stats, error) {
+	const pollInterval = 100 * time.Millisecond
+	readCtx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var cancelIfWaiting func()
+	cancelIfWaiting = func() {
+		if running.IsWaitingForMajority() {
+			cancel()
+		} else if readCtx.Err() == nil {
+			n.scheduler.AfterFunc(pollInterval, cancelIfWaiting)
+		}
+	}
+	if n.replicas != nil {
+		cancelIfWaiting()
+	}
+	stats, err := running.GetStats(readCtx)
+	if err != nil && readCtx.Err() != nil && ctx.Err() == nil {
+		stats, err = base.Stats{Instance: instance, Service: n.options.Self.Service, Path: n.getDatabasePath(instance), Mode: base.ModeWaiting}, nil
+	}
+	stats.Node = n.GetStats()
+	return stats, err
+}

@@ -1,0 +1,194 @@
+package node
+
+import (
+	"fmt"
+	"net"
+	"slices"
+	"strings"
+
+	"github.com/gulmarfreight/callkernel/internal/directory"
+	"github.com/gulmarfreight/callkernel/internal/placement"
+	"github.com/gulmarfreight/callkernel/internal/replication"
+)
+
+// targetCache holds the latest placement with its inputs.
+type targetCache struct {
+	snapshot   *directory.Snapshot
+	candidates []placement.Node
+	spares     []string
+	// orders holds, for each instance, its placed nodes and then all others.
+	orders map[string][]string
+}
+
+// isEvacuated reports whether the replicas of a node of service are moved when it shuts down. A node from DNS may be gone for
+// good, and so may the next one a second later. A sole copy would make its instance wait.
+func isEvacuated(service directory.Service) bool {
+	return service.DNS != "" || service.Instances > 0 && service.Replicas == 1
+}
+
+// listPlacementNodes returns the nodes that should hold replicas, and those that may if the first do not suffice.
+func (n *Node) listPlacementNodes(service directory.Service) (candidates []placement.Node, spares []string) {
+	self, members := n.options.Self.Name, &n.members
+	addCandidate := func(node placement.Node, isCandidate bool) {
+		if isCandidate {
+			candidates = append(candidates, node)
+		} else {
+			spares = append(spares, node.Name)
+		}
+	}
+	isSelfStaying, others := !n.isLeaving || !isEvacuated(service), members.listCandidates(service)
+	for _, listed := range n.options.GetDirectory().ListNodes(service.Name) {
+		host, _, _ := net.SplitHostPort(listed.Address) // The directory has validated it.
+		isUnheard := members.byName[listed.Name] == nil && n.getTime()-n.startTime < absenceTimeout
+		isPresent := listed.Name == self && isSelfStaying || listed.Name != self && (isUnheard || slices.Contains(others, members.byName[listed.Name]))
+		addCandidate(placement.Node{Name: listed.Name, Host: host, Zone: listed.Zone}, isPresent || service.Instances == 0)
+	}
+	if service.DNS == "" {
+		return candidates, spares
+	}
+	for _, m := range members.listMembers(absenceTimeout) {
+		addCandidate(placement.Node{Name: m.report.Node, Host: m.getHost(), Zone: m.report.Zone}, slices.Contains(others, m))
+	}
+	if m := members.byName[self]; m != nil && isSelfStaying && slices.Contains(members.addresses, m.address) {
+		return append(candidates, placement.Node{Name: self, Host: m.getHost(), Zone: m.report.Zone}), spares
+	}
+	return candidates, append(spares, self)
+}
+
+// updatePlacements tells the replicas where they belong.
+func (n *Node) updatePlacements() {
+	service, snapshot, cache := n.getService(), n.options.GetDirectory(), &n.targets
+	// A node that has just started must not move replicas because it has yet to hear from the others.
+	if n.replicas == nil || service.DNS != "" && n.getTime()-n.startTime < settleTime && !n.hasHeardAllNodes() {
+		return
+	}
+	candidates, spares := n.listPlacementNodes(service)
+	if cache.snapshot != snapshot || !slices.Equal(cache.candidates, candidates) || !slices.Equal(cache.spares, spares) {
+		*cache = targetCache{snapshot: snapshot, candidates: candidates, spares: spares}
+		cache.computeOrders(service)
+	}
+	var settled []string
+	for _, m := range n.members.listAvailable() {
+		if n.getTime()-m.firstHeard >= settleTime {
+			settled = append(settled, m.report.Node)
+		}
+	}
+	for _, name := range snapshot.ListServiceNames(service.Name) {
+		n.replicas.SetPlacement(name, replication.Placement{Nodes: n.adjustOrder(name, service, settled), ReplicaCount: service.Replicas})
+	}
+}
+
+func (c *targetCache) computeOrders(service directory.Service) {
+	c.orders = placement.Compute(c.snapshot.ListServiceNames(service.Name), c.candidates, service.Replicas)
+	var names []string
+	for _, candidate := range c.candidates {
+		names = append(names, candidate.Name)
+	}
+	for _, instance := range c.snapshot.ListServiceNames(service.Name) {
+		placed := c.orders[instance]
+		if service.Instances == 0 && service.Replicas == 1 {
+			continue // The single copy of a listed instance belongs to its node.
+		}
+		rest := slices.DeleteFunc(directory.Rank(instance, names), func(name string) bool { return slices.Contains(placed, name) })
+		c.orders[instance] = slices.Concat(placed, rest, directory.Rank(instance, c.spares))
+	}
+}
+
+// adjustOrder returns the nodes for an instance, in the order in which this node prefers them if it leads.
+func (n *Node) adjustOrder(name string, service directory.Service, settled []string) []string {
+	self, order := n.options.Self.Name, n.targets.orders[name]
+	moveToFront := func(node string, nodes []string) []string {
+		return append([]string{node}, slices.DeleteFunc(slices.Clone(nodes), func(other string) bool { return other == node })...)
+	}
+	if known := n.instances[name]; known != nil && n.getTime() < known.pin.expiry {
+		var current []string
+		for _, member := range n.statuses[name].Members {
+			current = append(current, member.Node)
+		}
+		return moveToFront(known.pin.node, current)
+	}
+	// A leader keeps its instance while the preferred node is down or has only just returned, which saves a second move.
+	index := slices.Index(order, self)
+	if n.isMobile() && 0 < index && index < service.Replicas && !slices.Contains(settled, order[0]) && !n.members.isFixed(order[0]) {
+		return moveToFront(self, order)
+	}
+	return order
+}
+
+// hasHeardAllNodes reports whether every node that the directory or DNS names has just reported, with this node's layout.
+func (n *Node) hasHeardAllNodes() bool {
+	service, members := n.getService(), &n.members
+	heard := map[string]bool{}
+	for _, m := range members.listMembers(responseTimeout) {
+		heard[m.report.Node], heard[m.address] = true, true
+	}
+	if self := members.byName[n.options.Self.Name]; self != nil {
+		heard[self.address] = true
+	}
+	isUnheard := func(target string) bool { return !heard[target] }
+	return (service.DNS == "" || len(members.addresses) > 0) && !slices.ContainsFunc(members.listTargets(), isUnheard)
+}
+
+// formGroups creates the groups of a counted service, exactly once. One node does that, after it has heard from all
+// others that they know of no earlier formation. Two views of DNS could each look complete, so there it also takes a request.
+func (n *Node) formGroups() {
+	service, self := n.getService(), n.options.Self.Name
+	if service.Instances == 0 || n.isFormed {
+		n.wantsInit = false
+		return
+	}
+	others := n.members.listMembers(responseTimeout)
+	isHeld, isRequested := map[string]bool{}, service.DNS == "" || n.wantsInit || n.getTime() < n.initRequestExpiry
+	for name, status := range n.statuses {
+		isHeld[name] = status.HasData
+	}
+	for _, m := range others {
+		for _, name := range m.report.Held {
+			isHeld[name] = true
+		}
+	}
+	missing := slices.DeleteFunc(slices.Clone(n.options.GetDirectory().ListServiceNames(service.Name)), func(name string) bool { return isHeld[name] })
+	if n.isFormed = len(missing) == 0; n.isFormed {
+		n.signal.Notify()
+	}
+	isFirst := len(others) == 0 || self < others[0].report.Node
+	if n.replicas == nil || !isRequested || !isFirst || !n.hasHeardAllNodes() || len(n.targets.candidates) < service.Replicas {
+		return
+	}
+	for _, name := range missing {
+		n.replicas.CreateGroup(name, replication.CreateEmpty)
+	}
+}
+
+// describeProblem returns a suffix for an error message.
+func (n *Node) describeProblem() string {
+	stats := n.GetStats()
+	problems := []string{stats.Problem}
+	for _, replica := range stats.Replicas {
+		problems = append(problems, replica.Problem)
+	}
+	if index := slices.IndexFunc(problems, func(problem string) bool { return problem != "" }); index >= 0 {
+		return "; " + problems[index]
+	}
+	return ""
+}
+
+// explainMissingInstances says why the instances of a counted service do not exist yet, or returns "".
+func (n *Node) explainMissingInstances() string {
+	service, targets := n.getService(), n.members.listTargets()
+	switch {
+	case service.Instances == 0 || n.isFormed:
+		return ""
+	case n.members.lookupErr != nil:
+		return fmt.Sprintf("The nodes at %s are not known: %v.", service.DNS, n.members.lookupErr)
+	case !n.hasHeardAllNodes():
+		return fmt.Sprintf("Not all instances exist yet, and not all nodes answer with the same settings: %s.", strings.Join(targets, ", "))
+	case n.options.IsObserver:
+		return fmt.Sprintf("The service needs %d nodes to start, and has %d.", service.Replicas, len(targets))
+	case len(n.targets.candidates) < service.Replicas:
+		return fmt.Sprintf("The service needs %d nodes to start, but has %d.", service.Replicas, len(n.targets.candidates))
+	case service.DNS != "":
+		return `Not all instances exist yet. For a new service, run "callkernel init" once.`
+	}
+	return "The instances are being created."
+}

@@ -1,0 +1,104 @@
+package callkernel
+
+import (
+	"context"
+
+	"github.com/gulmarfreight/callkernel/internal/node"
+)
+
+// Node is a process of a service. It runs the instances that it leads, holds replicas of others, and takes an instance over
+// when its node fails. Its methods are safe for concurrent use.
+type Node struct {
+	config  NodeConfig
+	runtime *node.Node
+}
+
+// OpenNode opens the node's data directory and listens for peers. It does not wait for other nodes: instances start in the
+// background, each with a call of NodeConfig.Setup. ctx bounds OpenNode only, not the life of the node.
+func OpenNode(ctx context.Context, config NodeConfig) (*Node, error) {
+	options, err := config.buildNodeOptions(ctx)
+	if err != nil {
+		return nil, err
+	}
+	options.Setup = config.setUpKernel
+	opened, err := node.Open(ctx, options)
+	if err != nil {
+		return nil, err
+	}
+	return &Node{config: config, runtime: opened}, nil
+}
+
+func (c NodeConfig) setUpKernel(ctx context.Context, started node.Kernel) (any, error) {
+	k := &Kernel{config: c.getKernelConfig(), runtime: started.Node, engine: started.Engine, instance: Instance(started.Self)}
+	k.config.Instance, k.config.Path = started.Self.Name, started.Path
+	return k, c.Setup(ctx, k)
+}
+
+// Config returns the configuration that was passed to [OpenNode].
+func (n *Node) Config() NodeConfig { return n.config }
+
+// GetKernel returns any instance that the node runs, for work that has no key. It waits while there is none, which lasts
+// if the service has more nodes than instances; [Method.Submit] works at any node.
+//
+// Get a kernel for each request instead of keeping one: after its instance has moved, it returns [ErrMoved].
+func (n *Node) GetKernel(ctx context.Context) (*Kernel, error) {
+	handle, err := n.runtime.GetHandle(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return handle.(*Kernel), nil
+}
+
+// ListKernels returns the started kernels of the instances that the node runs now, sorted by instance name.
+func (n *Node) ListKernels() []*Kernel {
+	var kernels []*Kernel
+	for _, handle := range n.runtime.ListHandles() {
+		kernels = append(kernels, handle.(*Kernel))
+	}
+	return kernels
+}
+
+// InitService creates the instances of a new service that has a DNS name, and returns once they exist. It is what
+// "callkernel init" does: call it once, after the first nodes have started. It changes nothing for a service that has its
+// instances. Do not call it at each start, because nodes that cannot see the existing ones would create the service again.
+func (n *Node) InitService(ctx context.Context) error { return n.runtime.InitService(ctx) }
+
+// Shutdown hands the node's instances to other nodes, and closes it. Their long handlers are cancelled and start again there.
+// An instance that no other node can run stops as in [Kernel.Shutdown].
+//
+// A node that is found through DNS may never return, so it also waits until others have copied its replicas, if the service
+// has enough nodes left. The end of ctx cuts these waits short, which loses no commit.
+func (n *Node) Shutdown(ctx context.Context) error { return n.runtime.Shutdown(ctx) }
+
+// Done returns a channel that is closed once Shutdown has closed the node. The failure of an instance does not stop the
+// node: another one takes the instance over, and [Node.GetStats] has the cause.
+func (n *Node) Done() <-chan struct{} { return n.runtime.Done() }
+
+// Err returns nil while the node runs, and then the reason why it stopped.
+func (n *Node) Err() error { return n.runtime.Err() }
+
+// GetStats describes the node and its replicas. It does not wait for any instance.
+func (n *Node) GetStats() NodeStats { return n.runtime.GetStats() }
+
+// ForceInstance continues an instance that has lost its majority for good from this node's replica; see [Kernel.ForceInstance].
+func (n *Node) ForceInstance(ctx context.Context, instance string) error {
+	return n.runtime.ForceInstance(ctx, instance)
+}
+
+// RecoverInstance is [Recover] for an instance that is fenced because it was forced to continue without some of its commits.
+// Call it on the node that leads the instance, which starts the instance afterwards.
+func (n *Node) RecoverInstance(ctx context.Context, instance string, options RecoverOptions) (RecoveryReport, error) {
+	if err := applyRecoverDefaults(&options); err != nil {
+		return RecoveryReport{}, err
+	}
+	return n.runtime.RecoverInstance(ctx, instance, options)
+}
+
+// ForceInstance continues an instance that has lost its majority for good from the replica that this kernel's node holds of
+// it. Choose the replica with the highest CommitIndex. It fails while the instance has a leader.
+//
+// The instance is then quarantined like a copy. It resumes if every peer confirms that it lacks no commit, and is otherwise
+// fenced until a recovery.
+func (k *Kernel) ForceInstance(ctx context.Context, instance string) error {
+	return k.runtime.ForceInstance(ctx, instance)
+}

@@ -1,0 +1,48 @@
+package callkernel
+
+import (
+	"context"
+	"iter"
+	"slices"
+
+	"github.com/gulmarfreight/callkernel/internal/protocol"
+)
+
+// Submit commits a call, without other work, on the instance of node's service that owns idempotencyKey, wherever that runs.
+// It waits through a failover until ctx ends. A request that is submitted again with the same key, at any node, returns the id
+// of the first call; see [WithIdempotencyKey]. After an error of ctx, or [ErrCommitUnknown], submit it again.
+//
+// A key keeps its owner for as long as the service keeps its instances. Set [Service.Instances] if nodes come and go.
+func (m *Method[Req, Resp]) Submit(ctx context.Context, node *Node, idempotencyKey string, request Req, options ...CallOption) (CallID, error) {
+	var call protocol.CallRequest
+	if err := m.fillCall(&call, request, append(slices.Clip(options), WithIdempotencyKey(idempotencyKey))); err != nil {
+		return CallID{}, err
+	}
+	return node.runtime.Submit(ctx, &call)
+}
+
+// WaitAt is [Method.Wait] for a call of any instance of node's service. It continues through failovers.
+func (m *Method[Req, Resp]) WaitAt(ctx context.Context, node *Node, id CallID) (Resp, error) {
+	return m.waitForResponse(ctx, node.runtime.WaitForCall, id)
+}
+
+// GetStatus is [Kernel.GetStatus] for a call of any instance of the node's service.
+func (n *Node) GetStatus(ctx context.Context, id CallID) (Status, error) {
+	return waitForRevision(ctx, n.runtime.WaitForCall, id, 0)
+}
+
+// WatchStatus is [Kernel.WatchStatus] for a call of any instance of the node's service. It continues through failovers.
+func (n *Node) WatchStatus(ctx context.Context, id CallID) iter.Seq2[Status, error] {
+	return watchStatus(ctx, n.runtime.WaitForCall, id)
+}
+
+// Cancel commits a cancel request, like [Tx.Cancel], for a call of any instance of the node's service. If a failover hides
+// whether the request was committed, Cancel commits another. Its outcome then has StateCancelled without Stopped.
+func (n *Node) Cancel(ctx context.Context, id CallID) (CancelID, error) {
+	return n.runtime.Cancel(ctx, id)
+}
+
+// WaitCancel is [Kernel.WaitCancel] for a call of any instance of the node's service.
+func (n *Node) WaitCancel(ctx context.Context, id CancelID) (CancelOutcome, error) {
+	return waitForCancel(ctx, n.runtime.WaitForCall, id)
+}
