@@ -116,7 +116,7 @@ func (w *walWriter) commitWithSync() error {
 	end := w.getCommitEnd()
 	marker := buildSyncMarker(w.commit.getSalt(), getFrameIndex(end, w.pageBytes))
 	_ = writeAt(w.File, marker[:], end) // The commit is durable. Without the marker, damage to it looks like a torn write.
-	w.commitOffset = 0
+	w.commitOffset, w.layer.pageCount = 0, w.commit.getCommittedPageCount()
 	return nil
 }
 
@@ -157,7 +157,7 @@ func (w *walWriter) commitThroughHook(capture *Capture) error {
 		return err
 	}
 	offset := w.commitOffset
-	w.commitOffset = 0
+	w.commitOffset, w.layer.pageCount = 0, w.commit.getCommittedPageCount()
 	if _, err := w.add(w.commit[:], offset); err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package pagefile
 
 import (
+	"bytes"
 	"errors"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
@@ -22,6 +23,8 @@ type WriteLayer struct {
 
 	database *databaseWriter
 	wal      *walWriter
+	// pageCount is the committed size of the database.
+	pageCount uint32
 	// SyncCount counts the syncs of both files.
 	SyncCount uint64
 }
@@ -32,7 +35,7 @@ func (l *WriteLayer) WrapDatabase(file base.File) base.File {
 		file = l.Capture.replica
 	}
 	l.database = &databaseWriter{writeBuffer: writeBuffer{File: file}, layer: l}
-	return checkedDatabase{File: l.database}
+	return l.database
 }
 
 // WrapWAL returns the file that SQLite uses as the WAL. It opens that file again, since base.File has the
@@ -42,7 +45,8 @@ func (l *WriteLayer) WrapWAL(base.File) (base.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	header, err := ReadHeader(l.database)
+	header, err := ReadHeader(l.database.File)
+	l.pageCount = header.getPageCount()
 	l.wal = &walWriter{writeBuffer: writeBuffer{File: file}, layer: l, pageBytes: header.GetPageBytes()}
 	if err != nil {
 		_ = file.Close() // The error of ReadHeader is the cause.
@@ -104,6 +108,25 @@ type databaseWriter struct {
 	writeBuffer
 	layer                     *WriteLayer
 	isInCheckpoint, canBuffer bool
+}
+
+// ReadAt accepts a page that has never been written. With auto_vacuum, SQLite reads the position from which it has
+// just moved a page of the running transaction.
+func (d *databaseWriter) ReadAt(page []byte, offset int64) (int, error) {
+	length, err := checkedDatabase{File: &d.writeBuffer}.ReadAt(page, offset)
+	isNew := d.layer.wal != nil && offset >= int64(d.layer.pageCount)*int64(len(page))
+	if isNew && base.GetCode(err) == base.CodeCorrupt && bytes.Equal(page, zeroWindow[:len(page)]) {
+		return length, nil
+	}
+	return length, err
+}
+
+// Truncate ends a complete checkpoint, which can include other programs' commits.
+func (d *databaseWriter) Truncate(size int64) error {
+	if wal := d.layer.wal; wal != nil {
+		d.layer.pageCount = uint32(size / int64(wal.pageBytes))
+	}
+	return d.writeBuffer.Truncate(size)
 }
 
 func (d *databaseWriter) WriteAt(page []byte, offset int64) (int, error) {
