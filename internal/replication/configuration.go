@@ -73,6 +73,11 @@ func (c *configuration) isSoleVoter(node string) bool {
 	return c.hasVoter(node) && c.countMembers(member.hasVote) == 1
 }
 
+// supersedesSoleVoter reports whether the group has gained voters since node was its only one at soleVoterIndex.
+func (c *configuration) supersedesSoleVoter(node string, soleVoterIndex uint64) bool {
+	return soleVoterIndex != 0 && soleVoterIndex < c.Index && !c.isSoleVoter(node)
+}
+
 // hasQuorum reports whether the nodes that match are a majority of the incoming and of the outgoing voters.
 func (c *configuration) hasQuorum(matches func(node string) bool) bool {
 	outgoingCount := c.countMembers(func(m member) bool { return m.WasVoter })

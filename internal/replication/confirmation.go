@@ -130,8 +130,9 @@ func (g *group) sendReply(p *peer, queryID uint64) {
 	g.node.runAfterSync(func() { g.send(p, &message{Kind: kindReply, Reply: state}) })
 }
 
-func (g *group) handleReply(p *peer, received *reply) {
-	if !g.reconcileLineage(p, received) || g.handleRemoval(received) {
+func (g *group) handleReply(p *peer, m *message) {
+	received := m.Reply
+	if !g.reconcileLineage(p, m) || g.handleRemoval(received) {
 		return
 	}
 	self := g.node.options.Name
@@ -154,7 +155,9 @@ func (g *group) handleReply(p *peer, received *reply) {
 		}
 	}
 	if received.QueryID == g.Starts.get(self).Nonce {
-		c.replies[p.name] = received
+		if c.replies[p.name] = received; g.getReply(p.name) == nil {
+			g.sendReply(p, 0) // The sender may not know that it was superseded.
+		}
 	}
 	if received.Configuration.Lineage == g.Configuration.Lineage && received.Configuration.Index > c.configuration.Index {
 		c.configuration = received.Configuration
@@ -264,10 +267,12 @@ func (g *group) hasTrustworthyReplies() bool {
 // group. It does not wait for nodes that refuse connections, and for the others at most one election timeout.
 func (g *group) hasAskedReachableNodes() bool {
 	c, n := g.confirmation, g.node
-	return n.clock-c.startedAt > n.limits.ElectionTimeout || !slices.ContainsFunc(g.listKnownNodes(&c.configuration), func(name string) bool {
+	isAwaited := func(name string) bool {
 		p := n.getPeer(name)
 		return g.getReply(name) == nil && (p.isDialing || p.isConnected())
-	})
+	}
+	return n.clock-c.startedAt > n.limits.ElectionTimeout ||
+		len(g.settings.placement.Nodes) > 0 && !slices.ContainsFunc(g.listKnownNodes(&c.configuration), isAwaited)
 }
 
 func (g *group) finishConfirmation() {

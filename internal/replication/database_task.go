@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
-	db "github.com/gulmarfreight/callkernel/internal/database"
+	"github.com/gulmarfreight/callkernel/internal/database"
 )
 
 // applyBatchBytes is the size from which committed changes are applied before the next tick.
@@ -110,11 +110,9 @@ func (g *group) chooseStepOnOpenDatabase() func() error {
 		return g.applyChanges
 	case g.needsSync() && clock >= g.nextSyncAt:
 		return g.syncDatabase
-	case !g.isUsable:
-		return nil
 	case g.findWaitingStream() != nil:
 		return g.sendSnapshotPiece
-	case clock >= g.verifyAt:
+	case g.isUsable && clock >= g.verifyAt:
 		return g.verifyDatabase
 	}
 	return nil
@@ -133,7 +131,6 @@ func (g *group) runUnlocked(operation func() error) error {
 }
 
 func (g *group) tickDatabase() {
-	g.isFailing = false
 	g.refreshWrittenIndex()
 	g.requestApply()
 	if g.installation != nil && g.node.clock-g.installation.receivedAt > g.node.limits.DemotionTimeout && !g.installation.hasPiece() {
@@ -166,22 +163,22 @@ func (g *group) requestApply() {
 }
 
 func (g *group) applyChanges() error {
-	database, last, finishesRecovery := g.database, max(g.applyIndex, g.writtenIndex), g.canFinishRecovery && !g.isUsable
+	opened, last, finishesRecovery := g.database, max(g.applyIndex, g.writtenIndex), g.canFinishRecovery && !g.isUsable
 	// The database is ahead of writtenIndex if it was closed cleanly, or if a commit's outcome was unknown.
-	entries := g.log.copyEntries(min(max(g.writtenIndex, database.GetPosition().Index), last), last, math.MaxInt)
+	entries := g.log.copyEntries(min(max(g.writtenIndex, opened.GetPosition().Index), last), last, math.MaxInt)
 	if err := g.runUnlocked(func() error {
 		if changes := new(changeAssembler).addEntries(entries); len(changes) > 0 {
-			if err := database.Apply(changes); err != nil {
+			if err := opened.Apply(changes); err != nil {
 				return err
 			}
 		}
 		if !finishesRecovery {
 			return nil
 		}
-		if index := database.GetPosition().Index; index > last {
+		if index := opened.GetPosition().Index; index > last {
 			return base.Errorf(base.CodeCorrupt, "the database is at entry %d, but the latest committed change is entry %d", index, last)
 		}
-		return database.FinishRecovery()
+		return opened.FinishRecovery()
 	}); err != nil {
 		return err
 	}
@@ -194,16 +191,16 @@ func (g *group) applyChanges() error {
 }
 
 func (g *group) openDatabase() error {
-	var database Database
+	var opened Database
 	durable := g.Durable
 	err := g.runUnlocked(func() (err error) {
-		database, err = g.node.options.Storage.Open(g.instance, durable)
+		opened, err = g.node.options.Storage.Open(g.instance, durable)
 		return err
 	})
-	if g.database = database; err != nil {
+	if g.database = opened; err != nil {
 		return err
 	}
-	index := database.GetPosition().Index
+	index := opened.GetPosition().Index
 	if index < g.log.base.Index {
 		return base.Errorf(base.CodeCorrupt, "the database is at entry %d, but the log begins after entry %d", index, g.log.base.Index)
 	}
@@ -215,10 +212,10 @@ func (g *group) openDatabase() error {
 }
 
 func (g *group) closeDatabase() error {
-	database := g.database
+	opened := g.database
 	g.database, g.mustClose = nil, false
 	g.node.unlock()
-	err := database.Close()
+	err := opened.Close()
 	g.node.mutex.Lock()
 	if err != nil {
 		g.logWarning("closing the replica failed", "error", err)
@@ -241,11 +238,11 @@ func (g *group) removeDatabase() error {
 
 func (g *group) syncDatabase() error {
 	var version Version
-	database := g.database
+	opened := g.database
 	g.nextSyncAt = g.node.clock + 1
 	if err := g.runUnlocked(func() (err error) {
-		database.RequestCheckpoint()
-		version, err = database.Sync()
+		opened.RequestCheckpoint()
+		version, err = opened.Sync()
 		return err
 	}); err != nil {
 		return err
@@ -261,10 +258,10 @@ func (g *group) syncDatabase() error {
 }
 
 func (g *group) verifyDatabase() error {
-	n, database, isDone := g.node, g.database, false
+	n, opened, isDone := g.node, g.database, false
 	g.verifyAt = n.clock + 1
 	err := g.runUnlocked(func() (err error) {
-		isDone, err = database.VerifyNext(int(float64(n.limits.VerifyBytesPerSecond) * n.limits.HeartbeatInterval.Seconds()))
+		isDone, err = opened.VerifyNext(int(float64(n.limits.VerifyBytesPerSecond) * n.limits.HeartbeatInterval.Seconds()))
 		return err
 	})
 	if err == nil {
@@ -291,7 +288,7 @@ func (g *group) invalidateDatabase() {
 }
 
 // installDatabase continues from a database that is durable at version, whose entry is at.
-func (g *group) installDatabase(database Database, at position, version Version, recoveryTarget position) {
+func (g *group) installDatabase(opened Database, at position, version Version, recoveryTarget position) {
 	g.stopRaft()
 	if !g.log.contains(at) {
 		g.log, g.commitIndex, g.changeIndex = memoryLog{base: at}, at.Index, at.Index
@@ -300,7 +297,7 @@ func (g *group) installDatabase(database Database, at position, version Version,
 	g.changeIndex = max(g.changeIndex, at.Index)
 	g.log.trim(at.Index)
 	g.dataVersion++
-	g.database, g.mustClose, g.HasData, g.Durable, g.writtenIndex = database, false, true, version, at.Index
+	g.database, g.mustClose, g.HasData, g.Durable, g.writtenIndex = opened, false, true, version, at.Index
 	g.isUsable, g.canFinishRecovery, g.recoveryTarget, g.requestedIndex, g.applyIndex = false, false, recoveryTarget, 0, 0
 	g.databaseErr = nil
 	g.logState()
@@ -321,7 +318,7 @@ func (g *group) handleDatabaseError(err error) {
 	self := g.node.options.Name
 	isDamaged := base.GetCode(err) == base.CodeCorrupt && g.HasData
 	switch {
-	case errors.Is(err, db.ErrReplicaBusy):
+	case errors.Is(err, database.ErrReplicaBusy):
 		g.isFailing = true
 	case isDamaged && !g.Configuration.isSoleVoter(self):
 		g.node.options.Logger.Error("replica is damaged, and will be replaced with a snapshot", "replica", g.instance, "error", err)

@@ -63,9 +63,13 @@ func (g *group) tickFollower() {
 	g.startElection()
 	// The replies show whether the group has removed this replica, or continues without it.
 	if silence >= n.limits.ElectionTimeout && silence%n.limits.ElectionTimeout < n.limits.HeartbeatInterval {
-		for _, name := range g.listKnownNodes(&g.Configuration) {
-			g.send(n.getPeer(name), &message{Kind: kindQuery})
-		}
+		g.queryKnownNodes()
+	}
+}
+
+func (g *group) queryKnownNodes() {
+	for _, name := range g.listKnownNodes(&g.Configuration) {
+		g.send(g.node.getPeer(name), &message{Kind: kindQuery})
 	}
 }
 

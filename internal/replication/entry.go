@@ -55,8 +55,10 @@ func splitChange(data []byte, chunkBytes int, buffer []byte) ([]*raftpb.Entry, [
 	}
 }
 
+func isConfiguration(entry *raftpb.Entry) bool { return entry.GetType() != raftpb.EntryNormal }
+
 func isPart(entry *raftpb.Entry) bool {
-	return entry.GetType() == raftpb.EntryNormal && len(entry.GetData()) > 0
+	return !isConfiguration(entry) && len(entry.GetData()) > 0
 }
 
 func completesChange(entry *raftpb.Entry) bool {
@@ -97,25 +99,25 @@ func codeEntries(c *binenc.Coder, entries *[]*raftpb.Entry) {
 	binenc.Uint(c, &index)
 	binenc.Slice(c, entries, func(c *binenc.Coder, entry **raftpb.Entry) {
 		term, data := (*entry).GetTerm(), (*entry).GetData()
-		isConfiguration := (*entry).GetType() != raftpb.EntryNormal
+		hasConfiguration := isConfiguration(*entry)
 		binenc.Uint(c, &term)
-		c.Bool(&isConfiguration)
+		c.Bool(&hasConfiguration)
 		c.Bytes(&data)
 		if c.IsDecoding() {
-			*entry = newEntry(position{term, index}, isConfiguration, data)
+			*entry = newEntry(position{term, index}, hasConfiguration, data)
 			index++
 		}
 	})
 }
 
-func newEntry(at position, isConfiguration bool, data []byte) *raftpb.Entry {
+func newEntry(at position, hasConfiguration bool, data []byte) *raftpb.Entry {
 	// One allocation holds the entry and the values that it points to.
 	created := &struct {
 		entry raftpb.Entry
 		at    position
 	}{at: at}
 	created.entry.Term, created.entry.Index, created.entry.Data = &created.at.Term, &created.at.Index, data
-	if isConfiguration {
+	if hasConfiguration {
 		created.entry.Type = raftpb.EntryConfChangeV2.Enum()
 	}
 	return &created.entry

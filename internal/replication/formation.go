@@ -119,11 +119,19 @@ func (g *group) forgetGroup(contact string) {
 	g.confirmation.contact = contact
 }
 
-// reconcileLineage reports whether the sender of received can be asked for a confirmation. If it has another lineage,
+// reconcileLineage reports whether the sender of a reply can be asked for a confirmation. If it has another lineage,
 // at most one of the two replicas gives its own up.
-func (g *group) reconcileLineage(p *peer, received *reply) bool {
-	own, other := &g.Configuration, &received.Configuration
+func (g *group) reconcileLineage(p *peer, m *message) bool {
+	received := m.Reply
+	self, own, other := g.node.options.Name, &g.Configuration, &received.Configuration
 	switch {
+	case own.Lineage == other.Lineage && own.supersedesSoleVoter(p.name, m.SoleVoterIndex):
+		g.sendReply(p, 0)
+		return false
+	case own.Lineage == other.Lineage && other.supersedesSoleVoter(self, g.getSoleVoterIndex()):
+		// A sole voter needs no confirmation, so it may have written entries that conflict with the group's.
+		g.logWarning("replica is discarded, because its disk predates the growth of its group", "reported_by", p.name)
+		g.forgetGroup(p.name)
 	case !other.isKnown() || own.Lineage == other.Lineage:
 		return true
 	case !own.isKnown():
@@ -147,6 +155,14 @@ func (g *group) reconcileLineage(p *peer, received *reply) bool {
 	g.Configuration = *other
 	g.confirmation.configuration = *other
 	return true
+}
+
+// getSoleVoterIndex returns the index of the configuration if this replica acts as the only voter, and otherwise 0.
+func (g *group) getSoleVoterIndex() uint64 {
+	if !g.Configuration.isSoleVoter(g.node.options.Name) || g.hasUncommitted(isConfiguration) {
+		return 0
+	}
+	return g.Configuration.Index
 }
 
 // handleRemoval removes the replica, and returns true, if the group no longer needs it.

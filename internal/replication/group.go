@@ -5,6 +5,7 @@ import (
 	"io"
 	"log"
 	"math"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -111,7 +112,7 @@ func (g *group) connectMembers() {
 
 // send sends a message of this group.
 func (g *group) send(p *peer, m *message) {
-	m.Instance, m.Lineage = g.instance, g.Configuration.Lineage
+	m.Instance, m.Lineage, m.SoleVoterIndex = g.instance, g.Configuration.Lineage, g.getSoleVoterIndex()
 	if m.Kind != kindQuery {
 		m.Start = g.Starts.get(g.node.options.Name)
 	}
@@ -149,7 +150,7 @@ func (g *group) handleReady() {
 	if hasNewConfiguration || hasNewEntries && g.commitIndex > g.loggedCommitIndex {
 		g.logCommitIndex()
 	}
-	if g.log.countBytes(max(g.requestedIndex, g.writtenIndex), max(g.requestedIndex, g.changeIndex)) >= applyBatchBytes {
+	if g.writer == nil && (g.leadership != nil || g.log.countBytes(max(g.requestedIndex, g.writtenIndex), g.changeIndex) >= applyBatchBytes) {
 		g.requestApply()
 	}
 	if g.leadership != nil && (hasNewConfiguration || g.log.getPosition(g.commitIndex).Term != commitTerm) {
@@ -223,12 +224,16 @@ func (g *group) commitEntry(entry *raftpb.Entry) {
 	switch {
 	case isChange:
 		g.changeIndex = entry.GetIndex()
-	case entry.GetType() == raftpb.EntryConfChangeV2 && entry.GetIndex() > g.Configuration.Index:
+	case isConfiguration(entry) && entry.GetIndex() > g.Configuration.Index:
 		g.commitConfiguration(entry)
 	}
 	if g.writer != nil {
 		g.writer.handleCommit(getPosition(entry), isChange)
 	}
+}
+
+func (g *group) hasUncommitted(matches func(*raftpb.Entry) bool) bool {
+	return slices.ContainsFunc(g.log.entries[g.commitIndex-g.log.base.Index:], matches)
 }
 
 // commitWithoutRaft commits the entries up to index while Raft is stopped.
@@ -239,7 +244,8 @@ func (g *group) commitWithoutRaft(index uint64) {
 }
 
 func (g *group) tick() {
-	if g.isRemoved {
+	if g.isFailing = false; g.isRemoved {
+		g.wakeDatabaseTask()
 		return
 	}
 	g.connectMembers()

@@ -136,6 +136,10 @@ func (l *leadership) tick() {
 			f.abortStream()
 		}
 	}
+	// A group of one contacts its candidates anyway, and their replies show whether its disk is outdated.
+	if l.Configuration.isSoleVoter(n.options.Name) && n.clock%n.limits.ElectionTimeout < n.limits.HeartbeatInterval {
+		l.queryKnownNodes()
+	}
 	l.selectEagerFollowers()
 	l.maintainLeadership()
 	if l.leadership != l {
@@ -169,7 +173,6 @@ func (l *leadership) getTrimIndex() uint64 {
 // handleLeaderProgress follows the commit of a configuration, or of the term's first entry.
 func (g *group) handleLeaderProgress() {
 	g.leadership.sendHeartbeats()
-	g.requestApply()
 	g.maintainLeadership()
 	g.writer.resume()
 	g.node.options.Notify()

@@ -109,7 +109,8 @@ func (n *Node) loadLog() (err error) {
 	}
 	log.isCheckpointed = slices.ContainsFunc(records[newer], func(record logRecord) bool { return record.Kind == recordCheckpoint })
 	all := records[newer]
-	if older := 1 - newer; !log.isCheckpointed && sequences[older] == log.sequence-1 {
+	// After a checkpoint, the older file only has entries that can save a follower a snapshot.
+	if older := 1 - newer; sequences[older] == log.sequence-1 {
 		if records[older], err = log.files[older].readRecords(records[older], allBatches); err != nil {
 			return err
 		}

@@ -25,7 +25,7 @@ func (g *group) maintainLeadership() {
 		return
 	}
 	for _, f := range l.followers {
-		if f.needsSnapshot && f.stream == nil && f.report.Term != 0 && l.isResponding(f) && g.node.clock >= f.retryStreamAt && g.isUsable {
+		if f.needsSnapshot && f.stream == nil && f.report.Term != 0 && l.isResponding(f) && g.node.clock >= f.retryStreamAt && g.HasData {
 			l.startStream(f)
 		}
 	}

@@ -37,6 +37,8 @@ type message struct {
 	Lineage uint64
 	// Start is the sender's. In a kindQuery it is a claim to be the replica, or zero.
 	Start start
+	// SoleVoterIndex is the index of the sender's configuration if it is the only voter in it, and otherwise 0.
+	SoleVoterIndex uint64
 
 	Raft      *raftpb.Message
 	Heartbeat heartbeat
@@ -96,9 +98,9 @@ type snapshotPiece struct {
 
 type snapshotEnd struct {
 	Checksum, Size uint64
-	// Committed is the leader's latest committed entry, which no page is ahead of.
-	Committed     position
-	Configuration configuration
+	// RecoveryTarget is an entry that no page is ahead of.
+	RecoveryTarget position
+	Configuration  configuration
 }
 
 // codeMessage returns false for an unknown kind.
@@ -108,6 +110,7 @@ func codeMessage(c *binenc.Coder, m *message) bool {
 		binenc.String(c, &m.Instance)
 		binenc.Fixed64(c, &m.Lineage)
 		codeStart(c, &m.Start)
+		binenc.Uint(c, &m.SoleVoterIndex)
 	}
 	switch m.Kind {
 	case kindHello:
@@ -231,7 +234,7 @@ func codeSnapshotPiece(c *binenc.Coder, piece *snapshotPiece) {
 	}
 	binenc.Fixed64(c, &piece.End.Checksum)
 	binenc.Uint(c, &piece.End.Size)
-	codePosition(c, &piece.End.Committed)
+	codePosition(c, &piece.End.RecoveryTarget)
 	codeConfiguration(c, &piece.End.Configuration)
 }
 

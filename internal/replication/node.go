@@ -135,6 +135,7 @@ func (n *Node) changeSettings(instance string, change func(*settings)) {
 	isUnchanged := s.canRun == previous.canRun && s.placement.ReplicaCount == previous.placement.ReplicaCount &&
 		slices.Equal(s.placement.Nodes, previous.placement.Nodes)
 	if g := n.groupsByInstance[instance]; g != nil && !n.isClosed && !isUnchanged {
+		g.advanceConfirmation()
 		g.sendReport()
 		g.maintainLeadership()
 		g.wakeDatabaseTask()

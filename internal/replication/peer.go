@@ -217,6 +217,11 @@ func (n networkHandler) HandleDialError(name string, _ error) {
 	n.mutex.Lock()
 	defer n.unlock()
 	n.findPeer(name).isDialing = false
+	for _, g := range n.groups {
+		if !n.isClosed {
+			g.advanceConfirmation()
+		}
+	}
 }
 
 func (n networkHandler) HandleClose(conn base.Conn, _ error) {

@@ -7,8 +7,7 @@ import (
 func (n *Node) handleGroupMessage(p *peer, m *message) {
 	g := n.groupsByInstance[m.Instance]
 	if g == nil {
-		isInvitation := m.Lineage != 0 && (m.Kind == kindQuery && m.Start != start{} || m.Raft != nil && m.Raft.GetType() == raftpb.MsgHeartbeat)
-		if !isInvitation {
+		if !m.isInvitation() {
 			if m.Kind == kindQuery {
 				n.send(p, &message{Kind: kindReply, Instance: m.Instance, Reply: &reply{QueryID: m.Start.Nonce}})
 			}
@@ -28,7 +27,7 @@ func (n *Node) handleGroupMessage(p *peer, m *message) {
 	case m.Kind == kindQuery:
 		g.handleQuery(p, m)
 	case m.Kind == kindReply:
-		g.handleReply(p, m.Reply)
+		g.handleReply(p, m)
 	case !g.admitSender(p, m):
 	case m.Kind == kindRaft:
 		g.handleRaftMessage(p, m)
@@ -37,6 +36,14 @@ func (n *Node) handleGroupMessage(p *peer, m *message) {
 	case g.leadership != nil && m.Report.Term == g.Term:
 		g.leadership.handleReport(p, m.Report)
 	}
+}
+
+// isInvitation reports whether the sender expects the receiver to have a replica.
+func (m *message) isInvitation() bool {
+	if m.Kind == kindRaft {
+		return m.Heartbeat.IsPeriodic || m.Raft.GetType() == raftpb.MsgPreVote
+	}
+	return m.Kind == kindQuery && m.Lineage != 0 && m.Start != start{}
 }
 
 // admitSender reports whether both replicas are confirmed members of one lineage, and the sender has not been superseded.
@@ -51,7 +58,7 @@ func (g *group) admitSender(p *peer, m *message) bool {
 		return false
 	case g.raft == nil:
 		return false
-	case m.Start.isBefore(g.Starts.get(p.name)):
+	case m.Start.isBefore(g.Starts.get(p.name)) || g.Configuration.supersedesSoleVoter(p.name, m.SoleVoterIndex):
 		g.sendReply(p, 0)
 		return false
 	}

@@ -82,7 +82,8 @@ func (g *group) sendSnapshotPiece() error {
 	if s.sentIndex == version.Index {
 		piece.Pages, s.offset = pages, s.offset+int64(len(pages))
 		if s.isSent = s.offset >= size; s.isSent {
-			piece.End = &snapshotEnd{Checksum: version.Checksum, Size: uint64(size), Committed: g.log.getPosition(g.commitIndex), Configuration: g.Configuration}
+			target := pickLatest(g.recoveryTarget, g.log.getPosition(g.commitIndex))
+			piece.End = &snapshotEnd{Checksum: version.Checksum, Size: uint64(size), RecoveryTarget: target, Configuration: g.Configuration}
 		}
 	}
 	if s.sentCount == s.writtenCount {
@@ -234,6 +235,6 @@ func (g *group) installSnapshot(piece *snapshotPiece) error {
 	}
 	g.node.counters.SnapshotsInstalled++
 	g.logEvent("snapshot is installed", "index", version.Index, "bytes", end.Size)
-	g.installDatabase(database, piece.Base, version, end.Committed)
+	g.installDatabase(database, piece.Base, version, end.RecoveryTarget)
 	return nil
 }

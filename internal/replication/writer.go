@@ -66,14 +66,14 @@ type read struct {
 	isDone bool
 }
 
-// AcquireWriter returns a Writer if this node leads instance, can run it and has applied all its changes. Otherwise,
+// AcquireWriter returns a Writer if this node leads instance, can run it and has applied every change in its log. Otherwise,
 // and until an earlier Writer is released, it returns nil.
 func (n *Node) AcquireWriter(instance string) *Writer {
 	n.mutex.Lock()
 	defer n.unlock()
 	g := n.groupsByInstance[instance]
 	if g == nil || g.writer != nil || !g.leadership.isReady() || g.leadership.successor != nil || g.Configuration.IsForming ||
-		!g.canRun() || !g.isUsable || g.writtenIndex < g.changeIndex {
+		!g.canRun() || !g.isUsable || g.writtenIndex < g.changeIndex || g.hasUncommitted(isPart) {
 		return nil
 	}
 	g.writer = &Writer{

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/gulmarfreight/callkernel/internal/replication"
 	"github.com/gulmarfreight/callkernel/internal/testing/sim/disk"
 	"github.com/gulmarfreight/callkernel/internal/testing/sim/world"
 )
@@ -44,8 +45,9 @@ func (r *run) injectFaults(duration time.Duration) {
 			world.DrawElement(random, r.destroyNode, r.rollBackNode, r.rollBackNode, r.rollBackLeadersFollower, r.cloneNode, r.damageNode)(r.drawHost())
 		}
 	}
-	if random.IntN(6) == 0 && r.WaitUntil(10*time.Second, r.checkHealth) == nil {
-		world.DrawElement(random, r.causeDoubleFault, r.destroyMajority, r.destroyAndRollBack)(world.DrawElement(random, r.instances...))
+	if i := world.DrawElement(random, r.instances...); random.IntN(6) == 0 && r.WaitUntil(10*time.Second, r.checkHealth) == nil &&
+		len(r.listReplicaHosts(i)) == i.placement.ReplicaCount && (len(r.instances) == 1 || len(r.hosts) == i.placement.ReplicaCount) {
+		world.DrawElement(random, r.causeDoubleFault, r.destroyMajority, r.destroyAndRollBack)(i)
 	}
 	r.heal()
 }
@@ -73,7 +75,7 @@ func (r *run) checkHealth() error {
 			if h.process == nil || h.process.node == nil || status.Problem != "" {
 				return errors.New("a replica has a problem")
 			}
-			hasLeader = hasLeader || status.IsLeader && status.Copies == len(status.Members)
+			hasLeader = hasLeader || status.IsLeader && status.Copies == len(status.Members) && r.haveAllMembersData(i, status)
 			if d := h.process.databases[i.name]; d != nil {
 				if d.isRecovering || d.isTorn {
 					return errors.New("a replica is recovering")
@@ -88,6 +90,13 @@ func (r *run) checkHealth() error {
 		}
 	}
 	return nil
+}
+
+func (r *run) haveAllMembersData(i *instance, leader replication.Status) bool {
+	return !slices.ContainsFunc(leader.Members, func(member replication.MemberStatus) bool {
+		status, _ := r.findHost(member.Node).getStatus(i.name)
+		return !status.HasData || status.Term != leader.Term
+	})
 }
 
 func (r *run) drawHost() *host { return world.DrawElement(r.Random(), r.hosts...) }

@@ -196,7 +196,9 @@ func (r *run) forceContinuation(i *instance) error {
 		return fmt.Errorf("%s has no replica left%s", i.name, r.describeReplicas(i))
 	}
 	r.counters["forced_continuations"]++
-	i.forcedCount++
+	if i.forcedCount++; i.mayLoseCommits {
+		clear(i.states) // The end of the best log can differ from lost commits.
+	}
 	r.Tracef(world.TopicFault, best.address, "an operator continues %s from here%s", i.name, r.describeReplicas(i))
 	return best.process.node.ForceGroup(r.Controller().Context(), i.name)
 }
@@ -222,8 +224,8 @@ func (r *run) checkReplicasAreEqual() error {
 	for _, i := range r.instances {
 		for _, name := range i.placement.Nodes[:i.placement.ReplicaCount] {
 			d := r.findHost(name).process.databases[i.name]
-			if d == nil {
-				return fmt.Errorf("%s is closed on %s%s", i.name, name, r.describeReplicas(i))
+			if d == nil || d.isRecovering || d.isTorn {
+				return fmt.Errorf("%s is not recovered on %s%s", i.name, name, r.describeReplicas(i))
 			}
 			if content, err := d.readContent(); err != nil || getSequence(content) < i.lastSequence {
 				return fmt.Errorf("%s lacks commit %d on %s: %w%s", i.name, i.lastSequence, name, err, r.describeReplicas(i))
