@@ -1,5 +1,5 @@
 # A node that holds a replica of 5 GB is destroyed and rebuilt under load. It needs about 20 GB of disk space.
-# Compare rebuild_p99_ms with overhead_p99_ms, which leaves the rebuild out.
+# The node runs an instance of its own too, whose calls wait until it is restored.
 duration: 180s
 warm_up: 10s
 drain_timeout: 10m

@@ -156,7 +156,7 @@ func (a *application) recordEvent(event checker.Event) {
 func (a *application) getCounters(ctx context.Context) (counters, error) {
 	stats, err := a.kernel.GetStats(ctx)
 	return counters{
-		Syncs:          int64(stats.Storage.Syncs),
+		Syncs:          int64(stats.Storage.Syncs + stats.Node.Syncs),
 		Deliveries:     int64(stats.Events[report.EventCallReceived]),
 		CollectedBytes: stats.CollectedBytes,
 	}, err

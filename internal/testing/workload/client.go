@@ -111,6 +111,9 @@ func (c *client) submitCalls(ctx context.Context) error {
 		c.app.recordCancels(c.cancels)
 	case errors.Is(err, callkernel.ErrSyncFailed) || errors.Is(err, ctx.Err()):
 		// After a failed sync, only the rows tell whether the calls exist.
+	case errors.Is(err, callkernel.ErrMoved):
+		// The instance's next node makes the calls again, so these must not exist.
+		c.recordForEachCall(checker.KindRolledBack, "")
 	default:
 		c.recordForEachCall(checker.KindRefused, callkernel.GetCode(err))
 	}

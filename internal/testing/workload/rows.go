@@ -32,6 +32,15 @@ func (a *App) insertRow(ctx context.Context, tx *callkernel.Tx, kind checker.Kin
 	return err
 }
 
+// AddColumn is a schema migration: it adds a column called name to the application's table.
+func AddColumn(ctx context.Context, tx *callkernel.Tx, name string) error {
+	_, err := tx.ExecContext(ctx, createTableStatement)
+	if err == nil {
+		_, err = tx.ExecContext(ctx, "ALTER TABLE workload_rows ADD COLUMN "+name+" INTEGER")
+	}
+	return err
+}
+
 // CountRows returns the number of the application's rows, which is 0 if it has no table yet.
 func CountRows(ctx context.Context, database Querier) (rowCount int64, err error) {
 	var hasTable bool

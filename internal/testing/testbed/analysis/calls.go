@@ -20,6 +20,8 @@ const recoveryAllowance = 2 * time.Second
 type callFigures struct {
 	// Every call is in one of Untouched, Touched and WarmUp.
 	Untouched, Touched, WarmUp histogram.Histogram
+	// DuringRebuild also has the calls that were scheduled during a supervisor.Rebuild.
+	DuringRebuild histogram.Histogram
 	// CancelRaces runs from each first cancel of an open call to the call's final state.
 	CancelRaces        histogram.Histogram
 	CancelRacesStopped int64
@@ -37,6 +39,7 @@ func (f *callFigures) mergeFigures(other *callFigures) {
 	f.WarmUp.Merge(&other.WarmUp)
 	f.Goodput.mergeFigures(&other.Goodput)
 	f.Mobility.mergeFigures(&other.Mobility)
+	f.DuringRebuild.Merge(&other.DuringRebuild)
 	f.CancelRaces.Merge(&other.CancelRaces)
 	f.CancelRacesStopped += other.CancelRacesStopped
 	f.FinishedInTime += other.FinishedInTime
@@ -61,6 +64,7 @@ type callAnalyzer struct {
 	// faults holds, by instance, the spans in which its calls count as touched.
 	faults    map[string][]span
 	failovers *failoverAnalyzer
+	rebuilds  []span
 	backlog   *backlogAnalyzer
 }
 
@@ -71,6 +75,9 @@ func newCallAnalyzer(manifest *instance.Manifest, ledger *supervisor.Ledger, sta
 	}
 	a.figures.Goodput = newGoodputFigures(a.measured)
 	a.addRestarts(manifest, ledger)
+	for _, rebuild := range ledger.Rebuilds {
+		a.rebuilds = append(a.rebuilds, span{rebuild.Start, rebuild.End})
+	}
 	for _, event := range manifest.Events {
 		// A move is not a fault.
 		if !event.Kind.ScalesService() {
@@ -146,6 +153,9 @@ func (a *callAnalyzer) visitCall(call checker.Call) {
 		a.figures.Touched.Record(overhead)
 	default:
 		a.figures.Untouched.Record(overhead)
+	}
+	if slices.ContainsFunc(a.rebuilds, func(rebuild span) bool { return rebuild.containsOffset(lifetime.start) }) {
+		a.figures.DuringRebuild.Record(overhead)
 	}
 	if isRefused := call.State == 0; !isRefused && !call.IsDelayedByPlan {
 		wait := span{lifetime.end - max(overhead, 0), lifetime.end}

@@ -26,8 +26,11 @@ type Report struct {
 
 	report.Calls
 
-	HooksPending    int64 `json:"hooks_pending"`
-	OperatorActions int64 `json:"operator_actions"`
+	HooksPending      int64           `json:"hooks_pending"`
+	OperatorActions   int64           `json:"operator_actions"`
+	CopiesMissing     int             `json:"copies_missing"`
+	RebuildMaxSeconds float64         `json:"rebuild_max_seconds"`
+	RebuildP99Ms      report.Quantile `json:"rebuild_p99_ms"`
 
 	Mobility
 
@@ -191,6 +194,7 @@ func (r *Report) setCallFigures(calls *callFigures) {
 	all.Merge(&calls.Touched)
 	r.AllP50Ms, r.AllP99Ms, r.AllP999Ms = report.GetQuantile(&all, 0.5), report.GetQuantile(&all, 0.99), report.GetQuantile(&all, 0.999)
 	r.Mobility = calls.Mobility
+	r.RebuildP99Ms = report.GetQuantile(&calls.DuringRebuild, 0.99)
 	r.Goodput = calls.Goodput.computeGoodput()
 	calls.Touched.Merge(&calls.WarmUp)
 	r.CallsTouched = calls.Touched.Count()
@@ -211,6 +215,7 @@ func (r *Report) setProcessFigures(processes *processFigures) {
 	r.RecoverySeconds, r.FirstResultSeconds = processes.Recovery.Seconds(), processes.FirstResult.Seconds()
 	r.StorageGrowthRatio, r.MemoryGrowthRatio = processes.StorageGrowth, processes.MemoryGrowth
 	r.Counters = processes.Counters
+	r.CopiesMissing, r.RebuildMaxSeconds = processes.MissingCopies, processes.LongestRebuild.Seconds()
 	r.OperatorActions = int64(processes.RecoverCommands) + r.Counters[instance.CounterResolutions]
 	var resendCount int64
 	for name, count := range r.Counters {
@@ -235,11 +240,14 @@ func (r *Report) setProcessFigures(processes *processFigures) {
 	r.DuplicatesRefusedAfterGC = r.Counters[report.EventDuplicateRefused]
 }
 
-// Err returns an error after a violation, an unfinished call, a pending hook or an unexpected exit.
+// Err returns an error after a violation, an unfinished call, a pending hook, a missing replica or an unexpected exit.
 func (r *Report) Err() error {
 	errs := []error{r.Calls.Err()}
 	if r.HooksPending > 0 {
 		errs = append(errs, fmt.Errorf("%d hooks were still pending when the run stopped", r.HooksPending))
+	}
+	if r.CopiesMissing > 0 && r.Hosts == 1 {
+		errs = append(errs, fmt.Errorf("%d replicas were not current when the run stopped", r.CopiesMissing))
 	}
 	if r.UnexpectedExits > 0 {
 		errs = append(errs, fmt.Errorf("%d node processes exited unexpectedly", r.UnexpectedExits))

@@ -44,6 +44,8 @@ type processFigures struct {
 	// Faults counts, per kind, each node that an event targeted.
 	Faults                                                map[scenario.Kind]int
 	Kills, UnexpectedExits, HostRestarts, RecoverCommands int
+	MissingCopies                                         int
+	LongestRebuild                                        time.Duration
 	// Recovery and FirstResult are the worst of the processes launched during the load.
 	Recovery, FirstResult       time.Duration
 	StorageGrowth, MemoryGrowth float64
@@ -99,7 +101,10 @@ func summarizeProcesses(manifest *instance.Manifest, ledger *supervisor.Ledger, 
 	figures := processFigures{
 		Counters: ledger.SumCounters(), Faults: make(map[scenario.Kind]int),
 		Kills: ledger.Kills, UnexpectedExits: ledger.UnexpectedExits, HostRestarts: len(ledger.SupervisorCPU) - 1,
-		RecoverCommands: ledger.RecoverCommands,
+		RecoverCommands: ledger.RecoverCommands, MissingCopies: ledger.MissingCopies,
+	}
+	for _, rebuild := range ledger.Rebuilds {
+		figures.LongestRebuild = max(figures.LongestRebuild, rebuild.End-rebuild.Start)
 	}
 	for _, cpu := range ledger.SupervisorCPU {
 		figures.Usage.CPU += cpu
@@ -152,6 +157,8 @@ func (f *processFigures) mergeFigures(other *processFigures) {
 	f.UnexpectedExits += other.UnexpectedExits
 	f.HostRestarts += other.HostRestarts
 	f.RecoverCommands += other.RecoverCommands
+	f.MissingCopies += other.MissingCopies
+	f.LongestRebuild = max(f.LongestRebuild, other.LongestRebuild)
 	f.Recovery, f.FirstResult = max(f.Recovery, other.Recovery), max(f.FirstResult, other.FirstResult)
 	f.StorageGrowth, f.MemoryGrowth = max(f.StorageGrowth, other.StorageGrowth), max(f.MemoryGrowth, other.MemoryGrowth)
 }

@@ -30,6 +30,10 @@ func (r *Report) WriteText(output io.Writer) {
 	fmt.Fprintf(output, "processes   %d nodes for %d instances, %d kills, slowest restart %.2f s\n", r.Nodes, r.Instances, r.Kills, r.RecoverySeconds)
 	fmt.Fprintf(output, "replicas    %d; %d commits lost, %d calls in doubt, %d operator actions\n",
 		r.Replicas, r.CommitsLost, r.CallsInDoubt, r.OperatorActions)
+	if r.RebuildMaxSeconds > 0 || r.CopiesMissing > 0 {
+		fmt.Fprintf(output, "rebuilds    the longest took %.0f s, with p99 %s; %d copies missing at the end\n",
+			r.RebuildMaxSeconds, r.RebuildP99Ms, r.CopiesMissing)
+	}
 	r.writeMobility(output)
 	if len(r.Faults) > 0 {
 		fmt.Fprint(output, "faults     ")

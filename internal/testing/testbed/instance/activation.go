@@ -55,9 +55,10 @@ type activation struct {
 
 	clientCount  atomic.Int64
 	hasLoadEnded atomic.Bool
-	// lastSample and resolutionCount belong to the sampler.
+	// The remaining fields belong to the sampler.
 	lastSample      Sample
 	resolutionCount int64
+	lastNodeStats   callkernel.NodeStats
 }
 
 // addActivation is called while the library opens the instance called name.
@@ -186,8 +187,8 @@ type ActivationRecord struct {
 	OpenedAt     time.Time
 	// FirstResultAt is zero if the activation has had no result.
 	FirstResultAt time.Time
-	// PreviousNode and PreviousOpenedAt come from the database, so they are known on any host. They are zero for the
-	// first activation.
+	// PreviousNode and PreviousOpenedAt come from the database, so they are known on any host. The first activation
+	// has no PreviousNode.
 	PreviousNode     string
 	PreviousOpenedAt time.Time
 	HasMigrated      bool

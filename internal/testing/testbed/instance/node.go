@@ -62,6 +62,8 @@ type node struct {
 	clock      steppedClock
 	crash      crashTrigger
 	sampler    sampler
+	// getNodeStats is nil for a node that calls Open, whose kernel has the same figures.
+	getNodeStats func() callkernel.NodeStats
 
 	// mutex guards the fields below.
 	mutex sync.Mutex

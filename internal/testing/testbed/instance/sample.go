@@ -55,6 +55,8 @@ type Sample struct {
 	OpenCalls, InDoubtCalls, OtherWork int64
 	Counters                           Counters
 	Usage                              process.Usage
+	// MissingCopies counts the replicas that are not current, of the instances that the process leads.
+	MissingCopies int `json:",omitempty"`
 	// Instances lists those that the process runs.
 	Instances []string `json:",omitempty"`
 	// Footprint is set in some samples of a scenario that measures growth.

@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/gulmarfreight/callkernel"
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/database"
 	"github.com/gulmarfreight/callkernel/internal/testing/netfault"
@@ -86,8 +87,10 @@ func (n *node) takeSample(ctx context.Context, measuresGrowth bool) Sample {
 		defer cancel()
 	}
 	sample := Sample{StartedAfter: n.sampler.startedAfter, HasLoadEnded: true, Counters: convertMessageCounters(n.partitions.GetCounters())}
+	var nodeStats callkernel.NodeStats
 	for _, opened := range n.listActivations() {
 		opened.updateSample(ctx)
+		nodeStats = opened.lastNodeStats
 		sample.add(&opened.lastSample)
 		select {
 		case <-opened.firstResult:
@@ -98,6 +101,15 @@ func (n *node) takeSample(ctx context.Context, measuresGrowth bool) Sample {
 		}
 		if hasWork := !opened.lastSample.HasLoadEnded || opened.lastSample.OtherWork > 0; measuresGrowth && hasWork && opened.isRunning() {
 			sample.Footprint = opened.addFootprint(ctx, sample.Footprint)
+		}
+	}
+	if n.getNodeStats != nil {
+		nodeStats = n.getNodeStats()
+	}
+	sample.Counters[CounterSyncs] += int64(nodeStats.Syncs)
+	for _, replica := range nodeStats.Replicas {
+		if replica.Leader == n.Name {
+			sample.MissingCopies += max(replica.DesiredCopies-replica.Copies, 0)
 		}
 	}
 	maps.DeleteFunc(sample.Counters, func(_ string, count int64) bool { return count == 0 })
@@ -135,7 +147,7 @@ func (a *activation) updateSample(ctx context.Context) {
 		sample.InDoubtCalls += int64(method.InDoubtCalls)
 		sample.OtherWork += int64(method.OpenRuns + method.FailingHooks)
 	}
-	a.lastSample = sample
+	a.lastSample, a.lastNodeStats = sample, stats.Node
 }
 
 func convertMessageCounters(messages netfault.Counters) Counters {

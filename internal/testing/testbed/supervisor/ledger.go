@@ -22,6 +22,10 @@ type Ledger struct {
 	UnexpectedExits int
 	// RecoverCommands counts the recoveries that the supervisor ran in place of an operator.
 	RecoverCommands int
+	// Rebuilds are the times in which all nodes were up and a replica was not current. They are recorded on one host only.
+	Rebuilds []Rebuild
+	// MissingCopies counts the replicas that were not current at the last progress line.
+	MissingCopies int
 	// EndedAt is zero until the run is complete.
 	EndedAt time.Time
 }
@@ -35,6 +39,9 @@ type ProcessRecord struct {
 	LaunchedAt time.Time
 	Footprints []TimedFootprint `json:",omitempty"`
 }
+
+// Rebuild holds offsets from the start of the load.
+type Rebuild struct{ Start, End time.Duration }
 
 // TimedFootprint is one measurement of growth.
 type TimedFootprint struct {

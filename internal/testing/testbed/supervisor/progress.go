@@ -26,6 +26,7 @@ func (s *supervisor) waitForDrain(ctx context.Context) error {
 		current := s.getStatus()
 		finishedCount := current.counters[instance.CounterFinished] - previous.counters[instance.CounterFinished]
 		s.printProgress(offset, current, finishedCount/int64(interval/time.Second))
+		s.recordReplicas(offset, current)
 		previous = current
 		if current.inDoubtCalls > 0 && current.haveFaultsEnded {
 			if err := s.writeResolutions(ctx); err != nil {
@@ -45,14 +46,53 @@ func (s *supervisor) waitForDrain(ctx context.Context) error {
 	}
 }
 
+func (s *supervisor) recordReplicas(offset time.Duration, current status) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.ledger.MissingCopies = current.missingCopies
+	if len(s.Hosts) > 1 || !current.isRebuilding {
+		return
+	}
+	if last := len(s.ledger.Rebuilds) - 1; last >= 0 && s.ledger.Rebuilds[last].End == offset-progressInterval {
+		s.ledger.Rebuilds[last].End = offset
+	} else {
+		s.ledger.Rebuilds = append(s.ledger.Rebuilds, Rebuild{offset - progressInterval, offset})
+	}
+}
+
+// countMissingCopies sets the fields of total that describe replicas. It leaves out a service that has lost too many
+// nodes for good.
+func (s *supervisor) countMissingCopies(total *status) {
+	nodeCounts := make(map[string]int)
+	for _, node := range s.Plan.Nodes {
+		nodeCounts[node.Service]++
+	}
+	for _, event := range s.Plan.Events {
+		if offset := s.getOffset(); event.IsPermanent() && offset >= event.Start || event.Kind.DelaysStart() && offset < event.End {
+			for _, name := range event.Nodes {
+				node, _ := s.Plan.GetNode(name)
+				nodeCounts[node.Service]--
+			}
+		}
+	}
+	areAllUp := true
+	for _, member := range s.members {
+		areAllUp = areAllUp && (member.process != nil || member.isAbsent)
+		if nodeCounts[member.service.Name] >= member.service.GetReplicaCount() {
+			total.missingCopies += member.sample.MissingCopies
+		}
+	}
+	total.isRebuilding, total.isIdle = areAllUp && total.missingCopies > 0, total.isIdle && total.missingCopies == 0
+}
+
 // status sums the latest samples.
 type status struct {
 	// startingCount includes the movable instances that no node runs.
-	servingCount, startingCount int
-	killCount                   int
-	openCalls, inDoubtCalls     int64
-	counters                    instance.Counters
-	haveFaultsEnded, isIdle     bool
+	servingCount, startingCount           int
+	killCount, missingCopies              int
+	openCalls, inDoubtCalls               int64
+	counters                              instance.Counters
+	haveFaultsEnded, isIdle, isRebuilding bool
 }
 
 func (s *supervisor) getStatus() status {
@@ -82,6 +122,7 @@ func (s *supervisor) getStatus() status {
 			total.startingCount, total.isIdle = total.startingCount+1, false
 		}
 	}
+	s.countMissingCopies(&total)
 	return total
 }
 
@@ -90,7 +131,7 @@ func (s *supervisor) printProgress(offset time.Duration, current status, callRat
 	if offset > s.Plan.Duration {
 		phase = "drain"
 	}
-	s.printLine("%4.0fs %-5s  up %d/%d  %6d calls/s  finished %d  open %d  cancels %d  kills %d  dropped %d",
+	s.printLine("%4.0fs %-5s  up %d/%d  %6d calls/s  finished %d  open %d  cancels %d  kills %d  dropped %d  missing copies %d",
 		offset.Seconds(), phase, current.servingCount, len(s.members), callRate, current.counters[instance.CounterFinished],
-		current.openCalls, current.counters[instance.CounterCancels], current.killCount, current.counters[instance.CounterDropped])
+		current.openCalls, current.counters[instance.CounterCancels], current.killCount, current.counters[instance.CounterDropped], current.missingCopies)
 }

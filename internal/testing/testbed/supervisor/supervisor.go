@@ -128,9 +128,10 @@ func (s *supervisor) fixStartTime(ctx context.Context) error {
 			timeout += time.Duration(service.FillerBytes/minFillerBytesPerSecond) * time.Second
 		}
 		deadline := time.Now().Add(timeout)
-		for s.getStatus().startingCount > 0 {
+		for current := s.getStatus(); current.startingCount+current.missingCopies > 0; current = s.getStatus() {
 			if time.Now().After(deadline) {
-				return fmt.Errorf("%d nodes and instances did not start within %s", s.getStatus().startingCount, timeout)
+				return fmt.Errorf("after %s, %d nodes and instances have not started, and %d replicas are not current",
+					timeout, current.startingCount, current.missingCopies)
 			}
 			if err := process.SleepUntil(ctx, time.Now().Add(pollInterval)); err != nil {
 				return err
