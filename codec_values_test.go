@@ -36,9 +36,24 @@ type (
 		Cents int
 	}
 	panickingCard int64
+	// writeOnlyPrice has a marshaler whose document its type does not decode.
+	writeOnlyPrice struct{ Value int }
+	// delayedStop decodes its interface field by itself.
+	delayedStop struct{ Delay fmt.Stringer }
 )
 
 func (h hiddenText) MarshalJSON() ([]byte, error) { return json.Marshal(h.text) }
+
+func (h *hiddenText) UnmarshalJSON(data []byte) error { return json.Unmarshal(data, &h.text) }
+
+func (p writeOnlyPrice) MarshalJSON() ([]byte, error) { return json.Marshal(oldPrice{p.Value}) }
+
+func (s *delayedStop) UnmarshalJSON(data []byte) error {
+	var concrete struct{ Delay time.Duration }
+	err := json.Unmarshal(data, &concrete)
+	s.Delay = concrete.Delay
+	return err
+}
 
 func (*panickingCard) UnmarshalJSON(data []byte) error { panic("bad card " + string(data)) }
 
@@ -67,7 +82,11 @@ func TestLossyValueIsRefusedAtSender(t *testing.T) {
 		"nested string":          tryRequest(node, wrapper[[]*string]{[]*string{nil, new(latin1City)}}),
 		"map key":                tryRequest(node, map[string]int{latin1City: 1}),
 		"string in a marshaler":  tryRequest(node, hiddenText{latin1City}),
-		"unexported content":     tryRequest(node, wrapper[error]{errors.New("declined")}),
+		"unexported content":     tryRequest(node, wrap(struct{ cents int }{1500})),
+		"unexported untyped":     tryRequest(node, []any{errors.New("declined")}),
+		"interface with methods": tryRequest(node, wrapper[fmt.Stringer]{time.Second}),
+		"interface as root":      tryRequest[fmt.Stringer](node, time.Second),
+		"marshaler alone":        tryRequest(node, []writeOnlyPrice{{1500}}),
 		"skipped marshaler":      tryRequest(node, map[string]big.Int{"cents": *big.NewInt(5)}),
 		"inherited marshaler":    tryRequest(node, timedPrice{time.Now(), 1500}),
 		"ambiguous field":        tryRequest(node, ambiguousPrice{netPrice{1}, grossPrice{2}}),
@@ -92,7 +111,7 @@ func TestExactValuesSurvive(t *testing.T) {
 		float32(7.038531e-26), float32(math.MaxFloat32), math.SmallestNonzeroFloat64, int64(math.MinInt64), uint64(math.MaxUint64),
 		"Göteborg \ufffd", `\ufffd`, []byte(latin1City), map[string]any{"id": float64(1 << 60), "text": "<a>", "list": []any{nil, true}},
 		embedded{oldPrice{1500}}, big.NewInt(9007199254740993), netip.MustParseAddr("127.0.0.1"), timedPrice{Time: time.Unix(1, 2).UTC()},
-		wrapper[json.Number]{"9007199254740993"}, order{ID: 1},
+		wrapper[json.Number]{"9007199254740993"}, order{ID: 1}, hiddenText{"\ufffd"}, delayedStop{time.Second},
 	} {
 		actual, err := convertPayload(t, value, value)
 		require.NoError(t, err, "%T", value)

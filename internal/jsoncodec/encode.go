@@ -22,6 +22,9 @@ func Marshal(value any, declaredType reflect.Type) ([]byte, error) {
 	if value == nil {
 		return []byte("null"), nil
 	}
+	if declaredType.Kind() == reflect.Interface && declaredType.NumMethod() > 0 {
+		return nil, newInterfaceError(declaredType)
+	}
 	p := getPlan(reflect.TypeOf(value))
 	if p.err != nil {
 		return nil, p.err
@@ -62,6 +65,8 @@ type position struct {
 	isUntyped bool
 	// isCustom says that an enclosing type has its own marshaler, which decides what becomes of the value.
 	isCustom bool
+	// hasUnmarshaler says that the value's type or an enclosing one decodes itself.
+	hasUnmarshaler bool
 }
 
 func (i *valueInspector) inspectValue(value reflect.Value, p *plan, at position) *fieldError {
@@ -73,6 +78,7 @@ func (i *valueInspector) inspectValue(value reflect.Value, p *plan, at position)
 	case at.depth > maxNestingDepth || at.pointerCount > maxNestingDepth:
 		return newFieldError("the value has a cycle or more than %d levels", maxNestingDepth)
 	}
+	at.hasUnmarshaler = at.hasUnmarshaler || p.hasUnmarshaler
 	if !at.isCustom && value.CanInterface() {
 		if err := i.inspectMarshaler(value, p, &at); err != nil {
 			return err
@@ -87,6 +93,9 @@ func (i *valueInspector) inspectValue(value reflect.Value, p *plan, at position)
 		if p.element != nil {
 			return i.inspectValue(value.Elem(), p.element, at)
 		}
+		if value.NumMethod() > 0 && at.isDecodedByType() {
+			return newInterfaceError(p.goType)
+		}
 		at.isUntyped = true
 		return i.inspectValue(value.Elem(), getPlan(value.Elem().Type()), at)
 	case reflect.Struct:
@@ -99,6 +108,13 @@ func (i *valueInspector) inspectValue(value reflect.Value, p *plan, at position)
 		}
 		return inspectScalar(value, at)
 	}
+}
+
+// isDecodedByType reports whether encoding/json's own rules for the value's Go type decode it.
+func (at position) isDecodedByType() bool { return !at.isUntyped && !at.isCustom && !at.hasUnmarshaler }
+
+func newInterfaceError(goType reflect.Type) *fieldError {
+	return newFieldError("interface type %v cannot be decoded; use a concrete type", goType)
 }
 
 func (at position) descend() position {

@@ -25,6 +25,8 @@ func (i *valueInspector) inspectMarshaler(value reflect.Value, p *plan, at *posi
 		return nil
 	case !p.hasMarshaler && !p.hasPointerMarshaler:
 		return nil
+	case at.isDecodedByType() && !survivesRoundTrip(value):
+		return newFieldError("type %v has a marshaler but no unmarshaler, and cannot be decoded from its own encoding", p.goType)
 	}
 	at.isCustom, at.depth, at.pointerCount = true, 0, 0
 	switch {
@@ -43,13 +45,21 @@ func hasFractionalOffset(instant time.Time) bool {
 	return offsetSeconds%60 != 0
 }
 
+// survivesRoundTrip reports whether the decoded form of value has the same encoding. Marshal reports an encoding error itself.
 func survivesRoundTrip(value reflect.Value) bool {
-	document, err := json.Marshal(value.Interface())
 	decoded := reflect.New(value.Type())
-	if err != nil || json.Unmarshal(document, decoded.Interface()) != nil {
+	original, result := value, decoded.Elem()
+	if value.CanAddr() {
+		original, result = value.Addr(), decoded
+	}
+	document, err := json.Marshal(original.Interface())
+	if err != nil {
+		return true
+	}
+	if json.Unmarshal(document, decoded.Interface()) != nil {
 		return false
 	}
-	reencoded, err := json.Marshal(decoded.Elem().Interface())
+	reencoded, err := json.Marshal(result.Interface())
 	return err == nil && bytes.Equal(document, reencoded)
 }
 

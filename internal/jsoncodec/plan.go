@@ -92,7 +92,7 @@ func (b planBuilder) buildPlan(goType reflect.Type) *plan {
 	if p.hasUnmarshaler {
 		p.traits |= canLoseOnDecode
 	}
-	if goType == timeType || p.hasPointerMarshaler {
+	if goType == timeType || p.hasPointerMarshaler || p.hasMarshaler && !p.hasUnmarshaler {
 		p.traits |= canLoseOnEncode
 	}
 	return p
