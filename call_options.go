@@ -23,7 +23,7 @@ func WithRoutingKey(key string) CallOption {
 
 // WithSameInstanceAs sends the call to the instance that ran an earlier call of this caller, such
 // as a release to the instance that took the hold. The earlier call must have started, and its
-// record must still be retained.
+// record must still be retained. A draining instance still accepts the call.
 func WithSameInstanceAs(id CallID) CallOption {
 	return CallOption{func(call *protocol.CallRequest) error {
 		if id.IsZero() {
@@ -36,7 +36,8 @@ func WithSameInstanceAs(id CallID) CallOption {
 
 // WithIdempotencyKey makes a resubmission harmless: another call of the same method on the same
 // instance with this key returns the id of the first, or [ErrIdempotencyConflict] if its encoded
-// request or routing key differs. Config.IdempotencyKeyRetention says how long a key lasts.
+// request or routing key differs. Config.IdempotencyKeyRetention says how long a key
+// and the result of its call last.
 func WithIdempotencyKey(key string) CallOption {
 	return CallOption{func(call *protocol.CallRequest) error {
 		call.IdempotencyKey = key
@@ -50,8 +51,9 @@ func WithIdempotencyKey(key string) CallOption {
 // A child that the earlier call itself waits for, directly or through other children, is sent as part
 // of that call. If two calls instead each wait for a child behind the other's key, one of those
 // children fails with [ErrDeadlock]. So does a call for which the earlier call's handler waits in
-// [Method.Wait], directly or through other calls, unless the handler can abandon that wait: it runs
-// on another goroutine, or its context has a deadline or a cancel function.
+// [Method.Wait], directly or through other calls. If the handler can abandon that wait, because it
+// runs on another goroutine or its context has a deadline or a cancel function, the call fails only
+// once the wait has lasted for Config.RejectionTimeout.
 func WithOrderingKey(key string) CallOption {
 	return CallOption{func(call *protocol.CallRequest) error {
 		call.OrderingKey = key

@@ -118,6 +118,23 @@ func TestHandlerWaitsBehindUnrelatedHolderOfOrderingKey(t *testing.T) {
 	requireDone(t, payments, book, id, 2)
 }
 
+func TestOrderingCycleThroughWaitThatIsNeverAbandonedFailsWithDeadlock(t *testing.T) {
+	ctx, nodes := newCluster(t, "payments-1")
+	node, ordered := nodes[0], callkernel.WithOrderingKey("a")
+	node.Config.RejectionTimeout = 100 * time.Millisecond
+	startNode(node, handleRefund, handleLong(charge, func(ctx context.Context, _ *callkernel.Run, request int) error {
+		id, waitErrors := kerneltest.Call(node, refund, request, ordered), make(chan error)
+		go func() {
+			_, err := refund.Wait(ctx, node.Kernel, id)
+			waitErrors <- err
+		}()
+		return callkernel.Permanent(<-waitErrors)
+	}))
+	_, err := charge.Wait(ctx, node.Kernel, kerneltest.Call(node, charge, 1, ordered))
+	require.ErrorContains(t, err, "deadlock")
+	require.Empty(t, listEffects(t, node, "refund"))
+}
+
 func TestWaitThatHandlerAbandonsIsNoDeadlock(t *testing.T) {
 	t.Parallel()
 	const waitDuration = 100 * time.Millisecond

@@ -15,7 +15,7 @@ type Mode = base.Mode
 const (
 	// ModeActive is normal operation.
 	ModeActive = base.ModeActive
-	// ModeUnconfirmed is a new database that no witness has confirmed yet. Transactions commit,
+	// ModeUnconfirmed is a new database that no peer has confirmed yet. Transactions commit,
 	// and their calls wait.
 	ModeUnconfirmed = base.ModeUnconfirmed
 	// ModeQuarantined is a copied or moved database. Transactions and lookups return [ErrFenced]
@@ -29,14 +29,15 @@ func (k *Kernel) WaitActive(ctx context.Context) error {
 }
 
 // Drain prepares the removal of the instance. It returns once its runs, calls, timers and hooks have
-// ended and every peer that it has exchanged messages with has confirmed that nothing is open. If
+// ended and every peer that it has exchanged messages with has confirmed that nothing is open. That
+// includes the parents on peers whose [Method.OnCompensate] hook may yet call the instance. If
 // ctx ends first, the error says what is left.
 //
-// Peers send the instance no new call, except one that a drain waits for through child calls and
-// that no other instance can run.
+// Peers send the instance no new call, except one from [WithSameInstanceAs], or one that a drain
+// waits for through child calls and that no other instance can run.
 //
-// The instance keeps draining, across restarts too, until [Kernel.CancelDrain]. A restart or a
-// deploy needs no drain.
+// The instance keeps draining, across restarts too, until [Kernel.CancelDrain], or until it has left
+// a peer's directory and is listed again. A restart or a deploy needs no drain.
 func (k *Kernel) Drain(ctx context.Context) error {
 	if err := k.engine.Apply(ctx, (*protocol.Machine).StartDrain); err != nil {
 		return err
@@ -72,10 +73,15 @@ type Resolution struct {
 	Response []byte
 	// Reason becomes the error message, for the other states.
 	Reason string
+	// Force overrides the refusal of a state that risks a second effect: for a call that its callee has received, whose
+	// abandoned run has made children, or that lost commits may have made under another id.
+	Force bool
 }
 
 // ResolveCall gives a call that is in doubt its final state. Its hooks then run as usual. It
-// returns [ErrInvalidArgument] for a response that they could not decode.
+// returns [ErrInvalidArgument] for a response that they could not decode, and for a state that needs Resolution.Force.
+//
+// If a call is sent again without Force although its callee lost commits, any child that its new run makes starts in doubt.
 func (k *Kernel) ResolveCall(ctx context.Context, id CallID, resolution Resolution) error {
 	if resolution.State == StateDone {
 		if err := k.checkResolvedResponse(ctx, id, resolution.Response); err != nil {
@@ -83,7 +89,7 @@ func (k *Kernel) ResolveCall(ctx context.Context, id CallID, resolution Resoluti
 		}
 	}
 	return k.engine.Apply(ctx, func(machine *protocol.Machine) error {
-		return machine.ResolveCall(id, resolution.State, resolution.Response, resolution.Reason)
+		return machine.ResolveCall(id, protocol.Resolution(resolution))
 	})
 }
 

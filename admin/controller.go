@@ -105,7 +105,7 @@ func (c controller) RetirePeer(ctx context.Context, request adminapi.RetireReque
 }
 
 func (c controller) ResolveCall(ctx context.Context, request adminapi.ResolveRequest) (adminapi.Record, error) {
-	resolution := callkernel.Resolution{State: request.State, Response: request.Response, Reason: request.Reason}
+	resolution := callkernel.Resolution{State: request.State, Response: request.Response, Reason: request.Reason, Force: request.Force}
 	if err := c.kernel.ResolveCall(ctx, request.CallID, resolution); err != nil {
 		return adminapi.Record{}, err
 	}

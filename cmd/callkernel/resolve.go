@@ -18,7 +18,7 @@ import (
 type resolveFlags struct {
 	state                          base.State
 	response, responseFile, reason string
-	isRaw                          bool
+	isRaw, isForced                bool
 }
 
 func newResolveCommand(c *cli) *cobra.Command {
@@ -28,7 +28,8 @@ func newResolveCommand(c *cli) *cobra.Command {
 		Short: "Give calls that are in doubt the outcome that you have established",
 		Long: `Give calls that are in doubt the outcome that you have established. Their hooks then run as usual.
 "failed" and "cancelled" tell the application that a call had no effect. "pending" says that it had none
-and is still needed: the call is sent, or the timer set, again. This cannot be undone.`,
+and is still needed: the call is sent, or the timer set, again. This cannot be undone.
+A state that risks a second effect is refused, with the reason, unless you pass --force.`,
 		Example: `  callkernel resolve 9f3c0a1b5d7e2f48-1207 --state done --response '{"receipt":"ch_81"}'
   callkernel resolve 9f3c0a1b5d7e2f48-1207 --state failed --reason 'the provider has no such charge'
   callkernel calls list --state in_doubt --method 'timer:*' --ids --limit 100000 | callkernel resolve --state pending -`,
@@ -40,6 +41,7 @@ and is still needed: the call is sent, or the timer set, again. This cannot be u
 	command.Flags().StringVar(&flags.responseFile, "response-file", "", "read the response from `FILE`")
 	command.Flags().BoolVar(&flags.isRaw, "raw", false, "the method's codec is not JSON; use the response's bytes unchecked")
 	command.Flags().StringVar(&flags.reason, "reason", "", "error `MESSAGE` of a failed or cancelled call")
+	command.Flags().BoolVar(&flags.isForced, "force", false, "resolve calls although their children or their effect may then be repeated")
 	command.MarkFlagsMutuallyExclusive("response", "response-file", "reason")
 	cobra.CheckErr(command.MarkFlagRequired("state"))
 	cobra.CheckErr(command.RegisterFlagCompletionFunc("state",
@@ -52,7 +54,7 @@ func (f *resolveFlags) resolveCalls(ctx context.Context, s *session, args []stri
 	if err != nil {
 		return err
 	}
-	request := adminapi.ResolveRequest{State: f.state, Reason: f.reason}
+	request := adminapi.ResolveRequest{State: f.state, Reason: f.reason, Force: f.isForced}
 	if slices.ContainsFunc(calls, func(call locatedCall) bool { return call.Kind != adminapi.KindTimer }) {
 		if request.Response, err = f.readResponse(); err != nil {
 			return err
@@ -62,7 +64,7 @@ func (f *resolveFlags) resolveCalls(ctx context.Context, s *session, args []stri
 	for _, call := range calls {
 		request.CallID = call.CallID
 		record, callErr := call.caller.Controller.ResolveCall(ctx, request)
-		// A call that a late result has ended is refused, which is no reason to skip the others.
+		// A call that a late result has ended, or that needs --force, is refused. That is no reason to skip the others.
 		if err = errors.Join(err, callErr); callErr == nil {
 			resolved = append(resolved, record)
 		} else if base.GetCode(callErr) != base.CodeInvalidArgument {

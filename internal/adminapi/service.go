@@ -104,9 +104,10 @@ type ResolveRequest struct {
 	State    base.State  `json:"state"`
 	Response []byte      `json:"response,omitzero"`
 	Reason   string      `json:"reason,omitzero"`
+	Force    bool        `json:"force,omitzero"`
 }
 
 // LogValue keeps the response payload out of the log.
 func (r ResolveRequest) LogValue() slog.Value {
-	return slog.GroupValue(slog.Any("call_id", r.CallID), slog.Any("state", r.State), slog.String("reason", r.Reason))
+	return slog.GroupValue(slog.Any("call_id", r.CallID), slog.Any("state", r.State), slog.String("reason", r.Reason), slog.Bool("force", r.Force))
 }

@@ -97,6 +97,8 @@ func (t *Trace) diagnoseCall() string {
 		return fmt.Sprintf("only %s knows the state of the call; %s reports %v", run.Peer, run.Instance, run.Error)
 	case call != nil && call.Waiting != "" && (lacksRunState || call.State == base.StateInDoubt || call.State.IsFinal()):
 		return call.Waiting
+	case run != nil && !run.State.IsFinal() && t.State.IsFinal():
+		return fmt.Sprintf("%s has lost the commit that finished it, and runs it again", run.Instance)
 	case run != nil && !run.State.IsFinal():
 		return t.diagnoseOpenRun()
 	case !t.State.IsFinal():
@@ -104,10 +106,25 @@ func (t *Trace) diagnoseCall() string {
 	case run != nil && run.Waiting != "":
 		return run.Waiting
 	}
-	if err := cmp.Or(call, run).Error; err != nil {
+	return t.diagnoseOutcome()
+}
+
+// diagnoseOutcome claims an effect only if the callee has shown the run that committed it.
+func (t *Trace) diagnoseOutcome() string {
+	call, run := t.Caller, t.Callee
+	hasEffect := run != nil && run.State == base.StateDone
+	switch err := cmp.Or(call, run).Error; {
+	case t.State != base.StateDone && hasEffect:
+		return fmt.Sprintf("%s has an effect of it nevertheless, because it ran on a database that had lost commits", run.Instance)
+	case err != nil:
 		return "finished without an effect: " + err.Error()
+	case hasEffect || call.Kind == KindTimer:
+		return "finished, with its effect committed once"
+	case run != nil:
+		return fmt.Sprintf("its effect is missing: %s has lost the commit that finished it", run.Instance)
+	default:
+		return "finished, but no record of its effect was found: the callee was not reached, its retention has ended, or it has lost commits"
 	}
-	return "finished, with its effect committed once"
 }
 
 func (t *Trace) diagnoseOpenRun() string {

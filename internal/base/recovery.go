@@ -20,6 +20,8 @@ type RecoveryReport struct {
 	Recovered []RecoveryEntry `json:"recovered"`
 	// LostEffects lists the calls to the instance that are done, but whose effect it lacks.
 	LostEffects []RecoveryEntry `json:"lost_effects"`
+	// ExtraEffects lists the runs that have or may get an effect besides the outcome of their call, with their state.
+	ExtraEffects []RecoveryEntry `json:"extra_effects"`
 	// LostCalls lists the calls that the lost commits made, with their state at the callee.
 	LostCalls []RecoveryEntry `json:"lost_calls"`
 	// AbandonedRuns lists the runs that were open in the database. They are neither resumed nor undone.

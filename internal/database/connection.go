@@ -2,6 +2,7 @@ package database
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -26,6 +27,9 @@ func openConnection(options sqlite.Options) (*connection, error) {
 	conn, err := sqlite.Open(options)
 	if err != nil {
 		return nil, err
+	}
+	if err := conn.AddShardFunction(); err != nil {
+		return nil, errors.Join(err, conn.Close())
 	}
 	conn.SetBusyTimeout(busyTimeout)
 	c := &connection{Conn: conn}

@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"slices"
+	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 )
@@ -12,25 +13,26 @@ import (
 type CallWait struct {
 	Attempt *Attempt
 	Call    base.CallID
-	// IsOptional says that the run can finish before the call, so that a cycle through the wait is no deadlock.
+	// IsOptional says that the run can finish before the call, so that a cycle through the wait is a deadlock
+	// only once it has lasted for Limits.RejectionTimeout.
 	IsOptional bool
 	// Resume is called once after EndWait, when the attempt may continue. It must not modify the machine.
 	Resume func()
 
-	origin traceOrigin
+	startedAt time.Duration
 }
 
 // BeginWait adds wait until EndWait. Neither needs a transaction.
 func (m *Machine) BeginWait(wait *CallWait) {
 	wait.Attempt.waits = append(wait.Attempt.waits, wait)
-	m.armTimer(&wait.origin.timer, 0, wait)
+	wait.startedAt = m.now.Monotonic
+	m.scheduleOrderingTrace(wait.Attempt.run.ID, wait.Call.Counter)
 	m.touch(wait.Attempt.run)
 }
 
 // EndWait removes wait.
 func (m *Machine) EndWait(wait *CallWait) {
 	wait.Attempt.waits = slices.DeleteFunc(wait.Attempt.waits, func(other *CallWait) bool { return other == wait })
-	m.stopTimer(&wait.origin.timer)
 	a := wait.Attempt
 	a.resumeWait()
 	if a != a.run.current || !slices.Contains(a.run.attempts, a) {
@@ -70,12 +72,6 @@ func (w *CallWait) loadOpenCall(m *Machine) *call {
 		return nil
 	}
 	return m.loadCall(w.Call.Counter)
-}
-
-func (w *CallWait) handleTimer(m *Machine, _ *timer) {
-	if c := w.loadOpenCall(m); c != nil && !w.IsOptional && !m.isFirstInOrder(c) {
-		m.startOrderingTrace(&w.origin, c, w)
-	}
 }
 
 func (r *run) listCallWaits() []*CallWait {

@@ -123,6 +123,9 @@ func (m *Machine) sendStatus(r *run, s *session) {
 	*status = buildStatus(&r.RunRecord)
 	if r.channel.Retired {
 		r.announced = true // The caller does not probe for a call that is in doubt.
+		if r.Abandoned {
+			status.State = base.StateRunning // Its failure is not the outcome of the call.
+		}
 		m.send(s, &wire.LateResult{ChannelTag: m.computeIncomingTag(r.channel), Method: r.Method, Status: *status})
 	} else {
 		status.AckNow = r.announced

@@ -113,7 +113,9 @@ func (m *Machine) unbindCall(c *call, rejection *base.Error) {
 			m.finishCall(c, base.StateFailed, nil, rejection)
 			return
 		}
-		m.Warn("call was rejected and will be offered again", "call", c.ID, "error", rejection, "timeout", m.limits.RejectionTimeout)
+		if rejection.Code != base.CodeWrongShard || elapsed >= maxRebindDelay { // A shard's handoff usually takes one round trip.
+			m.Warn("call was rejected and will be offered again", "call", c.ID, "error", rejection, "timeout", m.limits.RejectionTimeout)
+		}
 		c.NotBefore = m.now.Wall.Add(m.addJitter(min(minRebindDelay+elapsed/2, maxRebindDelay)))
 	}
 	m.events[eventCallRebound]++

@@ -1,45 +1,28 @@
 package protocol
 
 import (
-	"time"
-
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/protocol/waitgraph"
 	"github.com/gulmarfreight/callkernel/internal/record"
 	"github.com/gulmarfreight/callkernel/internal/wire"
 )
 
-// A drain and an ordering key both hold calls back until other calls have finished. Those can wait
-// for the calls that are held back, through children on any number of instances. No instance sees
-// that whole wait-for graph, so a Dependency message follows its edges:
-//
-//   - from a bound call to its run,
-//   - from a run to the child that it waits for, and to the call of each CallWait,
-//   - from a call behind an ordering key to the call that holds the key.
-//
-// The origin repeats the message while it waits, so nothing is stored and any message may be lost.
-// Calls that nothing holds back cost no message (journal/wait-cycles.md).
-
-const (
-	// minTraceInterval is the least time between two traces from one origin.
-	minTraceInterval = 200 * time.Millisecond
-	// visitDuration is how long a run ignores further messages from an origin. That keeps duplicates
-	// from multiplying, and a cycle from becoming a busy loop.
-	visitDuration = minTraceInterval / 2
-)
-
-// dependencyTracer is the volatile state of following wait-for edges.
+// dependencyTracer is the machine's waitgraph.Tracer, with its timer and that of the traces of a drain.
 type dependencyTracer struct {
-	// visited is cleared by visitTimer.
-	visited    map[runVisit]bool
-	visitTimer timer
-	drainTimer timer
-	// orderedWaits is indexed by the id of the awaited child.
-	orderedWaits map[base.RecordID]*orderedWait
+	*waitgraph.Tracer
+	timer, drainTimer timer
 }
 
-type runVisit struct {
-	run    base.RecordID
-	waiter base.CallID
+// updateTracerTimer must follow each change of the tracer.
+func (m *Machine) updateTracerTimer() {
+	if wakeAt := m.tracer.GetWakeTime(); wakeAt != 0 {
+		m.armTimer(&m.tracer.timer, wakeAt-m.now.Monotonic, timerFunc((*Machine).advanceTracer))
+	}
+}
+
+func (m *Machine) advanceTracer() {
+	m.tracer.Advance(&m.transaction.undo, m.now.Monotonic, m.limits.BatchSize, m.startOrderingTrace)
+	m.updateTracerTimer()
 }
 
 // sendDependency passes trace on to the run of c, if c is bound to a connected peer.
@@ -88,22 +71,13 @@ func (m *Machine) traceRun(r *run, trace wire.Trace) {
 		return
 	}
 	r.isAwaitedByDrain = r.isAwaitedByDrain || trace.Waiter.IsZero()
-	switch isWaiting := r.awaitedChild != 0 || len(r.listCallWaits()) > 0; {
-	case !isWaiting || !m.visitRun(runVisit{r.ID, trace.Waiter}): // The trace ends here.
-	case trace.Waiter.IsZero():
+	if isWaiting := r.awaitedChild != 0 || len(r.listCallWaits()) > 0; !isWaiting || !m.tracer.VisitRun(r.ID, trace, m.now.Monotonic) {
+		return
+	}
+	m.updateTracerTimer()
+	if trace.Waiter.IsZero() {
 		m.traceRunForDrain(r)
-	default:
+	} else {
 		m.traceRunForOrdering(r, trace)
 	}
-}
-
-// visitRun reports whether visit is the first of its kind since visitTimer last fired.
-func (m *Machine) visitRun(visit runVisit) (isFirst bool) {
-	tracer := &m.tracer
-	if tracer.visited == nil {
-		tracer.visited = map[runVisit]bool{}
-		m.armTimer(&tracer.visitTimer, visitDuration, timerFunc(func(*Machine) { tracer.visited = nil }))
-	}
-	isFirst, tracer.visited[visit] = !tracer.visited[visit], true
-	return isFirst
 }

@@ -12,8 +12,8 @@ import (
 // Draft collects the calls and cancels of one application function. They reach the machine only
 // through ApplyDraft, so a function that fails leaves no trace. The zero value is empty.
 type Draft struct {
-	// MayRepeat says that the function is a hook of an inherited record. Its calls start in doubt,
-	// because a lost commit of the same hook may have made them already.
+	// MayRepeat says that the function is a hook of an inherited record, or a step of a resubmitted call. Its calls
+	// start in doubt, because a lost commit of the same function may have made them already.
 	MayRepeat bool
 
 	calls   []*call // sorted by id
@@ -91,10 +91,12 @@ func (m *Machine) draftNewCall(draft *Draft, request *CallRequest, parent base.R
 		Revision:  1,
 	}
 	deadline := request.Deadline.resolve(m.now.Wall)
-	if instance != "" || request.OrderingKey != "" || len(request.Metadata) > 0 || deadline != 0 || parent != 0 || request.IsCompensation {
+	if instance != "" || request.OrderingKey != "" || len(request.Metadata) > 0 || deadline != 0 || parent != 0 ||
+		request.IsCompensation || request.IdempotencyKey != "" {
 		c.Options = &record.CallOptions{
 			Instance: instance, OrderingKey: request.OrderingKey, Metadata: request.Metadata,
 			Deadline: deadline, Parent: parent, Detached: request.Detached, IsCompensation: request.IsCompensation,
+			HasIdempotencyKey: request.IdempotencyKey != "",
 		}
 	}
 	draft.calls = append(draft.calls, c)
@@ -144,7 +146,7 @@ func (m *Machine) ApplyDraft(draft *Draft) {
 		switch {
 		case c.Phase != 0: // A cancel above has already finished the call.
 		case draft.MayRepeat:
-			m.markInDoubt(c, "a hook that may also have run in lost commits made the call")
+			m.markPossibleDuplicate(c)
 		default:
 			m.dispatchCall(c)
 		}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/gulmarfreight/callkernel/internal/protocol/waitgraph"
 	"github.com/gulmarfreight/callkernel/internal/record"
 	"github.com/gulmarfreight/callkernel/internal/wire"
 )
@@ -21,11 +22,11 @@ func (m *Machine) isDrainWaitingForCalls() bool {
 	return m.canAdvanceDrain() && (len(m.calls) > 0 || !m.backlog.IsEmpty())
 }
 
-// scheduleDrainTrace keeps the rate of Dependency messages below one batch per minTraceInterval.
+// scheduleDrainTrace keeps the rate of Dependency messages below one batch per waitgraph.MinTraceInterval.
 func (m *Machine) scheduleDrainTrace() {
 	if m.isDrainWaitingForCalls() && !m.tracer.drainTimer.isArmed() {
 		batchCount := 1 + len(m.calls)/m.limits.BatchSize
-		m.armTimer(&m.tracer.drainTimer, time.Duration(batchCount)*minTraceInterval, timerFunc((*Machine).traceDrain))
+		m.armTimer(&m.tracer.drainTimer, time.Duration(batchCount)*waitgraph.MinTraceInterval, timerFunc((*Machine).traceDrain))
 	}
 }
 
@@ -104,7 +105,7 @@ func (m *Machine) traceCallOrBlockerForDrain(c *call) {
 // traceChildrenForDrain also takes the children after the awaited one, for which r probably waits next.
 func (m *Machine) traceChildrenForDrain(r *run) {
 	if child := m.loadCall(r.awaitedChild); child != nil && child.Phase == record.PhaseOrdered {
-		m.skipTraceBackoff(r)
+		m.scheduleOrderingTrace(r.ID, r.awaitedChild)
 		for _, c := range []*call{m.loadBlocker(child), m.loadFirstOrderedSibling(child)} {
 			if c != nil {
 				m.traceCallForDrain(c)

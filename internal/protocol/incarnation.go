@@ -20,6 +20,9 @@ const (
 	revisionBits = 44
 )
 
+// abandonedRunMessage identifies the late result of an abandoned run, so it is part of the wire format.
+const abandonedRunMessage = "the run was open in a database that lost later commits"
+
 var errIncarnationReplaced = errors.New("this instance took a new incarnation")
 
 // DrawIncarnation returns a random incarnation that succeeds predecessors.
@@ -94,6 +97,9 @@ func (m *Machine) inheritCall(c *call) {
 	if !c.State.IsFinal() || isUnfiredTimer {
 		c.ResultPending, c.Hook, c.FinishedAt = false, record.Execution{}, 0
 		m.markInDoubt(c, "the call was open in a database that lost later commits")
+		if c.RunCounter > 0 && m.GetPeerName(c.Channel) != m.self.Name {
+			c.Risk = record.RiskOfRun
+		}
 		c.Revision = max(c.Revision, m.computeFirstRevision())
 	}
 }
@@ -114,8 +120,10 @@ func (m *Machine) inheritRun(r *run) {
 		return
 	}
 	m.reportAbandonedRun(&r.RunRecord)
+	r.Counter++ // The caller has yet to learn of HadChildren.
 	r.State, r.Abandoned, r.FinishedAt = base.StateFailed, true, m.now.Wall
-	r.Error = &base.Error{Code: base.CodeInDoubt, Message: "the run was open in a database that lost later commits"}
+	r.Error = &base.Error{Code: base.CodeInDoubt, Message: abandonedRunMessage}
+	r.HadChildren = len(m.storage.ListEntries(record.ChildIndex, record.Entry{Key: int64(r.ID)}, int64(r.ID), 1)) > 0
 	m.endChildren(r, base.StateInDoubt)
 	m.closeRun(r)
 }

@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"cmp"
+	"maps"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/record"
@@ -18,9 +19,60 @@ func (m *Machine) markInDoubt(c *call, cause string) {
 	m.updateTimerEntry(c)
 }
 
+// resubmittedKey is the metadata key of a call that an operator has sent again although a run of it may be among lost
+// commits. That run may have made children, so those of the new run start in doubt.
+const resubmittedKey = "callkernel-resubmitted"
+
+func (r *run) isResubmitted() bool {
+	_, found := r.Metadata[resubmittedKey]
+	return found
+}
+
+// markPossibleDuplicate puts a new call in doubt, because lost commits of the same function may have made it already.
+func (m *Machine) markPossibleDuplicate(c *call) {
+	m.markInDoubt(c, "a handler or hook that may also have run in lost commits made the call")
+	if !c.Method.IsTimer() {
+		m.noteRisk(c, record.RiskOfDuplicate)
+	}
+}
+
+func (m *Machine) noteRisk(c *call, risk record.Risk) {
+	if c.Risk != risk {
+		m.editCall(c)
+		c.Risk = risk
+	}
+}
+
+// checkRisk returns an error if giving the call state is known to risk a second effect, or an effect under a state that denies it.
+func checkRisk(stored *record.CallRecord, state base.State) error {
+	var reason string
+	switch {
+	case stored.Risk == record.RiskOfRun && state != base.StateDone:
+		reason = "its callee has received it, and may have finished it or still do so. A result from there ends the doubt"
+	case state != base.StatePending: // Nothing is executed again.
+	case stored.Risk == record.RiskOfChildren:
+		reason = "its abandoned run has made child calls, which a new run would make again. Complete or undo their work, and give the call a final state"
+	case stored.Risk == record.RiskOfDuplicate:
+		reason = "lost commits may have made it under another id. Look for it in the recovery report"
+	}
+	if reason == "" {
+		return nil
+	}
+	return base.Errorf(base.CodeInvalidArgument, "call %s is not resolved as %s, because %s; --force (Resolution.Force) overrides this", stored.ID, state, reason)
+}
+
+// Resolution is an operator's decision on a call in doubt. The root package documents the fields.
+type Resolution struct {
+	State    base.State
+	Response []byte
+	Reason   string
+	Force    bool
+}
+
 // ResolveCall gives the call id, which is in doubt, the state that an operator established.
 // StatePending says that it never took effect and is to be sent.
-func (m *Machine) ResolveCall(id base.CallID, state base.State, response []byte, reason string) error {
+func (m *Machine) ResolveCall(id base.CallID, resolution Resolution) error {
+	state, response, reason := resolution.State, resolution.Response, resolution.Reason
 	stored, err := m.ReadCall(&Draft{}, id)
 	err = cmp.Or(m.CheckAvailable(), err, record.CheckSize("response", len(response), m.limits.MaxPayloadBytes))
 	switch {
@@ -30,6 +82,9 @@ func (m *Machine) ResolveCall(id base.CallID, state base.State, response []byte,
 		return base.Errorf(base.CodeInvalidArgument, "call %s is %s, not in doubt", id, stored.State)
 	case state != base.StateDone && len(response) > 0:
 		return base.Errorf(base.CodeInvalidArgument, "a call that is %s has no response", state)
+	}
+	if err := checkRisk(&stored, state); err != nil && !resolution.Force {
+		return err
 	}
 	c := m.calls[id.Counter]
 	reason = truncateText(cmp.Or(reason, "resolved by an operator"), base.MaxTextBytes)
@@ -42,6 +97,9 @@ func (m *Machine) ResolveCall(id base.CallID, state base.State, response []byte,
 		m.finishCall(c, state, nil, &base.Error{Code: cmp.Or(c.CancelCode, base.CodeCancelled), Message: reason})
 		c.StoppedBy = min(c.CancelCount, decidingCancel)
 	case base.StatePending:
+		if err := m.markResubmitted(c, !resolution.Force); err != nil {
+			return err
+		}
 		m.reopenCall(c)
 	default:
 		return base.Errorf(base.CodeInvalidArgument, "state %q is neither final nor pending", state)
@@ -49,10 +107,30 @@ func (m *Machine) ResolveCall(id base.CallID, state base.State, response []byte,
 	return nil
 }
 
+// markResubmitted sets or removes resubmittedKey. An unbound call of a recovered caller needs none, unless the caller
+// could have run it itself.
+func (m *Machine) markResubmitted(c *call, isResubmitted bool) error {
+	options := c.GetOptions()
+	options.Metadata = maps.Collect(maps.All(options.Metadata))
+	delete(options.Metadata, resubmittedKey)
+	if isResubmitted && !c.Method.IsTimer() && (!c.Inherited || c.Channel != 0 || c.Method.Service == m.self.Service) {
+		options.Metadata[resubmittedKey] = ""
+	}
+	if err := m.checkRequestSize(&CallRequest{Metadata: options.Metadata}); err != nil {
+		return base.Errorf(base.CodeInvalidArgument, "call %s cannot be marked as resubmitted, so it needs --force (Resolution.Force): %w", c.ID, err)
+	}
+	if len(options.Metadata) == 0 {
+		options.Metadata = nil
+	}
+	m.editCall(c)
+	c.Options = &options
+	return nil
+}
+
 // reopenCall treats c like a new call. Since it never finished, none of its hooks can have run.
 func (m *Machine) reopenCall(c *call) {
 	m.clearBinding(c, nil)
-	c.State, c.Inherited, c.Attempt, c.Progress = base.StatePending, false, 0, ""
+	c.State, c.Inherited, c.Risk, c.Attempt, c.Progress = base.StatePending, false, record.NoRisk, 0, ""
 	if c.IsCancelRequested() {
 		m.finishCancelled(c, decidingCancel)
 	} else {

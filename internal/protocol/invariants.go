@@ -22,6 +22,7 @@ func (m *Machine) CheckInvariants() error {
 		m.checkDelivery(),
 		m.checkScheduler(),
 		m.fencing.CheckInvariants(),
+		m.tracer.CheckInvariants(),
 		m.handoff.CheckInvariants(m.meta.Shards),
 	)
 }

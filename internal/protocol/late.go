@@ -22,7 +22,7 @@ func (r *run) getDeliveryChannel() *channel {
 	switch {
 	case !r.channel.Retired:
 		return r.channel
-	case r.State.IsFinal() && hasOutcomeForCaller(&r.RunRecord):
+	case r.State.IsFinal() && (hasOutcomeForCaller(&r.RunRecord) || r.HadChildren):
 		return r.channel.peer.getLiveChannel()
 	}
 	return nil
@@ -34,17 +34,33 @@ func (m *Machine) receiveLateResult(s *session, result *wire.LateResult) {
 }
 
 // applyLateResult needs no match of channel or sequence: however often a call was bound, at most
-// one of its runs was not rejected.
+// one of its runs was not rejected, unless the caller ran on a database that was rolled back.
 func (m *Machine) applyLateResult(s *session, result *wire.LateResult) {
 	status := &result.Status
 	entry := newRecoveryEntry(status.CallID, result.Method, m.self.Name, s.peer.name, status.State)
-	if c := m.calls[status.CallID.Counter]; c != nil && c.ID == status.CallID && c.State == base.StateInDoubt {
-		if status.State.IsFinal() {
-			m.finishInDoubtCall(s, c, result)
-			m.addFinding(findingRecovered, entry)
+	run := peerRun{peer: s.peer.name, method: result.Method, status: *status}
+	c := m.calls[status.CallID.Counter]
+	isInDoubt := c != nil && c.ID == status.CallID && c.State == base.StateInDoubt
+	// An abandoned run is reported, as running, only if it had made children.
+	isAbandoned := !status.State.IsFinal() && status.Error != nil && status.Error.Message == abandonedRunMessage
+	switch {
+	case isAbandoned && isInDoubt:
+		m.noteRisk(c, record.RiskOfChildren)
+	case isAbandoned: // The call was resolved, or is among the lost commits.
+	case isInDoubt && status.State.IsFinal():
+		m.finishInDoubtCall(s, c, result)
+		m.addFinding(findingRecovered, entry)
+	case isInDoubt:
+		m.noteRisk(c, record.RiskOfRun)
+		if m.recovery != nil {
+			m.recovery.openRuns = append(m.recovery.openRuns, run)
 		}
-	} else if contains, ok := m.containsPosition(base.Position{Epoch: status.CallID.Epoch, Commit: status.CallID.Counter}); ok && !contains {
-		m.addFinding(findingLostCall, entry)
+	default:
+		if contains, ok := m.containsPosition(base.Position{Epoch: status.CallID.Epoch, Commit: status.CallID.Counter}); contains {
+			m.checkPeerRun(run)
+		} else if ok {
+			m.addFinding(findingLostCall, entry)
+		}
 	}
 }
 
@@ -55,6 +71,7 @@ func (m *Machine) finishInDoubtCall(s *session, c *call, result *wire.LateResult
 	if m.GetPeerName(c.Channel) != s.peer.name {
 		c.Channel, c.Sequence = s.channel.ID, 0 // The channel only names the callee.
 	}
+	c.Risk = record.NoRisk
 	if c.Inherited {
 		c.RecoveredBinding = record.Binding{ChannelTag: result.ChannelTag, Sequence: status.Sequence}
 	}

@@ -24,6 +24,7 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/protocol/routing"
 	sessionstate "github.com/gulmarfreight/callkernel/internal/protocol/session"
 	"github.com/gulmarfreight/callkernel/internal/protocol/undo"
+	"github.com/gulmarfreight/callkernel/internal/protocol/waitgraph"
 	"github.com/gulmarfreight/callkernel/internal/record"
 	"github.com/gulmarfreight/callkernel/internal/wire"
 )
@@ -128,7 +129,7 @@ func New(options Options, snapshot record.Snapshot, now base.Instant) *Machine {
 		methods:   map[base.MethodName]*method{},
 		peers:     map[string]*peer{},
 		sessions:  map[base.Conn]*session{},
-		tracer:    dependencyTracer{orderedWaits: map[base.RecordID]*orderedWait{}},
+		tracer:    dependencyTracer{Tracer: waitgraph.New(options.Limits.RejectionTimeout)},
 	}
 	m.createGuard(options)
 	m.handoff.Tracker = handoff.New(m.self.Name, m.random)

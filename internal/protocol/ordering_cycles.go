@@ -1,113 +1,90 @@
 package protocol
 
 import (
-	"cmp"
 	"math"
-	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/protocol/waitgraph"
 	"github.com/gulmarfreight/callkernel/internal/record"
 	"github.com/gulmarfreight/callkernel/internal/wire"
 )
 
-// A child can wait behind an ordering key whose holder waits for that child. The child's instance
-// finds that out when its Dependency message returns (see dependencies.go):
-//
-//   - If the holder is an ancestor, the child is part of the holder's work, and is sent.
-//   - Otherwise two calls each hold a key that the other needs. No order satisfies both, so the child
-//     with the highest id in the cycle fails.
-//
-// A CallWait makes no ancestor, so a cycle through one also ends with a failure.
-
-const maxTraceInterval = 30 * time.Second
-
-// orderedWait starts traces for as long as a run waits for a child that is not first in its order.
-type orderedWait struct {
-	parent, child base.RecordID
-	origin        traceOrigin
-}
-
-// traceOrigin is the backoff of the traces of one wait.
-type traceOrigin struct {
-	timer timer
-	// waiter is the origin of the latest traceCount traces.
-	waiter     base.CallID
-	traceCount int
-}
-
 // watchOrderedChild must follow the start of a wait for child.
 func (m *Machine) watchOrderedChild(child *record.CallRecord) {
-	id := child.ID.Counter
-	if child.Options.OrderingKey == "" || m.tracer.orderedWaits[id] != nil {
-		return
-	}
-	wait := &orderedWait{parent: child.Options.Parent, child: id}
-	m.tracer.orderedWaits[id] = wait
-	m.armTimer(&wait.origin.timer, 0, wait)
-}
-
-// skipTraceBackoff makes the next trace for the child that r awaits due now.
-func (m *Machine) skipTraceBackoff(r *run) {
-	if wait := m.tracer.orderedWaits[r.awaitedChild]; wait != nil {
-		m.armTimer(&wait.origin.timer, 0, wait)
+	if child.Options.OrderingKey != "" {
+		m.scheduleOrderingTrace(child.Options.Parent, child.ID.Counter)
 	}
 }
 
-func (w *orderedWait) handleTimer(m *Machine, _ *timer) {
-	var waiter *call
-	if parent := m.runs[w.parent]; parent != nil && parent.awaitedChild == w.child {
-		waiter = m.loadAwaitedCall(parent)
-	}
-	if waiter == nil || waiter.ID.Counter == w.child && m.isFirstInOrder(waiter) {
-		delete(m.tracer.orderedWaits, w.child)
-		return
-	}
-	m.startOrderingTrace(&w.origin, waiter, w)
+func (m *Machine) scheduleOrderingTrace(runID, callID base.RecordID) {
+	m.tracer.ScheduleOrigin(waitgraph.Origin{Run: runID, Call: callID}, m.now.Monotonic)
+	m.updateTracerTimer()
 }
 
-// startOrderingTrace sends a trace from waiter, and arms the timer of origin with handler for the next.
-func (m *Machine) startOrderingTrace(origin *traceOrigin, waiter *call, handler timerHandler) {
-	if origin.waiter != waiter.ID {
-		origin.waiter, origin.traceCount = waiter.ID, 0
+// startOrderingTrace returns the call from which it has sent a trace for origin, or zero if that needs none any more.
+func (m *Machine) startOrderingTrace(origin waitgraph.Origin) base.CallID {
+	waiter := m.loadWaiter(origin)
+	if waiter == nil || waiter.ID.Counter == origin.Call && m.isFirstInOrder(waiter) {
+		return base.CallID{}
 	}
 	if blocker := m.loadBlocker(waiter); blocker != nil {
 		m.sendDependency(blocker, wire.Trace{Waiter: waiter.ID, Blocker: blocker.ID.Counter})
 	}
-	m.armTimer(&origin.timer, base.ComputeBackoff(minTraceInterval, maxTraceInterval, origin.traceCount), handler)
-	origin.traceCount++
+	return waiter.ID
+}
+
+// loadWaiter returns the call that has to finish next for the wait origin to end, or nil if that has ended.
+func (m *Machine) loadWaiter(origin waitgraph.Origin) *call {
+	r := m.runs[origin.Run]
+	if r == nil {
+		return nil
+	}
+	if r.awaitedChild == origin.Call {
+		return m.loadAwaitedCall(r)
+	}
+	for _, wait := range r.listCallWaits() {
+		if wait.Call.Counter == origin.Call {
+			return wait.loadOpenCall(m)
+		}
+	}
+	return nil
 }
 
 func (m *Machine) traceRunForOrdering(r *run, trace wire.Trace) {
 	if r.awaitedChild != 0 {
-		m.traceCallForOrdering(m.loadAwaitedCall(r), trace)
+		m.followEdge(m.loadAwaitedCall(r), waitgraph.Edge{IsChild: true}, trace)
 	}
-	trace.IsIndirect = true
 	for _, wait := range r.listCallWaits() {
-		if !wait.IsOptional {
-			m.traceCallForOrdering(wait.loadOpenCall(m), trace)
+		// A handler that sleeps, or waits for a child, is not blocked by the wait of another goroutine.
+		if !wait.IsOptional || !r.parked {
+			m.followEdge(wait.loadOpenCall(m), waitgraph.Edge{IsAbandonable: wait.IsOptional, Age: m.now.Monotonic - wait.startedAt}, trace)
 		}
 	}
 }
 
-// traceCallForOrdering follows trace from c, which may be nil.
-func (m *Machine) traceCallForOrdering(c *call, trace wire.Trace) {
+// followEdge completes edge from c, which may be nil, and does what follows for trace.
+func (m *Machine) followEdge(c *call, edge waitgraph.Edge, trace wire.Trace) {
 	if c == nil {
 		return
 	}
-	switch blocker := m.loadBlocker(c); {
-	case blocker == nil:
-		m.sendDependency(c, trace)
-	case c.ID == trace.Waiter && blocker.ID.Counter == trace.Blocker:
-		m.breakOrderingCycle(c, blocker, trace.IsIndirect)
-	case cmp.Or(cmp.Compare(c.ID.Counter, trace.Waiter.Counter), cmp.Compare(c.ID.Epoch, trace.Waiter.Epoch)) < 0:
-		trace.IsIndirect = true
-		m.sendDependency(blocker, trace)
+	blocker := m.loadBlocker(c)
+	if edge.Call = c.ID; blocker != nil {
+		edge.Blocker = blocker.ID.Counter
+	}
+	switch action, forwarded := m.tracer.Follow(trace, edge); action {
+	case waitgraph.ForwardToCall:
+		m.sendDependency(c, forwarded)
+	case waitgraph.ForwardToBlocker:
+		m.sendDependency(blocker, forwarded)
+	case waitgraph.Overtake, waitgraph.FailCall:
+		m.breakOrderingCycle(c, blocker, action == waitgraph.FailCall)
+	case waitgraph.Stop:
 	}
 }
 
-func (m *Machine) breakOrderingCycle(c, blocker *call, isIndirect bool) {
+func (m *Machine) breakOrderingCycle(c, blocker *call, mustFail bool) {
 	m.events[eventOrderingCycleBroken]++
-	if isIndirect {
+	if mustFail {
 		m.finishCall(c, base.StateFailed, nil, convertError(base.Errorf(base.CodeDeadlock,
 			"call %s holds ordering key %q, and waits for this call through another ordering key or Method.Wait; "+
 				"use the keys in one order, and RunChild in handlers",

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/record"
 	"github.com/gulmarfreight/callkernel/internal/wire"
 )
 
@@ -34,7 +35,8 @@ type recovery struct {
 	isCatchingUp      bool
 	// timeoutTimer ends a phase in which no peer has made progress for Timeout.
 	timeoutTimer, scanTimer timer
-	findings                [findingCount]map[base.CallID]base.RecoveryEntry
+	findings                [findingCount]map[findingKey]base.RecoveryEntry
+	divergence
 }
 
 // peerScan is the progress of a recovery with one peer.
@@ -107,7 +109,7 @@ func (m *Machine) StartCatchUp() error {
 	state := m.recovery
 	restoreOnRollback(m, &state.reason)
 	restoreOnRollback(m, &state.isCatchingUp)
-	m.findAbandonedRuns()
+	m.loadLocalOutcomes()
 	if cause := m.findLossCause(); cause != "" {
 		m.replaceIncarnation(state.knownIncarnations)
 		state.reason = cmp.Or(state.reason, cause)
@@ -164,7 +166,7 @@ func (m *Machine) sendRecordQuery(s *session, scan *peerScan) {
 
 func (m *Machine) receiveRecordPage(s *session, page *wire.RecordPage) {
 	scan := m.findScan(s.peer)
-	if scan == nil || page.After != scan.after {
+	if scan == nil || !m.recovery.isCatchingUp || page.After != scan.after {
 		return
 	}
 	for index := range page.Runs {
@@ -172,9 +174,12 @@ func (m *Machine) receiveRecordPage(s *session, page *wire.RecordPage) {
 	}
 	for _, retained := range page.Calls {
 		entry := newRecoveryEntry(retained.CallID, retained.Method, s.peer.name, m.self.Name, retained.State)
-		if retained.State == base.StateInDoubt {
+		switch {
+		case retained.State == base.StateInDoubt:
 			m.addFinding(findingInDoubt, entry)
-		} else if retained.State == base.StateDone && !m.hasEffect(s.peer, retained) {
+		case retained.State != base.StateDone:
+			m.recovery.callsWithoutEffect[retained.CallID] = true
+		case !m.hasEffect(s.peer, retained):
 			m.addFinding(findingLostEffect, entry)
 		}
 	}
@@ -189,8 +194,9 @@ func (m *Machine) receiveRecordPage(s *session, page *wire.RecordPage) {
 // hasEffect reports whether this database holds the effect of a call that is done at caller. A call
 // that it has received has either finished in it or was abandoned.
 func (m *Machine) hasEffect(caller *peer, retained wire.RetainedCall) bool {
-	_, isAbandoned := m.recovery.findings[findingAbandonedRun][retained.CallID]
-	return !isAbandoned && slices.ContainsFunc(caller.channels, func(ch *channel) bool {
+	_, isAbandoned := m.recovery.findings[findingAbandonedRun][findingKey{retained.CallID, m.self.Name}]
+	endedWithoutEffect := m.recovery.runsWithoutEffect[record.Binding{ChannelTag: retained.ChannelTag, Sequence: retained.Sequence}]
+	return !isAbandoned && !endedWithoutEffect && slices.ContainsFunc(caller.channels, func(ch *channel) bool {
 		return m.computeIncomingTag(ch) == retained.ChannelTag && ch.Received.Contains(retained.Sequence)
 	})
 }

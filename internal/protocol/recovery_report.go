@@ -15,11 +15,18 @@ type finding int
 const (
 	findingRecovered finding = iota
 	findingLostEffect
+	findingExtraEffect
 	findingLostCall
 	findingAbandonedRun
 	findingInDoubt
 	findingCount
 )
+
+// findingKey includes the callee, since one call can have extra effects at several.
+type findingKey struct {
+	id     base.CallID
+	callee string
+}
 
 func newRecoveryEntry(id base.CallID, name base.MethodName, caller, callee string, state base.State) base.RecoveryEntry {
 	return base.RecoveryEntry{CallID: id, Method: name.String(), Caller: caller, Callee: callee, State: state}
@@ -31,29 +38,19 @@ func (m *Machine) addFinding(kind finding, entry base.RecoveryEntry) {
 	case m.recovery == nil && kind == findingLostCall:
 		m.log.logger.Warn("a peer ran a call that was made in lost commits",
 			"call", entry.CallID, "method", entry.Method, "peer", entry.Callee, "state", entry.State)
+	case m.recovery == nil && kind == findingExtraEffect:
+		m.log.logger.Warn("a peer ran a call whose state does not come from that run",
+			"call", entry.CallID, "method", entry.Method, "peer", entry.Callee, "state", entry.State)
 	case m.recovery == nil: // Only a recovery has a report.
 	case m.recovery.findings[kind] == nil:
-		m.recovery.findings[kind] = map[base.CallID]base.RecoveryEntry{entry.CallID: entry}
+		m.recovery.findings[kind] = map[findingKey]base.RecoveryEntry{{entry.CallID, entry.Callee}: entry}
 	default:
-		m.recovery.findings[kind][entry.CallID] = entry
+		m.recovery.findings[kind][findingKey{entry.CallID, entry.Callee}] = entry
 	}
 }
 
 func (m *Machine) reportAbandonedRun(record *record.RunRecord) {
 	m.addFinding(findingAbandonedRun, newRecoveryEntry(record.CallID, record.Method, m.GetPeerName(record.Channel), m.self.Name, base.StateInDoubt))
-}
-
-// findAbandonedRuns repeats the findings of an earlier recovery, which may have died before its report.
-func (m *Machine) findAbandonedRuns() {
-	for after, hasMore := base.RecordID(0), len(m.meta.Predecessors) > 0; hasMore; hasMore = after != 0 {
-		var runs []record.RunRecord
-		_, runs, after = m.storage.ListRecords(after, m.limits.BatchSize)
-		for index := range runs {
-			if runs[index].Abandoned {
-				m.reportAbandonedRun(&runs[index])
-			}
-		}
-	}
 }
 
 // BuildRecoveryReport returns the result of phase 2. isFinal is false if a peer that missed phase 1
@@ -68,11 +65,12 @@ func (m *Machine) BuildRecoveryReport() (report base.RecoveryReport, isFinal boo
 			m.addFinding(findingInDoubt, newRecoveryEntry(c.ID, c.Method, m.self.Name, m.GetPeerName(c.Channel), c.State))
 		}
 	}
+	m.findExtraEffects()
 	report = base.RecoveryReport{
 		Instance: m.self.Name, Incarnation: m.meta.Incarnation.String(), Reason: state.reason,
 		Recovered: state.listFindings(findingRecovered), LostEffects: state.listFindings(findingLostEffect),
 		LostCalls: state.listFindings(findingLostCall), AbandonedRuns: state.listFindings(findingAbandonedRun),
-		InDoubt: state.listFindings(findingInDoubt), UnreachablePeers: []base.UnreachablePeer{},
+		ExtraEffects: state.listFindings(findingExtraEffect), InDoubt: state.listFindings(findingInDoubt), UnreachablePeers: []base.UnreachablePeer{},
 	}
 	for _, scan := range listByKey(state.scans) {
 		if p := scan.peer; m.findScan(p) != nil {
@@ -86,7 +84,8 @@ func (m *Machine) BuildRecoveryReport() (report base.RecoveryReport, isFinal boo
 func (r *recovery) listFindings(kind finding) []base.RecoveryEntry {
 	entries := slices.AppendSeq([]base.RecoveryEntry{}, maps.Values(r.findings[kind]))
 	slices.SortFunc(entries, func(a, b base.RecoveryEntry) int {
-		return cmp.Or(cmp.Compare(a.Caller, b.Caller), cmp.Compare(a.CallID.Counter, b.CallID.Counter), cmp.Compare(a.CallID.Epoch, b.CallID.Epoch))
+		return cmp.Or(cmp.Compare(a.Caller, b.Caller), cmp.Compare(a.CallID.Counter, b.CallID.Counter),
+			cmp.Compare(a.CallID.Epoch, b.CallID.Epoch), cmp.Compare(a.Callee, b.Callee))
 	})
 	return entries
 }

@@ -10,12 +10,16 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/wire"
 )
 
+// maxEagerInstances bounds the connections that a service opens for shards that it may never use: a claim asks every instance.
+const maxEagerInstances = 32
+
 // shardHandoff is the machine's handoff.Tracker, with what decides when to advance it.
 type shardHandoff struct {
 	*handoff.Tracker
 	// listed has the shards that the directory assigns to the instance.
 	listed directory.ShardSet
-	// isNeeded is false for the only instance of a service, which has all shards by default, until it gets a keyed call.
+	// isNeeded is false until the first keyed call for the only instance of a service, which has all shards by default, and
+	// in a service of more than maxEagerInstances.
 	isNeeded bool
 	// hasNews makes the next step advance the tracker before timer has fired.
 	hasNews bool
@@ -26,8 +30,9 @@ func (s *session) supportsHandoff() bool { return s.hello.MaxVersion >= wire.Han
 
 func (m *Machine) loadListedShards() {
 	listed, _ := m.directory.GetInstance(m.self.Name)
+	isEager := listed.Shards != "" && len(m.directory.ListServiceNames(m.self.Service)) <= maxEagerInstances
 	h := &m.handoff
-	h.listed, h.isNeeded, h.hasNews = m.directory.GetShards(m.self.Name), h.isNeeded || listed.Shards != "", true
+	h.listed, h.isNeeded, h.hasNews = m.directory.GetShards(m.self.Name), h.isNeeded || isEager, true
 }
 
 // getShardState lets a database of an earlier format keep the shards that it has served so far.

@@ -54,8 +54,8 @@ var remainingSweepStatements = []string{
 	fmt.Sprintf(`DELETE FROM %s WHERE id < coalesce((SELECT min(id) FROM %s WHERE id < ?3) - %d, ?3)`, openPacks, closedPacks, packSpanIDs),
 	`DELETE FROM callkernel_payloads WHERE id >= 1024 * ?2 AND id < 1024 * ?3 AND ` + isOrphanChunk,
 	// The records that were closed later. The ones that are still needed call scheduleExpiry in time.
-	`INSERT OR IGNORE INTO callkernel_expiry SELECT closed_at, id FROM callkernel_records
-		WHERE ` + isInSegment + ` AND closed_at IS NOT NULL AND ` + isNotResident,
+	fmt.Sprintf(`INSERT OR IGNORE INTO callkernel_expiry SELECT closed_at, id FROM callkernel_records
+		WHERE %s AND closed_at < %d AND %s`, isInSegment, keyedOffset, isNotResident),
 	// Those of earlier segments that were closed in this one.
 	`DELETE FROM callkernel_records WHERE id IN (SELECT id FROM callkernel_expiry WHERE closed_at <= ?3) AND closed_at <= ?3`,
 	`DELETE FROM callkernel_payloads WHERE ` + isOrphanChunk + ` AND id IN (

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
@@ -15,9 +16,15 @@ import (
 // the clock or a reduction of IdempotencyKeyRetention.
 const maxKeyExpiryDelay = 24 * time.Hour
 
-// keyHasRecord takes packSpanIDs as ?3. A call without a row counts as stored while a pack could hold it.
-const keyHasRecord = `(EXISTS (SELECT 1 FROM callkernel_records WHERE id = call) OR call > (SELECT tail_start FROM callkernel_meta)
-	OR EXISTS (SELECT 1 FROM ` + closedPacks + ` WHERE id < call + ?3))`
+// keyedOffset is added to closed_at in the row of a call that has a key, so that no sweep deletes it. The row is
+// deleted together with its key.
+const keyedOffset = 1 << 62
+
+// recordNeedsKey is true until the retention of the key's call has ended. It takes packSpanIDs as ?3. A call of an
+// earlier format has no keyedOffset, and without a row it counts as stored while a pack could hold it.
+var recordNeedsKey = fmt.Sprintf(`coalesce(
+	(SELECT closed_at IS NULL OR closed_at - %[1]d NOT BETWEEN 0 AND (SELECT gc_cursor FROM callkernel_meta) FROM callkernel_records WHERE id = call),
+	call > (SELECT tail_start FROM callkernel_meta) OR EXISTS (SELECT 1 FROM %[2]s WHERE id < call + ?3))`, keyedOffset, closedPacks)
 
 // LoadKey implements record.Storage.
 func (s *Store) LoadKey(key string) (record record.KeyRecord, found bool) {
@@ -69,16 +76,28 @@ func (s *Store) loadNextKeyExpiry(now base.WallTime) {
 	s.noteKeyExpiry(s.getLogRemovalTime(base.WallTime(s.queryInt(`SELECT expires_at FROM callkernel_key_log ORDER BY id LIMIT 1`)), now))
 }
 
-// expireKeys deletes a batch of expired keys. A key whose call is still stored gets another period,
+// expireKeys deletes a batch of expired keys and their calls. A key whose call is still needed gets another period,
 // of at least Retention so that a short key retention does not rewrite it over and over.
 func (s *Store) expireKeys(now base.WallTime) {
 	const isExpired = `key IN (SELECT key FROM callkernel_keys WHERE expires_at <= ?1 ORDER BY expires_at LIMIT ?2)`
 	s.truncateKeyLog(now)
 	args := []any{int64(now), int64(s.limits.BatchSize), int64(packSpanIDs)}
 	renewedExpiry := now.Add(max(s.limits.IdempotencyKeyRetention, s.limits.Retention))
-	s.exec(`UPDATE callkernel_keys SET expires_at = ?4 WHERE `+isExpired+` AND `+keyHasRecord, append(args, int64(renewedExpiry))...)
-	s.exec(`DELETE FROM callkernel_keys WHERE `+isExpired+` AND NOT `+keyHasRecord, args...)
+	s.exec(`UPDATE callkernel_keys SET expires_at = ?4 WHERE `+isExpired+` AND `+recordNeedsKey, append(args, int64(renewedExpiry))...)
+	s.deleteKeyedCalls(`DELETE FROM callkernel_keys WHERE `+isExpired+` AND NOT `+recordNeedsKey+` RETURNING call`, args...)
 	s.loadNextKeyExpiry(now)
+}
+
+// deleteKeyedCalls deletes the closed calls whose ids query returns.
+func (s *Store) deleteKeyedCalls(query string, args ...any) {
+	var ids []base.RecordID
+	s.query(query, func(row database.Row) { ids = append(ids, base.RecordID(row.Int(0))) }, args...)
+	for _, id := range ids {
+		s.query(`DELETE FROM callkernel_records WHERE id = ? AND closed_at >= ? RETURNING length(body)`, func(row database.Row) {
+			s.state.collectedBytes += rowOverheadBytes + row.Int(0)
+		}, int64(id), int64(keyedOffset))
+		s.exec(`DELETE FROM callkernel_payloads WHERE id >= ? AND id < ?`, computeFirstChunkID(id, 0), computeFirstChunkID(id+1, 0))
+	}
 }
 
 // truncateKeyLog removes a batch from the front of the log, and moves the keys that are still needed to callkernel_keys.
@@ -94,7 +113,9 @@ func (s *Store) truncateKeyLog(now base.WallTime) {
 		return
 	}
 	s.exec(`INSERT INTO callkernel_keys SELECT key, epoch, call, digest, expires_at FROM callkernel_key_log
-		WHERE id <= ?2 AND (expires_at > ?1 OR `+keyHasRecord+`)`, int64(now), last.id, int64(packSpanIDs))
+		WHERE id <= ?2 AND (expires_at > ?1 OR `+recordNeedsKey+`)`, int64(now), last.id, int64(packSpanIDs))
+	s.deleteKeyedCalls(`SELECT call FROM callkernel_key_log WHERE id <= ?2 AND expires_at <= ?1 AND NOT `+recordNeedsKey,
+		int64(now), last.id, int64(packSpanIDs))
 	s.exec(`DELETE FROM callkernel_key_log WHERE id <= ?`, last.id)
 	s.pruneKeyIndex(last, dueCount)
 }

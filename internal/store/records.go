@@ -91,14 +91,19 @@ func (s *Store) saveCall(call *record.CallRecord, commit base.RecordID) {
 	externalBytes := call.Request.ExternalSize + call.Response.ExternalSize
 	var request byteRange
 	s.buffer, request = encodeCall(s.buffer, call)
-	record := s.newRecord(id, kindCall, call.IsClosed(), commit, externalBytes)
-	if !s.addToPack(record, request, externalBytes == 0 && (call.IsClosed() || call.IsResident())) {
+	isKeptByKey := call.IsClosed() && call.GetOptions().HasIdempotencyKey
+	isForSweep := call.IsClosed() && !isKeptByKey
+	record := s.newRecord(id, kindCall, isForSweep, commit, externalBytes)
+	if isKeptByKey {
+		record.closedAt = keyedOffset + commit
+	}
+	if !s.addToPack(record, request, externalBytes == 0 && (isForSweep || call.IsResident())) {
 		s.buffer = append(s.buffer, make([]byte, s.estimateRowGrowth(call))...)
 		record.body = s.buffer
 		s.saveRow(record)
 	}
 	s.setResident(id, call.IsResident())
-	if call.IsClosed() {
+	if isForSweep {
 		s.scheduleExpiry(id, commit)
 	}
 }

@@ -194,7 +194,7 @@ func (c *cluster) resolveCalls(ctx context.Context) error {
 }
 
 func (c *cluster) resolveCall(ctx context.Context, text string, evidence []event) error {
-	state, arguments := callkernel.StatePending, []string{"resolve", text}
+	state, arguments := callkernel.StatePending, []string{"resolve", "--force", text} // The evidence is complete.
 	if index := slices.IndexFunc(evidence, func(observed event) bool { return observed.Kind == effectRow }); index >= 0 {
 		state, arguments = callkernel.StateDone, append(arguments, "--response", strconv.Quote(evidence[index].Value))
 	} else if len(evidence) > 0 {
