@@ -38,10 +38,12 @@ type Config struct {
 
 	// Retention is the least time for which a finished call can be looked up. Default: 1 hour.
 	Retention time.Duration
-	// RetentionBytes ends retention early when finished records exceed it. Default: 1 GiB.
+	// RetentionBytes ends retention early when finished records exceed it. Calls that have an
+	// idempotency key do not count, and are kept. Default: 1 GiB.
 	RetentionBytes int64
 	// IdempotencyKeyRetention is the least time for which a key from [WithIdempotencyKey] is
-	// remembered. A key also lasts as long as its call's record. Default: 24 hours.
+	// remembered. A key and its call, with the result, are deleted together, and not before Retention
+	// has ended too. Default: 24 hours.
 	IdempotencyKeyRetention time.Duration
 	// MaxPayloadBytes bounds an encoded request, response or step result. Default: 4 MiB; at most
 	// 64 MiB.
@@ -52,6 +54,8 @@ type Config struct {
 	// RejectionTimeout is how long a call is offered again while callees lack its handler or do
 	// not own its shard, as during a rolling deploy, or while the one instance that may run it is not
 	// in the directory. It then fails. Default: 15 minutes.
+	//
+	// It also bounds a wait that blocks an ordering key; see [WithOrderingKey].
 	RejectionTimeout time.Duration
 	// ShutdownGracePeriod is how long [Kernel.Shutdown] lets long handlers continue before it
 	// cancels their contexts. Default: 1 second.

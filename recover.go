@@ -24,6 +24,7 @@ type RecoverOptions = base.RecoverOptions
 //	Reason           string          // why the instance took a new incarnation, or "" if it needed none
 //	Recovered        []RecoveryEntry // its open calls whose outcome came from the callee
 //	LostEffects      []RecoveryEntry // calls to it that are done, but whose effect it lacks
+//	ExtraEffects     []RecoveryEntry // runs with a second effect, or an effect under a failed or cancelled call
 //	LostCalls        []RecoveryEntry // calls that the lost commits made, with their state at the callee
 //	AbandonedRuns    []RecoveryEntry // runs that were open; they are neither resumed nor undone
 //	InDoubt          []RecoveryEntry // calls of and to it, and its timers, with no known outcome

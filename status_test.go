@@ -69,24 +69,26 @@ func TestLookupOfForeignIDReturnsUnknownCall(t *testing.T) {
 	}
 }
 
-func TestRetentionEndsLookupBeforeIdempotencyKey(t *testing.T) {
+func TestRetentionEndsLookupOfCallWithoutIdempotencyKey(t *testing.T) {
 	_, caller, callee := newPair(t)
 	clock := installClock(caller)
 	startNode(callee, handleLong(charge, sleepForHours))
 	startNode(caller)
 	key := callkernel.WithIdempotencyKey("order-1")
 	openID := kerneltest.Call(caller, charge, 1)
-	id := completeCall(t, caller, charge, 0, key)
+	id, keyedID := completeCall(t, caller, charge, 0), completeCall(t, caller, charge, 0, key)
 
 	clock.restartAfter(50 * time.Minute)
 	requireDone(t, caller, charge, id, 0)
 	waitForExpiry(t, caller, id, clock.addFiveMinutes)
 	require.Less(t, time.Duration(clock.offset.Load()), 3*time.Hour)
 	require.False(t, caller.GetStatus(openID).State.IsFinal())
-	require.Equal(t, id, kerneltest.Call(caller, charge, 0, key))
+	require.Equal(t, keyedID, completeCall(t, caller, charge, 0, key))
 
 	clock.restartAfter(25 * time.Hour)
-	kerneltest.WaitUntil(t, "expiry of the key", func() bool { return kerneltest.Call(caller, charge, 0, key) != id })
+	kerneltest.WaitUntil(t, "expiry of the key", func() bool { return kerneltest.Call(caller, charge, 0, key) != keyedID })
+	_, err := caller.Kernel.GetStatus(t.Context(), keyedID)
+	require.ErrorIs(t, err, callkernel.ErrExpired)
 }
 
 func TestRetentionBytesEndsRetentionEarly(t *testing.T) {

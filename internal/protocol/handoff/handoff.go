@@ -126,6 +126,8 @@ func (t *Tracker) advanceClaim(step *Step, environment Environment, now time.Dur
 	c := &t.claim
 	step.Query.Nonce, step.Delay = c.nonce, min(minQueryInterval+(now-c.startedAt)/2, maxQueryInterval)
 	silent, absent := t.listSilentInstances(environment)
+	// An answer that is only under way is no obstacle.
+	overdue := slices.DeleteFunc(slices.Clone(silent), func(name string) bool { return !c.failed[name] && now-c.startedAt < maxQueryInterval })
 	if step.State.Owned.IsEmpty() && now-c.startedAt < observerTimeout {
 		silent = append(silent, t.listSilentObservers(environment, absent)...)
 	}
@@ -138,18 +140,21 @@ func (t *Tracker) advanceClaim(step *Step, environment Environment, now time.Dur
 	if len(silent) == 0 {
 		step.State.Owned, c.shards = step.State.Owned.Union(free), c.shards.Subtract(free)
 	}
-	awaited := slices.Compact(slices.Sorted(slices.Values(append(silent, holders...))))
-	for _, name := range awaited {
+	for _, name := range listDistinct(silent, holders) {
 		if !environment.GetPeer(name).HasSession {
 			step.Connect = append(step.Connect, name)
 		} else if askedAt, wasAsked := c.askedAt[name]; !wasAsked || now-askedAt >= step.Delay/2 {
 			step.Ask, c.askedAt[name] = append(step.Ask, name), now
 		}
 	}
-	if len(awaited) > 0 {
+	if awaited := listDistinct(overdue, holders); len(awaited) > 0 {
 		t.obstacle = fmt.Sprintf("shards %s wait for their release by %s; give all instances the same directory, "+
 			`and run "callkernel retire" for one that is gone for good`, &c.shards, base.DescribePeers(awaited))
 	}
+}
+
+func listDistinct(lists ...[]string) []string {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(lists...))))
 }
 
 // hasLeft reports whether peer can hold no shard. A listed one is dialed first, since it may have a successor.

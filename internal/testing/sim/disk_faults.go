@@ -39,7 +39,6 @@ func (o *operator) takeBackup(target *node) (taken backup, err error) {
 	if slices.ContainsFunc(stats.Methods, func(method callkernel.MethodStats) bool { return method.BacklogCalls > 0 }) {
 		o.Counters["disk_copy_had_unbound_calls"]++
 	}
-	// A simulated View runs between transactions, so the files hold no unsynced commit.
 	process := target.Process
 	err = process.Kernel.View(process.Context(), func(ctx context.Context, tx *callkernel.Tx) (err error) {
 		target.Tracef("take a backup")
@@ -47,7 +46,19 @@ func (o *operator) takeBackup(target *node) (taken backup, err error) {
 		taken.rowCount, err = workload.CountRows(ctx, tx)
 		return err
 	})
-	return taken, err
+	if err != nil {
+		return taken, err
+	}
+	// A View can run during the sync of a commit, which is then in the files but not in rowCount.
+	return taken, o.InspectSnapshot(taken.files, func(db *database.DB) error {
+		return db.View(o.Controller().Context(), func(tx *database.Tx) error {
+			rowCount, err := workload.CountRows(o.Controller().Context(), tx)
+			if err == nil && rowCount != taken.rowCount {
+				err = fmt.Errorf("%s is syncing a commit", target.Name)
+			}
+			return err
+		})
+	})
 }
 
 func (o *operator) announceFault(target *node, name string) {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -94,7 +95,8 @@ func (o *operator) requestRecovery(target *node) {
 		o.Counters["recovery_effects_lost"] += uint64(len(report.LostEffects))
 		o.Counters["recovery_calls_lost"] += uint64(len(report.LostCalls))
 		o.Counters["recovery_runs_abandoned"] += uint64(len(report.AbandonedRuns))
-		if err := o.checkLostEffects(report); err != nil {
+		o.Counters["recovery_effects_extra"] += uint64(len(report.ExtraEffects))
+		if err := cmp.Or(o.checkLostEffects(report), o.checkExtraEffects(report)); err != nil {
 			o.Fail(err)
 		}
 		for _, loss := range o.openLosses {
@@ -143,6 +145,14 @@ func (o *operator) checkLostEffects(report callkernel.RecoveryReport) error {
 	}
 	if len(unexplained) > 0 {
 		return fmt.Errorf("the recovery report lists call %s, whose effect was not lost", unexplained[0].CallID)
+	}
+	return nil
+}
+
+// checkExtraEffects checks that the report lists extra effects only if some database has run although it had lost commits.
+func (o *operator) checkExtraEffects(report callkernel.RecoveryReport) error {
+	if len(report.ExtraEffects) > 0 && o.Counters["loss_undetected"]+o.Counters["disk_cloned"] == 0 {
+		return fmt.Errorf("the recovery report lists an extra effect of call %s, although every loss was detected", report.ExtraEffects[0].CallID)
 	}
 	return nil
 }
