@@ -160,6 +160,8 @@ func (g *group) handleConnection(p *peer) {
 	case g.leadership != nil:
 		g.leadership.sendHeartbeats()
 		g.maintainLeadership()
+	case g.Configuration.hasVoter(p.name):
+		g.send(p, &message{Kind: kindQuery}) // Followers otherwise exchange nothing, and a clone may have superseded this one.
 	}
 }
 
