@@ -84,6 +84,8 @@ type Limits struct {
 	WitnessInterval time.Duration
 	// VerifyTimeout is how long Open waits for objections.
 	VerifyTimeout time.Duration
+
+	Replication ReplicationLimits
 }
 
 // NewDefaultLimits returns the production limits.
@@ -123,5 +125,7 @@ func NewDefaultLimits() Limits {
 		WitnessCount:    3,
 		WitnessInterval: 3 * time.Second,
 		VerifyTimeout:   time.Second,
+
+		Replication: newDefaultReplicationLimits(),
 	}
 }

@@ -26,6 +26,11 @@ type ReplicaStats struct {
 	DesiredCopies int    `json:"desired_copies"`
 	CommitIndex   uint64 `json:"commit_index"`
 	AppliedIndex  uint64 `json:"applied_index"`
+	// HasData is false while the replica waits for a snapshot. Of those that have data, the best replica is the one
+	// with the highest LastTerm, and then the highest LastIndex.
+	HasData   bool   `json:"has_data"`
+	LastTerm  uint64 `json:"last_term"`
+	LastIndex uint64 `json:"last_index"`
 	// Problem says why the instance waits or this node cannot run it, or is empty.
 	Problem string        `json:"problem,omitempty"`
 	Members []MemberStats `json:"members,omitempty"`

@@ -45,12 +45,11 @@ func (n *Node) lockFiles() (err error) {
 func (n *Node) openReplicas() (err error) {
 	environment := n.options.Environment
 	environment.Random = n.newRandom()
-	limits := replication.GetDefaultLimits()
 	if n.replicas, err = replication.Open(replication.Options{
 		Name: n.options.Self.Name, Service: n.layout, Environment: environment, Logger: n.logger,
 		Network: n.mux.NewNodeEndpoint("replication", true), CanBlockInHandler: environment.Network == nil && environment.WrapNetwork == nil,
 		LogDirectory: n.getReplicaDirectory(), Storage: replication.NewFileStorage(environment, n.getDatabasePath),
-		Notify: n.signal.Notify, Limits: limits,
+		Notify: n.signal.Notify, Limits: n.options.Limits.Replication,
 	}); err != nil {
 		return fmt.Errorf("open %s: %w", n.getReplicaDirectory(), err)
 	}

@@ -17,7 +17,8 @@ func (n *Node) GetStats() base.NodeStats {
 	if n.replicas == nil {
 		own := n.getInstance(stats.Node)
 		stats.Replicas = []base.ReplicaStats{{
-			Instance: own.name, Leader: stats.Node, Running: own.engine != nil, Copies: 1, DesiredCopies: 1, Problem: n.explainRefusal(own),
+			Instance: own.name, Leader: stats.Node, Running: own.engine != nil, Copies: 1, DesiredCopies: 1, HasData: true,
+			Problem: n.explainRefusal(own),
 		}}
 		return stats
 	}
@@ -28,6 +29,7 @@ func (n *Node) GetStats() base.NodeStats {
 		replica := base.ReplicaStats{
 			Instance: status.Instance, Leader: status.Leader, Term: status.Term, Running: known.writer != nil, Copies: status.Copies,
 			DesiredCopies: status.DesiredCopies, CommitIndex: status.CommitIndex, AppliedIndex: status.AppliedIndex, Problem: status.Problem,
+			HasData: status.HasData, LastTerm: status.LastTerm, LastIndex: status.LastIndex,
 		}
 		if refusal := n.explainRefusal(known); refusal != "" && (status.IsLeader || status.Problem == "") {
 			replica.Problem = refusal

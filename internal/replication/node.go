@@ -17,7 +17,7 @@ import (
 // Node runs the Raft groups of one process. Its methods are safe for concurrent use.
 type Node struct {
 	options   Options
-	limits    Limits
+	limits    base.ReplicationLimits
 	scheduler base.Scheduler
 	processID uint64
 

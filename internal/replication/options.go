@@ -3,7 +3,6 @@ package replication
 import (
 	"io"
 	"log/slog"
-	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/database"
@@ -27,7 +26,7 @@ type Options struct {
 	// Notify is called when the result of AcquireWriter or Writer.Err, or the leader or Successor of a
 	// group, may have changed. It must not block or call the Node.
 	Notify func()
-	Limits Limits
+	Limits base.ReplicationLimits
 }
 
 // Version is a state of a database: the index of the latest entry that it reflects, and its checksum.
@@ -85,44 +84,4 @@ type Placement struct {
 	// them that respond, and the first of those that can run the instance leads.
 	Nodes        []string
 	ReplicaCount int
-}
-
-// Limits holds the timeouts and bounds of a Node.
-type Limits struct {
-	// HeartbeatInterval is also the longest time for which entries are held back for a batch.
-	HeartbeatInterval time.Duration
-	// ElectionTimeout is the leader's silence after which a follower campaigns. Measured delays extend it.
-	ElectionTimeout time.Duration
-	// DemotionTimeout is the silence after which a voter becomes a learner.
-	DemotionTimeout time.Duration
-	// BatchBytes is the size at which held entries are sent to a follower that the majority does not need.
-	// With 0, every follower gets each entry at once.
-	BatchBytes int
-	// ChunkBytes bounds an entry, a message and a piece of a snapshot. It is a multiple of the page size.
-	ChunkBytes int
-	// RetainedBytes bounds the applied entries that the node keeps in memory for followers that are behind.
-	RetainedBytes int
-	// RotationBytes is the size from which the log continues in its other file.
-	RotationBytes int
-	// SnapshotBytesPerSecond bounds the snapshots that the node sends, together.
-	SnapshotBytesPerSecond int
-	// VerifyBytesPerSecond bounds the verification of each replica, which starts every VerifyInterval.
-	VerifyBytesPerSecond int
-	VerifyInterval       time.Duration
-}
-
-// GetDefaultLimits returns the limits of production.
-func GetDefaultLimits() Limits {
-	return Limits{
-		HeartbeatInterval:      200 * time.Millisecond,
-		ElectionTimeout:        time.Second,
-		DemotionTimeout:        10 * time.Second,
-		BatchBytes:             256 << 10,
-		ChunkBytes:             256 << 10,
-		RetainedBytes:          128 << 20,
-		RotationBytes:          4 << 20,
-		SnapshotBytesPerSecond: 128 << 20,
-		VerifyBytesPerSecond:   8 << 20,
-		VerifyInterval:         10 * time.Minute,
-	}
 }

@@ -19,6 +19,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/replication"
 	"github.com/gulmarfreight/callkernel/internal/testing/sim/disk"
 	"github.com/gulmarfreight/callkernel/internal/testing/sim/network"
@@ -38,7 +39,7 @@ type run struct {
 	*world.World
 	counters  map[string]uint64
 	network   *network.Network
-	limits    replication.Limits
+	limits    base.ReplicationLimits
 	hosts     []*host
 	instances []*instance
 	// addresses has the address of each node, and blockedLinks counts the partitions between a sender and a receiver.
@@ -92,7 +93,7 @@ func (r *run) drawCluster() {
 	random := r.Random()
 	r.WakeDelay = r.drawLatency(time.Microsecond, 200*time.Microsecond)
 	r.network.Latency = r.drawLatency(50*time.Microsecond, 20*time.Millisecond)
-	r.limits = replication.GetDefaultLimits()
+	r.limits = base.NewDefaultLimits().Replication
 	r.limits.DemotionTimeout = world.DrawElement(random, 4*time.Second, 10*time.Second)
 	r.limits.BatchBytes = world.DrawElement(random, 0, 1<<10, 256<<10, 256<<10)
 	r.limits.ChunkBytes = world.DrawElement(random, 1<<10, 4<<10, 256<<10)
