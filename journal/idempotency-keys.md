@@ -47,3 +47,9 @@ three SHA-256 sums. From about 20 million keys on, a batch again has fewer entri
 
 Of six faults that I planted, the model test first missed the one that prunes the entry of the oldest live key. It now looks that key up
 after every transaction.
+
+## The result lasts as long as the key
+
+A key lasted 24 hours and its call one, so a resubmission got `expired` for 23. Copying the result into the key's row would rewrite the
+append-only log, and need a second way to read a call. Instead the closed call's row gets a `closed_at` that no sweep reaches, and is deleted
+in the commit that deletes its key. Such a call is never packed, and `RetentionBytes` does not bound it: `IdempotencyKeyRetention` does.

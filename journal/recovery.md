@@ -69,3 +69,20 @@ use the network. The scenario had failed to carry the clone's stepped clock over
 
 To test the scenario, six further bugs were planted, and each failed within 42 seeds: resuming unbound calls, resuming runs, no
 revision jump, no position check, no quarantine, and presenting a peer as retired after one's own recovery.
+
+## Resolutions that repeated an effect
+
+The documented bulk `resolve --state pending` charged 10 of 10 children of a restored coordinator twice. The operator's statement was
+true, since no parent had committed, but it says nothing about children.
+
+| Option | Outcome |
+|---|---|
+| Reuse the abandoned run's steps | The new run can go to another instance, and the children of lost commits have no step |
+| Refuse every call that had started | Handlers without children would need `--force`, which would become a habit. The report of a start can also be 100 ms late |
+| Refuse if the callee knows of children, and let the children of any other resubmitted call start in doubt | Chosen. The mark is a metadata key, so no message changed |
+
+The same command also repeated a call that its callee was still running, and one that a hook had made again. Both are refused now. A test
+failed 2 of 5 runs because a sleeping run that is loaded from disk counts as acknowledged, so its caller never heard of the children.
+
+A database that is rolled back in place can decide a call differently before it is fenced. The report now compares both sides. It keeps only
+the records that are not done, which needs a second scan of the runs but no memory for the usual call.

@@ -53,3 +53,9 @@ a timeout or a cancel, as in the second release.
 
 A wait with an unrelated context, `WatchStatus` and polling are still invisible. Handlers that wait for each other's calls without any drain
 or ordering key start no trace, and end only by a timeout or a cancel.
+
+## Waits that the handler could abandon, but does not
+
+A cycle through an `errgroup` blocked for ever. No rule can tell it from a wait that will be abandoned later, so the choice is only when
+to give up. Such a wait now counts as an edge after `RejectionTimeout`, the time after which other undeliverable calls fail, and not while
+the handler sleeps or waits for a child. The call then fails with `deadlock` and has no effect, so no guarantee depends on that time.
