@@ -88,14 +88,19 @@ func TestWaitingHandlerHoldsNoConcurrencySlot(t *testing.T) {
 func TestSleepingRunsLeaveMemoryAndStillWakeAndCancel(t *testing.T) {
 	const runCount = 40
 	ctx, caller, callee := newPair(t)
-	caller.Environment.AdjustLimits = func(limits *base.Limits) { limits.AckDelay = time.Millisecond }
+	caller.Environment.AdjustLimits = func(limits *base.Limits) {
+		limits.AckDelay, limits.MinEvictedSleep, limits.MaxParkedAttempts = time.Millisecond, time.Millisecond, 1
+	}
 	clock := installClock(callee)
 	startNode(callee, recordAborts, handleLong(charge, func(ctx context.Context, run *callkernel.Run, _ int) error { return sleepForHours(ctx, run, 1) }))
 	startNode(caller)
 	ids := callRange(caller, charge, runCount)
 	kerneltest.WaitUntil(t, "every run sleeps", func() bool { return callee.QueryInt("SELECT count(*) FROM callkernel_steps") == runCount })
 	callee.Restart() // Ends the goroutines.
-	kerneltest.WaitUntil(t, "evictions", func() bool { return callee.QueryInt("SELECT count(*) FROM callkernel_evicted_runs") == runCount })
+	kerneltest.WaitUntil(t, "evictions", func() bool { return callee.QueryInt("SELECT count(*) FROM callkernel_evicted") == runCount })
+	kerneltest.WaitUntil(t, "evictions at the caller", func() bool { return caller.QueryInt("SELECT count(*) FROM callkernel_evicted") >= runCount-1 })
+	caller.Restart()
+	require.Equal(t, runCount, getMethodStats(caller, "payments.charge").BoundCalls)
 
 	callee.Restart()
 	require.Equal(t, runCount, getMethodStats(callee, "payments.charge").OpenRuns)

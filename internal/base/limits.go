@@ -57,7 +57,8 @@ type Limits struct {
 	// MaxParkedAttempts bounds the goroutines that wait in a Sleep or for a child. Further
 	// attempts are ended, and replayed from their steps.
 	MaxParkedAttempts int
-	// MinEvictedSleep is the remaining sleep from which a run without a goroutine leaves memory.
+	// MinEvictedSleep is the remaining sleep from which a run without a goroutine leaves memory. Beyond
+	// MaxParkedAttempts calls in memory, a running call leaves it after the same time.
 	MinEvictedSleep time.Duration
 
 	// WindowCalls and WindowBytes bound the credit per connection, method and lane. A callee's

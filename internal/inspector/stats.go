@@ -76,10 +76,11 @@ func (q *query) countRecords(counts recordCounts) error {
 	for index := range snapshot.Runs {
 		counts.addEntry(q.newEntry(store.Record{Run: &snapshot.Runs[index]}), 0)
 	}
-	for _, evicted := range snapshot.EvictedRuns {
+	for _, evicted := range snapshot.Evicted {
 		methodName, peerName := evicted.Method.String(), q.getPeerName(evicted.Channel)
 		method, peer := counts.methods[methodName], counts.peers[peerName]
-		method.Method, method.OpenRuns, peer.OpenRuns = methodName, method.OpenRuns+evicted.Count, peer.OpenRuns+evicted.Count
+		method.Method, method.OpenRuns, method.BoundCalls = methodName, method.OpenRuns+evicted.Runs, method.BoundCalls+evicted.Calls
+		peer.OpenRuns, peer.BoundCalls = peer.OpenRuns+evicted.Runs, peer.BoundCalls+evicted.Calls
 		counts.methods[methodName], counts.peers[peerName] = method, peer
 	}
 	for _, queue := range snapshot.Backlog {

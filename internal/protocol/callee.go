@@ -196,7 +196,7 @@ func (r *run) reconcile(m *Machine) {
 	m.scheduleTask(&r.task)
 	m.deliverStatus(r)
 	m.updateExpiryTimer(r)
-	m.updateEvictionTimer(r)
+	m.updateRunEvictionTimer(r)
 	r.Request.Unload()
 	r.Response.Unload()
 	r.detachRequest()

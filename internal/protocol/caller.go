@@ -30,6 +30,7 @@ type call struct {
 	credit   heldCredit
 	// deadlineTimer serves a bound call. An unbound one has an entry in TimerIndex instead.
 	deadlineTimer timer
+	evictionTimer timer
 }
 
 func (m *Machine) addCall(record *record.CallRecord) *call {
@@ -168,6 +169,7 @@ func (c *call) reconcile(m *Machine) {
 	}
 	m.deliverCall(c)
 	m.updateDeadlineTimer(c)
+	m.updateCallEvictionTimer(c)
 	m.scheduleTask(&c.task)
 	c.Request.Unload()
 	c.Response.Unload()

@@ -116,7 +116,7 @@ func (m *Machine) noteMissingCall(s *session, c *call) {
 func (m *Machine) indexBinding(c *call) {
 	d := &c.delivery
 	var ch *channel
-	if c.Phase == record.PhaseBound && c.State != base.StateInDoubt {
+	if c.Phase == record.PhaseBound && c.State != base.StateInDoubt && !c.IsEvicted {
 		ch = m.getChannel(c.Channel)
 	}
 	if ch == d.channel && (ch == nil || c.Sequence == d.sequence) {
@@ -180,15 +180,15 @@ func (m *Machine) sendProbe(c *call, s *session) {
 }
 
 // findBoundCall returns the open call that holds sequence on ch, or nil.
-func findBoundCall(ch *channel, sequence wire.Sequence) *call {
+func (m *Machine) findBoundCall(ch *channel, sequence wire.Sequence) *call {
 	if c := ch.calls[sequence]; c != nil && c.Phase == record.PhaseBound && c.Channel == ch.ID && c.Sequence == sequence {
 		return c
 	}
-	return nil
+	return m.findEvictedCall(ch, sequence)
 }
 
 func (m *Machine) receiveRefusal(s *session, refusal *wire.Refusal) {
-	switch c := findBoundCall(s.channel, refusal.Sequence); {
+	switch c := m.findBoundCall(s.channel, refusal.Sequence); {
 	case c == nil: // The call has finished or was bound again.
 	case refusal.Code == base.CodeExpired:
 		m.fence(s.peer, "had the result of call %s acknowledged, which is open in this database", c.ID)
@@ -198,7 +198,7 @@ func (m *Machine) receiveRefusal(s *session, refusal *wire.Refusal) {
 }
 
 func (m *Machine) receiveStatus(s *session, status *wire.Status) {
-	c := findBoundCall(s.channel, status.Sequence)
+	c := m.findBoundCall(s.channel, status.Sequence)
 	if !isExpectedStatus(s.channel, c, status) {
 		m.fence(s.peer, "holds a call or cancel for %s that this database has not sent", status.CallID)
 		return

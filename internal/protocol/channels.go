@@ -17,13 +17,13 @@ type channel struct {
 	peer  *peer
 	calls map[wire.Sequence]*call
 	runs  map[wire.Sequence]*run
-	// evictedRunCount counts the further runs that sleep on disk.
-	evictedRunCount undo.Value[int]
+	// evicted counts the further calls and runs that wait on disk.
+	evicted undo.Value[record.EvictedCounts]
 	// retryingCallCount counts the calls whose short handler has failed and will run again.
 	retryingCallCount int
 }
 
-func (ch *channel) hasOpenRecords() bool { return len(ch.calls)+ch.countRuns() > 0 }
+func (ch *channel) hasOpenRecords() bool { return ch.countCalls()+ch.countRuns() > 0 }
 
 // getLiveChannel returns the channel to the peer's current incarnation, or nil.
 func (p *peer) getLiveChannel() *channel {

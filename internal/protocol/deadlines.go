@@ -29,7 +29,7 @@ func (m *Machine) applyDeadline(c *call) {
 }
 
 func (m *Machine) updateDeadlineTimer(c *call) {
-	if deadline := getActiveDeadline(c); deadline == 0 || c.Phase != record.PhaseBound || !m.canExecute() {
+	if deadline := getActiveDeadline(c); deadline == 0 || c.Phase != record.PhaseBound || c.IsEvicted || !m.canExecute() {
 		m.stopTimer(&c.deadlineTimer)
 	} else if !c.deadlineTimer.isArmed() {
 		m.armTimer(&c.deadlineTimer, m.getDelayUntil(deadline), c)

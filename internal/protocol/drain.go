@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/record"
 	"github.com/gulmarfreight/callkernel/internal/wire"
 )
 
@@ -62,6 +63,7 @@ func (m *Machine) StartDrain() error {
 	if !m.meta.Draining {
 		meta := m.editMeta()
 		meta.Draining, meta.DrainStartedAfter = true, m.lastID
+		m.restoreAllRecords(func(key record.EvictionKey) bool { return key.IsCall })
 	}
 	for _, p := range m.listPeers() {
 		m.touch(p)

@@ -74,7 +74,7 @@ func (k *EditChecker) CheckStored(stored *record.Snapshot, isCommitted bool) err
 		k.checkStoredChannels(stored.Channels),
 		k.checkStoredCalls(stored.Calls),
 		k.checkStoredRuns(stored.Runs),
-		m.checkEvictedRuns(stored.EvictedRuns),
+		m.checkEvictedCounts(stored.Evicted),
 		k.checkStoredIndexes(stored.Backlog),
 	)
 }

@@ -41,6 +41,7 @@ const (
 	eventAttemptSuspended
 	eventRunSuspended
 	eventRunEvicted
+	eventCallEvicted
 	eventRunExpired
 	eventCompensationFailed
 	eventStaleAttemptFenced
@@ -91,6 +92,7 @@ var eventNames = [eventCount]string{
 	eventAttemptSuspended:     "attempt_suspended",
 	eventRunSuspended:         "run_suspended",
 	eventRunEvicted:           "run_evicted",
+	eventCallEvicted:          "call_evicted",
 	eventRunExpired:           "run_expired",
 	eventCompensationFailed:   "compensation_failed",
 	eventStaleAttemptFenced:   "stale_attempt_fenced",

@@ -3,7 +3,6 @@ package protocol
 import (
 	"fmt"
 	"math"
-	"slices"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/protocol/undo"
@@ -11,26 +10,36 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/wire"
 )
 
-// A run that only sleeps is evicted: it leaves memory, and a restart does not load it. It is restored when
-// it is due, or when a message asks for it. Its channel and its method count it meanwhile.
+// A record that only waits, and has nothing to send, is evicted: it leaves memory, and a restart does not load
+// it. Its channel and its method count it meanwhile. There are two kinds (journal/sleeping-runs.md):
 //
-// A run is evicted only after its caller has acknowledged its status, so it has nothing to send.
+//   - A sleeping run without a goroutine, whose status the caller has acknowledged. It is restored when it is
+//     due, or when a message asks for it.
+//   - A call that is running at its callee, while more than Limits.MaxParkedAttempts calls are in memory. It is
+//     restored at its deadline or by its next edit. A draining instance evicts none, since it traces each call.
 
 // loadEvictedCounts is part of New.
-func (m *Machine) loadEvictedCounts(counts []record.EvictedRunCount) {
-	for _, entry := range counts {
-		ch, target := m.getChannel(entry.Channel), m.getMethod(entry.Method)
-		ch.evictedRunCount = undo.NewValue(ch.evictedRunCount.Get() + entry.Count)
-		target.evictedRunCount = undo.NewValue(target.evictedRunCount.Get() + entry.Count)
+func (m *Machine) loadEvictedCounts(groups []record.EvictedGroup) {
+	for _, group := range groups {
+		ch, target := m.getChannel(group.Channel), m.getMethod(group.Method)
+		ch.evicted, target.evicted = undo.NewValue(ch.evicted.Get().Add(group.EvictedCounts)), undo.NewValue(target.evicted.Get().Add(group.EvictedCounts))
 	}
-	if len(counts) > 0 {
+	if len(groups) > 0 {
 		m.scheduler.nextEvictedDueAt = undo.NewValue(m.readNextEvictedDueTime())
 	}
 }
 
 func (m *Machine) readNextEvictedDueTime() base.WallTime {
-	for _, first := range m.storage.ListEvictedRuns(math.MaxInt64, 1) {
-		return base.WallTime(first.Key)
+	for _, first := range m.storage.ListEvictions(record.Never, 1) {
+		return first.DueAt
+	}
+	return 0
+}
+
+// getEvictedWakeTime returns when restoreDueRecords next has work, or 0 for never.
+func (m *Machine) getEvictedWakeTime() base.WallTime {
+	if due := m.scheduler.nextEvictedDueAt.Get(); due != record.Never {
+		return due
 	}
 	return 0
 }
@@ -43,18 +52,37 @@ func (m *Machine) countRuns() (count int) {
 	return count
 }
 
-func (ch *channel) countRuns() int { return len(ch.runs) + ch.evictedRunCount.Get() }
+func (ch *channel) countRuns() int { return len(ch.runs) + ch.evicted.Get().Runs }
 
-func (m *Machine) canEvict(r *run) bool {
-	execution := r.Execution
-	isOnlySleeping := execution.WakeAt != 0 && execution == record.Execution{WakeAt: execution.WakeAt, Delay: execution.Delay}
-	// The second comparison fails after a backward step of the wall clock, which the timer in memory ignores.
-	return isOnlySleeping && r.State == base.StateRunning && !r.IsEvicted && len(r.attempts) == 0 && !r.needsDelivery() && m.canExecute() &&
-		m.getDelayUntil(r.GetDueTime()) >= m.limits.MinEvictedSleep && m.getDelayUntil(execution.WakeAt) <= execution.Delay
+func (ch *channel) countCalls() int { return len(ch.calls) + ch.evicted.Get().Calls }
+
+func (m *Machine) addEviction(eviction record.Eviction, target *method) {
+	m.storage.AddEviction(eviction, target.name)
+	m.addEvictedCount(eviction, target, 1)
+	m.scheduler.nextEvictedDueAt.Set(&m.transaction.undo, base.PickEarliest(m.scheduler.nextEvictedDueAt.Get(), eviction.DueAt))
 }
 
-func (m *Machine) updateEvictionTimer(r *run) {
-	if !m.canEvict(r) {
+func (m *Machine) removeEviction(eviction record.Eviction, target *method) {
+	m.storage.RemoveEviction(eviction, target.name)
+	m.addEvictedCount(eviction, target, -1)
+}
+
+func (m *Machine) addEvictedCount(eviction record.Eviction, target *method, count int) {
+	ch, difference := m.getChannel(eviction.Channel), eviction.GetCounts(count)
+	ch.evicted.Set(&m.transaction.undo, ch.evicted.Get().Add(difference))
+	target.evicted.Set(&m.transaction.undo, target.evicted.Get().Add(difference))
+}
+
+func (m *Machine) canEvictRun(r *run) bool {
+	execution := &r.Execution
+	isOnlySleeping := execution.WakeAt != 0 && *execution == record.Execution{WakeAt: execution.WakeAt, Delay: execution.Delay}
+	// The last comparison fails after a backward step of the wall clock, which the timer in memory ignores.
+	return isOnlySleeping && r.State == base.StateRunning && !r.IsEvicted && len(r.attempts) == 0 && !r.needsDelivery() && m.canExecute() &&
+		m.getDelayUntil(r.GetEviction().DueAt) >= m.limits.MinEvictedSleep && m.getDelayUntil(execution.WakeAt) <= execution.Delay
+}
+
+func (m *Machine) updateRunEvictionTimer(r *run) {
+	if !m.canEvictRun(r) {
 		m.stopTimer(&r.evictionTimer)
 	} else if !r.evictionTimer.isArmed() {
 		m.armTimer(&r.evictionTimer, 0, (*runEviction)(r))
@@ -66,31 +94,23 @@ type runEviction run
 
 func (e *runEviction) handleTimer(m *Machine, _ *timer) {
 	r := (*run)(e)
-	if m.touch(r); !m.canEvict(r) {
+	if m.touch(r); !m.canEvictRun(r) {
 		return
 	}
 	m.events[eventRunEvicted]++
 	m.editRun(r)
 	r.IsEvicted = true
-	m.storage.AddEvictedRun(&r.RunRecord)
-	m.addEvictedCount(r, 1)
-	m.scheduler.nextEvictedDueAt.Set(&m.transaction.undo, base.PickEarliest(m.scheduler.nextEvictedDueAt.Get(), r.GetDueTime()))
+	m.addEviction(r.GetEviction(), r.task.method)
 	m.scheduleTask(&r.task) // Stops the timer, which could otherwise change the due time in this transaction.
-}
-
-func (m *Machine) addEvictedCount(r *run, difference int) {
-	log, ch, target := &m.transaction.undo, r.channel, r.task.method
-	ch.evictedRunCount.Set(log, ch.evictedRunCount.Get()+difference)
-	target.evictedRunCount.Set(log, target.evictedRunCount.Get()+difference)
 }
 
 // findRun returns the run that has sequence on ch, or nil. It restores an evicted one, so it needs a transaction.
 func (m *Machine) findRun(ch *channel, sequence wire.Sequence) *run {
 	r := ch.runs[sequence]
-	if r != nil && !r.IsEvicted || ch.evictedRunCount.Get() == 0 {
+	if r != nil && !r.IsEvicted || ch.evicted.Get().Runs == 0 {
 		return r
 	}
-	if id := m.storage.FindEvictedRun(ch.ID, sequence); id != 0 {
+	if id := m.storage.FindEviction(record.EvictionKey{Channel: ch.ID, Sequence: sequence}); id != 0 {
 		return m.restoreRun(id)
 	}
 	return nil
@@ -107,50 +127,67 @@ func (m *Machine) restoreRun(id base.RecordID) *run {
 		r = m.addRun(&stored)
 		r.announced, r.ackedCounter = true, r.Counter
 	}
-	m.storage.RemoveEvictedRun(&r.RunRecord)
-	m.addEvictedCount(r, -1)
+	m.removeEviction(r.GetEviction(), r.task.method)
 	m.editRun(r)
 	r.IsEvicted = false
 	return r
 }
 
-// restoreRuns restores the first limit runs that are due by lastDueTime.
-func (m *Machine) restoreRuns(lastDueTime base.WallTime, limit int) {
+// restoreRecords restores those of the first limit records that are due by lastDueTime for which isSelected is true.
+func (m *Machine) restoreRecords(lastDueTime base.WallTime, limit int, isSelected func(record.EvictionKey) bool) {
 	next := &m.scheduler.nextEvictedDueAt
 	if next.Get() == 0 || next.Get() > lastDueTime {
 		return
 	}
-	for _, entry := range m.storage.ListEvictedRuns(lastDueTime, limit) {
-		m.restoreRun(entry.Call)
+	for _, eviction := range m.storage.ListEvictions(lastDueTime, limit) {
+		switch {
+		case !isSelected(eviction.EvictionKey):
+		case !eviction.IsCall:
+			m.restoreRun(eviction.ID)
+		default:
+			if c := m.loadCall(eviction.ID); c != nil {
+				m.restoreCall(c)
+			}
+		}
 	}
 	next.Set(&m.transaction.undo, m.readNextEvictedDueTime())
 }
 
-func (m *Machine) restoreDueRuns() { m.restoreRuns(m.now.Wall, max(m.limits.BatchSize/2, 1)) }
+func selectAnyRecord(record.EvictionKey) bool { return true }
 
-func (m *Machine) restoreAllRuns() { m.restoreRuns(math.MaxInt64, math.MaxInt) }
+func (m *Machine) restoreDueRecords() {
+	m.restoreRecords(m.now.Wall, max(m.limits.BatchSize/2, 1), selectAnyRecord)
+}
 
-// checkEvictedRuns is part of EditChecker.CheckStored.
-func (m *Machine) checkEvictedRuns(stored []record.EvictedRunCount) error {
-	channelCounts, methodCounts, total := make([]int, len(m.channels)), map[base.MethodName]int{}, 0
-	for _, entry := range stored {
-		channelCounts[entry.Channel-1] += entry.Count
-		methodCounts[entry.Method] += entry.Count
-		total += entry.Count
-	}
-	if slices.ContainsFunc(m.channels, func(ch *channel) bool { return ch.evictedRunCount.Get() != channelCounts[ch.ID-1] }) {
-		return fmt.Errorf("a channel's count of evicted runs differs from the stored counts %v", stored)
-	}
-	for name, target := range m.methods {
-		if target.evictedRunCount.Get() != methodCounts[name] {
-			return fmt.Errorf("a method's count of evicted runs differs from the stored counts %v", stored)
+func (m *Machine) restoreAllRecords(isSelected func(record.EvictionKey) bool) {
+	m.restoreRecords(record.Never, math.MaxInt, isSelected)
+}
+
+// checkEvictedCounts is part of EditChecker.CheckStored.
+func (m *Machine) checkEvictedCounts(stored []record.EvictedGroup) error {
+	byChannel, byMethod := map[record.ChannelID]record.EvictedCounts{}, map[base.MethodName]record.EvictedCounts{}
+	for _, group := range stored {
+		byChannel[group.Channel] = byChannel[group.Channel].Add(group.EvictedCounts)
+		byMethod[group.Method] = byMethod[group.Method].Add(group.EvictedCounts)
+		if group.Calls > 0 && m.meta.Draining {
+			return fmt.Errorf("%d calls of %s are evicted during a drain", group.Calls, group.Method)
 		}
 	}
-	if total == 0 {
+	for _, ch := range m.channels {
+		if ch.evicted.Get() != byChannel[ch.ID] {
+			return fmt.Errorf("channel %d counts the evicted records %+v, and storage %+v", ch.ID, ch.evicted.Get(), byChannel[ch.ID])
+		}
+	}
+	for name, target := range m.methods {
+		if target.evicted.Get() != byMethod[name] {
+			return fmt.Errorf("a method's count of evicted records differs from the stored counts %v", stored)
+		}
+	}
+	if len(stored) == 0 {
 		return nil
 	}
 	if due, next := m.readNextEvictedDueTime(), m.scheduler.nextEvictedDueAt.Get(); next == 0 || next > due {
-		return fmt.Errorf("nextEvictedDueAt is %d, but an evicted run is due at %d", next, due)
+		return fmt.Errorf("nextEvictedDueAt is %d, but an evicted record is due at %d", next, due)
 	}
 	return nil
 }

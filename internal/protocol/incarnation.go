@@ -65,7 +65,7 @@ func (m *Machine) replaceIncarnation(known []base.Incarnation) {
 			m.loadCall(entry.Call)
 		}
 	}
-	m.restoreAllRuns()
+	m.restoreAllRecords(selectAnyRecord)
 	for _, c := range listByKey(m.calls) {
 		m.inheritCall(c)
 	}

@@ -146,7 +146,7 @@ func New(options Options, snapshot record.Snapshot, now base.Instant) *Machine {
 	m.SetDirectory(options.Directory)
 	m.loadBacklog(snapshot.Backlog)
 	m.loadNextDueTime()
-	m.loadEvictedCounts(snapshot.EvictedRuns)
+	m.loadEvictedCounts(snapshot.Evicted)
 	if options.Recovery != nil {
 		m.startRecovery(*options.Recovery)
 	}
@@ -224,7 +224,7 @@ func (m *Machine) Advance(load flowcontrol.WriterLoad) {
 	m.checkListedPeers()
 	m.advanceHandoff()
 	m.wakeDueCalls()
-	m.restoreDueRuns()
+	m.restoreDueRecords()
 	m.bindBacklogCalls()
 	if due := m.storage.GetMaintenanceTime(); due != 0 && due <= m.now.Wall {
 		m.forceCommit()
@@ -243,7 +243,7 @@ func (m *Machine) GetWakeTime() time.Duration {
 	if m.backlog.needsBinding || m.scheduler.HasReadyTask() {
 		return m.now.Monotonic
 	}
-	due := base.PickEarliest(m.nextDueAt, m.scheduler.nextEvictedDueAt.Get())
+	due := base.PickEarliest(m.nextDueAt, m.getEvictedWakeTime())
 	if due = base.PickEarliest(due, m.storage.GetMaintenanceTime()); due != 0 {
 		wakeAt = base.PickEarliest(wakeAt, m.now.Monotonic+min(m.getDelayUntil(due), wallClockRecheck))
 	}

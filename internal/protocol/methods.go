@@ -8,6 +8,7 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/protocol/routing"
 	"github.com/gulmarfreight/callkernel/internal/protocol/scheduler"
 	"github.com/gulmarfreight/callkernel/internal/protocol/undo"
+	"github.com/gulmarfreight/callkernel/internal/record"
 	"github.com/gulmarfreight/callkernel/internal/wire"
 )
 
@@ -67,11 +68,11 @@ type method struct {
 	functions [functionKindCount]Function
 
 	tasks scheduler.Method[*task]
-	// evictedRunCount counts the method's runs that sleep on disk.
-	evictedRunCount undo.Value[int]
-	admission       admission
-	balancer        routing.Balancer
-	stats           base.MethodStats
+	// evicted counts the method's calls and runs that wait on disk.
+	evicted   undo.Value[record.EvictedCounts]
+	admission admission
+	balancer  routing.Balancer
+	stats     base.MethodStats
 }
 
 func newMethod(name base.MethodName) *method {

@@ -60,6 +60,7 @@ func (m *Machine) retireChannel(ch *channel, reason string) (inDoubt []base.Call
 			m.closeSession(s, errPeerRetired)
 		}
 	}
+	m.restoreAllRecords(func(key record.EvictionKey) bool { return key.IsCall && key.Channel == ch.ID })
 	for _, c := range listByKey(m.calls) {
 		if c.Phase == record.PhaseBound && c.Channel == ch.ID {
 			m.markInDoubt(c, "the call was sent to instance "+ch.Peer+", whose database "+reason)

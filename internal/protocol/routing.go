@@ -174,7 +174,7 @@ func (w *window) describeCallee() routing.Callee {
 	return routing.Callee{
 		WriterLatency: &s.latency, MethodLatency: &w.latency, IsOnSameHost: s.isOnSameHost,
 		UnstartedCalls: w.GetUsed(wire.LaneFresh).Calls + w.GetUsed(wire.LaneBacklog).Calls,
-		OpenCalls:      len(s.channel.calls), RetryingCalls: s.channel.retryingCallCount,
+		OpenCalls:      s.channel.countCalls(), RetryingCalls: s.channel.retryingCallCount,
 	}
 }
 

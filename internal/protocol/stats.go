@@ -79,7 +79,8 @@ func (m *Machine) getMethodStats() []base.MethodStats {
 	byMethod := make(map[*method]*base.MethodStats, len(m.methods))
 	for _, target := range m.methods {
 		stats := target.stats
-		stats.Method, stats.ActiveAttempts, stats.OpenRuns = target.name.String(), target.tasks.CountUsedSlots(), target.evictedRunCount.Get()
+		stats.Method, stats.ActiveAttempts = target.name.String(), target.tasks.CountUsedSlots()
+		stats.BoundCalls, stats.OpenRuns = target.evicted.Get().Calls, target.evicted.Get().Runs
 		byMethod[target] = &stats
 	}
 	for _, q := range m.backlog.ListQueues() {
@@ -124,7 +125,7 @@ func (m *Machine) getPeerStats(p *peer, backlogCalls int) base.PeerStats {
 	}
 	if ch := p.getLiveChannel(); ch != nil {
 		stats.Retired, stats.Incarnation = false, ch.Incarnation.String()
-		stats.BoundCalls, stats.OpenRuns = len(ch.calls), ch.countRuns()
+		stats.BoundCalls, stats.OpenRuns = ch.countCalls(), ch.countRuns()
 	}
 	if s := p.session; s != nil {
 		stats.Connected, stats.Draining, stats.RoundTrip = true, s.peerIsDraining, s.timeouts.GetMeanRoundTrip()

@@ -36,7 +36,7 @@ type taskScheduler struct {
 	parkedAttempts          int
 	// slotHolders includes fenced attempts that have not returned, whose runs may have left memory.
 	slotHolders map[*Attempt]bool
-	// nextEvictedDueAt is at most the earliest due time of an evicted run, and 0 only if there is none.
+	// nextEvictedDueAt is at most the earliest due time of an evicted record, and 0 only if there is none.
 	nextEvictedDueAt undo.Value[base.WallTime]
 }
 

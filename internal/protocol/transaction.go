@@ -47,15 +47,24 @@ type reply struct {
 	message wire.Message
 }
 
-// editCall must precede each change of c's record. It advances the revision of an open call.
+// editCall must precede each change of c's record. It restores an evicted call, and advances the revision of
+// an open one.
 func (m *Machine) editCall(c *call) {
+	if c.IsEvicted {
+		m.restoreCall(c)
+	}
+	m.markCallDirty(c)
+	if !c.State.IsFinal() {
+		c.Revision++
+	}
+}
+
+// markCallDirty is editCall for a change that the call's status does not show.
+func (m *Machine) markCallDirty(c *call) {
 	m.saveCallImage(c)
 	if !c.dirty {
 		c.dirty = true
 		m.transaction.changes.Calls = append(m.transaction.changes.Calls, &c.CallRecord)
-	}
-	if !c.State.IsFinal() {
-		c.Revision++
 	}
 }
 

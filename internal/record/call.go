@@ -103,6 +103,8 @@ type CallRecord struct {
 	Hook              Execution
 	// Inherited says that the hooks may already have run, in commits that were lost.
 	Inherited bool
+	// IsEvicted says that the call is bound and waits on disk, where an Evictor finds it.
+	IsEvicted bool
 	// Risk is what a resolution of the call, while it is in doubt, is known to risk.
 	Risk Risk
 	// RecoveredBinding comes from the late result of an inherited call. It overrides Channel and
@@ -124,8 +126,10 @@ func (c *CallRecord) IsCancelRequested() bool { return c.CancelCode != "" }
 // HasPendingHook reports whether a hook of the call has yet to commit.
 func (c *CallRecord) HasPendingHook() bool { return c.ResultPending || c.CompensatePending }
 
-// IsResident reports whether the call must be in memory. Other open calls are found by an Index.
-func (c *CallRecord) IsResident() bool { return c.Phase == PhaseBound || c.HasPendingHook() }
+// IsResident reports whether the call must be in memory. Other open calls are found by an Index or an Evictor.
+func (c *CallRecord) IsResident() bool {
+	return c.Phase == PhaseBound && !c.IsEvicted || c.HasPendingHook()
+}
 
 // IsClosed reports whether only lookups still need the record, so that retention has begun.
 func (c *CallRecord) IsClosed() bool {

@@ -52,7 +52,7 @@ type RunRecord struct {
 	Abandoned bool
 	// HadChildren says that the run had made children when it was abandoned.
 	HadChildren bool
-	// IsEvicted says that the run sleeps on disk, where RunEvictor finds it.
+	// IsEvicted says that the run sleeps on disk, where an Evictor finds it.
 	IsEvicted bool
 	// Execution belongs to the handler while the run is open, and then to the abort hook.
 	Execution Execution
@@ -60,31 +60,3 @@ type RunRecord struct {
 
 // IsClosed reports whether nothing is left to execute for the run.
 func (r *RunRecord) IsClosed() bool { return r.State.IsFinal() && !r.AbortPending }
-
-// GetDueTime returns when an evicted run has to be loaded again.
-func (r *RunRecord) GetDueTime() base.WallTime {
-	if r.CancelDisabled {
-		return r.Execution.WakeAt
-	}
-	return base.PickEarliest(r.Execution.WakeAt, r.ExpiresAt)
-}
-
-// RunEvictor is the part of Storage that indexes the runs with IsEvicted.
-type RunEvictor interface {
-	AddEvictedRun(run *RunRecord)
-	// RemoveEvictedRun needs the due time, channel, sequence and method that AddEvictedRun got.
-	RemoveEvictedRun(run *RunRecord)
-	// FindEvictedRun returns the id of the evicted run that has sequence on channel, or 0.
-	FindEvictedRun(channel ChannelID, sequence wire.Sequence) base.RecordID
-	// ListEvictedRuns returns the first limit runs by their due time, which is the Key, up to lastDueTime.
-	ListEvictedRuns(lastDueTime base.WallTime, limit int) []Entry
-	// LoadRun returns the run that the index refers to. A missing run is a failure.
-	LoadRun(id base.RecordID) (RunRecord, bool)
-}
-
-// EvictedRunCount is the number of evicted runs of one channel and method.
-type EvictedRunCount struct {
-	Channel ChannelID
-	Method  base.MethodName
-	Count   int
-}

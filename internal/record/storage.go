@@ -32,7 +32,7 @@ type Storage interface {
 	LoadStep(run base.RecordID, key StepKey) (Step, bool)
 	SaveStep(run base.RecordID, step Step)
 	DeleteSteps(run base.RecordID)
-	RunEvictor
+	Evictor
 
 	LoadKey(key string) (KeyRecord, bool)
 	SaveKey(key string, record KeyRecord, now base.WallTime)
@@ -144,8 +144,8 @@ type Snapshot struct {
 	Runs     []RunRecord
 	// Backlog is sorted by key.
 	Backlog []BacklogCount
-	// EvictedRuns is sorted by channel and method.
-	EvictedRuns []EvictedRunCount
+	// Evicted is sorted by channel and method.
+	Evicted []EvictedGroup
 }
 
 // BacklogCount is the number of entries of BacklogIndex that have Key.

@@ -184,7 +184,7 @@ func codeCallThroughRequest(c *binenc.Coder, call *record.CallRecord) {
 	c.Bool(&call.ResultPending)
 	c.Bool(&call.CompensatePending)
 	hasRisk := call.Risk != record.NoRisk
-	c.Flags(&call.Inherited, &hasRisk)
+	c.Flags(&call.Inherited, &hasRisk, &call.IsEvicted)
 	if hasRisk {
 		binenc.Uint(c, &call.Risk)
 	}

@@ -25,7 +25,7 @@ const (
 	ScopeOpen
 	// ScopeResident includes every bound call, open or unacknowledged run, and record with a pending hook.
 	ScopeResident
-	// scopeLoaded is what Open reads: ScopeResident without the evicted runs.
+	// scopeLoaded is what Open reads: ScopeResident without the evicted records.
 	scopeLoaded
 )
 
@@ -33,7 +33,7 @@ const (
 const (
 	selectResidentIDs = `SELECT * FROM (SELECT id FROM callkernel_resident WHERE %[1]s)
 		UNION ALL SELECT id FROM callkernel_records WHERE id >= (SELECT tail_start FROM callkernel_meta) %[2]s`
-	selectEvictedIDs = `UNION ALL SELECT * FROM (SELECT id FROM callkernel_evicted_runs WHERE %s)`
+	selectEvictedIDs = `UNION ALL SELECT * FROM (SELECT id FROM callkernel_evicted WHERE %s)`
 	// The backlog has few keys and can have millions of entries, so it is read key by key.
 	selectUnboundIDs = `SELECT * FROM (SELECT call AS id FROM callkernel_timers WHERE %[1]s)
 		UNION ALL SELECT * FROM (SELECT call AS id FROM callkernel_ordering WHERE %[1]s)

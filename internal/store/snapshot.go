@@ -20,7 +20,7 @@ func (r Reader) ReadSnapshot() (record.Snapshot, error) {
 		return record.Snapshot{}, err
 	}
 	var err error
-	if loader.EvictedRuns, err = r.readEvictedRunCounts(); err != nil {
+	if loader.Evicted, err = r.readEvictedGroups(); err != nil {
 		return record.Snapshot{}, err
 	}
 	err = r.querier.Query(`SELECT key, count(*) FROM callkernel_backlog GROUP BY key`, func(row database.Row) error {

@@ -27,7 +27,7 @@ var faultsScenario = Scenario{
 		"operation_shard_move", "messages_replayed_after_gc",
 		"call_backlogged", "call_rebound", "call_rerouted", "call_resent", "status_resent", "stale_status_dropped",
 		"lease_granted", "turn_granted", "turn_expired", "demand_resent", "cancel_resent", "caller_throttled",
-		"duplicate_answered", "duplicate_refused", "key_resubmitted", "deadline_reached", "run_expired", "run_evicted",
+		"duplicate_answered", "duplicate_refused", "key_resubmitted", "deadline_reached", "run_expired", "run_evicted", "call_evicted",
 		"cancelled_locally", "cancel_before_call", "cancel_stopped_run", "cancel_after_finish", "cancel_after_disable",
 		"handler_retried", "hook_failed", "abort_hook_started", "compensation_queued", "attempt_timed_out", "attempt_suspended",
 		"stale_attempt_fenced", "suspect_marked", "crash_loop_ended", "batch_rolled_back", "session_replaced", "session_timed_out",

@@ -15,5 +15,7 @@ var deployMutations = []mutation{
 	{"compensation_has_retry_limit", "protocol", "hasRetryLimit",
 		`&& !r.IsCompensation`, ``},
 	{"cancel_misses_evicted_run", "protocol", "findRun",
-		`ch.evictedRunCount.Get() == 0`, `true`},
+		`ch.evicted.Get().Runs == 0`, `true`},
+	{"result_misses_evicted_call", "protocol", "findEvictedCall",
+		`ch.evicted.Get().Calls == 0`, `true`},
 }
