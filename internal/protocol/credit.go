@@ -53,7 +53,11 @@ func (m *Machine) getWindow(s *session, target *method) *window {
 	return w
 }
 
+// hasCredit closes the fresh lane to a callee that is behind, whose Throttle would come only after its queue.
 func (m *Machine) hasCredit(w *window, lane wire.Lane, c *call) bool {
+	if lane == wire.LaneFresh && m.isBehind(w.session) {
+		return false
+	}
 	return w.GetAvailable(lane, m.now.Monotonic).Covers(wire.Credit{Calls: 1, Bytes: c.Request.Size()})
 }
 
@@ -173,6 +177,7 @@ func (m *Machine) sendDemand(w *window, waiting flowcontrol.Demand) {
 		return
 	case isRepeated && !m.noteTimeout(s):
 		return
+	case isRepeated && m.isBehind(s): // The probe already tests the connection.
 	case message != nil:
 		if isRepeated {
 			m.events[eventDemandResent]++

@@ -36,8 +36,9 @@ type handshake struct {
 	// acceptedAt is the peer's position when it said Ready.
 	acceptedAt base.Position
 	// presented is what the first Hello on this session said about the peer.
-	presented     record.ChannelRecord
-	hasSentHello  bool
+	presented record.ChannelRecord
+	// helloSentAt is 0 before the first Hello.
+	helloSentAt   time.Duration
 	helloDue      bool
 	helloTimeouts int
 	establishedAt time.Duration
@@ -63,7 +64,7 @@ func (m *Machine) repeatHellos() {
 
 func (m *Machine) receiveHello(s *session, position base.Position, hello *wire.Hello) {
 	if s.channel != nil {
-		m.scheduleHandshake(s, !hello.Established)
+		m.scheduleHandshake(s, !hello.Established && !m.mayHaveCrossed(s.helloSentAt))
 		return
 	}
 	if err := m.checkIdentity(s, hello); err != nil {
@@ -85,7 +86,8 @@ func (m *Machine) receiveHello(s *session, position base.Position, hello *wire.H
 		return
 	}
 	peerAwaitsReady := m.isReady() && !hello.Established
-	m.scheduleHandshake(s, s.hello == nil || hello.Claim || peerAwaitsReady)
+	isAnswered := s.hello != nil && !hello.Ready && !hello.Claim && m.mayHaveCrossed(s.helloSentAt)
+	m.scheduleHandshake(s, s.hello == nil || hello.Claim || peerAwaitsReady && !isAnswered)
 	s.hello = hello
 	areBothReady := hello.Ready && m.isReady()
 	if !areBothReady && !hello.Claim {
@@ -192,9 +194,10 @@ func (m *Machine) advanceHandshakes() {
 func (m *Machine) sendHello(s *session) {
 	s.helloDue = false
 	seen := s.peer.getLiveRecord()
-	if !s.hasSentHello {
-		s.hasSentHello, s.presented = true, seen
+	if s.helloSentAt == 0 {
+		s.presented = seen
 	}
+	s.helloSentAt = m.now.Monotonic
 	s.conn.Send(wire.AppendFrame(nil, wire.Frame{
 		Header: wire.Header{Position: m.position},
 		Messages: []wire.Message{&wire.Hello{

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math/bits"
 	"slices"
+	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/protocol/flowcontrol"
@@ -55,6 +56,9 @@ type session struct {
 	probeTimer timer
 	// receivedProbe awaits its reply in the next Release, or is nil.
 	receivedProbe *wire.BatchProbe
+	// repliedProbeNumber and probeRepliedAt describe the latest reply.
+	repliedProbeNumber uint64
+	probeRepliedAt     time.Duration
 }
 
 func (s *session) isEstablished() bool { return s.peer != nil && s.peer.session == s }
@@ -70,7 +74,7 @@ func (m *Machine) listSessions() []*session {
 func (m *Machine) HandleOpen(conn base.Conn) {
 	m.outputs.lastSessionID++
 	s := &session{id: m.outputs.lastSessionID, conn: conn, windows: map[*method]*window{}, flows: map[*method]*flow{}}
-	s.outbox, s.timeouts = sessionstate.NewOutbox(conn, &m.outputs.frame), sessionstate.NewTimeouts(&m.limits)
+	s.outbox, s.timeouts = sessionstate.NewOutbox(conn, &m.outputs.frame), sessionstate.NewTimeouts(&m.limits, len(m.directory.ListNames()))
 	m.sessions[conn] = s
 	if conn.IsOutbound() {
 		m.attachPeer(s, conn.Peer())

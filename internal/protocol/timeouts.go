@@ -38,6 +38,17 @@ func (m *Machine) isUnresponsive(s *session) bool {
 	return s.timeouts.IsUnresponsive(m.now.Monotonic) && s.channel.hasOpenRecords()
 }
 
+// isBehind reports whether the peer of s has left a probe without a reply, for no other apparent reason than its queue.
+func (m *Machine) isBehind(s *session) bool {
+	return s.probeTimer.isArmed() && !s.timeouts.IsLossy(m.now.Monotonic)
+}
+
+// mayHaveCrossed reports whether a repeated message that is handled now can have been sent before its answer of
+// answeredAt arrived. A writer that is behind does not spend its time on answering such a repetition.
+func (m *Machine) mayHaveCrossed(answeredAt time.Duration) bool {
+	return m.now.Monotonic-answeredAt < 2*m.writerLoad.QueueDelay
+}
+
 // reportOverdue adds a message to the next probe of s. sequence is 0 unless the probe has to ask about a call.
 func (m *Machine) reportOverdue(s *session, item *probeItem, owner probeOwner, sequence wire.Sequence) {
 	s.prober.Add(item, owner, sequence)
@@ -65,6 +76,7 @@ func (s *session) reconcile(m *Machine) {
 func (m *Machine) receiveProbeReply(s *session, reply *wire.BatchProbeReply) {
 	if s.prober.ReceiveReply(reply, func(owner probeOwner, result sessionstate.ProbeResult) { owner.handleProbeResult(m, s, result) }) {
 		m.stopTimer(&s.probeTimer)
+		m.requestBinding()
 		m.touch(s)
 	}
 }
@@ -78,8 +90,10 @@ func (m *Machine) receiveReportAck(s *session, ack *wire.ReportAck) {
 
 // receiveBatchProbe keeps only the latest probe of a batch, so a queue of repetitions costs one reply.
 func (m *Machine) receiveBatchProbe(s *session, probe *wire.BatchProbe) {
-	s.receivedProbe = probe
-	m.scheduleFlush(s)
+	if probe.Number != s.repliedProbeNumber || !m.mayHaveCrossed(s.probeRepliedAt) {
+		s.receivedProbe = probe
+		m.scheduleFlush(s)
+	}
 }
 
 // replyToBatchProbe runs last in Release, so the reply follows every status and ack of the batch.
@@ -89,6 +103,7 @@ func (m *Machine) replyToBatchProbe(s *session) {
 		return
 	}
 	reply := &wire.BatchProbeReply{Number: probe.Number}
+	s.repliedProbeNumber, s.probeRepliedAt = probe.Number, m.now.Monotonic
 	for _, sequence := range probe.Sequences {
 		switch r := s.channel.runs[sequence]; {
 		case !s.channel.Received.Contains(sequence):

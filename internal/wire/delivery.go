@@ -31,8 +31,7 @@ type BatchProbeReply struct {
 	Held []Sequence
 }
 
-// Throttle closes or reopens the fresh lane of Method on this connection. It also reopens when the caller
-// reports that no call waits.
+// Throttle closes or reopens the fresh lane of Method on this connection. The callee repeats the latest with each Grant.
 type Throttle struct {
 	Method   base.MethodName
 	IsActive bool

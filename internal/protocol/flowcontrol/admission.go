@@ -13,6 +13,11 @@ import (
 const (
 	// TypicalTurnCalls amortizes a frame and a sync, and takes only a few milliseconds of either writer.
 	TypicalTurnCalls = 64
+	// turnOverheadCalls is what the frames of a turn add to its part of the window. Otherwise a window full of turns
+	// with one call each would keep a small callee behind, although its callers need only half of its capacity.
+	turnOverheadCalls = 8
+	// minDemandCalls is assumed for any demand, since further calls arrive while a caller waits for its turn.
+	minDemandCalls = 16
 	// turnsPerShare divides the part of the window that one caller may hold, so that its turns overlap.
 	turnsPerShare = 4
 	// All waiting callers should get their first turn within firstRoundDuration, and each later one within
@@ -34,7 +39,7 @@ const (
 // Admission is the callee's flow control for one method. T identifies a connection.
 //
 // Invariants:
-//   - reserved is the sum of the open turns. It is within the budget, unless a single turn exceeds that.
+//   - reserved is the sum of the turnCount open turns. It is within the budget, unless a single turn exceeds that.
 //   - flows lists each flow that has an open turn or a demand.
 //   - A flow with a demand is in waiting, or has an open turn whose end or expiry re-examines it.
 type Admission[T any] struct {
@@ -48,6 +53,7 @@ type Admission[T any] struct {
 	flows      []*Flow[T]
 	waiting    deque.Deque[*Flow[T]]
 	reserved   wire.Credit
+	turnCount  int
 	window     congestionWindow
 	throttle   throttle[T]
 	nextPollAt time.Duration
@@ -106,10 +112,9 @@ func (a *Admission[T]) ReceiveDemand(f *Flow[T], message *wire.Demand, now time.
 	for f.turns.Len() > 0 && f.turns.Front().number <= message.Turn {
 		ended := a.releaseTurn(f)
 		f.turnaround = min(now-ended.grantedAt, maxTurnaround)
-		a.window.noteEndedTurn(ended.credit.Calls, message.HasSpareCredit)
+		a.window.noteEndedTurn(ended.credit.Calls+turnOverheadCalls, message.HasSpareCredit)
 	}
 	f.demand = Demand{Calls: max(message.Calls-f.reserved.Calls, 0), RequestBytes: message.RequestBytes}
-	f.isThrottled = f.isThrottled && message.Calls > 0
 	if f.demand.Calls > 0 && !f.isListed {
 		f.isListed, a.flows = true, append(a.flows, f)
 	}
@@ -127,6 +132,7 @@ func (a *Admission[T]) enqueueFlow(f *Flow[T]) {
 // releaseTurn ends the oldest turn of f. The calls that used it are runs by now, unless it has expired.
 func (a *Admission[T]) releaseTurn(f *Flow[T]) openTurn {
 	ended := f.turns.PopFront()
+	a.turnCount--
 	f.reserved, a.reserved = f.reserved.Sub(ended.credit), a.reserved.Sub(ended.credit)
 	return ended
 }
@@ -151,7 +157,7 @@ func (a *Admission[T]) Reconcile(now time.Duration, limits Limits, load Load, ou
 	if now >= a.nextPollAt {
 		a.nextPollAt = now + pollInterval
 		a.expireTurns(now-load.QueueDelay, output) // The Demand that ends a turn may be in the queue.
-		a.throttle.liftFlows(now, a.method, output)
+		a.throttle.liftFlows(now, a.method, a.starts.estimateCount(now, pollInterval), output)
 	}
 	if len(a.flows) > 0 {
 		allowedTasks := min(a.estimateRunQueueLimit(now), load.BatchSize)
@@ -193,8 +199,10 @@ func (a *Admission[T]) grantTurns(now time.Duration, limits Limits, excessTasks 
 			a.waiting.PopFront().isWaiting = false
 			continue
 		}
-		credit := limits.SizeTurn(f.demand, a.getTurnCalls(f, now, limits, share))
-		if usedCalls := a.reserved.Calls + excessTasks; usedCalls > 0 && usedCalls+credit.Calls > a.window.calls {
+		demand := Demand{Calls: max(f.demand.Calls, minDemandCalls), RequestBytes: f.demand.RequestBytes}
+		credit := limits.SizeTurn(demand, a.getTurnCalls(f, now, limits, share))
+		usedCalls := a.reserved.Calls + a.turnCount*turnOverheadCalls + excessTasks
+		if usedCalls > 0 && usedCalls+credit.Calls > a.window.calls {
 			a.window.isLimiting = true
 			return
 		}
@@ -202,12 +210,20 @@ func (a *Admission[T]) grantTurns(now time.Duration, limits Limits, excessTasks 
 			return
 		}
 		a.waiting.PopFront().isWaiting = false
-		f.lastGrant.Turn, f.lastGrant.Credit, f.hasTurn = f.lastGrant.Turn+1, credit, true
-		f.turns.PushBack(openTurn{f.lastGrant.Turn, credit, now})
-		f.demand.Calls, f.reserved, a.reserved = f.demand.Calls-credit.Calls, f.reserved.Add(credit), a.reserved.Add(credit)
-		output.Send(f.connection, &f.lastGrant)
-		a.enqueueFlow(f)
+		a.startTurn(f, credit, now, output)
 	}
+}
+
+func (a *Admission[T]) startTurn(f *Flow[T], credit wire.Credit, now time.Duration, output Output[T]) {
+	f.lastGrant.Turn, f.lastGrant.Credit, f.hasTurn = f.lastGrant.Turn+1, credit, true
+	f.turns.PushBack(openTurn{f.lastGrant.Turn, credit, now})
+	f.demand.Calls, f.reserved = max(f.demand.Calls-credit.Calls, 0), f.reserved.Add(credit)
+	a.reserved, a.turnCount = a.reserved.Add(credit), a.turnCount+1
+	output.Send(f.connection, &f.lastGrant)
+	if f.throttledAt != 0 { // This repairs the loss of the message that lifted the throttle.
+		output.Send(f.connection, &wire.Throttle{Method: a.method, IsActive: f.isThrottled})
+	}
+	a.enqueueFlow(f)
 }
 
 // getTurnCalls divides the calls that start in a round among the callers. A turn exceeds TypicalTurnCalls only if
@@ -236,7 +252,7 @@ func (a *Admission[T]) CheckInvariants(limits Limits) error {
 			reserved, turnCount = reserved.Add(turn.credit), turnCount+1
 		}
 	}
-	if reserved != a.reserved || turnCount > 1 && !limits.getBudget().Covers(reserved) {
+	if reserved != a.reserved || turnCount != a.turnCount || turnCount > 1 && !limits.getBudget().Covers(reserved) {
 		return fmt.Errorf("the %d open turns of %s sum to %+v, with %+v reserved of a budget of %+v",
 			turnCount, a.method, reserved, a.reserved, limits.getBudget())
 	}

@@ -30,7 +30,7 @@ const (
 // second of work for a small instance. While the lane is congested, each caller that uses it is moved to the backlog
 // lane, whose large turns also cost less per call. Afterwards callers return in growing groups.
 type throttle[T any] struct {
-	// flows holds the throttled flows, oldest first, and some that have since returned by themselves.
+	// flows holds the throttled flows, oldest first, and some that have closed since.
 	flows    deque.Deque[*Flow[T]]
 	pressure int
 	// aboveTargetSince is 0 while the queue is within its target.
@@ -42,8 +42,8 @@ type throttle[T any] struct {
 }
 
 type flowThrottle struct {
-	isThrottled, isInThrottleQueue bool
-	throttledAt                    time.Duration
+	isThrottled bool
+	throttledAt time.Duration
 }
 
 func (a *Admission[T]) getFreshPressure(now time.Duration, limits Limits) int {
@@ -62,11 +62,10 @@ func (a *Admission[T]) ReceiveFreshCall(getFlow func() *Flow[T], now time.Durati
 	if !f.isPipelined || f.isThrottled && now-f.throttledAt < throttleRepeatInterval {
 		return nil
 	}
-	f.isThrottled, f.throttledAt = true, now
-	if !f.isInThrottleQueue {
-		f.isInThrottleQueue = true
+	if !f.isThrottled {
 		a.throttle.flows.PushBack(f)
 	}
+	f.isThrottled, f.throttledAt = true, now
 	return &wire.Throttle{Method: a.method, IsActive: true}
 }
 
@@ -103,16 +102,15 @@ func (t *throttle[T]) observePressure(now time.Duration, pressure int) {
 	}
 }
 
-// liftFlows runs once per pollInterval.
-func (t *throttle[T]) liftFlows(now time.Duration, method base.MethodName, output Output[T]) {
+// liftFlows runs once per pollInterval, in which startCount calls start. Each flow that it lifts brings about one call.
+func (t *throttle[T]) liftFlows(now time.Duration, method base.MethodName, startCount int, output Output[T]) {
 	delay := min(minLiftDelay+time.Duration(t.flows.Len())*liftDelayPerFlow, maxLiftDelay)
 	if t.flows.Len() == 0 || !t.hasShortQueue() || now-t.congestedAt < delay {
 		return
 	}
-	t.liftCount = max(2*t.liftCount, t.flows.Len()/firstLiftDivisor, 1)
+	t.liftCount = clamp(2*t.liftCount, max(t.flows.Len()/firstLiftDivisor, 1), startCount)
 	for remaining := t.liftCount; remaining > 0 && t.flows.Len() > 0; {
-		f := t.flows.PopFront()
-		if f.isInThrottleQueue = false; f.isThrottled {
+		if f := t.flows.PopFront(); f.isThrottled {
 			f.isThrottled = false
 			output.Send(f.connection, &wire.Throttle{Method: method})
 			remaining--

@@ -48,7 +48,7 @@ type Window struct {
 	turnCalls                         int
 	remainingCredit                   wire.Credit
 	lastTurn, endedTurn, reportedTurn uint64
-	// hasWastedCredit says that an unreported turn was not used in full.
+	// hasWastedCredit says that an unreported turn was rolled back.
 	hasWastedCredit bool
 	// largestRequestBytes covers the calls that hold credit in the backlog lane.
 	largestRequestBytes int
@@ -178,7 +178,6 @@ func (w *Window) HasTurn() bool { return w.turns.Len() > 0 }
 
 // EndTurns gives up the remaining credit, for which no waiting call has any use.
 func (w *Window) EndTurns() {
-	w.hasWastedCredit = w.hasWastedCredit || w.remainingCredit.Calls > 0
 	w.turns, w.turnCalls, w.remainingCredit, w.endedTurn = deque.Deque[heldTurn]{}, 0, wire.Credit{}, w.lastTurn
 }
 
@@ -202,7 +201,7 @@ func (w *Window) NextDemand(waiting Demand, isOverdue bool, now time.Duration) (
 	case w.demandedAt != 0:
 		w.demandRepeatCount++
 	}
-	w.reportedTurn, w.isThrottled = w.endedTurn, w.isThrottled && waiting.Calls > 0
+	w.reportedTurn = w.endedTurn
 	if waiting.Calls > 0 && !w.HasTurn() {
 		w.demandedAt = base.PickEarliest(w.demandedAt, now)
 	}

@@ -16,6 +16,9 @@ const (
 	// silenceTimeoutFactor multiplies Limits.PeerTimeout. An instance that was paused, cut off or busy then
 	// catches up without a new TLS handshake with each of its peers.
 	silenceTimeoutFactor = 3
+	// repeatIntervalPerInstance raises Limits.MaxResendTimeout in a large directory, up to Limits.PeerTimeout, unless the
+	// connection is lossy. That bounds the repetitions per second that a slow instance gets from all its peers together.
+	repeatIntervalPerInstance = 3 * time.Millisecond
 	// TransferTimePerByte extends a timeout for a large payload, as on a link of 10 MB/s.
 	TransferTimePerByte = 100 * time.Nanosecond
 )
@@ -23,7 +26,8 @@ const (
 // Timeouts derives the timeouts of one connection from its round trips, with the smoothed estimator of RFC 6298,
 // and tracks how long the peer has left an overdue answer outstanding.
 type Timeouts struct {
-	limits *base.Limits
+	limits             *base.Limits
+	maxLosslessTimeout time.Duration
 	// mean, deviation and minimum describe the round trips. A sample includes the peer's commit.
 	mean, deviation, minimum time.Duration
 	// lossyUntil is lossMemory after the latest proven loss, in either direction.
@@ -32,8 +36,11 @@ type Timeouts struct {
 	silentSince time.Duration
 }
 
-// NewTimeouts returns the state of a new connection.
-func NewTimeouts(limits *base.Limits) Timeouts { return Timeouts{limits: limits} }
+// NewTimeouts returns the state of a new connection in a directory of instanceCount instances.
+func NewTimeouts(limits *base.Limits, instanceCount int) Timeouts {
+	scaledTimeout := min(time.Duration(instanceCount)*repeatIntervalPerInstance, limits.PeerTimeout)
+	return Timeouts{limits: limits, maxLosslessTimeout: max(scaledTimeout, limits.MaxResendTimeout)}
+}
 
 // AddRoundTrip takes the time from a message that was sent once to its answer.
 func (t *Timeouts) AddRoundTrip(sample time.Duration) {
@@ -62,12 +69,15 @@ func (t *Timeouts) GetResendTimeout(now time.Duration, timeoutCount, payloadByte
 	if t.mean == 0 {
 		first = 3 * initialRoundTrip
 	}
-	minTimeout := t.limits.MinResendTimeout
-	if now >= t.lossyUntil {
-		minTimeout *= losslessTimeoutFactor
+	timeout := base.ComputeBackoff(max(first, t.limits.MinResendTimeout), t.limits.MaxResendTimeout, timeoutCount)
+	if !t.IsLossy(now) { // The timeout grows fourfold.
+		timeout = base.ComputeBackoff(max(first, losslessTimeoutFactor*t.limits.MinResendTimeout), t.maxLosslessTimeout, 2*timeoutCount)
 	}
-	return base.ComputeBackoff(max(first, minTimeout), t.limits.MaxResendTimeout, timeoutCount) + time.Duration(payloadBytes)*TransferTimePerByte
+	return timeout + time.Duration(payloadBytes)*TransferTimePerByte
 }
+
+// IsLossy reports whether the connection has recently lost a message.
+func (t *Timeouts) IsLossy(now time.Duration) bool { return now < t.lossyUntil }
 
 // NoteFrame records a sign of life, and reports whether it ends a silence.
 func (t *Timeouts) NoteFrame() (wasSilent bool) {
@@ -85,7 +95,7 @@ func (t *Timeouts) NoteTimeout(now time.Duration) (isAlive bool) {
 
 // IsUnresponsive reports whether the peer has been silent for two timeouts in a row.
 func (t *Timeouts) IsUnresponsive(now time.Duration) bool {
-	return t.silentSince != 0 && now-t.silentSince > t.GetResendTimeout(now, 1, 0)
+	return t.silentSince != 0 && now-t.silentSince > min(2*t.GetResendTimeout(now, 0, 0), t.limits.MaxResendTimeout)
 }
 
 // IsSilent reports whether an answer has become overdue since the peer's last frame.

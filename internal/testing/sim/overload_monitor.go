@@ -19,7 +19,7 @@ const (
 	// goodputWindow is in seconds.
 	goodputWindow = 5
 	// settlingDuration is how long after an overload its senders may still be refused the fresh lane.
-	settlingDuration = 2 * time.Second
+	settlingDuration = 3 * time.Second
 )
 
 // retryCounters name the work that a failure or a timeout causes.

@@ -109,7 +109,7 @@ func (r *backlogRun) startCluster() (err error) {
 	for range r.senderCount {
 		r.senders = append(r.senders, r.addNode("booking"))
 	}
-	if r.SharedDirectory, err = callkernel.NewDirectory(r.ListEntries()...); err != nil {
+	if r.SharedDirectory, err = r.newUnkeyedDirectory(); err != nil {
 		return err
 	}
 	// Thousands of simulated disks share one memory, so the senders get a small WAL and cache. The
@@ -120,6 +120,15 @@ func (r *backlogRun) startCluster() (err error) {
 	r.Sleep(5 * time.Second)
 	r.limits = productionLimits
 	return nil
+}
+
+// newUnkeyedDirectory lists every instance without shards.
+func (s *simulation) newUnkeyedDirectory() (*callkernel.Directory, error) {
+	entries := make([]callkernel.Instance, len(s.Instances))
+	for index, instance := range s.Instances {
+		entries[index] = instance.Entry
+	}
+	return callkernel.NewDirectory(entries...)
 }
 
 func (r *backlogRun) newPlan() workload.Plan {

@@ -4,7 +4,6 @@ import (
 	"runtime/debug"
 	"time"
 
-	"github.com/gulmarfreight/callkernel"
 	"github.com/gulmarfreight/callkernel/internal/testing/checker"
 	"github.com/gulmarfreight/callkernel/internal/testing/workload"
 )
@@ -100,7 +99,7 @@ func (r *overloadRun) startCluster() (err error) {
 			break
 		}
 	}
-	if r.SharedDirectory, err = callkernel.NewDirectory(r.ListEntries()...); err != nil {
+	if r.SharedDirectory, err = r.newUnkeyedDirectory(); err != nil {
 		return err
 	}
 	// Thousands of simulated disks share one memory, so all instances get a small WAL and cache.

@@ -11,7 +11,6 @@ import (
 
 // The CPU costs of one end, on a core whose world.CPU.Slowdown is 1.
 const (
-	handshakeCost    = 600 * time.Microsecond
 	sendFrameCost    = 20 * time.Microsecond
 	receiveFrameCost = 15 * time.Microsecond
 	costPerByte      = 2 * time.Nanosecond
@@ -27,44 +26,12 @@ type connection struct {
 	// lastArrivalTime is when the latest packet reaches this end. No later one overtakes it.
 	lastArrivalTime  time.Duration
 	undeliveredBytes int
-	// unreadFrames have arrived. isReading is set while the handshake or the first of them waits for the CPU.
+	// unreadFrames have arrived. isReading is set while the first of them waits for the CPU.
 	unreadFrames        [][]byte
 	isReading, isPaused bool
 	// hasReportedOpen says that the handler has had HandleOpen.
-	hasReportedOpen bool
-	closeCause      error
-}
-
-func connectEndpoints(dialer, listener *Endpoint, dialedPeer string) {
-	outbound := &connection{endpoint: dialer, peer: dialedPeer, isOutbound: true}
-	outbound.remote = &connection{endpoint: listener, peer: dialer.host.Identity, remote: outbound}
-	outbound.open()
-	outbound.remote.open()
-}
-
-func (c *connection) open() {
-	c.endpoint.connections = append(c.endpoint.connections, c)
-	c.scheduleArrival(func() {
-		c.read(handshakeCost, func() {
-			c.trace("opened")
-			c.endpoint.handler.HandleOpen(c)
-			if c.hasReportedOpen = true; c.isClosed {
-				c.reportClose()
-			}
-		})
-	})
-}
-
-// read runs handle after work of cost, as the connection's goroutine would, and then reads the next frame.
-func (c *connection) read(cost time.Duration, handle func()) {
-	c.isReading = true
-	c.endpoint.process.RunOnCPU(cost, func() {
-		if !c.endpoint.isClosed {
-			handle()
-		}
-		c.isReading = false
-		c.readNextFrame()
-	})
+	hasReportedOpen, hasReceivedFrame bool
+	closeCause                        error
 }
 
 func (c *connection) readNextFrame() {
@@ -74,7 +41,12 @@ func (c *connection) readNextFrame() {
 	frame := c.unreadFrames[0]
 	c.unreadFrames = c.unreadFrames[1:]
 	c.remote.undeliveredBytes -= len(frame)
-	c.read(receiveFrameCost+time.Duration(len(frame))*costPerByte, func() { c.receiveFrame(frame) })
+	c.isReading = true
+	c.endpoint.process.RunOnCPU(receiveFrameCost+time.Duration(len(frame))*costPerByte, func() {
+		c.receiveFrame(frame)
+		c.isReading = false
+		c.readNextFrame()
+	})
 }
 
 func (c *connection) PauseReading() { c.isPaused = true }
@@ -125,6 +97,10 @@ func (c *connection) receiveFrame(frame []byte) {
 		network.ObserveFrame(c.remote.endpoint.host.name, c.endpoint.host.name, content)
 	}
 	c.endpoint.handler.HandleFrame(c, frame)
+	if !c.isOutbound && !c.hasReceivedFrame {
+		c.hasReceivedFrame = true
+		c.endpoint.AbandonDial(c.peer) // As in package transport.
+	}
 }
 
 func (c *connection) BufferedBytes() int {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/deque"
 	"github.com/gulmarfreight/callkernel/internal/testing/sim/world"
 )
 
@@ -79,7 +80,9 @@ type Endpoint struct {
 	process     *world.Process
 	handler     base.NetworkHandler
 	connections []*connection
-	isClosed    bool
+	// handshakes wait for the CPU, except for the first.
+	handshakes deque.Deque[func()]
+	isClosed   bool
 }
 
 // NewEndpoint returns an endpoint that closes when process is killed.
@@ -115,9 +118,6 @@ func (e *Endpoint) Dial(peer, address string) {
 		}
 	})
 }
-
-// AbandonDial implements base.Network. A simulated dial has no handshake that could stall.
-func (*Endpoint) AbandonDial(string) {}
 
 // Close implements base.Network.
 func (e *Endpoint) Close() error {
