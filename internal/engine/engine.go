@@ -56,8 +56,9 @@ type Engine struct {
 	leadership *Leadership
 	majority   majorityWait
 
-	inbox    inbox
-	watchers watcherTable
+	inbox      inbox
+	watchers   watcherTable
+	freeFrames frameFreeList
 	// signalPool holds the signals of operations that have ended. None is notified.
 	signalPool   sync.Pool
 	stallMonitor stallMonitor

@@ -29,7 +29,7 @@ func (h networkHandler) postConnectionEvent(handle func()) {
 }
 
 func (h networkHandler) HandleFrame(conn base.Conn, data []byte) {
-	received := frameInputPool.Get()
+	received := h.freeFrames.take()
 	received.conn, received.size, received.receivedAt = conn, len(data), h.scheduler.Now().Monotonic
 	if len(data) > 0 {
 		var err error
@@ -83,7 +83,28 @@ func getReceiveTime(in input) time.Duration {
 	}
 }
 
-var frameInputPool base.Pool[frameInput]
+// maxFreeFrames is the capacity of a frameFreeList.
+const maxFreeFrames = 16
+
+// frameFreeList keeps one engine's finished frames for their decoders' buffers. A sync.Pool loses most of them,
+// since they pass between goroutines (journal/writer-task.md). No operation blocks.
+type frameFreeList chan *frameInput
+
+func (l frameFreeList) take() *frameInput {
+	select {
+	case frame := <-l:
+		return frame
+	default:
+		return new(frameInput)
+	}
+}
+
+func (l frameFreeList) put(frame *frameInput) {
+	select {
+	case l <- frame:
+	default:
+	}
+}
 
 func (f *frameInput) mayWrite() bool { return f.size > 0 }
 
@@ -98,7 +119,7 @@ func (f *frameInput) finish(e *Engine, _ error) {
 	if f.size <= base.MaxBorrowedFrameBytes { // The decoder of a larger frame can hold much memory.
 		f.decoder.Reset()
 		f.conn, f.frame = nil, wire.Frame{}
-		frameInputPool.Put(f)
+		e.freeFrames.put(f)
 	}
 }
 

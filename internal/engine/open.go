@@ -59,6 +59,7 @@ func newEngine(options Options) *Engine {
 		inbox:      inbox{signal: scheduler.NewSignal(), scheduler: scheduler},
 		done:       make(chan struct{}),
 		batchState: batchState{abortedJobs: map[jobKey]error{}, batchDelay: batchDelay{limit: options.Limits.MaxBatchDelay}},
+		freeFrames: make(frameFreeList, maxFreeFrames),
 		signalPool: sync.Pool{New: func() any { return scheduler.NewSignal() }},
 		attempts:   map[*protocol.Attempt]*Run{},
 	}
