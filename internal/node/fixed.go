@@ -4,11 +4,9 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
-	"github.com/gulmarfreight/callkernel/internal/directory"
 	"github.com/gulmarfreight/callkernel/internal/engine"
 )
 
@@ -81,10 +79,7 @@ func (n *Node) prepareFixedEngine(ctx context.Context) (engine.Options, error) {
 		return options, errors.Join(err, n.close())
 	}
 	// A database that has never been replicated is recovered as the single copy that it is.
-	isRequested := slices.ContainsFunc(n.options.GetDirectory().ListServices(), func(s directory.Service) bool {
-		return s.Name == n.options.Self.Service && s.Replicas > 1
-	})
-	if !hasLog && (!isRequested || n.isRecovering) {
+	if !hasLog && (n.getService().Replicas == 1 || n.isRecovering) {
 		options.Network = soleNetwork{options.Network, n}
 		return options, nil
 	}

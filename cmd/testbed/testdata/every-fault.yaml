@@ -2,7 +2,7 @@ duration: 6s
 retention: 1s
 measure_growth: true
 services:
-  - {name: booking, instances: 4}
+  - {name: booking, instances: 4, replicas: 1}
   - {name: trucks, instances: 2, keyed: true, concurrency: 8}
 loads:
   - {from: [trucks], to: [trucks], hold_open: true}

@@ -6,6 +6,7 @@ import (
 	"context"
 	"log/slog"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -44,11 +45,15 @@ func NewCluster(tb testing.TB, names ...string) *Cluster {
 	return cluster
 }
 
-// AddNode creates a stopped node and adds it to the directory, without shards.
+// AddNode creates a stopped node and adds it to the directory, without shards. Its instance has one copy.
 func (c *Cluster) AddNode(name string) *Node {
 	c.tb.Helper()
 	instance := callkernel.Instance{Name: name, Service: name[:strings.LastIndex(name, "-")], Address: ReserveAddress(c.tb)}
-	require.NoError(c.tb, c.Directory.Replace(append(c.Directory.ListInstances(), instance)...))
+	services := c.Directory.ListServices()
+	if !slices.ContainsFunc(services, func(service callkernel.Service) bool { return service.Name == instance.Service }) {
+		services = append(services, callkernel.Service{Name: instance.Service, Replicas: 1})
+	}
+	require.NoError(c.tb, c.Directory.ReplaceWithServices(services, append(c.Directory.ListInstances(), instance)...))
 	node := &Node{Cluster: c, Address: instance.Address, Config: callkernel.Config{
 		Instance:            name,
 		Path:                filepath.Join(c.tb.TempDir(), name+".db"),

@@ -29,6 +29,9 @@ type Cluster struct {
 	RollbackProbability float64
 	// SharedDirectory, if set, replaces the copy of each process, whose memory is quadratic in a large cluster.
 	SharedDirectory *callkernel.Directory
+	// Services holds the settings of some services. Any other has one copy of each instance, unless ReplicatesByDefault is set.
+	Services            []callkernel.Service
+	ReplicatesByDefault bool
 
 	// directory is what a process loads when it starts.
 	directory   []callkernel.Instance
@@ -67,6 +70,17 @@ func (c *Cluster) ListEntries() []callkernel.Instance {
 	return callkernel.AssignShards(entries...)
 }
 
+// FillDirectory replaces the content of target with entries and the settings of their services.
+func (c *Cluster) FillDirectory(target *callkernel.Directory, entries []callkernel.Instance) error {
+	services := slices.Clone(c.Services)
+	for _, entry := range entries {
+		if !c.ReplicatesByDefault && !slices.ContainsFunc(services, func(listed callkernel.Service) bool { return listed.Name == entry.Service }) {
+			services = append(services, callkernel.Service{Name: entry.Service, Replicas: 1})
+		}
+	}
+	return target.ReplaceWithServices(services, entries...)
+}
+
 // Directory returns a copy of the published directory.
 func (c *Cluster) Directory() []callkernel.Instance { return slices.Clone(c.directory) }
 
@@ -76,6 +90,9 @@ func (c *Cluster) PublishDirectory(entries []callkernel.Instance) { c.directory 
 // Start publishes ListEntries and starts every instance.
 func (c *Cluster) Start() {
 	c.PublishDirectory(c.ListEntries())
+	if c.SharedDirectory != nil {
+		c.Fail(c.FillDirectory(c.SharedDirectory, c.SharedDirectory.ListInstances()))
+	}
 	for _, instance := range c.Instances {
 		instance.Start()
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/gulmarfreight/callkernel"
+	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/testing/netfault"
 	"github.com/gulmarfreight/callkernel/internal/testing/sim/disk"
 	"github.com/gulmarfreight/callkernel/internal/testing/sim/network"
@@ -27,6 +28,8 @@ type Application struct {
 	Configure func(*callkernel.Config)
 	// StartKernel runs after Open. It registers the handlers and calls Start.
 	StartKernel func(*Process) error
+	// ConfigureNode replaces StartKernel, and makes the process call OpenNode. It sets at least Setup.
+	ConfigureNode func(*Process, *callkernel.NodeConfig, *base.Environment)
 	// OnSend and OnReceive, if set, see each message that the kernel sends and that reaches it.
 	OnSend, OnReceive func(peer string, message wire.Message)
 }
@@ -146,7 +149,7 @@ func (i *Instance) ReloadDirectory() error {
 	if i.Process == nil {
 		return nil
 	}
-	return i.Process.directory.Replace(i.Cluster.directory...)
+	return i.Cluster.FillDirectory(&i.Process.directory, i.Cluster.directory)
 }
 
 func (i *Instance) startProcessIfDue() {

@@ -20,6 +20,8 @@ type Process struct {
 	Instance *Instance
 	// Kernel is nil until Open has returned.
 	Kernel *callkernel.Kernel
+	// Node is set instead, by OpenNode, if the application has ConfigureNode.
+	Node *callkernel.Node
 	// Build is Instance.Build at the start of the process.
 	Build uint64
 
@@ -80,6 +82,9 @@ func (p *Process) runMain() {
 }
 
 func (p *Process) runKernel() (err error) {
+	if p.Instance.application.ConfigureNode != nil {
+		return p.runNode()
+	}
 	if p.Instance.handleRecoveryReport != nil {
 		return p.runRecovery()
 	}
@@ -108,7 +113,7 @@ func (p *Process) runKernel() (err error) {
 func (p *Process) prepareKernel() (context.Context, callkernel.Config, error) {
 	instance, cluster := p.Instance, p.Instance.Cluster
 	if cluster.SharedDirectory == nil {
-		if err := p.directory.Replace(cluster.directory...); err != nil {
+		if err := cluster.FillDirectory(&p.directory, cluster.directory); err != nil {
 			return nil, callkernel.Config{}, err
 		}
 	}

@@ -1,0 +1,27 @@
+package cluster
+
+import (
+	"github.com/gulmarfreight/callkernel"
+	"github.com/gulmarfreight/callkernel/internal/base"
+)
+
+// DataDirectory is the NodeConfig.DataDirectory on each disk.
+const DataDirectory = "data"
+
+// runNode is runKernel for a process that calls OpenNode.
+func (p *Process) runNode() error {
+	ctx, shared, err := p.prepareKernel()
+	if err != nil {
+		return err
+	}
+	environment := base.GetEnvironment(ctx)
+	config := callkernel.NodeConfig{
+		Name: p.Instance.Name, Service: p.Instance.Service, DataDirectory: DataDirectory, Directory: shared.Directory, Insecure: true, Logger: shared.Logger,
+	}
+	p.Instance.application.ConfigureNode(p, &config, &environment)
+	if p.Node, err = callkernel.OpenNode(base.WithEnvironment(ctx, environment), config); err != nil {
+		return err
+	}
+	p.Instance.Cluster.WaitClosed(p.serving.Done())
+	return p.Node.Shutdown(p.Context())
+}
