@@ -7,6 +7,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 )
@@ -159,11 +160,14 @@ func (m *Mux) retryDial(s *stream, due *events) {
 	if s.isOpen || s.hasEnded.Load() {
 		return
 	}
-	s.alarm.Reset(retryInterval)
-	s.retryCount++
+	intervalCount := 1
+	if m.isSearchLimited() {
+		intervalCount = limitedRetryFactor
+	}
+	s.alarm.Reset(time.Duration(intervalCount) * retryInterval)
 	l := s.link
 	if l.conn != nil && l.pausedCount == 0 && l.frameCount == s.lastFrameCount {
-		s.silentRetryCount++
+		s.silentRetryCount += intervalCount
 	} else {
 		s.silentRetryCount, s.lastFrameCount = 0, l.frameCount
 	}

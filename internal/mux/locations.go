@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/directory"
@@ -14,6 +15,10 @@ const (
 	maxRedirects = 3
 	// searchLinkCount is the number of nodes that are asked for an instance whose node does not answer.
 	searchLinkCount = 2
+	// All dials together start one search per searchInterval, after a burst of maxSearchBurst. A slow node has hundreds
+	// of unanswered dials when it starts, and searching for each would slow it further (journal/overload.md).
+	searchInterval = 25 * time.Millisecond
+	maxSearchBurst = 128
 )
 
 // location is what this node knows of where an instance that can move runs.
@@ -104,12 +109,20 @@ func (m *Mux) noteDialFailure(s *stream) {
 	}
 }
 
+func (m *Mux) isSearchLimited() bool {
+	return m.searchBudgetFullAt-m.options.Scheduler.Now().Monotonic >= maxSearchBurst*searchInterval
+}
+
 // searchInstance asks a few nodes other than that of failed for the location of instance. It prefers nodes that have a link.
 func (m *Mux) searchInstance(instance string, failed *link) {
 	if !m.canSearch(instance) {
 		return
 	}
 	m.getLocation(instance).term = 0
+	if m.isSearchLimited() {
+		return
+	}
+	m.searchBudgetFullAt = max(m.searchBudgetFullAt, m.options.Scheduler.Now().Monotonic) + searchInterval
 	service, _ := m.getMobileService(instance)
 	targets, _ := m.listTargets(service, instance) // The dial itself reports a failed lookup.
 	targets = slices.DeleteFunc(targets, func(target string) bool { return target == failed.getTarget() })

@@ -33,6 +33,8 @@ const (
 	answerTimeout = 10 * time.Second
 	// retryInterval is how often an unanswered dial repeats its request and asks other nodes for the instance.
 	retryInterval = 250 * time.Millisecond
+	// limitedRetryFactor multiplies it while so many dials are unanswered that searches are limited.
+	limitedRetryFactor = 4
 )
 
 // Options configures a Mux.
@@ -71,7 +73,9 @@ type Mux struct {
 	locations   map[string]*location
 	// searchCount rotates the nodes that are asked for a location.
 	searchCount int
-	linkCount   uint64
+	// searchBudgetFullAt is when a whole burst of searches is allowed again.
+	searchBudgetFullAt time.Duration
+	linkCount          uint64
 	// hasContact is the result of TakeContact, and probeCount rotates the links that are probed.
 	hasContact bool
 	probeCount int

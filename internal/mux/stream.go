@@ -25,9 +25,8 @@ type stream struct {
 	isOpen, isPaused bool
 	// alarm repeats the requests of a dial.
 	alarm         base.Alarm
-	retryCount    int
 	redirectCount int
-	// silentRetryCount counts the retries since link.frameCount became lastFrameCount.
+	// silentRetryCount counts the retry intervals since link.frameCount became lastFrameCount.
 	silentRetryCount int
 	lastFrameCount   uint64
 
