@@ -9,7 +9,9 @@ import (
 	"github.com/gulmarfreight/callkernel"
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/database"
+	"github.com/gulmarfreight/callkernel/internal/testing/checker"
 	"github.com/gulmarfreight/callkernel/internal/testing/netfault"
+	"github.com/gulmarfreight/callkernel/internal/testing/sim/cluster"
 	"github.com/gulmarfreight/callkernel/internal/testing/sim/disk"
 	"github.com/gulmarfreight/callkernel/internal/testing/workload"
 )
@@ -49,16 +51,23 @@ func (o *operator) takeBackup(target *node) (taken backup, err error) {
 	if err != nil {
 		return taken, err
 	}
-	// A View can run during the sync of a commit, which is then in the files but not in rowCount.
-	return taken, o.InspectSnapshot(taken.files, func(db *database.DB) error {
-		return db.View(o.Controller().Context(), func(tx *database.Tx) error {
-			rowCount, err := workload.CountRows(o.Controller().Context(), tx)
-			if err == nil && rowCount != taken.rowCount {
-				err = fmt.Errorf("%s is syncing a commit", target.Name)
-			}
-			return err
-		})
+	return taken, checkBetweenTransactions(process, &taken)
+}
+
+// checkBetweenTransactions returns an error if a transaction had written a row when the backup was taken. The row would
+// be older than the backup without being counted in it.
+func checkBetweenTransactions(process *cluster.Process, taken *backup) error {
+	if _, err := process.Kernel.GetStats(process.Context()); err != nil { // It returns after that transaction has ended.
+		return err
+	}
+	var laterRows checker.History
+	err := process.Kernel.View(process.Context(), func(ctx context.Context, tx *callkernel.Tx) error {
+		return workload.ReadLostRows(ctx, tx, taken.rowCount, &laterRows)
 	})
+	if err == nil && slices.ContainsFunc(laterRows, func(row checker.Event) bool { return row.Time <= taken.takenAt }) {
+		err = fmt.Errorf("%s was in a transaction", taken.target.Name)
+	}
+	return err
 }
 
 func (o *operator) announceFault(target *node, name string) {
