@@ -51,9 +51,9 @@ type Config struct {
 	// MaxBacklogCalls bounds, per called service, the calls that wait for an instance or for
 	// credit. Past it, [Method.Call] returns [ErrBacklogFull]. Default: 2,000,000.
 	MaxBacklogCalls int
-	// RejectionTimeout is how long a call is offered again while callees lack its handler or do
-	// not own its shard, as during a rolling deploy, or while the one instance that may run it is not
-	// in the directory. It then fails. Default: 15 minutes.
+	// RejectionTimeout is how long a call is offered again while callees lack its handler, cannot
+	// decode its request for a short handler or do not own its shard, as during a rolling deploy, or while the
+	// one instance that may run it is not in the directory. It then fails, unless it is a compensation. Default: 15 minutes.
 	//
 	// It also bounds a wait that blocks an ordering key; see [WithOrderingKey].
 	RejectionTimeout time.Duration

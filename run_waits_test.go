@@ -42,15 +42,27 @@ func TestCalleeEnforcesDeadlineWhileCallerIsStopped(t *testing.T) {
 	}
 }
 
+func waitForCharge(ctx context.Context, k *callkernel.Kernel, id callkernel.CallID) error {
+	_, err := charge.Wait(ctx, k, id)
+	return err
+}
+
 func TestWaitingHandlerHoldsNoConcurrencySlot(t *testing.T) {
 	t.Parallel()
-	for name, runWait := range map[string]func(wait func() error) error{
-		"own goroutine": func(wait func() error) error { return wait() },
-		"other goroutines": func(wait func() error) error {
+	for name, runWait := range map[string]func(context.Context, *callkernel.Kernel, callkernel.CallID) error{
+		"Method.Wait": waitForCharge,
+		"other goroutines": func(ctx context.Context, k *callkernel.Kernel, id callkernel.CallID) error {
 			var group errgroup.Group
-			group.Go(wait)
-			group.Go(wait)
+			for range 2 {
+				group.Go(func() error { return waitForCharge(ctx, k, id) })
+			}
 			return group.Wait()
+		},
+		"WatchStatus": func(ctx context.Context, k *callkernel.Kernel, id callkernel.CallID) (err error) {
+			for _, err = range k.WatchStatus(ctx, id) {
+				continue
+			}
+			return err
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -74,10 +86,7 @@ func TestWaitingHandlerHoldsNoConcurrencySlot(t *testing.T) {
 						return err
 					}
 					defer work()
-					return runWait(func() error {
-						_, err := charge.Wait(ctx, k, id)
-						return err
-					})
+					return runWait(ctx, k, id)
 				}, callkernel.WithConcurrencyLimit(1))(k)
 			})
 			requireAllDone(t, node, charge, callRange(node, charge, 6))
@@ -92,7 +101,9 @@ func TestSleepingRunsLeaveMemoryAndStillWakeAndCancel(t *testing.T) {
 		limits.AckDelay, limits.MinEvictedSleep, limits.MaxParkedAttempts = time.Millisecond, time.Millisecond, 1
 	}
 	clock := installClock(callee)
-	startNode(callee, recordAborts, handleLong(charge, func(ctx context.Context, run *callkernel.Run, _ int) error { return sleepForHours(ctx, run, 1) }))
+	startNode(callee, recordAborts, handleLong(charge, func(ctx context.Context, run *callkernel.Run, _ int) error {
+		return sleepForHours(ctx, run, 1)
+	}))
 	startNode(caller)
 	ids := callRange(caller, charge, runCount)
 	kerneltest.WaitUntil(t, "every run sleeps", func() bool { return callee.QueryInt("SELECT count(*) FROM callkernel_steps") == runCount })

@@ -97,7 +97,7 @@ func (k *Kernel) GetStatus(ctx context.Context, id CallID) (Status, error) {
 // WatchStatus yields the current status of a call and then its changes, with increasing revisions.
 // A slow consumer skips to the latest. The sequence ends after a final state or an error.
 func (k *Kernel) WatchStatus(ctx context.Context, id CallID) iter.Seq2[Status, error] {
-	return watchStatus(ctx, k.engine.WaitForCall, id)
+	return watchStatus(ctx, k.engine.WaitForChange, id)
 }
 
 // callWaiter waits until a call satisfies isSatisfied, on one instance or on any of a service, and passes it to read.

@@ -79,9 +79,11 @@ func TestRunOfFormat3AllowsAddedStepsAndRefusesRenamedOnes(t *testing.T) {
 		steps []step
 		fits  bool
 	}{
-		"added and reordered": {[]step{newSleepStep("added", time.Millisecond), newChildStep(refund, "discount", 1), pause, newChildStep(charge, "charge", 0), quote}, true},
-		"renamed child":       {[]step{quote, newChildStep(charge, "deposit", 0)}, false},
-		"renamed value":       {[]step{newValueStep("price", 0, &executionCount)}, false},
+		"added and reordered": {[]step{
+			newSleepStep("added", time.Millisecond), newChildStep(refund, "discount", 1), pause, newChildStep(charge, "charge", 0), quote,
+		}, true},
+		"renamed child": {[]step{quote, newChildStep(charge, "deposit", 0)}, false},
+		"renamed value": {[]step{newValueStep("price", 0, &executionCount)}, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			_, caller, callee := newFixturePair(t, 10*time.Minute)

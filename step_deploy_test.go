@@ -114,7 +114,9 @@ func TestChangedStepSuspendsRunUntilRollback(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			var executionCount atomic.Int32
-			original := []step{newChildStep(charge, "charge", 1500), newValueStep("quote", quote{1, 2}, &executionCount), newSleepStep("wait", time.Millisecond)}
+			original := []step{
+				newChildStep(charge, "charge", 1500), newValueStep("quote", quote{1, 2}, &executionCount), newSleepStep("wait", time.Millisecond),
+			}
 			open := startOpenRun(t, original...)
 			changed := append([]step(nil), original...)
 			changed[test.index] = func(ctx context.Context, run *callkernel.Run) error {
@@ -128,6 +130,24 @@ func TestChangedStepSuspendsRunUntilRollback(t *testing.T) {
 			open.requireDone(t, 1500)
 			require.EqualValues(t, 1, executionCount.Load())
 			require.Empty(t, listEffects(t, open.callee, "refund"))
+		})
+	}
+}
+
+func TestRemovedOrShortHandlerSuspendsStartedRun(t *testing.T) {
+	t.Parallel()
+	for reason, changed := range map[string]registration{
+		"has no handler":          recordResults,
+		"now has a short handler": func(k *callkernel.Kernel) { book.HandleTx(k, applyCharge) },
+	} {
+		t.Run(reason, func(t *testing.T) {
+			original := newChildStep(charge, "charge", 1500)
+			open := startOpenRun(t, original)
+			open.parent.Stop()
+			startNode(open.parent, changed)
+			open.requireSuspended(t, reason)
+			open.deployRelease(original)
+			open.requireDone(t, 1500)
 		})
 	}
 }

@@ -45,8 +45,10 @@ func TestErrorThatHandlerContinuedPastIsReplayed(t *testing.T) {
 		shouldFallBack func(error) bool
 	}{
 		"sentinel": {errTransient, 1, func(err error) bool { return errors.Is(err, errTransient) && !errors.Is(err, net.ErrClosed) }},
-		"code":     {callkernel.Permanent(errDeclined), 1, func(err error) bool { return errors.Is(err, errDeclined) && callkernel.GetCode(err) == "declined" }},
-		"loop":     {errTransient, 3, func(error) bool { return true }},
+		"code": {callkernel.Permanent(errDeclined), 1, func(err error) bool {
+			return errors.Is(err, errDeclined) && callkernel.GetCode(err) == "declined"
+		}},
+		"loop": {errTransient, 3, func(error) bool { return true }},
 		"type": {&capacityError{3}, 1, func(err error) bool {
 			capacity, ok := errors.AsType[*capacityError](err)
 			return ok && capacity.FreeTons == 3

@@ -19,8 +19,8 @@ const suspensionTimeout = time.Hour
 type suspensionLog struct{ latest []byte }
 
 func (l *suspensionLog) Write(line []byte) (int, error) {
-	if bytes.Contains(line, []byte(" is suspended ")) {
-		l.latest = bytes.Clone(line[bytes.Index(line, []byte("msg=")):])
+	if _, message, _ := bytes.Cut(line, []byte("msg=")); bytes.Contains(message, []byte(" is suspended ")) {
+		l.latest = bytes.Clone(message)
 	}
 	return len(line), nil
 }

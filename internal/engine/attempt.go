@@ -50,16 +50,27 @@ type runContextKey struct{}
 func (e *Engine) WaitForOutcome(
 	ctx context.Context, id base.CallID, payloads Payloads, isSatisfied func(record.CallSummary) bool, read func(*Call) error,
 ) error {
+	return e.waitInAttempt(ctx, id, true, func() error { return e.WaitForCall(ctx, id, payloads, isSatisfied, read) })
+}
+
+// WaitForChange is WaitForOutcome for a wait after which the handler can stop following the call.
+func (e *Engine) WaitForChange(
+	ctx context.Context, id base.CallID, payloads Payloads, isSatisfied func(record.CallSummary) bool, read func(*Call) error,
+) error {
+	return e.waitInAttempt(ctx, id, false, func() error { return e.WaitForCall(ctx, id, payloads, isSatisfied, read) })
+}
+
+func (e *Engine) waitInAttempt(ctx context.Context, id base.CallID, needsOutcome bool, waitForCall func() error) error {
 	run, ok := ctx.Value(runContextKey{}).(*Run)
 	if !ok || run.engine != e || e.checkOutsideTransaction(ctx) != nil {
-		return e.WaitForCall(ctx, id, payloads, isSatisfied, read)
+		return waitForCall()
 	}
 	hasSlot := e.scheduler.NewSignal()
 	// The handler can abandon a wait that has a deadline or a cancel function, or that another goroutine performs.
-	isOptional := ctx.Done() != run.ctx.Done() || !attemptMark.isOnStack()
+	isOptional := !needsOutcome || ctx.Done() != run.ctx.Done() || !attemptMark.isOnStack()
 	wait := &protocol.CallWait{Attempt: run.attempt, Call: id, IsOptional: isOptional, Resume: hasSlot.Notify}
 	e.post(notice(func() { e.machine.BeginWait(wait) }))
-	err := e.WaitForCall(ctx, id, payloads, isSatisfied, read)
+	err := waitForCall()
 	e.post(notice(func() { e.machine.EndWait(wait) }))
 	if ctx.Err() == nil {
 		_ = hasSlot.Wait(run.ctx) // An attempt that has ended needs no slot.

@@ -130,7 +130,7 @@ func (m *Machine) endAttempts(shouldEnd func(*run) bool) {
 func (m *Machine) parkRun(r *run) {
 	m.markRunHealthy(r)
 	if m.stopping || m.scheduler.parkedAttempts >= m.limits.MaxParkedAttempts {
-		m.events[eventAttemptSuspended]++
+		m.events[eventWaitingAttemptEnded]++
 		m.detachAttempt(r)
 		return
 	}

@@ -94,7 +94,7 @@ func (m *Machine) ensureCrashMarker(t *task, kind FunctionKind) bool {
 		m.delayExecution(m.adjustExecution(t), m.addJitter(scheduler.GetMarkerWindow(execution)))
 		return false
 	case scheduler.CommitMarker:
-		m.events[eventSuspectMarked]++
+		m.events[eventCrashMarkerWritten]++
 		m.editExecution(t).HasCrashMarker = true
 		// An attempt starts after this commit anyway. Any other function waits for the next transaction.
 		return kind.runsAsAttempt()

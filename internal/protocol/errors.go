@@ -21,7 +21,7 @@ func convertError(err error) *base.Error {
 // callerCodes tell a caller that its own call was cancelled or has no known outcome.
 var callerCodes = []base.Code{
 	base.CodeCancelled, base.CodeDeadlineExceeded, base.CodeInDoubt,
-	base.CodeExpired, base.CodeUnknownCall, base.CodeFenced, base.CodeStopped, base.CodeMoved, base.CodeCommitUnknown,
+	base.CodeExpired, base.CodeUnknownCall, base.CodeFenced, base.CodeStopped, base.CodeSuspended, base.CodeMoved, base.CodeCommitUnknown,
 }
 
 // convertHandlerError keeps a handler that passes on such a code, as from a child, from making its

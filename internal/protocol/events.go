@@ -38,14 +38,14 @@ const (
 	eventAbortHookStarted
 	eventCompensationQueued
 	eventAttemptTimedOut
-	eventAttemptSuspended
+	eventWaitingAttemptEnded
 	eventRunSuspended
 	eventRunEvicted
 	eventCallEvicted
 	eventRunExpired
 	eventCompensationFailed
 	eventStaleAttemptFenced
-	eventSuspectMarked
+	eventCrashMarkerWritten
 	eventCrashLoopEnded
 	eventBatchRolledBack
 	eventDialStarted
@@ -89,14 +89,14 @@ var eventNames = [eventCount]string{
 	eventAbortHookStarted:     "abort_hook_started",
 	eventCompensationQueued:   "compensation_queued",
 	eventAttemptTimedOut:      "attempt_timed_out",
-	eventAttemptSuspended:     "attempt_suspended",
+	eventWaitingAttemptEnded:  "attempt_suspended",
 	eventRunSuspended:         "run_suspended",
 	eventRunEvicted:           "run_evicted",
 	eventCallEvicted:          "call_evicted",
 	eventRunExpired:           "run_expired",
 	eventCompensationFailed:   "compensation_failed",
 	eventStaleAttemptFenced:   "stale_attempt_fenced",
-	eventSuspectMarked:        "suspect_marked",
+	eventCrashMarkerWritten:   "suspect_marked",
 	eventCrashLoopEnded:       "crash_loop_ended",
 	eventBatchRolledBack:      "batch_rolled_back",
 	eventDialStarted:          "dial_started",

@@ -67,6 +67,8 @@ func (m *Machine) serveTask(t *task) Job {
 		m.expireRun(t.run)
 	case !t.method.has(kind):
 		m.handleMissingFunction(t, kind)
+	case kind == ShortHandler && t.run.HasSteps:
+		m.suspendTask(t, base.Errorf(base.CodeSuspended, "the run has saved steps, and %s now has a short handler", t.method.name))
 	case t.run != nil && t.run.parked:
 		m.unparkRun(t.run)
 	case t.run != nil && t.run.current != nil: // A CallWait has ended.
@@ -95,8 +97,10 @@ func (m *Machine) countAttempt(r *run) {
 // handleMissingFunction serves a task whose function this release has not registered.
 func (m *Machine) handleMissingFunction(t *task, kind FunctionKind) {
 	switch {
-	case kind == ShortHandler:
+	case kind == ShortHandler && t.run.State == base.StatePending:
 		m.rejectRun(t.run, m.newMissingFunctionError(t.method, "handler"))
+	case kind == ShortHandler:
+		m.suspendTask(t, m.newMissingFunctionError(t.method, "handler"))
 	case t.requiresHook(kind):
 		m.failHook(t, m.newMissingFunctionError(t.method, "hook"))
 	default:

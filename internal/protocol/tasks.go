@@ -97,8 +97,8 @@ func (t *task) getNextFunction() (kind FunctionKind, isPending bool) {
 		return 0, false
 	case t.method.has(LongHandler):
 		return LongHandler, true
-	default: // A started run whose handler is missing waits for a release that has it.
-		return ShortHandler, t.method.has(ShortHandler) || r.State == base.StatePending
+	default: // If that is missing too, serveTask rejects or suspends the run.
+		return ShortHandler, true
 	}
 }
 

@@ -122,15 +122,16 @@ type StartDelay struct{ Fixed, Jittered time.Duration }
 // executions. Those with the most attributed crashes wait least: if another could start among them, its crash
 // would waste the quiet period. Functions that already wait for a backoff are left alone.
 func DelayCandidates(meta *record.Meta, executions []*record.Execution, now base.WallTime) (quietPeriod time.Duration, delays []StartDelay) {
-	windowCount := time.Duration(quietWindows)
+	windowCount := quietWindows
 	if stoppedAt := meta.FunctionStoppedAt; stoppedAt != 0 && time.Duration(now-stoppedAt).Abs() < stopEvidencePeriod {
 		windowCount = shortQuietWindows
 	}
+	getQuietPeriod := func(window time.Duration) time.Duration { return time.Duration(windowCount) * window }
 	leaders := findLeadingCandidates(executions, now)
 	if meta.InQuietPeriod = leaders.crashCount >= delayThreshold; !meta.InQuietPeriod {
 		return 0, nil
 	}
-	quietPeriod, testDuration := windowCount*leaders.longestWindow, leaders.longestWindow
+	quietPeriod, testDuration := getQuietPeriod(leaders.longestWindow), leaders.longestWindow
 	if leaders.crashCount >= isolationThreshold {
 		testDuration = 2 * leaders.windowSum // Each window, and the next candidate's polling delay.
 	}
@@ -142,7 +143,7 @@ func DelayCandidates(meta *record.Meta, executions []*record.Execution, now base
 		case execution.AttributedCrashCount == leaders.crashCount:
 			delays[index] = StartDelay{Jittered: 2 * quietPeriod}
 		case execution.AttributedCrashCount >= delayThreshold:
-			delays[index] = StartDelay{testDuration, 2 * max(quietPeriod, windowCount*GetMarkerWindow(execution))}
+			delays[index] = StartDelay{testDuration, 2 * max(quietPeriod, getQuietPeriod(GetMarkerWindow(execution)))}
 		case isKnownCandidate(execution):
 			delays[index] = StartDelay{testDuration, 2 * quietPeriod}
 		}

@@ -25,7 +25,8 @@ func (s *Scheduler[T]) CheckInvariants(methods map[*Method[T]]int, entryCount in
 		}
 	}
 	if counts != s.queuedCounts || entryCount != 0 {
-		return fmt.Errorf("the queues hold %v tasks by class, the scheduler counts %v, and %d further entries are queued", counts, s.queuedCounts, entryCount)
+		return fmt.Errorf("the queues hold %v tasks by class, the scheduler counts %v, and %d further entries are queued",
+			counts, s.queuedCounts, entryCount)
 	}
 	return nil
 }

@@ -69,7 +69,10 @@ func (r Release) listPhases() []phase {
 			(*attempt).sleepDurably, (*attempt).simulateWork, (*attempt).injectFailure,
 		}
 	}
-	return []phase{(*attempt).runSteps, (*attempt).disableCancel, (*attempt).runChildren, (*attempt).sleepDurably, (*attempt).simulateWork, (*attempt).injectFailure}
+	return []phase{
+		(*attempt).runSteps, (*attempt).disableCancel, (*attempt).runChildren,
+		(*attempt).sleepDurably, (*attempt).simulateWork, (*attempt).injectFailure,
+	}
 }
 
 func (t *attempt) runAddedStep(ctx context.Context) error {
