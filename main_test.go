@@ -51,7 +51,6 @@ func TestMain(m *testing.M) {
 	if err := flag.Set("test.parallel", "8"); err != nil {
 		log.Fatal(err)
 	}
-	installDiskFaults()
 	goleak.VerifyTestMain(m)
 }
 
@@ -59,6 +58,9 @@ func TestMain(m *testing.M) {
 func newCluster(t *testing.T, names ...string) (context.Context, []*kerneltest.Node) {
 	t.Parallel()
 	cluster := kerneltest.NewCluster(t, names...)
+	for _, node := range cluster.Nodes {
+		node.Environment.FileHooks = newDiskFaultHooks()
+	}
 	return cluster.Context, cluster.Nodes
 }
 

@@ -14,7 +14,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
-	"github.com/gulmarfreight/callkernel/internal/database/sqlite"
 
 	"github.com/gulmarfreight/callkernel"
 	"github.com/gulmarfreight/callkernel/internal/testing/kerneltest"
@@ -23,16 +22,16 @@ import (
 // fullDisks and failingDisks hold the directories in which writes and syncs fail.
 var fullDisks, failingDisks sync.Map
 
-func installDiskFaults() {
+func newDiskFaultHooks() base.FileHooks {
 	getFault := func(directories *sync.Map, path string) error {
 		fault, _ := directories.Load(filepath.Dir(path))
 		err, _ := fault.(error)
 		return err
 	}
-	sqlite.InterceptFiles(sqlite.FileHooks{
+	return base.FileHooks{
 		BeforeWrite: func(path string, _ int64, _ int) error { return getFault(&fullDisks, path) },
 		BeforeSync:  func(path string) error { return getFault(&failingDisks, path) },
-	})
+	}
 }
 
 func injectDiskFault(t *testing.T, directories *sync.Map, node *kerneltest.Node) (repair func()) {

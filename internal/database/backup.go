@@ -29,7 +29,7 @@ func (r *Reader) Backup(ctx context.Context, destination string, edits ...func(Q
 	case errors.Is(err, fs.ErrNotExist):
 		return base.Errorf(base.CodeInvalidArgument, "the directory of backup destination %q does not exist", destination)
 	default:
-		return base.Errorf(getStorageCode(err), "back up to %q: %w", destination, err)
+		return wrapError(getStorageCode(err), "back up to %q: %w", destination, err)
 	}
 }
 
@@ -70,7 +70,12 @@ func (r *Reader) copyDatabase(ctx context.Context, partial fileSet) error {
 		if err := target.exec("PRAGMA synchronous = OFF"); err != nil {
 			return err
 		}
-		return r.pool.runInSnapshot(ctx, func(source *connection) error { return source.CopyTo(ctx, target.Conn) })
+		return r.runInSnapshot(ctx, func(source *connection) error {
+			if err := r.checkReplicaSnapshot(source); err != nil {
+				return err
+			}
+			return source.CopyTo(ctx, target.Conn)
+		})
 	})
 }
 

@@ -16,7 +16,7 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/database/sqlite"
 )
 
-// durabilitySettings apply to every connection that writes.
+// durabilitySettings make SQLite request the sync that ends a commit in the file layer.
 const durabilitySettings = "PRAGMA synchronous = FULL"
 
 // Options configures Open. A zero number selects the default limit.
@@ -58,6 +58,8 @@ type DB struct {
 	hookErr error
 	// isFileReturned says that the replica may change the file below a running View.
 	isFileReturned atomic.Bool
+	// viewErr is the damage that a View has found in the replica.
+	viewErr atomic.Pointer[error]
 
 	checkpointer checkpointer
 	presence     presenceCheck
@@ -100,7 +102,7 @@ func openFiles(files fileSet, options Options) (*DB, error) {
 	defaults := base.NewDefaultLimits()
 	db := &DB{}
 	db.readers = newReaderPool(files, func() (*connection, error) {
-		return files.connect(sqlite.ReadOnly, &pagefile.ReadLayer{CheckAccess: db.checkReaderAccess}, 0)
+		return files.connect(sqlite.ReadOnly, &pagefile.ReadLayer{FinishRead: db.finishViewRead}, 0)
 	})
 	db.checkpointer.readers, db.checkpointer.thresholdFrames = db.readers, cmp.Or(options.CheckpointPages, defaults.CheckpointPages)
 	if db.checkpointer.wake = options.Wake; options.Wake == nil {
@@ -119,22 +121,6 @@ func openFiles(files fileSet, options Options) (*DB, error) {
 		return nil, db.fatalErr
 	}
 	return db, nil
-}
-
-func (db *DB) borrowReplica(replica *Replica, hook CommitHook) (err error) {
-	db.replica = replica
-	db.layer.Capture, err = replica.lendFile(db, func(changes []byte) (index uint64, _ error) {
-		index, db.hookErr = hook(changes)
-		return index, db.hookErr
-	})
-	return err
-}
-
-func (db *DB) checkReaderAccess() error {
-	if db.isFileReturned.Load() {
-		return errClosed
-	}
-	return nil
 }
 
 func (db *DB) openWriter(files fileSet, cacheBytes int) (err error) {

@@ -3,6 +3,7 @@ package database
 import (
 	"database/sql"
 	"errors"
+	"strings"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/database/pagefile"
@@ -25,7 +26,14 @@ func classifyError(err error) error {
 	if coded, ok := err.(*base.Error); ok && coded.Code == code { //nolint:errorlint // A wrapped Error needs a new one.
 		return coded
 	}
-	return base.Errorf(code, "%w", err)
+	return wrapError(code, "%w", err)
+}
+
+// wrapError is base.Errorf without the repetition of code by a wrapped error.
+func wrapError(code base.Code, format string, args ...any) error {
+	wrapped := base.Errorf(code, format, args...)
+	wrapped.Message = strings.ReplaceAll(wrapped.Message, string(code)+": ", "")
+	return wrapped
 }
 
 func getStorageCode(err error) base.Code {
@@ -72,5 +80,5 @@ func describeOpenError(path string, err error) error {
 	if inner := base.GetCode(err); inner == base.CodeInvalidArgument || inner == base.CodeUnsupportedVersion || inner == base.CodeDatabaseLocked {
 		code = inner
 	}
-	return base.Errorf(code, "open database %q: %w", path, err)
+	return wrapError(code, "open database %q: %w", path, err)
 }

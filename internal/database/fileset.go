@@ -36,9 +36,6 @@ func newFileSet(path string, environment base.Environment) (files fileSet, err e
 		return files, err
 	}
 	files = fileSet{FileSystem: environment.FileSystem, path: path, scheduler: environment.Scheduler, hooks: environment.FileHooks, vfs: environment.VFS}
-	if hooks := sqlite.GetInterceptedHooks(); hooks != nil {
-		files.hooks, files.FileSystem = *hooks, nil
-	}
 	if files.FileSystem == nil {
 		files.FileSystem = base.NewSystemFileSystem(files.hooks)
 	}
@@ -128,7 +125,7 @@ func (f fileSet) removeFiles(suffixes ...string) error {
 }
 
 func (f fileSet) removeDatabase() error {
-	return errors.Join(f.removeFiles(walSuffix, indexSuffix, journalSuffix, ""), f.syncDirectory())
+	return errors.Join(f.removeFiles(walSuffix, indexSuffix, journalSuffix, applyLockSuffix, ""), f.syncDirectory())
 }
 
 func (f fileSet) syncDirectory() error { return f.SyncDirectory(filepath.Dir(f.path)) }

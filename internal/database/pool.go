@@ -23,6 +23,8 @@ type readerPool struct {
 	path      string
 	scheduler base.Scheduler
 	connect   func() (*connection, error)
+	// clearsCaches is for a file that can change without SQLite's knowledge between two snapshots.
+	clearsCaches bool
 
 	mutex sync.Mutex
 	idle  []*connection
@@ -53,6 +55,11 @@ func (p *readerPool) runInSnapshot(ctx context.Context, read func(*connection) e
 	}
 	if conn, err = p.acquireConnection(); err != nil {
 		return err
+	}
+	if p.clearsCaches {
+		if err := conn.exec("PRAGMA shrink_memory"); err != nil {
+			return classifyError(err)
+		}
 	}
 	return conn.runInSnapshot(read)
 }

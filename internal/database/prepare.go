@@ -3,6 +3,7 @@ package database
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/database/pagefile"
@@ -96,7 +97,8 @@ func (f fileSet) prepareLabelledFile(conn *connection, header *pagefile.Header, 
 // makes the next Open repeat the rest.
 func (f fileSet) adoptContent(conn *connection) error {
 	file := conn.GetDatabaseFile()
-	if err := errors.Join(conn.exec(durabilitySettings), conn.configureMemory(readerCacheBytes)); err != nil {
+	// In rollback mode, SQLite truncates the file after it has removed the journal. Only EXTRA syncs that removal.
+	if err := errors.Join(conn.exec("PRAGMA synchronous = EXTRA"), conn.configureMemory(readerCacheBytes)); err != nil {
 		return err
 	}
 	if err := f.rewriteWAL(conn); err != nil {
@@ -159,10 +161,13 @@ func (f fileSet) rebuildWithTrailers(conn *connection) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, rebuilt.removeFiles("", journalSuffix)) }()
-	if err := conn.kernelScripts.exec(context.Background(), "VACUUM INTO ?", []any{rebuilt.path}); err != nil {
-		return errors.Join(errors.New("the first Open adds page checksums, which needs twice the database's size in free space"), err)
+	if err = conn.kernelScripts.exec(context.Background(), "VACUUM INTO ?", []any{rebuilt.path}); err == nil {
+		err = rebuilt.runWithoutLayer(func(source *connection) error { return source.CopyTo(context.Background(), conn.Conn) })
 	}
-	return rebuilt.runWithoutLayer(func(source *connection) error { return source.CopyTo(context.Background(), conn.Conn) })
+	if err != nil {
+		return fmt.Errorf("rebuild the file with page checksums, which takes twice its size in free space: %w", err)
+	}
+	return nil
 }
 
 // Adopt accepts the present content of a database that Open refuses because of its checksums, provided that its

@@ -27,6 +27,7 @@ func OpenReader(path string) (*Reader, error) {
 	}
 	reader := &Reader{files: files}
 	reader.pool = newReaderPool(files, reader.connect)
+	reader.pool.clearsCaches = true
 	if err := reader.Read(context.Background(), func(Querier) error { return nil }); err != nil {
 		_ = reader.Close() // The error of Read is the cause.
 		return nil, err
@@ -54,10 +55,19 @@ func (r *Reader) connect() (*connection, error) {
 // Close releases the files. A running Read keeps its snapshot.
 func (r *Reader) Close() error { return classifyError(r.pool.close()) }
 
+func (r *Reader) runInSnapshot(ctx context.Context, read func(*connection) error) error {
+	lock, err := r.excludeApply(ctx)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	return r.pool.runInSnapshot(ctx, read)
+}
+
 // Read calls read with a Querier on one snapshot, which is valid until read returns. Its
 // queries fail with ctx.Err() when ctx ends.
 func (r *Reader) Read(ctx context.Context, read func(Querier) error) error {
-	return r.pool.runInSnapshot(ctx, func(conn *connection) error {
+	return r.runInSnapshot(ctx, func(conn *connection) error {
 		return newViewTx(ctx, conn).run(func(tx *Tx) error { return read(tx) })
 	})
 }

@@ -59,6 +59,8 @@ type Replica struct {
 	// needsWALMerge says that a WAL may hold commits up to position.
 	needsWALMerge bool
 
+	// labelMutex keeps an older label from replacing a newer one.
+	labelMutex sync.Mutex
 	// mutex guards the fields below, which Sync and the other concurrent methods read.
 	mutex    sync.Mutex
 	position Position
@@ -100,7 +102,7 @@ func (r *Replica) Apply(entries []Entry) error {
 		}
 		isFirst := batch.IsEmpty()
 		if err := batch.Add(entry.Changes); err != nil {
-			return base.Errorf(base.GetCode(err), "entry %d for %q: %w", entry.Index, r.files.path, err)
+			return wrapError(base.GetCode(err), "entry %d for %q: %w", entry.Index, r.files.path, err)
 		}
 		if isFirst && r.foreignChecksum != 0 && r.foreignChecksum != batch.Checksum {
 			return base.Errorf(base.CodeCorrupt, "another program has written to replica %q, and the log has continued without that", r.files.path)
@@ -115,6 +117,11 @@ func (r *Replica) applyBatch(batch *pagefile.Batch, position Position) error {
 		return err
 	}
 	if !batch.IsEmpty() {
+		lock, err := r.excludeReaders()
+		if err != nil {
+			return err
+		}
+		defer lock.Close()
 		r.uncertainUntil = max(r.uncertainUntil, position.Index)
 		if err := r.writeBatch(batch); err != nil {
 			return err
@@ -161,6 +168,7 @@ func (r *Replica) checkWrittenPages() error {
 	}
 	if r.foreignChecksum == 0 {
 		r.file.MarkConsistent(r.position.Checksum)
+		_ = r.writeLabel() // Only a backup needs the current checksum, and it refuses the file without that.
 	}
 	return nil
 }
@@ -197,19 +205,19 @@ func (r *Replica) finishRecovery() error {
 		return err
 	}
 	r.update(func() { r.needsScan = false })
-	return nil
+	return r.checkWrittenPages()
 }
 
 // Sync returns the position from which a replay of the log restores the replica after a power loss. While a DB is
 // open, that advances only with its checkpoints. After an error the replica must be opened again.
 func (r *Replica) Sync() (Position, error) {
 	r.mutex.Lock()
-	position, label, isForeign, err := r.written, r.getLabelLocked(), r.foreignChecksum != 0, r.err
+	position, isForeign, err := r.written, r.foreignChecksum != 0, r.err
 	r.mutex.Unlock()
 	if err != nil || isForeign {
 		return position, err
 	}
-	if err := r.file.WriteLabel(label); err != nil {
+	if err := r.writeLabel(); err != nil {
 		return Position{}, r.classifyError(err)
 	}
 	// The disk must not keep frames from before position, which a recovery would copy over later pages.
@@ -225,11 +233,17 @@ func (r *Replica) Sync() (Position, error) {
 // unverifiedLabel precedes every position, so a file with this label is scanned after a crash too.
 var unverifiedLabel = pagefile.Label{Position: Position{Checksum: 1}}
 
-func (r *Replica) getLabelLocked() pagefile.Label {
-	if r.needsScan {
-		return unverifiedLabel
-	}
-	return pagefile.Label{Position: r.written}
+// writeLabel marks the file as open at its latest position. It does not sync.
+func (r *Replica) writeLabel() error {
+	r.labelMutex.Lock()
+	defer r.labelMutex.Unlock()
+	label := unverifiedLabel
+	r.update(func() {
+		if !r.needsScan {
+			label = pagefile.Label{Position: r.written}
+		}
+	})
+	return r.file.WriteLabel(label)
 }
 
 // RequestCheckpoint makes an open DB advance the position of Sync and OpenSnapshot to its latest commit soon.

@@ -5,6 +5,28 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/database/pagefile"
 )
 
+func (db *DB) borrowReplica(replica *Replica, hook CommitHook) (err error) {
+	db.replica = replica
+	db.layer.Capture, err = replica.lendFile(db, func(changes []byte) (index uint64, _ error) {
+		index, db.hookErr = hook(changes)
+		return index, db.hookErr
+	})
+	return err
+}
+
+// finishViewRead makes damage to a replica stop the writer too, so that another copy replaces this one. An
+// unreplicated database continues, since its other pages are all that there is.
+func (db *DB) finishViewRead(err error) error {
+	if db.isFileReturned.Load() {
+		return errClosed
+	}
+	if db.replica != nil && base.GetCode(err) == base.CodeCorrupt {
+		db.viewErr.Store(new(err))
+		db.checkpointer.requestMaintenance()
+	}
+	return err
+}
+
 // lendFile prepares the replica for db, whose commits go through hook. returnFile must follow a success.
 func (r *Replica) lendFile(db *DB, hook CommitHook) (*pagefile.Capture, error) {
 	if err := r.prepareWrite(); err != nil {
@@ -66,6 +88,6 @@ func (r *Replica) returnFile(capture *pagefile.Capture, failure error) {
 	})
 	// The next Apply repeats what a running View prevents here, and reports any other error.
 	if r.classifyError(r.prepareWrite()) == nil && r.position.Index >= r.uncertainUntil {
-		r.file.MarkConsistent(r.position.Checksum)
+		_ = r.checkWrittenPages() // No page was invalid when the file was lent.
 	}
 }

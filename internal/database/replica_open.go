@@ -44,6 +44,9 @@ func openLockedReplica(files fileSet, lock io.Closer, durable Position) (*Replic
 	} else {
 		err = r.continueFrom(durable)
 	}
+	if err == nil {
+		err = files.withPath(files.path + applyLockSuffix).createFile()
+	}
 	if err == nil && r.foreignChecksum == 0 {
 		err = r.markOpen()
 	}
@@ -169,7 +172,7 @@ func (r *Replica) detectForeignChanges() error {
 
 // markOpen durably removes the clean mark, which must precede any other write.
 func (r *Replica) markOpen() error {
-	if err := r.file.WriteLabel(r.getLabelLocked()); err != nil {
+	if err := r.writeLabel(); err != nil {
 		return err
 	}
 	if err := r.file.Sync(); err != nil {

@@ -95,6 +95,9 @@ func (db *DB) Maintain() error {
 	if db.err != nil || db.fatalErr != nil || db.writer.InTransaction() {
 		return nil
 	}
+	if err := db.viewErr.Load(); err != nil {
+		return db.recordFailure(*err)
+	}
 	if err := db.presence.checkIfDue(); err != nil {
 		// A deleted WAL is still readable through its descriptor, so the checkpoint saves its commits.
 		_ = db.checkpointer.checkpoint() // err is the cause.

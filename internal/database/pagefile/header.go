@@ -114,10 +114,11 @@ func (h *Header) HasLabel() bool {
 	return [labelEndOffset - labelOffset]byte(h[labelOffset:]) != [labelEndOffset - labelOffset]byte{}
 }
 
-// GetLabel fails with CodeCorrupt unless the label is intact.
+// GetLabel fails with CodeCorrupt unless the label and the journal mode, which no page checksum covers, are intact.
 func (h *Header) GetLabel() (Label, error) {
 	field := h[labelOffset:labelEndOffset]
-	if binary.LittleEndian.Uint32(field[labelContentBytes:]) != uint32(xxhash.Sum64(field[:labelContentBytes])) {
+	if h[journalModeOffset] != h[journalModeOffset+1] ||
+		binary.LittleEndian.Uint32(field[labelContentBytes:]) != uint32(xxhash.Sum64(field[:labelContentBytes])) {
 		return Label{}, newPageError(1)
 	}
 	index := binary.LittleEndian.Uint64(field)

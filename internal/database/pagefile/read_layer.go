@@ -13,8 +13,8 @@ import (
 type ReadLayer struct {
 	// IsDisabled lets a connection read a database whose checksums are absent or outdated.
 	IsDisabled bool
-	// CheckAccess, if set, is called after each read, which fails with its error.
-	CheckAccess func() error
+	// FinishRead, if set, receives the result of each read of a page, and replaces it.
+	FinishRead func(error) error
 }
 
 // WrapDatabase returns the file that SQLite uses as the database.
@@ -27,11 +27,11 @@ func (l *ReadLayer) WrapWAL(file base.File) (base.File, error) {
 
 func (l *ReadLayer) isDisabled() bool { return l != nil && l.IsDisabled }
 
-func (l *ReadLayer) checkAccess() error {
-	if l == nil || l.CheckAccess == nil {
-		return nil
+func (l *ReadLayer) finishRead(err error) error {
+	if l == nil || l.FinishRead == nil {
+		return err
 	}
-	return l.CheckAccess()
+	return l.FinishRead(err)
 }
 
 type checkedDatabase struct {
@@ -44,13 +44,10 @@ func (d checkedDatabase) ReadAt(page []byte, offset int64) (int, error) {
 		return d.File.ReadAt(page, offset)
 	}
 	err := readWithZeroFill(d.File, page, offset)
-	if err == nil {
-		err = d.layer.checkAccess()
-	}
 	if number := uint32(offset/int64(len(page))) + 1; err == nil && !isPageValid(number, page) {
 		err = newPageError(number)
 	}
-	return len(page), err
+	return len(page), d.layer.finishRead(err)
 }
 
 type checkedWAL struct {
@@ -65,10 +62,7 @@ func (w *checkedWAL) ReadAt(page []byte, offset int64) (int, error) {
 	}
 	w.frame = slices.Grow(w.frame[:0], frameHeaderBytes+len(page))[:frameHeaderBytes+len(page)]
 	err := readFrame(w.File, w.frame, offset-frameHeaderBytes)
-	if accessErr := w.layer.checkAccess(); accessErr != nil {
-		err = accessErr
-	}
-	return copy(page, w.frame[frameHeaderBytes:]), err
+	return copy(page, w.frame[frameHeaderBytes:]), w.layer.finishRead(err)
 }
 
 // readFrame returns a frame whose page has a valid checksum. Another program's frame gets one if the WAL's own

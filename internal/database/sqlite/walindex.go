@@ -128,6 +128,9 @@ func (c *Conn) getIndexField(offset uintptr) *atomic.Uint32 {
 // keeps the WAL index that counts them as copied.
 func (c *Conn) ResetCheckpointProgress() { c.getIndexField(copiedFramesOffset).Store(0) }
 
+// CountWALFrames returns the number of committed frames in the WAL.
+func (c *Conn) CountWALFrames() int { return int(c.getIndexField(lastFrameOffset).Load()) }
+
 // InvalidateWALIndex makes the next reader rebuild the index from the WAL, which must be empty. The index holds
 // the size of the database, so it must not outlast writes to the file that bypass SQLite.
 func (c *Conn) InvalidateWALIndex() {
