@@ -20,20 +20,25 @@ type CallWait struct {
 	Resume func()
 
 	startedAt time.Duration
+	// index is the position in Attempt.waits.
+	index int
 }
 
 // BeginWait adds wait until EndWait. Neither needs a transaction.
 func (m *Machine) BeginWait(wait *CallWait) {
+	wait.index = len(wait.Attempt.waits)
 	wait.Attempt.waits = append(wait.Attempt.waits, wait)
 	wait.startedAt = m.now.Monotonic
 	m.scheduleOrderingTrace(wait.Attempt.run.ID, wait.Call.Counter)
 	m.touch(wait.Attempt.run)
 }
 
-// EndWait removes wait.
+// EndWait removes wait, in constant time however many the attempt has.
 func (m *Machine) EndWait(wait *CallWait) {
-	wait.Attempt.waits = slices.DeleteFunc(wait.Attempt.waits, func(other *CallWait) bool { return other == wait })
 	a := wait.Attempt
+	last := a.waits[len(a.waits)-1]
+	a.waits[wait.index], last.index = last, wait.index
+	a.waits = slices.Delete(a.waits, len(a.waits)-1, len(a.waits))
 	a.resumeWait()
 	if a != a.run.current || !slices.Contains(a.run.attempts, a) {
 		wait.Resume()
