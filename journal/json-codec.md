@@ -26,7 +26,7 @@ same cores, in µs of CPU per dense call:
 | Go's new implementation (`GOEXPERIMENT=jsonv2`) | 64.1; 67.3; 64.8 | 61.0; 64.1; 63.9 |
 | goccy | 66.6; 68.1; 71.4 | 57.2; 60.1; 63.2 |
 
-## Decision
+## First decision, since reversed
 
 `encoding/json` encodes, so the stored and sent bytes are unchanged, and goccy decodes, for 12% less CPU
 and 3 MB more binary. `FuzzJSONCodecDecodesLikeStandardLibrary` compares the two decoders on random types
@@ -35,3 +35,56 @@ and on documents that only partly fit them. Twice 2 million cases showed two dif
 - With the `,string` option, Go 1.26 accepts `"10.0.0.1"` as a `json.Number`, and goccy refuses it.
 - In two documents, a repeated key whose second value is `null` left a `[]byte` field set. `Marshal`
   writes no repeated key.
+
+## One implementation, with checks
+
+The two decoders did differ: on the float32 values `7.038531e-26` and `MaxFloat32`, and on Go 1.27's `embed` option. The fuzzer's
+literals had none of them. Beyond that, `encoding/json` itself turns a renamed field into zero, rounds integers in an `any`, replaces
+invalid UTF-8, and quotes values in its errors. Commit `06d00b8` removes goccy and adds package `jsoncodec`.
+
+### Telling a rename from an added or removed field
+
+| Option | Verdict |
+|---|---|
+| `DisallowUnknownFields` | It refuses every added field, and does not reach into `UnmarshalJSON` |
+| A fingerprint of the type | It refuses every change |
+| Refuse an object that has an unknown member and lacks a field | Chosen, but `omitempty` makes it ambiguous. Exempting optional fields lets their renames through; counting them refuses an added field whenever another is empty |
+
+Only the sender knows whether it omitted a field or does not have it, so it has to say so.
+
+| Carrier | Verdict |
+|---|---|
+| Write omitted fields as `null` | It changes the value for `json.RawMessage`, and for types that distinguish null from absent |
+| An extra member | It reaches maps and strict unmarshalers at peers of earlier releases, and an array has no place for it |
+| A field beside the payload | It needs four record formats and the wire, and is lost on the way to an earlier release |
+| Trailing whitespace that encodes hashes of the omitted paths | Chosen. It is unusual, but the only part of a document that every decoder ignores |
+
+A hash has 24 bits, so a rename passes unnoticed with a probability of one in 17 million per omitted field. The idempotency digest excludes the
+trailer, so stored keys still match. A payload of an earlier release has no trailer, which errs toward a refusal.
+
+To find the unknown members, `Unmarshal` encodes its result again. Equal bytes prove that nothing was lost, and otherwise the two documents are
+compared as trees. This needs no second parser, and also sees through custom unmarshalers, rounded numbers and truncated arrays. A per-type
+plan skips the step for types that cannot lose anything, and supplies the optional fields and the tags.
+
+For a simultaneous addition and removal I considered a tag on the added field. It would exempt that field from the check for good, including
+its own later rename, so the tag names the removed field instead.
+
+### Cost
+
+`BenchmarkJSONCodec`, µs on Go 1.26.8, as the median of three runs on a busy machine:
+
+| Decode | goccy | `encoding/json` | With checks |
+|---|---|---|---|
+| 256 bytes and an integer | 0.74 | 4.5 | 5.6 |
+| A booking with times and a map | 1.7 | 4.6 | 7.5 |
+| The same with an unknown field | 1.6 | 5.4 | 32 |
+| 10,000 structs | 2,600 | 10,700 | 15,300 |
+
+On Go 1.27.3, the first two take 2.0 and 3.3 µs without the checks, and 3.3 and 5.9 µs with them.
+
+The checks add nothing measurable to encoding the first, and 2 µs to the booking, whose times and optional fields are inspected. The comparison
+of trees is slow, but runs only while sender and receiver have different types.
+
+In `bench dense --instances 2`, with both builds at the same time on the same cores, CPU per call rose from 82.4, 77.4 and 79.6 µs at `8c25a9e`
+to 97.3, 89.5 and 96.9 µs at `06d00b8`, or by 16 to 22%. Two other series were too noisy to add anything: +3 to +16% at a load average of 90, and
++1 to +32% in alternating runs on a contended host. The testbed's binary shrank by 3.0 MB.
