@@ -143,8 +143,8 @@ func (e *Engine) finishInputs(inputs []input, err error) {
 
 // applyBatch runs as much of b as the batch limits allow, and stops at the first failure.
 func (e *Engine) applyBatch(b *batch) {
+	e.batchStart = e.scheduler.Now().Monotonic
 	deadline := e.startBudget()
-	e.batchStart = deadline - e.getBatchDuration()
 	for e.hasInput(b) && (b.inputCount == 0 || e.hasBudget(deadline)) {
 		if b.inputCount == len(b.inputs) {
 			e.pending = append(e.pending, e.queue.pop())
@@ -191,11 +191,17 @@ func (e *Engine) applyBatch(b *batch) {
 }
 
 func (e *Engine) getWriterLoad() flowcontrol.WriterLoad {
-	load := flowcontrol.WriterLoad{BatchSize: e.batchLimits.getSize(&e.options.Limits), BatchDuration: e.getBatchDuration()}
-	if oldest := e.queue.getOldestEventTime(); oldest != 0 {
-		load.QueueDelay = max(e.batchStart-oldest, 1)
+	return flowcontrol.WriterLoad{
+		QueueDelay: e.getQueueDelay(e.batchStart), BatchSize: e.batchLimits.getSize(&e.options.Limits), BatchDuration: e.getBatchDuration(),
 	}
-	return load
+}
+
+// getQueueDelay returns the age of the oldest queued frame or connection event. It is 0 only if there is none.
+func (e *Engine) getQueueDelay(now time.Duration) time.Duration {
+	if oldest := e.queue.getOldestEventTime(); oldest != 0 {
+		return max(now-oldest, 1)
+	}
+	return 0
 }
 
 func (e *Engine) hasInput(b *batch) bool {
@@ -219,7 +225,7 @@ func (e *Engine) startBudget() (deadline time.Duration) {
 	now := e.scheduler.Now()
 	e.machine.SetTime(now)
 	e.batchBytes = 0
-	return now.Monotonic + e.getBatchDuration()
+	return now.Monotonic + extendForQueueDelay(e.getBatchDuration(), e.getQueueDelay(now.Monotonic))
 }
 
 func (e *Engine) getBatchDuration() time.Duration {

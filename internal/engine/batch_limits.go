@@ -12,7 +12,10 @@ const (
 	budgetPerCommitWait = 4
 	// commitWaitPerBatchSize is the fixed duration of a commit that one Limits.BatchSize of calls amortizes.
 	commitWaitPerBatchSize = 2500 * time.Microsecond
-	maxBatchSizeFactor     = 64
+	// A writer that is behind works for 1/queueDelayDivisor of its queue's delay, up to maxQueueBudget.
+	queueDelayDivisor  = 4
+	maxQueueBudget     = 50 * time.Millisecond
+	maxBatchSizeFactor = 64
 )
 
 // batchLimits scales a batch with the fixed duration of a commit, so that a slow disk or a distant replica costs
@@ -38,4 +41,10 @@ func (l *batchLimits) getDuration(limits *base.Limits) time.Duration {
 // getSize returns how many inputs, jobs or bindings a batch may have.
 func (l *batchLimits) getSize(limits *base.Limits) int {
 	return limits.BatchSize * min(max(int(l.getCommitWait()/commitWaitPerBatchSize), 1), maxBatchSizeFactor)
+}
+
+// extendForQueueDelay lengthens a batch whose inputs have waited much longer anyway. Fewer commits and frames per
+// call then raise the capacity when it is needed.
+func extendForQueueDelay(duration, queueDelay time.Duration) time.Duration {
+	return max(duration, min(queueDelay/queueDelayDivisor, maxQueueBudget))
 }

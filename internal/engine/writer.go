@@ -53,8 +53,7 @@ func (e *Engine) step() (isDue bool) {
 	e.machine.SetDirectory(e.options.GetDirectory())
 	e.runBatch()
 	e.pending = slices.DeleteFunc(e.pending, func(in input) bool { return in == nil })
-	oldestEventTime := e.queue.getOldestEventTime()
-	e.inbox.isBehind.Store(oldestEventTime != 0 && e.scheduler.Now().Monotonic-oldestEventTime > maxFrameDelay+e.getBatchDuration())
+	e.inbox.isBehind.Store(e.getQueueDelay(e.scheduler.Now().Monotonic) > maxFrameDelay+e.getBatchDuration())
 	if e.stopCause == nil {
 		e.checkConditions()
 		e.maintainDatabase()

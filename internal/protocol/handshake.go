@@ -37,11 +37,11 @@ type handshake struct {
 	acceptedAt base.Position
 	// presented is what the first Hello on this session said about the peer.
 	presented record.ChannelRecord
-	// helloSentAt is 0 before the first Hello.
-	helloSentAt   time.Duration
-	helloDue      bool
-	helloTimeouts int
-	establishedAt time.Duration
+	// helloSentAt is 0 before the first Hello. unansweredSince is the first since the peer's latest, or 0.
+	helloSentAt, unansweredSince time.Duration
+	helloDue                     bool
+	helloTimeouts                int
+	establishedAt                time.Duration
 }
 
 func (m *Machine) attachPeer(s *session, name string) {
@@ -88,7 +88,10 @@ func (m *Machine) receiveHello(s *session, position base.Position, hello *wire.H
 	peerAwaitsReady := m.isReady() && !hello.Established
 	isAnswered := s.hello != nil && !hello.Ready && !hello.Claim && m.mayHaveCrossed(s.helloSentAt)
 	m.scheduleHandshake(s, s.hello == nil || hello.Claim || peerAwaitsReady && !isAnswered)
-	s.hello = hello
+	if s.hello = hello; s.unansweredSince != 0 {
+		s.timeouts.AddHandshakeRoundTrip(m.now.Monotonic - s.unansweredSince)
+		s.unansweredSince = 0
+	}
 	areBothReady := hello.Ready && m.isReady()
 	if !areBothReady && !hello.Claim {
 		return
@@ -197,7 +200,7 @@ func (m *Machine) sendHello(s *session) {
 	if s.helloSentAt == 0 {
 		s.presented = seen
 	}
-	s.helloSentAt = m.now.Monotonic
+	s.helloSentAt, s.unansweredSince = m.now.Monotonic, base.PickEarliest(s.unansweredSince, m.now.Monotonic)
 	s.conn.Send(wire.AppendFrame(nil, wire.Frame{
 		Header: wire.Header{Position: m.position},
 		Messages: []wire.Message{&wire.Hello{

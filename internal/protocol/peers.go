@@ -143,7 +143,8 @@ func (m *Machine) noteConnectionFailure(p *peer, err error) {
 	m.fencing.NoteConnectionFailure(p.name, errors.Is(err, errOtherProcess))
 	m.handoff.NoteConnectionFailure(p.name)
 	p.dialer.NoteFailure(m.now.Monotonic, err)
-	m.armTimer(&p.timer, m.dialSchedule.ChooseBackoff(&p.dialer, m.now.Monotonic, m.limits.MaxDialBackoff, m.random), p)
+	backoff := m.dialSchedule.ChooseBackoff(&p.dialer, m.now.Monotonic, m.limits.MaxDialBackoff, len(m.directory.ListNames()), m.random)
+	m.armTimer(&p.timer, backoff, p)
 	m.requestBinding()
 	if base.GetCode(err) != "" {
 		m.Warn("connection to a peer was refused", "peer", p.name, "error", err)

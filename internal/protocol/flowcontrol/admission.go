@@ -22,7 +22,7 @@ const (
 	turnsPerShare = 4
 	// All waiting callers should get their first turn within firstRoundDuration, and each later one within
 	// roundDuration. The longer rounds have larger turns, which cost less per call.
-	firstRoundDuration = time.Second
+	firstRoundDuration = 2 * time.Second
 	roundDuration      = 8 * time.Second
 	// A turn keeps its reservation for minTurnTimeout, plus the transfer time and twice the caller's last turnaround.
 	minTurnTimeout      = 500 * time.Millisecond

@@ -10,7 +10,10 @@ import (
 )
 
 const (
-	minDialBackoff = 10 * time.Millisecond
+	// The first backoff is minDialBackoff, or backoffPerInstance for each instance of the directory. All peers of an
+	// instance lose their connection at once, so that bounds the rate of their dials together.
+	minDialBackoff     = 10 * time.Millisecond
+	backoffPerInstance = 250 * time.Microsecond
 	// maxRestartFailures is the number of failed connections in a row that a restart of the peer explains.
 	maxRestartFailures = 12
 )
@@ -84,8 +87,9 @@ type DialSchedule struct {
 
 // ChooseBackoff returns the delay before the next dial of d. Peers that have long been unreachable share one time,
 // since each separate round of system calls would wake an idle process's monitor thread (journal/fleet-tail.md).
-func (s *DialSchedule) ChooseBackoff(d *Dialer, now, maxBackoff time.Duration, random *rand.Rand) time.Duration {
-	backoff := base.AddJitter(random, base.ComputeBackoff(minDialBackoff, maxBackoff, d.failureCount-1))
+func (s *DialSchedule) ChooseBackoff(d *Dialer, now, maxBackoff time.Duration, instanceCount int, random *rand.Rand) time.Duration {
+	first := max(time.Duration(instanceCount)*backoffPerInstance, minDialBackoff)
+	backoff := base.AddJitter(random, base.ComputeBackoff(first, maxBackoff, d.failureCount-1))
 	if d.failureCount <= maxRestartFailures {
 		return backoff
 	}

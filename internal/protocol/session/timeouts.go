@@ -53,6 +53,14 @@ func (t *Timeouts) AddRoundTrip(sample time.Duration) {
 	t.minimum = min(t.minimum, sample)
 }
 
+// AddHandshakeRoundTrip takes the time from a Hello to the peer's next, so that the first calls to a peer that is
+// behind get a long timeout. A short one predicts nothing, since it includes no commit.
+func (t *Timeouts) AddHandshakeRoundTrip(sample time.Duration) {
+	if sample > initialRoundTrip {
+		t.AddRoundTrip(sample)
+	}
+}
+
 // GetMeanRoundTrip returns 0 before the first sample.
 func (t *Timeouts) GetMeanRoundTrip() time.Duration { return t.mean }
 

@@ -16,9 +16,11 @@ const (
 	minGoodputPercent      = 80
 	maxRetriesPer1000Calls = 200
 	maxOverloadFreshP99    = 250 * time.Millisecond
+	// maxReconnectDuration lets the handshakes of 3,000 senders have a third of the core.
+	maxReconnectDuration = time.Minute
 	// goodputWindow is in seconds.
 	goodputWindow = 5
-	// settlingDuration is how long after an overload its senders may still be refused the fresh lane.
+	// settlingDuration is how long the queues may take to shrink, after an overload or the handshakes of a restart.
 	settlingDuration = 3 * time.Second
 )
 
@@ -31,7 +33,7 @@ type overloadMonitor struct {
 	// capacity is in calls per second.
 	capacity int
 
-	// reconnectedAt is when the restarted callee last established a session during the overload.
+	// reconnectedAt is when the restarted callee received or sent its last Hello.
 	startedAt, killedAt, reconnectedAt, endedAt, drainedAt time.Duration
 	initialRetryCount                                      uint64
 	// finishedCounts holds the first results in each second of virtual time.
@@ -56,9 +58,7 @@ func (m *overloadMonitor) observeMessage(_, _ string, message wire.Message) {
 	now := m.simulation.Elapsed()
 	switch message := message.(type) {
 	case *wire.Hello:
-		if m.endedAt == 0 {
-			m.reconnectedAt = now
-		}
+		m.reconnectedAt = now
 	case *wire.Status:
 		if message.State.IsFinal() && !m.finishedCalls[message.CallID] {
 			m.finishedCalls[message.CallID] = true
@@ -127,8 +127,7 @@ func (m *overloadMonitor) checkBounds() (err error) {
 		err = fmt.Errorf("%d calls from the overload are still open", len(m.queuedCalls))
 		m.drainedAt = m.simulation.Elapsed()
 	}
-	// The restart ends with the last handshake, but always leaves one window to measure.
-	restartEnd := min(m.reconnectedAt, m.endedAt-(goodputWindow+1)*time.Second)
+	restartEnd := m.reconnectedAt + settlingDuration
 	goodput := min(m.getWorstPercent(m.startedAt, m.killedAt), m.getWorstPercent(restartEnd, max(m.drainedAt, m.endedAt)))
 	slices.Sort(m.freshLatencies)
 	freshP99 := time.Duration(0)
@@ -137,6 +136,7 @@ func (m *overloadMonitor) checkBounds() (err error) {
 	}
 	return errors.Join(err, m.simulation.checkFigures(
 		figure{"overload_goodput_percent", goodput, minGoodputPercent, math.MaxInt64},
+		figure{"overload_reconnect_ms", (m.reconnectedAt - m.killedAt).Milliseconds(), 0, maxReconnectDuration.Milliseconds()},
 		figure{"overload_drain_ms", (m.drainedAt - m.endedAt).Milliseconds(), math.MinInt64, math.MaxInt64},
 		figure{"overload_fresh_p99_ms", freshP99.Milliseconds(), 0, maxOverloadFreshP99.Milliseconds()},
 		figure{"overload_retries_per_1000_calls", int64(1000*(m.countRetries()-m.initialRetryCount)) / int64(len(m.finishedCalls)), 0, maxRetriesPer1000Calls},
