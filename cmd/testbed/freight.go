@@ -2,19 +2,20 @@ package main
 
 import (
 	"errors"
-	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/gulmarfreight/callkernel/internal/testing/testbed/freight"
 )
 
-func runFreight(cmd *cobra.Command, seed uint64, duration time.Duration, dataDirectory string, asJSON bool) error {
-	result, err := freight.Run(cmd.Context(), freight.Options{Seed: seed, Duration: duration, DataDirectory: dataDirectory, Progress: cmd.ErrOrStderr()})
+func (f *runFlags) runFreight(cmd *cobra.Command) error {
+	result, err := freight.Run(cmd.Context(), freight.Options{
+		Seed: f.seed, Duration: f.duration, Replicas: f.replicaCount, DataDirectory: f.dataDirectory, Progress: cmd.ErrOrStderr(),
+	})
 	if result == nil {
 		return err
 	}
-	return errors.Join(err, printReport(cmd, result, asJSON))
+	return errors.Join(err, printReport(cmd, result, f.asJSON))
 }
 
 func newFreightProcessCommand() *cobra.Command {

@@ -60,9 +60,12 @@ func newRunCommand() *cobra.Command {
 func (f *runFlags) runScenario(cmd *cobra.Command, name string) error {
 	if name == freightScenario {
 		if len(f.hosts) > 0 || f.rateFactor != 1 || f.historyDirectory != "" || f.profileCPU || f.duration < 0 || f.oldExecutable != "" {
-			return errors.New("scenario freight takes only --seed, a positive --duration, --data-dir and --json")
+			return errors.New("scenario freight takes only --seed, a positive --duration, --replicas, --data-dir and --json")
 		}
-		return f.useDataDirectory(cmd, func() error { return runFreight(cmd, f.seed, f.duration, f.dataDirectory, f.asJSON) })
+		if err := scenario.ValidateReplicaCount(f.replicaCount); err != nil {
+			return err
+		}
+		return f.useDataDirectory(cmd, func() error { return f.runFreight(cmd) })
 	}
 	plan, err := f.buildPlan(name)
 	if err != nil {

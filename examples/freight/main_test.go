@@ -2,6 +2,7 @@ package main
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"os"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gulmarfreight/callkernel"
 	"github.com/gulmarfreight/callkernel/internal/testing/kerneltest"
 )
 
@@ -31,17 +33,27 @@ func TestMain(m *testing.M) {
 	main()
 }
 
-// startPlatform runs the example on free ports until the test ends.
-func startPlatform(t *testing.T) (dataDirectory, bookingsURL, chargesURL string) {
-	dataDirectory, apiAddress, providerAddress := t.TempDir(), kerneltest.ReserveAddress(t), kerneltest.ReserveAddress(t)
+// writeDirectory returns a data directory whose nodes have free ports.
+func writeDirectory(t *testing.T) (dataDirectory string) {
+	dataDirectory = t.TempDir()
 	directory, err := defaultFiles.ReadFile("directory.yaml")
 	require.NoError(t, err)
 	directory = regexp.MustCompile(`127\.0\.0\.1:\d+`).ReplaceAllFunc(directory, func([]byte) []byte { return []byte(kerneltest.ReserveAddress(t)) })
 	require.NoError(t, os.WriteFile(filepath.Join(dataDirectory, "directory.yaml"), directory, 0o600))
+	return dataDirectory
+}
 
-	command := exec.Command(os.Args[0], "-data-dir", dataDirectory, "-api", apiAddress, "-provider", providerAddress)
+func startMain(t *testing.T, args ...string) *exec.Cmd {
+	command := exec.Command(os.Args[0], args...)
 	command.Env, command.Stderr = append(os.Environ(), runMainVariable+"=1"), t.Output()
 	require.NoError(t, command.Start())
+	return command
+}
+
+// startPlatform runs the example on free ports until the test ends.
+func startPlatform(t *testing.T) (dataDirectory, bookingsURL, chargesURL string) {
+	dataDirectory, apiAddress, providerAddress := writeDirectory(t), kerneltest.ReserveAddress(t), kerneltest.ReserveAddress(t)
+	command := startMain(t, "-data-dir", dataDirectory, "-api", apiAddress, "-provider", providerAddress)
 	t.Cleanup(func() { require.NoError(t, errors.Join(command.Process.Signal(os.Interrupt), command.Wait())) })
 	return dataDirectory, "http://" + apiAddress + "/bookings/", "http://" + providerAddress + "/charges"
 }
@@ -63,18 +75,23 @@ func sendRequest(t *testing.T, method, url, body string) (answer string) {
 	return answer
 }
 
-func TestBookingSurvivesKillsAndIsUndoneByCancel(t *testing.T) {
+func TestBookingSurvivesDestroyedNodesAndIsUndoneByCancel(t *testing.T) {
 	t.Parallel()
 	dataDirectory, bookingsURL, chargesURL := startPlatform(t)
 	require.Contains(t, sendRequest(t, "PUT", bookingsURL+"b1", validBody), `200 {"state":`)
-	for _, name := range []string{"booking-1", "docks-1"} {
+	require.Contains(t, sendRequest(t, "GET", bookingsURL+"b1/watch", ""), `{"state":"confirmed"}`)
+	require.Contains(t, sendRequest(t, "PUT", bookingsURL+"b0", strings.Replace(validBody, "T1", "T0", 1)), `200 {"state":"open"`)
+	// These nodes run the instances that have the row, the truck and the deposit of b1, and the dock of both.
+	for service, key := range map[string]string{"booking": "b1", "trucks": "T1", "payments": "b1", "docks": "north"} {
+		name := fmt.Sprint(service, "-", 1+(3*callkernel.GetShard(key)+2)/1024)
 		content, err := os.ReadFile(filepath.Join(dataDirectory, name+".pid"))
 		require.NoError(t, err)
 		pid, err := strconv.Atoi(strings.TrimSpace(string(content)))
 		require.NoError(t, err)
 		require.NoError(t, syscall.Kill(pid, syscall.SIGKILL))
+		kerneltest.WaitUntil(t, "removal of "+name, func() bool { return os.RemoveAll(filepath.Join(dataDirectory, name)) == nil })
 	}
-	require.Contains(t, sendRequest(t, "GET", bookingsURL+"b1/watch", ""), `{"state":"confirmed"}`)
+	require.Contains(t, sendRequest(t, "GET", bookingsURL+"b0/watch", ""), `{"state":"confirmed"}`)
 	require.Contains(t, sendRequest(t, "PUT", bookingsURL+"b1", validBody), `200 {"state":"confirmed"`)
 	require.Regexp(t, `^200 \[{"key":"[^"]+","cents":50000,"is_refunded":false}]`, sendRequest(t, "GET", chargesURL+"?booking=b1", ""))
 
@@ -92,11 +109,12 @@ func TestAPIExplainsInvalidRequests(t *testing.T) {
 	_, bookingsURL, _ := startPlatform(t)
 	sendRequest(t, "PUT", bookingsURL+"b1", validBody)
 	for _, testCase := range []struct{ method, path, body, expected string }{
-		{"GET", "b2", "", "404 no booking"},
-		{"GET", "b2/watch", "", "404 no booking"},
-		{"DELETE", "b2", "", "404 no booking"},
-		{"PUT", "b1", strings.Replace(validBody, "T1", "T2", 1), "409 a booking with this id"},
-		{"PUT", "b2", "truck=T1", "400 invalid booking: decode JSON body"},
+		{"GET", "b2", "", "404 .*no booking"},
+		{"GET", "b2/watch", "", "404 .*no booking"},
+		{"GET", "%ff", "", "404 .*no booking"},
+		{"DELETE", "b2", "", "404 .*no booking"},
+		{"PUT", "b1", strings.Replace(validBody, "T1", "T2", 1), "409 .*a booking with this id"},
+		{"PUT", "b2", "truck=T1", "400 .*decode JSON body"},
 		{"PUT", "b2", `{"palets": 1}`, `400 .*unknown field "palets"`},
 		{"PUT", "b2", `{}`, "400 .*truck has 0 bytes"},
 		{"PUT", "%ff", validBody, "400 .*id is not valid UTF-8"},

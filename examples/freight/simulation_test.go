@@ -57,6 +57,21 @@ func drawDuration(random *rand.Rand, limit time.Duration) time.Duration {
 	return time.Duration(math.Pow(float64(limit.Milliseconds()), random.Float64()) * float64(time.Millisecond))
 }
 
+// callOwner returns a client that calls the instance which has the booking id, and waits for it.
+func callOwner[Req any](method *callkernel.Method[Req, booking.Booking], id string, request Req) callkerneltest.KernelFunc {
+	return func(ctx context.Context, k *callkernel.Kernel) error {
+		var callID callkernel.CallID
+		err := k.Update(ctx, func(ctx context.Context, tx *callkernel.Tx) (err error) {
+			callID, err = method.Call(ctx, tx, request, callkernel.WithRoutingKey(id))
+			return err
+		})
+		if err == nil {
+			_, err = method.Wait(ctx, k, callID)
+		}
+		return err
+	}
+}
+
 // startCustomer places a random order that can take 30 minutes, and may cancel it at any stage.
 func startCustomer(t testing.TB, sim *callkerneltest.Simulation, instance *callkerneltest.Instance, id string, cancelRate float64) audit.Order {
 	random := sim.Random()
@@ -70,10 +85,10 @@ func startCustomer(t testing.TB, sim *callkerneltest.Simulation, instance *callk
 	}}
 	sim.Go(func() {
 		sim.Sleep(drawDuration(random, time.Minute))
-		require.NoError(t, instance.RunClient(func(ctx context.Context, k *callkernel.Kernel) error { return booking.Create(ctx, k, order.Request) }))
+		require.NoError(t, instance.RunClient(callOwner(booking.Create, id, order.Request)))
 		if order.IsCancelled {
 			sim.Sleep(drawDuration(random, time.Hour) - time.Millisecond)
-			require.NoError(t, instance.RunClient(func(ctx context.Context, k *callkernel.Kernel) error { return booking.Cancel(ctx, k, id) }))
+			require.NoError(t, instance.RunClient(callOwner(booking.Cancel, id, id)))
 		}
 	})
 	return order

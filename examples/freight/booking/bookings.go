@@ -22,11 +22,19 @@ const (
 	maxNameBytes = 64
 )
 
-// The errors of Create, Get and Cancel.
+// The errors of Create, Get and Cancel. They have codes, so they reach a caller on another node.
 var (
-	ErrInvalid  = errors.New("invalid booking")
-	ErrNotFound = errors.New("no booking has this id")
-	ErrConflict = errors.New("a booking with this id and other values exists")
+	ErrInvalid  = callkernel.NewError("invalid_booking", "the request is not valid")
+	ErrNotFound = callkernel.NewError("booking_not_found", "no booking has this id")
+	ErrConflict = callkernel.NewError("booking_conflict", "a booking with this id and other values exists")
+)
+
+// The methods that work on a booking's row. Their routing key is the booking's id, so they reach the instance that has
+// the row, whichever node runs it. Each returns the booking as it is afterwards, and can safely be repeated.
+var (
+	Create = callkernel.NewMethod[Request, Booking]("booking", "create")
+	Get    = callkernel.NewMethod[string, Booking]("booking", "get")
+	Cancel = callkernel.NewMethod[string, Booking]("booking", "cancel")
 )
 
 // Request is what a customer asks for. The customer chooses ID, so a repeated request is harmless.
@@ -47,11 +55,8 @@ func (r Request) GetApprovalDelay() time.Duration {
 
 func (r Request) validate() error {
 	for _, field := range [][2]string{{"id", r.ID}, {"truck", r.Truck}, {"card", r.Card}, {"dock", r.Dock}} {
-		if size := len(field[1]); size == 0 || size > maxNameBytes {
-			return fmt.Errorf("%w: %s has %d bytes; it needs 1 to %d", ErrInvalid, field[0], size, maxNameBytes)
-		}
-		if !utf8.ValidString(field[1]) {
-			return fmt.Errorf("%w: %s is not valid UTF-8", ErrInvalid, field[0])
+		if err := validateName(field[0], field[1]); err != nil {
+			return err
 		}
 	}
 	if r.Pallets < 1 || r.Pallets > trucks.Capacity {
@@ -59,6 +64,16 @@ func (r Request) validate() error {
 	}
 	if r.ApprovalSeconds < 0 || r.ApprovalSeconds > timeout.Seconds() {
 		return fmt.Errorf("%w: approval_seconds is %g; it must be 0 to %g", ErrInvalid, r.ApprovalSeconds, timeout.Seconds())
+	}
+	return nil
+}
+
+func validateName(field, value string) error {
+	if len(value) == 0 || len(value) > maxNameBytes {
+		return fmt.Errorf("%w: %s has %d bytes; it needs 1 to %d", ErrInvalid, field, len(value), maxNameBytes)
+	}
+	if !utf8.ValidString(value) {
+		return fmt.Errorf("%w: %s is not valid UTF-8", ErrInvalid, field)
 	}
 	return nil
 }
@@ -97,56 +112,54 @@ type Booking struct {
 	Confirmation *Confirmation     `json:"confirmation,omitzero"`
 }
 
-// Create saves a booking and its call in one transaction, so neither exists without the other.
-func Create(ctx context.Context, k *callkernel.Kernel, request Request) error {
+// createBooking saves a booking and its call in one transaction, so neither exists without the other.
+func createBooking(ctx context.Context, tx *callkernel.Tx, request Request) (Booking, error) {
 	if err := request.validate(); err != nil {
-		return err
+		return Booking{}, callkernel.Permanent(err)
 	}
-	return k.Update(ctx, func(ctx context.Context, tx *callkernel.Tx) error {
-		existing, err := loadBooking(ctx, tx, request.ID)
-		if err == nil && existing.Request != request {
-			return ErrConflict
-		}
-		if !errors.Is(err, ErrNotFound) {
-			return err
-		}
-		callID, err := book.Call(ctx, tx, request, callkernel.WithTimeout(timeout))
-		if err != nil {
-			return err
-		}
-		return saveBooking(ctx, tx, Booking{Status: Status{State: StateOpen}, Request: request, CallID: callID})
-	})
+	existing, err := loadBooking(ctx, tx, request.ID)
+	if err == nil && existing.Request != request {
+		return Booking{}, callkernel.Permanent(ErrConflict)
+	}
+	if !errors.Is(err, ErrNotFound) {
+		return existing, err
+	}
+	callID, err := book.Call(ctx, tx, request, callkernel.WithTimeout(timeout))
+	if err != nil {
+		return Booking{}, err
+	}
+	booking := Booking{Status: Status{State: StateOpen}, Request: request, CallID: callID}
+	return booking, saveBooking(ctx, tx, booking)
 }
 
-// Get returns a booking with its current stage.
-func Get(ctx context.Context, k *callkernel.Kernel, id string) (booking Booking, err error) {
-	err = k.View(ctx, func(ctx context.Context, tx *callkernel.Tx) (err error) {
-		if booking, err = loadBooking(ctx, tx, id); err != nil || booking.State != StateOpen {
-			return err
-		}
-		status, err := tx.GetStatus(ctx, booking.CallID)
-		booking.Stage = status.Progress
-		return err
-	})
+// getBooking returns a booking with its current stage.
+func getBooking(ctx context.Context, tx *callkernel.Tx, id string) (Booking, error) {
+	booking, err := loadBooking(ctx, tx, id)
+	if errors.Is(err, ErrNotFound) {
+		return booking, callkernel.Permanent(err)
+	}
+	if err != nil || booking.State != StateOpen {
+		return booking, err
+	}
+	status, err := tx.GetStatus(ctx, booking.CallID)
+	booking.Stage = status.Progress
 	return booking, err
 }
 
-// Cancel stops an open booking or undoes a confirmed one.
-func Cancel(ctx context.Context, k *callkernel.Kernel, id string) error {
-	return k.Update(ctx, func(ctx context.Context, tx *callkernel.Tx) error {
-		booking, err := loadBooking(ctx, tx, id)
-		if booking.State == StateConfirmed {
-			return undoBooking(ctx, tx, booking)
+// cancelBooking stops an open booking or undoes a confirmed one.
+func cancelBooking(ctx context.Context, tx *callkernel.Tx, id string) (Booking, error) {
+	booking, err := getBooking(ctx, tx, id)
+	switch {
+	case err != nil:
+	case booking.State == StateConfirmed:
+		err = undoBooking(ctx, tx, &booking)
+	case booking.State == StateOpen:
+		booking.Status = Status{State: StateCancelling}
+		if _, err = tx.Cancel(ctx, booking.CallID); err == nil {
+			err = saveBooking(ctx, tx, booking)
 		}
-		if booking.State != StateOpen {
-			return err
-		}
-		if _, err := tx.Cancel(ctx, booking.CallID); err != nil {
-			return err
-		}
-		booking.State = StateCancelling
-		return saveBooking(ctx, tx, booking)
-	})
+	}
+	return booking, err
 }
 
 // finishBooking commits together with the final state of the booking's call.
@@ -159,7 +172,7 @@ func finishBooking(ctx context.Context, tx *callkernel.Tx, result callkernel.Res
 	case result.State == callkernel.StateDone:
 		booking.Confirmation = &result.Response
 		if booking.State == StateCancelling { // The call was done before the cancel arrived.
-			return undoBooking(ctx, tx, booking)
+			return undoBooking(ctx, tx, &booking)
 		}
 		booking.State = StateConfirmed
 	case code == callkernel.CodeCancelled:
@@ -170,13 +183,13 @@ func finishBooking(ctx context.Context, tx *callkernel.Tx, result callkernel.Res
 	return saveBooking(ctx, tx, booking)
 }
 
-func undoBooking(ctx context.Context, tx *callkernel.Tx, booking Booking) error {
+func undoBooking(ctx context.Context, tx *callkernel.Tx, booking *Booking) error {
 	booking.State = StateCancelled
 	return errors.Join(
 		releaseSpace(ctx, tx, booking.Confirmation.Space),
 		refundDeposit(ctx, tx, booking.Confirmation.Receipt),
 		releaseSlot(ctx, tx, booking.Confirmation.Slot),
-		saveBooking(ctx, tx, booking))
+		saveBooking(ctx, tx, *booking))
 }
 
 func loadBooking(ctx context.Context, tx *callkernel.Tx, id string) (booking Booking, err error) {

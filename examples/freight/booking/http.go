@@ -2,6 +2,7 @@ package booking
 
 import (
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -12,13 +13,13 @@ import (
 
 const maxRequestBytes = 4096
 
-// NewHandler returns the customers' HTTP API. Every request can safely be repeated.
-func NewHandler(k *callkernel.Kernel) http.Handler {
+// NewHandler returns the customers' HTTP API. Every request can safely be repeated, at this node or any other.
+func NewHandler(node *callkernel.Node) http.Handler {
 	mux := http.NewServeMux()
-	addRoute := func(pattern string, serve func(*callkernel.Kernel, http.ResponseWriter, *http.Request) error) {
+	addRoute := func(pattern string, serve func(*callkernel.Node, http.ResponseWriter, *http.Request) error) {
 		mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
 			w.Header().Set("Content-Type", "application/json")
-			if err := serve(k, w, r); err != nil {
+			if err := serve(node, w, r); err != nil {
 				http.Error(w, err.Error(), getStatusCode(err))
 			}
 		})
@@ -42,7 +43,26 @@ func getStatusCode(err error) int {
 	return http.StatusServiceUnavailable
 }
 
-func serveCreate(k *callkernel.Kernel, w http.ResponseWriter, r *http.Request) error {
+// callOwner makes a call to the instance that has the booking id, and waits for it through any failover.
+func callOwner[Req any](
+	ctx context.Context, node *callkernel.Node, method *callkernel.Method[Req, Booking], id, key string, request Req,
+) (Booking, error) {
+	callID, err := method.Submit(ctx, node, key, request, callkernel.WithRoutingKey(id))
+	if err != nil {
+		return Booking{}, err
+	}
+	return method.WaitAt(ctx, node, callID)
+}
+
+// callByID calls Get or Cancel. Each request has an idempotency key of its own, since it must see the current row.
+func callByID(ctx context.Context, node *callkernel.Node, method *callkernel.Method[string, Booking], id string) (Booking, error) {
+	if validateName("id", id) != nil {
+		return Booking{}, ErrNotFound
+	}
+	return callOwner(ctx, node, method, id, rand.Text(), id)
+}
+
+func serveCreate(node *callkernel.Node, w http.ResponseWriter, r *http.Request) error {
 	var request Request
 	decoder := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxRequestBytes))
 	decoder.DisallowUnknownFields()
@@ -50,50 +70,70 @@ func serveCreate(k *callkernel.Kernel, w http.ResponseWriter, r *http.Request) e
 		return fmt.Errorf("%w: decode JSON body: %w", ErrInvalid, err)
 	}
 	request.ID = r.PathValue("id")
-	if err := Create(r.Context(), k, request); err != nil {
+	if err := request.validate(); err != nil {
 		return err
 	}
-	return serveGet(k, w, r)
-}
-
-func serveCancel(k *callkernel.Kernel, w http.ResponseWriter, r *http.Request) error {
-	if err := Cancel(r.Context(), k, r.PathValue("id")); err != nil {
+	// A request that is sent again, to any node, finds the first call by this key.
+	booking, err := callOwner(r.Context(), node, Create, request.ID, "create "+request.ID, request)
+	if errors.Is(err, callkernel.ErrIdempotencyConflict) {
+		return ErrConflict
+	} else if err != nil {
 		return err
 	}
-	return serveGet(k, w, r)
+	// That call's response can be old.
+	status, err := node.GetStatus(r.Context(), booking.CallID)
+	if err != nil || status.State.IsFinal() || status.CancelRequested {
+		return serveGet(node, w, r)
+	}
+	booking.Stage = status.Progress
+	return json.NewEncoder(w).Encode(booking)
 }
 
-func serveGet(k *callkernel.Kernel, w http.ResponseWriter, r *http.Request) error {
-	booking, err := Get(r.Context(), k, r.PathValue("id"))
+func serveCancel(node *callkernel.Node, w http.ResponseWriter, r *http.Request) error {
+	booking, err := callByID(r.Context(), node, Cancel, r.PathValue("id"))
 	if err != nil {
 		return err
 	}
 	return json.NewEncoder(w).Encode(booking)
 }
 
-func serveWatch(k *callkernel.Kernel, w http.ResponseWriter, r *http.Request) error {
-	booking, err := Get(r.Context(), k, r.PathValue("id"))
+func serveGet(node *callkernel.Node, w http.ResponseWriter, r *http.Request) error {
+	booking, err := callByID(r.Context(), node, Get, r.PathValue("id"))
 	if err != nil {
 		return err
 	}
-	if err := streamStatus(r.Context(), k, w, booking); err != nil {
+	return json.NewEncoder(w).Encode(booking)
+}
+
+func serveWatch(node *callkernel.Node, w http.ResponseWriter, r *http.Request) error {
+	booking, err := callByID(r.Context(), node, Get, r.PathValue("id"))
+	if err != nil {
+		return err
+	}
+	if err := streamStatus(r.Context(), node, w, booking); err != nil {
 		panic(http.ErrAbortHandler) // The header has been sent, so only a broken stream reports the error.
 	}
 	return nil
 }
 
 // streamStatus writes a line for the booking's status and for each change, until its call ends.
-func streamStatus(ctx context.Context, k *callkernel.Kernel, w http.ResponseWriter, booking Booking) error {
+func streamStatus(ctx context.Context, node *callkernel.Node, w http.ResponseWriter, booking Booking) error {
 	writeLine := func() error {
 		return errors.Join(json.NewEncoder(w).Encode(booking.Status), http.NewResponseController(w).Flush())
 	}
 	if err := writeLine(); err != nil || booking.State.IsFinished() {
 		return err
 	}
-	for _, err := range k.WatchStatus(ctx, booking.CallID) {
+	for status, err := range node.WatchStatus(ctx, booking.CallID) {
 		previous := booking.Status
-		if err == nil {
-			booking, err = Get(ctx, k, booking.Request.ID)
+		switch {
+		case err != nil:
+		case status.State.IsFinal():
+			booking, err = callByID(ctx, node, Get, booking.Request.ID)
+		case status.CancelRequested:
+			booking.Status = Status{State: StateCancelling}
+		default:
+			booking.Stage = status.Progress
 		}
 		if err == nil && booking.Status != previous {
 			err = writeLine()

@@ -31,8 +31,12 @@ type Confirmation struct {
 
 var book = callkernel.NewMethod[Request, Confirmation]("booking", "book")
 
-// Register registers the service's handler and hooks.
+// Register registers the service's handlers and hooks.
 func Register(k *callkernel.Kernel) {
+	onlyBooking := callkernel.WithAllowedCallers("booking")
+	Create.HandleTx(k, createBooking, onlyBooking)
+	Get.HandleTx(k, getBooking, onlyBooking)
+	Cancel.HandleTx(k, cancelBooking, onlyBooking)
 	book.Handle(k, runBooking)
 	book.OnResult(k, finishBooking)
 	compensateWith(k, trucks.Hold, releaseSpace)

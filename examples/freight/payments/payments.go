@@ -58,7 +58,7 @@ func (s service) chargeDeposit(ctx context.Context, run *callkernel.Run, payment
 }
 
 // abortCharge undoes a charge that may have reached the provider before its call was cancelled or
-// failed.
+// failed. It voids the key instead of looking it up: after a failover, the previous node's attempt can still send it.
 func (s service) abortCharge(ctx context.Context, run *callkernel.AbortedRun, _ provider.Payment) (callkernel.TxFunc, error) {
 	return nil, s.provider.Refund(ctx, run.IdempotencyKey())
 }

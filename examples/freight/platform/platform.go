@@ -5,10 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
+	"syscall"
 	"time"
 
-	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"github.com/gulmarfreight/callkernel"
 	"github.com/gulmarfreight/callkernel/examples/freight/booking"
@@ -18,10 +20,14 @@ import (
 	"github.com/gulmarfreight/callkernel/examples/freight/trucks"
 )
 
+// shutdownTimeout is below the grace period of the Kubernetes manifest.
+const shutdownTimeout = 100 * time.Second
+
 // Addresses holds the HOST:PORT of the HTTP servers.
 type Addresses struct{ BookingAPI, Provider string }
 
-// SetUpService registers the handlers of the instance's service and creates its tables.
+// SetUpService registers the handlers of the instance's service and creates its tables. A node calls it whenever
+// it takes an instance over.
 func SetUpService(ctx context.Context, k *callkernel.Kernel, api provider.API) error {
 	var schema string
 	switch service := k.Instance().Service; service {
@@ -46,28 +52,16 @@ func SetUpService(ctx context.Context, k *callkernel.Kernel, api provider.API) e
 	})
 }
 
-// RunService runs an open kernel until ctx ends or the kernel fails, and
-// shuts it down.
-func RunService(ctx context.Context, k *callkernel.Kernel, addresses Addresses) (err error) {
-	defer func() { err = errors.Join(err, k.Shutdown(context.WithoutCancel(ctx))) }()
-	if err := SetUpService(ctx, k, provider.NewClient(addresses.Provider)); err != nil {
-		return err
+// RunNode serves until ctx ends, and then hands the node's instances over. A node of booking also serves the HTTP API.
+func RunNode(ctx context.Context, node *callkernel.Node, apiAddress string) (err error) {
+	if node.GetStats().Service == "booking" {
+		err = serveHTTP(ctx, apiAddress, booking.NewHandler(node))
+	} else {
+		<-ctx.Done()
 	}
-	if err := k.Start(ctx); err != nil {
-		return err
-	}
-	group, ctx := errgroup.WithContext(ctx)
-	if k.Instance().Service == "booking" {
-		group.Go(func() error { return serveHTTP(ctx, addresses.BookingAPI, booking.NewHandler(k)) })
-	}
-	group.Go(func() error {
-		select {
-		case <-ctx.Done():
-		case <-k.Done():
-		}
-		return k.Err()
-	})
-	return group.Wait()
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownTimeout)
+	defer cancel()
+	return errors.Join(err, node.Shutdown(ctx))
 }
 
 // RunProvider runs the payment provider on the database at path until ctx ends.
@@ -80,10 +74,20 @@ func RunProvider(ctx context.Context, path, address string) error {
 }
 
 func serveHTTP(ctx context.Context, address string, handler http.Handler) error {
-	server := &http.Server{Addr: address, Handler: handler, ReadHeaderTimeout: 10 * time.Second}
+	listener, err := (&net.ListenConfig{Control: sharePort}).Listen(ctx, "tcp", address)
+	if err != nil {
+		return err
+	}
+	server := &http.Server{Handler: handler, ReadHeaderTimeout: 10 * time.Second}
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
-	if err := server.ListenAndServe(); !errors.Is(err, http.ErrServerClosed) {
+	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 		return err
 	}
 	return nil
+}
+
+// sharePort lets the nodes on one machine listen on the same address, so that the operating system is their load balancer.
+func sharePort(_, _ string, conn syscall.RawConn) (err error) {
+	controlErr := conn.Control(func(socket uintptr) { err = unix.SetsockoptInt(int(socket), unix.SOL_SOCKET, unix.SO_REUSEPORT, 1) })
+	return errors.Join(controlErr, err)
 }

@@ -43,13 +43,13 @@ func writeStatus(w http.ResponseWriter, err error) {
 }
 
 type client struct {
-	address string
-	http    http.Client
+	address, userAgent string
+	http               http.Client
 }
 
-// NewClient returns the API of the provider that listens on address.
-func NewClient(address string) API {
-	return &client{address: address, http: http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 128}}}
+// NewClient returns the API of the provider that listens on address. userAgent names the sender in each request.
+func NewClient(address, userAgent string) API {
+	return &client{address: address, userAgent: userAgent, http: http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 128}}}
 }
 
 func (c *client) Charge(ctx context.Context, key string, payment Payment) error {
@@ -69,6 +69,7 @@ func (c *client) sendRequest(ctx context.Context, method, key string, body []byt
 	if err != nil {
 		return err
 	}
+	request.Header.Set("User-Agent", c.userAgent)
 	response, err := c.http.Do(request)
 	if err != nil {
 		return err

@@ -25,8 +25,8 @@ type Payment struct {
 // API is the provider's interface. Both methods are idempotent by key.
 type API interface {
 	Charge(ctx context.Context, key string, payment Payment) error
-	// Refund returns the money of the charge with key. If there is none yet, it blocks the key,
-	// because a request of a process that has died can still be in transit.
+	// Refund returns the money of the charge with key. If there is none yet, it voids the key, because
+	// a request can still be in transit, or be sent by a node that was paused and does not know that it has been replaced.
 	Refund(ctx context.Context, key string) error
 }
 

@@ -4,14 +4,13 @@ import (
 	"context"
 	"encoding/json"
 	"io"
-	"os"
-	"os/signal"
-	"sync/atomic"
-	"syscall"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/gulmarfreight/callkernel"
 	"github.com/gulmarfreight/callkernel/examples/freight/platform"
+	"github.com/gulmarfreight/callkernel/examples/freight/provider"
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/testing/netfault"
 	"github.com/gulmarfreight/callkernel/internal/testing/testbed/deployment"
@@ -24,7 +23,8 @@ const (
 
 	providerName   = "provider"
 	sampleInterval = 100 * time.Millisecond
-	drainSignal    = syscall.SIGUSR1
+	// statsTimeout bounds the wait for a kernel that has lost its majority.
+	statsTimeout = time.Second
 )
 
 // messageFaults apply to every link for the whole run.
@@ -40,22 +40,28 @@ type childSpec struct {
 	Seed      uint64
 }
 
-// sample is the state of an instance's process, which prints it as a line of JSON.
+// sample is the state of a node's process, which prints it as a line of JSON.
 type sample struct {
-	IsStarted, IsDrained bool
-	Counters             counters
+	// IsStarted says that the node is open, and that the replicas which it holds have a leader.
+	IsStarted bool
+	// DatabasePaths maps each instance that the node runs to its file.
+	DatabasePaths map[string]string
+	// OpenWork counts their calls, runs and hooks, and their replicas that are not current.
+	OpenWork int
+	Counters counters
 }
 
-type counters struct{ Syncs, Deliveries, Dropped, DuplicatesRefused int64 }
+type counters struct{ Syncs, Deliveries, Dropped, DuplicatesRefused, Takeovers int64 }
 
 func (c *counters) add(other counters) {
 	c.Syncs += other.Syncs
 	c.Deliveries += other.Deliveries
+	c.Takeovers += other.Takeovers
 	c.Dropped += other.Dropped
 	c.DuplicatesRefused += other.DuplicatesRefused
 }
 
-// RunChild runs the provider or an instance until ctx ends.
+// RunChild runs the provider or a node until ctx ends.
 func RunChild(ctx context.Context, encodedSpec string, output io.Writer) error {
 	var spec childSpec
 	if err := json.Unmarshal([]byte(encodedSpec), &spec); err != nil {
@@ -69,37 +75,80 @@ func RunChild(ctx context.Context, encodedSpec string, output io.Writer) error {
 	if err != nil {
 		return err
 	}
-	layer := netfault.New(netfault.Options{Seed: spec.Seed})
-	layer.SetFaults(netfault.AllPeers, netfault.Outbound, messageFaults)
-	environment := base.Environment{WrapNetwork: func(network base.Network) base.Network { return layer.Wrap(network, base.NewSystemScheduler()) }}
-	k, err := callkernel.Open(base.WithEnvironment(ctx, environment), layout.BuildConfig(spec.Name, directory))
+	s := &sampler{seed: spec.Seed, kernelCounters: make(map[*callkernel.Kernel]counters)}
+	config, api := layout.BuildConfig(spec.Name, directory), provider.NewClient(spec.Addresses.Provider, spec.Name)
+	node, err := callkernel.OpenNode(base.WithEnvironment(ctx, base.Environment{WrapInstanceNetwork: s.addFaults}), callkernel.NodeConfig{
+		Name: spec.Name, DataDirectory: layout.InstanceFile(spec.Name, "data"), Directory: directory, TLS: config.TLS,
+		Setup: func(ctx context.Context, k *callkernel.Kernel) error { return platform.SetUpService(ctx, k, api) },
+	})
 	if err != nil {
 		return err
 	}
-	go writeSamples(ctx, k, layer, output)
-	return platform.RunService(ctx, k, spec.Addresses)
+	go func() {
+		for json.NewEncoder(output).Encode(s.takeSample(ctx, node)) == nil {
+			time.Sleep(sampleInterval)
+		}
+	}()
+	return platform.RunNode(ctx, node, spec.Addresses.BookingAPI)
 }
 
-// writeSamples also drains the kernel once the process receives drainSignal.
-func writeSamples(ctx context.Context, k *callkernel.Kernel, layer *netfault.Layer, output io.Writer) {
-	var isDrained atomic.Bool
-	signals := make(chan os.Signal, 1)
-	signal.Notify(signals, drainSignal)
-	go func() {
-		<-signals
-		isDrained.Store(k.Drain(ctx) == nil)
-	}()
-	for ; ; time.Sleep(sampleInterval) {
-		current := sample{IsDrained: isDrained.Load()}
-		stats, err := k.GetStats(ctx)
-		current.IsStarted, current.Counters = stats.Started && stats.Mode == callkernel.ModeActive, counters{
-			Syncs:             int64(stats.Storage.Syncs),
-			Deliveries:        int64(stats.Events[report.EventCallReceived]),
-			Dropped:           layer.GetCounters().Dropped,
-			DuplicatesRefused: int64(stats.Events[report.EventDuplicateRefused]),
-		}
-		if err != nil || json.NewEncoder(output).Encode(current) != nil {
-			return
+// sampler keeps the counts of the kernels that have left the node.
+type sampler struct {
+	seed           uint64
+	kernelCounters map[*callkernel.Kernel]counters
+
+	mutex  sync.Mutex
+	layers []*netfault.Layer
+}
+
+func (s *sampler) addFaults(_ string, network base.Network) base.Network {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	layer := netfault.New(netfault.Options{Seed: s.seed<<8 + uint64(len(s.layers))})
+	layer.SetFaults(netfault.AllPeers, netfault.Outbound, messageFaults)
+	s.layers = append(s.layers, layer)
+	return layer.Wrap(network, base.NewSystemScheduler())
+}
+
+func (s *sampler) takeSample(ctx context.Context, node *callkernel.Node) sample {
+	ctx, cancel := context.WithTimeout(ctx, statsTimeout)
+	defer cancel()
+	nodeStats := node.GetStats()
+	current := sample{
+		IsStarted: len(nodeStats.Replicas) > 0 && !slices.ContainsFunc(nodeStats.Replicas, func(replica callkernel.ReplicaStats) bool {
+			return replica.Leader == ""
+		}),
+		DatabasePaths: make(map[string]string),
+		Counters:      counters{Syncs: int64(nodeStats.Syncs), Takeovers: int64(nodeStats.Takeovers)},
+	}
+	for _, replica := range nodeStats.Replicas {
+		if replica.Running {
+			current.OpenWork += max(replica.DesiredCopies-replica.Copies, 0)
 		}
 	}
+	for _, k := range node.ListKernels() {
+		stats, err := k.GetStats(ctx)
+		if err != nil {
+			continue
+		}
+		current.DatabasePaths[k.Instance().Name] = k.Config().Path
+		current.OpenWork += stats.PendingHooks
+		for _, method := range stats.Methods {
+			current.OpenWork += method.BacklogCalls + method.BoundCalls + method.InDoubtCalls + method.OpenRuns + method.FailingHooks
+		}
+		s.kernelCounters[k] = counters{
+			Syncs:             int64(stats.Storage.Syncs),
+			Deliveries:        int64(stats.Events[report.EventCallReceived]),
+			DuplicatesRefused: int64(stats.Events[report.EventDuplicateRefused]),
+		}
+	}
+	for _, last := range s.kernelCounters {
+		current.Counters.add(last)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, layer := range s.layers {
+		current.Counters.Dropped += layer.GetCounters().Dropped
+	}
+	return current
 }

@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/gulmarfreight/callkernel/examples/freight/audit"
@@ -22,10 +23,12 @@ import (
 const (
 	bookingsPerSecond = 525
 	cancelRate        = 0.25
-	declineRate       = 0.03
-	meanApproval      = 200 * time.Millisecond
-	maxCancelJitter   = 3 * time.Millisecond
-	retryDelay        = 200 * time.Millisecond
+	// resubmissionRate is the share of orders that are sent to two nodes at once.
+	resubmissionRate = 0.1
+	declineRate      = 0.03
+	meanApproval     = 200 * time.Millisecond
+	maxCancelJitter  = 3 * time.Millisecond
+	retryDelay       = 200 * time.Millisecond
 	// maxActiveCustomers bounds the connections.
 	maxActiveCustomers = 4000
 )
@@ -39,13 +42,17 @@ const (
 // cancelStages lists, in order, the stages that a customer can wait for before a cancel.
 var cancelStages = []string{stageCreated, booking.StageTruck, booking.StageDeposit, booking.StageDock, stageFinishing, stageFinished}
 
-// customer places one order through the HTTP API, and repeats each request until it succeeds.
+// customer places one order through the HTTP API, and repeats each request until it succeeds. It sends each
+// request to the next node, as a load balancer does.
 type customer struct {
 	audit.Order
-	url          string
-	startOffset  time.Duration
-	cancelStage  string
-	cancelJitter time.Duration
+	apiAddresses []string
+	// requestCount selects the next of apiAddresses.
+	requestCount  int
+	isResubmitted bool
+	startOffset   time.Duration
+	cancelStage   string
+	cancelJitter  time.Duration
 
 	// status is the latest that the customer has received.
 	status booking.Status
@@ -72,18 +79,27 @@ func planCustomers(seed uint64, duration time.Duration, apiAddresses []string) (
 			request.Card = provider.DeclinedCard
 		}
 		customers = append(customers, &customer{
-			Order:        audit.Order{Request: request, IsCancelled: random.Float64() < cancelRate},
-			url:          "http://" + apiAddresses[random.IntN(len(apiAddresses))] + "/bookings/" + request.ID,
-			startOffset:  offset,
-			cancelStage:  cancelStages[random.IntN(len(cancelStages))],
-			cancelJitter: time.Duration(random.Int64N(int64(maxCancelJitter))),
+			Order:         audit.Order{Request: request, IsCancelled: random.Float64() < cancelRate},
+			apiAddresses:  apiAddresses,
+			requestCount:  random.IntN(len(apiAddresses)),
+			isResubmitted: len(customers)%int(1/resubmissionRate) == 0,
+			startOffset:   offset,
+			cancelStage:   cancelStages[random.IntN(len(cancelStages))],
+			cancelJitter:  time.Duration(random.Int64N(int64(maxCancelJitter))),
 		})
 	}
 	return customers
 }
 
 func (c *customer) placeOrder(ctx context.Context, client *http.Client) {
-	c.sendUntil(ctx, client, http.MethodPut, c.url, func() bool { return true })
+	var submissions sync.WaitGroup
+	defer submissions.Wait()
+	if c.isResubmitted {
+		duplicate := *c
+		c.requestCount++
+		submissions.Go(func() { duplicate.sendUntil(ctx, client, http.MethodPut, "", func() bool { return true }) })
+	}
+	c.sendUntil(ctx, client, http.MethodPut, "", func() bool { return true })
 	if c.IsCancelled {
 		c.watchUntil(ctx, client, c.hasReachedCancelStage)
 		c.cancelledAt = cmp.Or(c.status.Stage, string(c.status.State))
@@ -92,7 +108,7 @@ func (c *customer) placeOrder(ctx context.Context, client *http.Client) {
 			process.Sleep(ctx, c.Request.GetApprovalDelay())
 		}
 		process.Sleep(ctx, c.cancelJitter)
-		c.sendUntil(ctx, client, http.MethodDelete, c.url, func() bool { return true })
+		c.sendUntil(ctx, client, http.MethodDelete, "", func() bool { return true })
 	}
 	c.watchUntil(ctx, client, c.isFinished)
 }
@@ -109,18 +125,20 @@ func (c *customer) hasReachedCancelStage() bool {
 
 func (c *customer) watchUntil(ctx context.Context, client *http.Client, condition func() bool) {
 	if !condition() {
-		c.sendUntil(ctx, client, http.MethodGet, c.url+"/watch", condition)
+		c.sendUntil(ctx, client, http.MethodGet, "/watch", condition)
 	}
 }
 
-// sendUntil repeats a request until ctx ends or a status in its response meets condition.
-func (c *customer) sendUntil(ctx context.Context, client *http.Client, method, url string, condition func() bool) {
-	for c.sendRequest(ctx, client, method, url, condition) != nil && ctx.Err() == nil {
+// sendUntil repeats a request for the booking's URL plus suffix, until ctx ends or a status in its response meets condition.
+func (c *customer) sendUntil(ctx context.Context, client *http.Client, method, suffix string, condition func() bool) {
+	for c.sendRequest(ctx, client, method, suffix, condition) != nil && ctx.Err() == nil {
 		process.Sleep(ctx, rand.N(2*retryDelay))
 	}
 }
 
-func (c *customer) sendRequest(ctx context.Context, client *http.Client, method, url string, condition func() bool) error {
+func (c *customer) sendRequest(ctx context.Context, client *http.Client, method, suffix string, condition func() bool) error {
+	c.requestCount++
+	url := "http://" + c.apiAddresses[c.requestCount%len(c.apiAddresses)] + "/bookings/" + c.Request.ID + suffix
 	var body bytes.Buffer
 	if method == http.MethodPut {
 		if err := json.NewEncoder(&body).Encode(c.Request); err != nil {

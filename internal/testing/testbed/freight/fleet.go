@@ -6,9 +6,10 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
-	"slices"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/gulmarfreight/callkernel/examples/freight/platform"
@@ -19,14 +20,17 @@ import (
 )
 
 const (
-	instancesPerService = 2
-	pollInterval        = 10 * time.Millisecond
+	// minNodesPerService applies with one copy. Otherwise a service has a node for each replica.
+	minNodesPerService = 2
+	pollInterval       = 10 * time.Millisecond
+	// idleConfirmation is how long all nodes must report no work, since their samples are not simultaneous.
+	idleConfirmation = 10 * sampleInterval
 )
 
-// services lists callers before their callees, which is the order of a drain.
+// services starts with the one that serves the HTTP API.
 var services = []string{"booking", "trucks", "payments", "docks"}
 
-// member is an instance or the provider, across its restarts.
+// member is a node or the provider, across its restarts.
 type member struct {
 	spec    childSpec
 	service string
@@ -38,30 +42,39 @@ type member struct {
 // fleet is the platform's processes. One goroutine at a time uses it.
 type fleet struct {
 	group process.Group
-	// members holds the instances in the order of services, and then the provider.
+	// members holds the nodes in the order of services, and then the provider.
 	members      []*member
 	apiAddresses []string
 	releasePorts []func()
-	// slowestStart is the longest time from the launch of an instance until it served calls.
+	// slowestStart is the longest time from the launch of a node until its replicas had a leader.
 	slowestStart time.Duration
+	// databasePaths maps each instance to its file on the node that ran it last.
+	databasePaths map[string]string
 }
 
-func (f *fleet) listInstances() []*member { return f.members[:len(f.members)-1] }
+func (f *fleet) listNodes() []*member { return f.members[:len(f.members)-1] }
 
 // deploy writes the directory and the certificates, and starts every member.
-func (f *fleet) deploy(ctx context.Context, layout deployment.Layout, seed uint64) error {
+func (f *fleet) deploy(ctx context.Context, layout deployment.Layout, seed uint64, replicaCount int) error {
+	f.databasePaths = make(map[string]string)
+	nodesPerService := max(minNodesPerService, replicaCount)
 	var instances []directory.Instance
+	var settings []directory.Service
 	for _, service := range services {
-		for index := range instancesPerService {
+		settings = append(settings, directory.Service{Name: service, Replicas: replicaCount})
+		for index := range nodesPerService {
 			instances = append(instances, directory.Instance{Name: fmt.Sprint(service, "-", index+1), Service: service})
 		}
 	}
-	_, release, err := layout.WriteLocal(instances)
+	instances, release, err := layout.WriteLocal(instances)
 	if err != nil {
 		return err
 	}
 	f.releasePorts = append(f.releasePorts, release)
-	addresses, release, err := loopback.ReserveAddresses(1 + instancesPerService)
+	if err := layout.WriteDirectory(instances, settings); err != nil {
+		return err
+	}
+	addresses, release, err := loopback.ReserveAddresses(1 + nodesPerService)
 	if err != nil {
 		return err
 	}
@@ -73,13 +86,13 @@ func (f *fleet) deploy(ctx context.Context, layout deployment.Layout, seed uint6
 	for index, instance := range append(instances, directory.Instance{Name: providerName, Service: providerName}) {
 		f.members = append(f.members, &member{service: instance.Service, spec: childSpec{
 			Name: instance.Name, Layout: layout, Seed: seed<<32 + uint64(index)<<16,
-			Addresses: platform.Addresses{Provider: addresses[0], BookingAPI: f.apiAddresses[index%instancesPerService]},
+			Addresses: platform.Addresses{Provider: addresses[0], BookingAPI: f.apiAddresses[index%nodesPerService]},
 		}})
 		if err := f.startMember(f.members[index]); err != nil {
 			return err
 		}
 	}
-	return f.waitForSamples(ctx, "start", isStarted, f.listInstances()...)
+	return f.waitUntilIdle(ctx)
 }
 
 func (f *fleet) startMember(m *member) error {
@@ -118,7 +131,7 @@ func (f *fleet) checkProcesses() error {
 }
 
 // restartMember ends the process of m by SIGTERM or SIGKILL, starts another after downtime, and waits
-// until that serves calls.
+// until that has joined its groups.
 func (f *fleet) restartMember(ctx context.Context, m *member, isGraceful bool, downtime time.Duration) error {
 	if err := f.checkProcesses(); err != nil {
 		return err
@@ -133,37 +146,63 @@ func (f *fleet) restartMember(ctx context.Context, m *member, isGraceful bool, d
 	if err := f.startMember(m); err != nil || m.service == providerName {
 		return err
 	}
-	err := f.waitForSamples(ctx, "restart", isStarted, m)
+	err := f.waitUntil(ctx, "the restart of "+m.spec.Name, func() bool { return m.getSample().IsStarted })
 	f.slowestStart = max(f.slowestStart, time.Since(launchTime))
 	return err
 }
 
-// drainAndStop waits for the last compensation, and then shuts every instance down.
+// pauseMember stops the process of m for duration, in which its instances move. Its handlers then continue unaware.
+func (f *fleet) pauseMember(ctx context.Context, m *member, duration time.Duration) error {
+	m.process.Pause()
+	defer m.process.Resume()
+	process.Sleep(ctx, duration)
+	return errors.Join(ctx.Err(), f.checkProcesses())
+}
+
+// drainAndStop waits for the last compensation, and then shuts every node down.
 func (f *fleet) drainAndStop(ctx context.Context) error {
-	for instances := range slices.Chunk(f.listInstances(), instancesPerService) {
-		for _, m := range instances {
-			m.process.SendSignal(drainSignal)
-		}
-		if err := f.waitForSamples(ctx, "drain", func(s *sample) bool { return s.IsDrained }, instances...); err != nil {
-			return err
-		}
+	if err := f.waitUntilIdle(ctx); err != nil {
+		return err
 	}
-	for _, m := range f.listInstances() {
-		if m.process.Terminate(ctx) != nil {
+	for _, m := range f.listNodes() {
+		m.process.SendSignal(syscall.SIGTERM)
+	}
+	defer context.AfterFunc(ctx, f.group.Close)()
+	for _, m := range f.listNodes() {
+		if m.process.Wait() != nil {
 			return m.describeExit()
 		}
 	}
 	return nil
 }
 
-func isStarted(s *sample) bool { return s.IsStarted }
+func (m *member) getSample() *sample { return m.samples[len(m.samples)-1].Load() }
 
-func (f *fleet) waitForSamples(ctx context.Context, event string, matches func(*sample) bool, instances ...*member) error {
-	for _, m := range instances {
-		for ; !matches(m.samples[len(m.samples)-1].Load()); time.Sleep(pollInterval) {
-			if err := errors.Join(context.Cause(ctx), f.checkProcesses()); err != nil {
-				return fmt.Errorf("wait for the %s of %s: %w", event, m.spec.Name, err)
-			}
+// waitUntilIdle waits until every instance runs, with current replicas and without work.
+func (f *fleet) waitUntilIdle(ctx context.Context) error {
+	lastBusy := time.Now()
+	return f.waitUntil(ctx, "idle instances", func() bool {
+		if runningCount, openWork := f.locateInstances(); openWork > 0 || runningCount != len(f.listNodes()) {
+			lastBusy = time.Now()
+		}
+		return time.Since(lastBusy) >= idleConfirmation
+	})
+}
+
+// locateInstances updates databasePaths from the latest samples, and returns their totals.
+func (f *fleet) locateInstances() (runningCount, openWork int) {
+	for _, m := range f.listNodes() {
+		latest := m.getSample()
+		runningCount, openWork = runningCount+len(latest.DatabasePaths), openWork+latest.OpenWork
+		maps.Copy(f.databasePaths, latest.DatabasePaths)
+	}
+	return runningCount, openWork
+}
+
+func (f *fleet) waitUntil(ctx context.Context, description string, condition func() bool) error {
+	for ; !condition(); time.Sleep(pollInterval) {
+		if err := errors.Join(context.Cause(ctx), f.checkProcesses()); err != nil {
+			return fmt.Errorf("wait for %s: %w", description, err)
 		}
 	}
 	return nil

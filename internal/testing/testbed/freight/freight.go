@@ -1,4 +1,4 @@
-// Package freight runs the freight example as separate processes under kills, message faults, a
+// Package freight runs the freight example as separate processes under kills, pauses, message faults, a
 // rolling restart and cancels, and audits its databases.
 package freight
 
@@ -25,6 +25,8 @@ const (
 	finishTimeout = 3 * time.Minute
 	faultInterval = time.Second
 	maxDowntime   = time.Second
+	// pauseDuration outlasts the takeover from a silent node.
+	pauseDuration = 3 * time.Second
 )
 
 // Options configures a run.
@@ -32,6 +34,8 @@ type Options struct {
 	Seed uint64
 	// Duration is the length of the load. Default: 40 seconds, which makes about 21,000 bookings.
 	Duration time.Duration
+	// Replicas is the number of copies of each database.
+	Replicas int
 	// DataDirectory exists and is empty.
 	DataDirectory string
 	Progress      io.Writer
@@ -42,7 +46,7 @@ type run struct {
 	fleet     fleet
 	customers []*customer
 
-	finishedCount, killCount, restartCount atomic.Int64
+	finishedCount, killCount, restartCount, pauseCount atomic.Int64
 }
 
 // Run runs the scenario. The executable must pass the argument after ChildCommand to RunChild.
@@ -53,7 +57,7 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 	defer cancel()
 	r := &run{Options: options}
 	defer r.fleet.close()
-	if err := r.fleet.deploy(ctx, deployment.Layout(options.DataDirectory), options.Seed); err != nil {
+	if err := r.fleet.deploy(ctx, deployment.Layout(options.DataDirectory), options.Seed, options.Replicas); err != nil {
 		return nil, err
 	}
 	r.customers = planCustomers(options.Seed, options.Duration, r.fleet.apiAddresses)
@@ -67,6 +71,8 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 	elapsed := time.Since(start)
 	if err == nil {
 		err = r.fleet.drainAndStop(ctx)
+	} else {
+		r.fleet.locateInstances()
 	}
 	if err != nil && !errors.Is(err, context.DeadlineExceeded) {
 		return nil, err
@@ -95,7 +101,8 @@ func (r *run) applyLoad(ctx context.Context, start time.Time) error {
 }
 
 // injectFaults restarts one process after another, in rounds over all of them. Every third round,
-// from the second, is a rolling restart by SIGTERM. The others use SIGKILL.
+// from the second, is a rolling restart by SIGTERM. The others use SIGKILL. With replicas, each node of payments is
+// paused before its kill, so that its charges race with the OnAbort of its successor.
 func (r *run) injectFaults(ctx context.Context, start time.Time) error {
 	random := rand.New(rand.NewPCG(r.Seed, 2))
 	// A short run still has a round of each kind.
@@ -113,6 +120,12 @@ func (r *run) injectFaults(ctx context.Context, start time.Time) error {
 			hasDurationElapsed := round >= 2 && time.Since(start) >= r.Duration
 			if hasDurationElapsed || (isGraceful && m.service == providerName) {
 				continue
+			}
+			if m.service == "payments" && !isGraceful && r.Replicas > 1 {
+				r.pauseCount.Add(1)
+				if err := r.fleet.pauseMember(ctx, m, time.Duration(scale*float64(pauseDuration))); err != nil {
+					return err
+				}
 			}
 			process.Sleep(ctx, drawDuration(faultInterval))
 			if err := r.fleet.restartMember(ctx, m, isGraceful, drawDuration(maxDowntime)); err != nil {

@@ -28,7 +28,7 @@ func TestMain(m *testing.M) {
 }
 
 func TestShortRunPassesAudit(t *testing.T) {
-	options := Options{Seed: 1, Duration: 3 * time.Second, DataDirectory: t.TempDir(), Progress: t.Output()}
+	options := Options{Seed: 1, Replicas: 3, Duration: 3 * time.Second, DataDirectory: t.TempDir(), Progress: t.Output()}
 	if testing.Short() {
 		options.Duration = 300 * time.Millisecond
 	}
@@ -40,6 +40,7 @@ func TestShortRunPassesAudit(t *testing.T) {
 	for name, count := range map[string]int64{
 		"BookingsConfirmed": result.BookingsConfirmed, "CallsFailed": result.CallsFailed, "CancelsStopped": result.CancelsStopped,
 		"Kills": result.Kills, "GracefulRestarts": result.GracefulRestarts, "MessagesDropped": result.MessagesDropped,
+		"Takeovers": result.Takeovers,
 	} {
 		require.Positive(t, count, name)
 	}

@@ -27,8 +27,11 @@ type Report struct {
 	Bookings          int64 `json:"bookings"`
 	BookingsConfirmed int64 `json:"bookings_confirmed"`
 
-	Kills                    int64   `json:"kills"`
-	GracefulRestarts         int64   `json:"graceful_restarts"`
+	Kills            int64 `json:"kills"`
+	GracefulRestarts int64 `json:"graceful_restarts"`
+	Pauses           int64 `json:"pauses"`
+	// Takeovers counts every time that a node began to run an instance, but the first.
+	Takeovers                int64   `json:"takeovers"`
 	MessagesDropped          int64   `json:"messages_dropped"`
 	DuplicatesRefusedAfterGC int64   `json:"duplicates_refused_after_gc"`
 	RecoverySeconds          float64 `json:"recovery_seconds"`
@@ -49,10 +52,12 @@ func (r *run) buildReport(ctx context.Context, elapsed time.Duration) (*Report, 
 	}
 	totals := r.fleet.sumCounters()
 	result := &Report{
-		Calls:                    report.Calls{CallsOffered: int64(len(r.customers)), CallsCommitted: int64(len(snapshot.Bookings))},
+		Calls:                    report.Calls{Replicas: r.Replicas, CallsOffered: int64(len(r.customers)), CallsCommitted: int64(len(snapshot.Bookings))},
 		Bookings:                 int64(len(snapshot.Bookings)),
 		Kills:                    r.killCount.Load(),
 		GracefulRestarts:         r.restartCount.Load(),
+		Pauses:                   r.pauseCount.Load(),
+		Takeovers:                totals.Takeovers - int64(len(r.fleet.listNodes())),
 		MessagesDropped:          totals.Dropped,
 		DuplicatesRefusedAfterGC: totals.DuplicatesRefused,
 		RecoverySeconds:          r.fleet.slowestStart.Round(time.Millisecond).Seconds(),
@@ -69,6 +74,9 @@ func (r *run) buildReport(ctx context.Context, elapsed time.Duration) (*Report, 
 			c.duration -= c.Request.GetApprovalDelay()
 		}
 		overhead.Record(c.duration)
+		if c.status.State != "" && stored.State == "" {
+			result.CommitsLost++
+		}
 		if c.isFinished() && c.status != stored.Status {
 			violations = append(violations, fmt.Sprintf("booking %s is stored as %+v, but its customer last saw %+v", c.Request.ID, stored.Status, c.status))
 		}
@@ -86,7 +94,11 @@ func (r *run) buildReport(ctx context.Context, elapsed time.Duration) (*Report, 
 func (f *fleet) readDatabases(ctx context.Context) (*audit.Snapshot, error) {
 	snapshot := audit.NewSnapshot()
 	for _, m := range f.members {
-		database, err := sql.Open("sqlite", m.spec.Layout.DatabaseFile(m.spec.Name))
+		path := f.databasePaths[m.spec.Name]
+		if m.service == providerName {
+			path = m.spec.Layout.DatabaseFile(providerName)
+		}
+		database, err := sql.Open("sqlite", path)
 		if err == nil {
 			err = errors.Join(snapshot.ReadDatabase(ctx, m.service, database), database.Close())
 		}
@@ -124,8 +136,8 @@ func (r *Report) countBooking(c *customer, stored booking.Booking) {
 func (r *Report) WriteText(output io.Writer) {
 	fmt.Fprintf(output, "bookings    %d, of which %d confirmed; below, a call is a booking with all of its children\n", r.Bookings, r.BookingsConfirmed)
 	r.Calls.WriteText(output)
-	fmt.Fprintf(output, "faults      %d kills, %d graceful restarts, %d messages dropped; slowest start %.2f s\n",
-		r.Kills, r.GracefulRestarts, r.MessagesDropped, r.RecoverySeconds)
+	fmt.Fprintf(output, "faults      %d kills, %d graceful restarts, %d pauses, %d takeovers, %d messages dropped; slowest start %.2f s\n",
+		r.Kills, r.GracefulRestarts, r.Pauses, r.Takeovers, r.MessagesDropped, r.RecoverySeconds)
 	fmt.Fprintf(output, "cancels     %d stopped, %d already finished\n", r.CancelsStopped, r.CancelsAlreadyFinished)
 	for _, stage := range slices.Sorted(maps.Keys(r.CancelsByStage)) {
 		fmt.Fprintf(output, "            %6d when %s\n", r.CancelsByStage[stage], stage)
