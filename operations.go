@@ -112,7 +112,7 @@ func (k *Kernel) checkResolvedResponse(ctx context.Context, id CallID, response 
 	return err
 }
 
-// RetryHooks runs every failing or suspended hook again without waiting for its backoff.
+// RetryHooks runs every failing hook and suspended run again without waiting for its backoff.
 func (k *Kernel) RetryHooks(ctx context.Context) error {
 	return k.engine.Apply(ctx, (*protocol.Machine).RetryHooks)
 }

@@ -22,7 +22,7 @@ func newHooksCommand(c *cli) *cobra.Command {
 	registerLimitFlag(list, &limit)
 	return newGroupCommand("hooks", "List or retry failing hooks", list, &cobra.Command{
 		Use:   "retry",
-		Short: "Run every failing or suspended hook again now",
+		Short: "Run every failing hook and suspended run again now",
 		Args:  cobra.NoArgs,
 		RunE:  c.runChange(retryHooks),
 	})

@@ -28,7 +28,7 @@ type Meta struct {
 	Running bool
 	// UncleanExits counts the consecutive processes that died soon after Start.
 	UncleanExits int
-	// InQuietPeriod says that no function that is suspected of killing the process is running.
+	// InQuietPeriod says that no function that may kill the process is running.
 	InQuietPeriod bool
 	// FunctionStoppedAt is when such a function was last stopped, or 0 after a crash in a quiet period.
 	FunctionStoppedAt base.WallTime
