@@ -13,7 +13,7 @@ type Creation int
 
 const (
 	// CreateEmpty forms a group with an empty database. An empty disk does not show whether this is the first start,
-	// so every node that should have a replica, and all but one of the other candidates, must first say that they
+	// so all candidates but one, and at least as many as the group has replicas, must first say that they
 	// have none. The group commits nothing until it has all its voters, and until then another attempt can replace it.
 	CreateEmpty Creation = iota + 1
 	// AdoptDatabase forms a group of one from a database that was never replicated, unless a node that can be
@@ -45,21 +45,22 @@ func (g *group) canFormGroup() bool {
 	if g.creation == 0 || c == nil {
 		return false
 	}
-	// An existing group has two voters beside this node, so one of the other candidates may be silent.
-	silentCount := 0
+	answeredCount, silentCount, isPreferredSilent := 1, 0, false
 	for _, name := range g.listKnownNodes(&c.configuration) {
-		received, index := g.getReply(name), slices.Index(placement.Nodes, name)
-		if received != nil && !g.permitsFormation(&received.Configuration) {
+		switch received, index := g.getReply(name), slices.Index(placement.Nodes, name); {
+		case received != nil && !g.permitsFormation(&received.Configuration):
 			return false
-		}
-		if received == nil && g.creation == CreateEmpty && index >= 0 {
-			if silentCount++; silentCount > 1 || index < placement.ReplicaCount {
-				return false
-			}
+		case index < 0:
+		case received != nil:
+			answeredCount++
+		default:
+			silentCount, isPreferredSilent = silentCount+1, isPreferredSilent || index < placement.ReplicaCount
 		}
 	}
-	return g.permitsFormation(&c.configuration) && g.hasAskedReachableNodes() &&
-		(g.creation == AdoptDatabase || len(placement.Nodes) >= placement.ReplicaCount)
+	// An existing group has two replicas beside this node's, so one candidate may be silent if a spare one answers.
+	hasEnoughAnswers := answeredCount >= placement.ReplicaCount && silentCount <= 1 &&
+		(!isPreferredSilent || g.node.clock-c.startedAt > 2*g.node.limits.ElectionTimeout)
+	return g.permitsFormation(&c.configuration) && g.hasAskedReachableNodes() && (g.creation == AdoptDatabase || hasEnoughAnswers)
 }
 
 // permitsFormation reports whether no commit is lost if a new group replaces the one with configuration c.

@@ -37,7 +37,11 @@ func (l *leadership) isAvailable(node string) bool {
 	if f := l.findFollower(node); f != nil {
 		return n.clock-f.respondedAt < n.limits.DemotionTimeout
 	}
-	return node == n.options.Name || n.clock-n.getPeer(node).heardAt < n.limits.DemotionTimeout
+	timeout := n.limits.DemotionTimeout
+	if l.Configuration.IsForming {
+		timeout = 2 * n.limits.ElectionTimeout
+	}
+	return node == n.options.Name || n.clock-n.getPeer(node).heardAt < timeout
 }
 
 // listDesiredNodes returns the nodes that should vote, and the candidates up to the last of them. Those include

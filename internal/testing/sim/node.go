@@ -22,6 +22,8 @@ type node struct {
 	omitsHandlers bool
 	// releases has the changes that deploys have made to the handlers. That of Build n is at index n-2.
 	releases []workload.Release
+	// isReplicated says that the database is a replica.
+	isReplicated bool
 	// isLeaving stops the node's load, for a scale-in.
 	isLeaving bool
 	// onAvailable, if set, is called when the kernel of a process first allows transactions.

@@ -7,6 +7,7 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/database"
 	"github.com/gulmarfreight/callkernel/internal/testing/checker"
+	"github.com/gulmarfreight/callkernel/internal/testing/sim/cluster"
 	"github.com/gulmarfreight/callkernel/internal/testing/workload"
 )
 
@@ -79,7 +80,12 @@ func (s *simulation) readRows(db *database.DB, recorder checker.Recorder) error 
 
 // inspectDatabase passes a copy of the node's database to inspect.
 func (n *node) inspectDatabase(inspect func(*database.DB) error) error {
-	if err := n.Cluster.InspectSnapshot(n.Disk.TakeSnapshot(), inspect); err != nil {
+	files := n.Disk.TakeSnapshot()
+	inspectFiles := func() error { return n.Cluster.InspectSnapshot(files, inspect) }
+	if n.isReplicated {
+		inspectFiles = func() error { return n.Cluster.InspectReplica(files, cluster.DatabasePath, inspect) }
+	}
+	if err := inspectFiles(); err != nil {
 		return fmt.Errorf("database of %s: %w", n.Name, err)
 	}
 	return nil

@@ -28,6 +28,7 @@ const DefaultScenario = "faults"
 var scenarios = []*Scenario{
 	&faultsScenario,
 	&lostDisksScenario,
+	&lostMachinesScenario,
 	&groupsScenario,
 	&waitCyclesScenario,
 	&deploysScenario,

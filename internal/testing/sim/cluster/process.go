@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/gulmarfreight/callkernel"
@@ -71,7 +72,7 @@ func (p *Process) runMain() {
 	case !p.IsAlive(): // The error of a killed process has no meaning.
 	case err == nil:
 		instance.Tracef("process exits")
-	case instance.Disk.ErrorCount > diskErrorCount && isDiskError:
+	case instance.Disk.ErrorCount > diskErrorCount && isDiskError, slices.Contains(instance.allowedExitCodes, code):
 		instance.Tracef("process exits: %v", err)
 	case code == base.CodeFenced && instance.HandleFence != nil:
 		instance.Tracef("process exits: %v", err)

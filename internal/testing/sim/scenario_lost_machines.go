@@ -1,0 +1,249 @@
+package sim
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/gulmarfreight/callkernel"
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/database"
+	"github.com/gulmarfreight/callkernel/internal/testing/checker"
+	"github.com/gulmarfreight/callkernel/internal/testing/sim/cluster"
+	"github.com/gulmarfreight/callkernel/internal/testing/sim/world"
+	"github.com/gulmarfreight/callkernel/internal/testing/workload"
+)
+
+// lostMachinesScenario destroys, rolls back, clones and damages the machines of a replicated service, under load and
+// all other faults. The checker is told of no loss, so it excuses nothing, and a fence fails the run. An operator acts
+// only after a double fault.
+var lostMachinesScenario = Scenario{
+	Name: "lost-machines",
+	run:  runLostMachinesScenario,
+	requiredCounters: []string{
+		"machine_destroyed", "machine_rolled_back", "machine_rolled_back_in_partition", "machine_cloned", "machine_damaged",
+		"machines_lost_majority", "machines_double_fault", "forced_continuations",
+	},
+}
+
+// restorationTimeout is the virtual time in which a service without faults must have all its copies.
+const restorationTimeout = 2 * time.Minute
+
+// replicatedService is the service whose machines a run loses.
+type replicatedService struct {
+	*simulation
+	members []*node
+	mix     workload.Mix
+	// hasDoubleFault says that a member restarted while another one had lost its log.
+	hasDoubleFault bool
+	// confirmedProcesses ran when the service last had all its copies, and restorationCount counts those times.
+	confirmedProcesses []*cluster.Process
+	restorationCount   int
+}
+
+func runLostMachinesScenario(s *simulation) error {
+	random := s.Random()
+	service, err := s.drawReplicatedService()
+	if err != nil {
+		return err
+	}
+	s.Start()
+	if err := s.WaitUntil(restorationTimeout, service.checkCopies); err != nil {
+		return fmt.Errorf("liveness: %w", err)
+	}
+	duration := world.DrawLogUniform(random, 2*time.Second, 16*time.Second)
+	if err := s.scheduleLoad(service.mix, world.DrawLogUniform(random, 8, 63), duration); err != nil {
+		return err
+	}
+	injector := cluster.NewInjector(s.Cluster, cluster.ListFaults(maxClockStep), duration)
+	if random.IntN(4) > 0 {
+		injector = s.scheduleFaults(duration)
+	}
+	s.scheduleAction(duration, func() error {
+		healNodes(injector, s.nodes)
+		return nil
+	})
+	end := s.Elapsed() + duration
+	for lossCount := 0; lossCount == 0 || s.Elapsed() < end && lossCount < 4; lossCount++ {
+		s.Sleep(s.drawOffset(duration / 3))
+		if err := service.loseMachine(); err != nil {
+			return err
+		}
+	}
+	s.Sleep(end - s.Elapsed())
+	return service.checkFinalState()
+}
+
+func (s *simulation) drawReplicatedService() (service *replicatedService, err error) {
+	random := s.Random()
+	if err := s.drawCluster(); err != nil {
+		return nil, err
+	}
+	s.limits.Replication = drawReplicationLimits(random)
+	s.Tracef(world.TopicFault, "all", "replication limits %+v", s.limits.Replication)
+	name, replicaCount := s.drawNode().Service, world.DrawElement(random, 3, 3, 3, 3, 3, 5)
+	for count := max(replicaCount, world.DrawElement(random, 3, 3, 4)); len(s.listNodes(name)) < count; {
+		s.addNode(name).Disk.SyncLatency = s.drawLatency(100*time.Microsecond, 20*time.Millisecond)
+	}
+	s.Services = []callkernel.Service{{Name: name, Replicas: replicaCount}}
+	service = &replicatedService{simulation: s, members: s.listNodes(name), mix: workload.DrawMix(random)}
+	for _, member := range service.members {
+		member.isReplicated = true
+	}
+	s.appConfig.GetOwner, err = workload.NewOwnerLookup(s.ListEntries())
+	return service, err
+}
+
+func drawReplicationLimits(random *rand.Rand) base.ReplicationLimits {
+	limits := base.NewDefaultLimits().Replication
+	limits.DemotionTimeout = world.DrawElement(random, 4*time.Second, limits.DemotionTimeout)
+	limits.BatchBytes = world.DrawElement(random, 0, 4<<10, limits.BatchBytes)
+	limits.ChunkBytes = world.DrawElement(random, 4<<10, 16<<10, limits.ChunkBytes)
+	limits.RetainedBytes = world.DrawElement(random, 64<<10, 1<<20, limits.RetainedBytes)
+	limits.RotationBytes = world.DrawElement(random, 8<<10, 64<<10)
+	limits.VerifyInterval = 4 * time.Second
+	return limits
+}
+
+func (n *node) listReplicas() ([]callkernel.ReplicaStats, error) {
+	if n.Process == nil || n.Process.Kernel == nil {
+		return nil, fmt.Errorf("%s has no kernel", n.Name)
+	}
+	stats, err := n.Process.Kernel.GetStats(n.Process.Context())
+	return stats.Node.Replicas, err
+}
+
+// checkCopies returns nil if each member runs its instance, and all its replicas are current.
+func (r *replicatedService) checkCopies() error {
+	processes, terms, copyCounts := r.listProcesses(), map[string]uint64{}, map[string]int{}
+	for _, member := range r.members {
+		replicas, err := member.listReplicas()
+		if err = cmp.Or(member.CheckServing(), err); err != nil {
+			return errors.Join(err, r.describeProblems())
+		}
+		for _, replica := range replicas {
+			isOwn := replica.Instance == member.Name
+			terms[replica.Instance] = cmp.Or(terms[replica.Instance], replica.Term)
+			if replica.Problem != "" || replica.Term != terms[replica.Instance] || isOwn && (replica.Leader != member.Name || !replica.Running) {
+				return fmt.Errorf("the replica of %s on %s is not current: %+v", replica.Instance, member.Name, replica)
+			}
+			copyCounts[replica.Instance]++
+		}
+	}
+	for _, member := range r.members {
+		if copyCounts[member.Name] != r.Services[0].Replicas {
+			return fmt.Errorf("%s has %d replicas", member.Name, copyCounts[member.Name])
+		}
+	}
+	if !slices.Equal(processes, r.listProcesses()) {
+		return errors.New("a process has exited")
+	}
+	return nil
+}
+
+func (r *replicatedService) describeProblems() (err error) {
+	for _, member := range r.members {
+		replicas, _ := member.listReplicas() // A member without a kernel has nothing to add.
+		for _, replica := range replicas {
+			if replica.Problem != "" {
+				err = errors.Join(err, fmt.Errorf("%s on %s: %s", replica.Instance, member.Name, replica.Problem))
+			}
+		}
+	}
+	return err
+}
+
+func (r *replicatedService) listProcesses() (processes []*cluster.Process) {
+	for _, member := range r.members {
+		processes = append(processes, member.Process)
+	}
+	return processes
+}
+
+// waitForCopies returns once the service has all its copies. It calls an operator only after a double fault.
+func (r *replicatedService) waitForCopies() error {
+	if r.WaitUntil(time.Minute, r.checkCopies) != nil && r.hasDoubleFault {
+		if err := r.forceContinuations(); err != nil {
+			return err
+		}
+	}
+	if err := r.WaitUntil(restorationTimeout, r.checkCopies); err != nil {
+		return fmt.Errorf("liveness: %w", err)
+	}
+	r.hasDoubleFault, r.confirmedProcesses = false, r.listProcesses()
+	r.restorationCount++
+	return nil
+}
+
+// forceContinuations continues each instance that has no leader from its best replica.
+func (r *replicatedService) forceContinuations() error {
+	for _, home := range r.members {
+		var best *node
+		var bestEnd []uint64
+		hasLeader := false
+		for _, holder := range r.members {
+			replicas, _ := holder.listReplicas() // The operator sees only the nodes that answer.
+			for _, replica := range replicas {
+				if end := []uint64{replica.LastTerm, replica.LastIndex}; replica.Instance == home.Name {
+					if hasLeader = hasLeader || replica.Leader != ""; replica.HasData && slices.Compare(end, bestEnd) > 0 {
+						best, bestEnd = holder, end
+					}
+				}
+			}
+		}
+		if hasLeader || best == nil {
+			continue
+		}
+		r.Counters["forced_continuations"]++
+		best.Tracef("an operator continues %s from here", home.Name)
+		home.AllowExit(base.CodeMoved)
+		if err := best.Process.Kernel.ForceInstance(best.Process.Context(), home.Name); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkFinalState also cuts the power of all machines at once, and compares each follower's rows with its leader's.
+func (r *replicatedService) checkFinalState() error {
+	cutPower := func() error {
+		for _, member := range r.nodes {
+			member.Kill()
+			member.Disk.LosePower()
+		}
+		return nil
+	}
+	for _, step := range []func() error{r.waitForCopies, r.checkFullLiveness, cutPower, r.waitForCopies, r.checkFullLiveness} {
+		if err := step(); err != nil {
+			return err
+		}
+	}
+	r.Sleep(time.Second) // The followers apply the last commits.
+	return cmp.Or(r.checkHistory(checker.Options{}, checkIntegrity), r.checkFollowerRows())
+}
+
+func (r *replicatedService) checkFollowerRows() error {
+	for _, home := range r.members {
+		var expected checker.History
+		if err := home.inspectDatabase(func(db *database.DB) error { return r.readRows(db, &expected) }); err != nil {
+			return err
+		}
+		for _, holder := range r.members {
+			files, path := holder.Disk.TakeSnapshot(), cluster.DatabasePath+".replicas/"+home.Name+".db"
+			if files[path] == nil {
+				continue
+			}
+			var actual checker.History
+			if err := r.InspectReplica(files, path, func(db *database.DB) error { return cmp.Or(checkIntegrity(db), r.readRows(db, &actual)) }); err != nil {
+				return fmt.Errorf("replica of %s on %s: %w", home.Name, holder.Name, err)
+			}
+			if fmt.Sprint(actual) != fmt.Sprint(expected) {
+				return fmt.Errorf("the %d rows of %s on %s differ from its own %d", len(actual), home.Name, holder.Name, len(expected))
+			}
+		}
+	}
+	return nil
+}
