@@ -45,7 +45,7 @@ func (m *Machine) addRun(record *record.RunRecord) *run {
 	r := new(run)
 	r.RunRecord, r.channel = *record, m.getChannel(record.Channel)
 	target := m.methods[r.Method]
-	if !m.started {
+	if !m.started.Get() {
 		target = m.getMethod(r.Method)
 	} else if target == nil {
 		target = newMethod(r.Method) // Not listed, so that a peer cannot grow m.methods.

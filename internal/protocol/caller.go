@@ -152,7 +152,7 @@ func (m *Machine) finishCall(c *call, state base.State, response []byte, callErr
 		c.ResultPending = state == base.StateDone
 	} else {
 		// Before Start, the hook may yet be registered.
-		c.ResultPending = !m.started || c.task.method.has(ResultHook)
+		c.ResultPending = !m.started.Get() || c.task.method.has(ResultHook)
 		m.transaction.finishedCalls.push(c)
 	}
 	m.updateTimerEntry(c)

@@ -55,14 +55,14 @@ func (m *Machine) updateTimerEntry(c *call) {
 	c.TimerKey = int64(due)
 	if due != 0 {
 		m.storage.AddEntry(record.TimerIndex, record.Entry{Key: c.TimerKey, Call: c.ID.Counter})
-		m.nextDueAt = base.PickEarliest(m.nextDueAt, due)
+		m.nextDueAt.Set(&m.transaction.undo, base.PickEarliest(m.nextDueAt.Get(), due))
 	}
 }
 
 // wakeDueCalls handles the due entries of TimerIndex. It takes only as many as the hooks keep up
 // with, so that timers that fall due together stay on disk until their turn.
 func (m *Machine) wakeDueCalls() {
-	if m.nextDueAt == 0 || m.nextDueAt > m.now.Wall {
+	if m.nextDueAt.Get() == 0 || m.nextDueAt.Get() > m.now.Wall {
 		return
 	}
 	limit := max(m.limits.BatchSize/2, 1) - m.scheduler.CountQueued(scheduler.Timer)
@@ -78,13 +78,12 @@ func (m *Machine) wakeDueCalls() {
 			m.dispatchCall(c)
 		}
 	}
-	restoreOnRollback(m, &m.nextDueAt)
-	m.loadNextDueTime()
+	m.nextDueAt.Set(&m.transaction.undo, m.readNextDueTime())
 }
 
-func (m *Machine) loadNextDueTime() {
-	m.nextDueAt = 0
+func (m *Machine) readNextDueTime() base.WallTime {
 	if entries := m.storage.ListEntries(record.TimerIndex, record.Entry{}, math.MaxInt64, 1); len(entries) > 0 {
-		m.nextDueAt = base.WallTime(entries[0].Key)
+		return base.WallTime(entries[0].Key)
 	}
+	return 0
 }

@@ -41,7 +41,7 @@ func (d *sessionDrain) acceptsDependencies() bool { return d.hasReceivedNotice &
 
 // isInFirstDrainPhase reports whether this instance drains, but still accepts what the peer binds on s.
 func (m *Machine) isInFirstDrainPhase(s *session) bool {
-	return m.needsDrainAck(s.peer) && !s.hasSentDrain && m.started && !m.stopping
+	return m.needsDrainAck(s.peer) && !s.hasSentDrain && m.started.Get() && !m.stopping
 }
 
 var errDrainCancelled = errors.New("the drain was cancelled")
@@ -134,9 +134,8 @@ func (m *Machine) checkWorkFinished() error {
 		}
 		return base.Errorf(base.CodeDraining, "open runs: %d; open calls and hooks: %d", m.countRuns(), callCount)
 	}
-	m.loadNextDueTime()
-	if m.nextDueAt != 0 {
-		return base.Errorf(base.CodeDraining, "a timer or delayed call is due at %s", m.nextDueAt.Time().Format(time.RFC3339))
+	if dueAt := m.readNextDueTime(); dueAt != 0 {
+		return base.Errorf(base.CodeDraining, "a timer or delayed call is due at %s", dueAt.Time().Format(time.RFC3339))
 	}
 	return nil
 }

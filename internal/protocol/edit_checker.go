@@ -171,8 +171,8 @@ func (k *EditChecker) checkStoredIndexes(backlog []record.BacklogCount) error {
 		return fmt.Errorf("the backlog has the counts %v in memory and %v in storage", counts, backlog)
 	}
 	for _, first := range m.storage.ListEntries(record.TimerIndex, record.Entry{}, math.MaxInt64, 1) {
-		if m.nextDueAt == 0 || int64(m.nextDueAt) > first.Key {
-			return fmt.Errorf("nextDueAt is %d, but call %d is due at %d", m.nextDueAt, first.Call, first.Key)
+		if m.nextDueAt.Get() == 0 || int64(m.nextDueAt.Get()) > first.Key {
+			return fmt.Errorf("nextDueAt is %d, but call %d is due at %d", m.nextDueAt.Get(), first.Call, first.Key)
 		}
 	}
 	return nil

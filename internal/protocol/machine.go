@@ -75,7 +75,7 @@ type Machine struct {
 	meta     record.Meta
 	position base.Position // the last synced commit
 	lastID   base.RecordID // never rolled back, so an epoch issues no id twice
-	started  bool
+	started  undo.Value[bool]
 	stopping bool
 	// cancelToken is the token that the next cancel request may reuse, or NoCancelToken.
 	cancelToken uint64
@@ -91,7 +91,7 @@ type Machine struct {
 	outputs     outputs
 	timers      timerHeap
 	// nextDueAt is at most the lowest key of TimerIndex, and 0 only if that is empty.
-	nextDueAt base.WallTime
+	nextDueAt undo.Value[base.WallTime]
 	backlog   backlog
 	// rankings and creditLimits follow the directory.
 	rankings     routing.Rankings
@@ -145,7 +145,7 @@ func New(options Options, snapshot record.Snapshot, now base.Instant) *Machine {
 	}
 	m.SetDirectory(options.Directory)
 	m.loadBacklog(snapshot.Backlog)
-	m.loadNextDueTime()
+	m.nextDueAt = undo.NewValue(m.readNextDueTime())
 	m.loadEvictedCounts(snapshot.Evicted)
 	if options.Recovery != nil {
 		m.startRecovery(*options.Recovery)
@@ -180,8 +180,7 @@ func (m *Machine) SetDirectory(snapshot *directory.Snapshot) {
 
 // Start lets the machine send, accept and run calls. No registration may follow.
 func (m *Machine) Start() {
-	m.started = true
-	m.onRollback(func() { m.started = false })
+	m.started.Set(&m.transaction.undo, true)
 	m.accountForLastExit()
 	m.resumeSuspendedTasks()
 }
@@ -204,7 +203,7 @@ func (m *Machine) FinishShutdown() {
 	for _, s := range m.listSessions() {
 		m.scheduleFlush(s)
 	}
-	if m.started {
+	if m.started.Get() {
 		meta := m.editMeta()
 		meta.Running, meta.UncleanExits = false, 0
 	}
@@ -243,7 +242,7 @@ func (m *Machine) GetWakeTime() time.Duration {
 	if m.backlog.needsBinding || m.scheduler.HasReadyTask() {
 		return m.now.Monotonic
 	}
-	due := base.PickEarliest(m.nextDueAt, m.getEvictedWakeTime())
+	due := base.PickEarliest(m.nextDueAt.Get(), m.getEvictedWakeTime())
 	if due = base.PickEarliest(due, m.storage.GetMaintenanceTime()); due != 0 {
 		wakeAt = base.PickEarliest(wakeAt, m.now.Monotonic+min(m.getDelayUntil(due), wallClockRecheck))
 	}

@@ -18,7 +18,7 @@ func (m *Machine) IsCopy() bool { return m.fencing.IsCopy() }
 func (m *Machine) isFenced() bool { return m.fencing.GetFenceReason() != "" }
 
 // canExecute reports whether handlers, hooks and durable timers may run.
-func (m *Machine) canExecute() bool { return m.started && m.allowsTransactions() }
+func (m *Machine) canExecute() bool { return m.started.Get() && m.allowsTransactions() }
 
 func (m *Machine) allowsTransactions() bool {
 	mode := m.GetMode()
@@ -27,8 +27,8 @@ func (m *Machine) allowsTransactions() bool {
 
 // isReady reports whether sessions may be established.
 func (m *Machine) isReady() bool {
-	isCatchingUp := m.recovery != nil && m.recovery.isCatchingUp && m.meta.Fence == ""
-	return (m.started || isCatchingUp) && m.GetMode() == base.ModeActive
+	isCatchingUp := m.recovery != nil && m.recovery.isCatchingUp.Get() && m.meta.Fence == ""
+	return (m.started.Get() || isCatchingUp) && m.GetMode() == base.ModeActive
 }
 
 // CheckAvailable returns an error unless the application may read and write the database.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/protocol/undo"
 	"github.com/gulmarfreight/callkernel/internal/record"
 	"github.com/gulmarfreight/callkernel/internal/wire"
 )
@@ -29,10 +30,10 @@ type recovery struct {
 	base.RecoverOptions
 	scans map[string]*peerScan
 	// reason is why the instance took a new incarnation.
-	reason string
+	reason undo.Value[string]
 	// knownIncarnations are those of this instance that peers have stored.
 	knownIncarnations []base.Incarnation
-	isCatchingUp      bool
+	isCatchingUp      undo.Value[bool]
 	// timeoutTimer ends a phase in which no peer has made progress for Timeout.
 	timeoutTimer, scanTimer timer
 	findings                [findingCount]map[findingKey]base.RecoveryEntry
@@ -42,8 +43,8 @@ type recovery struct {
 // peerScan is the progress of a recovery with one peer.
 type peerScan struct {
 	peer                  *peer
-	hasAnswered, isListed bool
-	after                 base.RecordID
+	hasAnswered, isListed undo.Value[bool]
+	after                 undo.Value[base.RecordID]
 	resendAt              time.Duration
 	timeouts              int
 }
@@ -69,7 +70,7 @@ func (m *Machine) findScan(p *peer) *peerScan {
 		return nil
 	}
 	scan := m.recovery.scans[p.name]
-	if scan == nil || scan.isListed {
+	if scan == nil || scan.isListed.Get() {
 		return nil
 	}
 	return scan
@@ -77,9 +78,8 @@ func (m *Machine) findScan(p *peer) *peerScan {
 
 func (m *Machine) noteRecoveryHello(p *peer, hello *wire.Hello) {
 	m.recovery.knownIncarnations = append(append(m.recovery.knownIncarnations, hello.Retired...), hello.SeenIncarnation)
-	if scan := m.recovery.scans[p.name]; scan != nil && !scan.hasAnswered {
-		restoreOnRollback(m, &scan.hasAnswered)
-		scan.hasAnswered = true
+	if scan := m.recovery.scans[p.name]; scan != nil && !scan.hasAnswered.Get() {
+		scan.hasAnswered.Set(&m.transaction.undo, true)
 		m.RestartRecoveryTimeout()
 	}
 }
@@ -87,14 +87,14 @@ func (m *Machine) noteRecoveryHello(p *peer, hello *wire.Hello) {
 // CheckRecoveryPhase returns an error while the current phase waits for a peer.
 func (m *Machine) CheckRecoveryPhase() error {
 	state := m.recovery
-	mustRestartCatchUp := state.isCatchingUp && m.meta.Fence != ""
+	mustRestartCatchUp := state.isCatchingUp.Get() && m.meta.Fence != ""
 	if !state.timeoutTimer.isArmed() || mustRestartCatchUp {
 		return nil
 	}
 	var awaited []string
 	for _, scan := range listByKey(state.scans) {
 		// Phase 2 does not wait again for a peer that phase 1 gave up on.
-		if m.findScan(scan.peer) != nil && scan.hasAnswered == state.isCatchingUp {
+		if m.findScan(scan.peer) != nil && scan.hasAnswered.Get() == state.isCatchingUp.Get() {
 			awaited = append(awaited, scan.peer.name)
 		}
 	}
@@ -107,19 +107,24 @@ func (m *Machine) CheckRecoveryPhase() error {
 // StartCatchUp begins phase 2, with a new incarnation unless the database can be trusted.
 func (m *Machine) StartCatchUp() error {
 	state := m.recovery
-	restoreOnRollback(m, &state.reason)
-	restoreOnRollback(m, &state.isCatchingUp)
 	m.loadLocalOutcomes()
 	if cause := m.findLossCause(); cause != "" {
 		m.replaceIncarnation(state.knownIncarnations)
-		state.reason = cmp.Or(state.reason, cause)
+		state.reason.Set(&m.transaction.undo, cmp.Or(state.reason.Get(), cause))
 	}
-	state.isCatchingUp = true
+	state.isCatchingUp.Set(&m.transaction.undo, true)
 	for _, scan := range state.scans {
-		*scan = peerScan{peer: scan.peer, hasAnswered: scan.hasAnswered}
+		m.moveScan(scan, 0, false)
+		scan.resendAt = 0
 	}
 	m.sendRecordQueries()
 	return nil
+}
+
+func (m *Machine) moveScan(scan *peerScan, after base.RecordID, isListed bool) {
+	scan.after.Set(&m.transaction.undo, after)
+	scan.isListed.Set(&m.transaction.undo, isListed)
+	scan.timeouts = 0
 }
 
 // findLossCause returns why the database needs a new incarnation, or "".
@@ -131,7 +136,7 @@ func (m *Machine) findLossCause() string {
 		return m.meta.Fence
 	case m.fencing.IsCopy() && len(silent) > 0:
 		return fmt.Sprintf("the database is a copy that %s did not confirm", base.DescribePeers(silent))
-	case state.Force && state.reason == "":
+	case state.Force && state.reason.Get() == "":
 		return "the operator declared that commits were lost"
 	}
 	return ""
@@ -140,7 +145,7 @@ func (m *Machine) findLossCause() string {
 func (m *Machine) sendRecordQueries() {
 	for _, scan := range listByKey(m.recovery.scans) {
 		// The late results come first, so that the peer lists the calls that they settle as final.
-		if !scan.isListed && scan.peer.session != nil && scan.resendAt <= m.now.Monotonic && !scan.peer.hasLateResults() {
+		if !scan.isListed.Get() && scan.peer.session != nil && scan.resendAt <= m.now.Monotonic && !scan.peer.hasLateResults() {
 			scan.timeouts++
 			m.sendRecordQuery(scan.peer.session, scan)
 		}
@@ -161,12 +166,12 @@ func (p *peer) hasLateResults() bool {
 
 func (m *Machine) sendRecordQuery(s *session, scan *peerScan) {
 	scan.resendAt = m.now.Monotonic + m.getResendTimeout(s, scan.timeouts, 0)
-	m.sendAfterCommit(s, &wire.RecordQuery{After: scan.after})
+	m.sendAfterCommit(s, &wire.RecordQuery{After: scan.after.Get()})
 }
 
 func (m *Machine) receiveRecordPage(s *session, page *wire.RecordPage) {
 	scan := m.findScan(s.peer)
-	if scan == nil || !m.recovery.isCatchingUp || page.After != scan.after {
+	if scan == nil || !m.recovery.isCatchingUp.Get() || page.After != scan.after.Get() {
 		return
 	}
 	for index := range page.Runs {
@@ -183,10 +188,9 @@ func (m *Machine) receiveRecordPage(s *session, page *wire.RecordPage) {
 			m.addFinding(findingLostEffect, entry)
 		}
 	}
-	restoreOnRollback(m, scan)
 	m.RestartRecoveryTimeout()
-	scan.after, scan.isListed, scan.timeouts = page.Next, page.Next == 0, 0
-	if !scan.isListed {
+	m.moveScan(scan, page.Next, page.Next == 0)
+	if !scan.isListed.Get() {
 		m.sendRecordQuery(s, scan)
 	}
 }

@@ -67,7 +67,7 @@ func (m *Machine) BuildRecoveryReport() (report base.RecoveryReport, isFinal boo
 	}
 	m.findExtraEffects()
 	report = base.RecoveryReport{
-		Instance: m.self.Name, Incarnation: m.meta.Incarnation.String(), Reason: state.reason,
+		Instance: m.self.Name, Incarnation: m.meta.Incarnation.String(), Reason: state.reason.Get(),
 		Recovered: state.listFindings(findingRecovered), LostEffects: state.listFindings(findingLostEffect),
 		LostCalls: state.listFindings(findingLostCall), AbandonedRuns: state.listFindings(findingAbandonedRun),
 		ExtraEffects: state.listFindings(findingExtraEffect), InDoubt: state.listFindings(findingInDoubt), UnreachablePeers: []base.UnreachablePeer{},

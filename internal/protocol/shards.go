@@ -58,7 +58,7 @@ func (m *Machine) hasAssignedShards() bool {
 }
 
 func (m *Machine) isHandoffDue() bool {
-	return m.started && m.isReady() && !m.stopping && (m.handoff.hasNews || !m.handoff.timer.isArmed()) && !m.hasAssignedShards()
+	return m.started.Get() && m.isReady() && !m.stopping && (m.handoff.hasNews || !m.handoff.timer.isArmed()) && !m.hasAssignedShards()
 }
 
 // scheduleHandoff causes another cycle if this one has made the handoff due.

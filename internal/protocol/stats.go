@@ -52,14 +52,13 @@ func (m *Machine) GetStats() base.Stats {
 		Incarnation: m.meta.Incarnation.String(),
 		Position:    m.position.String(),
 		Mode:        m.GetMode(),
-		Started:     m.started,
+		Started:     m.started.Get(),
 		Draining:    m.meta.Draining,
 		Events:      m.GetEvents(),
 		Methods:     m.getMethodStats(),
 	}
 	stats.OwnedShards, stats.ShardHandoff = m.meta.Shards.Owned.String(), m.describeHandoff()
-	m.loadNextDueTime()
-	stats.NextTimerAt = m.nextDueAt.Time()
+	stats.NextTimerAt = m.readNextDueTime().Time()
 	for _, c := range m.calls {
 		if c.HasPendingHook() {
 			stats.PendingHooks++

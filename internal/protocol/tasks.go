@@ -201,7 +201,7 @@ func (m *Machine) checkScheduler() error {
 		if t.entry.IsQueued() {
 			entryCount++
 		}
-		if m.started { // Start has handled the markers of the previous process.
+		if m.started.Get() { // Start has handled the markers of the previous process.
 			executions = append(executions, t.getExecution())
 		}
 		if t.run != nil && t.run.parked {

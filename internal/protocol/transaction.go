@@ -108,19 +108,14 @@ func (m *Machine) editChannel(ch *channel) {
 }
 
 func (m *Machine) editMeta() *record.Meta {
-	restoreOnRollback(m, &m.meta)
+	before := m.meta
+	m.onRollback(func() { m.meta = before })
 	m.transaction.changes.Meta = &m.meta
 	return &m.meta
 }
 
-// onRollback registers the inverse of a change outside any record.
+// onRollback registers the inverse of a change that is neither part of a record nor an undo.Value.
 func (m *Machine) onRollback(inverse func()) { m.transaction.undo.Add(inverse) }
-
-// restoreOnRollback makes a rollback give variable its current value again.
-func restoreOnRollback[T any](m *Machine, variable *T) {
-	before := *variable
-	m.onRollback(func() { *variable = before })
-}
 
 func (m *Machine) sendAfterCommit(s *session, message wire.Message) {
 	m.transaction.replies = append(m.transaction.replies, reply{s, message})
