@@ -153,11 +153,14 @@ func TestInvalidArgumentsNameTheCause(t *testing.T) {
 	t.Parallel()
 	const hostArguments = "run --hosts 127.0.0.1:20001,127.0.0.1:20002 "
 	for arguments, expected := range map[string]string{
-		"run missing.yaml":             "neither a file nor one of",
-		"run --duration -1s":           "duration is -1s",
-		"run --rate-factor 0":          "rate factor is 0",
-		"run --external-fault 1@2s+1s": "indexes below 1",
-		"check testdata":               "has neither manifest.json nor summary.json",
+		"run missing.yaml":               "neither a file nor one of",
+		"run --duration -1s":             "duration is -1s",
+		"run --replicas 2":               "expected one of",
+		"run lost-machines --replicas 1": "needs replicas",
+		"run upgrade":                    "--old-testbed is needed",
+		"run --rate-factor 0":            "rate factor is 0",
+		"run --external-fault 1@2s+1s":   "indexes below 1",
+		"check testdata":                 "has neither manifest.json nor summary.json",
 
 		hostArguments + "--host-index 2 --start-at 1":          "--host-index is 2",
 		hostArguments + "--host-index 0 --start-at noon":       "neither RFC 3339",

@@ -1,0 +1,116 @@
+package main
+
+import (
+	"database/sql"
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/gulmarfreight/callkernel/internal/testing/checker"
+	"github.com/gulmarfreight/callkernel/internal/testing/loopback"
+	"github.com/gulmarfreight/callkernel/internal/testing/testbed/analysis"
+	"github.com/gulmarfreight/callkernel/internal/testing/testbed/instance"
+	"github.com/gulmarfreight/callkernel/internal/testing/testbed/scenario"
+)
+
+func requireNothingLost(t *testing.T, result *analysis.Report) {
+	t.Helper()
+	require.Equal(t, 3, result.Replicas)
+	require.Zero(t, result.CommitsLost+result.CallsInDoubt+result.OperatorActions)
+}
+
+// deleteConfirmedCalls deletes the rows of the calls that the clients of holding made, and returns their number.
+func deleteConfirmedCalls(t *testing.T, holding instance.Holding) (deletedCount int64) {
+	t.Helper()
+	database, err := sql.Open("sqlite", holding.DatabasePath)
+	require.NoError(t, err)
+	defer database.Close()
+	result, err := database.ExecContext(t.Context(), "DELETE FROM workload_rows WHERE substr(event, 1, 1) = ?", []byte{byte(checker.KindCallRow)})
+	require.NoError(t, err)
+	deletedCount, err = result.RowsAffected()
+	require.NoError(t, err)
+	return deletedCount
+}
+
+func TestReplicasSurviveEveryDiskFaultAndCheckFindsLostRows(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the faults need time to heal")
+	}
+	t.Parallel()
+	directory := t.TempDir()
+	result := startTestbed(t, "run", "testdata/replicas.yaml", "--json", "--data-dir", directory).requireReport(t)
+	requireNothingLost(t, &result)
+	require.Len(t, result.Faults, 8)
+	require.Positive(t, result.Failovers+result.Moves)
+	require.Equal(t, 4, result.Migrations)
+
+	manifest, err := instance.ReadManifest(directory)
+	require.NoError(t, err)
+	holdings, err := manifest.ListHoldings()
+	require.NoError(t, err)
+	require.Positive(t, deleteConfirmedCalls(t, holdings[len(holdings)-1]))
+	check := startTestbed(t, "check", "--json", directory)
+	check.requireFailure(t, `testbed: [1-9]\d* violations`)
+	require.NoError(t, json.Unmarshal(check.stdout.Bytes(), &result))
+	require.Positive(t, result.CommitsLost)
+}
+
+func TestDestroyedHostsAreReplacedOrLeftOutOfTheCheck(t *testing.T) {
+	if testing.Short() {
+		t.Skip("a run on several hosts has a fixed time to drain")
+	}
+	t.Parallel()
+	const file, hostCount = "testdata/replicated-hosts.yaml", 7
+	definition, err := scenario.Read(file)
+	require.NoError(t, err)
+	plan, err := scenario.NewPlan(definition, 1)
+	require.NoError(t, err)
+	require.NoError(t, plan.PlaceNodes(hostCount))
+	replaced, _ := plan.GetNode("booking-1")
+	lost, _ := plan.GetNode("trucks-1")
+
+	hosts, release, err := loopback.ReserveAddresses(hostCount)
+	require.NoError(t, err)
+	defer release()
+	start := time.Now().Add(3 * time.Second)
+	directories, running := make([]string, hostCount), make([]*testbedProcess, hostCount)
+	startHost := func(index int) {
+		directories[index] = t.TempDir()
+		running[index] = startTestbed(t, "run", file, "--json", "--data-dir", directories[index], "--hosts", strings.Join(hosts, ","),
+			"--host-index", strconv.Itoa(index), "--start-at", start.Format(time.RFC3339Nano),
+			"--external-fault", strconv.Itoa(lost.HostIndex)+"@2s+4s")
+	}
+	for index := range hostCount {
+		startHost(index)
+	}
+	// An instance has observations once it has its replicas.
+	for _, planned := range plan.Instances {
+		waitForFile(t, filepath.Join(directories[planned.HostIndex], planned.Name, "observations*"))
+	}
+	time.Sleep(time.Until(start.Add(2 * time.Second)))
+	running[lost.HostIndex].Kill()
+	running[replaced.HostIndex].Kill()
+	time.Sleep(time.Second) // The node exits when it notices that its supervisor has.
+	startHost(replaced.HostIndex)
+
+	for index, host := range running {
+		if index != lost.HostIndex {
+			require.NoError(t, host.Wait(), "%s%s", &host.stderr, &host.stdout)
+			require.NoError(t, os.Remove(filepath.Join(directories[index], instance.ManifestFile)))
+		}
+	}
+	survivors := slices.Delete(directories, lost.HostIndex, lost.HostIndex+1)
+	merged := startTestbed(t, append([]string{"check", "--json"}, survivors...)...).requireReport(t)
+	requireNothingLost(t, &merged)
+	require.Equal(t, 1, merged.HostsMissing)
+	require.Positive(t, merged.Failovers)
+	// The replaced host has continued its load, and has not repeated it.
+	require.InEpsilon(t, 600, merged.CallsCommitted, 0.15)
+}
