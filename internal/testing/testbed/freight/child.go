@@ -128,7 +128,7 @@ func (s *sampler) takeSample(ctx context.Context, node *callkernel.Node) sample 
 	}
 	for _, k := range node.ListKernels() {
 		stats, err := k.GetStats(ctx)
-		if err != nil {
+		if err != nil || stats.Mode == callkernel.ModeWaiting {
 			continue
 		}
 		current.DatabasePaths[k.Instance().Name] = k.Config().Path

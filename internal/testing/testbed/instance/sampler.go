@@ -120,7 +120,7 @@ func (a *activation) countClients() int64 {
 	return a.clientCount.Load() + a.app.GetCounters().ActiveTasks
 }
 
-// updateSample sets lastSample. A kernel that has stopped or does not answer keeps its last counters.
+// updateSample sets lastSample. A kernel that has stopped, waits or does not answer keeps its last counters.
 func (a *activation) updateSample(ctx context.Context) {
 	if !a.isRunning() {
 		a.lastSample = Sample{HasLoadEnded: true, Counters: a.lastSample.Counters}
@@ -129,7 +129,10 @@ func (a *activation) updateSample(ctx context.Context) {
 	// Work moves from the load to clients to the kernel, so reading in that order misses none.
 	sample := Sample{HasLoadEnded: a.hasLoadEnded.Load(), OtherWork: a.countClients(), Instances: []string{a.Name}}
 	stats, err := a.kernel.GetStats(ctx)
-	if err != nil {
+	if err == nil {
+		a.lastNodeStats = stats.Node
+	}
+	if err != nil || stats.Mode == callkernel.ModeWaiting {
 		a.lastSample.OtherWork, a.lastSample.Instances = max(sample.OtherWork, 1), nil
 		return
 	}
@@ -147,7 +150,7 @@ func (a *activation) updateSample(ctx context.Context) {
 		sample.InDoubtCalls += int64(method.InDoubtCalls)
 		sample.OtherWork += int64(method.OpenRuns + method.FailingHooks)
 	}
-	a.lastSample, a.lastNodeStats = sample, stats.Node
+	a.lastSample = sample
 }
 
 func convertMessageCounters(messages netfault.Counters) Counters {

@@ -26,6 +26,10 @@ func (m *member) replaceDatabase(ctx context.Context, event *scenario.Event) err
 	if event.Kind == scenario.OldSnapshot {
 		loss.From = base.NewWallTime(time.Now())
 	}
+	if m.service.IsReplicated() && event.Kind == scenario.OldSnapshot && m.process != nil {
+		// A replica that has crashed refuses a backup until it has caught up.
+		m.waitForStart(ctx)
+	}
 	if err := m.swapDatabaseFile(ctx, event); err != nil {
 		return err
 	}
@@ -76,6 +80,11 @@ func (m *member) swapDatabaseFile(ctx context.Context, event *scenario.Event) (e
 	var keptRowCount int64
 	if event.Kind != scenario.OldSnapshot {
 		m.killProcess()
+	}
+	if event.Kind == scenario.MovedDatabase && m.service.IsReplicated() {
+		// The database of a killed replica is complete only together with its log.
+		copyDirectory := m.manifest.Layout.InstanceFile(m.name, "moved")
+		return errors.Join(m.copyDisk(copyDirectory), m.deleteDisk(), m.restoreDisk(copyDirectory))
 	}
 	if event.Kind != scenario.EmptyDisk {
 		if keptRowCount, err = backUpDatabase(ctx, path, backupPath); err != nil {
