@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -198,7 +199,10 @@ func (n *Node) ForceGroup(ctx context.Context, instance string) error {
 	if err != nil {
 		return err
 	}
-	return signal.Wait(ctx)
+	err = signal.Wait(ctx)
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return cmp.Or(err, n.log.err)
 }
 
 func (n *Node) forceGroup(instance string, synced base.Signal) error {
@@ -222,7 +226,7 @@ func (n *Node) forceGroup(instance string, synced base.Signal) error {
 	g.logWarning("instance is forced to continue from this replica", "last_index", g.commitIndex)
 	g.logState()
 	g.logCommitIndex()
-	n.runAfterSync(synced.Notify)
+	n.log.next.waiters = append(n.log.next.waiters, synced)
 	g.startRaft()
 	g.startElection()
 	return nil

@@ -55,9 +55,17 @@ type logBatch struct {
 	fileIndex  int
 	beginsFile bool
 	callbacks  []func()
+	// waiters are notified after the sync, or when the node has closed.
+	waiters []base.Signal
 }
 
 func (b *logBatch) isEmpty() bool { return len(b.data) == 0 && len(b.callbacks) == 0 }
+
+func (b *logBatch) notifyWaiters() {
+	for _, signal := range b.waiters {
+		signal.Notify()
+	}
+}
 
 func (n *Node) appendRecord(record *logRecord) {
 	next := &n.log.next
@@ -105,6 +113,8 @@ func (n *Node) runLogTask() {
 	if n.log.err == nil {
 		n.flushLog() // A replica that was found damaged stays marked.
 	}
+	n.log.current.notifyWaiters()
+	n.log.next.notifyWaiters()
 }
 
 // flushLog makes the next batch durable, and releases the mutex meanwhile. It requires canFlushLog.
@@ -131,9 +141,7 @@ func (n *Node) writeCurrentBatch() {
 		if log.isFlushing = false; n.isClosed {
 			log.signal.Notify()
 		}
-		if errors.Is(err, syscall.ENOSPC) {
-			err = base.Errorf(base.CodeDiskFull, "write the replication log: %w", err)
-		}
+		err = classifyFileError(err)
 		if err != nil && log.err == nil {
 			n.options.Logger.Error("writing the replication log failed", "error", err)
 		}
@@ -149,9 +157,21 @@ func (n *Node) writeCurrentBatch() {
 			callback()
 		}
 	}
+	batch.notifyWaiters()
 	clear(batch.callbacks)
 	*batch = logBatch{data: reuseBuffer(batch.data), callbacks: batch.callbacks[:0]}
 	n.sendFrames()
+}
+
+// classifyFileError gives an error of the log's files a code, unless it has one.
+func classifyFileError(err error) error {
+	switch {
+	case err == nil || base.GetCode(err) != "":
+		return err
+	case errors.Is(err, syscall.ENOSPC), errors.Is(err, syscall.EDQUOT):
+		return base.Errorf(base.CodeDiskFull, "replication log: %w", err)
+	}
+	return base.Errorf(base.CodeStorageFailed, "replication log: %w", err)
 }
 
 func reuseBuffer(buffer []byte) []byte {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -72,7 +71,7 @@ func Open(options Options) (*Node, error) {
 	}
 	n.processID = n.drawID()
 	if err := n.loadLog(); err != nil {
-		return nil, errors.Join(fmt.Errorf("open the replication log in %s: %w", options.LogDirectory, err), options.Network.Close(), n.log.closeFiles())
+		return nil, errors.Join(classifyFileError(err), options.Network.Close(), n.log.closeFiles())
 	}
 	for _, g := range n.groups {
 		g.startConfirmation()

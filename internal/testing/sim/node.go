@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/gulmarfreight/callkernel"
+	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/testing/checker"
 	"github.com/gulmarfreight/callkernel/internal/testing/netfault"
 	"github.com/gulmarfreight/callkernel/internal/testing/sim/cluster"
@@ -57,6 +58,12 @@ func (n *node) newApplication(name string) cluster.Application {
 // waitUntilAvailable waits for the end of a quarantine.
 func (n *node) waitUntilAvailable(process *cluster.Process) error {
 	stats, err := process.Kernel.GetStats(process.Context())
+	// The kernel of a replicated instance may have been returned before it had its database.
+	for err == nil && (stats.Mode == callkernel.ModeWaiting || stats.Mode == base.ModeVerifying) {
+		if err = n.Cluster.SleepContext(process.Context(), 100*time.Millisecond); err == nil {
+			stats, err = process.Kernel.GetStats(process.Context())
+		}
+	}
 	if stats.Mode == callkernel.ModeQuarantined {
 		err = process.Kernel.WaitActive(process.Context())
 	}

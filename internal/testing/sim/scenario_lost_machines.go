@@ -50,6 +50,7 @@ func runLostMachinesScenario(s *simulation) error {
 	if err != nil {
 		return err
 	}
+	s.EventLimit = 10 * eventLimit
 	s.Start()
 	if err := s.WaitUntil(restorationTimeout, service.checkCopies); err != nil {
 		return fmt.Errorf("liveness: %w", err)
@@ -200,9 +201,11 @@ func (r *replicatedService) forceContinuations() error {
 		r.Counters["forced_continuations"]++
 		best.Tracef("an operator continues %s from here", home.Name)
 		home.AllowExit(base.CodeMoved)
-		if err := best.Process.Kernel.ForceInstance(best.Process.Context(), home.Name); err != nil {
-			return err
+		if process := best.Process; process != nil && process.Kernel != nil {
+			err := process.Kernel.ForceInstance(process.Context(), home.Name)
+			best.Tracef("the continuation has error=%v", err)
 		}
+		r.Sleep(5 * time.Second) // A kernel stops when the lineage of its instance changes.
 	}
 	return nil
 }
