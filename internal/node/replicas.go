@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/database/pagefile"
 	"github.com/gulmarfreight/callkernel/internal/engine"
 	"github.com/gulmarfreight/callkernel/internal/replication"
 )
@@ -39,7 +40,18 @@ func (n *Node) lockFiles() (err error) {
 	if errors.Is(err, base.ErrFileLocked) {
 		return base.Errorf(base.CodeDatabaseLocked, "another process or kernel has %s open", directory)
 	}
-	return err
+	return addStorageCode(err)
+}
+
+// addStorageCode gives an error of the file system the code that the database would have given it.
+func addStorageCode(err error) error {
+	switch {
+	case err == nil || base.GetCode(err) != "":
+		return err
+	case pagefile.IsDiskFull(err):
+		return base.Errorf(base.CodeDiskFull, "%w", err)
+	}
+	return base.Errorf(base.CodeStorageFailed, "%w", err)
 }
 
 func (n *Node) openReplicas() (err error) {
@@ -51,7 +63,7 @@ func (n *Node) openReplicas() (err error) {
 		LogDirectory: n.getReplicaDirectory(), Storage: replication.NewFileStorage(environment, n.getDatabasePath),
 		Notify: n.signal.Notify, Limits: n.options.Limits.Replication,
 	}); err != nil {
-		return fmt.Errorf("open %s: %w", n.getReplicaDirectory(), err)
+		return addStorageCode(err)
 	}
 	return nil
 }

@@ -20,7 +20,7 @@ const (
 // unavailableCodes say that the kernel could not answer, rather than that it lost a call.
 var unavailableCodes = []callkernel.Code{
 	callkernel.CodeStopped, callkernel.CodeSyncFailed, callkernel.CodeStorageFailed, callkernel.CodeFenced,
-	callkernel.CodeDiskFull, callkernel.CodeInDoubt, callkernel.CodeCorrupt, callkernel.CodeMoved,
+	callkernel.CodeDiskFull, callkernel.CodeInDoubt, callkernel.CodeCorrupt, callkernel.CodeMoved, callkernel.CodeCommitUnknown,
 }
 
 // recordLookupError records err unless it is nil or says nothing about the call id.

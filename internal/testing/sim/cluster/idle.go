@@ -31,6 +31,14 @@ func (i *Instance) checkIdle() error {
 	if err != nil {
 		return err
 	}
+	return CheckStatsIdle(stats)
+}
+
+// GetCommitCount returns the number of commits of all kernels so far.
+func (c *Cluster) GetCommitCount() uint64 { return c.commitCount }
+
+// CheckStatsIdle returns an error that says what work a kernel has left, if any.
+func CheckStatsIdle(stats callkernel.Stats) error {
 	if !stats.NextTimerAt.IsZero() {
 		return fmt.Errorf("a timer or delayed call is due at %s", stats.NextTimerAt)
 	}

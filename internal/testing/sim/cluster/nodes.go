@@ -16,7 +16,8 @@ func (p *Process) runNode() error {
 	}
 	environment := base.GetEnvironment(ctx)
 	config := callkernel.NodeConfig{
-		Name: p.Instance.Name, Service: p.Instance.Service, DataDirectory: DataDirectory, Directory: shared.Directory, Insecure: true, Logger: shared.Logger,
+		Name: p.Instance.Name, Service: p.Instance.Service, DataDirectory: DataDirectory, Directory: shared.Directory,
+		Insecure: true, Logger: shared.Logger,
 	}
 	p.Instance.application.ConfigureNode(p, &config, &environment)
 	if p.Node, err = callkernel.OpenNode(base.WithEnvironment(ctx, environment), config); err != nil {

@@ -1,0 +1,135 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/gulmarfreight/callkernel"
+	"github.com/gulmarfreight/callkernel/internal/testing/sim/world"
+)
+
+// bookTruck stores its request, which is also its idempotency key, without a unique constraint.
+var bookTruck = callkernel.NewMethod[int, int]("trucks", "book")
+
+// submissionLog holds what clients behind a load balancer have been told.
+type submissionLog struct {
+	ids       map[int]callkernel.CallID
+	revisions map[callkernel.CallID]uint64
+	// activeCount counts the clients that have not returned.
+	activeCount int
+}
+
+func setUpSubmissions(ctx context.Context, kernel *callkernel.Kernel) error {
+	if kernel.Instance().Service == "trucks" {
+		bookTruck.HandleTx(kernel, func(ctx context.Context, tx *callkernel.Tx, key int) (int, error) {
+			info, _ := callkernel.GetCallInfo(ctx)
+			_, err := tx.ExecContext(ctx, `INSERT INTO bookings VALUES (?, ?)`, key, info.CallID)
+			return key, err
+		})
+	}
+	return kernel.Update(ctx, func(ctx context.Context, tx *callkernel.Tx) error {
+		_, err := tx.ExecContext(ctx, `CREATE TABLE IF NOT EXISTS bookings (key INTEGER, call_id TEXT)`)
+		return err
+	})
+}
+
+func readBookings(ctx context.Context, tx *callkernel.Tx, bookings map[int][]callkernel.CallID) error {
+	rows, err := tx.QueryContext(ctx, `SELECT key, call_id FROM bookings`)
+	if err != nil {
+		return err
+	}
+	defer rows.Close()
+	for rows.Next() {
+		var key int
+		var id callkernel.CallID
+		if err := rows.Scan(&key, &id); err != nil {
+			return err
+		}
+		bookings[key] = append(bookings[key], id)
+	}
+	return rows.Err()
+}
+
+// scheduleSubmissions sends each of keyCount requests to three random nodes, at random times.
+func (f *fleet) scheduleSubmissions(keyCount int, duration time.Duration) {
+	for key := range keyCount {
+		start := f.drawOffset(duration)
+		for range 3 {
+			f.scheduleAction(start+world.DrawLogUniform(f.Random(), time.Microsecond, duration/2), func() error {
+				if process := world.DrawElement(f.Random(), f.machines...).Process; process != nil && process.Node != nil {
+					f.submissions.activeCount++
+					process.Go(func() {
+						err := f.submitBooking(process.Context(), process.Node, key)
+						if f.submissions.activeCount--; process.IsAlive() && process.Node.Err() == nil {
+							f.Fail(err)
+						}
+					})
+				}
+				return nil
+			})
+		}
+	}
+}
+
+func (f *fleet) submitBooking(ctx context.Context, node *callkernel.Node, key int) error {
+	log := &f.submissions
+	id, err := bookTruck.Submit(ctx, node, strconv.Itoa(key), key)
+	if err != nil {
+		return ignoreRefusal(fmt.Errorf("submit %d: %w", key, err))
+	}
+	if earlier, wasSubmitted := log.ids[key]; wasSubmitted && earlier != id {
+		return fmt.Errorf("idempotency key %d made the calls %s and %s", key, earlier, id)
+	} else if wasSubmitted {
+		f.Counters["resubmitted_at_node"]++
+	}
+	log.ids[key] = id
+	minRevision := log.revisions[id]
+	for status, err := range node.WatchStatus(ctx, id) {
+		if err != nil {
+			return ignoreRefusal(fmt.Errorf("watch %s: %w", id, err))
+		}
+		if status.Revision < minRevision {
+			return fmt.Errorf("G4: call %s has revision %d after %d", id, status.Revision, minRevision)
+		}
+		log.revisions[id] = max(log.revisions[id], status.Revision)
+		minRevision = status.Revision
+	}
+	if response, err := bookTruck.WaitAt(ctx, node, id); err != nil {
+		return ignoreRefusal(fmt.Errorf("wait for %s: %w", id, err))
+	} else if response != key {
+		return fmt.Errorf("call %s for key %d returned %d", id, key, response)
+	}
+	return nil
+}
+
+// ignoreRefusal returns nil for the errors that the fleet's faults and limits explain.
+func ignoreRefusal(err error) error {
+	for _, expected := range []error{callkernel.ErrDiskFull, callkernel.ErrExpired, callkernel.ErrBacklogFull, callkernel.ErrStopped} {
+		if errors.Is(err, expected) {
+			return nil
+		}
+	}
+	return err
+}
+
+// checkBookings requires one booking for each accepted key and at most one for any other, and returns their calls.
+func (l *submissionLog) checkBookings(bookings map[int][]callkernel.CallID) (isSubmission map[callkernel.CallID]bool, err error) {
+	isSubmission = map[callkernel.CallID]bool{}
+	for _, key := range slices.Sorted(maps.Keys(bookings)) {
+		if len(bookings[key]) > 1 {
+			return nil, fmt.Errorf("key %d has the bookings %v", key, bookings[key])
+		}
+		isSubmission[bookings[key][0]] = true
+	}
+	for _, key := range slices.Sorted(maps.Keys(l.ids)) {
+		if !isSubmission[l.ids[key]] {
+			return nil, fmt.Errorf("call %s of key %d has no booking", l.ids[key], key)
+		}
+	}
+	return isSubmission, nil
+}
