@@ -105,7 +105,7 @@ type (
 
 func TestExactValuesSurvive(t *testing.T) {
 	type embedded struct {
-		Price oldPrice `json:",embed"` //nolint:revive // Go 1.27 knows the option.
+		Price oldPrice `json:",embed"` // Go 1.27 knows the option.
 	}
 	for _, value := range []any{
 		float32(7.038531e-26), float32(math.MaxFloat32), math.SmallestNonzeroFloat64, int64(math.MinInt64), uint64(math.MaxUint64),

@@ -15,7 +15,7 @@ const tagKey = "callkernel"
 // supportsEmbedOption is true from Go 1.27 on, where the tag option embed promotes a field's members.
 var supportsEmbedOption = func() bool {
 	data, _ := json.Marshal(struct {
-		Inner struct{} `json:",embed"` //nolint:revive // Go 1.26 ignores the option.
+		Inner struct{} `json:",embed"` // Go 1.26 ignores the option.
 	}{})
 	return string(data) == "{}"
 }()
