@@ -47,7 +47,7 @@ already have seen `running`, and a caller of 79e4adc never sends such a call aga
 ## Results
 
 The scenario `deploys` alternates each instance between two releases under faults. 2,000 seeds, with 17,429 deploys and
-7,281 suspensions, had no violation. It catches a renamed child that is called again, and an error that is not replayed, within 7 seeds.
+7,281 suspensions, had no violation. It catches a renamed child that is called again, and an error that is not replayed, within 100 seeds.
 
 `BenchmarkOperations` with 256 clients, CPU µs per call, three alternating runs on an idle 32-core machine. 5c25a2e also has the
 scheduler component and the callee's deadlines. No difference exceeds the spread, except that short calls are slightly cheaper.
