@@ -130,7 +130,8 @@ func (a *failoverAnalyzer) classifyActivation(name string, current activation) {
 // canCauseTakeover reports whether a fault of kind makes its node fail, as opposed to a planned change.
 func canCauseTakeover(kind scenario.Kind) bool {
 	sparesNode := kind == scenario.Network || kind == scenario.Replay || kind == scenario.ClockStep
-	return !sparesNode && !kind.RestartsInTurn() && !kind.ScalesService()
+	// An outage leaves no node that could take over.
+	return !sparesNode && kind != scenario.Outage && !kind.RestartsInTurn() && !kind.ScalesService()
 }
 
 // visitCall takes the span in which call waited for anything but its handler.
