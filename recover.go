@@ -26,7 +26,7 @@ type RecoverOptions = base.RecoverOptions
 //	LostEffects      []RecoveryEntry // calls to it that are done, but whose effect it lacks
 //	ExtraEffects     []RecoveryEntry // runs with a second effect, or an effect under a failed or cancelled call
 //	LostCalls        []RecoveryEntry // calls that the lost commits made, with their state at the callee
-//	AbandonedRuns    []RecoveryEntry // runs that were open; they are neither resumed nor undone
+//	AbandonedRuns    []RecoveryEntry // runs that were open; they are undone only if their call ends failed or cancelled
 //	InDoubt          []RecoveryEntry // calls of and to it, and its timers, with no known outcome
 //	UnreachablePeers []UnreachablePeer
 type RecoveryReport = base.RecoveryReport

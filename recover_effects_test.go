@@ -157,3 +157,40 @@ func TestReportListsCallsThatRolledBackCallerDecidedDifferently(t *testing.T) {
 	requireEntries(t, extraEffects, repeatedID, cancelledID)
 	require.Equal(t, "payments-1", extraEffects[0].Callee)
 }
+
+func TestAbandonedRunIsUndoneOnceItsCallHasFailed(t *testing.T) {
+	ctx, nodes := newCluster(t, "gateway-1", "booking-1", "payments-1")
+	gateway, booking, payments := nodes[0], nodes[1], nodes[2]
+	refundIDs := make(chan callkernel.CallID, 16)
+	startNode(payments, handleCharge, handleRefund)
+	startNode(booking, handleLong(book, chargeChildAndSleep), func(k *callkernel.Kernel) {
+		charge.OnCompensate(k, func(ctx context.Context, tx *callkernel.Tx, result intResult) error {
+			id, err := refund.Call(ctx, tx, result.Request)
+			refundIDs <- id
+			return err
+		})
+		book.OnAbort(k, func(_ context.Context, _ *callkernel.AbortedRun, request int) (callkernel.TxFunc, error) {
+			return func(ctx context.Context, tx *callkernel.Tx) error { return insertEffect(ctx, tx, "abort", request) }, nil
+		})
+	})
+	startNode(gateway)
+	ids := callRange(gateway, book, 2)
+	for _, id := range ids {
+		gateway.WaitForStatus(id, hasProgress)
+	}
+	booking.Stop()
+	_, err := callkernel.Recover(ctx, booking.Config, callkernel.RecoverOptions{Timeout: kerneltest.Timeout, Force: true})
+	require.NoError(t, err)
+	require.NoError(t, gateway.Kernel.ResolveCall(ctx, ids[0], callkernel.Resolution{State: callkernel.StateDone, Response: []byte("0")}))
+	booking.Start()
+	booking.Restart()
+	require.NoError(t, gateway.Kernel.ResolveCall(ctx, ids[1], callkernel.Resolution{State: callkernel.StateCancelled}))
+
+	waitForEffects(t, booking, "abort", 1)
+	refundID := receiveValue(t, refundIDs)
+	require.ErrorContains(t, booking.Kernel.ResolveCall(ctx, refundID, sendAgain), "lost commits may have made it under another id")
+	require.NoError(t, booking.Kernel.ResolveCall(ctx, refundID, callkernel.Resolution{State: callkernel.StatePending, Force: true}))
+	require.NoError(t, booking.Kernel.Drain(ctx))
+	require.Equal(t, []int{1}, listEffects(t, payments, "refund"))
+	require.Equal(t, []int{1}, listEffects(t, booking, "abort"))
+}

@@ -23,18 +23,19 @@ func removeFromDirectory(t *testing.T, node *kerneltest.Node) (listAgain func())
 	return func() { require.NoError(t, shared.Replace(entries...)) }
 }
 
-// chargeAndSleep registers a handler of book that charges its request as a child and then sleeps. A
-// compensation refunds it at the same instance.
+func chargeChildAndSleep(ctx context.Context, run *callkernel.Run, request int) error {
+	if _, err := charge.RunChild(ctx, run, "charge", request); err != nil {
+		return err
+	}
+	if err := run.ReportProgress(ctx, "charged"); err != nil {
+		return err
+	}
+	return run.Sleep(ctx, "wait", time.Hour)
+}
+
+// chargeAndSleep registers a handler of book whose charge a compensation refunds at the same instance.
 func chargeAndSleep(k *callkernel.Kernel) {
-	handleLong(book, func(ctx context.Context, run *callkernel.Run, request int) error {
-		if _, err := charge.RunChild(ctx, run, "charge", request); err != nil {
-			return err
-		}
-		if err := run.ReportProgress(ctx, "charged"); err != nil {
-			return err
-		}
-		return run.Sleep(ctx, "wait", time.Hour)
-	})(k)
+	handleLong(book, chargeChildAndSleep)(k)
 	charge.OnCompensate(k, func(ctx context.Context, tx *callkernel.Tx, result intResult) error {
 		_, err := refund.Call(ctx, tx, result.Request, callkernel.WithSameInstanceAs(result.CallID))
 		return err
@@ -66,12 +67,7 @@ func TestDrainWaitsForParentThatCanCompensate(t *testing.T) {
 func TestDrainDoesNotWaitForParentWithoutCompensation(t *testing.T) {
 	ctx, booking, payments := newPair(t)
 	startNode(payments, handleCharge)
-	startNode(booking, handleLong(book, func(ctx context.Context, run *callkernel.Run, request int) error {
-		if _, err := charge.RunChild(ctx, run, "charge", request); err != nil {
-			return err
-		}
-		return run.Sleep(ctx, "wait", time.Hour)
-	}))
+	startNode(booking, handleLong(book, chargeChildAndSleep))
 	kerneltest.Call(booking, book, 7)
 	waitForEffects(t, payments, "charge", 7)
 	require.NoError(t, payments.Kernel.Drain(ctx))

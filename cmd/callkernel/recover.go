@@ -82,7 +82,7 @@ func printRecoveryReport(p *printer, report callkernel.RecoveryReport) {
 		{"Lost effects (done, but missing from this database)", report.LostEffects},
 		{"Extra effects (a second one, or one under a failed or cancelled call)", report.ExtraEffects},
 		{"Lost calls (sent, but missing from this database)", report.LostCalls},
-		{"Abandoned runs (not resumed and not compensated)", report.AbandonedRuns},
+		{"Abandoned runs (not resumed; compensated if their call ends failed or cancelled)", report.AbandonedRuns},
 		{"In doubt (until a late result or 'callkernel resolve')", report.InDoubt},
 	} {
 		p.printLine("")

@@ -24,7 +24,8 @@ type RecoveryReport struct {
 	ExtraEffects []RecoveryEntry `json:"extra_effects"`
 	// LostCalls lists the calls that the lost commits made, with their state at the callee.
 	LostCalls []RecoveryEntry `json:"lost_calls"`
-	// AbandonedRuns lists the runs that were open in the database. They are neither resumed nor undone.
+	// AbandonedRuns lists the runs that were open in the database. They are not resumed, and are undone only if
+	// their call ends failed or cancelled.
 	AbandonedRuns []RecoveryEntry `json:"abandoned_runs"`
 	// InDoubt lists the calls of and to the instance, and its timers, whose outcome nobody knows yet.
 	InDoubt          []RecoveryEntry   `json:"in_doubt"`

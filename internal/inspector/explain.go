@@ -81,6 +81,8 @@ func (e explainer) explainEntry(entry *entry) string {
 	switch {
 	case entry.Hook != nil:
 		return e.explainHook(entry)
+	case entry.stored.Run != nil && entry.stored.Run.AwaitsOutcome:
+		return "was abandoned by a recovery, and is undone if " + entry.Peer + " ends the call as failed or cancelled"
 	case entry.State.IsFinal():
 		return ""
 	case entry.State == base.StateInDoubt:

@@ -202,7 +202,8 @@ func (m *Machine) hasUnsavedRelease(p *peer) bool { return p.releasedAfter == m.
 func (m *Machine) answerDrain(s *session) {
 	switch {
 	case !s.isEstablished(): // The peer repeats the Drain on its next session.
-	case s.peer.hasOpenRecords() || m.hasUnsavedRelease(s.peer) || m.hasDependentCalls(s.peer) || s.supportsHandoff() && s.channel.Drain == wire.NotDrained:
+	case s.peer.hasOpenRecords() || m.hasUnsavedRelease(s.peer) || m.hasDependentCalls(s.peer),
+		s.supportsHandoff() && s.channel.Drain == wire.NotDrained:
 		s.conn.Send(nil) // Shows that the connection is alive.
 	default:
 		m.send(s, &wire.DrainAck{})

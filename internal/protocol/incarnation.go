@@ -20,9 +20,6 @@ const (
 	revisionBits = 44
 )
 
-// abandonedRunMessage identifies the late result of an abandoned run, so it is part of the wire format.
-const abandonedRunMessage = "the run was open in a database that lost later commits"
-
 var errIncarnationReplaced = errors.New("this instance took a new incarnation")
 
 // DrawIncarnation returns a random incarnation that succeeds predecessors.
@@ -109,21 +106,4 @@ func (m *Machine) inheritCall(c *call) {
 func (m *Machine) computeFirstRevision() uint64 {
 	generation := uint64(m.meta.Incarnation >> incarnationRandomBits)
 	return generation<<revisionBits + uint64(max(time.Duration(m.now.Wall).Milliseconds(), 0))
-}
-
-// inheritRun abandons r if it is open. That is neither a cancel nor a failure, so no abort hook or
-// compensation undoes work that the lost commits may have completed.
-func (m *Machine) inheritRun(r *run) {
-	m.editRun(r)
-	r.Inherited = true
-	if r.State.IsFinal() {
-		return
-	}
-	m.reportAbandonedRun(&r.RunRecord)
-	r.Counter++ // The caller has yet to learn of HadChildren.
-	r.State, r.Abandoned, r.FinishedAt = base.StateFailed, true, m.now.Wall
-	r.Error = &base.Error{Code: base.CodeInDoubt, Message: abandonedRunMessage}
-	r.HadChildren = len(m.storage.ListEntries(record.ChildIndex, record.Entry{Key: int64(r.ID)}, int64(r.ID), 1)) > 0
-	m.endChildren(r, base.StateInDoubt)
-	m.closeRun(r)
 }

@@ -51,7 +51,8 @@ func checkRisk(stored *record.CallRecord, state base.State) error {
 		reason = "its callee has received it, and may have finished it or still do so. A result from there ends the doubt"
 	case state != base.StatePending: // Nothing is executed again.
 	case stored.Risk == record.RiskOfChildren:
-		reason = "its abandoned run has made child calls, which a new run would make again. Complete or undo their work, and give the call a final state"
+		reason = "its abandoned run has made child calls, which a new run would make again. " +
+			"Resolve it as failed or cancelled, which compensates them, or complete its work and resolve it as done"
 	case stored.Risk == record.RiskOfDuplicate:
 		reason = "lost commits may have made it under another id. Look for it in the recovery report"
 	}

@@ -137,7 +137,8 @@ func (m *Machine) receiveRecordQuery(s *session, query *wire.RecordQuery) {
 // getBinding returns how the callee knows a call that has a channel.
 func (m *Machine) getBinding(stored *record.CallRecord) record.Binding {
 	ch := m.getChannel(stored.Channel)
-	return cmp.Or(stored.RecoveredBinding, record.Binding{ChannelTag: computeChannelTag(m.getOwnIncarnation(ch), ch.Incarnation), Sequence: stored.Sequence})
+	tag := computeChannelTag(m.getOwnIncarnation(ch), ch.Incarnation)
+	return cmp.Or(stored.RecoveredBinding, record.Binding{ChannelTag: tag, Sequence: stored.Sequence})
 }
 
 // computeIncomingTag returns the tag of the frames that the peer sends on ch.

@@ -103,6 +103,8 @@ type Machine struct {
 	tracer     dependencyTracer
 	fencing    fencingState
 	handoff    shardHandoff
+	// outcomeTimer repeats the queries of abandoned runs.
+	outcomeTimer timer
 	// drainWaitExpiresAt is when the latest DrainWait stops holding the drain in its first phase.
 	drainWaitExpiresAt time.Duration
 	// checkedDirectory is the directory of the latest checkListedPeers.
@@ -151,6 +153,7 @@ func New(options Options, snapshot record.Snapshot, now base.Instant) *Machine {
 		m.startRecovery(*options.Recovery)
 	}
 	m.startVerification()
+	m.scheduleOutcomeQueries(0)
 	return m
 }
 

@@ -198,6 +198,10 @@ func (m *Machine) receiveMessage(s *session, message wire.Message) {
 		m.receiveDrainAck(s)
 	case *wire.ShardQuery:
 		m.receiveShardQuery(s, message)
+	case *wire.OutcomeQuery:
+		m.receiveOutcomeQuery(s, message)
+	case *wire.OutcomeReport:
+		m.receiveOutcomeReport(s, message)
 	case *wire.ShardReport:
 		m.receiveShardReport(s, message)
 	case *wire.LateResult:

@@ -96,7 +96,7 @@ type CallRecord struct {
 	// Error explains a failed, cancelled or in-doubt call, or is the latest error of an open one.
 	Error *base.Error
 
-	// ParentState is the final state of the parent run, StateInDoubt if that was abandoned, or 0.
+	// ParentState is the final state of the parent run, StateInDoubt if that of an abandoned one is unknown, or 0.
 	ParentState       base.State
 	ResultPending     bool
 	CompensatePending bool

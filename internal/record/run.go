@@ -52,6 +52,8 @@ type RunRecord struct {
 	Abandoned bool
 	// HadChildren says that the run had made children when it was abandoned.
 	HadChildren bool
+	// AwaitsOutcome says that an abandoned run has work to undo if its call turns out failed or cancelled.
+	AwaitsOutcome bool
 	// IsEvicted says that the run sleeps on disk, where an Evictor finds it.
 	IsEvicted bool
 	// Execution belongs to the handler while the run is open, and then to the abort hook.
@@ -59,4 +61,4 @@ type RunRecord struct {
 }
 
 // IsClosed reports whether nothing is left to execute for the run.
-func (r *RunRecord) IsClosed() bool { return r.State.IsFinal() && !r.AbortPending }
+func (r *RunRecord) IsClosed() bool { return r.State.IsFinal() && !r.AbortPending && !r.AwaitsOutcome }

@@ -249,7 +249,7 @@ func codeRun(c *binenc.Coder, run *record.RunRecord) {
 	c.Bool(&run.AbortPending)
 	c.Bool(&run.Inherited)
 	hasExpiry := run.ExpiresAt != 0
-	c.Flags(&run.Abandoned, &run.HadChildren, &run.HasShard, &run.IsCompensation, &run.IsEvicted, &hasExpiry)
+	c.Flags(&run.Abandoned, &run.HadChildren, &run.HasShard, &run.IsCompensation, &run.IsEvicted, &hasExpiry, &run.AwaitsOutcome)
 	if hasExpiry {
 		binenc.Int(c, &run.ExpiresAt)
 	}

@@ -70,6 +70,8 @@ func newSampleFrame() Frame {
 			&Throttle{Method: method, IsActive: true},
 			&LeaseRequest{Method: method, Calls: 2000},
 			&Demand{Method: method, Turn: 11, Calls: 500_000, RequestBytes: 256, HasSpareCredit: true},
+			&OutcomeQuery{Calls: []RetainedCall{{ChannelTag: 3, Sequence: 12, CallID: id, Method: method, State: base.StateInDoubt, RunID: 42}}},
+			&OutcomeReport{Calls: []RetainedCall{{ChannelTag: 3, Sequence: 12, CallID: id, Method: method, State: base.StateFailed, RunID: 42}}},
 		},
 	}
 }

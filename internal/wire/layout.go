@@ -41,6 +41,8 @@ const (
 	kindRemovalDrain    messageKind = 41
 	kindShardQuery      messageKind = 42
 	kindShardReport     messageKind = 43
+	kindOutcomeQuery    messageKind = 44
+	kindOutcomeReport   messageKind = 45
 )
 
 func (*Cancel) getKind() messageKind    { return kindCancel }
@@ -122,6 +124,10 @@ func newInfrequentMessage(kind messageKind) Message {
 		return &LeaseRequest{Calls: 1} // Any count but 0 makes codeFields read the field.
 	case kindSpareCreditDemand:
 		return &Demand{HasSpareCredit: true}
+	case kindOutcomeQuery:
+		return new(OutcomeQuery)
+	case kindOutcomeReport:
+		return new(OutcomeReport)
 	case kindShardQuery:
 		return new(ShardQuery)
 	case kindShardReport:

@@ -47,10 +47,23 @@ type RetainedCall struct {
 	RunID      base.RecordID
 }
 
-func (*LateResult) getKind() messageKind  { return kindLateResult }
-func (*LateAck) getKind() messageKind     { return kindLateAck }
-func (*RecordQuery) getKind() messageKind { return kindRecordQuery }
-func (*RecordPage) getKind() messageKind  { return kindRecordPage }
+// OutcomeQuery asks a caller for the final states of the calls whose runs a recovery has abandoned. It needs HandoffVersion.
+type OutcomeQuery struct {
+	Calls []RetainedCall
+}
+
+// OutcomeReport repeats the calls of an OutcomeQuery that are no longer in doubt. Each has its final state, or StateInDoubt
+// if it was sent again or is not stored.
+type OutcomeReport struct {
+	Calls []RetainedCall
+}
+
+func (*OutcomeQuery) getKind() messageKind  { return kindOutcomeQuery }
+func (*OutcomeReport) getKind() messageKind { return kindOutcomeReport }
+func (*LateResult) getKind() messageKind    { return kindLateResult }
+func (*LateAck) getKind() messageKind       { return kindLateAck }
+func (*RecordQuery) getKind() messageKind   { return kindRecordQuery }
+func (*RecordPage) getKind() messageKind    { return kindRecordPage }
 
 func (m *LateResult) codeFields(c binenc.Coder) binenc.Coder {
 	binenc.Fixed64(&c, &m.ChannelTag)
@@ -72,15 +85,27 @@ func (m *RecordPage) codeFields(c binenc.Coder) binenc.Coder {
 	binenc.Uint(&c, &m.After)
 	binenc.Uint(&c, &m.Next)
 	binenc.Slice(&c, &m.Runs, func(c *binenc.Coder, run *LateResult) { *c = run.codeFields(*c) })
-	binenc.Slice(&c, &m.Calls, func(c *binenc.Coder, call *RetainedCall) {
-		binenc.Fixed64(c, &call.ChannelTag)
-		binenc.Uint(c, &call.Sequence)
-		c.CallID(&call.CallID)
-		c.MethodName(&call.Method)
-		binenc.Uint(c, &call.State)
-		binenc.Uint(c, &call.RunID)
-	})
+	binenc.Slice(&c, &m.Calls, codeRetainedCall)
 	return c
+}
+
+func (m *OutcomeQuery) codeFields(c binenc.Coder) binenc.Coder {
+	binenc.Slice(&c, &m.Calls, codeRetainedCall)
+	return c
+}
+
+func (m *OutcomeReport) codeFields(c binenc.Coder) binenc.Coder {
+	binenc.Slice(&c, &m.Calls, codeRetainedCall)
+	return c
+}
+
+func codeRetainedCall(c *binenc.Coder, call *RetainedCall) {
+	binenc.Fixed64(c, &call.ChannelTag)
+	binenc.Uint(c, &call.Sequence)
+	c.CallID(&call.CallID)
+	c.MethodName(&call.Method)
+	binenc.Uint(c, &call.State)
+	binenc.Uint(c, &call.RunID)
 }
 
 func (m *LateResult) validateFields() error {
@@ -102,7 +127,14 @@ func (m *RecordPage) validateFields() error {
 			return err
 		}
 	}
-	for _, call := range m.Calls {
+	return checkRetainedCalls(m.Calls)
+}
+
+func (m *OutcomeQuery) validateFields() error  { return checkRetainedCalls(m.Calls) }
+func (m *OutcomeReport) validateFields() error { return checkRetainedCalls(m.Calls) }
+
+func checkRetainedCalls(calls []RetainedCall) error {
+	for _, call := range calls {
 		if err := errors.Join(
 			checkSequence(call.Sequence),
 			checkCallID(call.CallID),

@@ -14,19 +14,21 @@ import (
 func (o *operator) resolveCalls() error {
 	return o.WaitUntil(livenessTimeout, func() (err error) {
 		callers, ids, hasRun := map[base.CallID]*node{}, []base.CallID(nil), map[base.CallID]bool{}
-		resolutions := checker.Resolutions{}
+		resolutions, hasHookToCome := checker.Resolutions{}, false
 		for _, member := range o.nodes {
 			state, err := o.readKernelState(member.Disk.TakeSnapshot())
 			if err != nil {
 				return err
 			}
 			for _, call := range state.Calls {
+				hasHookToCome = hasHookToCome || call.Inherited && call.HasPendingHook()
 				if call.State == base.StateInDoubt {
 					ids, callers[call.ID], resolutions[call.ID] = append(ids, call.ID), member, 0
 				}
 			}
 			for _, run := range state.Runs {
-				hasRun[run.CallID] = true
+				hasRun[run.CallID] = hasRun[run.CallID] || !run.Abandoned
+				hasHookToCome = hasHookToCome || run.Abandoned && !run.IsClosed()
 			}
 		}
 		o.history.Replay(resolutions)
@@ -39,6 +41,9 @@ func (o *operator) resolveCalls() error {
 			} else {
 				err = errors.Join(err, o.resolveCall(callers[id], id, resolutions.GetState(id)))
 			}
+		}
+		if err == nil && (hasHookToCome || len(ids) > 0) {
+			return errors.New("a hook of an inherited record may yet make a call in doubt")
 		}
 		return err
 	})

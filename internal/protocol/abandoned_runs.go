@@ -1,0 +1,131 @@
+package protocol
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/record"
+	"github.com/gulmarfreight/callkernel/internal/wire"
+)
+
+// A recovery abandons each open run, since the lost commits may have finished it. Whether its work has to be undone
+// depends on the final state of its call, which an operator may have to establish first. So a run that had started keeps
+// its request and its children, and its instance asks the caller until that state is known. Only the callee stores anything.
+
+const (
+	// abandonedRunMessage identifies the late result of an abandoned run, so it is part of the wire format.
+	abandonedRunMessage  = "the run was open in a database that lost later commits"
+	outcomeQueryInterval = time.Second
+)
+
+// inheritRun abandons r if it is open.
+func (m *Machine) inheritRun(r *run) {
+	m.editRun(r)
+	r.Inherited = true
+	if r.State.IsFinal() {
+		return
+	}
+	m.reportAbandonedRun(&r.RunRecord)
+	r.Counter++ // The caller has yet to learn of HadChildren.
+	r.State, r.Abandoned, r.FinishedAt, r.Execution = base.StateFailed, true, m.now.Wall, record.Execution{}
+	r.Error = &base.Error{Code: base.CodeInDoubt, Message: abandonedRunMessage}
+	children := m.storage.ListEntries(record.ChildIndex, record.Entry{Key: int64(r.ID)}, int64(r.ID), math.MaxInt)
+	r.HadChildren, r.AwaitsOutcome = len(children) > 0, r.Attempt > 0
+	for _, entry := range children {
+		if child := m.loadCall(entry.Call); child != nil && !child.State.IsFinal() && !child.Options.Detached {
+			m.requestCancel(child, base.CodeCancelled, 1, record.NoCancelToken)
+		}
+	}
+	if !r.AwaitsOutcome {
+		m.closeRun(r)
+	}
+}
+
+// settleAbandonedRun applies the final state of the call of r, or StateInDoubt if that will never be known.
+func (m *Machine) settleAbandonedRun(r *run, state base.State) {
+	m.editRun(r)
+	r.AwaitsOutcome = false
+	m.endChildren(r, state)
+	switch target := r.task.method; {
+	case state == base.StateInDoubt:
+		m.log.logger.Warn("the work of an abandoned run is not undone, because its call was sent again or its caller has no record of it",
+			"call", r.CallID, "method", r.Method.String())
+		m.closeRun(r)
+	case state != base.StateDone && (target.has(AbortHook) || !target.hasHandler()):
+		r.State, r.AbortPending = state, true
+		m.scheduleTask(&r.task)
+	default:
+		m.closeRun(r)
+	}
+}
+
+func (m *Machine) scheduleOutcomeQueries(delay time.Duration) {
+	if len(m.meta.Predecessors) > 0 && m.recovery == nil {
+		m.armTimer(&m.outcomeTimer, delay, timerFunc((*Machine).sendOutcomeQueries))
+	}
+}
+
+// sendOutcomeQueries asks each caller about a random batch of its abandoned runs.
+func (m *Machine) sendOutcomeQueries() {
+	for _, ch := range m.channels {
+		if !ch.Retired || len(ch.runs) == 0 {
+			continue
+		}
+		runs := slices.DeleteFunc(listByKey(ch.runs), func(r *run) bool { return !r.AwaitsOutcome })
+		if len(runs) == 0 {
+			continue
+		}
+		m.scheduleOutcomeQueries(outcomeQueryInterval)
+		if m.isReady() {
+			m.random.Shuffle(len(runs), func(i, j int) { runs[i], runs[j] = runs[j], runs[i] })
+			m.sendOutcomeQuery(ch, runs[:min(len(runs), m.limits.BatchSize)])
+		}
+	}
+}
+
+func (m *Machine) sendOutcomeQuery(ch *channel, runs []*run) {
+	switch s := ch.peer.session; {
+	case ch.peer.getLiveChannel() == nil || s != nil && !s.supportsHandoff(): // The caller is retired, or cannot answer.
+		for _, r := range runs {
+			m.settleAbandonedRun(r, base.StateInDoubt)
+		}
+	case s == nil:
+		m.requestConnection(ch.peer)
+	case m.noteTimeout(s):
+		query := &wire.OutcomeQuery{}
+		for _, r := range runs {
+			query.Calls = append(query.Calls, wire.RetainedCall{
+				ChannelTag: m.computeIncomingTag(ch), Sequence: r.Sequence, CallID: r.CallID, Method: r.Method, State: base.StateInDoubt, RunID: r.ID,
+			})
+		}
+		m.sendAfterCommit(s, query)
+	}
+}
+
+func (m *Machine) receiveOutcomeQuery(s *session, query *wire.OutcomeQuery) {
+	report := &wire.OutcomeReport{}
+	for _, asked := range query.Calls {
+		stored, err := m.ReadCall(&Draft{}, asked.CallID)
+		isUnknown := base.GetCode(err) == base.CodeUnknownCall || base.GetCode(err) == base.CodeExpired
+		if !isUnknown && (err != nil || stored.State == base.StateInDoubt) {
+			continue
+		}
+		binding := record.Binding{ChannelTag: asked.ChannelTag, Sequence: asked.Sequence}
+		if isSameBinding := stored.Channel != 0 && m.getBinding(&stored) == binding; isSameBinding && stored.State.IsFinal() {
+			asked.State = stored.State
+		}
+		report.Calls = append(report.Calls, asked)
+	}
+	m.sendAfterCommit(s, report)
+}
+
+func (m *Machine) receiveOutcomeReport(s *session, report *wire.OutcomeReport) {
+	for _, outcome := range report.Calls {
+		if r := m.runs[outcome.RunID]; r != nil && r.AwaitsOutcome && r.CallID == outcome.CallID && r.channel.peer == s.peer {
+			m.settleAbandonedRun(r, outcome.State)
+			m.scheduleOutcomeQueries(0) // A bulk resolution has probably settled further runs.
+		}
+	}
+}
