@@ -61,7 +61,8 @@ var (
 	ErrUnknownCall = NewError(CodeUnknownCall, "")
 	// ErrExpired means that the call has finished and its retention has ended.
 	ErrExpired = NewError(CodeExpired, "")
-	// ErrWrongShard means that the callee's directory gives the routing key to another instance.
+	// ErrWrongShard means that the callee's directory gives the routing key to another instance, or that its
+	// previous owner has not released the shard.
 	ErrWrongShard = NewError(CodeWrongShard, "")
 	// ErrPermissionDenied means that the method does not allow the caller's service.
 	ErrPermissionDenied = NewError(CodePermissionDenied, "")

@@ -86,3 +86,11 @@ failed 2 of 5 runs because a sleeping run that is loaded from disk counts as ack
 
 A database that is rolled back in place can decide a call differently before it is fenced. The report now compares both sides. It keeps only
 the records that are not done, which needs a second scan of the runs but no memory for the usual call.
+
+## Compensations of abandoned runs
+
+An abandoned run was closed at once, so a parent that the operator then resolved as cancelled left its children charged. The run cannot
+decide by itself, because the lost commits may have finished it. A push of the resolution would need durable state and a resend at the
+caller. Instead the run stays resident and its instance asks, once a second and in batches. The answer counts only if the call still has
+the run's binding: a call that was sent again belongs to its new run, and compensating both could refund one charge twice. The calls of these
+hooks start in doubt like those of any inherited hook, since the lost commits may have made the refund already.
