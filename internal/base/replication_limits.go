@@ -13,7 +13,8 @@ type ReplicationLimits struct {
 	// BatchBytes is the size at which held entries are sent to a follower that the majority does not need.
 	// With 0, every follower gets each entry at once.
 	BatchBytes int
-	// ChunkBytes bounds an entry, a message and a piece of a snapshot. It is a multiple of the page size.
+	// ChunkBytes bounds an entry, a message and a piece of a snapshot. It is a multiple of the page size. A frame
+	// can have three times that, and must stay below the size from which the transport lets later frames overtake it.
 	ChunkBytes int
 	// RetainedBytes bounds the applied entries that the node keeps in memory for followers that are behind.
 	RetainedBytes int
@@ -32,7 +33,7 @@ func newDefaultReplicationLimits() ReplicationLimits {
 		ElectionTimeout:        time.Second,
 		DemotionTimeout:        10 * time.Second,
 		BatchBytes:             256 << 10,
-		ChunkBytes:             256 << 10,
+		ChunkBytes: 64 << 10,
 		RetainedBytes:          128 << 20,
 		RotationBytes:          4 << 20,
 		SnapshotBytesPerSecond: 128 << 20,

@@ -17,7 +17,7 @@ import (
 // These limits bound the entries that a leader has sent to a follower without an acknowledgement.
 const (
 	maxInflightMessages = 4096
-	maxInflightChunks   = 64
+	maxInflightChunks   = 256
 )
 
 // durableState is what the log records about a group, beside its entries.

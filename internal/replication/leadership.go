@@ -42,9 +42,10 @@ type follower struct {
 	retryStreamAt, retryTransferAt time.Duration
 
 	// isEager says that the follower gets each entry at once. For the others, held collects them.
-	isEager   bool
-	held      *raftpb.Message
-	heldBytes int
+	isEager bool
+	held    []*raftpb.Message
+	// heldBytes is the size of their entries, and lastHeldBytes that in the last message.
+	heldBytes, lastHeldBytes int
 	// mayProbe lets an append without entries pass, with which Raft detects lost messages.
 	mayProbe bool
 }

@@ -119,24 +119,30 @@ func (l *leadership) sendEntries(f *follower, m *raftpb.Message) {
 	if f.needsSnapshot || len(m.GetEntries()) == 0 && !f.mayProbe {
 		return
 	}
-	if held := f.held; held != nil && held.GetIndex()+uint64(len(held.GetEntries())) == m.GetIndex() {
-		held.Entries, held.Commit = append(held.Entries, m.GetEntries()...), m.Commit
-	} else {
-		l.sendHeldEntries(f)
-		f.held = m
-		m.Entries = slices.Clip(m.Entries) // Raft may share their array.
-	}
+	size := 0
 	for _, entry := range m.GetEntries() {
-		f.heldBytes += len(entry.GetData())
+		size += len(entry.GetData()) + entryOverheadBytes
 	}
-	if f.isEager || !l.isBatching || f.heldBytes >= l.node.limits.BatchBytes {
+	if count := len(f.held); count > 0 && f.lastHeldBytes+size <= l.node.limits.ChunkBytes && continuesAppend(f.held[count-1], m) {
+		last := f.held[count-1]
+		last.Entries, last.Commit, f.lastHeldBytes = append(last.Entries, m.GetEntries()...), m.Commit, f.lastHeldBytes+size
+	} else {
+		m.Entries = slices.Clip(m.Entries) // Raft may share their array.
+		f.held, f.lastHeldBytes = append(f.held, m), size
+	}
+	if f.heldBytes += size; f.isEager || !l.isBatching || f.heldBytes >= l.node.limits.BatchBytes {
 		l.sendHeldEntries(f)
 	}
 }
 
+func continuesAppend(first, second *raftpb.Message) bool {
+	return first.GetIndex()+uint64(len(first.GetEntries())) == second.GetIndex()
+}
+
 func (l *leadership) sendHeldEntries(f *follower) {
-	if f.held != nil {
-		l.send(f.peer, &message{Kind: kindRaft, Raft: f.held})
-		f.held, f.heldBytes = nil, 0
+	for _, m := range f.held {
+		l.send(f.peer, &message{Kind: kindRaft, Raft: m})
 	}
+	clear(f.held)
+	f.held, f.heldBytes = f.held[:0], 0
 }

@@ -8,7 +8,7 @@ import (
 
 const (
 	// streamWindow is the number of pieces that may be sent and not yet written.
-	streamWindow = 8
+	streamWindow = 32
 	// snapshotSyncBytes is how much of a snapshot may be unsynced. A large sync would delay those of the log.
 	snapshotSyncBytes = 16 << 20
 )

@@ -190,10 +190,13 @@ func (w *Writer) propose() {
 	entries, w.buffer = splitChange(p.data, g.node.limits.ChunkBytes, w.buffer) // Raft copies them.
 	w.buffer = reuseBuffer(w.buffer)
 	l.runBatched(func() {
-		last := position{Term: g.Term, Index: g.log.getLastIndex() + uint64(len(entries))}
-		if g.raft.Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), Entries: entries}) == nil {
-			p.last = last
+		// Raft sends one message for each proposal, and further ones only after a reply.
+		for index := range entries {
+			if g.raft.Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), Entries: entries[index : index+1]}) != nil {
+				return
+			}
 		}
+		p.last = position{Term: g.Term, Index: g.log.getLastIndex() + uint64(len(entries))}
 	})
 	last := p.last
 	g.node.runAfterSync(func() {

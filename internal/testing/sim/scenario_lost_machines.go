@@ -50,7 +50,7 @@ func runLostMachinesScenario(s *simulation) error {
 	if err != nil {
 		return err
 	}
-	s.EventLimit = 10 * eventLimit
+	s.EventLimit, s.maxClockStep = 10*eventLimit, time.Minute
 	s.Start()
 	if err := s.WaitUntil(restorationTimeout, service.checkCopies); err != nil {
 		return fmt.Errorf("liveness: %w", err)
