@@ -33,7 +33,7 @@ func newDefaultReplicationLimits() ReplicationLimits {
 		ElectionTimeout:        time.Second,
 		DemotionTimeout:        10 * time.Second,
 		BatchBytes:             256 << 10,
-		ChunkBytes: 64 << 10,
+		ChunkBytes:             64 << 10,
 		RetainedBytes:          128 << 20,
 		RotationBytes:          4 << 20,
 		SnapshotBytesPerSecond: 128 << 20,

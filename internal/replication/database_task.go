@@ -136,7 +136,9 @@ func (g *group) tickDatabase() {
 	if g.installation != nil && g.node.clock-g.installation.receivedAt > g.node.limits.DemotionTimeout && !g.installation.hasPiece() {
 		g.installation = nil
 	}
-	g.wakeDatabaseTask()
+	if g.wakeDatabaseTask(); !g.hasTask {
+		g.clearDatabaseError() // The step that failed is no longer needed.
+	}
 }
 
 // refreshWrittenIndex accounts for the commits of a Writer's holder.
@@ -339,7 +341,9 @@ func (g *group) handleDatabaseError(err error) {
 		if g.databaseErr == nil {
 			g.node.options.Logger.Error("replica cannot use its database", "replica", g.instance, "error", err)
 		}
-		g.databaseErr, g.isFailing = err, true
+		if g.databaseErr, g.isFailing = err, true; isDamaged {
+			g.verifyAt = 0
+		}
 		if g.database != nil && !isDamaged && base.GetCode(err) != base.CodeDiskFull {
 			g.invalidateDatabase()
 		}
