@@ -67,7 +67,7 @@ type node struct {
 
 	// mutex guards the fields below.
 	mutex sync.Mutex
-	// activations has one element for each kernel that the process has opened, oldest first.
+	// activations has one element for each kernel that the process has opened and not yet freed, oldest first.
 	activations []*activation
 	// faultOffset is the offset whose lasting faults are in force.
 	faultOffset time.Duration
@@ -114,7 +114,7 @@ func newNode(launch Launch, output io.Writer) (*node, error) {
 		runtime:    workload.NewRuntime(scheduler, func() { os.Exit(HandlerExitStatus) }),
 		partitions: faultLayer{Layer: netfault.New(netfault.Options{})},
 		clock:      steppedClock{Scheduler: scheduler},
-		sampler:    sampler{output: output, hasStarted: make(chan struct{})},
+		sampler:    sampler{output: output, hasStarted: make(chan struct{}), endedCounters: make(Counters)},
 		// Until the start of the load is known, no fault is in force.
 		faultOffset: -1,
 	}

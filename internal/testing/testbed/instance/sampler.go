@@ -7,6 +7,7 @@ import (
 	"io"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/gulmarfreight/callkernel"
@@ -26,6 +27,8 @@ type sampler struct {
 	hasStarted   chan struct{}
 	startedAfter time.Duration
 	lastSample   Sample
+	// endedCounters holds the totals of the activations that have been removed.
+	endedCounters Counters
 }
 
 func (s *sampler) markStarted(launch Launch) {
@@ -63,11 +66,26 @@ func (n *node) writeSamples(ctx context.Context) error {
 		if err := n.sampler.writeSample(sample); err != nil || isLast {
 			return err
 		}
-		if err := n.applyResolutions(ctx); err != nil {
+		if err := errors.Join(n.applyResolutions(ctx), n.removeEndedActivations()); err != nil {
 			return err
 		}
 		process.Sleep(ctx, n.chooseSampleDelay())
 	}
+}
+
+// removeEndedActivations frees the kernels whose instances have moved, once their clients have recorded how they ended.
+func (n *node) removeEndedActivations() (err error) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.activations = slices.DeleteFunc(slices.Clone(n.activations), func(a *activation) bool {
+		hasEnded := n.service.HasMovableInstances() && a.isPrepared.Load() && !a.isRunning() && a.countClients() == 0
+		if hasEnded {
+			n.sampler.endedCounters.Add(a.lastSample.Counters)
+			err = errors.Join(err, a.closeLog())
+		}
+		return hasEnded
+	})
+	return err
 }
 
 // chooseSampleDelay is random on many hosts. A host's nodes start together, and would otherwise
@@ -87,6 +105,7 @@ func (n *node) takeSample(ctx context.Context, measuresGrowth bool) Sample {
 		defer cancel()
 	}
 	sample := Sample{StartedAfter: n.sampler.startedAfter, HasLoadEnded: true, Counters: convertMessageCounters(n.partitions.GetCounters())}
+	sample.Counters.Add(n.sampler.endedCounters)
 	var nodeStats callkernel.NodeStats
 	for _, opened := range n.listActivations() {
 		opened.updateSample(ctx)
