@@ -53,3 +53,6 @@ after every transaction.
 A key lasted 24 hours and its call one, so a resubmission got `expired` for 23. Copying the result into the key's row would rewrite the
 append-only log, and need a second way to read a call. Instead the closed call's row gets a `closed_at` that no sweep reaches, and is deleted
 in the commit that deletes its key. Such a call is never packed, and `RetentionBytes` does not bound it: `IdempotencyKeyRetention` does.
+
+With a key on each of 102,400 calls between two kernels in one process, three alternating runs on a busy machine took 84, 81 and 80 µs of CPU
+per call, against 86, 81 and 76 µs with packed calls. The caller stores 322 bytes per call instead of 300, and now keeps all of them for a day.
