@@ -1,6 +1,7 @@
 package database
 
 import (
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"syscall"
@@ -16,22 +17,76 @@ func getCPUNanoseconds(b *testing.B) int64 {
 	return usage.Utime.Nano() + usage.Stime.Nano()
 }
 
-// BenchmarkCommit times a commit of functions that insert one row each, with its share of checkpoints.
-func BenchmarkCommit(b *testing.B) {
-	for _, batch := range []struct{ functionCount, rowBytes int }{{1, 256}, {256, 256}, {8, 64 << 10}, {1, 4 << 20}} {
-		b.Run(fmt.Sprintf("functions=%d/bytes=%d", batch.functionCount, batch.rowBytes), func(b *testing.B) {
-			db := openTestDB(b, Options{})
-			var body any = make([]byte, batch.rowBytes)
-			startNanoseconds := getCPUNanoseconds(b)
-			for b.Loop() {
-				for range batch.functionCount {
-					if err := runStatement(db, "INSERT INTO items (body) VALUES (?)", body); err != nil {
-						b.Fatal(err)
-					}
-				}
-				require.NoError(b, errors.Join(db.Commit(), db.Maintain()))
+type benchmarkBatch struct{ functionCount, rowBytes int }
+
+var benchmarkBatches = []benchmarkBatch{{1, 256}, {256, 256}, {8, 64 << 10}, {1, 4 << 20}}
+
+func (batch benchmarkBatch) String() string {
+	return fmt.Sprintf("functions=%d/bytes=%d", batch.functionCount, batch.rowBytes)
+}
+
+// newCommitter returns a function that commits batch, with its share of checkpoints. Each function inserts one row.
+func (batch benchmarkBatch) newCommitter(b *testing.B, db *DB) func() {
+	content := make([]byte, batch.rowBytes)
+	_, _ = rand.Read(content)
+	var body any = content
+	return func() {
+		for range batch.functionCount {
+			if err := runStatement(db, "INSERT INTO items (body) VALUES (?)", body); err != nil {
+				b.Fatal(err)
 			}
-			b.ReportMetric(float64(getCPUNanoseconds(b)-startNanoseconds)/float64(1000*b.N*batch.functionCount), "cpu-µs/function")
+		}
+		if err := errors.Join(db.Commit(), db.Maintain()); err != nil {
+			b.Fatal(err)
+		}
+	}
+}
+
+func (batch benchmarkBatch) measureCommits(b *testing.B, db *DB) {
+	commit, startNanoseconds := batch.newCommitter(b, db), getCPUNanoseconds(b)
+	for b.Loop() {
+		commit()
+	}
+	b.ReportMetric(float64(getCPUNanoseconds(b)-startNanoseconds)/float64(1000*b.N*batch.functionCount), "cpu-µs/function")
+}
+
+func BenchmarkCommit(b *testing.B) {
+	for _, batch := range benchmarkBatches {
+		b.Run(batch.String(), func(b *testing.B) { batch.measureCommits(b, openTestDB(b, Options{})) })
+	}
+}
+
+// BenchmarkCommitWithHook leaves out the log, and so every sync.
+func BenchmarkCommitWithHook(b *testing.B) {
+	for _, batch := range benchmarkBatches {
+		b.Run(batch.String(), func(b *testing.B) {
+			var index, changesBytes uint64
+			batch.measureCommits(b, openTestDB(b, Options{Replica: openTestReplica(b, &ReplicaOptions{}), CommitHook: func(changes []byte) (uint64, error) {
+				index, changesBytes = index+1, changesBytes+uint64(len(changes))
+				return index, nil
+			}}))
+			b.ReportMetric(float64(changesBytes)/float64(b.N*batch.functionCount), "entry-bytes/function")
+		})
+	}
+}
+
+// BenchmarkApply times a follower's work for each entry, in batches of at least 256 KiB.
+func BenchmarkApply(b *testing.B) {
+	for _, batch := range benchmarkBatches {
+		b.Run(batch.String(), func(b *testing.B) {
+			leader, follower := (&testLeader{}).open(b), openTestReplica(b, &ReplicaOptions{})
+			commit := batch.newCommitter(b, leader.DB)
+			for remaining := b.N; remaining > 0; {
+				b.StopTimer()
+				first := follower.GetPosition().Index
+				for batchBytes := 0; batchBytes < 256<<10 && remaining > 0; remaining-- {
+					commit()
+					batchBytes += len(leader.log[len(leader.log)-1].Changes)
+				}
+				b.StartTimer()
+				require.NoError(b, follower.Apply(leader.log[first:]))
+				clear(leader.log[first:])
+			}
 		})
 	}
 }

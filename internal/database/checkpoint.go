@@ -27,9 +27,10 @@ var ErrCheckpoint = errors.New("checkpoint")
 // themselves. So the writer waits briefly for short readers, and if the WAL still grows, new Views
 // wait for the running ones. A reader that outlasts both lets the WAL grow until it ends.
 type checkpointer struct {
-	files   fileSet
-	conn    *connection
-	readers *readerPool
+	files     fileSet
+	isReplica bool
+	conn      *connection
+	readers   *readerPool
 	// wake makes the writer call Maintain soon. It is safe for concurrent use, as are the two requests.
 	wake                        func()
 	isRequested, shouldTruncate atomic.Bool
@@ -56,7 +57,13 @@ func (c *checkpointer) start(pageBytes int64) error {
 	return c.checkpoint()
 }
 
-func (c *checkpointer) rewriteWAL() error { return c.files.rewriteWAL(c.conn) }
+// rewriteWAL only takes the write lock of a replica, whose log makes it durable.
+func (c *checkpointer) rewriteWAL() error {
+	if c.isReplica {
+		return c.conn.exec("BEGIN IMMEDIATE; ROLLBACK")
+	}
+	return c.files.rewriteWAL(c.conn)
+}
 
 func (c *checkpointer) resetSchedule() {
 	c.walFrames, c.copiedFrames = 0, -1

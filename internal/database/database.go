@@ -130,11 +130,12 @@ func (db *DB) openWriter(files fileSet, cacheBytes int) (err error) {
 	if db.replica != nil {
 		retainedLocks |= sqlite.WriteLock
 	}
+	db.layer.Sleep = files.scheduler.Sleep
 	db.layer.OpenWAL = func() (base.File, error) { return files.OpenFile(files.path + walSuffix) }
 	if db.writer, err = files.connect(sqlite.ReadWrite, &db.layer, retainedLocks); err != nil {
 		return err
 	}
-	db.checkpointer.files, db.checkpointer.conn = files, db.writer
+	db.checkpointer.files, db.checkpointer.conn, db.checkpointer.isReplica = files, db.writer, db.replica != nil
 	db.writer.SetCommitCallback(db.recordCommit)
 	if err := db.writer.exec(durabilitySettings + "; PRAGMA foreign_keys = ON"); err != nil {
 		return err

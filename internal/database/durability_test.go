@@ -62,6 +62,27 @@ func TestInterruptedCheckpointOfCachedCommitCorruptsNothing(t *testing.T) {
 	requireDurableItems(t, disk, []int64{1})
 }
 
+func TestCommitAfterInterruptedCreationSurvivesPowerLoss(t *testing.T) {
+	for failingSync := 1; ; failingSync++ {
+		disk, syncCount := newFaultDisk(t), 0
+		options := disk.options
+		options.Environment.FileHooks.BeforeSync = func(string) error {
+			if syncCount++; syncCount == failingSync {
+				disk.failingSyncSuffix = ".db"
+			}
+			return nil
+		}
+		if db, err := Open(options); err == nil {
+			require.Greater(t, failingSync, 2)
+			disk.failingSyncSuffix = ""
+			_ = db.Close() // The fault can still occur here.
+			return
+		}
+		commitStatement(t, openTestDB(t, disk.options), insertItem, int64(1))
+		requireDurableItems(t, disk, []int64{1})
+	}
+}
+
 func TestFailedCheckpointSyncIsFatalAndKeepsWAL(t *testing.T) {
 	disk := newFaultDisk(t)
 	disk.options.CheckpointPages = 1

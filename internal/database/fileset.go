@@ -138,6 +138,9 @@ func (f fileSet) rewriteWAL(conn *connection) error {
 		return err
 	}
 	_, err := f.useFile(walSuffix, pagefile.RewriteFile)
+	if err == nil { // An earlier Open may have failed before it synced the header of a new or converted file.
+		err = pagefile.RewriteFirstPage(conn.GetDatabaseFile())
+	}
 	conn.ResetCheckpointProgress()
 	return errors.Join(err, conn.rollback())
 }

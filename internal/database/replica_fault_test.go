@@ -32,6 +32,8 @@ type simulatedGroup struct {
 	// pendingDigest is the content of the running transaction, and hookErr the result of its hook.
 	pendingDigest uint64
 	hookErr       error
+	// isFaulty lets the disk fill up while the hook runs.
+	isFaulty bool
 }
 
 type simulatedMember struct {
@@ -86,6 +88,9 @@ func (g *simulatedGroup) start() {
 }
 
 func (g *simulatedGroup) runHook(changes []byte) (uint64, error) {
+	if leader := g.members[0].disk; g.isFaulty && g.random.IntN(4) == 0 {
+		leader.FreeBytes = disk.NoOverwrites
+	}
 	// After an error without a promise, the entry may be committed anyway.
 	if g.hookErr == nil || errors.Is(g.hookErr, errInjected) && g.random.IntN(2) == 0 {
 		g.log, g.digests = append(g.log, Entry{Index: uint64(len(g.log) + 1), Changes: changes}), append(g.digests, g.pendingDigest)
@@ -259,6 +264,7 @@ func (g *simulatedGroup) runWithFault(member *simulatedMember) {
 		member.disk.BeforeSync = member.process.Kill
 	default:
 	}
+	g.isFaulty = member == g.members[0]
 	for range g.random.IntN(4) {
 		operation := world.DrawElement(g.random, g.commit, func() error { return g.sync(member) })
 		if member != g.members[0] {
@@ -269,6 +275,7 @@ func (g *simulatedGroup) runWithFault(member *simulatedMember) {
 			break
 		}
 	}
+	g.isFaulty = false
 	g.restart(member)
 }
 

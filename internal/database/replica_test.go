@@ -5,6 +5,7 @@ import (
 	"os"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -84,6 +85,26 @@ func TestCommitIsInvisibleAndUnsyncedDuringHook(t *testing.T) {
 	options := ReplicaOptions{}
 	require.NoError(t, openTestReplica(t, &options).Apply(leader.log))
 	require.Equal(t, []int64{0, 1}, readBackupItems(t, options.Path))
+}
+
+func TestFullDiskLeavesLeaderUsable(t *testing.T) {
+	leader, failingWriteCount := &testLeader{}, 0
+	leader.options.Environment.FileHooks.BeforeWrite = func(string, int64, int) error {
+		if failingWriteCount--; failingWriteCount >= 0 {
+			return syscall.ENOSPC
+		}
+		return nil
+	}
+	leader.open(t)
+	failingWriteCount = 1
+	require.NoError(t, leader.Exec(insertItem, int64(1)))
+	requireCode(t, base.CodeDiskFull, leader.Commit())
+	require.NoError(t, leader.Rollback())
+	require.Len(t, leader.log, 1)
+
+	leader.beforeAccept = func() { failingWriteCount = 3 }
+	commitStatement(t, leader.DB, insertItem, int64(2))
+	require.Equal(t, []int64{2}, queryIntegers(t, leader, selectItems))
 }
 
 func TestBadEntriesAreRefusedAndChangeNothing(t *testing.T) {

@@ -91,6 +91,9 @@ func (c *Capture) buildChanges(wal *walWriter, pageNumbers []uint32, pageCount u
 	slices.Sort(c.written)
 	c.next = captureState{position: c.position, pageCount: pageCount, frameCount: len(pageNumbers)}
 	c.encoder.begin(wal.pageBytes, c.position.Checksum, pageCount)
+	if pageCount > c.pageCount { // New pages are usually most of a large commit.
+		c.encoder.reserve(int(pageCount-c.pageCount) * wal.pageBytes)
+	}
 	for index, entry := range c.written {
 		if index+1 == len(c.written) || c.written[index+1]>>32 != entry>>32 { // The last frame of a page counts.
 			if err := c.encodePage(wal, uint32(entry>>32), int(uint32(entry))); err != nil {

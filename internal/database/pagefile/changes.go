@@ -6,6 +6,7 @@ import (
 	"hash/crc32"
 	"math"
 	"math/bits"
+	"slices"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 )
@@ -47,6 +48,9 @@ func (e *changesEncoder) begin(pageBytes int, before uint64, pageCount uint32) {
 	e.data = binary.LittleEndian.AppendUint64(e.data, 0)
 	e.data = binary.LittleEndian.AppendUint32(e.data, pageCount)
 }
+
+// reserve saves the copies of growing step by step. It leaves some room for the pages that are not counted.
+func (e *changesEncoder) reserve(byteCount int) { e.data = slices.Grow(e.data, byteCount+byteCount/64) }
 
 // appendPage encodes how page differs from stored. If that is nil, it encodes the whole page.
 func (e *changesEncoder) appendPage(number uint32, stored, page []byte, checksum uint64) {
@@ -91,11 +95,13 @@ func findDifference(a, b []byte, offset int) int {
 func (e *changesEncoder) finish(after uint64) []byte {
 	binary.LittleEndian.PutUint64(e.data[afterOffset:], after)
 	e.data = binary.LittleEndian.AppendUint32(e.data, crc32.Checksum(e.data, castagnoliTable))
-	if changes := e.data; cap(changes) > maxBufferedBytes {
-		e.data = nil
-		return changes
+	changes := e.data
+	if cap(changes) > maxBufferedBytes {
+		if e.data = nil; len(changes) > cap(changes)/2 {
+			return changes
+		}
 	}
-	return bytes.Clone(e.data)
+	return bytes.Clone(changes)
 }
 
 // Changes is the parsed form of a commit's changes.

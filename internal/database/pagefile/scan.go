@@ -132,6 +132,18 @@ func StampPages(file base.File) error {
 	return nil
 }
 
+// RewriteFirstPage is RewriteFile for page 1 of a database, if that exists.
+func RewriteFirstPage(file base.File) error {
+	header, err := ReadHeader(file)
+	if err != nil || !header.IsDatabase() {
+		return err
+	}
+	if err := visitPages(file, header.GetPageBytes(), 1, 1, func(uint32, []byte) (bool, error) { return true, nil }); err != nil {
+		return err
+	}
+	return file.Sync()
+}
+
 // StampFirstPage accepts the content of page 1, after which HasForeignWrite is false. It does not sync.
 func StampFirstPage(file base.File) error {
 	pageBytes, _, err := readGeometry(file)

@@ -5,12 +5,18 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 )
 
-// maxPreallocatedBytes bounds the zeros that one commit appends to the WAL.
-const maxPreallocatedBytes = 4 * windowBytes
+const (
+	// maxPreallocatedBytes bounds the zeros that one commit appends to the WAL.
+	maxPreallocatedBytes = 4 * windowBytes
+	// A copy-on-write file system can refuse even the overwrite that completes an accepted commit. That commit cannot
+	// be rolled back, so the write is repeated until the timeout.
+	fullDiskInterval, fullDiskTimeout = 50 * time.Millisecond, 10 * time.Second
+)
 
 var zeroWindow [windowBytes]byte
 
@@ -146,7 +152,7 @@ func (w *walWriter) commitThroughHook(capture *Capture) error {
 	frames := w.pageNumbers[:getFrameIndex(w.commitOffset, w.pageBytes)+1]
 	changes, err := capture.buildChanges(w, frames, w.commit.getCommittedPageCount())
 	// A full disk must fail the commit before the hook has accepted it.
-	if err == nil && w.getCommitEnd() > w.knownSize {
+	if err == nil {
 		err = w.flushAndPreallocate()
 	}
 	if err == nil {
@@ -158,10 +164,12 @@ func (w *walWriter) commitThroughHook(capture *Capture) error {
 	}
 	offset := w.commitOffset
 	w.commitOffset, w.layer.pageCount = 0, w.commit.getCommittedPageCount()
-	if _, err := w.add(w.commit[:], offset); err != nil {
-		return err
+	for waited := time.Duration(0); ; waited += fullDiskInterval {
+		if err := writeAt(w.File, w.commit[:], offset); !IsDiskFull(err) || waited >= fullDiskTimeout {
+			return err
+		}
+		w.layer.Sleep(fullDiskInterval)
 	}
-	return w.flush()
 }
 
 // flushAndPreallocate appends zeros after a commit that has extended the WAL. The next commits then overwrite, and

@@ -3,6 +3,7 @@ package pagefile
 import (
 	"bytes"
 	"errors"
+	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 )
@@ -20,6 +21,8 @@ type WriteLayer struct {
 	OpenWAL func() (base.File, error)
 	// Capture is nil unless the database is replicated.
 	Capture *Capture
+	// Sleep waits for space on the disk.
+	Sleep func(time.Duration)
 
 	database *databaseWriter
 	wal      *walWriter

@@ -58,7 +58,11 @@ func (c *Conn) registerVFS() (err error) {
 		return err
 	}
 	vfs := getPointer[privateVFS](address)
+	// Each registration writes the link to the next VFS, under this mutex.
+	listMutex := sqlite3.Xsqlite3_mutex_alloc(c.tls, sqlite3.SQLITE_MUTEX_STATIC_MAIN)
+	sqlite3.Xsqlite3_mutex_enter(c.tls, listMutex)
 	*vfs = privateVFS{Tsqlite3_vfs: *getPointer[sqlite3.Tsqlite3_vfs](inner), inner: inner, connAddress: uintptr(unsafe.Pointer(c))}
+	sqlite3.Xsqlite3_mutex_leave(c.tls, listMutex)
 	vfs.FxOpen, vfs.FxDelete, vfs.FxSleep = getFunctionAddress(handleOpen), getFunctionAddress(handleDelete), getFunctionAddress(handleSleep)
 	if vfs.FzName, err = c.allocateText(fmt.Sprintf("callkernel-%x", address)); err != nil {
 		return err
