@@ -4,15 +4,13 @@ import (
 	"context"
 	"sync"
 
-	"github.com/gulmarfreight/callkernel/internal/engine"
 	"github.com/gulmarfreight/callkernel/internal/node"
 )
 
 // Kernel is one instance's inbox, outbox and database. Its methods are safe for concurrent use.
 type Kernel struct {
 	config   Config
-	runtime  *node.Node
-	engine   *engine.Engine
+	engine   *node.Kernel
 	instance Instance
 	// responseCheckers maps the name of each method that has a hook at the caller to its responseChecker.
 	responseCheckers sync.Map
@@ -34,11 +32,11 @@ func Open(ctx context.Context, config Config) (*Kernel, error) {
 	if err != nil {
 		return nil, err
 	}
-	runtime, opened, err := node.OpenKernel(ctx, options)
+	opened, err := node.OpenKernel(ctx, options)
 	if err != nil {
 		return nil, err
 	}
-	return &Kernel{config: config, runtime: runtime, engine: opened, instance: Instance(options.Self)}, nil
+	return &Kernel{config: config, engine: opened, instance: Instance(options.Self)}, nil
 }
 
 // Config returns the configuration that was passed to [Open]. For a kernel of a [Node], it has the instance's name and file.
@@ -60,12 +58,11 @@ func (k *Kernel) Start(ctx context.Context) error { return k.engine.Start(ctx) }
 // If a transaction function still blocks the writer when ctx ends, Shutdown returns [ErrUnresponsive]
 // with its name. Exiting the process is then as safe as a crash. Otherwise it waits at most 5 more seconds
 // for the database to close.
-func (k *Kernel) Shutdown(ctx context.Context) error {
-	return k.engine.Shutdown(ctx)
-}
+func (k *Kernel) Shutdown(ctx context.Context) error { return k.engine.Shutdown(ctx) }
 
 // Done returns a channel that is closed once the kernel has stopped, after Shutdown or because of
-// a failed sync, a corrupt database or a fence. A service should exit then.
+// a failed sync, a corrupt database or a fence. A service should exit then. A replicated kernel from [Open] instead
+// outlasts a partition and a failure of its own files, and a kernel of a [Node] also stops when its instance moves.
 func (k *Kernel) Done() <-chan struct{} { return k.engine.Done() }
 
 // Err returns nil while the kernel runs, and then the reason why it stopped.
@@ -75,12 +72,13 @@ func (k *Kernel) Err() error { return k.engine.Err() }
 // transaction function other than a migration has run for more than 10 seconds. It never waits.
 func (k *Kernel) CheckHealth() error { return k.engine.CheckHealth() }
 
-// Update runs fn in a write transaction, and returns once that is synced to disk. See "Transaction
+// Update runs fn in a write transaction, and returns once that is synced to disk, on a majority of the replicas. See "Transaction
 // functions" in the package documentation for what fn may do.
 //
 // An error means that nothing was committed, except for [ErrSyncFailed], after which the outcome
-// is unknown until the next Open. Once fn has started, Update waits for the commit even if ctx
-// ends. A panic or runtime.Goexit in fn is returned as [ErrPanic].
+// is unknown. Once fn has started, Update waits for the commit even if ctx ends, unless a majority
+// of the replicas has been missing for half a second: it then returns [ErrCommitUnknown], which
+// matches ErrSyncFailed. A panic or runtime.Goexit in fn is returned as [ErrPanic].
 func (k *Kernel) Update(ctx context.Context, fn TxFunc) error {
 	return k.engine.Update(ctx, adaptTxFunc(fn))
 }

@@ -28,8 +28,8 @@ func OpenNode(ctx context.Context, config NodeConfig) (*Node, error) {
 	return &Node{config: config, runtime: opened}, nil
 }
 
-func (c NodeConfig) setUpKernel(ctx context.Context, started node.Kernel) (any, error) {
-	k := &Kernel{config: c.getKernelConfig(), runtime: started.Node, engine: started.Engine, instance: Instance(started.Self)}
+func (c NodeConfig) setUpKernel(ctx context.Context, started *node.Kernel) (any, error) {
+	k := &Kernel{config: c.getKernelConfig(), engine: started, instance: Instance(started.Self)}
 	k.config.Instance, k.config.Path = started.Self.Name, started.Path
 	return k, c.Setup(ctx, k)
 }
@@ -59,8 +59,8 @@ func (n *Node) ListKernels() []*Kernel {
 }
 
 // InitService creates the instances of a new service that has a DNS name, and returns once they exist. It is what
-// "callkernel init" does: call it once, after the first nodes have started. It changes nothing for a service that has its
-// instances. Do not call it at each start, because nodes that cannot see the existing ones would create the service again.
+// "callkernel init" does: call it once, after the first nodes have started. It changes nothing if any node that DNS names has
+// known the instances. If DNS hides all such nodes, the instances that it creates are fenced by the peers that know the originals.
 func (n *Node) InitService(ctx context.Context) error { return n.runtime.InitService(ctx) }
 
 // Shutdown hands the node's instances to other nodes, and closes it. Their long handlers are cancelled and start again there.
@@ -100,5 +100,5 @@ func (n *Node) RecoverInstance(ctx context.Context, instance string, options Rec
 // The instance is then quarantined like a copy. It resumes if every peer confirms that it lacks no commit, and is otherwise
 // fenced until a recovery.
 func (k *Kernel) ForceInstance(ctx context.Context, instance string) error {
-	return k.runtime.ForceInstance(ctx, instance)
+	return k.engine.Node.ForceInstance(ctx, instance)
 }

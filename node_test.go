@@ -221,7 +221,16 @@ func TestSingleNodeNeedsNoLog(t *testing.T) {
 	k, err := s.startNode(0).GetKernel(s.ctx)
 	require.NoError(t, err)
 	assert.Equal(t, filepath.Join(s.configs[0].DataDirectory, "payments-0.db"), k.Config().Path)
-	assert.Equal(t, 1, s.chargeAmount(0, "key", 1))
+	_, err = charge.Submit(s.ctx, s.nodes[0], "key", 1)
+	require.ErrorContains(t, err, `Submit needs a fixed number of "instances"`)
+	var id callkernel.CallID
+	require.NoError(t, k.Update(s.ctx, func(ctx context.Context, tx *callkernel.Tx) (err error) {
+		id, err = charge.Call(ctx, tx, 1)
+		return err
+	}))
+	count, err := charge.WaitAt(s.ctx, s.nodes[0], id)
+	require.NoError(t, err)
+	assert.Equal(t, 1, count)
 	assert.Zero(t, s.nodes[0].GetStats().Syncs)
 	_, err = callkernel.OpenNode(s.ctx, s.configs[0])
 	require.ErrorIs(t, err, callkernel.ErrDatabaseLocked)

@@ -8,9 +8,7 @@ import (
 
 // GetStats returns the instance's current statistics. While the instance waits for a majority of its replicas, they
 // have [ModeWaiting], and otherwise only Instance, Service, Path and Node.
-func (k *Kernel) GetStats(ctx context.Context) (Stats, error) {
-	return k.runtime.GetEngineStats(ctx, k.engine, k.instance.Name)
-}
+func (k *Kernel) GetStats(ctx context.Context) (Stats, error) { return k.engine.GetStats(ctx) }
 
 // ModeWaiting is the mode in [Stats] of an instance that waits for a majority of its replicas.
 const ModeWaiting = base.ModeWaiting

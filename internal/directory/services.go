@@ -125,3 +125,8 @@ func (s *Snapshot) CheckSuccessorOf(previous *Snapshot) error {
 	}
 	return nil
 }
+
+// GetOwner returns the instance of a counted service that owns shard, or that would if the service were keyed.
+func (s Service) GetOwner(shard int) string {
+	return s.formatInstanceName(((shard+1)*s.Instances - 1) / base.ShardCount)
+}

@@ -56,6 +56,11 @@ func TestInstanceCountSeparatesNodesFromInstances(t *testing.T) {
 		owner, _ := snapshot.GetOwner("a", shard)
 		assert.Equal(t, expectedOwner, owner)
 	}
+	service, _ := snapshot.GetService("a")
+	for shard := range 1024 {
+		owner, _ := snapshot.GetOwner("a", shard)
+		require.Equal(t, owner, service.GetOwner(shard))
+	}
 }
 
 func TestDirectoryMayListOnlyDNSServices(t *testing.T) {

@@ -108,10 +108,8 @@ func (e *Engine) commitBatch(b *batch) error {
 		if err != nil && b.abortedByFunction {
 			continue
 		}
-		if base.GetCode(err) == base.CodeCommitUnknown {
-			e.finishInputs(b.inputs[:b.inputCount], err)
-		}
 		if err != nil {
+			e.finishFailedBatch(b.inputs[:b.inputCount], err)
 			return err
 		}
 		for _, key := range b.usedAborts {

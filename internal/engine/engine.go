@@ -39,6 +39,8 @@ type Options struct {
 	AcquireLeadership func(context.Context) (*Leadership, error)
 	// SchemaVersion is stored with the application's first write. A database that has a higher one is refused.
 	SchemaVersion int
+	// Predecessor is a stopped engine whose registrations this one takes over. It starts by itself if that was started.
+	Predecessor *Engine
 	// NoteDiskFull is called on the writer for each transaction that fails for lack of space.
 	NoteDiskFull func()
 	// NoteStop is called once the database is closed, before Done.
@@ -68,10 +70,10 @@ type Engine struct {
 	done chan struct{}
 
 	// mutex guards the fields up to the next blank line.
-	mutex         sync.Mutex
-	registrations []registration
-	startCalled   bool
-	stopSignals   []base.Signal
+	mutex                         sync.Mutex
+	registrations                 []registration
+	startCalled, isStartInherited bool
+	stopSignals                   []base.Signal
 
 	// The remaining fields belong to the writer.
 	machine *protocol.Machine

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
@@ -38,8 +39,9 @@ type Leadership struct {
 // majorityWait is the writer's wait for other nodes: for its Leadership, or for a commit's majority.
 type majorityWait struct {
 	// ctx bounds every wait. Its cause says why the engine stops.
-	ctx    context.Context
-	cancel context.CancelCauseFunc
+	ctx       context.Context
+	cancel    context.CancelCauseFunc
+	isAborted atomic.Bool
 	// hasCommitted says that the latest transaction reached a majority, and err why it did not. They belong to the writer.
 	hasCommitted bool
 	err          error
@@ -86,8 +88,11 @@ func (e *Engine) replicateCommit(changes []byte) (index uint64, err error) {
 
 // stopAfterFailedCommit stops the engine. Only the inputs of the failed transaction have an unknown outcome.
 func (e *Engine) stopAfterFailedCommit(err error) {
-	if base.GetCode(err) == base.CodeCommitUnknown {
+	switch code := base.GetCode(err); {
+	case code == base.CodeCommitUnknown:
 		err = cmp.Or(context.Cause(e.majority.ctx), error(errLeadershipLost))
+	case code == base.CodeSyncFailed && e.isReplicated():
+		err = base.Errorf(base.CodeStorageFailed, "%s", err.Error()) // The cause is left out, since it claims an unknown outcome.
 	}
 	e.stop(err)
 }
@@ -101,6 +106,7 @@ func (e *Engine) confirmLeadership(ctx context.Context) error {
 	}
 	err := e.leadership.Confirm(ctx)
 	if err != nil && ctx.Err() == nil {
+		e.Abort(err)
 		return cmp.Or(e.Err(), context.Cause(e.majority.ctx), err)
 	}
 	return err
@@ -143,8 +149,45 @@ func (e *Engine) boundMajorityWaits(ctx context.Context, cause error) {
 // Abort stops the engine with cause, without a final commit. It does not block. A commit that is under way gets
 // majorityTimeout to learn its outcome.
 func (e *Engine) Abort(cause error) {
+	if e.majority.isAborted.Swap(true) {
+		return
+	}
 	e.post(notice(func() { e.stop(cause) }))
 	e.scheduler.AfterFunc(majorityTimeout, func() { e.majority.cancel(cause) })
+}
+
+// IsStoppedBy reports whether an operation has returned err because the engine stops.
+func (e *Engine) IsStoppedBy(err error) bool {
+	code, cause := base.GetCode(err), e.Err()
+	isStopping := cause != nil || e.majority.isAborted.Load()
+	return isStopping && (code == base.CodeMoved || code == base.CodeStopped || cause != nil && code == base.GetCode(cause))
+}
+
+// WaitUntilStopped waits until Done is closed.
+func (e *Engine) WaitUntilStopped(ctx context.Context) error {
+	if err := e.checkOutsideTransaction(ctx); err != nil || e.waitUntilStopped(ctx, 0) {
+		return err
+	}
+	return ctx.Err()
+}
+
+// CheckOutsideTransaction returns CodeInTransaction if the caller is a transaction function of the engine.
+func (e *Engine) CheckOutsideTransaction(ctx context.Context) error {
+	return e.checkOutsideTransaction(ctx)
+}
+
+// finishFailedBatch ends the inputs of a transaction whose commit has stopped the engine with err, if their outcome differs
+// from that of the inputs which have not run.
+func (e *Engine) finishFailedBatch(inputs []input, err error) {
+	if base.GetCode(err) == base.CodeCommitUnknown {
+		e.finishInputs(inputs, err)
+	}
+	for index, in := range inputs {
+		// A majority has the commit, although this replica could not store it.
+		if op, isOperation := in.(*operation); isOperation && e.majority.hasCommitted && op.change != nil && op.afterCommit == nil {
+			e.finishInputs(inputs[index:index+1], nil)
+		}
+	}
 }
 
 // HandOver stops the engine with cause after a commit that records a clean exit. It does not block, and does not wait for

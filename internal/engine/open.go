@@ -31,6 +31,10 @@ func Open(ctx context.Context, options Options) (*Engine, error) {
 // database is loaded. An error in either stops the engine.
 func OpenInBackground(options Options) *Engine {
 	e := newEngine(options)
+	if predecessor := e.options.Predecessor; predecessor != nil {
+		e.options.Predecessor = nil // It can be collected.
+		e.inheritRegistrations(predecessor)
+	}
 	e.scheduler.Go(e.loadAndRunWriter)
 	return e
 }

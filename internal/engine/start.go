@@ -33,12 +33,33 @@ func (e *Engine) Start(ctx context.Context) error {
 		return err
 	}
 	e.mutex.Lock()
-	wasCalled := e.startCalled
-	e.startCalled = true
+	wasCalled, isStartInherited := e.startCalled, e.isStartInherited
+	e.startCalled, e.isStartInherited = true, false
 	e.mutex.Unlock()
-	if wasCalled {
+	switch {
+	case isStartInherited: // The caller repeats the Start that the predecessor could not finish.
+		return nil
+	case wasCalled:
 		return base.Errorf(base.CodeInvalidArgument, "Start was called twice")
 	}
+	return e.startMachine(ctx)
+}
+
+// inheritRegistrations continues the application's use of predecessor, which has stopped.
+func (e *Engine) inheritRegistrations(predecessor *Engine) {
+	predecessor.mutex.Lock()
+	defer predecessor.mutex.Unlock()
+	e.registrations, e.startCalled, e.isStartInherited = predecessor.registrations, predecessor.startCalled, predecessor.startCalled
+	if e.startCalled {
+		e.scheduler.Go(func() {
+			if err := e.startMachine(context.Background()); err != nil {
+				e.Abort(err)
+			}
+		})
+	}
+}
+
+func (e *Engine) startMachine(ctx context.Context) error {
 	if !e.isReplicated() { // Otherwise the wait for other nodes has no bound.
 		ctx = context.WithoutCancel(ctx)
 	}

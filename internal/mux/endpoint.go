@@ -28,6 +28,8 @@ type Endpoint struct {
 	deliveryMutex sync.RWMutex
 	isClosed      bool
 	handler       base.NetworkHandler
+	// generation counts the calls of Listen, which can follow Close. It changes under both mutexes.
+	generation int
 }
 
 // NewInstanceEndpoint returns the network of an instance that this node runs in a Raft term, or with term 0 if it
@@ -46,12 +48,15 @@ func (m *Mux) NewNodeEndpoint(protocol string, isInternal bool) *Endpoint {
 
 // Listen implements base.Network. The address is that of the Mux.
 func (e *Endpoint) Listen(_ string, handler base.NetworkHandler) error {
+	e.deliveryMutex.Lock()
+	defer e.deliveryMutex.Unlock()
 	e.mux.mutex.Lock()
 	defer e.mux.mutex.Unlock()
 	if e.mux.endpoints[e.name] != nil {
 		return fmt.Errorf("node %q already runs %q", e.mux.options.Node, e.name)
 	}
-	e.handler, e.mux.endpoints[e.name] = handler, e
+	e.handler, e.isClosed, e.mux.endpoints[e.name] = handler, false, e
+	e.generation++
 	return nil
 }
 
@@ -59,7 +64,7 @@ func (e *Endpoint) Listen(_ string, handler base.NetworkHandler) error {
 func (e *Endpoint) Dial(peer, _ string) {
 	e.mux.updateFromEndpoint(func(due *events) {
 		if e.mux.endpoints[e.name] == e {
-			s := &stream{endpoint: e, peer: peer, isOutbound: true}
+			s := &stream{endpoint: e, generation: e.generation, peer: peer, isOutbound: true}
 			e.dials[peer] = s
 			e.mux.routeDial(s, due)
 		}
@@ -178,6 +183,10 @@ func (m *Mux) retryDial(s *stream, due *events) {
 		m.sendOpen(s, due)
 	case l.conn != nil:
 		l.sendOffer()
+		// A release of wire version 2 never answers. If the node is only slow, the next dial finds the link ready.
+		if !s.endpoint.isInstance && s.silentRetryCount > 0 {
+			m.closeStream(s, errUnanswered, due)
+		}
 	}
 	if s.endpoint.isInstance && !s.hasEnded.Load() {
 		m.searchInstance(s.peer, l)

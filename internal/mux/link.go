@@ -204,7 +204,7 @@ func (m *Mux) findDirectStream(l *link, due *events) *stream {
 	l.hasUsedDirectStream = true
 	switch {
 	case canOpen:
-		s := &stream{endpoint: endpoint, peer: l.conn.Peer()}
+		s := &stream{endpoint: endpoint, generation: endpoint.generation, peer: l.conn.Peer()}
 		s.attach(l, directStreamID)
 		l.stopAlarm()
 		m.openStream(s, due)

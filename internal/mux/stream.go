@@ -15,6 +15,7 @@ import (
 // stream is a dial until its peer accepts it, and then a base.Conn.
 type stream struct {
 	endpoint   *Endpoint
+	generation int
 	peer       string
 	isOutbound bool
 	// link and id change when a dial is redirected, and are constant once the stream is open.
@@ -161,7 +162,7 @@ func (s *stream) deliver(event func(base.NetworkHandler)) {
 	defer s.endpoint.deliveryMutex.RUnlock()
 	s.deliveryMutex.Lock()
 	defer s.deliveryMutex.Unlock()
-	if !s.endpoint.isClosed && !s.hasDeliveredClose {
+	if !s.endpoint.isClosed && s.generation == s.endpoint.generation && !s.hasDeliveredClose {
 		event(s.endpoint.handler)
 	}
 }
@@ -207,7 +208,7 @@ func (m *Mux) receiveOpen(l *link, frame controlFrame, due *events) {
 	if l.streams[frame.streamID] != nil {
 		return // The request was repeated.
 	}
-	s := &stream{endpoint: endpoint, peer: l.node}
+	s := &stream{endpoint: endpoint, generation: endpoint.generation, peer: l.node}
 	if endpoint.isInstance {
 		s.peer = frame.from
 		m.setLocation(frame.from, l.getTarget(), frame.term, due)

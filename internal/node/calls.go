@@ -21,13 +21,12 @@ func (n *Node) Submit(ctx context.Context, call *protocol.CallRequest) (base.Cal
 		return base.CallID{}, err
 	}
 	engine.InterceptCall(ctx, n.options.Interceptor, call, n.logger.Debug)
-	snapshot, service := n.options.GetDirectory(), n.options.Self.Service
-	owner, isKeyed := snapshot.GetOwner(service, directory.GetShard(call.IdempotencyKey))
-	if names := snapshot.ListServiceNames(service); len(names) == 0 {
-		return base.CallID{}, base.Errorf(base.CodeUnknownService, "the node's service %q is not in the directory", service)
-	} else if !isKeyed {
-		owner = directory.Rank(call.IdempotencyKey, names)[0]
+	service := n.getService()
+	if service.Instances == 0 {
+		return base.CallID{}, base.Errorf(base.CodeInvalidArgument,
+			`Submit needs a fixed number of "instances" for service %q in the directory, so that each key keeps its owner`, service.Name)
 	}
+	owner := service.GetOwner(directory.GetShard(call.IdempotencyKey))
 	answer, err := n.sendRequest(ctx, request{kind: kindSubmit, instance: owner, call: *call})
 	if err == nil {
 		n.rememberOwner(answer.call.ID, owner)

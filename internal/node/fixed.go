@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
@@ -14,39 +15,104 @@ import (
 // that starts its nodes one after the other would otherwise never start the second.
 const openTimeout = 2 * time.Second
 
-// OpenKernel opens a fixed node, and the engine with which it stops.
-func OpenKernel(ctx context.Context, options Options) (*Node, *engine.Engine, error) {
+const (
+	// reopenDelay separates two engines that fail within reopenWindow, of which at most maxCorruptEngines may find the database
+	// corrupt. Each of those got it from another replica, so the damage is then in all of them.
+	reopenDelay       = 200 * time.Millisecond
+	reopenWindow      = time.Minute
+	maxCorruptEngines = 3
+)
+
+// OpenKernel opens a fixed node, which stops with the result.
+func OpenKernel(ctx context.Context, options Options) (*Kernel, error) {
 	n := newNode(options)
 	engineOptions, err := n.prepareFixedEngine(ctx)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	var opened *engine.Engine
+	fixed := &fixedKernel{Kernel: &Kernel{Node: n, Self: options.Self, Path: options.Path, canReopen: n.replicas != nil}, options: engineOptions}
 	n.update(func() {
-		opened = engine.OpenInBackground(engineOptions)
-		n.getInstance(options.Self.Name).engine = opened
-		if n.replicas == nil {
-			n.unsubscribe = options.Subscribe(opened.Wake)
+		if fixed.openEngine(0); n.replicas == nil {
+			n.unsubscribe = options.Subscribe(fixed.current.Load().Wake)
 		}
 	})
-	return n, opened, n.waitForOwnInstance(ctx, opened)
+	return fixed.Kernel, fixed.waitUntilOpen(ctx)
 }
 
-func (n *Node) waitForOwnInstance(ctx context.Context, opened *engine.Engine) error {
+// fixedKernel opens the engines of a fixed node, one after the other. Node.mutex guards it.
+type fixedKernel struct {
+	*Kernel
+	options engine.Options
+	// lastFailureTime is when the latest engine stopped, and corruptCount counts the corrupt ones since a pause of reopenWindow.
+	lastFailureTime time.Duration
+	corruptCount    int
+}
+
+func (k *fixedKernel) openEngine(delay time.Duration) {
+	n, options := k.Node, k.options
+	options.Environment.Random, options.Predecessor = n.newRandom(), k.current.Load()
+	if k.canReopen {
+		options.NoteStop = k.handleStop
+		options.AcquireLeadership = func(ctx context.Context) (*engine.Leadership, error) {
+			if err := base.WaitWithTimeout(ctx, n.scheduler, n.scheduler.NewSignal(), delay); err != nil {
+				return nil, err
+			}
+			return k.options.AcquireLeadership(ctx)
+		}
+	}
+	opened := engine.OpenInBackground(options)
+	k.current.Store(opened)
+	n.getInstance(k.Self.Name).engine = opened
+}
+
+func (k *fixedKernel) handleStop(cause error) {
+	n, isFinal := k.Node, false
+	n.update(func() {
+		n.releaseInstance(n.getInstance(k.Self.Name), cause)
+		now, delay := n.getTime(), reopenDelay
+		if k.lastFailureTime == 0 || now-k.lastFailureTime > reopenWindow {
+			k.corruptCount, delay = 0, 0
+		}
+		if k.lastFailureTime = now; base.GetCode(cause) == base.CodeCorrupt {
+			k.corruptCount++
+		}
+		if isFinal = n.isLeaving || !isRepairable(cause) || k.corruptCount > maxCorruptEngines; isFinal {
+			k.stopCause = cause
+		} else {
+			k.openEngine(delay)
+		}
+	})
+	if !isFinal {
+		return
+	}
+	if err := n.close(); err != nil {
+		n.logger.Warn("closing the node failed", "error", err)
+	}
+}
+
+// isRepairable reports whether an engine has stopped because of its own replica only.
+func isRepairable(cause error) bool {
+	return !base.IsPermanent(cause) &&
+		slices.Contains([]base.Code{base.CodeMoved, base.CodeCorrupt, base.CodeStorageFailed, base.CodeDiskFull}, base.GetCode(cause))
+}
+
+func (k *fixedKernel) waitUntilOpen(ctx context.Context) error {
+	n, first := k.Node, k.current.Load()
 	for {
 		waitCtx, cancel := base.WithTimeout(ctx, n.scheduler, openTimeout)
-		err := opened.WaitVerified(waitCtx)
-		hasTimedOut := waitCtx.Err() != nil && ctx.Err() == nil && opened.Err() == nil
+		err := k.run(waitCtx, func(current *engine.Engine) error { return current.WaitVerified(waitCtx) })
+		hasTimedOut := waitCtx.Err() != nil && ctx.Err() == nil && k.Err() == nil
 		cancel()
 		switch {
 		case err == nil:
 			return nil
 		case !hasTimedOut:
-			opened.Abandon(ctx)
+			n.update(func() { n.isLeaving = true })
+			k.current.Load().Abandon(ctx)
 			return err
-		case opened.IsWaitingForMajority():
-			status, _ := n.replicas.GetStatus(n.options.Self.Name)
-			n.logger.Warn("the kernel waits for the other replicas of its instance", "problem", status.Problem)
+		case first.IsWaitingForMajority() || k.current.Load() != first:
+			status, _ := n.replicas.GetStatus(k.Self.Name)
+			n.logger.Warn("the kernel waits for the replicas of its instance", "problem", status.Problem)
 			return nil
 		}
 	}
@@ -67,10 +133,15 @@ func Recover(ctx context.Context, options Options, recovery base.RecoverOptions)
 		}
 	}
 	engineOptions.Recovery = &recovery
-	return engine.Recover(ctx, engineOptions)
+	if n.replicas == nil {
+		return engine.Recover(ctx, engineOptions)
+	}
+	engineOptions.NoteStop = func(cause error) { n.update(func() { n.releaseInstance(n.getInstance(options.Self.Name), cause) }) }
+	report, err := engine.Recover(ctx, engineOptions)
+	return report, errors.Join(err, n.close())
 }
 
-// prepareFixedEngine returns the options of an engine that closes the node when it stops.
+// prepareFixedEngine starts the node, unless its engine does that, and returns the engine's options.
 func (n *Node) prepareFixedEngine(ctx context.Context) (engine.Options, error) {
 	own := n.getInstance(n.options.Self.Name)
 	options := n.buildEngineOptions(own, 0)
@@ -83,29 +154,21 @@ func (n *Node) prepareFixedEngine(ctx context.Context) (engine.Options, error) {
 		options.Network = soleNetwork{options.Network, n}
 		return options, nil
 	}
-	if err := n.prepareReplicatedStart(); err != nil {
+	if err = n.lockFiles(); err == nil {
+		err = n.start(true)
+	}
+	if err != nil {
 		return options, errors.Join(err, n.close())
 	}
 	options.AcquireLeadership = func(ctx context.Context) (*engine.Leadership, error) { return n.waitForLeadership(ctx, own) }
-	options.NoteStop = func(cause error) {
-		n.update(func() { n.releaseInstance(own, cause) })
-		if err := n.close(); err != nil {
-			n.logger.Warn("closing the node failed", "error", err)
-		}
-	}
 	return options, nil
-}
-
-func (n *Node) prepareReplicatedStart() (err error) {
-	if err := n.lockFiles(); err != nil {
-		return err
-	}
-	return n.start(true)
 }
 
 func (n *Node) waitForLeadership(ctx context.Context, own *instance) (leadership *engine.Leadership, err error) {
 	waitErr := n.waitUntil(ctx, &n.waiters, func() bool {
-		if err = n.statuses[own.name].Err; err == nil {
+		if failure := n.statuses[own.name].Err; failure != nil && base.GetCode(failure) != base.CodeDiskFull {
+			err = base.MarkPermanent(failure) // No other replica can repair it.
+		} else {
 			leadership = n.acquireLeadership(own)
 		}
 		return err != nil || leadership != nil

@@ -142,7 +142,7 @@ func (n *Node) canRun(candidate *instance) bool {
 	case now < candidate.pin.expiry:
 		return candidate.pin.node == self
 	}
-	return !n.isIsolated() && !(n.hasPinnedInstance() && len(n.members.listAvailable()) > 0)
+	return !n.isIsolated() && (!n.hasPinnedInstance() || len(n.members.listAvailable()) == 0)
 }
 
 func (n *Node) superviseLeadership(running *instance) {
@@ -225,7 +225,9 @@ func (n *Node) callSetup(ctx context.Context, opened *engine.Engine, options eng
 			err = base.Errorf(base.CodePanic, "%v\n%s", value, debug.Stack())
 		}
 	}()
-	return n.options.Setup(ctx, Kernel{Node: n, Engine: opened, Self: options.Self, Path: options.Path})
+	kernel := &Kernel{Node: n, Self: options.Self, Path: options.Path}
+	kernel.current.Store(opened)
+	return n.options.Setup(ctx, kernel)
 }
 
 func (n *Node) handleSetupError(started *instance, opened *engine.Engine, err error) {

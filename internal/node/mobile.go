@@ -116,15 +116,18 @@ func (n *Node) isIsolated() bool {
 // Shutdown hands the node's instances over, and its replicas too unless it is expected back, and then closes it.
 // The end of ctx cuts every wait short.
 func (n *Node) Shutdown(ctx context.Context) error {
-	var wasLeaving bool
-	n.update(func() { wasLeaving, n.isLeaving = n.isLeaving, true })
-	if wasLeaving {
+	var wasShuttingDown bool
+	n.update(func() { wasShuttingDown, n.isShuttingDown, n.isLeaving = n.isShuttingDown, true, true })
+	if wasShuttingDown {
 		return n.waitUntil(ctx, &n.waiters, func() bool { return n.isClosed })
 	}
 	isAlone := func() bool { return n.replicas == nil || len(n.members.listAvailable()) == 0 }
 	n.waitAtMost(ctx, handOverTimeout, func() bool { return len(n.listRunningInstances()) == 0 || isAlone() })
 	n.waitAtMost(ctx, evacuationTimeout, func() bool { return !n.canEvacuate() || !n.holdsReplicas() })
-	n.stopEngines(ctx)
+	if err := n.stopEngines(ctx); err != nil {
+		n.update(func() { n.isShuttingDown = false })
+		return err
+	}
 	n.waitAtMost(ctx, transferTimeout, func() bool {
 		return isAlone() || !slices.ContainsFunc(n.replicas.ListStatuses(), func(s replication.Status) bool { return s.IsLeader && s.HasQuorum })
 	})
@@ -137,18 +140,28 @@ func (n *Node) waitAtMost(ctx context.Context, timeout time.Duration, isSatisfie
 	_ = n.waitUntil(ctx, &n.waiters, isSatisfied) // The shutdown continues either way.
 }
 
-// stopEngines shuts down the instances that no other node has taken, concurrently.
-func (n *Node) stopEngines(ctx context.Context) {
+// stopEngines shuts down the instances that no other node has taken, concurrently. It fails if a transaction function
+// blocks one of them, which keeps its database open.
+func (n *Node) stopEngines(ctx context.Context) (err error) {
 	var engines []*engine.Engine
 	n.update(func() {
 		for _, running := range n.listRunningInstances() {
 			engines = append(engines, running.engine)
 		}
 	})
+	remainingCount := len(engines)
 	for _, running := range engines {
-		n.scheduler.Go(func() { _ = running.Shutdown(ctx) }) // The engine logs a failure.
+		n.scheduler.Go(func() {
+			cause := running.Shutdown(ctx)
+			n.update(func() {
+				if remainingCount--; running.Err() == nil { // An engine that has stopped has logged its failure.
+					err = cause
+				}
+			})
+		})
 	}
-	_ = n.waitUntil(context.WithoutCancel(ctx), &n.waiters, func() bool { return len(n.listRunningInstances()) == 0 }) // It cannot fail.
+	_ = n.waitUntil(context.WithoutCancel(ctx), &n.waiters, func() bool { return remainingCount == 0 }) // The context cannot end.
+	return err
 }
 
 // canEvacuate reports whether a node that leaves has its replicas copied first. A listed node returns under its name,

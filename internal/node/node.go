@@ -57,17 +57,9 @@ type Options struct {
 
 	// SchemaVersion and Setup are set for a mobile node. Setup returns the application's handle of the kernel.
 	SchemaVersion int
-	Setup         func(context.Context, Kernel) (handle any, err error)
+	Setup         func(context.Context, *Kernel) (handle any, err error)
 	// IsObserver is set by InitService.
 	IsObserver bool
-}
-
-// Kernel is an instance that a node is about to start.
-type Kernel struct {
-	Node   *Node
-	Engine *engine.Engine
-	Self   directory.Instance
-	Path   string
 }
 
 // Node is a running node. Its methods are safe for concurrent use.
@@ -115,9 +107,9 @@ type Node struct {
 	// isFormed says that each instance has been seen on some node, and wantsInit that InitService waits for that.
 	isFormed, wantsInit bool
 	// initRequestExpiry is when the latest request of another process for InitService lapses.
-	initRequestExpiry                 time.Duration
-	isLeaving, isClosed, isRecovering bool
-	closeErr                          error
+	initRequestExpiry                                 time.Duration
+	isLeaving, isShuttingDown, isClosed, isRecovering bool
+	closeErr                                          error
 }
 
 // leader is the node that runs or leads an instance.
@@ -201,10 +193,7 @@ func (n *Node) start(isReplicated bool) error {
 		return err
 	}
 	if isReplicated {
-		if err := n.openReplicas(); err != nil {
-			return err
-		}
-		if err := n.createOwnGroup(); err != nil {
+		if err := n.startReplicas(); err != nil {
 			return err
 		}
 	}

@@ -54,18 +54,17 @@ func addStorageCode(err error) error {
 	return base.Errorf(base.CodeStorageFailed, "%w", err)
 }
 
-func (n *Node) openReplicas() (err error) {
+func (n *Node) openReplicas() error {
 	environment := n.options.Environment
 	environment.Random = n.newRandom()
-	if n.replicas, err = replication.Open(replication.Options{
+	replicas, err := replication.Open(replication.Options{
 		Name: n.options.Self.Name, Service: n.layout, Environment: environment, Logger: n.logger,
 		Network: n.mux.NewNodeEndpoint("replication", true), CanBlockInHandler: environment.Network == nil && environment.WrapNetwork == nil,
 		LogDirectory: n.getReplicaDirectory(), Storage: replication.NewFileStorage(environment, n.getDatabasePath),
 		Notify: n.signal.Notify, Limits: n.options.Limits.Replication,
-	}); err != nil {
-		return addStorageCode(err)
-	}
-	return nil
+	})
+	n.update(func() { n.replicas = replicas })
+	return addStorageCode(err)
 }
 
 // chooseCreation says how the group of the node's own instance forms if the node has no log of it. Only a database that has
@@ -75,21 +74,33 @@ func (n *Node) chooseCreation() (replication.Creation, error) {
 	switch {
 	case isSingleCopy:
 		return replication.AdoptDatabase, nil
-	case base.GetCode(err) == base.CodeCorrupt: // Another replica replaces it, or the group reports it.
+	case err == nil || base.GetCode(err) == base.CodeCorrupt: // Another replica replaces it, or the group reports it.
 		return replication.CreateEmpty, nil
 	}
-	return replication.CreateEmpty, err
+	return replication.CreateEmpty, fmt.Errorf("open %s: %w", n.options.Path, err)
 }
 
-// createOwnGroup forms or finds the group of the instance that has the node's name, if there is one.
-func (n *Node) createOwnGroup() error {
-	self := n.options.Self.Name
-	if status, _ := n.replicas.GetStatus(self); status.HasData || status.Term > 0 || n.getService().Instances > 0 {
+// startReplicas opens the log, and forms or finds the group of the instance that has the node's name, if there is one.
+func (n *Node) startReplicas() error {
+	self, hasOwnInstance := n.options.Self.Name, n.getService().Instances == 0
+	hasLog, err := n.hasLog()
+	var creation replication.Creation
+	if err == nil && hasOwnInstance && !hasLog { // The database of another instance must not get this node's log.
+		creation, err = n.chooseCreation()
+	}
+	if err == nil {
+		err = n.openReplicas()
+	}
+	if err != nil || !hasOwnInstance {
+		return err
+	}
+	if status, _ := n.replicas.GetStatus(self); status.HasData || status.Term > 0 {
 		return nil
 	}
-	creation, err := n.chooseCreation()
-	if err != nil {
-		return fmt.Errorf("open %s: %w", n.options.Path, err)
+	if creation == 0 {
+		if creation, err = n.chooseCreation(); err != nil && base.GetCode(err) != base.CodeDatabaseLocked { // A leader may be restoring it.
+			return err
+		}
 	}
 	n.update(n.updatePlacements)
 	n.replicas.CreateGroup(self, creation)

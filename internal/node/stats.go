@@ -56,8 +56,8 @@ func (n *Node) explainRefusal(known *instance) string {
 	return ""
 }
 
-// GetEngineStats describes an engine of the node. While that waits for a majority, the result has only the node's part.
-func (n *Node) GetEngineStats(ctx context.Context, running *engine.Engine, instance string) (base.Stats, error) {
+// getEngineStats describes an engine of the node. While that waits for a majority, the result has only the node's part.
+func (n *Node) getEngineStats(ctx context.Context, running *engine.Engine, instance string) (base.Stats, error) {
 	const pollInterval = 100 * time.Millisecond
 	readCtx, cancel := context.WithCancel(ctx)
 	defer cancel()

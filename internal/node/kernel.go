@@ -1,0 +1,152 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/directory"
+	"github.com/gulmarfreight/callkernel/internal/engine"
+	"github.com/gulmarfreight/callkernel/internal/protocol"
+	"github.com/gulmarfreight/callkernel/internal/record"
+)
+
+// Kernel is the application's access to an instance. Its methods are those of engine.Engine.
+//
+// On a mobile node it is one engine. A fixed node replaces an engine that stops for a reason which the other replicas can
+// repair, such as a damaged page. An operation that fails for that reason has committed nothing, and is repeated on the next engine.
+type Kernel struct {
+	Node *Node
+	Self directory.Instance
+	Path string
+
+	// current changes under Node.mutex, before its previous value is done.
+	current   atomic.Pointer[engine.Engine]
+	canReopen bool
+	// stopCause is set with canReopen, by the last engine. Node.mutex guards it.
+	stopCause error
+}
+
+func (k *Kernel) run(ctx context.Context, operation func(*engine.Engine) error) error {
+	for {
+		current := k.current.Load()
+		err := operation(current)
+		if err == nil || !k.canReopen || !current.IsStoppedBy(err) || current.WaitUntilStopped(ctx) != nil || k.current.Load() == current {
+			return err
+		}
+	}
+}
+
+// Register implements engine.Engine.Register.
+func (k *Kernel) Register(name base.MethodName, policy protocol.Policy, function engine.Function, declarationErr error) {
+	k.Node.mutex.Lock()
+	defer k.Node.mutex.Unlock()
+	k.current.Load().Register(name, policy, function, declarationErr)
+}
+
+// Start implements engine.Engine.Start.
+func (k *Kernel) Start(ctx context.Context) error {
+	return k.run(ctx, func(current *engine.Engine) error { return current.Start(ctx) })
+}
+
+// Shutdown implements engine.Engine.Shutdown.
+func (k *Kernel) Shutdown(ctx context.Context) error {
+	if err := k.current.Load().CheckOutsideTransaction(ctx); err != nil {
+		return err
+	}
+	if k.canReopen {
+		k.Node.update(func() { k.Node.isLeaving = true })
+	}
+	if err := k.current.Load().Shutdown(ctx); !k.canReopen || base.GetCode(err) != base.CodeMoved {
+		return err
+	}
+	return nil
+}
+
+// Done implements engine.Engine.Done.
+func (k *Kernel) Done() <-chan struct{} {
+	if k.canReopen {
+		return k.Node.done
+	}
+	return k.current.Load().Done()
+}
+
+// Err implements engine.Engine.Err.
+func (k *Kernel) Err() error {
+	if !k.canReopen {
+		return k.current.Load().Err()
+	}
+	k.Node.mutex.Lock()
+	defer k.Node.mutex.Unlock()
+	return k.stopCause
+}
+
+// CheckHealth implements engine.Engine.CheckHealth.
+func (k *Kernel) CheckHealth() error {
+	current := k.current.Load()
+	if err := current.CheckHealth(); !k.canReopen || !errors.Is(err, current.Err()) {
+		return err
+	}
+	return k.Err()
+}
+
+// GetBuild implements engine.Engine.GetBuild.
+func (k *Kernel) GetBuild() uint64 { return k.current.Load().GetBuild() }
+
+// GetStats implements engine.Engine.GetStats, and adds those of the node.
+func (k *Kernel) GetStats(ctx context.Context) (stats base.Stats, err error) {
+	err = k.run(ctx, func(current *engine.Engine) (err error) {
+		stats, err = k.Node.getEngineStats(ctx, current, k.Self.Name)
+		return err
+	})
+	return stats, err
+}
+
+// Update implements engine.Engine.Update.
+func (k *Kernel) Update(ctx context.Context, fn engine.TxFunc) error {
+	return k.run(ctx, func(current *engine.Engine) error { return current.Update(ctx, fn) })
+}
+
+// Migrate implements engine.Engine.Migrate.
+func (k *Kernel) Migrate(ctx context.Context, fn engine.TxFunc) error {
+	return k.run(ctx, func(current *engine.Engine) error { return current.Migrate(ctx, fn) })
+}
+
+// View implements engine.Engine.View.
+func (k *Kernel) View(ctx context.Context, fn engine.TxFunc) error {
+	return k.run(ctx, func(current *engine.Engine) error { return current.View(ctx, fn) })
+}
+
+// Apply implements engine.Engine.Apply.
+func (k *Kernel) Apply(ctx context.Context, change func(*protocol.Machine) error) error {
+	return k.run(ctx, func(current *engine.Engine) error { return current.Apply(ctx, change) })
+}
+
+// WaitUntil implements engine.Engine.WaitUntil.
+func (k *Kernel) WaitUntil(ctx context.Context, check func(*protocol.Machine) error) error {
+	return k.run(ctx, func(current *engine.Engine) error { return current.WaitUntil(ctx, check) })
+}
+
+// WaitForCall implements engine.Engine.WaitForCall.
+func (k *Kernel) WaitForCall(
+	ctx context.Context, id base.CallID, payloads engine.Payloads, isSatisfied func(record.CallSummary) bool, read func(*engine.Call) error,
+) error {
+	return k.run(ctx, func(current *engine.Engine) error { return current.WaitForCall(ctx, id, payloads, isSatisfied, read) })
+}
+
+// WaitForChange implements engine.Engine.WaitForChange.
+func (k *Kernel) WaitForChange(
+	ctx context.Context, id base.CallID, payloads engine.Payloads, isSatisfied func(record.CallSummary) bool, read func(*engine.Call) error,
+) error {
+	return k.run(ctx, func(current *engine.Engine) error { return current.WaitForChange(ctx, id, payloads, isSatisfied, read) })
+}
+
+// WaitForOutcome implements engine.Engine.WaitForOutcome.
+func (k *Kernel) WaitForOutcome(
+	ctx context.Context, id base.CallID, payloads engine.Payloads, isSatisfied func(record.CallSummary) bool, read func(*engine.Call) error,
+) error {
+	return k.run(ctx, func(current *engine.Engine) error {
+		return current.WaitForOutcome(ctx, id, payloads, isSatisfied, read)
+	})
+}
