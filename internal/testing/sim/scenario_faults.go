@@ -23,6 +23,7 @@ var faultsScenario = Scenario{
 	requiredCounters: []string{
 		"fault_kill", "fault_power_loss", "fault_graceful_restart", "fault_pause", "fault_clock_step", "fault_full_disk", "fault_slow_disk",
 		"fault_slow_cpu", "fault_failed_sync", "fault_connection_reset", "fault_partition", "fault_unreliable_link", "fault_replay", "fault_handler_exit",
+		"fault_read_error", "fault_flipped_bit", "long_view_compared", "flipped_bit_detected",
 		"fault_at_before_commit", "fault_at_during_sync", "fault_at_after_commit", "fault_at_after_send",
 		"operation_deploy", "operation_scale_in", "operation_scale_out", "operation_drain_cancelled",
 		"operation_shard_move", "messages_replayed_after_gc",

@@ -64,7 +64,7 @@ func (p *Process) runMain() {
 	defer p.Kill()
 	instance := p.Instance
 	instance.Tracef("process starts")
-	diskErrorCount := instance.Disk.ErrorCount
+	diskErrorCount, flipCount := instance.Disk.ErrorCount, instance.Disk.FlipCount
 	err := p.runKernel()
 	code := base.GetCode(err)
 	isDiskError := code == base.CodeSyncFailed || code == base.CodeStorageFailed || code == base.CodeDiskFull
@@ -73,6 +73,9 @@ func (p *Process) runMain() {
 	case err == nil:
 		instance.Tracef("process exits")
 	case instance.Disk.ErrorCount > diskErrorCount && isDiskError, slices.Contains(instance.allowedExitCodes, code):
+		instance.Tracef("process exits: %v", err)
+	case instance.Disk.FlipCount > flipCount && code == base.CodeCorrupt:
+		instance.Cluster.Counters["flipped_bit_detected"]++
 		instance.Tracef("process exits: %v", err)
 	case code == base.CodeFenced && instance.HandleFence != nil:
 		instance.Tracef("process exits: %v", err)

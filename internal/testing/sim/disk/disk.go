@@ -20,6 +20,16 @@ const (
 	NoOverwrites = -1
 )
 
+// ReadFault is the failure of one read.
+type ReadFault int
+
+// ReadError fails a read, and FlippedBit changes one bit of what the read of a page returns.
+const (
+	NoReadFault ReadFault = iota
+	ReadError
+	FlippedBit
+)
+
 // Disk is a set of files, whose directories exist implicitly. It outlives the processes that mount it.
 type Disk struct {
 	// SyncLatency is the time that a sync takes. Other tasks run meanwhile.
@@ -29,9 +39,12 @@ type Disk struct {
 	// FailNextSync makes one sync report an error after it has written all, some or none of its data.
 	// As on Linux, the rest stays readable in the cache, and no later sync writes it.
 	FailNextSync bool
+	// NextReadFault applies to one read, and leaves the file intact. FlipCount counts those of kind FlippedBit.
+	NextReadFault ReadFault
+	FlipCount     int
 	// BeforeSync, if set, is called at the start of each sync.
 	BeforeSync func()
-	// ErrorCount counts the syncs that failed and the writes that found the disk full.
+	// ErrorCount counts the syncs and reads that failed and the writes that found the disk full.
 	ErrorCount int
 	// SyncEndsAt is the virtual time at which the latest sync returns.
 	SyncEndsAt time.Duration

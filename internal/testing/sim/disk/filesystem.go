@@ -141,7 +141,21 @@ func (d *descriptor) ReadAt(buffer []byte, offset int64) (int, error) {
 	if !d.process.IsAlive() {
 		return 0, errProcessKilled
 	}
-	return bytes.NewReader(d.content.cached).ReadAt(buffer, offset)
+	length, err := bytes.NewReader(d.content.cached).ReadAt(buffer, offset)
+	switch fault := d.disk.NextReadFault; {
+	case fault == ReadError:
+		d.disk.ErrorCount++
+		length, err = 0, syscall.EIO
+	case fault == FlippedBit && length >= sectorBytes:
+		d.disk.FlipCount++
+		bitIndex := d.disk.world.Random().IntN(8 * length)
+		buffer[bitIndex/8] ^= 1 << (bitIndex % 8)
+	default:
+		return length, err
+	}
+	d.disk.NextReadFault = NoReadFault
+	d.disk.world.Tracef(world.TopicFault, d.process.Name(), "a read of %s at offset %d is faulty", d.name, offset)
+	return length, err
 }
 
 func (d *descriptor) WriteAt(data []byte, offset int64) (int, error) {

@@ -34,8 +34,8 @@ var faultMutations = []mutation{
 	{"publish_before_sync", "protocol", "Flush",
 		`m.storage.Save(changes)`, `m.storage.Save(changes)
 		for _, call := range changes.Calls { m.host.PublishCall(call) }`},
-	{"commit_without_sync", "database", "openWriter",
-		`durabilitySettings`, `"PRAGMA synchronous = NORMAL"`},
+	{"commit_without_sync", "database/pagefile", "commitWithSync",
+		`w.layer.syncFile(w.File)`, `error(nil)`},
 	{"ack_before_commit", "protocol", "receiveStatus",
 		`m.transaction.acks =`, `m.send(s, &ack); m.flushSession(s); m.transaction.acks =`},
 	{"open_trusts_page_cache", "database", "start",
