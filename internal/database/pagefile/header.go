@@ -92,6 +92,8 @@ func (h *Header) HasTrailerSpace() bool { return h[reservedBytesOffset] >= Trail
 // IsInRollbackMode reports whether the header selects a rollback journal instead of a WAL.
 func (h *Header) IsInRollbackMode() bool { return h[journalModeOffset+1] == rollbackMode }
 
+func (h *Header) hasValidMode() bool { return h[journalModeOffset] == h[journalModeOffset+1] }
+
 // IsSealed reports whether no SQLite library has written to the file since it was sealed.
 func (h *Header) IsSealed() bool { return h[pageCountOffset]&sealFlag != 0 }
 
@@ -117,8 +119,7 @@ func (h *Header) HasLabel() bool {
 // GetLabel fails with CodeCorrupt unless the label and the journal mode, which no page checksum covers, are intact.
 func (h *Header) GetLabel() (Label, error) {
 	field := h[labelOffset:labelEndOffset]
-	if h[journalModeOffset] != h[journalModeOffset+1] ||
-		binary.LittleEndian.Uint32(field[labelContentBytes:]) != uint32(xxhash.Sum64(field[:labelContentBytes])) {
+	if !h.hasValidMode() || binary.LittleEndian.Uint32(field[labelContentBytes:]) != uint32(xxhash.Sum64(field[:labelContentBytes])) {
 		return Label{}, newPageError(1)
 	}
 	index := binary.LittleEndian.Uint64(field)

@@ -44,7 +44,7 @@ func (d checkedDatabase) ReadAt(page []byte, offset int64) (int, error) {
 		return d.File.ReadAt(page, offset)
 	}
 	err := readWithZeroFill(d.File, page, offset)
-	if number := uint32(offset/int64(len(page))) + 1; err == nil && !isPageValid(number, page) {
+	if number := uint32(offset/int64(len(page))) + 1; err == nil && (!isPageValid(number, page) || number == 1 && !(*Header)(page).hasValidMode()) {
 		err = newPageError(number)
 	}
 	return len(page), d.layer.finishRead(err)
@@ -61,21 +61,19 @@ func (w *checkedWAL) ReadAt(page []byte, offset int64) (int, error) {
 		return w.File.ReadAt(page, offset)
 	}
 	w.frame = slices.Grow(w.frame[:0], frameHeaderBytes+len(page))[:frameHeaderBytes+len(page)]
-	err := readFrame(w.File, w.frame, offset-frameHeaderBytes)
+	err := readFrame(w.File, w.frame, offset-frameHeaderBytes, w.layer == nil)
 	return copy(page, w.frame[frameHeaderBytes:]), w.layer.finishRead(err)
 }
 
 // readFrame returns a frame whose page has a valid checksum. Another program's frame gets one if the WAL's own
 // checksum shows it to be intact, so the next checkpoint adopts that program's commit.
-func readFrame(wal io.ReaderAt, frame []byte, offset int64) error {
+func readFrame(wal io.ReaderAt, frame []byte, offset int64, isWriter bool) error {
 	if err := readWithZeroFill(wal, frame, offset); err != nil {
 		return err
 	}
 	number, page := (*frameHeader)(frame).getPageNumber(), frame[frameHeaderBytes:]
-	if isPageValid(number, page) {
-		if number == 1 {
-			storeChecksum(1, page, getStoredChecksum(1, page)) // Another program can change only the counter.
-		}
+	// The writer copies page 1 to the file with its local fields, which only the WAL's checksum covers.
+	if (number != 1 || !isWriter) && isPageValid(number, page) {
 		return nil
 	}
 	if isValid, err := checkFrameSum(wal, frame, offset); err != nil || !isValid {

@@ -141,6 +141,9 @@ func (d *databaseWriter) WriteAt(page []byte, offset int64) (int, error) {
 	if !d.isInCheckpoint && isPageSize(len(page)) {
 		stampPage(uint32(offset/int64(len(page)))+1, buffered)
 	}
+	if offset == 0 {
+		(*Header)(buffered).SetLabel(Label{}) // The copy in SQLite's cache is unverified. A ReplicaFile sets its own.
+	}
 	if !d.canBuffer {
 		err = d.flush()
 	}
