@@ -43,6 +43,7 @@ type Stats = base.Stats
 //	Service   string
 //	Syncs     uint64 // of the node's log and replicas; those of a single copy are in StorageStats
 //	Takeovers uint64 // how often a node from OpenNode has begun to run an instance
+//	Failovers uint64 // those in which the previous leader did not hand the instance over
 //	Problem   string // why the service's instances do not exist yet, or ""
 //	Replicas  []ReplicaStats
 type NodeStats = base.NodeStats
@@ -53,6 +54,8 @@ type NodeStats = base.NodeStats
 //	Leader        string // the node that leads the instance, or "" if none is known
 //	Term          uint64
 //	Running       bool   // the instance's kernel runs on this node
+//	PreviousLeader string // the node from which a running instance came, or ""
+//	IsFailover    bool   // that node did not hand it over
 //	Copies        int    // the voters; the leader counts only those that are current
 //	DesiredCopies int
 //	CommitIndex   uint64

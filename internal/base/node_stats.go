@@ -8,6 +8,8 @@ type NodeStats struct {
 	Syncs uint64 `json:"syncs"`
 	// Takeovers counts the times that the node has begun to run an instance.
 	Takeovers uint64 `json:"takeovers"`
+	// Failovers counts those of them in which the previous leader did not hand the instance over.
+	Failovers uint64 `json:"failovers"`
 	// Problem says why the node lacks instances that it should have, or is empty.
 	Problem  string         `json:"problem,omitempty"`
 	Replicas []ReplicaStats `json:"replicas"`
@@ -21,6 +23,9 @@ type ReplicaStats struct {
 	Term   uint64 `json:"term"`
 	// Running says that the instance's kernel runs on this node.
 	Running bool `json:"running"`
+	// PreviousLeader is the node from which a running instance came, if that is known. IsFailover says that it did not hand it over.
+	PreviousLeader string `json:"previous_leader,omitempty"`
+	IsFailover     bool   `json:"is_failover,omitempty"`
 	// Copies counts the voters. The leader counts only those that are current.
 	Copies        int    `json:"copies"`
 	DesiredCopies int    `json:"desired_copies"`

@@ -55,6 +55,8 @@ type execution struct {
 	// endSetup cancels the context of Options.Setup.
 	endSetup              context.CancelFunc
 	isStopping, isAborted bool
+	// predecessor ran the instance before.
+	predecessor runner
 	// lastQuorumTime is when the group last had a quorum.
 	lastQuorumTime time.Duration
 	// firstDiskFullTime and lastDiskFullTime bound the latest series of transactions that found the disk full.
@@ -65,6 +67,8 @@ type runner struct {
 	node      string
 	processID uint64
 	term      uint64
+	// isServing is false once the process has begun to hand the instance over.
+	isServing bool
 }
 
 func (e *execution) isReady() bool { return e.handle != nil && !e.isStopping }
@@ -182,6 +186,9 @@ func (n *Node) startInstance(started *instance) {
 	opened := engine.OpenInBackground(options)
 	started.engine, started.endSetup = opened, cancel
 	n.takeoverCount++
+	if started.predecessor.isServing {
+		n.failoverCount++
+	}
 	n.scheduler.Go(func() {
 		err := errSetupExited
 		defer func() { n.handleSetupError(started, opened, err) }()

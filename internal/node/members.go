@@ -201,7 +201,7 @@ func (n *Node) applyReport(received *report) {
 		if run.Term < reported.runner.term && n.members.isRunning(reported) {
 			continue
 		}
-		reported.runner = runner{received.Node, received.ProcessID, run.Term}
+		reported.runner = runner{received.Node, received.ProcessID, run.Term, run.IsReady}
 		if run.IsPinned {
 			reported.pin = pin{received.Node, n.getTime() + pinTimeout}
 		} else if run.IsReady {

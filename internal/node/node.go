@@ -98,9 +98,9 @@ type Node struct {
 	targets  targetCache
 	requests requestTable
 	// waiters are notified after each reconcile, and routeWaiters when an instance starts or stops anywhere.
-	waiters, routeWaiters []base.Signal
-	takeoverCount         uint64
-	nextTickTime          time.Duration
+	waiters, routeWaiters        []base.Signal
+	takeoverCount, failoverCount uint64
+	nextTickTime                 time.Duration
 	// silentTicks counts the ticks since a node of another service has reached this one.
 	silentTicks int
 	hadContact  bool

@@ -124,7 +124,7 @@ func (n *Node) acquireLeadership(acquired *instance) *engine.Leadership {
 	}
 	isPredecessorAlive := n.members.isAlive(acquired.runner)
 	acquired.writer, acquired.lastQuorumTime = writer, n.getTime()
-	acquired.runner = runner{n.options.Self.Name, n.processID, writer.Term}
+	acquired.predecessor, acquired.runner = acquired.runner, runner{node: n.options.Self.Name, processID: n.processID, term: writer.Term}
 	convertError := func(err error) error {
 		switch {
 		case errors.Is(err, replication.ErrNotCommitted):

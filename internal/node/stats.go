@@ -23,6 +23,7 @@ func (n *Node) GetStats() base.NodeStats {
 		return stats
 	}
 	counters := n.replicas.GetCounters()
+	stats.Failovers = n.failoverCount
 	stats.Syncs = counters.LogSyncs + counters.DatabaseSyncs
 	for _, status := range n.replicas.ListStatuses() {
 		known := n.getInstance(status.Instance)
@@ -31,6 +32,7 @@ func (n *Node) GetStats() base.NodeStats {
 			DesiredCopies: status.DesiredCopies, CommitIndex: status.CommitIndex, AppliedIndex: status.AppliedIndex, Problem: status.Problem,
 			HasData: status.HasData, LastTerm: status.LastTerm, LastIndex: status.LastIndex,
 		}
+		replica.PreviousLeader, replica.IsFailover = known.predecessor.node, known.predecessor.isServing
 		if refusal := n.explainRefusal(known); refusal != "" && (status.IsLeader || status.Problem == "") {
 			replica.Problem = refusal
 		}
