@@ -24,7 +24,7 @@ type Instance struct {
 }
 
 // AddInstance adds an instance of service, before [Simulation.Start]. The shards of a service are
-// split evenly among its instances.
+// split evenly among its instances. As in production, a service of three or more instances is replicated.
 //
 // setUp, unless nil, runs between Open and Start in each of the instance's processes. It creates the
 // tables, if they do not exist, and registers the handlers.
@@ -110,4 +110,27 @@ func (i *Instance) Crash() {
 	i.machine.Tracef("Instance.Crash")
 	i.machine.Kill()
 	i.sim.exitIfKilled()
+}
+
+// LoseDisk destroys the instance's machine, and returns once the instance has restored itself on an empty one. Its
+// service must have three or more instances. The seeded faults are suspended meanwhile, because a second fault could
+// make the service wait for an operator. Tasks of [Simulation.Go] continue.
+func (i *Instance) LoseDisk() {
+	s, service := i.sim, i.machine.Service
+	s.t.Helper()
+	if count := len(s.cluster.ListMembers(service)); !s.isStarted || count < 3 {
+		s.t.Fatalf("LoseDisk on %s needs a started simulation and 3 instances of service %s, which has %d", i.machine.Name, service, count)
+	}
+	reachPoint := s.cluster.ReachPoint
+	s.cluster.ReachPoint = nil
+	for _, instance := range s.cluster.Instances {
+		s.injector.RepairInstance(instance)
+	}
+	checkCopies := func() error { return s.cluster.CheckCopies(service) }
+	s.requireWaitSuccess(s.cluster.WaitUntil(waitTimeout, checkCopies))
+	i.machine.Tracef("Instance.LoseDisk")
+	i.machine.Kill()
+	i.machine.Disk.RestoreSnapshot(nil)
+	s.requireWaitSuccess(s.cluster.WaitUntil(waitTimeout, checkCopies))
+	s.cluster.ReachPoint = reachPoint
 }

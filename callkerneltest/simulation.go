@@ -40,6 +40,7 @@ type Simulation struct {
 
 func newSimulation(t testing.TB, options Options, seed uint64, trace func(world.TraceEntry)) *Simulation {
 	simulated := cluster.New(world.Options{Seed: seed, Trace: trace})
+	simulated.ReplicatesByDefault = true
 	simulated.WakeDelay.Tail = 5 * time.Millisecond
 	random := simulated.Random()
 	if options.Trace {

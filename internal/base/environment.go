@@ -3,6 +3,7 @@ package base
 import (
 	"context"
 	"math/rand/v2"
+	"time"
 )
 
 // Environment replaces parts of a kernel's surroundings. The zero value of each field selects
@@ -29,6 +30,9 @@ type Environment struct {
 	FileIdentity string
 	// Build replaces the checksum of the executable, by which a run notices a deploy.
 	Build uint64
+	// NewHeartbeatAlarm replaces Scheduler.AfterFunc for the periodic work of replication, which a simulator
+	// suspends while everything is idle.
+	NewHeartbeatAlarm func(delay time.Duration, callback func()) Alarm
 	// AdjustLimits changes the limits after the configuration has been applied.
 	AdjustLimits func(*Limits)
 	// ReachCommitPoint is called on the writer at each CommitPoint.

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"errors"
+	"fmt"
 	"math"
 	"time"
 
@@ -327,6 +328,7 @@ func (g *group) handleDatabaseError(err error) {
 		g.node.counters.DamagedReplicas++
 		g.HasData, g.databaseErr = false, nil
 		g.logState()
+		g.abandonWriter(fmt.Errorf("%w: %w", errReplaced, err))
 		g.invalidateDatabase()
 		g.node.finishCheckpoint()
 		g.sendReport()
@@ -345,6 +347,7 @@ func (g *group) handleDatabaseError(err error) {
 			g.verifyAt = 0
 		}
 		if g.database != nil && !isDamaged && base.GetCode(err) != base.CodeDiskFull {
+			g.abandonWriter(fmt.Errorf("%w: %w", errReplaced, err))
 			g.invalidateDatabase()
 		}
 		g.node.options.Notify()

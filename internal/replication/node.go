@@ -87,7 +87,11 @@ func Open(options Options) (*Node, error) {
 		g.wakeDatabaseTask()
 		g.advanceConfirmation()
 	}
-	n.tickAlarm = n.scheduler.AfterFunc(n.limits.HeartbeatInterval, n.tick)
+	newAlarm := options.Environment.NewHeartbeatAlarm
+	if newAlarm == nil {
+		newAlarm = scheduler.AfterFunc
+	}
+	n.tickAlarm = newAlarm(n.limits.HeartbeatInterval, n.tick)
 	return n, nil
 }
 

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"cmp"
 	"fmt"
 	"time"
 
@@ -92,7 +91,7 @@ func (s *simulation) drawMix() workload.Mix {
 // until the injector is stopped.
 func (s *simulation) scheduleFaults(duration time.Duration) *cluster.Injector {
 	random := s.Random()
-	injector := cluster.NewInjector(s.Cluster, cluster.ListFaults(cmp.Or(s.maxClockStep, maxClockStep)), duration)
+	injector := cluster.NewInjector(s.Cluster, cluster.ListFaults(maxClockStep), duration)
 	for range world.DrawLogUniform(random, 2, 15) {
 		s.scheduleAction(s.drawOffset(duration), func() error {
 			injector.InjectRandomFault(s.drawNode().Instance, cluster.AtRandomTime)

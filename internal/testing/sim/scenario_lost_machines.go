@@ -2,7 +2,6 @@ package sim
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -50,7 +49,7 @@ func runLostMachinesScenario(s *simulation) error {
 	if err != nil {
 		return err
 	}
-	s.EventLimit, s.maxClockStep = 10*eventLimit, time.Minute
+	s.EventLimit = 10 * eventLimit
 	s.Start()
 	if err := s.WaitUntil(restorationTimeout, service.checkCopies); err != nil {
 		return fmt.Errorf("liveness: %w", err)
@@ -109,60 +108,7 @@ func drawReplicationLimits(random *rand.Rand) base.ReplicationLimits {
 	return limits
 }
 
-func (n *node) listReplicas() ([]callkernel.ReplicaStats, error) {
-	if n.Process == nil || n.Process.Kernel == nil {
-		return nil, fmt.Errorf("%s has no kernel", n.Name)
-	}
-	stats, err := n.Process.Kernel.GetStats(n.Process.Context())
-	return stats.Node.Replicas, err
-}
-
-// checkCopies returns nil if each member runs its instance, and all its replicas are current.
-func (r *replicatedService) checkCopies() error {
-	processes, terms, copyCounts := r.listProcesses(), map[string]uint64{}, map[string]int{}
-	for _, member := range r.members {
-		replicas, err := member.listReplicas()
-		if err = cmp.Or(member.CheckServing(), err); err != nil {
-			return errors.Join(err, r.describeProblems())
-		}
-		for _, replica := range replicas {
-			isOwn := replica.Instance == member.Name
-			terms[replica.Instance] = cmp.Or(terms[replica.Instance], replica.Term)
-			if replica.Problem != "" || replica.Term != terms[replica.Instance] || isOwn && (replica.Leader != member.Name || !replica.Running) {
-				return fmt.Errorf("the replica of %s on %s is not current: %+v", replica.Instance, member.Name, replica)
-			}
-			copyCounts[replica.Instance]++
-		}
-	}
-	for _, member := range r.members {
-		if copyCounts[member.Name] != r.Services[0].Replicas {
-			return fmt.Errorf("%s has %d replicas", member.Name, copyCounts[member.Name])
-		}
-	}
-	if !slices.Equal(processes, r.listProcesses()) {
-		return errors.New("a process has exited")
-	}
-	return nil
-}
-
-func (r *replicatedService) describeProblems() (err error) {
-	for _, member := range r.members {
-		replicas, _ := member.listReplicas() // A member without a kernel has nothing to add.
-		for _, replica := range replicas {
-			if replica.Problem != "" {
-				err = errors.Join(err, fmt.Errorf("%s on %s: %s", replica.Instance, member.Name, replica.Problem))
-			}
-		}
-	}
-	return err
-}
-
-func (r *replicatedService) listProcesses() (processes []*cluster.Process) {
-	for _, member := range r.members {
-		processes = append(processes, member.Process)
-	}
-	return processes
-}
+func (r *replicatedService) checkCopies() error { return r.CheckCopies(r.members[0].Service) }
 
 // waitForCopies returns once the service has all its copies. It calls an operator only after a double fault.
 func (r *replicatedService) waitForCopies() error {
@@ -174,7 +120,7 @@ func (r *replicatedService) waitForCopies() error {
 	if err := r.WaitUntil(restorationTimeout, r.checkCopies); err != nil {
 		return fmt.Errorf("liveness: %w", err)
 	}
-	r.hasDoubleFault, r.confirmedProcesses = false, r.listProcesses()
+	r.hasDoubleFault, r.confirmedProcesses = false, r.ListProcesses(r.members[0].Service)
 	r.restorationCount++
 	return nil
 }
@@ -186,7 +132,7 @@ func (r *replicatedService) forceContinuations() error {
 		var bestEnd []uint64
 		hasLeader := false
 		for _, holder := range r.members {
-			replicas, _ := holder.listReplicas() // The operator sees only the nodes that answer.
+			replicas, _ := holder.ListReplicas() // The operator sees only the nodes that answer.
 			for _, replica := range replicas {
 				if end := []uint64{replica.LastTerm, replica.LastIndex}; replica.Instance == home.Name {
 					if hasLeader = hasLeader || replica.Leader != ""; replica.HasData && slices.Compare(end, bestEnd) > 0 {
@@ -219,13 +165,13 @@ func (r *replicatedService) checkFinalState() error {
 		}
 		return nil
 	}
-	for _, step := range []func() error{r.waitForCopies, r.checkFullLiveness, cutPower, r.waitForCopies, r.checkFullLiveness} {
+	for _, step := range []func() error{r.waitForCopies, r.checkFullLiveness, r.replayAfterGC, cutPower, r.waitForCopies, r.checkFullLiveness} {
 		if err := step(); err != nil {
 			return err
 		}
 	}
 	r.Sleep(time.Second) // The followers apply the last commits.
-	return cmp.Or(r.checkHistory(checker.Options{}, checkIntegrity), r.checkFollowerRows())
+	return cmp.Or(r.checkHistory(checker.Options{}, checkIntegrity, checkGarbageCollected), r.checkFollowerRows())
 }
 
 func (r *replicatedService) checkFollowerRows() error {

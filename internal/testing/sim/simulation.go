@@ -21,8 +21,6 @@ type simulation struct {
 	nodes    []*node
 	services []workload.Target
 	limits   base.Limits
-	// maxClockStep, unless 0, replaces the usual bound. A step delays timers, and replicas exchange heartbeats meanwhile.
-	maxClockStep time.Duration
 	// appConfig holds the settings that all instances share.
 	appConfig workload.Config
 	// history holds the observations of live processes.

@@ -4,6 +4,7 @@ package cluster
 
 import (
 	"slices"
+	"time"
 
 	"github.com/gulmarfreight/callkernel"
 	"github.com/gulmarfreight/callkernel/internal/base"
@@ -36,6 +37,9 @@ type Cluster struct {
 	// directory is what a process loads when it starts.
 	directory   []callkernel.Instance
 	commitCount uint64
+	// activeAt is the virtual time of the latest activity, at which stoppedHeartbeats resume.
+	activeAt          time.Duration
+	stoppedHeartbeats []func()
 }
 
 // Point names a step of a process at which a fault can be injected: a base.CommitPoint or DuringSync.

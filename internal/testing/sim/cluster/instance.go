@@ -136,7 +136,10 @@ func (i *Instance) HasFaultSince(start time.Duration) bool {
 	return i.activeFaultCount > 0 || i.lastFaultAt >= start || i.Process != nil && i.Process.hasStoppedForRestartFault()
 }
 
-func (i *Instance) noteFaultUntil(end time.Duration) { i.lastFaultAt = max(i.lastFaultAt, end) }
+func (i *Instance) noteFaultUntil(end time.Duration) {
+	i.lastFaultAt = max(i.lastFaultAt, end)
+	i.Cluster.noteActivity()
+}
 
 // IsEnabled reports whether the instance is between Start and Stop.
 func (i *Instance) IsEnabled() bool { return i.isEnabled }
@@ -162,14 +165,17 @@ func (i *Instance) startProcessIfDue() {
 	if i.Process != nil || !i.isEnabled || i.outageCount > 0 || !controller.IsAlive() {
 		return
 	}
+	i.Cluster.noteActivity()
 	i.Process = startProcess(i)
 	i.Process.OnKill(func() {
+		i.Cluster.noteActivity()
 		i.Process = nil
 		controller.AfterFunc(world.DrawLogUniform(i.Cluster.Random(), minRestartDelay, maxRestartDelay), i.startProcessIfDue)
 	})
 }
 
 func (i *Instance) reachPoint(point Point) {
+	i.Cluster.noteActivity()
 	if i.Cluster.ReachPoint != nil {
 		i.Cluster.ReachPoint(i, point)
 	}

@@ -133,19 +133,20 @@ func (p *Process) prepareKernel() (context.Context, callkernel.Config, error) {
 		instance.application.Configure(&config)
 	}
 	return base.WithEnvironment(p.Context(), base.Environment{
-		Scheduler:        p.Process,
-		Random:           rand.NewPCG(cluster.Random().Uint64(), 0),
-		Network:          p.newNetwork(),
-		VFS:              vfsName,
-		FileSystem:       instance.Disk.NewFileSystem(p.Process),
-		FileIdentity:     instance.FileIdentity,
-		Build:            p.Build,
-		AdjustLimits:     cluster.AdjustLimits,
-		ReachCommitPoint: p.reachCommitPoint,
-		ChargeWork:       p.chargeWork,
-		ReportViolation:  p.getViolationHandler(),
-		ShouldRollBack:   p.shouldRollBack,
-		ExposeEvents:     p.countEventsOnKill,
+		Scheduler:         p.Process,
+		Random:            rand.NewPCG(cluster.Random().Uint64(), 0),
+		Network:           p.newNetwork(),
+		VFS:               vfsName,
+		FileSystem:        instance.Disk.NewFileSystem(p.Process),
+		FileIdentity:      instance.FileIdentity,
+		Build:             p.Build,
+		AdjustLimits:      cluster.AdjustLimits,
+		NewHeartbeatAlarm: p.newHeartbeatAlarm,
+		ReachCommitPoint:  p.reachCommitPoint,
+		ChargeWork:        p.chargeWork,
+		ReportViolation:   p.getViolationHandler(),
+		ShouldRollBack:    p.shouldRollBack,
+		ExposeEvents:      p.countEventsOnKill,
 	}), config, nil
 }
 
