@@ -15,23 +15,38 @@ const (
 	// A writer that is behind works for 1/queueDelayDivisor of its queue's delay, up to maxQueueBudget.
 	queueDelayDivisor  = 4
 	maxQueueBudget     = 50 * time.Millisecond
+	shortBatchPeriod   = 16
 	maxBatchSizeFactor = 64
 )
 
 // batchLimits scales a batch with the fixed duration of a commit, so that a slow disk or a distant replica costs
 // latency instead of throughput (journal/overload.md).
+//
+// Only the commit of a short batch shows that fixed duration. Otherwise a long batch would cause a slow commit, and
+// that a longer batch. So one batch in every shortBatchPeriod has the unscaled limits.
 type batchLimits struct {
 	// commitWaits holds the latest samples. Their minimum counts, so a single stall changes nothing.
-	commitWaits [2]time.Duration
+	commitWaits    [2]time.Duration
+	longBatchCount int
 }
 
-// recordCommit takes the durations of a commit and of the work before it. Up to half as long as the work is
-// attributed to writing its pages. Otherwise a large batch would cause a slow commit, and that a larger batch.
+// recordCommit takes the durations of a commit and of the work before it.
 func (l *batchLimits) recordCommit(commitDuration, workDuration time.Duration) {
-	l.commitWaits = [...]time.Duration{l.commitWaits[1], max(commitDuration-workDuration/2, 0)}
+	if workDuration <= commitDuration || l.longBatchCount == shortBatchPeriod-1 {
+		// Up to half as long as the work is attributed to writing its pages.
+		l.commitWaits, l.longBatchCount = [...]time.Duration{l.commitWaits[1], max(commitDuration-workDuration/2, 0)}, 0
+		return
+	}
+	l.commitWaits[1] = min(l.commitWaits[1], 2*commitDuration)
+	l.longBatchCount++
 }
 
-func (l *batchLimits) getCommitWait() time.Duration { return slices.Min(l.commitWaits[:]) }
+func (l *batchLimits) getCommitWait() time.Duration {
+	if l.longBatchCount == shortBatchPeriod-1 {
+		return 0
+	}
+	return slices.Min(l.commitWaits[:])
+}
 
 // getDuration returns the time that a batch may spend on queued inputs, and again on jobs.
 func (l *batchLimits) getDuration(limits *base.Limits) time.Duration {

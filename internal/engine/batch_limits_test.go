@@ -25,12 +25,19 @@ func TestBatchLimitsFollowSlowCommitsButNoSingleStall(t *testing.T) {
 	require.Equal(t, limits.BatchSize, tested.getSize(&limits))
 }
 
-func TestBatchLimitsDoNotFollowCommitsThatLargeBatchesSlow(t *testing.T) {
+func TestSaturatedBatchesFollowOnlyFixedDurationOfCommit(t *testing.T) {
 	limits := base.NewDefaultLimits()
 	var tested batchLimits
-	for range 100 {
-		work := 2 * tested.getDuration(&limits)
-		tested.recordCommit(fastCommit+work*2/5, work)
+	runSaturated := func(commitWait time.Duration) (workPercent int) {
+		var work, total time.Duration
+		for range 2 * shortBatchPeriod {
+			batchWork := 2 * tested.getDuration(&limits)
+			tested.recordCommit(commitWait+batchWork*2/5, batchWork)
+			work, total = work+batchWork, total+batchWork+commitWait
+		}
+		return int(100 * work / total)
 	}
+	require.Greater(t, runSaturated(300*time.Millisecond), 80)
+	runSaturated(fastCommit)
 	require.Equal(t, limits.BatchDuration, tested.getDuration(&limits))
 }

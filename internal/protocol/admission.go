@@ -68,7 +68,7 @@ func (m *Machine) noteFirstAttempt(target *method) {
 func (m *Machine) receiveLeaseRequest(s *session, request *wire.LeaseRequest) {
 	if target := m.methods[request.Method]; target != nil {
 		m.events[eventLeaseGranted]++
-		m.sendAfterCommit(s, target.admission.ReceiveLeaseRequest(request, m.now.Monotonic, m.creditLimits))
+		m.sendAfterCommit(s, target.admission.ReceiveLeaseRequest(s.getFlow(target), request, m.now.Monotonic, m.creditLimits))
 	}
 }
 

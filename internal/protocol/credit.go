@@ -79,8 +79,8 @@ func (m *Machine) releaseCredit(c *call) {
 }
 
 func (m *Machine) requestLease(w *window, c *call) {
-	if request := w.RequestLease(c.Request.Size(), m.now.Monotonic); request != nil {
-		m.sendAfterCommit(w.session, request)
+	if needsLease := w.NoteNewCall(c.Request.Size(), m.now.Monotonic); needsLease {
+		m.touch(w)
 	}
 }
 
@@ -158,6 +158,9 @@ func (w *window) reconcile(m *Machine) {
 		m.backlog.openWindows = append(m.backlog.openWindows, w)
 	default:
 		w.EndTurns()
+	}
+	if request := w.NextLeaseRequest(m.now.Monotonic, s.timeouts.GetMeanRoundTrip()); request != nil {
+		m.send(s, request)
 	}
 	// During a transfer, the Demand would overtake the calls and release their reservation early.
 	if s.outbox.MayBeTransferring(w.GetLargestRequestBytes()) || m.now.Monotonic < w.pausedUntil {

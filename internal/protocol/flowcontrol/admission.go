@@ -45,9 +45,12 @@ const (
 type Admission[T any] struct {
 	method base.MethodName
 	load   Load
-	starts rateMeter
-	// leaseRequests gives the number of busy callers.
-	leaseRequests rateMeter
+	// starts and slowStarts measure the rate of first attempts over a short and a long period.
+	starts, slowStarts rateMeter
+	// turnaround is that of the latest turn whose caller had no spare credit.
+	turnaround time.Duration
+	// leaseHolders counts each caller that asks for leases once per period.
+	leaseHolders rateMeter
 
 	// flows can also hold flows that have become idle since the latest poll.
 	flows      []*Flow[T]
@@ -73,6 +76,8 @@ type Flow[T any] struct {
 	endedTurn uint64
 	// turnaround is the duration of the latest turn.
 	turnaround time.Duration
+	// leaseCountedAt is when leaseHolders last counted the caller.
+	leaseCountedAt time.Duration
 	flowThrottle
 }
 
@@ -84,7 +89,10 @@ type openTurn struct {
 
 // NewAdmission returns the state of a method that has had no call.
 func NewAdmission[T any](method base.MethodName) Admission[T] {
-	return Admission[T]{method: method, starts: rateMeter{period: startRatePeriod}, leaseRequests: rateMeter{period: leaseRequestInterval}}
+	return Admission[T]{
+		method: method, starts: rateMeter{period: startRatePeriod}, slowStarts: rateMeter{period: maxLeaseLatency},
+		leaseHolders: rateMeter{period: leaseDuration / 2},
+	}
 }
 
 // NewFlow returns the state of a connection. CloseFlow must follow when that closes.
@@ -99,7 +107,10 @@ func (a *Admission[T]) CloseFlow(f *Flow[T]) {
 }
 
 // NoteStart records the first attempt of a run.
-func (a *Admission[T]) NoteStart(now time.Duration) { a.starts.addEvent(now) }
+func (a *Admission[T]) NoteStart(now time.Duration) {
+	a.starts.addEvent(now)
+	a.slowStarts.addEvent(now)
+}
 
 // ReceiveDemand returns nil, or for a repeated Demand the latest Grant, which replaces a lost one or shows
 // that the callee is alive.
@@ -112,6 +123,9 @@ func (a *Admission[T]) ReceiveDemand(f *Flow[T], message *wire.Demand, now time.
 	for f.turns.Len() > 0 && f.turns.Front().number <= message.Turn {
 		ended := a.releaseTurn(f)
 		f.turnaround = min(now-ended.grantedAt, maxTurnaround)
+		if !message.HasSpareCredit {
+			a.turnaround = f.turnaround
+		}
 		a.window.noteEndedTurn(ended.credit.Calls+turnOverheadCalls, message.HasSpareCredit)
 	}
 	f.demand = Demand{Calls: max(message.Calls-f.reserved.Calls, 0), RequestBytes: message.RequestBytes}
@@ -152,16 +166,18 @@ type Output[T any] interface {
 // Reconcile sends the messages that are due. It must follow each batch that has changed a or load, and be repeated
 // at wakeAt unless that is 0.
 func (a *Admission[T]) Reconcile(now time.Duration, limits Limits, load Load, output Output[T]) (wakeAt time.Duration) {
-	a.load, a.starts.period = load, max(startRatePeriod, 2*load.BatchDuration)
+	a.load, a.starts.period = load, max(startRatePeriod, 2*load.BatchDuration, 2*a.turnaround)
 	a.throttle.observePressure(now, a.getFreshPressure(now, limits))
 	if now >= a.nextPollAt {
 		a.nextPollAt = now + pollInterval
 		a.expireTurns(now-load.QueueDelay, output) // The Demand that ends a turn may be in the queue.
 		a.throttle.liftFlows(now, a.method, a.starts.estimateCount(now, pollInterval), output)
 	}
+	allowedTasks := max(min(a.estimateRunQueueLimit(now), load.BatchSize), minDemandCalls)
+	writerPressure := getPressure(load.QueueDelay, writerQueueBatches*max(load.BatchDuration, time.Millisecond))
+	a.window.observePressure(now, max(writerPressure, getPressure(load.BacklogTasks, allowedTasks)), a.turnaround)
 	if len(a.flows) > 0 {
-		allowedTasks := min(a.estimateRunQueueLimit(now), load.BatchSize)
-		a.window.adjust(now, limits, max(getWriterPressure(load.WriterLoad), getPressure(load.BacklogTasks, max(allowedTasks, 1))))
+		a.window.adjust(now, limits, a.turnaround)
 		a.grantTurns(now, limits, max(load.BacklogTasks-allowedTasks, 0), output)
 	}
 	if len(a.flows) == 0 && a.throttle.isIdle() {

@@ -7,6 +7,9 @@ const (
 	fullPressure = 1000
 	// writerQueueBatches is the target of the writer's queue, in multiples of the batch duration.
 	writerQueueBatches = 3
+	// Beyond longRoundTrip, doubling would take many seconds to reach the bandwidth-delay product.
+	longRoundTrip     = 200 * time.Millisecond
+	longRoundTripGain = 3
 	// windowIdleTimeout is the time without a caller after which the window starts small again.
 	windowIdleTimeout = 2 * time.Second
 )
@@ -16,15 +19,12 @@ func getPressure[T ~int | ~int64](length, target T) int {
 	return int(min(length, 2*target) * fullPressure / target)
 }
 
-func getWriterPressure(load WriterLoad) int {
-	return getPressure(load.QueueDelay, writerQueueBatches*max(load.BatchDuration, time.Millisecond))
-}
-
 // congestionWindow bounds the calls in the open turns of one method.
 //
 // Its signal is the callee's own queue, not the round trip, so a slow disk or a long link at a caller does not look
-// like congestion. Without a queue the window doubles per round trip. The growth falls to zero as the queue reaches
-// its target, and at twice the target the window halves per round trip.
+// like congestion. Such a caller sends bursts, so only the shortest queue of the latest round trip counts. Without a
+// queue the window doubles per round trip. The growth falls to zero as the queue reaches its target, and at twice the
+// target the window halves per round trip.
 type congestionWindow struct {
 	calls int
 	// isLimiting says that the window has held back a turn since the latest adjustment.
@@ -32,6 +32,11 @@ type congestionWindow struct {
 	// endedCalls sums the turns that have ended since then, and promptCalls those whose caller had no spare credit.
 	endedCalls, promptCalls int
 	adjustedAt              time.Duration
+
+	// minPressures covers the previous interval and the one since intervalStart. Each lasts half a round trip or more.
+	minPressures  [2]int
+	lastPressure  int
+	intervalStart time.Duration
 }
 
 func (w *congestionWindow) noteEndedTurn(calls int, hasSpareCredit bool) {
@@ -41,12 +46,21 @@ func (w *congestionWindow) noteEndedTurn(calls int, hasSpareCredit bool) {
 	}
 }
 
-func (w *congestionWindow) adjust(now time.Duration, limits Limits, pressure int) {
-	switch {
+func (w *congestionWindow) observePressure(now time.Duration, pressure int, roundTrip time.Duration) {
+	if now-w.intervalStart >= roundTrip/2 {
+		w.minPressures, w.intervalStart = [...]int{w.minPressures[1], w.lastPressure}, now
+	}
+	w.minPressures[1], w.lastPressure = min(w.minPressures[1], pressure), pressure
+}
+
+func (w *congestionWindow) adjust(now time.Duration, limits Limits, roundTrip time.Duration) {
+	switch pressure := min(w.minPressures[0], w.minPressures[1]); {
 	case now-w.adjustedAt > windowIdleTimeout && w.endedCalls == 0:
 		w.calls = 0
 	case pressure > fullPressure:
 		w.calls -= w.endedCalls * (pressure - fullPressure) / fullPressure / 2
+	case w.isLimiting && pressure == 0 && roundTrip > longRoundTrip:
+		w.calls += longRoundTripGain * w.promptCalls
 	case w.isLimiting:
 		w.calls += w.promptCalls * (fullPressure - pressure) / fullPressure
 	}

@@ -71,16 +71,19 @@ func (a *Admission[T]) ReceiveFreshCall(getFlow func() *Flow[T], now time.Durati
 
 // ReceiveLeaseRequest gives a caller its share of the calls that start in runQueueDelay. While the queue is short,
 // it gives what the caller asks for, so that the window follows the bandwidth-delay product.
-func (a *Admission[T]) ReceiveLeaseRequest(request *wire.LeaseRequest, now time.Duration, limits Limits) *wire.Lease {
-	callerCount, budget := max(a.leaseRequests.estimateCount(now, leaseRequestInterval), 1), limits.getBudget()
-	a.leaseRequests.addEvent(now)
+func (a *Admission[T]) ReceiveLeaseRequest(f *Flow[T], request *wire.LeaseRequest, now time.Duration, limits Limits) *wire.Lease {
+	if period := a.leaseHolders.period; f.leaseCountedAt == 0 || now-f.leaseCountedAt >= period {
+		f.leaseCountedAt = now
+		a.leaseHolders.addEvent(now)
+	}
+	callerCount, budget := max(a.leaseHolders.estimateCount(now, a.leaseHolders.period), 1), limits.getBudget()
 	calls := a.estimateRunQueueLimit(now) / callerCount
 	if a.throttle.hasShortQueue() {
 		requested := request.Calls
 		if requested == 0 {
 			requested = limits.Window.Calls
 		}
-		calls = max(calls, min(requested, a.starts.estimateCount(now, maxLeaseLatency)/callerCount))
+		calls = max(calls, min(requested, max(a.starts.estimateCount(now, maxLeaseLatency), a.slowStarts.estimateCount(now, maxLeaseLatency))/callerCount))
 	}
 	calls = clamp(calls, limits.Standing.Calls, budget.Calls/callerCount)
 	maxBytes := min(max(calls*(budget.Bytes/budget.Calls), limits.Window.Bytes), budget.Bytes/callerCount)

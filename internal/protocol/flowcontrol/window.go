@@ -10,6 +10,9 @@ import (
 )
 
 const (
+	// A lease request covers leaseHeadroomFactor times the recent need. With slow commits, a call holds credit for
+	// that many of them.
+	leaseHeadroomFactor = 3
 	// progressPeriod is how long the starts of calls raise the limit on outstanding ones.
 	progressPeriod = 2 * time.Second
 	// Once the callee has confirmed a Demand, it is repeated only to detect a dead connection or a lost Grant: after
@@ -39,9 +42,11 @@ type Window struct {
 	// leased replaces the standing credit until leaseEnd.
 	leased                       wire.Credit
 	leaseEnd, nextLeaseRequestAt time.Duration
-	// peakFreshCalls is the highest use of the fresh lane since the latest lease request.
-	peakFreshCalls int
-	isThrottled    bool
+	// Since the latest lease request, peakFreshCalls is the highest use of the fresh lane, and excessCalls have not fit it.
+	peakFreshCalls, excessCalls int
+	newCalls                    rateMeter
+	needsLease                  bool
+	isThrottled                 bool
 
 	// turns holds the numbers and sizes of the turns that are not spent, and turnCalls the sum of the sizes.
 	turns                             deque.Deque[heldTurn]
@@ -67,7 +72,10 @@ type heldTurn struct {
 
 // NewWindow returns the state of a method that has not been called on a connection.
 func NewWindow(method base.MethodName, standing, limit wire.Credit, isPipelined bool) Window {
-	return Window{method: method, standing: standing, limit: limit, isPipelined: isPipelined, releases: rateMeter{period: progressPeriod}}
+	return Window{
+		method: method, standing: standing, limit: limit, isPipelined: isPipelined,
+		newCalls: rateMeter{period: leaseDuration / 2}, releases: rateMeter{period: progressPeriod},
+	}
 }
 
 // GetUsed returns the credit that calls hold in lane.
@@ -135,18 +143,32 @@ func (w *Window) Release(lane wire.Lane, requestBytes int, now time.Duration) {
 	}
 }
 
-// RequestLease returns nil unless a lease is due, which it is once a call with requestBytes would take the fresh
-// lane past half of its standing credit.
-func (w *Window) RequestLease(requestBytes int, now time.Duration) *wire.LeaseRequest {
-	needed := w.used[wire.LaneFresh].Add(wire.Credit{Calls: 1, Bytes: requestBytes})
-	if now < w.nextLeaseRequestAt || w.isThrottled || w.standing.Covers(needed.Add(needed)) {
+// NoteNewCall reports whether NextLeaseRequest has a result, which it has at intervals while calls take the fresh lane
+// past half of its standing credit. It precedes the Acquire of a call with requestBytes, if there is one.
+func (w *Window) NoteNewCall(requestBytes int, now time.Duration) (needsLease bool) {
+	w.newCalls.addEvent(now)
+	cost := wire.Credit{Calls: 1, Bytes: requestBytes}
+	needed := w.used[wire.LaneFresh].Add(cost)
+	if w.isThrottled || w.standing.Covers(needed.Add(needed)) {
+		return false
+	}
+	if !w.GetAvailable(wire.LaneFresh, now).Covers(cost) {
+		w.excessCalls++
+	}
+	w.needsLease = now >= w.nextLeaseRequestAt
+	return w.needsLease
+}
+
+// NextLeaseRequest returns the request that is due, or nil.
+func (w *Window) NextLeaseRequest(now, roundTrip time.Duration) *wire.LeaseRequest {
+	if !w.needsLease {
 		return nil
 	}
 	request := &wire.LeaseRequest{Method: w.method}
 	if w.isPipelined {
-		request.Calls = 2 * max(w.peakFreshCalls, needed.Calls)
+		request.Calls = leaseHeadroomFactor * max(w.peakFreshCalls+w.excessCalls, w.newCalls.estimateCount(now, roundTrip), 1)
 	}
-	w.nextLeaseRequestAt, w.peakFreshCalls = now+leaseRequestInterval, 0
+	w.needsLease, w.nextLeaseRequestAt, w.peakFreshCalls, w.excessCalls = false, now+min(max(roundTrip, leaseRequestInterval), leaseDuration/2), 0, 0
 	return request
 }
 

@@ -78,8 +78,8 @@ func (t *Timeouts) GetResendTimeout(now time.Duration, timeoutCount, payloadByte
 		first = 3 * initialRoundTrip
 	}
 	timeout := base.ComputeBackoff(max(first, t.limits.MinResendTimeout), t.limits.MaxResendTimeout, timeoutCount)
-	if !t.IsLossy(now) { // The timeout grows fourfold.
-		timeout = base.ComputeBackoff(max(first, losslessTimeoutFactor*t.limits.MinResendTimeout), t.maxLosslessTimeout, 2*timeoutCount)
+	if !t.IsLossy(now) { // The timeout starts longer and grows fourfold.
+		timeout = base.ComputeBackoff(max(first+t.mean, losslessTimeoutFactor*t.limits.MinResendTimeout), t.maxLosslessTimeout, 2*timeoutCount)
 	}
 	return timeout + time.Duration(payloadBytes)*TransferTimePerByte
 }
