@@ -23,8 +23,8 @@ const (
 	classCount
 )
 
-// maxFIFOClientInputs is the length up to which classClient is served in order of arrival.
-const maxFIFOClientInputs = 1024
+// maxFIFODelay is the wait up to which classClient is served in order of arrival.
+const maxFIFODelay = 50 * time.Millisecond
 
 // inputQueue orders the inputs that the writer has taken from the inbox (journal/input-fairness.md).
 //
@@ -32,7 +32,7 @@ const maxFIFOClientInputs = 1024
 // results, acks or cancels, so that favors the work that finishes calls. Taking an input costs constant time.
 //
 // Invariants:
-//   - Each class keeps its order, except that a long classClient is served from both ends.
+//   - Each class keeps its order, except that a delayed classClient is served from both ends.
 //   - No input overtakes a Hello, which may prove that the database has lost commits (G8).
 //   - No input of classControl overtakes one of classClient, so a shutdown follows the transactions before it.
 type inputQueue struct {
@@ -42,18 +42,21 @@ type inputQueue struct {
 	lastNumber uint64
 	lastClass  inputClass
 	length     int
+	// now is the start of the current step.
+	now time.Duration
 }
 
 type queuedInput struct {
 	input
 	// number gives the order of arrival.
-	number uint64
+	number   uint64
+	queuedAt time.Duration
 }
 
 func (q *inputQueue) push(in input) {
 	q.lastNumber++
 	q.length++
-	q.classes[getInputClass(in)].PushBack(queuedInput{in, q.lastNumber})
+	q.classes[getInputClass(in)].PushBack(queuedInput{in, q.lastNumber, q.now})
 	if containsHello(in) {
 		q.hellos.PushBack(q.lastNumber)
 	}
@@ -67,7 +70,7 @@ func (q *inputQueue) pop() input {
 	}
 	q.length--
 	inputs := &q.classes[q.lastClass]
-	if q.lastClass == classClient && inputs.Len() > maxFIFOClientInputs && !q.followsHello(inputs.Back()) {
+	if q.lastClass == classClient && q.now-inputs.Front().queuedAt > maxFIFODelay && !q.followsHello(inputs.Back()) {
 		return inputs.PopAlternating().input
 	}
 	next := inputs.PopFront()

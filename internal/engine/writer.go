@@ -48,8 +48,10 @@ func (e *Engine) delayBatch() {
 // step runs one batch. It reports whether the next step is due at once, and otherwise sets the
 // alarm for it.
 func (e *Engine) step() (isDue bool) {
+	now := e.scheduler.Now()
+	e.queue.now = now.Monotonic
 	e.inbox.moveTo(&e.queue)
-	e.machine.SetTime(e.scheduler.Now())
+	e.machine.SetTime(now)
 	e.machine.SetDirectory(e.options.GetDirectory())
 	e.runBatch()
 	e.pending = slices.DeleteFunc(e.pending, func(in input) bool { return in == nil })

@@ -110,6 +110,7 @@ func (a *Admission[T]) CloseFlow(f *Flow[T]) {
 func (a *Admission[T]) NoteStart(now time.Duration) {
 	a.starts.addEvent(now)
 	a.slowStarts.addEvent(now)
+	a.window.startedCalls++
 }
 
 // ReceiveDemand returns nil, or for a repeated Demand the latest Grant, which replaces a lost one or shows

@@ -10,6 +10,8 @@ const (
 	// Beyond longRoundTrip, doubling would take many seconds to reach the bandwidth-delay product.
 	longRoundTrip     = 200 * time.Millisecond
 	longRoundTripGain = 3
+	// Each started call lets startedCallsFactor ended ones raise the window, since starts lag a round trip behind.
+	startedCallsFactor = 4
 	// windowIdleTimeout is the time without a caller after which the window starts small again.
 	windowIdleTimeout = 2 * time.Second
 )
@@ -32,6 +34,8 @@ type congestionWindow struct {
 	// endedCalls sums the turns that have ended since then, and promptCalls those whose caller had no spare credit.
 	endedCalls, promptCalls int
 	adjustedAt              time.Duration
+	// startedCalls bounds the next growth, since an empty queue before a burst does not show that it will be served.
+	startedCalls int
 
 	// minPressures covers the previous interval and the one since intervalStart. Each lasts half a round trip or more.
 	minPressures  [2]int
@@ -54,19 +58,22 @@ func (w *congestionWindow) observePressure(now time.Duration, pressure int, roun
 }
 
 func (w *congestionWindow) adjust(now time.Duration, limits Limits, roundTrip time.Duration) {
+	w.startedCalls = min(w.startedCalls, w.calls)
+	servedCalls := min(w.promptCalls, startedCallsFactor*w.startedCalls)
 	switch pressure := min(w.minPressures[0], w.minPressures[1]); {
 	case now-w.adjustedAt > windowIdleTimeout && w.endedCalls == 0:
 		w.calls = 0
 	case pressure > fullPressure:
 		w.calls -= w.endedCalls * (pressure - fullPressure) / fullPressure / 2
 	case w.isLimiting && pressure == 0 && roundTrip > longRoundTrip:
-		w.calls += longRoundTripGain * w.promptCalls
+		w.calls += longRoundTripGain * servedCalls
 	case w.isLimiting:
-		w.calls += w.promptCalls * (fullPressure - pressure) / fullPressure
+		w.calls += servedCalls * (fullPressure - pressure) / fullPressure
 	}
 	maxCalls := limits.getBudget().Calls
 	w.calls, w.adjustedAt = clamp(w.calls, min(TypicalTurnCalls, maxCalls), maxCalls), now
 	if w.endedCalls > 0 {
+		w.startedCalls -= servedCalls / startedCallsFactor
 		w.endedCalls, w.promptCalls, w.isLimiting = 0, 0, false
 	}
 }
