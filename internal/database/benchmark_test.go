@@ -8,6 +8,10 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/database/pagefile"
+	"github.com/gulmarfreight/callkernel/internal/database/sqlite"
 )
 
 func getCPUNanoseconds(b *testing.B) int64 {
@@ -87,6 +91,44 @@ func BenchmarkApply(b *testing.B) {
 				require.NoError(b, follower.Apply(leader.log[first:]))
 				clear(leader.log[first:])
 			}
+			b.StopTimer()
+		})
+	}
+}
+
+const (
+	largeDatabaseBytes = 256 << 20
+	fillLargeDatabase  = `WITH RECURSIVE ids(id) AS (SELECT 1 UNION ALL SELECT id + 1 FROM ids LIMIT 1 << 20)
+		INSERT INTO items SELECT id, zeroblob(240) FROM ids`
+)
+
+// BenchmarkFirstOpen times the rebuild that adds checksums to an existing database.
+func BenchmarkFirstOpen(b *testing.B) {
+	b.SetBytes(largeDatabaseBytes)
+	for b.Loop() {
+		b.StopTimer()
+		path := newTestPath(b)
+		runOtherProgram(b, path, testSchema+"\n"+fillLargeDatabase+"; PRAGMA journal_mode = WAL")
+		b.StartTimer()
+		require.NoError(b, openTestDB(b, Options{Path: path}).Close())
+	}
+}
+
+// BenchmarkTableScan is the worst case for checksums: SQLite does the least with each page that it reads.
+func BenchmarkTableScan(b *testing.B) {
+	path := newTestPath(b)
+	commitStatement(b, openTestDB(b, Options{Path: path}), fillLargeDatabase)
+	files, err := newFileSet(path, base.Environment{})
+	require.NoError(b, err)
+	for _, isVerified := range []bool{false, true} {
+		b.Run(fmt.Sprint("verified=", isVerified), func(b *testing.B) {
+			conn, err := files.connect(sqlite.ReadOnly, &pagefile.ReadLayer{IsDisabled: !isVerified}, 0)
+			require.NoError(b, err)
+			b.SetBytes(largeDatabaseBytes)
+			for b.Loop() {
+				require.NoError(b, conn.exec("SELECT count(*) FROM items"))
+			}
+			require.NoError(b, conn.close())
 		})
 	}
 }

@@ -93,21 +93,21 @@ func (f fileSet) runWithoutLayer(use func(*connection) error) error {
 
 // useFile calls use with the file that has suffix, if that exists. It must not be the database file or the WAL
 // index, whose POSIX locks this process would lose.
-func (f fileSet) useFile(suffix string, use func(base.File) error) (exists bool, err error) {
+func (f fileSet) useFile(suffix string, use func(base.File) error) error {
 	file, err := f.OpenFile(f.path + suffix)
 	if errors.Is(err, fs.ErrNotExist) {
-		return false, nil
+		return nil
 	}
 	if err != nil {
-		return false, err
+		return err
 	}
-	return true, errors.Join(use(file), file.Close())
+	return errors.Join(use(file), file.Close())
 }
 
 // getFileSize returns -1 if no file has suffix.
 func (f fileSet) getFileSize(suffix string) (size int64, err error) {
 	size = -1
-	_, err = f.useFile(suffix, func(file base.File) (err error) {
+	err = f.useFile(suffix, func(file base.File) (err error) {
 		size, err = file.Size()
 		return err
 	})
@@ -137,7 +137,7 @@ func (f fileSet) rewriteWAL(conn *connection) error {
 	if err := conn.exec("BEGIN IMMEDIATE"); err != nil {
 		return err
 	}
-	_, err := f.useFile(walSuffix, pagefile.RewriteFile)
+	err := f.useFile(walSuffix, pagefile.RewriteFile)
 	if err == nil { // An earlier Open may have failed before it synced the header of a new or converted file.
 		err = pagefile.RewriteFirstPage(conn.GetDatabaseFile())
 	}

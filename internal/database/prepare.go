@@ -69,9 +69,10 @@ func (f fileSet) prepareLabelledFile(conn *connection, header *pagefile.Header, 
 		return base.Errorf(base.CodeCorrupt, "the file is a replica that was not closed, so it needs its node's log: "+
 			"start it as a replica, or run `callkernel adopt` to keep the commits that it has")
 	}
-	_, err = f.useFile(walSuffix, func(wal base.File) error { return pagefile.CheckWAL(wal) })
+	err = f.useFile(walSuffix, func(wal base.File) error { return pagefile.CheckWAL(wal) })
 	if base.GetCode(err) == base.CodeCorrupt {
-		return base.Errorf(base.CodeCorrupt, "%w, and synced commits follow it: restore a backup, or run `callkernel adopt` to keep the earlier commits", err)
+		return base.Errorf(base.CodeCorrupt, "%w, and synced commits follow it: restore a backup, "+
+			"or run `callkernel adopt` to keep the earlier commits", err)
 	}
 	hasForeignWrite, readErr := pagefile.HasForeignWrite(file, header)
 	switch err := errors.Join(err, readErr); {

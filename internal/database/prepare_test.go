@@ -38,7 +38,7 @@ func requireOldContent(t *testing.T, db *DB) {
 }
 
 // runOtherProgram runs query on a connection without the file layer, and closes that.
-func runOtherProgram(t *testing.T, path, query string) {
+func runOtherProgram(t testing.TB, path, query string) {
 	t.Helper()
 	other, err := openConnection(sqlite.Options{Path: path, Access: sqlite.ReadWrite, Sleep: time.Sleep})
 	require.NoError(t, err)
@@ -100,7 +100,8 @@ func interruptFirstOpen(t *testing.T, seed uint64, injectFault func(*disk.Disk, 
 		files, err := newFileSet(options.Path, options.Environment)
 		require.NoError(t, err)
 		require.NoError(t, files.runWithoutLayer(func(conn *connection) error {
-			return conn.exec(fmt.Sprintf("PRAGMA synchronous = EXTRA; PRAGMA journal_mode = %s; %s", world.DrawElement(w.Random(), "WAL", "DELETE"), oldContent))
+			journalMode := world.DrawElement(w.Random(), "WAL", "DELETE")
+			return conn.exec(fmt.Sprintf("PRAGMA synchronous = EXTRA; PRAGMA journal_mode = %s; %s", journalMode, oldContent))
 		}))
 	})
 	runProcess(func(process *world.Process, options Options) {

@@ -221,7 +221,7 @@ func (r *Replica) Sync() (Position, error) {
 		return Position{}, r.classifyError(err)
 	}
 	// The disk must not keep frames from before position, which a recovery would copy over later pages.
-	if _, err = r.files.useFile(walSuffix, base.File.Sync); err == nil {
+	if err = r.files.useFile(walSuffix, base.File.Sync); err == nil {
 		err = r.file.Sync()
 	}
 	if err != nil {

@@ -201,7 +201,7 @@ func (r *Replica) mergeWAL() error {
 	if err != nil {
 		return err
 	}
-	if _, err := r.files.useFile(walSuffix, base.File.Sync); err != nil {
+	if err := r.files.useFile(walSuffix, base.File.Sync); err != nil {
 		return err
 	}
 	if err := r.files.syncDirectory(); err != nil {

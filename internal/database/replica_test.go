@@ -70,7 +70,10 @@ func TestCommitIsInvisibleAndUnsyncedDuringHook(t *testing.T) {
 	leader.open(t)
 	syncCount.Store(0)
 	// The second commit outgrows the cache, so SQLite writes frames early and rewrites some of them.
-	for id, query := range []string{"INSERT INTO items VALUES (0, 'small')", "INSERT INTO items VALUES (1, randomblob(40e6)); UPDATE items SET body = randomblob(40e6) WHERE id = 1"} {
+	for id, query := range []string{
+		"INSERT INTO items VALUES (0, 'small')",
+		"INSERT INTO items VALUES (1, randomblob(40e6)); UPDATE items SET body = randomblob(40e6) WHERE id = 1",
+	} {
 		leader.beforeAccept = func() {
 			require.Len(t, readItems(t, openTestReader(t, leader.options.Path)), id)
 			recovered, err := queryValue[int64](openOtherConnection(t, copyAsAfterKill(t, leader.options.Path)), "SELECT count(*) FROM items")

@@ -71,9 +71,11 @@ func (e *changesEncoder) appendPage(number uint32, stored, page []byte, checksum
 			end += wordBytes
 		}
 		data = binary.AppendUvarint(binary.AppendUvarint(data, uint64(end-start)/wordBytes), uint64(start-previousEnd)/wordBytes)
-		data, previousEnd = append(data, content[start:end]...), end
+		data = append(data, content[start:end]...)
+		previousEnd = end
 	}
-	e.data, e.lastNumber = append(data, 0), number
+	data = append(data, 0)
+	e.data, e.lastNumber = data, number
 }
 
 func isWordEqual(a, b []byte, offset int) bool {

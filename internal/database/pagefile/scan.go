@@ -114,14 +114,16 @@ func StampPages(file base.File) error {
 	if err != nil {
 		return err
 	}
-	stamp := func(number uint32, page []byte) (bool, error) {
-		stored := getStoredChecksum(number, page)
-		stampPage(number, page)
-		// After a failed sync, the checksums of an earlier attempt may be in the cache only.
-		return !header.HasLabel() || stored != getStoredChecksum(number, page), nil
+	stampOtherPages := func() error {
+		return visitPages(file, pageBytes, 2, pageCount, func(number uint32, page []byte) (bool, error) {
+			stored := getStoredChecksum(number, page)
+			stampPage(number, page)
+			// After a failed sync, the checksums of an earlier attempt may be in the cache only.
+			return !header.HasLabel() || stored != getStoredChecksum(number, page), nil
+		})
 	}
 	for _, step := range []func() error{
-		func() error { return visitPages(file, pageBytes, 2, pageCount, stamp) }, file.Sync,
+		stampOtherPages, file.Sync,
 		func() error { return StampFirstPage(file) }, file.Sync,
 		func() error { return UpdateHeader(file, func(header *Header) { header.SetLabel(Label{}) }) }, file.Sync,
 	} {
