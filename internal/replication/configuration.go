@@ -5,6 +5,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/gulmarfreight/callkernel/internal/binenc"
 )
@@ -39,6 +40,16 @@ func getRaftID(node string) uint64 { return xxhash.Sum64String(node)>>1 | 1 }
 func getMajority(count int) int { return count/2 + 1 }
 
 func (c *configuration) isKnown() bool { return c.Index != 0 }
+
+// isValid reports whether Raft can start with c.
+func (c *configuration) isValid() bool {
+	ids := make([]uint64, len(c.Members))
+	for index, m := range c.Members {
+		ids[index] = getRaftID(m.Node)
+	}
+	slices.Sort(ids)
+	return len(slices.Compact(ids)) == len(c.Members) && (len(c.Members) == 0 || c.countVoters() > 0)
+}
 
 func (c *configuration) findMember(node string) (member, bool) {
 	if index := slices.IndexFunc(c.Members, func(m member) bool { return m.Node == node }); index >= 0 {
@@ -123,4 +134,14 @@ func codeConfiguration(c *binenc.Coder, value *configuration) {
 		c.Bool(&m.IsVoter)
 		c.Bool(&m.WasVoter)
 	})
+}
+
+// parseConfiguration returns the change that entry holds, and its result.
+func parseConfiguration(entry *raftpb.Entry) (change *raftpb.ConfChangeV2, next configuration, isValid bool) {
+	change = new(raftpb.ConfChangeV2)
+	err := proto.Unmarshal(entry.GetData(), change)
+	decoder := binenc.NewDecoder(change.GetContext())
+	codeConfiguration(&decoder, &next)
+	next.Index = entry.GetIndex()
+	return change, next, err == nil && decoder.Err() == nil && next.isValid()
 }

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -91,7 +92,8 @@ func (a *changeAssembler) addEntries(entries []*raftpb.Entry) (changes []Change)
 }
 
 // codeEntries codes consecutive entries. Their decoded data aliases the input.
-func codeEntries(c *binenc.Coder, entries *[]*raftpb.Entry) {
+func codeEntries(c *binenc.Coder, entries *[]*raftpb.Entry) (isValid bool) {
+	isValid = true
 	var index uint64
 	if len(*entries) > 0 {
 		index = (*entries)[0].GetIndex()
@@ -106,8 +108,12 @@ func codeEntries(c *binenc.Coder, entries *[]*raftpb.Entry) {
 		if c.IsDecoding() {
 			*entry = newEntry(position{term, index}, hasConfiguration, data)
 			index++
+			if hasConfiguration && isValid {
+				_, _, isValid = parseConfiguration(*entry)
+			}
 		}
 	})
+	return isValid && index <= math.MaxInt64
 }
 
 func newEntry(at position, hasConfiguration bool, data []byte) *raftpb.Entry {

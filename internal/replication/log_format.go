@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 
 	"github.com/cespare/xxhash/v2"
 	"go.etcd.io/raft/v3/raftpb"
@@ -62,7 +63,7 @@ type logRecord struct {
 	CommitIndex uint64
 }
 
-// codeRecord returns false for an unknown kind.
+// codeRecord returns false for an unknown kind or invalid content.
 func codeRecord(c *binenc.Coder, record *logRecord) bool {
 	binenc.Uint(c, &record.Kind)
 	if record.Kind >= recordState {
@@ -79,10 +80,12 @@ func codeRecord(c *binenc.Coder, record *logRecord) bool {
 		binenc.Fixed64(c, &record.Nonce)
 	case recordState:
 		codeDurableState(c, &record.State)
+		return record.State.Configuration.isValid()
 	case recordBase:
 		codePosition(c, &record.Base)
+		return record.Base.Index <= math.MaxInt64
 	case recordEntries:
-		codeEntries(c, &record.Entries)
+		return codeEntries(c, &record.Entries)
 	case recordCommit:
 		binenc.Uint(c, &record.CommitIndex)
 	case recordCheckpoint, recordRemoval: // They have no further fields.
@@ -111,14 +114,14 @@ func codeDurableState(c *binenc.Coder, state *durableState) {
 func decodeRecords(data []byte) (records []logRecord, err error) {
 	for decoder := binenc.NewDecoder(data); len(decoder.Buffer()) > 0; {
 		var record logRecord
-		isKnown := codeRecord(&decoder, &record)
+		isValid := codeRecord(&decoder, &record)
 		switch {
 		case record.Kind == recordHeader && record.Header.Version != logVersion:
 			return nil, fmt.Errorf("its version is %d, and this build reads version %d", record.Header.Version, logVersion)
 		case decoder.Err() != nil:
 			return nil, decoder.Err()
-		case !isKnown:
-			return nil, fmt.Errorf("record kind %d is unknown", record.Kind)
+		case !isValid:
+			return nil, fmt.Errorf("a record of kind %d is invalid", record.Kind)
 		}
 		records = append(records, record)
 	}

@@ -1,11 +1,9 @@
 package replication
 
 import (
-	"fmt"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/gulmarfreight/callkernel/internal/binenc"
 )
@@ -172,17 +170,10 @@ func (l *leadership) proposeConfiguration(next configuration, change *raftpb.Con
 }
 
 func (g *group) commitConfiguration(entry *raftpb.Entry) {
-	var change raftpb.ConfChangeV2
-	var next configuration
-	err := proto.Unmarshal(entry.GetData(), &change)
-	decoder := binenc.NewDecoder(change.GetContext())
-	if codeConfiguration(&decoder, &next); err != nil || decoder.Err() != nil {
-		panic(fmt.Sprintf("committed entry %d of instance %s is not a configuration", entry.GetIndex(), g.instance))
-	}
+	change, next, _ := parseConfiguration(entry) // It was checked when it was decoded.
 	if g.raft != nil {
-		g.raft.ApplyConfChange(&change)
+		g.raft.ApplyConfChange(change)
 	}
-	next.Index = entry.GetIndex()
 	g.Configuration = next
 	g.Starts = slices.DeleteFunc(slices.Clone(g.Starts), func(known nodeStart) bool {
 		_, isMember := next.findMember(known.Node)

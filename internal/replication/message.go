@@ -103,7 +103,7 @@ type snapshotEnd struct {
 	Configuration  configuration
 }
 
-// codeMessage returns false for an unknown kind.
+// codeMessage returns false for an unknown kind or invalid content.
 func codeMessage(c *binenc.Coder, m *message) bool {
 	binenc.Uint(c, &m.Kind)
 	if m.Kind >= kindRaft {
@@ -125,12 +125,13 @@ func codeMessage(c *binenc.Coder, m *message) bool {
 		if c.IsDecoding() {
 			m.Piece = new(snapshotPiece)
 		}
-		codeSnapshotPiece(c, m.Piece)
+		return codeSnapshotPiece(c, m.Piece)
 	case kindReply:
 		if c.IsDecoding() {
 			m.Reply = new(reply)
 		}
 		codeReply(c, m.Reply)
+		return m.Reply.Configuration.isValid()
 	case kindPing, kindPong, kindQuery: // They have no further fields.
 	default:
 		return false
@@ -165,8 +166,7 @@ func codeRaftMessage(c *binenc.Coder, m *message) bool {
 	isValid := fields.term != 0
 	switch fields.messageType {
 	case raftpb.MsgApp:
-		codeEntries(c, &entries)
-		isValid = isValid && (len(entries) == 0 || entries[0].GetIndex() == fields.index+1)
+		isValid = codeEntries(c, &entries) && isValid && (len(entries) == 0 || entries[0].GetIndex() == fields.index+1)
 	case raftpb.MsgHeartbeat:
 		c.Bool(&m.Heartbeat.IsPeriodic)
 		c.Bool(&m.Heartbeat.CanRun)
@@ -218,16 +218,16 @@ func codeReply(c *binenc.Coder, value *reply) {
 	codeStartTable(c, &value.Starts)
 }
 
-func codeSnapshotPiece(c *binenc.Coder, piece *snapshotPiece) {
+func codeSnapshotPiece(c *binenc.Coder, piece *snapshotPiece) (isValid bool) {
 	binenc.Uint(c, &piece.Term)
 	binenc.Uint(c, &piece.StreamID)
 	binenc.Uint(c, &piece.Number)
-	codeEntries(c, &piece.Entries)
+	isValid = codeEntries(c, &piece.Entries)
 	c.Bytes(&piece.Pages)
 	codePosition(c, &piece.Base)
 	isLast := piece.End != nil
 	if c.Bool(&isLast); !isLast {
-		return
+		return isValid
 	}
 	if c.IsDecoding() {
 		piece.End = new(snapshotEnd)
@@ -236,6 +236,7 @@ func codeSnapshotPiece(c *binenc.Coder, piece *snapshotPiece) {
 	binenc.Uint(c, &piece.End.Size)
 	codePosition(c, &piece.End.RecoveryTarget)
 	codeConfiguration(c, &piece.End.Configuration)
+	return isValid && piece.End.Configuration.isValid()
 }
 
 // decodeMessage reads the next message of a frame, which the message then aliases.

@@ -1,0 +1,343 @@
+package replication
+
+import (
+	"bytes"
+	"encoding/hex"
+	"flag"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.uber.org/goleak"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/binenc"
+)
+
+var writesFixture = flag.Bool("write-fixture", false, "rewrite the fixtures of the current log and protocol versions")
+
+func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+
+var sampleConfiguration = configuration{
+	Index: 4, GroupID: 0x1111, Continuation: 1, Lineage: 0x2222,
+	Members: []member{{Node: "a", IsVoter: true, WasVoter: true}, {Node: "b", IsVoter: true}, {Node: "c"}},
+}
+
+func listSampleEntries() []*raftpb.Entry {
+	encoder := binenc.NewEncoder(nil)
+	codeConfiguration(&encoder, &sampleConfiguration)
+	change, _ := proto.MarshalOptions{Deterministic: true}.Marshal(&raftpb.ConfChangeV2{Context: encoder.Buffer()})
+	return []*raftpb.Entry{
+		newEntry(position{2, 6}, false, []byte{isFirstPart, 'x'}), newEntry(position{2, 7}, false, []byte{isLastPart, 'y'}),
+		newEntry(position{3, 8}, false, nil), newEntry(position{3, 9}, true, change),
+	}
+}
+
+// listSampleBatches has every kind of record.
+func listSampleBatches() (batches [][]byte) {
+	state := durableState{
+		Term: 3, Vote: getRaftID("b"), Floor: position{2, 7}, Starts: startTable{{"a", start{2, 0x3333}}}, Configuration: sampleConfiguration,
+		HasHistory: true, Durable: Version{Index: 5, Checksum: 0x4444},
+	}
+	for _, records := range [][]logRecord{
+		{
+			{Kind: recordHeader, Header: logHeader{Version: logVersion, Sequence: 1, Service: "payments", Name: "a"}, Nonce: 0x5555},
+			{Kind: recordState, Instance: "kept", State: state}, {Kind: recordBase, Instance: "kept", Base: position{2, 5}},
+			{Kind: recordState, Instance: "removed", State: state},
+		},
+		{{Kind: recordOpen, Nonce: 0x6666}, {Kind: recordCheckpoint}, {Kind: recordRemoval, Instance: "removed"}},
+		{{Kind: recordEntries, Instance: "kept", Entries: listSampleEntries()}, {Kind: recordCommit, Instance: "kept", CommitIndex: 8}},
+	} {
+		encoder := binenc.NewEncoder(nil)
+		for index := range records {
+			codeRecord(&encoder, &records[index])
+		}
+		batches = append(batches, encoder.Buffer())
+	}
+	return batches
+}
+
+func buildLogFile(batches ...[]byte) (content []byte) {
+	var checksum uint64
+	for _, records := range batches {
+		batch := append(make([]byte, batchHeaderBytes), records...)
+		checksum = sealBatch(batch, checksum)
+		content = append(content, batch...)
+	}
+	return content
+}
+
+// listSampleMessages has every kind of message.
+func listSampleMessages() []message {
+	appendMessage := newRaftMessage(raftFields{messageType: raftpb.MsgApp, term: 3, logTerm: 2, index: 5, commit: 5})
+	appendMessage.Entries = listSampleEntries()
+	messages := []message{
+		{Kind: kindHello, Hello: hello{Version: protocolVersion, Service: "payments", ProcessID: 0x7777}}, {Kind: kindPing}, {Kind: kindPong},
+		{Kind: kindRaft, Raft: appendMessage},
+		{Kind: kindRaft, Raft: newRaftMessage(raftFields{messageType: raftpb.MsgAppResp, term: 3, index: 9, rejectHint: 4, isRejected: true})},
+		{Kind: kindRaft, Raft: newRaftMessage(raftFields{messageType: raftpb.MsgHeartbeat, term: 3}), Heartbeat: heartbeat{true, true, 5}},
+		{Kind: kindReport, Report: report{Term: 3, Last: position{3, 9}, HasData: true, StreamID: 1, PieceCount: 2, IsWriting: true}},
+		{Kind: kindSnapshotPiece, Piece: &snapshotPiece{
+			Term: 3, StreamID: 1, Number: 2, Entries: listSampleEntries(), Pages: []byte("pages"), Base: position{3, 9},
+			End: &snapshotEnd{Checksum: 0x4444, Size: 5, RecoveryTarget: position{3, 9}, Configuration: sampleConfiguration},
+		}},
+		{Kind: kindQuery},
+		{Kind: kindReply, Reply: &reply{QueryID: 0x3333, HasHistory: true, Term: 3, Last: position{3, 9}, Configuration: sampleConfiguration}},
+	}
+	for index := range messages {
+		if m := &messages[index]; m.Kind >= kindRaft {
+			m.Instance, m.Lineage, m.Start, m.SoleVoterIndex = "kept", 0x2222, start{2, 0x3333}, 1
+		}
+	}
+	return messages
+}
+
+func encodeMessage(m *message) []byte {
+	encoder := binenc.NewEncoder(nil)
+	codeMessage(&encoder, m)
+	return encoder.Buffer()
+}
+
+// readFixture returns the lines of a hexadecimal file, which -write-fixture first replaces with current.
+func readFixture(t *testing.T, name string, current [][]byte) (stored [][]byte) {
+	path := filepath.Join("testdata", name)
+	if *writesFixture {
+		var text string
+		for _, line := range current {
+			text += hex.EncodeToString(line) + "\n"
+		}
+		require.NoError(t, os.WriteFile(path, []byte(text), 0o600))
+	}
+	text, err := os.ReadFile(path)
+	require.NoError(t, err)
+	for line := range strings.FieldsSeq(string(text)) {
+		decoded, err := hex.DecodeString(line)
+		require.NoError(t, err)
+		stored = append(stored, decoded)
+	}
+	return stored
+}
+
+// silentNetwork has no peer.
+type silentNetwork struct{ base.Network }
+
+func (silentNetwork) Listen(string, base.NetworkHandler) error { return nil }
+func (silentNetwork) Dial(string, string)                      {}
+func (silentNetwork) Close() error                             { return nil }
+
+// openLog opens node a of service payments on a log with content.
+func openLog(t *testing.T, content []byte, edit func(*Options)) (*Node, error) {
+	directory, environment := t.TempDir(), base.GetEnvironment(t.Context())
+	require.NoError(t, os.WriteFile(filepath.Join(directory, logFileNames[0]), content, 0o600))
+	options := Options{
+		Name: "a", Service: "payments", Environment: environment, Logger: slog.New(slog.DiscardHandler), Network: silentNetwork{},
+		LogDirectory: directory, Notify: func() {}, Limits: base.NewDefaultLimits().Replication,
+		Storage: NewFileStorage(environment, func(string) string { return filepath.Join(directory, "replica.db") }),
+	}
+	if edit != nil {
+		edit(&options)
+	}
+	node, err := Open(options)
+	if err == nil {
+		t.Cleanup(func() { assert.NoError(t, node.Close()) })
+	}
+	return node, err
+}
+
+func TestLogFixtureOpens(t *testing.T) {
+	current := buildLogFile(listSampleBatches()...)
+	stored := readFixture(t, "log-version-1.hex", [][]byte{current})[0]
+	assert.Equal(t, stored, current, "the format has changed without a new logVersion")
+
+	node, err := openLog(t, stored, nil)
+	require.NoError(t, err)
+	statuses := node.ListStatuses()
+	require.Len(t, statuses, 1)
+	status := statuses[0]
+	assert.Equal(t, "kept", status.Instance)
+	assert.Equal(t, []uint64{3, 3, 9, 8}, []uint64{status.Term, status.LastTerm, status.LastIndex, status.CommitIndex})
+	assert.Equal(t, []MemberStatus{{Node: "a", IsVoter: true}, {Node: "b", IsVoter: true}, {Node: "c"}}, status.Members)
+	assert.Contains(t, status.Problem, "waits until b can confirm")
+}
+
+func TestMessageFixtureDecodes(t *testing.T) {
+	var current [][]byte
+	for _, m := range listSampleMessages() {
+		current = append(current, encodeMessage(&m))
+	}
+	stored := readFixture(t, "messages-version-1.hex", current)
+	assert.Equal(t, stored, current, "the format has changed without a new protocolVersion")
+	for index, expected := range listSampleMessages() {
+		var decoded message
+		decoder := binenc.NewDecoder(stored[index])
+		require.NoError(t, decodeMessage(&decoder, &decoded))
+		assert.True(t, proto.Equal(expected.Raft, decoded.Raft))
+		assert.Equal(t, stored[index], encodeMessage(&decoded))
+	}
+}
+
+func TestEveryDamagedByteEndsTheLogBeforeItsBatch(t *testing.T) {
+	batches := listSampleBatches()
+	content, lastBatchOffset := buildLogFile(batches...), len(buildLogFile(batches[:2]...))
+	for offset := lastBatchOffset; offset < len(content); offset += 7 {
+		damaged := bytes.Clone(content)
+		damaged[offset] ^= 0x10
+		node, err := openLog(t, damaged, nil)
+		require.NoError(t, err)
+		status, _ := node.GetStatus("kept")
+		require.EqualValues(t, 5, status.LastIndex, "offset %d", offset)
+	}
+}
+
+func TestBatchFromEarlierUseOfTheFileIsIgnored(t *testing.T) {
+	batches := listSampleBatches()
+	earlier := buildLogFile(batches...)
+	batches[1] = slices.Clone(batches[1])
+	batches[1][1]++ // The nonce of recordOpen.
+	node, err := openLog(t, append(buildLogFile(batches[:2]...), earlier[len(buildLogFile(batches[:2]...)):]...), nil)
+	require.NoError(t, err)
+	status, _ := node.GetStatus("kept")
+	assert.EqualValues(t, 5, status.LastIndex)
+}
+
+func TestForeignLogIsRefusedUnchanged(t *testing.T) {
+	content := buildLogFile(listSampleBatches()...)
+	newer := listSampleBatches()[0]
+	newer[1]++ // The version of recordHeader.
+	for name, c := range map[string]struct {
+		content  []byte
+		edit     func(*Options)
+		code     base.Code
+		expected string
+	}{
+		"other node":    {content, func(o *Options) { o.Name = "b" }, base.CodeWrongDatabase, `node "a" of service "payments", not to node "b"`},
+		"other service": {content, func(o *Options) { o.Service = "trucks" }, base.CodeWrongDatabase, `not to node "a" of service "trucks"`},
+		"newer version": {buildLogFile(newer), func(*Options) {}, base.CodeUnsupportedVersion, "its version is 2"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var directory string
+			_, err := openLog(t, c.content, func(options *Options) {
+				directory = options.LogDirectory
+				c.edit(options)
+			})
+			assert.Equal(t, c.code, base.GetCode(err))
+			require.ErrorContains(t, err, c.expected)
+			after, err := os.ReadFile(filepath.Join(directory, logFileNames[0]))
+			require.NoError(t, err)
+			assert.Equal(t, c.content, after)
+		})
+	}
+}
+
+func TestSecondNodeCannotOpenTheLog(t *testing.T) {
+	var directory string
+	_, err := openLog(t, nil, func(options *Options) { directory = options.LogDirectory })
+	require.NoError(t, err)
+	_, err = openLog(t, nil, func(options *Options) { options.LogDirectory = directory })
+	assert.Equal(t, base.CodeDatabaseLocked, base.GetCode(err))
+}
+
+func TestChangesAreSplitAndJoined(t *testing.T) {
+	const chunkBytes = 4
+	var assembler changeAssembler
+	abandoned, _ := splitChange([]byte("never completed"), chunkBytes, nil)
+	for _, data := range []string{"a", "four", "fives", "exactly twel"} {
+		entries, _ := splitChange([]byte(data), chunkBytes, nil)
+		assert.Len(t, entries, (len(data)+chunkBytes-1)/chunkBytes)
+		changes := assembler.addEntries(slices.Concat(abandoned[:2], []*raftpb.Entry{{}}, entries))
+		require.Len(t, changes, 1)
+		assert.Equal(t, data, string(changes[0].Changes))
+	}
+}
+
+// FuzzLogRecords gives the records a valid checksum, so that they reach the decoder and the groups.
+func FuzzLogRecords(f *testing.F) {
+	batches := listSampleBatches()
+	f.Add(batches[1])
+	f.Add(batches[2])
+	f.Add(batches[0])
+	f.Fuzz(func(t *testing.T, records []byte) {
+		node, err := openLog(t, buildLogFile(batches[0], records), nil)
+		if err != nil {
+			assert.Contains(t, []base.Code{base.CodeCorrupt, base.CodeUnsupportedVersion}, base.GetCode(err))
+			return
+		}
+		for _, status := range node.ListStatuses() {
+			assert.LessOrEqual(t, status.CommitIndex, status.LastIndex)
+		}
+	})
+}
+
+func FuzzFrames(f *testing.F) {
+	for _, m := range listSampleMessages() {
+		f.Add(encodeMessage(&m))
+	}
+	f.Fuzz(func(t *testing.T, frame []byte) {
+		var first, second message
+		decoder := binenc.NewDecoder(frame)
+		if err := decodeMessage(&decoder, &first); err != nil {
+			assert.Equal(t, base.CodeMalformedFrame, base.GetCode(err))
+			return
+		}
+		encoded := encodeMessage(&first)
+		decoder = binenc.NewDecoder(encoded)
+		require.NoError(t, decodeMessage(&decoder, &second))
+		assert.Equal(t, encoded, encodeMessage(&second))
+	})
+}
+
+// FuzzSnapshots edits a real snapshot and adds a change. It must be refused unless its content is unchanged.
+func FuzzSnapshots(f *testing.F) {
+	f.Add(uint16(0), []byte{}, []byte{})
+	f.Add(uint16(16), []byte{2}, []byte{})
+	f.Add(uint16(200), []byte{1, 2, 3}, []byte{isFirstPart | isLastPart, 1, 2, 3})
+	f.Fuzz(func(t *testing.T, offset uint16, edit, entry []byte) {
+		directory := t.TempDir()
+		storage := NewFileStorage(base.GetEnvironment(t.Context()), func(instance string) string { return filepath.Join(directory, instance) })
+		version, original := readWholeSnapshot(t, storage, "source")
+		pages := bytes.Clone(original)
+		copy(pages[int(offset)%len(pages):], edit)
+
+		writer, err := storage.CreateSnapshot("copy")
+		require.NoError(t, err)
+		received := new(installation)
+		require.NoError(t, received.writePiece(writer, &snapshotPiece{Pages: pages}))
+		if received.writePiece(writer, &snapshotPiece{Entries: []*raftpb.Entry{newEntry(position{1, 2}, false, entry)}}) != nil {
+			require.NoError(t, writer.Abort())
+			return
+		}
+		installed, err := writer.Install(version, int64(len(pages)))
+		if err != nil {
+			require.NotEqual(t, original, pages, "%v", err)
+			return
+		}
+		defer installed.Close()
+		if err := installed.FinishRecovery(); err != nil {
+			require.NotEqual(t, original, pages, "%v", err)
+			return
+		}
+		// The first 100 bytes and a page's trailer have fields that differ between replicas.
+		const headerBytes, trailerBytes = 100, 32
+		assert.Equal(t, original[headerBytes:len(pages)-trailerBytes], pages[headerBytes:len(pages)-trailerBytes])
+	})
+}
+
+func readWholeSnapshot(t *testing.T, storage Storage, instance string) (Version, []byte) {
+	source, err := storage.Open(instance, Version{})
+	require.NoError(t, err)
+	defer source.Close()
+	require.NoError(t, source.Apply([]Change{{Index: 1}}))
+	version, content, err := source.OpenSnapshot()
+	require.NoError(t, err)
+	pages := make([]byte, content.Size())
+	_, err = content.ReadAt(pages, 0)
+	require.NoError(t, err)
+	return version, pages
+}

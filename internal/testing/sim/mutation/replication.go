@@ -1,0 +1,40 @@
+package main
+
+// groupMutations break G7 to G9 in the Raft groups.
+var groupMutations = []mutation{
+	// Commits and reads.
+	{"reply_before_majority", "replication", "isResolved",
+		`p.isCommitted && p.isSynced`, `p.isSynced`},
+	{"log_is_not_synced", "replication", "writeBatch",
+		`err := file.Sync()`, `err := error(nil)`},
+	{"read_without_leadership", "replication", "Confirm",
+		`&& w.group.Configuration.isSoleVoter(n.options.Name)`, ``},
+	{"other_entry_counts_as_own", "replication", "handleCommit",
+		`entry == p.last`, `entry.Index == p.last.Index`},
+	{"unknown_outcome_is_refusal", "replication", "abandonWriter",
+		`p.err = ErrOutcomeUnknown`, `p.err = w.err`},
+	{"writer_starts_before_apply", "replication", "AcquireWriter",
+		`g.writtenIndex < g.changeIndex ||`, ``},
+
+	// Restarts and formation.
+	{"restarted_voter_votes_at_once", "replication", "advanceConfirmation",
+		`len(g.listMissingVoters()) == 0`, `(g.HasHistory || len(g.listMissingVoters()) == 0)`},
+	{"voter_forgets_its_floor", "replication", "finishConfirmation",
+		`g.Floor = pickLatest(g.Floor, received.Last)`, `_ = received`},
+	{"lost_majority_is_trusted", "replication", "hasTrustworthyReplies",
+		`len(g.listVotersWithoutHistory()) == 0`, `len(g.listVotersWithoutHistory()) >= 0`},
+	{"second_bootstrap", "replication", "canFormGroup",
+		`g.creation == AdoptDatabase || hasEnoughAnswers`, `true || hasEnoughAnswers`},
+
+	// Files.
+	{"snapshot_ignores_later_changes", "replication", "writePiece",
+		`len(changes) > 0`, `false`},
+	{"log_reused_before_database_sync", "replication", "needsSync",
+		`g.Durable.Index < g.checkpointIndex`, `false`},
+}
+
+// machineMutations are the mistakes that the checker of calls must also see.
+var machineMutations = []mutation{
+	{"kernel_replies_before_majority", "replication", "isResolved",
+		`p.isCommitted && p.isSynced`, `p.isSynced`},
+}
