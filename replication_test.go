@@ -112,6 +112,18 @@ func TestOpenRestoresEmptyDiskWithOpenCall(t *testing.T) {
 	assert.Contains(t, []callkernel.State{callkernel.StatePending, callkernel.StateRunning}, status.State)
 }
 
+func TestKernelsOfFirstStartOpenOneAfterAnother(t *testing.T) {
+	s := newOpenService(t, callkernel.Service{})
+	var setups sync.WaitGroup
+	defer setups.Wait()
+	for index := range s.kernels {
+		k, err := callkernel.Open(s.ctx, s.getConfig(index))
+		require.NoError(t, err)
+		s.kernels[index] = k
+		setups.Go(func() { assert.NoError(t, setUpCharges(s.ctx, k)) })
+	}
+}
+
 func TestOpenWaitsThroughLossOfMajority(t *testing.T) {
 	s := newOpenService(t, callkernel.Service{})
 	s.startKernels(0, 1, 2)
@@ -174,11 +186,8 @@ func TestSingleCopyBecomesReplicatedAndThenMobile(t *testing.T) {
 	assert.NoDirExists(t, s.getConfig(0).Path+".replicas")
 	directory := s.configs[0].Directory
 	require.NoError(t, directory.ReplaceWithServices(nil, directory.ListInstances()...))
-	for index := range s.kernels {
-		require.NoError(t, s.kernels[index].Shutdown(s.ctx))
-		s.startKernels(index)
-		require.NoError(t, s.kernels[index].WaitActive(s.ctx))
-	}
+	require.NoError(t, s.kernels[1].Shutdown(s.ctx))
+	s.startKernels(1)
 	for index := range s.kernels {
 		s.waitForCopies(index, 3)
 	}
@@ -199,15 +208,38 @@ func TestSingleCopyBecomesReplicatedAndThenMobile(t *testing.T) {
 	})
 }
 
+func TestThirdNodeJoinsRunningSingleCopies(t *testing.T) {
+	s := newOpenService(t, callkernel.Service{})
+	directory := s.configs[0].Directory
+	entries := directory.ListInstances()
+	require.NoError(t, directory.Replace(entries[:2]...))
+	s.startKernels(0, 1)
+	var writes sync.WaitGroup
+	writes.Go(func() {
+		for range 200 {
+			assert.NoError(t, s.kernels[0].Update(s.ctx, insertCharge))
+		}
+	})
+	require.NoError(t, directory.Replace(entries...))
+	s.startKernels(2)
+	writes.Wait()
+	for index := range s.kernels {
+		s.waitForCopies(index, 3)
+	}
+	assert.Equal(t, 200, s.countCharges(0))
+}
+
 func TestOpenRefusesDatabaseOfAnotherInstanceBeforeReplacingIt(t *testing.T) {
 	s := newOpenService(t, callkernel.Service{Replicas: 1})
 	s.startKernels(0, 1, 2)
 	require.NoError(t, s.kernels[0].Shutdown(s.ctx))
 	require.NoError(t, s.kernels[1].Shutdown(s.ctx))
 	config := s.getConfig(1)
-	require.NoError(t, config.Directory.ReplaceWithServices(nil, config.Directory.ListInstances()...))
+	var err error
+	config.Directory, err = callkernel.NewDirectory(config.Directory.ListInstances()...)
+	require.NoError(t, err)
 	config.Path = s.getConfig(0).Path
-	_, err := callkernel.Open(s.ctx, config)
+	_, err = callkernel.Open(s.ctx, config)
 	require.ErrorIs(t, err, callkernel.ErrWrongDatabase)
 	s.startKernels(0)
 }

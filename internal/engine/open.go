@@ -40,7 +40,12 @@ func OpenInBackground(options Options) *Engine {
 }
 
 // WaitVerified waits until the machine has left ModeVerifying.
-func (e *Engine) WaitVerified(ctx context.Context) error { return e.WaitUntil(ctx, checkVerified) }
+func (e *Engine) WaitVerified(ctx context.Context) error {
+	if e.wasAvailable.Load() {
+		return nil
+	}
+	return e.WaitUntil(ctx, checkVerified)
+}
 
 // WaitAvailable waits until the machine allows transactions.
 func (e *Engine) WaitAvailable(ctx context.Context) error {

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -52,7 +53,7 @@ func (e *Engine) inheritRegistrations(predecessor *Engine) {
 	e.registrations, e.startCalled, e.isStartInherited = predecessor.registrations, predecessor.startCalled, predecessor.startCalled
 	if e.startCalled {
 		e.scheduler.Go(func() {
-			if err := e.startMachine(context.Background()); err != nil {
+			if err := cmp.Or(e.WaitVerified(context.Background()), e.startMachine(context.Background())); err != nil {
 				e.Abort(err)
 			}
 		})

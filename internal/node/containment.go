@@ -40,7 +40,7 @@ func (n *Node) hasPinnedInstance() bool {
 func (n *Node) pinIfCrashing(ctx context.Context, started *instance, opened *engine.Engine) (isPinned bool, err error) {
 	if err := opened.Read(ctx, func(machine *protocol.Machine) {
 		isPinned = machine.GetCrashTakeovers() >= pinnedTakeovers || machine.HasCrashCulprit()
-	}); err != nil || !isPinned || n.replicas == nil {
+	}); err != nil || !isPinned || n.getReplicas() == nil {
 		return false, err
 	}
 	n.logger.Warn("the instance stays on this node until the function that kills its process is found", "instance", started.name)

@@ -30,12 +30,8 @@ func OpenKernel(ctx context.Context, options Options) (*Kernel, error) {
 	if err != nil {
 		return nil, err
 	}
-	fixed := &fixedKernel{Kernel: &Kernel{Node: n, Self: options.Self, Path: options.Path, canReopen: n.replicas != nil}, options: engineOptions}
-	n.update(func() {
-		if fixed.openEngine(0); n.replicas == nil {
-			n.unsubscribe = options.Subscribe(fixed.current.Load().Wake)
-		}
-	})
+	fixed := &fixedKernel{Kernel: &Kernel{Node: n, Self: options.Self, Path: options.Path, canReopen: true}, options: engineOptions}
+	n.update(func() { fixed.openEngine(0) })
 	return fixed.Kernel, fixed.waitUntilOpen(ctx)
 }
 
@@ -51,14 +47,16 @@ type fixedKernel struct {
 func (k *fixedKernel) openEngine(delay time.Duration) {
 	n, options := k.Node, k.options
 	options.Environment.Random, options.Predecessor = n.newRandom(), k.current.Load()
-	if k.canReopen {
-		options.NoteStop = k.handleStop
+	options.NoteStop = k.handleStop
+	if n.isReplicated() {
 		options.AcquireLeadership = func(ctx context.Context) (*engine.Leadership, error) {
 			if err := base.WaitWithTimeout(ctx, n.scheduler, n.scheduler.NewSignal(), delay); err != nil {
 				return nil, err
 			}
-			return k.options.AcquireLeadership(ctx)
+			return n.waitForLeadership(ctx, k.Self.Name)
 		}
+	} else {
+		options.Network = soleNetwork{options.Network, n}
 	}
 	opened := engine.OpenInBackground(options)
 	k.current.Store(opened)
@@ -76,7 +74,7 @@ func (k *fixedKernel) handleStop(cause error) {
 		if k.lastFailureTime = now; base.GetCode(cause) == base.CodeCorrupt {
 			k.corruptCount++
 		}
-		if isFinal = n.isLeaving || !isRepairable(cause) || k.corruptCount > maxCorruptEngines; isFinal {
+		if isFinal = n.isLeaving || !n.isReplicated() || !isRepairable(cause) || k.corruptCount > maxCorruptEngines; isFinal {
 			k.stopCause = cause
 		} else {
 			k.openEngine(delay)
@@ -100,7 +98,7 @@ func (k *fixedKernel) waitUntilOpen(ctx context.Context) error {
 	n, first := k.Node, k.current.Load()
 	for {
 		waitCtx, cancel := base.WithTimeout(ctx, n.scheduler, openTimeout)
-		err := k.run(waitCtx, func(current *engine.Engine) error { return current.WaitVerified(waitCtx) })
+		err := k.run(waitCtx, func(*engine.Engine) error { return nil })
 		hasTimedOut := waitCtx.Err() != nil && ctx.Err() == nil && k.Err() == nil
 		cancel()
 		switch {
@@ -111,8 +109,7 @@ func (k *fixedKernel) waitUntilOpen(ctx context.Context) error {
 			k.current.Load().Abandon(ctx)
 			return err
 		case first.IsWaitingForMajority() || k.current.Load() != first:
-			status, _ := n.replicas.GetStatus(k.Self.Name)
-			n.logger.Warn("the kernel waits for the replicas of its instance", "problem", status.Problem)
+			n.logger.Warn("the kernel waits for the replicas of its instance" + n.describeProblem())
 			return nil
 		}
 	}
@@ -134,7 +131,11 @@ func Recover(ctx context.Context, options Options, recovery base.RecoverOptions)
 	}
 	engineOptions.Recovery = &recovery
 	if n.replicas == nil {
-		return engine.Recover(ctx, engineOptions)
+		engineOptions.Network = soleNetwork{engineOptions.Network, n}
+	} else {
+		engineOptions.AcquireLeadership = func(ctx context.Context) (*engine.Leadership, error) {
+			return n.waitForLeadership(ctx, options.Self.Name)
+		}
 	}
 	engineOptions.NoteStop = func(cause error) { n.update(func() { n.releaseInstance(n.getInstance(options.Self.Name), cause) }) }
 	report, err := engine.Recover(ctx, engineOptions)
@@ -143,15 +144,13 @@ func Recover(ctx context.Context, options Options, recovery base.RecoverOptions)
 
 // prepareFixedEngine starts the node, unless its engine does that, and returns the engine's options.
 func (n *Node) prepareFixedEngine(ctx context.Context) (engine.Options, error) {
-	own := n.getInstance(n.options.Self.Name)
-	options := n.buildEngineOptions(own, 0)
+	options := n.buildEngineOptions(n.getInstance(n.options.Self.Name), 0)
 	hasLog, err := n.hasLog()
 	if err = cmp.Or(ctx.Err(), err); err != nil {
 		return options, errors.Join(err, n.close())
 	}
 	// A database that has never been replicated is recovered as the single copy that it is.
 	if !hasLog && (n.getService().Replicas == 1 || n.isRecovering) {
-		options.Network = soleNetwork{options.Network, n}
 		return options, nil
 	}
 	if err = n.lockFiles(); err == nil {
@@ -160,24 +159,27 @@ func (n *Node) prepareFixedEngine(ctx context.Context) (engine.Options, error) {
 	if err != nil {
 		return options, errors.Join(err, n.close())
 	}
-	options.AcquireLeadership = func(ctx context.Context) (*engine.Leadership, error) { return n.waitForLeadership(ctx, own) }
 	return options, nil
 }
 
-func (n *Node) waitForLeadership(ctx context.Context, own *instance) (leadership *engine.Leadership, err error) {
+func (n *Node) waitForLeadership(ctx context.Context, name string) (leadership *engine.Leadership, err error) {
 	waitErr := n.waitUntil(ctx, &n.waiters, func() bool {
-		if failure := n.statuses[own.name].Err; failure != nil && base.GetCode(failure) != base.CodeDiskFull {
+		switch failure := n.statuses[name].Err; {
+		case n.isConverting: // The log is not open yet.
+		case n.conversionErr != nil:
+			err = base.MarkPermanent(n.conversionErr)
+		case failure != nil && base.GetCode(failure) != base.CodeDiskFull:
 			err = base.MarkPermanent(failure) // No other replica can repair it.
-		} else {
-			leadership = n.acquireLeadership(own)
+		default:
+			leadership = n.acquireLeadership(n.getInstance(name))
 		}
 		return err != nil || leadership != nil
 	})
 	return leadership, cmp.Or(waitErr, err)
 }
 
-// soleNetwork is the network of a node that consists of one engine. The node listens only once the engine has locked
-// its database, and closes before the engine reports that it has stopped.
+// soleNetwork is the network of the single copy of a fixed node. The node listens only once the engine has locked
+// its database.
 type soleNetwork struct {
 	base.Network
 	node *Node
@@ -187,7 +189,5 @@ func (s soleNetwork) Listen(address string, handler base.NetworkHandler) error {
 	if err := s.Network.Listen(address, handler); err != nil {
 		return err
 	}
-	return s.node.listen()
+	return s.node.start(false)
 }
-
-func (s soleNetwork) Close() error { return errors.Join(s.Network.Close(), s.node.close()) }

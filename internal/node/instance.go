@@ -31,6 +31,8 @@ type instance struct {
 	// execution is zero unless the node runs the instance.
 	execution
 
+	// stopCount counts the engines that have closed the database.
+	stopCount    int
 	failureCount int
 	backoffEnd   time.Duration
 	// problem is the latest failure.
@@ -124,7 +126,7 @@ func (n *Node) reconcileInstance(current *instance) {
 	switch {
 	case current.writer != nil:
 		n.superviseLeadership(current)
-	case current.engine == nil && canRun && n.isMobile() && !current.isRecovering:
+	case current.engine == nil && canRun && n.isMobile() && !current.isRecovering && !n.isConverting:
 		n.startInstance(current)
 	}
 }
@@ -283,4 +285,5 @@ func (n *Node) releaseInstance(stopped *instance, cause error) {
 		stopped.endSetup()
 	}
 	stopped.execution = execution{}
+	stopped.stopCount++
 }

@@ -28,7 +28,17 @@ type Kernel struct {
 	stopCause error
 }
 
+// run runs operation on an engine that has finished opening.
 func (k *Kernel) run(ctx context.Context, operation func(*engine.Engine) error) error {
+	return k.retryOnNextEngine(ctx, func(current *engine.Engine) error {
+		if err := current.WaitVerified(ctx); err != nil {
+			return err
+		}
+		return operation(current)
+	})
+}
+
+func (k *Kernel) retryOnNextEngine(ctx context.Context, operation func(*engine.Engine) error) error {
 	for {
 		current := k.current.Load()
 		err := operation(current)
@@ -96,7 +106,7 @@ func (k *Kernel) GetBuild() uint64 { return k.current.Load().GetBuild() }
 
 // GetStats implements engine.Engine.GetStats, and adds those of the node.
 func (k *Kernel) GetStats(ctx context.Context) (stats base.Stats, err error) {
-	err = k.run(ctx, func(current *engine.Engine) (err error) {
+	err = k.retryOnNextEngine(ctx, func(current *engine.Engine) (err error) {
 		stats, err = k.Node.getEngineStats(ctx, current, k.Self.Name)
 		return err
 	})

@@ -195,19 +195,20 @@ func (n *Node) RecoverInstance(ctx context.Context, name string, recovery base.R
 	}
 	defer n.update(func() { recovered.isRecovering, recovered.backoffEnd = false, 0 })
 	var options engine.Options
+	var isReplicated bool
 	if err := n.waitUntil(ctx, &n.waiters, func() bool {
 		if recovered.engine != nil { // It is quarantined, or about to find its fence.
 			recovered.engine.Abort(base.Errorf(base.CodeMoved, "instance %s is being recovered", name))
 			return false
 		}
-		options = n.buildEngineOptions(recovered, 0)
+		options, isReplicated = n.buildEngineOptions(recovered, 0), n.isReplicated()
 		return true
 	}); err != nil {
 		return base.RecoveryReport{}, err
 	}
 	options.Recovery, options.NoteStop = &recovery, func(cause error) { n.update(func() { n.releaseInstance(recovered, cause) }) }
-	if n.replicas != nil {
-		options.AcquireLeadership = func(ctx context.Context) (*engine.Leadership, error) { return n.waitForLeadership(ctx, recovered) }
+	if isReplicated {
+		options.AcquireLeadership = func(ctx context.Context) (*engine.Leadership, error) { return n.waitForLeadership(ctx, name) }
 	}
 	return engine.Recover(ctx, options)
 }

@@ -73,9 +73,7 @@ type Node struct {
 	startTime time.Duration
 	mux       *mux.Mux
 	discovery *discovery
-	// replicas is nil if the node's only instance has a single copy and has never had more.
-	replicas *replication.Node
-	lock     io.Closer
+	lock      io.Closer
 	// leaders is read by the multiplexer, which cannot take mutex.
 	leaders atomic.Pointer[map[string]leader]
 
@@ -87,9 +85,14 @@ type Node struct {
 	signal      base.Signal
 
 	// mutex guards the remaining fields.
-	mutex     sync.Mutex
-	random    *rand.Rand
-	instances map[string]*instance
+	mutex sync.Mutex
+	// replicas is nil while the node's only instance has a single copy and has never had more. isConverting says that it is
+	// being opened because the directory now asks for more, and conversionErr why that has failed.
+	replicas      *replication.Node
+	isConverting  bool
+	conversionErr error
+	random        *rand.Rand
+	instances     map[string]*instance
 	// snapshot is the directory at the latest reconcile.
 	snapshot *directory.Snapshot
 	// statuses is the state of the node's replicas at the latest reconcile.
@@ -98,9 +101,9 @@ type Node struct {
 	targets  targetCache
 	requests requestTable
 	// waiters are notified after each reconcile, and routeWaiters when an instance starts or stops anywhere.
-	waiters, routeWaiters        []base.Signal
-	takeoverCount, failoverCount uint64
-	nextTickTime                 time.Duration
+	waiters, routeWaiters, conversionWaiters []base.Signal
+	takeoverCount, failoverCount             uint64
+	nextTickTime                             time.Duration
 	// silentTicks counts the ticks since a node of another service has reached this one.
 	silentTicks int
 	hadContact  bool
@@ -239,6 +242,7 @@ func (n *Node) reconcile() {
 		n.checkContact()
 		n.members.maintainConnections()
 	}
+	n.convertIfNeeded()
 	n.updatePlacements()
 	n.formGroups()
 	for _, name := range n.listLocalInstances() {
@@ -291,6 +295,8 @@ var errClosed = base.Errorf(base.CodeStopped, "the node was shut down")
 
 // close releases everything. Every engine has stopped.
 func (n *Node) close() error {
+	n.update(func() { n.isLeaving = true })
+	_ = n.waitUntil(context.Background(), &n.conversionWaiters, func() bool { return !n.isConverting }) // The context cannot end.
 	n.update(n.endLifetime)
 	n.unsubscribe()
 	err := errors.Join(n.members.network.Close(), n.requests.network.Close())

@@ -107,6 +107,47 @@ func (n *Node) startReplicas() error {
 	return nil
 }
 
+func (n *Node) getReplicas() *replication.Node {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.replicas
+}
+
+func (n *Node) isReplicated() bool {
+	return n.replicas != nil || n.isConverting || n.conversionErr != nil
+}
+
+// convertIfNeeded makes a running single copy a group of one once its service has enough nodes. A third node that is added to
+// the directory could otherwise not start before the other two had restarted.
+func (n *Node) convertIfNeeded() {
+	if n.isReplicated() || n.getService().Replicas <= 1 || n.isLeaving || n.isRecovering || n.options.IsObserver {
+		return
+	}
+	n.isConverting = true
+	own := n.getInstance(n.options.Self.Name)
+	stopCount := own.stopCount
+	if own.isStopping = own.engine != nil; own.isStopping {
+		stopCount++
+		own.engine.HandOver(base.Errorf(base.CodeMoved, "instance %s starts again with replicas", own.name))
+	}
+	n.scheduler.Go(func() {
+		err := n.waitUntil(n.lifetime, &n.waiters, func() bool { return own.stopCount >= stopCount })
+		if err == nil && n.lock == nil {
+			err = n.lockFiles()
+		}
+		if err == nil {
+			err = n.startReplicas()
+		}
+		if err != nil {
+			n.logger.Error("the node cannot start its replicas", "error", err)
+		}
+		n.update(func() {
+			n.isConverting, n.conversionErr = false, err
+			notifyAll(&n.conversionWaiters)
+		})
+	})
+}
+
 func (n *Node) readStatuses() {
 	if n.replicas != nil {
 		n.statuses = map[string]replication.Status{}
@@ -151,10 +192,11 @@ func (n *Node) newMovedError(instance string, cause error) error {
 
 // ForceInstance continues an instance that has no majority from this node's replica. Later commits of other replicas are lost.
 func (n *Node) ForceInstance(ctx context.Context, instance string) error {
-	if n.replicas == nil {
+	replicas := n.getReplicas()
+	if replicas == nil {
 		return base.Errorf(base.CodeInvalidArgument, "node %s holds no replica", n.options.Self.Name)
 	}
-	return n.replicas.ForceGroup(ctx, instance)
+	return replicas.ForceGroup(ctx, instance)
 }
 
 // requireLeader waits up to timeout for the instance to have a leader, and then forces it to continue here.

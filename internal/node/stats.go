@@ -71,7 +71,7 @@ func (n *Node) getEngineStats(ctx context.Context, running *engine.Engine, insta
 			n.scheduler.AfterFunc(pollInterval, cancelIfWaiting)
 		}
 	}
-	if n.replicas != nil {
+	if n.getReplicas() != nil {
 		cancelIfWaiting()
 	}
 	stats, err := running.GetStats(readCtx)
