@@ -12,7 +12,8 @@ import (
 // It waits through a failover until ctx ends. A request that is submitted again with the same key, at any node, returns the id
 // of the first call; see [WithIdempotencyKey]. After an error of ctx, or [ErrCommitUnknown], submit it again.
 //
-// The node's service must set [Service.Instances], because a key would change its owner whenever a listed instance is added.
+// The key is hashed like a routing key, so the node's service must set [Service.Instances] or assign its shards. With Instances,
+// a key keeps its owner for good. A listed instance that is given another's shards gets neither its rows nor its keys.
 func (m *Method[Req, Resp]) Submit(ctx context.Context, node *Node, idempotencyKey string, request Req, options ...CallOption) (CallID, error) {
 	var call protocol.CallRequest
 	if err := m.fillCall(&call, request, append(slices.Clip(options), WithIdempotencyKey(idempotencyKey))); err != nil {

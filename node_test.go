@@ -181,6 +181,8 @@ func TestOlderSchemaVersionNeverRunsMigratedInstance(t *testing.T) {
 	s := newNodeService(t, 3, callkernel.Service{})
 	s.startAllNodes()
 	s.waitForKernelCounts(3, 1, 1, 1)
+	_, err := charge.Submit(s.ctx, s.nodes[0], "key", 1)
+	require.ErrorContains(t, err, `Submit needs "instances" or "shards"`)
 	require.NoError(t, s.nodes[0].Shutdown(s.ctx))
 	s.configs[0].SchemaVersion = 1
 	s.startNode(0)
@@ -221,16 +223,7 @@ func TestSingleNodeNeedsNoLog(t *testing.T) {
 	k, err := s.startNode(0).GetKernel(s.ctx)
 	require.NoError(t, err)
 	assert.Equal(t, filepath.Join(s.configs[0].DataDirectory, "payments-0.db"), k.Config().Path)
-	_, err = charge.Submit(s.ctx, s.nodes[0], "key", 1)
-	require.ErrorContains(t, err, `Submit needs a fixed number of "instances"`)
-	var id callkernel.CallID
-	require.NoError(t, k.Update(s.ctx, func(ctx context.Context, tx *callkernel.Tx) (err error) {
-		id, err = charge.Call(ctx, tx, 1)
-		return err
-	}))
-	count, err := charge.WaitAt(s.ctx, s.nodes[0], id)
-	require.NoError(t, err)
-	assert.Equal(t, 1, count)
+	assert.Equal(t, 1, s.chargeAmount(0, "key", 1))
 	assert.Zero(t, s.nodes[0].GetStats().Syncs)
 	_, err = callkernel.OpenNode(s.ctx, s.configs[0])
 	require.ErrorIs(t, err, callkernel.ErrDatabaseLocked)

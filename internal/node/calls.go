@@ -21,12 +21,14 @@ func (n *Node) Submit(ctx context.Context, call *protocol.CallRequest) (base.Cal
 		return base.CallID{}, err
 	}
 	engine.InterceptCall(ctx, n.options.Interceptor, call, n.logger.Debug)
-	service := n.getService()
-	if service.Instances == 0 {
+	service, shard := n.getService(), directory.GetShard(call.IdempotencyKey)
+	owner, hasOwner := n.options.GetDirectory().GetOwner(service.Name, shard)
+	if service.Instances > 0 {
+		owner = service.GetOwner(shard)
+	} else if !hasOwner {
 		return base.CallID{}, base.Errorf(base.CodeInvalidArgument,
-			`Submit needs a fixed number of "instances" for service %q in the directory, so that each key keeps its owner`, service.Name)
+			`Submit needs "instances" or "shards" for service %q in the directory, so that a key keeps its owner when a node is added`, service.Name)
 	}
-	owner := service.GetOwner(directory.GetShard(call.IdempotencyKey))
 	answer, err := n.sendRequest(ctx, request{kind: kindSubmit, instance: owner, call: *call})
 	if err == nil {
 		n.rememberOwner(answer.call.ID, owner)

@@ -57,9 +57,6 @@ func readBookings(ctx context.Context, tx *callkernel.Tx, bookings map[int][]cal
 
 // scheduleSubmissions sends each of keyCount requests to three random nodes, at random times.
 func (f *fleet) scheduleSubmissions(keyCount int, duration time.Duration) {
-	if f.trucks.Instances == 0 {
-		return
-	}
 	for key := range keyCount {
 		start := f.drawOffset(duration)
 		for range 3 {
