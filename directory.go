@@ -45,6 +45,8 @@ type Service struct {
 	// DNS is a HOST:PORT whose A and AAAA records are the service's nodes, which are then not listed. It
 	// needs Instances.
 	DNS string `json:"dns,omitempty"`
+	// AdminPort is the optional port at which the callkernel command reaches the admin API of each node that DNS lists.
+	AdminPort int `json:"admin_port,omitempty"`
 }
 
 // Directory lists the instances that can call each other. Create one with [NewDirectory] or
@@ -84,7 +86,7 @@ func NewDirectoryWithServices(services []Service, instances ...Instance) (*Direc
 //	    zone: a                      # optional
 //	services:                        # optional
 //	  - {name: payments, replicas: 1}
-//	  - {name: trucks, instances: 32, keyed: true, dns: "trucks.freight.svc:7000"}
+//	  - {name: trucks, instances: 32, keyed: true, dns: "trucks.freight.svc:7000", admin_port: 7100}
 func LoadDirectory(path string) (*Directory, error) {
 	loaded := &Directory{path: path}
 	if err := loaded.Reload(); err != nil {

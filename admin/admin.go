@@ -1,8 +1,8 @@
-// Package admin serves an instance's health checks, JSON API and status page. The callkernel
+// Package admin serves the health checks, JSON API and status page of a node or a kernel. The callkernel
 // command is a client of it.
 //
-//	GET /healthz  200 while the kernel runs and no transaction function blocks it
-//	GET /readyz   200 while it is started, accepts transactions and is not draining
+//	GET /healthz  200 while it runs and no transaction function blocks a kernel
+//	GET /readyz   200 while each kernel is started and accepts transactions, and one from Open is not draining
 //	GET /metrics  Options.Metrics
 //	GET /         the status page
 //	    /api/v1/  the JSON API
@@ -16,27 +16,20 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"log/slog"
 	"net"
 	"net/http"
 	"strings"
-	"time"
 	"unicode"
 
 	"github.com/gulmarfreight/callkernel"
 	"github.com/gulmarfreight/callkernel/internal/adminapi"
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/certs"
-	"github.com/gulmarfreight/callkernel/internal/directory"
-	"github.com/gulmarfreight/callkernel/internal/inspector"
 )
 
-const (
-	minTokenBytes    = 16
-	readinessTimeout = 2 * time.Second
-)
+const minTokenBytes = 16
 
-// Options configures [NewHandler] and [Start]. The zero value admits only operator certificates.
+// Options configures the handlers and servers. The zero value admits only operator certificates.
 type Options struct {
 	// Token, if not empty, also admits requests with the header "Authorization: Bearer TOKEN". The
 	// status page asks for it. It needs at least 16 bytes.
@@ -49,54 +42,42 @@ type Options struct {
 	AllowedHosts []string
 	// Metrics, if not nil, is served at /metrics without credentials. See package callkernelprom.
 	Metrics http.Handler
-	// ListenAddress is the local address that Start binds. Default: the instance's AdminAddress.
+	// ListenAddress is the local address that Start and StartNode bind.
+	// Default: the node's AdminAddress, or its service's AdminPort.
 	ListenAddress string
 }
 
-// NewHandler returns the handler for a server of the service's own; [Start] needs none. It works
-// below a prefix that http.StripPrefix removes. Its resources are released when k stops.
+// NewNodeHandler returns the handler for a server of the service's own; [StartNode] needs none. It serves whichever
+// instances node runs, and works below a prefix that http.StripPrefix removes. A node that runs no instance is healthy
+// and ready, since it can pass requests on and take instances over.
+func NewNodeHandler(node *callkernel.Node, options Options) (http.Handler, error) {
+	return newHandler(newNodeProcess(node), options)
+}
+
+// NewHandler is [NewNodeHandler] for a kernel from callkernel.Open. Its resources are released when k stops.
 func NewHandler(k *callkernel.Kernel, options Options) (http.Handler, error) {
-	credentials, err := loadCredentials(k.Config())
+	return newHandler(newKernelProcess(k), options)
+}
+
+func newHandler(p *process, options Options) (http.Handler, error) {
+	credentials, err := p.loadCredentials()
 	if err != nil {
 		return nil, err
 	}
-	return buildHandler(k, options, credentials)
+	return buildHandler(p, options, credentials)
 }
 
-// loadCredentials returns nil under Config.Insecure.
-func loadCredentials(config callkernel.Config) (*certs.Credentials, error) {
-	if config.TLS == nil {
-		return nil, nil
-	}
-	return certs.LoadCredentials(config.TLS.CAFile, config.TLS.CertFile, config.TLS.KeyFile)
-}
-
-func buildHandler(k *callkernel.Kernel, options Options, credentials *certs.Credentials) (http.Handler, error) {
+func buildHandler(p *process, options Options, credentials *certs.Credentials) (http.Handler, error) {
 	if options.Token != "" && (len(options.Token) < minTokenBytes || strings.ContainsFunc(options.Token, unicode.IsSpace)) {
 		return nil, base.Errorf(base.CodeInvalidArgument, "admin.Options.Token needs at least %d bytes and no white space", minTokenBytes)
 	}
-	config := k.Config()
-	reader, err := inspector.Open(inspector.Options{
-		Path: config.Path, GetStats: k.GetStats, GetDirectory: func() (*directory.Snapshot, error) { return buildSnapshot(config.Directory) },
-	})
-	if err != nil {
-		return nil, err
-	}
-	go func() {
-		<-k.Done()
-		reader.Close()
-	}()
-	adminHost, _, _ := net.SplitHostPort(getAdminAddress(config)) // Empty without an admin address.
+	adminHost, _, _ := net.SplitHostPort(p.getAdminAddress()) // Empty without an admin address.
 	access := &authorizer{options: options, credentials: credentials, hostNames: append([]string{"localhost", adminHost}, options.AllowedHosts...)}
 
 	mux := http.NewServeMux()
-	mux.Handle("/", adminapi.Server{
-		Fleet:            adminapi.Fleet{{Name: config.Instance, Inspector: reader, Controller: controller{k, reader}}},
-		IdentifyOperator: access.identifyOperator,
-		Logger:           getLogger(config),
-	}.NewHandler())
-	mux.Handle("GET /healthz", serveCheck(func(context.Context) error { return k.CheckHealth() }))
-	mux.Handle("GET /readyz", serveCheck(func(ctx context.Context) error { return checkReadiness(ctx, k) }))
+	mux.Handle("/", adminapi.Server{GetDeployment: p.getDeployment, Node: p, IdentifyOperator: access.identifyOperator, Logger: p.logger}.NewHandler())
+	mux.Handle("GET /healthz", serveCheck(p.checkHealth))
+	mux.Handle("GET /readyz", serveCheck(p.checkReadiness))
 	if options.Metrics != nil {
 		mux.Handle("GET /metrics", access.requireKnownHost(options.Metrics))
 	}
@@ -113,40 +94,3 @@ func serveCheck(check func(context.Context) error) http.HandlerFunc {
 		fmt.Fprintln(writer, "ok")
 	}
 }
-
-func checkReadiness(ctx context.Context, k *callkernel.Kernel) error {
-	ctx, cancel := context.WithTimeout(ctx, readinessTimeout)
-	defer cancel()
-	switch stats, err := k.GetStats(ctx); {
-	case err != nil:
-		return err
-	case !stats.Started:
-		return &base.Error{Code: "not_started"}
-	case stats.Mode != base.ModeActive && stats.Mode != base.ModeUnconfirmed:
-		// An unconfirmed instance commits, and its calls wait as for any peer that is down. That peer may be
-		// waiting for this one to become ready, as in the ordered start of a StatefulSet.
-		return &base.Error{Code: base.Code(stats.Mode)}
-	case stats.Draining:
-		return &base.Error{Code: base.CodeDraining}
-	}
-	return nil
-}
-
-func buildSnapshot(source *callkernel.Directory) (*directory.Snapshot, error) {
-	var instances []directory.Instance
-	for _, instance := range source.ListInstances() {
-		instances = append(instances, directory.Instance(instance))
-	}
-	return directory.New(instances...)
-}
-
-func getAdminAddress(config callkernel.Config) string {
-	for _, instance := range config.Directory.ListInstances() {
-		if instance.Name == config.Instance {
-			return instance.AdminAddress
-		}
-	}
-	return ""
-}
-
-func getLogger(config callkernel.Config) *slog.Logger { return cmp.Or(config.Logger, slog.Default()) }

@@ -22,24 +22,31 @@ type Server struct {
 	done chan struct{}
 }
 
-// Start serves [NewHandler] in the background on the instance's AdminAddress, until k stops. It
-// uses k's certificates and follows their rotation, or plain HTTP under Config.Insecure.
+// StartNode serves [NewNodeHandler] in the background on the node's AdminAddress, or its service's AdminPort, until node
+// stops. It uses the node's certificates and follows their rotation, or plain HTTP under NodeConfig.Insecure.
+func StartNode(node *callkernel.Node, options Options) (*Server, error) {
+	return startServer(newNodeProcess(node), options)
+}
+
+// Start is [StartNode] for a kernel from callkernel.Open.
 func Start(k *callkernel.Kernel, options Options) (*Server, error) {
-	config := k.Config()
-	credentials, err := loadCredentials(config)
+	return startServer(newKernelProcess(k), options)
+}
+
+func startServer(p *process, options Options) (*Server, error) {
+	credentials, err := p.loadCredentials()
 	if err != nil {
 		return nil, err
 	}
-	listener, err := openListener(config, credentials, cmp.Or(options.ListenAddress, getAdminAddress(config)))
+	handler, err := buildHandler(p, options, credentials)
 	if err != nil {
 		return nil, err
 	}
-	handler, err := buildHandler(k, options, credentials)
+	listener, err := openListener(p.name, credentials, cmp.Or(options.ListenAddress, p.getAdminAddress()))
 	if err != nil {
-		listener.Close()
 		return nil, err
 	}
-	logger := getLogger(config).With("instance", config.Instance)
+	logger := p.logger.With("node", p.name)
 	server := &Server{httpServer: adminapi.NewHTTPServer(handler, logger), address: listener.Addr().String(), done: make(chan struct{})}
 	go func() {
 		defer close(server.done)
@@ -49,7 +56,7 @@ func Start(k *callkernel.Kernel, options Options) (*Server, error) {
 	}()
 	go func() {
 		select {
-		case <-k.Done():
+		case <-p.done:
 			_ = server.Close() // The only error is that of closing the listener.
 		case <-server.done:
 		}
@@ -57,10 +64,10 @@ func Start(k *callkernel.Kernel, options Options) (*Server, error) {
 	return server, nil
 }
 
-func openListener(config callkernel.Config, credentials *certs.Credentials, address string) (net.Listener, error) {
+func openListener(node string, credentials *certs.Credentials, address string) (net.Listener, error) {
 	if address == "" {
 		return nil, base.Errorf(base.CodeInvalidArgument,
-			"instance %q has no admin address in the directory, and admin.Options.ListenAddress is empty", config.Instance)
+			"node %q has no admin address or admin_port in the directory, and admin.Options.ListenAddress is empty", node)
 	}
 	listener, err := net.Listen("tcp", address)
 	if err != nil {

@@ -63,3 +63,46 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The write-ahead log exceeds 1 GiB. End the long read that blocks checkpoints.
+  - name: callkernel-replication
+    rules:
+      - alert: CallkernelInstanceWithoutLeader
+        expr: callkernel_replica_has_leader == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: This node knows no leader of {{ $labels.instance_name }}. `callkernel replicas` says why.
+      - alert: CallkernelInstanceNotRunning
+        expr: callkernel_replica_is_leader == 1 and callkernel_replica_is_running == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: No node runs {{ $labels.instance_name }}, so its calls wait. `callkernel status` says why.
+      - alert: CallkernelInstanceLacksCopies
+        expr: callkernel_instance_copies < callkernel_instance_desired_copies
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: '{{ $labels.instance_name }} has only {{ $value }} current copies. Run `callkernel replicas`.'
+      - alert: CallkernelSingleCopy
+        expr: callkernel_instance_desired_copies == 1
+        for: 1h
+        labels: {severity: info}
+        annotations:
+          summary: '{{ $labels.instance_name }} has one copy, which is lost with its disk. Run three nodes, or silence this alert.'
+      - alert: CallkernelReplicaLagging
+        expr: callkernel_replica_lag_entries > 10000
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The replica of {{ $labels.instance_name }} on {{ $labels.replica_node }} lacks {{ $value }} commits.
+      - alert: CallkernelFailoversFrequent
+        expr: increase(callkernel_node_failovers_total[15m]) > 2 * callkernel_node_replicas
+        labels: {severity: warning}
+        annotations:
+          summary: This node keeps taking instances over from nodes that have failed. Run `callkernel nodes`.
+      - alert: CallkernelNodeProblem
+        expr: callkernel_node_has_problem == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The node lacks instances that its service should have. `callkernel nodes` says why.

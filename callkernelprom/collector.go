@@ -1,11 +1,12 @@
-// Package callkernelprom exports a kernel's statistics as Prometheus metrics.
+// Package callkernelprom exports the statistics of a node or a kernel as Prometheus metrics.
 //
-// The number of series depends only on the number of methods: no label holds a peer, a key or a
+// The number of series depends only on the number of methods and of the node's replicas: no label holds a peer, a key or a
 // call id. alerts.yml in this directory has example alert rules.
 package callkernelprom
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"time"
 
@@ -61,17 +62,23 @@ var (
 	blockedCheckpointsMetric = declareMetric("blocked_checkpoints_total", "Checkpoints that a reader kept from completing.")
 )
 
-type collector struct{ kernel *callkernel.Kernel }
+// collector has the metrics of one kernel.
+type collector struct {
+	kernel *callkernel.Kernel
+	// includesNode is false if a nodeCollector has the metrics of the kernel's node.
+	includesNode bool
+}
 
-// NewCollector returns a collector that reads k's statistics at each scrape. It adds no work to a
-// call. Several kernels in one registry need prometheus.WrapRegistererWith.
-func NewCollector(k *callkernel.Kernel) prometheus.Collector { return collector{k} }
+// NewCollector is [NewNodeCollector] for a kernel from callkernel.Open, whose own metrics have no label "instance_name".
+// Several kernels in one registry need prometheus.WrapRegistererWith.
+func NewCollector(k *callkernel.Kernel) prometheus.Collector { return collector{k, true} }
 
-// NewHandler serves the metrics of k, the process and the Go runtime. It suits admin.Options.Metrics
-// in a service that has no registry of its own.
-func NewHandler(k *callkernel.Kernel) http.Handler {
+// NewHandler is [NewNodeHandler] for a kernel from callkernel.Open.
+func NewHandler(k *callkernel.Kernel) http.Handler { return newHandler(NewCollector(k)) }
+
+func newHandler(collector prometheus.Collector) http.Handler {
 	registry := prometheus.NewRegistry()
-	registry.MustRegister(NewCollector(k), collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	registry.MustRegister(collector, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{})
 }
 
@@ -86,12 +93,21 @@ func (c collector) Collect(output chan<- prometheus.Metric) {
 	defer cancel()
 	sink := metricSink(output)
 	stats, err := c.kernel.GetStats(ctx)
+	if errors.Is(err, callkernel.ErrMoved) {
+		return
+	}
 	sink.addFlag(upMetric, err == nil)
 	if err != nil {
 		return
 	}
-	for _, mode := range []callkernel.Mode{callkernel.ModeActive, callkernel.ModeUnconfirmed, callkernel.ModeQuarantined} {
+	if c.includesNode {
+		sink.addNode(stats.Node)
+	}
+	for _, mode := range []callkernel.Mode{callkernel.ModeActive, callkernel.ModeUnconfirmed, callkernel.ModeQuarantined, callkernel.ModeWaiting} {
 		sink.addFlag(modeMetric, stats.Mode == mode, string(mode))
+	}
+	if stats.Mode == callkernel.ModeWaiting {
+		return
 	}
 	sink.addFlag(drainingMetric, stats.Draining)
 	sink.addGauge(timersMetric, float64(stats.PendingTimers))

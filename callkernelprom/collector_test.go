@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"regexp"
+	"sync"
 	"testing"
 
 	"github.com/prometheus/client_golang/prometheus/testutil"
@@ -28,7 +29,12 @@ func startCluster(t *testing.T, names ...string) *kerneltest.Cluster {
 			chargeMethod.HandleTx(k, func(_ context.Context, _ *callkernel.Tx, amount int) (int, error) { return amount, nil })
 		}
 	}
-	cluster.Start()
+	require.NoError(t, cluster.Directory.ReplaceWithServices(nil, cluster.Directory.ListInstances()...)) // Three nodes replicate.
+	var group sync.WaitGroup
+	for _, node := range cluster.Nodes {
+		group.Go(node.Start)
+	}
+	group.Wait()
 	_, err := kerneltest.CallAndWait(cluster.Nodes[0], chargeMethod, 1)
 	require.NoError(t, err)
 	return cluster
@@ -75,7 +81,8 @@ func TestSeriesCountIsIndependentOfPeerCount(t *testing.T) {
 func TestAlertRulesUseExportedMetrics(t *testing.T) {
 	rules, err := os.ReadFile("alerts.yml")
 	require.NoError(t, err)
-	metrics := scrapeMetrics(startCluster(t, "web-1", "payments-1").Nodes[0])
+	cluster := startCluster(t, "web-1", "payments-1", "payments-2", "payments-3")
+	metrics := scrapeMetrics(cluster.Nodes[0]) + scrapeMetrics(cluster.Nodes[1])
 	selectors := regexp.MustCompile(`(callkernel_\w+)(?:\{(\w+="\w+")\})?`).FindAllStringSubmatch(string(rules), -1)
 	require.NotEmpty(t, selectors)
 	for _, selector := range selectors {

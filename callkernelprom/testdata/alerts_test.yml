@@ -27,3 +27,30 @@ tests:
         eval_time: 20m
         exp_samples:
           - {labels: '{instance="unhealthy"}', value: 8}
+  - name: every replication alert fires for the unhealthy node and none for the healthy one
+    interval: 5m
+    input_series:
+      - {series: 'callkernel_replica_has_leader{instance="unhealthy",instance_name="a.0"}', values: 0x20}
+      - {series: 'callkernel_replica_has_leader{instance="healthy",instance_name="a.0"}', values: 1x20}
+      - {series: 'callkernel_replica_is_leader{instance="unhealthy",instance_name="a.1"}', values: 1x20}
+      - {series: 'callkernel_replica_is_running{instance="unhealthy",instance_name="a.1"}', values: 0x20}
+      - {series: 'callkernel_replica_is_leader{instance="healthy",instance_name="a.1"}', values: 0x20}
+      - {series: 'callkernel_replica_is_running{instance="healthy",instance_name="a.1"}', values: 0x20}
+      - {series: 'callkernel_instance_copies{instance="unhealthy",instance_name="a.1"}', values: 2x20}
+      - {series: 'callkernel_instance_desired_copies{instance="unhealthy",instance_name="a.1"}', values: 3x20}
+      - {series: 'callkernel_instance_copies{instance="healthy",instance_name="a.2"}', values: 3x20}
+      - {series: 'callkernel_instance_desired_copies{instance="healthy",instance_name="a.2"}', values: 3x20}
+      - {series: 'callkernel_instance_desired_copies{instance="unhealthy",instance_name="b-1"}', values: 1x20}
+      - {series: 'callkernel_replica_lag_entries{instance="unhealthy",instance_name="a.1",replica_node="a-3"}', values: 20000x20}
+      - {series: 'callkernel_replica_lag_entries{instance="healthy",instance_name="a.2",replica_node="a-3"}', values: 40x20}
+      - {series: 'callkernel_node_replicas{instance="unhealthy"}', values: 3x20}
+      - {series: 'callkernel_node_failovers_total{instance="unhealthy"}', values: 0+5x20}
+      - {series: 'callkernel_node_replicas{instance="healthy"}', values: 3x20}
+      - {series: 'callkernel_node_failovers_total{instance="healthy"}', values: 0x17 3 3 3}
+      - {series: 'callkernel_node_has_problem{instance="unhealthy"}', values: 1x20}
+      - {series: 'callkernel_node_has_problem{instance="healthy"}', values: 0x20}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertstate="firing"})
+        eval_time: 100m
+        exp_samples:
+          - {labels: '{instance="unhealthy"}', value: 7}

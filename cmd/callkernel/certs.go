@@ -7,6 +7,8 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -77,13 +79,18 @@ func newCertsInstanceCommand(c *cli) *cobra.Command {
 		Use:               "instance [NAME...]",
 		Short:             "Issue or renew instances/NAME.crt and .key; default: every instance of --directory",
 		ValidArgsFunction: c.completeInstanceName,
-		RunE: func(_ *cobra.Command, names []string) (err error) {
+		RunE: func(_ *cobra.Command, names []string) error {
 			c.instanceNames = append(c.instanceNames, names...)
-			holders := convertToHolders(c.instanceNames)
-			if c.directoryFile != "" || len(holders) == 0 {
-				if holders, err = c.selectInstances(); err != nil {
-					return err
-				}
+			if c.directoryFile == "" && len(c.instanceNames) > 0 {
+				return c.issueCertificates(flags, certs.RoleInstance, convertToHolders(c.instanceNames))
+			}
+			nodes, err := c.selectListedNodes()
+			if err != nil {
+				return err
+			}
+			var holders []certificateHolder
+			for _, node := range nodes {
+				holders = append(holders, certificateHolder{node.Name, listAdminHosts(node)})
 			}
 			return c.issueCertificates(flags, certs.RoleInstance, holders)
 		},
@@ -98,7 +105,11 @@ func newCertsServiceCommand(c *cli) *cobra.Command {
 		Args:              cobra.MinimumNArgs(1),
 		ValidArgsFunction: c.completeServiceName,
 		RunE: func(_ *cobra.Command, names []string) error {
-			return c.issueCertificates(flags, certs.RoleService, convertToHolders(names))
+			holders, err := c.listServiceHolders(names)
+			if err != nil {
+				return err
+			}
+			return c.issueCertificates(flags, certs.RoleService, holders)
 		},
 	}, year)
 }
@@ -115,16 +126,51 @@ func newCertsOperatorCommand(c *cli) *cobra.Command {
 	}, 90*24*time.Hour)
 }
 
-func convertToHolders(names []string) (holders []directory.Instance) {
+// certificateHolder has the hosts of its admin servers as alternative names, for HTTP clients that verify host names.
+type certificateHolder struct {
+	name  string
+	hosts []string
+}
+
+func convertToHolders(names []string) (holders []certificateHolder) {
 	for _, name := range names {
-		holders = append(holders, directory.Instance{Name: name})
+		holders = append(holders, certificateHolder{name: name})
 	}
 	return holders
 }
 
-// issueCertificates writes a key pair for each holder. The host of a holder's admin address becomes
-// an alternative name, for HTTP clients that verify host names.
-func (c *cli) issueCertificates(flags issueFlags, role certs.Role, holders []directory.Instance) error {
+func listAdminHosts(nodes ...directory.Instance) (hosts []string) {
+	for _, node := range nodes {
+		host, _, _ := net.SplitHostPort(node.AdminAddress) // Empty without an admin address.
+		hosts = append(hosts, host)
+	}
+	slices.Sort(hosts)
+	return slices.Compact(hosts)
+}
+
+// listServiceHolders covers a DNS name and the names below it, which a StatefulSet gives its pods.
+func (c *cli) listServiceHolders(names []string) ([]certificateHolder, error) {
+	holders := convertToHolders(names)
+	if c.directoryFile == "" {
+		return holders, nil
+	}
+	snapshot, err := c.loadDirectory()
+	if err != nil {
+		return nil, err
+	}
+	for index, name := range names {
+		holders[index].hosts = listAdminHosts(snapshot.ListNodes(name)...)
+		if service, _ := snapshot.GetService(name); service.DNS != "" {
+			host, _, _ := net.SplitHostPort(service.DNS) // The directory has validated it.
+			host = strings.TrimSuffix(host, ".")
+			holders[index].hosts = []string{host, "*." + host}
+		}
+	}
+	return holders, nil
+}
+
+// issueCertificates writes a key pair for each holder.
+func (c *cli) issueCertificates(flags issueFlags, role certs.Role, holders []certificateHolder) error {
 	authority, err := certs.LoadAuthority(flags.getAuthorityStem()+certExtension, flags.getAuthorityStem()+keyExtension)
 	if errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("%w; run 'callkernel certs init' or pass --certs-dir", err)
@@ -133,12 +179,11 @@ func (c *cli) issueCertificates(flags issueFlags, role certs.Role, holders []dir
 	}
 	var files []string
 	for _, holder := range holders {
-		adminHost, _, _ := net.SplitHostPort(holder.AdminAddress) // Empty without an admin address.
-		pair, err := authority.IssueKeyPair(certs.Identity{Role: role, Name: holder.Name}, flags.validity, adminHost)
+		pair, err := authority.IssueKeyPair(certs.Identity{Role: role, Name: holder.name}, flags.validity, holder.hosts...)
 		if err != nil {
 			return err
 		}
-		stem := filepath.Join(flags.certsDirectory, string(role)+"s", holder.Name)
+		stem := filepath.Join(flags.certsDirectory, string(role)+"s", holder.name)
 		if err := writeKeyPair(pair, stem); err != nil {
 			return err
 		}

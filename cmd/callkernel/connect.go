@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"io"
+	"net"
 	"os"
 	"slices"
 	"strings"
@@ -11,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/gulmarfreight/callkernel/internal/adminapi"
+	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/certs"
 	"github.com/gulmarfreight/callkernel/internal/inspector"
 )
@@ -25,8 +27,11 @@ type session struct {
 	stdin io.Reader
 	// selected are the instances that the flags select. A trace can continue on the others of known.
 	selected, known adminapi.Fleet
-	credentials     *certs.Credentials
-	closeFuncs      []func()
+	// services are those of the selected instances.
+	services    []adminapi.Service
+	credentials *certs.Credentials
+	remote      *adminapi.Remote
+	closeFuncs  []func()
 }
 
 type (
@@ -68,10 +73,29 @@ func (s *session) openTargets(ctx context.Context) error {
 	if err := s.loadCredentials(); err != nil {
 		return err
 	}
-	if s.address != "" {
-		return s.selectSingleTarget(ctx, s.newRemoteTarget("", s.address))
+	s.openRemote(ctx)
+	if s.address == "" {
+		return s.selectDirectoryTargets()
 	}
-	return s.selectDirectoryTargets()
+	deployment, err := s.remote.GetDeploymentAt(ctx, s.address)
+	if err != nil {
+		return err
+	}
+	return s.selectLocalTargets(deployment)
+}
+
+func (s *session) openRemote(ctx context.Context) {
+	options := adminapi.RemoteOptions{
+		LookupHost: base.GetEnvironment(ctx).LookupHost, Timeout: s.timeout, Token: strings.TrimSpace(os.Getenv(tokenVariable)),
+	}
+	if options.LookupHost == nil {
+		options.LookupHost = net.DefaultResolver.LookupHost
+	}
+	if s.credentials != nil {
+		options.NewTLSConfig = s.credentials.NewNodeClientConfig
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	s.remote, s.closeFuncs = adminapi.NewRemote(ctx, options), append(s.closeFuncs, cancel)
 }
 
 func (s *session) openDatabase(ctx context.Context) error {
@@ -84,7 +108,11 @@ func (s *session) openDatabase(ctx context.Context) error {
 		return err
 	}
 	s.closeFuncs = append(s.closeFuncs, reader.Close)
-	return s.selectSingleTarget(ctx, adminapi.Target{Inspector: reader})
+	summary, err := reader.GetSummary(ctx)
+	if err != nil {
+		return err
+	}
+	return s.selectLocalTargets(adminapi.Deployment{Instances: adminapi.Fleet{{Name: summary.Instance, Service: summary.Service, Inspector: reader}}})
 }
 
 func (s *session) loadCredentials() (err error) {
@@ -98,19 +126,18 @@ func (s *session) loadCredentials() (err error) {
 	return err
 }
 
-// selectSingleTarget asks target for its name, which --instance and --service must allow.
-func (s *session) selectSingleTarget(ctx context.Context, target adminapi.Target) error {
-	summary, err := target.Inspector.GetSummary(ctx)
-	if err != nil {
-		return err
+// selectLocalTargets applies --instance and --service to the instances of --address or --database.
+func (s *session) selectLocalTargets(deployment adminapi.Deployment) error {
+	s.known, s.selected, s.services = deployment.Instances, s.filterDeployment(deployment).Instances, deployment.Services
+	if len(s.selected) > 0 || len(s.known) == 0 {
+		return nil
 	}
-	isRestricted := s.instanceNames != nil || s.serviceNames != nil
-	if isRestricted && !slices.Contains(s.instanceNames, summary.Instance) && !slices.Contains(s.serviceNames, summary.Service) {
-		return newExitError(exitUsage, "%s is instance %s, which --instance and --service do not select", s.address+s.databasePath, summary.Instance)
+	var names []string
+	for _, target := range s.known {
+		names = append(names, target.Name)
 	}
-	target.Name = summary.Instance
-	s.selected, s.known = adminapi.Fleet{target}, adminapi.Fleet{target}
-	return nil
+	return newExitError(exitUsage, "%s is instance %s, which --instance and --service do not select",
+		s.address+s.databasePath, strings.Join(names, ", "))
 }
 
 func (s *session) selectDirectoryTargets() error {
@@ -118,25 +145,29 @@ func (s *session) selectDirectoryTargets() error {
 	if err != nil {
 		return err
 	}
-	selected, err := s.selectInstances()
-	for _, instance := range snapshot.ListInstances() {
-		target := s.newRemoteTarget(instance.Name, instance.AdminAddress)
-		s.known = append(s.known, target)
-		if slices.Contains(selected, instance) {
-			s.selected = append(s.selected, target)
+	deployment := s.remote.GetDeployment(snapshot)
+	for _, name := range s.instanceNames {
+		if _, isListed := deployment.Instances.GetTarget(name); !isListed {
+			return newExitError(exitUsage, "--instance %q is not in %s", name, s.directoryFile)
 		}
 	}
-	return err
+	selected := s.filterDeployment(deployment)
+	s.known, s.selected, s.services = deployment.Instances, selected.Instances, selected.Services
+	return s.checkSelection(snapshot, len(s.selected))
 }
 
-func (s *session) newRemoteTarget(name, address string) adminapi.Target {
-	options := adminapi.ClientOptions{Instance: name, Address: address, Timeout: s.timeout, Token: strings.TrimSpace(os.Getenv(tokenVariable))}
-	if s.credentials != nil {
-		options.TLS = s.credentials.NewClientConfig(name)
+// filterDeployment returns the instances that --instance and --service select, with their services.
+func (s *session) filterDeployment(deployment adminapi.Deployment) (selected adminapi.Deployment) {
+	isSelectedService := map[string]bool{}
+	for _, target := range deployment.Instances {
+		if s.isSelected(target.Name, target.Service) {
+			selected.Instances, isSelectedService[target.Service] = append(selected.Instances, target), true
+		}
 	}
-	client := adminapi.NewClient(options)
-	s.closeFuncs = append(s.closeFuncs, client.Close)
-	return adminapi.Target{Name: name, Inspector: client, Controller: client}
+	selected.Services = slices.DeleteFunc(slices.Clone(deployment.Services), func(service adminapi.Service) bool {
+		return !isSelectedService[service.Name]
+	})
+	return selected
 }
 
 func (s *session) closeTargets() {

@@ -168,9 +168,14 @@ func (d *deployment) waitForOutput(expected string, args ...string) (stdout stri
 	return stdout
 }
 
-func decodeOutput[T any](d *deployment, expectedExitCode int, args ...string) (value T) {
+func decodeOutput[T any](d *deployment, expectedExitCode int, args ...string) T {
 	d.tb.Helper()
-	require.NoError(d.tb, json.Unmarshal([]byte(d.runCLI(expectedExitCode, append(args, "--json")...).stdout), &value))
+	return decodeJSON[T](d.tb, d.runCLI(expectedExitCode, append(args, "--json")...).stdout)
+}
+
+func decodeJSON[T any](tb testing.TB, text string) (value T) {
+	tb.Helper()
+	require.NoError(tb, json.Unmarshal([]byte(text), &value))
 	return value
 }
 

@@ -77,38 +77,39 @@ func (c *cli) loadDirectory() (*directory.Snapshot, error) {
 	return directory.Load(c.directoryFile)
 }
 
-// selectInstances returns the instances of --directory that --instance and --service select.
-func (c *cli) selectInstances() ([]directory.Instance, error) {
+// isSelected reports whether --instance and --service select the named instance or node.
+func (c *cli) isSelected(name, service string) bool {
+	return c.instanceNames == nil && c.serviceNames == nil || slices.Contains(c.instanceNames, name) || slices.Contains(c.serviceNames, service)
+}
+
+// checkSelection refuses an unknown --service, and an empty directory.
+func (c *cli) checkSelection(snapshot *directory.Snapshot, selectedCount int) error {
+	for _, service := range c.serviceNames {
+		if _, isListed := snapshot.GetService(service); !isListed {
+			return newExitError(exitUsage, "--service %q is not in %s", service, c.directoryFile)
+		}
+	}
+	if selectedCount == 0 {
+		return newExitError(exitUsage, "%s lists no instance", c.directoryFile)
+	}
+	return nil
+}
+
+// selectListedNodes returns the entries of --directory that --instance and --service select.
+func (c *cli) selectListedNodes() ([]directory.Instance, error) {
 	snapshot, err := c.loadDirectory()
 	if err != nil {
 		return nil, err
 	}
-	isSelected := make(map[string]bool)
 	for _, name := range c.instanceNames {
-		_, isSelected[name] = snapshot.GetInstance(name)
-		if !isSelected[name] {
+		if _, isListed := snapshot.GetNode(name); !isListed {
 			return nil, newExitError(exitUsage, "--instance %q is not in %s", name, c.directoryFile)
 		}
 	}
-	for _, service := range c.serviceNames {
-		names := snapshot.ListServiceNames(service)
-		if len(names) == 0 {
-			return nil, newExitError(exitUsage, "--service %q is not in %s", service, c.directoryFile)
-		}
-		for _, name := range names {
-			isSelected[name] = true
-		}
-	}
-	var selected []directory.Instance
-	for _, instance := range snapshot.ListInstances() {
-		if isSelected[instance.Name] || c.instanceNames == nil && c.serviceNames == nil {
-			selected = append(selected, instance)
-		}
-	}
-	if len(selected) == 0 {
-		return nil, newExitError(exitUsage, "%s lists no instance", c.directoryFile)
-	}
-	return selected, nil
+	nodes := slices.DeleteFunc(slices.Clone(snapshot.ListInstances()), func(node directory.Instance) bool {
+		return !c.isSelected(node.Name, node.Service)
+	})
+	return nodes, c.checkSelection(snapshot, len(nodes))
 }
 
 func (c *cli) completeInstanceName(*cobra.Command, []string, string) ([]string, cobra.ShellCompDirective) {
@@ -121,7 +122,8 @@ func (c *cli) completeServiceName(*cobra.Command, []string, string) ([]string, c
 
 func (c *cli) completeFromDirectory(getName func(directory.Instance) string) (names []string, _ cobra.ShellCompDirective) {
 	if snapshot, err := c.loadDirectory(); err == nil {
-		for _, instance := range snapshot.ListInstances() {
+		for _, name := range snapshot.ListNames() {
+			instance, _ := snapshot.GetInstance(name)
 			names = append(names, getName(instance))
 		}
 	}

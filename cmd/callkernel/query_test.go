@@ -25,7 +25,7 @@ func TestStatusMarksUnreachableInstances(t *testing.T) {
 
 	d.stopNode(d.payments)
 	assert.NotContains(t, d.waitForOutput("unreachable peers: 1", "status", "--problems"), "booking-1")
-	replies := decodeOutput[[]summaryReply](d, exitUnreachable, "status")
+	replies := decodeOutput[[]adminapi.InstanceStatus](d, exitUnreachable, "status")
 	require.Len(t, replies, 3)
 	assert.Equal(t, adminapi.CodeUnreachable, replies[1].Error.Code)
 	assert.Equal(t, 1, replies[2].Result.BoundCalls)
@@ -128,7 +128,7 @@ func TestDatabaseOfStoppedInstanceIsReadWithoutChange(t *testing.T) {
 
 	d.flags = append(d.flags, "--database", d.web.Config.Path)
 	assert.Equal(t, []callkernel.CallID{bound, waiting}, d.listCallIDs())
-	assert.Regexp(t, `web-1 +stored:active +- +1 +1 +0`, d.runCLI(0, "status").stdout)
+	assert.Regexp(t, `web-1 +stored:active( +-){4} +1 +1 +0`, d.runCLI(0, "status").stdout)
 	assert.Contains(t, d.runCLI(0, "calls", "show", bound.String()).stdout, "waits for the result from payments-1")
 	assert.Contains(t, d.runCLI(0, "calls", "show", bound.String(), "--database", d.payments.Config.Path).stdout, "Callee payments-1")
 	assert.Contains(t, d.runCLI(exitUsage, "cancel", bound.String()).stderr, "read-only")

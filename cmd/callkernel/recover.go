@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/gulmarfreight/callkernel"
+	"github.com/gulmarfreight/callkernel/internal/adminapi"
 )
 
 type recoverFlags struct {
@@ -17,21 +18,48 @@ type recoverFlags struct {
 func newRecoverCommand(c *cli) *cobra.Command {
 	var flags recoverFlags
 	command := &cobra.Command{
-		Use:   "recover --database FILE",
-		Short: "Catch up a stopped instance whose database has lost commits",
-		Long: `Catch up a stopped instance whose database has lost commits. The command connects to the peers as that
-instance, so run it on the instance's machine, with the instance's own certificate. Peers accept no other
-copy of the database afterwards. It changes no call of a database that lost nothing, and can be repeated.`,
-		Example: "  callkernel recover --database payments-1.db --directory directory.yaml --ca ca.crt --cert payments-1.crt",
-		Args:    cobra.NoArgs,
-		RunE:    func(command *cobra.Command, _ []string) error { return flags.recoverInstance(command.Context(), c) },
+		Use:   "recover (INSTANCE | --database FILE)",
+		Short: "Catch up an instance whose database has lost commits",
+		Long: `Catch up an instance whose database has lost commits. Peers accept no other copy of the database afterwards.
+The command changes no call of a database that lost nothing, and can be repeated.
+
+With INSTANCE, the running node that leads the instance recovers and starts it. That needs a service that uses
+OpenNode, and an operator's certificate. An instance without a leader needs "callkernel force" first.
+
+With --database, the command connects to the peers as the stopped instance, so run it on the instance's machine,
+with the instance's own certificate.`,
+		Example: `  callkernel recover payments.7
+  callkernel recover --database payments-1.db --directory directory.yaml --ca ca.crt --cert payments-1.crt`,
+		Args:              cobra.MaximumNArgs(1),
+		ValidArgsFunction: c.completeInstanceName,
+		RunE: func(command *cobra.Command, names []string) error {
+			if len(names) > 0 {
+				return c.runChange(flags.recoverOnLeader)(command, names)
+			}
+			return flags.recoverDatabase(command.Context(), c)
+		},
 	}
 	command.Flags().StringVar(&flags.listenAddress, "listen", "", "the instance's Config.ListenAddress as `HOST:PORT`; default: its directory address")
 	command.Flags().BoolVar(&flags.isForced, "force", false, "recover even if no reachable peer proves that commits were lost")
 	return command
 }
 
-func (f *recoverFlags) recoverInstance(ctx context.Context, c *cli) error {
+func (f *recoverFlags) recoverOnLeader(ctx context.Context, s *session, names []string) error {
+	replicas, _, err := s.findReplicas(ctx, names[0])
+	if err != nil {
+		return err
+	}
+	if !replicas[0].IsLeader() {
+		return newExitError(exitFailure, "instance %s has no leader that answers; if its majority is lost for good, run 'callkernel force %[1]s'", names[0])
+	}
+	report, err := replicas[0].Controller.RecoverInstance(ctx, adminapi.RecoverRequest{Instance: names[0], Timeout: s.timeout, Force: f.isForced})
+	if err != nil {
+		return err
+	}
+	return s.printRecovery(report)
+}
+
+func (f *recoverFlags) recoverDatabase(ctx context.Context, c *cli) error {
 	config, err := f.buildConfig(ctx, c)
 	if err != nil {
 		return err
@@ -40,6 +68,10 @@ func (f *recoverFlags) recoverInstance(ctx context.Context, c *cli) error {
 	if err != nil {
 		return err
 	}
+	return c.printRecovery(report)
+}
+
+func (c *cli) printRecovery(report callkernel.RecoveryReport) error {
 	if err := c.printResult(report, func(p *printer) { printRecoveryReport(p, report) }); err != nil || len(report.UnreachablePeers) == 0 {
 		return err
 	}

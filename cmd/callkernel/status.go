@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -10,15 +11,14 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/gulmarfreight/callkernel/internal/adminapi"
+	"github.com/gulmarfreight/callkernel/internal/base"
 )
-
-type summaryReply = adminapi.Reply[adminapi.Summary]
 
 func newStatusCommand(c *cli) *cobra.Command {
 	var onlyProblems bool
 	command := &cobra.Command{
 		Use:   "status",
-		Short: "Print the state, open work and problems of each instance",
+		Short: "Print the state, leader, copies, open work and problems of each instance",
 		Args:  cobra.NoArgs,
 		RunE:  c.runQuery(func(ctx context.Context, s *session, _ []string) error { return s.printStatus(ctx, onlyProblems) }),
 	}
@@ -27,17 +27,30 @@ func newStatusCommand(c *cli) *cobra.Command {
 }
 
 func (s *session) printStatus(ctx context.Context, onlyProblems bool) error {
-	replies := s.selected.GetStatus(ctx)
-	failures := adminapi.ListFailures(replies)
-	unhealthy := slices.DeleteFunc(slices.Clone(replies), func(reply summaryReply) bool {
-		return reply.Error == nil && len(reply.Result.Problems) == 0
-	})
-	if onlyProblems {
-		replies = unhealthy
+	status := new(adminapi.Monitor).GetStatus(ctx, adminapi.Deployment{Instances: s.selected, Services: s.services})
+	instances, unhealthy := status.Instances, []adminapi.InstanceStatus{}
+	var failures []adminapi.Failure
+	for _, instance := range instances {
+		if instance.Error != nil {
+			failures = append(failures, adminapi.Failure{Instance: instance.Instance, Error: instance.Error})
+		}
+		if instance.Error != nil || len(instance.Result.Problems) > 0 {
+			unhealthy = append(unhealthy, instance)
+		}
 	}
-	err := cmp.Or(s.printResult(replies, func(p *printer) {
-		printSummaries(p, replies)
+	if onlyProblems {
+		instances = unhealthy
+	}
+	// The row of an instance that has not answered already covers the node of its name.
+	unhealthyNodes := slices.DeleteFunc(status.Nodes, func(node adminapi.NodeStatus) bool {
+		return describeNodeProblem(node) == "" || slices.ContainsFunc(failures, func(f adminapi.Failure) bool { return f.Instance == node.Node })
+	})
+	err := cmp.Or(s.printResult(instances, func(p *printer) {
+		printInstances(p, instances)
 		p.printLine("")
+		for _, node := range unhealthyNodes {
+			p.printLine("Node %s of %s: %s", cmp.Or(node.Node, "list"), node.Service, describeNodeProblem(node))
+		}
 		p.printLine("%d healthy, %d with problems, %d without an answer", len(s.selected)-len(unhealthy), len(unhealthy)-len(failures), len(failures))
 	}), s.checkFailures(failures))
 	if err == nil && len(unhealthy) > 0 {
@@ -46,21 +59,56 @@ func (s *session) printStatus(ctx context.Context, onlyProblems bool) error {
 	return err
 }
 
-func printSummaries(p *printer, replies []summaryReply) {
-	p.printRow("INSTANCE", "STATE", "UPTIME", "BACKLOG", "BOUND", "RUNS", "PEERS", "DATABASE", "PROBLEMS")
-	for _, reply := range replies {
-		if reply.Error != nil {
-			p.printRow(reply.Instance, strings.ToUpper(string(reply.Error.Code)), "", "", "", "", "", "", reply.Error.Message)
+func printInstances(p *printer, instances []adminapi.InstanceStatus) {
+	p.printRow("INSTANCE", "STATE", "LEADER", "COPIES", "LAG", "UPTIME", "BACKLOG", "BOUND", "RUNS", "PEERS", "DATABASE", "PROBLEMS")
+	for _, instance := range instances {
+		var leader, copies, lag string
+		if replica := instance.Replica; replica != nil {
+			leader, copies, lag = describeLeader(replica), describeCopies(replica), describeLag(replica)
+		}
+		if instance.Error != nil {
+			p.printRow(instance.Instance, strings.ToUpper(string(instance.Error.Code)), leader, copies, lag, "", "", "", "", "", "", instance.Error.Message)
 			continue
 		}
-		summary, state := reply.Result, string(reply.Result.Mode)
+		summary, state := instance.Result, string(instance.Result.Mode)
 		if summary.Draining {
 			state += ",draining"
+		}
+		if summary.Mode == base.ModeWaiting {
+			p.printRow(instance.Instance, state, leader, copies, lag, "", "", "", "", "", "", strings.Join(summary.Problems, "; "))
+			continue
 		}
 		if summary.OpenedAt.IsZero() {
 			state = "stored:" + state
 		}
-		p.printRow(reply.Instance, state, formatAge(summary.OpenedAt), summary.BacklogCalls, summary.BoundCalls, summary.OpenRuns,
-			summary.ConnectedPeers, humanize.IBytes(uint64(summary.DatabaseBytes)), strings.Join(summary.Problems, "; "))
+		p.printRow(instance.Instance, state, leader, copies, lag, formatAge(summary.OpenedAt), summary.BacklogCalls, summary.BoundCalls,
+			summary.OpenRuns, summary.ConnectedPeers, humanize.IBytes(uint64(summary.DatabaseBytes)), strings.Join(summary.Problems, "; "))
 	}
+}
+
+func describeLeader(replica *adminapi.Replica) string {
+	if replica.IsFailover {
+		return fmt.Sprintf("%s (failover from %s)", replica.Leader, replica.PreviousLeader)
+	}
+	return replica.Leader
+}
+
+// describeCopies gives no count without a leader, since only that knows which voters are current.
+func describeCopies(replica *adminapi.Replica) string {
+	switch {
+	case replica.DesiredCopies == 1 && replica.Copies <= 1:
+		return "single"
+	case replica.IsLeader():
+		return fmt.Sprintf("%d/%d", replica.Copies, replica.DesiredCopies)
+	default:
+		return fmt.Sprintf("?/%d", replica.DesiredCopies)
+	}
+}
+
+// describeLag returns the number of commits that the last replica lacks.
+func describeLag(replica *adminapi.Replica) string {
+	if !replica.IsLeader() || len(replica.Members) < 2 {
+		return ""
+	}
+	return fmt.Sprint(slices.MaxFunc(replica.Members, func(a, b base.MemberStats) int { return cmp.Compare(a.LagEntries, b.LagEntries) }).LagEntries)
 }

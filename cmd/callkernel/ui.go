@@ -7,6 +7,8 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"sync"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -38,8 +40,8 @@ func (s *session) servePage(ctx context.Context, port uint16) error {
 	defer listener.Close()
 	token, logger := rand.Text(), slog.New(slog.NewTextHandler(s.stderr, nil))
 	server := adminapi.NewHTTPServer(adminapi.Server{
-		Fleet:  s.selected,
-		Logger: logger,
+		GetDeployment: s.watchDeployment(),
+		Logger:        logger,
 		IdentifyOperator: func(request *http.Request) (string, error) {
 			if !adminapi.HasToken(request, token) {
 				return "", base.Errorf(base.CodePermissionDenied, "open the complete address that 'callkernel ui' printed")
@@ -56,4 +58,25 @@ func (s *session) servePage(ctx context.Context, port uint16) error {
 		return err
 	}
 	return nil
+}
+
+// watchDeployment returns a function that follows the directory file. An invalid file leaves the last valid one in use.
+func (s *session) watchDeployment() func() adminapi.Deployment {
+	const reloadInterval = time.Second
+	var mutex sync.Mutex
+	deployment, loadTime := adminapi.Deployment{Instances: s.selected, Services: s.services}, time.Now()
+	return func() adminapi.Deployment {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if s.address != "" || time.Since(loadTime) < reloadInterval {
+			return deployment
+		}
+		loadTime = time.Now()
+		if snapshot, err := s.loadDirectory(); err != nil {
+			deployment.Problem = "The page uses an earlier version of the directory: " + err.Error()
+		} else {
+			deployment = s.filterDeployment(s.remote.GetDeployment(snapshot))
+		}
+		return deployment
+	}
 }

@@ -6,10 +6,10 @@ metadata: {name: freight-directory}
 data:
   directory.yaml: |
     services:
-      - {name: booking, instances: 12, keyed: true, dns: "booking.freight.svc:7000"}
-      - {name: trucks, instances: 12, keyed: true, dns: "trucks.freight.svc:7000"}
-      - {name: payments, instances: 12, keyed: true, dns: "payments.freight.svc:7000"}
-      - {name: docks, instances: 12, keyed: true, dns: "docks.freight.svc:7000"}
+      - {name: booking, instances: 12, keyed: true, dns: "booking.freight.svc:7000", admin_port: 7100}
+      - {name: trucks, instances: 12, keyed: true, dns: "trucks.freight.svc:7000", admin_port: 7100}
+      - {name: payments, instances: 12, keyed: true, dns: "payments.freight.svc:7000", admin_port: 7100}
+      - {name: docks, instances: 12, keyed: true, dns: "docks.freight.svc:7000", admin_port: 7100}
 ---
 apiVersion: v1
 kind: Service
@@ -48,6 +48,7 @@ spec:
           args: [-process=$(POD), -data-dir=/data, -directory=/etc/freight/directory.yaml, -certs=/etc/certs, "-api=:7280"]
           env: [{name: POD, valueFrom: {fieldRef: {fieldPath: metadata.name}}}]
           readinessProbe: {tcpSocket: {port: 7280}}
+          livenessProbe: {httpGet: {path: /healthz, port: 7100, scheme: HTTPS}}
           volumeMounts: [{name: data, mountPath: /data}, {name: directory, mountPath: /etc/freight}, {name: certs, mountPath: /etc/certs}]
       volumes:
         - {name: directory, configMap: {name: freight-directory}}
@@ -85,7 +86,8 @@ spec:
           image: freight:1
           args: [-process=$(POD), -data-dir=/data, -directory=/etc/freight/directory.yaml, -certs=/etc/certs]
           env: [{name: POD, valueFrom: {fieldRef: {fieldPath: metadata.name}}}]
-          readinessProbe: {tcpSocket: {port: 7000}}
+          readinessProbe: {httpGet: {path: /readyz, port: 7100, scheme: HTTPS}}
+          livenessProbe: {httpGet: {path: /healthz, port: 7100, scheme: HTTPS}}
           volumeMounts: [{name: data, mountPath: /data}, {name: directory, mountPath: /etc/freight}, {name: certs, mountPath: /etc/certs}]
       volumes:
         - {name: directory, configMap: {name: freight-directory}}
@@ -123,7 +125,8 @@ spec:
           image: freight:1
           args: [-process=$(POD), -data-dir=/data, -directory=/etc/freight/directory.yaml, -certs=/etc/certs, "-provider=provider:7281"]
           env: [{name: POD, valueFrom: {fieldRef: {fieldPath: metadata.name}}}]
-          readinessProbe: {tcpSocket: {port: 7000}}
+          readinessProbe: {httpGet: {path: /readyz, port: 7100, scheme: HTTPS}}
+          livenessProbe: {httpGet: {path: /healthz, port: 7100, scheme: HTTPS}}
           volumeMounts: [{name: data, mountPath: /data}, {name: directory, mountPath: /etc/freight}, {name: certs, mountPath: /etc/certs}]
       volumes:
         - {name: directory, configMap: {name: freight-directory}}
@@ -161,7 +164,8 @@ spec:
           image: freight:1
           args: [-process=$(POD), -data-dir=/data, -directory=/etc/freight/directory.yaml, -certs=/etc/certs]
           env: [{name: POD, valueFrom: {fieldRef: {fieldPath: metadata.name}}}]
-          readinessProbe: {tcpSocket: {port: 7000}}
+          readinessProbe: {httpGet: {path: /readyz, port: 7100, scheme: HTTPS}}
+          livenessProbe: {httpGet: {path: /healthz, port: 7100, scheme: HTTPS}}
           volumeMounts: [{name: data, mountPath: /data}, {name: directory, mountPath: /etc/freight}, {name: certs, mountPath: /etc/certs}]
       volumes:
         - {name: directory, configMap: {name: freight-directory}}

@@ -18,6 +18,9 @@ import (
 // maxResponseBytes exceeds a full page of records whose texts all have the maximum size.
 const maxResponseBytes = 128 << 20
 
+// maxIdleConnections lets the concurrent requests to the instances of one node reuse their connections.
+const maxIdleConnections = 64
+
 // ClientOptions configures a Client.
 type ClientOptions struct {
 	// Instance, if not empty, makes any other instance at Address refuse the requests.
@@ -30,20 +33,49 @@ type ClientOptions struct {
 	Timeout time.Duration
 }
 
-// Client is the Inspector and Controller of a remote instance.
+// Client is the Inspector and Controller of a remote instance, and the NodeController of a remote node.
 type Client struct {
 	options ClientOptions
+	// locate returns the client of the node to ask. reason says why that may not run the instance.
+	locate func(context.Context) (node *Client, reason string, _ error)
+
 	// transport uses no proxy and follows no redirect, so credentials go to Address only.
-	transport *http.Transport
+	transport   *http.Transport
+	lifetime    context.Context
+	endLifetime context.CancelFunc
 }
 
 // NewClient returns a client that connects on demand.
 func NewClient(options ClientOptions) *Client {
-	return &Client{options, &http.Transport{TLSClientConfig: options.TLS, TLSHandshakeTimeout: options.Timeout, IdleConnTimeout: idleTimeout / 2}}
+	c := &Client{options: options, transport: &http.Transport{
+		TLSClientConfig: options.TLS, TLSHandshakeTimeout: options.Timeout, IdleConnTimeout: idleTimeout / 2, MaxIdleConnsPerHost: maxIdleConnections,
+	}}
+	c.locate = func(context.Context) (*Client, string, error) { return c, "", nil }
+	c.lifetime, c.endLifetime = context.WithCancel(context.Background())
+	return c
 }
 
-// Close closes the idle connections.
-func (c *Client) Close() { c.transport.CloseIdleConnections() }
+// Close ends the requests and closes the connections.
+func (c *Client) Close() {
+	c.endLifetime()
+	c.transport.CloseIdleConnections()
+}
+
+// GetNodeStats implements NodeController.
+func (c *Client) GetNodeStats(ctx context.Context) (base.NodeStats, error) {
+	return sendRequest[base.NodeStats](ctx, c, nodeRoute, nil)
+}
+
+// ForceInstance implements NodeController.
+func (c *Client) ForceInstance(ctx context.Context, request ForceRequest) (struct{}, error) {
+	return sendRequest[struct{}](ctx, c, forceRoute, request)
+}
+
+// RecoverInstance implements NodeController. It has no timeout, since request.Timeout bounds each wait of the recovery.
+func (c *Client) RecoverInstance(ctx context.Context, request RecoverRequest) (report base.RecoveryReport, _ error) {
+	_, err := c.exchangeJSON(ctx, "", recoverRoute, request, &report)
+	return report, err
+}
 
 // GetSummary implements Inspector.
 func (c *Client) GetSummary(ctx context.Context) (Summary, error) {
@@ -90,36 +122,58 @@ func (c *Client) ResolveCall(ctx context.Context, request ResolveRequest) (Recor
 	return sendRequest[Record](ctx, c, resolveRoute, request)
 }
 
-func sendRequest[Result any](ctx context.Context, c *Client, route string, body any) (result Result, err error) {
-	if c.options.Address == "" {
-		return result, base.Errorf(CodeUnreachable, "the directory has no admin_address for the instance")
-	}
+// sendRequest tries a second node if the first has answered that the instance is gone, and so has changed nothing.
+func sendRequest[Result any](ctx context.Context, c *Client, route string, body any) (result Result, _ error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, c.options.Timeout, errors.New("no response within "+c.options.Timeout.String()))
 	defer cancel()
-	request, err := c.buildRequest(ctx, route, body)
+	for isFirstTry := true; ; isFirstTry = false {
+		node, reason, err := c.locate(ctx)
+		if err != nil {
+			return result, err
+		}
+		hasMoved, err := node.exchangeJSON(ctx, c.options.Instance, route, body, &result)
+		switch {
+		case hasMoved && isFirstTry && node != c:
+			time.Sleep(maxLocationAge)
+		case reason != "" && base.GetCode(err) == CodeUnreachable:
+			return result, base.Errorf(CodeUnreachable, "%s. %s", convertError(err).Message, reason)
+		default:
+			return result, err
+		}
+	}
+}
+
+func (c *Client) exchangeJSON(ctx context.Context, instance, route string, body, result any) (hasMoved bool, _ error) {
+	if c.options.Address == "" {
+		return false, base.Errorf(CodeUnreachable, "the directory has no admin_address for the instance")
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(c.lifetime, cancel)()
+	request, err := c.buildRequest(ctx, instance, route, body)
 	if err != nil {
-		return result, base.Errorf(base.CodeInvalidArgument, "admin address %q: %w", c.options.Address, err)
+		return false, base.Errorf(base.CodeInvalidArgument, "admin address %q: %w", c.options.Address, err)
 	}
 	response, err := c.transport.RoundTrip(request)
 	if err != nil {
-		return result, base.Errorf(CodeUnreachable, "%w", err)
+		return false, base.Errorf(CodeUnreachable, "%w", err)
 	}
 	defer response.Body.Close()
 	content, err := io.ReadAll(io.LimitReader(response.Body, maxResponseBytes))
 	var failure errorResponse
 	switch {
 	case err != nil:
-		return result, base.Errorf(CodeUnreachable, "read the response: %w", err)
-	case response.StatusCode == http.StatusOK && json.Unmarshal(content, &result) == nil:
-		return result, nil
+		return false, base.Errorf(CodeUnreachable, "read the response: %w", err)
+	case response.StatusCode == http.StatusOK && json.Unmarshal(content, result) == nil:
+		return false, nil
 	case json.Unmarshal(content, &failure) == nil && failure.Error != nil:
-		return result, failure.Error
+		return failure.Error.Code == base.CodeMoved || failure.Error.Code == CodeUnreachable, failure.Error
 	default:
-		return result, base.Errorf(CodeUnreachable, "%s sent an unexpected response: %s: %.100q", c.options.Address, response.Status, content)
+		return false, base.Errorf(CodeUnreachable, "%s sent an unexpected response: %s: %.100q", c.options.Address, response.Status, content)
 	}
 }
 
-func (c *Client) buildRequest(ctx context.Context, route string, body any) (request *http.Request, err error) {
+func (c *Client) buildRequest(ctx context.Context, instance, route string, body any) (request *http.Request, err error) {
 	var content []byte
 	if body != nil {
 		if content, err = json.Marshal(body); err != nil {
@@ -127,7 +181,7 @@ func (c *Client) buildRequest(ctx context.Context, route string, body any) (requ
 		}
 	}
 	method, path, _ := strings.Cut(route, " ")
-	location := url.URL{Scheme: "https", Host: c.options.Address, Path: path, RawQuery: url.Values{"instance": {c.options.Instance}}.Encode()}
+	location := url.URL{Scheme: "https", Host: c.options.Address, Path: path, RawQuery: url.Values{"instance": {instance}}.Encode()}
 	if c.options.TLS == nil {
 		location.Scheme = "http"
 	}

@@ -11,11 +11,12 @@ import (
 )
 
 // maxConcurrentRequests is high enough that the timeouts of unreachable instances overlap.
-const maxConcurrentRequests = 1024
+const maxConcurrentRequests = 4096
 
 // Target is one instance of a fleet.
 type Target struct {
 	Name      string
+	Service   string
 	Inspector Inspector
 	// Controller is nil for a database file.
 	Controller Controller
@@ -42,18 +43,24 @@ type Reply[Result any] struct {
 
 // Broadcast calls send concurrently for each instance, and returns the replies in fleet order.
 func Broadcast[Result any](fleet Fleet, send func(Target) (Result, error)) []Reply[Result] {
-	replies := make([]Reply[Result], len(fleet))
+	return mapConcurrently(fleet, func(target Target) Reply[Result] {
+		result, err := send(target)
+		return Reply[Result]{target.Name, result, convertError(err)}
+	})
+}
+
+func mapConcurrently[Input, Output any](inputs []Input, convert func(Input) Output) []Output {
+	outputs := make([]Output, len(inputs))
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentRequests)
-	for index, target := range fleet {
+	for index, input := range inputs {
 		group.Go(func() error {
-			result, err := send(target)
-			replies[index] = Reply[Result]{target.Name, result, convertError(err)}
+			outputs[index] = convert(input)
 			return nil
 		})
 	}
-	_ = group.Wait() // The errors are in the replies.
-	return replies
+	_ = group.Wait() // No function returns an error.
+	return outputs
 }
 
 // Failure is an instance whose request failed.
@@ -71,11 +78,6 @@ func ListFailures[Result any](replies []Reply[Result]) []Failure {
 		}
 	}
 	return failures
-}
-
-// GetStatus returns every instance's summary.
-func (f Fleet) GetStatus(ctx context.Context) []Reply[Summary] {
-	return Broadcast(f, func(target Target) (Summary, error) { return target.Inspector.GetSummary(ctx) })
 }
 
 // ScanPages yields the records that match filter, page by page. It ends after an error.

@@ -29,6 +29,14 @@ const (
 	resolveRoute = "POST /api/v1/resolve"
 )
 
+// The client's routes that address a node.
+const (
+	statusRoute  = "GET /api/v1/status"
+	nodeRoute    = "GET /api/v1/node"
+	forceRoute   = "POST /api/v1/node/force"
+	recoverRoute = "POST /api/v1/node/recover"
+)
+
 const (
 	jsonMediaType = "application/json"
 	bearerPrefix  = "Bearer "
@@ -58,9 +66,11 @@ type errorResponse struct {
 	Error *base.Error `json:"error"`
 }
 
-// Server serves the API and the status page for a fleet.
+// Server serves the API and the status page for a deployment.
 type Server struct {
-	Fleet Fleet
+	GetDeployment func() Deployment
+	// Node is the server's own node. It is nil in the callkernel command.
+	Node NodeController
 	// IdentifyOperator returns the operator's name, or the error that refuses the request.
 	IdentifyOperator func(*http.Request) (string, error)
 	// Logger records who changed what.
@@ -70,8 +80,13 @@ type Server struct {
 // NewHandler returns the handler. The page's static files need no credentials; all data does.
 func (s Server) NewHandler() http.Handler {
 	mux := http.NewServeMux()
+	if s.Node != nil {
+		mux.Handle(nodeRoute, s.requireOperator(func(request *http.Request, _ string) (any, error) { return s.Node.GetNodeStats(request.Context()) }))
+		mux.Handle(forceRoute, s.requireOperator(serveNodeChange(s, s.Node.ForceInstance)))
+		mux.Handle(recoverRoute, removeWriteTimeout(s.requireOperator(serveNodeChange(s, s.Node.RecoverInstance))))
+	}
 	for route, serve := range map[string]endpoint{
-		"GET /api/v1/status":     s.serveStatus,
+		statusRoute:              s.serveStatus,
 		"GET /api/v1/calls/{id}": s.serveTrace,
 		summaryRoute:             serveGet(s, Inspector.GetSummary),
 		statsRoute:               serveGet(s, Inspector.GetStats),
@@ -140,7 +155,7 @@ func (s Server) requireOperator(serve endpoint) http.HandlerFunc {
 }
 
 func (s Server) serveStatus(request *http.Request, _ string) (any, error) {
-	return s.Fleet.GetStatus(request.Context()), nil
+	return new(Monitor).GetStatus(request.Context(), s.GetDeployment()).Instances, nil
 }
 
 func (s Server) serveTrace(request *http.Request, _ string) (any, error) {
@@ -148,18 +163,21 @@ func (s Server) serveTrace(request *http.Request, _ string) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return s.Fleet.TraceCall(request.Context(), s.Fleet, id, request.URL.Query().Get("payloads") == "true")
+	fleet := s.GetDeployment().Instances
+	return fleet.TraceCall(request.Context(), fleet, id, request.URL.Query().Get("payloads") == "true")
 }
 
 func (s Server) selectTarget(request *http.Request) (Target, error) {
-	name := request.URL.Query().Get("instance")
-	if name == "" && len(s.Fleet) == 1 {
-		return s.Fleet[0], nil
-	}
-	if target, ok := s.Fleet.GetTarget(name); ok {
+	name, fleet := request.URL.Query().Get("instance"), s.GetDeployment().Instances
+	switch target, isServed := fleet.GetTarget(name); {
+	case isServed:
 		return target, nil
+	case name != "":
+		return target, base.Errorf(CodeUnreachable, "this admin address does not serve instance %q", name)
+	case len(fleet) != 1:
+		return target, base.Errorf(base.CodeInvalidArgument, `this admin address serves %d instances; name one in the parameter "instance"`, len(fleet))
 	}
-	return Target{}, base.Errorf(CodeUnreachable, "this admin address does not serve instance %q", name)
+	return fleet[0], nil
 }
 
 func serveGet[Result any](s Server, get func(Inspector, context.Context) (Result, error)) endpoint {
@@ -196,18 +214,45 @@ func serveChange[Body, Result any](s Server, change func(Controller, context.Con
 	}
 }
 
-// parseRequest requires the JSON media type, which a browser sends across origins only after a
-// preflight. It rejects unknown fields, since a misspelled one would change a request's meaning.
+func serveNodeChange[Body, Result any](s Server, change func(context.Context, Body) (Result, error)) endpoint {
+	return func(request *http.Request, operator string) (any, error) {
+		var body Body
+		if err := decodeBody(request, &body); err != nil {
+			return nil, err
+		}
+		result, err := change(request.Context(), body)
+		s.Logger.Info("operator request", "operator", operator, "path", request.URL.Path, "request", body, "error", err)
+		return result, err
+	}
+}
+
+// removeWriteTimeout lets a request take as long as its client waits.
+func removeWriteTimeout(next http.Handler) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		_ = http.NewResponseController(writer).SetWriteDeadline(time.Time{}) // A wrapped writer keeps its server's timeout.
+		next.ServeHTTP(writer, request)
+	}
+}
+
 func (s Server) parseRequest(request *http.Request, body any) (Target, error) {
+	if err := decodeBody(request, body); err != nil {
+		return Target{}, err
+	}
+	return s.selectTarget(request)
+}
+
+// decodeBody requires the JSON media type, which a browser sends across origins only after a
+// preflight. It rejects unknown fields, since a misspelled one would change a request's meaning.
+func decodeBody(request *http.Request, body any) error {
 	if mediaType, _, _ := mime.ParseMediaType(request.Header.Get("Content-Type")); mediaType != jsonMediaType {
-		return Target{}, base.Errorf(base.CodeInvalidArgument, "Content-Type is %q; expected %q", mediaType, jsonMediaType)
+		return base.Errorf(base.CodeInvalidArgument, "Content-Type is %q; expected %q", mediaType, jsonMediaType)
 	}
 	decoder := json.NewDecoder(http.MaxBytesReader(nil, request.Body, maxRequestBytes))
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(body); err != nil && !errors.Is(err, io.EOF) {
-		return Target{}, base.Errorf(base.CodeInvalidArgument, "request body: %s", convertError(err).Message)
+		return base.Errorf(base.CodeInvalidArgument, "request body: %s", convertError(err).Message)
 	}
-	return s.selectTarget(request)
+	return nil
 }
 
 // convertError gives err a code, so that it can be encoded. It keeps nil.

@@ -2,6 +2,7 @@ package adminapi
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
@@ -15,7 +16,7 @@ type Summary struct {
 	Mode     base.Mode `json:"mode"`
 	Started  bool      `json:"started"`
 	Draining bool      `json:"draining"`
-	// OpenedAt is zero if the summary was read from a database file.
+	// OpenedAt is zero if the summary was read from a database file, or if the kernel has no figures in ModeWaiting.
 	OpenedAt time.Time `json:"opened_at,omitzero"`
 
 	BacklogCalls     int   `json:"backlog_calls"`
@@ -66,9 +67,18 @@ func Summarize(stats base.Stats) Summary {
 			summary.UnreachablePeers++
 		}
 	}
+	var replica base.ReplicaStats
+	if index := slices.IndexFunc(stats.Node.Replicas, func(r base.ReplicaStats) bool { return r.Instance == stats.Instance }); index >= 0 {
+		// An idle kernel notices the loss of its majority only at its next commit.
+		if replica = stats.Node.Replicas[index]; replica.Leader == "" {
+			summary.Mode = base.ModeWaiting
+		}
+	}
 	summary.Problems = summary.listProblems()
-	if stats.ShardHandoff != "" {
-		summary.Problems = append(summary.Problems, stats.ShardHandoff)
+	for _, problem := range []string{stats.ShardHandoff, replica.Problem} {
+		if problem != "" {
+			summary.Problems = append(summary.Problems, problem)
+		}
 	}
 	return summary
 }
@@ -81,7 +91,9 @@ func addFinalCounts(sum *base.FinalCounts, counts base.FinalCounts) {
 
 func (s *Summary) listProblems() []string {
 	problems := []string{}
-	if s.Mode != base.ModeActive {
+	if s.Mode == base.ModeWaiting {
+		problems = append(problems, "waits for a majority of its replicas")
+	} else if s.Mode != base.ModeActive {
 		problems = append(problems, "database is "+string(s.Mode))
 	}
 	if !s.Started && !s.OpenedAt.IsZero() {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strconv"
 
@@ -15,11 +16,12 @@ const defaultReplicas = 3
 
 // Service is one entry of the "services" section. The root package documents the fields.
 type Service struct {
-	Name      string `json:"name"                yaml:"name"`
-	Replicas  int    `json:"replicas,omitempty"  yaml:"replicas,omitempty"`
-	Instances int    `json:"instances,omitempty" yaml:"instances,omitempty"`
-	Keyed     bool   `json:"keyed,omitempty"     yaml:"keyed,omitempty"`
-	DNS       string `json:"dns,omitempty"       yaml:"dns,omitempty"`
+	Name      string `json:"name"                 yaml:"name"`
+	Replicas  int    `json:"replicas,omitempty"   yaml:"replicas,omitempty"`
+	Instances int    `json:"instances,omitempty"  yaml:"instances,omitempty"`
+	Keyed     bool   `json:"keyed,omitempty"      yaml:"keyed,omitempty"`
+	DNS       string `json:"dns,omitempty"        yaml:"dns,omitempty"`
+	AdminPort int    `json:"admin_port,omitempty" yaml:"admin_port,omitempty"`
 }
 
 // addNodes adds the listed entries as nodes, and their services with default settings.
@@ -87,10 +89,14 @@ func (s Service) validateFields(nodeCount int) (key string, err error) {
 		return "name", errors.New(`it has no node; list its nodes under "instances", or set "dns"`)
 	case s.DNS == "" && s.Replicas > nodeCount:
 		return "replicas", fmt.Errorf("replicas is %d, but the number of its nodes is %d", s.Replicas, nodeCount)
+	case s.DNS == "" && s.AdminPort != 0:
+		return "admin_port", errors.New(`admin_port needs "dns"; give each listed node its "admin_address"`)
 	case s.DNS == "":
 		return "", nil
 	case !isAddress || host == "" || port == 0:
 		return "dns", fmt.Errorf("dns %q is not HOST:PORT with a port from 1 to 65535", s.DNS)
+	case s.AdminPort < 0 || s.AdminPort > math.MaxUint16 || s.AdminPort == int(port):
+		return "admin_port", fmt.Errorf("admin_port is %d; expected a port from 1 to 65535 other than that of dns", s.AdminPort)
 	case s.Instances == 0:
 		return "dns", errors.New(`dns needs a fixed number of "instances", usually more than the service will have nodes`)
 	case nodeCount > 0:

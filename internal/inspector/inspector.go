@@ -5,6 +5,8 @@ package inspector
 
 import (
 	"context"
+	"errors"
+	"sync"
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
@@ -29,36 +31,68 @@ type Options struct {
 // Inspector implements adminapi.Inspector. It is safe for concurrent use.
 type Inspector struct {
 	options     Options
-	database    *database.Reader
-	meta        record.Meta // as of Open
 	scanTimeout time.Duration
+
+	// mutex guards the remaining fields until database is set, after which database and meta are constant.
+	mutex    sync.Mutex
+	isClosed bool
+	database *database.Reader
+	meta     record.Meta
+}
+
+// New returns the Inspector of a running kernel. It opens the database at the first query, since a kernel that
+// waits for its replicas may have none yet.
+func New(options Options) *Inspector {
+	return &Inspector{options: options, scanTimeout: defaultScanTimeout}
 }
 
 // Open opens the database read-only.
 func Open(options Options) (*Inspector, error) {
-	reader, err := database.OpenReader(options.Path)
-	if err != nil {
-		return nil, err
-	}
-	i := &Inspector{options: options, database: reader, scanTimeout: defaultScanTimeout}
-	if err := i.readSnapshot(context.Background(), func(reader store.Reader) (err error) {
-		var found bool
-		if i.meta, found, err = reader.ReadMeta(); err == nil && !found {
-			return base.Errorf(base.CodeWrongDatabase, "database %q has no callkernel tables", options.Path)
-		}
-		return err
-	}); err != nil {
-		i.Close()
+	i := New(options)
+	if err := i.openDatabase(context.Background()); err != nil {
 		return nil, err
 	}
 	return i, nil
 }
 
+func (i *Inspector) openDatabase(ctx context.Context) error {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	if i.isClosed {
+		return base.Errorf(base.CodeStopped, "the kernel has stopped")
+	}
+	if i.database != nil {
+		return nil
+	}
+	reader, err := database.OpenReader(i.options.Path)
+	if err != nil {
+		return err
+	}
+	if err := reader.Read(ctx, func(querier database.Querier) (err error) {
+		var found bool
+		if i.meta, found, err = store.NewReader(querier).ReadMeta(); err == nil && !found {
+			return base.Errorf(base.CodeWrongDatabase, "database %q has no callkernel tables", i.options.Path)
+		}
+		return err
+	}); err != nil {
+		return errors.Join(err, reader.Close())
+	}
+	i.database = reader
+	return nil
+}
+
 // Close releases the database.
 func (i *Inspector) Close() {
-	_ = i.database.Close() // A read-only connection has nothing to lose.
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	if i.isClosed = true; i.database != nil {
+		_ = i.database.Close() // A read-only connection has nothing to lose.
+	}
 }
 
 func (i *Inspector) readSnapshot(ctx context.Context, read func(store.Reader) error) error {
+	if err := i.openDatabase(ctx); err != nil {
+		return err
+	}
 	return i.database.Read(ctx, func(querier database.Querier) error { return read(store.NewReader(querier)) })
 }

@@ -20,7 +20,7 @@ func (i *Inspector) GetSummary(ctx context.Context) (adminapi.Summary, error) {
 		return adminapi.Summary{}, err
 	}
 	summary := adminapi.Summarize(stats)
-	if i.meta.Fence != "" {
+	if i.options.GetStats == nil && i.meta.Fence != "" {
 		summary.Problems = append(summary.Problems, i.meta.Fence)
 	}
 	return summary, nil

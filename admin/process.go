@@ -1,0 +1,194 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/gulmarfreight/callkernel"
+	"github.com/gulmarfreight/callkernel/internal/adminapi"
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/certs"
+	"github.com/gulmarfreight/callkernel/internal/directory"
+	"github.com/gulmarfreight/callkernel/internal/inspector"
+)
+
+const readinessTimeout = 2 * time.Second
+
+// process is a Node, or a Kernel from Open with the replicas beside it. It implements adminapi.NodeController.
+type process struct {
+	// Exactly one of node and kernel is set.
+	node   *callkernel.Node
+	kernel *callkernel.Kernel
+
+	name, service, listenAddress string
+	directory                    *callkernel.Directory
+	tls                          *callkernel.TLSConfig
+	logger                       *slog.Logger
+	done                         <-chan struct{}
+
+	// inspectors maps each *callkernel.Kernel that was listed to its *inspector.Inspector, until it stops.
+	inspectors sync.Map
+}
+
+func newNodeProcess(node *callkernel.Node) *process {
+	config := node.Config()
+	return &process{
+		node: node, name: config.Name, service: node.GetStats().Service, listenAddress: config.ListenAddress, directory: config.Directory,
+		tls: config.TLS, logger: cmp.Or(config.Logger, slog.Default()), done: node.Done(),
+	}
+}
+
+func newKernelProcess(k *callkernel.Kernel) *process {
+	config := k.Config()
+	return &process{
+		kernel: k, name: config.Instance, service: k.Instance().Service, listenAddress: config.ListenAddress, directory: config.Directory,
+		tls: config.TLS, logger: cmp.Or(config.Logger, slog.Default()), done: k.Done(),
+	}
+}
+
+// loadCredentials returns nil under Config.Insecure.
+func (p *process) loadCredentials() (*certs.Credentials, error) {
+	if p.tls == nil {
+		return nil, nil
+	}
+	return certs.LoadCredentials(p.tls.CAFile, p.tls.CertFile, p.tls.KeyFile)
+}
+
+// getAdminAddress returns "" if the directory has none.
+func (p *process) getAdminAddress() string {
+	for _, listed := range p.directory.ListInstances() {
+		if listed.Name == p.name {
+			return listed.AdminAddress
+		}
+	}
+	for _, service := range p.directory.ListServices() {
+		if service.Name == p.service && service.AdminPort != 0 {
+			host, _, _ := net.SplitHostPort(p.listenAddress) // Empty for all interfaces.
+			return net.JoinHostPort(host, strconv.Itoa(service.AdminPort))
+		}
+	}
+	return ""
+}
+
+func (p *process) listKernels() []*callkernel.Kernel {
+	if p.node != nil {
+		return p.node.ListKernels()
+	}
+	return []*callkernel.Kernel{p.kernel}
+}
+
+func (p *process) getDeployment() adminapi.Deployment {
+	listNodes := func(context.Context) ([]adminapi.Node, error) { return []adminapi.Node{{Controller: p}}, nil }
+	deployment := adminapi.Deployment{Services: []adminapi.Service{{Name: p.service, ListNodes: listNodes}}}
+	for _, k := range p.listKernels() {
+		reader := p.getInspector(k)
+		deployment.Instances = append(deployment.Instances,
+			adminapi.Target{Name: k.Instance().Name, Service: p.service, Inspector: reader, Controller: controller{k, reader}})
+	}
+	return deployment
+}
+
+func (p *process) getInspector(k *callkernel.Kernel) *inspector.Inspector {
+	stored, isKnown := p.inspectors.LoadOrStore(k, inspector.New(inspector.Options{
+		Path: k.Config().Path, GetStats: k.GetStats, GetDirectory: p.buildSnapshot,
+	}))
+	reader := stored.(*inspector.Inspector)
+	if !isKnown {
+		go func() {
+			<-k.Done()
+			p.inspectors.Delete(k)
+			reader.Close()
+		}()
+	}
+	return reader
+}
+
+func (p *process) buildSnapshot() (*directory.Snapshot, error) {
+	var services []directory.Service
+	for _, service := range p.directory.ListServices() {
+		services = append(services, directory.Service(service))
+	}
+	var instances []directory.Instance
+	for _, instance := range p.directory.ListInstances() {
+		instances = append(instances, directory.Instance(instance))
+	}
+	return directory.NewWithServices(services, instances...)
+}
+
+// checkHealth ignores a node's kernel that has stopped, since the node replaces it.
+func (p *process) checkHealth(context.Context) error {
+	if p.node == nil {
+		return p.kernel.CheckHealth()
+	}
+	for _, k := range p.node.ListKernels() {
+		if err := k.CheckHealth(); errors.Is(err, callkernel.ErrUnresponsive) {
+			return err
+		}
+	}
+	return p.node.Err()
+}
+
+func (p *process) checkReadiness(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, readinessTimeout)
+	defer cancel()
+	if p.node == nil {
+		return checkKernelReadiness(ctx, p.kernel)
+	}
+	for _, k := range p.node.ListKernels() {
+		// The node's other instances still take work while one drains or moves.
+		if err := checkKernelReadiness(ctx, k); err != nil && base.GetCode(err) != base.CodeDraining && k.Err() == nil {
+			return err
+		}
+	}
+	return p.node.Err()
+}
+
+func checkKernelReadiness(ctx context.Context, k *callkernel.Kernel) error {
+	switch stats, err := k.GetStats(ctx); {
+	case err != nil:
+		return err
+	case !stats.Started && stats.Mode != base.ModeWaiting:
+		return &base.Error{Code: "not_started"}
+	case stats.Mode != base.ModeActive && stats.Mode != base.ModeUnconfirmed:
+		// An unconfirmed instance commits, and its calls wait as for any peer that is down. That peer may be
+		// waiting for this one to become ready, as in the ordered start of a StatefulSet.
+		return &base.Error{Code: base.Code(stats.Mode)}
+	case stats.Draining:
+		return &base.Error{Code: base.CodeDraining}
+	}
+	return nil
+}
+
+// GetNodeStats implements adminapi.NodeController.
+func (p *process) GetNodeStats(ctx context.Context) (base.NodeStats, error) {
+	if p.node != nil {
+		return p.node.GetStats(), nil
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	cancel()
+	stats, _ := p.kernel.GetStats(ctx) // Stats.Node is set even if the writer gives no answer.
+	return stats.Node, nil
+}
+
+// ForceInstance implements adminapi.NodeController.
+func (p *process) ForceInstance(ctx context.Context, request adminapi.ForceRequest) (struct{}, error) {
+	if p.node != nil {
+		return struct{}{}, p.node.ForceInstance(ctx, request.Instance)
+	}
+	return struct{}{}, p.kernel.ForceInstance(ctx, request.Instance)
+}
+
+// RecoverInstance implements adminapi.NodeController.
+func (p *process) RecoverInstance(ctx context.Context, request adminapi.RecoverRequest) (base.RecoveryReport, error) {
+	if p.node == nil {
+		return base.RecoveryReport{}, base.Errorf(base.CodeInvalidArgument,
+			"node %s uses Open; stop the process of instance %q, and run 'callkernel recover --database FILE' on its machine", p.name, request.Instance)
+	}
+	return p.node.RecoverInstance(ctx, request.Instance, callkernel.RecoverOptions{Timeout: request.Timeout, Force: request.Force})
+}

@@ -1,0 +1,78 @@
+package main
+
+import (
+	"context"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/gulmarfreight/callkernel/internal/adminapi"
+)
+
+type forceFlags struct{ isDryRun, isConfirmed bool }
+
+// forceResult is the output of the command.
+type forceResult struct {
+	Instance string `json:"instance"`
+	// Node holds the best replica.
+	Node     string             `json:"node"`
+	IsForced bool               `json:"forced"`
+	Replicas []adminapi.Replica `json:"replicas"`
+}
+
+func newForceCommand(c *cli) *cobra.Command {
+	var flags forceFlags
+	command := &cobra.Command{
+		Use:   "force INSTANCE",
+		Short: "Continue an instance whose majority is lost for good from its best remaining replica",
+		Long: `Continue an instance whose majority is lost for good from its best remaining replica. Commits that only the
+lost replicas had are lost, so first start every node that can still start. The instance runs again by itself if
+every peer confirms that it lacks no commit. Otherwise it is fenced until "callkernel recover".`,
+		Args:              cobra.ExactArgs(1),
+		ValidArgsFunction: c.completeInstanceName,
+		RunE:              c.runChange(flags.forceInstance),
+	}
+	command.Flags().BoolVar(&flags.isDryRun, "dry-run", false, "print the replicas and the best one, and change nothing")
+	command.Flags().BoolVar(&flags.isConfirmed, "yes", false, "confirm that the other replicas are lost")
+	return command
+}
+
+func (f *forceFlags) forceInstance(ctx context.Context, s *session, args []string) error {
+	name := args[0]
+	if !f.isDryRun && !f.isConfirmed {
+		return newExitError(exitUsage, "forcing %s cannot be undone; pass --dry-run to list its replicas, or --yes", name)
+	}
+	if s.address != "" {
+		return newExitError(exitUsage, "force compares the replicas on all nodes, so it needs --directory instead of --address")
+	}
+	replicas, nodes, err := s.findReplicas(ctx, name)
+	if err != nil {
+		return err
+	}
+	if index := slices.IndexFunc(replicas, func(replica adminapi.Replica) bool { return replica.Leader != "" }); index >= 0 {
+		return newExitError(exitFailure, "instance %s has the leader %s, so it has not lost its majority", name, replicas[index].Leader)
+	}
+	best := replicas[0]
+	if !best.HasData {
+		return newExitError(exitFailure, "no node that answers has data of instance %s; restore a backup and run 'callkernel recover'", name)
+	}
+	for _, node := range nodes {
+		if node.Error != nil {
+			s.printNotice("Node %s is taken for lost: %v", node.Node, node.Error)
+		}
+	}
+	if !f.isDryRun {
+		if _, err := best.Controller.ForceInstance(ctx, adminapi.ForceRequest{Instance: name}); err != nil {
+			return err
+		}
+	}
+	return s.printResult(forceResult{name, best.Node, !f.isDryRun, replicas}, func(p *printer) {
+		printReplicas(p, map[string][]adminapi.Replica{name: replicas})
+		p.printLine("")
+		if f.isDryRun {
+			p.printLine("This was a dry run. The best replica is on %s.", best.Node)
+		} else {
+			p.printLine("%s continues from the replica on %s. If 'callkernel status' shows it fenced, run 'callkernel recover %[1]s'.", name, best.Node)
+		}
+	})
+}
