@@ -27,6 +27,7 @@ type walWriter struct {
 	writeBuffer
 	layer     *WriteLayer
 	pageBytes int
+	readAhead readAhead
 	// pageNumbers is indexed by frame. It is valid for the frames that this connection has written.
 	pageNumbers []uint32
 	// firstOffset is that of the transaction's first frame, or 0 until SQLite has written one.
@@ -68,6 +69,9 @@ func (w *walWriter) WriteAt(data []byte, offset int64) (int, error) {
 
 // ReadAt shows SQLite the commit's header while the file lacks it.
 func (w *walWriter) ReadAt(data []byte, offset int64) (int, error) {
+	if w.layer.database.isInCheckpoint {
+		return w.readAhead.readAt(&w.writeBuffer, data, offset)
+	}
 	length, err := w.writeBuffer.ReadAt(data, offset)
 	if offset == w.commitOffset && offset != 0 {
 		copy(data, w.commit[:])

@@ -60,6 +60,7 @@ func (l *WriteLayer) WrapWAL(base.File) (base.File, error) {
 
 // BeginCheckpoint precedes a checkpoint's writes. Only a complete checkpoint ends with a sync.
 func (l *WriteLayer) BeginCheckpoint(isComplete bool) {
+	l.wal.readAhead.reset()
 	l.database.discard() // What a failed checkpoint has left is copied again.
 	l.database.isInCheckpoint, l.database.canBuffer = true, isComplete
 }
