@@ -16,6 +16,8 @@ const (
 	CodeDraining            = base.CodeDraining
 	CodeBacklogFull         = base.CodeBacklogFull
 	CodeIdempotencyConflict = base.CodeIdempotencyConflict
+	CodeCallFinished        = base.CodeCallFinished
+	CodeTooManySignals      = base.CodeTooManySignals
 	CodeDeadlock            = base.CodeDeadlock
 	CodeCancelled           = base.CodeCancelled
 	CodeDeadlineExceeded    = base.CodeDeadlineExceeded
@@ -72,6 +74,10 @@ var (
 	ErrBacklogFull = NewError(CodeBacklogFull, "")
 	// ErrIdempotencyConflict means that the idempotency key was used with another request.
 	ErrIdempotencyConflict = NewError(CodeIdempotencyConflict, "")
+	// ErrCallFinished means that a signal was not sent, because its call has a final state.
+	ErrCallFinished = NewError(CodeCallFinished, "")
+	// ErrTooManySignals means that the call has already been sent 10,000 signals.
+	ErrTooManySignals = NewError(CodeTooManySignals, "")
 	// ErrDeadlock means that a call failed to end a cycle of waits for ordering keys.
 	ErrDeadlock = NewError(CodeDeadlock, "")
 	// ErrCancelled means that a cancel stopped the call.

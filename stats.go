@@ -34,8 +34,22 @@ const ModeWaiting = base.ModeWaiting
 //	Storage        StorageStats
 //	Methods        []MethodStats
 //	Peers          []PeerStats
+//	Schedules      []ScheduleStats   // the schedules that the instance declares, by name
 //	Node           NodeStats
 type Stats = base.Stats
+
+// ScheduleStats describes one declared schedule. Its fields are:
+//
+//	Name       string
+//	Cron       string
+//	TimeZone   string
+//	Method     string
+//	Owner      string    // the instance that fires the ticks according to this instance's directory
+//	IsFiring   bool      // this instance fires them now; the remaining fields are set only then
+//	LastTickAt time.Time // the latest tick that this instance has fired, or zero
+//	LastCall   CallID    // the call of that tick
+//	NextTickAt time.Time
+type ScheduleStats = base.ScheduleStats
 
 // NodeStats describes a node and the replicas that it holds. Its fields are:
 //

@@ -22,6 +22,8 @@ const (
 	CodeDraining            Code = "draining"
 	CodeBacklogFull         Code = "backlog_full"
 	CodeIdempotencyConflict Code = "idempotency_conflict"
+	CodeCallFinished        Code = "call_finished"
+	CodeTooManySignals      Code = "too_many_signals"
 	CodeDeadlock            Code = "deadlock"
 	CodeCancelled           Code = "cancelled"
 	CodeDeadlineExceeded    Code = "deadline_exceeded"

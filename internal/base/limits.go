@@ -18,6 +18,11 @@ const (
 	// and the sum of their payloads. All of them are in memory until the commit.
 	MaxTransactionCalls = 100_000
 	MaxTransactionBytes = 256 << 20
+	// MaxSignalBytes bounds the payload of a signal, and MaxCallSignals the signals of one call.
+	MaxSignalBytes = 64 << 10
+	MaxCallSignals = 10_000
+	// MaxSchedules bounds the schedules that one instance declares.
+	MaxSchedules = 256
 	// MaxFrameBytes bounds one frame.
 	MaxFrameBytes = PayloadBytesCeiling + 1<<20
 )

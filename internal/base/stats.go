@@ -34,7 +34,9 @@ type Stats struct {
 	Storage StorageStats      `json:"storage"`
 	Methods []MethodStats     `json:"methods"`
 	Peers   []PeerStats       `json:"peers"`
-	Node    NodeStats         `json:"node"`
+	// Schedules lists the schedules that the instance declares, by name.
+	Schedules []ScheduleStats `json:"schedules,omitempty"`
+	Node      NodeStats       `json:"node"`
 }
 
 // StorageStats describes an instance's database.

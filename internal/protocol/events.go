@@ -31,6 +31,14 @@ const (
 	eventCancelAfterDisable
 	eventDeadlineReached
 	eventKeyResubmitted
+	eventSignalSent
+	eventSignalResent
+	eventSignalReceived
+	eventSignalConsumed
+	eventWaitTimedOut
+	eventTickFired
+	eventTickMissed
+	eventTickOverlapped
 	eventOrderingCycleBroken
 	eventDrainDependencyBound
 	eventHandlerRetried
@@ -82,6 +90,14 @@ var eventNames = [eventCount]string{
 	eventCancelAfterDisable:   "cancel_after_disable",
 	eventDeadlineReached:      "deadline_reached",
 	eventKeyResubmitted:       "key_resubmitted",
+	eventSignalSent:           "signal_sent",
+	eventSignalResent:         "signal_resent",
+	eventSignalReceived:       "signal_received",
+	eventSignalConsumed:       "signal_consumed",
+	eventWaitTimedOut:         "wait_timed_out",
+	eventTickFired:            "tick_fired",
+	eventTickMissed:           "tick_missed",
+	eventTickOverlapped:       "tick_overlapped",
 	eventOrderingCycleBroken:  "ordering_cycle_broken",
 	eventDrainDependencyBound: "drain_dependency_bound",
 	eventHandlerRetried:       "handler_retried",

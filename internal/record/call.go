@@ -83,6 +83,9 @@ type CallRecord struct {
 	Attempt    int
 	Progress   string
 
+	// SignalCount is the number of the latest signal. AckedSignalCount is how many the bound callee has committed.
+	SignalCount, AckedSignalCount uint64
+
 	// CancelCount is the number of the latest cancel request.
 	CancelCount uint64
 	// CancelRanges holds the tokens of the requests, by ascending number.

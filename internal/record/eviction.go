@@ -8,7 +8,7 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/wire"
 )
 
-// Never is the due time of an evicted call without a deadline.
+// Never is the due time of an evicted record without a deadline or timeout.
 const Never base.WallTime = math.MaxInt64
 
 // EvictionKey identifies an evicted call or run by its channel.
@@ -27,9 +27,9 @@ type Eviction struct {
 	DueAt base.WallTime
 }
 
-// GetEviction returns the entry of the run, which must sleep.
+// GetEviction returns the entry of the run, which must sleep or wait.
 func (r *RunRecord) GetEviction() Eviction {
-	eviction := Eviction{EvictionKey{Channel: r.Channel, Sequence: r.Sequence}, r.ID, r.Execution.WakeAt}
+	eviction := Eviction{EvictionKey{Channel: r.Channel, Sequence: r.Sequence}, r.ID, cmp.Or(r.Execution.WakeAt, Never)}
 	if !r.CancelDisabled {
 		eviction.DueAt = base.PickEarliest(eviction.DueAt, r.ExpiresAt)
 	}
@@ -47,6 +47,8 @@ type Evictor interface {
 	RemoveEviction(eviction Eviction, method base.MethodName)
 	// FindEviction returns the id of the record with key, or 0.
 	FindEviction(key EvictionKey) base.RecordID
+	// FindFirstEviction returns the lowest id of an evicted record that is at least first, or 0.
+	FindFirstEviction(first base.RecordID) base.RecordID
 	// ListEvictions returns the first limit entries by their due time, up to lastDueTime.
 	ListEvictions(lastDueTime base.WallTime, limit int) []Eviction
 	// LoadRun returns the run that an entry refers to. A missing run is a failure.

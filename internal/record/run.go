@@ -54,8 +54,12 @@ type RunRecord struct {
 	HadChildren bool
 	// AwaitsOutcome says that an abandoned run has work to undo if its call turns out failed or cancelled.
 	AwaitsOutcome bool
-	// IsEvicted says that the run sleeps on disk, where an Evictor finds it.
+	// IsEvicted says that the run waits on disk, where an Evictor finds it.
 	IsEvicted bool
+	// SignalCount is the number of the latest signal that has arrived.
+	SignalCount uint64
+	// Wait is nil unless the handler waits for children or signals.
+	Wait *RunWait
 	// Execution belongs to the handler while the run is open, and then to the abort hook.
 	Execution Execution
 }

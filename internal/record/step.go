@@ -17,6 +17,8 @@ const (
 	SleepStep StepKind = "sleep"
 	// ChildStep belongs to CallChild. Its value is the text of the child's id.
 	ChildStep StepKind = "child"
+	// SelectStep belongs to Select. Its value is an encoded Selection.
+	SelectStep StepKind = "select"
 	// ChangeStep holds the answer of Predates.
 	ChangeStep StepKind = "change"
 	// ErrorStep holds the errors that an operation returned to the handler.

@@ -33,6 +33,7 @@ type Storage interface {
 	SaveStep(run base.RecordID, step Step)
 	DeleteSteps(run base.RecordID)
 	Evictor
+	SignalStorage
 
 	LoadKey(key string) (KeyRecord, bool)
 	SaveKey(key string, record KeyRecord, now base.WallTime)

@@ -45,6 +45,11 @@ func (s *Store) FindEviction(key record.EvictionKey) base.RecordID {
 	return base.RecordID(s.queryInt(query, int64(key.Channel), getEvictedKind(key), int64(key.Sequence)))
 }
 
+// FindFirstEviction implements record.Evictor.
+func (s *Store) FindFirstEviction(first base.RecordID) base.RecordID {
+	return base.RecordID(s.queryInt(`SELECT id FROM callkernel_evicted WHERE id >= ? ORDER BY id LIMIT 1`, int64(first)))
+}
+
 // ListEvictions implements record.Evictor.
 func (s *Store) ListEvictions(lastDueTime base.WallTime, limit int) (evictions []record.Eviction) {
 	// The addition keeps SQLite from preparing the statement again for each value of the limit.

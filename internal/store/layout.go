@@ -6,6 +6,7 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/binenc"
 	"github.com/gulmarfreight/callkernel/internal/record"
+	"github.com/gulmarfreight/callkernel/internal/wire"
 )
 
 // Each function here both encodes and decodes a body column. Changing one needs a new
@@ -67,7 +68,11 @@ func codeMeta(c *binenc.Coder, meta *record.Meta) {
 	c.Bool(&meta.Confirmed)
 	binenc.String(c, &meta.Fence)
 	hasDrainStart := meta.DrainStartedAfter != 0
-	c.Flags(&meta.Draining, &hasDrainStart, &meta.Shards.IsTracked)
+	hasSchedules := len(meta.Schedules.Records) > 0 || meta.Schedules.LostThrough != 0
+	c.Flags(&meta.Draining, &hasDrainStart, &meta.Shards.IsTracked, &hasSchedules)
+	if hasSchedules {
+		codeSchedules(c, &meta.Schedules)
+	}
 	if hasDrainStart {
 		binenc.Uint(c, &meta.DrainStartedAfter)
 	}
@@ -86,6 +91,15 @@ func codeMeta(c *binenc.Coder, meta *record.Meta) {
 		binenc.Int(c, &meta.SchemaVersion)
 		binenc.Int(c, &meta.CrashTakeovers)
 	}
+}
+
+func codeSchedules(c *binenc.Coder, state *record.ScheduleState) {
+	binenc.Int(c, &state.LostThrough)
+	binenc.Slice(c, &state.Records, func(c *binenc.Coder, schedule *record.ScheduleRecord) {
+		wire.CodeScheduleCursor(c, &schedule.ScheduleCursor)
+		binenc.Int(c, &schedule.LastTickAt)
+		c.CallID(&schedule.LastCall)
+	})
 }
 
 func codePack(c *binenc.Coder, records *[]storedRecord) { binenc.Slice(c, records, codePackedRecord) }
@@ -184,7 +198,12 @@ func codeCallThroughRequest(c *binenc.Coder, call *record.CallRecord) {
 	c.Bool(&call.ResultPending)
 	c.Bool(&call.CompensatePending)
 	hasRisk := call.Risk != record.NoRisk
-	c.Flags(&call.Inherited, &hasRisk, &call.IsEvicted)
+	hasSignals := call.SignalCount != 0
+	c.Flags(&call.Inherited, &hasRisk, &call.IsEvicted, &hasSignals)
+	if hasSignals {
+		binenc.Uint(c, &call.SignalCount)
+		binenc.Uint(c, &call.AckedSignalCount)
+	}
 	if hasRisk {
 		binenc.Uint(c, &call.Risk)
 	}
@@ -248,8 +267,12 @@ func codeRun(c *binenc.Coder, run *record.RunRecord) {
 	c.Bool(&run.HasSteps)
 	c.Bool(&run.AbortPending)
 	c.Bool(&run.Inherited)
-	hasExpiry := run.ExpiresAt != 0
-	c.Flags(&run.Abandoned, &run.HadChildren, &run.HasShard, &run.IsCompensation, &run.IsEvicted, &hasExpiry, &run.AwaitsOutcome)
+	hasExpiry, hasSignalFields := run.ExpiresAt != 0, run.SignalCount != 0 || run.Wait != nil
+	c.Flags(&run.Abandoned, &run.HadChildren, &run.HasShard, &run.IsCompensation, &run.IsEvicted, &hasExpiry, &run.AwaitsOutcome, &hasSignalFields)
+	if hasSignalFields {
+		binenc.Uint(c, &run.SignalCount)
+		codeRunWait(c, &run.Wait)
+	}
 	if hasExpiry {
 		binenc.Int(c, &run.ExpiresAt)
 	}
@@ -259,6 +282,17 @@ func codeRun(c *binenc.Coder, run *record.RunRecord) {
 	codeExecution(c, &run.Execution)
 	codePayload(c, &run.Request)
 	codePayload(c, &run.Response)
+}
+
+func codeRunWait(c *binenc.Coder, pointer **record.RunWait) {
+	if !codePresence(c, *pointer != nil) {
+		return
+	}
+	if c.IsDecoding() {
+		*pointer = &record.RunWait{}
+	}
+	binenc.Slice(c, &(*pointer).Children, binenc.Uint)
+	binenc.Slice(c, &(*pointer).Signals, binenc.String)
 }
 
 func codeExecution(c *binenc.Coder, execution *record.Execution) {

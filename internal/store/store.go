@@ -106,7 +106,7 @@ func (s *Store) ensureSchema(identity Identity) (record.Meta, error) {
 	case !found:
 		meta = record.Meta{Instance: identity.Instance, Incarnation: identity.Incarnation, FileIdentity: identity.FileIdentity}
 		meta.Shards.IsTracked = true
-		s.exec(schema + removalSchema + keyLogSchema + runsSchema)
+		s.exec(schema + removalSchema + keyLogSchema + runsSchema + signalsSchema)
 		s.exec(`INSERT INTO callkernel_meta (id, version, body) VALUES (1, ?, ?)`, int64(FormatVersion), encodeBody(nil, &meta, codeMeta))
 	default:
 		s.migrateFormat()

@@ -25,13 +25,19 @@ func AppendMessage(buffer []byte, message Message) []byte {
 	return encoder.Buffer()
 }
 
-// GetPayloadBytes returns the total length of the requests and responses that message carries.
+// GetPayloadBytes returns the total length of the requests, responses and signals that message carries.
 func GetPayloadBytes(message Message) int {
 	switch typed := message.(type) {
 	case *Call:
 		return len(typed.Request)
 	case *Status:
 		return len(typed.Response)
+	case *SignalBatch:
+		payloadBytes := 0
+		for _, signal := range typed.Signals {
+			payloadBytes += len(signal.Payload)
+		}
+		return payloadBytes
 	case *LateResult:
 		return len(typed.Status.Response)
 	case *RecordPage:

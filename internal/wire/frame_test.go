@@ -72,6 +72,9 @@ func newSampleFrame() Frame {
 			&Demand{Method: method, Turn: 11, Calls: 500_000, RequestBytes: 256, HasSpareCredit: true},
 			&OutcomeQuery{Calls: []RetainedCall{{ChannelTag: 3, Sequence: 12, CallID: id, Method: method, State: base.StateInDoubt, RunID: 42}}},
 			&OutcomeReport{Calls: []RetainedCall{{ChannelTag: 3, Sequence: 12, CallID: id, Method: method, State: base.StateFailed, RunID: 42}}},
+			&SignalBatch{Sequence: 17, After: 2, Signals: []Signal{{Name: "ok", Payload: []byte("1")}}},
+			&SignalAck{Sequence: 17, Count: 3},
+			&Drain{IsRemoval: true, Schedules: []ScheduleCursor{{Name: "n", Fingerprint: 5, Through: 6}}},
 		},
 	}
 }

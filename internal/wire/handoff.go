@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"cmp"
+
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/binenc"
 	"github.com/gulmarfreight/callkernel/internal/directory"
@@ -34,6 +36,8 @@ type ShardReport struct {
 	Held directory.ShardSet
 	// Instances lists the instances of that service that the sender has met, and that were neither drained nor retired.
 	Instances []string
+	// Schedules has the cursors of that service, if the sender belongs to it.
+	Schedules []ScheduleCursor
 }
 
 func (*ShardQuery) getKind() messageKind  { return kindShardQuery }
@@ -48,6 +52,7 @@ func (m *ShardReport) codeFields(c binenc.Coder) binenc.Coder {
 	binenc.Fixed64(&c, &m.Nonce)
 	c.Array(m.Held[:])
 	binenc.Slice(&c, &m.Instances, binenc.String)
+	binenc.Slice(&c, &m.Schedules, CodeScheduleCursor)
 	return c
 }
 
@@ -59,5 +64,5 @@ func (m *ShardReport) validateFields() error {
 	for index := 0; index < len(m.Instances) && err == nil; index++ {
 		err = checkInstanceName("Instances", m.Instances[index])
 	}
-	return err
+	return cmp.Or(err, checkScheduleCursors(m.Schedules))
 }

@@ -128,6 +128,10 @@ func newInfrequentMessage(kind messageKind) Message {
 		return new(OutcomeQuery)
 	case kindOutcomeReport:
 		return new(OutcomeReport)
+	case kindSignalBatch:
+		return new(SignalBatch)
+	case kindSignalAck:
+		return new(SignalAck)
 	case kindShardQuery:
 		return new(ShardQuery)
 	case kindShardReport:
@@ -284,6 +288,11 @@ func (m *ReportAck) codeFields(c binenc.Coder) binenc.Coder {
 	return c
 }
 
-func (*Drain) codeFields(c binenc.Coder) binenc.Coder { return c }
+func (m *Drain) codeFields(c binenc.Coder) binenc.Coder {
+	if m.IsRemoval {
+		binenc.Slice(&c, &m.Schedules, CodeScheduleCursor)
+	}
+	return c
+}
 
 func (*DrainAck) codeFields(c binenc.Coder) binenc.Coder { return c }

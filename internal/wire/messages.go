@@ -209,6 +209,8 @@ type ReportAck struct {
 type Drain struct {
 	// IsRemoval says that the sender is drained for its removal, holds no shard, and waits for a DrainAck.
 	IsRemoval bool
+	// Schedules has the cursors of a removal, for a peer of the same service.
+	Schedules []ScheduleCursor
 }
 
 // DrainAck answers a Drain once the sender has no call or run open with the draining instance.

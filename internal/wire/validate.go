@@ -154,6 +154,6 @@ func (*Report) validateFields() error { return nil }
 
 func (m *ReportAck) validateFields() error { return checkRange("Commit", m.Commit, 0, maxCounter) }
 
-func (*Drain) validateFields() error { return nil }
+func (m *Drain) validateFields() error { return checkScheduleCursors(m.Schedules) }
 
 func (*DrainAck) validateFields() error { return nil }
