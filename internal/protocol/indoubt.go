@@ -59,7 +59,8 @@ func checkRisk(stored *record.CallRecord, state base.State) error {
 	if reason == "" {
 		return nil
 	}
-	return base.Errorf(base.CodeInvalidArgument, "call %s is not resolved as %s, because %s; --force (Resolution.Force) overrides this", stored.ID, state, reason)
+	return base.Errorf(base.CodeInvalidArgument,
+		"call %s is not resolved as %s, because %s; --force (Resolution.Force) overrides this", stored.ID, state, reason)
 }
 
 // Resolution is an operator's decision on a call in doubt. The root package documents the fields.

@@ -3,9 +3,11 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/database"
+	"github.com/gulmarfreight/callkernel/internal/record"
 	"github.com/gulmarfreight/callkernel/internal/testing/checker"
 	"github.com/gulmarfreight/callkernel/internal/testing/workload"
 )
@@ -20,15 +22,14 @@ func (o *operator) resolveCalls() error {
 			if err != nil {
 				return err
 			}
+			hasHookToCome = hasHookToCome || hasInheritedHook(&state)
 			for _, call := range state.Calls {
-				hasHookToCome = hasHookToCome || call.Inherited && call.HasPendingHook()
 				if call.State == base.StateInDoubt {
 					ids, callers[call.ID], resolutions[call.ID] = append(ids, call.ID), member, 0
 				}
 			}
 			for _, run := range state.Runs {
 				hasRun[run.CallID] = hasRun[run.CallID] || !run.Abandoned
-				hasHookToCome = hasHookToCome || run.Abandoned && !run.IsClosed()
 			}
 		}
 		o.history.Replay(resolutions)
@@ -47,6 +48,12 @@ func (o *operator) resolveCalls() error {
 		}
 		return err
 	})
+}
+
+// hasInheritedHook reports whether a hook of state is still to run, whose calls would start in doubt.
+func hasInheritedHook(state *record.Snapshot) bool {
+	return slices.ContainsFunc(state.Calls, func(call record.CallRecord) bool { return call.Inherited && call.HasPendingHook() }) ||
+		slices.ContainsFunc(state.Runs, func(run record.RunRecord) bool { return run.Abandoned && !run.IsClosed() })
 }
 
 func (o *operator) resolveCall(caller *node, id base.CallID, state base.State) error {
