@@ -53,9 +53,13 @@ func (g *group) needsSync() bool {
 	return g.HasData && !g.isRemoved && g.Durable.Index < g.checkpointIndex
 }
 
-// getTrimLimit returns the entry up to which this replica does not need its memory log. A sole voter can get no
-// snapshot, so it keeps what it must replay after a failed sync.
-func (g *group) getTrimLimit() uint64 {
+// trimLog discards the entries up to index that the database has synced. The later ones repair it after an I/O error,
+// and complete a snapshot, which a Writer's holder cannot advance while it waits for the snapshot's receiver.
+func (g *group) trimLog(index uint64) { g.log.trim(min(index, g.writtenIndex, g.Durable.Index)) }
+
+// getEvictionLimit returns the entry up to which the memory log can be discarded at the price of a snapshot, which
+// a sole voter cannot get.
+func (g *group) getEvictionLimit() uint64 {
 	if g.Configuration.isSoleVoter(g.node.options.Name) {
 		return max(g.log.base.Index, min(g.writtenIndex, g.Durable.Index))
 	}

@@ -149,7 +149,7 @@ func (l *leadership) tick() {
 	l.previousCommitIndex = l.commitIndex
 	l.sendHeartbeats()
 	l.refreshWrittenIndex()
-	l.log.trim(min(l.getTrimIndex(), l.getTrimLimit()))
+	l.trimLog(l.getTrimIndex())
 	l.writer.resume()
 }
 

@@ -218,7 +218,7 @@ func (n *Node) tick() {
 // limitRetainedEntries halves the largest memory logs until they fit Limits.RetainedBytes. A follower that needed
 // those entries gets a snapshot.
 func (n *Node) limitRetainedEntries() {
-	countBytes := func(g *group) int { return g.log.countBytes(g.log.base.Index, g.getTrimLimit()) }
+	countBytes := func(g *group) int { return g.log.countBytes(g.log.base.Index, g.getEvictionLimit()) }
 	for {
 		totalBytes := 0
 		for _, g := range n.groups {
@@ -228,7 +228,7 @@ func (n *Node) limitRetainedEntries() {
 			return
 		}
 		largest := slices.MaxFunc(n.groups, func(a, b *group) int { return cmp.Compare(countBytes(a), countBytes(b)) })
-		largest.log.trim((largest.log.base.Index + largest.getTrimLimit() + 1) / 2)
+		largest.log.trim((largest.log.base.Index + largest.getEvictionLimit() + 1) / 2)
 	}
 }
 

@@ -115,7 +115,7 @@ func (g *group) handleLeaderMessage(p *peer, m *raftpb.Message, extension heartb
 		g.writer.end(errSuperseded)
 	}
 	if extension.IsPeriodic {
-		g.log.trim(min(extension.TrimIndex, g.getTrimLimit()))
+		g.trimLog(extension.TrimIndex)
 		g.sendReport()
 	}
 }

@@ -239,12 +239,14 @@ func (r *run) checkReplicasAreEqual() error {
 func (r *run) checkBounds() error {
 	r.Sleep(2 * time.Second)
 	for _, h := range r.hosts {
-		if retainedBytes := h.process.node.GetCounters().RetainedBytes; retainedBytes > uint64(len(r.instances))*3*maxContentBytes {
-			return fmt.Errorf("%s retains %d bytes of entries, although every follower has them", h.name, retainedBytes)
-		}
 		files := h.disk.TakeSnapshot()
-		if logBytes := len(files["log-0"]) + len(files["log-1"]); logBytes > 8<<20 {
+		logBytes := len(files["log-0"]) + len(files["log-1"])
+		if logBytes > 8<<20 {
 			return fmt.Errorf("the log of %s has %d bytes", h.name, logBytes)
+		}
+		// Every follower has all entries now, so only those since the databases' last sync remain.
+		if retainedBytes := h.process.node.GetCounters().RetainedBytes; retainedBytes > 4*uint64(logBytes) {
+			return fmt.Errorf("%s retains %d bytes of entries for a log of %d bytes", h.name, retainedBytes, logBytes)
 		}
 	}
 	return nil
