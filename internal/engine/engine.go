@@ -79,6 +79,8 @@ type Engine struct {
 	machine *protocol.Machine
 	store   *store.Store
 	draft   protocol.Draft
+	// mustResumeStart says that the predecessor was started, and this engine is not yet.
+	mustResumeStart bool
 	// alarm wakes the writer at alarmAt.
 	alarm   base.Alarm
 	alarmAt time.Duration

@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -51,13 +50,25 @@ func (e *Engine) inheritRegistrations(predecessor *Engine) {
 	predecessor.mutex.Lock()
 	defer predecessor.mutex.Unlock()
 	e.registrations, e.startCalled, e.isStartInherited = predecessor.registrations, predecessor.startCalled, predecessor.startCalled
-	if e.startCalled {
-		e.scheduler.Go(func() {
-			if err := cmp.Or(e.WaitVerified(context.Background()), e.startMachine(context.Background())); err != nil {
-				e.Abort(err)
-			}
-		})
+	e.mustResumeStart = e.startCalled
+}
+
+// resumeStart precedes the first step that accepts the application's operations. One of those could otherwise finish a
+// call whose hook is not registered yet.
+func (e *Engine) resumeStart() {
+	if !e.mustResumeStart || checkVerified(e.machine) != nil {
+		return
 	}
+	e.mustResumeStart = false
+	if e.stop(e.applyRegistrations()); e.stopCause == nil {
+		e.startHandlers(e.machine)
+		e.stop(e.endTransaction())
+	}
+}
+
+func (e *Engine) startHandlers(machine *protocol.Machine) {
+	machine.RaiseSchemaVersion(e.options.SchemaVersion)
+	machine.Start()
 }
 
 func (e *Engine) startMachine(ctx context.Context) error {
@@ -68,8 +79,7 @@ func (e *Engine) startMachine(ctx context.Context) error {
 		return err
 	}
 	return e.Apply(ctx, func(machine *protocol.Machine) error {
-		machine.RaiseSchemaVersion(e.options.SchemaVersion)
-		machine.Start()
+		e.startHandlers(machine)
 		return nil
 	})
 }

@@ -298,6 +298,9 @@ func (g *group) invalidateDatabase() {
 func (g *group) installDatabase(opened Database, at position, version Version, recoveryTarget position) {
 	g.stopRaft()
 	if !g.log.contains(at) {
+		if at.Index < g.commitIndex { // The leader sends the later entries again.
+			g.Floor = pickLatest(g.Floor, g.log.getLast())
+		}
 		g.log, g.commitIndex, g.changeIndex = memoryLog{base: at}, at.Index, at.Index
 	}
 	g.commitWithoutRaft(at.Index)

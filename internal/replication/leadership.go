@@ -273,7 +273,7 @@ func (l *leadership) startStream(f *follower) {
 	if f.wasSentSnapshot && !f.report.HasData {
 		l.verifyAt = min(l.verifyAt, n.clock) // The follower may have refused a copy of a damaged database.
 	}
-	f.stream = &stream{id: n.drawID(), sentIndex: l.log.base.Index, progressAt: n.clock}
+	f.stream = &stream{id: n.drawID(), sentIndex: l.log.base.Index, preferredIndex: min(f.report.Last.Index, l.changeIndex), progressAt: n.clock}
 	f.retryStreamAt, f.wasSentSnapshot = n.clock+n.limits.ElectionTimeout, true
 	l.logEvent("snapshot is being sent", "peer", f.peer.name)
 	l.wakeDatabaseTask()

@@ -23,8 +23,10 @@ type stream struct {
 	sentCount, writtenCount uint64
 	// sentIndex is the latest entry that the sent pieces reflect. The leader retains the later ones.
 	sentIndex uint64
-	offset    int64
-	isSent    bool
+	// preferredIndex is the entry from which a snapshot lets the receiver keep its log.
+	preferredIndex uint64
+	offset         int64
+	isSent         bool
 	// progressAt and nextPieceAt are on Node.clock.
 	progressAt, nextPieceAt time.Duration
 }
@@ -65,9 +67,9 @@ func (g *group) sendSnapshotPiece() error {
 		return err
 	}
 	switch {
-	case s.sentCount == 0 && version.Index < g.log.base.Index:
+	case s.sentCount == 0 && version.Index < max(g.log.base.Index, s.preferredIndex):
 		database.RequestCheckpoint()
-		s.nextPieceAt, s.progressAt = n.clock+1, n.clock
+		s.nextPieceAt, s.progressAt, s.preferredIndex = n.clock+1, n.clock, 0
 		return nil
 	case s.sentCount == 0:
 		s.sentIndex = version.Index
@@ -191,15 +193,9 @@ func (i *installation) writePiece(writer SnapshotWriter, piece *snapshotPiece) e
 	return writer.Sync()
 }
 
-// canInstall reports whether a snapshot at the given entry helps, and loses no committed entry.
+// canInstall reports whether the replica needs a snapshot at the given entry.
 func (g *group) canInstall(at position) bool {
-	if g.raft == nil || g.leadership != nil {
-		return false
-	}
-	if g.log.contains(at) {
-		return !g.HasData
-	}
-	return at.Index > g.commitIndex
+	return g.raft != nil && g.leadership == nil && (!g.HasData || at.Index > g.commitIndex && !g.log.contains(at))
 }
 
 func (g *group) installSnapshot(piece *snapshotPiece) error {

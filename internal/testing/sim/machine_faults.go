@@ -8,7 +8,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/testing/netfault"
 	"github.com/gulmarfreight/callkernel/internal/testing/sim/disk"
 	"github.com/gulmarfreight/callkernel/internal/testing/sim/world"
@@ -28,11 +27,7 @@ func (r *replicatedService) loseMachine() error {
 	if err := world.DrawElement(r.Random(), machineFaults...)(r, world.DrawElement(r.Random(), r.members...)); err != nil {
 		return err
 	}
-	err := r.waitForCopies()
-	for _, member := range r.members {
-		member.AllowExit()
-	}
-	return err
+	return r.waitForCopies()
 }
 
 func (r *replicatedService) announceLoss(target *node, name string) {
@@ -140,9 +135,6 @@ func (r *replicatedService) cloneMachine(target *node) error {
 	err := r.runLoad()
 	r.announceLoss(target, "machine_cloned")
 	r.watchRollback(target)
-	// Whichever process is superseded stops, since its database lacks the commits of the other.
-	clone.AllowExit(base.CodeMoved)
-	target.AllowExit(base.CodeMoved)
 	clone.Start()
 	if r.Random().IntN(2) == 0 {
 		r.replaceDisk(target, target.Disk.TakeSnapshot())
@@ -171,7 +163,6 @@ func (r *replicatedService) damageMachine(target *node) error {
 	if strings.Contains(name, "/log-") {
 		r.watchForDoubleFault(target)
 	}
-	target.AllowExit(base.CodeMoved, base.CodeCorrupt)
 	r.replaceDisk(target, files)
 	// The damage stays latent until a verification has read it.
 	err = cmp.Or(err, r.waitForCopies())
@@ -185,7 +176,8 @@ func (r *replicatedService) loseMajority(*node) error {
 	if len(r.members) > r.Services[0].Replicas {
 		return nil
 	}
-	if err := r.runLoad(); err != nil {
+	// A voter that is left with only one other has every commit, and rightly continues.
+	if err := r.runLoad(); err != nil || r.checkCopies() != nil {
 		return err
 	}
 	lost := slices.Clone(r.members)

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -28,6 +29,10 @@ var lostMachinesScenario = Scenario{
 	},
 }
 
+// errMajorityLost ends a run in which a disk fault has also spoiled the best replica that a double fault has left.
+// The instance waits, and continuing it would be the recovery of lostDisksScenario.
+var errMajorityLost = errors.New("a majority of the replicas is lost")
+
 // restorationTimeout is the virtual time in which a service without faults must have all its copies.
 const restorationTimeout = 2 * time.Minute
 
@@ -44,6 +49,15 @@ type replicatedService struct {
 }
 
 func runLostMachinesScenario(s *simulation) error {
+	err := s.loseMachines()
+	if errors.Is(err, errMajorityLost) {
+		s.Counters["machines_left_waiting"]++
+		return nil
+	}
+	return err
+}
+
+func (s *simulation) loseMachines() error {
 	random := s.Random()
 	service, err := s.drawReplicatedService()
 	if err != nil {
@@ -129,7 +143,7 @@ func (r *replicatedService) waitForCopies() error {
 func (r *replicatedService) forceContinuations() error {
 	for _, home := range r.members {
 		var best *node
-		var bestEnd []uint64
+		var bestEnd, latestEnd []uint64
 		hasLeader := false
 		for _, holder := range r.members {
 			replicas, _ := holder.ListReplicas() // The operator sees only the nodes that answer.
@@ -138,20 +152,22 @@ func (r *replicatedService) forceContinuations() error {
 					if hasLeader = hasLeader || replica.Leader != ""; replica.HasData && slices.Compare(end, bestEnd) > 0 {
 						best, bestEnd = holder, end
 					}
+					latestEnd = slices.MaxFunc([][]uint64{latestEnd, end}, slices.Compare)
 				}
 			}
 		}
-		if hasLeader || best == nil {
+		if hasLeader {
 			continue
+		}
+		if best == nil || !slices.Equal(bestEnd, latestEnd) {
+			return errMajorityLost
 		}
 		r.Counters["forced_continuations"]++
 		best.Tracef("an operator continues %s from here", home.Name)
-		home.AllowExit(base.CodeMoved)
 		if process := best.Process; process != nil && process.Kernel != nil {
 			err := process.Kernel.ForceInstance(process.Context(), home.Name)
 			best.Tracef("the continuation has error=%v", err)
 		}
-		r.Sleep(5 * time.Second) // A kernel stops when the lineage of its instance changes.
 	}
 	return nil
 }

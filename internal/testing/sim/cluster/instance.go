@@ -64,8 +64,6 @@ type Instance struct {
 	outageCount int
 	// handleRecoveryReport is set while a recovery is requested.
 	handleRecoveryReport func(callkernel.RecoveryReport)
-	// allowedExitCodes are the errors with which a fault may stop a kernel.
-	allowedExitCodes []base.Code
 }
 
 // AddInstance adds a stopped instance with an empty disk.
@@ -118,9 +116,6 @@ func (i *Instance) Kill() {
 		i.Process.Kill()
 	}
 }
-
-// AllowExit lets kernels stop with codes, which otherwise fail the world. It replaces the codes of an earlier call.
-func (i *Instance) AllowExit(codes ...base.Code) { i.allowedExitCodes = codes }
 
 // BeginOutage prevents restarts until endOutage is called. It does not stop a running process.
 func (i *Instance) BeginOutage() (endOutage func()) {

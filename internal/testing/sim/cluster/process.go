@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"github.com/gulmarfreight/callkernel"
@@ -72,7 +71,7 @@ func (p *Process) runMain() {
 	case !p.IsAlive(): // The error of a killed process has no meaning.
 	case err == nil:
 		instance.Tracef("process exits")
-	case instance.Disk.ErrorCount > diskErrorCount && isDiskError, slices.Contains(instance.allowedExitCodes, code):
+	case instance.Disk.ErrorCount > diskErrorCount && isDiskError:
 		instance.Tracef("process exits: %v", err)
 	case instance.Disk.FlipCount > flipCount && code == base.CodeCorrupt:
 		instance.Cluster.Counters["flipped_bit_detected"]++
