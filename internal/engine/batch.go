@@ -33,6 +33,8 @@ type batchState struct {
 	batchLimits      batchLimits
 	// batchStart is when the work of the current transaction began.
 	batchStart time.Duration
+	// frameCount counts the frames of the current transaction.
+	frameCount int
 	// batchSize counts the inputs and jobs of the latest transaction.
 	batchSize int
 }
@@ -141,7 +143,7 @@ func (e *Engine) finishInputs(inputs []input, err error) {
 
 // applyBatch runs as much of b as the batch limits allow, and stops at the first failure.
 func (e *Engine) applyBatch(b *batch) {
-	e.batchStart = e.scheduler.Now().Monotonic
+	e.batchStart, e.frameCount = e.scheduler.Now().Monotonic, 0
 	deadline := e.startBudget()
 	for e.hasInput(b) && (b.inputCount == 0 || e.hasBudget(deadline)) {
 		if b.inputCount == len(b.inputs) {
@@ -190,13 +192,14 @@ func (e *Engine) applyBatch(b *batch) {
 
 func (e *Engine) getWriterLoad() flowcontrol.WriterLoad {
 	return flowcontrol.WriterLoad{
-		QueueDelay: e.getQueueDelay(e.batchStart), BatchSize: e.batchLimits.getSize(&e.options.Limits), BatchDuration: e.getBatchDuration(),
+		QueueDelay: e.getQueueDelay(e.batchStart), FrameCount: e.frameCount,
+		BatchSize: e.batchLimits.getSize(&e.options.Limits), BatchDuration: e.getBatchDuration(),
 	}
 }
 
-// getQueueDelay returns the age of the oldest queued frame or connection event. It is 0 only if there is none.
+// getQueueDelay returns the age of the oldest queued frame, connection event or operation of an attempt. It is 0 only if there is none.
 func (e *Engine) getQueueDelay(now time.Duration) time.Duration {
-	if oldest := e.queue.getOldestEventTime(); oldest != 0 {
+	if oldest := e.queue.getOldestTime(); oldest != 0 {
 		return max(now-oldest, 1)
 	}
 	return 0

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/deque"
 	"github.com/gulmarfreight/callkernel/internal/wire"
 )
@@ -92,12 +93,16 @@ func (q *inputQueue) followsHello(queued queuedInput) bool {
 	return q.hellos.Len() > 0 && q.hellos.Front() < queued.number
 }
 
-// getOldestEventTime returns when the oldest queued frame or connection event was received, or 0 if there is none.
-func (q *inputQueue) getOldestEventTime() time.Duration {
+// getOldestTime returns when the oldest input of classNetwork or classAttempt was queued, or 0 if there is none. Those
+// are the inputs that admitting fewer calls reduces.
+func (q *inputQueue) getOldestTime() (oldest time.Duration) {
 	if events := &q.classes[classNetwork]; events.Len() > 0 {
-		return getReceiveTime(events.Front().input)
+		oldest = getReceiveTime(events.Front().input)
 	}
-	return 0
+	if operations := &q.classes[classAttempt]; operations.Len() > 0 {
+		oldest = base.PickEarliest(oldest, operations.Front().queuedAt)
+	}
+	return oldest
 }
 
 func (q *inputQueue) popAll() (inputs []input) {

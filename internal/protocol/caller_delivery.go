@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"math/bits"
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
@@ -264,15 +265,22 @@ type pendingAck struct {
 	isUrgent bool
 }
 
-// queueAck lets an ack wait for the next frame to its peer.
+// fullDelayAcks is the number of acks that may wait for the whole of Limits.AckDelay.
+const fullDelayAcks = 8
+
+// queueAck lets an ack wait for the next frame to its peer. The callee keeps each run in memory until then, so the
+// delay halves whenever the number of waiting acks doubles.
 func (m *Machine) queueAck(pending pendingAck) {
 	s := pending.session
 	if !s.isEstablished() {
 		return
 	}
-	if delayedCount := s.outbox.DelayAck(pending.ack); pending.isUrgent || delayedCount >= m.limits.BatchSize {
+	delayedCount := s.outbox.DelayAck(pending.ack)
+	delay := m.limits.AckDelay >> bits.Len(uint(delayedCount/fullDelayAcks))
+	switch {
+	case pending.isUrgent || delayedCount >= m.limits.BatchSize:
 		m.scheduleFlush(s)
-	} else if !s.timer.isArmed() {
-		m.armTimer(&s.timer, m.limits.AckDelay, s)
+	case !s.timer.isArmed() || m.now.Monotonic+delay < s.timer.at:
+		m.armTimer(&s.timer, delay, s)
 	}
 }

@@ -24,7 +24,9 @@ const (
 	// roundDuration. The longer rounds have larger turns, which cost less per call.
 	firstRoundDuration = 2 * time.Second
 	roundDuration      = 8 * time.Second
-	// A turn keeps its reservation for minTurnTimeout, plus the transfer time and twice the caller's last turnaround.
+	// However long a round then takes, a later turn has the calls that start in minTurnDuration, up to half a typical turn.
+	minTurnDuration = 250 * time.Millisecond
+	// A turn keeps its reservation for minTurnTimeout, plus the transfer time and twice the latest turnaround.
 	minTurnTimeout      = 500 * time.Millisecond
 	maxTurnaround       = 5 * time.Second
 	transferTimePerByte = 100 * time.Nanosecond
@@ -170,15 +172,16 @@ func (a *Admission[T]) Reconcile(now time.Duration, limits Limits, load Load, ou
 	a.load, a.starts.period = load, max(startRatePeriod, 2*load.BatchDuration, 2*a.turnaround)
 	a.throttle.observePressure(now, a.getFreshPressure(now, limits))
 	if now >= a.nextPollAt {
+		// The Demand that ends a turn may be in the queue, or in a socket if this process has been stopped.
+		a.expireTurns(a.nextPollAt-load.QueueDelay, output)
 		a.nextPollAt = now + pollInterval
-		a.expireTurns(now-load.QueueDelay, output) // The Demand that ends a turn may be in the queue.
 		a.throttle.liftFlows(now, a.method, a.starts.estimateCount(now, pollInterval), output)
 	}
 	allowedTasks := max(min(a.estimateRunQueueLimit(now), load.BatchSize), minDemandCalls)
 	writerPressure := getPressure(load.QueueDelay, writerQueueBatches*max(load.BatchDuration, time.Millisecond))
 	a.window.observePressure(now, max(writerPressure, getPressure(load.BacklogTasks, allowedTasks)), a.turnaround)
 	if len(a.flows) > 0 {
-		a.window.adjust(now, limits, a.turnaround)
+		a.window.adjust(now, limits, a.turnaround, getPressure(load.FrameCount, max(load.BatchSize/frameBatchDivisor, minDemandCalls)))
 		a.grantTurns(now, limits, max(load.BacklogTasks-allowedTasks, 0), output)
 	}
 	if len(a.flows) == 0 && a.throttle.isIdle() {
@@ -195,7 +198,7 @@ func (a *Admission[T]) estimateRunQueueLimit(now time.Duration) int {
 func (a *Admission[T]) expireTurns(now time.Duration, output Output[T]) {
 	timeout := minTurnTimeout + time.Duration(a.reserved.Bytes)*transferTimePerByte
 	a.flows = slices.DeleteFunc(a.flows, func(f *Flow[T]) bool {
-		if f.turns.Len() > 0 && now-f.turns.Front().grantedAt >= timeout+2*f.turnaround {
+		if f.turns.Len() > 0 && now-f.turns.Front().grantedAt >= timeout+2*max(f.turnaround, a.turnaround) {
 			output.NoteExpiry()
 			f.turnaround = min(now-f.turns.Front().grantedAt, maxTurnaround)
 			a.dropTurns(f)
@@ -246,15 +249,15 @@ func (a *Admission[T]) startTurn(f *Flow[T], credit wire.Credit, now time.Durati
 // getTurnCalls divides the calls that start in a round among the callers. A turn exceeds TypicalTurnCalls only if
 // the window is large.
 func (a *Admission[T]) getTurnCalls(f *Flow[T], now time.Duration, limits Limits, share int) int {
-	round := firstRoundDuration
+	round, minCalls := firstRoundDuration, 1
 	if f.hasTurn {
-		round = roundDuration
+		round, minCalls = roundDuration, clamp(a.slowStarts.estimateCount(now, minTurnDuration), 1, min(TypicalTurnCalls/2, limits.Window.Calls))
 	}
 	if f.isPipelined {
 		share /= turnsPerShare
 	}
 	roundCalls := max(a.starts.estimateCount(now, round), TypicalTurnCalls)
-	return clamp(roundCalls/len(a.flows), 1, min(max(share, TypicalTurnCalls), limits.Window.Calls))
+	return clamp(roundCalls/len(a.flows), minCalls, min(max(share, TypicalTurnCalls), limits.Window.Calls))
 }
 
 // CheckInvariants must follow Reconcile.

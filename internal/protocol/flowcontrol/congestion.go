@@ -7,6 +7,8 @@ const (
 	fullPressure = 1000
 	// writerQueueBatches is the target of the writer's queue, in multiples of the batch duration.
 	writerQueueBatches = 3
+	// The target of the frames in one batch is 1/frameBatchDivisor of its size.
+	frameBatchDivisor = 8
 	// Beyond longRoundTrip, doubling would take many seconds to reach the bandwidth-delay product.
 	longRoundTrip     = 200 * time.Millisecond
 	longRoundTripGain = 3
@@ -57,15 +59,17 @@ func (w *congestionWindow) observePressure(now time.Duration, pressure int, roun
 	w.minPressures[1], w.lastPressure = min(w.minPressures[1], pressure), pressure
 }
 
-func (w *congestionWindow) adjust(now time.Duration, limits Limits, roundTrip time.Duration) {
+// adjust takes the pressure of the latest batch's frames. A process that a CPU quota stops for long finds its queue
+// in its sockets, and takes it in one batch.
+func (w *congestionWindow) adjust(now time.Duration, limits Limits, roundTrip time.Duration, framePressure int) {
 	w.startedCalls = min(w.startedCalls, w.calls)
 	servedCalls := min(w.promptCalls, startedCallsFactor*w.startedCalls)
-	switch pressure := min(w.minPressures[0], w.minPressures[1]); {
+	switch pressure := max(min(w.minPressures[0], w.minPressures[1]), framePressure); {
 	case now-w.adjustedAt > windowIdleTimeout && w.endedCalls == 0:
 		w.calls = 0
 	case pressure > fullPressure:
 		w.calls -= w.endedCalls * (pressure - fullPressure) / fullPressure / 2
-	case w.isLimiting && pressure == 0 && roundTrip > longRoundTrip:
+	case w.isLimiting && pressure < fullPressure/4 && roundTrip > longRoundTrip:
 		w.calls += longRoundTripGain * servedCalls
 	case w.isLimiting:
 		w.calls += servedCalls * (fullPressure - pressure) / fullPressure

@@ -78,8 +78,10 @@ func (d Demand) Add(other Demand) Demand {
 
 // WriterLoad describes the latest batch of the instance's writer.
 type WriterLoad struct {
-	// QueueDelay is the age of the oldest received frame that the batch has left in the queue, or 0.
+	// QueueDelay is the age of the oldest frame or operation of an attempt that the batch has left in the queue, or 0.
 	QueueDelay time.Duration
+	// FrameCount is the number of frames that it has applied.
+	FrameCount int
 	// BatchSize and BatchDuration are its limits, which grow with the duration of a commit.
 	BatchSize     int
 	BatchDuration time.Duration

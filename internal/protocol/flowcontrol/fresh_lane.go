@@ -15,7 +15,7 @@ const (
 	maxLeaseLatency = 2 * time.Second
 	// congestionDuration is how long the queue must stay above its target, so that a single stall throttles nobody.
 	congestionDuration = 100 * time.Millisecond
-	// throttleRepeatInterval is how long after a Throttle further fresh calls suggest that it was lost.
+	// throttleRepeatInterval is how long after a Throttle, beyond the queue, further fresh calls suggest that it was lost.
 	throttleRepeatInterval = 250 * time.Millisecond
 	// After congestion, no throttle is lifted for minLiftDelay plus liftDelayPerFlow each, up to maxLiftDelay. That
 	// bounds the part of a lasting overload that is spent on trying the fresh lane again.
@@ -59,7 +59,7 @@ func (a *Admission[T]) ReceiveFreshCall(getFlow func() *Flow[T], now time.Durati
 		return nil
 	}
 	f := getFlow()
-	if !f.isPipelined || f.isThrottled && now-f.throttledAt < throttleRepeatInterval {
+	if !f.isPipelined || f.isThrottled && now-f.throttledAt < throttleRepeatInterval+2*a.load.QueueDelay {
 		return nil
 	}
 	if !f.isThrottled {
