@@ -49,7 +49,7 @@ passes that test, and is found by the background pass, which compares the XOR of
 | One row of 4 MiB | 18,500; 15,300; 14,200 | 22,700; 26,200; 26,400 | not measured |
 
 Finding and encoding the changes is 7% of the small commit and 4% of the batch; most of the rest is SQLite. The locks on the WAL index are 30% of the small
-commit. The leader could skip them, since it excludes every checkpoint, but 6 µs is under 1% of a call at low load, so it does not. A large commit
+commit. The leader could skip them, since it excludes every checkpoint, but three times 6 µs is about 2% of a call at low load, so it does not. A large commit
 pays for a fresh buffer of its own size, which the log keeps.
 
 `TestReplicasMatchLogUnderRandomFaults` runs kills, power losses, full disks, failed syncs, takeovers and snapshots over three page sizes.
