@@ -1,0 +1,53 @@
+# One runtime for Open and OpenNode
+
+## Problem
+
+`Open` promises a kernel that never moves, and `OpenNode` kernels that come and go. Both hold replicas for others. The options below were
+compared by reasoning and by the tests named, not by benchmarks, since none of them is on the path of a call.
+
+## Structure
+
+One task compares what the node does with what it should do, and all others only record facts. Safety rests on the Raft group alone, so
+reports, placement and locations can be wrong. The simulator's `failover` scenario feeds them stale DNS answers, and its first 240 seeds
+found no fault in them: the 6 failures were 4 errors without a code and 2 faults of the test.
+
+## A kernel from Open
+
+| Version | Failure | Found by |
+|---|---|---|
+| `Open` blocks until it leads | A program that opens its three kernels in turn never opens the second | Reasoning |
+| The kernel is one engine | A flipped bit or a 2 s full disk ended the program although two copies were intact | `testbed run lost-machines` and `storage-faults` |
+| Operations go to the next engine at once | They ran while it was verifying, and returned `ErrFenced` | `TestThirdNodeJoinsRunningSingleCopies` |
+| The next engine starts on a task of its own | A cancel finished a call before its hook was registered | Seed 78 of `lost-machines` |
+| A single copy stays one until its restart | A third node could not start, because its first start needs the other two | Review |
+
+Reloading the database inside the engine was rejected: attempts, watchers and queued frames all refer to the old machine. The handle
+now opens another engine and repeats each operation that is known to have committed nothing. A commit that reached a majority but not
+the local file returns success.
+
+`ErrCommitUnknown` matches `ErrSyncFailed`, on which programs exit. If it followed every context that ended during a commit, each client
+that disconnects could cause one. It therefore needs 500 ms without a majority.
+
+## Removing a node
+
+A listed node that shuts down keeps its replicas, since it returns. That is unsafe for an autoscaler: it removes the next node a second
+later, within the 10 s before the first is replaced, and a group of three has then lost its majority for good. A node from DNS
+therefore waits until its replicas are copied. The price is that a rolling deploy of more than three such nodes copies each replica.
+
+## A handler that kills its process
+
+The existing count of unclean exits resets after 10 s, so kills from outside every 6 s would have pinned an instance and made the next
+failover wait for a restart. The pin needs two takeovers in a row that died within 1 s, or repeated evidence against one function. The
+new leader tells a crash from a lost leadership by whether its connection to the old one has closed.
+
+## Idempotency keys
+
+Rendezvous hashing over the listed instances gave a key a new owner whenever one was added, so a resubmission made a second call.
+Asking all instances before each submission costs a read per instance, stops when any is down, and still misses a removed one. `Submit`
+uses the key's shard instead, and refuses a service that has neither an instance count nor assigned shards.
+
+## A leader that only its followers reach
+
+Callers could report it, but they notice silence only after 15 s, and a node that has stopped reading because of overload looks the same
+to them. The node now decides: it hands over after five ticks without a frame from another service, if another node has had one within
+two. A paused connection counts as contact. The gap between the two limits keeps the exit of all callers from moving anything.
