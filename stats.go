@@ -4,11 +4,32 @@ import (
 	"context"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/protocol"
 )
 
 // GetStats returns the instance's current statistics. While the instance waits for a majority of its replicas, they
 // have [ModeWaiting], and otherwise only Instance, Service, Path and Node.
 func (k *Kernel) GetStats(ctx context.Context) (Stats, error) { return k.engine.GetStats(ctx) }
+
+// GetRunActivities returns what the handlers of the given calls to this instance do now. It omits those that run no
+// step and wait for no signal, and runs that wait on disk.
+func (k *Kernel) GetRunActivities(ctx context.Context, ids ...CallID) (map[CallID]RunActivity, error) {
+	var activities map[CallID]RunActivity
+	if err := k.engine.WaitUntil(ctx, func(machine *protocol.Machine) error {
+		activities = machine.GetRunActivities(ids)
+		return nil
+	}); err != nil {
+		return nil, err
+	}
+	return activities, nil
+}
+
+// RunActivity is what the handler of an open run does now. Its fields are:
+//
+//	Step          string    // the name of the running step of Do, or ""
+//	StepStartedAt time.Time
+//	Signals       []string  // the names of the signals for which it waits
+type RunActivity = base.RunActivity
 
 // ModeWaiting is the mode in [Stats] of an instance that waits for a majority of its replicas.
 const ModeWaiting = base.ModeWaiting
@@ -110,6 +131,7 @@ type StorageStats = base.StorageStats
 //	ActiveAttempts int       // hold a concurrency slot
 //	FailingHooks   int       // have failed at least once and have not committed
 //
+//	RetryingRuns         int // open runs whose handler has failed three or more times in a row
 //	SuspendedRuns        int // open runs that do not fit the deployed code; see [ErrSuspended]
 //	SuspendedHooks       int // failing hooks whose payload does not fit the deployed code
 //	FailingCompensations int // open calls and runs of compensations whose latest attempt has failed

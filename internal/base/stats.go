@@ -69,6 +69,8 @@ type MethodStats struct {
 	ActiveAttempts int `json:"active_attempts"`
 	// FailingHooks have failed at least once and have not committed.
 	FailingHooks int `json:"failing_hooks"`
+	// RetryingRuns have failed three or more times in a row. OpenRuns includes them.
+	RetryingRuns int `json:"retrying_runs"`
 	// SuspendedRuns do not fit the deployed code. OpenRuns includes them.
 	SuspendedRuns int `json:"suspended_runs"`
 	// SuspendedHooks have a payload that does not fit the deployed code. FailingHooks includes them.
@@ -128,4 +130,13 @@ func RecordDuration(histogram *Histogram, duration time.Duration) {
 	duration = max(duration, 0)
 	histogram.Counts[min(bits.Len64(uint64(duration/firstBucketBound)), len(histogram.Counts)-1)]++
 	histogram.SumSeconds += duration.Seconds()
+}
+
+// RunActivity is what the handler of an open run does now.
+type RunActivity struct {
+	// Step is the name of the Do step that is running since StepStartedAt, or is empty.
+	Step          string
+	StepStartedAt time.Time
+	// Signals are the names of the signals for which the handler waits.
+	Signals []string
 }

@@ -66,8 +66,11 @@ func GetCallInfo(ctx context.Context) (base.CallInfo, bool) {
 	return base.CallInfo{}, false
 }
 
-// isCompensating reports whether ctx belongs to OnCompensate, OnAbort or one of their descendants.
-func isCompensating(ctx context.Context) bool {
+// markCompensation marks a call that is made by OnCompensate, OnAbort or one of their descendants.
+func markCompensation(ctx context.Context, request *protocol.CallRequest) {
 	job, ok := ctx.Value(jobContextKey{}).(*jobContext)
-	return ok && job.isCompensation
+	request.IsCompensation = ok && job.isCompensation
+	if ok && (job.kind == protocol.CompensateHook || job.kind == protocol.AbortHook) {
+		request.Compensates = job.callID
+	}
 }

@@ -123,7 +123,10 @@ func (r *Run) Do(ctx context.Context, name string, step ValueStep) error {
 }
 
 func (r *Run) computeValue(ctx context.Context, key record.StepKey, step ValueStep) (value []byte, err error) {
-	if err := r.apply(ctx, func() error { return nil }); err != nil { // A fenced attempt starts no outside work.
+	if err := r.apply(ctx, func() error { // A fenced attempt starts no outside work.
+		r.engine.machine.StartStep(r.attempt, key)
+		return nil
+	}); err != nil {
 		return nil, err
 	}
 	if value, err = step.Compute(); err != nil {

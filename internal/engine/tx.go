@@ -176,7 +176,7 @@ func (tx *Tx) Call(ctx context.Context, request *protocol.CallRequest) (base.Cal
 
 // CallWithoutInterceptor is Call for a request that has passed InterceptCall, in a transaction of Update.
 func (tx *Tx) CallWithoutInterceptor(request *protocol.CallRequest) (base.CallID, error) {
-	request.IsCompensation = isCompensating(tx.context.Context)
+	markCompensation(tx.context.Context, request)
 	tx.engine.batchBytes += len(request.Payload)
 	return tx.engine.machine.DraftCall(tx.draft, request)
 }

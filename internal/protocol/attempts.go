@@ -26,7 +26,9 @@ type Attempt struct {
 	cause *base.Error
 	// sleepStep is the latest Sleep.
 	sleepStep record.Step
-	waits     []*CallWait
+	// runningStep has the key and the start time of a Do step whose function has not returned.
+	runningStep record.Step
+	waits       []*CallWait
 	// resumingWait has ended, and its goroutine waits for a concurrency slot.
 	resumingWait *CallWait
 

@@ -96,7 +96,7 @@ func (m *Machine) draftNewCall(draft *Draft, request *CallRequest, parent base.R
 		c.Options = &record.CallOptions{
 			Instance: instance, OrderingKey: request.OrderingKey, Metadata: request.Metadata,
 			Deadline: deadline, Parent: parent, Detached: request.Detached, IsCompensation: request.IsCompensation,
-			HasIdempotencyKey: request.IdempotencyKey != "",
+			HasIdempotencyKey: request.IdempotencyKey != "", Compensates: request.Compensates,
 		}
 	}
 	draft.calls = append(draft.calls, c)

@@ -47,6 +47,7 @@ type CallRequest struct {
 	Deadline       TimeSpec
 	Detached       bool
 	IsCompensation bool
+	Compensates    base.CallID
 }
 
 // CodeFields encodes or decodes the request, for a node that forwards it.

@@ -1,7 +1,9 @@
 package protocol
 
 import (
+	"cmp"
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
@@ -18,11 +20,37 @@ func (m *Machine) ListSteps(a *Attempt) (steps []record.Step, epoch base.Epoch) 
 	return steps, m.position.Epoch
 }
 
+// StartStep notes that a runs the function of a Do step, until its result or its error is saved.
+func (m *Machine) StartStep(a *Attempt, key record.StepKey) {
+	a.runningStep = record.Step{StepKey: key, StartedAt: m.now.Wall}
+}
+
+// GetRunActivities describes those runs of the calls ids that are in memory, and run a step or wait for a signal.
+func (m *Machine) GetRunActivities(ids []base.CallID) map[base.CallID]base.RunActivity {
+	isRequested := make(map[base.CallID]bool, len(ids))
+	for _, id := range ids {
+		isRequested[id] = true
+	}
+	activities := map[base.CallID]base.RunActivity{}
+	for _, r := range m.runs {
+		switch {
+		case r.State.IsFinal() || !isRequested[r.CallID]:
+		case r.Wait != nil && len(r.Wait.Signals) > 0:
+			activities[r.CallID] = base.RunActivity{Signals: slices.Clone(r.Wait.Signals)}
+		case r.current != nil && r.current.runningStep.Name != "":
+			activities[r.CallID] = base.RunActivity{Step: r.current.runningStep.Name, StepStartedAt: r.current.runningStep.StartedAt.Time()}
+		}
+	}
+	return activities
+}
+
 // SaveStep adds or replaces a step, without counting it as progress.
 func (m *Machine) SaveStep(a *Attempt, step record.Step) {
 	r := a.run
 	m.editRun(r)
 	r.HasSteps, step.Epoch = true, m.position.Epoch
+	step.Attempt, step.StartedAt, step.SavedAt = r.Attempt, cmp.Or(step.StartedAt, a.runningStep.StartedAt, m.now.Wall), m.now.Wall
+	a.runningStep = record.Step{}
 	m.storage.SaveStep(r.ID, step)
 }
 
@@ -57,6 +85,7 @@ func (m *Machine) Sleep(a *Attempt, name string, duration time.Duration) (isNew 
 	r := a.run
 	a.sleepStep = record.Step{StepKey: record.StepKey{Kind: record.SleepStep, Name: name}, Duration: duration}
 	saved, isSaved := m.storage.LoadStep(r.ID, a.sleepStep.StepKey)
+	a.sleepStep.StartedAt = cmp.Or(saved.StartedAt, m.now.Wall)
 	if isSaved {
 		wakeAt, _ := binary.Varint(saved.Value) // It is 0 for a complete step.
 		duration = min(duration, time.Duration(base.WallTime(wakeAt)-m.now.Wall))

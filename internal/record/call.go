@@ -50,6 +50,8 @@ type CallOptions struct {
 	HasIdempotencyKey bool
 	// IsCompensation marks a call that OnCompensate or OnAbort made, and its descendants. It has no retry limit.
 	IsCompensation bool
+	// Compensates is the call whose OnCompensate or OnAbort hook made this one, or zero.
+	Compensates base.CallID
 }
 
 // CallRecord is the caller's record of a call. A timer is a delayed call that finishes locally.

@@ -12,6 +12,14 @@ func (c *CallRecord) CountProblems(stats *base.MethodStats) {
 	}
 }
 
+// minRetryingFailures keeps a single transient error from being reported.
+const minRetryingFailures = 3
+
+// IsRetrying reports whether the handler of an open run keeps failing without progress.
+func (r *RunRecord) IsRetrying() bool {
+	return !r.State.IsFinal() && !r.Execution.Suspended && r.Execution.Failures >= minRetryingFailures
+}
+
 // CountProblems adds the run to the counts of failing and suspended work in stats.
 func (r *RunRecord) CountProblems(stats *base.MethodStats) {
 	if r.State.IsFinal() {
@@ -20,6 +28,9 @@ func (r *RunRecord) CountProblems(stats *base.MethodStats) {
 	}
 	if r.Execution.Suspended {
 		stats.SuspendedRuns++
+	}
+	if r.IsRetrying() {
+		stats.RetryingRuns++
 	}
 	if r.IsCompensation && r.Error != nil {
 		stats.FailingCompensations++

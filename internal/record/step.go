@@ -44,4 +44,7 @@ type Step struct {
 	Duration time.Duration
 	// HasSkippedChild says that the attempt had not replayed a child of an earlier process when it made this ChildStep.
 	HasSkippedChild bool
+	// Attempt, StartedAt and SavedAt are only shown to operators.
+	Attempt            int
+	StartedAt, SavedAt base.WallTime
 }

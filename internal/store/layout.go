@@ -242,7 +242,11 @@ func codeCallOptions(c *binenc.Coder, pointer **record.CallOptions) {
 	c.StringMap(&options.Metadata)
 	binenc.Int(c, &options.Deadline)
 	binenc.Uint(c, &options.Parent)
-	c.Flags(&options.Detached, &options.HasIdempotencyKey, &options.IsCompensation)
+	compensatesCall := options.Compensates != base.CallID{}
+	c.Flags(&options.Detached, &options.HasIdempotencyKey, &options.IsCompensation, &compensatesCall)
+	if compensatesCall {
+		c.CallID(&options.Compensates)
+	}
 }
 
 func codeRun(c *binenc.Coder, run *record.RunRecord) {

@@ -1,6 +1,8 @@
 package store
 
 import (
+	"cmp"
+	"slices"
 	"strings"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
@@ -18,9 +20,20 @@ func codeStepDetails(c *binenc.Coder, step *record.Step) {
 	binenc.Fixed64(c, &step.Build)
 	binenc.Int(c, &step.Duration)
 	c.Bool(&step.HasSkippedChild)
+	if hasTrailingField(c, step.SavedAt != 0) {
+		binenc.Int(c, &step.Attempt)
+		binenc.Int(c, &step.StartedAt)
+		binenc.Int(c, &step.SavedAt)
+	}
 }
 
 func (s *Store) convertStep(row database.Row) record.Step {
+	step, err := decodeStep(row)
+	s.check(err)
+	return step
+}
+
+func decodeStep(row database.Row) (_ record.Step, err error) {
 	var storedName string
 	if isBlob := row.Int(1) != 0; isBlob { // See convertName.
 		storedName = string(row.BorrowBytes(0))
@@ -30,9 +43,9 @@ func (s *Store) convertStep(row database.Row) record.Step {
 	kind, name, _ := strings.Cut(storedName, ":")
 	step := record.Step{StepKey: record.StepKey{Kind: record.StepKind(kind), Name: name}, Value: row.Bytes(2)}
 	if details := row.BorrowBytes(3); len(details) > 0 {
-		s.check(decodeBody(details, &step, codeStepDetails))
+		err = decodeBody(details, &step, codeStepDetails)
 	}
-	return step
+	return step, err
 }
 
 func (s *Store) convertStepKey(key record.StepKey) any {
@@ -43,6 +56,27 @@ func (s *Store) convertStepKey(key record.StepKey) any {
 func (s *Store) ListSteps(run base.RecordID) (steps []record.Step) {
 	s.query(selectSteps+` ORDER BY name`, func(row database.Row) { steps = append(steps, s.convertStep(row)) }, int64(run))
 	return steps
+}
+
+// ReadLatestSteps returns at most limit steps of a run, in no order. A Do step lacks its value, which can be large.
+func (r Reader) ReadLatestSteps(run base.RecordID, limit int) (steps []record.Step, isTruncated bool, _ error) {
+	if hasSchema, err := r.hasRunsSchema(); err != nil || !hasSchema { // Older formats have no column details.
+		return nil, false, err
+	}
+	const query = `SELECT name, typeof(name) = 'blob', iif(CAST(name AS TEXT) LIKE 'do:%', NULL, value), details FROM callkernel_steps WHERE run = ?`
+	keepLatest := func() {
+		slices.SortStableFunc(steps, func(a, b record.Step) int { return cmp.Compare(b.SavedAt, a.SavedAt) })
+		steps, isTruncated = steps[:min(limit, len(steps))], isTruncated || len(steps) > limit
+	}
+	err := r.querier.Query(query, func(row database.Row) error {
+		step, err := decodeStep(row)
+		if steps = append(steps, step); len(steps) > 2*limit {
+			keepLatest()
+		}
+		return err
+	}, int64(run))
+	keepLatest()
+	return steps, isTruncated, err
 }
 
 // LoadStep implements record.Storage.
