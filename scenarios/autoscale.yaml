@@ -17,12 +17,11 @@ loads:
       steps: 0.2
       watch: 0.3
       cancel: 0.05
-  # These runs stay open across several moves. Their delay counts as touched, since a new attempt cannot tell how long the
-  # earlier ones slept.
+  # These runs stay open across several moves.
   - from: [booking]
     to: [trucks]
     rate: 20
-    mix: {long: 1, steps: 1, sleep: 1, sleep_ms: {min: 2000, max: 20000}, delay: 1, delay_ms: {constant: 1}}
+    mix: {long: 1, steps: 1, sleep: 1, sleep_ms: {min: 2000, max: 20000}}
 faults:
   - {kind: add_node, targets: [trucks], count: 3, at: 5s, every: 8s, until: 25s}
   - {kind: remove_node, targets: [trucks], at: 50s, every: 5s, until: 95s}

@@ -79,7 +79,8 @@ func (a *App) handleLongCall(ctx context.Context, run *callkernel.Run, input req
 			return nil, err
 		}
 	}
-	elapsed := a.config.Runtime.Now().Sub(start)
+	// An attempt that resumes a durable sleep sees only the rest of it.
+	elapsed := max(a.config.Runtime.Now().Sub(start), input.Behavior.Sleep+input.Behavior.Duration)
 	return func(ctx context.Context, tx *callkernel.Tx) (response, error) {
 		return a.commitEffect(ctx, tx, &current.info, &current.input, elapsed)
 	}, nil
