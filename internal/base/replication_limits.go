@@ -16,7 +16,7 @@ type ReplicationLimits struct {
 	// ChunkBytes bounds an entry, a message and a piece of a snapshot. It is a multiple of the page size. A frame
 	// can have three times that, and must stay below the size from which the transport lets later frames overtake it.
 	ChunkBytes int
-	// RetainedBytes bounds the applied entries that the node keeps in memory for followers that are behind.
+	// RetainedBytes bounds the synced entries that the node keeps in memory for followers that are behind.
 	RetainedBytes int
 	// RotationBytes is the size from which the log continues in its other file.
 	RotationBytes int

@@ -127,6 +127,9 @@ func (g *group) sendReply(p *peer, queryID uint64) {
 		QueryID: queryID, HasHistory: g.HasHistory, IsConfirmed: g.raft != nil, IsLeader: g.leadership != nil, Term: g.Term,
 		Last: pickLatest(g.log.getLast(), g.Floor), Configuration: g.Configuration, Starts: g.Starts,
 	}
+	if !g.Configuration.isKnown() {
+		state.KnownMembers = g.node.listMembers()
+	}
 	g.node.runAfterSync(func() { g.send(p, &message{Kind: kindReply, Reply: state}) })
 }
 

@@ -53,18 +53,13 @@ func (g *group) needsSync() bool {
 	return g.HasData && !g.isRemoved && g.Durable.Index < g.checkpointIndex
 }
 
-// trimLog discards the entries up to index that the database has synced. The later ones repair it after an I/O error,
+// getTrimLimit returns the entry up to which the database is synced. The later entries repair it after an I/O error,
 // and complete a snapshot, which a Writer's holder cannot advance while it waits for the snapshot's receiver.
-func (g *group) trimLog(index uint64) { g.log.trim(min(index, g.writtenIndex, g.Durable.Index)) }
-
-// getEvictionLimit returns the entry up to which the memory log can be discarded at the price of a snapshot, which
-// a sole voter cannot get.
-func (g *group) getEvictionLimit() uint64 {
-	if g.Configuration.isSoleVoter(g.node.options.Name) {
-		return max(g.log.base.Index, min(g.writtenIndex, g.Durable.Index))
-	}
-	return g.writtenIndex
+func (g *group) getTrimLimit() uint64 {
+	return max(g.log.base.Index, min(g.writtenIndex, g.Durable.Index))
 }
+
+func (g *group) trimLog(index uint64) { g.log.trim(min(index, g.getTrimLimit())) }
 
 func (g *group) wakeDatabaseTask() {
 	if !g.hasTask && g.chooseDatabaseStep() != nil {

@@ -17,6 +17,8 @@ const campaignJitter = 10 * time.Millisecond
 type election struct {
 	// leader is nil if this node leads or knows no leader.
 	leader *peer
+	// leaderLacksData says that the leader waits for a snapshot itself.
+	leaderLacksData bool
 	// leaderSeenAt is on Node.clock.
 	leaderSeenAt  time.Duration
 	campaignAlarm base.Alarm
@@ -26,7 +28,7 @@ type election struct {
 
 func (g *group) setLeader(p *peer) {
 	if g.leader != p {
-		g.leader = p
+		g.leader, g.leaderLacksData = p, false
 		g.node.options.Notify()
 	}
 	if p == nil {
@@ -62,7 +64,7 @@ func (g *group) tickFollower() {
 	}
 	g.startElection()
 	// The replies show whether the group has removed this replica, or continues without it.
-	if silence >= n.limits.ElectionTimeout && silence%n.limits.ElectionTimeout < n.limits.HeartbeatInterval {
+	if silence >= n.limits.ElectionTimeout && n.isElectionTimeoutTick() {
 		g.queryKnownNodes()
 	}
 }

@@ -14,7 +14,7 @@ type Creation int
 
 const (
 	// CreateEmpty forms a group with an empty database. An empty disk does not show whether this is the first start,
-	// so all candidates but one, and at least as many as the group has replicas, must first say that they
+	// so the candidates, and at least as many as the group has replicas, must first say that they
 	// have none. The group commits nothing until it has all its voters, and until then another attempt can replace it.
 	CreateEmpty Creation = iota + 1
 	// AdoptDatabase forms a group of one from a database that was never replicated, unless a node that can be
@@ -46,22 +46,35 @@ func (g *group) canFormGroup() bool {
 	if g.creation == 0 || c == nil {
 		return false
 	}
-	answeredCount, silentCount, isPreferredSilent := 1, 0, false
+	answeredCount, started := 1, g.node.listMembers()
+	var silent []string
 	for _, name := range g.listKnownNodes(&c.configuration) {
-		switch received, index := g.getReply(name), slices.Index(placement.Nodes, name); {
+		switch received := g.getReply(name); {
 		case received != nil && !g.permitsFormation(&received.Configuration):
 			return false
-		case index < 0:
+		case !slices.Contains(placement.Nodes, name):
 		case received != nil:
-			answeredCount++
+			answeredCount, started = answeredCount+1, append(started, received.KnownMembers...)
 		default:
-			silentCount, isPreferredSilent = silentCount+1, isPreferredSilent || index < placement.ReplicaCount
+			silent = append(silent, name)
 		}
 	}
-	// An existing group has two replicas beside this node's, so one candidate may be silent if a spare one answers.
-	hasEnoughAnswers := answeredCount >= placement.ReplicaCount && silentCount <= 1 &&
-		(!isPreferredSilent || g.node.clock-c.startedAt > 2*g.node.limits.ElectionTimeout)
+	// An existing group has two replicas beside this node's, so it would have answered unless it has lost its majority.
+	// One candidate may therefore be silent, if nothing shows that it has ever been started.
+	hasEnoughAnswers := answeredCount >= placement.ReplicaCount && (len(silent) == 0 ||
+		len(silent) == 1 && !slices.Contains(started, silent[0]) && g.node.clock-c.startedAt > 2*g.node.limits.ElectionTimeout)
 	return g.permitsFormation(&c.configuration) && g.hasAskedReachableNodes() && (g.creation == AdoptDatabase || hasEnoughAnswers)
+}
+
+// listMembers returns the nodes that are members of any of this node's groups.
+func (n *Node) listMembers() (names []string) {
+	for _, g := range n.groups {
+		for _, m := range g.Configuration.Members {
+			names = append(names, m.Node)
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
 }
 
 // permitsFormation reports whether no commit is lost if a new group replaces the one with configuration c.
@@ -139,7 +152,7 @@ func (g *group) reconcileLineage(p *peer, m *message) bool {
 	case !own.isKnown():
 	case own.GroupID == other.GroupID && own.Continuation < other.Continuation,
 		own.IsForming && received.IsLeader && (g.leadership == nil || !other.IsForming || own.GroupID < other.GroupID),
-		own.IsForming && !other.IsForming && !g.HasHistory,
+		own.IsForming && !other.IsForming && (received.HasHistory || !g.HasHistory),
 		own.GroupID != other.GroupID && own.isSoleVoter(p.name) && received.IsLeader && !other.IsForming:
 		g.logWarning("replica is discarded, because its group was replaced", "reported_by", p.name)
 		g.forgetGroup(p.name)
@@ -212,11 +225,12 @@ func (n *Node) forceGroup(instance string, synced base.Signal) error {
 		return errClosed
 	case g == nil || g.isRemoved || !g.HasData || g.database == nil:
 		return base.Errorf(base.CodeInvalidArgument, "node %s has no usable replica of instance %s", n.options.Name, instance)
-	case g.leader != nil || g.leadership != nil && g.leadership.hasQuorum():
+	case g.leader != nil && !g.leaderLacksData || g.leadership != nil && g.leadership.hasQuorum():
 		return base.Errorf(base.CodeInvalidArgument, "instance %s has a leader, so it needs no forced continuation", instance)
 	}
 	g.abandonWriter(errReplaced)
 	g.stopRaft()
+	g.setLeader(nil)
 	g.commitWithoutRaft(g.log.getLastIndex())
 	g.Configuration = configuration{
 		Index: g.commitIndex, GroupID: g.Configuration.GroupID, Continuation: g.Configuration.Continuation + 1, Lineage: n.drawID(),

@@ -14,8 +14,8 @@ type leadership struct {
 	*group
 	followers []*follower
 	shipping
-	// previousCommitIndex is the commit index at the last tick, which a follower must have to count as current.
-	previousCommitIndex uint64
+	// recentCommitIndexes are sampled once per election timeout. A follower that has the older one counts as current.
+	recentCommitIndexes [2]uint64
 	// proposedConfigurationIndex is the entry of the latest proposed configuration.
 	proposedConfigurationIndex uint64
 	// successor is a follower that should lead instead, and transferAt is when the transfer to it began, or 0.
@@ -46,12 +46,13 @@ type follower struct {
 	held    []*raftpb.Message
 	// heldBytes is the size of their entries, and lastHeldBytes that in the last message.
 	heldBytes, lastHeldBytes int
-	// mayProbe lets an append without entries pass, with which Raft detects lost messages.
-	mayProbe bool
+	// mayProbe lets an append without entries pass, with which Raft detects lost messages. It is set during the first
+	// response after each periodic heartbeat, until which awaitsProbe is.
+	mayProbe, awaitsProbe bool
 }
 
 func (g *group) beginLeadership() {
-	g.leadership = &leadership{group: g, previousCommitIndex: g.commitIndex}
+	g.leadership = &leadership{group: g, recentCommitIndexes: [2]uint64{g.commitIndex, g.commitIndex}}
 	g.leadership.updateFollowers()
 	g.node.counters.ElectionsWon++
 	g.logEvent("replica leads", "term", g.Term)
@@ -109,10 +110,10 @@ func (l *leadership) isResponding(f *follower) bool {
 	return f.peer.isConnected() && l.node.clock-f.respondedAt <= l.node.getTimeout(f.peer)
 }
 
-// isCurrent reports whether f has a working copy that is at most one tick behind.
+// isCurrent reports whether f has a working copy that is at most two election timeouts behind.
 func (l *leadership) isCurrent(f *follower) bool {
 	return f.report.HasData && l.isResponding(f) && !f.needsSnapshot && !f.isRestarted &&
-		f.matchIndex >= max(l.previousCommitIndex, l.Configuration.Index)
+		f.matchIndex >= max(l.recentCommitIndexes[0], l.Configuration.Index)
 }
 
 func (l *leadership) hasQuorum() bool {
@@ -138,7 +139,7 @@ func (l *leadership) tick() {
 		}
 	}
 	// A group of one contacts its candidates anyway, and their replies show whether its disk is outdated.
-	if l.Configuration.isSoleVoter(n.options.Name) && n.clock%n.limits.ElectionTimeout < n.limits.HeartbeatInterval {
+	if l.Configuration.isSoleVoter(n.options.Name) && n.isElectionTimeoutTick() {
 		l.queryKnownNodes()
 	}
 	l.selectEagerFollowers()
@@ -146,7 +147,9 @@ func (l *leadership) tick() {
 	if l.leadership != l {
 		return
 	}
-	l.previousCommitIndex = l.commitIndex
+	if n.isElectionTimeoutTick() {
+		l.recentCommitIndexes = [2]uint64{l.recentCommitIndexes[1], l.commitIndex}
+	}
 	l.sendHeartbeats()
 	l.refreshWrittenIndex()
 	l.trimLog(l.getTrimIndex())
@@ -189,10 +192,11 @@ func (l *leadership) handleResponse(p *peer, m *raftpb.Message) {
 	if hasAdvanced {
 		f.matchIndex, f.retainedIndex, f.respondedAt, f.isRestarted = m.GetIndex(), m.GetIndex(), l.node.clock, false
 	}
-	l.step(m)
 	if m.GetType() == raftpb.MsgHeartbeatResp {
-		f.mayProbe = false
+		f.mayProbe, f.awaitsProbe = f.awaitsProbe, false
 	}
+	l.step(m)
+	f.mayProbe = false
 	if hasAdvanced && !wasCurrent && l.leadership == l && l.isCurrent(f) {
 		l.maintainLeadership()
 	}
@@ -222,7 +226,7 @@ func (l *leadership) handleReport(p *peer, received report) {
 		return
 	}
 	isFirst, neededSnapshot := f.report.Term == 0, f.needsSnapshot
-	f.report, f.respondedAt, f.mayProbe = received, l.node.clock, true
+	f.report, f.respondedAt = received, l.node.clock
 	l.updateStream(f)
 	isMatching := received.HasData && l.log.contains(received.Last)
 	f.needsSnapshot = !received.HasData || !isMatching && l.needsCompactedEntries(f)

@@ -57,8 +57,8 @@ type hello struct {
 // heartbeat extends Raft's heartbeat.
 type heartbeat struct {
 	// IsPeriodic asks for a report. The other heartbeats confirm leadership for a read.
-	IsPeriodic bool
-	CanRun     bool
+	IsPeriodic      bool
+	CanRun, HasData bool
 	// TrimIndex is the index up to which no member needs entries.
 	TrimIndex uint64
 }
@@ -83,6 +83,8 @@ type reply struct {
 	Last                              position
 	Configuration                     configuration
 	Starts                            startTable
+	// KnownMembers lists the members of all groups of the sender, if it does not know this one.
+	KnownMembers []string
 }
 
 // snapshotPiece is a part of a snapshot. Its receiver replays Entries, and then appends Pages.
@@ -170,6 +172,7 @@ func codeRaftMessage(c *binenc.Coder, m *message) bool {
 	case raftpb.MsgHeartbeat:
 		c.Bool(&m.Heartbeat.IsPeriodic)
 		c.Bool(&m.Heartbeat.CanRun)
+		c.Bool(&m.Heartbeat.HasData)
 		binenc.Uint(c, &m.Heartbeat.TrimIndex)
 	case raftpb.MsgHeartbeatResp:
 		isValid = isValid && (len(context) == 0 || len(context) == 8)
@@ -216,6 +219,7 @@ func codeReply(c *binenc.Coder, value *reply) {
 	codePosition(c, &value.Last)
 	codeConfiguration(c, &value.Configuration)
 	codeStartTable(c, &value.Starts)
+	binenc.Slice(c, &value.KnownMembers, binenc.String[string])
 }
 
 func codeSnapshotPiece(c *binenc.Coder, piece *snapshotPiece) (isValid bool) {

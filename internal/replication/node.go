@@ -215,10 +215,15 @@ func (n *Node) tick() {
 	n.tickPeers()
 }
 
+// isElectionTimeoutTick is true for one tick in each election timeout.
+func (n *Node) isElectionTimeoutTick() bool {
+	return n.clock%n.limits.ElectionTimeout < n.limits.HeartbeatInterval
+}
+
 // limitRetainedEntries halves the largest memory logs until they fit Limits.RetainedBytes. A follower that needed
 // those entries gets a snapshot.
 func (n *Node) limitRetainedEntries() {
-	countBytes := func(g *group) int { return g.log.countBytes(g.log.base.Index, g.getEvictionLimit()) }
+	countBytes := func(g *group) int { return g.log.countBytes(g.log.base.Index, g.getTrimLimit()) }
 	for {
 		totalBytes := 0
 		for _, g := range n.groups {
@@ -228,7 +233,7 @@ func (n *Node) limitRetainedEntries() {
 			return
 		}
 		largest := slices.MaxFunc(n.groups, func(a, b *group) int { return cmp.Compare(countBytes(a), countBytes(b)) })
-		largest.log.trim((largest.log.base.Index + largest.getEvictionLimit() + 1) / 2)
+		largest.log.trim((largest.log.base.Index + largest.getTrimLimit() + 1) / 2)
 	}
 }
 

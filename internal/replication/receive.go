@@ -9,7 +9,7 @@ func (n *Node) handleGroupMessage(p *peer, m *message) {
 	if g == nil {
 		if !m.isInvitation() {
 			if m.Kind == kindQuery {
-				n.send(p, &message{Kind: kindReply, Instance: m.Instance, Reply: &reply{QueryID: m.Start.Nonce}})
+				n.send(p, &message{Kind: kindReply, Instance: m.Instance, Reply: &reply{QueryID: m.Start.Nonce, KnownMembers: n.listMembers()}})
 			}
 			return
 		}
@@ -115,6 +115,7 @@ func (g *group) handleLeaderMessage(p *peer, m *raftpb.Message, extension heartb
 		g.writer.end(errSuperseded)
 	}
 	if extension.IsPeriodic {
+		g.leaderLacksData = !extension.HasData
 		g.trimLog(extension.TrimIndex)
 		g.sendReport()
 	}

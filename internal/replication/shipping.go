@@ -108,8 +108,10 @@ func (l *leadership) sendToFollower(m *raftpb.Message) {
 		l.sendHeldEntries(f)
 		l.sendRaftMessage(m)
 	case l.isPeriodic:
+		f.awaitsProbe = true
 		l.sendHeldEntries(f)
-		l.send(f.peer, &message{Kind: kindRaft, Raft: m, Heartbeat: heartbeat{IsPeriodic: true, CanRun: l.canRun(), TrimIndex: l.getTrimIndex()}})
+		extension := heartbeat{IsPeriodic: true, CanRun: l.canRun(), HasData: l.HasData, TrimIndex: l.getTrimIndex()}
+		l.send(f.peer, &message{Kind: kindRaft, Raft: m, Heartbeat: extension})
 	case f.isEager || !l.isBatching:
 		l.sendRaftMessage(m)
 	}

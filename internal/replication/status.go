@@ -147,6 +147,11 @@ func (g *group) describeProblem(status *Status) string {
 		return g.describeConfirmation()
 	case !g.HasData:
 		return "The replica waits for a snapshot."
+	case g.leaderLacksData:
+		return fmt.Sprintf("The leader, %s, has no usable database. If that lasts, an operator must choose the replica to continue from.", status.Leader)
+	case !status.HasQuorum && g.log.getLast().isBefore(g.Floor):
+		return fmt.Sprintf("The replica has restarted, and waits for entry %d, which it may have acknowledged before. "+
+			"If no voter still has that, an operator must choose the replica to continue from.", g.Floor.Index)
 	case !status.HasQuorum:
 		return "No majority of the voters can be reached."
 	case status.Copies < status.DesiredCopies:

@@ -66,7 +66,7 @@ func (p *Process) runMain() {
 	diskErrorCount, flipCount := instance.Disk.ErrorCount, instance.Disk.FlipCount
 	err := p.runKernel()
 	code := base.GetCode(err)
-	isDiskError := code == base.CodeSyncFailed || code == base.CodeStorageFailed || code == base.CodeDiskFull
+	isDiskError := code == base.CodeSyncFailed || code == base.CodeCommitUnknown || code == base.CodeStorageFailed || code == base.CodeDiskFull
 	switch {
 	case !p.IsAlive(): // The error of a killed process has no meaning.
 	case err == nil:

@@ -180,6 +180,7 @@ type client struct {
 
 func (p *process) startClient(i *instance, writer *replication.Writer) *client {
 	c := &client{process: p, instance: i, writer: writer, database: writer.Database.(*database)}
+	p.host.run.counters["writers"]++
 	c.idle, c.finish = context.WithCancel(p.ctx)
 	p.host.run.Tracef(world.TopicHistory, p.Name(), "%s: acquires the Writer in term %d", i.name, writer.Term)
 	var err error

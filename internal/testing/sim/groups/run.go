@@ -51,15 +51,16 @@ type run struct {
 	isPinned, isUpgrade, canBlockInHandler bool
 	maxPause                               time.Duration
 	frameFaultRate                         float64
-	// hasDamage is set once a fault has corrupted a file, and mayNeedOperator after a double fault.
-	hasDamage, mayNeedOperator bool
+	// hasLostData is set once a node has forgotten something, hasDamage once a file is corrupted, and mayNeedOperator
+	// after a double fault.
+	hasLostData, hasDamage, mayNeedOperator bool
 	// isStable suspends the faults that restart nodes, isHealed ends all faults, and isQuiet the clients' work.
 	isStable, isHealed, isQuiet bool
 }
 
 // Run simulates one seed of w on a task of its controller, and adds to counters.
 func Run(w *world.World, counters map[string]uint64) error {
-	r := &run{World: w, counters: counters, network: network.New(w), addresses: map[string]string{}, blockedLinks: map[[2]string]int{}}
+	r := newRun(w, counters)
 	r.drawCluster()
 	for _, h := range r.hosts {
 		r.scheduleAction(r.drawDuration(time.Millisecond, 2*time.Second), h.start)
@@ -70,6 +71,13 @@ func Run(w *world.World, counters map[string]uint64) error {
 	}
 	r.isQuiet = true
 	return errors.Join(r.WaitUntil(convergenceTimeout, r.checkReplicasAreEqual), r.checkBounds())
+}
+
+func newRun(w *world.World, counters map[string]uint64) *run {
+	return &run{
+		World: w, counters: counters, network: network.New(w), limits: base.NewDefaultLimits().Replication,
+		addresses: map[string]string{}, blockedLinks: map[[2]string]int{},
+	}
 }
 
 func (r *run) drawDuration(low, high time.Duration) time.Duration {
@@ -93,7 +101,6 @@ func (r *run) drawCluster() {
 	random := r.Random()
 	r.WakeDelay = r.drawLatency(time.Microsecond, 200*time.Microsecond)
 	r.network.Latency = r.drawLatency(50*time.Microsecond, 20*time.Millisecond)
-	r.limits = base.NewDefaultLimits().Replication
 	r.limits.DemotionTimeout = world.DrawElement(random, 4*time.Second, 10*time.Second)
 	r.limits.BatchBytes = world.DrawElement(random, 0, 1<<10, 256<<10, 256<<10)
 	r.limits.ChunkBytes = world.DrawElement(random, 1<<10, 4<<10, 256<<10)
@@ -104,26 +111,38 @@ func (r *run) drawCluster() {
 	r.isPinned, r.isUpgrade, r.canBlockInHandler = random.IntN(3) == 0, random.IntN(4) == 0, random.IntN(2) == 0
 	r.maxPause = r.drawDuration(300*time.Millisecond, 10*time.Second)
 	replicaCount := world.DrawElement(random, 3, 3, 3, 3, 5)
-	var names []string
-	for index := range replicaCount + world.DrawElement(random, 0, 0, 1, 3) {
-		names = append(names, string(rune('a'+index)))
-		h := r.addHost(names[index])
-		r.hosts, r.addresses[h.name] = append(r.hosts, h), h.address
-	}
+	r.addNodes(replicaCount + world.DrawElement(random, 0, 0, 1, 3))
 	for index := range world.DrawElement(random, 1, 1, 2, 3) {
-		i := &instance{
-			name: fmt.Sprintf("instance-%d", index), home: names[index], placement: replication.Placement{Nodes: names, ReplicaCount: replicaCount},
-			attempts: map[uint64]*attempt{}, states: map[stateKey]uint64{}, visibleSequences: map[uint64]uint64{},
-		}
+		i := r.addInstance(index, replicaCount)
 		r.shufflePlacement(i, true)
-		r.instances = append(r.instances, i)
 		if r.isUpgrade {
 			_, content := drawChange(random, nil)
 			r.hosts[index].disk.RestoreSnapshot(disk.Snapshot{i.name: content})
 		}
 	}
 	r.Tracef(world.TopicFault, "all", "%d nodes, %d replicas, pinned %t, upgrade %t, limits %+v",
-		len(names), replicaCount, r.isPinned, r.isUpgrade, r.limits)
+		len(r.hosts), replicaCount, r.isPinned, r.isUpgrade, r.limits)
+}
+
+func (r *run) addNodes(count int) []*host {
+	for index := range count {
+		h := r.addHost(string(rune('a' + index)))
+		r.hosts, r.addresses[h.name] = append(r.hosts, h), h.address
+	}
+	return r.hosts
+}
+
+// addInstance places the instance on the nodes in their order.
+func (r *run) addInstance(homeIndex, replicaCount int) *instance {
+	i := &instance{
+		name: fmt.Sprintf("instance-%d", homeIndex), home: r.hosts[homeIndex].name, placement: replication.Placement{ReplicaCount: replicaCount},
+		attempts: map[uint64]*attempt{}, states: map[stateKey]uint64{}, visibleSequences: map[uint64]uint64{},
+	}
+	for _, h := range r.hosts {
+		i.placement.Nodes = append(i.placement.Nodes, h.name)
+	}
+	r.instances = append(r.instances, i)
+	return i
 }
 
 func (r *run) addHost(name string) *host {
@@ -146,117 +165,4 @@ func (r *run) shufflePlacement(i *instance, keepsHomeFirst bool) {
 
 func (r *run) findHost(name string) *host {
 	return r.hosts[slices.IndexFunc(r.hosts, func(h *host) bool { return h.name == name })]
-}
-
-// waitForConvergence calls an operator only after a double fault.
-func (r *run) waitForConvergence() error {
-	commitCounts := make([]int, len(r.instances))
-	for index, i := range r.instances {
-		commitCounts[index] = i.commitCount
-	}
-	check := func() error {
-		for _, h := range r.hosts {
-			h.start()
-		}
-		for index, i := range r.instances {
-			if err := r.checkPlacement(i); err != nil {
-				return err
-			}
-			if i.commitCount == commitCounts[index] {
-				return fmt.Errorf("%s commits nothing%s", i.name, r.describeReplicas(i))
-			}
-		}
-		return nil
-	}
-	if r.mayNeedOperator && r.WaitUntil(30*time.Second, check) != nil {
-		for _, i := range r.instances {
-			if err := r.forceContinuation(i); err != nil {
-				return err
-			}
-		}
-	}
-	return r.WaitUntil(convergenceTimeout, check)
-}
-
-// forceContinuation does what the operator of an instance without a leader would.
-func (r *run) forceContinuation(i *instance) error {
-	var best *host
-	var bestStatus replication.Status
-	for _, h := range r.hosts {
-		status, hasReplica := h.getStatus(i.name)
-		switch {
-		case status.HasQuorum:
-			return nil
-		case hasReplica && status.Problem == "":
-			return fmt.Errorf("%s waits, but %s reports no problem", i.name, h.name)
-		case status.HasData && slices.Compare([]uint64{status.LastTerm, status.LastIndex}, []uint64{bestStatus.LastTerm, bestStatus.LastIndex}) > 0:
-			best, bestStatus = h, status
-		}
-	}
-	if best == nil {
-		return fmt.Errorf("%s has no replica left%s", i.name, r.describeReplicas(i))
-	}
-	r.counters["forced_continuations"]++
-	if i.forcedCount++; i.mayLoseCommits {
-		clear(i.states) // The end of the best log can differ from lost commits.
-	}
-	r.Tracef(world.TopicFault, best.address, "an operator continues %s from here%s", i.name, r.describeReplicas(i))
-	return best.process.node.ForceGroup(r.Controller().Context(), i.name)
-}
-
-func (r *run) checkPlacement(i *instance) error {
-	desired := i.placement.Nodes[:i.placement.ReplicaCount]
-	status, _ := r.findHost(desired[0]).getStatus(i.name)
-	isPlaced := status.IsLeader && status.Problem == "" && len(status.Members) == len(desired)
-	for _, member := range status.Members {
-		isPlaced = isPlaced && member.IsVoter && slices.Contains(desired, member.Node)
-	}
-	for _, h := range r.hosts {
-		own, hasReplica := h.getStatus(i.name)
-		isPlaced = isPlaced && hasReplica == slices.Contains(desired, h.name) && own.Problem == ""
-	}
-	if !isPlaced {
-		return fmt.Errorf("%s has not reached its placement %v%s", i.name, desired, r.describeReplicas(i))
-	}
-	return nil
-}
-
-func (r *run) checkReplicasAreEqual() error {
-	for _, i := range r.instances {
-		for _, name := range i.placement.Nodes[:i.placement.ReplicaCount] {
-			d := r.findHost(name).process.databases[i.name]
-			if d == nil || d.isRecovering || d.isTorn {
-				return fmt.Errorf("%s is not recovered on %s%s", i.name, name, r.describeReplicas(i))
-			}
-			if content, err := d.readContent(); err != nil || getSequence(content) < i.lastSequence {
-				return fmt.Errorf("%s lacks commit %d on %s: %w%s", i.name, i.lastSequence, name, err, r.describeReplicas(i))
-			}
-		}
-	}
-	return nil
-}
-
-func (r *run) checkBounds() error {
-	r.Sleep(2 * time.Second)
-	for _, h := range r.hosts {
-		files := h.disk.TakeSnapshot()
-		logBytes := len(files["log-0"]) + len(files["log-1"])
-		if logBytes > 8<<20 {
-			return fmt.Errorf("the log of %s has %d bytes", h.name, logBytes)
-		}
-		// Every follower has all entries now, so only those since the databases' last sync remain.
-		if retainedBytes := h.process.node.GetCounters().RetainedBytes; retainedBytes > 4*uint64(logBytes) {
-			return fmt.Errorf("%s retains %d bytes of entries for a log of %d bytes", h.name, retainedBytes, logBytes)
-		}
-	}
-	return nil
-}
-
-func (r *run) describeReplicas(i *instance) (description string) {
-	for _, h := range r.hosts {
-		if status, hasReplica := h.getStatus(i.name); hasReplica {
-			description += fmt.Sprintf("\n  %s: %+v", h.address, status)
-		}
-	}
-	return description
 }
