@@ -141,7 +141,8 @@ func (m *member) recordExit(isExpected exitRule) {
 	case !isExpected(status, &m.sample) && status != instance.HandlerExitStatus && !hasFoundDamage:
 		m.ledger.UnexpectedExits++
 		m.unexpectedExitCount++
-		fmt.Fprintf(m.Progress, "node %s exited unexpectedly with status %d; see %s\n", m.name, status, m.getLogPath())
+		fmt.Fprintf(m.Progress, "node %s exited unexpectedly with status %d and code %q; see %s\n",
+			m.name, status, m.sample.StopCode, m.getLogPath())
 	case status == signalledStatus:
 		m.ledger.Kills++
 	}

@@ -28,7 +28,10 @@ func (s *supervisor) writeResolutions(ctx context.Context) error {
 				}
 			}
 			for _, run := range state.Runs {
-				idsWithRun = append(idsWithRun, run.CallID)
+				// An abandoned run has no result, and itself waits for the outcome.
+				if !run.Abandoned {
+					idsWithRun = append(idsWithRun, run.CallID)
+				}
 			}
 			return err
 		}); err != nil {
