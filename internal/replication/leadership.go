@@ -225,7 +225,7 @@ func (l *leadership) handleReport(p *peer, received report) {
 	if f == nil {
 		return
 	}
-	isFirst, neededSnapshot := f.report.Term == 0, f.needsSnapshot
+	isMatchUnknown := f.report.Term == 0 || f.needsSnapshot || f.matchIndex < l.log.base.Index
 	f.report, f.respondedAt = received, l.node.clock
 	l.updateStream(f)
 	isMatching := received.HasData && l.log.contains(received.Last)
@@ -241,11 +241,13 @@ func (l *leadership) handleReport(p *peer, received report) {
 		f.isRestarted = false
 		f.stream = nil
 	}
-	if isMatching && (neededSnapshot || isFirst) {
+	if isMatching && isMatchUnknown {
 		// The entry is committed, so this acknowledgement needs no sync. It tells Raft where to continue.
 		fields := raftFields{messageType: raftpb.MsgAppResp, from: getRaftID(p.name), term: l.Term, index: min(received.Last.Index, l.commitIndex)}
-		l.handleResponse(p, newRaftMessage(fields))
-		l.sendHeartbeats()
+		if fields.index > f.matchIndex {
+			l.handleResponse(p, newRaftMessage(fields))
+			l.sendHeartbeats()
+		}
 	}
 	l.maintainLeadership()
 }
