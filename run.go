@@ -13,7 +13,7 @@ import (
 // or the attempt is no longer current, every method that takes a context returns an error, which
 // the handler should return.
 //
-// [Do], [Run.Sleep] and [Method.CallChild] are steps. Each takes a name that is unique in the run,
+// [Do], [Run.Sleep], [Run.Select] and [Method.CallChild] are steps. Each takes a name that is unique in the run,
 // by which a later attempt finds what an earlier one completed. Use a Run from one goroutine at a
 // time; for parallel work, start several children before waiting for them.
 //

@@ -14,17 +14,28 @@ type registration struct {
 	name     base.MethodName
 	policy   protocol.Policy
 	function Function
+	// schedule is set instead of the fields above for a schedule.
+	schedule *protocol.Schedule
 	err      error
 }
 
 // Register adds function to the method name at Start, which also reports declarationErr.
 func (e *Engine) Register(name base.MethodName, policy protocol.Policy, function Function, declarationErr error) {
+	e.addRegistration(fmt.Sprintf("%s of %s", function.Kind(), name), registration{name: name, policy: policy, function: function, err: declarationErr})
+}
+
+// RegisterSchedule is Register for a schedule.
+func (e *Engine) RegisterSchedule(schedule *protocol.Schedule, declarationErr error) {
+	e.addRegistration("DeclareSchedule of "+schedule.Name, registration{schedule: schedule, err: declarationErr})
+}
+
+func (e *Engine) addRegistration(description string, added registration) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	if e.startCalled {
-		panic(fmt.Sprintf("callkernel: %s of %s after Start", function.Kind(), name))
+		panic("callkernel: " + description + " after Start")
 	}
-	e.registrations = append(e.registrations, registration{name, policy, function, declarationErr})
+	e.registrations = append(e.registrations, added)
 }
 
 // Start applies the registrations and starts the machine.
@@ -89,7 +100,9 @@ func (e *Engine) applyRegistrations() error {
 	e.stepNames = map[base.MethodName]*replay.NameSet{}
 	for _, r := range e.registrations {
 		e.stepNames[r.name] = new(replay.NameSet)
-		if r.err == nil {
+		if r.err == nil && r.schedule != nil {
+			r.err = e.machine.RegisterSchedule(r.schedule)
+		} else if r.err == nil {
 			r.err = e.machine.Register(r.name, r.policy, r.function)
 		}
 		errs = append(errs, r.err)

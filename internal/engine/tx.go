@@ -13,7 +13,7 @@ import (
 
 var (
 	errTxEnded    = base.Errorf(base.CodeStatementDenied, "the Tx was used after its function returned")
-	errTxReadOnly = base.Errorf(base.CodeStatementDenied, "a call, cancel or timer needs Update, not View")
+	errTxReadOnly = base.Errorf(base.CodeStatementDenied, "a call, signal, cancel or timer needs Update, not View")
 	errTxTooLarge = base.Errorf(base.CodeTransactionTooLarge,
 		"one transaction function can add %d calls and timers with %d MiB of payloads; split the work into several transactions",
 		base.MaxTransactionCalls, base.MaxTransactionBytes>>20)
@@ -29,7 +29,7 @@ type Tx struct {
 	readOnly    bool
 	isMigration bool
 	ended       atomic.Bool
-	// callCount and callBytes sum the calls and timers of the function.
+	// callCount and callBytes sum the calls, signals and timers of the function.
 	callCount, callBytes int
 }
 
@@ -161,15 +161,23 @@ func (tx *Tx) checkWritable() error {
 	return nil
 }
 
+// reserveMessage counts a call, signal or timer against the limits of the function.
+func (tx *Tx) reserveMessage(payloadBytes int) error {
+	if err := tx.checkWritable(); err != nil {
+		return err
+	}
+	if tx.callCount == base.MaxTransactionCalls || tx.callBytes+payloadBytes > base.MaxTransactionBytes {
+		return errTxTooLarge
+	}
+	tx.callCount, tx.callBytes = tx.callCount+1, tx.callBytes+payloadBytes
+	return nil
+}
+
 // Call adds a call or timer to the transaction.
 func (tx *Tx) Call(ctx context.Context, request *protocol.CallRequest) (base.CallID, error) {
-	if err := tx.checkWritable(); err != nil {
+	if err := tx.reserveMessage(len(request.Payload)); err != nil {
 		return base.CallID{}, err
 	}
-	if tx.callCount == base.MaxTransactionCalls || tx.callBytes+len(request.Payload) > base.MaxTransactionBytes {
-		return base.CallID{}, errTxTooLarge
-	}
-	tx.callCount, tx.callBytes = tx.callCount+1, tx.callBytes+len(request.Payload)
 	tx.engine.interceptCall(ctx, request)
 	return tx.CallWithoutInterceptor(request)
 }

@@ -159,6 +159,8 @@ func executeOnEngine(ctx context.Context, running *engine.Engine, message *reque
 			answer.cancelID, err = tx.Cancel(message.callID)
 			return err
 		})
+	case kindSignal:
+		err = executeSignal(ctx, running, message)
 	case kindRead:
 		isSatisfied := func(call record.CallSummary) bool { return call.Revision >= message.minRevision }
 		err = running.WaitForCall(ctx, message.callID, message.payloads, isSatisfied, func(call *engine.Call) error {

@@ -55,6 +55,13 @@ func (k *Kernel) Register(name base.MethodName, policy protocol.Policy, function
 	k.current.Load().Register(name, policy, function, declarationErr)
 }
 
+// RegisterSchedule implements engine.Engine.RegisterSchedule.
+func (k *Kernel) RegisterSchedule(schedule *protocol.Schedule, declarationErr error) {
+	k.Node.mutex.Lock()
+	defer k.Node.mutex.Unlock()
+	k.current.Load().RegisterSchedule(schedule, declarationErr)
+}
+
 // Start implements engine.Engine.Start.
 func (k *Kernel) Start(ctx context.Context) error {
 	return k.run(ctx, func(current *engine.Engine) error { return current.Start(ctx) })

@@ -20,6 +20,8 @@ const (
 	kindRead
 	// kindAbandon ends the request with the same id.
 	kindAbandon
+	// kindSignal sends the payload of call to callID, as the signal that has the name of call's method.
+	kindSignal
 )
 
 // request is an operation on an instance that another node may run.
@@ -48,6 +50,9 @@ func (r *request) codeFields(c *binenc.Coder) {
 	if r.kind == kindSubmit {
 		r.call.CodeFields(c)
 		return
+	}
+	if r.kind == kindSignal {
+		r.call.CodeFields(c)
 	}
 	c.CallID(&r.callID)
 	binenc.Uint(c, &r.minRevision)

@@ -30,7 +30,7 @@ func (m *Machine) inheritRun(r *run) {
 	m.reportAbandonedRun(&r.RunRecord)
 	r.Counter++ // The caller has yet to learn of HadChildren.
 	r.State, r.Abandoned, r.FinishedAt, r.Execution = base.StateFailed, true, m.now.Wall, record.Execution{}
-	r.Error = &base.Error{Code: base.CodeInDoubt, Message: abandonedRunMessage}
+	r.Wait, r.Error = nil, &base.Error{Code: base.CodeInDoubt, Message: abandonedRunMessage}
 	children := m.storage.ListEntries(record.ChildIndex, record.Entry{Key: int64(r.ID)}, int64(r.ID), math.MaxInt)
 	r.HadChildren, r.AwaitsOutcome = len(children) > 0, r.Attempt > 0
 	for _, entry := range children {

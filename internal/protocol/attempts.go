@@ -142,7 +142,7 @@ func (m *Machine) parkRun(r *run) {
 
 func (m *Machine) unparkRun(r *run) {
 	m.saveRunImage(r)
-	r.parked, r.awaitedChild, r.Execution.WakeAt, r.Execution.Delay = false, 0, 0, 0
+	r.parked, r.Wait, r.Execution.WakeAt, r.Execution.Delay = false, nil, 0, 0
 	m.setSlot(r.current, true)
 	m.scheduleTask(&r.task)
 }

@@ -10,7 +10,7 @@ import (
 
 func (m *Machine) canEvictCall(c *call) bool {
 	return len(m.calls) > m.limits.MaxParkedAttempts && c.State == base.StateRunning && c.Phase == record.PhaseBound && !c.IsEvicted &&
-		c.Error == nil && !c.IsCancelRequested() && !m.meta.Draining && m.canExecute() &&
+		c.Error == nil && c.AckedSignalCount == c.SignalCount && !c.IsCancelRequested() && !m.meta.Draining && m.canExecute() &&
 		m.getDelayUntil(c.GetEviction().DueAt) >= m.limits.MinEvictedSleep
 }
 

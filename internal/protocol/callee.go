@@ -14,10 +14,10 @@ type runState struct {
 
 	// current is the only attempt that may change the run.
 	current *Attempt
-	// parked says that current waits in a Sleep or for a child.
+	// parked says that current waits in a Sleep, or for what Wait lists.
 	parked bool
-	// awaitedChild keeps the run from being scheduled until that call has finished.
-	awaitedChild base.RecordID
+	// awaitsOrderedChild says that a child of Wait has an ordering key. The run then stays in memory, as an origin of traces.
+	awaitsOrderedChild bool
 }
 
 // run is a resident RunRecord.
@@ -162,7 +162,7 @@ func (m *Machine) stopRun(r *run, cancel *wire.Cancel) {
 func (m *Machine) finishRun(r *run, state base.State, response []byte, runErr *base.Error) {
 	m.updateRun(r)
 	r.State, r.FinishedAt, r.Response, r.Error = state, m.now.Wall, record.Payload{Data: response}, runErr
-	r.current, r.parked, r.awaitedChild, r.Execution = nil, false, 0, record.Execution{}
+	r.current, r.parked, r.Wait, r.Execution = nil, false, nil, record.Execution{}
 	m.endChildren(r, state)
 	// Without a handler, as after the rollback of a deploy, the hook may be missing only for now.
 	target := r.task.method
@@ -179,6 +179,9 @@ func (m *Machine) finishRun(r *run, state base.State, response []byte, runErr *b
 func (m *Machine) closeRun(r *run) {
 	if r.HasSteps {
 		m.storage.DeleteSteps(r.ID)
+	}
+	if r.SignalCount > 0 {
+		m.storage.DeleteSignals(r.ID)
 	}
 	r.AbortPending, r.HasSteps, r.Metadata, r.Execution = false, false, nil, record.Execution{}
 	r.Request.Data = nil

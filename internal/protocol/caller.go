@@ -97,7 +97,7 @@ func (m *Machine) bindCall(c *call, w *window, lane wire.Lane) {
 
 func (m *Machine) clearBinding(c *call, cause *base.Error) {
 	m.editCall(c)
-	c.Channel, c.Sequence, c.RunID, c.RunCounter, c.Error = 0, 0, 0, 0, cause
+	c.Channel, c.Sequence, c.RunID, c.RunCounter, c.AckedSignalCount, c.Error = 0, 0, 0, 0, 0, cause
 }
 
 // unbindCall handles a rejection, which proves that the callee committed no effect and started no long handler.
@@ -148,6 +148,9 @@ func (m *Machine) finishCall(c *call, state base.State, response []byte, callErr
 	m.removeFromBacklog(c)
 	c.State, c.Phase, c.FinishedAt = state, record.PhaseFinished, m.now.Wall
 	c.Response, c.Error = record.Payload{Data: response}, callErr
+	if c.SignalCount > 0 {
+		m.storage.DeleteSignals(c.ID.Counter)
+	}
 	if c.Method.IsTimer() {
 		c.ResultPending = state == base.StateDone
 	} else {
@@ -168,6 +171,7 @@ func (c *call) reconcile(m *Machine) {
 		m.host.PublishCall(&c.CallRecord)
 	}
 	m.deliverCall(c)
+	m.deliverSignals(c)
 	m.updateDeadlineTimer(c)
 	m.updateCallEvictionTimer(c)
 	m.scheduleTask(&c.task)

@@ -38,6 +38,8 @@ type callDelivery struct {
 	canProveLoss bool
 	// isMissing says that its loss was proven, and that the resend is still due.
 	isMissing bool
+	// signals is nil unless a batch of signals is due or unanswered.
+	signals *signalDelivery
 }
 
 func (d *callDelivery) setRetrying(isRetrying bool) {
@@ -129,6 +131,7 @@ func (m *Machine) indexBinding(c *call) {
 	}
 	m.stopTimer(&d.timer)
 	m.releaseCancel(c)
+	m.endSignalDelivery(c)
 	*d = callDelivery{channel: ch, sequence: c.Sequence}
 	if ch != nil {
 		ch.calls[c.Sequence] = c

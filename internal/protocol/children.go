@@ -28,14 +28,17 @@ func (m *Machine) CallChild(a *Attempt, step record.Step, request *CallRequest) 
 
 // AwaitChild returns the child id of the run of a, and parks a if that has not finished.
 func (m *Machine) AwaitChild(a *Attempt, id base.CallID) (record.CallRecord, error) {
-	child, err := m.ReadCall(&Draft{}, id)
-	if err == nil && child.GetOptions().Parent != a.run.ID {
-		err = base.Errorf(base.CodeInvalidArgument, "call %s is not a child of this run", id)
-	}
+	child, err := m.readChild(a.run, id)
 	if err == nil && !child.State.IsFinal() {
-		m.parkRun(a.run)
-		a.run.awaitedChild = id.Counter
-		m.watchOrderedChild(&child)
+		m.beginRunWait(a.run, nil, child)
+	}
+	return child, err
+}
+
+func (m *Machine) readChild(r *run, id base.CallID) (record.CallRecord, error) {
+	child, err := m.ReadCall(&Draft{}, id)
+	if err == nil && child.GetOptions().Parent != r.ID {
+		err = base.Errorf(base.CodeInvalidArgument, "call %s is not a child of this run", id)
 	}
 	return child, err
 }
@@ -71,10 +74,9 @@ func (m *Machine) reportToParent(child *call) {
 	switch {
 	case parentID == 0: // The call is not a child.
 	case child.ParentState == 0:
-		if parent := m.runs[parentID]; parent != nil && parent.awaitedChild == child.ID.Counter {
-			m.saveRunImage(parent)
-			parent.awaitedChild = 0
-			m.scheduleTask(&parent.task)
+		parent := m.findWaitingParent(parentID, child.ID.Counter)
+		if parent != nil && slices.Contains(listAwaitedChildren(&parent.RunRecord), child.ID.Counter) {
+			m.endRunWait(parent)
 		}
 	case child.State == base.StateDone && (child.ParentState == base.StateFailed || child.ParentState == base.StateCancelled):
 		m.events[eventCompensationQueued]++

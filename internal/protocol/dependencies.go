@@ -71,7 +71,7 @@ func (m *Machine) traceRun(r *run, trace wire.Trace) {
 		return
 	}
 	r.isAwaitedByDrain = r.isAwaitedByDrain || trace.Waiter.IsZero()
-	if isWaiting := r.awaitedChild != 0 || len(r.listCallWaits()) > 0; !isWaiting || !m.tracer.VisitRun(r.ID, trace, m.now.Monotonic) {
+	if isWaiting := len(listAwaitedChildren(&r.RunRecord)) > 0 || len(r.listCallWaits()) > 0; !isWaiting || !m.tracer.VisitRun(r.ID, trace, m.now.Monotonic) {
 		return
 	}
 	m.updateTracerTimer()

@@ -9,7 +9,7 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/wire"
 )
 
-// Draft collects the calls and cancels of one application function. They reach the machine only
+// Draft collects the calls, signals and cancels of one application function. They reach the machine only
 // through ApplyDraft, so a function that fails leaves no trace. The zero value is empty.
 type Draft struct {
 	// MayRepeat says that the function is a hook of an inherited record, or a step of a resubmitted call. Its calls
@@ -20,7 +20,11 @@ type Draft struct {
 	cancels map[base.RecordID]uint64
 	keys    map[string]record.KeyRecord
 	// cancelToken is the token of all of cancels.
-	cancelToken uint64
+	cancelToken  uint64
+	signals      []draftSignal
+	signalCounts map[base.RecordID]uint64
+	// timers has the latest timer with each unique key.
+	timers map[string]base.CallID
 }
 
 // Reset empties d for another function.
@@ -38,15 +42,15 @@ func (d *Draft) findCall(id base.CallID) *call {
 
 // DraftCall validates request and adds it to draft.
 func (m *Machine) DraftCall(draft *Draft, request *CallRequest) (base.CallID, error) {
+	if request.Method.IsTimer() && request.OrderingKey != "" {
+		return m.draftUniqueTimer(draft, request)
+	}
 	if request.IdempotencyKey == "" {
 		return m.draftNewCall(draft, request, 0)
 	}
 	key := request.Method.Service + "/" + request.Method.Name + "/" + request.IdempotencyKey
 	digest := request.computeDigest()
-	first, found := draft.keys[key]
-	if !found {
-		first, found = m.storage.LoadKey(key)
-	}
+	first, found := m.loadKey(draft, key)
 	if found && first.Digest != digest {
 		return base.CallID{}, base.Errorf(base.CodeIdempotencyConflict,
 			"idempotency key %q belongs to call %s, which has another request or routing key", request.IdempotencyKey, first.CallID)
@@ -57,12 +61,23 @@ func (m *Machine) DraftCall(draft *Draft, request *CallRequest) (base.CallID, er
 	}
 	id, err := m.draftNewCall(draft, request, 0)
 	if err == nil {
-		if draft.keys == nil {
-			draft.keys = map[string]record.KeyRecord{}
-		}
-		draft.keys[key] = record.KeyRecord{CallID: id, Digest: digest}
+		draft.addKey(key, record.KeyRecord{CallID: id, Digest: digest})
 	}
 	return id, err
+}
+
+func (m *Machine) loadKey(draft *Draft, key string) (first record.KeyRecord, found bool) {
+	if first, found = draft.keys[key]; found {
+		return first, true
+	}
+	return m.storage.LoadKey(key)
+}
+
+func (d *Draft) addKey(key string, first record.KeyRecord) {
+	if d.keys == nil {
+		d.keys = map[string]record.KeyRecord{}
+	}
+	d.keys[key] = first
 }
 
 func (m *Machine) draftNewCall(draft *Draft, request *CallRequest, parent base.RecordID) (base.CallID, error) {
@@ -141,6 +156,7 @@ func (m *Machine) ApplyDraft(draft *Draft) {
 		c.Inherited = draft.MayRepeat
 		m.createCall(c)
 	}
+	m.applySignals(draft)
 	m.applyCancels(draft)
 	for _, c := range draft.calls {
 		switch {

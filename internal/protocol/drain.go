@@ -156,7 +156,7 @@ func (m *Machine) askForDrainAck(p *peer) {
 		m.armTimer(&p.timer, base.ComputeBackoff(minDrainNoticeInterval, maxDrainNoticeInterval, s.sentNoticeCount), p)
 		s.sentNoticeCount++
 	default:
-		m.send(s, &wire.Drain{IsRemoval: s.supportsHandoff() && m.meta.Shards.Held.IsEmpty()})
+		m.send(s, &wire.Drain{IsRemoval: s.supportsHandoff() && m.meta.Shards.Held.IsEmpty(), Schedules: m.listScheduleCursors(s)})
 		m.armTimer(&p.timer, drainResendInterval, p)
 		s.hasSentDrain = true
 	}
@@ -185,6 +185,7 @@ func (m *Machine) receiveDrain(s *session, drain *wire.Drain) {
 		m.receiveReport(s)
 		return
 	}
+	m.mergeScheduleCursors(drain.Schedules)
 	if isNeeded := m.traceForDrainingPeer(s); !isNeeded && drain.IsRemoval {
 		m.storeDrainState(s.channel, max(s.channel.Drain, wire.Drained))
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/protocol/waitgraph"
 	"github.com/gulmarfreight/callkernel/internal/record"
 	"github.com/gulmarfreight/callkernel/internal/wire"
@@ -88,8 +89,8 @@ func (m *Machine) receiveDrainWait(s *session) {
 }
 
 func (m *Machine) traceRunForDrain(r *run) {
-	if r.awaitedChild != 0 {
-		m.traceChildrenForDrain(r)
+	if children := listAwaitedChildren(&r.RunRecord); len(children) > 0 {
+		m.traceChildrenForDrain(r, children)
 	}
 	for _, wait := range r.listCallWaits() {
 		if c := wait.loadOpenCall(m); c != nil {
@@ -102,17 +103,24 @@ func (m *Machine) traceCallOrBlockerForDrain(c *call) {
 	m.traceCallForDrain(cmp.Or(m.loadBlocker(c), c))
 }
 
-// traceChildrenForDrain also takes the children after the awaited one, for which r probably waits next.
-func (m *Machine) traceChildrenForDrain(r *run) {
-	if child := m.loadCall(r.awaitedChild); child != nil && child.Phase == record.PhaseOrdered {
-		m.scheduleOrderingTrace(r.ID, r.awaitedChild)
-		for _, c := range []*call{m.loadBlocker(child), m.loadFirstOrderedSibling(child)} {
-			if c != nil {
-				m.traceCallForDrain(c)
+// traceChildrenForDrain also takes the children after the last awaited one, for which r probably waits next.
+func (m *Machine) traceChildrenForDrain(r *run, awaited []base.RecordID) {
+	last := slices.Max(awaited)
+	for _, id := range awaited {
+		switch child := m.loadCall(id); {
+		case child == nil: // The storage has failed.
+		case child.Phase == record.PhaseOrdered:
+			m.scheduleOrderingTrace(r.ID, id)
+			for _, c := range []*call{m.loadBlocker(child), m.loadFirstOrderedSibling(child)} {
+				if c != nil {
+					m.traceCallForDrain(c)
+				}
 			}
+		case id != last:
+			m.traceCallForDrain(child)
 		}
 	}
-	m.traceEntriesForDrain(record.ChildIndex, record.Entry{Key: int64(r.ID), Call: r.awaitedChild}, maxTracedCalls)
+	m.traceEntriesForDrain(record.ChildIndex, record.Entry{Key: int64(r.ID), Call: last}, maxTracedCalls)
 }
 
 func (m *Machine) traceEntriesForDrain(index record.Index, first record.Entry, limit int) {

@@ -18,7 +18,7 @@ import (
 //  1. Each record that the transaction has changed has an image of its value at the end of the previous
 //     cycle. A rollback would otherwise keep the change.
 //  2. After the commit or rollback, memory equals what a restart would load. The exceptions are lazy
-//     changes of channels, released runs, and an Execution that was adjusted but not written.
+//     changes of channels, released runs, and an Execution or a RunWait that was adjusted but not written.
 type EditChecker struct {
 	machine *Machine
 	// These hold the values at the end of the previous cycle.
@@ -146,7 +146,7 @@ func (k *EditChecker) checkStoredRuns(resident []record.RunRecord) error {
 		isStored[expected.ID] = true
 		if r := m.runs[expected.ID]; r != nil {
 			if k.adjusted[r.ID] {
-				expected.Execution = r.Execution
+				expected.Execution, expected.Wait = r.Execution, r.Wait
 			}
 			errs = append(errs, compareValues("the run of call", r.CallID, &r.RunRecord, &expected))
 		} else if !slices.Contains(m.transaction.changes.ReleasedRuns, expected.ID) {

@@ -13,8 +13,8 @@ import (
 // A record that only waits, and has nothing to send, is evicted: it leaves memory, and a restart does not load
 // it. Its channel and its method count it meanwhile. There are two kinds (journal/sleeping-runs.md):
 //
-//   - A sleeping run without a goroutine, whose status the caller has acknowledged. It is restored when it is
-//     due, or when a message asks for it.
+//   - A run without a goroutine that sleeps, or waits for signals or children, and whose status the caller has
+//     acknowledged. It is restored when it is due, when a message asks for it, or when such a child finishes.
 //   - A call that is running at its callee, while more than Limits.MaxParkedAttempts calls are in memory. It is
 //     restored at its deadline or by its next edit. A draining instance evicts none, since it traces each call.
 
@@ -75,16 +75,27 @@ func (m *Machine) addEvictedCount(eviction record.Eviction, target *method, coun
 
 func (m *Machine) canEvictRun(r *run) bool {
 	execution := &r.Execution
-	isOnlySleeping := execution.WakeAt != 0 && *execution == record.Execution{WakeAt: execution.WakeAt, Delay: execution.Delay}
+	isOnlyWaiting := (execution.WakeAt != 0 || r.Wait != nil) && *execution == record.Execution{WakeAt: execution.WakeAt, Delay: execution.Delay}
 	// The last comparison fails after a backward step of the wall clock, which the timer in memory ignores.
-	return isOnlySleeping && r.State == base.StateRunning && !r.IsEvicted && len(r.attempts) == 0 && !r.needsDelivery() && m.canExecute() &&
-		m.getDelayUntil(r.GetEviction().DueAt) >= m.limits.MinEvictedSleep && m.getDelayUntil(execution.WakeAt) <= execution.Delay
+	return isOnlyWaiting && r.State == base.StateRunning && !r.IsEvicted && len(r.attempts) == 0 && !r.needsDelivery() && m.canExecute() &&
+		!r.isTraced() && m.getDelayUntil(r.GetEviction().DueAt) >= m.limits.MinEvictedSleep && m.getDelayUntil(execution.WakeAt) <= execution.Delay
 }
 
+// isTraced reports whether the search for wait cycles needs r in memory.
+func (r *run) isTraced() bool {
+	return len(listAwaitedChildren(&r.RunRecord)) > 0 && (r.awaitsOrderedChild || r.isAwaitedByDrain || r.channel.Retired)
+}
+
+// updateRunEvictionTimer gives a wait of unknown length Limits.MinEvictedSleep to end. A wait for a signal gets that
+// time before it loses its goroutine.
 func (m *Machine) updateRunEvictionTimer(r *run) {
-	if !m.canEvictRun(r) {
+	switch {
+	case !(r.parked && r.awaitsSignal()) && !m.canEvictRun(r):
 		m.stopTimer(&r.evictionTimer)
-	} else if !r.evictionTimer.isArmed() {
+	case r.evictionTimer.isArmed():
+	case r.parked || r.Wait != nil && !r.awaitsSignal():
+		m.armTimer(&r.evictionTimer, m.limits.MinEvictedSleep, (*runEviction)(r))
+	default:
 		m.armTimer(&r.evictionTimer, 0, (*runEviction)(r))
 	}
 }
@@ -94,6 +105,10 @@ type runEviction run
 
 func (e *runEviction) handleTimer(m *Machine, _ *timer) {
 	r := (*run)(e)
+	if r.parked && r.awaitsSignal() {
+		m.events[eventWaitingAttemptEnded]++
+		m.detachAttempt(r)
+	}
 	if m.touch(r); !m.canEvictRun(r) {
 		return
 	}
@@ -114,6 +129,14 @@ func (m *Machine) findRun(ch *channel, sequence wire.Sequence) *run {
 		return m.restoreRun(id)
 	}
 	return nil
+}
+
+// findTracedRun is findRun for a trace, which passes only through a run that waits for a child.
+func (m *Machine) findTracedRun(ch *channel, sequence wire.Sequence) *run {
+	if r := ch.runs[sequence]; r != nil && !r.IsEvicted || ch.evicted.Get().Runs == 0 {
+		return r
+	}
+	return m.findWaitingParent(m.storage.FindEviction(record.EvictionKey{Channel: ch.ID, Sequence: sequence}), 0)
 }
 
 // restoreRun makes the evicted run id resident. It returns nil after a storage failure.

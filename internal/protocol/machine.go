@@ -103,6 +103,7 @@ type Machine struct {
 	tracer     dependencyTracer
 	fencing    fencingState
 	handoff    shardHandoff
+	schedules  scheduleTable
 	// outcomeTimer repeats the queries of abandoned runs.
 	outcomeTimer timer
 	// drainWaitExpiresAt is when the latest DrainWait stops holding the drain in its first phase.
@@ -184,8 +185,10 @@ func (m *Machine) SetDirectory(snapshot *directory.Snapshot) {
 // Start lets the machine send, accept and run calls. No registration may follow.
 func (m *Machine) Start() {
 	m.started.Set(&m.transaction.undo, true)
+	m.endRunWaits()
 	m.accountForLastExit()
 	m.resumeSuspendedTasks()
+	m.startSchedules()
 }
 
 // BeginShutdown starts no further attempt, ends the parked ones and rejects new calls.
@@ -225,6 +228,7 @@ func (m *Machine) Advance(load flowcontrol.WriterLoad) {
 	}
 	m.checkListedPeers()
 	m.advanceHandoff()
+	m.advanceSchedules()
 	m.wakeDueCalls()
 	m.restoreDueRecords()
 	m.bindBacklogCalls()

@@ -2,19 +2,13 @@ package protocol
 
 import (
 	"math"
+	"slices"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/protocol/waitgraph"
 	"github.com/gulmarfreight/callkernel/internal/record"
 	"github.com/gulmarfreight/callkernel/internal/wire"
 )
-
-// watchOrderedChild must follow the start of a wait for child.
-func (m *Machine) watchOrderedChild(child *record.CallRecord) {
-	if child.Options.OrderingKey != "" {
-		m.scheduleOrderingTrace(child.Options.Parent, child.ID.Counter)
-	}
-}
 
 func (m *Machine) scheduleOrderingTrace(runID, callID base.RecordID) {
 	m.tracer.ScheduleOrigin(waitgraph.Origin{Run: runID, Call: callID}, m.now.Monotonic)
@@ -39,8 +33,8 @@ func (m *Machine) loadWaiter(origin waitgraph.Origin) *call {
 	if r == nil {
 		return nil
 	}
-	if r.awaitedChild == origin.Call {
-		return m.loadAwaitedCall(r)
+	if slices.Contains(listAwaitedChildren(&r.RunRecord), origin.Call) {
+		return m.loadAwaitedCall(origin.Call)
 	}
 	for _, wait := range r.listCallWaits() {
 		if wait.Call.Counter == origin.Call {
@@ -51,8 +45,8 @@ func (m *Machine) loadWaiter(origin waitgraph.Origin) *call {
 }
 
 func (m *Machine) traceRunForOrdering(r *run, trace wire.Trace) {
-	if r.awaitedChild != 0 {
-		m.followEdge(m.loadAwaitedCall(r), waitgraph.Edge{IsChild: true}, trace)
+	for _, child := range listAwaitedChildren(&r.RunRecord) {
+		m.followEdge(m.loadAwaitedCall(child), waitgraph.Edge{IsChild: true}, trace)
 	}
 	for _, wait := range r.listCallWaits() {
 		// A handler that sleeps, or waits for a child, is not blocked by the wait of another goroutine.
@@ -107,9 +101,9 @@ func (m *Machine) loadBlocker(c *call) *call {
 	return m.loadFirstCall(record.OrderingIndex, getOvertakingEntry(c).Key)
 }
 
-// loadAwaitedCall returns the child that has to finish next for r to resume, or nil after a storage failure.
-func (m *Machine) loadAwaitedCall(r *run) *call {
-	child := m.loadCall(r.awaitedChild)
+// loadAwaitedCall returns the child that has to finish next for the child id to finish, or nil after a storage failure.
+func (m *Machine) loadAwaitedCall(id base.RecordID) *call {
+	child := m.loadCall(id)
 	if child == nil || child.Phase != record.PhaseOrdered {
 		return child
 	}

@@ -1,11 +1,13 @@
 package protocol
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/record"
+	"github.com/gulmarfreight/callkernel/internal/wire"
 )
 
 var errPeerRetired = errors.New("the peer's incarnation was retired")
@@ -60,7 +62,15 @@ func (m *Machine) retireChannel(ch *channel, reason string) (inDoubt []base.Call
 			m.closeSession(s, errPeerRetired)
 		}
 	}
-	m.restoreAllRecords(func(key record.EvictionKey) bool { return key.IsCall && key.Channel == ch.ID })
+	m.restoreAllRecords(func(key record.EvictionKey) bool { return key.Channel == ch.ID })
+	for _, r := range listByKey(ch.runs) {
+		if r.awaitsSignal() {
+			m.endRunWait(r) // Select then finds that no signal can arrive.
+		}
+	}
+	if listed, _ := m.directory.GetInstance(ch.Peer); ch.Drain == wire.NotDrained && cmp.Or(ch.Service, listed.Service) == m.self.Service {
+		m.skipLostTicks()
+	}
 	for _, c := range listByKey(m.calls) {
 		if c.Phase == record.PhaseBound && c.Channel == ch.ID {
 			m.markInDoubt(c, "the call was sent to instance "+ch.Peer+", whose database "+reason)

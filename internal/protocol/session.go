@@ -47,8 +47,9 @@ type session struct {
 
 	windows map[*method]*window
 	flows   map[*method]*flow
-	cancels flowcontrol.CancelWindow
-	latency routing.Latency
+	// signals bounds the unanswered batches of signals in the same way as cancels.
+	cancels, signals flowcontrol.CancelWindow
+	latency          routing.Latency
 
 	timeouts sessionstate.Timeouts
 	prober   sessionstate.Prober[probeOwner]
@@ -162,6 +163,10 @@ func (m *Machine) receiveMessage(s *session, message wire.Message) {
 		m.receiveAck(s, message)
 	case *wire.Cancel:
 		m.receiveCancel(s, message)
+	case *wire.SignalBatch:
+		m.receiveSignals(s, message)
+	case *wire.SignalAck:
+		m.receiveSignalAck(s, message)
 	case *wire.Probe:
 		m.replyToProbe(s, message.Sequence)
 	case *wire.BatchProbe:
@@ -187,7 +192,7 @@ func (m *Machine) receiveMessage(s *session, message wire.Message) {
 	case *wire.DrainWait:
 		m.receiveDrainWait(s)
 	case *wire.Dependency:
-		m.traceRun(s.channel.runs[message.Sequence], message.Trace)
+		m.traceRun(m.findTracedRun(s.channel, message.Sequence), message.Trace)
 	case *wire.LateDependency:
 		m.traceRun(m.findRetiredRun(s, message.CallID), message.Trace)
 	case *wire.DrainNotice:

@@ -6,6 +6,7 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/directory"
 	"github.com/gulmarfreight/callkernel/internal/protocol/handoff"
+	"github.com/gulmarfreight/callkernel/internal/protocol/schedule"
 	"github.com/gulmarfreight/callkernel/internal/record"
 	"github.com/gulmarfreight/callkernel/internal/wire"
 )
@@ -21,6 +22,8 @@ type shardHandoff struct {
 	// isNeeded is false until the first keyed call for the only instance of a service, which has all shards by default, and
 	// in a service of more than maxEagerInstances.
 	isNeeded bool
+	// isScheduleOwner assigns schedule.Shard to the instance, even in a service without shards.
+	isScheduleOwner bool
 	// hasNews makes the next step advance the tracker before timer has fired.
 	hasNews bool
 	timer   timer
@@ -32,7 +35,8 @@ func (m *Machine) loadListedShards() {
 	listed, _ := m.directory.GetInstance(m.self.Name)
 	isEager := listed.Shards != "" && len(m.directory.ListServiceNames(m.self.Service)) <= maxEagerInstances
 	h := &m.handoff
-	h.listed, h.isNeeded, h.hasNews = m.directory.GetShards(m.self.Name), h.isNeeded || isEager, true
+	h.isScheduleOwner = m.loadScheduleOwner()
+	h.listed, h.isNeeded, h.hasNews = m.directory.GetShards(m.self.Name), h.isNeeded || isEager || h.isScheduleOwner, true
 }
 
 // getShardState lets a database of an earlier format keep the shards that it has served so far.
@@ -49,7 +53,11 @@ func (m *Machine) getAssignedShards() directory.ShardSet {
 	if isUnused := !m.handoff.isNeeded && m.meta.Shards.IsTracked && m.meta.Shards.Held.IsEmpty(); isUnused || m.meta.Draining && !m.hasDrainWork() {
 		return directory.ShardSet{}
 	}
-	return m.handoff.listed
+	assigned := m.handoff.listed
+	if m.handoff.isScheduleOwner {
+		assigned.Add(schedule.Shard)
+	}
+	return assigned
 }
 
 func (m *Machine) hasAssignedShards() bool {
@@ -113,7 +121,7 @@ func (m *Machine) checkShard(shard int) error {
 
 func (m *Machine) receiveShardQuery(s *session, query *wire.ShardQuery) {
 	m.storeDrainState(s.channel, wire.NotDrained)
-	report := &wire.ShardReport{Nonce: query.Nonce, Instances: m.listMetInstances(s.channel.Service)}
+	report := &wire.ShardReport{Nonce: query.Nonce, Instances: m.listMetInstances(s.channel.Service), Schedules: m.listScheduleCursors(s)}
 	if s.channel.Service == m.self.Service {
 		report.Held = m.getShardState().Held
 	}
@@ -121,6 +129,7 @@ func (m *Machine) receiveShardQuery(s *session, query *wire.ShardQuery) {
 }
 
 func (m *Machine) receiveShardReport(s *session, report *wire.ShardReport) {
+	m.mergeScheduleCursors(report.Schedules)
 	m.handoff.NoteReport(s.peer.name, report)
 	m.handoff.hasNews = true
 }
@@ -163,7 +172,10 @@ func (e handoffEnvironment) ListWitnesses(name string) []string {
 }
 
 func (e handoffEnvironment) HasOpenRuns(shard int) bool {
-	m := e.machine
+	return e.machine.hasShardRuns(shard) || shard == schedule.Shard && e.machine.hasOpenTick()
+}
+
+func (m *Machine) hasShardRuns(shard int) bool {
 	isUnsavedRun := func(r *record.RunRecord) bool { return r.HasShard && int(r.Shard) == shard }
 	return slices.ContainsFunc(m.transaction.changes.Runs, isUnsavedRun) ||
 		len(m.storage.ListEntries(record.ShardIndex, record.Entry{Key: int64(shard)}, int64(shard), 1)) > 0

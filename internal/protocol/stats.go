@@ -58,7 +58,7 @@ func (m *Machine) GetStats() base.Stats {
 		Methods:     m.getMethodStats(),
 	}
 	stats.OwnedShards, stats.ShardHandoff = m.meta.Shards.Owned.String(), m.describeHandoff()
-	stats.NextTimerAt = m.readNextDueTime().Time()
+	stats.NextTimerAt, stats.Schedules = m.readNextDueTime().Time(), m.getScheduleStats()
 	for _, c := range m.calls {
 		if c.HasPendingHook() {
 			stats.PendingHooks++

@@ -109,7 +109,7 @@ func (m *Machine) AbandonWait(a *Attempt) {
 	if !r.parked {
 		return
 	}
-	if wakeAt := r.Execution.WakeAt; wakeAt != 0 {
+	if wakeAt := r.Execution.WakeAt; wakeAt != 0 && r.Wait == nil {
 		interrupted := a.sleepStep
 		interrupted.Value = binary.AppendVarint(nil, int64(wakeAt))
 		m.SaveStep(a, interrupted)

@@ -93,7 +93,7 @@ func (t *task) getNextFunction() (kind FunctionKind, isPending bool) {
 	switch r := t.run; {
 	case r.State.IsFinal():
 		return AbortHook, r.AbortPending && len(r.attempts) == 0
-	case r.State == 0, r.IsEvicted, r.awaitedChild != 0, r.current != nil && !r.parked && r.current.resumingWait == nil:
+	case r.State == 0, r.IsEvicted, r.Wait != nil && r.Execution.WakeAt == 0, r.current != nil && !r.parked && r.current.resumingWait == nil:
 		return 0, false
 	case t.method.has(LongHandler):
 		return LongHandler, true
@@ -173,6 +173,9 @@ func (t *task) handleTimer(m *Machine, _ *timer) { m.wakeTask(t) }
 func (m *Machine) wakeTask(t *task) {
 	execution := m.adjustExecution(t)
 	execution.WakeAt, execution.Delay = 0, 0
+	if t.run != nil {
+		t.run.Wait = nil
+	}
 	m.scheduleTask(t)
 }
 

@@ -10,7 +10,7 @@ import (
 )
 
 // workKinds are the kinds that share the namespace of step names.
-var workKinds = []record.StepKind{record.ValueStep, record.SleepStep, record.ChildStep}
+var workKinds = []record.StepKind{record.ValueStep, record.SleepStep, record.ChildStep, record.SelectStep}
 
 // History is one attempt's view of the saved steps of its run. It is not safe for concurrent use.
 //

@@ -1,0 +1,93 @@
+package engine
+
+import (
+	"context"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/protocol"
+	"github.com/gulmarfreight/callkernel/internal/record"
+	"github.com/gulmarfreight/callkernel/internal/replay"
+)
+
+// SendSignal adds a signal to the transaction.
+func (tx *Tx) SendSignal(request *protocol.SignalRequest) error {
+	if err := tx.reserveMessage(len(request.Payload)); err != nil {
+		return err
+	}
+	tx.engine.batchBytes += len(request.Payload)
+	return tx.engine.machine.DraftSignal(tx.draft, request)
+}
+
+// FindPendingTimer returns the pending timer that has timerKey, or zero.
+func (tx *Tx) FindPendingTimer(timerKey string) (base.CallID, error) {
+	if err := tx.checkWritable(); err != nil {
+		return base.CallID{}, err
+	}
+	return tx.engine.machine.FindPendingTimer(tx.draft, timerKey)
+}
+
+// Select waits as the step name for the first of cases, and returns the result of accept, which gets one of them.
+func (r *Run) Select(ctx context.Context, name string, cases *protocol.WaitCases, accept func(*record.Selection) error) error {
+	return r.runStep(ctx, record.SelectStep, name, func(key record.StepKey, saved *replay.SavedStep) (err error) {
+		var selection record.Selection
+		if saved == nil {
+			err = r.history.CheckNewStep(key, func(other *replay.SavedStep) bool { return resemblesSelection(cases, other) })
+		} else {
+			selection, err = record.DecodeSelection(saved.Value)
+			saved.Value = nil // The attempt can last long.
+		}
+		if err == nil && !selection.IsDecided() {
+			selection, err = r.waitForSelection(ctx, key, cases)
+		}
+		switch {
+		case err != nil:
+			return err
+		case !cases.Contains(&selection):
+			return replay.NewMismatch("step %q ended with %s in an earlier attempt, which is no longer one of its cases", key.Name, describeSelection(&selection))
+		}
+		return accept(&selection)
+	})
+}
+
+// resemblesSelection reports whether a Select of cases may be saved under another name. It would otherwise wait for a
+// signal that was consumed, or start its timeout again.
+func resemblesSelection(cases *protocol.WaitCases, saved *replay.SavedStep) bool {
+	selection, err := record.DecodeSelection(saved.Value)
+	return err != nil || cases.Contains(&selection) || !selection.IsDecided() && cases.HasTimeout && saved.Duration == cases.Timeout
+}
+
+func describeSelection(selection *record.Selection) string {
+	switch {
+	case selection.IsTimeout:
+		return "its timeout"
+	case selection.Signal != "":
+		return "signal " + selection.Signal
+	default:
+		return "child " + selection.Child.String()
+	}
+}
+
+func (r *Run) waitForSelection(ctx context.Context, key record.StepKey, cases *protocol.WaitCases) (selection record.Selection, err error) {
+	machine := r.engine.machine
+	for err == nil && !selection.IsDecided() {
+		isNew := false
+		err = r.applyAndPark(ctx, func() (err error) {
+			selection, isNew, err = machine.Select(r.attempt, key.Name, cases)
+			return err
+		})
+		if isNew {
+			r.history.NoteSavedStep(record.Step{StepKey: key})
+		}
+	}
+	if err == nil || !selection.IsDecided() {
+		return selection, err
+	}
+	// If ctx ended during the commit that consumed a signal, the handler must get that signal and not the error.
+	if loadErr := r.apply(context.WithoutCancel(ctx), func() (err error) {
+		selection, _, err = machine.LoadSelection(r.attempt, key.Name)
+		return err
+	}); loadErr != nil || selection.IsDecided() {
+		return selection, loadErr
+	}
+	return selection, err
+}

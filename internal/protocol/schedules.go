@@ -1,0 +1,235 @@
+package protocol
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/protocol/schedule"
+	"github.com/gulmarfreight/callkernel/internal/record"
+	"github.com/gulmarfreight/callkernel/internal/wire"
+)
+
+// This file connects package schedule to the calls and to the handoff of shards.
+
+const (
+	// tickRetryDelay is the wait of a due tick that cannot fire yet.
+	tickRetryDelay = time.Second
+	// maxTicksPerCycle bounds the missed ticks of one schedule in one transaction.
+	maxTicksPerCycle = 64
+)
+
+// Schedule makes a call for each tick of its definition.
+type Schedule struct {
+	schedule.Definition
+	Method base.MethodName
+	// FillRequest sets the method, the payload and the options of the call for tick.
+	FillRequest func(request *CallRequest, tick time.Time) error
+}
+
+// scheduleTable holds the declared schedules, sorted by name.
+type scheduleTable struct {
+	declared []*Schedule
+	// timer is armed while no tick is due.
+	timer timer
+}
+
+func (t *scheduleTable) findSchedule(name string) (index int, found bool) {
+	return slices.BinarySearchFunc(t.declared, name, func(s *Schedule, name string) int { return cmp.Compare(s.Name, name) })
+}
+
+// RegisterSchedule adds declared, which is valid.
+func (m *Machine) RegisterSchedule(declared *Schedule) error {
+	index, found := m.schedules.findSchedule(declared.Name)
+	switch {
+	case found:
+		return base.Errorf(base.CodeInvalidArgument, "schedule %s is declared twice on one kernel", declared.Name)
+	case len(m.schedules.declared) == base.MaxSchedules:
+		return base.Errorf(base.CodeInvalidArgument, "schedule %s exceeds the limit of %d schedules", declared.Name, base.MaxSchedules)
+	}
+	m.schedules.declared = slices.Insert(m.schedules.declared, index, declared)
+	return nil
+}
+
+// startSchedules is part of Start.
+func (m *Machine) startSchedules() {
+	m.saveSchedules(schedule.PruneRecords(m.meta.Schedules, func(name string) bool {
+		_, found := m.schedules.findSchedule(name)
+		return found
+	}, m.now.Wall))
+	if len(m.schedules.declared) > 0 {
+		m.loadListedShards()
+		m.armScheduleTimer(0)
+	}
+}
+
+func (m *Machine) saveSchedules(state record.ScheduleState, isChanged bool) {
+	if isChanged {
+		m.editMeta().Schedules = state
+	}
+}
+
+func (m *Machine) armScheduleTimer(delay time.Duration) {
+	m.armTimer(&m.schedules.timer, delay, timerFunc(func(*Machine) {}))
+}
+
+// getScheduleOwner returns the instance to which the directory gives schedule.Shard. In a service without shards, that is
+// the first by name.
+func (m *Machine) getScheduleOwner() string {
+	if owner, isSharded := m.directory.GetOwner(m.self.Service, schedule.Shard); isSharded {
+		return owner
+	}
+	for _, name := range m.directory.ListServiceNames(m.self.Service) {
+		return name
+	}
+	return ""
+}
+
+// loadScheduleOwner reports whether the instance has to claim schedule.Shard for its schedules. Otherwise it meets the
+// owner, whose drain then leaves it the cursors.
+func (m *Machine) loadScheduleOwner() (isOwner bool) {
+	if len(m.schedules.declared) == 0 {
+		return false
+	}
+	owner := m.getScheduleOwner()
+	if owner != m.self.Name && owner != "" && m.getPeer(owner).getLiveChannel() == nil {
+		m.requestConnection(m.getPeer(owner))
+	}
+	return owner == m.self.Name
+}
+
+// listScheduleCursors returns the cursors for the peer of s.
+func (m *Machine) listScheduleCursors(s *session) []wire.ScheduleCursor {
+	if s.channel.Service != m.self.Service {
+		return nil
+	}
+	return schedule.ListCursors(m.meta.Schedules)
+}
+
+func (m *Machine) mergeScheduleCursors(cursors []wire.ScheduleCursor) {
+	m.saveSchedules(schedule.MergeCursors(m.meta.Schedules, cursors))
+}
+
+// skipLostTicks follows the loss of commits in which an instance of the service may have fired ticks.
+func (m *Machine) skipLostTicks() {
+	state := &m.editMeta().Schedules
+	state.LostThrough = max(state.LostThrough, m.now.Wall)
+}
+
+func (m *Machine) ownsSchedules() bool { return m.meta.Shards.Owned.Contains(schedule.Shard) }
+
+// mayFireTicks is false once only the ticks' own work could keep the instance from releasing schedule.Shard.
+func (m *Machine) mayFireTicks() bool {
+	if m.meta.Draining {
+		return m.hasWorkFromBeforeDrain()
+	}
+	return m.handoff.isScheduleOwner || m.hasShardRuns(schedule.Shard)
+}
+
+func (m *Machine) hasWorkFromBeforeDrain() bool {
+	first := cmp.Or(m.storage.FindFirstEviction(0), math.MaxInt64)
+	for id := range m.runs {
+		first = min(first, id)
+	}
+	for id := range m.calls {
+		first = min(first, id)
+	}
+	for _, entry := range m.storage.ListEntries(record.TimerIndex, record.Entry{}, math.MaxInt64, 1) {
+		first = min(first, entry.Call)
+	}
+	return first <= m.meta.DrainStartedAfter
+}
+
+// hasOpenTick reports whether the next owner could overlap a call that must not be overlapped.
+func (m *Machine) hasOpenTick() bool {
+	return slices.ContainsFunc(m.schedules.declared, func(s *Schedule) bool {
+		return s.Overlap != schedule.AllowOverlap && m.isCallOpen(s.GetRecord(m.meta.Schedules, m.now.Wall).LastCall)
+	})
+}
+
+func (m *Machine) isCallOpen(id base.CallID) bool {
+	if id.IsZero() {
+		return false
+	}
+	stored, err := m.ReadCall(&Draft{}, id) // The call may have expired.
+	return err == nil && !stored.State.IsFinal()
+}
+
+func (m *Machine) advanceSchedules() {
+	if len(m.schedules.declared) == 0 || m.schedules.timer.isArmed() || !m.ownsSchedules() || m.stopping {
+		return
+	}
+	delay := tickRetryDelay
+	if m.isReady() && m.mayFireTicks() {
+		delay = wallClockRecheck
+		for _, s := range m.schedules.declared {
+			delay = min(delay, m.advanceSchedule(s))
+		}
+	}
+	m.armScheduleTimer(delay)
+	m.onRollback(func() { m.armScheduleTimer(0) })
+}
+
+// advanceSchedule handles the due ticks of s, and returns the delay until it has more to do.
+func (m *Machine) advanceSchedule(s *Schedule) time.Duration {
+	current := s.GetRecord(m.meta.Schedules, m.now.Wall)
+	defer func() { m.saveSchedules(schedule.SetRecord(m.meta.Schedules, current)) }()
+	for range maxTicksPerCycle {
+		tick, mustFire, hasMissed := s.FindDueTick(current.Through, m.now.Wall)
+		switch {
+		case tick == 0:
+			return m.getDelayUntil(cmp.Or(s.Ticks.GetNext(current.Through), record.Never))
+		case !mustFire: // The warning below covers it.
+		case s.Overlap == schedule.SkipOverlap && m.isCallOpen(current.LastCall):
+			m.events[eventTickOverlapped]++
+			m.Warn("a schedule skips a tick because its previous call is open", "schedule", s.Name, "tick", tick.Time(), "call", current.LastCall)
+		default:
+			id, err := m.fireTick(s, tick)
+			if err != nil {
+				m.Warn("the call of a schedule's tick was refused and will be retried", "schedule", s.Name, "tick", tick.Time(), "error", err)
+				return tickRetryDelay
+			}
+			current.LastTickAt, current.LastCall = tick, id
+		}
+		if hasMissed {
+			m.events[eventTickMissed]++
+			m.Warn("a schedule has missed ticks", "schedule", s.Name, "after", current.Through.Time(), "latest", tick.Time(), "fires_latest", mustFire)
+		}
+		current.Through = tick
+	}
+	return 0
+}
+
+func (m *Machine) fireTick(s *Schedule, tick base.WallTime) (base.CallID, error) {
+	var request CallRequest
+	if err := s.FillRequest(&request, tick.Time().In(s.Ticks.GetLocation())); err != nil {
+		return base.CallID{}, err
+	}
+	if s.Overlap == schedule.QueueOverlap {
+		request.OrderingKey = cmp.Or(request.OrderingKey, "callkernel-schedule/"+s.Name)
+	}
+	var draft Draft
+	id, err := m.DraftCall(&draft, &request)
+	if err == nil {
+		m.events[eventTickFired]++
+		m.ApplyDraft(&draft)
+	}
+	return id, err
+}
+
+func (m *Machine) getScheduleStats() (list []base.ScheduleStats) {
+	for _, s := range m.schedules.declared {
+		stats := base.ScheduleStats{
+			Name: s.Name, Cron: s.Ticks.Expression, TimeZone: s.Ticks.GetLocation().String(), Method: s.Method.String(),
+			Owner: m.getScheduleOwner(), IsFiring: m.isReady() && m.ownsSchedules() && m.mayFireTicks(),
+		}
+		if stats.IsFiring {
+			current := s.GetRecord(m.meta.Schedules, m.now.Wall)
+			stats.LastTickAt, stats.LastCall, stats.NextTickAt = current.LastTickAt.Time(), current.LastCall, s.Ticks.GetNext(current.Through).Time()
+		}
+		list = append(list, stats)
+	}
+	return list
+}

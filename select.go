@@ -1,0 +1,109 @@
+package callkernel
+
+import (
+	"context"
+	"time"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/protocol"
+	"github.com/gulmarfreight/callkernel/internal/record"
+)
+
+const maxSelectCases = 1024
+
+// Case is one thing for which [Run.Select] waits: the result of [Signal.Receive] or [After], or a [*Child].
+type Case interface {
+	addToCases(cases *protocol.WaitCases) error
+	// acceptSelection reports whether the case is the selected one.
+	acceptSelection(selection *record.Selection) (bool, error)
+}
+
+// Select waits, as the step name, for the first of up to 1,024 cases, and returns its index. The choice is saved, so every
+// later attempt gets the same. If several have happened, it is the earliest by the clock of this instance.
+//
+// The other cases are left as they are: a signal stays for a later step, and a child continues. A selected child has
+// finished, so [Child.Wait] returns its result at once.
+//
+// The run holds no concurrency slot meanwhile. If it waits for a signal for 5 seconds, or as described at [Run.Sleep],
+// Select returns [ErrAttemptEnded] and the run waits on disk. A new attempt starts when the wait is over.
+func (r *Run) Select(ctx context.Context, name string, cases ...Case) (index int, err error) {
+	waitCases, err := collectCases(cases)
+	if err != nil {
+		return -1, Permanent(err)
+	}
+	if err := r.unwrap().Select(ctx, name, waitCases, func(selection *record.Selection) error {
+		for index = range cases {
+			if isSelected, err := cases[index].acceptSelection(selection); isSelected {
+				return err
+			}
+		}
+		return nil
+	}); err != nil {
+		return -1, err
+	}
+	return index, nil
+}
+
+func collectCases(cases []Case) (*protocol.WaitCases, error) {
+	if len(cases) == 0 || len(cases) > maxSelectCases {
+		return nil, base.Errorf(CodeInvalidArgument, "Select has %d cases; it needs 1 to %d", len(cases), maxSelectCases)
+	}
+	waitCases := new(protocol.WaitCases)
+	for index, selectable := range cases {
+		if selectable == nil {
+			return nil, base.Errorf(CodeInvalidArgument, "case %d of Select is nil", index)
+		}
+		if err := selectable.addToCases(waitCases); err != nil {
+			return nil, err
+		}
+	}
+	return waitCases, nil
+}
+
+// After returns the case of [Run.Select] that happens once timeout has passed since the first attempt that reached the
+// step. With a timeout of 0, Select does not wait.
+func After(timeout time.Duration) Case { return timeoutCase(timeout) }
+
+type timeoutCase time.Duration
+
+func (c timeoutCase) addToCases(cases *protocol.WaitCases) error {
+	if cases.HasTimeout {
+		return base.Errorf(CodeInvalidArgument, "Select has more than one case of After")
+	}
+	cases.HasTimeout, cases.Timeout = true, time.Duration(c)
+	return nil
+}
+
+func (timeoutCase) acceptSelection(selection *record.Selection) (bool, error) {
+	return selection.IsTimeout, nil
+}
+
+type signalCase struct {
+	name   string
+	err    error
+	decode func(payload []byte) error
+}
+
+func (c signalCase) addToCases(cases *protocol.WaitCases) error {
+	cases.Signals = append(cases.Signals, c.name)
+	return c.err
+}
+
+func (c signalCase) acceptSelection(selection *record.Selection) (bool, error) {
+	if selection.Signal != c.name {
+		return false, nil
+	}
+	return true, c.decode(selection.Payload)
+}
+
+func (c *Child[Resp]) addToCases(cases *protocol.WaitCases) error {
+	if c == nil {
+		return base.Errorf(CodeInvalidArgument, "a child among the cases of Select is nil")
+	}
+	cases.Children = append(cases.Children, c.ID())
+	return nil
+}
+
+func (c *Child[Resp]) acceptSelection(selection *record.Selection) (bool, error) {
+	return selection.Child == c.ID(), nil
+}
