@@ -76,6 +76,15 @@ func (c *configuration) countMembers(matches func(member) bool) (count int) {
 	return count
 }
 
+func (c *configuration) listNodes(isVoter bool) (names []string) {
+	for _, m := range c.Members {
+		if m.IsVoter == isVoter {
+			names = append(names, m.Node)
+		}
+	}
+	return names
+}
+
 func (c *configuration) countVoters() int {
 	return c.countMembers(func(m member) bool { return m.IsVoter })
 }

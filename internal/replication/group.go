@@ -1,9 +1,11 @@
 package replication
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"log"
+	"log/slog"
 	"math"
 	"slices"
 	"time"
@@ -67,8 +69,13 @@ type group struct {
 	databaseState
 }
 
+// logEvent reports the many steps of a first start only at the debug level.
 func (g *group) logEvent(text string, attributes ...any) {
-	g.node.options.Logger.Info(text, append([]any{"replica", g.instance}, attributes...)...)
+	level := slog.LevelInfo
+	if !g.Configuration.isKnown() || g.Configuration.IsForming {
+		level = slog.LevelDebug
+	}
+	g.node.options.Logger.Log(context.Background(), level, text, append([]any{"replica", g.instance}, attributes...)...)
 }
 
 func (g *group) logWarning(text string, attributes ...any) {

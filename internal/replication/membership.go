@@ -174,6 +174,9 @@ func (g *group) commitConfiguration(entry *raftpb.Entry) {
 	if g.raft != nil {
 		g.raft.ApplyConfChange(change)
 	}
+	if g.leadership != nil && !next.isJoint() {
+		g.logEvent("members have changed", "voters", next.listNodes(true), "learners", next.listNodes(false))
+	}
 	g.Configuration = next
 	g.Starts = slices.DeleteFunc(slices.Clone(g.Starts), func(known nodeStart) bool {
 		_, isMember := next.findMember(known.Node)
@@ -185,7 +188,6 @@ func (g *group) commitConfiguration(entry *raftpb.Entry) {
 	g.logState()
 	g.connectMembers()
 	if g.leadership != nil {
-		g.logEvent("members have changed", "members", next.Members)
 		g.leadership.updateFollowers()
 	}
 }
