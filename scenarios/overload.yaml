@@ -5,7 +5,7 @@ duration: 120s
 warm_up: 20s
 drain_timeout: 20s
 services:
-  - {name: booking, instances: 900}
+  - {name: booking, instances: 900, replicas: 1} # With replicas, the senders would need most of the machine.
   - {name: tracking, instances: 1, keyed: true}
 loads:
   - from: [booking]
