@@ -91,7 +91,9 @@ func (m *Machine) receiveDemand(s *session, message *wire.Demand) {
 func (a *admission) handleTimer(m *Machine, _ *timer) { m.touch(a) }
 
 func (a *admission) reconcile(m *Machine) {
-	load := flowcontrol.Load{WriterLoad: m.writerLoad, FreshTasks: a.method.countQueued(wire.LaneFresh), BacklogTasks: a.method.countQueued(wire.LaneBacklog)}
+	load := flowcontrol.Load{
+		WriterLoad: m.writerLoad, FreshTasks: a.method.countQueued(wire.LaneFresh), BacklogTasks: a.method.countQueued(wire.LaneBacklog),
+	}
 	if wakeAt := a.Reconcile(m.now.Monotonic, m.creditLimits, load, admissionOutput{m}); wakeAt != 0 && !a.timer.isArmed() {
 		m.armTimer(&a.timer, wakeAt-m.now.Monotonic, a)
 	}

@@ -51,7 +51,7 @@ func (m *Machine) deliverStatus(r *run) {
 	switch {
 	case s == nil:
 		m.stopTimer(&r.resendTimer)
-		r.probe.Reset()
+		m.withdrawOverdue(&r.probe)
 	case !isRequested && m.delayStartReport(r, s):
 		m.armTimer(&r.resendTimer, r.reportStartAt-m.now.Monotonic, r)
 	case r.sentOn != s || r.sentCounter != r.Counter:
@@ -139,7 +139,7 @@ func (m *Machine) sendStatus(r *run, s *session) {
 		r.sentAt = m.now.Monotonic
 	}
 	r.sentOn, r.sentCounter, r.announced = s, r.Counter, true
-	r.probe.Reset()
+	m.withdrawOverdue(&r.probe)
 	m.armTimer(&r.resendTimer, timeout, r)
 }
 

@@ -74,7 +74,7 @@ func (m *Machine) deliverCall(c *call) {
 	switch {
 	case s == nil, !needsCancel && !needsCall, needsCancel && !m.admitCancel(c, s):
 		m.stopTimer(&d.timer)
-		d.probe.Reset()
+		m.withdrawOverdue(&d.probe)
 	case needsCancel && (d.sentOn != s || !d.sentCancel || isUnanswered):
 		m.sendCancel(c, s)
 	case d.sentOn != s:
@@ -93,7 +93,7 @@ func (m *Machine) deliverCall(c *call) {
 
 // awaitAnswer starts the timeout of a message about c that was just sent on s.
 func (m *Machine) awaitAnswer(c *call, s *session, payloadBytes int) {
-	c.delivery.probe.Reset()
+	m.withdrawOverdue(&c.delivery.probe)
 	m.armTimer(&c.delivery.timer, m.getResendTimeout(s, c.delivery.resendCount, payloadBytes), c)
 }
 

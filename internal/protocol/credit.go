@@ -11,6 +11,9 @@ import (
 
 // This file connects the caller's side of package flowcontrol to the calls and the backlog.
 
+// demandDelayFactor multiplies the delay of a repetition for a Demand, whose answer waits for the turns of other callers.
+const demandDelayFactor = 3
+
 // window is what a caller knows of one method on one session.
 type window struct {
 	touchFlag
@@ -159,6 +162,12 @@ func (w *window) reconcile(m *Machine) {
 	default:
 		w.EndTurns()
 	}
+	if m.isBehind(s) && !w.HasUnreportedTurn() { // Nothing is added to the callee's queue until it answers.
+		if (waiting.Calls > 0 || w.resends.length() > 0) && !w.demandTimer.isArmed() {
+			m.armTimer(&w.demandTimer, m.getResendTimeout(s, 0, 0), w)
+		}
+		return
+	}
 	if request := w.NextLeaseRequest(m.now.Monotonic, s.timeouts.GetMeanRoundTrip()); request != nil {
 		m.send(s, request)
 	}
@@ -180,7 +189,6 @@ func (m *Machine) sendDemand(w *window, waiting flowcontrol.Demand) {
 		return
 	case isRepeated && !m.noteTimeout(s):
 		return
-	case isRepeated && m.isBehind(s): // The probe already tests the connection.
 	case message != nil:
 		if isRepeated {
 			m.events[eventDemandResent]++
@@ -188,7 +196,9 @@ func (m *Machine) sendDemand(w *window, waiting flowcontrol.Demand) {
 		m.send(s, message)
 	}
 	m.stopTimer(&w.demandTimer)
-	getResendTimeout := func(repeatCount int) time.Duration { return m.addJitter(m.getResendTimeout(s, repeatCount, 0)) }
+	getResendTimeout := func(repeatCount int) time.Duration {
+		return m.addJitter(m.getResendTimeout(s, repeatCount, 0) + demandDelayFactor*s.timeouts.GetRepeatDelay(m.now.Monotonic))
+	}
 	if timeout := w.GetDemandTimeout(m.now.Monotonic, getResendTimeout); timeout > 0 {
 		m.armTimer(&w.demandTimer, timeout, w)
 	}

@@ -152,7 +152,7 @@ func (m *Machine) findUsableSession(p *peer) *session {
 // probePeer gets an answer on a session to which no call is bound for now, or closes it. Nothing else
 // may be awaiting one, unless this instance drains and needs p.timer for that.
 func (m *Machine) probePeer(p *peer) {
-	if s := p.session; !p.timer.isArmed() && !m.needsDrainAck(p) && m.noteTimeout(s) {
+	if s := p.session; !p.timer.isArmed() && !s.probeTimer.isArmed() && !m.needsDrainAck(p) && m.noteTimeout(s) {
 		m.sendAfterCommit(s, &wire.Report{})
 		m.armTimer(&p.timer, m.limits.MaxDialBackoff, p)
 	}

@@ -53,7 +53,7 @@ type session struct {
 
 	timeouts sessionstate.Timeouts
 	prober   sessionstate.Prober[probeOwner]
-	// probeTimer is armed while a probe awaits its reply.
+	// probeTimer is armed while a probe is delayed or awaits its reply.
 	probeTimer timer
 	// receivedProbe awaits its reply in the next Release, or is nil.
 	receivedProbe *wire.BatchProbe
@@ -251,11 +251,13 @@ func (m *Machine) getHeader(s *session) wire.Header {
 }
 
 func (s *session) handleTimer(m *Machine, fired *timer) {
-	if fired == &s.probeTimer {
+	switch {
+	case fired == &s.probeTimer:
 		m.touch(s)
-	} else if s.isEstablished() {
+		m.requestBinding() // If no probe follows, a waiting call tests a silent peer.
+	case s.isEstablished():
 		m.scheduleFlush(s)
-	} else if !s.closed && m.noteTimeout(s) {
+	case !s.closed && m.noteTimeout(s):
 		s.helloTimeouts++
 		if s.helloTimeouts == slowHandshakeTimeouts && s.peer != nil {
 			s.peer.dialer.NoteSlowConnection()

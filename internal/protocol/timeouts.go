@@ -38,9 +38,16 @@ func (m *Machine) isUnresponsive(s *session) bool {
 	return s.timeouts.IsUnresponsive(m.now.Monotonic) && s.channel.hasOpenRecords()
 }
 
-// isBehind reports whether the peer of s has left a probe without a reply, for no other apparent reason than its queue.
+// isBehind reports whether an answer of the peer of s is overdue, for no other apparent reason than its queue.
 func (m *Machine) isBehind(s *session) bool {
-	return s.probeTimer.isArmed() && !s.timeouts.IsLossy(m.now.Monotonic)
+	return s.prober.CountOverdue() > 0 && !s.timeouts.IsLossy(m.now.Monotonic)
+}
+
+// withdrawOverdue removes a message from the next probe.
+func (m *Machine) withdrawOverdue(item *probeItem) {
+	if wasOverdue := item.Reset(); wasOverdue {
+		m.requestBinding() // The peer may no longer be behind.
+	}
 }
 
 // mayHaveCrossed reports whether a repeated message that is handled now can have been sent before its answer of
@@ -51,6 +58,9 @@ func (m *Machine) mayHaveCrossed(answeredAt time.Duration) bool {
 
 // reportOverdue adds a message to the next probe of s. sequence is 0 unless the probe has to ask about a call.
 func (m *Machine) reportOverdue(s *session, item *probeItem, owner probeOwner, sequence wire.Sequence) {
+	if delay := s.timeouts.GetRepeatDelay(m.now.Monotonic); delay > 0 && s.prober.CountOverdue() == 0 {
+		m.armTimer(&s.probeTimer, delay, s)
+	}
 	s.prober.Add(item, owner, sequence)
 	m.touch(s)
 }
@@ -70,7 +80,7 @@ func (s *session) reconcile(m *Machine) {
 	} else {
 		m.send(s, &wire.Report{})
 	}
-	m.armTimer(&s.probeTimer, m.getResendTimeout(s, repeatCount+1, 0), s)
+	m.armTimer(&s.probeTimer, max(m.getResendTimeout(s, repeatCount+1, 0), s.timeouts.GetRepeatDelay(m.now.Monotonic)), s)
 }
 
 func (m *Machine) receiveProbeReply(s *session, reply *wire.BatchProbeReply) {

@@ -198,6 +198,9 @@ func (w *Window) ReceiveGrant(grant *wire.Grant, now time.Duration) (isNew bool)
 // HasTurn reports whether a turn has not ended.
 func (w *Window) HasTurn() bool { return w.turns.Len() > 0 }
 
+// HasUnreportedTurn reports whether the callee has yet to learn of the end of a turn.
+func (w *Window) HasUnreportedTurn() bool { return w.endedTurn != w.reportedTurn }
+
 // EndTurns gives up the remaining credit, for which no waiting call has any use.
 func (w *Window) EndTurns() {
 	w.turns, w.turnCalls, w.remainingCredit, w.endedTurn = deque.Deque[heldTurn]{}, 0, wire.Credit{}, w.lastTurn
@@ -213,7 +216,7 @@ func (w *Window) NextDemand(waiting Demand, isOverdue bool, now time.Duration) (
 		waiting = Demand{}
 	}
 	switch {
-	case w.endedTurn != w.reportedTurn:
+	case w.HasUnreportedTurn():
 		w.demandedAt, w.demandRepeatCount, w.isDemandConfirmed = 0, 0, false
 	case w.HasTurn() || !isOverdue:
 		return nil, false
@@ -263,7 +266,8 @@ func (w *Window) CheckInvariants(held [wire.LaneCount]wire.Credit) error {
 	case held != w.used:
 		return fmt.Errorf("the calls of %s hold %+v, but their window counts %+v", w.method, held, w.used)
 	case turnCalls != w.turnCalls || w.remainingCredit.Calls > turnCalls:
-		return fmt.Errorf("the turns of %s have %d calls, of which %d remain; the window counts %d", w.method, turnCalls, w.remainingCredit.Calls, w.turnCalls)
+		return fmt.Errorf("the turns of %s have %d calls, of which %d remain; the window counts %d",
+			w.method, turnCalls, w.remainingCredit.Calls, w.turnCalls)
 	case w.reportedTurn > w.endedTurn || w.endedTurn > w.lastTurn:
 		return fmt.Errorf("%s has reported turn %d, ended turn %d and received turn %d", w.method, w.reportedTurn, w.endedTurn, w.lastTurn)
 	}

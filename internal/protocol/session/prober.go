@@ -31,8 +31,14 @@ type ProbeItem[T any] struct {
 	probeNumber uint64
 }
 
-// Reset withdraws the item, after its message was answered or sent again.
-func (i *ProbeItem[T]) Reset() { *i = ProbeItem[T]{} }
+// Reset withdraws the item, after its message was answered or sent again. It reports whether that was overdue.
+func (i *ProbeItem[T]) Reset() (wasOverdue bool) {
+	if wasOverdue = i.prober != nil; wasOverdue {
+		i.prober.overdueCount--
+		*i = ProbeItem[T]{}
+	}
+	return wasOverdue
+}
 
 // Prober finds the lost messages of one connection. The peer handles messages in order, so the reply to a probe
 // follows the answers to everything that was sent before it. What is unanswered by then was lost.
@@ -43,6 +49,7 @@ func (i *ProbeItem[T]) Reset() { *i = ProbeItem[T]{} }
 type Prober[T any] struct {
 	// covered belongs to the probe in flight, and waiting to the next. Both can hold items that were reset since.
 	covered, waiting []*ProbeItem[T]
+	overdueCount     int
 	number           uint64
 	repeatCount      int
 }
@@ -50,10 +57,15 @@ type Prober[T any] struct {
 // Add reports that the answer to the message of item is overdue.
 func (p *Prober[T]) Add(item *ProbeItem[T], owner T, sequence wire.Sequence) {
 	if item.prober != p {
+		item.Reset()
+		p.overdueCount++
 		*item = ProbeItem[T]{prober: p, owner: owner, sequence: sequence}
 		p.waiting = append(p.waiting, item)
 	}
 }
+
+// CountOverdue returns the number of messages that are overdue.
+func (p *Prober[T]) CountOverdue() int { return p.overdueCount }
 
 // NextProbe returns the probe to send and how often it was sent before, or nil if nothing is overdue. The caller
 // must first await the reply to the previous one, or its timeout.
@@ -120,14 +132,19 @@ func (p *Prober[T]) ReceiveReply(reply *wire.BatchProbeReply, notify func(T, Pro
 	return true
 }
 
-// CheckInvariants takes whether the caller awaits a reply.
-func (p *Prober[T]) CheckInvariants(awaitsReply bool) error {
-	isOverdue := func(item *ProbeItem[T]) bool { return item.prober == p }
+// CheckInvariants takes whether the caller awaits a reply or the time of a probe.
+func (p *Prober[T]) CheckInvariants(isWaiting bool) error {
+	overdueItems := map[*ProbeItem[T]]bool{}
+	for _, item := range slices.Concat(p.covered, p.waiting) {
+		if item.prober == p {
+			overdueItems[item] = true
+		}
+	}
 	switch {
 	case len(p.covered) > wire.MaxProbedCalls:
 		return fmt.Errorf("probe %d covers %d messages", p.number, len(p.covered))
-	case !awaitsReply && (slices.ContainsFunc(p.covered, isOverdue) || slices.ContainsFunc(p.waiting, isOverdue)):
-		return fmt.Errorf("a message is overdue after probe %d, and no reply is awaited", p.number)
+	case len(overdueItems) != p.overdueCount || p.overdueCount > 0 && !isWaiting:
+		return fmt.Errorf("after probe %d, %d of %d overdue messages are listed; waiting: %t", p.number, len(overdueItems), p.overdueCount, isWaiting)
 	}
 	return nil
 }

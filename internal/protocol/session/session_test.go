@@ -79,7 +79,8 @@ func TestReplyDecidesOnlyMessagesThatWereOverdueBeforeItsProbe(t *testing.T) {
 
 	reply := wire.BatchProbeReply{Number: 1, Missing: []wire.Sequence{1, 4}, Held: []wire.Sequence{2}}
 	require.Empty(t, receiveReply(&prober, wire.BatchProbeReply{Number: 2}))
-	require.Equal(t, map[string]ProbeResult{"missing": Missing, "held": Held, "lost status": Unanswered, "cancel": Unanswered}, receiveReply(&prober, reply))
+	expected := map[string]ProbeResult{"missing": Missing, "held": Held, "lost status": Unanswered, "cancel": Unanswered}
+	require.Equal(t, expected, receiveReply(&prober, reply))
 	probe, _ = prober.NextProbe()
 	require.Equal(t, &wire.BatchProbe{Number: 2, Sequences: []wire.Sequence{4, 6}}, probe)
 	require.Empty(t, receiveReply(&prober, reply), "a duplicate of the earlier reply")

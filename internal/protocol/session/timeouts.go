@@ -19,6 +19,9 @@ const (
 	// repeatIntervalPerInstance raises Limits.MaxResendTimeout in a large directory, up to Limits.PeerTimeout, unless the
 	// connection is lossy. That bounds the repetitions per second that a slow instance gets from all its peers together.
 	repeatIntervalPerInstance = 3 * time.Millisecond
+	// firstRepeatDelayPerInstance is the same for the first probe or repetition. When an overload begins, it would
+	// otherwise come from every peer at once.
+	firstRepeatDelayPerInstance = time.Millisecond
 	// TransferTimePerByte extends a timeout for a large payload, as on a link of 10 MB/s.
 	TransferTimePerByte = 100 * time.Nanosecond
 )
@@ -26,8 +29,8 @@ const (
 // Timeouts derives the timeouts of one connection from its round trips, with the smoothed estimator of RFC 6298,
 // and tracks how long the peer has left an overdue answer outstanding.
 type Timeouts struct {
-	limits             *base.Limits
-	maxLosslessTimeout time.Duration
+	limits                                     *base.Limits
+	maxLosslessTimeout, minLosslessRepeatDelay time.Duration
 	// mean, deviation and minimum describe the round trips. A sample includes the peer's commit.
 	mean, deviation, minimum time.Duration
 	// lossyUntil is lossMemory after the latest proven loss, in either direction.
@@ -39,7 +42,10 @@ type Timeouts struct {
 // NewTimeouts returns the state of a new connection in a directory of instanceCount instances.
 func NewTimeouts(limits *base.Limits, instanceCount int) Timeouts {
 	scaledTimeout := min(time.Duration(instanceCount)*repeatIntervalPerInstance, limits.PeerTimeout)
-	return Timeouts{limits: limits, maxLosslessTimeout: max(scaledTimeout, limits.MaxResendTimeout)}
+	return Timeouts{
+		limits: limits, maxLosslessTimeout: max(scaledTimeout, limits.MaxResendTimeout),
+		minLosslessRepeatDelay: min(time.Duration(instanceCount)*firstRepeatDelayPerInstance, limits.PeerTimeout),
+	}
 }
 
 // AddRoundTrip takes the time from a message that was sent once to its answer.
@@ -82,6 +88,15 @@ func (t *Timeouts) GetResendTimeout(now time.Duration, timeoutCount, payloadByte
 		timeout = base.ComputeBackoff(max(first+t.mean, losslessTimeoutFactor*t.limits.MinResendTimeout), t.maxLosslessTimeout, 2*timeoutCount)
 	}
 	return timeout + time.Duration(payloadBytes)*TransferTimePerByte
+}
+
+// GetRepeatDelay returns how long after its first timeout a message is probed for or repeated. It is 0 in a small
+// directory, and on a lossy connection.
+func (t *Timeouts) GetRepeatDelay(now time.Duration) time.Duration {
+	if t.IsLossy(now) {
+		return 0
+	}
+	return max(t.minLosslessRepeatDelay-losslessTimeoutFactor*t.limits.MinResendTimeout, 0)
 }
 
 // IsLossy reports whether the connection has recently lost a message.

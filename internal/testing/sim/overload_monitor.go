@@ -16,8 +16,8 @@ const (
 	minGoodputPercent      = 80
 	maxRetriesPer1000Calls = 200
 	maxOverloadFreshP99    = 250 * time.Millisecond
-	// maxReconnectDuration lets the handshakes of 3,000 senders have a third of the core.
-	maxReconnectDuration = time.Minute
+	// maxReconnectDuration lets the handshakes of 3,000 senders have a fifth of the core.
+	maxReconnectDuration = 90 * time.Second
 	// goodputWindow is in seconds.
 	goodputWindow = 5
 	// settlingDuration is how long the queues may take to shrink, after an overload or the handshakes of a restart.
@@ -30,10 +30,11 @@ var retryCounters = []string{"call_resent", "status_resent", "probe_sent", "dema
 // overloadMonitor measures an overload and its drain from the messages on the network.
 type overloadMonitor struct {
 	simulation *simulation
+	callee     string
 	// capacity is in calls per second.
 	capacity int
 
-	// reconnectedAt is when the restarted callee received or sent its last Hello.
+	// reconnectedAt is when the restarted callee sent its last Hello.
 	startedAt, killedAt, reconnectedAt, endedAt, drainedAt time.Duration
 	initialRetryCount                                      uint64
 	// finishedCounts holds the first results in each second of virtual time.
@@ -45,20 +46,22 @@ type overloadMonitor struct {
 	freshLatencies []time.Duration
 }
 
-func newOverloadMonitor(s *simulation, capacity int) *overloadMonitor {
+func newOverloadMonitor(s *simulation, callee string, capacity int) *overloadMonitor {
 	m := &overloadMonitor{
-		simulation: s, capacity: capacity,
+		simulation: s, callee: callee, capacity: capacity,
 		finishedCounts: map[time.Duration]int{}, finishedCalls: map[base.CallID]bool{}, queuedCalls: map[base.CallID]bool{},
 	}
 	s.observeMessages(m.observeMessage)
 	return m
 }
 
-func (m *overloadMonitor) observeMessage(_, _ string, message wire.Message) {
+func (m *overloadMonitor) observeMessage(sender, _ string, message wire.Message) {
 	now := m.simulation.Elapsed()
 	switch message := message.(type) {
 	case *wire.Hello:
-		m.reconnectedAt = now
+		if sender == m.callee {
+			m.reconnectedAt = now
+		}
 	case *wire.Status:
 		if message.State.IsFinal() && !m.finishedCalls[message.CallID] {
 			m.finishedCalls[message.CallID] = true
@@ -97,11 +100,16 @@ func (m *overloadMonitor) endOverload() (drainLimit time.Duration) {
 	return settlingDuration + time.Duration(len(m.queuedCalls))*time.Second/time.Duration(spareRate)
 }
 
+// hasSettled reports whether the latest handshake is long enough ago to have measured fresh calls.
+func (m *overloadMonitor) hasSettled() bool {
+	return m.simulation.Elapsed() > max(m.reconnectedAt, m.endedAt)+2*settlingDuration
+}
+
 func (m *overloadMonitor) isDrained() bool { return len(m.queuedCalls) == 0 }
 
 func (m *overloadMonitor) startFreshCall() (finishCall func()) {
 	startedAt, index := m.simulation.Elapsed(), len(m.freshLatencies)
-	if startedAt < m.endedAt+settlingDuration {
+	if startedAt < max(m.reconnectedAt, m.endedAt)+settlingDuration {
 		return func() {}
 	}
 	m.freshLatencies = append(m.freshLatencies, math.MaxInt64)
@@ -130,15 +138,16 @@ func (m *overloadMonitor) checkBounds() (err error) {
 	restartEnd := m.reconnectedAt + settlingDuration
 	goodput := min(m.getWorstPercent(m.startedAt, m.killedAt), m.getWorstPercent(restartEnd, max(m.drainedAt, m.endedAt)))
 	slices.Sort(m.freshLatencies)
-	freshP99 := time.Duration(0)
-	if count := len(m.freshLatencies); count > 0 {
-		freshP99 = m.freshLatencies[count*99/100]
+	if len(m.freshLatencies) == 0 {
+		return errors.Join(err, errors.New("no fresh call was made after the overload had settled"))
 	}
+	freshP99 := m.freshLatencies[len(m.freshLatencies)*99/100]
+	retriesPer1000Calls := int64(1000*(m.countRetries()-m.initialRetryCount)) / int64(len(m.finishedCalls))
 	return errors.Join(err, m.simulation.checkFigures(
 		figure{"overload_goodput_percent", goodput, minGoodputPercent, math.MaxInt64},
 		figure{"overload_reconnect_ms", (m.reconnectedAt - m.killedAt).Milliseconds(), 0, maxReconnectDuration.Milliseconds()},
 		figure{"overload_drain_ms", (m.drainedAt - m.endedAt).Milliseconds(), math.MinInt64, math.MaxInt64},
 		figure{"overload_fresh_p99_ms", freshP99.Milliseconds(), 0, maxOverloadFreshP99.Milliseconds()},
-		figure{"overload_retries_per_1000_calls", int64(1000*(m.countRetries()-m.initialRetryCount)) / int64(len(m.finishedCalls)), 0, maxRetriesPer1000Calls},
+		figure{"overload_retries_per_1000_calls", retriesPer1000Calls, 0, maxRetriesPer1000Calls},
 	))
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/testing/checker"
+	"github.com/gulmarfreight/callkernel/internal/testing/sim/world"
 	"github.com/gulmarfreight/callkernel/internal/testing/workload"
 )
 
@@ -64,8 +65,9 @@ func (shape overloadShape) runScenario(s *simulation) error {
 	if err := r.startCluster(); err != nil {
 		return err
 	}
-	r.monitor = newOverloadMonitor(s, r.getCapacity())
+	r.monitor = newOverloadMonitor(s, r.callee.Name, r.getCapacity())
 	r.offerLoad(baseLoadPercent, r.newDeadline(overloadRampDuration), r.startUnobservedCall)
+	r.offerLoad(baseLoadPercent, r.monitor.hasSettled, r.startUnobservedCall)
 	r.monitor.startOverload()
 	r.offerLoad(r.loadPercent, r.newDeadline(overloadDuration/2), r.startUnobservedCall)
 	r.monitor.noteKill()
@@ -74,7 +76,7 @@ func (shape overloadShape) runScenario(s *simulation) error {
 	r.offerLoad(r.loadPercent, r.newDeadline(overloadDuration/2), r.startUnobservedCall)
 
 	isOverdue := r.newDeadline(r.monitor.endOverload())
-	r.offerLoad(baseLoadPercent, func() bool { return r.monitor.isDrained() || isOverdue() }, r.startFreshCall)
+	r.offerLoad(baseLoadPercent, func() bool { return r.monitor.isDrained() && r.monitor.hasSettled() || isOverdue() }, r.startFreshCall)
 	r.Sleep(backlogDrainTimeout) // The slowest fresh calls have to count too.
 	if err := r.monitor.checkBounds(); err != nil {
 		return err
@@ -102,8 +104,10 @@ func (r *overloadRun) startCluster() (err error) {
 	if r.SharedDirectory, err = r.newUnkeyedDirectory(); err != nil {
 		return err
 	}
-	// Thousands of simulated disks share one memory, so all instances get a small WAL and cache.
-	r.limits.CheckpointPages, r.limits.CacheBytes = 64, 256<<10
+	// Thousands of simulated disks share one memory, so all instances get a small WAL and cache. Reports among the
+	// senders would take most of the real time.
+	r.limits.CheckpointPages, r.limits.CacheBytes = 16, 64<<10
+	r.limits.WitnessInterval = time.Minute
 	r.Start()
 	r.Sleep(5 * time.Second)
 	return nil
@@ -117,11 +121,17 @@ func (r *overloadRun) newDeadline(duration time.Duration) (hasPassed func() bool
 // offerLoad starts calls on random senders, at loadPercent of the capacity, until isFinished returns true.
 func (r *overloadRun) offerLoad(loadPercent int, isFinished func() bool, startCall func(*node, workload.Plan)) {
 	meanInterval := time.Second * 100 / time.Duration(loadPercent*r.getCapacity())
-	for !isFinished() {
-		plan := workload.Plan{Call: workload.Call{Service: overloadService, RequestBytes: backlogRequestBytes}, Token: r.Random().Uint64()}
-		startCall(r.senders[r.Random().IntN(len(r.senders))], plan)
-		r.Sleep(r.drawOffset(2 * meanInterval))
-	}
+	// Each event of the controller polls every process, so the arrivals get a process of their own.
+	arrivals, finished := r.NewProcess("arrivals", new(world.Clock)), make(chan struct{})
+	arrivals.Go(func() {
+		defer close(finished)
+		for arrivals.IsAlive() && !isFinished() {
+			plan := workload.Plan{Call: workload.Call{Service: overloadService, RequestBytes: backlogRequestBytes}, Token: r.Random().Uint64()}
+			startCall(r.senders[r.Random().IntN(len(r.senders))], plan)
+			r.Sleep(r.drawOffset(2 * meanInterval))
+		}
+	})
+	r.WaitClosed(finished)
 }
 
 func (r *overloadRun) startUnobservedCall(sender *node, plan workload.Plan) {
