@@ -132,6 +132,7 @@ func (m *Machine) indexBinding(c *call) {
 	m.stopTimer(&d.timer)
 	m.releaseCancel(c)
 	m.endSignalDelivery(c)
+	m.withdrawOverdue(&d.probe)
 	*d = callDelivery{channel: ch, sequence: c.Sequence}
 	if ch != nil {
 		ch.calls[c.Sequence] = c

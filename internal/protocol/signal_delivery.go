@@ -83,7 +83,7 @@ func (m *Machine) sendSignals(d *signalDelivery) {
 		batch.Signals, d.lastSentNumber = append(batch.Signals, signal.Signal), signal.Number
 	}
 	m.send(d.session, batch)
-	d.probe.Reset()
+	m.withdrawOverdue(&d.probe)
 	m.armTimer(&d.timer, m.getResendTimeout(d.session, d.resendCount, wire.GetPayloadBytes(batch)), d)
 }
 
@@ -94,7 +94,7 @@ func (m *Machine) endSignalDelivery(c *call) {
 	}
 	c.delivery.signals = nil
 	m.stopTimer(&d.timer)
-	d.probe.Reset()
+	m.withdrawOverdue(&d.probe)
 	s := d.session
 	s.signals.Remove(c.delivery.sequence, m.getCancelLimit(s), func(admitted wire.Sequence) { m.touch(s.channel.calls[admitted]) })
 }
