@@ -45,6 +45,14 @@ func (tx *Tx) PrepareContext(ctx context.Context, query string) (*sql.Stmt, erro
 	return tx.unwrap().SQL().PrepareContext(ctx, query)
 }
 
+// DB returns a pool whose statements run in this transaction, for libraries such as GORM, sqlx and goose. It is
+// closed when the function returns.
+//
+// A transaction that is begun on the pool is nested in tx. Its Commit is durable only once tx commits, and its
+// Rollback also discards the calls, cancels, signals and timers that were added to tx since it began. The same holds for
+// SAVEPOINT statements. The function fails if it leaves such a transaction open, or if that one's context ends.
+func (tx *Tx) DB() *sql.DB { return tx.unwrap().OpenPool() }
+
 // GetStatus returns the status of a call as this transaction sees it. The call cannot change
 // before the transaction commits.
 func (tx *Tx) GetStatus(_ context.Context, id CallID) (Status, error) {

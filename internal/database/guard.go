@@ -78,7 +78,7 @@ func (g *guard) authorize(action sqlite.Action) error {
 		return base.Errorf(base.CodeStatementDenied,
 			"%s is not allowed: return nil from the function to commit, or an error to roll back", action.First)
 	case sqlite3.SQLITE_SAVEPOINT:
-		return base.Errorf(base.CodeStatementDenied, "savepoint %q is not allowed: the kernel controls the transaction", action.Second)
+		return base.Errorf(base.CodeStatementDenied, "savepoint %q is not allowed here: run it as a statement of its own on Tx.DB", action.Second)
 	case sqlite3.SQLITE_ATTACH, sqlite3.SQLITE_DETACH:
 		return base.Errorf(base.CodeStatementDenied, "ATTACH and DETACH are not allowed: a commit is atomic in one file only")
 	case sqlite3.SQLITE_PRAGMA:

@@ -23,6 +23,9 @@ type Tx struct {
 	mutex    sync.Mutex
 	adapter  *adapter
 	openRows []*rows
+	// pools come from OpenPool, and savepoints from their statements, outermost first.
+	pools      []*sql.DB
+	savepoints []*savepoint
 	// pendingQueryCount counts the calls that are inside adapter.pool.
 	pendingQueryCount int32
 	hasStatements     bool
@@ -84,6 +87,7 @@ func (tx *Tx) run(fn func(*Tx) error) (err error) {
 // end waits for a running statement and closes open rows, which can complete a write and fail.
 func (tx *Tx) end() (err error) {
 	tx.mutex.Lock()
+	defer tx.closePools()
 	defer tx.kernelQueries.Wait()
 	defer tx.mutex.Unlock()
 	tx.hasEnded = true
@@ -100,6 +104,9 @@ func (tx *Tx) end() (err error) {
 		if closeErr := tx.openRows[len(tx.openRows)-1].closeLocked(); err == nil {
 			err = closeErr
 		}
+	}
+	if err == nil {
+		err = tx.endSavepointsLocked()
 	}
 	return err
 }

@@ -3,6 +3,7 @@ package engine
 import (
 	"cmp"
 	"context"
+	"database/sql"
 	"sync/atomic"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
@@ -150,6 +151,16 @@ func countEnclosingFunctions(ctx context.Context) int {
 
 // SQL returns the application's access to the database.
 func (tx *Tx) SQL() *database.Tx { return tx.sql }
+
+// OpenPool returns a pool on tx whose rollbacks also discard the calls, cancels, signals and timers that they cover.
+func (tx *Tx) OpenPool() *sql.DB {
+	return tx.sql.OpenPool(func() (rollBack func()) {
+		if tx.checkWritable() != nil {
+			return func() {}
+		}
+		return tx.draft.Mark()
+	})
+}
 
 func (tx *Tx) checkWritable() error {
 	switch {

@@ -13,9 +13,9 @@ func (m *Machine) DraftCancel(draft *Draft, id base.CallID) (base.CancelID, erro
 		return base.CancelID{}, err
 	}
 	if len(draft.cancels) == 0 {
-		draft.cancels, draft.cancelToken = map[base.RecordID]uint64{}, m.takeCancelToken()
+		draft.cancelToken = m.takeCancelToken()
 	}
-	draft.cancels[id.Counter]++
+	setDraftEntry(draft, &draft.cancels, id.Counter, draft.cancels[id.Counter]+1)
 	return base.CancelID{CallID: id, Number: record.CancelCount + 1, Token: draft.cancelToken}, nil
 }
 
@@ -36,6 +36,9 @@ func (m *Machine) applyCancels(draft *Draft) {
 		if c := m.loadCall(id); c != nil {
 			m.requestCancel(c, base.CodeCancelled, draft.cancels[id], draft.cancelToken)
 		}
+	}
+	if draft.wasRolledBack {
+		return // The successor of a discarded request has the same number, so it needs another token.
 	}
 	m.cancelToken = draft.cancelToken
 	m.onRollback(func() { m.cancelToken = record.NoCancelToken })

@@ -25,6 +25,9 @@ type Draft struct {
 	signalCounts map[base.RecordID]uint64
 	// timers has the latest timer with each unique key.
 	timers map[string]base.CallID
+	// inverses undo the changes of the maps since the first Mark.
+	inverses               []func()
+	hasMark, wasRolledBack bool
 }
 
 // Reset empties d for another function.
@@ -74,10 +77,7 @@ func (m *Machine) loadKey(draft *Draft, key string) (first record.KeyRecord, fou
 }
 
 func (d *Draft) addKey(key string, first record.KeyRecord) {
-	if d.keys == nil {
-		d.keys = map[string]record.KeyRecord{}
-	}
-	d.keys[key] = first
+	setDraftEntry(d, &d.keys, key, first)
 }
 
 func (m *Machine) draftNewCall(draft *Draft, request *CallRequest, parent base.RecordID) (base.CallID, error) {

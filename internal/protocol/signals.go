@@ -73,10 +73,7 @@ func (m *Machine) draftNewSignal(draft *Draft, request *SignalRequest) error {
 	case stored.SignalCount+draft.signalCounts[id.Counter] >= base.MaxCallSignals:
 		return base.Errorf(base.CodeTooManySignals, "call %s has reached the limit of %d signals", id, base.MaxCallSignals)
 	}
-	if draft.signalCounts == nil {
-		draft.signalCounts = map[base.RecordID]uint64{}
-	}
-	draft.signalCounts[id.Counter]++
+	setDraftEntry(draft, &draft.signalCounts, id.Counter, draft.signalCounts[id.Counter]+1)
 	draft.signals = append(draft.signals, draftSignal{request.Signal, id.Counter})
 	return nil
 }

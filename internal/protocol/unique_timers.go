@@ -43,10 +43,7 @@ func (m *Machine) draftUniqueTimer(draft *Draft, request *CallRequest) (base.Cal
 	}
 	id, err := m.draftNewCall(draft, request, 0)
 	if err == nil {
-		if draft.timers == nil {
-			draft.timers = map[string]base.CallID{}
-		}
-		draft.timers[request.OrderingKey] = id
+		setDraftEntry(draft, &draft.timers, request.OrderingKey, id)
 	}
 	return id, err
 }
