@@ -33,6 +33,7 @@ var scenarios = []*Scenario{
 	&failoverScenario,
 	&waitCyclesScenario,
 	&deploysScenario,
+	&signalsScenario,
 	&backlogScenario,
 	&fullBacklogScenario,
 	&overloadScenario,

@@ -8,7 +8,7 @@ import (
 
 // Each mutation is a mistake that a real implementation could make. Most fail only after a fault, a race
 // or GC.
-var mutations = slices.Concat(faultMutations, lostDiskMutations, deployMutations, groupMutations, machineMutations)
+var mutations = slices.Concat(faultMutations, lostDiskMutations, deployMutations, signalMutations, groupMutations, machineMutations)
 
 // getScenarioName returns the scenario that must detect m.
 func (m mutation) getScenarioName() string {
@@ -17,6 +17,9 @@ func (m mutation) getScenarioName() string {
 	}
 	if slices.Contains(deployMutations, m) {
 		return "deploys"
+	}
+	if slices.Contains(signalMutations, m) {
+		return "signals"
 	}
 	if slices.Contains(groupMutations, m) {
 		return "raft-groups"
