@@ -10,7 +10,12 @@ import (
 func (k *checker) checkCall(c *call) {
 	k.checkCallID(c)
 	k.checkData(c)
+	if c.IsSubmitted {
+		k.checkSubmission(c)
+		return
+	}
 	k.checkUpdateError(c)
+	k.checkUnknownCommit(c)
 	// A call without a row was rolled back, or its process died before the commit.
 	lacksCommit := c.Parent == "" && !c.has(callRow) && !c.has(callCommitted)
 	if c.has(callRolledBack) || lacksCommit {
@@ -60,8 +65,11 @@ func (k *checker) checkRollback(c *call) {
 func (k *checker) checkCommit(c *call) {
 	isSaved := len(c.events[callRow]) == 1 && !c.has(lookupFailed)
 	k.observe(commitIsSaved, c.Token, isSaved)
-	if k.precedesPowerLoss(c.caller, c.plannedAt) {
+	if k.precedesPowerLoss(c.callerNode, c.plannedAt) {
 		k.observe(powerLossKeepsCommits, c.Token, isSaved)
+	}
+	if k.precedesReplicaLoss(c.plannedAt) {
+		k.observe(replicaLossKeepsCommits, c.Token, isSaved)
 	}
 }
 
@@ -83,8 +91,18 @@ func (k *checker) checkCompletion(c *call) {
 		k.observe(resultHookCommitsOnce, c.Token, c.countEvents(resultRow, isKept) == 1 && !k.hasDuplicate(c.events[resultRow]))
 	}
 	if statuses := c.events[statusSeen]; k.isRetained(c) && c.Parent == "" {
-		k.observe(callEnds, c.Token, c.has(lookupExpired) || len(statuses) > 0 && statuses[len(statuses)-1].State.IsFinal())
+		k.observe(callEnds, c.Token, c.has(lookupExpired) || len(statuses) > 0 && getLatestStatus(statuses).State.IsFinal())
 	}
+}
+
+// getLatestStatus returns the last status of the watch that began last.
+func getLatestStatus(statuses []event) (latest event) {
+	for _, status := range statuses {
+		if !status.Since.Before(latest.Since) {
+			latest = status
+		}
+	}
+	return latest
 }
 
 // hasDuplicate reports whether a hook committed again although its database still had the earlier row.
@@ -100,6 +118,10 @@ func (k *checker) hasDuplicate(rows []event) bool {
 }
 
 func (k *checker) checkStatuses(c *call) {
+	if k.topology.isReplicated() {
+		k.checkConcurrentStatuses(c)
+		return
+	}
 	var previous, final event
 	for index, status := range c.events[statusSeen] {
 		if index > 0 && status.Process == previous.Process {
@@ -131,7 +153,10 @@ func (k *checker) checkEffects(c *call, result event) {
 	}
 	hasOneEffect := len(effects) == 1 && effects[0].Value == result.Value
 	k.observe(doneHasOneEffect, c.Token, hasOneEffect)
-	if attempts := c.events[attemptStarted]; len(attempts) > 0 && k.precedesPowerLoss(attempts[0].Instance, result.Time) {
+	if k.precedesReplicaLoss(result.Time) {
+		k.observe(replicaLossKeepsCommits, c.Token, hasOneEffect)
+	}
+	if attempts := c.events[attemptStarted]; len(attempts) > 0 && k.precedesPowerLoss(attempts[0].getNode(), result.Time) {
 		k.observe(powerLossKeepsCommits, c.Token, hasOneEffect)
 	}
 }
@@ -168,7 +193,7 @@ func (k *checker) checkOutcome(c *call, result event) {
 	case codeBusy, callkernel.CodePanic:
 		attempts := k.listCountedAttempts(c)
 		// Attempts that a crash or a shutdown interrupted do not count.
-		isInterrupted := len(attempts) > maxAttempts && attempts[0].getProcessID() != attempts[len(attempts)-1].getProcessID()
+		isInterrupted := len(attempts) > maxAttempts && k.isInterruptedBetween(attempts[0], attempts[len(attempts)-1])
 		k.observe(errorsAreRetried, c.Token, len(attempts) == maxAttempts || isInterrupted)
 	}
 }
@@ -188,7 +213,7 @@ func (k *checker) hasCause(c *call, result event) bool {
 	case callkernel.StateCancelled:
 		isOrphan := c.Parent != "" && !c.IsDetached && !k.callsByToken[c.Parent].has(effectRow)
 		if result.Code == callkernel.CodeCancelled {
-			return c.has(cancelRow) || isOrphan
+			return c.has(cancelRow) || c.has(cancelRequested) || isOrphan
 		}
 		return result.Code == callkernel.CodeDeadlineExceeded && c.Timeout > 0
 	}

@@ -10,7 +10,7 @@ import (
 
 func (k *checker) checkAttempts(c *call) {
 	first, hasOneCallee := c.events[attemptStarted][0], k.hasOneCallee(c)
-	if !hasOneCallee || first.Instance != c.caller && k.hasFault(first.Instance, c.plannedAt) {
+	if !hasOneCallee || first.Instance != c.caller && k.hasFault(first.getNode(), c.plannedAt) {
 		k.observe(unreachableCallWaits, c.Token, hasOneCallee && len(c.events[effectRow]) <= 1)
 	}
 	if c.Delay > 0 {

@@ -11,9 +11,11 @@ import (
 // call is everything that the record holds about one token.
 type call struct {
 	*plan
-	caller    string
-	plannedAt time.Time
-	events    map[eventKind][]event
+	caller string
+	// callerNode ran caller when the call was planned.
+	callerNode string
+	plannedAt  time.Time
+	events     map[eventKind][]event
 }
 
 func (c *call) has(kind eventKind) bool { return len(c.events[kind]) > 0 }
@@ -63,24 +65,30 @@ type checker struct {
 	queues   map[queueID][]*call
 	rowTimes map[processID][]time.Time
 	removals []*removal
+	// takeovers holds the instanceTakenOver events of each instance.
+	takeovers map[string][]event
 }
 
 func checkRecord(events []event) *report {
 	k := &checker{
 		report: report{faultCounts: map[string]int{}}, callsByToken: map[string]*call{}, tokensByID: map[callkernel.CallID]string{},
 		instanceEvents: map[eventKind][]event{}, routingOwners: map[string]string{}, queues: map[queueID][]*call{},
-		rowTimes: map[processID][]time.Time{},
+		rowTimes: map[processID][]time.Time{}, takeovers: map[string][]event{},
 	}
+	events = k.removeDeposedExecutions(events)
 	k.indexEvents(events)
 	k.checkInstances(events)
 	k.checkRemovals(events)
 	k.checkKeyBatches()
+	k.checkRegisters()
+	k.checkTakeovers()
+	k.checkWaits()
 	for _, c := range k.calls {
 		previousCount := k.violationCount
 		k.checkCall(c)
 		keepsPromises := k.violationCount == previousCount
 		k.checkUpgrade(c, keepsPromises)
-		if k.hasEventBetween(c.caller, clockStepped, c.plannedAt, c.getResult().Time) {
+		if k.hasEventBetween(c.callerNode, clockStepped, c.plannedAt, c.getResult().Time) {
 			k.observe(clockStepIsHarmless, c.Token, keepsPromises)
 		}
 	}
@@ -91,11 +99,14 @@ func checkRecord(events []event) *report {
 func (k *checker) indexEvents(events []event) {
 	for _, e := range events {
 		if e.Kind == callPlanned && k.callsByToken[e.Token] == nil {
-			c := &call{plan: e.Plan, caller: e.Instance, plannedAt: e.Time, events: map[eventKind][]event{}}
+			c := &call{plan: e.Plan, caller: e.Instance, callerNode: e.getNode(), plannedAt: e.Time, events: map[eventKind][]event{}}
 			k.calls, k.callsByToken[e.Token] = append(k.calls, c), c
 			if c.OrderingKey != "" {
 				k.queues[c.getQueueID()] = append(k.queues[c.getQueueID()], c)
 			}
+		}
+		if e.Kind == runStarted {
+			k.topology = topology(e.Value)
 		}
 		if id := e.getProcessID(); e.Kind.isRow() {
 			k.rowTimes[id] = append(k.rowTimes[id], e.Time)
@@ -107,7 +118,7 @@ func (k *checker) indexEvents(events []event) {
 	for _, e := range events {
 		if c := k.callsByToken[cmp.Or(e.Token, k.tokensByID[e.CallID])]; c != nil {
 			c.events[e.Kind] = append(c.events[e.Kind], e)
-			if e.Kind == callRow { // An execution that did not commit can have planned a follow-up elsewhere.
+			if e.Kind == callRow || e.Kind == resultRow && c.IsSubmitted { // An execution that did not commit can have planned a follow-up elsewhere.
 				c.caller = e.Instance
 			}
 		} else {

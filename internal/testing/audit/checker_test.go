@@ -287,7 +287,7 @@ func listKeyCases() []violationCase {
 func TestCheckerReportsEachViolation(t *testing.T) {
 	covered := map[promise]bool{}
 	cases := slices.Concat(listViolationCases(t), listDataCases(), listOrderingCases(), listDeploymentCases(), listOptionCases(),
-		listKeyCases(), listRejectionCases())
+		listKeyCases(), listRejectionCases(), listRegisterCases(), listReplicaCases(t))
 	for _, c := range cases {
 		covered[c.violated] = true
 		t.Run(promiseTexts[c.violated], func(t *testing.T) {
@@ -299,7 +299,7 @@ func TestCheckerReportsEachViolation(t *testing.T) {
 }
 
 func TestUntestedOrViolatedPromiseFailsRun(t *testing.T) {
-	r := report{faultCounts: map[string]int{upgradeFaultName: 1}}
+	r := report{faultCounts: map[string]int{upgradeFaultName: 1}, topology: failoverTopology}
 	for tested := range promiseCount {
 		require.Error(t, r.printVerdicts(io.Discard))
 		r.observe(tested, "a", true)

@@ -1,9 +1,11 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -20,12 +22,16 @@ const (
 	recentRowCount = 500
 	// The first burstSize of every burstPeriod calls of a client are concurrent, so that they share large commits.
 	burstSize, burstPeriod = 64, 400
+	overloadCallCount      = 3000
 )
+
+// overloadSignalCount counts the overloadSignals that the process has received.
+var overloadSignalCount atomic.Int64
 
 // resumeObservation observes the open and the recent calls again.
 func (a *application) resumeObservation(ctx context.Context) error {
-	rows, err := a.viewRows(ctx, `rowid > (SELECT max(rowid) FROM audit_rows) - ?
-		OR token NOT IN (SELECT token FROM audit_rows WHERE kind IN (?, ?))`, recentRowCount, resultRow, fireRow)
+	rows, err := a.viewRows(ctx, `kind IN (?, ?) AND (rowid > (SELECT max(rowid) FROM audit_rows) - ?
+		OR token NOT IN (SELECT token FROM audit_rows WHERE kind IN (?, ?)))`, callRow, cancelRow, recentRowCount, resultRow, fireRow)
 	for _, row := range rows {
 		go a.observeRow(ctx, row)
 	}
@@ -40,6 +46,14 @@ func (a *application) startClients(ctx context.Context) (stop func()) {
 		clients.Go(func() { a.runClient(ctx, fmt.Sprintf("%s.%d.%d", a.Name, a.Process, index), &isStopped) })
 	}
 	clients.Go(func() { a.runKeyClient(ctx, fmt.Sprintf("%s.%d.keys", a.Name, a.Process), &isStopped) })
+	clients.Go(func() { a.runOverloadClient(ctx, fmt.Sprintf("%s.%d.overload", a.Name, a.Process), &isStopped) })
+	if a.Topology.isReplicated() {
+		for index, mode := range registerClientModes {
+			clients.Go(func() {
+				a.runRegisterClient(ctx, fmt.Sprintf("%s.%d.register-%d", a.Name, a.Process, index), mode, &isStopped)
+			})
+		}
+	}
 	return func() { isStopped.Store(true); clients.Wait() }
 }
 
@@ -52,6 +66,16 @@ func (a *application) sweepCalls(ctx context.Context) error {
 	}
 	a.sweepKeys(ctx)
 	return errors.Join(err, group.Wait(), a.probeUnconfirmedCancels(ctx))
+}
+
+// sweepReplicatedInstance saves the rows from a View, since its process must go on voting for the others.
+func (a *application) sweepReplicatedInstance(ctx context.Context) error {
+	sweepErr := a.sweepCalls(ctx)
+	rows, err := a.viewRows(ctx, "true")
+	if err := cmp.Or(sweepErr, err); err != nil {
+		return err
+	}
+	return writeJSON(a.getFilePath(rowsSuffix), rows)
 }
 
 // readStoredResult reads the request and the response of a finished call from the database.
@@ -102,11 +126,31 @@ func (a *application) runClient(ctx context.Context, client string, isStopped *a
 	}
 }
 
+// runOverloadClient submits overloadCallCount calls at once for each overloadSignal.
+func (a *application) runOverloadClient(ctx context.Context, client string, isStopped *atomic.Bool) {
+	random, handledCount := newRandom(a.Seed, client), overloadSignalCount.Load()
+	for index := 0; a.kernel.Err() == nil && !isStopped.Load(); time.Sleep(50 * time.Millisecond) {
+		var calls sync.WaitGroup
+		for ; handledCount < overloadSignalCount.Load(); handledCount++ {
+			for range overloadCallCount {
+				p := drawPlan(random, client, index)
+				index++
+				calls.Go(func() { a.commitCall(ctx, ctx, &p) })
+			}
+		}
+		calls.Wait()
+	}
+}
+
 func (a *application) submitCall(ctx context.Context, p *plan) {
-	a.record(event{Kind: callPlanned, Token: p.Token, Plan: p})
 	// Some of these contexts end during Update, whose error must still mean that nothing committed.
 	updateCtx, cancel := context.WithTimeout(ctx, rand.N(100*time.Millisecond))
 	defer cancel()
+	a.commitCall(ctx, updateCtx, p)
+}
+
+func (a *application) commitCall(ctx, updateCtx context.Context, p *plan) {
+	a.record(event{Kind: callPlanned, Token: p.Token, Plan: p})
 	var id callkernel.CallID
 	err := a.kernel.Update(updateCtx, func(ctx context.Context, tx *callkernel.Tx) (err error) {
 		if p.Kind == timerCall {
@@ -120,6 +164,10 @@ func (a *application) submitCall(ctx context.Context, p *plan) {
 		}
 		return err
 	})
+	if callkernel.GetCode(err) == codeCommitUnknown {
+		a.record(event{Kind: commitUnknown, Token: p.Token, CallID: id, Stopped: updateCtx.Err() != nil || a.kernel.Err() != nil})
+		return
+	}
 	if err != nil {
 		a.record(event{Kind: callRolledBack, Token: p.Token, CallID: id}.withError(err))
 		if !id.IsZero() {
@@ -140,19 +188,12 @@ func (a *application) submitCall(ctx context.Context, p *plan) {
 // observeCall runs once per call and process, so a call's statuses are recorded in the order in
 // which they were read.
 func (a *application) observeCall(ctx context.Context, p *plan, id callkernel.CallID) {
-	for status, err := range a.kernel.WatchStatus(ctx, id) {
-		if err != nil {
-			a.recordLookupError(p.Token, err)
-			return
-		}
-		a.record(describeStatus(statusSeen, p.Token, status))
-	}
-	if p.Kind == timerCall {
+	if !a.recordStatuses(p.Token, a.kernel.WatchStatus(ctx, id)) || p.Kind == timerCall {
 		return
 	}
 	if response, err := methods[p.Kind].Wait(ctx, a.kernel, id); errors.Is(err, callkernel.ErrExpired) {
 		a.recordLookupError(p.Token, err)
-	} else if !errors.Is(err, callkernel.ErrStopped) {
+	} else if !isKernelStopped(err) {
 		a.record(event{Kind: waitReturned, Token: p.Token, Value: p.trimResponse(response)}.withError(err))
 	}
 	if p.IsIdempotent {
@@ -162,6 +203,31 @@ func (a *application) observeCall(ctx context.Context, p *plan, id callkernel.Ca
 	if a.Retention > 0 { // The last sweep finds few records, so this reads each at about the time of its GC.
 		time.AfterFunc(rand.N(2*a.Retention), func() { a.readStoredResult(ctx, event{Kind: callRow, Token: p.Token, Plan: p, CallID: id}) })
 	}
+}
+
+// recordStatuses reports whether watch ended without an error.
+func (a *application) recordStatuses(token string, watch iter.Seq2[callkernel.Status, error]) bool {
+	since := readMachineClock()
+	for status, err := range watch {
+		if err != nil {
+			a.recordLookupError(token, err)
+			return false
+		}
+		seen := describeStatus(statusSeen, token, status)
+		seen.Since = since
+		a.record(seen)
+	}
+	return true
+}
+
+func isKernelStopped(err error) bool {
+	return errors.Is(err, callkernel.ErrStopped) || callkernel.GetCode(err) == codeMoved
+}
+
+// isCommitFailure reports whether a fault, and not the transaction function, ended an Update. The calls and the
+// registers check each of these codes against its cause.
+func isCommitFailure(err error) bool {
+	return isKernelStopped(err) || callkernel.GetCode(err) == codeCommitUnknown || errors.Is(err, callkernel.ErrDiskFull)
 }
 
 func describeStatus(kind eventKind, token string, status callkernel.Status) event {
@@ -181,7 +247,7 @@ func (a *application) resubmitCall(ctx context.Context, kind eventKind, p *plan,
 		id, err = methods[p.Kind].Call(ctx, tx, sent, p.buildOptions()...)
 		return err
 	})
-	if !errors.Is(err, callkernel.ErrStopped) && !errors.Is(err, errRollback) {
+	if !isCommitFailure(err) && !errors.Is(err, errRollback) {
 		a.record(event{Kind: kind, Token: p.Token, CallID: id, Code: callkernel.GetCode(err)})
 	}
 }
@@ -189,7 +255,7 @@ func (a *application) resubmitCall(ctx context.Context, kind eventKind, p *plan,
 func (a *application) recordLookupError(token string, err error) {
 	if a.Retention > 0 && errors.Is(err, callkernel.ErrExpired) {
 		a.record(event{Kind: lookupExpired, Token: token, Retention: a.Retention})
-	} else if !errors.Is(err, callkernel.ErrStopped) && !errors.Is(err, callkernel.ErrInDoubt) {
+	} else if !isKernelStopped(err) && !errors.Is(err, callkernel.ErrInDoubt) {
 		a.record(event{Kind: lookupFailed, Token: token, Code: callkernel.GetCode(err), Value: err.Error()})
 	}
 }

@@ -2,10 +2,8 @@ package main
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"maps"
-	"os"
 	"slices"
 
 	"github.com/gulmarfreight/callkernel"
@@ -21,9 +19,9 @@ func (a *application) cancelCall(ctx context.Context, p *plan, id callkernel.Cal
 			defer a.probeCancel(ctx, event{Token: p.Token, CancelID: row.CancelID, Value: rolledBackValue})
 		}
 	}
-	if row, err := a.submitCancel(ctx, p, id, false); err != nil {
+	if row, err := a.submitCancel(ctx, p, id, false); err != nil && !isCommitFailure(err) {
 		a.recordLookupError(p.Token, err)
-	} else if p.Kind != timerCall {
+	} else if err == nil && p.Kind != timerCall {
 		a.record(event{Kind: cancelCommitted, Token: p.Token, CancelID: row.CancelID})
 		a.observeCancel(ctx, p.Token, row.CancelID)
 	}
@@ -56,7 +54,7 @@ func (a *application) observeCancel(ctx context.Context, token string, id callke
 func (a *application) probeCancel(ctx context.Context, issued event) {
 	if _, err := a.kernel.WaitCancel(ctx, issued.CancelID); errors.Is(err, callkernel.ErrExpired) {
 		a.recordLookupError(issued.Token, err)
-	} else if !errors.Is(err, callkernel.ErrStopped) {
+	} else if !isKernelStopped(err) {
 		issued.Kind = cancelProbed
 		a.record(issued.withError(err))
 	}
@@ -77,12 +75,8 @@ func listUnconfirmedCancels(events []event, instance string) []event {
 }
 
 func (a *application) probeUnconfirmedCancels(ctx context.Context) error {
-	encoded, err := os.ReadFile(a.CancelsPath)
-	if err != nil {
-		return err
-	}
 	var cancels []event
-	err = json.Unmarshal(encoded, &cancels)
+	err := readJSON(a.getFilePath(cancelsSuffix), &cancels)
 	for _, issued := range cancels {
 		a.probeCancel(ctx, issued)
 	}

@@ -74,7 +74,7 @@ func callWithKey(ctx context.Context, tx *callkernel.Tx, token string, index int
 // updateKeys runs update in a transaction, records an unexpected error, and returns the error.
 func (a *application) updateKeys(ctx context.Context, update callkernel.TxFunc) error {
 	err := a.kernel.Update(ctx, update)
-	if err != nil && !errors.Is(err, errRollback) && !errors.Is(err, callkernel.ErrStopped) {
+	if err != nil && !errors.Is(err, errRollback) && !isCommitFailure(err) {
 		a.record(event{Kind: keysRefused}.withError(err))
 	}
 	return err
@@ -109,6 +109,9 @@ func (a *application) submitKeys(ctx context.Context, token string, batchSize in
 			RETURNING last_key, (`+selectKeyCount+` WHERE is_old_release != ?2)`, batchSize, a.IsOldRelease, string(encoded))
 		return errors.Join(err, row.Scan(&keyCount, &otherReleaseCount))
 	})
+	if errors.Is(err, callkernel.ErrDiskFull) {
+		a.rollBackKeys(ctx, token, batchSize) // The keys of the failed commit must be free again.
+	}
 	if err != nil {
 		return 0, 0
 	}

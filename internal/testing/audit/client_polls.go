@@ -55,7 +55,10 @@ func (a *application) readCall(ctx context.Context, p *plan, id callkernel.CallI
 // waitForResult records the result of Wait, or returns the error with which the wait itself ended.
 func (a *application) waitForResult(ctx context.Context, p *plan, id callkernel.CallID) error {
 	response, err := methods[p.Kind].Wait(ctx, a.kernel, id)
-	for _, cause := range []error{context.DeadlineExceeded, callkernel.ErrStopped, callkernel.ErrInDoubt, callkernel.ErrExpired} {
+	for _, cause := range []error{
+		context.DeadlineExceeded, callkernel.ErrStopped, callkernel.NewError(codeMoved, ""),
+		callkernel.ErrInDoubt, callkernel.ErrExpired,
+	} {
 		if errors.Is(err, cause) {
 			return err
 		}

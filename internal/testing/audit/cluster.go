@@ -15,7 +15,12 @@ import (
 	"github.com/gulmarfreight/callkernel"
 )
 
-const instanceCount = 4
+const (
+	// instanceCount is the number of nodes of a service in which each node has an instance of its name.
+	instanceCount = 4
+	// A service that sets "instances" has elasticInstanceCount of them on up to elasticNodeCount nodes.
+	elasticInstanceCount, elasticNodeCount = 4, 5
+)
 
 // link is the direction in which a connection is opened.
 type link struct{ source, target string }
@@ -42,8 +47,31 @@ func listenOnLoopback() (net.Listener, error) {
 	return net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, byte(128+pid>>16), byte(pid>>8), byte(pid))})
 }
 
-func allocateInstances() ([]callkernel.Instance, error) {
-	instances := make([]callkernel.Instance, instanceCount)
+// isElastic reports whether the service sets "instances". One that is upgraded cannot change to that.
+func (c *cluster) isElastic() bool { return c.topology == failoverTopology && c.oldRevision == "" }
+
+func (c *cluster) countNodes() int {
+	if c.isElastic() {
+		return elasticNodeCount
+	}
+	return instanceCount
+}
+
+func (c *cluster) listInstanceNames() (names []string) {
+	if c.isElastic() {
+		for index := range elasticInstanceCount {
+			names = append(names, fmt.Sprintf("%s.%d", serviceName, index))
+		}
+		return names
+	}
+	for _, instance := range c.instances {
+		names = append(names, instance.Name)
+	}
+	return names
+}
+
+func (c *cluster) allocateInstances() ([]callkernel.Instance, error) {
+	instances := make([]callkernel.Instance, c.countNodes())
 	for index := range instances {
 		instance := &instances[index]
 		instance.Name, instance.Service = fmt.Sprintf("%s-%d", serviceName, index+1), serviceName
@@ -56,12 +84,15 @@ func allocateInstances() ([]callkernel.Instance, error) {
 			*address = listener.Addr().String()
 		}
 	}
+	if c.isElastic() {
+		return instances, nil
+	}
 	return callkernel.AssignShards(instances...), nil
 }
 
 func (c *cluster) deploy(ctx context.Context) error {
 	// The proxies listen first, so that none of them gets a port that was allocated to an instance.
-	listeners := make([]net.Listener, instanceCount*(instanceCount-1))
+	listeners := make([]net.Listener, c.countNodes()*(c.countNodes()-1))
 	for index := range listeners {
 		var err error
 		if listeners[index], err = listenOnLoopback(); err != nil {
@@ -69,8 +100,8 @@ func (c *cluster) deploy(ctx context.Context) error {
 		}
 	}
 	var err error
-	c.instances, err = allocateInstances()
-	if err := errors.Join(err, writeDirectory(c.getPath("directory.json"), c.instances)); err != nil {
+	c.instances, err = c.allocateInstances()
+	if err := errors.Join(err, c.writeDirectory(c.getPath("directory.json"), c.instances)); err != nil {
 		return err
 	}
 	if err := errors.Join(c.issueCertificates(ctx), c.buildExecutables(ctx)); err != nil {
@@ -117,8 +148,9 @@ func (c *cluster) addNode(self callkernel.Instance) *node {
 	n := &node{
 		manifest: manifest{
 			Name: self.Name, Seed: c.seed, CallInterval: c.callInterval, IsOldRelease: c.oldRevision != "", ListenAddress: self.Address,
-			Retention: c.retention, KeyRetention: keyRetentions[len(c.nodes)],
-			DatabasePath: filepath.Join(prefix, "ledger.db"), DirectoryPath: prefix + ".json", CancelsPath: prefix + ".cancels.json",
+			Retention: c.retention, KeyRetention: keyRetentions[len(c.nodes)%instanceCount],
+			Topology: c.topology, UsesNode: c.isElastic(), RunDirectory: c.directory,
+			DatabasePath: filepath.Join(prefix, self.Name+".db"), DirectoryPath: prefix + ".json",
 			TLS: callkernel.TLSConfig{CAFile: c.getPath("ca.crt"), CertFile: certificatePrefix + ".crt", KeyFile: certificatePrefix + ".key"},
 		},
 		disk: disk{imagePath: prefix + ".img", mountPath: prefix}, logPath: prefix + ".log", history: c.history, executables: &c.executables,
@@ -136,18 +168,35 @@ func (c *cluster) distributeDirectory(instances []callkernel.Instance) error {
 				proxied[index].Address = c.proxies[link{n.Name, peer.Name}].listener.Addr().String()
 			}
 		}
-		return writeDirectory(n.DirectoryPath, proxied)
+		return c.writeDirectory(n.DirectoryPath, proxied)
 	})
 }
 
-func writeDirectory(path string, instances []callkernel.Instance) error {
-	return writeJSON(path, map[string]any{"instances": instances})
+// writeDirectory also writes the file for an old release, which refuses the key "services".
+func (c *cluster) writeDirectory(path string, instances []callkernel.Instance) error {
+	content := map[string]any{"instances": instances}
+	err := writeJSON(path+oldDirectorySuffix, content)
+	if c.topology == singleTopology {
+		content["services"] = []map[string]any{{"name": serviceName, "replicas": 1}}
+	} else if c.isElastic() {
+		content["services"] = []map[string]any{{"name": serviceName, "instances": elasticInstanceCount, "keyed": true}}
+	}
+	return errors.Join(err, writeJSON(path, content))
+}
+
+func readJSON(path string, value any) error {
+	encoded, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal(encoded, value)
 }
 
 // writeJSON replaces the file at path atomically.
 func writeJSON(path string, value any) error {
 	encoded, err := json.Marshal(value)
-	return errors.Join(err, os.WriteFile(path+".new", encoded, 0o600), os.Rename(path+".new", path))
+	temporaryPath := fmt.Sprint(path, ".", os.Getpid())
+	return errors.Join(err, os.WriteFile(temporaryPath, encoded, 0o600), os.Rename(temporaryPath, path))
 }
 
 func (c *cluster) close() error {

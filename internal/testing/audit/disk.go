@@ -10,6 +10,8 @@ import (
 	"os/exec"
 	"path/filepath"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 const unmountTimeout = 10 * time.Second
@@ -22,10 +24,10 @@ type disk struct {
 }
 
 func (d *disk) format(ctx context.Context) error {
-	if err := os.Mkdir(d.mountPath, 0o700); err != nil {
+	if err := os.MkdirAll(d.mountPath, 0o700); err != nil {
 		return err
 	}
-	if _, err := runCommand(ctx, "mkfs.ext4", "-q", "-E", "lazy_itable_init=0", d.imagePath, "4G"); err != nil {
+	if _, err := runCommand(ctx, "mkfs.ext4", "-q", "-F", "-E", "lazy_itable_init=0", d.imagePath, "4G"); err != nil {
 		return err
 	}
 	return d.mount()
@@ -51,10 +53,10 @@ func (d *disk) unmount() (err error) {
 // whether that discarded an unsynced file. No process may be using the disk.
 func (d *disk) dropCache(ctx context.Context) (isDropped bool, err error) {
 	markerPath, marker, copyPath := filepath.Join(d.mountPath, rand.Text()), []byte("unsynced"), d.imagePath+".copy"
-	if err := errors.Join(os.WriteFile(markerPath, marker, 0o600), d.copyImage(ctx, copyPath), d.unmount()); err != nil {
+	if err := errors.Join(os.WriteFile(markerPath, marker, 0o600), d.copyImage(ctx, copyPath)); err != nil {
 		return false, err
 	}
-	if err := errors.Join(os.Rename(copyPath, d.imagePath), d.mount()); err != nil {
+	if err := d.replaceImage(copyPath); err != nil {
 		return false, err
 	}
 	content, err := os.ReadFile(markerPath)
@@ -62,6 +64,34 @@ func (d *disk) dropCache(ctx context.Context) (isDropped bool, err error) {
 		return true, nil
 	}
 	return !bytes.Equal(content, marker), err
+}
+
+// replaceImage makes the file at path the disk's image. No process may be using the disk.
+func (d *disk) replaceImage(path string) error {
+	if err := d.unmount(); err != nil {
+		return err
+	}
+	return errors.Join(os.Rename(path, d.imagePath), d.mount())
+}
+
+// erase replaces the disk by an empty one.
+func (d *disk) erase(ctx context.Context) error {
+	if err := errors.Join(d.unmount(), os.Remove(d.imagePath)); err != nil {
+		return err
+	}
+	return d.format(ctx)
+}
+
+// fillFileSystem allocates all free blocks to file, which has fileBytes, and returns its new size.
+func fillFileSystem(file *os.File, fileBytes int64) int64 {
+	for chunkBytes := int64(1 << 30); chunkBytes >= 4096; {
+		if unix.Fallocate(int(file.Fd()), 0, fileBytes, chunkBytes) == nil {
+			fileBytes += chunkBytes
+		} else {
+			chunkBytes /= 2
+		}
+	}
+	return fileBytes
 }
 
 // copyImage repeats the copy until no writeback has overlapped it, so that it shows one instant.

@@ -55,7 +55,7 @@ func (c *cluster) buildWithSteppingClock(ctx context.Context) error {
 }
 
 // buildOldRelease compiles the current source of this package against the library at c.oldRevision.
-// The package therefore uses no name that the first release lacks.
+// Files that use a name that an old release lacks have the build constraint !oldrelease.
 func (c *cluster) buildOldRelease(ctx context.Context) error {
 	output, err := runCommand(ctx, "git", "rev-parse", "--show-toplevel")
 	if err != nil {
@@ -70,6 +70,6 @@ func (c *cluster) buildOldRelease(ctx context.Context) error {
 	if err := errors.Join(err, os.RemoveAll(target), os.CopyFS(target, os.DirFS(filepath.Join(root, packagePath)))); err != nil {
 		return err
 	}
-	_, err = runCommand(ctx, "go", "build", "-C", oldRoot, "-trimpath", "-o", c.executables.old, modulePath+"/"+packagePath)
+	_, err = runCommand(ctx, "go", "build", "-C", oldRoot, "-trimpath", "-tags", "oldrelease", "-o", c.executables.old, modulePath+"/"+packagePath)
 	return err
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -34,8 +35,8 @@ func buildFault(name string, maxTargetCount int, inject injector) fault {
 // listProcessFaults returns the faults that need no operator.
 func listProcessFaults() []fault {
 	return []fault{
-		buildFault("kill", instanceCount, buildRestart(syscall.SIGKILL)), buildFault("shutdown", instanceCount, buildRestart(syscall.SIGTERM)),
-		buildFault("pause", instanceCount, pauseProcess), buildFault("power_loss", instanceCount, cutPower),
+		buildFault("kill", elasticNodeCount, buildRestart(syscall.SIGKILL)), buildFault("shutdown", elasticNodeCount, buildRestart(syscall.SIGTERM)),
+		buildFault("pause", elasticNodeCount, pauseProcess), buildFault("power_loss", elasticNodeCount, cutPower),
 	}
 }
 
@@ -50,6 +51,8 @@ func (c *cluster) injectFaults(ctx context.Context) (err error) {
 	defer func() { stopPartitions(); <-healed }()
 
 	switch {
+	case c.topology.isReplicated():
+		return c.injectReplicaFaults(ctx, random)
 	case c.oldRevision != "":
 		err = c.upgradeInstances(ctx, random, c.duration/2)
 	case c.retention > 0: // A recovery is complete only for a backup that is younger than the retention.
@@ -66,7 +69,8 @@ func (c *cluster) injectFaults(ctx context.Context) (err error) {
 	if err := retryUntilSettled(ctx, c.resolveCalls); err != nil {
 		return err
 	}
-	return c.injectRounds(ctx, random, append(listProcessFaults(), fault{removalFaultName, instanceCount - 1, c.removeInstances}), c.duration/2)
+	faults := append(slices.Concat(listProcessFaults(), c.listResourceFaults()), fault{removalFaultName, instanceCount - 1, c.removeInstances})
+	return c.injectRounds(ctx, random, faults, c.duration/2)
 }
 
 // injectRounds injects every one of faults in random order, and repeats that until duration has passed.

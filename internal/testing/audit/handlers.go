@@ -18,10 +18,14 @@ const (
 	codeDeclined callkernel.Code = "declined"
 	codeBusy     callkernel.Code = "busy"
 	// codeDeadlock is callkernel.CodeDeadlock, which the first release lacks.
-	codeDeadlock     callkernel.Code = "deadlock"
-	maxAttempts                      = 4
-	concurrencyLimit                 = 2
-	attemptTimeout                   = 30 * time.Millisecond
+	codeDeadlock callkernel.Code = "deadlock"
+	// These are CodeMoved and CodeCommitUnknown, which the releases without replication lack.
+	codeMoved         callkernel.Code = "moved"
+	codeCommitUnknown callkernel.Code = "commit_unknown"
+
+	maxAttempts      = 4
+	concurrencyLimit = 2
+	attemptTimeout   = 30 * time.Millisecond
 )
 
 var (

@@ -5,6 +5,8 @@ import (
 	"encoding/json"
 	"errors"
 	"os"
+	"os/signal"
+	"path/filepath"
 	"sync/atomic"
 	"time"
 
@@ -20,10 +22,17 @@ const (
 	loadMode  instanceMode = "load"  // makes calls and serves them
 	serveMode instanceMode = "serve" // only serves
 	drainMode instanceMode = "drain" // makes calls for preDrainDuration, and then drains
-	sweepMode instanceMode = "sweep" // looks up every call in its database, and exits
+	sweepMode instanceMode = "sweep" // looks up every call in its database; a single copy then exits
 )
 
-const preDrainDuration = 500 * time.Millisecond
+const (
+	preDrainDuration = 500 * time.Millisecond
+
+	oldDirectorySuffix = ".old"
+	// The files of an instance or node in manifest.RunDirectory: the cancelIssued events that a sweep probes, the rows
+	// that it found, and the latest statistics of a node.
+	cancelsSuffix, rowsSuffix, statsSuffix = ".cancels.json", ".rows.json", ".stats.json"
+)
 
 // manifest configures one process of an instance.
 type manifest struct {
@@ -37,8 +46,11 @@ type manifest struct {
 	IsOldRelease  bool
 	DatabasePath  string
 	DirectoryPath string
-	// CancelsPath is the JSON file of the cancelIssued events that a sweep probes.
-	CancelsPath   string
+	RunDirectory  string
+	Topology      topology
+	// UsesNode selects OpenNode instead of Open.
+	UsesNode      bool
+	SchemaVersion int
 	ListenAddress string
 	TLS           callkernel.TLSConfig
 }
@@ -47,6 +59,8 @@ type manifest struct {
 type application struct {
 	manifest
 	kernel *callkernel.Kernel
+	// nodeName is set for a kernel from OpenNode. Name is then its instance, and Process numbers the takeovers of that.
+	nodeName string
 	// workingCount is the number of attempts of limitedCall that are in doLimitedWork.
 	workingCount atomic.Int32
 }
@@ -56,24 +70,61 @@ func runInstance(ctx context.Context, encodedManifest string) error {
 	if err := json.Unmarshal([]byte(encodedManifest), &a.manifest); err != nil {
 		return err
 	}
+	if a.IsOldRelease {
+		a.DirectoryPath += oldDirectorySuffix
+	}
 	directory, err := callkernel.LoadDirectory(a.DirectoryPath)
 	if err != nil {
 		return err
 	}
 	go reloadDirectory(directory)
+	go countOverloadSignals()
 	go a.recordClockSteps()
-	a.kernel, err = callkernel.Open(ctx, callkernel.Config{
-		Instance: a.Name, Path: a.DatabasePath, Directory: directory, ListenAddress: a.ListenAddress, TLS: &a.TLS,
-		Retention: a.Retention, IdempotencyKeyRetention: a.KeyRetention,
-	})
-	if err == nil {
-		err = errors.Join(a.serve(ctx), a.kernel.Shutdown(context.WithoutCancel(ctx)))
+	if a.UsesNode {
+		err = a.runNode(ctx, directory)
+	} else {
+		err = a.runKernel(ctx, directory)
 	}
 	if err == nil || errors.Is(err, context.Canceled) {
 		return nil
 	}
 	a.record(event{Kind: instanceStopped, Code: callkernel.GetCode(err), Value: err.Error()})
 	return err
+}
+
+func (a *application) runKernel(ctx context.Context, directory *callkernel.Directory) (err error) {
+	a.kernel, err = callkernel.Open(ctx, callkernel.Config{
+		Instance: a.Name, Path: a.DatabasePath, Directory: directory, ListenAddress: a.ListenAddress, TLS: &a.TLS,
+		Retention: a.Retention, IdempotencyKeyRetention: a.KeyRetention,
+	})
+	if err != nil {
+		return err
+	}
+	go a.reportKernelStats(context.WithoutCancel(ctx))
+	if err = a.serve(ctx); ctx.Err() != nil && callkernel.GetCode(err) == codeCommitUnknown {
+		err = nil // The signal to stop ended a commit that had no majority.
+	}
+	return errors.Join(err, a.kernel.Shutdown(context.WithoutCancel(ctx)))
+}
+
+func (m *manifest) getFilePath(suffix string) string {
+	return filepath.Join(m.RunDirectory, m.Name+suffix)
+}
+
+func createTables(ctx context.Context, tx *callkernel.Tx) error {
+	_, err := tx.ExecContext(ctx, schema+";"+keyBatchSchema+";"+registerSchema)
+	return err
+}
+
+// overloadSignal is ignored by default, so it cannot end a process that has yet to register for it.
+const overloadSignal = unix.SIGWINCH
+
+func countOverloadSignals() {
+	signals := make(chan os.Signal, 1)
+	signal.Notify(signals, overloadSignal)
+	for range signals {
+		overloadSignalCount.Add(1)
+	}
 }
 
 func reloadDirectory(directory *callkernel.Directory) {
@@ -89,16 +140,13 @@ func (a *application) serve(ctx context.Context) error {
 	if _, err := admin.Start(a.kernel, admin.Options{}); err != nil {
 		return err
 	}
-	err := a.kernel.Update(ctx, func(ctx context.Context, tx *callkernel.Tx) error {
-		_, err := tx.ExecContext(ctx, schema+";"+keyBatchSchema)
-		return err
-	})
+	err := a.kernel.Update(ctx, createTables)
 	// Start follows a refused Update too, so that an old database gets the opportunity to run something.
 	if err := errors.Join(err, a.kernel.Start(ctx), a.kernel.WaitActive(ctx)); err != nil {
 		return err
 	}
 	a.record(event{Kind: instanceActive})
-	if a.Mode == sweepMode {
+	if a.Mode == sweepMode && a.Topology == singleTopology {
 		return a.sweepCalls(ctx)
 	}
 	if err := a.startWorkload(ctx); err != nil {
@@ -113,6 +161,9 @@ func (a *application) serve(ctx context.Context) error {
 }
 
 func (a *application) startWorkload(ctx context.Context) error {
+	if a.Mode == sweepMode {
+		return a.sweepReplicatedInstance(ctx)
+	}
 	if a.Mode != drainMode {
 		if err := a.kernel.CancelDrain(ctx); err != nil {
 			return err
@@ -157,6 +208,7 @@ func (a *application) recordClockSteps() {
 
 func (a *application) stampEvent(observed event) event {
 	observed.Time, observed.Instance, observed.Process, observed.IsOldRelease = readMachineClock(), a.Name, a.Process, a.IsOldRelease
+	observed.Node = a.nodeName
 	return observed
 }
 

@@ -20,7 +20,19 @@ import (
 	"time"
 )
 
+// topology is the way in which the audited service is deployed.
+type topology string
+
+const (
+	singleTopology     topology = "single"     // Open, with one copy of each database
+	replicatedTopology topology = "replicated" // Open, with three copies
+	failoverTopology   topology = "failover"   // OpenNode, with three copies
+)
+
+func (t topology) isReplicated() bool { return t == replicatedTopology || t == failoverTopology }
+
 type options struct {
+	topology     topology
 	duration     time.Duration
 	seed         uint64
 	callInterval time.Duration
@@ -29,24 +41,33 @@ type options struct {
 	retention time.Duration
 	// oldRevision is "" for a run without an upgrade.
 	oldRevision string
+	// faultNames is "" for all faults.
+	faultNames string
 }
 
 func main() {
 	var settings options
+	flag.StringVar((*string)(&settings.topology), "topology", string(failoverTopology),
+		"single (Open with one copy), replicated (Open with three) or failover (OpenNode)")
+	flag.StringVar(&settings.faultNames, "faults", "", "comma-separated faults of a replicated topology, instead of all")
 	flag.DurationVar(&settings.duration, "duration", time.Minute, "minimum duration of the load")
 	flag.Uint64Var(&settings.seed, "seed", 1, "seed of the calls and the fault schedule")
 	flag.DurationVar(&settings.callInterval, "call-interval", 10*time.Millisecond, "mean interval between the calls of each client")
 	flag.DurationVar(&settings.retention, "retention", 0, "short Config.Retention, so that GC runs; such a run loses no disk")
 	flag.BoolVar(&settings.stepsClocks, "clock-steps", false, "step the wall clock inside each instance's process")
 	flag.StringVar(&settings.oldRevision, "upgrade-from", "", "start on the library of this git `revision`, and upgrade the instances in turn")
+	recordPath := flag.String("check", "", "only check the record.jsonl of an earlier run at this `path`")
 	manifest := flag.String("instance", "", "run one instance with this JSON manifest; set by the audit itself")
 	flag.Parse()
 
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	var err error
-	if *manifest != "" {
+	switch {
+	case *manifest != "":
 		err = runInstance(ctx, *manifest)
-	} else {
+	case *recordPath != "":
+		err = checkRecordFile(*recordPath)
+	default:
 		err = runAudit(ctx, settings)
 	}
 	stop()
@@ -59,6 +80,9 @@ func main() {
 func runAudit(ctx context.Context, settings options) error {
 	if settings.retention > 0 && settings.oldRevision != "" {
 		return errors.New("--retention excludes --upgrade-from, which restores a backup")
+	}
+	if settings.topology != singleTopology && !settings.topology.isReplicated() {
+		return fmt.Errorf("--topology is %q; expected single, replicated or failover", settings.topology)
 	}
 	directory, err := os.MkdirTemp("", "callkernel-audit-")
 	if err != nil {
@@ -75,12 +99,26 @@ func runAudit(ctx context.Context, settings options) error {
 	return os.RemoveAll(directory)
 }
 
+func checkRecordFile(path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	var history collector
+	if err := history.readEvents(file); err != nil {
+		return err
+	}
+	return checkRecord(history.events).printVerdicts(os.Stdout)
+}
+
 func recordRun(ctx context.Context, directory string, settings options) ([]event, error) {
 	history, err := startCollector(directory)
 	if err != nil {
 		return nil, err
 	}
 	fleet := &cluster{options: settings, directory: directory, history: history}
+	history.record(event{Kind: runStarted, Value: string(settings.topology)})
 	err = fleet.deploy(ctx)
 	if err == nil {
 		err = fleet.injectFaults(ctx)

@@ -26,7 +26,7 @@ const (
 func (c *cluster) restoreBackup(ctx context.Context, n *node, backupAge time.Duration) error {
 	backupPath := c.getPath(fmt.Sprintf("%s.%d.backup", n.Name, n.Process))
 	// A process that was started a moment ago may not have created its table yet.
-	if err := c.waitForRemoteEffect(ctx, n); err != nil {
+	if err := c.waitForRemoteCall(ctx, n); err != nil {
 		return err
 	}
 	if _, err := runCommand(ctx, c.getPath("callkernel"), "backup", "--database", n.DatabasePath, backupPath); err != nil {
@@ -47,22 +47,10 @@ func (c *cluster) restoreBackup(ctx context.Context, n *node, backupAge time.Dur
 }
 
 func (c *cluster) emptyDatabase(ctx context.Context, n *node, _ time.Duration) error {
-	if err := errors.Join(c.waitForRemoteEffect(ctx, n), c.discardDatabase(ctx, n, 0)); err != nil {
+	if err := errors.Join(c.waitForRemoteCall(ctx, n), c.discardDatabase(ctx, n, 0)); err != nil {
 		return err
 	}
 	return c.recoverInstance(ctx, n)
-}
-
-// waitForRemoteEffect returns once a peer has seen a commit that n makes from now on.
-func (c *cluster) waitForRemoteEffect(ctx context.Context, n *node) error {
-	planned := map[string]bool{}
-	return c.history.waitForEvent(ctx, func(observed event) bool {
-		if observed.Kind == callPlanned && observed.Instance == n.Name {
-			planned[observed.Token] = true
-		}
-		return observed.Kind == statusSeen && planned[observed.Token] &&
-			observed.State == callkernel.StateDone && observed.Callee != n.Name && observed.Callee != ""
-	})
 }
 
 // discardDatabase kills n and deletes its database. The table is append-only, so the rows after
@@ -120,11 +108,19 @@ func (c *cluster) collectFinalState(ctx context.Context) error {
 	if err := applyToNodes(c.nodes, func(n *node) error { n.stop(syscall.SIGTERM); return n.start(serveMode) }); err != nil {
 		return err
 	}
-	settleErr := retryUntilSettled(ctx, func(ctx context.Context) error { return errors.Join(c.resolveCalls(ctx), c.drainInstances(ctx)) })
+	settleErr := retryUntilSettled(ctx, func(ctx context.Context) error {
+		if c.topology.isReplicated() { // No operator may be needed.
+			return c.drainInstances(ctx)
+		}
+		return errors.Join(c.resolveCalls(ctx), c.drainInstances(ctx))
+	})
+	if c.topology.isReplicated() {
+		return errors.Join(settleErr, c.sweepReplicatedInstances(ctx))
+	}
 	return errors.Join(settleErr, applyToNodes(c.nodes, func(n *node) error {
 		n.stop(syscall.SIGTERM)
 		if settleErr == nil {
-			if err := errors.Join(writeJSON(n.CancelsPath, listUnconfirmedCancels(c.history.getEvents(), n.Name)), n.start(sweepMode)); err != nil {
+			if err := errors.Join(c.writeUnconfirmedCancels(n.Name), n.start(sweepMode)); err != nil {
 				return err
 			}
 			if err := n.waitForExit(); err != nil {
@@ -137,6 +133,38 @@ func (c *cluster) collectFinalState(ctx context.Context) error {
 		}
 		return err
 	}))
+}
+
+func (c *cluster) writeUnconfirmedCancels(instance string) error {
+	return writeJSON(c.getPath(instance+cancelsSuffix), listUnconfirmedCancels(c.history.getEvents(), instance))
+}
+
+func (c *cluster) sweepReplicatedInstances(ctx context.Context) error {
+	names := c.listInstanceNames()
+	for _, name := range names {
+		if err := c.writeUnconfirmedCancels(name); err != nil {
+			return err
+		}
+	}
+	if err := applyToNodes(c.nodes, func(n *node) error { n.stop(syscall.SIGTERM); return n.start(sweepMode) }); err != nil {
+		return err
+	}
+	rows := make([][]event, len(names))
+	err := retryUntilSettled(ctx, func(context.Context) (err error) {
+		for index, name := range names {
+			if rows[index] == nil {
+				err = errors.Join(err, readJSON(c.getPath(name+rowsSuffix), &rows[index]))
+			}
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	for _, row := range slices.Concat(rows...) {
+		c.history.record(row)
+	}
+	return nil
 }
 
 // retryUntilSettled repeats settle until it returns nil.
@@ -155,10 +183,11 @@ func (c *cluster) drainInstances(ctx context.Context) error {
 	if open, err := c.listCalls(ctx); err != nil || len(open) > 0 {
 		return errors.Join(fmt.Errorf("%d calls are open: %v", len(open), open[:min(len(open), 5)]), err)
 	}
-	return applyToNodes(c.nodes, func(n *node) error {
-		_, err := c.runAsOperator(ctx, "drain", n.Name, "--wait", "5s")
-		return err
-	})
+	var group errgroup.Group
+	for _, name := range c.listInstanceNames() {
+		group.Go(func() error { _, err := c.runAsOperator(ctx, "drain", name, "--wait", "5s"); return err })
+	}
+	return group.Wait()
 }
 
 // resolveCalls decides each call in doubt that no callee still runs, from the effects that were

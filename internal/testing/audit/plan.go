@@ -66,6 +66,8 @@ type plan struct {
 	IsPolled bool `json:",omitzero"`
 	// Exit applies to the planned rollbacks, and to the handler's failures that are retried.
 	Exit exitMode `json:",omitzero"`
+	// IsSubmitted marks a call that every node submits with Method.Submit.
+	IsSubmitted bool `json:",omitzero"`
 	// HasFollowUp makes another call a part of the effect.
 	HasFollowUp bool `json:",omitzero"`
 

@@ -65,6 +65,21 @@ const (
 	onlyFinishedCallExpires
 	retentionIsKept
 	clockStepIsHarmless
+	fullDiskCommitsNothing
+	handshakeOverloadEnds
+	// These apply only to a replicated topology.
+	replicaLossKeepsCommits
+	nothingIsInDoubt
+	copiesAreRestored
+	minorityOutageIsTolerated
+	unknownCommitIsAtomic
+	registersAreLinearizable
+	failedUpdatesAreLinearizable
+	// These apply only to failoverTopology.
+	movedCommitsNothing
+	deposedLeaderAnswersNothing
+	olderSchemaNeverRuns
+	submissionMakesOneCall
 	// The remaining promises apply only to a run with an upgrade.
 	oldReleaseCallsNew
 	newReleaseCallsOld
@@ -77,75 +92,89 @@ const (
 )
 
 var promiseTexts = [promiseCount]string{
-	commitIsSaved:              "G1 a committed call is saved with its transaction's rows",
-	doneHasOneEffect:           "G1 a done call has exactly one effect, whose response it returns",
-	unsuccessfulHasNoEffect:    "G1 a failed or cancelled call has no effect",
-	rollbackLeavesNothing:      "G1 an error from Update means that nothing was saved or sent",
-	callEnds:                   "G2 every call reaches a final state",
-	finalStateIsImmutable:      "G2 a final state never changes",
-	observersAgree:             "G2 status, Wait, OnResult and the callee agree",
-	cancelStops:                "G3 at most one cancel reports stopped, and then there is no effect",
-	cancelFindsFinished:        "G3 any other cancel reports the final state",
-	cancelIsAnswered:           "G3 a committed cancel has one outcome, also after a restart",
-	revisionsIncrease:          "G4 a watch yields increasing revisions",
-	revisionsSurviveRestart:    "G4 no restart, power loss or recovery lowers or reuses a revision",
-	unreachableCallWaits:       "G5 a call to an unreachable instance waits, and runs on one instance",
-	powerLossKeepsCommits:      "G7 what was acknowledged just before a power loss survives it",
-	oldDatabaseIsFenced:        "G8 an old or empty database is fenced, and runs and answers nothing",
-	lossCausesNoDuplicate:      "G8 a lost disk causes no second effect",
-	doubtNeedsLoss:             "G8 only a lost disk puts a call in doubt",
-	recoveryListsLosses:        "recovery lists every lost effect and every lost call that took effect",
-	restartNeedsNoOperator:     "no other fault fences or stops an instance",
-	outcomeHasCause:            "a call fails or is cancelled only for its own cause, with that code",
-	errorsAreRetried:           "an error is retried up to MaxAttempts",
-	resultHookCommitsOnce:      "OnResult commits exactly once",
-	abortHookCommitsOnce:       "OnAbort commits once for a started run that is not done, else never",
-	abortFollowsAttempts:       "OnAbort starts after the last attempt has returned",
-	compensationCommitsOnce:    "OnCompensate commits once for a done child of an aborted parent, else never",
-	disableCancelHolds:         "no cancel or deadline stops a call after DisableCancel",
-	stepIsSaved:                "a saved step keeps its result and does not run again",
-	runKeyIsStable:             "Run.IdempotencyKey is the same in every attempt and in OnAbort",
-	callIDIsUnique:             "a call or child has one id in every attempt, and no other call has it",
-	nothingIsEarly:             "no sleep, delayed call or timer ends early",
-	timerFiresOnce:             "a timer fires exactly once unless its cancel reported stopped",
-	deadlineCancels:            "a deadline cancels a call, and not before its time",
-	idempotencyKeyHolds:        "an idempotency key returns the first call, or a conflict",
-	orderingKeyHolds:           "calls with one ordering key run one after another",
-	routingKeyHolds:            "a routing key always reaches the same instance",
-	descendantJoinsOrder:       "a descendant with its ancestor's ordering key runs as part of that call",
-	deadlockNeedsCycle:         "ErrDeadlock needs a cycle through another call's ordering key or Method.Wait",
-	uncommittedCancelIsUnknown: "the id of a cancel that did not commit stays unknown",
-	exitFailsOnlyItsFunction:   "Update returns the error, panic or Goexit of its own function only",
-	dataBelongsToCall:          "ids, requests, metadata and error messages belong to their call",
-	pollsAreConsistent:         "G4 lookups under ending contexts see no revision decrease or change",
-	followUpIsPartOfEffect:     "a call on a handler's Tx exists if and only if the effect does",
-	expiredAttemptIsFenced:     "an attempt that timed out commits nothing",
-	drainEndsOwnWork:           "Drain returns after the instance's calls, timers and hooks have ended",
-	removalStrandsNothing:      "after Drain, the instance runs nothing and no peer depends on it",
-	detachedChildContinues:     "a detached child continues when its parent ends",
-	sameInstanceHolds:          "WithSameInstanceAs reaches only the instance of the earlier call",
-	concurrencyLimitHolds:      "no more attempts work at once than WithConcurrencyLimit allows",
-	storedPayloadsAreIntact:    "GetResult returns the stored request and response unchanged",
-	methodWaitCycleEnds:        "a cycle through Method.Wait and an ordering key ends with ErrDeadlock",
-	keySurvivesRestart:         "a batch of idempotency keys holds after a restart, power loss or recovery",
-	indexedKeyHolds:            "a batch of idempotency keys holds after 65,536 newer keys",
-	keyRetentionIsKept:         "no idempotency key expires before IdempotencyKeyRetention has ended",
-	keyLastsWithRecord:         "an idempotency key lasts as long as its call's record",
-	onlyFinishedCallExpires:    "only a finished call expires, and every later lookup says expired",
-	retentionIsKept:            "no call expires before its retention has ended",
-	clockStepIsHarmless:        "G6 a call that is open during a clock step keeps every promise",
-	oldReleaseCallsNew:         "upgrade: a call from the old release to the new keeps every promise",
-	newReleaseCallsOld:         "upgrade: a call from the new release to the old keeps every promise",
-	upgradeContinuesCalls:      "upgrade: open calls and timers continue",
-	upgradeContinuesRuns:       "upgrade: open runs continue",
-	upgradeKeepsCancelIDs:      "upgrade: a stored cancel id keeps its outcome",
-	upgradeKeepsKeys:           "upgrade: a batch of idempotency keys of the old release holds",
-	downgradeIsRefused:         "upgrade: the old release refuses a migrated database",
+	commitIsSaved:                "G1 a committed call is saved with its transaction's rows",
+	doneHasOneEffect:             "G1 a done call has exactly one effect, whose response it returns",
+	unsuccessfulHasNoEffect:      "G1 a failed or cancelled call has no effect",
+	rollbackLeavesNothing:        "G1 an error from Update means that nothing was saved or sent",
+	callEnds:                     "G2 every call reaches a final state",
+	finalStateIsImmutable:        "G2 a final state never changes",
+	observersAgree:               "G2 status, Wait, OnResult and the callee agree",
+	cancelStops:                  "G3 at most one cancel reports stopped, and then there is no effect",
+	cancelFindsFinished:          "G3 any other cancel reports the final state",
+	cancelIsAnswered:             "G3 a committed cancel has one outcome, also after a restart",
+	revisionsIncrease:            "G4 a watch yields increasing revisions",
+	revisionsSurviveRestart:      "G4 no restart, power loss or recovery lowers or reuses a revision",
+	unreachableCallWaits:         "G5 a call to an unreachable instance waits, and runs on one instance",
+	powerLossKeepsCommits:        "G7 what was acknowledged just before a power loss survives it",
+	oldDatabaseIsFenced:          "G8 an old or empty database is fenced, and runs and answers nothing",
+	lossCausesNoDuplicate:        "G8 a lost disk causes no second effect",
+	doubtNeedsLoss:               "G8 only a lost disk puts a call in doubt",
+	recoveryListsLosses:          "recovery lists every lost effect and every lost call that took effect",
+	restartNeedsNoOperator:       "no other fault fences or stops an instance",
+	outcomeHasCause:              "a call fails or is cancelled only for its own cause, with that code",
+	errorsAreRetried:             "an error is retried up to MaxAttempts",
+	resultHookCommitsOnce:        "OnResult commits exactly once",
+	abortHookCommitsOnce:         "OnAbort commits once for a started run that is not done, else never",
+	abortFollowsAttempts:         "OnAbort starts after the last attempt has returned",
+	compensationCommitsOnce:      "OnCompensate commits once for a done child of an aborted parent, else never",
+	disableCancelHolds:           "no cancel or deadline stops a call after DisableCancel",
+	stepIsSaved:                  "a saved step keeps its result and does not run again",
+	runKeyIsStable:               "Run.IdempotencyKey is the same in every attempt and in OnAbort",
+	callIDIsUnique:               "a call or child has one id in every attempt, and no other call has it",
+	nothingIsEarly:               "no sleep, delayed call or timer ends early",
+	timerFiresOnce:               "a timer fires exactly once unless its cancel reported stopped",
+	deadlineCancels:              "a deadline cancels a call, and not before its time",
+	idempotencyKeyHolds:          "an idempotency key returns the first call, or a conflict",
+	orderingKeyHolds:             "calls with one ordering key run one after another",
+	routingKeyHolds:              "a routing key always reaches the same instance",
+	descendantJoinsOrder:         "a descendant with its ancestor's ordering key runs as part of that call",
+	deadlockNeedsCycle:           "ErrDeadlock needs a cycle through another call's ordering key or Method.Wait",
+	uncommittedCancelIsUnknown:   "the id of a cancel that did not commit stays unknown",
+	exitFailsOnlyItsFunction:     "Update returns the error, panic or Goexit of its own function only",
+	dataBelongsToCall:            "ids, requests, metadata and error messages belong to their call",
+	pollsAreConsistent:           "G4 lookups under ending contexts see no revision decrease or change",
+	followUpIsPartOfEffect:       "a call on a handler's Tx exists if and only if the effect does",
+	expiredAttemptIsFenced:       "an attempt that timed out commits nothing",
+	drainEndsOwnWork:             "Drain returns after the instance's calls, timers and hooks have ended",
+	removalStrandsNothing:        "after Drain, the instance runs nothing and no peer depends on it",
+	detachedChildContinues:       "a detached child continues when its parent ends",
+	sameInstanceHolds:            "WithSameInstanceAs reaches only the instance of the earlier call",
+	concurrencyLimitHolds:        "no more attempts work at once than WithConcurrencyLimit allows",
+	storedPayloadsAreIntact:      "GetResult returns the stored request and response unchanged",
+	methodWaitCycleEnds:          "a cycle through Method.Wait and an ordering key ends with ErrDeadlock",
+	keySurvivesRestart:           "a batch of idempotency keys holds after a restart, power loss or recovery",
+	indexedKeyHolds:              "a batch of idempotency keys holds after 65,536 newer keys",
+	keyRetentionIsKept:           "no idempotency key expires before IdempotencyKeyRetention has ended",
+	keyLastsWithRecord:           "an idempotency key lasts as long as its call's record",
+	onlyFinishedCallExpires:      "only a finished call expires, and every later lookup says expired",
+	retentionIsKept:              "no call expires before its retention has ended",
+	clockStepIsHarmless:          "G6 a call that is open during a clock step keeps every promise",
+	fullDiskCommitsNothing:       "ErrDiskFull means that nothing was committed",
+	handshakeOverloadEnds:        "peers reconnect to a node that is overloaded with handshakes",
+	replicaLossKeepsCommits:      "G9 what was acknowledged just before a disk was lost, rolled back or damaged survives it",
+	nothingIsInDoubt:             "G8 no call is in doubt while a majority of the replicas survives",
+	copiesAreRestored:            "G9 every instance returns to three current copies without an operator",
+	minorityOutageIsTolerated:    "instances commit while one node is down or paused; under OpenNode, its own too",
+	unknownCommitIsAtomic:        "ErrCommitUnknown needs an ended context or kernel, and the call exists if its row does",
+	registersAreLinearizable:     "G7 writes, Views and Updates that write nothing are linearizable",
+	failedUpdatesAreLinearizable: "G7 so are Updates whose function returns an error",
+	movedCommitsNothing:          "ErrMoved means that nothing was committed",
+	deposedLeaderAnswersNothing:  "G4 a kernel answers no read or write that begins after its successor's first commit",
+	olderSchemaNeverRuns:         "a node with a lower SchemaVersion never runs the instance",
+	submissionMakesOneCall:       "Submit at any nodes, and again later, makes exactly one call",
+	oldReleaseCallsNew:           "upgrade: a call from the old release to the new keeps every promise",
+	newReleaseCallsOld:           "upgrade: a call from the new release to the old keeps every promise",
+	upgradeContinuesCalls:        "upgrade: open calls and timers continue",
+	upgradeContinuesRuns:         "upgrade: open runs continue",
+	upgradeKeepsCancelIDs:        "upgrade: a stored cancel id keeps its outcome",
+	upgradeKeepsKeys:             "upgrade: a batch of idempotency keys of the old release holds",
+	downgradeIsRefused:           "upgrade: the old release refuses a migrated database",
 }
 
 const (
 	maxPrintedViolations = 5
 	clockStepFaultName   = "clock_step"
+	fullDiskFaultName    = "full_disk"
 	removalFaultName     = "removal"
 	retentionFaultName   = "short_retention"
 	upgradeFaultName     = "upgrade"
@@ -164,6 +193,7 @@ type report struct {
 	// resubmittedKeyCount sums the keys of all probes of batches.
 	resubmittedKeyCount int
 	faultCounts         map[string]int
+	topology            topology
 }
 
 // isApplicable reports whether a run with r.faultCounts has to keep the promise.
@@ -174,8 +204,17 @@ func (r *report) isApplicable(tested promise) bool {
 		return !stepsClocks
 	case clockStepIsHarmless:
 		return stepsClocks
-	case oldDatabaseIsFenced, lossCausesNoDuplicate, doubtNeedsLoss, recoveryListsLosses, indexedKeyHolds:
+	case oldDatabaseIsFenced, lossCausesNoDuplicate, doubtNeedsLoss, recoveryListsLosses:
+		return !hasShortRetention && !r.topology.isReplicated()
+	case indexedKeyHolds:
 		return !hasShortRetention
+	case drainEndsOwnWork, removalStrandsNothing:
+		return r.topology != failoverTopology
+	case replicaLossKeepsCommits, nothingIsInDoubt, copiesAreRestored, minorityOutageIsTolerated, unknownCommitIsAtomic,
+		registersAreLinearizable, failedUpdatesAreLinearizable:
+		return r.topology.isReplicated()
+	case movedCommitsNothing, deposedLeaderAnswersNothing, olderSchemaNeverRuns, submissionMakesOneCall:
+		return r.topology == failoverTopology
 	case onlyFinishedCallExpires, keyLastsWithRecord:
 		return hasShortRetention
 	case retentionIsKept, keyRetentionIsKept:

@@ -13,6 +13,8 @@ type proxy struct {
 	target   string
 	// isClosing closes each connection at its next byte.
 	isClosing atomic.Bool
+	// generation closes the connections that were opened before it changed, at their next byte.
+	generation atomic.Int64
 	// A stalled direction holds its bytes, and delivers them late, even after their sender has died.
 	isForwardStalled, isReverseStalled atomic.Bool
 }
@@ -35,13 +37,13 @@ func (p *proxy) acceptConnections() {
 
 func (p *proxy) forwardBytes(destination io.WriteCloser, source io.Reader, isStalled *atomic.Bool) {
 	defer destination.Close()
-	buffer := make([]byte, 32<<10)
+	buffer, generation := make([]byte, 32<<10), p.generation.Load()
 	for {
 		byteCount, err := source.Read(buffer)
 		for isStalled.Load() {
 			time.Sleep(5 * time.Millisecond)
 		}
-		if err != nil || p.isClosing.Load() {
+		if err != nil || p.isClosing.Load() || p.generation.Load() != generation {
 			return
 		}
 		if _, err := destination.Write(buffer[:byteCount]); err != nil {

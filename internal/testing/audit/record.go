@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"database/sql"
 	"encoding/json"
@@ -20,37 +21,42 @@ type eventKind string
 
 // Observations of clients and handlers, recorded outside the databases.
 const (
-	callPlanned     eventKind = "call_planned" // before the transaction or CallChild
-	callCommitted   eventKind = "call_committed"
-	callRolledBack  eventKind = "call_rolled_back"
-	callResubmitted eventKind = "call_resubmitted"
-	keyReused       eventKind = "key_reused" // an idempotency key with another request
-	keysProbed      eventKind = "keys_probed"
-	keysRefused     eventKind = "keys_refused" // an unexpected error for a batch of idempotency keys
-	resultRead      eventKind = "result_read"
-	statusSeen      eventKind = "status_seen"
-	statusPolled    eventKind = "status_polled"
-	lookupFailed    eventKind = "lookup_failed"
-	lookupExpired   eventKind = "lookup_expired"
-	waitReturned    eventKind = "wait_returned"
-	cancelIssued    eventKind = "cancel_issued" // inside a transaction that may not commit
-	cancelProbed    eventKind = "cancel_probed" // WaitCancel on an id without a cancelCommitted
-	cancelCommitted eventKind = "cancel_committed"
-	cancelAnswered  eventKind = "cancel_answered"
-	attemptStarted  eventKind = "attempt_started"
-	attemptReturned eventKind = "attempt_returned"
-	attemptExpired  eventKind = "attempt_expired"
-	workStarted     eventKind = "work_started"
-	stepExecuted    eventKind = "step_executed"
-	stepReturned    eventKind = "step_returned"
-	sleepReturned   eventKind = "sleep_returned"
-	cancelDisabled  eventKind = "cancel_disabled"
-	abortStarted    eventKind = "abort_started"
-	functionExited  eventKind = "function_exited" // by runtime.Goexit
-	clockStepped    eventKind = "clock_stepped"
-	drainFinished   eventKind = "drain_finished"
-	instanceActive  eventKind = "instance_active"
-	instanceStopped eventKind = "instance_stopped" // with an error
+	callPlanned       eventKind = "call_planned" // before the transaction or CallChild
+	callCommitted     eventKind = "call_committed"
+	callRolledBack    eventKind = "call_rolled_back"
+	callResubmitted   eventKind = "call_resubmitted"
+	keyReused         eventKind = "key_reused" // an idempotency key with another request
+	keysProbed        eventKind = "keys_probed"
+	keysRefused       eventKind = "keys_refused" // an unexpected error for a batch of idempotency keys
+	resultRead        eventKind = "result_read"
+	statusSeen        eventKind = "status_seen"
+	statusPolled      eventKind = "status_polled"
+	lookupFailed      eventKind = "lookup_failed"
+	lookupExpired     eventKind = "lookup_expired"
+	waitReturned      eventKind = "wait_returned"
+	cancelIssued      eventKind = "cancel_issued" // inside a transaction that may not commit
+	cancelProbed      eventKind = "cancel_probed" // WaitCancel on an id without a cancelCommitted
+	cancelCommitted   eventKind = "cancel_committed"
+	cancelAnswered    eventKind = "cancel_answered"
+	attemptStarted    eventKind = "attempt_started"
+	attemptReturned   eventKind = "attempt_returned"
+	attemptExpired    eventKind = "attempt_expired"
+	workStarted       eventKind = "work_started"
+	stepExecuted      eventKind = "step_executed"
+	stepReturned      eventKind = "step_returned"
+	sleepReturned     eventKind = "sleep_returned"
+	cancelDisabled    eventKind = "cancel_disabled"
+	abortStarted      eventKind = "abort_started"
+	functionExited    eventKind = "function_exited" // by runtime.Goexit
+	clockStepped      eventKind = "clock_stepped"
+	drainFinished     eventKind = "drain_finished"
+	commitUnknown     eventKind = "commit_unknown"   // instead of callCommitted or callRolledBack
+	cancelRequested   eventKind = "cancel_requested" // before Node.Cancel
+	registerAccessed  eventKind = "register_accessed"
+	instanceTakenOver eventKind = "instance_taken_over" // Attempt is the node's SchemaVersion
+	kernelRestarted   eventKind = "kernel_restarted"    // within a process, at some time since Since
+	instanceActive    eventKind = "instance_active"
+	instanceStopped   eventKind = "instance_stopped" // with an error
 )
 
 // Rows that the application commits. They enter the record when a database is discarded or the run ends.
@@ -62,12 +68,17 @@ const (
 	abortRow        eventKind = "abort_row"
 	compensationRow eventKind = "compensation_row"
 	fireRow         eventKind = "fire_row"
+	registerRow     eventKind = "register_row"
 )
 
 func (kind eventKind) isRow() bool { return strings.HasSuffix(string(kind), "_row") }
 
 // Actions of the supervisor.
 const (
+	runStarted       eventKind = "run_started"  // Value is the topology
+	replicaLost      eventKind = "replica_lost" // a node's disk was emptied, rolled back or damaged
+	fileDamaged      eventKind = "file_damaged"
+	waitEnded        eventKind = "wait_ended" // for the condition Value; Message is empty unless it timed out
 	faultStarted     eventKind = "fault_started"
 	faultEnded       eventKind = "fault_ended"
 	cacheDropped     eventKind = "cache_dropped" // a power loss discarded an unsynced file
@@ -87,7 +98,12 @@ type event struct {
 	Kind     eventKind
 	Time     time.Time
 	Instance string `json:",omitzero"`
-	// Process counts the starts of Instance.
+	// Since is when the operation began whose outcome the event holds.
+	Since time.Time `json:",omitzero"`
+	// Node is set if OpenNode runs Instance.
+	Node   string          `json:",omitzero"`
+	Access *registerAccess `json:",omitzero"`
+	// Process counts the starts or takeovers of Instance.
 	Process int `json:",omitzero"`
 	// Token is the application's own name for a call, independent of CallID.
 	Token    string              `json:",omitzero"`
@@ -118,6 +134,8 @@ type event struct {
 	// Lost marks a row that was committed and then discarded with its database.
 	Lost bool `json:",omitzero"`
 }
+
+func (e event) getNode() string { return cmp.Or(e.Node, e.Instance) }
 
 func (e event) withError(err error) event {
 	if coded, ok := errors.AsType[*callkernel.Error](err); ok {

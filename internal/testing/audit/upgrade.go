@@ -15,6 +15,9 @@ func (c *cluster) upgradeInstances(ctx context.Context, random *rand.Rand, durat
 	// Each leaves the new release another kind of database. The restore is first, so that most calls
 	// between the releases get none of the exceptions that a lost disk permits.
 	restarts := [instanceCount]injector{c.restoreBackup, buildRestart(syscall.SIGTERM), buildRestart(syscall.SIGKILL), cutPower}
+	if c.topology.isReplicated() { // No operator may be needed.
+		restarts[0] = buildRestart(syscall.SIGTERM)
+	}
 	var targets []*node
 	for step, index := range random.Perm(instanceCount) {
 		if err := c.injectRounds(ctx, random, listProcessFaults(), duration/instanceCount); err != nil {
@@ -30,7 +33,7 @@ func (c *cluster) upgradeInstances(ctx context.Context, random *rand.Rand, durat
 
 // tryDowngrade starts the old release on a migrated database, which it must leave intact.
 func (c *cluster) tryDowngrade(ctx context.Context, n *node, _ time.Duration) error {
-	if err := c.waitForRemoteEffect(ctx, n); err != nil {
+	if err := c.waitForRemoteCall(ctx, n); err != nil {
 		return err
 	}
 	n.stop(syscall.SIGKILL)

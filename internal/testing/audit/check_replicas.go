@@ -1,0 +1,159 @@
+package main
+
+import (
+	"slices"
+	"time"
+
+	"github.com/gulmarfreight/callkernel"
+)
+
+// replicaLossWindow exceeds the age of the image to which a disk is rolled back.
+const replicaLossWindow = 5 * time.Second
+
+// removeDeposedExecutions drops what the handlers of a deposed leader did outside the database after its successor's
+// first commit, which docs/nodes.md permits. Everything that the kernel returned to them stays.
+func (k *checker) removeDeposedExecutions(events []event) []event {
+	kinds := []eventKind{attemptStarted, attemptReturned, attemptExpired, stepExecuted, abortStarted}
+	return slices.DeleteFunc(slices.Clone(events), func(e event) bool {
+		if e.Kind == instanceTakenOver {
+			k.takeovers[e.Instance] = append(k.takeovers[e.Instance], e)
+		}
+		return slices.Contains(kinds, e.Kind) && k.isDeposedAt(e, e.Time)
+	})
+}
+
+// isDeposedAt reports whether a successor of the kernel that recorded e had committed before at.
+func (k *checker) isDeposedAt(e event, at time.Time) bool {
+	return slices.ContainsFunc(k.takeovers[e.Instance], func(next event) bool { return next.Process > e.Process && next.Time.Before(at) })
+}
+
+func (k *checker) checkTakeovers() {
+	for instance, takeovers := range k.takeovers {
+		for _, next := range takeovers {
+			// Two leaders that commit the same number have diverged.
+			sameNumberCount := 0
+			for _, other := range takeovers {
+				if other.Process == next.Process {
+					sameNumberCount++
+				}
+			}
+			k.observe(commitIsSaved, instance+" repeated a takeover's number", sameNumberCount == 1)
+			k.observe(olderSchemaNeverRuns, instance+" on "+next.Node, !slices.ContainsFunc(takeovers, func(earlier event) bool {
+				return earlier.Process < next.Process && earlier.Attempt > next.Attempt
+			}))
+		}
+	}
+}
+
+// checkWaits turns the supervisor's bounded waits into verdicts.
+func (k *checker) checkWaits() {
+	promises := map[waitCondition]promise{
+		copiesCondition: copiesAreRestored, outageCondition: minorityOutageIsTolerated, reconnectCondition: handshakeOverloadEnds,
+	}
+	for _, e := range k.instanceEvents[waitEnded] {
+		k.observe(promises[waitCondition(e.Value)], e.Message, e.Message == "")
+	}
+}
+
+func (k *checker) precedesReplicaLoss(at time.Time) bool {
+	return slices.ContainsFunc(k.instanceEvents[replicaLost], func(e event) bool { return e.Time.After(at) && e.Time.Sub(at) < replicaLossWindow })
+}
+
+// getCommitFailurePromise returns the promise that a transaction with the error code committed nothing.
+func getCommitFailurePromise(code callkernel.Code) promise {
+	switch code {
+	case codeMoved:
+		return movedCommitsNothing
+	case callkernel.CodeDiskFull:
+		return fullDiskCommitsNothing
+	}
+	return rollbackLeavesNothing
+}
+
+// hasFaultCause reports whether the code of a failed transaction fits its kernel and its node's disk.
+func (k *checker) hasFaultCause(failure event) bool {
+	return failure.Code == codeMoved && failure.Node != "" ||
+		failure.Code == callkernel.CodeDiskFull && k.hasFullDiskBetween(failure.getNode(), failure.Time.Add(-maxAccessTimeout), failure.Time)
+}
+
+func (k *checker) hasFullDiskBetween(node string, start, end time.Time) bool {
+	countFaults := func(kind eventKind, before time.Time) (count int) {
+		for _, e := range k.instanceEvents[kind] {
+			if e.Instance == node && e.Value == fullDiskFaultName && e.Time.Before(before) {
+				count++
+			}
+		}
+		return count
+	}
+	return countFaults(faultStarted, end) > countFaults(faultEnded, start)
+}
+
+// isInterruptedBetween reports whether a crash, a takeover, a new term or a failed commit can have discarded an
+// attempt between first and last.
+func (k *checker) isInterruptedBetween(first, last event) bool {
+	return first.getProcessID() != last.getProcessID() || k.hasFullDiskBetween(first.getNode(), first.Time, last.Time) ||
+		slices.ContainsFunc(k.instanceEvents[kernelRestarted], func(restart event) bool {
+			return restart.getProcessID() == first.getProcessID() && restart.Time.After(first.Time) && restart.Since.Before(last.Time)
+		})
+}
+
+// checkUnknownCommit leaves it to checkCall that a call with a row keeps every promise, and one without has no trace.
+func (k *checker) checkUnknownCommit(c *call) {
+	for _, e := range c.events[commitUnknown] {
+		hasResult := c.has(resultRow) || c.has(fireRow) || c.has(cancelRow)
+		k.observe(unknownCommitIsAtomic, c.Token, e.Stopped && hasResult == c.has(callRow))
+	}
+}
+
+// checkConcurrentStatuses is checkStatuses for watches that overlap, as those of a paused leader and its successor do.
+func (k *checker) checkConcurrentStatuses(c *call) {
+	statuses := c.events[statusSeen]
+	for index, status := range statuses {
+		k.observe(nothingIsInDoubt, c.Token, status.State != callkernel.StateInDoubt)
+		var isFirstOfWatch, followsFinal, keepsRevision, keepsFinal = true, false, true, true
+		for _, earlier := range statuses[:index] {
+			if earlier.getProcessID() == status.getProcessID() && earlier.Since.Equal(status.Since) {
+				isFirstOfWatch = false
+				k.observe(revisionsIncrease, c.Token, status.Revision > earlier.Revision)
+			}
+			if earlier.Revision == status.Revision {
+				keepsRevision = keepsRevision && hasSameStatus(earlier, status)
+			} else if earlier.Time.Before(status.Since) {
+				keepsRevision = keepsRevision && status.Revision > earlier.Revision
+			}
+			lower, higher := earlier, status
+			if lower.Revision > higher.Revision {
+				lower, higher = higher, lower
+			}
+			if lower.State.IsFinal() {
+				followsFinal, keepsFinal = true, keepsFinal && higher.State == lower.State && higher.Code == lower.Code
+			}
+		}
+		if index > 0 && (isFirstOfWatch || !keepsRevision) {
+			k.observe(revisionsSurviveRestart, c.Token, keepsRevision)
+		}
+		if followsFinal {
+			k.observe(finalStateIsImmutable, c.Token, keepsFinal)
+		}
+	}
+}
+
+// checkSubmission checks a call that several nodes submit, watch and cancel. It has no callRow and no cancelRow.
+func (k *checker) checkSubmission(c *call) {
+	commits, results := c.events[callCommitted], c.events[resultRow]
+	hasOtherID := slices.ContainsFunc(commits, func(e event) bool { return len(results) != 1 || e.CallID != results[0].CallID })
+	k.observe(submissionMakesOneCall, c.Token, !hasOtherID && len(results) <= 1 && len(c.events[effectRow]) <= len(results) && !c.has(lookupFailed))
+	k.checkStatuses(c)
+	if result := c.getResult(); result.State.IsFinal() {
+		k.checkEffects(c, result)
+		k.checkOutcome(c, result)
+		k.checkCancels(c, result)
+	}
+	if c.has(attemptStarted) {
+		k.checkAttempts(c)
+	}
+	if c.Kind == longCall {
+		k.checkSteps(c)
+		k.checkAbort(c)
+	}
+}
