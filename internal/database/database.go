@@ -34,6 +34,8 @@ type Options struct {
 	// other programs cannot write while it is open.
 	Replica    *Replica
 	CommitHook CommitHook
+	// FailsOnFullDisk ends the DB instead of waiting for space for a replicated commit, so that another node can take over.
+	FailsOnFullDisk bool
 }
 
 // Stats describes the files, and counts events since Open.
@@ -115,6 +117,7 @@ func openFiles(files fileSet, options Options) (*DB, error) {
 	} else if err := files.prepare(); err != nil {
 		return nil, describeOpenError(files.path, err)
 	}
+	db.layer.FailsOnFullDisk = options.FailsOnFullDisk
 	if err := db.openWriter(files, cmp.Or(options.CacheBytes, defaults.CacheBytes)); err != nil {
 		db.fatalErr = describeOpenError(files.path, err)
 		_ = db.Close() // The error of openWriter is the cause.

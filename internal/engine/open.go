@@ -110,6 +110,7 @@ func (e *Engine) loadMachine() (err error) {
 	}
 	if e.isReplicated() {
 		databaseOptions.Replica, databaseOptions.CommitHook = e.leadership.Replica, e.replicateCommit
+		databaseOptions.FailsOnFullDisk = options.NoteDiskFull != nil
 	}
 	if e.db, err = database.Open(databaseOptions); err != nil {
 		return err

@@ -169,7 +169,7 @@ func (w *walWriter) commitThroughHook(capture *Capture) error {
 	offset := w.commitOffset
 	w.commitOffset, w.layer.pageCount = 0, w.commit.getCommittedPageCount()
 	for waited := time.Duration(0); ; waited += fullDiskInterval {
-		if err := writeAt(w.File, w.commit[:], offset); !IsDiskFull(err) || waited >= fullDiskTimeout {
+		if err := writeAt(w.File, w.commit[:], offset); !IsDiskFull(err) || waited >= fullDiskTimeout || w.layer.FailsOnFullDisk {
 			return err
 		}
 		w.layer.Sleep(fullDiskInterval)

@@ -21,6 +21,8 @@ type WriteLayer struct {
 	OpenWAL func() (base.File, error)
 	// Capture is nil unless the database is replicated.
 	Capture *Capture
+	// FailsOnFullDisk keeps a replicated commit from waiting for space.
+	FailsOnFullDisk bool
 	// Sleep waits for space on the disk.
 	Sleep func(time.Duration)
 
