@@ -16,7 +16,7 @@ type targetCache struct {
 	snapshot   *directory.Snapshot
 	candidates []placement.Node
 	spares     []string
-	// orders holds, for each instance, its placed nodes and then all others.
+	// orders holds, for each instance, its placed nodes and then a few others.
 	orders map[string][]string
 }
 
@@ -80,17 +80,12 @@ func (n *Node) updatePlacements() {
 
 func (c *targetCache) computeOrders(service directory.Service) {
 	c.orders = placement.Compute(c.snapshot.ListServiceNames(service.Name), c.candidates, service.Replicas)
-	var names []string
-	for _, candidate := range c.candidates {
-		names = append(names, candidate.Name)
-	}
 	for _, instance := range c.snapshot.ListServiceNames(service.Name) {
-		placed := c.orders[instance]
+		order := slices.Concat(c.orders[instance], directory.Rank(instance, c.spares))
 		if service.Instances == 0 && service.Replicas == 1 {
-			continue // The single copy of a listed instance belongs to its node.
+			order = order[:1] // The single copy of a listed instance belongs to its node.
 		}
-		rest := slices.DeleteFunc(directory.Rank(instance, names), func(name string) bool { return slices.Contains(placed, name) })
-		c.orders[instance] = slices.Concat(placed, rest, directory.Rank(instance, c.spares))
+		c.orders[instance] = order[:min(len(order), service.Replicas+placement.SpareCount)]
 	}
 }
 

@@ -18,8 +18,12 @@ type Node struct {
 	Host, Zone string
 }
 
-// Placement maps each instance to the nodes of its replicas. The first node runs the instance.
+// Placement maps each instance to the nodes of its replicas. The first node runs the instance. Up to SpareCount further
+// nodes follow, which take the place of a node that is down.
 type Placement map[string][]string
+
+// SpareCount is small, because an empty node asks each node of its instance whether that exists.
+const SpareCount = 4
 
 // Compute places min(replicaCount, len(nodes)) replicas of each instance on distinct nodes, by rendezvous hashing
 // with bounded load. Neither the order of instances nor that of nodes affects the result.
@@ -47,6 +51,11 @@ func Compute(instances []string, nodes []Node, replicaCount int) Placement {
 				placer.addReplica(instance, placer.chooseNode(instance, rankings[index], maxLoad))
 			}
 		}
+	}
+	for index, instance := range instances {
+		placed := placer.placement[instance]
+		spares := slices.DeleteFunc(rankings[index], func(name string) bool { return slices.Contains(placed, name) })
+		placer.placement[instance] = append(placed, spares[:min(len(spares), SpareCount)]...)
 	}
 	return placer.placement
 }

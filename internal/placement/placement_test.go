@@ -29,7 +29,7 @@ func TestNoNodeRunsMoreThanItsShare(t *testing.T) {
 	for nodeCount := 1; nodeCount <= 40; nodeCount++ {
 		runCounts := map[string]int{}
 		for _, nodes := range placement.Compute(listNames("trucks.", 32), listNodes(nodeCount), 3) {
-			require.Len(t, slices.Compact(slices.Sorted(slices.Values(nodes))), min(3, nodeCount))
+			require.Len(t, slices.Compact(slices.Sorted(slices.Values(nodes))), min(3+placement.SpareCount, nodeCount))
 			runCounts[nodes[0]]++
 			require.LessOrEqual(t, runCounts[nodes[0]], (32+nodeCount-1)/nodeCount)
 		}
@@ -64,8 +64,8 @@ func TestAddedNodeMovesFewReplicas(t *testing.T) {
 	instances := listNames("trucks.", 256)
 	before, movedCount := placement.Compute(instances, listNodes(12), 3), 0
 	for instance, nodes := range placement.Compute(instances, listNodes(13), 3) {
-		for _, node := range nodes {
-			if !slices.Contains(before[instance], node) {
+		for _, node := range nodes[:3] {
+			if !slices.Contains(before[instance][:3], node) {
 				movedCount++
 			}
 		}
