@@ -17,8 +17,10 @@ type Endpoint struct {
 	mux        *Mux
 	name       string
 	isInstance bool
-	isInternal bool
-	term       uint64
+	// dialsInstances is set for an instance, and for the endpoint of queries.
+	dialsInstances bool
+	isInternal     bool
+	term           uint64
 
 	// Mux.mutex guards streams, and dials, which holds the latest unanswered dial to each peer.
 	streams map[*stream]struct{}
@@ -35,15 +37,38 @@ type Endpoint struct {
 // NewInstanceEndpoint returns the network of an instance that this node runs in a Raft term, or with term 0 if it
 // has one copy. Its Dial ignores the address, and finds the node that runs the peer.
 func (m *Mux) NewInstanceEndpoint(instance string, term uint64) *Endpoint {
-	return &Endpoint{mux: m, name: instance, isInstance: true, term: term, streams: map[*stream]struct{}{}, dials: map[string]*stream{}}
+	return &Endpoint{
+		mux: m, name: instance, isInstance: true, dialsInstances: true, term: term,
+		streams: map[*stream]struct{}{}, dials: map[string]*stream{},
+	}
 }
 
 // NewNodeEndpoint returns the network of the named protocol. Its peers are the nodes of the same service, dialed by name
 // or by an address from DNS. An internal endpoint shares no link with instances.
 func (m *Mux) NewNodeEndpoint(protocol string, isInternal bool) *Endpoint {
 	endpoint := m.NewInstanceEndpoint("/"+protocol, 0)
-	endpoint.isInstance, endpoint.isInternal = false, isInternal
+	endpoint.isInstance, endpoint.dialsInstances, endpoint.isInternal = false, false, isInternal
 	return endpoint
+}
+
+// queryEndpointName is not a valid name of an instance.
+const queryEndpointName = "/queries"
+
+// NewQueryEndpoint returns the network of queries. It dials an instance of any service, and reaches the same endpoint on
+// the node that runs it. The peer of an inbound stream is the dialer's service. An outbound one closes when its instance moves.
+func (m *Mux) NewQueryEndpoint() *Endpoint {
+	endpoint := m.NewInstanceEndpoint(queryEndpointName, 0)
+	endpoint.isInstance = false
+	return endpoint
+}
+
+// SuspectInstance asks other nodes whether an instance has moved, because its query stream is silent.
+func (m *Mux) SuspectInstance(instance string) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if s := m.queryStreams[instance]; s != nil {
+		m.searchInstance(instance, s.link)
+	}
 }
 
 // Listen implements base.Network. The address is that of the Mux.
@@ -110,7 +135,7 @@ func (m *Mux) routeDial(s *stream, due *events) {
 	endpoint := s.endpoint
 	key, service := linkKey{s.peer, endpoint.isInternal}, m.options.Service
 	var err error
-	if endpoint.isInstance {
+	if endpoint.dialsInstances {
 		key.target, service, err = m.chooseTarget(s.peer)
 	}
 	isDirect := m.shouldDialDirectly(s, key)
@@ -188,7 +213,7 @@ func (m *Mux) retryDial(s *stream, due *events) {
 			m.closeStream(s, errUnanswered, due)
 		}
 	}
-	if s.endpoint.isInstance && !s.hasEnded.Load() {
+	if s.endpoint.dialsInstances && !s.hasEnded.Load() {
 		m.searchInstance(s.peer, l)
 	}
 }

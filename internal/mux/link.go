@@ -56,6 +56,8 @@ func (m *Mux) newLink() *link {
 // getTarget returns the name or address by which a new stream finds the link's node.
 func (l *link) getTarget() string { return cmp.Or(l.dialedTarget, l.node) }
 
+func (l *link) leadsTo(target string) bool { return l.dialedTarget == target || l.node == target }
+
 func (l *link) listStreams() []*stream {
 	return slices.SortedFunc(maps.Values(l.streams), func(a, b *stream) int { return cmp.Compare(a.id, b.id) })
 }

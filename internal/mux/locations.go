@@ -91,9 +91,12 @@ func (m *Mux) setLocation(instance, target string, term uint64, due *events) {
 	}
 	known := m.getLocation(instance)
 	known.target, known.term = target, term
+	if s := m.queryStreams[instance]; s != nil && !s.link.leadsTo(target) {
+		m.closeStream(s, fmt.Errorf("instance %q has moved", instance), due)
+	}
 	for _, name := range slices.Sorted(maps.Keys(m.endpoints)) {
 		s := m.endpoints[name].dials[instance]
-		if s != nil && s.endpoint.isInstance && s.link.dialedTarget != target && s.link.node != target && s.redirectCount < maxRedirects {
+		if s != nil && s.endpoint.dialsInstances && !s.link.leadsTo(target) && s.redirectCount < maxRedirects {
 			s.redirectCount++
 			m.detach(s, due)
 			m.routeDial(s, due)

@@ -71,6 +71,8 @@ type Mux struct {
 	// pinnedNodes holds the nodes whose latest link showed that they run only the instance of their name.
 	pinnedNodes map[string]bool
 	locations   map[string]*location
+	// queryStreams holds the open outbound stream of queries to each instance.
+	queryStreams map[string]*stream
 	// searchCount rotates the nodes that are asked for a location.
 	searchCount int
 	// searchBudgetFullAt is when a whole burst of searches is allowed again.
@@ -92,6 +94,7 @@ func New(options Options) *Mux {
 	return &Mux{
 		options: options, endpoints: map[string]*Endpoint{}, openLinks: map[base.Conn]*link{}, dialingLinks: map[string][]*link{},
 		sharedLinks: map[linkKey]*link{}, addresses: map[string]string{}, pinnedNodes: map[string]bool{}, locations: map[string]*location{},
+		queryStreams: map[string]*stream{},
 	}
 }
 
@@ -251,7 +254,7 @@ func (m *Mux) receiveControlFrame(l *link, data []byte, due *events) error {
 	case frame.kind == kindOpen:
 		m.receiveOpen(l, frame, due)
 	case frame.kind == kindAccept:
-		if s := m.findStream(l, frame.streamID, due); s != nil && s.endpoint.isInstance {
+		if s := m.findStream(l, frame.streamID, due); s != nil && s.endpoint.dialsInstances {
 			m.setLocation(s.peer, l.getTarget(), frame.term, due)
 		}
 	case frame.kind == kindClose:

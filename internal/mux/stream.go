@@ -116,7 +116,9 @@ func (s *stream) stopAlarm() {
 }
 
 func (m *Mux) openStream(s *stream, due *events) {
-	s.isOpen = true
+	if s.isOpen = true; s.isOutbound && s.endpoint.name == queryEndpointName {
+		m.queryStreams[s.peer] = s
+	}
 	s.stopAlarm()
 	if s.endpoint.dials[s.peer] == s {
 		delete(s.endpoint.dials, s.peer)
@@ -136,6 +138,9 @@ func (m *Mux) closeStream(s *stream, cause error, due *events) {
 	if s.endpoint.dials[s.peer] == s {
 		delete(s.endpoint.dials, s.peer)
 	}
+	if m.queryStreams[s.peer] == s {
+		delete(m.queryStreams, s.peer)
+	}
 	isOpen := s.isOpen
 	due.add(func() {
 		s.deliver(func(handler base.NetworkHandler) {
@@ -151,7 +156,7 @@ func (m *Mux) closeStream(s *stream, cause error, due *events) {
 // endStream ends s because its link has closed or its peer has ended it.
 func (m *Mux) endStream(s *stream, cause error, due *events) {
 	delete(s.link.streams, s.id)
-	if !s.isOpen && s.endpoint.isInstance {
+	if !s.isOpen && s.endpoint.dialsInstances {
 		m.noteDialFailure(s)
 	}
 	m.closeStream(s, cause, due)
@@ -183,19 +188,23 @@ func (m *Mux) findStream(l *link, id uint64, due *events) *stream {
 }
 
 func (m *Mux) sendOpen(s *stream, due *events) {
-	if !s.endpoint.isInstance && !base.IsAddress(s.peer) && s.link.node != s.peer {
+	if !s.endpoint.dialsInstances && !base.IsAddress(s.peer) && s.link.node != s.peer {
 		m.closeStream(s, fmt.Errorf("node %q now has the address of node %q", s.link.node, s.peer), due)
 		return
 	}
 	frame := controlFrame{kind: kindOpen, streamID: s.id, from: s.endpoint.name, to: s.endpoint.name, term: s.endpoint.term}
-	if s.endpoint.isInstance {
+	if s.endpoint.dialsInstances {
 		frame.to = s.peer
 	}
 	s.link.sendControl(frame)
 }
 
 func (m *Mux) receiveOpen(l *link, frame controlFrame, due *events) {
-	endpoint := m.endpoints[frame.to]
+	addressed := m.endpoints[frame.to]
+	endpoint := addressed
+	if frame.from == queryEndpointName && addressed != nil && addressed.isInstance {
+		endpoint = m.endpoints[queryEndpointName]
+	}
 	if endpoint == nil {
 		m.refuseStream(l, frame.streamID, frame.to)
 		return
@@ -204,7 +213,7 @@ func (m *Mux) receiveOpen(l *link, frame controlFrame, due *events) {
 		l.sendControl(controlFrame{kind: kindClose, streamID: frame.streamID, reason: err.Error()})
 		return
 	}
-	l.sendControl(controlFrame{kind: kindAccept, streamID: frame.streamID, term: endpoint.term})
+	l.sendControl(controlFrame{kind: kindAccept, streamID: frame.streamID, term: addressed.term})
 	if l.streams[frame.streamID] != nil {
 		return // The request was repeated.
 	}
@@ -212,6 +221,8 @@ func (m *Mux) receiveOpen(l *link, frame controlFrame, due *events) {
 	if endpoint.isInstance {
 		s.peer = frame.from
 		m.setLocation(frame.from, l.getTarget(), frame.term, due)
+	} else if endpoint.dialsInstances {
+		s.peer = l.service
 	}
 	s.attach(l, frame.streamID)
 	m.openStream(s, due)
@@ -223,7 +234,7 @@ func (m *Mux) checkOpen(l *link, endpoint *Endpoint, frame controlFrame) error {
 		return fmt.Errorf("stream id %d is not available to the sender", frame.streamID)
 	}
 	if !endpoint.isInstance {
-		if l.service != m.options.Service {
+		if _, isListed := m.options.GetDirectory().GetService(l.service); l.service != m.options.Service && (!endpoint.dialsInstances || !isListed) {
 			return fmt.Errorf("node %q belongs to service %q, not to %q", m.options.Node, m.options.Service, l.service)
 		}
 		return nil

@@ -31,7 +31,10 @@ func OpenKernel(ctx context.Context, options Options) (*Kernel, error) {
 		return nil, err
 	}
 	fixed := &fixedKernel{Kernel: &Kernel{Node: n, Self: options.Self, Path: options.Path, canReopen: true}, options: engineOptions}
-	n.update(func() { fixed.openEngine(0) })
+	n.update(func() {
+		n.getInstance(options.Self.Name).kernel = fixed.Kernel
+		fixed.openEngine(0)
+	})
 	return fixed.Kernel, fixed.waitUntilOpen(ctx)
 }
 

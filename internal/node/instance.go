@@ -31,6 +31,8 @@ type instance struct {
 	// execution is zero unless the node runs the instance.
 	execution
 
+	// kernel is the latest one, or nil.
+	kernel *Kernel
 	// stopCount counts the engines that have closed the database.
 	stopCount    int
 	failureCount int
@@ -213,29 +215,29 @@ func (n *Node) runInstance(ctx context.Context, started *instance, opened *engin
 	if err := opened.WaitAvailable(ctx); err != nil {
 		return err
 	}
-	handle, err := n.callSetup(ctx, opened, options)
+	kernel := &Kernel{Node: n, Self: options.Self, Path: options.Path}
+	kernel.current.Store(opened)
+	handle, err := n.callSetup(ctx, kernel)
 	if err != nil {
 		return fmt.Errorf("NodeConfig.Setup: %w", err)
 	}
-	if err := cmp.Or(opened.Start(ctx), opened.Announce(ctx)); err != nil {
+	if err := cmp.Or(kernel.Start(ctx), opened.Announce(ctx)); err != nil {
 		return err
 	}
 	n.update(func() {
 		if started.engine == opened {
-			started.handle, started.problem, started.schemaVersion = handle, nil, n.options.SchemaVersion
+			started.kernel, started.handle, started.problem, started.schemaVersion = kernel, handle, nil, n.options.SchemaVersion
 		}
 	})
 	return n.waitForStability(ctx, started, opened, isPinned)
 }
 
-func (n *Node) callSetup(ctx context.Context, opened *engine.Engine, options engine.Options) (handle any, err error) {
+func (n *Node) callSetup(ctx context.Context, kernel *Kernel) (handle any, err error) {
 	defer func() {
 		if value := recover(); value != nil {
 			err = base.Errorf(base.CodePanic, "%v\n%s", value, debug.Stack())
 		}
 	}()
-	kernel := &Kernel{Node: n, Self: options.Self, Path: options.Path}
-	kernel.current.Store(opened)
 	return n.options.Setup(ctx, kernel)
 }
 

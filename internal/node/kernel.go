@@ -26,6 +26,7 @@ type Kernel struct {
 	canReopen bool
 	// stopCause is set with canReopen, by the last engine. Node.mutex guards it.
 	stopCause error
+	queries   queryRegistry
 }
 
 // run runs operation on an engine that has finished opening.
@@ -64,7 +65,15 @@ func (k *Kernel) RegisterSchedule(schedule *protocol.Schedule, declarationErr er
 
 // Start implements engine.Engine.Start.
 func (k *Kernel) Start(ctx context.Context) error {
+	if err := k.startQueries(); err != nil {
+		return err
+	}
 	return k.run(ctx, func(current *engine.Engine) error { return current.Start(ctx) })
+}
+
+// CheckOutsideTransaction implements engine.Engine.CheckOutsideTransaction.
+func (k *Kernel) CheckOutsideTransaction(ctx context.Context) error {
+	return k.current.Load().CheckOutsideTransaction(ctx)
 }
 
 // Shutdown implements engine.Engine.Shutdown.

@@ -96,10 +96,10 @@ type Node struct {
 	// snapshot is the directory at the latest reconcile.
 	snapshot *directory.Snapshot
 	// statuses is the state of the node's replicas at the latest reconcile.
-	statuses map[string]replication.Status
-	members  memberTable
-	targets  targetCache
-	requests requestTable
+	statuses          map[string]replication.Status
+	members           memberTable
+	targets           targetCache
+	requests, queries requestTable
 	// waiters are notified after each reconcile, and routeWaiters when an instance starts or stops anywhere.
 	waiters, routeWaiters, conversionWaiters []base.Signal
 	takeoverCount, failoverCount             uint64
@@ -146,7 +146,7 @@ func newNode(options Options) *Node {
 			return found.node, found.term
 		},
 	})
-	n.members, n.requests = newMemberTable(n), newRequestTable(n)
+	n.members, n.requests, n.queries = newMemberTable(n), newRequestTable(n, n.mux.NewNodeEndpoint("requests", false)), newQueryTable(n)
 	return n
 }
 
@@ -192,7 +192,7 @@ func (n *Node) listen() (err error) {
 
 // start begins to serve, once the node's files are locked.
 func (n *Node) start(isReplicated bool) error {
-	if err := errors.Join(n.members.listen(), n.requests.listen(), n.listen()); err != nil {
+	if err := errors.Join(n.members.listen(), n.requests.listen(), n.queries.listen(), n.listen()); err != nil {
 		return err
 	}
 	if isReplicated {
@@ -299,7 +299,7 @@ func (n *Node) close() error {
 	_ = n.waitUntil(context.Background(), &n.conversionWaiters, func() bool { return !n.isConverting }) // The context cannot end.
 	n.update(n.endLifetime)
 	n.unsubscribe()
-	err := errors.Join(n.members.network.Close(), n.requests.network.Close())
+	err := errors.Join(n.members.network.Close(), n.requests.network.Close(), n.queries.network.Close())
 	if n.replicas != nil {
 		err = errors.Join(err, n.replicas.Close())
 	}
@@ -313,6 +313,7 @@ func (n *Node) close() error {
 		notifyAll(&n.waiters)
 		notifyAll(&n.routeWaiters)
 		n.requests.wakePending()
+		n.queries.wakePending()
 	})
 	return err
 }

@@ -22,6 +22,8 @@ const (
 	kindAbandon
 	// kindSignal sends the payload of call to callID, as the signal that has the name of call's method.
 	kindSignal
+	// kindQuery uses the method, routing key and payload of call.
+	kindQuery
 )
 
 // request is an operation on an instance that another node may run.
@@ -47,7 +49,7 @@ func (r *request) codeFields(c *binenc.Coder) {
 	binenc.Uint(c, &r.id)
 	binenc.Uint(c, &r.kind)
 	binenc.String(c, &r.instance)
-	if r.kind == kindSubmit {
+	if r.kind == kindSubmit || r.kind == kindQuery {
 		r.call.CodeFields(c)
 		return
 	}

@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -12,7 +11,7 @@ import (
 
 const (
 	// A request is repeated, with the same id, after a timeout that doubles.
-	minResendTimeout = time.Second
+	minResendTimeout = 500 * time.Millisecond
 	maxResendTimeout = 30 * time.Second
 	// requestRetryDelay is the pause before a request goes to a node that has just refused it or could not be reached.
 	requestRetryDelay = 50 * time.Millisecond
@@ -26,6 +25,14 @@ var errRerouted = base.Errorf(base.CodeMoved, "the request did not reach the nod
 type requestTable struct {
 	node    *Node
 	network base.Network
+	// execute serves a request of peer.
+	execute func(ctx context.Context, peer string, message request) response
+	// hasLeft reports, under the mutex, whether an instance no longer runs at target.
+	hasLeft func(instance, target string) bool
+	// closesOnMove says that a connection serves one instance, so that it is dialed again once that has moved.
+	closesOnMove bool
+	// noteSilence is called, under the mutex, when a request to target is repeated.
+	noteSilence func(target string)
 	// conns holds the outbound connection to each node, which is nil during its dial.
 	conns map[string]base.Conn
 	// pending holds the requests that wait for an answer, and served the ones that this node executes.
@@ -49,9 +56,12 @@ type servedKey struct {
 	id   uint64
 }
 
-func newRequestTable(n *Node) requestTable {
+func newRequestTable(n *Node, network base.Network) requestTable {
 	return requestTable{
-		node: n, network: n.mux.NewNodeEndpoint("requests", false), conns: map[string]base.Conn{},
+		execute:     func(ctx context.Context, _ string, message request) response { return n.executeRequest(ctx, message) },
+		hasLeft:     func(instance, target string) bool { return (*n.leaders.Load())[instance].node != target },
+		noteSilence: func(string) {},
+		node:        n, network: network, conns: map[string]base.Conn{},
 		pending: map[uint64]*pendingRequest{}, served: map[servedKey]context.CancelFunc{}, owners: map[base.Epoch]string{},
 	}
 }
@@ -72,7 +82,7 @@ func (n *Node) sendRequest(ctx context.Context, message request) (response, erro
 		if target.node == n.options.Self.Name {
 			answer = n.executeRequest(ctx, message)
 		} else {
-			answer = n.requests.forward(ctx, message, target)
+			answer = n.requests.forward(ctx, message, target.node)
 		}
 		if code := base.GetCode(answer.err); code != base.CodeMoved && code != base.CodeCommitUnknown || ctx.Err() != nil {
 			return answer, answer.err
@@ -88,9 +98,9 @@ func (n *Node) waitForOtherLeader(ctx context.Context, instance string, previous
 }
 
 // forward sends message to target, and returns its answer, or errRerouted once the instance has left that node.
-func (t *requestTable) forward(ctx context.Context, message request, target leader) response {
+func (t *requestTable) forward(ctx context.Context, message request, target string) response {
 	n := t.node
-	pending := &pendingRequest{target: target.node, signal: n.scheduler.NewSignal()}
+	pending := &pendingRequest{target: target, signal: n.scheduler.NewSignal()}
 	n.mutex.Lock()
 	t.lastID++
 	message.id = t.lastID
@@ -101,11 +111,13 @@ func (t *requestTable) forward(ctx context.Context, message request, target lead
 	for timeout, resendTime := minResendTimeout, time.Duration(0); ; {
 		n.mutex.Lock()
 		answer, now := pending.answer, n.getTime()
-		if answer == nil && (n.isClosed || (*n.leaders.Load())[message.instance].node != target.node) {
+		if answer == nil && (n.isClosed || t.hasLeft(message.instance, target)) {
 			answer = &response{err: errRerouted}
 		}
 		if answer == nil && now >= resendTime {
-			t.sendFrame(pending)
+			if t.sendFrame(pending); resendTime != 0 {
+				t.noteSilence(target)
+			}
 			resendTime, timeout = now+timeout, min(2*timeout, maxResendTimeout)
 		}
 		n.mutex.Unlock()
@@ -165,13 +177,13 @@ func (t *requestTable) HandleOpen(conn base.Conn) {
 	}
 }
 
-func (t *requestTable) HandleDialError(peer string, _ error) {
+func (t *requestTable) HandleDialError(peer string, err error) {
 	t.node.mutex.Lock()
 	defer t.node.mutex.Unlock()
 	delete(t.conns, peer)
 	for _, pending := range t.listPending() {
 		if pending.target == peer && pending.answer == nil {
-			pending.answer = &response{err: errRerouted}
+			pending.answer = &response{err: base.Errorf(base.CodeMoved, "%w", err)}
 			pending.signal.Notify()
 		}
 	}
@@ -196,7 +208,7 @@ func (t *requestTable) HandleFrame(conn base.Conn, frame []byte) {
 	switch {
 	case len(frame) == 0: // Part of a large frame has arrived.
 	case conn.IsOutbound():
-		err = t.receiveResponse(frame)
+		err = t.receiveResponse(conn, frame)
 	default:
 		err = t.receiveRequest(conn, frame)
 	}
@@ -206,8 +218,11 @@ func (t *requestTable) HandleFrame(conn base.Conn, frame []byte) {
 	}
 }
 
-func (t *requestTable) receiveResponse(frame []byte) error {
+func (t *requestTable) receiveResponse(conn base.Conn, frame []byte) error {
 	id, answer, err := decodeResponse(frame)
+	if t.closesOnMove && base.GetCode(answer.err) == base.CodeMoved {
+		conn.Close()
+	}
 	t.node.mutex.Lock()
 	defer t.node.mutex.Unlock()
 	if pending := t.pending[id]; err == nil && pending != nil {
@@ -234,7 +249,7 @@ func (t *requestTable) receiveRequest(conn base.Conn, frame []byte) error {
 	ctx, cancel := context.WithCancel(n.lifetime)
 	t.served[key] = cancel
 	n.scheduler.Go(func() {
-		if answer := n.executeRequest(ctx, message); !errors.Is(answer.err, context.Canceled) {
+		if answer := t.execute(ctx, conn.Peer(), message); ctx.Err() == nil {
 			conn.Send(answer.encode(message.id))
 		}
 		cancel()

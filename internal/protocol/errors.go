@@ -24,9 +24,9 @@ var callerCodes = []base.Code{
 	base.CodeExpired, base.CodeUnknownCall, base.CodeFenced, base.CodeStopped, base.CodeSuspended, base.CodeMoved, base.CodeCommitUnknown,
 }
 
-// convertHandlerError keeps a handler that passes on such a code, as from a child, from making its
+// ConvertHandlerError keeps a handler that passes on such a code, as from a child, from making its
 // failed call look like one of those.
-func convertHandlerError(err error) *base.Error {
+func ConvertHandlerError(err error) *base.Error {
 	if slices.Contains(callerCodes, base.GetCode(err)) {
 		err = base.Errorf(base.CodeHandlerFailed, "%w", err)
 	}

@@ -158,12 +158,12 @@ func (m *Machine) PostponeJob(job Job, delay time.Duration) {
 func (m *Machine) failHandler(r *run, err error) {
 	isExhausted := r.Execution.Failures+1 >= r.task.method.policy.Retry.MaxAttempts && r.hasRetryLimit()
 	if isExhausted || base.IsPermanent(err) {
-		m.finishRun(r, base.StateFailed, nil, convertHandlerError(err))
+		m.finishRun(r, base.StateFailed, nil, ConvertHandlerError(err))
 		return
 	}
 	m.events[eventHandlerRetried]++
 	m.updateRun(r)
-	r.Error = convertHandlerError(err)
+	r.Error = ConvertHandlerError(err)
 	m.scheduleRetry(&r.task, nil)
 	if r.IsCompensation {
 		m.Warn("a compensation failed and will be retried", "method", r.Method.String(), "call", r.CallID, "error", err)

@@ -1,0 +1,188 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/directory"
+	"github.com/gulmarfreight/callkernel/internal/engine"
+	"github.com/gulmarfreight/callkernel/internal/protocol"
+	"github.com/gulmarfreight/callkernel/internal/record"
+)
+
+const (
+	// defaultQueryTimeout applies to a query whose context has no deadline.
+	defaultQueryTimeout = 5 * time.Second
+	// defaultQueryLimit bounds the queries of one kind that an instance holds at once, most of which wait for a reader.
+	defaultQueryLimit = 4096
+)
+
+// QueryHandler answers a query in a read-only transaction.
+type QueryHandler func(ctx context.Context, tx *engine.Tx, request []byte) (response []byte, err error)
+
+type registeredQuery struct {
+	handler     QueryHandler
+	policy      protocol.Policy
+	activeCount atomic.Int64
+}
+
+// queryRegistry holds the queries of a Kernel. Node.mutex guards it.
+type queryRegistry struct {
+	byName map[base.MethodName]*registeredQuery
+	// err holds the invalid registrations, which Start reports.
+	err       error
+	isStarted bool
+}
+
+// RegisterQuery adds handler at Start, which also reports declarationErr.
+func (k *Kernel) RegisterQuery(name base.MethodName, policy protocol.Policy, handler QueryHandler, declarationErr error) {
+	k.Node.mutex.Lock()
+	defer k.Node.mutex.Unlock()
+	registry := &k.queries
+	switch {
+	case registry.isStarted:
+		panic(fmt.Sprintf("callkernel: handler of query %s after Start", name))
+	case declarationErr != nil:
+		registry.err = errors.Join(registry.err, declarationErr)
+	case name.Service != k.Self.Service:
+		registry.err = errors.Join(registry.err, base.Errorf(base.CodeInvalidArgument, "query %s cannot be handled by service %s", name, k.Self.Service))
+	case registry.byName[name] != nil:
+		registry.err = errors.Join(registry.err, base.Errorf(base.CodeInvalidArgument, "query %s has two handlers", name))
+	case registry.byName == nil:
+		registry.byName = map[base.MethodName]*registeredQuery{name: {handler: handler, policy: policy}}
+	default:
+		registry.byName[name] = &registeredQuery{handler: handler, policy: policy}
+	}
+}
+
+func (k *Kernel) startQueries() error {
+	k.Node.mutex.Lock()
+	defer k.Node.mutex.Unlock()
+	k.queries.isStarted = k.queries.err == nil
+	return k.queries.err
+}
+
+func newQueryTable(n *Node) requestTable {
+	table := newRequestTable(n, n.mux.NewQueryEndpoint())
+	table.execute, table.noteSilence, table.closesOnMove = n.answerQuery, n.mux.SuspectInstance, true
+	table.hasLeft = func(string, string) bool { return false } // The multiplexer closes the connection then.
+	return table
+}
+
+// Query asks the instance that owns routingKey, and repeats that through failovers until its timeout.
+func (n *Node) Query(ctx context.Context, name base.MethodName, routingKey string, payload []byte) ([]byte, error) {
+	if err := base.ValidateKey("routing key", routingKey); err != nil {
+		return nil, err
+	}
+	if err := record.CheckSize("request", len(payload), n.options.Limits.MaxPayloadBytes); err != nil {
+		return nil, err
+	}
+	if _, hasDeadline := ctx.Deadline(); !hasDeadline {
+		var cancel context.CancelFunc
+		ctx, cancel = base.WithTimeout(ctx, n.scheduler, defaultQueryTimeout)
+		defer cancel()
+	}
+	message := request{kind: kindQuery, call: protocol.CallRequest{Method: name, RoutingKey: routingKey, Payload: payload}}
+	lastProblem := "it has not answered"
+	for attempt := 0; ctx.Err() == nil; attempt++ {
+		var err error
+		if message.instance, err = n.findKeyOwner(name.Service, routingKey); err != nil {
+			return nil, err
+		}
+		answer := n.queries.forward(ctx, message, message.instance)
+		if base.GetCode(answer.err) != base.CodeMoved {
+			if answer.err == nil || ctx.Err() == nil {
+				return answer.call.Response.Data, answer.err
+			}
+			break
+		}
+		if err := n.Err(); err != nil {
+			return nil, err
+		}
+		lastProblem = strings.TrimPrefix(answer.err.Error(), string(base.CodeMoved)+": ")
+		if attempt > 0 { // The first failure is usually a move that has completed.
+			_ = base.WaitWithTimeout(ctx, n.scheduler, n.scheduler.NewSignal(), requestRetryDelay) // The loop checks the context.
+		}
+	}
+	return nil, fmt.Errorf("%w: query %s to instance %s: %s", context.Cause(ctx), name, message.instance, lastProblem)
+}
+
+func (n *Node) findKeyOwner(service, routingKey string) (string, error) {
+	snapshot := n.options.GetDirectory()
+	if _, isListed := snapshot.GetService(service); !isListed {
+		return "", base.Errorf(base.CodeUnknownService, "service %q is not in the directory", service)
+	}
+	owner, hasOwner := snapshot.GetOwner(service, directory.GetShard(routingKey))
+	if !hasOwner {
+		return "", base.Errorf(base.CodeInvalidArgument, "service %q assigns no shards in the directory, so no instance owns a key", service)
+	}
+	return owner, nil
+}
+
+// answerQuery serves a request of a node of callerService. Its error has CodeMoved only if another attempt may succeed.
+func (n *Node) answerQuery(ctx context.Context, callerService string, message request) response {
+	name := message.call.Method
+	var kernel *Kernel
+	var query *registeredQuery
+	n.mutex.Lock()
+	if known := n.instances[message.instance]; known != nil && known.kernel != nil && known.kernel.queries.isStarted {
+		kernel, query = known.kernel, known.kernel.queries.byName[name]
+	}
+	n.mutex.Unlock()
+	owner, _ := n.findKeyOwner(name.Service, message.call.RoutingKey) // Without an owner, the comparison fails.
+	switch {
+	case message.kind != kindQuery:
+		return response{err: base.Errorf(base.CodePermissionDenied, "a request of kind %d is no query", message.kind)}
+	case kernel == nil:
+		return response{err: base.Errorf(base.CodeMoved, "its kernel has not started on node %s", n.options.Self.Name)}
+	case query == nil:
+		return response{err: base.Errorf(base.CodeUnknownMethod, "instance %s has no handler for query %s", message.instance, name)}
+	case query.policy.RestrictsCallers && !slices.Contains(query.policy.AllowedCallers, callerService):
+		return response{err: base.Errorf(base.CodePermissionDenied, "query %s does not allow service %s", name, callerService)}
+	case owner != message.instance:
+		return response{err: base.Errorf(base.CodeMoved, "its directory gives the key to %q", owner)}
+	}
+	var answer response
+	answer.call.Response.Data, answer.err = kernel.runQuery(ctx, query, message.call.Payload)
+	return answer
+}
+
+func (k *Kernel) runQuery(ctx context.Context, query *registeredQuery, payload []byte) (encoded []byte, err error) {
+	limit := int64(query.policy.ConcurrencyLimit)
+	if limit <= 0 {
+		limit = defaultQueryLimit
+	}
+	defer query.activeCount.Add(-1)
+	if query.activeCount.Add(1) > limit {
+		return nil, base.Errorf(base.CodeBacklogFull, "instance %s already has %d of these queries", k.Self.Name, limit)
+	}
+	if timeout := query.policy.AttemptTimeout; timeout > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = base.WithTimeout(ctx, k.Node.scheduler, timeout)
+		defer cancel()
+	}
+	hasRun := false
+	err = k.View(ctx, func(ctx context.Context, tx *engine.Tx) (err error) {
+		hasRun = true
+		encoded, err = query.handler(ctx, tx, payload)
+		return err
+	})
+	switch {
+	case err == nil:
+		if err := record.CheckSize("response", len(encoded), k.Node.options.Limits.MaxPayloadBytes); err != nil {
+			return nil, err
+		}
+		return encoded, nil
+	case errors.Is(context.Cause(ctx), context.DeadlineExceeded):
+		return nil, base.Errorf(base.CodeAttemptTimeout, "the query exceeded its handler's timeout of %s", query.policy.AttemptTimeout)
+	case !hasRun || k.Err() != nil:
+		return nil, base.Errorf(base.CodeMoved, "%w", err)
+	}
+	return nil, protocol.ConvertHandlerError(err)
+}
