@@ -1,0 +1,164 @@
+package callkernelhttp
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+	"unicode/utf8"
+
+	"github.com/gulmarfreight/callkernel"
+	"github.com/gulmarfreight/callkernel/internal/base"
+)
+
+const (
+	maxKeyBytes = 255
+	// keyPrefix keeps the keys of clients apart from those that the service's own code chooses.
+	keyPrefix = "http:"
+	// bodyTimeout bounds the upload of a request, and the write of one response or line.
+	bodyTimeout = time.Minute
+)
+
+func (h *handler) readBody(writer http.ResponseWriter, request *http.Request) ([]byte, error) {
+	errTooLarge := &base.Error{Code: base.CodePayloadTooLarge, Message: "the body exceeds " + strconv.FormatInt(h.maxBodyBytes, 10) + " bytes"}
+	if request.ContentLength > h.maxBodyBytes {
+		return nil, errTooLarge
+	}
+	controller := http.NewResponseController(writer)
+	_ = controller.SetReadDeadline(time.Now().Add(bodyTimeout)) // A wrapped writer may have no deadlines.
+	body, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, h.maxBodyBytes))
+	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
+		return nil, errTooLarge
+	} else if err != nil {
+		return nil, base.Errorf(base.CodeInvalidArgument, "read the body: %w", err)
+	}
+	_ = controller.SetReadDeadline(time.Time{}) // The same.
+	return body, nil
+}
+
+// decodeBody refuses what encoding/json would drop or change silently, such as a misspelled field.
+func decodeBody[T any](body []byte) (value T, err error) {
+	body = bytes.TrimPrefix(body, []byte("\uFEFF"))
+	decoder := json.NewDecoder(bytes.NewReader(body))
+	decoder.DisallowUnknownFields()
+	decoder.UseNumber()
+	switch err = decoder.Decode(&value); {
+	case errors.Is(err, io.EOF):
+		err = errors.New("it is empty")
+	case err != nil:
+	case !utf8.Valid(body):
+		err = errors.New("it is not valid UTF-8")
+	case len(bytes.TrimSpace(body[decoder.InputOffset():])) > 0:
+		err = errors.New("text follows the first value")
+	default:
+		return value, nil
+	}
+	return value, base.Errorf(base.CodeInvalidPayload, "the body is not JSON of the expected type: %w", err)
+}
+
+// readIdempotencyKey accepts a key with or without the quotes of a structured header field.
+func readIdempotencyKey(request *http.Request) (string, error) {
+	key := request.Header.Get("Idempotency-Key")
+	if len(key) >= 2 && strings.HasPrefix(key, `"`) && strings.HasSuffix(key, `"`) {
+		key = key[1 : len(key)-1]
+	}
+	if key == "" || len(key) > maxKeyBytes {
+		return "", base.Errorf(base.CodeInvalidArgument, "the header Idempotency-Key has %d bytes; it needs 1 to %d", len(key), maxKeyBytes)
+	}
+	return keyPrefix + key, nil
+}
+
+// readDurations returns the value of each of names in the URL, or 0. Any other parameter is an error.
+func readDurations(request *http.Request, names ...string) (map[string]time.Duration, error) {
+	durations, parameters := map[string]time.Duration{}, request.URL.Query()
+	for _, name := range names {
+		if text := parameters.Get(name); parameters.Has(name) {
+			duration, err := time.ParseDuration(text)
+			if err != nil || duration <= 0 {
+				return nil, base.Errorf(base.CodeInvalidArgument, "parameter %s is %.40q; expected a positive duration such as 500ms or 10s", name, text)
+			}
+			durations[name] = duration
+		}
+		parameters.Del(name)
+	}
+	for name := range parameters {
+		return nil, base.Errorf(base.CodeInvalidArgument, "unknown parameter %.40q; expected any of %q", name, names)
+	}
+	return durations, nil
+}
+
+func writeJSON(writer http.ResponseWriter, statusCode int, value any) error {
+	encoded, err := json.Marshal(value)
+	if err != nil {
+		return base.Errorf(base.CodeHandlerFailed, "the response is not JSON: %w", err)
+	}
+	writer.Header().Set("Content-Type", "application/json")
+	writer.WriteHeader(statusCode)
+	_ = writeLine(writer, encoded) // The client has gone, and can repeat the request.
+	return nil
+}
+
+func writeLine(writer http.ResponseWriter, encoded []byte) error {
+	_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(bodyTimeout)) // A wrapped writer may have no deadlines.
+	_, err := writer.Write(append(encoded, '\n'))
+	return err
+}
+
+// statusCodes lacks the codes that a service defines, which only its query handlers can return here.
+var statusCodes = map[base.Code]int{
+	base.GetCode(errUnauthenticated): http.StatusUnauthorized,
+	base.CodeInvalidArgument:         http.StatusBadRequest,
+	base.CodeInvalidPayload:          http.StatusBadRequest,
+	base.CodePermissionDenied:        http.StatusForbidden,
+	base.CodeUnknownCall:             http.StatusNotFound,
+	base.CodeUnknownMethod:           http.StatusNotFound,
+	base.CodeIdempotencyConflict:     http.StatusConflict,
+	base.CodeCallFinished:            http.StatusConflict,
+	base.CodeInDoubt:                 http.StatusConflict,
+	base.CodeExpired:                 http.StatusGone,
+	base.CodePayloadTooLarge:         http.StatusRequestEntityTooLarge,
+	base.CodeBacklogFull:             http.StatusTooManyRequests,
+	base.CodeHandlerFailed:           http.StatusInternalServerError,
+	base.CodePanic:                   http.StatusInternalServerError,
+	base.CodeStatementDenied:         http.StatusInternalServerError,
+	base.CodeAttemptTimeout:          http.StatusGatewayTimeout,
+}
+
+// unavailableCodes say that the same request may succeed later or at another node.
+var unavailableCodes = []base.Code{
+	"", base.CodeUnknownService, base.CodeCommitUnknown, base.CodeMoved, base.CodeStopped, base.CodeDiskFull, base.CodeFenced, base.CodeDraining,
+	base.CodeStorageFailed, base.CodeSyncFailed, base.CodeCorrupt, base.CodeTransactionAborted, base.CodeUnsupportedVersion,
+}
+
+func writeError(writer http.ResponseWriter, err error) {
+	shown, statusCode := convertError(err), http.StatusUnprocessableEntity
+	if code := base.GetCode(err); statusCodes[code] != 0 {
+		statusCode = statusCodes[code]
+	} else if slices.Contains(unavailableCodes, code) {
+		// The cause can name paths and addresses of the deployment.
+		shown, statusCode = &base.Error{Code: "unavailable", Message: "repeat the request, with the same Idempotency-Key"}, http.StatusServiceUnavailable
+	}
+	if statusCode == http.StatusServiceUnavailable || statusCode == http.StatusTooManyRequests {
+		writer.Header().Set("Retry-After", "1")
+	}
+	_ = writeJSON(writer, statusCode, struct { // An error is always JSON.
+		Error *base.Error `json:"error"`
+	}{shown})
+}
+
+// convertError hides the text of an error that a handler did not give a code, which can hold SQL, addresses or a stack.
+func convertError(err error) *base.Error {
+	coded, isCoded := errors.AsType[*callkernel.Error](err)
+	switch {
+	case !isCoded:
+		return nil
+	case coded.Code == base.CodeHandlerFailed || coded.Code == base.CodePanic:
+		return &base.Error{Code: coded.Code, Message: "the service has the cause"}
+	}
+	return coded
+}

@@ -1,0 +1,253 @@
+package callkernelhttp
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"net/http"
+	"time"
+
+	"github.com/gulmarfreight/callkernel"
+	"github.com/gulmarfreight/callkernel/internal/base"
+)
+
+const (
+	// operationTimeout bounds each commit or lookup, which waits while the instance has no leader.
+	operationTimeout = 15 * time.Second
+	// maxWait bounds the parameter "wait", and "timeout" of a query.
+	maxWait             = 5 * time.Minute
+	defaultQueryTimeout = 5 * time.Second
+)
+
+// call is the JSON form of a call.
+type call struct {
+	ID              callkernel.CallID `json:"id"`
+	Method          string            `json:"method"`
+	State           callkernel.State  `json:"state"`
+	Revision        uint64            `json:"revision"`
+	Attempt         int               `json:"attempt"`
+	Progress        string            `json:"progress,omitempty"`
+	CancelRequested bool              `json:"cancel_requested,omitempty"`
+	// Stopped is set in the answer to a cancel, once the call is final.
+	Stopped  *bool           `json:"stopped,omitempty"`
+	Response json.RawMessage `json:"response,omitempty"`
+	Error    *base.Error     `json:"error,omitempty"`
+}
+
+func runWithTimeout[T any](ctx context.Context, operation func(context.Context) (T, error)) (T, error) {
+	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
+	defer cancel()
+	return operation(ctx)
+}
+
+func (h *handler) getStatus(ctx context.Context, id callkernel.CallID) (callkernel.Status, error) {
+	status, err := runWithTimeout(ctx, func(ctx context.Context) (callkernel.Status, error) { return h.node.GetStatus(ctx, id) })
+	if err == nil && h.methods[status.Method] == nil || base.GetCode(err) == base.CodeUnknownCall {
+		return callkernel.Status{}, base.Errorf(base.CodeUnknownCall, "no exposed method has a call with id %s", id)
+	}
+	return status, err
+}
+
+// findCall returns the status of the call in the request's path.
+func (h *handler) findCall(request *http.Request) (callkernel.Status, error) {
+	id, err := callkernel.ParseCallID(request.PathValue("id"))
+	if err != nil {
+		return callkernel.Status{}, base.Errorf(base.CodeInvalidArgument, "%.60q is not a call id", request.PathValue("id"))
+	}
+	return h.getStatus(request.Context(), id)
+}
+
+func (h *handler) describeCall(ctx context.Context, status callkernel.Status) (call, error) {
+	described := call{
+		ID: status.CallID, Method: status.Method, State: status.State, Revision: status.Revision, Attempt: status.Attempt, Progress: status.Progress,
+		CancelRequested: status.CancelRequested, Error: convertError(status.Err),
+	}
+	if status.State != callkernel.StateDone {
+		return described, nil
+	}
+	response, err := runWithTimeout(ctx, func(ctx context.Context) (any, error) {
+		return h.methods[status.Method].readResponse(ctx, h.node, status.CallID)
+	})
+	if err == nil {
+		described.Response, err = json.Marshal(response)
+	}
+	return described, err
+}
+
+// waitUntilFinal returns the latest status within wait. The call continues either way.
+func (h *handler) waitUntilFinal(ctx context.Context, status callkernel.Status, wait time.Duration) callkernel.Status {
+	if wait == 0 || status.State.IsFinal() {
+		return status
+	}
+	ctx, cancel := context.WithTimeout(ctx, min(wait, maxWait))
+	defer cancel()
+	for latest, err := range h.node.WatchStatus(ctx, status.CallID) {
+		if err == nil {
+			status = latest
+		}
+	}
+	return status
+}
+
+func (h *handler) writeCall(writer http.ResponseWriter, request *http.Request, status callkernel.Status, isStopped *bool) error {
+	described, err := h.describeCall(request.Context(), status)
+	if err != nil {
+		return err
+	}
+	if described.Stopped = isStopped; status.State.IsFinal() {
+		return writeJSON(writer, http.StatusOK, described)
+	}
+	return writeJSON(writer, http.StatusAccepted, described)
+}
+
+func (h *handler) serveSubmit(writer http.ResponseWriter, request *http.Request) error {
+	ctx, route := request.Context(), h.methods[request.PathValue("method")]
+	if route == nil {
+		return base.Errorf(base.CodeUnknownMethod, "method %.300q is not exposed", request.PathValue("method"))
+	}
+	durations, durationErr := readDurations(request, "wait", "timeout")
+	key, keyErr := readIdempotencyKey(request)
+	if err := cmp.Or(durationErr, keyErr); err != nil {
+		return err
+	}
+	body, err := h.readBody(writer, request)
+	if err != nil {
+		return err
+	}
+	var options []callkernel.CallOption
+	if timeout := durations["timeout"]; timeout != 0 {
+		options = append(options, callkernel.WithTimeout(timeout))
+	}
+	id, err := runWithTimeout(ctx, func(ctx context.Context) (callkernel.CallID, error) {
+		return route.submit(ctx, h.node, key, body, options)
+	})
+	if err != nil {
+		return err
+	}
+	status, err := h.getStatus(ctx, id)
+	if err != nil {
+		return err
+	}
+	return h.writeCall(writer, request, h.waitUntilFinal(ctx, status, durations["wait"]), nil)
+}
+
+func (h *handler) serveGet(writer http.ResponseWriter, request *http.Request) error {
+	durations, err := readDurations(request, "wait")
+	if err != nil {
+		return err
+	}
+	status, err := h.findCall(request)
+	if err != nil {
+		return err
+	}
+	return h.writeCall(writer, request, h.waitUntilFinal(request.Context(), status, durations["wait"]), nil)
+}
+
+// serveWatch writes one line for each status. An error after the first line breaks the connection, so that the client
+// does not take it for the end.
+func (h *handler) serveWatch(writer http.ResponseWriter, request *http.Request) error {
+	first, err := h.findCall(request)
+	if err != nil {
+		return err
+	}
+	writer.Header().Set("Content-Type", "application/x-ndjson")
+	hasWritten := false
+	for status, err := range h.node.WatchStatus(request.Context(), first.CallID) {
+		if err == nil {
+			err = h.writeStatusLine(writer, request, status)
+		}
+		if err != nil && hasWritten {
+			panic(http.ErrAbortHandler)
+		} else if err != nil {
+			return err
+		}
+		hasWritten = true
+	}
+	return nil
+}
+
+func (h *handler) writeStatusLine(writer http.ResponseWriter, request *http.Request, status callkernel.Status) error {
+	described, err := h.describeCall(request.Context(), status)
+	if err != nil {
+		return err
+	}
+	encoded, err := json.Marshal(described)
+	if err == nil {
+		err = writeLine(writer, encoded)
+	}
+	controller := http.NewResponseController(writer)
+	if err == nil {
+		err = controller.Flush()
+	}
+	_ = controller.SetWriteDeadline(time.Time{}) // The next status can take any time. A wrapped writer may have no deadlines.
+	return err
+}
+
+func (h *handler) serveCancel(writer http.ResponseWriter, request *http.Request) error {
+	ctx := request.Context()
+	durations, err := readDurations(request, "wait")
+	if err != nil {
+		return err
+	}
+	status, err := h.findCall(request)
+	if err == nil && !status.State.IsFinal() && !status.CancelRequested { // A repeated request commits nothing.
+		if _, err = runWithTimeout(ctx, func(ctx context.Context) (callkernel.CancelID, error) { return h.node.Cancel(ctx, status.CallID) }); err == nil {
+			status, err = h.getStatus(ctx, status.CallID)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	if status = h.waitUntilFinal(ctx, status, durations["wait"]); status.State.IsFinal() {
+		return h.writeCall(writer, request, status, new(status.State == callkernel.StateCancelled))
+	}
+	return h.writeCall(writer, request, status, nil)
+}
+
+func (h *handler) serveSignal(writer http.ResponseWriter, request *http.Request) error {
+	route := h.signals[request.PathValue("name")]
+	if route == nil {
+		return base.Errorf(base.CodeUnknownMethod, "signal %.300q is not exposed", request.PathValue("name"))
+	}
+	key, err := readIdempotencyKey(request)
+	if err != nil {
+		return err
+	}
+	body, err := h.readBody(writer, request)
+	if err != nil {
+		return err
+	}
+	status, err := h.findCall(request)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(request.Context(), operationTimeout)
+	defer cancel()
+	if err := route.submit(ctx, h.node, status.CallID, key, body); err != nil {
+		return err
+	}
+	writer.WriteHeader(http.StatusNoContent)
+	return nil
+}
+
+func (h *handler) serveQuery(writer http.ResponseWriter, request *http.Request) error {
+	route := h.queries[request.PathValue("name")]
+	if route == nil {
+		return base.Errorf(base.CodeUnknownMethod, "query %.300q is not exposed", request.PathValue("name"))
+	}
+	durations, err := readDurations(request, "timeout")
+	if err != nil {
+		return err
+	}
+	body, err := h.readBody(writer, request)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(request.Context(), min(cmp.Or(durations["timeout"], defaultQueryTimeout), maxWait))
+	defer cancel()
+	response, err := route.run(ctx, h.node, body)
+	if err != nil {
+		return err
+	}
+	return writeJSON(writer, http.StatusOK, response)
+}
