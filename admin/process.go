@@ -96,7 +96,7 @@ func (p *process) getDeployment() adminapi.Deployment {
 
 func (p *process) getInspector(k *callkernel.Kernel) *inspector.Inspector {
 	stored, isKnown := p.inspectors.LoadOrStore(k, inspector.New(inspector.Options{
-		Path: k.Config().Path, GetStats: k.GetStats, GetDirectory: p.buildSnapshot,
+		Path: k.Config().Path, GetStats: k.GetStats, GetRunActivities: k.GetRunActivities, GetDirectory: p.buildSnapshot,
 	}))
 	reader := stored.(*inspector.Inspector)
 	if !isKnown {

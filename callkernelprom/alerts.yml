@@ -25,18 +25,24 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Hooks keep failing. Run `callkernel hooks list`.
+      - alert: CallkernelRunsRetrying
+        expr: callkernel_retrying_runs > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The handler of {{ $labels.method }} keeps failing. Run `callkernel calls list --problem retrying`.
       - alert: CallkernelRunsSuspended
         expr: callkernel_suspended_runs > 0
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: Open runs do not fit the deployed code. `callkernel calls list --state running` shows the reason.
+          summary: Open runs do not fit the deployed code. `callkernel calls list --problem suspended` shows the reason.
       - alert: CallkernelCompensationsFailing
         expr: callkernel_failing_compensations > 0
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: A compensation keeps failing. `callkernel calls list --state running` shows its error.
+          summary: A compensation keeps failing. `callkernel calls list --problem compensation` shows its error.
       - alert: CallkernelPeerUnreachable
         expr: callkernel_peers{state="unreachable"} > 0
         for: 5m

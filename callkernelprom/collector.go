@@ -46,6 +46,7 @@ var (
 	activeAttemptsMetric = declareMetric("active_attempts", "Attempts that hold a concurrency slot.", "method")
 	failingHooksMetric   = declareMetric("failing_hooks", "Hooks that have failed and not yet committed.", "method")
 
+	retryingRunsMetric         = declareMetric("retrying_runs", "Open runs whose handler has failed three or more times in a row.", "method")
 	suspendedRunsMetric        = declareMetric("suspended_runs", "Open runs that do not fit the deployed code.", "method")
 	suspendedHooksMetric       = declareMetric("suspended_hooks", "Failing hooks whose payload does not fit the deployed code.", "method")
 	failingCompensationsMetric = declareMetric("failing_compensations", "Calls and runs of compensations that are being retried.", "method")
@@ -134,6 +135,7 @@ func (s metricSink) addMethod(stats *callkernel.MethodStats) {
 	s.addGauge(openRunsMetric, float64(stats.OpenRuns), stats.Method)
 	s.addGauge(activeAttemptsMetric, float64(stats.ActiveAttempts), stats.Method)
 	s.addGauge(failingHooksMetric, float64(stats.FailingHooks), stats.Method)
+	s.addGauge(retryingRunsMetric, float64(stats.RetryingRuns), stats.Method)
 	s.addGauge(suspendedRunsMetric, float64(stats.SuspendedRuns), stats.Method)
 	s.addGauge(suspendedHooksMetric, float64(stats.SuspendedHooks), stats.Method)
 	s.addGauge(failingCompensationsMetric, float64(stats.FailingCompensations), stats.Method)

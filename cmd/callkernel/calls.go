@@ -21,6 +21,7 @@ func newCallsListCommand(c *cli) *cobra.Command {
 	var flags filterFlags
 	var listsRuns, printsIDs bool
 	var limit int
+	var problem string
 	command := &cobra.Command{
 		Use:     "list",
 		Short:   "List open calls, oldest first; with a final --state, newest first",
@@ -31,7 +32,7 @@ func newCallsListCommand(c *cli) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if listsRuns {
+			if filter.Problem = adminapi.Problem(problem); listsRuns || problem != "" {
 				filter.Kinds = []adminapi.Kind{adminapi.KindRun}
 			}
 			filter.NewestFirst = slices.ContainsFunc(filter.States, base.State.IsFinal)
@@ -43,6 +44,7 @@ func newCallsListCommand(c *cli) *cobra.Command {
 	}
 	flags.registerFlags(command)
 	command.Flags().BoolVar(&listsRuns, "runs", false, "list the callees' records instead of the callers'")
+	command.Flags().StringVar(&problem, "problem", "", "list the runs with this `PROBLEM`: suspended, retrying, or compensation for one that is failing")
 	command.Flags().BoolVar(&printsIDs, "ids", false, "print only the call ids, as input for cancel or resolve")
 	registerLimitFlag(command, &limit)
 	return command

@@ -68,7 +68,7 @@ func (s *session) openTargets(ctx context.Context) error {
 	case s.databasePath != "":
 		return s.openDatabase(ctx)
 	case s.address == "" && s.directoryFile == "":
-		return newExitError(exitUsage, "no instance is selected: pass --directory, --address or --database")
+		return newExitError(exitUsage, "no instance is selected: pass --directory, --address or --database%s", s.describeMissingCredentials())
 	}
 	if err := s.loadCredentials(); err != nil {
 		return err
@@ -82,6 +82,14 @@ func (s *session) openTargets(ctx context.Context) error {
 		return err
 	}
 	return s.selectLocalTargets(deployment)
+}
+
+// describeMissingCredentials completes the error of a missing selection, so that one correction is enough.
+func (c *cli) describeMissingCredentials() string {
+	if c.isInsecure || c.caFile != "" && c.certFile != "" {
+		return ""
+	}
+	return ". The first two also need --ca and an operator's --cert, or --insecure for instances without TLS"
 }
 
 func (s *session) openRemote(ctx context.Context) {

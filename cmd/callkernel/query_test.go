@@ -41,7 +41,7 @@ func TestShowFollowsCallToItsBlockedChild(t *testing.T) {
 		runs := decodeOutput[adminapi.Listing](d, 0, "calls", "list", "--runs", "--service=payments").Records
 		return len(runs) == 1 && runs[0].Progress == "block"
 	})
-	d.waitForOutput("Children", "calls", "show", `"`+id.String()+`",`)
+	d.waitForOutput("balance: payments.charge", "calls", "show", `"`+id.String()+`",`)
 
 	trace := decodeOutput[adminapi.Trace](d, 0, "calls", "show", id.String(), "--instance=web-1")
 	assert.Equal(t, "booking-1", trace.Callee.Instance)

@@ -1,9 +1,12 @@
 package main
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -14,7 +17,7 @@ func newCallsShowCommand(c *cli) *cobra.Command {
 	var withPayloads bool
 	command := &cobra.Command{
 		Use:   "show CALL_ID",
-		Short: "Show a call as caller and callee see it, with its children and what it waits for",
+		Short: "Show a call as caller and callee see it, with its timeline and what it waits for",
 		Args:  cobra.ExactArgs(1),
 		RunE: c.runQuery(func(ctx context.Context, s *session, args []string) error {
 			id, err := parseCallID(args[0])
@@ -41,10 +44,19 @@ func printTrace(p *printer, trace *adminapi.Trace) {
 		p.printLine("")
 		p.printLine("Note: %s", trace.Note)
 	}
-	if trace.Callee != nil && (len(trace.Children) > 0 || trace.Callee.ChildrenTruncated) {
+	p.printLine("")
+	p.printLine("Timeline")
+	printTimeline(p, trace)
+	if advice := trace.Cancel; advice != nil {
 		p.printLine("")
-		p.printLine("Children")
-		printChildren(p, trace, "  ")
+		if advice.IsPossible {
+			p.printLine("If you cancel it")
+		} else {
+			p.printLine("It cannot be cancelled")
+		}
+		for _, consequence := range advice.Consequences {
+			p.printLine("  %s", consequence)
+		}
 	}
 }
 
@@ -57,6 +69,7 @@ func printRecord(p *printer, side string, record *adminapi.Record) {
 	printField(p, "state", record.State)
 	printField(p, "reason", record.Waiting)
 	printField(p, "parent", record.Parent)
+	printField(p, "compensates", record.Compensates)
 	printField(p, "created", formatTime(record.CreatedAt)+" ("+formatAge(record.CreatedAt)+" ago)")
 	printField(p, "finished", formatTime(record.FinishedAt))
 	printField(p, "deadline", formatTime(record.Deadline))
@@ -79,12 +92,51 @@ func printField[T comparable](p *printer, label string, value T) {
 	}
 }
 
-func printChildren(p *printer, trace *adminapi.Trace, indent string) {
-	for _, child := range trace.Children {
-		p.printRow(indent+child.CallID.String(), child.Method, child.State, child.Caller.Peer, truncateCell(child.Diagnosis))
-		printChildren(p, child, indent+"  ")
+func printTimeline(p *printer, trace *adminapi.Trace) {
+	if trace.Callee != nil && trace.Callee.StepsTruncated {
+		p.printLine("  Earlier steps are not shown.")
 	}
+	calls := slices.Concat(trace.Children, trace.Compensations)
+	for _, event := range trace.Timeline {
+		name := event.Name
+		if event.Attempt > 1 {
+			name += fmt.Sprintf(" (attempt %d)", event.Attempt)
+		}
+		var id string
+		index := slices.IndexFunc(calls, func(call *adminapi.Trace) bool { return call.CallID == event.CallID })
+		if index >= 0 {
+			id = event.CallID.String()
+		}
+		p.printRow("  "+cmp.Or(formatTime(event.StartedAt), "-"), event.Kind, name, event.State, formatSpan(event), id, truncateCell(event.Detail))
+		if index >= 0 {
+			printDescendants(p, calls[index], "  ")
+		}
+	}
+	printTruncation(p, trace, "")
+}
+
+func formatSpan(event adminapi.Event) string {
+	if event.StartedAt.IsZero() || event.EndedAt.IsZero() {
+		return ""
+	}
+	return event.EndedAt.Sub(event.StartedAt).Round(time.Millisecond).String()
+}
+
+func printDescendants(p *printer, trace *adminapi.Trace, indent string) {
+	for index, call := range slices.Concat(trace.Children, trace.Compensations) {
+		kind := "child"
+		if index >= len(trace.Children) {
+			kind = "compensation"
+		}
+		span := formatSpan(adminapi.Event{StartedAt: call.Caller.CreatedAt, EndedAt: call.Caller.FinishedAt})
+		p.printRow("  "+formatTime(call.Caller.CreatedAt), indent+kind, call.Method, call.State, span, call.CallID, truncateCell(call.Diagnosis))
+		printDescendants(p, call, indent+"  ")
+	}
+	printTruncation(p, trace, indent)
+}
+
+func printTruncation(p *printer, trace *adminapi.Trace, indent string) {
 	if trace.Callee != nil && trace.Callee.ChildrenTruncated {
-		p.printRow(indent+"...", "", "", "", "there may be more children")
+		p.printRow("  ...", indent+"child", "", "", "", "", "there may be more children")
 	}
 }

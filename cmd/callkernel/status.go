@@ -29,11 +29,8 @@ func newStatusCommand(c *cli) *cobra.Command {
 func (s *session) printStatus(ctx context.Context, onlyProblems bool) error {
 	status := new(adminapi.Monitor).GetStatus(ctx, adminapi.Deployment{Instances: s.selected, Services: s.services})
 	instances, unhealthy := status.Instances, []adminapi.InstanceStatus{}
-	var failures []adminapi.Failure
+	failures := status.ListFailures()
 	for _, instance := range instances {
-		if instance.Error != nil {
-			failures = append(failures, adminapi.Failure{Instance: instance.Instance, Error: instance.Error})
-		}
 		if instance.Error != nil || len(instance.Result.Problems) > 0 {
 			unhealthy = append(unhealthy, instance)
 		}

@@ -131,7 +131,7 @@ func TestPageFindsAndCancelsBlockedCall(t *testing.T) {
 
 	require.True(t, b.evaluateCondition("window.confirm = () => true"))
 	b.clickLabel("Cancel call")
-	b.waitForText("finished without an effect")
+	b.waitForText("cancelled, but not known to be undone")
 	d.web.WaitForState(id, callkernel.StateCancelled)
 	b.runActions(chromedp.SendKeys(chromedp.CSS("#search input"), markup+"\n"))
 	b.waitForText(markup + `" is not 16 hexadecimal digits`)

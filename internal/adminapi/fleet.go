@@ -93,39 +93,6 @@ func (t Target) ScanPages(ctx context.Context, filter Filter) iter.Seq2[[]Record
 	}
 }
 
-// Listing is the merged result of a filter on a fleet.
-type Listing struct {
-	Records []Record `json:"records"`
-	// Truncated says that more records match.
-	Truncated bool      `json:"truncated"`
-	Failures  []Failure `json:"failures"`
-}
-
-// ListRecords returns the first limit records of the fleet that match filter, by creation time.
-func (f Fleet) ListRecords(ctx context.Context, filter Filter, limit int) Listing {
-	filter.Limit = min(limit, MaxPageSize-1) + 1
-	replies := Broadcast(f, func(target Target) (records []Record, _ error) {
-		for page, err := range target.ScanPages(ctx, filter) {
-			records = append(records, page...)
-			if err != nil || len(records) > limit {
-				return records, err
-			}
-		}
-		return records, nil
-	})
-	records := []Record{}
-	for _, reply := range replies {
-		records = append(records, reply.Result...)
-	}
-	slices.SortStableFunc(records, func(a, b Record) int {
-		if filter.NewestFirst {
-			return b.CreatedAt.Compare(a.CreatedAt)
-		}
-		return a.CreatedAt.Compare(b.CreatedAt)
-	})
-	return Listing{Records: records[:min(limit, len(records))], Truncated: len(records) > limit, Failures: ListFailures(replies)}
-}
-
 // FindRecord asks every instance, since a call id does not name its caller, and returns the first
 // answer. The error is CodeUnknownCall only if every instance has said so.
 func (f Fleet) FindRecord(ctx context.Context, lookup Lookup) (Record, error) {

@@ -2,6 +2,7 @@ package adminapi
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -15,7 +16,18 @@ var errNoResponse = base.Errorf(CodeUnreachable, "no response yet")
 type Status struct {
 	Instances []InstanceStatus `json:"instances"`
 	Nodes     []NodeStatus     `json:"nodes"`
+	Schedules []Schedule       `json:"schedules"`
 	Problem   string           `json:"problem,omitzero"`
+}
+
+// ListFailures returns the instances that have given no answer.
+func (s Status) ListFailures() (failures []Failure) {
+	for _, instance := range s.Instances {
+		if instance.Error != nil {
+			failures = append(failures, Failure{instance.Instance, instance.Error})
+		}
+	}
+	return failures
 }
 
 // InstanceStatus is one instance's summary, with the state of its replicas.
@@ -27,6 +39,29 @@ type InstanceStatus struct {
 	Age time.Duration `json:"age_ns,omitzero"`
 	// Replica is the first of GroupReplicas. It is known also while no node runs the instance.
 	Replica *Replica `json:"replica,omitzero"`
+}
+
+// Schedule is a service's schedule as the instance that fires it reports it, or else as another does.
+type Schedule struct {
+	base.ScheduleStats
+
+	Service string `json:"service"`
+}
+
+func listSchedules(instances []InstanceStatus) []Schedule {
+	schedules := map[string]Schedule{}
+	for _, instance := range instances {
+		for _, stats := range instance.Result.Schedules {
+			if key := instance.Service + " " + stats.Name; !schedules[key].IsFiring {
+				schedules[key] = Schedule{stats, instance.Service}
+			}
+		}
+	}
+	sorted := []Schedule{}
+	for _, key := range slices.Sorted(maps.Keys(schedules)) {
+		sorted = append(sorted, schedules[key])
+	}
+	return sorted
 }
 
 // Monitor gathers the Status of a deployment, and remembers each answer so that it need not wait for a late one.
@@ -49,6 +84,7 @@ func (m *Monitor) GetStatus(ctx context.Context, deployment Deployment) Status {
 		return InstanceStatus{Reply: Reply[Summary]{target.Name, summary, convertError(err)}, Service: target.Service, Age: age}
 	})
 	group.Wait()
+	status.Schedules = listSchedules(status.Instances)
 	groups := GroupReplicas(status.Nodes)
 	for index := range status.Instances {
 		if replicas := groups[status.Instances[index].Instance]; len(replicas) > 0 {

@@ -51,16 +51,56 @@ type Record struct {
 	Detached        bool        `json:"detached,omitzero"`
 	Hook            *Hook       `json:"hook,omitzero"`
 
+	// Failures counts the failures of a run's handler since it last made progress. FailedAt is set during the backoff.
+	Failures       int       `json:"failures,omitzero"`
+	FailedAt       time.Time `json:"failed_at,omitzero"`
+	Retrying       bool      `json:"retrying,omitzero"`
+	Suspended      bool      `json:"suspended,omitzero"`
+	AwaitedSignals []string  `json:"awaited_signals,omitzero"`
+	// IsCompensation marks a call that OnCompensate or OnAbort made, and its descendants. Compensates is the hook's call.
+	IsCompensation bool        `json:"compensation,omitzero"`
+	Compensates    base.CallID `json:"compensates,omitzero"`
+
 	// Only FindRecord sets the remaining fields, and the last three only with Lookup.WithPayloads.
 
 	Parent base.CallID `json:"parent,omitzero"`
 	// Children are the calls of a run. ChildrenTruncated says that it may have more.
-	Children          []Record          `json:"children,omitzero"`
-	ChildrenTruncated bool              `json:"children_truncated,omitzero"`
-	Metadata          map[string]string `json:"metadata,omitzero"`
-	Request           *Payload          `json:"request,omitzero"`
-	Response          *Payload          `json:"response,omitzero"`
+	Children          []Record `json:"children,omitzero"`
+	ChildrenTruncated bool     `json:"children_truncated,omitzero"`
+	// Compensations are the calls that the record's OnCompensate or OnAbort hook has made.
+	Compensations []Record `json:"compensations,omitzero"`
+	// Steps are those of a run that is not closed, oldest first. StepsTruncated says that it has earlier ones.
+	Steps          []Step            `json:"steps,omitzero"`
+	StepsTruncated bool              `json:"steps_truncated,omitzero"`
+	Metadata       map[string]string `json:"metadata,omitzero"`
+	Request        *Payload          `json:"request,omitzero"`
+	Response       *Payload          `json:"response,omitzero"`
 }
+
+// getID returns the record's position in its instance, which is a valid Filter.Cursor.
+func (r *Record) getID() base.RecordID {
+	if r.Kind == KindRun {
+		return r.RunID
+	}
+	return r.CallID.Counter
+}
+
+// Step is a saved or running step. Its Kind is do, sleep, select or child, or wait for an error of Child.Wait.
+type Step struct {
+	Event
+
+	Child base.CallID `json:"child,omitzero"`
+}
+
+// The states of a Step.
+const (
+	StepRunning     = "running"
+	StepSleeping    = "sleeping"
+	StepWaiting     = "waiting"
+	StepDone        = "done"
+	StepFailed      = "failed"
+	StepInterrupted = "interrupted"
+)
 
 // Hook is a hook that has yet to commit.
 type Hook struct {
@@ -102,6 +142,28 @@ type Lookup struct {
 // OpenStates are the states that are not final.
 var OpenStates = []base.State{base.StatePending, base.StateRunning, base.StateInDoubt}
 
+// Problem names a class of open records that need attention.
+type Problem string
+
+// The problems.
+const (
+	ProblemSuspended    Problem = "suspended"
+	ProblemRetrying     Problem = "retrying"
+	ProblemCompensation Problem = "compensation"
+)
+
+func (p Problem) matches(record *Record) bool {
+	switch p {
+	case ProblemSuspended:
+		return record.Suspended
+	case ProblemRetrying:
+		return record.Retrying
+	case ProblemCompensation:
+		return record.IsCompensation && record.Error != nil && !record.State.IsFinal()
+	}
+	return true
+}
+
 // Filter selects the records that meet all of its conditions. A zero field is no condition.
 type Filter struct {
 	Kinds  []Kind       `json:"kinds,omitzero"`
@@ -113,6 +175,7 @@ type Filter struct {
 	MinAge      time.Duration `json:"min_age_ns,omitzero"`
 	MaxAge      time.Duration `json:"max_age_ns,omitzero"`
 	FailingHook bool          `json:"failing_hook,omitzero"`
+	Problem     Problem       `json:"problem,omitzero"`
 
 	NewestFirst bool `json:"newest_first,omitzero"`
 	// Cursor is the NextCursor of the previous page.
@@ -133,6 +196,9 @@ func (f *Filter) Validate() error {
 		return base.Errorf(base.CodeInvalidArgument, "a state of the filter is empty")
 	case f.Method != "" && !strings.ContainsAny(f.Method, ".:*") || strings.Contains(strings.TrimSuffix(f.Method, "*"), "*"):
 		return base.Errorf(base.CodeInvalidArgument, "method %q is not SERVICE.NAME, timer:NAME, or a prefix followed by *", f.Method)
+	case !slices.Contains([]Problem{"", ProblemSuspended, ProblemRetrying, ProblemCompensation}, f.Problem):
+		return base.Errorf(base.CodeInvalidArgument, "problem %q is not one of %s, %s, %s",
+			f.Problem, ProblemSuspended, ProblemRetrying, ProblemCompensation)
 	case f.MinAge < 0 || f.MaxAge < 0:
 		return base.Errorf(base.CodeInvalidArgument, "age %s is negative", min(f.MinAge, f.MaxAge))
 	case f.Limit < 0 || f.Limit > MaxPageSize:
@@ -152,6 +218,7 @@ func (f *Filter) Matches(record *Record, now time.Time) bool {
 		(f.Peer == "" || f.Peer == record.Peer) &&
 		(f.MinAge == 0 || age >= f.MinAge) &&
 		(f.MaxAge == 0 || age <= f.MaxAge) &&
+		f.Problem.matches(record) &&
 		(!f.FailingHook || record.Hook != nil && record.Hook.Error != nil)
 }
 

@@ -85,18 +85,21 @@ func (s Server) NewHandler() http.Handler {
 		mux.Handle(forceRoute, s.requireOperator(serveNodeChange(s, s.Node.ForceInstance)))
 		mux.Handle(recoverRoute, removeWriteTimeout(s.requireOperator(serveNodeChange(s, s.Node.RecoverInstance))))
 	}
+	board := &dashboard{server: s, monitor: Monitor{MaxWait: statusWait}}
 	for route, serve := range map[string]endpoint{
-		statusRoute:              s.serveStatus,
-		"GET /api/v1/calls/{id}": s.serveTrace,
-		summaryRoute:             serveGet(s, Inspector.GetSummary),
-		statsRoute:               serveGet(s, Inspector.GetStats),
-		listRoute:                serveQuery(s, Inspector.ListRecords),
-		findRoute:                serveQuery(s, Inspector.FindRecord),
-		cancelRoute:              serveChange(s, Controller.CancelCalls),
-		drainRoute:               serveChange(s, Controller.Drain),
-		retryRoute:               serveChange(s, Controller.RetryHooks),
-		retireRoute:              serveChange(s, Controller.RetirePeer),
-		resolveRoute:             serveChange(s, Controller.ResolveCall),
+		statusRoute:               s.serveStatus,
+		"GET /api/v1/fleet":       board.serveFleet,
+		"POST /api/v1/calls/list": board.serveListing,
+		"GET /api/v1/calls/{id}":  board.serveTrace,
+		summaryRoute:              serveGet(s, Inspector.GetSummary),
+		statsRoute:                serveGet(s, Inspector.GetStats),
+		listRoute:                 serveQuery(s, Inspector.ListRecords),
+		findRoute:                 serveQuery(s, Inspector.FindRecord),
+		cancelRoute:               serveChange(s, Controller.CancelCalls),
+		drainRoute:                serveChange(s, Controller.Drain),
+		retryRoute:                serveChange(s, Controller.RetryHooks),
+		retireRoute:               serveChange(s, Controller.RetirePeer),
+		resolveRoute:              serveChange(s, Controller.ResolveCall),
 	} {
 		mux.Handle(route, s.requireOperator(serve))
 	}
@@ -158,13 +161,8 @@ func (s Server) serveStatus(request *http.Request, _ string) (any, error) {
 	return new(Monitor).GetStatus(request.Context(), s.GetDeployment()).Instances, nil
 }
 
-func (s Server) serveTrace(request *http.Request, _ string) (any, error) {
-	id, err := base.ParseCallID(request.PathValue("id"))
-	if err != nil {
-		return nil, err
-	}
-	fleet := s.GetDeployment().Instances
-	return fleet.TraceCall(request.Context(), fleet, id, request.URL.Query().Get("payloads") == "true")
+func newNotServedError(instance string) error {
+	return base.Errorf(CodeUnreachable, "this admin address does not serve instance %q", instance)
 }
 
 func (s Server) selectTarget(request *http.Request) (Target, error) {
@@ -173,7 +171,7 @@ func (s Server) selectTarget(request *http.Request) (Target, error) {
 	case isServed:
 		return target, nil
 	case name != "":
-		return target, base.Errorf(CodeUnreachable, "this admin address does not serve instance %q", name)
+		return target, newNotServedError(name)
 	case len(fleet) != 1:
 		return target, base.Errorf(base.CodeInvalidArgument, `this admin address serves %d instances; name one in the parameter "instance"`, len(fleet))
 	}

@@ -8,7 +8,7 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/base"
 )
 
-// Summary is an instance's statistics summed over its methods and peers. Its size is constant, so
+// Summary is an instance's statistics summed over its methods and peers. Its size depends on neither, so
 // the status of a fleet is linear in the number of instances.
 type Summary struct {
 	Instance string    `json:"instance"`
@@ -32,8 +32,11 @@ type Summary struct {
 	RunsFinished  base.FinalCounts `json:"runs_finished"`
 	CallDuration  base.Histogram   `json:"call_duration"`
 
+	RetryingRuns         int `json:"retrying_runs"`
 	SuspendedRuns        int `json:"suspended_runs"`
 	FailingCompensations int `json:"failing_compensations"`
+
+	Schedules []base.ScheduleStats `json:"schedules,omitzero"`
 
 	// Problems lists what needs an operator's attention.
 	Problems []string `json:"problems"`
@@ -43,7 +46,7 @@ type Summary struct {
 func Summarize(stats base.Stats) Summary {
 	summary := Summary{
 		Instance: stats.Instance, Service: stats.Service, Mode: stats.Mode, Started: stats.Started,
-		Draining: stats.Draining, OpenedAt: stats.OpenedAt, DatabaseBytes: stats.Storage.DatabaseBytes,
+		Draining: stats.Draining, OpenedAt: stats.OpenedAt, DatabaseBytes: stats.Storage.DatabaseBytes, Schedules: stats.Schedules,
 	}
 	for _, method := range stats.Methods {
 		summary.BacklogCalls += method.BacklogCalls
@@ -51,6 +54,7 @@ func Summarize(stats base.Stats) Summary {
 		summary.InDoubtCalls += method.InDoubtCalls
 		summary.OpenRuns += method.OpenRuns
 		summary.FailingHooks += method.FailingHooks
+		summary.RetryingRuns += method.RetryingRuns
 		summary.SuspendedRuns += method.SuspendedRuns
 		summary.FailingCompensations += method.FailingCompensations
 		addFinalCounts(&summary.CallsFinished, method.CallsFinished)
@@ -75,12 +79,26 @@ func Summarize(stats base.Stats) Summary {
 		}
 	}
 	summary.Problems = summary.listProblems()
-	for _, problem := range []string{stats.ShardHandoff, replica.Problem} {
+	for _, problem := range []string{describeRetries(stats.Methods), stats.ShardHandoff, replica.Problem} {
 		if problem != "" {
 			summary.Problems = append(summary.Problems, problem)
 		}
 	}
 	return summary
+}
+
+// describeRetries names the method that has the most runs which keep failing, or returns "".
+func describeRetries(methods []base.MethodStats) string {
+	methods = slices.DeleteFunc(slices.Clone(methods), func(method base.MethodStats) bool { return method.RetryingRuns == 0 })
+	if len(methods) == 0 {
+		return ""
+	}
+	worst := slices.MaxFunc(methods, func(a, b base.MethodStats) int { return a.RetryingRuns - b.RetryingRuns })
+	description := fmt.Sprintf("runs of %s that keep failing: %d", worst.Method, worst.RetryingRuns)
+	if len(methods) > 1 {
+		description += fmt.Sprintf(" (other methods with such runs: %d)", len(methods)-1)
+	}
+	return description
 }
 
 func addFinalCounts(sum *base.FinalCounts, counts base.FinalCounts) {

@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"sync"
 	"sync/atomic"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
@@ -26,20 +25,37 @@ type Trace struct {
 	Callee   *Record  `json:"callee,omitzero"`
 	Note     string   `json:"note,omitzero"`
 	Children []*Trace `json:"children,omitzero"`
+	// Compensations are the calls that undo this one.
+	Compensations []*Trace `json:"compensations,omitzero"`
+	// NeedsAttention says that a handler or a hook keeps failing, or that an effect which should be undone may remain.
+	NeedsAttention bool `json:"needs_attention,omitzero"`
+	// Only the root has the remaining fields, and Cancel only while it is open.
+	Timeline []Event       `json:"timeline,omitzero"`
+	Cancel   *CancelAdvice `json:"cancel,omitzero"`
+
+	// isCalleeUnknown says that Callee is nil although the callee may have a run.
+	isCalleeUnknown bool
 }
 
 // TraceCall finds a call among candidates, and follows it and its children through the fleet.
 func (f Fleet) TraceCall(ctx context.Context, candidates Fleet, id base.CallID, withPayloads bool) (*Trace, error) {
-	walker := &tracer{fleet: f}
+	trace, err := (&tracer{fleet: f}).traceFromID(ctx, candidates, id, withPayloads)
+	if err == nil {
+		trace.Timeline, trace.Cancel = trace.buildTimeline(), trace.adviseCancel()
+	}
+	return trace, err
+}
+
+func (t *tracer) traceFromID(ctx context.Context, candidates Fleet, id base.CallID, withPayloads bool) (*Trace, error) {
 	call, callErr := candidates.FindRecord(ctx, Lookup{CallID: id, WithPayloads: withPayloads})
 	if callErr == nil {
-		return walker.traceFromCall(ctx, &call), nil
+		return t.traceFromCall(ctx, &call), nil
 	}
 	run, err := candidates.FindRecord(ctx, Lookup{CallID: id, Run: true, WithPayloads: withPayloads})
 	if err != nil {
 		return nil, callErr
 	}
-	return walker.completeTrace(ctx, &Trace{Callee: &run, Note: "the record of caller " + run.Peer + " is not available"}), nil
+	return t.completeTrace(ctx, &Trace{Callee: &run, Note: "the record of caller " + run.Peer + " is not available"}), nil
 }
 
 type tracer struct {
@@ -50,38 +66,49 @@ type tracer struct {
 func (t *tracer) traceFromCall(ctx context.Context, call *Record) *Trace {
 	trace := &Trace{Caller: call}
 	if call.Bound {
-		trace.Callee, trace.Note = t.findRun(ctx, call)
+		t.findRun(ctx, trace)
 	}
 	return t.completeTrace(ctx, trace)
 }
 
-// findRun returns the run of a bound call, or a note that says why there is none.
-func (t *tracer) findRun(ctx context.Context, call *Record) (_ *Record, note string) {
+// findRun sets the run of a bound call, or a note that says why there is none.
+func (t *tracer) findRun(ctx context.Context, trace *Trace) {
+	call := trace.Caller
 	callee, ok := t.fleet.GetTarget(call.Peer)
 	if !ok || t.lookupCount.Add(1) > maxTraceLookups {
-		return nil, fmt.Sprintf("%s was not asked; run 'callkernel calls show %s' with --directory", call.Peer, call.CallID)
+		trace.isCalleeUnknown = true
+		trace.Note = fmt.Sprintf("%s was not asked; run 'callkernel calls show %s' with --directory", call.Peer, call.CallID)
+		return
 	}
 	run, err := callee.Inspector.FindRecord(ctx, Lookup{CallID: call.CallID, Run: true, RunID: call.RunID})
 	switch code := base.GetCode(err); {
 	case err == nil:
-		return &run, ""
+		trace.Callee = &run
 	case code == base.CodeUnknownCall || code == base.CodeExpired:
-		return nil, call.Peer + " has no record of the call"
+		trace.Note = call.Peer + " has no record of the call"
 	default:
-		return nil, fmt.Sprintf("the admin API of %s gave no answer: %v", call.Peer, err)
+		trace.isCalleeUnknown, trace.Note = true, fmt.Sprintf("the admin API of %s gave no answer: %v", call.Peer, err)
 	}
 }
 
 func (t *tracer) completeTrace(ctx context.Context, trace *Trace) *Trace {
-	if run := trace.Callee; run != nil && len(run.Children) > 0 {
-		trace.Children = make([]*Trace, len(run.Children))
-		var group sync.WaitGroup
-		for index := range run.Children {
-			group.Go(func() { trace.Children[index] = t.traceFromCall(ctx, &run.Children[index]) })
+	traceCalls := func(calls []Record) []*Trace {
+		if len(calls) == 0 {
+			return nil
 		}
-		group.Wait()
-		run.Children = nil
+		return mapConcurrently(calls, func(call Record) *Trace { return t.traceFromCall(ctx, &call) })
 	}
+	var compensations []Record
+	for _, record := range []*Record{trace.Callee, trace.Caller} {
+		if record != nil {
+			compensations, record.Compensations = append(compensations, record.Compensations...), nil
+			trace.NeedsAttention = trace.NeedsAttention || record.Hook != nil && record.Hook.Error != nil || record.Suspended || record.Retrying
+		}
+	}
+	if run := trace.Callee; run != nil {
+		trace.Children, run.Children = traceCalls(run.Children), nil
+	}
+	trace.Compensations = traceCalls(compensations)
 	record := cmp.Or(trace.Caller, trace.Callee)
 	trace.CallID, trace.Method, trace.State = record.CallID, record.Method, record.State
 	trace.Diagnosis = trace.diagnoseCall()
@@ -109,15 +136,20 @@ func (t *Trace) diagnoseCall() string {
 	return t.diagnoseOutcome()
 }
 
-// diagnoseOutcome claims an effect only if the callee has shown the run that committed it.
-func (t *Trace) diagnoseOutcome() string {
+// diagnoseOutcome claims an effect only if the callee has shown the run that committed it, and claims that there is
+// none only if no descendant has one. It sets NeedsAttention if an effect is not undone.
+func (t *Trace) diagnoseOutcome() (diagnosis string) {
 	call, run := t.Caller, t.Callee
 	hasEffect := run != nil && run.State == base.StateDone
 	switch err := cmp.Or(call, run).Error; {
 	case t.State != base.StateDone && hasEffect:
 		return fmt.Sprintf("%s has an effect of it nevertheless, because it ran on a database that had lost commits", run.Instance)
 	case err != nil:
-		return "finished without an effect: " + err.Error()
+		diagnosis, t.NeedsAttention = t.diagnoseAbort(err)
+		return diagnosis
+	case len(t.Compensations) > 0:
+		diagnosis, t.NeedsAttention = t.diagnoseCompensations()
+		return diagnosis
 	case hasEffect || call.Kind == KindTimer:
 		return "finished, with its effect committed once"
 	case run != nil:

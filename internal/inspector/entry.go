@@ -12,9 +12,15 @@ type entry struct {
 	adminapi.Record
 
 	stored store.Record
+	// isDetailed says that Steps is set.
+	isDetailed bool
+	// runningStep is the name of the step that the handler of a run executes, if that is known.
+	runningStep string
 }
 
-func (q *query) newEntry(stored store.Record) *entry { return &entry{q.convertRecord(stored), stored} }
+func (q *query) newEntry(stored store.Record) *entry {
+	return &entry{Record: q.convertRecord(stored), stored: stored}
+}
 
 func (q *query) convertRecord(stored store.Record) adminapi.Record {
 	if stored.Run != nil {
@@ -30,6 +36,7 @@ func (q *query) convertCall(call *record.CallRecord) adminapi.Record {
 		CreatedAt: call.CreatedAt.Time(), FinishedAt: call.FinishedAt.Time(), Deadline: call.GetOptions().Deadline.Time(),
 		Attempt: call.Attempt, Progress: call.Progress, Error: call.Error,
 		CancelRequested: call.IsCancelRequested(), Detached: call.GetOptions().Detached,
+		IsCompensation: call.GetOptions().IsCompensation, Compensates: call.GetOptions().Compensates,
 	}
 	if call.Phase == record.PhaseDelayed {
 		stored.WakeAt = call.NotBefore.Time()
@@ -53,6 +60,16 @@ func (q *query) convertRun(run *record.RunRecord) adminapi.Record {
 		CreatedAt: run.CreatedAt.Time(), FinishedAt: run.FinishedAt.Time(), Deadline: run.Deadline.Time(),
 		Attempt: run.Attempt, Progress: run.Progress, Error: run.Error,
 		CancelRequested: run.CancelNumber != 0, CancelDisabled: run.CancelDisabled, Inconclusive: run.Rejected || run.Abandoned,
+		IsCompensation: run.IsCompensation, Retrying: run.IsRetrying(),
+	}
+	if execution := run.Execution; !run.State.IsFinal() {
+		record.Failures, record.Suspended = execution.Failures, execution.Suspended
+		if run.Error != nil && execution.WakeAt != 0 {
+			record.FailedAt = record.WakeAt.Add(-execution.Delay)
+		}
+		if run.IsEvicted && run.Wait != nil {
+			record.AwaitedSignals = run.Wait.Signals
+		}
 	}
 	if run.AbortPending {
 		record.Hook = convertHook("OnAbort", run.Execution)
@@ -71,7 +88,7 @@ func (q *query) getCallee(call *record.CallRecord) string {
 		return q.getPeerName(call.Channel)
 	case call.State.IsFinal():
 		return ""
-	case call.Shard == wire.NoShard || q.options.GetDirectory == nil:
+	case call.GetOptions().Instance != "" || q.options.GetDirectory == nil:
 		return call.GetOptions().Instance
 	case q.directory == nil:
 		snapshot, err := q.options.GetDirectory()
@@ -80,6 +97,9 @@ func (q *query) getCallee(call *record.CallRecord) string {
 			return ""
 		}
 		q.directory = snapshot
+	}
+	if names := q.directory.ListServiceNames(call.Method.Service); len(names) == 1 && call.Shard == wire.NoShard {
+		return names[0]
 	}
 	owner, _ := q.directory.GetOwner(call.Method.Service, int(call.Shard))
 	return owner

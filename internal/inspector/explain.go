@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -25,14 +27,25 @@ type liveState struct {
 	directory *directory.Snapshot
 }
 
-// explainer says what records wait for. It asks the writer at most once, and outside any snapshot.
+// explainer says what records wait for. It asks the writer once per kind of fact, and outside any snapshot.
 type explainer struct {
 	now          time.Time
 	getLiveState func() liveState
+	// getActivities returns nil if the writer gives no answer.
+	getActivities func(ids []base.CallID) map[base.CallID]base.RunActivity
 }
 
 func (i *Inspector) newExplainer(ctx context.Context) explainer {
-	return explainer{time.Now(), sync.OnceValue(func() liveState { return i.loadLiveState(ctx) })}
+	getLiveState := sync.OnceValue(func() liveState { return i.loadLiveState(ctx) })
+	return explainer{time.Now(), getLiveState, func(ids []base.CallID) map[base.CallID]base.RunActivity {
+		if len(ids) == 0 || i.options.GetRunActivities == nil || getLiveState().obstacle != "" {
+			return nil
+		}
+		ctx, cancel := context.WithTimeout(ctx, statsTimeout)
+		defer cancel()
+		activities, _ := i.options.GetRunActivities(ctx, ids...) // Without them, an explanation is only less specific.
+		return activities
+	}}
 }
 
 func (i *Inspector) loadLiveState(ctx context.Context) (state liveState) {
@@ -64,6 +77,7 @@ func (i *Inspector) loadLiveState(ctx context.Context) (state liveState) {
 }
 
 func (e explainer) explainEntries(entries ...*entry) []adminapi.Record {
+	e.addActivities(entries)
 	records := make([]adminapi.Record, len(entries))
 	for index, entry := range entries {
 		if !entry.WakeAt.After(e.now) {
@@ -75,6 +89,27 @@ func (e explainer) explainEntries(entries ...*entry) []adminapi.Record {
 		records[index] = entry.Record
 	}
 	return records
+}
+
+// addActivities adds what only the memory of a running kernel knows of its open runs.
+func (e explainer) addActivities(entries []*entry) {
+	runs := slices.DeleteFunc(slices.Clone(entries), func(run *entry) bool { return run.Kind != adminapi.KindRun || run.State.IsFinal() })
+	ids := make([]base.CallID, len(runs))
+	for index, run := range runs {
+		ids[index] = run.CallID
+	}
+	activities := e.getActivities(ids)
+	for _, run := range runs {
+		activity, isActive := activities[run.CallID]
+		if !isActive {
+			continue
+		}
+		if run.AwaitedSignals, run.runningStep = activity.Signals, activity.Step; activity.Step != "" && run.isDetailed {
+			run.Steps = append(run.Steps, adminapi.Step{Event: adminapi.Event{
+				Kind: string(record.ValueStep), Name: activity.Step, State: adminapi.StepRunning, StartedAt: activity.StepStartedAt, Attempt: run.Attempt,
+			}})
+		}
+	}
 }
 
 func (e explainer) explainEntry(entry *entry) string {
@@ -120,6 +155,13 @@ func (e explainer) explainRun(run *entry) (reason string) {
 			run.Instance, e.formatWakeTime(run), run.stored.Run.Execution.Failures, run.Error)
 	case run.State == base.StatePending:
 		reason = "queued on " + run.Instance + " for the writer or a concurrency slot"
+	case len(run.AwaitedSignals) > 0:
+		reason = subject + " waits for the signal " + strings.Join(run.AwaitedSignals, " or ")
+		if !run.WakeAt.IsZero() {
+			reason += ", and times out " + e.formatWakeTime(run)
+		}
+	case run.runningStep != "":
+		reason = fmt.Sprintf("%s runs the step %q", subject, run.runningStep)
 	case !run.WakeAt.IsZero():
 		reason = subject + " sleeps and resumes " + e.formatWakeTime(run)
 	default:

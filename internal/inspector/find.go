@@ -3,6 +3,7 @@ package inspector
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/adminapi"
@@ -37,7 +38,18 @@ func (i *Inspector) FindRecord(ctx context.Context, lookup adminapi.Lookup) (_ a
 	if err != nil {
 		return adminapi.Record{}, err
 	}
-	records := i.newExplainer(ctx).explainEntries(append(children, found)...)
+	entries := slices.Concat(children, []*entry{found})
+	compensations := make([][]*entry, len(entries))
+	for index, undone := range entries {
+		if compensations[index], err = q.listCompensations(undone); err != nil {
+			return adminapi.Record{}, err
+		}
+	}
+	explainer := i.newExplainer(ctx)
+	records := explainer.explainEntries(entries...)
+	for index := range records {
+		records[index].Compensations = append(records[index].Compensations, explainer.explainEntries(compensations[index]...)...)
+	}
 	record := records[len(children)]
 	record.Children = append(record.Children, records[:len(children)]...)
 	return record, nil
@@ -84,7 +96,8 @@ func (q *query) readRun(lookup adminapi.Lookup) (*entry, error) {
 	if lookup.WithPayloads {
 		q.attachPayloads(found, run.Metadata, run.Request, run.Response)
 	}
-	return found, nil
+	found.isDetailed = true
+	return found, q.readSteps(found)
 }
 
 func (q *query) attachPayloads(found *entry, metadata map[string]string, request, response record.Payload) {

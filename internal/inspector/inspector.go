@@ -24,6 +24,8 @@ type Options struct {
 	Path string
 	// GetStats returns the figures of the running kernel. It is nil for a database file alone.
 	GetStats func(context.Context) (base.Stats, error)
+	// GetRunActivities is Kernel.GetRunActivities, or nil.
+	GetRunActivities func(context.Context, ...base.CallID) (map[base.CallID]base.RunActivity, error)
 	// GetDirectory, if not nil, tells which instance a waiting call with a routing key goes to.
 	GetDirectory func() (*directory.Snapshot, error)
 }

@@ -144,7 +144,7 @@ func planScan(filter *adminapi.Filter) store.Scan {
 	}
 	isOpenOnly := len(filter.States) > 0 && !slices.ContainsFunc(filter.States, base.State.IsFinal)
 	canBeUnbound := slices.Contains(filter.States, base.StatePending) && !slices.Equal(filter.Kinds, []adminapi.Kind{adminapi.KindRun})
-	if filter.FailingHook || isOpenOnly && !canBeUnbound {
+	if filter.FailingHook || filter.Problem != "" || isOpenOnly && !canBeUnbound {
 		scan.Scope = store.ScopeResident
 	} else if isOpenOnly {
 		scan.Scope = store.ScopeOpen

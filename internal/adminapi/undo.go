@@ -1,0 +1,182 @@
+package adminapi
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+)
+
+// undoState says what has become of the work below a call that has failed or was cancelled.
+type undoState struct {
+	// obstacle is the first reason why an effect is not undone, or may not be. It is empty if there is none.
+	obstacle string
+	// compensated and uncompensated name the descendants that are done, by whether a call has undone them.
+	compensated, uncompensated []string
+}
+
+func (u *undoState) addObstacle(format string, args ...any) {
+	if u.obstacle == "" {
+		u.obstacle = fmt.Sprintf(format, args...)
+	}
+}
+
+func (t *Trace) formatName() string { return fmt.Sprintf("%s (%s)", t.Method, t.CallID) }
+
+// addAbortedCall adds the hooks and descendants of a call that has failed or was cancelled.
+func (u *undoState) addAbortedCall(t *Trace) {
+	u.addCompensations(t)
+	for _, child := range t.Children {
+		switch {
+		case child.State == base.StateDone:
+			u.addDoneChild(child)
+		case child.State.IsFinal():
+			u.addAbortedCall(child)
+		default:
+			u.addObstacle("its child %s is open: %s", child.formatName(), child.Diagnosis)
+		}
+	}
+	switch run := t.Callee; {
+	case t.isCalleeUnknown:
+		u.addObstacle("the children and hooks of %s are not known: %s", t.formatName(), t.Note)
+	case run == nil:
+	case run.Hook != nil:
+		u.addObstacle("%s has started, and %s", t.formatName(), run.Waiting)
+	case run.ChildrenTruncated:
+		u.addObstacle("not all children of %s are listed", t.formatName())
+	}
+}
+
+func (u *undoState) addDoneChild(child *Trace) {
+	switch {
+	case child.Caller.Hook != nil:
+		u.addObstacle("%s took effect, and %s", child.formatName(), child.Caller.Waiting)
+	case len(child.Compensations) == 0:
+		u.uncompensated = append(u.uncompensated, child.Method)
+	default:
+		u.addCompensations(child)
+		u.compensated = append(u.compensated, child.Method)
+	}
+}
+
+func (u *undoState) addCompensations(t *Trace) {
+	for _, compensation := range t.Compensations {
+		switch name := compensation.formatName(); {
+		case !compensation.State.IsFinal():
+			u.addObstacle("the compensation %s of %s is open: %s", name, t.Method, compensation.Diagnosis)
+		case compensation.State != base.StateDone:
+			u.addObstacle("the compensation %s of %s has ended as %s", name, t.Method, compensation.State)
+		}
+	}
+}
+
+// diagnoseAbort describes a call that has ended with cause, and reports whether an effect below it may remain.
+func (t *Trace) diagnoseAbort(cause *base.Error) (_ string, needsAttention bool) {
+	var undo undoState
+	switch undo.addAbortedCall(t); {
+	case undo.obstacle != "":
+		return fmt.Sprintf("%s, but not known to be undone: %s", t.State, undo.obstacle), true
+	case len(undo.uncompensated) > 0:
+		return fmt.Sprintf("%s, but %s took effect, and no call has compensated that: %v", t.State, joinNames(undo.uncompensated), cause), false
+	case len(undo.compensated) > 0:
+		return fmt.Sprintf("%s, and the effect of %s was undone: %v", t.State, joinNames(undo.compensated), cause), false
+	}
+	return "finished without an effect: " + cause.Error(), false
+}
+
+// diagnoseCompensations describes a done call that has compensations.
+func (t *Trace) diagnoseCompensations() (_ string, needsAttention bool) {
+	var undo undoState
+	if undo.addCompensations(t); undo.obstacle != "" {
+		return "took effect, and is not undone: " + undo.obstacle, true
+	}
+	var methods []string
+	for _, compensation := range t.Compensations {
+		methods = append(methods, compensation.Method)
+	}
+	return "took effect, and was undone by " + joinNames(methods), false
+}
+
+// joinNames lists each name once.
+func joinNames(names []string) string {
+	var distinct []string
+	isListed := map[string]bool{}
+	for _, name := range names {
+		if !isListed[name] {
+			isListed[name], distinct = true, append(distinct, name)
+		}
+	}
+	return strings.Join(distinct, ", ")
+}
+
+// CancelAdvice tells an operator what a cancel of an open call would do.
+type CancelAdvice struct {
+	IsPossible bool `json:"possible"`
+	// Consequences are full sentences. If the cancel is not possible, the only one says why.
+	Consequences []string `json:"consequences"`
+}
+
+// adviseCancel returns nil for a finished call.
+func (t *Trace) adviseCancel() *CancelAdvice {
+	if t.State.IsFinal() {
+		return nil
+	}
+	if obstacle := t.findCancelObstacle(); obstacle != "" {
+		return &CancelAdvice{Consequences: []string{obstacle}}
+	}
+	advice := &CancelAdvice{IsPossible: true}
+	add := func(format string, args ...any) {
+		advice.Consequences = append(advice.Consequences, fmt.Sprintf(format, args...))
+	}
+	call := t.Caller
+	switch {
+	case !call.Compensates.IsZero():
+		add("This call undoes call %s. Once it is cancelled, that call's effect stays, and nothing tries to undo it again.", call.Compensates)
+	case call.IsCompensation:
+		add("This call is part of a compensation. Once it is cancelled, the effect that it undoes may stay.")
+	}
+	switch {
+	case call.Kind == KindTimer:
+		add("The timer will not fire.")
+	case !call.Bound:
+		add("No instance has received the call, so it stops at once, without an effect.")
+	case t.Callee == nil:
+		add("%s decides once it has the request. If the call has finished by then, the cancel changes nothing.", call.Peer)
+	default:
+		add("%s stops the handler and runs its OnAbort hook, if it has one. If the handler commits first, the cancel changes nothing.", call.Peer)
+	}
+	if !call.Parent.IsZero() && !call.Detached {
+		add("Its parent, call %s, gets an error from it, and fails unless its handler deals with that.", call.Parent)
+	}
+	var open, done []string
+	for _, child := range t.Children {
+		if child.State == base.StateDone {
+			done = append(done, child.Method)
+		} else if !child.State.IsFinal() && !child.Caller.Detached {
+			open = append(open, child.Method)
+		}
+	}
+	if len(open) > 0 {
+		add("These open children are cancelled: %s.", joinNames(open))
+	}
+	if len(done) > 0 {
+		add("These children took effect, which only their OnCompensate hooks undo: %s.", joinNames(done))
+	}
+	return advice
+}
+
+func (t *Trace) findCancelObstacle() string {
+	switch call, run := t.Caller, t.Callee; {
+	case call == nil:
+		return "Only its caller " + run.Peer + " can cancel the call, and that has not been reached."
+	case call.State == base.StateInDoubt:
+		return "The call is in doubt, so 'callkernel resolve' decides its outcome."
+	case call.CancelRequested:
+		return "A cancel has been requested."
+	case run != nil && run.State.IsFinal() && !run.Inconclusive:
+		return run.Instance + " has finished the call."
+	case run != nil && run.CancelDisabled:
+		return "The handler has called DisableCancel, so a cancel would not stop it."
+	}
+	return ""
+}

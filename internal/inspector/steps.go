@@ -1,0 +1,116 @@
+package inspector
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/gulmarfreight/callkernel/internal/adminapi"
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/record"
+	"github.com/gulmarfreight/callkernel/internal/replay"
+	"github.com/gulmarfreight/callkernel/internal/store"
+)
+
+const maxSteps = 200
+
+// readSteps sets the latest saved steps of a run, oldest first.
+func (q *query) readSteps(run *entry) error {
+	if !run.stored.Run.HasSteps {
+		return nil
+	}
+	steps, isTruncated, err := q.reader.ReadLatestSteps(run.stored.ID, maxSteps)
+	for _, step := range slices.Backward(steps) {
+		if step.Kind != record.ChangeStep {
+			run.Steps = append(run.Steps, convertStep(step, run.stored.Run, q.startedAt))
+		}
+	}
+	run.StepsTruncated = isTruncated
+	return err
+}
+
+func convertStep(stored record.Step, run *record.RunRecord, now time.Time) adminapi.Step {
+	step := adminapi.Step{Event: adminapi.Event{
+		Kind: string(stored.Kind), Name: stored.Name, State: adminapi.StepDone, Attempt: stored.Attempt,
+		StartedAt: stored.StartedAt.Time(), EndedAt: stored.SavedAt.Time(),
+	}}
+	switch stored.Kind {
+	case record.SleepStep:
+		if !step.StartedAt.IsZero() {
+			step.EndedAt = step.StartedAt.Add(stored.Duration)
+		}
+		if len(stored.Value) > 0 || step.EndedAt.After(now) && run.State.IsFinal() {
+			step.State, step.EndedAt = adminapi.StepInterrupted, time.Time{}
+		} else if step.EndedAt.After(now) {
+			step.State = adminapi.StepSleeping
+		}
+	case record.SelectStep:
+		describeSelection(&step, stored.Value, run)
+	case record.ChildStep:
+		step.Child, _ = base.ParseCallID(string(stored.Value)) // A step without a child is still shown.
+	case record.ErrorStep:
+		operation, message := replay.DescribeErrorStep(stored)
+		step.Kind, step.Name, step.State = string(operation.Kind), operation.Name, adminapi.StepFailed
+		step.Detail = cmp.Or(message, "the handler returned this step's error, so a later attempt runs the step again")
+	}
+	return step
+}
+
+// describeSelection names the case that has ended a wait. Such a step is saved again then, so its time is that of the end.
+func describeSelection(step *adminapi.Step, value []byte, run *record.RunRecord) {
+	selection, err := record.DecodeSelection(value)
+	switch step.EndedAt = (time.Time{}); {
+	case err != nil:
+		step.Detail = err.Error()
+	case selection.Signal != "":
+		step.Detail = "received the signal " + selection.Signal
+	case selection.IsTimeout:
+		step.Detail = "timed out"
+	case selection.IsDecided():
+		step.Detail = "child " + selection.Child.String() + " has finished"
+	case run.State.IsFinal():
+		step.State = adminapi.StepInterrupted
+	default:
+		step.State, step.EndedAt = adminapi.StepWaiting, selection.TimeoutAt.Time()
+	}
+}
+
+// listCompensations returns the calls that the OnCompensate or OnAbort hook of a record has made. They have no index,
+// which would cost every commit a page. The hook's commit closed the record, so they lie shortly before the closing commit.
+func (q *query) listCompensations(undone *entry) (compensations []*entry, _ error) {
+	var closingCommit base.RecordID
+	var abortedAt time.Time
+	if err := q.runInSnapshot(func() (err error) {
+		if abortedAt, err = q.readAbortTime(undone); err == nil && !abortedAt.IsZero() {
+			closingCommit, err = q.reader.ReadClosingCommit(undone.stored.ID)
+		}
+		return err
+	}); err != nil || closingCommit == 0 {
+		return nil, err
+	}
+	_, err := q.scanEntries(store.Scan{After: undone.stored.ID, Before: closingCommit, Descending: true}, func(candidate *entry) bool {
+		if candidate.Compensates == undone.CallID {
+			compensations = append(compensations, candidate)
+			return len(compensations) < maxChildren
+		}
+		return len(compensations) == 0 && !candidate.CreatedAt.Before(abortedAt)
+	})
+	slices.Reverse(compensations)
+	return compensations, err
+}
+
+// readAbortTime returns the time from which a hook can have undone the record, or zero if none has.
+func (q *query) readAbortTime(undone *entry) (time.Time, error) {
+	if run := undone.stored.Run; run != nil {
+		if run.IsClosed() && run.State != base.StateDone && run.Attempt > 0 {
+			return undone.FinishedAt, nil
+		}
+		return time.Time{}, nil
+	}
+	call := undone.stored.Call
+	if !call.IsClosed() || call.State != base.StateDone || call.ParentState == 0 || call.ParentState == base.StateDone {
+		return time.Time{}, nil
+	}
+	parent, _, err := q.reader.ReadRun(call.GetOptions().Parent)
+	return max(parent.FinishedAt, call.FinishedAt).Time(), err
+}
