@@ -82,10 +82,20 @@ func startCustomer(t testing.TB, sim *callkerneltest.Simulation, instance *callk
 		Card:            []string{"visa", "visa", "visa", "visa", provider.DeclinedCard}[random.IntN(5)],
 		Dock:            "north",
 		ApprovalSeconds: []float64{0, 1, 1800}[random.IntN(3)],
+		NeedsCustoms:    random.IntN(3) == 0,
 	}}
+	if order.Request.NeedsCustoms {
+		order.Decision = booking.Decision{Booking: id, Officer: "officer-" + id, IsApproved: random.Float64() >= cancelRate/2}
+	}
 	sim.Go(func() {
 		sim.Sleep(drawDuration(random, time.Minute))
 		require.NoError(t, instance.RunClient(callOwner(booking.Create, id, order.Request)))
+		if order.Request.NeedsCustoms {
+			sim.Go(func() {
+				sim.Sleep(drawDuration(random, 10*time.Minute))
+				require.NoError(t, instance.RunClient(callOwner(booking.Decide, id, order.Decision)))
+			})
+		}
 		if order.IsCancelled {
 			sim.Sleep(drawDuration(random, time.Hour) - time.Millisecond)
 			require.NoError(t, instance.RunClient(callOwner(booking.Cancel, id, id)))
@@ -104,10 +114,11 @@ func simulateBookings(t testing.TB, sim *callkerneltest.Simulation, cancelRate f
 	for _, name := range []string{"booking-1", "booking-2", "trucks-1", "trucks-2", "payments-1", "docks-1"} {
 		service, _, _ := strings.Cut(name, "-")
 		instances = append(instances, sim.AddInstance(name, service, func(ctx context.Context, k *callkernel.Kernel) error {
-			return platform.SetUpService(ctx, k, api)
+			return platform.SetUpService(ctx, k, api, "*/5 * * * *")
 		}))
 	}
 	sim.Start()
+	start := sim.Now()
 	var orders []audit.Order
 	for index := range 8 {
 		orders = append(orders, startCustomer(t, sim, instances[index%2], fmt.Sprint("b", index), cancelRate))
@@ -124,6 +135,7 @@ func simulateBookings(t testing.TB, sim *callkerneltest.Simulation, cancelRate f
 		}))
 	}
 	require.Empty(t, snapshot.ListViolations(orders))
+	require.Empty(t, snapshot.ListClosingViolations(5*time.Minute, start.Add(time.Minute), sim.Now().Add(-time.Minute)))
 }
 
 func TestBookingsSurviveFaults(t *testing.T) {
@@ -148,7 +160,7 @@ func (p *keylessProvider) Charge(ctx context.Context, _ string, payment provider
 }
 
 func TestChargeWithoutIdempotencyKeyFailsSimulation(t *testing.T) {
-	// Nothing is cancelled, so only a repeated attempt can expose the missing key.
+	// Nothing is cancelled or refused, so only a repeated attempt can expose the missing key.
 	scenario := func(t testing.TB, sim *callkerneltest.Simulation) {
 		simulateBookings(t, sim, 0, func(api provider.API) provider.API { return &keylessProvider{API: api} })
 	}

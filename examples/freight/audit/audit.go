@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/gulmarfreight/callkernel"
 	"github.com/gulmarfreight/callkernel/examples/freight/booking"
@@ -27,6 +28,8 @@ type Order struct {
 	Request booking.Request
 	// IsCancelled is true if a cancel was acknowledged too.
 	IsCancelled bool
+	// Decision is what the officer answers if Request.NeedsCustoms.
+	Decision booking.Decision
 }
 
 // effectQueries select, for each service, a booking and an amount per effect. An effect that undoes
@@ -47,11 +50,12 @@ type Snapshot struct {
 	// freePallets has, for each truck, a value per instance that stores it.
 	freePallets map[string][]int64
 	heldPallets map[string]int64
+	closings    []time.Time
 }
 
 // NewSnapshot returns an empty Snapshot.
 func NewSnapshot() *Snapshot {
-	return &Snapshot{map[string]booking.Booking{}, map[effectKey][]int64{}, map[string][]int64{}, map[string]int64{}}
+	return &Snapshot{map[string]booking.Booking{}, map[effectKey][]int64{}, map[string][]int64{}, map[string]int64{}, nil}
 }
 
 // ReadDatabase adds the database of one instance of service, or of "provider".
@@ -68,6 +72,11 @@ func (s *Snapshot) ReadDatabase(ctx context.Context, service string, database Qu
 	err := scanPairs(ctx, database, effectQueries[service], func(id string, amount int64) {
 		s.effects[effectKey{service, id}] = append(s.effects[effectKey{service, id}], amount)
 	})
+	if service == "payments" {
+		return errors.Join(err, scanPairs(ctx, database, "SELECT '', unix_seconds FROM closings", func(_ string, seconds int64) {
+			s.closings = append(s.closings, time.Unix(seconds, 0))
+		}))
+	}
 	if service != "trucks" {
 		return err
 	}
@@ -105,6 +114,10 @@ func (s *Snapshot) ListViolations(orders []Order) (violations []string) {
 			violations = append(violations, fmt.Sprintf("order %+v is stored as %+v with status %+v", order, stored.Request, stored.Status))
 			continue
 		}
+		if stored.Confirmation != nil && stored.Confirmation.Officer != order.Decision.Officer {
+			violations = append(violations, fmt.Sprintf("booking %s was approved by %q instead of %q",
+				order.Request.ID, stored.Confirmation.Officer, order.Decision.Officer))
+		}
 		violations = append(violations, s.checkEffects(stored)...)
 	}
 	for key, amounts := range s.effects {
@@ -123,13 +136,15 @@ func (s *Snapshot) ListViolations(orders []Order) (violations []string) {
 
 func isExpectedStatus(order Order, status booking.Status) bool {
 	hasDeclinedCard := order.Request.Card == provider.DeclinedCard
+	isRefused := order.Request.NeedsCustoms && !order.Decision.IsApproved
 	switch status.State {
 	case booking.StateConfirmed:
-		return !order.IsCancelled && !hasDeclinedCard
+		return !order.IsCancelled && !hasDeclinedCard && !isRefused
 	case booking.StateCancelled:
 		return order.IsCancelled
 	case booking.StateFailed:
-		return status.Error == callkernel.GetCode(trucks.ErrFull) || hasDeclinedCard && status.Error == callkernel.GetCode(payments.ErrDeclined)
+		return status.Error == callkernel.GetCode(trucks.ErrFull) || hasDeclinedCard && status.Error == callkernel.GetCode(payments.ErrDeclined) ||
+			isRefused && status.Error == callkernel.GetCode(booking.ErrCustomsRefused)
 	}
 	return false
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -21,6 +22,7 @@ const consistentRows = `
 	INSERT INTO holds VALUES ('a', 'T', 2), ('b', 'T', 2), ('b', 'T', -2);
 	INSERT INTO deposits VALUES ('a', 5000, 'key-a'), ('b', 5000, 'key-b'), ('b', -5000, 'key-b');
 	INSERT INTO charges VALUES ('key-a', 'a', 5000, FALSE), ('key-b', 'b', 5000, TRUE), ('blocked', NULL, NULL, TRUE);
+	INSERT INTO closings VALUES (60), (120), (180);
 	INSERT INTO slots VALUES (1, 'D', 'a')`
 
 func listViolationsAfter(t *testing.T, mutation string) []string {
@@ -46,7 +48,7 @@ func listViolationsAfter(t *testing.T, mutation string) []string {
 	for _, service := range []string{"booking", "trucks", "payments", "docks", "provider"} {
 		require.NoError(t, snapshot.ReadDatabase(t.Context(), service, database))
 	}
-	return snapshot.ListViolations(orders)
+	return append(snapshot.ListViolations(orders), snapshot.ListClosingViolations(time.Minute, time.Unix(30, 0), time.Unix(200, 0))...)
 }
 
 func TestEachInconsistencyIsReported(t *testing.T) {
@@ -62,6 +64,10 @@ func TestEachInconsistencyIsReported(t *testing.T) {
 		{"DELETE FROM bookings WHERE id = 'a'", "order {Request:{ID:a"},
 		{"UPDATE bookings SET document = replace(document, 'cancelled', 'confirmed')", "order {Request:{ID:b"},
 		{"UPDATE bookings SET document = replace(document, 'cancelled', 'failed')", "State:failed"},
+		{`UPDATE bookings SET document = json_set(document, '$.confirmation.officer', 'kim') WHERE id = 'a'`, `approved by "kim" instead of ""`},
+		{"INSERT INTO closings VALUES (120)", "00:02:00 has 2 closings"},
+		{"INSERT INTO closings VALUES (300)", "00:04:00 has 0 closings"},
+		{"DELETE FROM closings WHERE unix_seconds = 180", "00:03:00 has 0 closings"},
 		{"UPDATE bookings SET document = replace(document, 'confirmed', 'open')", "State:open"},
 	} {
 		violations := listViolationsAfter(t, testCase.mutation)

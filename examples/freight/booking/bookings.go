@@ -22,7 +22,7 @@ const (
 	maxNameBytes = 64
 )
 
-// The errors of Create, Get and Cancel. They have codes, so they reach a caller on another node.
+// The errors of Create, Get, Cancel and Decide. They have codes, so they reach a caller on another node.
 var (
 	ErrInvalid  = callkernel.NewError("invalid_booking", "the request is not valid")
 	ErrNotFound = callkernel.NewError("booking_not_found", "no booking has this id")
@@ -44,6 +44,8 @@ type Request struct {
 	Pallets int64  `json:"pallets"`
 	Card    string `json:"card"`
 	Dock    string `json:"dock"`
+	// NeedsCustoms makes the booking wait for a Decision.
+	NeedsCustoms bool `json:"customs,omitzero"`
 	// ApprovalSeconds is how long the simulated dock takes to answer.
 	ApprovalSeconds float64 `json:"approval_seconds,omitzero"`
 }
@@ -109,6 +111,7 @@ type Booking struct {
 	Status
 	Request      Request           `json:"request"`
 	CallID       callkernel.CallID `json:"call_id"`
+	Decision     *Decision         `json:"decision,omitzero"`
 	Confirmation *Confirmation     `json:"confirmation,omitzero"`
 }
 

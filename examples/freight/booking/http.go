@@ -27,6 +27,7 @@ func NewHandler(node *callkernel.Node) http.Handler {
 	addRoute("PUT /bookings/{id}", serveCreate)
 	addRoute("GET /bookings/{id}", serveGet)
 	addRoute("GET /bookings/{id}/watch", serveWatch)
+	addRoute("PUT /bookings/{id}/decision", serveDecide)
 	addRoute("DELETE /bookings/{id}", serveCancel)
 	return mux
 }
@@ -62,12 +63,19 @@ func callByID(ctx context.Context, node *callkernel.Node, method *callkernel.Met
 	return callOwner(ctx, node, method, id, rand.Text(), id)
 }
 
-func serveCreate(node *callkernel.Node, w http.ResponseWriter, r *http.Request) error {
-	var request Request
+func decodeBody(w http.ResponseWriter, r *http.Request, target any) error {
 	decoder := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxRequestBytes))
 	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(&request); err != nil {
+	if err := decoder.Decode(target); err != nil {
 		return fmt.Errorf("%w: decode JSON body: %w", ErrInvalid, err)
+	}
+	return nil
+}
+
+func serveCreate(node *callkernel.Node, w http.ResponseWriter, r *http.Request) error {
+	var request Request
+	if err := decodeBody(w, r, &request); err != nil {
+		return err
 	}
 	request.ID = r.PathValue("id")
 	if err := request.validate(); err != nil {
@@ -86,6 +94,22 @@ func serveCreate(node *callkernel.Node, w http.ResponseWriter, r *http.Request) 
 		return serveGet(node, w, r)
 	}
 	booking.Stage = status.Progress
+	return json.NewEncoder(w).Encode(booking)
+}
+
+func serveDecide(node *callkernel.Node, w http.ResponseWriter, r *http.Request) error {
+	var decision Decision
+	if err := decodeBody(w, r, &decision); err != nil {
+		return err
+	}
+	decision.Booking = r.PathValue("id")
+	if err := errors.Join(validateName("id", decision.Booking), validateName("officer", decision.Officer)); err != nil {
+		return err
+	}
+	booking, err := callOwner(r.Context(), node, Decide, decision.Booking, rand.Text(), decision)
+	if err != nil {
+		return err
+	}
 	return json.NewEncoder(w).Encode(booking)
 }
 

@@ -1,5 +1,5 @@
 // Package booking takes customers' bookings and coordinates the other services. It shows child
-// calls, compensation, and calls and cancels that commit together with a business row.
+// calls, compensation, and calls, signals and cancels that commit together with a business row.
 package booking
 
 import (
@@ -19,6 +19,7 @@ const DepositCentsPerPallet = 2500
 const (
 	StageTruck   = "holding truck space"
 	StageDeposit = "charging deposit"
+	StageCustoms = "waiting for customs"
 	StageDock    = "waiting for dock"
 )
 
@@ -27,6 +28,8 @@ type Confirmation struct {
 	Space   trucks.Space     `json:"space"`
 	Receipt payments.Receipt `json:"receipt"`
 	Slot    docks.Slot       `json:"slot"`
+	// Officer has approved a booking that needs customs.
+	Officer string `json:"officer,omitzero"`
 }
 
 var book = callkernel.NewMethod[Request, Confirmation]("booking", "book")
@@ -37,6 +40,7 @@ func Register(k *callkernel.Kernel) {
 	Create.HandleTx(k, createBooking, onlyBooking)
 	Get.HandleTx(k, getBooking, onlyBooking)
 	Cancel.HandleTx(k, cancelBooking, onlyBooking)
+	Decide.HandleTx(k, decideBooking, onlyBooking)
 	book.Handle(k, runBooking)
 	book.OnResult(k, finishBooking)
 	compensateWith(k, trucks.Hold, releaseSpace)
@@ -68,6 +72,13 @@ func runBooking(ctx context.Context, run *callkernel.Run, request Request) (call
 		return nil, err
 	}
 
+	var officer string
+	if request.NeedsCustoms {
+		if officer, err = waitForCustoms(ctx, run); err != nil {
+			return nil, err
+		}
+	}
+
 	if err := run.ReportProgress(ctx, StageDock); err != nil {
 		return nil, err
 	}
@@ -79,7 +90,7 @@ func runBooking(ctx context.Context, run *callkernel.Run, request Request) (call
 	}
 
 	return func(context.Context, *callkernel.Tx) (Confirmation, error) {
-		return Confirmation{space, receipt, slot}, nil
+		return Confirmation{space, receipt, slot, officer}, nil
 	}, nil
 }
 

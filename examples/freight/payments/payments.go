@@ -13,7 +13,8 @@ import (
 
 // Schema creates the service's table, which has one row per charge and one with negative cents per
 // refund.
-const Schema = `CREATE TABLE IF NOT EXISTS deposits (booking TEXT NOT NULL, cents INTEGER NOT NULL, provider_key TEXT NOT NULL)`
+const Schema = `CREATE TABLE IF NOT EXISTS deposits (booking TEXT NOT NULL, cents INTEGER NOT NULL, provider_key TEXT NOT NULL);
+CREATE TABLE IF NOT EXISTS closings (unix_seconds INTEGER NOT NULL)`
 
 // Receipt identifies a charge.
 type Receipt struct {

@@ -27,8 +27,8 @@ const shutdownTimeout = 100 * time.Second
 type Addresses struct{ BookingAPI, Provider string }
 
 // SetUpService registers the handlers of the instance's service and creates its tables. A node calls it whenever
-// it takes an instance over.
-func SetUpService(ctx context.Context, k *callkernel.Kernel, api provider.API) error {
+// it takes an instance over. closingCron is payments.NightlyCron, except in tests.
+func SetUpService(ctx context.Context, k *callkernel.Kernel, api provider.API, closingCron string) error {
 	var schema string
 	switch service := k.Instance().Service; service {
 	case "booking":
@@ -39,6 +39,9 @@ func SetUpService(ctx context.Context, k *callkernel.Kernel, api provider.API) e
 		schema = trucks.Schema
 	case "payments":
 		payments.Register(k, api)
+		if err := payments.RegisterClosings(k, closingCron); err != nil {
+			return err
+		}
 		schema = payments.Schema
 	case "docks":
 		docks.Register(k)

@@ -25,6 +25,8 @@ const (
 	sampleInterval = 100 * time.Millisecond
 	// statsTimeout bounds the wait for a kernel that has lost its majority.
 	statsTimeout = time.Second
+	// The nightly schedule has a tick in each closingPeriod, so that every fault meets one.
+	closingCron, closingPeriod = "* * * * * *", time.Second
 )
 
 // messageFaults apply to every link for the whole run.
@@ -79,7 +81,9 @@ func RunChild(ctx context.Context, encodedSpec string, output io.Writer) error {
 	config, api := layout.BuildConfig(spec.Name, directory), provider.NewClient(spec.Addresses.Provider, spec.Name)
 	node, err := callkernel.OpenNode(base.WithEnvironment(ctx, base.Environment{WrapInstanceNetwork: s.addFaults}), callkernel.NodeConfig{
 		Name: spec.Name, DataDirectory: layout.InstanceFile(spec.Name, "data"), Directory: directory, TLS: config.TLS,
-		Setup: func(ctx context.Context, k *callkernel.Kernel) error { return platform.SetUpService(ctx, k, api) },
+		Setup: func(ctx context.Context, k *callkernel.Kernel) error {
+			return platform.SetUpService(ctx, k, api, closingCron)
+		},
 	})
 	if err != nil {
 		return err

@@ -25,10 +25,13 @@ const (
 	cancelRate        = 0.25
 	// resubmissionRate is the share of orders that are sent to two nodes at once.
 	resubmissionRate = 0.1
-	declineRate      = 0.03
-	meanApproval     = 200 * time.Millisecond
-	maxCancelJitter  = 3 * time.Millisecond
-	retryDelay       = 200 * time.Millisecond
+	// Every customsPeriod-th order needs customs, and every refusalPeriod-th is refused there.
+	customsPeriod, refusalPeriod = 7, 35
+	declineRate                  = 0.03
+	meanApproval                 = 200 * time.Millisecond
+	maxCancelJitter              = 3 * time.Millisecond
+	decisionSuffix               = "/decision"
+	retryDelay                   = 200 * time.Millisecond
 	// maxActiveCustomers bounds the connections.
 	maxActiveCustomers = 4000
 )
@@ -78,8 +81,12 @@ func planCustomers(seed uint64, duration time.Duration, apiAddresses []string) (
 		if random.Float64() < declineRate {
 			request.Card = provider.DeclinedCard
 		}
+		var decision booking.Decision
+		if request.NeedsCustoms = len(customers)%customsPeriod == 0; request.NeedsCustoms {
+			decision = booking.Decision{Booking: request.ID, Officer: "officer-" + request.ID, IsApproved: len(customers)%refusalPeriod != 0}
+		}
 		customers = append(customers, &customer{
-			Order:         audit.Order{Request: request, IsCancelled: random.Float64() < cancelRate},
+			Order:         audit.Order{Request: request, IsCancelled: random.Float64() < cancelRate, Decision: decision},
 			apiAddresses:  apiAddresses,
 			requestCount:  random.IntN(len(apiAddresses)),
 			isResubmitted: len(customers)%int(1/resubmissionRate) == 0,
@@ -100,6 +107,10 @@ func (c *customer) placeOrder(ctx context.Context, client *http.Client) {
 		submissions.Go(func() { duplicate.sendUntil(ctx, client, http.MethodPut, "", func() bool { return true }) })
 	}
 	c.sendUntil(ctx, client, http.MethodPut, "", func() bool { return true })
+	if c.Request.NeedsCustoms {
+		officer := *c
+		submissions.Go(func() { officer.decideOrder(ctx, client) })
+	}
 	if c.IsCancelled {
 		c.watchUntil(ctx, client, c.hasReachedCancelStage)
 		c.cancelledAt = cmp.Or(c.status.Stage, string(c.status.State))
@@ -111,6 +122,16 @@ func (c *customer) placeOrder(ctx context.Context, client *http.Client) {
 		c.sendUntil(ctx, client, http.MethodDelete, "", func() bool { return true })
 	}
 	c.watchUntil(ctx, client, c.isFinished)
+}
+
+// decideOrder sends the decision twice. In every second order it first lets the booking reach its wait.
+func (c *customer) decideOrder(ctx context.Context, client *http.Client) {
+	if c.requestCount%2 == 0 {
+		c.watchUntil(ctx, client, func() bool { return c.isFinished() || c.status.Stage == booking.StageCustoms })
+	}
+	for range 2 {
+		c.sendUntil(ctx, client, http.MethodPut, decisionSuffix, func() bool { return true })
+	}
 }
 
 func (c *customer) isFinished() bool { return c.status.State.IsFinished() }
@@ -141,7 +162,11 @@ func (c *customer) sendRequest(ctx context.Context, client *http.Client, method,
 	url := "http://" + c.apiAddresses[c.requestCount%len(c.apiAddresses)] + "/bookings/" + c.Request.ID + suffix
 	var body bytes.Buffer
 	if method == http.MethodPut {
-		if err := json.NewEncoder(&body).Encode(c.Request); err != nil {
+		var content any = c.Request
+		if suffix == decisionSuffix {
+			content = c.Decision
+		}
+		if err := json.NewEncoder(&body).Encode(content); err != nil {
 			return err
 		}
 	}

@@ -79,7 +79,7 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 	}
 
 	r.fleet.group.Close()
-	result, reportErr := r.buildReport(context.WithoutCancel(ctx), elapsed)
+	result, reportErr := r.buildReport(context.WithoutCancel(ctx), start, elapsed)
 	return result, errors.Join(err, reportErr)
 }
 

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/gulmarfreight/callkernel"
 	"github.com/gulmarfreight/callkernel/examples/freight/audit"
 	"github.com/gulmarfreight/callkernel/examples/freight/booking"
 	"github.com/gulmarfreight/callkernel/internal/testing/testbed/histogram"
@@ -26,6 +27,10 @@ type Report struct {
 
 	Bookings          int64 `json:"bookings"`
 	BookingsConfirmed int64 `json:"bookings_confirmed"`
+	// CustomsApprovals and CustomsRefusals count the signals that have decided a booking, and Closings the ticks of the schedule.
+	CustomsApprovals int64 `json:"customs_approvals"`
+	CustomsRefusals  int64 `json:"customs_refusals"`
+	Closings         int64 `json:"closings"`
 
 	Kills            int64 `json:"kills"`
 	GracefulRestarts int64 `json:"graceful_restarts"`
@@ -45,7 +50,7 @@ type Report struct {
 	ViolationExamples []string `json:"violation_examples,omitempty"`
 }
 
-func (r *run) buildReport(ctx context.Context, elapsed time.Duration) (*Report, error) {
+func (r *run) buildReport(ctx context.Context, start time.Time, elapsed time.Duration) (*Report, error) {
 	snapshot, err := r.fleet.readDatabases(ctx)
 	if err != nil {
 		return nil, err
@@ -82,6 +87,10 @@ func (r *run) buildReport(ctx context.Context, elapsed time.Duration) (*Report, 
 		}
 	}
 	violations = append(violations, snapshot.ListViolations(orders)...)
+	// The ticks at both ends of the load can race with the first start and with the shutdown.
+	const margin = 2 * closingPeriod
+	violations = append(violations, snapshot.ListClosingViolations(closingPeriod, start.Add(margin), start.Add(elapsed-margin))...)
+	result.Closings = int64(snapshot.CountClosings())
 	result.Violations, result.ViolationExamples = int64(len(violations)), violations[:min(len(violations), maxViolationExamples)]
 	result.CancelsPerSecond = report.Divide(float64(result.CancelsStopped+result.CancelsAlreadyFinished), elapsed.Seconds())
 	result.SetRates(report.Measurements{
@@ -126,6 +135,11 @@ func (r *Report) countBooking(c *customer, stored booking.Booking) {
 	if stored.State == booking.StateConfirmed {
 		r.BookingsConfirmed++
 	}
+	if stored.Confirmation != nil && stored.Confirmation.Officer != "" {
+		r.CustomsApprovals++
+	} else if stored.Error == callkernel.GetCode(booking.ErrCustomsRefused) {
+		r.CustomsRefusals++
+	}
 	if c.IsCancelled {
 		*cancelCount++
 		r.CancelsByStage[c.cancelledAt]++
@@ -142,7 +156,8 @@ func (r *Report) WriteText(output io.Writer) {
 	for _, stage := range slices.Sorted(maps.Keys(r.CancelsByStage)) {
 		fmt.Fprintf(output, "            %6d when %s\n", r.CancelsByStage[stage], stage)
 	}
-	fmt.Fprintf(output, "audit       %d violations in holds, truck capacity, deposits, provider charges and dock slots\n", r.Violations)
+	fmt.Fprintf(output, "signals     %d approvals, %d refusals; %d ticks of the schedule\n", r.CustomsApprovals, r.CustomsRefusals, r.Closings)
+	fmt.Fprintf(output, "audit       %d violations in holds, truck capacity, deposits, provider charges, dock slots, approvals and closings\n", r.Violations)
 	for _, violation := range r.ViolationExamples {
 		fmt.Fprintln(output, "           ", violation)
 	}
