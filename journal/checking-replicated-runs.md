@@ -56,3 +56,20 @@ outputs. With one call at a time it makes 3, 6 and 9 syncs per call for 1, 3 and
 Scenarios and benchmarks now share `loadgen.OpenLoop`. Scenarios wake by a timerfd and reuse goroutines. Giving that to `sparse` would lower its
 CPU time and latency without any change of the kernel, so it stays a switch. The generators of payloads and keys stay apart, since either one's
 draws would change the other's work. A test pins the digest of 961 planned calls to the value computed at 79e4adc.
+
+## What the first runs found
+
+All ran on a 32-core virtual machine that other jobs kept at a load average of 40 to 200, mostly with the data on a tmpfs.
+
+| Run | Finding |
+|---|---|
+| `lost-machines`, `storage-faults` | A kernel from `Open` ended its program when its own replica was damaged or its disk was full |
+| `upgrade`, `autoscale` | Snapshots of 4 MB were sent again each second, so an empty node needed 4 s to start |
+| `overload` with replicated senders | On its first start each of 900 nodes contacted all others, and none started within a minute |
+| `failover-silent` | Four false G1 violations: the workload took `ErrCommitUnknown` of a cancel for a lost call. A kernel that waits also reset the testbed's counters. |
+| `storage-faults --replicas 1`, seeds 3 and 4 | The stand-in for an operator waited for abandoned runs, which in turn wait for it |
+| `autoscale` | A durable sleep that resumed in a new attempt counted as overhead |
+
+On a machine without other jobs, three runs at d5eaa48 had a slowest failover of 0.16, 0.17 and 0.30 s (`failover --duration 50s`), and
+`rolling-deploy` beside it an `all_p999_ms` of 135, 170 and 227. One run of `rebuild` on the busy machine copied 5 GB in 68 s. The receiving node
+peaked at 73 MiB and the sending one at 139 MiB, and p99 was 211 ms meanwhile, against 164 ms for all untouched calls of the run.
