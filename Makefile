@@ -18,6 +18,7 @@ race: ## Run the short tests with the race detector
 
 lint: $(LINTER) ## Run golangci-lint, installing it into ./bin first
 	$(LINTER) run ./...
+	cd sqllibraries && ../$(LINTER) run ./...
 
 sim: ## Run the deterministic simulator on SEEDS seeds
 	go run ./cmd/testbed sim --seeds $(SEEDS)
