@@ -39,6 +39,8 @@ type report struct {
 	IsReachable bool `json:"is_reachable,omitempty"`
 	IsFormed    bool `json:"is_formed,omitempty"`
 	WantsInit   bool `json:"wants_init,omitempty"`
+	// Addresses holds, by name, the addresses of nodes that DNS no longer lists but that still run, the sender included.
+	Addresses map[string]string `json:"addresses,omitempty"`
 	// Held lists the instances of which the node has a replica.
 	Held    []string    `json:"held,omitempty"`
 	Running []runReport `json:"running,omitempty"`
@@ -80,7 +82,9 @@ type memberTable struct {
 	// addresses is the latest answer of DNS, and lookupErr the error of the latest lookup.
 	addresses []string
 	lookupErr error
-	published []byte
+	// ownAddress is where DNS last showed this node, in this process or an earlier one.
+	ownAddress string
+	published  []byte
 	// nextReportTime is when published is repeated.
 	nextReportTime time.Duration
 }
@@ -115,8 +119,8 @@ func (t *memberTable) maintainConnections() {
 		}
 		isConnected[conn.Peer()] = isConnected[conn.Peer()] || conn.IsOutbound()
 	}
-	targets := t.listTargets()
-	for _, target := range targets {
+	t.saveOwnAddress()
+	for _, target := range slices.Concat(t.listTargets(), t.listUnlistedAddresses()) {
 		if next := t.nextDialTimes[target]; !isConnected[target] && next >= 0 && next <= now {
 			t.nextDialTimes[target] = -1
 			t.network.Dial(target, "")
@@ -217,6 +221,7 @@ func (t *memberTable) publishReport() {
 		Node: n.options.Self.Name, ProcessID: n.processID, Layout: n.layout, Host: n.options.Host, Zone: n.options.Self.Zone, IsMobile: n.isMobile(),
 		IsObserver: n.options.IsObserver, IsLeaving: n.isLeaving,
 		IsReachable: n.silentTicks <= reachableTicks && n.hadContact, IsFormed: n.isFormed, WantsInit: n.wantsInit,
+		Addresses: t.collectUnlistedAddresses(),
 	}
 	for _, name := range n.listLocalInstances() {
 		if n.statuses[name].HasData {

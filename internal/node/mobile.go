@@ -37,6 +37,7 @@ func Open(ctx context.Context, options Options) (*Node, error) {
 		err = n.lockFiles()
 	}
 	if err == nil {
+		n.members.loadOwnAddress()
 		err = n.start(hasLog || service.Replicas > 1 || service.Instances > 0)
 	}
 	if err != nil {
