@@ -8,6 +8,7 @@ import (
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/directory"
+	"github.com/gulmarfreight/callkernel/internal/placement"
 )
 
 const (
@@ -129,6 +130,9 @@ func (m *Mux) searchInstance(instance string, failed *link) {
 	service, _ := m.getMobileService(instance)
 	targets, _ := m.listTargets(service, instance) // The dial itself reports a failed lookup.
 	targets = slices.DeleteFunc(targets, func(target string) bool { return target == failed.getTarget() })
+	if service.Instances == 0 { // Only the nodes that are candidates for a listed instance follow its leader.
+		targets = targets[:min(len(targets), placement.SpareCount)]
+	}
 	linked := slices.DeleteFunc(slices.Clone(targets), func(target string) bool { return m.sharedLinks[linkKey{target: target}] == nil })
 	if len(linked) > searchLinkCount {
 		targets = linked

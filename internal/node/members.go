@@ -70,8 +70,8 @@ type reportConn struct {
 	lastHeard time.Duration
 }
 
-// memberTable exchanges reports with the nodes of the service. A mobile node dials all of them, and a fixed one
-// only answers. Node.mutex guards it.
+// memberTable exchanges reports with the nodes of the service. A fixed node only answers. A mobile one dials all
+// of them in a counted service, and otherwise only its neighbors. Node.mutex guards it.
 type memberTable struct {
 	node    *Node
 	network base.Network
@@ -120,7 +120,11 @@ func (t *memberTable) maintainConnections() {
 		isConnected[conn.Peer()] = isConnected[conn.Peer()] || conn.IsOutbound()
 	}
 	t.saveOwnAddress()
-	for _, target := range slices.Concat(t.listTargets(), t.listUnlistedAddresses()) {
+	targets := slices.Concat(t.listTargets(), t.listUnlistedAddresses())
+	if n.getService().Instances == 0 {
+		targets = slices.DeleteFunc(targets, func(name string) bool { return !n.targets.neighbors[name] })
+	}
+	for _, target := range targets {
 		if next := t.nextDialTimes[target]; !isConnected[target] && next >= 0 && next <= now {
 			t.nextDialTimes[target] = -1
 			t.network.Dial(target, "")

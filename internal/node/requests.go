@@ -39,6 +39,8 @@ type requestTable struct {
 	pending map[uint64]*pendingRequest
 	served  map[servedKey]context.CancelFunc
 	lastID  uint64
+	// usedInstances holds the instances to which the node has sent requests, whose leaders it therefore follows.
+	usedInstances map[string]bool
 	// owners caches the instance of each epoch.
 	owners map[base.Epoch]string
 }
@@ -63,6 +65,7 @@ func newRequestTable(n *Node, network base.Network) requestTable {
 		noteSilence: func(string) {},
 		node:        n, network: network, conns: map[string]base.Conn{},
 		pending: map[uint64]*pendingRequest{}, served: map[servedKey]context.CancelFunc{}, owners: map[base.Epoch]string{},
+		usedInstances: map[string]bool{},
 	}
 }
 
@@ -73,6 +76,10 @@ func (n *Node) sendRequest(ctx context.Context, message request) (response, erro
 	for {
 		var target leader
 		if err := n.waitUntil(ctx, &n.routeWaiters, func() bool {
+			if !n.requests.usedInstances[message.instance] {
+				n.requests.usedInstances[message.instance] = true
+				n.targets.addNeighbors(message.instance)
+			}
 			target = (*n.leaders.Load())[message.instance]
 			return target.isReady
 		}); err != nil {

@@ -18,6 +18,8 @@ type targetCache struct {
 	spares     []string
 	// orders holds, for each instance, its placed nodes and then a few others.
 	orders map[string][]string
+	// neighbors holds the nodes in the orders that include this node, and in those of the instances that it has sent requests to.
+	neighbors map[string]bool
 }
 
 // isEvacuated reports whether the replicas of a node of service are moved when it shuts down. A node from DNS may be gone for
@@ -57,15 +59,26 @@ func (n *Node) listPlacementNodes(service directory.Service) (candidates []place
 
 // updatePlacements tells the replicas where they belong.
 func (n *Node) updatePlacements() {
+	if n.replicas == nil && (!n.isMobile() || n.options.IsObserver) {
+		return
+	}
 	service, snapshot, cache := n.getService(), n.options.GetDirectory(), &n.targets
 	// A node that has just started must not move replicas because it has yet to hear from the others.
-	if n.replicas == nil || service.DNS != "" && n.getTime()-n.startTime < settleTime && !n.hasHeardAllNodes() {
+	if service.DNS != "" && n.getTime()-n.startTime < settleTime && !n.hasHeardAllNodes() {
 		return
 	}
 	candidates, spares := n.listPlacementNodes(service)
 	if cache.snapshot != snapshot || !slices.Equal(cache.candidates, candidates) || !slices.Equal(cache.spares, spares) {
-		*cache = targetCache{snapshot: snapshot, candidates: candidates, spares: spares}
+		*cache = targetCache{snapshot: snapshot, candidates: candidates, spares: spares, neighbors: map[string]bool{}}
 		cache.computeOrders(service)
+		for name, order := range cache.orders {
+			if slices.Contains(order, n.options.Self.Name) || n.requests.usedInstances[name] {
+				cache.addNeighbors(name)
+			}
+		}
+	}
+	if n.replicas == nil {
+		return
 	}
 	var settled []string
 	for _, m := range n.members.listAvailable() {
@@ -86,6 +99,12 @@ func (c *targetCache) computeOrders(service directory.Service) {
 			order = order[:1] // The single copy of a listed instance belongs to its node.
 		}
 		c.orders[instance] = order[:min(len(order), service.Replicas+placement.SpareCount)]
+	}
+}
+
+func (c *targetCache) addNeighbors(instance string) {
+	for _, node := range c.orders[instance] {
+		c.neighbors[node] = true
 	}
 }
 
