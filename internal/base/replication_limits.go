@@ -29,7 +29,7 @@ type ReplicationLimits struct {
 
 func newDefaultReplicationLimits() ReplicationLimits {
 	return ReplicationLimits{
-		HeartbeatInterval:      200 * time.Millisecond,
+		HeartbeatInterval:      250 * time.Millisecond,
 		ElectionTimeout:        time.Second,
 		DemotionTimeout:        10 * time.Second,
 		BatchBytes:             256 << 10,

@@ -47,8 +47,9 @@ type follower struct {
 	// heldBytes is the size of their entries, and lastHeldBytes that in the last message.
 	heldBytes, lastHeldBytes int
 	// mayProbe lets an append without entries pass, with which Raft detects lost messages. It is set during the first
-	// response after each periodic heartbeat, until which awaitsProbe is.
+	// response after a periodic heartbeat, if matchIndex was still that of the previous one.
 	mayProbe, awaitsProbe bool
+	heartbeatMatchIndex   uint64
 }
 
 func (g *group) beginLeadership() {

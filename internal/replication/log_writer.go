@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// growthBytes is by how many zeros a file grows, so that most syncs need no update of its metadata.
+	// growthBytes is by how many zeros a file grows, so that most syncs of small batches need no update of its metadata.
 	growthBytes = 256 << 10
 	// maxReusedBufferBytes bounds the buffers that are kept for reuse.
 	maxReusedBufferBytes = 4 << 20
@@ -199,7 +199,7 @@ func (l *logWriter) writeBatch(batch *logBatch, rotationBytes int64) error {
 	if _, err := file.WriteAt(batch.data, file.offset); err != nil {
 		return err
 	}
-	if end > file.size {
+	if end > file.size && len(batch.data) < growthBytes/8 {
 		// On a disk that is almost full, the file grows with each batch instead.
 		count, _ := file.WriteAt(make([]byte, min(growthBytes, rotationBytes)), end)
 		file.size = end + int64(count)
@@ -207,7 +207,7 @@ func (l *logWriter) writeBatch(batch *logBatch, rotationBytes int64) error {
 	if err := file.Sync(); err != nil {
 		return err
 	}
-	file.offset, file.checksum = end, checksum
+	file.offset, file.size, file.checksum = end, max(file.size, end), checksum
 	return nil
 }
 

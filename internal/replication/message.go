@@ -57,7 +57,9 @@ type hello struct {
 // heartbeat extends Raft's heartbeat.
 type heartbeat struct {
 	// IsPeriodic asks for a report. The other heartbeats confirm leadership for a read.
-	IsPeriodic      bool
+	IsPeriodic bool
+	// CanDefer lets the response and the report wait for the next frame, at the latest that of the follower's tick.
+	CanDefer        bool
 	CanRun, HasData bool
 	// TrimIndex is the index up to which no member needs entries.
 	TrimIndex uint64
@@ -171,6 +173,7 @@ func codeRaftMessage(c *binenc.Coder, m *message) bool {
 		isValid = codeEntries(c, &entries) && isValid && (len(entries) == 0 || entries[0].GetIndex() == fields.index+1)
 	case raftpb.MsgHeartbeat:
 		c.Bool(&m.Heartbeat.IsPeriodic)
+		c.Bool(&m.Heartbeat.CanDefer)
 		c.Bool(&m.Heartbeat.CanRun)
 		c.Bool(&m.Heartbeat.HasData)
 		binenc.Uint(c, &m.Heartbeat.TrimIndex)

@@ -24,9 +24,11 @@ type Node struct {
 	random *rand.Rand
 	// clock advances by one heartbeat interval with each tick. It stands still while the process is paused or
 	// starved, which therefore does not blame its peers for their silence.
-	clock     time.Duration
-	tickAlarm base.Alarm
-	isClosed  bool
+	clock               time.Duration
+	tickAlarm           base.Alarm
+	isTicking, isClosed bool
+	// isDeferring is set while messages are produced that need no frame of their own.
+	isDeferring bool
 	// taskCount counts the tasks that use files, and tasksEnded tells Close that there is none.
 	taskCount  int
 	tasksEnded base.Signal
@@ -208,9 +210,11 @@ func (n *Node) tick() {
 	if n.log.err != nil {
 		n.log.signal.Notify()
 	}
+	n.isTicking = true
 	for _, g := range slices.Clone(n.groups) {
 		g.tick()
 	}
+	n.isTicking = false
 	n.limitRetainedEntries()
 	n.tickPeers()
 }

@@ -23,8 +23,9 @@ type peer struct {
 	outbound, inbound *link
 	// isDialing lasts until the outbound connection closes.
 	isDialing bool
-	// frame collects the messages of one step.
-	frame []byte
+	// frame collects messages. If isFrameDue, it is sent when the mutex is released, and otherwise with the next tick.
+	frame      []byte
+	isFrameDue bool
 
 	// The times are on Node.clock.
 	neededAt, heardAt, sentAt, dialAt time.Duration
@@ -79,8 +80,8 @@ func (n *Node) send(p *peer, m *message) {
 	if !p.isConnected() {
 		return
 	}
-	if len(p.frame) == 0 {
-		n.peersWithFrames = append(n.peersWithFrames, p)
+	if !n.isDeferring {
+		n.scheduleFrame(p)
 	}
 	n.encoder = binenc.NewEncoder(p.frame)
 	codeMessage(&n.encoder, m)
@@ -89,8 +90,15 @@ func (n *Node) send(p *peer, m *message) {
 	}
 }
 
+func (n *Node) scheduleFrame(p *peer) {
+	if !p.isFrameDue {
+		p.isFrameDue, n.peersWithFrames = true, append(n.peersWithFrames, p)
+	}
+}
+
 func (n *Node) sendFrames() {
 	for _, p := range n.peersWithFrames {
+		p.isFrameDue = false
 		n.sendFrame(p)
 	}
 	n.peersWithFrames = n.peersWithFrames[:0]
@@ -127,7 +135,9 @@ func (n *Node) tickPeers() {
 		}
 		isNeeded := n.clock-p.neededAt < n.limits.DemotionTimeout
 		switch {
-		case len(p.frame) > 0 || n.clock-p.sentAt <= n.limits.HeartbeatInterval && !p.owesPong && p.heardAt >= p.sentAt:
+		case len(p.frame) > 0:
+			n.scheduleFrame(p)
+		case n.clock-p.sentAt <= n.limits.HeartbeatInterval && !p.owesPong && p.heardAt >= p.sentAt:
 		case isNeeded:
 			n.send(p, &message{Kind: kindPing})
 		case p.owesPong:

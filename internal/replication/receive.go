@@ -109,6 +109,8 @@ func (g *group) handleLeaderMessage(p *peer, m *raftpb.Message, extension heartb
 		g.forgetGroup(p.name)
 		return
 	}
+	g.node.isDeferring = extension.CanDefer && m.GetTerm() == g.Term && len(m.GetContext()) == 0
+	defer func() { g.node.isDeferring = false }()
 	g.step(m)
 	g.setLeader(p)
 	if extension.CanRun && g.writer != nil {

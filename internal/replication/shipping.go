@@ -108,9 +108,11 @@ func (l *leadership) sendToFollower(m *raftpb.Message) {
 		l.sendHeldEntries(f)
 		l.sendRaftMessage(m)
 	case l.isPeriodic:
-		f.awaitsProbe = true
+		f.awaitsProbe, f.heartbeatMatchIndex = f.matchIndex == f.heartbeatMatchIndex, f.matchIndex
 		l.sendHeldEntries(f)
-		extension := heartbeat{IsPeriodic: true, CanRun: l.canRun(), HasData: l.HasData, TrimIndex: l.getTrimIndex()}
+		extension := heartbeat{
+			IsPeriodic: true, CanDefer: l.node.isTicking && l.isCurrent(f), CanRun: l.canRun(), HasData: l.HasData, TrimIndex: l.getTrimIndex(),
+		}
 		l.send(f.peer, &message{Kind: kindRaft, Raft: m, Heartbeat: extension})
 	case f.isEager || !l.isBatching:
 		l.sendRaftMessage(m)
