@@ -6,6 +6,8 @@ import (
 	"math"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/database"
 )
@@ -169,13 +171,8 @@ func (g *group) applyChanges() error {
 	// The database is ahead of writtenIndex if it was closed cleanly, or if a commit's outcome was unknown.
 	entries := g.log.copyEntries(min(max(g.writtenIndex, opened.GetPosition().Index), last), last, math.MaxInt)
 	if err := g.runUnlocked(func() error {
-		if changes := new(changeAssembler).addEntries(entries); len(changes) > 0 {
-			if err := opened.Apply(changes); err != nil {
-				return err
-			}
-		}
-		if !finishesRecovery {
-			return nil
+		if err := applyEntries(opened, entries); err != nil || !finishesRecovery {
+			return err
 		}
 		if index := opened.GetPosition().Index; index > last {
 			return base.Errorf(base.CodeCorrupt, "the database is at entry %d, but the latest committed change is entry %d", index, last)
@@ -190,6 +187,19 @@ func (g *group) applyChanges() error {
 		g.node.options.Notify()
 	}
 	return nil
+}
+
+var assemblerPool base.Pool[changeAssembler]
+
+func applyEntries(opened Database, entries []*raftpb.Entry) error {
+	assembler := assemblerPool.Get()
+	defer assemblerPool.Put(assembler)
+	assembler.start = len(assembler.buffer) // This discards the previous user's content.
+	changes, err := assembler.addEntries(entries)
+	if len(changes) == 0 {
+		return err
+	}
+	return opened.Apply(changes)
 }
 
 func (g *group) openDatabase() error {

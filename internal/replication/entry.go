@@ -5,8 +5,10 @@ import (
 	"math"
 	"slices"
 
+	"github.com/klauspost/compress/s2"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/binenc"
 )
 
@@ -37,23 +39,42 @@ func codePosition(c *binenc.Coder, value *position) {
 const (
 	isFirstPart = 1 << iota
 	isLastPart
+	isCompressed
+)
+
+const (
+	// minCompressedBytes excludes the parts whose cost is in their sync and their packet, not in their bytes.
+	minCompressedBytes = 4 << 10
+	// maxPartBytes is far above any Limits.ChunkBytes.
+	maxPartBytes = 1 << 20
 )
 
 // splitChange returns the entries of a change, whose data it appends to buffer.
 func splitChange(data []byte, chunkBytes int, buffer []byte) ([]*raftpb.Entry, []byte) {
 	var entries []*raftpb.Entry
-	buffer = slices.Grow(buffer, len(data)+len(data)/chunkBytes+1)
+	buffer = slices.Grow(buffer, s2.MaxEncodedLen(chunkBytes)+len(data)+len(data)/chunkBytes+1)
 	for flags := byte(isFirstPart); ; flags = 0 {
 		start, length := len(buffer), min(len(data), chunkBytes)
 		if length == len(data) {
 			flags |= isLastPart
 		}
-		buffer = append(append(buffer, flags), data[:length]...)
+		buffer = appendPart(buffer, flags, data[:length])
 		entries, data = append(entries, &raftpb.Entry{Data: buffer[start:]}), data[length:]
 		if flags&isLastPart != 0 {
 			return entries, buffer
 		}
 	}
+}
+
+// appendPart requires buffer to have the capacity for any compression of data.
+func appendPart(buffer []byte, flags byte, data []byte) []byte {
+	if len(data) >= minCompressedBytes {
+		buffer := append(buffer, flags|isCompressed)
+		if compressed := s2.Encode(buffer[len(buffer):], data); len(compressed) < len(data) {
+			return buffer[:len(buffer)+len(compressed)]
+		}
+	}
+	return append(append(buffer, flags), data...)
 }
 
 func isConfiguration(entry *raftpb.Entry) bool { return entry.GetType() != raftpb.EntryNormal }
@@ -67,28 +88,45 @@ func completesChange(entry *raftpb.Entry) bool {
 }
 
 // changeAssembler joins the parts of changes.
-type changeAssembler struct{ parts [][]byte }
+type changeAssembler struct {
+	// buffer holds the changes of the latest addEntries, and from start on the parts of an incomplete one.
+	buffer []byte
+	start  int
+}
 
-// addEntries returns the changes that entries complete.
-func (a *changeAssembler) addEntries(entries []*raftpb.Entry) (changes []Change) {
+// addEntries returns the changes that entries complete, which are valid until the next call.
+func (a *changeAssembler) addEntries(entries []*raftpb.Entry) (changes []Change, err error) {
+	if a.start > 0 {
+		a.buffer, a.start = append(a.buffer[:0], a.buffer[a.start:]...), 0
+	}
 	for _, entry := range entries {
 		if !isPart(entry) {
 			continue
 		}
-		flags, data := entry.GetData()[0], entry.GetData()[1:]
+		flags, part := entry.GetData()[0], entry.GetData()[1:]
 		if flags&isFirstPart != 0 {
-			a.parts = nil
+			a.buffer = a.buffer[:a.start]
 		}
-		if flags&isLastPart == 0 {
-			a.parts = append(a.parts, data)
-			continue
+		if flags&isCompressed == 0 {
+			a.buffer = append(a.buffer, part...)
+		} else if a.buffer, err = appendDecompressed(a.buffer, part); err != nil {
+			return nil, base.Errorf(base.CodeCorrupt, "entry %d: %w", entry.GetIndex(), err)
 		}
-		if len(a.parts) > 0 {
-			data, a.parts = slices.Concat(append(a.parts, data)...), nil
+		if flags&isLastPart != 0 {
+			changes, a.start = append(changes, Change{Index: entry.GetIndex(), Changes: slices.Clip(a.buffer[a.start:])}), len(a.buffer)
 		}
-		changes = append(changes, Change{Index: entry.GetIndex(), Changes: data})
 	}
-	return changes
+	return changes, nil
+}
+
+func appendDecompressed(buffer, part []byte) ([]byte, error) {
+	length, err := s2.DecodedLen(part)
+	if err != nil || length > maxPartBytes {
+		return buffer, s2.ErrCorrupt
+	}
+	buffer = slices.Grow(buffer, length)
+	_, err = s2.Decode(buffer[len(buffer):len(buffer)+length], part)
+	return buffer[:len(buffer)+length], err
 }
 
 // codeEntries codes consecutive entries. Their decoded data aliases the input.

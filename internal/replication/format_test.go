@@ -251,7 +251,8 @@ func TestChangesAreSplitAndJoined(t *testing.T) {
 	for _, data := range []string{"a", "four", "fives", "exactly twel"} {
 		entries, _ := splitChange([]byte(data), chunkBytes, nil)
 		assert.Len(t, entries, (len(data)+chunkBytes-1)/chunkBytes)
-		changes := assembler.addEntries(slices.Concat(abandoned[:2], []*raftpb.Entry{{}}, entries))
+		changes, err := assembler.addEntries(slices.Concat(abandoned[:2], []*raftpb.Entry{{}}, entries))
+		require.NoError(t, err)
 		require.Len(t, changes, 1)
 		assert.Equal(t, data, string(changes[0].Changes))
 	}

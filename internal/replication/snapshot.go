@@ -178,10 +178,12 @@ func (g *group) writeSnapshotPiece() error {
 }
 
 func (i *installation) writePiece(writer SnapshotWriter, piece *snapshotPiece) error {
-	if changes := i.assembler.addEntries(piece.Entries); len(changes) > 0 {
-		if err := writer.Apply(changes); err != nil {
-			return err
-		}
+	changes, err := i.assembler.addEntries(piece.Entries)
+	if len(changes) > 0 {
+		err = writer.Apply(changes)
+	}
+	if err != nil {
+		return err
 	}
 	if _, err := writer.Write(piece.Pages); err != nil {
 		return err
