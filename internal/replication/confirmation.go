@@ -128,7 +128,7 @@ func (g *group) sendReply(p *peer, queryID uint64) {
 		Last: pickLatest(g.log.getLast(), g.Floor), Configuration: g.Configuration, Starts: g.Starts,
 	}
 	if !g.Configuration.isKnown() {
-		state.KnownMembers = g.node.listMembers()
+		state.KnownMembers, state.RestartedMembers = g.node.listMembers()
 	}
 	g.node.runAfterSync(func() { g.send(p, &message{Kind: kindReply, Reply: state}) })
 }

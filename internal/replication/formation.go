@@ -42,39 +42,64 @@ func (n *Node) CreateGroup(instance string, creation Creation) {
 }
 
 func (g *group) canFormGroup() bool {
-	c, placement := g.confirmation, g.settings.placement
-	if g.creation == 0 || c == nil {
+	c := g.confirmation
+	if g.creation == 0 || c == nil || !g.permitsFormation(&c.configuration) {
 		return false
 	}
-	answeredCount, started := 1, g.node.listMembers()
-	var silent []string
 	for _, name := range g.listKnownNodes(&c.configuration) {
-		switch received := g.getReply(name); {
-		case received != nil && !g.permitsFormation(&received.Configuration):
+		if received := g.getReply(name); received != nil && !g.permitsFormation(&received.Configuration) {
 			return false
-		case !slices.Contains(placement.Nodes, name):
+		}
+	}
+	return g.hasAskedReachableNodes() && (g.creation == AdoptDatabase || g.hasEnoughAnswers())
+}
+
+// hasEnoughAnswers reports whether the candidates that have denied the group rule it out.
+//
+// An existing group has two replicas beside this node's, so one of its preferred nodes answers unless it has also lost
+// its majority. Silence is therefore tolerated while nothing hints at that: either the only silent candidate is unknown
+// to every group, or no group knows an earlier process of a node that has answered.
+func (g *group) hasEnoughAnswers() bool {
+	n, placement := g.node, g.settings.placement
+	known, restarted := n.listMembers()
+	answered, silent, preferredSilentCount := []string{n.options.Name}, []string(nil), 0
+	for index, name := range placement.Nodes {
+		switch received := g.getReply(name); {
+		case name == n.options.Name:
 		case received != nil:
-			answeredCount, started = answeredCount+1, append(started, received.KnownMembers...)
+			answered, known, restarted = append(answered, name), append(known, received.KnownMembers...), append(restarted, received.RestartedMembers...)
+		case index < placement.ReplicaCount:
+			preferredSilentCount++
+			fallthrough
 		default:
 			silent = append(silent, name)
 		}
 	}
-	// An existing group has two replicas beside this node's, so it would have answered unless it has lost its majority.
-	// One candidate may therefore be silent, if nothing shows that it has ever been started.
-	hasEnoughAnswers := answeredCount >= placement.ReplicaCount && (len(silent) == 0 ||
-		len(silent) == 1 && !slices.Contains(started, silent[0]) && g.node.clock-c.startedAt > 2*g.node.limits.ElectionTimeout)
-	return g.permitsFormation(&c.configuration) && g.hasAskedReachableNodes() && (g.creation == AdoptDatabase || hasEnoughAnswers)
+	switch {
+	case len(answered) < placement.ReplicaCount:
+		return false
+	case len(silent) == 0:
+		return true
+	case n.clock-g.confirmation.startedAt <= 2*n.limits.ElectionTimeout:
+		return false
+	}
+	return len(silent) == 1 && !slices.Contains(known, silent[0]) ||
+		preferredSilentCount <= 1 && !slices.ContainsFunc(answered, func(name string) bool { return slices.Contains(restarted, name) })
 }
 
-// listMembers returns the nodes that are members of any of this node's groups.
-func (n *Node) listMembers() (names []string) {
+// listMembers returns the members of all this node's groups, and those of them that may have had an earlier process.
+func (n *Node) listMembers() (known, restarted []string) {
 	for _, g := range n.groups {
 		for _, m := range g.Configuration.Members {
-			names = append(names, m.Node)
+			known = append(known, m.Node)
 		}
 	}
-	slices.Sort(names)
-	return slices.Compact(names)
+	slices.Sort(known)
+	known = slices.Compact(known)
+	return known, slices.DeleteFunc(slices.Clone(known), func(name string) bool {
+		p := n.peersByID[getRaftID(name)]
+		return !n.hasRestarted && (p == nil || !p.hasRestarted)
+	})
 }
 
 // permitsFormation reports whether no commit is lost if a new group replaces the one with configuration c.

@@ -85,8 +85,9 @@ type reply struct {
 	Last                              position
 	Configuration                     configuration
 	Starts                            startTable
-	// KnownMembers lists the members of all groups of the sender, if it does not know this one.
-	KnownMembers []string
+	// KnownMembers lists the members of all groups of the sender, if it does not know this one. RestartedMembers are
+	// those that may have had an earlier process.
+	KnownMembers, RestartedMembers []string
 }
 
 // snapshotPiece is a part of a snapshot. Its receiver replays Entries, and then appends Pages.
@@ -223,6 +224,7 @@ func codeReply(c *binenc.Coder, value *reply) {
 	codeConfiguration(c, &value.Configuration)
 	codeStartTable(c, &value.Starts)
 	binenc.Slice(c, &value.KnownMembers, binenc.String[string])
+	binenc.Slice(c, &value.RestartedMembers, binenc.String[string])
 }
 
 func codeSnapshotPiece(c *binenc.Coder, piece *snapshotPiece) (isValid bool) {

@@ -19,6 +19,8 @@ type Node struct {
 	limits    base.ReplicationLimits
 	scheduler base.Scheduler
 	processID uint64
+	// hasRestarted says that the log had groups at Open.
+	hasRestarted bool
 
 	mutex  sync.Mutex
 	random *rand.Rand
@@ -75,6 +77,7 @@ func Open(options Options) (*Node, error) {
 	if err := n.loadLog(); err != nil {
 		return nil, errors.Join(classifyFileError(err), options.Network.Close(), n.log.closeFiles())
 	}
+	n.hasRestarted = len(n.groups) > 0
 	for _, g := range n.groups {
 		g.startConfirmation()
 	}

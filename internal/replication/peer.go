@@ -21,6 +21,9 @@ type peer struct {
 	name string
 	// outbound and inbound are nil until their hello has arrived.
 	outbound, inbound *link
+	// lastProcessID is that of the latest hello, and hasRestarted says that an earlier one had another.
+	lastProcessID uint64
+	hasRestarted  bool
 	// isDialing lasts until the outbound connection closes.
 	isDialing bool
 	// frame collects messages. If isFrameDue, it is sent when the mutex is released, and otherwise with the next tick.
@@ -190,6 +193,7 @@ func (n *Node) handleHello(l *link, received hello) error {
 		n.closeLink(p.inbound)
 	}
 	wasConnected := p.isConnected()
+	p.hasRestarted, p.lastProcessID = p.hasRestarted || p.lastProcessID != 0 && p.lastProcessID != received.ProcessID, received.ProcessID
 	l.processID, p.heardAt = received.ProcessID, n.clock
 	if l.conn.IsOutbound() {
 		p.outbound = l

@@ -9,7 +9,9 @@ func (n *Node) handleGroupMessage(p *peer, m *message) {
 	if g == nil {
 		if !m.isInvitation() {
 			if m.Kind == kindQuery {
-				n.send(p, &message{Kind: kindReply, Instance: m.Instance, Reply: &reply{QueryID: m.Start.Nonce, KnownMembers: n.listMembers()}})
+				state := &reply{QueryID: m.Start.Nonce}
+				state.KnownMembers, state.RestartedMembers = n.listMembers()
+				n.send(p, &message{Kind: kindReply, Instance: m.Instance, Reply: state})
 			}
 			return
 		}

@@ -224,6 +224,15 @@ func TestFirstStartUsesSpareForNodeThatNeverStarted(t *testing.T) {
 	})
 }
 
+func TestFirstStartPassesOverBrokenLinks(t *testing.T) {
+	runScript(t, 6, func(s *script) {
+		s.addInstance(3, 3).placement.Nodes = []string{"d", "b", "f", "a", "c", "e"}
+		s.blockLinks([2]string{"a", "b"}, [2]string{"f", "a"})
+		s.start(s.hosts...)
+		assert.Less(t, s.timeNextCommit(), 4*time.Second)
+	})
+}
+
 func TestEmptyMajorityDoesNotFormSecondGroup(t *testing.T) {
 	runScript(t, 4, func(s *script) {
 		other := s.addInstance(3, 3)

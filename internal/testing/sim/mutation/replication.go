@@ -24,7 +24,7 @@ var groupMutations = []mutation{
 	{"lost_majority_is_trusted", "replication", "hasTrustworthyReplies",
 		`len(g.listVotersWithoutHistory()) == 0`, `len(g.listVotersWithoutHistory()) >= 0`},
 	{"second_bootstrap", "replication", "canFormGroup",
-		`g.creation == AdoptDatabase || hasEnoughAnswers`, `true || hasEnoughAnswers`},
+		`g.hasEnoughAnswers()`, `true`},
 
 	// Files.
 	{"snapshot_ignores_later_changes", "replication", "writePiece",
