@@ -24,10 +24,13 @@ func Unmarshal(data []byte, target any) error {
 	if p.traits&hasFormerNames != 0 {
 		document = replaceFormerNames(document, p)
 	}
+	if p.traits&(canLoseOnDecode|canIgnoreMembers) == canIgnoreMembers && decodeStrictly(document, target) {
+		return nil
+	}
 	if err := json.Unmarshal(document, target); err != nil {
 		return describeDecodeError(document, p, err)
 	}
-	if p.traits&canLoseOnDecode == 0 {
+	if p.traits&(canLoseOnDecode|canIgnoreMembers) == 0 {
 		return nil
 	}
 	recorder := reencodingRecorder{document: document}

@@ -75,7 +75,7 @@ func (b planBuilder) resolveFields(p *plan) {
 			p.fields = append(p.fields, candidate)
 		}
 	}
-	p.traits |= canLoseOnDecode
+	p.traits |= canIgnoreMembers
 	if p.isOpaque || p.dropped != nil || p.embeddedMarshaler != nil || slices.ContainsFunc(p.fields, func(f field) bool { return f.isOptional }) {
 		p.traits |= canLoseOnEncode
 	}

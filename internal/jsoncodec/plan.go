@@ -17,6 +17,8 @@ const (
 	canLoseOnEncode traits = 1 << iota
 	// canLoseOnDecode marks a type whose documents Unmarshal must compare.
 	canLoseOnDecode
+	// canIgnoreMembers marks a type whose documents need that only if they have an unknown member.
+	canIgnoreMembers
 	hasFormerNames
 )
 
@@ -89,7 +91,9 @@ func (b planBuilder) buildPlan(goType reflect.Type) *plan {
 		b.resolveFields(p)
 	default: // Other scalars decode exactly or fail.
 	}
-	if p.hasUnmarshaler {
+	if isString := goType == timeType || !pointerType.Implements(reflect.TypeFor[json.Unmarshaler]()); p.hasUnmarshaler && isString {
+		p.traits &^= canLoseOnDecode // It accepts only a JSON string, in which the comparison finds nothing.
+	} else if p.hasUnmarshaler {
 		p.traits |= canLoseOnDecode
 	}
 	if goType == timeType || p.hasPointerMarshaler || p.hasMarshaler && !p.hasUnmarshaler {
