@@ -1,6 +1,7 @@
 package database
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -93,7 +94,8 @@ func (g *simulatedGroup) runHook(changes []byte) (uint64, error) {
 	}
 	// After an error without a promise, the entry may be committed anyway.
 	if g.hookErr == nil || errors.Is(g.hookErr, errInjected) && g.random.IntN(2) == 0 {
-		g.log, g.digests = append(g.log, Entry{Index: uint64(len(g.log) + 1), Changes: changes}), append(g.digests, g.pendingDigest)
+		g.log = append(g.log, Entry{Index: uint64(len(g.log) + 1), Changes: bytes.Clone(changes)})
+		g.digests = append(g.digests, g.pendingDigest)
 	}
 	return uint64(len(g.log)), g.hookErr
 }

@@ -1,6 +1,7 @@
 package database
 
 import (
+	"bytes"
 	"errors"
 	"os"
 	"strings"
@@ -43,7 +44,7 @@ func (l *testLeader) open(tb testing.TB) *testLeader {
 		if l.beforeAccept != nil {
 			l.beforeAccept()
 		}
-		l.log = append(l.log, Entry{Index: uint64(len(l.log) + 1), Changes: changes})
+		l.log = append(l.log, Entry{Index: uint64(len(l.log) + 1), Changes: bytes.Clone(changes)})
 		return uint64(len(l.log)), nil
 	}})
 	return l

@@ -72,7 +72,10 @@ func (f *ReplicaFile) applyUpTo(batch *Batch, lastNumber uint32, invalid Invalid
 	edits := slices.DeleteFunc(batch.edits, func(edit pageEdit) bool { return edit.number > lastNumber })
 	slices.SortStableFunc(edits, func(a, b pageEdit) int { return cmp.Compare(a.number, b.number) })
 	batch.edits = edits
-	buffer := make([]byte, min(chunkBytes, len(edits)*f.pageBytes))
+	if length := min(chunkBytes, len(edits)*f.pageBytes); length > len(f.applyBuffer) {
+		f.applyBuffer = make([]byte, length)
+	}
+	buffer := f.applyBuffer
 	for len(edits) > 0 {
 		// A run covers consecutive pages that fit the buffer.
 		runLength := 1
@@ -91,7 +94,14 @@ func (f *ReplicaFile) applyUpTo(batch *Batch, lastNumber uint32, invalid Invalid
 func (f *ReplicaFile) applyRun(edits []pageEdit, buffer []byte, invalid InvalidPages) error {
 	first := edits[0].number
 	pages, offset := buffer[:int(edits[len(edits)-1].number-first+1)*f.pageBytes], getPageOffset(first, f.pageBytes)
-	if err := readWithZeroFill(f, pages, offset); err != nil {
+	// New pages follow the others, and need no read.
+	storedBytes := 0
+	for index, edit := range edits {
+		if isFirst := index == 0 || edits[index-1].number != edit.number; isFirst && (!edit.startsAsZeros || edit.number == 1) {
+			storedBytes = int(edit.number-first+1) * f.pageBytes
+		}
+	}
+	if err := readWithZeroFill(f, pages[:storedBytes], offset); err != nil {
 		return err
 	}
 	for index := range edits {

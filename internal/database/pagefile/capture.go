@@ -9,7 +9,7 @@ import (
 // cachedPageCount is the number of committed pages that a Capture can keep, which saves reading them again.
 const cachedPageCount = 256
 
-// CommitHook receives the changes of a commit, which it may keep. It returns the commit's index once the commit is
+// CommitHook receives the changes of a commit, which are valid until it returns. It returns the commit's index once the commit is
 // durable elsewhere. An error leaves the transaction uncommitted.
 type CommitHook func(changes []byte) (index uint64, err error)
 

@@ -27,6 +27,8 @@ const (
 	changesHeaderBytes = 22
 	afterOffset        = 10
 	wordBytes          = 8
+	// maxRetainedChangesBytes bounds the buffer that an encoder keeps for the next commit.
+	maxRetainedChangesBytes = 2 << 20
 	// skipBytes is the size of the blocks that appendPage compares at once.
 	skipBytes = 128
 )
@@ -93,17 +95,15 @@ func findDifference(a, b []byte, offset int) int {
 	return offset
 }
 
-// finish returns changes that do not share the encoder's memory.
+// finish returns changes that are valid until the next begin.
 func (e *changesEncoder) finish(after uint64) []byte {
 	binary.LittleEndian.PutUint64(e.data[afterOffset:], after)
 	e.data = binary.LittleEndian.AppendUint32(e.data, crc32.Checksum(e.data, castagnoliTable))
 	changes := e.data
-	if cap(changes) > maxBufferedBytes {
-		if e.data = nil; len(changes) > cap(changes)/2 {
-			return changes
-		}
+	if cap(changes) > maxRetainedChangesBytes {
+		e.data = nil
 	}
-	return bytes.Clone(changes)
+	return changes
 }
 
 // Changes is the parsed form of a commit's changes.

@@ -7,12 +7,15 @@ import (
 )
 
 // ReplicaFile is the database file of a replica. Every write passes through it, from a leader's checkpoint or from
-// a follower's Apply, so it can verify the file in small steps while that changes. It is safe for concurrent use.
+// a follower's Apply, so it can verify the file in small steps while that changes. Apart from Apply, it is safe for
+// concurrent use.
 //
 // Invariant: verifiedChecksum is the XOR of the stored checksums of the first verifiedCount pages.
 type ReplicaFile struct {
 	base.File
 	pageBytes int
+	// applyBuffer belongs to the one task that applies batches.
+	applyBuffer []byte
 
 	// mutex is held during reads and writes of the file, but not during a sync.
 	mutex sync.Mutex
