@@ -105,6 +105,40 @@ func TestOldOwnerKeepsShardUntilItsRunHasFinished(t *testing.T) {
 	requireDone(t, move.newCaller, charge, id, 2)
 }
 
+// Each run waits, through the booking service, for a call whose key is in a shard that an open run keeps from its new owner.
+func TestRunsThatWaitForKeysOfMovingShardsFinishOnOldOwners(t *testing.T) {
+	t.Parallel()
+	low, high := findRoutingKey(5), findRoutingKey(1000)
+	for name, innerKeys := range map[string][2]callkernel.CallOption{"own shard": {low, high}, "each other's shard": {high, low}} {
+		t.Run(name, func(t *testing.T) {
+			_, nodes := newCluster(t, "booking-1", "payments-1", "payments-2")
+			booking, blocker := nodes[0], newLatch()
+			startNode(booking, handleLong(book, func(ctx context.Context, run *callkernel.Run, request int) error {
+				_, err := refund.RunChild(ctx, run, "child", request, innerKeys[request])
+				return err
+			}))
+			startNode(nodes[1], handleRefund, handleWithChild(charge, book, blocker))
+			startNode(nodes[2], handleRefund, handleWithChild(charge, book, blocker))
+			first, second := kerneltest.Call(booking, charge, 0, low), kerneltest.Call(booking, charge, 1, high)
+			receiveValue(t, blocker.arrivals)
+			receiveValue(t, blocker.arrivals)
+
+			entries := booking.Cluster.Directory.ListInstances()
+			entries[1].Shards, entries[2].Shards = entries[2].Shards, entries[1].Shards
+			require.NoError(t, booking.Cluster.Directory.Replace(entries...))
+			waitForProblem(t, nodes[2], "shards 5 wait")
+			waitForProblem(t, nodes[1], "shards 1000 wait")
+			unrelated := kerneltest.Call(booking, refund, 2, low)
+			require.ErrorIs(t, booking.WaitForStatus(unrelated, hasError).Err, callkernel.ErrWrongShard)
+			blocker.release()
+			requireDone(t, booking, charge, first, 0)
+			requireDone(t, booking, charge, second, 1)
+			requireDone(t, booking, refund, unrelated, 2)
+			require.Contains(t, listEffects(t, nodes[2], "refund"), 2)
+		})
+	}
+}
+
 func TestNewOwnerWaitsForStoppedOrUnlistedOwnerUntilItIsRetired(t *testing.T) {
 	t.Parallel()
 	for _, isListed := range []bool{true, false} {

@@ -24,8 +24,22 @@ an old owner that it cannot reach, and no reachable peer that has met that owner
 A drained instance must not block its successor after it has stopped. It releases its shards before its last `Drain`, and peers store that.
 
 A release waits for the shard's open runs, since their effects would otherwise commit beside the new owner's. That needed the shard in the
-run's record, and an index, because sleeping runs are not in memory. A run whose child has the same key then waits for itself. The child fails
-with `wrong_shard` after `RejectionTimeout`, which ends that.
+run's record, and an index, because sleeping runs are not in memory.
+
+## Runs that wait for a moving shard
+
+A run whose descendant has a key in the same shard then waited for itself. This was first accepted, since the descendant fails after
+`RejectionTimeout`. The audit's first run showed the cost: one such run blocked every call for its shard, and 169 calls were still open
+two minutes after the load had ended. They would all have failed after 15 minutes.
+
+| Option | Outcome, by analysis |
+|---|---|
+| Fail the descendant with `deadlock` | A program that worked in 79e4adc loses a call in each move |
+| The old owner accepts every child | Under steady load the release starves |
+| The trace names the releasing instance, and rejected calls go there | It misses two owners whose runs wait for each other's shards, as transfers in both directions do |
+| The rejection names the holder, and a drain's anonymous trace sends the call there | Chosen. It stores nothing, and a wrong hint costs one more rejection |
+
+A holder that the caller's directory no longer lists cannot be reached, so that case still ends by `RejectionTimeout`.
 
 ## What went wrong
 

@@ -90,6 +90,9 @@ func (m *Machine) receiveCall(s *session, message *wire.Call) {
 			m.sendAfterCommit(s, &wire.Drain{})
 			s.hasSentDrain = true
 		}
+		if base.GetCode(refusal) == base.CodeWrongShard {
+			r.Progress = m.findShardHolder(int(message.Shard))
+		}
 		r.Rejected = mayRebind
 		m.finishRun(r, base.StateFailed, nil, convertError(refusal))
 		return
@@ -111,7 +114,7 @@ func (m *Machine) checkCall(s *session, target *method, message *wire.Call) (may
 		return true, m.newMissingFunctionError(target, "handler")
 	}
 	if message.Shard != wire.NoShard {
-		if err := m.checkShard(int(message.Shard)); err != nil {
+		if err := m.checkShard(int(message.Shard), message.Terms != nil && message.Terms.IsAwaited); err != nil {
 			return true, err
 		}
 	}

@@ -31,6 +31,8 @@ type call struct {
 	// deadlineTimer serves a bound call. An unbound one has an entry in TimerIndex instead.
 	deadlineTimer timer
 	evictionTimer timer
+	// awaitedSequence is the binding that bindToShardHolder has made, or 0.
+	awaitedSequence wire.Sequence
 }
 
 func (m *Machine) addCall(record *record.CallRecord) *call {

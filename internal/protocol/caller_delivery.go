@@ -240,6 +240,7 @@ func (m *Machine) applyStatus(s *session, c *call, status *wire.Status) {
 	}
 	if status.Rejected && status.Error != nil {
 		m.noteRejection(s, c.task.method, status.Error.Code)
+		m.noteShardHolder(c, status)
 		m.unbindCall(c, status.Error)
 		return
 	}

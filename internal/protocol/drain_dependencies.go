@@ -136,15 +136,19 @@ func (m *Machine) traceEntriesForDrain(index record.Index, first record.Entry, l
 func (m *Machine) traceCallForDrain(c *call) {
 	if c.Phase != record.PhaseBacklog {
 		m.sendDependency(c, wire.Trace{})
+		m.bindToShardHolder(c)
 		return
 	}
-	w := m.findDrainingWindow(m.getRoute(c))
-	// An empty window takes a request of any size, since a draining peer is asked for no turn.
-	if w != nil && !m.isPastDeadline(c) && (w.GetUsed(wire.LaneFresh).Calls == 0 || m.hasCredit(w, wire.LaneFresh, c)) {
+	if w := m.findDrainingWindow(m.getRoute(c)); m.canBindDependency(c, w) {
 		m.events[eventDrainDependencyBound]++
 		m.bindCall(c, w, wire.LaneFresh)
 		m.removeFromBacklog(c)
 	}
+}
+
+// canBindDependency lets an empty window take a request of any size, since no turn is requested for a dependency. w may be nil.
+func (m *Machine) canBindDependency(c *call, w *window) bool {
+	return w != nil && !m.isPastDeadline(c) && (w.GetUsed(wire.LaneFresh).Calls == 0 || m.hasCredit(w, wire.LaneFresh, c))
 }
 
 // findDrainingWindow returns the window of an instance on r that is in the first phase of its drain.

@@ -41,6 +41,7 @@ const (
 	eventTickOverlapped
 	eventOrderingCycleBroken
 	eventDrainDependencyBound
+	eventShardDependencyBound
 	eventHandlerRetried
 	eventHookFailed
 	eventAbortHookStarted
@@ -100,6 +101,7 @@ var eventNames = [eventCount]string{
 	eventTickOverlapped:       "tick_overlapped",
 	eventOrderingCycleBroken:  "ordering_cycle_broken",
 	eventDrainDependencyBound: "drain_dependency_bound",
+	eventShardDependencyBound: "shard_dependency_bound",
 	eventHandlerRetried:       "handler_retried",
 	eventHookFailed:           "hook_failed",
 	eventAbortHookStarted:     "abort_hook_started",

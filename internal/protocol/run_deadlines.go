@@ -16,11 +16,11 @@ var errRunExpired = base.Errorf(base.CodeDeadlineExceeded, "the deadline of the 
 
 // buildCallTerms returns wire.Call.Terms for sending c on s.
 func (m *Machine) buildCallTerms(c *call, s *session) *wire.CallTerms {
-	options := c.GetOptions()
-	if options.Deadline == 0 && !options.IsCompensation || s.hello.MaxVersion < wire.CallTermsVersion {
+	options, isAwaited := c.GetOptions(), c.awaitedSequence == c.Sequence
+	if options.Deadline == 0 && !options.IsCompensation && !isAwaited || s.hello.MaxVersion < wire.CallTermsVersion {
 		return nil
 	}
-	terms := &wire.CallTerms{IsCompensation: options.IsCompensation}
+	terms := &wire.CallTerms{IsCompensation: options.IsCompensation, IsAwaited: isAwaited}
 	if options.Deadline != 0 {
 		terms.Timeout = max(m.getDelayUntil(options.Deadline), time.Nanosecond)
 	}

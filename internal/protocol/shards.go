@@ -27,6 +27,7 @@ type shardHandoff struct {
 	// hasNews makes the next step advance the tracker before timer has fired.
 	hasNews bool
 	timer   timer
+	releaseTraces
 }
 
 func (s *session) supportsHandoff() bool { return s.hello.MaxVersion >= wire.HandoffVersion }
@@ -95,6 +96,7 @@ func (m *Machine) advanceHandoff() {
 			m.sendAfterCommit(s, &step.Query)
 		}
 	}
+	m.traceReleasedShards(step.State.Owned.Subtract(m.getAssignedShards()))
 	m.armTimer(&h.timer, step.Delay, timerFunc(func(*Machine) {}))
 }
 
@@ -107,8 +109,11 @@ func (m *Machine) describeHandoff() string {
 }
 
 // checkShard returns why a call with a routing key in shard must not run here.
-func (m *Machine) checkShard(shard int) error {
+func (m *Machine) checkShard(shard int, isAwaited bool) error {
 	h := &m.handoff
+	if isAwaited && m.meta.Shards.Owned.Contains(shard) {
+		return nil
+	}
 	if !h.listed.Contains(shard) {
 		return base.Errorf(base.CodeWrongShard, "instance %s does not own shard %d", m.self.Name, shard)
 	}

@@ -19,6 +19,8 @@ type CallTerms struct {
 	Timeout time.Duration
 	// IsCompensation lifts the handler's retry limit.
 	IsCompensation bool
+	// IsAwaited says that the release of a shard waits for the call, so an instance that is releasing its shard accepts it.
+	IsAwaited bool
 }
 
 func (m *Call) getKind() messageKind {
@@ -32,6 +34,7 @@ func (t *CallTerms) codeFields(c *binenc.Coder) {
 	if t != nil {
 		binenc.Int(c, &t.Timeout)
 		c.Bool(&t.IsCompensation)
+		c.Bool(&t.IsAwaited)
 	}
 }
 

@@ -149,7 +149,8 @@ type Status struct {
 	// Rejected says that the call never started here and may be bound again.
 	Rejected bool
 	// AckNow asks for an Ack without the usual delay.
-	AckNow   bool
+	AckNow bool
+	// Progress is the handler's text. In a rejection with CodeWrongShard, it is the instance that has yet to release the shard, if known.
 	Progress string
 	Error    *base.Error
 	Response []byte

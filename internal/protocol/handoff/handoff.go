@@ -210,6 +210,16 @@ func (t *Tracker) NoteConnectionFailure(name string) {
 	}
 }
 
+// FindHolder returns an instance that has answered the current claim with shard, or "".
+func (t *Tracker) FindHolder(shard int) string {
+	for _, name := range slices.Sorted(maps.Keys(t.claim.reports)) {
+		if held := t.claim.reports[name]; held.Contains(shard) {
+			return name
+		}
+	}
+	return ""
+}
+
 // GetObstacle says what the latest Advance had to wait for, or returns "".
 func (t *Tracker) GetObstacle() string { return t.obstacle }
 

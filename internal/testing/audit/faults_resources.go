@@ -44,7 +44,8 @@ func (c *cluster) fillDisk(ctx context.Context, n *node, duration time.Duration)
 	for end := time.Now().Add(fullDiskDuration + duration); ctx.Err() == nil && time.Now().Before(end); sleep(ctx, 50*time.Millisecond) {
 		fileBytes = fillFileSystem(file, fileBytes)
 	}
-	return errors.Join(err, file.Close(), os.Remove(file.Name()))
+	// Without the sync, a power loss would fill the disk again.
+	return errors.Join(err, file.Truncate(0), file.Sync(), file.Close(), os.Remove(file.Name()))
 }
 
 // overloadProcess makes n submit a burst of calls while it gets a fifth of the CPU time.
