@@ -129,11 +129,12 @@ func (a *application) submitAtNode(ctx context.Context, opened *callkernel.Node,
 	submit := func() (callkernel.CallID, bool) {
 		for {
 			id, err := methods[p.Kind].Submit(ctx, opened, p.Token, p.buildRequest(), p.buildOptions()...)
-			if err == nil {
+			switch {
+			case err == nil:
 				a.record(event{Kind: callCommitted, Token: p.Token, CallID: id})
-			} else if !isCommitFailure(err) {
+			case !isCommitFailure(err):
 				a.recordLookupError(p.Token, err)
-			} else if opened.Err() == nil {
+			case opened.Err() == nil:
 				time.Sleep(submissionInterval)
 				continue
 			}
