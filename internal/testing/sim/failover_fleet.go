@@ -32,6 +32,8 @@ type fleet struct {
 	// messageFaults applies to the connections of each kernel that starts.
 	messageFaults netfault.Faults
 	submissions   submissionLog
+	// hasOverlappingFaults says that an instance may be unavailable for longer than one takeover.
+	hasOverlappingFaults bool
 	// crashedNodes holds the nodes that a handler has killed.
 	crashedNodes map[string]bool
 }

@@ -10,11 +10,15 @@ import (
 	"time"
 
 	"github.com/gulmarfreight/callkernel"
+	"github.com/gulmarfreight/callkernel/internal/testing/sim/cluster"
 	"github.com/gulmarfreight/callkernel/internal/testing/sim/world"
 )
 
 // bookTruck stores its request, which is also its idempotency key, without a unique constraint.
 var bookTruck = callkernel.NewMethod[int, int]("trucks", "book")
+
+// countBookings returns how often the instance has stored its request.
+var countBookings = callkernel.NewQuery[int, int]("trucks", "count")
 
 // submissionLog holds what clients behind a load balancer have been told.
 type submissionLog struct {
@@ -30,6 +34,9 @@ func setUpSubmissions(ctx context.Context, kernel *callkernel.Kernel) error {
 			info, _ := callkernel.GetCallInfo(ctx)
 			_, err := tx.ExecContext(ctx, `INSERT INTO bookings VALUES (?, ?)`, key, info.CallID)
 			return key, err
+		})
+		countBookings.Handle(kernel, func(ctx context.Context, tx *callkernel.Tx, key int) (count int, err error) {
+			return count, tx.QueryRowContext(ctx, `SELECT count(*) FROM bookings WHERE key = ?`, key).Scan(&count)
 		})
 	}
 	return kernel.Update(ctx, func(ctx context.Context, tx *callkernel.Tx) error {
@@ -78,7 +85,11 @@ func (f *fleet) scheduleSubmissions(keyCount int, duration time.Duration) {
 
 func (f *fleet) submitBooking(ctx context.Context, node *callkernel.Node, key int) error {
 	log := &f.submissions
-	id, err := bookTruck.Submit(ctx, node, strconv.Itoa(key), key)
+	var routing callkernel.CallOption
+	if f.services[0].Keyed {
+		routing = callkernel.WithRoutingKey(strconv.Itoa(key))
+	}
+	id, err := bookTruck.Submit(ctx, node, strconv.Itoa(key), key, routing)
 	if err != nil {
 		return ignoreRefusal(fmt.Errorf("submit %d: %w", key, err))
 	}
@@ -104,6 +115,28 @@ func (f *fleet) submitBooking(ctx context.Context, node *callkernel.Node, key in
 	} else if response != key {
 		return fmt.Errorf("call %s for key %d returned %d", id, key, response)
 	}
+	if process := f.caller.Process; f.services[0].Keyed && process != nil && process.Node != nil {
+		process.Go(func() {
+			if err := f.queryBooking(process, key); process.IsAlive() && process.Node.Err() == nil {
+				f.Fail(err)
+			}
+		})
+	}
+	return nil
+}
+
+// queryBooking requires that another service sees a booking whose call is done, or gets no answer by its timeout.
+func (f *fleet) queryBooking(process *cluster.Process, key int) error {
+	count, err := countBookings.RunAt(process.Context(), process.Node, strconv.Itoa(key), key)
+	switch {
+	case errors.Is(err, context.DeadlineExceeded) && f.hasOverlappingFaults:
+		return nil
+	case err != nil:
+		return ignoreRefusal(fmt.Errorf("query %d: %w", key, err))
+	case count != 1:
+		return fmt.Errorf("a query found %d bookings of key %d, whose call is done", count, key)
+	}
+	f.Counters["query_answered"]++
 	return nil
 }
 

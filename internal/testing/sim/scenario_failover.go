@@ -32,7 +32,7 @@ var failoverScenario = Scenario{
 		"fault_kill", "fault_power_loss", "fault_pause", "fault_partition", "fault_full_disk", "fault_failed_sync", "fault_stale_dns",
 		"takeover_kill", "takeover_destroy", "takeover_shutdown", "takeover_pause", "takeover_partition", "takeover_callers_cut_off",
 		"takeover_stalled_disk", "takeover_full_disk", "operation_scale_out", "operation_scale_in", "operation_deploy",
-		"deposed_kernel_read", "resubmitted_at_node", "crash_loop_ended",
+		"deposed_kernel_read", "resubmitted_at_node", "query_answered", "crash_loop_ended",
 	},
 }
 
@@ -115,7 +115,7 @@ func (f *fleet) scheduleFleetLoad(duration time.Duration) error {
 // runOverlappingFaults keeps every disk, so that no combination of faults needs an operator.
 func (f *fleet) runOverlappingFaults() error {
 	random := f.Random()
-	f.ChecksInvariants, f.WakeDelay = true, f.drawLatency(time.Microsecond, 200*time.Microsecond)
+	f.hasOverlappingFaults, f.ChecksInvariants, f.WakeDelay = true, true, f.drawLatency(time.Microsecond, 200*time.Microsecond)
 	f.Network.Latency = f.drawLatency(50*time.Microsecond, 20*time.Millisecond)
 	if random.IntN(4) == 0 {
 		f.messageFaults = netfault.Faults{Loss: 0.02, Duplication: 0.05, Reordering: 0.05, ReorderDelay: 50 * time.Millisecond}
@@ -314,6 +314,7 @@ func (f *fleet) callInstance(instance string, timeout time.Duration) error {
 
 // runCrashingHandler requires that a call whose handler always kills its process fails alone, on few nodes.
 func (f *fleet) runCrashingHandler() error {
+	f.hasOverlappingFaults = true
 	if err := cmp.Or(f.startFleet(), f.scheduleFleetLoad(4*time.Second)); err != nil {
 		return err
 	}

@@ -8,7 +8,7 @@ import (
 
 // Each mutation is a mistake that a real implementation could make. Most fail only after a fault, a race
 // or GC.
-var mutations = slices.Concat(faultMutations, lostDiskMutations, deployMutations, signalMutations, groupMutations, machineMutations)
+var mutations = slices.Concat(faultMutations, lostDiskMutations, deployMutations, signalMutations, groupMutations, machineMutations, failoverMutations)
 
 // getScenarioName returns the scenario that must detect m.
 func (m mutation) getScenarioName() string {
@@ -26,6 +26,9 @@ func (m mutation) getScenarioName() string {
 	}
 	if slices.Contains(machineMutations, m) {
 		return "lost-machines"
+	}
+	if slices.Contains(failoverMutations, m) {
+		return "failover"
 	}
 	return sim.DefaultScenario
 }
