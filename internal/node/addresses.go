@@ -34,13 +34,19 @@ func (t *memberTable) loadOwnAddress() {
 
 // saveOwnAddress writes the file in the background if the node has a new address.
 func (t *memberTable) saveOwnAddress() {
-	n, self := t.node, t.byName[t.node.options.Self.Name]
-	if self == nil || self.address == "" || self.address == t.ownAddress || n.options.IsObserver {
+	n, address := t.node, t.ownAddress
+	if self := t.byName[n.options.Self.Name]; self != nil {
+		address = cmp.Or(self.address, address)
+	}
+	for _, m := range t.listMembers(responseTimeout) { // DNS can drop a node before it has seen itself there.
+		address = cmp.Or(address, m.report.Addresses[n.options.Self.Name])
+	}
+	if address == t.ownAddress || n.options.IsObserver {
 		return
 	}
-	t.ownAddress = self.address
+	t.ownAddress = address
 	content := make([]byte, addressBytes)
-	copy(content, self.address)
+	copy(content, address)
 	n.scheduler.Go(func() {
 		files := n.options.Environment.FileSystem
 		file, err := files.CreateFile(t.getAddressPath())

@@ -52,7 +52,7 @@ func (n *Node) explainRefusal(known *instance) string {
 		return fmt.Sprintf("Only node %s runs the instance, until the function that kills its process is found.", known.pin.node)
 	case known.schemaVersion > n.options.SchemaVersion && n.isMobile():
 		return fmt.Sprintf("The instance has schema version %d, but this node has %d.", known.schemaVersion, n.options.SchemaVersion)
-	case known.problem != nil && (now < known.backoffEnd || n.statuses[known.name].IsLeader):
+	case known.problem != nil && (now < known.backoffEnd || n.statuses[known.name].IsLeader && !known.isReady()):
 		return fmt.Sprintf("The instance failed on this node: %v.", known.problem)
 	}
 	return ""

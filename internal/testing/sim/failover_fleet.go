@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/gulmarfreight/callkernel"
 	"github.com/gulmarfreight/callkernel/internal/base"
@@ -310,20 +311,31 @@ func (f *fleet) checkIdle() error {
 	return nil
 }
 
-// checkFinalHistory reads the rows of every instance through its kernel, and checks them against what clients have seen.
-func (f *fleet) checkFinalHistory() error {
-	var rows checker.History
-	bookings := map[int][]callkernel.CallID{}
+// readAllRows reads every instance through its kernel.
+func (f *fleet) readAllRows(rows *checker.History, bookings map[int][]callkernel.CallID) error {
+	*rows = nil
+	clear(bookings)
 	for _, name := range f.instanceNames {
 		running := f.findActivation(name)
 		if running == nil {
 			return fmt.Errorf("no node runs %s", name)
 		}
 		if err := running.kernel.View(running.ctx, func(ctx context.Context, tx *callkernel.Tx) error {
-			return errors.Join(workload.ReadRows(ctx, tx, &rows), readBookings(ctx, tx, bookings))
+			return errors.Join(workload.ReadRows(ctx, tx, rows), readBookings(ctx, tx, bookings))
 		}); err != nil {
 			return fmt.Errorf("read %s: %w", name, err)
 		}
+	}
+	return nil
+}
+
+// checkFinalHistory checks the rows against what clients have seen.
+func (f *fleet) checkFinalHistory() error {
+	var rows checker.History
+	bookings := map[int][]callkernel.CallID{}
+	// An instance can just be returning to a node whose backoff has ended.
+	if err := f.WaitUntil(time.Second, func() error { return f.readAllRows(&rows, bookings) }); err != nil {
+		return err
 	}
 	isSubmission, err := f.submissions.checkBookings(bookings)
 	if err != nil {
