@@ -73,7 +73,8 @@ func WithConcurrencyLimit(limit int) HandlerOption {
 }
 
 // WithAllowedCallers makes calls from any other service fail with [ErrPermissionDenied]. An empty
-// list allows no service. Default: every service in the directory may call.
+// list allows no service. A run that has started continues after a deploy that
+// forbids its caller. Default: every service in the directory may call.
 func WithAllowedCallers(services ...string) HandlerOption {
 	services = slices.Clone(services)
 	return func(policy *protocol.Policy) { policy.RestrictsCallers, policy.AllowedCallers = true, services }

@@ -112,3 +112,17 @@ func TestAllowedCallersDeniesOtherServices(t *testing.T) {
 	require.ErrorIs(t, err, callkernel.ErrPermissionDenied)
 	require.Equal(t, []int{1}, listEffects(t, callee, "charge"))
 }
+
+func TestDeployThatRestrictsCallersRefusesQueuedRuns(t *testing.T) {
+	blocker := newLatch()
+	ctx, caller, callee := startPair(t, handleLong(charge, blocker.blockAttempt, callkernel.WithConcurrencyLimit(1)))
+	startedID := kerneltest.Call(caller, charge, 1)
+	caller.WaitForState(startedID, callkernel.StateRunning)
+	queuedID := kerneltest.Call(caller, charge, 2)
+	kerneltest.WaitUntil(t, "the second run is queued", func() bool { return getMethodStats(callee, "payments.charge").OpenRuns == 2 })
+	callee.Stop()
+	startNode(callee, handleLong(charge, func(context.Context, *callkernel.Run, int) error { return nil }, callkernel.WithAllowedCallers()))
+	requireDone(t, caller, charge, startedID, 1)
+	_, err := charge.Wait(ctx, caller.Kernel, queuedID)
+	require.ErrorIs(t, err, callkernel.ErrPermissionDenied)
+}

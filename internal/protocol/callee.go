@@ -1,8 +1,6 @@
 package protocol
 
 import (
-	"slices"
-
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/record"
 	"github.com/gulmarfreight/callkernel/internal/wire"
@@ -119,8 +117,9 @@ func (m *Machine) checkCall(s *session, target *method, message *wire.Call) (may
 		}
 	}
 	if target.policy.RestrictsCallers {
-		if instance, _ := m.directory.GetInstance(s.peer.name); !slices.Contains(target.policy.AllowedCallers, instance.Service) {
-			return false, base.Errorf(base.CodePermissionDenied, "service %q may not call %s", instance.Service, target.name)
+		instance, _ := m.directory.GetInstance(s.peer.name)
+		if err := checkCaller(target, instance.Service); err != nil {
+			return false, err
 		}
 	}
 	return false, record.CheckSize("request", len(message.Request), m.limits.MaxPayloadBytes)

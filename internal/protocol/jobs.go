@@ -65,6 +65,7 @@ func (m *Machine) serveTask(t *task) Job {
 	switch kind, _ := t.getNextFunction(); {
 	case t.run != nil && m.isExpiryDue(t.run):
 		m.expireRun(t.run)
+	case t.run != nil && m.failIfForbidden(t.run):
 	case !t.method.has(kind):
 		m.handleMissingFunction(t, kind)
 	case kind == ShortHandler && t.run.HasSteps:
