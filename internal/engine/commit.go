@@ -2,6 +2,7 @@ package engine
 
 import (
 	"cmp"
+	"context"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 )
@@ -84,8 +85,19 @@ func (e *Engine) release() {
 // that fails, the peer presents its proof again at the next Open. A deposed leader meets such
 // a proof too, in the position of its successor, but cannot commit the fence.
 func (e *Engine) stopFenced() {
-	e.stop(e.machine.CheckActive())
-	e.rollBack()
+	cause := e.machine.CheckActive()
+	var leadershipErr error
+	if e.isReplicated() { // A deposed leader lacks its successor's commits, which are not lost.
+		e.waitForMajority(func(ctx context.Context) {
+			if err := e.confirmLeadership(ctx); err != nil {
+				leadershipErr = cmp.Or(context.Cause(ctx), err)
+			}
+		})
+	}
+	e.stop(cmp.Or(leadershipErr, cause))
+	if e.rollBack(); leadershipErr != nil {
+		return
+	}
 	e.machine.SaveFence()
 	if _, err := e.commit(); e.majority.err != nil {
 		e.stopCause = nil

@@ -73,6 +73,8 @@ type confirmation struct {
 	queried []string
 	// configuration is the latest one that this replica or a reply has.
 	configuration configuration
+	// isStartPending is set until the start is in the log.
+	isStartPending bool
 	// contact is a node that knows the group.
 	contact string
 	// startedAt is on Node.clock, and lies in the future while a superseded replica leaves the group to its clone.
@@ -94,6 +96,14 @@ func (g *group) startConfirmation() {
 		next.contact, next.startedAt = previous.contact, previous.startedAt
 	}
 	g.confirmation = next
+	// The next process must draw a later start, or a delayed claim of this one could supersede it.
+	if next.isStartPending = g.isLogged; g.isLogged {
+		g.logState()
+		g.node.runAfterSync(func() {
+			next.isStartPending = false
+			g.advanceConfirmation()
+		})
+	}
 }
 
 // recordStart reports whether value is new.
@@ -209,7 +219,7 @@ func (g *group) tickConfirmation() {
 }
 
 func (g *group) sendQuery(name string) {
-	if c, p := g.confirmation, g.node.getPeer(name); p.isConnected() && !slices.Contains(c.queried, name) {
+	if c, p := g.confirmation, g.node.getPeer(name); p.isConnected() && !c.isStartPending && !slices.Contains(c.queried, name) {
 		c.queried = append(c.queried, name)
 		g.send(p, &message{Kind: kindQuery, Start: g.Starts.get(g.node.options.Name)})
 	}

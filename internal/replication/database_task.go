@@ -42,8 +42,8 @@ type databaseState struct {
 	canFinishRecovery, isUsable bool
 	// checkpointIndex is the entry up to which the database must be durable before the log's older file is reused.
 	checkpointIndex uint64
-	// nextSyncAt and verifyAt are on Node.clock.
-	nextSyncAt, verifyAt time.Duration
+	// nextSyncAt, verifyAt and retryAt are on Node.clock.
+	nextSyncAt, verifyAt, retryAt time.Duration
 
 	installation *installation
 	// snapshotWriter is that of the installation with the id writtenStreamID.
@@ -133,6 +133,7 @@ func (g *group) runUnlocked(operation func() error) error {
 }
 
 func (g *group) tickDatabase() {
+	g.retryDiscardedDatabase()
 	g.refreshWrittenIndex()
 	g.requestApply()
 	if g.installation != nil && g.node.clock-g.installation.receivedAt > g.node.limits.DemotionTimeout && !g.installation.hasPiece() {
@@ -140,6 +141,19 @@ func (g *group) tickDatabase() {
 	}
 	if g.wakeDatabaseTask(); !g.hasTask {
 		g.clearDatabaseError() // The step that failed is no longer needed.
+	}
+}
+
+// retryDiscardedDatabase opens a database that was found damaged once more, if the leader cannot replace it either. The
+// fault may have been one of reading. Checksums keep a damaged page from being used.
+func (g *group) retryDiscardedDatabase() {
+	n := g.node
+	if g.HasData || g.Durable.Index == 0 || g.installation != nil || g.hasTask || g.leadership == nil && !g.leaderLacksData {
+		g.retryAt = n.clock + n.limits.DemotionTimeout
+	} else if n.clock >= g.retryAt {
+		g.logWarning("no replica can replace the damaged database, so it is opened again")
+		g.HasData, g.verifyAt = true, 0
+		g.logState()
 	}
 }
 

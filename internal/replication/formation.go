@@ -15,7 +15,7 @@ type Creation int
 const (
 	// CreateEmpty forms a group with an empty database. An empty disk does not show whether this is the first start,
 	// so the candidates, and at least as many as the group has replicas, must first say that they
-	// have none. The group commits nothing until it has all its voters, and until then another attempt can replace it.
+	// have none. The group commits nothing until it has all its voters, and before their promotion another attempt can replace it.
 	CreateEmpty Creation = iota + 1
 	// AdoptDatabase forms a group of one from a database that was never replicated, unless a node that can be
 	// reached has the group. It does not wait for nodes that are down or run an older build.
@@ -104,7 +104,7 @@ func (n *Node) listMembers() (known, restarted []string) {
 
 // permitsFormation reports whether no commit is lost if a new group replaces the one with configuration c.
 func (g *group) permitsFormation(c *configuration) bool {
-	return !c.isKnown() || c.IsForming || g.creation == AdoptDatabase && c.isSoleVoter(g.node.options.Name)
+	return !c.isKnown() || c.IsForming && !c.isJoint() || g.creation == AdoptDatabase && c.isSoleVoter(g.node.options.Name)
 }
 
 // formGroup is a step of the database task.
@@ -253,7 +253,10 @@ func (n *Node) forceGroup(instance string, synced base.Signal) error {
 	case g.leader != nil && !g.leaderLacksData || g.leadership != nil && g.leadership.hasQuorum():
 		return base.Errorf(base.CodeInvalidArgument, "instance %s has a leader, so it needs no forced continuation", instance)
 	}
-	g.abandonWriter(errReplaced)
+	if g.writer != nil {
+		g.writer.end(errReplaced)
+		g.writer.waitForSync() // Its change, if it has one in the log, is committed below.
+	}
 	g.stopRaft()
 	g.setLeader(nil)
 	g.commitWithoutRaft(g.log.getLastIndex())

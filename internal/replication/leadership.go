@@ -230,7 +230,11 @@ func (l *leadership) handleReport(p *peer, received report) {
 	f.report, f.respondedAt = received, l.node.clock
 	l.updateStream(f)
 	isMatching := received.HasData && l.log.contains(received.Last)
-	f.needsSnapshot = !received.HasData || !isMatching && l.needsCompactedEntries(f)
+	commonIndex := min(received.CommitIndex, l.commitIndex)
+	if isMatching {
+		commonIndex = min(received.Last.Index, l.commitIndex)
+	}
+	f.needsSnapshot = !received.HasData || commonIndex < l.log.base.Index && l.needsCompactedEntries(f)
 	switch {
 	case f.needsSnapshot:
 		f.isRestarted = f.matchIndex > 0
@@ -242,13 +246,10 @@ func (l *leadership) handleReport(p *peer, received report) {
 		f.isRestarted = false
 		f.stream = nil
 	}
-	if isMatching && isMatchUnknown {
+	if !f.needsSnapshot && isMatchUnknown && commonIndex > f.matchIndex && commonIndex >= l.log.base.Index {
 		// The entry is committed, so this acknowledgement needs no sync. It tells Raft where to continue.
-		fields := raftFields{messageType: raftpb.MsgAppResp, from: getRaftID(p.name), term: l.Term, index: min(received.Last.Index, l.commitIndex)}
-		if fields.index > f.matchIndex {
-			l.handleResponse(p, newRaftMessage(fields))
-			l.sendHeartbeats()
-		}
+		l.handleResponse(p, newRaftMessage(raftFields{messageType: raftpb.MsgAppResp, from: getRaftID(p.name), term: l.Term, index: commonIndex}))
+		l.sendHeartbeats()
 	}
 	l.maintainLeadership()
 }

@@ -67,10 +67,11 @@ type heartbeat struct {
 
 // report is a follower's state. It proves a working disk.
 type report struct {
-	Term    uint64
-	Last    position
-	HasData bool
-	CanRun  bool
+	Term        uint64
+	Last        position
+	CommitIndex uint64
+	HasData     bool
+	CanRun      bool
 	// StreamID is the latest snapshot of which a piece has arrived, and PieceCount how many pieces are written.
 	StreamID, PieceCount uint64
 	IsWriting, HasFailed bool
@@ -206,6 +207,7 @@ func newRaftMessage(fields raftFields) *raftpb.Message {
 func codeReport(c *binenc.Coder, value *report) {
 	binenc.Uint(c, &value.Term)
 	codePosition(c, &value.Last)
+	binenc.Uint(c, &value.CommitIndex)
 	c.Bool(&value.HasData)
 	c.Bool(&value.CanRun)
 	binenc.Uint(c, &value.StreamID)

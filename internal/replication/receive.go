@@ -147,7 +147,7 @@ func (g *group) sendReport() {
 	if g.raft == nil || g.leader == nil || g.node.isLogStalled() || g.databaseErr != nil {
 		return
 	}
-	state := report{Term: g.Term, Last: g.log.getLast(), HasData: g.HasData, CanRun: g.canRun()}
+	state := report{Term: g.Term, Last: g.log.getLast(), CommitIndex: g.commitIndex, HasData: g.HasData, CanRun: g.canRun()}
 	if i := g.installation; i != nil {
 		state.StreamID, state.PieceCount, state.IsWriting, state.HasFailed = i.streamID, i.writtenCount, len(i.pieces) > 0, i.hasFailed
 	}

@@ -197,7 +197,7 @@ func (i *installation) writePiece(writer SnapshotWriter, piece *snapshotPiece) e
 
 // canInstall reports whether the replica needs a snapshot at the given entry.
 func (g *group) canInstall(at position) bool {
-	return g.raft != nil && g.leadership == nil && (!g.HasData || at.Index > g.commitIndex && !g.log.contains(at))
+	return g.raft != nil && g.leadership == nil && (!g.HasData || at.Index > g.commitIndex)
 }
 
 func (g *group) installSnapshot(piece *snapshotPiece) error {
@@ -211,7 +211,7 @@ func (g *group) installSnapshot(piece *snapshotPiece) error {
 	writer, previous, end := g.snapshotWriter, g.database, piece.End
 	version := Version{Index: piece.Base.Index, Checksum: end.Checksum}
 	// From here on the replica accepts no entries, and a restart does not trust its files.
-	g.snapshotWriter, g.database, g.HasData, g.isUsable = nil, nil, false, false
+	g.snapshotWriter, g.database, g.HasData, g.Durable, g.isUsable = nil, nil, false, Version{}, false
 	g.dataVersion++
 	g.logState()
 	var database Database

@@ -54,6 +54,8 @@ type proposal struct {
 	// last is the change's last entry, or zero while the change is in no log.
 	last                             position
 	isPending, isCommitted, isSynced bool
+	// syncCount counts the calls of waitForSync, of which the latest sets isSynced.
+	syncCount int
 	// err ends the wait.
 	err error
 	// signal is notified only while isWaiting, so that no notification is left over.
@@ -198,9 +200,18 @@ func (w *Writer) propose() {
 		}
 		p.last = position{Term: g.Term, Index: g.log.getLastIndex() + uint64(len(entries))}
 	})
+	w.waitForSync()
+}
+
+// waitForSync holds the proposal back until the log's next sync.
+func (w *Writer) waitForSync() {
+	p := &w.proposal
 	last := p.last
-	g.node.runAfterSync(func() {
-		if p.last == last && last.Index != 0 {
+	p.isSynced = false
+	p.syncCount++
+	syncCount := p.syncCount
+	w.group.node.runAfterSync(func() {
+		if p.last == last && last.Index != 0 && p.syncCount == syncCount {
 			p.isSynced = true
 			p.wakeIfResolved()
 		}

@@ -33,6 +33,7 @@ func (r *replicatedService) loseMachine() error {
 func (r *replicatedService) announceLoss(target *node, name string) {
 	target.Tracef("inject %s", name)
 	r.Counters[name]++
+	r.hasLostDisk = true
 }
 
 // runLoad gives the next fault commits to lose, and returns in the middle of them.
@@ -142,6 +143,8 @@ func (r *replicatedService) cloneMachine(target *node) error {
 	r.Sleep(r.drawOffset(8 * time.Second))
 	clone.Stop()
 	clone.Kill()
+	target.Clock.IncludeSteps(&clone.Clock)
+	target.Clock.UndoBackwardSteps()
 	return err
 }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/gulmarfreight/callkernel"
@@ -43,6 +44,8 @@ type replicatedService struct {
 	mix     workload.Mix
 	// hasDoubleFault says that a member restarted while another one had lost its log.
 	hasDoubleFault bool
+	// hasLostDisk says that a member has forgotten something since the service last had all its copies.
+	hasLostDisk bool
 	// confirmedProcesses ran when the service last had all its copies, and restorationCount counts those times.
 	confirmedProcesses []*cluster.Process
 	restorationCount   int
@@ -126,7 +129,9 @@ func (r *replicatedService) checkCopies() error { return r.CheckCopies(r.members
 
 // waitForCopies returns once the service has all its copies. It calls an operator only after a double fault.
 func (r *replicatedService) waitForCopies() error {
-	if r.WaitUntil(time.Minute, r.checkCopies) != nil && r.hasDoubleFault {
+	// A replica that has restarted waits for the entries that it may have acknowledged, even if their only holder is lost
+	// before it has caught up. That is a double fault too.
+	if err := r.WaitUntil(time.Minute, r.checkCopies); err != nil && (r.hasDoubleFault || r.hasLostDisk && strings.Contains(err.Error(), "waits for entry")) {
 		if err := r.forceContinuations(); err != nil {
 			return err
 		}
@@ -134,7 +139,7 @@ func (r *replicatedService) waitForCopies() error {
 	if err := r.WaitUntil(restorationTimeout, r.checkCopies); err != nil {
 		return fmt.Errorf("liveness: %w", err)
 	}
-	r.hasDoubleFault, r.confirmedProcesses = false, r.ListProcesses(r.members[0].Service)
+	r.hasDoubleFault, r.hasLostDisk, r.confirmedProcesses = false, false, r.ListProcesses(r.members[0].Service)
 	r.restorationCount++
 	return nil
 }

@@ -36,6 +36,10 @@ func (r *run) waitForConvergence() error {
 				return err
 			}
 		}
+		r.Sleep(time.Second) // A commit that waited belongs to the old lineage.
+		for index, i := range r.instances {
+			commitCounts[index] = i.commitCount
+		}
 	}
 	return r.WaitUntil(convergenceTimeout, check)
 }

@@ -307,6 +307,19 @@ func TestDamagedFollowerIsFoundAndRepaired(t *testing.T) {
 	})
 }
 
+func TestReplicasRecoverFromReadErrorsOnEveryNode(t *testing.T) {
+	runScript(t, 3, func(s *script) {
+		s.limits.VerifyInterval, s.limits.SnapshotBytesPerSecond, s.limits.ChunkBytes = 5*time.Second, 4<<10, 1<<10
+		s.startAndConverge()
+		for _, h := range s.hosts {
+			h.process.databases[s.instance.name].hasReadFault = true
+		}
+		s.Sleep(s.limits.VerifyInterval)
+		assert.EqualValues(t, 1, s.getCounters(0).DamagedReplicas)
+		assert.NoError(t, s.waitForConvergence())
+	})
+}
+
 func TestPinnedWriterOutlastsPartitionAndChangesOfTerm(t *testing.T) {
 	runScript(t, 3, func(s *script) {
 		s.isPinned = true

@@ -162,6 +162,8 @@ type database struct {
 	version, fileVersion replication.Version
 	// isTorn is set after a failed Apply.
 	isRecovering, isTorn, isHeld bool
+	// hasReadFault makes verifications fail until the database is opened again.
+	hasReadFault bool
 }
 
 func (d *database) GetPosition() replication.Version { return d.version }
@@ -264,6 +266,9 @@ func (d *database) OpenSnapshot() (replication.Version, *io.SectionReader, error
 }
 
 func (d *database) VerifyNext(int) (bool, error) {
+	if d.hasReadFault {
+		return false, base.Errorf(base.CodeCorrupt, "a read has returned a flipped bit")
+	}
 	if d.isRecovering || d.isTorn {
 		return false, nil
 	}

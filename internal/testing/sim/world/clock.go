@@ -27,3 +27,8 @@ func (c *Clock) UndoBackwardSteps() { c.offset = c.highestOffset }
 
 // WasStepped reports whether SetOffset was called.
 func (c *Clock) WasStepped() bool { return c.wasStepped }
+
+// IncludeSteps makes UndoBackwardSteps also cover the steps of other, the clock of a machine that has shared its data.
+func (c *Clock) IncludeSteps(other *Clock) {
+	c.highestOffset, c.wasStepped = max(c.highestOffset, other.highestOffset), c.wasStepped || other.wasStepped
+}
