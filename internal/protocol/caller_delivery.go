@@ -26,8 +26,8 @@ type callDelivery struct {
 	// sentAt is 0 if the next status is no valid round-trip sample.
 	sentAt         time.Duration
 	cancelReceived bool
-	// cancelOn is the session whose CancelWindow lists the call, or nil.
-	cancelOn *session
+	// cancelWindow lists the cancel, or is nil.
+	cancelWindow *window
 
 	// timer sets isOverdue, which adds probe to the session's next probe. The reply to that sets isUnanswered.
 	timer                   timer
@@ -66,7 +66,7 @@ func (m *Machine) deliverCall(c *call) {
 	if c.credit.window != nil && (c.credit.window.session != s || c.State != base.StatePending) {
 		m.releaseCredit(c)
 	}
-	if !needsCancel || d.cancelOn != s {
+	if d.cancelWindow != nil && (!needsCancel || d.cancelWindow.session != s) {
 		m.releaseCancel(c)
 	}
 	isOverdue, isUnanswered := d.isOverdue, d.isUnanswered

@@ -25,6 +25,8 @@ type window struct {
 	avoidUntil time.Duration
 	latency    routing.Latency
 
+	cancels flowcontrol.CancelWindow
+
 	// demand collects the unbound calls that the current cycle has left in the backlog.
 	demand flowcontrol.Demand
 	// hasBindableCalls says that only the batch limit has kept some of them from being bound.
@@ -215,14 +217,15 @@ func (m *Machine) getCancelLimit(s *session) int {
 
 // admitCancel reports whether the cancel of c may be sent on s. If not, c is touched when it may.
 func (m *Machine) admitCancel(c *call, s *session) bool {
-	c.delivery.cancelOn = s
-	return s.cancels.Admit(c.delivery.sequence, m.getCancelLimit(s))
+	c.delivery.cancelWindow = m.getWindow(s, c.task.method)
+	return c.delivery.cancelWindow.cancels.Admit(c.delivery.sequence, m.getCancelLimit(s))
 }
 
 // releaseCancel undoes admitCancel, if that was called.
 func (m *Machine) releaseCancel(c *call) {
-	if s := c.delivery.cancelOn; s != nil {
-		c.delivery.cancelOn = nil
-		s.cancels.Remove(c.delivery.sequence, m.getCancelLimit(s), func(admitted wire.Sequence) { m.touch(s.channel.calls[admitted]) })
+	if w := c.delivery.cancelWindow; w != nil {
+		s := w.session
+		c.delivery.cancelWindow = nil
+		w.cancels.Remove(c.delivery.sequence, m.getCancelLimit(s), func(admitted wire.Sequence) { m.touch(s.channel.calls[admitted]) })
 	}
 }

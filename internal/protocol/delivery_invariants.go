@@ -9,12 +9,12 @@ import (
 
 // checkDelivery checks the components session, flowcontrol and routing against the calls that use them.
 func (m *Machine) checkDelivery() error {
-	heldCredit, cancelCounts := map[*window][wire.LaneCount]wire.Credit{}, map[*session]int{}
+	heldCredit, cancelCounts := map[*window][wire.LaneCount]wire.Credit{}, map[*window]int{}
 	for _, c := range m.calls {
 		held := heldCredit[c.credit.window]
 		held[c.credit.lane] = held[c.credit.lane].Add(wire.Credit{Calls: 1, Bytes: c.credit.bytes})
 		heldCredit[c.credit.window] = held
-		cancelCounts[c.delivery.cancelOn]++
+		cancelCounts[c.delivery.cancelWindow]++
 	}
 	errs := []error{m.backlog.CheckInvariants()}
 	for _, target := range listByMethod(m.getMethodSet()) {
@@ -24,9 +24,10 @@ func (m *Machine) checkDelivery() error {
 		s := p.session
 		err := p.dialer.CheckInvariants(s != nil)
 		if s != nil {
-			err = errors.Join(err, s.outbox.CheckInvariants(), s.prober.CheckInvariants(s.probeTimer.isArmed()), s.cancels.CheckInvariants(cancelCounts[s]))
+			err = errors.Join(err, s.outbox.CheckInvariants(), s.prober.CheckInvariants(s.probeTimer.isArmed()))
 			for _, target := range listByMethod(s.windows) {
-				err = errors.Join(err, s.windows[target].CheckInvariants(heldCredit[s.windows[target]]))
+				w := s.windows[target]
+				err = errors.Join(err, w.CheckInvariants(heldCredit[w]), w.cancels.CheckInvariants(cancelCounts[w]))
 			}
 		}
 		if err != nil {

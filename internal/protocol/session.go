@@ -48,8 +48,8 @@ type session struct {
 	windows map[*method]*window
 	flows   map[*method]*flow
 	// signals bounds the unanswered batches of signals in the same way as cancels.
-	cancels, signals flowcontrol.CancelWindow
-	latency          routing.Latency
+	signals flowcontrol.CancelWindow
+	latency routing.Latency
 
 	timeouts sessionstate.Timeouts
 	prober   sessionstate.Prober[probeOwner]

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// A connection may have 1/cancelWindowDivisor of Limits.Window in unanswered cancels, for each cancelRoundTrip of its
+	// A method may have 1/cancelWindowDivisor of Limits.Window in unanswered cancels, for each cancelRoundTrip of its
 	// shortest round trip, up to the budget.
 	cancelWindowDivisor = 4
 	cancelRoundTrip     = 5 * time.Millisecond
@@ -20,7 +20,7 @@ func (l Limits) GetCancelLimit(minRoundTrip time.Duration) int {
 	return clamp(l.Window.Calls/cancelWindowDivisor*max(int(minRoundTrip/cancelRoundTrip), 1), 1, l.getBudget().Calls)
 }
 
-// CancelWindow bounds the unanswered cancels of one connection, so that other messages do not wait behind a mass of
+// CancelWindow bounds the unanswered cancels of one method on one connection, so that other messages do not wait behind a mass of
 // them. The waiting cancels are served from both ends, so a single later one does not either. The zero value is empty.
 //
 // Invariant: a cancel waits only while another is in flight, whose Remove admits the next.

@@ -70,7 +70,7 @@ func (a *Admission[T]) ReceiveFreshCall(getFlow func() *Flow[T], now time.Durati
 }
 
 // ReceiveLeaseRequest gives a caller its share of the calls that start in runQueueDelay. While the queue is short,
-// it gives what the caller asks for, so that the window follows the bandwidth-delay product.
+// it gives what the caller asks for, up to the bandwidth-delay product that the caller's latest turn has shown.
 func (a *Admission[T]) ReceiveLeaseRequest(f *Flow[T], request *wire.LeaseRequest, now time.Duration, limits Limits) *wire.Lease {
 	if period := a.leaseHolders.period; f.leaseCountedAt == 0 || now-f.leaseCountedAt >= period {
 		f.leaseCountedAt = now
@@ -83,7 +83,9 @@ func (a *Admission[T]) ReceiveLeaseRequest(f *Flow[T], request *wire.LeaseReques
 		if requested == 0 {
 			requested = limits.Window.Calls
 		}
-		calls = max(calls, min(requested, max(a.starts.estimateCount(now, maxLeaseLatency), a.slowStarts.estimateCount(now, maxLeaseLatency))/callerCount))
+		latency := min(2*runQueueDelay+leaseHeadroomFactor*f.turnaround+2*a.load.BatchDuration, maxLeaseLatency)
+		startCount := max(a.starts.estimateCount(now, latency), a.slowStarts.estimateCount(now, latency))
+		calls = max(calls, min(requested, startCount/callerCount))
 	}
 	calls = clamp(calls, limits.Standing.Calls, budget.Calls/callerCount)
 	maxBytes := min(max(calls*(budget.Bytes/budget.Calls), limits.Window.Bytes), budget.Bytes/callerCount)
