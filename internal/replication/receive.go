@@ -110,6 +110,9 @@ func (g *group) handleLeaderMessage(p *peer, m *raftpb.Message, extension heartb
 		g.logWarning("the leader's log differs from committed entries of this replica", "leader", p.name)
 		g.forgetGroup(p.name)
 		return
+	case m.GetIndex() < g.commitIndex && g.commitIndex < m.GetIndex()+uint64(len(m.GetEntries())):
+		// Raft would drop the whole message, and the leader would notice that only with a later heartbeat.
+		m.Entries, *m.Index, *m.LogTerm = m.Entries[g.commitIndex-m.GetIndex():], g.commitIndex, g.log.getPosition(g.commitIndex).Term
 	}
 	g.node.isDeferring = extension.CanDefer && m.GetTerm() == g.Term && len(m.GetContext()) == 0
 	defer func() { g.node.isDeferring = false }()

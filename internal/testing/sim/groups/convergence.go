@@ -20,6 +20,11 @@ func (r *run) waitForConvergence() error {
 		for _, h := range r.hosts {
 			h.start()
 		}
+		for _, h := range r.hosts {
+			if h.process.node == nil || h.process.ctx.Err() != nil {
+				return fmt.Errorf("%s is starting or stopping", h.name)
+			}
+		}
 		for index, i := range r.instances {
 			if err := r.checkPlacement(i); err != nil {
 				return err
@@ -106,8 +111,12 @@ func (r *run) checkReplicasAreEqual() error {
 			if d == nil || d.isRecovering || d.isTorn {
 				return fmt.Errorf("%s is not recovered on %s%s", i.name, name, r.describeReplicas(i))
 			}
-			if content, err := d.readContent(); err != nil || getSequence(content) < i.lastSequence {
-				return fmt.Errorf("%s lacks commit %d on %s: %w%s", i.name, i.lastSequence, name, err, r.describeReplicas(i))
+			content, err := d.readContent()
+			if err != nil {
+				return fmt.Errorf("%s on %s: %w", i.name, name, err)
+			}
+			if getSequence(content) < i.lastSequence {
+				return fmt.Errorf("%s lacks commit %d on %s%s", i.name, i.lastSequence, name, r.describeReplicas(i))
 			}
 		}
 	}

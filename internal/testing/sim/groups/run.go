@@ -14,7 +14,6 @@
 package groups
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -70,7 +69,10 @@ func Run(w *world.World, counters map[string]uint64) error {
 		return err
 	}
 	r.isQuiet = true
-	return errors.Join(r.WaitUntil(convergenceTimeout, r.checkReplicasAreEqual), r.checkBounds())
+	if err := r.WaitUntil(convergenceTimeout, r.checkReplicasAreEqual); err != nil {
+		return err
+	}
+	return r.checkBounds()
 }
 
 func newRun(w *world.World, counters map[string]uint64) *run {
