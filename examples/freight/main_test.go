@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmarfreight/callkernel"
+	"github.com/gulmarfreight/callkernel/examples/freight/client"
 	"github.com/gulmarfreight/callkernel/internal/testing/kerneltest"
 )
 
@@ -102,6 +103,30 @@ func TestBookingSurvivesDestroyedNodesAndIsUndoneByCancel(t *testing.T) {
 	kerneltest.WaitUntil(t, "refund", func() bool {
 		return strings.Contains(sendRequest(t, "GET", chargesURL+"?booking=b1", ""), `"is_refunded":true`)
 	})
+}
+
+func TestShellClientBooksWithApproval(t *testing.T) {
+	t.Parallel()
+	_, bookingsURL, _ := startPlatform(t)
+	runClient := func(action, body string) (string, error) {
+		output, err := client.NewCommand(t.Context(), []string{strings.Split(bookingsURL, "/")[2]}, action, body).CombinedOutput()
+		return string(output), err
+	}
+	for _, step := range [][3]string{
+		{"book", `{"id":"s1","truck":"T9","pallets":2,"card":"visa","dock":"north","customs":true}`, `"response":{"state":"open"`},
+		{"decide", `{"booking":"s1","officer":"kim","approved":true}`, `"state":"done"`},
+		{"get", `"s1"`, `{"state":"confirmed"`},
+		{"cancel", `"s1"`, `"response":{"state":"cancelled"`},
+	} {
+		kerneltest.WaitUntil(t, step[2], func() bool {
+			output, err := runClient(step[0], step[1])
+			require.NoError(t, err, output)
+			return strings.Contains(output, step[2])
+		})
+	}
+	output, err := runClient("get", `"s2"`)
+	require.Error(t, err)
+	require.Contains(t, output, "booking_not_found")
 }
 
 func TestAPIExplainsInvalidRequests(t *testing.T) {

@@ -29,11 +29,11 @@ var (
 	ErrConflict = callkernel.NewError("booking_conflict", "a booking with this id and other values exists")
 )
 
-// The methods that work on a booking's row. Their routing key is the booking's id, so they reach the instance that has
+// The methods and the query that work on a booking's row. Their routing key is the booking's id, so they reach the instance that has
 // the row, whichever node runs it. Each returns the booking as it is afterwards, and can safely be repeated.
 var (
 	Create = callkernel.NewMethod[Request, Booking]("booking", "create")
-	Get    = callkernel.NewMethod[string, Booking]("booking", "get")
+	Get    = callkernel.NewQuery[string, Booking]("booking", "get")
 	Cancel = callkernel.NewMethod[string, Booking]("booking", "cancel")
 )
 

@@ -9,13 +9,27 @@ import (
 	"net/http"
 
 	"github.com/gulmarfreight/callkernel"
+	"github.com/gulmarfreight/callkernel/callkernelhttp"
 )
 
 const maxRequestBytes = 4096
 
 // NewHandler returns the customers' HTTP API. Every request can safely be repeated, at this node or any other.
-func NewHandler(node *callkernel.Node) http.Handler {
+//
+// It has two forms: routes under /bookings/ that are written by hand, and the generic ones of package callkernelhttp.
+func NewHandler(node *callkernel.Node) (http.Handler, error) {
+	getID := func(id string) string { return id }
+	generic, err := callkernelhttp.NewHandler(node, callkernelhttp.Options{AllowAnonymous: true}, // The example has no accounts.
+		callkernelhttp.ExposeMethod(Create, func(request Request) string { return request.ID }),
+		callkernelhttp.ExposeMethod(Decide, func(decision Decision) string { return decision.Booking }),
+		callkernelhttp.ExposeMethod(Cancel, getID),
+		callkernelhttp.ExposeQuery(Get, getID))
+	if err != nil {
+		return nil, err
+	}
 	mux := http.NewServeMux()
+	mux.Handle("/calls/", generic)
+	mux.Handle("/queries/", generic)
 	addRoute := func(pattern string, serve func(*callkernel.Node, http.ResponseWriter, *http.Request) error) {
 		mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
 			w.Header().Set("Content-Type", "application/json")
@@ -29,7 +43,7 @@ func NewHandler(node *callkernel.Node) http.Handler {
 	addRoute("GET /bookings/{id}/watch", serveWatch)
 	addRoute("PUT /bookings/{id}/decision", serveDecide)
 	addRoute("DELETE /bookings/{id}", serveCancel)
-	return mux
+	return mux, nil
 }
 
 func getStatusCode(err error) int {
@@ -48,19 +62,17 @@ func getStatusCode(err error) int {
 func callOwner[Req any](
 	ctx context.Context, node *callkernel.Node, method *callkernel.Method[Req, Booking], id, key string, request Req,
 ) (Booking, error) {
-	callID, err := method.Submit(ctx, node, key, request, callkernel.WithRoutingKey(id))
-	if err != nil {
-		return Booking{}, err
-	}
-	return method.WaitAt(ctx, node, callID)
-}
-
-// callByID calls Get or Cancel. Each request has an idempotency key of its own, since it must see the current row.
-func callByID(ctx context.Context, node *callkernel.Node, method *callkernel.Method[string, Booking], id string) (Booking, error) {
 	if validateName("id", id) != nil {
 		return Booking{}, ErrNotFound
 	}
-	return callOwner(ctx, node, method, id, rand.Text(), id)
+	return method.SubmitAndWait(ctx, node, key, request, callkernel.WithRoutingKey(id))
+}
+
+func queryOwner(ctx context.Context, node *callkernel.Node, id string) (Booking, error) {
+	if validateName("id", id) != nil {
+		return Booking{}, ErrNotFound
+	}
+	return Get.RunAt(ctx, node, id, id)
 }
 
 func decodeBody(w http.ResponseWriter, r *http.Request, target any) error {
@@ -82,19 +94,13 @@ func serveCreate(node *callkernel.Node, w http.ResponseWriter, r *http.Request) 
 		return err
 	}
 	// A request that is sent again, to any node, finds the first call by this key.
-	booking, err := callOwner(r.Context(), node, Create, request.ID, "create "+request.ID, request)
+	_, err := callOwner(r.Context(), node, Create, request.ID, "create "+request.ID, request)
 	if errors.Is(err, callkernel.ErrIdempotencyConflict) {
 		return ErrConflict
 	} else if err != nil {
 		return err
 	}
-	// That call's response can be old.
-	status, err := node.GetStatus(r.Context(), booking.CallID)
-	if err != nil || status.State.IsFinal() || status.CancelRequested {
-		return serveGet(node, w, r)
-	}
-	booking.Stage = status.Progress
-	return json.NewEncoder(w).Encode(booking)
+	return serveGet(node, w, r) // That call's response can be old.
 }
 
 func serveDecide(node *callkernel.Node, w http.ResponseWriter, r *http.Request) error {
@@ -114,7 +120,8 @@ func serveDecide(node *callkernel.Node, w http.ResponseWriter, r *http.Request) 
 }
 
 func serveCancel(node *callkernel.Node, w http.ResponseWriter, r *http.Request) error {
-	booking, err := callByID(r.Context(), node, Cancel, r.PathValue("id"))
+	id := r.PathValue("id")
+	booking, err := callOwner(r.Context(), node, Cancel, id, rand.Text(), id)
 	if err != nil {
 		return err
 	}
@@ -122,7 +129,7 @@ func serveCancel(node *callkernel.Node, w http.ResponseWriter, r *http.Request) 
 }
 
 func serveGet(node *callkernel.Node, w http.ResponseWriter, r *http.Request) error {
-	booking, err := callByID(r.Context(), node, Get, r.PathValue("id"))
+	booking, err := queryOwner(r.Context(), node, r.PathValue("id"))
 	if err != nil {
 		return err
 	}
@@ -130,7 +137,7 @@ func serveGet(node *callkernel.Node, w http.ResponseWriter, r *http.Request) err
 }
 
 func serveWatch(node *callkernel.Node, w http.ResponseWriter, r *http.Request) error {
-	booking, err := callByID(r.Context(), node, Get, r.PathValue("id"))
+	booking, err := queryOwner(r.Context(), node, r.PathValue("id"))
 	if err != nil {
 		return err
 	}
@@ -153,7 +160,7 @@ func streamStatus(ctx context.Context, node *callkernel.Node, w http.ResponseWri
 		switch {
 		case err != nil:
 		case status.State.IsFinal():
-			booking, err = callByID(ctx, node, Get, booking.Request.ID)
+			booking, err = queryOwner(ctx, node, booking.Request.ID)
 		case status.CancelRequested:
 			booking.Status = Status{State: StateCancelling}
 		default:

@@ -38,7 +38,7 @@ var book = callkernel.NewMethod[Request, Confirmation]("booking", "book")
 func Register(k *callkernel.Kernel) {
 	onlyBooking := callkernel.WithAllowedCallers("booking")
 	Create.HandleTx(k, createBooking, onlyBooking)
-	Get.HandleTx(k, getBooking, onlyBooking)
+	Get.Handle(k, getBooking, onlyBooking)
 	Cancel.HandleTx(k, cancelBooking, onlyBooking)
 	Decide.HandleTx(k, decideBooking, onlyBooking)
 	book.Handle(k, runBooking)

@@ -58,7 +58,10 @@ func SetUpService(ctx context.Context, k *callkernel.Kernel, api provider.API, c
 // RunNode serves until ctx ends, and then hands the node's instances over. A node of booking also serves the HTTP API.
 func RunNode(ctx context.Context, node *callkernel.Node, apiAddress string) (err error) {
 	if node.GetStats().Service == "booking" {
-		err = serveHTTP(ctx, apiAddress, booking.NewHandler(node))
+		var handler http.Handler
+		if handler, err = booking.NewHandler(node); err == nil {
+			err = serveHTTP(ctx, apiAddress, handler)
+		}
 	} else {
 		<-ctx.Done()
 	}

@@ -53,6 +53,7 @@ type customer struct {
 	// requestCount selects the next of apiAddresses.
 	requestCount  int
 	isResubmitted bool
+	usesShell     bool
 	startOffset   time.Duration
 	cancelStage   string
 	cancelJitter  time.Duration
@@ -90,6 +91,7 @@ func planCustomers(seed uint64, duration time.Duration, apiAddresses []string) (
 			apiAddresses:  apiAddresses,
 			requestCount:  random.IntN(len(apiAddresses)),
 			isResubmitted: len(customers)%int(1/resubmissionRate) == 0,
+			usesShell:     len(customers)%shellPeriod == 0,
 			startOffset:   offset,
 			cancelStage:   cancelStages[random.IntN(len(cancelStages))],
 			cancelJitter:  time.Duration(random.Int64N(int64(maxCancelJitter))),
@@ -158,7 +160,9 @@ func (c *customer) sendUntil(ctx context.Context, client *http.Client, method, s
 }
 
 func (c *customer) sendRequest(ctx context.Context, client *http.Client, method, suffix string, condition func() bool) error {
-	c.requestCount++
+	if c.requestCount++; c.usesShell {
+		return c.runShellClient(ctx, method, suffix, condition)
+	}
 	url := "http://" + c.apiAddresses[c.requestCount%len(c.apiAddresses)] + "/bookings/" + c.Request.ID + suffix
 	var body bytes.Buffer
 	if method == http.MethodPut {

@@ -10,6 +10,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"os/exec"
 	"sync/atomic"
 	"time"
 
@@ -52,6 +53,9 @@ type run struct {
 // Run runs the scenario. The executable must pass the argument after ChildCommand to RunChild.
 // After a timeout, Run returns both a report and an error.
 func Run(ctx context.Context, options Options) (*Report, error) {
+	if _, err := exec.LookPath("curl"); err != nil {
+		return nil, fmt.Errorf("the shell client needs curl: %w", err)
+	}
 	options.Duration = cmp.Or(options.Duration, defaultDuration)
 	ctx, cancel := context.WithTimeout(ctx, options.Duration+finishTimeout)
 	defer cancel()

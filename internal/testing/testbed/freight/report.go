@@ -27,6 +27,8 @@ type Report struct {
 
 	Bookings          int64 `json:"bookings"`
 	BookingsConfirmed int64 `json:"bookings_confirmed"`
+	// ShellBookings counts the stored bookings whose customer used the shell client.
+	ShellBookings int64 `json:"shell_bookings"`
 	// CustomsApprovals and CustomsRefusals count the signals that have decided a booking, and Closings the ticks of the schedule.
 	CustomsApprovals int64 `json:"customs_approvals"`
 	CustomsRefusals  int64 `json:"customs_refusals"`
@@ -74,7 +76,9 @@ func (r *run) buildReport(ctx context.Context, start time.Time, elapsed time.Dur
 	for _, c := range r.customers {
 		stored := snapshot.Bookings[c.Request.ID]
 		orders = append(orders, c.Order)
-		result.countBooking(c, stored)
+		if result.countBooking(c, stored); c.usesShell && stored.State != "" {
+			result.ShellBookings++
+		}
 		if stored.Confirmation != nil || c.cancelledAt == stageFinishing {
 			c.duration -= c.Request.GetApprovalDelay()
 		}
@@ -156,6 +160,7 @@ func (r *Report) WriteText(output io.Writer) {
 	for _, stage := range slices.Sorted(maps.Keys(r.CancelsByStage)) {
 		fmt.Fprintf(output, "            %6d when %s\n", r.CancelsByStage[stage], stage)
 	}
+	fmt.Fprintf(output, "shell       %d bookings through freight.sh\n", r.ShellBookings)
 	fmt.Fprintf(output, "signals     %d approvals, %d refusals; %d ticks of the schedule\n", r.CustomsApprovals, r.CustomsRefusals, r.Closings)
 	fmt.Fprintf(output, "audit       %d violations in holds, truck capacity, deposits, provider charges, dock slots, approvals and closings\n", r.Violations)
 	for _, violation := range r.ViolationExamples {
