@@ -150,6 +150,7 @@ func (n *Node) writeCurrentBatch() {
 		}
 		log.meanSync += (min(duration, n.limits.ElectionTimeout+log.meanSync) - log.meanSync) / 8
 		n.counters.LogSyncs++
+		n.counters.LogSyncDuration += duration
 		n.counters.LogBytes += uint64(len(batch.data))
 	}
 	if !n.isClosed {

@@ -108,6 +108,7 @@ func (n *Node) Close() error {
 		return nil
 	}
 	n.isClosed = true
+	n.options.Logger.Info("replication has stopped", "totals", n.counters)
 	n.tickAlarm.Stop()
 	n.log.signal.Notify()
 	for _, g := range n.groups {

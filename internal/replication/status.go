@@ -3,6 +3,7 @@ package replication
 import (
 	"fmt"
 	"strings"
+	"time"
 )
 
 // Status is one node's view of a group.
@@ -60,6 +61,9 @@ type Counters struct {
 	SnapshotsInstalled uint64 `json:"snapshots_installed"`
 	Verifications      uint64 `json:"verifications"`
 	DamagedReplicas    uint64 `json:"damaged_replicas"`
+	// CommitDuration and LogSyncDuration are the total times of Commits and of LogSyncs.
+	CommitDuration  time.Duration `json:"commit_duration"`
+	LogSyncDuration time.Duration `json:"log_sync_duration"`
 	// RetainedBytes is the memory of the entries that the node holds.
 	RetainedBytes uint64 `json:"retained_bytes"`
 }

@@ -158,9 +158,11 @@ func (w *Writer) Commit(ctx context.Context, change []byte) (index uint64, err e
 	if p.err != nil {
 		return 0, p.err
 	}
+	duration := n.scheduler.Now().Monotonic - start
 	n.counters.Commits++
+	n.counters.CommitDuration += duration
 	if l := w.group.leadership; l != nil {
-		l.meanDelay += (min(n.scheduler.Now().Monotonic-start, 4*l.meanDelay+minHedgeDelay) - l.meanDelay) / 8
+		l.meanDelay += (min(duration, 4*l.meanDelay+minHedgeDelay) - l.meanDelay) / 8
 	}
 	return p.last.Index, nil
 }
