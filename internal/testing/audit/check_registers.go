@@ -33,10 +33,11 @@ func (k *checker) checkRegisters() {
 		addOperation(row)
 	}
 	for _, name := range slices.Sorted(maps.Keys(histories)) {
-		all := histories[name]
-		successful := slices.DeleteFunc(slices.Clone(all), func(e event) bool { return e.Access.Mode == failedUpdateAccess })
-		k.checkHistory(registersAreLinearizable, name, successful, len(successful))
-		k.checkHistory(failedUpdatesAreLinearizable, name, all, len(all)-len(successful))
+		modes := groupEvents(histories[name], func(e event) accessMode { return e.Access.Mode })
+		basic := slices.Concat(modes[swapAccess], modes[viewAccess], modes[emptyUpdateAccess])
+		k.checkHistory(registersAreLinearizable, name, basic, len(basic))
+		k.checkHistory(failedUpdatesAreLinearizable, name, slices.Concat(basic, modes[failedUpdateAccess]), len(modes[failedUpdateAccess]))
+		k.checkHistory(queriesAreLinearizable, name, slices.Concat(basic, modes[queryAccess]), len(modes[queryAccess]))
 	}
 }
 

@@ -82,6 +82,7 @@ func checkRecord(events []event) *report {
 	k.checkKeyBatches()
 	k.checkRegisters()
 	k.checkTakeovers()
+	k.checkWorkflows()
 	k.checkWaits()
 	for _, c := range k.calls {
 		previousCount := k.violationCount

@@ -47,7 +47,9 @@ func (a *application) startClients(ctx context.Context) (stop func()) {
 	}
 	clients.Go(func() { a.runKeyClient(ctx, fmt.Sprintf("%s.%d.keys", a.Name, a.Process), &isStopped) })
 	clients.Go(func() { a.runOverloadClient(ctx, fmt.Sprintf("%s.%d.overload", a.Name, a.Process), &isStopped) })
-	if a.Topology.isReplicated() {
+	if a.Topology.isReplicated() { // Their checks grant no exception for a lost disk.
+		clients.Go(func() { a.runWorkflowClient(ctx, fmt.Sprintf("%s.%d.workflows", a.Name, a.Process), &isStopped) })
+		clients.Go(func() { a.runQueryClient(ctx, fmt.Sprintf("%s.%d.queries", a.Name, a.Process), &isStopped) })
 		for index, mode := range registerClientModes {
 			clients.Go(func() {
 				a.runRegisterClient(ctx, fmt.Sprintf("%s.%d.register-%d", a.Name, a.Process, index), mode, &isStopped)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
@@ -17,10 +18,12 @@ const (
 	swapAccess         accessMode = "swap"          // an Update that reads the value and writes the operation's token
 	viewAccess         accessMode = "view"          // a View
 	emptyUpdateAccess  accessMode = "empty_update"  // an Update that only reads
+	queryAccess        accessMode = "query"         // a Query from any instance
 	failedUpdateAccess accessMode = "failed_update" // an Update that reads and returns an error, as a refused withdrawal does
 
 	registerCount    = 3
 	maxAccessTimeout = 2 * time.Second
+	selectRegister   = `SELECT coalesce(max(value), '') FROM audit_registers WHERE name = ?`
 	registerSchema   = `CREATE TABLE IF NOT EXISTS audit_registers (name TEXT PRIMARY KEY, value NOT NULL)`
 )
 
@@ -34,12 +37,16 @@ type registerAccess struct {
 	HasFailed bool `json:",omitzero"`
 }
 
+func drawRegister(random *rand.Rand) string {
+	return fmt.Sprint("register-", random.IntN(registerCount))
+}
+
 func (a *application) runRegisterClient(ctx context.Context, client string, mode accessMode, isStopped *atomic.Bool) {
 	random := newRandom(a.Seed, client)
 	// The last operation begins after the kernel has stopped.
 	for index, isLast := 0, false; !isLast && !isStopped.Load(); index++ {
 		isLast = a.kernel.Err() != nil
-		access := registerAccess{Register: fmt.Sprint("register-", random.IntN(registerCount)), Mode: mode}
+		access := registerAccess{Register: drawRegister(random), Mode: mode}
 		accessCtx, cancel := context.WithTimeout(ctx, time.Duration(random.Int64N(int64(maxAccessTimeout))))
 		a.accessRegister(accessCtx, fmt.Sprintf("%s.%d", client, index), access)
 		cancel()
@@ -54,7 +61,7 @@ func (a *application) accessRegister(ctx context.Context, token string, access r
 		transact = a.kernel.View
 	}
 	err := transact(ctx, func(ctx context.Context, tx *callkernel.Tx) error {
-		query := tx.QueryRowContext(ctx, "SELECT coalesce(max(value), '') FROM audit_registers WHERE name = ?", access.Register)
+		query := tx.QueryRowContext(ctx, selectRegister, access.Register)
 		if err := query.Scan(&operation.Value); err != nil || access.Mode == viewAccess || access.Mode == emptyUpdateAccess {
 			return err
 		}

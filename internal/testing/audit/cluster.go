@@ -111,7 +111,8 @@ func (c *cluster) deploy(ctx context.Context) error {
 	for _, self := range c.instances {
 		for _, peer := range c.instances {
 			if peer != self {
-				forwarder := &proxy{listener: listeners[len(c.proxies)], target: peer.Address}
+				forwarder := &proxy{listener: listeners[len(c.proxies)]}
+				forwarder.target.Store(&peer.Address)
 				c.proxies[link{self.Name, peer.Name}] = forwarder
 				go forwarder.acceptConnections()
 			}

@@ -46,7 +46,7 @@ func (c *cluster) injectReplicaFaults(ctx context.Context, random *rand.Rand) er
 
 func (c *cluster) listReplicaFaults(random *rand.Rand) []fault {
 	faults := append(slices.Concat(listProcessFaults(), c.listResourceFaults()),
-		fault{"total_power_loss", 1, c.cutAllPower},
+		fault{"total_power_loss", 1, c.cutAllPower}, fault{"detached_disks", 3, c.detachDisks},
 		buildFault("long_pause", 1, c.buildOutage(syscall.SIGSTOP)), buildFault("long_kill", 1, c.buildOutage(syscall.SIGKILL)),
 		buildFault("destroy", 1, c.buildDiskLoss(c.destroyDisk)), buildFault("rollback", 1, c.buildDiskLoss(c.rollBackDisk)),
 		buildFault("damage", 1, c.buildDiskLoss(func(_ context.Context, n *node, _ time.Duration) error { return damageFiles(random, n) })),
@@ -59,7 +59,7 @@ func (c *cluster) listReplicaFaults(random *rand.Rand) []fault {
 			return c.removeInstances(ctx, targets, duration)
 		}})
 	}
-	faults = append(faults, fault{"schema_deploy", 1, func(ctx context.Context, _ []*node, duration time.Duration) error {
+	faults = append(faults, buildFault("clone", 1, c.cloneNode), fault{"schema_deploy", 1, func(ctx context.Context, _ []*node, duration time.Duration) error {
 		return c.restartInTurn(ctx, duration, func(n *node) { n.SchemaVersion++ })
 	}})
 	if c.isElastic() {

@@ -53,6 +53,7 @@ func (a *application) registerHandlers() {
 		method.OnResult(a.kernel, a.buildHook(resultRow))
 		method.OnCompensate(a.kernel, a.buildHook(compensationRow))
 	}
+	a.registerWorkflowHandlers()
 	reminder.OnFire(a.kernel, func(ctx context.Context, tx *callkernel.Tx, id callkernel.TimerID, token string) error {
 		return a.insertHookRow(ctx, tx, event{Kind: fireRow, Token: token, CallID: id})
 	})

@@ -51,6 +51,8 @@ type manifest struct {
 	// UsesNode selects OpenNode instead of Open.
 	UsesNode      bool
 	SchemaVersion int
+	// IsClone marks a second process of a node, whose admin address is taken.
+	IsClone       bool
 	ListenAddress string
 	TLS           callkernel.TLSConfig
 }

@@ -34,7 +34,10 @@ func (a *application) runNode(ctx context.Context, directory *callkernel.Directo
 	if a.Mode == loadMode && a.Retention == 0 { // With a short retention, a resubmission may make a new call.
 		go a.runSubmissionClient(clientCtx, opened)
 	}
-	if _, err = admin.StartNode(opened, admin.Options{}); err == nil {
+	if !a.IsClone {
+		_, err = admin.StartNode(opened, admin.Options{})
+	}
+	if err == nil {
 		select {
 		case <-ctx.Done():
 		case <-opened.Done():

@@ -5,14 +5,18 @@ package main
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 
 	"github.com/gulmarfreight/callkernel"
 )
 
-// The build for an old release only runs an instance from Open, and has no replicas to report.
+// The build for an old release only runs an instance from Open, and has no replicas, signals, schedules or queries.
 
 func (*application) runNode(context.Context, *callkernel.Directory) error {
 	return errors.ErrUnsupported
 }
-func (*application) reportKernelStats(context.Context) {}
-func isLinearizable([]event) bool                      { return false }
+func (*application) reportKernelStats(context.Context)                       {}
+func (*application) registerWorkflowHandlers()                               {}
+func (*application) runWorkflowClient(context.Context, string, *atomic.Bool) {}
+func (*application) runQueryClient(context.Context, string, *atomic.Bool)    {}
+func isLinearizable([]event) bool                                            { return false }

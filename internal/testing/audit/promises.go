@@ -75,6 +75,11 @@ const (
 	unknownCommitIsAtomic
 	registersAreLinearizable
 	failedUpdatesAreLinearizable
+	queriesAreLinearizable
+	signalsArriveInOrder
+	selectionIsSaved
+	tickFiresOnce
+	uniqueTimerHolds
 	// These apply only to failoverTopology.
 	movedCommitsNothing
 	deposedLeaderAnswersNothing
@@ -158,6 +163,11 @@ var promiseTexts = [promiseCount]string{
 	unknownCommitIsAtomic:        "ErrCommitUnknown needs an ended context or kernel, and the call exists if its row does",
 	registersAreLinearizable:     "G7 writes, Views and Updates that write nothing are linearizable",
 	failedUpdatesAreLinearizable: "G7 so are Updates whose function returns an error",
+	queriesAreLinearizable:       "so are queries, which fail only at their deadline",
+	signalsArriveInOrder:         "a handler receives exactly the committed signals, once and in order",
+	selectionIsSaved:             "every attempt gets the same result of Select",
+	tickFiresOnce:                "each tick of a schedule with FireAllMissed has exactly one effect",
+	uniqueTimerHolds:             "a unique key has one pending timer, which fires once",
 	movedCommitsNothing:          "ErrMoved means that nothing was committed",
 	deposedLeaderAnswersNothing:  "G4 a kernel answers no read or write that begins after its successor's first commit",
 	olderSchemaNeverRuns:         "a node with a lower SchemaVersion never runs the instance",
@@ -211,7 +221,8 @@ func (r *report) isApplicable(tested promise) bool {
 	case drainEndsOwnWork, removalStrandsNothing:
 		return r.topology != failoverTopology
 	case replicaLossKeepsCommits, nothingIsInDoubt, copiesAreRestored, minorityOutageIsTolerated, unknownCommitIsAtomic,
-		registersAreLinearizable, failedUpdatesAreLinearizable:
+		registersAreLinearizable, failedUpdatesAreLinearizable, queriesAreLinearizable, signalsArriveInOrder, selectionIsSaved,
+		tickFiresOnce, uniqueTimerHolds:
 		return r.topology.isReplicated()
 	case movedCommitsNothing, deposedLeaderAnswersNothing, olderSchemaNeverRuns, submissionMakesOneCall:
 		return r.topology == failoverTopology

@@ -10,7 +10,7 @@ import (
 // proxy forwards the connections that one instance opens to another.
 type proxy struct {
 	listener net.Listener
-	target   string
+	target   atomic.Pointer[string]
 	// isClosing closes each connection at its next byte.
 	isClosing atomic.Bool
 	// generation closes the connections that were opened before it changed, at their next byte.
@@ -27,7 +27,7 @@ func (p *proxy) acceptConnections() {
 		}
 		go func() {
 			defer client.Close()
-			if server, err := net.Dial("tcp", p.target); err == nil {
+			if server, err := net.Dial("tcp", *p.target.Load()); err == nil {
 				go p.forwardBytes(server, client, &p.isForwardStalled)
 				p.forwardBytes(client, server, &p.isReverseStalled)
 			}

@@ -55,6 +55,9 @@ const (
 	registerAccessed  eventKind = "register_accessed"
 	instanceTakenOver eventKind = "instance_taken_over" // Attempt is the node's SchemaVersion
 	kernelRestarted   eventKind = "kernel_restarted"    // within a process, at some time since Since
+	caseSelected      eventKind = "case_selected"       // Attempt is the number of the step
+	workflowFailed    eventKind = "workflow_failed"
+	queryFailed       eventKind = "query_failed"
 	instanceActive    eventKind = "instance_active"
 	instanceStopped   eventKind = "instance_stopped" // with an error
 )
@@ -69,6 +72,11 @@ const (
 	compensationRow eventKind = "compensation_row"
 	fireRow         eventKind = "fire_row"
 	registerRow     eventKind = "register_row"
+	signalRow       eventKind = "signal_row"
+	signalEffectRow eventKind = "signal_effect_row"
+	tickRow         eventKind = "tick_row" // Since is the time of the tick
+	uniqueSetRow    eventKind = "unique_set_row"
+	uniqueFireRow   eventKind = "unique_fire_row"
 )
 
 func (kind eventKind) isRow() bool { return strings.HasSuffix(string(kind), "_row") }

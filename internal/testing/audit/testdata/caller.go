@@ -48,7 +48,10 @@ func main() {
 	}
 	// The second call waits behind the first for its ordering key.
 	var cancelID callkernel.CancelID
-	exitOnError(k.Update(ctx, func(ctx context.Context, tx *callkernel.Tx) (err error) { cancelID, err = tx.Cancel(ctx, ids[1]); return err }))
+	exitOnError(k.Update(ctx, func(ctx context.Context, tx *callkernel.Tx) (err error) {
+		cancelID, err = tx.Cancel(ctx, ids[1])
+		return err
+	}))
 	outcome, err := k.WaitCancel(ctx, cancelID)
 	exitOnError(err)
 	first, err := charge.Wait(ctx, k, ids[0])

@@ -1,0 +1,84 @@
+package main
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+)
+
+const (
+	// lastSignal ends the handler that receives it.
+	lastSignal       = "end"
+	uniqueTimerDelay = time.Second
+)
+
+func groupEvents[Key comparable](events []event, getKey func(event) Key) map[Key][]event {
+	groups := map[Key][]event{}
+	for _, e := range events {
+		groups[getKey(e)] = append(groups[getKey(e)], e)
+	}
+	return groups
+}
+
+func getToken(e event) string { return e.Token }
+
+func (k *checker) checkWorkflows() {
+	for _, e := range k.instanceEvents[workflowFailed] {
+		k.observe(signalsArriveInOrder, e.Token+": "+e.Value, false)
+	}
+	for _, e := range k.instanceEvents[queryFailed] {
+		k.observe(queriesAreLinearizable, fmt.Sprintf("%s: %s: %s", e.Token, e.Code, e.Message), false)
+	}
+	k.checkSignals()
+	k.checkTicks()
+	k.checkUniqueTimers()
+}
+
+// checkSignals relies on the rows of a database being recorded in the order of their commits.
+func (k *checker) checkSignals() {
+	effects, signals := groupEvents(k.instanceEvents[signalEffectRow], getToken), groupEvents(k.instanceEvents[signalRow], getToken)
+	selections := groupEvents(k.instanceEvents[caseSelected], getToken)
+	tokens := slices.Concat(slices.Collect(maps.Keys(signals)), slices.Collect(maps.Keys(effects)), slices.Collect(maps.Keys(selections)))
+	for _, token := range slices.Compact(slices.Sorted(slices.Values(tokens))) {
+		var expected []string
+		for _, row := range signals[token] {
+			if !slices.Contains(expected, lastSignal) {
+				expected = append(expected, row.Value)
+			}
+		}
+		k.observe(signalsArriveInOrder, token, len(effects[token]) == 1 && effects[token][0].Value == strings.Join(expected, " "))
+		for _, repetitions := range groupEvents(selections[token], func(e event) int { return e.Attempt }) {
+			if len(repetitions) > 1 {
+				k.observe(selectionIsSaved, token, hasOneValue(repetitions))
+			}
+		}
+	}
+}
+
+func (k *checker) checkTicks() {
+	ticks := groupEvents(k.instanceEvents[tickRow], func(row event) int64 { return row.Since.Unix() })
+	if seconds := slices.Sorted(maps.Keys(ticks)); len(seconds) > 0 {
+		for second := seconds[0]; second <= seconds[len(seconds)-1]; second++ {
+			k.observe(tickFiresOnce, fmt.Sprintf("%s has %d effects", time.Unix(second, 0).UTC(), len(ticks[second])), len(ticks[second]) == 1)
+		}
+	}
+}
+
+// checkUniqueTimers compares each Set that returned a new id with the first Set of the timer before it.
+func (k *checker) checkUniqueTimers() {
+	fires := groupEvents(k.instanceEvents[uniqueFireRow], func(row event) string { return row.Value })
+	for _, sets := range groupEvents(k.instanceEvents[uniqueSetRow], func(row event) string { return row.Instance }) {
+		var first event
+		for _, set := range sets {
+			isNew, rows := set.Value != first.Value, fires[set.Value]
+			isEarly := isNew && set.Time.Sub(first.Since) < uniqueTimerDelay
+			hasFired := len(rows) > 0 && rows[0].Time.Before(set.Time)
+			k.observe(uniqueTimerHolds, set.Value, len(rows) == 1 && (!isEarly && !hasFired || k.faultCounts[clockStepFaultName] > 0))
+			if isNew {
+				first = set
+			}
+		}
+	}
+}

@@ -1,0 +1,30 @@
+package main
+
+import "time"
+
+func listWorkflowCases() []violationCase {
+	buildEvent := func(kind eventKind, value string) event {
+		return event{Kind: kind, Token: "-", Value: value, Since: recordStart}
+	}
+	buildTick := func(second int64) event { return event{Kind: tickRow, Token: "-", Since: time.Unix(second, 0)} }
+	var (
+		first, second, last = buildEvent(signalRow, "1"), buildEvent(signalRow, "2"), buildEvent(signalRow, lastSignal)
+		effect              = buildEvent(signalEffectRow, "1 end")
+		set, fire           = buildEvent(uniqueSetRow, "1"), buildEvent(uniqueFireRow, "1")
+		row, swap           = buildAccess(registerRow, "w", swapAccess, 0, ""), buildAccess(registerAccessed, "w", swapAccess, 0, "")
+	)
+	return []violationCase{
+		{signalsArriveInOrder, plan{}, []event{failoverRun, first, last, second, effect, effect}},
+		{signalsArriveInOrder, plan{}, []event{failoverRun, first, buildEvent(signalEffectRow, "1"), last}},
+		{signalsArriveInOrder, plan{}, []event{failoverRun, buildEvent(caseSelected, "1")}},
+		{signalsArriveInOrder, plan{}, []event{failoverRun, buildEvent(workflowFailed, "error")}},
+		{selectionIsSaved, plan{}, []event{failoverRun, buildEvent(caseSelected, "1"), buildEvent(caseSelected, "1"), buildEvent(caseSelected, "")}},
+		{tickFiresOnce, plan{}, []event{failoverRun, buildTick(1), buildTick(2), buildTick(2)}},
+		{tickFiresOnce, plan{}, []event{failoverRun, buildTick(1), buildTick(3)}},
+		{uniqueTimerHolds, plan{}, []event{failoverRun, set, set, fire, fire}},
+		{uniqueTimerHolds, plan{}, []event{failoverRun, set, fire, set}},
+		{uniqueTimerHolds, plan{}, []event{failoverRun, set, fire, buildEvent(uniqueSetRow, "2")}},
+		{queriesAreLinearizable, plan{}, []event{failoverRun, row, swap, buildAccess(registerAccessed, "r", queryAccess, 6, "")}},
+		{queriesAreLinearizable, plan{}, []event{failoverRun, buildEvent(queryFailed, "")}},
+	}
+}

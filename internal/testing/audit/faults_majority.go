@@ -1,0 +1,86 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"syscall"
+	"time"
+)
+
+const (
+	cloneDuration       = 3 * time.Second
+	absentDisksDuration = 3 * time.Second
+)
+
+// cloneNode starts a second process of n on a copy of its disk, while n is paused. Both then run and dial their peers,
+// which reach the clone when they dial n. The clone's disk is discarded at the end.
+func (c *cluster) cloneNode(ctx context.Context, n *node, duration time.Duration) (err error) {
+	listener, err := listenOnLoopback()
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(listener.Close(), c.waitForCopies(ctx)); err != nil {
+		return err
+	}
+	clone, prefix := *n, c.getPath("clone")
+	clone.command, clone.disk, clone.logPath = nil, disk{imagePath: prefix + ".img", mountPath: prefix}, prefix+".log"
+	clone.ListenAddress, clone.IsClone, clone.RunDirectory = listener.Addr().String(), true, prefix
+	clone.DatabasePath = filepath.Join(prefix, filepath.Base(n.DatabasePath))
+	n.Process++ // The clone takes this number.
+	defer func() {
+		clone.stop(syscall.SIGKILL)
+		n.record(replicaLost, "")
+		c.redirectProxies(n.Name, n.ListenAddress)
+		err = errors.Join(err, n.command.Process.Signal(syscall.SIGCONT), clone.disk.unmount(), c.waitForCopies(ctx))
+	}()
+	err = errors.Join(n.command.Process.Signal(syscall.SIGSTOP), n.disk.copyImage(ctx, clone.disk.imagePath), os.MkdirAll(prefix, 0o700))
+	if err := errors.Join(err, clone.disk.mount()); err != nil {
+		return err
+	}
+	c.redirectProxies(n.Name, clone.ListenAddress)
+	err = clone.start(loadMode)
+	sleep(ctx, 2*duration)
+	err = errors.Join(err, n.command.Process.Signal(syscall.SIGCONT))
+	sleep(ctx, cloneDuration)
+	return err
+}
+
+func (c *cluster) redirectProxies(name, address string) {
+	for direction, forwarder := range c.proxies {
+		if direction.target == name {
+			forwarder.target.Store(&address)
+		}
+	}
+}
+
+// detachDisks runs up to three nodes on empty disks for a while, as when their volumes fail to attach. An instance that
+// has lost its majority in that way must wait, and must not start anew.
+func (c *cluster) detachDisks(ctx context.Context, targets []*node, duration time.Duration) error {
+	for _, n := range c.nodes {
+		if len(targets) == 1 && n != targets[0] {
+			targets = append(targets, n)
+		}
+	}
+	if err := c.waitForCopies(ctx); err != nil {
+		return err
+	}
+	err := applyToNodes(targets, func(n *node) error {
+		n.stop(syscall.SIGKILL)
+		return errors.Join(n.disk.unmount(), os.Rename(n.disk.imagePath, n.disk.imagePath+".detached"), n.disk.format(ctx))
+	})
+	if err := errors.Join(err, applyToNodes(targets, func(n *node) error { return n.start(loadMode) })); err != nil {
+		return err
+	}
+	sleep(ctx, absentDisksDuration+duration)
+	err = applyToNodes(targets, func(n *node) error {
+		n.stop(syscall.SIGKILL)
+		n.record(replicaLost, "")
+		return n.disk.replaceImage(n.disk.imagePath + ".detached")
+	})
+	if err := errors.Join(err, applyToNodes(targets, func(n *node) error { return n.start(loadMode) })); err != nil {
+		return err
+	}
+	return c.waitForCopies(ctx)
+}
