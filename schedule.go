@@ -18,8 +18,8 @@ type Schedule struct {
 	// Cron has the five fields of a crontab, as in "30 2 * * MON-FRI", with an optional field for seconds before them. It
 	// can also be "@hourly", "@daily", "@weekly", "@monthly" or "@yearly".
 	Cron string
-	// Location is the time zone of Cron. A tick in the hour that daylight saving time skips fires in the next hour. One in the
-	// hour that is repeated fires once, unless Cron selects every hour. Default: UTC.
+	// Location is the time zone of Cron. Unless that selects every hour, a tick in the hour that daylight saving time skips
+	// fires when the clocks change, and one in the hour that is repeated fires once. Default: UTC.
 	Location *time.Location
 	// Missed applies to ticks that could not fire in time. Default: FireLatestMissed.
 	Missed MissedPolicy

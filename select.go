@@ -2,6 +2,7 @@ package callkernel
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
@@ -14,8 +15,7 @@ const maxSelectCases = 1024
 // Case is one thing for which [Run.Select] waits: the result of [Signal.Receive] or [After], or a [*Child].
 type Case interface {
 	addToCases(cases *protocol.WaitCases) error
-	// acceptSelection reports whether the case is the selected one.
-	acceptSelection(selection *record.Selection) (bool, error)
+	isSelected(selection *record.Selection) bool
 }
 
 // Select waits, as the step name, for the first of up to 1,024 cases, and returns its index. The choice is saved, so every
@@ -32,10 +32,9 @@ func (r *Run) Select(ctx context.Context, name string, cases ...Case) (index int
 		return -1, Permanent(err)
 	}
 	if err := r.unwrap().Select(ctx, name, waitCases, func(selection *record.Selection) error {
-		for index = range cases {
-			if isSelected, err := cases[index].acceptSelection(selection); isSelected {
-				return err
-			}
+		index = slices.IndexFunc(cases, func(candidate Case) bool { return candidate.isSelected(selection) })
+		if signal, isSignal := cases[index].(signalCase); isSignal {
+			return signal.decode(selection.Payload)
 		}
 		return nil
 	}); err != nil {
@@ -74,9 +73,7 @@ func (c timeoutCase) addToCases(cases *protocol.WaitCases) error {
 	return nil
 }
 
-func (timeoutCase) acceptSelection(selection *record.Selection) (bool, error) {
-	return selection.IsTimeout, nil
-}
+func (timeoutCase) isSelected(selection *record.Selection) bool { return selection.IsTimeout }
 
 type signalCase struct {
 	name   string
@@ -89,12 +86,7 @@ func (c signalCase) addToCases(cases *protocol.WaitCases) error {
 	return c.err
 }
 
-func (c signalCase) acceptSelection(selection *record.Selection) (bool, error) {
-	if selection.Signal != c.name {
-		return false, nil
-	}
-	return true, c.decode(selection.Payload)
-}
+func (c signalCase) isSelected(selection *record.Selection) bool { return selection.Signal == c.name }
 
 func (c *Child[Resp]) addToCases(cases *protocol.WaitCases) error {
 	if c == nil {
@@ -104,6 +96,4 @@ func (c *Child[Resp]) addToCases(cases *protocol.WaitCases) error {
 	return nil
 }
 
-func (c *Child[Resp]) acceptSelection(selection *record.Selection) (bool, error) {
-	return selection.Child == c.ID(), nil
-}
+func (c *Child[Resp]) isSelected(selection *record.Selection) bool { return selection.Child == c.ID() }

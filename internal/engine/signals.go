@@ -43,7 +43,8 @@ func (r *Run) Select(ctx context.Context, name string, cases *protocol.WaitCases
 		case err != nil:
 			return err
 		case !cases.Contains(&selection):
-			return replay.NewMismatch("step %q ended with %s in an earlier attempt, which is no longer one of its cases", key.Name, describeSelection(&selection))
+			return replay.NewMismatch("step %q ended with %s in an earlier attempt, which is no longer one of its cases",
+				key.Name, describeSelection(&selection))
 		}
 		return accept(&selection)
 	})

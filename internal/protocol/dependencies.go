@@ -71,7 +71,8 @@ func (m *Machine) traceRun(r *run, trace wire.Trace) {
 		return
 	}
 	r.isAwaitedByDrain = r.isAwaitedByDrain || trace.Waiter.IsZero()
-	if isWaiting := len(listAwaitedChildren(&r.RunRecord)) > 0 || len(r.listCallWaits()) > 0; !isWaiting || !m.tracer.VisitRun(r.ID, trace, m.now.Monotonic) {
+	isWaiting := len(listAwaitedChildren(&r.RunRecord)) > 0 || len(r.listCallWaits()) > 0
+	if !isWaiting || !m.tracer.VisitRun(r.ID, trace, m.now.Monotonic) {
 		return
 	}
 	m.updateTracerTimer()

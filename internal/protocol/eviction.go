@@ -89,8 +89,8 @@ func (r *run) isTraced() bool {
 // updateRunEvictionTimer gives a wait of unknown length Limits.MinEvictedSleep to end. A wait for a signal gets that
 // time before it loses its goroutine.
 func (m *Machine) updateRunEvictionTimer(r *run) {
-	switch {
-	case !(r.parked && r.awaitsSignal()) && !m.canEvictRun(r):
+	switch isParkedForSignal := r.parked && r.awaitsSignal(); {
+	case !isParkedForSignal && !m.canEvictRun(r):
 		m.stopTimer(&r.evictionTimer)
 	case r.evictionTimer.isArmed():
 	case r.parked || r.Wait != nil && !r.awaitsSignal():

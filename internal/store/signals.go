@@ -50,7 +50,8 @@ func (s *Store) ListSignals(owner base.RecordID, after uint64, maxBytes int) (si
 
 // FindSignal implements record.SignalStorage.
 func (s *Store) FindSignal(owner base.RecordID, name string) (signal record.Signal, found bool) {
-	s.query(selectSignals+` AND name = ? ORDER BY number LIMIT 1`, func(row database.Row) { signal, found = convertSignal(row), true }, int64(owner), name)
+	s.query(selectSignals+` AND name = ? ORDER BY number LIMIT 1`,
+		func(row database.Row) { signal, found = convertSignal(row), true }, int64(owner), name)
 	return signal, found
 }
 

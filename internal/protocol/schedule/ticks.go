@@ -21,14 +21,17 @@ const (
 type Ticks struct {
 	// Expression has single spaces between its fields.
 	Expression string
-	spec       *cron.SpecSchedule
+	location   *time.Location
+	// spec works in UTC, on local times. The library's own conversion skips a day whose midnight does not exist.
+	spec *cron.SpecSchedule
 }
 
 // ParseTicks parses a crontab expression, with an optional field for seconds. location applies unless that names its own.
 func ParseTicks(expression string, location *time.Location) (*Ticks, error) {
 	const fields = cron.SecondOptional | cron.Minute | cron.Hour | cron.Dom | cron.Month | cron.Dow
 	expression = strings.Join(strings.Fields(expression), " ")
-	parsed, err := cron.NewParser(fields | cron.Descriptor | cron.Extended | cron.DowOrDom).WithMaxSearchYears(maxSearchYears).Parse(expression)
+	parser := cron.MustNewParser(fields | cron.Descriptor | cron.Extended | cron.DowOrDom)
+	parsed, err := parser.WithMaxSearchYears(maxSearchYears).Parse(expression)
 	if err != nil {
 		return nil, base.Errorf(base.CodeInvalidArgument, "cron expression %q: %w", expression, err)
 	}
@@ -36,10 +39,11 @@ func ParseTicks(expression string, location *time.Location) (*Ticks, error) {
 	if !hasFixedTimes {
 		return nil, base.Errorf(base.CodeInvalidArgument, `cron expression %q has no fixed times; write an interval like "*/5 * * * *"`, expression)
 	}
-	if !strings.Contains(expression, "TZ=") {
-		spec.Location = cmp.Or(location, time.UTC)
+	if strings.Contains(expression, "TZ=") {
+		location = spec.Location
 	}
-	ticks := &Ticks{Expression: expression, spec: spec}
+	spec.Location = time.UTC
+	ticks := &Ticks{Expression: expression, location: cmp.Or(location, time.UTC), spec: spec}
 	if ticks.GetNext(base.NewWallTime(time.Date(2000, 1, 1, 0, 0, 0, 0, time.UTC))) == 0 {
 		return nil, base.Errorf(base.CodeInvalidArgument, "cron expression %q selects no date", expression)
 	}
@@ -47,32 +51,55 @@ func ParseTicks(expression string, location *time.Location) (*Ticks, error) {
 }
 
 // GetLocation returns the time zone.
-func (t *Ticks) GetLocation() *time.Location { return t.spec.Location }
+func (t *Ticks) GetLocation() *time.Location { return t.location }
 
 // GetFingerprint returns a hash of the expression and the time zone. It is stored, so it never changes.
 func (t *Ticks) GetFingerprint() uint64 {
-	return xxhash.Sum64String(t.Expression + "\x00" + t.spec.Location.String())
+	return xxhash.Sum64String(t.Expression + "\x00" + t.location.String())
 }
 
-// GetNext returns the first tick that is later than after, or 0. A local time that occurs twice is one tick, unless the
-// expression selects every hour.
+// GetNext returns the first tick that is later than after, or 0. Unless the expression selects every hour, a local time
+// that occurs twice is one tick, and one that the clocks skip is a tick at that moment.
 func (t *Ticks) GetNext(after base.WallTime) base.WallTime {
-	next := t.spec.Next(after.Time())
-	for !next.IsZero() && t.spec.Hour&allHours != allHours && isRepeatedLocalTime(next.In(t.spec.Location)) {
-		next = t.spec.Next(next)
+	isHourly := t.spec.Hour&allHours == allHours
+	// Each iteration searches from cursor with the offset that applies at zoneTime.
+	for cursor, zoneTime := after.Time(), after.Time().In(t.location); ; {
+		offset := getOffset(zoneTime)
+		local := t.spec.Next(cursor.UTC().Add(offset))
+		next, zoneEnd := local.Add(-offset), getZoneEnd(zoneTime)
+		switch isInZone := zoneEnd.IsZero() || next.Before(zoneEnd); {
+		case local.IsZero():
+			return 0
+		case isInZone && !isHourly && isRepeatedLocalTime(next.In(t.location)):
+			cursor = next
+		case isInZone:
+			return base.NewWallTime(next)
+		case !isHourly && local.Before(zoneEnd.Add(getOffset(zoneEnd))):
+			return base.NewWallTime(zoneEnd)
+		default:
+			cursor, zoneTime = zoneEnd.Add(-time.Second), zoneEnd
+		}
 	}
-	return base.NewWallTime(next)
+}
+
+func getOffset(at time.Time) time.Duration {
+	_, seconds := at.Zone()
+	return time.Duration(seconds) * time.Second
+}
+
+// getZoneEnd returns a later time before which the offset of at does not change, or zero if it never does.
+func getZoneEnd(at time.Time) time.Time {
+	_, end := at.ZoneBounds()
+	if !end.IsZero() && !end.After(at) { // For a zone's recurring rule, ZoneBounds ends a leap year one day early.
+		return at.Add(time.Hour)
+	}
+	return end
 }
 
 // isRepeatedLocalTime reports whether the clocks showed the same time before they were last set back.
 func isRepeatedLocalTime(at time.Time) bool {
 	start, _ := at.ZoneBounds()
-	if start.IsZero() {
-		return false
-	}
-	_, offset := at.Zone()
-	_, previousOffset := start.Add(-time.Second).Zone()
-	return at.Sub(start) < time.Duration(previousOffset-offset)*time.Second
+	return !start.IsZero() && at.Sub(start) < getOffset(start.Add(-time.Second))-getOffset(at)
 }
 
 // GetLatest returns the last tick that is not later than now, given one such tick. Its cost is logarithmic in their distance.

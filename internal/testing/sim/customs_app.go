@@ -102,9 +102,10 @@ func (a customsApp) runReview(ctx context.Context, run *callkernel.Run, request 
 		if err != nil {
 			return nil, err
 		}
-		if outcome == "child" {
+		switch outcome {
+		case "child":
 			inspection = nil
-		} else if outcome == "signal" {
+		case "signal":
 			numbers, outcome = append(numbers, note.Number), fmt.Sprint("signal ", note.Number)
 			if note.Number != len(numbers) {
 				a.failIfAlive("review %d has received the signals %v", request.Key, numbers)

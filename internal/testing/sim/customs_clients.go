@@ -60,7 +60,7 @@ func (c *customs) retryRequest(request func(context.Context, *cluster.Process) e
 		if process == nil || process.Node == nil && !process.IsServing() {
 			continue
 		}
-		var err error = callkernel.ErrStopped // It stays if a kill unwinds request.
+		err := callkernel.ErrStopped // It stays if a kill unwinds request.
 		finished := c.Controller().NewSignal()
 		process.Go(func() {
 			defer finished.Notify()
@@ -120,7 +120,8 @@ func (c *reviewClient) cancelCall(ctx context.Context, process *cluster.Process)
 func (c *reviewClient) sendNotes() error {
 	for number := 1; number <= c.noteCount; number++ {
 		// A pause of the timeout makes the two race.
-		c.Sleep(world.DrawElement(c.Random(), 0, c.request.Timeout, c.request.ContextTimeout, world.DrawLogUniform(c.Random(), time.Millisecond, 20*time.Second)))
+		randomPause := world.DrawLogUniform(c.Random(), time.Millisecond, 20*time.Second)
+		c.Sleep(world.DrawElement(c.Random(), 0, c.request.Timeout, c.request.ContextTimeout, randomPause))
 		err := c.sendNote(number)
 		if errors.Is(err, callkernel.ErrCallFinished) && c.cancelAfter != 0 && c.cancelAfter < number {
 			c.Counters["signal_after_cancel"]++

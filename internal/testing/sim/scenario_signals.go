@@ -108,7 +108,8 @@ func (c *customs) drawDeployment() {
 	random, defaults := c.Random(), c.limits
 	c.isReplicated, c.isSharded = random.IntN(4) == 0, random.IntN(3) > 0
 	c.limits = drawLimits(random)
-	c.limits.IdempotencyKeyRetention, c.limits.RejectionTimeout, c.limits.MaxBacklogCalls = defaults.IdempotencyKeyRetention, time.Hour, defaults.MaxBacklogCalls
+	c.limits.IdempotencyKeyRetention, c.limits.MaxBacklogCalls = defaults.IdempotencyKeyRetention, defaults.MaxBacklogCalls
+	c.limits.RejectionTimeout = time.Hour
 	c.ChecksInvariants, c.RollbackProbability = true, world.DrawElement(random, 0, 0, 0.02, 0.3)
 	c.WakeDelay = c.drawLatency(time.Microsecond, 200*time.Microsecond)
 	c.Network.Latency = c.drawLatency(50*time.Microsecond, 20*time.Millisecond)

@@ -162,7 +162,8 @@ func (r *Report) WriteText(output io.Writer) {
 	}
 	fmt.Fprintf(output, "shell       %d bookings through freight.sh\n", r.ShellBookings)
 	fmt.Fprintf(output, "signals     %d approvals, %d refusals; %d ticks of the schedule\n", r.CustomsApprovals, r.CustomsRefusals, r.Closings)
-	fmt.Fprintf(output, "audit       %d violations in holds, truck capacity, deposits, provider charges, dock slots, approvals and closings\n", r.Violations)
+	fmt.Fprintf(output, "audit       %d violations in holds, truck capacity, deposits, provider charges, dock slots, approvals and closings\n",
+		r.Violations)
 	for _, violation := range r.ViolationExamples {
 		fmt.Fprintln(output, "           ", violation)
 	}
