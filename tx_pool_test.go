@@ -57,7 +57,8 @@ func TestSavepointsReachNeitherTheKernelNorAnotherFunction(t *testing.T) {
 		})
 	}
 	require.NoError(t, runStatements(`SAVEPOINT "function"`, insertRow, "savepoint b;", insertRow, "ROLLBACK TRANSACTION TO SAVEPOINT B", insertRow))
-	for _, statement := range []string{"RELEASE function", "ROLLBACK TO b", "RELEASE application_0", "ROLLBACK TRANSACTION", "COMMIT", "SAVEPOINT a; COMMIT"} {
+	denied := []string{"RELEASE function", "ROLLBACK TO b", "RELEASE application_0", "ROLLBACK TRANSACTION", "COMMIT", "SAVEPOINT a; COMMIT"}
+	for _, statement := range denied {
 		require.ErrorIs(t, runStatements("SAVEPOINT a", insertRow, statement), callkernel.ErrStatementDenied, statement)
 	}
 	require.Equal(t, []int{1, 5}, listEffects(t, node, "row"))

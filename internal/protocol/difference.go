@@ -21,7 +21,7 @@ func compareValues[T any](subject string, id any, actual, expected *T) error {
 // ignores what storage does not preserve: whether an empty slice is nil, the cause of an error, and whether
 // an external payload is loaded. It compares pointers to the machine's own objects by identity.
 func findDifference(actual, expected reflect.Value) string {
-	isEqual := false
+	var isEqual bool
 	switch kind := actual.Kind(); {
 	case kind == reflect.Struct:
 		return findFieldDifference(actual, expected)
