@@ -48,7 +48,7 @@ func BenchmarkWaitingRuns(b *testing.B) {
 		reportDuration := func(unit string, work func(), isDone func() bool) {
 			start := time.Now()
 			for work(); !isDone(); {
-				time.Sleep(20 * time.Millisecond)
+				time.Sleep(100 * time.Millisecond)
 			}
 			b.ReportMetric(time.Since(start).Seconds(), unit)
 		}
@@ -78,6 +78,10 @@ func BenchmarkWaitingRuns(b *testing.B) {
 					return err
 				})
 			}
-		}, func() bool { return getMethodStats(caller, charge.String()).CallsFinished.Done == runCount })
+			for _, id := range ids {
+				_, err := charge.Wait(b.Context(), caller.Kernel, id)
+				require.NoError(b, err)
+			}
+		}, func() bool { return true })
 	}
 }
