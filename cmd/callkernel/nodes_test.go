@@ -12,6 +12,7 @@ import (
 	"os"
 	"runtime"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -34,12 +35,14 @@ type nodeDeployment struct {
 	*deployment
 
 	nodes          []*callkernel.Node
+	networks       []base.Network
+	servers        []*admin.Server
 	adminAddresses []string
 }
 
-// startListedNodes starts nodes that the directory lists, with instanceCount instances, or for 0 with one each.
-func startListedNodes(t *testing.T, instanceCount int) *nodeDeployment {
-	d, content := &nodeDeployment{}, fmt.Sprintf("services: [{name: payments, instances: %d}]\ninstances:\n", instanceCount)
+// startListedNodes starts nodes that the directory lists, with the one instance payments.0.
+func startListedNodes(t *testing.T, otherEntries ...string) *nodeDeployment {
+	d, content := &nodeDeployment{}, "services: [{name: payments, instances: 1}]\ninstances:\n"+strings.Join(otherEntries, "")
 	for index := range 3 {
 		d.adminAddresses = append(d.adminAddresses, kerneltest.ReserveAddress(t))
 		content += fmt.Sprintf("- {name: payments-%d, service: payments, address: %q, admin_address: %q}\n",
@@ -86,8 +89,10 @@ func (d *nodeDeployment) startNodes(ctx context.Context, t *testing.T, directory
 	directory, err := callkernel.LoadDirectory(d.getPath("directory.yaml"))
 	require.NoError(t, err)
 	stem := d.getPath("services/payments")
+	d.nodes, d.networks = make([]*callkernel.Node, len(listenAddresses)), make([]base.Network, len(listenAddresses))
+	d.servers = make([]*admin.Server, len(listenAddresses))
 	for index, address := range listenAddresses {
-		node, err := callkernel.OpenNode(ctx, callkernel.NodeConfig{
+		d.startNode(index, callkernel.NodeConfig{
 			Name: fmt.Sprint("payments-", index), Service: "payments", DataDirectory: t.TempDir(), Directory: directory, ListenAddress: address,
 			TLS:    &callkernel.TLSConfig{CAFile: d.getPath("ca.crt"), CertFile: stem + ".crt", KeyFile: stem + ".key"},
 			Logger: slog.New(slog.NewTextHandler(t.Output(), nil)), ShutdownGracePeriod: time.Millisecond,
@@ -96,23 +101,31 @@ func (d *nodeDeployment) startNodes(ctx context.Context, t *testing.T, directory
 				return nil
 			},
 		})
-		require.NoError(t, err)
-		d.nodes = append(d.nodes, node)
-		server, err := admin.StartNode(node, admin.Options{Token: testToken, Metrics: callkernelprom.NewNodeHandler(node)})
-		require.NoError(t, err)
-		t.Cleanup(func() {
-			d.stopAtOnce(index)
-			assert.NoError(t, server.Close())
-		})
 	}
 }
 
-// stopAtOnce stops a node without waiting for a handover.
+func (d *nodeDeployment) startNode(index int, config callkernel.NodeConfig) {
+	ctx := d.tb.Context()
+	environment := base.Environment{LookupHost: base.GetEnvironment(ctx).LookupHost, WrapNetwork: func(network base.Network) base.Network {
+		d.networks[index] = network
+		return network
+	}}
+	node, err := callkernel.OpenNode(base.WithEnvironment(ctx, environment), config)
+	require.NoError(d.tb, err)
+	d.nodes[index] = node
+	d.servers[index], err = admin.StartNode(node, admin.Options{Token: testToken, Metrics: callkernelprom.NewNodeHandler(node)})
+	require.NoError(d.tb, err)
+	d.tb.Cleanup(func() { d.stopAtOnce(index) })
+}
+
+// stopAtOnce stops a node as a crash does, without a handover.
 func (d *nodeDeployment) stopAtOnce(index int) {
+	_ = d.networks[index].Close() // It may be closed already.
 	ctx, cancel := context.WithCancel(context.Background())
 	cancel()
 	_ = d.nodes[index].Shutdown(ctx) // It reports the end of ctx.
 	<-d.nodes[index].Done()
+	assert.NoError(d.tb, d.servers[index].Close())
 }
 
 // waitForStatus waits until the command's exit code is as expected, and isExpected accepts each instance.
@@ -168,7 +181,7 @@ func TestCommandsFollowInstanceThroughFailover(t *testing.T) {
 	for _, instance := range d.waitForStatus(exitUnhealthy, hasCopies(2)) {
 		assert.NotEqual(t, leader, instance.Replica.Leader)
 	}
-	assert.Regexp(t, caller+` +active +payments-\d.* 2/3 .*2 of its 3 copies`, d.waitForOutput("4 with problems", "status"))
+	assert.Regexp(t, caller+` +active +payments-\d \(failover from `+leader+`\) +2/3 .*2 of its 3 copies`, d.waitForOutput("4 with problems", "status"))
 	assert.Regexp(t, `payments +`+d.adminAddresses[d.findNode(leader)]+` .*connection refused`, d.runCLI(exitUnreachable, "nodes").stdout)
 	assert.Regexp(t, caller+` +`+leader+` .*does not respond`, d.runCLI(exitUnreachable, "replicas").stdout)
 	d.runCLI(0, "cancel", id.String())
@@ -177,7 +190,7 @@ func TestCommandsFollowInstanceThroughFailover(t *testing.T) {
 
 func TestNodeWithoutInstanceIsReadyAndExportsItsReplicas(t *testing.T) {
 	t.Parallel()
-	d := startListedNodes(t, 1)
+	d := startListedNodes(t)
 	leader := d.findNode(d.waitForStatus(0, hasCopies(3))[0].Replica.Leader)
 	follower := (leader + 1) % 3
 	for _, index := range []int{leader, follower} {
@@ -199,26 +212,6 @@ func TestNodeWithoutInstanceIsReadyAndExportsItsReplicas(t *testing.T) {
 	} {
 		assert.Contains(t, metrics, "\ncallkernel_"+line+"\n")
 	}
-}
-
-func TestForceContinuesInstanceThatLostItsMajority(t *testing.T) {
-	t.Parallel()
-	d := startListedNodes(t, 1)
-	survivor := d.findNode(d.waitForStatus(0, hasCopies(3))[0].Replica.Leader)
-	id, err := chargeMethod.Submit(t.Context(), d.nodes[0], "key", "ok")
-	require.NoError(t, err)
-	d.waitForOutput("is done", "calls", "show", id.String())
-	assert.Contains(t, d.runCLI(exitFailure, "force", "payments.0", "--yes").stderr, "has not lost its majority")
-
-	d.stopAtOnce((survivor + 1) % 3)
-	d.stopAtOnce((survivor + 2) % 3)
-	d.waitForStatus(exitUnreachable, func(instance adminapi.InstanceStatus) bool { return instance.Replica.Leader == "" })
-	assert.Regexp(t, `payments.0 +UNREACHABLE +- +\?/3 .*No majority`, d.runCLI(exitUnreachable, "status").stdout)
-	assert.Contains(t, d.runCLI(exitFailure, "recover", "payments.0").stderr, "callkernel force payments.0")
-	assert.Contains(t, d.runCLI(exitUsage, "force", "payments.0").stderr, "--yes")
-	assert.Contains(t, d.runCLI(0, "force", "payments.0", "--dry-run").stdout, fmt.Sprint("The best replica is on payments-", survivor))
-	d.runCLI(0, "force", "payments.0", "--yes")
-	d.waitForOutput("is done", "calls", "show", id.String())
 }
 
 func TestStatusShowsSingleCopyAndWaitingKernel(t *testing.T) {

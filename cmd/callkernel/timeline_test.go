@@ -24,6 +24,7 @@ var (
 	flakyMethod = callkernel.NewMethod[string, string]("payments", "flaky", callkernel.WithRetryPolicy(callkernel.RetryPolicy{
 		InitialBackoff: 20 * time.Millisecond, MaxBackoff: 20 * time.Millisecond, MaxAttempts: 1_000_000,
 	}))
+	closingMethod  = callkernel.NewMethod[callkernel.Tick, string]("booking", "close")
 	approvalSignal = callkernel.NewSignal[string]("approval")
 )
 
@@ -34,6 +35,8 @@ func startShipping(t *testing.T, refundRequest string) *deployment {
 	d.booking.Register = func(k *callkernel.Kernel) {
 		d.registerHandlers(k)
 		shipMethod.Handle(k, handleShip)
+		closingMethod.HandleTx(k, func(context.Context, *callkernel.Tx, callkernel.Tick) (string, error) { return "", nil })
+		callkernel.DeclareSchedule(k, callkernel.Schedule{Name: "yearly-closing", Cron: "0 0 1 1 *"}, closingMethod)
 		depositMethod.OnCompensate(k, func(ctx context.Context, tx *callkernel.Tx, _ callkernel.Result[string, string]) error {
 			_, err := refundMethod.Call(ctx, tx, refundRequest)
 			return err
@@ -157,4 +160,11 @@ func TestMethodThatKeepsFailingIsProblem(t *testing.T) {
 	assert.Equal(t, []callkernel.CallID{id}, d.listCallIDs("--problem", "retrying"))
 	assert.Regexp(t, `retrying .*in a row: .*the provider is down`, d.waitForOutput("in a row", "calls", "show", id.String()))
 	assert.Contains(t, d.runCLI(exitUsage, "calls", "list", "--problem", "slow").stderr, "suspended, retrying")
+}
+
+func TestSchedulesAreListedWithNextTick(t *testing.T) {
+	t.Parallel()
+	d := startShipping(t, "ok")
+	assert.Regexp(t, `booking +yearly-closing +0 0 1 1 \* +UTC +booking.close +booking-1 +true +- +- +\d{4}-01-01T`,
+		d.waitForOutput("-01-01T", "schedules"))
 }

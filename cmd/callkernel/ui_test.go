@@ -2,12 +2,11 @@ package main
 
 import (
 	"bufio"
-	"context"
-	"fmt"
+	"encoding/json"
 	"io"
+	"net/url"
 	"os"
-	"os/exec"
-	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -20,76 +19,20 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/testing/kerneltest"
 )
 
+func (d *deployment) startUI() string { return startUI(d.tb, append(slices.Clone(d.flags), "ui")...) }
+
 // startUI runs "callkernel ui" until the test ends, and returns the address that it prints.
-func (d *deployment) startUI() string {
+func startUI(tb testing.TB, args ...string) string {
 	reader, writer := io.Pipe()
 	exitCode := make(chan int, 1)
 	go func() {
 		defer writer.Close()
-		exitCode <- runCommand(d.tb.Context(), append(slices.Clone(d.flags), "ui"), writer, d.tb.Output())
+		exitCode <- runCommand(tb.Context(), args, writer, tb.Output())
 	}()
-	d.tb.Cleanup(func() { assert.Zero(d.tb, <-exitCode) })
+	tb.Cleanup(func() { assert.Zero(tb, <-exitCode) })
 	line, err := bufio.NewReader(reader).ReadString('\n')
-	require.NoError(d.tb, err)
+	require.NoError(tb, err)
 	return strings.TrimSpace(line)
-}
-
-type browser struct {
-	t   *testing.T
-	ctx context.Context
-}
-
-func startBrowser(t *testing.T) browser {
-	t.Helper()
-	executable, err := exec.LookPath("chromium")
-	if err != nil || testing.Short() {
-		t.Skip("needs chromium on PATH, and no -short")
-	}
-	ctx, stopAllocator := chromedp.NewExecAllocator(t.Context(), append(chromedp.DefaultExecAllocatorOptions[:],
-		chromedp.ExecPath(executable), chromedp.WindowSize(1320, 800), chromedp.WSURLReadTimeout(kerneltest.Timeout),
-		chromedp.Flag("no-sandbox", os.Geteuid() == 0), chromedp.Flag("disable-component-update", true),
-		chromedp.Flag("no-proxy-server", true), chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"))...)
-	t.Cleanup(stopAllocator)
-	ctx, stopBrowser := chromedp.NewContext(ctx)
-	t.Cleanup(stopBrowser)
-	return browser{t, ctx}
-}
-
-func (b browser) runActions(actions ...chromedp.Action[chromedp.Void]) {
-	b.t.Helper()
-	require.NoError(b.t, chromedp.Do(b.ctx, actions...))
-}
-
-func (b browser) evaluateCondition(expression string) bool {
-	b.t.Helper()
-	isTrue, err := chromedp.Run(b.ctx, chromedp.Evaluate[bool]("Boolean("+expression+")"))
-	require.NoError(b.t, err)
-	return isTrue
-}
-
-func (b browser) waitForCondition(expression string) {
-	b.t.Helper()
-	kerneltest.WaitUntil(b.t, expression, func() bool { return b.evaluateCondition(expression) })
-}
-
-func (b browser) waitForText(text string) {
-	b.t.Helper()
-	b.waitForCondition(fmt.Sprintf("document.body.innerText.includes(%q)", text))
-	assert.False(b.t, b.evaluateCondition(`document.querySelector("main img, main b, #error *")`), "user text became an element")
-}
-
-func (b browser) clickLabel(label string) {
-	b.t.Helper()
-	b.waitForText(label)
-	b.runActions(chromedp.Click(fmt.Sprintf(`//main//*[self::a or self::button][text()=%q]`, label)))
-}
-
-// saveScreenshot writes an image that "go test -artifacts" keeps.
-func (b browser) saveScreenshot(name string) {
-	b.t.Helper()
-	image, err := chromedp.Run(b.ctx, chromedp.FullScreenshot(100))
-	require.NoError(b.t, err)
-	require.NoError(b.t, os.WriteFile(filepath.Join(b.t.ArtifactDir(), name+".png"), image, 0o600))
 }
 
 func TestPageFindsAndCancelsBlockedCall(t *testing.T) {
@@ -117,6 +60,9 @@ func TestPageFindsAndCancelsBlockedCall(t *testing.T) {
 	b.waitForCondition(`document.querySelector("svg path[d*=L]")`)
 	b.saveScreenshot("instance")
 	b.clickLabel("Retry now")
+	b.clickLabel("Retry")
+	b.waitForText("Hooks scheduled to run again: 1")
+	b.clickLabel("Close")
 	d.waitForOutput("3 healthy", "status")
 
 	d.stopNode(d.payments)
@@ -129,12 +75,12 @@ func TestPageFindsAndCancelsBlockedCall(t *testing.T) {
 	assert.True(t, b.evaluateCondition("document.documentElement.scrollWidth <= innerWidth"), "the page overflows a narrow window")
 	b.saveScreenshot("call-narrow")
 
-	require.True(t, b.evaluateCondition("window.confirm = () => true"))
 	b.clickLabel("Cancel call")
+	b.clickLabel("Confirm cancel")
 	b.waitForText("cancelled, but not known to be undone")
 	d.web.WaitForState(id, callkernel.StateCancelled)
-	b.runActions(chromedp.SendKeys(chromedp.CSS("#search input"), markup+"\n"))
-	b.waitForText(markup + `" is not 16 hexadecimal digits`)
+	b.openRoute("call=" + url.QueryEscape(markup))
+	b.waitForText("is not 16 hexadecimal digits")
 }
 
 func TestPageShowsNoDataUntilTokenIsEntered(t *testing.T) {
@@ -146,4 +92,48 @@ func TestPageShowsNoDataUntilTokenIsEntered(t *testing.T) {
 	assert.False(t, b.evaluateCondition(`document.body.innerText.includes("web-1")`))
 	b.runActions(chromedp.SendKeys(chromedp.CSS("#login input"), token+"\n"))
 	b.waitForText("3 of 3 instances answer")
+}
+
+func TestCallLinkOpensInNewTab(t *testing.T) {
+	t.Parallel()
+	b, d := startBrowser(t), startDeployment(t)
+	id, address := d.startBlockedCharge("block"), d.startUI()
+	b.runActions(chromedp.Navigate(address))
+	b.waitForText("3 of 3 instances answer")
+	ctx, closeTab := chromedp.NewContext(b.ctx)
+	defer closeTab()
+	location, _, _ := strings.Cut(address, "#")
+	tab := browser{t, ctx}
+	tab.runActions(chromedp.Navigate(location + "#call=" + id.String()))
+	tab.waitForText("attempt 1 on payments-1 has not returned")
+}
+
+func TestPageFollowsDirectoryFile(t *testing.T) {
+	t.Parallel()
+	b, d := startBrowser(t), startDeployment(t)
+	b.runActions(chromedp.Navigate(d.startUI()))
+	b.waitForText("3 of 3 instances answer")
+	added := callkernel.Instance{Name: "docks-1", Service: "docks", Address: kerneltest.ReserveAddress(t), AdminAddress: kerneltest.ReserveAddress(t)}
+	content, err := json.Marshal(map[string]any{"instances": append(d.Directory.ListInstances(), added)})
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(d.getPath("directory.json"), content, 0o600))
+	b.waitForText("3 of 4 instances answer")
+	require.NoError(t, os.WriteFile(d.getPath("directory.json"), []byte("instances: [{"), 0o600))
+	b.waitForText("an earlier version of the directory")
+	assert.True(t, b.hasText("docks-1"))
+}
+
+// TestDocumentedUICommandStarts sends no request, since the example's ports may belong to another program.
+func TestDocumentedUICommandStarts(t *testing.T) {
+	manual, err := os.ReadFile("../../docs/cli.md")
+	require.NoError(t, err)
+	command := regexp.MustCompile(`(?m)^go run \./cmd/callkernel (ui .*freight-data.*)$`).FindSubmatch(manual)
+	require.NotNil(t, command)
+	example, err := os.ReadFile("../../examples/freight/directory.yaml")
+	require.NoError(t, err)
+	t.Chdir(t.TempDir())
+	require.NoError(t, os.Mkdir("freight-data", 0o700))
+	require.NoError(t, os.WriteFile("freight-data/directory.yaml", example, 0o600))
+	assert.Contains(t, startUI(t, strings.Fields(string(command[1]))...), "http://127.0.0.1:")
+	assert.Regexp(t, "--directory.*--cert.*--insecure", captureCommand(t, "ui").stderr)
 }

@@ -135,8 +135,10 @@ func sendRequest[Result any](ctx context.Context, c *Client, route string, body 
 		switch {
 		case hasMoved && isFirstTry && node != c:
 			time.Sleep(maxLocationAge)
+		case reason != "" && hasMoved:
+			return result, base.Errorf(CodeUnreachable, "no node runs the instance. %s", reason)
 		case reason != "" && base.GetCode(err) == CodeUnreachable:
-			return result, base.Errorf(CodeUnreachable, "%s. %s", convertError(err).Message, reason)
+			return result, base.Errorf(CodeUnreachable, "%s Its own node gave no answer: %s", reason, convertError(err).Message)
 		default:
 			return result, err
 		}

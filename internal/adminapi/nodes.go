@@ -174,6 +174,8 @@ func ListMembers(replicas []Replica) (members []Member) {
 		}
 		if first.IsLeader() && !listed.Responding {
 			member.Problem = cmp.Or(member.Problem, "The replica does not respond to the leader.")
+		} else if !first.IsLeader() && !member.HasAnswered {
+			member.Problem = "The node has not answered."
 		}
 	}
 	if first.IsLeader() {

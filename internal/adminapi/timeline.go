@@ -43,8 +43,12 @@ func (t *Trace) buildTimeline() (events []Event) {
 			continue
 		}
 		if record.State.IsFinal() {
+			name := "ended on "
+			if record == call && run != nil {
+				name = "result received by "
+			}
 			events = append(events, Event{
-				Kind: "call", Name: "ended on " + record.Instance, State: record.State.String(), StartedAt: record.FinishedAt, Detail: formatError(record.Error),
+				Kind: "call", Name: name + record.Instance, State: record.State.String(), StartedAt: record.FinishedAt, Detail: formatError(record.Error),
 			})
 		}
 		if record.Hook != nil {

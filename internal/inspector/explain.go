@@ -164,6 +164,8 @@ func (e explainer) explainRun(run *entry) (reason string) {
 		reason = fmt.Sprintf("%s runs the step %q", subject, run.runningStep)
 	case !run.WakeAt.IsZero():
 		reason = subject + " sleeps and resumes " + e.formatWakeTime(run)
+	case run.Error != nil && run.Failures > 0:
+		reason = fmt.Sprintf("%s has not returned, after failure %d: %v", subject, run.Failures, run.Error)
 	default:
 		reason = subject + " has not returned"
 	}

@@ -1,53 +1,48 @@
-import { saveToken, sendRequest } from "./api.js";
-import { renderCall } from "./call.js";
-import { updateChildren } from "./elements.js";
-import { renderFleet, renderInstance } from "./overview.js";
-import { RateHistory } from "./plots.js";
+import { encodeParameters, requestToken, saveToken } from "./api.js";
+import { createCallView } from "./call.js";
+import { createCallsView } from "./calls.js";
+import { updateContent } from "./dom.js";
+import { createFleetView } from "./fleet.js";
+import { createInstanceView } from "./instance.js";
 
-const minRefreshIntervalMs = 1000;
-// A view that is slow to load is refreshed less often, which bounds the load that an open page causes.
-const idleToLoadRatio = 4;
+const callIdPattern = /^["']?([0-9a-f]{16}-\d+)["']?,?$/i;
+const redrawIntervalMs = 1000;
 
 const main = document.querySelector("main");
-const errorBanner = document.querySelector("#error");
 const loginForm = document.querySelector("#login");
 
-// The view that is being shown. The fragment holds its route, such as "#call=ID" or "#instance=NAME".
-let currentView;
+// A view is {sources, render}: its instances of Source, and a function that returns its nodes.
+let view;
+let viewLifetime;
 
-function openView() {
-  const route = new URLSearchParams(location.hash.slice(1));
-  if (route.has("token")) {
-    saveToken(route.get("token"));
-    route.delete("token");
-    history.replaceState(null, "", `#${route}`);
+// The fragment holds the route, such as "#call=ID", "#instance=NAME", "#service=NAME" or "#view=calls&state=failed".
+function createView(route) {
+  if (route.view === "calls") return createCallsView(route);
+  if (route.call) return createCallView(route.call, Boolean(route.payloads));
+  if (route.instance) return createInstanceView(route.instance);
+  return createFleetView(route.service);
+}
+
+async function openView() {
+  const { token, ...route } = Object.fromEntries(new URLSearchParams(location.hash.slice(1)));
+  if (token) {
+    saveToken(token);
+    history.replaceState(null, "", `#${encodeParameters(route)}`);
   }
-  currentView = { route, rates: new RateHistory() };
+  viewLifetime?.abort();
+  const { signal } = (viewLifetime = new AbortController());
+  view = createView(route);
   main.replaceChildren();
-  errorBanner.hidden = true;
-  refreshUntilClosed(currentView);
+  document.querySelector("dialog").close();
+  await requestToken();
+  if (!signal.aborted) for (const source of view.sources) source.refreshUntilAborted(signal, drawView);
 }
 
-async function refreshUntilClosed(view) {
-  while (view === currentView) {
-    const startTime = performance.now();
-    const [nodes, error] = await renderView(view).then((rendered) => [rendered], (reason) => [undefined, reason]);
-    if (view !== currentView) return;
-    if (nodes) updateChildren(main, nodes.filter(Boolean));
-    main.classList.toggle("stale", !nodes);
-    errorBanner.hidden = !error;
-    errorBanner.textContent = error?.message;
-    loginForm.hidden = error?.code !== "permission_denied";
-    const delayMs = Math.max(minRefreshIntervalMs, (performance.now() - startTime) * idleToLoadRatio);
-    // A hidden tab gets no animation frames, so it sends no requests.
-    await new Promise((resolve) => setTimeout(() => requestAnimationFrame(resolve), delayMs));
-  }
-}
-
-function renderView({ route, rates }) {
-  if (route.get("call")) return renderCall(route.get("call"), route.has("payloads"));
-  if (route.get("instance")) return renderInstance(route.get("instance"), rates);
-  return renderFleet(rates);
+function drawView() {
+  const denial = view.sources.find((source) => source.error?.code === "permission_denied")?.error;
+  loginForm.hidden = !denial;
+  loginForm.querySelector("[role=alert]").textContent = denial?.message;
+  updateContent(main, !denial && view.render());
 }
 
 function handleSubmit(form, handleValue) {
@@ -58,18 +53,16 @@ function handleSubmit(form, handleValue) {
   });
 }
 
-handleSubmit(document.querySelector("#search"), (call) => { location.hash = new URLSearchParams({ call }); });
+handleSubmit(document.querySelector("#search"), (text) => {
+  const call = text.match(callIdPattern)?.[1];
+  location.hash = encodeParameters(call ? { call } : { view: "calls", state: "all", search: text });
+});
 handleSubmit(loginForm, (token) => {
   saveToken(token);
   openView();
 });
 
-main.addEventListener("click", ({ target }) => {
-  if (!target.dataset.action) return;
-  const { route, path, instance, body, confirmation } = JSON.parse(target.dataset.action);
-  if (route) location.hash = new URLSearchParams(route);
-  else if (!confirmation || confirm(confirmation)) sendRequest(path, { instance }, body).catch((error) => alert(error.message));
-});
-
 addEventListener("hashchange", openView);
+// Ages advance even while no answer arrives.
+setInterval(() => document.hidden || drawView(), redrawIntervalMs);
 openView();

@@ -1,51 +1,76 @@
 import { sendRequest } from "./api.js";
-import { createBadge, createButton, createCallLink, createCard, createElement, createNote, formatAge, formatError, getTone } from "./elements.js";
+import { confirmChange } from "./dialog.js";
+import { createElement } from "./dom.js";
+import {
+  createBadge, createBanner, createButton, createCallLink, createCard, createInstanceLink, createLink, createNote, createText, getTone,
+} from "./elements.js";
+import { formatAge, formatError, formatTime } from "./format.js";
+import { Source } from "./source.js";
+import { createTimeline } from "./timeline.js";
 
 const maxPayloadLength = 65_536;
+const cancelWaitNs = 2e9;
 
-export async function renderCall(call, withPayloads) {
-  const trace = await sendRequest(`calls/${encodeURIComponent(call)}`, { payloads: withPayloads });
+export function createCallView(call, withPayloads) {
+  const source = new Source(() => sendRequest(`calls/${encodeURIComponent(call)}`, { payloads: withPayloads }));
+  return { sources: [source], render: () => source.render((trace) => renderTrace(trace, withPayloads, source)) };
+}
+
+function renderTrace(trace, withPayloads, source) {
+  const { caller, callee, cancel } = trace;
   return [
     createElement("h1", {}, trace.method, createBadge(trace.state), createElement("span", { class: "muted id" }, trace.call_id),
-      !withPayloads && createButton("Show payloads", { route: { call, payloads: true } }), createCancelButton(trace)),
-    createElement("p", { id: "diagnosis", class: `banner ${trace.caller?.hook?.error || trace.callee?.hook?.error ? "bad" : getTone(trace.state)}` },
-      trace.diagnosis),
+      createElement("span", { class: "actions" },
+        !withPayloads && createLink({ call: trace.call_id, payloads: true }, "Show payloads"),
+        cancel?.possible && createButton("Cancel call", () => confirmCancel(trace, source), "bad"))),
+    createBanner("diagnosis", trace.needs_attention ? "bad" : getTone(trace.state), createText(trace.diagnosis),
+      caller?.compensates && createNote("It undoes call ", createCallLink(caller.compensates), "."),
+      caller?.parent && createNote("It is a child of call ", createCallLink(caller.parent), "."),
+      cancel && !cancel.possible && createNote(cancel.consequences[0])),
+    createCard(["Timeline", createElement("span", { class: "muted" }, "UTC, by each instance's clock")], createTimeline(trace)),
     createElement("div", { class: "columns" },
-      createCard("Caller", trace.caller ? createRecordDetails(trace.caller) : createNote(trace.note)),
-      createCard("Callee", trace.callee ? createRecordDetails(trace.callee) : createNote(trace.note ?? "The call is not assigned to an instance."))),
-    (trace.children || trace.callee?.children_truncated) && createCard("Children", createChildTree(trace)),
+      createCard("Caller", caller ? createRecordDetails(caller) : createText(trace.note)),
+      createCard("Callee", callee ? createRecordDetails(callee) : createText(trace.note ?? "The call is not assigned to an instance."))),
   ];
 }
 
-function createCancelButton({ caller }) {
-  return caller && !caller.finished_at && !caller.cancel_requested && createButton("Cancel call", {
-    path: "cancel",
-    instance: caller.instance,
-    body: { call_ids: [caller.call_id] },
-    confirmation: `Cancel ${caller.method} ${caller.call_id}?`,
-  }, "bad");
+const describeCancel = {
+  stopped: () => ({ tone: "good", content: "The cancel has stopped the call. Its page shows whether its work has been undone." }),
+  already_finished: ({ state }) => ({ tone: "warning", content: `The call had already finished as ${state}, so the cancel changed nothing.` }),
+  requested: () => ({ tone: "warning", content: "The request is saved, and the callee has not decided yet. The call's page will show the outcome." }),
+};
+
+function confirmCancel({ method, call_id, caller, cancel }, source) {
+  confirmChange({
+    title: `Cancel ${method}?`,
+    consequences: cancel.consequences,
+    confirmLabel: "Confirm cancel",
+    apply: async () => {
+      const [result] = await sendRequest("cancel", { instance: caller.instance }, { call_ids: [call_id], wait_ns: cancelWaitNs });
+      source.reload();
+      return describeCancel[result.outcome](result);
+    },
+  });
 }
 
 function createRecordDetails(record) {
-  const formatTime = (time) => time && new Date(time).toISOString().replace("T", " ").replace("Z", " UTC");
   const fields = {
-    Instance: record.instance,
+    Instance: createInstanceLink(record.instance),
     State: createBadge(record.state),
-    Reason: record.waiting,
-    Parent: record.parent && createCallLink(record.parent),
+    Reason: createText(record.waiting),
     Created: `${formatTime(record.created_at)} (${formatAge(record.created_at)} ago)`,
     Finished: formatTime(record.finished_at),
     Deadline: formatTime(record.deadline),
     Attempt: record.attempt,
-    Progress: record.progress,
+    Progress: createText(record.progress),
     Cancel: [record.cancel_requested && "requested", record.cancel_disabled && "disabled by the handler"].filter(Boolean).join(", "),
-    Error: formatError(record.error),
+    Error: createText(formatError(record.error)),
     Metadata: record.metadata && createPayload({ text: JSON.stringify(record.metadata, null, 2) }),
     Request: record.request && createPayload(record.request),
     Response: record.response && createPayload(record.response),
   };
   return createElement("dl", {}, Object.entries(fields).filter(([, value]) => value)
-    .map(([label, value]) => [createElement("dt", {}, label), createElement("dd", {}, value)]));
+    .map(([label, value]) => [createElement("dt", { "data-key": label }, label), createElement("dd", { "data-key": label }, value)]));
 }
 
 // The payload is shown as stored: parsing it to indent it would round large integers.
@@ -55,13 +80,4 @@ function createPayload(payload) {
     createElement("pre", {}, text.slice(0, maxPayloadLength)),
     text.length > maxPayloadLength && createNote("Truncated; run “callkernel calls show --payloads”."),
   ];
-}
-
-function createChildTree(trace) {
-  return createElement("ul", { class: "tree" },
-    trace.children?.map((child) => createElement("li", {},
-      createElement("div", {}, createElement("strong", {}, child.method), createBadge(child.state), child.caller.peer, createCallLink(child.call_id)),
-      createNote(child.diagnosis),
-      createChildTree(child))),
-    trace.callee?.children_truncated && createElement("li", {}, createNote("There may be more children.")));
 }

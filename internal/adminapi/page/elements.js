@@ -1,62 +1,53 @@
-// Every string becomes a text node or an attribute value. Nothing here parses markup.
+import { encodeParameters } from "./api.js";
+import { createElement } from "./dom.js";
+import { formatCount } from "./format.js";
 
-const toneByLabel = {
-  active: "good", connected: "good", done: "good",
-  running: "accent",
-  pending: "warning", draining: "warning", unconfirmed: "warning",
-  failed: "bad", in_doubt: "bad", quarantined: "bad", fenced: "bad", unreachable: "bad", permission_denied: "bad", stopped: "bad",
+const maxTextLength = 280;
+
+const labelsByTone = {
+  good: ["active", "connected", "done", "leader", "firing"],
+  accent: ["running", "sleeping"],
+  warning: ["pending", "draining", "unconfirmed", "retrying", "waiting", "stale", "learner"],
+  bad: ["failed", "in_doubt", "quarantined", "fenced", "unreachable", "permission_denied", "stopped", "suspended", "no_majority", "not_firing"],
 };
 
-export const getTone = (label) => toneByLabel[label] ?? "";
+export const getTone = (label) => Object.keys(labelsByTone).find((tone) => labelsByTone[tone].includes(label)) ?? "";
 
-function populateElement(element, attributes, children) {
-  for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, value);
-  element.append(...children.flat(Infinity).filter((child) => child || child === 0));
-  return element;
+export const createBadge = (label) => label && createElement("span", { class: `badge ${getTone(label)}` }, label.replaceAll("_", " "));
+export const createNote = (...content) => createElement("p", { class: "muted" }, content);
+export const createBanner = (key, tone, ...content) => createElement("div", { "data-key": key, class: `banner ${tone}` }, content);
+export const createButton = (label, onclick, tone = "") =>
+  createElement("button", { "data-key": label, class: tone, type: "button", onclick }, label);
+
+// heading is the title, or an array of the title and what follows it.
+export const createCard = (heading, ...content) =>
+  createElement("section", { "data-key": [heading].flat()[0], class: "card" }, createElement("h2", {}, heading), content);
+
+// A route is the parameters of the fragment, such as {call: ID}. See app.js.
+export const createLink = (route, content, className) => createElement("a", { href: `#${encodeParameters(route)}`, class: className }, content);
+export const createCallLink = (call) => call && createLink({ call }, call, "id");
+export const createInstanceLink = (instance) => instance && createLink({ instance }, instance);
+export const createServiceLink = (service) => createLink({ service }, service);
+
+// Shows the start of a long text, and all of it on request.
+export function createText(text) {
+  if (!text) return undefined;
+  if (text.length <= maxTextLength) return createElement("span", { class: "text" }, text);
+  return createElement("details", { class: "text" },
+    createElement("summary", {}, `${text.slice(0, maxTextLength)}…`), createElement("pre", {}, text));
 }
 
-export const createElement = (tag, attributes, ...children) => populateElement(document.createElement(tag), attributes, children);
-
-export const createSvgElement = (tag, attributes, ...children) =>
-  populateElement(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
-
-export const createBadge = (label) => createElement("span", { class: `badge ${getTone(label)}` }, label.replaceAll("_", " "));
-export const createText = (text) => createElement("span", { class: "text" }, text);
-export const createNote = (text) => createElement("p", { class: "muted" }, text);
-export const createCard = (title, ...content) => createElement("section", { class: "card" }, createElement("h2", {}, title), content);
-export const createCallLink = (call) => createElement("a", { class: "id", href: `#${new URLSearchParams({ call })}` }, call);
-export const createInstanceLink = (instance) => createElement("a", { href: `#${new URLSearchParams({ instance })}` }, instance);
-
-// The action is {path, instance, body, confirmation} for a request, or {route} for a navigation. See app.js.
-export const createButton = (label, action, tone = "") => createElement("button", { class: tone, "data-action": JSON.stringify(action) }, label);
-
-// columns maps each heading to a function from a row to its cell.
-export function createTable(rows, emptyText, columns) {
-  if (!rows?.length) return createNote(emptyText);
+// columns maps each heading to a function from a row to its cell. getKey identifies a row across refreshes.
+export function createTable(rows, getKey, columns) {
+  if (!rows?.length) return createNote("None.");
   const cellRows = rows.map((row) => Object.values(columns).map((getCell) => getCell(row)));
-  const classes = Object.keys(columns).map((_, index) => (cellRows.some((cells) => typeof cells[index] === "number") ? "number" : ""));
-  const createRow = (tag, cells) => createElement("tr", {}, cells.map((cell, index) =>
+  const isNumber = (cell) => typeof cell === "number" || cell?.className === "count";
+  const classes = Object.keys(columns).map((_, index) => cellRows.some((cells) => isNumber(cells[index])) && "number");
+  const createRow = (key, tag, cells) => createElement("tr", { "data-key": key }, cells.map((cell, index) =>
     createElement(tag, { class: classes[index] }, typeof cell === "number" ? formatCount(cell) : cell)));
-  return createElement("table", {}, createRow("th", Object.keys(columns)), cellRows.map((cells) => createRow("td", cells)));
+  return createElement("div", { class: "table" }, createElement("table", {},
+    createRow("", "th", Object.keys(columns)), cellRows.map((cells, index) => createRow(getKey(rows[index]), "td", cells))));
 }
 
-// Makes the children of parent equal to nodes. Unchanged nodes stay, and with them the focus, the
-// selection and the scroll positions.
-export function updateChildren(parent, nodes) {
-  while (parent.childNodes.length > nodes.length) parent.lastChild.remove();
-  nodes.forEach((node, index) => {
-    const current = parent.childNodes[index];
-    if (!current) parent.append(node);
-    else if (current.cloneNode().isEqualNode(node.cloneNode())) updateChildren(current, [...node.childNodes]);
-    else current.replaceWith(node);
-  });
-}
-
-export const formatCount = new Intl.NumberFormat("en", { maximumFractionDigits: 1 }).format;
-export const formatError = (error) => error && [error.code, error.message].filter(Boolean).join(": ");
-export const formatAge = (time) => formatDuration(Math.max(0, Date.now() - Date.parse(time)));
-
-export function formatDuration(durationMs) {
-  const [unit, unitMs] = Object.entries({ d: 86_400_000, h: 3_600_000, min: 60_000, s: 1000 }).find(([, size]) => durationMs >= size) ?? ["ms", 1];
-  return `${formatCount(durationMs / unitMs)} ${unit}`;
-}
+// A count of records, which links to their list unless it is 0.
+export const createCountLink = (count, filter) => count && createLink({ view: "calls", ...filter }, formatCount(count), "count");

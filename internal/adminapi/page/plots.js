@@ -1,11 +1,11 @@
-import { createCard, createElement, createSvgElement, formatCount, formatDuration } from "./elements.js";
+import { createElement, createSvgElement } from "./dom.js";
+import { createCard } from "./elements.js";
+import { formatCount, formatDuration, sumValues } from "./format.js";
 
 const windowMs = 120_000;
 // The upper bound of the first bucket of base.Histogram. Each further bound doubles.
 const firstBucketMs = 0.25;
-const area = { left: 58, right: 590, top: 8, bottom: 128 };
-
-export const sumValues = (values) => Object.values(values).reduce((sum, value) => sum + value, 0);
+const area = { left: 70, right: 590, top: 12, bottom: 128 };
 
 // Derives rates and latencies from the differences between successive summaries.
 export class RateHistory {
@@ -37,7 +37,7 @@ export class RateHistory {
   }
 
   createPlots() {
-    return createElement("div", { class: "columns" },
+    return createElement("div", { "data-key": "plots", class: "columns" },
       createPlot("Finished per second", this.#samples, { calls: "accent", runs: "good", failed: "bad" }, formatCount),
       createPlot("Call latency", this.#samples, { p50: "accent", p99: "warning" }, formatDuration));
   }
@@ -69,12 +69,12 @@ function createPlot(title, samples, toneBySeries, formatValue) {
     : `${samples[index - 1]?.[name] === undefined ? "M" : "L"}${getX(sample.time)},${getY(sample[name])}h0`)).join("");
   const legend = series.map(([name, tone]) =>
     createElement("span", { class: `legend ${tone}` }, `${name} ${latest?.[name] === undefined ? "–" : formatValue(latest[name])}`));
-  return createCard([title, legend], createSvgElement("svg", { class: "plot", viewBox: "0 0 594 148", role: "img", "aria-label": title },
+  return createCard([title, legend], createSvgElement("svg", { class: "plot", viewBox: "0 0 594 152", role: "img", "aria-label": title },
     [0, maximum / 2, maximum].map((value) => [
       createSvgElement("line", { x1: area.left, x2: area.right, y1: getY(value), y2: getY(value) }),
       createSvgElement("text", { x: area.left - 8, y: getY(value) + 4, "text-anchor": "end" }, formatValue(value)),
     ]),
-    createSvgElement("text", { x: area.left, y: area.bottom + 16 }, `${Math.round(spanMs / 1000)} s ago`),
-    createSvgElement("text", { x: area.right, y: area.bottom + 16, "text-anchor": "end" }, "now"),
+    createSvgElement("text", { x: area.left, y: area.bottom + 18 }, `${Math.round(spanMs / 1000)} s ago`),
+    createSvgElement("text", { x: area.right, y: area.bottom + 18, "text-anchor": "end" }, "now"),
     series.map(([name, tone]) => createSvgElement("path", { class: tone, d: buildPath(name) })).reverse()));
 }

@@ -1,0 +1,80 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/gulmarfreight/callkernel"
+	"github.com/gulmarfreight/callkernel/internal/adminapi"
+	"github.com/gulmarfreight/callkernel/internal/testing/kerneltest"
+)
+
+func TestForceContinuesInstanceThatLostItsMajority(t *testing.T) {
+	t.Parallel()
+	d := startListedNodes(t)
+	survivor := d.findNode(d.waitForStatus(0, hasCopies(3))[0].Replica.Leader)
+	id, err := chargeMethod.Submit(t.Context(), d.nodes[0], "key", "ok")
+	require.NoError(t, err)
+	d.waitForOutput("is done", "calls", "show", id.String())
+	assert.Contains(t, d.runCLI(exitFailure, "force", "payments.0", "--yes").stderr, "has not lost its majority")
+
+	d.stopAtOnce((survivor + 1) % 3)
+	d.stopAtOnce((survivor + 2) % 3)
+	d.waitForStatus(exitUnreachable, func(instance adminapi.InstanceStatus) bool { return instance.Replica.Leader == "" })
+	assert.Regexp(t, `payments.0 +UNREACHABLE +- +\?/3 .*No majority`, d.runCLI(exitUnreachable, "status").stdout)
+	assert.Contains(t, d.runCLI(exitFailure, "recover", "payments.0").stderr, "callkernel force payments.0")
+	assert.Contains(t, d.runCLI(exitUsage, "force", "payments.0").stderr, "--yes")
+	assert.Contains(t, d.runCLI(0, "force", "payments.0", "--dry-run").stdout, fmt.Sprint("The best replica is on payments-", survivor))
+	d.runCLI(0, "force", "payments.0", "--yes")
+	d.waitForOutput("is done", "calls", "show", id.String())
+}
+
+func TestRecoverReportsWhatForcedReplicaLacked(t *testing.T) {
+	t.Parallel()
+	d := startListedNodes(t, fmt.Sprintf("- {name: web-1, service: web, address: %q}\n", kerneltest.ReserveAddress(t)))
+	d.runCLI(0, "certs", "instance", "web-1", "--certs-dir", d.certsDirectory)
+	d.flags = append(d.flags, "--service=payments")
+	stem := d.getPath("instances/web-1")
+	web, err := callkernel.Open(t.Context(), callkernel.Config{
+		Instance: "web-1", Path: filepath.Join(t.TempDir(), "web-1.db"), Directory: d.nodes[0].Config().Directory, Logger: slog.New(slog.DiscardHandler),
+		TLS: &callkernel.TLSConfig{CAFile: d.getPath("ca.crt"), CertFile: stem + ".crt", KeyFile: stem + ".key"},
+	})
+	require.NoError(t, err)
+	defer func() { assert.NoError(t, web.Shutdown(context.Background())) }()
+	require.NoError(t, web.Start(t.Context()))
+	charge := func() (id callkernel.CallID) {
+		require.NoError(t, web.Update(t.Context(), func(ctx context.Context, tx *callkernel.Tx) (err error) {
+			id, err = chargeMethod.Call(ctx, tx, "ok")
+			return err
+		}))
+		_, err := chargeMethod.Wait(t.Context(), web, id)
+		require.NoError(t, err)
+		return id
+	}
+	charge()
+	leader := d.findNode(d.waitForStatus(0, hasCopies(3))[0].Replica.Leader)
+	survivor := (leader + 1) % 3
+	d.stopAtOnce(survivor)
+	lost := charge()
+	d.stopAtOnce(leader)
+	d.stopAtOnce((leader + 2) % 3)
+	d.startNode(survivor, d.nodes[survivor].Config())
+
+	d.waitForOutput("The replica has restarted, and waits until", "status")
+	d.runCLI(0, "force", "payments.0", "--yes")
+	d.waitForOutput("fenced", "status")
+	report := decodeOutput[callkernel.RecoveryReport](d.deployment, 0, "recover", "payments.0")
+	var lostEffects []callkernel.CallID
+	for _, entry := range report.LostEffects {
+		lostEffects = append(lostEffects, entry.CallID)
+	}
+	assert.Contains(t, lostEffects, lost)
+	d.waitForStatus(exitUnhealthy, hasCopies(1))
+	charge()
+}

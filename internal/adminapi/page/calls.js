@@ -1,0 +1,87 @@
+// The list of calls. Its route has the fields of the filter form.
+import { encodeParameters, sendRequest } from "./api.js";
+import { createElement } from "./dom.js";
+import { createBadge, createButton, createCallLink, createCard, createNote, createTable, createText } from "./elements.js";
+import { formatAge, formatError } from "./format.js";
+import { Source } from "./source.js";
+
+const pageSize = 25;
+const maxScanNs = 1e9;
+const openStates = ["pending", "running", "in_doubt"];
+const finalStates = ["done", "failed", "cancelled"];
+const stateLabels = { "": "open", ...Object.fromEntries(["all", ...openStates, ...finalStates].map((state) => [state, state.replace("_", " ")])) };
+const problemLabels = {
+  "": "any or none", retrying: "keeps failing", suspended: "suspended", compensation: "failing compensation", hook: "failing hook",
+};
+
+function buildFilter({ state = "open", kind = "call", method, peer, problem }) {
+  if (problem === "hook") return { method, peer, failing_hook: true };
+  const states = { open: openStates, all: [...openStates, ...finalStates] }[state] ?? [state];
+  // Timers are old and open by design, so they are listed only by name or as in doubt.
+  const listsTimers = kind === "call" && (method?.startsWith("timer:") || state === "in_doubt");
+  const kinds = { suspended: ["run"], retrying: ["run"], compensation: ["run"] }[problem] ?? (listsTimers ? ["call", "timer"] : [kind]);
+  return { kinds, states, method, peer, problem, newest_first: states.some((name) => finalStates.includes(name)) };
+}
+
+export const loadRecords = (route, limit, cursors) => sendRequest("calls/list",
+  { instance: route.instance, service: route.service }, { filter: buildFilter(route), limit, cursors, max_scan_ns: maxScanNs });
+
+export function createCallsView(route) {
+  // The cursors at which each page after the first starts, up to the current one.
+  const pageCursors = [];
+  const source = new Source(async () => {
+    const pageIndex = pageCursors.length;
+    return { pageIndex, ...await loadRecords(route, pageSize, pageCursors.at(-1)) };
+  });
+  const createPageButton = (label, listing, ...nextCursors) => createButton(label, () => {
+    pageCursors.splice(nextCursors.length > 0 ? listing.pageIndex : listing.pageIndex - 1, Infinity, ...nextCursors);
+    source.reload();
+  });
+  const renderListing = (listing) => createCard(
+    [
+      "Results",
+      createElement("span", { class: "muted" }, `page ${listing.pageIndex + 1}, ${buildFilter(route).newest_first ? "newest" : "oldest"} first`),
+      listing.pageIndex > 0 && createPageButton("Previous", listing),
+      listing.truncated && createPageButton("Next", listing, listing.cursors),
+    ],
+    createRecordTable(listing));
+  return { sources: [source], render: () => [createElement("h1", {}, "Calls"), createFilterForm(route), source.render(renderListing)] };
+}
+
+function createFilterForm(route) {
+  const createInput = (name, label, placeholder) =>
+    createElement("label", {}, label, createElement("input", { name, placeholder, value: route[name], spellcheck: "false", autocomplete: "off" }));
+  const createSelect = (name, label, options) => createElement("label", {}, label, createElement("select", { name },
+    Object.entries(options).map(([value, text]) => createElement("option", { value, selected: route[name] === value }, text))));
+  const onsubmit = (event) => {
+    event.preventDefault();
+    const fields = [...new FormData(event.target)].map(([name, value]) => [name, value.trim()]);
+    location.hash = encodeParameters({ view: "calls", ...Object.fromEntries(fields) });
+  };
+  return createElement("form", { id: "filter", class: "card", onsubmit },
+    createSelect("state", "State", stateLabels),
+    createSelect("kind", "Side", { "": "caller", run: "callee" }),
+    createSelect("problem", "Problem", problemLabels),
+    createInput("method", "Method", "payments.*"),
+    createInput("service", "In service"),
+    createInput("instance", "In instance"),
+    createInput("peer", "Other instance"),
+    createElement("button", {}, "Apply"));
+}
+
+export function createRecordTable({ records, truncated, failures }) {
+  const isIncomplete = records.length === 0 && truncated;
+  return [
+    isIncomplete ? createNote("None so far; more records remain to be searched.") : createTable(records, (record) => record.kind + record.call_id, {
+      Call: (record) => createCallLink(record.call_id),
+      Method: (record) => record.method,
+      State: (record) => createBadge(record.suspended ? "suspended" : record.state),
+      Caller: (record) => (record.kind === "run" ? record.peer : record.instance),
+      Callee: (record) => (record.kind === "run" ? record.instance : record.peer),
+      Age: (record) => formatAge(record.created_at),
+      Detail: (record) => createText(record.waiting ?? formatError(record.error)),
+    }),
+    failures.length > 0 && createElement("div", { class: "muted", "data-key": "failures" },
+      createText(`The records of these instances are missing: ${failures.map(({ instance }) => instance).join(", ")}. ${failures[0].error.message}`)),
+  ];
+}

@@ -1,0 +1,26 @@
+import { createElement, updateContent } from "./dom.js";
+import { createBanner, createButton, createText } from "./elements.js";
+
+const dialog = document.querySelector("dialog");
+
+function showDialog(title, content, ...buttons) {
+  updateContent(dialog, [createElement("h2", {}, title), content, createElement("footer", {}, buttons)]);
+  if (!dialog.open) dialog.showModal();
+  dialog.querySelector("button")?.focus();
+}
+
+// Shows the consequences of a change, makes it once the operator confirms, and shows the outcome.
+// apply resolves to {tone, content}.
+export function confirmChange({ title, consequences, confirmLabel, apply }) {
+  const createCloseButton = (label) => createButton(label, () => dialog.close());
+  const applyChange = async () => {
+    showDialog(title, createBanner("outcome", "", "Waiting for the outcome…"));
+    const { tone, content } = await apply().catch((error) => ({
+      tone: "bad",
+      content: createText(error.code === "unreachable" || !error.code ? `The change may or may not have been made: ${error.message}` : error.message),
+    }));
+    showDialog(title, createBanner("outcome", tone, content), createCloseButton("Close"));
+  };
+  showDialog(title, createElement("ul", {}, consequences.map((text) => createElement("li", {}, text))),
+    createCloseButton("Back"), createButton(confirmLabel, applyChange, "bad"));
+}

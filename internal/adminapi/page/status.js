@@ -1,0 +1,83 @@
+// The parts of a status that the fleet, service and instance views share.
+import { sendRequest } from "./api.js";
+import { createElement } from "./dom.js";
+import { createBadge, createCallLink, createCard, createInstanceLink, createLink, createNote, createTable, createText } from "./elements.js";
+import { formatCount, formatDuration, formatRelativeTime, sumValues } from "./format.js";
+import { Source } from "./source.js";
+
+// selection is {}, {service} or {instance}.
+export const createStatusSource = (selection, rates) => new Source(async () => {
+  const status = await sendRequest("fleet", selection);
+  rates.addSummaries(status.instances.filter((instance) => instance.result?.opened_at && !instance.age_ns).map((instance) => instance.result));
+  return status;
+});
+
+export const hasAnswered = (target) => !target.error && !target.age_ns;
+
+// target is an instance or a node. The result is undefined if it has answered in time.
+export const describeSilence = ({ error, age_ns }) =>
+  error?.message ?? (age_ns && `It does not answer. Its figures are ${formatDuration(age_ns / 1e6)} old.`);
+
+export const describeProblems = (instance) => describeSilence(instance) || instance.result.problems.join("; ");
+
+export function createStateBadge({ error, age_ns, result }) {
+  if (error || age_ns) return createBadge(error?.code ?? "stale");
+  if (result.mode === "waiting") return createBadge("no_majority");
+  return createBadge(result.draining && result.mode === "active" ? "draining" : result.mode);
+}
+
+const isLeader = (replica) => replica && replica.leader === replica.node;
+
+export const getLag = (replica) =>
+  (isLeader(replica) && replica.members?.length > 1 ? Math.max(...replica.members.map((member) => member.lag_entries)) : undefined);
+
+export const lacksCopies = (replica) => replica && (!isLeader(replica) || replica.copies < replica.desired_copies);
+
+export function createCopies(replica) {
+  if (!replica) return undefined;
+  if (replica.desired_copies === 1 && replica.copies <= 1) return "single copy";
+  const text = `${isLeader(replica) ? replica.copies : "?"} of ${replica.desired_copies}`;
+  return lacksCopies(replica) ? createElement("span", { class: "badge bad" }, text) : text;
+}
+
+// Each counter is [label, its count in a summary, tone if not 0, route of its list]. Those with the tone "bad" are hidden at 0.
+const counters = [
+  ["Calls in doubt", (summary) => summary.in_doubt_calls, "bad", { state: "in_doubt" }],
+  ["Runs that keep failing", (summary) => summary.retrying_runs, "bad", { problem: "retrying" }],
+  ["Suspended runs", (summary) => summary.suspended_runs, "bad", { problem: "suspended" }],
+  ["Failing compensations", (summary) => summary.failing_compensations, "bad", { problem: "compensation" }],
+  ["Failing hooks", (summary) => summary.failing_hooks, "bad", { problem: "hook" }],
+  ["Backlog calls", (summary) => summary.backlog_calls, "warning", { state: "pending" }],
+  ["Bound calls", (summary) => summary.bound_calls, "", {}],
+  ["Open runs", (summary) => summary.open_runs, "", { kind: "run" }],
+  ["Failed since start", (summary) => summary.calls_finished.failed, "warning", { state: "failed" }],
+];
+
+export function createCounters(instances, selection) {
+  const summaries = instances.map((instance) => instance.result).filter(Boolean);
+  return createElement("div", { "data-key": "counters", class: "counters" }, counters.map(([label, getCount, tone, filter]) => {
+    const total = sumValues(summaries.map(getCount));
+    return (total > 0 || tone !== "bad") && createLink({ view: "calls", ...selection, ...filter },
+      [createNote(label), createElement("strong", {}, formatCount(total))], `card ${total > 0 ? tone : ""}`);
+  }));
+}
+
+export const memberColumns = {
+  Node: (member) => member.node,
+  Role: (member) => createBadge(member.role),
+  Term: (member) => member.has_answered && member.term,
+  "Last entry": (member) => member.has_answered && member.last_index,
+  "Lag, commits": (member) => member.lag_entries,
+  Problem: (member) => createText(member.problem),
+};
+
+export const createSchedulesCard = (schedules) => schedules.length > 0 && createCard("Schedules",
+  createTable(schedules, (schedule) => `${schedule.service} ${schedule.name}`, {
+    Schedule: (schedule) => schedule.name,
+    Cron: (schedule) => `${schedule.cron} (${schedule.time_zone})`,
+    Method: (schedule) => schedule.method,
+    Owner: (schedule) => createInstanceLink(schedule.owner),
+    "Last tick": (schedule) => formatRelativeTime(schedule.last_tick_at),
+    "Last call": (schedule) => createCallLink(schedule.last_call),
+    "Next tick": (schedule) => (schedule.firing ? formatRelativeTime(schedule.next_tick_at) : "not reported by its owner"),
+  }));
