@@ -2,14 +2,19 @@ package main
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"log/slog"
+	"net/http"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmarfreight/callkernel"
+	"github.com/gulmarfreight/callkernel/internal/adminapi"
+	"github.com/gulmarfreight/callkernel/internal/testing/kerneltest"
 )
 
 // benchmarkCommand times complete runs of a command, with new connections in each, and checks each output.
@@ -37,6 +42,24 @@ func BenchmarkFleetOf600(b *testing.B) {
 	d.benchmarkCommand(b, "status", "600 healthy", "status")
 	d.benchmarkCommand(b, "show", "Callee payments-1", "calls", "show", id)
 	d.benchmarkCommand(b, "list", id, "calls", "list")
+	b.Run("page-refresh", func(b *testing.B) {
+		location, token, _ := strings.Cut(startUI(b, append(slices.Clone(d.flags), "ui")...), "#token=")
+		request, err := http.NewRequestWithContext(b.Context(), http.MethodGet, location+"api/v1/fleet", nil)
+		require.NoError(b, err)
+		request.Header.Set("Authorization", "Bearer "+token)
+		isComplete := func() bool {
+			response, err := http.DefaultClient.Do(request)
+			require.NoError(b, err)
+			defer response.Body.Close()
+			var status adminapi.Status
+			require.NoError(b, json.NewDecoder(response.Body).Decode(&status))
+			return len(status.Instances) == len(names) && len(status.ListFailures()) == 0
+		}
+		kerneltest.WaitUntil(b, "every connection is open", isComplete)
+		for b.Loop() {
+			require.True(b, isComplete())
+		}
+	})
 }
 
 func BenchmarkFiveMillionRecords(b *testing.B) {
