@@ -84,9 +84,10 @@ func insertCharge(ctx context.Context, tx *callkernel.Tx) error {
 	return err
 }
 
-func (s *openService) countCharges(index int) (count int) {
+// countCharges reads payments-0.
+func (s *openService) countCharges() (count int) {
 	s.t.Helper()
-	require.NoError(s.t, s.kernels[index].View(s.ctx, func(ctx context.Context, tx *callkernel.Tx) error {
+	require.NoError(s.t, s.kernels[0].View(s.ctx, func(ctx context.Context, tx *callkernel.Tx) error {
 		return tx.QueryRowContext(ctx, `SELECT count(*) FROM charges`).Scan(&count)
 	}))
 	return count
@@ -106,7 +107,7 @@ func TestOpenRestoresEmptyDiskWithOpenCall(t *testing.T) {
 	require.NoError(t, os.RemoveAll(s.configs[0].DataDirectory))
 	require.NoError(t, os.Mkdir(s.configs[0].DataDirectory, 0o700))
 	s.startKernels(0)
-	assert.Equal(t, 1, s.countCharges(0))
+	assert.Equal(t, 1, s.countCharges())
 	status, err := s.kernels[0].GetStatus(s.ctx, id)
 	require.NoError(t, err)
 	assert.Contains(t, []callkernel.State{callkernel.StatePending, callkernel.StateRunning}, status.State)
@@ -156,7 +157,7 @@ func TestOpenWaitsThroughLossOfMajority(t *testing.T) {
 
 	s.startKernels(1, 2)
 	require.NoError(t, k.Update(s.ctx, insertCharge))
-	assert.Equal(t, expectedCount+1, s.countCharges(0))
+	assert.Equal(t, expectedCount+1, s.countCharges())
 	require.NoError(t, k.Err())
 }
 
@@ -168,7 +169,7 @@ func TestOpenOutlastsFailureOfItsOwnReplica(t *testing.T) {
 		s.failsWrites.Store(true)
 		require.NoError(t, k.Update(s.ctx, insertCharge))
 	}
-	assert.Equal(t, 5, s.countCharges(0))
+	assert.Equal(t, 5, s.countCharges())
 	var id callkernel.CallID
 	require.NoError(t, k.Update(s.ctx, func(ctx context.Context, tx *callkernel.Tx) (err error) {
 		id, err = charge.Call(ctx, tx, 7)
@@ -226,7 +227,7 @@ func TestThirdNodeJoinsRunningSingleCopies(t *testing.T) {
 	for index := range s.kernels {
 		s.waitForCopies(index, 3)
 	}
-	assert.Equal(t, 200, s.countCharges(0))
+	assert.Equal(t, 200, s.countCharges())
 }
 
 func TestOpenRefusesDatabaseOfAnotherInstanceBeforeReplacingIt(t *testing.T) {

@@ -218,7 +218,8 @@ func TestHandlerRequiresCredentials(t *testing.T) {
 		require.ErrorIs(t, err, callkernel.ErrInvalidArgument)
 	}
 	for _, authorization := range []string{"", "Bearer", "Bearer " + token[1:], "Basic " + token, token} {
-		request, recorder := httptest.NewRequest("POST", "/queries/booking.count", strings.NewReader(`{"truck": "t"}`)), httptest.NewRecorder()
+		request := httptest.NewRequest(http.MethodPost, "/queries/booking.count", strings.NewReader(`{"truck": "t"}`))
+		recorder := httptest.NewRecorder()
 		request.Header.Set("Authorization", authorization)
 		d.handlers[0].ServeHTTP(recorder, request)
 		assert.Equal(t, http.StatusUnauthorized, recorder.Code, authorization)

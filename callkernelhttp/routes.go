@@ -56,13 +56,14 @@ func (r *signalRoute) addTo(h *handler) error { return addRoute(h.signals, "sign
 
 // ExposeSignal lets clients send signal to the calls of the exposed methods.
 func ExposeSignal[T any](signal *callkernel.Signal[T]) Route {
-	return &signalRoute{name: signal.Name(), submit: func(ctx context.Context, node *callkernel.Node, id callkernel.CallID, key string, body []byte) error {
+	submit := func(ctx context.Context, node *callkernel.Node, id callkernel.CallID, key string, body []byte) error {
 		payload, err := decodeBody[T](body)
 		if err != nil {
 			return err
 		}
 		return signal.Submit(ctx, node, id, key, payload)
-	}}
+	}
+	return &signalRoute{name: signal.Name(), submit: submit}
 }
 
 type queryRoute struct {

@@ -24,8 +24,9 @@ func TestInitCreatesInstancesOfDiscoveredService(t *testing.T) {
 		require.Zero(t, output.exitCode, output.stderr)
 	}
 	files := &callkernel.TLSConfig{
-		CAFile: filepath.Join(root, "ca.crt"), CertFile: filepath.Join(root, "services", "trucks.crt"),
-		KeyFile: filepath.Join(root, "services", "trucks.key"),
+		CAFile:   filepath.Join(root, "ca.crt"),
+		CertFile: filepath.Join(root, "services", "trucks.crt"),
+		KeyFile:  filepath.Join(root, "services", "trucks.key"),
 	}
 	args := []string{"init", "trucks", "--directory", directoryFile, "--ca", files.CAFile, "--cert", files.CertFile}
 	output := captureCommand(t, append(args, "--timeout", "500ms")...)

@@ -19,7 +19,6 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -204,91 +203,6 @@ func (n *Node) start(isReplicated bool) error {
 	n.update(n.reconcile)
 	n.scheduler.Go(n.runReconciler)
 	return nil
-}
-
-// update runs change under the mutex, and then wakes the reconciler.
-func (n *Node) update(change func()) {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	change()
-	n.signal.Notify()
-}
-
-func (n *Node) runReconciler() {
-	for n.lifetime.Err() == nil {
-		if n.isMobile() {
-			_ = base.WaitWithTimeout(n.lifetime, n.scheduler, n.signal, tickInterval) // The loop checks the context.
-		} else {
-			_ = n.signal.Wait(n.lifetime) // The same.
-		}
-		n.mutex.Lock()
-		if n.lifetime.Err() == nil {
-			n.reconcile()
-		}
-		n.mutex.Unlock()
-	}
-}
-
-func (n *Node) reconcile() {
-	n.readStatuses()
-	if snapshot := n.options.GetDirectory(); snapshot != n.snapshot {
-		n.snapshot = snapshot
-		for _, running := range n.listRunningInstances() {
-			running.engine.Wake()
-		}
-	}
-	if now := n.getTime(); n.isMobile() && now >= n.nextTickTime {
-		n.nextTickTime = now + tickInterval*9/10
-		n.checkContact()
-		n.members.maintainConnections()
-	}
-	n.convertIfNeeded()
-	n.updatePlacements()
-	n.formGroups()
-	for _, name := range n.listLocalInstances() {
-		n.reconcileInstance(n.getInstance(name))
-	}
-	n.members.publishReport()
-	n.updateLeaders()
-	notifyAll(&n.waiters)
-}
-
-func notifyAll(signals *[]base.Signal) {
-	for _, signal := range *signals {
-		signal.Notify()
-	}
-	*signals = nil
-}
-
-// waitUntil calls isSatisfied under the mutex, now and whenever waiters is notified, until it returns true.
-func (n *Node) waitUntil(ctx context.Context, waiters *[]base.Signal, isSatisfied func() bool) error {
-	signal := n.scheduler.NewSignal()
-	for {
-		n.mutex.Lock()
-		isDone, isClosed := isSatisfied(), n.isClosed
-		if !isDone && !isClosed {
-			*waiters = append(*waiters, signal)
-		}
-		n.mutex.Unlock()
-		switch {
-		case isDone:
-			return nil
-		case isClosed:
-			return errClosed
-		}
-		if err := signal.Wait(ctx); err != nil {
-			n.removeWaiter(waiters, signal)
-			return err
-		}
-	}
-}
-
-func (n *Node) removeWaiter(waiters *[]base.Signal, signal base.Signal) {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	if index := slices.Index(*waiters, signal); index >= 0 {
-		*waiters = slices.Delete(*waiters, index, index+1)
-	}
 }
 
 var errClosed = base.Errorf(base.CodeStopped, "the node was shut down")

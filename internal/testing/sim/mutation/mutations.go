@@ -8,7 +8,9 @@ import (
 
 // Each mutation is a mistake that a real implementation could make. Most fail only after a fault, a race
 // or GC.
-var mutations = slices.Concat(faultMutations, lostDiskMutations, deployMutations, signalMutations, groupMutations, machineMutations, failoverMutations)
+var mutations = slices.Concat(
+	faultMutations, lostDiskMutations, deployMutations, signalMutations, groupMutations, machineMutations, failoverMutations,
+)
 
 // getScenarioName returns the scenario that must detect m.
 func (m mutation) getScenarioName() string {
