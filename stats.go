@@ -81,7 +81,16 @@ type ScheduleStats = base.ScheduleStats
 //	Failovers uint64 // those in which the previous leader did not hand the instance over
 //	Problem   string // why the service's instances do not exist yet, or ""
 //	Replicas  []ReplicaStats
+//
+//	LatestFailovers []Failover // at most 16, oldest first
 type NodeStats = base.NodeStats
+
+// Failover is a takeover from a node that did not hand the instance over. Its fields are:
+//
+//	Instance       string
+//	PreviousLeader string
+//	Time           time.Time
+type Failover = base.Failover
 
 // ReplicaStats is one node's view of an instance of which it holds a copy. Its fields are:
 //

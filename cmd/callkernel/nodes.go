@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/gulmarfreight/callkernel/internal/adminapi"
+	"github.com/gulmarfreight/callkernel/internal/base"
 )
 
 func newNodesCommand(c *cli) *cobra.Command {
@@ -39,6 +40,32 @@ func printNodes(p *printer, nodes []adminapi.NodeStatus) {
 		}
 		p.printRow(node.Service, node.Node, node.Address, len(node.Result.Replicas), node.Result.Takeovers, node.Result.Failovers,
 			strings.Join(running, ","), describeNodeProblem(node))
+	}
+	printFailovers(p, nodes)
+}
+
+// printFailovers prints the latest failovers that the nodes remember, newest first.
+func printFailovers(p *printer, nodes []adminapi.NodeStatus) {
+	const maxRows = 20
+	type row struct {
+		base.Failover
+
+		node string
+	}
+	var rows []row
+	for _, node := range nodes {
+		for _, failover := range node.Result.LatestFailovers {
+			rows = append(rows, row{failover, node.Node})
+		}
+	}
+	if len(rows) == 0 {
+		return
+	}
+	slices.SortStableFunc(rows, func(a, b row) int { return b.Time.Compare(a.Time) })
+	p.printLine("")
+	p.printRow("FAILOVER OF", "FROM", "TO", "TIME")
+	for _, failover := range rows[:min(len(rows), maxRows)] {
+		p.printRow(failover.Instance, failover.PreviousLeader, failover.node, formatTime(failover.Time))
 	}
 }
 

@@ -181,9 +181,10 @@ func TestCommandsFollowInstanceThroughFailover(t *testing.T) {
 	for _, instance := range d.waitForStatus(exitUnhealthy, hasCopies(2)) {
 		assert.NotEqual(t, leader, instance.Replica.Leader)
 	}
-	assert.Regexp(t, caller+` +active +payments-\d \(failover from `+leader+`\) +2/3 .*2 of its 3 copies`, d.waitForOutput("4 with problems", "status"))
+	assert.Regexp(t, caller+` +active +payments-\d.* 2/3 .*2 of its 3 copies`, d.waitForOutput("4 with problems", "status"))
 	assert.Regexp(t, `payments +`+d.adminAddresses[d.findNode(leader)]+` .*connection refused`, d.runCLI(exitUnreachable, "nodes").stdout)
 	assert.Regexp(t, caller+` +`+leader+` .*does not respond`, d.runCLI(exitUnreachable, "replicas").stdout)
+	assert.Regexp(t, caller+` +`+leader+` +payments-\d +\d{4}-`, d.runCLI(exitUnreachable, "nodes").stdout)
 	d.runCLI(0, "cancel", id.String())
 	d.waitForOutput("is cancelled", "calls", "show", id.String())
 }

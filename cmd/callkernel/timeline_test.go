@@ -148,7 +148,7 @@ func TestShowNamesChildThatNothingCompensates(t *testing.T) {
 	t.Parallel()
 	d := startDeployment(t)
 	id := kerneltest.Call(d.web, bookMethod, "decline")
-	d.waitForOutput("failed, but payments.charge took effect, and no call has compensated that", "calls", "show", id.String())
+	d.waitForOutput("failed, but payments.charge took effect, and no call is known to compensate that", "calls", "show", id.String())
 }
 
 func TestMethodThatKeepsFailingIsProblem(t *testing.T) {

@@ -170,6 +170,8 @@ func (c *Client) exchangeJSON(ctx context.Context, instance, route string, body,
 		return false, nil
 	case json.Unmarshal(content, &failure) == nil && failure.Error != nil:
 		return failure.Error.Code == base.CodeMoved || failure.Error.Code == CodeUnreachable, failure.Error
+	case response.StatusCode == http.StatusNotFound:
+		return false, base.Errorf(CodeUnreachable, "%s does not have %s; it may run an earlier release", c.options.Address, request.URL.Path)
 	default:
 		return false, base.Errorf(CodeUnreachable, "%s sent an unexpected response: %s: %.100q", c.options.Address, response.Status, content)
 	}

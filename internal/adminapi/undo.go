@@ -77,7 +77,7 @@ func (t *Trace) diagnoseAbort(cause *base.Error) (_ string, needsAttention bool)
 	case undo.obstacle != "":
 		return fmt.Sprintf("%s, but not known to be undone: %s", t.State, undo.obstacle), true
 	case len(undo.uncompensated) > 0:
-		return fmt.Sprintf("%s, but %s took effect, and no call has compensated that: %v", t.State, joinNames(undo.uncompensated), cause), false
+		return fmt.Sprintf("%s, but %s took effect, and no call is known to compensate that: %v", t.State, joinNames(undo.uncompensated), cause), false
 	case len(undo.compensated) > 0:
 		return fmt.Sprintf("%s, and the effect of %s was undone: %v", t.State, joinNames(undo.compensated), cause), false
 	}

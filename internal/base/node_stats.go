@@ -1,5 +1,7 @@
 package base
 
+import "time"
+
 // NodeStats describes a node and the replicas that it holds. It is available while the node's instances wait.
 type NodeStats struct {
 	Node    string `json:"node"`
@@ -10,9 +12,21 @@ type NodeStats struct {
 	Takeovers uint64 `json:"takeovers"`
 	// Failovers counts those of them in which the previous leader did not hand the instance over.
 	Failovers uint64 `json:"failovers"`
+	// LatestFailovers has at most MaxLatestFailovers of those, oldest first.
+	LatestFailovers []Failover `json:"latest_failovers,omitempty"`
 	// Problem says why the node lacks instances that it should have, or is empty.
 	Problem  string         `json:"problem,omitempty"`
 	Replicas []ReplicaStats `json:"replicas"`
+}
+
+// MaxLatestFailovers bounds NodeStats.LatestFailovers.
+const MaxLatestFailovers = 16
+
+// Failover is a takeover from a node that did not hand the instance over.
+type Failover struct {
+	Instance       string    `json:"instance"`
+	PreviousLeader string    `json:"previous_leader"`
+	Time           time.Time `json:"time"`
 }
 
 // ReplicaStats is one node's view of an instance of which it holds a copy.

@@ -192,6 +192,8 @@ func (n *Node) startInstance(started *instance) {
 	n.takeoverCount++
 	if started.predecessor.isServing {
 		n.failoverCount++
+		n.latestFailovers = append(n.latestFailovers[max(0, len(n.latestFailovers)+1-base.MaxLatestFailovers):],
+			base.Failover{Instance: started.name, PreviousLeader: started.predecessor.node, Time: n.scheduler.Now().Wall.Time()})
 	}
 	n.scheduler.Go(func() {
 		err := errSetupExited

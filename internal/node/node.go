@@ -101,6 +101,7 @@ type Node struct {
 	requests, queries requestTable
 	// waiters are notified after each reconcile, and routeWaiters when an instance starts or stops anywhere.
 	waiters, routeWaiters, conversionWaiters []base.Signal
+	latestFailovers                          []base.Failover
 	takeoverCount, failoverCount             uint64
 	nextTickTime                             time.Duration
 	// silentTicks counts the ticks since a node of another service has reached this one.

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
@@ -23,7 +24,7 @@ func (n *Node) GetStats() base.NodeStats {
 		return stats
 	}
 	counters := n.replicas.GetCounters()
-	stats.Failovers = n.failoverCount
+	stats.Failovers, stats.LatestFailovers = n.failoverCount, slices.Clone(n.latestFailovers)
 	stats.Syncs = counters.LogSyncs + counters.DatabaseSyncs
 	for _, status := range n.replicas.ListStatuses() {
 		known := n.getInstance(status.Instance)

@@ -1,7 +1,7 @@
 // The view of all services, or of one.
 import { createElement } from "./dom.js";
 import { createBadge, createCard, createInstanceLink, createNote, createServiceLink, createTable, createText } from "./elements.js";
-import { formatRelativeTime, sumValues } from "./format.js";
+import { formatRelativeTime, formatTime, sumValues } from "./format.js";
 import { RateHistory } from "./plots.js";
 import {
   createCopies, createCounters, createSchedulesCard, createStateBadge, createStatusSource, describeProblems, describeSilence, getLag,
@@ -29,7 +29,7 @@ function renderStatus(status, service, rates) {
     rates.createPlots(),
     members ? createNodesCard(nodes) : createServicesCard(status),
     createInstancesCard(instances, members ? Infinity : maxFleetInstances),
-    createFailoversCard(instances),
+    createFailoversCard(nodes),
     members && createCard("Replicas", createTable(
       Object.entries(members).flatMap(([instance, group]) => group.map((member) => ({ instance, ...member }))),
       (member) => `${member.instance} ${member.node}`, { Instance: (member) => createInstanceLink(member.instance), ...memberColumns })),
@@ -111,13 +111,13 @@ function createInstancesCard(instances, limit) {
     instances.length > limit && createNote(`Open a service for the other ${instances.length - limit} instances.`));
 }
 
-function createFailoversCard(instances) {
-  const failovers = instances.filter(({ replica, result }) => replica?.is_failover && result?.opened_at)
-    .sort((a, b) => new Date(b.result.opened_at) - new Date(a.result.opened_at));
-  return failovers.length > 0 && createCard("Latest failovers", createTable(failovers.slice(0, maxFailovers), (instance) => instance.instance, {
-    Instance: (instance) => createInstanceLink(instance.instance),
-    From: (instance) => instance.replica.previous_leader,
-    To: (instance) => instance.replica.leader,
-    When: (instance) => createText(formatRelativeTime(instance.result.opened_at)),
+function createFailoversCard(nodes) {
+  const failovers = nodes.flatMap(({ node, result }) => result?.latest_failovers?.map((failover) => ({ ...failover, node })) ?? [])
+    .sort((a, b) => new Date(b.time) - new Date(a.time)).slice(0, maxFailovers);
+  return failovers.length > 0 && createCard("Latest failovers", createTable(failovers, (failover) => failover.instance + failover.time, {
+    Instance: (failover) => createInstanceLink(failover.instance),
+    From: (failover) => failover.previous_leader,
+    To: (failover) => failover.node,
+    When: (failover) => createText(`${formatTime(failover.time)} (${formatRelativeTime(failover.time)})`),
   }));
 }
