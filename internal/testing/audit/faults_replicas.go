@@ -16,6 +16,9 @@ import (
 	"github.com/gulmarfreight/callkernel"
 )
 
+// takeoverTimeout exceeds the 2 seconds after which a node that has started gets its share.
+const takeoverTimeout = 5 * time.Second
+
 // injectReplicaFaults uses no command of an operator. It loses one disk at a time, and lets the copies be restored
 // before and after, since the documents promise nothing more without an operator.
 func (c *cluster) injectReplicaFaults(ctx context.Context, random *rand.Rand) error {
@@ -59,9 +62,7 @@ func (c *cluster) listReplicaFaults(random *rand.Rand) []fault {
 			return c.removeInstances(ctx, targets, duration)
 		}})
 	}
-	faults = append(faults, buildFault("clone", 1, c.cloneNode), fault{"schema_deploy", 1, func(ctx context.Context, _ []*node, duration time.Duration) error {
-		return c.restartInTurn(ctx, duration, func(n *node) { n.SchemaVersion++ })
-	}})
+	faults = append(faults, buildFault("clone", 1, c.cloneNode), fault{"schema_deploy", 1, c.deploySchema})
 	if c.isElastic() {
 		faults = append(faults, fault{"scale", elasticNodeCount - 3, c.scaleNodes})
 	}
@@ -78,6 +79,23 @@ func (c *cluster) restartInTurn(ctx context.Context, interval time.Duration, cha
 		sleep(ctx, interval)
 	}
 	return nil
+}
+
+// deploySchema raises SchemaVersion on one node, kills that once it runs an instance, and then raises it on all.
+func (c *cluster) deploySchema(ctx context.Context, targets []*node, duration time.Duration) error {
+	first, version := targets[0], targets[0].SchemaVersion+1
+	first.SchemaVersion = version
+	if err := buildRestart(syscall.SIGTERM)(ctx, first, 0); err != nil {
+		return err
+	}
+	takeoverCtx, cancel := context.WithTimeout(ctx, takeoverTimeout)
+	defer cancel()
+	// With more nodes than instances, it may run none.
+	_ = c.history.waitForEvent(takeoverCtx, func(e event) bool { return e.Kind == instanceTakenOver && e.Attempt == version })
+	if err := buildRestart(syscall.SIGKILL)(ctx, first, time.Second+duration); err != nil {
+		return err
+	}
+	return c.restartInTurn(ctx, duration, func(n *node) { n.SchemaVersion = version })
 }
 
 // cutAllPower stops all processes before it ends any, so that none sees the others fail.

@@ -10,10 +10,13 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"github.com/gulmarfreight/callkernel"
 )
 
 const (
-	fullDiskDuration = 4 * time.Second
+	// A disk stays full until a transaction has failed, or for maxFullDiskDuration, since files are reused.
+	maxFullDiskDuration = 15 * time.Second
 	// A handshake overload keeps silentConnectionCount connections open, and repeats handshakes on handshakeClientCount more.
 	silentConnectionCount, handshakeClientCount = 500, 16
 	handshakeInterval                           = 20 * time.Millisecond
@@ -41,7 +44,14 @@ func (c *cluster) fillDisk(ctx context.Context, n *node, duration time.Duration)
 	}
 	fileBytes := fillFileSystem(file, 0)
 	err = n.command.Process.Signal(overloadSignal)
-	for end := time.Now().Add(fullDiskDuration + duration); ctx.Err() == nil && time.Now().Before(end); sleep(ctx, 50*time.Millisecond) {
+	fullCtx, free := context.WithTimeout(ctx, maxFullDiskDuration)
+	defer free()
+	go func() {
+		_ = c.history.waitForEvent(fullCtx, func(e event) bool { return e.Code == callkernel.CodeDiskFull }) // It may time out.
+		sleep(fullCtx, 2*duration)
+		free()
+	}()
+	for ; fullCtx.Err() == nil; sleep(fullCtx, 50*time.Millisecond) {
 		fileBytes = fillFileSystem(file, fileBytes)
 	}
 	// Without the sync, a power loss would fill the disk again.
