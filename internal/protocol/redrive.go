@@ -1,0 +1,134 @@
+package protocol
+
+import (
+	"cmp"
+	"maps"
+	"time"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/record"
+	"github.com/gulmarfreight/callkernel/internal/wire"
+)
+
+// A re-drive is a new call with the request of a failed one (journal/redrive-and-search.md). Its invariants:
+//
+//  1. A call has at most one re-drive, since RedrivenAs commits with the new call.
+//  2. The re-drives of a call that had started share its id as their Origin, under which the callee keeps the steps.
+//     redrive_runs.go has the callee's part.
+
+// RedriveRequest holds the arguments of DraftRedrive.
+type RedriveRequest struct {
+	ID base.CallID
+	// Force starts without the steps of the failed run.
+	Force bool
+	// IsInResultHook says that the result hook of the call makes the request, and so commits with it.
+	IsInResultHook bool
+}
+
+// DraftRedrive adds the re-drive of a call to draft, unless it has one. It returns the id of either.
+func (m *Machine) DraftRedrive(draft *Draft, request RedriveRequest) (id base.CallID, payloadBytes int, _ error) {
+	failed, err := m.ReadCall(draft, request.ID)
+	if err != nil || !failed.RedrivenAs.IsZero() {
+		return failed.RedrivenAs, 0, err
+	}
+	if reason := m.explainRedriveRefusal(&failed, request); reason != "" {
+		return id, 0, base.Errorf(base.CodeInvalidArgument, "call %s is not re-driven, because %s", failed.ID, reason)
+	}
+	if !failed.Request.Load(m.storage, failed.ID.Counter, record.RequestSlot) {
+		return id, 0, base.Errorf(base.CodeStorageFailed, "the request of call %s cannot be read", failed.ID)
+	}
+	options := failed.GetOptions()
+	repeated := CallRequest{
+		Method: failed.Method, Payload: failed.Request.Data, RoutingKey: options.RoutingKey, OrderingKey: options.OrderingKey,
+		Metadata: maps.Clone(options.Metadata), Labels: options.Labels, IsCompensation: options.IsCompensation, Compensates: options.Compensates,
+	}
+	if options.Deadline != 0 {
+		repeated.Deadline = NewRelativeTime(time.Duration(options.Deadline - failed.CreatedAt))
+	}
+	if request.Force {
+		delete(repeated.Metadata, resubmittedKey)
+	}
+	if id, err = m.draftNewCall(draft, &repeated, 0); err != nil {
+		return id, 0, err
+	}
+	c := draft.findCall(id)
+	c.Options = cmp.Or(c.Options, &record.CallOptions{})
+	c.Shard, c.Options.Redrives = failed.Shard, failed.ID // A call of an earlier format has a shard without its key.
+	if _, isListed := m.directory.GetInstance(options.Instance); isListed || options.Origin.IsZero() && !request.Force {
+		c.Options.Instance = options.Instance
+	}
+	if !request.Force {
+		m.continueFailedCall(c, &failed)
+	}
+	setDraftEntry(draft, &draft.redrives, failed.ID.Counter, id)
+	return id, len(repeated.Payload), nil
+}
+
+func (m *Machine) explainRedriveRefusal(failed *record.CallRecord, request RedriveRequest) string {
+	const override = "; --force (RedriveOptions.Force) runs it from the start"
+	switch {
+	case failed.State != base.StateFailed || failed.Method.IsTimer():
+		return "it is " + failed.State.String() + ", and only a failed call can be"
+	case !failed.IsRedrivable():
+		return "it is a child call; re-drive its parent"
+	case failed.ResultPending && !request.IsInResultHook:
+		return "its OnResult hook has not committed yet"
+	case request.Force:
+		return ""
+	case failed.Error != nil && failed.Error.Code == base.CodeResolved:
+		return "it was in doubt, so its steps are not known" + override
+	case m.mayPrecedeRecovery(failed):
+		return "this instance has lost commits, which may have re-driven it" + override
+	case failed.Attempt > 0 && failed.Channel != 0 && m.getChannel(failed.Channel).Service == "":
+		return "the release of its callee keeps no steps of failed runs" + override
+	}
+	return ""
+}
+
+// mayPrecedeRecovery reports whether the call may have been made by an earlier incarnation of this instance.
+func (m *Machine) mayPrecedeRecovery(stored *record.CallRecord) bool {
+	if stored.Channel == 0 {
+		return len(m.meta.Predecessors) > 0
+	}
+	return m.getChannel(stored.Channel).Predecessor != 0
+}
+
+// continueFailedCall directs the drafted call c, which has options, to the steps that the runs of failed have left.
+func (m *Machine) continueFailedCall(c *call, failed *record.CallRecord) {
+	if c.Options.Origin = failed.GetOptions().Origin; c.Options.Origin.IsZero() && failed.Attempt > 0 {
+		c.Options.Origin = failed.ID
+	}
+	if c.Options.Origin.IsZero() || c.Shard != wire.NoShard || c.Options.Instance != "" {
+		return
+	}
+	// Any other instance runs a short handler, and refuses a long one.
+	if callee, isListed := m.directory.GetInstance(m.GetPeerName(failed.Channel)); isListed {
+		c.Options.Instance = callee.Name
+	}
+}
+
+// linkNewCall stores what other records have to know of the new call c.
+func (m *Machine) linkNewCall(c *call) {
+	if c.Options == nil {
+		return
+	}
+	m.replaceEntry(record.CompensationIndex, record.Entry{}, c.GetCompensationEntry())
+	if c.Options.Redrives.IsZero() {
+		return
+	}
+	if failed := m.loadCall(c.Options.Redrives.Counter); failed != nil {
+		m.events[eventCallRedriven]++
+		m.editCall(failed)
+		m.replaceEntry(record.CompensationIndex, failed.GetCompensationEntry(), record.Entry{})
+		failed.RedrivenAs = c.ID
+	}
+}
+
+// noteOutcome must precede the change of c to its final state. The log omits the error's message, which can quote a payload.
+func (m *Machine) noteOutcome(c *call, state base.State, callErr *base.Error) {
+	if state == base.StateDone {
+		m.replaceEntry(record.CompensationIndex, c.GetCompensationEntry(), record.Entry{})
+	} else if state == base.StateFailed && callErr != nil {
+		m.Warn("a call has failed", "method", c.Method.String(), "call", c.ID, "code", callErr.Code)
+	}
+}

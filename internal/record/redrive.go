@@ -1,0 +1,69 @@
+package record
+
+import "github.com/gulmarfreight/callkernel/internal/base"
+
+// RunRedrive is immutable, and belongs to a run that continues the steps of a failed one.
+type RunRedrive struct {
+	// Origin is CallOptions.Origin of the call.
+	Origin base.CallID
+	// ExternalKey is the result of Run.IdempotencyKey. It is zero until the run has taken the steps over.
+	ExternalKey base.CallID
+}
+
+// FailedRun is what a callee keeps of a failed run of a long handler, besides its steps.
+type FailedRun struct {
+	ID base.RecordID
+	// ExternalKey was the result of Run.IdempotencyKey.
+	ExternalKey base.CallID
+	CallID      base.CallID
+	Error       *base.Error
+	// IsAbortPending says that the abort hook has yet to commit, and IsAborted that it has.
+	IsAbortPending, IsAborted bool
+}
+
+// FailedRunStorage is the part of Storage that holds failed runs. key names the caller and the origin of the run's call.
+type FailedRunStorage interface {
+	// SaveFailedRun adds or replaces run. Once its abort hook is not pending, it expires together with its steps.
+	SaveFailedRun(key string, run FailedRun, now base.WallTime)
+	LoadFailedRun(key string) (FailedRun, bool)
+	// DeleteFailedRun also deletes the steps.
+	DeleteFailedRun(id base.RecordID)
+}
+
+// GetExternalKey returns the key under which the run works in outside systems.
+func (r *RunRecord) GetExternalKey() base.CallID {
+	if r.Redrive != nil && !r.Redrive.ExternalKey.IsZero() {
+		return r.Redrive.ExternalKey
+	}
+	return r.CallID
+}
+
+// IsNeededForRedrive reports whether the closed call is kept for Limits.FailureRetention: it has failed, it is a child of a
+// failed run, or it is a compensation that has not taken effect.
+func (c *CallRecord) IsNeededForRedrive() bool {
+	return c.State == base.StateFailed && !c.Method.IsTimer() || c.ParentState == base.StateFailed || c.GetCompensationEntry().Call != 0
+}
+
+// IsRedrivable reports whether the call has failed, has no re-drive yet, and is not a step of a parent.
+func (c *CallRecord) IsRedrivable() bool {
+	isIndependent := c.GetOptions().Parent == 0 || c.Options.Detached && c.ParentState == base.StateDone
+	return c.State == base.StateFailed && c.RedrivenAs.IsZero() && !c.Method.IsTimer() && isIndependent
+}
+
+// GetCompensationKey returns the key in CompensationIndex of the calls that the hooks of the call id have made.
+func GetCompensationKey(id base.CallID) int64 {
+	return GetCalleeKey(id.String(), base.MethodName{})
+}
+
+// GetCompensationEntry returns the entry of the call in CompensationIndex, or zero.
+func (c *CallRecord) GetCompensationEntry() Entry {
+	if c.Options == nil || c.Options.Compensates.IsZero() || c.Method.IsTimer() || c.State == base.StateDone || !c.RedrivenAs.IsZero() {
+		return Entry{}
+	}
+	return Entry{Key: GetCompensationKey(c.Options.Compensates), Call: c.ID.Counter}
+}
+
+// GetErrorKey returns the key of the ErrorStep of operation.
+func GetErrorKey(operation StepKey) StepKey {
+	return StepKey{Kind: ErrorStep, Name: string(operation.Kind) + ":" + operation.Name}
+}

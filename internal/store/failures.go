@@ -1,0 +1,150 @@
+package store
+
+import (
+	"time"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/binenc"
+	"github.com/gulmarfreight/callkernel/internal/database"
+	"github.com/gulmarfreight/callkernel/internal/record"
+)
+
+// What a re-drive needs outlasts Retention: failed calls, the children of failed runs, and the steps of those runs. Each has
+// an entry in callkernel_failures, a log whose keys are cumulative sizes. The oldest entry is removed once it is older than
+// FailureRetention or the log exceeds FailureRetentionBytes. That deletes a run, and returns a call to the sweep or to its key.
+//
+// A call that is saved again gets another entry. Only the one that has the row's closed_at counts.
+
+// failedOffset is added to closed_at in the row of such a call, so that neither a sweep nor the expiry of its key deletes it.
+const failedOffset = keyedOffset + keyedOffset/2
+
+// failuresSchema is an addition of format version 4. closed_at is 0 in the entry of a run.
+const failuresSchema = `
+CREATE TABLE IF NOT EXISTS callkernel_failures (
+	end_offset INTEGER PRIMARY KEY,
+	bytes      INTEGER NOT NULL,
+	stored_at  INTEGER NOT NULL,
+	record     INTEGER NOT NULL,
+	closed_at  INTEGER NOT NULL
+);
+CREATE TABLE IF NOT EXISTS callkernel_failed_runs (id INTEGER PRIMARY KEY, key TEXT NOT NULL UNIQUE, body BLOB NOT NULL);
+CREATE TABLE IF NOT EXISTS callkernel_compensations (key INTEGER, call INTEGER, PRIMARY KEY (key, call)) WITHOUT ROWID;
+`
+
+// failureOverheadBytes approximates the size of an entry, and of the row and the index entries of its record.
+const failureOverheadBytes = 64
+
+// failureLog describes callkernel_failures.
+type failureLog struct {
+	startOffset, endOffset int64
+	// oldestAt is 0 if the log is empty.
+	oldestAt base.WallTime
+}
+
+func (s *Store) loadFailureLog() {
+	log := &s.state.failures
+	*log = failureLog{}
+	s.query(`SELECT end_offset - bytes, (SELECT max(end_offset) FROM callkernel_failures), stored_at
+		FROM callkernel_failures ORDER BY end_offset LIMIT 1`, func(row database.Row) {
+		*log = failureLog{startOffset: row.Int(0), endOffset: row.Int(1), oldestAt: base.WallTime(row.Int(2))}
+	})
+}
+
+func (s *Store) appendFailure(id, closedAt base.RecordID, size int64, now base.WallTime) {
+	log := &s.state.failures
+	size += failureOverheadBytes
+	if log.endOffset += size; log.oldestAt == 0 {
+		log.oldestAt = now
+	}
+	s.exec(`INSERT INTO callkernel_failures VALUES (?, ?, ?, ?, ?)`, log.endOffset, size, int64(now), int64(id), int64(closedAt))
+}
+
+// getFailureExpiryTime is a little later than the expiry of the oldest entry, so that one pass finds many.
+func (s *Store) getFailureExpiryTime() base.WallTime {
+	const passesPerRetention = 1024
+	switch log := s.state.failures; {
+	case log.oldestAt == 0:
+		return 0
+	case log.endOffset-log.startOffset > s.limits.FailureRetentionBytes:
+		return longAgo
+	default:
+		return log.oldestAt.Add(s.limits.FailureRetention).Add(s.limits.FailureRetention / passesPerRetention)
+	}
+}
+
+// expireFailures removes a batch from the front of the log.
+func (s *Store) expireFailures(now base.WallTime) {
+	type entry struct{ id, closedAt base.RecordID }
+	var expired []entry
+	isDue, lastOffset := true, int64(0)
+	s.query(`SELECT end_offset, bytes, stored_at, record, closed_at FROM callkernel_failures ORDER BY end_offset LIMIT ? + 0`, func(row database.Row) {
+		exceedsSize := s.state.failures.endOffset-(row.Int(0)-row.Int(1)) > s.limits.FailureRetentionBytes
+		if isDue = isDue && (exceedsSize || time.Duration(int64(now)-row.Int(2)) >= s.limits.FailureRetention); isDue {
+			expired, lastOffset = append(expired, entry{base.RecordID(row.Int(3)), base.RecordID(row.Int(4))}), row.Int(0)
+		}
+	}, int64(s.limits.BatchSize))
+	for _, entry := range expired {
+		if entry.closedAt == 0 {
+			s.DeleteFailedRun(entry.id)
+		} else {
+			s.releaseFailedCall(entry.id, entry.closedAt, now)
+		}
+	}
+	s.exec(`DELETE FROM callkernel_failures WHERE end_offset <= ?`, lastOffset)
+	s.loadFailureLog()
+}
+
+// releaseFailedCall treats a call as if the current commit had closed it.
+func (s *Store) releaseFailedCall(id, closedAt base.RecordID, now base.WallTime) {
+	stored, _, err := s.reader.readRecord(id)
+	var call record.CallRecord
+	if !s.check(err) || stored.closedAt != closedAt || !s.check(decodeBody(stored.body, &call, codeCall)) {
+		return
+	}
+	if entry := call.GetCompensationEntry(); entry.Call != 0 {
+		s.RemoveEntry(record.CompensationIndex, entry)
+	}
+	commit := s.state.lastCommit
+	if call.GetOptions().HasIdempotencyKey {
+		closedAt += keyedOffset - failedOffset
+	} else {
+		closedAt = commit
+		s.scheduleExpiry(id, commit)
+		s.state.openBytes += int64(rowOverheadBytes + len(stored.body) + call.Request.ExternalSize + call.Response.ExternalSize)
+		if s.state.endAt == 0 {
+			s.scheduleSegmentEnd(now)
+		}
+	}
+	s.exec(`UPDATE callkernel_records SET closed_at = ? WHERE id = ?`, int64(closedAt), int64(id))
+}
+
+func codeFailedRun(c *binenc.Coder, run *record.FailedRun) {
+	binenc.Uint(c, &run.ID)
+	c.CallID(&run.CallID)
+	c.CallID(&run.ExternalKey)
+	c.OptionalError(&run.Error)
+	c.Flags(&run.IsAbortPending, &run.IsAborted)
+}
+
+// SaveFailedRun implements record.FailedRunStorage.
+func (s *Store) SaveFailedRun(key string, run record.FailedRun, now base.WallTime) {
+	s.buffer = encodeBody(s.buffer, &run, codeFailedRun)
+	s.exec(`INSERT OR REPLACE INTO callkernel_failed_runs VALUES (?, ?, ?)`, int64(run.ID), key, s.buffer)
+	if !run.IsAbortPending {
+		stepBytes := s.queryInt(`SELECT sum(?2 + length(name) + coalesce(length(value), 0)) FROM callkernel_steps WHERE run = ?1`,
+			int64(run.ID), int64(failureOverheadBytes))
+		s.appendFailure(run.ID, 0, int64(2*len(key)+len(s.buffer))+stepBytes, now)
+	}
+}
+
+// LoadFailedRun implements record.FailedRunStorage.
+func (s *Store) LoadFailedRun(key string) (record.FailedRun, bool) {
+	run, found, err := readBody(s.reader, codeFailedRun, `SELECT body FROM callkernel_failed_runs WHERE key = ?`, key)
+	return run, s.check(err) && found
+}
+
+// DeleteFailedRun implements record.FailedRunStorage.
+func (s *Store) DeleteFailedRun(id base.RecordID) {
+	s.exec(`DELETE FROM callkernel_failed_runs WHERE id = ?`, int64(id))
+	s.DeleteSteps(id)
+}

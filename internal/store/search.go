@@ -1,0 +1,151 @@
+package store
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/database"
+	"github.com/gulmarfreight/callkernel/internal/record"
+)
+
+// errBatchFull ends the reading of an index.
+var errBatchFull = errors.New("the batch is full")
+
+// SearchBatch visits the next calls of scan that have terms, which must not be empty, until visit returns false. It reads
+// about ScanBatchSize records at most, and returns the id after which to continue, or 0 at the end. It ignores scan.Scope.
+func (r Reader) SearchBatch(scan Scan, terms *record.SearchTerms, visit func(Record) bool) (cursor base.RecordID, _ error) {
+	if terms.IdempotencyKey != "" {
+		ids, err := r.listKeyedCalls(terms)
+		if err != nil {
+			return 0, err
+		}
+		return r.visitCandidates(scan, ids, terms, visit)
+	}
+	stored, err := r.readInt(`SELECT tail_start FROM callkernel_meta`)
+	if err != nil {
+		return 0, err
+	}
+	indexed, tail, tailStart := scan, scan, base.RecordID(stored)
+	indexed.Before, tail.After, tail.Scope = min(scan.Before, tailStart), max(scan.After, tailStart), ScopeAll
+	parts := []func() (base.RecordID, error){
+		func() (base.RecordID, error) { return r.searchIndex(indexed, terms, visit) },
+		func() (base.RecordID, error) { return r.searchTail(tail, terms, visit) },
+	}
+	if scan.Descending {
+		slices.Reverse(parts)
+	}
+	if cursor, err = parts[0](); cursor != 0 || err != nil {
+		return cursor, err
+	}
+	return parts[1]()
+}
+
+func (r Reader) searchTail(scan Scan, terms *record.SearchTerms, visit func(Record) bool) (cursor base.RecordID, _ error) {
+	recordCount, shouldContinue := 0, true
+	err := r.ScanBatch(scan, func(stored Record) bool {
+		recordCount, cursor = recordCount+1, stored.ID
+		shouldContinue = stored.Call == nil || !terms.MatchesOptions(stored.Call.Options) || visit(stored)
+		return shouldContinue
+	})
+	if shouldContinue && recordCount < ScanBatchSize {
+		return 0, err
+	}
+	return cursor, err
+}
+
+func (r Reader) searchIndex(scan Scan, terms *record.SearchTerms, visit func(Record) bool) (base.RecordID, error) {
+	tableCount, err := r.readInt(`SELECT count(*) FROM sqlite_schema WHERE name = 'callkernel_search_entries'`)
+	if err != nil || tableCount == 0 || scan.After+1 >= scan.Before { // Older formats store neither labels nor routing keys.
+		return 0, err
+	}
+	var hashes []uint32
+	for name, value := range terms.Labels {
+		hashes = append(hashes, hashTerm(name, value))
+	}
+	if slices.Sort(hashes); terms.RoutingKey != "" {
+		hashes = append(hashes, hashTerm("", terms.RoutingKey))
+	}
+	var best []base.RecordID
+	for _, hash := range hashes { // The term that gets furthest within one batch is the rarest.
+		ids, err := r.listIndexedCalls(scan, hash)
+		if err != nil {
+			return 0, err
+		}
+		if len(ids) < ScanBatchSize {
+			return r.visitCandidates(scan, ids, terms, visit)
+		}
+		if best == nil || (ids[len(ids)-1] > best[len(best)-1]) != scan.Descending {
+			best = ids
+		}
+	}
+	cursor, err := r.visitCandidates(scan, best, terms, visit)
+	if cursor == 0 {
+		cursor = best[len(best)-1]
+	}
+	return cursor, err
+}
+
+// listIndexedCalls returns the first ScanBatchSize ids of scan that have an entry with hash, in the order of scan.
+func (r Reader) listIndexedCalls(scan Scan, hash uint32) (ids []base.RecordID, _ error) {
+	firstRowID := computeSearchRowID(hash%searchPartitionCount, 0)
+	err := r.querier.Query(`SELECT id - ?1, entries FROM callkernel_search_entries WHERE id > ?1 + ?2 AND id <= ?1 + coalesce(
+		(SELECT min(end_id) FROM callkernel_search_blocks WHERE end_id >= ?3), ?3) ORDER BY id `+scan.getDirection(), func(row database.Row) error {
+		blockEnd := base.RecordID(row.Int(0))
+		for entries := row.BorrowBytes(1); len(entries) >= searchEntryBytes; entries = entries[searchEntryBytes:] {
+			if entry := decodeSearchEntry(entries, blockEnd); entry.hash == hash && entry.call > scan.After && entry.call < scan.Before {
+				ids = append(ids, entry.call)
+			}
+		}
+		if len(ids) > 2*ScanBatchSize { // Two terms of one call can have the same hash.
+			return errBatchFull
+		}
+		return nil
+	}, firstRowID, int64(scan.After), int64(scan.Before))
+	if err != nil && !errors.Is(err, errBatchFull) {
+		return nil, err
+	}
+	slices.Sort(ids)
+	if ids = slices.Compact(ids); scan.Descending {
+		slices.Reverse(ids)
+	}
+	return ids[:min(len(ids), ScanBatchSize)], nil
+}
+
+// listKeyedCalls returns the call that holds terms.IdempotencyKey. A reader lacks the entries of keyBuffer, so it reads
+// the part of the log that they cover.
+func (r Reader) listKeyedCalls(terms *record.SearchTerms) (ids []base.RecordID, _ error) {
+	encoding := ""
+	err := r.querier.Query(`PRAGMA encoding`, func(row database.Row) error {
+		encoding = row.Text(0)
+		return nil
+	})
+	for index, character := range terms.Method { // Both parts of the name can contain a dot.
+		if character != '.' || err != nil {
+			continue
+		}
+		key := record.FormatCallKey(base.MethodName{Service: terms.Method[:index], Name: terms.Method[index+1:]}, terms.IdempotencyKey)
+		err = r.querier.Query(`SELECT call FROM callkernel_keys WHERE key = ?1
+			UNION ALL SELECT call FROM callkernel_key_index AS entry CROSS JOIN callkernel_key_log USING (id) WHERE key = ?1 AND entry.hash = ?2
+			UNION ALL SELECT call FROM callkernel_key_log WHERE id > (SELECT max(id) FROM callkernel_key_log) - ?3 AND hash = ?2 AND key = ?1`,
+			func(row database.Row) error {
+				ids = []base.RecordID{base.RecordID(row.Int(0))}
+				return nil
+			}, convertName(key, encoding != "UTF-8"), hashKey(key), int64(keyPartitionCount*keysPerFlush))
+	}
+	return ids, err
+}
+
+// visitCandidates returns the id for which visit has returned false, or 0.
+func (r Reader) visitCandidates(scan Scan, ids []base.RecordID, terms *record.SearchTerms, visit func(Record) bool) (base.RecordID, error) {
+	for _, id := range ids {
+		call, found, err := r.ReadCall(id)
+		if err != nil {
+			return 0, err
+		}
+		if found && id > scan.After && id < scan.Before && terms.MatchesOptions(call.Options) && !visit(Record{ID: id, Call: &call}) {
+			return id, nil
+		}
+	}
+	return 0, nil
+}

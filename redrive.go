@@ -1,0 +1,130 @@
+package callkernel
+
+import (
+	"cmp"
+	"context"
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/engine"
+	"github.com/gulmarfreight/callkernel/internal/record"
+)
+
+// CallFilter selects the calls that meet all of its conditions. A zero field is no condition.
+type CallFilter struct {
+	// Labels, RoutingKey and IdempotencyKey are looked up in an index. Without them, a search reads every stored call.
+	Labels     map[string]string
+	RoutingKey string
+	// IdempotencyKey needs Method.
+	IdempotencyKey string
+	// Method is "SERVICE.NAME".
+	Method string
+	States []State
+	// CreatedAfter and CreatedBefore bound Status.CreatedAt.
+	CreatedAfter, CreatedBefore time.Time
+	// Redrivable selects the failed calls that have no re-drive yet, and are not steps of a parent.
+	Redrivable bool
+}
+
+func (f *CallFilter) matchesState(state State) bool {
+	return (len(f.States) == 0 || slices.Contains(f.States, state)) && (!f.Redrivable || state == StateFailed)
+}
+
+func (f *CallFilter) matchesCall(call *record.CallRecord) bool {
+	return !call.Method.IsTimer() && (f.Method == "" || f.Method == call.Method.String()) && (!f.Redrivable || call.IsRedrivable()) &&
+		call.CreatedAt.Time().After(f.CreatedAfter) && (f.CreatedBefore.IsZero() || call.CreatedAt.Time().Before(f.CreatedBefore))
+}
+
+// FindCalls yields the stored calls of this instance that match filter, oldest first. It omits those that are made after its
+// start. The sequence ends after an error. It holds no snapshot while the loop's body runs, so that can call [Kernel.Update].
+func (k *Kernel) FindCalls(ctx context.Context, filter CallFilter) iter.Seq2[Status, error] {
+	search := &engine.CallSearch{
+		Terms:         record.SearchTerms{Labels: filter.Labels, RoutingKey: filter.RoutingKey, IdempotencyKey: filter.IdempotencyKey, Method: filter.Method},
+		IncludesState: filter.matchesState, Matches: filter.matchesCall,
+	}
+	return func(yield func(Status, error) bool) {
+		var cursor, lastCommit base.RecordID
+		err := search.Terms.Validate()
+		for isFirst := true; err == nil && (isFirst || cursor != 0); isFirst = false {
+			var calls []engine.Call
+			after := cursor
+			err = k.engine.View(ctx, func(_ context.Context, tx *engine.Tx) (err error) {
+				if isFirst {
+					lastCommit, err = tx.ReadLastCommit()
+				}
+				if err == nil {
+					calls, cursor, err = tx.SearchCalls(search, after, lastCommit)
+				}
+				return err
+			})
+			for index := 0; index < len(calls) && err == nil; index++ {
+				if !yield(newStatus(&calls[index]), nil) {
+					return
+				}
+			}
+		}
+		if err != nil {
+			yield(Status{}, err)
+		}
+	}
+}
+
+// RedriveOptions are the options of [Tx.Redrive].
+type RedriveOptions struct {
+	// Force runs a long handler from its start, which repeats the children and outside effects of the failed run. It also
+	// overrides the refusal of a call that was resolved, or that lost commits may have re-driven.
+	Force bool
+}
+
+// Redrive adds a new call with the request and the options of the failed call id, and returns its id. The failed call stays
+// failed. It has at most one re-drive: if that exists, Redrive returns its id and adds nothing.
+//
+// A long handler continues with the steps of the failed run. It repeats a child that has failed, was cancelled or was
+// compensated, once the compensations are done. If the hook of [Method.OnAbort] has run, it also repeats each [Do], under a new
+// [Run.IdempotencyKey]. If its callee no longer has the steps, the new call fails with [ErrRedriveRefused].
+//
+// A deadline moves, so that the new call has as much time as the failed one had. Redrive returns [ErrInvalidArgument] for a
+// call that has not failed, for a child whose parent has to be re-driven instead, and while the hook of [Method.OnResult] is
+// pending, except in that hook.
+func (tx *Tx) Redrive(_ context.Context, id CallID, options RedriveOptions) (CallID, error) {
+	return tx.unwrap().Redrive(id, options.Force)
+}
+
+// RedriveResult is the outcome of [Kernel.RedriveCalls] for one call.
+type RedriveResult struct {
+	CallID CallID
+	// Method is "SERVICE.NAME".
+	Method string
+	// NewCallID is the call's re-drive, unless Err is set. IsNew is false if that existed already.
+	NewCallID CallID
+	IsNew     bool
+	// Err is the error of [Tx.Redrive].
+	Err error
+}
+
+// redriveBatchSize bounds the re-drives of one transaction, so that the largest default requests fit in it.
+const redriveBatchSize = 64
+
+// RedriveCalls re-drives each call of ids, in that order and in several transactions; see [Tx.Redrive]. With an error, it returns
+// the results of the transactions that have committed, and can be repeated.
+func (k *Kernel) RedriveCalls(ctx context.Context, ids []CallID, options RedriveOptions) ([]RedriveResult, error) {
+	results := make([]RedriveResult, len(ids))
+	for start, end := 0, 0; start < len(ids); start = end {
+		if err := k.Update(ctx, func(ctx context.Context, tx *Tx) error {
+			for end = start; end < min(len(ids), start+redriveBatchSize); end++ {
+				before, readErr := tx.GetStatus(ctx, ids[end])
+				newID, err := tx.Redrive(ctx, ids[end], options)
+				if GetCode(err) == CodeTransactionTooLarge {
+					break
+				}
+				results[end] = RedriveResult{ids[end], before.Method, newID, err == nil && before.RedrivenAs.IsZero(), cmp.Or(readErr, err)}
+			}
+			return nil
+		}); err != nil {
+			return results[:start], err
+		}
+	}
+	return results, nil
+}
