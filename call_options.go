@@ -69,6 +69,20 @@ func WithMetadata(key, value string) CallOption {
 	}}
 }
 
+// WithLabel attaches a business identifier, such as a booking id, by which [Kernel.FindCalls] and operators find the call.
+// A call has at most 8 labels. They stay at the caller, and its children do not inherit them.
+func WithLabel(name, value string) CallOption {
+	return CallOption{func(call *protocol.CallRequest) error {
+		if call.Labels == nil {
+			call.Labels = map[string]string{}
+		}
+		if call.Labels[name] = value; len(call.Labels) > base.MaxLabels {
+			return base.Errorf(CodeInvalidArgument, "label %q exceeds the limit of %d labels per call", name, base.MaxLabels)
+		}
+		return base.ValidateLabel(name, value)
+	}}
+}
+
 // WithDelay holds the call at the caller for delay.
 func WithDelay(delay time.Duration) CallOption {
 	return CallOption{func(call *protocol.CallRequest) error {

@@ -19,6 +19,7 @@ const (
 	CodeCallFinished        = base.CodeCallFinished
 	CodeTooManySignals      = base.CodeTooManySignals
 	CodeDeadlock            = base.CodeDeadlock
+	CodeRedriveRefused      = base.CodeRedriveRefused
 	CodeCancelled           = base.CodeCancelled
 	CodeDeadlineExceeded    = base.CodeDeadlineExceeded
 	CodeInDoubt             = base.CodeInDoubt
@@ -80,6 +81,8 @@ var (
 	ErrTooManySignals = NewError(CodeTooManySignals, "")
 	// ErrDeadlock means that a call failed to end a cycle of waits for ordering keys.
 	ErrDeadlock = NewError(CodeDeadlock, "")
+	// ErrRedriveRefused means that the handler of a re-drive was not started, because it might have repeated an effect.
+	ErrRedriveRefused = NewError(CodeRedriveRefused, "")
 	// ErrCancelled means that a cancel stopped the call.
 	ErrCancelled = NewError(CodeCancelled, "")
 	// ErrDeadlineExceeded means that the deadline stopped the call. It also matches ErrCancelled.

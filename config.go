@@ -45,6 +45,11 @@ type Config struct {
 	// remembered. A key and its call, with the result, are deleted together, and not before Retention
 	// has ended too. Default: 24 hours.
 	IdempotencyKeyRetention time.Duration
+	// FailureRetention is the least time for which a failed call can be found and re-driven. Its callee keeps the steps and
+	// children of a long handler for as long. Default: 7 days.
+	FailureRetention time.Duration
+	// FailureRetentionBytes ends that early, oldest first, when those records exceed it. Default: 256 MiB.
+	FailureRetentionBytes int64
 	// MaxPayloadBytes bounds an encoded request, response or step result. Default: 4 MiB; at most
 	// 64 MiB.
 	MaxPayloadBytes int
@@ -122,6 +127,8 @@ func (c *Config) buildLimits(environment base.Environment) (base.Limits, error) 
 		overrideLimit(&limits.Retention, c.Retention, "Retention"),
 		overrideLimit(&limits.RetentionBytes, c.RetentionBytes, "RetentionBytes"),
 		overrideLimit(&limits.IdempotencyKeyRetention, c.IdempotencyKeyRetention, "IdempotencyKeyRetention"),
+		overrideLimit(&limits.FailureRetention, c.FailureRetention, "FailureRetention"),
+		overrideLimit(&limits.FailureRetentionBytes, c.FailureRetentionBytes, "FailureRetentionBytes"),
 		overrideLimit(&limits.MaxPayloadBytes, c.MaxPayloadBytes, "MaxPayloadBytes"),
 		overrideLimit(&limits.MaxBacklogCalls, c.MaxBacklogCalls, "MaxBacklogCalls"),
 		overrideLimit(&limits.RejectionTimeout, c.RejectionTimeout, "RejectionTimeout"),

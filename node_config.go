@@ -51,6 +51,8 @@ type NodeConfig struct {
 	Retention               time.Duration
 	RetentionBytes          int64
 	IdempotencyKeyRetention time.Duration
+	FailureRetention        time.Duration
+	FailureRetentionBytes   int64
 	MaxPayloadBytes         int
 	MaxBacklogCalls         int
 	RejectionTimeout        time.Duration
@@ -63,6 +65,7 @@ func (c NodeConfig) getKernelConfig() Config {
 	return Config{
 		Directory: c.Directory, ListenAddress: c.ListenAddress, Resolver: c.Resolver, TLS: c.TLS, Insecure: c.Insecure, Logger: c.Logger,
 		Interceptor: c.Interceptor, Retention: c.Retention, RetentionBytes: c.RetentionBytes, IdempotencyKeyRetention: c.IdempotencyKeyRetention,
+		FailureRetention: c.FailureRetention, FailureRetentionBytes: c.FailureRetentionBytes,
 		MaxPayloadBytes: c.MaxPayloadBytes, MaxBacklogCalls: c.MaxBacklogCalls, RejectionTimeout: c.RejectionTimeout,
 		ShutdownGracePeriod: c.ShutdownGracePeriod, CacheBytes: c.CacheBytes,
 	}

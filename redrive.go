@@ -15,10 +15,8 @@ import (
 // CallFilter selects the calls that meet all of its conditions. A zero field is no condition.
 type CallFilter struct {
 	// Labels, RoutingKey and IdempotencyKey are looked up in an index. Without them, a search reads every stored call.
-	Labels     map[string]string
-	RoutingKey string
-	// IdempotencyKey needs Method.
-	IdempotencyKey string
+	Labels                     map[string]string
+	RoutingKey, IdempotencyKey string
 	// Method is "SERVICE.NAME".
 	Method string
 	States []State
@@ -41,7 +39,7 @@ func (f *CallFilter) matchesCall(call *record.CallRecord) bool {
 // start. The sequence ends after an error. It holds no snapshot while the loop's body runs, so that can call [Kernel.Update].
 func (k *Kernel) FindCalls(ctx context.Context, filter CallFilter) iter.Seq2[Status, error] {
 	search := &engine.CallSearch{
-		Terms:         record.SearchTerms{Labels: filter.Labels, RoutingKey: filter.RoutingKey, IdempotencyKey: filter.IdempotencyKey, Method: filter.Method},
+		Terms:         record.SearchTerms{Labels: filter.Labels, RoutingKey: filter.RoutingKey, IdempotencyKey: filter.IdempotencyKey},
 		IncludesState: filter.matchesState, Matches: filter.matchesCall,
 	}
 	return func(yield func(Status, error) bool) {

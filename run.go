@@ -33,8 +33,9 @@ func (r *Run) unwrap() *engine.Run { return (*engine.Run)(r) }
 func (r *Run) Info() CallInfo { return r.unwrap().Info() }
 
 // IdempotencyKey returns a key that is unique to the call and the same in every attempt and in the
-// hook of [Method.OnAbort]. Pass it to an outside system, such as a payment provider.
-func (r *Run) IdempotencyKey() string { return r.unwrap().Record().CallID.String() }
+// hook of [Method.OnAbort]. Pass it to an outside system, such as a payment provider. A re-drive
+// has the key of the failed run, unless that hook has run.
+func (r *Run) IdempotencyKey() string { return r.unwrap().Record().GetExternalKey().String() }
 
 // Now returns the kernel's current time, which is virtual under package callkerneltest.
 func (r *Run) Now() time.Time { return r.unwrap().Now() }

@@ -70,6 +70,8 @@ type Status struct {
 	Err        error
 	CreatedAt  time.Time
 	FinishedAt time.Time
+	// Redrives is the failed call that this one repeats, and RedrivenAs the call that repeats this one; see [Tx.Redrive].
+	Redrives, RedrivenAs CallID
 }
 
 func newStatus(call *engine.Call) Status {
@@ -85,6 +87,8 @@ func newStatus(call *engine.Call) Status {
 		Err:             copyError(call.Error),
 		CreatedAt:       call.CreatedAt.Time(),
 		FinishedAt:      call.FinishedAt.Time(),
+		Redrives:        call.GetOptions().Redrives,
+		RedrivenAs:      call.RedrivenAs,
 	}
 }
 

@@ -25,6 +25,7 @@ const (
 	CodeCallFinished        Code = "call_finished"
 	CodeTooManySignals      Code = "too_many_signals"
 	CodeDeadlock            Code = "deadlock"
+	CodeRedriveRefused      Code = "redrive_refused"
 	CodeCancelled           Code = "cancelled"
 	CodeDeadlineExceeded    Code = "deadline_exceeded"
 	CodeInDoubt             Code = "in_doubt"

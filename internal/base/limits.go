@@ -10,6 +10,8 @@ const (
 	MaxNameBytes = 128
 	// MaxKeyBytes bounds routing, ordering and idempotency keys, and step names.
 	MaxKeyBytes = 1024
+	// MaxLabels bounds the labels of one call.
+	MaxLabels = 8
 	// MaxTextBytes bounds a progress report, an error message and the sum of a call's metadata.
 	MaxTextBytes = 8 << 10
 	// PayloadBytesCeiling is the highest value of Limits.MaxPayloadBytes.
@@ -36,6 +38,8 @@ type Limits struct {
 	Retention               time.Duration
 	RetentionBytes          int64
 	IdempotencyKeyRetention time.Duration
+	FailureRetention        time.Duration
+	FailureRetentionBytes   int64
 	RejectionTimeout        time.Duration
 	ShutdownGracePeriod     time.Duration
 	CacheBytes              int
@@ -102,6 +106,8 @@ func NewDefaultLimits() Limits {
 		Retention:               time.Hour,
 		RetentionBytes:          1 << 30,
 		IdempotencyKeyRetention: 24 * time.Hour,
+		FailureRetention:        7 * 24 * time.Hour,
+		FailureRetentionBytes:   256 << 20,
 		RejectionTimeout:        15 * time.Minute,
 		ShutdownGracePeriod:     time.Second,
 		CacheBytes:              16 << 20,

@@ -33,3 +33,11 @@ func ValidateKey(kind, key string) error {
 	}
 	return nil
 }
+
+// ValidateLabel checks one label of a call.
+func ValidateLabel(name, value string) error {
+	if err := ValidateName("label", name); err != nil {
+		return err
+	}
+	return ValidateKey("the value of label "+name, value)
+}

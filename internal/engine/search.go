@@ -1,9 +1,6 @@
 package engine
 
 import (
-	"context"
-	"math"
-
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/protocol"
 	"github.com/gulmarfreight/callkernel/internal/record"
@@ -15,7 +12,7 @@ func (tx *Tx) Redrive(id base.CallID, force bool) (base.CallID, error) {
 	if err := tx.reserveMessage(0); err != nil {
 		return base.CallID{}, err
 	}
-	job, _ := context.Context(&tx.context).Value(jobContextKey{}).(*jobContext)
+	job, _ := tx.context.Context.Value(jobContextKey{}).(*jobContext)
 	isInResultHook := job != nil && job.kind == protocol.ResultHook && job.callID == id
 	newID, payloadBytes, err := tx.engine.machine.DraftRedrive(tx.draft, protocol.RedriveRequest{ID: id, Force: force, IsInResultHook: isInResultHook})
 	tx.callBytes += payloadBytes
@@ -40,11 +37,13 @@ func (s *CallSearch) MatchesRecord(stored store.Record) bool {
 }
 
 // ReadLastCommit returns the latest commit in the snapshot of a View.
-func (tx *Tx) ReadLastCommit() (base.RecordID, error) { return store.NewReader(tx.sql).ReadLastCommit() }
+func (tx *Tx) ReadLastCommit() (base.RecordID, error) {
+	return store.NewReader(tx.sql).ReadLastCommit()
+}
 
 // SearchCalls reads the next batch between the ids after and before, in the snapshot of a View. cursor is the next after, or 0 at the end.
 func (tx *Tx) SearchCalls(search *CallSearch, after, before base.RecordID) (calls []Call, cursor base.RecordID, err error) {
-	reader, scan := store.NewReader(tx.sql), store.Scan{After: after, Before: min(before, math.MaxInt64)}
+	reader, scan := store.NewReader(tx.sql), store.Scan{After: after, Before: before}
 	visit := func(stored store.Record) bool {
 		if search.MatchesRecord(stored) {
 			calls = append(calls, Call{CallRecord: *stored.Call})

@@ -171,6 +171,7 @@ func (m *Machine) finishRun(r *run, state base.State, response []byte, runErr *b
 	mayHaveAbortHook := target.has(AbortHook) || !target.hasHandler()
 	if state != base.StateDone && r.Attempt > 0 && mayHaveAbortHook {
 		r.AbortPending = true
+		m.saveFailedRun(r, true, false)
 	} else {
 		m.closeRun(r)
 	}
@@ -179,7 +180,7 @@ func (m *Machine) finishRun(r *run, state base.State, response []byte, runErr *b
 
 // closeRun drops what only the handler and the abort hook need. r must be under edit.
 func (m *Machine) closeRun(r *run) {
-	if r.HasSteps {
+	if !m.saveFailedRun(r, false, r.AbortPending && r.task.method.has(AbortHook)) && r.HasSteps {
 		m.storage.DeleteSteps(r.ID)
 	}
 	if r.SignalCount > 0 {

@@ -55,6 +55,7 @@ func (m *Machine) createCall(c *call) {
 	m.transaction.calls = append(m.transaction.calls, callImage{c, record.CallRecord{ID: c.ID}})
 	m.transaction.changes.Calls = append(m.transaction.changes.Calls, &c.CallRecord)
 	m.joinOrdering(c)
+	m.linkNewCall(c)
 }
 
 // loadCall returns the call id for editing, or nil after a storage failure.
@@ -148,6 +149,7 @@ func (m *Machine) finishCancelled(c *call, number uint64) {
 func (m *Machine) finishCall(c *call, state base.State, response []byte, callErr *base.Error) {
 	m.editCall(c)
 	m.removeFromBacklog(c)
+	m.noteOutcome(c, state, callErr)
 	c.State, c.Phase, c.FinishedAt = state, record.PhaseFinished, m.now.Wall
 	c.Response, c.Error = record.Payload{Data: response}, callErr
 	if c.SignalCount > 0 {

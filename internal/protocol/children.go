@@ -19,6 +19,9 @@ func (m *Machine) CallChild(a *Attempt, step record.Step, request *CallRequest) 
 	if err != nil {
 		return id, err
 	}
+	if r.Redrive != nil {
+		m.continueFailedChild(r, step.StepKey, draft.findCall(id))
+	}
 	m.ApplyDraft(&draft)
 	step.Value = []byte(id.String())
 	m.SaveNewStep(a, step)

@@ -25,6 +25,8 @@ type Draft struct {
 	signalCounts map[base.RecordID]uint64
 	// timers has the latest timer with each unique key.
 	timers map[string]base.CallID
+	// redrives has the new call of each failed one.
+	redrives map[base.RecordID]base.CallID
 	// inverses undo the changes of the maps since the first Mark.
 	inverses               []func()
 	hasMark, wasRolledBack bool
@@ -107,11 +109,12 @@ func (m *Machine) draftNewCall(draft *Draft, request *CallRequest, parent base.R
 	}
 	deadline := request.Deadline.resolve(m.now.Wall)
 	if instance != "" || request.OrderingKey != "" || len(request.Metadata) > 0 || deadline != 0 || parent != 0 ||
-		request.IsCompensation || request.IdempotencyKey != "" {
+		request.IsCompensation || request.IdempotencyKey != "" || request.RoutingKey != "" || len(request.Labels) > 0 {
 		c.Options = &record.CallOptions{
 			Instance: instance, OrderingKey: request.OrderingKey, Metadata: request.Metadata,
 			Deadline: deadline, Parent: parent, Detached: request.Detached, IsCompensation: request.IsCompensation,
 			HasIdempotencyKey: request.IdempotencyKey != "", Compensates: request.Compensates,
+			RoutingKey: request.RoutingKey, IdempotencyKey: request.IdempotencyKey, Labels: request.Labels,
 		}
 	}
 	draft.calls = append(draft.calls, c)
@@ -138,6 +141,9 @@ func (m *Machine) ReadCall(draft *Draft, id base.CallID) (record record.CallReco
 		record = c.CallRecord
 	} else if record, err = m.storage.FindCall(id); err != nil {
 		return record, err
+	}
+	if newID, isRedriven := draft.redrives[id.Counter]; isRedriven {
+		record.RedrivenAs = newID
 	}
 	if count := draft.cancels[id.Counter]; count > 0 {
 		record.CancelCount += count

@@ -11,6 +11,8 @@ const (
 	eventCallBacklogged
 	eventCallRerouted
 	eventCallRebound
+	eventCallRedriven
+	eventStepsTakenOver
 	eventCallInDoubt
 	eventLateResultApplied
 	eventLeaseGranted
@@ -71,6 +73,8 @@ var eventNames = [eventCount]string{
 	eventCallBacklogged:       "call_backlogged",
 	eventCallRerouted:         "call_rerouted",
 	eventCallRebound:          "call_rebound",
+	eventCallRedriven:         "call_redriven",
+	eventStepsTakenOver:       "steps_taken_over",
 	eventCallInDoubt:          "call_in_doubt",
 	eventLateResultApplied:    "late_result_applied",
 	eventLeaseGranted:         "lease_granted",

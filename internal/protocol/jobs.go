@@ -74,6 +74,8 @@ func (m *Machine) serveTask(t *task) Job {
 		m.unparkRun(t.run)
 	case t.run != nil && t.run.current != nil: // A CallWait has ended.
 		m.setSlot(t.run.current, true)
+	case kind == LongHandler && t.run.needsTakeover():
+		m.takeOverFailedRun(t.run)
 	case !m.ensureCrashMarker(t, kind): // Release schedules the task again.
 	case kind.runsAsAttempt():
 		m.beginAttempt(t.run, kind)
@@ -208,7 +210,7 @@ func (m *Machine) completeHook(t *task, kind FunctionKind) {
 		t.call.ResultPending = false
 		m.leaveOrdering(t.call)
 	default:
-		t.call.CompensatePending = false
+		t.call.CompensatePending, t.call.IsCompensated = false, t.method.has(CompensateHook)
 	}
 	m.scheduleTask(t)
 }

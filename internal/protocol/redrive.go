@@ -54,6 +54,7 @@ func (m *Machine) DraftRedrive(draft *Draft, request RedriveRequest) (id base.Ca
 	c := draft.findCall(id)
 	c.Options = cmp.Or(c.Options, &record.CallOptions{})
 	c.Shard, c.Options.Redrives = failed.Shard, failed.ID // A call of an earlier format has a shard without its key.
+	c.Options.IdempotencyKey = options.IdempotencyKey
 	if _, isListed := m.directory.GetInstance(options.Instance); isListed || options.Origin.IsZero() && !request.Force {
 		c.Options.Instance = options.Instance
 	}

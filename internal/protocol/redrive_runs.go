@@ -30,7 +30,7 @@ func (r *run) needsTakeover() bool { return r.Redrive != nil && r.Redrive.Extern
 
 // saveFailedRun reports whether r, which has ended, keeps its steps for a re-drive.
 func (m *Machine) saveFailedRun(r *run, isAbortPending, isAborted bool) bool {
-	isLong := r.HasSteps || r.Redrive != nil || !r.task.method.has(ShortHandler)
+	isLong := r.HasSteps || r.Redrive != nil || r.AbortPending || !r.task.method.has(ShortHandler)
 	hasStarted := r.Attempt > 0 || r.Redrive != nil
 	if r.State != base.StateFailed || r.Rejected || r.Abandoned || r.needsTakeover() || !isLong || !hasStarted {
 		return false

@@ -43,6 +43,7 @@ type CallRequest struct {
 	IdempotencyKey string
 	OrderingKey    string
 	Metadata       map[string]string
+	Labels         map[string]string
 	Start          TimeSpec
 	Deadline       TimeSpec
 	Detached       bool
@@ -60,6 +61,7 @@ func (r *CallRequest) CodeFields(c *binenc.Coder) {
 	binenc.String(c, &r.IdempotencyKey)
 	binenc.String(c, &r.OrderingKey)
 	c.StringMap(&r.Metadata)
+	c.StringMap(&r.Labels)
 	for _, spec := range []*TimeSpec{&r.Start, &r.Deadline} {
 		binenc.Int(c, &spec.absolute)
 		binenc.Int(c, &spec.offset)

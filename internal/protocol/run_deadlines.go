@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/record"
 	"github.com/gulmarfreight/callkernel/internal/wire"
 )
 
@@ -17,10 +18,10 @@ var errRunExpired = base.Errorf(base.CodeDeadlineExceeded, "the deadline of the 
 // buildCallTerms returns wire.Call.Terms for sending c on s.
 func (m *Machine) buildCallTerms(c *call, s *session) *wire.CallTerms {
 	options, isAwaited := c.GetOptions(), c.awaitedSequence == c.Sequence
-	if options.Deadline == 0 && !options.IsCompensation && !isAwaited || s.hello.MaxVersion < wire.CallTermsVersion {
+	if options.Deadline == 0 && !options.IsCompensation && !isAwaited && options.Origin.IsZero() || s.hello.MaxVersion < wire.CallTermsVersion {
 		return nil
 	}
-	terms := &wire.CallTerms{IsCompensation: options.IsCompensation, IsAwaited: isAwaited}
+	terms := &wire.CallTerms{IsCompensation: options.IsCompensation, IsAwaited: isAwaited, Origin: options.Origin}
 	if options.Deadline != 0 {
 		terms.Timeout = max(m.getDelayUntil(options.Deadline), time.Nanosecond)
 	}
@@ -34,6 +35,9 @@ func (m *Machine) applyCallTerms(r *run, terms *wire.CallTerms) {
 	}
 	m.editRun(r)
 	r.IsCompensation = terms.IsCompensation
+	if !terms.Origin.IsZero() {
+		r.Redrive = &record.RunRedrive{Origin: terms.Origin}
+	}
 	if terms.Timeout > 0 {
 		r.ExpiresAt = m.now.Wall.Add(terms.Timeout)
 	}

@@ -52,6 +52,12 @@ type CallOptions struct {
 	IsCompensation bool
 	// Compensates is the call whose OnCompensate or OnAbort hook made this one, or zero.
 	Compensates base.CallID
+	// RoutingKey, IdempotencyKey and Labels are in the search index. A re-drive has those of the failed call.
+	RoutingKey, IdempotencyKey string
+	Labels                     map[string]string
+	// Redrives is the failed call that this one repeats. Origin is the call under whose id a callee keeps the steps of that
+	// call, or zero if the handler is to run from its start.
+	Redrives, Origin base.CallID
 }
 
 // CallRecord is the caller's record of a call. A timer is a delayed call that finishes locally.
@@ -105,7 +111,9 @@ type CallRecord struct {
 	ParentState       base.State
 	ResultPending     bool
 	CompensatePending bool
-	Hook              Execution
+	// IsCompensated says that a compensate hook has committed.
+	IsCompensated bool
+	Hook          Execution
 	// Inherited says that the hooks may already have run, in commits that were lost.
 	Inherited bool
 	// IsEvicted says that the call is bound and waits on disk, where an Evictor finds it.
@@ -115,6 +123,8 @@ type CallRecord struct {
 	// RecoveredBinding comes from the late result of an inherited call. It overrides Channel and
 	// Sequence, since the lost commits may have bound the call.
 	RecoveredBinding Binding
+	// RedrivenAs is the call that repeats this failed one, or zero.
+	RedrivenAs base.CallID
 }
 
 // GetOptions returns the call's options.

@@ -60,6 +60,8 @@ type RunRecord struct {
 	SignalCount uint64
 	// Wait is nil unless the handler waits for children or signals.
 	Wait *RunWait
+	// Redrive is nil unless the call has an Origin.
+	Redrive *RunRedrive
 	// Execution belongs to the handler while the run is open, and then to the abort hook.
 	Execution Execution
 }

@@ -9,43 +9,44 @@ import (
 
 // SearchTerms selects the calls that have all of its fields. A zero field is no condition.
 type SearchTerms struct {
-	Labels     map[string]string
-	RoutingKey string
-	// IdempotencyKey needs Method, since that is the scope of a key.
-	IdempotencyKey string
-	// Method is "SERVICE.NAME".
-	Method string
+	Labels                     map[string]string
+	RoutingKey, IdempotencyKey string
+	// AnyValue is the routing key, the idempotency key or the value of a label.
+	AnyValue string
+}
+
+// ListValues returns the values to look up in the search index, in a fixed order.
+func (t *SearchTerms) ListValues() []string {
+	values := append(slices.Sorted(maps.Values(t.Labels)), t.RoutingKey, t.IdempotencyKey, t.AnyValue)
+	return slices.DeleteFunc(values, func(value string) bool { return value == "" })
 }
 
 // IsEmpty reports whether no index narrows the search.
 func (t *SearchTerms) IsEmpty() bool {
-	return len(t.Labels) == 0 && t.RoutingKey == "" && t.IdempotencyKey == ""
+	return len(t.Labels) == 0 && t.RoutingKey == "" && t.IdempotencyKey == "" && t.AnyValue == ""
 }
 
-// Validate checks the fields.
+// Validate checks the labels.
 func (t *SearchTerms) Validate() error {
 	for _, name := range slices.Sorted(maps.Keys(t.Labels)) {
 		if err := base.ValidateLabel(name, t.Labels[name]); err != nil {
 			return err
 		}
 	}
-	if t.IdempotencyKey != "" && (t.Method == "" || t.Method[len(t.Method)-1] == '*') {
-		return base.Errorf(base.CodeInvalidArgument, "a search by idempotency key needs the method as SERVICE.NAME, since each method has its own keys")
-	}
 	return nil
 }
 
-// MatchesOptions reports whether options has the labels and the routing key.
-func (t *SearchTerms) MatchesOptions(options *CallOptions) bool {
+// Matches reports whether a call with options, which may be nil, has the terms.
+func (t *SearchTerms) Matches(options *CallOptions) bool {
+	if options == nil {
+		return t.IsEmpty()
+	}
 	for name, value := range t.Labels {
-		if options == nil || options.Labels[name] != value {
+		if options.Labels[name] != value {
 			return false
 		}
 	}
-	return t.RoutingKey == "" || options != nil && options.RoutingKey == t.RoutingKey
-}
-
-// FormatCallKey returns the stored form of the idempotency key of a call.
-func FormatCallKey(method base.MethodName, key string) string {
-	return method.Service + "/" + method.Name + "/" + key
+	own := SearchTerms{Labels: options.Labels, RoutingKey: options.RoutingKey, IdempotencyKey: options.IdempotencyKey}
+	return (t.RoutingKey == "" || t.RoutingKey == own.RoutingKey) && (t.IdempotencyKey == "" || t.IdempotencyKey == own.IdempotencyKey) &&
+		(t.AnyValue == "" || slices.Contains(own.ListValues(), t.AnyValue))
 }

@@ -44,6 +44,8 @@ type Step struct {
 	Duration time.Duration
 	// HasSkippedChild says that the attempt had not replayed a child of an earlier process when it made this ChildStep.
 	HasSkippedChild bool
+	// FailedChild is set in the ErrorStep of a child step that a re-drive has yet to repeat. It is the earlier child.
+	FailedChild base.CallID
 	// Attempt, StartedAt and SavedAt are only shown to operators.
 	Attempt            int
 	StartedAt, SavedAt base.WallTime

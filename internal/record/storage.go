@@ -34,6 +34,7 @@ type Storage interface {
 	DeleteSteps(run base.RecordID)
 	Evictor
 	SignalStorage
+	FailedRunStorage
 
 	LoadKey(key string) (KeyRecord, bool)
 	SaveKey(key string, record KeyRecord, now base.WallTime)
@@ -65,6 +66,8 @@ const (
 	CalleeIndex
 	// ShardIndex has a shard. Its entries refer to runs, not to calls.
 	ShardIndex
+	// CompensationIndex has the result of GetCompensationKey.
+	CompensationIndex
 	IndexCount
 )
 

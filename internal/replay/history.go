@@ -121,7 +121,7 @@ func (h *History) VisitStep(requested record.StepKey) (record.StepKey, *SavedSte
 				return key, nil, NewMismatch("step %q was saved as a %s step, and is now a %s step", name, kind, requested.Kind)
 			}
 		}
-		if h.steps[getErrorKey(key)] != nil {
+		if h.steps[record.GetErrorKey(key)] != nil {
 			return key, nil, nil
 		}
 	}
@@ -154,7 +154,7 @@ func (h *History) listUnvisited() []*SavedStep {
 // CheckNewStep returns a mismatch error if the step key, which is not saved, may be a renamed one. isSimilar
 // compares it with a saved step of its kind. A saved error counts as similar, since it says nothing of its step.
 func (h *History) CheckNewStep(key record.StepKey, isSimilar func(*SavedStep) bool) error {
-	if h.isAdded[key.Name] || h.steps[getErrorKey(key)] != nil { // An earlier attempt has tried the step.
+	if h.isAdded[key.Name] || h.steps[record.GetErrorKey(key)] != nil { // An earlier attempt has tried the step.
 		return nil
 	}
 	for _, saved := range h.ListUnmatched(key.Kind) {

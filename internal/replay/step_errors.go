@@ -45,10 +45,6 @@ func (e *operationError) Unwrap() error { return e.error }
 
 func (s *SavedStep) isRetriedError() bool { return s.Kind == record.ErrorStep && len(s.Value) == 0 }
 
-func getErrorKey(operation record.StepKey) record.StepKey {
-	return record.StepKey{Kind: record.ErrorStep, Name: string(operation.Kind) + ":" + operation.Name}
-}
-
 func getFailedOperation(errorName string) record.StepKey {
 	kind, name, _ := strings.Cut(errorName, ":")
 	return record.StepKey{Kind: record.StepKind(kind), Name: name}
@@ -57,7 +53,7 @@ func getFailedOperation(errorName string) record.StepKey {
 // BeginOperation must precede each operation. It returns the error that an earlier attempt got at this point, or nil.
 func (h *History) BeginOperation(operation record.StepKey) error {
 	h.latest = nil
-	saved := h.steps[getErrorKey(operation)]
+	saved := h.steps[record.GetErrorKey(operation)]
 	if saved == nil || saved.isRetriedError() {
 		return nil
 	}
@@ -76,7 +72,7 @@ func (h *History) BeginOperation(operation record.StepKey) error {
 func (h *History) FailOperation(operation record.StepKey, cause error) (record.Step, error) {
 	err := h.addError(&operationError{cause, operation, h.workCount, false})
 	value, _ := json.Marshal(errorRecord{h.returnedCounts[operation], h.workCount, encodeError(cause)}) // Each field can be encoded.
-	return record.Step{StepKey: getErrorKey(operation), Value: value}, err
+	return record.Step{StepKey: record.GetErrorKey(operation), Value: value}, err
 }
 
 func (h *History) addError(err *operationError) error {
@@ -99,7 +95,7 @@ func (h *History) ListRetriedErrors(handlerErr error) (keys []record.StepKey, _ 
 				"test such an error with errors.Is or GetCode: %s", err.operation.Name, err.Error())
 		}
 		if isWrapped || err == h.latest && !hasLaterSteps {
-			keys = append(keys, getErrorKey(err.operation))
+			keys = append(keys, record.GetErrorKey(err.operation))
 		}
 	}
 	return keys, nil

@@ -106,7 +106,7 @@ func (s *Store) releaseFailedCall(id, closedAt base.RecordID, now base.WallTime)
 	}
 	commit := s.state.lastCommit
 	if call.GetOptions().HasIdempotencyKey {
-		closedAt += keyedOffset - failedOffset
+		closedAt -= failedOffset - keyedOffset
 	} else {
 		closedAt = commit
 		s.scheduleExpiry(id, commit)

@@ -4,11 +4,15 @@ import (
 	"fmt"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/database"
 )
+
+// longAgo is a due time that has always passed.
+const longAgo base.WallTime = 1
 
 // GetMaintenanceTime implements record.Storage.
 func (s *Store) GetMaintenanceTime() base.WallTime {
-	return base.PickEarliest(s.state.endAt, base.PickEarliest(s.getSweepTime(), s.state.nextKeyExpiry))
+	return base.PickEarliest(base.PickEarliest(s.state.endAt, s.getFailureExpiryTime()), base.PickEarliest(s.getSweepTime(), s.state.nextKeyExpiry))
 }
 
 // GetCollectedBytes returns the size of the records that GC has deleted since Open.
@@ -16,7 +20,6 @@ func (s *Store) GetCollectedBytes() int64 { return s.committed.collectedBytes }
 
 // getSweepTime returns when the oldest segment may be deleted, or 0 while it is part of the tail.
 func (s *Store) getSweepTime() base.WallTime {
-	const longAgo = 1
 	switch oldest := s.state.oldest; {
 	case oldest.lastCommit == 0 || oldest.lastCommit > s.state.tailStart:
 		return 0
@@ -29,6 +32,9 @@ func (s *Store) getSweepTime() base.WallTime {
 
 // collectGarbage deletes at most one segment per commit, which is as fast as they can end.
 func (s *Store) collectGarbage(now base.WallTime) {
+	if due := s.getFailureExpiryTime(); due != 0 && due <= now {
+		s.expireFailures(now)
+	}
 	if due := s.getSweepTime(); due != 0 && due <= now {
 		s.sweepOldestSegment()
 	}
@@ -43,6 +49,9 @@ const (
 	isInSegment   = `id >= ?2 AND id < ?3`
 	isNotResident = `id NOT IN callkernel_resident`
 	isOrphanChunk = `NOT EXISTS (SELECT 1 FROM callkernel_records WHERE id = callkernel_payloads.id / 1024)`
+	// selectDeletedIDs has an id in each block of the search index from which the sweep deletes.
+	selectDeletedIDs = `SELECT ?3 - 1 UNION ALL SELECT id FROM ` + closedPacks + ` WHERE id < ?3 AND closed_at <= ?1
+		UNION ALL SELECT id FROM callkernel_expiry WHERE closed_at <= ?3`
 	// deleteExpiredRecords covers nearly all rows of the segment.
 	deleteExpiredRecords = `DELETE FROM callkernel_records WHERE ` + isInSegment + ` AND closed_at <= ?1`
 )
@@ -69,6 +78,10 @@ var remainingSweepStatements = []string{
 func (s *Store) sweepOldestSegment() {
 	state := &s.state
 	args := []any{int64(state.horizon.lastCommit), int64(state.gcCursor), int64(state.oldest.lastCommit)}
+	var deletedIDs []base.RecordID
+	if s.findSearchBlock(0).End != 0 {
+		s.query(selectDeletedIDs, func(row database.Row) { deletedIDs = append(deletedIDs, base.RecordID(row.Int(0))) }, args...)
+	}
 	// With a subquery, SQLite collects the ids first and then searches for each row again.
 	if s.queryInt(`SELECT count(*) FROM callkernel_resident WHERE `+isInSegment, args...) == 0 {
 		s.exec(deleteExpiredRecords, args...)
@@ -79,6 +92,7 @@ func (s *Store) sweepOldestSegment() {
 		s.exec(statement, args...)
 	}
 	state.gcCursor = state.oldest.lastCommit
+	s.pruneSearchIndex(deletedIDs)
 	state.retainedBytes -= state.oldest.bytes
 	state.collectedBytes += state.oldest.bytes
 	s.loadOldestSegment()

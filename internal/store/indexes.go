@@ -9,12 +9,13 @@ import (
 type indexStatements struct{ add, remove, list string }
 
 var statementsByIndex = [record.IndexCount]indexStatements{
-	record.BacklogIndex:  buildIndexStatements("callkernel_backlog"),
-	record.OrderingIndex: buildIndexStatements("callkernel_ordering"),
-	record.TimerIndex:    buildIndexStatements("callkernel_timers"),
-	record.ChildIndex:    buildIndexStatements("callkernel_children"),
-	record.CalleeIndex:   buildIndexStatements("callkernel_callees"),
-	record.ShardIndex:    buildIndexStatements("callkernel_shard_runs"),
+	record.BacklogIndex:      buildIndexStatements("callkernel_backlog"),
+	record.OrderingIndex:     buildIndexStatements("callkernel_ordering"),
+	record.TimerIndex:        buildIndexStatements("callkernel_timers"),
+	record.ChildIndex:        buildIndexStatements("callkernel_children"),
+	record.CalleeIndex:       buildIndexStatements("callkernel_callees"),
+	record.ShardIndex:        buildIndexStatements("callkernel_shard_runs"),
+	record.CompensationIndex: buildIndexStatements("callkernel_compensations"),
 }
 
 func buildIndexStatements(table string) indexStatements {

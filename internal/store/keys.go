@@ -98,6 +98,7 @@ func (s *Store) deleteKeyedCalls(query string, args ...any) {
 		}, int64(id), int64(keyedOffset))
 		s.exec(`DELETE FROM callkernel_payloads WHERE id >= ? AND id < ?`, computeFirstChunkID(id, 0), computeFirstChunkID(id+1, 0))
 	}
+	s.pruneSearchIndex(ids)
 }
 
 // truncateKeyLog removes a batch from the front of the log, and moves the keys that are still needed to callkernel_keys.

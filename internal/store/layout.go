@@ -199,7 +199,11 @@ func codeCallThroughRequest(c *binenc.Coder, call *record.CallRecord) {
 	c.Bool(&call.CompensatePending)
 	hasRisk := call.Risk != record.NoRisk
 	hasSignals := call.SignalCount != 0
-	c.Flags(&call.Inherited, &hasRisk, &call.IsEvicted, &hasSignals)
+	isRedriven := !call.RedrivenAs.IsZero()
+	c.Flags(&call.Inherited, &hasRisk, &call.IsEvicted, &hasSignals, &call.IsCompensated, &isRedriven)
+	if isRedriven {
+		c.CallID(&call.RedrivenAs)
+	}
 	if hasSignals {
 		binenc.Uint(c, &call.SignalCount)
 		binenc.Uint(c, &call.AckedSignalCount)
@@ -243,7 +247,17 @@ func codeCallOptions(c *binenc.Coder, pointer **record.CallOptions) {
 	binenc.Int(c, &options.Deadline)
 	binenc.Uint(c, &options.Parent)
 	compensatesCall := options.Compensates != base.CallID{}
-	c.Flags(&options.Detached, &options.HasIdempotencyKey, &options.IsCompensation, &compensatesCall)
+	hasTerms, isRedrive := options.RoutingKey != "" || options.IdempotencyKey != "" || len(options.Labels) > 0, !options.Redrives.IsZero()
+	c.Flags(&options.Detached, &options.HasIdempotencyKey, &options.IsCompensation, &compensatesCall, &hasTerms, &isRedrive)
+	if hasTerms {
+		binenc.String(c, &options.RoutingKey)
+		binenc.String(c, &options.IdempotencyKey)
+		c.StringMap(&options.Labels)
+	}
+	if isRedrive {
+		c.CallID(&options.Redrives)
+		c.CallID(&options.Origin)
+	}
 	if compensatesCall {
 		c.CallID(&options.Compensates)
 	}
@@ -272,7 +286,16 @@ func codeRun(c *binenc.Coder, run *record.RunRecord) {
 	c.Bool(&run.AbortPending)
 	c.Bool(&run.Inherited)
 	hasExpiry, hasSignalFields := run.ExpiresAt != 0, run.SignalCount != 0 || run.Wait != nil
-	c.Flags(&run.Abandoned, &run.HadChildren, &run.HasShard, &run.IsCompensation, &run.IsEvicted, &hasExpiry, &run.AwaitsOutcome, &hasSignalFields)
+	isRedrive := run.Redrive != nil
+	c.Flags(&run.Abandoned, &run.HadChildren, &run.HasShard, &run.IsCompensation, &run.IsEvicted, &hasExpiry, &run.AwaitsOutcome,
+		&hasSignalFields, &isRedrive)
+	if isRedrive {
+		if c.IsDecoding() {
+			run.Redrive = &record.RunRedrive{}
+		}
+		c.CallID(&run.Redrive.Origin)
+		c.CallID(&run.Redrive.ExternalKey)
+	}
 	if hasSignalFields {
 		binenc.Uint(c, &run.SignalCount)
 		codeRunWait(c, &run.Wait)

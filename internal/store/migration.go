@@ -7,9 +7,9 @@ const minFormatVersion = 1
 //
 // Version 2 appends an optional field to the bodies of calls and of callkernel_meta, and adds
 // kindCallDelta. Version 3 allows wider packs, and adds the tables of key_log.sql. Version 4 adds
-// runs.sql, signalsSchema and optional fields of calls and runs. None changes a stored row.
+// runs.sql, signalsSchema, failuresSchema, searchSchema and optional fields of calls and runs. None changes a stored row.
 func (s *Store) migrateFormat() {
-	s.exec(keyLogSchema + signalsSchema)
+	s.exec(keyLogSchema + signalsSchema + failuresSchema + searchSchema)
 	if hasSchema, err := s.reader.hasRunsSchema(); s.check(err) && !hasSchema {
 		s.exec(runsSchema)
 	}

@@ -47,7 +47,13 @@ func (r Reader) ReadRun(id base.RecordID) (run record.RunRecord, found bool, err
 // ReadClosingCommit returns the commit that closed the record id, or 0 if it is not closed.
 func (r Reader) ReadClosingCommit(id base.RecordID) (base.RecordID, error) {
 	record, _, err := r.readRecord(id)
-	return record.closedAt, err
+	return record.closedAt % (failedOffset - keyedOffset), err
+}
+
+// ReadLastCommit returns an id that exceeds that of every call and run.
+func (r Reader) ReadLastCommit() (base.RecordID, error) {
+	id, err := r.readInt(`SELECT max(id) FROM callkernel_records`)
+	return base.RecordID(id), err
 }
 
 func readRecordBody[T any](r Reader, id base.RecordID, kind int64, code func(*binenc.Coder, *T)) (value T, found bool, err error) {

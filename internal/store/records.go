@@ -47,7 +47,7 @@ func (s *Store) Save(changes *record.Changes) (leavingTail record.IDRange) {
 	// A small commit writes rows, which share a page with the commit's own row.
 	s.packs.isEnabled = len(changes.Calls)+len(changes.Runs) >= s.limits.PackRecords
 	for _, call := range changes.Calls {
-		s.saveCall(call, changes.Commit)
+		s.saveCall(call, changes.Commit, changes.Time)
 	}
 	for _, run := range changes.Runs {
 		s.saveRun(run, changes.Commit)
@@ -71,6 +71,7 @@ func (s *Store) Save(changes *record.Changes) (leavingTail record.IDRange) {
 	leavingTail.First = s.state.tailStart
 	s.advanceSegment(changes)
 	leavingTail.End = s.state.tailStart
+	s.saveSearchBlock(leavingTail)
 	return leavingTail
 }
 
@@ -86,15 +87,22 @@ func (s *Store) FinishSave(residentIDs []base.RecordID, now base.WallTime) {
 	s.collectGarbage(now)
 }
 
-func (s *Store) saveCall(call *record.CallRecord, commit base.RecordID) {
+func (s *Store) saveCall(call *record.CallRecord, commit base.RecordID, now base.WallTime) {
 	id := call.ID.Counter
+	if id > s.committed.lastCommit {
+		s.indexCall(call)
+	}
 	externalBytes := call.Request.ExternalSize + call.Response.ExternalSize
 	var request byteRange
 	s.buffer, request = encodeCall(s.buffer, call)
 	isKeptByKey := call.IsClosed() && call.GetOptions().HasIdempotencyKey
-	isForSweep := call.IsClosed() && !isKeptByKey
+	isKeptForRedrive := call.IsClosed() && call.IsNeededForRedrive()
+	isForSweep := call.IsClosed() && !isKeptByKey && !isKeptForRedrive
 	record := s.newRecord(id, kindCall, isForSweep, commit, externalBytes)
-	if isKeptByKey {
+	if isKeptForRedrive {
+		record.closedAt = failedOffset + commit
+		s.appendFailure(id, record.closedAt, int64(len(s.buffer)+externalBytes), now)
+	} else if isKeptByKey {
 		record.closedAt = keyedOffset + commit
 	}
 	if !s.addToPack(record, request, externalBytes == 0 && (isForSweep || call.IsResident())) {

@@ -103,7 +103,12 @@ func decodeRecord(stored storedRecord, call *record.CallRecord, run *record.RunR
 
 // scanScope visits every record of scope, oldest first.
 func (r Reader) scanScope(scope Scope, visit func(storedRecord) error) error {
-	for scan := (Scan{Scope: scope, Before: math.MaxInt64}); ; {
+	return r.scanRange(Scan{Scope: scope, Before: math.MaxInt64}, visit)
+}
+
+// scanRange visits every record of scan, which must be ascending.
+func (r Reader) scanRange(scan Scan, visit func(storedRecord) error) error {
+	for {
 		batch, err := r.readBatch(scan, ScanBatchSize)
 		for _, stored := range batch {
 			if err := visit(stored); err != nil {

@@ -15,13 +15,6 @@ var errBatchFull = errors.New("the batch is full")
 // SearchBatch visits the next calls of scan that have terms, which must not be empty, until visit returns false. It reads
 // about ScanBatchSize records at most, and returns the id after which to continue, or 0 at the end. It ignores scan.Scope.
 func (r Reader) SearchBatch(scan Scan, terms *record.SearchTerms, visit func(Record) bool) (cursor base.RecordID, _ error) {
-	if terms.IdempotencyKey != "" {
-		ids, err := r.listKeyedCalls(terms)
-		if err != nil {
-			return 0, err
-		}
-		return r.visitCandidates(scan, ids, terms, visit)
-	}
 	stored, err := r.readInt(`SELECT tail_start FROM callkernel_meta`)
 	if err != nil {
 		return 0, err
@@ -45,7 +38,7 @@ func (r Reader) searchTail(scan Scan, terms *record.SearchTerms, visit func(Reco
 	recordCount, shouldContinue := 0, true
 	err := r.ScanBatch(scan, func(stored Record) bool {
 		recordCount, cursor = recordCount+1, stored.ID
-		shouldContinue = stored.Call == nil || !terms.MatchesOptions(stored.Call.Options) || visit(stored)
+		shouldContinue = stored.Call == nil || !terms.Matches(stored.Call.Options) || visit(stored)
 		return shouldContinue
 	})
 	if shouldContinue && recordCount < ScanBatchSize {
@@ -56,30 +49,23 @@ func (r Reader) searchTail(scan Scan, terms *record.SearchTerms, visit func(Reco
 
 func (r Reader) searchIndex(scan Scan, terms *record.SearchTerms, visit func(Record) bool) (base.RecordID, error) {
 	tableCount, err := r.readInt(`SELECT count(*) FROM sqlite_schema WHERE name = 'callkernel_search_entries'`)
-	if err != nil || tableCount == 0 || scan.After+1 >= scan.Before { // Older formats store neither labels nor routing keys.
+	if err != nil || tableCount == 0 || scan.After+1 >= scan.Before { // Older formats store no terms.
 		return 0, err
 	}
-	var hashes []uint32
-	for name, value := range terms.Labels {
-		hashes = append(hashes, hashTerm(name, value))
-	}
-	if slices.Sort(hashes); terms.RoutingKey != "" {
-		hashes = append(hashes, hashTerm("", terms.RoutingKey))
-	}
 	var best []base.RecordID
-	for _, hash := range hashes { // The term that gets furthest within one batch is the rarest.
-		ids, err := r.listIndexedCalls(scan, hash)
+	for _, value := range terms.ListValues() { // The term that gets furthest within one batch is the rarest.
+		ids, err := r.listIndexedCalls(scan, hashTerm(value))
 		if err != nil {
 			return 0, err
 		}
 		if len(ids) < ScanBatchSize {
-			return r.visitCandidates(scan, ids, terms, visit)
+			return r.visitCandidates(ids, terms, visit)
 		}
 		if best == nil || (ids[len(ids)-1] > best[len(best)-1]) != scan.Descending {
 			best = ids
 		}
 	}
-	cursor, err := r.visitCandidates(scan, best, terms, visit)
+	cursor, err := r.visitCandidates(best, terms, visit)
 	if cursor == 0 {
 		cursor = best[len(best)-1]
 	}
@@ -112,38 +98,14 @@ func (r Reader) listIndexedCalls(scan Scan, hash uint32) (ids []base.RecordID, _
 	return ids[:min(len(ids), ScanBatchSize)], nil
 }
 
-// listKeyedCalls returns the call that holds terms.IdempotencyKey. A reader lacks the entries of keyBuffer, so it reads
-// the part of the log that they cover.
-func (r Reader) listKeyedCalls(terms *record.SearchTerms) (ids []base.RecordID, _ error) {
-	encoding := ""
-	err := r.querier.Query(`PRAGMA encoding`, func(row database.Row) error {
-		encoding = row.Text(0)
-		return nil
-	})
-	for index, character := range terms.Method { // Both parts of the name can contain a dot.
-		if character != '.' || err != nil {
-			continue
-		}
-		key := record.FormatCallKey(base.MethodName{Service: terms.Method[:index], Name: terms.Method[index+1:]}, terms.IdempotencyKey)
-		err = r.querier.Query(`SELECT call FROM callkernel_keys WHERE key = ?1
-			UNION ALL SELECT call FROM callkernel_key_index AS entry CROSS JOIN callkernel_key_log USING (id) WHERE key = ?1 AND entry.hash = ?2
-			UNION ALL SELECT call FROM callkernel_key_log WHERE id > (SELECT max(id) FROM callkernel_key_log) - ?3 AND hash = ?2 AND key = ?1`,
-			func(row database.Row) error {
-				ids = []base.RecordID{base.RecordID(row.Int(0))}
-				return nil
-			}, convertName(key, encoding != "UTF-8"), hashKey(key), int64(keyPartitionCount*keysPerFlush))
-	}
-	return ids, err
-}
-
 // visitCandidates returns the id for which visit has returned false, or 0.
-func (r Reader) visitCandidates(scan Scan, ids []base.RecordID, terms *record.SearchTerms, visit func(Record) bool) (base.RecordID, error) {
+func (r Reader) visitCandidates(ids []base.RecordID, terms *record.SearchTerms, visit func(Record) bool) (base.RecordID, error) {
 	for _, id := range ids {
 		call, found, err := r.ReadCall(id)
 		if err != nil {
 			return 0, err
 		}
-		if found && id > scan.After && id < scan.Before && terms.MatchesOptions(call.Options) && !visit(Record{ID: id, Call: &call}) {
+		if found && terms.Matches(call.Options) && !visit(Record{ID: id, Call: &call}) {
 			return id, nil
 		}
 	}

@@ -1,8 +1,8 @@
 package store
 
 import (
-	"cmp"
 	"encoding/binary"
+	"maps"
 	"math"
 	"slices"
 
@@ -13,8 +13,8 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/record"
 )
 
-// The search index maps the hash of each label and routing key to its calls (journal/redrive-and-search.md). In a table that
-// is sorted by hash, each call would rewrite a page. So the index is written in blocks, one for each range of ids that leaves
+// The search index maps the hash of each key and each value of a label to its calls (journal/redrive-and-search.md). In a table
+// that is sorted by hash, each call would rewrite a page. So the index is written in blocks, one for each range of ids that leaves
 // the tail. A block has one row in each partition of the hashes, and a search reads one partition and the tail.
 //
 // The entries of the tail wait in memory, and Open rebuilds them. When GC deletes calls, it rewrites their blocks. A search
@@ -41,10 +41,7 @@ type searchEntry struct {
 	call base.RecordID
 }
 
-// hashTerm takes the empty name for a routing key.
-func hashTerm(name, value string) uint32 {
-	return uint32(xxhash.Sum64String(name)*31 + xxhash.Sum64String(value))
-}
+func hashTerm(value string) uint32 { return uint32(xxhash.Sum64String(value)) }
 
 func computeSearchRowID(partition uint32, blockEnd base.RecordID) int64 {
 	return int64(partition)<<searchPartitionShift + int64(blockEnd)
@@ -59,15 +56,15 @@ func (s *Store) indexCall(call *record.CallRecord) {
 	if call.Options == nil {
 		return
 	}
-	if key := call.Options.RoutingKey; key != "" {
-		s.state.searchEntries = append(s.state.searchEntries, searchEntry{hashTerm("", key), call.ID.Counter})
+	values := []string{call.Options.RoutingKey, call.Options.IdempotencyKey}
+	if len(call.Options.Labels) > 0 { // Sorted, since the file must not depend on the order of a map.
+		values = append(values, slices.Sorted(maps.Values(call.Options.Labels))...)
 	}
-	for name, value := range call.Options.Labels {
-		s.state.searchEntries = append(s.state.searchEntries, searchEntry{hashTerm(name, value), call.ID.Counter})
+	for _, value := range values {
+		if value != "" {
+			s.state.searchEntries = append(s.state.searchEntries, searchEntry{hashTerm(value), call.ID.Counter})
+		}
 	}
-	// The order of the labels is random, and the file must not depend on it.
-	slices.SortFunc(s.state.searchEntries[len(s.state.searchEntries)-len(call.Options.Labels):],
-		func(a, b searchEntry) int { return cmp.Compare(a.hash, b.hash) })
 }
 
 func (s *Store) loadSearchEntries() {

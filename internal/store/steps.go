@@ -20,10 +20,13 @@ func codeStepDetails(c *binenc.Coder, step *record.Step) {
 	binenc.Fixed64(c, &step.Build)
 	binenc.Int(c, &step.Duration)
 	c.Bool(&step.HasSkippedChild)
-	if hasTrailingField(c, step.SavedAt != 0) {
+	if hasTrailingField(c, step.SavedAt != 0 || !step.FailedChild.IsZero()) {
 		binenc.Int(c, &step.Attempt)
 		binenc.Int(c, &step.StartedAt)
 		binenc.Int(c, &step.SavedAt)
+	}
+	if hasTrailingField(c, !step.FailedChild.IsZero()) {
+		c.CallID(&step.FailedChild)
 	}
 }
 

@@ -48,6 +48,9 @@ type storeState struct {
 	lastKeyID     int64
 	nextKeyExpiry base.WallTime
 	timerCount    int
+	failures      failureLog
+	// searchEntries belong to the calls of the tail.
+	searchEntries []searchEntry
 	segmentState
 }
 
@@ -86,6 +89,8 @@ func Open(db *database.DB, identity Identity, limits base.Limits, now base.WallT
 	s.loadSegmentState(now)
 	s.loadKeyBuffer()
 	s.loadNextKeyExpiry(now)
+	s.loadFailureLog()
+	s.loadSearchEntries()
 	s.state.timerCount = int(s.queryInt(`SELECT count(*) FROM callkernel_timers`))
 	s.loadEncoding()
 
@@ -106,7 +111,7 @@ func (s *Store) ensureSchema(identity Identity) (record.Meta, error) {
 	case !found:
 		meta = record.Meta{Instance: identity.Instance, Incarnation: identity.Incarnation, FileIdentity: identity.FileIdentity}
 		meta.Shards.IsTracked = true
-		s.exec(schema + removalSchema + keyLogSchema + runsSchema + signalsSchema)
+		s.exec(schema + removalSchema + keyLogSchema + runsSchema + signalsSchema + failuresSchema + searchSchema)
 		s.exec(`INSERT INTO callkernel_meta (id, version, body) VALUES (1, ?, ?)`, int64(FormatVersion), encodeBody(nil, &meta, codeMeta))
 	default:
 		s.migrateFormat()

@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/binenc"
 )
 
@@ -21,6 +22,8 @@ type CallTerms struct {
 	IsCompensation bool
 	// IsAwaited says that the release of a shard waits for the call, so an instance that is releasing its shard accepts it.
 	IsAwaited bool
+	// Origin, if not zero, names the failed call whose steps the run has to take over.
+	Origin base.CallID
 }
 
 func (m *Call) getKind() messageKind {
@@ -34,7 +37,10 @@ func (t *CallTerms) codeFields(c *binenc.Coder) {
 	if t != nil {
 		binenc.Int(c, &t.Timeout)
 		c.Bool(&t.IsCompensation)
-		c.Bool(&t.IsAwaited)
+		hasOrigin := !t.Origin.IsZero()
+		if c.Flags(&t.IsAwaited, &hasOrigin); hasOrigin {
+			c.CallID(&t.Origin)
+		}
 	}
 }
 

@@ -16,11 +16,12 @@ var garbageSources = []string{
 	"callkernel_ordering", "callkernel_timers", "callkernel_children", "callkernel_steps", "callkernel_keys",
 	"callkernel_open_packs", "callkernel_closed_packs", "callkernel_key_log", "callkernel_key_index",
 	"callkernel_callees", "callkernel_shard_runs", "callkernel_signals",
+	"callkernel_failures", "callkernel_failed_runs", "callkernel_compensations", "callkernel_search_blocks", "callkernel_search_entries",
 }
 
 // waitForGC lets the retention of all finished records and idempotency keys end.
 func (s *simulation) waitForGC() {
-	s.Sleep(time.Minute + s.limits.Retention*9/4 + 2*s.limits.IdempotencyKeyRetention)
+	s.Sleep(time.Minute + s.limits.Retention*9/4 + 2*s.limits.IdempotencyKeyRetention + s.limits.FailureRetention*9/8)
 }
 
 // replayAfterGC delivers every captured message once more, after GC and, for some instances, after a

@@ -39,6 +39,8 @@ func drawLimits(random *rand.Rand) base.Limits {
 	limits.IdempotencyKeyRetention = world.DrawLogUniform(random, 10*time.Millisecond, 10*time.Minute)
 	shrinkLimit(random, &limits.StartReportDelay, time.Microsecond, 10*time.Millisecond)
 	shrinkLimit(random, &limits.MinEvictedSleep, time.Microsecond, 10*time.Millisecond)
+	limits.FailureRetention = world.DrawLogUniform(random, 10*time.Millisecond, 10*time.Minute)
+	shrinkLimit(random, &limits.FailureRetentionBytes, 64, 16<<10)
 	return limits
 }
 
