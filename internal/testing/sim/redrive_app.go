@@ -1,0 +1,141 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/gulmarfreight/callkernel"
+)
+
+// The application of redriveScenario. A clearance registers with an outside system, pays a fee, takes a hold that is
+// compensated, and files papers. Filing has a child of its own, and then fails during the outage. Each request is a key.
+var (
+	clearShipment = callkernel.NewMethod[int, int]("customs", "clear")
+	payFee        = callkernel.NewMethod[int, int]("customs", "fee")
+	takeHold      = callkernel.NewMethod[int, int]("customs", "hold")
+	releaseHold   = callkernel.NewMethod[heldShipment, int]("customs", "release")
+	filePapers    = callkernel.NewMethod[int, int]("customs", "file")
+	stampPapers   = callkernel.NewMethod[int, int]("customs", "stamp")
+	archivePapers = callkernel.NewMethod[int, int]("customs", "archive")
+)
+
+type heldShipment struct {
+	Key  int
+	Hold callkernel.CallID
+}
+
+// clearanceLog holds what the handlers of one key have observed, whether or not that committed later.
+type clearanceLog struct {
+	calls map[callkernel.CallID]bool
+	// isReleased has each hold that a clearance has seen done.
+	isReleased map[callkernel.CallID]bool
+	// isVoided has each key of the outside system.
+	isVoided map[string]bool
+}
+
+type clearanceApp struct {
+	customsApp
+	scenario *redrives
+}
+
+func (a clearanceApp) setUpKernel(ctx context.Context, k *callkernel.Kernel) error {
+	if k.Instance().Service != "customs" {
+		return nil
+	}
+	clearShipment.Handle(k, a.runClearance)
+	if a.scenario.hasAbortHook {
+		clearShipment.OnAbort(k, func(ctx context.Context, run *callkernel.AbortedRun, key int) (callkernel.TxFunc, error) {
+			err := a.SleepContext(ctx, a.scenario.abortDuration)
+			if err == nil && a.process.IsAlive() {
+				a.scenario.logs[key].isVoided[run.IdempotencyKey()] = true
+			}
+			return nil, err
+		})
+	}
+	for _, method := range []*callkernel.Method[int, int]{payFee, takeHold, stampPapers} {
+		method.HandleTx(k, func(ctx context.Context, tx *callkernel.Tx, key int) (int, error) {
+			if method == takeHold {
+				a.checkEarlierHolds(key)
+			}
+			return key, insertEffect(ctx, tx, fmt.Sprint(method, " ", key))
+		})
+	}
+	takeHold.OnCompensate(k, func(ctx context.Context, tx *callkernel.Tx, hold callkernel.Result[int, int]) error {
+		_, err := releaseHold.Call(ctx, tx, heldShipment{hold.Request, hold.CallID})
+		return err
+	})
+	releaseHold.Handle(k, func(ctx context.Context, run *callkernel.Run, held heldShipment) (callkernel.CommitFunc[int], error) {
+		return func(ctx context.Context, tx *callkernel.Tx) (int, error) {
+			a.scenario.logs[held.Key].isReleased[held.Hold] = true
+			return 0, insertEffect(ctx, tx, fmt.Sprint(releaseHold, " ", held.Key))
+		}, run.Sleep(ctx, "release", a.scenario.releaseDuration)
+	})
+	filePapers.Handle(k, func(ctx context.Context, run *callkernel.Run, key int) (callkernel.CommitFunc[int], error) {
+		_, err := stampPapers.RunChild(ctx, run, "stamp", key)
+		if err == nil && a.scenario.isInOutage {
+			err = callkernel.Permanent(errors.New("the registry is down"))
+		}
+		return commitEffect(filePapers, key), err
+	})
+	archivePapers.Handle(k, func(ctx context.Context, run *callkernel.Run, key int) (callkernel.CommitFunc[int], error) {
+		return commitEffect(archivePapers, key), run.Sleep(ctx, "archive", time.Duration(key)*5*time.Second)
+	})
+	return k.Update(ctx, func(ctx context.Context, tx *callkernel.Tx) error {
+		_, err := tx.ExecContext(ctx, `CREATE TABLE IF NOT EXISTS effects (name TEXT)`)
+		return err
+	})
+}
+
+func commitEffect(method fmt.Stringer, key int) callkernel.CommitFunc[int] {
+	return func(ctx context.Context, tx *callkernel.Tx) (int, error) {
+		return key, insertEffect(ctx, tx, fmt.Sprint(method, " ", key))
+	}
+}
+
+func (a clearanceApp) checkEarlierHolds(key int) {
+	for _, isReleased := range a.scenario.logs[key].isReleased {
+		if !isReleased {
+			a.failIfAlive("clearance %d takes a hold before its previous one is released", key)
+		}
+	}
+}
+
+func (a clearanceApp) runClearance(ctx context.Context, run *callkernel.Run, key int) (callkernel.CommitFunc[int], error) {
+	log := a.scenario.logs[key]
+	log.calls[run.Info().CallID] = true
+	registeredKey, err := callkernel.Do(ctx, run, "register", func(context.Context) (string, error) {
+		if log.isVoided[run.IdempotencyKey()] {
+			a.failIfAlive("clearance %d registers under the voided key %s", key, run.IdempotencyKey())
+		}
+		if a.process.IsAlive() {
+			log.isVoided[run.IdempotencyKey()] = false
+		}
+		return run.IdempotencyKey(), nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	if registeredKey != run.IdempotencyKey() {
+		a.failIfAlive("clearance %d has the key %s, and has registered under %s", key, run.IdempotencyKey(), registeredKey)
+	}
+	if _, err := archivePapers.CallChild(ctx, run, "archive", key, callkernel.WithDetached()); err != nil {
+		return nil, err
+	}
+	if _, err := payFee.RunChild(ctx, run, "fee", key); err != nil {
+		return nil, err
+	}
+	hold, err := takeHold.CallChild(ctx, run, "hold", key)
+	if err == nil {
+		_, err = hold.Wait(ctx)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if _, wasSeen := log.isReleased[hold.ID()]; !wasSeen {
+		log.isReleased[hold.ID()] = false
+	}
+	_, err = filePapers.RunChild(ctx, run, "file", key)
+	return commitEffect(clearShipment, key), err
+}
