@@ -63,7 +63,9 @@ func runSignalsScenario(s *simulation) error {
 		log: customsLog{outcomes: map[stepID]string{}, reachedAt: map[stepID]time.Time{}, isFinishing: map[callkernel.Tick]bool{}},
 	}
 	start := c.drawSchedules()
-	c.drawDeployment()
+	c.startDeployment(func(process *cluster.Process) func(context.Context, *callkernel.Kernel) error {
+		return customsApp{c, process}.setUpKernel
+	})
 	if err := c.WaitUntil(time.Minute, c.checkFiring); err != nil {
 		return err
 	}
@@ -104,17 +106,18 @@ func (c *customs) drawSchedules() time.Time {
 	return start
 }
 
-func (c *customs) drawDeployment() {
+func (c *customs) startDeployment(newSetup func(*cluster.Process) func(context.Context, *callkernel.Kernel) error) {
 	random, defaults := c.Random(), c.limits
 	c.isReplicated, c.isSharded = random.IntN(4) == 0, random.IntN(3) > 0
 	c.limits = drawLimits(random)
 	c.limits.IdempotencyKeyRetention, c.limits.MaxBacklogCalls = defaults.IdempotencyKeyRetention, defaults.MaxBacklogCalls
 	c.limits.RejectionTimeout = time.Hour
+	c.limits.FailureRetention, c.limits.FailureRetentionBytes = defaults.FailureRetention, defaults.FailureRetentionBytes
 	c.ChecksInvariants, c.RollbackProbability = true, world.DrawElement(random, 0, 0, 0.02, 0.3)
 	c.WakeDelay = c.drawLatency(time.Microsecond, 200*time.Microsecond)
 	c.Network.Latency = c.drawLatency(50*time.Microsecond, 20*time.Millisecond)
 	application := cluster.Application{StartKernel: func(process *cluster.Process) error {
-		if err := (customsApp{c, process}).setUpKernel(process.Context(), process.Kernel); err != nil {
+		if err := newSetup(process)(process.Context(), process.Kernel); err != nil {
 			return err
 		}
 		return process.Kernel.Start(process.Context())
@@ -123,7 +126,7 @@ func (c *customs) drawDeployment() {
 		c.Counters["form_nodes"]++
 		c.Services = []callkernel.Service{{Name: "customs", Instances: world.DrawElement(random, 1, 3), Keyed: c.isSharded}}
 		application = cluster.Application{ConfigureNode: func(process *cluster.Process, config *callkernel.NodeConfig, _ *base.Environment) {
-			config.Setup = customsApp{c, process}.setUpKernel
+			config.Setup = newSetup(process)
 		}}
 	}
 	for index := range 3 {

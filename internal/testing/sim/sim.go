@@ -34,6 +34,7 @@ var scenarios = []*Scenario{
 	&waitCyclesScenario,
 	&deploysScenario,
 	&signalsScenario,
+	&redriveScenario,
 	&backlogScenario,
 	&fullBacklogScenario,
 	&overloadScenario,
