@@ -217,7 +217,9 @@ func (n *Node) runInstance(ctx context.Context, started *instance, opened *engin
 	if err := opened.WaitAvailable(ctx); err != nil {
 		return err
 	}
-	kernel := &Kernel{Node: n, Self: options.Self, Path: options.Path}
+	n.mutex.Lock()
+	kernel := &Kernel{Node: n, Self: options.Self, Path: options.Path, canMove: n.isReplicated()}
+	n.mutex.Unlock()
 	kernel.current.Store(opened)
 	handle, err := n.callSetup(ctx, kernel)
 	if err != nil {

@@ -14,8 +14,9 @@ import (
 
 // Kernel is the application's access to an instance. Its methods are those of engine.Engine.
 //
-// On a mobile node it is one engine. A fixed node replaces an engine that stops for a reason which the other replicas can
-// repair, such as a damaged page. An operation that fails for that reason has committed nothing, and is repeated on the next engine.
+// An engine can stop for a reason which the other replicas can repair, such as a damaged page. An operation that fails for that
+// reason has committed nothing. A fixed node replaces the engine, and repeats the operation on the next one. On a mobile node, the
+// kernel is one engine, and the operation returns CodeMoved.
 type Kernel struct {
 	Node *Node
 	Self directory.Instance
@@ -24,6 +25,8 @@ type Kernel struct {
 	// current changes under Node.mutex, before its previous value is done.
 	current   atomic.Pointer[engine.Engine]
 	canReopen bool
+	// canMove says that the node is mobile, and that the instance has other replicas.
+	canMove bool
 	// stopCause is set with canReopen, by the last engine. Node.mutex guards it.
 	stopCause error
 	queries   queryRegistry
@@ -43,7 +46,12 @@ func (k *Kernel) retryOnNextEngine(ctx context.Context, operation func(*engine.E
 	for {
 		current := k.current.Load()
 		err := operation(current)
-		if err == nil || !k.canReopen || !current.IsStoppedBy(err) || current.WaitUntilStopped(ctx) != nil || k.current.Load() == current {
+		switch {
+		case err == nil || !current.IsStoppedBy(err):
+			return err
+		case k.canMove && base.GetCode(err) != base.CodeMoved && isRepairable(err):
+			return base.Errorf(base.CodeMoved, "instance %s leaves node %s, whose replica has failed: %w", k.Self.Name, k.Node.options.Self.Name, err)
+		case !k.canReopen || current.WaitUntilStopped(ctx) != nil || k.current.Load() == current:
 			return err
 		}
 	}

@@ -167,7 +167,7 @@ func (a *application) commitCall(ctx, updateCtx context.Context, p *plan) {
 		return err
 	})
 	if callkernel.GetCode(err) == codeCommitUnknown {
-		a.record(event{Kind: commitUnknown, Token: p.Token, CallID: id, Stopped: updateCtx.Err() != nil || a.kernel.Err() != nil})
+		a.record(event{Kind: commitUnknown, Token: p.Token, CallID: id, Stopped: a.isEnding(updateCtx)})
 		return
 	}
 	if err != nil {
@@ -220,6 +220,19 @@ func (a *application) recordStatuses(token string, watch iter.Seq2[callkernel.St
 		a.record(seen)
 	}
 	return true
+}
+
+// isEnding reports whether ctx has ended or the kernel is stopping, which it finishes only after its operations have returned.
+func (a *application) isEnding(ctx context.Context) bool {
+	if ctx.Err() != nil {
+		return true
+	}
+	select {
+	case <-a.kernel.Done():
+		return true
+	case <-time.After(exitTimeout / 4):
+		return false
+	}
 }
 
 func isKernelStopped(err error) bool {

@@ -74,6 +74,6 @@ func (a *application) accessRegister(ctx context.Context, token string, access r
 		return errors.Join(err, a.insertRow(ctx, tx, row))
 	})
 	access.HasFailed = err != nil && !errors.Is(err, errRollback)
-	operation.Stopped = ctx.Err() != nil || a.kernel.Err() != nil
+	operation.Stopped = ctx.Err() != nil || isCommitFailure(err) && !errors.Is(err, callkernel.ErrDiskFull) && a.isEnding(ctx)
 	a.record(operation.withError(err))
 }
