@@ -101,6 +101,7 @@ func (e *Engine) runOwnWorkSingly(jobCount int) {
 func (e *Engine) commitBatch(b *batch) error {
 	for e.stopCause == nil {
 		*b = batch{inputs: b.inputs, inputLimit: b.inputLimit, advance: b.advance, jobLimit: b.jobLimit}
+		e.majority.hasCommitted = false
 		e.applyBatch(b)
 		e.batchSize = b.inputCount + b.jobCount
 		if e.rollBackIfInjected() {

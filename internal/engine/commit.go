@@ -15,10 +15,10 @@ const largeCommitBytes = 1 << 20
 func (e *Engine) endTransaction() error {
 	if e.machine.GetMode() == base.ModeFenced {
 		e.stopFenced()
+		e.majority.hasCommitted = false // A majority can have the fence, but not the transaction that it replaced.
 		return e.stopCause
 	}
 	e.checkImages()
-	e.majority.hasCommitted = false
 	hasWritten, err := e.commit()
 	if err != nil {
 		switch code := base.GetCode(err); {

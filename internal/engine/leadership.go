@@ -42,7 +42,7 @@ type majorityWait struct {
 	ctx       context.Context
 	cancel    context.CancelCauseFunc
 	isAborted atomic.Bool
-	// hasCommitted says that the latest transaction reached a majority, and err why it did not. They belong to the writer.
+	// hasCommitted says that the latest batch reached a majority, and err why it did not. They belong to the writer.
 	hasCommitted bool
 	err          error
 
