@@ -27,9 +27,10 @@ func (d *deployment) benchmarkCommand(b *testing.B, name, expected string, args 
 	})
 }
 
-func BenchmarkFleetOf600(b *testing.B) {
+// BenchmarkFleetOf300 holds both ends of each connection in one process, which takes about 15,000 file descriptors.
+func BenchmarkFleetOf300(b *testing.B) {
 	names := []string{"web-1", "booking-1", "payments-1"}
-	for len(names) < 600 {
+	for len(names) < 300 {
 		names = append(names, fmt.Sprintf("service%d-%d", len(names)%37, len(names)))
 	}
 	d := newDeployment(b, names...)
@@ -39,7 +40,7 @@ func BenchmarkFleetOf600(b *testing.B) {
 	d.Context, d.web = b.Context(), d.Nodes[0]
 	d.Start()
 	id := d.startBlockedCharge("block").String()
-	d.benchmarkCommand(b, "status", "600 healthy", "status")
+	d.benchmarkCommand(b, "status", "300 healthy", "status")
 	d.benchmarkCommand(b, "show", "Callee payments-1", "calls", "show", id)
 	d.benchmarkCommand(b, "list", id, "calls", "list")
 	b.Run("page-refresh", func(b *testing.B) {
