@@ -28,7 +28,8 @@ type Options struct {
 	CacheBytes int
 	// CheckpointPages is the WAL length at which Maintain checkpoints.
 	CheckpointPages int
-	// Wake is optional. It asks an idle writer to call Maintain, from any goroutine, and must not block.
+	// Wake is optional. It asks an idle writer to call Maintain, from any goroutine, and must not block. Without it,
+	// no checkpoint runs in the background.
 	Wake func()
 	// Replica and CommitHook are set together, and then replace Path and Environment. The DB syncs nothing, and
 	// other programs cannot write while it is open.
@@ -107,6 +108,7 @@ func openFiles(files fileSet, options Options) (*DB, error) {
 		return files.connect(sqlite.ReadOnly, &pagefile.ReadLayer{FinishRead: db.finishViewRead}, 0)
 	})
 	db.checkpointer.readers, db.checkpointer.thresholdFrames = db.readers, cmp.Or(options.CheckpointPages, defaults.CheckpointPages)
+	db.checkpointer.canUseCopier = options.Wake != nil && options.Replica == nil
 	if db.checkpointer.wake = options.Wake; options.Wake == nil {
 		db.checkpointer.wake = func() {}
 	}
@@ -134,7 +136,7 @@ func (db *DB) openWriter(files fileSet, cacheBytes int) (err error) {
 		retainedLocks |= sqlite.WriteLock
 	}
 	db.layer.Sleep = files.scheduler.Sleep
-	db.layer.OpenWAL = func() (base.File, error) { return files.OpenFile(files.path + walSuffix) }
+	db.layer.OpenWAL = files.openWAL
 	if db.writer, err = files.connect(sqlite.ReadWrite, &db.layer, retainedLocks); err != nil {
 		return err
 	}
@@ -201,6 +203,9 @@ func (db *DB) Close() error {
 
 func (db *DB) closeWriter() error {
 	err := db.Rollback()
+	if copyErr := db.checkpointer.closeCopier(); db.fatalErr == nil && copyErr != nil {
+		err = db.recordFailure(copyErr)
+	}
 	if db.fatalErr == nil {
 		// SQLite checkpoints on close too, but discards the error.
 		err = db.recordFailure(db.checkpointer.checkpoint())
@@ -223,7 +228,7 @@ func (db *DB) View(ctx context.Context, fn func(*Tx) error) error {
 // GetStats returns the current statistics. A size that cannot be read is 0.
 func (db *DB) GetStats() Stats {
 	stats := db.checkpointer.stats
-	stats.Syncs = db.layer.SyncCount
+	stats.Syncs += db.layer.SyncCount
 	if db.err != nil {
 		return stats
 	}

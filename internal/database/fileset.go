@@ -73,11 +73,16 @@ func (f fileSet) lock() (io.Closer, error) {
 
 // connect opens a connection. Without a layer, it reads and writes as any other program would.
 func (f fileSet) connect(access sqlite.Access, layer sqlite.Layer, retainedLocks sqlite.IndexLocks) (*connection, error) {
-	return openConnection(sqlite.Options{
-		Path: f.path, Access: access, VFS: f.vfs, MemoryIndex: f.memoryIndex,
-		Layer: layer, Hooks: f.hooks, RetainedLocks: retainedLocks, Sleep: f.scheduler.Sleep,
-	})
+	options := f.getOptions(access, layer)
+	options.RetainedLocks = retainedLocks
+	return openConnection(options)
 }
+
+func (f fileSet) getOptions(access sqlite.Access, layer sqlite.Layer) sqlite.Options {
+	return sqlite.Options{Path: f.path, Access: access, VFS: f.vfs, MemoryIndex: f.memoryIndex, Layer: layer, Hooks: f.hooks, Sleep: f.scheduler.Sleep}
+}
+
+func (f fileSet) openWAL() (base.File, error) { return f.OpenFile(f.path + walSuffix) }
 
 // runWithoutLayer calls use with a connection that neither verifies nor stores checksums, and that syncs.
 func (f fileSet) runWithoutLayer(use func(*connection) error) error {

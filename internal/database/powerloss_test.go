@@ -28,14 +28,16 @@ type crashImage struct {
 // crashRecorder takes a crashImage just before each sync of the database at path completes. Unlike
 // faultDisk, it works on the operating system's files.
 type crashRecorder struct {
-	t           *testing.T
-	path        string
-	commitCount atomic.Int64
+	t                      *testing.T
+	path                   string
+	commitCount, syncCount atomic.Int64
 
 	// mutex guards the fields below.
 	mutex  sync.Mutex
 	synced map[string][]byte
-	images []crashImage
+	// syncedAt numbers the syncs by their start. One that ends late does not undo a later one.
+	syncedAt map[string]int64
+	images   []crashImage
 }
 
 func (r *crashRecorder) readFile(suffix string) []byte {
@@ -45,7 +47,8 @@ func (r *crashRecorder) readFile(suffix string) []byte {
 }
 
 func (r *crashRecorder) commitItem(db *DB) {
-	commitStatement(r.t, db, "INSERT INTO items (body) VALUES (randomblob(1500))")
+	// Every eighth row is large enough to start a background copy.
+	commitStatement(r.t, db, "INSERT INTO items (body) VALUES (randomblob(iif(? % 8 = 0, 30000, 1500)))", r.commitCount.Load())
 	r.commitCount.Add(1)
 }
 
@@ -61,6 +64,7 @@ func (r *crashRecorder) handleWrite(name string, _ int64, _ int) error {
 
 func (r *crashRecorder) handleSync(name string) error {
 	suffix := strings.TrimPrefix(filepath.Base(name), filepath.Base(r.path))
+	startIndex := r.syncCount.Add(1)
 	content := r.readFile(suffix) // A sync covers only the writes that precede its start.
 	if suffix == "" {
 		time.Sleep(rand.N(10 * time.Millisecond))
@@ -76,7 +80,9 @@ func (r *crashRecorder) handleSync(name string) error {
 		}
 		r.images = append(r.images, image)
 	}
-	r.synced[suffix] = content
+	if startIndex > r.syncedAt[suffix] {
+		r.synced[suffix], r.syncedAt[suffix] = content, startIndex
+	}
 	return nil
 }
 
@@ -108,14 +114,15 @@ func requireRecovery(t *testing.T, image crashImage) {
 
 func TestEveryCommitSurvivesPowerLossOnSystemFiles(t *testing.T) {
 	const checkpointCount = 12
-	recorder := &crashRecorder{t: t, path: newTestPath(t), synced: map[string][]byte{}}
+	recorder := &crashRecorder{t: t, path: newTestPath(t), synced: map[string][]byte{}, syncedAt: map[string]int64{}}
 	options := newHookedOptions(recorder.path, base.FileHooks{BeforeWrite: recorder.handleWrite, BeforeSync: recorder.handleSync})
-	options.CheckpointPages = testCheckpointPages
+	options.CheckpointPages, options.Wake = testCheckpointPages, func() {}
 	db := openTestDB(t, options)
 
 	for db.GetStats().Checkpoints < checkpointCount {
 		recorder.commitItem(db)
 	}
+	require.NotNil(t, db.checkpointer.copier)
 	require.NoError(t, db.Close())
 
 	require.Greater(t, int64(len(recorder.images)), recorder.commitCount.Load())

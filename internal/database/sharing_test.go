@@ -58,7 +58,7 @@ func TestTransfersStayBalancedAmongWritersReadersAndCheckpoints(t *testing.T) {
 	const transfer = `UPDATE accounts SET balance = balance + 1, padding = randomblob(abs(random() % 3000)) WHERE id % 10 = 0;
 		UPDATE accounts SET balance = balance - 1, padding = randomblob(abs(random() % 3000)) WHERE id % 10 = 5`
 	path := newTestPath(t)
-	db := openTestDB(t, Options{Path: path, CacheBytes: 64 << 10, CheckpointPages: 100})
+	db := openTestDB(t, Options{Path: path, CacheBytes: 64 << 10, CheckpointPages: 40, Wake: func() {}})
 	commitStatement(t, db, `CREATE TABLE accounts (id INTEGER PRIMARY KEY, balance, padding);
 		WITH RECURSIVE ids(id) AS (SELECT 1 UNION ALL SELECT id + 1 FROM ids LIMIT 100) INSERT INTO accounts SELECT id, 0, zeroblob(900) FROM ids`)
 	var transferCount atomic.Int64

@@ -8,7 +8,7 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/base"
 )
 
-// WriteLayer is the layer of a database's one writing connection. It verifies reads as ReadLayer does, gives
+// WriteLayer is the layer of a connection that commits or checkpoints. It verifies reads as ReadLayer does, gives
 // each written page its checksum, and merges small writes. SQLite must run with synchronous=FULL, because its
 // request for a sync is what ends a commit or a checkpoint here.
 //
@@ -90,6 +90,9 @@ func (l *WriteLayer) FinishClose() error {
 	}
 	return l.database.Sync()
 }
+
+// SyncDatabase syncs what a partial checkpoint has written.
+func (l *WriteLayer) SyncDatabase() error { return l.database.Sync() }
 
 // GetCommitBytes returns the size of what the latest commit appended to the WAL.
 func (l *WriteLayer) GetCommitBytes() int64 { return l.wal.commitBytes }

@@ -81,7 +81,7 @@ func handleIndexLock(_ *libc.TLS, address uintptr, firstIndex, lockCount, flags 
 		c.observer.EndTransaction()
 	}
 	switch {
-	case locks&c.index.retained == locks: // The VFS keeps the lock, whether SQLite requests or releases it.
+	case locks&(c.index.retained|c.options.BorrowedLocks) == locks: // The VFS keeps the lock, whether SQLite requests or releases it.
 	case locks&c.options.RetainedLocks == locks && flags == lockExclusive:
 		if code = f.lockIndex(firstIndex, lockCount, flags); code == sqlite3.SQLITE_OK {
 			c.index.retained |= locks
@@ -130,6 +130,14 @@ func (c *Conn) ResetCheckpointProgress() { c.getIndexField(copiedFramesOffset).S
 
 // CountWALFrames returns the number of committed frames in the WAL.
 func (c *Conn) CountWALFrames() int { return int(c.getIndexField(lastFrameOffset).Load()) }
+
+// CountUncopiedFrames returns the number of frames that no checkpoint has copied. It takes no lock, so it is an estimate.
+func (c *Conn) CountUncopiedFrames() int {
+	return max(0, c.CountWALFrames()-int(c.getIndexField(copiedFramesOffset).Load()))
+}
+
+// HasRetained reports whether the connection holds locks, which are among Options.RetainedLocks.
+func (c *Conn) HasRetained(locks IndexLocks) bool { return c.index.retained&locks == locks }
 
 // InvalidateWALIndex makes the next reader rebuild the index from the WAL, which must be empty. The index holds
 // the size of the database, so it must not outlast writes to the file that bypass SQLite.

@@ -19,6 +19,8 @@ type file struct {
 	cached, durable []byte
 	// dirty lists the ranges of cached that the next sync writes.
 	dirty []extent
+	// failedSyncCount lets each descriptor that was open during a failed sync report that once, as on Linux.
+	failedSyncCount int
 }
 
 func (f *file) write(data []byte, offset int) {

@@ -57,7 +57,7 @@ func (s *fileSystem) openDescriptor(name string, shouldCreate bool) (*descriptor
 	default:
 		return nil, &fs.PathError{Op: "open", Path: name, Err: fs.ErrNotExist}
 	}
-	return &descriptor{fileSystem: s, name: name, content: s.disk.files[name]}, nil
+	return &descriptor{fileSystem: s, name: name, content: s.disk.files[name], reportedSyncCount: s.disk.files[name].failedSyncCount}, nil
 }
 
 func (s *fileSystem) Rename(oldName, newName string) error {
@@ -133,8 +133,9 @@ func (l fileLock) Close() error {
 // descriptor implements base.File.
 type descriptor struct {
 	*fileSystem
-	name    string
-	content *file
+	name              string
+	content           *file
+	reportedSyncCount int
 }
 
 func (d *descriptor) ReadAt(buffer []byte, offset int64) (int, error) {
@@ -197,9 +198,14 @@ func (d *descriptor) Sync() error {
 		d.disk.ErrorCount++
 		d.content.flushPartially(w.Random())
 		w.Tracef(world.TopicFault, d.process.Name(), "a sync fails")
+		d.content.failedSyncCount++
+	default:
+		d.content.flush()
+	}
+	if d.reportedSyncCount != d.content.failedSyncCount {
+		d.reportedSyncCount = d.content.failedSyncCount
 		return errSyncFailed
 	}
-	d.content.flush()
 	return nil
 }
 
