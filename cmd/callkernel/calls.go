@@ -23,10 +23,16 @@ func newCallsListCommand(c *cli) *cobra.Command {
 	var limit int
 	var problem string
 	command := &cobra.Command{
-		Use:     "list",
-		Short:   "List open calls, oldest first; with a final --state, newest first",
-		Example: "  callkernel calls list --older-than 5m\n  callkernel calls list --state failed --method 'payments.*'",
-		Args:    cobra.NoArgs,
+		Use:   "list",
+		Short: "List open calls, oldest first; with a final --state, a label or a key, newest first",
+		Example: "  callkernel calls list --older-than 5m\n  callkernel calls list --state failed --method 'payments.*'\n" +
+			"  callkernel calls list --label booking=B-1207",
+		Args: cobra.NoArgs,
+		PreRun: func(command *cobra.Command, _ []string) {
+			if isChanged := command.Flags().Changed; slices.ContainsFunc(searchFlagNames, isChanged) && !isChanged("state") {
+				flags.stateNames = []string{"all"}
+			}
+		},
 		RunE: c.runQuery(func(ctx context.Context, s *session, _ []string) error {
 			filter, err := flags.buildFilter(s.cli)
 			if err != nil {
@@ -80,6 +86,9 @@ func printCalls(p *printer, records []adminapi.Record) {
 			caller, callee = callee, caller
 		}
 		detail := cmp.Or(record.Waiting, formatError(record.Error))
+		if !record.RedrivenAs.IsZero() {
+			detail = "re-driven as " + record.RedrivenAs.String()
+		}
 		p.printRow(record.CallID, record.Method, record.State, caller, callee, formatAge(record.CreatedAt), truncateCell(detail))
 	}
 }

@@ -14,19 +14,32 @@ import (
 type filterFlags struct {
 	filter     adminapi.Filter
 	stateNames []string
+	labels     []string
 }
 
-var filterFlagNames = []string{"state", "method", "peer", "older-than", "newer-than"}
+var (
+	searchFlagNames = []string{"label", "routing-key", "idempotency-key", "search"}
+	filterFlagNames = append([]string{"state", "method", "peer", "older-than", "newer-than"}, searchFlagNames...)
+)
 
 func (f *filterFlags) registerFlags(command *cobra.Command) {
 	stateNames := []string{"open", "all", "pending", "running", "in_doubt", "done", "failed", "cancelled"}
+	command.Flags().StringSliceVar(&f.stateNames, "state", []string{"open"}, "select these `STATES`: "+strings.Join(stateNames, ", "))
+	cobra.CheckErr(command.RegisterFlagCompletionFunc("state", cobra.FixedCompletions(stateNames, cobra.ShellCompDirectiveNoFileComp)))
+	f.registerConditionFlags(command)
+}
+
+// registerConditionFlags registers all flags but --state.
+func (f *filterFlags) registerConditionFlags(command *cobra.Command) {
 	flags := command.Flags()
-	flags.StringSliceVar(&f.stateNames, "state", []string{"open"}, "select these `STATES`: "+strings.Join(stateNames, ", "))
 	flags.StringVar(&f.filter.Method, "method", "", "select `SERVICE.NAME`, timer:NAME, or a prefix followed by *")
 	flags.StringVar(&f.filter.Peer, "peer", "", "select calls to, or runs from, this `INSTANCE`")
 	flags.DurationVar(&f.filter.MinAge, "older-than", 0, "select calls created at least this long ago")
 	flags.DurationVar(&f.filter.MaxAge, "newer-than", 0, "select calls created at most this long ago")
-	cobra.CheckErr(command.RegisterFlagCompletionFunc("state", cobra.FixedCompletions(stateNames, cobra.ShellCompDirectiveNoFileComp)))
+	flags.StringArrayVar(&f.labels, "label", nil, "select calls with the label `NAME=VALUE`; can be repeated")
+	flags.StringVar(&f.filter.RoutingKey, "routing-key", "", "select calls with this routing `KEY`")
+	flags.StringVar(&f.filter.IdempotencyKey, "idempotency-key", "", "select calls with this idempotency `KEY`")
+	flags.StringVar(&f.filter.Search, "search", "", "select calls with a key or any label that equals `VALUE`")
 }
 
 // buildFilter selects timers only by their name or as in doubt, since they are old and open by design.
@@ -34,6 +47,16 @@ func (f *filterFlags) buildFilter(c *cli) (adminapi.Filter, error) {
 	filter := f.filter
 	if err := c.rejectServiceAsPeer(filter.Peer); err != nil {
 		return filter, err
+	}
+	for _, label := range f.labels {
+		name, value, hasValue := strings.Cut(label, "=")
+		if _, isRepeated := filter.Labels[name]; !hasValue || isRepeated {
+			return filter, newExitError(exitUsage, "--label %q is not NAME=VALUE with a name of its own", label)
+		}
+		if filter.Labels == nil {
+			filter.Labels = map[string]string{}
+		}
+		filter.Labels[name] = value
 	}
 	for _, name := range f.stateNames {
 		states, err := parseStates(name)

@@ -70,6 +70,13 @@ func printRecord(p *printer, side string, record *adminapi.Record) {
 	printField(p, "reason", record.Waiting)
 	printField(p, "parent", record.Parent)
 	printField(p, "compensates", record.Compensates)
+	printField(p, "re-drives", record.Redrives)
+	printField(p, "re-driven as", record.RedrivenAs)
+	printField(p, "routing key", record.RoutingKey)
+	printField(p, "idempotency key", record.IdempotencyKey)
+	for _, name := range slices.Sorted(maps.Keys(record.Labels)) {
+		printField(p, "label", name+"="+record.Labels[name])
+	}
 	printField(p, "created", formatTime(record.CreatedAt)+" ("+formatAge(record.CreatedAt)+" ago)")
 	printField(p, "finished", formatTime(record.FinishedAt))
 	printField(p, "deadline", formatTime(record.Deadline))

@@ -7,6 +7,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/record"
 )
 
 // Kind says whose record of a call a Record is.
@@ -60,6 +61,15 @@ type Record struct {
 	// IsCompensation marks a call that OnCompensate or OnAbort made, and its descendants. Compensates is the hook's call.
 	IsCompensation bool        `json:"compensation,omitzero"`
 	Compensates    base.CallID `json:"compensates,omitzero"`
+
+	Labels         map[string]string `json:"labels,omitzero"`
+	RoutingKey     string            `json:"routing_key,omitzero"`
+	IdempotencyKey string            `json:"idempotency_key,omitzero"`
+	// Redrives is the failed call that this one repeats, and RedrivenAs the call that repeats this one. Redrivable marks a
+	// failed call that has no re-drive yet, and is not a step of a parent.
+	Redrives   base.CallID `json:"redrives,omitzero"`
+	RedrivenAs base.CallID `json:"redriven_as,omitzero"`
+	Redrivable bool        `json:"redrivable,omitzero"`
 
 	// Only FindRecord sets the remaining fields, and the last three only with Lookup.WithPayloads.
 
@@ -176,6 +186,12 @@ type Filter struct {
 	MaxAge      time.Duration `json:"max_age_ns,omitzero"`
 	FailingHook bool          `json:"failing_hook,omitzero"`
 	Problem     Problem       `json:"problem,omitzero"`
+	Redrivable  bool          `json:"redrivable,omitzero"`
+	// These select calls from an index. Search is the routing key, the idempotency key or the value of any label.
+	Labels         map[string]string `json:"labels,omitzero"`
+	RoutingKey     string            `json:"routing_key,omitzero"`
+	IdempotencyKey string            `json:"idempotency_key,omitzero"`
+	Search         string            `json:"search,omitzero"`
 
 	NewestFirst bool `json:"newest_first,omitzero"`
 	// Cursor is the NextCursor of the previous page.
@@ -204,7 +220,12 @@ func (f *Filter) Validate() error {
 	case f.Limit < 0 || f.Limit > MaxPageSize:
 		return base.Errorf(base.CodeInvalidArgument, "limit %d is not between 0 and %d", f.Limit, MaxPageSize)
 	}
-	return nil
+	return new(f.GetTerms()).Validate()
+}
+
+// GetTerms returns the conditions that the search index serves. Matches ignores them.
+func (f *Filter) GetTerms() record.SearchTerms {
+	return record.SearchTerms{Labels: f.Labels, RoutingKey: f.RoutingKey, IdempotencyKey: f.IdempotencyKey, AnyValue: f.Search}
 }
 
 // Matches reports whether record meets the conditions at the time now.
@@ -219,12 +240,13 @@ func (f *Filter) Matches(record *Record, now time.Time) bool {
 		(f.MinAge == 0 || age >= f.MinAge) &&
 		(f.MaxAge == 0 || age <= f.MaxAge) &&
 		f.Problem.matches(record) &&
+		(!f.Redrivable || record.Redrivable) &&
 		(!f.FailingHook || record.Hook != nil && record.Hook.Error != nil)
 }
 
 // MatchesState reports whether state meets the condition of States.
 func (f *Filter) MatchesState(state base.State) bool {
-	return len(f.States) == 0 || slices.Contains(f.States, state)
+	return (len(f.States) == 0 || slices.Contains(f.States, state)) && (!f.Redrivable || state == base.StateFailed)
 }
 
 // Page is part of a listing. The time spent on it is bounded, so it can be short or empty although

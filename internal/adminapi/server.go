@@ -96,6 +96,7 @@ func (s Server) NewHandler() http.Handler {
 		listRoute:                 serveQuery(s, Inspector.ListRecords),
 		findRoute:                 serveQuery(s, Inspector.FindRecord),
 		cancelRoute:               serveChange(s, Controller.CancelCalls),
+		redriveRoute:              serveChange(s, Controller.RedriveCalls),
 		drainRoute:                serveChange(s, Controller.Drain),
 		retryRoute:                serveChange(s, Controller.RetryHooks),
 		retireRoute:               serveChange(s, Controller.RetirePeer),

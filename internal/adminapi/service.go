@@ -29,6 +29,7 @@ type Inspector interface {
 // Controller changes one running instance.
 type Controller interface {
 	CancelCalls(ctx context.Context, request CancelRequest) ([]CancelResult, error)
+	RedriveCalls(ctx context.Context, request RedriveRequest) ([]RedriveResult, error)
 	Drain(ctx context.Context, request DrainRequest) (DrainResult, error)
 	RetryHooks(ctx context.Context, _ struct{}) (RetryResult, error)
 	RetirePeer(ctx context.Context, request RetireRequest) (RetireResult, error)

@@ -38,6 +38,10 @@ func (q *query) convertCall(call *record.CallRecord) adminapi.Record {
 		CancelRequested: call.IsCancelRequested(), Detached: call.GetOptions().Detached,
 		IsCompensation: call.GetOptions().IsCompensation, Compensates: call.GetOptions().Compensates,
 	}
+	if options := call.Options; options != nil {
+		stored.Labels, stored.RoutingKey, stored.IdempotencyKey = options.Labels, options.RoutingKey, options.IdempotencyKey
+	}
+	stored.Redrives, stored.RedrivenAs, stored.Redrivable = call.GetOptions().Redrives, call.RedrivenAs, call.IsRedrivable()
 	if call.Phase == record.PhaseDelayed {
 		stored.WakeAt = call.NotBefore.Time()
 	}

@@ -125,7 +125,11 @@ func (i *Inspector) ListRecords(ctx context.Context, filter adminapi.Filter) (ad
 	q, limit := i.newQuery(ctx), cmp.Or(filter.Limit, adminapi.MaxPageSize)
 	q.filter = &filter
 	var matches []*entry
-	cursor, err := q.scanEntries(planScan(&filter), func(candidate *entry) bool {
+	scanEntries := q.scanEntries
+	if !new(filter.GetTerms()).IsEmpty() {
+		scanEntries = q.searchEntries
+	}
+	cursor, err := scanEntries(planScan(&filter), func(candidate *entry) bool {
 		if filter.Matches(&candidate.Record, q.startedAt) {
 			matches = append(matches, candidate)
 		}
