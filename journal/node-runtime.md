@@ -51,3 +51,16 @@ uses the key's shard instead, and refuses a service that has neither an instance
 Callers could report it, but they notice silence only after 15 s, and a node that has stopped reading because of overload looks the same
 to them. The node now decides: it hands over after five ticks without a frame from another service, if another node has had one within
 two. A paused connection counts as contact. The gap between the two limits keeps the exit of all callers from moving anything.
+
+## What the failover scenario found
+
+About 30,000 seeds found three failures of liveness and one of safety.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| `Update` returned nil on a deposed leader, and its rows were lost (seed 2 at `244ee27`) | The batch met the successor's position and was rolled back. It took the previous batch's majority for its own | Each batch resets the flag. `TestDeposedLeaderAcknowledgesNoUpdateThatAFenceRollsBack` |
+| A group had no leader after a restart | Two of its three nodes had left DNS, so neither could find the other | Nodes pass on the addresses of their peers. `TestReplicasThatHaveLeftDNSFindEachOtherAfterRestart` |
+| A takeover took more than 2 s | A node with a full disk won the election and then waited for space | Such a node gives the instance up at once |
+| An idle instance reported a problem | The report outlived its cause | It is cleared when the instance runs |
+
+The first needs a sync that outlasts a takeover, and a peer whose dial to the old leader is still open. More than 5,000 seeds had passed just before.
