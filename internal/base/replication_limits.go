@@ -11,7 +11,6 @@ type ReplicationLimits struct {
 	// DemotionTimeout is the silence after which a voter becomes a learner.
 	DemotionTimeout time.Duration
 	// BatchBytes is the size at which held entries are sent to a follower that the majority does not need.
-	// With 0, every follower gets each entry at once.
 	BatchBytes int
 	// ChunkBytes bounds an entry, a message and a piece of a snapshot. It is a multiple of the page size. A frame
 	// can have three times that, and must stay below the size from which the transport lets later frames overtake it.

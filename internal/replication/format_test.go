@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"flag"
 	"log/slog"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -256,6 +257,29 @@ func TestChangesAreSplitAndJoined(t *testing.T) {
 		require.Len(t, changes, 1)
 		assert.Equal(t, data, string(changes[0].Changes))
 	}
+}
+
+func TestLargePartsAreCompressedIfThatShrinksThem(t *testing.T) {
+	const chunkBytes = 2 * minCompressedBytes
+	data := make([]byte, 3*chunkBytes+1)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(data[chunkBytes : 2*chunkBytes])
+	entries, _ := splitChange(data, chunkBytes, nil)
+	var flags []byte
+	for _, entry := range entries {
+		flags = append(flags, entry.GetData()[0])
+	}
+	assert.Equal(t, []byte{isFirstPart | isCompressed, 0, isCompressed, isLastPart}, flags)
+
+	var assembler changeAssembler
+	_, err := assembler.addEntries(entries[:2])
+	require.NoError(t, err)
+	changes, err := assembler.addEntries(entries[2:])
+	require.NoError(t, err)
+	assert.Equal(t, []Change{{Changes: data}}, changes)
+
+	entries[0].Data = entries[0].Data[:len(entries[0].Data)-1]
+	_, err = assembler.addEntries(entries)
+	assert.Equal(t, base.CodeCorrupt, base.GetCode(err))
 }
 
 // FuzzLogRecords gives the records a valid checksum, so that they reach the decoder and the groups.

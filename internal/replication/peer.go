@@ -1,16 +1,12 @@
 package replication
 
 import (
-	"bytes"
 	"slices"
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/binenc"
 )
-
-// maxInlineSyncDuration is the mean sync time up to which a connection may stop reading to sync the log.
-const maxInlineSyncDuration = 2 * time.Millisecond
 
 // peer is another node of the service.
 //
@@ -204,93 +200,6 @@ func (n *Node) handleHello(l *link, received hello) error {
 	if !wasConnected {
 		for _, g := range n.groups {
 			g.handleConnection(p)
-		}
-	}
-	return nil
-}
-
-// networkHandler receives the events of a Node's network.
-type networkHandler struct{ *Node }
-
-func (n networkHandler) HandleOpen(conn base.Conn) {
-	n.mutex.Lock()
-	defer n.unlock()
-	if n.isClosed || conn.Peer() == n.options.Name {
-		conn.Close()
-		return
-	}
-	l := &link{conn: conn, peer: n.findPeer(conn.Peer()), openedAt: n.clock}
-	l.peer.neededAt = n.clock
-	n.linksByConn[conn], n.links = l, append(n.links, l)
-	encoder := binenc.NewEncoder(nil)
-	codeMessage(&encoder, &message{Kind: kindHello, Hello: hello{Version: protocolVersion, Service: n.options.Service, ProcessID: n.processID}})
-	conn.Send(encoder.Buffer())
-}
-
-func (n networkHandler) HandleDialError(name string, _ error) {
-	n.mutex.Lock()
-	defer n.unlock()
-	n.findPeer(name).isDialing = false
-	for _, g := range n.groups {
-		if !n.isClosed {
-			g.advanceConfirmation()
-		}
-	}
-}
-
-func (n networkHandler) HandleClose(conn base.Conn, _ error) {
-	n.mutex.Lock()
-	defer n.unlock()
-	switch l := n.linksByConn[conn]; {
-	case l == nil || n.isClosed:
-	case l.processID == 0:
-		n.closeLink(l)
-	default:
-		n.disconnectPeer(l.peer)
-	}
-}
-
-func (n networkHandler) HandleFrame(conn base.Conn, frame []byte) {
-	if len(frame) <= base.MaxBorrowedFrameBytes {
-		frame = bytes.Clone(frame)
-	}
-	n.mutex.Lock()
-	defer n.unlock()
-	l := n.linksByConn[conn]
-	if l == nil || n.isClosed {
-		return
-	}
-	if err := n.handleMessages(l, frame); err != nil {
-		n.options.Logger.Warn("replication connection is refused", "peer", l.peer.name, "error", err)
-		l.peer.dialAt = n.clock + n.limits.ElectionTimeout
-		n.closeLink(l)
-	}
-	// While this connection is blocked, it cannot deliver the acknowledgements that a local commit waits for.
-	if n.options.CanBlockInHandler && n.waitingCount == 0 && n.log.meanSync <= maxInlineSyncDuration && n.canFlushLog() {
-		n.flushLog()
-	}
-}
-
-func (n *Node) handleMessages(l *link, frame []byte) error {
-	p, m := l.peer, &n.received
-	if l.processID != 0 {
-		p.longestSilence, p.heardAt = max(p.longestSilence, min(n.clock-p.heardAt, n.getTimeout(p))), n.clock
-	}
-	for n.decoder = binenc.NewDecoder(frame); len(n.decoder.Buffer()) > 0 && n.linksByConn[l.conn] != nil; {
-		if err := decodeMessage(&n.decoder, m); err != nil {
-			return err
-		}
-		switch {
-		case m.Kind == kindHello && l.processID == 0:
-			if err := n.handleHello(l, m.Hello); err != nil {
-				return err
-			}
-		case l.processID == 0: // The hello was lost.
-			n.closeLink(l)
-		case m.Kind == kindPing:
-			p.owesPong = true
-		case m.Kind >= kindRaft:
-			n.handleGroupMessage(p, m)
 		}
 	}
 	return nil

@@ -38,7 +38,7 @@ func (l *leadership) selectEagerFollowers() {
 		return cmp.Or(cmp.Compare(rank(a), rank(b)), cmp.Compare(b.matchIndex, a.matchIndex), cmp.Compare(b.respondedAt, a.respondedAt))
 	})
 	for index, f := range ranked {
-		f.isEager = index < getMajority(l.Configuration.countVoters())-1 || l.Configuration.isJoint() || l.node.limits.BatchBytes == 0
+		f.isEager = index < getMajority(l.Configuration.countVoters())-1 || l.Configuration.isJoint()
 		if f.isEager {
 			l.sendHeldEntries(f)
 		}

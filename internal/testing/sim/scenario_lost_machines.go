@@ -131,7 +131,8 @@ func (r *replicatedService) checkCopies() error { return r.CheckCopies(r.members
 func (r *replicatedService) waitForCopies() error {
 	// A replica that has restarted waits for the entries that it may have acknowledged, even if their only holder is lost
 	// before it has caught up. That is a double fault too.
-	if err := r.WaitUntil(time.Minute, r.checkCopies); err != nil && (r.hasDoubleFault || r.hasLostDisk && strings.Contains(err.Error(), "waits for entry")) {
+	err := r.WaitUntil(time.Minute, r.checkCopies)
+	if err != nil && (r.hasDoubleFault || r.hasLostDisk && strings.Contains(err.Error(), "waits for entry")) {
 		if err := r.forceContinuations(); err != nil {
 			return err
 		}

@@ -253,7 +253,7 @@ func (c *client) runCommits() {
 }
 
 func (c *client) runReads() {
-	for c.pause() && c.pause() {
+	for c.pause() {
 		expected := c.instance.visibleSequences[c.writer.Lineage]
 		if c.host.run.isQuiet || c.writer.Confirm(c.idle) != nil || !c.IsAlive() || c.isDone {
 			continue

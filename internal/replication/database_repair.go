@@ -1,0 +1,119 @@
+package replication
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/database"
+)
+
+// retryDiscardedDatabase opens a database that was found damaged once more, if the leader cannot replace it either. The
+// fault may have been one of reading. Checksums keep a damaged page from being used.
+func (g *group) retryDiscardedDatabase() {
+	n := g.node
+	if g.HasData || g.Durable.Index == 0 || g.installation != nil || g.hasTask || g.leadership == nil && !g.leaderLacksData {
+		g.retryAt = n.clock + n.limits.DemotionTimeout
+	} else if n.clock >= g.retryAt {
+		g.logWarning("no replica can replace the damaged database, so it is opened again")
+		g.HasData, g.verifyAt = true, 0
+		g.logState()
+	}
+}
+
+func (g *group) verifyDatabase() error {
+	n, opened, isDone := g.node, g.database, false
+	g.verifyAt = n.clock + 1
+	err := g.runUnlocked(func() (err error) {
+		isDone, err = opened.VerifyNext(int(float64(n.limits.VerifyBytesPerSecond) * n.limits.HeartbeatInterval.Seconds()))
+		return err
+	})
+	if err == nil {
+		g.clearDatabaseError()
+	}
+	if isDone && err == nil {
+		g.verifyAt = n.clock + n.limits.VerifyInterval
+		n.counters.Verifications++
+	}
+	return err
+}
+
+// invalidateDatabase ends all use of the open database.
+func (g *group) invalidateDatabase() {
+	g.abandonWriter(errReplaced)
+	g.dataVersion++
+	g.mustClose, g.isUsable, g.canFinishRecovery, g.installation = true, false, false, nil
+	g.requestedIndex, g.applyIndex = 0, 0
+	g.recoveryTarget = pickLatest(g.recoveryTarget, g.log.getPosition(g.commitIndex))
+	if g.leadership != nil {
+		g.leadership.abortStreams()
+	}
+	g.wakeDatabaseTask()
+}
+
+// installDatabase continues from a database that is durable at version, whose entry is at.
+func (g *group) installDatabase(opened Database, at position, version Version, recoveryTarget position) {
+	g.stopRaft()
+	if !g.log.contains(at) {
+		if at.Index < g.commitIndex { // The leader sends the later entries again.
+			g.Floor = pickLatest(g.Floor, g.log.getLast())
+		}
+		g.log, g.commitIndex, g.changeIndex = memoryLog{base: at}, at.Index, at.Index
+	}
+	g.commitWithoutRaft(at.Index)
+	g.changeIndex = max(g.changeIndex, at.Index)
+	g.log.trim(at.Index)
+	g.dataVersion++
+	g.database, g.mustClose, g.HasData, g.Durable, g.writtenIndex = opened, false, true, version, at.Index
+	g.isUsable, g.canFinishRecovery, g.recoveryTarget, g.requestedIndex, g.applyIndex = false, false, recoveryTarget, 0, 0
+	g.databaseErr = nil
+	g.logState()
+	g.logBase()
+	g.node.finishCheckpoint()
+	g.startRaft()
+	g.requestApply()
+}
+
+func (g *group) clearDatabaseError() {
+	if g.databaseErr != nil {
+		g.databaseErr = nil
+		g.node.options.Notify()
+	}
+}
+
+func (g *group) handleDatabaseError(err error) {
+	self := g.node.options.Name
+	isDamaged := base.GetCode(err) == base.CodeCorrupt && g.HasData
+	switch {
+	case errors.Is(err, database.ErrReplicaBusy):
+		g.isFailing = true
+	case isDamaged && !g.Configuration.isSoleVoter(self):
+		g.node.options.Logger.Error("replica is damaged, and will be replaced with a snapshot", "replica", g.instance, "error", err)
+		g.node.counters.DamagedReplicas++
+		g.HasData, g.databaseErr = false, nil
+		g.logState()
+		g.abandonWriter(fmt.Errorf("%w: %w", errReplaced, err))
+		g.invalidateDatabase()
+		g.node.finishCheckpoint()
+		g.sendReport()
+		g.maintainLeadership()
+	case isDamaged && g.database == nil && g.Configuration.Continuation == 0:
+		// There is no other copy, so an operator has probably put a backup in its place.
+		g.logWarning("the only replica does not match the log, and starts a new group", "error", err)
+		g.forgetGroup("")
+		g.creation = AdoptDatabase
+		g.advanceConfirmation()
+	default:
+		if g.databaseErr == nil {
+			g.node.options.Logger.Error("replica cannot use its database", "replica", g.instance, "error", err)
+		}
+		if g.databaseErr, g.isFailing = err, true; isDamaged {
+			g.verifyAt = 0
+		}
+		if g.database != nil && !isDamaged && base.GetCode(err) != base.CodeDiskFull {
+			g.abandonWriter(fmt.Errorf("%w: %w", errReplaced, err))
+			g.invalidateDatabase()
+		}
+		g.node.options.Notify()
+	}
+}

@@ -1,0 +1,144 @@
+package replication
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+)
+
+// clearLog discards everything that the replica knows of its group, except the starts. It leaves the database's files.
+func (g *group) clearLog() {
+	g.abandonWriter(errReplaced)
+	g.stopRaft()
+	g.node.appendRecord(&logRecord{Kind: recordRemoval, Instance: g.instance})
+	g.durableState, g.isLogged = durableState{Starts: g.Starts}, false
+	g.log, g.commitIndex, g.loggedCommitIndex, g.changeIndex = memoryLog{}, 0, 0, 0
+	g.writtenIndex, g.requestedIndex, g.applyIndex, g.checkpointIndex = 0, 0, 0, 0
+	g.invalidateDatabase()
+	g.node.finishCheckpoint()
+}
+
+// forgetGroup makes this an empty replica, which asks contact about the group.
+func (g *group) forgetGroup(contact string) {
+	g.clearLog()
+	g.startConfirmation()
+	g.confirmation.contact = contact
+}
+
+// reconcileLineage reports whether the sender of a reply can be asked for a confirmation. If it has another lineage,
+// at most one of the two replicas gives its own up.
+func (g *group) reconcileLineage(p *peer, m *message) bool {
+	received := m.Reply
+	self, own, other := g.node.options.Name, &g.Configuration, &received.Configuration
+	switch {
+	case own.Lineage == other.Lineage && own.supersedesSoleVoter(p.name, m.SoleVoterIndex):
+		g.sendReply(p, 0)
+		return false
+	case own.Lineage == other.Lineage && other.supersedesSoleVoter(self, g.getSoleVoterIndex()):
+		// A sole voter needs no confirmation, so it may have written entries that conflict with the group's.
+		g.logWarning("replica is discarded, because its disk predates the growth of its group", "reported_by", p.name)
+		g.forgetGroup(p.name)
+	case !other.isKnown() || own.Lineage == other.Lineage:
+		return true
+	case !own.isKnown():
+	case own.GroupID == other.GroupID && own.Continuation < other.Continuation,
+		own.IsForming && received.IsLeader && (g.leadership == nil || !other.IsForming || own.GroupID < other.GroupID),
+		own.IsForming && !other.IsForming && (received.HasHistory || !g.HasHistory),
+		own.GroupID != other.GroupID && own.isSoleVoter(p.name) && received.IsLeader && !other.IsForming:
+		g.logWarning("replica is discarded, because its group was replaced", "reported_by", p.name)
+		g.forgetGroup(p.name)
+	case own.GroupID == other.GroupID && own.Continuation > other.Continuation, own.IsForming, other.IsForming:
+		return true
+	default:
+		conflict := fmt.Sprintf("Node %s has a replica from another deployment or history (%016x, not %016x), which is refused.",
+			p.name, other.Lineage, own.Lineage)
+		if g.conflict != conflict {
+			g.logWarning("replica of another deployment or history is refused", "peer", p.name)
+		}
+		g.conflict, g.conflictAt = conflict, g.node.clock
+		return true
+	}
+	g.Configuration = *other
+	g.confirmation.configuration = *other
+	return true
+}
+
+// getSoleVoterIndex returns the index of the configuration if this replica acts as the only voter, and otherwise 0.
+func (g *group) getSoleVoterIndex() uint64 {
+	if !g.Configuration.isSoleVoter(g.node.options.Name) || g.hasUncommitted(isConfiguration) {
+		return 0
+	}
+	return g.Configuration.Index
+}
+
+// handleRemoval removes the replica, and returns true, if the group no longer needs it.
+func (g *group) handleRemoval(received *reply) bool {
+	self, placement, other := g.node.options.Name, g.settings.placement, &received.Configuration
+	_, isMember := other.findMember(self)
+	isPlacedHere := slices.Contains(placement.Nodes[:min(len(placement.Nodes), placement.ReplicaCount)], self)
+	if isMember || isPlacedHere || !received.IsLeader || other.Lineage != g.Configuration.Lineage || other.Index < g.Configuration.Index ||
+		received.Term < g.Term {
+		return false
+	}
+	g.logEvent("replica is removed")
+	g.remove()
+	return true
+}
+
+// remove lets the database task delete the replica.
+func (g *group) remove() {
+	g.abandonWriter(errReplaced)
+	g.stopRaft()
+	g.confirmation, g.isRemoved = nil, true
+	g.invalidateDatabase()
+}
+
+// ForceGroup continues instance from this node's replica, as a group of one with a new lineage. Commits that only
+// other replicas have are lost, and those replicas are replaced when they return.
+func (n *Node) ForceGroup(ctx context.Context, instance string) error {
+	n.mutex.Lock()
+	signal := n.scheduler.NewSignal()
+	err := n.forceGroup(instance, signal)
+	n.unlock()
+	if err != nil {
+		return err
+	}
+	err = signal.Wait(ctx)
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return cmp.Or(err, n.log.err)
+}
+
+func (n *Node) forceGroup(instance string, synced base.Signal) error {
+	g := n.groupsByInstance[instance]
+	switch {
+	case n.isClosed:
+		return errClosed
+	case g == nil || g.isRemoved || !g.HasData || g.database == nil:
+		return base.Errorf(base.CodeInvalidArgument, "node %s has no usable replica of instance %s", n.options.Name, instance)
+	case g.leader != nil && !g.leaderLacksData || g.leadership != nil && g.leadership.hasQuorum():
+		return base.Errorf(base.CodeInvalidArgument, "instance %s has a leader, so it needs no forced continuation", instance)
+	}
+	if g.writer != nil {
+		g.writer.end(errReplaced)
+		g.writer.waitForSync() // Its change, if it has one in the log, is committed below.
+	}
+	g.stopRaft()
+	g.setLeader(nil)
+	g.commitWithoutRaft(g.log.getLastIndex())
+	g.Configuration = configuration{
+		Index: g.commitIndex, GroupID: g.Configuration.GroupID, Continuation: g.Configuration.Continuation + 1, Lineage: n.drawID(),
+		Members: []member{{Node: n.options.Name, IsVoter: true}},
+	}
+	g.Floor, g.recoveryTarget = position{}, g.log.getLast()
+	g.logWarning("instance is forced to continue from this replica", "last_index", g.commitIndex)
+	g.logState()
+	g.logCommitIndex()
+	n.log.next.waiters = append(n.log.next.waiters, synced)
+	g.startRaft()
+	g.startElection()
+	return nil
+}

@@ -1,0 +1,66 @@
+package replication
+
+import (
+	"slices"
+)
+
+// chooseSuccessor returns the follower that should lead instead, or nil.
+func (l *leadership) chooseSuccessor() *follower {
+	isStalled := l.node.isLogStalled()
+	canLead := func(f *follower) bool {
+		m, _ := l.Configuration.findMember(f.peer.name)
+		if isStalled { // Without heartbeats there are no reports.
+			return m.IsVoter && f.peer.isConnected() && f.matchIndex == l.log.getLastIndex()
+		}
+		return m.IsVoter && l.isCurrent(f) && l.node.clock >= f.retryTransferAt
+	}
+	canRun := l.canRun() && !isStalled
+	desired, _ := l.listDesiredNodes()
+	for _, node := range desired {
+		switch f := l.findFollower(node); {
+		case canRun && (node == l.node.options.Name || len(l.settings.placement.Nodes) == 0):
+			return nil
+		case f != nil && f.report.CanRun && canLead(f):
+			return f
+		}
+	}
+	// A leader that nobody can replace in running the instance stays, unless it cannot even send snapshots or
+	// has to be removed.
+	mustLeave := isStalled || !l.HasData || l.databaseErr != nil
+	for _, f := range l.followers {
+		isPreferred := slices.Contains(desired, f.peer.name) && !slices.Contains(desired, l.node.options.Name) && !l.hasFollowerThatCanRun()
+		if !canRun && canLead(f) && (f.report.CanRun || mustLeave || isPreferred) {
+			return f
+		}
+	}
+	return nil
+}
+
+func (l *leadership) hasFollowerThatCanRun() bool {
+	return slices.ContainsFunc(l.followers, func(f *follower) bool { return f.report.CanRun && l.isResponding(f) })
+}
+
+func (l *leadership) maintainSuccessor() {
+	n := l.node
+	if l.transferAt != 0 {
+		if n.clock-l.transferAt <= n.limits.ElectionTimeout {
+			return
+		}
+		l.successor.retryTransferAt, l.transferAt = n.clock+2*n.limits.ElectionTimeout, 0
+		l.raft.TransferLeader(getRaftID(n.options.Name)) // This aborts the transfer.
+	}
+	successor := l.chooseSuccessor()
+	if successor != l.successor {
+		l.successor = successor
+		n.options.Notify()
+	}
+	isHeld := l.writer != nil && l.writer.err == nil && !n.isLogStalled()
+	if successor == nil || isHeld || l.Configuration.isJoint() && !n.isLogStalled() {
+		return
+	}
+	l.logEvent("leadership is being transferred", "successor", successor.peer.name)
+	l.transferAt = n.clock
+	l.sendHeldEntries(successor)
+	l.raft.TransferLeader(getRaftID(successor.peer.name))
+	l.handleReady()
+}
