@@ -12,39 +12,58 @@ import (
 	"github.com/gulmarfreight/callkernel"
 )
 
+const storedText = "a text that one page holds"
+
+func insertText(ctx context.Context, tx *callkernel.Tx) error {
+	_, err := tx.ExecContext(ctx, "CREATE TABLE texts AS SELECT ? AS text", storedText)
+	return err
+}
+
+func readText(ctx context.Context, tx *callkernel.Tx) error {
+	return tx.QueryRowContext(ctx, "SELECT 1 FROM texts WHERE text = ?", storedText).Scan(new(int))
+}
+
+// damageText needs a restart after insertText, which moves the page to the file and out of every cache.
+func damageText(t *testing.T, k *callkernel.Kernel) {
+	content, err := os.ReadFile(k.Config().Path)
+	require.NoError(t, err)
+	file, err := os.OpenFile(k.Config().Path, os.O_WRONLY, 0)
+	require.NoError(t, err)
+	defer file.Close()
+	_, err = file.WriteAt([]byte("A"), int64(bytes.Index(content, []byte(storedText))))
+	require.NoError(t, err)
+}
+
+func TestViewOfOpenOutlastsDamagedReplica(t *testing.T) {
+	s := newOpenService(t, callkernel.Service{})
+	s.startKernels(0, 1, 2)
+	require.NoError(t, s.kernels[0].Update(s.ctx, insertText))
+	require.NoError(t, s.kernels[0].Shutdown(s.ctx))
+	s.startKernels(0)
+	require.NoError(t, s.kernels[0].WaitActive(s.ctx))
+	damageText(t, s.kernels[0])
+	require.NoError(t, s.kernels[0].View(s.ctx, readText))
+}
+
 func TestDamagedReplicaOfNodeReturnsErrMoved(t *testing.T) {
-	const text = "a text that one page holds"
 	s := newNodeService(t, 3, callkernel.Service{Instances: 3})
 	startAndGetKernel := func() *callkernel.Kernel {
 		s.startAllNodes()
 		s.waitForKernelCounts(3, 1, 1, 1)
 		return s.nodes[0].ListKernels()[0]
 	}
-	require.NoError(t, startAndGetKernel().Update(s.ctx, func(ctx context.Context, tx *callkernel.Tx) error {
-		_, err := tx.ExecContext(ctx, "INSERT INTO charges VALUES (?)", text)
-		return err
-	}))
-	for _, node := range s.nodes { // This moves the page from the WAL to the file.
+	require.NoError(t, startAndGetKernel().Update(s.ctx, insertText))
+	for _, node := range s.nodes {
 		require.NoError(t, node.Shutdown(s.ctx))
 	}
 	damaged := startAndGetKernel()
-	content, err := os.ReadFile(damaged.Config().Path)
-	require.NoError(t, err)
-	file, err := os.OpenFile(damaged.Config().Path, os.O_WRONLY, 0)
-	require.NoError(t, err)
-	defer file.Close()
-	_, err = file.WriteAt([]byte("A"), int64(bytes.Index(content, []byte(text))))
-	require.NoError(t, err)
+	damageText(t, damaged)
 
-	var stored string
-	readText := func(ctx context.Context, tx *callkernel.Tx) error {
-		return tx.QueryRowContext(ctx, "SELECT amount FROM charges").Scan(&stored)
-	}
-	require.Equal(t, callkernel.CodeMoved, callkernel.GetCode(damaged.View(s.ctx, readText)))
+	err := damaged.View(s.ctx, readText)
+	require.Equal(t, callkernel.CodeMoved, callkernel.GetCode(err), "%v", err)
 	require.ErrorIs(t, damaged.Update(s.ctx, readText), callkernel.ErrMoved)
 	s.waitUntil("another kernel reads the row", func() bool {
 		return slices.ContainsFunc(slices.Concat(s.nodes[1].ListKernels(), s.nodes[2].ListKernels(), s.nodes[0].ListKernels()),
 			func(k *callkernel.Kernel) bool { return k.View(s.ctx, readText) == nil })
 	})
-	require.Equal(t, text, stored)
 }

@@ -27,6 +27,9 @@ func (db *DB) finishViewRead(err error) error {
 	return err
 }
 
+// HasDamagedReplica reports whether a View has found damage that stops the writer. It is safe for concurrent use.
+func (db *DB) HasDamagedReplica() bool { return db.viewErr.Load() != nil }
+
 // lendFile prepares the replica for db, whose commits go through hook. returnFile must follow a success.
 func (r *Replica) lendFile(db *DB, hook CommitHook) (*pagefile.Capture, error) {
 	if err := r.prepareWrite(); err != nil {
