@@ -60,7 +60,7 @@ About 30,000 seeds found three failures of liveness and one of safety.
 |---|---|---|
 | `Update` returned nil on a deposed leader, and its rows were lost (seed 2 at `244ee27`) | The batch met the successor's position and was rolled back. It took the previous batch's majority for its own | Each batch resets the flag. `TestDeposedLeaderAcknowledgesNoUpdateThatAFenceRollsBack` |
 | A group had no leader after a restart | Two of its three nodes had left DNS, so neither could find the other | Nodes pass on the addresses of their peers. `TestReplicasThatHaveLeftDNSFindEachOtherAfterRestart` |
-| A takeover took more than 2 s | A node with a full disk won the election and then waited for space | Such a node gives the instance up at once |
+| A takeover took more than 2 s | The leader's disk filled during a commit that a majority had, and it waited for space | Under `OpenNode`, the engine stops at once and another node takes over |
 | An idle instance reported a problem | The report outlived its cause | It is cleared when the instance runs |
 
 The first needs a sync that outlasts a takeover, and a peer whose dial to the old leader is still open. More than 5,000 seeds had passed just before.
