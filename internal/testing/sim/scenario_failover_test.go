@@ -10,6 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmarfreight/callkernel"
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/testing/sim/disk"
 	"github.com/gulmarfreight/callkernel/internal/testing/sim/world"
 )
 
@@ -79,9 +81,9 @@ func TestDeposedLeaderAcknowledgesNoUpdateThatAFenceRollsBack(t *testing.T) {
 			return err
 		}
 		old := f.findActivation("trucks.0")
-		disk := old.process.Instance.Disk
-		normalLatency := disk.SyncLatency
-		disk.SyncLatency = world.Latency{Typical: 20 * time.Second}
+		leaderDisk := old.process.Instance.Disk
+		normalLatency := leaderDisk.SyncLatency
+		leaderDisk.SyncLatency = world.Latency{Typical: 20 * time.Second}
 		var results []error
 		for range 2 {
 			old.process.Go(func() {
@@ -93,7 +95,7 @@ func TestDeposedLeaderAcknowledgesNoUpdateThatAFenceRollsBack(t *testing.T) {
 			})
 			f.Sleep(100 * time.Millisecond)
 		}
-		disk.SyncLatency = normalLatency
+		leaderDisk.SyncLatency = normalLatency
 		// The caller's dial stays unanswered, so it repeats its Hello there after it has met the successor.
 		f.caller.Kill()
 		f.Sleep(3 * time.Second)
@@ -106,4 +108,83 @@ func TestDeposedLeaderAcknowledgesNoUpdateThatAFenceRollsBack(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+// No running node remembers the higher version, so only the database can refuse the lower one.
+func TestStoredSchemaVersionOutlastsARollbackOfAllNodes(t *testing.T) {
+	runFleetScript(t, callkernel.Service{Name: "trucks", Instances: 1}, 3, func(f *fleet) error {
+		for _, version := range []int{1, 0, 1} {
+			for _, m := range f.machines {
+				m.schemaVersion = version
+				m.Kill()
+			}
+			f.Sleep(20 * time.Second)
+			if isRunning := f.findActivation("trucks.0") != nil; isRunning != (version == 1) {
+				return fmt.Errorf("the instance runs with schema version %d: %t", version, isRunning)
+			}
+		}
+		return nil
+	})
+}
+
+func TestForcedInstanceResumesOrAwaitsRecovery(t *testing.T) {
+	for _, hasLostCall := range []bool{false, true} {
+		runFleetScript(t, callkernel.Service{Name: "trucks", Instances: 1}, 3, func(f *fleet) error {
+			survivor := f.machines[0]
+			if err := f.callInstance("trucks.0", time.Second); err != nil {
+				return err
+			}
+			f.Sleep(5 * time.Second)
+			endOutage := survivor.BeginOutage()
+			survivor.Kill()
+			if hasLostCall {
+				if err := f.callInstance("trucks.0", 2*time.Second); err != nil {
+					return err
+				}
+				f.Sleep(5 * time.Second)
+			}
+			for _, m := range f.machines[1:] {
+				m.Kill()
+				m.Disk.RestoreSnapshot(disk.Snapshot{})
+			}
+			endOutage()
+			f.Sleep(20 * time.Second)
+			if f.findActivation("trucks.0") != nil {
+				return errors.New("the instance runs without a majority")
+			}
+			if err := f.runOnNode(survivor, func(ctx context.Context, node *callkernel.Node) error {
+				return node.ForceInstance(ctx, "trucks.0")
+			}); err != nil {
+				return err
+			}
+			f.Sleep(20 * time.Second)
+			if isRunning := f.findActivation("trucks.0") != nil; isRunning == hasLostCall {
+				return fmt.Errorf("the forced instance runs: %t; a call is lost: %t", isRunning, hasLostCall)
+			}
+			for _, m := range f.machines {
+				if err := f.runOnNode(m, recoverIfLeader); err != nil {
+					return err
+				}
+			}
+			return f.callInstance("trucks.0", 20*time.Second)
+		})
+	}
+}
+
+// recoverIfLeader recovers trucks.0 if node leads it and runs no instance.
+func recoverIfLeader(ctx context.Context, node *callkernel.Node) (err error) {
+	if stats := node.GetStats(); len(node.ListKernels()) == 0 && stats.Replicas[0].Leader == stats.Node {
+		_, err = node.RecoverInstance(ctx, "trucks.0", callkernel.RecoverOptions{})
+	}
+	return err
+}
+
+func (f *fleet) runOnNode(m *machine, operation func(context.Context, *callkernel.Node) error) (err error) {
+	process, done := m.Process, f.Controller().NewSignal()
+	process.Go(func() {
+		err = operation(process.Context(), process.Node)
+		done.Notify()
+	})
+	waitErr := base.WaitWithTimeout(f.Controller().Context(), f.Controller(), done, 5*time.Minute)
+	return errors.Join(waitErr, err)
 }
