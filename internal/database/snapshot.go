@@ -11,10 +11,11 @@ import (
 const snapshotSuffix = "-snapshot"
 
 // OpenSnapshot returns the file as it changes. Each byte has its value at position or later, so a replay of the
-// entries after position makes a copy exact. It takes no lock, and is readable until the replica is closed.
+// entries after position makes a copy exact. It is readable, in whole pages, until the replica is closed. A damaged page
+// fails with CodeCorrupt, so that it does not replace a good copy.
 func (r *Replica) OpenSnapshot() (position Position, content *io.SectionReader, err error) {
 	r.mutex.Lock()
-	position, isForeign, err := r.written, r.foreignChecksum != 0, r.err
+	position, isForeign, isLent, err := r.written, r.foreignChecksum != 0, r.db != nil, r.err
 	r.mutex.Unlock()
 	if err == nil && isForeign {
 		err = ErrReplicaBusy
@@ -23,19 +24,20 @@ func (r *Replica) OpenSnapshot() (position Position, content *io.SectionReader, 
 		return Position{}, nil, err
 	}
 	size, err := r.file.GetWholePagesSize()
-	return position, io.NewSectionReader(zeroExtendedFile{r.file}, 0, size), r.classifyError(err)
+	return position, io.NewSectionReader(snapshotReader{r.file, isLent}, 0, size), r.classifyError(err)
 }
 
-// zeroExtendedFile stays readable if the file shrinks.
-type zeroExtendedFile struct{ file io.ReaderAt }
+// snapshotReader stays readable if the file shrinks.
+type snapshotReader struct {
+	file   *pagefile.ReplicaFile
+	isLent bool
+}
 
-func (f zeroExtendedFile) ReadAt(data []byte, offset int64) (int, error) {
-	length, err := f.file.ReadAt(data, offset)
-	if errors.Is(err, io.EOF) {
-		clear(data[length:])
-		return len(data), nil
+func (r snapshotReader) ReadAt(pages []byte, offset int64) (int, error) {
+	if err := r.file.ReadPages(pages, offset, r.isLent); err != nil {
+		return 0, classifyError(err)
 	}
-	return length, classifyError(err)
+	return len(pages), nil
 }
 
 // SnapshotWriter receives the content from another replica's OpenSnapshot in a file beside the database. Install or

@@ -366,3 +366,20 @@ func readWholeSnapshot(t *testing.T, storage Storage, instance string) (Version,
 	require.NoError(t, err)
 	return version, pages
 }
+
+func TestDamagedPageIsNotReadForSnapshot(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "replica.db")
+	opened, err := NewFileStorage(base.GetEnvironment(t.Context()), func(string) string { return path }).Open("damaged", Version{})
+	require.NoError(t, err)
+	defer opened.Close()
+	require.NoError(t, opened.FinishRecovery())
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	content[len(content)/2] ^= 1
+	require.NoError(t, os.WriteFile(path, content, 0o600))
+
+	_, snapshot, err := opened.OpenSnapshot()
+	require.NoError(t, err)
+	_, err = snapshot.ReadAt(make([]byte, snapshot.Size()), 0)
+	assert.Equal(t, base.CodeCorrupt, base.GetCode(err))
+}

@@ -250,7 +250,7 @@ func (n *Node) addGroup(instance string) *group {
 	g.leaderSeenAt = n.clock
 	g.verifyAt = n.clock + n.limits.VerifyInterval
 	g.campaignAlarm = n.newAlarm(g.campaign)
-	g.hedgeAlarm = n.newAlarm(g.sendToAllFollowers)
+	g.hedgeAlarm = n.newAlarm(g.handleHedgeAlarm)
 	index, _ := slices.BinarySearchFunc(n.groups, instance, func(other *group, name string) int { return cmp.Compare(other.instance, name) })
 	n.groupsByInstance[instance], n.groups = g, slices.Insert(n.groups, index, g)
 	return g

@@ -48,7 +48,7 @@ func (w *Writer) startReadRound() {
 	g.node.counters.ReadRounds++
 	w.readRound = g.node.counters.ReadRounds
 	w.activeReads, w.queuedReads = w.queuedReads, nil
-	g.leadership.runBatched(func() { g.raft.ReadIndex(binary.LittleEndian.AppendUint64(nil, w.readRound)) })
+	g.leadership.runBatched(&g.leadership.readHedgeAt, func() { g.raft.ReadIndex(binary.LittleEndian.AppendUint64(nil, w.readRound)) })
 }
 
 // finishRead follows Raft's confirmation of a round. w may be nil.
@@ -62,7 +62,7 @@ func (w *Writer) finishRead(round []byte) {
 	}
 	w.readRound, w.activeReads = 0, nil
 	if l := w.group.leadership; l != nil {
-		l.finishBatched(w.proposal.isPending && !w.proposal.isCommitted)
+		l.finishBatched(&l.readHedgeAt)
 	}
 }
 

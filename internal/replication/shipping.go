@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
 )
 
 // minHedgeDelay is the least time for which a commit or a read waits for the eager followers alone.
@@ -24,6 +26,8 @@ type shipping struct {
 	hasHedged bool
 	// meanDelay is the mean time of a commit.
 	meanDelay time.Duration
+	// commitHedgeAt and readHedgeAt are when the eager followers count as late, or 0. They and hedgeAlarmAt are monotonic times.
+	commitHedgeAt, readHedgeAt, hedgeAlarmAt time.Duration
 }
 
 func (l *leadership) selectEagerFollowers() {
@@ -45,41 +49,57 @@ func (l *leadership) selectEagerFollowers() {
 	}
 }
 
-// runBatched runs an operation on Raft whose messages need to reach a majority only.
-func (l *leadership) runBatched(operation func()) {
+// runBatched runs an operation on Raft whose messages need to reach a majority only. It sets *hedgeAt.
+func (l *leadership) runBatched(hedgeAt *time.Duration, operation func()) {
+	if slices.ContainsFunc(l.followers, func(f *follower) bool { return !f.isEager && l.Configuration.hasVoter(f.peer.name) }) {
+		now := l.node.scheduler.Now().Monotonic
+		*hedgeAt = now + max(minHedgeDelay, 3*l.meanDelay)
+		// A pending alarm is neither postponed nor stopped, since setting it again would wake another thread on each commit.
+		if l.hedgeAlarmAt <= now {
+			l.setHedgeAlarm(*hedgeAt, now)
+		}
+	}
 	l.isBatching = true
 	operation()
 	l.handleReady()
 	l.isBatching = false
-	if slices.ContainsFunc(l.followers, func(f *follower) bool { return !f.isEager && l.Configuration.hasVoter(f.peer.name) }) {
-		l.hedgeAlarm.Reset(max(minHedgeDelay, 3*l.meanDelay))
+}
+
+func (l *leadership) setHedgeAlarm(at, now time.Duration) {
+	l.hedgeAlarmAt = at
+	l.hedgeAlarm.Reset(at - now)
+}
+
+func (g *group) handleHedgeAlarm() {
+	l, now := g.leadership, g.node.scheduler.Now().Monotonic
+	if l == nil {
+		return
+	}
+	switch at := base.PickEarliest(l.commitHedgeAt, l.readHedgeAt); {
+	case at > now:
+		l.setHedgeAlarm(at, now)
+	case at != 0:
+		l.sendToAllFollowers()
 	}
 }
 
 // finishBatched follows the end of a commit or read that runBatched began.
-func (l *leadership) finishBatched(hasOthers bool) {
-	if !hasOthers {
-		l.hedgeAlarm.Stop()
-	}
-	if l.hasHedged {
+func (l *leadership) finishBatched(hedgeAt *time.Duration) {
+	if *hedgeAt = 0; l.hasHedged {
 		l.selectEagerFollowers()
 	}
 }
 
 // sendToAllFollowers ends the wait for the eager followers.
-func (g *group) sendToAllFollowers() {
-	l := g.leadership
-	if l == nil {
-		return
-	}
-	l.hasHedged = true
-	g.node.counters.Hedges++
+func (l *leadership) sendToAllFollowers() {
+	l.hasHedged, l.commitHedgeAt, l.readHedgeAt = true, 0, 0
+	l.node.counters.Hedges++
 	for _, f := range l.followers {
 		l.sendHeldEntries(f)
 	}
-	if g.writer != nil && g.writer.readRound != 0 {
-		g.raft.Tick()
-		g.handleReady()
+	if l.writer != nil && l.writer.readRound != 0 {
+		l.raft.Tick()
+		l.handleReady()
 	}
 }
 

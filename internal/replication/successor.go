@@ -26,14 +26,18 @@ func (l *leadership) chooseSuccessor() *follower {
 	}
 	// A leader that nobody can replace in running the instance stays, unless it cannot even send snapshots or
 	// has to be removed.
-	mustLeave := isStalled || !l.HasData || l.databaseErr != nil
 	for _, f := range l.followers {
 		isPreferred := slices.Contains(desired, f.peer.name) && !slices.Contains(desired, l.node.options.Name) && !l.hasFollowerThatCanRun()
-		if !canRun && canLead(f) && (f.report.CanRun || mustLeave || isPreferred) {
+		if !canRun && canLead(f) && (f.report.CanRun || l.mustLeave() || isPreferred) {
 			return f
 		}
 	}
 	return nil
+}
+
+// mustLeave reports whether the leader can neither commit changes nor send snapshots.
+func (l *leadership) mustLeave() bool {
+	return l.node.isLogStalled() || !l.HasData || l.databaseErr != nil
 }
 
 func (l *leadership) hasFollowerThatCanRun() bool {
@@ -55,7 +59,7 @@ func (l *leadership) maintainSuccessor() {
 		n.options.Notify()
 	}
 	isHeld := l.writer != nil && l.writer.err == nil && !n.isLogStalled()
-	if successor == nil || isHeld || l.Configuration.isJoint() && !n.isLogStalled() {
+	if successor == nil || isHeld || l.Configuration.isJoint() && !l.mustLeave() {
 		return
 	}
 	l.logEvent("leadership is being transferred", "successor", successor.peer.name)

@@ -187,7 +187,7 @@ func (w *Writer) propose() {
 	var entries []*raftpb.Entry
 	entries, w.buffer = splitChange(p.data, g.node.limits.ChunkBytes, w.buffer) // Raft copies them.
 	w.buffer = reuseBuffer(w.buffer)
-	l.runBatched(func() {
+	l.runBatched(&l.commitHedgeAt, func() {
 		// Raft sends one message for each proposal, and further ones only after a reply.
 		for index := range entries {
 			if g.raft.Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), Entries: entries[index : index+1]}) != nil {
@@ -221,7 +221,7 @@ func (w *Writer) handleCommit(entry position, isChange bool) {
 		p.isCommitted = true
 		p.wakeIfResolved()
 		if l := w.group.leadership; l != nil {
-			l.finishBatched(w.readRound != 0)
+			l.finishBatched(&l.commitHedgeAt)
 		}
 		return
 	}

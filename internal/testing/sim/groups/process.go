@@ -37,6 +37,7 @@ type process struct {
 	host      *host
 	node      *replication.Node
 	databases map[string]*database
+	clients   map[*instance]*client
 	signal    base.Signal
 	// stop begins an orderly shutdown.
 	ctx  context.Context
@@ -48,7 +49,7 @@ func (h *host) start() {
 		return
 	}
 	r := h.run
-	p := &process{Process: r.NewProcess(h.address, new(world.Clock)), host: h, databases: map[string]*database{}}
+	p := &process{Process: r.NewProcess(h.address, new(world.Clock)), host: h, databases: map[string]*database{}, clients: map[*instance]*client{}}
 	p.signal = p.NewSignal()
 	p.ctx, p.stop = context.WithCancel(p.Context())
 	h.process, h.network.IsPoweredOff = p, false
@@ -110,13 +111,12 @@ func (p *process) serve() {
 			node.CreateGroup(i.name, i.getCreation(h))
 		}
 	}
-	clients := map[*instance]*client{}
 	for p.signal.Wait(p.ctx) == nil {
 		for _, i := range r.instances {
-			if c := clients[i]; c != nil && !c.isDone {
+			if c := p.clients[i]; c != nil && !c.isDone {
 				c.stopIfAsked()
 			} else if writer := node.AcquireWriter(i.name); writer != nil {
-				clients[i] = p.startClient(i, writer)
+				p.clients[i] = p.startClient(i, writer)
 			}
 		}
 	}
@@ -232,7 +232,7 @@ func (c *client) runCommits() {
 		case err == nil:
 			r.counters["commits"]++
 			c.check(c.instance.recordCommit(attempt))
-			if r.Random().IntN(2000) == 0 {
+			if r.failsWrites && r.Random().IntN(2000) == 0 {
 				r.counters["commits_not_written"]++
 				return
 			}

@@ -48,8 +48,10 @@ type run struct {
 
 	// isPinned lets only its home run an instance, and isUpgrade gives the home a database before the first start.
 	isPinned, isUpgrade, canBlockInHandler bool
-	maxPause                               time.Duration
-	frameFaultRate                         float64
+	// failsWrites lets a client fail to write a change that is committed.
+	failsWrites    bool
+	maxPause       time.Duration
+	frameFaultRate float64
 	// hasLostData is set once a node has forgotten something, hasDamage once a file is corrupted, and mayNeedOperator
 	// after a double fault.
 	hasLostData, hasDamage, mayNeedOperator bool
@@ -111,6 +113,7 @@ func (r *run) drawCluster() {
 	r.limits.SnapshotBytesPerSecond = world.DrawElement(random, 32<<10, 128<<20)
 	r.limits.VerifyInterval = 2 * time.Second
 	r.isPinned, r.isUpgrade, r.canBlockInHandler = random.IntN(3) == 0, random.IntN(4) == 0, random.IntN(2) == 0
+	r.failsWrites = true
 	r.maxPause = r.drawDuration(300*time.Millisecond, 10*time.Second)
 	replicaCount := world.DrawElement(random, 3, 3, 3, 3, 5)
 	r.addNodes(replicaCount + world.DrawElement(random, 0, 0, 1, 3))

@@ -320,6 +320,33 @@ func TestReplicasRecoverFromReadErrorsOnEveryNode(t *testing.T) {
 	})
 }
 
+// While b is promoted, the two outgoing voters lose their databases. They can leave the joint configuration only with
+// snapshots from b, so b must lead.
+func TestLeaderWithoutDataHandsOverInJointConfiguration(t *testing.T) {
+	runScript(t, 3, func(s *script) {
+		s.limits.VerifyInterval = time.Millisecond
+		s.startAndConverge()
+		a, b, c := s.hosts[0], s.hosts[1], s.hosts[2]
+		b.kill()
+		s.Sleep(s.limits.DemotionTimeout + time.Second)
+		s.isQuiet, s.hasDamage = true, true
+		s.Sleep(time.Second)
+		c.disk.SyncLatency.Typical = 100 * time.Millisecond
+		s.start(b)
+		for status, _ := a.getStatus(s.instance.name); !status.Members[1].IsVoter; status, _ = a.getStatus(s.instance.name) {
+			s.Sleep(10 * time.Microsecond)
+		}
+		c.process.Pause()
+		c.process.databases[s.instance.name].hasReadFault = true
+		a.process.clients[s.instance].writer.ReportDamage(errors.New("a page is damaged"))
+		s.Sleep(s.limits.HeartbeatInterval)
+		c.network.ResetConnections()
+		c.process.Resume()
+		s.isQuiet = false
+		assert.Less(t, s.timeNextCommit(), 8*time.Second)
+	})
+}
+
 func TestPinnedWriterOutlastsPartitionAndChangesOfTerm(t *testing.T) {
 	runScript(t, 3, func(s *script) {
 		s.isPinned = true

@@ -1,0 +1,31 @@
+package pagefile
+
+import (
+	"errors"
+	"io"
+)
+
+// ReadPages fills pages, with zeros beyond the end of the file. It verifies their checksums unless a replay of the log
+// may have yet to repair them, which is never the case while a leader checkpoints.
+func (f *ReplicaFile) ReadPages(pages []byte, offset int64, isLeader bool) error {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	length, err := f.ReadAt(pages, offset)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return err
+	}
+	clear(pages[length:])
+	if f.expectedChecksum == 0 && !isLeader {
+		return nil
+	}
+	pageBytes := int64(f.pageBytes)
+	for start := (pageBytes - offset%pageBytes) % pageBytes; start+pageBytes <= int64(length); start += pageBytes {
+		number, page := uint32((offset+start)/pageBytes)+1, pages[start:start+pageBytes]
+		// A checkpoint extends the file before it has written all new pages.
+		isUnwritten := f.expectedChecksum == 0 && getStoredChecksum(number, page) == 0
+		if offset+start != lockByteOffset && !isUnwritten && !isPageValid(number, page) {
+			return newPageError(number)
+		}
+	}
+	return nil
+}
