@@ -87,3 +87,39 @@ func TestPageExplainsCancelBeforeAndAfter(t *testing.T) {
 	b.waitForText("The handler has called DisableCancel")
 	assert.False(t, b.evaluateCondition(formatLabelQuery("Cancel call")))
 }
+
+func TestPageFindsCallsByKeyAndLabelAndRedrivesThem(t *testing.T) {
+	t.Parallel()
+	b, d := startBrowser(t), startDeployment(t)
+	keyed := kerneltest.Call(d.web, chargeMethod, "ok", callkernel.WithIdempotencyKey("cmVxdWVzdA=="))
+	routed := kerneltest.Call(d.web, chargeMethod, "ok", callkernel.WithRoutingKey("truck 7"))
+	var failed []callkernel.CallID
+	for _, caller := range []*kerneltest.Node{d.web, d.booking} {
+		id := kerneltest.Call(caller, chargeMethod, "decline", callkernel.WithLabel("booking", "b-42"))
+		caller.WaitForState(id, callkernel.StateFailed)
+		failed = append([]callkernel.CallID{id}, failed...)
+	}
+	b.runActions(chromedp.Navigate(d.startUI()))
+	b.waitForText("3 of 3 instances answer")
+	for _, search := range []struct {
+		text     string
+		expected []callkernel.CallID
+	}{{"b-42", failed}, {"cmVxdWVzdA==", []callkernel.CallID{keyed}}, {"truck 7", []callkernel.CallID{routed}}, {"booking=b-42", failed}} {
+		b.runActions(chromedp.SendKeys(chromedp.CSS("#search input"), search.text+"\n"))
+		b.waitForCallIDs(search.expected...)
+	}
+
+	b.clickLabel("Re-drive 2 calls")
+	b.waitForText("re-driven at most once")
+	b.clickLabel("Confirm re-drive")
+	for _, id := range failed {
+		b.waitForText(id.String() + " is re-driven as")
+	}
+	b.saveScreenshot("redrive")
+	redriven := d.getTrace(failed[0]).Caller.RedrivenAs
+	b.clickLabel(redriven.String())
+	b.waitForText("It re-drives call " + failed[0].String())
+	b.clickLabel(failed[0].String())
+	b.waitForText("It was re-driven as call " + redriven.String())
+	assert.False(t, b.evaluateCondition(formatLabelQuery("Re-drive")))
+}

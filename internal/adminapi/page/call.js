@@ -1,10 +1,12 @@
 import { sendRequest } from "./api.js";
+import { createLabelLinks } from "./calls.js";
 import { confirmChange } from "./dialog.js";
 import { createElement } from "./dom.js";
 import {
   createBadge, createBanner, createButton, createCallLink, createCard, createInstanceLink, createLink, createNote, createText, getTone,
 } from "./elements.js";
 import { formatAge, formatError, formatTime } from "./format.js";
+import { createRedriveButton } from "./redrive.js";
 import { Source } from "./source.js";
 import { createTimeline } from "./timeline.js";
 
@@ -22,9 +24,12 @@ function renderTrace(trace, withPayloads, source) {
     createElement("h1", {}, trace.method, createBadge(trace.state), createElement("span", { class: "muted id" }, trace.call_id),
       createElement("span", { class: "actions" },
         !withPayloads && createLink({ call: trace.call_id, payloads: true }, "Show payloads"),
+        createRedriveButton([caller], source),
         cancel?.possible && createButton("Cancel call", () => confirmCancel(trace, source), "bad"))),
     createBanner("diagnosis", trace.needs_attention ? "bad" : getTone(trace.state), createText(trace.diagnosis),
       caller?.compensates && createNote("It undoes call ", createCallLink(caller.compensates), "."),
+      caller?.redrives && createNote("It re-drives call ", createCallLink(caller.redrives), "."),
+      caller?.redriven_as && createNote("It was re-driven as call ", createCallLink(caller.redriven_as), "."),
       caller?.parent && createNote("It is a child of call ", createCallLink(caller.parent), "."),
       cancel && !cancel.possible && createNote(cancel.consequences[0])),
     createCard(["Timeline", createElement("span", { class: "muted" }, "UTC, by each instance's clock")], createTimeline(trace)),
@@ -58,6 +63,9 @@ function createRecordDetails(record) {
     Instance: createInstanceLink(record.instance),
     State: createBadge(record.state),
     Reason: createText(record.waiting),
+    Labels: record.labels && createLabelLinks(record.labels),
+    "Routing key": createText(record.routing_key),
+    "Idempotency key": createText(record.idempotency_key),
     Created: `${formatTime(record.created_at)} (${formatAge(record.created_at)} ago)`,
     Finished: formatTime(record.finished_at),
     Deadline: formatTime(record.deadline),

@@ -1,8 +1,9 @@
 // The list of calls. Its route has the fields of the filter form.
 import { encodeParameters, sendRequest } from "./api.js";
 import { createElement } from "./dom.js";
-import { createBadge, createButton, createCallLink, createCard, createNote, createTable, createText } from "./elements.js";
+import { createBadge, createButton, createCallLink, createCard, createLink, createNote, createTable, createText } from "./elements.js";
 import { formatAge, formatError } from "./format.js";
+import { createRedriveButton } from "./redrive.js";
 import { Source } from "./source.js";
 
 const pageSize = 25;
@@ -11,16 +12,18 @@ const openStates = ["pending", "running", "in_doubt"];
 const finalStates = ["done", "failed", "cancelled"];
 const stateLabels = { "": "open", ...Object.fromEntries(["all", ...openStates, ...finalStates].map((state) => [state, state.replace("_", " ")])) };
 const problemLabels = {
-  "": "any or none", retrying: "keeps failing", suspended: "suspended", compensation: "failing compensation", hook: "failing hook",
+  "": "all", retrying: "keeps failing", suspended: "suspended", compensation: "failing compensation", hook: "failing hook",
 };
 
-function buildFilter({ state = "open", kind = "call", method, peer, problem }) {
+function buildFilter({ state = "open", kind = "call", method, peer, problem, search, label }) {
   if (problem === "hook") return { method, peer, failing_hook: true };
   const states = { open: openStates, all: [...openStates, ...finalStates] }[state] ?? [state];
   // Timers are old and open by design, so they are listed only by name or as in doubt.
   const listsTimers = kind === "call" && (method?.startsWith("timer:") || state === "in_doubt");
   const kinds = { suspended: ["run"], retrying: ["run"], compensation: ["run"] }[problem] ?? (listsTimers ? ["call", "timer"] : [kind]);
-  return { kinds, states, method, peer, problem, newest_first: states.some((name) => finalStates.includes(name)) };
+  const [labelName, ...labelValue] = label?.split("=") ?? [];
+  const labels = label && { [labelName]: labelValue.join("=") };
+  return { kinds, states, method, peer, problem, search, labels, newest_first: states.some((name) => finalStates.includes(name)) };
 }
 
 export const loadRecords = (route, limit, cursors) => sendRequest("calls/list",
@@ -41,6 +44,7 @@ export function createCallsView(route) {
     [
       "Results",
       createElement("span", { class: "muted" }, `page ${listing.pageIndex + 1}, ${buildFilter(route).newest_first ? "newest" : "oldest"} first`),
+      createRedriveButton(listing.records, source),
       listing.pageIndex > 0 && createPageButton("Previous", listing),
       listing.truncated && createPageButton("Next", listing, listing.cursors),
     ],
@@ -62,12 +66,17 @@ function createFilterForm(route) {
     createSelect("state", "State", stateLabels),
     createSelect("kind", "Side", { "": "caller", run: "callee" }),
     createSelect("problem", "Problem", problemLabels),
+    createInput("search", "Key or label value"),
+    createInput("label", "Label", "name=value"),
     createInput("method", "Method", "payments.*"),
     createInput("service", "In service"),
     createInput("instance", "In instance"),
     createInput("peer", "Other instance"),
     createElement("button", {}, "Apply"));
 }
+
+export const createLabelLinks = (labels) => Object.entries(labels).map((entry) => entry.join("="))
+  .map((label) => [createLink({ view: "calls", state: "all", label }, label), " "]);
 
 export function createRecordTable({ records, truncated, failures }) {
   const isIncomplete = records.length === 0 && truncated;
@@ -79,7 +88,11 @@ export function createRecordTable({ records, truncated, failures }) {
       Caller: (record) => (record.kind === "run" ? record.peer : record.instance),
       Callee: (record) => (record.kind === "run" ? record.instance : record.peer),
       Age: (record) => formatAge(record.created_at),
-      Detail: (record) => createText(record.waiting ?? formatError(record.error)),
+      Detail: (record) => [
+        createText(record.waiting ?? formatError(record.error)),
+        record.labels && createNote(createLabelLinks(record.labels)),
+        record.redriven_as && createNote("Re-driven as ", createCallLink(record.redriven_as)),
+      ],
     }),
     failures.length > 0 && createElement("div", { class: "muted", "data-key": "failures" },
       createText(`The records of these instances are missing: ${failures.map(({ instance }) => instance).join(", ")}. ${failures[0].error.message}`)),

@@ -1,0 +1,37 @@
+import { sendRequest } from "./api.js";
+import { confirmChange } from "./dialog.js";
+import { createElement } from "./dom.js";
+import { createButton, createCallLink, createText } from "./elements.js";
+
+// Returns a button for those of records that can be re-driven, if there are any. source is reloaded afterwards.
+export function createRedriveButton(records, source) {
+  const calls = records.filter((record) => record?.redrivable);
+  const subject = calls.length === 1 ? "1 call" : `${calls.length} calls`;
+  return calls.length > 0 && createButton(`Re-drive ${subject}`, () => confirmChange({
+    title: `Re-drive ${subject}?`,
+    consequences: [
+      `Each is made again as a new call with the same request: ${[...new Set(calls.map((call) => call.method))].join(", ")}.`,
+      "A long handler keeps the steps and children whose effect still stands.",
+      "A failed call stays failed, and is re-driven at most once.",
+    ],
+    confirmLabel: "Confirm re-drive",
+    apply: async () => {
+      const results = await Promise.all([...Map.groupBy(calls, (call) => call.instance)].map(redriveOnInstance));
+      source.reload();
+      const isComplete = results.flat().every((result) => result.new_call_id);
+      return { tone: isComplete ? "good" : "warning", content: createElement("ul", {}, results.flat().map(createOutcome)) };
+    },
+  }));
+}
+
+// The failure of one instance must not hide the outcomes at the others.
+function redriveOnInstance([instance, calls]) {
+  const call_ids = calls.map((call) => call.call_id);
+  return sendRequest("redrive", { instance }, { call_ids }).catch((error) => call_ids.map((call_id) => ({ call_id, reason: error.message })));
+}
+
+function createOutcome({ call_id, new_call_id, outcome, reason }) {
+  const text = { redriven: " is re-driven as ", already_redriven: " was already re-driven as ", refused: " was refused: " }[outcome];
+  return createElement("li", {}, createCallLink(call_id),
+    text ?? " has no known outcome; try again: ", createCallLink(new_call_id), createText(reason));
+}
