@@ -55,13 +55,14 @@ type Admission[T any] struct {
 	leaseHolders rateMeter
 
 	// flows can also hold flows that have become idle since the latest poll.
-	flows      []*Flow[T]
-	waiting    deque.Deque[*Flow[T]]
-	reserved   wire.Credit
-	turnCount  int
-	window     congestionWindow
-	throttle   throttle[T]
-	nextPollAt time.Duration
+	flows           []*Flow[T]
+	waiting         deque.Deque[*Flow[T]]
+	reserved        wire.Credit
+	turnCount       int
+	window          congestionWindow
+	throttle        throttle[T]
+	nextPollAt      time.Duration
+	lastFreshCallAt time.Duration
 }
 
 // Flow is the state of one method on one connection, at the callee.
@@ -76,8 +77,8 @@ type Flow[T any] struct {
 	reserved  wire.Credit
 	lastGrant wire.Grant
 	endedTurn uint64
-	// turnaround is the duration of the latest turn.
-	turnaround time.Duration
+	// turnaround is the duration of the latest turn, and minTurnaround that of the shortest on the current path.
+	turnaround, minTurnaround, minTurnaroundAt time.Duration
 	// leaseCountedAt is when leaseHolders last counted the caller.
 	leaseCountedAt time.Duration
 	flowThrottle
@@ -129,11 +130,11 @@ func (a *Admission[T]) ReceiveDemand(f *Flow[T], message *wire.Demand, now time.
 		if !message.HasSpareCredit {
 			a.turnaround = f.turnaround
 		}
-		a.window.noteEndedTurn(ended.credit.Calls+turnOverheadCalls, message.HasSpareCredit)
+		a.window.noteEndedTurn(ended.credit.Calls+turnOverheadCalls, message.HasSpareCredit, a.getPathPressure(f, now))
 	}
 	f.demand = Demand{Calls: max(message.Calls-f.reserved.Calls, 0), RequestBytes: message.RequestBytes}
 	if f.demand.Calls > 0 && !f.isListed {
-		f.isListed, a.flows = true, append(a.flows, f)
+		f.isListed, f.minTurnaround, a.flows = true, 0, append(a.flows, f)
 	}
 	a.enqueueFlow(f)
 	return nil

@@ -241,3 +241,15 @@ func TestCancelWindowAdmitsFromBothEnds(t *testing.T) {
 	require.Equal(t, []wire.Sequence{1, 2, 3, 7, 6, 5}, admitted)
 	require.Zero(t, window)
 }
+
+func TestBacklogYieldsToDelayOnPathUntilThatPersists(t *testing.T) {
+	m := newModel(t, 20, 10, 2*tick, true)
+	for _, caller := range m.callers {
+		caller.backlogCalls = 1_000_000
+	}
+	require.GreaterOrEqual(t, m.run(time.Second, 1), 90)
+	m.delay = 40 * tick
+	require.Less(t, m.run(1500*tick, 1), 50)
+	m.run(4*time.Second, 1)
+	require.GreaterOrEqual(t, m.run(time.Second, 1), 90)
+}

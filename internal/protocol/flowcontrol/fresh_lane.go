@@ -55,7 +55,7 @@ func (a *Admission[T]) getFreshPressure(now time.Duration, limits Limits) int {
 
 // ReceiveFreshCall returns the Throttle that answers a call in the fresh lane, or nil. getFlow returns the call's flow.
 func (a *Admission[T]) ReceiveFreshCall(getFlow func() *Flow[T], now time.Duration) *wire.Throttle {
-	if !a.throttle.isCongested {
+	if a.lastFreshCallAt = now; !a.throttle.isCongested {
 		return nil
 	}
 	f := getFlow()
