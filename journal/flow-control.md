@@ -1,5 +1,7 @@
 # Flow control
 
+The pacer of this entry was later replaced by a congestion window; see [overload.md](overload.md).
+
 ## Problem
 
 The baseline gave each connection a fixed window of 1,024 calls per method and lane. With 100 senders

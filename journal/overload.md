@@ -1,0 +1,77 @@
+# Overload
+
+## Problem
+
+A callee on a tenth of a core with 900 senders fell from 950 calls a second to 0 after a burst of 40 s, grew to 2 GiB and never
+recovered. The simulator had missed that because work was free in it.
+
+Commit `db32369` gives handshakes, frames, messages, jobs and commits a CPU cost, and adds the scenario `overload`, on the flow
+control of `79e4adc`. It reproduces the collapse with 200 senders:
+
+| `sim --scenario overload --seed` | Worst 5 s, % of capacity | Probes, resends and dials per call | End |
+|---|---|---|---|
+| 1 (1.5 times the capacity) | 0 | 190 (652,412 probes, 1,538 sessions timed out) | Not drained |
+| 0 (3 times) | 0 | 311 | 28,152 calls open |
+| 3 (3 times, one sender) | 137 | 0.24 | Drained |
+
+## The feedback loops
+
+| Loop | Removed by |
+|---|---|
+| Each overdue call probed on its own timer, and each probe caused a status, a commit and an ack | One probe in flight per connection, for all its calls. A call that the callee holds is asked about once. |
+| The writer scanned all queued inputs in each step | A queue per class, with constant time per input |
+| Nothing bounded the received frames | Reading pauses beyond 16 MiB or 250 ms |
+| Standing windows admit 16,384 calls, which are 17 s of work for such a callee | `Throttle` |
+| The pacer's floor of 1,500 calls a second exceeded the capacity | A congestion window |
+| Turns expired while their calls were in the callee's queue, so it granted more | Expiry waits for the queue, and follows the measured duration |
+| A handshake timed out after 5 s and was dialed again | 15 s, as for any silence, and fewer repetitions |
+| Each unanswered dial ranked 900 nodes and dialed two more, four times a second (26% of the restarted callee's profile) | A budget for all searches of a node |
+| A lease was the calls of 500 ms, so a latency above that shrank it each round | Leases follow the caller's rate and round trip |
+
+## Steps
+
+Each row adds to the one above. The figures are those of seed 1, in which the scenario's measurement changed once, as noted.
+
+| Change | Worst 5 s, % | Retries per call | Fresh p99 in the drain |
+|---|---|---|---|
+| Input classes, backpressure, batched probes, window and throttle (`7ed39d9`) | 0 | 0.24 | 63 s |
+| Fourfold timeouts, no answer to crossed repetitions, a turn's frames count against the window (`5d4c3b1`) | 66 | 0.13 | 154 ms |
+| Longer batches behind a queue, a first timeout from the handshake, slower first dials (`9ffd82b`); the 3 s after the last handshake now count as restart | 99 | 0.09 | 67 ms |
+
+With 3,000 senders that last commit reached 17%: at the onset each sender cost about eight frames. Delaying the first probe by 1 ms per
+instance, and sending nothing else to a callee that is behind, gave 90% and 95% (`babf068`). In the same commit the scenario began to wait
+for the first 3,000 handshakes, which take 45 s beside the load, before it starts the overload.
+
+## What failed
+
+- **A throttle that the caller lifts when its backlog is empty.** At 1.5 times the capacity each caller was throttled again for every call.
+- **Turns counted in calls alone.** With every caller throttled, 64 turns of one call each cost twice what fresh calls do. That kept the
+  queue long at *half* the capacity, so no throttle was ever lifted. A turn now weighs 8 calls more.
+- **The queue at the moment of a `Demand` as the signal.** A caller with a 300 ms sync sends bursts, and its backlog drained at 112 calls a
+  second instead of 1,027. With the shortest queue of a round trip, it is 1,009.
+- **That minimum alone.** A process under a CPU quota wakes, finds its queue in its sockets and takes it in one batch. The window grew to
+  6,000 calls in turns of 3. The frames per batch are now a signal too.
+- **A commit's duration minus half of its work as the fixed cost.** A long batch then hid the slow sync, and every third batch was tiny: 552
+  calls a second instead of 1,027. Only short batches are samples now, and one in 16 is kept short.
+- **Growth without starts.** An empty queue before a burst let a method with two slow slots bind 258 calls instead of 130.
+- **One cancel window per connection.** A single cancel was buried under the cancels that another method's burst kept adding, with a p99
+  of 0.9 to 3.6 s. Each method has its own.
+- **The callee's queue as the only signal.** `backlog` runs 118 processes on one machine, so its bottleneck is the cores that they share. On a
+  busy machine the drain fell from 32 and 38 s to 18 and 14 s, and the fresh p99 rose from 98 and 266 ms to 606 and 524 ms. The window now also
+  shrinks when turns take longer than before. With a target of 20 ms the p99 was 356 ms, and with 5 ms it was 121 and 418 ms, against 51 ms
+  for the pacer. The load average varied from 66 to 99 between those runs, so they do not rank the targets.
+
+I did not build acknowledgments of frames with retransmission, which would repeat TCP, or a throttle with a fixed duration, which returns
+callers up to 10 s after a large overload has ended.
+
+## Limits
+
+- A call that shares its frames costs about half of one that does not. The best 5 s of a run are in the drain, with large turns, and the worst
+  at the onset or among the handshakes after a restart. So `goodput_ratio` stays well below 0.8 with 900 senders although the callee is busy
+  with useful work throughout. Keeping callers throttled for longer would raise the goodput and lower that ratio.
+- After a restart, handshakes share the core with calls. 900 of them take 12 to 20 s on a quarter or a tenth of a core.
+- The writer waits for its sync, and for three more in the checkpoint that follows each large commit. With a 300 ms sync, 80% of a saturated
+  core's 20,000 calls a second would need about 100,000 calls in flight, which do not fit 256 MiB.
+- A transaction is indivisible, and its content unknown beforehand. One with 50,000 cancels blocks the writer while it runs, and a call that
+  is submitted in the middle of 50,000 transactions waits like any of them.
+- In a large directory, the first loss on a connection is repaired after 1 ms per instance instead of 200 ms.
