@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/gulmarfreight/callkernel"
 )
 
 const (
@@ -33,6 +35,7 @@ func (k *checker) checkWorkflows() {
 	}
 	k.checkSignals()
 	k.checkTicks()
+	k.checkRedrives()
 	k.checkUniqueTimers()
 }
 
@@ -53,6 +56,23 @@ func (k *checker) checkSignals() {
 			if len(repetitions) > 1 {
 				k.observe(selectionIsSaved, token, hasOneValue(repetitions))
 			}
+		}
+	}
+}
+
+func (k *checker) checkRedrives() {
+	var events []event
+	for _, kind := range []eventKind{partRow, redriveRow, redriveEffectRow, redriveResultRow, redriveRepeated} {
+		events = append(events, k.instanceEvents[kind]...)
+	}
+	for token, own := range groupEvents(events, getToken) {
+		kinds := groupEvents(own, func(e event) eventKind { return e.Kind })
+		results := kinds[redriveResultRow]
+		hasOneRedrive := len(kinds[redriveRow]) == 1 && len(results) == 1 && hasOneValue(slices.Concat(kinds[redriveRow], results, kinds[redriveRepeated]))
+		isDone := hasOneRedrive && results[0].State == callkernel.StateDone && len(kinds[redriveEffectRow]) == 1
+		k.observe(redriveContinuesRun, token, isDone && len(kinds[partRow]) == 1)
+		for _, e := range kinds[redriveRepeated] {
+			k.observe(searchFindsCalls, token, e.Message == fmt.Sprint([]string{e.CallID.String(), e.Value}))
 		}
 	}
 }

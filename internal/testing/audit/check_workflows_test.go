@@ -1,6 +1,9 @@
 package main
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 func listWorkflowCases() []violationCase {
 	buildEvent := func(kind eventKind, value string) event {
@@ -13,6 +16,10 @@ func listWorkflowCases() []violationCase {
 		set, fire           = buildEvent(uniqueSetRow, "1"), buildEvent(uniqueFireRow, "1")
 		row, swap           = buildAccess(registerRow, "w", swapAccess, 0, ""), buildAccess(registerAccessed, "w", swapAccess, 0, "")
 	)
+	redrive := []event{
+		failoverRun, buildEvent(partRow, ""), buildEvent(redriveRow, "1"), buildEvent(redriveEffectRow, ""),
+		{Kind: redriveResultRow, Token: "-", Value: "1", State: done},
+	}
 	return []violationCase{
 		{signalsArriveInOrder, plan{}, []event{failoverRun, first, last, second, effect, effect}},
 		{signalsArriveInOrder, plan{}, []event{failoverRun, first, buildEvent(signalEffectRow, "1"), last}},
@@ -24,6 +31,9 @@ func listWorkflowCases() []violationCase {
 		{uniqueTimerHolds, plan{}, []event{failoverRun, set, set, fire, fire}},
 		{uniqueTimerHolds, plan{}, []event{failoverRun, set, fire, set}},
 		{uniqueTimerHolds, plan{}, []event{failoverRun, set, fire, buildEvent(uniqueSetRow, "2")}},
+		{redriveContinuesRun, plan{}, append(slices.Clone(redrive), buildEvent(partRow, ""))},
+		{redriveContinuesRun, plan{}, append(slices.Clone(redrive), buildEvent(redriveRepeated, "2"))},
+		{searchFindsCalls, plan{}, []event{failoverRun, buildEvent(redriveRepeated, "1")}},
 		{queriesAreLinearizable, plan{}, []event{failoverRun, row, swap, buildAccess(registerAccessed, "r", queryAccess, 6, "")}},
 		{queriesAreLinearizable, plan{}, []event{failoverRun, buildEvent(queryFailed, "")}},
 	}

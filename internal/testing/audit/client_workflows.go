@@ -43,8 +43,9 @@ var (
 	registerQuery = callkernel.NewQuery[string, registerAnswer](serviceName, "register")
 )
 
-// registerWorkflowHandlers covers signals, schedules, unique timers and queries.
+// registerWorkflowHandlers covers signals, schedules, unique timers, queries and re-drives.
 func (a *application) registerWorkflowHandlers() {
+	a.registerRedriveHandlers()
 	collectMethod.Handle(a.kernel, a.collectSignals)
 	endTimer.OnFire(a.kernel, func(ctx context.Context, tx *callkernel.Tx, _ callkernel.TimerID, target signalTarget) error {
 		err := noteSignal.Send(ctx, tx, target.CallID, lastSignal)
@@ -90,6 +91,7 @@ func (a *application) runWorkflowClient(ctx context.Context, client string, isSt
 	random := newRandom(a.Seed, client)
 	for index := 0; a.kernel.Err() == nil && !isStopped.Load(); index++ {
 		a.startCollection(ctx, fmt.Sprintf("%s.%d", client, index), random)
+		go a.failAndRedrive(ctx, fmt.Sprintf("%s.%d.redrive", client, index))
 		since := readMachineClock()
 		a.updateWorkflow(ctx, client, func(ctx context.Context, tx *callkernel.Tx) error {
 			id, err := uniqueTimer.Set(ctx, tx, uniqueTimerDelay, "", callkernel.WithUniqueKey("key"))
@@ -102,7 +104,8 @@ func (a *application) runWorkflowClient(ctx context.Context, client string, isSt
 // updateWorkflow reports whether update has certainly committed, and records an error that nothing explains.
 func (a *application) updateWorkflow(ctx context.Context, token string, update callkernel.TxFunc) bool {
 	err := a.kernel.Update(ctx, update)
-	if err != nil && !isCommitFailure(err) && !errors.Is(err, errRollback) && !errors.Is(err, callkernel.ErrCallFinished) {
+	isFinished := errors.Is(err, callkernel.ErrCallFinished) || a.Retention > 0 && errors.Is(err, callkernel.ErrExpired)
+	if err != nil && !isCommitFailure(err) && !errors.Is(err, errRollback) && !isFinished {
 		a.record(event{Kind: workflowFailed, Token: token, Value: fmt.Sprintf("%.*s", maxMessageBytes, err)})
 	}
 	return err == nil

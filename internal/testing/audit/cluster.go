@@ -57,6 +57,13 @@ func (c *cluster) countNodes() int {
 	return instanceCount
 }
 
+func (c *cluster) countCopies() int {
+	if c.hasFiveReplicas {
+		return 5
+	}
+	return 3
+}
+
 func (c *cluster) listInstanceNames() (names []string) {
 	if c.isElastic() {
 		for index := range elasticInstanceCount {
@@ -180,7 +187,7 @@ func (c *cluster) writeDirectory(path string, instances []callkernel.Instance) e
 	if c.topology == singleTopology {
 		content["services"] = []map[string]any{{"name": serviceName, "replicas": 1}}
 	} else if c.isElastic() {
-		content["services"] = []map[string]any{{"name": serviceName, "instances": elasticInstanceCount, "keyed": true}}
+		content["services"] = []map[string]any{{"name": serviceName, "instances": elasticInstanceCount, "keyed": true, "replicas": c.countCopies()}}
 	}
 	return errors.Join(err, writeJSON(path, content))
 }

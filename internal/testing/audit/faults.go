@@ -12,7 +12,9 @@ import (
 )
 
 const (
-	warmUpDuration   = 2 * time.Second
+	warmUpDuration = 2 * time.Second
+	// allNodes is the maxTargetCount of a fault that always hits every node.
+	allNodes         = -1
 	maxFaultDuration = 1500 * time.Millisecond
 )
 
@@ -86,6 +88,9 @@ func (c *cluster) injectRounds(ctx context.Context, random *rand.Rand, faults []
 }
 
 func (c *cluster) drawTargets(random *rand.Rand, maxCount int) (targets []*node) {
+	if maxCount == allNodes {
+		return c.nodes
+	}
 	for _, index := range random.Perm(len(c.nodes)) {
 		if len(targets) == 0 || len(targets) < maxCount && random.IntN(4) == 0 {
 			targets = append(targets, c.nodes[index])

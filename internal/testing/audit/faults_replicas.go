@@ -49,7 +49,8 @@ func (c *cluster) injectReplicaFaults(ctx context.Context, random *rand.Rand) er
 
 func (c *cluster) listReplicaFaults(random *rand.Rand) []fault {
 	faults := append(slices.Concat(listProcessFaults(), c.listResourceFaults()),
-		fault{"total_power_loss", 1, c.cutAllPower}, fault{"detached_disks", 3, c.detachDisks},
+		fault{"total_power_loss", allNodes, cutAllPower}, fault{fullDiskFaultName, allNodes, c.fillDisks},
+		fault{"detached_disks", 3, c.detachDisks},
 		buildFault("long_pause", 1, c.buildOutage(syscall.SIGSTOP)), buildFault("long_kill", 1, c.buildOutage(syscall.SIGKILL)),
 		buildFault("destroy", 1, c.buildDiskLoss(c.destroyDisk)), buildFault("rollback", 1, c.buildDiskLoss(c.rollBackDisk)),
 		buildFault("damage", 1, c.buildDiskLoss(func(_ context.Context, n *node, _ time.Duration) error { return damageFiles(random, n) })),
@@ -63,7 +64,7 @@ func (c *cluster) listReplicaFaults(random *rand.Rand) []fault {
 		}})
 	}
 	faults = append(faults, buildFault("clone", 1, c.cloneNode), fault{"schema_deploy", 1, c.deploySchema})
-	if c.isElastic() {
+	if c.isElastic() && !c.hasFiveReplicas {
 		faults = append(faults, fault{"scale", elasticNodeCount - 3, c.scaleNodes})
 	}
 	return faults
@@ -99,13 +100,13 @@ func (c *cluster) deploySchema(ctx context.Context, targets []*node, duration ti
 }
 
 // cutAllPower stops all processes before it ends any, so that none sees the others fail.
-func (c *cluster) cutAllPower(ctx context.Context, _ []*node, duration time.Duration) error {
-	for _, n := range c.nodes {
+func cutAllPower(ctx context.Context, targets []*node, duration time.Duration) error {
+	for _, n := range targets {
 		if err := n.command.Process.Signal(syscall.SIGSTOP); err != nil {
 			return err
 		}
 	}
-	return applyToNodes(c.nodes, func(n *node) error { return cutPower(ctx, n, duration) })
+	return applyToNodes(targets, func(n *node) error { return cutPower(ctx, n, duration) })
 }
 
 // buildOutage returns a fault that lasts until every instance that can run without the node has committed a write.

@@ -27,17 +27,21 @@ const (
 // listResourceFaults returns the faults that exhaust a resource of a node.
 func (c *cluster) listResourceFaults() []fault {
 	return []fault{
-		buildFault(fullDiskFaultName, elasticNodeCount, c.fillDisk), buildFault("overload", 2, overloadProcess),
+		{fullDiskFaultName, elasticNodeCount, c.fillDisks}, buildFault("overload", 2, overloadProcess),
 		buildFault("handshake_overload", 1, c.overloadHandshakes),
 	}
 }
 
-// fillDisk takes every block that the node frees, and overloads it so that its files have to grow.
-func (c *cluster) fillDisk(ctx context.Context, n *node, duration time.Duration) error {
+func (c *cluster) fillDisks(ctx context.Context, targets []*node, duration time.Duration) error {
 	// The audit's process exits if it cannot create its tables.
-	if err := c.waitForRemoteCall(ctx, n); err != nil {
+	if err := applyToNodes(targets, func(n *node) error { return c.waitForRemoteCall(ctx, n) }); err != nil {
 		return err
 	}
+	return applyToNodes(targets, func(n *node) error { return c.fillDisk(ctx, n, duration) })
+}
+
+// fillDisk takes every block that the node frees, and overloads it so that its files have to grow.
+func (c *cluster) fillDisk(ctx context.Context, n *node, duration time.Duration) error {
 	file, err := os.Create(filepath.Join(n.disk.mountPath, "filler"))
 	if err != nil {
 		return err

@@ -40,7 +40,8 @@ type options struct {
 	// retention is 0 for the kernel's default, under which no call may expire.
 	retention time.Duration
 	// oldRevision is "" for a run without an upgrade.
-	oldRevision string
+	oldRevision     string
+	hasFiveReplicas bool
 	// faultNames is "" for all faults.
 	faultNames string
 }
@@ -50,6 +51,7 @@ func main() {
 	flag.StringVar((*string)(&settings.topology), "topology", string(failoverTopology),
 		"single (Open with one copy), replicated (Open with three) or failover (OpenNode)")
 	flag.StringVar(&settings.faultNames, "faults", "", "comma-separated faults of a replicated topology, instead of all")
+	flag.BoolVar(&settings.hasFiveReplicas, "five-replicas", false, "keep five copies, in the failover topology without an upgrade")
 	flag.DurationVar(&settings.duration, "duration", time.Minute, "minimum duration of the load")
 	flag.Uint64Var(&settings.seed, "seed", 1, "seed of the calls and the fault schedule")
 	flag.DurationVar(&settings.callInterval, "call-interval", 10*time.Millisecond, "mean interval between the calls of each client")
@@ -83,6 +85,9 @@ func runAudit(ctx context.Context, settings options) error {
 	}
 	if settings.topology != singleTopology && !settings.topology.isReplicated() {
 		return fmt.Errorf("--topology is %q; expected single, replicated or failover", settings.topology)
+	}
+	if settings.hasFiveReplicas && (settings.topology != failoverTopology || settings.oldRevision != "") {
+		return errors.New("--five-replicas needs --topology failover, and excludes --upgrade-from")
 	}
 	directory, err := os.MkdirTemp("", "callkernel-audit-")
 	if err != nil {

@@ -80,6 +80,8 @@ const (
 	selectionIsSaved
 	tickFiresOnce
 	uniqueTimerHolds
+	redriveContinuesRun
+	searchFindsCalls
 	// These apply only to failoverTopology.
 	movedCommitsNothing
 	deposedLeaderAnswersNothing
@@ -158,7 +160,7 @@ var promiseTexts = [promiseCount]string{
 	handshakeOverloadEnds:        "peers reconnect to a node that is overloaded with handshakes",
 	replicaLossKeepsCommits:      "G9 what was acknowledged just before a disk was lost, rolled back or damaged survives it",
 	nothingIsInDoubt:             "G8 no call is in doubt while a majority of the replicas survives",
-	copiesAreRestored:            "G9 every instance returns to three current copies without an operator",
+	copiesAreRestored:            "G9 every instance returns to its number of current copies without an operator",
 	minorityOutageIsTolerated:    "instances commit while one node is down or paused; under OpenNode, its own too",
 	unknownCommitIsAtomic:        "ErrCommitUnknown needs an ended context or kernel, and the call exists if its row does",
 	registersAreLinearizable:     "G7 writes, Views and Updates that write nothing are linearizable",
@@ -168,6 +170,8 @@ var promiseTexts = [promiseCount]string{
 	selectionIsSaved:             "every attempt gets the same result of Select",
 	tickFiresOnce:                "each tick of a schedule with FireAllMissed has exactly one effect",
 	uniqueTimerHolds:             "a unique key has one pending timer, which fires once",
+	redriveContinuesRun:          "a failed call has one re-drive, which keeps its step and repeats no child",
+	searchFindsCalls:             "FindCalls yields exactly a call and its re-drive for their label",
 	movedCommitsNothing:          "ErrMoved means that nothing was committed",
 	deposedLeaderAnswersNothing:  "G4 a kernel answers no read or write that begins after its successor's first commit",
 	olderSchemaNeverRuns:         "a node with a lower SchemaVersion never runs the instance",
@@ -222,10 +226,14 @@ func (r *report) isApplicable(tested promise) bool {
 		return r.topology != failoverTopology
 	case replicaLossKeepsCommits, nothingIsInDoubt, copiesAreRestored, minorityOutageIsTolerated, unknownCommitIsAtomic,
 		registersAreLinearizable, failedUpdatesAreLinearizable, queriesAreLinearizable, signalsArriveInOrder, selectionIsSaved,
-		tickFiresOnce, uniqueTimerHolds:
+		tickFiresOnce, uniqueTimerHolds, redriveContinuesRun:
 		return r.topology.isReplicated()
-	case movedCommitsNothing, deposedLeaderAnswersNothing, olderSchemaNeverRuns, submissionMakesOneCall:
+	case searchFindsCalls:
+		return r.topology.isReplicated() && !hasShortRetention
+	case movedCommitsNothing, deposedLeaderAnswersNothing, olderSchemaNeverRuns:
 		return r.topology == failoverTopology
+	case submissionMakesOneCall:
+		return r.topology == failoverTopology && !hasShortRetention
 	case onlyFinishedCallExpires, keyLastsWithRecord:
 		return hasShortRetention
 	case retentionIsKept, keyRetentionIsKept:

@@ -56,6 +56,7 @@ const (
 	instanceTakenOver eventKind = "instance_taken_over" // Attempt is the node's SchemaVersion
 	kernelRestarted   eventKind = "kernel_restarted"    // within a process, at some time since Since
 	caseSelected      eventKind = "case_selected"       // Attempt is the number of the step
+	redriveRepeated   eventKind = "redrive_repeated"    // Value is the re-drive's id, and Message the ids that FindCalls yielded
 	workflowFailed    eventKind = "workflow_failed"
 	queryFailed       eventKind = "query_failed"
 	instanceActive    eventKind = "instance_active"
@@ -64,19 +65,23 @@ const (
 
 // Rows that the application commits. They enter the record when a database is discarded or the run ends.
 const (
-	callRow         eventKind = "call_row"
-	cancelRow       eventKind = "cancel_row"
-	effectRow       eventKind = "effect_row"
-	resultRow       eventKind = "result_row"
-	abortRow        eventKind = "abort_row"
-	compensationRow eventKind = "compensation_row"
-	fireRow         eventKind = "fire_row"
-	registerRow     eventKind = "register_row"
-	signalRow       eventKind = "signal_row"
-	signalEffectRow eventKind = "signal_effect_row"
-	tickRow         eventKind = "tick_row" // Since is the time of the tick
-	uniqueSetRow    eventKind = "unique_set_row"
-	uniqueFireRow   eventKind = "unique_fire_row"
+	callRow          eventKind = "call_row"
+	cancelRow        eventKind = "cancel_row"
+	effectRow        eventKind = "effect_row"
+	resultRow        eventKind = "result_row"
+	abortRow         eventKind = "abort_row"
+	compensationRow  eventKind = "compensation_row"
+	fireRow          eventKind = "fire_row"
+	registerRow      eventKind = "register_row"
+	signalRow        eventKind = "signal_row"
+	signalEffectRow  eventKind = "signal_effect_row"
+	tickRow          eventKind = "tick_row" // Since is the time of the tick
+	uniqueSetRow     eventKind = "unique_set_row"
+	uniqueFireRow    eventKind = "unique_fire_row"
+	partRow          eventKind = "part_row"
+	redriveRow       eventKind = "redrive_row"
+	redriveEffectRow eventKind = "redrive_effect_row"
+	redriveResultRow eventKind = "redrive_result_row"
 )
 
 func (kind eventKind) isRow() bool { return strings.HasSuffix(string(kind), "_row") }

@@ -16,8 +16,6 @@ const (
 	copiesCondition    waitCondition = "copies"
 	outageCondition    waitCondition = "outage"
 	reconnectCondition waitCondition = "reconnect"
-
-	expectedCopyCount = 3
 )
 
 // recordWait records the outcome err of a wait, and returns it.
@@ -73,13 +71,13 @@ type replicaReport struct {
 	}
 }
 
-// waitForCopies returns once each instance runs, and has three voters that have all committed what it had at the call.
+// waitForCopies returns once each instance runs, and all its voters have committed what it had at the call.
 func (c *cluster) waitForCopies(ctx context.Context) (err error) {
 	start, commitIndexes := time.Now(), map[string]uint64{}
 	for deadline := start.Add(settleTimeout); ctx.Err() == nil && time.Now().Before(deadline); sleep(ctx, 100*time.Millisecond) {
 		reports := c.readReplicaReports(start)
 		for _, instance := range c.listInstanceNames() {
-			if err = checkCopies(instance, reports[instance], commitIndexes); err != nil {
+			if err = checkCopies(instance, reports[instance], commitIndexes, c.countCopies()); err != nil {
 				break
 			}
 		}
@@ -112,7 +110,7 @@ func (c *cluster) readReplicaReports(start time.Time) map[string]map[string]repl
 }
 
 // checkCopies stores the first commit index that it sees of instance in commitIndexes.
-func checkCopies(instance string, reports map[string]replicaReport, commitIndexes map[string]uint64) error {
+func checkCopies(instance string, reports map[string]replicaReport, commitIndexes map[string]uint64, expectedCount int) error {
 	for _, leader := range reports {
 		if !leader.Running {
 			continue
@@ -127,7 +125,7 @@ func checkCopies(instance string, reports map[string]replicaReport, commitIndexe
 				currentCount++
 			}
 		}
-		if currentCount == expectedCopyCount && len(leader.Members) == expectedCopyCount && leader.Copies == expectedCopyCount {
+		if currentCount == expectedCount && len(leader.Members) == expectedCount && leader.Copies == expectedCount {
 			return nil
 		}
 	}
