@@ -79,8 +79,9 @@ type RedriveOptions struct {
 // Redrive adds a new call with the request and the options of the failed call id, and returns its id. The failed call stays
 // failed. It has at most one re-drive: if that exists, Redrive returns its id and adds nothing.
 //
-// A long handler continues with the steps of the failed run. It repeats a child that has failed, was cancelled or was
-// compensated, once the compensations are done. If the hook of [Method.OnAbort] has run, it also repeats each [Do], under a new
+// A long handler continues with the steps of the failed run. It re-drives a child that has failed or was cancelled, and
+// repeats one that was compensated, once the compensations are done.
+// If the hook of [Method.OnAbort] has run, it also repeats each [Do], under a new
 // [Run.IdempotencyKey]. If its callee no longer has the steps, the new call fails with [ErrRedriveRefused].
 //
 // A deadline moves, so that the new call has as much time as the failed one had. Redrive returns [ErrInvalidArgument] for a

@@ -156,6 +156,8 @@ func (m *Machine) stopRun(r *run, cancel *wire.Cancel) {
 	if cancel.IsDeadline {
 		cause.Code = base.CodeDeadlineExceeded
 	}
+	m.editRun(r)
+	r.IsResumable = cancel.IsResumable || cancel.IsDeadline
 	m.finishRun(r, base.StateCancelled, nil, cause)
 	r.CancelNumber = cancel.Number
 }
@@ -165,7 +167,11 @@ func (m *Machine) finishRun(r *run, state base.State, response []byte, runErr *b
 	m.updateRun(r)
 	r.State, r.FinishedAt, r.Response, r.Error = state, m.now.Wall, record.Payload{Data: response}, runErr
 	r.current, r.parked, r.Wait, r.Execution = nil, false, nil, record.Execution{}
-	m.endChildren(r, state)
+	if r.IsResumable { // Its children are kept, and cancelled, like those of a failed run.
+		m.endChildren(r, base.StateFailed)
+	} else {
+		m.endChildren(r, state)
+	}
 	// Without a handler, as after the rollback of a deploy, the hook may be missing only for now.
 	target := r.task.method
 	mayHaveAbortHook := target.has(AbortHook) || !target.hasHandler()
@@ -180,10 +186,11 @@ func (m *Machine) finishRun(r *run, state base.State, response []byte, runErr *b
 
 // closeRun drops what only the handler and the abort hook need. r must be under edit.
 func (m *Machine) closeRun(r *run) {
-	if !m.saveFailedRun(r, false, r.AbortPending && r.task.method.has(AbortHook)) && r.HasSteps {
+	isKept := m.saveFailedRun(r, false, r.AbortPending && r.task.method.has(AbortHook))
+	if r.HasSteps && !isKept {
 		m.storage.DeleteSteps(r.ID)
 	}
-	if r.SignalCount > 0 {
+	if !isKept && (r.SignalCount > 0 || r.Redrive != nil) {
 		m.storage.DeleteSignals(r.ID)
 	}
 	r.AbortPending, r.HasSteps, r.Metadata, r.Execution = false, false, nil, record.Execution{}

@@ -169,6 +169,7 @@ func (m *Machine) sendCancel(c *call, s *session) {
 	}
 	m.send(s, &wire.Cancel{
 		Sequence: c.Sequence, CallID: c.ID, Method: c.Method, Number: decidingCancel, IsDeadline: c.CancelCode == base.CodeDeadlineExceeded,
+		IsResumable: c.mayBeRepeatedByParent() && s.hello.MaxVersion >= wire.CallTermsVersion,
 	})
 	d.sentOn, d.sentCancel, d.sentAt, d.canProveLoss = s, true, 0, false
 	m.awaitAnswer(c, s, 0)

@@ -102,8 +102,8 @@ func (m *Machine) continueFailedCall(c *call, failed *record.CallRecord) {
 	if c.Options.Origin.IsZero() || c.Shard != wire.NoShard || c.Options.Instance != "" {
 		return
 	}
-	// Any other instance runs a short handler, and refuses a long one.
-	if callee, isListed := m.directory.GetInstance(m.GetPeerName(failed.Channel)); isListed {
+	// An earlier re-drive may never have been bound. Any other instance runs a short handler, and refuses a long one.
+	if callee, isListed := m.directory.GetInstance(cmp.Or(failed.GetOptions().Instance, m.GetPeerName(failed.Channel))); isListed {
 		c.Options.Instance = callee.Name
 	}
 }

@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"cmp"
+	"encoding/binary"
 	"strings"
 	"time"
 
@@ -14,6 +15,9 @@ import (
 //
 // A step whose effect stands is replayed, and its child gets the new run as its parent. Any other is replaced by an empty
 // ErrorStep, which is how a retry marks an operation that has to run again. If anything is missing, the re-drive fails.
+//
+// A child that was cancelled by its deadline or by the failure of its parent is repeated with that parent, so its run counts as
+// failed here.
 
 // takeoverRetryDelay is the interval at which a re-drive checks whether the undoing has ended.
 const takeoverRetryDelay = time.Second
@@ -28,11 +32,23 @@ func (m *Machine) formatFailedRunKey(r *run) string {
 
 func (r *run) needsTakeover() bool { return r.Redrive != nil && r.Redrive.ExternalKey.IsZero() }
 
+// getSignalOffset leaves room, before the signals of a re-drive, for those that the failed run has not consumed.
+func (r *run) getSignalOffset() uint64 {
+	if r.Redrive == nil {
+		return 0
+	}
+	return 1 << 32
+}
+
+func (c *call) mayBeRepeatedByParent() bool {
+	return c.GetOptions().Parent != 0 && (c.ParentState == 0 || c.ParentState == base.StateFailed)
+}
+
 // saveFailedRun reports whether r, which has ended, keeps its steps for a re-drive.
 func (m *Machine) saveFailedRun(r *run, isAbortPending, isAborted bool) bool {
 	isLong := r.HasSteps || r.Redrive != nil || r.AbortPending || !r.task.method.has(ShortHandler)
 	hasStarted := r.Attempt > 0 || r.Redrive != nil
-	if r.State != base.StateFailed || r.Rejected || r.Abandoned || r.needsTakeover() || !isLong || !hasStarted {
+	if r.State != base.StateFailed && !r.IsResumable || r.Rejected || r.Abandoned || r.needsTakeover() || !isLong || !hasStarted {
 		return false
 	}
 	m.storage.SaveFailedRun(m.formatFailedRunKey(r), record.FailedRun{
@@ -175,18 +191,21 @@ func (m *Machine) applyTakeover(r *run, plan *takeover) {
 	for _, step := range plan.steps {
 		child := plan.children[getStepChild(&step)]
 		isReplayed := plan.isReplayed(&step)
-		if child != nil && (isReplayed || child.State == base.StateFailed) {
+		if child != nil && (isReplayed || child.State != base.StateDone) {
 			m.adoptChild(r, child.ID)
 		}
 		switch {
 		case isReplayed:
+			if step.Kind == record.SleepStep && len(step.Value) == 0 { // A cancel may have interrupted it.
+				step.Value = binary.AppendVarint(nil, int64(step.StartedAt.Add(step.Duration)))
+			}
 			m.storage.SaveStep(r.ID, step)
 		case step.Kind == record.ErrorStep:
 			step.Value = nil
 			m.storage.SaveStep(r.ID, step)
 		default:
 			retry := record.Step{StepKey: record.GetErrorKey(step.StepKey), Epoch: step.Epoch}
-			if child != nil && child.State == base.StateFailed {
+			if child != nil && child.State != base.StateDone {
 				retry.FailedChild = child.ID
 			}
 			retries = append(retries, retry)
@@ -195,6 +214,7 @@ func (m *Machine) applyTakeover(r *run, plan *takeover) {
 	for _, retry := range retries { // Last, since each replaces an earlier ErrorStep of its operation.
 		m.storage.SaveStep(r.ID, retry)
 	}
+	m.storage.CopySignals(plan.failed.ID, r.ID)
 	m.storage.DeleteFailedRun(plan.failed.ID)
 }
 
@@ -210,7 +230,7 @@ func (m *Machine) adoptChild(r *run, id base.CallID) {
 	m.storage.AddEntry(record.ChildIndex, record.Entry{Key: int64(r.ID), Call: id.Counter})
 }
 
-// continueFailedChild makes the drafted child c a re-drive, if its step had made a call of the same method that failed.
+// continueFailedChild makes the drafted child c a re-drive, if its step had made a call of the same method that failed or was cancelled.
 func (m *Machine) continueFailedChild(r *run, key record.StepKey, c *call) {
 	retry, _ := m.storage.LoadStep(r.ID, record.GetErrorKey(key))
 	if retry.FailedChild.IsZero() {

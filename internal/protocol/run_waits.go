@@ -95,7 +95,7 @@ func (m *Machine) decideSelection(r *run, selection *record.Selection, cases *Wa
 // findFirstSignal returns the first unconsumed signal of r with one of names and its time of arrival, or record.Never.
 func (m *Machine) findFirstSignal(r *run, names []string) (first record.Signal, arrivedAt base.WallTime) {
 	arrivedAt = record.Never
-	if r.SignalCount == 0 {
+	if r.SignalCount == 0 && r.Redrive == nil {
 		return first, arrivedAt
 	}
 	for _, name := range names {

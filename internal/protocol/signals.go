@@ -111,7 +111,7 @@ func (m *Machine) storeSignals(r *run, signals []wire.Signal) {
 	for _, signal := range signals {
 		m.events[eventSignalReceived]++
 		r.SignalCount++
-		m.storage.SaveSignal(r.ID, record.Signal{Signal: signal, Number: r.SignalCount, StoredAt: m.now.Wall})
+		m.storage.SaveSignal(r.ID, record.Signal{Signal: signal, Number: r.getSignalOffset() + r.SignalCount, StoredAt: m.now.Wall})
 	}
 	if r.awaitsSignal() {
 		m.endRunWait(r)

@@ -107,7 +107,8 @@ type CallRecord struct {
 	// Error explains a failed, cancelled or in-doubt call, or is the latest error of an open one.
 	Error *base.Error
 
-	// ParentState is the final state of the parent run, StateInDoubt if that of an abandoned one is unknown, or 0.
+	// ParentState is the final state of the parent run, StateInDoubt if that of an abandoned one is unknown, or 0. A
+	// parent with RunRecord.IsResumable counts as failed.
 	ParentState       base.State
 	ResultPending     bool
 	CompensatePending bool

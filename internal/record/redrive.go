@@ -26,7 +26,9 @@ type FailedRunStorage interface {
 	// SaveFailedRun adds or replaces run. Once its abort hook is not pending, it expires together with its steps.
 	SaveFailedRun(key string, run FailedRun, now base.WallTime)
 	LoadFailedRun(key string) (FailedRun, bool)
-	// DeleteFailedRun also deletes the steps.
+	// CopySignals gives the run target the signals of the run source, in order and numbered from 1.
+	CopySignals(source, target base.RecordID)
+	// DeleteFailedRun also deletes the steps and the signals.
 	DeleteFailedRun(id base.RecordID)
 }
 

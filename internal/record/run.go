@@ -62,6 +62,8 @@ type RunRecord struct {
 	Wait *RunWait
 	// Redrive is nil unless the call has an Origin.
 	Redrive *RunRedrive
+	// IsResumable marks a cancelled run that a re-drive of its parent may continue.
+	IsResumable bool
 	// Execution belongs to the handler while the run is open, and then to the abort hook.
 	Execution Execution
 }

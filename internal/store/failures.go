@@ -131,8 +131,9 @@ func (s *Store) SaveFailedRun(key string, run record.FailedRun, now base.WallTim
 	s.buffer = encodeBody(s.buffer, &run, codeFailedRun)
 	s.exec(`INSERT OR REPLACE INTO callkernel_failed_runs VALUES (?, ?, ?)`, int64(run.ID), key, s.buffer)
 	if !run.IsAbortPending {
-		stepBytes := s.queryInt(`SELECT sum(?2 + length(name) + coalesce(length(value), 0)) FROM callkernel_steps WHERE run = ?1`,
-			int64(run.ID), int64(failureOverheadBytes))
+		stepBytes := s.queryInt(`SELECT sum(?2 + length(name) + coalesce(size, 0)) FROM (
+			SELECT name, length(value) AS size FROM callkernel_steps WHERE run = ?1
+			UNION ALL SELECT name, length(payload) FROM callkernel_signals WHERE owner = ?1)`, int64(run.ID), int64(failureOverheadBytes))
 		s.appendFailure(run.ID, 0, int64(2*len(key)+len(s.buffer))+stepBytes, now)
 	}
 }
@@ -147,4 +148,11 @@ func (s *Store) LoadFailedRun(key string) (record.FailedRun, bool) {
 func (s *Store) DeleteFailedRun(id base.RecordID) {
 	s.exec(`DELETE FROM callkernel_failed_runs WHERE id = ?`, int64(id))
 	s.DeleteSteps(id)
+	s.DeleteSignals(id)
+}
+
+// CopySignals implements record.FailedRunStorage.
+func (s *Store) CopySignals(source, target base.RecordID) {
+	s.exec(`INSERT INTO callkernel_signals SELECT ?2, row_number() OVER (ORDER BY number), name, stored_at, payload
+		FROM callkernel_signals WHERE owner = ?1`, int64(source), int64(target))
 }

@@ -288,7 +288,7 @@ func codeRun(c *binenc.Coder, run *record.RunRecord) {
 	hasExpiry, hasSignalFields := run.ExpiresAt != 0, run.SignalCount != 0 || run.Wait != nil
 	isRedrive := run.Redrive != nil
 	c.Flags(&run.Abandoned, &run.HadChildren, &run.HasShard, &run.IsCompensation, &run.IsEvicted, &hasExpiry, &run.AwaitsOutcome,
-		&hasSignalFields, &isRedrive)
+		&hasSignalFields, &isRedrive, &run.IsResumable)
 	if isRedrive {
 		if c.IsDecoding() {
 			run.Redrive = &record.RunRedrive{}

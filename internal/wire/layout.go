@@ -212,7 +212,7 @@ func (m *Cancel) codeFields(c binenc.Coder) binenc.Coder {
 	c.CallID(&m.CallID)
 	c.MethodName(&m.Method)
 	binenc.Uint(&c, &m.Number)
-	c.Bool(&m.IsDeadline)
+	c.Flags(&m.IsDeadline, &m.IsResumable)
 	return c
 }
 

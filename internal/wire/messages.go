@@ -119,6 +119,8 @@ type Cancel struct {
 	Number   uint64
 	// IsDeadline lets the run keep the cause, which the caller can lose with its disk.
 	IsDeadline bool
+	// IsResumable, from CallTermsVersion on, says that a re-drive of the parent may repeat the call, so the callee keeps its steps.
+	IsResumable bool
 }
 
 // Probe asks for the Status of a call again.

@@ -127,7 +127,7 @@ func createBooking(ctx context.Context, tx *callkernel.Tx, request Request) (Boo
 	if !errors.Is(err, ErrNotFound) {
 		return existing, err
 	}
-	callID, err := book.Call(ctx, tx, request, callkernel.WithTimeout(timeout))
+	callID, err := book.Call(ctx, tx, request, callkernel.WithTimeout(timeout), callkernel.WithLabel("booking", request.ID))
 	if err != nil {
 		return Booking{}, err
 	}
@@ -141,10 +141,17 @@ func getBooking(ctx context.Context, tx *callkernel.Tx, id string) (Booking, err
 	if errors.Is(err, ErrNotFound) {
 		return booking, callkernel.Permanent(err)
 	}
-	if err != nil || booking.State != StateOpen {
+	if err != nil || booking.State != StateOpen && booking.State != StateFailed {
 		return booking, err
 	}
 	status, err := tx.GetStatus(ctx, booking.CallID)
+	if err == nil && !status.RedrivenAs.IsZero() { // An operator has re-driven the failed booking.
+		booking.Status, booking.CallID = Status{State: StateOpen}, status.RedrivenAs
+		status, err = tx.GetStatus(ctx, booking.CallID)
+	}
+	if booking.State == StateFailed && (err == nil || errors.Is(err, callkernel.ErrExpired)) {
+		return booking, nil
+	}
 	booking.Stage = status.Progress
 	return booking, err
 }
@@ -171,6 +178,7 @@ func finishBooking(ctx context.Context, tx *callkernel.Tx, result callkernel.Res
 	if err != nil {
 		return err
 	}
+	booking.CallID, booking.Error = result.CallID, "" // The call may be a re-drive.
 	switch code := callkernel.GetCode(result.Err); {
 	case result.State == callkernel.StateDone:
 		booking.Confirmation = &result.Response

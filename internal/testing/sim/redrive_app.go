@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,7 +11,8 @@ import (
 )
 
 // The application of redriveScenario. A clearance registers with an outside system, pays a fee, takes a hold that is
-// compensated, and files papers. Filing has a child of its own, and then fails during the outage. Each request is a key.
+// compensated, and files papers. Filing has a child of its own, and then fails during the outage. That cancels
+// a survey, which has a child too and runs in parallel. Each request is a key.
 var (
 	clearShipment = callkernel.NewMethod[int, int]("customs", "clear")
 	payFee        = callkernel.NewMethod[int, int]("customs", "fee")
@@ -19,6 +21,8 @@ var (
 	filePapers    = callkernel.NewMethod[int, int]("customs", "file")
 	stampPapers   = callkernel.NewMethod[int, int]("customs", "stamp")
 	archivePapers = callkernel.NewMethod[int, int]("customs", "archive")
+	surveyCargo   = callkernel.NewMethod[int, int]("customs", "survey")
+	weighCargo    = callkernel.NewMethod[int, int]("customs", "weigh")
 )
 
 type heldShipment struct {
@@ -54,7 +58,7 @@ func (a clearanceApp) setUpKernel(ctx context.Context, k *callkernel.Kernel) err
 			return nil, err
 		})
 	}
-	for _, method := range []*callkernel.Method[int, int]{payFee, takeHold, stampPapers} {
+	for _, method := range []*callkernel.Method[int, int]{payFee, takeHold, stampPapers, weighCargo} {
 		method.HandleTx(k, func(ctx context.Context, tx *callkernel.Tx, key int) (int, error) {
 			if method == takeHold {
 				a.checkEarlierHolds(key)
@@ -78,6 +82,10 @@ func (a clearanceApp) setUpKernel(ctx context.Context, k *callkernel.Kernel) err
 			err = callkernel.Permanent(errors.New("the registry is down"))
 		}
 		return commitEffect(filePapers, key), err
+	})
+	surveyCargo.Handle(k, func(ctx context.Context, run *callkernel.Run, key int) (callkernel.CommitFunc[int], error) {
+		_, err := weighCargo.RunChild(ctx, run, "weigh", key)
+		return commitEffect(surveyCargo, key), cmp.Or(err, run.Sleep(ctx, "survey", time.Duration(key)*10*time.Second))
 	})
 	archivePapers.Handle(k, func(ctx context.Context, run *callkernel.Run, key int) (callkernel.CommitFunc[int], error) {
 		return commitEffect(archivePapers, key), run.Sleep(ctx, "archive", time.Duration(key)*5*time.Second)
@@ -123,6 +131,10 @@ func (a clearanceApp) runClearance(ctx context.Context, run *callkernel.Run, key
 	if _, err := archivePapers.CallChild(ctx, run, "archive", key, callkernel.WithDetached()); err != nil {
 		return nil, err
 	}
+	survey, err := surveyCargo.CallChild(ctx, run, "survey", key, callkernel.WithTimeout(25*time.Second))
+	if err != nil {
+		return nil, err
+	}
 	if _, err := payFee.RunChild(ctx, run, "fee", key); err != nil {
 		return nil, err
 	}
@@ -136,6 +148,8 @@ func (a clearanceApp) runClearance(ctx context.Context, run *callkernel.Run, key
 	if _, wasSeen := log.isReleased[hold.ID()]; !wasSeen {
 		log.isReleased[hold.ID()] = false
 	}
-	_, err = filePapers.RunChild(ctx, run, "file", key)
+	if _, err = filePapers.RunChild(ctx, run, "file", key); err == nil {
+		_, err = survey.Wait(ctx)
+	}
 	return commitEffect(clearShipment, key), err
 }

@@ -151,7 +151,7 @@ func (r *redrives) checkCleared() error {
 func (r *redrives) checkClearances() error {
 	for key, log := range r.logs {
 		r.report.Committed++
-		for _, method := range []fmt.Stringer{clearShipment, payFee, filePapers, stampPapers, archivePapers} {
+		for _, method := range []fmt.Stringer{clearShipment, payFee, filePapers, stampPapers, archivePapers, surveyCargo, weighCargo} {
 			if count := r.countEffects(method, key); count != 1 {
 				return fmt.Errorf("%s has taken effect %d times for shipment %d", method, count, key)
 			}

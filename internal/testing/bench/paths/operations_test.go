@@ -76,6 +76,8 @@ func BenchmarkOperations(b *testing.B) {
 	measureCall("short", short)
 	measureCall("deadline", short, func(int) callkernel.CallOption { return callkernel.WithTimeout(time.Hour) })
 	measureCall("idempotency_key", short, func(int) callkernel.CallOption { return callkernel.WithIdempotencyKey(fmt.Sprint(rand.Uint64())) })
+	measureCall("routing_key", short, func(int) callkernel.CallOption { return callkernel.WithRoutingKey(fmt.Sprint(rand.Uint64())) })
+	measureCall("label", short, func(int) callkernel.CallOption { return callkernel.WithLabel("booking", fmt.Sprint(rand.Uint64())) })
 	measureCall("ordering_key", short, func(index int) callkernel.CallOption { return callkernel.WithOrderingKey(fmt.Sprint(index % 100)) })
 	measureCall("long", long)
 	measureCall("four_steps", runSteps)

@@ -10,6 +10,7 @@ import (
 // or GC.
 var mutations = slices.Concat(
 	faultMutations, lostDiskMutations, deployMutations, signalMutations, groupMutations, machineMutations, failoverMutations,
+	redriveMutations,
 )
 
 // getScenarioName returns the scenario that must detect m.
@@ -31,6 +32,9 @@ func (m mutation) getScenarioName() string {
 	}
 	if slices.Contains(failoverMutations, m) {
 		return "failover"
+	}
+	if slices.Contains(redriveMutations, m) {
+		return "redrive"
 	}
 	return sim.DefaultScenario
 }

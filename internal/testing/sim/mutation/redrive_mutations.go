@@ -1,0 +1,15 @@
+package main
+
+// redriveMutations break re-drives, the records that they need, and the search index.
+var redriveMutations = []mutation{
+	{"call_is_redriven_twice", "protocol", "linkNewCall", `failed.RedrivenAs = c.ID`, ``},
+	{"redrive_starts_afresh", "protocol", "DraftRedrive", `m.continueFailedCall(c, &failed)`, ``},
+	{"failed_child_starts_afresh", "protocol", "continueFailedChild", `m.continueFailedCall(c, &failed.CallRecord)`, ``},
+	{"cancelled_child_drops_steps", "protocol", "stopRun", `cancel.IsResumable || cancel.IsDeadline`, `cancel.IsDeadline`},
+	{"compensated_child_is_replayed", "protocol", "isReplayed", `return !child.IsCompensated`, `return true`},
+	{"redrive_overtakes_compensation", "protocol", "readSettledChild", `m.checkCompensations(id)`, `nil`},
+	{"redrive_overtakes_abort_hook", "protocol", "planTakeover", `failed.IsAbortPending`, `false`},
+	{"redrive_keeps_voided_key", "protocol", "applyTakeover", `r.Redrive.ExternalKey = r.CallID`, ``},
+	{"redrive_changes_standing_key", "protocol", "applyTakeover", `if plan.failed.IsAborted {`, `if true {`},
+	{"restart_drops_search_entries", "store", "Open", `s.loadSearchEntries()`, ``},
+}
