@@ -36,7 +36,7 @@ func TestMain(m *testing.M) {
 // deploy writes the directory and certificates of one callee and callerCount callers.
 func deploy(b *testing.B, callerCount int) deployment.Layout {
 	layout := deployment.Layout(b.TempDir())
-	instances := []directory.Instance{{Name: calleeName, Service: "callee"}}
+	instances := []directory.Instance{{Name: calleeName, Service: "callee", Shards: "0-1023"}}
 	for index := range callerCount {
 		instances = append(instances, directory.Instance{Name: formatCallerName(index), Service: "caller"})
 	}
