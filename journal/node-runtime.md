@@ -65,5 +65,5 @@ About 30,000 seeds found three failures of liveness and one of safety.
 
 The first needs a sync that outlasts a takeover, and a peer whose dial to the old leader is still open. More than 5,000 seeds had passed just before.
 
-The scenario does not show that the stored schema version works: with it removed, the first seeds pass, because nodes also report their
-versions to each other. `TestStoredSchemaVersionOutlastsARollbackOfAllNodes` restarts all nodes, and fails without it.
+Without the stored schema version, the scenario first fails at seed 751, because nodes also report their versions to each other.
+`TestStoredSchemaVersionOutlastsARollbackOfAllNodes` restarts all nodes, and fails at once.

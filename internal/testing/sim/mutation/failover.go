@@ -4,6 +4,8 @@ package main
 var failoverMutations = []mutation{
 	{"deposed_leader_answers_reads", "engine", "confirmLeadership",
 		`!e.isReplicated()`, `true`},
+	{"older_build_runs_migrated_instance", "protocol", "RaiseSchemaVersion",
+		`version > m.meta.SchemaVersion`, `false`},
 	{"submission_runs_where_it_arrives", "node", "Submit",
 		`owner = service.GetOwner(shard)`, `owner = service.GetOwner(directory.GetShard(n.options.Self.Name))`},
 	{"isolated_leader_keeps_its_instances", "node", "isIsolated",
