@@ -53,3 +53,5 @@ change (87 ms against 82 and 106), because pauses of the whole virtual machine d
 
 The simulator's VFS allows one connection, so there the writer makes every checkpoint, with the code that copies the remainder in
 production. `copier_test.go`, `powerloss_test.go` and the process testbed cover the copier.
+
+The copier was later removed, and rebuilt under the simulator for large commits only: see [storage isolation](storage-isolation.md).

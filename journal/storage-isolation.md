@@ -28,9 +28,18 @@ The figures are CPU µs per call, and are comparable only within a run.
 Under load the five removals cost 1% together. With one call at a time they cost 17%, most of it the runtime's monitor thread, which ordinary system
 calls wake ([thread wake-ups](thread-wake-ups.md)). That loss remains.
 
-The copier gained no CPU. Its purpose was the writer's stall at a checkpoint, but in the alternating runs the p99 of `dense` was 28, 25 and 30 ms with it, and 28, 25 and
-26 ms without. It stays removed. A replicated leader's checkpoint has no sync, and so little stall. The idle writer's checkpoint during a pause of Views, which
-the copier also made, is now a wake-up of the writer.
+The copier gained no CPU, and the p99 of `dense` was 28, 25 and 30 ms with it, and 28, 25 and 26 ms without. From that I concluded that it could stay removed,
+which was wrong: `dense` has no large commits. `BenchmarkPayloads` showed that a short call beside 4 MiB echoes now waited for each of their checkpoints.
+So fe1930c brings it back, on the scheduler and thus under the simulator, and only after an unreplicated commit of over 250 pages. Three alternating runs on 8 idle cores, in ms:
+
+| | f4ce0af | fe1930c |
+|---|---|---|
+| Short call, p50 | 48; 46; 42 | 17; 14; 13 |
+| Short call, p99 | 109; 108; 92 | 83; 98; 109 |
+| CPU of one echo, whose pages the copier writes singly | 96; 68; 67 | 95; 81; 91 |
+
+A replicated leader still copies on the writer, without a sync; the effect of large commits there is not measured. The idle writer's checkpoint during a pause of Views,
+which the old copier also made, is now a wake-up of the writer.
 
 The file layer restores `fdatasync` for the kernel's own WAL, by opening that file itself. It is a VFS that belongs to one connection, so the
 only process-wide effect left is an entry in SQLite's list of VFSs. Since the layer can supply a WAL index in memory, the simulator now runs the
