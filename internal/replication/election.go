@@ -99,7 +99,7 @@ func (g *group) scheduleCampaign(delay time.Duration) {
 
 // drawRetryDelay doubles with each campaign, until an election has the time to finish.
 func (g *group) drawRetryDelay() time.Duration {
-	delay := min(4*campaignJitter<<min(g.campaignCount, 16), g.node.limits.ElectionTimeout) + 4*g.node.log.meanSync
+	delay := min(4*campaignJitter<<min(g.campaignCount, 16), g.node.getOwnTimeout()) + 4*(g.node.log.meanSync+g.node.congestion.commitDelay)
 	return delay + time.Duration(g.node.random.Int64N(int64(delay)))
 }
 

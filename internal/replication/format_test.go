@@ -83,7 +83,7 @@ func listSampleMessages() []message {
 		{Kind: kindHello, Hello: hello{Version: protocolVersion, Service: "payments", ProcessID: 0x7777}}, {Kind: kindPing}, {Kind: kindPong},
 		{Kind: kindRaft, Raft: appendMessage},
 		{Kind: kindRaft, Raft: newRaftMessage(raftFields{messageType: raftpb.MsgAppResp, term: 3, index: 9, rejectHint: 4, isRejected: true})},
-		{Kind: kindRaft, Raft: newRaftMessage(raftFields{messageType: raftpb.MsgHeartbeat, term: 3}), Heartbeat: heartbeat{true, false, true, true, 5}},
+		{Kind: kindRaft, Raft: newRaftMessage(raftFields{messageType: raftpb.MsgHeartbeat, term: 3}), Heartbeat: heartbeat{true, false, true, true, 5, 1e9}},
 		{Kind: kindReport, Report: report{Term: 3, Last: position{3, 9}, HasData: true, StreamID: 1, PieceCount: 2, IsWriting: true}},
 		{Kind: kindSnapshotPiece, Piece: &snapshotPiece{
 			Term: 3, StreamID: 1, Number: 2, Entries: listSampleEntries(), Pages: []byte("pages"), Base: position{3, 9},

@@ -10,6 +10,7 @@ import (
 // leadership is the state of a leader during one term. Its times are on Node.clock.
 type leadership struct {
 	*group
+	startedAt time.Duration
 	followers []*follower
 	shipping
 	// recentCommitIndexes are sampled once per election timeout. A follower that has the older one counts as current.
@@ -51,7 +52,7 @@ type follower struct {
 }
 
 func (g *group) beginLeadership() {
-	g.leadership = &leadership{group: g, recentCommitIndexes: [2]uint64{g.commitIndex, g.commitIndex}}
+	g.leadership = &leadership{group: g, startedAt: g.node.clock, recentCommitIndexes: [2]uint64{g.commitIndex, g.commitIndex}}
 	g.leadership.updateFollowers()
 	g.node.counters.ElectionsWon++
 	g.logEvent("replica leads", "term", g.Term)

@@ -89,7 +89,7 @@ func (n *Node) canFlushLog() bool {
 // isLogStalled reports whether the disk has failed, or has taken far longer than usual.
 func (n *Node) isLogStalled() bool {
 	log := &n.log
-	return (log.isFlushing || log.err != nil) && n.clock-log.flushStartedAt >= max(n.limits.ElectionTimeout, 4*log.meanSync)
+	return (log.isFlushing || log.err != nil) && n.clock-log.flushStartedAt >= max(n.getOwnTimeout(), 4*log.meanSync)
 }
 
 func (n *Node) runLogTask() {

@@ -29,11 +29,11 @@ func (g *group) maintainLeadership() {
 	}
 }
 
-// isAvailable reports whether node has responded within Limits.DemotionTimeout.
+// isAvailable reports whether node has responded within its demotion timeout.
 func (l *leadership) isAvailable(node string) bool {
 	n := l.node
 	if f := l.findFollower(node); f != nil {
-		return n.clock-f.respondedAt < n.limits.DemotionTimeout
+		return n.clock-f.respondedAt < n.getDemotionTimeout(f.peer)
 	}
 	timeout := n.limits.DemotionTimeout
 	if l.Configuration.IsForming {

@@ -1,6 +1,8 @@
 package replication
 
 import (
+	"time"
+
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
@@ -63,6 +65,8 @@ type heartbeat struct {
 	CanRun, HasData bool
 	// TrimIndex is the index up to which no member needs entries.
 	TrimIndex uint64
+	// Timeout is the silence that the sender's congestion explains.
+	Timeout time.Duration
 }
 
 // report is a follower's state. It proves a working disk.
@@ -75,6 +79,8 @@ type report struct {
 	// StreamID is the latest snapshot of which a piece has arrived, and PieceCount how many pieces are written.
 	StreamID, PieceCount uint64
 	IsWriting, HasFailed bool
+	// Timeout is as in heartbeat.
+	Timeout time.Duration
 }
 
 // reply is what a replica knows of its group.
@@ -179,6 +185,7 @@ func codeRaftMessage(c *binenc.Coder, m *message) bool {
 		c.Bool(&m.Heartbeat.CanRun)
 		c.Bool(&m.Heartbeat.HasData)
 		binenc.Uint(c, &m.Heartbeat.TrimIndex)
+		binenc.Int(c, &m.Heartbeat.Timeout)
 	case raftpb.MsgHeartbeatResp:
 		isValid = isValid && (len(context) == 0 || len(context) == 8)
 	case raftpb.MsgAppResp, raftpb.MsgPreVote, raftpb.MsgPreVoteResp, raftpb.MsgVote, raftpb.MsgVoteResp, raftpb.MsgTimeoutNow:
@@ -214,6 +221,7 @@ func codeReport(c *binenc.Coder, value *report) {
 	binenc.Uint(c, &value.PieceCount)
 	c.Bool(&value.IsWriting)
 	c.Bool(&value.HasFailed)
+	binenc.Int(c, &value.Timeout)
 }
 
 func codeReply(c *binenc.Coder, value *reply) {

@@ -76,7 +76,11 @@ func (n networkHandler) HandleFrame(conn base.Conn, frame []byte) {
 func (n *Node) handleMessages(l *link, frame []byte) error {
 	p, m := l.peer, &n.received
 	if l.processID != 0 {
-		p.longestSilence, p.heardAt = max(p.longestSilence, min(n.clock-p.heardAt, n.getTimeout(p))), n.clock
+		// A much longer silence was a fault, and says nothing about the next one.
+		if silence := n.clock - p.heardAt; silence > p.longestSilence && silence <= 2*n.getTimeout(p) {
+			p.longestSilence = min(silence, n.getTimeout(p))
+		}
+		p.heardAt = n.clock
 	}
 	for n.decoder = binenc.NewDecoder(frame); len(n.decoder.Buffer()) > 0 && n.linksByConn[l.conn] != nil; {
 		if err := decodeMessage(&n.decoder, m); err != nil {

@@ -37,7 +37,8 @@ type Node struct {
 	// waitingCount counts the calls of Writer.Commit and Writer.Confirm that wait for peers.
 	waitingCount int
 
-	log logWriter
+	congestion congestion
+	log        logWriter
 	// groups is sorted by instance. Slices, not maps, are iterated, so that a simulation is repeatable.
 	groups           []*group
 	groupsByInstance map[string]*group
@@ -209,6 +210,7 @@ func (n *Node) tick() {
 	}
 	n.clock += n.limits.HeartbeatInterval
 	n.tickAlarm.Reset(n.limits.HeartbeatInterval)
+	n.congestion.recordTick(n.scheduler.Now().Monotonic, n.limits.HeartbeatInterval)
 	budget := int(float64(n.limits.SnapshotBytesPerSecond) * n.limits.HeartbeatInterval.Seconds())
 	n.snapshotBudget = min(n.snapshotBudget, 0) + budget
 	if n.log.err != nil {

@@ -30,7 +30,9 @@ type peer struct {
 	neededAt, heardAt, sentAt, dialAt time.Duration
 	// longestSilence is a decaying maximum of the time between the peer's frames.
 	longestSilence time.Duration
-	owesPong       bool
+	// reportedTimeout is the peer's latest getOwnTimeout.
+	reportedTimeout time.Duration
+	owesPong        bool
 }
 
 // link is a connection to a peer.
@@ -67,11 +69,6 @@ func (n *Node) dialPeer(p *peer) {
 		p.isDialing, p.dialAt = true, n.clock+min(max(1, (n.clock-p.heardAt)/8), n.limits.ElectionTimeout)
 		n.options.Network.Dial(p.name, "")
 	}
-}
-
-// getTimeout returns the silence after which p counts as unreachable.
-func (n *Node) getTimeout(p *peer) time.Duration {
-	return min(max(n.limits.ElectionTimeout, 2*p.longestSilence), n.limits.DemotionTimeout/2)
 }
 
 // send adds m to the frame that sendFrames sends. Without a connection, m is lost.
@@ -129,7 +126,8 @@ func (n *Node) tickPeers() {
 	}
 	n.peers = slices.DeleteFunc(n.peers, func(p *peer) bool {
 		p.longestSilence -= p.longestSilence / 32
-		if p.isConnected() && n.clock-p.heardAt > 2*n.getTimeout(p) {
+		// The peer takes a closed connection for an exit, so only one that is probably broken is closed.
+		if p.isConnected() && n.clock-p.heardAt > max(2*n.getTimeout(p), n.getDemotionTimeout(p)/2) {
 			n.disconnectPeer(p)
 		}
 		isNeeded := n.clock-p.neededAt < n.limits.DemotionTimeout
@@ -181,9 +179,12 @@ func (n *Node) handleHello(l *link, received hello) error {
 	case received.Service != n.options.Service || received.ProcessID == 0:
 		return base.Errorf(base.CodePermissionDenied, "it belongs to service %q, not to %q", received.Service, n.options.Service)
 	case !l.conn.IsOutbound() && p.outbound != nil && p.outbound.processID != received.ProcessID:
-		n.send(p, &message{Kind: kindPing}) // If the peer has restarted, this breaks the old connection.
-		n.closeLink(l)
-		return nil
+		if n.clock-p.heardAt <= n.getTimeout(p) {
+			n.send(p, &message{Kind: kindPing}) // If the peer has restarted, this breaks the old connection.
+			n.closeLink(l)
+			return nil
+		}
+		n.disconnectPeer(p)
 	}
 	if p.inbound != nil && (!l.conn.IsOutbound() || p.inbound.processID != received.ProcessID) {
 		n.closeLink(p.inbound)

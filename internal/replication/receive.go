@@ -122,7 +122,7 @@ func (g *group) handleLeaderMessage(p *peer, m *raftpb.Message, extension heartb
 		g.writer.end(errSuperseded)
 	}
 	if extension.IsPeriodic {
-		g.leaderLacksData = !extension.HasData
+		g.leaderLacksData, p.reportedTimeout = !extension.HasData, extension.Timeout
 		g.trimLog(extension.TrimIndex)
 		g.sendReport()
 	}
@@ -150,7 +150,7 @@ func (g *group) sendReport() {
 	if g.raft == nil || g.leader == nil || g.node.isLogStalled() || g.databaseErr != nil {
 		return
 	}
-	state := report{Term: g.Term, Last: g.log.getLast(), CommitIndex: g.commitIndex, HasData: g.HasData, CanRun: g.canRun()}
+	state := report{Term: g.Term, Last: g.log.getLast(), CommitIndex: g.commitIndex, HasData: g.HasData, CanRun: g.canRun(), Timeout: g.node.getOwnTimeout()}
 	if i := g.installation; i != nil {
 		state.StreamID, state.PieceCount, state.IsWriting, state.HasFailed = i.streamID, i.writtenCount, len(i.pieces) > 0, i.hasFailed
 	}

@@ -50,7 +50,7 @@ func (l *leadership) handleReport(p *peer, received report) {
 		return
 	}
 	isMatchUnknown := f.report.Term == 0 || f.needsSnapshot || f.matchIndex < l.log.base.Index
-	f.report, f.respondedAt = received, l.node.clock
+	f.report, f.respondedAt, p.reportedTimeout = received, l.node.clock, received.Timeout
 	l.updateStream(f)
 	isMatching := received.HasData && l.log.contains(received.Last)
 	commonIndex := min(received.CommitIndex, l.commitIndex)

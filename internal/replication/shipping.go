@@ -132,6 +132,7 @@ func (l *leadership) sendToFollower(m *raftpb.Message) {
 		l.sendHeldEntries(f)
 		extension := heartbeat{
 			IsPeriodic: true, CanDefer: l.node.isTicking && l.isCurrent(f), CanRun: l.canRun(), HasData: l.HasData, TrimIndex: l.getTrimIndex(),
+			Timeout: l.node.getOwnTimeout(),
 		}
 		l.send(f.peer, &message{Kind: kindRaft, Raft: m, Heartbeat: extension})
 	case f.isEager || !l.isBatching:

@@ -153,6 +153,7 @@ func (w *Writer) Commit(ctx context.Context, change []byte) (index uint64, err e
 		return 0, p.err
 	}
 	duration := n.scheduler.Now().Monotonic - start
+	n.congestion.recordCommit(duration)
 	n.counters.Commits++
 	n.counters.CommitDuration += duration
 	if l := w.group.leadership; l != nil {

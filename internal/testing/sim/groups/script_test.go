@@ -110,6 +110,35 @@ func TestSilentLeaderIsReplacedAfterTimeout(t *testing.T) {
 	}
 }
 
+func TestOverloadCausesNoElectionAndNoDemotion(t *testing.T) {
+	runScript(t, 4, func(s *script) {
+		s.startAndConverge()
+		before, _ := s.hosts[0].getStatus(s.instance.name)
+		s.network.Latency = world.Latency{Typical: 30 * time.Millisecond, Tail: 300 * time.Millisecond}
+		s.Sleep(10 * time.Second)
+		for round := range 30 {
+			h := s.hosts[round%3]
+			unblock := s.blockNode(h)
+			s.Sleep(4 * time.Second)
+			if h != s.hosts[0] {
+				s.Sleep(10 * time.Second)
+			}
+			unblock()
+			assert.Positive(t, s.countCommits(5*time.Second))
+		}
+		after, _ := s.hosts[0].getStatus(s.instance.name)
+		assert.Equal(t, before.Term, after.Term)
+		_, hasSpareReplica := s.hosts[3].getStatus(s.instance.name)
+		assert.False(t, hasSpareReplica)
+		assert.EqualValues(t, 1, s.getCounters(1).SnapshotsInstalled)
+
+		s.network.Latency = world.Latency{Typical: 250 * time.Microsecond}
+		s.Sleep(30 * time.Second)
+		s.hosts[0].process.Pause()
+		assert.Less(t, s.timeNextCommit(), 1700*time.Millisecond)
+	})
+}
+
 func TestCommitCostsTwoSyncsAndTwoFrames(t *testing.T) {
 	runScript(t, 3, func(s *script) {
 		s.startAndConverge()
