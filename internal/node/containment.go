@@ -40,11 +40,16 @@ func (n *Node) hasPinnedInstance() bool {
 func (n *Node) pinIfCrashing(ctx context.Context, started *instance, opened *engine.Engine) (isPinned bool, err error) {
 	if err := opened.Read(ctx, func(machine *protocol.Machine) {
 		isPinned = machine.GetCrashTakeovers() >= pinnedTakeovers || machine.HasCrashCulprit()
-	}); err != nil || !isPinned || n.getReplicas() == nil {
+	}); err != nil {
 		return false, err
+	}
+	if !isPinned || n.getReplicas() == nil {
+		n.markExamined(started, opened)
+		return false, nil
 	}
 	n.logger.Warn("the instance stays on this node until the function that kills its process is found", "instance", started.name)
 	n.setPinned(started, true)
+	n.markExamined(started, opened)
 	// At least one reconcile follows, which reports the pin.
 	hasReconciled := false
 	n.waitAtMost(ctx, handOverTimeout, func() bool {
@@ -54,6 +59,10 @@ func (n *Node) pinIfCrashing(ctx context.Context, started *instance, opened *eng
 		return isDone
 	})
 	return true, nil
+}
+
+func (n *Node) markExamined(started *instance, opened *engine.Engine) {
+	n.update(func() { started.isExamined = started.isExamined || started.engine == opened })
 }
 
 func (n *Node) setPinned(running *instance, isPinned bool) {

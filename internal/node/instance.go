@@ -59,6 +59,8 @@ type execution struct {
 	// endSetup cancels the context of Options.Setup.
 	endSetup              context.CancelFunc
 	isStopping, isAborted bool
+	// isExamined says that pinIfCrashing has decided. Before that, a handover would reset the count of crashes.
+	isExamined bool
 	// predecessor ran the instance before.
 	predecessor runner
 	// lastQuorumTime is when the group last had a quorum.
@@ -150,7 +152,8 @@ func (n *Node) canRun(candidate *instance) bool {
 	case now < candidate.pin.expiry:
 		return candidate.pin.node == self
 	}
-	return !n.isIsolated() && (!n.hasPinnedInstance() || len(n.members.listAvailable()) == 0)
+	mayNeedPin := candidate.engine != nil && !candidate.isExamined
+	return !n.isIsolated() && (mayNeedPin || !n.hasPinnedInstance() || len(n.members.listAvailable()) == 0)
 }
 
 func (n *Node) superviseLeadership(running *instance) {
