@@ -58,6 +58,32 @@ func (k *checker) listPredecessors(successor string, start, end time.Time) (inst
 	return instances
 }
 
+// mayPrecedeRelease reports whether attempt can be a call that an open run waited for, after the successor of r had been told to
+// give the shard back. A run of the shard must have been open there since then, and its next owner must not have started one.
+func (k *checker) mayPrecedeRelease(c *call, attempt event, r *removal) bool {
+	if r.successor != attempt.Instance || attempt.Time.Before(r.addedAt) || c.Parent == "" && c.OrderingKey == "" {
+		return false
+	}
+	end, hasOpenRun := c.getLastExecutionTime(attempt.Instance), false
+	for _, other := range k.callsByShard[getShard(c.RoutingKey)] {
+		isAtNextOwner := func(e event) bool { return e.Instance == r.instance && e.Time.After(r.addedAt) && e.Time.Before(end) }
+		if other.countEvents(attemptStarted, isAtNextOwner) > 0 {
+			return false
+		}
+		hasOpenRun = hasOpenRun || other.plannedAt.Before(r.addedAt) && other.getLastExecutionTime(r.successor).After(r.addedAt) && other != c
+	}
+	return hasOpenRun
+}
+
+func (c *call) getLastExecutionTime(instance string) (last time.Time) {
+	for _, e := range slices.Concat(c.events[attemptStarted], c.events[effectRow], c.events[abortRow]) {
+		if e.Instance == instance && e.Time.After(last) {
+			last = e.Time
+		}
+	}
+	return last
+}
+
 // checkUpgrade repeats the verdict on c for each way in which both releases took part in it.
 func (k *checker) checkUpgrade(c *call, keepsPromises bool) {
 	isOld := func(kind eventKind) bool {

@@ -56,6 +56,31 @@ func listRegisterCases() []violationCase {
 	}
 }
 
+// listReleaseCases gives the shard of key "k" from "owner" to "caller" and back, while the run of "b" is open at "caller".
+func listReleaseCases() []violationCase {
+	planCall := func(token, parent string) event {
+		return event{Kind: callPlanned, Token: token, Plan: &plan{Token: token, Parent: parent, RoutingKey: "k"}}
+	}
+	buildEvents := func(isOpen bool, last ...event) []event {
+		events := []event{
+			{Kind: attemptStarted, Instance: "owner"}, {Kind: faultStarted, Token: "-", Instance: "owner", Value: removalFaultName},
+			{Kind: instanceRemoved, Token: "-", Instance: "owner", Callee: "caller"}, planCall("b", "a"), {Kind: attemptStarted, Token: "b"},
+			{Kind: instanceAdded, Token: "-", Instance: "owner"},
+		}
+		if isOpen {
+			events = append(events, event{Kind: effectRow, Token: "b"})
+		}
+		return append(events, last...)
+	}
+	child, attempt, keyed := planCall("c", "b"), event{Kind: attemptStarted, Token: "c"}, plan{RoutingKey: "k"}
+	atOwner := event{Kind: attemptStarted, Token: "d", Instance: "owner"}
+	return []violationCase{
+		{routingKeyHolds, keyed, buildEvents(false, child, attempt)},
+		{routingKeyHolds, keyed, buildEvents(true, planCall("c", ""), event{Kind: callRow, Token: "c"}, attempt)},
+		{routingKeyHolds, keyed, buildEvents(true, child, attempt, planCall("d", "a"), atOwner, event{Kind: effectRow, Token: "c"})},
+	}
+}
+
 func listReplicaCases(t *testing.T) []violationCase {
 	otherID, err := callkernel.ParseCallID("546da32f94b71780-6")
 	require.NoError(t, err)

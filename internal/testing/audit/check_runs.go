@@ -103,6 +103,11 @@ func (k *checker) mayLoseShardBetween(c *call, attempt, next event) bool {
 func (k *checker) checkRoutingKey(c *call, attempt event) {
 	// The instance may have run the call with the shards of a removed one.
 	owners := append(k.listPredecessors(attempt.Instance, c.plannedAt, attempt.Time), attempt.Instance)
+	for _, r := range k.removals {
+		if k.mayPrecedeRelease(c, attempt, r) {
+			owners = append(owners, r.instance)
+		}
+	}
 	if len(owners) == 1 {
 		k.routingOwners[c.RoutingKey] = cmp.Or(k.routingOwners[c.RoutingKey], attempt.Instance)
 	}

@@ -6,9 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -34,6 +36,9 @@ type cluster struct {
 	history     *collector
 	nodes       []*node
 	proxies     map[link]*proxy
+	// discovered holds the nodes that the DNS server at resolverAddress lists. Both are zero without --dns.
+	discovered      *atomic.Pointer[[]callkernel.Instance]
+	resolverAddress string
 }
 
 func (c *cluster) getPath(elements ...string) string {
@@ -107,7 +112,9 @@ func (c *cluster) deploy(ctx context.Context) error {
 		}
 	}
 	var err error
-	c.instances, err = c.allocateInstances()
+	if c.instances, err = c.allocateInstances(); err == nil && c.usesDNS {
+		err = c.startDiscovery()
+	}
 	if err := errors.Join(err, c.writeDirectory(c.getPath("directory.json"), c.instances)); err != nil {
 		return err
 	}
@@ -140,6 +147,7 @@ func (c *cluster) issueCertificates(ctx context.Context) error {
 		{"go", "build", "-o", c.getPath("callkernel"), modulePath + "/cmd/callkernel"},
 		{c.getPath("callkernel"), "certs", "init", "--certs-dir", c.directory},
 		{c.getPath("callkernel"), "certs", "instance", "--certs-dir", c.directory, "--directory", c.getPath("directory.json")},
+		{c.getPath("callkernel"), "certs", "service", "--certs-dir", c.directory, serviceName},
 		{c.getPath("callkernel"), "certs", "operator", "--certs-dir", c.directory, "auditor"},
 	} {
 		if _, err := runCommand(ctx, command[0], command[1:]...); err != nil {
@@ -151,13 +159,17 @@ func (c *cluster) issueCertificates(ctx context.Context) error {
 
 func (c *cluster) addNode(self callkernel.Instance) *node {
 	prefix, certificatePrefix := c.getPath(self.Name), c.getPath("instances", self.Name)
+	if c.usesDNS {
+		certificatePrefix = c.getPath("services", serviceName)
+	}
 	// The keys of some instances expire with their calls, and those of the others later. All are the default if c.retention is 0.
 	keyRetentions := [instanceCount]time.Duration{c.retention / 4, c.retention, 5 * c.retention, 20 * c.retention}
 	n := &node{
 		manifest: manifest{
 			Name: self.Name, Seed: c.seed, CallInterval: c.callInterval, IsOldRelease: c.oldRevision != "", ListenAddress: self.Address,
 			Retention: c.retention, KeyRetention: keyRetentions[len(c.nodes)%instanceCount],
-			Topology: c.topology, UsesNode: c.isElastic(), RunDirectory: c.directory,
+			Topology: c.topology, UsesNode: c.isElastic(), RunDirectory: c.directory, ResolverAddress: c.resolverAddress,
+			InitsService: c.usesDNS && len(c.nodes) == 0,
 			DatabasePath: filepath.Join(prefix, self.Name+".db"), DirectoryPath: prefix + ".json",
 			TLS: callkernel.TLSConfig{CAFile: c.getPath("ca.crt"), CertFile: certificatePrefix + ".crt", KeyFile: certificatePrefix + ".key"},
 		},
@@ -167,8 +179,20 @@ func (c *cluster) addNode(self callkernel.Instance) *node {
 	return n
 }
 
-// distributeDirectory gives each node a directory of instances, with the addresses of its own proxies.
+// distributeDirectory gives each node a directory of instances, with the addresses of its own proxies. With --dns,
+// it changes the answers of the DNS server instead.
 func (c *cluster) distributeDirectory(instances []callkernel.Instance) error {
+	if c.usesDNS {
+		c.discovered.Store(new(slices.Clone(instances)))
+		return applyToNodes(c.nodes, func(n *node) error {
+			service := map[string]any{
+				"name": serviceName, "instances": elasticInstanceCount, "keyed": true, "replicas": c.countCopies(),
+				"dns":        fmt.Sprint("ledger.audit.test.:", netip.MustParseAddrPort(n.ListenAddress).Port()),
+				"admin_port": netip.MustParseAddrPort(c.instances[0].AdminAddress).Port(),
+			}
+			return writeJSON(n.DirectoryPath, map[string]any{"services": []any{service}})
+		})
+	}
 	return applyToNodes(c.nodes, func(n *node) error {
 		proxied := slices.Clone(instances)
 		for index, peer := range instances {

@@ -141,7 +141,7 @@ func cutPower(ctx context.Context, n *node, _ time.Duration) error {
 
 // injectPartitions repeatedly cuts one instance off from some or all of its peers.
 func (c *cluster) injectPartitions(ctx context.Context) {
-	for random := rand.New(rand.NewPCG(c.seed, 1)); ctx.Err() == nil; sleep(ctx, time.Second+2*drawFaultDuration(random)) {
+	for random := rand.New(rand.NewPCG(c.seed, 1)); ctx.Err() == nil && !c.usesDNS; sleep(ctx, time.Second+2*drawFaultDuration(random)) {
 		order := random.Perm(len(c.nodes))
 		target, variant := c.nodes[order[0]], random.IntN(4)
 		var switches []*atomic.Bool

@@ -63,7 +63,10 @@ func (c *cluster) listReplicaFaults(random *rand.Rand) []fault {
 			return c.removeInstances(ctx, targets, duration)
 		}})
 	}
-	faults = append(faults, buildFault("clone", 1, c.cloneNode), fault{"schema_deploy", 1, c.deploySchema})
+	faults = append(faults, fault{"schema_deploy", 1, c.deploySchema})
+	if !c.usesDNS {
+		faults = append(faults, buildFault("clone", 1, c.cloneNode))
+	}
 	if c.isElastic() && !c.hasFiveReplicas {
 		faults = append(faults, fault{"scale", elasticNodeCount - 3, c.scaleNodes})
 	}

@@ -51,6 +51,10 @@ type manifest struct {
 	// UsesNode selects OpenNode instead of Open.
 	UsesNode      bool
 	SchemaVersion int
+	// ResolverAddress is set for a node that is found through DNS.
+	ResolverAddress string
+	// InitsService makes each process of the node call Node.InitService, which may create the instances only once.
+	InitsService bool
 	// IsClone marks a second process of a node, whose admin address is taken.
 	IsClone       bool
 	ListenAddress string

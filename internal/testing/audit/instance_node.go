@@ -11,6 +11,7 @@ import (
 
 	"github.com/gulmarfreight/callkernel"
 	"github.com/gulmarfreight/callkernel/admin"
+	"github.com/gulmarfreight/callkernel/internal/testing/dnsserver"
 )
 
 const (
@@ -22,10 +23,15 @@ const (
 )
 
 func (a *application) runNode(ctx context.Context, directory *callkernel.Directory) error {
-	opened, err := callkernel.OpenNode(ctx, callkernel.NodeConfig{
-		Name: a.Name, DataDirectory: filepath.Dir(a.DatabasePath), Directory: directory, ListenAddress: a.ListenAddress, TLS: &a.TLS,
+	config := callkernel.NodeConfig{
+		Service: serviceName,
+		Name:    a.Name, DataDirectory: filepath.Dir(a.DatabasePath), Directory: directory, ListenAddress: a.ListenAddress, TLS: &a.TLS,
 		Retention: a.Retention, IdempotencyKeyRetention: a.KeyRetention, SchemaVersion: a.SchemaVersion, Setup: a.setUpInstance,
-	})
+	}
+	if a.ResolverAddress != "" {
+		config.Resolver = dnsserver.NewResolver(a.ResolverAddress)
+	}
+	opened, err := callkernel.OpenNode(ctx, config)
 	if err != nil {
 		return err
 	}
@@ -33,6 +39,13 @@ func (a *application) runNode(ctx context.Context, directory *callkernel.Directo
 	go a.reportStats(func() (callkernel.NodeStats, error) { return opened.GetStats(), nil })
 	if a.Mode == loadMode && a.Retention == 0 { // With a short retention, a resubmission may make a new call.
 		go a.runSubmissionClient(clientCtx, opened)
+	}
+	if a.InitsService {
+		go func() {
+			for opened.InitService(ctx) != nil && ctx.Err() == nil {
+				time.Sleep(time.Second)
+			}
+		}()
 	}
 	if !a.IsClone {
 		_, err = admin.StartNode(opened, admin.Options{})
@@ -172,6 +185,8 @@ func (a *application) cancelAtNode(ctx context.Context, opened *callkernel.Node,
 		a.recordLookupError(p.Token, err)
 	}
 }
+
+func getShard(routingKey string) int { return callkernel.GetShard(routingKey) }
 
 func drawSubmission(seed uint64, token string) *plan {
 	random := newRandom(seed, token)

@@ -42,6 +42,7 @@ type options struct {
 	// oldRevision is "" for a run without an upgrade.
 	oldRevision     string
 	hasFiveReplicas bool
+	usesDNS         bool
 	// faultNames is "" for all faults.
 	faultNames string
 }
@@ -52,6 +53,7 @@ func main() {
 		"single (Open with one copy), replicated (Open with three) or failover (OpenNode)")
 	flag.StringVar(&settings.faultNames, "faults", "", "comma-separated faults of a replicated topology, instead of all")
 	flag.BoolVar(&settings.hasFiveReplicas, "five-replicas", false, "keep five copies, in the failover topology without an upgrade")
+	flag.BoolVar(&settings.usesDNS, "dns", false, "find the nodes of the failover topology through DNS; such a run has no partition and no clone")
 	flag.DurationVar(&settings.duration, "duration", time.Minute, "minimum duration of the load")
 	flag.Uint64Var(&settings.seed, "seed", 1, "seed of the calls and the fault schedule")
 	flag.DurationVar(&settings.callInterval, "call-interval", 10*time.Millisecond, "mean interval between the calls of each client")
@@ -86,8 +88,8 @@ func runAudit(ctx context.Context, settings options) error {
 	if settings.topology != singleTopology && !settings.topology.isReplicated() {
 		return fmt.Errorf("--topology is %q; expected single, replicated or failover", settings.topology)
 	}
-	if settings.hasFiveReplicas && (settings.topology != failoverTopology || settings.oldRevision != "") {
-		return errors.New("--five-replicas needs --topology failover, and excludes --upgrade-from")
+	if (settings.hasFiveReplicas || settings.usesDNS) && (settings.topology != failoverTopology || settings.oldRevision != "") {
+		return errors.New("--five-replicas and --dns need --topology failover, and exclude --upgrade-from")
 	}
 	directory, err := os.MkdirTemp("", "callkernel-audit-")
 	if err != nil {

@@ -19,4 +19,6 @@ func (*application) reportKernelStats(context.Context)                       {}
 func (*application) registerWorkflowHandlers()                               {}
 func (*application) runWorkflowClient(context.Context, string, *atomic.Bool) {}
 func (*application) runQueryClient(context.Context, string, *atomic.Bool)    {}
+func (*cluster) startDiscovery() error                                       { return errors.ErrUnsupported }
+func getShard(string) int                                                    { return 0 }
 func isLinearizable([]event) bool                                            { return false }
