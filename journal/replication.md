@@ -42,8 +42,9 @@ while the third node is down, so three listed nodes must all answer. That costs 
 
 Asking every candidate blocked the first start of large services, in which some host always has broken links. Tolerating one silent node
 without conditions formed a second group in 1 of 12,000 seeds, after a lost majority. Tolerating it only if no group knows it blocked the
-broken hosts again. Silence is now tolerated if a spare answers, and either no group knows the silent node or none knows an earlier
-process of a node that has answered.
+broken hosts again. Tolerating any number of silent spare nodes formed a second group after a single lost disk, when the placement had
+just changed and both other replicas were down. One silent node is now tolerated if a spare answers, and either no group knows the silent
+node or none knows an earlier process of a node that has answered. An instance with two unreachable candidates waits.
 
 A group forms as one voter, and commits nothing until it has all its voters. One path then serves new and existing databases. A disk from
 the time when an upgraded database was its own sole voter needs no confirmation. It asks for one second, and is discarded when it meets the
@@ -61,6 +62,17 @@ Raft draws its election jitter from `crypto/rand`. Only leaders are ticked, for 
 Its clock counts its own ticks, so a paused or starved process does not blame its peers. That also lets the simulator suspend all
 heartbeats while a cluster is idle. A seed of `lost-machines` then covers 2.3 virtual hours on average; before, one of 3.7 hours ran into
 the limit of 3 million events.
+
+## Overload
+
+`fleet` on 100 one-core hosts collapsed: 2,050 elections, 1,236 transfers, 629 leaders that stepped down and 592 snapshots in six minutes.
+Commits took about 50 ms there, against 7 to 14 ms on two cores, and whole hosts were silent for seconds. The timeouts followed only each peer's
+longest recent silence. That learned nothing, because a connection was closed after 2 s of silence, which the peer took for an exit. Each
+failover was then followed by a move back, and each demotion by a snapshot.
+
+A longest silence cannot tell overload from a fault, and a pause must not slow the next failover. A mean of bounded samples can: a pause is
+one sample. The election timeout is now 150 times the mean queueing delay of commits or ticks, from 1 to 10 s, and each node reports its own.
+The demotion timeout is ten times that, and an unforced move waits six times that. The factor comes from those two runs alone.
 
 ## What the tests found
 

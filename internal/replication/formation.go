@@ -51,35 +51,25 @@ func (g *group) canFormGroup() bool {
 
 // hasEnoughAnswers reports whether the candidates that have denied the group rule it out.
 //
-// An existing group has two replicas beside this node's, so one of its preferred nodes answers unless it has also lost
-// its majority. Silence is therefore tolerated while nothing hints at that: either the only silent candidate is unknown
-// to every group, or no group knows an earlier process of a node that has answered.
+// An existing group has two replicas beside this node's, so one of them answers unless two candidates are silent or it
+// has also lost its majority. One silent candidate is therefore tolerated while nothing hints at that loss: either it is
+// unknown to every group, or no group knows an earlier process of a node that has answered.
 func (g *group) hasEnoughAnswers() bool {
 	n, placement := g.node, g.settings.placement
 	known, restarted := n.listMembers()
-	answered, silent, preferredSilentCount := []string{n.options.Name}, []string(nil), 0
-	for index, name := range placement.Nodes {
-		switch received := g.getReply(name); {
-		case name == n.options.Name:
-		case received != nil:
+	answered, silent := []string{n.options.Name}, []string(nil)
+	for _, name := range placement.Nodes {
+		if received := g.getReply(name); received != nil {
 			answered, known, restarted = append(answered, name), append(known, received.KnownMembers...), append(restarted, received.RestartedMembers...)
-		case index < placement.ReplicaCount:
-			preferredSilentCount++
-			fallthrough
-		default:
+		} else if name != n.options.Name {
 			silent = append(silent, name)
 		}
 	}
-	switch {
-	case len(answered) < placement.ReplicaCount:
-		return false
-	case len(silent) == 0:
-		return true
-	case n.clock-g.confirmation.startedAt <= 2*n.limits.ElectionTimeout:
+	if len(answered) < placement.ReplicaCount || len(silent) > 1 {
 		return false
 	}
-	return len(silent) == 1 && !slices.Contains(known, silent[0]) ||
-		preferredSilentCount <= 1 && !slices.ContainsFunc(answered, func(name string) bool { return slices.Contains(restarted, name) })
+	return len(silent) == 0 || n.clock-g.confirmation.startedAt > 2*n.limits.ElectionTimeout &&
+		(!slices.Contains(known, silent[0]) || !slices.ContainsFunc(answered, func(name string) bool { return slices.Contains(restarted, name) }))
 }
 
 // listMembers returns the members of all this node's groups, and those of them that may have had an earlier process.

@@ -256,7 +256,7 @@ func TestFirstStartUsesSpareForNodeThatNeverStarted(t *testing.T) {
 func TestFirstStartPassesOverBrokenLinks(t *testing.T) {
 	runScript(t, 6, func(s *script) {
 		s.addInstance(3, 3).placement.Nodes = []string{"d", "b", "f", "a", "c", "e"}
-		s.blockLinks([2]string{"a", "b"}, [2]string{"f", "a"})
+		s.blockLinks([2]string{"a", "b"})
 		s.start(s.hosts...)
 		assert.Less(t, s.timeNextCommit(), 4*time.Second)
 	})
@@ -275,6 +275,19 @@ func TestEmptyMajorityDoesNotFormSecondGroup(t *testing.T) {
 		s.start(s.hosts[:2]...)
 		assert.Zero(t, s.countCommits(time.Minute))
 		assert.Contains(t, s.getProblem(s.hosts[0]), "waits until c can say")
+	})
+}
+
+func TestEmptyHomeWaitsWhileBothOtherReplicasAreDown(t *testing.T) {
+	runScript(t, 6, func(s *script) {
+		s.startAndConverge()
+		for _, h := range s.hosts[:3] {
+			h.kill()
+		}
+		s.hosts[0].disk.RestoreSnapshot(nil)
+		s.instance.placement.Nodes = []string{"a", "d", "e", "f", "b", "c"}
+		s.start(s.hosts[0])
+		assert.Zero(t, s.countCommits(time.Minute))
 	})
 }
 
