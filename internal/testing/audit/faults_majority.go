@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"time"
 )
@@ -53,6 +54,25 @@ func (c *cluster) redirectProxies(name, address string) {
 			forwarder.target.Store(&address)
 		}
 	}
+}
+
+// pauseOtherNodes pauses every node but one that has just committed, whose next commits then get no majority.
+func (c *cluster) pauseOtherNodes(ctx context.Context, targets []*node, duration time.Duration) error {
+	var leader string
+	err := c.history.waitForEvent(ctx, func(e event) bool {
+		leader = e.getNode()
+		return e.Kind == registerAccessed && e.Access.Mode == swapAccess && !e.Access.HasFailed
+	})
+	others := slices.DeleteFunc(slices.Clone(targets), func(n *node) bool { return n.Name == leader })
+	if err := errors.Join(err, signalNodes(others, syscall.SIGSTOP)); err != nil {
+		return err
+	}
+	sleep(ctx, time.Second+2*duration)
+	return signalNodes(others, syscall.SIGCONT)
+}
+
+func signalNodes(nodes []*node, signal syscall.Signal) error {
+	return applyToNodes(nodes, func(n *node) error { return n.command.Process.Signal(signal) })
 }
 
 // detachDisks runs up to three nodes on empty disks for a while, as when their volumes fail to attach. An instance that

@@ -50,7 +50,7 @@ func (c *cluster) injectReplicaFaults(ctx context.Context, random *rand.Rand) er
 func (c *cluster) listReplicaFaults(random *rand.Rand) []fault {
 	faults := append(slices.Concat(listProcessFaults(), c.listResourceFaults()),
 		fault{"total_power_loss", allNodes, cutAllPower}, fault{fullDiskFaultName, allNodes, c.fillDisks},
-		fault{"detached_disks", 3, c.detachDisks},
+		fault{"majority_pause", allNodes, c.pauseOtherNodes}, fault{"detached_disks", 3, c.detachDisks},
 		buildFault("long_pause", 1, c.buildOutage(syscall.SIGSTOP)), buildFault("long_kill", 1, c.buildOutage(syscall.SIGKILL)),
 		buildFault("destroy", 1, c.buildDiskLoss(c.destroyDisk)), buildFault("rollback", 1, c.buildDiskLoss(c.rollBackDisk)),
 		buildFault("damage", 1, c.buildDiskLoss(func(_ context.Context, n *node, _ time.Duration) error { return damageFiles(random, n) })),
@@ -104,10 +104,8 @@ func (c *cluster) deploySchema(ctx context.Context, targets []*node, duration ti
 
 // cutAllPower stops all processes before it ends any, so that none sees the others fail.
 func cutAllPower(ctx context.Context, targets []*node, duration time.Duration) error {
-	for _, n := range targets {
-		if err := n.command.Process.Signal(syscall.SIGSTOP); err != nil {
-			return err
-		}
+	if err := signalNodes(targets, syscall.SIGSTOP); err != nil {
+		return err
 	}
 	return applyToNodes(targets, func(n *node) error { return cutPower(ctx, n, duration) })
 }
