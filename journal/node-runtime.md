@@ -67,3 +67,10 @@ The first needs a sync that outlasts a takeover, and a peer whose dial to the ol
 
 Without the stored schema version, the scenario first fails at seed 751, because nodes also report their versions to each other.
 `TestStoredSchemaVersionOutlastsARollbackOfAllNodes` restarts all nodes, and fails at once.
+
+## Overload
+
+On 100 overloaded one-core hosts, only 6 of 703 transfers left an instance's own node, which bounds what the node's triggers caused. The
+others undid about 750 elections. Once replication's timeouts grow with congestion, though, the node's fixed ones would fire first. The
+timeouts of isolation, of a lost quorum and of absence therefore grow by the same factor. That is reasoning: 36 nodes on one shared core,
+at a median overhead of 7 s, had one election even without it.

@@ -167,7 +167,7 @@ func (n *Node) superviseLeadership(running *instance) {
 		running.isStopping, running.isAborted = true, true
 		running.engine.Abort(n.newMovedError(running.name, err))
 	case !n.isMobile():
-	case now-running.lastQuorumTime > quorumTimeout && !status.HasQuorum:
+	case now-running.lastQuorumTime > n.scaleTimeout(quorumTimeout) && !status.HasQuorum:
 		running.isStopping, running.isAborted = true, true
 		running.engine.Abort(base.Errorf(base.CodeMoved, "node %s has lost the majority of instance %s", n.options.Self.Name, running.name))
 	case status.Successor != "" && !running.isStopping:

@@ -114,7 +114,7 @@ func (t *memberTable) maintainConnections() {
 	}
 	isConnected := map[string]bool{}
 	for _, conn := range t.conns {
-		if now-conn.lastHeard > absenceTimeout {
+		if now-conn.lastHeard > n.scaleTimeout(absenceTimeout) {
 			conn.Close()
 		}
 		isConnected[conn.Peer()] = isConnected[conn.Peer()] || conn.IsOutbound()
@@ -269,7 +269,7 @@ func (t *memberTable) listAvailable() []*member {
 
 // listCandidates returns the other nodes on which the instances of a counted service are placed.
 func (t *memberTable) listCandidates(service directory.Service) []*member {
-	return slices.DeleteFunc(t.listMembers(absenceTimeout), func(m *member) bool {
+	return slices.DeleteFunc(t.listMembers(t.node.scaleTimeout(absenceTimeout)), func(m *member) bool {
 		_, isListed := t.node.options.GetDirectory().GetNode(m.report.Node)
 		return !isListed && !slices.Contains(t.addresses, m.address) || m.report.IsLeaving && isEvacuated(service)
 	})

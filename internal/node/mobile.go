@@ -111,7 +111,12 @@ func (n *Node) checkContact() {
 
 // isIsolated reports whether other services reach another node of this one, but not this node.
 func (n *Node) isIsolated() bool {
-	return n.silentTicks >= isolatedTicks && slices.ContainsFunc(n.members.listAvailable(), func(m *member) bool { return m.report.IsReachable })
+	return n.silentTicks >= isolatedTicks*max(n.timeoutFactor, 1) &&
+		slices.ContainsFunc(n.members.listAvailable(), func(m *member) bool { return m.report.IsReachable })
+}
+
+func (n *Node) scaleTimeout(timeout time.Duration) time.Duration {
+	return timeout * time.Duration(max(n.timeoutFactor, 1))
 }
 
 // Shutdown hands the node's instances over, and its replicas too unless it is expected back, and then closes it.

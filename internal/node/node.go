@@ -107,6 +107,8 @@ type Node struct {
 	// silentTicks counts the ticks since a node of another service has reached this one.
 	silentTicks int
 	hadContact  bool
+	// timeoutFactor lengthens the timeouts after which a congested node gives up an instance or another node.
+	timeoutFactor int
 	// isFormed says that each instance has been seen on some node, and wantsInit that InitService waits for that.
 	isFormed, wantsInit bool
 	// initRequestExpiry is when the latest request of another process for InitService lapses.

@@ -40,6 +40,9 @@ func (n *Node) reconcile() {
 	}
 	if now := n.getTime(); n.isMobile() && now >= n.nextTickTime {
 		n.nextTickTime = now + tickInterval*9/10
+		if n.replicas != nil {
+			n.timeoutFactor = n.replicas.GetTimeoutFactor()
+		}
 		n.checkContact()
 		n.members.maintainConnections()
 	}

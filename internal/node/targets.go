@@ -46,7 +46,7 @@ func (n *Node) listPlacementNodes(service directory.Service) (candidates []place
 	if service.DNS == "" {
 		return candidates, spares
 	}
-	for _, m := range members.listMembers(absenceTimeout) {
+	for _, m := range members.listMembers(n.scaleTimeout(absenceTimeout)) {
 		addCandidate(placement.Node{Name: m.report.Node, Host: m.getHost(), Zone: m.report.Zone}, slices.Contains(others, m))
 	}
 	if m := members.byName[self]; m != nil && isSelfStaying && slices.Contains(members.addresses, m.address) {

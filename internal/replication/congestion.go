@@ -51,6 +51,13 @@ func (n *Node) getOwnTimeout() time.Duration {
 	return min(max(n.limits.ElectionTimeout, timeoutPerQueueingDelay*delay), n.limits.DemotionTimeout)
 }
 
+// GetTimeoutFactor returns by how much congestion has lengthened this node's timeouts. It is at least 1.
+func (n *Node) GetTimeoutFactor() int {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return int(n.getOwnTimeout() / n.limits.ElectionTimeout)
+}
+
 // getSharedTimeout is Limits.ElectionTimeout unless this node or p is congested.
 func (n *Node) getSharedTimeout(p *peer) time.Duration {
 	return min(max(n.getOwnTimeout(), p.reportedTimeout), n.limits.DemotionTimeout)

@@ -9,5 +9,5 @@ var failoverMutations = []mutation{
 	{"submission_runs_where_it_arrives", "node", "Submit",
 		`owner = service.GetOwner(shard)`, `owner = service.GetOwner(directory.GetShard(n.options.Self.Name))`},
 	{"isolated_leader_keeps_its_instances", "node", "isIsolated",
-		`n.silentTicks >= isolatedTicks`, `false`},
+		`n.silentTicks >= isolatedTicks*max(n.timeoutFactor, 1)`, `false`},
 }
