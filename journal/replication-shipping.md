@@ -1,7 +1,7 @@
 # Shipping commits to the followers
 
 A commit needs the leader's log and one follower's. Two ways of treating the other follower were built
-and compared with `cmd/callkernel-bench`.
+and compared with `testbed bench`.
 
 - **Both at once.** Every entry goes to both followers immediately, and each syncs and replies. This was
   the case `BatchBytes == 0`, on main from `7eed808`, measured at `965c75c`, and removed in `e787558`.

@@ -83,6 +83,7 @@ The demotion timeout is ten times that, and an unforced move waits six times tha
 | A new Writer in the same term proposed a change on top of its predecessor's uncommitted one. The only one that could corrupt data | `raft-groups`, 1 of 3,000 |
 | A leader could not send a snapshot before its first commit, which needed that snapshot | `raft-groups` |
 | A log that was cut back to the group's formation acted as a sole voter | `raft-groups` |
+| The same log took a connection that its peer had reset for a refusal, and did not wait for that peer's reply | `raft-groups`, 1 of 15,000 |
 | A clone's claim superseded a follower, which learned that only in the next election | `raft-groups` |
 | A snapshot needed a checkpoint from an engine that waited for the snapshot's receiver | `lost-machines`; the first one's databases checkpoint at will |
 | One flipped bit in a read on each of three nodes discarded three intact databases for good | `lost-machines`, 1 of 12,900 |

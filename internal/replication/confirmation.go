@@ -235,12 +235,10 @@ func (g *group) hasTrustworthyReplies() bool {
 
 // hasAskedReachableNodes lets a replica that needs no reply learn whether its disk predates the growth of its
 // group. It does not wait for nodes that refuse connections, and for the others at most one election timeout.
+// A connection that opens and closes is no refusal: a peer resets its connections when it notices a restart.
 func (g *group) hasAskedReachableNodes() bool {
 	c, n := g.confirmation, g.node
-	isAwaited := func(name string) bool {
-		p := n.getPeer(name)
-		return g.getReply(name) == nil && (p.isDialing || p.isConnected())
-	}
+	isAwaited := func(name string) bool { return g.getReply(name) == nil && !n.getPeer(name).hasDialFailed }
 	return n.clock-c.startedAt > n.limits.ElectionTimeout ||
 		len(g.settings.placement.Nodes) > 0 && !slices.ContainsFunc(g.listKnownNodes(&c.configuration), isAwaited)
 }

@@ -78,5 +78,6 @@ func (n *Node) getTimeout(p *peer) time.Duration {
 
 // getDemotionTimeout returns the silence after which p's replicas are demoted and replaced.
 func (n *Node) getDemotionTimeout(p *peer) time.Duration {
-	return n.limits.DemotionTimeout * (n.getSharedTimeout(p) / n.limits.ElectionTimeout)
+	factor := int64(n.getSharedTimeout(p) / n.limits.ElectionTimeout)
+	return n.limits.DemotionTimeout * time.Duration(factor)
 }

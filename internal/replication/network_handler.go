@@ -32,7 +32,8 @@ func (n networkHandler) HandleOpen(conn base.Conn) {
 func (n networkHandler) HandleDialError(name string, _ error) {
 	n.mutex.Lock()
 	defer n.unlock()
-	n.findPeer(name).isDialing = false
+	p := n.findPeer(name)
+	p.isDialing, p.hasDialFailed = false, true
 	for _, g := range n.groups {
 		if !n.isClosed {
 			g.advanceConfirmation()

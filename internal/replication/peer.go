@@ -22,6 +22,8 @@ type peer struct {
 	hasRestarted  bool
 	// isDialing lasts until the outbound connection closes.
 	isDialing bool
+	// hasDialFailed says that the latest attempt ended without a connection.
+	hasDialFailed bool
 	// frame collects messages. If isFrameDue, it is sent when the mutex is released, and otherwise with the next tick.
 	frame      []byte
 	isFrameDue bool
@@ -66,7 +68,7 @@ func (n *Node) findPeer(name string) *peer {
 
 func (n *Node) dialPeer(p *peer) {
 	if !p.isDialing && n.clock >= p.dialAt {
-		p.isDialing, p.dialAt = true, n.clock+min(max(1, (n.clock-p.heardAt)/8), n.limits.ElectionTimeout)
+		p.isDialing, p.hasDialFailed, p.dialAt = true, false, n.clock+min(max(1, (n.clock-p.heardAt)/8), n.limits.ElectionTimeout)
 		n.options.Network.Dial(p.name, "")
 	}
 }

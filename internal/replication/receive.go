@@ -150,7 +150,9 @@ func (g *group) sendReport() {
 	if g.raft == nil || g.leader == nil || g.node.isLogStalled() || g.databaseErr != nil {
 		return
 	}
-	state := report{Term: g.Term, Last: g.log.getLast(), CommitIndex: g.commitIndex, HasData: g.HasData, CanRun: g.canRun(), Timeout: g.node.getOwnTimeout()}
+	state := report{
+		Term: g.Term, Last: g.log.getLast(), CommitIndex: g.commitIndex, HasData: g.HasData, CanRun: g.canRun(), Timeout: g.node.getOwnTimeout(),
+	}
 	if i := g.installation; i != nil {
 		state.StreamID, state.PieceCount, state.IsWriting, state.HasFailed = i.streamID, i.writtenCount, len(i.pieces) > 0, i.hasFailed
 	}
