@@ -24,8 +24,9 @@ func redriveCall(t *testing.T, caller *kerneltest.Node, id callkernel.CallID, op
 	return results[0]
 }
 
-func failCall(caller *kerneltest.Node, method intMethod, request int, options ...callkernel.CallOption) callkernel.CallID {
-	return caller.WaitForState(kerneltest.Call(caller, method, request, options...), callkernel.StateFailed).CallID
+// failCharge returns a call of charge with the request 7, once it has failed.
+func failCharge(caller *kerneltest.Node, options ...callkernel.CallOption) callkernel.CallID {
+	return caller.WaitForState(kerneltest.Call(caller, charge, 7, options...), callkernel.StateFailed).CallID
 }
 
 func findCallIDs(t *testing.T, node *kerneltest.Node, filter callkernel.CallFilter) (ids []callkernel.CallID) {
@@ -66,7 +67,7 @@ func TestFailedCallIsLoggedAndOutlastsRetentionAndRestarts(t *testing.T) {
 	}
 	startNode(callee, refundThenDeclineOnce(), handleRefund)
 	startNode(caller, recordResults)
-	id := failCall(caller, charge, 7, callkernel.WithLabel("booking", "B-7"), callkernel.WithIdempotencyKey("key"), callkernel.WithTimeout(time.Hour))
+	id := failCharge(caller, callkernel.WithLabel("booking", "B-7"), callkernel.WithIdempotencyKey("key"), callkernel.WithTimeout(time.Hour))
 	later := kerneltest.Call(caller, refund, 8)
 	kerneltest.WaitUntil(t, "a later call has expired", func() bool {
 		_, err := caller.Kernel.GetStatus(t.Context(), later)
@@ -95,7 +96,7 @@ func TestRedriveWithoutStepsIsRefusedUnlessForced(t *testing.T) {
 	callee.Config.FailureRetentionBytes = 1
 	startNode(callee, refundThenDeclineOnce(), handleRefund)
 	startNode(caller)
-	id := failCall(caller, charge, 7)
+	id := failCharge(caller)
 	for range 2 {
 		status := caller.WaitForState(redriveCall(t, caller, id, callkernel.RedriveOptions{}).NewCallID, callkernel.StateFailed)
 		require.ErrorIs(t, status.Err, callkernel.ErrRedriveRefused)
@@ -150,7 +151,7 @@ func TestFailedCompensationBlocksRedriveUntilItIsRedriven(t *testing.T) {
 			return err
 		})
 	})
-	refused := caller.WaitForState(redriveCall(t, caller, failCall(caller, charge, 7), callkernel.RedriveOptions{}).NewCallID, callkernel.StateFailed)
+	refused := caller.WaitForState(redriveCall(t, caller, failCharge(caller), callkernel.RedriveOptions{}).NewCallID, callkernel.StateFailed)
 	require.ErrorIs(t, refused.Err, callkernel.ErrRedriveRefused)
 	compensation := findCallIDs(t, callee, callkernel.CallFilter{Method: "payments.undo", Redrivable: true})[0]
 	require.ErrorContains(t, refused.Err, compensation.String())
@@ -170,7 +171,7 @@ func TestResultHookRedrivesItsCall(t *testing.T) {
 			return err
 		})
 	})
-	requireDone(t, node, charge, node.GetStatus(failCall(node, charge, 7)).RedrivenAs, 7)
+	requireDone(t, node, charge, node.GetStatus(failCharge(node)).RedrivenAs, 7)
 	require.Len(t, findCallIDs(t, node, callkernel.CallFilter{Method: "payments.charge"}), 2)
 }
 
@@ -183,10 +184,14 @@ func TestFindCallsByLabelAndKey(t *testing.T) {
 	ids := callRange(caller, charge, callCount, callkernel.WithLabel("region", "eu"))
 	keyed := completeCall(t, caller, charge, 1, callkernel.WithLabel("region", "eu"), callkernel.WithRoutingKey("a"), callkernel.WithIdempotencyKey("b"))
 	requireAllDone(t, caller, charge, ids)
-	for _, filter := range []callkernel.CallFilter{{RoutingKey: "a"}, {IdempotencyKey: "b"}, {RoutingKey: "a", Labels: map[string]string{"region": "eu"}}} {
+	for _, filter := range []callkernel.CallFilter{
+		{RoutingKey: "a"}, {IdempotencyKey: "b"}, {RoutingKey: "a", Labels: map[string]string{"region": "eu"}},
+	} {
 		require.Equal(t, []callkernel.CallID{keyed}, findCallIDs(t, caller, filter))
 	}
-	for _, filter := range []callkernel.CallFilter{{RoutingKey: "b"}, {Labels: map[string]string{"zone": "eu"}}, {RoutingKey: "a", Method: "payments.refund"}} {
+	for _, filter := range []callkernel.CallFilter{
+		{RoutingKey: "b"}, {Labels: map[string]string{"zone": "eu"}}, {RoutingKey: "a", Method: "payments.refund"},
+	} {
 		require.Empty(t, findCallIDs(t, caller, filter))
 	}
 	require.Equal(t, append(ids, keyed), findCallIDs(t, caller, callkernel.CallFilter{Labels: map[string]string{"region": "eu"}}))

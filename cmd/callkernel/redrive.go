@@ -64,7 +64,9 @@ func (f *redriveFlags) redriveCalls(ctx context.Context, s *session, args []stri
 		request := adminapi.RedriveRequest{Force: f.isForced}
 		selectCall := func(call adminapi.Record) {
 			request.CallIDs = append(request.CallIDs, call.CallID)
-			selected = append(selected, adminapi.RedriveResult{Instance: call.Instance, CallID: call.CallID, Method: call.Method, Outcome: adminapi.RedriveDryRun})
+			selected = append(selected, adminapi.RedriveResult{
+				Instance: call.Instance, CallID: call.CallID, Method: call.Method, Outcome: adminapi.RedriveDryRun,
+			})
 		}
 		for _, call := range named {
 			if call.Instance == caller.Name {

@@ -147,14 +147,14 @@ func (m *Machine) readSettledChild(id base.CallID) (*record.CallRecord, error) {
 
 // checkCompensations returns nil if each call that a hook of the call id has made is done.
 func (m *Machine) checkCompensations(id base.CallID) error {
-	key := record.GetCompensationKey(id)
-	for _, entry := range m.storage.ListEntries(record.CompensationIndex, record.Entry{Key: key}, key, 1) {
-		if c := m.loadCall(entry.Call); c != nil && c.State.IsFinal() {
-			return refuseRedrive("the compensation %s of call %s is %s and has no re-drive", c.ID, id, c.State)
-		}
-		return base.Errorf(base.CodeSuspended, "the re-drive waits for a compensation of call %s", id)
+	switch c := m.loadFirstCall(record.CompensationIndex, record.GetCompensationKey(id)); {
+	case c == nil:
+		return nil
+	case c.State.IsFinal():
+		return refuseRedrive("the compensation %s of call %s is %s and has no re-drive", c.ID, id, c.State)
+	default:
+		return base.Errorf(base.CodeSuspended, "the re-drive waits for the compensation %s of call %s", c.ID, id)
 	}
-	return nil
 }
 
 // isReplayed reports whether the new run gets the saved outcome of step. That includes an error or a timeout past which the

@@ -43,10 +43,7 @@ func TestSearchFindsExactlyTheStoredCallsUntilGCEmptiesTheIndex(t *testing.T) {
 			if random.IntN(10) == 0 {
 				s.saveChanges(record.Changes{Calls: []*record.CallRecord{call}})
 				require.NoError(t, s.Rollback())
-				clear(s.resident)
-				for _, call := range open {
-					s.resident[call.ID.Counter] = true
-				}
+				delete(s.resident, call.ID.Counter)
 				continue
 			}
 			s.commitCalls(call)
@@ -84,7 +81,7 @@ func TestSearchFindsExactlyTheStoredCallsUntilGCEmptiesTheIndex(t *testing.T) {
 }
 
 func TestFailedCallsAreBoundedByAgeAndSize(t *testing.T) {
-	runOnRowsAndPacks(t, func(t *testing.T, s *testStore) {
+	runOnRowsAndPacks(t, func(_ *testing.T, s *testStore) {
 		s.limits.FailureRetentionBytes = 2500
 		var ids []base.CallID
 		for range 3 {

@@ -37,7 +37,8 @@ func runRedriveScenario(s *simulation) error {
 	r := &redrives{
 		customs: &customs{simulation: s, effects: map[string][]string{}}, newCalls: map[callkernel.CallID]callkernel.CallID{},
 		isInOutage: true, hasAbortHook: random.IntN(2) == 0,
-		abortDuration: world.DrawLogUniform(random, time.Millisecond, 10*time.Second), releaseDuration: world.DrawLogUniform(random, time.Millisecond, 10*time.Second),
+		abortDuration:   world.DrawLogUniform(random, time.Millisecond, 10*time.Second),
+		releaseDuration: world.DrawLogUniform(random, time.Millisecond, 10*time.Second),
 	}
 	r.startDeployment(func(process *cluster.Process) func(context.Context, *callkernel.Kernel) error {
 		return clearanceApp{customsApp{r.customs, process}, r}.setUpKernel
