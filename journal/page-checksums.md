@@ -41,6 +41,9 @@ every program that runs a migration tool before `Open`.
 - **Close with a page count that is marked as invalid.** Chosen. The file format then uses the file's size, and SQLite repairs the count in its next
   write transaction, which changes both counters in the header but not our copy in the trailer. No single fault does that. `Open` then
   runs `quick_check` and renews the checksums.
+  The first form set the count's highest bit. A review against SQLite's source found that `btreeSetNPage` reads the count after a rollback without
+  comparing the counters, and replaces only 0. In another program, `SAVEPOINT a; INSERT ...; ROLLBACK TO a; RELEASE a` then left the file
+  malformed, and an insert after the rollback failed with "database or disk is full". The count is now 0, and its value is kept in the version field.
 
 After a crash the mark is absent. A schema change or growth still changes page 1 and is adopted. Any other write is refused with the
 name of `callkernel adopt`. While the kernel runs, another program's frames are accepted by their WAL checksum, and the kernel keeps the

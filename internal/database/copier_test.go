@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -68,6 +69,20 @@ func TestCommitsContinueDurablyDuringBackgroundCopy(t *testing.T) {
 	require.NoError(t, s.db.Maintain())
 	s.commitRow(t, 1)
 	require.Equal(t, 1, s.db.checkpointer.walFrames)
+}
+
+func TestBackupDuringBackgroundCopyHasEveryCommit(t *testing.T) {
+	s := startStalledCopy(t)
+	s.commitRow(t, 1)
+	require.Equal(t, []int64{1, 2}, readBackupItems(t, s.path))
+}
+
+func TestCloseReportsFailureOfRunningBackgroundCopy(t *testing.T) {
+	s := startStalledCopy(t)
+	s.commitRow(t, 1)
+	time.AfterFunc(10*time.Millisecond, func() { s.syncResult <- syscall.EIO })
+	requireCode(t, base.CodeStorageFailed, s.db.Close())
+	s.requireCommitsSurvivePowerLoss(t)
 }
 
 func TestFailedBackgroundSyncIsFatalAndKeepsWAL(t *testing.T) {

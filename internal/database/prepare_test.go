@@ -152,6 +152,7 @@ func TestWritesOfOtherProgramAreAdopted(t *testing.T) {
 	for _, query := range []string{
 		"UPDATE items SET id = 2", "PRAGMA journal_mode = DELETE; UPDATE items SET id = 2", "UPDATE items SET id = 2; VACUUM",
 		"ALTER TABLE items ADD COLUMN size; UPDATE items SET id = 2, body = zeroblob(100000)",
+		"SAVEPOINT a; DELETE FROM items; ROLLBACK TO a; UPDATE items SET id = 2, body = zeroblob(100000); RELEASE a",
 	} {
 		path := newTestPath(t)
 		db := openTestDB(t, Options{Path: path})
@@ -168,6 +169,26 @@ func TestWritesOfOtherProgramAreAdopted(t *testing.T) {
 			require.NoError(t, db.Close())
 		}
 	}
+}
+
+// rolledBackWrite commits page 1 with the page count that the seal has left in it.
+const rolledBackWrite = "SAVEPOINT a; DELETE FROM items; ROLLBACK TO a; RELEASE a"
+
+func TestRolledBackWriteOfOtherProgramKeepsDatabaseIntact(t *testing.T) {
+	path := newTestPath(t)
+	db := openTestDB(t, Options{Path: path})
+	commitStatement(t, db, insertItem, int64(1))
+	require.NoError(t, db.Close())
+	runOtherProgram(t, path, rolledBackWrite)
+	runOtherProgram(t, path, selectItems)
+	require.NoError(t, openTestDB(t, Options{Path: path}).Close())
+
+	db = openTestDB(t, Options{Path: path})
+	commitStatement(t, db, "INSERT INTO items VALUES (2, zeroblob(100000))")
+	require.NoError(t, db.Close())
+	db = openTestDB(t, Options{Path: path})
+	require.Equal(t, []int64{1, 2}, queryIntegers(t, db, selectItems))
+	requireIntegrity(t, db)
 }
 
 func TestReadOfOtherProgramDoesNotHideDamage(t *testing.T) {

@@ -153,6 +153,19 @@ func TestMigrationOfClosedReplicaIsReplicated(t *testing.T) {
 	requireCode(t, base.CodeCorrupt, openTestReplica(t, &options).Apply(leader.log[len(leader.log)-1:]))
 }
 
+func TestRolledBackWriteToClosedReplicaKeepsReplicasEqual(t *testing.T) {
+	leader := (&testLeader{}).open(t)
+	commitStatement(t, leader.DB, insertItem, int64(1))
+	leader.stop(t)
+	runOtherProgram(t, leader.options.Path, rolledBackWrite)
+	commitStatement(t, leader.open(t).DB, "INSERT INTO items VALUES (2, zeroblob(100000))")
+
+	options := ReplicaOptions{}
+	require.NoError(t, openTestReplica(t, &options).Apply(leader.log))
+	require.Equal(t, []int64{1, 2}, readBackupItems(t, options.Path))
+	require.Equal(t, []int64{1, 2}, readBackupItems(t, leader.options.Path))
+}
+
 func TestOlderCopyOfReplicaIsDetected(t *testing.T) {
 	leader := (&testLeader{}).open(t)
 	options, openCopy, cleanCopy := ReplicaOptions{}, newTestPath(t), newTestPath(t)

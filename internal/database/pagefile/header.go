@@ -24,13 +24,14 @@ const (
 	labelEndOffset = 92
 	// validCounterOffset holds a copy of the change counter, which SQLite writes together with it.
 	validCounterOffset = 92
+	// sealedCountOffset holds the page count while the file is sealed. SQLite writes its version there, and never reads it.
+	sealedCountOffset = 96
 )
 
 const (
 	headerMagic            = "SQLite format 3\x00"
 	rollbackMode, walMode  = 1, 2
 	defaultPageBytes       = 4096
-	sealFlag               = 0x80 // The highest bit of the page count.
 	cleanFlag              = 1 << 63
 	labelContentBytes      = 16
 	maxPageBytesAsEncoded  = 1
@@ -95,20 +96,22 @@ func (h *Header) IsInRollbackMode() bool { return h[journalModeOffset+1] == roll
 func (h *Header) hasValidMode() bool { return h[journalModeOffset] == h[journalModeOffset+1] }
 
 // IsSealed reports whether no SQLite library has written to the file since it was sealed.
-func (h *Header) IsSealed() bool { return h[pageCountOffset]&sealFlag != 0 }
+func (h *Header) IsSealed() bool {
+	return binary.BigEndian.Uint32(h[pageCountOffset:]) == 0 && h.getChangeCounter() != binary.BigEndian.Uint32(h[validCounterOffset:])
+}
 
-// setSealed selects WAL mode, and sets or clears the seal. A seal is a wrong page count together with unequal
+// setSealed selects WAL mode, and sets or clears the seal. A seal is a page count of 0 together with unequal
 // counters, which the file format defines as "use the size of the file". SQLite corrects the count in its next write
-// transaction, so even a commit that would leave page 1 alone becomes visible to HasForeignWrite.
+// transaction, so even a commit that would leave page 1 alone becomes visible to HasForeignWrite. No other wrong count
+// is safe, because after a rollback SQLite reads the count without comparing the counters.
 func (h *Header) setSealed(isSealed bool) {
 	h[journalModeOffset], h[journalModeOffset+1] = walMode, walMode
-	h[pageCountOffset] &^= sealFlag
-	validCounter := h.getChangeCounter()
+	pageCount, validCounter := h.getPageCount(), h.getChangeCounter()
 	if isSealed {
-		h[pageCountOffset] |= sealFlag
 		validCounter = ^validCounter
 	}
 	binary.BigEndian.PutUint32(h[validCounterOffset:], validCounter)
+	h.setPageCount(pageCount, isSealed)
 }
 
 // HasLabel reports whether the label's bytes are in use, whether or not they are intact.
@@ -139,16 +142,29 @@ func (h *Header) SetLabel(label Label) {
 
 func (h *Header) getChangeCounter() uint32 { return binary.BigEndian.Uint32(h[changeCounterOffset:]) }
 
+// getPageCount returns 0 if another program has committed page 1 without correcting the count of a seal.
 func (h *Header) getPageCount() uint32 {
-	return binary.BigEndian.Uint32(h[pageCountOffset:]) &^ (sealFlag << 24)
+	if h.IsSealed() {
+		return binary.BigEndian.Uint32(h[sealedCountOffset:])
+	}
+	return binary.BigEndian.Uint32(h[pageCountOffset:])
+}
+
+func (h *Header) setPageCount(pageCount uint32, isSealed bool) {
+	if isSealed {
+		binary.BigEndian.PutUint32(h[sealedCountOffset:], pageCount)
+		pageCount = 0
+	}
+	binary.BigEndian.PutUint32(h[pageCountOffset:], pageCount)
 }
 
 // copyLocalFields takes the journal mode, both change counters, the seal, the label and the library's version from source.
 func (h *Header) copyLocalFields(source *Header) {
+	pageCount := h.getPageCount()
 	copy(h[journalModeOffset:reservedBytesOffset], source[journalModeOffset:])
 	copy(h[changeCounterOffset:pageCountOffset], source[changeCounterOffset:])
-	h[pageCountOffset] = h[pageCountOffset]&^sealFlag | source[pageCountOffset]&sealFlag
 	copy(h[labelOffset:], source[labelOffset:])
+	h.setPageCount(pageCount, source.IsSealed())
 }
 
 // HasForeignWrite reports whether an SQLite library without this layer has written page 1 of a labelled file.

@@ -1,6 +1,8 @@
 package pagefile
 
 import (
+	"cmp"
+
 	"github.com/gulmarfreight/callkernel/internal/base"
 )
 
@@ -49,10 +51,12 @@ func readGeometry(file base.File) (pageBytes int, pageCount uint32, err error) {
 		return 0, 0, newPageError(1)
 	}
 	size, err := file.Size()
-	if expected := int64(header.getPageCount()) * int64(header.GetPageBytes()); err == nil && (size < expected || size > expected && header.IsSealed()) {
+	pageBytes = header.GetPageBytes()
+	pageCount = cmp.Or(header.getPageCount(), uint32(size/int64(pageBytes)), 1)
+	if expected := int64(pageCount) * int64(pageBytes); err == nil && (size < expected || size > expected && header.IsSealed()) {
 		err = base.Errorf(base.CodeCorrupt, "the database file has %d bytes, but its header expects %d", size, expected)
 	}
-	return header.GetPageBytes(), max(1, header.getPageCount()), err
+	return pageBytes, pageCount, err
 }
 
 // VerifyFirstPage checks the page that changes with the schema and the size, and the size itself, of a database
