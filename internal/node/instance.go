@@ -277,7 +277,7 @@ func (n *Node) startBackoff(failed *instance, cause error) {
 
 // releaseInstance runs once the instance's engine has closed its database.
 func (n *Node) releaseInstance(stopped *instance, cause error) {
-	if base.GetCode(cause) != base.CodeMoved && n.isMobile() && !n.isLeaving {
+	if base.GetCode(cause) != base.CodeMoved && n.isMobile() && !n.isLeaving && !stopped.isRecovering {
 		n.logger.Warn("the node does not run the instance until a backoff has passed", "instance", stopped.name, "error", cause)
 		n.startBackoff(stopped, cause)
 	}
