@@ -31,6 +31,9 @@ Wrong guesses:
   re-drive would have waited for the timeout.
 - The simulator found, at seed 34, that a re-driven child which was cancelled before it was bound lost the name of the instance with the steps.
   Its next re-drive went elsewhere and was refused.
+- The scenario first checked the order of holds and the outside key inside the handlers. In 4 of 5,275 seeds a deposed leader resumed
+  from a pause and ran one of them, without committing. The checks now use the committed results, and the same mutations fail them.
+  So an outside system has to keep refusing a key that `OnAbort` has voided.
 
 The kernel does not see whether a handler has tolerated a child's error. It replays the error if a step whose effect stands
 was saved afterwards, and the run's error does not contain it. A wrong guess makes the re-drive fail again; the opposite rule

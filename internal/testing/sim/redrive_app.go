@@ -60,10 +60,7 @@ func (a clearanceApp) setUpKernel(ctx context.Context, k *callkernel.Kernel) err
 	}
 	for _, method := range []*callkernel.Method[int, int]{payFee, takeHold, stampPapers, weighCargo} {
 		method.HandleTx(k, func(ctx context.Context, tx *callkernel.Tx, key int) (int, error) {
-			if method == takeHold {
-				a.checkEarlierHolds(key)
-			}
-			return key, insertEffect(ctx, tx, fmt.Sprint(method, " ", key))
+			return a.countOpenHolds(key), insertEffect(ctx, tx, fmt.Sprint(method, " ", key))
 		})
 	}
 	takeHold.OnCompensate(k, func(ctx context.Context, tx *callkernel.Tx, hold callkernel.Result[int, int]) error {
@@ -102,20 +99,22 @@ func commitEffect(method fmt.Stringer, key int) callkernel.CommitFunc[int] {
 	}
 }
 
-func (a clearanceApp) checkEarlierHolds(key int) {
+func (a clearanceApp) countOpenHolds(key int) (count int) {
 	for _, isReleased := range a.scenario.logs[key].isReleased {
 		if !isReleased {
-			a.failIfAlive("clearance %d takes a hold before its previous one is released", key)
+			count++
 		}
 	}
+	return count
 }
 
 func (a clearanceApp) runClearance(ctx context.Context, run *callkernel.Run, key int) (callkernel.CommitFunc[int], error) {
 	log := a.scenario.logs[key]
 	log.calls[run.Info().CallID] = true
+	// The checks use committed results, since a leader that resumes from a pause can run a function that never commits.
 	registeredKey, err := callkernel.Do(ctx, run, "register", func(context.Context) (string, error) {
 		if log.isVoided[run.IdempotencyKey()] {
-			a.failIfAlive("clearance %d registers under the voided key %s", key, run.IdempotencyKey())
+			return "a voided key", nil
 		}
 		if a.process.IsAlive() {
 			log.isVoided[run.IdempotencyKey()] = false
@@ -139,11 +138,13 @@ func (a clearanceApp) runClearance(ctx context.Context, run *callkernel.Run, key
 		return nil, err
 	}
 	hold, err := takeHold.CallChild(ctx, run, "hold", key)
-	if err == nil {
-		_, err = hold.Wait(ctx)
-	}
 	if err != nil {
 		return nil, err
+	}
+	if openHoldCount, err := hold.Wait(ctx); err != nil {
+		return nil, err
+	} else if openHoldCount > 0 {
+		a.failIfAlive("clearance %d has taken a hold before its previous one was released", key)
 	}
 	if _, wasSeen := log.isReleased[hold.ID()]; !wasSeen {
 		log.isReleased[hold.ID()] = false
