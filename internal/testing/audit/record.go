@@ -189,7 +189,12 @@ func startCollector(directory string) (*collector, error) {
 		return nil, errors.Join(err, file.Close())
 	}
 	c := &collector{pipe: writer, done: make(chan error, 1)}
-	go func() { c.done <- errors.Join(c.readEvents(io.TeeReader(reader, file)), reader.Close(), file.Close()) }()
+	go func() {
+		err := c.readEvents(io.TeeReader(reader, file))
+		// After an error, the supervisor still has to write events while it stops the processes and unmounts their disks.
+		_, drainErr := io.Copy(io.Discard, reader)
+		c.done <- errors.Join(err, drainErr, reader.Close(), file.Close())
+	}()
 	return c, nil
 }
 
