@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/protocol/flowcontrol"
 	"github.com/gulmarfreight/callkernel/internal/wire"
@@ -17,6 +18,8 @@ type admission struct {
 
 	method *method
 	timer  timer
+	// wakeAt is when timer expires, if it is armed.
+	wakeAt time.Duration
 }
 
 type flow = flowcontrol.Flow[*session]
@@ -94,7 +97,9 @@ func (a *admission) reconcile(m *Machine) {
 	load := flowcontrol.Load{
 		WriterLoad: m.writerLoad, FreshTasks: a.method.countQueued(wire.LaneFresh), BacklogTasks: a.method.countQueued(wire.LaneBacklog),
 	}
-	if wakeAt := a.Reconcile(m.now.Monotonic, m.creditLimits, load, admissionOutput{m}); wakeAt != 0 && !a.timer.isArmed() {
+	wakeAt := a.Reconcile(m.now.Monotonic, m.creditLimits, load, admissionOutput{m})
+	if wakeAt != 0 && (!a.timer.isArmed() || wakeAt < a.wakeAt) {
+		a.wakeAt = wakeAt
 		m.armTimer(&a.timer, wakeAt-m.now.Monotonic, a)
 	}
 }

@@ -36,6 +36,8 @@ const (
 	startRatePeriod = 500 * time.Millisecond
 	// runQueueDelay is how long runs may wait for their handler in either lane before that lane is limited.
 	runQueueDelay = 100 * time.Millisecond
+	// freshCallMemory is how long after a fresh call a drain protects the latency of further ones.
+	freshCallMemory = time.Second
 )
 
 // Admission is the callee's flow control for one method. T identifies a connection.
@@ -60,6 +62,7 @@ type Admission[T any] struct {
 	reserved        wire.Credit
 	turnCount       int
 	window          congestionWindow
+	pacer           pacer
 	throttle        throttle[T]
 	nextPollAt      time.Duration
 	lastFreshCallAt time.Duration
@@ -130,6 +133,7 @@ func (a *Admission[T]) ReceiveDemand(f *Flow[T], message *wire.Demand, now time.
 		if !message.HasSpareCredit {
 			a.turnaround = f.turnaround
 		}
+		a.pacer.noteEndedTurn(ended, now)
 		a.window.noteEndedTurn(ended.credit.Calls+turnOverheadCalls, message.HasSpareCredit, a.getPathPressure(f, now))
 	}
 	f.demand = Demand{Calls: max(message.Calls-f.reserved.Calls, 0), RequestBytes: message.RequestBytes}
@@ -181,6 +185,7 @@ func (a *Admission[T]) Reconcile(now time.Duration, limits Limits, load Load, ou
 	allowedTasks := max(min(a.estimateRunQueueLimit(now), load.BatchSize), minDemandCalls)
 	writerPressure := getPressure(load.QueueDelay, writerQueueBatches*max(load.BatchDuration, time.Millisecond))
 	a.window.observePressure(now, max(writerPressure, getPressure(load.BacklogTasks, allowedTasks)), a.turnaround)
+	a.pacer.observeFlows(len(a.flows), a.throttle.flows.Len() > 0)
 	if len(a.flows) > 0 {
 		a.window.adjust(now, limits, a.turnaround, getPressure(load.FrameCount, max(load.BatchSize/frameBatchDivisor, minDemandCalls)))
 		a.grantTurns(now, limits, max(load.BacklogTasks-allowedTasks, 0), output)
@@ -188,7 +193,19 @@ func (a *Admission[T]) Reconcile(now time.Duration, limits Limits, load Load, ou
 	if len(a.flows) == 0 && a.throttle.isIdle() {
 		return 0
 	}
+	if a.waiting.Len() > 0 && a.isPaced(now) && now < a.pacer.nextGrantAt {
+		return min(a.nextPollAt, a.pacer.nextGrantAt)
+	}
 	return a.nextPollAt
+}
+
+// hasFreshCalls reports whether a slower drain would lower the latency of any call.
+func (a *Admission[T]) hasFreshCalls(now time.Duration) bool {
+	return a.lastFreshCallAt != 0 && now-a.lastFreshCallAt <= freshCallMemory
+}
+
+func (a *Admission[T]) isPaced(now time.Duration) bool {
+	return a.pacer.isActive() && a.hasFreshCalls(now)
 }
 
 func (a *Admission[T]) estimateRunQueueLimit(now time.Duration) int {
@@ -211,8 +228,8 @@ func (a *Admission[T]) expireTurns(now time.Duration, output Output[T]) {
 
 // grantTurns serves the waiting flows in turn, until the open turns and excessTasks fill the window.
 func (a *Admission[T]) grantTurns(now time.Duration, limits Limits, excessTasks int, output Output[T]) {
-	share := max(a.window.calls/len(a.flows), 1)
-	for a.waiting.Len() > 0 {
+	share, isPaced := max(a.window.calls/len(a.flows), 1), a.isPaced(now)
+	for a.waiting.Len() > 0 && (!isPaced || now >= a.pacer.nextGrantAt) {
 		f := a.waiting.Front()
 		hasShare := f.turns.Len() > 0 && (!f.isPipelined || f.reserved.Calls >= share)
 		if f.demand.Calls == 0 || hasShare {
@@ -229,6 +246,9 @@ func (a *Admission[T]) grantTurns(now time.Duration, limits Limits, excessTasks 
 		}
 		if a.reserved.Calls > 0 && !limits.getBudget().Covers(a.reserved.Add(credit)) {
 			return
+		}
+		if isPaced {
+			a.pacer.chargeTurn(now, min(credit.Calls, f.demand.Calls))
 		}
 		a.waiting.PopFront().isWaiting = false
 		a.startTurn(f, credit, now, output)
@@ -248,13 +268,15 @@ func (a *Admission[T]) startTurn(f *Flow[T], credit wire.Credit, now time.Durati
 }
 
 // getTurnCalls divides the calls that start in a round among the callers. A turn exceeds TypicalTurnCalls only if
-// the window is large.
+// the window is large and no pacing applies.
 func (a *Admission[T]) getTurnCalls(f *Flow[T], now time.Duration, limits Limits, share int) int {
 	round, minCalls := firstRoundDuration, 1
 	if f.hasTurn {
 		round, minCalls = roundDuration, clamp(a.slowStarts.estimateCount(now, minTurnDuration), 1, min(TypicalTurnCalls/2, limits.Window.Calls))
 	}
-	if f.isPipelined {
+	if a.isPaced(now) {
+		share = TypicalTurnCalls
+	} else if f.isPipelined {
 		share /= turnsPerShare
 	}
 	roundCalls := max(a.starts.estimateCount(now, round), TypicalTurnCalls)

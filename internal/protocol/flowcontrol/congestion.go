@@ -35,7 +35,7 @@ func (a *Admission[T]) getPathPressure(f *Flow[T], now time.Duration) int {
 	if f.minTurnaround == 0 || f.turnaround < f.minTurnaround || f.minTurnaroundAt < a.window.pathChangedAt {
 		f.minTurnaround, f.minTurnaroundAt = f.turnaround, now
 	}
-	if len(a.flows) < minPathFlows || now-a.lastFreshCallAt > time.Second {
+	if len(a.flows) < minPathFlows || !a.hasFreshCalls(now) {
 		return 0
 	}
 	return getPressure(f.turnaround-f.minTurnaround, pathDelayTarget+f.minTurnaround/2)
