@@ -159,8 +159,11 @@ func (m *Machine) bindQueue(q *backlogQueue, limit int) (count int) {
 	if recent := q.GetRecentCalls(now); recent.First != 0 {
 		q.RemoveRecentCalls(bindRange(recent, wire.LaneFresh))
 	}
-	if outage := q.GetOutageCalls(now); outage.First != 0 {
-		q.RemoveOutageCalls(bindRange(outage, wire.LaneBacklog))
+	for outage := q.GetOutageCalls(now); outage.First != 0; outage = q.GetOutageCalls(now) {
+		nextID := bindRange(outage, wire.LaneBacklog)
+		if q.RemoveOutageCalls(nextID); nextID <= outage.Last {
+			break
+		}
 	}
 	if q.GetOutageCalls(now).First == 0 {
 		bindRange(routing.IDRange{Last: math.MaxInt64}, wire.LaneBacklog)

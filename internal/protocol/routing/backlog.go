@@ -17,6 +17,8 @@ const (
 	recentCallAge  = time.Second
 	// maxOutagePriority is how long after the start of an outage its calls go before older ones.
 	maxOutagePriority = 30 * time.Second
+	// maxOutages is the number of outages per queue whose calls go before older ones.
+	maxOutages = 8
 )
 
 // Backlog counts the unbound calls that wait on disk, in one queue per route R. Its memory depends on the number
@@ -46,9 +48,17 @@ type Queue[R any] struct {
 	newestID base.RecordID
 	// recent lists the newest calls, which may still take the fresh lane.
 	recent deque.Deque[recentCall]
-	// outage holds the calls that were made while no callee was reachable. They get the next turns.
-	outage          IDRange
-	outageStartedAt time.Duration
+	// outages is ordered by start. The calls of the last one get the next turns. Each outage has its own range, since
+	// one range for two of them would include all calls in between.
+	outages []outage
+	// wasUnreachable says that the last of outages has not ended.
+	wasUnreachable bool
+}
+
+// outage holds consecutive calls that were made while no callee was reachable.
+type outage struct {
+	calls     IDRange
+	startedAt time.Duration
 }
 
 type recentCall struct {
@@ -100,12 +110,14 @@ func (b *Backlog[R]) AddCall(log *undo.Log, q *Queue[R], id base.RecordID, now t
 	if q.recent.PushBack(recentCall{id, now}); q.recent.Len() > maxRecentCalls {
 		q.recent.PopFront()
 	}
-	if !isReachable {
-		if q.outage.First == 0 {
-			q.outage.First, q.outageStartedAt = id, now
-		}
-		q.outage.Last = id
+	switch {
+	case isReachable:
+	case q.wasUnreachable:
+		q.outages[len(q.outages)-1].calls.Last = id
+	default:
+		q.outages = append(q.outages[max(len(q.outages)-maxOutages+1, 0):], outage{IDRange{id, id}, now})
 	}
+	q.wasUnreachable = !isReachable
 }
 
 // RemoveCall counts one call less in q.
@@ -156,16 +168,19 @@ func (q *Queue[R]) RemoveRecentCalls(nextID base.RecordID) {
 
 // GetOutageCalls returns the calls that go before older ones. A callee must be reachable.
 func (q *Queue[R]) GetOutageCalls(now time.Duration) IDRange {
-	if now-q.outageStartedAt > maxOutagePriority {
-		q.outage = IDRange{}
+	q.wasUnreachable = false
+	q.outages = slices.DeleteFunc(q.outages, func(o outage) bool { return now-o.startedAt > maxOutagePriority })
+	if len(q.outages) == 0 {
+		return IDRange{}
 	}
-	return q.outage
+	return q.outages[len(q.outages)-1].calls
 }
 
-// RemoveOutageCalls records that the calls of the outage before nextID have left q.
+// RemoveOutageCalls records that the calls before nextID, in the range that GetOutageCalls has just returned, have left q.
 func (q *Queue[R]) RemoveOutageCalls(nextID base.RecordID) {
-	if q.outage.First = nextID; nextID > q.outage.Last {
-		q.outage = IDRange{}
+	last := len(q.outages) - 1
+	if q.outages[last].calls.First = nextID; nextID > q.outages[last].calls.Last {
+		q.outages = q.outages[:last]
 	}
 }
 

@@ -52,3 +52,15 @@ func TestCallsOfShortOutageHavePriority(t *testing.T) {
 	backlog.AddCall(&undo.Log{}, q, 7, time.Minute, false)
 	require.Zero(t, q.GetOutageCalls(2*time.Minute), "the calls of a long outage are a backlog like any other")
 }
+
+func TestCallsBetweenOutagesHaveNoPriority(t *testing.T) {
+	backlog, q := NewBacklog[string](), NewQueue(1, "payments", "")
+	for id, isReachable := range []bool{false, false, true, true, false, false} {
+		backlog.AddCall(&undo.Log{}, q, base.RecordID(id+1), time.Second, isReachable)
+	}
+	require.Equal(t, IDRange{5, 6}, q.GetOutageCalls(time.Second))
+	q.RemoveOutageCalls(7)
+	require.Equal(t, IDRange{1, 2}, q.GetOutageCalls(time.Second))
+	q.RemoveOutageCalls(3)
+	require.Zero(t, q.GetOutageCalls(time.Second))
+}
