@@ -133,7 +133,7 @@ func (a *Admission[T]) ReceiveDemand(f *Flow[T], message *wire.Demand, now time.
 		if !message.HasSpareCredit {
 			a.turnaround = f.turnaround
 		}
-		a.pacer.noteEndedTurn(ended, now)
+		a.pacer.noteEndedTurn(ended, now, len(a.flows))
 		a.window.noteEndedTurn(ended.credit.Calls+turnOverheadCalls, message.HasSpareCredit, a.getPathPressure(f, now))
 	}
 	f.demand = Demand{Calls: max(message.Calls-f.reserved.Calls, 0), RequestBytes: message.RequestBytes}

@@ -41,14 +41,18 @@ type Limits struct {
 	Window wire.Credit
 	// Standing is the fresh window that each method has on each connection without a lease.
 	Standing wire.Credit
+	// InitialCalls bounds that window until a call has left it. All callers of a restarted instance connect at once, and
+	// their standing windows would fill its sockets before its first Throttle arrives.
+	InitialCalls int
 }
 
 // NewLimits returns the limits of an instance whose directory has instanceCount instances.
 func NewLimits(limits *base.Limits, instanceCount int) Limits {
 	divisor := max(instanceCount/standingBudgetFactor, standingBudgetFactor)
 	return Limits{
-		Window:   wire.Credit{Calls: limits.WindowCalls, Bytes: limits.WindowBytes},
-		Standing: wire.Credit{Calls: max(limits.WindowCalls/divisor, 1), Bytes: limits.WindowBytes / divisor},
+		Window:       wire.Credit{Calls: limits.WindowCalls, Bytes: limits.WindowBytes},
+		Standing:     wire.Credit{Calls: max(limits.WindowCalls/divisor, 1), Bytes: limits.WindowBytes / divisor},
+		InitialCalls: max(limits.WindowCalls/max(instanceCount, 1), 1),
 	}
 }
 

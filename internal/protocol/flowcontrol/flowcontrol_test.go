@@ -46,7 +46,7 @@ func newModel(t *testing.T, callerCount, capacity int, roundTrip time.Duration, 
 		capacity: capacity, delay: roundTrip / 2, now: time.Hour, events: map[time.Duration][]func(){},
 	}
 	for range callerCount {
-		caller := &modelCaller{Window: NewWindow(base.MethodName{}, m.limits.Standing, m.limits.Window, isPipelined)}
+		caller := &modelCaller{Window: NewWindow(base.MethodName{}, m.limits.Standing, m.limits, isPipelined)}
 		caller.flow, m.callers = m.admission.NewFlow(caller, isPipelined), append(m.callers, caller)
 	}
 	return m
@@ -252,4 +252,36 @@ func TestBacklogYieldsToDelayOnPathUntilThatPersists(t *testing.T) {
 	require.Less(t, m.run(1500*tick, 1), 50)
 	m.run(4*time.Second, 1)
 	require.GreaterOrEqual(t, m.run(time.Second, 1), 90)
+}
+
+func TestVaryingDelayPacesBacklogOnlyBesideFreshCalls(t *testing.T) {
+	countStarts := func(newCalls int) (count int) {
+		m := newModel(t, 20, 50, 2*tick, true)
+		for _, caller := range m.callers {
+			caller.backlogCalls = 1_000_000
+		}
+		for index := range 100 {
+			m.delay = tick + time.Duration(index%2)*3*tick
+			m.run(50*tick, newCalls)
+			count += m.startCount - 50*newCalls
+		}
+		return count / 5
+	}
+	require.InDelta(t, 2*minPacedRate, countStarts(1), minPacedRate)
+	require.Greater(t, countStarts(0), 40_000)
+}
+
+func TestNewConnectionsTogetherSendOneWindowOfFreshCalls(t *testing.T) {
+	m := newModel(t, 200, 1, 2*tick, true)
+	countSentCalls := func(caller *modelCaller) (count int) {
+		for m.sendCall(caller, wire.LaneFresh) {
+			count++
+		}
+		return count
+	}
+	caller := m.callers[0]
+	initialCount := countSentCalls(caller)
+	require.Equal(t, m.limits.Window.Calls/len(m.callers), initialCount)
+	caller.Release(wire.LaneFresh, 0, m.now)
+	require.Equal(t, m.limits.Standing.Calls, initialCount-1+countSentCalls(caller))
 }

@@ -1,6 +1,11 @@
 package flowcontrol
 
-import "time"
+import (
+	"cmp"
+	"time"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+)
 
 // The rates are in calls per second, for one method of one instance.
 const (
@@ -10,6 +15,8 @@ const (
 	maxPacedRate     = 100_000
 	// pacerDelayTarget is the queueing that a turn may meet, beyond half of the shortest turnaround.
 	pacerDelayTarget = 3 * time.Millisecond
+	// The shortest turnaround is that of the last one to two baselineInterval, so a longer path does not count as a queue.
+	baselineInterval = time.Second
 	// maxPacerLag is how much unused time the pacer makes up for, since the writer wakes late.
 	maxPacerLag = 20 * time.Millisecond
 	// Each call of a turn within pacerDelayTarget raises the rate by 1/rateGrowthCalls of itself.
@@ -24,51 +31,53 @@ const (
 // open at all times, and a dozen such callees saturate a host. The pacer lowers the rate of turns until they take about
 // as long as the shortest one. The zero value is the state before a drain.
 type pacer struct {
-	// rate is 0 until the drain has had minPathFlows callers. It then stays in force for the last of them, which have
-	// the largest backlogs and would otherwise be saturated by the results from all their callees.
+	// rate is 0 until turns are late while the drain has minPathFlows callers. It then stays in force for the last of
+	// them, which have the largest backlogs and would otherwise be saturated by the results from all their callees.
 	rate int
 	// hasThrottled says that the callee itself was the bottleneck in this drain, which then needs all of its capacity.
 	hasThrottled             bool
 	nextGrantAt, decreasedAt time.Duration
-	minTurnaround            time.Duration
+	// minTurnarounds covers the previous baselineInterval and the one since intervalStart.
+	minTurnarounds [2]time.Duration
+	intervalStart  time.Duration
 	// lateCalls is the part of sampledCalls whose turns exceeded pacerDelayTarget.
 	sampledCalls, lateCalls int
 }
 
 func (p *pacer) observeFlows(flowCount int, isThrottling bool) {
-	if flowCount == 0 {
+	if p.hasThrottled = p.hasThrottled || isThrottling; flowCount == 0 {
 		*p = pacer{}
-		return
-	}
-	p.hasThrottled = p.hasThrottled || isThrottling
-	if p.rate == 0 && flowCount >= minPathFlows {
-		p.rate = initialPacedRate
 	}
 }
 
 func (p *pacer) isActive() bool { return p.rate > 0 && !p.hasThrottled }
 
-// chargeTurn requires isActive.
-func (p *pacer) chargeTurn(now time.Duration, calls int) {
-	p.nextGrantAt = max(p.nextGrantAt, now-maxPacerLag-p.minTurnaround) + time.Duration(calls)*time.Second/time.Duration(p.rate)
+func (p *pacer) getMinTurnaround() time.Duration {
+	return base.PickEarliest(p.minTurnarounds[0], p.minTurnarounds[1])
 }
 
-func (p *pacer) noteEndedTurn(turn openTurn, now time.Duration) {
+// chargeTurn requires isActive.
+func (p *pacer) chargeTurn(now time.Duration, calls int) {
+	p.nextGrantAt = max(p.nextGrantAt, now-maxPacerLag-p.getMinTurnaround()) + time.Duration(calls)*time.Second/time.Duration(p.rate)
+}
+
+func (p *pacer) noteEndedTurn(turn openTurn, now time.Duration, flowCount int) {
 	turnaround, calls := now-turn.grantedAt, turn.credit.Calls
-	if p.minTurnaround == 0 || turnaround < p.minTurnaround {
-		p.minTurnaround = turnaround
+	if now-p.intervalStart >= baselineInterval {
+		p.minTurnarounds, p.intervalStart = [...]time.Duration{p.minTurnarounds[1], turnaround}, now
 	}
-	if !p.isActive() || turn.grantedAt < p.decreasedAt {
+	p.minTurnarounds[1] = base.PickEarliest(p.minTurnarounds[1], turnaround)
+	if p.rate == 0 && flowCount < minPathFlows || turn.grantedAt < p.decreasedAt {
 		return
 	}
-	if turnaround > p.minTurnaround*3/2+pacerDelayTarget {
+	if turnaround > p.getMinTurnaround()*3/2+pacerDelayTarget {
 		p.lateCalls += calls
-	} else {
+	} else if p.rate > 0 {
 		p.rate = min(p.rate+max(p.rate*calls/rateGrowthCalls, 1), maxPacedRate)
 	}
 	p.sampledCalls += calls
 	if p.lateCalls >= maxLateCalls {
-		p.rate, p.decreasedAt = max(p.rate/2, minPacedRate), now
+		p.rate, p.decreasedAt = max(cmp.Or(p.rate/2, initialPacedRate), minPacedRate), now
 	}
 	if p.lateCalls >= maxLateCalls || p.sampledCalls >= TypicalTurnCalls {
 		p.sampledCalls, p.lateCalls = 0, 0

@@ -35,6 +35,8 @@ type Window struct {
 	method base.MethodName
 	// standing comes from the callee's Hello, and limit is the local Limits.Window.
 	standing, limit wire.Credit
+	// initialCalls is Limits.InitialCalls until the first Release, and then 0.
+	initialCalls int
 	// isPipelined says that the callee has wire.DeliveryVersion.
 	isPipelined bool
 	used        [wire.LaneCount]wire.Credit
@@ -71,9 +73,9 @@ type heldTurn struct {
 }
 
 // NewWindow returns the state of a method that has not been called on a connection.
-func NewWindow(method base.MethodName, standing, limit wire.Credit, isPipelined bool) Window {
+func NewWindow(method base.MethodName, standing wire.Credit, limits Limits, isPipelined bool) Window {
 	return Window{
-		method: method, standing: standing, limit: limit, isPipelined: isPipelined,
+		method: method, standing: standing, limit: limits.Window, initialCalls: limits.InitialCalls, isPipelined: isPipelined,
 		newCalls: rateMeter{period: leaseDuration / 2}, releases: rateMeter{period: progressPeriod},
 	}
 }
@@ -93,6 +95,8 @@ func (w *Window) GetAvailable(lane wire.Lane, now time.Duration) wire.Credit {
 		return wire.Credit{}
 	case now < w.leaseEnd:
 		return w.leased.Sub(w.used[lane])
+	case w.initialCalls > 0:
+		return wire.Credit{Calls: min(w.standing.Calls, w.initialCalls), Bytes: w.standing.Bytes}.Sub(w.used[lane])
 	default:
 		return w.standing.Sub(w.used[lane])
 	}
@@ -134,7 +138,7 @@ func (w *Window) Acquire(lane wire.Lane, requestBytes int) {
 
 // Release undoes the use of credit by Acquire. A turn's credit does not return.
 func (w *Window) Release(lane wire.Lane, requestBytes int, now time.Duration) {
-	w.used[lane] = w.used[lane].Sub(wire.Credit{Calls: 1, Bytes: requestBytes})
+	w.used[lane], w.initialCalls = w.used[lane].Sub(wire.Credit{Calls: 1, Bytes: requestBytes}), 0
 	if lane == wire.LaneBacklog {
 		w.releases.addEvent(now)
 		if w.used[lane].Calls == 0 {
