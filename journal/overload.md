@@ -64,6 +64,44 @@ for the first 3,000 handshakes, which take 45 s beside the load, before it start
 I did not build acknowledgments of frames with retransmission, which would repeat TCP, or a throttle with a fixed duration, which returns
 callers up to 10 s after a large overload has ended.
 
+## After the collapse was fixed
+
+### The window does not replace the pacer
+
+On idle 8-core machines, `backlog --replicas 1` at `b280d7a` had a fresh p99 of 795 and 1,212 ms and drained in 11 and 20 s, against 94 ms and
+18 s at `79e4adc`. The first guess was `pathDelayTarget`. But the smallest window is one turn, so 15 callees always have 15 turns open whatever the
+target. After 2 s at that minimum the delay became the baseline, and the last three callers, which have the largest backlogs, were exempt. I found
+these by reading the code, and did not measure their shares.
+
+The pacer is back, as a second limit that only lowers the rate. It cannot cause the collapse again, since the window applies below its floor.
+
+| 8 cores; the machines differ in speed by a factor of 1.5 | Fresh p99, ms | Drain, s |
+|---|---|---|
+| `79e4adc`, seeds 2 and 3 | 217, 130 | 32.9, 31.4 |
+| Pacing from the fourth caller on, seeds 1 to 3 | 244, 291, 42 | 34.1, 33.0, 26.9 |
+| Three replicas, `b280d7a` | 13,500 | 42 |
+| Three replicas with that pacing, seeds 1 and 2 | 631, 639 | 37.4, 42.6 |
+
+That version failed `TestBacklogYieldsToDelayOnPathUntilThatPersists`: it used 73% of an idle callee in the first second. Pacing now starts with
+the first late turns, and its baseline is the shortest turn of the last 1 to 2 s. With three replicas, the 8 cores are saturated even at the floor.
+
+### A restart opened every standing window at once
+
+`sim --scenario overload --seed 2` (10 times the capacity) had a goodput of 38% and a fresh p99 of 449 s. I suspected the path pressure, but it
+was 0 throughout the dip. Counting the messages that the callee read in each second showed the cause. Each of the 200 callers reconnected and
+filled its fresh window before a `Throttle` could reach it. That put about 20 s of calls into the sockets, where the writer's queue does not show
+them. Their acks and probes came last, so for 5 s the callee read up to 1,900 of those a second and finished as few as 42 calls.
+
+A new connection now has 1,024 calls divided by the number of instances until its first call has started. The seed passes. This costs a burst on a new
+connection one round trip in a directory of over 16 instances.
+
+### Two outages shared one range
+
+The calls with priority were one range of ids. A second outage extended the range of an earlier one that still had calls, such as the first dial,
+over the whole backlog in between. `TestCallsBetweenOutagesHaveNoPriority` covers that. It would explain the occasional p99 of 22 s of
+`restart-behind-backlog`, but four runs on a busy machine before the change all had 3.2 to 3.3 s, so that is unconfirmed. A new call also joins the end
+of the backlog if the fresh lane stays closed for 1 s or 64 calls.
+
 ## Limits
 
 - A call that shares its frames costs about half of one that does not. The best 5 s of a run are in the drain, with large turns, and the worst
