@@ -57,7 +57,10 @@ func TestCountedServiceRestoresBackupsAfterLossOfAllReplicas(t *testing.T) {
 		require.NoError(t, os.RemoveAll(s.configs[index].DataDirectory))
 	}
 
-	require.NoError(t, os.CopyFS(filepath.Dir(s.getReplicaPath(0, instances[0])), os.DirFS(backupDirectory)))
+	for _, index := range []int{1, 2} { // The first node, which forms a new service, has no backup.
+		require.NoError(t, os.CopyFS(filepath.Dir(s.getReplicaPath(index, instances[0])), os.DirFS(backupDirectory)))
+	}
+	require.NoError(t, os.Remove(s.getReplicaPath(1, instances[0])))
 	s.startAllNodes()
 	for _, instance := range instances {
 		s.waitUntil(instance+" is recovered", func() bool {

@@ -2,6 +2,7 @@ package node
 
 import (
 	"fmt"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -22,10 +23,10 @@ func (n *Node) hasHeardAllNodes() bool {
 	return (service.DNS == "" || len(members.addresses) > 0) && !slices.ContainsFunc(members.listTargets(), isUnheard)
 }
 
-// formGroups creates the groups of a counted service, exactly once. One node does that, after it has heard from all
+// formGroups creates the groups of a counted service, exactly once. One node does that for each, after it has heard from all
 // others that they know of no earlier formation. Two views of DNS could each look complete, so there it also takes a request.
 func (n *Node) formGroups() {
-	service, self := n.getService(), n.options.Self.Name
+	service := n.getService()
 	if service.Instances == 0 || n.isFormed {
 		n.wantsInit = false
 		return
@@ -44,13 +45,38 @@ func (n *Node) formGroups() {
 	if n.isFormed = len(missing) == 0; n.isFormed {
 		n.signal.Notify()
 	}
-	isFirst := len(others) == 0 || self < others[0].report.Node
-	if n.replicas == nil || !isRequested || !isFirst || !n.hasHeardAllNodes() || len(n.targets.candidates) < service.Replicas {
+	if n.replicas == nil || !isRequested || !n.hasHeardAllNodes() || len(n.targets.candidates) < service.Replicas {
 		return
 	}
 	for _, name := range missing {
-		n.replicas.CreateGroup(name, replication.CreateEmpty)
+		if n.isCreator(name, others) {
+			n.replicas.CreateGroup(name, replication.CreateEmpty) // It keeps a database file that it finds.
+		}
 	}
+}
+
+// isCreator reports whether this node forms the group of instance. That is the first node by name with a database file
+// of it, which an empty group would replace, or else the first of all. others is sorted.
+func (n *Node) isCreator(instance string, others []*member) bool {
+	index := slices.IndexFunc(others, func(m *member) bool { return slices.Contains(m.report.Restored, instance) })
+	if slices.Contains(n.restored, instance) {
+		return index < 0 || n.options.Self.Name < others[index].report.Node
+	}
+	return index < 0 && (len(others) == 0 || n.options.Self.Name < others[0].report.Node)
+}
+
+func (n *Node) findRestoredInstances() error {
+	service := n.getService()
+	if service.Instances == 0 {
+		return nil
+	}
+	fileNames, err := n.options.Environment.FileSystem.ListDirectory(n.getReplicaDirectory())
+	for _, name := range n.options.GetDirectory().ListServiceNames(service.Name) {
+		if slices.Contains(fileNames, filepath.Base(n.getDatabasePath(name))) {
+			n.restored = append(n.restored, name)
+		}
+	}
+	return addStorageCode(err)
 }
 
 // describeProblem returns a suffix for an error message.

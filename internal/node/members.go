@@ -41,6 +41,8 @@ type report struct {
 	WantsInit   bool `json:"wants_init,omitempty"`
 	// Addresses holds, by name, the addresses of nodes that DNS no longer lists but that still run, the sender included.
 	Addresses map[string]string `json:"addresses,omitempty"`
+	// Restored lists the instances of which the node has started with a database file, while it knows of no formation.
+	Restored []string `json:"restored,omitempty"`
 	// Held lists the instances of which the node has a replica.
 	Held    []string    `json:"held,omitempty"`
 	Running []runReport `json:"running,omitempty"`
@@ -226,6 +228,9 @@ func (t *memberTable) publishReport() {
 		IsObserver: n.options.IsObserver, IsLeaving: n.isLeaving,
 		IsReachable: n.silentTicks <= reachableTicks && n.hadContact, IsFormed: n.isFormed, WantsInit: n.wantsInit,
 		Addresses: t.collectUnlistedAddresses(),
+	}
+	if !n.isFormed {
+		own.Restored = n.restored
 	}
 	for _, name := range n.listLocalInstances() {
 		if n.statuses[name].HasData {

@@ -38,6 +38,9 @@ func Open(ctx context.Context, options Options) (*Node, error) {
 	}
 	if err == nil {
 		n.members.loadOwnAddress()
+		err = n.findRestoredInstances()
+	}
+	if err == nil {
 		err = n.start(hasLog || service.Replicas > 1 || service.Instances > 0)
 	}
 	if err != nil {

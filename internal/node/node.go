@@ -109,6 +109,8 @@ type Node struct {
 	hadContact  bool
 	// timeoutFactor lengthens the timeouts after which a congested node gives up an instance or another node.
 	timeoutFactor int
+	// restored lists the instances of a counted service that had a database file at the start.
+	restored []string
 	// isFormed says that each instance has been seen on some node, and wantsInit that InitService waits for that.
 	isFormed, wantsInit bool
 	// initRequestExpiry is when the latest request of another process for InitService lapses.
