@@ -102,6 +102,21 @@ over the whole backlog in between. `TestCallsBetweenOutagesHaveNoPriority` cover
 `restart-behind-backlog`, but four runs on a busy machine before the change all had 3.2 to 3.3 s, so that is unconfirmed. A new call also joins the end
 of the backlog if the fresh lane stays closed for 1 s or 64 calls.
 
+### A mass cancel buried later transactions
+
+`BenchmarkMassCancel` watched all 50,000 calls in turn before it stopped its clocks. On a busy machine that took 67 to 135 s, against about 6 s for
+the cancels, and the idle time lowered the p99 to 130 to 231 ms. It now stops after 100 evenly spaced calls, and checks the others afterwards.
+
+The delay was in the caller's queue of transactions. Its two ends alternated by count, so about 400 transactions of 100 cancels a second let only
+400 small ones pass, while more than 1,000 arrived. The ends now get equal time. These are three simultaneous pairs of runs at a load average near 90:
+
+| Cancels per transaction | p99 of calls before, ms | After | p99 of cancels before, ms | After |
+|---|---|---|---|---|
+| 100 | 655, 1,950, 2,195 | 234, 199, 221 | 647, 1,966, 2,195 | 291, 291, 279 |
+| 1 | 2,097, 3,703, 8,061 | 3,310, 3,080, 6,947 | 2,097, 2,753, 8,126 | 2,720, 2,753, 4,456 |
+
+The second row is probably the limit below: calls that are submitted among the 50,000 transactions wait like them.
+
 ## Limits
 
 - A call that shares its frames costs about half of one that does not. The best 5 s of a run are in the drain, with large turns, and the worst

@@ -154,10 +154,7 @@ func (e *Engine) applyBatch(b *batch) {
 		current := b.inputs[b.inputCount : b.inputCount+1]
 		b.inputCount++
 		if current[0] != nil {
-			e.options.Environment.ChargeWork(base.WorkInput, 1)
-			e.running.input = current
-			current[0].apply(e)
-			e.running.input = nil
+			e.applyInput(current)
 		}
 		if err := e.store.Err(); err != nil {
 			if database.IsAbortedByFunction(err) {
@@ -188,6 +185,21 @@ func (e *Engine) applyBatch(b *batch) {
 			e.runJob(b, job)
 		}
 		e.runResultJobs(b)
+	}
+}
+
+// applyInput applies current[0].
+func (e *Engine) applyInput(current []input) {
+	var startedAt time.Duration
+	if e.queue.needsCharge() {
+		startedAt = e.scheduler.Now().Monotonic
+	}
+	e.options.Environment.ChargeWork(base.WorkInput, 1)
+	e.running.input = current
+	current[0].apply(e)
+	e.running.input = nil
+	if e.queue.needsCharge() {
+		e.queue.chargeDuration(e.scheduler.Now().Monotonic - startedAt)
 	}
 }
 

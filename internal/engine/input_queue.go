@@ -33,7 +33,8 @@ const maxFIFODelay = 50 * time.Millisecond
 // results, acks or cancels, so that favors the work that finishes calls. Taking an input costs constant time.
 //
 // Invariants:
-//   - Each class keeps its order, except that a delayed classClient is served from both ends.
+//   - Each class keeps its order, except that a delayed classClient is served from both ends. Those get equal time,
+//     so a burst of large transactions leaves half of the writer to later small ones.
 //   - No input overtakes a Hello, which may prove that the database has lost commits (G8).
 //   - No input of classControl overtakes one of classClient, so a shutdown follows the transactions before it.
 type inputQueue struct {
@@ -45,6 +46,10 @@ type inputQueue struct {
 	length     int
 	// now is the start of the current step.
 	now time.Duration
+	// frontExcess is how much longer the front of a delayed classClient has been served than its back.
+	frontExcess time.Duration
+	// chargeSign is 1 if the latest pop chose that front, -1 if it chose that back, and otherwise 0.
+	chargeSign int
 }
 
 type queuedInput struct {
@@ -69,16 +74,28 @@ func (q *inputQueue) pop() input {
 	for !q.isEligible(q.lastClass) {
 		q.lastClass = (q.lastClass + 1) % classCount
 	}
-	q.length--
+	q.length, q.chargeSign = q.length-1, 0
 	inputs := &q.classes[q.lastClass]
 	if q.lastClass == classClient && q.now-inputs.Front().queuedAt > maxFIFODelay && !q.followsHello(inputs.Back()) {
-		return inputs.PopAlternating().input
+		if q.frontExcess > 0 {
+			q.frontExcess, q.chargeSign = q.frontExcess-1, -1
+			return inputs.PopBack().input
+		}
+		q.frontExcess, q.chargeSign = q.frontExcess+1, 1
 	}
 	next := inputs.PopFront()
 	if q.hellos.Len() > 0 && q.hellos.Front() == next.number {
 		q.hellos.PopFront()
 	}
 	return next.input
+}
+
+// needsCharge reports whether the duration of the latest popped input affects the order.
+func (q *inputQueue) needsCharge() bool { return q.chargeSign != 0 }
+
+// chargeDuration takes that duration. A single long transaction excludes its end for at most maxFIFODelay.
+func (q *inputQueue) chargeDuration(duration time.Duration) {
+	q.frontExcess, q.chargeSign = max(min(q.frontExcess+time.Duration(q.chargeSign)*duration, maxFIFODelay), -maxFIFODelay), 0
 }
 
 func (q *inputQueue) isEligible(class inputClass) bool {

@@ -49,3 +49,23 @@ func TestDelayedTransactionsAreServedFromBothEnds(t *testing.T) {
 	require.Equal(t, "u1 u5 u2 u4 u3", listPopOrder(2*maxFIFODelay, "u1 u2 u3 u4 u5"))
 	require.Equal(t, "f1 u1 f2 u2 f3 u3 h u4", listPopOrder(2*maxFIFODelay, "u1 u2 u3 f1 f2 f3 h u4"))
 }
+
+func TestBothEndsOfDelayedTransactionsGetEqualTime(t *testing.T) {
+	var queue inputQueue
+	durations := map[input]time.Duration{}
+	for _, duration := range []time.Duration{10 * time.Millisecond, time.Millisecond} {
+		for range 100 {
+			in := &operation{class: classClient}
+			durations[in] = duration
+			queue.push(in)
+		}
+	}
+	queue.now += 2 * maxFIFODelay
+	counts := map[time.Duration]int{}
+	for range 55 {
+		duration := durations[queue.pop()]
+		queue.chargeDuration(duration)
+		counts[duration]++
+	}
+	require.Equal(t, map[time.Duration]int{10 * time.Millisecond: 5, time.Millisecond: 50}, counts)
+}
