@@ -8,6 +8,8 @@ The simulator and the testbed share one workload and one checker, so a wrong ass
 go run ./internal/audit --duration 180s --seed 9    # Linux, as root
 ```
 
+[auditing-replicas.md](auditing-replicas.md) continues this for replicated services.
+
 ## Method
 
 Four processes with mutual TLS call each other and themselves through one TCP proxy per direction. Clients and handlers write what

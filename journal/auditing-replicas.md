@@ -1,0 +1,70 @@
+# Auditing replicated services
+
+## Problem
+
+The [audit](independent-audit.md) knew only single copies, and had completed no run since replication became the default: it drained and
+killed three of four instances at once, which left the fourth without a majority. G7 to G9, failover, and the calls at any node had no
+check but those of their authors. The checks below were written from the documents, by someone who had written none of the library.
+
+## Method
+
+The same clients, handlers and checker now run in three topologies; `docs/testing.md` has the commands. A replicated run gets no operator
+and none of the exceptions for a lost disk. It loses one disk at a time, and waits for all copies before and after, while partitions
+continue throughout. Each such wait is itself a verdict, with a bound of two minutes.
+
+| Question | Choice | Rejected |
+|---|---|---|
+| How to order the kernels of one instance | `Setup` increments a counter in the database | The time of `Setup`, since a pause can reorder that |
+| Statuses from a paused leader and its successor | Each carries the start of its watch. Only one that began later must not be lower | The order of the record, which fails on a pause between a read and its event |
+| Handlers of a deposed leader | Their executions after the successor's first commit are dropped, as `docs/nodes.md` permits. What the kernel returned to them stays | |
+| Writes with an unknown outcome, for Porcupine | Each write is a swap that also appends a row, so the final rows decide it, and the search has almost no choices | Leaving them open, which doubles the search for each |
+| Signals that a dead client never sent | A timer in the call's own transaction sends the last one, so the handler must receive exactly the committed rows | A timeout in the handler, which hides a lost last signal |
+
+Views, Updates that write nothing, Updates whose function returns an error, and queries are all reads of the same registers.
+
+## Faults found
+
+| Run | Fault | Fix |
+|---|---|---|
+| Single copies, seed 1 | A run that waited for a call with a key in a moving shard blocked that shard until `RejectionTimeout`. 169 calls were still open after two minutes | 6556ea2; see [shard-handoff.md](shard-handoff.md) |
+| Upgrade and failover, seed 1 | An instance was down for 88 s, until a partition happened to depose its leader. A leader with an unread damaged page sent it in a snapshot, over the good copy of a follower that had been rolled back. That follower won the election without data, and did not hand over during a joint configuration | Snapshots verify their pages, and a leader without data hands over |
+| Failover, seed 3 | After a damaged page, every method of a node's kernel returned `ErrCorrupt` with the advice to restore a backup, while another node ran the instance. `Wait` returned it for calls that were done. Under `Open`, a `View` did the same | fa0a82f and a383f47: `ErrMoved`, or a repetition under `Open` |
+
+The second run reported no violation, because 88 s is within the bound. It was noticed in the list of faults, so the gaps between
+commits were then compared with the faults of two further runs. Each gap over 7 s coincided with a long partition.
+
+## The checks can fail
+
+Each has a case in the package's tests. These bugs were also planted in the library, several per run.
+
+| Planted bug | Reported |
+|---|---|
+| A read does not confirm leadership | Porcupine rejects 2 of 12 registers; 7 of 65 operations on a deposed leader are answered |
+| `Update` returns nil for `ErrCommitUnknown` | 3 lost commits, and Porcupine rejects 1 register |
+| It returns `ErrMoved` for it; or `ErrDiskFull` after a commit | 8 of 302; 3 of 4 |
+| `Submit` adds its node's name to the key | 1,482 of 1,489 |
+| `SchemaVersion` is ignored | 2 of 60 takeovers |
+| A signal's key, a timer's key, or `FireAllMissed` is ignored | 354 of 874 calls; 850 of 866; 14 of 58 ticks |
+| A re-drive starts anew; a search skips a call | All 1,478; all 1,401 |
+| The log is not synced; a commit does not wait for its majority | No verdicts: the instances never had all their copies again, which fails the run |
+| An abandoned commit is reported as refused | Not caught in 40 s |
+| The timeout of a `Select` is not saved | Not caught in two runs. Its due time is still saved, so the next attempt probably decides in the same way |
+
+## Where the audit itself was wrong
+
+- The file that fills a disk was deleted without a sync, so a power loss brought it back.
+- `ErrCommitUnknown` was required to follow `Kernel.Err`. An operation returns just before that, so the check now waits for `Done`.
+- With a retention of 1 s, a signal to a finished call may get `ErrExpired` instead of `ErrCallFinished`.
+- The check of routing keys assumed that an instance runs nothing of a shard once its directory has changed, which the first fix above
+  changes on purpose. It now accepts a child or an ordered call there if a run of the shard was open, and the next owner has not begun.
+- `RetryPolicy.MaxAttempts` may be exceeded across a restart. A new term or a full disk now counts as one, since it discards attempts too.
+
+## Not covered
+
+- `force` and `recover` after the real loss of a majority, and two disks that are rolled back at once. Up to three nodes do run on
+  empty disks for a while, and then get their own back.
+- A clone under `Open`. Partitions among nodes from DNS, and differing DNS answers.
+- Failed syncs, stalled disks, and handlers that kill their process.
+- Bounds of time and memory, such as a failover within a second, or none under overload.
+- Signals, schedules, queries and re-drives on single copies. `Signal.Submit`, `RunAt`, re-drives after compensation, and other policies of schedules.
+- The HTTP and SQL adapters, metrics, and certificate rotation.
