@@ -239,3 +239,45 @@ event, the call is still reported.
 The audit cannot see batches or rejections, so it requires only that a rejection was possible. A first attempt that failed and
 committed no row looks like a rollback, if a `Goexit` follows before the next row and no client sees its status. A second effect is
 reported in every case. Conversely, a kill followed by a rejection during the next process's shutdown is legitimate, and would be reported.
+
+## Seventh review: e737365 to 0577cc6
+
+The reviewer had written none of these changes. The last column's narrower checks are the reviewer's own.
+
+| Change | Verdict | Now |
+|---|---|---|
+| `invalid_payload` counts as a rejection | Looser: it excused a damaged request in every run | Only in a run that deploys other request types |
+| A lookup may fail with `corrupt` | Looser: it excused that code on intact disks | In the simulator, only after a flipped bit or a damaged file. The testbed still accepts it |
+| A lookup may fail with `moved` or `commit_unknown`, and a process may exit with the latter | Accepted. Neither says anything about the call, and the exit still needs a disk error | |
+| An instance that "waits for entry" may be forced after any lost disk (c40d918) | Looser: it excused a stall after a single fault, against G9 | Another member must have restarted. The case itself is a second form of the double fault, which `docs/replication.md` lists |
+| `overload` measures goodput only after the restart's last handshake (9ffd82b) | Looser: with no window left, the phase passed unmeasured | A window is required. Goodput during the handshakes remains unmeasured |
+| Reconnects may take 90 s instead of 60 s (babf068) | Looser, and it applied to 200 senders too | 3 ms per sender and unit of slowdown: 24 s for 200 senders, and still 90 s for 3,000 |
+| `overload` settles for 3 s instead of 2 s, also after handshakes, and its senders report each minute | Looser, and accepted. It now requires fresh calls, which it did not | |
+| The tests of slow paths allow 4 s of adaptation | Accepted. They also counted a repeated result as throughput | Each call counts once, and the baseline must be positive |
+| The background copy's tests of a backup and of `Close` were deleted with the copier | Looser, since the copier has returned (fe1930c) | Both are restored |
+| The tests of the pacer, the budget and fairness were deleted | Accepted. Their code was replaced, and its successors have tests. Those of `rawio` and `DenseMap` went with their code | |
+| `EditChecker` skips evicted runs, and an adjusted `RunWait` | Accepted. It compares the evicted counts and due times instead. The check is new in this range | |
+| A durable sleep counts as handler time | Accepted. Only the latency figure uses it | |
+| The simulated operator forces resolutions, and ignores abandoned runs | Accepted. Its state comes from the whole history, and the final check is unchanged. It now also waits for inherited hooks | |
+| `takeBackup` refuses a copy within a transaction | Accepted. It discards only a backup whose row count would be ambiguous | |
+| Digests per pair of hosts, and pending work | As strict: an unfinished call or hook still fails the report. Pairs that cannot be compared are counted | |
+| The decoder's fuzz test allows four refusals | Looser by design, since the codec now refuses lossy input. A value's own encoding must still decode. The test does not check that a refusal's reason applies | |
+| A child of another method suspends its parent; an undecodable request waits for the rejection timeout | The behavior changed by design, and both tests assert the new one. The second also requires that there is no effect | |
+| `TestCallPinnedToRemovedInstanceFails` pins the call after the removal | Accepted. It reaches the same failure directly, and also checks its code | |
+| The retention test uses a call without a key | Stricter. It also checks that a keyed call expires with its key | |
+| Five scripts were written again | Equivalent. Only probes differ, and every state and effect is the same | |
+| The simulated backlog has no shards | Accepted. Its calls have no routing keys, and its limits are unchanged | |
+| The freight test destroys nodes | Stricter. One booking is open during the kills, and the other's disks are deleted | |
+| `TestOpenRejectsNewerSchema` opens twice | Accepted. The first attempt renews the checksums after the test's own edit | |
+| The root package may link protobuf | Accepted, since Raft needs it | |
+| `raft-groups` waits for started nodes, and `failover` repeats its last read for 1 s | Accepted. No assertion on the data changed | |
+| The audit lets a shard's old owner run an awaited call (f0186c9) | Needed for 6556ea2. It requires an open run and an idle next owner, but not that this run waits for the call | |
+
+### Raft and SQLite
+
+`internal/replication` was read against the source of Raft 3.7.0: the order of syncs and responses, the commit index that accompanies
+configuration changes, snapshots and `ReadIndex`. No mismatch was found. In `pagefile`, the seal of a closed file was one;
+`page-checksums.md` describes it.
+
+One gap remains. A damaged batch ends the replication log like a torn one. With other voters that is a rollback, which they repair. A
+sole voter loses its later commits, and only a peer's position or a checksum of the database reveals that.

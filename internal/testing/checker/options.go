@@ -19,6 +19,8 @@ type Options struct {
 	// PartialRunStates says that some runs have no KindRunEnded event. Like Losses, it cannot be combined with
 	// Hosts.
 	PartialRunStates bool
+	// HasUndecodableRequests says that some release had other request types, so a call may fail with CodeInvalidPayload.
+	HasUndecodableRequests bool
 	// SteppedClocks lists the instances whose wall clock was stepped.
 	SteppedClocks []string
 	Losses        []Loss

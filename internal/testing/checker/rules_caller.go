@@ -133,7 +133,8 @@ func (e *evaluator) checkCause(commit, final *Event) {
 	// A handler returns CodeBacklogFull when its child call is refused, as G5 allows.
 	isChildRefused := final.Code == base.CodeBacklogFull && commit.HasFlag(FlagHasChildren)
 	isDeadlock := final.Code == base.CodeDeadlock && commit.HasFlag(FlagMayDeadlock)
-	if final.State == base.StateFailed && !commit.HasFlag(FlagMayFail) && !isRejection(final.Code) && !isChildRefused && !isDeadlock {
+	isRejected := isRejection(final.Code) && (final.Code != base.CodeInvalidPayload || e.options.HasUndecodableRequests)
+	if final.State == base.StateFailed && !commit.HasFlag(FlagMayFail) && !isRejected && !isChildRefused && !isDeadlock {
 		e.reportViolation(G2, "the call failed with code %q although its handler returns no error", final.Code)
 	}
 	followsParent := !commit.Parent.IsZero() && !commit.HasFlag(FlagDetached)

@@ -33,6 +33,12 @@ func TestValidHistoriesPass(t *testing.T) {
 	}
 }
 
+func TestInvalidPayloadIsViolationUnlessRequestTypesHaveChanged(t *testing.T) {
+	history := completeEvents([]Event{{Kind: KindCallRow}, {Kind: KindStatus, State: base.StateFailed, Code: base.CodeInvalidPayload}})
+	require.ErrorContains(t, Merge(checkHistory(t, history, Options{})).Err(), "its handler returns no error")
+	require.NoError(t, Merge(checkHistory(t, history, Options{HasUndecodableRequests: true})).Err())
+}
+
 func TestViolationsAreReported(t *testing.T) {
 	setFailed := func(e *Event) { e.State = base.StateFailed }
 	for _, test := range []struct {

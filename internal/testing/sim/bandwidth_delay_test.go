@@ -5,7 +5,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
+	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/testing/netfault"
 	"github.com/gulmarfreight/callkernel/internal/testing/workload"
 	"github.com/gulmarfreight/callkernel/internal/wire"
@@ -31,14 +33,14 @@ func measureThroughput(t *testing.T, measuredDuration time.Duration, startLoad, 
 		startLoad(s)
 		slowPath(s)
 		s.Sleep(adaptationDuration)
-		resultCount := 0
+		finished := map[base.CallID]bool{} // A result that is sent again counts once.
 		s.observeMessages(func(_, _ string, message wire.Message) {
 			if status, ok := message.(*wire.Status); ok && status.State.IsFinal() {
-				resultCount++
+				finished[status.CallID] = true
 			}
 		})
 		s.Sleep(measuredDuration)
-		callsPerSecond = int(time.Duration(resultCount) * time.Second / measuredDuration)
+		callsPerSecond = int(time.Duration(len(finished)) * time.Second / measuredDuration)
 		s.Network.ObserveFrame, s.callee.CPU.Slowdown = nil, 0
 		for _, member := range s.nodes {
 			member.Disk.SyncLatency.Typical = time.Millisecond
@@ -52,6 +54,7 @@ func requireThroughputOnSlowPaths(t *testing.T, measuredDuration time.Duration, 
 		t.Skip("each path simulates more than 10,000 calls")
 	}
 	expected := measureThroughput(t, measuredDuration, startLoad, func(*script) {})
+	require.Positive(t, expected)
 	for name, slowPath := range slowPaths {
 		t.Run(name, func(t *testing.T) {
 			actual := measureThroughput(t, measuredDuration, startLoad, slowPath)

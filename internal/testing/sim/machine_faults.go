@@ -33,7 +33,7 @@ func (r *replicatedService) loseMachine() error {
 func (r *replicatedService) announceLoss(target *node, name string) {
 	target.Tracef("inject %s", name)
 	r.Counters[name]++
-	r.hasLostDisk = true
+	r.lostMember = target
 }
 
 // runLoad gives the next fault commits to lose, and returns in the middle of them.

@@ -85,6 +85,7 @@ func (n *node) startKernel(process *cluster.Process) error {
 		config.Release = n.releases[process.Build-2]
 	}
 	config.Runtime, config.Recorder = environment, environment
+	config.IsDiskIntact = func() bool { return n.Disk.FlipCount == 0 && n.simulation.Counters["machine_damaged"] == 0 }
 	app, err := workload.New(process.Context(), process.Kernel, config)
 	if err != nil {
 		return err

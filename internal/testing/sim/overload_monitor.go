@@ -16,8 +16,8 @@ const (
 	minGoodputPercent      = 80
 	maxRetriesPer1000Calls = 200
 	maxOverloadFreshP99    = 250 * time.Millisecond
-	// maxReconnectDuration lets the handshakes of 3,000 senders have a fifth of the core.
-	maxReconnectDuration = 90 * time.Second
+	// maxReconnectDurationPerSender lets the handshakes have a fifth of a core without a slowdown.
+	maxReconnectDurationPerSender = 3 * time.Millisecond
 	// goodputWindow is in seconds.
 	goodputWindow = 5
 	// settlingDuration is how long the queues may take to shrink, after an overload or the handshakes of a restart.
@@ -130,13 +130,17 @@ func (m *overloadMonitor) getWorstPercent(start, end time.Duration) int64 {
 }
 
 // checkBounds records each figure as a counter, and returns an error for those outside their limits.
-func (m *overloadMonitor) checkBounds() (err error) {
+func (m *overloadMonitor) checkBounds(maxReconnectDuration time.Duration) (err error) {
 	if !m.isDrained() {
 		err = fmt.Errorf("%d calls from the overload are still open", len(m.queuedCalls))
 		m.drainedAt = m.simulation.Elapsed()
 	}
 	restartEnd := m.reconnectedAt + settlingDuration
-	goodput := min(m.getWorstPercent(m.startedAt, m.killedAt), m.getWorstPercent(restartEnd, max(m.drainedAt, m.endedAt)))
+	goodputAfterRestart := m.getWorstPercent(restartEnd, max(m.drainedAt, m.endedAt))
+	if goodputAfterRestart == math.MaxInt64 {
+		err = errors.Join(err, fmt.Errorf("no %d seconds between the restart's last handshake and the end of the drain were measured", goodputWindow))
+	}
+	goodput := min(m.getWorstPercent(m.startedAt, m.killedAt), goodputAfterRestart)
 	slices.Sort(m.freshLatencies)
 	if len(m.freshLatencies) == 0 {
 		return errors.Join(err, errors.New("no fresh call was made after the overload had settled"))

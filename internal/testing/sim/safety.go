@@ -3,6 +3,7 @@ package sim
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/database"
@@ -21,6 +22,9 @@ func (s *simulation) checkHistory(options checker.Options, databaseChecks ...fun
 	options.Losses = s.losses
 	for _, inspected := range s.nodes {
 		s.ReportProgress()
+		if slices.Contains(inspected.releases, workload.ReleaseChangedRequestType) {
+			options.HasUndecodableRequests = true
+		}
 		if inspected.Clock.WasStepped() {
 			options.SteppedClocks = append(options.SteppedClocks, inspected.Name)
 		}

@@ -44,8 +44,8 @@ type replicatedService struct {
 	mix     workload.Mix
 	// hasDoubleFault says that a member restarted while another one had lost its log.
 	hasDoubleFault bool
-	// hasLostDisk says that a member has forgotten something since the service last had all its copies.
-	hasLostDisk bool
+	// lostMember has forgotten something since the service last had all its copies, or is nil.
+	lostMember *node
 	// confirmedProcesses ran when the service last had all its copies, and restorationCount counts those times.
 	confirmedProcesses []*cluster.Process
 	restorationCount   int
@@ -127,12 +127,24 @@ func drawReplicationLimits(random *rand.Rand) base.ReplicationLimits {
 
 func (r *replicatedService) checkCopies() error { return r.CheckCopies(r.members[0].Service) }
 
+// hasOtherMemberRestarted reports whether a member other than lostMember has restarted since the service last had all
+// its copies, or has not caught up after an earlier restart.
+func (r *replicatedService) hasOtherMemberRestarted() bool {
+	return slices.ContainsFunc(r.members, func(member *node) bool {
+		replicas, _ := member.ListReplicas() // A member that does not answer has restarted.
+		isWaiting := slices.ContainsFunc(replicas, func(replica callkernel.ReplicaStats) bool {
+			return strings.Contains(replica.Problem, "waits for entry")
+		})
+		return member != r.lostMember && (isWaiting || !slices.Contains(r.confirmedProcesses, member.Process))
+	})
+}
+
 // waitForCopies returns once the service has all its copies. It calls an operator only after a double fault.
 func (r *replicatedService) waitForCopies() error {
 	// A replica that has restarted waits for the entries that it may have acknowledged, even if their only holder is lost
 	// before it has caught up. That is a double fault too.
 	err := r.WaitUntil(time.Minute, r.checkCopies)
-	if err != nil && (r.hasDoubleFault || r.hasLostDisk && strings.Contains(err.Error(), "waits for entry")) {
+	if err != nil && (r.hasDoubleFault || r.lostMember != nil && r.hasOtherMemberRestarted() && strings.Contains(err.Error(), "waits for entry")) {
 		if err := r.forceContinuations(); err != nil {
 			return err
 		}
@@ -140,7 +152,7 @@ func (r *replicatedService) waitForCopies() error {
 	if err := r.WaitUntil(restorationTimeout, r.checkCopies); err != nil {
 		return fmt.Errorf("liveness: %w", err)
 	}
-	r.hasDoubleFault, r.hasLostDisk, r.confirmedProcesses = false, false, r.ListProcesses(r.members[0].Service)
+	r.hasDoubleFault, r.lostMember, r.confirmedProcesses = false, nil, r.ListProcesses(r.members[0].Service)
 	r.restorationCount++
 	return nil
 }

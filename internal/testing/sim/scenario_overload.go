@@ -78,7 +78,7 @@ func (shape overloadShape) runScenario(s *simulation) error {
 	isOverdue := r.newDeadline(r.monitor.endOverload())
 	r.offerLoad(baseLoadPercent, func() bool { return r.monitor.isDrained() && r.monitor.hasSettled() || isOverdue() }, r.startFreshCall)
 	r.Sleep(backlogDrainTimeout) // The slowest fresh calls have to count too.
-	if err := r.monitor.checkBounds(); err != nil {
+	if err := r.monitor.checkBounds(maxReconnectDurationPerSender * time.Duration(shape.senderCount*shape.slowdown)); err != nil {
 		return err
 	}
 	if err := r.checkFullLiveness(); err != nil {

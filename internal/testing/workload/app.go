@@ -26,6 +26,8 @@ type Config struct {
 	// GetOwner returns the instance on which a call with a routing key has to take effect.
 	// Default: routing is not checked.
 	GetOwner func(service, key string) string
+	// IsDiskIntact reports whether a lookup that fails with CodeCorrupt is a violation. Default: it is none.
+	IsDiskIntact func() bool
 	// ConcurrencyLimit and Retry apply to every handler. Default: those of the kernel.
 	ConcurrencyLimit int
 	Retry            callkernel.RetryPolicy

@@ -20,12 +20,14 @@ const (
 // unavailableCodes say that the kernel could not answer, rather than that it lost a call.
 var unavailableCodes = []callkernel.Code{
 	callkernel.CodeStopped, callkernel.CodeSyncFailed, callkernel.CodeStorageFailed, callkernel.CodeFenced,
-	callkernel.CodeDiskFull, callkernel.CodeInDoubt, callkernel.CodeCorrupt, callkernel.CodeMoved, callkernel.CodeCommitUnknown,
+	callkernel.CodeDiskFull, callkernel.CodeInDoubt, callkernel.CodeMoved, callkernel.CodeCommitUnknown,
 }
 
 // recordLookupError records err unless it is nil or says nothing about the call id.
 func (a *App) recordLookupError(ctx context.Context, id callkernel.CallID, err error) {
-	if code := callkernel.GetCode(err); err != nil && !errors.Is(err, ctx.Err()) && !slices.Contains(unavailableCodes, code) {
+	code := callkernel.GetCode(err)
+	mayBeDamaged := code == callkernel.CodeCorrupt && (a.config.IsDiskIntact == nil || !a.config.IsDiskIntact())
+	if err != nil && !errors.Is(err, ctx.Err()) && !slices.Contains(unavailableCodes, code) && !mayBeDamaged {
 		a.recordEvent(checker.KindLookupFailed, checker.Event{CallID: id, Code: code})
 	}
 }
