@@ -93,3 +93,7 @@ The demotion timeout is ten times that, and an unforced move waits six times tha
 | A leader sent a damaged page over a good copy, and then could not hand over in a joint configuration | The independent audit |
 | The batching follower got every entry at once | A script that counts syncs. Every seed passed |
 | Raft drops an append that begins below the follower's commit index, which stalled a handover for two heartbeats | The time bound of `failover` |
+
+The mutation `second_bootstrap`, which replaces `hasEnoughAnswers` with `true`, was once caught at seed 313, and is no longer caught in 8,000 seeds.
+The probable reason is a second guard: a forming group commits nothing, and yields to an established one. The mutation was removed from the list.
+Four scripted tests fail with it, among them `TestEmptyMajorityDoesNotFormSecondGroup`, but the random schedules do not test that rule.

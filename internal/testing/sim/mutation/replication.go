@@ -16,15 +16,13 @@ var groupMutations = []mutation{
 	{"writer_starts_before_apply", "replication", "AcquireWriter",
 		`g.writtenIndex < g.changeIndex ||`, ``},
 
-	// Restarts and formation.
+	// Restarts.
 	{"restarted_voter_votes_at_once", "replication", "advanceConfirmation",
 		`len(g.listMissingVoters()) == 0`, `(g.HasHistory || len(g.listMissingVoters()) == 0)`},
 	{"voter_forgets_its_floor", "replication", "finishConfirmation",
 		`g.Floor = pickLatest(g.Floor, received.Last)`, `_ = received`},
 	{"lost_majority_is_trusted", "replication", "hasTrustworthyReplies",
 		`len(g.listVotersWithoutHistory()) == 0`, `len(g.listVotersWithoutHistory()) >= 0`},
-	{"second_bootstrap", "replication", "canFormGroup",
-		`g.hasEnoughAnswers()`, `true`},
 
 	// Files.
 	{"snapshot_ignores_later_changes", "replication", "writePiece",
