@@ -137,3 +137,21 @@ func TestCallAndWaitReturnsResponseOfOneCall(t *testing.T) {
 	_, err := refund.CallAndWait(ctx, caller.Kernel, 7, callkernel.WithTimeout(time.Millisecond))
 	require.ErrorIs(t, err, callkernel.ErrDeadlineExceeded)
 }
+
+// An empty disk looks like a first start until a peer has answered, so its rows may be missing.
+func TestUnconfirmedDatabaseAnswersNoQuery(t *testing.T) {
+	ctx, witness, callee := newPair(t)
+	startNode(callee, func(k *callkernel.Kernel) {
+		echoText.Handle(k, func(_ context.Context, _ *callkernel.Tx, text string) (string, error) { return text, nil })
+	})
+	require.Equal(t, callkernel.ModeUnconfirmed, callee.GetStats().Mode)
+	shortCtx, cancel := context.WithTimeout(ctx, 300*time.Millisecond)
+	defer cancel()
+	_, err := echoText.Run(shortCtx, callee.Kernel, "key", "text")
+	require.ErrorIs(t, err, context.DeadlineExceeded)
+
+	startNode(witness)
+	response, err := echoText.Run(ctx, callee.Kernel, "key", "text")
+	require.NoError(t, err)
+	require.Equal(t, "text", response)
+}

@@ -29,6 +29,10 @@ Views, Updates that write nothing, Updates whose function returns an error, and 
 | Single copies, seed 1 | A run that waited for a call with a key in a moving shard blocked that shard until `RejectionTimeout`. 169 calls were still open after two minutes | 6556ea2; see [shard-handoff.md](shard-handoff.md) |
 | Upgrade and failover, seed 1 | An instance was down for 88 s, until a partition happened to depose its leader. A leader with an unread damaged page sent it in a snapshot, over the good copy of a follower that had been rolled back. That follower won the election without data, and did not hand over during a joint configuration | Snapshots verify their pages, and a leader without data hands over |
 | Failover, seed 3 | After a damaged page, every method of a node's kernel returned `ErrCorrupt` with the advice to restore a backup, while another node ran the instance. `Wait` returned it for calls that were done. Under `Open`, a `View` did the same | fa0a82f and a383f47: `ErrMoved`, or a repetition under `Open` |
+| Replicated, seed 16 | All three replicas of an instance ran on empty disks, and the one peer that knew it was waiting for its own majority. The new database was unconfirmed, so it ran no call, but it answered four queries from its empty tables. Porcupine rejected two registers | A query waits for the confirmation too, on single copies as well |
+
+In the last case the nodes did pass for a first start. The service's own `Update` and `View` work on an unconfirmed database, as they always
+have, and the audit's clients wait for `WaitActive` first. That remains a limit after the loss of every replica.
 
 The second run reported no violation, because 88 s is within the bound. It was noticed in the list of faults, so the gaps between
 commits were then compared with the faults of two further runs. Each gap over 7 s coincided with a long partition.

@@ -32,9 +32,11 @@ type registeredQuery struct {
 	activeCount atomic.Int64
 }
 
-// queryRegistry holds the queries of a Kernel. Node.mutex guards it.
+// queryRegistry holds the queries of a Kernel. Node.mutex guards it, except for activeEngine.
 type queryRegistry struct {
-	byName map[base.MethodName]*registeredQuery
+	// activeEngine is the latest engine that was seen in base.ModeActive.
+	activeEngine atomic.Pointer[engine.Engine]
+	byName       map[base.MethodName]*registeredQuery
 	// err holds the invalid registrations, which Start reports.
 	err       error
 	isStarted bool
@@ -153,6 +155,19 @@ func (n *Node) answerQuery(ctx context.Context, callerService string, message re
 	return answer
 }
 
+// waitUntilActive keeps a new database from answering before a peer has confirmed it, since it may replace a lost one.
+func (k *Kernel) waitUntilActive(ctx context.Context) error {
+	current := k.current.Load()
+	if k.queries.activeEngine.Load() == current {
+		return nil
+	}
+	err := k.WaitUntil(ctx, (*protocol.Machine).CheckActive)
+	if err == nil {
+		k.queries.activeEngine.Store(current)
+	}
+	return err
+}
+
 func (k *Kernel) runQuery(ctx context.Context, query *registeredQuery, payload []byte) (encoded []byte, err error) {
 	limit := int64(query.policy.ConcurrencyLimit)
 	if limit <= 0 {
@@ -166,6 +181,9 @@ func (k *Kernel) runQuery(ctx context.Context, query *registeredQuery, payload [
 		var cancel context.CancelFunc
 		ctx, cancel = base.WithTimeout(ctx, k.Node.scheduler, timeout)
 		defer cancel()
+	}
+	if err := k.waitUntilActive(ctx); err != nil {
+		return nil, base.Errorf(base.CodeMoved, "%w", err)
 	}
 	hasRun := false
 	err = k.View(ctx, func(ctx context.Context, tx *engine.Tx) (err error) {
