@@ -136,6 +136,10 @@ func (m *Machine) receiveShardQuery(s *session, query *wire.ShardQuery) {
 func (m *Machine) receiveShardReport(s *session, report *wire.ShardReport) {
 	m.mergeScheduleCursors(report.Schedules)
 	m.handoff.NoteReport(s.peer.name, report)
+	if name := s.peer.name; len(report.Schedules) > 0 {
+		// A rollback removes the merged cursors, without which the next owner would repeat ticks.
+		m.onRollback(func() { m.handoff.DiscardReport(name) })
+	}
 	m.handoff.hasNews = true
 }
 

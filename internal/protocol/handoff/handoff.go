@@ -200,6 +200,9 @@ func (t *Tracker) NoteReport(name string, report *wire.ShardReport) {
 	}
 }
 
+// DiscardReport makes the current claim wait for another answer of the peer name.
+func (t *Tracker) DiscardReport(name string) { delete(t.claim.reports, name) }
+
 // NoteConnection reports that the peer name is running, even if it goes on to refuse the handshake.
 func (t *Tracker) NoteConnection(name string) { t.connected[name] = true }
 
