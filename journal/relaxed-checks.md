@@ -281,3 +281,18 @@ configuration changes, snapshots and `ReadIndex`. No mismatch was found. In `pag
 
 One gap remains. A damaged batch ends the replication log like a torn one. With other voters that is a rollback, which they repair. A
 sole voter loses its later commits, and only a peer's position or a checksum of the database reveals that.
+
+## Eighth review: 0577cc6 to 3b026d0
+
+The reviewer had written none of these changes. A verdict that names no run was made from the diff.
+
+| Change | Verdict |
+|---|---|
+| `redrive` checks open holds in the committed result (bcd8e00) | As strict for every hold that takes effect and whose parent reads the result. `redrive_overtakes_compensation` fails this check at seed 1. |
+| `redrive` checks a voided key in the committed step (bcd8e00) | As strict for every step that commits, and a retry uses the same key. `redrive_keeps_voided_key` fails this check at seed 1. `redrive_overtakes_abort_hook` fails the final check at seed 5. |
+| `BenchmarkMassCancel` stops its clocks after 100 of its calls (f9a6732) | Stricter for the quantiles, which no longer include idle time. Every call must still be cancelled. It is looser for `cancel-all-s`, which is now a lower bound, since an unsampled call can end later. |
+| The mutation `second_bootstrap` was removed (ba88ebd) | Looser: nothing now shows that random schedules test `hasEnoughAnswers`. Four scripted tests of `sim/groups` fail with the mutation, which was confirmed. The second guard that is said to hide it was not verified. |
+| `invalid_payload` and `corrupt` are accepted only with a cause (154bba0) | Stricter. One damaged machine still excuses `corrupt` on every instance for the rest of the run. |
+| A forced continuation needs another member's restart (154bba0) | Stricter, since it only adds a condition. A member's own report that it "waits for entry" counts as a restart, so a wrong wait of an intact member is still excused after a lost disk. |
+| `overload` requires a window, and scales the reconnect limit (154bba0) | Stricter: 24 s for 200 senders. It is unchanged at 90 s for 3,000, which is still looser than the original 60 s. |
+| Throughput counts each call once, and needs a positive baseline (154bba0) | Stricter on slow paths. The baseline is counted in the same way. |

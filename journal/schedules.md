@@ -34,3 +34,13 @@ It now evaluates local times as if they were UTC, and `Ticks.GetNext` converts t
 
 The scenario `signals` gives three instances a schedule that has to fire each of 3 to 20 ticks. Five mutations fail it within 32 seeds: firing without
 ownership, either message without cursors, a cursor that moves back, and a handoff that ignores an open tick.
+
+## A tick that fired twice
+
+Seed 201906498 at 0577cc6, one of 18,000, fired a tick twice. The next owner's disk was full, so the transaction that merged the previous owner's
+cursors was rolled back. The claim kept that report, because it is held in memory. When the last peer answered 24 s later, the instance became the owner with
+a cursor at second 9 instead of second 12. Prints in `receiveShardReport` and `advanceHandoff` showed this order.
+
+A rollback now discards a report that has cursors, so its sender is asked again. Keeping the cursors in the claim until ownership would also work, but
+package `handoff` would then have to know about schedules. `TestRolledBackShardReportRepeatsNoTick` repeats a tick without the fix. `Drain` has no such
+gap, since its cursors commit together with the drain state that lets a claim omit the sender.
