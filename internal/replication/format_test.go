@@ -65,14 +65,19 @@ func listSampleBatches() (batches [][]byte) {
 	return batches
 }
 
-func buildLogFile(batches ...[]byte) (content []byte) {
-	var checksum uint64
+func buildLogFile(batches ...[]byte) []byte {
+	content, _ := buildLinkedLogFile(0x8888, 0, batches)
+	return content
+}
+
+// buildLinkedLogFile continues from checksum, and also returns that of the last batch.
+func buildLinkedLogFile(fileID, checksum uint64, batches [][]byte) (content []byte, lastChecksum uint64) {
 	for _, records := range batches {
 		batch := append(make([]byte, batchHeaderBytes), records...)
-		checksum = sealBatch(batch, checksum)
+		checksum = sealBatch(batch, checksum, fileID)
 		content = append(content, batch...)
 	}
-	return content
+	return content, checksum
 }
 
 // listSampleMessages has every kind of message.

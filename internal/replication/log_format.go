@@ -16,13 +16,19 @@ import (
 
 // A file of the log is a sequence of batches, each of which one sync made durable:
 //
-//	checksum (8 bytes) | length of the records (8 bytes) | records
+//	checksum | length of the records | previous batch's checksum | file id | batchMagic (4 bytes) | records
 //
-// The checksum covers the length and the records, and is seeded with that of the previous batch. Files are
-// overwritten in place, and a batch that remains from earlier use therefore fails its checksum.
+// The first four fields have 8 bytes each, and the checksum covers everything after it. Files are overwritten in place.
+// The file id is random in a log's first file and increases with each rotation, so it identifies one use of a file.
 const (
-	batchHeaderBytes = 16
-	logVersion       = 1
+	lengthOffset           = 8
+	previousChecksumOffset = 16
+	fileIDOffset           = 24
+	magicOffset            = 32
+	batchHeaderBytes       = 36
+	// batchMagic lets readLaterRecords find the batches that follow a damaged length.
+	batchMagic = "\xc7LOG"
+	logVersion = 1
 )
 
 type recordKind uint8
@@ -129,31 +135,33 @@ func decodeRecords(data []byte) (records []logRecord, err error) {
 }
 
 // sealBatch fills in the header of batch, and returns its checksum.
-func sealBatch(batch []byte, previousChecksum uint64) uint64 {
-	binary.LittleEndian.PutUint64(batch[8:], uint64(len(batch)-batchHeaderBytes))
-	checksum := computeBatchChecksum(batch, previousChecksum)
+func sealBatch(batch []byte, previousChecksum, fileID uint64) uint64 {
+	binary.LittleEndian.PutUint64(batch[lengthOffset:], uint64(len(batch)-batchHeaderBytes))
+	binary.LittleEndian.PutUint64(batch[previousChecksumOffset:], previousChecksum)
+	binary.LittleEndian.PutUint64(batch[fileIDOffset:], fileID)
+	copy(batch[magicOffset:], batchMagic)
+	checksum := xxhash.Sum64(batch[lengthOffset:])
 	binary.LittleEndian.PutUint64(batch, checksum)
 	return checksum
 }
 
-func computeBatchChecksum(batch []byte, previousChecksum uint64) uint64 {
-	var digest xxhash.Digest
-	digest.ResetWithSeed(previousChecksum)
-	_, _ = digest.Write(batch[8:]) // A Digest never fails.
-	return digest.Sum64()
+func isBatchIntact(batch []byte) bool {
+	return xxhash.Sum64(batch[lengthOffset:]) == binary.LittleEndian.Uint64(batch)
 }
 
 // logFile is a file of the log, and the end of its valid batches.
 type logFile struct {
 	base.File
-	size, offset int64
-	checksum     uint64
+	size, offset     int64
+	checksum, fileID uint64
+	// initialChecksum is that of the other file's last batch, as the first batch that was read states it.
+	initialChecksum uint64
 	// lastBatch is the one that readBatch returned last.
 	lastBatch []byte
 }
 
-// readBatch returns the records of the next batch, or nil at the end of the valid ones. A damaged batch cannot
-// be told from a torn one. It ends the log, which has the effect of a rollback of the disk.
+// readBatch returns the records of the next batch, or nil at the end of the valid ones. checkLogDamage
+// decides whether that end is a torn write or damage.
 func (f *logFile) readBatch() ([]byte, error) {
 	var header [batchHeaderBytes]byte
 	if f.size-f.offset <= batchHeaderBytes {
@@ -162,7 +170,7 @@ func (f *logFile) readBatch() ([]byte, error) {
 	if _, err := f.ReadAt(header[:], f.offset); err != nil {
 		return nil, err
 	}
-	length := binary.LittleEndian.Uint64(header[8:])
+	length := binary.LittleEndian.Uint64(header[lengthOffset:])
 	if length == 0 || length > uint64(f.size-f.offset-batchHeaderBytes) {
 		return nil, nil
 	}
@@ -170,10 +178,13 @@ func (f *logFile) readBatch() ([]byte, error) {
 	if count, err := f.ReadAt(batch, f.offset); err != nil && (count < len(batch) || !errors.Is(err, io.EOF)) {
 		return nil, err
 	}
-	checksum := computeBatchChecksum(batch, f.checksum)
-	if checksum != binary.LittleEndian.Uint64(batch) {
+	previousChecksum := binary.LittleEndian.Uint64(batch[previousChecksumOffset:])
+	if !isBatchIntact(batch) || f.offset > 0 && previousChecksum != f.checksum {
 		return nil, nil
 	}
-	f.offset, f.checksum, f.lastBatch = f.offset+int64(len(batch)), checksum, batch
+	if f.offset == 0 {
+		f.initialChecksum, f.fileID = previousChecksum, binary.LittleEndian.Uint64(batch[fileIDOffset:])
+	}
+	f.offset, f.checksum, f.lastBatch = f.offset+int64(len(batch)), binary.LittleEndian.Uint64(batch), batch
 	return batch[batchHeaderBytes:], nil
 }

@@ -101,6 +101,10 @@ func (n *Node) loadLog() (err error) {
 	}
 	log.fileIndex, log.sequence = newer, sequences[newer]
 	if log.sequence == 0 {
+		if err := n.checkLogDamage(nil); err != nil {
+			return err
+		}
+		log.files[newer].fileID = n.random.Uint64()
 		n.rotateLog()
 		return nil
 	}
@@ -117,6 +121,9 @@ func (n *Node) loadLog() (err error) {
 		all = append(records[older], all...)
 	}
 	log.files[1-newer].lastBatch = nil
+	if err := n.checkLogDamage(all); err != nil {
+		return err
+	}
 	for index := range all {
 		if err := n.loadRecord(&all[index]); err != nil {
 			return base.Errorf(base.CodeCorrupt, "the replication log of instance %q is inconsistent: %w", all[index].Instance, err)

@@ -187,15 +187,16 @@ func reuseBuffer(buffer []byte) []byte {
 func (l *logWriter) writeBatch(batch *logBatch, rotationBytes int64) error {
 	file := &l.files[batch.fileIndex]
 	if batch.beginsFile {
-		file.offset, file.checksum = 0, 0
-		if expectedSize := max(l.files[1-batch.fileIndex].offset, rotationBytes); file.size > 2*expectedSize+growthBytes {
+		previous := &l.files[1-batch.fileIndex]
+		file.offset, file.checksum, file.fileID = 0, previous.checksum, previous.fileID+1
+		if expectedSize := max(previous.offset, rotationBytes); file.size > 2*expectedSize+growthBytes {
 			if err := file.Truncate(expectedSize); err != nil {
 				return err
 			}
 			file.size = expectedSize
 		}
 	}
-	checksum := sealBatch(batch.data, file.checksum)
+	checksum := sealBatch(batch.data, file.checksum, file.fileID)
 	end := file.offset + int64(len(batch.data))
 	if _, err := file.WriteAt(batch.data, file.offset); err != nil {
 		return err

@@ -1,0 +1,97 @@
+package replication
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/binenc"
+)
+
+var soleVoterConfiguration = configuration{Index: 1, GroupID: 0x1111, Lineage: 0x2222, Members: []member{{Node: "a", IsVoter: true}}}
+
+func encodeRecord(record logRecord) []byte {
+	encoder := binenc.NewEncoder(nil)
+	codeRecord(&encoder, &record)
+	return encoder.Buffer()
+}
+
+// listStateBatches returns a header batch, and a batch with the state of one group for each of configurations.
+func listStateBatches(sequence uint64, configurations ...configuration) [][]byte {
+	header := logHeader{Version: logVersion, Sequence: sequence, Service: "payments", Name: "a"}
+	batches := [][]byte{encodeRecord(logRecord{Kind: recordHeader, Header: header})}
+	for _, c := range configurations {
+		batches = append(batches, encodeRecord(logRecord{Kind: recordState, Instance: "kept", State: durableState{Term: 1, Configuration: c, HasHistory: true}}))
+	}
+	return batches
+}
+
+func flipBit(content []byte, offset int) []byte {
+	damaged := bytes.Clone(content)
+	damaged[offset] ^= 0x10
+	return damaged
+}
+
+func TestSoleVoterRefusesDamageBeforeTheLastBatch(t *testing.T) {
+	batches := listStateBatches(1, sampleConfiguration, soleVoterConfiguration, soleVoterConfiguration)
+	content, lastBatchOffset := buildLogFile(batches...), len(buildLogFile(batches[:3]...))
+	cases := [][]byte{slices.Concat(make([]byte, lastBatchOffset), content[lastBatchOffset:])}
+	for offset := 0; offset < lastBatchOffset; offset += 3 {
+		cases = append(cases, flipBit(content, offset))
+	}
+	for index, damaged := range cases {
+		var directory string
+		_, err := openLog(t, damaged, func(options *Options) { directory = options.LogDirectory })
+		require.Equal(t, base.CodeCorrupt, base.GetCode(err), "case %d", index)
+		after, err := os.ReadFile(filepath.Join(directory, logFileNames[0]))
+		require.NoError(t, err)
+		require.Equal(t, damaged, after)
+	}
+	for offset := lastBatchOffset; offset < len(content); offset += 7 {
+		_, err := openLog(t, flipBit(content, offset), nil)
+		require.NoError(t, err, "offset %d", offset)
+	}
+}
+
+func TestReplicaWithOtherVotersDiscardsBatchesAfterDamage(t *testing.T) {
+	batches := listStateBatches(1, soleVoterConfiguration, soleVoterConfiguration, sampleConfiguration)
+	batches = slices.Insert(batches, 3, bytes.Repeat(batches[2], 100))
+	var directory string
+	_, err := openLog(t, flipBit(buildLogFile(batches...), len(buildLogFile(batches[:2]...))), func(options *Options) { directory = options.LogDirectory })
+	require.NoError(t, err)
+	after, err := os.ReadFile(filepath.Join(directory, logFileNames[0]))
+	require.NoError(t, err)
+	assert.False(t, bytes.Contains(after, batches[4]))
+}
+
+func TestSoleVoterTellsDamageFromTornRotation(t *testing.T) {
+	sole, checkpoint := soleVoterConfiguration, encodeRecord(logRecord{Kind: recordCheckpoint})
+	stale, _ := buildLinkedLogFile(11, 0, listStateBatches(1, sole, sole, sole, sole))
+	older, checksum := buildLinkedLogFile(12, 0, append(listStateBatches(2, sole), checkpoint))
+	newer, _ := buildLinkedLogFile(13, checksum, listStateBatches(3, sole))
+	checkpointed, _ := buildLinkedLogFile(13, checksum, append(listStateBatches(3, sole), checkpoint))
+	for name, c := range map[string]struct {
+		first, second []byte
+		expected      base.Code
+	}{
+		"stale batches after the end":     {slices.Concat(newer, stale[len(newer):]), older, ""},
+		"torn header batch":               {slices.Concat(newer[:batchHeaderBytes], stale[batchHeaderBytes:]), older, ""},
+		"damaged header batch":            {flipBit(newer, 0), older, base.CodeCorrupt},
+		"older file is damaged":           {newer, flipBit(older, len(older)-1), base.CodeCorrupt},
+		"obsolete older file is damaged":  {checkpointed, flipBit(older, len(older)-1), ""},
+		"older file has a damaged header": {newer, flipBit(older, 0), base.CodeCorrupt},
+	} {
+		t.Run(name, func(t *testing.T) {
+			_, err := openLog(t, c.first, func(options *Options) {
+				require.NoError(t, os.WriteFile(filepath.Join(options.LogDirectory, logFileNames[1]), c.second, 0o600))
+			})
+			assert.Equal(t, c.expected, base.GetCode(err), "%v", err)
+		})
+	}
+}
