@@ -97,3 +97,13 @@ The demotion timeout is ten times that, and an unforced move waits six times tha
 The mutation `second_bootstrap`, which replaces `hasEnoughAnswers` with `true`, was once caught at seed 313, and is no longer caught in 8,000 seeds.
 The probable reason is a second guard: a forming group commits nothing, and yields to an established one. The mutation was removed from the list.
 Four scripted tests fail with it, among them `TestEmptyMajorityDoesNotFormSecondGroup`, but the random schedules do not test that rule.
+
+## Damage in the middle of the log
+
+A review found that a damaged batch ended the log like a torn one, so a sole voter dropped its later synced commits without an error. A test
+that damages the earlier batches confirmed it. A batch is written only after the previous one is synced, so an intact later batch proves damage.
+Checking the next batch against the damaged one's stored checksum was rejected, because it misses a damaged length, checksum or whole sector.
+Instead each batch can be verified alone and has a magic value to search for, which adds 20 bytes. It names the use of its file by an id that
+starts at random, since a user's data could imitate the sequence number. The first batch of a file has the other file's last checksum, which reveals
+a damaged older file before the checkpoint. The latest readable state decides who is a sole voter, because every group begins as one. Any other
+replica truncates the file and is confirmed as after a rollback. Damage that includes the last batch still looks like a torn write.
