@@ -67,7 +67,8 @@ func (n *Node) checkLogDamage(records []logRecord) error {
 		return nil
 	}
 	if instances := listSoleVoterInstances(records, n.options.Name); len(instances) > 0 {
-		return base.Errorf(base.CodeCorrupt, "the replication log in %s is damaged, and no other voter has the commits of instances %q", n.options.LogDirectory, instances)
+		return base.Errorf(base.CodeCorrupt, "the replication log in %s is damaged, and no other voter has the commits of instances %q",
+			n.options.LogDirectory, instances)
 	}
 	n.options.Logger.Error("the replication log is damaged, and its replicas will be restored from the other voters")
 	for _, file := range damagedFiles {

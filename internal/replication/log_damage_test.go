@@ -27,7 +27,8 @@ func listStateBatches(sequence uint64, configurations ...configuration) [][]byte
 	header := logHeader{Version: logVersion, Sequence: sequence, Service: "payments", Name: "a"}
 	batches := [][]byte{encodeRecord(logRecord{Kind: recordHeader, Header: header})}
 	for _, c := range configurations {
-		batches = append(batches, encodeRecord(logRecord{Kind: recordState, Instance: "kept", State: durableState{Term: 1, Configuration: c, HasHistory: true}}))
+		state := durableState{Term: 1, Configuration: c, HasHistory: true}
+		batches = append(batches, encodeRecord(logRecord{Kind: recordState, Instance: "kept", State: state}))
 	}
 	return batches
 }
@@ -63,7 +64,8 @@ func TestReplicaWithOtherVotersDiscardsBatchesAfterDamage(t *testing.T) {
 	batches := listStateBatches(1, soleVoterConfiguration, soleVoterConfiguration, sampleConfiguration)
 	batches = slices.Insert(batches, 3, bytes.Repeat(batches[2], 100))
 	var directory string
-	_, err := openLog(t, flipBit(buildLogFile(batches...), len(buildLogFile(batches[:2]...))), func(options *Options) { directory = options.LogDirectory })
+	damaged := flipBit(buildLogFile(batches...), len(buildLogFile(batches[:2]...)))
+	_, err := openLog(t, damaged, func(options *Options) { directory = options.LogDirectory })
 	require.NoError(t, err)
 	after, err := os.ReadFile(filepath.Join(directory, logFileNames[0]))
 	require.NoError(t, err)
