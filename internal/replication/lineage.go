@@ -59,6 +59,8 @@ func (g *group) reconcileLineage(p *peer, m *message) bool {
 			g.logWarning("replica of another deployment or history is refused", "peer", p.name)
 		}
 		g.conflict, g.conflictAt = conflict, g.node.clock
+		// The starts that the sender knows of other nodes belong to its own history, and must not supersede those of this group.
+		received.Starts = startTable{}.with(p.name, received.Starts.get(p.name))
 		return true
 	}
 	g.Configuration = *other
