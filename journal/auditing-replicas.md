@@ -30,11 +30,13 @@ Views, Updates that write nothing, Updates whose function returns an error, and 
 | Upgrade and failover, seed 1 | An instance was down for 88 s, until a partition happened to depose its leader. A leader with an unread damaged page sent it in a snapshot, over the good copy of a follower that had been rolled back. That follower won the election without data, and did not hand over during a joint configuration | Snapshots verify their pages, and a leader without data hands over |
 | Failover, seed 3 | After a damaged page, every method of a node's kernel returned `ErrCorrupt` with the advice to restore a backup, while another node ran the instance. `Wait` returned it for calls that were done. Under `Open`, a `View` did the same | fa0a82f and a383f47: `ErrMoved`, or a repetition under `Open` |
 | Replicated, seed 16 | All three replicas of an instance ran on empty disks, and the one peer that knew it was waiting for its own majority. The new database was unconfirmed, so it ran no call, but it answered four queries from its empty tables. Porcupine rejected two registers | A query waits for the confirmation too, on single copies as well |
+| Upgrade and failover, seed 24 | The same under `OpenNode`: the unconfirmed database accepted `Submit`, so 45 keys had a second id, or one that was unknown once the real disks had returned | The requests of a `Node` wait for the confirmation |
+| The same run | For 1.2 ms before a damaged kernel had stopped, 169 lookups still returned `ErrCorrupt` | Such an error waits for the stop. This race has no test of its own |
 
-In the last case the nodes did pass for a first start. The service's own `Update` and `View` work on an unconfirmed database, as they always
-have, and the audit's clients wait for `WaitActive` first. That remains a limit after the loss of every replica.
+In two of these cases the nodes did pass for a first start. `Setup`, and the service's own `Update` and `View`, work on an unconfirmed database,
+as they always have. That is not fixed. When it happens under `OpenNode`, the audit reports that a takeover's number was repeated.
 
-The second run reported no violation, because 88 s is within the bound. It was noticed in the list of faults, so the gaps between
+The run with the 88 s outage reported no violation, because 88 s is within the bound. It was noticed in the list of faults, so the gaps between
 commits were then compared with the faults of two further runs. Each gap over 7 s coincided with a long partition.
 
 ## The checks can fail
@@ -61,6 +63,8 @@ Each has a case in the package's tests. These bugs were also planted in the libr
 - With a retention of 1 s, a signal to a finished call may get `ErrExpired` instead of `ErrCallFinished`.
 - The check of routing keys assumed that an instance runs nothing of a shard once its directory has changed, which the first fix above
   changes on purpose. It now accepts a child or an ordered call there if a run of the shard was open, and the next owner has not begun.
+- A short handler whose batch was discarded may run elsewhere after a shutdown. That exception matched processes by the instance's name,
+  so it never applied under `OpenNode`, and seed 21 reported two such calls, each with one effect. It now follows the nodes of the instance.
 - `RetryPolicy.MaxAttempts` may be exceeded across a restart. A new term or a full disk now counts as one, since it discards attempts too.
 
 ## Not covered

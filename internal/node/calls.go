@@ -129,16 +129,22 @@ func (s *ownerSearch) addAnswer(instance string, err error) (isDone bool) {
 // executeRequest runs message on this node. An error has CodeMoved if another attempt may succeed.
 func (n *Node) executeRequest(ctx context.Context, message request) (answer response) {
 	var running *engine.Engine
+	var kernel *Kernel
 	n.mutex.Lock()
 	if known := n.instances[message.instance]; known != nil && known.isReady() {
-		running = known.engine
+		running, kernel = known.engine, known.kernel
 	}
 	n.mutex.Unlock()
 	if running == nil {
 		return response{err: errRerouted}
 	}
-	answer, err := executeOnEngine(ctx, running, &message)
-	if cause := running.Err(); cause != nil && errors.Is(err, cause) {
+	// A new database may replace a lost one, which has the keys and the calls.
+	err := kernel.waitUntilActive(ctx)
+	if err == nil {
+		answer, err = executeOnEngine(ctx, running, &message)
+	}
+	isDamaged := base.GetCode(err) == base.CodeCorrupt && kernel.isStoppedBy(ctx, running, err)
+	if cause := running.Err(); isDamaged || cause != nil && errors.Is(err, cause) {
 		err = errRerouted
 	}
 	answer.err = err

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync/atomic"
+	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/directory"
@@ -11,6 +12,9 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/protocol"
 	"github.com/gulmarfreight/callkernel/internal/record"
 )
+
+// damageStopTimeout bounds the wait for an engine to stop after one of its reads has found damage.
+const damageStopTimeout = 5 * time.Second
 
 // Kernel is the application's access to an instance. Its methods are those of engine.Engine.
 //
@@ -47,7 +51,7 @@ func (k *Kernel) retryOnNextEngine(ctx context.Context, operation func(*engine.E
 		current := k.current.Load()
 		err := operation(current)
 		switch {
-		case err == nil || !current.IsStoppedBy(err):
+		case err == nil || !k.isStoppedBy(ctx, current, err):
 			return err
 		case k.canMove && base.GetCode(err) != base.CodeMoved && isRepairable(err):
 			return base.Errorf(base.CodeMoved, "instance %s leaves node %s, whose replica has failed: %w", k.Self.Name, k.Node.options.Self.Name, err)
@@ -55,6 +59,23 @@ func (k *Kernel) retryOnNextEngine(ctx context.Context, operation func(*engine.E
 			return err
 		}
 	}
+}
+
+// isStoppedBy is engine.Engine.IsStoppedBy, except that it waits for the stop that follows damage to a replica. A read can
+// return that damage before the writer has stopped. The wait is bounded, since a function can also return CodeCorrupt itself.
+func (k *Kernel) isStoppedBy(ctx context.Context, current *engine.Engine, err error) bool {
+	if base.GetCode(err) != base.CodeCorrupt || current.IsStoppedBy(err) {
+		return current.IsStoppedBy(err)
+	}
+	k.Node.mutex.Lock()
+	isReplicated := k.Node.isReplicated()
+	k.Node.mutex.Unlock()
+	if isReplicated {
+		stopCtx, cancel := base.WithTimeout(ctx, k.Node.scheduler, damageStopTimeout)
+		defer cancel()
+		_ = current.WaitUntilStopped(stopCtx) // The result shows whether it has.
+	}
+	return current.IsStoppedBy(err)
 }
 
 // Register implements engine.Engine.Register.

@@ -97,6 +97,22 @@ func (k *checker) isInterruptedBetween(first, last event) bool {
 		})
 }
 
+// isDiscardedBeforeShutdown is mayBeRejected under OpenNode, where the only reason for a rejection is the shutdown of the
+// node that runs the instance. The batch of attempt must have been rolled back, or been the last of its kernel.
+func (k *checker) isDiscardedBeforeShutdown(attempt, next event) bool {
+	isInLastBatch := !slices.ContainsFunc(k.rowTimes[attempt.getProcessID()], func(at time.Time) bool { return !at.Before(attempt.Time) })
+	nodes := []string{attempt.Node}
+	for _, takeover := range k.takeovers[attempt.Instance] {
+		if takeover.Process > attempt.Process && takeover.Time.Before(next.Time) {
+			nodes = append(nodes, takeover.Node)
+		}
+	}
+	return (isInLastBatch || k.isRolledBackByGoexit(attempt, next)) && slices.ContainsFunc(k.instanceEvents[shutdownSignaled], func(e event) bool {
+		isUnderWay := e.Time.Before(next.Time) && !k.hasEventBetween(e.Instance, processStarted, e.Time, attempt.Time)
+		return isUnderWay && slices.Contains(nodes, e.Instance)
+	})
+}
+
 // checkUnknownCommit leaves it to checkCall that a call with a row keeps every promise, and one without has no trace.
 func (k *checker) checkUnknownCommit(c *call) {
 	for _, e := range c.events[commitUnknown] {

@@ -94,6 +94,8 @@ func listReplicaCases(t *testing.T) []violationCase {
 		return []event{failoverRun, ended, timedOut}
 	}
 	var (
+		onNode             = event{Kind: attemptStarted, Instance: "callee", Node: "node", Caller: "caller"}
+		elsewhere          = event{Kind: attemptStarted, Instance: "other", Node: "node-2"}
 		running, submitted = callkernel.StateRunning, plan{IsSubmitted: true}
 		final, result      = buildStatus(2, recordStart, 3, done), event{Kind: resultRow, State: done}
 	)
@@ -116,6 +118,10 @@ func listReplicaCases(t *testing.T) []violationCase {
 		// Only an execution on a deposed leader may follow the abort hook.
 		{abortFollowsAttempts, plan{}, []event{
 			failoverRun, buildTakeover(2, 0), {Kind: abortStarted, Process: 2}, {Kind: attemptReturned, Process: 1}, {Kind: attemptReturned, Process: 2},
+		}},
+		{unreachableCallWaits, plan{Kind: shortCall}, []event{failoverRun, onNode, elsewhere}},
+		{unreachableCallWaits, plan{Kind: shortCall}, []event{
+			failoverRun, {Kind: shutdownSignaled, Token: "-", Instance: "node"}, onNode, elsewhere, {Kind: abortRow, Instance: "callee"},
 		}},
 		{copiesAreRestored, plan{}, buildWaits(copiesCondition)},
 		{minorityOutageIsTolerated, plan{}, buildWaits(outageCondition)},

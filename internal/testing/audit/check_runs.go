@@ -56,6 +56,9 @@ func (k *checker) mayBeRejected(c *call, attempt, next event) bool {
 	}
 	// A drain and a shutdown accept the calls of the instance itself.
 	isRemote := attempt.Caller != attempt.Instance
+	if attempt.Node != "" {
+		return isRemote && k.isDiscardedBeforeShutdown(attempt, next)
+	}
 	hasRemovalReason := isRemote && k.hasDrainBetween(attempt, next) || k.mayLoseShardBetween(c, attempt, next)
 	if k.isRolledBackByGoexit(attempt, next) {
 		return hasRemovalReason || isRemote && slices.ContainsFunc(k.instanceEvents[shutdownSignaled], func(e event) bool {
