@@ -20,6 +20,9 @@ type configuration struct {
 	Continuation uint64
 	// Lineage identifies the history of the log. Replicas of different lineages exchange no entries.
 	Lineage uint64
+	// GrowthID is 0 until the lineage first gains voters, and is drawn then. A sole voter needs no confirmation, so a
+	// rollback of its disk forks the lineage. Each fork that gains voters has its own GrowthID.
+	GrowthID uint64
 	// IsForming is set until a group that began empty has all its voters. It commits no change before that.
 	IsForming bool
 	Members   []member
@@ -98,6 +101,11 @@ func (c *configuration) supersedesSoleVoter(node string, soleVoterIndex uint64) 
 	return soleVoterIndex != 0 && soleVoterIndex < c.Index && !c.isSoleVoter(node)
 }
 
+// conflictsWithGrowth reports whether growthID, of the same lineage as c, belongs to another fork that has gained voters.
+func (c *configuration) conflictsWithGrowth(growthID uint64) bool {
+	return growthID != 0 && c.GrowthID != 0 && growthID != c.GrowthID
+}
+
 // hasQuorum reports whether the nodes that match are a majority of the incoming and of the outgoing voters.
 func (c *configuration) hasQuorum(matches func(node string) bool) bool {
 	outgoingCount := c.countMembers(func(m member) bool { return m.WasVoter })
@@ -137,6 +145,7 @@ func codeConfiguration(c *binenc.Coder, value *configuration) {
 	binenc.Fixed64(c, &value.GroupID)
 	binenc.Uint(c, &value.Continuation)
 	binenc.Fixed64(c, &value.Lineage)
+	binenc.Fixed64(c, &value.GrowthID)
 	c.Bool(&value.IsForming)
 	binenc.Slice(c, &value.Members, func(c *binenc.Coder, m *member) {
 		binenc.String(c, &m.Node)

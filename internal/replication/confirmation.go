@@ -129,7 +129,8 @@ func (g *group) handleReply(p *peer, m *message) {
 			g.sendReply(p, 0) // The sender may not know that it was superseded.
 		}
 	}
-	if received.Configuration.Lineage == g.Configuration.Lineage && received.Configuration.Index > c.configuration.Index {
+	if other := &received.Configuration; other.Lineage == g.Configuration.Lineage && other.Index > c.configuration.Index &&
+		(other.GrowthID != 0 || c.configuration.GrowthID == 0) { // A learner of a fork can have a higher index.
 		c.configuration = received.Configuration
 	}
 	g.advanceConfirmation()

@@ -119,7 +119,7 @@ func (g *group) connectMembers() {
 
 // send sends a message of this group.
 func (g *group) send(p *peer, m *message) {
-	m.Instance, m.Lineage, m.SoleVoterIndex = g.instance, g.Configuration.Lineage, g.getSoleVoterIndex()
+	m.Instance, m.Lineage, m.SoleVoterIndex, m.GrowthID = g.instance, g.Configuration.Lineage, g.getSoleVoterIndex(), g.getGrowthID()
 	if m.Kind != kindQuery {
 		m.Start = g.Starts.get(g.node.options.Name)
 	}

@@ -34,10 +34,16 @@ func (g *group) reconcileLineage(p *peer, m *message) bool {
 	received := m.Reply
 	self, own, other := g.node.options.Name, &g.Configuration, &received.Configuration
 	switch {
+	case own.Lineage == other.Lineage && own.conflictsWithGrowth(m.GrowthID):
+		g.recordConflict(p, m.GrowthID, own.GrowthID)
+		return false
 	case own.Lineage == other.Lineage && own.supersedesSoleVoter(p.name, m.SoleVoterIndex):
 		g.sendReply(p, 0)
 		return false
-	case own.Lineage == other.Lineage && other.supersedesSoleVoter(self, g.getSoleVoterIndex()):
+	case own.Lineage == other.Lineage && other.supersedesSoleVoter(self, g.getSoleVoterIndex()),
+		// The disk predates the log, so its database was adopted again. Only a leader shows that the other group is in use.
+		own.GroupID != other.GroupID && own.Continuation == 0 && own.isSoleVoter(self) && g.getGrowthID() == 0 &&
+			received.IsLeader && !other.IsForming && other.countVoters() > 1:
 		// A sole voter needs no confirmation, so it may have written entries that conflict with the group's.
 		g.logWarning("replica is discarded, because its disk predates the growth of its group", "reported_by", p.name)
 		g.forgetGroup(p.name)
@@ -53,12 +59,7 @@ func (g *group) reconcileLineage(p *peer, m *message) bool {
 	case own.GroupID == other.GroupID && own.Continuation > other.Continuation, own.IsForming, other.IsForming:
 		return true
 	default:
-		conflict := fmt.Sprintf("Node %s has a replica from another deployment or history (%016x, not %016x), which is refused.",
-			p.name, other.Lineage, own.Lineage)
-		if g.conflict != conflict {
-			g.logWarning("replica of another deployment or history is refused", "peer", p.name)
-		}
-		g.conflict, g.conflictAt = conflict, g.node.clock
+		g.recordConflict(p, other.Lineage, own.Lineage)
 		// The starts that the sender knows of other nodes belong to its own history, and must not supersede those of this group.
 		received.Starts = startTable{}.with(p.name, received.Starts.get(p.name))
 		return true
@@ -68,12 +69,42 @@ func (g *group) reconcileLineage(p *peer, m *message) bool {
 	return true
 }
 
+func (g *group) recordConflict(p *peer, otherID, ownID uint64) {
+	conflict := fmt.Sprintf("Node %s has a replica from another deployment or history (%016x, not %016x), which is refused.", p.name, otherID, ownID)
+	if g.conflict != conflict {
+		g.logWarning("replica of another deployment or history is refused", "peer", p.name)
+	}
+	g.conflict, g.conflictAt = conflict, g.node.clock
+}
+
 // getSoleVoterIndex returns the index of the configuration if this replica acts as the only voter, and otherwise 0.
+// It returns 1 if the lineage never had other voters, because a fork raises the index with each change of its learners.
 func (g *group) getSoleVoterIndex() uint64 {
-	if !g.Configuration.isSoleVoter(g.node.options.Name) || g.hasUncommitted(isConfiguration) {
+	switch {
+	case !g.Configuration.isSoleVoter(g.node.options.Name):
+		return 0
+	case g.getGrowthID() == 0:
+		return 1
+	case g.hasUncommitted(isConfiguration):
 		return 0
 	}
 	return g.Configuration.Index
+}
+
+// getGrowthID returns the GrowthID of the configuration. For a sole voter that includes an uncommitted one, which its
+// followers may know as committed after it has restarted.
+func (g *group) getGrowthID() uint64 {
+	growthID := g.Configuration.GrowthID
+	if growthID != 0 || !g.Configuration.isSoleVoter(g.node.options.Name) {
+		return growthID
+	}
+	for _, entry := range g.log.entries[g.commitIndex-g.log.base.Index:] {
+		if isConfiguration(entry) {
+			_, next, _ := parseConfiguration(entry) // It was checked when it was decoded.
+			growthID = next.GrowthID
+		}
+	}
+	return growthID
 }
 
 // handleRemoval removes the replica, and returns true, if the group no longer needs it.

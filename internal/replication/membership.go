@@ -83,7 +83,9 @@ func (l *leadership) proposeNextConfiguration() bool {
 	desired, candidates := l.listDesiredNodes()
 	joint := slices.Clone(next.Members)
 	if changes := l.changeVoters(joint, desired); len(changes) > 0 {
-		next.Members = joint
+		if next.Members = joint; next.GrowthID == 0 {
+			next.GrowthID = l.node.drawID()
+		}
 		return l.proposeConfiguration(next, &raftpb.ConfChangeV2{Transition: raftpb.ConfChangeTransitionJointExplicit.Enum(), Changes: changes})
 	}
 	change := l.changeLearners(&next, desired, candidates)

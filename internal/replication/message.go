@@ -39,8 +39,8 @@ type message struct {
 	Lineage uint64
 	// Start is the sender's. In a kindQuery it is a claim to be the replica, or zero.
 	Start start
-	// SoleVoterIndex is the index of the sender's configuration if it is the only voter in it, and otherwise 0.
-	SoleVoterIndex uint64
+	// SoleVoterIndex and GrowthID are the sender's results of getSoleVoterIndex and getGrowthID.
+	SoleVoterIndex, GrowthID uint64
 
 	Raft      *raftpb.Message
 	Heartbeat heartbeat
@@ -123,6 +123,7 @@ func codeMessage(c *binenc.Coder, m *message) bool {
 		binenc.Fixed64(c, &m.Lineage)
 		codeStart(c, &m.Start)
 		binenc.Uint(c, &m.SoleVoterIndex)
+		binenc.Fixed64(c, &m.GrowthID)
 	}
 	switch m.Kind {
 	case kindHello:

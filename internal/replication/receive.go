@@ -52,7 +52,7 @@ func (m *message) isInvitation() bool {
 func (g *group) admitSender(p *peer, m *message) bool {
 	isHeartbeat := m.Kind == kindRaft && m.Heartbeat.IsPeriodic
 	switch {
-	case m.Lineage != g.Configuration.Lineage:
+	case m.Lineage != g.Configuration.Lineage || g.Configuration.conflictsWithGrowth(m.GrowthID):
 		if isHeartbeat {
 			g.send(p, &message{Kind: kindQuery})
 			g.sendReply(p, 0)
