@@ -27,7 +27,7 @@ var writesFixture = flag.Bool("write-fixture", false, "rewrite the fixtures of t
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
 var sampleConfiguration = configuration{
-	Index: 4, GroupID: 0x1111, Continuation: 1, Lineage: 0x2222,
+	Index: 4, GroupID: 0x1111, Continuation: 1, Lineage: 0x2222, GrowthID: 0x8888,
 	Members: []member{{Node: "a", IsVoter: true, WasVoter: true}, {Node: "b", IsVoter: true}, {Node: "c"}},
 }
 
@@ -102,7 +102,7 @@ func listSampleMessages() []message {
 	}
 	for index := range messages {
 		if m := &messages[index]; m.Kind >= kindRaft {
-			m.Instance, m.Lineage, m.Start, m.SoleVoterIndex = "kept", 0x2222, start{2, 0x3333}, 1
+			m.Instance, m.Lineage, m.Start, m.SoleVoterIndex, m.GrowthID = "kept", 0x2222, start{2, 0x3333}, 1, 0x8888
 		}
 	}
 	return messages
