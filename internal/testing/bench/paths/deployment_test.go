@@ -106,6 +106,10 @@ func runCallers(ctx context.Context, layout deployment.Layout, isBusy bool, name
 	if err != nil {
 		return err
 	}
+	// The callers start one after another, so none of them can wait for its replicas.
+	if err := instances.ReplaceWithServices([]callkernel.Service{{Name: "caller", Replicas: 1}}, instances.ListInstances()...); err != nil {
+		return err
+	}
 	var connected sync.WaitGroup
 	failures := make(chan error)
 	for index, name := range names {
