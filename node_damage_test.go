@@ -88,7 +88,7 @@ func TestSubmitWaitsUntilNewDatabaseIsConfirmed(t *testing.T) {
 		Instance: absent.Name, Path: filepath.Join(t.TempDir(), "booking.db"), Directory: directory, Insecure: true,
 	})
 	require.NoError(t, err)
-	defer witness.Shutdown(s.ctx)
+	defer func() { require.NoError(t, witness.Shutdown(s.ctx)) }()
 	require.NoError(t, witness.Start(s.ctx))
 	require.Equal(t, 1, s.chargeAmount(0, "key", 1))
 }
