@@ -32,6 +32,8 @@ Views, Updates that write nothing, Updates whose function returns an error, and 
 | Replicated, seed 16 | All three replicas of an instance ran on empty disks, and the one peer that knew it was waiting for its own majority. The new database was unconfirmed, so it ran no call, but it answered four queries from its empty tables. Porcupine rejected two registers | A query waits for the confirmation too, on single copies as well |
 | Upgrade and failover, seed 24 | The same under `OpenNode`: the unconfirmed database accepted `Submit`, so 45 keys had a second id, or one that was unknown once the real disks had returned | The requests of a `Node` wait for the confirmation |
 | The same run | For 1.2 ms before a damaged kernel had stopped, 169 lookups still returned `ErrCorrupt` | Such an error waits for the stop. This race has no test of its own |
+| Seed 24 again | A `View` whose database a handover had closed returned `ErrStorageFailed` | It returns `ErrMoved` |
+| Nodes from DNS, seed 25 | `callkernel calls list` failed on a damaged page for two minutes, and that read did not start the replica's repair | Not fixed. The kernel's own next read of a damaged page started it |
 
 In two of these cases the nodes did pass for a first start. `Setup`, and the service's own `Update` and `View`, work on an unconfirmed database,
 as they always have. That is not fixed. When it happens under `OpenNode`, the audit reports that a takeover's number was repeated.

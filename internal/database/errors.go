@@ -38,7 +38,7 @@ func wrapError(code base.Code, format string, args ...any) error {
 
 func getStorageCode(err error) base.Code {
 	switch class, code := sqlite.GetClass(err), base.GetCode(err); {
-	case code == base.CodeCorrupt, code == base.CodeSyncFailed, isRecoverable(code):
+	case code == base.CodeCorrupt, code == base.CodeSyncFailed, code == base.CodeStopped, isRecoverable(code):
 		return code
 	case class == sqlite.ClassFull, class == sqlite.ClassOther && pagefile.IsDiskFull(err):
 		return base.CodeDiskFull

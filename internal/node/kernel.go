@@ -53,6 +53,8 @@ func (k *Kernel) retryOnNextEngine(ctx context.Context, operation func(*engine.E
 		switch {
 		case err == nil || !k.isStoppedBy(ctx, current, err):
 			return err
+		case k.canMove && base.GetCode(err) == base.CodeStopped && base.GetCode(current.Err()) == base.CodeMoved:
+			return current.Err() // The database was closed under a View.
 		case k.canMove && base.GetCode(err) != base.CodeMoved && isRepairable(err):
 			return base.Errorf(base.CodeMoved, "instance %s leaves node %s, whose replica has failed: %w", k.Self.Name, k.Node.options.Self.Name, err)
 		case !k.canReopen || current.WaitUntilStopped(ctx) != nil || k.current.Load() == current:
