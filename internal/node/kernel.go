@@ -57,7 +57,7 @@ func (k *Kernel) retryOnNextEngine(ctx context.Context, operation func(*engine.E
 			return current.Err() // The database was closed under a View.
 		case k.canMove && base.GetCode(err) != base.CodeMoved && isRepairable(err):
 			return base.Errorf(base.CodeMoved, "instance %s leaves node %s, whose replica has failed: %w", k.Self.Name, k.Node.options.Self.Name, err)
-		case !k.canReopen || current.WaitUntilStopped(ctx) != nil || k.current.Load() == current:
+		case !k.canReopen || engine.IsInsideFunction(ctx) || current.WaitUntilStopped(ctx) != nil || k.current.Load() == current:
 			return err
 		}
 	}
