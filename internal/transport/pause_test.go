@@ -28,6 +28,6 @@ func TestPausedConnectionDeliversAfterResumeAndReportsClose(t *testing.T) {
 		}
 		inbound.PauseReading()
 		inbound.Close()
-		receiveEvent(t, server.closeErrors)
+		_ = receiveEvent(t, server.closeErrors)
 	})
 }
