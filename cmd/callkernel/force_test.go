@@ -67,7 +67,7 @@ func TestRecoverReportsWhatForcedReplicaLacked(t *testing.T) {
 	d.startNode(survivor, d.nodes[survivor].Config())
 
 	d.waitForOutput("The replica has restarted, and waits until", "status")
-	d.runCLI(0, "force", "payments.0", "--yes")
+	d.waitForOutput("continues from the replica", "force", "payments.0", "--yes") // It is refused until the replica is open.
 	d.waitForOutput("fenced", "status")
 	report := decodeOutput[callkernel.RecoveryReport](d.deployment, 0, "recover", "payments.0")
 	var lostEffects []callkernel.CallID

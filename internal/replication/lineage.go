@@ -150,8 +150,10 @@ func (n *Node) forceGroup(instance string, synced base.Signal) error {
 	switch {
 	case n.isClosed:
 		return errClosed
-	case g == nil || g.isRemoved || !g.HasData || g.database == nil:
+	case g == nil || g.isRemoved || !g.HasData:
 		return base.Errorf(base.CodeInvalidArgument, "node %s has no usable replica of instance %s", n.options.Name, instance)
+	case g.database == nil:
+		return base.Errorf(base.CodeInvalidArgument, "node %s has not opened its replica of instance %s yet; try again", n.options.Name, instance)
 	case g.leader != nil && !g.leaderLacksData || g.leadership != nil && g.leadership.hasQuorum():
 		return base.Errorf(base.CodeInvalidArgument, "instance %s has a leader, so it needs no forced continuation", instance)
 	}
