@@ -98,28 +98,40 @@ func (m mutation) detectInSimulator(ctx context.Context) (string, error) {
 	if err != nil {
 		return "", err
 	}
+	for firstSeed := uint64(1); firstSeed <= sim.CoverageSeedCount; {
+		seed, cause, err := m.findFailure(ctx, executable, firstSeed)
+		if err != nil {
+			return "", err
+		}
+		if seed == 0 {
+			break
+		}
+		if !strings.HasPrefix(cause, "panic") { // A crash of the kernel tests no check.
+			return fmt.Sprintf("seed %d: %s", seed, strings.Join(strings.Fields(cause), " ")), m.checkSeedPasses(seed)
+		}
+		firstSeed = seed + 1
+	}
+	return "", fmt.Errorf("no check detects it in %d seeds", sim.CoverageSeedCount)
+}
+
+// findFailure returns the first seed from firstSeed to sim.CoverageSeedCount that fails in executable, or 0.
+func (m mutation) findFailure(ctx context.Context, executable string, firstSeed uint64) (seed uint64, cause string, _ error) {
 	var stderr bytes.Buffer
-	command := exec.CommandContext(ctx, executable, "sim", "--scenario", m.getScenarioName(),
-		"--json", "--workers", "1", "--seeds", strconv.Itoa(sim.CoverageSeedCount))
+	command := exec.CommandContext(ctx, executable, "sim", "--scenario", m.getScenarioName(), "--json", "--workers", "1",
+		"--seed", strconv.FormatUint(firstSeed, 10), "--seeds", strconv.FormatUint(sim.CoverageSeedCount+1-firstSeed, 10))
 	command.Stderr = &stderr
 	output, runErr := command.Output()
 	var report struct {
 		FailedSeeds []uint64 `json:"failed_seeds"`
 	}
 	if err := json.Unmarshal(output, &report); err != nil {
-		return "", fmt.Errorf("the simulator printed no report: %w\n%s", errors.Join(runErr, err), &stderr)
+		return 0, "", fmt.Errorf("the simulator printed no report: %w\n%s", errors.Join(runErr, err), &stderr)
 	}
 	if len(report.FailedSeeds) == 0 {
-		return "", fmt.Errorf("not detected in %d seeds", sim.CoverageSeedCount)
+		return 0, "", nil
 	}
-	if err := m.checkSeedPasses(report.FailedSeeds[0]); err != nil {
-		return "", err
-	}
-	_, cause, _ := strings.Cut(stderr.String(), " failed: ")
-	if strings.HasPrefix(cause, "panic") {
-		return "", fmt.Errorf("it crashes the kernel, which tests no check: %.200s", cause)
-	}
-	return fmt.Sprintf("seed %d: %s", report.FailedSeeds[0], strings.Join(strings.Fields(cause), " ")), nil
+	_, cause, _ = strings.Cut(stderr.String(), " failed: ")
+	return report.FailedSeeds[0], cause, nil
 }
 
 // checkSeedPasses runs seed on the kernel without a mutation, which this program contains.

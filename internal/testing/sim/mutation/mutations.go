@@ -65,7 +65,7 @@ var faultMutations = []mutation{
 	{"effect_commits_before_dedup", "engine", "runJob",
 		`e.machine.FinishJob(job, response, err)`, `if job.Run != nil { _ = e.db.Commit() }; e.machine.FinishJob(job, response, err)`},
 	{"dedup_ends_with_gc", "protocol", "receiveCall",
-		`s.channel.Received.Contains(message.Sequence)`, `s.channel.runs.Get(message.Sequence) != nil`},
+		`s.channel.Received.Contains(message.Sequence)`, `s.channel.runs[message.Sequence] != nil`},
 	{"gc_before_result_ack", "protocol", "reconcile",
 		`|| r.needsDelivery()`, `|| r.sentCounter < r.Counter`},
 	{"gc_skips_long_lived_records", "store", "scheduleExpiry",
