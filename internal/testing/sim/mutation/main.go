@@ -55,7 +55,7 @@ func detectBugs(selected []plantedBug) error {
 	defer stop()
 	failures := make([]error, len(selected))
 	var workers errgroup.Group
-	workers.SetLimit(runtime.GOMAXPROCS(0))
+	workers.SetLimit(max(runtime.GOMAXPROCS(0)/2, 1))
 	for index, planted := range selected {
 		workers.Go(func() error {
 			if detection, err := planted.detect(ctx); err != nil {
@@ -114,10 +114,11 @@ func (m mutation) detectInSimulator(ctx context.Context) (string, error) {
 	return "", fmt.Errorf("no check detects it in %d seeds", sim.CoverageSeedCount)
 }
 
-// findFailure returns the first seed from firstSeed to sim.CoverageSeedCount that fails in executable, or 0.
+// findFailure returns a seed from firstSeed to sim.CoverageSeedCount that fails in executable, or 0. It uses several
+// workers, because a mutation can keep one seed from ending.
 func (m mutation) findFailure(ctx context.Context, executable string, firstSeed uint64) (seed uint64, cause string, _ error) {
 	var stderr bytes.Buffer
-	command := exec.CommandContext(ctx, executable, "sim", "--scenario", m.getScenarioName(), "--json", "--workers", "1",
+	command := exec.CommandContext(ctx, executable, "sim", "--scenario", m.getScenarioName(), "--json", "--workers", "7",
 		"--seed", strconv.FormatUint(firstSeed, 10), "--seeds", strconv.FormatUint(sim.CoverageSeedCount+1-firstSeed, 10))
 	command.Stderr = &stderr
 	output, runErr := command.Output()
