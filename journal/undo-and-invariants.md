@@ -35,3 +35,8 @@ An optimization with manual lifetimes had to gain 5% alone. `bench dense` on 8 c
 To keep the store from calling the machine, `Save` was split: it returns the ids that leave the tail, and `FinishSave` gets the resident ones. The first
 version stored the new tail before it copied those records out of their packs, whose query reads the stored tail. The store's model test and seed 60
 both caught it.
+
+## After the later features
+
+At ef9bf48, `-deletions 30` detected 22 deletions within a few minutes. The other eight had passed the protocol's tests and were still running seeds after seven
+minutes, so they have to be taken as undetected. The command is not part of CI until each has a test or is shown to be redundant.
