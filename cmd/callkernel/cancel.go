@@ -3,7 +3,6 @@ package main
 import (
 	"cmp"
 	"context"
-	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -43,15 +42,8 @@ is "stopped", "already_finished", or "requested" while it is not known. A filter
 }
 
 func (f *cancelFlags) validateArgs(command *cobra.Command, args []string) error {
-	switch hasFilter := slices.ContainsFunc(filterFlagNames, command.Flags().Changed); {
-	case hasFilter == (len(args) > 0):
-		return errors.New("pass either call ids or a filter, such as --method or --older-than")
-	case command.Flags().Changed("newer-than") && f.filter.MaxAge == 0:
-		return errors.New("--newer-than 0s selects no call")
-	case hasFilter && !f.isDryRun && !f.isConfirmed:
-		return errors.New("a cancel by filter needs --dry-run to list the calls, or --yes to cancel them")
-	}
-	return nil
+	return bulkChange{verb: "cancel", filterExample: "--method or --older-than"}.
+		validateSelection(command, args, f.filter.MaxAge, f.isDryRun || f.isConfirmed)
 }
 
 func (f *cancelFlags) cancelByID(ctx context.Context, s *session, args []string) error {

@@ -3,7 +3,6 @@ package main
 import (
 	"cmp"
 	"context"
-	"errors"
 	"maps"
 	"slices"
 
@@ -38,15 +37,8 @@ still stands. A call is re-driven at most once, so the command can be repeated. 
 }
 
 func (f *redriveFlags) validateArgs(command *cobra.Command, args []string) error {
-	switch hasFilter := slices.ContainsFunc(filterFlagNames, command.Flags().Changed); {
-	case hasFilter == (len(args) > 0):
-		return errors.New("pass either call ids or a filter, such as --label or --method")
-	case command.Flags().Changed("newer-than") && f.filter.MaxAge == 0:
-		return errors.New("--newer-than 0s selects no call")
-	case hasFilter && !f.isDryRun && !f.isConfirmed:
-		return errors.New("a re-drive by filter needs --dry-run to list the calls, or --yes to re-drive them")
-	}
-	return nil
+	return bulkChange{verb: "re-drive", filterExample: "--label or --method"}.
+		validateSelection(command, args, f.filter.MaxAge, f.isDryRun || f.isConfirmed)
 }
 
 // redriveCalls selects all calls of an instance before it re-drives any, since a new call that fails would match too.
