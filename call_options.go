@@ -12,12 +12,22 @@ type CallOption struct {
 	apply func(*protocol.CallRequest) error
 }
 
-// WithRoutingKey sends the call to the instance that owns the shard of key. Without it, the call
-// goes to any reachable instance of the service.
+// WithRoutingKey sends the call to the instance that owns the shard of key. A service that is keyed,
+// or assigns shards to several instances, refuses a call without a key with [ErrInvalidArgument]; see [WithAnyInstance].
+// For any other service, such a call goes to any reachable instance.
 func WithRoutingKey(key string) CallOption {
 	return CallOption{func(call *protocol.CallRequest) error {
 		call.RoutingKey = key
 		return base.ValidateKey("routing key", key)
+	}}
+}
+
+// WithAnyInstance lets a call without a routing key go to any reachable instance of a keyed service. Use it only if the
+// handler reads and writes no rows that belong to a key. [WithOptionalRoutingKey] says the same for all calls of a method.
+func WithAnyInstance() CallOption {
+	return CallOption{func(call *protocol.CallRequest) error {
+		call.AllowsAnyInstance = true
+		return nil
 	}}
 }
 

@@ -20,9 +20,9 @@ import (
 // Most tests call charge from booking-1 to payments-1. Handlers and hooks leave rows in the table
 // effects, which has no unique constraint that could hide a duplicate.
 var (
-	charge = callkernel.NewMethod[int, int]("payments", "charge")
-	refund = callkernel.NewMethod[int, int]("payments", "refund")
-	book   = callkernel.NewMethod[int, int]("booking", "book")
+	charge = callkernel.NewMethod[int, int]("payments", "charge", callkernel.WithOptionalRoutingKey())
+	refund = callkernel.NewMethod[int, int]("payments", "refund", callkernel.WithOptionalRoutingKey())
+	book   = callkernel.NewMethod[int, int]("booking", "book", callkernel.WithOptionalRoutingKey())
 
 	errDeclined  = callkernel.NewError("declined", "the card was declined")
 	errTransient = errors.New("transient failure")

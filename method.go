@@ -52,7 +52,7 @@ func (m *Method[Req, Resp]) fillCall(call *protocol.CallRequest, request Req, op
 	if m.err != nil {
 		return m.err
 	}
-	call.Method = m.name
+	call.Method, call.AllowsAnyInstance = m.name, m.options.allowsAnyInstance
 	call.Payload, err = encodePayload(m.options.codec, "request", request)
 	call.TrailerBytes = countTrailerBytes(m.options.codec, call.Payload)
 	for _, option := range options {

@@ -7,7 +7,7 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/protocol"
 )
 
-// MethodOption is an option of [NewMethod] and [NewTimer]: [WithCodec] or a [HandlerOption].
+// MethodOption is an option of [NewMethod] and [NewTimer]: [WithCodec], [WithOptionalRoutingKey] or a [HandlerOption].
 type MethodOption interface{ applyToMethod(options *methodOptions) }
 
 // HandlerOption sets how the callee runs a method. It can be given where the method is declared or
@@ -17,8 +17,9 @@ type HandlerOption func(*protocol.Policy)
 func (o HandlerOption) applyToMethod(options *methodOptions) { o(&options.policy) }
 
 type methodOptions struct {
-	codec  Codec
-	policy protocol.Policy
+	codec             Codec
+	policy            protocol.Policy
+	allowsAnyInstance bool
 }
 
 var defaultMethodOptions = methodOptions{codec: JSONCodec{}}
@@ -40,6 +41,15 @@ func (o codecOption) applyToMethod(options *methodOptions) {
 
 // WithCodec sets the encoding of requests and responses. Default: [JSONCodec].
 func WithCodec(codec Codec) MethodOption { return codecOption{codec} }
+
+type optionalRoutingKeyOption struct{}
+
+func (optionalRoutingKeyOption) applyToMethod(options *methodOptions) {
+	options.allowsAnyInstance = true
+}
+
+// WithOptionalRoutingKey gives every call of the method [WithAnyInstance]. A call that has a routing key still goes to its owner.
+func WithOptionalRoutingKey() MethodOption { return optionalRoutingKeyOption{} }
 
 // RetryPolicy says how errors of a handler or hook are retried. The backoff doubles with each
 // error, and a random part of up to half is subtracted. A zero field selects its default.

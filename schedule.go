@@ -63,7 +63,7 @@ const (
 
 // DeclareSchedule makes k's service call method once for each tick of declaration, with options. Declare it on every
 // instance of the service: one of them fires the ticks, and failovers, drains and directory changes pass that on. The first
-// tick is the one after the first start with the declaration.
+// tick is the one after the first start with the declaration. The method of a keyed service needs [WithRoutingKey] or [WithAnyInstance].
 //
 // To change or remove a schedule, deploy a release that declares it differently or not at all. An instance declares at most
 // 256 schedules. Like every registration, DeclareSchedule panics after [Kernel.Start], and Start reports any other misuse.
@@ -77,8 +77,8 @@ func DeclareSchedule[Resp any](k *Kernel, declaration Schedule, method *Method[T
 			return method.fillCall(request, Tick{Schedule: declaration.Name, Time: tick}, options)
 		},
 	}
-	var sample protocol.CallRequest
-	if err = cmp.Or(err, declared.Validate(), declared.FillRequest(&sample, time.Unix(0, 0).UTC())); err == nil && sample.IdempotencyKey != "" {
+	sample := &declared.Sample
+	if err = cmp.Or(err, declared.Validate(), declared.FillRequest(sample, time.Unix(0, 0).UTC())); err == nil && sample.IdempotencyKey != "" {
 		err = base.Errorf(CodeInvalidArgument, "WithIdempotencyKey would give all ticks the same key")
 	}
 	if err != nil {

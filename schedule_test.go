@@ -12,7 +12,7 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/testing/kerneltest"
 )
 
-var closeBooks = callkernel.NewMethod[callkernel.Tick, int]("booking", "close-books")
+var closeBooks = callkernel.NewMethod[callkernel.Tick, int]("booking", "close-books", callkernel.WithOptionalRoutingKey())
 
 // declareSchedules returns a registration whose ticks take duration, and add their Unix time as an effect.
 func declareSchedules(duration time.Duration, declarations ...callkernel.Schedule) registration {

@@ -19,7 +19,7 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/testing/kerneltest"
 )
 
-var chargeMethod = callkernel.NewMethod[int, int]("payments", "charge")
+var chargeMethod = callkernel.NewMethod[int, int]("payments", "charge", callkernel.WithOptionalRoutingKey())
 
 // startCluster returns after one call from the first node is done.
 func startCluster(t *testing.T, names ...string) *kerneltest.Cluster {

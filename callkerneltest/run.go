@@ -26,6 +26,8 @@ type Options struct {
 	Parallel bool
 	// Trace adds every message and kernel log record to the timeline that a failure prints.
 	Trace bool
+	// RequireRoutingKeys treats each service of several instances as keyed, so that it refuses a call without a routing key.
+	RequireRoutingKeys bool
 	// Configure, if set, changes each instance's configuration, for example its Retention.
 	Configure func(config *callkernel.Config)
 }

@@ -46,9 +46,12 @@ func newSimulation(t testing.TB, options Options, seed uint64, trace func(world.
 	if options.Trace {
 		simulated.TraceMessages()
 	}
-	if !options.NoFaults && random.IntN(4) == 0 {
-		// This replays waiting handlers from their steps, as an instance under load does.
-		simulated.AdjustLimits = func(limits *base.Limits) { limits.MaxParkedAttempts = 1 }
+	replaysWaits := !options.NoFaults && random.IntN(4) == 0
+	simulated.AdjustLimits = func(limits *base.Limits) {
+		limits.IgnoresListedShards = !options.RequireRoutingKeys
+		if replaysWaits { // Waiting handlers are replayed from their steps, as on an instance under load.
+			limits.MaxParkedAttempts = 1
+		}
 	}
 	return &Simulation{
 		t:           t,

@@ -95,6 +95,10 @@ type Limits struct {
 	// VerifyTimeout is how long Open waits for objections.
 	VerifyTimeout time.Duration
 
+	// IgnoresListedShards accepts a call without a routing key to listed instances that have shards. Package
+	// callkerneltest sets it, because it assigns shards to every service.
+	IgnoresListedShards bool
+
 	Replication ReplicationLimits
 }
 

@@ -20,6 +20,9 @@ func (n *Node) Submit(ctx context.Context, call *protocol.CallRequest) (base.Cal
 	if err := record.CheckSize("request", len(call.Payload), n.options.Limits.MaxPayloadBytes); err != nil {
 		return base.CallID{}, err
 	}
+	if err := call.CheckRoutingKey(n.options.GetDirectory(), &n.options.Limits); err != nil {
+		return base.CallID{}, err
+	}
 	engine.InterceptCall(ctx, n.options.Interceptor, call, n.logger.Debug)
 	service, shard := n.getService(), directory.GetShard(call.IdempotencyKey)
 	owner, hasOwner := n.options.GetDirectory().GetOwner(service.Name, shard)
@@ -156,6 +159,7 @@ func executeOnEngine(ctx context.Context, running *engine.Engine, message *reque
 	var err error
 	switch message.kind {
 	case kindSubmit:
+		message.call.AllowsAnyInstance = true // Submit has checked the routing key.
 		err = running.Update(ctx, func(_ context.Context, tx *engine.Tx) (err error) {
 			answer.call.ID, err = tx.CallWithoutInterceptor(&message.call)
 			return err

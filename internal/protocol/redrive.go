@@ -41,6 +41,7 @@ func (m *Machine) DraftRedrive(draft *Draft, request RedriveRequest) (id base.Ca
 	repeated := CallRequest{
 		Method: failed.Method, Payload: failed.Request.Data, RoutingKey: options.RoutingKey, OrderingKey: options.OrderingKey,
 		Metadata: maps.Clone(options.Metadata), Labels: options.Labels, IsCompensation: options.IsCompensation, Compensates: options.Compensates,
+		AllowsAnyInstance: true, // The failed call was accepted, and its shard or instance is copied below.
 	}
 	if options.Deadline != 0 {
 		repeated.Deadline = NewRelativeTime(time.Duration(options.Deadline - failed.CreatedAt))

@@ -7,6 +7,7 @@ import (
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/binenc"
+	"github.com/gulmarfreight/callkernel/internal/directory"
 )
 
 // TimeSpec is a point in time that can be relative to the creation of a call. The zero value is
@@ -40,15 +41,17 @@ type CallRequest struct {
 	TrailerBytes   int
 	RoutingKey     string
 	SameInstanceAs base.CallID
-	IdempotencyKey string
-	OrderingKey    string
-	Metadata       map[string]string
-	Labels         map[string]string
-	Start          TimeSpec
-	Deadline       TimeSpec
-	Detached       bool
-	IsCompensation bool
-	Compensates    base.CallID
+	// AllowsAnyInstance waives the routing key of a keyed service. It is not forwarded: the submitting node calls CheckRoutingKey.
+	AllowsAnyInstance bool
+	IdempotencyKey    string
+	OrderingKey       string
+	Metadata          map[string]string
+	Labels            map[string]string
+	Start             TimeSpec
+	Deadline          TimeSpec
+	Detached          bool
+	IsCompensation    bool
+	Compensates       base.CallID
 }
 
 // CodeFields encodes or decodes the request, for a node that forwards it.
@@ -68,6 +71,19 @@ func (r *CallRequest) CodeFields(c *binenc.Coder) {
 		c.Bool(&spec.isRelative)
 	}
 	c.Bool(&r.Detached)
+}
+
+// CheckRoutingKey returns an error if the service of the request needs a routing key, and nothing else selects an instance.
+func (r *CallRequest) CheckRoutingKey(snapshot *directory.Snapshot, limits *base.Limits) error {
+	if r.RoutingKey != "" || !r.SameInstanceAs.IsZero() || r.AllowsAnyInstance {
+		return nil
+	}
+	service, _ := snapshot.GetService(r.Method.Service)
+	if !service.Keyed && (limits.IgnoresListedShards || !snapshot.HasListedShards(r.Method.Service)) {
+		return nil
+	}
+	return base.Errorf(base.CodeInvalidArgument, "the call of %s has no routing key, but its service divides its data by key; pass WithRoutingKey, "+
+		"or, if any instance can run it, WithAnyInstance to the call or WithOptionalRoutingKey to NewMethod", r.Method)
 }
 
 // SetMetadata adds or replaces a metadata entry.

@@ -34,7 +34,7 @@ func (m *Machine) resolveTarget(draft *Draft, request *CallRequest) (wire.Shard,
 	case !request.SameInstanceAs.IsZero():
 		return m.resolveSameInstance(draft, service, request.SameInstanceAs)
 	}
-	return wire.NoShard, "", nil
+	return wire.NoShard, "", request.CheckRoutingKey(m.directory, &m.limits)
 }
 
 func (m *Machine) resolveSameInstance(draft *Draft, service string, id base.CallID) (wire.Shard, string, error) {

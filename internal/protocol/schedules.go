@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"cmp"
+	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -27,6 +28,8 @@ type Schedule struct {
 	Method base.MethodName
 	// FillRequest sets the method, the payload and the options of the call for tick.
 	FillRequest func(request *CallRequest, tick time.Time) error
+	// Sample is the result of FillRequest for an arbitrary tick.
+	Sample CallRequest
 }
 
 // scheduleTable holds the declared schedules, sorted by name.
@@ -48,6 +51,9 @@ func (m *Machine) RegisterSchedule(declared *Schedule) error {
 		return base.Errorf(base.CodeInvalidArgument, "schedule %s is declared twice on one kernel", declared.Name)
 	case len(m.schedules.declared) == base.MaxSchedules:
 		return base.Errorf(base.CodeInvalidArgument, "schedule %s exceeds the limit of %d schedules", declared.Name, base.MaxSchedules)
+	}
+	if err := declared.Sample.CheckRoutingKey(m.directory, &m.limits); err != nil {
+		return fmt.Errorf("schedule %q: %w", declared.Name, err)
 	}
 	m.schedules.declared = slices.Insert(m.schedules.declared, index, declared)
 	return nil

@@ -32,7 +32,8 @@ type Confirmation struct {
 	Officer string `json:"officer,omitzero"`
 }
 
-var book = callkernel.NewMethod[Request, Confirmation]("booking", "book")
+// book can run on any instance: it touches no row, and its result hook runs at the caller, which has the booking.
+var book = callkernel.NewMethod[Request, Confirmation]("booking", "book", callkernel.WithOptionalRoutingKey())
 
 // Register registers the service's handlers and hooks.
 func Register(k *callkernel.Kernel) {

@@ -28,7 +28,7 @@ const (
 )
 
 var (
-	keyedMethod = callkernel.NewMethod[string, string](serviceName, "keyed")
+	keyedMethod = callkernel.NewMethod[string, string](serviceName, "keyed", optionalKey)
 	errRollback = errors.New("planned rollback")
 )
 

@@ -18,8 +18,8 @@ const (
 )
 
 var (
-	flakyMethod = callkernel.NewMethod[string, string](serviceName, "flaky")
-	partMethod  = callkernel.NewMethod[string, string](serviceName, "part")
+	flakyMethod = callkernel.NewMethod[string, string](serviceName, "flaky", optionalKey)
+	partMethod  = callkernel.NewMethod[string, string](serviceName, "part", optionalKey)
 )
 
 // registerRedriveHandlers registers a method whose first call fails after a step and a child. Its hook re-drives that, and the

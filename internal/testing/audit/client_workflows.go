@@ -35,8 +35,8 @@ type registerAnswer struct {
 }
 
 var (
-	collectMethod = callkernel.NewMethod[string, string](serviceName, "collect")
-	tickMethod    = callkernel.NewMethod[callkernel.Tick, string](serviceName, "tick")
+	collectMethod = callkernel.NewMethod[string, string](serviceName, "collect", optionalKey)
+	tickMethod    = callkernel.NewMethod[callkernel.Tick, string](serviceName, "tick", optionalKey)
 	noteSignal    = callkernel.NewSignal[string]("note")
 	endTimer      = callkernel.NewTimer[signalTarget]("end")
 	uniqueTimer   = callkernel.NewTimer[string]("unique")
@@ -168,3 +168,6 @@ func (a *application) runQueryClient(ctx context.Context, client string, isStopp
 		time.Sleep(time.Duration(random.ExpFloat64() * float64(a.CallInterval)))
 	}
 }
+
+// optionalKey lets the calls without a routing key reach a keyed service.
+var optionalKey = callkernel.WithOptionalRoutingKey()

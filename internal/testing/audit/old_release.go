@@ -22,3 +22,6 @@ func (*application) runQueryClient(context.Context, string, *atomic.Bool)    {}
 func (*cluster) startDiscovery() error                                       { return errors.ErrUnsupported }
 func getShard(string) int                                                    { return 0 }
 func isLinearizable([]event) bool                                            { return false }
+
+// optionalKey has no effect, since an old release requires no routing key.
+var optionalKey = callkernel.WithCodec(nil)

@@ -13,9 +13,9 @@ import (
 
 // The application of signalsScenario: a review receives numbered signals up to the last one, and schedules call auditTick.
 var (
-	reviewShipment  = callkernel.NewMethod[review, []int]("customs", "review")
-	inspectShipment = callkernel.NewMethod[time.Duration, int]("customs", "inspect")
-	auditTick       = callkernel.NewMethod[callkernel.Tick, int]("customs", "audit")
+	reviewShipment  = callkernel.NewMethod[review, []int]("customs", "review", callkernel.WithOptionalRoutingKey())
+	inspectShipment = callkernel.NewMethod[time.Duration, int]("customs", "inspect", callkernel.WithOptionalRoutingKey())
+	auditTick       = callkernel.NewMethod[callkernel.Tick, int]("customs", "audit", callkernel.WithOptionalRoutingKey())
 	// reviewSignals has two kinds, since the order has to hold across them.
 	reviewSignals = []*callkernel.Signal[reviewNote]{callkernel.NewSignal[reviewNote]("note"), callkernel.NewSignal[reviewNote]("objection")}
 )

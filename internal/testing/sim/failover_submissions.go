@@ -85,7 +85,7 @@ func (f *fleet) scheduleSubmissions(keyCount int, duration time.Duration) {
 
 func (f *fleet) submitBooking(ctx context.Context, node *callkernel.Node, key int) error {
 	log := &f.submissions
-	var routing callkernel.CallOption
+	routing := callkernel.WithAnyInstance()
 	if f.services[0].Keyed {
 		routing = callkernel.WithRoutingKey(strconv.Itoa(key))
 	}

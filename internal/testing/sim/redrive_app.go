@@ -14,15 +14,15 @@ import (
 // compensated, and files papers. Filing has a child of its own, and then fails during the outage. That cancels
 // a survey, which has a child too and runs in parallel. Each request is a key.
 var (
-	clearShipment = callkernel.NewMethod[int, int]("customs", "clear")
-	payFee        = callkernel.NewMethod[int, int]("customs", "fee")
-	takeHold      = callkernel.NewMethod[int, int]("customs", "hold")
-	releaseHold   = callkernel.NewMethod[heldShipment, int]("customs", "release")
-	filePapers    = callkernel.NewMethod[int, int]("customs", "file")
-	stampPapers   = callkernel.NewMethod[int, int]("customs", "stamp")
-	archivePapers = callkernel.NewMethod[int, int]("customs", "archive")
-	surveyCargo   = callkernel.NewMethod[int, int]("customs", "survey")
-	weighCargo    = callkernel.NewMethod[int, int]("customs", "weigh")
+	clearShipment = callkernel.NewMethod[int, int]("customs", "clear", callkernel.WithOptionalRoutingKey())
+	payFee        = callkernel.NewMethod[int, int]("customs", "fee", callkernel.WithOptionalRoutingKey())
+	takeHold      = callkernel.NewMethod[int, int]("customs", "hold", callkernel.WithOptionalRoutingKey())
+	releaseHold   = callkernel.NewMethod[heldShipment, int]("customs", "release", callkernel.WithOptionalRoutingKey())
+	filePapers    = callkernel.NewMethod[int, int]("customs", "file", callkernel.WithOptionalRoutingKey())
+	stampPapers   = callkernel.NewMethod[int, int]("customs", "stamp", callkernel.WithOptionalRoutingKey())
+	archivePapers = callkernel.NewMethod[int, int]("customs", "archive", callkernel.WithOptionalRoutingKey())
+	surveyCargo   = callkernel.NewMethod[int, int]("customs", "survey", callkernel.WithOptionalRoutingKey())
+	weighCargo    = callkernel.NewMethod[int, int]("customs", "weigh", callkernel.WithOptionalRoutingKey())
 )
 
 type heldShipment struct {

@@ -121,7 +121,7 @@ func New(ctx context.Context, kernel *callkernel.Kernel, config Config) (*App, e
 func (a *App) declareMethods(service string) {
 	a.methods[service] = new([methodCount]*method)
 	for index, name := range methodNames {
-		declared := callkernel.NewMethod[request, response](service, name, callkernel.WithRetryPolicy(a.config.Retry))
+		declared := callkernel.NewMethod[request, response](service, name, callkernel.WithOptionalRoutingKey(), callkernel.WithRetryPolicy(a.config.Retry))
 		declared.OnResult(a.kernel, a.newCallHook(checker.KindResultRow))
 		declared.OnCompensate(a.kernel, a.newCallHook(checker.KindCompensationRow))
 		a.methods[service][index] = declared

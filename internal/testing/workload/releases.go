@@ -111,7 +111,7 @@ func (t *attempt) runStep(ctx context.Context, index int) (uint64, error) {
 // callChild returns the id of the child and the function that waits for it.
 func (t *attempt) callChild(ctx context.Context, name string, call *Call, prepared *preparedCall) (callkernel.CallID, func() error, error) {
 	if t.app.config.Release == ReleaseChangedResponseType {
-		return startChild(ctx, t.run, name, callkernel.NewMethod[request, changedResponse](call.Service, methodNames[call.Method]), prepared)
+		return startChild(ctx, t.run, name, callkernel.NewMethod[request, changedResponse](call.Service, methodNames[call.Method], callkernel.WithOptionalRoutingKey()), prepared)
 	}
 	return startChild(ctx, t.run, name, prepared.method, prepared)
 }
