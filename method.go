@@ -43,7 +43,7 @@ func (m *Method[Req, Resp]) Call(ctx context.Context, tx *Tx, request Req, optio
 	if err := m.fillCall(call, request, options); err != nil {
 		return CallID{}, err
 	}
-	return tx.unwrap().Call(ctx, call)
+	return m.sendCall(call, func() (CallID, error) { return tx.unwrap().Call(ctx, call) })
 }
 
 var callRequestPool base.Pool[protocol.CallRequest]

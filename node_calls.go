@@ -19,7 +19,7 @@ func (m *Method[Req, Resp]) Submit(ctx context.Context, node *Node, idempotencyK
 	if err := m.fillCall(&call, request, append(slices.Clip(options), WithIdempotencyKey(idempotencyKey))); err != nil {
 		return CallID{}, err
 	}
-	return node.runtime.Submit(ctx, &call)
+	return m.sendCall(&call, func() (CallID, error) { return node.runtime.Submit(ctx, &call) })
 }
 
 // WaitAt is [Method.Wait] for a call of any instance of node's service. It continues through failovers.

@@ -44,13 +44,13 @@ func (s *Signal[T]) Send(_ context.Context, tx *Tx, id CallID, payload T) error 
 
 // SendWithKey is [Signal.Send] for a request that may be repeated. For Config.IdempotencyKeyRetention, the same signal
 // to the same call with idempotencyKey sends nothing and returns nil, even once the call has finished, or
-// [ErrIdempotencyConflict] if its encoded payload differs.
+// [ErrIdempotencyConflict] if its payload has another value.
 func (s *Signal[T]) SendWithKey(_ context.Context, tx *Tx, id CallID, idempotencyKey string, payload T) error {
 	request, err := s.newKeyedRequest(id, idempotencyKey, payload)
 	if err != nil {
 		return err
 	}
-	return tx.unwrap().SendSignal(request)
+	return s.sendSignal(request, func() error { return tx.unwrap().SendSignal(request) })
 }
 
 // Submit commits a signal, like [Signal.SendWithKey], for a call of any instance of node's service. It waits through a
@@ -60,7 +60,7 @@ func (s *Signal[T]) Submit(ctx context.Context, node *Node, id CallID, idempoten
 	if err != nil {
 		return err
 	}
-	return node.runtime.SendSignal(ctx, request)
+	return s.sendSignal(request, func() error { return node.runtime.SendSignal(ctx, request) })
 }
 
 func (s *Signal[T]) newRequest(id CallID, payload T) (*protocol.SignalRequest, error) {

@@ -14,12 +14,11 @@ import (
 
 	"github.com/gulmarfreight/callkernel"
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/record"
 )
 
 const (
 	maxKeyBytes = 255
-	// keyPrefix keeps the keys of clients apart from those that the service's own code chooses.
-	keyPrefix = "http:"
 	// bodyTimeout bounds the upload of a request, and the write of one response or line.
 	bodyTimeout = time.Minute
 )
@@ -70,7 +69,7 @@ func readIdempotencyKey(request *http.Request) (string, error) {
 	if key == "" || len(key) > maxKeyBytes {
 		return "", base.Errorf(base.CodeInvalidArgument, "the header Idempotency-Key has %d bytes; it needs 1 to %d", len(key), maxKeyBytes)
 	}
-	return keyPrefix + key, nil
+	return record.HTTPKeyPrefix + key, nil
 }
 
 // readDurations returns the value of each of names in the URL, or 0. Any other parameter is an error.
@@ -117,7 +116,7 @@ var statusCodes = map[base.Code]int{
 	base.CodePermissionDenied:        http.StatusForbidden,
 	base.CodeUnknownCall:             http.StatusNotFound,
 	base.CodeUnknownMethod:           http.StatusNotFound,
-	base.CodeIdempotencyConflict:     http.StatusConflict,
+	base.CodeIdempotencyConflict:     http.StatusUnprocessableEntity,
 	base.CodeCallFinished:            http.StatusConflict,
 	base.CodeInDoubt:                 http.StatusConflict,
 	base.CodeExpired:                 http.StatusGone,

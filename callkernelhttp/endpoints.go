@@ -9,6 +9,7 @@ import (
 
 	"github.com/gulmarfreight/callkernel"
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/record"
 )
 
 const (
@@ -42,8 +43,9 @@ func runWithTimeout[T any](ctx context.Context, operation func(context.Context) 
 
 func (h *handler) getStatus(ctx context.Context, id callkernel.CallID) (callkernel.Status, error) {
 	status, err := runWithTimeout(ctx, func(ctx context.Context) (callkernel.Status, error) { return h.node.GetStatus(ctx, id) })
-	if err == nil && h.methods[status.Method] == nil || base.GetCode(err) == base.CodeUnknownCall {
-		return callkernel.Status{}, base.Errorf(base.CodeUnknownCall, "no exposed method has a call with id %s", id)
+	// A call whose retention has ended has no client, so its id gets CodeExpired whoever asks.
+	if err == nil && (h.methods[status.Method] == nil || !canAccess(getClient(ctx), status)) || base.GetCode(err) == base.CodeUnknownCall {
+		return callkernel.Status{}, base.Errorf(base.CodeUnknownCall, "no exposed method has a call with id %s for this client", id)
 	}
 	return status, err
 }
@@ -114,7 +116,7 @@ func (h *handler) serveSubmit(writer http.ResponseWriter, request *http.Request)
 	if err != nil {
 		return err
 	}
-	var options []callkernel.CallOption
+	options := []callkernel.CallOption{callkernel.WithLabel(record.ClientLabel, getClient(ctx))}
 	if timeout := durations["timeout"]; timeout != 0 {
 		options = append(options, callkernel.WithTimeout(timeout))
 	}

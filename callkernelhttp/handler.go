@@ -4,60 +4,13 @@ package callkernelhttp
 
 import (
 	"cmp"
-	"crypto/sha256"
-	"crypto/subtle"
+	"context"
 	"errors"
 	"net/http"
-	"strings"
 
 	"github.com/gulmarfreight/callkernel"
 	"github.com/gulmarfreight/callkernel/internal/base"
 )
-
-const minTokenBytes = 16
-
-// Options says who may use a handler. Exactly one field must be set. Every client that passes may use all exposed methods,
-// and any call of those methods.
-type Options struct {
-	// Tokens lists the values that are accepted in the header "Authorization: Bearer TOKEN". Each has at least 16 bytes.
-	// List two while you replace one. Serve the handler over TLS, since a token is sent as plain text.
-	Tokens []string
-	// Authenticate decides instead, for example by a client certificate. An error refuses the request, and is not shown.
-	Authenticate func(*http.Request) error
-	// AllowAnonymous accepts every request, for a listener that only trusted clients can reach.
-	AllowAnonymous bool
-}
-
-var errUnauthenticated = callkernel.NewError("unauthenticated", "the request has no valid credentials")
-
-func (o Options) buildAuthenticator() (func(*http.Request) error, error) {
-	var digests [][sha256.Size]byte
-	for index, token := range o.Tokens {
-		if token = strings.TrimSpace(token); len(token) < minTokenBytes { // A token from a file often ends with a newline.
-			return nil, base.Errorf(base.CodeInvalidArgument, "Options.Tokens[%d] has %d bytes; it needs at least %d", index, len(token), minTokenBytes)
-		}
-		digests = append(digests, sha256.Sum256([]byte(token)))
-	}
-	switch hasTokens, hasFunction := len(digests) > 0, o.Authenticate != nil; {
-	case o.AllowAnonymous && !hasTokens && !hasFunction:
-		return func(*http.Request) error { return nil }, nil
-	case o.AllowAnonymous || hasTokens == hasFunction:
-		return nil, base.Errorf(base.CodeInvalidArgument, "set exactly one of Tokens, Authenticate and AllowAnonymous in callkernelhttp.Options")
-	case hasFunction:
-		return o.Authenticate, nil
-	}
-	return func(request *http.Request) error {
-		scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " ")
-		presented, matchCount := sha256.Sum256([]byte(strings.TrimSpace(token))), 0
-		for _, digest := range digests {
-			matchCount += subtle.ConstantTimeCompare(digest[:], presented[:])
-		}
-		if matchCount == 0 || !strings.EqualFold(scheme, "Bearer") {
-			return errUnauthenticated
-		}
-		return nil
-	}, nil
-}
 
 type handler struct {
 	node         *callkernel.Node
@@ -68,7 +21,7 @@ type handler struct {
 }
 
 // NewHandler returns a handler for the paths /calls/ and /queries/. It serves only what routes expose, and hides the calls
-// of other methods. A body is bounded by NodeConfig.MaxPayloadBytes.
+// of other methods and other clients. A body is bounded by NodeConfig.MaxPayloadBytes.
 func NewHandler(node *callkernel.Node, options Options, routes ...Route) (http.Handler, error) {
 	authenticate, err := options.buildAuthenticator()
 	h := &handler{
@@ -101,11 +54,12 @@ func NewHandler(node *callkernel.Node, options Options, routes ...Route) (http.H
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		writer.Header().Set("X-Content-Type-Options", "nosniff")
 		writer.Header().Set("Cache-Control", "no-store")
-		if authenticate(request) != nil {
+		client, err := authenticate(request)
+		if err != nil {
 			writer.Header().Set("WWW-Authenticate", "Bearer")
 			writeError(writer, errUnauthenticated)
 			return
 		}
-		protected.ServeHTTP(writer, request)
+		protected.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), clientKey{}, client)))
 	}), nil
 }

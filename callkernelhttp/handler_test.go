@@ -37,8 +37,8 @@ func getTruck(request order) string { return request.Truck }
 
 var (
 	book       = callkernel.NewMethod[order, int]("booking", "book")
-	review     = callkernel.NewMethod[order, string]("booking", "review")
-	internal   = callkernel.NewMethod[order, int]("booking", "internal")
+	review     = callkernel.NewMethod[order, string]("booking", "review", callkernel.WithOptionalRoutingKey())
+	internal   = callkernel.NewMethod[order, int]("booking", "internal", callkernel.WithOptionalRoutingKey())
 	countRows  = callkernel.NewQuery[order, int]("booking", "count")
 	approval   = callkernel.NewSignal[string]("approval")
 	errNoTruck = callkernel.NewError("no_truck", "the truck does not exist")
@@ -80,10 +80,11 @@ type deployment struct {
 	handlers     []http.Handler
 	servers      []*httptest.Server
 	requestCount int
+	token        string
 }
 
 func startDeployment(tb testing.TB, nodeCount int) *deployment {
-	d := &deployment{tb: tb}
+	d := &deployment{tb: tb, token: token}
 	var entries []callkernel.Instance
 	for index := range nodeCount {
 		entries = append(entries, callkernel.Instance{Name: fmt.Sprint("booking-", index), Service: "booking", Address: kerneltest.ReserveAddress(tb)})
@@ -97,15 +98,34 @@ func startDeployment(tb testing.TB, nodeCount int) *deployment {
 		})
 		require.NoError(tb, err)
 		tb.Cleanup(func() { assert.NoError(tb, node.Shutdown(tb.Context())) })
-		handler, err := callkernelhttp.NewHandler(node, callkernelhttp.Options{Tokens: []string{token + "\n"}},
-			callkernelhttp.ExposeMethod(book, getTruck), callkernelhttp.ExposeMethod(review, nil), callkernelhttp.ExposeSignal(approval),
-			callkernelhttp.ExposeQuery(countRows, getTruck))
-		require.NoError(tb, err)
-		server := httptest.NewServer(handler)
-		tb.Cleanup(server.Close)
-		d.nodes, d.handlers, d.servers = append(d.nodes, node), append(d.handlers, handler), append(d.servers, server)
+		d.nodes = append(d.nodes, node)
 	}
-	return d
+	return d.serve(callkernelhttp.Options{Tokens: []string{token + "\n"}}, routes...)
+}
+
+var routes = []callkernelhttp.Route{
+	callkernelhttp.ExposeMethod(book, getTruck), callkernelhttp.ExposeMethod(review, nil), callkernelhttp.ExposeSignal(approval),
+	callkernelhttp.ExposeQuery(countRows, getTruck),
+}
+
+// serve returns a deployment with new HTTP servers on the nodes of d.
+func (d *deployment) serve(options callkernelhttp.Options, routes ...callkernelhttp.Route) *deployment {
+	served := &deployment{tb: d.tb, nodes: d.nodes, token: d.token}
+	for _, node := range d.nodes {
+		handler, err := callkernelhttp.NewHandler(node, options, routes...)
+		require.NoError(d.tb, err)
+		server := httptest.NewServer(handler)
+		d.tb.Cleanup(server.Close)
+		served.handlers, served.servers = append(served.handlers, handler), append(served.servers, server)
+	}
+	return served
+}
+
+// withToken returns a deployment that sends token to the servers of d.
+func (d *deployment) withToken(token string) *deployment {
+	copied := *d
+	copied.token = token
+	return &copied
 }
 
 func (d *deployment) openRequest(method, path, key, body string) *http.Response {
@@ -113,7 +133,7 @@ func (d *deployment) openRequest(method, path, key, body string) *http.Response 
 	d.requestCount++
 	request, err := http.NewRequestWithContext(d.tb.Context(), method, d.servers[d.requestCount%len(d.servers)].URL+path, strings.NewReader(body))
 	require.NoError(d.tb, err)
-	request.Header.Set("Authorization", "Bearer "+token)
+	request.Header.Set("Authorization", "Bearer "+d.token)
 	request.Header.Set("Idempotency-Key", key)
 	response, err := http.DefaultClient.Do(request)
 	require.NoError(d.tb, err)
@@ -142,7 +162,7 @@ func TestResubmissionAtEachNodeMakesOneBooking(t *testing.T) {
 	for _, key := range []string{"first", `"first"`, "first"} {
 		assert.Contains(t, d.sendRequest(http.StatusOK, "POST", "/calls/booking.book?wait=1m", key, "\uFEFF{\"truck\": \"t1\"}\r\n"), `"response":1`)
 	}
-	d.sendRequest(http.StatusConflict, "POST", "/calls/booking.book", "first", `{"truck": "t2"}`)
+	d.sendRequest(http.StatusUnprocessableEntity, "POST", "/calls/booking.book", "first", `{"truck": "t2"}`)
 	assert.Equal(t, "1\n", d.sendRequest(http.StatusOK, "POST", "/queries/booking.count", "", `{"truck": "t1"}`))
 }
 

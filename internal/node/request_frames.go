@@ -103,6 +103,18 @@ func (r *response) codeFields(c *binenc.Coder, id *uint64, failure **base.Error)
 	c.Bytes(&call.Response.Data)
 }
 
+// responseSuffix follows the fields of a response. A node of wire version 3 neither sends nor reads it.
+type responseSuffix struct {
+	client string
+	// firstPayload belongs to an error with CodeIdempotencyConflict.
+	firstPayload []byte
+}
+
+func (s *responseSuffix) codeFields(c *binenc.Coder) {
+	binenc.String(c, &s.client)
+	c.Bytes(&s.firstPayload)
+}
+
 func (r *response) encode(id uint64) []byte {
 	failure, isCoded := errors.AsType[*base.Error](r.err)
 	if r.err != nil && !isCoded {
@@ -110,14 +122,26 @@ func (r *response) encode(id uint64) []byte {
 	}
 	encoder := binenc.NewEncoder(nil)
 	r.codeFields(&encoder, &id, &failure)
+	suffix := responseSuffix{client: r.call.GetClient()}
+	if conflict, isConflict := errors.AsType[*protocol.KeyConflictError](r.err); isConflict {
+		suffix.firstPayload = conflict.FirstPayload
+	}
+	suffix.codeFields(&encoder)
 	return encoder.Buffer()
 }
 
 func decodeResponse(frame []byte) (id uint64, answer response, err error) {
 	var failure *base.Error
 	decoder := binenc.NewDecoder(bytes.Clone(frame))
-	if answer.codeFields(&decoder, &id, &failure); failure != nil {
-		answer.err = failure
+	suffix := responseSuffix{client: record.AnyClient}
+	if answer.codeFields(&decoder, &id, &failure); len(decoder.Buffer()) > 0 {
+		suffix.codeFields(&decoder)
+	}
+	answer.call.Options = &record.CallOptions{Labels: map[string]string{record.ClientLabel: suffix.client}}
+	if failure != nil {
+		if answer.err = failure; failure.Code == base.CodeIdempotencyConflict {
+			answer.err = protocol.NewKeyConflict(failure.Message, suffix.firstPayload)
+		}
 	}
 	return id, answer, decoder.Err()
 }

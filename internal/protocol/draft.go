@@ -53,12 +53,13 @@ func (m *Machine) DraftCall(draft *Draft, request *CallRequest) (base.CallID, er
 	if request.IdempotencyKey == "" {
 		return m.draftNewCall(draft, request, 0)
 	}
-	key := request.Method.Service + "/" + request.Method.Name + "/" + request.IdempotencyKey
+	key, first, found, err := m.findCallKey(draft, request)
+	if err != nil {
+		return base.CallID{}, err
+	}
 	digest := request.computeDigest()
-	first, found := m.loadKey(draft, key)
 	if found && first.Digest != digest {
-		return base.CallID{}, base.Errorf(base.CodeIdempotencyConflict,
-			"idempotency key %q belongs to call %s, which has another request or routing key", request.IdempotencyKey, first.CallID)
+		return base.CallID{}, m.describeCallConflict(draft, request, first.CallID)
 	}
 	if found {
 		m.events[eventKeyResubmitted]++

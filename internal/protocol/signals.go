@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"crypto/sha256"
+	"fmt"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/record"
@@ -43,15 +44,16 @@ func (m *Machine) DraftSignal(draft *Draft, request *SignalRequest) error {
 	}
 	key, digest := request.getStoredKey(), sha256.Sum256(request.Payload[:len(request.Payload)-request.TrailerBytes])
 	if first, found := m.loadKey(draft, key); found && first.Digest != digest {
-		return base.Errorf(base.CodeIdempotencyConflict,
-			"idempotency key %q belongs to a signal %s of call %s that has another payload", request.IdempotencyKey, request.Name, request.Call)
+		message := fmt.Sprintf("idempotency key %q belongs to a signal %s of call %s that has another payload", request.IdempotencyKey, request.Name, request.Call)
+		return NewKeyConflict(message, []byte(first.SignalPayload))
 	} else if found {
 		m.events[eventKeyResubmitted]++
 		return nil
 	}
 	err := m.draftNewSignal(draft, request)
 	if err == nil {
-		draft.addKey(key, record.KeyRecord{Digest: digest}) // With the call's id, the key's expiry would delete the call.
+		// With the call's id, the key's expiry would delete the call.
+		draft.addKey(key, record.KeyRecord{Digest: digest, SignalPayload: string(request.Payload)})
 	}
 	return err
 }

@@ -7,7 +7,8 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/base"
 )
 
-// SearchTerms selects the calls that have all of its fields. A zero field is no condition.
+// SearchTerms selects the calls that have all of its fields. A zero field is no condition. The key of an HTTP call matches
+// with or without HTTPKeyPrefix.
 type SearchTerms struct {
 	Labels                     map[string]string
 	RoutingKey, IdempotencyKey string
@@ -15,10 +16,19 @@ type SearchTerms struct {
 	AnyValue string
 }
 
-// ListValues returns the values to look up in the search index, in a fixed order.
-func (t *SearchTerms) ListValues() []string {
-	values := append(slices.Sorted(maps.Values(t.Labels)), t.RoutingKey, t.IdempotencyKey, t.AnyValue)
-	return slices.DeleteFunc(values, func(value string) bool { return value == "" })
+// ListTerms returns, for each condition in a fixed order, the values of the search index that can satisfy it.
+func (t *SearchTerms) ListTerms() (terms [][]string) {
+	for _, value := range append(slices.Sorted(maps.Values(t.Labels)), t.RoutingKey) {
+		if value != "" {
+			terms = append(terms, []string{value})
+		}
+	}
+	for _, key := range []string{t.IdempotencyKey, t.AnyValue} {
+		if key != "" {
+			terms = append(terms, []string{key, HTTPKeyPrefix + key})
+		}
+	}
+	return terms
 }
 
 // IsEmpty reports whether no index narrows the search.
@@ -46,7 +56,7 @@ func (t *SearchTerms) Matches(options *CallOptions) bool {
 			return false
 		}
 	}
-	own := SearchTerms{Labels: options.Labels, RoutingKey: options.RoutingKey, IdempotencyKey: options.IdempotencyKey}
-	return (t.RoutingKey == "" || t.RoutingKey == own.RoutingKey) && (t.IdempotencyKey == "" || t.IdempotencyKey == own.IdempotencyKey) &&
-		(t.AnyValue == "" || slices.Contains(own.ListValues(), t.AnyValue))
+	hasKey := func(key string) bool { return options.IdempotencyKey == key || options.IdempotencyKey == HTTPKeyPrefix+key }
+	return (t.RoutingKey == "" || t.RoutingKey == options.RoutingKey) && (t.IdempotencyKey == "" || hasKey(t.IdempotencyKey)) &&
+		(t.AnyValue == "" || t.AnyValue == options.RoutingKey || hasKey(t.AnyValue) || slices.Contains(slices.Collect(maps.Values(options.Labels)), t.AnyValue))
 }

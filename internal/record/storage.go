@@ -81,6 +81,8 @@ type Entry struct {
 type KeyRecord struct {
 	CallID base.CallID
 	Digest [sha256.Size]byte
+	// SignalPayload is set in the key of a signal, which is itself deleted on delivery. It is stored after Digest, in the same column.
+	SignalPayload string
 }
 
 // Changes is what one transaction changed. Storage does not modify it or its records.

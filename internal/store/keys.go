@@ -31,7 +31,8 @@ func (s *Store) LoadKey(key string) (record record.KeyRecord, found bool) {
 	const selectKey = `SELECT epoch, call, digest FROM `
 	scan := func(row database.Row) {
 		record.CallID, found = base.CallID{Epoch: base.Epoch(row.Int(0)), Counter: base.RecordID(row.Int(1))}, true
-		copy(record.Digest[:], row.Bytes(2))
+		content := row.Bytes(2)
+		record.SignalPayload = string(content[copy(record.Digest[:], content):])
 	}
 	name, hash := s.convertName(key), hashKey(key)
 	for _, entry := range s.keys.partitions[getKeyPartition(hash)] {
@@ -48,8 +49,9 @@ func (s *Store) LoadKey(key string) (record record.KeyRecord, found bool) {
 func (s *Store) SaveKey(key string, record record.KeyRecord, now base.WallTime) {
 	s.state.lastKeyID++
 	entry, expiresAt := keyEntry{hash: hashKey(key), id: s.state.lastKeyID}, now.Add(s.limits.IdempotencyKeyRetention)
+	content := append(record.Digest[:], record.SignalPayload...)
 	s.exec(`INSERT INTO callkernel_key_log VALUES (?, ?, ?, ?, ?, ?, ?)`,
-		entry.id, entry.hash, int64(expiresAt), int64(record.CallID.Epoch), int64(record.CallID.Counter), record.Digest[:], s.convertName(key))
+		entry.id, entry.hash, int64(expiresAt), int64(record.CallID.Epoch), int64(record.CallID.Counter), content, s.convertName(key))
 	s.indexKey(entry)
 	s.noteKeyExpiry(expiresAt)
 }

@@ -53,8 +53,8 @@ func (r Reader) searchIndex(scan Scan, terms *record.SearchTerms, visit func(Rec
 		return 0, err
 	}
 	var best []base.RecordID
-	for _, value := range terms.ListValues() { // The term that gets furthest within one batch is the rarest.
-		ids, err := r.listIndexedCalls(scan, hashTerm(value))
+	for _, values := range terms.ListTerms() { // The term that gets furthest within one batch is the rarest.
+		ids, err := r.listIndexedCalls(scan, values)
 		if err != nil {
 			return 0, err
 		}
@@ -72,8 +72,24 @@ func (r Reader) searchIndex(scan Scan, terms *record.SearchTerms, visit func(Rec
 	return cursor, err
 }
 
-// listIndexedCalls returns the first ScanBatchSize ids of scan that have an entry with hash, in the order of scan.
-func (r Reader) listIndexedCalls(scan Scan, hash uint32) (ids []base.RecordID, _ error) {
+// listIndexedCalls returns the first ScanBatchSize ids of scan that have an entry for one of values, in the order of scan.
+func (r Reader) listIndexedCalls(scan Scan, values []string) (ids []base.RecordID, _ error) {
+	for _, value := range values {
+		found, err := r.readIndexEntries(scan, hashTerm(value))
+		if err != nil {
+			return nil, err
+		}
+		ids = append(ids, found...)
+	}
+	slices.Sort(ids)
+	if ids = slices.Compact(ids); scan.Descending {
+		slices.Reverse(ids)
+	}
+	return ids[:min(len(ids), ScanBatchSize)], nil
+}
+
+// readIndexEntries returns, unsorted, at least the first ScanBatchSize ids of scan that have an entry with hash.
+func (r Reader) readIndexEntries(scan Scan, hash uint32) (ids []base.RecordID, _ error) {
 	firstRowID := computeSearchRowID(hash%searchPartitionCount, 0)
 	err := r.querier.Query(`SELECT id - ?1, entries FROM callkernel_search_entries WHERE id > ?1 + ?2 AND id <= ?1 + coalesce(
 		(SELECT min(end_id) FROM callkernel_search_blocks WHERE end_id >= ?3), ?3) ORDER BY id `+scan.getDirection(), func(row database.Row) error {
@@ -91,11 +107,7 @@ func (r Reader) listIndexedCalls(scan Scan, hash uint32) (ids []base.RecordID, _
 	if err != nil && !errors.Is(err, errBatchFull) {
 		return nil, err
 	}
-	slices.Sort(ids)
-	if ids = slices.Compact(ids); scan.Descending {
-		slices.Reverse(ids)
-	}
-	return ids[:min(len(ids), ScanBatchSize)], nil
+	return ids, nil
 }
 
 // visitCandidates returns the id for which visit has returned false, or 0.
