@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/gulmarfreight/callkernel"
 	"github.com/gulmarfreight/callkernel/internal/base"
@@ -13,6 +14,8 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/testing/sim/cluster"
 	"github.com/gulmarfreight/callkernel/internal/testing/workload"
 )
+
+const terminationGracePeriod = 330 * time.Second
 
 // fleet is a simulation whose processes call OpenNode. Its service "trucks" is replicated, in one of three forms, and
 // the single copy "booking" stands for the other services.
@@ -32,6 +35,8 @@ type fleet struct {
 	submissions   submissionLog
 	// hasOverlappingFaults says that an instance may be unavailable for longer than one takeover.
 	hasOverlappingFaults bool
+	// hasOrchestrator says that the scenario handles the errors of Node.Shutdown.
+	hasOrchestrator bool
 	// crashedNodes holds the nodes that a handler has killed.
 	crashedNodes map[string]bool
 }
@@ -43,6 +48,10 @@ type machine struct {
 	isInDNS       bool
 	// staleAnswer, unless nil, is what DNS tells this node.
 	staleAnswer []string
+	// secondHost, unless empty, is a further record of the node in DNS.
+	secondHost string
+	// shutdownErr is the result of the latest Node.Shutdown.
+	shutdownErr error
 }
 
 // activation is one kernel of an instance.
@@ -99,8 +108,24 @@ func (f *fleet) newMachine(name, service string) *machine {
 		ConfigureNode: func(process *cluster.Process, config *callkernel.NodeConfig, environment *base.Environment) {
 			f.configureNode(added, process, config, environment)
 		},
+		ShutDownNode: func(process *cluster.Process) error { return f.shutDownNode(added, process) },
 	})
 	return added
+}
+
+// shutDownNode calls Node.Shutdown with the grace period of the documented manifest.
+func (f *fleet) shutDownNode(m *machine, process *cluster.Process) error {
+	ctx, cancel := process.WithTimeout(process.Context(), terminationGracePeriod)
+	defer cancel()
+	err := process.Node.Shutdown(ctx)
+	if process.IsAlive() {
+		m.Tracef("Shutdown returns %v", err)
+		m.shutdownErr = err
+	}
+	if f.hasOrchestrator {
+		return nil
+	}
+	return err
 }
 
 // addMachine adds a stopped node of trucks.
@@ -124,6 +149,9 @@ func (f *fleet) listDNSHosts() (hosts []string) {
 	for _, m := range f.machines {
 		if m.isInDNS {
 			hosts = append(hosts, m.Name)
+		}
+		if m.isInDNS && m.secondHost != "" {
+			hosts = append(hosts, m.secondHost)
 		}
 	}
 	return hosts

@@ -30,6 +30,8 @@ type Application struct {
 	StartKernel func(*Process) error
 	// ConfigureNode replaces StartKernel, and makes the process call OpenNode. It sets at least Setup.
 	ConfigureNode func(*Process, *callkernel.NodeConfig, *base.Environment)
+	// ShutDownNode, if set, replaces the call of Node.Shutdown with which such a process ends. An error fails the world.
+	ShutDownNode func(*Process) error
 	// OnSend and OnReceive, if set, see each message that the kernel sends and that reaches it.
 	OnSend, OnReceive func(peer string, message wire.Message)
 }

@@ -24,5 +24,11 @@ func (p *Process) runNode() error {
 		return err
 	}
 	p.Instance.Cluster.WaitClosed(p.serving.Done())
+	if shutDownNode := p.Instance.application.ShutDownNode; shutDownNode != nil {
+		return shutDownNode(p)
+	}
 	return p.Node.Shutdown(p.Context())
 }
+
+// IsRunning reports whether the instance has a process that has not been asked to shut down.
+func (i *Instance) IsRunning() bool { return i.Process != nil && i.Process.serving.Err() == nil }

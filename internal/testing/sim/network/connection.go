@@ -60,6 +60,12 @@ func (c *connection) ResumeReading() {
 
 // scheduleArrival runs callback at this end after the network's latency, and after earlier arrivals.
 func (c *connection) scheduleArrival(callback func()) {
+	sender, receiver := c.remote.endpoint.host, c.endpoint.host
+	if path := sender.links[receiver]; path.state == LinkDown {
+		path.heldArrivals = append(path.heldArrivals, func() { c.scheduleArrival(callback) })
+		sender.links[receiver] = path
+		return
+	}
 	network := c.getNetwork()
 	now := network.world.Elapsed()
 	c.lastArrivalTime = max(c.lastArrivalTime, now+network.drawLatency())
@@ -71,7 +77,7 @@ func (c *connection) Peer() string { return c.peer }
 func (c *connection) IsOutbound() bool { return c.isOutbound }
 
 func (c *connection) Send(frame []byte) {
-	if c.isClosed {
+	if c.isClosed || c.endpoint.host.links[c.remote.endpoint.host].state == LinkDiscarding {
 		return
 	}
 	frame = bytes.Clone(frame)

@@ -59,11 +59,13 @@ type Host struct {
 	name    string
 	// listener is the open endpoint, or nil.
 	listener *Endpoint
+	// links holds the outgoing paths, by receiver.
+	links map[*Host]link
 }
 
 // AddHost returns the host at address. Its peers see name as its authenticated identity.
 func (n *Network) AddHost(name, address string) *Host {
-	n.hosts[address] = &Host{network: n, name: name, Identity: name}
+	n.hosts[address] = &Host{network: n, name: name, Identity: name, links: map[*Host]link{}}
 	return n.hosts[address]
 }
 
@@ -109,7 +111,7 @@ func (e *Endpoint) Dial(peer, address string) {
 	network := e.host.network
 	e.postEvent(network.drawLatency(), func() {
 		switch target := network.hosts[address]; {
-		case target == nil || target.IsPoweredOff:
+		case !e.host.canDial(target):
 			e.postEvent(dialTimeout, func() { e.handler.HandleDialError(peer, errDialTimeout) })
 		case target.listener == nil:
 			e.postEvent(network.drawLatency(), func() { e.handler.HandleDialError(peer, errRefused) })

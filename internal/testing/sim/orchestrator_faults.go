@@ -1,0 +1,230 @@
+package sim
+
+import (
+	"context"
+	"fmt"
+	"path"
+	"strings"
+	"time"
+
+	"github.com/gulmarfreight/callkernel"
+	"github.com/gulmarfreight/callkernel/internal/testing/sim/cluster"
+	"github.com/gulmarfreight/callkernel/internal/testing/sim/network"
+	"github.com/gulmarfreight/callkernel/internal/testing/sim/world"
+)
+
+// maxReaderDuration bounds a backup and a long View.
+const maxReaderDuration = 20 * time.Second
+
+// scheduleDisturbances starts, at random times within duration, some of the things that can overlap any procedure.
+func (o *orchestrator) scheduleDisturbances(duration time.Duration, toleratesCrash bool) {
+	random := o.Random()
+	schedule := func(period int, disturb func(*machine)) bool {
+		isScheduled := random.IntN(period) == 0
+		if isScheduled {
+			o.startTask(o.drawOffset(duration), func() {
+				if nodes := o.listNodes(); len(nodes) > 0 {
+					disturb(nodes[0])
+				}
+			})
+		}
+		return isScheduled
+	}
+	if o.trucks.DNS != "" {
+		schedule(3, o.runInit)
+		schedule(3, o.showPartialDNS)
+	}
+	schedule(3, world.DrawElement(random, o.runBackup, o.runLongView))
+	o.hasCrashes = toleratesCrash && o.hasThreeNodes() && schedule(3, func(m *machine) { o.crashProcess(m, o.drawOffset(5*time.Second)) })
+}
+
+// runInit ignores the result of init, which may be a refusal. The monitor would notice a second group.
+func (o *orchestrator) runInit(m *machine) {
+	if process := m.Process; process != nil && process.Node != nil {
+		o.Counters["operator_init"]++
+		m.Tracef("runs init")
+		process.Go(func() {
+			ctx, cancel := process.WithTimeout(process.Context(), 30*time.Second)
+			defer cancel()
+			err := process.Node.InitService(ctx)
+			m.Tracef("init returns %v", err)
+		})
+	}
+}
+
+// showPartialDNS shows m a random part of the published records, or an error.
+func (o *orchestrator) showPartialDNS(m *machine) {
+	o.Counters["operator_partial_dns"]++
+	var hosts []string
+	for _, host := range o.listDNSHosts() {
+		if o.Random().IntN(2) == 0 {
+			hosts = append(hosts, host)
+		}
+	}
+	o.overrideDNS(m, hosts, o.drawOffset(maxPropagationDelay))
+}
+
+// runBackup holds the lock that "callkernel backup" takes, on each database of m. The command opens the operating
+// system's files, so it cannot run here itself.
+func (o *orchestrator) runBackup(m *machine) {
+	process := o.NewProcess("backup", &m.Clock)
+	defer process.Kill()
+	files, directory := m.Disk.NewFileSystem(process), path.Join(cluster.DataDirectory, m.Name+".db.replicas")
+	names, _ := files.ListDirectory(directory) // An empty node has nothing to back up.
+	for _, name := range append(names, "../"+m.Name+".db") {
+		if strings.HasSuffix(name, ".db") {
+			if _, err := files.LockFile(path.Join(directory, name+"-apply-lock")); err == nil {
+				o.Counters["operator_backup"]++
+			}
+		}
+	}
+	m.Tracef("starts a backup")
+	o.Sleep(o.drawOffset(maxReaderDuration))
+	m.Tracef("ends the backup")
+}
+
+// runLongView holds a View, whose function ignores its context, on each kernel of m.
+func (o *orchestrator) runLongView(m *machine) {
+	process, duration := m.Process, o.drawOffset(maxReaderDuration)
+	if process == nil || process.Node == nil {
+		return
+	}
+	m.Tracef("holds a View for %s", duration)
+	for _, kernel := range process.Node.ListKernels() {
+		o.Counters["operator_long_view"]++
+		process.Go(func() {
+			_ = kernel.View(process.Context(), func(ctx context.Context, tx *callkernel.Tx) error { // The instance may move meanwhile.
+				if err := tx.QueryRowContext(ctx, `SELECT count(*) FROM bookings`).Scan(new(int)); err != nil {
+					return err
+				}
+				return o.SleepContext(process.Context(), duration)
+			})
+		})
+	}
+	o.Sleep(duration)
+}
+
+func (o *orchestrator) crashProcess(m *machine, downtime time.Duration) {
+	if m.IsRunning() {
+		o.Counters["operator_crash"]++
+		m.Tracef("crashes for %s", downtime)
+		m.Kill()
+		o.startTask(downtime, m.BeginOutage())
+	}
+}
+
+// runCrashLoop kills a random process every few seconds, so that the outages overlap.
+func (o *orchestrator) runCrashLoop() error {
+	maxInterval, maxDowntime := world.DrawElement(o.Random(), time.Second, 5*time.Second), world.DrawElement(o.Random(), 3*time.Second, 15*time.Second)
+	for range 3 + o.Random().IntN(6) {
+		o.crashProcess(o.drawNode(), o.drawOffset(maxDowntime))
+		o.Sleep(o.drawOffset(maxInterval))
+	}
+	return nil
+}
+
+// breakLink breaks the link between two hosts in one or both directions.
+func (o *orchestrator) breakLink(first, second *machine) (repair func()) {
+	state := world.DrawElement(o.Random(), network.LinkDown, network.LinkDiscarding)
+	forward, backward := state, state
+	switch o.Random().IntN(3) {
+	case 0:
+		forward = network.LinkUp
+	case 1:
+		backward = network.LinkUp
+	}
+	return setLinkStates(first, second, forward, backward)
+}
+
+func setLinkStates(first, second *machine, forward, backward network.LinkState) (repair func()) {
+	setStates := func(forward, backward network.LinkState) {
+		first.Tracef("has the link states %v to and %v from %s", forward, backward, second.Name)
+		first.Host.SetLinkState(second.Host, forward)
+		second.Host.SetLinkState(first.Host, backward)
+	}
+	setStates(forward, backward)
+	return func() { setStates(network.LinkUp, network.LinkUp) }
+}
+
+// breakNodeLink leaves every instance a connected majority, unless the service has two nodes.
+func (o *orchestrator) breakNodeLink() error {
+	nodes := o.listNodes()
+	// Either end can be the one that a majority has to do without, after a crash of a third node.
+	defer o.monitor.beginFault(nodes[0].Instance)()
+	defer o.breakLink(nodes[0], nodes[1])()
+	o.Sleep(3*time.Second + o.drawOffset(20*time.Second))
+	return nil
+}
+
+// breakCallerLink requires that calls reach an instance whose leader has lost its link to the only other service.
+func (o *orchestrator) breakCallerLink() error {
+	if err := o.waitForTasks(); err != nil { // A reader can keep the only other node from running the instance.
+		return err
+	}
+	if err := o.WaitUntil(repairTimeout, o.checkHealthy); err != nil {
+		return err
+	}
+	name := world.DrawElement(o.Random(), o.instanceNames[1:]...)
+	leader := o.getMachine(o.findActivation(name).process.Instance)
+	defer o.monitor.beginFault(leader.Instance)()
+	defer o.breakLink(leader, o.caller)()
+	for range 2 {
+		if err := o.callInstance(name, 2*faultStallTimeout); err != nil {
+			return fmt.Errorf("%s: %w: %s", name, err, describeReplicas(o.Instances, name))
+		}
+		o.Sleep(o.drawOffset(8 * time.Second))
+	}
+	return nil
+}
+
+func (o *orchestrator) getMachine(instance *cluster.Instance) *machine {
+	for _, m := range o.machines {
+		if m.Instance == instance {
+			return m
+		}
+	}
+	panic("no machine has the instance " + instance.Name)
+}
+
+// destroyMachine loses the disk of m, whose host falls silent in half of the cases.
+func (o *orchestrator) destroyMachine(m *machine) {
+	m.Tracef("is destroyed")
+	o.monitor.noteDiskLoss(m.Instance)
+	m.Host.IsPoweredOff = o.Random().IntN(2) == 0
+	killNode(m)
+	m.Disk.RestoreSnapshot(nil)
+}
+
+// loseDisk brings a destroyed machine back with an empty disk or an earlier image.
+func (o *orchestrator) loseDisk() error {
+	m := o.drawNode()
+	image := m.Disk.TakeDurableSnapshot()
+	o.Sleep(o.drawOffset(4 * time.Second))
+	if o.destroyMachine(m); o.Random().IntN(2) == 0 {
+		m.Tracef("is restored from an image")
+		m.Disk.RestoreSnapshot(image)
+	}
+	o.Sleep(o.drawOffset(10 * time.Second))
+	m.Host.IsPoweredOff = false
+	m.Start()
+	return nil
+}
+
+// loseDiskInPartition cuts one node off, destroys another, and reconnects the first. The two that are intact must continue.
+func (o *orchestrator) loseDiskInPartition() error {
+	nodes := o.listNodes()
+	repairs := []func(){o.monitor.beginFault(nodes[0].Instance)}
+	for _, other := range nodes[1:] {
+		repairs = append(repairs, setLinkStates(nodes[0], other, network.LinkDown, network.LinkDown))
+	}
+	o.Sleep(o.drawOffset(30 * time.Second))
+	o.destroyMachine(nodes[1])
+	o.Sleep(o.drawOffset(3 * time.Second))
+	for _, repair := range repairs {
+		repair()
+	}
+	err := o.monitor.waitForProbes(repairTimeout)
+	nodes[1].Host.IsPoweredOff = false
+	nodes[1].Start()
+	return err
+}
