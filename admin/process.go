@@ -97,6 +97,9 @@ func (p *process) getDeployment() adminapi.Deployment {
 func (p *process) getInspector(k *callkernel.Kernel) *inspector.Inspector {
 	stored, isKnown := p.inspectors.LoadOrStore(k, inspector.New(inspector.Options{
 		Path: k.Config().Path, GetStats: k.GetStats, GetRunActivities: k.GetRunActivities, GetDirectory: p.buildSnapshot,
+		View: func(ctx context.Context) error {
+			return k.View(ctx, func(context.Context, *callkernel.Tx) error { return nil })
+		},
 	}))
 	reader := stored.(*inspector.Inspector)
 	if !isKnown {

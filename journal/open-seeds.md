@@ -12,10 +12,8 @@ of its history.
 | `failover`, 3b026d0 | 306103680 | A takeover exceeds 2 s, because the caller keeps greeting the stalled former leader |
 | `failover`, 3b026d0 | 306105165 | A handover exceeds 250 ms, because the successor still holds its old writer |
 | `failover`, b882751 | 402101170 | One handler kills four nodes, not three. Not traced |
-| `lost-machines`, 3b026d0 | 309800485 | **A page is lost.** The leader is destroyed and both followers misread one page once. `pagefile.applyRun` writes the invalid page back, which makes a transient error permanent |
 | `lost-machines`, 3b026d0 | 306801711 | A crash interrupts `ForceInstance`, and the simulated operator does not repeat it |
 | `lost-machines`, 3b026d0 and 2bb5974 | 305200255, 308000208, 307801197; 501300804 | A process exits with `commit_unknown`. In the first two that is right after a forced continuation, and the check should accept it |
-| `lost-machines`, 2bb5974 | 505800848 | A kernel stops with `corrupt`, because its replica's checksum differs from its log's. Not traced |
 
 Six further `lost-machines` seeds at 3b026d0 were a deadlock: an operation inside a `View` waited for the next engine, which that `View` kept from opening. They pass
 with the fix, which has no scripted test yet. Seed 501300932 at 2bb5974 has the same symptom and predates the fix.

@@ -222,6 +222,9 @@ func (db *DB) View(ctx context.Context, fn func(*Tx) error) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
+	if damage := getDamage(ctx); damage != nil {
+		return db.finishViewRead(damage)
+	}
 	return db.readers.runInSnapshot(ctx, func(conn *connection) error { return newViewTx(ctx, conn).run(fn) })
 }
 

@@ -84,9 +84,10 @@ func (f fileSet) getOptions(access sqlite.Access, layer sqlite.Layer) sqlite.Opt
 
 func (f fileSet) openWAL() (base.File, error) { return f.OpenFile(f.path + walSuffix) }
 
-// runWithoutLayer calls use with a connection that neither verifies nor stores checksums, and that syncs.
+// runWithoutLayer calls use with a connection that neither verifies nor stores checksums, and that syncs. It repeats
+// each read instead.
 func (f fileSet) runWithoutLayer(use func(*connection) error) error {
-	conn, err := f.connect(sqlite.ReadWrite, nil, 0)
+	conn, err := f.connect(sqlite.ReadWrite, pagefile.RepeatedReadLayer{Hooks: f.hooks, WALPath: f.path + walSuffix}, 0)
 	if err != nil {
 		return err
 	}

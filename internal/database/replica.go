@@ -122,8 +122,7 @@ func (r *Replica) applyBatch(batch *pagefile.Batch, position Position) error {
 			return err
 		}
 		defer lock.Close()
-		r.uncertainUntil = max(r.uncertainUntil, position.Index)
-		if err := r.writeBatch(batch); err != nil {
+		if err := r.writeBatch(batch, position.Index); err != nil {
 			return err
 		}
 	}
@@ -134,14 +133,20 @@ func (r *Replica) applyBatch(batch *pagefile.Batch, position Position) error {
 	return r.checkWrittenPages()
 }
 
-func (r *Replica) writeBatch(batch *pagefile.Batch) error {
+// writeBatch writes changes of the entries up to lastIndex.
+func (r *Replica) writeBatch(batch *pagefile.Batch, lastIndex uint64) error {
+	invalidPages := r.invalidPages
+	if r.position.Index >= r.uncertainUntil {
+		invalidPages = nil
+	}
+	r.uncertainUntil = max(r.uncertainUntil, lastIndex)
 	if r.foreignChecksum != 0 { // The batch starts with the other program's changes.
 		if err := r.markOpen(); err != nil {
 			return err
 		}
 		r.update(func() { r.foreignChecksum = 0 })
 	}
-	return r.file.Apply(batch, r.invalidPages)
+	return r.file.Apply(batch, invalidPages)
 }
 
 // prepareWrite fails unless the file alone holds the replica.

@@ -28,6 +28,8 @@ type Options struct {
 	GetRunActivities func(context.Context, ...base.CallID) (map[base.CallID]base.RunActivity, error)
 	// GetDirectory, if not nil, tells which instance a waiting call with a routing key goes to.
 	GetDirectory func() (*directory.Snapshot, error)
+	// View, if not nil, runs an empty Kernel.View. It tells the kernel of a damaged page, which starts the repair of a replica.
+	View func(context.Context) error
 }
 
 // Inspector implements adminapi.Inspector. It is safe for concurrent use.
@@ -93,8 +95,12 @@ func (i *Inspector) Close() {
 }
 
 func (i *Inspector) readSnapshot(ctx context.Context, read func(store.Reader) error) error {
-	if err := i.openDatabase(ctx); err != nil {
-		return err
+	err := i.openDatabase(ctx)
+	if err == nil {
+		err = i.database.Read(ctx, func(querier database.Querier) error { return read(store.NewReader(querier)) })
 	}
-	return i.database.Read(ctx, func(querier database.Querier) error { return read(store.NewReader(querier)) })
+	if database.IsChecksumMismatch(err) && i.options.View != nil {
+		_ = i.options.View(database.WithDamage(ctx, base.Errorf(base.CodeCorrupt, "an operator's query has failed: %w", err))) // err is the result.
+	}
+	return err
 }

@@ -97,3 +97,22 @@ func TestSoleVoterTellsDamageFromTornRotation(t *testing.T) {
 		})
 	}
 }
+
+// The records before the damage would let the node lead alone, on a database that has later commits.
+func TestDamageDoesNotRestoreSoleVoter(t *testing.T) {
+	forming := soleVoterConfiguration
+	forming.IsForming = true
+	for _, first := range []configuration{soleVoterConfiguration, forming} {
+		batches := listStateBatches(1, first, first, sampleConfiguration)
+		var directory string
+		damaged := flipBit(buildLogFile(batches...), len(buildLogFile(batches[:2]...)))
+		node, err := openLog(t, damaged, func(options *Options) { directory = options.LogDirectory })
+		require.NoError(t, err)
+		assert.Empty(t, node.ListStatuses())
+		require.NoError(t, node.Close())
+
+		node, err = openLog(t, nil, func(options *Options) { options.LogDirectory = directory })
+		require.NoError(t, err)
+		assert.Empty(t, node.ListStatuses())
+	}
+}

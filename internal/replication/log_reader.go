@@ -101,11 +101,10 @@ func (n *Node) loadLog() (err error) {
 	}
 	log.fileIndex, log.sequence = newer, sequences[newer]
 	if log.sequence == 0 {
-		if err := n.checkLogDamage(nil); err != nil {
+		if _, err := n.checkLogDamage(nil); err != nil {
 			return err
 		}
-		log.files[newer].fileID = n.random.Uint64()
-		n.rotateLog()
+		n.beginLog()
 		return nil
 	}
 	if records[newer], err = log.files[newer].readRecords(records[newer], allBatches); err != nil {
@@ -121,8 +120,12 @@ func (n *Node) loadLog() (err error) {
 		all = append(records[older], all...)
 	}
 	log.files[1-newer].lastBatch = nil
-	if err := n.checkLogDamage(all); err != nil {
+	switch isDiscarded, err := n.checkLogDamage(all); {
+	case err != nil:
 		return err
+	case isDiscarded:
+		n.beginLog()
+		return nil
 	}
 	for index := range all {
 		if err := n.loadRecord(&all[index]); err != nil {
@@ -134,6 +137,12 @@ func (n *Node) loadLog() (err error) {
 	}
 	n.appendRecord(&logRecord{Kind: recordOpen, Nonce: n.random.Uint64()})
 	return log.files[newer].rewriteLastBatch()
+}
+
+// beginLog starts a log whose files have no valid batch.
+func (n *Node) beginLog() {
+	n.log.sequence, n.log.files[n.log.fileIndex].fileID = 0, n.random.Uint64()
+	n.rotateLog()
 }
 
 // rewriteLastBatch makes the only batch durable that can be in the page cache alone, even after a failed sync.

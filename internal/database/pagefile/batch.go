@@ -36,7 +36,8 @@ func (b *Batch) Add(data []byte) error {
 func (b *Batch) IsEmpty() bool { return b.pageBytes == 0 }
 
 // InvalidPages holds the numbers of the pages that differed from their checksums when they were last written.
-// That is no damage while the file may hold bytes of later commits, which will write those pages again.
+// That is no damage while the file may hold bytes of later commits, which will write those pages again. At any other
+// time it must be nil, and an invalid page is then refused instead of written.
 type InvalidPages map[uint32]struct{}
 
 // Err returns CodeCorrupt unless p is empty.
@@ -97,24 +98,50 @@ func (f *ReplicaFile) applyRun(edits []pageEdit, buffer []byte, invalid InvalidP
 	// New pages follow the others, and need no read.
 	storedBytes := 0
 	for index, edit := range edits {
-		if isFirst := index == 0 || edits[index-1].number != edit.number; isFirst && (!edit.startsAsZeros || edit.number == 1) {
+		if isFirst := index == 0 || edits[index-1].number != edit.number; isFirst && !edit.startsAsZeros {
 			storedBytes = int(edit.number-first+1) * f.pageBytes
 		}
 	}
 	if err := readWithZeroFill(f, pages[:storedBytes], offset); err != nil {
 		return err
 	}
-	for index := range edits {
-		edit := &edits[index]
-		page := pages[int(edit.number-first)*f.pageBytes:][:f.pageBytes]
-		edit.apply(page)
-		switch {
-		case index+1 < len(edits) && edits[index+1].number == edit.number: // The page's last edit is still to come.
-		case isPageValid(edit.number, page):
-			delete(invalid, edit.number)
-		default:
-			invalid[edit.number] = struct{}{}
+	for len(edits) > 0 {
+		number, editCount := edits[0].number, 1
+		for editCount < len(edits) && edits[editCount].number == number {
+			editCount++
 		}
+		if err := f.editPage(pages[int(number-first)*f.pageBytes:][:f.pageBytes], edits[:editCount], invalid); err != nil {
+			return err
+		}
+		edits = edits[editCount:]
 	}
 	return writeAt(f, pages, offset)
+}
+
+// editPage applies the edits of one page to its stored content. Where the checksum does not confirm that content, it is
+// read again, so that a transient read error is never written.
+func (f *ReplicaFile) editPage(page []byte, edits []pageEdit, invalid InvalidPages) error {
+	number := edits[0].number
+	applyEdits := func() (isValid bool) {
+		for index := range edits {
+			edits[index].apply(page)
+		}
+		return isPageValid(number, page)
+	}
+	isValid := number != 1 && applyEdits() // No checksum covers the local fields of page 1.
+	if !isValid {
+		if err := readWithZeroFill(repeatedReadFile{f}, page, getPageOffset(number, f.pageBytes)); err != nil {
+			return err
+		}
+		isValid = applyEdits()
+	}
+	switch {
+	case isValid:
+		delete(invalid, number)
+	case invalid == nil:
+		return newPageError(number)
+	default:
+		invalid[number] = struct{}{}
+	}
+	return nil
 }

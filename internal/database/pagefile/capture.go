@@ -173,7 +173,7 @@ func BuildForeignChanges(file base.File, before uint64) ([]byte, error) {
 	var encoder changesEncoder
 	var after uint64
 	encoder.begin(pageBytes, before, pageCount)
-	err = visitPages(file, pageBytes, 1, pageCount, func(number uint32, page []byte) (bool, error) {
+	err = visitPages(repeatedReadFile{file}, pageBytes, 1, pageCount, func(number uint32, page []byte) (bool, error) {
 		checksum := computeChecksum(number, page)
 		after ^= checksum
 		if number == 1 || checksum != getStoredChecksum(number, page) {

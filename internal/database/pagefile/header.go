@@ -66,7 +66,7 @@ func ReadHeader(file io.ReaderAt) (header Header, err error) {
 
 // UpdateHeader rewrites the header after edit has changed its local fields. It does not sync.
 func UpdateHeader(file base.File, edit func(*Header)) error {
-	header, err := ReadHeader(file)
+	header, err := ReadHeader(repeatedReadFile{file})
 	if err != nil {
 		return err
 	}

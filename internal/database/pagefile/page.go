@@ -82,9 +82,12 @@ func isPageValid(number uint32, page []byte) bool {
 	return getStoredChecksum(number, page) == computeChecksum(number, page)
 }
 
+// ErrChecksumMismatch is in the chain of the error for a damaged page or WAL frame.
+var ErrChecksumMismatch = errors.New("does not match its checksum")
+
 func newPageError(number uint32) error {
-	return base.Errorf(base.CodeCorrupt, "page %d of the database does not match its checksum: restore a backup, "+
-		"or run `callkernel adopt` if another program has written to the file", number)
+	return base.Errorf(base.CodeCorrupt, "page %d of the database %w: restore a backup, "+
+		"or run `callkernel adopt` if another program has written to the file", number, ErrChecksumMismatch)
 }
 
 // IsDiskFull reports whether a write failed for lack of space, of quota or of permitted file size.

@@ -10,12 +10,17 @@ import (
 func (f *ReplicaFile) ReadPages(pages []byte, offset int64, isLeader bool) error {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	length, err := f.ReadAt(pages, offset)
+	isVerified := f.expectedChecksum != 0 || isLeader
+	file := f.File
+	if !isVerified || offset == 0 { // No checksum covers the local fields of page 1.
+		file = repeatedReadFile{file}
+	}
+	length, err := file.ReadAt(pages, offset)
 	if err != nil && !errors.Is(err, io.EOF) {
 		return err
 	}
 	clear(pages[length:])
-	if f.expectedChecksum == 0 && !isLeader {
+	if !isVerified {
 		return nil
 	}
 	pageBytes := int64(f.pageBytes)

@@ -119,7 +119,7 @@ func StampPages(file base.File) error {
 		return err
 	}
 	stampOtherPages := func() error {
-		return visitPages(file, pageBytes, 2, pageCount, func(number uint32, page []byte) (bool, error) {
+		return visitPages(repeatedReadFile{file}, pageBytes, 2, pageCount, func(number uint32, page []byte) (bool, error) {
 			stored := getStoredChecksum(number, page)
 			stampPage(number, page)
 			// After a failed sync, the checksums of an earlier attempt may be in the cache only.
@@ -144,7 +144,7 @@ func RewriteFirstPage(file base.File) error {
 	if err != nil || !header.IsDatabase() {
 		return err
 	}
-	if err := visitPages(file, header.GetPageBytes(), 1, 1, func(uint32, []byte) (bool, error) { return true, nil }); err != nil {
+	if err := visitPages(repeatedReadFile{file}, header.GetPageBytes(), 1, 1, func(uint32, []byte) (bool, error) { return true, nil }); err != nil {
 		return err
 	}
 	return file.Sync()
@@ -156,7 +156,7 @@ func StampFirstPage(file base.File) error {
 	if err != nil {
 		return err
 	}
-	return visitPages(file, pageBytes, 1, 1, func(_ uint32, page []byte) (bool, error) {
+	return visitPages(repeatedReadFile{file}, pageBytes, 1, 1, func(_ uint32, page []byte) (bool, error) {
 		stampPage(1, page)
 		return true, nil
 	})

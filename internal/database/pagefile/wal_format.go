@@ -140,5 +140,5 @@ func ignoreEOF(err error) error {
 
 // newWALError numbers the frames from 1. Frame 0 is the header.
 func newWALError(frameNumber int) error {
-	return base.Errorf(base.CodeCorrupt, "frame %d of the WAL does not match its checksum", frameNumber)
+	return base.Errorf(base.CodeCorrupt, "frame %d of the WAL %w", frameNumber, ErrChecksumMismatch)
 }

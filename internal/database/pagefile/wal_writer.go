@@ -217,7 +217,7 @@ func (w *walWriter) readPage(index int, buffer []byte) ([]byte, error) {
 func RewriteFile(wal base.File) error {
 	chunk := make([]byte, windowBytes)
 	for offset := int64(0); ; offset += windowBytes {
-		length, err := wal.ReadAt(chunk, offset)
+		length, err := repeatedReadFile{wal}.ReadAt(chunk, offset)
 		if ignoreEOF(err) != nil || offset+int64(length) == 0 {
 			return ignoreEOF(err)
 		}
