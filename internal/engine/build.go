@@ -5,14 +5,16 @@ import (
 	"io"
 	"os"
 	"sync"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
 )
 
 // GetBuild returns a number that changes with the executable, or 0 if that cannot be read. A step that was
 // saved under the same number cannot have been renamed by a deploy. The first call reads the file, so it has
 // to come before a deploy can replace that.
-func (e *Engine) GetBuild() uint64 {
-	if build := e.options.Environment.Build; build != 0 {
-		return build
+func GetBuild(environment *base.Environment) uint64 {
+	if environment.Build != 0 {
+		return environment.Build
 	}
 	return getExecutableChecksum()
 }

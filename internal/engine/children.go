@@ -41,7 +41,7 @@ func (r *Run) CallChild(ctx context.Context, name string, request *protocol.Call
 }
 
 func (r *Run) callNewChild(ctx context.Context, key record.StepKey, request *protocol.CallRequest) (id base.CallID, err error) {
-	step := record.Step{StepKey: key, Build: r.engine.GetBuild()}
+	step := record.Step{StepKey: key, Build: GetBuild(&r.engine.options.Environment)}
 	if unmatched := r.history.ListUnmatched(record.ChildStep); len(unmatched) > 0 {
 		if err := r.describeChildren(unmatched...); err != nil {
 			return id, err

@@ -23,9 +23,8 @@ import (
 
 // Options configures an Engine. Interceptor and the fields after it may be zero.
 type Options struct {
-	Self          directory.Instance
-	Path          string
-	ListenAddress string
+	Self directory.Instance
+	Path string
 	// GetDirectory is called in each step. Call Wake when its result changes.
 	GetDirectory func() *directory.Snapshot
 	Network      base.Network
@@ -35,12 +34,10 @@ type Options struct {
 	Interceptor  Interceptor
 	// Recovery is set for [Recover].
 	Recovery *base.RecoverOptions
-	// AcquireLeadership is set for a replicated database. It waits until this node may write that.
-	AcquireLeadership func(context.Context) (*Leadership, error)
+	// Leadership is set for a replicated database.
+	Leadership *Leadership
 	// SchemaVersion is stored with the application's first write. A database that has a higher one is refused.
 	SchemaVersion int
-	// Predecessor is a stopped engine whose registrations this one takes over. It starts by itself if that was started.
-	Predecessor *Engine
 	// NoteDiskFull is called on the writer for each transaction that fails for lack of space.
 	NoteDiskFull func()
 	// NoteStop is called once the database is closed, before Done.
@@ -54,7 +51,7 @@ type Engine struct {
 	db        *database.DB
 	openedAt  base.WallTime
 
-	// leadership is nil for a single copy. Other tasks read it only after an operation has completed.
+	// leadership is nil for a single copy.
 	leadership *Leadership
 	majority   majorityWait
 
@@ -69,18 +66,14 @@ type Engine struct {
 	// done is closed once the database is closed.
 	done chan struct{}
 
-	// mutex guards the fields up to the next blank line.
-	mutex                         sync.Mutex
-	registrations                 []registration
-	startCalled, isStartInherited bool
-	stopSignals                   []base.Signal
+	// mutex guards stopSignals.
+	mutex       sync.Mutex
+	stopSignals []base.Signal
 
 	// The remaining fields belong to the writer.
 	machine *protocol.Machine
 	store   *store.Store
 	draft   protocol.Draft
-	// mustResumeStart says that the predecessor was started, and this engine is not yet.
-	mustResumeStart bool
 	// alarm wakes the writer at alarmAt.
 	alarm   base.Alarm
 	alarmAt time.Duration

@@ -36,7 +36,7 @@ type Leadership struct {
 	IsPredecessorAlive bool
 }
 
-// majorityWait is the writer's wait for other nodes: for its Leadership, or for a commit's majority.
+// majorityWait is the writer's wait for a commit's majority.
 type majorityWait struct {
 	// ctx bounds every wait. Its cause says why the engine stops.
 	ctx       context.Context
@@ -51,7 +51,7 @@ type majorityWait struct {
 	startTime time.Duration
 }
 
-func (e *Engine) isReplicated() bool { return e.options.AcquireLeadership != nil }
+func (e *Engine) isReplicated() bool { return e.leadership != nil }
 
 func (e *Engine) waitForMajority(wait func(context.Context)) {
 	e.majority.setStartTime(e.scheduler.Now().Monotonic)

@@ -27,14 +27,9 @@ func Open(ctx context.Context, options Options) (*Engine, error) {
 	return e, nil
 }
 
-// OpenInBackground returns an engine whose operations wait until any options.AcquireLeadership has returned and the
-// database is loaded. An error in either stops the engine.
+// OpenInBackground returns an engine whose operations wait until the database is loaded. An error in that stops the engine.
 func OpenInBackground(options Options) *Engine {
 	e := newEngine(options)
-	if predecessor := e.options.Predecessor; predecessor != nil {
-		e.options.Predecessor = nil // It can be collected.
-		e.inheritRegistrations(predecessor)
-	}
 	e.scheduler.Go(e.loadAndRunWriter)
 	return e
 }
@@ -63,6 +58,7 @@ func newEngine(options Options) *Engine {
 	scheduler := options.Environment.Scheduler
 	e := &Engine{
 		options:    options,
+		leadership: options.Leadership,
 		scheduler:  scheduler,
 		openedAt:   scheduler.Now().Wall,
 		inbox:      inbox{signal: scheduler.NewSignal(), scheduler: scheduler},
@@ -78,13 +74,7 @@ func newEngine(options Options) *Engine {
 
 // loadAndRunWriter is the writer's task. Operations queue until it has loaded the database.
 func (e *Engine) loadAndRunWriter() {
-	var err error
-	if e.isReplicated() {
-		e.waitForMajority(func(ctx context.Context) { e.leadership, err = e.options.AcquireLeadership(ctx) })
-	}
-	if err == nil {
-		err = e.openResources()
-	}
+	err := e.openResources()
 	if err != nil {
 		e.stopAfterFailedCommit(cmp.Or(context.Cause(e.majority.ctx), e.majority.err, err))
 	}
@@ -99,7 +89,7 @@ func (e *Engine) openResources() error {
 	if err := e.loadMachine(); err != nil {
 		return fmt.Errorf("open %s: %w", e.options.Path, err)
 	}
-	return e.options.Network.Listen(e.options.ListenAddress, networkHandler{e})
+	return e.options.Network.Listen("", networkHandler{e})
 }
 
 func (e *Engine) loadMachine() (err error) {

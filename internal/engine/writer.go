@@ -53,9 +53,7 @@ func (e *Engine) step() (isDue bool) {
 	e.inbox.moveTo(&e.queue)
 	e.machine.SetTime(now)
 	e.machine.SetDirectory(e.options.GetDirectory())
-	if e.resumeStart(); e.stopCause == nil {
-		e.runBatch()
-	}
+	e.runBatch()
 	e.pending = slices.DeleteFunc(e.pending, func(in input) bool { return in == nil })
 	e.inbox.isBehind.Store(e.getQueueDelay(e.scheduler.Now().Monotonic) > maxFrameDelay+e.getBatchDuration())
 	if e.stopCause == nil {
@@ -63,8 +61,7 @@ func (e *Engine) step() (isDue bool) {
 		e.maintainDatabase()
 		e.advanceShutdown()
 	}
-	mustStart := e.mustResumeStart && checkVerified(e.machine) == nil
-	return e.stopCause != nil || mustStart || len(e.pending)+e.queue.length > 0 || e.setAlarm(e.getWakeTime())
+	return e.stopCause != nil || len(e.pending)+e.queue.length > 0 || e.setAlarm(e.getWakeTime())
 }
 
 // getWakeTime returns when the next step is due without an input, or 0 for never.

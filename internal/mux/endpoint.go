@@ -170,7 +170,7 @@ func (m *Mux) shouldDialDirectly(s *stream, key linkKey) bool {
 	}
 	// A copy dials its own name to learn whether its original answers at that address, which no shared link can show.
 	shared := m.sharedLinks[key]
-	return s.peer == m.options.Node || shared == nil || !shared.isMultiplexed || !m.options.IsMobile && m.pinnedNodes[s.peer]
+	return s.peer == m.options.Node || shared == nil || !shared.isMultiplexed || m.options.IsPinned && m.pinnedNodes[s.peer]
 }
 
 func (l *link) allocateStreamID(endpoint *Endpoint) uint64 {

@@ -33,9 +33,9 @@ type controlFrame struct {
 	kind frameKind
 
 	// The fields of kindGreeting.
-	node, service        string
-	isMobile, isInternal bool
-	needsReply           bool
+	node, service         string
+	isMovable, isInternal bool
+	needsReply            bool
 
 	streamID uint64
 	// from and to name the endpoints of kindOpen. to is also the instance of kindLocate and kindLocation.
@@ -53,7 +53,7 @@ func (f *controlFrame) codeFields(c *binenc.Coder) {
 	case kindGreeting:
 		binenc.String(c, &f.node)
 		binenc.String(c, &f.service)
-		c.Bool(&f.isMobile)
+		c.Bool(&f.isMovable)
 		c.Bool(&f.isInternal)
 		c.Bool(&f.needsReply)
 	case kindOpen, kindAccept:

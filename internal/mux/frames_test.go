@@ -14,7 +14,7 @@ func FuzzFrames(f *testing.F) {
 	f.Add(appendDataFrame(nil, 300, []byte("content")))
 	for _, kind := range []frameKind{kindGreeting, kindOpen, kindAccept, kindClose, kindLocate, kindLocation} {
 		f.Add(controlFrame{
-			kind: kind, node: "a", service: "b", isMobile: true, streamID: 300, from: "c", to: "d", term: 7, target: "e", reason: "f",
+			kind: kind, node: "a", service: "b", isMovable: true, streamID: 300, from: "c", to: "d", term: 7, target: "e", reason: "f",
 		}.encode())
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {

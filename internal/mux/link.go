@@ -80,7 +80,7 @@ func (m *Mux) sendGreeting(l *link) {
 	l.hasOffered = true
 	l.sendControl(controlFrame{
 		kind: kindGreeting, node: m.options.Node, service: m.options.Service,
-		isMobile: m.options.IsMobile, isInternal: l.isInternal, needsReply: !l.isMultiplexed,
+		isMovable: !m.options.IsPinned, isInternal: l.isInternal, needsReply: !l.isMultiplexed,
 	})
 }
 
@@ -91,7 +91,7 @@ func (m *Mux) openLink(l *link, conn base.Conn, due *events) {
 	}
 	l.conn, m.openLinks[conn] = conn, l
 	direct := l.streams[directStreamID]
-	if m.options.IsMobile || conn.IsOutbound() && direct == nil {
+	if !m.options.IsPinned || conn.IsOutbound() && direct == nil {
 		l.sendOffer()
 	}
 	if direct != nil {
@@ -145,7 +145,7 @@ func (m *Mux) receiveGreeting(l *link, greeting controlFrame, due *events) error
 	l.stopAlarm()
 	m.shareLink(l)
 	if _, isListed := m.options.GetDirectory().GetNode(l.node); isListed {
-		m.pinnedNodes[l.node] = !greeting.isMobile
+		m.pinnedNodes[l.node] = !greeting.isMovable
 	}
 	if l.hasUsedDirectStream && l.streams[directStreamID] == nil {
 		m.refuseStream(l, directStreamID, m.options.Node)
@@ -196,7 +196,7 @@ func (m *Mux) checkGreeting(l *link, greeting controlFrame) error {
 // findDirectStream returns the receiver of a frame without a prefix. The first one opens the stream of an inbound link.
 func (m *Mux) findDirectStream(l *link, due *events) *stream {
 	if l.frameCount == 1 && l.conn.IsOutbound() {
-		m.pinnedNodes[l.dialedTarget] = true // A mobile node would have sent an offer first.
+		m.pinnedNodes[l.dialedTarget] = true // Any other node would have sent an offer first.
 	}
 	if s := l.streams[directStreamID]; s != nil {
 		return s

@@ -32,8 +32,8 @@ type location struct {
 	failureCount int
 }
 
-// getMobileService returns the service of instance, and whether a node with another name may run it.
-func (m *Mux) getMobileService(instance string) (service directory.Service, canMove bool) {
+// findService returns the service of instance, and whether a node with another name may run it.
+func (m *Mux) findService(instance string) (service directory.Service, canMove bool) {
 	snapshot := m.options.GetDirectory()
 	listed, _ := snapshot.GetInstance(instance)
 	service, _ = snapshot.GetService(listed.Service)
@@ -41,7 +41,7 @@ func (m *Mux) getMobileService(instance string) (service directory.Service, canM
 }
 
 func (m *Mux) canSearch(instance string) bool {
-	_, canMove := m.getMobileService(instance)
+	_, canMove := m.findService(instance)
 	return canMove && !m.pinnedNodes[instance]
 }
 
@@ -65,7 +65,7 @@ func (m *Mux) listTargets(service directory.Service, instance string) (targets [
 
 // chooseTarget returns the node to dial for instance.
 func (m *Mux) chooseTarget(instance string) (target, serviceName string, err error) {
-	service, canMove := m.getMobileService(instance)
+	service, canMove := m.findService(instance)
 	if !canMove {
 		return instance, service.Name, nil
 	}
@@ -87,7 +87,7 @@ func (m *Mux) chooseTarget(instance string) (target, serviceName string, err err
 
 // setLocation records that instance runs at target, unless a later term is known, and redirects the dials to it.
 func (m *Mux) setLocation(instance, target string, term uint64, due *events) {
-	if _, canMove := m.getMobileService(instance); !canMove || term < m.getLocation(instance).term {
+	if _, canMove := m.findService(instance); !canMove || term < m.getLocation(instance).term {
 		return
 	}
 	known := m.getLocation(instance)
@@ -127,7 +127,7 @@ func (m *Mux) searchInstance(instance string, failed *link) {
 		return
 	}
 	m.searchBudgetFullAt = max(m.searchBudgetFullAt, m.options.Scheduler.Now().Monotonic) + searchInterval
-	service, _ := m.getMobileService(instance)
+	service, _ := m.findService(instance)
 	targets, _ := m.listTargets(service, instance) // The dial itself reports a failed lookup.
 	targets = slices.DeleteFunc(targets, func(target string) bool { return target == failed.getTarget() })
 	if service.Instances == 0 { // Only the nodes that are candidates for a listed instance follow its leader.
@@ -167,7 +167,7 @@ func (m *Mux) sendLocation(l *link, instance string) {
 }
 
 func (m *Mux) receiveLocation(l *link, frame controlFrame, due *events) {
-	service, _ := m.getMobileService(frame.to)
+	service, _ := m.findService(frame.to)
 	node, _ := m.options.GetDirectory().GetNode(frame.target)
 	if service.Name != l.service || node.Service != service.Name && (service.DNS == "" || !base.IsAddress(frame.target)) {
 		return

@@ -37,8 +37,8 @@ const (
 // Options configures a Mux.
 type Options struct {
 	Node, Service string
-	// IsMobile says that the node may run instances other than that of its name, so it offers multiplexing on every link.
-	IsMobile bool
+	// IsPinned says that the node runs only the instance of its name. Any other node offers multiplexing on every link.
+	IsPinned bool
 	// HasServiceCertificate says that the node's certificate names no instance, so it cannot dial a direct stream.
 	HasServiceCertificate bool
 	Scheduler             base.Scheduler

@@ -59,7 +59,7 @@ func (f *fixture) newNetwork(name string) base.Network {
 func (f *fixture) startNode(name string) *mux.Mux {
 	physical := f.newNetwork(name)
 	started := mux.New(mux.Options{
-		Node: name, Service: name[:1], IsMobile: name[0] == 'a', Scheduler: f.processes[name],
+		Node: name, Service: name[:1], IsPinned: name[0] != 'a', Scheduler: f.processes[name],
 		GetDirectory: func() *directory.Snapshot { return f.snapshot },
 		FindLeader:   func(instance string) (string, uint64) { return f.leaders[instance], 1 },
 	})

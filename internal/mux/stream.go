@@ -243,7 +243,7 @@ func (m *Mux) checkOpen(l *link, endpoint *Endpoint, frame controlFrame) error {
 	if !isListed {
 		return fmt.Errorf("instance %q is not in the directory of node %q", frame.from, m.options.Node)
 	}
-	if _, canMove := m.getMobileService(frame.from); instance.Service != l.service || !canMove && frame.from != l.node {
+	if _, canMove := m.findService(frame.from); instance.Service != l.service || !canMove && frame.from != l.node {
 		return fmt.Errorf("node %q of service %q may not run instance %q", l.node, l.service, frame.from)
 	}
 	return nil

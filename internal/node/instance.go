@@ -14,16 +14,9 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/replication"
 )
 
-const (
-	// A node does not run an instance for a backoff after it has failed with it.
-	minBackoff = time.Second
-	maxBackoff = 30 * time.Second
-	// quorumTimeout is how long a mobile node keeps running an instance whose followers it cannot reach. Another node
-	// has taken over by then, unless no majority exists at all.
-	quorumTimeout = 2 * time.Second
-	// diskFullTimeout is how long transactions must keep failing for lack of space before the instance is handed over.
-	diskFullTimeout = 300 * time.Millisecond
-)
+// quorumTimeout is how long a node that is not pinned keeps running an instance whose followers it cannot reach. Another node
+// has taken over by then, unless no majority exists at all.
+const quorumTimeout = 2 * time.Second
 
 // instance is what the node knows of one instance of its service. Node.mutex guards it.
 type instance struct {
@@ -34,17 +27,14 @@ type instance struct {
 	// kernel is the latest one, or nil.
 	kernel *Kernel
 	// stopCount counts the engines that have closed the database.
-	stopCount    int
-	failureCount int
-	backoffEnd   time.Duration
-	// problem is the latest failure.
-	problem error
+	stopCount int
+	failures
 	// schemaVersion is the highest version that the instance is known to have reached.
 	schemaVersion int
 	// runner is the latest process that is known to have run the instance.
 	runner runner
-	// pin names the only node that may run the instance, until its expiry.
-	pin pin
+	// confinement names the only node that may run the instance, until its expiry.
+	confinement confinement
 	// isRecovering reserves the instance for RecoverInstance.
 	isRecovering bool
 }
@@ -54,12 +44,12 @@ type execution struct {
 	engine *engine.Engine
 	// writer is nil for an instance that is not replicated.
 	writer *replication.Writer
-	// handle is set once the kernel has started.
+	// handle is the result of Options.Setup.
 	handle any
 	// endSetup cancels the context of Options.Setup.
-	endSetup              context.CancelFunc
-	isStopping, isAborted bool
-	// isExamined says that pinIfCrashing has decided. Before that, a handover would reset the count of crashes.
+	endSetup                         context.CancelFunc
+	isStarted, isStopping, isAborted bool
+	// isExamined says that confineIfCrashing has decided. Before that, a handover would reset the count of crashes.
 	isExamined bool
 	// predecessor ran the instance before.
 	predecessor runner
@@ -77,7 +67,13 @@ type runner struct {
 	isServing bool
 }
 
-func (e *execution) isReady() bool { return e.handle != nil && !e.isStopping }
+func (e *execution) isReady() bool { return e.isStarted && !e.isStopping }
+
+// abort stops the engine without a final commit.
+func (e *execution) abort(cause error) {
+	e.isStopping, e.isAborted = true, true
+	e.engine.Abort(cause)
+}
 
 func (e *execution) getTerm() uint64 {
 	if e.writer == nil {
@@ -106,20 +102,42 @@ func (n *Node) listLocalInstances() []string {
 	return slices.Compact(names)
 }
 
-func (n *Node) buildEngineOptions(running *instance, term uint64) engine.Options {
+func (n *Node) listRunningInstances() (running []*instance) {
+	for _, name := range slices.Sorted(maps.Keys(n.instances)) {
+		if n.instances[name].engine != nil {
+			running = append(running, n.instances[name])
+		}
+	}
+	return running
+}
+
+// acquireDatabase returns the options of an engine for the instance, or false unless the node may write its database now.
+func (n *Node) acquireDatabase(running *instance) (_ engine.Options, isAcquired bool) {
+	var leadership *engine.Leadership
+	if n.isConverting || n.conversionErr != nil {
+		return engine.Options{}, false
+	} else if n.replicas != nil {
+		if leadership = n.acquireLeadership(running); leadership == nil {
+			return engine.Options{}, false
+		}
+	}
 	options := &n.options
-	self, _ := options.GetDirectory().GetInstance(running.name)
+	self, isListed := options.GetDirectory().GetInstance(running.name)
+	if !isListed { // Only a pinned node runs an instance that has left the directory.
+		self = options.Self
+	}
 	environment := options.Environment
 	environment.Random = n.newRandom()
-	var network base.Network = n.mux.NewInstanceEndpoint(running.name, term)
+	var network base.Network = n.mux.NewInstanceEndpoint(running.name, running.getTerm())
 	if environment.WrapInstanceNetwork != nil {
 		network = environment.WrapInstanceNetwork(running.name, network)
 	}
 	return engine.Options{
 		Self: self, Path: n.getDatabasePath(running.name), GetDirectory: options.GetDirectory, Network: network, Environment: environment,
 		Limits: options.Limits, Logger: options.Logger.With("instance", running.name), Interceptor: options.Interceptor,
-		SchemaVersion: options.SchemaVersion,
-	}
+		SchemaVersion: options.SchemaVersion, Leadership: leadership,
+		NoteStop: func(cause error) { n.update(func() { n.releaseInstance(running, cause) }) },
+	}, true
 }
 
 func (n *Node) reconcileInstance(current *instance) {
@@ -130,7 +148,10 @@ func (n *Node) reconcileInstance(current *instance) {
 	switch {
 	case current.writer != nil:
 		n.superviseLeadership(current)
-	case current.engine == nil && canRun && n.isMobile() && !current.isRecovering && !n.isConverting:
+	case current.engine != nil || !canRun || current.isRecovering:
+	case n.isPinned() && n.getReplicaFailure(current.name) != nil:
+		n.stopCause, n.isLeaving = n.getReplicaFailure(current.name), true
+	default:
 		n.startInstance(current)
 	}
 }
@@ -138,22 +159,23 @@ func (n *Node) reconcileInstance(current *instance) {
 // canRun reports whether the node should run the instance if it leads it.
 func (n *Node) canRun(candidate *instance) bool {
 	self, service, now := n.options.Self.Name, n.getService(), n.getTime()
-	if !n.isMobile() {
-		return candidate.name == self
-	}
 	_, isListed := n.options.GetDirectory().GetInstance(candidate.name)
 	switch {
 	case candidate.isRecovering:
 		return true
-	case n.isLeaving || !isListed || now < candidate.backoffEnd || candidate.schemaVersion > n.options.SchemaVersion:
+	case n.isLeaving || now < candidate.backoffEnd:
 		return false
-	case candidate.name != self && service.Instances == 0 && (service.Replicas == 1 || n.members.isFixed(candidate.name)):
+	case n.isPinned():
+		return candidate.name == self
+	case !isListed || candidate.schemaVersion > n.options.SchemaVersion:
 		return false
-	case now < candidate.pin.expiry:
-		return candidate.pin.node == self
+	case candidate.name != self && service.Instances == 0 && (service.Replicas == 1 || n.members.isPinned(candidate.name)):
+		return false
+	case now < candidate.confinement.expiry:
+		return candidate.confinement.node == self
 	}
-	mayNeedPin := candidate.engine != nil && !candidate.isExamined
-	return !n.isIsolated() && (mayNeedPin || !n.hasPinnedInstance() || len(n.members.listAvailable()) == 0)
+	mayNeedConfinement := candidate.engine != nil && !candidate.isExamined
+	return !n.isIsolated() && (mayNeedConfinement || !n.hasConfinedInstance() || len(n.members.listAvailable()) == 0)
 }
 
 func (n *Node) superviseLeadership(running *instance) {
@@ -164,12 +186,10 @@ func (n *Node) superviseLeadership(running *instance) {
 	switch err := running.writer.Err(); {
 	case running.engine == nil || running.isAborted: // A recovery holds the writer, or the engine is about to release it.
 	case err != nil:
-		running.isStopping, running.isAborted = true, true
-		running.engine.Abort(n.newMovedError(running.name, err))
-	case !n.isMobile():
+		running.abort(n.newMovedError(running.name, err))
+	case n.isPinned(): // No other node can run the instance, so its engine waits.
 	case now-running.lastQuorumTime > n.scaleTimeout(quorumTimeout) && !status.HasQuorum:
-		running.isStopping, running.isAborted = true, true
-		running.engine.Abort(base.Errorf(base.CodeMoved, "node %s has lost the majority of instance %s", n.options.Self.Name, running.name))
+		running.abort(base.Errorf(base.CodeMoved, "node %s has lost the majority of instance %s", n.options.Self.Name, running.name))
 	case status.Successor != "" && !running.isStopping:
 		running.isStopping = true
 		running.engine.HandOver(base.Errorf(base.CodeMoved, "instance %s has moved to node %s", running.name, status.Successor))
@@ -177,18 +197,13 @@ func (n *Node) superviseLeadership(running *instance) {
 }
 
 func (n *Node) startInstance(started *instance) {
-	var leadership *engine.Leadership
-	if n.replicas != nil {
-		if leadership = n.acquireLeadership(started); leadership == nil {
-			return
-		}
+	options, isAcquired := n.acquireDatabase(started)
+	if !isAcquired {
+		return
 	}
-	options := n.buildEngineOptions(started, started.getTerm())
-	if leadership != nil {
-		options.AcquireLeadership = func(context.Context) (*engine.Leadership, error) { return leadership, nil }
+	if !n.isPinned() { // A pinned node waits for space.
+		options.NoteDiskFull = func() { n.update(func() { n.noteDiskFull(started) }) }
 	}
-	options.NoteDiskFull = func() { n.update(func() { n.noteDiskFull(started) }) }
-	options.NoteStop = func(cause error) { n.update(func() { n.releaseInstance(started, cause) }) }
 	ctx, cancel := context.WithCancel(n.lifetime)
 	opened := engine.OpenInBackground(options)
 	started.engine, started.endSetup = opened, cancel
@@ -212,7 +227,10 @@ func (n *Node) runInstance(ctx context.Context, started *instance, opened *engin
 	if err := opened.WaitVerified(ctx); err != nil {
 		return err
 	}
-	isPinned, err := n.pinIfCrashing(ctx, started, opened)
+	if n.isPinned() {
+		return n.pinned.attachEngine(ctx, opened)
+	}
+	isConfined, err := n.confineIfCrashing(ctx, started, opened)
 	if err != nil {
 		return err
 	}
@@ -231,12 +249,17 @@ func (n *Node) runInstance(ctx context.Context, started *instance, opened *engin
 	if err := cmp.Or(kernel.Start(ctx), opened.Announce(ctx)); err != nil {
 		return err
 	}
+	n.markStarted(kernel, opened, handle)
+	return n.waitForStability(ctx, started, opened, isConfined)
+}
+
+// markStarted lets requests and reports use an engine whose handlers run.
+func (n *Node) markStarted(kernel *Kernel, opened *engine.Engine, handle any) {
 	n.update(func() {
-		if started.engine == opened {
-			started.kernel, started.handle, started.problem, started.schemaVersion = kernel, handle, nil, n.options.SchemaVersion
+		if started := n.getInstance(kernel.Self.Name); started.engine == opened {
+			started.isStarted, started.kernel, started.handle, started.problem, started.schemaVersion = true, kernel, handle, nil, n.options.SchemaVersion
 		}
 	})
-	return n.waitForStability(ctx, started, opened, isPinned)
 }
 
 func (n *Node) callSetup(ctx context.Context, kernel *Kernel) (handle any, err error) {
@@ -250,40 +273,15 @@ func (n *Node) callSetup(ctx context.Context, kernel *Kernel) (handle any, err e
 
 func (n *Node) handleSetupError(started *instance, opened *engine.Engine, err error) {
 	n.update(func() {
-		if err != nil && started.engine == opened && started.handle == nil && opened.Err() == nil {
-			started.isStopping = true
-			opened.Abort(err)
+		if err != nil && started.engine == opened && !started.isStarted && opened.Err() == nil {
+			started.abort(err)
 		}
 	})
 }
 
-func (n *Node) noteDiskFull(running *instance) {
-	now := n.getTime()
-	if now-running.lastDiskFullTime > 2*minBackoff {
-		running.firstDiskFullTime = now
-	}
-	if running.lastDiskFullTime = now; now-running.firstDiskFullTime >= diskFullTimeout && now >= running.backoffEnd {
-		n.startBackoff(running, base.Errorf(base.CodeDiskFull, "the disk of node %s is full", n.options.Self.Name))
-	}
-}
-
-func (n *Node) startBackoff(failed *instance, cause error) {
-	failed.problem, failed.backoffEnd = cause, n.getTime()+min(minBackoff<<min(failed.failureCount, 8), maxBackoff)
-	failed.failureCount++
-	if n.replicas != nil {
-		n.replicas.SetCanRun(failed.name, false)
-	}
-}
-
 // releaseInstance runs once the instance's engine has closed its database.
 func (n *Node) releaseInstance(stopped *instance, cause error) {
-	if base.GetCode(cause) != base.CodeMoved && n.isMobile() && !n.isLeaving && !stopped.isRecovering {
-		n.logger.Warn("the node does not run the instance until a backoff has passed", "instance", stopped.name, "error", cause)
-		n.startBackoff(stopped, cause)
-	}
-	if version, isTooNew := engine.GetRefusedSchemaVersion(cause); isTooNew {
-		stopped.schemaVersion = max(stopped.schemaVersion, version)
-	}
+	n.handleEngineStop(stopped, cause)
 	if stopped.writer != nil {
 		if base.GetCode(cause) == base.CodeCorrupt {
 			stopped.writer.ReportDamage(cause)

@@ -1,8 +1,10 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"sync/atomic"
 	"time"
 
@@ -19,48 +21,100 @@ const damageStopTimeout = 5 * time.Second
 // Kernel is the application's access to an instance. Its methods are those of engine.Engine.
 //
 // An engine can stop for a reason which the other replicas can repair, such as a damaged page. An operation that fails for that
-// reason has committed nothing. A fixed node replaces the engine, and repeats the operation on the next one. On a mobile node, the
-// kernel is one engine, and the operation returns CodeMoved.
+// reason has committed nothing. The kernel of a pinned node repeats the operation on the next engine. Any other kernel has
+// one engine, and the operation returns CodeMoved.
 type Kernel struct {
 	Node *Node
 	Self directory.Instance
 	Path string
 
-	// current changes under Node.mutex, before its previous value is done.
-	current   atomic.Pointer[engine.Engine]
-	canReopen bool
-	// canMove says that the node is mobile, and that the instance has other replicas.
+	// current is the latest engine that has left base.ModeVerifying. It is nil while a pinned node waits for its first one,
+	// and changes under Node.mutex.
+	current atomic.Pointer[engine.Engine]
+	// canMove says that the node is not pinned, and that the instance has other replicas.
 	canMove bool
-	// stopCause is set with canReopen, by the last engine. Node.mutex guards it.
-	stopCause error
-	queries   queryRegistry
+
+	// Node.mutex guards the remaining fields.
+	registrations []engine.Registration
+	// startedEngine is the latest engine that has been given registrations. It is nil until Start.
+	startedEngine *engine.Engine
+	queries       queryRegistry
 }
 
-// run runs operation on an engine that has finished opening.
-func (k *Kernel) run(ctx context.Context, operation func(*engine.Engine) error) error {
-	return k.retryOnNextEngine(ctx, func(current *engine.Engine) error {
-		if err := current.WaitVerified(ctx); err != nil {
-			return err
+func (k *Kernel) isPinned() bool { return k == k.Node.pinned }
+
+// attachEngine makes opened the engine of a pinned kernel. After Start, it starts opened first: an operation could otherwise
+// finish a call whose hook is not registered yet.
+func (k *Kernel) attachEngine(ctx context.Context, opened *engine.Engine) error {
+	n, wasStarted := k.Node, false
+	attach := func() {
+		k.current.Store(opened)
+		notifyAll(&n.routeWaiters)
+	}
+	n.update(func() {
+		if wasStarted = k.startedEngine != nil; wasStarted {
+			k.startedEngine = opened
+		} else {
+			attach()
 		}
-		return operation(current)
 	})
+	if !wasStarted {
+		return nil
+	}
+	if err := k.startEngine(ctx, opened); err != nil {
+		return err
+	}
+	n.update(attach)
+	return nil
 }
 
-func (k *Kernel) retryOnNextEngine(ctx context.Context, operation func(*engine.Engine) error) error {
-	for {
-		current := k.current.Load()
-		err := operation(current)
-		switch {
-		case err == nil || !k.isStoppedBy(ctx, current, err):
-			return err
-		case k.canMove && base.GetCode(err) == base.CodeStopped && base.GetCode(current.Err()) == base.CodeMoved:
-			return current.Err() // The database was closed under a View.
-		case k.canMove && base.GetCode(err) != base.CodeMoved && isRepairable(err):
-			return base.Errorf(base.CodeMoved, "instance %s leaves node %s, whose replica has failed: %w", k.Self.Name, k.Node.options.Self.Name, err)
-		case !k.canReopen || engine.IsInsideFunction(ctx) || current.WaitUntilStopped(ctx) != nil || k.current.Load() == current:
+// waitForEngine returns the successor of previous, or the cause of the kernel's final stop once the node has closed.
+func (k *Kernel) waitForEngine(ctx context.Context, previous *engine.Engine) (*engine.Engine, error) {
+	if err := k.Node.waitUntil(ctx, &k.Node.routeWaiters, func() bool { return k.current.Load() != previous }); err != nil {
+		return nil, cmp.Or(k.Err(), err)
+	}
+	return k.current.Load(), nil
+}
+
+// run runs operation on the current engine, and on a pinned node again whenever that stops for a repairable cause.
+func (k *Kernel) run(ctx context.Context, operation func(*engine.Engine) error) (err error) {
+	current := k.current.Load()
+	if current == nil {
+		if current, err = k.waitForEngine(ctx, nil); err != nil {
 			return err
 		}
 	}
+	for {
+		if err = operation(current); err == nil || !k.isStoppedBy(ctx, current, err) {
+			return err
+		}
+		if !k.isPinned() {
+			return k.convertStopError(current, err)
+		}
+		if engine.IsInsideFunction(ctx) || current.WaitUntilStopped(ctx) != nil {
+			return err
+		}
+		next, waitErr := k.waitForEngine(ctx, current)
+		switch {
+		case waitErr == nil:
+			current = next
+		case isRepairable(err) && !errors.Is(err, waitErr):
+			return waitErr
+		default:
+			return err
+		}
+	}
+}
+
+// convertStopError gives CodeMoved to the error of an operation that another node can repeat.
+func (k *Kernel) convertStopError(stopped *engine.Engine, err error) error {
+	switch {
+	case k.canMove && base.GetCode(err) == base.CodeStopped && base.GetCode(stopped.Err()) == base.CodeMoved:
+		return stopped.Err() // The database was closed under a View.
+	case k.canMove && base.GetCode(err) != base.CodeMoved && isRepairable(err):
+		return base.Errorf(base.CodeMoved, "instance %s leaves node %s, whose replica has failed: %w", k.Self.Name, k.Node.options.Self.Name, err)
+	}
+	return err
 }
 
 // isStoppedBy is engine.Engine.IsStoppedBy, except that it waits for the stop that follows damage to a replica. A read can
@@ -80,50 +134,84 @@ func (k *Kernel) isStoppedBy(ctx context.Context, current *engine.Engine, err er
 	return current.IsStoppedBy(err)
 }
 
-// Register implements engine.Engine.Register.
+// Register adds function to the method name at Start, which also reports declarationErr.
 func (k *Kernel) Register(name base.MethodName, policy protocol.Policy, function engine.Function, declarationErr error) {
-	k.Node.mutex.Lock()
-	defer k.Node.mutex.Unlock()
-	k.current.Load().Register(name, policy, function, declarationErr)
+	k.addRegistration(fmt.Sprintf("%s of %s", function.Kind(), name),
+		engine.Registration{Name: name, Policy: policy, Function: function, Err: declarationErr})
 }
 
-// RegisterSchedule implements engine.Engine.RegisterSchedule.
+// RegisterSchedule is Register for a schedule.
 func (k *Kernel) RegisterSchedule(schedule *protocol.Schedule, declarationErr error) {
-	k.Node.mutex.Lock()
-	defer k.Node.mutex.Unlock()
-	k.current.Load().RegisterSchedule(schedule, declarationErr)
+	k.addRegistration("DeclareSchedule of "+schedule.Name, engine.Registration{Schedule: schedule, Err: declarationErr})
 }
 
-// Start implements engine.Engine.Start.
+func (k *Kernel) addRegistration(description string, added engine.Registration) {
+	k.Node.mutex.Lock()
+	defer k.Node.mutex.Unlock()
+	if k.startedEngine != nil {
+		panic("callkernel: " + description + " after Start")
+	}
+	k.registrations = append(k.registrations, added)
+}
+
+// Start starts the current engine, and on a pinned node every later one.
 func (k *Kernel) Start(ctx context.Context) error {
-	if err := k.startQueries(); err != nil {
+	if err := cmp.Or(k.startQueries(), ctx.Err()); err != nil {
 		return err
 	}
-	return k.run(ctx, func(current *engine.Engine) error { return current.Start(ctx) })
+	isRepeated := false
+	return k.run(ctx, func(current *engine.Engine) error {
+		k.Node.mutex.Lock()
+		previous := k.startedEngine
+		isCalledTwice, isStarted := previous != nil && !isRepeated, isRepeated && previous == current
+		if isRepeated = true; !isCalledTwice {
+			k.startedEngine = current
+		}
+		k.Node.mutex.Unlock()
+		switch {
+		case isCalledTwice:
+			return base.Errorf(base.CodeInvalidArgument, "Start was called twice")
+		case isStarted: // attachEngine has done it.
+			return nil
+		}
+		return k.startEngine(ctx, current)
+	})
+}
+
+func (k *Kernel) startEngine(ctx context.Context, opened *engine.Engine) error {
+	err := opened.Start(ctx, k.registrations) // They no longer change.
+	if err == nil && k.isPinned() {
+		k.Node.markStarted(k, opened, nil)
+	}
+	return err
 }
 
 // CheckOutsideTransaction implements engine.Engine.CheckOutsideTransaction.
 func (k *Kernel) CheckOutsideTransaction(ctx context.Context) error {
-	return k.current.Load().CheckOutsideTransaction(ctx)
-}
-
-// Shutdown implements engine.Engine.Shutdown.
-func (k *Kernel) Shutdown(ctx context.Context) error {
-	if err := k.current.Load().CheckOutsideTransaction(ctx); err != nil {
-		return err
-	}
-	if k.canReopen {
-		k.Node.update(func() { k.Node.isLeaving = true })
-	}
-	if err := k.current.Load().Shutdown(ctx); !k.canReopen || base.GetCode(err) != base.CodeMoved {
-		return err
+	if current := k.current.Load(); current != nil {
+		return current.CheckOutsideTransaction(ctx)
 	}
 	return nil
 }
 
+// Shutdown implements engine.Engine.Shutdown. A pinned kernel shuts its node down.
+func (k *Kernel) Shutdown(ctx context.Context) error {
+	if err := k.CheckOutsideTransaction(ctx); err != nil {
+		return err
+	}
+	if !k.isPinned() {
+		return k.current.Load().Shutdown(ctx)
+	}
+	err := k.Node.Shutdown(ctx)
+	if cause := k.Err(); cause != nil && base.GetCode(cause) != base.CodeStopped && base.GetCode(cause) != base.CodeMoved {
+		return cause
+	}
+	return err
+}
+
 // Done implements engine.Engine.Done.
 func (k *Kernel) Done() <-chan struct{} {
-	if k.canReopen {
+	if k.isPinned() {
 		return k.Node.done
 	}
 	return k.current.Load().Done()
@@ -131,32 +219,45 @@ func (k *Kernel) Done() <-chan struct{} {
 
 // Err implements engine.Engine.Err.
 func (k *Kernel) Err() error {
-	if !k.canReopen {
+	if !k.isPinned() {
 		return k.current.Load().Err()
 	}
 	k.Node.mutex.Lock()
 	defer k.Node.mutex.Unlock()
-	return k.stopCause
+	return k.Node.stopCause
 }
 
 // CheckHealth implements engine.Engine.CheckHealth.
 func (k *Kernel) CheckHealth() error {
-	current := k.current.Load()
-	if err := current.CheckHealth(); !k.canReopen || !errors.Is(err, current.Err()) {
-		return err
+	if current := k.current.Load(); current != nil {
+		if err := current.CheckHealth(); err != nil && !errors.Is(err, current.Err()) {
+			return err
+		}
 	}
 	return k.Err()
 }
 
-// GetBuild implements engine.Engine.GetBuild.
-func (k *Kernel) GetBuild() uint64 { return k.current.Load().GetBuild() }
+// GetBuild returns engine.GetBuild for the node's environment.
+func (k *Kernel) GetBuild() uint64 { return engine.GetBuild(&k.Node.options.Environment) }
 
-// GetStats implements engine.Engine.GetStats, and adds those of the node.
+// GetStats implements engine.Engine.GetStats, and adds those of the node. While the kernel waits for an engine or for a
+// majority, the result has only the node's part.
 func (k *Kernel) GetStats(ctx context.Context) (stats base.Stats, err error) {
-	err = k.retryOnNextEngine(ctx, func(current *engine.Engine) (err error) {
-		stats, err = k.Node.getEngineStats(ctx, current, k.Self.Name)
-		return err
-	})
+	current, isWaiting := k.current.Load(), true
+	if current != nil {
+		stats, isWaiting, err = k.Node.getEngineStats(ctx, current)
+	}
+	if current == nil || err != nil && current.IsStoppedBy(err) {
+		if !k.isPinned() {
+			return stats, k.convertStopError(current, err)
+		}
+		err = k.Err()
+		isWaiting = err == nil
+	}
+	if isWaiting {
+		stats = base.Stats{Instance: k.Self.Name, Service: k.Self.Service, Path: k.Path, Mode: base.ModeWaiting}
+	}
+	stats.Node = k.Node.GetStats()
 	return stats, err
 }
 

@@ -27,14 +27,15 @@ const (
 
 // report is what a node tells the other nodes of its service about itself. It is encoded as JSON.
 type report struct {
-	Node       string `json:"node"`
-	ProcessID  uint64 `json:"process_id"`
-	Layout     string `json:"layout"`
-	Host       string `json:"host,omitempty"`
-	Zone       string `json:"zone,omitempty"`
-	IsMobile   bool   `json:"is_mobile,omitempty"`
-	IsObserver bool   `json:"is_observer,omitempty"`
-	IsLeaving  bool   `json:"is_leaving,omitempty"`
+	Node      string `json:"node"`
+	ProcessID uint64 `json:"process_id"`
+	Layout    string `json:"layout"`
+	Host      string `json:"host,omitempty"`
+	Zone      string `json:"zone,omitempty"`
+	// IsMovable is false for a pinned node.
+	IsMovable  bool `json:"is_mobile,omitempty"`
+	IsObserver bool `json:"is_observer,omitempty"`
+	IsLeaving  bool `json:"is_leaving,omitempty"`
 	// IsReachable says that a node of another service has just reached this one.
 	IsReachable bool `json:"is_reachable,omitempty"`
 	IsFormed    bool `json:"is_formed,omitempty"`
@@ -53,7 +54,7 @@ type runReport struct {
 	Term          uint64 `json:"term"`
 	SchemaVersion int    `json:"schema_version,omitempty"`
 	IsReady       bool   `json:"is_ready,omitempty"`
-	IsPinned      bool   `json:"is_pinned,omitempty"`
+	IsConfined    bool   `json:"is_pinned,omitempty"`
 }
 
 // member is another node of the service, or this one as DNS shows it.
@@ -72,7 +73,7 @@ type reportConn struct {
 	lastHeard time.Duration
 }
 
-// memberTable exchanges reports with the nodes of the service. A fixed node only answers. A mobile one dials all
+// memberTable exchanges reports with the nodes of the service. It dials all
 // of them in a counted service, and otherwise only its neighbors. Node.mutex guards it.
 type memberTable struct {
 	node    *Node
@@ -133,7 +134,7 @@ func (t *memberTable) maintainConnections() {
 		}
 	}
 	maps.DeleteFunc(t.nextDialTimes, func(_ string, next time.Duration) bool { return next >= 0 && next <= now })
-	maps.DeleteFunc(t.byName, func(_ string, m *member) bool { return m.report.IsMobile && now-m.lastHeard > pinTimeout })
+	maps.DeleteFunc(t.byName, func(_ string, m *member) bool { return m.report.IsMovable && now-m.lastHeard > confinementTimeout })
 }
 
 func (t *memberTable) HandleOpen(conn base.Conn) {
@@ -180,8 +181,8 @@ func (t *memberTable) HandleFrame(conn base.Conn, frame []byte) {
 	if source.lastHeard, sender.lastHeard = now, now; base.IsAddress(conn.Peer()) {
 		sender.address = conn.Peer()
 	}
-	if !n.isMobile() {
-		conn.Send(t.published) // A fixed node has no tick.
+	if !n.hasTimeouts() {
+		conn.Send(t.published) // No tick repeats it.
 	} else if sender.report.Node != n.options.Self.Name && sender.report.Layout == n.layout {
 		n.applyReport(&sender.report)
 	}
@@ -212,10 +213,10 @@ func (n *Node) applyReport(received *report) {
 			continue
 		}
 		reported.runner = runner{received.Node, received.ProcessID, run.Term, run.IsReady}
-		if run.IsPinned {
-			reported.pin = pin{received.Node, n.getTime() + pinTimeout}
+		if run.IsConfined {
+			reported.confinement = confinement{received.Node, n.getTime() + confinementTimeout}
 		} else if run.IsReady {
-			reported.pin = pin{}
+			reported.confinement = confinement{}
 		}
 	}
 }
@@ -224,7 +225,7 @@ func (n *Node) applyReport(received *report) {
 func (t *memberTable) publishReport() {
 	n := t.node
 	own := report{
-		Node: n.options.Self.Name, ProcessID: n.processID, Layout: n.layout, Host: n.options.Host, Zone: n.options.Self.Zone, IsMobile: n.isMobile(),
+		Node: n.options.Self.Name, ProcessID: n.processID, Layout: n.layout, Host: n.options.Host, Zone: n.options.Self.Zone, IsMovable: !n.isPinned(),
 		IsObserver: n.options.IsObserver, IsLeaving: n.isLeaving,
 		IsReachable: n.silentTicks <= reachableTicks && n.hadContact, IsFormed: n.isFormed, WantsInit: n.wantsInit,
 		Addresses: t.collectUnlistedAddresses(),
@@ -237,7 +238,7 @@ func (t *memberTable) publishReport() {
 			own.Held = append(own.Held, name)
 		}
 		if current := n.getInstance(name); current.engine != nil {
-			own.Running = append(own.Running, runReport{name, current.getTerm(), current.schemaVersion, current.isReady(), n.isPinnedHere(current)})
+			own.Running = append(own.Running, runReport{name, current.getTerm(), current.schemaVersion, current.isReady(), n.isConfinedHere(current)})
 		}
 	}
 	encoded, _ := json.Marshal(own) // Its types cannot fail.
@@ -268,7 +269,7 @@ func (t *memberTable) isConnected(node string) bool {
 // listAvailable returns the other nodes that could take an instance now.
 func (t *memberTable) listAvailable() []*member {
 	return slices.DeleteFunc(t.listMembers(responseTimeout), func(m *member) bool {
-		return !m.report.IsMobile || m.report.IsLeaving || !t.isConnected(m.report.Node)
+		return !m.report.IsMovable || m.report.IsLeaving || !t.isConnected(m.report.Node)
 	})
 }
 
@@ -286,6 +287,6 @@ func (m *member) getHost() string {
 	return cmp.Or(m.report.Host, host)
 }
 
-func (t *memberTable) isFixed(node string) bool {
-	return t.byName[node] != nil && !t.byName[node].report.IsMobile
+func (t *memberTable) isPinned(node string) bool {
+	return t.byName[node] != nil && !t.byName[node].report.IsMovable
 }

@@ -1,8 +1,8 @@
 // Package node is the runtime of one process: its listener, its replicas and the engines of the instances that it runs.
 //
-// A fixed node (OpenKernel) runs only the instance of its name, and stops with that engine. A mobile node (Open) runs
-// any instance of its service that it leads. Both are the same Node. Whenever something changes, one task compares
-// what the node does with what it should do (reconcile), and every other task only records facts and wakes it.
+// A node runs any instance of its service that it leads. A pinned node (OpenKernel) runs only the instance of its name, which
+// no other node runs, and stops with it. Whenever something changes, one task compares what the node does with what it should
+// do (reconcile), and every other task only records facts and wakes it.
 //
 // Invariants:
 //   - An engine of a replicated instance writes only through a replication.Writer, which is released after the
@@ -32,7 +32,7 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/transport"
 )
 
-// tickInterval is the period of a mobile node's checks of timeouts.
+// tickInterval is the period of a node's checks of timeouts.
 const tickInterval = 200 * time.Millisecond
 
 // Options configures a node. Credentials, Resolver and Interceptor may be nil.
@@ -54,11 +54,12 @@ type Options struct {
 	Logger      *slog.Logger
 	Interceptor engine.Interceptor
 
-	// SchemaVersion and Setup are set for a mobile node. Setup returns the application's handle of the kernel.
+	// SchemaVersion and Setup are set unless the node is pinned. Setup returns the application's handle of the kernel.
 	SchemaVersion int
 	Setup         func(context.Context, *Kernel) (handle any, err error)
 	// IsObserver is set by InitService.
 	IsObserver bool
+	isPinned   bool
 }
 
 // Node is a running node. Its methods are safe for concurrent use.
@@ -73,6 +74,8 @@ type Node struct {
 	mux       *mux.Mux
 	discovery *discovery
 	lock      io.Closer
+	// pinned is the kernel of a pinned node, and otherwise nil.
+	pinned *Kernel
 	// leaders is read by the multiplexer, which cannot take mutex.
 	leaders atomic.Pointer[map[string]leader]
 
@@ -114,9 +117,12 @@ type Node struct {
 	// isFormed says that each instance has been seen on some node, and wantsInit that InitService waits for that.
 	isFormed, wantsInit bool
 	// initRequestExpiry is when the latest request of another process for InitService lapses.
-	initRequestExpiry                                 time.Duration
-	isLeaving, isShuttingDown, isClosed, isRecovering bool
-	closeErr                                          error
+	initRequestExpiry time.Duration
+	// shutdownCount counts the calls of Shutdown that have not returned.
+	shutdownCount                                int
+	isLeaving, isClosing, isClosed, isRecovering bool
+	// stopCause is why the kernel of a pinned node has stopped for good.
+	stopCause, closeErr error
 }
 
 // leader is the node that runs or leads an instance.
@@ -142,7 +148,7 @@ func newNode(options Options) *Node {
 		n.discovery.lookupHost = options.Resolver.LookupHost
 	}
 	n.mux = mux.New(mux.Options{
-		Node: options.Self.Name, Service: options.Self.Service, IsMobile: n.isMobile(), Scheduler: n.scheduler, GetDirectory: options.GetDirectory,
+		Node: options.Self.Name, Service: options.Self.Service, IsPinned: n.isPinned(), Scheduler: n.scheduler, GetDirectory: options.GetDirectory,
 		HasServiceCertificate: options.Credentials != nil && options.Credentials.GetIdentity().Role == certs.RoleService,
 		ListAddresses:         n.discovery.listAddresses,
 		FindLeader: func(instance string) (string, uint64) {
@@ -164,7 +170,10 @@ func formatLayout(service directory.Service) string {
 	return service.Name
 }
 
-func (n *Node) isMobile() bool { return n.options.Setup != nil || n.options.IsObserver }
+func (n *Node) isPinned() bool { return n.options.isPinned }
+
+// hasTimeouts reports whether the node ticks. A pinned single copy depends on no other node, and stays idle.
+func (n *Node) hasTimeouts() bool { return !n.isPinned() || n.replicas != nil }
 
 func (n *Node) getTime() time.Duration { return n.scheduler.Now().Monotonic }
 
@@ -208,31 +217,4 @@ func (n *Node) start(isReplicated bool) error {
 	n.update(n.reconcile)
 	n.scheduler.Go(n.runReconciler)
 	return nil
-}
-
-var errClosed = base.Errorf(base.CodeStopped, "the node was shut down")
-
-// close releases everything. Every engine has stopped.
-func (n *Node) close() error {
-	n.update(func() { n.isLeaving = true })
-	_ = n.waitUntil(context.Background(), &n.conversionWaiters, func() bool { return !n.isConverting }) // The context cannot end.
-	n.update(n.endLifetime)
-	n.unsubscribe()
-	err := errors.Join(n.members.network.Close(), n.requests.network.Close(), n.queries.network.Close())
-	if n.replicas != nil {
-		err = errors.Join(err, n.replicas.Close())
-	}
-	err = errors.Join(err, n.mux.Close())
-	if n.lock != nil {
-		err = errors.Join(err, n.lock.Close())
-	}
-	n.update(func() {
-		n.isClosed, n.closeErr = true, err
-		close(n.done)
-		notifyAll(&n.waiters)
-		notifyAll(&n.routeWaiters)
-		n.requests.wakePending()
-		n.queries.wakePending()
-	})
-	return err
 }

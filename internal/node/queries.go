@@ -158,7 +158,7 @@ func (n *Node) answerQuery(ctx context.Context, callerService string, message re
 // waitUntilActive keeps a new database from answering before a peer has confirmed it, since it may replace a lost one.
 func (k *Kernel) waitUntilActive(ctx context.Context) error {
 	current := k.current.Load()
-	if k.queries.activeEngine.Load() == current {
+	if current != nil && k.queries.activeEngine.Load() == current {
 		return nil
 	}
 	err := k.WaitUntil(ctx, (*protocol.Machine).CheckActive)

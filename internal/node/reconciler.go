@@ -17,7 +17,10 @@ func (n *Node) update(change func()) {
 
 func (n *Node) runReconciler() {
 	for n.lifetime.Err() == nil {
-		if n.isMobile() {
+		n.mutex.Lock()
+		hasTimeouts := n.hasTimeouts()
+		n.mutex.Unlock()
+		if hasTimeouts {
 			_ = base.WaitWithTimeout(n.lifetime, n.scheduler, n.signal, tickInterval) // The loop checks the context.
 		} else {
 			_ = n.signal.Wait(n.lifetime) // The same.
@@ -38,7 +41,7 @@ func (n *Node) reconcile() {
 			running.engine.Wake()
 		}
 	}
-	if now := n.getTime(); n.isMobile() && now >= n.nextTickTime {
+	if now := n.getTime(); n.hasTimeouts() && now >= n.nextTickTime {
 		n.nextTickTime = now + tickInterval*9/10
 		if n.replicas != nil {
 			n.timeoutFactor = n.replicas.GetTimeoutFactor()
@@ -54,6 +57,7 @@ func (n *Node) reconcile() {
 	}
 	n.members.publishReport()
 	n.updateLeaders()
+	n.closeIfStopped()
 	notifyAll(&n.waiters)
 }
 

@@ -31,7 +31,7 @@ func (n *Node) hasLog() (bool, error) {
 func (n *Node) lockFiles() (err error) {
 	files, directory := n.options.Environment.FileSystem, n.getReplicaDirectory()
 	// Open has never created the directory of its database, whose absence can mean that a volume is not mounted.
-	if _, err := files.ListDirectory(filepath.Dir(directory)); errors.Is(err, fs.ErrNotExist) && !n.isMobile() {
+	if _, err := files.ListDirectory(filepath.Dir(directory)); errors.Is(err, fs.ErrNotExist) && n.isPinned() {
 		return base.Errorf(base.CodeInvalidArgument, "the directory of %s does not exist", n.options.Path)
 	}
 	if err = files.CreateDirectory(directory); err == nil {

@@ -49,9 +49,9 @@ func (n *Node) GetStats() base.NodeStats {
 // explainRefusal says why the node does not run an instance that it leads, or returns "".
 func (n *Node) explainRefusal(known *instance) string {
 	switch now := n.getTime(); {
-	case now < known.pin.expiry:
-		return fmt.Sprintf("Only node %s runs the instance, until the function that kills its process is found.", known.pin.node)
-	case known.schemaVersion > n.options.SchemaVersion && n.isMobile():
+	case now < known.confinement.expiry:
+		return fmt.Sprintf("Only node %s runs the instance, until the function that kills its process is found.", known.confinement.node)
+	case known.schemaVersion > n.options.SchemaVersion:
 		return fmt.Sprintf("The instance has schema version %d, but this node has %d.", known.schemaVersion, n.options.SchemaVersion)
 	case known.problem != nil && (now < known.backoffEnd || n.statuses[known.name].IsLeader && !known.isReady()):
 		return fmt.Sprintf("The instance failed on this node: %v.", known.problem)
@@ -59,8 +59,8 @@ func (n *Node) explainRefusal(known *instance) string {
 	return ""
 }
 
-// getEngineStats describes an engine of the node. While that waits for a majority, the result has only the node's part.
-func (n *Node) getEngineStats(ctx context.Context, running *engine.Engine, instance string) (base.Stats, error) {
+// getEngineStats describes an engine of the node, unless that waits for a majority.
+func (n *Node) getEngineStats(ctx context.Context, running *engine.Engine) (stats base.Stats, isWaiting bool, err error) {
 	const pollInterval = 100 * time.Millisecond
 	readCtx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -75,10 +75,8 @@ func (n *Node) getEngineStats(ctx context.Context, running *engine.Engine, insta
 	if n.getReplicas() != nil {
 		cancelIfWaiting()
 	}
-	stats, err := running.GetStats(readCtx)
-	if err != nil && readCtx.Err() != nil && ctx.Err() == nil {
-		stats, err = base.Stats{Instance: instance, Service: n.options.Self.Service, Path: n.getDatabasePath(instance), Mode: base.ModeWaiting}, nil
+	if stats, err = running.GetStats(readCtx); err != nil && readCtx.Err() != nil && ctx.Err() == nil {
+		return stats, true, nil
 	}
-	stats.Node = n.GetStats()
-	return stats, err
+	return stats, false, err
 }

@@ -57,7 +57,7 @@ func (n *Node) listPlacementNodes(service directory.Service) (candidates []place
 
 // updatePlacements tells the replicas where they belong.
 func (n *Node) updatePlacements() {
-	if n.replicas == nil && (!n.isMobile() || n.options.IsObserver) {
+	if n.replicas == nil && (n.isPinned() || n.options.IsObserver) {
 		return
 	}
 	service, snapshot, cache := n.getService(), n.options.GetDirectory(), &n.targets
@@ -112,16 +112,16 @@ func (n *Node) adjustOrder(name string, service directory.Service, settled []str
 	moveToFront := func(node string, nodes []string) []string {
 		return append([]string{node}, slices.DeleteFunc(slices.Clone(nodes), func(other string) bool { return other == node })...)
 	}
-	if known := n.instances[name]; known != nil && n.getTime() < known.pin.expiry {
+	if known := n.instances[name]; known != nil && n.getTime() < known.confinement.expiry {
 		var current []string
 		for _, member := range n.statuses[name].Members {
 			current = append(current, member.Node)
 		}
-		return moveToFront(known.pin.node, current)
+		return moveToFront(known.confinement.node, current)
 	}
 	// A leader keeps its instance while the preferred node is down or has only just returned, which saves a second move.
 	index := slices.Index(order, self)
-	if n.isMobile() && 0 < index && index < service.Replicas && !slices.Contains(settled, order[0]) && !n.members.isFixed(order[0]) {
+	if !n.isPinned() && 0 < index && index < service.Replicas && !slices.Contains(settled, order[0]) && !n.members.isPinned(order[0]) {
 		return moveToFront(self, order)
 	}
 	return order

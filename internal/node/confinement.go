@@ -1,0 +1,93 @@
+package node
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/engine"
+	"github.com/gulmarfreight/callkernel/internal/protocol"
+)
+
+// A handler that kills its process would kill the node of each replica in turn, and then each replacement. The
+// machine finds such a function only after several crashes, so the node that sees the evidence confines the instance:
+// no other node runs it, no replica moves, and the node hands its other instances over.
+const (
+	// confinementTakeovers is the takeover that confines: the two before it each ended in a crash within survivalTime.
+	confinementTakeovers = 3
+	survivalTime         = time.Second
+	// confinedSurvivalTime is how often a confined instance checks whether its culprit has been stopped.
+	confinedSurvivalTime = 10 * time.Second
+	// confinementTimeout is how long other nodes wait for a node that has confined an instance and does not return.
+	confinementTimeout = time.Minute
+)
+
+type confinement struct {
+	node   string
+	expiry time.Duration
+}
+
+func (n *Node) isConfinedHere(candidate *instance) bool {
+	return candidate.confinement.node == n.options.Self.Name && n.getTime() < candidate.confinement.expiry
+}
+
+func (n *Node) hasConfinedInstance() bool {
+	return slices.ContainsFunc(n.listRunningInstances(), n.isConfinedHere)
+}
+
+// confineIfCrashing runs before the instance's functions can.
+func (n *Node) confineIfCrashing(ctx context.Context, started *instance, opened *engine.Engine) (isConfined bool, err error) {
+	if err := opened.Read(ctx, func(machine *protocol.Machine) {
+		isConfined = machine.GetCrashTakeovers() >= confinementTakeovers || machine.HasCrashCulprit()
+	}); err != nil {
+		return false, err
+	}
+	if !isConfined || n.getReplicas() == nil {
+		n.markExamined(started, opened)
+		return false, nil
+	}
+	n.logger.Warn("the instance stays on this node until the function that kills its process is found", "instance", started.name)
+	n.setConfined(started, true)
+	n.markExamined(started, opened)
+	// At least one reconcile follows, which reports the confinement.
+	hasReconciled := false
+	n.waitAtMost(ctx, handOverTimeout, func() bool {
+		isDone := hasReconciled && (len(n.members.listAvailable()) == 0 || !slices.ContainsFunc(n.listRunningInstances(),
+			func(other *instance) bool { return !n.isConfinedHere(other) }))
+		hasReconciled = true
+		return isDone
+	})
+	return true, nil
+}
+
+func (n *Node) markExamined(started *instance, opened *engine.Engine) {
+	n.update(func() { started.isExamined = started.isExamined || started.engine == opened })
+}
+
+func (n *Node) setConfined(running *instance, isConfined bool) {
+	n.update(func() {
+		if running.confinement = (confinement{}); isConfined {
+			running.confinement = confinement{n.options.Self.Name, n.getTime() + confinementTimeout}
+		}
+	})
+}
+
+// waitForStability records that the process has survived the takeover, and ends a confinement once no culprit is left.
+func (n *Node) waitForStability(ctx context.Context, running *instance, opened *engine.Engine, isConfined bool) error {
+	delay := survivalTime
+	if isConfined {
+		delay = confinedSurvivalTime
+	}
+	for hasCulprit := true; hasCulprit; {
+		if err := base.WaitWithTimeout(ctx, n.scheduler, n.scheduler.NewSignal(), delay); err != nil {
+			return err
+		}
+		if err := opened.Read(ctx, func(machine *protocol.Machine) { hasCulprit = isConfined && machine.HasCrashCulprit() }); err != nil {
+			return err
+		}
+		n.setConfined(running, hasCulprit)
+	}
+	n.update(func() { running.failureCount = 0 })
+	return opened.Apply(ctx, (*protocol.Machine).ResetCrashTakeovers)
+}

@@ -1,0 +1,155 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/engine"
+	"github.com/gulmarfreight/callkernel/internal/replication"
+)
+
+const (
+	// handOverTimeout bounds how long a node that leaves keeps running instances for which no other node is ready.
+	handOverTimeout = 3 * time.Second
+	// transferTimeout bounds its wait for others to lead the groups whose engines it has stopped.
+	transferTimeout = time.Second
+	// evacuationTimeout bounds its wait for other nodes to copy its replicas.
+	evacuationTimeout = 5 * time.Minute
+)
+
+var errClosed = base.Errorf(base.CodeStopped, "the node was shut down")
+
+// Done returns a channel that is closed once the node has closed.
+func (n *Node) Done() <-chan struct{} { return n.done }
+
+// Err returns nil until the node has closed.
+func (n *Node) Err() error {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if !n.isClosed {
+		return nil
+	}
+	return cmp.Or(n.closeErr, error(errClosed))
+}
+
+// Shutdown hands the node's instances over, and its replicas too unless it is expected back, and then closes it.
+// The end of ctx cuts every wait short.
+func (n *Node) Shutdown(ctx context.Context) error {
+	n.update(func() { n.shutdownCount, n.isLeaving = n.shutdownCount+1, true })
+	defer n.update(func() { n.shutdownCount-- })
+	isAlone := func() bool { return n.replicas == nil || n.isPinned() || len(n.members.listAvailable()) == 0 }
+	n.waitAtMost(ctx, handOverTimeout, func() bool { return len(n.listRunningInstances()) == 0 || isAlone() })
+	n.waitAtMost(ctx, evacuationTimeout, func() bool { return !n.canEvacuate() || !n.holdsReplicas() })
+	if err := n.stopEngines(ctx); err != nil {
+		return err
+	}
+	n.waitAtMost(ctx, transferTimeout, func() bool {
+		return isAlone() || !slices.ContainsFunc(n.replicas.ListStatuses(), func(s replication.Status) bool { return s.IsLeader && s.HasQuorum })
+	})
+	return n.close()
+}
+
+func (n *Node) waitAtMost(ctx context.Context, timeout time.Duration, isSatisfied func() bool) {
+	ctx, cancel := base.WithTimeout(ctx, n.scheduler, timeout)
+	defer cancel()
+	_ = n.waitUntil(ctx, &n.waiters, isSatisfied) // The shutdown continues either way.
+}
+
+// stopEngines shuts down the instances that no other node has taken, concurrently. It fails if a transaction function
+// blocks one of them, which keeps its database open.
+func (n *Node) stopEngines(ctx context.Context) (err error) {
+	var engines []*engine.Engine
+	n.update(func() {
+		for _, running := range n.listRunningInstances() {
+			engines = append(engines, running.engine)
+		}
+	})
+	remainingCount := len(engines)
+	for _, running := range engines {
+		n.scheduler.Go(func() {
+			cause := running.Shutdown(ctx)
+			n.update(func() {
+				if remainingCount--; running.Err() == nil { // An engine that has stopped has logged its failure.
+					err = cause
+				}
+			})
+		})
+	}
+	_ = n.waitUntil(context.WithoutCancel(ctx), &n.waiters, func() bool { return remainingCount == 0 }) // The context cannot end.
+	return err
+}
+
+// canEvacuate reports whether a node that leaves has its replicas copied first. A listed node returns under its name,
+// so it keeps them, unless its instances would have to wait for it.
+func (n *Node) canEvacuate() bool {
+	service := n.getService()
+	return isEvacuated(service) && len(n.members.listCandidates(service)) >= service.Replicas
+}
+
+func (n *Node) holdsReplicas() bool {
+	for _, status := range n.statuses {
+		// A group without a leader changes no member, and needs this replica to get one.
+		if status.HasData && status.Leader != "" {
+			return true
+		}
+	}
+	return false
+}
+
+// abortEngines stops the node's engines without a final commit.
+func (n *Node) abortEngines(cause error) {
+	for _, running := range n.listRunningInstances() {
+		running.abort(cause)
+	}
+}
+
+// closeIfStopped closes a pinned node whose kernel has stopped for good, unless a call of Shutdown is about to.
+func (n *Node) closeIfStopped() {
+	if n.stopCause == nil || n.shutdownCount > 0 || n.isClosing || len(n.listRunningInstances()) > 0 {
+		return
+	}
+	n.isClosing = true
+	n.scheduler.Go(func() {
+		if err := n.releaseResources(); err != nil {
+			n.logger.Warn("closing the node failed", "error", err)
+		}
+	})
+}
+
+// close returns once the node has closed. Every engine has stopped.
+func (n *Node) close() error {
+	var wasClosing bool
+	n.update(func() { wasClosing, n.isClosing = n.isClosing, true })
+	if wasClosing {
+		return n.waitUntil(context.Background(), &n.waiters, func() bool { return n.isClosed })
+	}
+	return n.releaseResources()
+}
+
+func (n *Node) releaseResources() error {
+	n.update(func() { n.isLeaving = true })
+	_ = n.waitUntil(context.Background(), &n.conversionWaiters, func() bool { return !n.isConverting }) // The context cannot end.
+	n.update(n.endLifetime)
+	n.unsubscribe()
+	err := errors.Join(n.members.network.Close(), n.requests.network.Close(), n.queries.network.Close())
+	if n.replicas != nil {
+		err = errors.Join(err, n.replicas.Close())
+	}
+	err = errors.Join(err, n.mux.Close())
+	if n.lock != nil {
+		err = errors.Join(err, n.lock.Close())
+	}
+	n.update(func() {
+		n.isClosed, n.closeErr, n.stopCause = true, err, cmp.Or(n.stopCause, error(errClosed))
+		close(n.done)
+		notifyAll(&n.waiters)
+		notifyAll(&n.routeWaiters)
+		n.requests.wakePending()
+		n.queries.wakePending()
+	})
+	return err
+}
