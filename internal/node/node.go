@@ -106,7 +106,9 @@ type Node struct {
 	waiters, routeWaiters, conversionWaiters []base.Signal
 	latestFailovers                          []base.Failover
 	takeoverCount, failoverCount             uint64
-	nextTickTime                             time.Duration
+	// tickAlarm is nil unless hasTimeouts.
+	tickAlarm base.Alarm
+	isTickDue bool
 	// silentTicks counts the ticks since a node of another service has reached this one.
 	silentTicks int
 	hadContact  bool

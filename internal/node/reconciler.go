@@ -17,14 +17,7 @@ func (n *Node) update(change func()) {
 
 func (n *Node) runReconciler() {
 	for n.lifetime.Err() == nil {
-		n.mutex.Lock()
-		hasTimeouts := n.hasTimeouts()
-		n.mutex.Unlock()
-		if hasTimeouts {
-			_ = base.WaitWithTimeout(n.lifetime, n.scheduler, n.signal, tickInterval) // The loop checks the context.
-		} else {
-			_ = n.signal.Wait(n.lifetime) // The same.
-		}
+		_ = n.signal.Wait(n.lifetime) // The loop checks the context.
 		n.mutex.Lock()
 		if n.lifetime.Err() == nil {
 			n.reconcile()
@@ -41,8 +34,11 @@ func (n *Node) reconcile() {
 			running.engine.Wake()
 		}
 	}
-	if now := n.getTime(); n.hasTimeouts() && now >= n.nextTickTime {
-		n.nextTickTime = now + tickInterval*9/10
+	if n.tickAlarm == nil && n.hasTimeouts() {
+		n.startTicks()
+	}
+	if n.isTickDue {
+		n.isTickDue = false
 		if n.replicas != nil {
 			n.timeoutFactor = n.replicas.GetTimeoutFactor()
 		}
@@ -59,6 +55,22 @@ func (n *Node) reconcile() {
 	n.updateLeaders()
 	n.closeIfStopped()
 	notifyAll(&n.waiters)
+}
+
+// startTicks makes a tick due now and after each tickInterval.
+func (n *Node) startTicks() {
+	newAlarm := n.options.Environment.NewHeartbeatAlarm
+	if newAlarm == nil || !n.isPinned() { // A backoff or a confinement can end long after the last activity.
+		newAlarm = n.scheduler.AfterFunc
+	}
+	n.isTickDue = true
+	n.tickAlarm = newAlarm(tickInterval, func() {
+		n.update(func() {
+			if n.isTickDue = true; n.lifetime.Err() == nil {
+				n.tickAlarm.Reset(tickInterval)
+			}
+		})
+	})
 }
 
 func notifyAll(signals *[]base.Signal) {
