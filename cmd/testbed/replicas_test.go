@@ -50,6 +50,7 @@ func TestReplicasSurviveEveryDiskFaultAndCheckFindsLostRows(t *testing.T) {
 	require.Len(t, result.Faults, 8)
 	require.Positive(t, result.Failovers+result.Moves)
 	require.Equal(t, 4, result.Migrations)
+	require.Positive(t, result.SnapshotsSent, "a destroyed disk needs a snapshot")
 
 	manifest, err := instance.ReadManifest(directory)
 	require.NoError(t, err)

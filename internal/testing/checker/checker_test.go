@@ -150,8 +150,10 @@ func TestCountsAndVisitedCalls(t *testing.T) {
 	require.NoError(t, report.Err())
 	assert.Equal(t, Counts{Offered: 3, Committed: 2, Done: 1, Cancelled: 1, Refused: 1, RolledBack: 1, Cancels: 1, CancelsStopped: 1}, report.Counts)
 	assert.ElementsMatch(t, []Call{
-		{ID: firstID, Caller: callerName, Callee: calleeName, State: base.StateCancelled, ScheduledAt: 1000, CancelledAt: 3000, FinishedAt: 7000},
-		{ID: secondID, Caller: callerName, Callee: calleeName, State: base.StateDone, ScheduledAt: 9000, FinishedAt: 15000, HandlerDuration: 7},
+		{ID: firstID, Caller: callerName, Callee: calleeName, State: base.StateCancelled, ScheduledAt: 1000, CancelledAt: 3000, FinishedAt: 7000,
+			CommittedAt: 1000, AttemptsStartedAt: []base.WallTime{2000}},
+		{ID: secondID, Caller: callerName, Callee: calleeName, State: base.StateDone, ScheduledAt: 9000, FinishedAt: 15000,
+			CommittedAt: 10000, HandlerDuration: 7},
 		{Caller: callerName, FinishedAt: 16000},
 	}, calls)
 	assert.Contains(t, report.Verdicts[G1].String(), "ok, 2 checked")

@@ -19,6 +19,10 @@ type Call struct {
 	IsDelayedByPlan bool
 	// FinishedAt is when the client saw the final state, or else when the OnResult hook ran.
 	ScheduledAt, FinishedAt base.WallTime
+	// CommittedAt is when the client learned of the commit, or else when its transaction ran.
+	CommittedAt base.WallTime
+	// AttemptsStartedAt is known for a long handler whose callee's observations are in the history.
+	AttemptsStartedAt []base.WallTime
 	// HandlerDuration is known only for a done call.
 	HandlerDuration time.Duration
 	// CancelledAt is when the first cancel request was made, or 0.
@@ -68,6 +72,12 @@ func (e *evaluator) countCall(commit, final *Event) {
 		ID: e.subject.id, Caller: commit.Instance, Callee: final.Peer, State: final.State,
 		IsDelayedByPlan: commit.HasFlag(FlagDelayed), ScheduledAt: cmp.Or(commit.ScheduledAt, commit.Time),
 		FinishedAt: final.Time, HandlerDuration: time.Duration(final.HandlerNanoseconds),
+	}
+	if saved := e.findEvent(KindCommitted, KindCallRow); saved != nil {
+		call.CommittedAt = saved.Time
+	}
+	for _, attempt := range e.byKind[KindAttemptStarted] {
+		call.AttemptsStartedAt = append(call.AttemptsStartedAt, attempt.Time)
 	}
 	if request := e.findEvent(KindCancelRow); request != nil {
 		call.CancelledAt = request.Time

@@ -31,6 +31,7 @@ type callFigures struct {
 	Backlog                         backlogFigures
 	Goodput                         goodputFigures
 	Mobility                        Mobility
+	Stalls                          Stalls
 }
 
 func (f *callFigures) mergeFigures(other *callFigures) {
@@ -39,6 +40,7 @@ func (f *callFigures) mergeFigures(other *callFigures) {
 	f.WarmUp.Merge(&other.WarmUp)
 	f.Goodput.mergeFigures(&other.Goodput)
 	f.Mobility.mergeFigures(&other.Mobility)
+	f.Stalls.mergeFigures(other.Stalls)
 	f.DuringRebuild.Merge(&other.DuringRebuild)
 	f.CancelRaces.Merge(&other.CancelRaces)
 	f.CancelRacesStopped += other.CancelRacesStopped
@@ -47,13 +49,6 @@ func (f *callFigures) mergeFigures(other *callFigures) {
 	f.LongestCall = max(f.LongestCall, other.LongestCall)
 	f.Backlog.mergeFigures(&other.Backlog)
 }
-
-// span holds offsets from the start of the load.
-type span struct{ start, end time.Duration }
-
-func (s span) overlapsWith(other span) bool { return s.start <= other.end && other.start <= s.end }
-
-func (s span) containsOffset(offset time.Duration) bool { return s.start <= offset && offset <= s.end }
 
 type callAnalyzer struct {
 	figures callFigures
@@ -64,6 +59,7 @@ type callAnalyzer struct {
 	// faults holds, by instance, the spans in which its calls count as touched.
 	faults    map[string][]span
 	failovers *failoverAnalyzer
+	stalls    stallAnalyzer
 	rebuilds  []span
 	backlog   *backlogAnalyzer
 }
@@ -73,6 +69,8 @@ func newCallAnalyzer(manifest *instance.Manifest, ledger *supervisor.Ledger, sta
 		start: base.NewWallTime(start), measured: span{manifest.WarmUp, manifest.Duration}, runEnd: ledger.EndedAt.Sub(start),
 		faults: make(map[string][]span), backlog: newBacklogAnalyzer(&manifest.Plan), failovers: newFailoverAnalyzer(manifest, activations),
 	}
+	majorities := newMajorities(manifest, ledger, start)
+	a.stalls = stallAnalyzer{majorities: majorities, measured: a.measured, waits: make(map[string]map[string][]span)}
 	a.figures.Goodput = newGoodputFigures(a.measured)
 	a.addRestarts(manifest, ledger)
 	for _, rebuild := range ledger.Rebuilds {
@@ -160,7 +158,9 @@ func (a *callAnalyzer) visitCall(call checker.Call) {
 	if isRefused := call.State == 0; !isRefused && !call.IsDelayedByPlan {
 		wait := span{lifetime.end - max(overhead, 0), lifetime.end}
 		a.figures.Goodput.addWait(wait)
+		committedAt := min(max(a.getOffset(call.CommittedAt), lifetime.start), lifetime.end)
 		a.failovers.visitCall(call, wait)
+		a.stalls.visitCall(call, lifetime, wait, committedAt)
 	}
 	if call.State.IsFinal() {
 		a.figures.Goodput.countAt(&a.figures.Goodput.Finished, lifetime.end)
@@ -192,5 +192,6 @@ func (a *callAnalyzer) hasFault(name string, lifetime span) bool {
 
 func (a *callAnalyzer) finishFigures() callFigures {
 	a.figures.Backlog, a.figures.Mobility = a.backlog.finishFigures(), a.failovers.finishFigures()
+	a.figures.Stalls = a.stalls.finishFigures()
 	return a.figures
 }

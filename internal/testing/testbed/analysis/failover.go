@@ -11,9 +11,6 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/testing/testbed/scenario"
 )
 
-// never is the offset of something that has not happened.
-const never = time.Duration(math.MaxInt64)
-
 // activation is an instance.ActivationRecord with offsets from the start of the load.
 type activation struct {
 	node, previousNode string

@@ -31,8 +31,10 @@ type Report struct {
 	CopiesMissing     int             `json:"copies_missing"`
 	RebuildMaxSeconds float64         `json:"rebuild_max_seconds"`
 	RebuildP99Ms      report.Quantile `json:"rebuild_p99_ms"`
+	SnapshotsSent     int             `json:"snapshots_sent"`
 
 	Mobility
+	Stalls
 
 	OverheadP999Ms     report.Quantile `json:"overhead_p999_ms"`
 	CallsTouched       int64           `json:"calls_touched"`
@@ -49,6 +51,7 @@ type Report struct {
 	ResendsPerCall float64 `json:"resends_per_call"`
 	ProbesPerCall  float64 `json:"probes_per_call"`
 	DialsPerCall   float64 `json:"dials_per_call"`
+	PacketsPerCall float64 `json:"packets_per_call"`
 
 	Faults             map[scenario.Kind]int `json:"faults"`
 	Kills              int                   `json:"kills"`
@@ -193,7 +196,7 @@ func (r *Report) setCallFigures(calls *callFigures) {
 	all.Merge(&calls.Untouched)
 	all.Merge(&calls.Touched)
 	r.AllP50Ms, r.AllP99Ms, r.AllP999Ms = report.GetQuantile(&all, 0.5), report.GetQuantile(&all, 0.99), report.GetQuantile(&all, 0.999)
-	r.Mobility = calls.Mobility
+	r.Mobility, r.Stalls = calls.Mobility, calls.Stalls
 	r.RebuildP99Ms = report.GetQuantile(&calls.DuringRebuild, 0.99)
 	r.Goodput = calls.Goodput.computeGoodput()
 	calls.Touched.Merge(&calls.WarmUp)
@@ -214,7 +217,7 @@ func (r *Report) setProcessFigures(processes *processFigures) {
 	r.Faults, r.Kills, r.HostRestarts, r.UnexpectedExits = processes.Faults, processes.Kills, processes.HostRestarts, processes.UnexpectedExits
 	r.RecoverySeconds, r.FirstResultSeconds = processes.Recovery.Seconds(), processes.FirstResult.Seconds()
 	r.StorageGrowthRatio, r.MemoryGrowthRatio = processes.StorageGrowth, processes.MemoryGrowth
-	r.Counters = processes.Counters
+	r.Counters, r.SnapshotsSent = processes.Counters, processes.Snapshots
 	r.CopiesMissing, r.RebuildMaxSeconds = processes.MissingCopies, processes.LongestRebuild.Seconds()
 	r.OperatorActions = int64(processes.RecoverCommands) + r.Counters[instance.CounterResolutions]
 	var resendCount int64
@@ -227,6 +230,7 @@ func (r *Report) setProcessFigures(processes *processFigures) {
 	r.ResendsPerCall = report.Divide(float64(resendCount), finishedCount)
 	r.ProbesPerCall = report.Divide(float64(r.Counters[report.EventProbeSent]), finishedCount)
 	r.DialsPerCall = report.Divide(float64(r.Counters[report.EventDialStarted]), finishedCount)
+	r.PacketsPerCall = report.Divide(float64(r.Counters[instance.CounterSegments]), finishedCount)
 	r.MessagesDropped = r.Counters[instance.CounterDropped]
 	r.MessagesDelayed = r.Counters[instance.CounterDelayed]
 	r.MessagesDuplicated = r.Counters[instance.CounterDuplicated]

@@ -44,7 +44,7 @@ type processFigures struct {
 	// Faults counts, per kind, each node that an event targeted.
 	Faults                                                map[scenario.Kind]int
 	Kills, UnexpectedExits, HostRestarts, RecoverCommands int
-	MissingCopies                                         int
+	MissingCopies, Snapshots                              int
 	LongestRebuild                                        time.Duration
 	// Recovery and FirstResult are the worst of the processes launched during the load.
 	Recovery, FirstResult       time.Duration
@@ -90,6 +90,9 @@ func summarizeHistory(ctx context.Context, manifest *instance.Manifest) (*Summar
 		RunID: manifest.GetRunID(start), Scenario: manifest.Name, Seed: manifest.Seed, MeasuredDuration: manifest.Duration - manifest.WarmUp,
 		HostIndex: manifest.HostIndex, HostCount: manifest.HostCount, InstanceCount: len(manifest.Instances), NodeCount: len(manifest.Nodes),
 		ReplicaCount: manifest.GetMaxReplicaCount(), Processes: summarizeProcesses(manifest, ledger, start),
+	}
+	if summary.Processes.Snapshots, err = countSnapshots(manifest); err != nil {
+		return nil, err
 	}
 	calls := newCallAnalyzer(manifest, ledger, start, activations)
 	err = summary.checkHistory(ctx, manifest, checker.Options{Losses: ledger.Losses, VisitCall: calls.visitCall})
@@ -158,6 +161,7 @@ func (f *processFigures) mergeFigures(other *processFigures) {
 	f.HostRestarts += other.HostRestarts
 	f.RecoverCommands += other.RecoverCommands
 	f.MissingCopies += other.MissingCopies
+	f.Snapshots += other.Snapshots
 	f.LongestRebuild = max(f.LongestRebuild, other.LongestRebuild)
 	f.Recovery, f.FirstResult = max(f.Recovery, other.Recovery), max(f.FirstResult, other.FirstResult)
 	f.StorageGrowth, f.MemoryGrowth = max(f.StorageGrowth, other.StorageGrowth), max(f.MemoryGrowth, other.MemoryGrowth)

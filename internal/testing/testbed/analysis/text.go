@@ -11,10 +11,14 @@ import (
 func (r *Report) WriteText(output io.Writer) {
 	fmt.Fprintf(output, "\n%s\n", r.Check)
 	r.Calls.WriteText(output)
+	fmt.Fprintf(output, "all calls   p50 %s, p99 %s, p99.9 %s; per call %.3g packets, %.3g resends, %.3g probes, %.3g dials\n",
+		r.AllP50Ms, r.AllP99Ms, r.AllP999Ms, r.PacketsPerCall, r.ResendsPerCall, r.ProbesPerCall, r.DialsPerCall)
 	fmt.Fprintf(output, "touched     %d calls met a fault: p50 %s, p99 %s, p99.9 %s\n",
 		r.CallsTouched, r.TouchedP50Ms, r.TouchedP99Ms, r.TouchedP999Ms)
-	fmt.Fprintf(output, "all calls   p50 %s, p99 %s, p99.9 %s; per call %.3g resends, %.3g probes, %.3g dials\n",
-		r.AllP50Ms, r.AllP99Ms, r.AllP999Ms, r.ResendsPerCall, r.ProbesPerCall, r.DialsPerCall)
+	if r.StalledShare > 0 {
+		fmt.Fprintf(output, "stalls      %s, for %.3f of the time in which it had a majority; the longest from %.1f s to %.1f s\n",
+			r.StalledInstance, r.StalledShare, r.StalledAtSeconds[0], r.StalledAtSeconds[1])
+	}
 	if r.GoodputRatio != nil {
 		fmt.Fprintf(output, "overload    %.0f s; the worst 5 s, from %.0f s, had %.2f times the best goodput of %.0f calls/s\n",
 			r.OverloadSeconds, r.GoodputWorstAtSeconds, *r.GoodputRatio, r.GoodputBestPerSecond)
@@ -28,8 +32,8 @@ func (r *Report) WriteText(output io.Writer) {
 			r.CallsReplayed, r.ReplaysRefused, r.ReplaysAnswered, r.ReplaysUnanswered, r.ReplaysRepeated)
 	}
 	fmt.Fprintf(output, "processes   %d nodes for %d instances, %d kills, slowest restart %.2f s\n", r.Nodes, r.Instances, r.Kills, r.RecoverySeconds)
-	fmt.Fprintf(output, "replicas    %d; %d commits lost, %d calls in doubt, %d operator actions\n",
-		r.Replicas, r.CommitsLost, r.CallsInDoubt, r.OperatorActions)
+	fmt.Fprintf(output, "replicas    %d; %d commits lost, %d calls in doubt, %d operator actions, %d snapshots\n",
+		r.Replicas, r.CommitsLost, r.CallsInDoubt, r.OperatorActions, r.SnapshotsSent)
 	if r.RebuildMaxSeconds > 0 || r.CopiesMissing > 0 {
 		fmt.Fprintf(output, "rebuilds    the longest took %.0f s, with p99 %s; %d copies missing at the end\n",
 			r.RebuildMaxSeconds, r.RebuildP99Ms, r.CopiesMissing)

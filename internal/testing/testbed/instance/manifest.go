@@ -25,6 +25,8 @@ const (
 	StartTimeFile = "start-time.json"
 	// ResolutionsFile holds the checker.Resolutions of the calls in doubt.
 	ResolutionsFile = "resolutions.json"
+	// LogFile holds the standard error of a node's processes, in the subdirectory of the node.
+	LogFile = "stderr.log"
 
 	// Each activation has a file with each of these prefixes in the subdirectory of its instance.
 	observationsPrefix = "observations"

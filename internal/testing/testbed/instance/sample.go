@@ -27,6 +27,7 @@ const (
 	CounterCancels         = "client_cancels"
 	CounterResolutions     = "resolve_commands"
 	CounterSyncs           = "syncs"
+	CounterSegments        = "tcp_segments_sent"
 	CounterDropped         = "messages_dropped"
 	CounterDelayed         = "messages_delayed"
 	CounterDuplicated      = "messages_duplicated"

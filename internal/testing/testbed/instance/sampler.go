@@ -29,6 +29,7 @@ type sampler struct {
 	lastSample   Sample
 	// endedCounters holds the totals of the activations that have been removed.
 	endedCounters Counters
+	segments      process.SegmentCounter
 }
 
 func (s *sampler) markStarted(launch Launch) {
@@ -126,6 +127,7 @@ func (n *node) takeSample(ctx context.Context, measuresGrowth bool) Sample {
 		nodeStats = n.getNodeStats()
 	}
 	sample.Counters[CounterSyncs] += int64(nodeStats.Syncs)
+	sample.Counters[CounterSegments] = n.sampler.segments.Update()
 	for _, replica := range nodeStats.Replicas {
 		if replica.Leader == n.Name {
 			sample.MissingCopies += max(replica.DesiredCopies-replica.Copies, 0)

@@ -58,18 +58,26 @@ func (p *Plan) ListEvents(node string) (events []*Event) {
 }
 
 // listStarts returns the offsets of the fault's occurrences.
-func (p *Plan) listStarts(fault *Fault) iter.Seq[time.Duration] {
+func (p *Plan) listStarts(fault *Fault, random *rand.Rand) iter.Seq[time.Duration] {
 	return func(yield func(time.Duration) bool) {
 		for start := fault.At; start < cmp.Or(fault.Until, p.Duration) && yield(start); {
-			start += cmp.Or(fault.Every, p.Duration)
+			start += drawDuration(cmp.Or(fault.Every, p.Duration), fault.EveryMax, random)
 		}
 	}
+}
+
+// drawDuration returns lowest, and leaves random unchanged, if highest is 0.
+func drawDuration(lowest, highest time.Duration, random *rand.Rand) time.Duration {
+	if highest == 0 {
+		return lowest
+	}
+	return lowest + time.Duration(random.Int64N(int64(highest-lowest)+1)).Truncate(time.Millisecond)
 }
 
 // drawEvents expands the faults that scale a service, and then the others in file order. A node that is absent, or
 // that an earlier fault has stopped, is not drawn for an overlapping one.
 func (p *Plan) drawEvents(random *rand.Rand) error {
-	if err := p.scaleServices(); err != nil {
+	if err := p.scaleServices(random); err != nil {
 		return err
 	}
 	assigned := make(map[string][]*Event)
@@ -95,11 +103,13 @@ func (p *Plan) drawFault(fault Fault, assigned map[string][]*Event, random *rand
 	if fault.Count == 0 && kindRules[fault.Kind].selectsOne {
 		fault.Count = 1
 	}
-	for start := range p.listStarts(&fault) {
+	for start := range p.listStarts(&fault, random) {
 		if len(p.Events) >= maxEvents {
 			return fmt.Errorf("%s: the faults occur more than the limit of %d times", p.Name, maxEvents)
 		}
-		event := p.newEvent(fault, start)
+		occurrence := fault
+		occurrence.For = drawDuration(fault.For, fault.ForMax, random)
+		event := p.newEvent(occurrence, start)
 		for _, index := range random.Perm(len(targets)) {
 			name := targets[index]
 			if len(event.Nodes) < cmp.Or(fault.Count, len(targets)) && !slices.ContainsFunc(assigned[name], event.conflictsWith) {

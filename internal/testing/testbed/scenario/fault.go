@@ -120,6 +120,9 @@ type Fault struct {
 	Until time.Duration `yaml:"until"`
 	For   time.Duration `yaml:"for"`
 	Every time.Duration `yaml:"every"`
+	// ForMax and EveryMax, unless 0, make For and Every the lower bounds of uniform distributions.
+	ForMax   time.Duration `yaml:"for_max"`
+	EveryMax time.Duration `yaml:"every_max"`
 
 	Point       base.CommitPoint `yaml:"point"`
 	Peers       []string         `yaml:"peers"`

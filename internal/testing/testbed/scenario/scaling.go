@@ -3,19 +3,20 @@ package scenario
 import (
 	"cmp"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
 )
 
 // scaleServices adds the nodes and the events of the add_node and remove_node faults. A new node gets the next
 // unused number, and the member with the highest number is removed first.
-func (p *Plan) scaleServices() error {
+func (p *Plan) scaleServices(random *rand.Rand) error {
 	var steps []Event
 	for _, fault := range p.Faults {
 		if !fault.Kind.ScalesService() {
 			continue
 		}
-		for start := range p.listStarts(&fault) {
+		for start := range p.listStarts(&fault, random) {
 			if steps = append(steps, slices.Repeat([]Event{{Fault: fault, Start: start}}, cmp.Or(fault.Count, 1))...); len(steps) > maxInstances {
 				return fmt.Errorf("%s: the faults add and remove more than the limit of %d nodes", p.Name, maxInstances)
 			}

@@ -162,6 +162,14 @@ func (v *validator) validateFault(fault *Fault) {
 		requireRange(v, "every", fault.Every, 10*time.Millisecond, maxDuration)
 	}
 	requireRange(v, "for", fault.For, 0, v.Duration)
+	if fault.EveryMax != 0 {
+		v.requireThat(fault.Every != 0, "every_max", `needs "every"`)
+		requireRange(v, "every_max", fault.EveryMax, fault.Every, maxDuration)
+	}
+	if fault.ForMax != 0 {
+		v.requireThat(fault.For != 0, "for_max", `needs "for"`)
+		requireRange(v, "for_max", fault.ForMax, fault.For, v.Duration)
+	}
 	endsAtUntil := fault.Every == 0 && fault.Until != 0
 	v.requireThat(!endsAtUntil || fault.For == 0, "for", `without "every", set only one of "for" and "until"`)
 	v.requireThat(!rule.needsLength || endsAtUntil || fault.For > 0, "for", "a %s fault needs a length", fault.Kind)

@@ -38,15 +38,16 @@ func (m *member) injectDiskFault(ctx context.Context, event *scenario.Event) err
 		m.terminateProcess(ctx)
 	}
 	m.killProcess()
-	var err error
-	switch event.Kind {
-	case scenario.BitFlip:
-		err = m.flipBit(event)
-	case scenario.Rollback:
-		err = m.restoreDisk(snapshotDirectory)
-	default:
-		err = m.deleteDisk()
-	}
+	err := m.changeDisk(event.Kind != scenario.RemoveNode, func() error {
+		switch event.Kind {
+		case scenario.BitFlip:
+			return m.flipBit(event)
+		case scenario.Rollback:
+			return m.restoreDisk(snapshotDirectory)
+		default:
+			return m.deleteDisk()
+		}
+	})
 	if err != nil || event.IsPermanent() {
 		m.runLocked(func() { m.isAbsent = true })
 		return err

@@ -34,7 +34,7 @@ func exitsByFault(status int, last *instance.Sample) bool {
 	return status == signalledStatus || last.StopCode == base.CodeSyncFailed || hitCheckpoint
 }
 
-func (m *member) getLogPath() string { return m.manifest.GetPath(m.name, "stderr.log") }
+func (m *member) getLogPath() string { return m.manifest.GetPath(m.name, instance.LogFile) }
 
 func (m *member) launchProcess() error {
 	record := &ProcessRecord{Node: m.name, LaunchedAt: time.Now()}
@@ -147,5 +147,6 @@ func (m *member) recordExit(isExpected exitRule) {
 		m.ledger.Kills++
 	}
 	m.record.Usage.CPU = m.process.GetUsage().CPU // The last sample of a killed process can be seconds old.
+	m.record.ExitedAt = time.Now()
 	m.process, m.sample = nil, instance.Sample{}
 }

@@ -24,6 +24,8 @@ type Ledger struct {
 	RecoverCommands int
 	// Rebuilds are the times in which all nodes were up and a replica was not current. They are recorded on one host only.
 	Rebuilds []Rebuild
+	// Copies are recorded on one host only.
+	Copies []*CopyRecord `json:",omitempty"`
 	// MissingCopies counts the replicas that were not current at the last progress line.
 	MissingCopies int
 	// EndedAt is zero until the run is complete.
@@ -35,9 +37,10 @@ type ProcessRecord struct {
 	// Sample is the latest one.
 	instance.Sample
 
-	Node       string
-	LaunchedAt time.Time
-	Footprints []TimedFootprint `json:",omitempty"`
+	Node string
+	// ExitedAt is zero if the supervisor did not see the exit.
+	LaunchedAt, ExitedAt time.Time
+	Footprints           []TimedFootprint `json:",omitempty"`
 }
 
 // Rebuild holds offsets from the start of the load.

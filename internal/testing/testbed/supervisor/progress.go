@@ -27,6 +27,7 @@ func (s *supervisor) waitForDrain(ctx context.Context) error {
 		finishedCount := current.counters[instance.CounterFinished] - previous.counters[instance.CounterFinished]
 		s.printProgress(offset, current, finishedCount/int64(interval/time.Second))
 		s.recordReplicas(offset, current)
+		s.scanDisks()
 		previous = current
 		if current.inDoubtCalls > 0 && current.haveFaultsEnded {
 			if err := s.writeResolutions(ctx); err != nil {

@@ -14,6 +14,7 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/testing/loopback"
 	"github.com/gulmarfreight/callkernel/internal/testing/testbed/deployment"
 	"github.com/gulmarfreight/callkernel/internal/testing/testbed/instance"
+	"github.com/gulmarfreight/callkernel/internal/testing/testbed/scenario"
 )
 
 const (
@@ -96,8 +97,11 @@ func (s *supervisor) buildDirectory(addresses, dnsNames map[string]string) (entr
 	for _, service := range s.Plan.Services {
 		settings := directory.Service{Name: service.Name, Replicas: service.Replicas, DNS: dnsNames[service.Name]}
 		if service.Nodes > 0 {
-			// The default count would change as nodes are added.
-			settings.Instances, settings.Keyed, settings.Replicas = service.Instances, service.Keyed, service.GetReplicaCount()
+			settings.Instances, settings.Keyed = service.Instances, service.Keyed
+		}
+		// The library's default for a small service changes with its nodes, and the plan's count does not.
+		if nodeCount := service.CountInitialNodes(); nodeCount < scenario.DefaultReplicaCount && (nodeCount > 1 || service.Nodes > 0) {
+			settings.Replicas = service.GetReplicaCount()
 		}
 		if settings != (directory.Service{Name: service.Name}) {
 			services = append(services, settings)

@@ -61,6 +61,8 @@ type supervisor struct {
 	// resumedAt is when this supervisor took over from one that was killed or destroyed, or zero.
 	resumedAt time.Time
 
+	// diskMutex keeps a scan of the disks from seeing a part of a change. It is locked before mutex.
+	diskMutex sync.Mutex
 	// mutex guards ledger, the members' shared fields and Progress.
 	mutex  sync.Mutex
 	ledger *Ledger
@@ -139,6 +141,7 @@ func (s *supervisor) fixStartTime(ctx context.Context) error {
 		}
 		s.StartAt = time.Now().Add(noticeDelay)
 	}
+	s.scanDisks()
 	close(s.startFixed)
 	return instance.WriteJSON(s.manifest.GetPath(instance.StartTimeFile), s.StartAt)
 }

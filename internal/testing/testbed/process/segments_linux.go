@@ -1,0 +1,25 @@
+package process
+
+import (
+	"os"
+	"strconv"
+
+	"golang.org/x/sys/unix"
+)
+
+// listSentSegments returns the number of segments that each open TCP socket of this process has sent, by its inode.
+func listSentSegments() map[uint64]uint32 {
+	segmentCounts := make(map[uint64]uint32)
+	entries, _ := os.ReadDir("/proc/self/fd") // Without /proc, no socket is counted.
+	for _, entry := range entries {
+		descriptor, err := strconv.Atoi(entry.Name())
+		var status unix.Stat_t
+		if err != nil || unix.Fstat(descriptor, &status) != nil || status.Mode&unix.S_IFMT != unix.S_IFSOCK {
+			continue
+		}
+		if info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			segmentCounts[status.Ino] = info.Segs_out
+		}
+	}
+	return segmentCounts
+}

@@ -1,0 +1,5 @@
+//go:build !linux
+
+package process
+
+func listSentSegments() map[uint64]uint32 { return nil }
