@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -10,15 +11,33 @@ import (
 // replicaLossWindow exceeds the age of the image to which a disk is rolled back.
 const replicaLossWindow = 5 * time.Second
 
-// removeDeposedExecutions drops what the handlers of a deposed leader did outside the database after its successor's
-// first commit, which docs/nodes.md permits. Everything that the kernel returned to them stays.
+// deposedTimeout is how long a deposed leader that runs may take to notice. docs/nodes.md gives 2 s, which congestion extends.
+const deposedTimeout = 10 * time.Second
+
+// removeDeposedExecutions drops what the handlers of a deposed leader did outside the database within deposedTimeout after its
+// successor's first commit, which docs/nodes.md permits. Everything that the kernel returned to them stays.
 func (k *checker) removeDeposedExecutions(events []event) []event {
 	kinds := []eventKind{attemptStarted, attemptReturned, attemptExpired, stepExecuted, abortStarted}
+	// A fault other than a partition can keep the process from running.
+	faultCounts, faultEndTimes := map[string]int{}, map[string]time.Time{}
 	return slices.DeleteFunc(slices.Clone(events), func(e event) bool {
-		if e.Kind == instanceTakenOver {
+		switch {
+		case e.Kind == runStarted:
+			k.topology = topology(e.Value)
+		case e.Kind == instanceTakenOver:
 			k.takeovers[e.Instance] = append(k.takeovers[e.Instance], e)
+		case e.Kind == faultStarted && e.Value != partitionFaultName:
+			faultCounts[e.Instance]++
+		case e.Kind == faultEnded && e.Value != partitionFaultName:
+			faultCounts[e.Instance]--
+			faultEndTimes[e.Instance] = e.Time
+		case slices.Contains(kinds, e.Kind) && k.isDeposedAt(e, e.Time):
+			earliest := e.Time.Add(-deposedTimeout)
+			isPermitted := !k.isDeposedAt(e, earliest) || faultCounts[e.Node] > 0 || faultEndTimes[e.Node].After(earliest)
+			k.observe(deposedLeaderStops, fmt.Sprintf("%s: %s of %s on %s", e.Token, e.Kind, e.Instance, e.Node), isPermitted)
+			return isPermitted
 		}
-		return slices.Contains(kinds, e.Kind) && k.isDeposedAt(e, e.Time)
+		return false
 	})
 }
 
@@ -30,6 +49,7 @@ func (k *checker) isDeposedAt(e event, at time.Time) bool {
 func (k *checker) checkTakeovers() {
 	for instance, takeovers := range k.takeovers {
 		for _, next := range takeovers {
+			k.observe(deposedLeaderStops, instance, true) // removeDeposedExecutions reports the violations.
 			// Two leaders that commit the same number have diverged.
 			sameNumberCount := 0
 			for _, other := range takeovers {
@@ -101,15 +121,26 @@ func (k *checker) isInterruptedBetween(first, last event) bool {
 // node that runs the instance. The batch of attempt must have been rolled back, or been the last of its kernel.
 func (k *checker) isDiscardedBeforeShutdown(attempt, next event) bool {
 	isInLastBatch := !slices.ContainsFunc(k.rowTimes[attempt.getProcessID()], func(at time.Time) bool { return !at.Before(attempt.Time) })
-	nodes := []string{attempt.Node}
+	if !isInLastBatch && !k.isRolledBackByGoexit(attempt, next) {
+		return false
+	}
+	runner := attempt
 	for _, takeover := range k.takeovers[attempt.Instance] {
-		if takeover.Process > attempt.Process && takeover.Time.Before(next.Time) {
-			nodes = append(nodes, takeover.Node)
+		if takeover.Process > runner.Process && takeover.Time.Before(next.Time) {
+			if k.isShutDownWhileRunning(runner, takeover.Time) {
+				return true
+			}
+			runner = takeover
 		}
 	}
-	return (isInLastBatch || k.isRolledBackByGoexit(attempt, next)) && slices.ContainsFunc(k.instanceEvents[shutdownSignaled], func(e event) bool {
-		isUnderWay := e.Time.Before(next.Time) && !k.hasEventBetween(e.Instance, processStarted, e.Time, attempt.Time)
-		return isUnderWay && slices.Contains(nodes, e.Instance)
+	return k.isShutDownWhileRunning(runner, next.Time)
+}
+
+// isShutDownWhileRunning reports whether the very process that recorded runner was told to shut down before end.
+func (k *checker) isShutDownWhileRunning(runner event, end time.Time) bool {
+	return slices.ContainsFunc(k.instanceEvents[shutdownSignaled], func(e event) bool {
+		return e.Instance == runner.Node && e.Time.Before(end) &&
+			k.countInstanceEvents(e.Instance, processStarted, e.Time) == k.countInstanceEvents(e.Instance, processStarted, runner.Time)
 	})
 }
 

@@ -53,6 +53,9 @@ func listRegisterCases() []violationCase {
 		{exitFailsOnlyItsFunction, plan{}, []event{buildFailedSwap(callkernel.CodeDiskFull)}},
 		{exitFailsOnlyItsFunction, plan{}, []event{fullDisk, buildFailedSwap(callkernel.CodeDiskFull), buildFailedSwap(callkernel.CodeCorrupt)}},
 		{deposedLeaderAnswersNothing, plan{}, []event{failoverRun, buildTakeover(2, 0), concurrentView, staleView}},
+		{deposedLeaderStops, plan{}, []event{
+			failoverRun, buildTakeover(2, 0), {Kind: stepExecuted, Process: 1}, {Kind: stepExecuted, Process: 1, Time: recordEnd.Add(deposedTimeout)},
+		}},
 	}
 }
 

@@ -14,6 +14,8 @@ const (
 	// lastSignal ends the handler that receives it.
 	lastSignal       = "end"
 	uniqueTimerDelay = time.Second
+	// scheduleMargin covers the start of the instance that owns the schedule, and its final shutdown.
+	scheduleMargin = 10 * time.Second
 )
 
 func groupEvents[Key comparable](events []event, getKey func(event) Key) map[Key][]event {
@@ -77,12 +79,25 @@ func (k *checker) checkRedrives() {
 	}
 }
 
+// checkTicks expects a tick for each second between the first and the last one, and for each second of the load.
 func (k *checker) checkTicks() {
 	ticks := groupEvents(k.instanceEvents[tickRow], func(row event) int64 { return row.Since.Unix() })
-	if seconds := slices.Sorted(maps.Keys(ticks)); len(seconds) > 0 {
-		for second := seconds[0]; second <= seconds[len(seconds)-1]; second++ {
-			k.observe(tickFiresOnce, fmt.Sprintf("%s has %d effects", time.Unix(second, 0).UTC(), len(ticks[second])), len(ticks[second]) == 1)
+	seconds := slices.Collect(maps.Keys(ticks))
+	// Ticks follow a clock that steps, and the record does not. An old release declares no schedule.
+	if len(k.calls) > 0 && k.faultCounts[clockStepFaultName] == 0 {
+		first, last := k.calls[0].plannedAt.Add(scheduleMargin), k.calls[len(k.calls)-1].plannedAt.Add(-scheduleMargin)
+		if k.faultCounts[upgradeFaultName] > 0 {
+			first = last
 		}
+		if !first.After(last) {
+			seconds = append(seconds, first.Unix(), last.Unix())
+		}
+	}
+	if len(seconds) == 0 {
+		return
+	}
+	for second, last := slices.Min(seconds), slices.Max(seconds); second <= last; second++ {
+		k.observe(tickFiresOnce, fmt.Sprintf("%s has %d effects", time.Unix(second, 0).UTC(), len(ticks[second])), len(ticks[second]) == 1)
 	}
 }
 

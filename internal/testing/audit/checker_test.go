@@ -26,7 +26,7 @@ func checkEvents(p plan, events ...event) *report {
 	record := append([]event{{Kind: callPlanned, Plan: &p}, {Kind: callCommitted}, {Kind: callRow}}, events...)
 	for index := range record {
 		e := &record[index]
-		e.Time, e.Instance, e.Token = time.UnixMilli(int64(index)), cmp.Or(e.Instance, "caller"), cmp.Or(e.Token, "a")
+		e.Time, e.Instance, e.Token = cmp.Or(e.Time, time.UnixMilli(int64(index))), cmp.Or(e.Instance, "caller"), cmp.Or(e.Token, "a")
 	}
 	return checkRecord(record)
 }

@@ -154,7 +154,7 @@ func (c *cluster) injectPartitions(ctx context.Context) {
 				{&outgoing.isForwardStalled, &incoming.isReverseStalled, &outgoing.isReverseStalled, &incoming.isForwardStalled},
 			}[variant]...)
 		}
-		target.record(faultStarted, "partition")
+		target.record(faultStarted, partitionFaultName)
 		for _, isCut := range switches {
 			isCut.Store(true)
 		}
@@ -162,7 +162,7 @@ func (c *cluster) injectPartitions(ctx context.Context) {
 		for _, isCut := range switches {
 			isCut.Store(false)
 		}
-		target.record(faultEnded, "partition")
+		target.record(faultEnded, partitionFaultName)
 	}
 }
 

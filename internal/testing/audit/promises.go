@@ -85,6 +85,7 @@ const (
 	// These apply only to failoverTopology.
 	movedCommitsNothing
 	deposedLeaderAnswersNothing
+	deposedLeaderStops
 	olderSchemaNeverRuns
 	submissionMakesOneCall
 	// The remaining promises apply only to a run with an upgrade.
@@ -174,6 +175,7 @@ var promiseTexts = [promiseCount]string{
 	searchFindsCalls:             "FindCalls yields exactly a call and its re-drive for their label",
 	movedCommitsNothing:          "ErrMoved means that nothing was committed",
 	deposedLeaderAnswersNothing:  "G4 a kernel answers no read or write that begins after its successor's first commit",
+	deposedLeaderStops:           "a deposed leader executes no handler 10 s after it could have noticed",
 	olderSchemaNeverRuns:         "a node with a lower SchemaVersion never runs the instance",
 	submissionMakesOneCall:       "Submit at any nodes, and again later, makes exactly one call",
 	oldReleaseCallsNew:           "upgrade: a call from the old release to the new keeps every promise",
@@ -189,6 +191,7 @@ const (
 	maxPrintedViolations = 5
 	clockStepFaultName   = "clock_step"
 	fullDiskFaultName    = "full_disk"
+	partitionFaultName   = "partition"
 	removalFaultName     = "removal"
 	retentionFaultName   = "short_retention"
 	upgradeFaultName     = "upgrade"
@@ -230,7 +233,7 @@ func (r *report) isApplicable(tested promise) bool {
 		return r.topology.isReplicated()
 	case searchFindsCalls:
 		return r.topology.isReplicated() && !hasShortRetention
-	case movedCommitsNothing, deposedLeaderAnswersNothing, olderSchemaNeverRuns:
+	case movedCommitsNothing, deposedLeaderAnswersNothing, deposedLeaderStops, olderSchemaNeverRuns:
 		return r.topology == failoverTopology
 	case submissionMakesOneCall:
 		return r.topology == failoverTopology && !hasShortRetention
