@@ -20,7 +20,7 @@ type shardHandoff struct {
 	// listed has the shards that the directory assigns to the instance.
 	listed directory.ShardSet
 	// isNeeded is false until the first keyed call for the only instance of a service, which has all shards by default, and
-	// in a service of more than maxEagerInstances.
+	// in a service of more than maxEagerInstances listed instances.
 	isNeeded bool
 	// isScheduleOwner assigns schedule.Shard to the instance, even in a service without shards.
 	isScheduleOwner bool
@@ -34,10 +34,15 @@ func (s *session) supportsHandoff() bool { return s.hello.MaxVersion >= wire.Han
 
 func (m *Machine) loadListedShards() {
 	listed, _ := m.directory.GetInstance(m.self.Name)
-	isEager := listed.Shards != "" && len(m.directory.ListServiceNames(m.self.Service)) <= maxEagerInstances
+	isEager := listed.Shards != "" && (m.hasFixedShards() || len(m.directory.ListServiceNames(m.self.Service)) <= maxEagerInstances)
 	h := &m.handoff
 	h.isScheduleOwner = m.loadScheduleOwner()
 	h.listed, h.isNeeded, h.hasNews = m.directory.GetShards(m.self.Name), h.isNeeded || isEager || h.isScheduleOwner, true
+}
+
+func (m *Machine) hasFixedShards() bool {
+	service, _ := m.directory.GetService(m.self.Service)
+	return service.Instances > 0
 }
 
 // getShardState lets a database of an earlier format keep the shards that it has served so far.
@@ -155,6 +160,8 @@ func (m *Machine) listMetInstances(service string) (names []string) {
 
 // handoffEnvironment implements handoff.Environment.
 type handoffEnvironment struct{ machine *Machine }
+
+func (e handoffEnvironment) HasFixedShards() bool { return e.machine.hasFixedShards() }
 
 func (e handoffEnvironment) GetPeer(name string) handoff.Peer {
 	p := e.machine.getPeer(name)

@@ -35,6 +35,8 @@ const (
 // peers, and the witnesses of the instances that it cannot reach. A first deployment thus waits for no instance that
 // has yet to start.
 //
+// A service with an instance count skips steps 1 and 2: its nodes store the count, so no shard ever has another owner.
+//
 // The invariants are that Owned is a subset of Held, and that each report in use answers a query which was sent after the
 // commit of every claim that it decides.
 type Tracker struct {
@@ -69,6 +71,8 @@ type Peer struct {
 
 // Environment is the part of the instance that a Tracker reads.
 type Environment interface {
+	// HasFixedShards reports whether no other instance can ever be assigned a shard of this one.
+	HasFixedShards() bool
 	GetPeer(name string) Peer
 	// ListServicePeers returns the instances of the service that are listed or were met.
 	ListServicePeers() []string
@@ -104,6 +108,9 @@ func (t *Tracker) Advance(state record.ShardState, assigned directory.ShardSet, 
 	}
 	held := assigned.Union(busy)
 	step := Step{State: record.ShardState{IsTracked: true, Held: held, Owned: held.Intersect(state.Owned)}, Delay: maxQueryInterval / 5}
+	if environment.HasFixedShards() {
+		step.State.Owned = held
+	}
 	t.obstacle = ""
 	if !busy.IsEmpty() {
 		t.obstacle = fmt.Sprintf("shards %s are released when their open runs have finished", &busy)

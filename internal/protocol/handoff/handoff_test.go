@@ -22,12 +22,14 @@ type instance struct {
 	observers []string
 	busy      directory.ShardSet
 	now       time.Duration
+	isFixed   bool
 }
 
 func newInstance(name string, peers map[string]Peer) *instance {
 	return &instance{Tracker: New(name, rand.New(rand.NewPCG(1, uint64(name[0])))), peers: peers}
 }
 
+func (i *instance) HasFixedShards() bool          { return i.isFixed }
 func (i *instance) GetPeer(name string) Peer      { return i.peers[name] }
 func (i *instance) ListConnectedPeers() []string  { return nil }
 func (i *instance) ListWitnesses(string) []string { return i.observers }
@@ -133,4 +135,12 @@ func TestShardIsReleasedAfterItsLastRun(t *testing.T) {
 	require.Equal(t, firstShard, owner.commitStep(directory.ShardSet{}).State.Held)
 	owner.busy = directory.ShardSet{}
 	require.Zero(t, owner.commitStep(directory.ShardSet{}).State.Held)
+}
+
+func TestFixedShardsAreOwnedWithoutAnyQuery(t *testing.T) {
+	owner := newInstance("a", map[string]Peer{"b": connected, "c": {IsListed: true, HasChannel: true}})
+	owner.isFixed = true
+	step := owner.commitStep(firstShard)
+	require.Equal(t, firstShard, step.State.Owned)
+	require.Empty(t, slices.Concat(step.Ask, step.Connect))
 }
