@@ -22,9 +22,8 @@ type Endpoint struct {
 	isInternal     bool
 	term           uint64
 
-	// Mux.mutex guards streams, and dials, which holds the latest unanswered dial to each peer.
+	// Mux.mutex guards streams.
 	streams map[*stream]struct{}
-	dials   map[string]*stream
 
 	// deliveryMutex is held for reading during each event, and guards isClosed.
 	deliveryMutex sync.RWMutex
@@ -37,10 +36,7 @@ type Endpoint struct {
 // NewInstanceEndpoint returns the network of an instance that this node runs in a Raft term, or with term 0 if it
 // has one copy. Its Dial ignores the address, and finds the node that runs the peer.
 func (m *Mux) NewInstanceEndpoint(instance string, term uint64) *Endpoint {
-	return &Endpoint{
-		mux: m, name: instance, isInstance: true, dialsInstances: true, term: term,
-		streams: map[*stream]struct{}{}, dials: map[string]*stream{},
-	}
+	return &Endpoint{mux: m, name: instance, isInstance: true, dialsInstances: true, term: term, streams: map[*stream]struct{}{}}
 }
 
 // NewNodeEndpoint returns the network of the named protocol. Its peers are the nodes of the same service, dialed by name
@@ -90,10 +86,21 @@ func (e *Endpoint) Dial(peer, _ string) {
 	e.mux.updateFromEndpoint(func(due *events) {
 		if e.mux.endpoints[e.name] == e {
 			s := &stream{endpoint: e, generation: e.generation, peer: peer, isOutbound: true}
-			e.dials[peer] = s
+			if e.mux.dials[peer] == nil {
+				e.mux.dials[peer] = map[string]*stream{}
+			}
+			e.mux.dials[peer][e.name] = s
 			e.mux.routeDial(s, due)
 		}
 	})
+}
+
+func (m *Mux) forgetDial(s *stream) {
+	if dials := m.dials[s.peer]; dials[s.endpoint.name] == s {
+		if delete(dials, s.endpoint.name); len(dials) == 0 {
+			delete(m.dials, s.peer)
+		}
+	}
 }
 
 // AbandonDial implements base.Network.
@@ -101,7 +108,7 @@ func (e *Endpoint) AbandonDial(peer string) {
 	m := e.mux
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if s := e.dials[peer]; s != nil && s.link.conn == nil {
+	if s := m.dials[peer][e.name]; s != nil && s.endpoint == e && s.link.conn == nil {
 		m.network.AbandonDial(s.link.dialedTarget)
 	}
 }

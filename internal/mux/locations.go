@@ -95,8 +95,8 @@ func (m *Mux) setLocation(instance, target string, term uint64, due *events) {
 	if s := m.queryStreams[instance]; s != nil && !s.link.leadsTo(target) {
 		m.closeStream(s, fmt.Errorf("instance %q has moved", instance), due)
 	}
-	for _, name := range slices.Sorted(maps.Keys(m.endpoints)) {
-		s := m.endpoints[name].dials[instance]
+	for _, name := range slices.Sorted(maps.Keys(m.dials[instance])) {
+		s := m.dials[instance][name]
 		if s != nil && s.endpoint.dialsInstances && !s.link.leadsTo(target) && s.redirectCount < maxRedirects {
 			s.redirectCount++
 			m.detach(s, due)

@@ -68,6 +68,8 @@ type Mux struct {
 	// pinnedNodes holds the nodes whose latest link showed that they run only the instance of their name.
 	pinnedNodes map[string]bool
 	locations   map[string]*location
+	// dials holds the latest unanswered dial, by peer and then by the name of its endpoint.
+	dials map[string]map[string]*stream
 	// queryStreams holds the open outbound stream of queries to each instance.
 	queryStreams map[string]*stream
 	// searchCount rotates the nodes that are asked for a location.
@@ -91,7 +93,7 @@ func New(options Options) *Mux {
 	return &Mux{
 		options: options, endpoints: map[string]*Endpoint{}, openLinks: map[base.Conn]*link{}, dialingLinks: map[string][]*link{},
 		sharedLinks: map[linkKey]*link{}, addresses: map[string]string{}, pinnedNodes: map[string]bool{}, locations: map[string]*location{},
-		queryStreams: map[string]*stream{},
+		queryStreams: map[string]*stream{}, dials: map[string]map[string]*stream{},
 	}
 }
 

@@ -120,9 +120,7 @@ func (m *Mux) openStream(s *stream, due *events) {
 		m.queryStreams[s.peer] = s
 	}
 	s.stopAlarm()
-	if s.endpoint.dials[s.peer] == s {
-		delete(s.endpoint.dials, s.peer)
-	}
+	m.forgetDial(s)
 	due.add(func() { s.deliver(func(handler base.NetworkHandler) { handler.HandleOpen(s) }) })
 }
 
@@ -135,9 +133,7 @@ func (m *Mux) closeStream(s *stream, cause error, due *events) {
 	m.detach(s, due)
 	s.setPaused(false)
 	delete(s.endpoint.streams, s)
-	if s.endpoint.dials[s.peer] == s {
-		delete(s.endpoint.dials, s.peer)
-	}
+	m.forgetDial(s)
 	if m.queryStreams[s.peer] == s {
 		delete(m.queryStreams, s.peer)
 	}

@@ -32,10 +32,6 @@ func (n *Node) isConfinedHere(candidate *instance) bool {
 	return candidate.confinement.node == n.options.Self.Name && n.getTime() < candidate.confinement.expiry
 }
 
-func (n *Node) hasConfinedInstance() bool {
-	return slices.ContainsFunc(n.listRunningInstances(), n.isConfinedHere)
-}
-
 // confineIfCrashing runs before the instance's functions can.
 func (n *Node) confineIfCrashing(ctx context.Context, started *instance, opened *engine.Engine) (isConfined bool, err error) {
 	if err := opened.Read(ctx, func(machine *protocol.Machine) {

@@ -6,13 +6,9 @@ import (
 )
 
 // ListHandles returns the results of Options.Setup for the started instances, sorted by name.
-func (n *Node) ListHandles() []any {
+func (n *Node) ListHandles() (handles []any) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	return n.listHandles()
-}
-
-func (n *Node) listHandles() (handles []any) {
 	for _, running := range n.listRunningInstances() {
 		if running.isReady() {
 			handles = append(handles, running.handle)
@@ -21,11 +17,14 @@ func (n *Node) listHandles() (handles []any) {
 	return handles
 }
 
-// GetHandle waits until the node runs an instance, and returns a random element of ListHandles.
+// GetHandle waits until the node runs an instance, and returns an element of ListHandles at random.
 func (n *Node) GetHandle(ctx context.Context) (handle any, err error) {
 	err = n.waitUntil(ctx, &n.routeWaiters, func() bool {
-		if handles := n.listHandles(); len(handles) > 0 {
-			handle = handles[n.random.IntN(len(handles))]
+		running := n.listRunningInstances()
+		for offset, first := 0, n.random.IntN(max(len(running), 1)); offset < len(running) && handle == nil; offset++ {
+			if candidate := running[(first+offset)%len(running)]; candidate.isReady() {
+				handle = candidate.handle
+			}
 		}
 		return handle != nil
 	})

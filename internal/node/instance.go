@@ -102,13 +102,16 @@ func (n *Node) listLocalInstances() []string {
 	return slices.Compact(names)
 }
 
-func (n *Node) listRunningInstances() (running []*instance) {
-	for _, name := range slices.Sorted(maps.Keys(n.instances)) {
-		if n.instances[name].engine != nil {
-			running = append(running, n.instances[name])
-		}
+// listRunningInstances returns the instances that have an engine, sorted by name. The result is never changed in place.
+func (n *Node) listRunningInstances() []*instance { return n.running }
+
+func (n *Node) setRunning(changed *instance, isRunning bool) {
+	index, isFound := slices.BinarySearchFunc(n.running, changed.name, func(other *instance, name string) int { return cmp.Compare(other.name, name) })
+	if isRunning && !isFound {
+		n.running = slices.Concat(n.running[:index], []*instance{changed}, n.running[index:])
+	} else if !isRunning && isFound {
+		n.running = slices.Concat(n.running[:index], n.running[index+1:])
 	}
-	return running
 }
 
 // acquireDatabase returns the options of an engine for the instance, or false unless the node may write its database now.
@@ -175,7 +178,7 @@ func (n *Node) canRun(candidate *instance) bool {
 		return candidate.confinement.node == self
 	}
 	mayNeedConfinement := candidate.engine != nil && !candidate.isExamined
-	return !n.isIsolated() && (mayNeedConfinement || !n.hasConfinedInstance() || len(n.members.listAvailable()) == 0)
+	return !n.isIsolated() && (mayNeedConfinement || !n.hasConfinedInstance || len(n.members.listAvailable()) == 0)
 }
 
 func (n *Node) superviseLeadership(running *instance) {
@@ -207,6 +210,7 @@ func (n *Node) startInstance(started *instance) {
 	ctx, cancel := context.WithCancel(n.lifetime)
 	opened := engine.OpenInBackground(options)
 	started.engine, started.endSetup = opened, cancel
+	n.setRunning(started, true)
 	n.takeoverCount++
 	if started.predecessor.isServing {
 		n.failoverCount++
@@ -292,5 +296,6 @@ func (n *Node) releaseInstance(stopped *instance, cause error) {
 		stopped.endSetup()
 	}
 	stopped.execution = execution{}
+	n.setRunning(stopped, false)
 	stopped.stopCount++
 }

@@ -95,6 +95,9 @@ type Node struct {
 	conversionErr error
 	random        *rand.Rand
 	instances     map[string]*instance
+	running       []*instance
+	// hasConfinedInstance says that a running instance was confined to this node at the start of the latest reconcile.
+	hasConfinedInstance bool
 	// snapshot is the directory at the latest reconcile.
 	snapshot *directory.Snapshot
 	// statuses is the state of the node's replicas at the latest reconcile.

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 )
@@ -15,6 +16,10 @@ func (n *Node) update(change func()) {
 	n.signal.Notify()
 }
 
+// reconcilePausePerInstance bounds the reconciler's share of a core. A pass takes time for each instance, and a failover or
+// a first start causes events for each, so passes without a pause would take time for each pair.
+const reconcilePausePerInstance = 20 * time.Microsecond
+
 func (n *Node) runReconciler() {
 	for n.lifetime.Err() == nil {
 		_ = n.signal.Wait(n.lifetime) // The loop checks the context.
@@ -22,7 +27,11 @@ func (n *Node) runReconciler() {
 		if n.lifetime.Err() == nil {
 			n.reconcile()
 		}
+		pause := time.Duration(len(n.instances)) * reconcilePausePerInstance
 		n.mutex.Unlock()
+		if pause >= time.Millisecond {
+			_ = base.WaitWithTimeout(n.lifetime, n.scheduler, n.scheduler.NewSignal(), pause) // The same.
+		}
 	}
 }
 
@@ -48,6 +57,7 @@ func (n *Node) reconcile() {
 	n.convertIfNeeded()
 	n.updatePlacements()
 	n.formGroups()
+	n.hasConfinedInstance = slices.ContainsFunc(n.listRunningInstances(), n.isConfinedHere)
 	for _, name := range n.listLocalInstances() {
 		n.reconcileInstance(n.getInstance(name))
 	}
@@ -82,11 +92,12 @@ func notifyAll(signals *[]base.Signal) {
 
 // waitUntil calls isSatisfied under the mutex, now and whenever waiters is notified, until it returns true.
 func (n *Node) waitUntil(ctx context.Context, waiters *[]base.Signal, isSatisfied func() bool) error {
-	signal := n.scheduler.NewSignal()
+	var signal base.Signal
 	for {
 		n.mutex.Lock()
 		isDone, isClosed := isSatisfied(), n.isClosed
 		if !isDone && !isClosed {
+			signal = n.scheduler.NewSignal()
 			*waiters = append(*waiters, signal)
 		}
 		n.mutex.Unlock()
