@@ -46,6 +46,7 @@ const (
 	CodeStopped             = base.CodeStopped
 	CodeMoved               = base.CodeMoved
 	CodeCommitUnknown       = base.CodeCommitUnknown
+	CodeReplicasNeeded      = base.CodeReplicasNeeded
 )
 
 // Sentinels for errors.Is, which compares codes.
@@ -139,4 +140,7 @@ var (
 	// ErrCommitUnknown means that the context ended or the kernel stopped while a commit had no majority of the
 	// replicas, so it may or may not take effect. It also matches ErrSyncFailed.
 	ErrCommitUnknown = NewError(CodeCommitUnknown, "")
+	// ErrReplicasNeeded means that a node has shut down with replicas that the other nodes cannot do without. Nothing is lost
+	// as long as it starts again with its data directory.
+	ErrReplicasNeeded = NewError(CodeReplicasNeeded, "")
 )

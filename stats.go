@@ -83,7 +83,16 @@ type ScheduleStats = base.ScheduleStats
 //	Replicas  []ReplicaStats
 //
 //	LatestFailovers []Failover // at most 16, oldest first
+//	Membership      MembershipStats
 type NodeStats = base.NodeStats
+
+// MembershipStats is a node's copy of the record of its service. Its fields are:
+//
+//	Deployment string // the service's id, or "" until all nodes have agreed on one
+//	Formed     bool   // the service's instances have been created
+//	Replicas   int    // the stored replica count
+//	Nodes      []struct{ Node, State string; Responding bool } // State is "joining", "active", "leaving" or "dead"
+type MembershipStats = base.MembershipStats
 
 // Failover is a takeover from a node that did not hand the instance over. Its fields are:
 //

@@ -53,6 +53,7 @@ const (
 	CodeStopped             Code = "stopped"
 	CodeMoved               Code = "moved"
 	CodeCommitUnknown       Code = "commit_unknown"
+	CodeReplicasNeeded      Code = "replicas_needed"
 )
 
 // Error is an error with a stable code. Code and Message survive storage and the wire.

@@ -17,6 +17,27 @@ type NodeStats struct {
 	// Problem says why the node lacks instances that it should have, or is empty.
 	Problem  string         `json:"problem,omitempty"`
 	Replicas []ReplicaStats `json:"replicas"`
+	// Membership is zero for a single copy that has never been replicated.
+	Membership MembershipStats `json:"membership,omitzero"`
+}
+
+// MembershipStats is a node's copy of the record of its service.
+type MembershipStats struct {
+	// Deployment is the service's id in hexadecimal. It is empty until all nodes have agreed on one.
+	Deployment string `json:"deployment,omitempty"`
+	// Formed says that the service's instances have been created.
+	Formed   bool              `json:"formed"`
+	Replicas int               `json:"replicas"`
+	Nodes    []MemberNodeStats `json:"nodes"`
+}
+
+// MemberNodeStats is one node of the record.
+type MemberNodeStats struct {
+	Node string `json:"node"`
+	// State is "joining", "active", "leaving" or "dead".
+	State string `json:"state"`
+	// Responding says that the reporting node hears this one. Without an instance count, it only hears those that share a group.
+	Responding bool `json:"responding"`
 }
 
 // MaxLatestFailovers bounds NodeStats.LatestFailovers.

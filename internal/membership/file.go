@@ -1,0 +1,95 @@
+package membership
+
+import (
+	"encoding/json"
+	"errors"
+	"io"
+	"io/fs"
+	"path/filepath"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+)
+
+const (
+	fileName      = "membership"
+	formatVersion = 1
+)
+
+// Stored is the content of a node's file.
+type Stored struct {
+	Node string `json:"node"`
+	// Layout names the service with its instance count, and says whether it is keyed.
+	Layout string `json:"layout"`
+	Record Record `json:"record"`
+}
+
+// envelope is the JSON of the file. Checksum is the XXH64 of the bytes of Content.
+type envelope struct {
+	Checksum uint64          `json:"checksum,string"`
+	Content  json.RawMessage `json:"content"`
+}
+
+// content has the format's version inside the checksum, so that damage cannot pass for a later format.
+type content struct {
+	Version int `json:"version"`
+	Stored
+}
+
+// Load reads the file in directory. It returns fs.ErrNotExist without one, base.CodeCorrupt for a damaged one, and
+// base.CodeUnsupportedVersion for one of a later release.
+func Load(files base.FileSystem, directory string) (Stored, error) {
+	path := filepath.Join(directory, fileName)
+	file, err := files.OpenFile(path)
+	if err != nil {
+		return Stored{}, err
+	}
+	defer file.Close()
+	size, err := file.Size()
+	if err != nil {
+		return Stored{}, err
+	}
+	data, err := io.ReadAll(io.NewSectionReader(file, 0, size))
+	if err != nil {
+		return Stored{}, err
+	}
+	var outer envelope
+	if err := json.Unmarshal(data, &outer); err != nil || xxhash.Sum64(outer.Content) != outer.Checksum {
+		return Stored{}, base.Errorf(base.CodeCorrupt, "%s does not match its checksum", path)
+	}
+	var decoded content
+	err = json.Unmarshal(outer.Content, &decoded)
+	if decoded.Version != formatVersion {
+		return Stored{}, base.Errorf(base.CodeUnsupportedVersion, "%s has format %d, and this build reads format %d", path, decoded.Version, formatVersion)
+	}
+	if err = errors.Join(err, decoded.Record.Validate()); err != nil {
+		return Stored{}, base.Errorf(base.CodeCorrupt, "%s: %w", path, err)
+	}
+	return decoded.Stored, nil
+}
+
+// Save replaces the file in directory atomically and durably.
+func Save(files base.FileSystem, directory string, stored Stored) error {
+	encoded, _ := json.Marshal(content{formatVersion, stored})        // Its types cannot fail.
+	data, _ := json.Marshal(envelope{xxhash.Sum64(encoded), encoded}) // The same.
+	path := filepath.Join(directory, fileName)
+	temporaryPath := path + ".new"
+	if err := files.Remove(temporaryPath); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	file, err := files.CreateFile(temporaryPath)
+	if err != nil {
+		return err
+	}
+	if _, err = file.WriteAt(data, 0); err == nil {
+		err = file.Sync()
+	}
+	if err = errors.Join(err, file.Close()); err != nil {
+		return err
+	}
+	if err := files.Rename(temporaryPath, path); err != nil {
+		return err
+	}
+	return files.SyncDirectory(directory)
+}
