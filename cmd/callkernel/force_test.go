@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -67,7 +68,15 @@ func TestRecoverReportsWhatForcedReplicaLacked(t *testing.T) {
 	d.startNode(survivor, d.nodes[survivor].Config())
 
 	d.waitForOutput("The replica has restarted, and waits until", "status")
-	d.waitForOutput("continues from the replica", "force", "payments.0", "--yes") // It is refused until the replica is open.
+	kerneltest.WaitUntil(t, "force is accepted", func() bool {
+		output := captureCommand(t, slices.Concat(d.flags, []string{"force", "payments.0", "--yes"})...)
+		if output.exitCode != 0 {
+			require.Contains(t, output.stderr, "has not opened its replica of instance payments.0 yet", "force may be refused for no other reason")
+			return false
+		}
+		require.Contains(t, output.stdout, fmt.Sprint("continues from the replica on payments-", survivor))
+		return true
+	})
 	d.waitForOutput("fenced", "status")
 	report := decodeOutput[callkernel.RecoveryReport](d.deployment, 0, "recover", "payments.0")
 	var lostEffects []callkernel.CallID

@@ -174,7 +174,11 @@ func (k *Kernel) Start(ctx context.Context) error {
 		case isStarted: // attachEngine has done it.
 			return nil
 		}
-		return k.startEngine(ctx, current)
+		err := k.startEngine(ctx, current)
+		if base.GetCode(err) == base.CodeCommitUnknown && current.WaitUntilStopped(ctx) == nil {
+			return current.Err() // The next engine starts again, whether or not this start was committed.
+		}
+		return err
 	})
 }
 

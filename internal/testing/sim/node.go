@@ -74,6 +74,7 @@ func (n *node) waitUntilAvailable(process *cluster.Process) error {
 }
 
 func (n *node) startKernel(process *cluster.Process) error {
+	n.simulation.trackLifetime(process)
 	if err := n.waitUntilAvailable(process); err != nil {
 		return err
 	}

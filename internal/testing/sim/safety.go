@@ -56,9 +56,6 @@ func (s *simulation) checkHistory(options checker.Options, databaseChecks ...fun
 // checkResultHookAtomicity checks that no client saw a final state before the OnResult hook of its
 // call had run. It compares times, which only a simulation can rely on.
 func (s *simulation) checkResultHookAtomicity(rows checker.History) error {
-	if s.GetCounter("suspect_marked") > 0 {
-		return nil // A suspect runs after the commit of its marker.
-	}
 	wasRecovered := map[string]bool{} // A recovery finishes calls, and leaves their hooks to the next start.
 	for _, loss := range s.losses {
 		wasRecovered[loss.Instance] = true
@@ -69,12 +66,40 @@ func (s *simulation) checkResultHookAtomicity(rows checker.History) error {
 			hookTimes[row.CallID] = row.Time
 		}
 	}
+	firstEventTimes := map[base.CallID]base.WallTime{}
+	for _, event := range slices.Concat(rows, s.history) {
+		if first, isKnown := firstEventTimes[event.CallID]; !isKnown || event.Time < first {
+			firstEventTimes[event.CallID] = event.Time
+		}
+	}
 	for _, event := range s.history {
-		if event.Kind == checker.KindStatus && event.State.IsFinal() && event.Time < hookTimes[event.CallID] {
+		if event.Kind == checker.KindStatus && event.State.IsFinal() && event.Time < hookTimes[event.CallID] &&
+			!s.hasWrittenCrashMarker(event.Instance, firstEventTimes[event.CallID], event.Time) {
 			return fmt.Errorf("call %s was seen %s before its OnResult hook ran", event.CallID, event.State)
 		}
 	}
 	return nil
+}
+
+// hasWrittenCrashMarker reports whether a process of instance that ran between start and end has written a crash marker.
+// Such a process runs a hook only after the commit of its marker, which also commits the call's final state.
+func (s *simulation) hasWrittenCrashMarker(instance string, start, end base.WallTime) bool {
+	return slices.ContainsFunc(s.lifetimes, func(lifetime *processLifetime) bool {
+		process := lifetime.process
+		return process.Name() == instance && lifetime.start <= end && (process.IsAlive() || lifetime.end >= start) && process.GetCounter("suspect_marked") > 0
+	})
+}
+
+// processLifetime is the true time for which a process has run.
+type processLifetime struct {
+	process    *cluster.Process
+	start, end base.WallTime
+}
+
+func (s *simulation) trackLifetime(process *cluster.Process) {
+	lifetime := &processLifetime{process: process, start: s.Controller().Now().Wall}
+	process.OnKill(func() { lifetime.end = s.Controller().Now().Wall })
+	s.lifetimes = append(s.lifetimes, lifetime)
 }
 
 func (s *simulation) readRows(db *database.DB, recorder checker.Recorder) error {

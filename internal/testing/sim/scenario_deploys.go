@@ -11,9 +11,10 @@ import (
 // deploysScenario is the default scenario with changed handlers, which are deployed and rolled back under open
 // runs. Its handlers also continue past failed steps, and its hooks make compensations that outlast the retry limit.
 var deploysScenario = Scenario{
-	Name:             "deploys",
-	run:              func(s *simulation) error { return s.runUnderFaults(s.drawDeployMix, scheduleChangedReleases) },
-	requiredCounters: []string{"operation_deploy", "run_suspended", "run_evicted", "call_rebound", "compensation_queued"},
+	Name:              "deploys",
+	run:               func(s *simulation) error { return s.runUnderFaults(s.drawDeployMix, scheduleChangedReleases) },
+	coverageSeedCount: 500,
+	requiredCounters:  []string{"operation_deploy", "run_suspended", "run_evicted", "call_rebound", "compensation_queued"},
 }
 
 func (s *simulation) drawDeployMix() workload.Mix {

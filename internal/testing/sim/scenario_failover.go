@@ -24,8 +24,9 @@ const (
 // failoverScenario runs OpenNode. A seed has overlapping faults, single faults with a bound on each takeover, or a
 // handler that kills its process.
 var failoverScenario = Scenario{
-	Name: "failover",
-	run:  runFailoverScenario,
+	Name:              "failover",
+	run:               runFailoverScenario,
+	coverageSeedCount: 1000,
 	requiredCounters: []string{
 		"fault_kill", "fault_power_loss", "fault_pause", "fault_partition", "fault_full_disk", "fault_failed_sync", "fault_stale_dns",
 		"takeover_kill", "takeover_destroy", "takeover_shutdown", "takeover_pause", "takeover_partition", "takeover_callers_cut_off",

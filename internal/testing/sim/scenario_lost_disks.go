@@ -12,8 +12,9 @@ import (
 // docs/recovery.md. A fence of any other instance, or of a moved database whose peers lost nothing,
 // fails the run.
 var lostDisksScenario = Scenario{
-	Name: "lost-disks",
-	run:  runLostDisksScenario,
+	Name:              "lost-disks",
+	run:               runLostDisksScenario,
+	coverageSeedCount: 500,
 	requiredCounters: []string{
 		"disk_restored_in_place", "disk_restored_as_copy", "disk_advanced_in_partition", "disk_emptied", "disk_retired", "disk_moved",
 		"disk_cloned", "disk_clone_took_over", "disk_copy_had_unbound_calls", "loss_fenced", "loss_undetected", "objection_after_open",

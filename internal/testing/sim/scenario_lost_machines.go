@@ -22,17 +22,21 @@ import (
 // all other faults. The checker is told of no loss, so it excuses nothing, and a fence fails the run. An operator acts
 // only after a double fault.
 var lostMachinesScenario = Scenario{
-	Name: "lost-machines",
-	run:  runLostMachinesScenario,
+	Name:              "lost-machines",
+	run:               runLostMachinesScenario,
+	coverageSeedCount: 1000,
 	requiredCounters: []string{
 		"machine_destroyed", "machine_rolled_back", "machine_rolled_back_in_partition", "machine_cloned", "machine_damaged",
 		"machines_lost_majority", "machines_double_fault", "forced_continuations",
 	},
 }
 
-// errMajorityLost ends a run in which a disk fault has also spoiled the best replica that a double fault has left.
+// errMajorityLost says that no replica with the latest entries of an instance has a usable database after a double fault.
 // The instance waits, and continuing it would be the recovery of lostDisksScenario.
-var errMajorityLost = errors.New("a majority of the replicas is lost")
+var errMajorityLost = errors.New("no replica with the latest entries has a usable database")
+
+// maxForceAttempts is how often an operator repeats a ForceInstance that a crash has interrupted.
+const maxForceAttempts = 5
 
 // restorationTimeout is the virtual time in which a service without faults must have all its copies.
 const restorationTimeout = 2 * time.Minute
@@ -49,23 +53,42 @@ type replicatedService struct {
 	// confirmedProcesses ran when the service last had all its copies, and restorationCount counts those times.
 	confirmedProcesses []*cluster.Process
 	restorationCount   int
+	// confirmedFlipCounts holds the Disk.FlipCount of each member at that time.
+	confirmedFlipCounts map[*node]int
 }
 
 func runLostMachinesScenario(s *simulation) error {
-	err := s.loseMachines()
-	if errors.Is(err, errMajorityLost) {
-		s.Counters["machines_left_waiting"]++
-		return nil
-	}
-	return err
-}
-
-func (s *simulation) loseMachines() error {
-	random := s.Random()
 	service, err := s.drawReplicatedService()
 	if err != nil {
 		return err
 	}
+	return service.checkLostMajority(s.loseMachines(service))
+}
+
+// checkLostMajority returns any cause other than errMajorityLost. It accepts that only if the simulator has also corrupted a read
+// of a surviving member, and then checks the history without the rows of the instances that wait.
+func (r *replicatedService) checkLostMajority(cause error) error {
+	if !errors.Is(cause, errMajorityLost) {
+		return cause
+	}
+	if !slices.ContainsFunc(r.members, func(member *node) bool {
+		return member != r.lostMember && member.Disk.FlipCount > r.confirmedFlipCounts[member]
+	}) {
+		return fmt.Errorf("G9: only one disk was lost or damaged, but %w", cause)
+	}
+	r.Counters["machines_left_waiting"]++
+	r.nodes = slices.DeleteFunc(r.nodes, func(inspected *node) bool {
+		isWaiting := inspected.isReplicated && inspected.CheckServing() != nil
+		if isWaiting {
+			r.losses = append(r.losses, checker.Loss{Instance: inspected.Name, To: r.Controller().Now().Wall})
+		}
+		return isWaiting
+	})
+	return r.checkHistory(checker.Options{InProgress: true})
+}
+
+func (s *simulation) loseMachines(service *replicatedService) error {
+	random := s.Random()
 	s.EventLimit = 10 * eventLimit
 	s.Start()
 	if err := s.WaitUntil(restorationTimeout, service.checkCopies); err != nil {
@@ -106,7 +129,7 @@ func (s *simulation) drawReplicatedService() (service *replicatedService, err er
 		s.addNode(name).Disk.SyncLatency = s.drawLatency(100*time.Microsecond, 20*time.Millisecond)
 	}
 	s.Services = []callkernel.Service{{Name: name, Replicas: replicaCount}}
-	service = &replicatedService{simulation: s, members: s.listNodes(name), mix: workload.DrawMix(random)}
+	service = &replicatedService{simulation: s, members: s.listNodes(name), mix: workload.DrawMix(random), confirmedFlipCounts: map[*node]int{}}
 	for _, member := range service.members {
 		member.isReplicated = true
 	}
@@ -154,40 +177,59 @@ func (r *replicatedService) waitForCopies() error {
 	}
 	r.hasDoubleFault, r.lostMember, r.confirmedProcesses = false, nil, r.ListProcesses(r.members[0].Service)
 	r.restorationCount++
+	for _, member := range r.members {
+		r.confirmedFlipCounts[member] = member.Disk.FlipCount
+	}
 	return nil
 }
 
-// forceContinuations continues each instance that has no leader from its best replica.
-func (r *replicatedService) forceContinuations() error {
-	for _, home := range r.members {
-		var best *node
-		var bestEnd, latestEnd []uint64
-		hasLeader := false
-		for _, holder := range r.members {
-			replicas, _ := holder.ListReplicas() // The operator sees only the nodes that answer.
-			for _, replica := range replicas {
-				if end := []uint64{replica.LastTerm, replica.LastIndex}; replica.Instance == home.Name {
-					if hasLeader = hasLeader || replica.Leader != ""; replica.HasData && slices.Compare(end, bestEnd) > 0 {
-						best, bestEnd = holder, end
-					}
-					latestEnd = slices.MaxFunc([][]uint64{latestEnd, end}, slices.Compare)
-				}
+// forceContinuations continues each instance that has no leader from its best replica. A process can crash meanwhile, so the
+// operator tries again after an error.
+func (r *replicatedService) forceContinuations() (err error) {
+	for range maxForceAttempts {
+		err = nil
+		for _, home := range r.members {
+			err = errors.Join(err, r.forceContinuation(home.Name))
+		}
+		if err == nil {
+			break
+		}
+		r.Sleep(5 * time.Second)
+	}
+	return err
+}
+
+func (r *replicatedService) forceContinuation(instance string) error {
+	var best *cluster.Process
+	var bestEnd, latestEnd []uint64
+	for _, holder := range r.members {
+		process := holder.Process
+		replicas, err := holder.ListReplicas()
+		if err != nil {
+			return fmt.Errorf("list the replicas on %s: %w", holder.Name, err)
+		}
+		for _, replica := range replicas {
+			if replica.Instance != instance {
+				continue
 			}
-		}
-		if hasLeader {
-			continue
-		}
-		if best == nil || !slices.Equal(bestEnd, latestEnd) {
-			return errMajorityLost
-		}
-		r.Counters["forced_continuations"]++
-		best.Tracef("an operator continues %s from here", home.Name)
-		if process := best.Process; process != nil && process.Kernel != nil {
-			err := process.Kernel.ForceInstance(process.Context(), home.Name)
-			best.Tracef("the continuation has error=%v", err)
+			if replica.Leader != "" {
+				return nil
+			}
+			end := []uint64{replica.LastTerm, replica.LastIndex}
+			if replica.HasData && slices.Compare(end, bestEnd) > 0 {
+				best, bestEnd = process, end
+			}
+			latestEnd = slices.MaxFunc([][]uint64{latestEnd, end}, slices.Compare)
 		}
 	}
-	return nil
+	if best == nil || !slices.Equal(bestEnd, latestEnd) {
+		return fmt.Errorf("instance %s: %w", instance, errMajorityLost)
+	}
+	r.Counters["forced_continuations"]++
+	best.Instance.Tracef("an operator continues %s from here", instance)
+	err := best.Kernel.ForceInstance(best.Context(), instance)
+	best.Instance.Tracef("the continuation has error=%v", err)
+	return err
 }
 
 // checkFinalState also cuts the power of all machines at once, and compares each follower's rows with its leader's.

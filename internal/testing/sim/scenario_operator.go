@@ -17,8 +17,9 @@ const maxNodeCount = 7
 // operatorScenario runs the routine work of operators and of Kubernetes on a service of 2 to 7 nodes. They act on what the library
 // reports, never call ForceInstance, and a commitMonitor checks G10 and G11 throughout.
 var operatorScenario = Scenario{
-	Name: "operator",
-	run:  runOperatorScenario,
+	Name:              "operator",
+	run:               runOperatorScenario,
+	coverageSeedCount: 500,
 	requiredCounters: append(listProcedureCounters(),
 		"operator_init", "operator_backup", "operator_long_view", "operator_crash", "operator_partial_dns", "operator_stale_dns",
 		"operator_late_reload", "operator_two_addresses", "operator_two_nodes", "canary_stalled_instance", "disk_copies_checked"),

@@ -17,9 +17,10 @@ import (
 // redriveScenario checks that calls which fail in an outage are found by label, and that racing operators give each of
 // them one effect: on single copies, or on replicated nodes under failovers.
 var redriveScenario = Scenario{
-	Name:             "redrive",
-	run:              runRedriveScenario,
-	requiredCounters: []string{"call_redriven", "steps_taken_over", "redrive_repeated", "compensation_queued", "form_nodes"},
+	Name:              "redrive",
+	run:               runRedriveScenario,
+	coverageSeedCount: 300,
+	requiredCounters:  []string{"call_redriven", "steps_taken_over", "redrive_repeated", "compensation_queued", "form_nodes"},
 }
 
 // redrives is a simulation of the application in redrive_app.go. It shares the deployment and the faults of customs.

@@ -28,8 +28,9 @@ const (
 // signalsScenario checks that each signal and each tick takes effect once: on single copies under drains, shard moves and
 // rejections, or on replicated nodes under failovers.
 var signalsScenario = Scenario{
-	Name: "signals",
-	run:  runSignalsScenario,
+	Name:              "signals",
+	run:               runSignalsScenario,
+	coverageSeedCount: 500,
 	requiredCounters: []string{
 		"signal_resent", "select_signal", "select_child", "select_timeout", "select_interrupted", "signal_before_cancel", "signal_after_cancel",
 		"key_resubmitted", "run_evicted", "call_evicted", "call_rebound", "tick_missed", "tick_overlapped",

@@ -5,9 +5,10 @@ import "github.com/gulmarfreight/callkernel/internal/testing/workload"
 // waitCyclesScenario is the default scenario with a drain in every seed, and with deep chains of
 // children that share a few ordering keys.
 var waitCyclesScenario = Scenario{
-	Name:             "wait-cycles",
-	run:              func(s *simulation) error { return s.runUnderFaults(s.drawWaitCycleMix, scheduleScaleIn) },
-	requiredCounters: []string{"operation_scale_in", "drain_dependency_bound", "ordering_cycle_broken"},
+	Name:              "wait-cycles",
+	run:               func(s *simulation) error { return s.runUnderFaults(s.drawWaitCycleMix, scheduleScaleIn) },
+	coverageSeedCount: 200,
+	requiredCounters:  []string{"operation_scale_in", "drain_dependency_bound", "ordering_cycle_broken"},
 }
 
 func (s *simulation) drawWaitCycleMix() workload.Mix {

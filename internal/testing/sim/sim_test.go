@@ -1,7 +1,11 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
+	"os"
+	"regexp"
+	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -62,6 +66,24 @@ func TestFullRunFailsIfRequiredCounterStaysZero(t *testing.T) {
 		summary.AddResult(Result{Counters: map[string]uint64{"common": 1}})
 	}
 	assert.EqualError(t, summary.Err(), "2000 seeds never reached rare")
+}
+
+func TestEachRunOfCIFailsWithoutCoverage(t *testing.T) {
+	script, err := os.ReadFile("../../../.ci/run")
+	require.NoError(t, err)
+	runs := regexp.MustCompile(`run_step bin/testbed sim (?:--scenario (\S+) )?--seeds (\d+)`).FindAllStringSubmatch(string(script), -1)
+	require.NotEmpty(t, runs)
+	for _, run := range runs {
+		scenario, err := GetScenario(cmp.Or(run[1], DefaultScenario))
+		require.NoError(t, err)
+		seedCount, err := strconv.Atoi(run[2])
+		require.NoError(t, err)
+		summary := scenario.NewSummary()
+		for range seedCount {
+			summary.AddResult(Result{})
+		}
+		assert.ErrorContains(t, summary.Err(), "never reached", run[0])
+	}
 }
 
 func BenchmarkSeed(b *testing.B) {

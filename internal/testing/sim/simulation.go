@@ -26,6 +26,8 @@ type simulation struct {
 	// history holds the observations of live processes.
 	history checker.History
 	losses  []checker.Loss
+	// lifetimes has the processes that have opened a kernel.
+	lifetimes []*processLifetime
 	// report is the result of the latest checkHistory.
 	report checker.Report
 }

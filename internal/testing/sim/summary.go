@@ -1,12 +1,13 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
 )
 
-// CoverageSeedCount is the number of seeds from which a run must reach every required counter.
+// CoverageSeedCount is the highest number of seeds from which a run of any scenario must reach every required counter.
 const CoverageSeedCount = 2000
 
 // Hash is a trace hash. It is encoded as text, because JSON numbers cannot hold 64 bits.
@@ -32,11 +33,15 @@ type Summary struct {
 
 	simulatedMilliseconds int64
 	requiredCounters      []string
+	coverageSeedCount     int
 }
 
 // NewSummary returns the summary of no seeds.
 func (s *Scenario) NewSummary() *Summary {
-	return &Summary{Scenario: s.Name, Counters: map[string]uint64{}, requiredCounters: s.requiredCounters}
+	return &Summary{
+		Scenario: s.Name, Counters: map[string]uint64{}, requiredCounters: s.requiredCounters,
+		coverageSeedCount: cmp.Or(s.coverageSeedCount, CoverageSeedCount),
+	}
 }
 
 // AddResult adds one seed.
@@ -62,7 +67,7 @@ func (s *Summary) Err() error {
 		return fmt.Errorf("%d of %d seeds failed; the lowest is %d", s.ViolationCount, s.SeedCount, s.FailedSeeds[0])
 	}
 	unreached := slices.DeleteFunc(slices.Clone(s.requiredCounters), func(name string) bool { return s.Counters[name] > 0 })
-	if s.SeedCount >= CoverageSeedCount && len(unreached) > 0 {
+	if s.SeedCount >= s.coverageSeedCount && len(unreached) > 0 {
 		return fmt.Errorf("%d seeds never reached %s", s.SeedCount, strings.Join(unreached, ", "))
 	}
 	return nil

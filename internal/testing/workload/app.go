@@ -3,6 +3,7 @@ package workload
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -96,12 +97,19 @@ type Counters struct {
 func New(ctx context.Context, kernel *callkernel.Kernel, config Config) (*App, error) {
 	config.AttemptTimeout = cmp.Or(config.AttemptTimeout, defaultAttemptTimeout)
 	app := &App{config: config, kernel: kernel, methods: make(map[string]*[methodCount]*method), hookFailureCount: make(map[hookKey]int)}
-	if err := kernel.Update(ctx, func(ctx context.Context, tx *callkernel.Tx) (err error) {
+	createTable := func(ctx context.Context, tx *callkernel.Tx) (err error) {
 		if _, err = tx.ExecContext(ctx, createTableStatement); err == nil {
 			app.inheritedRowCount, err = CountRows(ctx, tx)
 		}
 		return err
-	}); err != nil {
+	}
+	err := kernel.Update(ctx, createTable)
+	for errors.Is(err, callkernel.ErrCommitUnknown) && ctx.Err() == nil { // The transaction is idempotent.
+		if err = kernel.WaitActive(ctx); err == nil { // A forced continuation is quarantined at first.
+			err = kernel.Update(ctx, createTable)
+		}
+	}
+	if err != nil {
 		return nil, fmt.Errorf("create the workload's table: %w", err)
 	}
 	for _, service := range append([]string{config.Service}, config.Services...) {

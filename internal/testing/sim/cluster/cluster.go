@@ -58,11 +58,19 @@ func New(options world.Options) *Cluster {
 func (c *Cluster) GetCounter(name string) uint64 {
 	total := c.Counters[name]
 	for _, instance := range c.Instances {
-		if instance.Process != nil && instance.Process.getEvents != nil {
-			total += instance.Process.getEvents()[name]
+		if instance.Process != nil {
+			total += instance.Process.GetCounter(name)
 		}
 	}
 	return total
+}
+
+// GetCounter returns how often the kernel of the process, which may have exited, has counted the event name.
+func (p *Process) GetCounter(name string) uint64 {
+	if p.getEvents == nil {
+		return 0
+	}
+	return p.getEvents()[name]
 }
 
 // ListEntries returns the directory entries of all instances, with each service's shards split evenly.

@@ -1,0 +1,134 @@
+package sim
+
+import (
+	"cmp"
+	"maps"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/gulmarfreight/callkernel"
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/testing/checker"
+	"github.com/gulmarfreight/callkernel/internal/testing/sim/cluster"
+	"github.com/gulmarfreight/callkernel/internal/testing/sim/network"
+	"github.com/gulmarfreight/callkernel/internal/testing/workload"
+)
+
+// runReplicatedScript runs script on three replicated instances that have all their copies, and returns the failure.
+func runReplicatedScript(script func(*replicatedService) error) string {
+	scenario := Scenario{run: func(s *simulation) error {
+		s.addService(workload.Target{Service: "payments", Weight: 1})
+		s.Services = []callkernel.Service{{Name: "payments", Replicas: 3}}
+		r := &replicatedService{simulation: s, confirmedFlipCounts: map[*node]int{}}
+		for range 3 {
+			r.members = append(r.members, s.addNode("payments"))
+			s.nodes[len(s.nodes)-1].isReplicated = true
+		}
+		s.Start()
+		if err := r.waitForCopies(); err != nil {
+			return err
+		}
+		return script(r)
+	}}
+	return scenario.runOnce(1, nil).Failure
+}
+
+// causeUnprovedRestart destroys the first member, while the second loses power.
+func (r *replicatedService) causeUnprovedRestart() {
+	r.lostMember, r.hasDoubleFault = r.members[0], true
+	for _, member := range r.members[:2] {
+		member.Kill()
+		member.Disk.LosePower()
+	}
+	r.members[0].Disk.RestoreSnapshot(nil)
+}
+
+// The survivors lose their databases and keep their logs, as if the library had discarded them.
+func TestLostMajorityNeedsAnInjectedCauseAndAValidHistory(t *testing.T) {
+	runScript := func(prepare func(*replicatedService)) string {
+		return runReplicatedScript(func(r *replicatedService) error {
+			prepare(r)
+			r.causeUnprovedRestart()
+			for _, survivor := range r.members[1:] {
+				survivor.Kill()
+				files := survivor.Disk.TakeSnapshot()
+				maps.DeleteFunc(files, func(name string, _ []byte) bool { return !strings.Contains(name, "/log-") })
+				survivor.Disk.RestoreSnapshot(files)
+			}
+			return r.checkLostMajority(r.waitForCopies())
+		})
+	}
+	assert.Contains(t, runScript(func(*replicatedService) {}), "G9: only one disk was lost")
+	assert.Empty(t, runScript(func(r *replicatedService) { r.members[1].Disk.FlipCount++ }))
+	assert.Contains(t, runScript(func(r *replicatedService) {
+		r.members[1].Disk.FlipCount++
+		id, err := callkernel.ParseCallID("0000000000000001-1")
+		require.NoError(t, err)
+		for _, revision := range []uint64{3, 2} {
+			r.Record(checker.Event{
+				Kind: checker.KindStatus, Instance: "booking-1", Time: r.Controller().Now().Wall, CallID: id,
+				State: base.StatePending, Revision: revision,
+			})
+			r.Sleep(time.Second)
+		}
+	}), "violation")
+}
+
+func TestOperatorRepeatsForceAfterCrash(t *testing.T) {
+	require.Empty(t, runReplicatedScript(func(r *replicatedService) error {
+		r.causeUnprovedRestart()
+		r.Sleep(time.Minute)
+		r.ReachPoint = func(instance *cluster.Instance, _ cluster.Point) {
+			r.ReachPoint = nil
+			r.Counters["interrupted_force"]++
+			instance.Kill()
+			instance.Disk.RestoreSnapshot(instance.Disk.TakeDurableSnapshot())
+		}
+		err := r.forceContinuations()
+		assert.EqualValues(t, 1, r.Counters["interrupted_force"])
+		return cmp.Or(err, r.WaitUntil(restorationTimeout, r.checkCopies))
+	}))
+}
+
+// A node is cut off just before a commit, and its replica is then replaced, so it never learns the outcome.
+func TestStartupContinuesAfterCommitWithUnknownOutcome(t *testing.T) {
+	for step, commitNumber := range map[string]int{"the application's first Update": 1, "Start": 2} {
+		assert.Empty(t, runReplicatedScript(func(r *replicatedService) error {
+			isolated, survivor, stopped := r.members[0], r.members[1], r.members[2]
+			setLinks := func(state network.LinkState) {
+				for _, other := range r.members[1:] {
+					isolated.Host.SetLinkState(other.Host, state)
+					other.Host.SetLinkState(isolated.Host, state)
+				}
+			}
+			isolated.Kill()
+			r.Sleep(time.Millisecond)
+			isolated.onAvailable = func() {
+				isolated.onAvailable = nil
+				r.ReachPoint = func(instance *cluster.Instance, point cluster.Point) {
+					if instance == isolated.Instance && point == cluster.Point(base.BeforeCommit) {
+						if commitNumber--; commitNumber == 0 {
+							setLinks(network.LinkDown)
+						}
+					}
+				}
+			}
+			r.Sleep(10 * time.Second)
+			process := isolated.Process
+			require.Error(t, isolated.CheckServing())
+			endOutage := stopped.BeginOutage()
+			stopped.Kill()
+			r.Sleep(5 * time.Second)
+			require.NoError(t, survivor.Process.Kernel.ForceInstance(survivor.Process.Context(), isolated.Name))
+			endOutage()
+			setLinks(network.LinkUp)
+			err := r.WaitUntil(restorationTimeout, r.checkCopies)
+			assert.Same(t, process, isolated.Process)
+			return err
+		}), step)
+	}
+}
