@@ -46,6 +46,7 @@ type Options struct {
 
 // Engine is a running instance. Its exported methods are safe for concurrent use.
 type Engine struct {
+	epoch     base.Epoch
 	options   Options
 	scheduler base.Scheduler
 	db        *database.DB

@@ -118,6 +118,7 @@ func (e *Engine) loadMachine() (err error) {
 		Incarnation:  protocol.DrawIncarnation(random),
 		Epoch:        base.Epoch(1 + random.Uint64N(math.MaxUint64)),
 	}
+	e.epoch = identity.Epoch
 	isVouchedFor := false
 	identity.PrepareMeta = func(meta *record.Meta) error {
 		if e.isReplicated() {
@@ -161,3 +162,6 @@ func checkVerified(machine *protocol.Machine) error {
 
 // machineHost receives the machine's outputs. Its methods are next to the code that they serve.
 type machineHost struct{ *Engine }
+
+// GetEpoch returns the epoch in the ids of the calls that this engine makes. It is valid once WaitVerified has succeeded.
+func (e *Engine) GetEpoch() base.Epoch { return e.epoch }

@@ -54,7 +54,7 @@ func (n *Node) WaitForCall(
 	ctx context.Context, id base.CallID, payloads engine.Payloads, isSatisfied func(record.CallSummary) bool, read func(*engine.Call) error,
 ) error {
 	owner, err := n.findOwner(ctx, id)
-	for message := (request{kind: kindRead, instance: owner, callID: id, payloads: payloads}); err == nil; {
+	for message := (request{kind: kindRead, instance: owner, callID: id, payloads: payloads, isSatisfied: isSatisfied}); err == nil; {
 		var answer response
 		if answer, err = n.sendRequest(ctx, message); err == nil && isSatisfied(answer.call.Summarize()) {
 			return read(&answer.call)
@@ -64,13 +64,17 @@ func (n *Node) WaitForCall(
 	return err
 }
 
+func (t *requestTable) rememberOwner(epoch base.Epoch, instance string) {
+	if len(t.owners) == maxCachedEpochs {
+		clear(t.owners)
+	}
+	t.owners[epoch] = instance
+}
+
 func (n *Node) rememberOwner(id base.CallID, instance string) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	if len(n.requests.owners) == maxCachedEpochs {
-		clear(n.requests.owners)
-	}
-	n.requests.owners[id.Epoch] = instance
+	n.requests.rememberOwner(id.Epoch, instance)
 }
 
 // findOwner returns the instance that made the call id. For an epoch that is new to it, the node asks all of them at once.
@@ -172,7 +176,10 @@ func executeOnEngine(ctx context.Context, running *engine.Engine, message *reque
 	case kindSignal:
 		err = executeSignal(ctx, running, message)
 	case kindRead:
-		isSatisfied := func(call record.CallSummary) bool { return call.Revision >= message.minRevision }
+		isSatisfied := message.isSatisfied
+		if minRevision := message.minRevision; isSatisfied == nil {
+			isSatisfied = func(call record.CallSummary) bool { return call.Revision >= minRevision }
+		}
 		err = running.WaitForCall(ctx, message.callID, message.payloads, isSatisfied, func(call *engine.Call) error {
 			answer.call = *call
 			return nil

@@ -262,6 +262,7 @@ func (n *Node) markStarted(kernel *Kernel, opened *engine.Engine, handle any) {
 	n.update(func() {
 		if started := n.getInstance(kernel.Self.Name); started.engine == opened {
 			started.isStarted, started.kernel, started.handle, started.problem, started.schemaVersion = true, kernel, handle, nil, n.options.SchemaVersion
+			n.requests.rememberOwner(opened.GetEpoch(), started.name)
 		}
 	})
 }

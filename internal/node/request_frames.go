@@ -36,6 +36,8 @@ type request struct {
 	callID      base.CallID
 	minRevision uint64
 	payloads    engine.Payloads
+	// isSatisfied replaces minRevision on the node of the request, so that a wait skips the revisions that it has no use for.
+	isSatisfied func(record.CallSummary) bool
 }
 
 type response struct {

@@ -3,6 +3,8 @@ package bench
 import (
 	"context"
 	"errors"
+	"fmt"
+	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -11,6 +13,7 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/directory"
 	"github.com/gulmarfreight/callkernel/internal/testing/checker"
+	"github.com/gulmarfreight/callkernel/internal/testing/testbed/deployment"
 	"github.com/gulmarfreight/callkernel/internal/testing/testbed/report"
 )
 
@@ -18,9 +21,9 @@ const (
 	observationsFile = "observations.log"
 	// No constraint hides a duplicate from the checker.
 	schemaSQL = `
-		CREATE TABLE bookings (call_id TEXT NOT NULL, token INTEGER NOT NULL, payload BLOB NOT NULL);
-		CREATE TABLE effects (call_id TEXT NOT NULL, token INTEGER NOT NULL, payload BLOB NOT NULL);
-		CREATE TABLE cancels (call_id TEXT NOT NULL, number INTEGER NOT NULL)`
+		CREATE TABLE IF NOT EXISTS bookings (call_id TEXT NOT NULL, token INTEGER NOT NULL, payload BLOB NOT NULL);
+		CREATE TABLE IF NOT EXISTS effects (call_id TEXT NOT NULL, token INTEGER NOT NULL, payload BLOB NOT NULL);
+		CREATE TABLE IF NOT EXISTS cancels (call_id TEXT NOT NULL, number INTEGER NOT NULL)`
 )
 
 type request struct {
@@ -42,10 +45,9 @@ func computeDigest(payload []byte, effectID int64) uint64 {
 	return xxhash.Sum64(payload) + uint64(effectID)
 }
 
-// application is a service on the kernel's public API. It records what it observes for the checker.
+// application is a service on the library's public API. It records what it observes for the checker.
 type application struct {
-	name         string
-	kernel       *callkernel.Kernel
+	node         *callkernel.Node
 	methods      map[string]*callkernel.Method[request, response]
 	observations *checker.Log
 }
@@ -56,26 +58,65 @@ func openApplication(ctx context.Context, config instanceConfig, self directory.
 	if err != nil {
 		return nil, err
 	}
-	a := &application{name: self.Name, methods: map[string]*callkernel.Method[request, response]{}}
+	a := &application{methods: map[string]*callkernel.Method[request, response]{}}
 	for _, service := range config.Load.Services {
 		a.methods[service] = newMethod(service)
 	}
 	if a.observations, err = checker.OpenLog(layout.InstanceFile(self.Name, observationsFile)); err != nil {
 		return nil, err
 	}
-	kernelConfig := layout.BuildConfig(self.Name, instances)
-	kernelConfig.Retention = config.Retention
-	if a.kernel, err = callkernel.Open(ctx, kernelConfig); err != nil {
+	a.node, err = callkernel.OpenNode(ctx, callkernel.NodeConfig{
+		Name: self.Name, DataDirectory: getDataDirectory(layout, self.Name), Directory: instances, TLS: layout.BuildConfig(self.Name, instances).TLS,
+		Retention: config.Retention,
+		Setup: func(ctx context.Context, k *callkernel.Kernel) error {
+			newMethod(self.Service).HandleTx(k, applyEffect)
+			return k.Migrate(ctx, func(ctx context.Context, tx *callkernel.Tx) error {
+				_, err := tx.ExecContext(ctx, schemaSQL)
+				return err
+			})
+		},
+	})
+	if err != nil {
 		return nil, err
 	}
-	if err := a.kernel.Update(ctx, func(ctx context.Context, tx *callkernel.Tx) error {
-		_, err := tx.ExecContext(ctx, schemaSQL)
-		return err
-	}); err != nil {
-		return nil, err
+	return a, a.waitForReplicas(ctx, func(replica callkernel.ReplicaStats) bool {
+		return replica.Instance != self.Name || replica.Running && replica.Copies == replica.DesiredCopies
+	})
+}
+
+func getDataDirectory(layout deployment.Layout, node string) string {
+	return layout.InstanceFile(node, "data")
+}
+
+// waitForReplicas waits until the node has a replica of its own instance, and all its replicas match.
+func (a *application) waitForReplicas(ctx context.Context, matches func(callkernel.ReplicaStats) bool) error {
+	ctx, cancel := context.WithTimeout(ctx, settleTimeout)
+	defer cancel()
+	for {
+		stats := a.node.GetStats()
+		hasOwn := slices.ContainsFunc(stats.Replicas, func(replica callkernel.ReplicaStats) bool { return replica.Instance == stats.Node })
+		index := slices.IndexFunc(stats.Replicas, func(replica callkernel.ReplicaStats) bool { return !matches(replica) })
+		if hasOwn && index < 0 {
+			return nil
+		}
+		select {
+		case <-time.After(20 * time.Millisecond):
+		case <-ctx.Done():
+			return fmt.Errorf("wait for the replicas of node %s: %w: %+v", stats.Node, ctx.Err(), stats)
+		}
 	}
-	newMethod(self.Service).HandleTx(a.kernel, applyEffect)
-	return a, a.kernel.Start(ctx)
+}
+
+func (a *application) listAppliedIndexes() appliedIndexes {
+	indexes := appliedIndexes{}
+	for _, replica := range a.node.GetStats().Replicas {
+		indexes[replica.Instance] = replica.AppliedIndex
+	}
+	return indexes
+}
+
+func (a *application) waitUntilApplied(ctx context.Context, indexes appliedIndexes) error {
+	return a.waitForReplicas(ctx, func(replica callkernel.ReplicaStats) bool { return replica.AppliedIndex >= indexes[replica.Instance] })
 }
 
 func applyEffect(ctx context.Context, tx *callkernel.Tx, received request) (response, error) {
@@ -88,26 +129,35 @@ func applyEffect(ctx context.Context, tx *callkernel.Tx, received request) (resp
 	return response{EffectID: effectID}, err
 }
 
-func (a *application) executeCall(ctx context.Context, call plannedCall) error {
-	method := a.methods[call.service]
-	var id callkernel.CallID
-	err := a.kernel.Update(ctx, func(ctx context.Context, tx *callkernel.Tx) (err error) {
-		id, err = method.Call(ctx, tx, request{Token: call.token, Payload: call.payload}, callkernel.WithRoutingKey(call.routingKey))
-		if err == nil {
-			_, err = tx.ExecContext(ctx, "INSERT INTO bookings VALUES (?, ?, ?)", id, int64(call.token), call.payload)
+// commitCall commits call with its booking on any kernel of the node.
+func (a *application) commitCall(ctx context.Context, call plannedCall) (kernel *callkernel.Kernel, id callkernel.CallID, err error) {
+	for err = callkernel.ErrMoved; errors.Is(err, callkernel.ErrMoved); {
+		if kernel, err = a.node.GetKernel(ctx); err != nil {
+			return nil, id, err
 		}
-		return err
-	})
+		err = kernel.Update(ctx, func(ctx context.Context, tx *callkernel.Tx) (err error) {
+			id, err = a.methods[call.service].Call(ctx, tx, request{Token: call.token, Payload: call.payload}, callkernel.WithRoutingKey(call.routingKey))
+			if err == nil {
+				_, err = tx.ExecContext(ctx, "INSERT INTO bookings VALUES (?, ?, ?)", id, int64(call.token), call.payload)
+			}
+			return err
+		})
+	}
+	return kernel, id, err
+}
+
+func (a *application) executeCall(ctx context.Context, call plannedCall) error {
+	kernel, id, err := a.commitCall(ctx, call)
 	if err != nil {
 		return err
 	}
-	a.recordEvent(checker.Event{Kind: checker.KindCommitted, CallID: id, Token: call.token})
+	a.recordEvent(kernel, checker.Event{Kind: checker.KindCommitted, CallID: id, Token: call.token})
 	if call.isCancelled {
-		err = a.cancelCall(ctx, id)
+		err = a.cancelCall(ctx, kernel, id)
 	}
 	var result response
 	if err == nil {
-		result, err = method.Wait(ctx, a.kernel, id)
+		result, err = a.methods[call.service].WaitAt(ctx, a.node, id)
 	}
 	// With Peer, the checker also verifies that the effect is on the owner of the routing key.
 	final := checker.Event{Kind: checker.KindStatus, CallID: id, Peer: call.owner}
@@ -121,22 +171,24 @@ func (a *application) executeCall(ctx context.Context, call plannedCall) error {
 	default:
 		return err
 	}
-	a.recordEvent(final)
+	a.recordEvent(kernel, final)
 	return nil
 }
 
-func (a *application) cancelCall(ctx context.Context, id callkernel.CallID) error {
+func (a *application) cancelCall(ctx context.Context, kernel *callkernel.Kernel, id callkernel.CallID) error {
 	var cancelID callkernel.CancelID
-	if err := a.kernel.Update(ctx, func(ctx context.Context, tx *callkernel.Tx) (err error) {
+	if err := kernel.Update(ctx, func(ctx context.Context, tx *callkernel.Tx) (err error) {
 		if cancelID, err = tx.Cancel(ctx, id); err == nil {
 			_, err = tx.ExecContext(ctx, "INSERT INTO cancels VALUES (?, ?)", id, int64(cancelID.Number))
 		}
 		return err
-	}); err != nil {
+	}); errors.Is(err, callkernel.ErrMoved) {
+		return nil // The row of a cancel needs a local transaction.
+	} else if err != nil {
 		return err
 	}
-	a.recordEvent(checker.Event{Kind: checker.KindCancelCommitted, CallID: id, Number: cancelID.Number})
-	outcome, err := a.kernel.WaitCancel(ctx, cancelID)
+	a.recordEvent(kernel, checker.Event{Kind: checker.KindCancelCommitted, CallID: id, Number: cancelID.Number})
+	outcome, err := a.node.WaitCancel(ctx, cancelID)
 	if err != nil {
 		return err
 	}
@@ -144,24 +196,30 @@ func (a *application) cancelCall(ctx context.Context, id callkernel.CallID) erro
 	if outcome.Stopped {
 		event.Flags = checker.FlagStopped
 	}
-	a.recordEvent(event)
+	a.recordEvent(kernel, event)
 	return nil
 }
 
-func (a *application) recordEvent(event checker.Event) {
-	event.Instance, event.Time = a.name, base.WallTime(time.Now().UnixNano())
+func (a *application) recordEvent(kernel *callkernel.Kernel, event checker.Event) {
+	event.Instance, event.Time = kernel.Instance().Name, base.WallTime(time.Now().UnixNano())
 	a.observations.Record(event)
 }
 
 func (a *application) getCounters(ctx context.Context) (counters, error) {
-	stats, err := a.kernel.GetStats(ctx)
-	return counters{
-		Syncs:          int64(stats.Storage.Syncs + stats.Node.Syncs),
-		Deliveries:     int64(stats.Events[report.EventCallReceived]),
-		CollectedBytes: stats.CollectedBytes,
-	}, err
+	node := a.node.GetStats()
+	totals := counters{Syncs: int64(node.Syncs), Takeovers: int64(node.Takeovers)}
+	for _, kernel := range a.node.ListKernels() {
+		stats, err := kernel.GetStats(ctx)
+		if err != nil && !errors.Is(err, callkernel.ErrMoved) {
+			return totals, err
+		}
+		totals.add(counters{
+			Syncs: int64(stats.Storage.Syncs), Deliveries: int64(stats.Events[report.EventCallReceived]), CollectedBytes: stats.CollectedBytes,
+		}, 1)
+	}
+	return totals, nil
 }
 
 func (a *application) close() error {
-	return errors.Join(a.kernel.Shutdown(context.Background()), a.observations.Close())
+	return errors.Join(a.node.Shutdown(context.Background()), a.observations.Close())
 }

@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"database/sql"
+	"errors"
 	"fmt"
 	"io"
 	"log"
@@ -29,6 +30,14 @@ func TestMain(m *testing.M) {
 	if err := RunInstance(context.Background(), os.Stdin, os.Stdout); err != nil {
 		log.Fatal(err)
 	}
+}
+
+func measureProcesses(t *testing.T, configs []instanceConfig, duration time.Duration) (measured *measurement) {
+	require.NoError(t, runProcesses(t.Context(), nil, configs, func(processes *processSet) (err error) {
+		measured, err = processes.measureRound(round{Duration: duration})
+		return err
+	}))
+	return measured
 }
 
 func TestRunChecksCallsAndMeasuresFloor(t *testing.T) {
@@ -63,11 +72,10 @@ func TestFloorSyncsEachWriteOnAMajority(t *testing.T) {
 		var configs []instanceConfig
 		for _, node := range nodes {
 			configs = append(configs, instanceConfig{
-				Name: node.Name, Layout: layout, IsFloor: true, Replicas: replicaCount, Load: loads[node.Name], Duration: time.Second,
+				Name: node.Name, Layout: layout, IsFloor: true, Replicas: replicaCount, Load: loads[node.Name],
 			})
 		}
-		measured, err := measureProcesses(t.Context(), nil, configs)
-		require.NoError(t, err)
+		measured := measureProcesses(t, configs, time.Second)
 		assert.Len(t, nodes, 2*replicaCount)
 		assert.InEpsilon(t, expectedSyncCount*measured.FinishedCount, measured.Counters.Syncs, 0.15, "%d replicas", replicaCount)
 	}
@@ -133,17 +141,27 @@ func TestSparseTopologyHasDocumentedShape(t *testing.T) {
 func TestCheckHistoryReportsWrongRows(t *testing.T) {
 	instances, loads := benchmarks["latency"].buildTopology()
 	layout := deployment.Layout(t.TempDir())
-	instances, releasePorts, err := layout.WriteLocal(instances)
+	caller, callee := instances[0].Name, instances[1].Name
+	instances, releasePorts, err := deploy(layout, instances, 3)
 	require.NoError(t, err)
 	defer releasePorts()
-	caller, callee := instances[0].Name, instances[1].Name
+	var configs []instanceConfig
+	for _, node := range instances {
+		configs = append(configs, instanceConfig{Name: node.Name, Layout: layout})
+	}
 	// An open loop makes the same number of calls on any machine.
-	callerLoad := load{Seed: 1, Services: loads[caller].Services, CallsPerSecond: 500}
-	_, err = measureProcesses(t.Context(), nil, []instanceConfig{
-		{Name: caller, Layout: layout, Load: callerLoad, Duration: 100 * time.Millisecond},
-		{Name: callee, Layout: layout},
-	})
-	require.NoError(t, err)
+	configs[0].Load = load{Seed: 1, Services: loads[caller].Services, CallsPerSecond: 500}
+	measureProcesses(t, configs, 100*time.Millisecond)
+	execute := func(node, instance, statement string) {
+		database, err := sql.Open("sqlite", getDatabaseFile(layout, node, instance))
+		require.NoError(t, err)
+		_, err = database.ExecContext(t.Context(), statement)
+		require.NoError(t, errors.Join(err, database.Close()))
+	}
+
+	require.NoError(t, compareCopies(t.Context(), layout, instances, 3))
+	execute(instances[len(instances)-1].Name, callee, "UPDATE effects SET token = 0 WHERE rowid = 1")
+	require.ErrorContains(t, compareCopies(t.Context(), layout, instances, 3), "expected 3 copies")
 
 	// Each statement damages another call.
 	var previousCount int64
@@ -153,11 +171,7 @@ func TestCheckHistoryReportsWrongRows(t *testing.T) {
 		{callee, "UPDATE effects SET payload = x'00' WHERE rowid = 3"},
 		{caller, "DELETE FROM bookings WHERE rowid = 20"},
 	} {
-		database, err := sql.Open("sqlite", layout.DatabaseFile(damage.instance))
-		require.NoError(t, err)
-		_, err = database.ExecContext(t.Context(), damage.statement)
-		require.NoError(t, err)
-		require.NoError(t, database.Close())
+		execute(damage.instance, damage.instance, damage.statement)
 		verdict, err := checkHistory(t.Context(), layout, instances)
 		require.NoError(t, err)
 		assert.Greater(t, verdict.ViolationCount, previousCount, damage.statement)

@@ -140,4 +140,8 @@ func (f *floor) getCounters(context.Context) (counters, error) {
 	return counters{Syncs: f.log.syncCount.Load()}, f.log.getError()
 }
 
+func (*floor) listAppliedIndexes() appliedIndexes { return nil }
+
+func (*floor) waitUntilApplied(context.Context, appliedIndexes) error { return nil }
+
 func (f *floor) close() error { return errors.Join(f.listener.Close(), f.log.file.Close()) }

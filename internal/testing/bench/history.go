@@ -3,9 +3,17 @@ package bench
 import (
 	"context"
 	"database/sql"
+	"encoding/binary"
+	"errors"
 	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
 	"runtime"
+	"slices"
 
+	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sync/errgroup"
 	_ "modernc.org/sqlite" // The rows are read through the standard driver, not through the kernel.
 
@@ -17,8 +25,10 @@ import (
 // rowScanners converts, by table name, a row of the application to an event.
 var rowScanners = map[string]func(*sql.Rows, *checker.Event) error{
 	"bookings": func(rows *sql.Rows, event *checker.Event) error {
-		event.Kind = checker.KindCallRow
-		return rows.Scan(&event.CallID, &event.Token, new(sql.RawBytes), new(int64))
+		var payload sql.RawBytes
+		err := rows.Scan(&event.CallID, &event.Token, &payload, new(int64))
+		event.Kind, event.Digest = checker.KindCallRow, xxhash.Sum64(payload)
+		return err
 	},
 	"effects": func(rows *sql.Rows, event *checker.Event) error {
 		var payload sql.RawBytes
@@ -41,7 +51,9 @@ func checkHistory(ctx context.Context, layout deployment.Layout, instances []dir
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for _, instance := range instances {
 		group.Go(func() error { return checker.ReadLog(layout.InstanceFile(instance.Name, observationsFile), history) })
-		group.Go(func() error { return readDatabase(ctx, layout, instance.Name, history) })
+		group.Go(func() error {
+			return readDatabase(ctx, getDatabaseFile(layout, instance.Name, instance.Name), instance.Name, history)
+		})
 	}
 	if err := group.Wait(); err != nil {
 		return nil, err
@@ -54,8 +66,55 @@ func checkHistory(ctx context.Context, layout deployment.Layout, instances []dir
 	return new(checker.Merge(summary)), nil
 }
 
-func readDatabase(ctx context.Context, layout deployment.Layout, instance string, recorder checker.Recorder) error {
-	database, err := sql.Open("sqlite", layout.DatabaseFile(instance))
+// getDatabaseFile returns the path of the copy of instance on node; see docs/storage.md.
+func getDatabaseFile(layout deployment.Layout, node, instance string) string {
+	path := filepath.Join(getDataDirectory(layout, node), node+".db")
+	if instance != node {
+		path = filepath.Join(path+".replicas", instance+".db")
+	}
+	return path
+}
+
+// rowDigest sums the hashes of rows, in any order.
+type rowDigest struct{ count, sum uint64 }
+
+func (d *rowDigest) Record(row checker.Event) {
+	var fields []byte
+	for _, field := range []uint64{uint64(row.Kind), uint64(row.CallID.Epoch), uint64(row.CallID.Counter), row.Token, row.Digest, uint64(row.Number)} {
+		fields = binary.LittleEndian.AppendUint64(fields, field)
+	}
+	d.count, d.sum = d.count+1, d.sum+xxhash.Sum64(fields)
+}
+
+// compareCopies returns an error unless each instance has at least replicaCount copies with the rows that checkHistory has read.
+func compareCopies(ctx context.Context, layout deployment.Layout, nodes []directory.Instance, replicaCount int) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for _, instance := range nodes {
+		group.Go(func() error {
+			digests := map[string]rowDigest{}
+			for _, node := range nodes {
+				path, digest := getDatabaseFile(layout, node.Name, instance.Name), rowDigest{}
+				if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
+					continue
+				}
+				if err := readDatabase(ctx, path, instance.Name, &digest); err != nil {
+					return err
+				}
+				digests[node.Name] = digest
+			}
+			maps.DeleteFunc(digests, func(_ string, digest rowDigest) bool { return digest != digests[instance.Name] })
+			if len(digests) < replicaCount {
+				return fmt.Errorf("instance %s has its rows only on %v; expected %d copies", instance.Name, slices.Sorted(maps.Keys(digests)), replicaCount)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+func readDatabase(ctx context.Context, path, instance string, recorder checker.Recorder) error {
+	database, err := sql.Open("sqlite", path)
 	if err != nil {
 		return err
 	}

@@ -15,20 +15,30 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/testing/testbed/process"
 )
 
-// drainTimeout is how long calls may continue after the load has ended. Later ones are unfinished.
-const drainTimeout = 30 * time.Second
+const (
+	// drainTimeout is how long calls may continue after the load has ended. Later ones are unfinished.
+	drainTimeout = 30 * time.Second
+	// settleTimeout bounds the wait for replicas, before and after the load.
+	settleTimeout = time.Minute
+)
+
+// appliedIndexes holds, by instance, the latest entry that a database reflects.
+type appliedIndexes map[string]uint64
 
 // system is one instance of the program under measurement: the kernel or the floor.
 type system interface {
 	// executeCall returns once the final state of call is durable at the caller.
 	executeCall(ctx context.Context, call plannedCall) error
 	getCounters(ctx context.Context) (counters, error)
+	listAppliedIndexes() appliedIndexes
+	// waitUntilApplied returns once the node's copies have reached indexes.
+	waitUntilApplied(ctx context.Context, indexes appliedIndexes) error
 	close() error
 }
 
 // counters holds the totals of a system.
 type counters struct {
-	Syncs, Deliveries int64
+	Syncs, Deliveries, Takeovers int64
 	// CollectedBytes is the size of the records that GC has deleted.
 	CollectedBytes int64
 }
@@ -36,19 +46,36 @@ type counters struct {
 // add adds other, multiplied by factor.
 func (c *counters) add(other counters, factor int64) {
 	c.Syncs += factor * other.Syncs
+	c.Takeovers += factor * other.Takeovers
 	c.Deliveries += factor * other.Deliveries
 	c.CollectedBytes += factor * other.CollectedBytes
 }
 
 // instanceConfig is the first input of an instance process.
 type instanceConfig struct {
-	Name                        string
-	Layout                      deployment.Layout
-	IsFloor                     bool
-	Replicas                    int
-	Load                        load
-	Slices                      timeSlices
-	Warmup, Duration, Retention time.Duration
+	Name      string
+	Layout    deployment.Layout
+	IsFloor   bool
+	Replicas  int
+	Load      load
+	Slices    timeSlices
+	Retention time.Duration
+}
+
+// round is one period of load. Its window is measured, and follows a warm-up.
+type round struct {
+	Start            time.Time
+	Warmup, Duration time.Duration
+}
+
+// command is one of the further inputs of an instance process. Exactly one field is set.
+type command struct {
+	// Round is answered with a measurement.
+	Round *round
+	// ListsIndexes is answered with appliedIndexes.
+	ListsIndexes bool
+	// AwaitedIndexes is answered with true.
+	AwaitedIndexes *appliedIndexes
 }
 
 // measurement holds the figures of the measured window, for one instance or for all.
@@ -57,6 +84,8 @@ type measurement struct {
 	Latency       histogram.Histogram
 	Usage         process.Usage
 	Counters      counters
+	// Cores covers the whole window on all cores. It is zero for a load that has only some slices of it.
+	Cores coreUsage
 }
 
 func (m *measurement) add(other *measurement) {
@@ -66,9 +95,8 @@ func (m *measurement) add(other *measurement) {
 	m.Counters.add(other.Counters, 1)
 }
 
-// RunInstance is the main function of an instance process. It exchanges JSON values with [Run]: it
-// reads its configuration, reports that it listens, reads the start time and reports its
-// measurement. It then serves the other instances until input ends.
+// RunInstance is the main function of an instance process. It exchanges JSON values with [Run]: it reads its
+// configuration and reports that it is ready. It then answers commands, and serves the other instances, until input ends.
 func RunInstance(ctx context.Context, input io.Reader, output io.Writer) (err error) {
 	decoder, encoder := json.NewDecoder(input), json.NewEncoder(output)
 	var config instanceConfig
@@ -90,25 +118,31 @@ func RunInstance(ctx context.Context, input io.Reader, output io.Writer) (err er
 	}
 	defer func() { err = errors.Join(err, runner.system.close()) }()
 
-	var start time.Time
-	if err := errors.Join(encoder.Encode(true), decoder.Decode(&start)); err != nil {
-		return err
+	for answer := any(true); err == nil; {
+		var next command
+		if err = encoder.Encode(answer); err == nil {
+			err = decoder.Decode(&next)
+		}
+		switch {
+		case errors.Is(err, io.EOF):
+			return nil
+		case err != nil:
+		case next.Round != nil:
+			answer, err = measureRound(ctx, runner, *next.Round)
+		case next.ListsIndexes:
+			answer = runner.system.listAppliedIndexes()
+		default:
+			answer, err = true, runner.system.waitUntilApplied(ctx, *next.AwaitedIndexes)
+		}
 	}
-	start = time.Now().Add(time.Until(start)) // This adds a reading of the monotonic clock.
-	runner.windowStart = start.Add(config.Slices.getElapsed(config.Warmup))
-	runner.windowEnd = runner.windowStart.Add(config.Slices.getElapsed(config.Duration))
-	measured, err := measureLoad(ctx, runner, start)
-	if err != nil {
-		return err
-	}
-	if err := encoder.Encode(measured); err != nil {
-		return err
-	}
-	_, err = io.Copy(io.Discard, input)
 	return err
 }
 
-func measureLoad(ctx context.Context, runner *loadRunner, start time.Time) (*measurement, error) {
+func measureRound(ctx context.Context, runner *loadRunner, measured round) (*measurement, error) {
+	start := time.Now().Add(time.Until(measured.Start)) // This adds a reading of the monotonic clock.
+	runner.windowStart = start.Add(runner.slices.getElapsed(measured.Warmup))
+	runner.windowEnd = runner.windowStart.Add(runner.slices.getElapsed(measured.Duration))
+	runner.finishedCount, runner.latency = 0, histogram.Histogram{}
 	ctx, cancel := context.WithDeadline(ctx, runner.windowEnd.Add(drainTimeout))
 	defer cancel()
 	group, ctx := errgroup.WithContext(ctx)

@@ -8,6 +8,9 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/testing/testbed/report"
 )
 
+// saturatedShare is the busy share of the cores from which calls wait for each other.
+const saturatedShare = 0.8
+
 // Report is the result of a benchmark. Call counts cover the whole run, which the checker has seen.
 // Rates and latencies cover the window after the warm-up.
 type Report struct {
@@ -19,12 +22,20 @@ type Report struct {
 
 	// CollectedBytesPerCall is what GC deleted. It is 0 if the retention outlasts the run.
 	CollectedBytesPerCall float64 `json:"collected_bytes_per_call"`
+	// Takeovers counts the moves of instances within the window. The other counters lack what a kernel had counted when it moved.
+	Takeovers int64 `json:"takeovers"`
+	// CoreMicrosecondsPerCall is the busy time of the cores that the benchmark may use, with kernel threads and interrupts, and
+	// CoreBusyShare its share of their time. Near 1, calls queue and share their syncs, so costs per call look lower.
+	CoreMicrosecondsPerCall float64 `json:"core_us_per_call,omitempty"`
+	CoreBusyShare           float64 `json:"core_busy_share,omitempty"`
 
-	FloorCallsPerSecond         float64         `json:"floor_calls_per_second,omitempty"`
-	FloorCPUMicrosecondsPerCall float64         `json:"floor_cpu_us_per_call,omitempty"`
-	FloorSyncsPerCall           float64         `json:"floor_syncs_per_call,omitempty"`
-	FloorP50Ms                  report.Quantile `json:"floor_p50_ms"`
-	FloorP99Ms                  report.Quantile `json:"floor_p99_ms"`
+	FloorCoreMicrosecondsPerCall float64         `json:"floor_core_us_per_call,omitempty"`
+	FloorCoreBusyShare           float64         `json:"floor_core_busy_share,omitempty"`
+	FloorCallsPerSecond          float64         `json:"floor_calls_per_second,omitempty"`
+	FloorCPUMicrosecondsPerCall  float64         `json:"floor_cpu_us_per_call,omitempty"`
+	FloorSyncsPerCall            float64         `json:"floor_syncs_per_call,omitempty"`
+	FloorP50Ms                   report.Quantile `json:"floor_p50_ms"`
+	FloorP99Ms                   report.Quantile `json:"floor_p99_ms"`
 }
 
 func computeRates(measured *measurement, window time.Duration) report.Calls {
@@ -39,14 +50,21 @@ func computeRates(measured *measurement, window time.Duration) report.Calls {
 	return rates
 }
 
+func computeCoreRates(measured *measurement) (microsecondsPerCall, busyShare float64) {
+	cores := measured.Cores
+	return report.Divide(float64(cores.Busy.Microseconds()), float64(measured.FinishedCount)), report.Divide(cores.Busy.Seconds(), cores.Total.Seconds())
+}
+
 func (r *Report) setKernelRates(measured *measurement, window time.Duration) {
-	r.Calls = computeRates(measured, window)
+	r.Calls, r.Takeovers = computeRates(measured, window), measured.Counters.Takeovers
+	r.CoreMicrosecondsPerCall, r.CoreBusyShare = computeCoreRates(measured)
 	r.CollectedBytesPerCall = report.Divide(float64(measured.Counters.CollectedBytes), float64(measured.FinishedCount))
 }
 
 func (r *Report) setFloorRates(measured *measurement, window time.Duration) {
 	rates := computeRates(measured, window)
 	r.FloorCallsPerSecond, r.FloorCPUMicrosecondsPerCall, r.FloorSyncsPerCall = rates.CallsPerSecond, rates.CPUMicrosecondsPerCall, rates.SyncsPerCall
+	r.FloorCoreMicrosecondsPerCall, r.FloorCoreBusyShare = computeCoreRates(measured)
 	r.FloorP50Ms, r.FloorP99Ms = rates.OverheadP50Ms, rates.OverheadP99Ms
 }
 
@@ -59,6 +77,13 @@ func (r *Report) WriteText(output io.Writer) {
 			r.FloorCallsPerSecond, r.FloorCPUMicrosecondsPerCall, r.FloorSyncsPerCall, r.FloorP50Ms, r.FloorP99Ms)
 		fmt.Fprintf(output, "ratio       %.2f times the floor's CPU per call, %.2f times its p50\n",
 			report.Divide(r.CPUMicrosecondsPerCall, r.FloorCPUMicrosecondsPerCall), report.Divide(float64(r.OverheadP50Ms), float64(r.FloorP50Ms)))
+	}
+	if r.CoreBusyShare > 0 {
+		fmt.Fprintf(output, "cores       %.0f µs per call with kernel threads, %.0f%% busy; the floor %.0f µs, %.0f%%\n",
+			r.CoreMicrosecondsPerCall, 100*r.CoreBusyShare, r.FloorCoreMicrosecondsPerCall, 100*r.FloorCoreBusyShare)
+	}
+	if max(r.CoreBusyShare, r.FloorCoreBusyShare) > saturatedShare && r.Benchmark == "sparse" {
+		fmt.Fprintln(output, "warning     the cores are saturated, which hides the cost of a sparse call; allow more cores or lower --instances")
 	}
 	fmt.Fprintf(output, "violations  %d\n", r.Violations)
 }

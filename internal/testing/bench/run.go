@@ -90,6 +90,10 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 	if verdict.Err() != nil {
 		fmt.Fprintln(options.Progress, verdict)
 	}
+	if err := compareCopies(ctx, kernel.layout, kernel.instances, options.Replicas); err != nil {
+		fmt.Fprintln(options.Progress, err)
+		verdict.ViolationCount++
+	}
 	result.Replicas = options.Replicas
 	result.SetCounts(verdict)
 	return result, nil
@@ -142,10 +146,12 @@ func (r *systemRun) measure(ctx context.Context, options *Options, selected benc
 	for index, instance := range instances {
 		configs[index] = instanceConfig{
 			Name: instance.Name, Layout: r.layout, IsFloor: r.isFloor, Load: loads[instance.Name], Slices: r.slices,
-			Warmup: selected.warmup, Duration: options.Duration, Retention: options.Retention, Replicas: options.Replicas,
+			Retention: options.Retention, Replicas: options.Replicas,
 		}
 	}
 	r.instances = instances
-	r.measured, err = measureProcesses(ctx, options.InstanceArguments, configs)
-	return err
+	return runProcesses(ctx, options.InstanceArguments, configs, func(processes *processSet) (err error) {
+		r.measured, err = processes.measureRound(round{Warmup: selected.warmup, Duration: options.Duration})
+		return err
+	})
 }
