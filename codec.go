@@ -13,7 +13,7 @@ import (
 // Codec encodes the requests and responses of a method. Package protocodec has one for protobuf.
 //
 // A parser's error often quotes its input. So the kernel stores and logs the text of a codec's error only if
-// that has the code [CodeInvalidPayload], and otherwise its type. errors.Is and errors.As find it either way.
+// that has the code [CodeInvalidPayload] or [CodePayloadTooLarge], and otherwise its type. errors.Is and errors.As find it either way.
 type Codec interface {
 	// Marshal encodes value. The kernel keeps the returned slice.
 	Marshal(value any) ([]byte, error)
@@ -42,10 +42,10 @@ func (c JSONCodec) Marshal(value any) ([]byte, error) {
 
 func (JSONCodec) marshalAs(value any, declaredType reflect.Type) ([]byte, error) {
 	data, err := jsoncodec.Marshal(value, declaredType)
-	if err != nil {
+	if err != nil && base.GetCode(err) != CodePayloadTooLarge {
 		return nil, base.Errorf(CodeInvalidPayload, "%w", err)
 	}
-	return data, nil
+	return data, err
 }
 
 // Unmarshal implements [Codec].
@@ -101,7 +101,7 @@ func decodeInto[T any](codec Codec, role string, payload []byte, target *T) (err
 
 // finishCodecCall, when deferred, replaces a codec's error or panic by an error whose text has no value.
 func finishCodecCall(err *error, operation, role string, payloadType reflect.Type) {
-	var problem string
+	problem, code := "", CodeInvalidPayload
 	switch value := recover(); {
 	case value != nil:
 		problem = fmt.Sprintf("the codec or a method of the type panicked with a value of type %T", value)
@@ -109,11 +109,11 @@ func finishCodecCall(err *error, operation, role string, payloadType reflect.Typ
 		return
 	default:
 		problem = fmt.Sprintf("the codec returned an error of type %T", *err)
-		if coded, ok := errors.AsType[*Error](*err); ok && coded.Code == CodeInvalidPayload {
-			problem = coded.Message
+		if coded, ok := errors.AsType[*Error](*err); ok && (coded.Code == CodeInvalidPayload || coded.Code == CodePayloadTooLarge) {
+			problem, code = coded.Message, coded.Code
 		}
 	}
-	*err = base.Errorf(CodeInvalidPayload, "%s %s of type %v: %w", operation, role, payloadType, redactedError{problem, *err})
+	*err = base.Errorf(code, "%s %s of type %v: %w", operation, role, payloadType, redactedError{problem, *err})
 }
 
 // redactedError hides the text of cause.

@@ -1,16 +1,12 @@
 package callkernelhttp
 
 import (
-	"bytes"
 	"encoding/json"
 	"errors"
-	"io"
 	"net/http"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
-	"unicode/utf8"
 
 	"github.com/gulmarfreight/callkernel"
 	"github.com/gulmarfreight/callkernel/internal/base"
@@ -22,43 +18,6 @@ const (
 	// bodyTimeout bounds the upload of a request, and the write of one response or line.
 	bodyTimeout = time.Minute
 )
-
-func (h *handler) readBody(writer http.ResponseWriter, request *http.Request) ([]byte, error) {
-	errTooLarge := &base.Error{Code: base.CodePayloadTooLarge, Message: "the body exceeds " + strconv.FormatInt(h.maxBodyBytes, 10) + " bytes"}
-	if request.ContentLength > h.maxBodyBytes {
-		return nil, errTooLarge
-	}
-	controller := http.NewResponseController(writer)
-	_ = controller.SetReadDeadline(time.Now().Add(bodyTimeout)) // A wrapped writer may have no deadlines.
-	body, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, h.maxBodyBytes))
-	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
-		return nil, errTooLarge
-	} else if err != nil {
-		return nil, base.Errorf(base.CodeInvalidArgument, "read the body: %w", err)
-	}
-	_ = controller.SetReadDeadline(time.Time{}) // The same.
-	return body, nil
-}
-
-// decodeBody refuses what encoding/json would drop or change silently, such as a misspelled field.
-func decodeBody[T any](body []byte) (value T, err error) {
-	body = bytes.TrimPrefix(body, []byte("\uFEFF"))
-	decoder := json.NewDecoder(bytes.NewReader(body))
-	decoder.DisallowUnknownFields()
-	decoder.UseNumber()
-	switch err = decoder.Decode(&value); {
-	case errors.Is(err, io.EOF):
-		err = errors.New("it is empty")
-	case err != nil:
-	case !utf8.Valid(body):
-		err = errors.New("it is not valid UTF-8")
-	case len(bytes.TrimSpace(body[decoder.InputOffset():])) > 0:
-		err = errors.New("text follows the first value")
-	default:
-		return value, nil
-	}
-	return value, base.Errorf(base.CodeInvalidPayload, "the body is not JSON of the expected type: %w", err)
-}
 
 // readIdempotencyKey accepts a key with or without the quotes of a structured header field.
 func readIdempotencyKey(request *http.Request) (string, error) {

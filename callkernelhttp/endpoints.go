@@ -112,7 +112,7 @@ func (h *handler) serveSubmit(writer http.ResponseWriter, request *http.Request)
 	if err := cmp.Or(durationErr, keyErr); err != nil {
 		return err
 	}
-	body, err := h.readBody(writer, request)
+	body, err := h.bodies.readBody(writer, request)
 	if err != nil {
 		return err
 	}
@@ -121,6 +121,7 @@ func (h *handler) serveSubmit(writer http.ResponseWriter, request *http.Request)
 		options = append(options, callkernel.WithTimeout(timeout))
 	}
 	id, err := runWithTimeout(ctx, func(ctx context.Context) (callkernel.CallID, error) {
+		defer body.release() // A wait for the call does not need it.
 		return route.submit(ctx, h.node, key, body, options)
 	})
 	if err != nil {
@@ -215,10 +216,11 @@ func (h *handler) serveSignal(writer http.ResponseWriter, request *http.Request)
 	if err != nil {
 		return err
 	}
-	body, err := h.readBody(writer, request)
+	body, err := h.bodies.readBody(writer, request)
 	if err != nil {
 		return err
 	}
+	defer body.release()
 	status, err := h.findCall(request)
 	if err != nil {
 		return err
@@ -241,14 +243,15 @@ func (h *handler) serveQuery(writer http.ResponseWriter, request *http.Request) 
 	if err != nil {
 		return err
 	}
-	body, err := h.readBody(writer, request)
+	body, err := h.bodies.readBody(writer, request)
 	if err != nil {
 		return err
 	}
+	defer body.release()
 	ctx, cancel := context.WithTimeout(request.Context(), min(cmp.Or(durations["timeout"], defaultQueryTimeout), maxWait))
 	defer cancel()
 	response, err := route.run(ctx, h.node, body)
-	if err != nil {
+	if body.release(); err != nil {
 		return err
 	}
 	return writeJSON(writer, http.StatusOK, response)

@@ -13,11 +13,11 @@ import (
 )
 
 type handler struct {
-	node         *callkernel.Node
-	maxBodyBytes int64
-	methods      map[string]*methodRoute
-	signals      map[string]*signalRoute
-	queries      map[string]*queryRoute
+	node    *callkernel.Node
+	bodies  *bodyLimiter
+	methods map[string]*methodRoute
+	signals map[string]*signalRoute
+	queries map[string]*queryRoute
 }
 
 // NewHandler returns a handler for the paths /calls/ and /queries/. It serves only what routes expose, and hides the calls
@@ -25,7 +25,7 @@ type handler struct {
 func NewHandler(node *callkernel.Node, options Options, routes ...Route) (http.Handler, error) {
 	authenticate, err := options.buildAuthenticator()
 	h := &handler{
-		node: node, maxBodyBytes: int64(cmp.Or(node.Config().MaxPayloadBytes, base.NewDefaultLimits().MaxPayloadBytes)),
+		node: node, bodies: newBodyLimiter(int64(cmp.Or(node.Config().MaxPayloadBytes, base.NewDefaultLimits().MaxPayloadBytes))),
 		methods: map[string]*methodRoute{}, signals: map[string]*signalRoute{}, queries: map[string]*queryRoute{},
 	}
 	for _, route := range routes {

@@ -207,7 +207,7 @@ func TestErrorsNameTheirCause(t *testing.T) {
 	}{
 		{400, "POST", "/calls/booking.book", `{"truk": "t"}`, `unknown field \"truk\"`},
 		{400, "POST", "/calls/booking.book", ``, "it is empty"},
-		{400, "POST", "/calls/booking.book", `{"truck": "t"} {}`, "text follows"},
+		{400, "POST", "/calls/booking.book", `{"truck": "t"} {}`, "after top-level value"},
 		{400, "POST", "/calls/booking.book", "{\"truck\": \"\xff\"}", "UTF-8"},
 		{400, "POST", "/calls/booking.book", `{}`, "routing key has 0 bytes"},
 		{400, "POST", "/calls/booking.book?wait=10", `{"truck": "t"}`, "a positive duration"},

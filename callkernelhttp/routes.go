@@ -20,7 +20,7 @@ func addRoute[T any](routes map[string]*T, kind, name string, route *T) error {
 
 type methodRoute struct {
 	name         string
-	submit       func(ctx context.Context, node *callkernel.Node, key string, body []byte, options []callkernel.CallOption) (callkernel.CallID, error)
+	submit       func(ctx context.Context, node *callkernel.Node, key string, body *requestBody, options []callkernel.CallOption) (callkernel.CallID, error)
 	readResponse func(context.Context, *callkernel.Node, callkernel.CallID) (any, error)
 }
 
@@ -31,8 +31,8 @@ func (r *methodRoute) addTo(h *handler) error { return addRoute(h.methods, "meth
 func ExposeMethod[Req, Resp any](method *callkernel.Method[Req, Resp], getRoutingKey func(Req) string) Route {
 	return &methodRoute{
 		name: method.String(),
-		submit: func(ctx context.Context, node *callkernel.Node, key string, body []byte, options []callkernel.CallOption) (callkernel.CallID, error) {
-			request, err := decodeBody[Req](body)
+		submit: func(ctx context.Context, node *callkernel.Node, key string, body *requestBody, options []callkernel.CallOption) (callkernel.CallID, error) {
+			request, err := decodeBody[Req](ctx, body)
 			if err != nil {
 				return callkernel.CallID{}, err
 			}
@@ -49,15 +49,15 @@ func ExposeMethod[Req, Resp any](method *callkernel.Method[Req, Resp], getRoutin
 
 type signalRoute struct {
 	name   string
-	submit func(ctx context.Context, node *callkernel.Node, id callkernel.CallID, key string, body []byte) error
+	submit func(ctx context.Context, node *callkernel.Node, id callkernel.CallID, key string, body *requestBody) error
 }
 
 func (r *signalRoute) addTo(h *handler) error { return addRoute(h.signals, "signal", r.name, r) }
 
 // ExposeSignal lets clients send signal to the calls of the exposed methods.
 func ExposeSignal[T any](signal *callkernel.Signal[T]) Route {
-	submit := func(ctx context.Context, node *callkernel.Node, id callkernel.CallID, key string, body []byte) error {
-		payload, err := decodeBody[T](body)
+	submit := func(ctx context.Context, node *callkernel.Node, id callkernel.CallID, key string, body *requestBody) error {
+		payload, err := decodeBody[T](ctx, body)
 		if err != nil {
 			return err
 		}
@@ -68,7 +68,7 @@ func ExposeSignal[T any](signal *callkernel.Signal[T]) Route {
 
 type queryRoute struct {
 	name string
-	run  func(ctx context.Context, node *callkernel.Node, body []byte) (any, error)
+	run  func(ctx context.Context, node *callkernel.Node, body *requestBody) (any, error)
 }
 
 func (r *queryRoute) addTo(h *handler) error {
@@ -82,8 +82,8 @@ func (r *queryRoute) addTo(h *handler) error {
 func ExposeQuery[Req, Resp any](query *callkernel.Query[Req, Resp], getRoutingKey func(Req) string) Route {
 	route := &queryRoute{name: query.String()}
 	if getRoutingKey != nil {
-		route.run = func(ctx context.Context, node *callkernel.Node, body []byte) (any, error) {
-			request, err := decodeBody[Req](body)
+		route.run = func(ctx context.Context, node *callkernel.Node, body *requestBody) (any, error) {
+			request, err := decodeBody[Req](ctx, body)
 			if err != nil {
 				return nil, err
 			}

@@ -6,19 +6,43 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
 )
 
-// checkFields finds what proto.Unmarshal accepts silently in data, which it has parsed: it treats a field with
-// another wire type as unknown, and truncates an integer that is too large. Unknown field numbers are fine.
-func checkFields(data []byte, message protoreflect.MessageDescriptor) error {
+// The estimate of a generated message's memory, and of one element of a repeated field or a map.
+const (
+	messageHeaderBytes = 48
+	bytesPerField      = 16
+)
+
+var errTooDeep = fmt.Errorf("the message has a cycle or more than %d levels", base.MaxNestingDepth)
+
+// payloadChecker finds what proto.Unmarshal accepts silently: it treats a field with another wire type as unknown, truncates
+// an integer that is too large, and allocates a whole message for two bytes. Unknown field numbers are fine.
+type payloadChecker struct{ decodedBytes int64 }
+
+func checkPayload(data []byte, message protoreflect.MessageDescriptor) error {
+	checker := payloadChecker{decodedBytes: int64(len(data))}
+	if err := checker.checkFields(data, message, 1); err != nil {
+		return err
+	}
+	return base.CheckDecodedSize(len(data), checker.decodedBytes)
+}
+
+func (c *payloadChecker) checkFields(data []byte, message protoreflect.MessageDescriptor, depth int) error {
+	if depth > base.MaxNestingDepth {
+		return errTooDeep
+	}
+	c.decodedBytes += messageHeaderBytes + bytesPerField*int64(message.Fields().Len())
 	for len(data) > 0 {
 		number, wireType, length := protowire.ConsumeField(data)
 		if length < 0 {
-			return protowire.ParseError(length)
+			return fmt.Errorf("invalid wire-format data: %w", protowire.ParseError(length))
 		}
 		if field := message.Fields().ByNumber(number); field != nil {
 			_, _, tagLength := protowire.ConsumeTag(data)
-			if err := checkField(data[tagLength:length], wireType, field); err != nil {
+			if err := c.checkField(data[tagLength:length], wireType, field, depth); err != nil {
 				return err
 			}
 		}
@@ -27,7 +51,7 @@ func checkFields(data []byte, message protoreflect.MessageDescriptor) error {
 	return nil
 }
 
-func checkField(value []byte, wireType protowire.Type, field protoreflect.FieldDescriptor) error {
+func (c *payloadChecker) checkField(value []byte, wireType protowire.Type, field protoreflect.FieldDescriptor, depth int) error {
 	expected := getWireType(field.Kind())
 	isPacked := field.IsList() && wireType == protowire.BytesType && expected != protowire.StartGroupType
 	if wireType != expected && !isPacked {
@@ -36,8 +60,14 @@ func checkField(value []byte, wireType protowire.Type, field protoreflect.FieldD
 	if wireType == protowire.BytesType {
 		value, _ = protowire.ConsumeBytes(value)
 	}
-	if field.Kind() == protoreflect.MessageKind {
-		return checkFields(value, field.Message())
+	if wireType == protowire.StartGroupType {
+		value, _ = protowire.ConsumeGroup(field.Number(), value)
+	}
+	if field.Cardinality() == protoreflect.Repeated {
+		c.decodedBytes += bytesPerField
+	}
+	if field.Message() != nil {
+		return c.checkFields(value, field.Message(), depth+1)
 	}
 	for expected == protowire.VarintType && len(value) > 0 {
 		integer, length := protowire.ConsumeVarint(value)

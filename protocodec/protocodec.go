@@ -16,14 +16,22 @@ import (
 // messages. A nil message is decoded as an empty one.
 type Codec struct{}
 
-// Marshal encodes a message. Map entries are sorted, because callkernel.WithIdempotencyKey
-// compares encoded requests.
+// Marshal encodes a message. Map entries are sorted, so that equal requests have equal bytes.
 func (Codec) Marshal(value any) ([]byte, error) {
 	message, ok := value.(proto.Message)
 	if !ok {
 		return nil, base.Errorf(base.CodeInvalidPayload, "protocodec: value has type %T, which is not a pointer to a generated message", value)
 	}
-	data, err := proto.MarshalOptions{Deterministic: true}.Marshal(message)
+	if err := new(boundsChecker).checkMessage(message.ProtoReflect(), 1); err != nil {
+		return nil, addCode(err)
+	}
+	if proto.Size(message) > base.PayloadBytesCeiling {
+		return nil, base.NewEncodedSizeError()
+	}
+	data, err := proto.MarshalOptions{Deterministic: true, UseCachedSize: true}.Marshal(message)
+	if err == nil {
+		err = checkPayload(data, message.ProtoReflect().Descriptor()) // The receiver would refuse it.
+	}
 	return data, addCode(err)
 }
 
@@ -34,10 +42,10 @@ func (Codec) Unmarshal(data []byte, target any) error {
 		if prototype, ok := reflect.TypeAssert[proto.Message](pointer); ok {
 			message := prototype.ProtoReflect().New().Interface()
 			pointer.Set(reflect.ValueOf(message))
-			if err := proto.Unmarshal(data, message); err != nil {
+			if err := checkPayload(data, message.ProtoReflect().Descriptor()); err != nil {
 				return addCode(err)
 			}
-			return addCode(checkFields(data, message.ProtoReflect().Descriptor()))
+			return addCode(proto.Unmarshal(data, message))
 		}
 	}
 	return base.Errorf(base.CodeInvalidPayload, "protocodec: target has type %T, which is not the address of a pointer to a generated message", target)
@@ -45,8 +53,8 @@ func (Codec) Unmarshal(data []byte, target any) error {
 
 // addCode lets the kernel keep the text of err. Protobuf's errors name fields, but quote no value.
 func addCode(err error) error {
-	if err == nil {
-		return nil
+	if err == nil || base.GetCode(err) != "" {
+		return err
 	}
 	return base.Errorf(base.CodeInvalidPayload, "%w", err)
 }

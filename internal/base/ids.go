@@ -63,7 +63,7 @@ func ParseCallID(text string) (CallID, error) {
 	epoch, epochErr := strconv.ParseUint(epochText, 16, 64)
 	counter, counterErr := strconv.ParseUint(counterText, 10, 63)
 	if len(epochText) != 16 || epochErr != nil || counterErr != nil {
-		return CallID{}, Errorf(CodeInvalidArgument, "id %q is not 16 hexadecimal digits, a hyphen and a decimal counter", text)
+		return CallID{}, Errorf(CodeInvalidArgument, "id %.64q is not 16 hexadecimal digits, a hyphen and a decimal counter", text)
 	}
 	return CallID{Epoch: Epoch(epoch), Counter: RecordID(counter)}, nil
 }
@@ -140,7 +140,7 @@ func (id *CancelID) UnmarshalText(text []byte) error {
 	number, numberErr := strconv.ParseUint(numberText, 10, 64)
 	token, tokenErr := strconv.ParseUint(tokenText, 16, 64)
 	if callErr != nil || numberErr != nil || tokenErr != nil {
-		return Errorf(CodeInvalidArgument, "cancel id %q is not a call id, a decimal number and an optional hexadecimal token, separated by slashes", text)
+		return Errorf(CodeInvalidArgument, "cancel id %.96q is not a call id, a decimal number and an optional hexadecimal token, separated by slashes", text)
 	}
 	*id = CancelID{CallID: callID, Number: number, Token: token}
 	return nil

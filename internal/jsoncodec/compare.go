@@ -37,17 +37,55 @@ func compareDocuments(received, decoded []byte, p *plan, omitted omittedSet) err
 	return nil
 }
 
-// parseTree returns nil for an empty document.
-func parseTree(document []byte) (tree any) {
-	decoder := json.NewDecoder(bytes.NewReader(document))
+// maxDeferredBytes bounds a value that a tree holds as text. A whole tree of maps would take up to 50 times the memory of its document.
+const maxDeferredBytes = 1 << 10
+
+// parseTree returns nil for an empty document. Short values in the tree are json.RawMessage, until expandTree parses them.
+func parseTree(document []byte) any {
+	if len(document) == 0 {
+		return nil
+	}
+	return parseSubtree(&scanner{document: document})
+}
+
+func parseSubtree(s *scanner) any {
+	first := s.peekValue()
+	start := s.offset
+	var elements []any
+	var members map[string]any
+	s.scanChildren(func(quotedName []byte) {
+		if quotedName == nil {
+			elements = append(elements, parseSubtree(s))
+			return
+		}
+		if members == nil {
+			members = map[string]any{}
+		}
+		members[unquoteName(quotedName)] = parseSubtree(s)
+	})
+	switch {
+	case s.offset-start <= maxDeferredBytes || first != '[' && first != '{':
+		return json.RawMessage(s.document[start:s.offset])
+	case first == '[':
+		return elements
+	}
+	return members
+}
+
+func expandTree(tree any) (expanded any) {
+	text, isDeferred := tree.(json.RawMessage)
+	if !isDeferred {
+		return tree
+	}
+	decoder := json.NewDecoder(bytes.NewReader(text))
 	decoder.UseNumber()
-	_ = decoder.Decode(&tree)
-	return tree
+	_ = decoder.Decode(&expanded) // The document is valid.
+	return expanded
 }
 
 // compareValues takes a nil decoded for a value that the second document omits.
 func (c *comparison) compareValues(received, decoded any, p *plan, path pathHash) *fieldError {
-	p = p.dereference()
+	p, received, decoded = p.dereference(), expandTree(received), expandTree(decoded)
 	element := p.element
 	if element == nil {
 		element = getPlan(reflect.TypeFor[any]())
@@ -174,7 +212,7 @@ func isIgnoredByUnmarshaler(object map[string]any, name string, p *plan) bool {
 }
 
 func isZeroTree(tree any) bool {
-	switch tree := tree.(type) {
+	switch tree := expandTree(tree).(type) {
 	case []any:
 		return len(tree) == 0
 	case map[string]any:

@@ -1,5 +1,5 @@
 // Package jsoncodec encodes and decodes payloads with encoding/json, and refuses what that package
-// would change silently (journal/json-codec.md). It has no JSON parser or encoder of its own.
+// would change silently (journal/json-codec.md). That package parses and writes every value. scan.go only finds their boundaries.
 //
 // Invariants:
 //
@@ -7,6 +7,7 @@
 //   - Marshal refuses a value that its own type would decode as another value.
 //   - Unmarshal refuses a document that lacks a field of the target and has one that the target lacks,
 //     which is how a rename appears. Either difference alone is an added or a removed field.
+//   - Neither function expands its input beyond the limits of base.CheckDecodedSize and base.PayloadBytesCeiling.
 //   - The text of an error names fields and types, and never contains a value or a map key.
 //
 // Unmarshal encodes its result again. If that reproduces the document, as it does whenever both sides

@@ -6,11 +6,11 @@ import (
 	"math"
 	"reflect"
 	"unicode/utf8"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
 )
 
 const (
-	// maxNestingDepth is the deepest nesting that encoding/json decodes.
-	maxNestingDepth = 10_000
 	// maxExactInteger bounds the range in which a float64 holds every integer.
 	maxExactInteger = 1 << 53
 	// maxHiddenDepth bounds the search for strings in the fields of a type that has its own marshaler.
@@ -29,17 +29,25 @@ func Marshal(value any, declaredType reflect.Type) ([]byte, error) {
 	if p.err != nil {
 		return nil, p.err
 	}
+	if p.traits&isUnbounded != 0 {
+		if err := new(boundsChecker).checkValue(reflect.ValueOf(value), p, 0, 0); err != nil {
+			return nil, err
+		}
+	}
 	document, encodeErr := json.Marshal(value)
 	var inspector valueInspector
 	inspector.hasReplacement = bytes.Contains(document, []byte(`\ufffd`)) || bytes.Contains(document, []byte(string(utf8.RuneError)))
 	inspector.visitsAll = encodeErr != nil || inspector.hasReplacement ||
-		len(document) > maxNestingDepth && bytes.Count(document, []byte("{"))+bytes.Count(document, []byte("[")) > maxNestingDepth
+		len(document) > base.MaxNestingDepth && bytes.Count(document, []byte("{"))+bytes.Count(document, []byte("[")) > base.MaxNestingDepth
 	if err := inspector.inspectValue(reflect.ValueOf(value), p, position{isUntyped: declaredType.Kind() == reflect.Interface}); err != nil {
 		err.cause = encodeErr
 		return nil, err
 	}
 	if encodeErr != nil {
 		return nil, describeEncodeError(encodeErr)
+	}
+	if err := checkFootprint(document, getPlan(declaredType)); err != nil { // The receiver would refuse it.
+		return nil, err
 	}
 	if inspector.omitted != nil {
 		document = appendTrailer(document, inspector.omitted)
@@ -75,8 +83,8 @@ func (i *valueInspector) inspectValue(value reflect.Value, p *plan, at position)
 		return nil
 	case at.isCustom && at.depth+at.pointerCount > maxHiddenDepth:
 		return nil
-	case at.depth > maxNestingDepth || at.pointerCount > maxNestingDepth:
-		return newFieldError("the value has a cycle or more than %d levels", maxNestingDepth)
+	case at.depth > base.MaxNestingDepth || at.pointerCount > base.MaxNestingDepth:
+		return newDepthError()
 	}
 	at.hasUnmarshaler = at.hasUnmarshaler || p.hasUnmarshaler
 	if !at.isCustom && value.CanInterface() {
@@ -211,7 +219,7 @@ func (i *valueInspector) inspectStruct(value reflect.Value, p *plan, at position
 
 // mayBeOmitted is true for every value that omitempty or omitzero omits. Listing another one does no harm.
 func mayBeOmitted(value reflect.Value) bool {
-	if kind := value.Kind(); value.IsZero() || (kind == reflect.Slice || kind == reflect.Map) && value.Len() == 0 {
+	if isOmittable(value) {
 		return true
 	}
 	zeroerType := reflect.TypeFor[interface{ IsZero() bool }]()

@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"maps"
 	"reflect"
 	"slices"
 	"strings"
@@ -66,45 +65,30 @@ func describeDecodeError(document []byte, p *plan, cause error) *fieldError {
 
 // locateDecodeError finds the innermost value that fails by itself. The errors of encoding/json do not
 // serve: some lack the field, and others quote the value or a map key.
-func locateDecodeError(document []byte, p *plan, cause error, depth int) *fieldError {
+func locateDecodeError(document []byte, p *plan, cause error, depth int) (located *fieldError) {
 	p = p.dereference()
-	if depth < maxPathLength {
-		for _, child := range splitDocument(document, p) {
-			if err := json.Unmarshal(child.document, reflect.New(child.plan.goType).Interface()); err != nil {
-				return locateDecodeError(child.document, child.plan, err, depth+1).addParent(child.name)
+	s, isList := scanner{document: document}, p.goType.Kind() == reflect.Slice || p.goType.Kind() == reflect.Array
+	s.scanChildren(func(quotedName []byte) {
+		child, name, childPlan := s.readValue(), anyElement, p.element
+		if located != nil || depth == maxPathLength || isList != (quotedName == nil) {
+			return
+		}
+		if !isList {
+			if f := p.findField(unquoteName(quotedName)); f != nil && (!f.isQuoted || !isValidQuoted(child, f.plan)) {
+				name, childPlan = f.name, f.plan
 			}
 		}
+		if childPlan == nil {
+			return
+		}
+		if err := json.Unmarshal(child, reflect.New(childPlan.goType).Interface()); err != nil {
+			located = locateDecodeError(child, childPlan, err, depth+1).addParent(name)
+		}
+	})
+	if located != nil {
+		return located
 	}
 	return &fieldError{problem: fmt.Sprintf("the JSON %s does not fit type %v", getKindName(document), p.goType), cause: cause}
-}
-
-// childDocument is a member or an element of a document.
-type childDocument struct {
-	name     string
-	document []byte
-	plan     *plan
-}
-
-// splitDocument returns the parts of document for which p has a plan. It is empty if the kinds differ.
-func splitDocument(document []byte, p *plan) (children []childDocument) {
-	var members map[string]json.RawMessage
-	var elements []json.RawMessage
-	if p.goType.Kind() == reflect.Slice || p.goType.Kind() == reflect.Array {
-		_ = json.Unmarshal(document, &elements)
-	} else {
-		_ = json.Unmarshal(document, &members)
-	}
-	for _, element := range elements {
-		children = append(children, childDocument{anyElement, element, p.element})
-	}
-	for _, name := range slices.Sorted(maps.Keys(members)) {
-		if f := p.findField(name); f != nil && (!f.isQuoted || !isValidQuoted(members[name], f.plan)) {
-			children = append(children, childDocument{f.name, members[name], f.plan})
-		} else if p.key != nil {
-			children = append(children, childDocument{anyElement, members[name], p.element})
-		}
-	}
-	return children
 }
 
 // isValidQuoted reports whether document fits a field with the tag option string.
@@ -114,7 +98,7 @@ func isValidQuoted(document []byte, p *plan) bool {
 }
 
 func getKindName(document []byte) string {
-	switch strings.TrimLeft(string(document), trailerDigits)[0] {
+	switch (&scanner{document: document}).peekValue() {
 	case '{':
 		return "object"
 	case '[':

@@ -135,7 +135,7 @@ func (p *plan) parseChanges(f *field, declared reflect.StructField) {
 		case key == "formerly" && name != "":
 			f.formerNames, p.traits = append(f.formerNames, name), p.traits|hasFormerNames
 		case key == "removed" && name != "":
-			p.removedNames = append(p.removedNames, name)
+			p.removedNames, p.traits = append(p.removedNames, name), p.traits|hasRemovedNames
 		default:
 			p.err = fmt.Errorf("the %s tag of field %s of %v has the option %q; expected formerly=NAME or removed=NAME",
 				tagKey, declared.Name, p.goType, option)

@@ -20,6 +20,9 @@ const (
 	// canIgnoreMembers marks a type whose documents need that only if they have an unknown member.
 	canIgnoreMembers
 	hasFormerNames
+	hasRemovedNames
+	// isUnbounded marks a type whose values can have any number of parts.
+	isUnbounded
 )
 
 // plan describes how encoding/json treats one Go type. It is immutable once it is cached.
@@ -33,6 +36,11 @@ type plan struct {
 	// hasPointerMarshaler marks a marshaler that encoding/json calls only on an addressable value.
 	hasPointerMarshaler bool
 	hasUnmarshaler      bool
+
+	// inlineBytes is the memory of a value without what it refers to, and nameBytes a lower bound of its encoding.
+	inlineBytes, nameBytes int64
+	// maxValueBytes is set in a root, and bounds what one value of a document adds to its Footprint.
+	maxValueBytes int64
 
 	// traits and err include those of every type that is reachable from this one.
 	traits traits
@@ -56,6 +64,7 @@ func getPlan(goType reflect.Type) *plan {
 	for hasChanged := true; hasChanged; { // Recursive types need several rounds.
 		hasChanged = builder.propagateTraits()
 	}
+	builder.computeSizes(root)
 	planCache.Store(goType, root)
 	return root
 }
@@ -90,6 +99,9 @@ func (b planBuilder) buildPlan(goType reflect.Type) *plan {
 	case reflect.Struct:
 		b.resolveFields(p)
 	default: // Other scalars decode exactly or fail.
+	}
+	if kind := goType.Kind(); kind == reflect.Interface || p.element != nil && p.element.goType.Kind() != reflect.Uint8 || kind == reflect.Map {
+		p.traits |= isUnbounded
 	}
 	if isString := goType == timeType || !pointerType.Implements(reflect.TypeFor[json.Unmarshaler]()); p.hasUnmarshaler && isString {
 		p.traits &^= canLoseOnDecode // It accepts only a JSON string, in which the comparison finds nothing.

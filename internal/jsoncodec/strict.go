@@ -3,6 +3,7 @@ package jsoncodec
 import (
 	"bytes"
 	"encoding/json"
+	"reflect"
 	"sync"
 )
 
@@ -35,4 +36,10 @@ func decodeStrictly(document []byte, target any) bool {
 		strictDecoders.Put(strict)
 	}
 	return true
+}
+
+// ApplyDeclaredChanges returns document with the current names of renamed members and without removed ones, for a decoder
+// that refuses unknown members.
+func ApplyDeclaredChanges(document []byte, goType reflect.Type) []byte {
+	return applyDeclaredChanges(document, getPlan(goType), true)
 }

@@ -1,0 +1,140 @@
+package callkernelhttp
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+	"reflect"
+	"time"
+	"unicode/utf8"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/jsoncodec"
+)
+
+// The memory of concurrent requests is bounded in two stages, each of which a large request waits for: its text, and then its
+// decoded value. It holds both until it is committed. A small request waits for neither (journal/input-limits.md).
+const (
+	maxSmallBodyBytes  = 64 << 10
+	maxSmallValueBytes = 256 << 10
+	// textBudgetBodies is the budget for text, in bodies of the largest size.
+	textBudgetBodies = 8
+	valueBudgetBytes = base.MinDecodedLimit
+	// maxCauseBytes bounds the text of a decoder's error, which quotes the body.
+	maxCauseBytes = 300
+)
+
+var errBusy = base.Errorf(base.CodeBacklogFull, "the node is busy with other large requests; repeat this one")
+
+type bodyLimiter struct {
+	maxBodyBytes            int64
+	textBudget, valueBudget *semaphore.Weighted
+}
+
+func newBodyLimiter(maxBodyBytes int64) *bodyLimiter {
+	return &bodyLimiter{
+		maxBodyBytes: maxBodyBytes, textBudget: semaphore.NewWeighted(textBudgetBodies * maxBodyBytes), valueBudget: semaphore.NewWeighted(valueBudgetBytes),
+	}
+}
+
+// requestBody is the text of a request, with its shares of the budgets.
+type requestBody struct {
+	limiter               *bodyLimiter
+	text                  []byte
+	textShare, valueShare int64
+}
+
+// release can be called repeatedly.
+func (b *requestBody) release() {
+	b.limiter.textBudget.Release(b.textShare)
+	b.limiter.valueBudget.Release(b.valueShare)
+	b.text, b.textShare, b.valueShare = nil, 0, 0
+}
+
+// readBody returns a body that the caller must release.
+func (l *bodyLimiter) readBody(writer http.ResponseWriter, request *http.Request) (*requestBody, error) {
+	body := &requestBody{limiter: l}
+	var err error = &http.MaxBytesError{}
+	if request.ContentLength <= l.maxBodyBytes {
+		controller := http.NewResponseController(writer)
+		_ = controller.SetReadDeadline(time.Now().Add(bodyTimeout)) // A wrapped writer may have no deadlines.
+		if err = body.readText(request, http.MaxBytesReader(writer, request.Body, l.maxBodyBytes)); err == nil {
+			_ = controller.SetReadDeadline(time.Time{}) // The same.
+			return body, nil
+		}
+	}
+	body.release()
+	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
+		return nil, base.Errorf(base.CodePayloadTooLarge, "the body exceeds %d bytes", l.maxBodyBytes)
+	} else if errors.Is(err, errBusy) {
+		return nil, err
+	}
+	return nil, base.Errorf(base.CodeInvalidArgument, "read the body: %w", err)
+}
+
+func (b *requestBody) readText(request *http.Request, source io.Reader) (err error) {
+	if b.text, err = io.ReadAll(io.LimitReader(source, maxSmallBodyBytes)); err != nil || len(b.text) < maxSmallBodyBytes {
+		return err
+	}
+	expectedBytes := request.ContentLength
+	if expectedBytes <= 0 {
+		expectedBytes = b.limiter.maxBodyBytes
+	}
+	ctx, cancel := context.WithTimeout(request.Context(), operationTimeout)
+	defer cancel()
+	if b.limiter.textBudget.Acquire(ctx, expectedBytes) != nil {
+		return errBusy
+	}
+	b.textShare = expectedBytes
+	buffer := bytes.NewBuffer(append(make([]byte, 0, expectedBytes+bytes.MinRead), b.text...))
+	_, err = buffer.ReadFrom(source)
+	b.text = buffer.Bytes()
+	return err
+}
+
+// reserveValue refuses a text that is too large as a value of goType, and otherwise waits until there is memory for that.
+func (b *requestBody) reserveValue(ctx context.Context, goType reflect.Type) error {
+	footprint := jsoncodec.Measure(b.text, goType)
+	if footprint.EncodedBytes > b.limiter.maxBodyBytes {
+		return base.Errorf(base.CodePayloadTooLarge, "with the fields that it omits, the body exceeds %d bytes", b.limiter.maxBodyBytes)
+	}
+	if err := base.CheckDecodedSize(len(b.text), footprint.MemoryBytes); err != nil || footprint.MemoryBytes <= maxSmallValueBytes {
+		return err
+	}
+	share := min(footprint.MemoryBytes, valueBudgetBytes)
+	if b.limiter.valueBudget.Acquire(ctx, share) != nil {
+		return errBusy
+	}
+	b.valueShare = share
+	return nil
+}
+
+// decodeBody refuses what encoding/json would drop or change silently, such as a misspelled field.
+func decodeBody[T any](ctx context.Context, body *requestBody) (value T, err error) {
+	body.text = jsoncodec.ApplyDeclaredChanges(bytes.TrimPrefix(body.text, []byte("\uFEFF")), reflect.TypeFor[T]())
+	if err := body.reserveValue(ctx, reflect.TypeFor[T]()); err != nil {
+		return value, err
+	}
+	switch {
+	case len(bytes.TrimSpace(body.text)) == 0:
+		err = errors.New("it is empty")
+	case !utf8.Valid(body.text):
+		err = errors.New("it is not valid UTF-8")
+	case !json.Valid(body.text): // A Decoder would expand a valid first value, which reserveValue has not measured.
+		err = json.Unmarshal(body.text, &value)
+	default:
+		decoder := json.NewDecoder(bytes.NewReader(body.text))
+		decoder.DisallowUnknownFields()
+		decoder.UseNumber()
+		err = decoder.Decode(&value)
+	}
+	if err != nil {
+		return value, base.Errorf(base.CodeInvalidPayload, "the body is not JSON of the expected type: %s", base.ShortenText(err.Error(), maxCauseBytes))
+	}
+	return value, nil
+}

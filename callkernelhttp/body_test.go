@@ -1,0 +1,90 @@
+package callkernelhttp_test
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/gulmarfreight/callkernel"
+	"github.com/gulmarfreight/callkernel/callkernelhttp"
+)
+
+type manifest struct {
+	Truck string `json:"truck"`
+	Lines []struct{ Item, Description string }
+	Notes []struct {
+		Texts [16]string `json:",omitzero"`
+	}
+	Count int
+}
+
+func startManifestDeployment(t *testing.T) *deployment {
+	return startDeployment(t, 1).serve(callkernelhttp.Options{Tokens: []string{token}},
+		callkernelhttp.ExposeMethod(callkernel.NewMethod[manifest, int]("booking", "load"), func(request manifest) string { return request.Truck }))
+}
+
+func TestBodyIsLimitedBeforeItIsExpanded(t *testing.T) {
+	t.Parallel()
+	d := startManifestDeployment(t)
+	emptyObjects, longText := "["+strings.Repeat("{},", maxPayloadBytes/4)+"{}]", strings.Repeat("1", maxPayloadBytes/2)
+	for _, test := range []struct {
+		status             int
+		body, expectedText string
+	}{
+		{413, `{"truck": "t", "Lines": ` + emptyObjects + `}`, "with the fields that it omits"},
+		{413, `{"truck": "t", "Notes": ` + emptyObjects + `}`, "once decoded"},
+		{400, `{"truck": "t", "Notes": ` + emptyObjects + `} x`, "after top-level value"},
+		{400, strings.Repeat("[", maxPayloadBytes), "exceeded max depth"},
+		{400, `{"` + longText + `": 1}`, "unknown field"},
+		{400, `{"Count": ` + longText + `}`, "of type int"},
+	} {
+		answer := d.sendRequest(test.status, "POST", "/calls/booking.load", "key", test.body)
+		assert.Less(t, len(answer), 1000)
+		assert.Contains(t, answer[:min(len(answer), 1000)], test.expectedText)
+	}
+}
+
+// More requests than fit the budgets pass only if each path releases its shares.
+func TestLargeBodiesTakeTurns(t *testing.T) {
+	t.Parallel()
+	d := startManifestDeployment(t)
+	var requests sync.WaitGroup
+	for index := range 36 {
+		body, expectedStatus := `{"truck": "t", "Notes": [`+strings.Repeat("{},", 25_000)+`{}]}`, http.StatusAccepted
+		switch index % 3 {
+		case 1:
+			body, expectedStatus = body[:len(body)-1]+`, "unknown": 1}`, http.StatusBadRequest
+		case 2:
+			body, expectedStatus = strings.Repeat(" ", maxPayloadBytes+1), http.StatusRequestEntityTooLarge
+		}
+		requests.Go(func() {
+			request, recorder := httptest.NewRequest(http.MethodPost, "/calls/booking.load", strings.NewReader(body)), httptest.NewRecorder()
+			request.ContentLength = -1
+			request.Header.Set("Authorization", "Bearer "+token)
+			request.Header.Set("Idempotency-Key", fmt.Sprint(index))
+			d.handlers[0].ServeHTTP(recorder, request)
+			assert.Equal(t, expectedStatus, recorder.Code, recorder.Body.String())
+		})
+	}
+	requests.Wait()
+}
+
+func TestIdenticalPostFollowsDeclaredChanges(t *testing.T) {
+	t.Parallel()
+	type renamedOrder struct {
+		Vehicle string   `json:"vehicle" callkernel:"formerly=truck"`
+		_       struct{} `callkernel:"removed=note"`
+	}
+	d := startDeployment(t, 1)
+	renamed := d.serve(callkernelhttp.Options{Tokens: []string{token}}, callkernelhttp.ExposeMethod(
+		callkernel.NewMethod[renamedOrder, int]("booking", "book"), func(request renamedOrder) string { return request.Vehicle }))
+	for _, body := range []string{`{"truck": "t", "note": "n"}`, `{ "note": "n" , "note": "n", "truck": "t"}`} {
+		first := d.sendRequest(http.StatusOK, "POST", "/calls/booking.book?wait=1m", body, body)
+		assert.Equal(t, first, renamed.sendRequest(http.StatusOK, "POST", "/calls/booking.book", body, body))
+	}
+}

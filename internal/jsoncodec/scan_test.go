@@ -1,0 +1,34 @@
+package jsoncodec
+
+import (
+	"encoding/json"
+	"reflect"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+type fuzzedTree struct {
+	Children []*fuzzedTree `callkernel:"formerly=nodes"`
+	Values   map[string]any
+	_        struct{} `callkernel:"removed=old"`
+}
+
+// FuzzScanner checks that the scanner's boundaries are those of encoding/json, and that edits keep a document valid.
+func FuzzScanner(f *testing.F) {
+	f.Add([]byte(` {"old" : [1, "]\\"], "nodes":[null, {"old":{}}, {"Values": {"\"": [-1e3,true]}, "old": 1}] } `))
+	f.Add([]byte(`17`))
+	f.Fuzz(func(t *testing.T, document []byte) {
+		goType := reflect.TypeFor[fuzzedTree]()
+		footprint, edited := Measure(document, goType), ApplyDeclaredChanges(document, goType)
+		require.Equal(t, json.Valid(document), json.Valid(edited))
+		if !json.Valid(document) {
+			return
+		}
+		require.GreaterOrEqual(t, footprint.MemoryBytes, int64(len(document)))
+		rebuilt, err := json.Marshal(parseTree(document))
+		require.NoError(t, err)
+		require.Equal(t, expandTree(json.RawMessage(document)), expandTree(json.RawMessage(rebuilt)))
+		_ = Unmarshal(document, new(fuzzedTree)) // It may refuse the document, but must not panic.
+	})
+}
