@@ -87,6 +87,7 @@ func (g *group) handleDatabaseError(err error) {
 	switch {
 	case errors.Is(err, database.ErrReplicaBusy):
 		g.isFailing = true
+		g.noteReader()
 	case isDamaged && !g.Configuration.isSoleVoter(self):
 		g.node.options.Logger.Error("replica is damaged, and will be replaced with a snapshot", "replica", g.instance, "error", err)
 		g.node.counters.DamagedReplicas++

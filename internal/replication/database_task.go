@@ -29,6 +29,9 @@ type databaseState struct {
 	// databaseErr is the failure of the latest step. The next tick clears isFailing, and the task tries again.
 	databaseErr error
 	isFailing   bool
+	// isBusy says that a reader has delayed the latest write, and appliedAt is the time of the latest noteApplied.
+	isBusy    bool
+	appliedAt time.Duration
 
 	// writtenIndex is the entry up to which the database has the changes, not necessarily synced.
 	writtenIndex uint64
@@ -133,6 +136,9 @@ func (g *group) runUnlocked(operation func() error) error {
 func (g *group) tickDatabase() {
 	g.retryDiscardedDatabase()
 	g.refreshWrittenIndex()
+	if g.writer != nil || g.isUsable && g.writtenIndex >= g.changeIndex {
+		g.noteApplied()
+	}
 	g.requestApply()
 	if g.installation != nil && g.node.clock-g.installation.receivedAt > g.node.limits.DemotionTimeout && !g.installation.hasPiece() {
 		g.installation = nil
@@ -182,6 +188,7 @@ func (g *group) applyChanges() error {
 	}
 	g.writtenIndex, g.isUsable = last, g.isUsable || finishesRecovery
 	g.clearDatabaseError()
+	g.noteApplied()
 	if g.leadership != nil {
 		g.node.options.Notify()
 	}
