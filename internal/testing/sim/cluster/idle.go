@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -27,11 +28,11 @@ func (i *Instance) checkIdle() error {
 	if !i.isEnabled {
 		return nil
 	}
-	stats, err := i.GetStats()
-	if err != nil {
-		return err
+	allStats, err := i.ListStats()
+	for _, stats := range allStats {
+		err = cmp.Or(err, CheckStatsIdle(stats))
 	}
-	return CheckStatsIdle(stats)
+	return err
 }
 
 // GetCommitCount returns the number of commits of all kernels so far.
@@ -66,4 +67,24 @@ func (i *Instance) GetStats() (callkernel.Stats, error) {
 		return callkernel.Stats{}, err
 	}
 	return i.Process.Kernel.GetStats(i.Process.Context())
+}
+
+// ListStats is GetStats for each kernel that the process runs, which may be a node.
+func (i *Instance) ListStats() (allStats []callkernel.Stats, _ error) {
+	if !i.IsNode() {
+		stats, err := i.GetStats()
+		return []callkernel.Stats{stats}, err
+	}
+	process := i.Process
+	if err := i.CheckNodeOpen(); err != nil {
+		return nil, err
+	}
+	for _, kernel := range process.Node.ListKernels() {
+		stats, err := kernel.GetStats(process.Context())
+		if err != nil {
+			return nil, err
+		}
+		allStats = append(allStats, stats)
+	}
+	return allStats, nil
 }

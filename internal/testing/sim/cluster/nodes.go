@@ -1,6 +1,8 @@
 package cluster
 
 import (
+	"fmt"
+
 	"github.com/gulmarfreight/callkernel"
 	"github.com/gulmarfreight/callkernel/internal/base"
 )
@@ -32,3 +34,27 @@ func (p *Process) runNode() error {
 
 // IsRunning reports whether the instance has a process that has not been asked to shut down.
 func (i *Instance) IsRunning() bool { return i.Process != nil && i.Process.serving.Err() == nil }
+
+// IsNode reports whether the instance's processes call OpenNode.
+func (i *Instance) IsNode() bool { return i.application.ConfigureNode != nil }
+
+// CheckNodeOpen returns an error unless the instance has a running process whose OpenNode has returned.
+func (i *Instance) CheckNodeOpen() error {
+	if !i.IsRunning() || i.Process.Node == nil {
+		return fmt.Errorf("node %s is not open", i.Name)
+	}
+	return nil
+}
+
+// CheckNodeReady is the readiness probe of a node.
+func (i *Instance) CheckNodeReady() error {
+	if err := i.CheckNodeOpen(); err != nil {
+		return err
+	}
+	if node, ok := any(i.Process.Node).(interface{ CheckReady() error }); ok {
+		if err := node.CheckReady(); err != nil {
+			return fmt.Errorf("node %s is not ready: %w", i.Name, err)
+		}
+	}
+	return nil
+}

@@ -11,8 +11,12 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/base"
 )
 
-// heartbeatIdleTime is far longer than any timeout of replication.
-const heartbeatIdleTime = 30 * time.Second
+const (
+	// heartbeatIdleTime is far longer than any timeout of an election.
+	heartbeatIdleTime = 30 * time.Second
+	// nodeIdleTime replaces it in a cluster with OpenNode, whose backoffs and confinements last for up to a minute.
+	nodeIdleTime = 90 * time.Second
+)
 
 // heartbeatAlarm stops while the whole cluster is idle, which lets a run wait for days of virtual time. Replication counts
 // time in heartbeats, so it sees that as a pause of every node at once.
@@ -26,9 +30,12 @@ func (p *Process) newHeartbeatAlarm(delay time.Duration, callback func()) base.A
 }
 
 func (a heartbeatAlarm) Reset(delay time.Duration) bool {
-	c := a.cluster
-	hasFault := slices.ContainsFunc(c.Instances, func(instance *Instance) bool { return instance.HasFaultSince(c.Elapsed() - heartbeatIdleTime) })
-	if hasFault || c.Elapsed()-c.activeAt < heartbeatIdleTime {
+	c, idleTime := a.cluster, heartbeatIdleTime
+	if slices.ContainsFunc(c.Instances, (*Instance).IsNode) {
+		idleTime = nodeIdleTime
+	}
+	hasFault := slices.ContainsFunc(c.Instances, func(instance *Instance) bool { return instance.HasFaultSince(c.Elapsed() - idleTime) })
+	if hasFault || c.Elapsed()-c.activeAt < idleTime {
 		return a.Alarm.Reset(delay)
 	}
 	c.stoppedHeartbeats = append(c.stoppedHeartbeats, func() { a.Alarm.Reset(delay) })
