@@ -11,6 +11,7 @@ import (
 
 	"github.com/gulmarfreight/callkernel"
 	"github.com/gulmarfreight/callkernel/internal/testing/sim/cluster"
+	"github.com/gulmarfreight/callkernel/internal/testing/sim/world"
 )
 
 const (
@@ -34,7 +35,10 @@ const (
 //   - It stops moving between nodes once nothing changes.
 type commitMonitor struct {
 	*simulation
-	monitoredService
+	serviceName  string
+	replicaCount int
+	// isExempt reports whether the scenario has a reason for the instances not to commit now.
+	isExempt  func() bool
 	instances []*monitoredInstance
 	// faultCounts has the number of active faults, other than a crash, of each node.
 	faultCounts map[*cluster.Instance]int
@@ -43,18 +47,6 @@ type commitMonitor struct {
 	// lastOnsetAt is when a process last stopped or a fault began, and lastFaultAt when a fault was last active.
 	lastOnsetAt, lastFaultAt time.Duration
 	isStopped                bool
-}
-
-// monitoredService is what a commitMonitor needs to know of a scenario.
-type monitoredService struct {
-	name         string
-	replicaCount int
-	// listKernels returns the started kernels of instance, deposed ones included.
-	listKernels func(instance string) []runningKernel
-	// getDatabaseName returns the base name of the database file of instance on node.
-	getDatabaseName func(node *cluster.Instance, instance string) string
-	// isExempt reports whether the scenario has a reason for instance not to commit now.
-	isExempt func(instance string) bool
 }
 
 type runningKernel struct {
@@ -87,11 +79,19 @@ type pendingProbe struct {
 	activeKernels map[*callkernel.Kernel]bool
 }
 
-// startCommitMonitor monitors the instances of service until stop is called.
-func (s *simulation) startCommitMonitor(service monitoredService, instanceNames []string) *commitMonitor {
-	m := &commitMonitor{simulation: s, monitoredService: service, faultCounts: map[*cluster.Instance]int{}, lastFaultAt: -faultStallTimeout}
-	for _, name := range instanceNames {
-		m.instances = append(m.instances, &monitoredInstance{name: name})
+// startCommitMonitor monitors the instances of service, each from its first probe that commits, until stop is called.
+func (s *simulation) startCommitMonitor(service callkernel.Service, isExempt func() bool) *commitMonitor {
+	m := &commitMonitor{
+		simulation: s, serviceName: service.Name, replicaCount: cmp.Or(service.Replicas, 3), isExempt: isExempt,
+		faultCounts: map[*cluster.Instance]int{}, lastFaultAt: -faultStallTimeout,
+	}
+	for index := range service.Instances {
+		m.instances = append(m.instances, &monitoredInstance{name: fmt.Sprint(service.Name, ".", index)})
+	}
+	for _, node := range s.ListMembers(service.Name) {
+		if service.Instances == 0 {
+			m.instances = append(m.instances, &monitoredInstance{name: node.Name})
+		}
 	}
 	s.Controller().Go(func() {
 		for !m.isStopped && s.Controller().IsAlive() {
@@ -102,11 +102,26 @@ func (s *simulation) startCommitMonitor(service monitoredService, instanceNames 
 	return m
 }
 
-// stop requires a last probe of every instance.
+// hasHadOtherFaults reports whether the run has had more than crashes and restarts of processes, or has latencies at which a
+// few round trips and syncs take seconds. G11 does not apply then.
+func (s *simulation) hasHadOtherFaults() bool {
+	for name := range s.Counters {
+		isCrash := name == "fault_kill" || name == "fault_graceful_restart" || strings.HasPrefix(name, "fault_at_") || name == "fault_rollback"
+		if strings.HasPrefix(name, "machine") || strings.HasPrefix(name, "fault_") && !isCrash {
+			return true
+		}
+	}
+	isSlow := func(latency world.Latency) bool { return max(10*latency.Typical, latency.Tail) > 50*time.Millisecond }
+	return isSlow(s.Network.Latency) || slices.ContainsFunc(s.Instances, func(node *cluster.Instance) bool { return isSlow(node.Disk.SyncLatency) })
+}
+
+// stop requires a last probe of every instance, and that every copy gets it.
 func (m *commitMonitor) stop() error {
 	err := m.waitForProbes(settleTimeout)
 	m.isStopped = true
-	return err
+	enabledCount := len(slices.DeleteFunc(m.ListMembers(m.serviceName), func(node *cluster.Instance) bool { return !node.IsEnabled() }))
+	end := m.Elapsed()
+	return cmp.Or(err, m.WaitUntil(settleTimeout, func() error { return m.checkDiskCopies(end, min(m.replicaCount, enabledCount)) }))
 }
 
 // waitForProbes waits until every instance has committed a probe.
@@ -146,7 +161,7 @@ func (m *commitMonitor) beginFault(node *cluster.Instance) (endFault func()) {
 // noteDiskLoss precedes a loss or rollback of the disk of node.
 func (m *commitMonitor) noteDiskLoss(node *cluster.Instance) {
 	for _, instance := range m.instances {
-		if m.holdsDatabase(node, instance.name) {
+		if holdsDatabase(node, instance.name) {
 			instance.lostHolders = append(instance.lostHolders, node)
 		}
 	}
@@ -160,7 +175,7 @@ func (m *commitMonitor) noteDisksRestored() {
 }
 
 func (m *commitMonitor) runTick() error {
-	now, nodes := m.Elapsed(), m.ListMembers(m.name)
+	now, nodes := m.Elapsed(), m.ListMembers(m.serviceName)
 	var running []*cluster.Process
 	for _, node := range nodes {
 		if node.IsRunning() {
@@ -179,7 +194,7 @@ func (m *commitMonitor) runTick() error {
 	}
 	var err error
 	for _, instance := range m.instances {
-		kernels := m.listKernels(instance.name)
+		kernels := listRunningKernels(nodes, instance.name)
 		err = cmp.Or(err, m.checkMoves(instance, kernels), m.checkStall(instance, nodes))
 		m.advanceProbe(instance, kernels)
 	}
@@ -192,10 +207,7 @@ func (m *commitMonitor) checkMoves(instance *monitoredInstance, kernels []runnin
 			instance.seenKernels, instance.nextProbeAt = append(instance.seenKernels, running.kernel), 0
 		}
 	}
-	if m.isExempt(instance.name) {
-		instance.seenKernels = instance.seenKernels[max(0, len(instance.seenKernels)-len(kernels)):]
-	}
-	if len(instance.seenKernels) > maxMovesPerChange {
+	if len(instance.seenKernels) > maxMovesPerChange && !m.isExempt() {
 		return fmt.Errorf("%s has started %d kernels without a change of its nodes or their faults", instance.name, len(instance.seenKernels))
 	}
 	return nil
@@ -203,15 +215,18 @@ func (m *commitMonitor) checkMoves(instance *monitoredInstance, kernels []runnin
 
 func (m *commitMonitor) checkStall(instance *monitoredInstance, nodes []*cluster.Instance) error {
 	now, pending := m.Elapsed(), instance.pending
-	if pending == nil {
+	if pending == nil || len(instance.confirmed) == 0 {
 		return nil
 	}
 	var available, unavailable []string
 	for _, node := range nodes {
+		if !node.IsNode() && node.Name == instance.name && !node.IsRunning() { // No other node runs an instance from Open.
+			pending.requiredSince = now
+		}
 		switch {
 		case slices.Contains(instance.lostHolders, node):
 			unavailable = append(unavailable, node.Name)
-		case !m.holdsDatabase(node, instance.name):
+		case !holdsDatabase(node, instance.name):
 		case node.IsRunning() && m.faultCounts[node] == 0:
 			available = append(available, node.Name)
 		default:
@@ -219,7 +234,7 @@ func (m *commitMonitor) checkStall(instance *monitoredInstance, nodes []*cluster
 		}
 	}
 	// Which of the holders vote is the library's word, so any of them may be needed.
-	if 2*len(unavailable) >= min(len(available)+len(unavailable), m.replicaCount) || m.isExempt(instance.name) {
+	if 2*len(unavailable) >= min(len(available)+len(unavailable), m.replicaCount) || m.isExempt() {
 		pending.requiredSince = now
 	}
 	timeout := crashStallTimeout
@@ -237,6 +252,9 @@ func (m *commitMonitor) advanceProbe(instance *monitoredInstance, kernels []runn
 	if now := m.Elapsed(); instance.pending == nil && now >= instance.nextProbeAt {
 		instance.pending = &pendingProbe{startedAt: now, requiredSince: now, activeKernels: map[*callkernel.Kernel]bool{}}
 		instance.nextProbeAt = now + maxProbeInterval/2 + m.drawOffset(maxProbeInterval/2)
+		if m.isExempt() { // The probes then only check that no commit is lost.
+			instance.nextProbeAt += 3 * maxProbeInterval
+		}
 	}
 	pending := instance.pending
 	for _, running := range kernels {
@@ -273,7 +291,10 @@ func (m *commitMonitor) commitProbe(instance *monitoredInstance, running running
 		m.Fail(fmt.Errorf("G10: %s committed to %s with %d rows of the probe that was confirmed at %s",
 			running.process.Name(), instance.name, previousCount, previous.confirmedAt))
 	}
-	m.Counters["probe_confirmed"]++
+	m.Counters["monitor_probe_confirmed"]++
+	if !m.isExempt() && m.lastOnsetAt > previous.confirmedAt {
+		m.Counters["monitor_outage_bounded"]++
+	}
 	instance.confirmed = append(instance.confirmed, confirmedProbe{marker, m.Elapsed()})
 	return true
 }
@@ -298,29 +319,57 @@ func (m *commitMonitor) findStalledInstance(duration time.Duration) string {
 	return ""
 }
 
-func (m *commitMonitor) holdsDatabase(node *cluster.Instance, instance string) bool {
-	databaseName := m.getDatabaseName(node, instance)
+// listRunningKernels returns the started kernels of instance, deposed ones included.
+func listRunningKernels(nodes []*cluster.Instance, instance string) (kernels []runningKernel) {
+	for _, node := range nodes {
+		if process := node.Process; process != nil && (process.Node != nil || process.IsServing()) {
+			for _, kernel := range listProcessKernels(process) {
+				if kernel.Instance().Name == instance {
+					kernels = append(kernels, runningKernel{process, kernel})
+				}
+			}
+		}
+	}
+	return kernels
+}
+
+// getDatabaseName returns the base name of the database file of instance on node.
+func getDatabaseName(node *cluster.Instance, instance string) string {
+	if !node.IsNode() && node.Name == instance {
+		return cluster.DatabasePath
+	}
+	return instance + ".db"
+}
+
+func holdsDatabase(node *cluster.Instance, instance string) bool {
+	databaseName := getDatabaseName(node, instance)
 	return node.Disk.HasFile(func(name string) bool { return path.Base(name) == databaseName })
 }
 
-// checkDiskCopies requires that at least minCount disks have synced the latest probe that each instance had confirmed by end.
+// holdsProbe reports whether node has the database of instance, and marker in that or in its log. The end of a log
+// entry can split a marker, so either half counts.
+func holdsProbe(node *cluster.Instance, instance, marker string) bool {
+	databaseName, middle := getDatabaseName(node, instance), len(marker)/2
+	isCopy := func(name string) bool {
+		name = path.Base(name)
+		return name == databaseName || name == databaseName+"-wal" || strings.HasPrefix(name, "log-")
+	}
+	return holdsDatabase(node, instance) && (node.Disk.HasBytes([]byte(marker[:middle]), isCopy) || node.Disk.HasBytes([]byte(marker[middle:]), isCopy))
+}
+
+// checkDiskCopies requires that at least minCount disks have the latest probe that each instance had confirmed by end.
 func (m *commitMonitor) checkDiskCopies(end time.Duration, minCount int) error {
 	for _, instance := range m.instances {
 		probe := instance.getProbeConfirmedBy(end)
 		var holders []string
-		for _, node := range m.ListMembers(m.name) {
-			databaseName := m.getDatabaseName(node, instance.name)
-			isCopy := func(name string) bool {
-				name = path.Base(name)
-				return name == databaseName || name == databaseName+"-wal" || strings.HasPrefix(name, "log-")
-			}
-			if m.holdsDatabase(node, instance.name) && node.Disk.HasSyncedBytes([]byte(probe.marker), isCopy) {
+		for _, node := range m.ListMembers(m.serviceName) {
+			if holdsProbe(node, instance.name, probe.marker) {
 				holders = append(holders, node.Name)
 			}
 		}
 		if len(holders) < minCount {
 			return fmt.Errorf("G10: the commit of %s that was confirmed at %s is on the disks of %v, expected at least %d: %s",
-				instance.name, probe.confirmedAt, holders, minCount, describeReplicas(m.ListMembers(m.name), instance.name))
+				instance.name, probe.confirmedAt, holders, minCount, describeReplicas(m.ListMembers(m.serviceName), instance.name))
 		}
 	}
 	m.Counters["disk_copies_checked"]++

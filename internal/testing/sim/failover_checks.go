@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/gulmarfreight/callkernel"
@@ -20,33 +19,17 @@ func (f *fleet) checkHealthy() error {
 	for _, name := range f.instanceNames {
 		running := f.findActivation(name)
 		if running == nil {
-			return fmt.Errorf("no node runs %s: %s", name, f.describeReplicas(name))
+			return fmt.Errorf("no node runs %s: %s", name, describeReplicas(f.Instances, name))
 		}
 		for _, replica := range running.process.Node.GetStats().Replicas {
 			isUnsettled := func(member callkernel.MemberStats) bool { return !member.Voter || !member.Responding }
 			lacksCopies := replica.Problem != "" || replica.Copies != replica.DesiredCopies
 			if replica.Instance == name && (lacksCopies || slices.ContainsFunc(replica.Members, isUnsettled)) {
-				return fmt.Errorf("%s is not settled: %s", name, f.describeReplicas(name))
+				return fmt.Errorf("%s is not settled: %s", name, describeReplicas(f.Instances, name))
 			}
 		}
 	}
 	return nil
-}
-
-func (f *fleet) describeReplicas(instance string) string {
-	var lines []string
-	for _, m := range f.Instances {
-		if m.Process == nil || m.Process.Node == nil {
-			continue
-		}
-		stats := m.Process.Node.GetStats()
-		if index := slices.IndexFunc(stats.Replicas, func(r callkernel.ReplicaStats) bool { return r.Instance == instance }); index >= 0 {
-			lines = append(lines, fmt.Sprintf("%s has %+v", m.Name, stats.Replicas[index]))
-		} else if stats.Problem != "" {
-			lines = append(lines, m.Name+": "+stats.Problem)
-		}
-	}
-	return strings.Join(lines, "; ")
 }
 
 // checkBalanced returns an error unless each node runs at most its share of the instances of trucks.

@@ -67,6 +67,7 @@ func (f *fleet) runSingleFaults() error {
 	if err := f.startFleet(); err != nil {
 		return err
 	}
+	monitor := f.startCommitMonitor(f.trucks, func() bool { return false })
 	for range 2 {
 		if err := f.scheduleFleetLoad(4 * time.Second); err != nil {
 			return err
@@ -79,9 +80,13 @@ func (f *fleet) runSingleFaults() error {
 		leader := f.findActivation(name)
 		leader.process.Instance.Tracef("inject %s", fault.Name)
 		f.Counters["takeover_"+fault.Name]++
+		endFault := func() {}
+		if fault.Name != "kill" && fault.Name != "shutdown" {
+			endFault = monitor.beginFault(leader.process.Instance)
+		}
 		repair := fault.Inject(leader.process.Instance)
 		if err := f.callInstance(name, fault.maxDuration); err != nil {
-			return fmt.Errorf("takeover of %s after %s of %s: %w: %s", name, fault.Name, leader.process.Name(), err, f.describeReplicas(name))
+			return fmt.Errorf("takeover of %s after %s of %s: %w: %s", name, fault.Name, leader.process.Name(), err, describeReplicas(f.Instances, name))
 		}
 		f.Sleep(world.DrawLogUniform(f.Random(), 100*time.Millisecond, 15*time.Second))
 		leader.process.Instance.Tracef("repair %s", fault.Name)
@@ -90,8 +95,9 @@ func (f *fleet) runSingleFaults() error {
 		if err := f.waitUntilSettled(f.checkBalanced); err != nil {
 			return err
 		}
+		endFault()
 	}
-	return nil
+	return monitor.stop()
 }
 
 // newPlan returns a short call that goes to instance, or to any if the service has no keys.

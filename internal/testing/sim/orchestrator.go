@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/gulmarfreight/callkernel"
-	"github.com/gulmarfreight/callkernel/internal/testing/sim/cluster"
 	"github.com/gulmarfreight/callkernel/internal/testing/sim/world"
 )
 
@@ -65,24 +64,8 @@ func startOrchestrator(s *simulation, trucks callkernel.Service, nodeCount int, 
 	if err := s.WaitUntil(time.Minute, f.checkHealthy); err != nil {
 		return nil, fmt.Errorf("first start: %w", err)
 	}
-	o.monitor = f.startMonitor(func(string) bool { return o.isCanaryRolledBack })
+	o.monitor = s.startCommitMonitor(trucks, func() bool { return o.isCanaryRolledBack })
 	return o, o.waitForAllCopies()
-}
-
-// startMonitor monitors the service trucks, which must have formed.
-func (f *fleet) startMonitor(isExempt func(instance string) bool) *commitMonitor {
-	return f.startCommitMonitor(monitoredService{
-		name: f.trucks.Name, replicaCount: cmp.Or(f.trucks.Replicas, 3), isExempt: isExempt,
-		getDatabaseName: func(_ *cluster.Instance, instance string) string { return instance + ".db" },
-		listKernels: func(instance string) (kernels []runningKernel) {
-			for _, candidate := range f.activations[instance] {
-				if candidate.isStarted() {
-					kernels = append(kernels, runningKernel{candidate.process, candidate.kernel})
-				}
-			}
-			return kernels
-		},
-	}, f.instanceNames[1:])
 }
 
 func (o *orchestrator) equipMachine(m *machine) {
@@ -233,13 +216,8 @@ func (o *orchestrator) deleteDisk(m *machine, approvedAt time.Duration) error {
 // checkReady is the readiness probe of nodes.
 func checkReady(nodes ...*machine) error {
 	for _, m := range nodes {
-		if !m.IsRunning() || m.Process.Node == nil {
-			return fmt.Errorf("%s is not running", m.Name)
-		}
-		if node, ok := any(m.Process.Node).(interface{ CheckReady() error }); ok {
-			if err := node.CheckReady(); err != nil {
-				return fmt.Errorf("%s is not ready: %w", m.Name, err)
-			}
+		if err := m.CheckNodeReady(); err != nil {
+			return err
 		}
 	}
 	return nil

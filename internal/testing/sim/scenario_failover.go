@@ -31,7 +31,7 @@ var failoverScenario = Scenario{
 		"fault_kill", "fault_power_loss", "fault_pause", "fault_partition", "fault_full_disk", "fault_failed_sync", "fault_stale_dns",
 		"takeover_kill", "takeover_destroy", "takeover_shutdown", "takeover_pause", "takeover_partition", "takeover_callers_cut_off",
 		"takeover_stalled_disk", "takeover_full_disk", "operation_scale_out", "operation_scale_in", "operation_deploy",
-		"deposed_kernel_read", "resubmitted_at_node", "query_answered", "crash_loop_ended",
+		"deposed_kernel_read", "resubmitted_at_node", "query_answered", "crash_loop_ended", "monitor_outage_bounded",
 	},
 }
 
@@ -122,6 +122,8 @@ func (f *fleet) runOverlappingFaults() error {
 	if err := f.startFleet(); err != nil {
 		return err
 	}
+	// After a deploy, the only nodes that may run an instance can be down.
+	monitor := f.startCommitMonitor(f.trucks, func() bool { return f.hasHadOtherFaults() || f.Counters["operation_deploy"] > 0 })
 	duration := world.DrawLogUniform(random, 4*time.Second, 30*time.Second)
 	if err := f.scheduleFleetLoad(duration); err != nil {
 		return err
@@ -146,7 +148,10 @@ func (f *fleet) runOverlappingFaults() error {
 	for _, instance := range f.Instances {
 		injector.RepairInstance(instance)
 	}
-	return f.waitUntilSettled(checkOperations)
+	if err := f.waitUntilSettled(checkOperations); err != nil {
+		return err
+	}
+	return monitor.stop()
 }
 
 // injectStaleDNS shows one node a random part of the nodes that have ever existed, or none.

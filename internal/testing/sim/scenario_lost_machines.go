@@ -94,6 +94,7 @@ func (s *simulation) loseMachines(service *replicatedService) error {
 	if err := s.WaitUntil(restorationTimeout, service.checkCopies); err != nil {
 		return fmt.Errorf("liveness: %w", err)
 	}
+	monitor := s.startCommitMonitor(s.Services[0], s.hasHadOtherFaults)
 	duration := world.DrawLogUniform(random, 2*time.Second, 16*time.Second)
 	if err := s.scheduleLoad(service.mix, world.DrawLogUniform(random, 8, 63), duration); err != nil {
 		return err
@@ -114,7 +115,7 @@ func (s *simulation) loseMachines(service *replicatedService) error {
 		}
 	}
 	s.Sleep(end - s.Elapsed())
-	return service.checkFinalState()
+	return service.checkFinalState(monitor)
 }
 
 func (s *simulation) drawReplicatedService() (service *replicatedService, err error) {
@@ -233,7 +234,7 @@ func (r *replicatedService) forceContinuation(instance string) error {
 }
 
 // checkFinalState also cuts the power of all machines at once, and compares each follower's rows with its leader's.
-func (r *replicatedService) checkFinalState() error {
+func (r *replicatedService) checkFinalState(monitor *commitMonitor) error {
 	cutPower := func() error {
 		for _, member := range r.nodes {
 			member.Kill()
@@ -241,7 +242,9 @@ func (r *replicatedService) checkFinalState() error {
 		}
 		return nil
 	}
-	for _, step := range []func() error{r.waitForCopies, r.checkFullLiveness, r.replayAfterGC, cutPower, r.waitForCopies, r.checkFullLiveness} {
+	for _, step := range []func() error{
+		r.waitForCopies, monitor.stop, r.checkFullLiveness, r.replayAfterGC, cutPower, r.waitForCopies, r.checkFullLiveness,
+	} {
 		if err := step(); err != nil {
 			return err
 		}

@@ -55,7 +55,9 @@ func runRedriveScenario(s *simulation) error {
 	for range 2 {
 		r.Controller().Go(r.runOperator)
 	}
-	r.runFaults()
+	if err := r.runFaults(); err != nil {
+		return err
+	}
 	if err := r.WaitUntil(livenessTimeout, r.checkCleared); err != nil {
 		return fmt.Errorf("liveness: %s after everything was healed: %w", livenessTimeout, err)
 	}

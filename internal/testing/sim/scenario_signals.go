@@ -84,7 +84,9 @@ func runSignalsScenario(s *simulation) error {
 	if !c.isReplicated {
 		c.scheduleTask(world.DrawElement(c.Random(), c.removeMember, c.moveShards, c.deployHandlers))
 	}
-	c.runFaults()
+	if err := c.runFaults(); err != nil {
+		return err
+	}
 	if err := c.WaitUntil(livenessTimeout, c.checkFinished); err != nil {
 		return fmt.Errorf("liveness: %s after everything was healed: %w", livenessTimeout, err)
 	}
@@ -166,9 +168,13 @@ func (c *customs) scheduleTask(task func() error) {
 	})
 }
 
-func (c *customs) runFaults() {
+func (c *customs) runFaults() error {
 	const duration = 70 * time.Second
 	random := c.Random()
+	var monitor *commitMonitor
+	if c.isReplicated {
+		monitor = c.startCommitMonitor(c.Services[0], c.hasHadOtherFaults)
+	}
 	injector := cluster.NewInjector(c.Cluster, cluster.ListFaults(time.Minute), duration/4)
 	for range world.DrawLogUniform(random, 4, 31) {
 		c.scheduleAction(c.drawOffset(duration), func() error {
@@ -187,6 +193,10 @@ func (c *customs) runFaults() {
 	for _, instance := range c.Instances {
 		injector.RepairInstance(instance)
 	}
+	if monitor == nil {
+		return nil
+	}
+	return monitor.stop()
 }
 
 func (c *customs) reloadDirectory(entries []callkernel.Instance) {

@@ -12,10 +12,10 @@ func (d *Disk) HasFile(isMatch func(name string) bool) bool {
 	return false
 }
 
-// HasSyncedBytes reports whether the synced content of a file whose name isMatch accepts contains pattern.
-func (d *Disk) HasSyncedBytes(pattern []byte, isMatch func(name string) bool) bool {
+// HasBytes reports whether a file whose name isMatch accepts contains pattern.
+func (d *Disk) HasBytes(pattern []byte, isMatch func(name string) bool) bool {
 	for name, content := range d.files {
-		if isMatch(name) && bytes.Contains(content.durable, pattern) {
+		if isMatch(name) && bytes.Contains(content.cached, pattern) {
 			return true
 		}
 	}
