@@ -50,7 +50,8 @@ func (k *Kernel) Instance() Instance { return k.instance }
 func (k *Kernel) Start(ctx context.Context) error { return k.engine.Start(ctx) }
 
 // Shutdown stops the kernel and closes its database. Long handlers may continue for
-// Config.ShutdownGracePeriod or until ctx ends; their contexts are then cancelled.
+// Config.ShutdownGracePeriod or until ctx ends; their contexts are then cancelled. A warning in the log names
+// the calls whose handlers have not returned.
 //
 // Shutdown is not a cancel: every open call and run continues after the next Open. It can be
 // called more than once, and returns an error if the kernel had stopped because of a failure.

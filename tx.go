@@ -50,8 +50,13 @@ func (tx *Tx) PrepareContext(ctx context.Context, query string) (*sql.Stmt, erro
 //
 // A transaction that is begun on the pool is nested in tx. Its Commit is durable only once tx commits, and its
 // Rollback also discards the calls, cancels, signals and timers that were added to tx since it began. The same holds for
-// SAVEPOINT statements. The function fails if it leaves such a transaction open, or if that one's context ends.
+// BEGIN and SAVEPOINT statements. The function fails if it leaves such a transaction open, or if that one's context ends.
 func (tx *Tx) DB() *sql.DB { return tx.unwrap().OpenPool() }
+
+// OpenDB returns a pool that is like [Tx.DB], but runs each statement in the transaction function whose context it gets. It
+// belongs to no kernel, and lasts until it is closed. So a library can keep it and its prepared statements, as GORM does.
+// A statement with any other context returns [ErrStatementDenied].
+func OpenDB() *sql.DB { return engine.OpenContextPool() }
 
 // GetStatus returns the status of a call as this transaction sees it. The call cannot change
 // before the transaction commits.

@@ -15,3 +15,21 @@ and the open transaction fails the whole function.
 
 `go test -C sqllibraries -bench Insert`, three runs on a busy machine, for 10,000 rows in one `Update`: `Tx` 21 to 25 ms, `Tx.DB` 39 to 44 ms, GORM's
 `Create` with its default transaction 652 to 677 ms. One row costs 0.3 to 0.6 ms through each, which is the sync.
+
+## Prepared statements, error codes and BEGIN
+
+GORM keeps each `*sql.Stmt` in a cache that all its sessions share, and `database/sql` refuses a statement in a transaction of another
+`*sql.DB`. So `PrepareStmt` needs one pool for all transactions.
+
+| Option | Verdict |
+|---|---|
+| Keep the pool of `Tx.DB` open, and route by context | The second transaction's `StmtContext` still sees another pool |
+| Let `Tx.DB` return one pool | A statement without the function's context, as from sqlx's `Select`, is ambiguous among concurrent Views |
+| Lend a pool to one transaction at a time | It works until two Views overlap, and a goroutine that kept the pool would write into another transaction |
+| A second pool, `OpenDB`, that finds the transaction in the context | Chosen. It is the option that I first rejected, but beside `Tx.DB` a wrong context is an error at that very statement. The one query of `gorm.Open` is answered from a constant |
+
+A regular expression used to recognize a savepoint statement, and only as a whole text. Now SQLite's authorizer reports every statement of transaction
+control and compiles it to nothing, and the script runs it on the function's savepoints. That covers comments, several statements in a text, and triggers.
+
+GORM translates an error by encoding it as JSON and reading `ExtendedCode`. An exported field serves that. A `MarshalJSON` method would also have replaced the
+error's text in the output of `slog.JSONHandler`.

@@ -30,7 +30,7 @@ type Pallet struct {
 
 var errDeclined = errors.New("declined")
 
-// bindORM returns a session of orm that runs in tx. It is the function that the manual shows.
+// bindORM returns a session of orm that runs in tx. Without prepared statements, Tx.DB serves as well as OpenDB.
 func bindORM(ctx context.Context, orm *gorm.DB, tx *callkernel.Tx) *gorm.DB {
 	session := orm.WithContext(ctx)
 	session.ConnPool = tx.DB()

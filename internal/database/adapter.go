@@ -32,26 +32,33 @@ func (a *adapter) Driver() driver.Driver { return a }
 type adapterConn struct{ adapter *adapter }
 
 func (c adapterConn) QueryContext(ctx context.Context, query string, args []driver.NamedValue) (driver.Rows, error) {
-	return openRows(ctx, c.adapter.tx, query, unwrapArguments(args))
+	return openRows(ctx, c.adapter.tx, query, unwrapArguments(args), denyControl)
 }
 
-// PrepareContext compiles the first statement of query, to report its errors early.
+func (c adapterConn) ExecContext(ctx context.Context, query string, args []driver.NamedValue) (driver.Result, error) {
+	return c.adapter.tx.ExecContext(ctx, query, unwrapArguments(args)...)
+}
+
 func (c adapterConn) PrepareContext(ctx context.Context, query string) (driver.Stmt, error) {
-	tx := c.adapter.tx
+	return adapterStatement{conn: c, query: query}, c.adapter.tx.compileFirstStatement(ctx, query)
+}
+
+// compileFirstStatement reports the errors of a prepared query early.
+func (tx *Tx) compileFirstStatement(ctx context.Context, query string) error {
 	tx.mutex.Lock()
 	defer tx.mutex.Unlock()
 	if err := tx.beginStatementLocked(ctx); err != nil {
-		return nil, err
+		return err
 	}
 	compiled := tx.scripts.acquire(query)
 	defer compiled.release()
 	if len(compiled.statements) == 0 {
 		if err := compiled.prepareNext(); err != nil {
-			return nil, tx.checkErrorLocked(err)
+			return tx.checkErrorLocked(err)
 		}
 	}
 	tx.hasStatements = true
-	return adapterStatement{tx: tx, query: query}, nil
+	return nil
 }
 
 func (adapterConn) Prepare(string) (driver.Stmt, error) { return nil, errors.ErrUnsupported }
@@ -62,16 +69,19 @@ func (adapterConn) Close() error { return nil }
 
 // adapterStatement holds only the SQL text, so each execution passes the checks of its Tx.
 type adapterStatement struct {
-	tx    *Tx
+	conn interface {
+		driver.ExecerContext
+		driver.QueryerContext
+	}
 	query string
 }
 
 func (s adapterStatement) ExecContext(ctx context.Context, args []driver.NamedValue) (driver.Result, error) {
-	return s.tx.ExecContext(ctx, s.query, unwrapArguments(args)...)
+	return s.conn.ExecContext(ctx, s.query, args)
 }
 
 func (s adapterStatement) QueryContext(ctx context.Context, args []driver.NamedValue) (driver.Rows, error) {
-	return openRows(ctx, s.tx, s.query, unwrapArguments(args))
+	return s.conn.QueryContext(ctx, s.query, args)
 }
 
 func (adapterStatement) Exec([]driver.Value) (driver.Result, error) {

@@ -42,19 +42,22 @@ type guard struct {
 	droppedTable string
 	// definesTable is set while a CREATE TABLE or ALTER TABLE is compiled.
 	definesTable bool
+	// control is set while a statement of transaction control is compiled.
+	control *transactionControl
 }
 
-func (g *guard) prepare(query string) (*sqlite.Statement, string, error) {
-	g.definesTable, g.droppedTable = false, ""
+func (g *guard) prepare(query string) (statement, string, error) {
+	g.definesTable, g.droppedTable, g.control = false, "", nil
 	prepared, tail, err := g.conn.Prepare(query, g.authorize)
 	if prepared == nil {
-		return nil, tail, err
+		return statement{}, tail, err
 	}
+	compiled := statement{Statement: prepared, control: g.control}
 	if err := g.checkStatement(prepared, query[:len(query)-len(tail)]); err != nil {
 		prepared.Close()
-		return nil, "", err
+		return statement{}, "", err
 	}
-	return prepared, tail, nil
+	return compiled, tail, nil
 }
 
 func (g *guard) checkStatement(prepared *sqlite.Statement, text string) error {
@@ -74,11 +77,10 @@ func (g *guard) checkStatement(prepared *sqlite.Statement, text string) error {
 
 func (g *guard) authorize(action sqlite.Action) error {
 	switch action.Code {
-	case sqlite3.SQLITE_TRANSACTION:
-		return base.Errorf(base.CodeStatementDenied,
-			"%s is not allowed: return nil from the function to commit, or an error to roll back", action.First)
-	case sqlite3.SQLITE_SAVEPOINT:
-		return base.Errorf(base.CodeStatementDenied, "savepoint %q is not allowed here: run it as a statement of its own on Tx.DB", action.Second)
+	case sqlite3.SQLITE_TRANSACTION, sqlite3.SQLITE_SAVEPOINT:
+		// SQLite compiles a statement that does nothing, and its script runs the control on a savepoint or denies it.
+		g.control = &transactionControl{verb: action.First, isSavepoint: action.Code == sqlite3.SQLITE_SAVEPOINT, name: action.Second}
+		return sqlite.ErrSkipAction
 	case sqlite3.SQLITE_ATTACH, sqlite3.SQLITE_DETACH:
 		return base.Errorf(base.CodeStatementDenied, "ATTACH and DETACH are not allowed: a commit is atomic in one file only")
 	case sqlite3.SQLITE_PRAGMA:

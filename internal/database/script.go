@@ -28,6 +28,8 @@ var dropPattern = regexp.MustCompile(`(?i)\bdrop\b`)
 type statement struct {
 	*sqlite.Statement
 	parameters []parameter
+	// control is nil unless the text is transaction control, for which Statement does nothing.
+	control *transactionControl
 }
 
 // script is the compiled form of one SQL text. Each statement is prepared when execution first
@@ -46,7 +48,7 @@ type script struct {
 
 // start runs every statement but the last, and returns that one bound and ready to step. The caller
 // resets it.
-func (s *script) start(ctx context.Context, args []any) (*sqlite.Statement, error) {
+func (s *script) start(ctx context.Context, args []any, runControl controlFunc) (*sqlite.Statement, error) {
 	for index := 0; ; index++ {
 		if index == len(s.statements) {
 			if err := s.prepareNext(); err != nil {
@@ -59,6 +61,11 @@ func (s *script) start(ctx context.Context, args []any) (*sqlite.Statement, erro
 		}
 		if err := current.bindArguments(args); err != nil {
 			return nil, err
+		}
+		if current.control != nil {
+			if err := runControl(current.control); err != nil {
+				return nil, err
+			}
 		}
 		if isLast {
 			return current.Statement, nil
@@ -77,7 +84,7 @@ func (s *script) prepareNext() error {
 	if err != nil {
 		return err
 	}
-	if prepared == nil {
+	if prepared.Statement == nil {
 		// A text of comments only, such as an empty migration, does nothing and returns no row.
 		s.tail = "SELECT NULL WHERE false"
 		return s.prepareNext()
@@ -86,8 +93,8 @@ func (s *script) prepareNext() error {
 	if blankPattern.MatchString(tail) {
 		s.tail = ""
 	}
-	parameters := s.assignArguments(prepared.GetParameterNames())
-	s.statements = append(s.statements, statement{Statement: prepared, parameters: parameters})
+	prepared.parameters = s.assignArguments(prepared.GetParameterNames())
+	s.statements = append(s.statements, prepared)
 	return nil
 }
 
@@ -107,7 +114,7 @@ func (s *script) close() {
 }
 
 func runToCompletion(ctx context.Context, prepared *sqlite.Statement) error {
-	return scanRows(ctx, prepared, func(Row) error { return nil })
+	return scanRows(ctx, prepared, ignoreRow)
 }
 
 // scanRows calls scan for each row and then resets the statement.
@@ -127,7 +134,7 @@ func scanRows(ctx context.Context, prepared *sqlite.Statement, scan func(Row) er
 }
 
 // prepareFunc compiles the first statement of query, like [sqlite.Conn.Prepare].
-type prepareFunc func(query string) (prepared *sqlite.Statement, tail string, err error)
+type prepareFunc func(query string) (prepared statement, tail string, err error)
 
 // scriptCache runs SQL texts on one connection and keeps their compiled form.
 type scriptCache struct {
@@ -140,13 +147,19 @@ func newScriptCache(prepare prepareFunc) *scriptCache {
 }
 
 func (c *scriptCache) exec(ctx context.Context, query string, args []any) error {
-	return c.query(ctx, query, func(Row) error { return nil }, args)
+	return c.query(ctx, query, ignoreRow, args)
 }
 
+func ignoreRow(Row) error { return nil }
+
 func (c *scriptCache) query(ctx context.Context, query string, scan func(Row) error, args []any) error {
+	return c.run(ctx, query, scan, args, denyControl)
+}
+
+func (c *scriptCache) run(ctx context.Context, query string, scan func(Row) error, args []any, runControl controlFunc) error {
 	compiled := c.acquire(query)
 	defer compiled.release()
-	last, err := compiled.start(ctx, args)
+	last, err := compiled.start(ctx, args, runControl)
 	if err != nil {
 		return err
 	}

@@ -13,17 +13,21 @@ import (
 var errInTransaction = base.Errorf(base.CodeInTransaction,
 	"this method waits for a commit, so a transaction function cannot call it; use the methods of Tx")
 
-// txContext is the context of a transaction function.
+// txContext is the context of a transaction function or a View.
 type txContext struct {
 	context.Context
 
 	tx *Tx
 }
 
-type txContextKey struct{}
+// txContextKey finds the innermost Tx of the writer, and innermostTxKey that of the writer or of a View.
+type (
+	txContextKey   struct{}
+	innermostTxKey struct{}
+)
 
 func (c *txContext) Value(key any) any {
-	if key == (txContextKey{}) {
+	if key == (txContextKey{}) && !c.tx.readOnly || key == (innermostTxKey{}) {
 		return c.tx
 	}
 	return c.Context.Value(key)

@@ -5,8 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
@@ -22,6 +24,9 @@ const (
 	closePollInterval = 100 * time.Millisecond
 	closePollCount    = 50
 )
+
+// maxLoggedAttempts bounds the calls that the log of a shutdown names.
+const maxLoggedAttempts = 16
 
 // maxGracePeriod keeps shutdownState.deadline from overflowing.
 const maxGracePeriod time.Duration = 1 << 62
@@ -110,9 +115,6 @@ func (e *Engine) advanceShutdown() {
 		return
 	}
 	if state.attemptsEnded {
-		if running := e.listAttempts(); len(running) > 0 && !state.isImmediate {
-			e.options.Logger.Warn("handlers have not returned at shutdown", "count", len(running), "oldest", describeExecution(running[0].Info()))
-		}
 		e.stop(errShutDown)
 		return
 	}
@@ -135,6 +137,7 @@ func (e *Engine) tearDown() {
 	if !errors.Is(cause, errShutDown) && !isMoved(cause) && e.hasLoaded {
 		e.options.Logger.Error("kernel stopped", "error", cause)
 	}
+	e.logRunningAttempts(cause)
 	e.inbox.close(cause)
 	e.inbox.moveTo(&e.queue)
 	unfinished := slices.Concat(e.pending, e.queue.popAll())
@@ -155,6 +158,22 @@ func (e *Engine) tearDown() {
 	for _, signal := range e.stopSignals {
 		signal.Notify()
 	}
+}
+
+// logRunningAttempts names the calls whose handlers outlast the engine. A handover does not wait for them, so they are expected there.
+func (e *Engine) logRunningAttempts(cause error) {
+	running, level := e.listAttempts(), slog.LevelWarn
+	if len(running) == 0 {
+		return
+	}
+	if isMoved(cause) {
+		level = slog.LevelInfo
+	}
+	var oldest []string
+	for _, run := range running[:min(len(running), maxLoggedAttempts)] {
+		oldest = append(oldest, describeExecution(run.Info()))
+	}
+	e.options.Logger.Log(context.Background(), level, "handlers have not returned at shutdown", "count", len(running), "oldest", strings.Join(oldest, "; "))
 }
 
 // listAttempts returns the attempts that have not returned, oldest first.

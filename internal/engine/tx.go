@@ -3,7 +3,6 @@ package engine
 import (
 	"cmp"
 	"context"
-	"database/sql"
 	"sync/atomic"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
@@ -119,7 +118,9 @@ func (e *Engine) View(ctx context.Context, fn TxFunc) error {
 	view := func() error {
 		return e.db.View(database.WithSnapshotDepth(ctx, depth), func(sqlTx *database.Tx) (err error) {
 			markViewStack(func() {
-				err = e.invoke(database.WithSnapshotDepth(ctx, depth+1), &Tx{engine: e, sql: sqlTx, readOnly: true}, fn)
+				tx := &Tx{engine: e, sql: sqlTx, readOnly: true}
+				tx.context = txContext{Context: database.WithSnapshotDepth(ctx, depth+1), tx: tx}
+				err = e.invoke(&tx.context, tx, fn)
 			})
 			return err
 		})
@@ -155,16 +156,6 @@ func countEnclosingFunctions(ctx context.Context) int {
 
 // SQL returns the application's access to the database.
 func (tx *Tx) SQL() *database.Tx { return tx.sql }
-
-// OpenPool returns a pool on tx whose rollbacks also discard the calls, cancels, signals and timers that they cover.
-func (tx *Tx) OpenPool() *sql.DB {
-	return tx.sql.OpenPool(func() (rollBack func()) {
-		if tx.checkWritable() != nil {
-			return func() {}
-		}
-		return tx.draft.Mark()
-	})
-}
 
 func (tx *Tx) checkWritable() error {
 	switch {

@@ -27,15 +27,16 @@ const (
 
 // Error is a failure that SQLite reported.
 type Error struct {
-	code    int32
-	errno   syscall.Errno
-	message string
+	// ExtendedCode has the name under which GORM's TranslateError looks for it in the JSON encoding of an error.
+	ExtendedCode int32
+	errno        syscall.Errno
+	message      string
 	// cause is the error of a file, or nil.
 	cause error
 }
 
 func newError(tls *libc.TLS, code int32) *Error {
-	err := &Error{code: code, message: libc.GoString(sqlite3.Xsqlite3_errstr(tls, code))}
+	err := &Error{ExtendedCode: code, message: libc.GoString(sqlite3.Xsqlite3_errstr(tls, code))}
 	if code == sqlite3.SQLITE_IOERR_WRITE || code == sqlite3.SQLITE_IOERR_FSYNC || code == sqlite3.SQLITE_IOERR_SHMSIZE {
 		err.errno = syscall.Errno(*getErrno(tls))
 	}
@@ -49,9 +50,9 @@ func (e *Error) Error() string {
 		return e.cause.Error()
 	}
 	if e.errno != 0 {
-		return fmt.Sprintf("%s: %v (SQLite code %d)", e.message, e.errno, e.code)
+		return fmt.Sprintf("%s: %v (SQLite code %d)", e.message, e.errno, e.ExtendedCode)
 	}
-	return fmt.Sprintf("%s (SQLite code %d)", e.message, e.code)
+	return fmt.Sprintf("%s (SQLite code %d)", e.message, e.ExtendedCode)
 }
 
 // Unwrap returns the error of the file or of the system call that failed, if any.
@@ -63,26 +64,26 @@ func (e *Error) Unwrap() error {
 }
 
 // Code returns the extended result code, like the method of modernc.org/sqlite's error type.
-func (e *Error) Code() int { return int(e.code) }
+func (e *Error) Code() int { return int(e.ExtendedCode) }
 
 // IsWALIndexFull reports whether err says that the -shm file could not grow for lack of space. Its class
 // is ClassIO, not ClassFull, because in a commit it occurs after the frames were written to the WAL.
 func IsWALIndexFull(err error) bool {
 	failure, ok := errors.AsType[*Error](err)
-	return ok && failure.code == sqlite3.SQLITE_IOERR_SHMSIZE && (failure.errno == syscall.ENOSPC || failure.errno == syscall.EDQUOT)
+	return ok && failure.ExtendedCode == sqlite3.SQLITE_IOERR_SHMSIZE && (failure.errno == syscall.ENOSPC || failure.errno == syscall.EDQUOT)
 }
 
 // GetClass returns the class of the first Error in err's chain, or ClassOther.
 func GetClass(err error) Class {
 	failure, ok := errors.AsType[*Error](err)
 	switch {
-	case !ok, failure.code == sqlite3.SQLITE_CORRUPT_VTAB:
+	case !ok, failure.ExtendedCode == sqlite3.SQLITE_CORRUPT_VTAB:
 		// A full-text index that disagrees with its content table is no damage to the file.
 		return ClassOther
 	case base.GetCode(failure.cause) == base.CodeCorrupt:
 		return ClassCorrupt
 	}
-	switch failure.code & 0xff {
+	switch failure.ExtendedCode & 0xff {
 	case sqlite3.SQLITE_BUSY, sqlite3.SQLITE_PROTOCOL:
 		return ClassBusy
 	case sqlite3.SQLITE_FULL:
@@ -137,12 +138,12 @@ func (c *Conn) convertFileError(err error, failureCode int32) int32 {
 	case base.GetCode(err) == base.CodeCorrupt:
 		failureCode = sqlite3.SQLITE_IOERR_DATA // SQLite continues after SQLITE_CORRUPT in some statements.
 	}
-	c.fileErr = &Error{code: failureCode, cause: err}
+	c.fileErr = &Error{ExtendedCode: failureCode, cause: err}
 	return failureCode
 }
 
 func (c *Conn) attachFileError(err *Error) *Error {
-	if c.fileErr != nil && c.fileErr.code == err.code {
+	if c.fileErr != nil && c.fileErr.ExtendedCode == err.ExtendedCode {
 		err.cause = c.fileErr.cause
 	}
 	c.fileErr = nil

@@ -1,0 +1,28 @@
+package engine
+
+import (
+	"context"
+	"database/sql"
+
+	"github.com/gulmarfreight/callkernel/internal/database"
+)
+
+// OpenPool returns a pool on tx whose rollbacks also discard the calls, cancels, signals and timers that they cover.
+func (tx *Tx) OpenPool() *sql.DB { return tx.sql.OpenPool(tx.markDraft) }
+
+// OpenContextPool is OpenPool for the innermost Tx of each statement's context.
+func OpenContextPool() *sql.DB {
+	return database.OpenContextPool(func(ctx context.Context) database.LibraryAccess {
+		if tx, ok := ctx.Value(innermostTxKey{}).(*Tx); ok {
+			return database.LibraryAccess{Tx: tx.sql, Mark: tx.markDraft}
+		}
+		return database.LibraryAccess{}
+	})
+}
+
+func (tx *Tx) markDraft() (rollBack func()) {
+	if tx.checkWritable() != nil {
+		return func() {}
+	}
+	return tx.draft.Mark()
+}
