@@ -80,7 +80,7 @@ func TestRunOfFormat3AllowsAddedStepsAndRefusesRenamedOnes(t *testing.T) {
 		fits  bool
 	}{
 		"added and reordered": {[]step{
-			newSleepStep("added", time.Millisecond), newChildStep(refund, "discount", 1), pause, newChildStep(charge, "charge", 0), quote,
+			newSleepStep("added", time.Millisecond), pause, newChildStep(charge, "charge", 0), quote, newChildStep(refund, "discount", 1),
 		}, true},
 		"renamed child": {[]step{quote, newChildStep(charge, "deposit", 0)}, false},
 		"renamed value": {[]step{newValueStep("price", 0, &executionCount)}, false},

@@ -102,15 +102,20 @@ func TestChangedStepSuspendsRunUntilRollback(t *testing.T) {
 		changed step
 		reason  string
 	}{
-		"renamed child":             {0, newChildStep(charge, "charge-deposit", 1500), `saved step "charge"`},
-		"renamed child, new amount": {0, newChildStep(charge, "charge-deposit", 1600), `saved step "charge"`},
-		"child of another method":   {0, newChildStep(refund, "charge", 1500), "payments.refund"},
-		"child becomes value":       {0, newValueStep("charge", 1, &repeatCount), "saved as a child step"},
-		"renamed value":             {1, newValueStep("price", quote{}, &repeatCount), `saved step "quote"`},
-		"value of another type":     {1, newValueStep("quote", "text", &repeatCount), `step "quote"`},
-		"value with renamed field":  {1, newValueStep("quote", renamedQuote{}, &repeatCount), `step "quote"`},
-		"renamed sleep":             {2, newSleepStep("pause", time.Millisecond), `saved step "wait"`},
-		"sleep becomes child":       {2, newChildStep(charge, "wait", 1), "saved as a sleep step"},
+		"renamed child":                   {0, newChildStep(charge, "charge-deposit", 1500), `saved step "charge"`},
+		"renamed child, new amount":       {0, newChildStep(charge, "charge-deposit", 1600), `saved step "charge"`},
+		"child of another method":         {0, newChildStep(refund, "charge", 1500), "payments.refund"},
+		"child becomes value":             {0, newValueStep("charge", 1, &repeatCount), "saved as a child step"},
+		"renamed value":                   {1, newValueStep("price", quote{}, &repeatCount), `saved step "quote"`},
+		"renamed child of another method": {0, newChildStep(refund, "credit", 1500), `the saved step "charge"`},
+		"renamed child becomes value":     {0, newValueStep("pay", 1, &repeatCount), `the saved step "charge"`},
+		"renamed value of another type":   {1, newValueStep("price", "text", &repeatCount), `the saved step "quote"`},
+		"renamed value without result":    {1, newValueStep("price", struct{}{}, &repeatCount), `the saved step "quote"`},
+		"renamed value becomes child":     {1, newChildStep(refund, "price", 1), `the saved step "quote"`},
+		"value of another type":           {1, newValueStep("quote", "text", &repeatCount), `step "quote"`},
+		"value with renamed field":        {1, newValueStep("quote", renamedQuote{}, &repeatCount), `step "quote"`},
+		"renamed sleep":                   {2, newSleepStep("pause", time.Millisecond), `saved step "wait"`},
+		"sleep becomes child":             {2, newChildStep(charge, "wait", 1), "saved as a sleep step"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			var executionCount atomic.Int32
@@ -165,8 +170,8 @@ func TestAddedReorderedAndRemovedStepsNeedNoDeclaration(t *testing.T) {
 	var executionCount atomic.Int32
 	deposit, quote := newChildStep(charge, "charge", 1500), newValueStep("quote", 7, &executionCount)
 	open := startOpenRun(t, deposit, newValueStep("removed", true, &executionCount), quote, newSleepStep("wait", time.Millisecond))
-	open.deployRelease(newValueStep("check", "ok", &executionCount), newValueStep("notify", struct{}{}, &executionCount),
-		newChildStep(refund, "discount", 5), newSleepStep("first", 2*time.Millisecond), quote, deposit, newChildStep(charge, "fee", 30))
+	open.deployRelease(newSleepStep("first", 2*time.Millisecond), quote, newValueStep("check", "ok", &executionCount),
+		newValueStep("notify", struct{}{}, &executionCount), newChildStep(refund, "discount", 5), deposit, newChildStep(charge, "fee", 30))
 	open.requireDone(t, 1500, 30)
 	require.EqualValues(t, 4, executionCount.Load())
 }
@@ -186,9 +191,9 @@ func TestChildrenInAnotherOrderContinueWithoutDeploy(t *testing.T) {
 	open.requireDone(t, 1, 2, 3, 4)
 }
 
-func TestChildThatReplacesSavedOneOfAnotherMethodIsReported(t *testing.T) {
+func TestChildThatReplacesSavedOneWithoutDeployIsReported(t *testing.T) {
 	open := startOpenRun(t, newChildStep(charge, "charge", 1500))
-	open.deployRelease(newChildStep(refund, "credit", 1500))
+	open.restartWith(newChildStep(refund, "credit", 1500))
 	open.requireSuspended(t, `never reached the saved child step "charge"`)
 }
 

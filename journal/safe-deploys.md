@@ -32,6 +32,21 @@ The third is not used for `Do`, which has no request to compare: a name that com
 What remains is a new step that precedes a similar saved one, on an instance without fresh runs. It waits for a one-line declaration.
 A step that changes both its name and its method cannot be recognized; the check at the end reports it.
 
+## A step that changes its name and its type
+
+At b70e4a4 a `Do` with a new name and a new result type ran again, and so did a child with a new name and method, and a `Do` that became a
+child. The type and the method had been taken as evidence that two steps differ. They are not: a refactoring changes them together.
+
+| Option | Assessment |
+|---|---|
+| Every unvisited `Do` or child resembles every new one | My first design. Removing any such step then suspends all open runs at their next new step, and no fresh run releases them |
+| The same, only after the executable has changed | A name that comes from configuration runs again |
+| The same, unless the handler has replayed a step that was saved later | Chosen. The new step then has another position than the saved one, and the comparison by type or method applies as before |
+
+The cost: a `Do` or child that is inserted before a saved one now waits for a fresh run or a declaration, whatever its type. So does a run
+whose latest step a rollback has removed. A step that changes its name, its type and its position at once is still not recognized.
+`deploys` has the release `ReleaseReplacedSteps`, and the mutation `replaced_step_runs_again` restores the old rule.
+
 ## Errors
 
 An error is saved before the handler sees it, not at the next step, because the fallback can be work outside any step. It is

@@ -111,7 +111,10 @@ func (r *Run) Do(ctx context.Context, name string, step ValueStep) error {
 			saved.Value = nil // The attempt can last long.
 			return step.Decode(value)
 		}
-		if err := r.history.CheckNewStep(key, func(other *replay.SavedStep) bool { return step.CanBeResult(other.Value) }); err != nil {
+		if err := r.describeChildren(r.history.ListUnmatched(record.ValueStep)...); err != nil {
+			return err
+		}
+		if err := r.history.CheckNewValue(key, step.CanBeResult); err != nil {
 			return err
 		}
 		value, err := r.computeValue(ctx, key, step)

@@ -18,6 +18,20 @@ type Child struct {
 	HasNoEffect bool
 }
 
+// isEffectAhead reports whether any new Do or child may repeat the work of saved: a deploy can change a step's kind, result
+// type or method together with its name. A ChildStep must have its Child.
+func (h *History) isEffectAhead(saved *SavedStep) bool {
+	return h.isAhead(saved) && (saved.Child == nil || !saved.Child.HasNoEffect)
+}
+
+// CheckNewValue is CheckNewStep for a Do. The unmatched ChildSteps must have their Child. canBeResult reports whether
+// a saved value can be of the new step's type.
+func (h *History) CheckNewValue(key record.StepKey, canBeResult func(value []byte) bool) error {
+	return h.CheckNewStep(key, func(saved *SavedStep) bool {
+		return h.isEffectAhead(saved) || saved.Kind == record.ValueStep && canBeResult(saved.Value)
+	})
+}
+
 // CheckNewChild is CheckNewStep for a child call that the executable build makes. The unmatched ChildSteps
 // must have their Child. It returns the step to save, without its value.
 //
@@ -26,8 +40,10 @@ type Child struct {
 // repetition of a failed call is a retry.
 func (h *History) CheckNewChild(key record.StepKey, child Child, build uint64) (record.Step, error) {
 	err := h.CheckNewStep(key, func(saved *SavedStep) bool {
-		isSameBuild := build != 0 && saved.Build == build
-		return *saved.Child == child || saved.Child.Method == child.Method && !isSameBuild
+		if isSameBuild := build != 0 && saved.Build == build; isSameBuild && saved.Child != nil {
+			return *saved.Child == child
+		}
+		return h.isEffectAhead(saved) || saved.Child != nil && saved.Child.Method == child.Method
 	})
 	return record.Step{StepKey: key, Build: build, HasSkippedChild: !h.isAdded[key.Name] && h.findUnmatchedChild() != nil}, err
 }
@@ -36,7 +52,7 @@ func (h *History) CheckNewChild(key record.StepKey, child Child, build uint64) (
 func (h *History) HasSkippedChild() bool { return h.hasSkippedChild }
 
 // CheckFinished returns a mismatch error if the handler has made a new child in place of a saved one that
-// can have an effect. That is how a rename shows if the call's method has changed too.
+// can have an effect. That is how a rename shows if CheckNewChild could not see it.
 func (h *History) CheckFinished() error {
 	if !h.hasSkippedChild {
 		return nil

@@ -3,6 +3,7 @@
 package replay
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
@@ -22,11 +23,13 @@ var workKinds = []record.StepKind{record.ValueStep, record.SleepStep, record.Chi
 type History struct {
 	knownNames *NameSet
 	steps      map[record.StepKey]*SavedStep
-	// unvisited has the steps of earlier processes, other than ChangeSteps, in a fixed order. Visited ones
+	// unvisited has the steps of earlier processes, other than ChangeSteps, oldest first. Visited ones
 	// are removed lazily.
 	unvisited []*SavedStep
 	// workCount counts the saved steps of workKinds.
 	workCount int
+	// replayedThrough is the latest Step.SavedAt among the visited steps.
+	replayedThrough base.WallTime
 
 	formerNames                      map[string][]string
 	isFormerName, isAdded, isRemoved map[string]bool
@@ -61,6 +64,7 @@ func NewHistory(steps []record.Step, epoch base.Epoch, knownNames *NameSet) *His
 			h.unvisited = append(h.unvisited, saved)
 		}
 	}
+	slices.SortStableFunc(h.unvisited, func(a, b *SavedStep) int { return cmp.Compare(a.SavedAt, b.SavedAt) })
 	return h
 }
 
@@ -114,6 +118,7 @@ func (h *History) VisitStep(requested record.StepKey) (record.StepKey, *SavedSte
 		key := record.StepKey{Kind: requested.Kind, Name: name}
 		if saved := h.steps[key]; saved != nil {
 			saved.isVisited, h.hasSkippedChild = true, h.hasSkippedChild || saved.HasSkippedChild
+			h.replayedThrough = max(h.replayedThrough, saved.SavedAt)
 			return key, saved, nil
 		}
 		for _, kind := range workKinds {
@@ -134,12 +139,21 @@ func (h *History) NoteSavedStep(step record.Step) {
 	h.hasSkippedChild = h.hasSkippedChild || step.HasSkippedChild
 }
 
-// ListUnmatched returns the saved steps and errors of kind that this attempt has not replayed, and that the
-// deployed code is not known to have.
+// hasEffect reports whether a step of kind does outside work. A deploy can turn one such kind into the other.
+func hasEffect(kind record.StepKind) bool {
+	return kind == record.ValueStep || kind == record.ChildStep
+}
+
+// isAhead reports whether the attempt has replayed no step that was saved after saved. A new step then has its position.
+func (h *History) isAhead(saved *SavedStep) bool { return saved.SavedAt >= h.replayedThrough }
+
+// ListUnmatched returns the saved steps and errors that a step of kind can replace, that this attempt has not
+// replayed, and that the deployed code is not known to have.
 func (h *History) ListUnmatched(kind record.StepKind) (unmatched []*SavedStep) {
 	for _, saved := range h.listUnvisited() {
 		name := saved.operation.Name
-		if saved.operation.Kind == kind && !h.isRemoved[name] && !h.isFormerName[name] && !h.knownNames.Contains(name) {
+		isReplaceable := saved.operation.Kind == kind || hasEffect(kind) && hasEffect(saved.operation.Kind) && h.isAhead(saved)
+		if isReplaceable && !h.isRemoved[name] && !h.isFormerName[name] && !h.knownNames.Contains(name) {
 			unmatched = append(unmatched, saved)
 		}
 	}
@@ -152,7 +166,7 @@ func (h *History) listUnvisited() []*SavedStep {
 }
 
 // CheckNewStep returns a mismatch error if the step key, which is not saved, may be a renamed one. isSimilar
-// compares it with a saved step of its kind. A saved error counts as similar, since it says nothing of its step.
+// compares it with a step of ListUnmatched. A saved error counts as similar, since it says nothing of its step.
 func (h *History) CheckNewStep(key record.StepKey, isSimilar func(*SavedStep) bool) error {
 	if h.isAdded[key.Name] || h.steps[record.GetErrorKey(key)] != nil { // An earlier attempt has tried the step.
 		return nil

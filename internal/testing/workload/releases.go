@@ -2,6 +2,7 @@ package workload
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"strconv"
@@ -28,9 +29,25 @@ const (
 	ReleaseChangedRequestType
 	// ReleaseChangedResponseType can decode no response of a child.
 	ReleaseChangedResponseType
-	// ReleaseDeclaredRenames is ReleaseRenamedSteps with its declarations, and so fits the runs of both.
+	// ReleaseReplacedSteps gives each Do step another name and a result of type string.
+	ReleaseReplacedSteps
+	// ReleaseDeclaredRenames is ReleaseRenamedSteps with its declarations. It also reads the results of ReleaseReplacedSteps.
 	ReleaseDeclaredRenames
+	// ReleaseDeclaredAdditions is ReleaseFirst with the declarations that the runs of ReleaseAddedSteps need.
+	ReleaseDeclaredAdditions
 )
+
+// GetSuccessor returns a release that fits the runs of both r and ReleaseFirst.
+func (r Release) GetSuccessor() Release {
+	switch r {
+	case ReleaseRenamedSteps, ReleaseReplacedSteps:
+		return ReleaseDeclaredRenames
+	case ReleaseAddedSteps:
+		return ReleaseDeclaredAdditions
+	default:
+		return ReleaseFirst
+	}
+}
 
 const renamedPrefix = "renamed-"
 
@@ -54,6 +71,10 @@ func (t *attempt) getStepName(name string) string {
 	if release == ReleaseDeclaredRenames {
 		t.run.DeclareRenamedStep(name, renamedPrefix+name)
 	}
+	if release == ReleaseDeclaredAdditions {
+		t.run.DeclareRemovedStep("added")
+		t.run.DeclareAddedStep(name)
+	}
 	if release == ReleaseRenamedSteps || release == ReleaseDeclaredRenames {
 		return renamedPrefix + name
 	}
@@ -76,6 +97,7 @@ func (r Release) listPhases() []phase {
 }
 
 func (t *attempt) runAddedStep(ctx context.Context) error {
+	t.run.DeclareAddedStep("added")
 	_, err := callkernel.Do(ctx, t.run, "added", func(context.Context) (string, error) { return "text", nil })
 	return err
 }
@@ -92,14 +114,14 @@ func (t *attempt) runStep(ctx context.Context, index int) (uint64, error) {
 	}
 	var result uint64
 	var err error
-	if config.Release == ReleaseChangedStepType {
-		var short uint16
-		short, err = callkernel.Do(ctx, t.run, name, func(ctx context.Context) (uint16, error) {
-			result, err := compute(ctx)
-			return uint16(result), err
-		})
-		result = uint64(short)
-	} else {
+	switch config.Release {
+	case ReleaseChangedStepType:
+		result, err = runConvertedStep(ctx, t.run, name, compute, func(value uint64) uint16 { return uint16(value) })
+	case ReleaseReplacedSteps:
+		result, err = runConvertedStep(ctx, t.run, renamedPrefix+name, compute, func(value uint64) string { return strconv.FormatUint(value, 10) })
+	case ReleaseDeclaredRenames: // A json.Number decodes both a number and a string of digits.
+		result, err = runConvertedStep(ctx, t.run, name, compute, func(value uint64) json.Number { return json.Number(strconv.FormatUint(value, 10)) })
+	default:
 		result, err = callkernel.Do(ctx, t.run, name, compute)
 	}
 	if errors.Is(err, errPlanned) {
@@ -108,10 +130,25 @@ func (t *attempt) runStep(ctx context.Context, index int) (uint64, error) {
 	return result, err
 }
 
+// runConvertedStep saves the result of compute as a T, which must print as a decimal number.
+func runConvertedStep[T any](
+	ctx context.Context, run *callkernel.Run, name string, compute func(context.Context) (uint64, error), convert func(uint64) T,
+) (uint64, error) {
+	converted, err := callkernel.Do(ctx, run, name, func(ctx context.Context) (T, error) {
+		result, err := compute(ctx)
+		return convert(result), err
+	})
+	if err != nil {
+		return 0, err
+	}
+	return strconv.ParseUint(fmt.Sprint(converted), 10, 64)
+}
+
 // callChild returns the id of the child and the function that waits for it.
 func (t *attempt) callChild(ctx context.Context, name string, call *Call, prepared *preparedCall) (callkernel.CallID, func() error, error) {
 	if t.app.config.Release == ReleaseChangedResponseType {
-		return startChild(ctx, t.run, name, callkernel.NewMethod[request, changedResponse](call.Service, methodNames[call.Method], callkernel.WithOptionalRoutingKey()), prepared)
+		changed := callkernel.NewMethod[request, changedResponse](call.Service, methodNames[call.Method], callkernel.WithOptionalRoutingKey())
+		return startChild(ctx, t.run, name, changed, prepared)
 	}
 	return startChild(ctx, t.run, name, prepared.method, prepared)
 }

@@ -3,9 +3,11 @@ package main
 // deployMutations break runs that outlive a release, a retry limit or an eviction.
 var deployMutations = []mutation{
 	{"renamed_child_is_called_again", "replay", "CheckNewChild",
-		`return *saved.Child == child ||`, `return isSameBuild &&`},
-	{"renamed_step_runs_again", "engine", "Do",
-		`step.CanBeResult(other.Value)`, `false`},
+		`return h.isEffectAhead(saved) ||`, `return false &&`},
+	{"renamed_step_runs_again", "replay", "CheckNewValue",
+		`return h.isEffectAhead(saved) ||`, `return false &&`},
+	{"replaced_step_runs_again", "replay", "isAhead",
+		`saved.SavedAt >= h.replayedThrough`, `false`},
 	{"declared_rename_is_ignored", "replay", "VisitStep",
 		`h.listNames(requested.Name)`, `[]string{requested.Name}`},
 	{"mismatch_fails_the_run", "protocol", "finishFunction",
