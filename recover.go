@@ -17,7 +17,8 @@ const defaultRecoverTimeout = 5 * time.Second
 //	Force   bool          // recovers even if no reachable peer proves that commits were lost
 type RecoverOptions = base.RecoverOptions
 
-// RecoveryReport is the result of [Recover]. It covers the calls that peers still retain. Its fields are:
+// RecoveryReport is the result of [Recover]. Its lists are complete only if UnreachablePeers and Unaccounted are
+// empty, so check those two first. Its fields are:
 //
 //	Instance         string
 //	Incarnation      string
@@ -29,6 +30,7 @@ type RecoverOptions = base.RecoverOptions
 //	AbandonedRuns    []RecoveryEntry // runs that were open; they are undone only if their call ends failed or cancelled
 //	InDoubt          []RecoveryEntry // calls of and to it, and its timers, with no known outcome
 //	UnreachablePeers []UnreachablePeer
+//	Unaccounted      []UnaccountedPeriod
 type RecoveryReport = base.RecoveryReport
 
 // RecoveryEntry is one call in a [RecoveryReport]. Its fields are:
@@ -45,6 +47,16 @@ type RecoveryEntry = base.RecoveryEntry
 //	Instance string
 //	Error    string
 type UnreachablePeer = base.UnreachablePeer
+
+// UnaccountedPeriod is a time in which calls between a recovered instance and a peer may have been lost without a record on
+// either side, usually because the backup is older than the peer's Config.Retention. Its fields are:
+//
+//	Peer     string
+//	From     time.Time // precedes the last commit of the restored database; zero if that has no call or run
+//	Until    time.Time
+//	MaxCalls uint64    // bounds the number of those calls; 0 if that is not known
+//	Reason   string
+type UnaccountedPeriod = base.UnaccountedPeriod
 
 // Recover catches up a stopped instance whose database has lost commits, so that [Open] accepts it
 // again. It is what "callkernel recover" runs; docs/recovery.md describes the procedure.

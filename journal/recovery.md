@@ -94,3 +94,24 @@ decide by itself, because the lost commits may have finished it. A push of the r
 caller. Instead the run stays resident and its instance asks, once a second and in batches. The answer counts only if the call still has
 the run's binding: a call that was sent again belongs to its new run, and compensating both could refund one charge twice. The calls of these
 hooks start in doubt like those of any inherited hook, since the lost commits may have made the refund already.
+
+## Periods that nobody can account for
+
+At b70e4a4 a backup older than `Retention` gave "Lost effects: 0" and exit code 0, with 30 effects lost. The peer had deleted its records, and an empty
+list looked like a complete one.
+
+| Option | Assessment |
+|---|---|
+| Compare the backup's age with `Retention` | It needs two clocks and the peer's setting, misses `RetentionBytes`, and fails an old backup that lost no call |
+| Count the sequence numbers that neither side lists | Channels are never deleted, so it is exact in time. But a rejected call consumes a number and leaves no record at its caller, and a node that shuts down rejects calls |
+| That count, if the peer's GC has passed the last of its commits that the backup had seen | Chosen. The count is an upper bound |
+
+The other ways in which a list is silently short got an entry too: a peer that has lost commits itself, one that has left the directory, and one of wire
+version 3. `Recover` returns no error for them, like for an unreachable peer, since the instance is recovered and a retry would change nothing.
+One case is not covered: a call that was open for longer than `IdempotencyKeyRetention` can be deleted with its key before the peer's sweep reaches it.
+
+`lost-disks` used to demand a complete report only under the default retention. It now demands it for every retention, unless the caller's period is listed,
+and no listed period under the default.
+
+The late result of an abandoned run was recognized by its error's text, so an open run whose handler returned that text was taken for one. The state field
+already says it: a pushed late result that is not final is an abandoned run, and a record page lists none. That needed no change of the format.

@@ -87,3 +87,11 @@ a routing key at about 1 µs, for one allocation, a longer record and a hash.
 One command re-drove 1 call in 50 ms and 10,000 in 8.3 s, each time until the last was done with one replayed and one repeated child.
 
 A search is linear in the size of the index, at 1 byte per entry. More partitions would shorten it, and dirty more pages per segment.
+
+## The history of a re-driven call
+
+A takeover makes the new run the parent of the failed run's children, and the inspector found children by their parent. So the failed call lost them, and read as
+"finished without an effect" while a child's `OnAbort` still failed. A finished re-drive lost them too, because they precede its own record.
+
+A list of former parents in the call record would have changed the database format. Instead the takeover keeps the failed run's steps, which name its
+children, under a key that nothing looks up. They were already counted in `FailureRetentionBytes`, and expire as before, also under a leader of b70e4a4.

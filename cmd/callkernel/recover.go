@@ -2,7 +2,9 @@ package main
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -72,13 +74,31 @@ func (f *recoverFlags) recoverDatabase(ctx context.Context, c *cli) error {
 }
 
 func (c *cli) printRecovery(report callkernel.RecoveryReport) error {
-	if err := c.printResult(report, func(p *printer) { printRecoveryReport(p, report) }); err != nil || len(report.UnreachablePeers) == 0 {
+	if err := c.printResult(report, func(p *printer) { printRecoveryReport(p, report) }); err != nil {
 		return err
 	}
 	for _, peer := range report.UnreachablePeers {
 		c.printNotice("%s: %s", peer.Instance, peer.Error)
 	}
-	return newExitError(exitUnreachable, "the report lacks the records of each unreachable peer; recover again when all are back")
+	switch {
+	case len(report.UnreachablePeers) > 0:
+		return newExitError(exitUnreachable, "the report lacks the records of each unreachable peer; recover again when all are back")
+	case len(report.Unaccounted) > 0:
+		first := report.Unaccounted[0]
+		return newExitError(exitFailure, "the report is incomplete: nobody can account for the calls with %s %s, because %s. "+
+			"The instance is recovered, but may lack effects that no list has; compare the business data of each listed period",
+			first.Peer, formatPeriod(first), first.Reason)
+	default:
+		return nil
+	}
+}
+
+func formatPeriod(period callkernel.UnaccountedPeriod) string {
+	from := "the last commit of this database"
+	if !period.From.IsZero() {
+		from = period.From.UTC().Format(time.RFC3339)
+	}
+	return fmt.Sprintf("from %s until %s", from, period.Until.UTC().Add(time.Second-1).Format(time.RFC3339))
 }
 
 // buildConfig requires an existing database, since a mistyped path must not replace the instance by an empty one.
@@ -106,19 +126,37 @@ func printRecoveryReport(p *printer, report callkernel.RecoveryReport) {
 	} else {
 		p.printLine("%s has the new incarnation %s and can be started. Cause: %s.", report.Instance, report.Incarnation, report.Reason)
 	}
+	if len(report.Unaccounted) > 0 {
+		p.printLine("")
+		p.printLine("Unaccounted periods (their calls are in no list below): %d", len(report.Unaccounted))
+		p.printRow("PEER", "PERIOD", "CALLS", "CAUSE")
+	}
+	for _, period := range report.Unaccounted {
+		callCount := "unknown"
+		if period.MaxCalls > 0 {
+			callCount = fmt.Sprint("up to ", period.MaxCalls)
+		}
+		p.printRow(period.Peer, formatPeriod(period), callCount, period.Reason)
+	}
+	isIncomplete := len(report.Unaccounted)+len(report.UnreachablePeers) > 0
 	for _, section := range []struct {
-		title   string
-		entries []callkernel.RecoveryEntry
+		title            string
+		entries          []callkernel.RecoveryEntry
+		needsPeerRecords bool
 	}{
-		{"Recovered (the callee had the outcome)", report.Recovered},
-		{"Lost effects (done, but missing from this database)", report.LostEffects},
-		{"Extra effects (a second one, or one under a failed or cancelled call)", report.ExtraEffects},
-		{"Lost calls (sent, but missing from this database)", report.LostCalls},
-		{"Abandoned runs (not resumed; compensated if their call ends failed or cancelled)", report.AbandonedRuns},
-		{"In doubt (until a late result or 'callkernel resolve')", report.InDoubt},
+		{"Recovered (the callee had the outcome)", report.Recovered, false},
+		{"Lost effects (done, but missing from this database)", report.LostEffects, true},
+		{"Extra effects (a second one, or one under a failed or cancelled call)", report.ExtraEffects, true},
+		{"Lost calls (sent, but missing from this database)", report.LostCalls, true},
+		{"Abandoned runs (not resumed; compensated if their call ends failed or cancelled)", report.AbandonedRuns, false},
+		{"In doubt (until a late result or 'callkernel resolve')", report.InDoubt, false},
 	} {
 		p.printLine("")
-		p.printLine("%s: %d", section.title, len(section.entries))
+		if isIncomplete && section.needsPeerRecords {
+			p.printLine("%s: unknown, at least %d", section.title, len(section.entries))
+		} else {
+			p.printLine("%s: %d", section.title, len(section.entries))
+		}
 		if len(section.entries) > 0 {
 			p.printRow("CALL", "METHOD", "CALLER", "CALLEE", "STATE")
 		}

@@ -10,7 +10,7 @@ type RecoverOptions struct {
 	Force bool
 }
 
-// RecoveryReport is the result of a recovery. It covers the calls that peers still retain.
+// RecoveryReport is the result of a recovery. Its lists are complete only if UnreachablePeers and Unaccounted are empty.
 type RecoveryReport struct {
 	Instance    string `json:"instance"`
 	Incarnation string `json:"incarnation"`
@@ -30,6 +30,19 @@ type RecoveryReport struct {
 	// InDoubt lists the calls of and to the instance, and its timers, whose outcome nobody knows yet.
 	InDoubt          []RecoveryEntry   `json:"in_doubt"`
 	UnreachablePeers []UnreachablePeer `json:"unreachable_peers"`
+	// Unaccounted lists the periods whose calls may be missing from LostEffects, ExtraEffects and LostCalls.
+	Unaccounted []UnaccountedPeriod `json:"unaccounted"`
+}
+
+// UnaccountedPeriod is a time in which calls between the instance and Peer may have been lost without a record on either side.
+type UnaccountedPeriod struct {
+	Peer string `json:"peer"`
+	// From precedes the last commit that the database has kept. It is zero if the database has no call or run.
+	From  time.Time `json:"from,omitzero"`
+	Until time.Time `json:"until"`
+	// MaxCalls bounds the number of those calls, or is 0 if that is not known.
+	MaxCalls uint64 `json:"max_calls,omitzero"`
+	Reason   string `json:"reason"`
 }
 
 // RecoveryEntry is one call in a RecoveryReport.

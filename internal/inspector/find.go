@@ -114,7 +114,7 @@ func (q *query) LoadPayload(id base.RecordID, slot record.PayloadSlot) ([]byte, 
 }
 
 // listChildren reads the child index, which has entries only while the run is open. The children of a
-// finished run are among the records between its own and the commit that closed it.
+// finished run are among the records between its own and the commit that closed it, unless a re-drive has moved them.
 func (q *query) listChildren(runID base.RecordID) (children []*entry, isTruncated bool, err error) {
 	var isFinished bool
 	var closingCommit, cursor base.RecordID
@@ -122,7 +122,10 @@ func (q *query) listChildren(runID base.RecordID) (children []*entry, isTruncate
 		run, _, runErr := q.reader.ReadRun(runID)
 		isFinished, children = run.State.IsFinal(), q.readIndexedChildren(runID)
 		closingCommit, err = q.reader.ReadClosingCommit(runID)
-		return cmp.Or(runErr, err)
+		if err = cmp.Or(runErr, err); err == nil && isFinished && !run.Abandoned {
+			children, isTruncated, err = q.readMovedChildren(&run)
+		}
+		return err
 	})
 	if err == nil && isFinished {
 		cursor, err = q.scanEntries(store.Scan{After: runID, Before: cmp.Or(closingCommit, maxRecordID)}, func(candidate *entry) bool {
@@ -132,7 +135,40 @@ func (q *query) listChildren(runID base.RecordID) (children []*entry, isTruncate
 			return len(children) <= maxChildren
 		})
 	}
-	return children[:min(len(children), maxChildren)], cursor != 0 || len(children) > maxChildren, err
+	if isFinished {
+		slices.SortFunc(children, func(a, b *entry) int { return cmp.Compare(a.stored.ID, b.stored.ID) })
+		children = slices.CompactFunc(children, func(a, b *entry) bool { return a.stored.ID == b.stored.ID })
+	}
+	return children[:min(len(children), maxChildren)], isTruncated || cursor != 0 || len(children) > maxChildren, err
+}
+
+// readMovedChildren returns the children of a finished run that a re-drive has taken over from it, and those that it has taken over
+// itself. A child names only its latest parent, but the steps of a failed run outlast the takeover.
+func (q *query) readMovedChildren(run *record.RunRecord) (children []*entry, isTruncated bool, err error) {
+	var predecessor base.RecordID
+	if run.Redrive != nil && !run.Redrive.ExternalKey.IsZero() {
+		if predecessor, err = q.reader.ReadLastSupersededRun(run.FormatFailedRunKey(q.getPeerName(run.Channel)), run.ID); err != nil {
+			return nil, false, err
+		}
+	}
+	for _, owner := range []base.RecordID{run.ID, predecessor} {
+		ids, err := q.reader.ReadStepChildren(owner, maxChildren+1)
+		if err != nil {
+			return nil, false, err
+		}
+		isTruncated = isTruncated || len(ids) > maxChildren
+		for _, id := range ids {
+			call, isStored, err := q.reader.ReadCall(id.Counter)
+			if err != nil {
+				return nil, false, err
+			}
+			if isStored && (owner == run.ID || call.GetOptions().Parent >= run.ID) {
+				children = append(children, q.newEntry(store.Record{ID: id.Counter, Call: &call}))
+			}
+			isTruncated = isTruncated || !isStored && owner == run.ID
+		}
+	}
+	return children, isTruncated, nil
 }
 
 // readIndexedChildren puts the open children first if not all fit, since they explain the wait.

@@ -73,7 +73,7 @@ func (t *requestTable) listen() error { return t.network.Listen("", t) }
 
 // sendRequest executes message wherever its instance runs, and repeats that across failovers until ctx ends.
 func (n *Node) sendRequest(ctx context.Context, message request) (response, error) {
-	for {
+	for countedUntil := n.getTime(); ; {
 		var target leader
 		if err := n.waitUntil(ctx, &n.routeWaiters, func() bool {
 			if !n.requests.usedInstances[message.instance] {
@@ -85,6 +85,9 @@ func (n *Node) sendRequest(ctx context.Context, message request) (response, erro
 		}); err != nil {
 			return response{}, err
 		}
+		now := n.getTime()
+		message.call.ShortenTimeout(now - countedUntil)
+		countedUntil = now
 		var answer response
 		if target.node == n.options.Self.Name {
 			answer = n.executeRequest(ctx, message)

@@ -15,7 +15,7 @@ import (
 // its request and its children, and its instance asks the caller until that state is known. Only the callee stores anything.
 
 const (
-	// abandonedRunMessage identifies the late result of an abandoned run, so it is part of the wire format.
+	// abandonedRunMessage must not change while wire version 3 is supported, whose peers compare it.
 	abandonedRunMessage  = "the run was open in a database that lost later commits"
 	outcomeQueryInterval = time.Second
 )

@@ -17,6 +17,8 @@ type divergence struct {
 	callsWithoutEffect map[base.CallID]bool
 	// openRuns are the peers' open runs of calls in doubt, which the result of another run may yet settle.
 	openRuns []peerRun
+	// lastRecordAt is when the latest call or run of an earlier incarnation in this database was created, or 0.
+	lastRecordAt base.WallTime
 }
 
 type peerRun struct {
@@ -25,22 +27,32 @@ type peerRun struct {
 	status wire.Status
 }
 
-// scanRuns visits every stored run.
-func (m *Machine) scanRuns(visit func(*record.RunRecord)) {
+// scanRecords visits every stored call and run.
+func (m *Machine) scanRecords(visitCall func(*record.CallRecord), visitRun func(*record.RunRecord)) {
 	for after, hasMore := base.RecordID(0), true; hasMore; hasMore = after != 0 {
+		var calls []record.CallRecord
 		var runs []record.RunRecord
-		_, runs, after = m.storage.ListRecords(after, m.limits.BatchSize)
+		calls, runs, after = m.storage.ListRecords(after, m.limits.BatchSize)
+		for index := range calls {
+			visitCall(&calls[index])
+		}
 		for index := range runs {
-			visit(&runs[index])
+			visitRun(&runs[index])
 		}
 	}
 }
 
-// loadLocalOutcomes also repeats the findings of an earlier recovery, which may have died before its report.
-func (m *Machine) loadLocalOutcomes() {
+// loadLocalOutcomes also repeats the findings of an earlier recovery, which may have died before its report. isLost says
+// that the current incarnation is about to be replaced.
+func (m *Machine) loadLocalOutcomes(isLost bool) {
 	m.recovery.divergence = divergence{runsWithoutEffect: map[record.Binding]bool{}, callsWithoutEffect: map[base.CallID]bool{}}
-	m.scanRuns(func(stored *record.RunRecord) {
-		if stored.Abandoned {
+	noteRecord := func(id record.ChannelID, createdAt base.WallTime) {
+		if id != 0 && (isLost || m.getChannel(id).Predecessor != 0) {
+			m.recovery.lastRecordAt = max(m.recovery.lastRecordAt, createdAt)
+		}
+	}
+	m.scanRecords(func(stored *record.CallRecord) { noteRecord(stored.Channel, stored.CreatedAt) }, func(stored *record.RunRecord) {
+		if noteRecord(stored.Channel, stored.CreatedAt); stored.Abandoned {
 			m.reportAbandonedRun(stored)
 		}
 		if stored.State.IsFinal() && stored.State != base.StateDone {
@@ -72,7 +84,7 @@ func (m *Machine) findExtraEffects() {
 	if len(m.recovery.callsWithoutEffect) == 0 {
 		return
 	}
-	m.scanRuns(func(stored *record.RunRecord) {
+	m.scanRecords(func(*record.CallRecord) {}, func(stored *record.RunRecord) {
 		if stored.State == base.StateDone && m.recovery.callsWithoutEffect[stored.CallID] {
 			m.addFinding(findingExtraEffect, newRecoveryEntry(stored.CallID, stored.Method, m.GetPeerName(stored.Channel), m.self.Name, stored.State))
 		}

@@ -39,9 +39,11 @@ type handshake struct {
 	presented record.ChannelRecord
 	// helloSentAt is 0 before the first Hello. unansweredSince is the first since the peer's latest, or 0.
 	helloSentAt, unansweredSince time.Duration
-	helloDue                     bool
-	helloTimeouts                int
-	establishedAt                time.Duration
+	// firstHelloAt identifies the first Hello as a query of the peer's clock, which any Hello with a Clock answers.
+	firstHelloAt  time.Duration
+	helloDue      bool
+	helloTimeouts int
+	establishedAt time.Duration
 }
 
 func (m *Machine) attachPeer(s *session, name string) {
@@ -91,6 +93,9 @@ func (m *Machine) receiveHello(s *session, position base.Position, hello *wire.H
 	if s.hello = hello; s.unansweredSince != 0 {
 		s.timeouts.AddHandshakeRoundTrip(m.now.Monotonic - s.unansweredSince)
 		s.unansweredSince = 0
+	}
+	if hello.Clock != 0 {
+		s.clock.AddReading(m.now, s.firstHelloAt, hello.Clock)
 	}
 	areBothReady := hello.Ready && m.isReady()
 	if !areBothReady && !hello.Claim {
@@ -198,7 +203,12 @@ func (m *Machine) sendHello(s *session) {
 	s.helloDue = false
 	seen := s.peer.getLiveRecord()
 	if s.helloSentAt == 0 {
-		s.presented = seen
+		s.presented, s.firstHelloAt = seen, m.now.Monotonic
+		s.clock.StartQuery(m.now)
+	}
+	var clock time.Duration
+	if s.hello != nil && s.hello.MaxVersion >= wire.ClockVersion {
+		clock = m.now.Monotonic
 	}
 	s.helloSentAt, s.unansweredSince = m.now.Monotonic, base.PickEarliest(s.unansweredSince, m.now.Monotonic)
 	s.conn.Send(wire.AppendFrame(nil, wire.Frame{
@@ -214,6 +224,7 @@ func (m *Machine) sendHello(s *session) {
 			Established:    s.channel != nil,
 			Draining:       m.refusesCalls(s.peer),
 			StandingCredit: m.creditLimits.Standing,
+			Clock:          clock,
 		}},
 	}))
 }

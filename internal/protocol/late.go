@@ -29,8 +29,19 @@ func (r *run) getDeliveryChannel() *channel {
 }
 
 func (m *Machine) receiveLateResult(s *session, result *wire.LateResult) {
-	m.applyLateResult(s, result)
+	if result.Status.State.IsFinal() {
+		m.applyLateResult(s, result)
+	} else if c := m.findCallInDoubt(result.Status.CallID); c != nil { // The run was abandoned after it had made children.
+		m.noteRisk(c, record.RiskOfChildren)
+	}
 	m.sendAfterCommit(s, &wire.LateAck{RunID: result.Status.RunID})
+}
+
+func (m *Machine) findCallInDoubt(id base.CallID) *call {
+	if c := m.calls[id.Counter]; c != nil && c.ID == id && c.State == base.StateInDoubt {
+		return c
+	}
+	return nil
 }
 
 // applyLateResult needs no match of channel or sequence: however often a call was bound, at most
@@ -39,18 +50,11 @@ func (m *Machine) applyLateResult(s *session, result *wire.LateResult) {
 	status := &result.Status
 	entry := newRecoveryEntry(status.CallID, result.Method, m.self.Name, s.peer.name, status.State)
 	run := peerRun{peer: s.peer.name, method: result.Method, status: *status}
-	c := m.calls[status.CallID.Counter]
-	isInDoubt := c != nil && c.ID == status.CallID && c.State == base.StateInDoubt
-	// An abandoned run is reported, as running, only if it had made children.
-	isAbandoned := !status.State.IsFinal() && status.Error != nil && status.Error.Message == abandonedRunMessage
-	switch {
-	case isAbandoned && isInDoubt:
-		m.noteRisk(c, record.RiskOfChildren)
-	case isAbandoned: // The call was resolved, or is among the lost commits.
-	case isInDoubt && status.State.IsFinal():
+	switch c := m.findCallInDoubt(status.CallID); {
+	case c != nil && status.State.IsFinal():
 		m.finishInDoubtCall(s, c, result)
 		m.addFinding(findingRecovered, entry)
-	case isInDoubt:
+	case c != nil:
 		m.noteRisk(c, record.RiskOfRun)
 		if m.recovery != nil {
 			m.recovery.openRuns = append(m.recovery.openRuns, run)
@@ -130,6 +134,9 @@ func (m *Machine) receiveRecordQuery(s *session, query *wire.RecordQuery) {
 				})
 			}
 		}
+	}
+	if page.Next == 0 && s.hello.MaxVersion >= wire.RecordSummaryVersion {
+		page.Summary = m.buildRecordSummary(s.peer)
 	}
 	m.sendAfterCommit(s, page)
 }

@@ -47,6 +47,7 @@ type peerScan struct {
 	after                 undo.Value[base.RecordID]
 	resendAt              time.Duration
 	timeouts              int
+	peerCoverage
 }
 
 func (m *Machine) startRecovery(options base.RecoverOptions) {
@@ -78,7 +79,12 @@ func (m *Machine) findScan(p *peer) *peerScan {
 
 func (m *Machine) noteRecoveryHello(p *peer, hello *wire.Hello) {
 	m.recovery.knownIncarnations = append(append(m.recovery.knownIncarnations, hello.Retired...), hello.SeenIncarnation)
-	if scan := m.recovery.scans[p.name]; scan != nil && !scan.hasAnswered.Get() {
+	scan := m.recovery.scans[p.name]
+	if scan == nil {
+		return
+	}
+	scan.hello, scan.seenIncarnations = hello, append(append(scan.seenIncarnations, hello.Retired...), hello.SeenIncarnation)
+	if !scan.hasAnswered.Get() {
 		scan.hasAnswered.Set(&m.transaction.undo, true)
 		m.RestartRecoveryTimeout()
 	}
@@ -107,8 +113,8 @@ func (m *Machine) CheckRecoveryPhase() error {
 // StartCatchUp begins phase 2, with a new incarnation unless the database can be trusted.
 func (m *Machine) StartCatchUp() error {
 	state := m.recovery
-	m.loadLocalOutcomes()
-	if cause := m.findLossCause(); cause != "" {
+	cause := m.findLossCause()
+	if m.loadLocalOutcomes(cause != ""); cause != "" {
 		m.replaceIncarnation(state.knownIncarnations)
 		state.reason.Set(&m.transaction.undo, cmp.Or(state.reason.Get(), cause))
 	}
@@ -174,6 +180,7 @@ func (m *Machine) receiveRecordPage(s *session, page *wire.RecordPage) {
 	if scan == nil || !m.recovery.isCatchingUp.Get() || page.After != scan.after.Get() {
 		return
 	}
+	m.noteCoverage(scan, page)
 	for index := range page.Runs {
 		m.applyLateResult(s, &page.Runs[index])
 	}

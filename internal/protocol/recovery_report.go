@@ -71,6 +71,7 @@ func (m *Machine) BuildRecoveryReport() (report base.RecoveryReport, isFinal boo
 		Recovered: state.listFindings(findingRecovered), LostEffects: state.listFindings(findingLostEffect),
 		LostCalls: state.listFindings(findingLostCall), AbandonedRuns: state.listFindings(findingAbandonedRun),
 		ExtraEffects: state.listFindings(findingExtraEffect), InDoubt: state.listFindings(findingInDoubt), UnreachablePeers: []base.UnreachablePeer{},
+		Unaccounted: m.listUnaccountedPeriods(),
 	}
 	for _, scan := range listByKey(state.scans) {
 		if p := scan.peer; m.findScan(p) != nil {

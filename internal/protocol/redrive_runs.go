@@ -11,7 +11,7 @@ import (
 )
 
 // A callee keeps the steps of a failed run of a long handler. Before its first attempt, the run of a re-drive takes them
-// over, in one transaction, so that at most one run has them. It first waits until the undoing of the failed run has ended.
+// over, in one transaction, so that at most one run continues them. It first waits until the undoing of the failed run has ended.
 //
 // A step whose effect stands is replayed, and its child gets the new run as its parent. Any other is replaced by an empty
 // ErrorStep, which is how a retry marks an operation that has to run again. If anything is missing, the re-drive fails.
@@ -21,14 +21,6 @@ import (
 
 // takeoverRetryDelay is the interval at which a re-drive checks whether the undoing has ended.
 const takeoverRetryDelay = time.Second
-
-func (m *Machine) formatFailedRunKey(r *run) string {
-	origin := r.CallID
-	if r.Redrive != nil {
-		origin = r.Redrive.Origin
-	}
-	return r.channel.Peer + "/" + origin.String()
-}
 
 func (r *run) needsTakeover() bool { return r.Redrive != nil && r.Redrive.ExternalKey.IsZero() }
 
@@ -51,7 +43,7 @@ func (m *Machine) saveFailedRun(r *run, isAbortPending, isAborted bool) bool {
 	if r.State != base.StateFailed && !r.IsResumable || r.Rejected || r.Abandoned || r.needsTakeover() || !isLong || !hasStarted {
 		return false
 	}
-	m.storage.SaveFailedRun(m.formatFailedRunKey(r), record.FailedRun{
+	m.storage.SaveFailedRun(r.FormatFailedRunKey(r.channel.Peer), record.FailedRun{
 		ID: r.ID, CallID: r.CallID, ExternalKey: r.GetExternalKey(), Error: r.Error, IsAbortPending: isAbortPending, IsAborted: isAborted,
 	}, m.now.Wall)
 	return true
@@ -96,17 +88,9 @@ func refuseRedrive(format string, args ...any) error {
 		"the handler was not started, because "+format+"; a re-drive with --force (RedriveOptions.Force) runs it from the start", args...))
 }
 
-func getStepChild(step *record.Step) base.CallID {
-	if step.Kind != record.ChildStep {
-		return step.FailedChild
-	}
-	id, _ := base.ParseCallID(string(step.Value)) // CallChild has formatted it.
-	return id
-}
-
 // planTakeover returns a permanent error if r cannot run safely, and another if it has to wait.
 func (m *Machine) planTakeover(r *run) (*takeover, error) {
-	failed, found := m.storage.LoadFailedRun(m.formatFailedRunKey(r))
+	failed, found := m.storage.LoadFailedRun(r.FormatFailedRunKey(r.channel.Peer))
 	if !found {
 		return nil, refuseRedrive("instance %s does not have the steps of call %s", m.self.Name, r.Redrive.Origin)
 	}
@@ -118,7 +102,7 @@ func (m *Machine) planTakeover(r *run) (*takeover, error) {
 	for index := 0; index < len(plan.steps) && err == nil; index++ {
 		step := &plan.steps[index]
 		hasEffect := step.Kind == record.ValueStep && !failed.IsAborted
-		if id := getStepChild(step); !id.IsZero() {
+		if id := step.GetChild(); !id.IsZero() {
 			plan.children[id], err = m.readSettledChild(id)
 			hasEffect = err == nil && hasStandingEffect(plan.children[id])
 		}
@@ -164,7 +148,7 @@ func (t *takeover) isReplayed(step *record.Step) bool {
 	case record.ValueStep:
 		return !t.failed.IsAborted
 	case record.ChildStep:
-		child := t.children[getStepChild(step)]
+		child := t.children[step.GetChild()]
 		if hasStandingEffect(child) || child.IsCompensated {
 			return !child.IsCompensated
 		}
@@ -189,7 +173,7 @@ func (m *Machine) applyTakeover(r *run, plan *takeover) {
 	}
 	var retries []record.Step
 	for _, step := range plan.steps {
-		child := plan.children[getStepChild(&step)]
+		child := plan.children[step.GetChild()]
 		isReplayed := plan.isReplayed(&step)
 		if child != nil && (isReplayed || child.State != base.StateDone) {
 			m.adoptChild(r, child.ID)
@@ -215,7 +199,7 @@ func (m *Machine) applyTakeover(r *run, plan *takeover) {
 		m.storage.SaveStep(r.ID, retry)
 	}
 	m.storage.CopySignals(plan.failed.ID, r.ID)
-	m.storage.DeleteFailedRun(plan.failed.ID)
+	m.storage.SupersedeFailedRun(plan.failed.ID)
 }
 
 func (m *Machine) adoptChild(r *run, id base.CallID) {

@@ -73,6 +73,11 @@ func (r *CallRequest) CodeFields(c *binenc.Coder) {
 	c.Bool(&r.Detached)
 }
 
+// ShortenTimeout subtracts elapsed, the time since the application made the request, from a relative deadline.
+func (r *CallRequest) ShortenTimeout(elapsed time.Duration) {
+	r.Deadline.offset = max(r.Deadline.offset-elapsed, 0)
+}
+
 // CheckRoutingKey returns an error if the service of the request needs a routing key, and nothing else selects an instance.
 func (r *CallRequest) CheckRoutingKey(snapshot *directory.Snapshot, limits *base.Limits) error {
 	if r.RoutingKey != "" || !r.SameInstanceAs.IsZero() || r.AllowsAnyInstance {

@@ -10,12 +10,12 @@ import (
 )
 
 // The callee enforces a deadline too, since the caller may be down when it passes. The call message has the
-// time that is left, not the caller's clock reading. So the run expires late by the message's transit time,
-// and never early.
+// time that is left, and the same deadline on the callee's monotonic clock (sessionstate.PeerClock), which also holds if the
+// message is delayed. So the run expires late by about one round trip, and never early, whatever the wall clocks show.
 
 var errRunExpired = base.Errorf(base.CodeDeadlineExceeded, "the deadline of the call has passed: %w", context.Canceled)
 
-// buildCallTerms returns wire.Call.Terms for sending c on s.
+// buildCallTerms returns wire.Call.Terms for sending c on s. It renews the sample of the peer's clock for later calls.
 func (m *Machine) buildCallTerms(c *call, s *session) *wire.CallTerms {
 	options, isAwaited := c.GetOptions(), c.awaitedSequence == c.Sequence
 	if options.Deadline == 0 && !options.IsCompensation && !isAwaited && options.Origin.IsZero() || s.hello.MaxVersion < wire.CallTermsVersion {
@@ -24,6 +24,10 @@ func (m *Machine) buildCallTerms(c *call, s *session) *wire.CallTerms {
 	terms := &wire.CallTerms{IsCompensation: options.IsCompensation, IsAwaited: isAwaited, Origin: options.Origin}
 	if options.Deadline != 0 {
 		terms.Timeout = max(m.getDelayUntil(options.Deadline), time.Nanosecond)
+		terms.ExpiresBy = s.clock.GetBound(m.now, terms.Timeout)
+		if s.hello.MaxVersion >= wire.ClockVersion && s.clock.StartQuery(m.now) {
+			m.send(s, &wire.ClockQuery{SentAt: m.now.Monotonic})
+		}
 	}
 	return terms
 }
@@ -38,8 +42,11 @@ func (m *Machine) applyCallTerms(r *run, terms *wire.CallTerms) {
 	if !terms.Origin.IsZero() {
 		r.Redrive = &record.RunRedrive{Origin: terms.Origin}
 	}
-	if terms.Timeout > 0 {
-		r.ExpiresAt = m.now.Wall.Add(terms.Timeout)
+	if timeout := terms.Timeout; timeout > 0 {
+		if terms.ExpiresBy != 0 {
+			timeout = min(timeout, max(terms.ExpiresBy-m.now.Monotonic, 0))
+		}
+		r.ExpiresAt = m.now.Wall.Add(timeout)
 	}
 }
 
@@ -49,7 +56,10 @@ func (r *run) canExpire() bool {
 
 // isExpiryDue reports whether the timer of r is about to cancel it. Inputs and jobs can precede a due timer.
 func (m *Machine) isExpiryDue(r *run) bool {
-	return r.canExpire() && r.expiryTimer.isArmed() && r.expiryTimer.at <= m.now.Monotonic
+	if r.expiryTimer.isArmed() {
+		return r.canExpire() && r.expiryTimer.at <= m.now.Monotonic
+	}
+	return r.canExpire() && r.ExpiresAt <= m.now.Wall // The call has arrived in this cycle.
 }
 
 func (m *Machine) updateExpiryTimer(r *run) {

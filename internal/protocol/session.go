@@ -51,12 +51,15 @@ type session struct {
 	signals flowcontrol.CancelWindow
 	latency routing.Latency
 
+	clock    sessionstate.PeerClock
 	timeouts sessionstate.Timeouts
 	prober   sessionstate.Prober[probeOwner]
 	// probeTimer is armed while a probe is delayed or awaits its reply.
 	probeTimer timer
 	// receivedProbe awaits its reply in the next Release, or is nil.
 	receivedProbe *wire.BatchProbe
+	// receivedClockQuery awaits its report in the next Release, or is 0. The time of an earlier part of the cycle can precede the query.
+	receivedClockQuery time.Duration
 	// repliedProbeNumber and probeRepliedAt describe the latest reply.
 	repliedProbeNumber uint64
 	probeRepliedAt     time.Duration
@@ -185,6 +188,11 @@ func (m *Machine) receiveMessage(s *session, message wire.Message) {
 		m.receiveDemand(s, message)
 	case *wire.Grant:
 		m.receiveGrant(s, message)
+	case *wire.ClockQuery:
+		s.receivedClockQuery = message.SentAt
+		m.scheduleFlush(s)
+	case *wire.ClockReport:
+		s.clock.AddReading(m.now, message.QueriedAt, message.Clock)
 	case *wire.Report:
 		m.receiveReport(s)
 	case *wire.ReportAck:
@@ -242,6 +250,10 @@ func (m *Machine) scheduleFlush(s *session) {
 func (m *Machine) flushSession(s *session) {
 	if m.replyToBatchProbe(s); s.isEstablished() {
 		m.stopTimer(&s.timer)
+		if queriedAt := s.receivedClockQuery; queriedAt != 0 {
+			s.receivedClockQuery = 0
+			s.outbox.Send(m.getHeader(s), &wire.ClockReport{QueriedAt: queriedAt, Clock: m.now.Monotonic})
+		}
 		s.outbox.Flush(m.getHeader(s))
 	}
 }

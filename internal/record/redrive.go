@@ -28,8 +28,27 @@ type FailedRunStorage interface {
 	LoadFailedRun(key string) (FailedRun, bool)
 	// CopySignals gives the run target the signals of the run source, in order and numbered from 1.
 	CopySignals(source, target base.RecordID)
-	// DeleteFailedRun also deletes the steps and the signals.
-	DeleteFailedRun(id base.RecordID)
+	// SupersedeFailedRun frees the key of a run that a re-drive has taken over. The steps stay until the run expires, as the record
+	// of its children.
+	SupersedeFailedRun(id base.RecordID)
+}
+
+// FormatFailedRunKey returns the key in FailedRunStorage that the run shares with its re-drives. caller names the peer of its channel.
+func (r *RunRecord) FormatFailedRunKey(caller string) string {
+	origin := r.CallID
+	if r.Redrive != nil {
+		origin = r.Redrive.Origin
+	}
+	return caller + "/" + origin.String()
+}
+
+// GetChild returns the call of a ChildStep, or else FailedChild.
+func (s *Step) GetChild() base.CallID {
+	if s.Kind != ChildStep {
+		return s.FailedChild
+	}
+	id, _ := base.ParseCallID(string(s.Value)) // CallChild has formatted it.
+	return id
 }
 
 // GetExternalKey returns the key under which the run works in outside systems.

@@ -29,6 +29,23 @@ func (s SequenceSet) Contains(sequence wire.Sequence) bool {
 	return index < len(s.Ranges) && s.Ranges[index].First <= sequence
 }
 
+// Count returns the number of elements.
+func (s SequenceSet) Count() uint64 {
+	count := s.Watermark
+	for _, received := range s.Ranges {
+		count += received.Last - received.First + 1
+	}
+	return uint64(count)
+}
+
+// GetLast returns the highest element, or 0.
+func (s SequenceSet) GetLast() wire.Sequence {
+	if len(s.Ranges) == 0 {
+		return s.Watermark
+	}
+	return s.Ranges[len(s.Ranges)-1].Last
+}
+
 // With returns the set that also contains sequence. It does not modify s.
 func (s SequenceSet) With(sequence wire.Sequence) SequenceSet {
 	if s.Contains(sequence) {

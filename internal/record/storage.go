@@ -47,6 +47,8 @@ type Storage interface {
 	FinishSave(residentIDs []base.RecordID, now base.WallTime)
 	// GetMaintenanceTime returns when GC next needs a Save, or 0 for never.
 	GetMaintenanceTime() base.WallTime
+	// GetCollectionHorizon returns a commit after which no record that GC has deleted was closed, and its time if that is known.
+	GetCollectionHorizon() (base.RecordID, base.WallTime)
 }
 
 // Index is an ordered set of entries, through which calls that are not resident are found.

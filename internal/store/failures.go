@@ -85,7 +85,7 @@ func (s *Store) expireFailures(now base.WallTime) {
 	}, int64(s.limits.BatchSize))
 	for _, entry := range expired {
 		if entry.closedAt == 0 {
-			s.DeleteFailedRun(entry.id)
+			s.deleteFailedRun(entry.id)
 		} else {
 			s.releaseFailedCall(entry.id, entry.closedAt, now)
 		}
@@ -144,8 +144,20 @@ func (s *Store) LoadFailedRun(key string) (record.FailedRun, bool) {
 	return run, s.check(err) && found
 }
 
-// DeleteFailedRun implements record.FailedRunStorage.
-func (s *Store) DeleteFailedRun(id base.RecordID) {
+// SupersedeFailedRun implements record.FailedRunStorage. The key becomes KEY/ID, which no run has.
+func (s *Store) SupersedeFailedRun(id base.RecordID) {
+	s.exec(`UPDATE callkernel_failed_runs SET key = key || '/' || id WHERE id = ?`, int64(id))
+	s.DeleteSignals(id)
+}
+
+// ReadLastSupersededRun returns the latest run before the run id that had key until a re-drive took it over, or 0.
+func (r Reader) ReadLastSupersededRun(key string, id base.RecordID) (base.RecordID, error) {
+	found, err := r.readInt(`SELECT max(id) FROM callkernel_failed_runs INDEXED BY sqlite_autoindex_callkernel_failed_runs_1
+		WHERE key > ?1 || '/' AND key < ?1 || '0' AND id < ?2`, key, int64(id))
+	return base.RecordID(found), err
+}
+
+func (s *Store) deleteFailedRun(id base.RecordID) {
 	s.exec(`DELETE FROM callkernel_failed_runs WHERE id = ?`, int64(id))
 	s.DeleteSteps(id)
 	s.DeleteSignals(id)

@@ -15,6 +15,14 @@ func (s *Store) GetMaintenanceTime() base.WallTime {
 	return base.PickEarliest(base.PickEarliest(s.state.endAt, s.getFailureExpiryTime()), base.PickEarliest(s.getSweepTime(), s.state.nextKeyExpiry))
 }
 
+// GetCollectionHorizon implements record.Storage. A sweep can reach into the segment after its own, which is now the oldest.
+func (s *Store) GetCollectionHorizon() (base.RecordID, base.WallTime) {
+	if s.state.gcCursor == 0 {
+		return 0, 0
+	}
+	return max(s.state.gcCursor, s.state.oldest.lastCommit), s.state.oldest.endedAt
+}
+
 // GetCollectedBytes returns the size of the records that GC has deleted since Open.
 func (s *Store) GetCollectedBytes() int64 { return s.committed.collectedBytes }
 

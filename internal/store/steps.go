@@ -82,6 +82,22 @@ func (r Reader) ReadLatestSteps(run base.RecordID, limit int) (steps []record.St
 	return steps, isTruncated, err
 }
 
+// ReadStepChildren returns the calls that the steps of run refer to, at most limit of them.
+func (r Reader) ReadStepChildren(run base.RecordID, limit int) (children []base.CallID, _ error) {
+	if hasSchema, err := r.hasRunsSchema(); err != nil || !hasSchema {
+		return nil, err
+	}
+	const hasChild = ` AND (CAST(name AS TEXT) LIKE 'child:%' OR CAST(name AS TEXT) LIKE 'error:child:%') LIMIT ?`
+	err := r.querier.Query(selectSteps+hasChild, func(row database.Row) error {
+		step, err := decodeStep(row)
+		if id := step.GetChild(); !id.IsZero() {
+			children = append(children, id)
+		}
+		return err
+	}, int64(run), int64(limit))
+	return children, err
+}
+
 // LoadStep implements record.Storage.
 func (s *Store) LoadStep(run base.RecordID, key record.StepKey) (step record.Step, found bool) {
 	s.query(selectSteps+` AND name = ?`, func(row database.Row) { step, found = s.convertStep(row), true }, int64(run), s.convertStepKey(key))

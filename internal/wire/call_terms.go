@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -18,6 +19,8 @@ const kindCallWithTerms messageKind = 24
 type CallTerms struct {
 	// Timeout is the time that was left until Call.Deadline when the message was sent, or 0 without a deadline.
 	Timeout time.Duration
+	// ExpiresBy, from ClockVersion on, is a time of the callee's monotonic clock by which the deadline has passed, or 0.
+	ExpiresBy time.Duration
 	// IsCompensation lifts the handler's retry limit.
 	IsCompensation bool
 	// IsAwaited says that the release of a shard waits for the call, so an instance that is releasing its shard accepts it.
@@ -37,9 +40,12 @@ func (t *CallTerms) codeFields(c *binenc.Coder) {
 	if t != nil {
 		binenc.Int(c, &t.Timeout)
 		c.Bool(&t.IsCompensation)
-		hasOrigin := !t.Origin.IsZero()
-		if c.Flags(&t.IsAwaited, &hasOrigin); hasOrigin {
+		hasOrigin, hasExpiry := !t.Origin.IsZero(), t.ExpiresBy != 0
+		if c.Flags(&t.IsAwaited, &hasOrigin, &hasExpiry); hasOrigin {
 			c.CallID(&t.Origin)
+		}
+		if hasExpiry {
+			binenc.Int(c, &t.ExpiresBy)
 		}
 	}
 }
@@ -48,5 +54,5 @@ func (t *CallTerms) validateFields() error {
 	if t == nil {
 		return nil
 	}
-	return checkRange("Timeout", t.Timeout, 0, math.MaxInt64)
+	return cmp.Or(checkRange("Timeout", t.Timeout, 0, math.MaxInt64), checkClock("ExpiresBy", t.ExpiresBy))
 }

@@ -75,6 +75,13 @@ func newSampleFrame() Frame {
 			&SignalBatch{Sequence: 17, After: 2, Signals: []Signal{{Name: "ok", Payload: []byte("1")}}},
 			&SignalAck{Sequence: 17, Count: 3},
 			&Drain{IsRemoval: true, Schedules: []ScheduleCursor{{Name: "n", Fingerprint: 5, Through: 6}}},
+			&Hello{MinVersion: 2, MaxVersion: 4, From: "a", To: "b", Incarnation: 11, Clock: 7_000_000_000},
+			&ClockQuery{SentAt: 5_000_000_000},
+			&ClockReport{QueriedAt: 5_000_000_000, Clock: 7_000_000_000},
+			&Call{Sequence: 14, CallID: id, Method: method, Terms: &CallTerms{Timeout: 300_000_000, ExpiresBy: 7_300_000_000, Origin: id}},
+			&RecordPage{After: 60, Summary: &RecordSummary{
+				CollectedThrough: 55, CollectedUntil: 1_800_000_000_000_000_000, Channels: []ChannelSummary{{Incarnation: 21, LastSent: 30, LastReceived: 4}},
+			}},
 		},
 	}
 }
@@ -169,7 +176,7 @@ func TestHelloWithoutCommonVersion(t *testing.T) {
 	data := append(AppendHeader(nil, Header{}), byte(kindHello), 7, 9)
 	_, err := DecodeFrame(append(data, "\xff fields of a future layout"...))
 	require.Equal(t, base.CodeUnsupportedVersion, base.GetCode(err))
-	require.ErrorContains(t, err, "the peer supports wire versions 7 to 9; this build supports 2 to 3")
+	require.ErrorContains(t, err, "the peer supports wire versions 7 to 9; this build supports 2 to 4")
 }
 
 func FuzzDecodeFrame(f *testing.F) {

@@ -58,10 +58,14 @@ func (*Lease) getKind() messageKind     { return kindLease }
 
 // A peer of version 2 can receive a Hello and a Drain, so their later fields select another kind.
 func (m *Hello) getKind() messageKind {
-	if m.SeenDrain != NotDrained {
+	switch {
+	case m.Clock != 0:
+		return kindHelloWithClock
+	case m.SeenDrain != NotDrained:
 		return kindHelloAfterDrain
+	default:
+		return kindHello
 	}
-	return kindHello
 }
 
 func (m *Drain) getKind() messageKind {
@@ -112,6 +116,14 @@ func newInfrequentMessage(kind messageKind) Message {
 		return new(Drain)
 	case kindHelloAfterDrain:
 		return &Hello{SeenDrain: Drained}
+	case kindHelloWithClock:
+		return &Hello{Clock: 1} // Any time but 0 makes codeFields read the field.
+	case kindClockQuery:
+		return new(ClockQuery)
+	case kindClockReport:
+		return new(ClockReport)
+	case kindLastRecordPage:
+		return &RecordPage{Summary: &RecordSummary{}}
 	case kindRemovalDrain:
 		return &Drain{IsRemoval: true}
 	case kindBatchProbe:
@@ -188,8 +200,11 @@ func (m *Hello) codeFields(c binenc.Coder) binenc.Coder {
 	c.Bool(&m.Established)
 	c.Bool(&m.Draining)
 	codeCredit(&c, &m.StandingCredit)
-	if m.SeenDrain != NotDrained {
+	if m.SeenDrain != NotDrained || m.Clock != 0 {
 		binenc.Uint(&c, &m.SeenDrain)
+	}
+	if m.Clock != 0 {
+		binenc.Int(&c, &m.Clock)
 	}
 	return c
 }

@@ -2,6 +2,8 @@
 package wire
 
 import (
+	"time"
+
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/binenc"
 )
@@ -9,7 +11,7 @@ import (
 // The wire format versions that this build speaks.
 const (
 	MinVersion = 2
-	MaxVersion = 3
+	MaxVersion = 4
 )
 
 // Frame is the unit that a connection carries: a header and any number of messages.
@@ -95,6 +97,8 @@ type Hello struct {
 	Draining bool
 	// StandingCredit is the window of the fresh lane of each method that has no Lease.
 	StandingCredit Credit
+	// Clock is the sender's monotonic time, or 0. It is set once the sender has had a Hello of ClockVersion.
+	Clock time.Duration
 }
 
 // Call asks the callee to run a method.

@@ -10,7 +10,15 @@ import (
 // The messages in this file travel on the current channel between two instances, and are about
 // their retired channels.
 
+// RecordSummaryVersion is the first version that has RecordPage.Summary.
+const RecordSummaryVersion = 4
+
+const kindLastRecordPage messageKind = 63
+
 // LateResult is the Status of a run of a retired channel. The receiver matches it by its CallID.
+//
+// As a message of its own it has a final State, or StateRunning for a run that a recovery has abandoned after it had made
+// children. In a RecordPage, which lists no abandoned run, State is always that of the run.
 type LateResult struct {
 	// ChannelTag is that of the frames that carried the call.
 	ChannelTag uint64
@@ -34,6 +42,22 @@ type RecordPage struct {
 	After, Next base.RecordID
 	Runs        []LateResult
 	Calls       []RetainedCall
+	// Summary is set on the last page.
+	Summary *RecordSummary
+}
+
+// RecordSummary lets the receiver count the calls that no RecordPage has listed.
+type RecordSummary struct {
+	// GC has deleted no record that was closed after the sender's commit CollectedThrough. CollectedUntil is the time of that, or 0.
+	CollectedThrough base.RecordID
+	CollectedUntil   base.WallTime
+	Channels         []ChannelSummary
+}
+
+// ChannelSummary describes the retired channel between the sender's incarnation and the receiver's Incarnation.
+type ChannelSummary struct {
+	Incarnation            base.Incarnation
+	LastSent, LastReceived Sequence
 }
 
 // RetainedCall is a call that the sender bound to a retired channel.
@@ -63,7 +87,13 @@ func (*OutcomeReport) getKind() messageKind { return kindOutcomeReport }
 func (*LateResult) getKind() messageKind    { return kindLateResult }
 func (*LateAck) getKind() messageKind       { return kindLateAck }
 func (*RecordQuery) getKind() messageKind   { return kindRecordQuery }
-func (*RecordPage) getKind() messageKind    { return kindRecordPage }
+
+func (m *RecordPage) getKind() messageKind {
+	if m.Summary != nil {
+		return kindLastRecordPage
+	}
+	return kindRecordPage
+}
 
 func (m *LateResult) codeFields(c binenc.Coder) binenc.Coder {
 	binenc.Fixed64(&c, &m.ChannelTag)
@@ -86,6 +116,15 @@ func (m *RecordPage) codeFields(c binenc.Coder) binenc.Coder {
 	binenc.Uint(&c, &m.Next)
 	binenc.Slice(&c, &m.Runs, func(c *binenc.Coder, run *LateResult) { *c = run.codeFields(*c) })
 	binenc.Slice(&c, &m.Calls, codeRetainedCall)
+	if summary := m.Summary; summary != nil {
+		binenc.Uint(&c, &summary.CollectedThrough)
+		binenc.Int(&c, &summary.CollectedUntil)
+		binenc.Slice(&c, &summary.Channels, func(c *binenc.Coder, channel *ChannelSummary) {
+			binenc.Fixed64(c, &channel.Incarnation)
+			binenc.Uint(c, &channel.LastSent)
+			binenc.Uint(c, &channel.LastReceived)
+		})
+	}
 	return c
 }
 
@@ -126,6 +165,9 @@ func (m *RecordPage) validateFields() error {
 		if err := m.Runs[index].validateFields(); err != nil {
 			return err
 		}
+	}
+	if m.Summary != nil && len(m.Summary.Channels) > maxIncarnations {
+		return checkRange("Summary.Channels length", len(m.Summary.Channels), 0, maxIncarnations)
 	}
 	return checkRetainedCalls(m.Calls)
 }

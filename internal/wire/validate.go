@@ -67,6 +67,7 @@ func (m *Hello) validateFields() error {
 		checkRange("SeenPosition.Commit", m.SeenPosition.Commit, 0, maxCounter),
 		checkRange("SeenDrain", m.SeenDrain, NotDrained, DrainedAndRemoved),
 		checkRange("Retired length", len(m.Retired), 0, maxIncarnations),
+		checkClock("Clock", m.Clock),
 		checkCredit(m.StandingCredit))
 }
 

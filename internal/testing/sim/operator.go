@@ -93,6 +93,7 @@ func (o *operator) requestRecovery(target *node) {
 	target.RequestRecovery(func(report callkernel.RecoveryReport) {
 		o.Counters["recovery_calls_recovered"] += uint64(len(report.Recovered))
 		o.Counters["recovery_effects_lost"] += uint64(len(report.LostEffects))
+		o.Counters["recovery_periods_unaccounted"] += uint64(len(report.Unaccounted))
 		o.Counters["recovery_calls_lost"] += uint64(len(report.LostCalls))
 		o.Counters["recovery_runs_abandoned"] += uint64(len(report.AbandonedRuns))
 		o.Counters["recovery_effects_extra"] += uint64(len(report.ExtraEffects))
@@ -126,19 +127,22 @@ func (o *operator) requestRecovery(target *node) {
 	})
 }
 
-// checkLostEffects checks that the report lists only effects that were lost. After a single loss, and
-// while callers retain their calls, it must list each of them.
+// checkLostEffects checks that the report lists only effects that were lost. After a single loss it must list each of
+// them, or name its caller in an unaccounted period. It must name no such period while peers retain their records.
 func (o *operator) checkLostEffects(report callkernel.RecoveryReport) error {
 	defaults := base.NewDefaultLimits()
-	mustBeComplete := !o.hasOtherFaults && len(o.losses)+len(o.openLosses) == 1 && len(report.UnreachablePeers) == 0 &&
-		o.limits.Retention == defaults.Retention && o.limits.RetentionBytes == defaults.RetentionBytes && !o.openLosses[0].Undetected
+	mustBeComplete := !o.hasOtherFaults && len(o.losses)+len(o.openLosses) == 1 && len(report.UnreachablePeers) == 0 && !o.openLosses[0].Undetected
+	if mustBeComplete && o.limits.Retention == defaults.Retention && o.limits.RetentionBytes == defaults.RetentionBytes && len(report.Unaccounted) > 0 {
+		return fmt.Errorf("the recovery report has the unaccounted period %+v, although every record is retained", report.Unaccounted[0])
+	}
 	unexplained := slices.Clone(report.LostEffects)
 	for _, row := range o.history {
 		if row.Kind != checker.KindEffectRow || !row.HasFlag(checker.FlagLost) {
 			continue
 		}
 		isRow := func(entry callkernel.RecoveryEntry) bool { return entry.CallID == row.CallID }
-		if mustBeComplete && row.Peer != row.Instance && !slices.ContainsFunc(slices.Concat(report.LostEffects, report.InDoubt), isRow) {
+		isUnaccounted := slices.ContainsFunc(report.Unaccounted, func(period callkernel.UnaccountedPeriod) bool { return period.Peer == row.Peer })
+		if mustBeComplete && !isUnaccounted && row.Peer != row.Instance && !slices.ContainsFunc(slices.Concat(report.LostEffects, report.InDoubt), isRow) {
 			return fmt.Errorf("the recovery report omits call %s, whose effect was lost", row.CallID)
 		}
 		unexplained = slices.DeleteFunc(unexplained, isRow)

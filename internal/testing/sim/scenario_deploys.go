@@ -28,10 +28,6 @@ func (s *simulation) drawDeployMix() workload.Mix {
 func scheduleChangedReleases(s *simulation, duration time.Duration) func() error {
 	s.appConfig.ContinuesPastErrors, s.appConfig.Compensates = true, true
 	changed := workload.ReleaseFirst + 1 + workload.Release(s.Random().IntN(int(workload.ReleaseDeclaredRenames-1)))
-	last := workload.ReleaseFirst
-	if changed == workload.ReleaseRenamedSteps {
-		last = workload.ReleaseDeclaredRenames
-	}
 	for _, deployed := range s.nodes {
 		offsets := make([]time.Duration, world.DrawElement(s.Random(), 2, 3, 5))
 		for index := range offsets {
@@ -41,7 +37,7 @@ func scheduleChangedReleases(s *simulation, duration time.Duration) func() error
 		for index, offset := range offsets {
 			release := []workload.Release{changed, workload.ReleaseFirst}[index%2]
 			if index == len(offsets)-1 {
-				release = last
+				release = changed.GetSuccessor()
 			}
 			s.scheduleAction(offset, func() error {
 				deployed.Tracef("deploy release %d", release)

@@ -19,7 +19,8 @@ var lostDisksScenario = Scenario{
 		"disk_restored_in_place", "disk_restored_as_copy", "disk_advanced_in_partition", "disk_emptied", "disk_retired", "disk_moved",
 		"disk_cloned", "disk_clone_took_over", "disk_copy_had_unbound_calls", "loss_fenced", "loss_undetected", "objection_after_open",
 		"recovery_with_unreachable_peers", "recovery_calls_recovered", "recovery_effects_lost", "recovery_calls_lost",
-		"recovery_runs_abandoned", "resolved_done", "resolved_failed", "resolved_cancelled", "resolved_pending",
+		"recovery_runs_abandoned", "recovery_periods_unaccounted",
+		"resolved_done", "resolved_failed", "resolved_cancelled", "resolved_pending",
 	},
 }
 

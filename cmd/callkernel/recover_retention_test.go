@@ -1,0 +1,42 @@
+package main
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/gulmarfreight/callkernel"
+	"github.com/gulmarfreight/callkernel/internal/testing/kerneltest"
+)
+
+func TestRecoveryOfBackupOlderThanRetentionNamesPeriodAndFails(t *testing.T) {
+	t.Parallel()
+	d := newDeployment(t, "web-1", "payments-1")
+	caller, callee := d.Nodes[0], d.Nodes[1]
+	caller.Config.Retention = 50 * time.Millisecond
+	d.Start()
+	caller.WaitForState(kerneltest.Call(caller, chargeMethod, "ok"), callkernel.StateDone)
+	d.runCLI(0, "backup", "--database", callee.Config.Path, d.getPath("backup.db"))
+	var lastID callkernel.CallID
+	for range 30 {
+		lastID = kerneltest.Call(caller, chargeMethod, "ok", callkernel.WithOrderingKey("all"))
+	}
+	kerneltest.WaitUntil(t, "the last call has expired", func() bool {
+		_, err := caller.Kernel.GetStatus(d.Context, lastID)
+		return errors.Is(err, callkernel.ErrExpired)
+	})
+	d.stopNode(callee)
+	d.restoreBackup(callee)
+
+	for range 2 { // A repeated recovery knows no more.
+		output := d.runCLI(exitFailure, "recover", "--database", callee.Config.Path, "--cert", callee.Config.TLS.CertFile)
+		assert.Regexp(t, `web-1 +from 2\S+ until 2\S+ +up to 30 +it has deleted the records`, output.stdout)
+		assert.Regexp(t, `Lost effects .*: unknown, at least 0`, output.stdout)
+		assert.Contains(t, output.stderr, "nobody can account for the calls with web-1 from 2")
+	}
+	callee.Start()
+	require.NoError(t, callee.Kernel.WaitActive(d.Context))
+}

@@ -1,0 +1,136 @@
+package protocol
+
+import (
+	"slices"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/record"
+	"github.com/gulmarfreight/callkernel/internal/wire"
+)
+
+// A peer lists only the records that it still retains. But its channels are never deleted, and number the calls densely in
+// both directions. A number that neither this database nor the peer's list has belongs to a call that was rejected, or to one
+// whose record the peer has deleted. It can be the latter only if the peer's GC has passed the latest commit of the peer that this
+// database had seen. No clock decides that (journal/recovery.md).
+
+// peerCoverage is what a recovery knows of the completeness of one peer's list. Like a finding, it needs no undo.
+type peerCoverage struct {
+	// hello is the peer's latest, and seenIncarnations are those of this instance that its Hellos have named.
+	hello            *wire.Hello
+	seenIncarnations []base.Incarnation
+	// summary is nil for a peer before wire.RecordSummaryVersion.
+	summary *wire.RecordSummary
+	// listed has the bindings in the peer's list that this database lacks, by channel tag.
+	listed map[uint64]map[wire.Sequence]bool
+}
+
+func (c *peerCoverage) addListed(binding record.Binding) {
+	if c.listed == nil {
+		c.listed = map[uint64]map[wire.Sequence]bool{}
+	}
+	if c.listed[binding.ChannelTag] == nil {
+		c.listed[binding.ChannelTag] = map[wire.Sequence]bool{}
+	}
+	c.listed[binding.ChannelTag][binding.Sequence] = true
+}
+
+// buildRecordSummary describes the retired channels between this incarnation and p.
+func (m *Machine) buildRecordSummary(p *peer) *wire.RecordSummary {
+	summary := &wire.RecordSummary{}
+	summary.CollectedThrough, summary.CollectedUntil = m.storage.GetCollectionHorizon()
+	for _, ch := range p.channels {
+		if ch.Retired && ch.Predecessor == 0 {
+			summary.Channels = append(summary.Channels, wire.ChannelSummary{
+				Incarnation: ch.Incarnation, LastSent: ch.LastSequence, LastReceived: ch.Received.GetLast(),
+			})
+		}
+	}
+	return summary
+}
+
+// noteCoverage takes a page of the peer of scan.
+func (m *Machine) noteCoverage(scan *peerScan, page *wire.RecordPage) {
+	for _, retained := range page.Calls {
+		if !slices.ContainsFunc(scan.peer.channels, func(ch *channel) bool {
+			return m.computeIncomingTag(ch) == retained.ChannelTag && ch.Received.Contains(retained.Sequence)
+		}) {
+			scan.addListed(record.Binding{ChannelTag: retained.ChannelTag, Sequence: retained.Sequence})
+		}
+	}
+	for index := range page.Runs {
+		binding := record.Binding{ChannelTag: page.Runs[index].ChannelTag, Sequence: page.Runs[index].Status.Sequence}
+		if !slices.ContainsFunc(scan.peer.channels, func(ch *channel) bool {
+			return computeChannelTag(m.getOwnIncarnation(ch), ch.Incarnation) == binding.ChannelTag && binding.Sequence <= ch.LastSequence
+		}) {
+			scan.addListed(binding)
+		}
+	}
+	scan.summary = page.Summary
+}
+
+// listUnaccountedPeriods returns one entry for each peer that may have had calls in the lost commits which it does not list.
+func (m *Machine) listUnaccountedPeriods() []base.UnaccountedPeriod {
+	periods := []base.UnaccountedPeriod{}
+	if len(m.meta.Predecessors) == 0 {
+		return periods
+	}
+	for _, p := range m.listPeers() {
+		period := base.UnaccountedPeriod{Peer: p.name, From: m.recovery.lastRecordAt.Time(), Until: m.now.Wall.Time()}
+		switch scan, live := m.recovery.scans[p.name], p.getLiveChannel(); {
+		case scan == nil:
+			if p.name != m.self.Name && live != nil && live.Drain == wire.NotDrained {
+				period.Reason = "it is not in the directory"
+			}
+		case !scan.isListed.Get(): // UnreachablePeers has it.
+		case scan.hasReplacedDatabase():
+			period.Reason = "it has lost commits too, or was replaced"
+		case scan.summary == nil:
+			if slices.ContainsFunc(scan.seenIncarnations, func(seen base.Incarnation) bool { return slices.Contains(m.meta.Predecessors, seen) }) {
+				period.Reason = "its release does not report whether it has deleted records"
+			}
+		default:
+			if period.MaxCalls = scan.countDeletedCalls(); period.MaxCalls > 0 {
+				period.Reason = "it has deleted the records, because its retention has ended"
+				if until := scan.summary.CollectedUntil; until != 0 {
+					period.Until = until.Time()
+				}
+			}
+		}
+		if period.Reason != "" {
+			periods = append(periods, period)
+		}
+	}
+	return periods
+}
+
+// hasReplacedDatabase reports whether the peer has had an earlier incarnation, which may have ended after the last commit
+// that this database has kept.
+func (s *peerScan) hasReplacedDatabase() bool {
+	hasPredecessor := len(s.hello.Predecessors) > 0
+	for _, ch := range s.peer.channels {
+		if ch.Incarnation == s.hello.Incarnation && ch.Predecessor != 0 {
+			return false
+		}
+		hasPredecessor = hasPredecessor || ch.Incarnation != s.hello.Incarnation
+	}
+	return hasPredecessor
+}
+
+// countDeletedCalls returns an upper bound of the calls of the lost commits whose records the peer has deleted.
+func (s *peerScan) countDeletedCalls() (count uint64) {
+	for _, remote := range s.summary.Channels {
+		var local record.ChannelRecord
+		for _, ch := range s.peer.channels {
+			if ch.Incarnation == s.hello.Incarnation && ch.Predecessor == remote.Incarnation {
+				local = ch.ChannelRecord
+			}
+		}
+		if s.summary.CollectedThrough <= local.Position.Commit {
+			continue
+		}
+		knownIncoming := local.Received.Count() + uint64(len(s.listed[computeChannelTag(s.hello.Incarnation, remote.Incarnation)]))
+		knownOutgoing := uint64(local.LastSequence) + uint64(len(s.listed[computeChannelTag(remote.Incarnation, s.hello.Incarnation)]))
+		count += max(uint64(remote.LastSent), knownIncoming) - knownIncoming + max(uint64(remote.LastReceived), knownOutgoing) - knownOutgoing
+	}
+	return count
+}

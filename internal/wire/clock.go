@@ -1,0 +1,53 @@
+package wire
+
+import (
+	"cmp"
+	"math"
+	"time"
+
+	"github.com/gulmarfreight/callkernel/internal/binenc"
+)
+
+// ClockVersion is the first version that has the messages of this file, Hello.Clock and CallTerms.ExpiresBy.
+const ClockVersion = 4
+
+const (
+	kindHelloWithClock messageKind = 60
+	kindClockQuery     messageKind = 61
+	kindClockReport    messageKind = 62
+)
+
+// ClockQuery asks for a ClockReport.
+type ClockQuery struct {
+	// SentAt is the sender's monotonic time, which identifies the query.
+	SentAt time.Duration
+}
+
+// ClockReport has a reading of the sender's monotonic clock that followed the query with SentAt equal to QueriedAt.
+type ClockReport struct {
+	QueriedAt, Clock time.Duration
+}
+
+func (*ClockQuery) getKind() messageKind  { return kindClockQuery }
+func (*ClockReport) getKind() messageKind { return kindClockReport }
+
+func (m *ClockQuery) codeFields(c binenc.Coder) binenc.Coder {
+	binenc.Int(&c, &m.SentAt)
+	return c
+}
+
+func (m *ClockReport) codeFields(c binenc.Coder) binenc.Coder {
+	binenc.Int(&c, &m.QueriedAt)
+	binenc.Int(&c, &m.Clock)
+	return c
+}
+
+func (m *ClockQuery) validateFields() error { return checkClock("SentAt", m.SentAt) }
+
+func (m *ClockReport) validateFields() error {
+	return cmp.Or(checkClock("QueriedAt", m.QueriedAt), checkClock("Clock", m.Clock))
+}
+
+func checkClock(field string, reading time.Duration) error {
+	return checkRange(field, reading, 0, math.MaxInt64)
+}
