@@ -40,6 +40,9 @@ func (f *hostFlags) applyHostFlags(plan *scenario.Plan) error {
 		f.hosts[index] = strings.TrimSpace(host)
 	}
 	for _, fault := range plan.Faults {
+		if hostCount > 1 && fault.NeedsOneHost() {
+			return fmt.Errorf("the %s fault at %s waits for readiness probes, which needs a run on one host", fault.Kind, fault.At)
+		}
 		for _, service := range plan.ListTargetServices(&fault) {
 			if hostCount > 1 && (fault.Kind.ReplacesDatabase() || fault.Kind == scenario.Clone) && !service.IsReplicated() {
 				return fmt.Errorf("a %s fault of service %q, which has one copy, can be checked only in a run on one host", fault.Kind, service.Name)

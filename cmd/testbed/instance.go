@@ -11,7 +11,8 @@ import (
 )
 
 func newInstanceCommand() *cobra.Command {
-	return &cobra.Command{
+	var schemaVersion int
+	command := &cobra.Command{
 		Use:    supervisor.InstanceCommand + " HISTORY_DIRECTORY NAME LAUNCH_TIME",
 		Hidden: true,
 		Args:   cobra.ExactArgs(3),
@@ -20,9 +21,12 @@ func newInstanceCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return instance.Run(cmd.Context(), instance.Launch{HistoryDirectory: args[0], Name: args[1], Time: launchedAt}, cmd.OutOrStdout())
+			launch := instance.Launch{HistoryDirectory: args[0], Name: args[1], Time: launchedAt, SchemaVersion: schemaVersion}
+			return instance.Run(cmd.Context(), launch, cmd.OutOrStdout())
 		},
 	}
+	command.Flags().IntVar(&schemaVersion, supervisor.SchemaVersionFlag, 0, "the SchemaVersion of the node's build")
+	return command
 }
 
 func newCloneCommand() *cobra.Command {

@@ -13,11 +13,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/testing/checker"
 	"github.com/gulmarfreight/callkernel/internal/testing/loopback"
 	"github.com/gulmarfreight/callkernel/internal/testing/testbed/analysis"
 	"github.com/gulmarfreight/callkernel/internal/testing/testbed/instance"
 	"github.com/gulmarfreight/callkernel/internal/testing/testbed/scenario"
+	"github.com/gulmarfreight/callkernel/internal/testing/testbed/supervisor"
 )
 
 func requireNothingLost(t *testing.T, result *analysis.Report) {
@@ -54,13 +56,36 @@ func TestReplicasSurviveEveryDiskFaultAndCheckFindsLostRows(t *testing.T) {
 
 	manifest, err := instance.ReadManifest(directory)
 	require.NoError(t, err)
-	holdings, err := manifest.ListHoldings()
+	holdings, _, err := manifest.ListHoldings(t.Context())
+	require.NoError(t, err)
+	// The other replicas stand in for the file of the last node.
+	require.NoError(t, os.Remove(holdings[len(holdings)-1].DatabasePath))
+	require.Equal(t, result.CallsDone, startTestbed(t, "check", "--json", directory).requireReport(t).CallsDone)
+
+	holdings, _, err = manifest.ListHoldings(t.Context())
 	require.NoError(t, err)
 	require.Positive(t, deleteConfirmedCalls(t, holdings[len(holdings)-1]))
 	check := startTestbed(t, "check", "--json", directory)
 	check.requireFailure(t, `testbed: [1-9]\d* violations`)
 	require.NoError(t, json.Unmarshal(check.stdout.Bytes(), &result))
 	require.Positive(t, result.CommitsLost)
+}
+
+// waitForConfirmedCall returns a call that the instance called name has confirmed, once the host's own witness has saved it.
+func waitForConfirmedCall(t *testing.T, directory, name string) (id base.CallID) {
+	t.Helper()
+	manifest, err := instance.ReadManifest(directory)
+	require.NoError(t, err)
+	require.Eventually(t, func() bool {
+		_ = manifest.ReadObservations(name, checker.RecorderFunc(func(event checker.Event) { // The log is being written.
+			if event.ConfirmsCall() {
+				id = event.CallID
+			}
+		}))
+		ledger, err := supervisor.ReadLedger(manifest)
+		return err == nil && ledger.Witnessed[manifest.HostIndex][id.Epoch][0] > 0
+	}, time.Minute, 10*time.Millisecond)
+	return id
 }
 
 func TestDestroyedHostsAreReplacedOrLeftOutOfTheCheck(t *testing.T) {
@@ -96,6 +121,7 @@ func TestDestroyedHostsAreReplacedOrLeftOutOfTheCheck(t *testing.T) {
 		waitForFile(t, filepath.Join(directories[planned.HostIndex], planned.Name, "observations*"))
 	}
 	time.Sleep(time.Until(start.Add(2 * time.Second)))
+	destroyedEpoch := waitForConfirmedCall(t, directories[replaced.HostIndex], replaced.Name).Epoch
 	running[lost.HostIndex].Kill()
 	running[replaced.HostIndex].Kill()
 	time.Sleep(time.Second) // The node exits when it notices that its supervisor has.
@@ -104,7 +130,6 @@ func TestDestroyedHostsAreReplacedOrLeftOutOfTheCheck(t *testing.T) {
 	for index, host := range running {
 		if index != lost.HostIndex {
 			require.NoError(t, host.Wait(), "%s%s", &host.stderr, &host.stdout)
-			require.NoError(t, os.Remove(filepath.Join(directories[index], instance.ManifestFile)))
 		}
 	}
 	survivors := slices.Delete(directories, lost.HostIndex, lost.HostIndex+1)
@@ -114,4 +139,15 @@ func TestDestroyedHostsAreReplacedOrLeftOutOfTheCheck(t *testing.T) {
 	require.Positive(t, merged.Failovers)
 	// The replaced host has continued its load, and has not repeated it.
 	require.InEpsilon(t, 600, merged.CallsCommitted, 0.15)
+
+	// Only the witnesses know what the replaced host confirmed before it was destroyed.
+	var summaries []*analysis.Summary
+	for _, directory := range survivors {
+		summaries = append(summaries, new(analysis.Summary))
+		require.NoError(t, instance.ReadJSON(filepath.Join(directory, analysis.SummaryFile), summaries[len(summaries)-1]))
+		delete(summaries[len(summaries)-1].Check.StoredCalls, destroyedEpoch)
+	}
+	withoutRows, err := analysis.Merge(summaries...)
+	require.NoError(t, err)
+	require.Positive(t, withoutRows.CommitsLost)
 }

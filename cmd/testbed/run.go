@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -26,7 +27,7 @@ type runFlags struct {
 
 	seed                            uint64
 	duration                        time.Duration
-	rateFactor                      float64
+	rateFactor, capacity            float64
 	replicaCount                    int
 	oldExecutable                   string
 	dataDirectory, historyDirectory string
@@ -47,6 +48,7 @@ func newRunCommand() *cobra.Command {
 	set.Uint64Var(&flags.seed, "seed", 1, "seed of the topology, load and faults")
 	set.DurationVar(&flags.duration, "duration", 0, "scale the scenario's timeline to this duration")
 	set.Float64Var(&flags.rateFactor, "rate-factor", 1, "multiply every arrival rate")
+	set.Float64Var(&flags.capacity, "capacity", 0, "done calls per second that the topology can take (default: measured before an overload)")
 	addReplicasFlag(command, &flags.replicaCount)
 	set.StringVar(&flags.oldExecutable, "old-testbed", "", "testbed executable of an earlier release, which a node runs until its upgrade fault")
 	set.StringVar(&flags.dataDirectory, "data-dir", "", "keep the databases in this directory (default: temporary, kept only after a failure)")
@@ -59,7 +61,7 @@ func newRunCommand() *cobra.Command {
 
 func (f *runFlags) runScenario(cmd *cobra.Command, name string) error {
 	if name == freightScenario {
-		if len(f.hosts) > 0 || f.rateFactor != 1 || f.historyDirectory != "" || f.profileCPU || f.duration < 0 || f.oldExecutable != "" {
+		if len(f.hosts) > 0 || f.rateFactor != 1 || f.capacity != 0 || f.historyDirectory != "" || f.profileCPU || f.duration < 0 || f.oldExecutable != "" {
 			return errors.New("scenario freight takes only --seed, a positive --duration, --replicas, --data-dir and --json")
 		}
 		if err := scenario.ValidateReplicaCount(f.replicaCount); err != nil {
@@ -83,6 +85,9 @@ func (f *runFlags) buildPlan(name string) (*scenario.Plan, error) {
 	if err != nil {
 		return nil, err
 	}
+	if !(f.capacity >= 0 && f.capacity < math.MaxInt32) {
+		return nil, fmt.Errorf("--capacity is %v; it must be a positive number of calls per second", f.capacity)
+	}
 	if err := errors.Join(
 		definition.SetDuration(cmp.Or(f.duration, definition.Duration)),
 		definition.MultiplyRates(f.rateFactor),
@@ -105,8 +110,6 @@ func (f *runFlags) validateUpgrade(definition *scenario.Scenario) error {
 		return errors.New("--old-testbed is needed for a scenario with an upgrade fault, and for no other")
 	case !hasUpgrade:
 		return nil
-	case slices.ContainsFunc(definition.Services, func(service scenario.Service) bool { return service.Replicas+service.Nodes > 0 }):
-		return errors.New(`an earlier release cannot read a directory for "nodes", "replicas" or --replicas`)
 	}
 	_, err := exec.LookPath(f.oldExecutable)
 	return err
@@ -148,6 +151,9 @@ func createDirectory(path string) (string, error) {
 func (f *runFlags) runPlan(cmd *cobra.Command, plan *scenario.Plan, startAt time.Time) error {
 	historyDirectory, err := createDirectory(cmp.Or(f.historyDirectory, f.dataDirectory))
 	if err != nil {
+		return err
+	}
+	if err := f.measureCapacity(cmd, plan); err != nil {
 		return err
 	}
 	if err := supervisor.Run(cmd.Context(), supervisor.Options{

@@ -18,10 +18,21 @@ type EpochTotals map[base.Epoch]epochTotal
 // epochTotal holds the number of calls and their highest counter.
 type epochTotal [2]int64
 
-func (t EpochTotals) addCall(id base.CallID) {
+// AddCall counts the call with id.
+func (t EpochTotals) AddCall(id base.CallID) {
 	total := t[id.Epoch]
 	t[id.Epoch] = epochTotal{total[0] + 1, max(total[1], int64(id.Counter))}
 }
+
+// RaiseTo takes each total of other that is higher than that of t.
+func (t EpochTotals) RaiseTo(other EpochTotals) {
+	for epoch, total := range other {
+		t[epoch] = epochTotal{max(t[epoch][0], total[0]), max(t[epoch][1], total[1])}
+	}
+}
+
+// ConfirmsCall reports whether e says that a client was told that its call is saved.
+func (e *Event) ConfirmsCall() bool { return e.Kind == KindCommitted && e.Parent.IsZero() }
 
 // RecorderFunc adapts a function to Recorder.
 type RecorderFunc func(Event)
@@ -33,7 +44,7 @@ func (f RecorderFunc) Record(event Event) { f(event) }
 func (t EpochTotals) CountStoredCalls(next Recorder) Recorder {
 	return RecorderFunc(func(event Event) {
 		if event.Kind == KindCallRow {
-			t.addCall(event.CallID)
+			t.AddCall(event.CallID)
 		}
 		next.Record(event)
 	})
@@ -44,8 +55,8 @@ func (t EpochTotals) CountStoredCalls(next Recorder) Recorder {
 func (t EpochTotals) CountConfirmedCalls(next Recorder) Recorder {
 	return RecorderFunc(func(event Event) {
 		switch {
-		case event.Kind == KindCommitted && event.Parent.IsZero():
-			t.addCall(event.CallID)
+		case event.ConfirmsCall():
+			t.AddCall(event.CallID)
 		case event.Kind == KindRefused || event.Kind == KindLookupFailed || event.State == base.StateInDoubt:
 			next.Record(event)
 		}
@@ -55,8 +66,8 @@ func (t EpochTotals) CountConfirmedCalls(next Recorder) Recorder {
 func (s *Summary) checkConfirmedCalls(summaries []Summary) {
 	confirmed, stored := make(EpochTotals), make(EpochTotals)
 	for index := range summaries {
-		maps.Copy(confirmed, summaries[index].ConfirmedCalls)
-		maps.Copy(stored, summaries[index].StoredCalls)
+		confirmed.RaiseTo(summaries[index].ConfirmedCalls)
+		stored.RaiseTo(summaries[index].StoredCalls)
 	}
 	for _, epoch := range slices.Sorted(maps.Keys(confirmed)) {
 		expected, found := confirmed[epoch], stored[epoch]

@@ -32,8 +32,8 @@ type Summary struct {
 	Links         linkDigests   `json:"links,omitzero"`
 	// HasMovedInstances says that the host checked other instances than the plan gave it.
 	HasMovedInstances bool `json:"has_moved_instances,omitzero"`
-	// ConfirmedCalls come from the observations of instances that another host checks, and StoredCalls from the rows
-	// of instances that another host can have observed.
+	// ConfirmedCalls come from the observations of instances that another host checks and from witnesses, and StoredCalls
+	// from the rows of instances that another host can have observed.
 	ConfirmedCalls EpochTotals `json:"confirmed_calls,omitzero"`
 	StoredCalls    EpochTotals `json:"stored_calls,omitzero"`
 }

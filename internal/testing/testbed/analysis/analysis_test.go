@@ -66,35 +66,14 @@ func TestQuantileOfNoCallsIsNull(t *testing.T) {
 	require.InEpsilon(t, 9000, fields["all_p50_ms"], 0.02)
 }
 
-// reportQueue offers 20 calls in each of the first 25 seconds to a queue that finishes getCapacity(second).
-func reportQueue(getCapacity func(second int) int) *Report {
-	var calls []checker.Call
-	for second := range 50 {
-		for range min(getCapacity(second), 500-len(calls)) {
-			calls = append(calls, newCall("trucks-1", base.StateDone, float64(len(calls)/20), float64(second)+0.5))
-		}
-	}
-	for len(calls) < 500 {
-		calls = append(calls, newCall("trucks-1", base.StatePending, float64(len(calls)/20), 0))
-	}
-	return reportCalls(calls...)
-}
+func TestLaterFaultDoesNotTouchACallThatWasStuck(t *testing.T) {
+	stuck := reportCalls(newCall("payments-1", base.StateDone, 2, 21))
+	require.Zero(t, stuck.CallsTouched)
+	require.InEpsilon(t, 19_000, float64(stuck.OverheadP99Ms), 0.02)
 
-func TestGoodputComparesTheWorstWindowOfAnOverloadWithTheBest(t *testing.T) {
-	reportDip := func(start, end, capacity int) *Report {
-		return reportQueue(func(second int) int {
-			if start <= second && second < end {
-				return capacity
-			}
-			return 10
-		})
-	}
-	dip := reportDip(30, 35, 4)
-	require.Equal(t, Goodput{GoodputRatio: new(0.4), GoodputBestPerSecond: 10, GoodputWorstAtSeconds: 30, OverloadSeconds: 33}, dip.Goodput)
-	require.Equal(t, new(0.0), reportDip(30, 50, 0).GoodputRatio, "a collapse that outlasts the burst")
-	require.Equal(t, new(1.0), reportDip(10, 25, 0).GoodputRatio, "the outage and the window after it are a restart")
-	require.Equal(t, new(0.8), reportDip(10, 26, 0).GoodputRatio)
-	require.Nil(t, reportQueue(func(int) int { return 20 }).GoodputRatio, "an idle end is no overload")
+	inHandler := newCall("payments-1", base.StateDone, 2, 28)
+	inHandler.HandlerDuration = 7500 * time.Millisecond
+	require.EqualValues(t, 2, reportCalls(inHandler, newCall("payments-1", base.StateDone, 9.5, 21)).CallsTouched)
 }
 
 func TestBacklogFiguresRunFromTheEndOfTheOutage(t *testing.T) {
@@ -154,7 +133,54 @@ func TestEachInstanceMustEndOnExactlyOneHost(t *testing.T) {
 	require.NoError(t, mergeHolders(both).Err())
 	require.Equal(t, 1, mergeHolders(both).HostsMissing)
 	require.ErrorContains(t, mergeHolders(both, both[1:]).Check.Err(), "2 nodes ran instance trucks-2")
-	require.ErrorContains(t, mergeHolders(both[1:], nil).Check.Err(), "no node ran 1 of the instances")
+	require.ErrorContains(t, mergeHolders(both[1:], nil).Check.Err(), "no node has a replica of 1 of the instances")
+}
+
+func TestLostCommitsAreJudgedFromTheBestReplicaOfAnInstanceThatNoNodeRuns(t *testing.T) {
+	countCalls := func(callCount base.RecordID) checker.EpochTotals {
+		totals := make(checker.EpochTotals)
+		for counter := range callCount {
+			totals.AddCall(base.CallID{Epoch: 7, Counter: counter + 1})
+		}
+		return totals
+	}
+	mergeReplicas := func(isRunning bool, rowCounts ...base.RecordID) *Report {
+		var summaries []*Summary
+		for index, rowCount := range rowCounts {
+			summaries = append(summaries, &Summary{
+				HostIndex: index, HostCount: 3, InstanceCount: 1, MovableCount: 1, Check: checker.Summary{ConfirmedCalls: countCalls(100)},
+				Standbys: []Standby{{
+					Instance: "trucks.0", Progress: instance.Progress{RowCount: int64(rowCount)}, Check: checker.Summary{StoredCalls: countCalls(rowCount)},
+				}},
+			})
+		}
+		if isRunning {
+			summaries[0].RunningInstances = []string{"trucks.0"}
+		}
+		result, err := Merge(summaries...)
+		require.NoError(t, err)
+		return result
+	}
+	require.NoError(t, mergeReplicas(true, 90, 100).Err())
+	stopped := mergeReplicas(false, 100, 90)
+	require.Zero(t, stopped.CommitsLost+stopped.Violations)
+	require.ErrorContains(t, stopped.Err(), "no node ran 1 of the instances")
+	require.EqualValues(t, 3, mergeReplicas(true, 90, 97).CommitsLost)
+}
+
+func TestDeletionThatLeavesAMinorityOfCopiesIsAViolation(t *testing.T) {
+	plan := &scenario.Plan{Instances: []scenario.Instance{{Name: "trucks.0", Service: "trucks"}}}
+	plan.Services = []scenario.Service{{Name: "trucks", Instances: 1, Nodes: 3}}
+	newCopy := func(node string, from, to float64, isDestroyed bool) *supervisor.CopyRecord {
+		return &supervisor.CopyRecord{
+			Node: node, Instance: "trucks.0", From: convertOffset(from).Time(), To: convertOffset(to).Time(), IsDestroyed: isDestroyed,
+		}
+	}
+	copies := []*supervisor.CopyRecord{newCopy("trucks-1", 0, 5, true), newCopy("trucks-2", 0, 8, false), newCopy("trucks-3", 0, 60, true)}
+	messages := listUnsafeDeletions(plan, copies, testStart)
+	require.Equal(t, []string{"the deletion of the copy on trucks-2 at 8.0 s left trucks.0 with 1 of its 3 copies"}, messages)
+	require.EqualValues(t, 1, BuildHostReport(&Summary{Processes: processFigures{UnsafeDeletions: messages}}).Violations)
+	require.Empty(t, listUnsafeDeletions(plan, append(copies, newCopy("trucks-4", 7, 60, true)), testStart))
 }
 
 // The checker's part of a summary has the other 24 KiB.
@@ -167,7 +193,7 @@ func TestCallFiguresFitInHalfOfASummary(t *testing.T) {
 	busy := histogram.Counts(slices.Repeat([]int64{9999}, maxIntervalCount))
 	content, err := json.Marshal(callFigures{
 		Untouched: wide, Touched: wide, WarmUp: wide, CancelRaces: wide, Backlog: backlogFigures{Fresh: wide},
-		Goodput: goodputFigures{Finished: busy, WaitsStarted: busy, WaitsEnded: busy, Restarts: make(histogram.Counts, maxIntervalCount)},
+		Goodput: goodputFigures{Done: busy, MajorityMs: busy},
 	})
 	require.NoError(t, err)
 	require.Less(t, len(content), 22<<10)

@@ -13,8 +13,13 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/testing/testbed/supervisor"
 )
 
-// recoveryAllowance extends each fault by the time in which a restarted instance has to serve again.
-const recoveryAllowance = 2 * time.Second
+const (
+	// recoveryAllowance extends each fault by the time in which a restarted instance has to serve again.
+	recoveryAllowance = 2 * time.Second
+	// touchAllowance is how long after a call should have finished a fault may begin and still touch it. A call that is
+	// open for longer was stuck before the fault.
+	touchAllowance = time.Second
+)
 
 // callFigures describes the calls that a host's instances made.
 type callFigures struct {
@@ -57,28 +62,28 @@ type callAnalyzer struct {
 	measured span
 	runEnd   time.Duration
 	// faults holds, by instance, the spans in which its calls count as touched.
-	faults    map[string][]span
-	failovers *failoverAnalyzer
-	stalls    stallAnalyzer
-	rebuilds  []span
-	backlog   *backlogAnalyzer
+	faults     map[string][]span
+	majorities *majorities
+	failovers  *failoverAnalyzer
+	stalls     stallAnalyzer
+	rebuilds   []span
+	backlog    *backlogAnalyzer
 }
 
 func newCallAnalyzer(manifest *instance.Manifest, ledger *supervisor.Ledger, start time.Time, activations map[string][]activation) *callAnalyzer {
 	a := &callAnalyzer{
 		start: base.NewWallTime(start), measured: span{manifest.WarmUp, manifest.Duration}, runEnd: ledger.EndedAt.Sub(start),
 		faults: make(map[string][]span), backlog: newBacklogAnalyzer(&manifest.Plan), failovers: newFailoverAnalyzer(manifest, activations),
+		majorities: newMajorities(manifest, ledger, start),
 	}
-	majorities := newMajorities(manifest, ledger, start)
-	a.stalls = stallAnalyzer{majorities: majorities, measured: a.measured, waits: make(map[string]map[string][]span)}
-	a.figures.Goodput = newGoodputFigures(a.measured)
-	a.addRestarts(manifest, ledger)
+	a.stalls = stallAnalyzer{majorities: a.majorities, measured: a.measured, waits: make(map[string]map[string][]span)}
+	a.figures.Goodput = newGoodputFigures(&manifest.Plan, a.majorities)
 	for _, rebuild := range ledger.Rebuilds {
 		a.rebuilds = append(a.rebuilds, span{rebuild.Start, rebuild.End})
 	}
 	for _, event := range manifest.Events {
-		// A move is not a fault.
-		if !event.Kind.ScalesService() {
+		// Neither a move nor an operation that leaves the process running is a fault.
+		if !event.Kind.ScalesService() && event.Kind != scenario.Init && event.Kind != scenario.Backup {
 			a.addFault(manifest, &event, activations)
 		}
 	}
@@ -111,21 +116,6 @@ func (a *callAnalyzer) addFault(manifest *instance.Manifest, event *scenario.Eve
 	}
 }
 
-// addRestarts leaves the time without a process out of the goodput. It uses the actual start of each new
-// process, which can be late on a slow CPU.
-func (a *callAnalyzer) addRestarts(manifest *instance.Manifest, ledger *supervisor.Ledger) {
-	for _, event := range manifest.Events {
-		if event.Kind.StopsProcess() && !event.Kind.DelaysStart() {
-			a.figures.Goodput.addRestart(span{event.Start, event.End})
-		}
-	}
-	for _, record := range ledger.Processes {
-		if launch := a.getOffset(base.NewWallTime(record.LaunchedAt)); launch > 0 {
-			a.figures.Goodput.addRestart(span{launch, launch + record.StartedAfter})
-		}
-	}
-}
-
 func (a *callAnalyzer) getOffset(wall base.WallTime) time.Duration {
 	return time.Duration(wall - a.start)
 }
@@ -144,10 +134,11 @@ func (a *callAnalyzer) visitCall(call checker.Call) {
 			overhead = cancelLatency
 		}
 	}
+	exposure := span{lifetime.start, min(lifetime.end, lifetime.end-overhead+touchAllowance)}
 	switch {
 	case lifetime.start < a.measured.start:
 		a.figures.WarmUp.Record(overhead)
-	case call.IsDelayedByPlan || a.hasFault(call.Caller, lifetime) || a.hasFault(call.Callee, lifetime):
+	case call.IsDelayedByPlan || a.hasFault(call.Caller, exposure) || a.hasFault(call.Callee, exposure):
 		a.figures.Touched.Record(overhead)
 	default:
 		a.figures.Untouched.Record(overhead)
@@ -159,11 +150,15 @@ func (a *callAnalyzer) visitCall(call checker.Call) {
 		wait := span{lifetime.end - max(overhead, 0), lifetime.end}
 		a.figures.Goodput.addWait(wait)
 		committedAt := min(max(a.getOffset(call.CommittedAt), lifetime.start), lifetime.end)
-		a.failovers.visitCall(call, wait)
+		if len(a.failovers.outages[call.Caller])+len(a.failovers.outages[call.Callee]) > 0 {
+			atCaller, atCallee := a.listWaitingCalls(call, lifetime, wait, committedAt)
+			a.failovers.visitCalls(call.Caller, atCaller)
+			a.failovers.visitCalls(call.Callee, atCallee)
+		}
 		a.stalls.visitCall(call, lifetime, wait, committedAt)
 	}
-	if call.State.IsFinal() {
-		a.figures.Goodput.countAt(&a.figures.Goodput.Finished, lifetime.end)
+	if call.State == base.StateDone {
+		a.figures.Goodput.countAt(&a.figures.Goodput.Done, lifetime.end)
 	}
 	if call.State.IsFinal() && a.measured.containsOffset(lifetime.end) {
 		a.figures.FinishedInTime++
@@ -186,8 +181,8 @@ func (a *callAnalyzer) visitCancel(call checker.Call, lifetime span) (latency ti
 	return lifetime.end - offset
 }
 
-func (a *callAnalyzer) hasFault(name string, lifetime span) bool {
-	return slices.ContainsFunc(a.faults[name], lifetime.overlapsWith)
+func (a *callAnalyzer) hasFault(name string, exposure span) bool {
+	return slices.ContainsFunc(a.faults[name], exposure.overlapsWith)
 }
 
 func (a *callAnalyzer) finishFigures() callFigures {

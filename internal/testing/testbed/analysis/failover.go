@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/gulmarfreight/callkernel/internal/testing/checker"
 	"github.com/gulmarfreight/callkernel/internal/testing/testbed/instance"
 	"github.com/gulmarfreight/callkernel/internal/testing/testbed/scenario"
 )
@@ -17,8 +16,8 @@ type activation struct {
 	// The span ends with the opening of the next activation on this host.
 	span
 
-	previousStart, firstResult time.Duration
-	hasMigrated                bool
+	previousStart, firstResult       time.Duration
+	hasMigrated, isFailover, isFinal bool
 }
 
 // readActivations returns this host's activations of each movable instance, oldest first.
@@ -46,7 +45,8 @@ func convertActivations(records []instance.ActivationRecord, start time.Time) []
 		}
 		converted[index] = activation{
 			node: record.Node, previousNode: record.PreviousNode, span: span{record.OpenedAt.Sub(start), end},
-			previousStart: record.PreviousOpenedAt.Sub(start), firstResult: firstResult, hasMigrated: record.HasMigrated,
+			previousStart: record.PreviousOpenedAt.Sub(start), firstResult: firstResult,
+			hasMigrated: record.HasMigrated, isFailover: record.IsFailover, isFinal: record.IsFinal,
 		}
 		end = converted[index].start
 	}
@@ -74,85 +74,110 @@ func (f *Mobility) mergeFigures(other *Mobility) {
 	}
 }
 
-// takeover is an activation whose predecessor's node had a fault.
-type takeover struct {
-	activation
-
-	fault *scenario.Event
-	// firstWait and firstFinish are the earliest of the instance's calls that ended after the activation had begun.
-	firstWait, firstFinish time.Duration
-}
-
 type failoverAnalyzer struct {
 	plan *scenario.Plan
 	// isComplete says that one host saw all activations and calls.
 	isComplete  bool
 	activations map[string][]activation
-	takeovers   map[string][]*takeover
 	isCallee    map[string]bool
-	figures     Mobility
+	// outages holds, by instance, every outage that the calls have to measure.
+	outages map[string][]*outage
+	// changes has an element for each change of node, with its possible causes in order. It is a move if none applies.
+	changes [][]*outage
+	figures Mobility
 }
 
 func newFailoverAnalyzer(manifest *instance.Manifest, activations map[string][]activation) *failoverAnalyzer {
 	a := &failoverAnalyzer{
 		plan: &manifest.Plan, isComplete: manifest.HostCount == 1, activations: activations,
-		takeovers: make(map[string][]*takeover), isCallee: make(map[string]bool),
+		outages: make(map[string][]*outage), isCallee: make(map[string]bool),
 	}
 	for _, planned := range manifest.Instances {
+		a.isCallee[planned.Name] = manifest.IsCallee(planned.Service)
 		for _, current := range activations[planned.Name] {
-			a.isCallee[planned.Name] = manifest.IsCallee(planned.Service)
-			a.classifyActivation(planned.Name, current)
+			a.addChange(planned.Name, &current)
+		}
+	}
+	for index, event := range a.plan.Events {
+		for _, node := range event.Nodes {
+			if canCauseTakeover(event.Kind) {
+				a.addFault(&a.plan.Events[index], node)
+			}
 		}
 	}
 	return a
 }
 
-func (a *failoverAnalyzer) classifyActivation(name string, current activation) {
+func (a *failoverAnalyzer) addChange(name string, current *activation) {
 	if current.hasMigrated {
 		a.figures.Migrations++
 	}
 	if current.start < 0 || current.previousNode == "" {
 		return
 	}
+	var causes []*outage
+	hasOutage := false
 	for _, event := range a.plan.ListEvents(current.previousNode) {
-		if canCauseTakeover(event.Kind) && event.End >= current.previousStart && event.Start <= current.start &&
-			(event.IsPermanent() || current.start <= event.End+recoveryAllowance) {
-			a.takeovers[name] = append(a.takeovers[name], &takeover{activation: current, fault: event, firstWait: never, firstFinish: never})
-			return
+		if event.End >= current.previousStart && event.Start <= current.start {
+			if hasOutage = hasOutage || event.Kind == scenario.Outage; canCauseTakeover(event.Kind) {
+				causes = append(causes, newOutage(name, current.previousNode, event, max(event.Start, current.previousStart), current))
+			}
 		}
 	}
-	a.figures.Moves++
+	if current.isFailover && !hasOutage {
+		causes = append(causes, newOutage(name, current.previousNode, nil, current.previousStart, current))
+	}
+	a.changes, a.outages[name] = append(a.changes, causes), append(a.outages[name], causes...)
+}
+
+// addFault measures the wait for each instance that node ran at the start of event, also if no takeover follows. On several hosts,
+// the callers do not know where an instance runs, so they measure each that the node can have run.
+func (a *failoverAnalyzer) addFault(event *scenario.Event, node string) {
+	planned, isPlanned := a.plan.GetNode(node)
+	if !isPlanned || !a.plan.GetService(planned.Service).HasMovableInstances() {
+		return
+	}
+	for _, name := range a.plan.SelectInstances([]string{planned.Service}) {
+		if !a.isComplete || slices.ContainsFunc(a.activations[name], func(current activation) bool {
+			return current.node == node && current.containsOffset(event.Start)
+		}) {
+			a.outages[name] = append(a.outages[name], newOutage(name, node, event, event.Start, nil))
+		}
+	}
 }
 
 // canCauseTakeover reports whether a fault of kind makes its node fail, as opposed to a planned change.
 func canCauseTakeover(kind scenario.Kind) bool {
-	sparesNode := kind == scenario.Network || kind == scenario.Replay || kind == scenario.ClockStep
+	sparesNode := slices.Contains([]scenario.Kind{scenario.Network, scenario.Replay, scenario.ClockStep, scenario.Init, scenario.Backup}, kind)
 	// An outage leaves no node that could take over.
-	return !sparesNode && kind != scenario.Outage && !kind.RestartsInTurn() && !kind.ScalesService()
+	return !sparesNode && kind != scenario.Outage && kind != scenario.Canary && !kind.RestartsInTurn() && !kind.ScalesService()
 }
 
-// visitCall takes the span in which call waited for anything but its handler.
-func (a *failoverAnalyzer) visitCall(call checker.Call, wait span) {
-	visit := func(name string) {
-		for _, current := range a.takeovers[name] {
-			if wait.end >= current.start {
-				current.firstWait, current.firstFinish = min(current.firstWait, wait.start), min(current.firstFinish, wait.end)
-			}
+func (a *failoverAnalyzer) visitCalls(name string, calls []waitingCall) {
+	for _, current := range a.outages[name] {
+		for _, call := range calls {
+			current.visitCall(call)
 		}
-	}
-	visit(call.Callee)
-	if !a.isCallee[call.Caller] {
-		visit(call.Caller)
 	}
 }
 
 func (a *failoverAnalyzer) finishFigures() Mobility {
-	for _, name := range slices.Sorted(maps.Keys(a.takeovers)) {
-		for _, current := range a.takeovers[name] {
-			a.figures.mergeFigures(&Mobility{
-				Failovers: 1, FailoverMaxSeconds: a.measureTakeover(current).Round(time.Millisecond).Seconds(),
-				FailoverSlowest: name + " after " + string(current.fault.Kind) + " of " + current.previousNode + " at " + current.fault.Start.String(),
-			})
+	addOutage := func(current *outage) {
+		a.figures.mergeFigures(&Mobility{FailoverMaxSeconds: roundSeconds(current.measureDuration(a.isComplete)), FailoverSlowest: current.String()})
+	}
+	for _, causes := range a.changes {
+		if index := slices.IndexFunc(causes, func(cause *outage) bool { return cause.isCauseOfTakeover(a.isComplete) }); index >= 0 {
+			a.figures.Failovers++
+			addOutage(causes[index])
+		} else {
+			a.figures.Moves++
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(a.outages)) {
+		for _, current := range a.outages[name] {
+			if current.takeover == nil {
+				addOutage(current)
+			}
 		}
 	}
 	if a.isComplete {
@@ -160,22 +185,6 @@ func (a *failoverAnalyzer) finishFigures() Mobility {
 		a.measureBalance()
 	}
 	return a.figures
-}
-
-// measureTakeover returns the time from the fault until the instance has finished a call again. On several hosts the
-// calls that wait are unknown, so the time counts even if there is none.
-func (a *failoverAnalyzer) measureTakeover(current *takeover) time.Duration {
-	start, end := max(current.fault.Start, current.previousStart), current.start
-	if current.firstResult != never {
-		end = current.firstResult
-	}
-	if !a.isComplete {
-		return end - start
-	}
-	if current.firstFinish == never {
-		return 0
-	}
-	return max(end, current.firstFinish) - max(start, current.firstWait)
 }
 
 // countMissedFailovers counts the instances that waited on their node for a long pause or partition to end.

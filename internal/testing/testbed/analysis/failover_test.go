@@ -60,9 +60,36 @@ func TestFailoverRunsFromTheFaultWhileACallWaits(t *testing.T) {
 	require.InDelta(t, 0.75, reportTakeovers(t, 2, kill, steps).FailoverMaxSeconds, 1e-9)
 }
 
+func TestTakeoverIsAFailoverHoweverLateItComes(t *testing.T) {
+	steps := []step{{"trucks-2", -1, 0}, {"trucks-3", 40, 40}}
+	waiting := newCall("trucks.0", base.StateDone, 10, 40)
+	for _, kind := range []scenario.Kind{scenario.Kill, scenario.Pause, scenario.Partition} {
+		result := reportTakeovers(t, 1, []scenario.Fault{newFault(kind, 10, 11, "trucks-2")}, steps, waiting)
+		require.Equal(t, []float64{1, 0, 30}, []float64{float64(result.Failovers), float64(result.Moves), result.FailoverMaxSeconds}, kind)
+	}
+	// The instance has recovered on its node, so the later change is a move.
+	result := reportTakeovers(t, 1, []scenario.Fault{newFault(scenario.Pause, 10, 11, "trucks-2")}, steps,
+		newCall("trucks.0", base.StateDone, 10, 11), newCall("trucks.0", base.StateDone, 12, 12.1), newCall("trucks.0", base.StateDone, 39.9, 40.1))
+	require.Equal(t, Mobility{Moves: 1, FailoverMaxSeconds: 1, FailoverSlowest: "trucks.0 after pause of trucks-2 at 10s"}, result.Mobility)
+}
+
+func TestFailoverLastsUntilTheLastWaitingCallIsServed(t *testing.T) {
+	kill := []scenario.Fault{newFault(scenario.Kill, 10, 15, "trucks-2")}
+	steps := []step{{"trucks-2", -1, 0}, {"trucks-3", 10.5, 10.5}}
+	first, stuck := newCall("trucks.0", base.StateDone, 10, 10.6), newCall("trucks.0", base.StateDone, 10.1, 35)
+	for _, hostCount := range []int{1, 2} {
+		require.InDelta(t, 25, reportTakeovers(t, hostCount, kill, steps, first, stuck).FailoverMaxSeconds, 1e-9)
+	}
+	// A long handler is being served from the start of its attempt, whatever happens to that.
+	stuck.HandlerDuration, stuck.AttemptsStartedAt = 5*time.Second, []base.WallTime{convertOffset(10.7), convertOffset(30)}
+	require.InDelta(t, 0.7, reportTakeovers(t, 1, kill, steps, first, stuck).FailoverMaxSeconds, 1e-9)
+}
+
 func TestInstanceThatWaitsForAPauseToEndIsAMissedFailover(t *testing.T) {
 	pause := []scenario.Fault{{Kind: scenario.Pause, Targets: []string{"trucks-2"}, At: 10 * time.Second, For: 5 * time.Second}}
 	require.Equal(t, Mobility{FailoversMissed: 1}, reportTakeovers(t, 1, pause, []step{{"trucks-2", -1, 0}}).Mobility)
+	waited := reportTakeovers(t, 1, pause, []step{{"trucks-2", -1, 0}}, newCall("trucks.0", base.StateDone, 11, 15))
+	require.InDelta(t, 4, waited.FailoverMaxSeconds, 1e-9)
 }
 
 func TestMoveTouchesNoCallAndBalanceIsMeasuredAfterScaling(t *testing.T) {

@@ -5,15 +5,16 @@ import (
 
 	"github.com/gulmarfreight/callkernel/internal/testing/testbed/histogram"
 	"github.com/gulmarfreight/callkernel/internal/testing/testbed/report"
+	"github.com/gulmarfreight/callkernel/internal/testing/testbed/scenario"
 )
 
 const (
-	// goodputWindow is the time over which a rate of finished calls is averaged.
+	// goodputWindow is the time over which the best and the worst rate are averaged.
 	goodputWindow = 5 * time.Second
-	// overloadDelay defines an overload: the waiting calls would take at least this long at the run's best rate.
-	overloadDelay = time.Second
 	// maxIntervalCount bounds the size of goodputFigures. A longer load has intervals of several seconds.
 	maxIntervalCount = 400
+	// maxQueueGrowth is the share of a step's calls by which the queue may grow while the step counts as held.
+	maxQueueGrowth = 0.05
 )
 
 // goodputFigures divides the load into equal intervals, and counts events in each.
@@ -21,16 +22,43 @@ type goodputFigures struct {
 	Interval time.Duration
 	// FirstIndex is the first interval after the warm-up, and EndIndex the first that is not wholly in the load.
 	FirstIndex, EndIndex int
-	Finished             histogram.Counts
-	// WaitsStarted and WaitsEnded count the calls that began and ceased to wait for anything but their handler.
-	WaitsStarted, WaitsEnded histogram.Counts
-	// Restarts counts the processes that were down, or had started less than a goodputWindow before.
-	Restarts histogram.Counts
+	Done                 histogram.Counts
+	Capacity             float64
+	// OverloadIndex is the first interval of the overload, and MajorityMs has an element for each of its intervals: the mean
+	// time in which an instance of the overloaded services had a running majority.
+	OverloadIndex int
+	MajorityMs    histogram.Counts
+
+	// waitsStarted and waitsEnded count the calls that began and ceased to wait for anything but their handler.
+	waitsStarted, waitsEnded histogram.Counts
 }
 
-func newGoodputFigures(measured span) goodputFigures {
-	interval := (measured.end / maxIntervalCount).Truncate(time.Second) + time.Second
-	return goodputFigures{Interval: interval, FirstIndex: int((measured.start + interval - 1) / interval), EndIndex: int(measured.end / interval)}
+func newGoodputFigures(plan *scenario.Plan, majorities *majorities) goodputFigures {
+	interval := (plan.Duration / maxIntervalCount).Truncate(time.Second) + time.Second
+	f := goodputFigures{Interval: interval, EndIndex: int(plan.Duration / interval), Capacity: plan.Capacity.PerSecond}
+	f.FirstIndex = f.countIntervals(plan.WarmUp)
+	overload, hasOverload := plan.FindOverload()
+	if !hasOverload || f.Capacity == 0 || plan.Capacity.HoldsOverload {
+		return f
+	}
+	var majorityTimes []spanSet
+	for _, callee := range plan.ListCallees(overload.LoadIndex) {
+		majorityTimes = append(majorityTimes, majorities.findMajorityTime(callee, 0))
+	}
+	f.OverloadIndex = f.countIntervals(overload.Start)
+	for start := time.Duration(f.OverloadIndex) * interval; start+interval <= overload.End; start += interval {
+		var total time.Duration
+		for _, majorityTime := range majorityTimes {
+			total += majorityTime.intersectWith(spanSet{{start, start + interval}}).sumLengths()
+		}
+		f.MajorityMs = append(f.MajorityMs, total.Milliseconds()/int64(len(majorityTimes)))
+	}
+	return f
+}
+
+// countIntervals rounds up.
+func (f *goodputFigures) countIntervals(duration time.Duration) int {
+	return int((duration + f.Interval - 1) / f.Interval)
 }
 
 func (f *goodputFigures) countAt(counts *histogram.Counts, offset time.Duration) {
@@ -40,31 +68,33 @@ func (f *goodputFigures) countAt(counts *histogram.Counts, offset time.Duration)
 }
 
 func (f *goodputFigures) addWait(wait span) {
-	f.countAt(&f.WaitsStarted, wait.start)
-	f.countAt(&f.WaitsEnded, wait.end)
+	f.countAt(&f.waitsStarted, wait.start)
+	f.countAt(&f.waitsEnded, wait.end)
 }
 
-// addRestart takes the span from the stop of a process to the start of its successor.
-func (f *goodputFigures) addRestart(downtime span) {
-	for offset := downtime.start.Truncate(f.Interval); offset < downtime.end+goodputWindow; offset += f.Interval {
-		f.countAt(&f.Restarts, offset)
-	}
-}
-
+// mergeFigures adds the counts. The other fields are the same on every host.
 func (f *goodputFigures) mergeFigures(other *goodputFigures) {
-	f.Interval, f.FirstIndex, f.EndIndex = other.Interval, other.FirstIndex, other.EndIndex
-	f.Finished.Merge(other.Finished)
-	f.WaitsStarted.Merge(other.WaitsStarted)
-	f.WaitsEnded.Merge(other.WaitsEnded)
-	f.Restarts.Merge(other.Restarts)
+	done := f.Done
+	done.Merge(other.Done)
+	*f = *other
+	f.Done = done
 }
 
-// Goodput describes the overloads of a run. docs/testbed.md defines each field.
+func sumCounts(counts histogram.Counts, firstIndex, endIndex int) (total float64) {
+	for index := firstIndex; index < endIndex; index++ {
+		total += float64(counts.Get(index))
+	}
+	return total
+}
+
+// Goodput describes the overload of a run. docs/testbed.md defines each field.
 type Goodput struct {
-	// GoodputRatio is nil if no window lies in an overload.
+	// CapacityPerSecond is nil unless it was measured or given. The ratios are also nil without an overload.
+	CapacityPerSecond    *float64 `json:"capacity_per_second"`
 	GoodputRatio         *float64 `json:"goodput_ratio"`
+	GoodputWorstRatio    *float64 `json:"goodput_worst_ratio"`
 	GoodputBestPerSecond float64  `json:"goodput_best_per_second"`
-	// GoodputWorstAtSeconds is the start of the window that GoodputRatio describes.
+	// GoodputWorstAtSeconds is the start of the window that GoodputWorstRatio describes.
 	GoodputWorstAtSeconds float64 `json:"goodput_worst_at_seconds,omitzero"`
 	OverloadSeconds       float64 `json:"overload_seconds"`
 }
@@ -73,36 +103,53 @@ func (f *goodputFigures) computeGoodput() (result Goodput) {
 	if f.Interval == 0 {
 		return result
 	}
-	windowLength := int((goodputWindow + f.Interval - 1) / f.Interval)
-	// getRate returns the calls per second in the window whose last interval is lastIndex.
-	getRate := func(lastIndex int) float64 {
-		var finishedCount int64
-		for offset := range windowLength {
-			finishedCount += f.Finished.Get(lastIndex - offset)
-		}
-		return report.Divide(float64(finishedCount), f.Interval.Seconds()*float64(windowLength))
+	windowLength := f.countIntervals(goodputWindow)
+	for index := f.FirstIndex; index+windowLength <= f.EndIndex; index++ {
+		rate := report.Divide(sumCounts(f.Done, index, index+windowLength), f.Interval.Seconds()*float64(windowLength))
+		result.GoodputBestPerSecond = max(result.GoodputBestPerSecond, rate)
 	}
-	for index := f.FirstIndex + windowLength - 1; index < f.EndIndex; index++ {
-		result.GoodputBestPerSecond = max(result.GoodputBestPerSecond, getRate(index))
+	if f.Capacity > 0 {
+		result.CapacityPerSecond = &f.Capacity
 	}
-	var waitingCount int64
-	isOverloaded := func() bool { return float64(waitingCount) > result.GoodputBestPerSecond*overloadDelay.Seconds() }
-	// overloadedCount is the number of consecutive intervals that began and ended overloaded, without a restart.
-	overloadedCount := 0
-	for index := range f.EndIndex {
-		wasOverloaded := isOverloaded()
-		waitingCount += f.WaitsStarted.Get(index) - f.WaitsEnded.Get(index)
-		if !wasOverloaded || !isOverloaded() || index < f.FirstIndex || f.Restarts.Get(index) > 0 {
-			overloadedCount = 0
-			continue
+	// getSeconds and getRatio take intervals of the overload.
+	getSeconds := func(first, end int) float64 { return sumCounts(f.MajorityMs, first, end) / 1000 }
+	getRatio := func(first, end int) float64 {
+		return report.Divide(sumCounts(f.Done, f.OverloadIndex+first, f.OverloadIndex+end), getSeconds(first, end)*f.Capacity)
+	}
+	if result.OverloadSeconds = getSeconds(0, len(f.MajorityMs)); result.OverloadSeconds == 0 {
+		return result
+	}
+	result.GoodputRatio = new(getRatio(0, len(f.MajorityMs)))
+	result.GoodputWorstRatio, result.GoodputWorstAtSeconds = result.GoodputRatio, float64(f.OverloadIndex)*f.Interval.Seconds()
+	for first := range f.MajorityMs {
+		// A window extends over the time without a majority.
+		end := first + 1
+		for end <= len(f.MajorityMs) && getSeconds(first, end) < goodputWindow.Seconds() {
+			end++
 		}
-		result.OverloadSeconds += f.Interval.Seconds()
-		if overloadedCount++; overloadedCount < windowLength {
-			continue
-		}
-		if ratio := report.Divide(getRate(index), result.GoodputBestPerSecond); result.GoodputRatio == nil || ratio < *result.GoodputRatio {
-			result.GoodputRatio, result.GoodputWorstAtSeconds = &ratio, float64(index+1-windowLength)*f.Interval.Seconds()
+		if ratio := getRatio(first, end); end <= len(f.MajorityMs) && ratio < *result.GoodputWorstRatio {
+			result.GoodputWorstRatio, result.GoodputWorstAtSeconds = &ratio, float64(f.OverloadIndex+first)*f.Interval.Seconds()
 		}
 	}
 	return result
+}
+
+// MeasureCapacity evaluates the summary of a run of plan, which is from scenario.Plan.BuildCapacityPlan.
+//
+// The capacity lies between the highest step that builds no queue and the next one. Both have finished a rate that the
+// topology can reach, so the higher one counts.
+func (s *Summary) MeasureCapacity(plan *scenario.Plan) (capacity scenario.Capacity) {
+	f := &s.Calls.Goodput
+	isPreviousHeld := true
+	for start := plan.WarmUp; start < plan.Duration; start += scenario.CapacityStep {
+		first, end := f.countIntervals(start), int((start+scenario.CapacityStep)/f.Interval)
+		seconds, startedCount := float64(end-first)*f.Interval.Seconds(), sumCounts(f.waitsStarted, first, end)
+		growth, queueLength := startedCount-sumCounts(f.waitsEnded, first, end), sumCounts(f.waitsStarted, 0, end)-sumCounts(f.waitsEnded, 0, end)
+		capacity.HoldsOverload = growth <= maxQueueGrowth*startedCount && queueLength*seconds < startedCount
+		if capacity.HoldsOverload || isPreviousHeld {
+			capacity.PerSecond = max(capacity.PerSecond, report.Divide(sumCounts(f.Done, first, end), seconds))
+		}
+		isPreviousHeld = capacity.HoldsOverload
+	}
+	return capacity
 }

@@ -3,7 +3,6 @@ package analysis
 import (
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 
@@ -28,6 +27,7 @@ type Report struct {
 
 	HooksPending      int64           `json:"hooks_pending"`
 	OperatorActions   int64           `json:"operator_actions"`
+	InstancesStopped  int             `json:"instances_stopped"`
 	CopiesMissing     int             `json:"copies_missing"`
 	RebuildMaxSeconds float64         `json:"rebuild_max_seconds"`
 	RebuildP99Ms      report.Quantile `json:"rebuild_p99_ms"`
@@ -95,9 +95,12 @@ type Report struct {
 // Merge returns the report for summaries, which must hold one for each host of a run that still had an instance at
 // its end.
 func Merge(summaries ...*Summary) (*Report, error) {
-	if err := validateHosts(summaries); err != nil {
+	standbys := chooseStandbys(summaries)
+	if err := validateHosts(summaries, len(standbys)); err != nil {
 		return nil, err
 	}
+	hostCount := len(summaries)
+	summaries = slices.Concat(summaries, standbys)
 	var checks []checker.Summary
 	for _, summary := range summaries {
 		checks = append(checks, summary.Check)
@@ -105,41 +108,20 @@ func Merge(summaries ...*Summary) (*Report, error) {
 	check := checker.Merge(checks...)
 	checkCoverage(&check, summaries)
 	merged := buildReport(check, summaries...)
-	merged.HostsMissing = merged.Hosts - len(summaries)
+	merged.HostsMissing, merged.InstancesStopped = merged.Hosts-hostCount, countStoppedInstances(summaries)
 	return merged, nil
-}
-
-// countHolders returns, by instance, the number of hosts that checked it.
-func countHolders(summaries []*Summary) map[string]int {
-	holderCounts := make(map[string]int)
-	for _, summary := range summaries {
-		for _, name := range summary.CheckedInstances {
-			holderCounts[name]++
-		}
-	}
-	return holderCounts
-}
-
-// checkCoverage reports instances that ended the run on no node or on several.
-func checkCoverage(check *checker.Report, summaries []*Summary) {
-	holderCounts := countHolders(summaries)
-	if missingCount := summaries[0].InstanceCount - len(holderCounts); missingCount > 0 {
-		check.AddViolation(checker.G8, fmt.Sprintf("no node ran %d of the instances at the end of the run", missingCount))
-	}
-	for _, name := range slices.Sorted(maps.Keys(holderCounts)) {
-		if holderCounts[name] > 1 {
-			check.AddViolation(checker.G8, fmt.Sprintf("%d nodes ran instance %s at the end of the run", holderCounts[name], name))
-		}
-	}
 }
 
 // BuildHostReport returns the report for one host. Calls with other hosts are checked on one side only.
 func BuildHostReport(summary *Summary) *Report {
-	check := checker.BuildLocalReport(summary.Check)
-	if summary.HostCount == 1 {
-		checkCoverage(&check, []*Summary{summary})
+	check, summaries := checker.BuildLocalReport(summary.Check), []*Summary{summary}
+	if summary.HostCount > 1 {
+		return buildReport(check, summary)
 	}
-	return buildReport(check, summary)
+	checkCoverage(&check, summaries)
+	result := buildReport(check, summary)
+	result.InstancesStopped = countStoppedInstances(summaries)
+	return result
 }
 
 func buildReport(check checker.Report, summaries ...*Summary) *Report {
@@ -148,6 +130,9 @@ func buildReport(check checker.Report, summaries ...*Summary) *Report {
 	for _, summary := range summaries {
 		calls.mergeFigures(&summary.Calls)
 		processes.mergeFigures(&summary.Processes)
+	}
+	for _, message := range processes.UnsafeDeletions {
+		check.AddViolation(checker.G8, message)
 	}
 	first := summaries[0]
 	r := &Report{
@@ -168,7 +153,7 @@ func buildReport(check checker.Report, summaries ...*Summary) *Report {
 	return r
 }
 
-func validateHosts(summaries []*Summary) error {
+func validateHosts(summaries []*Summary, standbyCount int) error {
 	first, isPresent := summaries[0], make(map[int]bool)
 	for _, summary := range summaries {
 		switch {
@@ -179,7 +164,7 @@ func validateHosts(summaries []*Summary) error {
 		}
 		isPresent[summary.HostIndex] = true
 	}
-	if len(countHolders(summaries)) == first.InstanceCount {
+	if len(countHolders(summaries))+standbyCount == first.InstanceCount {
 		return nil
 	}
 	for index := range first.HostCount {
@@ -244,11 +229,15 @@ func (r *Report) setProcessFigures(processes *processFigures) {
 	r.DuplicatesRefusedAfterGC = r.Counters[report.EventDuplicateRefused]
 }
 
-// Err returns an error after a violation, an unfinished call, a pending hook, a missing replica or an unexpected exit.
+// Err returns an error after a violation, an unfinished call, a pending hook, a stopped instance, a missing replica or an
+// unexpected exit.
 func (r *Report) Err() error {
 	errs := []error{r.Calls.Err()}
 	if r.HooksPending > 0 {
 		errs = append(errs, fmt.Errorf("%d hooks were still pending when the run stopped", r.HooksPending))
+	}
+	if r.InstancesStopped > 0 {
+		errs = append(errs, fmt.Errorf("no node ran %d of the instances in the last %s of the run", r.InstancesStopped, runningWindow))
 	}
 	if r.CopiesMissing > 0 && r.Hosts == 1 {
 		errs = append(errs, fmt.Errorf("%d replicas were not current when the run stopped", r.CopiesMissing))

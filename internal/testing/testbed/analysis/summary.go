@@ -31,6 +31,10 @@ type Summary struct {
 	InstanceCount, NodeCount, ReplicaCount int
 	// CheckedInstances are those whose final state was on this host.
 	CheckedInstances []string
+	Standbys         []Standby `json:",omitempty"`
+	// RunningInstances are those of the run's MovableCount instances that this host ran at the end.
+	RunningInstances []string `json:",omitempty"`
+	MovableCount     int
 
 	Check     checker.Summary
 	Calls     callFigures
@@ -45,7 +49,9 @@ type processFigures struct {
 	Faults                                                map[scenario.Kind]int
 	Kills, UnexpectedExits, HostRestarts, RecoverCommands int
 	MissingCopies, Snapshots                              int
-	LongestRebuild                                        time.Duration
+	// UnsafeDeletions has a message for each instance that was left with too few copies.
+	UnsafeDeletions []string `json:",omitempty"`
+	LongestRebuild  time.Duration
 	// Recovery and FirstResult are the worst of the processes launched during the load.
 	Recovery, FirstResult       time.Duration
 	StorageGrowth, MemoryGrowth float64
@@ -94,8 +100,27 @@ func summarizeHistory(ctx context.Context, manifest *instance.Manifest) (*Summar
 	if summary.Processes.Snapshots, err = countSnapshots(manifest); err != nil {
 		return nil, err
 	}
+	summary.RunningInstances = listRunningInstances(manifest, ledger, activations)
+	for _, service := range manifest.Services {
+		if service.HasMovableInstances() {
+			summary.MovableCount += service.Instances
+		}
+	}
+	holdings, standbys, err := manifest.ListHoldings(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, holding := range standbys {
+		calls := newCallAnalyzer(manifest, ledger, start, nil)
+		standby, err := checkStandby(ctx, newHistory(manifest, ledger, calls), holding)
+		if err != nil {
+			return nil, err
+		}
+		standby.Calls = calls.finishFigures()
+		summary.Standbys = append(summary.Standbys, standby)
+	}
 	calls := newCallAnalyzer(manifest, ledger, start, activations)
-	err = summary.checkHistory(ctx, manifest, checker.Options{Losses: ledger.Losses, VisitCall: calls.visitCall})
+	err = summary.checkHoldings(ctx, newHistory(manifest, ledger, calls), holdings, ledger)
 	summary.Calls = calls.finishFigures()
 	return summary, err
 }
@@ -105,6 +130,7 @@ func summarizeProcesses(manifest *instance.Manifest, ledger *supervisor.Ledger, 
 		Counters: ledger.SumCounters(), Faults: make(map[scenario.Kind]int),
 		Kills: ledger.Kills, UnexpectedExits: ledger.UnexpectedExits, HostRestarts: len(ledger.SupervisorCPU) - 1,
 		RecoverCommands: ledger.RecoverCommands, MissingCopies: ledger.MissingCopies,
+		UnsafeDeletions: listUnsafeDeletions(&manifest.Plan, ledger.Copies, start),
 	}
 	for _, rebuild := range ledger.Rebuilds {
 		figures.LongestRebuild = max(figures.LongestRebuild, rebuild.End-rebuild.Start)
@@ -162,6 +188,7 @@ func (f *processFigures) mergeFigures(other *processFigures) {
 	f.RecoverCommands += other.RecoverCommands
 	f.MissingCopies += other.MissingCopies
 	f.Snapshots += other.Snapshots
+	f.UnsafeDeletions = append(f.UnsafeDeletions, other.UnsafeDeletions...)
 	f.LongestRebuild = max(f.LongestRebuild, other.LongestRebuild)
 	f.Recovery, f.FirstResult = max(f.Recovery, other.Recovery), max(f.FirstResult, other.FirstResult)
 	f.StorageGrowth, f.MemoryGrowth = max(f.StorageGrowth, other.StorageGrowth), max(f.MemoryGrowth, other.MemoryGrowth)

@@ -20,8 +20,8 @@ func (r *Report) WriteText(output io.Writer) {
 			r.StalledInstance, r.StalledShare, r.StalledAtSeconds[0], r.StalledAtSeconds[1])
 	}
 	if r.GoodputRatio != nil {
-		fmt.Fprintf(output, "overload    %.0f s; the worst 5 s, from %.0f s, had %.2f times the best goodput of %.0f calls/s\n",
-			r.OverloadSeconds, r.GoodputWorstAtSeconds, *r.GoodputRatio, r.GoodputBestPerSecond)
+		fmt.Fprintf(output, "overload    %.0f s at %.2f times the capacity of %.0f done calls/s, and %.2f in the worst 5 s, from %.0f s\n",
+			r.OverloadSeconds, *r.GoodputRatio, *r.CapacityPerSecond, *r.GoodputWorstRatio, r.GoodputWorstAtSeconds)
 	}
 	fmt.Fprintf(output, "cancels     %.0f/s: %d stopped the call, %d found it finished; p50 %s, p99 %s\n",
 		r.CancelsPerSecond, r.CancelsStopped, r.CancelsAlreadyFinished, r.CancelP50Ms, r.CancelP99Ms)

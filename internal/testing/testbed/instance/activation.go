@@ -137,6 +137,9 @@ func (a *activation) prepareApplication(ctx context.Context, kernel *callkernel.
 		Instance: a.Name, Service: a.Service, Runtime: a.node.runtime, Recorder: a.log, GetOwner: a.node.getOwner,
 		ConcurrencyLimit: service.Concurrency,
 	}
+	if a.node.confirmations != nil {
+		config.Recorder = a.node.confirmations.WrapRecorder(a.log)
+	}
 	for _, other := range a.node.manifest.Services {
 		config.Services = append(config.Services, other.Name)
 	}
@@ -192,6 +195,8 @@ type ActivationRecord struct {
 	PreviousNode     string
 	PreviousOpenedAt time.Time
 	HasMigrated      bool
+	// IsFailover is the node's own word that the previous one did not hand the instance over.
+	IsFailover bool
 	// IsFinal says that the activation still led its replicas at the end of a run on several hosts.
 	IsFinal bool
 }

@@ -75,7 +75,7 @@ func (n *node) applyLocalFaults(ctx context.Context, start time.Time, offset tim
 	}
 	for _, event := range n.events {
 		if event.Start == offset {
-			n.triggerFault(event)
+			n.triggerFault(ctx, event)
 		}
 	}
 	return nil
@@ -102,18 +102,21 @@ func (n *node) followEvents(ctx context.Context, apply func(start time.Time, off
 func (n *node) listChangeOffsets(first time.Duration) []time.Duration {
 	offsets := []time.Duration{first}
 	for index := range n.manifest.Events {
-		if event := &n.manifest.Events[index]; event.Kind == scenario.Add || event.Kind.ScalesService() || slices.Contains(n.events, event) {
-			offsets = append(offsets, max(event.Start, first), max(event.End, first))
+		event := &n.manifest.Events[index]
+		if event.Kind == scenario.Add || event.Kind.ScalesService() || event.UnlistAfter > 0 || slices.Contains(n.events, event) {
+			offsets = append(offsets, max(event.Start, first), max(event.Start+event.UnlistAfter, first), max(event.End, first))
 		}
 	}
 	slices.Sort(offsets)
 	return slices.Compact(offsets)
 }
 
-func (n *node) triggerFault(event *scenario.Event) {
+func (n *node) triggerFault(ctx context.Context, event *scenario.Event) {
 	switch {
 	case event.Point != "":
 		n.crash.point.Store(&event.Point)
+	case event.Kind == scenario.Init:
+		go n.repeatInit(ctx)
 	case event.Kind == scenario.Replay:
 		for _, opened := range n.listActivations() {
 			opened.messages.ReplayCaptures(math.MaxInt)

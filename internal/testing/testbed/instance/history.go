@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"path/filepath"
 
 	"github.com/gulmarfreight/callkernel"
 	"github.com/gulmarfreight/callkernel/internal/database"
@@ -26,30 +25,6 @@ func QueryDatabase(ctx context.Context, path string, query func(*database.Tx) er
 	return nil
 }
 
-// Holding is an instance whose final state is on this host.
-type Holding struct{ Instance, DatabasePath string }
-
-// ListHoldings returns the instances that this host checks. A movable instance is checked in the database of its
-// last activation.
-func (m *Manifest) ListHoldings() (holdings []Holding, err error) {
-	for _, planned := range m.Instances {
-		if !m.GetService(planned.Service).HasMovableInstances() {
-			if planned.HostIndex == m.HostIndex {
-				holdings = append(holdings, Holding{planned.Name, m.Layout.DatabaseFile(planned.Name)})
-			}
-			continue
-		}
-		records, err := m.ReadActivations(planned.Name)
-		if err != nil {
-			return nil, err
-		}
-		if last := len(records) - 1; last >= 0 && (m.HostCount == 1 || records[last].IsFinal) {
-			holdings = append(holdings, Holding{planned.Name, filepath.Join(string(m.Layout), records[last].DatabasePath)})
-		}
-	}
-	return holdings, nil
-}
-
 // ReadObservations passes recorder what the activations of the instance called name observed on this host, in order.
 func (m *Manifest) ReadObservations(name string, recorder checker.Recorder) error {
 	paths, err := m.listFiles(name, observationsPrefix)
@@ -59,12 +34,12 @@ func (m *Manifest) ReadObservations(name string, recorder checker.Recorder) erro
 	return err
 }
 
-// ReadHistory passes the observations and the rows of holding to recorder, and adds its unfinished work to pending.
-func (m *Manifest) ReadHistory(ctx context.Context, holding Holding, recorder checker.Recorder, pending *checker.PendingWork) error {
-	if err := m.ReadObservations(holding.Instance, recorder); err != nil {
-		return err
+// ReadRows passes the rows of h to recorder, and adds its unfinished work to pending.
+func (h Holding) ReadRows(ctx context.Context, recorder checker.Recorder, pending *checker.PendingWork) error {
+	if h.DatabasePath == "" {
+		return nil
 	}
-	return QueryDatabase(ctx, holding.DatabasePath, func(snapshot *database.Tx) error {
+	return QueryDatabase(ctx, h.DatabasePath, func(snapshot *database.Tx) error {
 		return errors.Join(workload.ReadRows(ctx, snapshot, recorder), readPendingWork(snapshot, pending))
 	})
 }

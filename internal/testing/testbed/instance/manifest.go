@@ -16,6 +16,7 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/testing/dnsserver"
 	"github.com/gulmarfreight/callkernel/internal/testing/testbed/deployment"
 	"github.com/gulmarfreight/callkernel/internal/testing/testbed/scenario"
+	"github.com/gulmarfreight/callkernel/internal/testing/testbed/witness"
 )
 
 // Files in the history directory.
@@ -47,6 +48,8 @@ type Manifest struct {
 	DNSAddress string
 	// ListenAddresses holds the addresses of the nodes that only that server lists.
 	ListenAddresses map[string]string
+	// Witnesses has no address in a run on one host.
+	Witnesses witness.Ring
 }
 
 // ReadManifest reads the manifest in historyDirectory, which may have been moved since the run.

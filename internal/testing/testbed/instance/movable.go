@@ -6,10 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/gulmarfreight/callkernel"
-	"github.com/gulmarfreight/callkernel/internal/testing/testbed/scenario"
 	"github.com/gulmarfreight/callkernel/internal/testing/workload"
 )
 
@@ -38,7 +38,7 @@ func (n *node) runMovableInstances(ctx context.Context) error {
 		}
 	}
 	opened, err := callkernel.OpenNode(n.addEnvironment(ctx), callkernel.NodeConfig{
-		Name: n.Name, Service: n.Service, DataDirectory: n.config.Path + nodeDirectorySuffix, SchemaVersion: n.getSchemaVersion(),
+		Name: n.Name, Service: n.Service, DataDirectory: n.config.Path + nodeDirectorySuffix, SchemaVersion: n.launch.SchemaVersion,
 		Directory: n.config.Directory, ListenAddress: n.config.ListenAddress, Resolver: n.config.Resolver, TLS: n.config.TLS,
 		Retention: n.config.Retention, RetentionBytes: n.config.RetentionBytes,
 		Setup: func(ctx context.Context, kernel *callkernel.Kernel) error {
@@ -48,8 +48,18 @@ func (n *node) runMovableInstances(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	n.getNodeStats = opened.GetStats
+	n.opened = opened
+	probes, err := n.serveProbes(ctx, opened)
+	if err != nil {
+		return errors.Join(err, n.shutDownNode(ctx))
+	}
+	defer probes.Close()
 	n.sampler.markStarted(n.launch)
+	go func() {
+		if err := n.recordLeaders(ctx); err != nil && ctx.Err() == nil {
+			reportFailure(err)
+		}
+	}()
 	err = n.runTasks(ctx, func(ctx context.Context) error {
 		if n.initializesService() {
 			if err := opened.InitService(ctx); err != nil {
@@ -65,7 +75,7 @@ func (n *node) runMovableInstances(ctx context.Context) error {
 			return ctx.Err()
 		}
 	})
-	return errors.Join(opened.Shutdown(context.WithoutCancel(ctx)), err)
+	return errors.Join(n.shutDownNode(ctx), err)
 }
 
 // initializesService reports whether this process stands in for "callkernel init".
@@ -75,24 +85,17 @@ func (n *node) initializesService() bool {
 	return n.service.DNS && isFirstLaunch && n.Name == n.manifest.SelectNodes([]string{n.Service})[0]
 }
 
-// getSchemaVersion returns that of the latest build which a rolling restart has deployed here.
-func (n *node) getSchemaVersion() (version int) {
-	start, err := n.manifest.ReadStartTime()
-	for _, event := range n.events {
-		if err == nil && event.Kind == scenario.RollingRestart && event.SchemaVersion != 0 && !n.launch.Time.Before(start.Add(event.Start)) {
-			version = event.SchemaVersion
-		}
-	}
-	return version
-}
-
 // getFinalCheckTime returns the zero time in a run on one host.
 func (n *node) getFinalCheckTime() time.Time {
 	start, err := n.manifest.ReadStartTime()
 	if err != nil || n.manifest.HostCount == 1 {
 		return time.Time{}
 	}
-	return start.Add(n.manifest.Duration + n.manifest.DrainTimeout - min(finalCheckMargin, n.manifest.DrainTimeout/2))
+	return start.Add(n.manifest.Duration + n.manifest.DrainTimeout - n.manifest.getFinalCheckMargin())
+}
+
+func (m *Manifest) getFinalCheckMargin() time.Duration {
+	return min(finalCheckMargin, m.DrainTimeout/2)
 }
 
 // setUpInstance is NodeConfig.Setup. ctx ends when the kernel stops.
@@ -133,7 +136,7 @@ func (a *activation) migrateDatabase(ctx context.Context, kernel *callkernel.Ker
 	if record.DatabasePath, err = filepath.Rel(string(a.node.manifest.Layout), kernel.Config().Path); err != nil {
 		return record, err
 	}
-	version := a.node.getSchemaVersion()
+	version := a.node.launch.SchemaVersion
 	err = kernel.Update(ctx, func(ctx context.Context, tx *callkernel.Tx) error {
 		if _, err := tx.ExecContext(ctx, createActivationsStatement); err != nil {
 			return err
@@ -171,7 +174,11 @@ func (a *activation) updateRecord(ctx context.Context, record ActivationRecord) 
 	for firstResult := a.firstResult; ; {
 		select {
 		case <-firstResult:
+			<-a.node.sampler.hasStarted
 			record.FirstResultAt, firstResult = a.firstResultAt, nil
+			record.IsFailover = slices.ContainsFunc(a.node.opened.GetStats().Replicas, func(replica callkernel.ReplicaStats) bool {
+				return replica.Instance == a.Name && replica.IsFailover
+			})
 		case <-finalCheck:
 			// A read succeeds only while a majority still follows this node.
 			if err := a.kernel.View(ctx, func(context.Context, *callkernel.Tx) error { return nil }); err != nil {

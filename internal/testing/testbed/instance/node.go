@@ -21,6 +21,7 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/testing/netfault"
 	"github.com/gulmarfreight/callkernel/internal/testing/testbed/process"
 	"github.com/gulmarfreight/callkernel/internal/testing/testbed/scenario"
+	"github.com/gulmarfreight/callkernel/internal/testing/testbed/witness"
 	"github.com/gulmarfreight/callkernel/internal/testing/workload"
 )
 
@@ -37,7 +38,8 @@ type Launch struct {
 	HistoryDirectory string
 	Name             string
 	// Time is when the supervisor started the process.
-	Time time.Time
+	Time          time.Time
+	SchemaVersion int
 	// Clone is nil unless the process runs beside the node, on a copy of its files.
 	Clone *Clone
 }
@@ -62,8 +64,10 @@ type node struct {
 	clock      steppedClock
 	crash      crashTrigger
 	sampler    sampler
-	// getNodeStats is nil for a node that calls Open, whose kernel has the same figures.
-	getNodeStats func() callkernel.NodeStats
+	// confirmations is nil unless the node's instances can outlive its host.
+	confirmations *witness.Reporter
+	// opened is nil for a node that calls Open.
+	opened *callkernel.Node
 
 	// mutex guards the fields below.
 	mutex sync.Mutex
@@ -87,6 +91,13 @@ func Run(ctx context.Context, launch Launch, output io.Writer) error {
 			return err
 		}
 		defer pprof.StopCPUProfile()
+	}
+	if n.manifest.HostCount > 1 && (n.service.IsReplicated() || n.service.HasMovableInstances()) {
+		// The clients of a node that shuts down still confirm calls.
+		reportContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
+		defer cancel()
+		n.confirmations = witness.NewReporter()
+		go n.confirmations.Run(reportContext, n.manifest.Witnesses, n.manifest.HostIndex)
 	}
 	if n.service.HasMovableInstances() {
 		err = n.runMovableInstances(ctx)

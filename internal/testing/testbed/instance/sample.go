@@ -62,6 +62,10 @@ type Sample struct {
 	Instances []string `json:",omitempty"`
 	// Footprint is set in some samples of a scenario that measures growth.
 	Footprint *Footprint `json:",omitempty"`
+	// AdminAddress serves the probes of a node that calls OpenNode.
+	AdminAddress string `json:",omitempty"`
+	// HasKeptCopies is set in the last sample if Shutdown has said that the service still needs the node's disk.
+	HasKeptCopies bool `json:",omitempty"`
 	// StopCode is set in the last sample of a process whose kernel failed.
 	StopCode base.Code `json:",omitempty"`
 	// HasInjectedCheckpointFailure is set with StopCode if a checkpoint stopped the kernel after a failed_sync fault.

@@ -26,6 +26,7 @@ type sampler struct {
 	// hasStarted is closed once startedAfter is set.
 	hasStarted   chan struct{}
 	startedAfter time.Duration
+	adminAddress string
 	lastSample   Sample
 	// endedCounters holds the totals of the activations that have been removed.
 	endedCounters Counters
@@ -38,7 +39,7 @@ func (s *sampler) markStarted(launch Launch) {
 }
 
 func (s *sampler) writeSample(sample Sample) error {
-	sample.Usage = process.GetOwnUsage()
+	sample.Usage, sample.AdminAddress = process.GetOwnUsage(), s.adminAddress
 	s.lastSample = sample
 	return json.NewEncoder(s.output).Encode(sample)
 }
@@ -123,8 +124,8 @@ func (n *node) takeSample(ctx context.Context, measuresGrowth bool) Sample {
 			sample.Footprint = opened.addFootprint(ctx, sample.Footprint)
 		}
 	}
-	if n.getNodeStats != nil {
-		nodeStats = n.getNodeStats()
+	if n.opened != nil {
+		nodeStats = n.opened.GetStats()
 	}
 	sample.Counters[CounterSyncs] += int64(nodeStats.Syncs)
 	sample.Counters[CounterSegments] = n.sampler.segments.Update()

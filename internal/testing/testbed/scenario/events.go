@@ -31,6 +31,11 @@ func (e *Event) IsPermanent() bool {
 	return e.Kind == Drain || e.Kind == RemoveNode || e.Kind == Destroy && !e.hasLength()
 }
 
+// EndsProcess reports whether the process that the targets have at Start never continues.
+func (e *Event) EndsProcess() bool {
+	return e.Kind.StopsProcess() && e.Kind != Pause && (e.Kind != BitFlip || e.Start < e.End)
+}
+
 func (f *Fault) hasLength() bool { return f.For > 0 || f.Every == 0 && f.Until > 0 }
 
 // getExclusiveSpan returns the offsets between which no event of an excluded kind may occur.
@@ -129,9 +134,15 @@ func (p *Plan) validateTargets(fault *Fault) error {
 			return fmt.Errorf("needs replicas, but service %q has one copy; use empty_disk or old_snapshot", service.Name)
 		case !service.HasMovableInstances() && fault.Kind == Destroy && !fault.hasLength():
 			return fmt.Errorf(`needs "for", since no other node can run an instance of service %q; set "nodes" or "failover"`, service.Name)
+		case !service.HasMovableInstances() && (kindRules[fault.Kind].needsOpenNode || fault.WhenReady):
+			return fmt.Errorf(`needs nodes that call OpenNode, for which service %q needs "nodes", or "failover" and replicas`, service.Name)
+		case fault.Kind == Init && !service.DNS:
+			return fmt.Errorf(`needs "dns", which service %q does not set`, service.Name)
+		case fault.UnlistAfter != 0 && service.Nodes == 0:
+			return fmt.Errorf(`has unlist_after, for which service %q needs "nodes"`, service.Name)
 		case !service.HasMovableInstances() && fault.SchemaVersion != 0:
 			return fmt.Errorf(`has a schema_version, for which service %q needs "nodes", or "failover" and replicas`, service.Name)
-		case service.HasMovableInstances() && (fault.Kind.ReplacesDatabase() || fault.Kind == Add || fault.Kind == Drain || fault.Kind == Upgrade):
+		case service.HasMovableInstances() && (fault.Kind.ReplacesDatabase() || fault.Kind == Add || fault.Kind == Drain):
 			return fmt.Errorf(`needs nodes that run only their own instance, but service %q sets "nodes" or "failover"`, service.Name)
 		case service.HasMovableInstances() && fault.Kind == Clone && !service.IsReplicated():
 			return fmt.Errorf(`needs replicas, since service %q sets "nodes"`, service.Name)
@@ -174,7 +185,7 @@ func (p *Plan) newEvent(fault Fault, start time.Duration) *Event {
 }
 
 func (p *Plan) appendEvent(event Event) {
-	if !event.Kind.RestartsInTurn() && len(event.Nodes) > 0 {
+	if (!event.Kind.RestartsInTurn() || event.WaitsForReadiness()) && len(event.Nodes) > 0 {
 		p.Events = append(p.Events, event)
 		return
 	}

@@ -37,6 +37,10 @@ const (
 	AddNode        Kind = "add_node"
 	RemoveNode     Kind = "remove_node"
 	Upgrade        Kind = "upgrade"
+	Replace        Kind = "replace"
+	Canary         Kind = "canary"
+	Init           Kind = "init"
+	Backup         Kind = "backup"
 	// External injects nothing. It declares a fault that something other than the testbed causes.
 	External Kind = "external"
 )
@@ -50,6 +54,8 @@ type kindRule struct {
 	needsLength bool
 	// needsReplicas kinds lose or damage a disk, and no operator steps in.
 	needsReplicas bool
+	// needsOpenNode kinds use the probes or the methods of a callkernel.Node.
+	needsOpenNode bool
 }
 
 var kindRules = map[Kind]kindRule{
@@ -78,6 +84,10 @@ var kindRules = map[Kind]kindRule{
 	AddNode:        {stopsProcess: true, selectsOne: true},
 	RemoveNode:     {stopsProcess: true, selectsOne: true},
 	Upgrade:        {stopsProcess: true, needsLength: true},
+	Replace:        {stopsProcess: true, needsLength: true, needsReplicas: true, needsOpenNode: true},
+	Canary:         {stopsProcess: true, selectsOne: true, needsLength: true, needsOpenNode: true},
+	Init:           {selectsOne: true, needsOpenNode: true},
+	Backup:         {selectsOne: true, needsLength: true, needsReplicas: true},
 	External:       {needsLength: true},
 }
 
@@ -90,13 +100,15 @@ func (k Kind) ReplacesDatabase() bool {
 }
 
 // ChangesDisk reports whether a fault of this kind replaces, deletes or damages the node's files.
-func (k Kind) ChangesDisk() bool { return k.ReplacesDatabase() || kindRules[k].needsReplicas }
+func (k Kind) ChangesDisk() bool {
+	return k.ReplacesDatabase() || k == Destroy || k == Rollback || k == BitFlip || k == Replace
+}
 
 // DelaysStart reports whether an event of this kind is the absence of a node until it is added.
 func (k Kind) DelaysStart() bool { return k == Add || k == AddNode }
 
 // RestartsInTurn reports whether a fault of this kind shuts down and restarts one target after another.
-func (k Kind) RestartsInTurn() bool { return k == RollingRestart || k == Upgrade }
+func (k Kind) RestartsInTurn() bool { return k == RollingRestart || k == Upgrade || k == Replace }
 
 // ScalesService reports whether a fault of this kind changes the nodes among which instances are divided.
 func (k Kind) ScalesService() bool { return k == AddNode || k == RemoveNode }
@@ -133,9 +145,19 @@ type Fault struct {
 	Share       float64          `yaml:"share"`
 	SnapshotAge time.Duration    `yaml:"snapshot_age"`
 	InPlace     bool             `yaml:"in_place"`
-	// SchemaVersion is that of the build which a rolling restart deploys.
+	// SchemaVersion is that of the build which a rolling restart or a canary deploys.
 	SchemaVersion int `yaml:"schema_version"`
+	// UnlistAfter, unless 0, is the time from the start after which discovery omits the targets, until they return.
+	UnlistAfter time.Duration `yaml:"unlist_after"`
+	Oldest      bool          `yaml:"oldest"`
+	WhenReady   bool          `yaml:"when_ready"`
 }
+
+// WaitsForReadiness reports whether the readiness probe, and not the clock, says when the next target restarts.
+func (f *Fault) WaitsForReadiness() bool { return f.WhenReady || f.Kind == Replace }
+
+// NeedsOneHost reports whether the supervisor has to probe the nodes, which it can do on its own host only.
+func (f *Fault) NeedsOneHost() bool { return f.WaitsForReadiness() || f.Kind == Canary }
 
 // ListDirections returns the directions, as seen from a target, in which the fault applies.
 func (f *Fault) ListDirections() []netfault.Direction { return directions[f.Direction] }
@@ -144,6 +166,9 @@ func (f *Fault) ListDirections() []netfault.Direction { return directions[f.Dire
 func (k Kind) excludes(other Kind) bool {
 	if k == Clone {
 		return other == Clone || other.DelaysStart() || other == Drain || other == RemoveNode || other.ChangesDisk()
+	}
+	if k == Backup {
+		return other == Backup || other.DelaysStart() || other == RemoveNode || other.ChangesDisk()
 	}
 	return k == SlowCPU && other == SlowCPU || k.StopsProcess() && other.StopsProcess()
 }

@@ -37,6 +37,8 @@ type Plan struct {
 	Callees []map[string][]workload.Target
 	// Events are sorted by Start.
 	Events []Event
+	// Capacity is measured before a run with an Overload.
+	Capacity Capacity
 }
 
 // NewPlan expands scenario.

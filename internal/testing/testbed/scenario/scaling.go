@@ -9,7 +9,7 @@ import (
 )
 
 // scaleServices adds the nodes and the events of the add_node and remove_node faults. A new node gets the next
-// unused number, and the member with the highest number is removed first.
+// unused number, and the member with the highest number is removed first, unless the fault asks for the oldest.
 func (p *Plan) scaleServices(random *rand.Rand) error {
 	var steps []Event
 	for _, fault := range p.Faults {
@@ -47,6 +47,8 @@ func (p *Plan) scaleService(service Service, steps []Event) error {
 		case len(members) <= service.GetReplicaCount():
 			return fmt.Errorf("%s: remove_node at %s leaves service %q with fewer nodes than its %d replicas",
 				p.Name, step.Start, service.Name, service.GetReplicaCount())
+		case step.Oldest:
+			event.Start, event.Nodes, members = step.Start, []string{members[0]}, members[1:]
 		default:
 			event.Start, event.Nodes, members = step.Start, []string{members[len(members)-1]}, members[:len(members)-1]
 		}
@@ -59,7 +61,8 @@ func (p *Plan) scaleService(service Service, steps []Event) error {
 // or has removed them. A negative offset is before the load.
 func (p *Plan) ListUnlistedNodes(offset time.Duration) (names []string) {
 	for _, event := range p.Events {
-		if event.Kind.DelaysStart() && offset < event.End || event.Kind == RemoveNode && offset >= event.Start {
+		isRemoved := (event.Kind == RemoveNode || event.UnlistAfter > 0) && offset >= event.Start+event.UnlistAfter
+		if event.Kind.DelaysStart() && offset < event.End || isRemoved && (event.IsPermanent() || offset < event.End) {
 			names = append(names, event.Nodes...)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"time"
 )
 
 // DefaultReplicaCount is that of the library, for a service with at least as many nodes.
@@ -25,9 +26,11 @@ type Service struct {
 	// Failover lets the nodes of a replicated service without Nodes take over each other's instances.
 	Failover bool `yaml:"failover"`
 	// DNS makes the run's DNS server list the nodes, instead of the directory file.
-	DNS         bool `yaml:"dns"`
-	Keyed       bool `yaml:"keyed"`
-	Concurrency int  `yaml:"concurrency"`
+	DNS bool `yaml:"dns"`
+	// DNSDelay is the age of that server's answers, as behind a cache.
+	DNSDelay    time.Duration `yaml:"dns_delay"`
+	Keyed       bool          `yaml:"keyed"`
+	Concurrency int           `yaml:"concurrency"`
 	// FillerBytes is the size of a table that the first instance fills before the load starts.
 	FillerBytes int64 `yaml:"filler_bytes"`
 }

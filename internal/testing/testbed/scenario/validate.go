@@ -85,6 +85,8 @@ func (v *validator) validateService(service Service) {
 	requireRange(v, "nodes", service.Nodes, 0, base.ShardCount)
 	requireRange(v, "filler_bytes", service.FillerBytes, 0, 1<<40)
 	v.requireThat(!service.DNS || service.Nodes >= DefaultReplicaCount, "dns", `needs at least %d "nodes"`, DefaultReplicaCount)
+	requireRange(v, "dns_delay", service.DNSDelay, 0, v.Duration)
+	v.requireThat(service.DNS || service.DNSDelay == 0, "dns_delay", `needs "dns"`)
 	if service.Replicas != 0 {
 		v.recordError("replicas", ValidateReplicaCount(service.Replicas))
 		v.requireThat(service.Replicas <= service.CountInitialNodes(), "replicas", "%d replicas need as many nodes, but there are %d",
@@ -190,7 +192,10 @@ func (v *validator) validateParameters(fault *Fault) {
 		{"sync_delay", fault.SyncDelay != 0, true, []Kind{SlowDisk}},
 		{"share", fault.Share != 0, true, []Kind{SlowCPU}},
 		{"snapshot_age", fault.SnapshotAge != 0, true, []Kind{OldSnapshot, Rollback, Clone}},
-		{"schema_version", fault.SchemaVersion != 0, false, []Kind{RollingRestart}},
+		{"schema_version", fault.SchemaVersion != 0, fault.Kind == Canary, []Kind{RollingRestart, Canary}},
+		{"unlist_after", fault.UnlistAfter != 0, false, []Kind{Kill, Outage, Destroy}},
+		{"oldest", fault.Oldest, false, []Kind{RemoveNode}},
+		{"when_ready", fault.WhenReady, false, []Kind{RollingRestart}},
 		{"in_place", fault.InPlace, false, []Kind{OldSnapshot}},
 	} {
 		if slices.Contains(parameter.kinds, fault.Kind) {
@@ -206,6 +211,7 @@ func (v *validator) validateParameters(fault *Fault) {
 	if fault.Kind == SlowCPU {
 		requireRange(v, "share", fault.Share, minCPUShare, 1)
 	}
+	requireRange(v, "unlist_after", fault.UnlistAfter, 0, v.Duration)
 	requireRange(v, "schema_version", fault.SchemaVersion, 0, 1000)
 	requireRange(v, "snapshot_age", fault.SnapshotAge, 0, fault.At)
 	v.recordError("messages", fault.Messages.Validate())

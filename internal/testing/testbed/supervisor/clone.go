@@ -18,20 +18,6 @@ import (
 // CloneCommand is the subcommand that must decode its argument as an instance.Launch and run it.
 const CloneCommand = "clone"
 
-// runClones runs the node's clones in turn, while followTimeline keeps the original running.
-func (m *member) runClones(ctx context.Context) error {
-	for index, event := range m.events {
-		if event.Kind != scenario.Clone {
-			continue
-		}
-		if err := m.runClone(ctx, event, m.manifest.Layout.InstanceFile(m.name, fmt.Sprintf("clone-%d", index))); err != nil {
-			return m.wrapFaultError(event, err)
-		}
-	}
-	m.runLocked(func() { m.haveClonesEnded = true })
-	return nil
-}
-
 func (m *member) runClone(ctx context.Context, event *scenario.Event, directory string) (err error) {
 	if err := m.waitForOffset(ctx, max(event.Start-event.SnapshotAge, 0)); err != nil {
 		return err
@@ -50,7 +36,9 @@ func (m *member) runClone(ctx context.Context, event *scenario.Event, directory 
 		return err
 	}
 	process.Sleep(ctx, event.SnapshotAge)
-	argument, err := json.Marshal(instance.Launch{HistoryDirectory: m.HistoryDirectory, Name: m.name, Time: time.Now(), Clone: &clone})
+	launch := instance.Launch{HistoryDirectory: m.HistoryDirectory, Name: m.name, Time: time.Now(), Clone: &clone}
+	m.runLocked(func() { launch.SchemaVersion = m.schemaVersion })
+	argument, err := json.Marshal(launch)
 	if err != nil {
 		return err
 	}

@@ -25,6 +25,7 @@ type nodeRecord struct {
 // the HOST:PORT of those services by name, and sets the manifest's addresses.
 func (s *supervisor) startDNSServer(ctx context.Context, addresses map[string]string) (map[string]string, error) {
 	dnsNames, records := make(map[string]string), make(map[string][]nodeRecord)
+	delays := make(map[string]time.Duration)
 	s.manifest.ListenAddresses = make(map[string]string)
 	for index, service := range s.Plan.Services {
 		if !service.DNS {
@@ -38,7 +39,7 @@ func (s *supervisor) startDNSServer(ctx context.Context, addresses map[string]st
 		if records[name], err = s.buildRecords(ctx, nodes, addresses); err != nil {
 			return nil, fmt.Errorf("service %q: %w", service.Name, err)
 		}
-		dnsNames[service.Name] = net.JoinHostPort(name, port)
+		dnsNames[service.Name], delays[name] = net.JoinHostPort(name, port), service.DNSDelay
 		for _, record := range records[name] {
 			s.manifest.ListenAddresses[record.node] = net.JoinHostPort(record.address.String(), port)
 		}
@@ -47,7 +48,7 @@ func (s *supervisor) startDNSServer(ctx context.Context, addresses map[string]st
 		return dnsNames, nil
 	}
 	server, err := dnsserver.Start(func(name string) (listed []netip.Addr) {
-		unlisted := s.Plan.ListUnlistedNodes(s.getOffset())
+		unlisted := s.Plan.ListUnlistedNodes(s.getOffset() - delays[name])
 		for _, record := range records[name] {
 			if !slices.Contains(unlisted, record.node) {
 				listed = append(listed, record.address)

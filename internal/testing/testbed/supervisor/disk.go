@@ -35,7 +35,9 @@ func (m *member) injectDiskFault(ctx context.Context, event *scenario.Event) err
 		return m.flipBit(event)
 	}
 	if event.Kind == scenario.RemoveNode {
-		m.terminateProcess(ctx)
+		if err := m.shutDownForRemoval(ctx); err != nil {
+			return err
+		}
 	}
 	m.killProcess()
 	err := m.changeDisk(event.Kind != scenario.RemoveNode, func() error {

@@ -17,6 +17,9 @@ import (
 // InstanceCommand is the subcommand that must call instance.Run with its three arguments.
 const InstanceCommand = "instance"
 
+// SchemaVersionFlag is the flag of InstanceCommand for instance.Launch.SchemaVersion.
+const SchemaVersionFlag = "schema-version"
+
 // signalledStatus is the exit status that os/exec reports for a process that a signal ended.
 const signalledStatus = -1
 
@@ -48,6 +51,8 @@ func (m *member) launchProcess() error {
 	}
 	if m.isOld {
 		spec.Executable = m.OldExecutable
+	} else {
+		spec.Args = append(spec.Args, fmt.Sprint("--", SchemaVersionFlag, "=", m.schemaVersion))
 	}
 	child, err := m.processes.StartWithLog(spec, m.getLogPath())
 	if err != nil {
@@ -79,6 +84,9 @@ func (m *member) recordSample(record *ProcessRecord, sample instance.Sample) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.sample, record.Sample = sample, sample
+	for _, name := range sample.Instances {
+		m.ledger.LastRunAt[name] = time.Now()
+	}
 	if sample.Footprint != nil {
 		record.Footprints = append(record.Footprints, TimedFootprint{*sample.Footprint, time.Now()})
 	}
@@ -91,7 +99,7 @@ func (m *member) killProcess() {
 	}
 }
 
-func (m *member) terminateProcess(ctx context.Context) {
+func (m *member) terminateProcess(ctx context.Context, isExpected exitRule) {
 	if m.process == nil {
 		return
 	}
@@ -102,7 +110,7 @@ func (m *member) terminateProcess(ctx context.Context) {
 	defer cancelStart()
 	m.waitForStart(startContext)
 	_ = m.process.Terminate(ctx) // recordExit checks the status.
-	m.recordExit(exitsCleanly)
+	m.recordExit(isExpected)
 }
 
 // waitForStart reports whether the kernel started before the process exited or ctx ended.

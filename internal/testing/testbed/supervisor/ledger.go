@@ -6,6 +6,7 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/testing/checker"
 	"github.com/gulmarfreight/callkernel/internal/testing/testbed/instance"
 	"github.com/gulmarfreight/callkernel/internal/testing/testbed/process"
+	"github.com/gulmarfreight/callkernel/internal/testing/testbed/witness"
 )
 
 const ledgerFile = "ledger.json"
@@ -28,8 +29,12 @@ type Ledger struct {
 	Copies []*CopyRecord `json:",omitempty"`
 	// MissingCopies counts the replicas that were not current at the last progress line.
 	MissingCopies int
-	// EndedAt is zero until the run is complete.
-	EndedAt time.Time
+	// Witnessed holds the calls that the nodes of this host and its predecessors have confirmed, in a run on several hosts.
+	Witnessed witness.Totals `json:",omitempty"`
+	// LastRunAt has, by instance, the time of the latest sample of a node that ran it.
+	LastRunAt map[string]time.Time
+	// StoppedAt is when the drain ended. EndedAt is zero until the run is complete.
+	StoppedAt, EndedAt time.Time
 }
 
 // ProcessRecord describes one process of a node.

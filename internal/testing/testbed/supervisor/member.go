@@ -34,16 +34,23 @@ type member struct {
 
 	// process is nil while the node is down. Only followTimeline changes it, so that reads it without the mutex.
 	process *process.Process
+	// schemaVersion is that of the node's build. It changes like process.
+	schemaVersion int
 	// sample is the latest of the running process, or zero.
 	sample instance.Sample
 	// isAbsent holds before the node is added and after it has left.
-	isAbsent                          bool
-	hasTimelineEnded, haveClonesEnded bool
+	isAbsent                              bool
+	hasTimelineEnded, haveSideFaultsEnded bool
 }
 
 func (s *supervisor) newMember(node scenario.Node) *member {
 	m := &member{supervisor: s, name: node.Name, service: s.Plan.GetService(node.Service), events: s.Plan.ListEvents(node.Name)}
 	m.isOld = slices.ContainsFunc(m.events, func(event *scenario.Event) bool { return event.Kind == scenario.Upgrade && !m.hasMissed(event) })
+	for _, event := range m.events {
+		if event.Kind == scenario.RollingRestart && m.StartAt.Add(event.Start).Before(m.resumedAt) {
+			m.applyBuild(event)
+		}
+	}
 	return m
 }
 
@@ -74,6 +81,23 @@ func (m *member) followTimeline(ctx context.Context) error {
 	return m.superviseUntilClosed(ctx, nil)
 }
 
+// runSideFaults runs the node's clones and backups in turn, while followTimeline keeps the node running.
+func (m *member) runSideFaults(ctx context.Context) (err error) {
+	for index, event := range m.events {
+		switch event.Kind {
+		case scenario.Clone:
+			err = m.runClone(ctx, event, m.manifest.Layout.InstanceFile(m.name, fmt.Sprintf("clone-%d", index)))
+		case scenario.Backup:
+			err = m.backUpNode(ctx, event)
+		}
+		if err != nil {
+			return m.wrapFaultError(event, err)
+		}
+	}
+	m.runLocked(func() { m.haveSideFaultsEnded = true })
+	return nil
+}
+
 func (m *member) wrapFaultError(event *scenario.Event, err error) error {
 	return fmt.Errorf("%s of %s at %s: %w", event.Kind, m.name, event.Start, err)
 }
@@ -90,10 +114,14 @@ func (m *member) preventsLaunch(event *scenario.Event) bool {
 }
 
 func (m *member) injectFault(ctx context.Context, event *scenario.Event) error {
-	if event.Kind.ReplacesDatabase() {
+	switch {
+	case event.WaitsForReadiness():
+		return m.restartWhenReady(ctx, event)
+	case event.Kind == scenario.Canary:
+		return m.runCanary(ctx, event)
+	case event.Kind.ReplacesDatabase():
 		return m.replaceDatabase(ctx, event)
-	}
-	if event.Kind.ChangesDisk() || event.Kind == scenario.RemoveNode {
+	case event.Kind.ChangesDisk() || event.Kind == scenario.RemoveNode:
 		return m.injectDiskFault(ctx, event)
 	}
 	if err := m.superviseUntil(ctx, event.Start); err != nil {
@@ -110,7 +138,7 @@ func (m *member) injectFault(ctx context.Context, event *scenario.Event) error {
 		m.runLocked(func() { m.isAbsent = true })
 		return nil
 	case event.Kind.RestartsInTurn():
-		m.terminateProcess(ctx)
+		m.terminateProcess(ctx, exitsWithItsFiles)
 	case event.Point != "" || event.Kind == scenario.PowerLoss || event.Kind == scenario.FailedSync:
 		// The process injects these itself.
 		commitContext, cancel := context.WithTimeout(ctx, commitTimeout)
@@ -119,7 +147,7 @@ func (m *member) injectFault(ctx context.Context, event *scenario.Event) error {
 	default:
 		m.killProcess()
 	}
-	m.isOld = m.isOld && event.Kind != scenario.Upgrade
+	m.applyBuild(event)
 	return m.launchAfter(ctx, event)
 }
 

@@ -15,7 +15,7 @@ func (s *supervisor) waitForDrain(ctx context.Context) error {
 	lastBusy, lastAdvance, previous := loadEnd, loadEnd, s.getStatus()
 	for {
 		interval := progressInterval
-		if len(s.Hosts) > 1 && time.Until(loadEnd) > multiHostProgressInterval {
+		if len(s.Hosts) > 1 && time.Until(loadEnd) > multiHostProgressInterval && s.Plan.Duration > time.Minute {
 			interval = multiHostProgressInterval
 		}
 		offset := max(time.Since(s.StartAt), 0).Truncate(progressInterval) + interval
@@ -41,7 +41,8 @@ func (s *supervisor) waitForDrain(ctx context.Context) error {
 		if now.After(loadEnd) && finishedCount > 0 && len(s.Hosts) == 0 {
 			lastAdvance = now
 		}
-		if now.Sub(lastAdvance) >= s.Plan.DrainTimeout || len(s.Hosts) == 0 && now.Sub(lastBusy) >= idleConfirmation {
+		isDrained := len(s.Hosts) == 0 && now.Sub(lastBusy) >= idleConfirmation
+		if isDrained || now.Sub(lastAdvance) >= s.Plan.DrainTimeout || s.SkipsDrain && !now.Before(loadEnd) {
 			return nil
 		}
 	}
@@ -116,7 +117,7 @@ func (s *supervisor) getStatus() status {
 		}
 		isIdle := member.isAbsent || sample.HasLoadEnded && sample.OpenCalls+sample.OtherWork == 0
 		total.haveFaultsEnded = total.haveFaultsEnded && member.hasTimelineEnded
-		total.isIdle = total.isIdle && isIdle && member.hasTimelineEnded && member.haveClonesEnded
+		total.isIdle = total.isIdle && isIdle && member.hasTimelineEnded && member.haveSideFaultsEnded
 	}
 	for _, planned := range s.Plan.Instances {
 		if !isRunning[planned.Name] && s.Plan.GetService(planned.Service).HasMovableInstances() {

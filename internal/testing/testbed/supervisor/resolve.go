@@ -2,6 +2,7 @@ package supervisor
 
 import (
 	"context"
+	"errors"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/database"
@@ -15,7 +16,7 @@ import (
 func (s *supervisor) writeResolutions(ctx context.Context) error {
 	resolutions := make(checker.Resolutions)
 	var idsWithRun []base.CallID
-	holdings, err := s.manifest.ListHoldings()
+	holdings, _, err := s.manifest.ListHoldings(ctx)
 	if err != nil {
 		return err
 	}
@@ -42,7 +43,8 @@ func (s *supervisor) writeResolutions(ctx context.Context) error {
 		delete(resolutions, id)
 	}
 	for _, holding := range holdings {
-		if err := s.manifest.ReadHistory(ctx, holding, resolutions, checker.NewPendingWork()); err != nil {
+		err := errors.Join(s.manifest.ReadObservations(holding.Instance, resolutions), holding.ReadRows(ctx, resolutions, checker.NewPendingWork()))
+		if err != nil {
 			return err
 		}
 	}

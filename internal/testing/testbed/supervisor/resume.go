@@ -25,7 +25,7 @@ func (s *supervisor) openLedger(ctx context.Context) error {
 	if err := s.processes.AcquireLock(ctx, s.manifest.GetPath(lockFile)); err != nil {
 		return err
 	}
-	s.ledger = new(Ledger)
+	s.ledger = &Ledger{LastRunAt: make(map[string]time.Time)}
 	if isResumed {
 		if s.ledger, err = ReadLedger(s.manifest); err != nil {
 			return err

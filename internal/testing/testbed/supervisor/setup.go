@@ -45,10 +45,20 @@ func (s *supervisor) prepareDirectories(ctx context.Context) error {
 		return fmt.Errorf("the list of hosts is not valid: %w", err)
 	}
 	return errors.Join(
+		s.startWitness(ctx),
 		s.writeCredentials(),
 		s.manifest.Layout.WriteDirectory(entries, services),
 		s.saveLedger(),
 		instance.WriteJSON(s.manifest.GetPath(instance.ManifestFile), s.manifest))
+}
+
+// splitHost parses an element of Options.Hosts.
+func splitHost(entry string) (host, firstPort string) {
+	host, firstPort, err := net.SplitHostPort(entry)
+	if err != nil {
+		return entry, defaultFirstPort
+	}
+	return host, firstPort
 }
 
 // assignAddresses returns the address of each node by its name.
@@ -65,10 +75,7 @@ func (s *supervisor) assignAddresses() (map[string]string, error) {
 		}
 	}
 	for hostIndex, entry := range s.Hosts {
-		host, portText, err := net.SplitHostPort(entry)
-		if err != nil {
-			host, portText = entry, defaultFirstPort
-		}
+		host, portText := splitHost(entry)
 		nodes := s.Plan.ListHostNodes(hostIndex)
 		firstPort, err := strconv.Atoi(portText)
 		if err != nil || host == "" || firstPort < 1 || firstPort+len(nodes)-1 > math.MaxUint16 {

@@ -42,8 +42,10 @@ type Options struct {
 	StartAt   time.Time
 	// OldExecutable is the testbed that a node runs until its upgrade fault.
 	OldExecutable string
-	ProfileCPU    bool
-	Progress      io.Writer
+	// SkipsDrain ends the run with its load.
+	SkipsDrain bool
+	ProfileCPU bool
+	Progress   io.Writer
 }
 
 type supervisor struct {
@@ -63,15 +65,16 @@ type supervisor struct {
 
 	// diskMutex keeps a scan of the disks from seeing a part of a change. It is locked before mutex.
 	diskMutex sync.Mutex
-	// mutex guards ledger, the members' shared fields and Progress.
+	// mutex guards ledger, turns, the members' shared fields and Progress.
 	mutex  sync.Mutex
 	ledger *Ledger
+	turns  map[*scenario.Event][]chan struct{}
 }
 
 // Run returns once every process that it started has exited. Unfinished calls are not its error; the
 // history shows them.
 func Run(ctx context.Context, options Options) error {
-	s := &supervisor{Options: options, startFixed: make(chan struct{})}
+	s := &supervisor{Options: options, startFixed: make(chan struct{}), turns: make(map[*scenario.Event][]chan struct{})}
 	defer func() {
 		s.processes.Close()
 		for _, release := range s.cleanups {
@@ -90,9 +93,10 @@ func Run(ctx context.Context, options Options) error {
 	if err := s.superviseMembers(ctx); err != nil {
 		return err
 	}
+	s.runLocked(func() { s.ledger.StoppedAt = time.Now() })
 	var shutdowns sync.WaitGroup
 	for _, member := range s.members {
-		shutdowns.Go(func() { member.terminateProcess(ctx) })
+		shutdowns.Go(func() { member.terminateProcess(ctx, exitsWithItsFiles) })
 	}
 	shutdowns.Wait()
 	s.ledger.EndedAt = time.Now()
@@ -105,7 +109,7 @@ func (s *supervisor) superviseMembers(ctx context.Context) error {
 	s.tasks, s.tasksContext = tasks, ctx
 	for _, member := range s.members {
 		tasks.Go(func() error { return member.followTimeline(ctx) })
-		tasks.Go(func() error { return member.runClones(ctx) })
+		tasks.Go(func() error { return member.runSideFaults(ctx) })
 	}
 	tasks.Go(func() error {
 		if err := s.fixStartTime(ctx); err != nil {

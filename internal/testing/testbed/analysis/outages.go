@@ -1,0 +1,141 @@
+package analysis
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/testing/checker"
+	"github.com/gulmarfreight/callkernel/internal/testing/testbed/scenario"
+)
+
+const (
+	// outageWindow selects the calls that meet a fault if no takeover marks its end.
+	outageWindow = 250 * time.Millisecond
+	// shortHandlerDuration bounds the handlers whose call shows by its end when it was served.
+	shortHandlerDuration = 100 * time.Millisecond
+)
+
+// waitingCall is the wait of one call for one instance.
+type waitingCall struct {
+	// The span ends when the call was served, as far as its overhead tells.
+	span
+
+	finishedAt time.Duration
+	// attempts holds the starts of a long handler. Without one that follows the fault, only isShort says that end is exact.
+	attempts []time.Duration
+	isShort  bool
+}
+
+// listWaitingCalls divides the overhead of call between its caller and its callee. It leaves out a wait that the other
+// side's loss of its majority explains.
+func (a *callAnalyzer) listWaitingCalls(call checker.Call, lifetime, wait span, committedAt time.Duration) (caller, callee []waitingCall) {
+	if committedAt > lifetime.start {
+		caller = append(caller, waitingCall{span: span{lifetime.start, committedAt}, finishedAt: committedAt, isShort: true})
+	}
+	waiting := waitingCall{span: wait, finishedAt: lifetime.end}
+	if call.State != base.StateCancelled {
+		waiting.span = span{committedAt, lifetime.start + wait.end - wait.start}
+		waiting.isShort = call.HandlerDuration <= shortHandlerDuration && call.State != base.StateFailed
+	}
+	// An instance that nobody calls shows its recovery by the results that it receives.
+	if waiting.isShort && !a.failovers.isCallee[call.Caller] && a.majorities.getSettledTime(call.Callee).containsSpan(waiting.span) {
+		caller = append(caller, waiting)
+	}
+	for _, attempt := range call.AttemptsStartedAt {
+		waiting.attempts = append(waiting.attempts, a.getOffset(attempt))
+	}
+	if a.majorities.getSettledTime(call.Caller).containsSpan(waiting.span) {
+		callee = append(callee, waiting)
+	}
+	return caller, callee
+}
+
+// outage measures how long the calls of one instance waited after one fault.
+type outage struct {
+	instance, node string
+	// fault is nil if the node lost the instance without a planned fault.
+	fault *scenario.Event
+	// start is the earliest time that can count.
+	start time.Duration
+	// takeover is nil for an outage that is measured whether or not the instance changes its node.
+	takeover *activation
+
+	// first is the earliest wait that lasted until the outage's end.
+	first span
+	// firstFinish is the first end of any such call, and lastServed the time at which the last one was served that had
+	// waited since before that end.
+	firstFinish, lastServed time.Duration
+	// hasServedAfterFault says that the instance made progress on its old node between the fault's end and the takeover.
+	hasServedAfterFault bool
+}
+
+func newOutage(instance, node string, fault *scenario.Event, start time.Duration, takeover *activation) *outage {
+	return &outage{instance: instance, node: node, fault: fault, start: start, takeover: takeover, first: span{never, never}, firstFinish: never}
+}
+
+func (o *outage) visitCall(call waitingCall) {
+	// Calls that began to wait by lastStart are served again from resumedAt on.
+	resumedAt, lastStart := o.start, o.start+outageWindow
+	if o.takeover != nil {
+		resumedAt, lastStart = o.takeover.start, o.takeover.start
+		o.hasServedAfterFault = o.hasServedAfterFault || o.fault != nil && call.start >= o.fault.End && call.finishedAt < resumedAt
+	}
+	if call.finishedAt < resumedAt {
+		return
+	}
+	o.firstFinish = min(o.firstFinish, call.finishedAt)
+	attempts := slices.DeleteFunc(slices.Clone(call.attempts), func(start time.Duration) bool { return start < resumedAt })
+	if len(attempts) > 0 {
+		call.end = min(call.end, slices.Min(attempts))
+	}
+	if len(attempts) == 0 && !call.isShort || call.end < resumedAt {
+		return
+	}
+	if call.start < o.first.start {
+		o.first = call.span
+	}
+	if call.start <= lastStart {
+		o.lastServed = max(o.lastServed, call.end)
+	}
+}
+
+// isCauseOfTakeover reports whether the instance left its node because of the fault. That is certain if the fault ended the
+// process or had just ended itself. After a longer time, the calls have to show that the instance never recovered.
+func (o *outage) isCauseOfTakeover(seesAllCalls bool) bool {
+	if o.fault == nil || o.fault.EndsProcess() || o.takeover.start <= o.fault.End+recoveryAllowance {
+		return true
+	}
+	return seesAllCalls && !o.hasServedAfterFault && o.first.start <= o.fault.End+recoveryAllowance
+}
+
+// measureDuration counts only the time in which a call waited. Without seesAllCalls, any time until the first result
+// of a takeover counts, since the calls can be on other hosts.
+func (o *outage) measureDuration(seesAllCalls bool) time.Duration {
+	start, end := max(o.start, o.first.start), max(o.lastServed, o.first.end)
+	if o.takeover == nil {
+		if o.first.start > max(o.fault.End, o.start+outageWindow) {
+			return 0
+		}
+		return end - start
+	}
+	firstResult := o.takeover.start
+	if o.takeover.firstResult != never {
+		firstResult = o.takeover.firstResult
+	}
+	switch {
+	case !seesAllCalls && o.fault != nil:
+		return max(firstResult, o.lastServed) - o.start
+	case o.first.start == never:
+		return 0
+	}
+	return max(end, min(firstResult, o.firstFinish)) - start
+}
+
+func (o *outage) String() string {
+	if o.fault == nil {
+		return fmt.Sprintf("%s, which %s lost without a fault at %s", o.instance, o.node, o.takeover.start.Round(time.Millisecond))
+	}
+	return fmt.Sprintf("%s after %s of %s at %s", o.instance, o.fault.Kind, o.node, o.fault.Start)
+}
