@@ -3,14 +3,11 @@ package replication
 import "time"
 
 const (
-	// timeoutPerQueueingDelay relates the longest silences on an overloaded host to its mean queueing delay. At 50 ms, one-core
-	// hosts had silences of several seconds (journal/replication.md).
-	timeoutPerQueueingDelay = 150
 	// processorWaitsPerCommit is how many waits for a processor one commit has, on the leader and its follower.
 	processorWaitsPerCommit = 4
-	timeoutsPerMove         = 6
 	// congestionDecayTicks is the number of ticks in which the estimates fall by a factor of e without new samples.
 	congestionDecayTicks = 64
+	peerDecayTicks       = 32
 )
 
 // congestion estimates how overloaded this node's processor, disk and network are. A failover or a snapshot would add to
@@ -45,39 +42,30 @@ func (c *congestion) recordTick(now, interval time.Duration) {
 	c.fastestCommit += c.fastestCommit / (16 * congestionDecayTicks)
 }
 
-// getOwnTimeout is Limits.ElectionTimeout unless this node is congested.
-func (n *Node) getOwnTimeout() time.Duration {
-	delay := max(n.congestion.commitDelay, processorWaitsPerCommit*n.congestion.tickDelay)
-	return min(max(n.limits.ElectionTimeout, timeoutPerQueueingDelay*delay), n.limits.DemotionTimeout)
+// peerDelays are the measurements of one peer, on Node.clock.
+type peerDelays struct {
+	// longestSilence is a decaying maximum of the time between the peer's frames.
+	longestSilence time.Duration
+	// longestHelloWait is a decaying maximum of the time for which a connection has waited for the peer's hello in vain.
+	longestHelloWait time.Duration
+	// reportedTimeout is the latest timeouts.congestion that the peer has derived from its own delays.
+	reportedTimeout time.Duration
+	// roundTrip is the shorter of the last two samples, so that one pause of the peer does not change it.
+	roundTrip, lastRoundTrip time.Duration
+	// pingedAt is the time of the ping that measures the next sample, or 0.
+	pingedAt time.Duration
 }
 
-// GetTimeoutFactor returns by how much congestion has lengthened this node's timeouts. It is at least 1.
-func (n *Node) GetTimeoutFactor() int {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	return int(n.getOwnTimeout() / n.limits.ElectionTimeout)
-}
-
-// getSharedTimeout is Limits.ElectionTimeout unless this node or p is congested.
-func (n *Node) getSharedTimeout(p *peer) time.Duration {
-	return min(max(n.getOwnTimeout(), p.reportedTimeout), n.limits.DemotionTimeout)
-}
-
-// getMoveDelay returns how long a leader keeps an instance that p should rather run.
-func (n *Node) getMoveDelay(p *peer) time.Duration {
-	if timeout := n.getSharedTimeout(p); timeout > 2*n.limits.ElectionTimeout {
-		return timeoutsPerMove * timeout
+func (d *peerDelays) decay(isConnected bool) {
+	d.longestSilence -= d.longestSilence / peerDecayTicks
+	if isConnected {
+		d.longestHelloWait -= d.longestHelloWait / peerDecayTicks
 	}
-	return 0
 }
 
-// getTimeout returns the silence after which p counts as unreachable.
-func (n *Node) getTimeout(p *peer) time.Duration {
-	return max(n.getSharedTimeout(p), min(2*p.longestSilence, n.limits.DemotionTimeout/2))
-}
-
-// getDemotionTimeout returns the silence after which p's replicas are demoted and replaced.
-func (n *Node) getDemotionTimeout(p *peer) time.Duration {
-	factor := int64(n.getSharedTimeout(p) / n.limits.ElectionTimeout)
-	return n.limits.DemotionTimeout * time.Duration(factor)
+func (d *peerDelays) recordPong(pingedAt, receivedAt time.Duration) {
+	if pingedAt != 0 && pingedAt == d.pingedAt {
+		sample := max(receivedAt-pingedAt, 0)
+		d.roundTrip, d.lastRoundTrip, d.pingedAt = min(sample, d.lastRoundTrip), sample, 0
+	}
 }

@@ -9,9 +9,6 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/base"
 )
 
-// campaignJitter spreads the first campaigns of the followers that have lost their leader at the same moment.
-const campaignJitter = 10 * time.Millisecond
-
 // election is a replica's view of who leads. Campaigns begin with Raft's pre-vote, which a replica ignores while
 // it hears its leader, so a campaign that starts too early changes nothing.
 type election struct {
@@ -56,7 +53,7 @@ func (g *group) handleRole(role raft.StateType) {
 func (g *group) tickFollower() {
 	n := g.node
 	silence := n.clock - g.leaderSeenAt
-	if g.leader != nil && silence > n.getTimeout(g.leader) {
+	if g.leader != nil && silence > n.getTimeouts(g.leader).silence {
 		g.setLeader(nil)
 	}
 	if g.leader != nil {
@@ -80,12 +77,12 @@ func (g *group) startElection() {
 		return
 	}
 	g.campaignCount = 0
-	delay := time.Duration(g.node.random.Int64N(int64(campaignJitter)))
+	delay := time.Duration(g.node.random.Int64N(int64(g.node.limits.CampaignJitter)))
 	switch {
 	case g.Configuration.isSoleVoter(g.node.options.Name):
 		delay = 0
 	case !g.canRun():
-		delay += 2 * campaignJitter
+		delay += 2 * g.node.limits.CampaignJitter
 	}
 	g.scheduleCampaign(delay)
 }
@@ -99,8 +96,15 @@ func (g *group) scheduleCampaign(delay time.Duration) {
 
 // drawRetryDelay doubles with each campaign, until an election has the time to finish.
 func (g *group) drawRetryDelay() time.Duration {
-	delay := min(4*campaignJitter<<min(g.campaignCount, 16), g.node.getOwnTimeout()) + 4*(g.node.log.meanSync+g.node.congestion.commitDelay)
-	return delay + time.Duration(g.node.random.Int64N(int64(delay)))
+	n := g.node
+	timeout := n.getTimeouts(nil).congestion
+	for _, m := range g.Configuration.Members {
+		if p := n.peersByID[getRaftID(m.Node)]; p != nil && p.isConnected() && m.hasVote() {
+			timeout = max(timeout, n.getTimeouts(p).congestion)
+		}
+	}
+	delay := min(4*n.limits.CampaignJitter<<min(g.campaignCount, 16), timeout) + 4*(n.log.meanSync+n.congestion.commitDelay)
+	return delay + time.Duration(n.random.Int64N(int64(delay)))
 }
 
 func (g *group) canCampaign() bool {
@@ -135,5 +139,5 @@ func (g *group) hasLiveLeaderOtherThan(candidate *peer) bool {
 		return g.leadership.hasQuorum() && !g.node.isLogStalled()
 	}
 	// The followers' ticks are not aligned, so the first one to time out is up to one interval ahead.
-	return g.leader != nil && g.leader != candidate && g.node.clock-g.leaderSeenAt < g.node.getTimeout(g.leader)-g.node.limits.HeartbeatInterval
+	return g.leader != nil && g.leader != candidate && g.node.clock-g.leaderSeenAt < g.node.getTimeouts(g.leader).silence-g.node.limits.HeartbeatInterval
 }

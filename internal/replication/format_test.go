@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/hex"
 	"flag"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"os"
@@ -42,14 +43,16 @@ func listSampleEntries() []*raftpb.Entry {
 }
 
 // listSampleBatches has every kind of record.
-func listSampleBatches() (batches [][]byte) {
+func listSampleBatches() [][]byte { return listSampleBatchesOfVersion(logVersion) }
+
+func listSampleBatchesOfVersion(version uint64) (batches [][]byte) {
 	state := durableState{
 		Term: 3, Vote: getRaftID("b"), Floor: position{2, 7}, Starts: startTable{{"a", start{2, 0x3333}}}, Configuration: sampleConfiguration,
-		HasHistory: true, Durable: Version{Index: 5, Checksum: 0x4444},
+		HasHistory: true, IsConfirmed: version >= 2, Durable: Version{Index: 5, Checksum: 0x4444},
 	}
 	for _, records := range [][]logRecord{
 		{
-			{Kind: recordHeader, Header: logHeader{Version: logVersion, Sequence: 1, Service: "payments", Name: "a"}, Nonce: 0x5555},
+			{Kind: recordHeader, Header: logHeader{Version: version, Sequence: 1, Service: "payments", Name: "a"}, Nonce: 0x5555},
 			{Kind: recordState, Instance: "kept", State: state}, {Kind: recordBase, Instance: "kept", Base: position{2, 5}},
 			{Kind: recordState, Instance: "removed", State: state},
 		},
@@ -81,26 +84,33 @@ func buildLinkedLogFile(fileID, checksum uint64, batches [][]byte) (content []by
 }
 
 // listSampleMessages has every kind of message.
-func listSampleMessages() []message {
+func listSampleMessages(version uint64) []message {
 	appendMessage := newRaftMessage(raftFields{messageType: raftpb.MsgApp, term: 3, logTerm: 2, index: 5, commit: 5})
 	appendMessage.Entries = listSampleEntries()
+	silences, starts := []silence{{"c", 2e9, true}}, startTable{{"b", start{3, 0x9999}}}
 	messages := []message{
-		{Kind: kindHello, Hello: hello{Version: protocolVersion, Service: "payments", ProcessID: 0x7777}}, {Kind: kindPing}, {Kind: kindPong},
+		{Kind: kindHello, Hello: hello{Version: version, Service: "payments", ProcessID: 0x7777}},
+		{Kind: kindPing, PingedAt: 7}, {Kind: kindPong, PingedAt: 7},
 		{Kind: kindRaft, Raft: appendMessage},
 		{Kind: kindRaft, Raft: newRaftMessage(raftFields{messageType: raftpb.MsgAppResp, term: 3, index: 9, rejectHint: 4, isRejected: true})},
 		{
 			Kind: kindRaft, Raft: newRaftMessage(raftFields{messageType: raftpb.MsgHeartbeat, term: 3}),
-			Heartbeat: heartbeat{true, false, true, true, 5, 1e9},
+			Heartbeat: heartbeat{IsPeriodic: true, CanRun: true, HasData: true, TrimIndex: 5, Timeout: 1e9, Silences: silences},
 		},
-		{Kind: kindReport, Report: report{Term: 3, Last: position{3, 9}, HasData: true, StreamID: 1, PieceCount: 2, IsWriting: true}},
+		{Kind: kindReport, Report: report{
+			Term: 3, Last: position{3, 9}, HasData: true, StreamID: 1, PieceCount: 2, IsWriting: true, HasProof: true, Silences: silences,
+		}},
 		{Kind: kindSnapshotPiece, Piece: &snapshotPiece{
 			Term: 3, StreamID: 1, Number: 2, Entries: listSampleEntries(), Pages: []byte("pages"), Base: position{3, 9},
-			End: &snapshotEnd{Checksum: 0x4444, Size: 5, RecoveryTarget: position{3, 9}, Configuration: sampleConfiguration},
+			End: &snapshotEnd{Checksum: 0x4444, Size: 5, RecoveryTarget: position{3, 9}, Configuration: sampleConfiguration, Starts: starts},
 		}},
 		{Kind: kindQuery},
-		{Kind: kindReply, Reply: &reply{QueryID: 0x3333, HasHistory: true, Term: 3, Last: position{3, 9}, Configuration: sampleConfiguration}},
+		{Kind: kindReply, Reply: &reply{
+			QueryID: 0x3333, HasHistory: true, Term: 3, Last: position{3, 9}, Configuration: sampleConfiguration, ProposedVoters: []string{"c"},
+		}},
 	}
 	for index := range messages {
+		messages[index].Version = version
 		if m := &messages[index]; m.Kind >= kindRaft {
 			m.Instance, m.Lineage, m.Start, m.SoleVoterIndex, m.GrowthID = "kept", 0x2222, start{2, 0x3333}, 1, 0x8888
 		}
@@ -114,10 +124,10 @@ func encodeMessage(m *message) []byte {
 	return encoder.Buffer()
 }
 
-// readFixture returns the lines of a hexadecimal file, which -write-fixture first replaces with current.
-func readFixture(t *testing.T, name string, current [][]byte) (stored [][]byte) {
-	path := filepath.Join("testdata", name)
-	if *writesFixture {
+// readFixture returns the lines of a hexadecimal file, which -write-fixture first replaces with current, unless b70e4a4 wrote it.
+func readFixture(t *testing.T, format string, version uint64, current [][]byte) (stored [][]byte) {
+	path := filepath.Join("testdata", fmt.Sprintf("%s-version-%d.hex", format, version))
+	if *writesFixture && version > 1 {
 		var text string
 		for _, line := range current {
 			text += hex.EncodeToString(line) + "\n"
@@ -160,35 +170,47 @@ func openLog(t *testing.T, content []byte, edit func(*Options)) (*Node, error) {
 	return node, err
 }
 
-func TestLogFixtureOpens(t *testing.T) {
-	current := buildLogFile(listSampleBatches()...)
-	stored := readFixture(t, "log-version-1.hex", [][]byte{current})[0]
-	assert.Equal(t, stored, current, "the format has changed without a new logVersion")
+func TestLogFixturesOpen(t *testing.T) {
+	for version := uint64(oldestLogVersion); version <= logVersion; version++ {
+		current := buildLogFile(listSampleBatchesOfVersion(version)...)
+		stored := readFixture(t, "log", version, [][]byte{current})[0]
+		assert.Equal(t, stored, current, "the format has changed without a new logVersion")
 
-	node, err := openLog(t, stored, nil)
-	require.NoError(t, err)
-	statuses := node.ListStatuses()
-	require.Len(t, statuses, 1)
-	status := statuses[0]
-	assert.Equal(t, "kept", status.Instance)
-	assert.Equal(t, []uint64{3, 3, 9, 8}, []uint64{status.Term, status.LastTerm, status.LastIndex, status.CommitIndex})
-	assert.Equal(t, []MemberStatus{{Node: "a", IsVoter: true}, {Node: "b", IsVoter: true}, {Node: "c"}}, status.Members)
-	assert.Contains(t, status.Problem, "waits until b can confirm")
+		var directory string
+		node, err := openLog(t, stored, func(options *Options) { directory = options.LogDirectory })
+		require.NoError(t, err)
+		statuses := node.ListStatuses()
+		require.Len(t, statuses, 1)
+		status := statuses[0]
+		assert.Equal(t, "kept", status.Instance)
+		assert.Equal(t, []uint64{3, 3, 9, 8}, []uint64{status.Term, status.LastTerm, status.LastIndex, status.CommitIndex})
+		assert.Equal(t, []MemberStatus{{Node: "a", IsVoter: true}, {Node: "b", IsVoter: true}, {Node: "c"}}, status.Members)
+		assert.Contains(t, status.Problem, "waits until b can confirm")
+
+		// An older build must meet the new version before any record that it would misread.
+		require.NoError(t, node.Close())
+		continued, err := os.ReadFile(filepath.Join(directory, logFileNames[0]))
+		require.NoError(t, err)
+		assert.Equal(t, stored, continued[:len(stored)])
+		assert.Equal(t, []byte{byte(recordHeader), logVersion}, continued[len(stored)+batchHeaderBytes:][:2])
+	}
 }
 
-func TestMessageFixtureDecodes(t *testing.T) {
-	var current [][]byte
-	for _, m := range listSampleMessages() {
-		current = append(current, encodeMessage(&m))
-	}
-	stored := readFixture(t, "messages-version-1.hex", current)
-	assert.Equal(t, stored, current, "the format has changed without a new protocolVersion")
-	for index, expected := range listSampleMessages() {
-		var decoded message
-		decoder := binenc.NewDecoder(stored[index])
-		require.NoError(t, decodeMessage(&decoder, &decoded))
-		assert.True(t, proto.Equal(expected.Raft, decoded.Raft))
-		assert.Equal(t, stored[index], encodeMessage(&decoded))
+func TestMessageFixturesDecode(t *testing.T) {
+	for version := uint64(oldestProtocolVersion); version <= protocolVersion; version++ {
+		var current [][]byte
+		for _, m := range listSampleMessages(version) {
+			current = append(current, encodeMessage(&m))
+		}
+		stored := readFixture(t, "messages", version, current)
+		assert.Equal(t, stored, current, "the format has changed without a new protocolVersion")
+		for index, expected := range listSampleMessages(version) {
+			var decoded message
+			decoder := binenc.NewDecoder(stored[index])
+			require.NoError(t, decodeMessage(&decoder, &decoded, version))
+			assert.True(t, proto.Equal(expected.Raft, decoded.Raft))
+			assert.Equal(t, stored[index], encodeMessage(&decoded))
+		}
 	}
 }
 
@@ -228,7 +250,7 @@ func TestForeignLogIsRefusedUnchanged(t *testing.T) {
 	}{
 		"other node":    {content, func(o *Options) { o.Name = "b" }, base.CodeWrongDatabase, `node "a" of service "payments", not to node "b"`},
 		"other service": {content, func(o *Options) { o.Service = "trucks" }, base.CodeWrongDatabase, `not to node "a" of service "trucks"`},
-		"newer version": {buildLogFile(newer), func(*Options) {}, base.CodeUnsupportedVersion, "its version is 2"},
+		"newer version": {buildLogFile(newer), func(*Options) {}, base.CodeUnsupportedVersion, "its version is 3"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			var directory string

@@ -33,19 +33,19 @@ func FuzzLogRecords(f *testing.F) {
 }
 
 func FuzzFrames(f *testing.F) {
-	for _, m := range listSampleMessages() {
+	for _, m := range listSampleMessages(protocolVersion) {
 		f.Add(encodeMessage(&m))
 	}
 	f.Fuzz(func(t *testing.T, frame []byte) {
 		var first, second message
 		decoder := binenc.NewDecoder(frame)
-		if err := decodeMessage(&decoder, &first); err != nil {
+		if err := decodeMessage(&decoder, &first, protocolVersion); err != nil {
 			assert.Equal(t, base.CodeMalformedFrame, base.GetCode(err))
 			return
 		}
 		encoded := encodeMessage(&first)
 		decoder = binenc.NewDecoder(encoded)
-		require.NoError(t, decodeMessage(&decoder, &second))
+		require.NoError(t, decodeMessage(&decoder, &second, protocolVersion))
 		assert.Equal(t, encoded, encodeMessage(&second))
 	})
 }

@@ -33,8 +33,10 @@ type follower struct {
 	isRestarted bool
 
 	// report is the latest one, and its Term is 0 if there is none.
-	report                         report
-	respondedAt                    time.Duration
+	report report
+	// respondedAt is the start of the term until hasResponded is set. silentSince includes earlier terms.
+	respondedAt, silentSince       time.Duration
+	hasResponded                   bool
 	needsSnapshot, wasSentSnapshot bool
 	stream                         *stream
 	// retryStreamAt and retryTransferAt delay the next attempt after a failure.
@@ -49,6 +51,10 @@ type follower struct {
 	// response after a periodic heartbeat, if matchIndex was still that of the previous one.
 	mayProbe, awaitsProbe bool
 	heartbeatMatchIndex   uint64
+}
+
+func (f *follower) recordResponse(now time.Duration) {
+	f.respondedAt, f.silentSince, f.hasResponded = now, now, true
 }
 
 func (g *group) beginLeadership() {
@@ -89,7 +95,10 @@ func (l *leadership) updateFollowers() {
 	for _, m := range l.Configuration.Members {
 		f := l.findFollower(m.Node)
 		if f == nil && m.Node != l.node.options.Name {
-			f = &follower{peer: l.node.getPeer(m.Node), retainedIndex: l.log.base.Index, respondedAt: l.node.clock}
+			f = &follower{peer: l.node.getPeer(m.Node), retainedIndex: l.log.base.Index, respondedAt: l.node.clock, silentSince: l.node.clock}
+			if since, isSilent := l.silentMembers.find(m.Node); isSilent {
+				f.silentSince = since
+			}
 		}
 		if f != nil {
 			followers = append(followers, f)
@@ -107,7 +116,7 @@ func (l *leadership) findFollower(node string) *follower {
 }
 
 func (l *leadership) isResponding(f *follower) bool {
-	return f.peer.isConnected() && l.node.clock-f.respondedAt <= l.node.getTimeout(f.peer)
+	return f.peer.isConnected() && l.node.clock-f.respondedAt <= l.node.getTimeouts(f.peer).silence
 }
 
 // isCurrent reports whether f has a working copy that is at most two election timeouts behind.
@@ -127,14 +136,14 @@ func (l *leadership) tick() {
 	n := l.node
 	hasRecentQuorum := l.Configuration.hasQuorum(func(node string) bool {
 		f := l.findFollower(node)
-		return f == nil || n.clock-f.respondedAt <= 2*n.getTimeout(f.peer)
+		return f == nil || n.clock-f.respondedAt <= n.getTimeouts(f.peer).progress
 	})
 	if !hasRecentQuorum {
 		l.stepDown("no majority responds")
 		return
 	}
 	for _, f := range l.followers {
-		if s := f.stream; s != nil && s.sentCount > s.writtenCount && n.clock-s.progressAt > 2*n.getTimeout(f.peer) {
+		if s := f.stream; s != nil && s.sentCount > s.writtenCount && n.clock-s.progressAt > n.getTimeouts(f.peer).progress {
 			f.abortStream()
 		}
 	}
@@ -156,10 +165,13 @@ func (l *leadership) tick() {
 	l.writer.resume()
 }
 
-// getTrimIndex returns the entry up to which no follower needs the log. One that needs earlier entries than the
+// getTrimIndex returns the entry up to which no member needs the log. A follower that needs earlier entries than the
 // log has does not count, because it gets a snapshot.
 func (l *leadership) getTrimIndex() uint64 {
-	index := l.commitIndex
+	index := l.writtenIndex // The followers alone can commit entries that a crash removes from the leader's log.
+	if !l.HasData {
+		index = l.commitIndex
+	}
 	for _, f := range l.followers {
 		needed := f.retainedIndex
 		if f.stream != nil {

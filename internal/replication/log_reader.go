@@ -41,7 +41,7 @@ func (l *logWriter) openFiles(fileSystem base.FileSystem, directory string) (err
 }
 
 func (l *logWriter) closeFiles() (err error) {
-	for _, file := range []io.Closer{l.files[0].File, l.files[1].File, l.lock} {
+	for _, file := range []io.Closer{l.files[0].File, l.files[1].File, l.proof, l.lock} {
 		if file != nil {
 			err = errors.Join(err, file.Close())
 		}
@@ -90,6 +90,7 @@ func (n *Node) loadLog() (err error) {
 	if err := log.openFiles(n.options.Environment.FileSystem, n.options.LogDirectory); err != nil {
 		return err
 	}
+	n.openRestartProof()
 	for index := range log.files {
 		if records[index], sequences[index], err = n.readHeader(&log.files[index]); err != nil {
 			return err
@@ -135,7 +136,7 @@ func (n *Node) loadLog() (err error) {
 	for _, g := range n.groups {
 		g.finishLoading()
 	}
-	n.appendRecord(&logRecord{Kind: recordOpen, Nonce: n.random.Uint64()})
+	n.logHeader()
 	return log.files[newer].rewriteLastBatch()
 }
 

@@ -24,9 +24,7 @@ func (n networkHandler) HandleOpen(conn base.Conn) {
 	l := &link{conn: conn, peer: n.findPeer(conn.Peer()), openedAt: n.clock}
 	l.peer.neededAt = n.clock
 	n.linksByConn[conn], n.links = l, append(n.links, l)
-	encoder := binenc.NewEncoder(nil)
-	codeMessage(&encoder, &message{Kind: kindHello, Hello: hello{Version: protocolVersion, Service: n.options.Service, ProcessID: n.processID}})
-	conn.Send(encoder.Buffer())
+	n.sendHellos(l)
 }
 
 func (n networkHandler) HandleDialError(name string, _ error) {
@@ -76,26 +74,27 @@ func (n networkHandler) HandleFrame(conn base.Conn, frame []byte) {
 
 func (n *Node) handleMessages(l *link, frame []byte) error {
 	p, m := l.peer, &n.received
-	if l.processID != 0 {
-		// A much longer silence was a fault, and says nothing about the next one.
-		if silence := n.clock - p.heardAt; silence > p.longestSilence && silence <= 2*n.getTimeout(p) {
-			p.longestSilence = min(silence, n.getTimeout(p))
-		}
-		p.heardAt = n.clock
+	if l.processID == 0 {
+		return n.handleFirstFrame(l, frame)
 	}
+	// A much longer silence was a fault, and says nothing about the next one.
+	if silence := n.clock - p.heardAt; silence > p.longestSilence {
+		if t := n.getTimeouts(p); silence <= t.progress {
+			p.longestSilence = min(silence, t.silence)
+		}
+	}
+	p.heardAt = n.clock
 	for n.decoder = binenc.NewDecoder(frame); len(n.decoder.Buffer()) > 0 && n.linksByConn[l.conn] != nil; {
-		if err := decodeMessage(&n.decoder, m); err != nil {
+		if err := decodeMessage(&n.decoder, m, p.version); err != nil {
 			return err
 		}
 		switch {
-		case m.Kind == kindHello && l.processID == 0:
-			if err := n.handleHello(l, m.Hello); err != nil {
-				return err
-			}
-		case l.processID == 0: // The hello was lost.
-			n.closeLink(l)
+		case m.Kind == kindPing && m.PingedAt != 0:
+			n.sendDeferred(p, &message{Kind: kindPong, PingedAt: m.PingedAt})
 		case m.Kind == kindPing:
 			p.owesPong = true
+		case m.Kind == kindPong:
+			p.recordPong(m.PingedAt, n.clock-2*n.limits.HeartbeatInterval) // Ping and pong can each wait for a tick.
 		case m.Kind >= kindRaft:
 			n.handleGroupMessage(p, m)
 		}

@@ -17,6 +17,8 @@ type peer struct {
 	name string
 	// outbound and inbound are nil until their hello has arrived.
 	outbound, inbound *link
+	// version is the protocol version of both links.
+	version uint64
 	// lastProcessID is that of the latest hello, and hasRestarted says that an earlier one had another.
 	lastProcessID uint64
 	hasRestarted  bool
@@ -29,12 +31,9 @@ type peer struct {
 	isFrameDue bool
 
 	// The times are on Node.clock.
-	neededAt, heardAt, sentAt, dialAt time.Duration
-	// longestSilence is a decaying maximum of the time between the peer's frames.
-	longestSilence time.Duration
-	// reportedTimeout is the peer's latest getOwnTimeout.
-	reportedTimeout time.Duration
-	owesPong        bool
+	neededAt, connectedAt, heardAt, sentAt, dialAt time.Duration
+	owesPong                                       bool
+	peerDelays
 }
 
 // link is a connection to a peer.
@@ -81,11 +80,18 @@ func (n *Node) send(p *peer, m *message) {
 	if !n.isDeferring {
 		n.scheduleFrame(p)
 	}
-	n.encoder = binenc.NewEncoder(p.frame)
+	m.Version, n.encoder = p.version, binenc.NewEncoder(p.frame)
 	codeMessage(&n.encoder, m)
 	if p.frame = n.encoder.Buffer(); len(p.frame) >= n.limits.ChunkBytes {
 		n.sendFrame(p)
 	}
+}
+
+// sendDeferred lets m wait for the next frame to p, at the latest that of the next tick.
+func (n *Node) sendDeferred(p *peer, m *message) {
+	n.isDeferring = true
+	n.send(p, m)
+	n.isDeferring = false
 }
 
 func (n *Node) scheduleFrame(p *peer) {
@@ -122,14 +128,14 @@ func (n *Node) sendFrame(p *peer) {
 // tickPeers follows the groups' ticks, whose messages make a ping unnecessary.
 func (n *Node) tickPeers() {
 	for _, l := range slices.Clone(n.links) {
-		if l.processID == 0 && n.clock-l.openedAt > 2*n.limits.ElectionTimeout {
-			n.closeLink(l)
+		if l.processID == 0 {
+			n.tickHandshake(l)
 		}
 	}
 	n.peers = slices.DeleteFunc(n.peers, func(p *peer) bool {
-		p.longestSilence -= p.longestSilence / 32
+		p.decay(p.isConnected())
 		// The peer takes a closed connection for an exit, so only one that is probably broken is closed.
-		if p.isConnected() && n.clock-p.heardAt > max(2*n.getTimeout(p), n.getDemotionTimeout(p)/2) {
+		if p.isConnected() && n.clock-p.heardAt > n.getTimeouts(p).disconnection {
 			n.disconnectPeer(p)
 		}
 		isNeeded := n.clock-p.neededAt < n.limits.DemotionTimeout
@@ -141,6 +147,11 @@ func (n *Node) tickPeers() {
 			n.send(p, &message{Kind: kindPing})
 		case p.owesPong:
 			n.send(p, &message{Kind: kindPong})
+		}
+		awaitsPong := p.pingedAt != 0 && n.clock-p.pingedAt < 2*n.limits.DemotionTimeout
+		if isNeeded && p.version >= 2 && !awaitsPong && n.isElectionTimeoutTick() {
+			p.pingedAt = n.clock
+			n.sendDeferred(p, &message{Kind: kindPing, PingedAt: n.clock})
 		}
 		isUnused := !isNeeded && !p.isConnected() && !p.isDialing
 		if isUnused {
@@ -171,39 +182,4 @@ func (n *Node) disconnectPeer(p *peer) {
 	for _, g := range n.groups {
 		g.handleDisconnection(p)
 	}
-}
-
-func (n *Node) handleHello(l *link, received hello) error {
-	p := l.peer
-	switch {
-	case received.Version != protocolVersion:
-		return base.Errorf(base.CodeUnsupportedVersion, "it has replication version %d, and this build has %d", received.Version, protocolVersion)
-	case received.Service != n.options.Service || received.ProcessID == 0:
-		return base.Errorf(base.CodePermissionDenied, "it belongs to service %q, not to %q", received.Service, n.options.Service)
-	case !l.conn.IsOutbound() && p.outbound != nil && p.outbound.processID != received.ProcessID:
-		if n.clock-p.heardAt <= n.getTimeout(p) {
-			n.send(p, &message{Kind: kindPing}) // If the peer has restarted, this breaks the old connection.
-			n.closeLink(l)
-			return nil
-		}
-		n.disconnectPeer(p)
-	}
-	if p.inbound != nil && (!l.conn.IsOutbound() || p.inbound.processID != received.ProcessID) {
-		n.closeLink(p.inbound)
-	}
-	wasConnected := p.isConnected()
-	p.hasRestarted, p.lastProcessID = p.hasRestarted || p.lastProcessID != 0 && p.lastProcessID != received.ProcessID, received.ProcessID
-	l.processID, p.heardAt = received.ProcessID, n.clock
-	if l.conn.IsOutbound() {
-		p.outbound = l
-	} else {
-		p.inbound, p.dialAt = l, 0
-		n.dialPeer(p)
-	}
-	if !wasConnected {
-		for _, g := range n.groups {
-			g.handleConnection(p)
-		}
-	}
-	return nil
 }

@@ -124,6 +124,7 @@ func (g *group) handleLeaderMessage(p *peer, m *raftpb.Message, extension heartb
 	if extension.IsPeriodic {
 		g.leaderLacksData, p.reportedTimeout = !extension.HasData, extension.Timeout
 		g.trimLog(extension.TrimIndex)
+		g.recordSilences(extension.Silences)
 		g.sendReport()
 	}
 }
@@ -145,21 +146,35 @@ func (g *group) conflictsWithCommittedEntries(m *raftpb.Message) bool {
 	return g.log.base.Index <= last.Index && last.Index <= g.commitIndex && !g.log.contains(last)
 }
 
-// sendReport tells the leader this replica's state, unless its disk does not work.
+// sendReport tells the leader this replica's state, unless its disk does not work. The leader promotes the replica, and
+// trims the log, on the strength of that state, so the report waits until it is synced.
 func (g *group) sendReport() {
 	if g.raft == nil || g.leader == nil || g.node.isLogStalled() || g.databaseErr != nil {
 		return
 	}
 	state := report{
-		Term: g.Term, Last: g.log.getLast(), CommitIndex: g.commitIndex, HasData: g.HasData, CanRun: g.canRun(), Timeout: g.node.getOwnTimeout(),
+		Term: g.Term, Last: g.log.getLast(), CommitIndex: g.commitIndex, HasData: g.HasData, CanRun: g.canRun(),
+		Timeout: g.node.getTimeouts(nil).congestion, HasProof: g.node.log.hasRestartProof(), IsStopping: g.node.isStopping,
+		Silences: g.silentMembers.listSilences(g.node.clock),
 	}
 	if i := g.installation; i != nil {
 		state.StreamID, state.PieceCount, state.IsWriting, state.HasFailed = i.streamID, i.writtenCount, len(i.pieces) > 0, i.hasFailed
 	}
-	g.send(g.leader, &message{Kind: kindReport, Report: state})
+	if !g.node.log.isFlushing && g.node.log.next.isEmpty() {
+		g.send(g.leader, &message{Kind: kindReport, Report: state})
+		return
+	}
+	node, leader, isDeferring := g.raft, g.leader, g.node.isDeferring
+	g.node.runAfterSync(func() {
+		if g.raft == node {
+			g.node.isDeferring = isDeferring
+			g.send(leader, &message{Kind: kindReport, Report: state})
+			g.node.isDeferring = false
+		}
+	})
 }
 
-func (g *group) canRun() bool { return g.settings.canRun && g.HasData && g.databaseErr == nil }
+func (g *group) canRun() bool { return g.settings.canRun && g.findObstacle() == noObstacle }
 
 func (g *group) handleConnection(p *peer) {
 	switch {

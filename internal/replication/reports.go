@@ -14,7 +14,8 @@ func (l *leadership) handleResponse(p *peer, m *raftpb.Message) {
 	isAcknowledgement := m.GetType() == raftpb.MsgAppResp && !m.GetReject()
 	hasAdvanced, wasCurrent := isAcknowledgement && m.GetIndex() > f.matchIndex, l.isCurrent(f)
 	if hasAdvanced {
-		f.matchIndex, f.retainedIndex, f.respondedAt, f.isRestarted = m.GetIndex(), m.GetIndex(), l.node.clock, false
+		f.matchIndex, f.retainedIndex, f.isRestarted = m.GetIndex(), m.GetIndex(), false
+		f.recordResponse(l.node.clock)
 	}
 	if m.GetType() == raftpb.MsgHeartbeatResp {
 		f.mayProbe, f.awaitsProbe = f.awaitsProbe, false
@@ -50,7 +51,9 @@ func (l *leadership) handleReport(p *peer, received report) {
 		return
 	}
 	isMatchUnknown := f.report.Term == 0 || f.needsSnapshot || f.matchIndex < l.log.base.Index
-	f.report, f.respondedAt, p.reportedTimeout = received, l.node.clock, received.Timeout
+	f.report, p.reportedTimeout = received, received.Timeout
+	f.recordResponse(l.node.clock)
+	l.extendSilences(received.Silences)
 	l.updateStream(f)
 	isMatching := received.HasData && l.log.contains(received.Last)
 	commonIndex := min(received.CommitIndex, l.commitIndex)
@@ -70,7 +73,7 @@ func (l *leadership) handleReport(p *peer, received report) {
 		f.stream = nil
 	}
 	if !f.needsSnapshot && isMatchUnknown && commonIndex > f.matchIndex && commonIndex >= l.log.base.Index {
-		// The entry is committed, so this acknowledgement needs no sync. It tells Raft where to continue.
+		// The entry is committed, and synced on the follower. This acknowledgement tells Raft where to continue.
 		l.handleResponse(p, newRaftMessage(raftFields{messageType: raftpb.MsgAppResp, from: getRaftID(p.name), term: l.Term, index: commonIndex}))
 		l.sendHeartbeats()
 	}

@@ -20,7 +20,7 @@ const (
 // findObstacle decides canRun, by which a replica campaigns, is chosen as a successor, keeps its leadership and gets a Writer.
 // Without an obstacle, a leader waits only for the entries that are being committed or applied.
 func (g *group) findObstacle() obstacle {
-	isOverdue := g.node.clock-g.appliedAt > g.node.getOwnTimeout()
+	isOverdue := g.node.clock-g.appliedAt > g.node.getTimeouts(nil).congestion
 	switch {
 	case !g.HasData:
 		return obstacleNoData

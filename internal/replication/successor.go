@@ -20,7 +20,7 @@ func (l *leadership) chooseSuccessor() *follower {
 		switch f := l.findFollower(node); {
 		case canRun && (node == l.node.options.Name || len(l.settings.placement.Nodes) == 0):
 			return nil
-		case f != nil && canRun && l.node.clock-l.startedAt < l.node.getMoveDelay(f.peer): // A move that nothing forces can wait.
+		case f != nil && canRun && l.node.clock-l.startedAt < l.node.getTimeouts(f.peer).move: // A move that nothing forces can wait.
 		case f != nil && f.report.CanRun && canLead(f):
 			return f
 		}
@@ -48,7 +48,7 @@ func (l *leadership) hasFollowerThatCanRun() bool {
 func (l *leadership) maintainSuccessor() {
 	n := l.node
 	if l.transferAt != 0 {
-		if n.clock-l.transferAt <= n.getSharedTimeout(l.successor.peer) {
+		if n.clock-l.transferAt <= n.getTimeouts(l.successor.peer).congestion {
 			return
 		}
 		l.successor.retryTransferAt, l.transferAt = n.clock+2*n.limits.ElectionTimeout, 0

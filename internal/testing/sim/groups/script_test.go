@@ -200,7 +200,7 @@ func TestRemainingVotersRestartFreelyAfterDemotion(t *testing.T) {
 	runScript(t, 3, func(s *script) {
 		s.startAndConverge()
 		s.hosts[2].kill()
-		s.Sleep(s.limits.DemotionTimeout + time.Second)
+		s.Sleep(s.limits.ProvedDemotionTimeout + time.Second)
 		for _, h := range s.hosts[:2] {
 			h.losePower()
 		}
@@ -370,7 +370,7 @@ func TestLeaderWithoutDataHandsOverInJointConfiguration(t *testing.T) {
 		s.startAndConverge()
 		a, b, c := s.hosts[0], s.hosts[1], s.hosts[2]
 		b.kill()
-		s.Sleep(s.limits.DemotionTimeout + time.Second)
+		s.Sleep(s.limits.ProvedDemotionTimeout + time.Second)
 		s.isQuiet, s.hasDamage = true, true
 		s.Sleep(time.Second)
 		c.disk.SyncLatency.Typical = 100 * time.Millisecond

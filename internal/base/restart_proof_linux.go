@@ -1,0 +1,170 @@
+package base
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// The file of a restart proof has the synced and the pending checksum in the host's byte order, and then its proofOwner as JSON.
+const (
+	defaultProofDirectory = "/dev/shm"
+	proofFilePrefix       = "callkernel-restart-proof-"
+	proofChecksumBytes    = 16
+	bootIDPath            = "/proc/sys/kernel/random/boot_id"
+)
+
+// proofOwner identifies the log whose checksums a proof holds. A copy of the log has another path or inode.
+type proofOwner struct {
+	BootID       string `json:"boot_id"`
+	LogDirectory string `json:"log_directory"`
+	Device       uint64 `json:"device"`
+	Inode        uint64 `json:"inode"`
+}
+
+// mappedProof is a RestartProof in a file on tmpfs.
+type mappedProof struct {
+	file            *os.File
+	memory          []byte
+	synced, pending *atomic.Uint64
+}
+
+func openSystemRestartProof(directory, node, logDirectory string) (RestartProof, error) {
+	directory = cmp.Or(directory, defaultProofDirectory)
+	var fileSystem unix.Statfs_t
+	if err := unix.Statfs(directory, &fileSystem); err != nil {
+		return nil, &fs.PathError{Op: "statfs", Path: directory, Err: err}
+	}
+	if fileSystem.Type != unix.TMPFS_MAGIC {
+		return nil, fmt.Errorf("%s has the file system type %#x, and not tmpfs", directory, fileSystem.Type)
+	}
+	owner, err := readProofOwner(logDirectory)
+	if err != nil {
+		return nil, err
+	}
+	removeStaleProofs(directory)
+	key := sha256.Sum256(fmt.Appendf(nil, "%d %q %q", os.Geteuid(), node, owner.LogDirectory))
+	file, err := openPrivateFile(filepath.Join(directory, fmt.Sprintf("%s%x", proofFilePrefix, key[:16])), os.O_CREATE)
+	if err != nil {
+		return nil, err
+	}
+	if err := lockProofFile(file); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	memory, err := mapProofFile(file, owner)
+	if err != nil {
+		return nil, errors.Join(err, os.Remove(file.Name()), file.Close())
+	}
+	checksums := (*[2]atomic.Uint64)(unsafe.Pointer(&memory[0]))
+	return &mappedProof{file: file, memory: memory, synced: &checksums[0], pending: &checksums[1]}, nil
+}
+
+func readProofOwner(logDirectory string) (proofOwner, error) {
+	bootID, err := os.ReadFile(bootIDPath)
+	if err == nil {
+		logDirectory, err = filepath.Abs(logDirectory)
+	}
+	if err != nil {
+		return proofOwner{}, err
+	}
+	var status unix.Stat_t
+	if err := unix.Stat(logDirectory, &status); err != nil {
+		return proofOwner{}, &fs.PathError{Op: "stat", Path: logDirectory, Err: err}
+	}
+	//nolint:unconvert // The type of Dev depends on the architecture.
+	return proofOwner{BootID: string(bytes.TrimSpace(bootID)), LogDirectory: logDirectory, Device: uint64(status.Dev), Inode: status.Ino}, nil
+}
+
+// openPrivateFile refuses what another user can have created or written, since every user may write to /dev/shm.
+func openPrivateFile(path string, flags int) (*os.File, error) {
+	file, err := os.OpenFile(path, os.O_RDWR|unix.O_NOFOLLOW|flags, FileMode)
+	if err != nil {
+		return nil, err
+	}
+	var status unix.Stat_t
+	err = unix.Fstat(int(file.Fd()), &status)
+	if err == nil && (status.Mode != unix.S_IFREG|FileMode || int(status.Uid) != os.Geteuid() || status.Nlink != 1) {
+		err = fmt.Errorf("%s is not a regular file with mode %#o, owner %d and one link", path, FileMode, os.Geteuid())
+	}
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}
+
+func lockProofFile(file *os.File) error {
+	if err := unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		return &fs.PathError{Op: "lock", Path: file.Name(), Err: err}
+	}
+	return nil
+}
+
+// readStoredOwner returns false if file is new or incomplete.
+func readStoredOwner(file *os.File) (owner proofOwner, isValid bool) {
+	const maxOwnerBytes = 8 * unix.PathMax
+	err := json.NewDecoder(io.NewSectionReader(file, proofChecksumBytes, maxOwnerBytes)).Decode(&owner)
+	return owner, err == nil
+}
+
+// mapProofFile clears the checksums of any other owner. That write also allocates the mapped page, so a full tmpfs
+// fails here, and not with SIGBUS at a later store.
+func mapProofFile(file *os.File, owner proofOwner) ([]byte, error) {
+	if stored, _ := readStoredOwner(file); stored != owner {
+		encoded, _ := json.Marshal(owner) // Strings and integers cannot fail.
+		if _, err := file.WriteAt(append(make([]byte, proofChecksumBytes), encoded...), 0); err != nil {
+			return nil, err
+		}
+	}
+	memory, err := unix.Mmap(int(file.Fd()), 0, proofChecksumBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	return memory, os.NewSyscallError("mmap", err)
+}
+
+// removeStaleProofs deletes this user's unlocked proofs whose logs have been deleted. It ignores errors, since each
+// start tries again.
+func removeStaleProofs(directory string) {
+	entries, _ := os.ReadDir(directory)
+	for _, entry := range entries {
+		if !strings.HasPrefix(entry.Name(), proofFilePrefix) {
+			continue
+		}
+		file, err := openPrivateFile(filepath.Join(directory, entry.Name()), 0)
+		if err != nil {
+			continue
+		}
+		if owner, isValid := readStoredOwner(file); isValid {
+			if _, err := os.Stat(owner.LogDirectory); errors.Is(err, fs.ErrNotExist) && lockProofFile(file) == nil {
+				_ = os.Remove(file.Name())
+			}
+		}
+		_ = file.Close()
+	}
+}
+
+func (p *mappedProof) LoadChecksums() (synced, pending uint64) {
+	return p.synced.Load(), p.pending.Load()
+}
+
+func (p *mappedProof) StorePendingChecksum(checksum uint64) { p.pending.Store(checksum) }
+
+func (p *mappedProof) StoreSyncedChecksum(checksum uint64) { p.synced.Store(checksum) }
+
+func (p *mappedProof) Close() (err error) {
+	if synced, pending := p.LoadChecksums(); synced == 0 && pending == 0 {
+		if err = os.Remove(p.file.Name()); errors.Is(err, fs.ErrNotExist) {
+			err = nil
+		}
+	}
+	return errors.Join(err, unix.Munmap(p.memory), p.file.Close())
+}

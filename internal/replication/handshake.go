@@ -1,0 +1,85 @@
+package replication
+
+import (
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/binenc"
+)
+
+func (n *Node) sendHellos(l *link) {
+	encoder := binenc.NewEncoder(nil)
+	for version := uint64(oldestProtocolVersion); version <= protocolVersion; version++ {
+		codeMessage(&encoder, &message{Kind: kindHello, Hello: hello{Version: version, Service: n.options.Service, ProcessID: n.processID}})
+	}
+	l.conn.Send(encoder.Buffer())
+}
+
+// tickHandshake follows a tick while l waits for its hello. No delay may have been measured yet, so each expiry doubles
+// the timeout. The repeated hello keeps that from delaying the detection of a broken connection.
+func (n *Node) tickHandshake(l *link) {
+	if wait := n.clock - l.openedAt; wait > n.getTimeouts(l.peer).hello {
+		l.peer.longestHelloWait = wait
+		n.closeLink(l)
+	} else if wait >= n.limits.ElectionTimeout && n.isElectionTimeoutTick() {
+		n.sendHellos(l)
+	}
+}
+
+// handleFirstFrame accepts the last hello in frame that has a supported version.
+func (n *Node) handleFirstFrame(l *link, frame []byte) error {
+	if len(frame) == 0 || messageKind(frame[0]) != kindHello { // The hello was lost.
+		n.closeLink(l)
+		return nil
+	}
+	var m message
+	var accepted hello
+	for decoder := binenc.NewDecoder(frame); len(decoder.Buffer()) > 0 && m.Hello.Version < protocolVersion; {
+		if err := decodeMessage(&decoder, &m, oldestProtocolVersion); err != nil {
+			return err
+		}
+		if oldestProtocolVersion <= m.Hello.Version && m.Hello.Version <= protocolVersion {
+			accepted = m.Hello
+		}
+	}
+	switch {
+	case accepted.Version == 0:
+		return base.Errorf(base.CodeUnsupportedVersion, "it has replication version %d, and this build has versions %d to %d",
+			m.Hello.Version, oldestProtocolVersion, protocolVersion)
+	case accepted.Service != n.options.Service || accepted.ProcessID == 0:
+		return base.Errorf(base.CodePermissionDenied, "it belongs to service %q, not to %q", accepted.Service, n.options.Service)
+	}
+	n.handleHello(l, accepted)
+	return nil
+}
+
+func (n *Node) handleHello(l *link, received hello) {
+	p := l.peer
+	if !l.conn.IsOutbound() && p.outbound != nil && p.outbound.processID != received.ProcessID {
+		if n.clock-p.heardAt <= n.getTimeouts(p).silence {
+			n.send(p, &message{Kind: kindPing}) // If the peer has restarted, this breaks the old connection.
+			n.closeLink(l)
+			return
+		}
+		n.disconnectPeer(p)
+	}
+	if p.inbound != nil && (!l.conn.IsOutbound() || p.inbound.processID != received.ProcessID) {
+		n.closeLink(p.inbound)
+	}
+	if p.version != received.Version {
+		p.version, p.frame = received.Version, nil
+	}
+	wasConnected := p.isConnected()
+	p.hasRestarted, p.lastProcessID = p.hasRestarted || p.lastProcessID != 0 && p.lastProcessID != received.ProcessID, received.ProcessID
+	l.processID, p.heardAt = received.ProcessID, n.clock
+	if l.conn.IsOutbound() {
+		p.outbound = l
+	} else {
+		p.inbound, p.dialAt = l, 0
+		n.dialPeer(p)
+	}
+	if !wasConnected {
+		p.connectedAt, p.pingedAt = n.clock, 0
+		for _, g := range n.groups {
+			g.handleConnection(p)
+		}
+	}
+}

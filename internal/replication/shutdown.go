@@ -1,0 +1,54 @@
+package replication
+
+import (
+	"context"
+	"slices"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+)
+
+// shutdownTimeouts bounds PrepareShutdown: one timeout to notice a silent voter, and two for an election and the demotion.
+const shutdownTimeouts = 3
+
+// PrepareShutdown has the silent voters of this node's groups demoted at once. Without a restart proof, as after a reboot,
+// the node's next start would otherwise wait for them. It returns when no such voter remains, ctx ends or a few
+// election timeouts have passed.
+func (n *Node) PrepareShutdown(ctx context.Context) {
+	n.mutex.Lock()
+	defer n.unlock()
+	if n.isClosed {
+		return
+	}
+	n.isStopping = true
+	ctx, cancel := base.WithTimeout(ctx, n.scheduler, shutdownTimeouts*n.getTimeouts(nil).silence)
+	defer cancel()
+	for _, g := range n.groups {
+		g.sendReport()
+		g.maintainLeadership()
+	}
+	for ctx.Err() == nil && !n.isClosed && slices.ContainsFunc(n.groups, (*group).awaitsDemotion) {
+		n.unlock()
+		interval, stop := base.WithTimeout(ctx, n.scheduler, n.limits.CampaignJitter)
+		_ = n.scheduler.NewSignal().Wait(interval) // It ends only with interval.
+		stop()
+		n.mutex.Lock()
+	}
+}
+
+// awaitsDemotion reports whether the group has a silent voter, and can demote it.
+func (g *group) awaitsDemotion() bool {
+	c := &g.Configuration
+	isResponding := func(node string) bool {
+		if node == g.node.options.Name {
+			return true
+		}
+		if l := g.leadership; l != nil {
+			return l.isResponding(l.findFollower(node))
+		}
+		_, isSilent := g.silentMembers.find(node)
+		return !isSilent && g.node.findPeer(node).isConnected()
+	}
+	return g.raft != nil && c.hasVoter(g.node.options.Name) && c.hasQuorum(isResponding) &&
+		(c.isJoint() || c.countVoters() > getMajority(g.getReplicaCount())) &&
+		slices.ContainsFunc(c.Members, func(m member) bool { return m.hasVote() && !isResponding(m.Node) })
+}
