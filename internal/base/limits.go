@@ -51,6 +51,8 @@ type Limits struct {
 	BatchDuration time.Duration
 	// BatchBytes bounds the payload bytes that one transaction takes in.
 	BatchBytes int
+	// MaxChangedBytes bounds the database's pages that one transaction function changes, unless it is a migration.
+	MaxChangedBytes int64
 	// MaxBatchDelay bounds how long a batch waits for further inputs on a saturated disk or core.
 	MaxBatchDelay time.Duration
 	// StallTimeout is how long one transaction function runs before it is reported and the health check fails.
@@ -119,6 +121,7 @@ func NewDefaultLimits() Limits {
 		BatchSize:          512,
 		BatchDuration:      5 * time.Millisecond,
 		BatchBytes:         4 << 20,
+		MaxChangedBytes:    512 << 20,
 		MaxBatchDelay:      12 * time.Millisecond,
 		StallTimeout:       10 * time.Second,
 		InlinePayloadBytes: 1024,

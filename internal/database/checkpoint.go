@@ -52,14 +52,17 @@ type checkpointer struct {
 // start checkpoints what an earlier process has left in the WAL.
 func (c *checkpointer) start(pageBytes int64) error {
 	c.resetSchedule()
-	limitBytes := walLimitFactor * int64(c.thresholdFrames) * pageBytes
-	if err := c.conn.exec(fmt.Sprintf("PRAGMA journal_size_limit = %d", limitBytes)); err != nil {
+	if err := c.conn.exec(fmt.Sprintf("PRAGMA journal_size_limit = %d", c.getLimitBytes(pageBytes))); err != nil {
 		return err
 	}
 	if err := c.rewriteWAL(); err != nil {
 		return err
 	}
 	return c.checkpoint()
+}
+
+func (c *checkpointer) getLimitBytes(pageBytes int64) int64 {
+	return walLimitFactor * int64(c.thresholdFrames) * pageBytes
 }
 
 // rewriteWAL only takes the write lock of a replica, whose log makes it durable.

@@ -35,6 +35,10 @@ type Options struct {
 	// other programs cannot write while it is open.
 	Replica    *Replica
 	CommitHook CommitHook
+	// SliceBytes is the size of the slices in which CommitHook receives a large commit.
+	SliceBytes int
+	// MaxChangedBytes bounds the pages that one function changes, unless it is a migration.
+	MaxChangedBytes int64
 	// FailsOnFullDisk ends the DB instead of waiting for space for a replicated commit, so that another node can take over.
 	FailsOnFullDisk bool
 }
@@ -67,6 +71,9 @@ type DB struct {
 	checkpointer checkpointer
 	presence     presenceCheck
 	pageBytes    int64
+	// tooLargeErr aborts a function that changes more than maxChangedBytes.
+	maxChangedBytes int64
+	tooLargeErr     error
 
 	inTransaction bool
 	// function is the Tx of the running RunFunction, or nil.
@@ -103,7 +110,8 @@ func Open(options Options) (*DB, error) {
 // openFiles requires the caller to hold the lock file.
 func openFiles(files fileSet, options Options) (*DB, error) {
 	defaults := base.NewDefaultLimits()
-	db := &DB{}
+	db := &DB{maxChangedBytes: cmp.Or(options.MaxChangedBytes, defaults.MaxChangedBytes)}
+	db.tooLargeErr = newTooLargeError(db.maxChangedBytes)
 	db.readers = newReaderPool(files, func() (*connection, error) {
 		return files.connect(sqlite.ReadOnly, &pagefile.ReadLayer{FinishRead: db.finishViewRead}, 0)
 	})
@@ -113,7 +121,7 @@ func openFiles(files fileSet, options Options) (*DB, error) {
 		db.checkpointer.wake = func() {}
 	}
 	if options.Replica != nil {
-		if err := db.borrowReplica(options.Replica, options.CommitHook); err != nil {
+		if err := db.borrowReplica(options.Replica, options.CommitHook, cmp.Or(options.SliceBytes, defaults.Replication.SliceBytes)); err != nil {
 			return nil, err
 		}
 	} else if err := files.prepare(); err != nil {

@@ -53,7 +53,14 @@ func getStorageCode(err error) base.Code {
 
 // isRecoverable reports whether the files are in a known state after a failure with code.
 func isRecoverable(code base.Code) bool {
-	return code == base.CodeDiskFull || code == base.CodeTransactionAborted
+	return code == base.CodeDiskFull || code == base.CodeTransactionAborted || code == base.CodeTransactionTooLarge
+}
+
+// newTooLargeError is permanent, since each further attempt of a handler would occupy the writer as long.
+func newTooLargeError(maxChangedBytes int64) error {
+	return base.MarkPermanent(base.Errorf(base.CodeTransactionTooLarge,
+		"one transaction function can change %d MiB of the database's pages; split the work into several transactions, or use Kernel.Migrate",
+		maxChangedBytes>>20))
 }
 
 // IsTemporary reports whether a transaction failed on a full disk or on another program's lock, so that
@@ -65,7 +72,8 @@ func IsTemporary(err error) bool {
 
 // IsAbortedByFunction reports whether a statement of the running function rolled the transaction back.
 func IsAbortedByFunction(err error) bool {
-	return base.GetCode(err) == base.CodeTransactionAborted && !IsTemporary(err)
+	code := base.GetCode(err)
+	return code == base.CodeTransactionTooLarge || code == base.CodeTransactionAborted && !IsTemporary(err)
 }
 
 // describeOpenError names the file that could not be opened.

@@ -32,7 +32,15 @@ const (
 // The manual switches enforcement outside the transaction, because SQLite counts deferred violations only
 // while it is on. That count is zero between functions, so a migration can share a transaction like any other.
 func (db *DB) RunMigration(fn func(*Tx) error) error {
+	if db.replica != nil && db.function == nil && !db.inTransaction {
+		// The log that the node's instances share cannot be truncated past a commit that is only in this WAL.
+		db.checkpointer.shouldTruncate.Store(true)
+		if err := db.Maintain(); err != nil {
+			return err
+		}
+	}
 	return db.RunFunction(func(tx *Tx) (err error) {
+		db.layer.LimitGrowth(0, nil)
 		tx.scripts = newScriptCache((&guard{conn: db.writer, isMigration: true}).prepare)
 		defer tx.scripts.close()
 		if err := db.recordFailure(db.writer.EnforceForeignKeys(false)); err != nil {

@@ -18,10 +18,22 @@ type Position = pagefile.Position
 // committed nowhere; after any other error the DB must be closed.
 type CommitHook = pagefile.CommitHook
 
+// Span says which bytes of a commit's changes are passed.
+type Span = pagefile.Span
+
+// ErrRepeatSlices is the result of a CommitHook that has discarded the earlier slices, and expects the first one again.
+var ErrRepeatSlices = pagefile.ErrRepeatSlices
+
 // Entry is one committed entry of the log. Without Changes, it only advances the index.
 type Entry struct {
 	Index   uint64
 	Changes []byte
+	// Span marks a slice of a large commit, which must be committed as a whole, and is applied in a call of its own.
+	Span Span
+}
+
+func isSlice(entries []Entry) bool {
+	return len(entries) == 1 && entries[0].Span != pagefile.WholeChanges
 }
 
 // ErrReplicaBusy says that a reader or an unfinished operation delays the request, which has changed nothing.
@@ -58,6 +70,8 @@ type Replica struct {
 	invalidPages   pagefile.InvalidPages
 	// needsWALMerge says that a WAL may hold commits up to position.
 	needsWALMerge bool
+	// slices is nil except between the slices of a commit.
+	slices *sliceApplication
 
 	// labelMutex keeps an older label from replacing a newer one.
 	labelMutex sync.Mutex
@@ -89,8 +103,13 @@ func (r *Replica) GetPosition() Position {
 func (r *Replica) IsEmpty() bool { return r.GetPosition().Checksum == GetEmptyChecksum() }
 
 // Apply writes committed entries, in order of their indexes and without a sync. After ErrReplicaBusy or CodeDiskFull
-// the position is unchanged, and the call can be repeated. After CodeCorrupt the replica needs a snapshot.
+// the position is unchanged, and the call can be repeated. After CodeCorrupt the replica needs a snapshot. After any error,
+// a large commit starts again with its first slice.
 func (r *Replica) Apply(entries []Entry) error {
+	if isSlice(entries) {
+		return r.classifyError(r.applySlice(entries[0]))
+	}
+	r.endSlices()
 	position := r.GetPosition()
 	batch := pagefile.Batch{Checksum: position.Checksum}
 	for _, entry := range entries {
@@ -105,11 +124,15 @@ func (r *Replica) Apply(entries []Entry) error {
 			return wrapError(base.GetCode(err), "entry %d for %q: %w", entry.Index, r.files.path, err)
 		}
 		if isFirst && r.foreignChecksum != 0 && r.foreignChecksum != batch.Checksum {
-			return base.Errorf(base.CodeCorrupt, "another program has written to replica %q, and the log has continued without that", r.files.path)
+			return r.newForeignWriteError()
 		}
 	}
 	position.Checksum = batch.Checksum
 	return r.classifyError(r.applyBatch(&batch, position))
+}
+
+func (r *Replica) newForeignWriteError() error {
+	return base.Errorf(base.CodeCorrupt, "another program has written to replica %q, and the log has continued without that", r.files.path)
 }
 
 func (r *Replica) applyBatch(batch *pagefile.Batch, position Position) error {
@@ -122,10 +145,14 @@ func (r *Replica) applyBatch(batch *pagefile.Batch, position Position) error {
 			return err
 		}
 		defer lock.Close()
-		if err := r.writeBatch(batch, position.Index); err != nil {
+		if err := r.writeBatch(batch, r.beginWrite(position.Index)); err != nil {
 			return err
 		}
 	}
+	return r.advancePosition(position)
+}
+
+func (r *Replica) advancePosition(position Position) error {
 	r.update(func() { r.position, r.written = position, position })
 	if position.Index < r.uncertainUntil {
 		return nil
@@ -133,13 +160,16 @@ func (r *Replica) applyBatch(batch *pagefile.Batch, position Position) error {
 	return r.checkWrittenPages()
 }
 
-// writeBatch writes changes of the entries up to lastIndex.
-func (r *Replica) writeBatch(batch *pagefile.Batch, lastIndex uint64) error {
-	invalidPages := r.invalidPages
-	if r.position.Index >= r.uncertainUntil {
-		invalidPages = nil
+// beginWrite precedes the writes of entries up to lastIndex. It returns nil unless those may leave invalid pages.
+func (r *Replica) beginWrite(lastIndex uint64) (invalidPages pagefile.InvalidPages) {
+	if r.position.Index < r.uncertainUntil {
+		invalidPages = r.invalidPages
 	}
 	r.uncertainUntil = max(r.uncertainUntil, lastIndex)
+	return invalidPages
+}
+
+func (r *Replica) writeBatch(batch *pagefile.Batch, invalidPages pagefile.InvalidPages) error {
 	if r.foreignChecksum != 0 { // The batch starts with the other program's changes.
 		if err := r.markOpen(); err != nil {
 			return err
@@ -214,7 +244,7 @@ func (r *Replica) finishRecovery() error {
 }
 
 // Sync returns the position from which a replay of the log restores the replica after a power loss. While a DB is
-// open, that advances only with its checkpoints. After an error the replica must be opened again.
+// open, that advances only with its checkpoints. After any error but ErrReplicaBusy the replica must be opened again.
 func (r *Replica) Sync() (Position, error) {
 	r.mutex.Lock()
 	position, isForeign, err := r.written, r.foreignChecksum != 0, r.err
@@ -226,13 +256,28 @@ func (r *Replica) Sync() (Position, error) {
 		return Position{}, r.classifyError(err)
 	}
 	// The disk must not keep frames from before position, which a recovery would copy over later pages.
-	if err = r.files.useFile(walSuffix, base.File.Sync); err == nil {
-		err = r.file.Sync()
+	if err := r.files.useFile(walSuffix, base.File.Sync); err != nil {
+		return Position{}, r.classifyError(r.newSyncError(err))
 	}
-	if err != nil {
-		return Position{}, r.classifyError(base.Errorf(base.CodeSyncFailed, "sync replica %q: %w", r.files.path, err))
+	if err := r.syncFile(); err != nil {
+		return Position{}, r.classifyError(err)
 	}
 	return position, nil
+}
+
+// syncFile returns ErrReplicaBusy while a large checkpoint syncs.
+func (r *Replica) syncFile() error {
+	switch isSynced, err := r.file.TrySync(); {
+	case err != nil:
+		return r.newSyncError(err)
+	case !isSynced:
+		return ErrReplicaBusy
+	}
+	return nil
+}
+
+func (r *Replica) newSyncError(cause error) error {
+	return base.Errorf(base.CodeSyncFailed, "sync replica %q: %w", r.files.path, cause)
 }
 
 // unverifiedLabel precedes every position, so a file with this label is scanned after a crash too.

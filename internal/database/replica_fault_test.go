@@ -1,7 +1,6 @@
 package database
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -15,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/database/pagefile"
 	"github.com/gulmarfreight/callkernel/internal/testing/sim/disk"
 	"github.com/gulmarfreight/callkernel/internal/testing/sim/world"
 )
@@ -33,6 +33,8 @@ type simulatedGroup struct {
 	// pendingDigest is the content of the running transaction, and hookErr the result of its hook.
 	pendingDigest uint64
 	hookErr       error
+	// pendingChanges collects the slices of the running commit.
+	pendingChanges []byte
 	// isFaulty lets the disk fill up while the hook runs.
 	isFaulty bool
 }
@@ -88,21 +90,47 @@ func (g *simulatedGroup) start() {
 	g.sendSnapshot()
 }
 
-func (g *simulatedGroup) runHook(changes []byte) (uint64, error) {
+func (g *simulatedGroup) runHook(changes []byte, span Span) (uint64, error) {
+	if span.IsFirst() {
+		g.pendingChanges = nil
+	} else if g.random.IntN(200) == 0 {
+		return 0, ErrRepeatSlices
+	}
+	if g.pendingChanges = append(g.pendingChanges, changes...); !span.IsLast() {
+		return 0, world.DrawElement(g.random, g.hookErr, nil, nil)
+	}
 	if leader := g.members[0].disk; g.isFaulty && g.random.IntN(4) == 0 {
 		leader.FreeBytes = disk.NoOverwrites
 	}
 	// After an error without a promise, the entry may be committed anyway.
 	if g.hookErr == nil || errors.Is(g.hookErr, errInjected) && g.random.IntN(2) == 0 {
-		g.log = append(g.log, Entry{Index: uint64(len(g.log) + 1), Changes: bytes.Clone(changes)})
+		g.log = append(g.log, Entry{Index: uint64(len(g.log) + 1), Changes: g.pendingChanges})
 		g.digests = append(g.digests, g.pendingDigest)
 	}
 	return uint64(len(g.log)), g.hookErr
 }
 
+// applyEntries passes some entries in slices that end at arbitrary bytes. If mayStop is set, it can leave the last incomplete.
+func (g *simulatedGroup) applyEntries(apply func([]Entry) error, entries []Entry, mayStop bool) error {
+	if g.random.IntN(3) > 0 {
+		return apply(entries)
+	}
+	for _, entry := range entries {
+		sliceBytes := world.DrawLogUniform(g.random, 1+len(entry.Changes)/20, len(entry.Changes))
+		for start := 0; start < len(entry.Changes); start += sliceBytes {
+			end := min(start+sliceBytes, len(entry.Changes))
+			slice := Entry{Index: entry.Index, Changes: entry.Changes[start:end], Span: pagefile.NewSpan(start == 0, end == len(entry.Changes))}
+			if err := apply([]Entry{slice}); err != nil || mayStop && g.random.IntN(20) == 0 {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
 func (g *simulatedGroup) catchUp(replica *Replica) {
 	for index := replica.GetPosition().Index; index < uint64(len(g.log)); index = replica.GetPosition().Index {
-		require.NoError(g.t, replica.Apply(g.log[index:min(len(g.log), int(index)+1+g.random.IntN(10))]))
+		require.NoError(g.t, g.applyEntries(replica.Apply, g.log[index:min(len(g.log), int(index)+1+g.random.IntN(10))], false))
 	}
 	require.NoError(g.t, replica.FinishRecovery())
 }
@@ -113,7 +141,7 @@ func (g *simulatedGroup) openLeader() {
 	g.catchUp(replica)
 	var err error
 	g.db, err = Open(Options{
-		Replica: replica, CommitHook: g.runHook,
+		Replica: replica, CommitHook: g.runHook, SliceBytes: world.DrawElement(g.random, 1<<10, 16<<10, 2<<20),
 		CacheBytes: world.DrawElement(g.random, 1, 1<<20), CheckpointPages: world.DrawElement(g.random, 1, 20, 1000),
 	})
 	require.NoError(g.t, err)
@@ -171,7 +199,7 @@ func (g *simulatedGroup) commit() (err error) {
 
 func (g *simulatedGroup) applySome(replica *Replica) error {
 	index := int(replica.GetPosition().Index)
-	return replica.Apply(g.log[index:min(len(g.log), index+g.random.IntN(20))])
+	return g.applyEntries(replica.Apply, g.log[index:min(len(g.log), index+g.random.IntN(20))], true)
 }
 
 func (g *simulatedGroup) sync(member *simulatedMember) error {
@@ -192,7 +220,7 @@ func (g *simulatedGroup) sendSnapshot() {
 	for chunk, offset := make([]byte, 64<<10), int64(0); ; {
 		position, content, err := g.members[0].replica.OpenSnapshot()
 		require.NoError(g.t, err)
-		require.NoError(g.t, writer.Apply(g.log[sent.Index:position.Index]))
+		require.NoError(g.t, g.applyEntries(writer.Apply, g.log[sent.Index:position.Index], false))
 		if sent = position; offset >= content.Size() {
 			require.NoError(g.t, follower.replica.Close())
 			follower.replica, err = writer.Install(position, content.Size())

@@ -1,15 +1,20 @@
 package database
 
 import (
+	"errors"
+
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/database/pagefile"
 )
 
-func (db *DB) borrowReplica(replica *Replica, hook CommitHook) (err error) {
+func (db *DB) borrowReplica(replica *Replica, hook CommitHook, sliceBytes int) (err error) {
 	db.replica = replica
-	db.layer.Capture, err = replica.lendFile(db, func(changes []byte) (index uint64, _ error) {
-		index, db.hookErr = hook(changes)
-		return index, db.hookErr
+	db.layer.Capture, err = replica.lendFile(db, sliceBytes, func(changes []byte, span Span) (uint64, error) {
+		index, err := hook(changes, span)
+		if !errors.Is(err, ErrRepeatSlices) {
+			db.hookErr = err
+		}
+		return index, err
 	})
 	return err
 }
@@ -31,7 +36,7 @@ func (db *DB) finishViewRead(err error) error {
 func (db *DB) HasDamagedReplica() bool { return db.viewErr.Load() != nil }
 
 // lendFile prepares the replica for db, whose commits go through hook. returnFile must follow a success.
-func (r *Replica) lendFile(db *DB, hook CommitHook) (*pagefile.Capture, error) {
+func (r *Replica) lendFile(db *DB, sliceBytes int, hook CommitHook) (*pagefile.Capture, error) {
 	if err := r.prepareWrite(); err != nil {
 		return nil, err
 	}
@@ -46,11 +51,13 @@ func (r *Replica) lendFile(db *DB, hook CommitHook) (*pagefile.Capture, error) {
 		return nil, err
 	}
 	if r.foreignChecksum != 0 {
-		if err := r.commitForeignChanges(hook); err != nil {
+		if err := r.commitForeignChanges(hook, sliceBytes); err != nil {
 			return nil, err
 		}
 	}
-	capture, err := pagefile.NewCapture(r.file, r.position, hook, func(position Position) { r.update(func() { r.written = position }) })
+	capture, err := pagefile.NewCapture(r.file, r.position, hook, sliceBytes, func(position Position) {
+		r.update(func() { r.written = position })
+	})
 	if err != nil {
 		return nil, r.classifyError(err)
 	}
@@ -59,12 +66,12 @@ func (r *Replica) lendFile(db *DB, hook CommitHook) (*pagefile.Capture, error) {
 }
 
 // commitForeignChanges replicates what another program has written to the closed file, such as a migration.
-func (r *Replica) commitForeignChanges(hook CommitHook) error {
+func (r *Replica) commitForeignChanges(hook CommitHook, sliceBytes int) error {
 	changes, err := pagefile.BuildForeignChanges(r.file, r.position.Checksum)
 	if err != nil {
 		return r.classifyError(err)
 	}
-	index, err := hook(changes)
+	index, err := hook.CommitInSlices(changes, sliceBytes)
 	if err != nil {
 		return err
 	}

@@ -176,7 +176,7 @@ func (r *Replica) markOpen() error {
 		return err
 	}
 	if err := r.file.Sync(); err != nil {
-		return base.Errorf(base.CodeSyncFailed, "sync replica %q: %w", r.files.path, err)
+		return r.newSyncError(err)
 	}
 	return nil
 }
@@ -276,6 +276,7 @@ func (r *Replica) releaseFiles() (err error) {
 	if r.lock == nil {
 		return nil
 	}
+	r.endSlices()
 	if r.file != nil {
 		err = r.file.Close()
 	}

@@ -1,7 +1,6 @@
 package database
 
 import (
-	"bytes"
 	"errors"
 	"os"
 	"strings"
@@ -22,6 +21,8 @@ type testLeader struct {
 	*DB
 	options ReplicaOptions
 	log     []Entry
+	// pending collects the slices of a commit.
+	pending []byte
 	// beforeAccept runs inside the hook.
 	beforeAccept func()
 }
@@ -40,11 +41,16 @@ func openTestReplica(tb testing.TB, options *ReplicaOptions) *Replica {
 
 func (l *testLeader) open(tb testing.TB) *testLeader {
 	tb.Helper()
-	l.DB = openTestDB(tb, Options{Replica: openTestReplica(tb, &l.options), CommitHook: func(changes []byte) (uint64, error) {
+	l.DB = openTestDB(tb, Options{Replica: openTestReplica(tb, &l.options), CommitHook: func(changes []byte, span Span) (uint64, error) {
 		if l.beforeAccept != nil {
 			l.beforeAccept()
 		}
-		l.log = append(l.log, Entry{Index: uint64(len(l.log) + 1), Changes: bytes.Clone(changes)})
+		if span.IsFirst() {
+			l.pending = nil
+		}
+		if l.pending = append(l.pending, changes...); span.IsLast() {
+			l.log = append(l.log, Entry{Index: uint64(len(l.log) + 1), Changes: l.pending})
+		}
 		return uint64(len(l.log)), nil
 	}})
 	return l
@@ -82,8 +88,8 @@ func TestCommitIsInvisibleAndUnsyncedDuringHook(t *testing.T) {
 			require.EqualValues(t, id, recovered)
 		}
 		commitStatement(t, leader.DB, query)
+		require.Equal(t, id == 1, syncCount.Load() > 0, "only a large commit syncs, to limit the size of later syncs")
 	}
-	require.Zero(t, syncCount.Load())
 	require.Less(t, len(leader.log[1].Changes), 100)
 
 	options := ReplicaOptions{}
@@ -242,7 +248,7 @@ func TestTakeoverAfterGrowthBesideOpenReader(t *testing.T) {
 
 	require.NoError(t, first.replica.Apply(second.log[len(first.log):]))
 	require.Equal(t, []int64{1}, readItems(t, reader))
-	db := openTestDB(t, Options{Replica: first.replica, CommitHook: func([]byte) (uint64, error) { return 9, nil }})
+	db := openTestDB(t, Options{Replica: first.replica, CommitHook: func([]byte, Span) (uint64, error) { return 9, nil }})
 	commitStatement(t, db, insertLargeItem)
 	requireIntegrity(t, db)
 	require.Equal(t, []int64{1, 2}, readItems(t, reader))

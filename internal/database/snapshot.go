@@ -46,6 +46,8 @@ type SnapshotWriter struct {
 	files fileSet
 	file  base.File
 	size  int64
+	// decoder is used between the slices of a commit.
+	decoder pagefile.SliceDecoder
 	// err is the first failure of a sync.
 	err error
 }
@@ -80,10 +82,14 @@ func (w *SnapshotWriter) Write(data []byte) (int, error) {
 func (w *SnapshotWriter) Apply(entries []Entry) error {
 	var batch pagefile.Batch
 	for _, entry := range entries {
-		if len(entry.Changes) > 0 {
-			if err := batch.Add(entry.Changes); err != nil {
-				return err
-			}
+		var err error
+		if isSlice(entries) {
+			err = w.decoder.AddSlice(&batch, entry.Changes, entry.Span)
+		} else if len(entry.Changes) > 0 {
+			err = batch.Add(entry.Changes)
+		}
+		if err != nil {
+			return err
 		}
 	}
 	if batch.IsEmpty() || w.size == 0 {

@@ -36,8 +36,8 @@ func (db *DB) Exec(query string, args ...any) error {
 func (db *DB) InTransaction() bool { return db.inTransaction }
 
 // Err returns the failure that invalidated the transaction, or nil. Until Rollback, every statement
-// is refused with it, so none can autocommit. CodeDiskFull and CodeTransactionAborted are
-// recoverable; after any other code the database must be closed.
+// is refused with it, so none can autocommit. CodeDiskFull, CodeTransactionAborted and
+// CodeTransactionTooLarge are recoverable; after any other code the database must be closed.
 func (db *DB) Err() error { return db.err }
 
 // Commit makes the transaction durable, if there is one. After CodeDiskFull or
@@ -83,8 +83,15 @@ func (db *DB) Rollback() error {
 	if db.isClosed {
 		return nil
 	}
+	wasInTransaction := db.inTransaction
 	db.err, db.inTransaction, db.isolation = nil, false, isolationNone
-	return db.recordFailure(db.writer.rollback())
+	if err := db.writer.rollback(); err != nil || !wasInTransaction {
+		return db.recordFailure(err)
+	}
+	if db.layer.GetTransactionBytes() > db.checkpointer.getLimitBytes(db.pageBytes) {
+		db.checkpointer.requestTruncation() // The discarded frames may have filled the disk.
+	}
+	return nil
 }
 
 // Maintain checkpoints the WAL when it is due. It belongs after the release of a commit's outputs,
@@ -120,7 +127,9 @@ func (db *DB) RunFunction(fn func(*Tx) error) (err error) {
 	}
 	db.function = &Tx{ctx: context.Background(), conn: db.writer, scripts: db.writer.updateScripts, db: db}
 	isSuccessful := false // It stays false if fn panics or exits its goroutine.
+	db.layer.LimitGrowth(db.maxChangedBytes, db.tooLargeErr)
 	defer func() {
+		db.layer.LimitGrowth(0, nil)
 		db.function = nil
 		if failure := db.endIsolation(isSuccessful); failure != nil {
 			err = failure

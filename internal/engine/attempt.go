@@ -139,7 +139,7 @@ func (r *Run) commitOutcome(ctx context.Context, commit CommitFunc, functionErr 
 			e.machine.FinishAttempt(r.attempt, response, outcome)
 			return nil
 		})
-		if base.GetCode(err) != base.CodeTransactionAborted && !errors.Is(err, errFunctionExited) {
+		if code := base.GetCode(err); code != base.CodeTransactionAborted && code != base.CodeTransactionTooLarge && !errors.Is(err, errFunctionExited) {
 			return cmp.Or(err, outcome)
 		}
 		functionErr = cmp.Or(outcome, err)

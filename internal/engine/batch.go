@@ -152,6 +152,9 @@ func (e *Engine) applyBatch(b *batch) {
 			b.inputs = e.pending
 		}
 		current := b.inputs[b.inputCount : b.inputCount+1]
+		if op, isOperation := current[0].(*operation); isOperation && op.startsBatch && b.inputCount > 0 {
+			break
+		}
 		b.inputCount++
 		if current[0] != nil {
 			e.applyInput(current)

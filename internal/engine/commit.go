@@ -24,7 +24,7 @@ func (e *Engine) endTransaction() error {
 		switch code := base.GetCode(err); {
 		case code == base.CodeDiskFull && e.options.NoteDiskFull != nil:
 			e.options.NoteDiskFull()
-		case code != base.CodeDiskFull && code != base.CodeTransactionAborted:
+		case code != base.CodeDiskFull && code != base.CodeTransactionAborted && code != base.CodeTransactionTooLarge:
 			e.stopAfterFailedCommit(err)
 		}
 		e.rollBack()

@@ -24,8 +24,8 @@ const (
 type Leadership struct {
 	Replica *database.Replica
 	// Commit returns the log index of changes once a majority has synced them. An error has CodeDiskFull or
-	// CodeMoved if they will never be committed, and otherwise CodeCommitUnknown.
-	Commit func(ctx context.Context, changes []byte) (index uint64, err error)
+	// CodeMoved if they will never be committed, and otherwise CodeCommitUnknown. It takes slices as database.CommitHook does.
+	Commit func(ctx context.Context, changes []byte, span database.Span) (index uint64, err error)
 	// Confirm returns nil if no other node had committed a later change when it was called.
 	Confirm func(ctx context.Context) error
 	// Lineage identifies the group. It changes when the group continues without a majority.
@@ -77,10 +77,11 @@ func (e *Engine) IsWaitingForMajority() bool {
 	return e.runIfWaiting(majorityTimeout, func() bool { return true })
 }
 
-// replicateCommit is the database's commit hook.
-func (e *Engine) replicateCommit(changes []byte) (index uint64, err error) {
-	e.waitForMajority(func(ctx context.Context) { index, err = e.leadership.Commit(ctx, changes) })
-	if e.majority.hasCommitted = err == nil; base.GetCode(err) != base.CodeDiskFull {
+// replicateCommit is the database's commit hook. Each slice is a wait of its own, so a large commit that makes progress
+// does not count as lacking a majority.
+func (e *Engine) replicateCommit(changes []byte, span database.Span) (index uint64, err error) {
+	e.waitForMajority(func(ctx context.Context) { index, err = e.leadership.Commit(ctx, changes, span) })
+	if e.majority.hasCommitted = err == nil && span.IsLast(); base.GetCode(err) != base.CodeDiskFull && !errors.Is(err, database.ErrRepeatSlices) {
 		e.majority.err = err
 	}
 	return index, err

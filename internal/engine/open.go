@@ -97,6 +97,7 @@ func (e *Engine) loadMachine() (err error) {
 	databaseOptions := database.Options{
 		Path: options.Path, Environment: *environment, Wake: e.Wake,
 		CacheBytes: options.Limits.CacheBytes, CheckpointPages: options.Limits.CheckpointPages,
+		SliceBytes: options.Limits.Replication.SliceBytes, MaxChangedBytes: options.Limits.MaxChangedBytes,
 	}
 	if e.isReplicated() {
 		databaseOptions.Replica, databaseOptions.CommitHook = e.leadership.Replica, e.replicateCommit

@@ -19,6 +19,8 @@ type operation struct {
 	// mayDetach lets the submitter return while the operation's commit waits for a majority. The operation must then
 	// write nothing that the submitter still reads.
 	mayDetach bool
+	// startsBatch keeps the operation from following other inputs in a transaction.
+	startsBatch bool
 
 	owner  atomic.Int32
 	signal base.Signal

@@ -65,7 +65,7 @@ func (e *Engine) Migrate(ctx context.Context, fn TxFunc) error { return e.submit
 func (e *Engine) submitUpdate(ctx context.Context, fn TxFunc, isMigration bool) error {
 	u := updatePool.Get()
 	u.change, u.class, u.engine, u.ctx, u.fn = u.run, classClient, e, ctx, fn
-	u.mayDetach, u.isMigration = true, isMigration
+	u.mayDetach, u.isMigration, u.startsBatch = true, isMigration, isMigration
 	err := e.execute(ctx, &u.operation)
 	// Without a commit, nothing shows that fn has read the latest state.
 	isUnconfirmed := e.isReplicated() && u.owner.Load() == ownerWriter && !u.isConfirmed

@@ -125,6 +125,8 @@ func TestOperatorQueryStartsRepairOfDamagedReplica(t *testing.T) {
 	}
 
 	assert.Contains(t, listRecords(t, damaged).Body.String(), "does not match its checksum")
+	<-damaged.Done()
+	assert.ErrorContains(t, damaged.Err(), "an operator's query has failed")
 	s.waitForKernel(func(k *callkernel.Kernel) bool { return listRecords(t, k).Code == http.StatusOK })
 }
 

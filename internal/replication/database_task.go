@@ -38,6 +38,8 @@ type databaseState struct {
 	// requestedIndex is the change up to which the task is to apply. It becomes applyIndex once the log is synced,
 	// so that the database is never ahead of the log.
 	requestedIndex, applyIndex uint64
+	// partialIndex, if it exceeds writtenIndex, is the entry up to which the database has the slices of a large change.
+	partialIndex uint64
 	// recoveryTarget is an entry that follows every change that the files can have had when they were opened.
 	recoveryTarget              position
 	canFinishRecovery, isUsable bool
@@ -108,10 +110,14 @@ func (g *group) chooseDatabaseStep() func() error {
 }
 
 func (g *group) chooseStepOnOpenDatabase() func() error {
-	switch clock := g.node.clock; {
+	clock := g.node.clock
+	isSyncDue := g.needsSync() && clock >= g.nextSyncAt
+	switch {
+	case isSyncDue && g.partialIndex > g.writtenIndex: // The rotation of the node's log does not wait for a large change.
+		return g.syncDatabase
 	case g.writer == nil && (g.applyIndex > g.writtenIndex || g.canFinishRecovery && !g.isUsable):
 		return g.applyChanges
-	case g.needsSync() && clock >= g.nextSyncAt:
+	case isSyncDue:
 		return g.syncDatabase
 	case g.findWaitingStream() != nil:
 		return g.sendSnapshotPiece
@@ -135,6 +141,7 @@ func (g *group) runUnlocked(operation func() error) error {
 
 func (g *group) tickDatabase() {
 	g.retryDiscardedDatabase()
+	g.leadership.abandonIncompleteChange()
 	g.refreshWrittenIndex()
 	if g.writer != nil || g.isUsable && g.writtenIndex >= g.changeIndex {
 		g.noteApplied()
@@ -174,8 +181,14 @@ func (g *group) requestApply() {
 func (g *group) applyChanges() error {
 	opened, last, finishesRecovery := g.database, max(g.applyIndex, g.writtenIndex), g.canFinishRecovery && !g.isUsable
 	// The database is ahead of writtenIndex if it was closed cleanly, or if a commit's outcome was unknown.
-	entries := g.log.copyEntries(min(max(g.writtenIndex, opened.GetPosition().Index), last), last, math.MaxInt)
+	after := min(max(g.writtenIndex, g.partialIndex, opened.GetPosition().Index), last)
+	entries := g.log.selectEntries(after, last, math.MaxInt, g.node.limits.SliceBytes)
+	end := after + uint64(len(entries))
+	finishesRecovery, g.partialIndex = finishesRecovery && end == last, 0
 	if err := g.runUnlocked(func() error {
+		if err := g.node.loadCompleteParts(entries); err != nil {
+			return err
+		}
 		if err := applyEntries(opened, entries); err != nil || !finishesRecovery {
 			return err
 		}
@@ -185,6 +198,10 @@ func (g *group) applyChanges() error {
 		return opened.FinishRecovery()
 	}); err != nil {
 		return err
+	}
+	if end < last {
+		g.writtenIndex, g.partialIndex = max(g.writtenIndex, opened.GetPosition().Index), end
+		return nil
 	}
 	g.writtenIndex, g.isUsable = last, g.isUsable || finishesRecovery
 	g.clearDatabaseError()
@@ -222,7 +239,7 @@ func (g *group) openDatabase() error {
 	if index < g.log.base.Index {
 		return base.Errorf(base.CodeCorrupt, "the database is at entry %d, but the log begins after entry %d", index, g.log.base.Index)
 	}
-	g.writtenIndex = min(index, g.changeIndex)
+	g.writtenIndex, g.partialIndex = min(index, g.changeIndex), 0
 	g.mustClose = false
 	g.clearDatabaseError()
 	g.requestApply()

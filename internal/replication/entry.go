@@ -10,6 +10,7 @@ import (
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/binenc"
+	"github.com/gulmarfreight/callkernel/internal/database/pagefile"
 )
 
 // position identifies an entry.
@@ -34,12 +35,21 @@ func codePosition(c *binenc.Coder, value *position) {
 	binenc.Uint(c, &value.Index)
 }
 
-// A change is one or more consecutive entries of one term, each of which begins with a byte of these flags. A change
-// whose last part was never committed has no effect.
+// Span says which bytes of a change are passed.
+type Span = pagefile.Span
+
+// A change is one or more entries of one term, with no other change between them. Each begins with a byte of these
+// flags. A change whose last part was never committed has no effect. A node ignores the flags that it does not know.
 const (
 	isFirstPart = 1 << iota
 	isLastPart
 	isCompressed
+	// isLarge marks every part of a change that no node should hold in memory as a whole.
+	isLarge
+	// isReference never leaves a node (part_files.go).
+	isReference
+	// isComplete says that the change of a large part is committed. It is set on the way to a changeAssembler.
+	isComplete
 )
 
 const (
@@ -49,18 +59,24 @@ const (
 	maxPartBytes = 1 << 20
 )
 
-// splitChange returns the entries of a change, whose data it appends to buffer.
-func splitChange(data []byte, chunkBytes int, buffer []byte) ([]*raftpb.Entry, []byte) {
+// splitChange returns the entries of a change or of one slice of it, whose data it appends to buffer.
+func splitChange(data []byte, span Span, chunkBytes int, buffer []byte) ([]*raftpb.Entry, []byte) {
 	var entries []*raftpb.Entry
 	buffer = slices.Grow(buffer, s2.MaxEncodedLen(chunkBytes)+len(data)+len(data)/chunkBytes+1)
-	for flags := byte(isFirstPart); ; flags = 0 {
-		start, length := len(buffer), min(len(data), chunkBytes)
-		if length == len(data) {
+	for {
+		start, length, flags := len(buffer), min(len(data), chunkBytes), byte(0)
+		if span != pagefile.WholeChanges {
+			flags |= isLarge
+		}
+		if span.IsFirst() && len(entries) == 0 {
+			flags |= isFirstPart
+		}
+		if span.IsLast() && length == len(data) {
 			flags |= isLastPart
 		}
 		buffer = appendPart(buffer, flags, data[:length])
 		entries, data = append(entries, &raftpb.Entry{Data: buffer[start:]}), data[length:]
-		if flags&isLastPart != 0 {
+		if len(data) == 0 {
 			return entries, buffer
 		}
 	}
@@ -83,8 +99,30 @@ func isPart(entry *raftpb.Entry) bool {
 	return !isConfiguration(entry) && len(entry.GetData()) > 0
 }
 
-func completesChange(entry *raftpb.Entry) bool {
-	return isPart(entry) && entry.GetData()[0]&isLastPart != 0
+func hasFlag(entry *raftpb.Entry, flag byte) bool {
+	return isPart(entry) && entry.GetData()[0]&flag != 0
+}
+
+func completesChange(entry *raftpb.Entry) bool { return hasFlag(entry, isLastPart) }
+
+func isLargePart(entry *raftpb.Entry) bool { return hasFlag(entry, isLarge) }
+
+// loadCompleteParts prepares the result of memoryLog.selectEntries for a changeAssembler. It does not need the mutex.
+func (n *Node) loadCompleteParts(entries []*raftpb.Entry) error {
+	for index, entry := range entries {
+		if isLargePart(entry) && !hasFlag(entry, isReference) { // The log shares its data.
+			entries[index] = newEntry(getPosition(entry), false, slices.Clone(entry.GetData()))
+		}
+	}
+	if err := n.loadParts(entries); err != nil {
+		return err
+	}
+	for _, entry := range entries {
+		if isLargePart(entry) {
+			entry.Data[0] |= isComplete
+		}
+	}
+	return nil
 }
 
 // changeAssembler joins the parts of changes.
@@ -94,11 +132,14 @@ type changeAssembler struct {
 	start  int
 }
 
-// addEntries returns the changes that entries complete, which are valid until the next call.
+// addEntries returns the changes that entries complete, which are valid until the next call. Parts with
+// isComplete, which must be of one change and without other parts, are returned as one slice instead.
 func (a *changeAssembler) addEntries(entries []*raftpb.Entry) (changes []Change, err error) {
 	if a.start > 0 {
 		a.buffer, a.start = append(a.buffer[:0], a.buffer[a.start:]...), 0
 	}
+	var sliceIndex uint64
+	var sliceFlags byte
 	for _, entry := range entries {
 		if !isPart(entry) {
 			continue
@@ -112,11 +153,22 @@ func (a *changeAssembler) addEntries(entries []*raftpb.Entry) (changes []Change,
 		} else if a.buffer, err = appendDecompressed(a.buffer, part); err != nil {
 			return nil, base.Errorf(base.CodeCorrupt, "entry %d: %w", entry.GetIndex(), err)
 		}
-		if flags&isLastPart != 0 {
-			changes, a.start = append(changes, Change{Index: entry.GetIndex(), Changes: slices.Clip(a.buffer[a.start:])}), len(a.buffer)
+		if flags&isComplete != 0 {
+			sliceIndex, sliceFlags = entry.GetIndex(), sliceFlags|flags
+		} else if flags&isLastPart != 0 {
+			changes = append(changes, a.takeChange(entry.GetIndex(), pagefile.WholeChanges))
 		}
 	}
+	if sliceIndex != 0 {
+		changes = append(changes, a.takeChange(sliceIndex, pagefile.NewSpan(sliceFlags&isFirstPart != 0, sliceFlags&isLastPart != 0)))
+	}
 	return changes, nil
+}
+
+func (a *changeAssembler) takeChange(index uint64, span Span) Change {
+	change := Change{Index: index, Changes: slices.Clip(a.buffer[a.start:]), Span: span}
+	a.start = len(a.buffer)
+	return change
 }
 
 func appendDecompressed(buffer, part []byte) ([]byte, error) {

@@ -21,6 +21,7 @@ import (
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/binenc"
+	"github.com/gulmarfreight/callkernel/internal/database/pagefile"
 )
 
 var writesFixture = flag.Bool("write-fixture", false, "rewrite the fixtures of the current log and protocol versions")
@@ -278,9 +279,9 @@ func TestSecondNodeCannotOpenTheLog(t *testing.T) {
 func TestChangesAreSplitAndJoined(t *testing.T) {
 	const chunkBytes = 4
 	var assembler changeAssembler
-	abandoned, _ := splitChange([]byte("never completed"), chunkBytes, nil)
+	abandoned, _ := splitChange([]byte("never completed"), pagefile.WholeChanges, chunkBytes, nil)
 	for _, data := range []string{"a", "four", "fives", "exactly twel"} {
-		entries, _ := splitChange([]byte(data), chunkBytes, nil)
+		entries, _ := splitChange([]byte(data), pagefile.WholeChanges, chunkBytes, nil)
 		assert.Len(t, entries, (len(data)+chunkBytes-1)/chunkBytes)
 		changes, err := assembler.addEntries(slices.Concat(abandoned[:2], []*raftpb.Entry{{}}, entries))
 		require.NoError(t, err)
@@ -293,7 +294,7 @@ func TestLargePartsAreCompressedIfThatShrinksThem(t *testing.T) {
 	const chunkBytes = 2 * minCompressedBytes
 	data := make([]byte, 3*chunkBytes+1)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(data[chunkBytes : 2*chunkBytes])
-	entries, _ := splitChange(data, chunkBytes, nil)
+	entries, _ := splitChange(data, pagefile.WholeChanges, chunkBytes, nil)
 	var flags []byte
 	for _, entry := range entries {
 		flags = append(flags, entry.GetData()[0])

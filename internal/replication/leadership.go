@@ -47,6 +47,8 @@ type follower struct {
 	held    []*raftpb.Message
 	// heldBytes is the size of their entries, and lastHeldBytes that in the last message.
 	heldBytes, lastHeldBytes int
+	// isLoading is set while a task reads the stored parts of earlier messages.
+	isLoading bool
 	// mayProbe lets an append without entries pass, with which Raft detects lost messages. It is set during the first
 	// response after a periodic heartbeat, if matchIndex was still that of the previous one.
 	mayProbe, awaitsProbe bool

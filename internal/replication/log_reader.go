@@ -105,8 +105,7 @@ func (n *Node) loadLog() (err error) {
 		if _, err := n.checkLogDamage(nil); err != nil {
 			return err
 		}
-		n.beginLog()
-		return nil
+		return n.beginLog()
 	}
 	if records[newer], err = log.files[newer].readRecords(records[newer], allBatches); err != nil {
 		return err
@@ -125,8 +124,7 @@ func (n *Node) loadLog() (err error) {
 	case err != nil:
 		return err
 	case isDiscarded:
-		n.beginLog()
-		return nil
+		return n.beginLog()
 	}
 	for index := range all {
 		if err := n.loadRecord(&all[index]); err != nil {
@@ -136,14 +134,18 @@ func (n *Node) loadLog() (err error) {
 	for _, g := range n.groups {
 		g.finishLoading()
 	}
+	if err := n.findPartFiles(); err != nil {
+		return err
+	}
 	n.logHeader()
 	return log.files[newer].rewriteLastBatch()
 }
 
 // beginLog starts a log whose files have no valid batch.
-func (n *Node) beginLog() {
+func (n *Node) beginLog() error {
 	n.log.sequence, n.log.files[n.log.fileIndex].fileID = 0, n.random.Uint64()
 	n.rotateLog()
+	return n.findPartFiles()
 }
 
 // rewriteLastBatch makes the only batch durable that can be in the page cache alone, even after a failed sync.

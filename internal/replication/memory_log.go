@@ -10,13 +10,16 @@ import (
 // entryOverheadBytes estimates the memory of an entry beside its data.
 const entryOverheadBytes = 160
 
-// memoryLog holds the entries of one group that follow base. The log's files are read only by Open.
+// memoryLog holds the entries of one group that follow base, with references for the parts of large changes. The
+// log's files are read only by Open.
 type memoryLog struct {
 	base    position
 	entries []*raftpb.Entry
-	// endOffsets has the cumulative size of the entries, which starts at baseOffset.
+	// endOffsets has the cumulative size of the entries, stored parts included, which starts at baseOffset.
 	endOffsets []int
 	baseOffset int
+	// incompleteStart is the first committed part of a large change whose last part is not committed, or zero.
+	incompleteStart position
 }
 
 func (l *memoryLog) getLast() position {
@@ -78,8 +81,48 @@ func (l *memoryLog) appendEntries(entries []*raftpb.Entry) {
 	l.entries, l.endOffsets = l.entries[:keptCount], l.endOffsets[:keptCount]
 	offset := l.getOffset(l.getLastIndex())
 	for _, entry := range entries {
-		offset += len(entry.GetData()) + entryOverheadBytes
+		reference, _ := parseReference(entry)
+		offset += len(entry.GetData()) + int(reference.length) + entryOverheadBytes
 		l.entries, l.endOffsets = append(l.entries, entry), append(l.endOffsets, offset)
+	}
+}
+
+// selectEntries is copyEntries for a changeAssembler, and requires last to complete a change. It returns either parts of
+// one large change, up to maxLargeBytes, or no such parts.
+func (l *memoryLog) selectEntries(after, last uint64, maxBytes, maxLargeBytes int) []*raftpb.Entry {
+	end, hasLargePart, hasOtherPart := after, false, false
+	for ; end < last; end++ {
+		entry := l.getEntry(end + 1)
+		if isLargePart(entry) {
+			hasLargePart, maxBytes = true, maxLargeBytes
+		} else if isPart(entry) {
+			hasOtherPart = true
+		}
+		if end > after && (hasLargePart && (hasOtherPart || completesChange(l.getEntry(end))) || l.countBytes(after, end+1) > maxBytes) {
+			break
+		}
+	}
+	return l.copyEntries(after, end, math.MaxInt)
+}
+
+// trackCommittedEntry must see each committed entry in order. It empties the parts of a large change that can no longer be
+// completed. That frees their files, and ensures that every large part up to a committed change belongs to a complete one.
+// A follower may get the empty entries in place of the parts, since neither has an effect.
+func (l *memoryLog) trackCommittedEntry(entry *raftpb.Entry) {
+	if start := l.incompleteStart; start.Index != 0 && (entry.GetTerm() != start.Term || hasFlag(entry, isFirstPart)) {
+		entries := l.copyEntries(max(start.Index-1, l.base.Index), l.getLastIndex(), math.MaxInt)
+		for index, part := range entries {
+			if part.GetIndex() < entry.GetIndex() && isLargePart(part) {
+				entries[index] = newEntry(getPosition(part), false, nil)
+			}
+		}
+		l.appendEntries(entries)
+		l.incompleteStart = position{}
+	}
+	if completesChange(entry) {
+		l.incompleteStart = position{}
+	} else if isLargePart(entry) && l.incompleteStart.Index == 0 {
+		l.incompleteStart = getPosition(entry)
 	}
 }
 
@@ -109,7 +152,7 @@ func (s raftStorage) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error
 	if low <= s.log.base.Index {
 		return nil, raft.ErrCompacted
 	}
-	return s.log.copyEntries(low-1, high-1, int(min(maxBytes, math.MaxInt))), nil
+	return insertPlaceholders(s.log.copyEntries(low-1, high-1, int(min(maxBytes, math.MaxInt)))), nil
 }
 
 func (s raftStorage) Term(index uint64) (uint64, error) {

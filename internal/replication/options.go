@@ -51,7 +51,8 @@ type Storage interface {
 type Database interface {
 	// GetPosition does not block.
 	GetPosition() Version
-	// Apply writes the committed changes that follow GetPosition. One without Changes only advances the index.
+	// Apply writes the committed changes that follow GetPosition. One without Changes only advances the index. A slice of a
+	// committed change comes alone, and after an error its change starts again with the first slice.
 	Apply(changes []Change) error
 	// FinishRecovery is called once everything has been applied that was committed when the copy was opened. Until
 	// then, it may be a mixture of versions.

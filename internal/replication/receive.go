@@ -131,7 +131,7 @@ func (g *group) handleLeaderMessage(p *peer, m *raftpb.Message, extension heartb
 
 // canAcceptEntries bounds the memory of a replica whose disk is behind. The leader sends the entries again.
 func (g *group) canAcceptEntries() bool {
-	return g.HasData && g.node.log.err == nil && len(g.node.log.next.data) <= g.node.limits.RetainedBytes &&
+	return g.HasData && g.node.log.err == nil && len(g.node.log.next.data)+g.node.log.next.partBytes <= g.node.limits.RetainedBytes &&
 		g.log.countBytes(g.writtenIndex, g.changeIndex) <= g.node.limits.RetainedBytes
 }
 

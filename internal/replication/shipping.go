@@ -166,6 +166,13 @@ func continuesAppend(first, second *raftpb.Message) bool {
 }
 
 func (l *leadership) sendHeldEntries(f *follower) {
+	if f.isLoading {
+		return
+	}
+	if slices.ContainsFunc(f.held, hasPlaceholder) {
+		l.loadHeldEntries(f)
+		return
+	}
 	for _, m := range f.held {
 		l.send(f.peer, &message{Kind: kindRaft, Raft: m})
 	}

@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/database/pagefile"
 )
 
 var (
@@ -42,6 +43,10 @@ type Writer struct {
 	// proposal is the change that Commit waits for.
 	proposal proposal
 	buffer   []byte
+	// changeTerm is the term in which the first slice of the latest change was proposed.
+	changeTerm uint64
+	// isSlicing says that CommitSlice is running, or expects a further slice.
+	isSlicing bool
 
 	// readRound identifies the confirmation that is under way, or is 0. It answers activeReads, and the next one queuedReads.
 	readRound                uint64
@@ -49,7 +54,8 @@ type Writer struct {
 }
 
 type proposal struct {
-	data []byte
+	entries []*raftpb.Entry
+	span    Span
 	// last is the change's last entry, or zero while the change is in no log.
 	last                             position
 	isPending, isCommitted, isSynced bool
@@ -121,17 +127,28 @@ func (w *Writer) Err() error {
 // not overlap. With base.CodeDiskFull the change was refused and the Writer stays valid. Any other error matches
 // ErrNotCommitted or ErrOutcomeUnknown.
 func (w *Writer) Commit(ctx context.Context, change []byte) (index uint64, err error) {
+	return w.CommitSlice(ctx, change, pagefile.WholeChanges)
+}
+
+// CommitSlice is Commit for the next slice of a change, which takes effect with its last slice. The node's other groups
+// commit in between. After pagefile.ErrRepeatSlices the Writer stays valid, and expects a first slice, as it does after
+// base.CodeDiskFull. Only the last slice can have an unknown outcome.
+func (w *Writer) CommitSlice(ctx context.Context, slice []byte, span Span) (index uint64, err error) {
 	n, p := w.group.node, &w.proposal
+	entries, buffer := splitChange(slice, span, n.limits.ChunkBytes, w.buffer)
+	w.buffer = reuseBuffer(buffer)
 	n.mutex.Lock()
 	defer n.unlock()
 	switch {
 	case w.err != nil:
 		return 0, w.err
 	case base.GetCode(n.log.err) == base.CodeDiskFull:
+		w.isSlicing = false
 		return 0, n.log.err
 	}
 	start := n.scheduler.Now().Monotonic
-	*p = proposal{data: change, isPending: true, signal: p.signal}
+	*p = proposal{entries: entries, span: span, isPending: true, signal: p.signal}
+	w.isSlicing = true
 	n.waitingCount++
 	w.propose()
 	// The leader syncs while its followers do. Unlike a task of its own, this goroutine needs no waking for that.
@@ -148,9 +165,14 @@ func (w *Writer) Commit(ctx context.Context, change []byte) (index uint64, err e
 		}
 	}
 	n.waitingCount--
-	p.isPending, p.data = false, nil
-	if p.err != nil {
+	p.isPending, p.entries, w.isSlicing = false, nil, p.err == nil && !span.IsLast()
+	switch {
+	case errors.Is(p.err, ErrOutcomeUnknown) && !span.IsLast():
+		return 0, w.err
+	case p.err != nil:
 		return 0, p.err
+	case !span.IsLast(): // Its duration is no sign of congestion.
+		return p.last.Index, nil
 	}
 	duration := n.scheduler.Now().Monotonic - start
 	n.congestion.recordCommit(duration)
@@ -164,6 +186,13 @@ func (w *Writer) Commit(ctx context.Context, change []byte) (index uint64, err e
 
 func (p *proposal) isResolved() bool { return p.err != nil || p.isCommitted && p.isSynced }
 
+func (p *proposal) fail(err error) {
+	if !p.isResolved() {
+		p.err = err
+		p.wakeIfResolved()
+	}
+}
+
 func (p *proposal) wakeIfResolved() {
 	if p.isWaiting && p.isResolved() {
 		p.isWaiting = false
@@ -173,21 +202,30 @@ func (p *proposal) wakeIfResolved() {
 
 // resume continues the operations that wait for this node to lead. w may be nil.
 func (w *Writer) resume() {
-	if w != nil && w.err == nil {
-		w.propose()
-		w.startReadRound()
+	if w == nil || w.err != nil {
+		return
 	}
+	// The transaction's rollback frees its space, which the log of every group on this node waits for.
+	if p, err := &w.proposal, w.group.node.log.err; p.isPending && !p.span.IsLast() && base.GetCode(err) == base.CodeDiskFull {
+		p.fail(err)
+	}
+	w.propose()
+	w.startReadRound()
 }
 
 func (w *Writer) propose() {
 	g, p := w.group, &w.proposal
 	l := g.leadership
-	if !p.isPending || p.last.Index != 0 || !l.isReady() || l.transferAt != 0 {
+	if !p.isPending || p.err != nil || p.last.Index != 0 || !l.isReady() || l.transferAt != 0 {
 		return
 	}
-	var entries []*raftpb.Entry
-	entries, w.buffer = splitChange(p.data, g.node.limits.ChunkBytes, w.buffer) // Raft copies them.
-	w.buffer = reuseBuffer(w.buffer)
+	if p.span.IsFirst() {
+		w.changeTerm = g.Term
+	} else if w.changeTerm != g.Term {
+		p.fail(pagefile.ErrRepeatSlices)
+		return
+	}
+	entries := p.entries // Raft copies them.
 	l.runBatched(&l.commitHedgeAt, func() {
 		// Raft sends one message for each proposal, and further ones only after a reply.
 		for index := range entries {
@@ -198,6 +236,15 @@ func (w *Writer) propose() {
 		p.last = position{Term: g.Term, Index: g.log.getLastIndex() + uint64(len(entries))}
 	})
 	w.waitForSync()
+}
+
+// abandonIncompleteChange frees the stored parts of a change that its Writer has given up, without waiting for the next
+// change. It proposes the first part of one that is never completed. l may be nil.
+func (l *leadership) abandonIncompleteChange() {
+	if !l.isReady() || l.log.incompleteStart.Index == 0 || l.writer != nil && l.writer.isSlicing || l.hasUncommitted(isPart) {
+		return
+	}
+	l.step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), Entries: []*raftpb.Entry{{Data: []byte{isFirstPart}}}})
 }
 
 // waitForSync holds the proposal back until the log's next sync.
@@ -260,8 +307,7 @@ func (g *group) abandonWriter(cause error) {
 		return
 	}
 	w.end(cause)
-	if p := &w.proposal; p.isPending && !p.isResolved() {
-		p.err = ErrOutcomeUnknown
-		p.wakeIfResolved()
+	if p := &w.proposal; p.isPending {
+		p.fail(ErrOutcomeUnknown)
 	}
 }

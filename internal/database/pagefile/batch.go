@@ -16,6 +16,8 @@ type Batch struct {
 	pageBytes int
 	pageCount uint32
 	edits     []pageEdit
+	// isPartial says that further slices of the commit follow.
+	isPartial bool
 }
 
 // Add fails with CodeCorrupt unless data is intact and starts from b.Checksum. The batch is then unusable.
@@ -27,9 +29,13 @@ func (b *Batch) Add(data []byte) error {
 	if b.pageBytes != 0 && b.pageBytes != changes.pageBytes {
 		return errMalformedChanges
 	}
-	err = CompareChecksums(cmp.Or(b.Checksum, changes.Before), changes.Before)
+	err = b.checkStart(changes)
 	b.Checksum, b.pageBytes, b.pageCount = changes.After, changes.pageBytes, changes.pageCount
 	return err
+}
+
+func (b *Batch) checkStart(changes Changes) error {
+	return CompareChecksums(cmp.Or(b.Checksum, changes.Before), changes.Before)
 }
 
 // IsEmpty reports whether nothing was added.
@@ -50,7 +56,7 @@ func (p InvalidPages) Err() error {
 
 // Apply writes a batch that is not empty, without a sync, and updates invalid. It can be repeated after an error.
 func (f *ReplicaFile) Apply(batch *Batch, invalid InvalidPages) error {
-	if err := f.applyUpTo(batch, batch.pageCount, invalid); err != nil {
+	if err := f.applyUpTo(batch, batch.pageCount, invalid); err != nil || batch.isPartial {
 		return err
 	}
 	maps.DeleteFunc(invalid, func(number uint32, _ struct{}) bool { return number > batch.pageCount })

@@ -9,9 +9,12 @@ import (
 // cachedPageCount is the number of committed pages that a Capture can keep, which saves reading them again.
 const cachedPageCount = 256
 
-// CommitHook receives the changes of a commit, which are valid until it returns. It returns the commit's index once the commit is
-// durable elsewhere. An error leaves the transaction uncommitted.
-type CommitHook func(changes []byte) (index uint64, err error)
+// maxRetainedFrameCount bounds the map that a Capture keeps for the next WAL.
+const maxRetainedFrameCount = 16 << 10
+
+// CommitHook receives the changes of a commit, or their next slice, which are valid until it returns. For a span that is
+// the last, it returns the commit's index once the commit is durable elsewhere. An error leaves the transaction uncommitted.
+type CommitHook func(changes []byte, span Span) (index uint64, err error)
 
 // Capture derives each commit's changes by comparing its frames with the stored pages. SQLite's cache is no
 // substitute for those, since it zeroes a free page that it reuses. No other connection may write meanwhile.
@@ -21,6 +24,8 @@ type CommitHook func(changes []byte) (index uint64, err error)
 type Capture struct {
 	replica *ReplicaFile
 	hook    CommitHook
+	// sliceBytes is the size from which the encoded pages of a large commit are passed to hook.
+	sliceBytes int
 	// onWALRestart receives a position that the database file has reached, and that no frame in the WAL precedes.
 	onWALRestart func(Position)
 
@@ -51,10 +56,10 @@ type cachedPage struct {
 }
 
 // NewCapture starts at position, which replica must hold exactly, with an empty WAL.
-func NewCapture(replica *ReplicaFile, position Position, hook CommitHook, onWALRestart func(Position)) (*Capture, error) {
+func NewCapture(replica *ReplicaFile, position Position, hook CommitHook, sliceBytes int, onWALRestart func(Position)) (*Capture, error) {
 	pageBytes, pageCount, err := readGeometry(replica)
 	return &Capture{
-		replica: replica, hook: hook, onWALRestart: onWALRestart,
+		replica: replica, hook: hook, sliceBytes: sliceBytes, onWALRestart: onWALRestart,
 		captureState: captureState{position: position, pageCount: pageCount},
 		latestFrames: map[uint32]int{}, pageBuffer: make([]byte, pageBytes), storedBuffer: make([]byte, pageBytes),
 	}, err
@@ -75,12 +80,16 @@ func (c *Capture) GetUnfinishedIndex() (index uint64, ok bool) {
 }
 
 func (c *Capture) restartWAL() {
+	if len(c.latestFrames) > maxRetainedFrameCount {
+		c.latestFrames = map[uint32]int{}
+	}
 	clear(c.latestFrames)
 	c.frameCount = 0
 	c.onWALRestart(c.position)
 }
 
-// buildChanges encodes the commit that extends the WAL to the frames of pageNumbers.
+// buildChanges encodes the commit that extends the WAL to the frames of pageNumbers. For a large commit it only computes
+// the next state, and returns nil.
 func (c *Capture) buildChanges(wal *walWriter, pageNumbers []uint32, pageCount uint32) ([]byte, error) {
 	c.written = c.written[:0]
 	for index := c.frameCount; index < len(pageNumbers); index++ {
@@ -91,15 +100,22 @@ func (c *Capture) buildChanges(wal *walWriter, pageNumbers []uint32, pageCount u
 	slices.Sort(c.written)
 	c.next = captureState{position: c.position, pageCount: pageCount, frameCount: len(pageNumbers)}
 	c.encoder.begin(wal.pageBytes, c.position.Checksum, pageCount)
+	maxWholeBytes, isLarge := maxWholeSliceCount*c.sliceBytes, false
 	if pageCount > c.pageCount { // New pages are usually most of a large commit.
-		c.encoder.reserve(int(pageCount-c.pageCount) * wal.pageBytes)
+		c.encoder.reserve(min(int(pageCount-c.pageCount)*wal.pageBytes, maxWholeBytes))
 	}
-	for index, entry := range c.written {
-		if index+1 == len(c.written) || c.written[index+1]>>32 != entry>>32 { // The last frame of a page counts.
-			if err := c.encodePage(wal, uint32(entry>>32), int(uint32(entry))); err != nil {
-				return nil, err
+	if err := c.visitWrittenPages(wal, func(number uint32, stored, page []byte) error {
+		if storedChecksum, checksum := getChecksums(number, stored, page); checksum != storedChecksum {
+			c.next.position.Checksum ^= storedChecksum ^ checksum
+			if isLarge = len(c.encoder.data) > maxWholeBytes; !isLarge {
+				c.encoder.appendPage(number, stored, page, checksum)
 			}
 		}
+		cached := &c.cache[number%cachedPageCount]
+		cached.number, cached.page = number, append(cached.page[:0], page...)
+		return nil
+	}); err != nil {
+		return nil, err
 	}
 	for number := pageCount + 1; number <= c.pageCount; number++ { // With auto_vacuum, a commit can shrink the database.
 		if getPageOffset(number, wal.pageBytes) != lockByteOffset {
@@ -110,32 +126,64 @@ func (c *Capture) buildChanges(wal *walWriter, pageNumbers []uint32, pageCount u
 			c.next.position.Checksum ^= getStoredChecksum(number, stored)
 		}
 	}
+	if isLarge {
+		c.clearCache()
+		return nil, nil
+	}
 	return c.encoder.finish(c.next.position.Checksum), nil
 }
 
-func (c *Capture) encodePage(wal *walWriter, number uint32, frameIndex int) (err error) {
-	var stored []byte
-	var storedChecksum uint64
-	if number <= c.pageCount {
-		if stored, err = c.readStoredPage(wal, number); err != nil {
-			return err
+// encodeSlices encodes the commit whose next state buildChanges has computed. The header of the changes has the
+// checksum of that state, which is why a large commit takes two passes.
+func (c *Capture) encodeSlices(wal *walWriter, consume sliceConsumer) error {
+	c.encoder.begin(wal.pageBytes, c.position.Checksum, c.next.pageCount)
+	c.encoder.setAfter(c.next.position.Checksum)
+	if err := c.visitWrittenPages(wal, func(number uint32, stored, page []byte) error {
+		if storedChecksum, checksum := getChecksums(number, stored, page); checksum != storedChecksum {
+			c.encoder.appendPage(number, stored, page, checksum)
 		}
-		storedChecksum = getStoredChecksum(number, stored)
-	}
-	page, err := wal.readPage(frameIndex, c.pageBuffer)
-	if err != nil {
+		if len(c.encoder.data) < c.sliceBytes {
+			return nil
+		}
+		return consume(c.encoder.takeSlice(), false)
+	}); err != nil {
 		return err
 	}
-	if number == 1 { // The local fields are no change.
-		(*Header)(stored).copyLocalFields((*Header)(page))
+	return consume(c.encoder.takeLastSlice(), true)
+}
+
+// visitWrittenPages visits the pages of the running commit in ascending order. stored is nil for a new page.
+func (c *Capture) visitWrittenPages(wal *walWriter, visit func(number uint32, stored, page []byte) error) (err error) {
+	for index, entry := range c.written {
+		number := uint32(entry >> 32)
+		if index+1 < len(c.written) && uint32(c.written[index+1]>>32) == number { // The last frame of a page counts.
+			continue
+		}
+		var stored []byte
+		if number <= c.pageCount {
+			if stored, err = c.readStoredPage(wal, number); err != nil {
+				return err
+			}
+		}
+		page, err := wal.readPage(int(uint32(entry)), c.pageBuffer)
+		if err != nil {
+			return err
+		}
+		if number == 1 { // The local fields are no change.
+			(*Header)(stored).copyLocalFields((*Header)(page))
+		}
+		if err := visit(number, stored, page); err != nil {
+			return err
+		}
 	}
-	if checksum := getStoredChecksum(number, page); checksum != storedChecksum {
-		c.encoder.appendPage(number, stored, page, checksum)
-		c.next.position.Checksum ^= storedChecksum ^ checksum
-	}
-	cached := &c.cache[number%cachedPageCount]
-	cached.number, cached.page = number, append(cached.page[:0], page...)
 	return nil
+}
+
+func getChecksums(number uint32, stored, page []byte) (storedChecksum, checksum uint64) {
+	if stored != nil {
+		storedChecksum = getStoredChecksum(number, stored)
+	}
+	return storedChecksum, getStoredChecksum(number, page)
 }
 
 // readStoredPage returns the page as of the latest commit.
@@ -150,14 +198,19 @@ func (c *Capture) readStoredPage(wal *walWriter, number uint32) ([]byte, error) 
 	return c.storedBuffer, err
 }
 
-func (c *Capture) runHook(changes []byte) (err error) {
-	c.next.position.Index, err = c.hook(changes)
+// runHook takes the result of buildChanges.
+func (c *Capture) runHook(wal *walWriter, changes []byte) (err error) {
+	if changes != nil {
+		c.next.position.Index, err = c.hook(changes, WholeChanges)
+	} else {
+		c.next.position.Index, err = c.hook.commitSlices(func(consume sliceConsumer) error { return c.encodeSlices(wal, consume) })
+	}
 	c.isAccepted = err == nil
 	return err
 }
 
-// abortCommit forgets the pages that buildChanges has cached.
-func (c *Capture) abortCommit() {
+// clearCache forgets the pages that buildChanges has cached.
+func (c *Capture) clearCache() {
 	for index := range c.cache {
 		c.cache[index].number = 0
 	}

@@ -42,10 +42,12 @@ var (
 type changesEncoder struct {
 	data       []byte
 	lastNumber uint32
+	// crc covers the slices that precede data.
+	crc uint32
 }
 
 func (e *changesEncoder) begin(pageBytes int, before uint64, pageCount uint32) {
-	e.data, e.lastNumber = append(e.data[:0], changesVersion, byte(bits.TrailingZeros(uint(pageBytes)))), 0
+	*e = changesEncoder{data: append(e.data[:0], changesVersion, byte(bits.TrailingZeros(uint(pageBytes))))}
 	e.data = binary.LittleEndian.AppendUint64(e.data, before)
 	e.data = binary.LittleEndian.AppendUint64(e.data, 0)
 	e.data = binary.LittleEndian.AppendUint32(e.data, pageCount)
@@ -95,10 +97,26 @@ func findDifference(a, b []byte, offset int) int {
 	return offset
 }
 
+// setAfter must precede the first takeSlice.
+func (e *changesEncoder) setAfter(after uint64) {
+	binary.LittleEndian.PutUint64(e.data[afterOffset:], after)
+}
+
+// takeSlice removes and returns the encoded bytes, which are valid until the next appendPage.
+func (e *changesEncoder) takeSlice() []byte {
+	slice := e.data
+	e.data, e.crc = e.data[:0], crc32.Update(e.crc, castagnoliTable, slice)
+	return slice
+}
+
 // finish returns changes that are valid until the next begin.
 func (e *changesEncoder) finish(after uint64) []byte {
-	binary.LittleEndian.PutUint64(e.data[afterOffset:], after)
-	e.data = binary.LittleEndian.AppendUint32(e.data, crc32.Checksum(e.data, castagnoliTable))
+	e.setAfter(after)
+	return e.takeLastSlice()
+}
+
+func (e *changesEncoder) takeLastSlice() []byte {
+	e.data = binary.LittleEndian.AppendUint32(e.data, crc32.Update(e.crc, castagnoliTable, e.data))
 	changes := e.data
 	if cap(changes) > maxRetainedChangesBytes {
 		e.data = nil
@@ -132,7 +150,20 @@ func parseChanges(data []byte, visit func(pageEdit)) (Changes, error) {
 		return Changes{}, errMalformedChanges
 	case crc32.Checksum(data[:end], castagnoliTable) != binary.LittleEndian.Uint32(data[end:]):
 		return Changes{}, base.Errorf(base.CodeCorrupt, "the %d bytes of a commit's changes do not match their checksum", len(data))
-	case data[0] != changesVersion:
+	}
+	changes, err := parseHeader(data)
+	var edit pageEdit
+	for rest := data[changesHeaderBytes:end]; err == nil && len(rest) > 0; {
+		if edit, rest, err = changes.parsePage(rest, edit.number); err == nil {
+			visit(edit)
+		}
+	}
+	return changes, err
+}
+
+// parseHeader requires changesHeaderBytes of data.
+func parseHeader(data []byte) (Changes, error) {
+	if data[0] != changesVersion {
 		return Changes{}, base.Errorf(base.CodeUnsupportedVersion, "the changes of a commit have version %d, expected %d", data[0], changesVersion)
 	}
 	changes := Changes{
@@ -142,21 +173,23 @@ func parseChanges(data []byte, visit func(pageEdit)) (Changes, error) {
 	if !isPageSize(changes.pageBytes) || changes.pageCount == 0 || changes.pageCount == math.MaxUint32 {
 		return Changes{}, errMalformedChanges
 	}
-	for rest, number := data[changesHeaderBytes:end], uint32(0); len(rest) > 0; {
-		tag, tagBytes := binary.Uvarint(rest)
-		if tagBytes <= 0 || tag < 2 || tag>>1 > uint64(changes.pageCount-number) || len(rest) < tagBytes+8 {
-			return Changes{}, errMalformedChanges
-		}
-		number += uint32(tag >> 1)
-		ranges := rest[tagBytes+8:]
-		length := visitRanges(ranges, changes.pageBytes, func(int, []byte) {})
-		if length < 0 {
-			return Changes{}, errMalformedChanges
-		}
-		visit(pageEdit{number: number, startsAsZeros: tag&1 != 0, checksum: binary.LittleEndian.Uint64(rest[tagBytes:]), ranges: ranges[:length]})
-		rest = ranges[length:]
-	}
 	return changes, nil
+}
+
+// parsePage returns the edit at the start of data, which follows that of the page previousNumber.
+func (c *Changes) parsePage(data []byte, previousNumber uint32) (edit pageEdit, rest []byte, err error) {
+	tag, tagBytes := binary.Uvarint(data)
+	if tagBytes <= 0 || tag < 2 || tag>>1 > uint64(c.pageCount-previousNumber) || len(data) < tagBytes+8 {
+		return edit, nil, errMalformedChanges
+	}
+	ranges := data[tagBytes+8:]
+	length := visitRanges(ranges, c.pageBytes, func(int, []byte) {})
+	if length < 0 {
+		return edit, nil, errMalformedChanges
+	}
+	return pageEdit{
+		number: previousNumber + uint32(tag>>1), startsAsZeros: tag&1 != 0, checksum: binary.LittleEndian.Uint64(data[tagBytes:]), ranges: ranges[:length],
+	}, ranges[length:], nil
 }
 
 // visitRanges returns the length of the encoded ranges at the start of data, or -1 if they are malformed.

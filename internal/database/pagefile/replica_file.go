@@ -16,6 +16,9 @@ type ReplicaFile struct {
 	pageBytes int
 	// applyBuffer belongs to the one task that applies batches.
 	applyBuffer []byte
+	// syncMutex is held during TrySync, and guards syncErr.
+	syncMutex sync.Mutex
+	syncErr   error
 
 	// mutex is held during reads and writes of the file, but not during a sync.
 	mutex sync.Mutex
@@ -66,6 +69,19 @@ func (f *ReplicaFile) replaceVerifiedChecksums(pages []byte, offset int64) error
 		f.verifiedChecksum ^= getStoredChecksum(number, stored) ^ getStoredChecksum(number, pages[int(number-first)*f.pageBytes:][:f.pageBytes])
 		return false, nil
 	})
+}
+
+// TrySync syncs the file unless another TrySync is running. A failure is permanent. Of two concurrent or consecutive
+// syncs, the operating system reports lost writes to only one.
+func (f *ReplicaFile) TrySync() (isSynced bool, err error) {
+	if !f.syncMutex.TryLock() {
+		return false, nil
+	}
+	defer f.syncMutex.Unlock()
+	if f.syncErr == nil {
+		f.syncErr = f.Sync()
+	}
+	return f.syncErr == nil, f.syncErr
 }
 
 // Truncate sets the size of the file.

@@ -39,9 +39,21 @@ type walWriter struct {
 	knownSize int64
 	// commitBytes counts what SQLite wrote between its last two syncs, and unsyncedBytes since then.
 	commitBytes, unsyncedBytes int64
+	pacer                      syncPacer
 }
 
 func (w *walWriter) WriteAt(data []byte, offset int64) (int, error) {
+	if len(data) == frameHeaderBytes && w.layer.limitErr != nil {
+		if w.layer.remainingBytes -= int64(w.pageBytes); w.layer.remainingBytes < 0 {
+			return 0, w.layer.limitErr
+		}
+	}
+	// A frame takes two writes. Rewriting only its header makes as much of the operating system's cache dirty.
+	if w.pacer.recordWrite(w.layer.Capture, w.pageBytes/2) {
+		if err := describeSyncError(w.File.Sync()); err != nil {
+			return 0, err
+		}
+	}
 	w.unsyncedBytes += int64(len(data))
 	buffered, err := w.add(data, offset)
 	if err != nil {
@@ -160,10 +172,10 @@ func (w *walWriter) commitThroughHook(capture *Capture) error {
 		err = w.flushAndPreallocate()
 	}
 	if err == nil {
-		err = capture.runHook(changes)
+		err = capture.runHook(w, changes)
 	}
 	if err != nil {
-		capture.abortCommit()
+		capture.clearCache()
 		return err
 	}
 	offset := w.commitOffset

@@ -15,7 +15,8 @@ import (
 // Invariants:
 //   - Every page in the database file has a valid checksum, unless the WAL or a Capture's log replaces it.
 //   - Without a Capture, a commit is synced before SQLite publishes it.
-//   - With a Capture, no commit frame reaches the file before the hook has accepted that commit, and nothing is synced.
+//   - With a Capture, no commit frame reaches the file before the hook has accepted that commit, and only a large
+//     transaction or checkpoint syncs (syncPacer).
 type WriteLayer struct {
 	// OpenWAL opens the WAL that SQLite has just opened.
 	OpenWAL func() (base.File, error)
@@ -32,6 +33,16 @@ type WriteLayer struct {
 	pageCount uint32
 	// SyncCount counts the syncs of both files.
 	SyncCount uint64
+	// transactionBytes is about what the latest transaction has written to the WAL.
+	transactionBytes int64
+	// remainingBytes is the size of the pages that may still enter the WAL, unless limitErr is nil.
+	remainingBytes int64
+	limitErr       error
+}
+
+// LimitGrowth makes a write fail with err once further pages of more than maxBytes have entered the WAL. A nil err removes the limit.
+func (l *WriteLayer) LimitGrowth(maxBytes int64, err error) {
+	l.remainingBytes, l.limitErr = maxBytes, err
 }
 
 // WrapDatabase returns the file that SQLite uses as the database.
@@ -64,7 +75,7 @@ func (l *WriteLayer) WrapWAL(base.File) (base.File, error) {
 func (l *WriteLayer) BeginCheckpoint(isComplete bool) {
 	l.wal.readAhead.reset()
 	l.database.discard() // What a failed checkpoint has left is copied again.
-	l.database.isInCheckpoint, l.database.canBuffer = true, isComplete
+	l.database.isInCheckpoint, l.database.canBuffer, l.database.pacer = true, isComplete, syncPacer{}
 }
 
 // EndCheckpoint follows a checkpoint's writes, and precedes its sync.
@@ -75,7 +86,8 @@ func (l *WriteLayer) EndCheckpoint() { l.database.isInCheckpoint, l.database.can
 func (l *WriteLayer) EndTransaction() {
 	if l.wal != nil {
 		l.wal.discard()
-		l.wal.firstOffset, l.wal.commitOffset = 0, 0
+		l.transactionBytes = int64(l.wal.pacer.writtenBytes)
+		l.wal.firstOffset, l.wal.commitOffset, l.wal.pacer = 0, 0, syncPacer{}
 	}
 }
 
@@ -97,6 +109,9 @@ func (l *WriteLayer) SyncDatabase() error { return l.database.Sync() }
 // GetCommitBytes returns the size of what the latest commit appended to the WAL.
 func (l *WriteLayer) GetCommitBytes() int64 { return l.wal.commitBytes }
 
+// GetTransactionBytes returns about how much the latest transaction has written to the WAL, even if it was rolled back.
+func (l *WriteLayer) GetTransactionBytes() int64 { return l.transactionBytes }
+
 // GetWALSize returns the size of the WAL file.
 func (l *WriteLayer) GetWALSize() (int64, error) { return l.wal.Size() }
 
@@ -105,11 +120,15 @@ func (l *WriteLayer) syncFile(file base.File) error {
 		return nil
 	}
 	l.SyncCount++
-	if err := file.Sync(); err != nil {
-		// The cause is not wrapped: a sync that fails for lack of space is as fatal as any other.
-		return errors.New("sync failed: " + err.Error())
+	return describeSyncError(file.Sync())
+}
+
+// describeSyncError does not wrap err: a sync that fails for lack of space is as fatal as any other.
+func describeSyncError(err error) error {
+	if err == nil {
+		return nil
 	}
-	return nil
+	return errors.New("sync failed: " + err.Error())
 }
 
 // databaseWriter is the database file of a WriteLayer.
@@ -117,6 +136,7 @@ type databaseWriter struct {
 	writeBuffer
 	layer                     *WriteLayer
 	isInCheckpoint, canBuffer bool
+	pacer                     syncPacer
 }
 
 // ReadAt accepts a page that has never been written. With auto_vacuum, SQLite reads the position from which it has
@@ -139,6 +159,11 @@ func (d *databaseWriter) Truncate(size int64) error {
 }
 
 func (d *databaseWriter) WriteAt(page []byte, offset int64) (int, error) {
+	if capture := d.layer.Capture; d.pacer.recordWrite(capture, len(page)) {
+		if _, err := capture.replica.TrySync(); err != nil {
+			return 0, describeSyncError(err)
+		}
+	}
 	buffered, err := d.add(page, offset)
 	if err != nil {
 		return 0, err

@@ -2,6 +2,7 @@ package groups
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -136,7 +137,20 @@ func (r *run) checkBounds() error {
 			return fmt.Errorf("%s retains %d bytes of entries for a log of %d bytes", h.name, retainedBytes, logBytes)
 		}
 	}
+	return r.WaitUntil(30*time.Second, r.checkPartFilesAreRemoved)
+}
+
+func (r *run) checkPartFilesAreRemoved() error {
+	for _, h := range r.hosts {
+		if names := h.listPartFiles(); len(names) > 0 {
+			return fmt.Errorf("%s keeps %q, although every replica has every change", h.name, names)
+		}
+	}
 	return nil
+}
+
+func (h *host) listPartFiles() []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(h.disk.TakeSnapshot())), func(name string) bool { return !strings.HasPrefix(name, "parts-") })
 }
 
 func (r *run) describeReplicas(i *instance) (description string) {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/binenc"
+	"github.com/gulmarfreight/callkernel/internal/database/pagefile"
 	"github.com/gulmarfreight/callkernel/internal/replication"
 	"github.com/gulmarfreight/callkernel/internal/testing/sim/world"
 )
@@ -164,6 +165,34 @@ type database struct {
 	isRecovering, isTorn, isHeld bool
 	// hasReadFault makes verifications fail until the database is opened again.
 	hasReadFault bool
+	slices       sliceJoiner
+}
+
+// sliceJoiner collects the slices of a large change.
+type sliceJoiner struct {
+	data      []byte
+	isStarted bool
+}
+
+// joinSlices returns changes as whole ones, or nil while further slices follow.
+func (j *sliceJoiner) joinSlices(p *process, changes []replication.Change) []replication.Change {
+	for _, change := range changes {
+		if change.Span == pagefile.WholeChanges {
+			continue
+		}
+		if len(changes) > 1 || !change.Span.IsFirst() && !j.isStarted {
+			p.failf("the slice of change %d is not alone, or lacks its predecessors", change.Index)
+		}
+		if change.Span.IsFirst() {
+			j.data = nil
+		}
+		if j.data, j.isStarted = append(j.data, change.Changes...), !change.Span.IsLast(); j.isStarted {
+			return nil
+		}
+		return []replication.Change{{Index: change.Index, Changes: j.data}}
+	}
+	j.isStarted = false
+	return changes
 }
 
 func (d *database) GetPosition() replication.Version { return d.version }
@@ -174,6 +203,9 @@ func (d *database) Apply(changes []replication.Change) error {
 		return err
 	}
 	version := d.version
+	if changes = d.slices.joinSlices(d.process, changes); changes == nil {
+		return nil
+	}
 	for _, change := range changes {
 		if change.Index <= version.Index {
 			d.process.failf("%s: change %d is applied after change %d", d.instance, change.Index, version.Index)
@@ -288,6 +320,7 @@ type snapshotWriter struct {
 	storage  storage
 	instance string
 	size     uint64
+	slices   sliceJoiner
 }
 
 func (w *snapshotWriter) Write(data []byte) (int, error) {
@@ -297,7 +330,10 @@ func (w *snapshotWriter) Write(data []byte) (int, error) {
 }
 
 func (w *snapshotWriter) Apply(changes []replication.Change) (err error) {
-	for _, change := range changes {
+	for _, change := range w.slices.joinSlices(w.storage.process, changes) {
+		if change.Span != changes[0].Span {
+			w.storage.process.host.run.counters["large_changes_in_snapshots"]++
+		}
 		err = errors.Join(err, replayDelta(w.File, decodeDelta(change.Changes), w.size))
 	}
 	return err
