@@ -38,7 +38,8 @@ func (n *Node) updateLeaders() {
 		if run, ok := n.members.findRun(known); ok && (run.Term >= leaders[name].term || leaders[name].node == known.runner.node) {
 			leaders[name] = leader{known.runner.node, run.Term, run.IsReady}
 		}
-		if known.engine != nil && known.getTerm() >= known.runner.term {
+		// A Writer outlasts the term of a runner that has committed nothing.
+		if known.engine != nil && (known.getTerm() >= known.runner.term || n.statuses[name].IsLeader) {
 			leaders[name] = leader{n.options.Self.Name, known.getTerm(), known.isReady()}
 		}
 	}

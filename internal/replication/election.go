@@ -21,6 +21,7 @@ type election struct {
 	campaignAlarm base.Alarm
 	isCampaigning bool
 	campaignCount int
+	lastMove      moveHistory
 }
 
 func (g *group) setLeader(p *peer) {

@@ -2,7 +2,36 @@ package replication
 
 import (
 	"slices"
+	"time"
 )
+
+// Two leaders whose placements differ, as they do while a change spreads, would hand an instance back and forth without ever
+// running it. So a replica that regains its leadership soon after a voluntary transfer keeps it for a growing time.
+const (
+	minMoveBackoff    = 4 * time.Second
+	maxMoveBackoff    = time.Minute
+	moveBackoffFactor = 4
+)
+
+// moveHistory describes a replica's latest transfer of a leadership that it could have kept.
+type moveHistory struct {
+	// term is 0 if there was none.
+	term uint64
+	// movedAt is on Node.clock. backoff is for how long the replica had to keep that leadership.
+	movedAt, backoff time.Duration
+}
+
+// getMoveBackoff returns for how long the leader keeps an instance that it can run.
+func (l *leadership) getMoveBackoff() time.Duration {
+	switch last := l.lastMove; {
+	case last.term == l.Term: // The transfer has failed.
+		return last.backoff
+	case last.term == 0 || l.startedAt-last.movedAt > last.backoff+minMoveBackoff/2:
+		return 0
+	default:
+		return min(max(moveBackoffFactor*last.backoff, minMoveBackoff), maxMoveBackoff)
+	}
+}
 
 // chooseSuccessor returns the follower that should lead instead, or nil.
 func (l *leadership) chooseSuccessor() *follower {
@@ -20,7 +49,8 @@ func (l *leadership) chooseSuccessor() *follower {
 		switch f := l.findFollower(node); {
 		case canRun && (node == l.node.options.Name || len(l.settings.placement.Nodes) == 0):
 			return nil
-		case f != nil && canRun && l.node.clock-l.startedAt < l.node.getTimeouts(f.peer).move: // A move that nothing forces can wait.
+		case f != nil && canRun && l.node.clock-l.startedAt < max(l.node.getTimeouts(f.peer).move, l.getMoveBackoff()):
+			// A move that nothing forces can wait.
 		case f != nil && f.report.CanRun && canLead(f):
 			return f
 		}
@@ -64,7 +94,9 @@ func (l *leadership) maintainSuccessor() {
 		return
 	}
 	l.logEvent("leadership is being transferred", "successor", successor.peer.name)
-	l.transferAt = n.clock
+	if l.transferAt = n.clock; l.canRun() {
+		l.lastMove = moveHistory{l.Term, n.clock, l.getMoveBackoff()}
+	}
 	l.sendHeldEntries(successor)
 	l.raft.TransferLeader(getRaftID(successor.peer.name))
 	l.handleReady()
