@@ -92,7 +92,9 @@ func TestCompensationAndItsDescendantsOutlastRetryLimit(t *testing.T) {
 			startNode(parent, chargeAndDecline, test.atParent)
 			kerneltest.Call(parent, book, 7)
 			kerneltest.WaitUntil(t, "more failures than MaxAttempts", func() bool { return failureCount.Load() > 4 })
-			require.Positive(t, getMethodStats(callee, "payments.refund").FailingCompensations)
+			kerneltest.WaitUntil(t, "exactly one instance counts the compensation", func() bool {
+				return getMethodStats(callee, "payments.refund").FailingCompensations+getMethodStats(parent, "payments.refund").FailingCompensations == 1
+			})
 			require.True(t, log.hasMatch.Load())
 
 			callee.Restart()

@@ -152,7 +152,7 @@ type StorageStats = base.StorageStats
 //	RetryingRuns         int // open runs whose handler has failed three or more times in a row
 //	SuspendedRuns        int // open runs that do not fit the deployed code; see [ErrSuspended]
 //	SuspendedHooks       int // failing hooks whose payload does not fit the deployed code
-//	FailingCompensations int // open calls and runs of compensations whose latest attempt has failed
+//	FailingCompensations int // open calls of compensations whose latest attempt has failed
 type MethodStats = base.MethodStats
 
 // PeerStats describes the link to another instance. Its fields are:

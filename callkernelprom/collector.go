@@ -49,7 +49,7 @@ var (
 	retryingRunsMetric         = declareMetric("retrying_runs", "Open runs whose handler has failed three or more times in a row.", "method")
 	suspendedRunsMetric        = declareMetric("suspended_runs", "Open runs that do not fit the deployed code.", "method")
 	suspendedHooksMetric       = declareMetric("suspended_hooks", "Failing hooks whose payload does not fit the deployed code.", "method")
-	failingCompensationsMetric = declareMetric("failing_compensations", "Calls and runs of compensations that are being retried.", "method")
+	failingCompensationsMetric = declareMetric("failing_compensations", "Calls of compensations that are being retried.", "method")
 
 	peersMetric           = declareMetric("peers", "Peers that are connected, or unreachable while calls or runs wait for them.", "state")
 	creditCallsMetric     = declareMetric("credit_calls", "Credit that all peers grant to this instance.")

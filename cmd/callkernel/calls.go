@@ -38,7 +38,7 @@ func newCallsListCommand(c *cli) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if filter.Problem = adminapi.Problem(problem); listsRuns || problem != "" {
+			if filter.Problem = adminapi.Problem(problem); listsRuns || problem != "" && filter.Problem != adminapi.ProblemCompensation {
 				filter.Kinds = []adminapi.Kind{adminapi.KindRun}
 			}
 			filter.NewestFirst = slices.ContainsFunc(filter.States, base.State.IsFinal)
@@ -50,7 +50,7 @@ func newCallsListCommand(c *cli) *cobra.Command {
 	}
 	flags.registerFlags(command)
 	command.Flags().BoolVar(&listsRuns, "runs", false, "list the callees' records instead of the callers'")
-	command.Flags().StringVar(&problem, "problem", "", "list the runs with this `PROBLEM`: suspended, retrying, or compensation for one that is failing")
+	command.Flags().StringVar(&problem, "problem", "", "list the runs with this `PROBLEM`: suspended or retrying; or with compensation, the calls of failing ones")
 	command.Flags().BoolVar(&printsIDs, "ids", false, "print only the call ids, as input for cancel or resolve")
 	registerLimitFlag(command, &limit)
 	return command

@@ -109,6 +109,7 @@ func TestPageFindsCallsByKeyAndLabelAndRedrivesThem(t *testing.T) {
 		b.waitForCallIDs(search.expected...)
 	}
 
+	b.clickLabel("Select 2 with declined")
 	b.clickLabel("Re-drive 2 calls")
 	b.waitForText("re-driven at most once")
 	b.clickLabel("Confirm re-drive")

@@ -57,7 +57,7 @@ func TestPageStaysLiveWhileInstanceHangs(t *testing.T) {
 	var ids []callkernel.CallID
 	for count := 1; count <= 3; count++ {
 		ids = append(ids, d.startBlockedCharge("block"))
-		b.waitForCondition(fmt.Sprintf(`/^Open runs\s+%d$/.test(%s.innerText)`, count, formatLabelQuery("Open runs")))
+		b.waitForCondition(fmt.Sprintf(`/^Open runs\s+≥ %d$/.test(%s.innerText)`, count, formatLabelQuery("Open runs")))
 	}
 	assert.True(t, b.hasText("stale"))
 	b.saveScreenshot("stale")

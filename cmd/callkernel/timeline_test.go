@@ -61,6 +61,9 @@ func startShipping(t *testing.T, refundRequest string) *deployment {
 }
 
 func handleRefund(ctx context.Context, run *callkernel.Run, request string) (callkernel.CommitFunc[string], error) {
+	if request == "fail" {
+		return nil, errors.New("the provider is down")
+	}
 	if request == "protected" {
 		if err := run.DisableCancel(ctx); err != nil {
 			return nil, err

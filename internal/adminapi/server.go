@@ -7,11 +7,11 @@ import (
 	"embed"
 	"encoding/json"
 	"errors"
-	"io"
 	"log/slog"
-	"mime"
 	"net/http"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 )
@@ -41,8 +41,6 @@ const (
 	jsonMediaType = "application/json"
 	bearerPrefix  = "Bearer "
 	idleTimeout   = time.Minute
-	// maxRequestBytes allows the largest response of a ResolveRequest in base64.
-	maxRequestBytes = base.MaxFrameBytes * 4 / 3
 	// contentSecurityPolicy makes the browser refuse inline script and any conversion of text to markup.
 	contentSecurityPolicy = "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'"
 )
@@ -75,11 +73,14 @@ type Server struct {
 	IdentifyOperator func(*http.Request) (string, error)
 	// Logger records who changed what.
 	Logger *slog.Logger
+
+	largeRequestTurn *semaphore.Weighted
 }
 
 // NewHandler returns the handler. The page's static files need no credentials; all data does.
 func (s Server) NewHandler() http.Handler {
 	mux := http.NewServeMux()
+	s.largeRequestTurn = semaphore.NewWeighted(1)
 	if s.Node != nil {
 		mux.Handle(nodeRoute, s.requireOperator(func(request *http.Request, _ string) (any, error) { return s.Node.GetNodeStats(request.Context()) }))
 		mux.Handle(forceRoute, s.requireOperator(serveNodeChange(s, s.Node.ForceInstance)))
@@ -141,6 +142,7 @@ func HasToken(request *http.Request, token string) bool {
 type endpoint func(request *http.Request, operator string) (any, error)
 
 func (s Server) requireOperator(serve endpoint) http.HandlerFunc {
+	serve = serializeLargeRequests(serve, s.largeRequestTurn)
 	return func(writer http.ResponseWriter, request *http.Request) {
 		var result any
 		operator, err := s.IdentifyOperator(request)
@@ -152,7 +154,7 @@ func (s Server) requireOperator(serve endpoint) http.HandlerFunc {
 		writer.Header().Set("Content-Type", jsonMediaType)
 		if coded := convertError(err); coded != nil {
 			writer.WriteHeader(cmp.Or(statusCodes[coded.Code], http.StatusInternalServerError))
-			result = errorResponse{coded}
+			result = errorResponse{&base.Error{Code: coded.Code, Message: base.ShortenText(coded.Message, maxErrorBytes)}}
 		}
 		_ = json.NewEncoder(writer).Encode(result) // It fails only if the client has disconnected.
 	}
@@ -238,20 +240,6 @@ func (s Server) parseRequest(request *http.Request, body any) (Target, error) {
 		return Target{}, err
 	}
 	return s.selectTarget(request)
-}
-
-// decodeBody requires the JSON media type, which a browser sends across origins only after a
-// preflight. It rejects unknown fields, since a misspelled one would change a request's meaning.
-func decodeBody(request *http.Request, body any) error {
-	if mediaType, _, _ := mime.ParseMediaType(request.Header.Get("Content-Type")); mediaType != jsonMediaType {
-		return base.Errorf(base.CodeInvalidArgument, "Content-Type is %q; expected %q", mediaType, jsonMediaType)
-	}
-	decoder := json.NewDecoder(http.MaxBytesReader(nil, request.Body, maxRequestBytes))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(body); err != nil && !errors.Is(err, io.EOF) {
-		return base.Errorf(base.CodeInvalidArgument, "request body: %s", convertError(err).Message)
-	}
-	return nil
 }
 
 // convertError gives err a code, so that it can be encoded. It keeps nil.

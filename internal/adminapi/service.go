@@ -110,5 +110,6 @@ type ResolveRequest struct {
 
 // LogValue keeps the response payload out of the log.
 func (r ResolveRequest) LogValue() slog.Value {
-	return slog.GroupValue(slog.Any("call_id", r.CallID), slog.Any("state", r.State), slog.String("reason", r.Reason), slog.Bool("force", r.Force))
+	reason := base.ShortenText(r.Reason, base.MaxTextBytes)
+	return slog.GroupValue(slog.Any("call_id", r.CallID), slog.Any("state", r.State), slog.String("reason", reason), slog.Bool("force", r.Force))
 }

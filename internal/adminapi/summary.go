@@ -28,6 +28,12 @@ type Summary struct {
 	UnreachablePeers int   `json:"unreachable_peers"`
 	DatabaseBytes    int64 `json:"database_bytes"`
 
+	// FailedCalls counts the failed calls that are stored for a re-drive, so it outlasts a restart and a failover. It is nil
+	// if that is not known. With MoreFailedCalls it is a lower bound.
+	FailedCalls     *int `json:"failed_calls,omitzero"`
+	MoreFailedCalls bool `json:"more_failed_calls,omitzero"`
+
+	// The totals count from OpenedAt.
 	CallsFinished base.FinalCounts `json:"calls_finished"`
 	RunsFinished  base.FinalCounts `json:"runs_finished"`
 	CallDuration  base.Histogram   `json:"call_duration"`

@@ -75,7 +75,7 @@ type MethodStats struct {
 	SuspendedRuns int `json:"suspended_runs"`
 	// SuspendedHooks have a payload that does not fit the deployed code. FailingHooks includes them.
 	SuspendedHooks int `json:"suspended_hooks"`
-	// FailingCompensations are the open calls and runs of compensations whose latest attempt has failed.
+	// FailingCompensations are the open calls of compensations whose latest attempt has failed. Only their caller counts them.
 	FailingCompensations int `json:"failing_compensations"`
 }
 

@@ -13,6 +13,9 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/store"
 )
 
+// maxCountedFailures bounds the rows that a summary reads, which the status page asks for each second.
+const maxCountedFailures = 10_000
+
 // GetSummary implements adminapi.Inspector.
 func (i *Inspector) GetSummary(ctx context.Context) (adminapi.Summary, error) {
 	stats, err := i.GetStats(ctx)
@@ -22,6 +25,18 @@ func (i *Inspector) GetSummary(ctx context.Context) (adminapi.Summary, error) {
 	summary := adminapi.Summarize(stats)
 	if i.options.GetStats == nil && i.meta.Fence != "" {
 		summary.Problems = append(summary.Problems, i.meta.Fence)
+	}
+	if summary.Mode == base.ModeWaiting {
+		return summary, nil
+	}
+	if err := i.readSnapshot(ctx, func(reader store.Reader) error {
+		count, isComplete, err := reader.CountFailedCalls(maxCountedFailures)
+		if err == nil {
+			summary.FailedCalls, summary.MoreFailedCalls = &count, !isComplete
+		}
+		return err
+	}); err != nil { // The other figures are needed most when the file is damaged.
+		summary.Problems = append(summary.Problems, "the failed calls cannot be counted: "+err.Error())
 	}
 	return summary, nil
 }

@@ -32,9 +32,6 @@ func (r *RunRecord) CountProblems(stats *base.MethodStats) {
 	if r.IsRetrying() {
 		stats.RetryingRuns++
 	}
-	if r.IsCompensation && r.Error != nil {
-		stats.FailingCompensations++
-	}
 }
 
 func (e *Execution) countFailingHook(stats *base.MethodStats) {

@@ -65,6 +65,7 @@ handleSubmit(loginForm, (token) => {
 });
 
 addEventListener("hashchange", openView);
+addEventListener("redraw", drawView);
 // Ages advance even while no answer arrives.
 setInterval(() => document.hidden || drawView(), redrawIntervalMs);
 openView();

@@ -3,27 +3,40 @@ import { encodeParameters, sendRequest } from "./api.js";
 import { createElement } from "./dom.js";
 import { createBadge, createButton, createCallLink, createCard, createLink, createNote, createTable, createText } from "./elements.js";
 import { formatAge, formatError } from "./format.js";
-import { createRedriveButton } from "./redrive.js";
+import { RedriveSelection } from "./redrive.js";
 import { Source } from "./source.js";
 
 const pageSize = 25;
 const maxScanNs = 1e9;
 const openStates = ["pending", "running", "in_doubt"];
 const finalStates = ["done", "failed", "cancelled"];
-const stateLabels = { "": "open", ...Object.fromEntries(["all", ...openStates, ...finalStates].map((state) => [state, state.replace("_", " ")])) };
+const stateLabels = Object.fromEntries(["open", "all", ...openStates, ...finalStates].map((state) => [state, state.replace("_", " ")]));
 const problemLabels = {
   "": "all", retrying: "keeps failing", suspended: "suspended", compensation: "failing compensation", hook: "failing hook",
 };
 
-function buildFilter({ state = "open", kind = "call", method, peer, problem, search, label }) {
-  if (problem === "hook") return { method, peer, failing_hook: true };
+// A route without a state or a side gets those in which its problem can occur. The form shows them, and sends both.
+const defaultsByProblem = { hook: { state: "all", kind: "both" }, suspended: { kind: "run" }, retrying: { kind: "run" } };
+const completeRoute = (route) => ({ state: "open", kind: "call", ...defaultsByProblem[route.problem], ...route });
+
+// Returns why no record can match route, or undefined.
+function explainContradiction({ state, kind, problem, search, label }) {
+  if (problem === "hook" && ["open", ...openStates].includes(state)) return "A hook runs once its call has finished. Select another state.";
+  if (defaultsByProblem[problem]?.kind === "run" && kind === "call") return "Only the callee knows of this problem. Select that side.";
+  if ((search || label) && kind === "run") return "Only the caller stores keys and labels. Select that side.";
+  return undefined;
+}
+
+function buildFilter(route) {
+  const { state, kind, method, peer, problem, search, label } = completeRoute(route);
   const states = { open: openStates, all: [...openStates, ...finalStates] }[state] ?? [state];
-  // Timers are old and open by design, so they are listed only by name or as in doubt.
-  const listsTimers = kind === "call" && (method?.startsWith("timer:") || state === "in_doubt");
-  const kinds = { suspended: ["run"], retrying: ["run"], compensation: ["run"] }[problem] ?? (listsTimers ? ["call", "timer"] : [kind]);
+  // Timers are old and open by design, so they are listed only by name, as in doubt, or for their hook.
+  const listsTimers = kind !== "run" && (method?.startsWith("timer:") || state === "in_doubt" || problem === "hook");
+  const kinds = [...(kind === "both" ? ["call", "run"] : [kind]), ...(listsTimers ? ["timer"] : [])];
+  const condition = problem === "hook" ? { failing_hook: true } : { problem };
   const [labelName, ...labelValue] = label?.split("=") ?? [];
   const labels = label && { [labelName]: labelValue.join("=") };
-  return { kinds, states, method, peer, problem, search, labels, newest_first: states.some((name) => finalStates.includes(name)) };
+  return { kinds, states, method, peer, ...condition, search, labels, newest_first: states.some((name) => finalStates.includes(name)) };
 }
 
 export const loadRecords = (route, limit, cursors) => sendRequest("calls/list",
@@ -36,20 +49,25 @@ export function createCallsView(route) {
     const pageIndex = pageCursors.length;
     return { pageIndex, ...await loadRecords(route, pageSize, pageCursors.at(-1)) };
   });
+  const selection = new RedriveSelection();
+  const contradiction = explainContradiction(completeRoute(route));
   const createPageButton = (label, listing, ...nextCursors) => createButton(label, () => {
     pageCursors.splice(nextCursors.length > 0 ? listing.pageIndex : listing.pageIndex - 1, Infinity, ...nextCursors);
+    selection.clear();
     source.reload();
   });
   const renderListing = (listing) => createCard(
     [
       "Results",
       createElement("span", { class: "muted" }, `page ${listing.pageIndex + 1}, ${buildFilter(route).newest_first ? "newest" : "oldest"} first`),
-      createRedriveButton(listing.records, source),
+      selection.createButtons(listing.records, source),
       listing.pageIndex > 0 && createPageButton("Previous", listing),
       listing.truncated && createPageButton("Next", listing, listing.cursors),
     ],
-    createRecordTable(listing));
-  return { sources: [source], render: () => [createElement("h1", {}, "Calls"), createFilterForm(route), source.render(renderListing)] };
+    contradiction && createNote(contradiction),
+    createRecordTable(listing, selection));
+  const render = () => [createElement("h1", {}, "Calls"), createFilterForm(completeRoute(route)), source.render(renderListing)];
+  return { sources: [source], render };
 }
 
 function createFilterForm(route) {
@@ -64,7 +82,7 @@ function createFilterForm(route) {
   };
   return createElement("form", { id: "filter", class: "card", onsubmit },
     createSelect("state", "State", stateLabels),
-    createSelect("kind", "Side", { "": "caller", run: "callee" }),
+    createSelect("kind", "Side", { call: "caller", run: "callee", both: "both" }),
     createSelect("problem", "Problem", problemLabels),
     createInput("search", "Key or label value"),
     createInput("label", "Label", "name=value"),
@@ -78,11 +96,12 @@ function createFilterForm(route) {
 export const createLabelLinks = (labels) => Object.entries(labels).map((entry) => entry.join("="))
   .map((label) => [createLink({ view: "calls", state: "all", label }, label), " "]);
 
-export function createRecordTable({ records, truncated, failures }) {
+// selection is a RedriveSelection, or undefined.
+export function createRecordTable({ records, truncated, failures }, selection) {
   const isIncomplete = records.length === 0 && truncated;
   return [
     isIncomplete ? createNote("None so far; more records remain to be searched.") : createTable(records, (record) => record.kind + record.call_id, {
-      Call: (record) => createCallLink(record.call_id),
+      Call: (record) => [selection?.createCheckbox(record), createCallLink(record.call_id)],
       Method: (record) => record.method,
       State: (record) => createBadge(record.suspended ? "suspended" : record.state),
       Caller: (record) => (record.kind === "run" ? record.peer : record.instance),

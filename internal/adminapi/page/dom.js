@@ -2,6 +2,9 @@
 
 const handlerNames = ["onclick", "onsubmit"];
 
+// Makes app.js draw the view again, after a change that no request has caused.
+export const requestRedraw = () => dispatchEvent(new Event("redraw"));
+
 export const flattenNodes = (nodes) => [nodes].flat(Infinity).filter((node) => node || node === 0);
 
 function populateElement(element, attributes, children) {
@@ -49,6 +52,7 @@ function updateNode(current, node) {
   // The attribute "open" is the user's choice.
   for (const name of current.getAttributeNames()) if (name !== "open" && !node.hasAttribute(name)) current.removeAttribute(name);
   for (const { name, value } of node.attributes) if (current.getAttribute(name) !== value) current.setAttribute(name, value);
+  if (current.type === "checkbox") current.checked = node.checked;
   for (const name of handlerNames) current[name] = node[name];
   updateChildren(current, [...node.childNodes]);
   return current;

@@ -1,11 +1,11 @@
 // The view of all services, or of one.
 import { createElement } from "./dom.js";
 import { createBadge, createCard, createInstanceLink, createNote, createServiceLink, createTable, createText } from "./elements.js";
-import { formatRelativeTime, formatTime, sumValues } from "./format.js";
+import { formatRelativeTime, formatTime } from "./format.js";
 import { RateHistory } from "./plots.js";
 import {
-  createCopies, createCounters, createSchedulesCard, createStateBadge, createStatusSource, describeProblems, describeSilence, getLag,
-  hasAnswered, lacksCopies, memberColumns,
+  createCopies, createCount, createCounters, createSchedulesCard, createStateBadge, createStatusSource, describeProblems, describeSilence,
+  getFigures, getLag, hasAnswered, lacksCopies, memberColumns,
 } from "./status.js";
 
 const maxVisibleProblems = 6;
@@ -70,15 +70,16 @@ function createServicesCard(status) {
     const text = `${targets.filter(isGood).length} of ${targets.length}`;
     return targets.every(isGood) ? text : createElement("span", { class: "badge bad" }, text);
   };
-  const sumField = (targets = [], field) => sumValues(targets.map((target) => target.result?.[field]));
+  const sumField = (targets = [], field) => createCount(targets.map((target) => getFigures(target) && (target.result[field] ?? 0)));
   const hasSingleCopy = (service) => instances.get(service).every(({ replica }) => replica?.desired_copies === 1);
   return createCard("Services", createTable([...instances.keys()].sort(), (service) => service, {
     Service: createServiceLink,
     Nodes: (service) => createRatio(nodes.get(service)),
-    Instances: (service) => createRatio(instances.get(service)),
+    Instances: (service) => createRatio(instances.get(service), getFigures),
     "With all copies": (service) =>
       (hasSingleCopy(service) ? "single copy" : createRatio(instances.get(service), ({ replica }) => replica && !lacksCopies(replica))),
-    "Lag, commits": (service) => Math.max(...instances.get(service).map(({ replica }) => getLag(replica) ?? 0)),
+    "Lag, commits": (service) => !hasSingleCopy(service) &&
+      createCount(instances.get(service).map(({ replica }) => getLag(replica)), { combine: (lags) => Math.max(...lags) }),
     Failovers: (service) => sumField(nodes.get(service), "failovers"),
     Backlog: (service) => sumField(instances.get(service), "backlog_calls"),
     "Open runs": (service) => sumField(instances.get(service), "open_runs"),
@@ -103,9 +104,9 @@ function createInstancesCard(instances, limit) {
       Leader: (instance) => instance.replica?.leader,
       Copies: (instance) => createCopies(instance.replica),
       Lag: (instance) => getLag(instance.replica),
-      Backlog: (instance) => instance.result?.backlog_calls,
-      Bound: (instance) => instance.result?.bound_calls,
-      "Open runs": (instance) => instance.result?.open_runs,
+      Backlog: (instance) => createCount([getFigures(instance)?.backlog_calls]),
+      Bound: (instance) => createCount([getFigures(instance)?.bound_calls]),
+      "Open runs": (instance) => createCount([getFigures(instance)?.open_runs]),
       Problems: (instance) => createText(describeProblems(instance)),
     }),
     instances.length > limit && createNote(`Open a service for the other ${instances.length - limit} instances.`));

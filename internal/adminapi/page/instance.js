@@ -9,7 +9,7 @@ import { formatAge, formatError, sumValues } from "./format.js";
 import { RateHistory } from "./plots.js";
 import { Source } from "./source.js";
 import {
-  createCopies, createCounters, createSchedulesCard, createStateBadge, createStatusSource, describeProblems, hasAnswered, memberColumns,
+  createCopies, createCounters, createSchedulesCard, createStateBadge, createStatusSource, describeProblems, getFigures, memberColumns,
 } from "./status.js";
 
 const previewLimit = 10;
@@ -17,7 +17,7 @@ const previewLimit = 10;
 export function createInstanceView(instance) {
   const rates = new RateHistory();
   const status = createStatusSource({ instance }, rates);
-  const isAvailable = () => status.value && hasAnswered(status.value.instances[0]) && status.value.instances[0].result.mode !== "waiting";
+  const isAvailable = () => status.value && getFigures(status.value.instances[0]);
   const createPreview = (title, route, isNeeded = () => true) => {
     const source = new Source(async () => isNeeded() && loadRecords(route, previewLimit));
     const heading = [title, createLink({ view: "calls", ...route }, "All, with filters")];

@@ -3,6 +3,8 @@ import { createCard } from "./elements.js";
 import { formatCount, formatDuration, sumValues } from "./format.js";
 
 const windowMs = 120_000;
+// An older sample is not shown as the current value, and no line leads from it to the next.
+const maxSampleAgeMs = 5000;
 // The upper bound of the first bucket of base.Histogram. Each further bound doubles.
 const firstBucketMs = 0.25;
 const area = { left: 70, right: 590, top: 12, bottom: 128 };
@@ -13,17 +15,21 @@ export class RateHistory {
   #previousTime;
   #samples = [];
 
-  addSummaries(summaries) {
+  // summaries are those of the instanceCount instances that have current figures.
+  addSummaries(summaries, instanceCount) {
     const time = performance.now();
     // Totals restart with the process, so only two summaries of the same process have a difference.
     const pairs = summaries.map((current) => [current, this.#previousSummaries.get(current.instance)])
       .filter(([current, previous]) => current.opened_at === previous?.opened_at);
     const sumIncrease = (getTotal) => sumValues(pairs.map(([current, previous]) => getTotal(current) - getTotal(previous)));
-    if (pairs.length > 0) {
+    if (pairs.length === 0 || time - this.#previousTime > windowMs) {
+      this.#samples.push({ time });
+    } else {
       const seconds = (time - this.#previousTime) / 1000;
       const counts = summaries[0].call_duration.counts.map((_, index) => sumIncrease((summary) => summary.call_duration.counts[index]));
       this.#samples.push({
         time,
+        isPartial: pairs.length < instanceCount,
         calls: sumIncrease((summary) => sumValues(summary.calls_finished)) / seconds,
         runs: sumIncrease((summary) => sumValues(summary.runs_finished)) / seconds,
         failed: sumIncrease((summary) => summary.calls_finished.failed) / seconds,
@@ -38,7 +44,7 @@ export class RateHistory {
 
   createPlots() {
     return createElement("div", { "data-key": "plots", class: "columns" },
-      createPlot("Finished per second", this.#samples, { calls: "accent", runs: "good", failed: "bad" }, formatCount),
+      createPlot("Finished per second", this.#samples, { calls: "accent", runs: "good", failed: "bad" }, formatCount, "≥ "),
       createPlot("Call latency", this.#samples, { p50: "accent", p99: "warning" }, formatDuration));
   }
 }
@@ -55,20 +61,26 @@ function estimateQuantile(counts, quantile) {
   return undefined;
 }
 
-function createPlot(title, samples, toneBySeries, formatValue) {
+// partialPrefix marks a value that lacks some instances.
+function createPlot(title, samples, toneBySeries, formatValue, partialPrefix = "") {
   const series = Object.entries(toneBySeries);
   const peak = Math.max(1, ...samples.flatMap((sample) => series.map(([name]) => sample[name] ?? 0)));
   const magnitude = 10 ** Math.floor(Math.log10(peak));
   const maximum = Math.ceil(peak / magnitude) * magnitude;
-  const latest = samples.at(-1);
-  const spanMs = Math.max(10_000, latest ? latest.time - samples[0].time : 0);
-  const getX = (time) => area.right - ((latest.time - time) / spanMs) * (area.right - area.left);
+  const now = performance.now();
+  const latest = samples.findLast((sample) => now - sample.time <= maxSampleAgeMs);
+  const spanMs = Math.max(10_000, now - (samples[0]?.time ?? now));
+  const getX = (time) => area.right - ((now - time) / spanMs) * (area.right - area.left);
   const getY = (value) => area.bottom - (value / maximum) * (area.bottom - area.top);
   // A sample without a value interrupts the line. "h0" draws an isolated sample as a dot.
+  const continuesLine = (name, index) => samples[index - 1]?.[name] !== undefined && samples[index].time - samples[index - 1].time <= maxSampleAgeMs;
   const buildPath = (name) => samples.map((sample, index) => (sample[name] === undefined ? ""
-    : `${samples[index - 1]?.[name] === undefined ? "M" : "L"}${getX(sample.time)},${getY(sample[name])}h0`)).join("");
-  const legend = series.map(([name, tone]) =>
-    createElement("span", { class: `legend ${tone}` }, `${name} ${latest?.[name] === undefined ? "–" : formatValue(latest[name])}`));
+    : `${continuesLine(name, index) ? "L" : "M"}${getX(sample.time)},${getY(sample[name])}h0`)).join("");
+  const formatLatest = (name) => {
+    if (latest?.[name] === undefined || (latest.isPartial && latest[name] === 0)) return "–";
+    return (latest.isPartial ? partialPrefix : "") + formatValue(latest[name]);
+  };
+  const legend = series.map(([name, tone]) => createElement("span", { class: `legend ${tone}` }, `${name} ${formatLatest(name)}`));
   return createCard([title, legend], createSvgElement("svg", { class: "plot", viewBox: "0 0 594 152", role: "img", "aria-label": title },
     [0, maximum / 2, maximum].map((value) => [
       createSvgElement("line", { x1: area.left, x2: area.right, y1: getY(value), y2: getY(value) }),

@@ -1,16 +1,48 @@
 import { sendRequest } from "./api.js";
 import { confirmChange } from "./dialog.js";
-import { createElement } from "./dom.js";
+import { createElement, requestRedraw } from "./dom.js";
 import { createButton, createCallLink, createText } from "./elements.js";
 
+const maxCodeButtons = 4;
+
+// The calls of a list that the operator has chosen to re-drive. It starts empty, since a failure can be the right outcome.
+export class RedriveSelection {
+  #ids = new Set();
+
+  clear() {
+    this.#ids.clear();
+  }
+
+  createCheckbox({ call_id, redrivable }) {
+    const onclick = ({ target }) => {
+      this.#ids[target.checked ? "add" : "delete"](call_id);
+      requestRedraw();
+    };
+    return redrivable && createElement("input", { type: "checkbox", "aria-label": `Select call ${call_id}`, checked: this.#ids.has(call_id), onclick });
+  }
+
+  // Returns a button that selects the calls of each error code, and one that re-drives the selected ones among records.
+  createButtons(records, source) {
+    const callsByCode = Map.groupBy(records.filter((record) => record.redrivable), (call) => call.error?.code);
+    return [
+      [...callsByCode].slice(0, maxCodeButtons).map(([code, calls]) => createButton(`Select ${calls.length} with ${code}`, () => {
+        for (const call of calls) this.#ids.add(call.call_id);
+        requestRedraw();
+      })),
+      createRedriveButton(records.filter((record) => this.#ids.has(record.call_id)), source, "accent"),
+    ];
+  }
+}
+
 // Returns a button for those of records that can be re-driven, if there are any. source is reloaded afterwards.
-export function createRedriveButton(records, source) {
+export function createRedriveButton(records, source, tone) {
   const calls = records.filter((record) => record?.redrivable);
   const subject = calls.length === 1 ? "1 call" : `${calls.length} calls`;
   return calls.length > 0 && createButton(`Re-drive ${subject}`, () => confirmChange({
     title: `Re-drive ${subject}?`,
     consequences: [
-      `Each is made again as a new call with the same request: ${[...new Set(calls.map((call) => call.method))].join(", ")}.`,
+      ...[...Map.groupBy(calls, (call) => `${call.method}, failed with ${call.error?.code}`)].map(([kind, group]) => `${group.length} of ${kind}.`),
+      "Each is made again as a new call with the same request.",
       "A long handler keeps the steps and children whose effect still stands.",
       "A failed call stays failed, and is re-driven at most once.",
     ],
@@ -21,7 +53,7 @@ export function createRedriveButton(records, source) {
       const isComplete = results.flat().every((result) => result.new_call_id);
       return { tone: isComplete ? "good" : "warning", content: createElement("ul", {}, results.flat().map(createOutcome)) };
     },
-  }));
+  }), tone);
 }
 
 // The failure of one instance must not hide the outcomes at the others.

@@ -8,11 +8,25 @@ import { Source } from "./source.js";
 // selection is {}, {service} or {instance}.
 export const createStatusSource = (selection, rates) => new Source(async () => {
   const status = await sendRequest("fleet", selection);
-  rates.addSummaries(status.instances.filter((instance) => instance.result?.opened_at && !instance.age_ns).map((instance) => instance.result));
+  const summaries = status.instances.map(getFigures).filter((summary) => summary?.opened_at);
+  rates.addSummaries(summaries, status.instances.length);
   return status;
 });
 
 export const hasAnswered = (target) => !target.error && !target.age_ns;
+
+// Returns the current figures of an instance or a node, or undefined. An instance without a majority reports none.
+export const getFigures = (target) => (hasAnswered(target) && target.result.mode !== "waiting" ? target.result : undefined);
+
+// Combines the counts of targets, of which undefined ones are unknown. The result is then a lower bound, and never shown as 0.
+export function combineCounts(counts, { combine = sumValues, isComplete = true } = {}) {
+  const known = counts.filter((count) => count !== undefined);
+  const total = known.length > 0 ? combine(known) : 0;
+  if (isComplete && known.length === counts.length) return { total, text: formatCount(total) };
+  return { total, text: total > 0 ? `≥ ${formatCount(total)}` : "?" };
+}
+
+export const createCount = (counts, options) => createElement("span", { class: "count" }, combineCounts(counts, options).text);
 
 // target is an instance or a node. The result is undefined if it has answered in time.
 export const describeSilence = ({ error, age_ns }) =>
@@ -50,16 +64,21 @@ const counters = [
   ["Backlog calls", (summary) => summary.backlog_calls, "warning", { state: "pending" }],
   ["Bound calls", (summary) => summary.bound_calls, "", {}],
   ["Open runs", (summary) => summary.open_runs, "", { kind: "run" }],
-  ["Failed since start", (summary) => summary.calls_finished.failed, "warning", { state: "failed" }],
+  ["Failed calls", (summary) => summary.failed_calls, "warning", { state: "failed" }],
 ];
 
 export function createCounters(instances, selection) {
-  const summaries = instances.map((instance) => instance.result).filter(Boolean);
-  return createElement("div", { "data-key": "counters", class: "counters" }, counters.map(([label, getCount, tone, filter]) => {
-    const total = sumValues(summaries.map(getCount));
-    return (total > 0 || tone !== "bad") && createLink({ view: "calls", ...selection, ...filter },
-      [createNote(label), createElement("strong", {}, formatCount(total))], `card ${total > 0 ? tone : ""}`);
-  }));
+  const summaries = instances.map(getFigures);
+  const missingCount = summaries.filter((summary) => !summary).length;
+  return [
+    createElement("div", { "data-key": "counters", class: "counters" }, counters.map(([label, getCount, tone, filter]) => {
+      const isComplete = filter.state !== "failed" || !summaries.some((summary) => summary?.more_failed_calls);
+      const { total, text } = combineCounts(summaries.map((summary) => summary && getCount(summary)), { isComplete });
+      return (total > 0 || tone !== "bad") && createLink({ view: "calls", ...selection, ...filter },
+        [createNote(label), createElement("strong", {}, text)], `card ${total > 0 ? tone : ""}`);
+    })),
+    missingCount > 0 && createNote(`The counts and plots lack ${missingCount} of ${instances.length} instances, whose figures are unknown.`),
+  ];
 }
 
 export const memberColumns = {
