@@ -127,7 +127,13 @@ func mapProofFile(file *os.File, owner proofOwner) ([]byte, error) {
 			return nil, err
 		}
 	}
-	memory, err := unix.Mmap(int(file.Fd()), 0, proofChecksumBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	// A mapping of the locked descriptor would hold the lock until the memory of a killed process is freed, which can be later than its exit.
+	unlocked, err := openPrivateFile(file.Name(), 0)
+	if err != nil {
+		return nil, err
+	}
+	defer unlocked.Close()
+	memory, err := unix.Mmap(int(unlocked.Fd()), 0, proofChecksumBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 	return memory, os.NewSyscallError("mmap", err)
 }
 

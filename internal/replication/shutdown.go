@@ -37,18 +37,19 @@ func (n *Node) PrepareShutdown(ctx context.Context) {
 
 // awaitsDemotion reports whether the group has a silent voter, and can demote it.
 func (g *group) awaitsDemotion() bool {
-	c := &g.Configuration
+	n, c := g.node, &g.Configuration
 	isResponding := func(node string) bool {
-		if node == g.node.options.Name {
+		if node == n.options.Name {
 			return true
 		}
-		if l := g.leadership; l != nil {
-			return l.isResponding(l.findFollower(node))
+		p := n.findPeer(node)
+		respondedAt := p.heardAt
+		if since, isSilent := g.silentMembers.find(node); isSilent {
+			respondedAt = since
 		}
-		_, isSilent := g.silentMembers.find(node)
-		return !isSilent && g.node.findPeer(node).isConnected()
+		return p.isConnected() && n.clock-min(respondedAt, p.heardAt) <= n.getTimeouts(p).silence
 	}
-	return g.raft != nil && c.hasVoter(g.node.options.Name) && c.hasQuorum(isResponding) &&
+	return g.raft != nil && c.hasVoter(n.options.Name) && c.hasQuorum(isResponding) &&
 		(c.isJoint() || c.countVoters() > getMajority(g.getReplicaCount())) &&
 		slices.ContainsFunc(c.Members, func(m member) bool { return m.hasVote() && !isResponding(m.Node) })
 }

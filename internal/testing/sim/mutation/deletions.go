@@ -91,16 +91,21 @@ var failureLinePattern = regexp.MustCompile(`(?m)^(seed \d+ failed: |\s*--- FAIL
 
 // detectInTests returns the first failure of deletionChecks.
 func (d deletion) detectInTests(ctx context.Context) (string, error) {
+	return findFailingCheck(ctx, d.mutated, deletionChecks...)
+}
+
+// findFailingCheck runs the go commands with the arguments in checks on mutated, and returns the first failure.
+func findFailingCheck(ctx context.Context, mutated mutatedFile, checks ...[]string) (string, error) {
 	directory, err := os.MkdirTemp("", "callkernel-mutation-")
 	if err != nil {
 		return "", err
 	}
 	defer os.RemoveAll(directory)
-	overlayPath, err := writeOverlay(directory, d.mutated)
+	overlayPath, err := writeOverlay(directory, mutated)
 	if err != nil {
 		return "", err
 	}
-	for _, arguments := range deletionChecks {
+	for _, arguments := range checks {
 		output, err := exec.CommandContext(ctx, "go", slices.Insert(slices.Clone(arguments), 1, "-overlay", overlayPath)...).CombinedOutput()
 		if err == nil {
 			continue

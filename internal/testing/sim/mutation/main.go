@@ -1,5 +1,5 @@
 // Command mutation plants bugs in the kernel, one at a time, and fails unless the simulator detects
-// each within sim.CoverageSeedCount seeds. It builds with an overlay, so the source files never change.
+// each within sim.CoverageSeedCount seeds, or in the scripted test that it names. It builds with an overlay, so the source files never change.
 // Run it from the module's root directory. Arguments select mutations by name.
 //
 // With -deletions N, it instead deletes N randomly drawn edit or undo statements of the protocol, one at a
@@ -75,13 +75,19 @@ func detectBugs(selected []plantedBug) error {
 // selectMutations returns the mutations that have names, or all if there is no name.
 func selectMutations(names []string) (selected []plantedBug, _ error) {
 	for _, name := range names {
-		if !slices.ContainsFunc(mutations, func(candidate mutation) bool { return candidate.name == name }) {
+		if !slices.ContainsFunc(mutations, func(candidate mutation) bool { return candidate.name == name }) &&
+			!slices.ContainsFunc(scriptedMutations, func(candidate scriptedMutation) bool { return candidate.name == name }) {
 			return nil, fmt.Errorf("no mutation has the name %q", name)
 		}
 	}
 	for _, candidate := range mutations {
 		if len(names) == 0 || slices.Contains(names, candidate.name) {
 			selected = append(selected, plantedBug{candidate.name, candidate.detectInSimulator})
+		}
+	}
+	for _, candidate := range scriptedMutations {
+		if len(names) == 0 || slices.Contains(names, candidate.name) {
+			selected = append(selected, plantedBug{candidate.name, candidate.detectInTest})
 		}
 	}
 	return selected, nil

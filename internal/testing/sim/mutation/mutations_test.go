@@ -2,6 +2,7 @@ package main
 
 import (
 	"go/format"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -11,7 +12,11 @@ import (
 const moduleDirectory = "../../../.."
 
 func TestEveryMutationAppliesToCurrentSource(t *testing.T) {
-	for _, planted := range mutations {
+	all := slices.Clone(mutations)
+	for _, scripted := range scriptedMutations {
+		all = append(all, scripted.mutation)
+	}
+	for _, planted := range all {
 		t.Run(planted.name, func(t *testing.T) {
 			mutated, err := planted.mutateSource(moduleDirectory)
 			require.NoError(t, err)

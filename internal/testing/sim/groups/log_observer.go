@@ -1,0 +1,26 @@
+package groups
+
+import (
+	"context"
+	"log/slog"
+)
+
+// logObserver counts events that a killed process would not report, and checks invariant 8.
+type logObserver struct {
+	slog.Handler
+	process *process
+}
+
+func (logObserver) Enabled(context.Context, slog.Level) bool { return true }
+
+func (o logObserver) Handle(ctx context.Context, record slog.Record) error {
+	switch r := o.process.host.run; record.Message {
+	case "snapshot is being sent":
+		r.counters["snapshots_started"]++
+	case "another process acts as this replica":
+		if r.counters["clone_warnings"]++; r.hostCount == len(r.hosts) && !r.hasLostData && !r.mayNeedOperator {
+			o.process.failf("a clone is reported, but every node has had one disk only")
+		}
+	}
+	return o.Handler.Handle(ctx, record)
+}

@@ -1,0 +1,57 @@
+package main
+
+import "context"
+
+// scriptedMutation is a mutation that a test of package groups must detect.
+type scriptedMutation struct {
+	testName string
+	mutation
+}
+
+func (m scriptedMutation) detectInTest(ctx context.Context) (string, error) {
+	mutated, err := m.mutateSource(".")
+	if err != nil {
+		return "", err
+	}
+	return findFailingCheck(ctx, mutated, []string{"test", "-run", "^" + m.testName + "$", "./internal/testing/sim/groups"})
+}
+
+// scriptedMutations break the rules of replication/restart_proof.go, and the policy of demotion.
+var scriptedMutations = []scriptedMutation{
+	// Rule 1.
+	{"TestCrashDuringSyncKeepsProof", mutation{"pending_checksum_is_not_stored", "replication", "writeBatch",
+		`l.proof.StorePendingChecksum(checksum)`, ``}},
+	{"TestRolledBackLogIsNotProved", mutation{"synced_checksum_lags", "replication", "writeBatch",
+		`StoreSyncedChecksum(checksum)`, `StoreSyncedChecksum(file.checksum)`}},
+	// Rule 2.
+	{"TestRolledBackLogIsNotProved", mutation{"any_checksum_is_a_proof", "replication", "verifyRestartProof",
+		`lastChecksum != synced && lastChecksum != pending`, `synced == 0 && pending == 0`}},
+	// Rule 3.
+	{"TestRolledBackLogIsNotProved", mutation{"unconfirmed_start_is_proved", "replication", "startAfterOpen",
+		`isProved && g.IsConfirmed`, `g.IsConfirmed = isProved && g.HasHistory; g.IsConfirmed`}},
+	// Rule 4.
+	{"TestProvedStartSupersedesNoOtherHost", mutation{"proved_start_raises_generation", "replication", "getProvedSuccessor",
+		`Generation: s.Generation`, `Generation: s.Generation + 1`}},
+	{"TestProvedStartKeepsFloor", mutation{"proved_start_forgets_floor", "replication", "startAfterOpen",
+		`g.node.counters.ProvedStarts++`, `g.Floor = position{}`}},
+	// Rule 5.
+	{"TestPromotedLearnerRefusesSupersededStart", mutation{"promotion_omits_starts", "replication", "commitConfiguration",
+		`g.mergeStarts(parseStarts(change))`, ``}},
+	// Rule 6.
+	{"TestVoteIsRequestedAfterTermIsSynced", mutation{"vote_is_requested_before_sync", "replication", "handleOutput",
+		`case raftpb.MsgVote:`, `case raftpb.MsgSnap:`}},
+	{"TestReturningVoterResetsCampaignBackoff", mutation{"new_start_keeps_backoff", "replication", "recordStart",
+		`if g.isCampaigning`, `if false`}},
+
+	// Demotion and replacement.
+	{"TestSilenceIsCountedAcrossLeadersAndRestarts", mutation{"restarted_leader_ignores_silences", "replication", "handleReport",
+		`l.extendSilences(received.Silences)`, ``}},
+	{"TestOutdatedSilenceDemotesNobody", mutation{"outdated_silence_is_kept", "replication", "recordSilences",
+		`&& !received.IsExact`, ``}},
+	{"TestLearnerIsPromotedOnSyncedStateOnly", mutation{"report_precedes_sync", "replication", "sendReport",
+		`!g.node.log.isFlushing && g.node.log.next.isEmpty()`, `true`}},
+	{"TestRestartedLeaderStillHasEntriesForFollower", mutation{"rotation_ignores_followers", "replication", "retainsOlderFile",
+		`g.HasData &&`, `false &&`}},
+	{"TestReturningMemberIsNotTakenForClone", mutation{"returning_member_reuses_generation", "replication", "getLeastGeneration",
+		`c.configuration.Index *`, `0 *`}},
+}
