@@ -14,6 +14,7 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/testing/netfault"
 	"github.com/gulmarfreight/callkernel/internal/testing/testbed/deployment"
+	"github.com/gulmarfreight/callkernel/internal/testing/testbed/process"
 	"github.com/gulmarfreight/callkernel/internal/testing/testbed/report"
 )
 
@@ -79,7 +80,8 @@ func RunChild(ctx context.Context, encodedSpec string, output io.Writer) error {
 	}
 	s := &sampler{seed: spec.Seed, kernelCounters: make(map[*callkernel.Kernel]counters)}
 	config, api := layout.BuildConfig(spec.Name, directory), provider.NewClient(spec.Addresses.Provider, spec.Name)
-	node, err := callkernel.OpenNode(base.WithEnvironment(ctx, base.Environment{WrapInstanceNetwork: s.addFaults}), callkernel.NodeConfig{
+	environment := base.Environment{WrapInstanceNetwork: s.addFaults, RestartProofDirectory: process.GetMemoryDirectory()}
+	node, err := callkernel.OpenNode(base.WithEnvironment(ctx, environment), callkernel.NodeConfig{
 		Name: spec.Name, DataDirectory: layout.InstanceFile(spec.Name, "data"), Directory: directory, TLS: config.TLS,
 		Setup: func(ctx context.Context, k *callkernel.Kernel) error {
 			return platform.SetUpService(ctx, k, api, closingCron)

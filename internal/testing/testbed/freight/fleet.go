@@ -105,6 +105,7 @@ func (f *fleet) startMember(m *member) error {
 	latest.Store(new(sample))
 	m.samples = append(m.samples, latest)
 	m.process, err = f.group.StartWithLog(process.Spec{
+		Host: m.spec.Name,
 		Args: []string{ChildCommand, string(encodedSpec)}, Stdout: process.NewJSONLineWriter(latest.Store),
 	}, m.getLogPath())
 	return err

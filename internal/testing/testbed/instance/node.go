@@ -158,9 +158,10 @@ func startCPUProfile(path string) error {
 // addEnvironment returns a context with which the library opens its kernels under this process's faults.
 func (n *node) addEnvironment(ctx context.Context) context.Context {
 	environment := base.Environment{
-		Scheduler:        &n.clock,
-		FileHooks:        n.disk.buildHooks(n.events),
-		ReachCommitPoint: n.crash.reachPoint,
+		Scheduler:             &n.clock,
+		FileHooks:             n.disk.buildHooks(n.events),
+		ReachCommitPoint:      n.crash.reachPoint,
+		RestartProofDirectory: process.GetMemoryDirectory(),
 		WrapInstanceNetwork: func(instance string, inner base.Network) base.Network {
 			return n.addActivation(instance).messages.Wrap(inner, &n.clock)
 		},

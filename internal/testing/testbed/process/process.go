@@ -29,6 +29,7 @@ func ExitWithParent() {
 	if IsChild() {
 		go func() {
 			_, _ = os.NewFile(parentPipeDescriptor, "parent").Read(make([]byte, 1))
+			removeOrphanedMemory()
 			os.Exit(1)
 		}()
 	}
@@ -46,6 +47,8 @@ type Spec struct {
 	Executable string
 	// Args follow the executable's name.
 	Args []string
+	// Host, if set, names the emulated machine; see GetMemoryDirectory.
+	Host string
 	// Env is added to the parent's environment.
 	Env []string
 	// Stdin, Stdout and Stderr have the meaning of the fields of exec.Cmd.
@@ -61,6 +64,8 @@ type Group struct {
 	closed  bool
 	// lockFile is nil until AcquireLock.
 	lockFile *os.File
+	// memoryRoot holds the memory directory of each host, or is empty.
+	memoryRoot string
 }
 
 // Process is one execution of a [Spec]. To restart it, start the Spec again.
@@ -84,6 +89,10 @@ func (g *Group) Start(spec Spec) (*Process, error) {
 	if g.closed {
 		return nil, fmt.Errorf("start %v: the process group is closed", spec.Args)
 	}
+	memoryDirectory, err := g.createMemoryDirectoryLocked(spec.Host)
+	if err != nil {
+		return nil, err
+	}
 	childEnd, parentEnd, err := os.Pipe()
 	if err != nil {
 		return nil, err
@@ -91,7 +100,7 @@ func (g *Group) Start(spec Spec) (*Process, error) {
 	defer childEnd.Close()
 
 	command := exec.Command(cmp.Or(spec.Executable, executable), spec.Args...)
-	command.Env = append(append(os.Environ(), spec.Env...), childVariable+"=1")
+	command.Env = append(append(os.Environ(), spec.Env...), childVariable+"=1", memoryVariable+"="+memoryDirectory)
 	command.Stdin, command.Stdout, command.Stderr = spec.Stdin, spec.Stdout, spec.Stderr
 	command.ExtraFiles = []*os.File{childEnd, g.lockFile}
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
@@ -127,7 +136,7 @@ func (g *Group) GetUsage() Usage {
 	return g.usage
 }
 
-// Close kills every process, waits for each, releases the lock, and makes later calls of Start fail.
+// Close kills every process, waits for each, releases the lock and the hosts' memory, and makes later calls of Start fail.
 func (g *Group) Close() {
 	var kills sync.WaitGroup
 	g.mutex.Lock()
@@ -137,6 +146,7 @@ func (g *Group) Close() {
 	}
 	g.mutex.Unlock()
 	kills.Wait()
+	_ = g.ClearMemory("")  // It holds nothing that a later run could use.
 	_ = g.lockFile.Close() // It may be nil or closed, and holds no data.
 }
 

@@ -14,7 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// TestMain makes a child print a line and sleep. With the argument "nest", its own child prints the line.
+// TestMain makes a child print its memory directory and sleep. With the argument "nest", its own child prints it.
 // With "spin", it uses a core instead of sleeping.
 func TestMain(m *testing.M) {
 	if !IsChild() {
@@ -22,8 +22,8 @@ func TestMain(m *testing.M) {
 	}
 	ExitWithParent()
 	if os.Args[1] != "nest" {
-		fmt.Println("ready")
-	} else if _, err := new(Group).Start(Spec{Args: []string{"sleep"}, Stdout: os.Stdout}); err != nil {
+		fmt.Println(GetMemoryDirectory())
+	} else if _, err := new(Group).Start(Spec{Args: []string{"sleep"}, Host: "host-1", Stdout: os.Stdout}); err != nil {
 		panic(err)
 	}
 	for os.Args[1] == "spin" {

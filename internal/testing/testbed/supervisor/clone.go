@@ -44,7 +44,8 @@ func (m *member) runClone(ctx context.Context, event *scenario.Event, directory 
 	}
 	var output strings.Builder
 	logPath := m.manifest.GetPath(m.name, "clone-stderr.log")
-	child, err := m.processes.StartWithLog(process.Spec{Args: []string{CloneCommand, string(argument)}, Stdout: &output}, logPath)
+	spec := process.Spec{Args: []string{CloneCommand, string(argument)}, Host: m.name + ".clone", Stdout: &output}
+	child, err := m.processes.StartWithLog(spec, logPath)
 	if err != nil {
 		return err
 	}

@@ -47,7 +47,7 @@ func (m *member) injectDiskFault(ctx context.Context, event *scenario.Event) err
 		case scenario.Rollback:
 			return m.restoreDisk(snapshotDirectory)
 		default:
-			return m.deleteDisk()
+			return m.destroyHost()
 		}
 	})
 	if err != nil || event.IsPermanent() {
@@ -55,6 +55,10 @@ func (m *member) injectDiskFault(ctx context.Context, event *scenario.Event) err
 		return err
 	}
 	return m.launchAfter(ctx, event)
+}
+
+func (m *member) destroyHost() error {
+	return errors.Join(m.deleteDisk(), m.processes.ClearMemory(m.name))
 }
 
 func (m *member) deleteDisk() error {

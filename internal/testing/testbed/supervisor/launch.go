@@ -45,6 +45,7 @@ func (m *member) launchProcess() error {
 	m.runLocked(func() { m.ledger.Processes, m.isAbsent = append(m.ledger.Processes, record), false })
 	spec := process.Spec{
 		Args: []string{InstanceCommand, m.HistoryDirectory, m.name, record.LaunchedAt.Format(time.RFC3339Nano)},
+		Host: m.name,
 		// Each node gets its share of the cores, as it would in a container.
 		Env:    []string{fmt.Sprint("GOMAXPROCS=", min(runtime.GOMAXPROCS(0), max(2, runtime.GOMAXPROCS(0)/len(m.members))))},
 		Stdout: process.NewJSONLineWriter(func(sample instance.Sample) { m.recordSample(record, sample) }),

@@ -147,6 +147,11 @@ func (m *member) injectFault(ctx context.Context, event *scenario.Event) error {
 	default:
 		m.killProcess()
 	}
+	if event.Kind == scenario.PowerLoss {
+		if err := m.processes.ClearMemory(m.name); err != nil {
+			return err
+		}
+	}
 	m.applyBuild(event)
 	return m.launchAfter(ctx, event)
 }

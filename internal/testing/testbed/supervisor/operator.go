@@ -61,7 +61,7 @@ func (m *member) restartWhenReady(ctx context.Context, event *scenario.Event) er
 	m.terminateProcess(ctx, exitsWithItsFiles)
 	stoppedAt := time.Now()
 	if event.Kind == scenario.Replace {
-		if err := m.changeDisk(false, m.deleteDisk); err != nil {
+		if err := m.changeDisk(false, m.destroyHost); err != nil {
 			return err
 		}
 	}
