@@ -33,6 +33,7 @@ const (
 	CodeInTransaction       = base.CodeInTransaction
 	CodeTransactionAborted  = base.CodeTransactionAborted
 	CodeTransactionTooLarge = base.CodeTransactionTooLarge
+	CodeNotReady            = base.CodeNotReady
 	CodeUnresponsive        = base.CodeUnresponsive
 	CodeStatementDenied     = base.CodeStatementDenied
 	CodeDatabaseLocked      = base.CodeDatabaseLocked
@@ -113,6 +114,8 @@ var (
 	// ErrTransactionTooLarge means that one transaction function added more than 100,000 calls and timers, or
 	// more than 256 MiB of payloads.
 	ErrTransactionTooLarge = NewError(CodeTransactionTooLarge, "")
+	// ErrNotReady is the result of [Node.CheckReady] while the next node of the service must not stop.
+	ErrNotReady = NewError(CodeNotReady, "")
 	// ErrUnresponsive means that the writer is blocked, usually by a transaction function that does not return.
 	ErrUnresponsive = NewError(CodeUnresponsive, "")
 	// ErrStatementDenied means that the operation is not allowed on this Tx.

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -190,7 +191,7 @@ func TestOlderSchemaVersionNeverRunsMigratedInstance(t *testing.T) {
 	require.NoError(t, s.nodes[0].Shutdown(s.ctx))
 	s.waitUntil("a node explains why payments-0 waits", func() bool {
 		return slices.ContainsFunc(s.nodes[1].GetStats().Replicas, func(replica callkernel.ReplicaStats) bool {
-			return replica.Problem == "The instance has schema version 1, but this node has 0."
+			return strings.HasPrefix(replica.Problem, "The instance has schema version 1, but this node has 0. Deploy a build with SchemaVersion 1")
 		})
 	})
 	assert.Len(t, slices.Concat(s.nodes[1].ListKernels(), s.nodes[2].ListKernels()), 2)

@@ -2,7 +2,8 @@
 // command is a client of it.
 //
 //	GET /healthz  200 while it runs and no transaction function blocks a kernel
-//	GET /readyz   200 while each kernel is started and accepts transactions, and one from Open is not draining
+//	GET /servez   200 while each kernel is started and accepts transactions, and one from Open is not draining
+//	GET /readyz   200 while /servez is, and callkernel.Node.CheckReady returns nil
 //	GET /metrics  Options.Metrics
 //	GET /         the status page
 //	    /api/v1/  the JSON API
@@ -49,7 +50,7 @@ type Options struct {
 
 // NewNodeHandler returns the handler for a server of the service's own; [StartNode] needs none. It serves whichever
 // instances node runs, and works below a prefix that http.StripPrefix removes. A node that runs no instance is healthy
-// and ready, since it can pass requests on and take instances over.
+// and serves, since it can pass requests on and take instances over.
 func NewNodeHandler(node *callkernel.Node, options Options) (http.Handler, error) {
 	return newHandler(newNodeProcess(node), options)
 }
@@ -77,6 +78,7 @@ func buildHandler(p *process, options Options, credentials *certs.Credentials) (
 	mux := http.NewServeMux()
 	mux.Handle("/", adminapi.Server{GetDeployment: p.getDeployment, Node: p, IdentifyOperator: access.identifyOperator, Logger: p.logger}.NewHandler())
 	mux.Handle("GET /healthz", serveCheck(p.checkHealth))
+	mux.Handle("GET /servez", serveCheck(p.checkServing))
 	mux.Handle("GET /readyz", serveCheck(p.checkReadiness))
 	if options.Metrics != nil {
 		mux.Handle("GET /metrics", access.requireKnownHost(options.Metrics))

@@ -18,7 +18,7 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/inspector"
 )
 
-const readinessTimeout = 2 * time.Second
+const servingTimeout = 2 * time.Second
 
 // process is a Node, or a Kernel from Open with the replicas beside it. It implements adminapi.NodeController.
 type process struct {
@@ -138,21 +138,31 @@ func (p *process) checkHealth(context.Context) error {
 }
 
 func (p *process) checkReadiness(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, readinessTimeout)
+	if err := p.checkServing(ctx); err != nil {
+		return err
+	}
+	if p.node == nil {
+		return p.kernel.CheckReady()
+	}
+	return p.node.CheckReady()
+}
+
+func (p *process) checkServing(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, servingTimeout)
 	defer cancel()
 	if p.node == nil {
-		return checkKernelReadiness(ctx, p.kernel)
+		return checkKernelServing(ctx, p.kernel)
 	}
 	for _, k := range p.node.ListKernels() {
 		// The node's other instances still take work while one drains or moves.
-		if err := checkKernelReadiness(ctx, k); err != nil && base.GetCode(err) != base.CodeDraining && k.Err() == nil {
+		if err := checkKernelServing(ctx, k); err != nil && base.GetCode(err) != base.CodeDraining && k.Err() == nil {
 			return err
 		}
 	}
 	return p.node.Err()
 }
 
-func checkKernelReadiness(ctx context.Context, k *callkernel.Kernel) error {
+func checkKernelServing(ctx context.Context, k *callkernel.Kernel) error {
 	switch stats, err := k.GetStats(ctx); {
 	case err != nil:
 		return err

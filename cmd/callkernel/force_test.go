@@ -67,7 +67,7 @@ func TestRecoverReportsWhatForcedReplicaLacked(t *testing.T) {
 	d.stopAtOnce((leader + 2) % 3)
 	d.startNode(survivor, d.nodes[survivor].Config())
 
-	d.waitForOutput("The replica has restarted, and waits until", "status")
+	d.waitForOutput(`If a disk is gone for good, run "callkernel force payments.0"`, "status")
 	kerneltest.WaitUntil(t, "force is accepted", func() bool {
 		output := captureCommand(t, slices.Concat(d.flags, []string{"force", "payments.0", "--yes"})...)
 		if output.exitCode != 0 {

@@ -39,6 +39,7 @@ const (
 	CodeInTransaction       Code = "in_transaction"
 	CodeTransactionAborted  Code = "transaction_aborted"
 	CodeTransactionTooLarge Code = "transaction_too_large"
+	CodeNotReady            Code = "not_ready"
 	CodeUnresponsive        Code = "unresponsive"
 	CodeStatementDenied     Code = "statement_denied"
 	CodeDatabaseLocked      Code = "database_locked"

@@ -1,50 +1,277 @@
 package mux
 
-import "slices"
+import (
+	"maps"
+	"slices"
+	"time"
 
-// probedNodeCount is the number of links, and of further nodes, that one call of ProbeOtherServices uses.
-const probedNodeCount = 2
+	"github.com/gulmarfreight/callkernel/internal/base"
+)
 
-// noteContact records a frame of l that comes from another service. A link without a greeting counts once it carries calls.
-func (m *Mux) noteContact(l *link, frame []byte) {
-	if l.service != m.options.Service && (l.isMultiplexed || !IsMultiplexed(frame)) {
-		m.hasContact, l.hasContact = true, true
+// A node cannot tell a broken link from a dead peer, but its service can: the link is broken if another node reaches the
+// peer. Contact is a round trip, an offer and its greeting, so a fault in either direction counts.
+//
+//  1. A node probes its links to other services in turn. It watches a peer that does not answer, and reports it as silent.
+//  2. The other nodes then watch that peer too, and report it as reached while it answers them.
+//  3. A silent peer that another node has reached is behind a broken link.
+//
+// The durations are numbers of calls of CheckContacts, so a node that was paused blames no peer.
+const (
+	// rotationTicks is the time in which each link to another service is probed. At least one is probed on each tick.
+	rotationTicks = 50
+	// A peer is silent after silentTicks without an answer, and unreachable after unreachableTicks.
+	silentTicks      = 2
+	unreachableTicks = 4
+	// watchTicks is how long a peer is watched without a reason, and maxWatches bounds the work that dead peers cause.
+	watchTicks = 15
+	maxWatches = 16
+	// failureTicks is how long a node does not report a peer as reached after it has failed to reach it. A peer that restarts
+	// answers some nodes earlier than others.
+	failureTicks = 75
+	// redialTicks separates the dials to an unreachable peer.
+	redialTicks = 2
+	// suspiciousLocates is the number of recent requests for locations which suggests that a peer cannot reach a node of this service.
+	suspiciousLocates = 4
+	// pausedGreetingInterval is how often a link that is not read shows its peer that it is not broken.
+	pausedGreetingInterval = 200 * time.Millisecond
+)
+
+// Peer is another node. Target is its name, or an address from DNS.
+type Peer struct {
+	Service string `json:"service"`
+	Target  string `json:"target"`
+}
+
+// ContactReport is what a node tells the other nodes of its service about the peers that it watches.
+type ContactReport struct {
+	Silent  []Peer `json:"silent,omitempty"`
+	Reached []Peer `json:"reached,omitempty"`
+}
+
+// contactTable holds the watched peers. Mux.mutex guards it.
+type contactTable struct {
+	tick    int
+	watches []*watch
+	// failedAt holds the tick of each peer's latest failure within failureTicks.
+	failedAt map[Peer]int
+	// probeCount rotates the links that are probed, and the addresses that are tried for a peer whose own is unknown.
+	probeCount int
+}
+
+// linkContact is the state of a link's probes.
+type linkContact struct {
+	// probeAge is the number of ticks since the oldest unanswered probe plus 1, or 0.
+	probeAge int
+	// locateCount counts the peer's requests for locations, and decays.
+	locateCount int
+	// hasGreetingAlarm says that greetWhilePaused is due.
+	hasGreetingAlarm bool
+}
+
+type watch struct {
+	Peer
+	// silence counts the ticks since the latest answer.
+	silence int
+	// isOwn says that this node has noticed the silence itself. isTested says that it has had a link to the peer or has dialed it.
+	isOwn, isTested, hasAnswered bool
+	// neededAt is the latest tick with a reason for the watch, and until searchEnd the peer seems to miss a node of this service.
+	neededAt, searchEnd int
+}
+
+// addWatch returns nil if the node watches too many peers.
+func (t *contactTable) addWatch(peer Peer) *watch {
+	if index := slices.IndexFunc(t.watches, func(w *watch) bool { return w.Peer == peer }); index >= 0 {
+		return t.watches[index]
+	}
+	if len(t.watches) == maxWatches {
+		return nil
+	}
+	added := &watch{Peer: peer, neededAt: t.tick}
+	t.watches = append(t.watches, added)
+	return added
+}
+
+// suspect watches a peer that has not answered this node for silence ticks.
+func (t *contactTable) suspect(peer Peer, silence int) {
+	if w := t.addWatch(peer); w != nil && !w.isOwn {
+		w.isOwn, w.isTested, w.silence = true, true, max(w.silence, silence)
 	}
 }
 
-// TakeContact reports whether a node of another service has reached this one since the previous call. A link counts
-// as a contact while its frames are not read, and while it belongs to an older release, which answers no probe.
-func (m *Mux) TakeContact() bool {
+// SuspectNode watches a node of this service.
+func (m *Mux) SuspectNode(node string) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	hasContact := m.hasContact || slices.ContainsFunc(m.listOpenLinks(), func(l *link) bool {
-		return l.hasContact && (l.pausedCount > 0 || !l.isMultiplexed)
-	})
-	m.hasContact = false
-	return hasContact
+	m.contacts.suspect(Peer{m.options.Service, node}, 0)
 }
 
-// ProbeOtherServices asks a few nodes of other services for a greeting. With shouldDial, it also dials further ones.
-func (m *Mux) ProbeOtherServices(shouldDial bool) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	links := slices.DeleteFunc(m.listOpenLinks(), func(l *link) bool { return !l.isMultiplexed || l.service == m.options.Service })
-	for range min(probedNodeCount, len(links)) {
-		m.probeCount++
-		links[m.probeCount%len(links)].sendOffer()
+func (m *Mux) noteGreeting(l *link) {
+	l.probeAge = 0
+	for _, w := range m.contacts.watches {
+		if w.Service == l.service && l.leadsTo(w.Target) {
+			w.silence, w.hasAnswered = 0, true
+		}
 	}
-	if !shouldDial {
+}
+
+// noteLinkLoss watches the peer of a link to another service that has closed or could not be dialed.
+func (m *Mux) noteLinkLoss(l *link) {
+	peer := Peer{l.service, l.getTarget()}
+	if m.options.IsPinned || l.isInternal || l.service == "" || l.service == m.options.Service {
 		return
 	}
-	snapshot := m.options.GetDirectory()
-	instances := slices.DeleteFunc(slices.Clone(snapshot.ListNames()), func(name string) bool {
-		instance, _ := snapshot.GetInstance(name)
-		return instance.Service == m.options.Service
+	if m.canDial(peer.Target) {
+		m.contacts.suspect(peer, 0)
+	}
+}
+
+func (m *Mux) canDial(target string) bool {
+	_, isListed := m.options.GetDirectory().GetNode(target)
+	return isListed || base.IsAddress(target) || m.addresses[target] != ""
+}
+
+// greetWhilePaused answers the probes that a paused link does not read, so that an overloaded node causes no move.
+func (m *Mux) greetWhilePaused(l *link) {
+	if l.hasGreetingAlarm {
+		return
+	}
+	l.hasGreetingAlarm = true
+	m.options.Scheduler.AfterFunc(pausedGreetingInterval, func() {
+		m.update(func(*events) {
+			if l.hasGreetingAlarm = false; l.pausedCount > 0 && l.isMultiplexed && !l.isClosed && !m.isClosed {
+				m.sendGreeting(l)
+				m.greetWhilePaused(l)
+			}
+		})
 	})
-	for range min(probedNodeCount, len(instances)) {
-		m.searchCount++
-		if target, service, err := m.chooseTarget(instances[m.searchCount%len(instances)]); err == nil {
-			_, _ = m.getLink(linkKey{target: target}, service) // The next probe tries another node.
+}
+
+// CheckContacts runs on each tick of a node that is not pinned. others are the reports of the other nodes of its service, and
+// timeoutFactor lengthens the timeout of a congested node. It returns the node's report, and the peers behind broken links.
+func (m *Mux) CheckContacts(others []ContactReport, timeoutFactor int) (own ContactReport, broken []Peer) {
+	m.update(func(due *events) {
+		t := &m.contacts
+		t.tick++
+		maps.DeleteFunc(t.failedAt, func(_ Peer, tick int) bool { return t.tick-tick > failureTicks })
+		m.probeLinks()
+		isRequested, isReached := m.watchReportedPeers(others)
+		for _, w := range t.watches {
+			isSilent, isUnreachable := w.isTested && w.silence >= silentTicks, w.isTested && w.silence >= unreachableTicks*timeoutFactor
+			if isUnreachable {
+				t.failedAt[w.Peer] = t.tick
+			}
+			_, hasFailed := t.failedAt[w.Peer]
+			switch {
+			case isSilent && isReached[w.Peer]:
+				if w.neededAt, own.Silent = t.tick, append(own.Silent, w.Peer); isUnreachable {
+					broken = append(broken, w.Peer)
+				}
+			case isSilent && w.isOwn:
+				own.Silent = append(own.Silent, w.Peer)
+			case !isSilent && w.hasAnswered && !hasFailed && (isRequested[w.Peer] || t.tick < w.searchEnd):
+				w.neededAt, own.Reached = t.tick, append(own.Reached, w.Peer)
+			}
 		}
+		t.watches = slices.DeleteFunc(t.watches, func(w *watch) bool { return !m.continueWatch(w, due) })
+	})
+	return own, broken
+}
+
+// probeLinks probes the next links to other services, and watches the peers of those that have not answered.
+func (m *Mux) probeLinks() {
+	t := &m.contacts
+	links := slices.DeleteFunc(m.listOpenLinks(), func(l *link) bool { return !l.isMultiplexed || l.isInternal || l.service == m.options.Service })
+	for _, l := range links {
+		peer := Peer{l.service, l.node}
+		switch {
+		case l.pausedCount > 0: // This node does not read the answer.
+			l.probeAge = 0
+		case l.probeAge >= silentTicks:
+			t.suspect(peer, silentTicks)
+		case l.probeAge > 0:
+			l.probeAge++
+		}
+		if l.locateCount >= suspiciousLocates {
+			if w := t.addWatch(peer); w != nil {
+				w.searchEnd = t.tick + watchTicks
+			}
+		}
+		if t.tick%watchTicks == 0 {
+			l.locateCount /= 2
+		}
+	}
+	for range (len(links) + rotationTicks - 1) / rotationTicks {
+		t.probeCount++
+		l := links[t.probeCount%len(links)]
+		l.probeAge = max(l.probeAge, 1)
+		l.sendOffer()
+	}
+}
+
+// watchReportedPeers returns the peers that other nodes report as silent, and those that they report as reached.
+func (m *Mux) watchReportedPeers(others []ContactReport) (isRequested, isReached map[Peer]bool) {
+	t, self := &m.contacts, Peer{m.options.Service, m.options.Node}
+	isRequested, isReached = map[Peer]bool{}, map[Peer]bool{}
+	for _, other := range others {
+		for _, peer := range other.Silent {
+			if _, hasFailed := t.failedAt[peer]; peer != self && !hasFailed {
+				isRequested[peer] = t.addWatch(peer) != nil
+			}
+		}
+		for _, peer := range other.Reached {
+			if peer != self {
+				isReached[peer] = t.addWatch(peer) != nil
+			}
+		}
+	}
+	return isRequested, isReached
+}
+
+// continueWatch probes the peer, or returns false if the watch has ended. A link that carries calls may only be congested, so
+// a silent peer is also probed on an internal link.
+func (m *Mux) continueWatch(w *watch, due *events) bool {
+	target := w.Target
+	if address := m.addresses[target]; address != "" && m.sharedLinks[linkKey{target, true}] == nil {
+		target = address
+	}
+	shared, internal := m.sharedLinks[linkKey{target: w.Target}], m.sharedLinks[linkKey{target, true}]
+	hasEnded := m.contacts.tick-w.neededAt > watchTicks
+	// A connection that has been silent for long may retransmit only after a further minute.
+	if internal != nil && internal.dialedTarget != "" && w.Service != m.options.Service && (hasEnded || w.silence%watchTicks == watchTicks-1) {
+		m.closeLink(internal, errUnanswered, due)
+		internal = nil
+	}
+	if hasEnded {
+		return false
+	}
+	w.silence++
+	for _, l := range []*link{shared, internal} {
+		if l != nil && l.conn != nil {
+			w.isTested = true
+			l.sendOffer()
+		}
+	}
+	if internal == nil && (shared == nil || w.silence > 1) && (w.silence <= unreachableTicks || w.silence%redialTicks == 0) {
+		m.dialWatchedPeer(w)
+	}
+	return true
+}
+
+// dialWatchedPeer dials the peer. If that has only ever dialed this node, it tries the next address of the peer's service.
+func (m *Mux) dialWatchedPeer(w *watch) {
+	if m.canDial(w.Target) {
+		_, err := m.getLink(linkKey{w.Target, true}, w.Service)
+		w.isTested = w.isTested || err == nil
+		return
+	}
+	service, _ := m.options.GetDirectory().GetService(w.Service)
+	if service.DNS == "" {
+		return
+	}
+	addresses, _ := m.options.ListAddresses(service) // The next tick tries again.
+	known := slices.Collect(maps.Values(m.addresses))
+	if addresses = slices.DeleteFunc(slices.Clone(addresses), func(address string) bool { return slices.Contains(known, address) }); len(addresses) > 0 {
+		m.contacts.probeCount++
+		_, _ = m.getLink(linkKey{target: addresses[m.contacts.probeCount%len(addresses)]}, w.Service) // The same.
 	}
 }

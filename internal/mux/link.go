@@ -33,8 +33,7 @@ type link struct {
 	hasOffered    bool
 	isMultiplexed bool
 	isClosed      bool
-	// hasContact says that the link has delivered a frame of another service.
-	hasContact bool
+	linkContact
 	// hasUsedDirectStream says that the direct stream has been opened or refused. It cannot open again.
 	hasUsedDirectStream bool
 	streams             map[uint64]*stream
@@ -112,6 +111,7 @@ func (m *Mux) closeLink(l *link, cause error, due *events) {
 		return
 	}
 	l.isClosed = true
+	m.noteLinkLoss(l)
 	l.stopAlarm()
 	if l.conn != nil {
 		l.conn.Close()
@@ -136,7 +136,7 @@ func (m *Mux) receiveGreeting(l *link, greeting controlFrame, due *events) error
 		l.isMultiplexed, l.node, l.service = true, greeting.node, greeting.service
 		l.isInternal = l.isInternal || !l.conn.IsOutbound() && greeting.isInternal
 	}
-	if greeting.needsReply {
+	if m.noteGreeting(l); greeting.needsReply {
 		m.sendGreeting(l)
 	}
 	if wasMultiplexed {

@@ -92,6 +92,7 @@ func (m *Mux) setLocation(instance, target string, term uint64, due *events) {
 	}
 	known := m.getLocation(instance)
 	known.target, known.term = target, term
+	m.closeDeposedHandshakes(instance, target, term, due)
 	if s := m.queryStreams[instance]; s != nil && !s.link.leadsTo(target) {
 		m.closeStream(s, fmt.Errorf("instance %q has moved", instance), due)
 	}

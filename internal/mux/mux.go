@@ -70,6 +70,8 @@ type Mux struct {
 	locations   map[string]*location
 	// dials holds the latest unanswered dial, by peer and then by the name of its endpoint.
 	dials map[string]map[string]*stream
+	// handshakes holds, by peer, the outbound streams between instances that have received fewer than handshakeFrames.
+	handshakes map[string][]*stream
 	// queryStreams holds the open outbound stream of queries to each instance.
 	queryStreams map[string]*stream
 	// searchCount rotates the nodes that are asked for a location.
@@ -77,9 +79,7 @@ type Mux struct {
 	// searchBudgetFullAt is when a whole burst of searches is allowed again.
 	searchBudgetFullAt time.Duration
 	linkCount          uint64
-	// hasContact is the result of TakeContact, and probeCount rotates the links that are probed.
-	hasContact bool
-	probeCount int
+	contacts           contactTable
 }
 
 // linkKey identifies a shared link. A target is the name of a node, or an address from DNS.
@@ -93,6 +93,7 @@ func New(options Options) *Mux {
 	return &Mux{
 		options: options, endpoints: map[string]*Endpoint{}, openLinks: map[base.Conn]*link{}, dialingLinks: map[string][]*link{},
 		sharedLinks: map[linkKey]*link{}, addresses: map[string]string{}, pinnedNodes: map[string]bool{}, locations: map[string]*location{},
+		contacts: contactTable{failedAt: map[Peer]int{}}, handshakes: map[string][]*stream{},
 		queryStreams: map[string]*stream{}, dials: map[string]map[string]*stream{},
 	}
 }
@@ -200,6 +201,9 @@ func (h linkHandler) HandleFrame(conn base.Conn, frame []byte) {
 	var due events
 	h.mutex.Lock()
 	receiver, content := h.receiveFrame(conn, frame, &due)
+	if receiver != nil {
+		h.countHandshakeFrame(receiver)
+	}
 	h.mutex.Unlock()
 	due.deliver()
 	if receiver != nil {
@@ -214,7 +218,6 @@ func (m *Mux) receiveFrame(conn base.Conn, frame []byte, due *events) (receiver 
 		return nil, nil
 	}
 	l.frameCount++
-	m.noteContact(l, frame)
 	var err error
 	switch {
 	case len(frame) == 0: // Part of a large frame has arrived, which shows every stream that its peer is alive.
@@ -254,11 +257,13 @@ func (m *Mux) receiveControlFrame(l *link, data []byte, due *events) error {
 		m.receiveOpen(l, frame, due)
 	case frame.kind == kindAccept:
 		if s := m.findStream(l, frame.streamID, due); s != nil && s.endpoint.dialsInstances {
+			s.peerTerm = frame.term
 			m.setLocation(s.peer, l.getTarget(), frame.term, due)
 		}
 	case frame.kind == kindClose:
 		m.receiveClose(l, frame, due)
 	case frame.kind == kindLocate:
+		l.locateCount++
 		m.sendLocation(l, frame.to)
 	case frame.kind == kindLocation:
 		m.receiveLocation(l, frame, due)

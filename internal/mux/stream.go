@@ -30,6 +30,9 @@ type stream struct {
 	// silentRetryCount counts the retry intervals since link.frameCount became lastFrameCount.
 	silentRetryCount int
 	lastFrameCount   uint64
+	// missingFrameCount is positive while the stream is in Mux.handshakes. peerTerm is 0 on a direct stream.
+	missingFrameCount int
+	peerTerm          uint64
 
 	hasEnded atomic.Bool
 	// deliveryMutex orders the stream's events, and guards hasDeliveredClose.
@@ -80,6 +83,7 @@ func (s *stream) setPaused(isPaused bool) {
 	case isPaused:
 		l.pausedCount++
 		l.conn.PauseReading()
+		s.endpoint.mux.greetWhilePaused(l)
 	default:
 		if l.pausedCount--; l.pausedCount == 0 {
 			l.conn.ResumeReading()
@@ -121,6 +125,7 @@ func (m *Mux) openStream(s *stream, due *events) {
 	}
 	s.stopAlarm()
 	m.forgetDial(s)
+	m.watchHandshake(s)
 	due.add(func() { s.deliver(func(handler base.NetworkHandler) { handler.HandleOpen(s) }) })
 }
 
@@ -130,6 +135,7 @@ func (m *Mux) closeStream(s *stream, cause error, due *events) {
 		return
 	}
 	s.stopAlarm()
+	m.endHandshake(s)
 	m.detach(s, due)
 	s.setPaused(false)
 	delete(s.endpoint.streams, s)

@@ -29,6 +29,9 @@ type instance struct {
 	// stopCount counts the engines that have closed the database.
 	stopCount int
 	failures
+	// stallCount counts the kernels that the node has abandoned. It is the last choice for the instance until avoidanceEnd.
+	stallCount   int
+	avoidanceEnd time.Duration
 	// schemaVersion is the highest version that the instance is known to have reached.
 	schemaVersion int
 	// runner is the latest process that is known to have run the instance.
@@ -51,6 +54,8 @@ type execution struct {
 	isStarted, isStopping, isAborted bool
 	// isExamined says that confineIfCrashing has decided. Before that, a handover would reset the count of crashes.
 	isExamined bool
+	openedAt   time.Duration
+	stallWatch
 	// predecessor ran the instance before.
 	predecessor runner
 	// lastQuorumTime is when the group last had a quorum.
@@ -166,7 +171,7 @@ func (n *Node) canRun(candidate *instance) bool {
 	switch {
 	case candidate.isRecovering:
 		return true
-	case n.isLeaving || now < candidate.backoffEnd:
+	case n.isLeaving || now < candidate.backoffEnd || candidate.stall != nil:
 		return false
 	case n.isPinned():
 		return candidate.name == self
@@ -178,7 +183,7 @@ func (n *Node) canRun(candidate *instance) bool {
 		return candidate.confinement.node == self
 	}
 	mayNeedConfinement := candidate.engine != nil && !candidate.isExamined
-	return !n.isIsolated() && (mayNeedConfinement || !n.hasConfinedInstance || len(n.members.listAvailable()) == 0)
+	return mayNeedConfinement || !n.hasConfinedInstance || len(n.members.listAvailable()) == 0
 }
 
 func (n *Node) superviseLeadership(running *instance) {
@@ -193,6 +198,8 @@ func (n *Node) superviseLeadership(running *instance) {
 	case n.isPinned(): // No other node can run the instance, so its engine waits.
 	case now-running.lastQuorumTime > n.scaleTimeout(quorumTimeout) && !status.HasQuorum:
 		running.abort(base.Errorf(base.CodeMoved, "node %s has lost the majority of instance %s", n.options.Self.Name, running.name))
+	case status.Successor != "" && running.stall != nil:
+		n.abandonInstance(running)
 	case status.Successor != "" && !running.isStopping:
 		running.isStopping = true
 		running.engine.HandOver(base.Errorf(base.CodeMoved, "instance %s has moved to node %s", running.name, status.Successor))
@@ -209,7 +216,7 @@ func (n *Node) startInstance(started *instance) {
 	}
 	ctx, cancel := context.WithCancel(n.lifetime)
 	opened := engine.OpenInBackground(options)
-	started.engine, started.endSetup = opened, cancel
+	started.engine, started.endSetup, started.openedAt = opened, cancel, n.getTime()
 	n.setRunning(started, true)
 	n.takeoverCount++
 	if started.predecessor.isServing {
@@ -234,6 +241,7 @@ func (n *Node) runInstance(ctx context.Context, started *instance, opened *engin
 	if n.isPinned() {
 		return n.pinned.attachEngine(ctx, opened)
 	}
+	n.enterPhase(started, opened, phaseConfirming, nil)
 	isConfined, err := n.confineIfCrashing(ctx, started, opened)
 	if err != nil {
 		return err
@@ -246,6 +254,7 @@ func (n *Node) runInstance(ctx context.Context, started *instance, opened *engin
 	kernel := &Kernel{Node: n, Self: options.Self, Path: options.Path, canMove: n.isReplicated()}
 	n.mutex.Unlock()
 	kernel.current.Store(opened)
+	n.enterPhase(started, opened, phaseSetup, kernel)
 	handle, err := n.callSetup(ctx, kernel)
 	if err != nil {
 		return fmt.Errorf("NodeConfig.Setup: %w", err)

@@ -33,6 +33,8 @@ type Kernel struct {
 	current atomic.Pointer[engine.Engine]
 	// canMove says that the node is not pinned, and that the instance has other replicas.
 	canMove bool
+	// migrationCount counts the calls of Migrate that have not returned.
+	migrationCount atomic.Int32
 
 	// Node.mutex guards the remaining fields.
 	registrations []engine.Registration
@@ -272,6 +274,8 @@ func (k *Kernel) Update(ctx context.Context, fn engine.TxFunc) error {
 
 // Migrate implements engine.Engine.Migrate.
 func (k *Kernel) Migrate(ctx context.Context, fn engine.TxFunc) error {
+	k.migrationCount.Add(1)
+	defer k.migrationCount.Add(-1)
 	return k.run(ctx, func(current *engine.Engine) error { return current.Migrate(ctx, fn) })
 }
 

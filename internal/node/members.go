@@ -36,10 +36,9 @@ type report struct {
 	IsMovable  bool `json:"is_mobile,omitempty"`
 	IsObserver bool `json:"is_observer,omitempty"`
 	IsLeaving  bool `json:"is_leaving,omitempty"`
-	// IsReachable says that a node of another service has just reached this one.
-	IsReachable bool `json:"is_reachable,omitempty"`
-	IsFormed    bool `json:"is_formed,omitempty"`
-	WantsInit   bool `json:"wants_init,omitempty"`
+	healthReport
+	IsFormed  bool `json:"is_formed,omitempty"`
+	WantsInit bool `json:"wants_init,omitempty"`
 	// Addresses holds, by name, the addresses of nodes that DNS no longer lists but that still run, the sender included.
 	Addresses map[string]string `json:"addresses,omitempty"`
 	// Restored lists the instances of which the node has started with a database file, while it knows of no formation.
@@ -227,7 +226,7 @@ func (t *memberTable) publishReport() {
 	own := report{
 		Node: n.options.Self.Name, ProcessID: n.processID, Layout: n.layout, Host: n.options.Host, Zone: n.options.Self.Zone, IsMovable: !n.isPinned(),
 		IsObserver: n.options.IsObserver, IsLeaving: n.isLeaving,
-		IsReachable: n.silentTicks <= reachableTicks && n.hadContact, IsFormed: n.isFormed, WantsInit: n.wantsInit,
+		healthReport: n.health.report, IsFormed: n.isFormed, WantsInit: n.wantsInit,
 		Addresses: t.collectUnlistedAddresses(),
 	}
 	if !n.isFormed {
@@ -289,4 +288,13 @@ func (m *member) getHost() string {
 
 func (t *memberTable) isPinned(node string) bool {
 	return t.byName[node] != nil && !t.byName[node].report.IsMovable
+}
+
+// isResponding reports whether m, which may be nil, runs and is heard.
+func (t *memberTable) isResponding(m *member) bool {
+	return m != nil && t.node.getTime()-m.lastHeard <= responseTimeout && t.isConnected(m.report.Node)
+}
+
+func (t *memberTable) listResponding() []*member {
+	return slices.DeleteFunc(t.listMembers(responseTimeout), func(m *member) bool { return !t.isResponding(m) })
 }

@@ -112,9 +112,7 @@ type Node struct {
 	// tickAlarm is nil unless hasTimeouts.
 	tickAlarm base.Alarm
 	isTickDue bool
-	// silentTicks counts the ticks since a node of another service has reached this one.
-	silentTicks int
-	hadContact  bool
+	health    health
 	// timeoutFactor lengthens the timeouts after which a congested node gives up an instance or another node.
 	timeoutFactor int
 	// restored lists the instances of a counted service that had a database file at the start.

@@ -51,10 +51,11 @@ func (n *Node) reconcile() {
 		if n.replicas != nil {
 			n.timeoutFactor = n.replicas.GetTimeoutFactor()
 		}
-		n.checkContact()
+		n.checkHealth()
 		n.members.maintainConnections()
 	}
 	n.convertIfNeeded()
+	n.notePenalties()
 	n.updatePlacements()
 	n.formGroups()
 	n.hasConfinedInstance = slices.ContainsFunc(n.listRunningInstances(), n.isConfinedHere)
@@ -75,11 +76,11 @@ func (n *Node) startTicks() {
 	}
 	n.isTickDue = true
 	n.tickAlarm = newAlarm(tickInterval, func() {
-		n.update(func() {
-			if n.isTickDue = true; n.lifetime.Err() == nil {
-				n.tickAlarm.Reset(tickInterval)
-			}
-		})
+		var alarm base.Alarm
+		n.update(func() { n.isTickDue, alarm = true, n.tickAlarm })
+		if n.lifetime.Err() == nil {
+			alarm.Reset(tickInterval) // The simulator's alarm can take the mutex.
+		}
 	})
 }
 

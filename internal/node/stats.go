@@ -1,8 +1,8 @@
 package node
 
 import (
+	"cmp"
 	"context"
-	"fmt"
 	"slices"
 	"time"
 
@@ -15,6 +15,7 @@ func (n *Node) GetStats() base.NodeStats {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	stats := base.NodeStats{Node: n.options.Self.Name, Service: n.options.Self.Service, Takeovers: n.takeoverCount, Problem: n.explainMissingInstances()}
+	stats.Problem = cmp.Or(stats.Problem, n.explainBrokenLinks())
 	if n.replicas == nil {
 		own := n.getInstance(stats.Node)
 		stats.Replicas = []base.ReplicaStats{{
@@ -30,13 +31,10 @@ func (n *Node) GetStats() base.NodeStats {
 		known := n.getInstance(status.Instance)
 		replica := base.ReplicaStats{
 			Instance: status.Instance, Leader: status.Leader, Term: status.Term, Running: known.writer != nil, Copies: status.Copies,
-			DesiredCopies: status.DesiredCopies, CommitIndex: status.CommitIndex, AppliedIndex: status.AppliedIndex, Problem: status.Problem,
+			DesiredCopies: status.DesiredCopies, CommitIndex: status.CommitIndex, AppliedIndex: status.AppliedIndex, Problem: n.explainReplica(&status),
 			HasData: status.HasData, LastTerm: status.LastTerm, LastIndex: status.LastIndex,
 		}
 		replica.PreviousLeader, replica.IsFailover = known.predecessor.node, known.predecessor.isServing
-		if refusal := n.explainRefusal(known); refusal != "" && (status.IsLeader || status.Problem == "") {
-			replica.Problem = refusal
-		}
 		for _, member := range status.Members {
 			replica.Members = append(replica.Members,
 				base.MemberStats{Node: member.Node, Voter: member.IsVoter, Responding: member.IsResponding, LagEntries: member.LagEntries})
@@ -44,19 +42,6 @@ func (n *Node) GetStats() base.NodeStats {
 		stats.Replicas = append(stats.Replicas, replica)
 	}
 	return stats
-}
-
-// explainRefusal says why the node does not run an instance that it leads, or returns "".
-func (n *Node) explainRefusal(known *instance) string {
-	switch now := n.getTime(); {
-	case now < known.confinement.expiry:
-		return fmt.Sprintf("Only node %s runs the instance, until the function that kills its process is found.", known.confinement.node)
-	case known.schemaVersion > n.options.SchemaVersion:
-		return fmt.Sprintf("The instance has schema version %d, but this node has %d.", known.schemaVersion, n.options.SchemaVersion)
-	case known.problem != nil && (now < known.backoffEnd || n.statuses[known.name].IsLeader && !known.isReady()):
-		return fmt.Sprintf("The instance failed on this node: %v.", known.problem)
-	}
-	return ""
 }
 
 // getEngineStats describes an engine of the node, unless that waits for a majority.

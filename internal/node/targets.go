@@ -122,7 +122,7 @@ func (n *Node) adjustOrder(name string, service directory.Service, settled []str
 	// A leader keeps its instance while the preferred node is down or has only just returned, which saves a second move.
 	index := slices.Index(order, self)
 	if !n.isPinned() && 0 < index && index < service.Replicas && !slices.Contains(settled, order[0]) && !n.members.isPinned(order[0]) {
-		return moveToFront(self, order)
+		order = moveToFront(self, order)
 	}
-	return order
+	return n.sortByPenalty(name, order, service.Replicas)
 }

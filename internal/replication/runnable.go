@@ -73,3 +73,17 @@ func (w *Writer) Abandon() {
 		g.maintainLeadership()
 	}
 }
+
+// describeFitness sets the fields of status that say what this replica can do.
+func (g *group) describeFitness(status *Status) {
+	n := g.node
+	own, _ := g.Configuration.findMember(n.options.Name)
+	isBelowFloor := g.log.getLast().isBefore(g.Floor)
+	status.Obstacle, status.IsVoter = string(g.findObstacle()), own.IsVoter
+	status.HasLocalFault = n.log.err != nil || g.databaseErr != nil || g.conflict != "" && status.Problem == g.conflict
+	status.NeedsForce = isBelowFloor || g.confirmation != nil && len(g.listMissingVoters()) == 0 && !g.hasTrustworthyReplies()
+	// A reader delays only the database, which the log can restore.
+	isRecovered := g.isUsable || g.canFinishRecovery && (g.isBusy || n.clock-g.appliedAt <= n.getTimeouts(nil).congestion)
+	status.IsCurrentVoter = own.IsVoter && (own.WasVoter || !g.Configuration.isJoint()) && g.raft != nil && g.HasData && isRecovered &&
+		!isBelowFloor && !status.HasLocalFault && !n.isLogStalled()
+}

@@ -8,6 +8,6 @@ var failoverMutations = []mutation{
 		`version > m.meta.SchemaVersion`, `false`},
 	{"submission_runs_where_it_arrives", "node", "Submit",
 		`owner = service.GetOwner(shard)`, `owner = service.GetOwner(directory.GetShard(n.options.Self.Name))`},
-	{"isolated_leader_keeps_its_instances", "node", "isIsolated",
-		`n.silentTicks >= isolatedTicks*max(n.timeoutFactor, 1)`, `false`},
+	{"isolated_leader_keeps_its_instances", "node", "checkLinks",
+		`len(h.brokenLinks) == 0`, `true`},
 }

@@ -1,0 +1,64 @@
+package mux
+
+import (
+	"fmt"
+	"slices"
+	"time"
+)
+
+// A new leader connects to the peers in its channel table. A peer whose first handshake the former leader never finished is not
+// in that table, so it searches for the instance itself.
+const (
+	// handshakeFrames is the number of frames after which the acceptor has committed the channel.
+	handshakeFrames = 2
+	// The searches are retryInterval apart for handshakeSearchTime, which covers a failover, and then ever further.
+	handshakeSearchTime = 2 * time.Second
+)
+
+func (m *Mux) watchHandshake(s *stream) {
+	if !s.isOutbound || !s.endpoint.isInstance || !m.canSearch(s.peer) {
+		return
+	}
+	s.missingFrameCount, m.handshakes[s.peer] = handshakeFrames, append(m.handshakes[s.peer], s)
+	var elapsed time.Duration
+	s.alarm = m.options.Scheduler.AfterFunc(2*retryInterval, func() {
+		m.update(func(*events) {
+			if s.missingFrameCount == 0 || m.isClosed {
+				return
+			}
+			m.searchInstance(s.peer, s.link)
+			delay := max(retryInterval, elapsed-handshakeSearchTime)
+			if elapsed += delay; elapsed < answerTimeout {
+				s.alarm.Reset(delay)
+			}
+		})
+	})
+}
+
+func (m *Mux) countHandshakeFrame(s *stream) {
+	if s.missingFrameCount == 1 {
+		m.endHandshake(s)
+	} else if s.missingFrameCount > 1 {
+		s.missingFrameCount--
+	}
+}
+
+func (m *Mux) endHandshake(s *stream) {
+	if s.missingFrameCount == 0 {
+		return
+	}
+	s.missingFrameCount = 0
+	s.stopAlarm()
+	if m.handshakes[s.peer] = slices.DeleteFunc(m.handshakes[s.peer], func(other *stream) bool { return other == s }); len(m.handshakes[s.peer]) == 0 {
+		delete(m.handshakes, s.peer)
+	}
+}
+
+// closeDeposedHandshakes makes the dialers of instance dial again, if that has a leader at target in a later term.
+func (m *Mux) closeDeposedHandshakes(instance, target string, term uint64, due *events) {
+	for _, s := range slices.Clone(m.handshakes[instance]) {
+		if term > s.peerTerm && !s.link.leadsTo(target) {
+			m.closeStream(s, fmt.Errorf("instance %q has moved", instance), due)
+		}
+	}
+}

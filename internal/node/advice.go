@@ -1,0 +1,159 @@
+package node
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/replication"
+)
+
+// slowStartTime is the time after which a kernel that has not started is a problem.
+const slowStartTime = 2 * time.Second
+
+// explainReplica returns ReplicaStats.Problem: why the instance waits or lacks copies, and what to do.
+func (n *Node) explainReplica(status *replication.Status) string {
+	known := n.getInstance(status.Instance)
+	switch refusal := n.explainRefusal(known); {
+	case status.HasLocalFault:
+		return status.Problem
+	case !status.HasQuorum:
+		return n.explainMissingMajority(status)
+	case status.IsLeader:
+		return cmp.Or(refusal, n.explainIdleLeader(known, status), n.explainMissingCopies(status))
+	default:
+		return cmp.Or(status.Problem, refusal)
+	}
+}
+
+// explainRefusal says why the node does not run an instance if it leads it, or returns "".
+func (n *Node) explainRefusal(known *instance) string {
+	switch now := n.getTime(); {
+	case now < known.confinement.expiry:
+		return fmt.Sprintf("Only node %s runs the instance, until the function that kills its process is found. Restart that node whenever it exits.",
+			known.confinement.node)
+	case known.schemaVersion > n.options.SchemaVersion:
+		return fmt.Sprintf("The instance has schema version %d, but this node has %d. Deploy a build with SchemaVersion %[1]d or higher, "+
+			"also if it rolls the code back.", known.schemaVersion, n.options.SchemaVersion)
+	case known.stall != nil:
+		return fmt.Sprintf("The kernel does not work, and no other node can run the instance: %v. A goroutine dump shows where it waits.", known.stall)
+	case known.problem != nil && (now < known.backoffEnd || (n.replicas == nil || n.statuses[known.name].IsLeader) && !known.isReady()):
+		return fmt.Sprintf("The instance failed on this node: %v. %s", known.problem, suggestRepair(known.name, known.problem))
+	}
+	return n.explainStart(known)
+}
+
+func suggestRepair(instance string, failure error) string {
+	switch base.GetCode(failure) {
+	case base.CodeFenced:
+		return fmt.Sprintf(`Run "callkernel recover %s".`, instance)
+	case base.CodeDiskFull:
+		return "Free space on its disk."
+	case base.CodeCorrupt, base.CodeStorageFailed, base.CodeSyncFailed:
+		return "If that repeats, check its disk."
+	case base.CodeUnsupportedVersion:
+		return "Deploy a build that supports its database."
+	default:
+		return "Fix that cause; the nodes keep trying."
+	}
+}
+
+// explainStart says what a kernel that is slow to start waits for, or returns "".
+func (n *Node) explainStart(known *instance) string {
+	switch {
+	case known.engine == nil || known.isStarted || n.isPinned() || n.getTime()-known.openedAt < slowStartTime:
+		return ""
+	case known.phase == phaseLoading:
+		return "The kernel is loading its database. If that lasts, check the node's disk."
+	case known.phase == phaseConfirming:
+		return fmt.Sprintf(`The database is quarantined until its peers confirm that it lacks no commit. Start every service that it has `+
+			`exchanged calls with, or run "callkernel recover %s" if one is gone for good.`, known.name)
+	case known.setupKernel.migrationCount.Load() > 0:
+		return "NodeConfig.Setup is migrating the database. The instance starts when that has finished."
+	}
+	return "NodeConfig.Setup has not returned. A goroutine dump shows where it waits."
+}
+
+// explainIdleLeader says why a leader has no kernel although it has no failure, or returns "".
+func (n *Node) explainIdleLeader(known *instance, status *replication.Status) string {
+	switch {
+	case known.isRecovering:
+		return "The instance is being recovered, and starts afterwards."
+	case known.engine != nil && !known.isAborted || status.Successor != "":
+		return ""
+	case n.isPinned() && known.name != n.options.Self.Name || n.members.isPinned(known.name):
+		return fmt.Sprintf("Only node %s runs the instance, because it uses Open. Start that node, or check its problems.", known.name)
+	case status.Obstacle != "":
+		return fmt.Sprintf("No other node can run the instance, and this one cannot yet, because %s. The instance starts when that has ended.", status.Obstacle)
+	case n.isLeaving:
+		return "This node is shutting down, and no other node can run the instance. Start one."
+	}
+	return ""
+}
+
+func (n *Node) explainMissingCopies(status *replication.Status) string {
+	var silent []string
+	for _, m := range status.Members {
+		if !m.IsResponding {
+			silent = append(silent, m.Node)
+		}
+	}
+	if status.Problem == "" || len(silent) == 0 {
+		return status.Problem
+	}
+	return fmt.Sprintf("%s No response from %s: start or replace that node, or check its disk and network.", status.Problem, joinNames(silent))
+}
+
+// explainMissingMajority compares the voters of a group without a leader with what their nodes report.
+func (n *Node) explainMissingMajority(status *replication.Status) string {
+	var intact, empty, silent []string
+	for _, voter := range status.Members {
+		m := n.members.byName[voter.Node]
+		switch isSelf := voter.Node == n.options.Self.Name; {
+		case !voter.IsVoter:
+		case !isSelf && !n.members.isResponding(m):
+			silent = append(silent, voter.Node)
+		case isSelf && status.HasData || !isSelf && slices.Contains(m.report.Held, status.Instance):
+			intact = append(intact, voter.Node)
+		default:
+			empty = append(empty, voter.Node)
+		}
+	}
+	majority, force := (len(intact)+len(empty)+len(silent))/2+1, fmt.Sprintf(`run "callkernel force %s"`, status.Instance)
+	var lost string
+	if len(empty) > 0 {
+		lost = fmt.Sprintf("The data on %s is lost. ", joinNames(empty))
+	}
+	switch {
+	case len(silent) > 0 && len(intact)+len(silent) >= majority:
+		return fmt.Sprintf("%s%s No answer from %s. Start each with its disk, or repair the network. If a disk is gone for good, %s.",
+			lost, status.Problem, joinNames(silent), force)
+	case len(silent) > 0:
+		return fmt.Sprintf("%sNo majority has the instance any more. Start %s if possible, and then %s.", lost, joinNames(silent), force)
+	case len(empty) > 0 && len(intact) == 0:
+		return lost + "No replica is left. Restore a backup, and recover it."
+	case len(empty) > 0 && (len(intact) < majority || status.NeedsForce):
+		return fmt.Sprintf("%sWaiting or restarting does not help. To continue from the best copy on %s, %s.", lost, joinNames(intact), force)
+	case status.NeedsForce:
+		return fmt.Sprintf("%s To do that, %s.", status.Problem, force)
+	}
+	return status.Problem
+}
+
+// explainBrokenLinks says why the node avoids running instances, or returns "".
+func (n *Node) explainBrokenLinks() string {
+	var peers []string
+	for _, peer := range n.health.brokenLinks {
+		peers = append(peers, peer.Target)
+	}
+	if len(peers) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("The node cannot reach %s, although other nodes can, so those run its instances. Repair the network in both directions.",
+		joinNames(peers))
+}
+
+func joinNames(names []string) string { return strings.Join(names, " and ") }

@@ -1,0 +1,131 @@
+package node
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+)
+
+// The next node of a service may stop when all of its nodes are ready. A node is not ready for one of three kinds of reason:
+//
+//   - Its own: it leaves, or one of its replicas does not vote with current data.
+//   - An outage: an instance runs nowhere, or a node has yet to copy a replica that is newly placed on it.
+//   - An instance lacks a copy. That holds back only a node that has never been ready, on which a rollout waits. Otherwise the
+//     node with the missing copy is the one that is not ready.
+//
+// Every node sees the last two, but a load balancer must keep most of them. So only one node reports them for longer than
+// outageGracePeriod: one that has never been ready if there is any, and then the first by name.
+
+// outageGracePeriod is longer than a failover.
+const outageGracePeriod = 3 * time.Second
+
+type readinessReport struct {
+	HasBeenReady bool `json:"has_been_ready,omitempty"`
+	// ReportsOutage says that the node is not ready on behalf of its service.
+	ReportsOutage bool `json:"reports_outage,omitempty"`
+	// Degraded is an instance that the node leads and that lacks a current copy, or is empty.
+	Degraded string `json:"degraded,omitempty"`
+}
+
+// CheckReady returns nil if the node does not keep the next node of its service from stopping. It waits for nothing.
+func (n *Node) CheckReady() error {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if n.isLeaving {
+		return cmp.Or(n.stopCause, error(errClosed))
+	}
+	n.readStatuses()
+	if reason := n.updateReadiness(); reason != "" {
+		return base.Errorf(base.CodeNotReady, "node %s: %s", n.options.Self.Name, reason)
+	}
+	return nil
+}
+
+// updateReadiness returns why the node is not ready, or "".
+func (n *Node) updateReadiness() string {
+	h, now, others := &n.health, n.getTime(), n.members.listResponding()
+	h.report.Degraded = n.findDegradedInstance()
+	ownReason, outage := n.explainOwnReplicas(), n.explainOutage(others)
+	if h.outageStart = cmp.Or(h.outageStart, now); outage == "" {
+		h.outageStart = 0
+	}
+	isLasting := outage != "" && now-h.outageStart >= outageGracePeriod
+	isReportedElsewhere := slices.ContainsFunc(others, func(m *member) bool {
+		if m.report.HasBeenReady != h.report.HasBeenReady {
+			return m.report.ReportsOutage && h.report.HasBeenReady
+		}
+		return m.report.ReportsOutage && m.report.Node < n.options.Self.Name
+	})
+	if isLasting && isReportedElsewhere || !isLasting && h.report.HasBeenReady {
+		outage = ""
+	}
+	reason := cmp.Or(ownReason, outage)
+	h.report.ReportsOutage, h.report.HasBeenReady = outage != "" && !n.isLeaving, h.report.HasBeenReady || reason == ""
+	return reason
+}
+
+func (n *Node) findDegradedInstance() (first string) {
+	for name, status := range n.statuses {
+		if status.IsLeader && status.Copies < status.DesiredCopies && (first == "" || name < first) {
+			first = name
+		}
+	}
+	return first
+}
+
+func (n *Node) explainOwnReplicas() string {
+	self, hasBeenReady := n.options.Self.Name, n.health.report.HasBeenReady
+	if own := n.instances[self]; (n.isPinned() || n.replicas == nil) && (own == nil || !own.isReady()) {
+		return fmt.Sprintf("instance %s has not started", self)
+	}
+	if n.replicas == nil || n.awaitsInit() {
+		return ""
+	}
+	if !n.isMember() {
+		return "it has not joined its service"
+	}
+	for _, name := range n.listPlacedInstances() {
+		switch status := n.statuses[name]; {
+		case status.IsCurrentVoter:
+		case hasBeenReady && (!status.IsVoter || !status.HasQuorum): // explainOutage covers it.
+		case status.HasData && status.IsVoter && !status.HasQuorum: // The same.
+		default:
+			return fmt.Sprintf("its replica of %s does not vote with current data yet", name)
+		}
+	}
+	return ""
+}
+
+func (n *Node) explainOutage(others []*member) string {
+	if n.replicas == nil || n.awaitsInit() {
+		return ""
+	}
+	placed, leaders := n.listPlacedInstances(), *n.leaders.Load()
+	for _, name := range placed {
+		if status := n.statuses[name]; !status.IsCurrentVoter || !status.HasQuorum {
+			return fmt.Sprintf("its replica of %s does not vote in a majority", name)
+		}
+	}
+	// The nodes of a listed service hear only their neighbors.
+	names := placed
+	if service := n.getService(); service.Instances > 0 {
+		names = n.options.GetDirectory().ListServiceNames(service.Name)
+	}
+	for _, name := range names {
+		// A pinned node answers for its instance itself.
+		if !leaders[name].isReady && !n.members.isPinned(name) {
+			return fmt.Sprintf("no node runs instance %s", name)
+		}
+	}
+	degraded := n.health.report.Degraded
+	for _, m := range others {
+		degraded = cmp.Or(degraded, m.report.Degraded)
+	}
+	if degraded != "" && !n.health.report.HasBeenReady {
+		return fmt.Sprintf("instance %s lacks a copy", degraded)
+	}
+	return ""
+}

@@ -1,0 +1,104 @@
+package node
+
+import (
+	"time"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/engine"
+)
+
+// A leader whose kernel does not work gives its instance up, if another node can run it. The cause may follow the instance, as a
+// slow Setup does, so each timeout of an instance on a node is twice the previous one.
+const (
+	// startTimeout bounds the time in which a kernel that has not started commits nothing, outside Migrate.
+	startTimeout = 10 * time.Second
+	// blockedTimeout bounds the time in which a kernel fails its health check. A liveness probe usually restarts the process later.
+	blockedTimeout = 20 * time.Second
+	// avoidanceTime is how long the node is then the last choice for the instance. It grows faster than the timeouts, so that
+	// the share of time which the retries cost falls.
+	avoidanceTime = 3 * time.Minute
+	maxStallCount = 8
+)
+
+// startPhase is the step of runInstance in which a kernel is, until it has started.
+type startPhase int
+
+const (
+	phaseLoading startPhase = iota
+	// phaseConfirming waits for the instance's peers, as it would on any node.
+	phaseConfirming
+	phaseSetup
+)
+
+// stallWatch measures the progress of an execution.
+type stallWatch struct {
+	phase startPhase
+	// setupKernel is the argument of Options.Setup.
+	setupKernel *Kernel
+	// stalledTime is the sum of the ticks without progress, and commitIndex is that of the latest tick.
+	stalledTime time.Duration
+	commitIndex uint64
+	// stall is set while the timeout has passed.
+	stall error
+}
+
+func (n *Node) enterPhase(started *instance, opened *engine.Engine, phase startPhase, kernel *Kernel) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if started.engine == opened {
+		started.phase, started.setupKernel, started.stalledTime = phase, kernel, 0
+	}
+}
+
+// checkStalls runs on each tick.
+func (n *Node) checkStalls() {
+	for _, running := range n.listRunningInstances() {
+		cause, timeout := n.findStall(running)
+		if running.stalledTime += tickInterval; cause == nil {
+			running.stalledTime, running.stall = 0, nil
+		} else if running.stall == nil && running.stalledTime >= n.scaleTimeout(timeout)<<running.stallCount {
+			running.stall = cause
+			n.logger.Error("the kernel does not work, so the node offers its instance to the others", "instance", running.name, "error", cause)
+		}
+	}
+	n.health.report.Avoided = nil
+	for _, name := range n.listLocalInstances() {
+		if n.getTime() < n.getInstance(name).avoidanceEnd {
+			n.health.report.Avoided = append(n.health.report.Avoided, name)
+		}
+	}
+}
+
+// findStall returns why the kernel has made no progress since the previous tick, and for how long that is tolerated.
+func (n *Node) findStall(running *instance) (cause error, timeout time.Duration) {
+	previousIndex := running.commitIndex
+	running.commitIndex = n.statuses[running.name].CommitIndex
+	switch err := running.engine.CheckHealth(); {
+	case running.isAborted:
+	case base.GetCode(err) == base.CodeUnresponsive && running.isStopping: // It blocks a handover.
+		return err, 0
+	case base.GetCode(err) == base.CodeUnresponsive:
+		return err, blockedTimeout
+	case running.isStarted || running.commitIndex != previousIndex || running.engine.IsWaitingForMajority():
+	case running.phase == phaseLoading:
+		return errLoadStalled, startTimeout
+	case running.phase == phaseSetup && running.setupKernel.migrationCount.Load() == 0:
+		return errSetupStalled, startTimeout
+	}
+	return nil, 0
+}
+
+var (
+	errLoadStalled  error = base.Errorf(base.CodeUnresponsive, "the kernel has not loaded its database")
+	errSetupStalled error = base.Errorf(base.CodeUnresponsive, "NodeConfig.Setup neither returns nor commits")
+)
+
+// abandonInstance lets another node lead an instance whose kernel has stalled, without waiting for that kernel.
+func (n *Node) abandonInstance(stalled *instance) {
+	stalled.avoidanceEnd = n.getTime() + avoidanceTime<<(2*stalled.stallCount)
+	stalled.stallCount = min(stalled.stallCount+1, maxStallCount)
+	n.startBackoff(stalled, stalled.stall)
+	stalled.abort(n.newMovedError(stalled.name, stalled.stall))
+	stalled.endSetup()
+	stalled.writer.Abandon()
+}
