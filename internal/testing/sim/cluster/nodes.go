@@ -51,10 +51,8 @@ func (i *Instance) CheckNodeReady() error {
 	if err := i.CheckNodeOpen(); err != nil {
 		return err
 	}
-	if node, ok := any(i.Process.Node).(interface{ CheckReady() error }); ok {
-		if err := node.CheckReady(); err != nil {
-			return fmt.Errorf("node %s is not ready: %w", i.Name, err)
-		}
+	if err := i.Process.Node.CheckReady(); err != nil {
+		return fmt.Errorf("node %s is not ready: %w", i.Name, err)
 	}
 	return nil
 }
