@@ -253,7 +253,13 @@ func TestLearnerIsPromotedOnSyncedStateOnly(t *testing.T) {
 		}
 		s.instance.placement.Nodes = []string{"a", "b", "d", "c"}
 		s.publishPlacements()
+		s.pollUntil(func() bool { return len(s.readStatus(a).Members) == 4 })
+		d.process.Pause() // Its snapshot is to include the entry that has added it.
+		assert.Positive(t, s.countCommits(200*time.Millisecond))
+		a.process.databases[s.instance.name].RequestCheckpoint()
+		d.process.Resume()
 		s.pollUntil(func() bool { return s.isVoter(a, d) })
+		s.Sleep(50 * time.Millisecond)
 		durable := d.disk.TakeDurableSnapshot()
 		for _, h := range s.hosts {
 			h.losePower()
@@ -265,7 +271,7 @@ func TestLearnerIsPromotedOnSyncedStateOnly(t *testing.T) {
 
 // Node c is down during the removal of b and its return, so it still knows a start of b's earlier replica.
 func TestReturningMemberIsNotTakenForClone(t *testing.T) {
-	runScript(t, 5, func(s *script) {
+	runScript(t, 6, func(s *script) {
 		s.startAndConverge()
 		b, c := s.hosts[1], s.hosts[2]
 		for range 3 {
@@ -273,7 +279,8 @@ func TestReturningMemberIsNotTakenForClone(t *testing.T) {
 			s.startAndConverge()
 		}
 		c.kill()
-		for _, nodes := range [][]string{{"a", "d", "e"}, {"b", "a", "c"}} {
+		s.maxPause = time.Second
+		for _, nodes := range [][]string{{"a", "d", "e"}, {"a", "d", "f"}, {"b", "a", "c"}} {
 			s.instance.placement.Nodes = nodes
 			s.publishPlacements()
 			s.Sleep(20 * time.Second)
