@@ -45,6 +45,8 @@ type report struct {
 	// MigrateSeconds ends when Migrate returns, and ReplicatedSeconds when every replica has applied the commit.
 	MigrateSeconds    float64 `json:"migrate_seconds"`
 	ReplicatedSeconds float64 `json:"replicated_seconds"`
+	// RefusalSeconds is the duration of an Update that exceeds its limit, which follows the migration.
+	RefusalSeconds    float64 `json:"refusal_seconds"`
 	Attempts          int     `json:"attempts"`
 	Elections         uint64  `json:"elections"`
 	PeakRSSMiB        []int64 `json:"peak_rss_mib"`
@@ -185,6 +187,11 @@ func (s service) measureMigration() (result report, err error) {
 	}
 	result.ReplicatedSeconds = time.Since(start).Seconds()
 	time.Sleep(cleanupDuration)
+	refusalStart := time.Now()
+	if _, err := s.askAll(request{Action: actionOversized}); err != nil {
+		return result, err
+	}
+	result.RefusalSeconds = time.Since(refusalStart).Seconds()
 	replies, err := s.askAll(request{Action: actionStopLoad})
 	for _, r := range replies {
 		result.addReply(r, start)

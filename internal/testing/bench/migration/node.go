@@ -22,13 +22,15 @@ const (
 	largeInstance = serviceName + ".0"
 	// Four rows fill a page, and an insert of fillRowCount rows is an ordinary commit.
 	rowBytes, fillRowCount = 1000, 4000
+	// oversizedRowCount exceeds what an Update may change.
+	oversizedRowCount = 600_000
 	// updateInterval is that of each other instance.
 	updateInterval = 10 * time.Millisecond
 
 	createTables = `CREATE TABLE IF NOT EXISTS items (id INTEGER PRIMARY KEY, body BLOB); CREATE TABLE IF NOT EXISTS events (body BLOB)`
 	insertItems  = `WITH RECURSIVE numbers(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM numbers WHERE n < ?)
 		INSERT INTO items (body) SELECT randomblob(?) FROM numbers`
-	rebuildItems = `CREATE TABLE new_items (id INTEGER PRIMARY KEY, is_rebuilt INTEGER NOT NULL, body BLOB NOT NULL);
+	rebuildItems = `CREATE TABLE new_items (id INTEGER PRIMARY KEY, is_rebuilt INTEGER NOT NULL DEFAULT 1, body BLOB NOT NULL);
 		INSERT INTO new_items SELECT id, 1, body FROM items; DROP TABLE items; ALTER TABLE new_items RENAME TO items`
 )
 
@@ -39,6 +41,7 @@ const (
 	actionFill      action = "fill"
 	actionStartLoad action = "start-load"
 	actionMigrate   action = "migrate"
+	actionOversized action = "oversized-update"
 	actionStopLoad  action = "stop-load"
 	actionStop      action = "stop"
 )
@@ -137,6 +140,11 @@ func (n *node) runAction(ctx context.Context, r request) (err error) {
 			n.attemptCount++
 			return buildStatement(rebuildItems)(ctx, tx)
 		})
+	case r.Action == actionOversized && large != nil:
+		if err = large.Update(ctx, buildStatement(insertItems, oversizedRowCount, rowBytes)); errors.Is(err, callkernel.ErrTransactionTooLarge) {
+			return nil
+		}
+		return fmt.Errorf("expected transaction_too_large, got %w", err)
 	case r.Action == actionStartLoad:
 		ctx, n.stopLoad = context.WithCancel(ctx)
 		n.samples = make([][]sample, len(others))

@@ -1,6 +1,7 @@
 package groups
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"io"
@@ -176,7 +177,12 @@ type sliceJoiner struct {
 
 // joinSlices returns changes as whole ones, or nil while further slices follow.
 func (j *sliceJoiner) joinSlices(p *process, changes []replication.Change) []replication.Change {
-	for _, change := range changes {
+	for index, change := range changes {
+		// A real database writes each slice at once, so only the same change may follow an incomplete one.
+		if length := min(len(j.data), len(change.Changes)); index == 0 && j.isStarted && change.Span.IsFirst() &&
+			!bytes.Equal(j.data[:length], change.Changes[:length]) {
+			p.failf("change %d follows slices of another change, which was never committed", change.Index)
+		}
 		if change.Span == pagefile.WholeChanges {
 			continue
 		}
