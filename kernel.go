@@ -79,7 +79,8 @@ func (k *Kernel) CheckHealth() error { return k.engine.CheckHealth() }
 // An error means that nothing was committed, except for [ErrSyncFailed], after which the outcome
 // is unknown. Once fn has started, Update waits for the commit even if ctx ends, unless a majority
 // of the replicas has been missing for half a second: it then returns [ErrCommitUnknown], which
-// matches ErrSyncFailed. A panic or runtime.Goexit in fn is returned as [ErrPanic].
+// matches ErrSyncFailed. A panic or runtime.Goexit in fn is returned as [ErrPanic]. If fn changes
+// more than 256 MiB of the database, it fails with [ErrTransactionTooLarge].
 func (k *Kernel) Update(ctx context.Context, fn TxFunc) error {
 	return k.engine.Update(ctx, adaptTxFunc(fn))
 }
@@ -89,7 +90,7 @@ func (k *Kernel) Update(ctx context.Context, fn TxFunc) error {
 // rebuild a table without triggering ON DELETE actions, and all foreign keys are checked before the commit.
 // A violation, like any error, discards everything that fn did.
 //
-// Memory stays bounded whatever the size of the tables. The instance commits nothing else meanwhile, so call
+// It has no size limit, and needs little memory on any replica. The instance commits nothing else meanwhile, so call
 // Migrate before [Kernel.Start]. If fn changes no table and no row, the check is skipped.
 func (k *Kernel) Migrate(ctx context.Context, fn TxFunc) error {
 	return k.engine.Migrate(ctx, adaptTxFunc(fn))

@@ -121,7 +121,7 @@ func NewDefaultLimits() Limits {
 		BatchSize:          512,
 		BatchDuration:      5 * time.Millisecond,
 		BatchBytes:         4 << 20,
-		MaxChangedBytes:    512 << 20,
+		MaxChangedBytes:    256 << 20,
 		MaxBatchDelay:      12 * time.Millisecond,
 		StallTimeout:       10 * time.Second,
 		InlinePayloadBytes: 1024,

@@ -30,6 +30,8 @@ const (
 	createTables = `CREATE TABLE IF NOT EXISTS items (id INTEGER PRIMARY KEY, body BLOB); CREATE TABLE IF NOT EXISTS events (body BLOB)`
 	insertItems  = `WITH RECURSIVE numbers(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM numbers WHERE n < ?)
 		INSERT INTO items (body) SELECT randomblob(?) FROM numbers`
+	insertEmptyItems = `WITH RECURSIVE numbers(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM numbers WHERE n < ?)
+		INSERT INTO items (body) SELECT zeroblob(?) FROM numbers`
 	rebuildItems = `CREATE TABLE new_items (id INTEGER PRIMARY KEY, is_rebuilt INTEGER NOT NULL DEFAULT 1, body BLOB NOT NULL);
 		INSERT INTO new_items SELECT id, 1, body FROM items; DROP TABLE items; ALTER TABLE new_items RENAME TO items`
 )
@@ -141,7 +143,7 @@ func (n *node) runAction(ctx context.Context, r request) (err error) {
 			return buildStatement(rebuildItems)(ctx, tx)
 		})
 	case r.Action == actionOversized && large != nil:
-		if err = large.Update(ctx, buildStatement(insertItems, oversizedRowCount, rowBytes)); errors.Is(err, callkernel.ErrTransactionTooLarge) {
+		if err = large.Update(ctx, buildStatement(insertEmptyItems, oversizedRowCount, rowBytes)); errors.Is(err, callkernel.ErrTransactionTooLarge) {
 			return nil
 		}
 		return fmt.Errorf("expected transaction_too_large, got %w", err)
