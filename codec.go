@@ -7,6 +7,7 @@ import (
 	"reflect"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/envelope"
 	"github.com/gulmarfreight/callkernel/internal/jsoncodec"
 )
 
@@ -20,6 +21,16 @@ type Codec interface {
 	// Unmarshal decodes data into target, a pointer to the method's request or response type. It
 	// must neither modify nor retain data.
 	Unmarshal(data []byte, target any) error
+}
+
+// SchemaCodec is a [Codec] whose encoding does not show every change of a type. The kernel stores and sends a schema with each of its
+// payloads. A payload has none if a process of an earlier release was involved.
+type SchemaCodec interface {
+	Codec
+	// MarshalSchema describes the type of value, which Marshal has accepted.
+	MarshalSchema(value any) []byte
+	// CheckSchema returns an error if value, which Unmarshal has decoded, differs in meaning from the one that schema describes.
+	CheckSchema(schema []byte, value any) error
 }
 
 // JSONCodec is the default codec. It uses encoding/json, and returns [ErrInvalidPayload] where that package
@@ -37,20 +48,25 @@ type JSONCodec struct{}
 
 // Marshal implements [Codec].
 func (c JSONCodec) Marshal(value any) ([]byte, error) {
-	return c.marshalAs(value, reflect.TypeOf(value))
+	encoded, err := c.marshalAs(value, reflect.TypeOf(value))
+	return encoded.Body, err
 }
 
-func (JSONCodec) marshalAs(value any, declaredType reflect.Type) ([]byte, error) {
-	data, err := jsoncodec.Marshal(value, declaredType)
+func (JSONCodec) marshalAs(value any, declaredType reflect.Type) (envelope.Envelope, error) {
+	encoded, err := jsoncodec.Marshal(value, declaredType)
 	if err != nil && base.GetCode(err) != CodePayloadTooLarge {
-		return nil, base.Errorf(CodeInvalidPayload, "%w", err)
+		return encoded, base.Errorf(CodeInvalidPayload, "%w", err)
 	}
-	return data, err
+	return encoded, err
 }
 
 // Unmarshal implements [Codec].
-func (JSONCodec) Unmarshal(data []byte, target any) error {
-	if err := jsoncodec.Unmarshal(data, target); err != nil {
+func (c JSONCodec) Unmarshal(data []byte, target any) error {
+	return c.unmarshalEnvelope(envelope.Envelope{Body: data}, target)
+}
+
+func (JSONCodec) unmarshalEnvelope(encoded envelope.Envelope, target any) error {
+	if err := jsoncodec.Unmarshal(encoded, target); err != nil {
 		return base.Errorf(CodeInvalidPayload, "%w", err)
 	}
 	return nil
@@ -80,10 +96,19 @@ func (BytesCodec) Unmarshal(data []byte, target any) error {
 
 func encodePayload[T any](codec Codec, role string, value T) (payload []byte, err error) {
 	defer finishCodecCall(&err, "encode", role, reflect.TypeFor[T]())
+	var encoded envelope.Envelope
 	if jsonCodec, ok := codec.(JSONCodec); ok {
-		return jsonCodec.marshalAs(value, reflect.TypeFor[T]()) // The conversion to any hides that T is an interface.
+		encoded, err = jsonCodec.marshalAs(value, reflect.TypeFor[T]()) // The conversion to any hides that T is an interface.
+	} else {
+		encoded.Body, err = codec.Marshal(value)
 	}
-	return codec.Marshal(value)
+	if err != nil {
+		return nil, err
+	}
+	if schemaCodec, ok := codec.(SchemaCodec); ok {
+		encoded.Schema = schemaCodec.MarshalSchema(value)
+	}
+	return encoded.Seal(), nil
 }
 
 func decodePayload[T any](codec Codec, role string, payload []byte) (T, error) {
@@ -96,7 +121,15 @@ func decodePayload[T any](codec Codec, role string, payload []byte) (T, error) {
 
 func decodeInto[T any](codec Codec, role string, payload []byte, target *T) (err error) {
 	defer finishCodecCall(&err, "decode", role, reflect.TypeFor[T]())
-	return codec.Unmarshal(payload, target)
+	encoded := envelope.Open(payload)
+	if jsonCodec, ok := codec.(JSONCodec); ok {
+		return jsonCodec.unmarshalEnvelope(encoded, target)
+	}
+	err = codec.Unmarshal(encoded.Body, target)
+	if schemaCodec, ok := codec.(SchemaCodec); ok && err == nil && len(encoded.Schema) > 0 {
+		err = schemaCodec.CheckSchema(encoded.Schema, *target)
+	}
+	return err
 }
 
 // finishCodecCall, when deferred, replaces a codec's error or panic by an error whose text has no value.
@@ -126,10 +159,10 @@ func (e redactedError) Error() string { return e.text }
 
 func (e redactedError) Unwrap() error { return e.cause }
 
-// countTrailerBytes returns the length of the end of payload that describes its type rather than its value.
+// countTrailerBytes returns the length of the trailer that a JSON payload of database format 4 can have.
 func countTrailerBytes(codec Codec, payload []byte) int {
 	if _, ok := codec.(JSONCodec); ok {
-		return len(payload) - len(jsoncodec.TrimTrailer(payload))
+		return len(payload) - len(envelope.Envelope{Body: payload}.MoveTrailer().Body)
 	}
 	return 0
 }

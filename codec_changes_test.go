@@ -3,12 +3,15 @@ package callkernel_test
 import (
 	"context"
 	"encoding/json"
+	"math"
 	"reflect"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmarfreight/callkernel"
+	"github.com/gulmarfreight/callkernel/internal/envelope"
+	"github.com/gulmarfreight/callkernel/internal/jsoncodec"
 	"github.com/gulmarfreight/callkernel/internal/testing/kerneltest"
 )
 
@@ -53,14 +56,24 @@ func (p *legacyPrice) UnmarshalJSON(data []byte) error {
 
 func wrap[T any](item T) wrapper[T] { return wrapper[T]{item} }
 
-// convertPayload encodes sent, and decodes the payload as the type of target.
+// convertPayload encodes sent, and decodes the payload as the type of target, in the forms of database formats 5 and 4.
 func convertPayload(t *testing.T, sent, target any) (any, error) {
 	t.Helper()
-	payload, err := callkernel.JSONCodec{}.Marshal(sent)
+	encoded, err := jsoncodec.Marshal(sent, reflect.TypeOf(sent))
 	require.NoError(t, err)
-	decoded := reflect.New(reflect.TypeOf(target))
-	err = callkernel.JSONCodec{}.Unmarshal(payload, decoded.Interface())
-	return decoded.Elem().Interface(), err
+	var results [2]any
+	var errs [2]error
+	for index, payload := range [][]byte{encoded.Seal(), envelope.Downgrade(encoded.Seal(), math.MaxInt)} {
+		decoded := reflect.New(reflect.TypeOf(target))
+		errs[index] = jsoncodec.Unmarshal(envelope.Open(payload), decoded.Interface())
+		results[index] = decoded.Elem().Interface()
+	}
+	require.Equal(t, results[0], results[1])
+	require.Equal(t, errs[0], errs[1])
+	if errs[0] != nil {
+		require.ErrorIs(t, callkernel.JSONCodec{}.Unmarshal(encoded.Body, reflect.New(reflect.TypeOf(target)).Interface()), callkernel.ErrInvalidPayload)
+	}
+	return results[0], errs[0]
 }
 
 func TestChangedTypeIsNeverDecodedSilently(t *testing.T) {
@@ -102,7 +115,6 @@ func TestChangedTypeIsNeverDecodedSilently(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			_, err := convertPayload(t, test.sent, test.target)
-			require.ErrorIs(t, err, callkernel.ErrInvalidPayload)
 			require.ErrorContains(t, err, test.expected)
 		})
 	}

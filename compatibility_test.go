@@ -24,9 +24,17 @@ var (
 
 	fixtureTime = time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
 	archive     = callkernel.NewMethod[string, int]("payments", "archive")
+	// annotate is called with an omitted field and with one that its handler lacks, so its request needs its envelope.
+	annotate = callkernel.NewMethod[annotatedOrder, int]("payments", "annotate")
 	// archiveRequest takes two rows of callkernel_payloads.
 	archiveRequest = strings.Repeat("manifest", 33_000)
 )
+
+type annotatedOrder struct {
+	order
+
+	Coupon string
+}
 
 // The requests below packedCallCount are made in one transaction, so that they are stored in packs.
 const (
@@ -100,6 +108,7 @@ func TestWriteFixture(t *testing.T) {
 	callee.Exec("DELETE FROM effects")
 	startNode(caller, recordResults, recordReminders, handleSleepingParent(stepResult), func(k *callkernel.Kernel) {
 		refund.OnResult(k, func(context.Context, *callkernel.Tx, intResult) error { return errTransient })
+		callkernel.DeclareSchedule(k, callkernel.Schedule{Name: "yearly", Cron: "0 0 1 6 *"}, closeBooks) // Its first start is a gap.
 	})
 	requireAllDone(t, caller, refund, callRange(caller, refund, packedCallCount))
 	require.Positive(t, callee.QueryInt("SELECT count(*) FROM callkernel_closed_packs"))
@@ -119,6 +128,7 @@ func TestWriteFixture(t *testing.T) {
 	kerneltest.Call(caller, charge, delayedRequest, callkernel.WithDelay(5*time.Minute))
 	kerneltest.Call(caller, charge, keyedRequest, callkernel.WithIdempotencyKey("key"))
 	kerneltest.Call(caller, archive, archiveRequest)
+	kerneltest.Call(caller, annotate, annotatedOrder{order{ID: 7}, "spring"})
 	caller.Exec("CREATE TABLE cancels AS SELECT ? AS id", caller.Cancel(kerneltest.Call(caller, archive, "cancelled")))
 	kerneltest.Call(caller, book, 1)
 	setReminder(caller, 5*time.Minute, 1)
@@ -149,6 +159,9 @@ func finishFixture(t *testing.T, version int) {
 		archive.HandleTx(k, func(ctx context.Context, tx *callkernel.Tx, request string) (int, error) {
 			return 0, insertEffect(ctx, tx, "archive", strings.Compare(request, archiveRequest))
 		})
+		callkernel.NewMethod[order, int]("payments", "annotate").HandleTx(k, func(ctx context.Context, tx *callkernel.Tx, request order) (int, error) {
+			return 0, insertEffect(ctx, tx, "annotate", request.ID)
+		})
 	})
 	startNode(caller, recordResults, recordReminders, handleSleepingParent(0), func(k *callkernel.Kernel) {
 		refund.OnResult(k, func(ctx context.Context, tx *callkernel.Tx, result intResult) error {
@@ -166,6 +179,10 @@ func finishFixture(t *testing.T, version int) {
 	waitForEffects(t, callee, "charge", charges...)
 	waitForEffects(t, callee, "refund", makeRange(packedCallCount)...)
 	waitForEffects(t, callee, "archive", 0)
+	require.Equal(t, store.FormatVersion, caller.QueryInt("SELECT version FROM callkernel_meta"))
+	if version >= 5 {
+		waitForEffects(t, callee, "annotate", 7)
+	}
 	if version >= 2 {
 		var cancelID callkernel.CancelID
 		var finished intResult

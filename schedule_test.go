@@ -56,7 +56,8 @@ func TestSchedulePoliciesAndChanges(t *testing.T) {
 		lastHour int
 		cron     string
 	}
-	outage := []release{{1, "@hourly"}, {4, ""}, {5, "@hourly"}}
+	const down = "down" // In place of a cron expression, it keeps the process from starting.
+	outage := []release{{1, "@hourly"}, {4, down}, {5, "@hourly"}}
 	for name, test := range map[string]struct {
 		policies callkernel.Schedule
 		duration time.Duration
@@ -67,13 +68,14 @@ func TestSchedulePoliciesAndChanges(t *testing.T) {
 		"all missed ticks": {
 			callkernel.Schedule{Missed: callkernel.FireAllMissed, Overlap: callkernel.QueueOverlap}, 0, outage, []int{60, 120, 180, 240, 300},
 		},
-		"no missed tick":   {callkernel.Schedule{Missed: callkernel.SkipMissed}, 0, outage, []int{60, 300}},
-		"skipped overlap":  {callkernel.Schedule{}, 70 * time.Minute, []release{{4, "@hourly"}}, []int{60, 180}},
-		"queued overlap":   {callkernel.Schedule{Overlap: callkernel.QueueOverlap}, 100 * time.Minute, []release{{5, "@hourly"}}, []int{60, 120}},
-		"allowed overlap":  {callkernel.Schedule{Overlap: callkernel.AllowOverlap}, 100 * time.Minute, []release{{5, "@hourly"}}, []int{60, 120, 180}},
-		"redeclared":       {callkernel.Schedule{}, 0, []release{{1, "@hourly"}, {1, "@hourly"}, {2, "@hourly"}}, []int{60, 120}},
-		"changed, removed": {callkernel.Schedule{}, 0, []release{{1, "@hourly"}, {2, "15 * * * *"}, {9, ""}}, []int{60, 135}},
-		"removed for days": {callkernel.Schedule{}, 0, []release{{1, "@hourly"}, {30, ""}, {30, ""}, {31, "@hourly"}}, []int{60, 31 * 60}},
+		"no missed tick":    {callkernel.Schedule{Missed: callkernel.SkipMissed}, 0, outage, []int{60, 300}},
+		"skipped overlap":   {callkernel.Schedule{}, 70 * time.Minute, []release{{4, "@hourly"}}, []int{60, 180}},
+		"queued overlap":    {callkernel.Schedule{Overlap: callkernel.QueueOverlap}, 100 * time.Minute, []release{{5, "@hourly"}}, []int{60, 120}},
+		"allowed overlap":   {callkernel.Schedule{Overlap: callkernel.AllowOverlap}, 100 * time.Minute, []release{{5, "@hourly"}}, []int{60, 120, 180}},
+		"redeclared":        {callkernel.Schedule{}, 0, []release{{1, "@hourly"}, {1, "@hourly"}, {2, "@hourly"}}, []int{60, 120}},
+		"changed, removed":  {callkernel.Schedule{}, 0, []release{{1, "@hourly"}, {2, "15 * * * *"}, {9, ""}}, []int{60, 135}},
+		"removed for hours": {callkernel.Schedule{}, 0, []release{{1, "@hourly"}, {4, ""}, {5, "@hourly"}}, []int{60, 300}},
+		"removed for days":  {callkernel.Schedule{}, 0, []release{{1, "@hourly"}, {30, ""}, {30, ""}, {31, "@hourly"}}, []int{60, 31 * 60}},
 	} {
 		newSetUp := func(cron string) callkerneltest.KernelFunc {
 			return func(ctx context.Context, k *callkernel.Kernel) error {
@@ -91,8 +93,18 @@ func TestSchedulePoliciesAndChanges(t *testing.T) {
 				sim.Start()
 				sim.Sleep(30 * time.Minute)
 				for _, release := range test.releases {
-					instance.Deploy(newSetUp(release.cron))
-					sim.Sleep(max(midnight.Add(time.Duration(release.lastHour)*time.Hour+30*time.Minute).Sub(sim.Now()), 0))
+					waitForEnd := func() {
+						sim.Sleep(max(midnight.Add(time.Duration(release.lastHour)*time.Hour+30*time.Minute).Sub(sim.Now()), 0))
+					}
+					if release.cron == down {
+						instance.Deploy(func(ctx context.Context, k *callkernel.Kernel) error {
+							waitForEnd()
+							return newSetUp("@hourly")(ctx, k)
+						})
+					} else {
+						instance.Deploy(newSetUp(release.cron))
+					}
+					waitForEnd()
 				}
 				var ticks string
 				require.NoError(t, instance.RunClient(func(ctx context.Context, k *callkernel.Kernel) error {

@@ -57,7 +57,7 @@ Only the sender knows whether it omitted a field or does not have it, so it has 
 | Write omitted fields as `null` | It changes the value for `json.RawMessage`, and for types that distinguish null from absent |
 | An extra member | It reaches maps and strict unmarshalers at peers of earlier releases, and an array has no place for it |
 | A field beside the payload | It needs four record formats and the wire, and is lost on the way to an earlier release |
-| Trailing whitespace that encodes hashes of the omitted paths | Chosen. It is unusual, but the only part of a document that every decoder ignores |
+| Trailing whitespace that encodes hashes of the omitted paths | Chosen at first, as the only part of a document that every decoder ignores. [An envelope](payload-envelope.md) has replaced it |
 
 A hash has 24 bits, so a rename passes unnoticed with a probability of one in 17 million per omitted field. The idempotency digest excludes the
 trailer, so stored keys still match. A payload of an earlier release has no trailer, which errs toward a refusal.

@@ -44,3 +44,24 @@ a cursor at second 9 instead of second 12. Prints in `receiveShardReport` and `a
 A rollback now discards a report that has cursors, so its sender is asked again. Keeping the cursors in the claim until ownership would also work, but
 package `handoff` would then have to know about schedules. `TestRolledBackShardReportRepeatsNoTick` repeats a tick without the fix. `Drain` has no such
 gap, since its cursors commit together with the drain state that lets a claim omit the sender.
+
+## When the cursor is wrong
+
+Two cases at b70e4a4 trusted the cursor too much.
+
+A removed schedule kept its cursor for a day, so that a node of the previous release would not fire a tick twice. Declared again, it fired the ticks of its absence as
+missed. Deleting the cursor at once would bring the double tick back. The instance now clears only its fingerprint, which format 4 can store: the cursor still bounds the
+ticks from below, and the schedule counts as new.
+
+One start with the clock two hours ahead moved the cursor two hours ahead, and nothing fired or was logged until then.
+
+| Option | Assessment |
+|---|---|
+| Reset a cursor that is ahead of the clock | It repeats ticks after an ordinary step back, and the one that fired early |
+| Refuse to advance far at once | A long outage looks the same as a wrong clock |
+| Remember every fired tick | Unbounded for a schedule of seconds |
+| Remember the last four periods that the cursor jumped over, and give each its own cursor | Chosen. Forgetting one is always safe |
+
+My first version ended a gap at the latest missed tick. Under `SkipMissed` that tick had not fired either, and was lost; the gap now ends at the time of the skip. A gap
+resumes only when the clock is over a minute behind, since a step of a second right after the first start would otherwise fire a tick from before the declaration.
+Under `FireAllMissed` a wrong clock fires every tick up to its time, so there is no gap, and the instance can only warn.

@@ -12,7 +12,7 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/base"
 )
 
-// Codec is a callkernel.Codec for request and response types that are pointers to generated
+// Codec is a callkernel.SchemaCodec for request and response types that are pointers to generated
 // messages. A nil message is decoded as an empty one.
 type Codec struct{}
 

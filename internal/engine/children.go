@@ -7,6 +7,7 @@ import (
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/directory"
+	"github.com/gulmarfreight/callkernel/internal/envelope"
 	"github.com/gulmarfreight/callkernel/internal/protocol"
 	"github.com/gulmarfreight/callkernel/internal/record"
 	"github.com/gulmarfreight/callkernel/internal/replay"
@@ -46,7 +47,7 @@ func (r *Run) callNewChild(ctx context.Context, key record.StepKey, request *pro
 		if err := r.describeChildren(unmatched...); err != nil {
 			return id, err
 		}
-		child := replay.Child{Method: request.Method, Shard: wire.NoShard, RequestDigest: sha256.Sum256(request.Payload)}
+		child := replay.Child{Method: request.Method, Shard: wire.NoShard, RequestDigest: computeRequestDigest(request.Payload)}
 		if request.RoutingKey != "" {
 			child.Shard = wire.Shard(directory.GetShard(request.RoutingKey))
 		}
@@ -63,6 +64,11 @@ func (r *Run) callNewChild(ctx context.Context, key record.StepKey, request *pro
 		r.history.NoteSavedStep(step)
 	}
 	return id, err
+}
+
+// computeRequestDigest is the same for the forms that database formats 4 and 5 store.
+func computeRequestDigest(payload []byte) [sha256.Size]byte {
+	return sha256.Sum256(envelope.Open(payload).MoveTrailer().Body)
 }
 
 // describeChildren sets the Child of each ChildStep among steps.
@@ -84,7 +90,7 @@ func (r *Run) describeChildren(steps ...*replay.SavedStep) error {
 			return err
 		}
 		saved.Child = &replay.Child{
-			Method: call.Method, Shard: call.Shard, RequestDigest: sha256.Sum256(call.Request.Data),
+			Method: call.Method, Shard: call.Shard, RequestDigest: computeRequestDigest(call.Request.Data),
 			HasNoEffect: call.State == base.StateFailed || call.State == base.StateCancelled,
 		}
 	}

@@ -119,7 +119,7 @@ func (e *Engine) loadMachine() (err error) {
 		Incarnation:  protocol.DrawIncarnation(random),
 		Epoch:        base.Epoch(1 + random.Uint64N(math.MaxUint64)),
 	}
-	e.epoch = identity.Epoch
+	e.epoch, identity.KeepsPreviousFormat = identity.Epoch, !e.mayRaiseFormat()
 	isVouchedFor := false
 	identity.PrepareMeta = func(meta *record.Meta) error {
 		if e.isReplicated() {
@@ -137,6 +137,7 @@ func (e *Engine) loadMachine() (err error) {
 	e.machine = protocol.New(protocol.Options{
 		Self: options.Self, Directory: options.GetDirectory(), FileIdentity: fileIdentity, Limits: options.Limits,
 		Storage: e.store, Host: machineHost{e}, Random: random, Logger: options.Logger, Recovery: options.Recovery, IsReplicated: isVouchedFor,
+		MayRaiseFormat: e.mayRaiseFormat,
 	}, snapshot, e.scheduler.Now())
 	if environment.ExposeEvents != nil {
 		environment.ExposeEvents(e.machine.GetEvents)
@@ -145,6 +146,10 @@ func (e *Engine) loadMachine() (err error) {
 		return e.machine.CheckActive()
 	}
 	return e.store.Err()
+}
+
+func (e *Engine) mayRaiseFormat() bool {
+	return !e.isReplicated() || e.options.MayRaiseFormat != nil && e.options.MayRaiseFormat()
 }
 
 func checkVerified(machine *protocol.Machine) error {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/gulmarfreight/callkernel/internal/adminapi"
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/envelope"
 	"github.com/gulmarfreight/callkernel/internal/record"
 	"github.com/gulmarfreight/callkernel/internal/store"
 )
@@ -103,7 +104,8 @@ func (q *query) readRun(lookup adminapi.Lookup) (*entry, error) {
 func (q *query) attachPayloads(found *entry, metadata map[string]string, request, response record.Payload) {
 	request.Load(q, found.stored.ID, record.RequestSlot)
 	response.Load(q, found.stored.ID, record.ResponseSlot)
-	found.Metadata, found.Request, found.Response = metadata, adminapi.NewPayload(request.Data), adminapi.NewPayload(response.Data)
+	found.Metadata = metadata
+	found.Request, found.Response = adminapi.NewPayload(envelope.Open(request.Data).Body), adminapi.NewPayload(envelope.Open(response.Data).Body)
 }
 
 // LoadPayload implements protocol.PayloadLoader.

@@ -5,10 +5,12 @@ import (
 	"encoding/json"
 	"fmt"
 	"reflect"
+
+	"github.com/gulmarfreight/callkernel/internal/envelope"
 )
 
-// Unmarshal decodes data into the value that target points to.
-func Unmarshal(data []byte, target any) error {
+// Unmarshal decodes the Body of encoded into the value that target points to.
+func Unmarshal(encoded envelope.Envelope, target any) error {
 	pointer := reflect.ValueOf(target)
 	if pointer.Kind() != reflect.Pointer || pointer.IsNil() {
 		return fmt.Errorf("target has type %T, but must be a pointer that is not nil", target)
@@ -17,9 +19,8 @@ func Unmarshal(data []byte, target any) error {
 	if p.err != nil {
 		return p.err
 	}
-	document := TrimTrailer(data)
-	trailer := data[len(document):]
-	document = applyDeclaredChanges(document, p, false)
+	encoded = encoded.MoveTrailer()
+	document := applyDeclaredChanges(encoded.Body, p, false)
 	if err := checkFootprint(document, p); err != nil {
 		return err
 	}
@@ -38,7 +39,7 @@ func Unmarshal(data []byte, target any) error {
 	if recorder.isEqual {
 		return nil
 	}
-	return compareDocuments(document, recorder.reencoded, p, parseTrailer(trailer))
+	return compareDocuments(document, recorder.reencoded, p, newOmittedSet(encoded.OmittedFields))
 }
 
 // reencodingRecorder receives the one write of a json.Encoder, and copies it only if it differs from document.
@@ -48,7 +49,7 @@ type reencodingRecorder struct {
 }
 
 func (r *reencodingRecorder) Write(data []byte) (int, error) {
-	if r.isEqual = r.reencoded == nil && bytes.Equal(TrimTrailer(data), r.document); !r.isEqual {
+	if r.isEqual = r.reencoded == nil && bytes.Equal(bytes.TrimSuffix(data, []byte("\n")), r.document); !r.isEqual {
 		r.reencoded = append(r.reencoded, data...)
 	}
 	return len(data), nil

@@ -3,7 +3,7 @@
 //
 // Invariants:
 //
-//   - Marshal returns the bytes of json.Marshal, followed only by whitespace (see omitted.go).
+//   - The Body that Marshal returns is the result of json.Marshal.
 //   - Marshal refuses a value that its own type would decode as another value.
 //   - Unmarshal refuses a document that lacks a field of the target and has one that the target lacks,
 //     which is how a rename appears. Either difference alone is an added or a removed field.

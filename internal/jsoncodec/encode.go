@@ -3,11 +3,14 @@ package jsoncodec
 import (
 	"bytes"
 	"encoding/json"
+	"maps"
 	"math"
 	"reflect"
+	"slices"
 	"unicode/utf8"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/envelope"
 )
 
 const (
@@ -18,20 +21,20 @@ const (
 )
 
 // Marshal encodes value, which the receiver decodes as declaredType.
-func Marshal(value any, declaredType reflect.Type) ([]byte, error) {
+func Marshal(value any, declaredType reflect.Type) (encoded envelope.Envelope, _ error) {
 	if value == nil {
-		return []byte("null"), nil
+		return envelope.Envelope{Body: []byte("null")}, nil
 	}
 	if declaredType.Kind() == reflect.Interface && declaredType.NumMethod() > 0 {
-		return nil, newInterfaceError(declaredType)
+		return encoded, newInterfaceError(declaredType)
 	}
 	p := getPlan(reflect.TypeOf(value))
 	if p.err != nil {
-		return nil, p.err
+		return encoded, p.err
 	}
 	if p.traits&isUnbounded != 0 {
 		if err := new(boundsChecker).checkValue(reflect.ValueOf(value), p, 0, 0); err != nil {
-			return nil, err
+			return encoded, err
 		}
 	}
 	document, encodeErr := json.Marshal(value)
@@ -41,18 +44,18 @@ func Marshal(value any, declaredType reflect.Type) ([]byte, error) {
 		len(document) > base.MaxNestingDepth && bytes.Count(document, []byte("{"))+bytes.Count(document, []byte("[")) > base.MaxNestingDepth
 	if err := inspector.inspectValue(reflect.ValueOf(value), p, position{isUntyped: declaredType.Kind() == reflect.Interface}); err != nil {
 		err.cause = encodeErr
-		return nil, err
+		return encoded, err
 	}
 	if encodeErr != nil {
-		return nil, describeEncodeError(encodeErr)
+		return encoded, describeEncodeError(encodeErr)
 	}
 	if err := checkFootprint(document, getPlan(declaredType)); err != nil { // The receiver would refuse it.
-		return nil, err
+		return encoded, err
 	}
-	if inspector.omitted != nil {
-		document = appendTrailer(document, inspector.omitted)
+	if encoded.Body = document; inspector.omitted != nil {
+		encoded.OmittedFields = slices.Sorted(maps.Keys(inspector.omitted))
 	}
-	return document, nil
+	return encoded, nil
 }
 
 // valueInspector searches a value for what its document does not preserve, and for its omitted fields.
@@ -153,7 +156,7 @@ func checkUntypedNumbers(value reflect.Value) *fieldError {
 	if value.CanAddr() {
 		value = value.Addr()
 	}
-	if document, err := json.Marshal(value.Interface()); err == nil && Unmarshal(document, new(any)) != nil {
+	if document, err := json.Marshal(value.Interface()); err == nil && Unmarshal(envelope.Envelope{Body: document}, new(any)) != nil {
 		return newFieldError("an interface value is decoded as float64, which cannot hold this number; use a typed field or a string")
 	}
 	return nil

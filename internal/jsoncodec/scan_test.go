@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/gulmarfreight/callkernel/internal/envelope"
 )
 
 type fuzzedTree struct {
@@ -29,6 +31,6 @@ func FuzzScanner(f *testing.F) {
 		rebuilt, err := json.Marshal(parseTree(document))
 		require.NoError(t, err)
 		require.Equal(t, expandTree(json.RawMessage(document)), expandTree(json.RawMessage(rebuilt)))
-		_ = Unmarshal(document, new(fuzzedTree)) // It may refuse the document, but must not panic.
+		_ = Unmarshal(envelope.Envelope{Body: document}, new(fuzzedTree)) // It may refuse the document, but must not panic.
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/binenc"
 	"github.com/gulmarfreight/callkernel/internal/engine"
+	"github.com/gulmarfreight/callkernel/internal/envelope"
 	"github.com/gulmarfreight/callkernel/internal/protocol"
 	"github.com/gulmarfreight/callkernel/internal/record"
 )
@@ -63,9 +64,14 @@ func (r *request) codeFields(c *binenc.Coder) {
 	binenc.Uint(c, &r.payloads)
 }
 
+// encode appends the header of the payload's envelope, which a node of wire version 3 neither sends nor reads.
 func (r *request) encode() []byte {
-	encoder := binenc.NewEncoder(nil)
-	r.codeFields(&encoder)
+	sent, encoder := *r, binenc.NewEncoder(nil)
+	legacy, header, trailerBytes := envelope.Split(r.call.Payload, base.PayloadBytesCeiling)
+	sent.call.Payload, sent.call.TrailerBytes = legacy, r.call.TrailerBytes+trailerBytes
+	if sent.codeFields(&encoder); len(header) > 0 {
+		encoder.Bytes(&header)
+	}
 	return encoder.Buffer()
 }
 
@@ -73,6 +79,11 @@ func decodeRequest(frame []byte) (message request, err error) {
 	decoder := binenc.NewDecoder(bytes.Clone(frame))
 	if message.codeFields(&decoder); message.call.TrailerBytes < 0 || message.call.TrailerBytes > len(message.call.Payload) {
 		return message, base.Errorf(base.CodeMalformedFrame, "a request's trailer of %d bytes is outside its payload", message.call.TrailerBytes)
+	}
+	if len(decoder.Buffer()) > 0 {
+		var header []byte
+		decoder.Bytes(&header)
+		message.call.Payload, message.call.TrailerBytes = envelope.Join(message.call.Payload, header), 0
 	}
 	return message, decoder.Err()
 }
@@ -110,11 +121,14 @@ type responseSuffix struct {
 	client string
 	// firstPayload belongs to an error with CodeIdempotencyConflict.
 	firstPayload []byte
+	// responseHeader is the header of the response's envelope.
+	responseHeader []byte
 }
 
 func (s *responseSuffix) codeFields(c *binenc.Coder) {
 	binenc.String(c, &s.client)
 	c.Bytes(&s.firstPayload)
+	c.Bytes(&s.responseHeader)
 }
 
 func (r *response) encode(id uint64) []byte {
@@ -122,9 +136,9 @@ func (r *response) encode(id uint64) []byte {
 	if r.err != nil && !isCoded {
 		failure = base.Errorf(base.CodeStorageFailed, "%w", r.err)
 	}
-	encoder := binenc.NewEncoder(nil)
-	r.codeFields(&encoder, &id, &failure)
-	suffix := responseSuffix{client: r.call.GetClient()}
+	sent, encoder, suffix := *r, binenc.NewEncoder(nil), responseSuffix{client: r.call.GetClient()}
+	sent.call.Response.Data, suffix.responseHeader, _ = envelope.Split(r.call.Response.Data, base.PayloadBytesCeiling)
+	sent.codeFields(&encoder, &id, &failure)
 	if conflict, isConflict := errors.AsType[*protocol.KeyConflictError](r.err); isConflict {
 		suffix.firstPayload = conflict.FirstPayload
 	}
@@ -139,6 +153,7 @@ func decodeResponse(frame []byte) (id uint64, answer response, err error) {
 	if answer.codeFields(&decoder, &id, &failure); len(decoder.Buffer()) > 0 {
 		suffix.codeFields(&decoder)
 	}
+	answer.call.Response.Data = envelope.Join(answer.call.Response.Data, suffix.responseHeader)
 	answer.call.Options = &record.CallOptions{Labels: map[string]string{record.ClientLabel: suffix.client}}
 	if failure != nil {
 		if answer.err = failure; failure.Code == base.CodeIdempotencyConflict {

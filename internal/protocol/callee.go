@@ -95,7 +95,7 @@ func (m *Machine) receiveCall(s *session, message *wire.Call) {
 		m.finishRun(r, base.StateFailed, nil, convertError(refusal))
 		return
 	}
-	r.Request, r.Metadata, r.Deadline = record.Payload{Data: message.Request}, message.Metadata, message.Deadline
+	r.Request, r.Metadata, r.Deadline = m.newPayload(message.Request), message.Metadata, message.Deadline
 	r.Shard, r.HasShard = max(message.Shard, 0), message.Shard != wire.NoShard
 	r.sharesFrame, r.isFresh = true, message.Lane == wire.LaneFresh
 	m.applyCallTerms(r, message.Terms)
@@ -165,7 +165,7 @@ func (m *Machine) stopRun(r *run, cancel *wire.Cancel) {
 // finishRun gives an open run its final state, which fences its attempts.
 func (m *Machine) finishRun(r *run, state base.State, response []byte, runErr *base.Error) {
 	m.updateRun(r)
-	r.State, r.FinishedAt, r.Response, r.Error = state, m.now.Wall, record.Payload{Data: response}, runErr
+	r.State, r.FinishedAt, r.Response, r.Error = state, m.now.Wall, m.newPayload(response), runErr
 	r.current, r.parked, r.Wait, r.Execution = nil, false, nil, record.Execution{}
 	if r.IsResumable { // Its children are kept, and cancelled, like those of a failed run.
 		m.endChildren(r, base.StateFailed)

@@ -151,7 +151,7 @@ func (m *Machine) finishCall(c *call, state base.State, response []byte, callErr
 	m.removeFromBacklog(c)
 	m.noteOutcome(c, state, callErr)
 	c.State, c.Phase, c.FinishedAt = state, record.PhaseFinished, m.now.Wall
-	c.Response, c.Error = record.Payload{Data: response}, callErr
+	c.Response, c.Error = m.newPayload(response), callErr
 	if c.SignalCount > 0 {
 		m.storage.DeleteSignals(c.ID.Counter)
 	}

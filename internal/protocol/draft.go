@@ -102,7 +102,7 @@ func (m *Machine) draftNewCall(draft *Draft, request *CallRequest, parent base.R
 		ID:        base.CallID{Epoch: m.position.Epoch, Counter: m.allocateID()},
 		Method:    request.Method,
 		Shard:     shard,
-		Request:   record.Payload{Data: request.Payload},
+		Request:   m.newPayload(request.Payload),
 		CreatedAt: m.now.Wall,
 		NotBefore: request.Start.resolve(m.now.Wall),
 		State:     base.StatePending,

@@ -56,6 +56,8 @@ type Options struct {
 	// IsReplicated says that a majority of replicas has shown the database to be current. The machine then ignores
 	// FileIdentity, waits for no objection and sends no report. A peer's proof of lost commits still fences it.
 	IsReplicated bool
+	// MayRaiseFormat is asked in each cycle while the database has an earlier format than record.FormatVersion.
+	MayRaiseFormat func() bool
 	// Recovery, if set, opens the machine to catch up from its peers instead of to be started.
 	Recovery *base.RecoverOptions
 }
@@ -70,6 +72,9 @@ type Machine struct {
 	random    *rand.Rand
 	log       throttledLog
 	events    [eventCount]uint64
+
+	formatVersion  undo.Value[int]
+	mayRaiseFormat func() bool
 
 	now      base.Instant
 	meta     record.Meta
@@ -134,6 +139,7 @@ func New(options Options, snapshot record.Snapshot, now base.Instant) *Machine {
 		sessions:  map[base.Conn]*session{},
 		tracer:    dependencyTracer{Tracer: waitgraph.New(options.Limits.RejectionTimeout)},
 	}
+	m.formatVersion, m.mayRaiseFormat = undo.NewValue(snapshot.FormatVersion), options.MayRaiseFormat
 	m.createGuard(options)
 	m.handoff.Tracker = handoff.New(m.self.Name, m.random)
 	for _, record := range snapshot.Channels {
@@ -226,6 +232,7 @@ func (m *Machine) Advance(load flowcontrol.WriterLoad) {
 	if !m.canExecute() {
 		return
 	}
+	m.advanceFormat()
 	m.checkListedPeers()
 	m.advanceHandoff()
 	m.advanceSchedules()

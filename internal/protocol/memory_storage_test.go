@@ -38,7 +38,7 @@ func newMemoryStorage(name string, incarnation base.Incarnation) *memoryStorage 
 func (s *memoryStorage) openEpoch() record.Snapshot {
 	s.epochs[s.position.Epoch] = s.position.Commit
 	s.position = base.Position{Epoch: s.position.Epoch + 1, Commit: s.position.Commit + 1}
-	return record.Snapshot{
+	return record.Snapshot{FormatVersion: record.FormatVersion,
 		Meta: s.meta, Position: s.position, Channels: listByKey(s.channels), Runs: listByKey(s.runs),
 		Calls: slices.DeleteFunc(listByKey(s.calls), func(call record.CallRecord) bool { return !call.IsResident() }),
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/binenc"
 	"github.com/gulmarfreight/callkernel/internal/directory"
+	"github.com/gulmarfreight/callkernel/internal/envelope"
 )
 
 // TimeSpec is a point in time that can be relative to the creation of a call. The zero value is
@@ -37,7 +38,7 @@ func (t TimeSpec) resolve(now base.WallTime) base.WallTime {
 type CallRequest struct {
 	Method  base.MethodName
 	Payload []byte
-	// TrailerBytes is the length of the end of Payload that the comparison under an idempotency key ignores.
+	// TrailerBytes is the length of the trailer of a Payload without an envelope; see envelope.Downgrade.
 	TrailerBytes   int
 	RoutingKey     string
 	SameInstanceAs base.CallID
@@ -99,10 +100,15 @@ func (r *CallRequest) SetMetadata(key, value string) {
 	r.Metadata[key] = value
 }
 
+// getComparedBytes returns the part of payload that an idempotency key compares, which is the same in every format.
+func getComparedBytes(payload []byte, trailerBytes int) []byte {
+	return envelope.Open(payload[:len(payload)-trailerBytes]).Body
+}
+
 func (r *CallRequest) computeDigest() (digest [sha256.Size]byte) {
 	hash := sha256.New()
 	hash.Write(append(binary.AppendUvarint(nil, uint64(len(r.RoutingKey))), r.RoutingKey...))
-	hash.Write(r.Payload[:len(r.Payload)-r.TrailerBytes])
+	hash.Write(getComparedBytes(r.Payload, r.TrailerBytes))
 	hash.Sum(digest[:0])
 	return digest
 }

@@ -61,14 +61,19 @@ func (m *Machine) RegisterSchedule(declared *Schedule) error {
 
 // startSchedules is part of Start.
 func (m *Machine) startSchedules() {
-	m.saveSchedules(schedule.PruneRecords(m.meta.Schedules, func(name string) bool {
-		_, found := m.schedules.findSchedule(name)
-		return found
-	}, m.now.Wall))
+	m.pruneSchedules()
 	if len(m.schedules.declared) > 0 {
 		m.loadListedShards()
 		m.armScheduleTimer(0)
 	}
+}
+
+// pruneSchedules requires that all schedules are registered.
+func (m *Machine) pruneSchedules() {
+	m.saveSchedules(schedule.PruneRecords(m.meta.Schedules, func(name string) bool {
+		_, found := m.schedules.findSchedule(name)
+		return found
+	}, m.now.Wall))
 }
 
 func (m *Machine) saveSchedules(state record.ScheduleState, isChanged bool) {
@@ -115,7 +120,9 @@ func (m *Machine) listScheduleCursors(s *session) []wire.ScheduleCursor {
 }
 
 func (m *Machine) mergeScheduleCursors(cursors []wire.ScheduleCursor) {
-	m.saveSchedules(schedule.MergeCursors(m.meta.Schedules, cursors))
+	if m.saveSchedules(schedule.MergeCursors(m.meta.Schedules, cursors)); m.started.Get() {
+		m.pruneSchedules()
+	}
 }
 
 // skipLostTicks follows the loss of commits in which an instance of the service may have fired ticks.
@@ -181,12 +188,22 @@ func (m *Machine) advanceSchedules() {
 // advanceSchedule handles the due ticks of s, and returns the delay until it has more to do.
 func (m *Machine) advanceSchedule(s *Schedule) time.Duration {
 	current := s.GetRecord(m.meta.Schedules, m.now.Wall)
-	defer func() { m.saveSchedules(schedule.SetRecord(m.meta.Schedules, current)) }()
+	defer func() {
+		if !m.hasCurrentFormat() {
+			current.Gaps = record.ScheduleGaps{}
+		}
+		m.saveSchedules(schedule.SetRecord(m.meta.Schedules, current))
+	}()
+	if schedule.IsAheadOfClock(&current, m.now.Wall) {
+		m.Warn("a schedule has handled ticks that are ahead of the clock, which do not fire again; check the clocks of the service",
+			"schedule", s.Name, "handled_through", current.Through.Time(), "next_tick", s.GetNextTick(current, m.now.Wall).Time())
+	}
 	for range maxTicksPerCycle {
-		tick, mustFire, hasMissed := s.FindDueTick(current.Through, m.now.Wall)
+		cursor := schedule.FindCursor(&current, m.now.Wall)
+		tick, mustFire, hasMissed := s.FindDueTick(*cursor, m.now.Wall)
 		switch {
 		case tick == 0:
-			return m.getDelayUntil(cmp.Or(s.Ticks.GetNext(current.Through), record.Never))
+			return m.getDelayUntil(cmp.Or(s.Ticks.GetNext(*cursor), record.Never))
 		case !mustFire: // The warning below covers it.
 		case s.Overlap == schedule.SkipOverlap && m.isCallOpen(current.LastCall):
 			m.events[eventTickOverlapped]++
@@ -199,11 +216,16 @@ func (m *Machine) advanceSchedule(s *Schedule) time.Duration {
 			}
 			current.LastTickAt, current.LastCall = tick, id
 		}
-		if hasMissed {
-			m.events[eventTickMissed]++
-			m.Warn("a schedule has missed ticks", "schedule", s.Name, "after", current.Through.Time(), "latest", tick.Time(), "fires_latest", mustFire)
+		if !hasMissed {
+			*cursor = tick
+			continue
 		}
-		current.Through = tick
+		m.events[eventTickMissed]++
+		m.Warn("a schedule has missed ticks", "schedule", s.Name, "after", cursor.Time(), "latest", tick.Time(), "fires_latest", mustFire)
+		if !mustFire {
+			tick = m.now.Wall // The gap includes the latest tick.
+		}
+		schedule.SkipTo(&current, cursor, tick)
 	}
 	return 0
 }
@@ -233,7 +255,7 @@ func (m *Machine) getScheduleStats() (list []base.ScheduleStats) {
 		}
 		if stats.IsFiring {
 			current := s.GetRecord(m.meta.Schedules, m.now.Wall)
-			stats.LastTickAt, stats.LastCall, stats.NextTickAt = current.LastTickAt.Time(), current.LastCall, s.Ticks.GetNext(current.Through).Time()
+			stats.LastTickAt, stats.LastCall, stats.NextTickAt = current.LastTickAt.Time(), current.LastCall, s.GetNextTick(current, m.now.Wall).Time()
 		}
 		list = append(list, stats)
 	}

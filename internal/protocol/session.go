@@ -235,6 +235,9 @@ func computeChannelTag(sender, receiver base.Incarnation) uint64 {
 // send adds message to the next frame of s. Only Release may call it.
 func (m *Machine) send(s *session, message wire.Message) {
 	if s.isEstablished() {
+		if s.hello.MaxVersion < wire.EnvelopeVersion {
+			m.downgradePayloads(message)
+		}
 		s.outbox.Send(m.getHeader(s), message)
 		m.scheduleFlush(s)
 	}

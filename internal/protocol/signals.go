@@ -42,7 +42,7 @@ func (m *Machine) DraftSignal(draft *Draft, request *SignalRequest) error {
 	if request.IdempotencyKey == "" {
 		return m.draftNewSignal(draft, request)
 	}
-	key, digest := request.getStoredKey(), sha256.Sum256(request.Payload[:len(request.Payload)-request.TrailerBytes])
+	key, digest := request.getStoredKey(), sha256.Sum256(getComparedBytes(request.Payload, request.TrailerBytes))
 	if first, found := m.loadKey(draft, key); found && first.Digest != digest {
 		message := fmt.Sprintf("idempotency key %q belongs to a signal %s of call %s that has another payload", request.IdempotencyKey, request.Name, request.Call)
 		return NewKeyConflict(message, []byte(first.SignalPayload))
@@ -88,6 +88,7 @@ func (m *Machine) applySignals(draft *Draft) {
 		}
 		m.editCall(c)
 		c.SignalCount++
+		signal.Payload = m.convertPayload(signal.Payload, base.MaxSignalBytes)
 		m.storage.SaveSignal(signal.call, record.Signal{Signal: signal.Signal, Number: c.SignalCount, StoredAt: m.now.Wall})
 	}
 }
@@ -113,6 +114,7 @@ func (m *Machine) storeSignals(r *run, signals []wire.Signal) {
 	for _, signal := range signals {
 		m.events[eventSignalReceived]++
 		r.SignalCount++
+		signal.Payload = m.convertPayload(signal.Payload, base.MaxSignalBytes)
 		m.storage.SaveSignal(r.ID, record.Signal{Signal: signal, Number: r.getSignalOffset() + r.SignalCount, StoredAt: m.now.Wall})
 	}
 	if r.awaitsSignal() {

@@ -51,6 +51,9 @@ func (m *Machine) SaveStep(a *Attempt, step record.Step) {
 	r.HasSteps, step.Epoch = true, m.position.Epoch
 	step.Attempt, step.StartedAt, step.SavedAt = r.Attempt, cmp.Or(step.StartedAt, a.runningStep.StartedAt, m.now.Wall), m.now.Wall
 	a.runningStep = record.Step{}
+	if step.Kind == record.ValueStep {
+		step.Value = m.newPayload(step.Value).Data
+	}
 	m.keepFailedChild(r, &step)
 	m.storage.SaveStep(r.ID, step)
 }

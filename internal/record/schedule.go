@@ -19,4 +19,15 @@ type ScheduleRecord struct {
 	// LastTickAt and LastCall describe the latest tick that this instance has fired.
 	LastTickAt base.WallTime
 	LastCall   base.CallID
+	Gaps       ScheduleGaps
+}
+
+// ScheduleGaps holds the latest periods before the cursor in which no tick has fired. It is sorted by Before, so zero elements are first.
+type ScheduleGaps [4]ScheduleGap
+
+// ScheduleGap is the period between After and Before, both excluded.
+type ScheduleGap struct {
+	After, Before base.WallTime
+	// IsResumed says that the clock has returned into the gap, so that After is a cursor.
+	IsResumed bool
 }

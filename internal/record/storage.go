@@ -6,6 +6,9 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/base"
 )
 
+// FormatVersion is the version of the schema and of the layout of its body columns.
+const FormatVersion = 5
+
 // Storage is the machine's view of the current transaction.
 //
 // Its methods report no I/O errors. After one fails, reads return zero values, and the engine rolls
@@ -38,6 +41,9 @@ type Storage interface {
 
 	LoadKey(key string) (KeyRecord, bool)
 	SaveKey(key string, record KeyRecord, now base.WallTime)
+
+	// RaiseFormat gives the database FormatVersion.
+	RaiseFormat()
 
 	// Save writes the records that a transaction changed. It returns the ids that Open will no longer
 	// read unless FinishSave lists them.
@@ -143,7 +149,9 @@ func (r IDRange) Filter(isSelected func(base.RecordID) bool) (ids []base.RecordI
 
 // Snapshot is the durable state that a machine starts from.
 type Snapshot struct {
-	Meta Meta
+	// FormatVersion is set by store.Open.
+	FormatVersion int
+	Meta          Meta
 	// Position is the first commit of the new epoch.
 	Position base.Position
 	// Channels, Calls and Runs are sorted by id. Calls and Runs hold the resident records.

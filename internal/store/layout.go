@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/binenc"
@@ -69,9 +70,10 @@ func codeMeta(c *binenc.Coder, meta *record.Meta) {
 	binenc.String(c, &meta.Fence)
 	hasDrainStart := meta.DrainStartedAfter != 0
 	hasSchedules := len(meta.Schedules.Records) > 0 || meta.Schedules.LostThrough != 0
-	c.Flags(&meta.Draining, &hasDrainStart, &meta.Shards.IsTracked, &hasSchedules)
+	hasGaps := slices.ContainsFunc(meta.Schedules.Records, func(schedule record.ScheduleRecord) bool { return schedule.Gaps != record.ScheduleGaps{} })
+	c.Flags(&meta.Draining, &hasDrainStart, &meta.Shards.IsTracked, &hasSchedules, &hasGaps)
 	if hasSchedules {
-		codeSchedules(c, &meta.Schedules)
+		codeSchedules(c, &meta.Schedules, hasGaps)
 	}
 	if hasDrainStart {
 		binenc.Uint(c, &meta.DrainStartedAfter)
@@ -93,12 +95,17 @@ func codeMeta(c *binenc.Coder, meta *record.Meta) {
 	}
 }
 
-func codeSchedules(c *binenc.Coder, state *record.ScheduleState) {
+func codeSchedules(c *binenc.Coder, state *record.ScheduleState, hasGaps bool) {
 	binenc.Int(c, &state.LostThrough)
 	binenc.Slice(c, &state.Records, func(c *binenc.Coder, schedule *record.ScheduleRecord) {
 		wire.CodeScheduleCursor(c, &schedule.ScheduleCursor)
 		binenc.Int(c, &schedule.LastTickAt)
 		c.CallID(&schedule.LastCall)
+		for index := 0; hasGaps && index < len(schedule.Gaps); index++ {
+			binenc.Int(c, &schedule.Gaps[index].After)
+			binenc.Int(c, &schedule.Gaps[index].Before)
+			c.Bool(&schedule.Gaps[index].IsResumed)
+		}
 	})
 }
 

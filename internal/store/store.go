@@ -10,8 +10,8 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/record"
 )
 
-// FormatVersion is the version of the schema and of the layout of its body columns.
-const FormatVersion = 4
+// FormatVersion is the latest format.
+const FormatVersion = record.FormatVersion
 
 //go:embed schema.sql
 var schema string
@@ -61,6 +61,8 @@ type Identity struct {
 	Incarnation  base.Incarnation
 	FileIdentity string
 	Epoch        base.Epoch
+	// KeepsPreviousFormat creates or migrates the database only up to the format before FormatVersion.
+	KeepsPreviousFormat bool
 	// PrepareMeta, if set, can change the meta record in the commit of the epoch, or refuse the database.
 	PrepareMeta func(*record.Meta) error
 }
@@ -93,6 +95,7 @@ func Open(db *database.DB, identity Identity, limits base.Limits, now base.WallT
 	s.loadSearchEntries()
 	s.state.timerCount = int(s.queryInt(`SELECT count(*) FROM callkernel_timers`))
 	s.loadEncoding()
+	snapshot.FormatVersion = int(s.queryInt(`SELECT version FROM callkernel_meta`))
 
 	snapshot.Meta, snapshot.Position = meta, base.Position{Epoch: identity.Epoch, Commit: s.state.lastCommit + 1}
 	s.exec(`UPDATE callkernel_epochs SET last_commit = ? WHERE last_commit IS NULL`, int64(s.state.lastCommit))
@@ -112,9 +115,9 @@ func (s *Store) ensureSchema(identity Identity) (record.Meta, error) {
 		meta = record.Meta{Instance: identity.Instance, Incarnation: identity.Incarnation, FileIdentity: identity.FileIdentity}
 		meta.Shards.IsTracked = true
 		s.exec(schema + removalSchema + keyLogSchema + runsSchema + signalsSchema + failuresSchema + searchSchema)
-		s.exec(`INSERT INTO callkernel_meta (id, version, body) VALUES (1, ?, ?)`, int64(FormatVersion), encodeBody(nil, &meta, codeMeta))
+		s.exec(`INSERT INTO callkernel_meta (id, version, body) VALUES (1, ?, ?)`, identity.getFormatVersion(), encodeBody(nil, &meta, codeMeta))
 	default:
-		s.migrateFormat()
+		s.migrateFormat(identity.getFormatVersion())
 	}
 	return meta, s.Err()
 }

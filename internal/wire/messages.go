@@ -14,6 +14,9 @@ const (
 	MaxVersion = 4
 )
 
+// EnvelopeVersion is the first version whose payloads can be sealed by package envelope.
+const EnvelopeVersion = 4
+
 // Frame is the unit that a connection carries: a header and any number of messages.
 type Frame struct {
 	Header   Header

@@ -3,7 +3,7 @@
 // A tick fires once per service because of three invariants (journal/schedules.md):
 //
 //  1. Only the owner of [Shard] fires ticks, and package handoff allows one owner at a time.
-//  2. The call of a tick commits together with a cursor that is not before the tick, and no cursor moves back.
+//  2. The call of a tick commits together with a cursor that is not before the tick, and no cursor moves back. A gap has its own; see gaps.go.
 //  3. An instance merges the cursors of each previous owner before it becomes the owner. It skips all ticks up to
 //     the present instead if that owner's database is lost.
 package schedule
@@ -26,6 +26,8 @@ const (
 	// removedRetention is how long the cursor of a schedule outlasts its last tick if it is not declared, as on a node of
 	// the previous release.
 	removedRetention = 24 * time.Hour
+	// undeclaredFingerprint marks such a cursor. It still prevents a second firing, but no tick after it counts as missed.
+	undeclaredFingerprint = 0
 )
 
 // MissedPolicy is documented in the root package.
@@ -67,17 +69,30 @@ func (d *Definition) Validate() error {
 	return base.ValidateName("schedule", d.Name)
 }
 
-// GetRecord returns the record from which d continues at now. A new schedule has missed no tick. A changed one has missed
-// none that only its new expression would have selected long ago.
+// GetRecord returns the record from which d continues at now. A schedule that is new, or is declared again after its removal, has
+// missed no tick. A changed one has missed none that only its new expression would have selected long ago.
 func (d *Definition) GetRecord(state record.ScheduleState, now base.WallTime) record.ScheduleRecord {
-	current := record.ScheduleRecord{ScheduleCursor: wire.ScheduleCursor{Name: d.Name, Through: now}}
+	current := record.ScheduleRecord{ScheduleCursor: wire.ScheduleCursor{Name: d.Name}}
 	if index, found := findRecord(state, d.Name); found {
 		current = state.Records[index]
 	}
 	if fingerprint := d.Ticks.GetFingerprint(); current.Fingerprint != fingerprint {
-		current.Fingerprint, current.Through = fingerprint, max(current.Through, now.Add(-MaxLateness))
+		start := now.Add(-MaxLateness)
+		if current.Fingerprint == undeclaredFingerprint {
+			start = now
+		}
+		for index := range current.Gaps {
+			current.Gaps[index].IsResumed = false
+		}
+		current.Fingerprint = fingerprint
+		SkipTo(&current, &current.Through, start)
 	}
 	current.Through = max(current.Through, state.LostThrough)
+	for index := range current.Gaps {
+		if gap := &current.Gaps[index]; gap.Before != 0 {
+			gap.After = max(gap.After, state.LostThrough)
+		}
+	}
 	return current
 }
 
@@ -127,7 +142,8 @@ func ListCursors(state record.ScheduleState) (cursors []wire.ScheduleCursor) {
 // MergeCursors returns state with each of cursors that is ahead of its own, and whether there is any.
 func MergeCursors(state record.ScheduleState, cursors []wire.ScheduleCursor) (merged record.ScheduleState, isChanged bool) {
 	for _, cursor := range cursors {
-		if index, found := findRecord(state, cursor.Name); !found || state.Records[index].Through < cursor.Through {
+		index, found := findRecord(state, cursor.Name)
+		if !found || isAhead(cursor, state.Records[index].ScheduleCursor) {
 			state, _ = SetRecord(state, record.ScheduleRecord{ScheduleCursor: cursor})
 			isChanged = true
 		}
@@ -135,11 +151,23 @@ func MergeCursors(state record.ScheduleState, cursors []wire.ScheduleCursor) (me
 	return state, isChanged
 }
 
-// PruneRecords returns state without the old records of schedules that are not declared, and whether there is any.
+// isAhead prefers the cursor of a declared schedule at the same time, since the other may come from a release that was not firing.
+func isAhead(cursor, other wire.ScheduleCursor) bool {
+	isDeclaredOnly := other.Fingerprint == undeclaredFingerprint && cursor.Fingerprint != undeclaredFingerprint
+	return cursor.Through > other.Through || cursor.Through == other.Through && isDeclaredOnly
+}
+
+// PruneRecords returns state with the records of schedules that are not declared marked as such, or removed if they are old. It
+// reports whether that differs from state.
 func PruneRecords(state record.ScheduleState, isDeclared func(name string) bool, now base.WallTime) (pruned record.ScheduleState, isChanged bool) {
-	pruned = state
-	pruned.Records = slices.DeleteFunc(slices.Clone(state.Records), func(stored record.ScheduleRecord) bool {
-		return !isDeclared(stored.Name) && stored.Through.Add(removedRetention) < now
-	})
-	return pruned, len(pruned.Records) != len(state.Records)
+	pruned = record.ScheduleState{LostThrough: state.LostThrough}
+	for _, stored := range state.Records {
+		if !isDeclared(stored.Name) {
+			if stored.Fingerprint = undeclaredFingerprint; stored.Through.Add(removedRetention) < now {
+				continue
+			}
+		}
+		pruned.Records = append(pruned.Records, stored)
+	}
+	return pruned, !slices.Equal(pruned.Records, state.Records)
 }

@@ -7,13 +7,14 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/gulmarfreight/callkernel/internal/envelope"
 	"github.com/gulmarfreight/callkernel/internal/testing/netfault"
 	"github.com/gulmarfreight/callkernel/internal/testing/workload"
 	"github.com/gulmarfreight/callkernel/internal/wire"
 )
 
 // limitToWireVersion2 makes each instance take the other for a peer of version 2, and fails for a delivery
-// message of version 3.
+// message or an envelope of a later version.
 func (s *script) limitToWireVersion2() {
 	s.Network.ObserveFrame = func(_, _ string, encoded []byte) {
 		frame, _ := wire.DecodeFrame(encoded) // An empty frame has no messages.
@@ -22,7 +23,11 @@ func (s *script) limitToWireVersion2() {
 			case *wire.Hello:
 				message.MaxVersion = 2
 				require.Equal(s.t, len(encoded), copy(encoded, wire.AppendFrame(nil, frame)))
-			case *wire.BatchProbe, *wire.BatchProbeReply, *wire.Throttle:
+			case *wire.Call:
+				assert.Equal(s.t, message.Request, envelope.Open(message.Request).Body)
+			case *wire.Status:
+				assert.Equal(s.t, message.Response, envelope.Open(message.Response).Body)
+			case *wire.BatchProbe, *wire.BatchProbeReply, *wire.Throttle, *wire.ClockQuery, *wire.ClockReport:
 				s.t.Errorf("a peer of version 2 was sent a %T", message)
 			case *wire.LeaseRequest:
 				assert.Zero(s.t, message.Calls)

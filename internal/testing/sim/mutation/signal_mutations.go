@@ -35,8 +35,8 @@ var signalMutations = []mutation{
 		`m.mergeScheduleCursors(report.Schedules)`, ``},
 	{"drain_omits_cursors", "protocol", "receiveDrain",
 		`m.mergeScheduleCursors(drain.Schedules)`, ``},
-	{"cursor_moves_back", "protocol/schedule", "MergeCursors",
-		`state.Records[index].Through < cursor.Through`, `state.Records[index].Through != cursor.Through`},
+	{"cursor_moves_back", "protocol/schedule", "isAhead",
+		`cursor.Through > other.Through`, `cursor.Through != other.Through`},
 	{"tick_overlaps_previous_owner", "protocol", "HasOpenRuns",
 		`&& e.machine.hasOpenTick()`, `&& false`},
 }

@@ -1,0 +1,53 @@
+package protocol
+
+import (
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/envelope"
+	"github.com/gulmarfreight/callkernel/internal/record"
+	"github.com/gulmarfreight/callkernel/internal/wire"
+)
+
+// A replicated database keeps format 4 while a node that reads no later one may have to run it (journal/payload-envelope.md).
+// Until then it stores no envelope and no record.ScheduleGap.
+
+func (m *Machine) hasCurrentFormat() bool { return m.formatVersion.Get() == record.FormatVersion }
+
+func (m *Machine) advanceFormat() {
+	if !m.hasCurrentFormat() && m.mayRaiseFormat() {
+		m.formatVersion.Set(&m.transaction.undo, record.FormatVersion)
+		m.storage.RaiseFormat()
+		m.forceCommit()
+	}
+}
+
+// convertPayload returns payload as the database's format stores it.
+func (m *Machine) convertPayload(payload []byte, maxBytes int) []byte {
+	if m.hasCurrentFormat() {
+		return payload
+	}
+	return envelope.Downgrade(payload, maxBytes)
+}
+
+func (m *Machine) newPayload(data []byte) record.Payload {
+	return record.Payload{Data: m.convertPayload(data, m.limits.MaxPayloadBytes)}
+}
+
+// downgradePayloads prepares message, which its sender owns, for a peer before wire.EnvelopeVersion.
+func (m *Machine) downgradePayloads(message wire.Message) {
+	switch message := message.(type) {
+	case *wire.Call:
+		message.Request = envelope.Downgrade(message.Request, m.limits.MaxPayloadBytes)
+	case *wire.Status:
+		message.Response = envelope.Downgrade(message.Response, m.limits.MaxPayloadBytes)
+	case *wire.LateResult:
+		m.downgradePayloads(&message.Status)
+	case *wire.RecordPage:
+		for index := range message.Runs {
+			m.downgradePayloads(&message.Runs[index])
+		}
+	case *wire.SignalBatch:
+		for index := range message.Signals {
+			message.Signals[index].Payload = envelope.Downgrade(message.Signals[index].Payload, base.MaxSignalBytes)
+		}
+	}
+}
