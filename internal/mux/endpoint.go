@@ -78,6 +78,7 @@ func (e *Endpoint) Listen(_ string, handler base.NetworkHandler) error {
 	}
 	e.handler, e.isClosed, e.mux.endpoints[e.name] = handler, false, e
 	e.generation++
+	e.mux.resumeDelayedLinks(e)
 	return nil
 }
 
@@ -120,7 +121,7 @@ func (e *Endpoint) Close() error {
 	e.deliveryMutex.Unlock()
 	m := e.mux
 	m.updateFromEndpoint(func(due *events) {
-		if m.endpoints[e.name] == e {
+		if m.resumeDelayedLinks(e); m.endpoints[e.name] == e {
 			delete(m.endpoints, e.name)
 		}
 		for _, s := range sortStreams(slices.Collect(maps.Keys(e.streams))) {

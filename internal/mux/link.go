@@ -97,6 +97,10 @@ func (m *Mux) openLink(l *link, conn base.Conn, due *events) {
 		m.openStream(direct, due)
 		return
 	}
+	m.startAnswerTimeout(l)
+}
+
+func (m *Mux) startAnswerTimeout(l *link) {
 	l.alarm = m.options.Scheduler.AfterFunc(answerTimeout, func() {
 		m.update(func(due *events) {
 			if l.alarm != nil {

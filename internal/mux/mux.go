@@ -74,6 +74,9 @@ type Mux struct {
 	handshakes map[string][]*stream
 	// queryStreams holds the open outbound stream of queries to each instance.
 	queryStreams map[string]*stream
+	// delayedLinks are not read until awaited listens.
+	awaited      *Endpoint
+	delayedLinks []*link
 	// searchCount rotates the nodes that are asked for a location.
 	searchCount int
 	// searchBudgetFullAt is when a whole burst of searches is allowed again.
@@ -168,7 +171,9 @@ func (h linkHandler) HandleOpen(conn base.Conn) {
 		if conn.IsOutbound() {
 			h.openLink(h.popDialingLink(conn.Peer(), false), conn, due)
 		} else {
-			h.openLink(h.newLink(), conn, due)
+			accepted := h.newLink()
+			h.openLink(accepted, conn, due)
+			h.delayLink(accepted)
 		}
 	})
 }

@@ -136,7 +136,11 @@ func (n *Node) acquireDatabase(running *instance) (_ engine.Options, isAcquired 
 	}
 	environment := options.Environment
 	environment.Random = n.newRandom()
-	var network base.Network = n.mux.NewInstanceEndpoint(running.name, running.getTerm())
+	endpoint := n.mux.NewInstanceEndpoint(running.name, running.getTerm())
+	if leadership == nil {
+		n.mux.AwaitEndpoint(endpoint)
+	}
+	var network base.Network = endpoint
 	if environment.WrapInstanceNetwork != nil {
 		network = environment.WrapInstanceNetwork(running.name, network)
 	}
