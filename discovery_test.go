@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"path/filepath"
 	"runtime"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -75,7 +76,7 @@ func TestServiceFromDNSScalesWithItsRows(t *testing.T) {
 	s.nodes = allNodes[:3]
 	s.startAllNodes()
 	s.waitUntil("a node asks for the initialization", func() bool {
-		return s.nodes[0].GetStats().Problem == `Not all instances exist yet. For a new service, run "callkernel init" once.`
+		return strings.HasSuffix(s.nodes[0].GetStats().Problem, `For a new service, run "callkernel init" once.`)
 	})
 	shortCtx, cancel := context.WithTimeout(s.ctx, 10*time.Millisecond)
 	defer cancel()

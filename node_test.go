@@ -51,7 +51,7 @@ func newNodeService(t *testing.T, nodeCount int, service callkernel.Service) *no
 		cancel()
 		for _, node := range s.nodes {
 			if node != nil && node.Err() == nil {
-				assert.NoError(t, node.Shutdown(ended))
+				assert.NoError(t, node.ShutdownForRestart(ended))
 			}
 		}
 	})

@@ -40,7 +40,7 @@ func TestInitCreatesInstancesOfDiscoveredService(t *testing.T) {
 		Logger: slog.New(slog.DiscardHandler), Setup: func(context.Context, *callkernel.Kernel) error { return nil },
 	})
 	require.NoError(t, err)
-	defer func() { assert.NoError(t, node.Shutdown(t.Context())) }()
+	defer func() { assert.ErrorIs(t, node.Shutdown(t.Context()), callkernel.ErrReplicasNeeded) }()
 	for range 2 {
 		output = captureCommand(t, append(args, "--timeout", "1m")...)
 		require.Zero(t, output.exitCode, output.stderr)

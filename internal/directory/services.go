@@ -11,8 +11,8 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/base"
 )
 
-// defaultReplicas is the replica count of a service that has at least as many nodes, or a DNS name.
-const defaultReplicas = 3
+// DefaultReplicas is the replica count of a service that has at least as many nodes, or a DNS name.
+const DefaultReplicas = 3
 
 // Service is one entry of the "services" section. The root package documents the fields.
 type Service struct {
@@ -30,8 +30,8 @@ func (s *Snapshot) addNodes() {
 		s.nodes[node.Name] = node
 		added := s.services[node.Service]
 		added.nodes, added.settings = append(added.nodes, node), Service{Name: node.Service, Replicas: 1}
-		if len(added.nodes) >= defaultReplicas {
-			added.settings.Replicas = defaultReplicas
+		if len(added.nodes) >= DefaultReplicas {
+			added.settings.Replicas = DefaultReplicas
 		}
 		s.services[node.Service] = added
 	}
@@ -52,8 +52,8 @@ func (s *Snapshot) applyServices(services []Service, listed []Instance) (derived
 		if key, err := settings.validateFields(len(added.nodes)); err != nil {
 			return nil, &fieldError{servicesSection, index, key, fmt.Errorf("service %q: %w", settings.Name, err)}
 		}
-		settings.Replicas = cmp.Or(settings.Replicas, added.settings.Replicas, defaultReplicas)
-		added.settings = settings
+		settings.Replicas = cmp.Or(settings.Replicas, added.settings.Replicas, DefaultReplicas)
+		added.settings, added.hasReplicaCount = settings, services[index].Replicas != 0
 		s.services[settings.Name] = added
 		derived = append(derived, settings.deriveInstances()...)
 	}

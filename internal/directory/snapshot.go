@@ -42,9 +42,10 @@ type entry struct {
 
 type service struct {
 	// settings has every default applied.
-	settings      Service
-	nodes         []Instance
-	instanceNames []string
+	settings        Service
+	hasReplicaCount bool
+	nodes           []Instance
+	instanceNames   []string
 	// owners holds an index into Snapshot.names for each shard. It is nil if no shard is assigned.
 	owners *[base.ShardCount]int32
 }
@@ -82,6 +83,9 @@ func (s *Snapshot) GetService(name string) (Service, bool) {
 	found, ok := s.services[name]
 	return found.settings, ok
 }
+
+// HasReplicaCount reports whether the directory sets the replica count of service, as opposed to leaving the default.
+func (s *Snapshot) HasReplicaCount(service string) bool { return s.services[service].hasReplicaCount }
 
 // GetNode returns the listed node called name.
 func (s *Snapshot) GetNode(name string) (Instance, bool) {

@@ -36,6 +36,8 @@ type controlFrame struct {
 	node, service         string
 	isMovable, isInternal bool
 	needsReply            bool
+	// deployment is 0 if the sender has none, or is of a release that does not send it.
+	deployment uint64
 
 	streamID uint64
 	// from and to name the endpoints of kindOpen. to is also the instance of kindLocate and kindLocation.
@@ -56,6 +58,9 @@ func (f *controlFrame) codeFields(c *binenc.Coder) {
 		c.Bool(&f.isMovable)
 		c.Bool(&f.isInternal)
 		c.Bool(&f.needsReply)
+		if !c.IsDecoding() || len(c.Buffer()) > 0 {
+			binenc.Uint(c, &f.deployment)
+		}
 	case kindOpen, kindAccept:
 		binenc.Uint(c, &f.streamID)
 		binenc.String(c, &f.from)

@@ -29,6 +29,8 @@ type link struct {
 	// node is set by the peer's greeting. service is too, unless the dial has set it.
 	node, service string
 	isInternal    bool
+	// deployment is the id in the latest greeting.
+	deployment uint64
 
 	hasOffered    bool
 	isMultiplexed bool
@@ -78,7 +80,7 @@ func (l *link) sendControl(frame controlFrame) { l.conn.Send(frame.encode()) }
 func (m *Mux) sendGreeting(l *link) {
 	l.hasOffered = true
 	l.sendControl(controlFrame{
-		kind: kindGreeting, node: m.options.Node, service: m.options.Service,
+		kind: kindGreeting, node: m.options.Node, service: m.options.Service, deployment: m.deployment,
 		isMovable: !m.options.IsPinned, isInternal: l.isInternal, needsReply: !l.isMultiplexed,
 	})
 }
@@ -132,7 +134,14 @@ func (m *Mux) closeLink(l *link, cause error, due *events) {
 }
 
 func (m *Mux) receiveGreeting(l *link, greeting controlFrame, due *events) error {
+	if err := m.checkDeployment(greeting.service, greeting.deployment); err != nil {
+		if !l.conn.IsOutbound() {
+			m.sendGreeting(l) // The dialer reports the cause.
+		}
+		return err
+	}
 	wasMultiplexed := l.isMultiplexed
+	l.deployment = greeting.deployment
 	if !wasMultiplexed {
 		if err := m.checkGreeting(l, greeting); err != nil {
 			return err
@@ -168,6 +177,9 @@ func (m *Mux) receiveGreeting(l *link, greeting controlFrame, due *events) error
 
 // shareLink makes new streams to the node of l use it. It replaces an older link, which may be dead.
 func (m *Mux) shareLink(l *link) {
+	if m.isUnjoined(l) { // Its node may only have the name of one of this deployment.
+		return
+	}
 	if base.IsAddress(l.dialedTarget) {
 		maps.DeleteFunc(m.addresses, func(_, address string) bool { return address == l.dialedTarget })
 		m.addresses[l.node] = l.dialedTarget

@@ -54,9 +54,12 @@ type Mux struct {
 	options Options
 	network base.Network
 
-	mutex     sync.Mutex
-	isClosed  bool
-	endpoints map[string]*Endpoint
+	mutex    sync.Mutex
+	isClosed bool
+	// deployment and isJoining are the result of SetDeployment.
+	deployment uint64
+	isJoining  bool
+	endpoints  map[string]*Endpoint
 	// openLinks holds every link that has a connection.
 	openLinks map[base.Conn]*link
 	// dialingLinks holds, for each dialed peer, the links that wait for a connection, oldest first.

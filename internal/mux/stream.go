@@ -194,6 +194,10 @@ func (m *Mux) sendOpen(s *stream, due *events) {
 		m.closeStream(s, fmt.Errorf("node %q now has the address of node %q", s.link.node, s.peer), due)
 		return
 	}
+	if err := m.checkJoined(s.link, s.endpoint); err != nil {
+		m.closeStream(s, err, due)
+		return
+	}
 	frame := controlFrame{kind: kindOpen, streamID: s.id, from: s.endpoint.name, to: s.endpoint.name, term: s.endpoint.term}
 	if s.endpoint.dialsInstances {
 		frame.to = s.peer
@@ -234,6 +238,9 @@ func (m *Mux) receiveOpen(l *link, frame controlFrame, due *events) {
 func (m *Mux) checkOpen(l *link, endpoint *Endpoint, frame controlFrame) error {
 	if isOwnID := (frame.streamID&dialerStreamFlag != 0) == l.conn.IsOutbound(); isOwnID || frame.streamID == directStreamID {
 		return fmt.Errorf("stream id %d is not available to the sender", frame.streamID)
+	}
+	if err := m.checkJoined(l, endpoint); err != nil {
+		return err
 	}
 	if !endpoint.isInstance {
 		if _, isListed := m.options.GetDirectory().GetService(l.service); l.service != m.options.Service && (!endpoint.dialsInstances || !isListed) {

@@ -13,9 +13,9 @@ func (n *Node) InitService(ctx context.Context) error {
 	if n.getService().DNS == "" {
 		return base.Errorf(base.CodeInvalidArgument, `service %q has no "dns" name, so it needs no initialization`, n.options.Self.Service)
 	}
-	n.update(func() { n.wantsInit = true })
-	defer n.update(func() { n.wantsInit = false })
-	if err := n.waitUntil(ctx, &n.waiters, func() bool { return n.isFormed }); err != nil {
+	n.update(func() { n.initCount++ })
+	defer n.update(func() { n.initCount-- })
+	if err := n.waitUntil(ctx, &n.waiters, n.isFormed); err != nil {
 		return fmt.Errorf("%w%s", err, n.describeProblem())
 	}
 	return nil

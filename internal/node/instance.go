@@ -181,7 +181,7 @@ func (n *Node) canRun(candidate *instance) bool {
 		return candidate.name == self
 	case !isListed || candidate.schemaVersion > n.options.SchemaVersion:
 		return false
-	case candidate.name != self && service.Instances == 0 && (service.Replicas == 1 || n.members.isPinned(candidate.name)):
+	case candidate.name != self && service.Instances == 0 && (n.getReplicaCount() == 1 || n.members.isPinned(candidate.name)):
 		return false
 	case now < candidate.confinement.expiry:
 		return candidate.confinement.node == self

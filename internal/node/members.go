@@ -4,13 +4,18 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/json"
+	"errors"
+	"fmt"
 	"maps"
-	"net"
 	"slices"
+	"strings"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/gulmarfreight/callkernel/internal/base"
-	"github.com/gulmarfreight/callkernel/internal/directory"
+	"github.com/gulmarfreight/callkernel/internal/membership"
+	"github.com/gulmarfreight/callkernel/internal/mux"
 )
 
 const (
@@ -18,7 +23,7 @@ const (
 	reportInterval = time.Second
 	// responseTimeout is the silence after which a node is not counted on to take an instance.
 	responseTimeout = 3 * time.Second
-	// absenceTimeout is the silence after which a node's replicas are placed elsewhere. A restart takes less.
+	// absenceTimeout is the silence after which a connection is closed, and a node that DNS omits is suspected.
 	absenceTimeout = 10 * time.Second
 	// settleTime is how long a node must have been up to get instances from nodes that can keep them.
 	settleTime     = 2 * time.Second
@@ -39,11 +44,19 @@ type report struct {
 	healthReport
 	IsFormed  bool `json:"is_formed,omitempty"`
 	WantsInit bool `json:"wants_init,omitempty"`
-	// Addresses holds, by name, the addresses of nodes that DNS no longer lists but that still run, the sender included.
-	Addresses map[string]string `json:"addresses,omitempty"`
-	// Restored lists the instances of which the node has started with a database file, while it knows of no formation.
+	// Deployment, Formation and RecordDigest describe the sender's record. The digest is 0 if it has none: it is of an
+	// older release, an observer or a single copy.
+	Deployment   uint64               `json:"deployment,omitempty"`
+	Formation    membership.Formation `json:"formation,omitempty"`
+	RecordDigest uint64               `json:"record_digest,omitempty"`
+	// IsRecordUnsaved is reported only until the service has formed and has an id.
+	IsRecordUnsaved bool `json:"is_record_unsaved,omitempty"`
+	// PlacementDigest identifies the placement in effect, and DNSDigest the latest answer of DNS.
+	PlacementDigest uint64 `json:"placement_digest,omitempty"`
+	DNSDigest       uint64 `json:"dns_digest,omitempty"`
+	// Restored lists the instances of which the node has a database file, and of which it knows no group.
 	Restored []string `json:"restored,omitempty"`
-	// Held lists the instances of which the node has a replica.
+	// Held lists, sorted, the instances of which the node has a replica.
 	Held    []string    `json:"held,omitempty"`
 	Running []runReport `json:"running,omitempty"`
 }
@@ -56,20 +69,31 @@ type runReport struct {
 	IsConfined    bool   `json:"is_pinned,omitempty"`
 }
 
-// member is another node of the service, or this one as DNS shows it.
+// member is another node of the deployment, or one that cannot say which it belongs to.
 type member struct {
-	report  report
-	encoded []byte
-	// address is the one from DNS at which the node has answered, or is empty.
-	address               string
+	report                report
+	encoded               []byte
 	firstHeard, lastHeard time.Duration
+	// isMerged says that this node's record includes one of that process.
+	isMerged bool
+	// knownOwnVersion is the latest version of this node's entry that the member has reported to have.
+	knownOwnVersion uint64
 }
 
 type reportConn struct {
 	base.Conn
-	// node is empty until the first report.
-	node      string
-	lastHeard time.Duration
+	// report is the latest one, and is zero until the first.
+	report  report
+	encoded []byte
+	// node is the sender's name while it is admitted as a member.
+	node                string
+	openTime, lastHeard time.Duration
+	// record has arrived and waits to be merged. isMerged says that an earlier one was.
+	record   *membership.Record
+	isMerged bool
+	// sentDigest is that of the record that was last sent, which is not repeated before resendTime.
+	sentDigest uint64
+	resendTime time.Duration
 }
 
 // memberTable exchanges reports with the nodes of the service. It dials all
@@ -84,15 +108,18 @@ type memberTable struct {
 	// addresses is the latest answer of DNS, and lookupErr the error of the latest lookup.
 	addresses []string
 	lookupErr error
-	// ownAddress is where DNS last showed this node, in this process or an earlier one.
-	ownAddress string
-	published  []byte
+	// foreignTargets holds the targets whose latest dial has reached another deployment.
+	foreignTargets map[string]bool
+	published      []byte
 	// nextReportTime is when published is repeated.
 	nextReportTime time.Duration
 }
 
 func newMemberTable(n *Node) memberTable {
-	return memberTable{node: n, network: n.mux.NewNodeEndpoint("reports", true), byName: map[string]*member{}, nextDialTimes: map[string]time.Duration{}}
+	return memberTable{
+		node: n, network: n.mux.NewNodeEndpoint(mux.ReportProtocol, true), byName: map[string]*member{},
+		nextDialTimes: map[string]time.Duration{}, foreignTargets: map[string]bool{},
+	}
 }
 
 func (t *memberTable) listen() error { return t.network.Listen("", t) }
@@ -121,10 +148,15 @@ func (t *memberTable) maintainConnections() {
 		}
 		isConnected[conn.Peer()] = isConnected[conn.Peer()] || conn.IsOutbound()
 	}
-	t.saveOwnAddress()
-	targets := slices.Concat(t.listTargets(), t.listUnlistedAddresses())
-	if n.getService().Instances == 0 {
+	targets := t.listTargets()
+	maps.DeleteFunc(t.foreignTargets, func(target string, _ bool) bool { return !slices.Contains(targets, target) })
+	if n.getService().Instances == 0 && !n.isDeploymentChooser() {
 		targets = slices.DeleteFunc(targets, func(name string) bool { return !n.targets.neighbors[name] })
+	}
+	for _, node := range n.record.Nodes { // A node that DNS omits can still hold replicas. A dead one has no address.
+		if node.Name != n.options.Self.Name && !slices.ContainsFunc(node.Addresses, t.isInDNS) {
+			targets = append(targets, node.Addresses...)
+		}
 	}
 	for _, target := range targets {
 		if next := t.nextDialTimes[target]; !isConnected[target] && next >= 0 && next <= now {
@@ -138,9 +170,10 @@ func (t *memberTable) maintainConnections() {
 
 func (t *memberTable) HandleOpen(conn base.Conn) {
 	t.node.update(func() {
-		t.conns = append(t.conns, &reportConn{Conn: conn, lastHeard: t.node.getTime()})
+		t.conns = append(t.conns, &reportConn{Conn: conn, openTime: t.node.getTime(), lastHeard: t.node.getTime()})
 		if conn.IsOutbound() {
 			t.nextDialTimes[conn.Peer()] = t.node.getTime() + redialInterval
+			delete(t.foreignTargets, conn.Peer())
 		}
 		if t.published != nil {
 			conn.Send(t.published)
@@ -148,8 +181,16 @@ func (t *memberTable) HandleOpen(conn base.Conn) {
 	})
 }
 
-func (t *memberTable) HandleDialError(peer string, _ error) {
-	t.node.update(func() { t.nextDialTimes[peer] = t.node.getTime() + redialInterval })
+func (t *memberTable) HandleDialError(peer string, err error) {
+	t.node.update(func() {
+		t.nextDialTimes[peer] = t.node.getTime() + redialInterval
+		if !errors.Is(err, mux.ErrOtherDeployment) {
+			delete(t.foreignTargets, peer)
+		} else if !t.foreignTargets[peer] {
+			t.foreignTargets[peer] = true
+			t.node.logger.Warn("a node of another deployment is refused", "peer", peer, "error", err)
+		}
+	})
 }
 
 func (t *memberTable) HandleClose(conn base.Conn, _ error) {
@@ -166,29 +207,60 @@ func (t *memberTable) HandleFrame(conn base.Conn, frame []byte) {
 	if index < 0 || len(frame) == 0 {
 		return
 	}
-	source, now := t.conns[index], n.getTime()
-	sender := t.byName[source.node]
-	if sender == nil || !bytes.Equal(sender.encoded, frame) {
-		var received report
-		if err := json.Unmarshal(frame, &received); err != nil || !base.IsAddress(conn.Peer()) && received.Node != conn.Peer() {
-			conn.Close()
-			return
-		}
-		sender, source.node = t.storeReport(received, frame), received.Node
-		n.signal.Notify()
+	source := t.conns[index]
+	if err := t.decodeFrame(source, frame); err != nil {
+		conn.Close()
+		return
 	}
-	if source.lastHeard, sender.lastHeard = now, now; base.IsAddress(conn.Peer()) {
-		sender.address = conn.Peer()
-	}
+	source.lastHeard = n.getTime()
+	sender := t.admitSender(source)
 	if !n.hasTimeouts() {
 		conn.Send(t.published) // No tick repeats it.
-	} else if sender.report.Node != n.options.Self.Name && sender.report.Layout == n.layout {
+	} else if sender != nil && sender.report.Layout == n.layout {
 		n.applyReport(&sender.report)
 	}
 }
 
-func (t *memberTable) storeReport(received report, encoded []byte) *member {
-	n, sender := t.node, t.byName[received.Node]
+// decodeFrame stores the report or the record of frame in source.
+func (t *memberTable) decodeFrame(source *reportConn, frame []byte) error {
+	if bytes.Equal(source.encoded, frame) {
+		return nil
+	}
+	t.node.signal.Notify()
+	if received, isRecord, err := decodeRecordFrame(frame); isRecord {
+		if err == nil {
+			source.record = received
+		}
+		return err
+	}
+	if sender := t.byName[source.node]; sender != nil && bytes.Equal(sender.encoded, frame) { // Another connection has brought it.
+		source.report, source.encoded = sender.report, sender.encoded
+		return nil
+	}
+	var received report
+	if err := json.Unmarshal(frame, &received); err != nil {
+		return err
+	}
+	if !base.IsAddress(source.Peer()) && received.Node != source.Peer() {
+		return fmt.Errorf("the report of node %q names node %q", source.Peer(), received.Node)
+	}
+	source.report, source.encoded = received, bytes.Clone(frame)
+	return base.ValidateName("node", received.Node)
+}
+
+// admitSender returns the member that has sent the latest report of source, or nil if that is this node or belongs to no
+// deployment or another one. Such a node can have the name of a member.
+func (t *memberTable) admitSender(source *reportConn) *member {
+	n, received := t.node, &source.report
+	hasOtherRecord := n.hasRecord() && received.RecordDigest != 0 && (received.Deployment != n.record.Deployment ||
+		(received.Formation == membership.Unformed) != (n.record.Formation == membership.Unformed))
+	if source.node = received.Node; received.Node == "" || hasOtherRecord && received.ProcessID != n.processID {
+		source.node = ""
+	}
+	if source.node == "" || source.node == n.options.Self.Name {
+		return nil
+	}
+	sender := t.byName[received.Node]
 	if sender == nil || sender.report.ProcessID != received.ProcessID {
 		sender = &member{firstHeard: n.getTime()}
 		t.byName[received.Node] = sender
@@ -196,13 +268,24 @@ func (t *memberTable) storeReport(received report, encoded []byte) *member {
 			n.logger.Error("a node has other settings for the service, and is ignored", "peer", received.Node, "settings", received.Layout)
 		}
 	}
-	sender.report, sender.encoded = received, bytes.Clone(encoded)
+	sender.report, sender.encoded, sender.lastHeard = *received, source.encoded, max(sender.lastHeard, source.lastHeard)
+	if base.IsAddress(source.Peer()) {
+		n.mux.SetAddress(received.Node, source.Peer())
+	}
 	return sender
+}
+
+// findSender returns the member whose process is at the other end of conn, or nil.
+func (t *memberTable) findSender(conn *reportConn) *member {
+	if m := t.byName[conn.node]; m != nil && m.report.ProcessID == conn.report.ProcessID {
+		return m
+	}
+	return nil
 }
 
 // applyReport records what another node says about the instances that it runs.
 func (n *Node) applyReport(received *report) {
-	if n.isFormed = n.isFormed || received.IsFormed; received.WantsInit {
+	if received.WantsInit {
 		n.initRequestExpiry = n.getTime() + responseTimeout
 	}
 	for _, run := range received.Running {
@@ -226,11 +309,12 @@ func (t *memberTable) publishReport() {
 	own := report{
 		Node: n.options.Self.Name, ProcessID: n.processID, Layout: n.layout, Host: n.options.Host, Zone: n.options.Self.Zone, IsMovable: !n.isPinned(),
 		IsObserver: n.options.IsObserver, IsLeaving: n.isLeaving,
-		healthReport: n.health.report, IsFormed: n.isFormed, WantsInit: n.wantsInit,
-		Addresses: t.collectUnlistedAddresses(),
+		healthReport: n.health.report, IsFormed: n.record.Formation == membership.Formed, WantsInit: n.initCount > 0,
 	}
-	if !n.isFormed {
-		own.Restored = n.restored
+	if record := &n.record; n.hasRecord() {
+		own.Deployment, own.Formation, own.RecordDigest = record.Deployment, record.Formation, record.digest
+		own.IsRecordUnsaved = record.digest != record.savedDigest && (record.Deployment == 0 || !own.IsFormed)
+		own.PlacementDigest, own.DNSDigest, own.Restored = n.targets.digest, t.computeDNSDigest(), n.formation.restored
 	}
 	for _, name := range n.listLocalInstances() {
 		if n.statuses[name].HasData {
@@ -252,8 +336,8 @@ func (t *memberTable) publishReport() {
 // listMembers returns the other nodes with the same layout that have been heard within timeout, sorted by name.
 func (t *memberTable) listMembers(timeout time.Duration) (members []*member) {
 	n, now := t.node, t.node.getTime()
-	for name, m := range t.byName {
-		if name != n.options.Self.Name && m.report.Layout == n.layout && !m.report.IsObserver && now-m.lastHeard <= timeout {
+	for _, m := range t.byName {
+		if m.report.Layout == n.layout && !m.report.IsObserver && now-m.lastHeard <= timeout {
 			members = append(members, m)
 		}
 	}
@@ -272,18 +356,55 @@ func (t *memberTable) listAvailable() []*member {
 	})
 }
 
-// listCandidates returns the other nodes on which the instances of a counted service are placed.
-func (t *memberTable) listCandidates(service directory.Service) []*member {
-	return slices.DeleteFunc(t.listMembers(t.node.scaleTimeout(absenceTimeout)), func(m *member) bool {
-		_, isListed := t.node.options.GetDirectory().GetNode(m.report.Node)
-		return !isListed && !slices.Contains(t.addresses, m.address) || m.report.IsLeaving && isEvacuated(service)
-	})
+// findHeard returns the member called name if it has just been heard, or nil.
+func (t *memberTable) findHeard(name string) *member {
+	if m := t.byName[name]; m != nil && m.report.Layout == t.node.layout && t.node.getTime()-m.lastHeard <= responseTimeout {
+		return m
+	}
+	return nil
 }
 
-// getHost returns the failure domain of a node from DNS.
-func (m *member) getHost() string {
-	host, _, _ := net.SplitHostPort(m.address) // It is empty without an address.
-	return cmp.Or(m.report.Host, host)
+func (t *memberTable) isHeard(name string) bool {
+	return name == t.node.options.Self.Name || t.findHeard(name) != nil
+}
+
+// listSilentTargets returns the names and addresses of the directory or DNS at which no member with this node's layout has just reported.
+func (t *memberTable) listSilentTargets() []string {
+	isHeard := map[string]bool{}
+	for _, conn := range t.conns {
+		if conn.node != "" && conn.report.Layout == t.node.layout && t.node.getTime()-conn.lastHeard <= responseTimeout {
+			isHeard[conn.Peer()] = true
+		}
+	}
+	return slices.DeleteFunc(t.listTargets(), func(target string) bool { return isHeard[target] })
+}
+
+func (t *memberTable) hasHeardAllNodes() bool {
+	return (t.node.getService().DNS == "" || len(t.addresses) > 0) && len(t.listSilentTargets()) == 0
+}
+
+// listAddresses returns the sorted addresses at which a process of node answers.
+func (t *memberTable) listAddresses(node string, processID uint64) (addresses []string) {
+	for _, conn := range t.conns {
+		if conn.report.Node == node && conn.report.ProcessID == processID && base.IsAddress(conn.Peer()) {
+			addresses = append(addresses, conn.Peer())
+		}
+	}
+	slices.Sort(addresses)
+	return slices.Compact(addresses)
+}
+
+func (t *memberTable) isInDNS(address string) bool {
+	_, isFound := slices.BinarySearch(t.addresses, address)
+	return isFound
+}
+
+// computeDNSDigest returns 0 without an answer.
+func (t *memberTable) computeDNSDigest() uint64 {
+	if len(t.addresses) == 0 {
+		return 0
+	}
+	return xxhash.Sum64String(strings.Join(t.addresses, " ")) | 1
 }
 
 func (t *memberTable) isPinned(node string) bool {

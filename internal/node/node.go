@@ -103,27 +103,31 @@ type Node struct {
 	// statuses is the state of the node's replicas at the latest reconcile.
 	statuses          map[string]replication.Status
 	members           memberTable
+	record            recordCopy
+	entries           entryState
+	formation         formationState
 	targets           targetCache
 	requests, queries requestTable
 	// waiters are notified after each reconcile, and routeWaiters when an instance starts or stops anywhere.
-	waiters, routeWaiters, conversionWaiters []base.Signal
-	latestFailovers                          []base.Failover
-	takeoverCount, failoverCount             uint64
+	// fileTaskWaiters are notified when a conversion or a save of the record ends.
+	waiters, routeWaiters, fileTaskWaiters []base.Signal
+	latestFailovers                        []base.Failover
+	takeoverCount, failoverCount           uint64
 	// tickAlarm is nil unless hasTimeouts.
 	tickAlarm base.Alarm
 	isTickDue bool
 	health    health
 	// timeoutFactor lengthens the timeouts after which a congested node gives up an instance or another node.
 	timeoutFactor int
-	// restored lists the instances of a counted service that had a database file at the start.
-	restored []string
-	// isFormed says that each instance has been seen on some node, and wantsInit that InitService waits for that.
-	isFormed, wantsInit bool
+	// initCount counts the calls of InitService that wait.
+	initCount int
 	// initRequestExpiry is when the latest request of another process for InitService lapses.
 	initRequestExpiry time.Duration
 	// shutdownCount counts the calls of Shutdown that have not returned.
 	shutdownCount                                int
 	isLeaving, isClosing, isClosed, isRecovering bool
+	// isDeparting says that Shutdown has been called, and isRestarting that the node has announced its return.
+	isDeparting, isRestarting bool
 	// stopCause is why the kernel of a pinned node has stopped for good.
 	stopCause, closeErr error
 }
@@ -208,11 +212,16 @@ func (n *Node) listen() (err error) {
 
 // start begins to serve, once the node's files are locked.
 func (n *Node) start(isReplicated bool) error {
+	if isReplicated { // The first greeting must have the deployment id.
+		if err := n.loadRecord(); err != nil {
+			return err
+		}
+	}
 	if err := errors.Join(n.members.listen(), n.requests.listen(), n.queries.listen(), n.listen()); err != nil {
 		return err
 	}
 	if isReplicated {
-		if err := n.startReplicas(); err != nil {
+		if err := n.startReplicas(false); err != nil {
 			return err
 		}
 	}

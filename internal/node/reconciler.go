@@ -46,23 +46,30 @@ func (n *Node) reconcile() {
 	if n.tickAlarm == nil && n.hasTimeouts() {
 		n.startTicks()
 	}
-	if n.isTickDue {
+	isTick := n.isTickDue
+	if isTick {
 		n.isTickDue = false
 		if n.replicas != nil {
 			n.timeoutFactor = n.replicas.GetTimeoutFactor()
 		}
 		n.checkHealth()
-		n.members.maintainConnections()
 	}
 	n.convertIfNeeded()
+	n.reconcileRecord(isTick)
 	n.notePenalties()
 	n.updatePlacements()
-	n.formGroups()
+	if isTick {
+		n.members.maintainConnections()
+	}
+	n.createGroups()
 	n.hasConfinedInstance = slices.ContainsFunc(n.listRunningInstances(), n.isConfinedHere)
 	for _, name := range n.listLocalInstances() {
 		n.reconcileInstance(n.getInstance(name))
 	}
 	n.members.publishReport()
+	if n.hasRecord() {
+		n.sendRecord()
+	}
 	n.updateLeaders()
 	n.closeIfStopped()
 	notifyAll(&n.waiters)

@@ -63,7 +63,7 @@ func (n *Node) openReplicas() error {
 		LogDirectory: n.getReplicaDirectory(), Storage: replication.NewFileStorage(environment, n.getDatabasePath),
 		Notify: n.signal.Notify, Limits: n.options.Limits.Replication,
 	})
-	n.update(func() { n.replicas = replicas })
+	n.update(func() { n.replicas, n.entries.seededSnapshot = replicas, nil })
 	return addStorageCode(err)
 }
 
@@ -81,7 +81,7 @@ func (n *Node) chooseCreation() (replication.Creation, error) {
 }
 
 // startReplicas opens the log, and forms or finds the group of the instance that has the node's name, if there is one.
-func (n *Node) startReplicas() error {
+func (n *Node) startReplicas(wasRunning bool) error {
 	self, hasOwnInstance := n.options.Self.Name, n.getService().Instances == 0
 	hasLog, err := n.hasLog()
 	var creation replication.Creation
@@ -90,6 +90,9 @@ func (n *Node) startReplicas() error {
 	}
 	if err == nil {
 		err = n.openReplicas()
+	}
+	if err == nil {
+		err = n.findRestoredInstances()
 	}
 	if err != nil || !hasOwnInstance {
 		return err
@@ -102,8 +105,8 @@ func (n *Node) startReplicas() error {
 			return err
 		}
 	}
-	n.update(n.updatePlacements)
-	n.replicas.CreateGroup(self, creation)
+	n.replicas.CreateGroup(self, replication.JoinGroup)
+	n.update(func() { n.formation.ownCreation = creation })
 	return nil
 }
 
@@ -132,18 +135,18 @@ func (n *Node) convertIfNeeded() {
 	}
 	n.scheduler.Go(func() {
 		err := n.waitUntil(n.lifetime, &n.waiters, func() bool { return own.stopCount >= stopCount })
-		if err == nil && n.lock == nil {
-			err = n.lockFiles()
+		if err == nil {
+			err = n.loadRecord()
 		}
 		if err == nil {
-			err = n.startReplicas()
+			err = n.startReplicas(true)
 		}
 		if err != nil {
 			n.logger.Error("the node cannot start its replicas", "error", err)
 		}
 		n.update(func() {
 			n.isConverting, n.conversionErr = false, err
-			notifyAll(&n.conversionWaiters)
+			notifyAll(&n.fileTaskWaiters)
 		})
 	})
 }

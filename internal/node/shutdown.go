@@ -17,8 +17,6 @@ const (
 	handOverTimeout = 3 * time.Second
 	// transferTimeout bounds its wait for others to lead the groups whose engines it has stopped.
 	transferTimeout = time.Second
-	// evacuationTimeout bounds its wait for other nodes to copy its replicas.
-	evacuationTimeout = 5 * time.Minute
 )
 
 var errClosed = base.Errorf(base.CodeStopped, "the node was shut down")
@@ -37,20 +35,35 @@ func (n *Node) Err() error {
 }
 
 // Shutdown hands the node's instances over, and its replicas too unless it is expected back, and then closes it.
-// The end of ctx cuts every wait short.
-func (n *Node) Shutdown(ctx context.Context) error {
-	n.update(func() { n.shutdownCount, n.isLeaving = n.shutdownCount+1, true })
+// The end of ctx cuts every wait short. It returns CodeReplicasNeeded if an instance still depends on the node's disk.
+func (n *Node) Shutdown(ctx context.Context) error { return n.shutDown(ctx, false) }
+
+// ShutdownForRestart is Shutdown for a node that returns with its disk, wherever it is found.
+func (n *Node) ShutdownForRestart(ctx context.Context) error { return n.shutDown(ctx, true) }
+
+func (n *Node) shutDown(ctx context.Context, isRestarting bool) error {
+	var wasClosing bool
+	n.update(func() {
+		n.shutdownCount, n.isLeaving, n.isDeparting, n.isRestarting = n.shutdownCount+1, true, true, isRestarting
+		if wasClosing = n.isClosing; !wasClosing {
+			n.reconcile() // The waits below need the node's new entry, and the placement that follows from it.
+		}
+	})
 	defer n.update(func() { n.shutdownCount-- })
 	isAlone := func() bool { return n.replicas == nil || n.isPinned() || len(n.members.listAvailable()) == 0 }
 	n.waitAtMost(ctx, handOverTimeout, func() bool { return len(n.listRunningInstances()) == 0 || isAlone() })
-	n.waitAtMost(ctx, evacuationTimeout, func() bool { return !n.canEvacuate() || !n.holdsReplicas() })
+	n.waitForReplicas(ctx)
 	if err := n.stopEngines(ctx); err != nil {
 		return err
 	}
 	n.waitAtMost(ctx, transferTimeout, func() bool {
 		return isAlone() || !slices.ContainsFunc(n.replicas.ListStatuses(), func(s replication.Status) bool { return s.IsLeader && s.HasQuorum })
 	})
-	return n.close()
+	if wasClosing {
+		return n.close()
+	}
+	neededErr := n.checkReplicasAreDispensable()
+	return cmp.Or(n.close(), neededErr)
 }
 
 func (n *Node) waitAtMost(ctx context.Context, timeout time.Duration, isSatisfied func() bool) {
@@ -81,23 +94,6 @@ func (n *Node) stopEngines(ctx context.Context) (err error) {
 	}
 	_ = n.waitUntil(context.WithoutCancel(ctx), &n.waiters, func() bool { return remainingCount == 0 }) // The context cannot end.
 	return err
-}
-
-// canEvacuate reports whether a node that leaves has its replicas copied first. A listed node returns under its name,
-// so it keeps them, unless its instances would have to wait for it.
-func (n *Node) canEvacuate() bool {
-	service := n.getService()
-	return isEvacuated(service) && len(n.members.listCandidates(service)) >= service.Replicas
-}
-
-func (n *Node) holdsReplicas() bool {
-	for _, status := range n.statuses {
-		// A group without a leader changes no member, and needs this replica to get one.
-		if status.HasData && status.Leader != "" {
-			return true
-		}
-	}
-	return false
 }
 
 // abortEngines stops the node's engines without a final commit.
@@ -132,8 +128,9 @@ func (n *Node) close() error {
 
 func (n *Node) releaseResources() error {
 	n.update(func() { n.isLeaving = true })
-	_ = n.waitUntil(context.Background(), &n.conversionWaiters, func() bool { return !n.isConverting }) // The context cannot end.
+	_ = n.waitUntil(context.Background(), &n.fileTaskWaiters, func() bool { return !n.isConverting }) // The context cannot end.
 	n.update(n.endLifetime)
+	_ = n.waitUntil(context.Background(), &n.fileTaskWaiters, func() bool { return !n.record.isSaving }) // The same.
 	n.unsubscribe()
 	err := errors.Join(n.members.network.Close(), n.requests.network.Close(), n.queries.network.Close())
 	if n.replicas != nil {

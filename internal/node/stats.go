@@ -14,8 +14,9 @@ import (
 func (n *Node) GetStats() base.NodeStats {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	stats := base.NodeStats{Node: n.options.Self.Name, Service: n.options.Self.Service, Takeovers: n.takeoverCount, Problem: n.explainMissingInstances()}
-	stats.Problem = cmp.Or(stats.Problem, n.explainBrokenLinks())
+	stats := base.NodeStats{Node: n.options.Self.Name, Service: n.options.Self.Service, Takeovers: n.takeoverCount}
+	stats.Problem = cmp.Or(n.explainMembership(), n.explainBrokenLinks())
+	stats.Membership = n.getMembershipStats()
 	if n.replicas == nil {
 		own := n.getInstance(stats.Node)
 		stats.Replicas = []base.ReplicaStats{{

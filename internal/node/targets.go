@@ -1,102 +1,117 @@
 package node
 
 import (
-	"net"
+	"fmt"
 	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/gulmarfreight/callkernel/internal/directory"
+	"github.com/gulmarfreight/callkernel/internal/membership"
 	"github.com/gulmarfreight/callkernel/internal/placement"
 	"github.com/gulmarfreight/callkernel/internal/replication"
 )
 
-// targetCache holds the latest placement with its inputs.
+// A changed set of nodes takes effect once it has stayed the same for placementDelay, or after maxPlacementDelay. Nodes that
+// start or leave together then cause one set of moves, and a node that refutes its death causes none.
+const (
+	placementDelay    = 300 * time.Millisecond
+	maxPlacementDelay = 3 * time.Second
+)
+
+// placementInput is the part of the record that placement depends on.
+type placementInput struct {
+	instances    []string
+	nodes        []placement.Node
+	replicaCount int
+	digest       uint64
+}
+
+// targetCache holds the placement in effect. Node.mutex guards it.
 type targetCache struct {
-	snapshot   *directory.Snapshot
-	candidates []placement.Node
-	spares     []string
+	placementInput
 	// orders holds, for each instance, its placed nodes and then a few others.
 	orders map[string][]string
+	// placedInstances lists the instances that have this node among their placed ones.
+	placedInstances []string
 	// neighbors holds the nodes in the orders that include this node, and in those of the instances that it has sent requests to.
 	neighbors map[string]bool
+	// isAdjusted holds the instances for which replication has another order than orders.
+	isAdjusted map[string]bool
+	// snapshot is the directory whose instances replication has been told about, or nil.
+	snapshot *directory.Snapshot
+
+	// next is the input of the record with recordDigest. It replaces the present one at applyTime, while isOutdated.
+	next                       placementInput
+	recordDigest               uint64
+	isOutdated                 bool
+	applyTime, latestApplyTime time.Duration
 }
 
-// isEvacuated reports whether the replicas of a node of service are moved when it shuts down. A node from DNS may be gone for
-// good, and so may the next one a second later. A sole copy would make its instance wait.
-func isEvacuated(service directory.Service) bool {
-	return service.DNS != "" || service.Instances > 0 && service.Replicas == 1
-}
+// listPlacedInstances returns the sorted instances of which the record places a replica on this node.
+func (n *Node) listPlacedInstances() []string { return n.targets.placedInstances }
 
-// listPlacementNodes returns the nodes that should hold replicas, and those that may if the first do not suffice.
-func (n *Node) listPlacementNodes(service directory.Service) (candidates []placement.Node, spares []string) {
-	self, members := n.options.Self.Name, &n.members
-	addCandidate := func(node placement.Node, isCandidate bool) {
-		if isCandidate {
-			candidates = append(candidates, node)
-		} else {
-			spares = append(spares, node.Name)
+func (n *Node) buildPlacementInput() placementInput {
+	input := placementInput{replicaCount: n.getReplicaCount()}
+	if service := n.getService(); service.Instances > 0 {
+		input.instances = n.options.GetDirectory().ListServiceNames(service.Name)
+	}
+	isCounted := len(input.instances) > 0
+	for _, node := range n.record.Nodes {
+		if node.State == membership.Active {
+			input.nodes = append(input.nodes, placement.Node{Name: node.Name, Host: node.Host, Zone: node.Zone})
+		}
+		if !isCounted {
+			input.instances = append(input.instances, node.Name)
 		}
 	}
-	isSelfStaying, others := !n.isLeaving || !isEvacuated(service), members.listCandidates(service)
-	for _, listed := range n.options.GetDirectory().ListNodes(service.Name) {
-		host, _, _ := net.SplitHostPort(listed.Address) // The directory has validated it.
-		isUnheard := members.byName[listed.Name] == nil && n.getTime()-n.startTime < absenceTimeout
-		isPresent := listed.Name == self && isSelfStaying || listed.Name != self && (isUnheard || slices.Contains(others, members.byName[listed.Name]))
-		addCandidate(placement.Node{Name: listed.Name, Host: host, Zone: listed.Zone}, isPresent || service.Instances == 0)
-	}
-	if service.DNS == "" {
-		return candidates, spares
-	}
-	for _, m := range members.listMembers(n.scaleTimeout(absenceTimeout)) {
-		addCandidate(placement.Node{Name: m.report.Node, Host: m.getHost(), Zone: m.report.Zone}, slices.Contains(others, m))
-	}
-	if m := members.byName[self]; m != nil && isSelfStaying && slices.Contains(members.addresses, m.address) {
-		return append(candidates, placement.Node{Name: self, Host: m.getHost(), Zone: m.report.Zone}), spares
-	}
-	return candidates, append(spares, self)
+	input.digest = xxhash.Sum64(fmt.Append(nil, len(input.instances), input.nodes, input.replicaCount)) | 1
+	return input
 }
 
 // updatePlacements tells the replicas where they belong.
 func (n *Node) updatePlacements() {
-	if n.replicas == nil && (n.isPinned() || n.options.IsObserver) {
+	cache, service, now := &n.targets, n.getService(), n.getTime()
+	// An upgraded node must not move replicas because its new record has yet to get the other nodes.
+	isIncomplete := service.DNS != "" && n.record.Deployment == 0 && now-n.startTime < settleTime && !n.members.hasHeardAllNodes()
+	if n.replicas == nil && (n.isPinned() || n.options.IsObserver) || n.hasRecord() && n.record.Formation == membership.Unformed || isIncomplete {
+		cache.isOutdated = true
 		return
 	}
-	service, snapshot, cache := n.getService(), n.options.GetDirectory(), &n.targets
-	// A node that has just started must not move replicas because it has yet to hear from the others.
-	if service.DNS != "" && n.getTime()-n.startTime < settleTime && !n.hasHeardAllNodes() {
-		return
-	}
-	candidates, spares := n.listPlacementNodes(service)
-	if cache.snapshot != snapshot || !slices.Equal(cache.candidates, candidates) || !slices.Equal(cache.spares, spares) {
-		*cache = targetCache{snapshot: snapshot, candidates: candidates, spares: spares, neighbors: map[string]bool{}}
-		cache.computeOrders(service)
-		for name, order := range cache.orders {
-			if slices.Contains(order, n.options.Self.Name) || n.requests.usedInstances[name] {
-				cache.addNeighbors(name)
-			}
+	if cache.recordDigest != n.record.digest {
+		next := n.buildPlacementInput()
+		if cache.next.digest == cache.digest {
+			cache.latestApplyTime = now + maxPlacementDelay
 		}
-	}
-	if n.replicas == nil {
-		return
-	}
-	var settled []string
-	for _, m := range n.members.listAvailable() {
-		if n.getTime()-m.firstHeard >= settleTime {
-			settled = append(settled, m.report.Node)
+		if next.digest != cache.next.digest {
+			cache.applyTime = min(now+placementDelay, cache.latestApplyTime)
 		}
+		cache.next, cache.recordDigest = next, n.record.digest
 	}
-	for _, name := range snapshot.ListServiceNames(service.Name) {
-		n.replicas.SetPlacement(name, replication.Placement{Nodes: n.adjustOrder(name, service, settled), ReplicaCount: service.Replicas})
+	cache.isOutdated = cache.next.digest != cache.digest
+	if cache.isOutdated && (now >= cache.applyTime || len(n.statuses) == 0 || cache.digest == 0) {
+		n.computeOrders(service)
+	}
+	if n.replicas != nil {
+		n.publishPlacements()
 	}
 }
 
-func (c *targetCache) computeOrders(service directory.Service) {
-	c.orders = placement.Compute(c.snapshot.ListServiceNames(service.Name), c.candidates, service.Replicas)
-	for _, instance := range c.snapshot.ListServiceNames(service.Name) {
-		order := slices.Concat(c.orders[instance], directory.Rank(instance, c.spares))
-		if service.Instances == 0 && service.Replicas == 1 {
-			order = order[:1] // The single copy of a listed instance belongs to its node.
+func (n *Node) computeOrders(service directory.Service) {
+	cache, self := &n.targets, n.options.Self.Name
+	cache.placementInput, cache.isOutdated, cache.snapshot, cache.neighbors = cache.next, false, nil, map[string]bool{}
+	cache.orders = placement.Compute(cache.instances, cache.nodes, cache.replicaCount)
+	for _, name := range cache.instances {
+		if service.Instances == 0 && cache.replicaCount == 1 {
+			cache.orders[name] = []string{name} // The single copy of a listed instance belongs to its node.
 		}
-		c.orders[instance] = order[:min(len(order), service.Replicas+placement.SpareCount)]
+		if slices.Contains(cache.orders[name], self) || n.requests.usedInstances[name] {
+			cache.addNeighbors(name)
+		}
+	}
+	for _, status := range n.statuses { // A node that leaves is in no order.
+		cache.addNeighbors(status.Instance)
 	}
 }
 
@@ -106,23 +121,78 @@ func (c *targetCache) addNeighbors(instance string) {
 	}
 }
 
-// adjustOrder returns the nodes for an instance, in the order in which this node prefers them if it leads.
-func (n *Node) adjustOrder(name string, service directory.Service, settled []string) []string {
+// listPlacedNodes returns the nodes that should hold the replicas of instance.
+func (c *targetCache) listPlacedNodes(instance string) []string {
+	return c.orders[instance][:min(len(c.orders[instance]), c.replicaCount)]
+}
+
+// publishPlacements gives replication the orders that have changed.
+func (n *Node) publishPlacements() {
+	cache, snapshot := &n.targets, n.options.GetDirectory()
+	names, isNew := snapshot.ListServiceNames(n.options.Self.Service), cache.snapshot != snapshot
+	if isNew {
+		cache.snapshot, cache.isAdjusted = snapshot, map[string]bool{}
+		cache.placedInstances = slices.DeleteFunc(slices.Clone(names), func(name string) bool {
+			return !slices.Contains(cache.listPlacedNodes(name), n.options.Self.Name)
+		})
+	}
+	isSettled := map[string]bool{}
+	for _, m := range n.members.listAvailable() {
+		isSettled[m.report.Node] = n.getTime()-m.firstHeard >= settleTime
+	}
+	for _, name := range names {
+		order := n.adjustOrder(name, isSettled)
+		isAdjusted := !slices.Equal(order, cache.orders[name])
+		if isNew || isAdjusted || cache.isAdjusted[name] {
+			cache.isAdjusted[name] = isAdjusted
+			n.replicas.SetPlacement(name, replication.Placement{Nodes: order, ReplicaCount: cache.replicaCount})
+		}
+	}
+}
+
+// adjustOrder returns the nodes for an instance, in the order in which this node prefers them if it leads. It only ever keeps
+// the instance where it is, so nodes that hear different peers cannot pass it round.
+func (n *Node) adjustOrder(name string, isSettled map[string]bool) []string {
 	self, order := n.options.Self.Name, n.targets.orders[name]
 	moveToFront := func(node string, nodes []string) []string {
 		return append([]string{node}, slices.DeleteFunc(slices.Clone(nodes), func(other string) bool { return other == node })...)
 	}
+	status, isHeld := n.statuses[name]
+	if !isHeld {
+		return order
+	}
 	if known := n.instances[name]; known != nil && n.getTime() < known.confinement.expiry {
 		var current []string
-		for _, member := range n.statuses[name].Members {
+		for _, member := range status.Members {
 			current = append(current, member.Node)
 		}
 		return moveToFront(known.confinement.node, current)
 	}
-	// A leader keeps its instance while the preferred node is down or has only just returned, which saves a second move.
-	index := slices.Index(order, self)
-	if !n.isPinned() && 0 < index && index < service.Replicas && !slices.Contains(settled, order[0]) && !n.members.isPinned(order[0]) {
-		order = moveToFront(self, order)
+	index, order := slices.Index(order, self), n.appendRemainingMembers(order, status)
+	if !n.isPinned() && index != 0 && len(order) > 0 && !n.members.isPinned(order[0]) {
+		// A leader keeps its instance while the preferred node is down or has only just returned, which saves a second move. It
+		// also does while that node has another placement, by which it might return the instance.
+		preferred := n.members.findHeard(order[0])
+		hasOtherPlacement := preferred != nil && order[0] != name && preferred.report.PlacementDigest != n.targets.digest
+		if 0 < index && index < n.targets.replicaCount && !isSettled[order[0]] || hasOtherPlacement && status.IsLeader && n.isMember() {
+			order = moveToFront(self, order)
+		}
 	}
-	return n.sortByPenalty(name, order, service.Replicas)
+	return n.sortByPenalty(name, order, n.targets.replicaCount)
+}
+
+// appendRemainingMembers adds the group's other members, such as those that are leaving, which then keep their copies
+// until another node has one. While the service has too few nodes, it adds the dead ones too, which may return.
+func (n *Node) appendRemainingMembers(order []string, status replication.Status) []string {
+	var remaining []string
+	for _, m := range status.Members {
+		if slices.Contains(order, m.Node) {
+			continue
+		}
+		if entry, _ := n.record.FindNode(m.Node); entry.State != membership.Dead || len(order) < n.targets.replicaCount {
+			remaining = append(remaining, m.Node)
+		}
+	}
+	slices.Sort(remaining)
+	return append(slices.Clip(order), remaining...)
 }

@@ -122,7 +122,7 @@ func (f *fleet) shutDownNode(m *machine, process *cluster.Process) error {
 		m.Tracef("Shutdown returns %v", err)
 		m.shutdownErr = err
 	}
-	if f.hasOrchestrator {
+	if f.hasOrchestrator || f.hasOverlappingFaults && base.GetCode(err) == base.CodeReplicasNeeded { // It restarts with its disk.
 		return nil
 	}
 	return err

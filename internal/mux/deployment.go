@@ -1,0 +1,55 @@
+package mux
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+)
+
+// ReportProtocol is the node protocol by which a node learns the id of its deployment.
+const ReportProtocol = "reports"
+
+// ErrOtherDeployment ends the dials to a node of the same service that has another deployment id.
+var ErrOtherDeployment = errors.New("the node belongs to another deployment")
+
+// SetDeployment sets the id that greetings carry, and closes the links to nodes of the service that have another one. With the
+// id 0, the node has yet to join a deployment, and shares only ReportProtocol with the nodes of any.
+func (m *Mux) SetDeployment(id uint64) {
+	m.updateFromEndpoint(func(due *events) {
+		m.deployment, m.isJoining = id, id == 0
+		for _, l := range m.listOpenLinks() {
+			if err := m.checkDeployment(l.service, l.deployment); err != nil {
+				m.closeLink(l, err, due)
+			} else if l.isMultiplexed && l.deployment != 0 && m.sharedLinks[linkKey{l.node, l.isInternal}] == nil {
+				m.shareLink(l)
+			}
+		}
+	})
+}
+
+// SetAddress says that a node of the deployment has just answered at address.
+func (m *Mux) SetAddress(node, address string) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.addresses[node] = address
+}
+
+func (m *Mux) checkDeployment(service string, id uint64) error {
+	if service == m.options.Service && id != 0 && m.deployment != 0 && id != m.deployment {
+		return base.Errorf(base.CodePermissionDenied, "%w: %016x, not %016x", ErrOtherDeployment, id, m.deployment)
+	}
+	return nil
+}
+
+// isUnjoined reports whether l leads to a deployment of the service that this node has not joined.
+func (m *Mux) isUnjoined(l *link) bool {
+	return m.isJoining && l.service == m.options.Service && l.deployment != 0
+}
+
+func (m *Mux) checkJoined(l *link, endpoint *Endpoint) error {
+	if m.isUnjoined(l) && endpoint.name != "/"+ReportProtocol {
+		return fmt.Errorf("node %q has not joined deployment %016x", m.options.Node, l.deployment)
+	}
+	return nil
+}

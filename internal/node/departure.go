@@ -1,0 +1,182 @@
+package node
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/membership"
+	"github.com/gulmarfreight/callkernel/internal/replication"
+)
+
+// evacuationTimeout bounds the time for which Shutdown waits without one more of its replicas becoming dispensable.
+const evacuationTimeout = 5 * time.Minute
+
+// isLeavingForGood reports whether the node shuts down and may never return: it is from DNS, or its entry was removed.
+func (n *Node) isLeavingForGood() bool {
+	_, isListed := n.options.GetDirectory().GetNode(n.options.Self.Name)
+	return n.isDeparting && !n.isRestarting && !isListed
+}
+
+// isEvacuating reports whether Shutdown moves the node's replicas. A sole copy is moved because its instance would have to wait.
+func (n *Node) isEvacuating() bool {
+	return n.isLeavingForGood() || n.isDeparting && !n.isRestarting && n.getService().Instances > 0 && n.getReplicaCount() == 1
+}
+
+// replicaNeed says how an instance depends on the replica of a node that shuts down.
+type replicaNeed struct {
+	// isNeeded says that the instance would lose its majority without this disk.
+	isNeeded bool
+	// isChanging says that running nodes are about to make the instance safer.
+	isChanging bool
+}
+
+// departure assesses the replicas of a node that shuts down, from the state at one moment.
+type departure struct {
+	*Node
+	// running holds the other nodes that respond.
+	running map[string]*member
+	// hasJoiningNode says that a node runs that is about to become active.
+	hasJoiningNode bool
+}
+
+func (n *Node) assessReplicas() map[string]replicaNeed {
+	d := departure{Node: n, running: map[string]*member{}}
+	for _, m := range n.members.listMembers(n.scaleTimeout(responseTimeout)) {
+		if n.members.isConnected(m.report.Node) {
+			entry, _ := n.record.FindNode(m.report.Node)
+			d.running[m.report.Node], d.hasJoiningNode = m, d.hasJoiningNode || entry.State == membership.Joining || entry.State == ""
+		}
+	}
+	d.hasJoiningNode = d.hasJoiningNode || slices.ContainsFunc(n.members.conns, func(conn *reportConn) bool {
+		return conn.report.RecordDigest != 0 && conn.report.Formation == membership.Unformed && n.getTime()-conn.openTime < joinTimeout
+	})
+	needs := map[string]replicaNeed{}
+	for name, status := range n.statuses {
+		_, isListed := n.options.GetDirectory().GetInstance(name)
+		isMember := slices.ContainsFunc(status.Members, func(m replication.MemberStatus) bool { return m.Node == n.options.Self.Name })
+		switch {
+		case !isListed || !isMember || !status.HasData || status.IsForming:
+		case n.isEvacuating():
+			needs[name] = d.assessEvacuation(status)
+		default:
+			needs[name] = d.assessRestart(status)
+		}
+	}
+	return needs
+}
+
+// isStaying reports whether node runs and does not shut down.
+func (d departure) isStaying(node string) bool {
+	return d.running[node] != nil && !d.running[node].report.IsLeaving
+}
+
+// holdsVotingCopy reports whether node runs, has a copy of the instance, and votes according to this node's replica.
+func (d departure) holdsVotingCopy(node string, status replication.Status) bool {
+	if d.running[node] == nil {
+		return false
+	}
+	_, isHeld := slices.BinarySearch(d.running[node].report.Held, status.Instance)
+	return isHeld && slices.ContainsFunc(status.Members, func(m replication.MemberStatus) bool { return m.Node == node && m.IsVoter })
+}
+
+// assessEvacuation counts only the copies of nodes that stay although they know that this one leaves. Of two nodes that leave
+// together, at least one therefore sees the other.
+func (d departure) assessEvacuation(status replication.Status) (need replicaNeed) {
+	own, _ := d.record.FindNode(d.options.Self.Name)
+	voterCount, copyCount, isUninformed := 0, 0, false
+	for _, m := range status.Members {
+		if m.IsVoter {
+			voterCount++
+		}
+		if !d.isStaying(m.Node) || !d.holdsVotingCopy(m.Node, status) {
+			continue
+		}
+		if other := d.running[m.Node]; other.report.RecordDigest == 0 || own.State == membership.Leaving && other.knownOwnVersion >= own.Version {
+			copyCount++
+		} else {
+			isUninformed = true
+		}
+	}
+	need.isNeeded = d.isLeavingForGood() && (status.IsJoint || 2*copyCount <= max(voterCount, d.getReplicaCount()))
+	stayingNodes := slices.DeleteFunc(slices.Clone(d.targets.orders[status.Instance]), func(node string) bool { return !d.isStaying(node) })
+	need.isChanging = d.targets.isOutdated || status.IsJoint || need.isNeeded && (isUninformed || d.hasJoiningNode) ||
+		len(stayingNodes) >= d.getReplicaCount() || slices.ContainsFunc(d.targets.listPlacedNodes(status.Instance), func(node string) bool {
+		return d.isStaying(node) && !d.holdsVotingCopy(node, status)
+	})
+	return need
+}
+
+// assessRestart presumes that a silent member returns with its copy, as this node will. Only a running node is known to lack one.
+func (d departure) assessRestart(status replication.Status) replicaNeed {
+	copyCount, isCatchingUp := 0, false
+	for _, m := range status.Members {
+		switch {
+		case m.Node == d.options.Self.Name:
+		case !d.isStaying(m.Node) || d.holdsVotingCopy(m.Node, status):
+			copyCount++
+		default:
+			isCatchingUp = true
+		}
+	}
+	count := d.getReplicaCount()
+	isNeeded := isCatchingUp && copyCount < min(count/2+1, count-1)
+	return replicaNeed{isNeeded: isNeeded, isChanging: isNeeded}
+}
+
+// waitForReplicas returns once waiting makes no instance safer, or ctx has ended.
+func (n *Node) waitForReplicas(ctx context.Context) {
+	startTime := n.getTime()
+	// A group without a leader changes no member. An election or a transfer interrupts that only briefly.
+	lastQuorumTimes := map[string]time.Duration{}
+	fewestCount, progressTime := 0, startTime
+	_ = n.waitUntil(ctx, &n.waiters, func() bool { // The caller assesses the replicas either way.
+		now, changingCount := n.getTime(), 0
+		for name, need := range n.assessReplicas() {
+			status := n.statuses[name]
+			hasLeader := status.HasQuorum || (*n.leaders.Load())[name].isReady // A removed replica gets no heartbeat.
+			if hasLeader {
+				lastQuorumTimes[name] = now
+			}
+			if need.isChanging && (hasLeader || n.hasRunningMajority(status)) && now-max(startTime, lastQuorumTimes[name]) < n.scaleTimeout(absenceTimeout) {
+				changingCount++
+			}
+		}
+		if changingCount < fewestCount || fewestCount == 0 {
+			fewestCount, progressTime = changingCount, now
+		}
+		return changingCount == 0 || now-progressTime > evacuationTimeout
+	})
+}
+
+func (n *Node) hasRunningMajority(status replication.Status) bool {
+	voterCount, runningCount := 0, 0
+	for _, m := range status.Members {
+		if !m.IsVoter {
+			continue
+		}
+		if voterCount++; m.Node == n.options.Self.Name || n.members.isConnected(m.Node) {
+			runningCount++
+		}
+	}
+	return 2*runningCount > voterCount
+}
+
+// checkReplicasAreDispensable returns CodeReplicasNeeded if an instance depends on this node's disk.
+func (n *Node) checkReplicasAreDispensable() error {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	needs := n.assessReplicas()
+	if held := slices.Sorted(maps.Keys(needs)); len(held) > 0 && n.isLeavingForGood() {
+		n.logger.Warn("the node shuts down with replicas that no other node has taken over", "instances", formatNames(held))
+	}
+	maps.DeleteFunc(needs, func(_ string, need replicaNeed) bool { return !need.isNeeded })
+	if len(needs) == 0 {
+		return nil
+	}
+	return base.Errorf(base.CodeReplicasNeeded, "node %s has shut down, but the remaining nodes lack a majority of the copies of %s; "+
+		"keep %s, and start the node again until other nodes have those copies",
+		n.options.Self.Name, formatNames(slices.Sorted(maps.Keys(needs))), n.getReplicaDirectory())
+}

@@ -1,0 +1,98 @@
+package node
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/gulmarfreight/callkernel/internal/membership"
+)
+
+// explainMembership says what the service lacks according to this node's record, and what to do about it, or returns "".
+func (n *Node) explainMembership() string {
+	if !n.hasRecord() && !n.options.IsObserver {
+		return ""
+	}
+	if !n.isFormed() {
+		return n.explainFormation()
+	}
+	return cmp.Or(n.explainForeignNodes(), n.explainLostInstances(), n.explainNodeShortage())
+}
+
+func (n *Node) explainFormation() string {
+	service, silent := n.getService(), n.members.listSilentTargets()
+	nodeCount := len(n.members.listMembers(responseTimeout))
+	if !n.options.IsObserver {
+		nodeCount++
+	}
+	isForeign := func(conn *reportConn) bool { return conn.report.Formation != membership.Unformed && conn.IsOutbound() }
+	switch {
+	case n.members.lookupErr != nil:
+		return fmt.Sprintf("The nodes at %s are not known: %v.", service.DNS, n.members.lookupErr)
+	case n.record.Formation == membership.Forming:
+		return n.explainFounders()
+	case len(n.listJoinableDeployments()) > 1:
+		return "The nodes of the service belong to several deployments, so this node joins none. Correct the directory or DNS."
+	case !n.options.IsObserver && slices.ContainsFunc(n.members.conns, isForeign):
+		return "The service exists. This node joins it once the other nodes find it in DNS."
+	case len(silent) > 0:
+		return fmt.Sprintf("Not all instances exist yet, and not all nodes answer with the same settings: %s.", formatNames(silent))
+	case nodeCount < service.Replicas:
+		return fmt.Sprintf("The service needs %d nodes to start, but has %d.", service.Replicas, nodeCount)
+	case service.DNS != "" && !n.options.IsObserver:
+		return `No node in DNS knows the service. If it has run before, start its nodes with their disks. For a new service, run "callkernel init" once.`
+	}
+	return "The instances are being created."
+}
+
+func (n *Node) explainFounders() string {
+	var silent []string
+	for _, node := range n.record.Nodes {
+		if !n.members.isHeard(node.Name) {
+			silent = append(silent, node.Name)
+		}
+	}
+	if len(silent) == 0 {
+		return "The instances are being created."
+	}
+	return fmt.Sprintf("The creation of the instances was interrupted, and continues once these nodes run again: %s.", formatNames(silent))
+}
+
+func (n *Node) explainForeignNodes() string {
+	if len(n.members.foreignTargets) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("These nodes belong to another deployment than %016x, and are refused: %s. Correct the directory or DNS, "+
+		"or give each node a disk of this deployment or an empty one.", n.record.Deployment, formatNames(slices.Sorted(maps.Keys(n.members.foreignTargets))))
+}
+
+func (n *Node) explainLostInstances() string {
+	self, isCounted := n.options.Self.Name, n.getService().Instances > 0
+	if !isCounted && n.formation.ownCreation == 0 || isCounted && n.getTime()-n.startTime < responseTimeout {
+		return ""
+	}
+	missing := n.listMissingInstances()
+	if !isCounted {
+		if missing = slices.DeleteFunc(missing, func(name string) bool { return name != self }); len(missing) > 0 {
+			if awaited := n.listAwaitedNodes(); len(awaited) > 0 {
+				return fmt.Sprintf("The node has no replica of instance %s, and waits until %s can say whether the instance exists.", self, formatNames(awaited))
+			} else if n.mayCreateOwnGroup() {
+				return ""
+			}
+		}
+	}
+	if len(missing) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("No node that responds has a replica of %s. Start the nodes that have one. If every replica is lost, restore a backup, "+
+		"or an empty file in its place.", formatNames(missing))
+}
+
+func (n *Node) explainNodeShortage() string {
+	count, activeCount := n.getReplicaCount(), len(n.record.ListNodes(membership.Active))
+	if activeCount >= count || n.isLeaving {
+		return ""
+	}
+	return fmt.Sprintf(`The service keeps %d copies of each instance, but has %d nodes. Add a node, or lower "replicas" in the directory.`, count, activeCount)
+}

@@ -1,0 +1,256 @@
+package node
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"time"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/membership"
+)
+
+// recordFanOut bounds the connections that get the record in one pass, apart from new ones. The others get it from those.
+const recordFanOut = 4
+
+// recordFramePrefix begins a frame that has a recordFrame instead of a report. Only a node that reports a digest gets one.
+var recordFramePrefix = []byte(`{"record":`)
+
+type recordFrame struct {
+	Record membership.Record `json:"record"`
+}
+
+// recordCopy is the node's copy of its service's record. The node acts on it at once, and saves it in the background, so a
+// slow or full disk delays only what needs unanimity. Node.mutex guards it.
+type recordCopy struct {
+	membership.Record
+	digest, savedDigest uint64
+	// frame is the encoding of Record, or nil until it is needed.
+	frame    []byte
+	isSaving bool
+	// nextSaveTime follows a failure, and nextSendTime a pass of sendRecord with the same digest.
+	nextSaveTime, nextSendTime time.Duration
+}
+
+// hasRecord is false for a single copy that has never been replicated, whose record only mirrors the directory.
+func (n *Node) hasRecord() bool { return n.replicas != nil }
+
+func (n *Node) getReplicaCount() int { return n.record.GetReplicaCount() }
+
+// isFormed reports whether the service's instances have been created. An observer knows that from reports alone.
+func (n *Node) isFormed() bool {
+	return n.record.Formation == membership.Formed ||
+		n.options.IsObserver && slices.ContainsFunc(n.members.listMembers(responseTimeout), func(m *member) bool { return m.report.IsFormed })
+}
+
+// isMember reports whether the record of a formed service places replicas on this node.
+func (n *Node) isMember() bool {
+	own, _ := n.record.FindNode(n.options.Self.Name)
+	return n.isFormed() && own.State == membership.Active
+}
+
+// hasOnlyUpgradedNodes reports whether no node of the service is known or presumed to run a release without the record. Such a
+// node writes no entry, and prevents the choice of a deployment id.
+func (n *Node) hasOnlyUpgradedNodes() bool {
+	return !n.hasRecord() || n.record.Deployment != 0 ||
+		!slices.ContainsFunc(n.record.Nodes, func(node membership.Node) bool { return node.State != membership.Dead && node.ReplicaCount == 0 })
+}
+
+func (n *Node) setRecord(next membership.Record) {
+	digest, previous := next.ComputeDigest(), n.record.Record
+	if digest == n.record.digest {
+		return
+	}
+	n.record.Record, n.record.digest, n.record.frame, n.record.nextSendTime = next, digest, nil, 0
+	if next.Deployment != previous.Deployment {
+		n.mux.SetDeployment(next.Deployment)
+	}
+	if next.Deployment != previous.Deployment || next.Formation != previous.Formation {
+		for _, conn := range n.members.conns {
+			n.members.admitSender(conn)
+		}
+	}
+	n.signal.Notify()
+}
+
+// loadRecord precedes the opening of the log. Without a usable file, the record comes from the other nodes again.
+func (n *Node) loadRecord() error {
+	stored, err := membership.Load(n.options.Environment.FileSystem, n.getReplicaDirectory())
+	switch {
+	case base.GetCode(err) == base.CodeCorrupt:
+		n.logger.Warn("the membership file is damaged, and is replaced with the record of the other nodes", "error", err)
+	case errors.Is(err, fs.ErrNotExist):
+	case err != nil:
+		return addStorageCode(err)
+	case stored.Node != n.options.Self.Name || stored.Layout != n.layout:
+		return base.Errorf(base.CodeWrongDatabase, "%s belongs to node %q of service %q, not to node %q of service %q",
+			n.getReplicaDirectory(), stored.Node, stored.Layout, n.options.Self.Name, n.layout)
+	}
+	n.update(func() {
+		n.setRecord(stored.Record)
+		n.record.savedDigest = n.record.digest
+		n.mux.SetDeployment(n.record.Deployment)
+	})
+	return nil
+}
+
+func (n *Node) saveRecord() {
+	record := &n.record
+	if record.isSaving || record.digest == record.savedDigest || record.Formation == membership.Unformed || n.getTime() < record.nextSaveTime {
+		return
+	}
+	record.isSaving = true
+	stored, digest := membership.Stored{Node: n.options.Self.Name, Layout: n.layout, Record: record.Record}, record.digest
+	n.scheduler.Go(func() {
+		err := membership.Save(n.options.Environment.FileSystem, n.getReplicaDirectory(), stored)
+		n.update(func() {
+			if record.isSaving = false; err == nil {
+				record.savedDigest, record.nextSaveTime = digest, 0
+			} else {
+				if record.nextSaveTime == 0 {
+					n.logger.Warn("saving the membership file failed, and is repeated", "error", err)
+				}
+				record.nextSaveTime = n.getTime() + reportInterval
+			}
+			notifyAll(&n.fileTaskWaiters)
+		})
+	})
+}
+
+// sendRecord sends the record to a few of the nodes whose reports have another digest.
+func (n *Node) sendRecord() {
+	record, conns, now := &n.record, n.members.conns, n.getTime()
+	if record.Formation == membership.Unformed || len(conns) == 0 {
+		return
+	}
+	remainingCount, offset := 0, 0
+	if now >= record.nextSendTime {
+		remainingCount, offset, record.nextSendTime = recordFanOut, n.random.IntN(len(conns)), now+tickInterval/2
+	}
+	isSent := map[string]bool{}
+	for index := range conns {
+		conn := conns[(offset+index)%len(conns)]
+		if conn.report.RecordDigest == 0 || conn.report.RecordDigest == record.digest || conn.report.ProcessID == n.processID {
+			continue
+		}
+		isDue := remainingCount > 0 && !isSent[conn.report.Node] && (conn.sentDigest != record.digest || now >= conn.resendTime)
+		if !isDue && conn.sentDigest != 0 {
+			continue
+		}
+		if record.frame == nil {
+			record.frame, _ = json.Marshal(recordFrame{record.Record}) // Its types cannot fail.
+		}
+		conn.Send(record.frame)
+		conn.sentDigest, conn.resendTime, isSent[conn.report.Node] = record.digest, now+reportInterval, true
+		remainingCount--
+	}
+}
+
+func decodeRecordFrame(frame []byte) (received *membership.Record, isRecord bool, err error) {
+	if !bytes.HasPrefix(frame, recordFramePrefix) {
+		return nil, false, nil
+	}
+	var decoded recordFrame
+	err = json.Unmarshal(frame, &decoded)
+	return &decoded.Record, true, errors.Join(err, decoded.Record.Validate())
+}
+
+// mergeRecords merges the records that have arrived from nodes of this deployment, or of the one that this node joins.
+func (n *Node) mergeRecords() {
+	for _, conn := range n.members.conns {
+		if received := conn.record; received != nil && conn.report.Layout == n.layout && n.acceptsRecord(received) {
+			conn.record = nil
+			n.setRecord(n.record.Merge(*received))
+			conn.isMerged = true
+		}
+		if m := n.members.findSender(conn); m != nil {
+			isEqual := conn.report.RecordDigest == n.record.digest
+			if m.isMerged = m.isMerged || conn.isMerged || isEqual || conn.report.RecordDigest == 0; isEqual {
+				own, _ := n.record.FindNode(n.options.Self.Name)
+				m.knownOwnVersion = own.Version
+			}
+		}
+	}
+}
+
+func (n *Node) acceptsRecord(received *membership.Record) bool {
+	if received.Deployment == n.record.Deployment && n.record.Formation != membership.Unformed {
+		return true
+	}
+	return n.record.Deployment == 0 && slices.Equal(n.listJoinableDeployments(), []uint64{received.Deployment})
+}
+
+// listJoinableDeployments returns the deployments that a node without an id could join. It joins only if there is one.
+//
+// A connection from another node proves nothing, since that node's DNS answer can be stale and name a process of any
+// deployment with the same authority. So this node must have dialed the deployment too. Its own answer can be stale as well, so
+// an empty node from DNS needs both directions, or an equal answer at both ends.
+func (n *Node) listJoinableDeployments() (joinable []uint64) {
+	isUnformed := n.record.Formation == membership.Unformed
+	isDialed, hasDialed, dnsDigest := map[uint64]bool{}, map[uint64]bool{}, n.members.computeDNSDigest()
+	var candidates []uint64
+	for _, conn := range n.members.conns {
+		r := &conn.report
+		if r.Layout != n.layout || r.RecordDigest == 0 || r.Formation == membership.Unformed || r.Deployment == 0 && !isUnformed {
+			continue
+		}
+		hasEqualAnswer := dnsDigest != 0 && r.DNSDigest == dnsDigest
+		isDialed[r.Deployment] = isDialed[r.Deployment] || conn.IsOutbound() || hasEqualAnswer
+		hasDialed[r.Deployment] = hasDialed[r.Deployment] || !conn.IsOutbound() || hasEqualAnswer || !isUnformed || n.getService().DNS == ""
+		if isDialed[r.Deployment] && hasDialed[r.Deployment] {
+			candidates = append(candidates, r.Deployment)
+		}
+	}
+	slices.Sort(candidates)
+	if joinable = slices.Compact(candidates); len(joinable) > 1 && joinable[0] == 0 { // Those nodes are about to learn the id.
+		return joinable[1:]
+	}
+	return joinable
+}
+
+// isUnanimous reports whether every node that is not dead has just reported this node's record, and has saved it.
+func (n *Node) isUnanimous() bool {
+	disagrees := func(m *member) bool {
+		return m == nil || m.report.RecordDigest != n.record.digest || m.report.IsRecordUnsaved
+	}
+	return n.record.digest == n.record.savedDigest && !slices.ContainsFunc(n.members.listMembers(responseTimeout), disagrees) &&
+		!slices.ContainsFunc(n.record.Nodes, func(node membership.Node) bool {
+			return node.State != membership.Dead && node.Name != n.options.Self.Name && disagrees(n.members.findHeard(node.Name))
+		})
+}
+
+// reconcileRecord brings the record up to date with the directory and with what the other nodes have sent.
+func (n *Node) reconcileRecord(isTick bool) {
+	if n.options.IsObserver {
+		return
+	}
+	n.addListedNodes()
+	if !n.hasRecord() {
+		n.updateOwnEntry()
+		return
+	}
+	n.mergeRecords()
+	n.advanceFormation()
+	n.updateOwnEntry()
+	if isTick {
+		n.updateEntriesOfOlderNodes()
+		n.detectDeadNodes()
+	}
+	n.saveRecord()
+}
+
+func (n *Node) getMembershipStats() (stats base.MembershipStats) {
+	if !n.hasRecord() {
+		return stats
+	}
+	if stats.Formed, stats.Replicas = n.isFormed(), n.getReplicaCount(); n.record.Deployment != 0 {
+		stats.Deployment = fmt.Sprintf("%016x", n.record.Deployment)
+	}
+	for _, node := range n.record.Nodes {
+		stats.Nodes = append(stats.Nodes, base.MemberNodeStats{Node: node.Name, State: string(node.State), Responding: n.members.isHeard(node.Name)})
+	}
+	return stats
+}
