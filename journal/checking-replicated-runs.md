@@ -30,7 +30,8 @@ What is weaker than on one host: revisions, cancel outcomes and cancel confirmat
 are not compared with its rows. Refusals, failed lookups and in-doubt states from there are checked.
 
 The final host is whichever confirms a read 3 s before the end. Using the last activation at shutdown fails, because hosts stop at slightly
-different times and hand their instances to each other. `Merge` reports an instance with no such host, or with two.
+different times and hand their instances to each other. `Merge` reports an instance with two such hosts. One with none is checked in its best replica, and
+a destroyed host's totals come from its witnesses; [testbed-figures.md](testbed-figures.md) has both, and the later definition of failover time.
 
 ## The load has to move too
 

@@ -32,7 +32,9 @@ faults:
   - {kind: upgrade, targets: [payments], at: 7s, until: 47s}
   - {kind: upgrade, targets: [trucks], at: 8s, until: 48s}
   # The services fail over while their nodes run both releases, and survive a lost disk afterwards.
-  - {kind: kill, targets: [booking, payments, trucks], count: 1, at: 22s, every: 10s, until: 33s, for: 1s}
+  - {kind: partition, targets: [booking], at: 23s, for: 3s}
+  - {kind: partition, targets: [payments], at: 30s, for: 3s}
+  - {kind: partition, targets: [trucks], at: 31s, for: 3s}
   - {kind: destroy, targets: [booking], at: 58s, for: 500ms}
   - {kind: destroy, targets: [labels], at: 58s, for: 500ms}
   - {kind: destroy, targets: [payments], at: 58s, for: 500ms}

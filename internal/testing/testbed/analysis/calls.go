@@ -149,13 +149,7 @@ func (a *callAnalyzer) visitCall(call checker.Call) {
 	if isRefused := call.State == 0; !isRefused && !call.IsDelayedByPlan {
 		wait := span{lifetime.end - max(overhead, 0), lifetime.end}
 		a.figures.Goodput.addWait(wait)
-		committedAt := min(max(a.getOffset(call.CommittedAt), lifetime.start), lifetime.end)
-		if len(a.failovers.outages[call.Caller])+len(a.failovers.outages[call.Callee]) > 0 {
-			atCaller, atCallee := a.listWaitingCalls(call, lifetime, wait, committedAt)
-			a.failovers.visitCalls(call.Caller, atCaller)
-			a.failovers.visitCalls(call.Callee, atCallee)
-		}
-		a.stalls.visitCall(call, lifetime, wait, committedAt)
+		a.visitWaits(call, lifetime, wait)
 	}
 	if call.State == base.StateDone {
 		a.figures.Goodput.countAt(&a.figures.Goodput.Done, lifetime.end)

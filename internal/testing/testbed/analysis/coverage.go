@@ -19,7 +19,8 @@ func listRunningInstances(manifest *instance.Manifest, ledger *supervisor.Ledger
 	for _, planned := range manifest.Instances {
 		own := activations[planned.Name]
 		isFinal := len(own) > 0 && own[len(own)-1].isFinal
-		if manifest.GetService(planned.Service).HasMovableInstances() && (isFinal || ledger.StoppedAt.Sub(ledger.LastRunAt[planned.Name]) <= runningWindow) {
+		isRecent := ledger.StoppedAt.Sub(ledger.LastRunAt[planned.Name]) <= runningWindow
+		if manifest.GetService(planned.Service).HasMovableInstances() && (isFinal || isRecent) {
 			names = append(names, planned.Name)
 		}
 	}

@@ -153,11 +153,9 @@ func canCauseTakeover(kind scenario.Kind) bool {
 	return !sparesNode && kind != scenario.Outage && kind != scenario.Canary && !kind.RestartsInTurn() && !kind.ScalesService()
 }
 
-func (a *failoverAnalyzer) visitCalls(name string, calls []waitingCall) {
+func (a *failoverAnalyzer) visitCall(name string, call waitingCall) {
 	for _, current := range a.outages[name] {
-		for _, call := range calls {
-			current.visitCall(call)
-		}
+		current.visitCall(call)
 	}
 }
 

@@ -16,7 +16,9 @@ import (
 // newOverloadPlan offers three nodes 10 calls a second, and 400 from 10 to 40 s.
 func newOverloadPlan(t *testing.T, faults ...scenario.Fault) *scenario.Plan {
 	t.Helper()
-	schedule := workload.Schedule{{Duration: 10 * time.Second, Rate: 10}, {Duration: 30 * time.Second, Rate: 400}, {Duration: 60 * time.Second, Rate: 10}}
+	schedule := workload.Schedule{
+		{Duration: 10 * time.Second, Rate: 10}, {Duration: 30 * time.Second, Rate: 400}, {Duration: 60 * time.Second, Rate: 10},
+	}
 	plan, err := scenario.NewPlan(&scenario.Scenario{
 		Duration: 100 * time.Second, Faults: faults, Loads: []scenario.Load{{From: []string{"booking"}, Schedule: schedule}},
 		Services: []scenario.Service{{Name: "booking", Instances: 1}, {Name: "trucks", Instances: 1, Nodes: 3}},

@@ -28,28 +28,30 @@ type waitingCall struct {
 	isShort  bool
 }
 
-// listWaitingCalls divides the overhead of call between its caller and its callee. It leaves out a wait that the other
-// side's loss of its majority explains.
-func (a *callAnalyzer) listWaitingCalls(call checker.Call, lifetime, wait span, committedAt time.Duration) (caller, callee []waitingCall) {
-	if committedAt > lifetime.start {
-		caller = append(caller, waitingCall{span: span{lifetime.start, committedAt}, finishedAt: committedAt, isShort: true})
-	}
+// visitWaits divides wait, which is the overhead of call, between the caller and the callee.
+func (a *callAnalyzer) visitWaits(call checker.Call, lifetime, wait span) {
+	committedAt := min(max(a.getOffset(call.CommittedAt), lifetime.start), lifetime.end)
 	waiting := waitingCall{span: wait, finishedAt: lifetime.end}
 	if call.State != base.StateCancelled {
 		waiting.span = span{committedAt, lifetime.start + wait.end - wait.start}
 		waiting.isShort = call.HandlerDuration <= shortHandlerDuration && call.State != base.StateFailed
 	}
-	// An instance that nobody calls shows its recovery by the results that it receives.
-	if waiting.isShort && !a.failovers.isCallee[call.Caller] && a.majorities.getSettledTime(call.Callee).containsSpan(waiting.span) {
-		caller = append(caller, waiting)
-	}
 	for _, attempt := range call.AttemptsStartedAt {
 		waiting.attempts = append(waiting.attempts, a.getOffset(attempt))
 	}
-	if a.majorities.getSettledTime(call.Caller).containsSpan(waiting.span) {
-		callee = append(callee, waiting)
+	a.stalls.visitCall(call, lifetime.start, committedAt, waiting)
+
+	if committedAt > lifetime.start {
+		a.failovers.visitCall(call.Caller, waitingCall{span: span{lifetime.start, committedAt}, finishedAt: committedAt, isShort: true})
 	}
-	return caller, callee
+	// A wait does not count for one side while the other has no majority.
+	if a.majorities.getSettledTime(call.Caller).containsSpan(waiting.span) {
+		a.failovers.visitCall(call.Callee, waiting)
+	}
+	// An instance that nobody calls also shows its recovery by the results that it receives.
+	if len(waiting.attempts) == 0 && !a.failovers.isCallee[call.Caller] && a.majorities.getSettledTime(call.Callee).containsSpan(waiting.span) {
+		a.failovers.visitCall(call.Caller, waiting)
+	}
 }
 
 // outage measures how long the calls of one instance waited after one fault.

@@ -34,16 +34,18 @@ type stallAnalyzer struct {
 	waits map[string]map[string][]span
 }
 
-// visitCall charges the part of wait before committedAt to the caller, and the rest to the callee.
-func (a *stallAnalyzer) visitCall(call checker.Call, lifetime, wait span, committedAt time.Duration) {
-	a.addWait(call.Caller, "", span{lifetime.start, committedAt})
-	if call.CancelledAt == 0 {
-		wait.start += committedAt - lifetime.start
+// visitCall charges the time before committedAt to the caller, and the wait from there to the callee.
+func (a *stallAnalyzer) visitCall(call checker.Call, scheduledAt, committedAt time.Duration, waiting waitingCall) {
+	a.addWait(call.Caller, "", span{scheduledAt, committedAt})
+	if len(waiting.attempts) > 0 {
+		waiting.span = span{committedAt, slices.Min(waiting.attempts)}
+	} else if !waiting.isShort {
+		return
 	}
 	if call.Callee == "" {
-		a.addWait(call.Caller, "", wait)
+		a.addWait(call.Caller, "", waiting.span)
 	} else {
-		a.addWait(call.Callee, call.Caller, wait)
+		a.addWait(call.Callee, call.Caller, waiting.span)
 	}
 }
 
@@ -55,8 +57,8 @@ func (a *stallAnalyzer) addWait(name, otherSide string, wait span) {
 	if a.waits[name] == nil {
 		a.waits[name] = make(map[string][]span)
 	}
-	waits := append(a.waits[name][otherSide], wait)
-	if len(waits)%maxUnjoinedCount == 0 {
+	waits := a.waits[name][otherSide]
+	if waits = append(waits, wait); len(waits)%maxUnjoinedCount == 0 {
 		waits = joinSpans(waits...)
 	}
 	a.waits[name][otherSide] = waits

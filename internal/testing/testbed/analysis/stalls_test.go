@@ -14,8 +14,9 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/testing/workload"
 )
 
-func newFault(kind scenario.Kind, start, end time.Duration, nodes ...string) scenario.Fault {
-	return scenario.Fault{Kind: kind, Targets: nodes, Count: len(nodes), At: start * time.Second, For: (end - start) * time.Second}
+func newFault(kind scenario.Kind, startSecond, endSecond int, nodes ...string) scenario.Fault {
+	start, end := time.Duration(startSecond)*time.Second, time.Duration(endSecond)*time.Second
+	return scenario.Fault{Kind: kind, Targets: nodes, Count: len(nodes), At: start, For: end - start}
 }
 
 // reportStalls analyzes 100 s of load on trucks.0, which has its copies on the first three of five nodes.
@@ -65,4 +66,6 @@ func TestStallIsChargedToTheSideForWhichTheCallWaits(t *testing.T) {
 	longHandler := newCall("trucks.0", base.StateDone, 10, 20.1)
 	longHandler.HandlerDuration = 10 * time.Second
 	require.Zero(t, reportStalls(t, nil, longHandler))
+	longHandler.AttemptsStartedAt = []base.WallTime{convertOffset(15), convertOffset(19)}
+	require.Equal(t, Stalls{0.05, "trucks.0", [2]float64{10, 15}}, reportStalls(t, nil, longHandler))
 }

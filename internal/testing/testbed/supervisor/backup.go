@@ -2,6 +2,7 @@ package supervisor
 
 import (
 	"context"
+	"errors"
 	"os"
 	"time"
 
@@ -30,14 +31,13 @@ func (m *member) backUpNode(ctx context.Context, event *scenario.Event) error {
 
 func (m *member) backUpReplica(ctx context.Context, name, path string, end time.Time) error {
 	backupPath := m.manifest.Layout.InstanceFile(m.name, "backup-"+name+".db")
-	defer os.Remove(backupPath)
 	err := instance.QueryDatabase(ctx, path, func(*database.Tx) error { return process.SleepUntil(ctx, end) })
 	if err == nil {
 		_, err = backUpDatabase(ctx, path, backupPath)
 	}
 	if base.GetCode(err) == base.CodeTransactionAborted {
 		m.printLine("the backup of %s on %s is refused: %v", name, m.name, err)
-		return nil
+		err = nil
 	}
-	return err
+	return errors.Join(err, os.RemoveAll(backupPath))
 }

@@ -72,7 +72,8 @@ func (m *member) restartWhenReady(ctx context.Context, event *scenario.Event) er
 	if err := m.waitUntilReady(ctx, processTimeout); err != nil {
 		return err
 	}
-	m.printLine("%s of %s: stopped in %.1f s, and ready %.1f s later", event.Kind, m.name, stoppedAt.Sub(startedAt).Seconds(), time.Since(stoppedAt).Seconds())
+	m.printLine("%s of %s: stopped in %.1f s, and ready %.1f s later",
+		event.Kind, m.name, stoppedAt.Sub(startedAt).Seconds(), time.Since(stoppedAt).Seconds())
 	close(m.getTurn(event, index))
 	return nil
 }

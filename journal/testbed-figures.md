@@ -1,0 +1,63 @@
+# Figures that cannot flatter
+
+## Problem
+
+A review gave the testbed's analysis made-up histories in which users suffer, and the figures stayed good.
+
+| History | Reported | Now | Test in `analysis` |
+|---|---|---|---|
+| A takeover 30 s after a fault of 1 s | A move, and 0 s | A failover of 30 s | `TestTakeoverIsAFailoverHoweverLateItComes` |
+| One call finishes after 0.6 s, another waits 25 s | 0.6 s | 25 s | `TestFailoverLastsUntilTheLastWaitingCallIsServed` |
+| A call is stuck for 8 s, and then a fault comes | Touched, so not in `overhead_p99_ms` | 19 s of overhead | `TestLaterFaultDoesNotTouchACallThatWasStuck` |
+| Every call of an overload fails; or the drain is as slow as the overload | A goodput of 1 | 0; 0.5 | `TestGoodputComparesTheDoneCallsOfTheOverloadWithTheCapacity` |
+| No node answers one read 3 s before the end | All of the instance's commits lost | Those that its best replica lacks | `TestLostCommitsAreJudgedFromTheBestReplicaOfAnInstanceThatNoNodeRuns` |
+
+## When an instance has a majority
+
+`stalled_share` and the goodput leave out the time without a majority, so whoever defines that time can hide an outage in it.
+
+| Source | Why not |
+|---|---|
+| The voters that the leader reports | A demotion that leaves two voters would excuse its own stall |
+| The replicas that each node reports | A restarted node reports none for a while, and an earlier release reports nothing |
+| **The supervisor's processes, and the files on each disk, scanned every second** | Needs one host. On several, every node of the service counts, which expects too much and never too little |
+
+The same scans find a deletion that leaves a minority of the copies. That check failed the first `operator` run 2 s after a dead node's line
+was removed, 30 s before the lost disk that would have shown it as lost commits.
+
+A call waits for its caller until it is committed, and then for its callee. Charging the whole wait to the callee made every instance look stalled
+whenever one caller was. The whole of a wait above 1 s counts, not only its excess.
+
+## When a waiting call is served
+
+The end of the last waiting call is too late: its handler can take seconds, and can be killed by the next fault. The first call of each caller is too
+early, since one stuck call would vanish. A long handler records each attempt, so it is served at its first attempt after the takeover, and a short call
+at its end. The first version of the stall figure lacked that, and reported a stall of 21 s for a call whose child slept.
+
+An instance that never changes its node used to report 0. Each fault is now also measured from the calls alone. On several hosts that is the only view
+that a caller has, so it measures every instance of the faulted service.
+
+## Capacity
+
+It cannot come from the run itself, and a built-in scenario has to keep its work, so a separate run on fresh databases comes first. Twelve steps from the
+base rate to the overload's are up to 31% apart. Taking the last held step would raise the ratio by as much, so the rate that the next step finishes
+counts too. A bisection would be exact, but needs a drain after each probe.
+
+## Instances without a node, and hosts without a disk
+
+Hosts exchange only summaries, and the sketch of remote claims cannot drop one instance's claims afterwards. So a replica cannot simply be checked on
+every host. A node that at the end leads an instance, or knows no leader, adds a separate check of its replica. `Merge` uses the best of those if no host
+confirmed the final read. Nearly always there is none, and the summary keeps its size. A follower's file can lack entries that only its log has. They then
+count as lost, which is wrong in the safe direction, and needs the loss of the last leader's disk without a successor.
+
+| A destroyed host's confirmations | Why not |
+|---|---|
+| Carry the totals in the next call's request | They would leave with a later commit. The commits at risk are those that never left |
+| Copy the logs during the run | Hundreds of bytes per call, on the links under test |
+| **UDP datagrams with the totals per epoch, to the next two hosts** | The last 10 ms are missing, as is what a host confirms while it is cut off and then destroyed |
+
+The witnesses repeat the totals to each other every second. Without that, replacing every host in turn would erase them all.
+
+## Packets
+
+`/proc/net/snmp` counts the whole machine. Each node instead sums `tcpi_segs_out` over its own sockets with every sample.
