@@ -112,7 +112,7 @@ var (
 	// or that another program held the database's write lock for 2 seconds.
 	ErrTransactionAborted = NewError(CodeTransactionAborted, "")
 	// ErrTransactionTooLarge means that one transaction function added more than 100,000 calls and timers, or
-	// more than 256 MiB of payloads.
+	// more than 256 MiB of payloads, or changed more than 256 MiB of the database outside [Kernel.Migrate].
 	ErrTransactionTooLarge = NewError(CodeTransactionTooLarge, "")
 	// ErrNotReady is the result of [Node.CheckReady] while the next node of the service must not stop.
 	ErrNotReady = NewError(CodeNotReady, "")

@@ -65,10 +65,11 @@ func BenchmarkCommitWithHook(b *testing.B) {
 	for _, batch := range benchmarkBatches {
 		b.Run(batch.String(), func(b *testing.B) {
 			var index, changesBytes uint64
-			batch.measureCommits(b, openTestDB(b, Options{Replica: openTestReplica(b, &ReplicaOptions{}), CommitHook: func(changes []byte, _ Span) (uint64, error) {
+			hook := func(changes []byte, _ Span) (uint64, error) {
 				index, changesBytes = index+1, changesBytes+uint64(len(changes))
 				return index, nil
-			}}))
+			}
+			batch.measureCommits(b, openTestDB(b, Options{Replica: openTestReplica(b, &ReplicaOptions{}), CommitHook: hook}))
 			b.ReportMetric(float64(changesBytes)/float64(b.N*batch.functionCount), "entry-bytes/function")
 		})
 	}

@@ -174,7 +174,7 @@ func (n *Node) readPart(reference partReference) ([]byte, error) {
 	case err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, io.EOF):
 		return nil, err
 	case len(data) == 0 || xxhash.Sum64(data) != reference.checksum:
-		return nil, base.Errorf(base.CodeCorrupt, "the %d bytes at offset %d of %s are missing or do not match their checksum", len(data), reference.offset, path)
+		return nil, base.Errorf(base.CodeCorrupt, "the %d bytes at offset %d of %s are missing or damaged", len(data), reference.offset, path)
 	}
 	return data, nil
 }

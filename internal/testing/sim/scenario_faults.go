@@ -22,7 +22,7 @@ var faultsScenario = Scenario{
 	requiredCounters: []string{
 		"fault_kill", "fault_power_loss", "fault_graceful_restart", "fault_pause", "fault_clock_step", "fault_full_disk", "fault_slow_disk",
 		"fault_slow_cpu", "fault_failed_sync", "fault_connection_reset", "fault_partition", "fault_unreliable_link", "fault_replay", "fault_handler_exit",
-		"fault_read_error", "fault_flipped_bit", "long_view_compared", "flipped_bit_detected",
+		"fault_read_error", "fault_flipped_bit", "long_view_compared", "flipped_bit_detected", "oversized_update_refused",
 		"fault_at_before_commit", "fault_at_during_sync", "fault_at_after_commit", "fault_at_after_send",
 		"operation_deploy", "operation_scale_in", "operation_scale_out", "operation_drain_cancelled",
 		"operation_shard_move", "messages_replayed_after_gc",
@@ -92,6 +92,7 @@ func (s *simulation) drawMix() workload.Mix {
 func (s *simulation) scheduleFaults(duration time.Duration) *cluster.Injector {
 	random := s.Random()
 	injector := cluster.NewInjector(s.Cluster, cluster.ListFaults(maxClockStep), duration)
+	s.scheduleOversizedUpdate(duration)
 	for range world.DrawLogUniform(random, 2, 15) {
 		s.scheduleAction(s.drawOffset(duration), func() error {
 			injector.InjectRandomFault(s.drawNode().Instance, cluster.AtRandomTime)
