@@ -76,7 +76,10 @@ func buildHandler(p *process, options Options, credentials *certs.Credentials) (
 	access := &authorizer{options: options, credentials: credentials, hostNames: append([]string{"localhost", adminHost}, options.AllowedHosts...)}
 
 	mux := http.NewServeMux()
-	mux.Handle("/", adminapi.Server{GetDeployment: p.getDeployment, Node: p, IdentifyOperator: access.identifyOperator, Logger: p.logger}.NewHandler())
+	mux.Handle("/", adminapi.Server{
+		GetDeployment: p.getDeployment, Node: p, IdentifyOperator: access.identifyOperator, Logger: p.logger,
+		MaxPayloadBytes: cmp.Or(p.maxPayloadBytes, base.NewDefaultLimits().MaxPayloadBytes),
+	}.NewHandler())
 	mux.Handle("GET /healthz", serveCheck(p.checkHealth))
 	mux.Handle("GET /servez", serveCheck(p.checkServing))
 	mux.Handle("GET /readyz", serveCheck(p.checkReadiness))

@@ -31,6 +31,7 @@ type process struct {
 	tls                          *callkernel.TLSConfig
 	logger                       *slog.Logger
 	done                         <-chan struct{}
+	maxPayloadBytes              int
 
 	// inspectors maps each *callkernel.Kernel that was listed to its *inspector.Inspector, until it stops.
 	inspectors sync.Map
@@ -40,7 +41,7 @@ func newNodeProcess(node *callkernel.Node) *process {
 	config := node.Config()
 	return &process{
 		node: node, name: config.Name, service: node.GetStats().Service, listenAddress: config.ListenAddress, directory: config.Directory,
-		tls: config.TLS, logger: cmp.Or(config.Logger, slog.Default()), done: node.Done(),
+		tls: config.TLS, logger: cmp.Or(config.Logger, slog.Default()), done: node.Done(), maxPayloadBytes: config.MaxPayloadBytes,
 	}
 }
 
@@ -48,7 +49,7 @@ func newKernelProcess(k *callkernel.Kernel) *process {
 	config := k.Config()
 	return &process{
 		kernel: k, name: config.Instance, service: k.Instance().Service, listenAddress: config.ListenAddress, directory: config.Directory,
-		tls: config.TLS, logger: cmp.Or(config.Logger, slog.Default()), done: k.Done(),
+		tls: config.TLS, logger: cmp.Or(config.Logger, slog.Default()), done: k.Done(), maxPayloadBytes: config.MaxPayloadBytes,
 	}
 }
 

@@ -72,7 +72,7 @@ func selectDeployment(deployment Deployment, request *http.Request) (Deployment,
 // serveListing takes the parameters of serveFleet.
 func (d *dashboard) serveListing(request *http.Request, _ string) (any, error) {
 	var body ListRequest
-	if err := decodeBody(request, &body); err != nil {
+	if err := d.server.decodeBody(request, &body); err != nil {
 		return nil, err
 	}
 	if body.Limit <= 0 || body.Limit > MaxPageSize {

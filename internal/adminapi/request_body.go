@@ -1,6 +1,8 @@
 package adminapi
 
 import (
+	"cmp"
+	"encoding/base64"
 	"encoding/json"
 	"errors"
 	"io"
@@ -15,8 +17,6 @@ import (
 const (
 	// maxRequestBytes allows a ListRequest with the cursors of 6,000 instances.
 	maxRequestBytes = 1 << 20
-	// maxResolveBytes allows the largest response of a ResolveRequest in base64.
-	maxResolveBytes = base.MaxFrameBytes * 4 / 3
 	// maxSmallRequestBytes allows MaxPageSize call ids.
 	maxSmallRequestBytes = 32 << 10
 	// maxErrorBytes bounds the message of an error, which can quote the request.
@@ -38,13 +38,13 @@ func serializeLargeRequests(serve endpoint, turn *semaphore.Weighted) endpoint {
 
 // decodeBody requires the JSON media type, which a browser sends across origins only after a
 // preflight. It rejects unknown fields, since a misspelled one would change a request's meaning.
-func decodeBody(request *http.Request, body any) error {
+func (s Server) decodeBody(request *http.Request, body any) error {
 	if mediaType, _, _ := mime.ParseMediaType(request.Header.Get("Content-Type")); mediaType != jsonMediaType {
 		return base.Errorf(base.CodeInvalidArgument, "Content-Type is %.100q; expected %q", mediaType, jsonMediaType)
 	}
 	limit := int64(maxRequestBytes)
 	if _, isResolve := body.(*ResolveRequest); isResolve {
-		limit = maxResolveBytes
+		limit += int64(base64.StdEncoding.EncodedLen(cmp.Or(s.MaxPayloadBytes, base.PayloadBytesCeiling)))
 	}
 	var err error = &http.MaxBytesError{}
 	if request.ContentLength <= limit {

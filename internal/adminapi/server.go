@@ -73,6 +73,8 @@ type Server struct {
 	IdentifyOperator func(*http.Request) (string, error)
 	// Logger records who changed what.
 	Logger *slog.Logger
+	// MaxPayloadBytes bounds the response of a ResolveRequest. Default: base.PayloadBytesCeiling.
+	MaxPayloadBytes int
 
 	largeRequestTurn *semaphore.Weighted
 }
@@ -218,7 +220,7 @@ func serveChange[Body, Result any](s Server, change func(Controller, context.Con
 func serveNodeChange[Body, Result any](s Server, change func(context.Context, Body) (Result, error)) endpoint {
 	return func(request *http.Request, operator string) (any, error) {
 		var body Body
-		if err := decodeBody(request, &body); err != nil {
+		if err := s.decodeBody(request, &body); err != nil {
 			return nil, err
 		}
 		result, err := change(request.Context(), body)
@@ -236,7 +238,7 @@ func removeWriteTimeout(next http.Handler) http.HandlerFunc {
 }
 
 func (s Server) parseRequest(request *http.Request, body any) (Target, error) {
-	if err := decodeBody(request, body); err != nil {
+	if err := s.decodeBody(request, body); err != nil {
 		return Target{}, err
 	}
 	return s.selectTarget(request)

@@ -64,10 +64,11 @@ type Error struct {
 	cause   error
 }
 
-// Errorf returns an Error with a formatted message. The format may wrap errors with %w.
+// Errorf returns an Error with a formatted message. The format may wrap errors with %w. An argument can be
+// input of any length, so a message beyond MaxTextBytes loses its middle.
 func Errorf(code Code, format string, args ...any) *Error {
 	cause := fmt.Errorf(format, args...)
-	return &Error{Code: code, Message: cause.Error(), cause: cause}
+	return &Error{Code: code, Message: ShortenText(cause.Error(), MaxTextBytes), cause: cause}
 }
 
 func (e *Error) Error() string {

@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"reflect"
 )
 
 const (
@@ -30,8 +31,11 @@ type (
 // Coder encodes or decodes a sequence of values. An encoder never writes through the pointers that
 // it is given, and never fails. After its first error, a decoder yields zero values.
 type Coder struct {
-	buffer     []byte
-	err        error
+	buffer []byte
+	err    error
+	// spareBytes is the memory that a decoder's slices and maps may still take, if isBounded.
+	spareBytes int32
+	isBounded  bool
 	isDecoding bool
 }
 
@@ -40,6 +44,32 @@ func NewEncoder(buffer []byte) Coder { return Coder{buffer: buffer} }
 
 // NewDecoder returns a Coder that reads from data.
 func NewDecoder(data []byte) Coder { return Coder{buffer: data, isDecoding: true} }
+
+// An element of one byte can take hundreds once it is decoded. The longest list of any frame has a few thousand elements.
+const (
+	maxFrameElementBytes = 8 << 20
+	// minElementBytes also covers what a small element points to.
+	minElementBytes = 64
+)
+
+// NewFrameDecoder is NewDecoder for data from another process. It fails before its slices and maps exceed maxFrameElementBytes.
+func NewFrameDecoder(data []byte) Coder {
+	return Coder{buffer: data, isDecoding: true, isBounded: true, spareBytes: maxFrameElementBytes}
+}
+
+// reserveElements returns count, or sets the error and returns 0 if the decoder may not allocate that many elements.
+func (c *Coder) reserveElements(count int, elementBytes uintptr) int {
+	if !c.isBounded {
+		return count
+	}
+	neededBytes := int64(count) * int64(max(elementBytes, minElementBytes))
+	if neededBytes > int64(c.spareBytes) {
+		c.setError(fmt.Errorf("with a list of %d elements, the frame needs more than %d bytes", count, maxFrameElementBytes))
+		return 0
+	}
+	c.spareBytes -= int32(neededBytes)
+	return count
+}
 
 // IsDecoding reports whether c came from NewDecoder.
 func (c *Coder) IsDecoding() bool { return c.isDecoding }
@@ -152,7 +182,7 @@ func String[T ~string](c *Coder, value *T) {
 func Slice[T any](c *Coder, values *[]T, codeElement func(*Coder, *T)) {
 	count := c.codeCount(len(*values))
 	if c.isDecoding {
-		*values = nil
+		*values, count = nil, c.reserveElements(count, reflect.TypeFor[T]().Size())
 	}
 	if count == 0 {
 		return

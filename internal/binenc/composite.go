@@ -20,7 +20,7 @@ var (
 func (c *Coder) StringMap(entries *map[string]string) {
 	count := c.codeCount(len(*entries))
 	if c.isDecoding {
-		*entries = c.decodeEntries(count)
+		*entries = c.decodeEntries(c.reserveElements(count, minElementBytes))
 		return
 	}
 	if count == 0 {

@@ -1,7 +1,6 @@
 package jsoncodec
 
 import (
-	"bytes"
 	"encoding/json"
 	"maps"
 	"math"
@@ -35,52 +34,6 @@ func compareDocuments(received, decoded []byte, p *plan, omitted omittedSet) err
 		}
 	}
 	return nil
-}
-
-// maxDeferredBytes bounds a value that a tree holds as text. A whole tree of maps would take up to 50 times the memory of its document.
-const maxDeferredBytes = 1 << 10
-
-// parseTree returns nil for an empty document. Short values in the tree are json.RawMessage, until expandTree parses them.
-func parseTree(document []byte) any {
-	if len(document) == 0 {
-		return nil
-	}
-	return parseSubtree(&scanner{document: document})
-}
-
-func parseSubtree(s *scanner) any {
-	first := s.peekValue()
-	start := s.offset
-	var elements []any
-	var members map[string]any
-	s.scanChildren(func(quotedName []byte) {
-		if quotedName == nil {
-			elements = append(elements, parseSubtree(s))
-			return
-		}
-		if members == nil {
-			members = map[string]any{}
-		}
-		members[unquoteName(quotedName)] = parseSubtree(s)
-	})
-	switch {
-	case s.offset-start <= maxDeferredBytes || first != '[' && first != '{':
-		return json.RawMessage(s.document[start:s.offset])
-	case first == '[':
-		return elements
-	}
-	return members
-}
-
-func expandTree(tree any) (expanded any) {
-	text, isDeferred := tree.(json.RawMessage)
-	if !isDeferred {
-		return tree
-	}
-	decoder := json.NewDecoder(bytes.NewReader(text))
-	decoder.UseNumber()
-	_ = decoder.Decode(&expanded) // The document is valid.
-	return expanded
 }
 
 // compareValues takes a nil decoded for a value that the second document omits.

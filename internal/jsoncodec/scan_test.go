@@ -3,7 +3,9 @@ package jsoncodec
 import (
 	"encoding/json"
 	"reflect"
+	"strings"
 	"testing"
+	"unicode/utf8"
 
 	"github.com/stretchr/testify/require"
 
@@ -28,9 +30,27 @@ func FuzzScanner(f *testing.F) {
 			return
 		}
 		require.GreaterOrEqual(t, footprint.MemoryBytes, int64(len(document)))
-		rebuilt, err := json.Marshal(parseTree(document))
-		require.NoError(t, err)
-		require.Equal(t, expandTree(json.RawMessage(document)), expandTree(json.RawMessage(rebuilt)))
+		for _, text := range []string{string(document), `{"a":[` + strings.Repeat(string(document)+",", maxShortValueBytes/len(document)) + `0],"b":1}`} {
+			var expected any
+			decoder := json.NewDecoder(strings.NewReader(text))
+			if decoder.UseNumber(); utf8.ValidString(text) && decoder.Decode(&expected) == nil {
+				require.Equal(t, expected, expandAllLevels(parseTree([]byte(text))))
+			}
+		}
 		_ = Unmarshal(envelope.Envelope{Body: document}, new(fuzzedTree)) // It may refuse the document, but must not panic.
 	})
+}
+
+func expandAllLevels(tree any) any {
+	switch tree = expandTree(tree); tree := tree.(type) {
+	case []any:
+		for index := range tree {
+			tree[index] = expandAllLevels(tree[index])
+		}
+	case map[string]any:
+		for name := range tree {
+			tree[name] = expandAllLevels(tree[name])
+		}
+	}
+	return tree
 }

@@ -76,7 +76,7 @@ func (r *request) encode() []byte {
 }
 
 func decodeRequest(frame []byte) (message request, err error) {
-	decoder := binenc.NewDecoder(bytes.Clone(frame))
+	decoder := binenc.NewFrameDecoder(bytes.Clone(frame))
 	if message.codeFields(&decoder); message.call.TrailerBytes < 0 || message.call.TrailerBytes > len(message.call.Payload) {
 		return message, base.Errorf(base.CodeMalformedFrame, "a request's trailer of %d bytes is outside its payload", message.call.TrailerBytes)
 	}
@@ -148,7 +148,7 @@ func (r *response) encode(id uint64) []byte {
 
 func decodeResponse(frame []byte) (id uint64, answer response, err error) {
 	var failure *base.Error
-	decoder := binenc.NewDecoder(bytes.Clone(frame))
+	decoder := binenc.NewFrameDecoder(bytes.Clone(frame))
 	suffix := responseSuffix{client: record.AnyClient}
 	if answer.codeFields(&decoder, &id, &failure); len(decoder.Buffer()) > 0 {
 		suffix.codeFields(&decoder)

@@ -3,6 +3,7 @@ package replication
 import (
 	"math"
 
+	"github.com/klauspost/compress/s2"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 )
@@ -90,7 +91,7 @@ func (l *memoryLog) appendEntries(entries []*raftpb.Entry) {
 // selectEntries is copyEntries for a changeAssembler, and requires last to complete a change. It returns either parts of
 // one large change, up to maxLargeBytes, or no such parts.
 func (l *memoryLog) selectEntries(after, last uint64, maxBytes, maxLargeBytes int) []*raftpb.Entry {
-	end, hasLargePart, hasOtherPart := after, false, false
+	end, hasLargePart, hasOtherPart, decompressedBytes := after, false, false, 0
 	for ; end < last; end++ {
 		entry := l.getEntry(end + 1)
 		if isLargePart(entry) {
@@ -101,6 +102,10 @@ func (l *memoryLog) selectEntries(after, last uint64, maxBytes, maxLargeBytes in
 		if end > after && (hasLargePart && (hasOtherPart || completesChange(l.getEntry(end))) || l.countBytes(after, end+1) > maxBytes) {
 			break
 		}
+		if decompressedBytes/maxCompressionRatio > maxLargeBytes && (hasLargePart || completesChange(l.getEntry(end))) {
+			break
+		}
+		decompressedBytes += estimateDecompressedBytes(entry)
 	}
 	return l.copyEntries(after, end, math.MaxInt)
 }
@@ -172,4 +177,23 @@ func (s raftStorage) FirstIndex() (uint64, error) { return s.log.base.Index + 1,
 // Snapshot keeps Raft from sending snapshots, which are streamed outside it.
 func (raftStorage) Snapshot() (*raftpb.Snapshot, error) {
 	return nil, raft.ErrSnapshotTemporarilyUnavailable
+}
+
+// maxCompressionRatio bounds what a selection takes once it is decompressed, as a multiple of maxLargeBytes. A page of zeros
+// compresses by a factor of 1,000.
+const maxCompressionRatio = 16
+
+// usualPartBytes is the default of Limits.ChunkBytes.
+const usualPartBytes = 64 << 10
+
+// estimateDecompressedBytes returns 0 unless entry is a compressed part. The data of a reference is not in memory.
+func estimateDecompressedBytes(entry *raftpb.Entry) int {
+	switch {
+	case !hasFlag(entry, isCompressed):
+		return 0
+	case hasFlag(entry, isReference):
+		return usualPartBytes
+	}
+	length, _ := s2.DecodedLen(entry.GetData()[1:]) // The decompression reports an error.
+	return length
 }

@@ -84,7 +84,7 @@ func (n *Node) handleMessages(l *link, frame []byte) error {
 		}
 	}
 	p.heardAt = n.clock
-	for n.decoder = binenc.NewDecoder(frame); len(n.decoder.Buffer()) > 0 && n.linksByConn[l.conn] != nil; {
+	for n.decoder = binenc.NewFrameDecoder(frame); len(n.decoder.Buffer()) > 0 && n.linksByConn[l.conn] != nil; {
 		if err := decodeMessage(&n.decoder, m, p.version); err != nil {
 			return err
 		}

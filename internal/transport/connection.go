@@ -17,12 +17,13 @@ import (
 type connection struct {
 	socket *socket
 	// reader and writer carry plain text. They wrap socket with TLS, if it is configured.
-	reader     io.Reader
-	writer     io.Writer
-	startTask  func(task func()) bool
-	peer       string
-	isOutbound bool
-	isClosed   atomic.Bool
+	reader      io.Reader
+	writer      io.Writer
+	startTask   func(task func()) bool
+	largeFrames largeFrameSlots
+	peer        string
+	isOutbound  bool
+	isClosed    atomic.Bool
 	// peerChain is nil without TLS.
 	peerChain *certs.PeerChain
 	// afterFirstFrame is nil on an outbound connection, and once it has been called.
@@ -174,10 +175,13 @@ func (c *connection) deliverEvents(ctx context.Context, handler base.NetworkHand
 
 // deliverFrames returns why the connection ended: net.ErrClosed after a local Close.
 func (c *connection) deliverFrames(ctx context.Context, handler base.NetworkHandler) error {
-	reader := frameReader{source: c.reader}
+	reader, slot := frameReader{source: c.reader}, largeFrameSlot{slots: c.largeFrames}
+	defer slot.release()
 	for {
 		c.waitWhilePaused(ctx)
+		slot.beginRead(ctx, c, len(reader.chunks)*chunkBytes)
 		frame, err := reader.readSegment()
+		slot.endRead()
 		if c.isClosed.Load() {
 			return net.ErrClosed
 		}

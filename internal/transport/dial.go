@@ -33,7 +33,7 @@ func (n *network) connectPeer(ctx context.Context, peer, address string) error {
 		return err
 	}
 	defer context.AfterFunc(ctx, outbound.resetIfUnanswered)()
-	established := &connection{socket: outbound, startTask: n.startTask, peer: peer, isOutbound: true}
+	established := &connection{socket: outbound, startTask: n.startTask, largeFrames: n.largeFrames, peer: peer, isOutbound: true}
 	return n.openConnection(established, n.runClientHandshake)
 }
 

@@ -44,9 +44,10 @@ type Options struct {
 type network struct {
 	Options
 
-	handler    base.NetworkHandler
-	listener   net.Listener
-	handshakes *handshakeLimiter
+	handler     base.NetworkHandler
+	listener    net.Listener
+	handshakes  *handshakeLimiter
+	largeFrames largeFrameSlots
 	// tlsConnections has each open *connection with a peerChain as a key.
 	tlsConnections sync.Map
 	// pendingDials maps the name of a peer to the *context.CancelCauseFunc that abandons the dial to it.
@@ -77,7 +78,7 @@ func New(options Options) (base.Network, error) {
 		options.GetDialedService = func(string) string { return "" }
 	}
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
-	n := &network{Options: options, handshakes: newHandshakeLimiter(), warningTimes: map[string]time.Time{}}
+	n := &network{Options: options, handshakes: newHandshakeLimiter(), largeFrames: make(largeFrameSlots, largeFrameSlotCount), warningTimes: map[string]time.Time{}}
 	n.lifetime, n.endLifetime = context.WithCancel(context.Background())
 	return n, nil
 }
@@ -139,7 +140,7 @@ func (n *network) admitConnection(accepted net.Conn) error {
 	n.handshakes.admitInbound(inbound)
 	// This runs within a task, so Close is still waiting and waits for the new one too.
 	n.tasks.Go(func() {
-		established := &connection{socket: inbound, startTask: n.startTask, afterFirstFrame: n.AbandonDial}
+		established := &connection{socket: inbound, startTask: n.startTask, largeFrames: n.largeFrames, afterFirstFrame: n.AbandonDial}
 		err := n.openConnection(established, n.runServerHandshake)
 		n.handshakes.releaseInbound(inbound)
 		if err != nil && !errors.Is(err, errNoData) {

@@ -9,8 +9,9 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/binenc"
 )
 
-// maxFrameMessages bounds the memory that a frame of minimal messages occupies once decoded.
-const maxFrameMessages = 1 << 20
+// maxFrameMessages bounds the memory that a frame of minimal messages occupies once decoded. A sender ends
+// a frame at 32 KiB.
+const maxFrameMessages = 1 << 16
 
 // AppendHeader appends the start of a frame to buffer.
 func AppendHeader(buffer []byte, header Header) []byte {
@@ -135,7 +136,7 @@ func (d *Decoder) allocateMessage(kind messageKind) Message {
 }
 
 func (d *Decoder) fillFrame(data []byte) error {
-	f, decoder := &d.frame, binenc.NewDecoder(data)
+	f, decoder := &d.frame, binenc.NewFrameDecoder(data)
 	codeHeader(&decoder, &f.Header)
 	if err := cmp.Or(
 		checkRange("frame length", len(data), 0, base.MaxFrameBytes),
@@ -152,7 +153,8 @@ func (d *Decoder) fillFrame(data []byte) error {
 		if message == nil {
 			return fmt.Errorf("message %d has unknown kind %d", len(f.Messages), rest[0])
 		}
-		decoder = message.codeFields(binenc.NewDecoder(rest[1:]))
+		decoder.Array([]byte{0}) // This skips the kind.
+		decoder = message.codeFields(decoder)
 		err := decoder.Err()
 		if err == nil {
 			err = message.validateFields()

@@ -4,7 +4,6 @@ package yamlfile
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -17,8 +16,8 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/base"
 )
 
-// maxFileBytes bounds a file. A directory of 6,000 instances takes under 1 MiB.
-const maxFileBytes = 16 << 20
+// maxMessageBytes bounds the cause in an error, which can quote the file.
+const maxMessageBytes = 1 << 10
 
 // The YAML library reports positions and causes only as text, and in terms of Go types.
 var (
@@ -70,8 +69,8 @@ func Load(path string, target any) (*File, error) {
 // the document has no key. Unknown keys, duplicate keys and an empty document are errors. Errors
 // start with name and have CodeInvalidArgument.
 func Decode(name string, data []byte, target any) (*File, error) {
-	if len(data) > maxFileBytes {
-		return nil, convertError(name, fmt.Errorf("the file exceeds the limit of %d bytes", maxFileBytes))
+	if err := checkText(data); err != nil {
+		return nil, convertError(name, err)
 	}
 	decoder, content := yaml.NewDecoder(bytes.NewReader(data)), document{target: target}
 	decoder.KnownFields(true)
@@ -96,7 +95,13 @@ type document struct {
 
 // UnmarshalYAML has the library's older signature, because Node.Decode cannot reject unknown keys.
 func (d *document) UnmarshalYAML(decode func(any) error) error {
-	return cmp.Or(decode(&d.root), decode(d.target))
+	if err := decode(&d.root); err != nil {
+		return err
+	}
+	if err := checkTree(d.root.node, 0, new(maxExpandedBytes)); err != nil {
+		return err
+	}
+	return decode(d.target)
 }
 
 type nodeReference struct{ node *yaml.Node }
@@ -127,7 +132,7 @@ func convertError(name string, err error) error {
 	if typeError, ok := errors.AsType[*yaml.TypeError](err); ok {
 		causes = typeError.Errors
 	}
-	message := causes[0]
+	message := base.ShortenText(causes[0], maxMessageBytes)
 	for _, rewrite := range causeRewrites {
 		message = rewrite.pattern.ReplaceAllString(message, rewrite.replacement)
 	}
@@ -153,7 +158,7 @@ func (f *File) WrapError(cause error, path ...any) error {
 		node, line = child, childLine
 	}
 	message := strings.TrimPrefix(cause.Error(), string(base.CodeInvalidArgument)+": ")
-	return base.Errorf(base.CodeInvalidArgument, "%s:%d: %s", f.name, line, message)
+	return base.Errorf(base.CodeInvalidArgument, "%s:%d: %s", f.name, line, base.ShortenText(message, maxMessageBytes))
 }
 
 func findChild(parent *yaml.Node, step any) (child *yaml.Node, line int) {

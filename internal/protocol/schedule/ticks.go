@@ -13,8 +13,9 @@ import (
 
 const (
 	// maxSearchYears covers the longest gap between two leap days.
-	maxSearchYears = 9
-	allHours       = 1<<24 - 1
+	maxSearchYears     = 9
+	maxExpressionBytes = 1024
+	allHours           = 1<<24 - 1
 )
 
 // Ticks is the immutable sequence of the times that a cron expression selects in a time zone.
@@ -29,6 +30,9 @@ type Ticks struct {
 // ParseTicks parses a crontab expression, with an optional field for seconds. location applies unless that names its own.
 func ParseTicks(expression string, location *time.Location) (*Ticks, error) {
 	const fields = cron.SecondOptional | cron.Minute | cron.Hour | cron.Dom | cron.Month | cron.Dow
+	if len(expression) > maxExpressionBytes {
+		return nil, base.Errorf(base.CodeInvalidArgument, "the cron expression has %d bytes; the limit is %d", len(expression), maxExpressionBytes)
+	}
 	expression = strings.Join(strings.Fields(expression), " ")
 	parser := cron.MustNewParser(fields | cron.Descriptor | cron.Extended | cron.DowOrDom)
 	parsed, err := parser.WithMaxSearchYears(maxSearchYears).Parse(expression)
