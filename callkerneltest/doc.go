@@ -22,6 +22,9 @@
 //		})
 //	}
 //
+// [Simulation.AddInstance] adds a process that calls callkernel.Open. [Simulation.AddService] adds nodes that call
+// callkernel.OpenNode, whose instances fail over, and whose clients can use Method.Submit.
+//
 // # Rules for simulated code
 //
 // The scenario, its clients and all handlers run one at a time, so they share variables without

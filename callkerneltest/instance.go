@@ -2,15 +2,10 @@ package callkerneltest
 
 import (
 	"context"
-	"errors"
-	"fmt"
-	"time"
 
 	"github.com/gulmarfreight/callkernel"
 	"github.com/gulmarfreight/callkernel/internal/testing/sim/cluster"
 )
-
-const clientRetryDelay = 200 * time.Millisecond
 
 // KernelFunc is application code that runs in an instance's process. ctx ends when the process does.
 type KernelFunc = func(ctx context.Context, k *callkernel.Kernel) error
@@ -73,35 +68,13 @@ func (i *Instance) Deploy(setUp KernelFunc) {
 func (i *Instance) RunClient(client KernelFunc) error {
 	s := i.sim
 	s.t.Helper()
-	if !s.isStarted {
-		s.t.Fatalf("RunClient was called on %s before Simulation.Start", i.machine.Name)
-	}
-	defer s.cluster.Controller().AfterFunc(waitTimeout, func() {
-		s.cluster.Fail(fmt.Errorf("a client of %s has not returned after %s of virtual time", i.machine.Name, waitTimeout))
-	}).Stop()
-	for {
+	return s.retryClient(i.machine.Name, func() *cluster.Process {
 		s.waitUntilServing(i.machine)
-		if isInterrupted, err := i.runClientOnce(client); !isInterrupted {
-			return err
-		}
-		s.Sleep(clientRetryDelay)
-	}
-}
-
-func (i *Instance) runClientOnce(client KernelFunc) (isInterrupted bool, err error) {
-	process := i.machine.Process
-	finished := process.NewSignal()
-	isInterrupted = true // It stays true if a crash unwinds client.
-	process.Go(func() {
-		defer finished.Notify()
-		i.sim.exitIfKilled()
-		err = client(process.Context(), process.Kernel)
-		failedWhileStopping := err != nil && !process.IsServing()
-		isInterrupted = !process.IsAlive() || failedWhileStopping || errors.Is(err, callkernel.ErrDiskFull)
+		return i.machine.Process
+	}, func(process *cluster.Process) (bool, error) {
+		err := client(process.Context(), process.Kernel)
+		return err != nil && !process.IsServing(), err
 	})
-	_ = finished.Wait(context.Background()) // The context never ends.
-	i.sim.exitIfKilled()
-	return isInterrupted, err
 }
 
 // Crash kills the instance's process, as SIGKILL does. It restarts within two virtual seconds, unless
@@ -121,16 +94,21 @@ func (i *Instance) LoseDisk() {
 	if count := len(s.cluster.ListMembers(service)); !s.isStarted || count < 3 {
 		s.t.Fatalf("LoseDisk on %s needs a started simulation and 3 instances of service %s, which has %d", i.machine.Name, service, count)
 	}
+	s.loseDisk(i.machine, func() error { return s.cluster.CheckCopies(service) })
+}
+
+// loseDisk empties the disk of machine between two times at which checkCopies returns nil, without any seeded fault.
+func (s *Simulation) loseDisk(machine *cluster.Instance, checkCopies func() error) {
+	s.t.Helper()
 	reachPoint := s.cluster.ReachPoint
 	s.cluster.ReachPoint = nil
 	for _, instance := range s.cluster.Instances {
 		s.injector.RepairInstance(instance)
 	}
-	checkCopies := func() error { return s.cluster.CheckCopies(service) }
 	s.requireWaitSuccess(s.cluster.WaitUntil(waitTimeout, checkCopies))
-	i.machine.Tracef("Instance.LoseDisk")
-	i.machine.Kill()
-	i.machine.Disk.RestoreSnapshot(nil)
+	machine.Tracef("LoseDisk")
+	machine.Kill()
+	machine.Disk.RestoreSnapshot(nil)
 	s.requireWaitSuccess(s.cluster.WaitUntil(waitTimeout, checkCopies))
 	s.cluster.ReachPoint = reachPoint
 }

@@ -30,6 +30,8 @@ type Options struct {
 	RequireRoutingKeys bool
 	// Configure, if set, changes each instance's configuration, for example its Retention.
 	Configure func(config *callkernel.Config)
+	// ConfigureNode is Configure for the nodes of [Simulation.AddService].
+	ConfigureNode func(config *callkernel.NodeConfig)
 }
 
 // Scenario is the body of a simulated test. It must report failures to its own t.

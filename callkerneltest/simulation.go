@@ -4,9 +4,11 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/gulmarfreight/callkernel"
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/testing/sim/cluster"
 	"github.com/gulmarfreight/callkernel/internal/testing/sim/world"
@@ -35,6 +37,7 @@ type Simulation struct {
 	faultPeriod int
 	taskCount   int
 	isStarted   bool
+	services    []*Service
 	suspensions suspensionLog
 }
 
@@ -62,13 +65,30 @@ func newSimulation(t testing.TB, options Options, seed uint64, trace func(world.
 	}
 }
 
-// Start starts the instances, waits until each is serving, and then begins to inject faults.
+// Start starts the instances and nodes, waits until each instance is serving, and then begins to inject faults.
 func (s *Simulation) Start() {
 	s.t.Helper()
 	s.isStarted = true
-	s.cluster.Start()
+	entries := s.cluster.ListEntries()
+	for index, entry := range entries {
+		if slices.ContainsFunc(s.services, func(service *Service) bool { return service.settings.Name == entry.Service }) {
+			entries[index].Shards = "" // They belong to the instances, not to the nodes.
+		}
+	}
+	s.cluster.PublishDirectory(entries)
+	if err := s.cluster.FillDirectory(new(callkernel.Directory), entries); err != nil && len(entries) > 0 {
+		s.t.Fatalf("the instances and services do not form a valid directory: %v", err)
+	}
 	for _, instance := range s.cluster.Instances {
-		s.waitUntilServing(instance)
+		instance.Start()
+	}
+	for _, instance := range s.cluster.Instances {
+		if !instance.IsNode() {
+			s.waitUntilServing(instance)
+		}
+	}
+	for _, service := range s.services {
+		service.waitUntil(service.checkReady)
 	}
 	if !s.options.NoFaults {
 		s.cluster.ReachPoint = s.reachPoint

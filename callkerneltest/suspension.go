@@ -29,13 +29,19 @@ func (s *Simulation) configureKernel(config *callkernel.Config) {
 	if s.options.Configure != nil {
 		s.options.Configure(config)
 	}
+	config.Logger = s.recordSuspensions(config.Logger)
+}
+
+func (s *Simulation) recordSuspensions(logger *slog.Logger) *slog.Logger {
 	recorder := slog.NewTextHandler(&s.suspensions, &slog.HandlerOptions{Level: slog.LevelWarn})
-	config.Logger = slog.New(slog.NewMultiHandler(cmp.Or(config.Logger, slog.Default()).Handler(), recorder))
+	return slog.New(slog.NewMultiHandler(cmp.Or(logger, slog.Default()).Handler(), recorder))
 }
 
 func hasSuspendedWork(instance *cluster.Instance) bool {
-	stats, _ := instance.GetStats() // An instance that is down reports nothing.
-	return slices.ContainsFunc(stats.Methods, func(method callkernel.MethodStats) bool { return method.SuspendedRuns+method.SuspendedHooks > 0 })
+	allStats, _ := instance.ListStats() // An instance that is down reports nothing.
+	return slices.ContainsFunc(allStats, func(stats callkernel.Stats) bool {
+		return slices.ContainsFunc(stats.Methods, func(method callkernel.MethodStats) bool { return method.SuspendedRuns+method.SuspendedHooks > 0 })
+	})
 }
 
 // waitForInstances waits until the instances are idle, or have had suspended work for suspensionTimeout.
@@ -49,7 +55,8 @@ func (s *Simulation) waitForInstances() {
 		if isSuspended = s.Now().Sub(fittedAt) >= suspensionTimeout; isSuspended {
 			return nil
 		}
-		return s.cluster.CheckIdle()
+		// An instance that is between two nodes has no statistics. Its next kernel commits, which CheckIdle notices.
+		return cmp.Or(s.checkServicesRunning(), s.cluster.CheckIdle(), s.checkServicesRunning())
 	}))
 	if isSuspended {
 		s.t.Fatalf("a run or hook does not fit the deployed handlers: %s", s.suspensions.latest)

@@ -78,7 +78,7 @@ func (n *Node) reconcile() {
 // startTicks makes a tick due now and after each tickInterval.
 func (n *Node) startTicks() {
 	newAlarm := n.options.Environment.NewHeartbeatAlarm
-	if newAlarm == nil || !n.isPinned() { // A backoff or a confinement can end long after the last activity.
+	if newAlarm == nil {
 		newAlarm = n.scheduler.AfterFunc
 	}
 	n.isTickDue = true

@@ -102,6 +102,7 @@ func (o *orchestrator) removeListedNodes(nodes []*machine) error {
 	for _, m := range nodes {
 		_ = o.stopNode(m) // The status decides about the disk.
 		o.unpublishNodes(m)
+		o.Sleep(2 * o.Network.Latency.Typical) // The request for the status cannot overtake the close of the connections.
 		if err := o.WaitUntil(repairTimeout, o.checkHealthy); err != nil {
 			return fmt.Errorf("liveness: after the removal of %s: %w", m.Name, err)
 		}
@@ -117,6 +118,9 @@ func (o *orchestrator) removeDeadNode() error {
 	dead := o.drawNode()
 	o.destroyMachine(dead)
 	o.Sleep(o.drawOffset(15 * time.Second))
+	if o.trucks.DNS == "" && o.trucks.Replicas == len(o.listNodes()) { // A directory with fewer nodes than its replicas is invalid.
+		o.addNodes(1)
+	}
 	o.unpublishNodes(dead)
 	if len(o.listNodes()) >= o.monitor.replicaCount {
 		return nil
@@ -241,9 +245,9 @@ func (o *orchestrator) rollBackCanary() error {
 	o.Sleep(detectionTimeout + time.Second)
 	if stalled := o.monitor.findStalledInstance(detectionTimeout); stalled != "" {
 		o.Counters["canary_stalled_instance"]++
-		if checkReady(canary) == nil {
-			return fmt.Errorf("G10: %s is ready, but %s has committed nothing for %s: %s",
-				canary.Name, stalled, detectionTimeout, describeReplicas(o.Instances, stalled))
+		if checkReady(nodes...) == nil {
+			return fmt.Errorf("G10: every node is ready, but %s has committed nothing for %s: %s",
+				stalled, detectionTimeout, describeReplicas(o.Instances, stalled))
 		}
 	}
 	for _, m := range nodes {
