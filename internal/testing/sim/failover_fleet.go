@@ -52,6 +52,8 @@ type machine struct {
 	secondHost string
 	// shutdownErr is the result of the latest Node.Shutdown.
 	shutdownErr error
+	// beforeSetup, unless nil, is the first step of NodeConfig.Setup.
+	beforeSetup func(context.Context, *callkernel.Kernel) error
 }
 
 // activation is one kernel of an instance.
@@ -161,6 +163,11 @@ func (f *fleet) configureNode(m *machine, process *cluster.Process, config *call
 	version := m.schemaVersion
 	config.SchemaVersion = version
 	config.Setup = func(ctx context.Context, kernel *callkernel.Kernel) error {
+		if m.beforeSetup != nil {
+			if err := m.beforeSetup(ctx, kernel); err != nil {
+				return err
+			}
+		}
 		return f.setUpKernel(ctx, process, kernel, version)
 	}
 	environment.LookupHost = func(context.Context, string) ([]string, error) {

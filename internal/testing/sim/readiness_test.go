@@ -1,0 +1,124 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/gulmarfreight/callkernel"
+	"github.com/gulmarfreight/callkernel/internal/testing/sim/disk"
+)
+
+var sixTrucks = callkernel.Service{Name: "trucks", Instances: 6, Keyed: true, DNS: "trucks:7000"}
+
+// checkUnreadyNodes requires that exactly the expected nodes are running and not ready.
+func (f *fleet) checkUnreadyNodes(expected ...*machine) error {
+	for _, m := range f.machines {
+		if err := checkReady(m); m.IsRunning() && (err != nil) != slices.Contains(expected, m) {
+			return fmt.Errorf("at %s, the readiness of %s is %v", f.Elapsed(), m.Name, err)
+		}
+	}
+	return nil
+}
+
+func (f *fleet) waitUntilAllReady() error {
+	return f.WaitUntil(time.Minute, func() error { return checkReady(f.machines...) })
+}
+
+func TestEmptyNodeIsNotReadyUntilItHasItsCopies(t *testing.T) {
+	scenario := Scenario{run: func(s *simulation) error {
+		s.limits.Replication.SnapshotBytesPerSecond = 128 << 10
+		f, err := newFleet(s, sixTrucks, 3)
+		if err == nil {
+			err = errors.Join(f.startFleet(), f.waitUntilAllReady())
+		}
+		for _, m := range f.machines {
+			if err != nil {
+				break
+			}
+			m.Kill()
+			m.Disk.RestoreSnapshot(disk.Snapshot{})
+			f.Sleep(time.Second)
+			err = errors.Join(f.checkUnreadyNodes(m), f.WaitUntil(time.Minute, func() error { return checkReady(m) }))
+			if replicas := m.Process.Node.GetStats().Replicas; len(replicas) != 6 || slices.ContainsFunc(replicas, func(r callkernel.ReplicaStats) bool {
+				return !r.HasData || r.Copies != 3
+			}) {
+				return fmt.Errorf("%s is ready with the replicas %+v", m.Name, replicas)
+			}
+		}
+		return errors.Join(err, f.waitUntilSettled(f.checkIdle))
+	}}
+	require.Empty(t, scenario.runOnce(1, nil).Failure)
+}
+
+func TestRolledBackCanaryIsTheOnlyNodeThatIsNotReady(t *testing.T) {
+	runFleetScript(t, sixTrucks, 3, func(f *fleet) error {
+		canary := f.machines[2]
+		deployVersion := func(version int, nodes ...*machine) {
+			for _, m := range nodes {
+				m.schemaVersion = version
+				m.Kill()
+			}
+			f.Sleep(10 * time.Second)
+		}
+		deployVersion(1, canary)
+		if err := f.checkUnreadyNodes(); err != nil {
+			return err
+		}
+		if deployVersion(0, canary); f.checkHealthy() == nil {
+			return errors.New("the rollback has stopped no instance")
+		}
+		if err := errors.Join(f.checkUnreadyNodes(canary), checkProblem(canary, "Deploy a build with SchemaVersion 1")); err != nil {
+			return err
+		}
+		deployVersion(0, f.machines...) // A start of all nodes must leave some in the load balancer.
+		if err := f.checkUnreadyNodes(f.machines[0]); err != nil {
+			return err
+		}
+		deployVersion(1, f.machines...)
+		return f.checkUnreadyNodes()
+	})
+}
+
+func TestRestartedNodeIsNotReadyWhileAnotherIsDown(t *testing.T) {
+	runFleetScript(t, sixTrucks, 5, func(f *fleet) error {
+		if err := f.waitUntilAllReady(); err != nil {
+			return err
+		}
+		endOutage := f.machines[0].BeginOutage()
+		f.machines[0].Kill()
+		f.Sleep(5 * time.Second)
+		if err := f.checkUnreadyNodes(); err != nil {
+			return err
+		}
+		f.machines[4].Kill()
+		f.Sleep(10 * time.Second)
+		err := f.checkUnreadyNodes(f.machines[4])
+		endOutage()
+		return errors.Join(err, f.waitUntilAllReady())
+	})
+}
+
+// A deployment tool can wait for ready nodes before it runs init.
+func TestNodesThatAwaitOnlyInitAreReady(t *testing.T) {
+	scenario := Scenario{run: func(s *simulation) error {
+		f, err := newFleet(s, sixTrucks, 3)
+		if err != nil {
+			return err
+		}
+		f.machines[0].Start()
+		f.Sleep(5 * time.Second)
+		if err := f.checkUnreadyNodes(f.machines[0]); err != nil { // It could be an empty node of a service that exists.
+			return err
+		}
+		for _, instance := range f.Instances {
+			instance.Start()
+		}
+		return f.waitUntilAllReady()
+	}}
+	require.Empty(t, scenario.runOnce(1, nil).Failure)
+}
