@@ -42,6 +42,9 @@ func (l *leadership) handleDisconnection(p *peer) {
 		l.raft.ReportUnreachable(getRaftID(p.name))
 		l.selectEagerFollowers()
 		l.sendToAllFollowers()
+		if f == l.successor {
+			l.maintainLeadership()
+		}
 	}
 }
 

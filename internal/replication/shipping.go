@@ -133,7 +133,7 @@ func (l *leadership) sendToFollower(m *raftpb.Message) {
 		l.sendHeldEntries(f)
 		extension := heartbeat{
 			IsPeriodic: true, CanDefer: l.node.isTicking && l.isCurrent(f), CanRun: l.canRun(), HasData: l.HasData, TrimIndex: l.getTrimIndex(),
-			Timeout: l.node.getTimeouts(nil).congestion, Silences: l.silentMembers.listSilences(l.node.clock),
+			Timeout: l.node.getTimeouts(nil).congestion, Silences: l.silentMembers.listSilences(l.node.interpolateClock()),
 		}
 		l.send(f.peer, &message{Kind: kindRaft, Raft: m, Heartbeat: extension})
 	case f.isEager || !l.isBatching:

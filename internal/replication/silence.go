@@ -33,6 +33,13 @@ func (t silenceTable) find(node string) (since time.Duration, isSilent bool) {
 	return 0, false
 }
 
+// interpolateClock adds the time since the last tick to Node.clock. The nodes' ticks are not aligned, so whole ticks
+// would let a silence grow each time that it passes to another node.
+func (n *Node) interpolateClock() time.Duration {
+	interval := n.limits.HeartbeatInterval
+	return n.clock + min(interval, interval+n.scheduler.Now().Monotonic-n.congestion.tickDueAt)
+}
+
 func (t silenceTable) listSilences(now time.Duration) (silences []silence) {
 	for _, m := range t {
 		silences = append(silences, silence{m.node, now - m.since, m.isExact})
@@ -44,7 +51,7 @@ func (t silenceTable) listSilences(now time.Duration) (silences []silence) {
 func (g *group) recordSilences(silences []silence) {
 	var next silenceTable
 	for _, received := range silences {
-		since := g.node.clock - received.Duration
+		since := g.node.interpolateClock() - received.Duration
 		if known, isSilent := g.silentMembers.find(received.Node); isSilent && !received.IsExact {
 			since = min(since, known)
 		}
@@ -67,7 +74,7 @@ func (l *leadership) refreshSilences() {
 func (l *leadership) extendSilences(silences []silence) {
 	for _, received := range silences {
 		if f := l.findFollower(received.Node); f != nil && !f.hasResponded {
-			f.silentSince = min(f.silentSince, l.node.clock-received.Duration)
+			f.silentSince = min(f.silentSince, l.node.interpolateClock()-received.Duration)
 		}
 	}
 }

@@ -78,7 +78,7 @@ func (l *leadership) hasFollowerThatCanRun() bool {
 func (l *leadership) maintainSuccessor() {
 	n := l.node
 	if l.transferAt != 0 {
-		if n.clock-l.transferAt <= n.getTimeouts(l.successor.peer).congestion {
+		if p := l.successor.peer; p.isConnected() && n.clock-l.transferAt <= n.getTimeouts(p).congestion {
 			return
 		}
 		l.successor.retryTransferAt, l.transferAt = n.clock+2*n.limits.ElectionTimeout, 0

@@ -20,12 +20,17 @@ type timeouts struct {
 	move time.Duration
 }
 
-// getTimeouts derives every timeout from the limits and the measured delays. With a nil p, it uses this node's delays only.
-func (n *Node) getTimeouts(p *peer) (t timeouts) {
-	limits, measured := &n.limits, peerDelays{}
-	if p != nil {
-		measured = p.peerDelays
+// getTimeouts returns the timeouts for p, or with a nil p those that this node's own delays explain.
+func (n *Node) getTimeouts(p *peer) timeouts {
+	if p == nil {
+		return n.computeTimeouts(peerDelays{})
 	}
+	return n.computeTimeouts(p.peerDelays)
+}
+
+// computeTimeouts derives every timeout from the limits, this node's congestion and the measured delays of a peer.
+func (n *Node) computeTimeouts(measured peerDelays) (t timeouts) {
+	limits := &n.limits
 	queueingDelay := max(n.congestion.commitDelay, processorWaitsPerCommit*n.congestion.tickDelay)
 	t.congestion = min(limits.DemotionTimeout, max(limits.ElectionTimeout, measured.reportedTimeout,
 		time.Duration(limits.TimeoutPerQueueingDelay)*queueingDelay, time.Duration(limits.TimeoutPerRoundTrip)*measured.roundTrip))
@@ -42,9 +47,19 @@ func (n *Node) getTimeouts(p *peer) (t timeouts) {
 	return t
 }
 
-// GetTimeoutFactor returns by how much congestion has lengthened this node's timeouts. It is at least 1.
+// GetTimeoutFactor returns by how much its congestion, or its round trips, have lengthened this node's timeouts. It is at least 1.
 func (n *Node) GetTimeoutFactor() int {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	return int(n.getTimeouts(nil).congestion / n.limits.ElectionTimeout)
+	var nearest *peer // One distant peer must not slow the detection of the others' faults.
+	for _, p := range n.peers {
+		if p.isConnected() && (nearest == nil || p.roundTrip < nearest.roundTrip) {
+			nearest = p
+		}
+	}
+	var measured peerDelays
+	if nearest != nil {
+		measured.roundTrip = nearest.roundTrip
+	}
+	return int(n.computeTimeouts(measured).congestion / n.limits.ElectionTimeout)
 }

@@ -8,6 +8,7 @@ import (
 	"net"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -62,8 +63,28 @@ func TestDialTriesNextAddressWhileFirstDropsPackets(t *testing.T) {
 		return client, nil
 	}}
 
-	conn, err := dialAddress(t.Context(), fmt.Sprintf("payments.test.:%d", port))
+	conn, err := dialAddress(t.Context(), fmt.Sprintf("payments.test.:%d", port), connectTimeout)
 	require.NoError(t, err)
 	defer conn.Close()
 	require.Equal(t, listener.Addr().String(), conn.RemoteAddr().String())
+}
+
+func TestEveryThirdUnansweredDialAllowsForLongRoundTrip(t *testing.T) {
+	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 3)})
+	require.NoError(t, err)
+	defer listener.Close()
+	port := listener.Addr().(*net.TCPAddr).Port
+	listenWithoutAnswering(t, [4]byte{127, 0, 0, 2}, port)
+	address := fmt.Sprintf("127.0.0.2:%d", port)
+
+	var timeouts connectTimeouts
+	var used []time.Duration
+	for range 4 {
+		_, err := timeouts.runDial(address, func(timeout time.Duration) (net.Conn, error) {
+			used = append(used, timeout)
+			return dialAddress(t.Context(), address, 10*time.Millisecond)
+		})
+		require.Error(t, err)
+	}
+	require.Equal(t, []time.Duration{connectTimeout, connectTimeout, longConnectTimeout, connectTimeout}, used)
 }

@@ -24,7 +24,7 @@ func (n *network) connectPeer(ctx context.Context, peer, address string) error {
 	startTime := time.Now()
 	n.handshakes.cpuSlots.acquireSlot(startTime)
 	n.handshakes.cpuSlots.releaseSlot()
-	dialed, err := dialAddress(ctx, address)
+	dialed, err := n.connectTimeouts.runDial(address, func(timeout time.Duration) (net.Conn, error) { return dialAddress(ctx, address, timeout) })
 	if err != nil {
 		return err
 	}

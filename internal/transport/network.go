@@ -51,7 +51,8 @@ type network struct {
 	// tlsConnections has each open *connection with a peerChain as a key.
 	tlsConnections sync.Map
 	// pendingDials maps the name of a peer to the *context.CancelCauseFunc that abandons the dial to it.
-	pendingDials sync.Map
+	pendingDials    sync.Map
+	connectTimeouts connectTimeouts
 
 	// lifetime ends with Close, which closes every socket.
 	lifetime    context.Context

@@ -14,6 +14,7 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/database"
 	"github.com/gulmarfreight/callkernel/internal/testing/checker"
 	"github.com/gulmarfreight/callkernel/internal/testing/sim/cluster"
+	"github.com/gulmarfreight/callkernel/internal/testing/sim/groups"
 	"github.com/gulmarfreight/callkernel/internal/testing/sim/world"
 	"github.com/gulmarfreight/callkernel/internal/testing/workload"
 )
@@ -140,7 +141,7 @@ func (s *simulation) drawReplicatedService() (service *replicatedService, err er
 
 func drawReplicationLimits(random *rand.Rand) base.ReplicationLimits {
 	limits := base.NewDefaultLimits().Replication
-	limits.DemotionTimeout = world.DrawElement(random, 4*time.Second, limits.DemotionTimeout)
+	groups.DrawTimeouts(random, &limits)
 	limits.BatchBytes = world.DrawElement(random, 0, 4<<10, limits.BatchBytes)
 	limits.ChunkBytes = world.DrawElement(random, 4<<10, 16<<10, limits.ChunkBytes)
 	limits.RetainedBytes = world.DrawElement(random, 64<<10, 1<<20, limits.RetainedBytes)

@@ -177,6 +177,34 @@ func TestReturningVoterResetsCampaignBackoff(t *testing.T) {
 	})
 }
 
+func TestRestartedFollowersWaitForSlowLeader(t *testing.T) {
+	runScript(t, 3, func(s *script) {
+		s.startAndConverge()
+		a, term := s.hosts[0], s.readStatus(s.hosts[0]).Term
+		a.process.Pause()
+		s.restartProcess(s.hosts[1], 0)
+		s.restartProcess(s.hosts[2], 0)
+		s.Sleep(150 * time.Millisecond)
+		a.process.Resume()
+		assert.Less(t, s.timeNextCommit(), maxStall)
+		assert.Equal(t, term, s.readStatus(a).Term)
+	})
+}
+
+func TestCrashOfSuccessorEndsTransferAtOnce(t *testing.T) {
+	runScript(t, 3, func(s *script) {
+		s.startAndConverge()
+		s.Sleep(2 * time.Second)
+		s.hosts[1].process.Pause()
+		s.instance.placement.Nodes = []string{"b", "a", "c"}
+		s.publishPlacements()
+		s.Sleep(100 * time.Millisecond)
+		assert.Equal(t, "b", s.readStatus(s.hosts[0]).Successor)
+		s.hosts[1].kill()
+		assert.Less(t, s.timeNextCommit(), 200*time.Millisecond)
+	})
+}
+
 // One random process is killed every 2 to 5 s, and restarts after 1 to 15 s. The log rotates several times meanwhile.
 func TestCrashLoopNeitherStallsNorSendsSnapshots(t *testing.T) {
 	for _, nodeCount := range []int{3, 5} {
