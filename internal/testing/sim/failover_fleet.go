@@ -50,6 +50,8 @@ type machine struct {
 	staleAnswer []string
 	// secondHost, unless empty, is a further record of the node in DNS.
 	secondHost string
+	// announcesRestart makes the node call Node.ShutdownForRestart.
+	announcesRestart bool
 	// shutdownErr is the result of the latest Node.Shutdown.
 	shutdownErr error
 	// beforeSetup, unless nil, is the first step of NodeConfig.Setup.
@@ -119,7 +121,11 @@ func (f *fleet) newMachine(name, service string) *machine {
 func (f *fleet) shutDownNode(m *machine, process *cluster.Process) error {
 	ctx, cancel := process.WithTimeout(process.Context(), terminationGracePeriod)
 	defer cancel()
-	err := process.Node.Shutdown(ctx)
+	shutDown := process.Node.Shutdown
+	if m.announcesRestart {
+		shutDown = process.Node.ShutdownForRestart
+	}
+	err := shutDown(ctx)
 	if process.IsAlive() {
 		m.Tracef("Shutdown returns %v", err)
 		m.shutdownErr = err

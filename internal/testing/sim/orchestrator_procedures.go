@@ -172,11 +172,18 @@ func (o *orchestrator) stopOrKillNode(m *machine) {
 	}
 }
 
-func (o *orchestrator) restartNodesInTurn() error { return o.restartInTurn(o.listNodes()) }
+// stopForRestart stops a node that returns with its disk, which its program may or may not know.
+func (o *orchestrator) stopForRestart(m *machine) {
+	if m.announcesRestart = o.Random().IntN(2) == 0; m.announcesRestart {
+		o.Counters["operator_announced_restart"]++
+	}
+	o.stopOrKillNode(m)
+	m.announcesRestart = false
+}
 
-func (o *orchestrator) restartInTurn(nodes []*machine) error {
-	for _, m := range nodes {
-		o.stopOrKillNode(m)
+func (o *orchestrator) restartNodesInTurn() error {
+	for _, m := range o.listNodes() {
+		o.stopForRestart(m)
 		o.Sleep(o.drawOffset(2 * time.Second))
 		m.Start()
 		if err := o.waitUntilReady(m); err != nil {
@@ -191,7 +198,7 @@ func (o *orchestrator) restartInTurn(nodes []*machine) error {
 func (o *orchestrator) restartAllNodes() error {
 	nodes := o.listNodes()
 	for _, m := range nodes {
-		o.startTask(o.drawOffset(time.Second), func() { o.stopOrKillNode(m) })
+		o.startTask(o.drawOffset(time.Second), func() { o.stopForRestart(m) })
 	}
 	if err := o.waitForTasks(); err != nil {
 		return err

@@ -22,7 +22,8 @@ var operatorScenario = Scenario{
 	coverageSeedCount: 500,
 	requiredCounters: append(listProcedureCounters(),
 		"operator_init", "operator_backup", "operator_long_view", "operator_crash", "operator_partial_dns", "operator_stale_dns",
-		"operator_late_reload", "operator_two_addresses", "operator_two_nodes", "canary_stalled_instance", "disk_copies_checked"),
+		"operator_late_reload", "operator_two_addresses", "operator_two_nodes", "operator_announced_restart",
+		"canary_stalled_instance", "disk_copies_checked"),
 }
 
 // procedure is one task of an operator, or one fault. It starts on a service that has all its copies.
