@@ -24,7 +24,11 @@ const (
 	maxSmallValueBytes = 256 << 10
 	// textBudgetBodies is the budget for text, in bodies of the largest size.
 	textBudgetBodies = 8
-	valueBudgetBytes = base.MinDecodedLimit
+	// A value may take maxValueFactor times the largest body, and at least minValueLimit. That is less than the codecs allow,
+	// because each long handler holds its request outside the budget, which is for valueBudgetValues such values.
+	maxValueFactor    = 4
+	minValueLimit     = 16 << 20
+	valueBudgetValues = 4
 	// maxCauseBytes bounds the text of a decoder's error, which quotes the body.
 	maxCauseBytes = 300
 )
@@ -32,13 +36,15 @@ const (
 var errBusy = base.Errorf(base.CodeBacklogFull, "the node is busy with other large requests; repeat this one")
 
 type bodyLimiter struct {
-	maxBodyBytes            int64
-	textBudget, valueBudget *semaphore.Weighted
+	maxBodyBytes, maxValueBytes int64
+	textBudget, valueBudget     *semaphore.Weighted
 }
 
 func newBodyLimiter(maxBodyBytes int64) *bodyLimiter {
+	maxValueBytes := max(minValueLimit, maxValueFactor*maxBodyBytes)
 	return &bodyLimiter{
-		maxBodyBytes: maxBodyBytes, textBudget: semaphore.NewWeighted(textBudgetBodies * maxBodyBytes), valueBudget: semaphore.NewWeighted(valueBudgetBytes),
+		maxBodyBytes: maxBodyBytes, maxValueBytes: maxValueBytes,
+		textBudget: semaphore.NewWeighted(textBudgetBodies * maxBodyBytes), valueBudget: semaphore.NewWeighted(valueBudgetValues * maxValueBytes),
 	}
 }
 
@@ -99,18 +105,18 @@ func (b *requestBody) readText(request *http.Request, source io.Reader) (err err
 
 // reserveValue refuses a text that is too large as a value of goType, and otherwise waits until there is memory for that.
 func (b *requestBody) reserveValue(ctx context.Context, goType reflect.Type) error {
-	footprint := jsoncodec.Measure(b.text, goType)
-	if footprint.EncodedBytes > b.limiter.maxBodyBytes {
+	switch footprint := jsoncodec.Measure(b.text, goType); {
+	case footprint.EncodedBytes > b.limiter.maxBodyBytes:
 		return base.Errorf(base.CodePayloadTooLarge, "with the fields that it omits, the body exceeds %d bytes", b.limiter.maxBodyBytes)
+	case footprint.MemoryBytes > b.limiter.maxValueBytes:
+		return base.Errorf(base.CodePayloadTooLarge, "the body would occupy about %d bytes once decoded; the limit is %d",
+			footprint.MemoryBytes, b.limiter.maxValueBytes)
+	case footprint.MemoryBytes > maxSmallValueBytes:
+		if b.limiter.valueBudget.Acquire(ctx, footprint.MemoryBytes) != nil {
+			return errBusy
+		}
+		b.valueShare = footprint.MemoryBytes
 	}
-	if err := base.CheckDecodedSize(len(b.text), footprint.MemoryBytes); err != nil || footprint.MemoryBytes <= maxSmallValueBytes {
-		return err
-	}
-	share := min(footprint.MemoryBytes, valueBudgetBytes)
-	if b.limiter.valueBudget.Acquire(ctx, share) != nil {
-		return errBusy
-	}
-	b.valueShare = share
 	return nil
 }
 

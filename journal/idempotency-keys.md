@@ -56,3 +56,26 @@ in the commit that deletes its key. Such a call is never packed, and `RetentionB
 
 With a key on each of 102,400 calls between two kernels in one process, three alternating runs on a busy machine took 84, 81 and 80 µs of CPU
 per call, against 86, 81 and 76 µs with packed calls. The caller stores 322 bytes per call instead of 300, and now keeps all of them for a day.
+
+## A request is compared by its value
+
+After the request type had gained a field, an identical POST encoded to other bytes, and got a conflict. A client then takes a new key, and the effect happens twice.
+
+| Option | Verdict |
+|---|---|
+| Hash the HTTP body | It does nothing for `Call` and `Submit`, and whitespace becomes a conflict |
+| Hash a canonical form without zero members | Without the type, `{"limit":0}` equals `{}` also for a pointer or a map, and a zero time is not zero. With the type, stored digests no longer match |
+| On a mismatch, decode the first request with the current type | Chosen. It works for any codec and for the keys of b70e4a4, and costs nothing unless the digests differ |
+
+Only the submitting process has the type, so the conflict carries the first request back to it. It then sends those bytes again instead of returning the first id:
+the conflict can come from a batch that has not committed yet, and the second round waits for that commit like any resubmission. A signal is deleted on delivery, so its key now
+stores its payload. The keys of signals from b70e4a4, and any key whose instance a node of b70e4a4 runs, are still compared by bytes.
+
+## Keys belong to a client
+
+Putting the client's name into the key was the obvious design. But the key also selects the instance, so a retry after the upgrade would miss what b70e4a4 had stored, and
+a retry at an old node would miss the new key. So the key and its instance stay as they were. The first client of a key gets the shared row, its call names it in a label,
+and only a second client gets a row of its own. That costs one more lookup for each new HTTP call, and needs no new format.
+
+A token's hash cannot be the identity, since a rotation would then repeat effects. For the same reason `Tokens` with two entries is refused: the manual told users to list two
+during a rotation, and others listed one for each partner. Either guess gives one of them a wrong result.

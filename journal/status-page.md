@@ -52,3 +52,13 @@ is when an operator needs them. Listings and traces track lateness by themselves
 
 `localStorage` would keep a service's token on disk, and a cookie would travel with other sites' requests. The token stays in `sessionStorage`,
 and a new tab asks the open ones through a `BroadcastChannel`.
+
+## Figures that are unknown, or lost in a failover
+
+A sum over instances treated a missing one as 0, and the plot kept its last sample as "now". Both now say what they lack.
+
+The count of failed calls was a total of the process. A stored counter would have changed the format and added a write to each failure. Counting
+incrementally in the inspector fails because a re-drive supersedes an entry that was already counted. So each summary reads the newest 10,000 entries of the log of failures,
+and reports a lower bound beyond that.
+
+Caller and callee both counted a failing compensation. The caller now does alone, because it also knows of one that no callee has accepted.

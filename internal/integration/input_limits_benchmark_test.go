@@ -37,6 +37,8 @@ const (
 	concurrentRequests = 64
 	limitsToken        = "0123456789abcdef"
 	bodyBytes          = 4<<20 - 100
+	// handlerDuration makes the handlers of all accepted requests hold them at the same time.
+	handlerDuration = 3 * time.Second
 )
 
 type limitsManifest struct {
@@ -67,9 +69,9 @@ func BenchmarkInputLimits(b *testing.B) {
 		{"HTTPValidText", func(b *testing.B) limitsRequest {
 			return prepareSubmit(b, `{"Text":"`+strings.Repeat("a", bodyBytes-100)+`"}`)
 		}},
-		{"HTTPValidWideStructs", func(b *testing.B) limitsRequest { return prepareSubmit(b, `{"Wide":`+emptyObjects(700<<10)+`}`) }},
+		{"HTTPValidWideStructs", func(b *testing.B) limitsRequest { return prepareSubmit(b, `{"Wide":`+emptyObjects(180<<10)+`}`) }},
 		{"HTTPValidDeepTree", func(b *testing.B) limitsRequest {
-			return prepareSubmit(b, `{"Tree":`+strings.Repeat(`{"Left":`, 9990)+"{}"+strings.Repeat("}", 9991))
+			return prepareSubmit(b, `{"Tree":`+strings.Repeat(`{"Left":`, 7000)+"{}"+strings.Repeat("}", 7001))
 		}},
 		{"AdminCallIDs", func(b *testing.B) limitsRequest {
 			return prepareAdmin(b, "cancel", `{"call_ids":`+repeatElement(`""`, 80<<20)+`}`)
@@ -143,13 +145,16 @@ func openLimitsNode(b *testing.B) *callkernel.Node {
 	node, err := callkernel.OpenNode(b.Context(), callkernel.NodeConfig{
 		Name: entry.Name, DataDirectory: b.TempDir(), Directory: directory, Insecure: true, Logger: slog.New(slog.DiscardHandler),
 		Setup: func(_ context.Context, k *callkernel.Kernel) error {
-			loadManifest.HandleTx(k, func(context.Context, *callkernel.Tx, limitsManifest) (int, error) { return 0, nil })
+			loadManifest.Handle(k, func(_ context.Context, _ *callkernel.Run, request limitsManifest) (callkernel.CommitFunc[int], error) {
+				time.Sleep(handlerDuration)
+				return func(context.Context, *callkernel.Tx) (int, error) { return len(request.Wide), nil }, nil
+			})
 			return nil
 		},
 	})
 	require.NoError(b, err)
 	b.Cleanup(func() { _ = node.Shutdown(b.Context()) }) // The context has ended, so the node does not wait.
-	_, err = loadManifest.SubmitAndWait(b.Context(), node, "first", limitsManifest{})
+	_, err = loadManifest.Submit(b.Context(), node, "first", limitsManifest{})
 	require.NoError(b, err)
 	return node
 }
