@@ -48,8 +48,8 @@ type machine struct {
 	isInDNS       bool
 	// staleAnswer, unless nil, is what DNS tells this node.
 	staleAnswer []string
-	// secondHost, unless empty, is a further record of the node in DNS.
-	secondHost string
+	// hosts are the node's records in DNS.
+	hosts []string
 	// announcesRestart makes the node call Node.ShutdownForRestart.
 	announcesRestart bool
 	// shutdownErr is the result of the latest Node.Shutdown.
@@ -107,7 +107,7 @@ func newFleet(s *simulation, trucks callkernel.Service, nodeCount int) (f *fleet
 }
 
 func (f *fleet) newMachine(name, service string) *machine {
-	added := new(machine)
+	added := &machine{hosts: []string{name}}
 	added.Instance = f.AddInstance(name, service, cluster.Application{
 		ConfigureNode: func(process *cluster.Process, config *callkernel.NodeConfig, environment *base.Environment) {
 			f.configureNode(added, process, config, environment)
@@ -156,10 +156,7 @@ func (f *fleet) listEnabledMachines() []*machine {
 func (f *fleet) listDNSHosts() (hosts []string) {
 	for _, m := range f.machines {
 		if m.isInDNS {
-			hosts = append(hosts, m.Name)
-		}
-		if m.isInDNS && m.secondHost != "" {
-			hosts = append(hosts, m.secondHost)
+			hosts = append(hosts, m.hosts...)
 		}
 	}
 	return hosts

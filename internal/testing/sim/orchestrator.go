@@ -29,6 +29,9 @@ type orchestrator struct {
 	monitor         *commitMonitor
 	procedureName   string
 	hasTwoAddresses bool
+	// changesAddresses says that a node gets another address when its pod is recreated. freeHost is the latest one that was left.
+	changesAddresses bool
+	freeHost         string
 	// activeTaskCount counts the tasks of startTask that have not returned.
 	activeTaskCount int
 	// hasCrashes says that a process may crash during the current procedure.
@@ -72,9 +75,34 @@ func (o *orchestrator) equipMachine(m *machine) {
 	m.Disk.SyncLatency = world.Latency{Typical: world.DrawLogUniform(o.Random(), 100*time.Microsecond, 10*time.Millisecond)}
 	if o.hasTwoAddresses {
 		o.Counters["operator_two_addresses"]++
-		m.secondHost = "v6." + m.Name
-		m.Host.AddAddress(m.secondHost + ":7000")
+		m.hosts = append(m.hosts, "v6."+m.Name)
+		m.Host.AddAddress(m.hosts[1] + ":7000")
 	}
+}
+
+// restartPod starts a stopped node again. If pods change their addresses, it gets a new one, or one that another has left.
+func (o *orchestrator) restartPod(m *machine) {
+	if o.changesAddresses && m.Process == nil {
+		o.Counters["operator_new_address"]++
+		o.changeNodeList(func() {
+			previous, next := m.hosts[0], fmt.Sprint("pod-", o.Counters["operator_new_address"])
+			if o.freeHost != "" && o.Random().IntN(2) == 0 {
+				next = o.freeHost
+			}
+			m.Host.RemoveAddress(previous + ":7000")
+			m.Host.AddAddress(next + ":7000")
+			m.hosts[0], o.freeHost = next, previous
+		})
+		// The node is not connected while neither it nor the others can learn an address.
+		endFault := o.monitor.beginFault(m.Instance)
+		o.startTask(0, func() {
+			for slices.ContainsFunc(o.machines, func(other *machine) bool { return other.staleAnswer != nil }) && o.Controller().IsAlive() {
+				o.Sleep(monitorInterval)
+			}
+			endFault()
+		})
+	}
+	m.Start()
 }
 
 // startTask runs task in the controller after delay. waitForTasks waits for it.

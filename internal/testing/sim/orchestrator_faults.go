@@ -116,9 +116,40 @@ func (o *orchestrator) crashProcess(m *machine, downtime time.Duration) {
 // runCrashLoop kills a random process every few seconds, so that the outages overlap.
 func (o *orchestrator) runCrashLoop() error {
 	maxInterval, maxDowntime := world.DrawElement(o.Random(), time.Second, 5*time.Second), world.DrawElement(o.Random(), 3*time.Second, 15*time.Second)
+	defer func() { o.ReachPoint = nil }()
 	for range 3 + o.Random().IntN(6) {
-		o.crashProcess(o.drawNode(), o.drawOffset(maxDowntime))
+		victim, downtime := o.drawNode(), o.drawOffset(maxDowntime)
+		if o.Random().IntN(2) == 0 {
+			o.crashProcess(victim, downtime)
+		} else { // It crashes at its next commit or sync.
+			o.ReachPoint = func(instance *cluster.Instance, _ cluster.Point) {
+				if instance == victim.Instance {
+					o.ReachPoint = nil
+					o.crashProcess(victim, downtime)
+				}
+			}
+		}
 		o.Sleep(o.drawOffset(maxInterval))
+	}
+	return nil
+}
+
+// cutPower takes one host or all of them down with their page caches and restart proofs. Their disks return.
+func (o *orchestrator) cutPower() error {
+	nodes := o.listNodes()
+	for _, m := range nodes[:world.DrawElement(o.Random(), 1, len(nodes))] {
+		m.Tracef("loses power")
+		// A start without a proof needs every other voter, so the node is unavailable until it is ready.
+		endFault := o.monitor.beginFault(m.Instance)
+		m.Host.IsPoweredOff = true
+		killNode(m)
+		m.Disk.LosePower()
+		o.startTask(o.drawOffset(10*time.Second), func() {
+			m.Host.IsPoweredOff = false
+			o.restartPod(m)
+			o.Fail(o.waitUntilReady(m))
+			endFault()
+		})
 	}
 	return nil
 }

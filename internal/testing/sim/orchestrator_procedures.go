@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -12,6 +13,14 @@ import (
 const maxShutdownAttempts = 3
 
 func (o *orchestrator) hasThreeNodes() bool { return len(o.listNodes()) >= 3 }
+
+func (o *orchestrator) hasFiveNodes() bool { return len(o.listNodes()) >= 5 }
+
+func (o *orchestrator) canScaleOutInCrashLoop() bool { return o.canScaleOut() && o.hasThreeNodes() }
+
+func (o *orchestrator) canScaleBelowReplicas() bool {
+	return o.trucks.DNS != "" && len(o.listNodes()) == o.monitor.replicaCount
+}
 
 func (o *orchestrator) canScaleOut() bool {
 	return o.trucks.Instances > 0 && len(o.listNodes()) < maxNodeCount
@@ -36,6 +45,54 @@ func (o *orchestrator) scaleIn() error {
 	nodes := o.listNodes()
 	spareCount := len(nodes) - o.monitor.replicaCount
 	return o.removeNodes(nodes[:world.DrawElement(o.Random(), spareCount, 1+o.Random().IntN(spareCount))])
+}
+
+func (o *orchestrator) scaleOutInCrashLoop() error {
+	o.startTask(o.drawOffset(3*time.Second), func() { o.addNodes(1) })
+	return o.runCrashLoop()
+}
+
+// scaleBelowReplicas removes a node whose copies no other can take, and adds one later.
+func (o *orchestrator) scaleBelowReplicas() error {
+	if err := cmp.Or(o.removeNodes(o.listNodes()[:1]), o.waitForTasks()); err != nil {
+		return err
+	}
+	return o.addMissingNode()
+}
+
+// addMissingNode requires that the remaining nodes of a service keep their copies while it has too few.
+func (o *orchestrator) addMissingNode() error {
+	o.Sleep(o.drawOffset(20 * time.Second))
+	if err := o.monitor.checkDiskCopies(o.Elapsed()-faultStallTimeout, o.getCopyCount()); err != nil {
+		return err
+	}
+	o.addNodes(1)
+	return nil
+}
+
+// changeReplicaCount edits the directory from three copies to five or back. The nodes reload it at different times.
+func (o *orchestrator) changeReplicaCount() error {
+	o.trucks.Replicas = 3 + 5 - o.monitor.replicaCount
+	o.Services[0], o.monitor.replicaCount = o.trucks, 3
+	o.Tracef(world.TopicFault, "all", "the directory has %d replicas", o.trucks.Replicas)
+	for _, m := range append(o.listNodes(), o.caller) {
+		o.startTask(o.drawOffset(maxPropagationDelay), func() { o.reloadDirectory(m) })
+	}
+	err := cmp.Or(o.waitForTasks(), o.WaitUntil(repairTimeout, func() error {
+		for _, m := range o.listNodes() {
+			if err := m.CheckNodeOpen(); err != nil {
+				return err
+			}
+			for _, replica := range m.Process.Node.GetStats().Replicas {
+				if replica.DesiredCopies != o.trucks.Replicas {
+					return fmt.Errorf("liveness: %s has %d desired copies on %s", replica.Instance, replica.DesiredCopies, m.Name)
+				}
+			}
+		}
+		return o.checkHealthy()
+	}))
+	o.monitor.replicaCount = o.trucks.Replicas
+	return err
 }
 
 // replaceNodePool adds as many nodes as the service has, and stops the old ones without waiting for the new ones.
@@ -128,12 +185,7 @@ func (o *orchestrator) removeDeadNode() error {
 	if err := o.waitForTasks(); err != nil {
 		return err
 	}
-	o.Sleep(o.drawOffset(20 * time.Second))
-	if err := o.monitor.checkDiskCopies(o.Elapsed()-faultStallTimeout, o.getCopyCount()); err != nil {
-		return err
-	}
-	o.addNodes(1)
-	return nil
+	return o.addMissingNode()
 }
 
 // replaceNodesInTurn gives each node an empty disk, as soon as the previous one is ready, whatever Shutdown returns.
@@ -155,7 +207,7 @@ func (o *orchestrator) replaceNodesInTurn() error {
 			o.unpublishNodes(m)
 			m = o.addNodes(1)[0]
 		}
-		m.Start()
+		o.restartPod(m)
 		if err := o.waitUntilReady(m); err != nil {
 			return err
 		}
@@ -185,7 +237,7 @@ func (o *orchestrator) restartNodesInTurn() error {
 	for _, m := range o.listNodes() {
 		o.stopForRestart(m)
 		o.Sleep(o.drawOffset(2 * time.Second))
-		m.Start()
+		o.restartPod(m)
 		if err := o.waitUntilReady(m); err != nil {
 			return err
 		}
@@ -213,12 +265,12 @@ func (o *orchestrator) restartAllNodes() error {
 		o.startTask(time.Second+o.drawOffset(3*time.Second), func() { o.runInit(o.drawNode()) })
 	}
 	for _, m := range first {
-		m.Start()
+		o.restartPod(m)
 	}
 	o.Sleep(o.drawOffset(15 * time.Second))
 	o.publishNodes(nodes)
 	for _, m := range nodes {
-		o.startTask(o.drawOffset(time.Second), m.Start)
+		o.startTask(o.drawOffset(time.Second), func() { o.restartPod(m) })
 	}
 	return nil
 }

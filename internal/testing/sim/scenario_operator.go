@@ -22,7 +22,7 @@ var operatorScenario = Scenario{
 	coverageSeedCount: 500,
 	requiredCounters: append(listProcedureCounters(),
 		"operator_init", "operator_backup", "operator_long_view", "operator_crash", "operator_partial_dns", "operator_stale_dns",
-		"operator_late_reload", "operator_two_addresses", "operator_two_nodes", "operator_announced_restart",
+		"operator_late_reload", "operator_two_addresses", "operator_two_nodes", "operator_announced_restart", "operator_new_address",
 		"canary_stalled_instance", "disk_copies_checked"),
 }
 
@@ -43,8 +43,12 @@ var procedures = []procedure{
 	{"restart_in_turn", nil, (*orchestrator).restartNodesInTurn, true},
 	{"restart_all", nil, (*orchestrator).restartAllNodes, false},
 	{"remove_dead_node", (*orchestrator).canRemoveDeadNode, (*orchestrator).removeDeadNode, true},
+	{"scale_below_replicas", (*orchestrator).canScaleBelowReplicas, (*orchestrator).scaleBelowReplicas, false},
+	{"change_replicas", (*orchestrator).hasFiveNodes, (*orchestrator).changeReplicaCount, true},
+	{"power_loss", nil, (*orchestrator).cutPower, true},
 	{"canary", nil, (*orchestrator).rollBackCanary, false},
 	{"crash_loop", nil, (*orchestrator).runCrashLoop, false},
+	{"scale_out_in_crash_loop", (*orchestrator).canScaleOutInCrashLoop, (*orchestrator).scaleOutInCrashLoop, false},
 	{"broken_link", nil, (*orchestrator).breakNodeLink, true},
 	{"broken_caller_link", nil, (*orchestrator).breakCallerLink, false},
 	{"lost_disk", nil, (*orchestrator).loseDisk, true},
@@ -81,6 +85,7 @@ func runOperatorScenario(s *simulation) error {
 	if err != nil {
 		return err
 	}
+	o.changesAddresses = trucks.DNS != "" && random.IntN(2) == 0
 	for range world.DrawElement(random, 1, 2, 2, 3) {
 		applicable := slices.DeleteFunc(slices.Clone(procedures), func(p procedure) bool { return p.isApplicable != nil && !p.isApplicable(o) })
 		selected := world.DrawElement(random, applicable...)

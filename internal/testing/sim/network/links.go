@@ -23,6 +23,9 @@ type link struct {
 // AddAddress gives the host a further address.
 func (h *Host) AddAddress(address string) { h.network.hosts[address] = h }
 
+// RemoveAddress makes dials of one of the host's addresses time out, until a host gets it again.
+func (h *Host) RemoveAddress(address string) { delete(h.network.hosts, address) }
+
 // SetLinkState sets the state of the path from h to receiver. The opposite direction does not change.
 func (h *Host) SetLinkState(receiver *Host, state LinkState) {
 	previous := h.links[receiver]
