@@ -34,6 +34,9 @@ The end of the last waiting call is too late: its handler can take seconds, and 
 early, since one stuck call would vanish. A long handler records each attempt, so it is served at its first attempt after the takeover, and a short call
 at its end. The first version of the stall figure lacked that, and reported a stall of 21 s for a call whose child slept.
 
+The first version also reported 4.03 s for `failover-silent`, the length of its pauses. Those calls had finished on the next node, but their clients were
+paused with the old one. A wait now ends when the call's `OnResult` hook has run, if that is earlier. The clients' view remains in `all_p99_ms`.
+
 An instance that never changes its node used to report 0. Each fault is now also measured from the calls alone. On several hosts that is the only view
 that a caller has, so it measures every instance of the faulted service.
 
@@ -42,6 +45,10 @@ that a caller has, so it measures every instance of the faulted service.
 It cannot come from the run itself, and a built-in scenario has to keep its work, so a separate run on fresh databases comes first. Twelve steps from the
 base rate to the overload's are up to 31% apart. Taking the last held step would raise the ratio by as much, so the rate that the next step finishes
 counts too. A bisection would be exact, but needs a drain after each probe.
+
+I first called a step held only if its queue grew by less than 5% of its calls. With 100 senders that gave a capacity of 1,479 and a goodput ratio of 1.41.
+The queue was not growing for good: it was settling at the depth at which batches are large enough, and the next steps finished over 2,000 calls a second.
+A step is now held while its queue is below a second of its calls.
 
 ## Instances without a node, and hosts without a disk
 

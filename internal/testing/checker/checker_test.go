@@ -153,7 +153,7 @@ func TestCountsAndVisitedCalls(t *testing.T) {
 		{ID: firstID, Caller: callerName, Callee: calleeName, State: base.StateCancelled, ScheduledAt: 1000, CancelledAt: 3000, FinishedAt: 7000,
 			CommittedAt: 1000, AttemptsStartedAt: []base.WallTime{2000}},
 		{ID: secondID, Caller: callerName, Callee: calleeName, State: base.StateDone, ScheduledAt: 9000, FinishedAt: 15000,
-			CommittedAt: 10000, HandlerDuration: 7},
+			CommittedAt: 10000, HookRanAt: 14000, HandlerDuration: 7},
 		{Caller: callerName, FinishedAt: 16000},
 	}, calls)
 	assert.Contains(t, report.Verdicts[G1].String(), "ok, 2 checked")

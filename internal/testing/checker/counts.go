@@ -21,6 +21,8 @@ type Call struct {
 	ScheduledAt, FinishedAt base.WallTime
 	// CommittedAt is when the client learned of the commit, or else when its transaction ran.
 	CommittedAt base.WallTime
+	// HookRanAt is when the OnResult hook ran, or 0.
+	HookRanAt base.WallTime
 	// AttemptsStartedAt is known for a long handler whose callee's observations are in the history.
 	AttemptsStartedAt []base.WallTime
 	// HandlerDuration is known only for a done call.
@@ -75,6 +77,9 @@ func (e *evaluator) countCall(commit, final *Event) {
 	}
 	if saved := e.findEvent(KindCommitted, KindCallRow); saved != nil {
 		call.CommittedAt = saved.Time
+	}
+	if hook := e.findEvent(KindResultRow); hook != nil {
+		call.HookRanAt = hook.Time
 	}
 	for _, attempt := range e.byKind[KindAttemptStarted] {
 		call.AttemptsStartedAt = append(call.AttemptsStartedAt, attempt.Time)

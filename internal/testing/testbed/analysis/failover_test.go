@@ -80,6 +80,9 @@ func TestFailoverLastsUntilTheLastWaitingCallIsServed(t *testing.T) {
 	for _, hostCount := range []int{1, 2} {
 		require.InDelta(t, 25, reportTakeovers(t, hostCount, kill, steps, first, stuck).FailoverMaxSeconds, 1e-9)
 	}
+	pausedClient := stuck
+	pausedClient.CommittedAt, pausedClient.HookRanAt = convertOffset(35), convertOffset(10.8)
+	require.InDelta(t, 0.6, reportTakeovers(t, 1, kill, steps, first, pausedClient).FailoverMaxSeconds, 1e-9)
 	// A long handler is being served from the start of its attempt, whatever happens to that.
 	stuck.HandlerDuration, stuck.AttemptsStartedAt = 5*time.Second, []base.WallTime{convertOffset(10.7), convertOffset(30)}
 	require.InDelta(t, 0.7, reportTakeovers(t, 1, kill, steps, first, stuck).FailoverMaxSeconds, 1e-9)

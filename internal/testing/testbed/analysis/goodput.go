@@ -13,7 +13,7 @@ const (
 	goodputWindow = 5 * time.Second
 	// maxIntervalCount bounds the size of goodputFigures. A longer load has intervals of several seconds.
 	maxIntervalCount = 400
-	// maxQueueGrowth is the share of a step's calls by which the queue may grow while the step counts as held.
+	// maxQueueGrowth is the share of the last step's calls by which the queue grows at most if that rate is no overload.
 	maxQueueGrowth = 0.05
 )
 
@@ -136,20 +136,21 @@ func (f *goodputFigures) computeGoodput() (result Goodput) {
 
 // MeasureCapacity evaluates the summary of a run of plan, which is from scenario.Plan.BuildCapacityPlan.
 //
-// The capacity lies between the highest step that builds no queue and the next one. Both have finished a rate that the
-// topology can reach, so the higher one counts.
+// A step is held if its queue stays below a second of its calls. The queue of a held step can still grow, to the depth at which
+// the batches are large enough for its rate. The capacity lies between the highest held step and the next one. Both have
+// finished a rate that the topology can reach, so the higher one counts.
 func (s *Summary) MeasureCapacity(plan *scenario.Plan) (capacity scenario.Capacity) {
 	f := &s.Calls.Goodput
 	isPreviousHeld := true
 	for start := plan.WarmUp; start < plan.Duration; start += scenario.CapacityStep {
 		first, end := f.countIntervals(start), int((start+scenario.CapacityStep)/f.Interval)
 		seconds, startedCount := float64(end-first)*f.Interval.Seconds(), sumCounts(f.waitsStarted, first, end)
-		growth, queueLength := startedCount-sumCounts(f.waitsEnded, first, end), sumCounts(f.waitsStarted, 0, end)-sumCounts(f.waitsEnded, 0, end)
-		capacity.HoldsOverload = growth <= maxQueueGrowth*startedCount && queueLength*seconds < startedCount
-		if capacity.HoldsOverload || isPreviousHeld {
+		isHeld := (sumCounts(f.waitsStarted, 0, end)-sumCounts(f.waitsEnded, 0, end))*seconds < startedCount
+		if isHeld || isPreviousHeld {
 			capacity.PerSecond = max(capacity.PerSecond, report.Divide(sumCounts(f.Done, first, end), seconds))
 		}
-		isPreviousHeld = capacity.HoldsOverload
+		isPreviousHeld = isHeld
+		capacity.HoldsOverload = isHeld && startedCount-sumCounts(f.waitsEnded, first, end) <= maxQueueGrowth*startedCount
 	}
 	return capacity
 }

@@ -30,6 +30,10 @@ type waitingCall struct {
 
 // visitWaits divides wait, which is the overhead of call, between the caller and the callee.
 func (a *callAnalyzer) visitWaits(call checker.Call, lifetime, wait span) {
+	// A client on a paused or stalled node learns late what the instance has long done on its next node.
+	if hookRanAt := a.getOffset(call.HookRanAt); call.HookRanAt != 0 && hookRanAt < lifetime.end {
+		lifetime.end, wait.end = hookRanAt, hookRanAt
+	}
 	committedAt := min(max(a.getOffset(call.CommittedAt), lifetime.start), lifetime.end)
 	waiting := waitingCall{span: wait, finishedAt: lifetime.end}
 	if call.State != base.StateCancelled {
@@ -37,7 +41,7 @@ func (a *callAnalyzer) visitWaits(call checker.Call, lifetime, wait span) {
 		waiting.isShort = call.HandlerDuration <= shortHandlerDuration && call.State != base.StateFailed
 	}
 	for _, attempt := range call.AttemptsStartedAt {
-		waiting.attempts = append(waiting.attempts, a.getOffset(attempt))
+		waiting.attempts, committedAt = append(waiting.attempts, a.getOffset(attempt)), min(committedAt, a.getOffset(attempt))
 	}
 	a.stalls.visitCall(call, lifetime.start, committedAt, waiting)
 

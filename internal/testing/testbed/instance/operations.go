@@ -48,6 +48,6 @@ func (n *node) shutDownNode(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), ShutdownTimeout)
 	defer cancel()
 	err := n.opened.Shutdown(ctx)
-	n.sampler.lastSample.HasKeptCopies = err != nil && !errors.Is(err, context.DeadlineExceeded)
+	n.sampler.lastSample.HasKeptCopies = errors.Is(err, callkernel.ErrReplicasNeeded)
 	return err
 }
