@@ -40,7 +40,8 @@ Only the last was built. The others failed on paper.
 
 The mutation that applies abandoned slices passed 2,000 seeds, because the simulated database buffered slices and a first slice discarded them. It now
 refuses another change after an incomplete one, and seed 13 detects the mutation. The first check that part files disappear allowed 2 s, which a change that was still
-under way exceeded; it now waits for the condition.
+under way exceeded; it now waits for the condition. A mutation of the second pass survived `lost-machines`, which drew its own replication limits and so
+never sliced a commit. Even slices of 512 bytes occurred in only one of six seeds, since most commits there are smaller than 2 KB.
 
 ## Measurements
 
@@ -50,6 +51,7 @@ second on each other instance. Other work kept the 32 cores and the disk busy.
 | Load average | `Migrate` | On all replicas | Attempts, elections | Peak RSS per node | Others' p99 before; during | Maximum |
 |---|---|---|---|---|---|---|
 | 15 to 30 | 54 s | 74 s | 1, 0 | 251 to 267 MiB | 18 ms; 55 ms | 223 ms |
+| 55 to 100 | 83 s | 109 s | 1, 0 | 244 to 264 MiB | 50 ms; 94 ms | 208 ms |
 | 60 to 140 | 100 s | 130 s | 1, 0 | 223 to 253 MiB | 62 ms; 192 ms | 443 ms |
 
 With a table of 100 MB and nodes of b70e4a4 in the service, every combination took one attempt and ended with equal tables. An upgraded leader stayed at 177 MiB. The older

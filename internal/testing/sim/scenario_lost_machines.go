@@ -146,6 +146,7 @@ func drawReplicationLimits(random *rand.Rand) base.ReplicationLimits {
 	limits.ChunkBytes = world.DrawElement(random, 4<<10, 16<<10, limits.ChunkBytes)
 	limits.RetainedBytes = world.DrawElement(random, 64<<10, 1<<20, limits.RetainedBytes)
 	limits.RotationBytes = world.DrawElement(random, 8<<10, 64<<10)
+	limits.SliceBytes = world.DrawElement(random, 64, 256, 1<<10, limits.SliceBytes)
 	limits.VerifyInterval = 4 * time.Second
 	return limits
 }
