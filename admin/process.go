@@ -86,7 +86,7 @@ func (p *process) listKernels() []*callkernel.Kernel {
 
 func (p *process) getDeployment() adminapi.Deployment {
 	listNodes := func(context.Context) ([]adminapi.Node, error) { return []adminapi.Node{{Controller: p}}, nil }
-	deployment := adminapi.Deployment{Services: []adminapi.Service{{Name: p.service, ListNodes: listNodes}}}
+	deployment := adminapi.Deployment{Services: []adminapi.Service{{Name: p.service, ListNodes: listNodes}}, IsOneNode: true}
 	for _, k := range p.listKernels() {
 		reader := p.getInspector(k)
 		deployment.Instances = append(deployment.Instances,

@@ -196,7 +196,7 @@ func TestNodeWithoutInstanceIsReadyAndExportsItsReplicas(t *testing.T) {
 	follower := (leader + 1) % 3
 	for _, index := range []int{leader, follower} {
 		assert.Equal(t, "ok\n", d.fetchPath(index, "/healthz"))
-		assert.Equal(t, "ok\n", d.fetchPath(index, "/readyz"))
+		kerneltest.WaitUntil(t, "the node is ready", func() bool { return d.fetchPath(index, "/readyz") == "ok\n" })
 	}
 	assert.Contains(t, d.runCLI(0, "status", "--address", d.adminAddresses[leader]).stdout, "1 healthy")
 	assert.Contains(t, d.runCLI(0, "replicas", "--address", d.adminAddresses[follower]).stdout, "voter")

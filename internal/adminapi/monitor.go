@@ -91,6 +91,9 @@ func (m *Monitor) GetStatus(ctx context.Context, deployment Deployment) Status {
 			status.Instances[index].Replica = &replicas[0]
 		}
 	}
+	if deployment.IsOneNode {
+		status.Instances = append(status.Instances, listWaitingInstances(status)...)
+	}
 	return status
 }
 

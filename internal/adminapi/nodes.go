@@ -16,6 +16,8 @@ type Deployment struct {
 	Services  []Service
 	// Problem says why the deployment may be out of date, or is empty.
 	Problem string
+	// IsOneNode says that Instances has only those that the server's own node runs.
+	IsOneNode bool
 }
 
 // Service finds the nodes of one service.
@@ -125,7 +127,8 @@ func explainAbsence(instance string, nodes []NodeStatus) string {
 	if replicas := GroupReplicas(nodes)[instance]; len(replicas) > 0 {
 		switch best := replicas[0]; {
 		case best.Leader != "" && !best.IsLeader():
-			return fmt.Sprintf("%s reports the leader %s, which has not answered.", best.Node, best.Leader)
+			return fmt.Sprintf("%s reports the leader %s, which has not answered. Check that node's admin server and its entry in DNS or the directory.",
+				best.Node, best.Leader)
 		case best.Problem != "":
 			return fmt.Sprintf("%s reports: %s", best.Node, best.Problem)
 		case best.IsLeader():
@@ -138,6 +141,35 @@ func explainAbsence(instance string, nodes []NodeStatus) string {
 		}
 	}
 	return ""
+}
+
+// explainSilence describes the nodes that have not answered, which may hold an instance that no other node has, or returns nil.
+func explainSilence(nodes []NodeStatus) error {
+	silent := slices.DeleteFunc(slices.Clone(nodes), func(node NodeStatus) bool { return node.Error == nil })
+	if len(silent) == 0 {
+		return nil
+	}
+	first := silent[0]
+	if first.Error.Code != CodeUnreachable {
+		return base.Errorf(first.Error.Code, "node %s: %s", first.Node, first.Error.Message)
+	}
+	return base.Errorf(CodeUnreachable, "%d of the %d nodes do not answer, and no other has the instance. Start them with their disks, "+
+		"or check their admin addresses. Node %s: %s", len(silent), len(nodes), first.Node, first.Error.Message)
+}
+
+// listWaitingInstances returns the instances that a node's own server cannot describe, because they run nowhere.
+func listWaitingInstances(status Status) (waiting []InstanceStatus) {
+	for _, node := range status.Nodes {
+		for _, stats := range node.Result.Replicas {
+			replica := &Replica{stats, node.Node, node.Controller}
+			isListed := slices.ContainsFunc(status.Instances, func(listed InstanceStatus) bool { return listed.Instance == stats.Instance })
+			if !isListed && stats.Problem != "" && (stats.Leader == "" || replica.IsLeader()) {
+				failure := convertError(base.Errorf(CodeUnreachable, "no node runs the instance. %s reports: %s", node.Node, stats.Problem))
+				waiting = append(waiting, InstanceStatus{Reply: Reply[Summary]{Instance: stats.Instance, Error: failure}, Service: node.Service, Replica: replica})
+			}
+		}
+	}
+	return waiting
 }
 
 // Member combines what a replica says of itself with what its leader says of it.

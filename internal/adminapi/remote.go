@@ -101,7 +101,11 @@ func (r *Remote) GetDeploymentAt(ctx context.Context, address string) (deploymen
 	for _, instance := range instances {
 		service = cmp.Or(instance.Service, instance.Result.Service)
 		client := &Client{options: ClientOptions{Instance: instance.Instance, Timeout: r.options.Timeout}}
-		client.locate = func(context.Context) (*Client, string, error) { return node.Client, "", nil }
+		var reason string
+		if instance.Error != nil && instance.Replica != nil {
+			reason = instance.Replica.Problem
+		}
+		client.locate = func(context.Context) (*Client, string, error) { return node.Client, reason, nil }
 		deployment.Instances = append(deployment.Instances, Target{Name: instance.Instance, Service: service, Inspector: client, Controller: client})
 	}
 	if service == "" {
@@ -158,18 +162,19 @@ func (r *Remote) locateInstance(ctx context.Context, snapshot *directory.Snapsho
 	}
 	runner, statuses := findRunner(ctx, instance, nodes)
 	if runner != nil {
-		return runner, "", nil
+		// Its kernel may not have started.
+		return runner, GroupReplicas(statuses)[instance.Name][0].Problem, nil
 	}
 	if reason = explainAbsence(instance.Name, statuses); namesake != nil {
 		return namesake, reason, nil
 	}
-	if index := slices.IndexFunc(statuses, func(status NodeStatus) bool { return status.Error != nil }); index >= 0 && reason == "" {
-		return nil, "", base.Errorf(statuses[index].Error.Code, "node %s: %s", statuses[index].Node, statuses[index].Error.Message)
+	if err := explainSilence(statuses); err != nil && reason == "" {
+		return nil, "", err
 	}
-	return nil, "", base.Errorf(CodeUnreachable, "no node runs the instance. %s", cmp.Or(reason, "No node has a replica of it."))
+	return nil, "", base.Errorf(CodeUnreachable, "no node runs the instance. %s", cmp.Or(reason, "No node has a replica of it. Restore its backup, and recover it."))
 }
 
-// findRunner returns the first node that says it runs instance, or else every node's answer.
+// findRunner returns the first node that says it runs instance, with its answer, or else every node's answer.
 func findRunner(ctx context.Context, instance directory.Instance, nodes []Node) (_ *Client, statuses []NodeStatus) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -185,7 +190,7 @@ func findRunner(ctx context.Context, instance directory.Instance, nodes []Node) 
 		if slices.ContainsFunc(status.Result.Replicas, func(r base.ReplicaStats) bool {
 			return r.Instance == instance.Name && r.Running && r.Leader == status.Result.Node
 		}) {
-			return status.Controller.(*nodeClient).Client, nil
+			return status.Controller.(*nodeClient).Client, []NodeStatus{status}
 		}
 		statuses = append(statuses, status)
 	}

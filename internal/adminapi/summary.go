@@ -84,7 +84,7 @@ func Summarize(stats base.Stats) Summary {
 			summary.Mode = base.ModeWaiting
 		}
 	}
-	summary.Problems = summary.listProblems()
+	summary.Problems = summary.listProblems(replica)
 	for _, problem := range []string{describeRetries(stats.Methods), stats.ShardHandoff, replica.Problem} {
 		if problem != "" {
 			summary.Problems = append(summary.Problems, problem)
@@ -113,12 +113,20 @@ func addFinalCounts(sum *base.FinalCounts, counts base.FinalCounts) {
 	sum.Cancelled += counts.Cancelled
 }
 
-func (s *Summary) listProblems() []string {
+func (s *Summary) listProblems(replica base.ReplicaStats) []string {
 	problems := []string{}
-	if s.Mode == base.ModeWaiting {
-		problems = append(problems, "waits for a majority of its replicas")
-	} else if s.Mode != base.ModeActive {
-		problems = append(problems, "database is "+string(s.Mode))
+	switch s.Mode {
+	case base.ModeActive:
+	case base.ModeWaiting:
+		if replica.Leader == "" || replica.Problem == "" {
+			problems = append(problems, "waits for a majority of its replicas")
+		}
+	case base.ModeVerifying, base.ModeUnconfirmed:
+		problems = append(problems, fmt.Sprintf(`database is %s until a peer answers: start those of "callkernel peers"`, s.Mode))
+	case base.ModeQuarantined:
+		problems = append(problems, `database is quarantined until all peers answer: start those of "callkernel peers", or run "callkernel recover"`)
+	case base.ModeFenced:
+		problems = append(problems, `database is fenced: mount the right volume, or run "callkernel recover"`)
 	}
 	if !s.Started && !s.OpenedAt.IsZero() {
 		problems = append(problems, "kernel is not started")

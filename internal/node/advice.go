@@ -24,6 +24,8 @@ func (n *Node) explainReplica(status *replication.Status) string {
 		return n.explainMissingMajority(status)
 	case status.IsLeader:
 		return cmp.Or(refusal, n.explainIdleLeader(known, status), n.explainMissingCopies(status))
+	case n.isPinned() && known.name == n.options.Self.Name && status.Obstacle != "":
+		return cmp.Or(status.Problem, fmt.Sprintf("This node cannot run its instance yet, because %s. The instance starts when that has ended.", status.Obstacle))
 	default:
 		return cmp.Or(status.Problem, refusal)
 	}
@@ -84,7 +86,7 @@ func (n *Node) explainIdleLeader(known *instance, status *replication.Status) st
 		return "The instance is being recovered, and starts afterwards."
 	case known.engine != nil && !known.isAborted || status.Successor != "":
 		return ""
-	case n.isPinned() && known.name != n.options.Self.Name || n.members.isPinned(known.name):
+	case known.name != n.options.Self.Name && (n.isPinned() || n.members.isPinned(known.name)):
 		return fmt.Sprintf("Only node %s runs the instance, because it uses Open. Start that node, or check its problems.", known.name)
 	case status.Obstacle != "":
 		return fmt.Sprintf("No other node can run the instance, and this one cannot yet, because %s. The instance starts when that has ended.", status.Obstacle)
@@ -156,4 +158,4 @@ func (n *Node) explainBrokenLinks() string {
 		joinNames(peers))
 }
 
-func joinNames(names []string) string { return strings.Join(names, " and ") }
+func joinNames(names []string) string { return strings.Join(slices.Sorted(slices.Values(names)), " and ") }

@@ -8,6 +8,7 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/engine"
 	"github.com/gulmarfreight/callkernel/internal/protocol"
+	"github.com/gulmarfreight/callkernel/internal/replication"
 )
 
 // A handler that kills its process would kill the node of each replica in turn, and then each replacement. The
@@ -32,10 +33,19 @@ func (n *Node) isConfinedHere(candidate *instance) bool {
 	return candidate.confinement.node == n.options.Self.Name && n.getTime() < candidate.confinement.expiry
 }
 
+// hasUnconfinedFollower reports whether another node votes for instance, and has no confined instance that could kill it.
+func (n *Node) hasUnconfinedFollower(instance string) bool {
+	return slices.ContainsFunc(n.statuses[instance].Members, func(voter replication.MemberStatus) bool {
+		m := n.members.byName[voter.Node]
+		return voter.IsVoter && voter.Node != n.options.Self.Name && n.members.isResponding(m) && m.report.IsMovable && !m.report.IsLeaving &&
+			!slices.ContainsFunc(m.report.Running, func(run runReport) bool { return run.IsConfined })
+	})
+}
+
 // confineIfCrashing runs before the instance's functions can.
 func (n *Node) confineIfCrashing(ctx context.Context, started *instance, opened *engine.Engine) (isConfined bool, err error) {
 	if err := opened.Read(ctx, func(machine *protocol.Machine) {
-		isConfined = machine.GetCrashTakeovers() >= confinementTakeovers || machine.HasCrashCulprit()
+		isConfined = machine.GetCrashTakeovers() >= confinementTakeovers && machine.HasTasks() || machine.HasCrashCulprit()
 	}); err != nil {
 		return false, err
 	}
@@ -49,8 +59,8 @@ func (n *Node) confineIfCrashing(ctx context.Context, started *instance, opened 
 	// At least one reconcile follows, which reports the confinement.
 	hasReconciled := false
 	n.waitAtMost(ctx, handOverTimeout, func() bool {
-		isDone := hasReconciled && (len(n.members.listAvailable()) == 0 || !slices.ContainsFunc(n.listRunningInstances(),
-			func(other *instance) bool { return !n.isConfinedHere(other) }))
+		isDone := hasReconciled && !slices.ContainsFunc(n.listRunningInstances(),
+			func(other *instance) bool { return !n.isConfinedHere(other) && n.hasUnconfinedFollower(other.name) })
 		hasReconciled = true
 		return isDone
 	})

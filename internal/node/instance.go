@@ -187,7 +187,7 @@ func (n *Node) canRun(candidate *instance) bool {
 		return candidate.confinement.node == self
 	}
 	mayNeedConfinement := candidate.engine != nil && !candidate.isExamined
-	return mayNeedConfinement || !n.hasConfinedInstance || len(n.members.listAvailable()) == 0
+	return mayNeedConfinement || !n.hasConfinedInstance || !n.hasUnconfinedFollower(candidate.name)
 }
 
 func (n *Node) superviseLeadership(running *instance) {

@@ -30,6 +30,9 @@ func (m *Machine) RaiseSchemaVersion(version int) {
 // GetCrashTakeovers returns the number of takeovers after a crash since ResetCrashTakeovers, including the current one.
 func (m *Machine) GetCrashTakeovers() int { return m.meta.CrashTakeovers }
 
+// HasTasks reports whether a handler, hook or timer is still to run. Without one, no function can have killed the process.
+func (m *Machine) HasTasks() bool { return len(m.listTasks()) > 0 }
+
 // ResetCrashTakeovers records that the process has survived the current takeover.
 func (m *Machine) ResetCrashTakeovers() error {
 	if m.meta.CrashTakeovers != 0 {

@@ -1,6 +1,9 @@
 package replication
 
-import "fmt"
+import (
+	"fmt"
+	"strings"
+)
 
 var errUnresponsive = fmt.Errorf("%w: its kernel does not respond", ErrNotCommitted)
 
@@ -80,7 +83,7 @@ func (g *group) describeFitness(status *Status) {
 	own, _ := g.Configuration.findMember(n.options.Name)
 	isBelowFloor := g.log.getLast().isBefore(g.Floor)
 	status.Obstacle, status.IsVoter = string(g.findObstacle()), own.IsVoter
-	status.HasLocalFault = n.log.err != nil || g.databaseErr != nil || g.conflict != "" && status.Problem == g.conflict
+	status.HasLocalFault = n.log.err != nil || g.databaseErr != nil || g.conflict != "" && strings.HasPrefix(status.Problem, g.conflict)
 	status.NeedsForce = isBelowFloor || g.confirmation != nil && len(g.listMissingVoters()) == 0 && !g.hasTrustworthyReplies()
 	// A reader delays only the database, which the log can restore.
 	isRecovered := g.isUsable || g.canFinishRecovery && (g.isBusy || n.clock-g.appliedAt <= n.getTimeouts(nil).congestion)

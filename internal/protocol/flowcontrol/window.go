@@ -15,6 +15,9 @@ const (
 	leaseHeadroomFactor = 3
 	// progressPeriod is how long the starts of calls raise the limit on outstanding ones.
 	progressPeriod = 2 * time.Second
+	// That limit covers the starts of outstandingPeriods. With slow commits, the measured rate is two round trips old, in which
+	// the callee's window can quadruple, and a caller that stalls then leaves the callee idle (journal/slow-cpu-and-goodput.md).
+	outstandingPeriods = 4
 	// Once the callee has confirmed a Demand, it is repeated only to detect a dead connection or a lost Grant: after
 	// confirmedDemandFactor times the wait so far, within these bounds.
 	confirmedDemandFactor = 3
@@ -109,7 +112,7 @@ func (w *Window) getOutstandingAllowance(now time.Duration) int {
 	if used.Bytes > byteBudgetFactor*w.limit.Bytes {
 		return 0
 	}
-	return w.limit.Calls + w.releases.estimateCount(now, 2*progressPeriod) - used.Calls
+	return w.limit.Calls + w.releases.estimateCount(now, outstandingPeriods*progressPeriod) - used.Calls
 }
 
 // IsStalled reports whether the window asks for no turn until calls have started.

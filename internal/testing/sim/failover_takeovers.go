@@ -132,6 +132,10 @@ func (f *fleet) runCrashingHandler() error {
 	if err := cmp.Or(f.startFleet(), f.scheduleFleetLoad(4*time.Second)); err != nil {
 		return err
 	}
+	return f.checkCrashingHandler()
+}
+
+func (f *fleet) checkCrashingHandler() error {
 	plan := f.newPlan(world.DrawElement(f.Random(), f.instanceNames[1:]...))
 	plan.Method = world.DrawElement(f.Random(), workload.MethodShort, workload.MethodLong)
 	plan.Behavior = workload.Behavior{Failure: workload.FailureExit}

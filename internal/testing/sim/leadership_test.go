@@ -347,18 +347,45 @@ func (f *fleet) checkCallerRuns() error {
 	return nil
 }
 
-// Slow restarts must not bring further nodes into the group of a handler that kills its process.
+// Two nodes that a handler has killed return after their peers have begun to miss them, which must bring no fourth into the group.
 func TestCrashingHandlerKillsOnlyNodesOfItsGroup(t *testing.T) {
-	for seed := range uint64(6) {
-		scenario := Scenario{run: func(s *simulation) error {
-			f, err := newFleet(s, callkernel.Service{Name: "trucks", Instances: 5, DNS: "trucks:7000"}, 5)
-			if err != nil {
+	runFleetScript(t, discoveredTrucks, 6, func(f *fleet) error {
+		f.findPreferredMachine()
+		var endOutages []func()
+		for _, m := range f.machines {
+			endOutages = append(endOutages, m.BeginOutage())
+		}
+		f.Controller().AfterFunc(20*time.Second, func() {
+			for _, endOutage := range endOutages {
+				endOutage()
+			}
+		})
+		return f.checkCrashingHandler()
+	})
+}
+
+// The kills come from outside, and the instances have no function that could have caused them.
+func TestRapidKillsConfineNoIdleInstance(t *testing.T) {
+	runFleetScript(t, listedTrucks, 5, func(f *fleet) error {
+		f.findPreferredMachine()
+		for range 6 {
+			victim := f.findRunningMachine()
+			endOutage := victim.BeginOutage()
+			victim.Kill()
+			if err := f.WaitUntil(time.Second, func() error {
+				if f.findRunningMachine() == nil {
+					return fmt.Errorf("no node runs the instance: %s", describeReplicas(f.Instances, soleInstance))
+				}
+				return nil
+			}); err != nil {
 				return err
 			}
-			return f.runCrashingHandler()
-		}}
-		require.Empty(t, scenario.runOnce(seed, nil).Failure)
-	}
+			endOutage()
+			victim.Start()
+			f.Sleep(500 * time.Millisecond)
+		}
+		return nil
+	})
 }
 
 func TestProblemNamesSilentNodesAndLostDisks(t *testing.T) {
