@@ -5,10 +5,6 @@ of its history.
 
 | Scenario, commit | Seeds | What is known |
 |---|---|---|
-| `faults`, b882751 | 403500511 | A livelock: 300,000 events in five virtual minutes, long after the last message. Not traced |
-| `faults`, 2bb5974 | 504000118 | A timer or delayed call is still due 30 minutes after the faults ended. Not traced |
-| `deploys`, 3b026d0 | 307402639 | A run stays suspended: one attempt continued past `backlog_full` from `CallChild`, and later ones return the replayed error |
-| `deploys`, b882751 | 404900127 | Two calls of `payments.timed` stay bound. Not traced |
 | `failover`, 3b026d0 | 306103680 | A takeover exceeds 2 s, because the caller keeps greeting the stalled former leader |
 | `failover`, 3b026d0 | 306105165 | A handover exceeds 250 ms, because the successor still holds its old writer |
 | `failover`, b882751 | 402101170 | One handler kills four nodes, not three. Not traced |
@@ -17,3 +13,11 @@ of its history.
 
 Six further `lost-machines` seeds at 3b026d0 were a deadlock: an operation inside a `View` waited for the next engine, which that `View` kept from opening. They pass
 with the fix, which has no scripted test yet. Seed 501300932 at 2bb5974 has the same symptom and predates the fix.
+
+## Traced
+
+| Scenario, commit, seed | Cause | Fix and test |
+|---|---|---|
+| `faults`, b882751, 403500511 | No livelock. The key of a failed call was renewed every 16 ms, its `Retention`, for the nine minutes of `FailureRetention` | A renewal lasts at least a second. With that from the tenth second on, the seed passes at its commit. `TestKeyOfOpenCallIsNotRenewedAtEachShortRetention` |
+| `faults`, 2bb5974, 504000118 | An instance ended its drain before it had met its successor, met it while shutting down, and exited before its `Drain` was sent. The successor waited for its shards until an operator would have retired it | The `Hello` says that the drain has ended. It needs wire version 4, so only `TestSuccessorThatFirstMeetsDrainedInstanceGetsItsShards` shows the fix, not the seed |
+| `deploys`, 3b026d0, 307402639; b882751, 404900127; b70e4a4, 813372823 | I first believed the message, that an attempt had continued past the error. None had: the process ended before the handler returned it. The next release saved a step first and lacked an earlier one, which together looked like another branch | Only an unvisited step that was saved after the error counts. All three seeds pass at their commits with it. `TestErrorOfInterruptedAttemptIsRetriedAfterDeployRemovesEarlierStep` |

@@ -108,7 +108,7 @@ list looked like a complete one.
 
 The other ways in which a list is silently short got an entry too: a peer that has lost commits itself, one that has left the directory, and one of wire
 version 3. `Recover` returns no error for them, like for an unreachable peer, since the instance is recovered and a retry would change nothing.
-One case is not covered: a call that was open for longer than `IdempotencyKeyRetention` can be deleted with its key before the peer's sweep reaches it.
+I first took the expiry of idempotency keys for a hole in this, but a key and its call stay until the sweep has passed the call too.
 
 `lost-disks` used to demand a complete report only under the default retention. It now demands it for every retention, unless the caller's period is listed,
 and no listed period under the default.

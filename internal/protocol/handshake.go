@@ -225,6 +225,7 @@ func (m *Machine) sendHello(s *session) {
 			Draining:       m.refusesCalls(s.peer),
 			StandingCredit: m.creditLimits.Standing,
 			Clock:          clock,
+			IsDrained:      clock != 0 && m.isDrainedWithout(&seen),
 		}},
 	}))
 }

@@ -59,6 +59,16 @@ func (m *Machine) wasListedAgain(hello *wire.Hello) bool {
 		hello.SeenIncarnation == m.meta.Incarnation && hello.SeenPosition.Commit > m.meta.DrainStartedAfter
 }
 
+func hasCarriedCalls(ch *record.ChannelRecord) bool {
+	return ch.LastSequence != 0 || ch.Received.GetLast() != 0
+}
+
+// isDrainedWithout returns Hello.IsDrained for the peer of ch. A drain that has ended before the two met has not waited for that
+// peer, so the instance can be removed before its Drain arrives. The peer would then wait for its shards for ever.
+func (m *Machine) isDrainedWithout(ch *record.ChannelRecord) bool {
+	return m.meta.Draining && m.meta.Shards.Held.IsEmpty() && !hasCarriedCalls(ch) && !m.hasDrainWork()
+}
+
 // storePeerState records what the accepted Hello of s says about the peer, which has checked this instance's Hello.
 func (m *Machine) storePeerState(s *session) {
 	ch := s.channel
@@ -67,9 +77,12 @@ func (m *Machine) storePeerState(s *session) {
 		ch.Service = listed.Service
 		m.forceCommit()
 	}
-	if s.hello.Draining {
+	switch {
+	case s.hello.IsDrained && !hasCarriedCalls(&ch.ChannelRecord):
+		m.storeDrainState(ch, wire.Drained)
+	case s.hello.Draining:
 		m.storeDrainState(ch, min(ch.Drain, wire.Drained))
-	} else {
+	default:
 		m.storeDrainState(ch, wire.NotDrained)
 	}
 	m.handoff.hasNews = true

@@ -90,7 +90,7 @@ func (h *History) addError(err *operationError) error {
 func (h *History) ListRetriedErrors(handlerErr error) (keys []record.StepKey, _ error) {
 	for _, err := range h.returned {
 		isWrapped, hasLaterSteps := errors.Is(handlerErr, err), h.workCount > err.workCount
-		if isWrapped && hasLaterSteps && err.isReplayed && err == h.latest && h.hasUnvisitedWork() {
+		if isWrapped && hasLaterSteps && err.isReplayed && err == h.latest && h.hasUnvisitedWorkAfter(h.steps[record.GetErrorKey(err.operation)]) {
 			return nil, NewMismatch("an earlier attempt continued past the error of step %q, and this one returned it; "+
 				"test such an error with errors.Is or GetCode: %s", err.operation.Name, err.Error())
 		}
@@ -101,9 +101,12 @@ func (h *History) ListRetriedErrors(handlerErr error) (keys []record.StepKey, _ 
 	return keys, nil
 }
 
-func (h *History) hasUnvisitedWork() bool {
+// hasUnvisitedWorkAfter ignores a step that precedes failure, such as one that a deploy has removed: an attempt can also have
+// died before it returned the error.
+func (h *History) hasUnvisitedWorkAfter(failure *SavedStep) bool {
 	for _, saved := range h.steps {
-		if !saved.isVisited && slices.Contains(workKinds, saved.Kind) && !h.isRemoved[saved.Name] {
+		isEarlier := saved.SavedAt != 0 && saved.SavedAt < failure.SavedAt && saved.Attempt <= failure.Attempt
+		if !saved.isVisited && !isEarlier && slices.Contains(workKinds, saved.Kind) && !h.isRemoved[saved.Name] {
 			return true
 		}
 	}

@@ -79,12 +79,12 @@ func (s *Store) loadNextKeyExpiry(now base.WallTime) {
 }
 
 // expireKeys deletes a batch of expired keys and their calls. A key whose call is still needed gets another period,
-// of at least Retention so that a short key retention does not rewrite it over and over.
+// of at least Retention and minSegmentDuration, so that a short key retention does not rewrite it over and over.
 func (s *Store) expireKeys(now base.WallTime) {
 	const isExpired = `key IN (SELECT key FROM callkernel_keys WHERE expires_at <= ?1 ORDER BY expires_at LIMIT ?2)`
 	s.truncateKeyLog(now)
 	args := []any{int64(now), int64(s.limits.BatchSize), int64(packSpanIDs)}
-	renewedExpiry := now.Add(max(s.limits.IdempotencyKeyRetention, s.limits.Retention))
+	renewedExpiry := now.Add(max(s.limits.IdempotencyKeyRetention, s.limits.Retention, minSegmentDuration))
 	s.exec(`UPDATE callkernel_keys SET expires_at = ?4 WHERE `+isExpired+` AND `+recordNeedsKey, append(args, int64(renewedExpiry))...)
 	s.deleteKeyedCalls(`DELETE FROM callkernel_keys WHERE `+isExpired+` AND NOT `+recordNeedsKey+` RETURNING call`, args...)
 	s.loadNextKeyExpiry(now)

@@ -75,7 +75,7 @@ func newSampleFrame() Frame {
 			&SignalBatch{Sequence: 17, After: 2, Signals: []Signal{{Name: "ok", Payload: []byte("1")}}},
 			&SignalAck{Sequence: 17, Count: 3},
 			&Drain{IsRemoval: true, Schedules: []ScheduleCursor{{Name: "n", Fingerprint: 5, Through: 6}}},
-			&Hello{MinVersion: 2, MaxVersion: 4, From: "a", To: "b", Incarnation: 11, Clock: 7_000_000_000},
+			&Hello{MinVersion: 2, MaxVersion: 4, From: "a", To: "b", Incarnation: 11, Clock: 7_000_000_000, IsDrained: true},
 			&ClockQuery{SentAt: 5_000_000_000},
 			&ClockReport{QueriedAt: 5_000_000_000, Clock: 7_000_000_000},
 			&Call{Sequence: 14, CallID: id, Method: method, Terms: &CallTerms{Timeout: 300_000_000, ExpiresBy: 7_300_000_000, Origin: id}},

@@ -205,6 +205,7 @@ func (m *Hello) codeFields(c binenc.Coder) binenc.Coder {
 	}
 	if m.Clock != 0 {
 		binenc.Int(&c, &m.Clock)
+		c.Flags(&m.IsDrained)
 	}
 	return c
 }

@@ -102,6 +102,8 @@ type Hello struct {
 	StandingCredit Credit
 	// Clock is the sender's monotonic time, or 0. It is set once the sender has had a Hello of ClockVersion.
 	Clock time.Duration
+	// IsDrained, which needs Clock, says that the sender has finished a drain, holds no shard, and has never had a call with the receiver.
+	IsDrained bool
 }
 
 // Call asks the callee to run a method.
