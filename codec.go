@@ -134,7 +134,8 @@ func decodeInto[T any](codec Codec, role string, payload []byte, target *T) (err
 
 // finishCodecCall, when deferred, replaces a codec's error or panic by an error whose text has no value.
 func finishCodecCall(err *error, operation, role string, payloadType reflect.Type) {
-	problem, code := "", CodeInvalidPayload
+	var problem string
+	code := CodeInvalidPayload
 	switch value := recover(); {
 	case value != nil:
 		problem = fmt.Sprintf("the codec or a method of the type panicked with a value of type %T", value)

@@ -20,7 +20,8 @@ func findEquivalentPayload[T any](codec Codec, err error, payload []byte) (first
 	if err != nil {
 		return nil, false
 	}
-	if reencoded, err := encodePayload(codec, "request", firstValue); err == nil && bytes.Equal(envelope.Open(reencoded).Body, envelope.Open(payload).Body) {
+	reencoded, err := encodePayload(codec, "request", firstValue)
+	if err == nil && bytes.Equal(envelope.Open(reencoded).Body, envelope.Open(payload).Body) {
 		return conflict.FirstPayload, true
 	}
 	value, err := decodePayload[T](codec, "request", payload) // A codec may write the entries of a map in any order.

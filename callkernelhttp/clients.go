@@ -85,7 +85,8 @@ func buildTokenAuthenticator(tokensByClient map[string][]string) (authenticator,
 		}
 		for index, token := range tokensByClient[client] {
 			if token = strings.TrimSpace(token); len(token) < minTokenBytes { // A token from a file often ends with a newline.
-				return nil, base.Errorf(base.CodeInvalidArgument, "token %d of client %q has %d bytes; it needs at least %d", index, client, len(token), minTokenBytes)
+				return nil, base.Errorf(base.CodeInvalidArgument, "token %d of client %q has %d bytes; it needs at least %d",
+					index, client, len(token), minTokenBytes)
 			}
 			digest := sha256.Sum256([]byte(token))
 			if other, isUsed := clients[digest]; isUsed && other != client {

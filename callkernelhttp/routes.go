@@ -18,9 +18,11 @@ func addRoute[T any](routes map[string]*T, kind, name string, route *T) error {
 	return nil
 }
 
+type callOptions = []callkernel.CallOption
+
 type methodRoute struct {
 	name         string
-	submit       func(ctx context.Context, node *callkernel.Node, key string, body *requestBody, options []callkernel.CallOption) (callkernel.CallID, error)
+	submit       func(ctx context.Context, node *callkernel.Node, key string, body *requestBody, options callOptions) (callkernel.CallID, error)
 	readResponse func(context.Context, *callkernel.Node, callkernel.CallID) (any, error)
 }
 
@@ -31,7 +33,7 @@ func (r *methodRoute) addTo(h *handler) error { return addRoute(h.methods, "meth
 func ExposeMethod[Req, Resp any](method *callkernel.Method[Req, Resp], getRoutingKey func(Req) string) Route {
 	return &methodRoute{
 		name: method.String(),
-		submit: func(ctx context.Context, node *callkernel.Node, key string, body *requestBody, options []callkernel.CallOption) (callkernel.CallID, error) {
+		submit: func(ctx context.Context, node *callkernel.Node, key string, body *requestBody, options callOptions) (callkernel.CallID, error) {
 			request, err := decodeBody[Req](ctx, body)
 			if err != nil {
 				return callkernel.CallID{}, err

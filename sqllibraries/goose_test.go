@@ -43,7 +43,8 @@ func TestGooseFileControlsItsTransactions(t *testing.T) {
 	for name, script := range map[string]string{
 		"1_own.sql": "-- +goose NO TRANSACTION\n-- +goose Up\nPRAGMA foreign_keys = OFF;\nBEGIN TRANSACTION;\nCREATE TABLE trucks (id INTEGER);\n" +
 			"INSERT INTO trucks VALUES (1);\nCOMMIT;\nPRAGMA foreign_keys = ON;",
-		"2_one_text.sql": "-- +goose NO TRANSACTION\n-- +goose Up\n-- +goose StatementBegin\n/* first */ begin immediate; INSERT INTO trucks VALUES (2);\n" +
+		"2_one_text.sql": "-- +goose NO TRANSACTION\n-- +goose Up\n-- +goose StatementBegin\n/* first */ begin immediate;" +
+			" INSERT INTO trucks VALUES (2);\n" +
 			"CREATE TRIGGER note AFTER DELETE ON trucks BEGIN SELECT 'COMMIT;'; END; END;\nBEGIN; DELETE FROM trucks; ROLLBACK;\n-- +goose StatementEnd",
 		"3_interrupted.sql": "-- +goose Up\nCOMMIT;\nINSERT INTO trucks VALUES (4);\nBEGIN;",
 		"4_nested.sql":      "-- +goose Up\nBEGIN;\nINSERT INTO trucks VALUES (8);\nCOMMIT;",

@@ -50,7 +50,8 @@ func newCallsListCommand(c *cli) *cobra.Command {
 	}
 	flags.registerFlags(command)
 	command.Flags().BoolVar(&listsRuns, "runs", false, "list the callees' records instead of the callers'")
-	command.Flags().StringVar(&problem, "problem", "", "list the runs with this `PROBLEM`: suspended or retrying; or with compensation, the calls of failing ones")
+	command.Flags().StringVar(&problem, "problem", "",
+		"list the runs with this `PROBLEM`: suspended or retrying; or with compensation, the calls of failing ones")
 	command.Flags().BoolVar(&printsIDs, "ids", false, "print only the call ids, as input for cancel or resolve")
 	registerLimitFlag(command, &limit)
 	return command

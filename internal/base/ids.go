@@ -140,7 +140,8 @@ func (id *CancelID) UnmarshalText(text []byte) error {
 	number, numberErr := strconv.ParseUint(numberText, 10, 64)
 	token, tokenErr := strconv.ParseUint(tokenText, 16, 64)
 	if callErr != nil || numberErr != nil || tokenErr != nil {
-		return Errorf(CodeInvalidArgument, "cancel id %.96q is not a call id, a decimal number and an optional hexadecimal token, separated by slashes", text)
+		return Errorf(CodeInvalidArgument,
+			"cancel id %.96q is not a call id, a decimal number and an optional hexadecimal token, separated by slashes", text)
 	}
 	*id = CancelID{CallID: callID, Number: number, Token: token}
 	return nil

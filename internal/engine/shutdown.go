@@ -173,7 +173,8 @@ func (e *Engine) logRunningAttempts(cause error) {
 	for _, run := range running[:min(len(running), maxLoggedAttempts)] {
 		oldest = append(oldest, describeExecution(run.Info()))
 	}
-	e.options.Logger.Log(context.Background(), level, "handlers have not returned at shutdown", "count", len(running), "oldest", strings.Join(oldest, "; "))
+	e.options.Logger.Log(context.Background(), level, "handlers have not returned at shutdown",
+		"count", len(running), "oldest", strings.Join(oldest, "; "))
 }
 
 // listAttempts returns the attempts that have not returned, oldest first.

@@ -179,7 +179,9 @@ func preparePost(b *testing.B, handler http.Handler, path, body string) limitsRe
 	b.Cleanup(server.Close)
 	return func(index int) string {
 		request, _ := http.NewRequestWithContext(b.Context(), http.MethodPost, server.URL+path, strings.NewReader(body)) // The URL is valid.
-		request.Header = http.Header{"Authorization": {"Bearer " + limitsToken}, "Content-Type": {"application/json"}, "Idempotency-Key": {fmt.Sprint(index)}}
+		request.Header = http.Header{
+			"Authorization": {"Bearer " + limitsToken}, "Content-Type": {"application/json"}, "Idempotency-Key": {fmt.Sprint(index)},
+		}
 		response, err := server.Client().Do(request)
 		if err != nil {
 			return err.Error()

@@ -59,7 +59,8 @@ func TestOversizedGoValuesAreRefused(t *testing.T) {
 	withProtobuf := callkernel.WithCodec(protocodec.Codec{})
 	for name, err := range map[string]error{
 		"chain": tryShipment(node, chain), "untyped chain": tryShipment(node, untyped), "cycle": tryShipment(node, cycle),
-		"map cycle": tryShipment(node, mapCycle), "pointer cycle": tryShipment(node, pointerCycle), "message cycle": tryShipment(node, messageCycle, withProtobuf),
+		"map cycle": tryShipment(node, mapCycle), "pointer cycle": tryShipment(node, pointerCycle),
+		"message cycle": tryShipment(node, messageCycle, withProtobuf),
 	} {
 		require.ErrorIs(t, err, callkernel.ErrInvalidPayload, name)
 		require.ErrorContains(t, err, "a cycle or more than 10000 levels", name)

@@ -14,7 +14,8 @@ func TestErrorsDoNotRepeatLongText(t *testing.T) {
 	t.Parallel()
 	longText, node := strings.Repeat("1", 4<<20), kerneltest.NewCluster(t, "booking-1").Nodes[0]
 	require.NoError(t, node.Open())
-	callkernel.DeclareSchedule(node.Kernel, callkernel.Schedule{Name: "nightly", Cron: longText}, callkernel.NewMethod[callkernel.Tick, int]("booking", "close"))
+	callkernel.DeclareSchedule(node.Kernel, callkernel.Schedule{Name: "nightly", Cron: longText},
+		callkernel.NewMethod[callkernel.Tick, int]("booking", "close"))
 	_, idErr := callkernel.ParseCallID(longText)
 	_, directoryErr := callkernel.NewDirectory(callkernel.Instance{Name: "a", Service: "b", Address: longText})
 	for name, err := range map[string]error{

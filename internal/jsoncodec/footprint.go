@@ -37,7 +37,8 @@ func Measure(document []byte, goType reflect.Type) Footprint {
 	}
 	meter := footprintMeter{scanner: scanner{document: document}}
 	meter.measureValue(getPlan(goType), 0)
-	return Footprint{MemoryBytes: int64(len(document)) + meter.heapBytes + meter.nameBytes + meter.maxDepth*stackBytesPerLevel, EncodedBytes: meter.nameBytes}
+	memoryBytes := int64(len(document)) + meter.heapBytes + meter.nameBytes + meter.maxDepth*stackBytesPerLevel
+	return Footprint{MemoryBytes: memoryBytes, EncodedBytes: meter.nameBytes}
 }
 
 // checkFootprint scans document only if it has enough values to exceed the limit.

@@ -24,7 +24,7 @@ type renamer struct {
 // applyDeclaredChanges gives the members of document their current names, and with dropsRemoved deletes the removed ones. It
 // copies everything else byte for byte, and returns invalid JSON unchanged, for the decoder to refuse.
 func applyDeclaredChanges(document []byte, p *plan, dropsRemoved bool) []byte {
-	if p.traits&hasFormerNames == 0 && !(dropsRemoved && p.traits&hasRemovedNames != 0) || !json.Valid(document) {
+	if p.traits&hasFormerNames == 0 && (!dropsRemoved || p.traits&hasRemovedNames == 0) || !json.Valid(document) {
 		return document
 	}
 	r := renamer{scanner: scanner{document: document}, dropsRemoved: dropsRemoved}

@@ -44,7 +44,8 @@ func (m *Machine) DraftSignal(draft *Draft, request *SignalRequest) error {
 	}
 	key, digest := request.getStoredKey(), sha256.Sum256(getComparedBytes(request.Payload, request.TrailerBytes))
 	if first, found := m.loadKey(draft, key); found && first.Digest != digest {
-		message := fmt.Sprintf("idempotency key %q belongs to a signal %s of call %s that has another payload", request.IdempotencyKey, request.Name, request.Call)
+		message := fmt.Sprintf("idempotency key %q belongs to a signal %s of call %s that has another payload",
+			request.IdempotencyKey, request.Name, request.Call)
 		return NewKeyConflict(message, []byte(first.SignalPayload))
 	} else if found {
 		m.events[eventKeyResubmitted]++

@@ -60,5 +60,6 @@ func (t *SearchTerms) Matches(options *CallOptions) bool {
 		return options.IdempotencyKey == key || options.IdempotencyKey == HTTPKeyPrefix+key
 	}
 	return (t.RoutingKey == "" || t.RoutingKey == options.RoutingKey) && (t.IdempotencyKey == "" || hasKey(t.IdempotencyKey)) &&
-		(t.AnyValue == "" || t.AnyValue == options.RoutingKey || hasKey(t.AnyValue) || slices.Contains(slices.Collect(maps.Values(options.Labels)), t.AnyValue))
+		(t.AnyValue == "" || t.AnyValue == options.RoutingKey || hasKey(t.AnyValue) ||
+			slices.Contains(slices.Collect(maps.Values(options.Labels)), t.AnyValue))
 }

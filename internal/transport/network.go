@@ -79,7 +79,10 @@ func New(options Options) (base.Network, error) {
 		options.GetDialedService = func(string) string { return "" }
 	}
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
-	n := &network{Options: options, handshakes: newHandshakeLimiter(), largeFrames: make(largeFrameSlots, largeFrameSlotCount), warningTimes: map[string]time.Time{}}
+	n := &network{
+		Options: options, handshakes: newHandshakeLimiter(), largeFrames: make(largeFrameSlots, largeFrameSlotCount),
+		warningTimes: map[string]time.Time{},
+	}
 	n.lifetime, n.endLifetime = context.WithCancel(context.Background())
 	return n, nil
 }
