@@ -54,6 +54,12 @@ A count per term never reaches 60 s in a crash loop. A count per connection miss
 each group, and the longest wins. That was wrong for a leader that returns from a partition, since it took everyone for silent. A leader that has seen the last response itself
 now overrides the others.
 
+## Demotion before a shutdown
+
+The design demotes every silent voter before another node's graceful shutdown. With that, 11 of 200 `operator` seeds broke G11: three nodes stop in turn, the second demotes the
+first, and the first two to return have no majority. A voter now keeps its vote if its host closes or refuses connections, because then only its process is down. And a node that leaves for
+good demotes nobody, since the silent voter's return is then the only way to a majority.
+
 ## Long round trips
 
 I expected that a longer hello timeout would suffice. But nothing measured a steady round trip: commit delay is relative to the fastest commit, and pings are pipelined. A new leader

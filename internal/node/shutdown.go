@@ -42,10 +42,10 @@ func (n *Node) Shutdown(ctx context.Context) error { return n.shutDown(ctx, fals
 func (n *Node) ShutdownForRestart(ctx context.Context) error { return n.shutDown(ctx, true) }
 
 func (n *Node) shutDown(ctx context.Context, isRestarting bool) error {
-	var wasClosing bool
+	var wasClosing, isExpectedBack bool
 	n.update(func() {
 		n.shutdownCount, n.isLeaving, n.isDeparting, n.isRestarting = n.shutdownCount+1, true, true, isRestarting
-		if wasClosing = n.isClosing; !wasClosing {
+		if wasClosing, isExpectedBack = n.isClosing, !n.isLeavingForGood(); !wasClosing {
 			n.reconcile() // The waits below need the node's new entry, and the placement that follows from it.
 		}
 	})
@@ -61,6 +61,10 @@ func (n *Node) shutDown(ctx context.Context, isRestarting bool) error {
 	})
 	if wasClosing {
 		return n.close()
+	}
+	// If this node does not return, a silent voter that does is the instance's only way to a majority.
+	if replicas := n.getReplicas(); replicas != nil && isExpectedBack {
+		replicas.PrepareShutdown(ctx)
 	}
 	neededErr := n.checkReplicasAreDispensable()
 	return cmp.Or(n.close(), neededErr)

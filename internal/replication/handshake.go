@@ -69,7 +69,7 @@ func (n *Node) handleHello(l *link, received hello) {
 	}
 	wasConnected := p.isConnected()
 	p.hasRestarted, p.lastProcessID = p.hasRestarted || p.lastProcessID != 0 && p.lastProcessID != received.ProcessID, received.ProcessID
-	l.processID, p.heardAt = received.ProcessID, n.clock
+	l.processID, p.heardAt, p.hasExited = received.ProcessID, n.clock, false
 	if l.conn.IsOutbound() {
 		p.outbound = l
 	} else {

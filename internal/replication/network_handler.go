@@ -2,6 +2,8 @@ package replication
 
 import (
 	"bytes"
+	"errors"
+	"syscall"
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
@@ -27,11 +29,11 @@ func (n networkHandler) HandleOpen(conn base.Conn) {
 	n.sendHellos(l)
 }
 
-func (n networkHandler) HandleDialError(name string, _ error) {
+func (n networkHandler) HandleDialError(name string, err error) {
 	n.mutex.Lock()
 	defer n.unlock()
 	p := n.findPeer(name)
-	p.isDialing, p.hasDialFailed = false, true
+	p.isDialing, p.hasDialFailed, p.hasExited = false, true, errors.Is(err, syscall.ECONNREFUSED)
 	for _, g := range n.groups {
 		if !n.isClosed {
 			g.advanceConfirmation()
@@ -47,6 +49,7 @@ func (n networkHandler) HandleClose(conn base.Conn, _ error) {
 	case l.processID == 0:
 		n.closeLink(l)
 	default:
+		l.peer.hasExited = true
 		n.disconnectPeer(l.peer)
 	}
 }

@@ -26,6 +26,8 @@ type peer struct {
 	isDialing bool
 	// hasDialFailed says that the latest attempt ended without a connection.
 	hasDialFailed bool
+	// hasExited says that the peer's host has closed or refused the latest connection, so that only its process is down.
+	hasExited bool
 	// frame collects messages. If isFrameDue, it is sent when the mutex is released, and otherwise with the next tick.
 	frame      []byte
 	isFrameDue bool

@@ -13,6 +13,9 @@ const shutdownTimeouts = 3
 // PrepareShutdown has the silent voters of this node's groups demoted at once. Without a restart proof, as after a reboot,
 // the node's next start would otherwise wait for them. It returns when no such voter remains, ctx ends or a few
 // election timeouts have passed.
+//
+// A voter whose host runs keeps its vote, since its process is expected to return. After all nodes have stopped in turn,
+// any majority can then continue.
 func (n *Node) PrepareShutdown(ctx context.Context) {
 	n.mutex.Lock()
 	defer n.unlock()
@@ -51,5 +54,7 @@ func (g *group) awaitsDemotion() bool {
 	}
 	return g.raft != nil && c.hasVoter(n.options.Name) && c.hasQuorum(isResponding) &&
 		(c.isJoint() || c.countVoters() > getMajority(g.getReplicaCount())) &&
-		slices.ContainsFunc(c.Members, func(m member) bool { return m.hasVote() && !isResponding(m.Node) })
+		slices.ContainsFunc(c.Members, func(m member) bool {
+			return m.hasVote() && !isResponding(m.Node) && !(n.log.hasRestartProof() && n.findPeer(m.Node).hasExited)
+		})
 }

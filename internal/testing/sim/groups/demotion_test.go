@@ -107,6 +107,18 @@ func TestGracefulShutdownDemotesSilentVoter(t *testing.T) {
 	}
 }
 
+func TestAnyMajorityContinuesAfterAllNodesHaveStoppedInTurn(t *testing.T) {
+	runScript(t, 3, func(s *script) {
+		s.startAndConverge()
+		for _, h := range s.hosts {
+			h.process.stop()
+			s.Sleep(4 * time.Second)
+		}
+		s.start(s.hosts[:2]...)
+		assert.Less(t, s.timeNextCommit(), maxStall)
+	})
+}
+
 func TestGracefulShutdownOfHealthyGroupWaitsForNothing(t *testing.T) {
 	runScript(t, 3, func(s *script) {
 		s.startAndConverge()

@@ -6,6 +6,7 @@ package network
 import (
 	"errors"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
@@ -17,7 +18,7 @@ import (
 const dialTimeout = 3 * time.Second
 
 var (
-	errRefused      = errors.New("connection refused")
+	errRefused      = syscall.ECONNREFUSED
 	errDialTimeout  = errors.New("dial timed out")
 	errReset        = errors.New("connection reset by peer")
 	errClosed       = errors.New("connection closed")
