@@ -55,6 +55,6 @@ func (g *group) awaitsDemotion() bool {
 	return g.raft != nil && c.hasVoter(n.options.Name) && c.hasQuorum(isResponding) &&
 		(c.isJoint() || c.countVoters() > getMajority(g.getReplicaCount())) &&
 		slices.ContainsFunc(c.Members, func(m member) bool {
-			return m.hasVote() && !isResponding(m.Node) && !(n.log.hasRestartProof() && n.findPeer(m.Node).hasExited)
+			return m.hasVote() && !isResponding(m.Node) && (!n.log.hasRestartProof() || !n.findPeer(m.Node).hasExited)
 		})
 }

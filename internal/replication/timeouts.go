@@ -37,7 +37,8 @@ func (n *Node) computeTimeouts(measured peerDelays) (t timeouts) {
 	t.silence = max(t.congestion, min(2*measured.longestSilence, limits.DemotionTimeout/2))
 	t.progress = 2 * t.silence
 	t.hello = max(t.progress, min(2*measured.longestHelloWait, 2*limits.DemotionTimeout))
-	t.demotion = limits.DemotionTimeout * (t.congestion / limits.ElectionTimeout)
+	factor := int64(t.congestion / limits.ElectionTimeout)
+	t.demotion = limits.DemotionTimeout * time.Duration(factor)
 	t.disconnection = max(t.hello, t.demotion/2)
 	t.provedDemotion = max(t.demotion, limits.ProvedDemotionTimeout)
 	t.replacement = max(t.provedDemotion, limits.ReplacementTimeout)

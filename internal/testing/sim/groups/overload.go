@@ -25,7 +25,9 @@ func (r *run) injectFaultsUnderOverload(duration time.Duration) {
 	var previous []world.Latency
 	for _, latency := range latencies {
 		previous = append(previous, *latency)
-		*latency = world.Latency{Typical: r.drawDuration(5*time.Millisecond, 500*time.Millisecond), Tail: r.drawDuration(100*time.Millisecond, 6*time.Second)}
+		*latency = world.Latency{
+			Typical: r.drawDuration(5*time.Millisecond, 500*time.Millisecond), Tail: r.drawDuration(100*time.Millisecond, 6*time.Second),
+		}
 	}
 	r.startLosslessFaults()
 	r.Sleep(6 * duration)
