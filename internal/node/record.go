@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"slices"
 	"time"
 
@@ -52,11 +53,12 @@ func (n *Node) isMember() bool {
 	return n.isFormed() && own.State == membership.Active
 }
 
-// hasOnlyUpgradedNodes reports whether no node of the service is known or presumed to run a release without the record. Such a
-// node writes no entry, and prevents the choice of a deployment id.
+// hasOnlyUpgradedNodes reports whether every node of the service is known to run a release with the record. Any other node
+// prevents the choice of a deployment id. It takes the mutex.
 func (n *Node) hasOnlyUpgradedNodes() bool {
-	return !n.hasRecord() || n.record.Deployment != 0 ||
-		!slices.ContainsFunc(n.record.Nodes, func(node membership.Node) bool { return node.State != membership.Dead && node.ReplicaCount == 0 })
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.record.Deployment != 0
 }
 
 func (n *Node) setRecord(next membership.Record) {
@@ -67,6 +69,11 @@ func (n *Node) setRecord(next membership.Record) {
 	n.record.Record, n.record.digest, n.record.frame, n.record.nextSendTime = next, digest, nil, 0
 	if next.Deployment != previous.Deployment {
 		n.mux.SetDeployment(next.Deployment)
+		for _, name := range slices.Sorted(maps.Keys(n.instances)) {
+			if running := n.instances[name].engine; running != nil {
+				running.Wake() // It may raise the format of its database.
+			}
+		}
 	}
 	if next.Deployment != previous.Deployment || next.Formation != previous.Formation {
 		for _, conn := range n.members.conns {

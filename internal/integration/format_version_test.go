@@ -1,0 +1,47 @@
+package integration_test
+
+import (
+	"context"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/gulmarfreight/callkernel"
+	"github.com/gulmarfreight/callkernel/internal/testing/kerneltest"
+)
+
+// A node that has never been heard of may run a release that reads only format 4.
+func TestReplicatedDatabaseKeepsFormat4UntilEveryNodeIsKnownToBeUpgraded(t *testing.T) {
+	t.Parallel()
+	cluster := kerneltest.NewCluster(t, "customs-1", "customs-2", "customs-3", "customs-4")
+	require.NoError(t, cluster.Directory.ReplaceWithServices([]callkernel.Service{{Name: "customs", Replicas: 3}}, cluster.Directory.ListInstances()...))
+	first, insure := cluster.Nodes[0], callkernel.NewMethod[insuredShipment, int]("customs", "insure", callkernel.WithOptionalRoutingKey())
+	for _, node := range cluster.Nodes {
+		node.Register = func(k *callkernel.Kernel) {
+			callkernel.NewMethod[shipment, int]("customs", "insure").
+				HandleTx(k, func(_ context.Context, _ *callkernel.Tx, request shipment) (int, error) { return request.ID, nil })
+		}
+	}
+	started := make(chan struct{})
+	for _, node := range cluster.Nodes[:3] {
+		go func() {
+			defer func() { started <- struct{}{} }()
+			node.Start()
+		}()
+	}
+	for range 3 {
+		<-started
+	}
+	countEnvelopes := func() int {
+		id, err := kerneltest.CallAndWait(first, insure, insuredShipment{shipment{ID: 7}, "Acme"})
+		require.NoError(t, err)
+		require.Equal(t, 7, id)
+		return first.QueryInt(`SELECT count(*) FROM callkernel_records WHERE instr(body, x'00c3636b9e5be701') > 0`)
+	}
+	require.Zero(t, countEnvelopes())
+	require.Equal(t, 4, first.QueryInt(`SELECT version FROM callkernel_meta`))
+
+	cluster.Nodes[3].Start()
+	kerneltest.WaitUntil(t, "the format has risen", func() bool { return first.QueryInt(`SELECT version FROM callkernel_meta`) == 5 })
+	require.Positive(t, countEnvelopes())
+}
