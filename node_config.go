@@ -39,7 +39,8 @@ type NodeConfig struct {
 	SchemaVersion int
 	// Setup runs whenever the node takes an instance over, concurrently for different instances. It migrates the database and
 	// registers handlers and hooks; the node then starts the kernel. ctx ends when the kernel stops. After an error, another
-	// node gets the instance, and this one tries again after a backoff.
+	// node gets the instance, and this one tries again after a backoff. The same happens if Setup commits nothing for 10
+	// seconds outside [Kernel.Migrate] while another node can run the instance. That timeout doubles with each attempt.
 	Setup func(ctx context.Context, k *Kernel) error
 
 	// The remaining fields are those of [Config]. The limits apply to each instance.

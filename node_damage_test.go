@@ -48,26 +48,24 @@ func TestViewOfOpenOutlastsDamagedReplica(t *testing.T) {
 	require.NoError(t, s.kernels[0].View(s.ctx, readText))
 }
 
-// The next engine cannot open before the outer View has returned, so the inner one must not wait for it.
-func TestNestedViewOfOpenOutlastsDamagedReplica(t *testing.T) {
+// The next engine cannot open before the View has returned, so an operation inside it must not wait for that engine.
+func TestOperationInsideViewDoesNotWaitForNextEngine(t *testing.T) {
 	s := newOpenService(t, callkernel.Service{})
 	s.startKernels(0, 1, 2)
-	require.NoError(t, s.kernels[0].Update(s.ctx, insertText))
-	require.NoError(t, s.kernels[0].Shutdown(s.ctx))
-	s.startKernels(0)
 	k := s.kernels[0]
-	require.NoError(t, k.WaitActive(s.ctx))
-	damageText(t, k)
-	var innerErrors []error
+	require.NoError(t, k.Update(s.ctx, insertCharge))
+	var innerErr error
 	require.NoError(t, k.View(s.ctx, func(ctx context.Context, tx *callkernel.Tx) error {
-		if err := tx.QueryRowContext(ctx, "SELECT count(*) FROM charges").Scan(new(int)); err != nil {
+		if err := tx.QueryRowContext(ctx, "SELECT count(*) FROM charges").Scan(new(int)); err != nil || innerErr != nil {
 			return err
 		}
-		innerErrors = append(innerErrors, k.View(ctx, readText))
-		return innerErrors[len(innerErrors)-1]
+		for s.failsWrites.Store(true); innerErr == nil; { // A majority has the commit whose write stops the engine.
+			innerErr = k.Update(ctx, insertCharge)
+		}
+		return innerErr
 	}))
-	require.Len(t, innerErrors, 2, "the outer View is repeated on the next engine")
-	require.ErrorIs(t, innerErrors[0], callkernel.ErrCorrupt)
+	require.ErrorIs(t, innerErr, callkernel.ErrStorageFailed)
+	require.NoError(t, k.Update(s.ctx, insertCharge))
 }
 
 func TestDamagedReplicaOfNodeReturnsErrMoved(t *testing.T) {

@@ -2,6 +2,7 @@ package callkernel_test
 
 import (
 	"context"
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -159,6 +160,22 @@ func TestOpenWaitsThroughLossOfMajority(t *testing.T) {
 	require.NoError(t, k.Update(s.ctx, insertCharge))
 	assert.Equal(t, expectedCount+1, s.countCharges())
 	require.NoError(t, k.Err())
+}
+
+func TestKernelFromOpenIsReadyOnlyWithItsReplicas(t *testing.T) {
+	s := newOpenService(t, callkernel.Service{})
+	s.startKernels(0, 1, 2)
+	areAllReady := func() bool {
+		return !slices.ContainsFunc(s.kernels, func(k *callkernel.Kernel) bool { return k.CheckReady() != nil })
+	}
+	s.waitUntil("all kernels are ready", areAllReady)
+	for _, k := range s.kernels[1:] {
+		require.NoError(t, k.Shutdown(s.ctx))
+		require.ErrorIs(t, k.CheckReady(), callkernel.ErrStopped)
+	}
+	s.waitUntil("the last kernel is not ready", func() bool { return errors.Is(s.kernels[0].CheckReady(), callkernel.ErrNotReady) })
+	s.startKernels(1, 2)
+	s.waitUntil("all kernels are ready again", areAllReady)
 }
 
 func TestOpenOutlastsFailureOfItsOwnReplica(t *testing.T) {

@@ -28,6 +28,19 @@ the local file returns success.
 `ErrCommitUnknown` matches `ErrSyncFailed`, on which programs exit. If it followed every context that ended during a commit, each client
 that disconnects could cause one. It therefore needs 500 ms without a majority.
 
+## Open as a pinned node
+
+Until b70e4a4, `Open` had its own start, its own sequence of engines, and its own recovery and shutdown, and exchanged no reports. A stored membership
+would have had to be built twice. The reconciler now opens every engine. The kernel keeps the registrations and starts each new engine before it
+publishes it, so the engine no longer waits for leadership or inherits from a predecessor. What remains of `Open` is policy: only its own
+instance may run, its engine waits through a lost majority or a full disk, and a failure that no replica can repair stops the node.
+
+| Version | Failure | Found by |
+|---|---|---|
+| A pinned node ticks on the ordinary clock | `lost-machines` fell from 2.1 to 0.3 seeds per core-second, since it waits for days. On the alarm that the simulator suspends it has 1.5 | The simulator's summary |
+| That alarm is reset under the node's mutex | The simulator's alarm asks the kernel for its error, which takes the mutex | A hang in `lost-machines` |
+| A single copy listens before its engine does | It closed the links that arrived while it loaded, and with them a `Hello` that proved its database outdated. Such links now wait | Seed 183 of `lost-disks` at c1825ba |
+
 ## Removing a node
 
 A listed node that shuts down keeps its replicas, since it returns. That is unsafe for an autoscaler: it removes the next node a second
@@ -48,9 +61,7 @@ uses the key's shard instead, and refuses a service that has neither an instance
 
 ## A leader that only its followers reach
 
-Callers could report it, but they notice silence only after 15 s, and a node that has stopped reading because of overload looks the same
-to them. The node now decides: it hands over after five ticks without a frame from another service, if another node has had one within
-two. A paused connection counts as contact. The gap between the two limits keeps the exit of all callers from moving anything.
+The first version handed over after five ticks without a frame from another service. [leaders-that-cannot-serve.md](leaders-that-cannot-serve.md) has its successor.
 
 ## What the failover scenario found
 

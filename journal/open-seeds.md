@@ -5,14 +5,11 @@ of its history.
 
 | Scenario, commit | Seeds | What is known |
 |---|---|---|
-| `failover`, 3b026d0 | 306103680 | A takeover exceeds 2 s, because the caller keeps greeting the stalled former leader |
-| `failover`, 3b026d0 | 306105165 | A handover exceeds 250 ms, because the successor still holds its old writer |
-| `failover`, b882751 | 402101170 | One handler kills four nodes, not three. Not traced |
 | `lost-machines`, 3b026d0 | 306801711 | A crash interrupts `ForceInstance`, and the simulated operator does not repeat it |
 | `lost-machines`, 3b026d0 and 2bb5974 | 305200255, 308000208, 307801197; 501300804 | A process exits with `commit_unknown`. In the first two that is right after a forced continuation, and the check should accept it |
 
 Six further `lost-machines` seeds at 3b026d0 were a deadlock: an operation inside a `View` waited for the next engine, which that `View` kept from opening. They pass
-with the fix, which has no scripted test yet. Seed 501300932 at 2bb5974 has the same symptom and predates the fix.
+with the fix, whose test is `TestOperationInsideViewDoesNotWaitForNextEngine`. Seed 501300932 at 2bb5974 has the same symptom and predates the fix.
 
 ## Traced
 
@@ -21,3 +18,7 @@ with the fix, which has no scripted test yet. Seed 501300932 at 2bb5974 has the 
 | `faults`, b882751, 403500511 | No livelock. The key of a failed call was renewed every 16 ms, its `Retention`, for the nine minutes of `FailureRetention` | A renewal lasts at least a second. With that from the tenth second on, the seed passes at its commit. `TestKeyOfOpenCallIsNotRenewedAtEachShortRetention` |
 | `faults`, 2bb5974, 504000118 | An instance ended its drain before it had met its successor, met it while shutting down, and exited before its `Drain` was sent. The successor waited for its shards until an operator would have retired it | The `Hello` says that the drain has ended. It needs wire version 4, so only `TestSuccessorThatFirstMeetsDrainedInstanceGetsItsShards` shows the fix, not the seed |
 | `deploys`, 3b026d0, 307402639; b882751, 404900127; b70e4a4, 813372823 | I first believed the message, that an attempt had continued past the error. None had: the process ended before the handler returned it. The next release saved a step first and lacked an earlier one, which together looked like another branch | Only an unvisited step that was saved after the error counts. All three seeds pass at their commits with it. `TestErrorOfInterruptedAttemptIsRetriedAfterDeployRemovesEarlierStep` |
+| `failover`, 3b026d0, 306103680 | The leader's disk stalled during its first handshake with the caller. The next leader had no channel to that caller, so it did not announce itself there | The dialer searches for the instance until its stream has had two frames. `TestFirstHandshakeFollowsFailover` |
+| `failover`, 3b026d0, 306105165 | The successor's earlier kernel was still inside a stalled sync, and held the database | Such a replica reports that it cannot run. `TestHandoverSkipsNodeWhoseKernelHasNotClosed` |
+| `failover`, b882751, 402101170 | The nodes that the handler had killed restarted and dropped out of the placement, so a leader moved a replica to a fourth node, which was the third takeover | Placement follows the stored record. `TestCrashingHandlerKillsOnlyNodesOfItsGroup` |
+| `failover`, b70e4a4, 813371917 | Another node led for one term and committed nothing, so the first node's `Writer` stayed valid. That node kept the other as the latest runner, and its own submissions waited forever | A leader with an engine is the runner. The seed passes at its commit with that. `TestRequestsReachWriterThatOutlastedAnotherRunner` |

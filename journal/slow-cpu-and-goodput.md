@@ -32,3 +32,19 @@ best rate that the limited process never could reach.
 
 A restart is left out until 5 s after the new process has started. With the 2 s that count as touched, the handshakes alone would halve the next
 window at small shares. Ending it at each sender's first result was rejected, since a collapse would then never end its restart.
+
+## A drain with slow commits depended on the seed
+
+A change to the node shifted the random stream, and `TestSlowPathsKeepThroughputOfBacklog` fell from 893 to 758 calls a second, against a limit of 822. At b70e4a4,
+3 of 12 runs with six seeds were below that limit. The callee's window quadruples per round trip, and the caller learns of starts two slow commits late. It
+therefore reached its limit on outstanding calls and stopped asking for turns, and the callee then idled for up to 2 s.
+
+| Change, in 28 runs with 14 seeds | Lowest rate | Runs below 822 |
+|---|---|---|
+| None | 748 | 8 |
+| The limit covers 8 s of starts instead of 4 (chosen) | 840 | 0 |
+| That, and the window is capped at three round trips of the measured rate | 743 | 5 |
+
+Letting turns expire after the longest recent turnaround changed none of 12 runs.
+
+The price is that a callee which stops committing can hold twice as many calls of one caller.

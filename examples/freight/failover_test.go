@@ -89,11 +89,11 @@ func TestPausedLeaderCannotChargeAfterItsSuccessorHasAborted(t *testing.T) {
 	require.Zero(t, countCharges("cents IS NOT NULL"))
 }
 
-func TestKubernetesManifestHasAHeadlessServiceForEachDNSName(t *testing.T) {
+func TestKubernetesManifestHasAHeadlessServiceAndABudgetForEachDNSName(t *testing.T) {
 	file, err := os.Open("kubernetes.yaml")
 	require.NoError(t, err)
 	defer file.Close()
-	var expectedNames, headlessNames []string
+	var expectedNames, headlessNames, budgetNames []string
 	for decoder := yaml.NewDecoder(file); ; {
 		var object struct {
 			Metadata struct{ Name string }
@@ -108,6 +108,9 @@ func TestKubernetesManifestHasAHeadlessServiceForEachDNSName(t *testing.T) {
 		if object.Spec["clusterIP"] == "None" && object.Spec["publishNotReadyAddresses"] == true {
 			headlessNames = append(headlessNames, object.Metadata.Name+".freight.svc:7000")
 		}
+		if object.Spec["maxUnavailable"] == 1 {
+			budgetNames = append(budgetNames, object.Metadata.Name+".freight.svc:7000")
+		}
 		if content, hasDirectory := object.Data["directory.yaml"]; hasDirectory {
 			path := filepath.Join(t.TempDir(), "directory.yaml")
 			require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
@@ -120,4 +123,5 @@ func TestKubernetesManifestHasAHeadlessServiceForEachDNSName(t *testing.T) {
 	}
 	require.Len(t, expectedNames, 4)
 	require.ElementsMatch(t, expectedNames, headlessNames)
+	require.ElementsMatch(t, expectedNames, budgetNames)
 }

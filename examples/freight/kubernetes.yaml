@@ -27,6 +27,11 @@ spec:
   selector: {app: booking}
   ports: [{port: 7000}]
 ---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata: {name: booking}
+spec: {maxUnavailable: 1, selector: {matchLabels: {app: booking}}}
+---
 apiVersion: apps/v1
 kind: StatefulSet
 metadata: {name: booking}
@@ -34,7 +39,6 @@ spec:
   serviceName: booking
   replicas: 3
   podManagementPolicy: Parallel
-  minReadySeconds: 10 # A rolling update lets each node catch up before it stops the next.
   selector: {matchLabels: {app: booking}}
   template:
     metadata: {labels: {app: booking}}
@@ -47,7 +51,7 @@ spec:
           image: freight:1
           args: [-process=$(POD), -data-dir=/data, -directory=/etc/freight/directory.yaml, -certs=/etc/certs, "-api=:7280"]
           env: [{name: POD, valueFrom: {fieldRef: {fieldPath: metadata.name}}}]
-          readinessProbe: {tcpSocket: {port: 7280}}
+          readinessProbe: {httpGet: {path: /readyz, port: 7100, scheme: HTTPS}}
           livenessProbe: {httpGet: {path: /healthz, port: 7100, scheme: HTTPS}}
           volumeMounts: [{name: data, mountPath: /data}, {name: directory, mountPath: /etc/freight}, {name: certs, mountPath: /etc/certs}]
       volumes:
@@ -66,6 +70,11 @@ spec:
   selector: {app: trucks}
   ports: [{port: 7000}]
 ---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata: {name: trucks}
+spec: {maxUnavailable: 1, selector: {matchLabels: {app: trucks}}}
+---
 apiVersion: apps/v1
 kind: StatefulSet
 metadata: {name: trucks}
@@ -73,7 +82,6 @@ spec:
   serviceName: trucks
   replicas: 3
   podManagementPolicy: Parallel
-  minReadySeconds: 10
   selector: {matchLabels: {app: trucks}}
   template:
     metadata: {labels: {app: trucks}}
@@ -105,6 +113,11 @@ spec:
   selector: {app: payments}
   ports: [{port: 7000}]
 ---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata: {name: payments}
+spec: {maxUnavailable: 1, selector: {matchLabels: {app: payments}}}
+---
 apiVersion: apps/v1
 kind: StatefulSet
 metadata: {name: payments}
@@ -112,7 +125,6 @@ spec:
   serviceName: payments
   replicas: 3
   podManagementPolicy: Parallel
-  minReadySeconds: 10
   selector: {matchLabels: {app: payments}}
   template:
     metadata: {labels: {app: payments}}
@@ -144,6 +156,11 @@ spec:
   selector: {app: docks}
   ports: [{port: 7000}]
 ---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata: {name: docks}
+spec: {maxUnavailable: 1, selector: {matchLabels: {app: docks}}}
+---
 apiVersion: apps/v1
 kind: StatefulSet
 metadata: {name: docks}
@@ -151,7 +168,6 @@ spec:
   serviceName: docks
   replicas: 3
   podManagementPolicy: Parallel
-  minReadySeconds: 10
   selector: {matchLabels: {app: docks}}
   template:
     metadata: {labels: {app: docks}}

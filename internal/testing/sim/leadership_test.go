@@ -347,21 +347,19 @@ func (f *fleet) checkCallerRuns() error {
 	return nil
 }
 
-// Two nodes that a handler has killed return after their peers have begun to miss them, which must bring no fourth into the group.
+// The first node that a handler has killed returns only after the second, whose leader must bring no fourth node into the group.
 func TestCrashingHandlerKillsOnlyNodesOfItsGroup(t *testing.T) {
-	runFleetScript(t, discoveredTrucks, 6, func(f *fleet) error {
-		f.findPreferredMachine()
-		var endOutages []func()
-		for _, m := range f.machines {
-			endOutages = append(endOutages, m.BeginOutage())
-		}
-		f.Controller().AfterFunc(20*time.Second, func() {
-			for _, endOutage := range endOutages {
-				endOutage()
+	for nodeCount := 4; nodeCount <= 8; nodeCount++ {
+		runFleetScript(t, discoveredTrucks, nodeCount, func(f *fleet) error {
+			first := f.findPreferredMachine()
+			f.Controller().AfterFunc(30*time.Second, first.BeginOutage())
+			for _, m := range f.listOtherMachines(first) {
+				f.Controller().AfterFunc(12*time.Second, m.BeginOutage())
+				m.beforeSetup = func(ctx context.Context, _ *callkernel.Kernel) error { return f.SleepContext(ctx, 300*time.Millisecond) }
 			}
+			return f.checkCrashingHandler()
 		})
-		return f.checkCrashingHandler()
-	})
+	}
 }
 
 // The kills come from outside, and the instances have no function that could have caused them.
