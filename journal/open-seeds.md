@@ -20,5 +20,5 @@ with the fix, whose test is `TestOperationInsideViewDoesNotWaitForNextEngine`. S
 | `deploys`, 3b026d0, 307402639; b882751, 404900127; b70e4a4, 813372823 | I first believed the message, that an attempt had continued past the error. None had: the process ended before the handler returned it. The next release saved a step first and lacked an earlier one, which together looked like another branch | Only an unvisited step that was saved after the error counts. All three seeds pass at their commits with it. `TestErrorOfInterruptedAttemptIsRetriedAfterDeployRemovesEarlierStep` |
 | `failover`, 3b026d0, 306103680 | The leader's disk stalled during its first handshake with the caller. The next leader had no channel to that caller, so it did not announce itself there | The dialer searches for the instance until its stream has had two frames. `TestFirstHandshakeFollowsFailover` |
 | `failover`, 3b026d0, 306105165 | The successor's earlier kernel was still inside a stalled sync, and held the database | Such a replica reports that it cannot run. `TestHandoverSkipsNodeWhoseKernelHasNotClosed` |
-| `failover`, b882751, 402101170 | The nodes that the handler had killed restarted and dropped out of the placement, so a leader moved a replica to a fourth node, which was the third takeover | Placement follows the stored record. `TestCrashingHandlerKillsOnlyNodesOfItsGroup` |
+| `failover`, b882751, 402101170 | The nodes that the handler had killed restarted and dropped out of the placement, so a leader moved a replica to a fourth node, which was the third takeover | Placement follows the stored record, so a restart moves no replica. `TestCrashingHandlerKillsOnlyNodesOfItsGroup` scripts that, but none of 72 such scripts fails at b70e4a4. A replica that moves for another reason can still add a fourth node |
 | `failover`, b70e4a4, 813371917 | Another node led for one term and committed nothing, so the first node's `Writer` stayed valid. That node kept the other as the latest runner, and its own submissions waited forever | A leader with an engine is the runner. The seed passes at its commit with that. `TestRequestsReachWriterThatOutlastedAnotherRunner` |

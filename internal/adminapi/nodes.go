@@ -165,7 +165,9 @@ func listWaitingInstances(status Status) (waiting []InstanceStatus) {
 			isListed := slices.ContainsFunc(status.Instances, func(listed InstanceStatus) bool { return listed.Instance == stats.Instance })
 			if !isListed && stats.Problem != "" && (stats.Leader == "" || replica.IsLeader()) {
 				failure := convertError(base.Errorf(CodeUnreachable, "no node runs the instance. %s reports: %s", node.Node, stats.Problem))
-				waiting = append(waiting, InstanceStatus{Reply: Reply[Summary]{Instance: stats.Instance, Error: failure}, Service: node.Service, Replica: replica})
+				waiting = append(waiting, InstanceStatus{
+					Reply: Reply[Summary]{Instance: stats.Instance, Error: failure}, Service: node.Service, Replica: replica,
+				})
 			}
 		}
 	}

@@ -171,7 +171,8 @@ func (r *Remote) locateInstance(ctx context.Context, snapshot *directory.Snapsho
 	if err := explainSilence(statuses); err != nil && reason == "" {
 		return nil, "", err
 	}
-	return nil, "", base.Errorf(CodeUnreachable, "no node runs the instance. %s", cmp.Or(reason, "No node has a replica of it. Restore its backup, and recover it."))
+	reason = cmp.Or(reason, "No node has a replica of it. Restore its backup, and recover it.")
+	return nil, "", base.Errorf(CodeUnreachable, "no node runs the instance. %s", reason)
 }
 
 // findRunner returns the first node that says it runs instance, with its answer, or else every node's answer.

@@ -25,7 +25,8 @@ func (n *Node) explainReplica(status *replication.Status) string {
 	case status.IsLeader:
 		return cmp.Or(refusal, n.explainIdleLeader(known, status), n.explainMissingCopies(status))
 	case n.isPinned() && known.name == n.options.Self.Name && status.Obstacle != "":
-		return cmp.Or(status.Problem, fmt.Sprintf("This node cannot run its instance yet, because %s. The instance starts when that has ended.", status.Obstacle))
+		return cmp.Or(status.Problem,
+			fmt.Sprintf("This node cannot run its instance yet, because %s. The instance starts when that has ended.", status.Obstacle))
 	default:
 		return cmp.Or(status.Problem, refusal)
 	}
@@ -89,7 +90,8 @@ func (n *Node) explainIdleLeader(known *instance, status *replication.Status) st
 	case known.name != n.options.Self.Name && (n.isPinned() || n.members.isPinned(known.name)):
 		return fmt.Sprintf("Only node %s runs the instance, because it uses Open. Start that node, or check its problems.", known.name)
 	case status.Obstacle != "":
-		return fmt.Sprintf("No other node can run the instance, and this one cannot yet, because %s. The instance starts when that has ended.", status.Obstacle)
+		return fmt.Sprintf("No other node can run the instance, and this one cannot yet, because %s. The instance starts when that has ended.",
+			status.Obstacle)
 	case n.isLeaving:
 		return "This node is shutting down, and no other node can run the instance. Start one."
 	}
@@ -158,4 +160,6 @@ func (n *Node) explainBrokenLinks() string {
 		joinNames(peers))
 }
 
-func joinNames(names []string) string { return strings.Join(slices.Sorted(slices.Values(names)), " and ") }
+func joinNames(names []string) string {
+	return strings.Join(slices.Sorted(slices.Values(names)), " and ")
+}

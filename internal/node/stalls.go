@@ -53,7 +53,7 @@ func (n *Node) enterPhase(started *instance, opened *engine.Engine, phase startP
 // checkStalls runs on each tick.
 func (n *Node) checkStalls() {
 	for _, running := range n.listRunningInstances() {
-		cause, timeout := n.findStall(running)
+		timeout, cause := n.findStall(running)
 		if running.stalledTime += tickInterval; cause == nil {
 			running.stalledTime, running.stall = 0, nil
 		} else if running.stall == nil && running.stalledTime >= n.scaleTimeout(timeout)<<running.stallCount {
@@ -70,22 +70,22 @@ func (n *Node) checkStalls() {
 }
 
 // findStall returns why the kernel has made no progress since the previous tick, and for how long that is tolerated.
-func (n *Node) findStall(running *instance) (cause error, timeout time.Duration) {
+func (n *Node) findStall(running *instance) (timeout time.Duration, cause error) {
 	previousIndex := running.commitIndex
 	running.commitIndex = n.statuses[running.name].CommitIndex
 	switch err := running.engine.CheckHealth(); {
 	case running.isAborted:
 	case base.GetCode(err) == base.CodeUnresponsive && running.isStopping: // It blocks a handover.
-		return err, 0
+		return 0, err
 	case base.GetCode(err) == base.CodeUnresponsive:
-		return err, blockedTimeout
+		return blockedTimeout, err
 	case running.isStarted || running.commitIndex != previousIndex || running.engine.IsWaitingForMajority():
 	case running.phase == phaseLoading:
-		return errLoadStalled, startTimeout
+		return startTimeout, errLoadStalled
 	case running.phase == phaseSetup && running.setupKernel.migrationCount.Load() == 0:
-		return errSetupStalled, startTimeout
+		return startTimeout, errSetupStalled
 	}
-	return nil, 0
+	return 0, nil
 }
 
 var (

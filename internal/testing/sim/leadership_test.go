@@ -52,7 +52,7 @@ func (f *fleet) checkServiceFor(duration, timeout time.Duration, maxMoves uint64
 			return fmt.Errorf("at %s: %w: %s", f.Elapsed(), err, describeReplicas(f.Instances, soleInstance))
 		}
 	}
-	if moveCount := uint64(f.Counters["kernel_started"] - startCount); moveCount > maxMoves {
+	if moveCount := f.Counters["kernel_started"] - startCount; moveCount > maxMoves {
 		return fmt.Errorf("the instance moved %d times, expected at most %d", moveCount, maxMoves)
 	}
 	return nil
@@ -183,7 +183,7 @@ func TestLeaderGivesUpInstanceWhoseWriterIsBlocked(t *testing.T) {
 			return err
 		}
 		if !errors.Is(result, callkernel.ErrMoved) {
-			return fmt.Errorf("the blocked Update returned %v, expected ErrMoved", result)
+			return fmt.Errorf("the blocked Update did not return ErrMoved: %w", result)
 		}
 		return nil
 	})
@@ -305,9 +305,8 @@ func TestInstanceLeavesNodeWithBrokenLinkToFollower(t *testing.T) {
 			if err := errors.Join(f.checkServiceFor(30*time.Second, 2*time.Second, 2), f.waitUntilRunningOn(others[1], 0)); err != nil {
 				return err
 			}
-			return errors.Join(f.checkServiceFor(2*time.Minute, time.Second, 0), f.runOnNode(others[0], func(ctx context.Context, node *callkernel.Node) error {
-				return f.submitBooking(ctx, node, 1)
-			}))
+			submit := func(ctx context.Context, node *callkernel.Node) error { return f.submitBooking(ctx, node, 1) }
+			return errors.Join(f.checkServiceFor(2*time.Minute, time.Second, 0), f.runOnNode(others[0], submit))
 		})
 	}
 }
@@ -355,7 +354,9 @@ func TestCrashingHandlerKillsOnlyNodesOfItsGroup(t *testing.T) {
 			f.Controller().AfterFunc(30*time.Second, first.BeginOutage())
 			for _, m := range f.listOtherMachines(first) {
 				f.Controller().AfterFunc(12*time.Second, m.BeginOutage())
-				m.beforeSetup = func(ctx context.Context, _ *callkernel.Kernel) error { return f.SleepContext(ctx, 300*time.Millisecond) }
+				m.beforeSetup = func(ctx context.Context, _ *callkernel.Kernel) error {
+					return f.SleepContext(ctx, 300*time.Millisecond)
+				}
 			}
 			return f.checkCrashingHandler()
 		})

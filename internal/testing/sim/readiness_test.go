@@ -19,7 +19,7 @@ var sixTrucks = callkernel.Service{Name: "trucks", Instances: 6, Keyed: true, DN
 func (f *fleet) checkUnreadyNodes(expected ...*machine) error {
 	for _, m := range f.machines {
 		if err := checkReady(m); m.IsRunning() && (err != nil) != slices.Contains(expected, m) {
-			return fmt.Errorf("at %s, the readiness of %s is %v", f.Elapsed(), m.Name, err)
+			return fmt.Errorf("at %s, %s is ready: %t: %w", f.Elapsed(), m.Name, err == nil, err)
 		}
 	}
 	return nil
