@@ -43,6 +43,12 @@ refuses another change after an incomplete one, and seed 13 detects the mutation
 under way exceeded; it now waits for the condition. A mutation of the second pass survived `lost-machines`, which drew its own replication limits and so
 never sliced a commit. Even slices of 512 bytes occurred in only one of six seeds, since most commits there are smaller than 2 KB.
 
+Slices of 256 bytes in `failover` then failed 4 of 600 seeds, all on bounds of time. In two, the disk stalled during a sync of the WAL. A stall is detected only
+through the log, which was idle, so the instance stayed on that node. A leader now writes to its log on each tick during such a sync. Giving the instance up after one slow
+sync of the WAL would instead abort a long migration on a busy disk. In the third, one sync of 20 s outlasted the fault that began it, and in the fourth a handover
+exceeded 250 ms, probably because each of its commits took several round trips. After the fix, none of 800 seeds exceeded a bound. Those bounds describe ordinary
+commits, so the scenario keeps the default size.
+
 ## Measurements
 
 `go run ./internal/testing/bench/migration`: three processes on one virtual disk of an AMD EPYC, 6 instances, a table of 2 GB of random values, and 100 updates a

@@ -306,6 +306,9 @@ func (r *Replica) RequestCheckpoint() {
 	}
 }
 
+// IsWriterSyncing reports whether a large transaction or checkpoint of the open DB waits for the disk.
+func (r *Replica) IsWriterSyncing() bool { return r.file.IsWriterSyncing() }
+
 // VerifyNext checks about maxBytes of the file, and reports isDone after each complete pass. It makes no progress
 // during recovery or between the parts of a checkpoint.
 func (r *Replica) VerifyNext(maxBytes int) (isDone bool, err error) {

@@ -142,6 +142,9 @@ func (g *group) runUnlocked(operation func() error) error {
 func (g *group) tickDatabase() {
 	g.retryDiscardedDatabase()
 	g.leadership.abandonIncompleteChange()
+	if g.writer != nil && g.leadership != nil && g.writer.Database.IsWriterSyncing() {
+		g.logCommitIndex() // Only a write of the log reveals a stalled disk, and the Writer's holder causes none meanwhile.
+	}
 	g.refreshWrittenIndex()
 	if g.writer != nil || g.isUsable && g.writtenIndex >= g.changeIndex {
 		g.noteApplied()

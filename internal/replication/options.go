@@ -59,6 +59,8 @@ type Database interface {
 	FinishRecovery() error
 	// Sync returns the version up to which the copy is durable.
 	Sync() (Version, error)
+	// IsWriterSyncing reports whether the holder of a Writer waits for the disk. It does not block.
+	IsWriterSyncing() bool
 	// RequestCheckpoint lets Sync and OpenSnapshot advance to GetPosition soon, while a Writer is held.
 	RequestCheckpoint()
 	// OpenSnapshot returns content in which each byte is of the returned version or a later one.

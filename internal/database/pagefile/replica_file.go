@@ -2,6 +2,7 @@ package pagefile
 
 import (
 	"sync"
+	"sync/atomic"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 )
@@ -19,6 +20,8 @@ type ReplicaFile struct {
 	// syncMutex is held during TrySync, and guards syncErr.
 	syncMutex sync.Mutex
 	syncErr   error
+	// isWriterSyncing is set while a large transaction or checkpoint waits for a sync.
+	isWriterSyncing atomic.Bool
 
 	// mutex is held during reads and writes of the file, but not during a sync.
 	mutex sync.Mutex
@@ -82,6 +85,15 @@ func (f *ReplicaFile) TrySync() (isSynced bool, err error) {
 		f.syncErr = f.Sync()
 	}
 	return f.syncErr == nil, f.syncErr
+}
+
+// IsWriterSyncing reports whether a large transaction or checkpoint waits for the disk.
+func (f *ReplicaFile) IsWriterSyncing() bool { return f.isWriterSyncing.Load() }
+
+func (f *ReplicaFile) runWriterSync(syncFile func() error) error {
+	f.isWriterSyncing.Store(true)
+	defer f.isWriterSyncing.Store(false)
+	return describeSyncError(syncFile())
 }
 
 // Truncate sets the size of the file.

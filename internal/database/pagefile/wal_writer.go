@@ -50,7 +50,7 @@ func (w *walWriter) WriteAt(data []byte, offset int64) (int, error) {
 	}
 	// A frame takes two writes. Rewriting only its header makes as much of the operating system's cache dirty.
 	if w.pacer.recordWrite(w.layer.Capture, w.pageBytes/2) {
-		if err := describeSyncError(w.File.Sync()); err != nil {
+		if err := w.layer.Capture.replica.runWriterSync(w.File.Sync); err != nil {
 			return 0, err
 		}
 	}

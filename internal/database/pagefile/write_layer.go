@@ -160,8 +160,11 @@ func (d *databaseWriter) Truncate(size int64) error {
 
 func (d *databaseWriter) WriteAt(page []byte, offset int64) (int, error) {
 	if capture := d.layer.Capture; d.pacer.recordWrite(capture, len(page)) {
-		if _, err := capture.replica.TrySync(); err != nil {
-			return 0, describeSyncError(err)
+		if err := capture.replica.runWriterSync(func() error {
+			_, err := capture.replica.TrySync()
+			return err
+		}); err != nil {
+			return 0, err
 		}
 	}
 	buffered, err := d.add(page, offset)

@@ -165,8 +165,9 @@ type database struct {
 	// isTorn is set after a failed Apply.
 	isRecovering, isTorn, isHeld bool
 	// hasReadFault makes verifications fail until the database is opened again.
-	hasReadFault bool
-	slices       sliceJoiner
+	hasReadFault    bool
+	isWriterSyncing bool
+	slices          sliceJoiner
 }
 
 // sliceJoiner collects the slices of a large change.
@@ -202,6 +203,8 @@ func (j *sliceJoiner) joinSlices(p *process, changes []replication.Change) []rep
 }
 
 func (d *database) GetPosition() replication.Version { return d.version }
+
+func (d *database) IsWriterSyncing() bool { return d.isWriterSyncing }
 
 func (d *database) Apply(changes []replication.Change) error {
 	d.checkNotHeld()
