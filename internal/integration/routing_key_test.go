@@ -53,7 +53,8 @@ func TestKeyedServiceRefusesSubmissionWithoutKey(t *testing.T) {
 
 	handler, err := callkernelhttp.NewHandler(node, callkernelhttp.Options{AllowAnonymous: true}, callkernelhttp.ExposeMethod(insertStock, nil))
 	require.NoError(t, err)
-	request, response := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/calls/stock.insert", strings.NewReader("1")), httptest.NewRecorder()
+	response := httptest.NewRecorder()
+	request := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/calls/stock.insert", strings.NewReader("1"))
 	request.Header.Set("Idempotency-Key", "second")
 	request.Header.Set("Content-Type", "application/json")
 	handler.ServeHTTP(response, request)
@@ -86,7 +87,8 @@ func TestServiceWithListedShardsRefusesCallChildAndScheduleWithoutKey(t *testing
 
 	caller.Stop()
 	require.NoError(t, caller.Open())
-	callkernel.DeclareSchedule(caller.Kernel, callkernel.Schedule{Name: "count", Cron: "@daily"}, callkernel.NewMethod[callkernel.Tick, int]("stock", "count"))
+	countStock := callkernel.NewMethod[callkernel.Tick, int]("stock", "count")
+	callkernel.DeclareSchedule(caller.Kernel, callkernel.Schedule{Name: "count", Cron: "@daily"}, countStock)
 	requireMissingRoutingKey(t, caller.Kernel.Start(cluster.Context))
 }
 

@@ -36,7 +36,7 @@ func IsAheadOfClock(current *record.ScheduleRecord, now base.WallTime) bool {
 func SkipTo(current *record.ScheduleRecord, cursor *base.WallTime, end base.WallTime) {
 	added := record.ScheduleGap{After: *cursor, Before: end}
 	if *cursor = max(*cursor, end); added.After.Add(MaxLateness) < end {
-		gaps := append(current.Gaps[:], added)
+		gaps := slices.Concat(current.Gaps[:], []record.ScheduleGap{added})
 		slices.SortFunc(gaps, func(a, b record.ScheduleGap) int { return cmp.Compare(a.Before, b.Before) })
 		copy(current.Gaps[:], gaps[1:])
 	}

@@ -33,7 +33,8 @@ var (
 	methods     = map[callKind]*callkernel.Method[request, string]{
 		shortCall:   callkernel.NewMethod[request, string](serviceName, "short", optionalKey, retryPolicy),
 		longCall:    callkernel.NewMethod[request, string](serviceName, "long", optionalKey, retryPolicy),
-		limitedCall: callkernel.NewMethod[request, string](serviceName, "limited", optionalKey, retryPolicy, callkernel.WithConcurrencyLimit(concurrencyLimit)),
+		limitedCall: callkernel.NewMethod[request, string](serviceName, "limited", optionalKey, retryPolicy,
+			callkernel.WithConcurrencyLimit(concurrencyLimit)),
 		// A pause can make any attempt time out, so the attempts are not limited.
 		timedCall: callkernel.NewMethod[request, string](serviceName, "timed", optionalKey, callkernel.WithAttemptTimeout(attemptTimeout),
 			callkernel.WithRetryPolicy(callkernel.RetryPolicy{MaxAttempts: math.MaxInt32, InitialBackoff: 5 * time.Millisecond})),
