@@ -3,7 +3,7 @@
 ## The problem
 
 At b70e4a4 every start asked every other voter, because its disk may have been rolled back. With one kill every 2 to 5 s and 1 to 15 s of
-downtime, `testbed run crash-loop` had a `stalled_share` of 0.38. A lost disk and any other crash within 10 s needed `force`.
+downtime, `testbed run crash-loop` had a `stalled_share` of 0.38 (in 40 s). A lost disk and any other crash within 10 s needed `force`.
 
 | Option | Result |
 |---|---|
@@ -47,6 +47,10 @@ Now a rotation waits, up to the existing bound of 64 MiB, while memory retains e
 "Another process acts as this replica" came from a node that was removed and added again. The voters had dropped its start, so it began at generation 1, and a member
 that was behind still knew a higher one. An empty replica now takes its generation from the configuration's index. My first test passed on b70e4a4: the removed
 replica's pre-votes had put its start back into the voters' tables.
+
+Two seeds then showed the rest of that kind. An empty replica does not log its start, so a process that crashes can leave a later start with a learner alone. In `raft-groups` 12738 (cd15127) that
+start superseded a voter only in the election after a lost disk, which made a double fault; voters now compare starts whenever they change. In 20637 (5da1c01) it caused the warning. I had limited that to a higher
+generation, but two crashes raise it. It now needs a member that had replied with the present start.
 
 ## Silence across leaders
 

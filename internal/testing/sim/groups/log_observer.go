@@ -17,6 +17,8 @@ func (o logObserver) Handle(ctx context.Context, record slog.Record) error {
 	switch r := o.process.host.run; record.Message {
 	case "snapshot is being sent":
 		r.counters["snapshots_started"]++
+	case "a member knows a later start of this replica":
+		r.counters["later_starts_found"]++
 	case "another process acts as this replica":
 		if r.counters["clone_warnings"]++; r.hostCount == len(r.hosts) && !r.hasLostData && !r.mayNeedOperator {
 			o.process.failf("a clone is reported, but every node has had one disk only")

@@ -316,7 +316,25 @@ func TestReturningMemberIsNotTakenForClone(t *testing.T) {
 		}
 		s.startAndConverge()
 		s.Sleep(5 * time.Second)
-		assert.Zero(t, s.counters["clone_warnings"])
+		assert.Zero(t, s.counters["clone_warnings"]+s.counters["later_starts_found"])
+	})
+}
+
+func TestRealCloneIsReported(t *testing.T) {
+	runScript(t, 3, func(s *script) {
+		s.startAndConverge()
+		original := s.hosts[1]
+		original.process.Pause()
+		clone := s.addHost(original.name)
+		clone.disk.RestoreSnapshot(original.disk.TakeSnapshot())
+		original.network.ResetConnections()
+		s.replaceHost(original, clone)
+		s.Sleep(3 * time.Second)
+		clone.kill()
+		s.replaceHost(clone, original)
+		original.process.Resume()
+		assert.NoError(t, s.waitForConvergence())
+		assert.EqualValues(t, 1, s.counters["clone_warnings"])
 	})
 }
 
