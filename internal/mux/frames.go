@@ -20,6 +20,9 @@ const (
 	kindData
 	kindLocate
 	kindLocation
+	// kindInquiry asks whether the receiver knows the instances of the sender's service.
+	kindInquiry
+	kindInquiryReply
 )
 
 // offerFrame asks for a greeting. It is also a valid wire frame without messages, which a peer of wire version 2 ignores.
@@ -48,6 +51,8 @@ type controlFrame struct {
 	target string
 	// reason explains kindClose.
 	reason string
+	// knowsService is the content of kindInquiryReply.
+	knowsService bool
 }
 
 func (f *controlFrame) codeFields(c *binenc.Coder) {
@@ -73,6 +78,8 @@ func (f *controlFrame) codeFields(c *binenc.Coder) {
 		binenc.String(c, &f.to)
 		binenc.String(c, &f.target)
 		binenc.Uint(c, &f.term)
+	case kindInquiryReply:
+		c.Bool(&f.knowsService)
 	default: // The receiver ignores a kind of a later version.
 	}
 }

@@ -80,6 +80,9 @@ type Mux struct {
 	// delayedLinks are not read until awaited listens.
 	awaited      *Endpoint
 	delayedLinks []*link
+	// knownServices holds the services that an instance on this node has met. survey is nil unless one is under way.
+	knownServices map[string]bool
+	survey        *survey
 	// searchCount rotates the nodes that are asked for a location.
 	searchCount int
 	// searchBudgetFullAt is when a whole burst of searches is allowed again.
@@ -100,7 +103,7 @@ func New(options Options) *Mux {
 		options: options, endpoints: map[string]*Endpoint{}, openLinks: map[base.Conn]*link{}, dialingLinks: map[string][]*link{},
 		sharedLinks: map[linkKey]*link{}, addresses: map[string]string{}, pinnedNodes: map[string]bool{}, locations: map[string]*location{},
 		contacts: contactTable{failedAt: map[Peer]int{}}, handshakes: map[string][]*stream{},
-		queryStreams: map[string]*stream{}, dials: map[string]map[string]*stream{},
+		queryStreams: map[string]*stream{}, knownServices: map[string]bool{}, dials: map[string]map[string]*stream{},
 	}
 }
 
@@ -275,6 +278,8 @@ func (m *Mux) receiveControlFrame(l *link, data []byte, due *events) error {
 		m.sendLocation(l, frame.to)
 	case frame.kind == kindLocation:
 		m.receiveLocation(l, frame, due)
+	case frame.kind == kindInquiry || frame.kind == kindInquiryReply:
+		m.receiveSurveyFrame(l, frame)
 	}
 	return nil
 }

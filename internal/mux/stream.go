@@ -120,6 +120,9 @@ func (s *stream) stopAlarm() {
 }
 
 func (m *Mux) openStream(s *stream, due *events) {
+	if s.endpoint.isInstance && s.id != directStreamID { // A direct stream is open before its peer has accepted it.
+		m.knownServices[s.link.service] = true
+	}
 	if s.isOpen = true; s.isOutbound && s.endpoint.name == queryEndpointName {
 		m.queryStreams[s.peer] = s
 	}

@@ -1,21 +1,27 @@
 package node
 
 import (
+	"cmp"
+	"context"
 	"fmt"
 	"maps"
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/directory"
+	"github.com/gulmarfreight/callkernel/internal/engine"
 	"github.com/gulmarfreight/callkernel/internal/membership"
+	"github.com/gulmarfreight/callkernel/internal/protocol"
 	"github.com/gulmarfreight/callkernel/internal/replication"
 )
 
 // A service with an instance count forms once, in these steps:
 //
 //  1. A node that has heard from every node in its directory or DNS answer that it knows no deployment, starts a record. Two
-//     DNS answers could each look complete, so there it also takes a request of InitService.
+//     DNS answers could each look complete, so there it also takes a request of InitService. The node first asks the other
+//     services, since they may know instances whose nodes are all down. Only a restore overrides them.
 //  2. Each of these founders adds itself, and saves the record. Once all report the same one, the first draws the deployment id.
 //  3. While all report the same record, the node that is to run an instance creates its group.
 //  4. The first node that sees every group marks the record as formed.
@@ -31,6 +37,42 @@ type formationState struct {
 	ownCreation replication.Creation
 	// requested holds the instances whose creation replication has been asked for.
 	requested map[string]bool
+	// surveyEndTime bounds the wait for the other services, or is 0. witness is one of their nodes that knows this service.
+	surveyEndTime time.Duration
+	witness       string
+}
+
+// surveyTimeout is how long a first start waits for other services that neither answer nor refuse a connection. Such a peer
+// fences the new instances later, if it knows their predecessors.
+const surveyTimeout = 2 * time.Second
+
+// recordKnownServices lets the node answer the survey of a service that the instance of opened has met.
+func (n *Node) recordKnownServices(ctx context.Context, opened *engine.Engine) error {
+	var names []string
+	err := opened.Read(ctx, func(machine *protocol.Machine) { names = machine.ListKnownPeers() })
+	for _, name := range names {
+		peer, _ := n.options.GetDirectory().GetInstance(name)
+		n.mux.AddKnownService(peer.Service)
+	}
+	return err
+}
+
+// isNewToOtherServices continues the survey, and reports whether that has ended without a witness.
+func (n *Node) isNewToOtherServices() bool {
+	state := &n.formation
+	state.surveyEndTime = cmp.Or(state.surveyEndTime, n.getTime()+surveyTimeout)
+	witness, isComplete := n.mux.SurveyOtherServices()
+	state.witness = cmp.Or(state.witness, witness)
+	return state.witness == "" && (isComplete || n.getTime() >= state.surveyEndTime)
+}
+
+// findWitness returns a node of another service because of which this one does not form, or "".
+func (n *Node) findWitness() string {
+	witness := n.formation.witness
+	for _, m := range n.members.listMembers(responseTimeout) {
+		witness = cmp.Or(witness, m.report.Witness)
+	}
+	return witness
 }
 
 func (n *Node) raiseFormation(formation membership.Formation) {
@@ -54,6 +96,9 @@ func (n *Node) adoptFormedService() {
 // advanceFormation records what exists, and draws the deployment id.
 func (n *Node) advanceFormation() {
 	service := n.getService()
+	if n.record.Formation != membership.Unformed {
+		n.formation.witness = ""
+	}
 	switch n.record.Formation {
 	case membership.Unformed:
 		n.startRecord(service)
@@ -92,18 +137,26 @@ func (n *Node) startRecord(service directory.Service) {
 	})
 	others := n.members.listMembers(responseTimeout)
 	isRequested := service.DNS == "" || n.initCount > 0 || n.getTime() < n.initRequestExpiry
+	isRestore := len(n.formation.restored) > 0 || slices.ContainsFunc(others, func(m *member) bool { return len(m.report.Restored) > 0 })
 	switch {
 	case service.Instances == 0 || hasGroup || hasOlderFormedNode:
 		n.adoptFormedService()
-	case isRequested && n.canStartFormation() && (len(others) == 0 || n.options.Self.Name < others[0].report.Node):
+	case !isRequested || !n.canStartFormation() || len(others) > 0 && others[0].report.Node < n.options.Self.Name:
+	case isRestore || n.isNewToOtherServices():
 		n.addNodes(n.options.GetDirectory().ListNodes(service.Name))
 		n.raiseFormation(membership.Forming)
+	default:
+		return
+	}
+	if n.formation.surveyEndTime != 0 {
+		n.formation.surveyEndTime = 0
+		n.mux.EndSurvey()
 	}
 }
 
 // awaitsInit reports whether only a request of InitService is missing for the service to form.
 func (n *Node) awaitsInit() bool {
-	return n.getService().DNS != "" && n.record.Formation == membership.Unformed && n.canStartFormation()
+	return n.getService().DNS != "" && n.record.Formation == membership.Unformed && n.canStartFormation() && n.findWitness() == ""
 }
 
 func (n *Node) canStartFormation() bool {
@@ -207,7 +260,7 @@ func (n *Node) listAwaitedNodes() (awaited []string) {
 			awaited = append(awaited, name)
 		}
 	}
-	if !n.record.HasInstance(self) && (n.formation.ownCreation == replication.AdoptDatabase || len(order)-len(awaited) >= count) {
+	if !n.record.HasInstance(self) && (n.formation.ownCreation != replication.CreateEmpty || len(order)-len(awaited) >= count) {
 		return nil
 	}
 	return awaited

@@ -15,10 +15,16 @@ func (n *Node) InitService(ctx context.Context) error {
 	}
 	n.update(func() { n.initCount++ })
 	defer n.update(func() { n.initCount-- })
-	if err := n.waitUntil(ctx, &n.waiters, n.isFormed); err != nil {
+	var refusal error
+	if err := n.waitUntil(ctx, &n.waiters, func() bool {
+		if witness := n.findWitness(); witness != "" && !n.isFormed() {
+			refusal = base.Errorf(base.CodeFenced, "%s", n.explainWitness(witness))
+		}
+		return refusal != nil || n.isFormed()
+	}); err != nil {
 		return fmt.Errorf("%w%s", err, n.describeProblem())
 	}
-	return nil
+	return refusal
 }
 
 // InitService is Node.InitService for a process that is not a node of the service. It holds no files, and DNS does not

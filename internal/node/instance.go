@@ -242,6 +242,9 @@ func (n *Node) runInstance(ctx context.Context, started *instance, opened *engin
 	if err := opened.WaitVerified(ctx); err != nil {
 		return err
 	}
+	if err := n.recordKnownServices(ctx, opened); err != nil {
+		return err
+	}
 	if n.isPinned() {
 		return n.pinned.attachEngine(ctx, opened)
 	}

@@ -54,6 +54,8 @@ type report struct {
 	// PlacementDigest identifies the placement in effect, and DNSDigest the latest answer of DNS.
 	PlacementDigest uint64 `json:"placement_digest,omitempty"`
 	DNSDigest       uint64 `json:"dns_digest,omitempty"`
+	// Witness is a node of another service that knows this one, although the sender does not.
+	Witness string `json:"witness,omitempty"`
 	// Restored lists the instances of which the node has a database file, and of which it knows no group.
 	Restored []string `json:"restored,omitempty"`
 	// Held lists, sorted, the instances of which the node has a replica.
@@ -67,6 +69,8 @@ type runReport struct {
 	SchemaVersion int    `json:"schema_version,omitempty"`
 	IsReady       bool   `json:"is_ready,omitempty"`
 	IsConfined    bool   `json:"is_pinned,omitempty"`
+	// Epoch is that of the calls that the instance makes, once it is ready.
+	Epoch base.Epoch `json:"epoch,omitempty"`
 }
 
 // member is another node of the deployment, or one that cannot say which it belongs to.
@@ -294,6 +298,9 @@ func (n *Node) applyReport(received *report) {
 		if run.Term < reported.runner.term && n.members.isRunning(reported) {
 			continue
 		}
+		if run.Epoch != 0 && n.requests.owners[run.Epoch] != run.Instance {
+			n.requests.rememberOwner(run.Epoch, run.Instance)
+		}
 		reported.runner = runner{received.Node, received.ProcessID, run.Term, run.IsReady}
 		if run.IsConfined {
 			reported.confinement = confinement{received.Node, n.getTime() + confinementTimeout}
@@ -314,6 +321,7 @@ func (t *memberTable) publishReport() {
 	if record := &n.record; n.hasRecord() {
 		own.Deployment, own.Formation, own.RecordDigest = record.Deployment, record.Formation, record.digest
 		own.IsRecordUnsaved = record.digest != record.savedDigest && (record.Deployment == 0 || !own.IsFormed)
+		own.Witness = n.formation.witness
 		own.PlacementDigest, own.DNSDigest, own.Restored = n.targets.digest, t.computeDNSDigest(), n.formation.restored
 	}
 	for _, name := range n.listLocalInstances() {
@@ -321,7 +329,11 @@ func (t *memberTable) publishReport() {
 			own.Held = append(own.Held, name)
 		}
 		if current := n.getInstance(name); current.engine != nil {
-			own.Running = append(own.Running, runReport{name, current.getTerm(), current.schemaVersion, current.isReady(), n.isConfinedHere(current)})
+			run := runReport{name, current.getTerm(), current.schemaVersion, current.isReady(), n.isConfinedHere(current), 0}
+			if run.IsReady {
+				run.Epoch = current.engine.GetEpoch()
+			}
+			own.Running = append(own.Running, run)
 		}
 	}
 	encoded, _ := json.Marshal(own) // Its types cannot fail.

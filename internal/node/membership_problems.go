@@ -36,6 +36,8 @@ func (n *Node) explainFormation() string {
 		return "The nodes of the service belong to several deployments, so this node joins none. Correct the directory or DNS."
 	case !n.options.IsObserver && slices.ContainsFunc(n.members.conns, isForeign):
 		return "The service exists. This node joins it once the other nodes find it in DNS."
+	case n.findWitness() != "":
+		return n.explainWitness(n.findWitness())
 	case len(silent) > 0:
 		return fmt.Sprintf("Not all instances exist yet, and not all nodes answer with the same settings: %s.", formatNames(silent))
 	case nodeCount < service.Replicas:
@@ -44,6 +46,11 @@ func (n *Node) explainFormation() string {
 		return `No node in DNS knows the service. If it has run before, start its nodes with their disks. For a new service, run "callkernel init" once.`
 	}
 	return "The instances are being created."
+}
+
+func (n *Node) explainWitness(witness string) string {
+	return fmt.Sprintf("Service %s has run before, as node %s knows, so its instances are not created again. Start its nodes with their disks. "+
+		"If all are lost, restore a backup of each instance, or an empty file in its place.", n.options.Self.Service, witness)
 }
 
 func (n *Node) explainFounders() string {

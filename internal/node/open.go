@@ -65,6 +65,11 @@ func (n *Node) open(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	if !hasLog {
+		if err := n.checkForRenamedNode(); err != nil {
+			return err
+		}
+	}
 	// A database that has never been replicated is recovered as the single copy that it is.
 	service := n.getService()
 	return n.start(hasLog || service.Replicas > 1 && !n.isRecovering || service.Instances > 0)

@@ -105,6 +105,9 @@ func (n *Node) startReplicas(wasRunning bool) error {
 			return err
 		}
 	}
+	if wasRunning && creation == replication.AdoptDatabase {
+		creation = replication.AdoptRunningDatabase
+	}
 	n.replicas.CreateGroup(self, replication.JoinGroup)
 	n.update(func() { n.formation.ownCreation = creation })
 	return nil

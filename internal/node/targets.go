@@ -143,9 +143,16 @@ func (n *Node) publishPlacements() {
 	for _, name := range names {
 		order := n.adjustOrder(name, isSettled)
 		isAdjusted := !slices.Equal(order, cache.orders[name])
-		if isNew || isAdjusted || cache.isAdjusted[name] {
+		var singleCopyNodes []string
+		if name == n.options.Self.Name {
+			singleCopyNodes = slices.DeleteFunc(slices.Clone(order), func(node string) bool {
+				m := n.members.findHeard(node)
+				return m == nil || m.report.RecordDigest != 0 || len(m.report.Held) > 0
+			})
+		}
+		if isAdjusted = isAdjusted || len(singleCopyNodes) > 0; isNew || isAdjusted || cache.isAdjusted[name] {
 			cache.isAdjusted[name] = isAdjusted
-			n.replicas.SetPlacement(name, replication.Placement{Nodes: order, ReplicaCount: cache.replicaCount})
+			n.replicas.SetPlacement(name, replication.Placement{Nodes: order, ReplicaCount: cache.replicaCount, SingleCopyNodes: singleCopyNodes})
 		}
 	}
 }

@@ -68,7 +68,6 @@ func (n *Node) handleHello(l *link, received hello) {
 		p.version, p.frame = received.Version, nil
 	}
 	wasConnected := p.isConnected()
-	p.hasRestarted, p.lastProcessID = p.hasRestarted || p.lastProcessID != 0 && p.lastProcessID != received.ProcessID, received.ProcessID
 	l.processID, p.heardAt, p.hasExited = received.ProcessID, n.clock, false
 	if l.conn.IsOutbound() {
 		p.outbound = l

@@ -87,4 +87,6 @@ type Placement struct {
 	// them that respond, and the first of those that can run the instance leads.
 	Nodes        []string
 	ReplicaCount int
+	// SingleCopyNodes are those of Nodes that are running without replication. They answer no query, and have no replica.
+	SingleCopyNodes []string
 }

@@ -19,9 +19,6 @@ type peer struct {
 	outbound, inbound *link
 	// version is the protocol version of both links.
 	version uint64
-	// lastProcessID is that of the latest hello, and hasRestarted says that an earlier one had another.
-	lastProcessID uint64
-	hasRestarted  bool
 	// isDialing lasts until the outbound connection closes.
 	isDialing bool
 	// hasDialFailed says that the latest attempt ended without a connection.

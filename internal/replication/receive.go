@@ -9,9 +9,7 @@ func (n *Node) handleGroupMessage(p *peer, m *message) {
 	if g == nil {
 		if !m.isInvitation() {
 			if m.Kind == kindQuery {
-				state := &reply{QueryID: m.Start.Nonce}
-				state.KnownMembers, state.RestartedMembers = n.listMembers()
-				n.send(p, &message{Kind: kindReply, Instance: m.Instance, Reply: state})
+				n.send(p, &message{Kind: kindReply, Instance: m.Instance, Reply: &reply{QueryID: m.Start.Nonce}})
 			}
 			return
 		}

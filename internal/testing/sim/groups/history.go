@@ -43,6 +43,9 @@ func (i *instance) getCreation(h *host) replication.Creation {
 	if _, hasDatabase := h.disk.TakeSnapshot()[i.name]; hasDatabase && h.run.isUpgrade && i.commitCount == 0 {
 		return replication.AdoptDatabase
 	}
+	if i.commitCount > 0 { // The service's record has the instance.
+		return replication.JoinGroup
+	}
 	return replication.CreateEmpty
 }
 

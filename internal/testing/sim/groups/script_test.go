@@ -304,6 +304,7 @@ func TestExistingDatabaseCommitsAloneUntilAllFollowersExist(t *testing.T) {
 		s.isUpgrade = true
 		_, content := drawChange(s.Random(), nil)
 		s.hosts[0].disk.RestoreSnapshot(disk.Snapshot{s.instance.name: content})
+		s.instance.placement.SingleCopyNodes = []string{"b"}
 		s.start(s.hosts[0])
 		assert.Less(t, s.timeNextCommit(), 100*time.Millisecond)
 		s.start(s.hosts[1])
