@@ -11,7 +11,7 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/base"
 )
 
-// DefaultReplicas is the replica count of a service that has at least as many nodes, or a DNS name.
+// DefaultReplicas is the replica count of a service that has at least as many nodes, or a DNS name. A smaller one has a replica on each node.
 const DefaultReplicas = 3
 
 // Service is one entry of the "services" section. The root package documents the fields.
@@ -29,10 +29,7 @@ func (s *Snapshot) addNodes() {
 	for _, node := range s.listedEntries {
 		s.nodes[node.Name] = node
 		added := s.services[node.Service]
-		added.nodes, added.settings = append(added.nodes, node), Service{Name: node.Service, Replicas: 1}
-		if len(added.nodes) >= DefaultReplicas {
-			added.settings.Replicas = DefaultReplicas
-		}
+		added.nodes, added.settings = append(added.nodes, node), Service{Name: node.Service, Replicas: min(len(added.nodes)+1, DefaultReplicas)}
 		s.services[node.Service] = added
 	}
 }
@@ -77,8 +74,8 @@ func (s *Snapshot) applyServices(services []Service, listed []Instance) (derived
 func (s Service) validateFields(nodeCount int) (key string, err error) {
 	host, port, isAddress := parseAddress(s.DNS)
 	switch {
-	case !slices.Contains([]int{0, 1, 3, 5}, s.Replicas):
-		return "replicas", fmt.Errorf("replicas is %d; expected 1, 3 or 5", s.Replicas)
+	case !slices.Contains([]int{0, 1, 2, 3, 5}, s.Replicas):
+		return "replicas", fmt.Errorf("replicas is %d; expected 1, 2, 3 or 5", s.Replicas)
 	case s.Instances < 0 || s.Instances > base.ShardCount:
 		return "instances", fmt.Errorf("instances is %d; expected 1 to %d", s.Instances, base.ShardCount)
 	case s.Instances > 0 && len(s.formatInstanceName(s.Instances-1)) > base.MaxNameBytes:

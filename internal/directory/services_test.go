@@ -71,7 +71,7 @@ func TestDirectoryMayListOnlyDNSServices(t *testing.T) {
 
 func TestInvalidServiceNamesLineAndCause(t *testing.T) {
 	for section, expectedText := range map[string]string{
-		"- {name: a, replicas: 2}":               `:7: service "a": replicas is 2; expected 1, 3 or 5`,
+		"- {name: a, replicas: 4}":               `:7: service "a": replicas is 4; expected 1, 2, 3 or 5`,
 		"- {name: a, replicas: 5}":               `:7: service "a": replicas is 5, but the number of its nodes is 3`,
 		"- {name: aa, replicas: 1}":              `:7: service "aa": it has no node`,
 		"- {name: a}\n- {name: a}":               `:8: duplicate service name "a"`,
