@@ -62,7 +62,7 @@ type Node struct {
 	IsRestarting bool   `json:"is_restarting,omitempty"`
 	Host         string `json:"host,omitempty"`
 	Zone         string `json:"zone,omitempty"`
-	// Addresses are those at which DNS last showed the node, sorted. A listed node has none.
+	// Addresses are those at which the directory or DNS last showed the node, sorted.
 	Addresses []string `json:"addresses,omitempty"`
 	// ReplicaCount is the count that the node asks for, or 0 if another node has written the entry for it.
 	ReplicaCount int `json:"replica_count,omitempty"`

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/directory"
 )
 
 // ReportProtocol is the node protocol by which a node learns the id of its deployment.
@@ -33,6 +34,15 @@ func (m *Mux) SetAddress(node, address string) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.addresses[node] = address
+}
+
+// findNode returns a node of the directory, or one of this service that only the record has.
+func (m *Mux) findNode(name string) (directory.Instance, bool) {
+	if node, isListed := m.options.GetDirectory().GetNode(name); isListed || m.options.FindMember == nil {
+		return node, isListed
+	}
+	address := m.options.FindMember(name)
+	return directory.Instance{Name: name, Service: m.options.Service, Address: address}, address != ""
 }
 
 func (m *Mux) checkDeployment(service string, id uint64) error {

@@ -30,7 +30,7 @@ func (m *Mux) getLink(key linkKey, service string) (*link, error) {
 
 // dialLink returns a new link that no other stream shares yet.
 func (m *Mux) dialLink(key linkKey, service string) (*link, error) {
-	node, isListed := m.options.GetDirectory().GetNode(key.target)
+	node, isListed := m.findNode(key.target)
 	switch {
 	case m.isClosed:
 		return nil, net.ErrClosed

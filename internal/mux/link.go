@@ -194,7 +194,7 @@ func (m *Mux) checkGreeting(l *link, greeting controlFrame) error {
 	if err := cmp.Or(base.ValidateName("node", greeting.node), base.ValidateName("service", greeting.service)); err != nil {
 		return err
 	}
-	listed, isListed := m.options.GetDirectory().GetNode(greeting.node)
+	listed, isListed := m.findNode(greeting.node)
 	isValid, identity := !isListed || listed.Service == greeting.service, l.conn.Peer()
 	switch {
 	case l.conn.IsOutbound():

@@ -45,6 +45,9 @@ type Options struct {
 	GetDirectory          func() *directory.Snapshot
 	// ListAddresses returns the latest known addresses of a service that has a DNS name. It must not block.
 	ListAddresses func(service directory.Service) ([]string, error)
+	// FindMember returns the last listed address of a node that the record of Service has, or "". A node that has left the
+	// directory must stay reachable while it holds replicas. FindMember may be nil, and must not block or call the Mux.
+	FindMember func(node string) (address string)
 	// FindLeader returns the node that leads an instance of Service, or "". It must not block or call the Mux.
 	FindLeader func(instance string) (node string, term uint64)
 }

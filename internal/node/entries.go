@@ -49,12 +49,20 @@ func getHost(address string) string {
 	return host
 }
 
+func copyListing(entry *membership.Node, listed directory.Instance) {
+	entry.Host, entry.Zone, entry.Addresses = getHost(listed.Address), listed.Zone, []string{listed.Address}
+}
+
 // addNodes gives each of nodes an active entry unless it has one. Any entry that a node writes supersedes those.
 func (n *Node) addNodes(nodes []directory.Instance) {
 	var added membership.Record
 	for _, node := range nodes {
 		if _, isKnown := n.record.FindNode(node.Name); !isKnown {
-			added.Nodes = append(added.Nodes, membership.Node{Name: node.Name, State: membership.Active, Host: getHost(node.Address), Zone: node.Zone})
+			entry := membership.Node{Name: node.Name, State: membership.Active}
+			if node.Address != "" {
+				copyListing(&entry, node)
+			}
+			added.Nodes = append(added.Nodes, entry)
 		}
 	}
 	n.setRecord(n.record.Merge(added))
@@ -83,7 +91,7 @@ func (n *Node) updateOwnEntry() {
 	own, _ := n.record.FindNode(n.options.Self.Name)
 	own.Name, own.IsSuspect, own.IsRestarting, own.ReplicaCount = n.options.Self.Name, false, n.isRestarting, n.chooseReplicaCount()
 	if listed, isListed := n.options.GetDirectory().GetNode(own.Name); isListed {
-		own.Host, own.Zone, own.Addresses = getHost(listed.Address), listed.Zone, nil
+		copyListing(&own, listed)
 	} else if n.getService().DNS != "" {
 		own.Zone = n.options.Self.Zone
 		setAddresses(&own, n.members.listAddresses(own.Name, n.processID), n.options.Host)
@@ -149,7 +157,7 @@ func (n *Node) updateEntriesOfOlderNodes() {
 		entry, _ := n.record.FindNode(m.report.Node)
 		entry.Name, entry.IsSuspect, entry.IsRestarting, entry.ReplicaCount, entry.Zone = m.report.Node, false, false, 0, m.report.Zone
 		if listed, isListed := n.options.GetDirectory().GetNode(entry.Name); isListed {
-			entry.Host = getHost(listed.Address)
+			copyListing(&entry, listed)
 		} else if service.DNS != "" {
 			setAddresses(&entry, n.members.listAddresses(entry.Name, m.report.ProcessID), m.report.Host)
 		}

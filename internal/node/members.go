@@ -154,13 +154,18 @@ func (t *memberTable) maintainConnections() {
 	}
 	targets := t.listTargets()
 	maps.DeleteFunc(t.foreignTargets, func(target string, _ bool) bool { return !slices.Contains(targets, target) })
+	hasDNS := n.getService().DNS != ""
+	for _, node := range n.record.Nodes { // A node that the directory or DNS omits can still hold replicas.
+		switch {
+		case node.Name == n.options.Self.Name || node.State == membership.Dead || n.isListed(node):
+		case hasDNS:
+			targets = append(targets, node.Addresses...)
+		default:
+			targets = append(targets, node.Name)
+		}
+	}
 	if n.getService().Instances == 0 && !n.isDeploymentChooser() {
 		targets = slices.DeleteFunc(targets, func(name string) bool { return !n.targets.neighbors[name] })
-	}
-	for _, node := range n.record.Nodes { // A node that DNS omits can still hold replicas. A dead one has no address.
-		if node.Name != n.options.Self.Name && !slices.ContainsFunc(node.Addresses, t.isInDNS) {
-			targets = append(targets, node.Addresses...)
-		}
 	}
 	for _, target := range targets {
 		if next := t.nextDialTimes[target]; !isConnected[target] && next >= 0 && next <= now {

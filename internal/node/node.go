@@ -27,6 +27,7 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/certs"
 	"github.com/gulmarfreight/callkernel/internal/directory"
 	"github.com/gulmarfreight/callkernel/internal/engine"
+	"github.com/gulmarfreight/callkernel/internal/membership"
 	"github.com/gulmarfreight/callkernel/internal/mux"
 	"github.com/gulmarfreight/callkernel/internal/replication"
 	"github.com/gulmarfreight/callkernel/internal/transport"
@@ -76,8 +77,9 @@ type Node struct {
 	lock      io.Closer
 	// pinned is the kernel of a pinned node, and otherwise nil.
 	pinned *Kernel
-	// leaders is read by the multiplexer, which cannot take mutex.
-	leaders atomic.Pointer[map[string]leader]
+	// leaders and sharedRecord are read by the multiplexer, which cannot take mutex.
+	sharedRecord atomic.Pointer[membership.Record]
+	leaders      atomic.Pointer[map[string]leader]
 
 	// lifetime ends when the node begins to close, and done is closed when it has.
 	lifetime    context.Context
@@ -158,6 +160,7 @@ func newNode(options Options) *Node {
 		Node: options.Self.Name, Service: options.Self.Service, IsPinned: n.isPinned(), Scheduler: n.scheduler, GetDirectory: options.GetDirectory,
 		HasServiceCertificate: options.Credentials != nil && options.Credentials.GetIdentity().Role == certs.RoleService,
 		ListAddresses:         n.discovery.listAddresses,
+		FindMember:            n.findListedAddress,
 		FindLeader: func(instance string) (string, uint64) {
 			found := (*n.leaders.Load())[instance]
 			return found.node, found.term

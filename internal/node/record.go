@@ -67,6 +67,7 @@ func (n *Node) setRecord(next membership.Record) {
 		return
 	}
 	n.record.Record, n.record.digest, n.record.frame, n.record.nextSendTime = next, digest, nil, 0
+	n.sharedRecord.Store(&next)
 	if next.Deployment != previous.Deployment {
 		n.mux.SetDeployment(next.Deployment)
 		for _, name := range slices.Sorted(maps.Keys(n.instances)) {
@@ -81,6 +82,16 @@ func (n *Node) setRecord(next membership.Record) {
 		}
 	}
 	n.signal.Notify()
+}
+
+// findListedAddress is mux.Options.FindMember.
+func (n *Node) findListedAddress(name string) string {
+	if record := n.sharedRecord.Load(); record != nil && n.getService().DNS == "" {
+		if node, _ := record.FindNode(name); len(node.Addresses) > 0 {
+			return node.Addresses[0]
+		}
+	}
+	return ""
 }
 
 // loadRecord precedes the opening of the log. Without a usable file, the record comes from the other nodes again.
