@@ -140,7 +140,7 @@ func TestDirectoryReloadAndDrainReplaceInstanceUnderLoad(t *testing.T) {
 	ctx, caller, oldCallee := newPair(t)
 	path := filepath.Join(t.TempDir(), "directory.yaml")
 	writeDirectory := func(callees ...*kerneltest.Node) {
-		text := fmt.Sprintf("instances:\n- {name: booking-1, service: booking, address: %q}\n", caller.Address)
+		text := fmt.Sprintf("services: [{name: payments, replicas: 1}]\ninstances:\n- {name: booking-1, service: booking, address: %q}\n", caller.Address)
 		for _, callee := range callees {
 			text += fmt.Sprintf("- {name: %s, service: payments, address: %q}\n", callee.Config.Instance, callee.Address)
 		}

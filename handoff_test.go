@@ -45,7 +45,7 @@ func startShardMove(t *testing.T, isOldOwnerListed bool, handler registration) *
 		move.newEntries = slices.Delete(move.newEntries, 2, 3)
 	}
 	var err error
-	move.newCaller.Config.Directory, err = callkernel.NewDirectory(move.newEntries...)
+	move.newCaller.Config.Directory, err = callkernel.NewDirectoryWithServices(move.newCaller.Cluster.Directory.ListServices(), move.newEntries...)
 	require.NoError(t, err)
 	move.newOwner.Config.Directory = move.newCaller.Config.Directory
 	startNode(move.oldOwner, handler)

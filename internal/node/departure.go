@@ -177,6 +177,6 @@ func (n *Node) checkReplicasAreDispensable() error {
 		return nil
 	}
 	return base.Errorf(base.CodeReplicasNeeded, "node %s has shut down, but the remaining nodes lack a majority of the copies of %s; "+
-		"keep %s, and start the node again until other nodes have those copies",
+		"keep %s, and start the node again until other nodes have those copies, or until every directory sets fewer replicas",
 		n.options.Self.Name, formatNames(slices.Sorted(maps.Keys(needs))), n.getReplicaDirectory())
 }

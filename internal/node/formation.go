@@ -46,15 +46,20 @@ type formationState struct {
 // fences the new instances later, if it knows their predecessors.
 const surveyTimeout = 2 * time.Second
 
-// recordKnownServices lets the node answer the survey of a service that the instance of opened has met.
-func (n *Node) recordKnownServices(ctx context.Context, opened *engine.Engine) error {
-	var names []string
-	err := opened.Read(ctx, func(machine *protocol.Machine) { names = machine.ListKnownPeers() })
-	for _, name := range names {
-		peer, _ := n.options.GetDirectory().GetInstance(name)
-		n.mux.AddKnownService(peer.Service)
+// recordKnownServices lets the node answer the survey of a service that the instance of opened has met. It delays no failover.
+func (n *Node) recordKnownServices(ctx context.Context, opened *engine.Engine) {
+	snapshot := n.options.GetDirectory()
+	if !slices.ContainsFunc(snapshot.ListServices(), func(s directory.Service) bool { return s.Instances > 0 && s.Name != n.options.Self.Service }) {
+		return
 	}
-	return err
+	n.scheduler.Go(func() {
+		var names []string
+		_ = opened.Read(ctx, func(machine *protocol.Machine) { names = machine.ListKnownPeers() }) // The next engine repeats it.
+		for _, name := range names {
+			peer, _ := snapshot.GetInstance(name)
+			n.mux.AddKnownService(peer.Service)
+		}
+	})
 }
 
 // isNewToOtherServices continues the survey, and reports whether that has ended without a witness.

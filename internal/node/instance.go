@@ -242,9 +242,7 @@ func (n *Node) runInstance(ctx context.Context, started *instance, opened *engin
 	if err := opened.WaitVerified(ctx); err != nil {
 		return err
 	}
-	if err := n.recordKnownServices(ctx, opened); err != nil {
-		return err
-	}
+	n.recordKnownServices(ctx, opened)
 	if n.isPinned() {
 		return n.pinned.attachEngine(ctx, opened)
 	}
