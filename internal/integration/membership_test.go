@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmarfreight/callkernel"
+	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/testing/kerneltest"
 )
 
@@ -389,4 +390,61 @@ func forwardConnections(ctx context.Context, tasks *sync.WaitGroup, listener net
 			tasks.Go(func() { copyAndClose(server, client) })
 		}
 	}
+}
+
+func TestDiskImageFromBeforeReplicationNeverLeadsAlone(t *testing.T) {
+	t.Parallel()
+	s := newLedgerService(t, 3, callkernel.Service{Instances: 1, Keyed: true, Replicas: 1})
+	s.publishNodes(0)
+	s.startNodes(0)
+	s.recordEntries(1)
+	s.abortNodes(0)
+	image := t.TempDir()
+	require.NoError(t, os.CopyFS(image, os.DirFS(s.configs[0].DataDirectory)))
+	s.settings.Replicas = 0
+	s.formService(0, 1, 2)
+	s.recordEntries(2)
+
+	s.abortNodes(0, 1, 2)
+	s.deleteDisk(0)
+	require.NoError(t, os.CopyFS(s.configs[0].DataDirectory, os.DirFS(image)))
+	s.startNodes(0)
+	s.requireFor(4*time.Second, "the image does not lead", func() bool {
+		return s.countReplicas(func(replica callkernel.ReplicaStats) bool { return replica.Leader != "" }) == 0
+	})
+	require.Contains(t, s.nodes[0].GetStats().Replicas[0].Problem, "could be outdated")
+	s.startNodes(1, 2)
+	s.recordEntries(3)
+}
+
+// unreachableNetwork refuses every dial to one node.
+type unreachableNetwork struct {
+	base.Network
+	peer string
+}
+
+func (n unreachableNetwork) Dial(peer, address string) {
+	if peer == n.peer {
+		address = net.JoinHostPort(getLedgerHost(200).String(), address[strings.LastIndex(address, ":")+1:]) // The port is reserved.
+	}
+	n.Network.Dial(peer, address)
+}
+
+func TestBrokenLinkMovesNoInstanceInCircles(t *testing.T) {
+	t.Parallel()
+	s := newLedgerService(t, 4, callkernel.Service{Instances: 8, Keyed: true})
+	s.formService(0, 1, 2, 3)
+	s.abortNodes(0, 1)
+	for index := range 2 {
+		ctx := base.WithEnvironment(s.ctx, base.Environment{WrapNetwork: func(network base.Network) base.Network {
+			return unreachableNetwork{network, s.configs[1-index].Name}
+		}})
+		var err error
+		s.nodes[index], err = callkernel.OpenNode(ctx, s.configs[index])
+		require.NoError(t, err)
+	}
+	s.requireFor(15*time.Second, "terms stay low", func() bool {
+		return s.countReplicas(func(replica callkernel.ReplicaStats) bool { return replica.Term > 20 }) == 0
+	})
+	s.waitUntil("every instance runs", func() bool { return s.countKernels() == 8 })
 }
