@@ -23,7 +23,7 @@ type Kernel struct {
 // Transactions work at once, unless the database is a copy that a peer has yet to confirm; see
 // [Kernel.WaitActive]. A copy can take one more second. No call is sent or run until [Kernel.Start].
 //
-// In a service of three or more nodes, the database is replicated, and this process also holds replicas of other
+// In a service of several nodes, the database is replicated, and this process also holds replicas of other
 // instances, in the directory PATH.replicas. An empty, old or damaged disk is restored from the other nodes. If no
 // majority answers within two seconds, Open returns a kernel whose methods wait for one. The first start of an instance
 // needs all of its replicas' nodes.
