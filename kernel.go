@@ -56,6 +56,8 @@ func (k *Kernel) Start(ctx context.Context) error { return k.engine.Start(ctx) }
 // Shutdown is not a cancel: every open call and run continues after the next Open. It can be
 // called more than once, and returns an error if the kernel had stopped because of a failure.
 //
+// While another node of the service is catching up, Shutdown waits as [Node.Shutdown] does, and can return [ErrReplicasNeeded].
+//
 // If a transaction function still blocks the writer when ctx ends, Shutdown returns [ErrUnresponsive]
 // with its name. Exiting the process is then as safe as a crash. Otherwise it waits at most 5 more seconds
 // for the database to close.

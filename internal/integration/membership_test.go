@@ -140,13 +140,20 @@ func TestLastNodesNameTheirCopies(t *testing.T) {
 	s.recordEntries(2)
 }
 
+// The remaining nodes cannot store a copy at first. Meanwhile the transfers of leadership leave groups briefly without a leader.
 func TestNodesThatLeaveTogetherKeepEveryMajority(t *testing.T) {
 	t.Parallel()
-	s := newLedgerService(t, 9, discoveredLedger)
-	s.formService(makeIndexes(0, 9)...)
+	s := newLedgerService(t, 6, callkernel.Service{Instances: 2, Keyed: true, DNS: discoveredLedger.DNS})
+	s.formService(3, 4, 5)
 	s.recordEntries(1)
-	require.Equal(t, make([]error, 6), s.shutDownNodes(s.ctx, makeIndexes(3, 9)...))
-	require.Equal(t, 12, s.countReplicas(hasReplicaData))
+	s.publishNodes(makeIndexes(0, 6)...)
+	restoreWrites := []func(){s.startNodeWithFullDisk(0), s.startNodeWithFullDisk(1), s.startNodeWithFullDisk(2)}
+	s.waitUntil("a new node is a learner", func() bool { return s.countReplicas(func(replica callkernel.ReplicaStats) bool { return !replica.HasData }) > 0 })
+	for _, restore := range restoreWrites {
+		defer time.AfterFunc(2*time.Second, restore).Stop()
+	}
+	require.Equal(t, make([]error, 3), s.shutDownNodes(s.ctx, 3, 4, 5))
+	require.Equal(t, 6, s.countReplicas(hasReplicaData))
 	s.publishNodes(0, 1, 2)
 	s.waitForCopies(3)
 	s.recordEntries(2)
@@ -447,4 +454,30 @@ func TestBrokenLinkMovesNoInstanceInCircles(t *testing.T) {
 		return s.countReplicas(func(replica callkernel.ReplicaStats) bool { return replica.Term > 20 }) == 0
 	})
 	s.waitUntil("every instance runs", func() bool { return s.countKernels() == 8 })
+}
+
+func TestLostInstanceIsRestoredOnOneNodeWhileTheOthersRun(t *testing.T) {
+	t.Parallel()
+	s := newLedgerService(t, 6, callkernel.Service{Instances: 2, Keyed: true, DNS: discoveredLedger.DNS})
+	all := makeIndexes(0, 6)
+	s.formService(all...)
+	isLost := func(replica callkernel.ReplicaStats) bool { return replica.Instance == "ledger.0" && replica.HasData }
+	holders := slices.DeleteFunc(all, func(index int) bool { return !slices.ContainsFunc(s.nodes[index].GetStats().Replicas, isLost) })
+	s.abortNodes(holders...)
+	for _, index := range holders {
+		s.deleteDisk(index)
+	}
+	s.startNodes(holders...)
+	require.NoError(t, s.nodes[holders[0]].InitService(s.ctx))
+	s.waitUntil("the node asks for a restore", func() bool {
+		require.Zero(t, s.countReplicas(isLost))
+		return strings.Contains(s.nodes[holders[0]].GetStats().Problem, "has a replica of ledger.0")
+	})
+
+	config := s.configs[holders[1]]
+	s.abortNodes(holders[1])
+	require.NoError(t, os.WriteFile(filepath.Join(config.DataDirectory, config.Name+".db.replicas", "ledger.0.db"), nil, 0o600))
+	s.startNodes(holders[1])
+	s.waitForCopies(3)
+	s.recordEntries(1)
 }

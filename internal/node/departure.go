@@ -166,8 +166,6 @@ func (n *Node) hasRunningMajority(status replication.Status) bool {
 
 // checkReplicasAreDispensable returns CodeReplicasNeeded if an instance depends on this node's disk.
 func (n *Node) checkReplicasAreDispensable() error {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
 	needs := n.assessReplicas()
 	if held := slices.Sorted(maps.Keys(needs)); len(held) > 0 && n.isLeavingForGood() {
 		n.logger.Warn("the node shuts down with replicas that no other node has taken over", "instances", formatNames(held))

@@ -3,11 +3,8 @@ package node
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"maps"
-	"path/filepath"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/directory"
@@ -24,7 +21,7 @@ import (
 //     services, since they may know instances whose nodes are all down. Only a restore overrides them.
 //  2. Each of these founders adds itself, and saves the record. Once all report the same one, the first draws the deployment id.
 //  3. While all report the same record, the node that is to run an instance creates its group.
-//  4. The first node that sees every group marks the record as formed.
+//  4. The first node that sees every group with all its voters marks the record as formed.
 //
 // An interrupted formation thus continues only with the founders, and a finished one is on every node's disk. Without a count,
 // each node creates the group of its own name, and the record lists the groups that have existed.
@@ -179,137 +176,4 @@ func (n *Node) recordOwnInstances() {
 	if len(added.Instances) > 0 {
 		n.setRecord(n.record.Merge(added))
 	}
-}
-
-// listMissingInstances returns the instances of which neither this node nor one that responds has a replica.
-func (n *Node) listMissingInstances() []string {
-	isHeld := map[string]bool{}
-	for _, m := range n.members.listMembers(responseTimeout) {
-		for _, name := range m.report.Held {
-			isHeld[name] = true
-		}
-	}
-	return slices.DeleteFunc(slices.Clone(n.options.GetDirectory().ListServiceNames(n.options.Self.Service)), func(name string) bool {
-		return isHeld[name] || n.statuses[name].HasData
-	})
-}
-
-// createGroups asks replication for the groups that this node may create now, and withdraws its other requests.
-func (n *Node) createGroups() {
-	state := &n.formation
-	if !n.hasRecord() || n.record.Formation != membership.Forming && len(state.restored)+len(state.requested) == 0 && state.ownCreation == 0 {
-		return
-	}
-	missing := n.listMissingInstances()
-	state.restored = slices.DeleteFunc(state.restored, func(name string) bool { return !slices.Contains(missing, name) })
-	if n.statuses[n.options.Self.Name].HasData {
-		state.ownCreation = 0
-	}
-	requested, creation := map[string]bool{}, replication.CreateEmpty // That keeps a database file that it finds.
-	if n.getService().Instances == 0 {
-		creation = state.ownCreation
-	}
-	for _, name := range n.listCreatableInstances(missing) {
-		requested[name] = true
-		if !state.requested[name] {
-			n.replicas.CreateGroup(name, creation)
-		}
-	}
-	for _, name := range slices.Sorted(maps.Keys(state.requested)) {
-		if !requested[name] {
-			n.replicas.CreateGroup(name, replication.JoinGroup)
-		}
-	}
-	state.requested = requested
-}
-
-func (n *Node) listCreatableInstances(missing []string) []string {
-	self := n.options.Self.Name
-	if n.getService().Instances == 0 {
-		return slices.DeleteFunc(missing, func(name string) bool { return name != self || len(n.listAwaitedNodes()) > 0 || !n.mayCreateOwnGroup() })
-	}
-	isForming, activeCount := n.record.Formation == membership.Forming, len(n.record.ListNodes(membership.Active))
-	if n.targets.isOutdated || activeCount < n.getReplicaCount() || !n.members.hasHeardAllNodes() || !n.isUnanimous() ||
-		isForming && (n.record.Deployment == 0 || 2*activeCount <= len(n.record.Nodes)) {
-		return nil
-	}
-	// The first node by name with a database file creates the group, since an empty one would replace that file.
-	restorers := map[string]string{}
-	for _, m := range slices.Backward(n.members.listMembers(responseTimeout)) {
-		for _, name := range m.report.Restored {
-			restorers[name] = m.report.Node
-		}
-	}
-	return slices.DeleteFunc(missing, func(name string) bool {
-		if slices.Contains(n.formation.restored, name) {
-			return restorers[name] != "" && restorers[name] < self
-		}
-		return !isForming || restorers[name] != "" || n.targets.orders[name][0] != self
-	})
-}
-
-// mayCreateOwnGroup is false for an instance that has existed, unless a file restores it. Peers fence the successor of a
-// single copy, which is recovered like any other.
-func (n *Node) mayCreateOwnGroup() bool {
-	self := n.options.Self.Name
-	return n.formation.ownCreation != 0 && (!n.record.HasInstance(self) || slices.Contains(n.formation.restored, self) || n.getReplicaCount() == 1)
-}
-
-// listAwaitedNodes returns the nodes whose records this node still needs before it creates the group of its name. A restore
-// needs all that could hold a replica. A new instance needs as many as it has replicas, and replication asks the others.
-func (n *Node) listAwaitedNodes() (awaited []string) {
-	self, count := n.options.Self.Name, n.getReplicaCount()
-	order := n.targets.orders[self]
-	for _, name := range order {
-		if m := n.members.findHeard(name); name != self && (m == nil || !m.isMerged) {
-			awaited = append(awaited, name)
-		}
-	}
-	if !n.record.HasInstance(self) && (n.formation.ownCreation != replication.CreateEmpty || len(order)-len(awaited) >= count) {
-		return nil
-	}
-	return awaited
-}
-
-// findRestoredInstances follows the opening of the log.
-func (n *Node) findRestoredInstances() error {
-	files, names := n.options.Environment.FileSystem, n.options.GetDirectory().ListServiceNames(n.options.Self.Service)
-	if n.getService().Instances == 0 {
-		names = []string{n.options.Self.Name}
-	}
-	if len(names) == 0 {
-		return nil
-	}
-	fileNames, err := files.ListDirectory(filepath.Dir(n.getDatabasePath(names[0])))
-	n.update(func() {
-		n.readStatuses()
-		for _, name := range names {
-			if _, isFound := slices.BinarySearch(fileNames, filepath.Base(n.getDatabasePath(name))); isFound && n.statuses[name].Term == 0 {
-				n.formation.restored = append(n.formation.restored, name)
-			}
-		}
-	})
-	return addStorageCode(err)
-}
-
-// describeProblem returns a suffix for an error message.
-func (n *Node) describeProblem() string {
-	stats := n.GetStats()
-	problems := []string{stats.Problem}
-	for _, replica := range stats.Replicas {
-		problems = append(problems, replica.Problem)
-	}
-	if index := slices.IndexFunc(problems, func(problem string) bool { return problem != "" }); index >= 0 {
-		return "; " + problems[index]
-	}
-	return ""
-}
-
-// formatNames lists the first few of names.
-func formatNames(names []string) string {
-	const maxNames = 8
-	if len(names) > maxNames {
-		return fmt.Sprintf("%s and %d more", strings.Join(names[:maxNames], ", "), len(names)-maxNames)
-	}
-	return strings.Join(names, ", ")
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/gulmarfreight/callkernel/internal/membership"
 )
@@ -102,4 +103,26 @@ func (n *Node) explainNodeShortage() string {
 		return ""
 	}
 	return fmt.Sprintf(`The service keeps %d copies of each instance, but has %d nodes. Add a node, or lower "replicas" in the directory.`, count, activeCount)
+}
+
+// describeProblem returns a suffix for an error message.
+func (n *Node) describeProblem() string {
+	stats := n.GetStats()
+	problems := []string{stats.Problem}
+	for _, replica := range stats.Replicas {
+		problems = append(problems, replica.Problem)
+	}
+	if index := slices.IndexFunc(problems, func(problem string) bool { return problem != "" }); index >= 0 {
+		return "; " + problems[index]
+	}
+	return ""
+}
+
+// formatNames lists the first few of names.
+func formatNames(names []string) string {
+	const maxNames = 8
+	if len(names) > maxNames {
+		return fmt.Sprintf("%s and %d more", strings.Join(names[:maxNames], ", "), len(names)-maxNames)
+	}
+	return strings.Join(names, ", ")
 }

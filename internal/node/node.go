@@ -132,6 +132,8 @@ type Node struct {
 	isDeparting, isRestarting bool
 	// stopCause is why the kernel of a pinned node has stopped for good.
 	stopCause, closeErr error
+	// neededErr is the result of checkReplicasAreDispensable when the node closed, which every call of Shutdown returns.
+	neededErr error
 }
 
 // leader is the node that runs or leads an instance.

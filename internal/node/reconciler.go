@@ -16,9 +16,9 @@ func (n *Node) update(change func()) {
 	n.signal.Notify()
 }
 
-// reconcilePausePerInstance bounds the reconciler's share of a core. A pass takes time for each instance, and a failover or
-// a first start causes events for each, so passes without a pause would take time for each pair.
-const reconcilePausePerInstance = 20 * time.Microsecond
+// reconcilePausePerItem bounds the reconciler's share of a core. A pass takes time for each instance and connection, and
+// a failover or a first start causes events for each, so passes without a pause would take time for each pair.
+const reconcilePausePerItem = 20 * time.Microsecond
 
 func (n *Node) runReconciler() {
 	for n.lifetime.Err() == nil {
@@ -27,7 +27,7 @@ func (n *Node) runReconciler() {
 		if n.lifetime.Err() == nil {
 			n.reconcile()
 		}
-		pause := time.Duration(len(n.instances)) * reconcilePausePerInstance
+		pause := time.Duration(len(n.instances)+len(n.members.conns)) * reconcilePausePerItem
 		n.mutex.Unlock()
 		if pause >= time.Millisecond {
 			_ = base.WaitWithTimeout(n.lifetime, n.scheduler, n.scheduler.NewSignal(), pause) // The same.

@@ -42,10 +42,10 @@ func (n *Node) Shutdown(ctx context.Context) error { return n.shutDown(ctx, fals
 func (n *Node) ShutdownForRestart(ctx context.Context) error { return n.shutDown(ctx, true) }
 
 func (n *Node) shutDown(ctx context.Context, isRestarting bool) error {
-	var wasClosing, isExpectedBack bool
+	var isExpectedBack bool
 	n.update(func() {
 		n.shutdownCount, n.isLeaving, n.isDeparting, n.isRestarting = n.shutdownCount+1, true, true, isRestarting
-		if wasClosing, isExpectedBack = n.isClosing, !n.isLeavingForGood(); !wasClosing {
+		if isExpectedBack = !n.isClosing && !n.isLeavingForGood(); !n.isClosing {
 			n.reconcile() // The waits below need the node's new entry, and the placement that follows from it.
 		}
 	})
@@ -59,14 +59,17 @@ func (n *Node) shutDown(ctx context.Context, isRestarting bool) error {
 	n.waitAtMost(ctx, transferTimeout, func() bool {
 		return isAlone() || !slices.ContainsFunc(n.replicas.ListStatuses(), func(s replication.Status) bool { return s.IsLeader && s.HasQuorum })
 	})
-	if wasClosing {
-		return n.close()
-	}
 	// If this node does not return, a silent voter that does is the instance's only way to a majority.
 	if replicas := n.getReplicas(); replicas != nil && isExpectedBack {
 		replicas.PrepareShutdown(ctx)
 	}
-	neededErr := n.checkReplicasAreDispensable()
+	var neededErr error
+	n.update(func() {
+		if !n.isClosing {
+			n.neededErr = n.checkReplicasAreDispensable()
+		}
+		neededErr = n.neededErr
+	})
 	return cmp.Or(n.close(), neededErr)
 }
 

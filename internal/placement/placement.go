@@ -5,7 +5,7 @@
 package placement
 
 import (
-	"cmp"
+	"math"
 	"slices"
 
 	"github.com/gulmarfreight/callkernel/internal/directory"
@@ -75,9 +75,16 @@ func (p *placer) addReplica(instance, node string) {
 // chooseNode returns the first node of ranking that has the lowest penalty.
 func (p *placer) chooseNode(instance string, ranking []string, maxLoad int) string {
 	chosen := p.placement[instance]
-	return slices.MinFunc(ranking, func(a, b string) int {
-		return cmp.Compare(p.computePenalty(p.nodes[a], chosen, maxLoad), p.computePenalty(p.nodes[b], chosen, maxLoad))
-	})
+	best, lowestPenalty := "", math.MaxInt
+	for _, name := range ranking {
+		if penalty := p.computePenalty(p.nodes[name], chosen, maxLoad); penalty < lowestPenalty {
+			best, lowestPenalty = name, penalty
+		}
+		if lowestPenalty == 0 {
+			break
+		}
+	}
+	return best
 }
 
 // The weights of a penalty. Each exceeds the greatest sum of the lower ones, since an instance has at most 5 replicas.

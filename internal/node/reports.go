@@ -1,0 +1,114 @@
+package node
+
+import (
+	"bytes"
+	"encoding/json"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/membership"
+)
+
+// report is what a node tells the other nodes of its service about itself. It is encoded as JSON.
+type report struct {
+	Node      string `json:"node"`
+	ProcessID uint64 `json:"process_id"`
+	Layout    string `json:"layout"`
+	Host      string `json:"host,omitempty"`
+	Zone      string `json:"zone,omitempty"`
+	// IsMovable is false for a pinned node.
+	IsMovable  bool `json:"is_mobile,omitempty"`
+	IsObserver bool `json:"is_observer,omitempty"`
+	IsLeaving  bool `json:"is_leaving,omitempty"`
+	healthReport
+	IsFormed  bool `json:"is_formed,omitempty"`
+	WantsInit bool `json:"wants_init,omitempty"`
+	// Deployment, Formation and RecordDigest describe the sender's record. The digest is 0 if it has none: it is of an
+	// older release, an observer or a single copy.
+	Deployment   uint64               `json:"deployment,omitempty"`
+	Formation    membership.Formation `json:"formation,omitempty"`
+	RecordDigest uint64               `json:"record_digest,omitempty"`
+	// IsRecordUnsaved is reported only until the service has formed and has an id.
+	IsRecordUnsaved bool `json:"is_record_unsaved,omitempty"`
+	// PlacementDigest identifies the placement in effect, and DNSDigest the latest answer of DNS.
+	PlacementDigest uint64 `json:"placement_digest,omitempty"`
+	DNSDigest       uint64 `json:"dns_digest,omitempty"`
+	// Witness is a node of another service that knows this one, although the sender does not.
+	Witness string `json:"witness,omitempty"`
+	// Restored lists the instances of which the node has a database file, and of which it knows no group.
+	Restored []string `json:"restored,omitempty"`
+	// Held lists, sorted, the instances of which the node has a replica.
+	Held []string `json:"held,omitempty"`
+	// Forming lists those of them that have yet to commit anything. Another attempt can replace such a group.
+	Forming []string    `json:"forming,omitempty"`
+	Running []runReport `json:"running,omitempty"`
+}
+
+type runReport struct {
+	Instance      string `json:"instance"`
+	Term          uint64 `json:"term"`
+	SchemaVersion int    `json:"schema_version,omitempty"`
+	IsReady       bool   `json:"is_ready,omitempty"`
+	IsConfined    bool   `json:"is_pinned,omitempty"`
+	// Epoch is that of the calls that the instance makes, once it is ready.
+	Epoch base.Epoch `json:"epoch,omitempty"`
+}
+
+// applyReport records what another node says about the instances that it runs.
+func (n *Node) applyReport(received *report) {
+	if received.WantsInit {
+		n.initRequestExpiry = n.getTime() + responseTimeout
+	}
+	for _, run := range received.Running {
+		reported := n.getInstance(run.Instance)
+		reported.schemaVersion = max(reported.schemaVersion, run.SchemaVersion)
+		if run.Term < reported.runner.term && n.members.isRunning(reported) {
+			continue
+		}
+		if run.Epoch != 0 && n.requests.owners[run.Epoch] != run.Instance {
+			n.requests.rememberOwner(run.Epoch, run.Instance)
+		}
+		reported.runner = runner{received.Node, received.ProcessID, run.Term, run.IsReady}
+		if run.IsConfined {
+			reported.confinement = confinement{received.Node, n.getTime() + confinementTimeout}
+		} else if run.IsReady {
+			reported.confinement = confinement{}
+		}
+	}
+}
+
+// publishReport sends the node's report if it has changed or is due.
+func (t *memberTable) publishReport() {
+	n := t.node
+	own := report{
+		Node: n.options.Self.Name, ProcessID: n.processID, Layout: n.layout, Host: n.options.Host, Zone: n.options.Self.Zone, IsMovable: !n.isPinned(),
+		IsObserver: n.options.IsObserver, IsLeaving: n.isLeaving,
+		healthReport: n.health.report, IsFormed: n.record.Formation == membership.Formed, WantsInit: n.initCount > 0,
+	}
+	if record := &n.record; n.hasRecord() {
+		own.Deployment, own.Formation, own.RecordDigest = record.Deployment, record.Formation, record.digest
+		own.IsRecordUnsaved = record.digest != record.savedDigest && (record.Deployment == 0 || !own.IsFormed)
+		own.Witness = n.formation.witness
+		own.PlacementDigest, own.DNSDigest, own.Restored = n.targets.digest, t.computeDNSDigest(), n.formation.restored
+	}
+	for _, name := range n.listLocalInstances() {
+		if status := n.statuses[name]; status.HasData {
+			if own.Held = append(own.Held, name); status.IsForming {
+				own.Forming = append(own.Forming, name)
+			}
+		}
+		if current := n.getInstance(name); current.engine != nil {
+			run := runReport{name, current.getTerm(), current.schemaVersion, current.isReady(), n.isConfinedHere(current), 0}
+			if run.IsReady {
+				run.Epoch = current.engine.GetEpoch()
+			}
+			own.Running = append(own.Running, run)
+		}
+	}
+	encoded, _ := json.Marshal(own) // Its types cannot fail.
+	if now := n.getTime(); !bytes.Equal(encoded, t.published) || now >= t.nextReportTime {
+		t.published, t.nextReportTime = encoded, now+reportInterval
+		for _, conn := range t.conns {
+			conn.Send(encoded)
+		}
+	}
+}
