@@ -79,6 +79,7 @@ func TestTwoNodesKeepTwoCopies(t *testing.T) {
 
 // The replacement cannot store its copies, as if they were large. The second node must not leave with one of the last two.
 func TestShutdownNamesCopiesThatAnEmptyNodeStillLacks(t *testing.T) {
+	t.Parallel()
 	for name, settings := range map[string]callkernel.Service{"listed": listedLedger, "DNS": discoveredLedger} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -196,6 +197,7 @@ func TestInitAfterRestartWithPartialDNSCreatesNothing(t *testing.T) {
 }
 
 func TestServiceThatAPeerKnowsIsNotFormedAgain(t *testing.T) {
+	t.Parallel()
 	for name, settings := range map[string]callkernel.Service{"listed": listedLedger, "DNS": discoveredLedger} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -269,6 +271,7 @@ func TestListedInstanceIsNotCreatedAgainWithoutARestore(t *testing.T) {
 }
 
 func TestRenamedNodesAreRefusedOnTheirOldVolumes(t *testing.T) {
+	t.Parallel()
 	for name, settings := range map[string]callkernel.Service{"listed": listedLedger, "DNS": discoveredLedger} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -302,6 +305,7 @@ func TestRenamedNodesAreRefusedOnTheirOldVolumes(t *testing.T) {
 
 // A new staging node gets the address of a stopped production node, which production's DNS still lists.
 func TestNodeOfAnotherDeploymentGetsNoRows(t *testing.T) {
+	t.Parallel()
 	for name, isStagingFormed := range map[string]bool{"formed": true, "before init": false} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -123,7 +123,7 @@ func (d departure) assessRestart(status replication.Status) replicaNeed {
 	}
 	count := d.getReplicaCount()
 	isNeeded := isCatchingUp && copyCount < min(count/2+1, count-1)
-	return replicaNeed{isNeeded: isNeeded, isChanging: isNeeded}
+	return replicaNeed{isNeeded: isNeeded, isChanging: isNeeded || status.IsJoint} // The former voters may have no majority without it.
 }
 
 // waitForReplicas returns once waiting makes no instance safer, or ctx has ended.
