@@ -53,6 +53,7 @@ func (n *Node) assessReplicas() map[string]replicaNeed {
 	d.hasJoiningNode = d.hasJoiningNode || slices.ContainsFunc(n.members.conns, func(conn *reportConn) bool {
 		return conn.report.RecordDigest != 0 && conn.report.Formation == membership.Unformed && n.getTime()-conn.openTime < joinTimeout
 	})
+	d.hasJoiningNode = d.hasJoiningNode || n.getTime()-n.departureTime < responseTimeout && n.hasUnmetNode()
 	needs := map[string]replicaNeed{}
 	for name, status := range n.statuses {
 		_, isListed := n.options.GetDirectory().GetInstance(name)
@@ -66,6 +67,19 @@ func (n *Node) assessReplicas() map[string]replicaNeed {
 		}
 	}
 	return needs
+}
+
+// hasUnmetNode reports whether the directory or DNS has a node that this process has not heard, and may be about to connect to.
+func (n *Node) hasUnmetNode() bool {
+	isMet := map[string]bool{}
+	for _, node := range n.record.Nodes {
+		if node.Name == n.options.Self.Name || n.members.byName[node.Name] != nil {
+			for _, target := range append([]string{node.Name}, node.Addresses...) {
+				isMet[target] = true
+			}
+		}
+	}
+	return slices.ContainsFunc(n.members.listTargets(), func(target string) bool { return !isMet[target] })
 }
 
 // isStaying reports whether node runs and does not shut down.

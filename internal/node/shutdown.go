@@ -45,6 +45,7 @@ func (n *Node) shutDown(ctx context.Context, isRestarting bool) error {
 	var isExpectedBack bool
 	n.update(func() {
 		n.shutdownCount, n.isLeaving, n.isDeparting, n.isRestarting = n.shutdownCount+1, true, true, isRestarting
+		n.departureTime = n.getTime()
 		if isExpectedBack = !n.isClosing && !n.isLeavingForGood(); !n.isClosing {
 			n.reconcile() // The waits below need the node's new entry, and the placement that follows from it.
 		}
