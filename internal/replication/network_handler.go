@@ -33,7 +33,9 @@ func (n networkHandler) HandleDialError(name string, err error) {
 	n.mutex.Lock()
 	defer n.unlock()
 	p := n.findPeer(name)
-	p.isDialing, p.hasDialFailed, p.hasExited = false, true, errors.Is(err, syscall.ECONNREFUSED)
+	p.isDialing, p.hasDialFailed = false, true
+	// The first dial after a close can still reach the exiting process, and then ends with another error.
+	p.hasExited = errors.Is(err, syscall.ECONNREFUSED) || p.hasExited && n.clock-p.heardAt <= n.getTimeouts(p).silence
 	for _, g := range n.groups {
 		if !n.isClosed {
 			g.advanceConfirmation()

@@ -34,6 +34,8 @@ type orchestrator struct {
 	freeHost         string
 	// activeTaskCount counts the tasks of startTask that have not returned.
 	activeTaskCount int
+	// loadEndsAt is the virtual time by which every scheduled client has started.
+	loadEndsAt time.Duration
 	// hasCrashes says that a process may crash during the current procedure.
 	hasCrashes bool
 	// isCanaryRolledBack says that no node may have the schema version of an instance.

@@ -129,10 +129,12 @@ func (o *orchestrator) scheduleCalls(duration time.Duration) error {
 	if o.trucks.Instances > 0 {
 		o.scheduleSubmissions(2, duration)
 	}
+	o.loadEndsAt = o.Elapsed() + duration*3/2
 	return nil
 }
 
 func (o *orchestrator) checkFinalState() error {
+	o.Sleep(max(o.loadEndsAt-o.Elapsed(), 0))
 	if err := o.monitor.stop(); err != nil {
 		return err
 	}
