@@ -11,6 +11,18 @@ import (
 	"github.com/gulmarfreight/callkernel"
 )
 
+func TestOperatorSeedsPassAndRepeat(t *testing.T) {
+	seedCount := uint64(8)
+	if testing.Short() {
+		seedCount = 2
+	}
+	for seed := range seedCount {
+		result := operatorScenario.RunSeed(seed, nil)
+		require.Empty(t, result.Failure)
+		require.Equal(t, result, operatorScenario.RunSeed(seed, nil))
+	}
+}
+
 // Each procedure runs on the smallest service to which it applies, with snapshots that take seconds.
 func TestEachProcedureKeepsCommitsAndAvailability(t *testing.T) {
 	forms := map[string]string{"listed": "", "dns": "trucks:7000"}
