@@ -241,7 +241,7 @@ func TestFirstStartWaitsForEveryReplica(t *testing.T) {
 	runScript(t, 3, func(s *script) {
 		s.start(s.hosts[:2]...)
 		assert.Zero(t, s.countCommits(time.Minute))
-		assert.Equal(t, "The replica is empty, and waits until c can say whether the instance exists.", s.getProblem(s.hosts[0]))
+		assert.Equal(t, "The replica is empty, and waits until c can say whether the instance exists. Start each such node.", s.getProblem(s.hosts[0]))
 		s.startAndConverge()
 	})
 }
@@ -295,7 +295,7 @@ func TestTooFewNodesAreReported(t *testing.T) {
 	runScript(t, 2, func(s *script) {
 		s.start(s.hosts...)
 		assert.Zero(t, s.countCommits(10*time.Second))
-		assert.Equal(t, "The instance needs 3 replicas, but its service has 2 nodes.", s.getProblem(s.hosts[0]))
+		assert.Equal(t, `The instance needs 3 replicas, but its service has 2 nodes. Add a node, or lower "replicas".`, s.getProblem(s.hosts[0]))
 	})
 }
 
