@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"reflect"
+	"sync/atomic"
 	"time"
 	"unicode/utf8"
 
@@ -38,6 +39,8 @@ var errBusy = base.Errorf(base.CodeBacklogFull, "the node is busy with other lar
 type bodyLimiter struct {
 	maxBodyBytes, maxValueBytes int64
 	textBudget, valueBudget     *semaphore.Weighted
+	// textWaiterCount is the number of requests that wait for textBudget.
+	textWaiterCount atomic.Int64
 }
 
 func newBodyLimiter(maxBodyBytes int64) *bodyLimiter {
@@ -91,16 +94,21 @@ func (b *requestBody) readText(request *http.Request, source io.Reader) (err err
 	if expectedBytes <= 0 {
 		expectedBytes = b.limiter.maxBodyBytes
 	}
-	ctx, cancel := context.WithTimeout(request.Context(), operationTimeout)
-	defer cancel()
-	if b.limiter.textBudget.Acquire(ctx, expectedBytes) != nil {
+	if !b.limiter.textBudget.TryAcquire(expectedBytes) && !b.limiter.waitForTextBudget(request.Context(), expectedBytes) {
 		return errBusy
 	}
-	b.textShare = expectedBytes
-	buffer := bytes.NewBuffer(append(make([]byte, 0, expectedBytes+bytes.MinRead), b.text...))
-	_, err = buffer.ReadFrom(source)
-	b.text = buffer.Bytes()
-	return err
+	b.text, b.textShare = append(make([]byte, 0, expectedBytes), b.text...), expectedBytes
+	destination := startUpload(b)
+	_, err = io.Copy(destination, source)
+	return destination.finishUpload(err)
+}
+
+func (l *bodyLimiter) waitForTextBudget(ctx context.Context, byteCount int64) bool {
+	l.textWaiterCount.Add(1)
+	defer l.textWaiterCount.Add(-1)
+	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
+	defer cancel()
+	return l.textBudget.Acquire(ctx, byteCount) == nil
 }
 
 // reserveValue refuses a text that is too large as a value of goType, and otherwise waits until there is memory for that.

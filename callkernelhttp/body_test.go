@@ -2,6 +2,7 @@ package callkernelhttp_test
 
 import (
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -9,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/gulmarfreight/callkernel"
 	"github.com/gulmarfreight/callkernel/callkernelhttp"
@@ -87,4 +89,38 @@ func TestIdenticalPostFollowsDeclaredChanges(t *testing.T) {
 		first := d.sendRequest(http.StatusOK, "POST", "/calls/booking.book?wait=1m", body, body)
 		assert.Equal(t, first, renamed.sendRequest(http.StatusOK, "POST", "/calls/booking.book", body, body))
 	}
+}
+
+// A recorder has no deadlines, like a writer that middleware has wrapped.
+func TestStalledUploadsYieldToAWaitingRequest(t *testing.T) {
+	t.Parallel()
+	d := startManifestDeployment(t)
+	postBody := func(key string, body io.Reader) int {
+		request, recorder := httptest.NewRequest(http.MethodPost, "/calls/booking.load", body), httptest.NewRecorder()
+		request.Header.Set("Authorization", "Bearer "+token)
+		request.Header.Set("Idempotency-Key", key)
+		d.handlers[0].ServeHTTP(recorder, request)
+		return recorder.Code
+	}
+	const stalledCount = 8
+	prefix, statuses := strings.Repeat(" ", maxPayloadBytes/2), make(chan int, stalledCount)
+	var writers []*io.PipeWriter
+	for index := range stalledCount {
+		reader, writer := io.Pipe()
+		go func() { statuses <- postBody(fmt.Sprint(index), reader) }()
+		_, err := io.WriteString(writer, prefix)
+		require.NoError(t, err)
+		writers = append(writers, writer)
+	}
+	assert.Equal(t, http.StatusAccepted, postBody("waiting", strings.NewReader(prefix+`{"truck": "t"}`)))
+
+	var results []int
+	for _, writer := range writers {
+		_, err := io.WriteString(writer, `{"truck": "t"}`)
+		require.NoError(t, err)
+		require.NoError(t, writer.Close())
+		results = append(results, <-statuses)
+	}
+	assert.Contains(t, results, http.StatusTooManyRequests)
+	assert.Subset(t, []int{http.StatusAccepted, http.StatusTooManyRequests}, results)
 }

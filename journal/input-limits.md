@@ -43,6 +43,19 @@ senders, and a watchdog killed the process above 2 GiB. No `GOMEMLIMIT` was set,
 | Frame of 64 MiB | 1,631, and killed in a second run | 1,242 | 5.3 | Closed |
 | Directory of 15 MiB of empty values; 5,000 duplicate keys | Killed | 553 to 1,289 in two runs; 79 | 0.9; 0.4 | Refused |
 
+## Holders that make no progress
+
+A budget that is held while data arrives can be held by a sender that has stopped. Eight stalled uploads blocked all other large bodies for a minute. Two connections
+held both slots for large frames without any limit, if their handler had paused them or their peers sent only small frames.
+
+| Option | Verdict |
+|---|---|
+| Charge an upload as it arrives | Uploads that stall near their end still fill the budget, and partial ones can deadlock |
+| A short fixed timeout, or a high minimum rate | Clients that share a slow link would all fail, although they can finish in turns |
+| Take the share back only while another waits | Chosen. An upload is dropped if its last second was too slow to finish in a minute. A frame has 3 s for each chunk |
+
+A paused connection loses its slot and stays open. Behind a stalled writer, memory therefore grows by two frames every 3 s, up to one frame per connection.
+
 ## What is left
 
 Each compressed part of a replicated commit is bounded, but not their number in one commit or one piece of a snapshot. A leader of b70e4a4 sends commits of any size unmarked, so

@@ -20,7 +20,7 @@ type connection struct {
 	reader      io.Reader
 	writer      io.Writer
 	startTask   func(task func()) bool
-	largeFrames largeFrameSlots
+	largeFrames *largeFrameSlots
 	peer        string
 	isOutbound  bool
 	isClosed    atomic.Bool
@@ -88,7 +88,7 @@ func (c *connection) ResumeReading() {
 }
 
 // waitWhilePaused also returns when ctx ends, which closes the socket.
-func (c *connection) waitWhilePaused(ctx context.Context) {
+func (c *connection) waitWhilePaused(ctx context.Context) (wasPaused bool) {
 	c.mutex.Lock()
 	resumed := c.resumed
 	c.mutex.Unlock()
@@ -98,6 +98,7 @@ func (c *connection) waitWhilePaused(ctx context.Context) {
 		case <-ctx.Done():
 		}
 	}
+	return resumed != nil
 }
 
 func (c *connection) Close() {
@@ -175,11 +176,11 @@ func (c *connection) deliverEvents(ctx context.Context, handler base.NetworkHand
 
 // deliverFrames returns why the connection ended: net.ErrClosed after a local Close.
 func (c *connection) deliverFrames(ctx context.Context, handler base.NetworkHandler) error {
-	reader, slot := frameReader{source: c.reader}, largeFrameSlot{slots: c.largeFrames}
+	reader, slot := frameReader{source: c.reader}, largeFrameSlot{conn: c}
 	defer slot.release()
 	for {
-		c.waitWhilePaused(ctx)
-		slot.beginRead(ctx, c, len(reader.chunks)*chunkBytes)
+		wasPaused := c.waitWhilePaused(ctx)
+		slot.beginRead(ctx, len(reader.chunks)*chunkBytes, wasPaused)
 		frame, err := reader.readSegment()
 		slot.endRead()
 		if c.isClosed.Load() {

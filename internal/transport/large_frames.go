@@ -2,6 +2,8 @@ package transport
 
 import (
 	"context"
+	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -10,51 +12,106 @@ import (
 const (
 	maxUnreservedBytes  = 5 << 20
 	largeFrameSlotCount = 2
-	// largeFrameTimeout closes a connection that holds a slot and receives nothing.
-	largeFrameTimeout = 15 * time.Second
+	// largeFrameTimeout is how long a connection keeps its slot without a chunk, while another connection waits.
+	largeFrameTimeout = 3 * time.Second
 	// closeCheckInterval is how often a connection that waits for a slot checks whether it is closed.
 	closeCheckInterval = 100 * time.Millisecond
 )
 
-// largeFrameSlots has an element for each slot that is in use.
-type largeFrameSlots chan struct{}
+type largeFrameSlots struct {
+	// used has an element for each slot that is in use.
+	used        chan struct{}
+	waiterCount atomic.Int64
+}
 
-// largeFrameSlot is one connection's use of the slots.
+func newLargeFrameSlots() *largeFrameSlots {
+	return &largeFrameSlots{used: make(chan struct{}, largeFrameSlotCount)}
+}
+
+// largeFrameSlot is one connection's use of the slots. It keeps the slot until its next read after the frame, since the handler
+// holds a completed frame until it resumes reading.
 type largeFrameSlot struct {
-	slots largeFrameSlots
+	conn *connection
+	// pendingBytes is the argument of the latest beginRead.
+	pendingBytes int
+
+	// mutex guards the fields below.
+	mutex sync.Mutex
 	// timeout is nil unless the connection has a slot.
-	timeout *time.Timer
+	timeout   *time.Timer
+	isReading bool
 }
 
 // beginRead acquires or releases the slot, for a connection whose incomplete frame has pendingBytes.
-func (s *largeFrameSlot) beginRead(ctx context.Context, c *connection, pendingBytes int) {
-	if pendingBytes < maxUnreservedBytes {
-		s.release()
+func (s *largeFrameSlot) beginRead(ctx context.Context, pendingBytes int, wasPaused bool) {
+	previousBytes := s.pendingBytes
+	if s.pendingBytes = pendingBytes; pendingBytes < maxUnreservedBytes {
+		if previousBytes >= maxUnreservedBytes {
+			s.release()
+		}
 		return
 	}
-	for s.timeout == nil {
-		select {
-		case s.slots <- struct{}{}:
-			s.timeout = time.AfterFunc(largeFrameTimeout, c.Close)
-		case <-time.After(closeCheckInterval):
-			if c.isClosed.Load() || ctx.Err() != nil {
-				return // The read fails.
-			}
-		}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isReading = true
+	switch {
+	case s.timeout == nil && s.waitForSlot(ctx):
+		s.timeout = time.AfterFunc(largeFrameTimeout, s.handleTimeout)
+	case s.timeout != nil && (wasPaused || pendingBytes != previousBytes): // A small frame is no progress.
+		s.timeout.Reset(largeFrameTimeout)
 	}
-	s.timeout.Reset(largeFrameTimeout)
 }
 
-// endRead keeps the slot, since the handler holds a completed frame until it resumes reading.
+// waitForSlot returns false if the connection is closed, so that its read fails.
+func (s *largeFrameSlot) waitForSlot(ctx context.Context) bool {
+	slots := s.conn.largeFrames
+	slots.waiterCount.Add(1)
+	defer slots.waiterCount.Add(-1)
+	for !s.conn.isClosed.Load() && ctx.Err() == nil {
+		select {
+		case slots.used <- struct{}{}:
+			return true
+		case <-time.After(closeCheckInterval):
+		}
+	}
+	return false
+}
+
 func (s *largeFrameSlot) endRead() {
-	if s.timeout != nil {
-		s.timeout.Stop()
+	if s.pendingBytes >= maxUnreservedBytes {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.isReading = false
+	}
+}
+
+// handleTimeout closes a connection whose peer has stalled. One that its handler has paused stays open without its slot, since
+// its peer would otherwise connect again and send the frame that the handler still holds.
+func (s *largeFrameSlot) handleTimeout() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	switch {
+	case s.timeout == nil:
+	case s.conn.largeFrames.waiterCount.Load() == 0:
+		s.timeout.Reset(largeFrameTimeout)
+	case s.isReading:
+		s.conn.Close()
+		fallthrough
+	default:
+		s.releaseLocked()
 	}
 }
 
 func (s *largeFrameSlot) release() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.releaseLocked()
+}
+
+func (s *largeFrameSlot) releaseLocked() {
 	if s.timeout != nil {
+		s.timeout.Stop()
 		s.timeout = nil
-		<-s.slots
+		<-s.conn.largeFrames.used
 	}
 }

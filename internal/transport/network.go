@@ -47,7 +47,7 @@ type network struct {
 	handler     base.NetworkHandler
 	listener    net.Listener
 	handshakes  *handshakeLimiter
-	largeFrames largeFrameSlots
+	largeFrames *largeFrameSlots
 	// tlsConnections has each open *connection with a peerChain as a key.
 	tlsConnections sync.Map
 	// pendingDials maps the name of a peer to the *context.CancelCauseFunc that abandons the dial to it.
@@ -80,7 +80,7 @@ func New(options Options) (base.Network, error) {
 	}
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	n := &network{
-		Options: options, handshakes: newHandshakeLimiter(), largeFrames: make(largeFrameSlots, largeFrameSlotCount),
+		Options: options, handshakes: newHandshakeLimiter(), largeFrames: newLargeFrameSlots(),
 		warningTimes: map[string]time.Time{},
 	}
 	n.lifetime, n.endLifetime = context.WithCancel(context.Background())
