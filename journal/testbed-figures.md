@@ -12,6 +12,18 @@ A review gave the testbed's analysis made-up histories in which users suffer, an
 | Every call of an overload fails; or the drain is as slow as the overload | A goodput of 1 | 0; 0.5 | `TestGoodputComparesTheDoneCallsOfTheOverloadWithTheCapacity` |
 | No node answers one read 3 s before the end | All of the instance's commits lost | Those that its best replica lacks | `TestLostCommitsAreJudgedFromTheBestReplicaOfAnInstanceThatNoNodeRuns` |
 
+A second review found these in the corrected code:
+
+| History | Reported | Now | Test in `analysis` |
+|---|---|---|---|
+| A takeover after 30 s, during which the caller is down for 1 s | 0 s, since the whole wait was dropped | 30 s | `TestShortOutageOfTheCallerHidesNoFailover` |
+| The same takeover, and the calls fail or are refused meanwhile | A move, and 0 s | A failover of 30 s | `TestCallsThatEndUnservedHideNoFailover` |
+| The same, and one call is cancelled without its callee | A move | A failover | The same |
+| A call waits 30 s, and then fails | A `stalled_share` of 0 | 0.3 | `TestCallThatFailsAfterItsWaitShowsAStall` |
+| Calls end while the callee has no majority, and none in the 5 s after that | A goodput of 1 | 0.8 | `TestGoodputLeavesOutOnlyTheTimeWithoutAMajority` |
+
+Calls with a planned failure, a deadline, a delay or an ordering key still show no wait, so a load of only such calls measures no failover.
+
 ## When an instance has a majority
 
 `stalled_share` and the goodput leave out the time without a majority, so whoever defines that time can hide an outage in it.

@@ -146,7 +146,9 @@ func (a *callAnalyzer) visitCall(call checker.Call) {
 	if slices.ContainsFunc(a.rebuilds, func(rebuild span) bool { return rebuild.containsOffset(lifetime.start) }) {
 		a.figures.DuringRebuild.Record(overhead)
 	}
-	if isRefused := call.State == 0; !isRefused && !call.IsDelayedByPlan {
+	if isRefused := call.State == 0; isRefused {
+		a.visitRefusal(call.Caller, lifetime.start)
+	} else if !call.IsDelayedByPlan {
 		wait := span{lifetime.end - max(overhead, 0), lifetime.end}
 		a.figures.Goodput.addWait(wait)
 		a.visitWaits(call, lifetime, wait)

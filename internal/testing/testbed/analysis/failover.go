@@ -153,9 +153,9 @@ func canCauseTakeover(kind scenario.Kind) bool {
 	return !sparesNode && kind != scenario.Outage && kind != scenario.Canary && !kind.RestartsInTurn() && !kind.ScalesService()
 }
 
-func (a *failoverAnalyzer) visitCall(name string, call waitingCall) {
+func (a *failoverAnalyzer) visitCall(name string, call waitingCall, otherSideSettled spanSet) {
 	for _, current := range a.outages[name] {
-		current.visitCall(call)
+		current.visitCall(call, otherSideSettled)
 	}
 }
 

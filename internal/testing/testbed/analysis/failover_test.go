@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
@@ -24,8 +25,8 @@ type step struct {
 func reportTakeovers(t *testing.T, hostCount int, faults []scenario.Fault, steps []step, calls ...checker.Call) *Report {
 	t.Helper()
 	plan, err := scenario.NewPlan(&scenario.Scenario{
-		Duration: 50 * time.Second, Services: []scenario.Service{{Name: "trucks", Instances: 3, Nodes: 3}}, Faults: faults,
-		Loads: []scenario.Load{{Schedule: workload.Schedule{{Duration: time.Second}}}},
+		Duration: 50 * time.Second, Services: []scenario.Service{{Name: "trucks", Instances: 3, Nodes: 3}, {Name: "booking", Instances: 1}},
+		Faults: faults, Loads: []scenario.Load{{Schedule: workload.Schedule{{Duration: time.Second}}}},
 	}, 1)
 	require.NoError(t, err)
 	records := make([]instance.ActivationRecord, len(steps))
@@ -100,4 +101,28 @@ func TestMoveTouchesNoCallAndBalanceIsMeasuredAfterScaling(t *testing.T) {
 	result := reportTakeovers(t, 1, scaling, []step{{"trucks-1", -1, 0}, {"trucks-4", 11, 11}}, newCall("trucks.0", base.StateDone, 10.9, 11.1))
 	require.Equal(t, Mobility{Moves: 1, BusiestNodeExcess: 1.25}, result.Mobility)
 	require.Zero(t, result.CallsTouched)
+}
+
+func TestShortOutageOfTheCallerHidesNoFailover(t *testing.T) {
+	faults := []scenario.Fault{newFault(scenario.Kill, 10, 11, "trucks-2"), newFault(scenario.Kill, 38, 39, "booking-1")}
+	waiting := newCall("trucks.0", base.StateDone, 10, 45)
+	require.InDelta(t, 30, reportTakeovers(t, 1, faults, []step{{"trucks-2", -1, 0}, {"trucks-3", 40, 45}}, waiting).FailoverMaxSeconds, 1e-9)
+	require.InDelta(t, 28, reportTakeovers(t, 1, faults, []step{{"trucks-2", -1, 0}}, waiting).FailoverMaxSeconds, 1e-9)
+}
+
+func TestCallsThatEndUnservedHideNoFailover(t *testing.T) {
+	pause, steps := []scenario.Fault{newFault(scenario.Pause, 10, 11, "trucks-2")}, []step{{"trucks-2", -1, 0}, {"trucks-3", 40, 40}}
+	refused := newCall("", 0, 10, 10)
+	refused.Caller = "trucks.0"
+	cancelled := newCall("trucks.0", base.StateCancelled, 20, 20.1)
+	cancelled.CancelledAt = convertOffset(20)
+	for name, calls := range map[string][]checker.Call{
+		"refused":                      {refused},
+		"failed before the takeover":   {newCall("trucks.0", base.StateFailed, 10, 12), newCall("trucks.0", base.StateFailed, 20, 22)},
+		"failed at the takeover":       {newCall("trucks.0", base.StateFailed, 10, 40)},
+		"cancelled without the callee": {newCall("trucks.0", base.StateDone, 10, 40), cancelled},
+	} {
+		result := reportTakeovers(t, 1, pause, steps, calls...)
+		assert.Equal(t, []float64{1, 30}, []float64{float64(result.Failovers), result.FailoverMaxSeconds}, name)
+	}
 }

@@ -114,7 +114,13 @@ func (f *goodputFigures) computeGoodput() (result Goodput) {
 	// getSeconds and getRatio take intervals of the overload.
 	getSeconds := func(first, end int) float64 { return sumCounts(f.MajorityMs, first, end) / 1000 }
 	getRatio := func(first, end int) float64 {
-		return report.Divide(sumCounts(f.Done, f.OverloadIndex+first, f.OverloadIndex+end), getSeconds(first, end)*f.Capacity)
+		var doneCount float64
+		for index := first; index < end; index++ {
+			if f.MajorityMs.Get(index) > 0 { // The calls of an interval are left out with its time.
+				doneCount += float64(f.Done.Get(f.OverloadIndex + index))
+			}
+		}
+		return report.Divide(doneCount, getSeconds(first, end)*f.Capacity)
 	}
 	if result.OverloadSeconds = getSeconds(0, len(f.MajorityMs)); result.OverloadSeconds == 0 {
 		return result

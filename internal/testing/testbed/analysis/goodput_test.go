@@ -80,6 +80,8 @@ func TestGoodputLeavesOutOnlyTheTimeWithoutAMajority(t *testing.T) {
 	require.Equal(t, []float64{1, 1, 25}, []float64{*result.GoodputRatio, *result.GoodputWorstRatio, result.OverloadSeconds})
 	result = reportGoodput(majorityDown, 20, 29, 0, base.StateDone)
 	require.Equal(t, []float64{0.84, 0.2}, []float64{*result.GoodputRatio, *result.GoodputWorstRatio}, "a slow recovery counts")
+	result = reportGoodput(majorityDown, 25, 30, 0, base.StateDone)
+	require.Equal(t, []float64{0.8, 0}, []float64{*result.GoodputRatio, *result.GoodputWorstRatio}, "calls in the omitted time are omitted too")
 
 	minorityDown := newOverloadPlan(t, newFault(scenario.Kill, 20, 25, "trucks-1"))
 	require.Equal(t, new(0.0), reportGoodput(minorityDown, 20, 25, 0, base.StateDone).GoodputWorstRatio)

@@ -26,6 +26,21 @@ type waitingCall struct {
 	// attempts holds the starts of a long handler. Without one that follows the fault, only isShort says that end is exact.
 	attempts []time.Duration
 	isShort  bool
+	// isUnserved says that the call ended without being done, which shows no progress of the instance.
+	isUnserved bool
+	// isFailed says that it failed or was refused, although its client still expected a result.
+	isFailed bool
+}
+
+// limitToSettledTime ends the wait when its other side loses its majority, but no sooner than minEnd. It reports false if the other
+// side had none at the start of the wait, or lost it before faultStart.
+func (c *waitingCall) limitToSettledTime(settled spanSet, faultStart, minEnd time.Duration) bool {
+	period, isFound := settled.findSpan(c.start)
+	if period.end < c.end {
+		limit := max(period.end, minEnd)
+		c.end, c.finishedAt = min(c.end, limit), min(c.finishedAt, limit)
+	}
+	return isFound && period.end >= faultStart
 }
 
 // visitWaits divides wait, which is the overhead of call, between the caller and the callee.
@@ -35,10 +50,10 @@ func (a *callAnalyzer) visitWaits(call checker.Call, lifetime, wait span) {
 		lifetime.end, wait.end = hookRanAt, hookRanAt
 	}
 	committedAt := min(max(a.getOffset(call.CommittedAt), lifetime.start), lifetime.end)
-	waiting := waitingCall{span: wait, finishedAt: lifetime.end}
+	waiting := waitingCall{span: wait, finishedAt: lifetime.end, isUnserved: call.State != base.StateDone, isFailed: call.State == base.StateFailed}
 	if call.State != base.StateCancelled {
 		waiting.span = span{committedAt, lifetime.start + wait.end - wait.start}
-		waiting.isShort = call.HandlerDuration <= shortHandlerDuration && call.State != base.StateFailed
+		waiting.isShort = call.HandlerDuration <= shortHandlerDuration
 	}
 	for _, attempt := range call.AttemptsStartedAt {
 		waiting.attempts, committedAt = append(waiting.attempts, a.getOffset(attempt)), min(committedAt, a.getOffset(attempt))
@@ -46,16 +61,18 @@ func (a *callAnalyzer) visitWaits(call checker.Call, lifetime, wait span) {
 	a.stalls.visitCall(call, lifetime.start, committedAt, waiting)
 
 	if committedAt > lifetime.start {
-		a.failovers.visitCall(call.Caller, waitingCall{span: span{lifetime.start, committedAt}, finishedAt: committedAt, isShort: true})
+		a.failovers.visitCall(call.Caller, waitingCall{span: span{lifetime.start, committedAt}, finishedAt: committedAt, isShort: true}, spanSet{always})
 	}
-	// A wait does not count for one side while the other has no majority.
-	if a.majorities.getSettledTime(call.Caller).containsSpan(waiting.span) {
-		a.failovers.visitCall(call.Callee, waiting)
-	}
+	a.failovers.visitCall(call.Callee, waiting, a.majorities.getSettledTime(call.Caller))
 	// An instance that nobody calls also shows its recovery by the results that it receives.
-	if len(waiting.attempts) == 0 && !a.failovers.isCallee[call.Caller] && a.majorities.getSettledTime(call.Callee).containsSpan(waiting.span) {
-		a.failovers.visitCall(call.Caller, waiting)
+	if len(waiting.attempts) == 0 && !a.failovers.isCallee[call.Caller] {
+		a.failovers.visitCall(call.Caller, waiting, a.majorities.getSettledTime(call.Callee))
 	}
+}
+
+// visitRefusal counts a call that its caller refused at offset as a wait for that caller's takeover, if one was due.
+func (a *callAnalyzer) visitRefusal(caller string, offset time.Duration) {
+	a.failovers.visitCall(caller, waitingCall{span: span{offset, offset}, finishedAt: offset, isUnserved: true, isFailed: true}, spanSet{always})
 }
 
 // outage measures how long the calls of one instance waited after one fault.
@@ -81,14 +98,20 @@ func newOutage(instance, node string, fault *scenario.Event, start time.Duration
 	return &outage{instance: instance, node: node, fault: fault, start: start, takeover: takeover, first: span{never, never}, firstFinish: never}
 }
 
-func (o *outage) visitCall(call waitingCall) {
+// visitCall takes the time in which the other side of call had a majority.
+func (o *outage) visitCall(call waitingCall, otherSideSettled spanSet) {
 	// Calls that began to wait by lastStart are served again from resumedAt on.
 	resumedAt, lastStart := o.start, o.start+outageWindow
 	if o.takeover != nil {
 		resumedAt, lastStart = o.takeover.start, o.takeover.start
-		o.hasServedAfterFault = o.hasServedAfterFault || o.fault != nil && call.start >= o.fault.End && call.finishedAt < resumedAt
+		isServed := !call.isUnserved && call.finishedAt < resumedAt
+		o.hasServedAfterFault = o.hasServedAfterFault || o.fault != nil && call.start >= o.fault.End && isServed
+		// A call that failed or was refused during the outage counts as waiting for the takeover.
+		if o.fault != nil && call.isFailed && call.start >= o.start && call.finishedAt < resumedAt {
+			call.end, call.finishedAt, call.isShort = resumedAt, resumedAt, true
+		}
 	}
-	if call.finishedAt < resumedAt {
+	if call.finishedAt < resumedAt || !call.limitToSettledTime(otherSideSettled, o.start, resumedAt) {
 		return
 	}
 	o.firstFinish = min(o.firstFinish, call.finishedAt)

@@ -75,9 +75,13 @@ func (s spanSet) delayStarts(delay time.Duration) (delayed spanSet) {
 	return delayed
 }
 
-func (s spanSet) containsSpan(inner span) bool {
-	index := sort.Search(len(s), func(index int) bool { return s[index].end >= inner.end })
-	return index < len(s) && s[index].start <= inner.start
+// findSpan returns the span of s that contains offset.
+func (s spanSet) findSpan(offset time.Duration) (found span, isFound bool) {
+	index := sort.Search(len(s), func(index int) bool { return s[index].end >= offset })
+	if index == len(s) || s[index].start > offset {
+		return span{}, false
+	}
+	return s[index], true
 }
 
 func (s spanSet) sumLengths() (total time.Duration) {

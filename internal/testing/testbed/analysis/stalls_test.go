@@ -69,3 +69,7 @@ func TestStallIsChargedToTheSideForWhichTheCallWaits(t *testing.T) {
 	longHandler.AttemptsStartedAt = []base.WallTime{convertOffset(15), convertOffset(19)}
 	require.Equal(t, Stalls{0.05, "trucks.0", [2]float64{10, 15}}, reportStalls(t, nil, longHandler))
 }
+
+func TestCallThatFailsAfterItsWaitShowsAStall(t *testing.T) {
+	require.Equal(t, Stalls{0.3, "trucks.0", [2]float64{10, 40}}, reportStalls(t, nil, newCall("trucks.0", base.StateFailed, 10, 40)))
+}
