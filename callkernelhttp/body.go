@@ -8,8 +8,11 @@ import (
 	"io"
 	"net/http"
 	"reflect"
+	"strconv"
 	"sync/atomic"
 	"time"
+	"unicode"
+	"unicode/utf16"
 	"unicode/utf8"
 
 	"golang.org/x/sync/semaphore"
@@ -141,6 +144,8 @@ func decodeBody[T any](ctx context.Context, body *requestBody) (value T, err err
 		err = errors.New("it is not valid UTF-8")
 	case !json.Valid(body.text): // A Decoder would expand a valid first value, which reserveValue has not measured.
 		err = json.Unmarshal(body.text, &value)
+	case hasUnpairedSurrogate(body.text):
+		err = errors.New(`a string has half of a surrogate pair, \uD800 to \uDFFF, which is no character`)
 	default:
 		decoder := json.NewDecoder(bytes.NewReader(body.text))
 		decoder.DisallowUnknownFields()
@@ -151,4 +156,25 @@ func decodeBody[T any](ctx context.Context, body *requestBody) (value T, err err
 		return value, base.Errorf(base.CodeInvalidPayload, "the body is not JSON of the expected type: %s", base.ShortenText(err.Error(), maxCauseBytes))
 	}
 	return value, nil
+}
+
+// hasUnpairedSurrogate reports whether valid JSON has an escape that encoding/json would replace by U+FFFD.
+func hasUnpairedSurrogate(text []byte) bool {
+	const escapeBytes = len(`\u0000`)
+	readEscape := func() rune { // It returns 0 for anything but a \u escape.
+		if !bytes.HasPrefix(text, []byte(`\u`)) {
+			text = text[min(2, len(text)):]
+			return 0
+		}
+		unit, _ := strconv.ParseUint(string(text[2:escapeBytes]), 16, 16) // The text is valid.
+		text = text[escapeBytes:]
+		return rune(unit)
+	}
+	for offset := bytes.IndexByte(text, '\\'); offset >= 0; offset = bytes.IndexByte(text, '\\') {
+		text = text[offset:]
+		if first := readEscape(); utf16.IsSurrogate(first) && utf16.DecodeRune(first, readEscape()) == unicode.ReplacementChar {
+			return true
+		}
+	}
+	return false
 }

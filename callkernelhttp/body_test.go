@@ -124,3 +124,14 @@ func TestStalledUploadsYieldToAWaitingRequest(t *testing.T) {
 	assert.Contains(t, results, http.StatusTooManyRequests)
 	assert.Subset(t, []int{http.StatusAccepted, http.StatusTooManyRequests}, results)
 }
+
+func TestHalfOfASurrogatePairIsRefused(t *testing.T) {
+	t.Parallel()
+	d := startManifestDeployment(t)
+	for _, text := range []string{`\ud83d`, `\ud83dab`, `\ude00\ud83d`, `\ud83d\n`, `\\\ud83d\u0041`} {
+		assert.Contains(t, d.sendRequest(http.StatusBadRequest, "POST", "/calls/booking.load", "key", `{"truck": "`+text+`"}`), "surrogate pair")
+	}
+	for index, text := range []string{`\ud83d\uDE00`, `\\ud83d`, `\ufffd\"`} {
+		d.sendRequest(http.StatusAccepted, "POST", "/calls/booking.load", fmt.Sprint(index), `{"truck": "`+text+`"}`)
+	}
+}

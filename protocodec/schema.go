@@ -138,7 +138,7 @@ func (Codec) CheckSchema(schema []byte, value any) error {
 		return nil
 	}
 	var messages []messageSchema
-	decoder := binenc.NewDecoder(schema)
+	decoder := binenc.NewFrameDecoder(schema)
 	if codeSchema(&decoder, &messages); decoder.Err() != nil {
 		return addCode(errInvalidSchema)
 	}

@@ -27,6 +27,7 @@ import (
 	"github.com/gulmarfreight/callkernel/admin"
 	"github.com/gulmarfreight/callkernel/callkernelhttp"
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/protocol/schedule"
 	"github.com/gulmarfreight/callkernel/internal/testing/kerneltest"
 	"github.com/gulmarfreight/callkernel/internal/transport"
 	"github.com/gulmarfreight/callkernel/internal/wire"
@@ -53,7 +54,7 @@ type limitsManifest struct {
 type limitsRequest func(index int) string
 
 // BenchmarkInputLimits sends 64 inputs at once, and reports the peak memory of the process, which includes the senders. So run
-// each case in a process of its own.
+// each case in a process of its own. Package replication has the cases for its frames.
 func BenchmarkInputLimits(b *testing.B) {
 	emptyObjects := func(documentBytes int) string { return repeatElement("{}", documentBytes) }
 	for _, test := range []struct {
@@ -111,6 +112,14 @@ func BenchmarkInputLimits(b *testing.B) {
 		}},
 		{"DirectoryValues", func(b *testing.B) limitsRequest { return prepareDirectory(b, "instances: "+emptyObjects(15<<20)) }},
 		{"DirectoryDuplicateKeys", func(b *testing.B) limitsRequest { return prepareDirectory(b, strings.Repeat("a: 1\n", 5000)) }},
+		{"CronTooLong", func(*testing.B) limitsRequest { return prepareCron(strings.Repeat("1,", bodyBytes/2) + "1 * * * *") }},
+		{"CronWithoutDate", func(*testing.B) limitsRequest { return prepareCron(strings.Repeat("0-59,", 190) + "0 * * 31 2 *") }},
+		{"IDs", func(*testing.B) limitsRequest {
+			text := []byte("0000000000000001-" + strings.Repeat("1", bodyBytes))
+			return func(int) string {
+				return fmt.Sprint(new(callkernel.CallID).UnmarshalText(text), new(callkernel.CancelID).UnmarshalText(text))
+			}
+		}},
 	} {
 		b.Run(test.name, func(b *testing.B) { measureRequests(b, test.prepare(b)) })
 	}
@@ -198,6 +207,13 @@ func prepareDirectory(b *testing.B, content string) limitsRequest {
 	require.NoError(b, os.WriteFile(path, []byte(content), 0o600))
 	return func(int) string {
 		_, err := callkernel.LoadDirectory(path)
+		return fmt.Sprint(err)
+	}
+}
+
+func prepareCron(expression string) limitsRequest {
+	return func(int) string {
+		_, err := schedule.ParseTicks(expression, nil)
 		return fmt.Sprint(err)
 	}
 }

@@ -2,6 +2,8 @@ package integration_test
 
 import (
 	"bytes"
+	"encoding/json"
+	"slices"
 	"strings"
 	"testing"
 
@@ -70,6 +72,11 @@ func TestOversizedGoValuesAreRefused(t *testing.T) {
 		"undecodable": tryShipment(node, make([]wideLine, 300_000)),
 	} {
 		require.ErrorIs(t, err, callkernel.ErrPayloadTooLarge, name)
+	}
+	longText := strings.Repeat("1", 1<<20)
+	for _, value := range []any{slices.Repeat([]map[string]int{{longText: 1}}, 70), slices.Repeat([]json.RawMessage{[]byte(longText)}, 70)} {
+		_, err := callkernel.JSONCodec{}.Marshal(value)
+		require.ErrorIs(t, err, callkernel.ErrPayloadTooLarge, "%T is refused before it is encoded", value)
 	}
 	require.NoError(t, tryShipment(node, make([]wideLine, 100_000)))
 }

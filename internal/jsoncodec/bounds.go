@@ -1,6 +1,7 @@
 package jsoncodec
 
 import (
+	"encoding/json"
 	"reflect"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
@@ -22,6 +23,9 @@ func (c *boundsChecker) checkValue(value reflect.Value, p *plan, depth, recursio
 		return base.NewEncodedSizeError()
 	case depth > base.MaxNestingDepth || recursionDepth > maxRecursionDepth:
 		return newDepthError()
+	case value.Type() == reflect.TypeFor[json.RawMessage]():
+		c.encodedBytes += int64(value.Len())
+		return nil
 	case p.hasMarshaler || p.hasPointerMarshaler && value.CanAddr():
 		return nil
 	}
@@ -66,6 +70,9 @@ func (c *boundsChecker) checkElements(value reflect.Value, p *plan, depth, recur
 	switch kind := p.element.goType.Kind(); {
 	case p.key != nil:
 		for entries := value.MapRange(); err == nil && entries.Next(); {
+			if p.key.goType.Kind() == reflect.String {
+				c.encodedBytes += int64(entries.Key().Len())
+			}
 			err = c.checkValue(entries.Value(), p.element, depth, recursionDepth)
 		}
 	case kind >= reflect.Bool && kind <= reflect.Float64:

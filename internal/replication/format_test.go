@@ -153,7 +153,7 @@ func (silentNetwork) Dial(string, string)                      {}
 func (silentNetwork) Close() error                             { return nil }
 
 // openLog opens node a of service payments on a log with content.
-func openLog(t *testing.T, content []byte, edit func(*Options)) (*Node, error) {
+func openLog(t testing.TB, content []byte, edit func(*Options)) (*Node, error) {
 	directory, environment := t.TempDir(), base.GetEnvironment(t.Context())
 	require.NoError(t, os.WriteFile(filepath.Join(directory, logFileNames[0]), content, 0o600))
 	options := Options{

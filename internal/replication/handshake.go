@@ -32,7 +32,7 @@ func (n *Node) handleFirstFrame(l *link, frame []byte) error {
 	}
 	var m message
 	var accepted hello
-	for decoder := binenc.NewDecoder(frame); len(decoder.Buffer()) > 0 && m.Hello.Version < protocolVersion; {
+	for decoder := binenc.NewFrameDecoder(frame); len(decoder.Buffer()) > 0 && m.Hello.Version < protocolVersion; {
 		if err := decodeMessage(&decoder, &m, oldestProtocolVersion); err != nil {
 			return err
 		}

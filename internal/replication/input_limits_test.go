@@ -1,7 +1,9 @@
 package replication
 
 import (
+	"bytes"
 	"math"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -42,4 +44,29 @@ func TestFrameWithTooManyEntriesIsRefused(t *testing.T) {
 	decoder := binenc.NewFrameDecoder(encoder.Buffer())
 	codeEntries(&decoder, &entries)
 	require.ErrorContains(t, decoder.Err(), "with a list of 200000 elements")
+}
+
+// encodeAppend returns a message with entryCount entries, each with data.
+func encodeAppend(version uint64, entryCount int, hasConfiguration bool, data []byte) []byte {
+	raftMessage, entry := newRaftMessage(raftFields{messageType: raftpb.MsgApp, term: 1}), newEntry(position{Term: 1, Index: 1}, hasConfiguration, data)
+	raftMessage.Entries = slices.Repeat([]*raftpb.Entry{entry}, entryCount)
+	return encodeMessage(&message{Kind: kindRaft, Version: version, Instance: "payments.0", Raft: raftMessage})
+}
+
+func encodeHello(version uint64) []byte {
+	return encodeMessage(&message{Kind: kindHello, Hello: hello{Version: version, Service: "payments", ProcessID: 1}})
+}
+
+// emptyChange is an element of ConfChangeV2.Changes.
+const emptyChange = "\x12\x00"
+
+func TestFirstFrameWithTooManyEntriesIsRefused(t *testing.T) {
+	frame := append(encodeHello(oldestProtocolVersion), encodeAppend(oldestProtocolVersion, 200_000, false, nil)...)
+	require.ErrorContains(t, new(Node).handleFirstFrame(nil, frame), "with a list of 200000 elements")
+}
+
+func TestOversizedConfigurationIsNotDecoded(t *testing.T) {
+	change, _, isValid := parseConfiguration(newEntry(position{Term: 1, Index: 1}, true, bytes.Repeat([]byte(emptyChange), maxConfigurationBytes)))
+	require.False(t, isValid)
+	require.Zero(t, len(change.GetChanges())) //nolint:testifylint // Empty would print every element.
 }
