@@ -218,6 +218,8 @@ func (s *ledgerService) countReplicas(matches func(callkernel.ReplicaStats) bool
 	return count
 }
 
+func isAnyReplica(callkernel.ReplicaStats) bool { return true }
+
 func hasReplicaData(replica callkernel.ReplicaStats) bool { return replica.HasData }
 
 func (s *ledgerService) countKernels() (count int) {

@@ -141,22 +141,50 @@ func TestLastNodesNameTheirCopies(t *testing.T) {
 	s.recordEntries(2)
 }
 
-// The remaining nodes cannot store a copy at first. Meanwhile the transfers of leadership leave groups briefly without a leader.
+// A transfer of leadership briefly leaves a group without a leader, which must not end the wait of a voter.
+// Slow syncs lengthen that period.
 func TestNodesThatLeaveTogetherKeepEveryMajority(t *testing.T) {
 	t.Parallel()
-	s := newLedgerService(t, 6, callkernel.Service{Instances: 2, Keyed: true, DNS: discoveredLedger.DNS})
-	s.formService(3, 4, 5)
+	s := newLedgerService(t, 6, callkernel.Service{Instances: 1, Keyed: true, DNS: discoveredLedger.DNS})
+	s.ctx = base.WithEnvironment(s.ctx, base.Environment{FileHooks: base.FileHooks{BeforeSync: func(string) error {
+		time.Sleep(20 * time.Millisecond)
+		return nil
+	}}})
+	s.formService(makeIndexes(0, 6)...)
 	s.recordEntries(1)
+	s.waitForCopies(3)
+	isFollower := func(index int) bool {
+		return len(s.nodes[index].GetStats().Replicas) > 0 && len(s.nodes[index].ListKernels()) == 0
+	}
+	leaving := slices.DeleteFunc(makeIndexes(0, 6), func(index int) bool { return len(s.nodes[index].GetStats().Replicas) == 0 })
+	remainingFollower := leaving[slices.IndexFunc(leaving, isFollower)]
+	leaving = slices.DeleteFunc(leaving, func(index int) bool { return index == remainingFollower })
+	require.Equal(t, make([]error, 2), s.shutDownNodes(s.ctx, leaving...))
+	require.GreaterOrEqual(t, s.countReplicas(hasReplicaData), 3)
+	s.waitForCopies(3)
+	s.recordEntries(2)
+}
+
+func TestLeavingNodesRunTheirInstancesWhileTheyWait(t *testing.T) {
+	t.Parallel()
+	s := newLedgerService(t, 6, discoveredLedger)
+	s.formService(3, 4, 5)
 	s.publishNodes(makeIndexes(0, 6)...)
 	restoreWrites := []func(){s.startNodeWithFullDisk(0), s.startNodeWithFullDisk(1), s.startNodeWithFullDisk(2)}
-	s.waitUntil("a new node is a learner", func() bool { return s.countReplicas(func(replica callkernel.ReplicaStats) bool { return !replica.HasData }) > 0 })
-	for _, restore := range restoreWrites {
-		defer time.AfterFunc(2*time.Second, restore).Stop()
+	s.waitUntil("a new node is a learner", func() bool { return s.countReplicas(hasReplicaData) < s.countReplicas(isAnyReplica) })
+	results := make(chan error, 3)
+	for _, node := range s.nodes[3:] {
+		go func() { results <- node.Shutdown(s.ctx) }()
 	}
-	require.Equal(t, make([]error, 3), s.shutDownNodes(s.ctx, 3, 4, 5))
-	require.Equal(t, 6, s.countReplicas(hasReplicaData))
-	s.publishNodes(0, 1, 2)
-	s.waitForCopies(3)
+	s.requireFor(time.Second, "every Shutdown waits", func() bool { return len(results) == 0 })
+	s.recordEntries(1)
+	require.Empty(t, results)
+	for _, restore := range restoreWrites {
+		restore()
+	}
+	for range 3 {
+		require.NoError(t, <-results)
+	}
 	s.recordEntries(2)
 }
 
@@ -482,6 +510,12 @@ func TestLostInstanceIsRestoredOnOneNodeWhileTheOthersRun(t *testing.T) {
 	s.abortNodes(holders[1])
 	require.NoError(t, os.WriteFile(filepath.Join(config.DataDirectory, config.Name+".db.replicas", "ledger.0.db"), nil, 0o600))
 	s.startNodes(holders[1])
+	s.waitUntil("the instance runs", func() bool { // Its sibling fences it if they have met.
+		return s.countKernels() == 2 || slices.ContainsFunc(s.nodes, func(node *callkernel.Node) bool {
+			_, err := node.RecoverInstance(s.ctx, "ledger.0", callkernel.RecoverOptions{})
+			return err == nil
+		})
+	})
 	s.waitForCopies(3)
 	s.recordEntries(1)
 }

@@ -23,7 +23,7 @@ func TestShutdownForRestartCopiesNothing(t *testing.T) {
 	s.publishNodes(1, 2, 3)
 	s.recordEntries(2)
 	s.requireFor(16*time.Second, "no replica is added", func() bool {
-		return s.countReplicas(func(callkernel.ReplicaStats) bool { return true }) == 12-heldCount
+		return s.countReplicas(isAnyReplica) == 12-heldCount
 	})
 	s.publishNodes(0, 1, 2, 3)
 	s.startNodes(0)

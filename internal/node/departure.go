@@ -161,8 +161,18 @@ func (n *Node) waitForReplicas(ctx context.Context) {
 		if changingCount < fewestCount || fewestCount == 0 {
 			fewestCount, progressTime = changingCount, now
 		}
-		return changingCount == 0 || now-progressTime > evacuationTimeout
+		n.isAwaitingCopies = changingCount > 0 && now-progressTime <= evacuationTimeout
+		return !n.isAwaitingCopies
 	})
+	n.update(func() { n.isAwaitingCopies = false })
+}
+
+// mustKeepRunning reports whether a node that waits for copies should run instance meanwhile, because no voter that stays can.
+func (n *Node) mustKeepRunning(instance string) bool {
+	return n.isAwaitingCopies && n.stopCause == nil && (n.isPinned() || !slices.ContainsFunc(n.statuses[instance].Members, func(m replication.MemberStatus) bool {
+		other := n.members.findHeard(m.Node)
+		return m.IsVoter && other != nil && !other.report.IsLeaving && n.members.isConnected(m.Node)
+	}))
 }
 
 func (n *Node) hasRunningMajority(status replication.Status) bool {

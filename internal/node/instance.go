@@ -175,7 +175,7 @@ func (n *Node) canRun(candidate *instance) bool {
 	switch {
 	case candidate.isRecovering:
 		return true
-	case n.isLeaving || now < candidate.backoffEnd || candidate.stall != nil:
+	case n.isLeaving && !n.mustKeepRunning(candidate.name) || now < candidate.backoffEnd || candidate.stall != nil:
 		return false
 	case n.isPinned():
 		return candidate.name == self

@@ -130,7 +130,9 @@ type Node struct {
 	isLeaving, isClosing, isClosed, isRecovering bool
 	// isDeparting says that Shutdown has been called, and isRestarting that the node has announced its return.
 	isDeparting, isRestarting bool
-	departureTime             time.Duration
+	// isAwaitingCopies says that it waits for other nodes, since departureTime.
+	isAwaitingCopies bool
+	departureTime    time.Duration
 	// stopCause is why the kernel of a pinned node has stopped for good.
 	stopCause, closeErr error
 	// neededErr is the result of checkReplicasAreDispensable when the node closed, which every call of Shutdown returns.

@@ -51,9 +51,9 @@ func (n *Node) shutDown(ctx context.Context, isRestarting bool) error {
 		}
 	})
 	defer n.update(func() { n.shutdownCount-- })
+	n.waitForReplicas(ctx)
 	isAlone := func() bool { return n.replicas == nil || n.isPinned() || len(n.members.listAvailable()) == 0 }
 	n.waitAtMost(ctx, handOverTimeout, func() bool { return len(n.listRunningInstances()) == 0 || isAlone() })
-	n.waitForReplicas(ctx)
 	if err := n.stopEngines(ctx); err != nil {
 		return err
 	}
