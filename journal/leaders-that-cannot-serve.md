@@ -38,6 +38,8 @@ caller would all refuse. Three things look like a broken link, and are excluded 
 - A peer that restarts answers one node before another. A node does not vouch for a peer that it has failed to reach within 15 s.
 - This node is paused. All durations count its own ticks.
 
+One run of `overload-replicated`, with 103 nodes at twice its stated capacity, reported no broken link and transferred no leadership.
+
 ## Leaders that disagree
 
 Seeds 21 and 26 of `operator` at 7df93b0 reached term 380 within 2 s, because two leaders with different placements each preferred the other. I had

@@ -74,6 +74,8 @@ type watch struct {
 	silence int
 	// isOwn says that this node has noticed the silence itself. isTested says that it has had a link to the peer or has dialed it.
 	isOwn, isTested, hasAnswered bool
+	// isReachedByOthers is the state of the previous tick.
+	isReachedByOthers bool
 	// neededAt is the latest tick with a reason for the watch, and until searchEnd the peer seems to miss a node of this service.
 	neededAt, searchEnd int
 }
@@ -156,6 +158,11 @@ func (m *Mux) CheckContacts(others []ContactReport, timeoutFactor int) (own Cont
 		m.probeLinks()
 		isRequested, isReached := m.watchReportedPeers(others)
 		for _, w := range t.watches {
+			// A peer that has been down for a while may only just have returned, so it gets further probes first.
+			if isReached[w.Peer] && !w.isReachedByOthers && w.silence > unreachableTicks*timeoutFactor+1 {
+				w.silence = silentTicks
+			}
+			w.isReachedByOthers = isReached[w.Peer]
 			isSilent, isUnreachable := w.isTested && w.silence >= silentTicks, w.isTested && w.silence >= unreachableTicks*timeoutFactor
 			if isUnreachable {
 				t.failedAt[w.Peer] = t.tick

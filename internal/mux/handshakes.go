@@ -9,14 +9,14 @@ import (
 // A new leader connects to the peers in its channel table. A peer whose first handshake the former leader never finished is not
 // in that table, so it searches for the instance itself.
 const (
-	// handshakeFrames is the number of frames after which the acceptor has committed the channel.
+	// handshakeFrames is the number of frames after which their sender has committed the channel.
 	handshakeFrames = 2
 	// The searches are retryInterval apart for handshakeSearchTime, which covers a failover, and then ever further.
 	handshakeSearchTime = 2 * time.Second
 )
 
 func (m *Mux) watchHandshake(s *stream) {
-	if !s.isOutbound || !s.endpoint.isInstance || !m.canSearch(s.peer) {
+	if !s.endpoint.isInstance || !m.canSearch(s.peer) {
 		return
 	}
 	s.missingFrameCount, m.handshakes[s.peer] = handshakeFrames, append(m.handshakes[s.peer], s)
@@ -54,10 +54,10 @@ func (m *Mux) endHandshake(s *stream) {
 	}
 }
 
-// closeDeposedHandshakes makes the dialers of instance dial again, if that has a leader at target in a later term.
+// closeDeposedHandshakes makes the peers of instance dial again, if that has a leader at target in a later term.
 func (m *Mux) closeDeposedHandshakes(instance, target string, term uint64, due *events) {
 	for _, s := range slices.Clone(m.handshakes[instance]) {
-		if term > s.peerTerm && !s.link.leadsTo(target) {
+		if term > s.peerTerm && !s.link.leadsTo(target) && (s.id != directStreamID || target != instance) {
 			m.closeStream(s, fmt.Errorf("instance %q has moved", instance), due)
 		}
 	}

@@ -233,6 +233,7 @@ func (m *Mux) receiveOpen(l *link, frame controlFrame, due *events) {
 	} else if endpoint.dialsInstances {
 		s.peer = l.service
 	}
+	s.peerTerm = frame.term
 	s.attach(l, frame.streamID)
 	m.openStream(s, due)
 }

@@ -77,7 +77,7 @@ func (p *peer) reconcile(m *Machine) {
 		if instance, ok := m.directory.GetInstance(p.name); ok {
 			m.events[eventDialStarted]++
 			p.requested = false
-			p.dialer.StartDial(instance.Address)
+			p.dialer.StartDial(instance.Address, m.now.Monotonic)
 			m.armTimer(&p.slowDialTimer, slowDialFactor*m.limits.PeerTimeout, timerFunc(p.noteSlowDial))
 			m.host.Dial(p.name, instance.Address)
 		} else {
@@ -100,6 +100,7 @@ func (p *peer) hasOpenRecords() bool {
 }
 
 func (p *peer) handleTimer(m *Machine, _ *timer) {
+	p.dialer.NoteBackoffEnd(m.now.Monotonic)
 	m.touch(p)
 	m.requestBinding() // A backlog that still waits for p requests the next dial.
 }

@@ -16,6 +16,8 @@ const (
 	backoffPerInstance = 250 * time.Microsecond
 	// maxRestartFailures is the number of failed connections in a row that a restart of the peer explains.
 	maxRestartFailures = 12
+	// A dial that starts idleTimeout after its backoff has ended shows that nothing needed the peer in between.
+	idleTimeout = 50 * time.Millisecond
 )
 
 // ErrSlowDial is the error of a peer whose dial has not ended in time, and continues.
@@ -33,6 +35,9 @@ type Dialer struct {
 	// failureCount counts the connections that have failed since the last established one.
 	failureCount int
 	failedAt     time.Duration
+	// staleFailureCount is the part of failureCount from before the latest idle period, which does not lengthen the backoff.
+	staleFailureCount int
+	backoffEndedAt    time.Duration
 }
 
 // IsDialing reports whether a dial is in progress.
@@ -44,13 +49,20 @@ func (d *Dialer) IsDialingOtherAddress(address string) bool {
 }
 
 // StartDial requires that no dial is in progress.
-func (d *Dialer) StartDial(address string) { d.isDialing, d.address = true, address }
+func (d *Dialer) StartDial(address string, now time.Duration) {
+	if d.isDialing, d.address = true, address; now-d.backoffEndedAt > idleTimeout {
+		d.staleFailureCount = d.failureCount
+	}
+}
+
+// NoteBackoffEnd records that the next dial may start.
+func (d *Dialer) NoteBackoffEnd(now time.Duration) { d.backoffEndedAt = now }
 
 // EndDial records that the dial has opened a connection or has failed.
 func (d *Dialer) EndDial() { d.isDialing = false }
 
 // NoteEstablished records that a handshake has passed.
-func (d *Dialer) NoteEstablished() { d.failureCount, d.LastError = 0, nil }
+func (d *Dialer) NoteEstablished() { d.failureCount, d.staleFailureCount, d.LastError = 0, 0, nil }
 
 // NoteSlowConnection makes the peer count as failed while its dial or handshake continues.
 func (d *Dialer) NoteSlowConnection() { d.failureCount = max(d.failureCount, 1) }
@@ -89,8 +101,9 @@ type DialSchedule struct {
 // since each separate round of system calls would wake an idle process's monitor thread (journal/fleet-tail.md).
 func (s *DialSchedule) ChooseBackoff(d *Dialer, now, maxBackoff time.Duration, instanceCount int, random *rand.Rand) time.Duration {
 	first := max(time.Duration(instanceCount)*backoffPerInstance, minDialBackoff)
-	backoff := base.AddJitter(random, base.ComputeBackoff(first, maxBackoff, d.failureCount-1))
-	if d.failureCount <= maxRestartFailures {
+	recentCount := d.failureCount - d.staleFailureCount
+	backoff := base.AddJitter(random, base.ComputeBackoff(first, maxBackoff, max(recentCount-1, 0)))
+	if recentCount <= maxRestartFailures {
 		return backoff
 	}
 	if s.sharedDialAt <= now {

@@ -131,6 +131,17 @@ func TestAnyFrameEndsSilence(t *testing.T) {
 	require.False(t, timeouts.NoteTimeout(35*time.Second))
 }
 
+func TestBackoffStartsAgainAfterPeerWasNotNeeded(t *testing.T) {
+	for idleDuration, isReset := range map[time.Duration]bool{0: false, time.Second: true} {
+		dialer := newFailedDialer(8)
+		dialer.NoteBackoffEnd(time.Minute)
+		dialer.StartDial("address", time.Minute+idleDuration)
+		dialer.NoteFailure(time.Minute+idleDuration, nil)
+		backoff := new(DialSchedule).ChooseBackoff(dialer, time.Minute+idleDuration, time.Second, 2, rand.New(rand.NewPCG(1, 2)))
+		require.Equal(t, isReset, backoff <= 2*minDialBackoff, "a backoff of %s after an idle period of %s", backoff, idleDuration)
+	}
+}
+
 func newFailedDialer(failureCount int) *Dialer {
 	var dialer Dialer
 	for range failureCount {
