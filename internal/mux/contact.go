@@ -164,7 +164,9 @@ func (m *Mux) CheckContacts(others []ContactReport, timeoutFactor int) (own Cont
 			}
 			w.isReachedByOthers = isReached[w.Peer]
 			isSilent, isUnreachable := w.isTested && w.silence >= silentTicks, w.isTested && w.silence >= unreachableTicks*timeoutFactor
-			if isUnreachable {
+			if isUnreachable && isReached[w.Peer] { // The peer is not restarting, so this node may vouch for it once the link works.
+				delete(t.failedAt, w.Peer)
+			} else if isUnreachable {
 				t.failedAt[w.Peer] = t.tick
 			}
 			_, hasFailed := t.failedAt[w.Peer]

@@ -111,12 +111,14 @@ func (n *Node) abortEngines(cause error) {
 	}
 }
 
-// closeIfStopped closes a pinned node whose kernel has stopped for good, unless a call of Shutdown is about to.
+// closeIfStopped closes a pinned node whose kernel has stopped for good, and any node whose engines have outlasted its Shutdown.
 func (n *Node) closeIfStopped() {
-	if n.stopCause == nil || n.shutdownCount > 0 || n.isClosing || len(n.listRunningInstances()) > 0 {
+	if n.stopCause == nil && !n.isDeparting || n.shutdownCount > 0 || n.isClosing || len(n.listRunningInstances()) > 0 {
 		return
 	}
-	n.isClosing = true
+	if n.isClosing = true; n.isDeparting {
+		n.neededErr = n.checkReplicasAreDispensable() // A repeated Shutdown returns it.
+	}
 	n.scheduler.Go(func() {
 		if err := n.releaseResources(); err != nil {
 			n.logger.Warn("closing the node failed", "error", err)

@@ -189,6 +189,45 @@ func TestLeaderGivesUpInstanceWhoseWriterIsBlocked(t *testing.T) {
 	})
 }
 
+func TestNodeClosesOnceBlockedKernelHasOutlastedShutdown(t *testing.T) {
+	runFleetScript(t, listedTrucks, 3, func(f *fleet) error {
+		preferred, old := f.findPreferredMachine(), f.findActivation(soleInstance)
+		process := old.process
+		process.Go(func() {
+			_ = old.kernel.Update(old.ctx, func(context.Context, *callkernel.Tx) error { return f.SleepContext(process.Context(), 5*time.Second) })
+		})
+		f.Sleep(time.Millisecond)
+		if err := f.runOnNode(preferred, func(ctx context.Context, node *callkernel.Node) error {
+			ctx, cancel := process.WithTimeout(ctx, time.Second)
+			defer cancel()
+			return node.Shutdown(ctx)
+		}); !errors.Is(err, callkernel.ErrUnresponsive) {
+			return fmt.Errorf("expected ErrUnresponsive from Shutdown: %w", err)
+		}
+		f.Sleep(10 * time.Second)
+		if process.Node.Err() == nil {
+			return errors.New("the node is still open")
+		}
+		preferred.Kill()
+		return nil
+	})
+}
+
+func TestInstanceReturnsToNodeWhoseLinkHasJustBeenRepaired(t *testing.T) {
+	runFleetScript(t, listedTrucks, 2, func(f *fleet) error {
+		f.findPreferredMachine()
+		for range 2 {
+			repair := cutLinks(f.findRunningMachine().Instance, f.caller.Name)
+			err := f.checkServiceFor(4*time.Second, 2*time.Second, 1)
+			if repair(); err != nil {
+				return err
+			}
+			f.Sleep(3 * time.Second)
+		}
+		return nil
+	})
+}
+
 func TestLeaderGivesUpInstanceWhoseSetupHangs(t *testing.T) {
 	runFleetScript(t, listedTrucks, 3, func(f *fleet) error {
 		preferred := f.findPreferredMachine()
