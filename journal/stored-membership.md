@@ -19,6 +19,8 @@ A merge can be briefly wrong, for example when a partition declares its other si
 removes one. Placement waits 300 ms for a change to settle, which is longer than a refutation takes.
 
 Reports carry a digest. The record goes only to a node whose digest differs: to each new connection, and otherwise to four per pass. A service at rest sends none.
+A simulated first start of 60 nodes with 120 instances took 26.6 s of CPU, because each report caused a pass over all connections. With a pause of 20 µs per
+connection between passes it took 6.7 s, and 93 s for 200 nodes with 400 instances. Those are single runs on a busy machine.
 
 ## Decisions
 
@@ -58,6 +60,10 @@ The `operator` scenario failed 96 of 200 seeds on b70e4a4. Readiness and the res
 | `Shutdown` failed although the group had removed the node | A removed replica gets no heartbeat, and most of its stale voters had exited | It keeps waiting while any node runs the instance |
 | `init` on three new nodes formed a second service | Only another service knew the first | The first node asks up to three nodes of every other service |
 | Three nodes whose lines were removed together could not leave | Nobody could dial them, or accept their certificates | The record has the address of each listed node |
+| New nodes formed a second service when the old lines were removed before any had joined (1 of 4,000 seeds) | Their directory then looked like a first start, and the only peer refused them | A node that has not joined waits for every node that its process has seen listed, and all founders must have heard all of theirs |
+| `Shutdown` waited 5 minutes for nothing | A removed replica found itself among the leaving members that fill a short placement, and so never accepted its removal | A replica without a leader leaves itself out |
+| A restart stopped an instance (a real-process test) | The node left during a joint configuration, whose former voters were it and one other | It waits for the end of that |
+| No commit for 9.6 s while a node pool was replaced (the testbed) | Leaving nodes stopped their kernels, and then waited for the new nodes' DNS | A node that waits runs its instances unless a voter stays |
 | Three scripted tests changed their results | Reading an instance's peers delayed every start by one turn of the writer | It runs in the background, and only beside a service with an instance count |
 
 ## What remains

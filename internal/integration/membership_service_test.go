@@ -47,8 +47,8 @@ type ledgerService struct {
 
 func getLedgerHost(index int) netip.Addr { return netip.AddrFrom4([4]byte{127, 0, 0, byte(2 + index)}) }
 
-func makeIndexes(start, end int) (indexes []int) {
-	for index := start; index < end; index++ {
+func makeIndexes(count int) (indexes []int) {
+	for index := range count {
 		indexes = append(indexes, index)
 	}
 	return indexes
@@ -86,7 +86,7 @@ func newLedgerServiceOnPort(t *testing.T, nodeCount int, settings callkernel.Ser
 			ShutdownGracePeriod: time.Millisecond,
 		})
 	}
-	t.Cleanup(func() { s.abortNodes(makeIndexes(0, nodeCount)...) })
+	t.Cleanup(func() { s.abortNodes(makeIndexes(nodeCount)...) })
 	return s
 }
 

@@ -113,14 +113,14 @@ func TestOldNodesOutlastTheirStaleDNSAnswer(t *testing.T) {
 	fresh := newLedgerServiceOnPort(t, 6, discoveredLedger, s.port)
 	s.formService(0, 1, 2)
 	s.recordEntries(1)
-	fresh.publishNodes(makeIndexes(0, 6)...)
+	fresh.publishNodes(makeIndexes(6)...)
 	fresh.startNodes(3, 4, 5)
 	fresh.waitUntil("the new nodes have reached the old ones", func() bool {
 		return !slices.ContainsFunc(fresh.listStats(), func(stats callkernel.NodeStats) bool {
 			return stats.Problem != "" && !strings.HasPrefix(stats.Problem, "The service exists.")
 		})
 	})
-	defer time.AfterFunc(2*time.Second, func() { s.publishNodes(makeIndexes(0, 6)...) }).Stop()
+	defer time.AfterFunc(2*time.Second, func() { s.publishNodes(makeIndexes(6)...) }).Stop()
 	require.Equal(t, make([]error, 3), s.shutDownNodes(s.ctx, 0, 1, 2))
 	require.GreaterOrEqual(t, fresh.countReplicas(hasReplicaData), 12)
 	fresh.publishNodes(3, 4, 5)
@@ -150,13 +150,13 @@ func TestNodesThatLeaveTogetherKeepEveryMajority(t *testing.T) {
 		time.Sleep(20 * time.Millisecond)
 		return nil
 	}}})
-	s.formService(makeIndexes(0, 6)...)
+	s.formService(makeIndexes(6)...)
 	s.recordEntries(1)
 	s.waitForCopies(3)
 	isFollower := func(index int) bool {
 		return len(s.nodes[index].GetStats().Replicas) > 0 && len(s.nodes[index].ListKernels()) == 0
 	}
-	leaving := slices.DeleteFunc(makeIndexes(0, 6), func(index int) bool { return len(s.nodes[index].GetStats().Replicas) == 0 })
+	leaving := slices.DeleteFunc(makeIndexes(6), func(index int) bool { return len(s.nodes[index].GetStats().Replicas) == 0 })
 	remainingFollower := leaving[slices.IndexFunc(leaving, isFollower)]
 	leaving = slices.DeleteFunc(leaving, func(index int) bool { return index == remainingFollower })
 	require.Equal(t, make([]error, 2), s.shutDownNodes(s.ctx, leaving...))
@@ -169,7 +169,7 @@ func TestLeavingNodesRunTheirInstancesWhileTheyWait(t *testing.T) {
 	t.Parallel()
 	s := newLedgerService(t, 6, discoveredLedger)
 	s.formService(3, 4, 5)
-	s.publishNodes(makeIndexes(0, 6)...)
+	s.publishNodes(makeIndexes(6)...)
 	restoreWrites := []func(){s.startNodeWithFullDisk(0), s.startNodeWithFullDisk(1), s.startNodeWithFullDisk(2)}
 	s.waitUntil("a new node is a learner", func() bool { return s.countReplicas(hasReplicaData) < s.countReplicas(isAnyReplica) })
 	results := make(chan error, 3)
@@ -202,10 +202,26 @@ func TestRemovedLinesOfRunningNodesMoveTheirCopies(t *testing.T) {
 	s.recordEntries(2)
 }
 
+func TestNewNodesDoNotFormAServiceWhenTheOldLinesAreRemovedTooEarly(t *testing.T) {
+	t.Parallel()
+	s := newLedgerService(t, 6, listedLedger)
+	s.formService(0, 1, 2)
+	s.recordEntries(1)
+	s.abortNodes(0, 1, 2)
+	s.publishNodes(makeIndexes(6)...)
+	s.startNodes(3, 4, 5)
+	s.publishNodes(3, 4, 5)
+	s.requireFor(2*time.Second, "no instance is created", func() bool { return s.countReplicas(isAnyReplica) == 0 })
+	require.Contains(t, s.nodes[3].GetStats().Problem, "left the directory before this one had joined them: ledger-0, ledger-1, ledger-2")
+	s.publishNodes(makeIndexes(6)...)
+	s.startNodes(0, 1, 2)
+	s.recordEntries(2)
+}
+
 func TestInitAfterRestartWithPartialDNSCreatesNothing(t *testing.T) {
 	t.Parallel()
 	s := newLedgerService(t, 9, callkernel.Service{Instances: 12, Keyed: true, DNS: discoveredLedger.DNS})
-	all := makeIndexes(0, 9)
+	all := makeIndexes(9)
 	s.formService(all...)
 	s.recordEntries(1)
 	heldCount := len(s.nodes[0].GetStats().Replicas) + len(s.nodes[1].GetStats().Replicas) + len(s.nodes[2].GetStats().Replicas)
@@ -274,7 +290,7 @@ func TestServiceThatAPeerKnowsIsNotFormedAgain(t *testing.T) {
 func TestListedInstanceIsNotCreatedAgainWithoutARestore(t *testing.T) {
 	t.Parallel()
 	s := newLedgerService(t, 5, callkernel.Service{})
-	all := makeIndexes(0, 5)
+	all := makeIndexes(5)
 	s.publishNodes(all...)
 	s.startNodes(all...)
 	s.waitUntil("each instance has 3 copies", func() bool {
@@ -491,7 +507,7 @@ func TestBrokenLinkMovesNoInstanceInCircles(t *testing.T) {
 func TestLostInstanceIsRestoredOnOneNodeWhileTheOthersRun(t *testing.T) {
 	t.Parallel()
 	s := newLedgerService(t, 6, callkernel.Service{Instances: 2, Keyed: true, DNS: discoveredLedger.DNS})
-	all := makeIndexes(0, 6)
+	all := makeIndexes(6)
 	s.formService(all...)
 	isLost := func(replica callkernel.ReplicaStats) bool { return replica.Instance == "ledger.0" && replica.HasData }
 	holders := slices.DeleteFunc(all, func(index int) bool { return !slices.ContainsFunc(s.nodes[index].GetStats().Replicas, isLost) })

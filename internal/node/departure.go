@@ -169,10 +169,11 @@ func (n *Node) waitForReplicas(ctx context.Context) {
 
 // mustKeepRunning reports whether a node that waits for copies should run instance meanwhile, because no voter that stays can.
 func (n *Node) mustKeepRunning(instance string) bool {
-	return n.isAwaitingCopies && n.stopCause == nil && (n.isPinned() || !slices.ContainsFunc(n.statuses[instance].Members, func(m replication.MemberStatus) bool {
+	isStayingVoter := func(m replication.MemberStatus) bool {
 		other := n.members.findHeard(m.Node)
 		return m.IsVoter && other != nil && !other.report.IsLeaving && n.members.isConnected(m.Node)
-	}))
+	}
+	return n.isAwaitingCopies && n.stopCause == nil && (n.isPinned() || !slices.ContainsFunc(n.statuses[instance].Members, isStayingVoter))
 }
 
 func (n *Node) hasRunningMajority(status replication.Status) bool {

@@ -16,7 +16,7 @@ import (
 
 // A service with an instance count forms once, in these steps:
 //
-//  1. A node that has heard from every node in its directory or DNS answer that it knows no deployment, starts a record. Two
+//  1. Once every node has heard from all in its directory or DNS answer that they know no deployment, the first starts a record. Two
 //     DNS answers could each look complete, so there it also takes a request of InitService. The node first asks the other
 //     services, since they may know instances whose nodes are all down. Only a restore overrides them.
 //  2. Each of these founders adds itself, and saves the record. Once all report the same one, the first draws the deployment id.
@@ -34,6 +34,8 @@ type formationState struct {
 	ownCreation replication.Creation
 	// requested holds the instances whose creation replication has been asked for.
 	requested map[string]bool
+	// onceListed holds the nodes that any directory of this process has listed while it knew no deployment.
+	onceListed map[string]bool
 	// surveyEndTime bounds the wait for the other services, or is 0. witness is one of their nodes that knows this service.
 	surveyEndTime time.Duration
 	witness       string
@@ -132,6 +134,12 @@ func (n *Node) isDeploymentChooser() bool {
 }
 
 func (n *Node) startRecord(service directory.Service) {
+	if n.formation.onceListed == nil {
+		n.formation.onceListed = map[string]bool{}
+	}
+	for _, listed := range n.options.GetDirectory().ListNodes(service.Name) {
+		n.formation.onceListed[listed.Name] = true
+	}
 	hasGroup := slices.ContainsFunc(slices.Collect(maps.Values(n.statuses)), func(status replication.Status) bool { return status.HasData })
 	hasOlderFormedNode := slices.ContainsFunc(n.members.conns, func(conn *reportConn) bool {
 		r := &conn.report
@@ -162,7 +170,21 @@ func (n *Node) awaitsInit() bool {
 }
 
 func (n *Node) canStartFormation() bool {
-	return len(n.members.listMembers(responseTimeout))+1 >= n.getReplicaCount() && n.members.hasHeardAllNodes()
+	others := n.members.listMembers(responseTimeout)
+	return len(others)+1 >= n.getReplicaCount() && !n.awaitsNodes() && !slices.ContainsFunc(others, func(m *member) bool { return m.report.AwaitsNodes })
+}
+
+func (n *Node) awaitsNodes() bool {
+	return !n.members.hasHeardAllNodes() || len(n.listUnheardRemovedNodes()) > 0
+}
+
+// listUnheardRemovedNodes returns the silent nodes that have left the directory before this one joined a deployment. They may
+// be the service, which new nodes were meant to take over.
+func (n *Node) listUnheardRemovedNodes() []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(n.formation.onceListed)), func(name string) bool {
+		_, isListed := n.options.GetDirectory().GetNode(name)
+		return isListed || n.members.isHeard(name)
+	})
 }
 
 // recordOwnInstances adds the groups that this node holds to Record.Instances.

@@ -41,6 +41,11 @@ func (n *Node) explainFormation() string {
 		return n.explainWitness(n.findWitness())
 	case len(silent) > 0:
 		return fmt.Sprintf("Not all instances exist yet, and not all nodes answer with the same settings: %s.", formatNames(silent))
+	case len(n.listUnheardRemovedNodes()) > 0:
+		return fmt.Sprintf("These nodes left the directory before this one had joined them: %s. List them again until it has. "+
+			"If they have never run, restart this node.", formatNames(n.listUnheardRemovedNodes()))
+	case slices.ContainsFunc(n.members.listMembers(responseTimeout), func(m *member) bool { return m.report.AwaitsNodes }):
+		return "Not all instances exist yet, because other nodes wait for further ones. Their problems name those."
 	case nodeCount < service.Replicas:
 		return fmt.Sprintf("The service needs %d nodes to start, but has %d.", service.Replicas, nodeCount)
 	case service.DNS != "" && !n.options.IsObserver:
@@ -72,7 +77,8 @@ func (n *Node) explainForeignNodes() string {
 		return ""
 	}
 	return fmt.Sprintf("These nodes belong to another deployment than %016x, and are refused: %s. Correct the directory or DNS, "+
-		"or give each node a disk of this deployment or an empty one.", n.record.Deployment, formatNames(slices.Sorted(maps.Keys(n.members.foreignTargets))))
+		"or give each node a disk of this deployment or an empty one.",
+		n.record.Deployment, formatNames(slices.Sorted(maps.Keys(n.members.foreignTargets))))
 }
 
 func (n *Node) explainLostInstances() string {
@@ -102,7 +108,8 @@ func (n *Node) explainNodeShortage() string {
 	if activeCount >= count || n.isLeaving {
 		return ""
 	}
-	return fmt.Sprintf(`The service keeps %d copies of each instance, but has %d nodes. Add a node, or lower "replicas" in the directory.`, count, activeCount)
+	return fmt.Sprintf(`The service keeps %d copies of each instance, but has %d nodes. Add a node, or lower "replicas" in the directory.`,
+		count, activeCount)
 }
 
 // describeProblem returns a suffix for an error message.

@@ -32,6 +32,8 @@ type report struct {
 	// PlacementDigest identifies the placement in effect, and DNSDigest the latest answer of DNS.
 	PlacementDigest uint64 `json:"placement_digest,omitempty"`
 	DNSDigest       uint64 `json:"dns_digest,omitempty"`
+	// AwaitsNodes says that the sender knows no deployment, and has yet to hear from a node that might.
+	AwaitsNodes bool `json:"awaits_nodes,omitempty"`
 	// Witness is a node of another service that knows this one, although the sender does not.
 	Witness string `json:"witness,omitempty"`
 	// Restored lists the instances of which the node has a database file, and of which it knows no group.
@@ -87,7 +89,7 @@ func (t *memberTable) publishReport() {
 	if record := &n.record; n.hasRecord() {
 		own.Deployment, own.Formation, own.RecordDigest = record.Deployment, record.Formation, record.digest
 		own.IsRecordUnsaved = record.digest != record.savedDigest && (record.Deployment == 0 || !own.IsFormed)
-		own.Witness = n.formation.witness
+		own.Witness, own.AwaitsNodes = n.formation.witness, record.Formation == membership.Unformed && n.awaitsNodes()
 		own.PlacementDigest, own.DNSDigest, own.Restored = n.targets.digest, t.computeDNSDigest(), n.formation.restored
 	}
 	for _, name := range n.listLocalInstances() {

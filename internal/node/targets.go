@@ -193,7 +193,8 @@ func (n *Node) adjustOrder(name string, isSettled map[string]bool) []string {
 func (n *Node) appendRemainingMembers(order []string, status replication.Status) []string {
 	var remaining []string
 	for _, m := range status.Members {
-		if slices.Contains(order, m.Node) {
+		// A replica without a leader may have been removed, which it accepts only if it is not placed here.
+		if slices.Contains(order, m.Node) || m.Node == n.options.Self.Name && !status.HasQuorum {
 			continue
 		}
 		if entry, _ := n.record.FindNode(m.Node); entry.State != membership.Dead || len(order) < n.targets.replicaCount {
