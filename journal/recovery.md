@@ -115,3 +115,10 @@ and no listed period under the default.
 
 The late result of an abandoned run was recognized by its error's text, so an open run whose handler returned that text was taken for one. The state field
 already says it: a pushed late result that is not final is an abandoned run, and a record page lists none. That needed no change of the format.
+
+## A run that was open in the backup
+
+The count of deleted calls covered only those that the backup had never received. A run that was open in it, and finished in the lost commits, was missed once
+its caller had deleted the call: the report had no lost effect and no unaccounted period, and the command exited with 0. The simulator had accepted any omitted
+effect once its caller had a period. Seed 171 of `lost-disks` showed the fault when the check began to compare the period's times and its count. Each abandoned run
+that its caller no longer lists now counts.

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"testing"
 	"time"
@@ -39,4 +40,37 @@ func TestRecoveryOfBackupOlderThanRetentionNamesPeriodAndFails(t *testing.T) {
 	}
 	callee.Start()
 	require.NoError(t, callee.Kernel.WaitActive(d.Context))
+}
+
+func TestRecoveryNamesPeriodOfExpiredCallThatWasOpenInBackup(t *testing.T) {
+	t.Parallel()
+	d := newDeployment(t, "web-1", "payments-1")
+	caller, callee := d.Nodes[0], d.Nodes[1]
+	caller.Config.Retention = 50 * time.Millisecond
+	approve, isApproved := callkernel.NewMethod[int, int]("payments", "approve", callkernel.WithOptionalRoutingKey()), make(chan struct{})
+	callee.Register = func(k *callkernel.Kernel) {
+		approve.Handle(k, func(ctx context.Context, _ *callkernel.Run, amount int) (callkernel.CommitFunc[int], error) {
+			select {
+			case <-isApproved:
+			case <-ctx.Done():
+			}
+			return func(context.Context, *callkernel.Tx) (int, error) { return amount, nil }, ctx.Err()
+		})
+	}
+	d.Start()
+	id := kerneltest.Call(caller, approve, 1)
+	caller.WaitForState(id, callkernel.StateRunning)
+	d.runCLI(0, "backup", "--database", callee.Config.Path, d.getPath("backup.db"))
+	close(isApproved)
+	kerneltest.WaitUntil(t, "the call has expired", func() bool {
+		_, err := caller.Kernel.GetStatus(d.Context, id)
+		return errors.Is(err, callkernel.ErrExpired)
+	})
+	d.stopNode(callee)
+	d.restoreBackup(callee)
+
+	for range 2 {
+		output := d.runCLI(exitFailure, "recover", "--database", callee.Config.Path, "--cert", callee.Config.TLS.CertFile)
+		assert.Regexp(t, `web-1 +from 2\S+ until 2\S+ +up to 1 +it has deleted the records`, output.stdout)
+	}
 }

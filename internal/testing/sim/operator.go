@@ -128,22 +128,28 @@ func (o *operator) requestRecovery(target *node) {
 }
 
 // checkLostEffects checks that the report lists only effects that were lost. After a single loss it must list each of
-// them, or name its caller in an unaccounted period. It must name no such period while peers retain their records.
+// them, or cover it by an unaccounted period of its caller. It must name no such period while peers retain their records.
 func (o *operator) checkLostEffects(report callkernel.RecoveryReport) error {
 	defaults := base.NewDefaultLimits()
 	mustBeComplete := !o.hasOtherFaults && len(o.losses)+len(o.openLosses) == 1 && len(report.UnreachablePeers) == 0 && !o.openLosses[0].Undetected
 	if mustBeComplete && o.limits.Retention == defaults.Retention && o.limits.RetentionBytes == defaults.RetentionBytes && len(report.Unaccounted) > 0 {
 		return fmt.Errorf("the recovery report has the unaccounted period %+v, although every record is retained", report.Unaccounted[0])
 	}
-	unexplained := slices.Clone(report.LostEffects)
+	unexplained, omittedCounts := slices.Clone(report.LostEffects), map[string]uint64{}
 	for _, row := range o.history {
 		if row.Kind != checker.KindEffectRow || !row.HasFlag(checker.FlagLost) {
 			continue
 		}
 		isRow := func(entry callkernel.RecoveryEntry) bool { return entry.CallID == row.CallID }
-		isUnaccounted := slices.ContainsFunc(report.Unaccounted, func(period callkernel.UnaccountedPeriod) bool { return period.Peer == row.Peer })
-		if mustBeComplete && !isUnaccounted && row.Peer != row.Instance && !slices.ContainsFunc(slices.Concat(report.LostEffects, report.InDoubt), isRow) {
-			return fmt.Errorf("the recovery report omits call %s, whose effect was lost", row.CallID)
+		if mustBeComplete && row.Peer != row.Instance && !slices.ContainsFunc(slices.Concat(report.LostEffects, report.InDoubt), isRow) {
+			omittedCounts[row.Peer]++
+			if !slices.ContainsFunc(report.Unaccounted, func(period callkernel.UnaccountedPeriod) bool {
+				isWithinCount := period.MaxCalls == 0 || omittedCounts[row.Peer] <= period.MaxCalls
+				return period.Peer == row.Peer && isWithinCount && !row.Time.Time().Before(period.From) && !row.Time.Time().After(period.Until)
+			}) {
+				return fmt.Errorf("the recovery report omits call %s, whose effect at %s was lost, and has the unaccounted periods %+v",
+					row.CallID, row.Time.Time(), report.Unaccounted)
+			}
 		}
 		unexplained = slices.DeleteFunc(unexplained, isRow)
 	}
