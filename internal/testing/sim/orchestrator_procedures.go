@@ -2,10 +2,12 @@ package sim
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
 
+	"github.com/gulmarfreight/callkernel"
 	"github.com/gulmarfreight/callkernel/internal/testing/sim/world"
 )
 
@@ -140,21 +142,8 @@ func (o *orchestrator) removeDiscoveredNode(m *machine) (err error) {
 // removeListedNodes removes the lines of running nodes at once, or follows the manual: it stops one node, removes its line, and
 // waits for a healthy status.
 func (o *orchestrator) removeListedNodes(nodes []*machine) error {
-	removesLinesFirst := !o.hasCrashes && o.Random().IntN(2) == 0 // A process whose line is gone cannot restart.
-	if removesLinesFirst {
-		o.unpublishNodes(nodes...)
-		for _, m := range nodes {
-			o.reloadDirectory(m)
-			o.startTask(0, func() {
-				stoppedAt := o.Elapsed()
-				if err := o.stopNode(m); err != nil {
-					o.Fail(fmt.Errorf("%s: liveness: %s cannot leave: %w", o.procedureName, m.Name, err))
-				} else if err := o.deleteDisk(m, stoppedAt); err != nil {
-					o.Fail(fmt.Errorf("%s: %w", o.procedureName, err))
-				}
-			})
-		}
-		return nil
+	if !o.hasCrashes && o.Random().IntN(2) == 0 { // A process whose line is gone cannot restart.
+		return o.removeLinesFirst(nodes, maxShutdownAttempts)
 	}
 	for _, m := range nodes {
 		_ = o.stopNode(m) // The status decides about the disk.
@@ -168,6 +157,39 @@ func (o *orchestrator) removeListedNodes(nodes []*machine) error {
 		}
 	}
 	return nil
+}
+
+// removeLinesFirst lists and starts the nodes again whose Shutdown says that they are still needed.
+func (o *orchestrator) removeLinesFirst(nodes []*machine, attemptCount int) error {
+	var neededNodes []*machine
+	var neededErr, deletionErr error
+	o.unpublishNodes(nodes...)
+	for _, m := range nodes {
+		o.reloadDirectory(m)
+		o.startTask(0, func() {
+			stoppedAt := o.Elapsed()
+			if err := o.stopNode(m); err != nil {
+				neededNodes, neededErr = append(neededNodes, m), err
+			} else {
+				deletionErr = cmp.Or(deletionErr, o.deleteDisk(m, stoppedAt))
+			}
+		})
+	}
+	if err := o.waitForTasks(); err != nil || deletionErr != nil || neededErr == nil {
+		return cmp.Or(deletionErr, err)
+	}
+	if attemptCount == 1 || !errors.Is(neededErr, callkernel.ErrReplicasNeeded) {
+		return fmt.Errorf("liveness: a node cannot leave: %w", neededErr)
+	}
+	o.Counters["shutdown_kept_disk"]++
+	o.publishNodes(neededNodes)
+	for _, m := range neededNodes {
+		m.Start()
+	}
+	if err := o.waitForAllCopies(); err != nil {
+		return err
+	}
+	return o.removeLinesFirst(neededNodes, attemptCount-1)
 }
 
 // removeDeadNode removes the line or record of a destroyed machine. The other copies must stay, even if too few nodes remain.
