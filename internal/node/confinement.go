@@ -18,6 +18,9 @@ const (
 	// confinementTakeovers is the takeover that confines: the two before it each ended in a crash within survivalTime.
 	confinementTakeovers = 3
 	survivalTime         = time.Second
+	// confinedHandOverTimeout bounds the time for which a confined instance waits for the node's other instances to leave. It
+	// commits nothing meanwhile, and their followers may be unable to run them.
+	confinedHandOverTimeout = 500 * time.Millisecond
 	// confinedSurvivalTime is how often a confined instance checks whether its culprit has been stopped.
 	confinedSurvivalTime = 10 * time.Second
 	// confinementTimeout is how long other nodes wait for a node that has confined an instance and does not return.
@@ -58,7 +61,7 @@ func (n *Node) confineIfCrashing(ctx context.Context, started *instance, opened 
 	n.markExamined(started, opened)
 	// At least one reconcile follows, which reports the confinement.
 	hasReconciled := false
-	n.waitAtMost(ctx, handOverTimeout, func() bool {
+	n.waitAtMost(ctx, n.scaleTimeout(confinedHandOverTimeout), func() bool {
 		isDone := hasReconciled && !slices.ContainsFunc(n.listRunningInstances(),
 			func(other *instance) bool { return !n.isConfinedHere(other) && n.hasUnconfinedFollower(other.name) })
 		hasReconciled = true

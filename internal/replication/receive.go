@@ -184,7 +184,11 @@ func (g *group) handleConnection(p *peer) {
 		g.leadership.sendHeartbeats()
 		g.maintainLeadership()
 	case g.Configuration.hasVoter(p.name):
-		g.send(p, &message{Kind: kindQuery}) // Followers otherwise exchange nothing, and a clone may have superseded this one.
+		g.send(p, &message{Kind: kindQuery})        // Followers otherwise exchange nothing, and a clone may have superseded this one.
+		if g.isCampaigning && g.campaignCount > 1 { // The earlier campaigns may only have lacked this voter.
+			g.campaignCount = 0
+			g.scheduleCampaign(g.node.limits.HeartbeatInterval + g.drawRetryDelay())
+		}
 	}
 }
 

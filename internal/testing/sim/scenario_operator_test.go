@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmarfreight/callkernel"
+	"github.com/gulmarfreight/callkernel/internal/testing/sim/network"
 )
 
 func TestOperatorSeedsPassAndRepeat(t *testing.T) {
@@ -69,6 +70,26 @@ func TestAnyMajorityContinuesAfterNodesHaveStoppedInTurn(t *testing.T) {
 			o.machines[0].Start()
 			o.machines[1].Start()
 			return o.monitor.waitForProbes(time.Minute)
+		}), "seed %d", seed)
+	}
+}
+
+// The campaigns of both survivors have backed off while they could not reach each other.
+func TestElectionFollowsTheConnectionThatCompletesAMajority(t *testing.T) {
+	for seed := range uint64(4) {
+		assert.Empty(t, runOperatorScript(seed, callkernel.Service{Name: "trucks", Instances: 3}, 3, func(o *orchestrator) error {
+			first, second := o.machines[0], o.machines[1]
+			o.monitor.beginFault(first.Instance)
+			repair := setLinkStates(first, second, network.LinkDown, network.LinkDown)
+			killNode(o.machines[2])
+			o.Sleep(20 * time.Second)
+			repair()
+			for isConnected := false; !isConnected && o.Elapsed() < time.Minute; {
+				connectionCount := first.Host.CountConnections(second.Host)
+				o.Sleep(10 * time.Millisecond)
+				isConnected = first.Host.CountConnections(second.Host) > connectionCount
+			}
+			return o.monitor.waitForProbes(time.Second)
 		}), "seed %d", seed)
 	}
 }

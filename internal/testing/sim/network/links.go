@@ -40,3 +40,16 @@ func (h *Host) canDial(target *Host) bool {
 }
 
 func (s LinkState) String() string { return [...]string{"up", "down", "discarding"}[s] }
+
+// CountConnections returns the number of connections that the process of h has with other.
+func (h *Host) CountConnections(other *Host) (count int) {
+	if h.listener == nil {
+		return 0
+	}
+	for _, conn := range h.listener.connections {
+		if conn.remote.endpoint.host == other {
+			count++
+		}
+	}
+	return count
+}
