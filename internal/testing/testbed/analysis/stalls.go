@@ -85,4 +85,4 @@ func (a *stallAnalyzer) finishFigures() (worst Stalls) {
 	return worst
 }
 
-func roundSeconds(duration time.Duration) float64 { return duration.Round(time.Millisecond).Seconds() }
+func roundSeconds(duration time.Duration) float64 { return report.Divide(duration.Seconds(), 1) }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/testing/netfault"
 	"github.com/gulmarfreight/callkernel/internal/testing/testbed/scenario"
 )
@@ -41,8 +42,15 @@ func (n *node) applyNetworkFaults(offset time.Duration) {
 	n.partitions.applyEvents(n.events, scenario.Partition, n.faultOffset, func(event *scenario.Event, direction netfault.Direction) {
 		for _, peer := range n.manifest.SelectNodes(event.Peers) {
 			// The targets of a partition reach each other.
-			if !slices.Contains(event.Nodes, peer) {
-				n.partitions.SetPartitioned(peer, direction, true)
+			if slices.Contains(event.Nodes, peer) {
+				continue
+			}
+			n.partitions.SetPartitioned(peer, direction, true)
+			// A node from DNS is dialed by its address, and connects with the certificate of its service.
+			if address, isFromDNS := n.manifest.ListenAddresses[peer]; isFromDNS {
+				planned, _ := n.manifest.GetNode(peer)
+				n.partitions.SetPartitioned(address, direction, true)
+				n.partitions.SetPartitioned(base.FormatServicePeer(planned.Service), direction, true)
 			}
 		}
 	})
