@@ -237,7 +237,8 @@ func (o *orchestrator) deleteDisk(m *machine, approvedAt time.Duration) error {
 	m.Tracef("has its disk deleted")
 	m.Disk.RestoreSnapshot(nil)
 	copyCount := o.getCopyCount()
-	if err := cmp.Or(o.monitor.checkDiskCopies(approvedAt-copyDelay, min(copyCount/2+1, copyCount-1)), o.monitor.checkDiskCopies(o.Elapsed(), 1)); err != nil {
+	minCount := min(copyCount/2+1, copyCount-1)
+	if err := cmp.Or(o.monitor.checkDiskCopies(approvedAt-copyDelay, minCount), o.monitor.checkDiskCopies(o.Elapsed(), 1)); err != nil {
 		return fmt.Errorf("after the deletion of the disk of %s: %w", m.Name, err)
 	}
 	return nil

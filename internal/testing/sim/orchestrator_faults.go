@@ -19,8 +19,8 @@ const maxReaderDuration = 20 * time.Second
 // scheduleDisturbances starts, at random times within duration, some of the things that can overlap any procedure.
 func (o *orchestrator) scheduleDisturbances(duration time.Duration, toleratesCrash bool) {
 	random := o.Random()
-	schedule := func(period int, disturb func(*machine)) bool {
-		isScheduled := random.IntN(period) == 0
+	maybeSchedule := func(disturb func(*machine)) bool {
+		isScheduled := random.IntN(3) == 0
 		if isScheduled {
 			o.startTask(o.drawOffset(duration), func() {
 				if nodes := o.listNodes(); len(nodes) > 0 {
@@ -31,11 +31,11 @@ func (o *orchestrator) scheduleDisturbances(duration time.Duration, toleratesCra
 		return isScheduled
 	}
 	if o.trucks.DNS != "" {
-		schedule(3, o.runInit)
-		schedule(3, o.showPartialDNS)
+		maybeSchedule(o.runInit)
+		maybeSchedule(o.showPartialDNS)
 	}
-	schedule(3, world.DrawElement(random, o.runBackup, o.runLongView))
-	o.hasCrashes = toleratesCrash && o.hasThreeNodes() && schedule(3, func(m *machine) { o.crashProcess(m, o.drawOffset(5*time.Second)) })
+	maybeSchedule(world.DrawElement(random, o.runBackup, o.runLongView))
+	o.hasCrashes = toleratesCrash && o.hasThreeNodes() && maybeSchedule(func(m *machine) { o.crashProcess(m, o.drawOffset(5*time.Second)) })
 }
 
 // runInit ignores the result of init, which may be a refusal. The monitor would notice a second group.

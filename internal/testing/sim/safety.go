@@ -86,7 +86,8 @@ func (s *simulation) checkResultHookAtomicity(rows checker.History) error {
 func (s *simulation) hasWrittenCrashMarker(instance string, start, end base.WallTime) bool {
 	return slices.ContainsFunc(s.lifetimes, func(lifetime *processLifetime) bool {
 		process := lifetime.process
-		return process.Name() == instance && lifetime.start <= end && (process.IsAlive() || lifetime.end >= start) && process.GetCounter("suspect_marked") > 0
+		overlaps := lifetime.start <= end && (process.IsAlive() || lifetime.end >= start)
+		return process.Name() == instance && overlaps && process.GetCounter("suspect_marked") > 0
 	})
 }
 
