@@ -384,6 +384,41 @@ func TestNodeOfAnotherDeploymentGetsNoRows(t *testing.T) {
 	}
 }
 
+// The caller dials the stale address too, where a staging node would answer for every instance.
+func TestCallerRefusesAnotherDeploymentOfItsCallee(t *testing.T) {
+	t.Parallel()
+	settings := callkernel.Service{Instances: 16, Keyed: true, DNS: discoveredLedger.DNS}
+	production := newLedgerService(t, 6, settings)
+	staging := newLedgerServiceOnPort(t, 6, settings, production.port)
+	production.otherEntries = []callkernel.Instance{{Name: "shop-1", Service: "shop", Address: kerneltest.ReserveAddress(t)}}
+	staging.otherEntries = []callkernel.Instance{{Name: "shop-1", Service: "shop", Address: kerneltest.ReserveAddress(t)}}
+	production.formService(0, 1, 2)
+	staging.formService(3, 4, 5)
+	config := production.configs[0]
+	config.Name, config.Service, config.ListenAddress, config.DataDirectory = "shop-1", "shop", "", t.TempDir()
+	config.Setup = func(context.Context, *callkernel.Kernel) error { return nil }
+	shop, err := callkernel.OpenNode(production.ctx, config)
+	require.NoError(t, err)
+	defer func() { require.NoError(t, shop.Shutdown(production.ctx)) }()
+	recordEntryFromShop := func(amount int) {
+		id, err := recordEntry.Submit(production.ctx, shop, fmt.Sprint(amount), amount, callkernel.WithRoutingKey(fmt.Sprint(amount)))
+		require.NoError(t, err)
+		_, err = recordEntry.WaitAt(production.ctx, shop, id)
+		require.NoError(t, err)
+	}
+	recordEntryFromShop(100)
+	production.publishNodes(makeIndexes(6)...)
+	production.waitUntil("the stale records have arrived", func() bool {
+		return strings.Contains(production.nodes[0].GetStats().Problem, "belong to another deployment")
+	})
+	recordEntryFromShop(101)
+	time.Sleep(time.Second) // That call has made the caller look the name up again.
+	for amount := range 16 {
+		recordEntryFromShop(amount)
+	}
+	staging.recordEntries(1)
+}
+
 func TestLateReloadOfTheDirectoryMovesNoInstanceInCircles(t *testing.T) {
 	t.Parallel()
 	s := newLedgerService(t, 4, callkernel.Service{Instances: 8, Keyed: true})

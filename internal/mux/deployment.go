@@ -3,6 +3,7 @@ package mux
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/directory"
@@ -11,7 +12,7 @@ import (
 // ReportProtocol is the node protocol by which a node learns the id of its deployment.
 const ReportProtocol = "reports"
 
-// ErrOtherDeployment ends the dials to a node of the same service that has another deployment id.
+// ErrOtherDeployment ends the dials to a node that has another deployment id than its service.
 var ErrOtherDeployment = errors.New("the node belongs to another deployment")
 
 // SetDeployment sets the id that greetings carry, and closes the links to nodes of the service that have another one. With the
@@ -20,9 +21,14 @@ func (m *Mux) SetDeployment(id uint64) {
 	m.updateFromEndpoint(func(due *events) {
 		m.deployment, m.isJoining = id, id == 0
 		for _, l := range m.listOpenLinks() {
-			if err := m.checkDeployment(l.service, l.deployment); err != nil {
+			if err := m.checkDeployment(l.service, l.deployment); l.service == m.options.Service && err != nil {
 				m.closeLink(l, err, due)
-			} else if l.isMultiplexed && l.deployment != 0 && m.sharedLinks[linkKey{l.node, l.isInternal}] == nil {
+				continue
+			}
+			if l.isMultiplexed && id != 0 && l.node != m.options.Node {
+				m.sendGreeting(l) // The peer may know another deployment of this service.
+			}
+			if l.isMultiplexed && l.deployment != 0 && m.sharedLinks[linkKey{l.node, l.isInternal}] == nil {
 				m.shareLink(l)
 			}
 		}
@@ -46,10 +52,38 @@ func (m *Mux) findNode(name string) (directory.Instance, bool) {
 }
 
 func (m *Mux) checkDeployment(service string, id uint64) error {
-	if service == m.options.Service && id != 0 && m.deployment != 0 && id != m.deployment {
-		return base.Errorf(base.CodePermissionDenied, "%w: %016x, not %016x", ErrOtherDeployment, id, m.deployment)
+	if id == 0 {
+		return nil
+	}
+	if expected := m.findDeployment(service); expected != 0 && id != expected {
+		return base.Errorf(base.CodePermissionDenied, "%w of service %q: %016x, not %016x", ErrOtherDeployment, service, id, expected)
 	}
 	return nil
+}
+
+// findDeployment returns the id that the nodes of service must have, or 0. That of another service comes from the oldest link to
+// a node that the directory or DNS still lists. It is not stored, so a service that is restored with a new id is accepted.
+func (m *Mux) findDeployment(service string) uint64 {
+	if service == m.options.Service {
+		return m.deployment
+	}
+	var addresses []string
+	if settings, _ := m.options.GetDirectory().GetService(service); settings.DNS != "" {
+		addresses, _ = m.options.ListAddresses(settings) // A failed lookup keeps the last answer.
+	}
+	var oldest *link
+	for _, l := range m.openLinks {
+		if l.service != service || l.deployment == 0 || oldest != nil && oldest.number < l.number {
+			continue
+		}
+		if _, isListed := m.options.GetDirectory().GetNode(l.dialedTarget); isListed || slices.Contains(addresses, l.dialedTarget) {
+			oldest = l
+		}
+	}
+	if oldest == nil {
+		return 0
+	}
+	return oldest.deployment
 }
 
 // isUnjoined reports whether l leads to a deployment of the service that this node has not joined.

@@ -134,11 +134,11 @@ func (m *Mux) closeLink(l *link, cause error, due *events) {
 }
 
 func (m *Mux) receiveGreeting(l *link, greeting controlFrame, due *events) error {
-	if err := m.checkDeployment(greeting.service, greeting.deployment); err != nil {
-		if !l.conn.IsOutbound() {
-			m.sendGreeting(l) // The dialer reports the cause.
+	if greeting.deployment != l.deployment {
+		if err := m.checkDeployment(greeting.service, greeting.deployment); err != nil {
+			m.sendGreeting(l) // A peer of this service then reports the cause too.
+			return err
 		}
-		return err
 	}
 	wasMultiplexed := l.isMultiplexed
 	l.deployment = greeting.deployment
