@@ -68,5 +68,8 @@ The `operator` scenario failed 96 of 200 seeds on b70e4a4. Readiness and the res
 
 ## What remains
 
-A listed service whose disks are all empty, while no other service that knows it can answer, looks exactly like a first start. Only the nodes of one service
-compare ids. A caller that reaches another deployment through a stale address relies on the incarnation in its channel, so its first call to an instance is not protected.
+A listed service whose disks are all empty, while no other service that knows it can answer, looks exactly like a first start.
+
+The first version compared ids only within a service. A caller that dialed the stale address then still ran its calls in staging, in three runs of three. It now
+expects the id of its oldest link to a node that is still listed. Storing that id was rejected, since a service that is restored gets a new one. So a caller whose very
+first link goes to a stale address is not protected until DNS drops that, and neither is a single copy, which has no id. Separate authorities prevent both.
