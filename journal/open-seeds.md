@@ -23,3 +23,4 @@ with the fix, whose test is `TestOperationInsideViewDoesNotWaitForNextEngine`. S
 | `failover`, b882751, 402101170 | The nodes that the handler had killed restarted and dropped out of the placement, so a leader moved a replica to a fourth node, which was the third takeover | Placement follows the stored record, so a restart moves no replica. `TestCrashingHandlerKillsOnlyNodesOfItsGroup` scripts that, but none of 72 such scripts fails at b70e4a4. A replica that moves for another reason can still add a fourth node |
 | `failover`, b70e4a4, 813371917 | Another node led for one term and committed nothing, so the first node's `Writer` stayed valid. That node kept the other as the latest runner, and its own submissions waited forever | A leader with an engine is the runner. The seed passes at its commit with that. `TestRequestsReachWriterThatOutlastedAnotherRunner` |
 | `failover`, 44a4456, 920001738 and 920003725 | The caller had dialed the instance before it existed, and then no longer needed it. Its first call met a handover, and continued the old backoff of a second | Failures from before an idle period do not lengthen the backoff. `TestBackoffStartsAgainAfterPeerWasNotNeeded` |
+| `failover`, 9579c64, 930003210 and 930003938 | The caller knew a new leader from DNS only by the name on its inbound connection. After a reset it kept dialing that name, which has no address | Such a location is dropped. `TestCallerFindsLeaderWhoseAddressItHasNeverDialed` |

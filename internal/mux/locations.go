@@ -70,6 +70,10 @@ func (m *Mux) chooseTarget(instance string) (target, serviceName string, err err
 		return instance, service.Name, nil
 	}
 	known := m.getLocation(instance)
+	// A node from DNS that has only dialed this one is known by its name, which is of no use once that link has closed.
+	if known.target != "" && known.target != m.options.Node && m.sharedLinks[linkKey{target: known.target}] == nil && !m.canDial(known.target) {
+		known.target, known.term = "", 0
+	}
 	switch {
 	case m.endpoints[instance] != nil:
 		return m.options.Node, service.Name, nil

@@ -378,6 +378,36 @@ func TestFirstHandshakeFollowsFailover(t *testing.T) {
 	require.Empty(t, scenario.runOnce(1, nil).Failure)
 }
 
+// The caller knows the new leader only by the name on a connection that the leader has dialed.
+func TestCallerFindsLeaderWhoseAddressItHasNeverDialed(t *testing.T) {
+	runFleetScript(t, discoveredTrucks, 5, func(f *fleet) error {
+		if err := f.callInstance(soleInstance, 2*time.Second); err != nil {
+			return err
+		}
+		f.Sleep(10 * time.Second)
+		added := f.addMachine()
+		added.Start()
+		f.Sleep(5 * time.Second)
+		for _, m := range f.listOtherMachines(added) {
+			m.beforeSetup = func(context.Context, *callkernel.Kernel) error { return errors.New("only the added node may run the instance") }
+		}
+		leader := f.findRunningMachine()
+		defer leader.BeginOutage()()
+		leader.Kill()
+		if err := f.waitUntilRunningOn(added, 10*time.Second); err != nil {
+			return err
+		}
+		f.Sleep(time.Second)
+		faults := cluster.ListFaults(0)
+		faults[slices.IndexFunc(faults, func(fault cluster.Fault) bool { return fault.Name == "connection_reset" })].Inject(f.caller.Instance)
+		f.Sleep(10 * time.Second)
+		for _, m := range f.machines {
+			m.beforeSetup = nil
+		}
+		return f.callInstance(soleInstance, time.Second)
+	})
+}
+
 func (f *fleet) checkCallerRuns() error {
 	if f.findActivation(f.caller.Name) == nil {
 		return errors.New("the caller does not run")
