@@ -48,6 +48,7 @@ const (
 	CodeMoved               = base.CodeMoved
 	CodeCommitUnknown       = base.CodeCommitUnknown
 	CodeReplicasNeeded      = base.CodeReplicasNeeded
+	CodeUnaccounted         = base.CodeUnaccounted
 )
 
 // Sentinels for errors.Is, which compares codes.
@@ -146,4 +147,6 @@ var (
 	// ErrReplicasNeeded means that a node has shut down with replicas that the other nodes cannot do without. Nothing is lost
 	// as long as it starts again with its data directory.
 	ErrReplicasNeeded = NewError(CodeReplicasNeeded, "")
+	// ErrUnaccounted means that a recovery has ended, but that its report may lack lost effects; see [UnaccountedPeriod].
+	ErrUnaccounted = NewError(CodeUnaccounted, "")
 )

@@ -70,10 +70,13 @@ func TestOperationInsideViewDoesNotWaitForNextEngine(t *testing.T) {
 
 func TestDamagedReplicaOfNodeReturnsErrMoved(t *testing.T) {
 	s := newNodeService(t, 3, callkernel.Service{Instances: 3})
-	startAndGetKernel := func() *callkernel.Kernel {
+	startAndGetKernel := func() *callkernel.Kernel { // The instance can run on another node after the restart.
 		s.startAllNodes()
 		s.waitForKernelCounts(3, 1, 1, 1)
-		return s.nodes[0].ListKernels()[0]
+		kernels := slices.Concat(s.nodes[0].ListKernels(), s.nodes[1].ListKernels(), s.nodes[2].ListKernels())
+		index := slices.IndexFunc(kernels, func(k *callkernel.Kernel) bool { return k.Config().Instance == "payments.0" })
+		require.GreaterOrEqual(t, index, 0)
+		return kernels[index]
 	}
 	require.NoError(t, startAndGetKernel().Update(s.ctx, insertText))
 	for _, node := range s.nodes {

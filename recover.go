@@ -64,7 +64,8 @@ type UnaccountedPeriod = base.UnaccountedPeriod
 // The instance takes a new incarnation, and peers accept no other copy of its database afterwards.
 // No call, run or timer that was open in the database executes again: each gets its outcome from a
 // peer or is in doubt. Recover runs no handler or hook, and changes no call of a database that lost
-// nothing. Call it again after an error, or to include peers that were unreachable.
+// nothing. If it returns [ErrUnaccounted], the instance is recovered and the report is valid, but may lack lost effects.
+// Call it again after any other error, or to include peers that were unreachable.
 //
 // A replicated instance needs it only after the loss of a majority. If that instance gets no leader within the timeout,
 // Recover first continues it from this node's replica, like [Kernel.ForceInstance].
@@ -76,7 +77,15 @@ func Recover(ctx context.Context, config Config, options RecoverOptions) (Recove
 	if err != nil {
 		return RecoveryReport{}, err
 	}
-	return node.Recover(ctx, nodeOptions, options)
+	return checkAccounted(node.Recover(ctx, nodeOptions, options))
+}
+
+func checkAccounted(report RecoveryReport, err error) (RecoveryReport, error) {
+	if err == nil && len(report.Unaccounted) > 0 {
+		err = base.Errorf(CodeUnaccounted, "instance %s is recovered, but nobody can account for its calls with %s, because %s; "+
+			"compare the business data of each period in RecoveryReport.Unaccounted", report.Instance, report.Unaccounted[0].Peer, report.Unaccounted[0].Reason)
+	}
+	return report, err
 }
 
 func applyRecoverDefaults(options *RecoverOptions) error {

@@ -38,8 +38,12 @@ func TestServiceThatLostEveryDiskIsRestoredFromBackups(t *testing.T) {
 		require.NoError(t, os.Mkdir(config.DataDirectory, 0o700))
 		require.NoError(t, os.Rename(filepath.Join(backups, config.Name), s.getConfig(index).Path))
 		tasks.Go(func() {
-			_, err := callkernel.Recover(s.ctx, s.getConfig(index), callkernel.RecoverOptions{Timeout: time.Second})
-			assert.NoError(t, err)
+			report, err := callkernel.Recover(s.ctx, s.getConfig(index), callkernel.RecoverOptions{Timeout: time.Second})
+			if len(report.Unaccounted) > 0 { // A peer that answers has lost commits too.
+				assert.ErrorIs(t, err, callkernel.ErrUnaccounted)
+			} else {
+				assert.NoError(t, err)
+			}
 		})
 	}
 	tasks.Wait()

@@ -204,5 +204,9 @@ func (p *process) RecoverInstance(ctx context.Context, request adminapi.RecoverR
 		return base.RecoveryReport{}, base.Errorf(base.CodeInvalidArgument,
 			"node %s uses Open; stop the process of instance %q, and run 'callkernel recover --database FILE' on its machine", p.name, request.Instance)
 	}
-	return p.node.RecoverInstance(ctx, request.Instance, callkernel.RecoverOptions{Timeout: request.Timeout, Force: request.Force})
+	report, err := p.node.RecoverInstance(ctx, request.Instance, callkernel.RecoverOptions{Timeout: request.Timeout, Force: request.Force})
+	if base.GetCode(err) == base.CodeUnaccounted { // The client needs the report, which has the periods.
+		return report, nil
+	}
+	return report, err
 }

@@ -67,7 +67,7 @@ func (f *recoverFlags) recoverDatabase(ctx context.Context, c *cli) error {
 		return err
 	}
 	report, err := callkernel.Recover(ctx, config, callkernel.RecoverOptions{Timeout: c.timeout, Force: f.isForced})
-	if err != nil {
+	if err != nil && callkernel.GetCode(err) != callkernel.CodeUnaccounted {
 		return err
 	}
 	return c.printRecovery(report)

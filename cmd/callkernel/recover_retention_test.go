@@ -38,6 +38,9 @@ func TestRecoveryOfBackupOlderThanRetentionNamesPeriodAndFails(t *testing.T) {
 		assert.Regexp(t, `Lost effects .*: unknown, at least 0`, output.stdout)
 		assert.Contains(t, output.stderr, "nobody can account for the calls with web-1 from 2")
 	}
+	report, err := callkernel.Recover(d.Context, callee.Config, callkernel.RecoverOptions{Timeout: kerneltest.Timeout})
+	require.ErrorIs(t, err, callkernel.ErrUnaccounted)
+	require.Len(t, report.Unaccounted, 1)
 	callee.Start()
 	require.NoError(t, callee.Kernel.WaitActive(d.Context))
 }

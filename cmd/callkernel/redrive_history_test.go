@@ -1,10 +1,12 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -66,4 +68,30 @@ func TestRedriveLeavesChildrenAndWarningOfFailedCall(t *testing.T) {
 	web.WaitForState(newID, callkernel.StateDone)
 	assert.Equal(t, listChildIDs(before), listChildIDs(showCall(failedID)))
 	assert.Subset(t, listChildIDs(showCall(newID)), listChildIDs(before), "the finished re-drive keeps the children that it took over")
+}
+
+func TestFailedCallWhoseRunHasExpiredIsNotDeclaredWithoutEffect(t *testing.T) {
+	t.Parallel()
+	d := newDeployment(t, "web-1", "booking-1", "payments-1")
+	web, booking := d.Nodes[0], d.Nodes[1]
+	booking.Config.Retention, booking.Config.FailureRetention = 50*time.Millisecond, 50*time.Millisecond
+	booking.Register = func(k *callkernel.Kernel) {
+		d.registerHandlers(k)
+		settleMethod.Handle(k, func(ctx context.Context, run *callkernel.Run, _ string) (callkernel.CommitFunc[string], error) {
+			child, err := chargeMethod.CallChild(ctx, run, "charge", "ok")
+			if err == nil {
+				_, err = child.Wait(ctx)
+			}
+			return nil, cmp.Or(err, callkernel.Permanent(errors.New("no truck is free")))
+		})
+	}
+	d.Start()
+	id := kerneltest.Call(web, settleMethod, "b-1")
+	web.WaitForState(id, callkernel.StateFailed)
+	var trace adminapi.Trace
+	kerneltest.WaitUntil(t, "the run has expired", func() bool {
+		trace = decodeOutput[adminapi.Trace](d, 0, "calls", "show", id.String())
+		return trace.Callee == nil
+	})
+	assert.Contains(t, trace.Diagnosis, "any children of booking.settle are unknown")
 }

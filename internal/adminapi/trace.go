@@ -35,6 +35,8 @@ type Trace struct {
 
 	// isCalleeUnknown says that Callee is nil although the callee may have a run.
 	isCalleeUnknown bool
+	// isRunDeleted says that the call has had an attempt, of which the callee has no record any more.
+	isRunDeleted bool
 }
 
 // TraceCall finds a call among candidates, and follows it and its children through the fleet.
@@ -85,7 +87,7 @@ func (t *tracer) findRun(ctx context.Context, trace *Trace) {
 	case err == nil:
 		trace.Callee = &run
 	case code == base.CodeUnknownCall || code == base.CodeExpired:
-		trace.Note = call.Peer + " has no record of the call"
+		trace.isRunDeleted, trace.Note = call.Attempt > 0, call.Peer+" has no record of the call"
 	default:
 		trace.isCalleeUnknown, trace.Note = true, fmt.Sprintf("the admin API of %s gave no answer: %v", call.Peer, err)
 	}

@@ -13,6 +13,8 @@ type undoState struct {
 	obstacle string
 	// compensated and uncompensated name the descendants that are done, by whether a call has undone them.
 	compensated, uncompensated []string
+	// deleted names the calls whose children are unknown, because their runs are no longer stored.
+	deleted []string
 }
 
 func (u *undoState) addObstacle(format string, args ...any) {
@@ -39,6 +41,8 @@ func (u *undoState) addAbortedCall(t *Trace) {
 	switch run := t.Callee; {
 	case t.isCalleeUnknown:
 		u.addObstacle("the children and hooks of %s are not known: %s", t.formatName(), t.Note)
+	case t.isRunDeleted:
+		u.deleted = append(u.deleted, t.Method)
 	case run == nil:
 	case run.Hook != nil:
 		u.addObstacle("%s has started, and %s", t.formatName(), run.Waiting)
@@ -78,6 +82,9 @@ func (t *Trace) diagnoseAbort(cause *base.Error) (_ string, needsAttention bool)
 		return fmt.Sprintf("%s, but not known to be undone: %s", t.State, undo.obstacle), true
 	case len(undo.uncompensated) > 0:
 		return fmt.Sprintf("%s, but %s took effect, and no call is known to compensate that: %v", t.State, joinNames(undo.uncompensated), cause), false
+	case len(undo.deleted) > 0:
+		return fmt.Sprintf("%s, and any children of %s are unknown, because the callee no longer stores its run: %v",
+			t.State, joinNames(undo.deleted), cause), false
 	case len(undo.compensated) > 0:
 		return fmt.Sprintf("%s, and the effect of %s was undone: %v", t.State, joinNames(undo.compensated), cause), false
 	}

@@ -55,6 +55,7 @@ const (
 	CodeMoved               Code = "moved"
 	CodeCommitUnknown       Code = "commit_unknown"
 	CodeReplicasNeeded      Code = "replicas_needed"
+	CodeUnaccounted         Code = "unaccounted"
 )
 
 // Error is an error with a stable code. Code and Message survive storage and the wire.

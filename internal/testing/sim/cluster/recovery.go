@@ -25,6 +25,9 @@ func (p *Process) runRecovery() error {
 	instance := p.Instance
 	instance.Tracef("recovery starts")
 	report, err := callkernel.Recover(ctx, config, callkernel.RecoverOptions{})
+	if callkernel.GetCode(err) == callkernel.CodeUnaccounted { // The handler of the report checks the periods.
+		err = nil
+	}
 	if handleReport := instance.handleRecoveryReport; err == nil && p.IsAlive() {
 		instance.Tracef("recovery ends: reason=%q unreachable=%v", report.Reason, report.UnreachablePeers)
 		instance.handleRecoveryReport = nil
