@@ -18,7 +18,11 @@ import (
 func recoverNode(t *testing.T, node *kerneltest.Node) callkernel.RecoveryReport {
 	t.Helper()
 	report, err := callkernel.Recover(node.Cluster.Context, node.Config, callkernel.RecoverOptions{Timeout: kerneltest.Timeout})
-	require.NoError(t, err)
+	if len(report.Unaccounted) > 0 {
+		require.ErrorIs(t, err, callkernel.ErrUnaccounted)
+	} else {
+		require.NoError(t, err)
+	}
 	require.Empty(t, report.UnreachablePeers)
 	return report
 }

@@ -43,6 +43,15 @@ senders, and a watchdog killed the process above 2 GiB. No `GOMEMLIMIT` was set,
 | Frame of 64 MiB | 1,631, and killed in a second run | 1,242 | 5.3 | Closed |
 | Directory of 15 MiB of empty values; 5,000 duplicate keys | Killed | 553 to 1,289 in two runs; 79 | 0.9; 0.4 | Refused |
 
+A review added these, with one run each at a load average of about 100. It found the first frame of a replication connection, a configuration entry and a protobuf schema
+decoded without a bound, and shared map keys and `json.RawMessage` values left out of the size before encoding. Nothing was measured before those fixes.
+
+| Input | MiB | Seconds for all 64 | Outcome |
+|---|---|---|---|
+| Replication frame of 12 MiB: 4 million entries; the same after the hello; one configuration | 85; 95; 37 | 0.002 | Closed. The peers share one copy of the frame, and the transport is not included |
+| Cron expression of 4 MiB; of 1 KiB that selects no date | 24; 17 | 0.005 | Refused |
+| Call and cancel id of 4 MiB | 636, from copies of the text | 0.5 | Refused |
+
 ## Holders that make no progress
 
 A budget that is held while data arrives can be held by a sender that has stopped. Eight stalled uploads blocked all other large bodies for a minute. Two connections

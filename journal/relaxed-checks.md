@@ -296,3 +296,37 @@ The reviewer had written none of these changes. A verdict that names no run was 
 | A forced continuation needs another member's restart (154bba0) | Stricter, since it only adds a condition. A member's own report that it "waits for entry" counts as a restart, so a wrong wait of an intact member is still excused after a lost disk. |
 | `overload` requires a window, and scales the reconnect limit (154bba0) | Stricter: 24 s for 200 senders. It is unchanged at 90 s for 3,000, which is still looser than the original 60 s. |
 | Throughput counts each call once, and needs a positive baseline (154bba0) | Stricter on slow paths. The baseline is counted in the same way. |
+
+## Ninth review: b70e4a4 to 8974c88
+
+The reviewer had written none of these changes. A verdict that names no run was made from the diff. `testbed-figures.md` has the histories that the corrected figures still hid.
+
+| Change | Verdict |
+|---|---|
+| A lost effect may be missing from a recovery's report if its caller has an unaccounted period (30b530d) | Stricter than before, but too broad: any period excused any effect. It must now contain the effect's time and count it (171716c). That failed seed 171 of `lost-disks`, which was a fault of the library; see `recovery.md`. 1,200 seeds pass with the fix |
+| Inserted `Do` steps and children moved behind a replayed step, and `deploys` declares its added step (c1825ba) | Accepted. The behavior changed by design, and five new cases require the suspension. Random seeds no longer cover an undeclared addition that resolves itself |
+| A schedule's outage is a process that does not start (3963b33) | As strict: the same ticks are expected, and the removal has its own case |
+| Payloads are converted through the envelope (3963b33) | Stricter. Both formats must agree, and the public codec must still refuse |
+| Two scripts wait 60 s for a demotion; `raft-groups` draws its timeouts (27d44ab) | Accepted. The default changed by design, and no assertion did. `killNode` still spares every host of `raft-groups` while a log is lost |
+| `restart-proof` kills no host without a proof while a log is lost (980d87b) | Accepted. That is the documented double fault, and hosts with a proof are still killed. The scenario therefore says nothing about that fault; `lost-machines` does |
+| `lost-machines` repeats `ForceInstance` up to five times (ebf1acb) | Stricter. Its error used to be ignored, and the fifth now fails the seed. A lost majority needs a flipped bit on a survivor, though not one in the instance that waits |
+| The workload repeats its first transaction after `ErrCommitUnknown` (ebf1acb) | Accepted. That error is documented, and any other still ends the process |
+| A crash marker excuses a late hook only in its own process (ebf1acb) | Stricter. It still excuses every call that such a process overlaps |
+| The canary check asks every node's probe (9ea4d51) | Looser than its first form, and accepted: one unready node stops a rollout. The status is read a round trip after an exit, which no real client can beat |
+| `operator` lists and starts nodes again after `ErrReplicasNeeded`, up to three times | Looser than its first form, for liveness only. A disk is still deleted only after a nil result, and the check of the copies is unchanged |
+| Simulated processes on `Open` ignore `ErrReplicasNeeded`; `failover` does under overlapping faults | Accepted, since their disks stay. A needless refusal on `Open` would go unnoticed by random seeds |
+| The heartbeats of nodes stop after 90 s of idle time instead of 30 s | Stricter: more is simulated |
+| The audit's deposed leader may act for 10 s, or during any fault of its node but a partition (451d4a7) | Stricter, since there was no limit. It is five times the documented 2 s, and a full disk excuses it too |
+| The audit expects ticks throughout the load (451d4a7) | Stricter. A run with a clock step keeps the old check, and an upgrade requires only the last tick |
+| A failing compensation is counted once (535fb49) | Stricter in the count. It no longer says which side counts |
+| `≥ N` on the status page; 422 for a conflict; changed texts of errors and advice | Accepted. Each asserts the new behavior exactly |
+| A large commit must sync, and a small one must not (cbe28a6) | Accepted. The checks of invisibility are unchanged |
+| A single copy has a `PATH.replicas` directory without a log | Equivalent |
+| Tests and workloads use `WithOptionalRoutingKey`; two tests set `replicas: 1` | Accepted. They keep their earlier work, and other tests cover the new defaults |
+| A test waits for `/readyz`, and two expect or avoid `ErrReplicasNeeded` | Accepted. Readiness and `Shutdown` changed by design |
+| The test of an operation inside a `View` fails a write instead of damaging a page | Accepted. It covers the same wait, with `Update` instead of `View` as the inner operation |
+| The test of the goodput was replaced | Accepted, for the new definition. A collapse after the overload's interval is no longer in the ratio, but is in `all_p99_ms` |
+| The mutations whose text changed | All keep their names. They were not run for this review |
+
+The reviewer changed three tests, which nobody else has checked. `recoverNode` and the test of a restored service require `ErrUnaccounted` exactly if the report has a period.
+`TestDamagedReplicaOfNodeReturnsErrMoved` selects its instance by name, because another one could run on the first node after the restart.
