@@ -85,6 +85,7 @@ func checkRecord(events []event) *report {
 	k.checkTakeovers()
 	k.checkWorkflows()
 	k.checkWaits()
+	k.checkOperations()
 	for _, c := range k.calls {
 		previousCount := k.violationCount
 		k.checkCall(c)

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -36,6 +37,8 @@ type cluster struct {
 	history     *collector
 	nodes       []*node
 	proxies     map[link]*proxy
+	// partitionMutex is held during each partition, and by a fault that excludes them.
+	partitionMutex sync.Mutex
 	// discovered holds the nodes that the DNS server at resolverAddress lists. Both are zero without --dns.
 	discovered      *atomic.Pointer[[]callkernel.Instance]
 	resolverAddress string
@@ -138,7 +141,7 @@ func (c *cluster) deploy(ctx context.Context) error {
 	if err := c.distributeDirectory(c.instances); err != nil {
 		return err
 	}
-	return applyToNodes(c.nodes, func(n *node) error { return n.start(loadMode) })
+	return startNodes(c.nodes)
 }
 
 // issueCertificates builds the callkernel command, and uses it on the directory file.
@@ -237,6 +240,6 @@ func (c *cluster) close() error {
 	}
 	return applyToNodes(c.nodes, func(n *node) error {
 		n.stop(syscall.SIGKILL)
-		return n.disk.unmount()
+		return errors.Join(n.deleteRestartProof(), n.disk.unmount())
 	})
 }

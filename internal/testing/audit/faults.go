@@ -130,7 +130,7 @@ func pauseProcess(ctx context.Context, n *node, duration time.Duration) error {
 func cutPower(ctx context.Context, n *node, _ time.Duration) error {
 	n.stop(syscall.SIGKILL)
 	isDropped, err := n.disk.dropCache(ctx)
-	if err != nil {
+	if err := errors.Join(err, n.deleteRestartProof()); err != nil {
 		return err
 	}
 	if isDropped {
@@ -154,6 +154,7 @@ func (c *cluster) injectPartitions(ctx context.Context) {
 				{&outgoing.isForwardStalled, &incoming.isReverseStalled, &outgoing.isReverseStalled, &incoming.isForwardStalled},
 			}[variant]...)
 		}
+		c.partitionMutex.Lock()
 		target.record(faultStarted, partitionFaultName)
 		for _, isCut := range switches {
 			isCut.Store(true)
@@ -163,6 +164,7 @@ func (c *cluster) injectPartitions(ctx context.Context) {
 			isCut.Store(false)
 		}
 		target.record(faultEnded, partitionFaultName)
+		c.partitionMutex.Unlock()
 	}
 }
 

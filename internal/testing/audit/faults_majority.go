@@ -34,7 +34,7 @@ func (c *cluster) cloneNode(ctx context.Context, n *node, duration time.Duration
 		clone.stop(syscall.SIGKILL)
 		n.record(replicaLost, "")
 		c.redirectProxies(n.Name, n.ListenAddress)
-		err = errors.Join(err, n.command.Process.Signal(syscall.SIGCONT), clone.disk.unmount(), c.waitForCopies(ctx))
+		err = errors.Join(err, n.command.Process.Signal(syscall.SIGCONT), clone.deleteRestartProof(), clone.disk.unmount(), c.waitForCopies(ctx))
 	}()
 	err = errors.Join(n.command.Process.Signal(syscall.SIGSTOP), n.disk.copyImage(ctx, clone.disk.imagePath), os.MkdirAll(prefix, 0o700))
 	if err := errors.Join(err, clone.disk.mount()); err != nil {
@@ -90,7 +90,7 @@ func (c *cluster) detachDisks(ctx context.Context, targets []*node, duration tim
 		n.stop(syscall.SIGKILL)
 		return errors.Join(n.disk.unmount(), os.Rename(n.disk.imagePath, n.disk.imagePath+".detached"), n.disk.format(ctx))
 	})
-	if err := errors.Join(err, applyToNodes(targets, func(n *node) error { return n.start(loadMode) })); err != nil {
+	if err := errors.Join(err, startNodes(targets)); err != nil {
 		return err
 	}
 	sleep(ctx, absentDisksDuration+duration)
@@ -99,7 +99,7 @@ func (c *cluster) detachDisks(ctx context.Context, targets []*node, duration tim
 		n.record(replicaLost, "")
 		return n.disk.replaceImage(n.disk.imagePath + ".detached")
 	})
-	if err := errors.Join(err, applyToNodes(targets, func(n *node) error { return n.start(loadMode) })); err != nil {
+	if err := errors.Join(err, startNodes(targets)); err != nil {
 		return err
 	}
 	return c.waitForCopies(ctx)

@@ -48,7 +48,8 @@ func (c *cluster) injectReplicaFaults(ctx context.Context, random *rand.Rand) er
 }
 
 func (c *cluster) listReplicaFaults(random *rand.Rand) []fault {
-	faults := append(slices.Concat(listProcessFaults(), c.listResourceFaults()),
+	faults := append(slices.Concat(listProcessFaults(), c.listResourceFaults(), c.listOperations()),
+		fault{"crash_turns", allNodes, func(ctx context.Context, _ []*node, _ time.Duration) error { return c.crashInTurns(ctx, random) }},
 		fault{"total_power_loss", allNodes, cutAllPower}, fault{fullDiskFaultName, allNodes, c.fillDisks},
 		fault{"majority_pause", allNodes, c.pauseOtherNodes}, fault{"detached_disks", 3, c.detachDisks},
 		buildFault("long_pause", 1, c.buildOutage(syscall.SIGSTOP)), buildFault("long_kill", 1, c.buildOutage(syscall.SIGKILL)),
@@ -144,10 +145,10 @@ func (c *cluster) buildDiskLoss(loseDisk injector) injector {
 func (c *cluster) destroyDisk(ctx context.Context, n *node, downtime time.Duration) error {
 	n.stop(syscall.SIGKILL)
 	sleep(ctx, downtime)
-	return n.disk.erase(ctx)
+	return n.replaceHost(ctx)
 }
 
-// rollBackDisk returns the volume to a snapshot, in which the files keep their identity.
+// rollBackDisk returns the volume to a snapshot, in which the files keep their identity. Half of the hosts keep their restart proof.
 func (c *cluster) rollBackDisk(ctx context.Context, n *node, snapshotAge time.Duration) error {
 	process, snapshotPath := n.command.Process, n.disk.imagePath+".snapshot"
 	if err := errors.Join(process.Signal(syscall.SIGSTOP), n.disk.copyImage(ctx, snapshotPath), process.Signal(syscall.SIGCONT)); err != nil {
@@ -156,6 +157,9 @@ func (c *cluster) rollBackDisk(ctx context.Context, n *node, snapshotAge time.Du
 	err := c.waitForCopies(ctx)
 	sleep(ctx, snapshotAge)
 	n.stop(syscall.SIGKILL)
+	if snapshotAge%2 == 0 {
+		err = errors.Join(err, n.deleteRestartProof())
+	}
 	return errors.Join(err, n.disk.replaceImage(snapshotPath))
 }
 
@@ -190,12 +194,12 @@ func (c *cluster) scaleNodes(ctx context.Context, targets []*node, duration time
 		n.stop(signals[(index+int(duration))%len(signals)])
 		n.record(replicaLost, "")
 		remaining = slices.DeleteFunc(remaining, func(entry callkernel.Instance) bool { return entry.Name == n.Name })
-		if err := errors.Join(n.disk.erase(ctx), c.distributeDirectory(remaining)); err != nil {
+		if err := errors.Join(n.replaceHost(ctx), c.distributeDirectory(remaining)); err != nil {
 			return err
 		}
 	}
 	if err := errors.Join(c.waitForCopies(ctx), c.distributeDirectory(c.instances)); err != nil {
 		return err
 	}
-	return applyToNodes(targets, func(n *node) error { return n.start(loadMode) })
+	return startNodes(targets)
 }

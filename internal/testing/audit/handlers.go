@@ -31,8 +31,8 @@ const (
 var (
 	retryPolicy = callkernel.WithRetryPolicy(callkernel.RetryPolicy{MaxAttempts: maxAttempts, InitialBackoff: 5 * time.Millisecond})
 	methods     = map[callKind]*callkernel.Method[request, string]{
-		shortCall:   callkernel.NewMethod[request, string](serviceName, "short", optionalKey, retryPolicy),
-		longCall:    callkernel.NewMethod[request, string](serviceName, "long", optionalKey, retryPolicy),
+		shortCall: callkernel.NewMethod[request, string](serviceName, "short", optionalKey, retryPolicy),
+		longCall:  callkernel.NewMethod[request, string](serviceName, "long", optionalKey, retryPolicy),
 		limitedCall: callkernel.NewMethod[request, string](serviceName, "limited", optionalKey, retryPolicy,
 			callkernel.WithConcurrencyLimit(concurrencyLimit)),
 		// A pause can make any attempt time out, so the attempts are not limited.

@@ -34,6 +34,9 @@ const (
 	cancelsSuffix, rowsSuffix, statsSuffix = ".cancels.json", ".rows.json", ".stats.json"
 )
 
+// errReplicasNeeded stands for callkernel.ErrReplicasNeeded, which an old release lacks.
+var errReplicasNeeded = errors.New("the disk has to be kept")
+
 // manifest configures one process of an instance.
 type manifest struct {
 	Name          string
@@ -91,6 +94,9 @@ func runInstance(ctx context.Context, encodedManifest string) error {
 	} else {
 		err = a.runKernel(ctx, directory)
 	}
+	if callkernel.GetCode(err) == "replicas_needed" {
+		return errors.Join(errReplicasNeeded, err)
+	}
 	if err == nil || errors.Is(err, context.Canceled) {
 		return nil
 	}
@@ -106,6 +112,7 @@ func (a *application) runKernel(ctx context.Context, directory *callkernel.Direc
 	if err != nil {
 		return err
 	}
+	a.record(event{Kind: nodeOpened})
 	go a.reportKernelStats(context.WithoutCancel(ctx))
 	if err = a.serve(ctx); ctx.Err() != nil && callkernel.GetCode(err) == codeCommitUnknown {
 		err = nil // The signal to stop ended a commit that had no majority.

@@ -35,8 +35,9 @@ func (a *application) runNode(ctx context.Context, directory *callkernel.Directo
 	if err != nil {
 		return err
 	}
+	a.record(event{Kind: nodeOpened})
 	clientCtx := context.WithoutCancel(ctx) // Shutdown happens under load.
-	go a.reportStats(func() (callkernel.NodeStats, error) { return opened.GetStats(), nil })
+	go a.reportStats(opened.CheckReady, func() (callkernel.NodeStats, error) { return opened.GetStats(), nil })
 	if a.Mode == loadMode && a.Retention == 0 { // With a short retention, a resubmission may make a new call.
 		go a.runSubmissionClient(clientCtx, opened)
 	}
@@ -57,7 +58,8 @@ func (a *application) runNode(ctx context.Context, directory *callkernel.Directo
 			err = opened.Err()
 		}
 	}
-	return errors.Join(err, opened.Shutdown(clientCtx))
+	// What Shutdown promises depends on whether the node is still listed.
+	return errors.Join(err, directory.Reload(), opened.Shutdown(clientCtx))
 }
 
 // setUpInstance numbers the takeover in the database, so that the numbers follow the order of the commits.
@@ -102,7 +104,7 @@ func (a *application) serveTakenInstance(ctx context.Context) {
 func (a *application) reportKernelStats(ctx context.Context) {
 	var term uint64
 	var since time.Time
-	a.reportStats(func() (callkernel.NodeStats, error) {
+	a.reportStats(func() error { return errors.ErrUnsupported }, func() (callkernel.NodeStats, error) {
 		startedAt := readMachineClock()
 		stats, err := a.kernel.GetStats(ctx)
 		for _, replica := range stats.Node.Replicas {
@@ -118,11 +120,15 @@ func (a *application) reportKernelStats(ctx context.Context) {
 	})
 }
 
-func (a *application) reportStats(getStats func() (callkernel.NodeStats, error)) {
+func (a *application) reportStats(checkReady func() error, getStats func() (callkernel.NodeStats, error)) {
 	for range time.Tick(statsInterval) {
 		startedAt := readMachineClock()
 		if stats, err := getStats(); err == nil {
-			if err := writeJSON(a.getFilePath(statsSuffix), map[string]any{"Time": startedAt, "Replicas": stats.Replicas}); err != nil {
+			content := map[string]any{"Time": startedAt, "Replicas": stats.Replicas}
+			if err := checkReady(); err != nil {
+				content["NotReady"] = err.Error()
+			}
+			if err := writeJSON(a.getFilePath(statsSuffix), content); err != nil {
 				panic(err) // The run's directory is not on a disk that is made to fail.
 			}
 		}

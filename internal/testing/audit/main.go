@@ -77,6 +77,9 @@ func main() {
 	stop()
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "audit:", err)
+		if errors.Is(err, errReplicasNeeded) {
+			os.Exit(exitCodeReplicasNeeded)
+		}
 		os.Exit(1)
 	}
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"database/sql"
 	"encoding/json"
@@ -8,6 +9,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"syscall"
 	"time"
 
@@ -15,7 +17,12 @@ import (
 	_ "modernc.org/sqlite" // The stock driver, which reads the databases without the kernel.
 )
 
-const exitTimeout = time.Minute
+const (
+	exitTimeout = time.Minute
+	// exitCodeReplicasNeeded is that of an instance whose Shutdown has returned ErrReplicasNeeded.
+	exitCodeReplicasNeeded = 4
+	restartProofPattern    = "/dev/shm/callkernel-restart-proof-*"
+)
 
 // node is the supervisor's handle on one instance.
 type node struct {
@@ -26,6 +33,8 @@ type node struct {
 	history     *collector
 	// command is nil while the instance is stopped.
 	command *exec.Cmd
+	// isDiskNeeded says that the latest process has exited with exitCodeReplicasNeeded.
+	isDiskNeeded bool
 }
 
 func (n *node) start(mode instanceMode) error {
@@ -61,7 +70,8 @@ func (n *node) stop(signal syscall.Signal) {
 		n.history.record(event{Kind: shutdownSignaled, Instance: n.Name, Process: n.Process})
 	}
 	err := errors.Join(command.Process.Signal(signal), n.waitForExit())
-	if status, _ := command.ProcessState.Sys().(syscall.WaitStatus); err != nil && status.Signal() != signal {
+	n.isDiskNeeded = command.ProcessState.ExitCode() == exitCodeReplicasNeeded
+	if status, _ := command.ProcessState.Sys().(syscall.WaitStatus); err != nil && !n.isDiskNeeded && status.Signal() != signal {
 		n.record(processFailed, err.Error())
 	}
 }
@@ -82,6 +92,26 @@ func (n *node) waitForExit() error {
 
 func (n *node) record(kind eventKind, value string) {
 	n.history.record(event{Kind: kind, Instance: n.Name, Value: value})
+}
+
+// deleteRestartProof does to tmpfs what a reboot does. A proof contains the path of its log.
+func (n *node) deleteRestartProof() error {
+	paths, err := filepath.Glob(restartProofPattern)
+	for _, path := range paths {
+		if content, _ := os.ReadFile(path); bytes.Contains(content, []byte(n.disk.mountPath+"/")) {
+			err = errors.Join(err, os.RemoveAll(path)) // Another node's start may have deleted it as stale.
+		}
+	}
+	return err
+}
+
+// replaceHost gives the stopped node an empty disk and an empty memory.
+func (n *node) replaceHost(ctx context.Context) error {
+	return errors.Join(n.deleteRestartProof(), n.disk.erase(ctx))
+}
+
+func startNodes(nodes []*node) error {
+	return applyToNodes(nodes, func(n *node) error { return n.start(loadMode) })
 }
 
 func applyToNodes(nodes []*node, apply func(*node) error) error {

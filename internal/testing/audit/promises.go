@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"io"
+	"time"
 )
 
 type promise int
@@ -82,12 +83,16 @@ const (
 	uniqueTimerHolds
 	redriveContinuesRun
 	searchFindsCalls
+	crashesDoNotStall
 	// These apply only to failoverTopology.
 	movedCommitsNothing
 	deposedLeaderAnswersNothing
 	deposedLeaderStops
 	olderSchemaNeverRuns
 	submissionMakesOneCall
+	readinessPermitsReplacement
+	shutdownReleasesDisk
+	serviceFormsOnce
 	// The remaining promises apply only to a run with an upgrade.
 	oldReleaseCallsNew
 	newReleaseCallsOld
@@ -178,6 +183,10 @@ var promiseTexts = [promiseCount]string{
 	deposedLeaderStops:           "a deposed leader executes no handler 10 s after it could have noticed",
 	olderSchemaNeverRuns:         "a node with a lower SchemaVersion never runs the instance",
 	submissionMakesOneCall:       "Submit at any nodes, and again later, makes exactly one call",
+	crashesDoNotStall:            "G11 an instance commits within 2 s once a majority of its crashed processes runs",
+	readinessPermitsReplacement:  "G10 every host can be replaced with an empty one as soon as all nodes are ready",
+	shutdownReleasesDisk:         "G10 nodes can leave together, and lose each disk for which Shutdown returns nil",
+	serviceFormsOnce:             "G10 a start, and init, with a partial directory or DNS answer creates no instance",
 	oldReleaseCallsNew:           "upgrade: a call from the old release to the new keeps every promise",
 	newReleaseCallsOld:           "upgrade: a call from the new release to the old keeps every promise",
 	upgradeContinuesCalls:        "upgrade: open calls and timers continue",
@@ -188,13 +197,16 @@ var promiseTexts = [promiseCount]string{
 }
 
 const (
-	maxPrintedViolations = 5
-	clockStepFaultName   = "clock_step"
-	fullDiskFaultName    = "full_disk"
-	partitionFaultName   = "partition"
-	removalFaultName     = "removal"
-	retentionFaultName   = "short_retention"
-	upgradeFaultName     = "upgrade"
+	maxPrintedViolations  = 5
+	clockStepFaultName    = "clock_step"
+	departureFaultName    = "leave_together"
+	partialStartFaultName = "partial_start"
+	replacementFaultName  = "replace_when_ready"
+	fullDiskFaultName     = "full_disk"
+	partitionFaultName    = "partition"
+	removalFaultName      = "removal"
+	retentionFaultName    = "short_retention"
+	upgradeFaultName      = "upgrade"
 )
 
 type verdict struct {
@@ -211,6 +223,7 @@ type report struct {
 	resubmittedKeyCount int
 	faultCounts         map[string]int
 	topology            topology
+	maxResumptionDelay  time.Duration
 }
 
 // isApplicable reports whether a run with r.faultCounts has to keep the promise.
@@ -229,12 +242,14 @@ func (r *report) isApplicable(tested promise) bool {
 		return r.topology != failoverTopology
 	case replicaLossKeepsCommits, nothingIsInDoubt, copiesAreRestored, minorityOutageIsTolerated, unknownCommitIsAtomic,
 		registersAreLinearizable, failedUpdatesAreLinearizable, queriesAreLinearizable, signalsArriveInOrder, selectionIsSaved,
-		tickFiresOnce, uniqueTimerHolds, redriveContinuesRun:
+		tickFiresOnce, uniqueTimerHolds, redriveContinuesRun, crashesDoNotStall:
 		return r.topology.isReplicated()
 	case searchFindsCalls:
 		return r.topology.isReplicated() && !hasShortRetention
-	case movedCommitsNothing, deposedLeaderAnswersNothing, deposedLeaderStops, olderSchemaNeverRuns:
+	case movedCommitsNothing, deposedLeaderAnswersNothing, deposedLeaderStops, olderSchemaNeverRuns, readinessPermitsReplacement:
 		return r.topology == failoverTopology
+	case shutdownReleasesDisk, serviceFormsOnce:
+		return r.topology == failoverTopology && r.faultCounts[upgradeFaultName] == 0
 	case submissionMakesOneCall:
 		return r.topology == failoverTopology && !hasShortRetention
 	case onlyFinishedCallExpires, keyLastsWithRecord:
@@ -259,6 +274,9 @@ func (r *report) observe(tested promise, subject string, holds bool) {
 // printVerdicts returns an error if a promise was violated or never tested.
 func (r *report) printVerdicts(output io.Writer) error {
 	fmt.Fprintf(output, "%d calls and timers; %d keys resubmitted in batches; faults: %v\n", r.callCount, r.resubmittedKeyCount, r.faultCounts)
+	if r.isApplicable(crashesDoNotStall) {
+		fmt.Fprintln(output, "longest resumption after crashes:", r.maxResumptionDelay.Round(time.Millisecond))
+	}
 	fmt.Fprintln(output, "verdict  observations violations promise")
 	failureCount := 0
 	for index, v := range r.verdicts {

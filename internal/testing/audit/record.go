@@ -59,6 +59,7 @@ const (
 	redriveRepeated   eventKind = "redrive_repeated"    // Value is the re-drive's id, and Message the ids that FindCalls yielded
 	workflowFailed    eventKind = "workflow_failed"
 	queryFailed       eventKind = "query_failed"
+	nodeOpened        eventKind = "node_opened" // Open or OpenNode has returned
 	instanceActive    eventKind = "instance_active"
 	instanceStopped   eventKind = "instance_stopped" // with an error
 )
@@ -91,7 +92,8 @@ const (
 	runStarted       eventKind = "run_started"  // Value is the topology
 	replicaLost      eventKind = "replica_lost" // a node's disk was emptied, rolled back or damaged
 	fileDamaged      eventKind = "file_damaged"
-	waitEnded        eventKind = "wait_ended" // for the condition Value; Message is empty unless it timed out
+	waitEnded        eventKind = "wait_ended"      // for the condition Value; Message is empty unless it timed out
+	commitsResumed   eventKind = "commits_resumed" // after a majority had started at Since
 	faultStarted     eventKind = "fault_started"
 	faultEnded       eventKind = "fault_ended"
 	cacheDropped     eventKind = "cache_dropped" // a power loss discarded an unsynced file

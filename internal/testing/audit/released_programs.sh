@@ -1,6 +1,6 @@
 #!/bin/bash
 # Runs the programs of a release's documents, unchanged, against the library of this checkout, on databases that the release wrote.
-# Usage, from the repository root: unshare --net --map-root-user internal/testing/audit/released_programs.sh 79e4adc
+# Usage, from the repository root: unshare --net --map-root-user internal/testing/audit/released_programs.sh b70e4a4
 # The programs have fixed ports, which the network namespace keeps private.
 set -euo pipefail
 revision=$1 root=$PWD module=github.com/gulmarfreight/callkernel work=$(mktemp -d)
@@ -17,19 +17,26 @@ expect_output() {
 	echo "ok: $text"
 }
 
+# print_blocks LANGUAGE FILE FIRST LAST prints the code blocks of LANGUAGE from the heading FIRST to the one before LAST.
+print_blocks() { sed -n "/^## $3/,/^## $4/p" "$work/release/docs/$2" | sed -n "/^\`\`\`$1\$/,/^\`\`\`\$/{/^\`\`\`/!p}"; }
+
+# create_module LIBRARY makes the working directory a module that uses the library at the path LIBRARY.
+create_module() {
+	{ sed "s,^module .*,module programs," "$1/go.mod"; echo "require $module v0.0.0"; echo "replace $module => $1"; } >go.mod
+	cp "$1/go.sum" .
+}
+
 # The release's tree builds the old programs. A module with only their sources builds the new ones.
-mkdir -p "$work"/{release/callee,release/caller,programs,old,new,quickstart,service,freight}
+mkdir -p "$work"/{release,programs,old,new,quickstart,freight}
 git archive "$revision" | tar -x -C "$work/release"
 cd "$work/release"
-sed -n '/^package main/,/^```/p' docs/service.md | sed '$d' >callee/main.go
-cp "$root/internal/testing/audit/testdata/caller.go" caller
-go build -o "$work/old" ./callee ./caller ./examples/{quickstart,freight} ./cmd/callkernel
-cp -r callee caller examples example_test.go "$root/go.sum" "$work/programs"
+go build -o "$work/old" ./examples/{quickstart,freight} ./cmd/callkernel
+cp -r examples example*_test.go "$work/programs"
 cd "$work/programs"
-rm examples/freight/main_test.go # It imports an internal package.
+rm examples/freight/{main,failover}_test.go # They import an internal package.
 find . -name '*.go' -exec sed -i "s,$module/examples,programs/examples," {} +
-{ sed "s,^module .*,module programs," "$root/go.mod"; echo "require $module v0.0.0"; echo "replace $module => $root"; } >go.mod
-go build -o "$work/new" ./callee ./caller ./examples/{quickstart,freight} $module/cmd/callkernel
+create_module "$root"
+go build -o "$work/new" ./examples/{quickstart,freight} $module/cmd/callkernel
 go test ./...
 
 cd "$work/quickstart"
@@ -39,20 +46,29 @@ for build in old old new new; do
 done
 echo "ok: quickstart"
 
-cd "$work/service"
-cat >directory.yaml <<'END'
-instances:
-  - {name: booking-1, service: booking, address: "127.0.0.1:7001", admin_address: "127.0.0.1:7101"}
-  - {name: payments-1, service: payments, address: "127.0.0.1:7002", admin_address: "127.0.0.1:7102"}
-END
-{ ../old/callkernel certs init; ../old/callkernel certs instance -d directory.yaml; } >/dev/null
-../old/callee & callee=$!
-../old/caller submit >submitted & caller=$!
-expect_output sleep ../old/callkernel calls list --runs --database payments-1.db
-kill -9 $callee $caller
-wait $callee $caller 2>/dev/null || true
-../new/callee &
-../new/caller finish >finished &
+# run_first_cluster LIBRARY BUILD runs every command of first-cluster.md on the program of service.md. It starts on LIBRARY and
+# the command of BUILD, and that page's rolling deploy changes to this checkout while a call sleeps.
+run_first_cluster() {
+	mkdir "$work/cluster-$2" && cd "$work/cluster-$2"
+	print_blocks go service.md "Write the handlers" "Start the node" >handlers.go
+	print_blocks go service.md "Start the node" "Call it from" >main.go
+	create_module "$1"
+	go build -o payments .
+	{
+		echo "trap 'kill \${pids[@]} 2>/dev/null' EXIT; PATH=$work/$2:\$PATH"
+		print_blocks sh first-cluster.md "List the nodes" "Deploy a changed"
+		echo "cp $work/programs/go.{mod,sum} .; PATH=$work/new:\$PATH"
+		print_blocks sh first-cluster.md "Deploy a changed" "no such heading"
+	} >commands.sh
+	# The script's output ends with the result of the call that slept, and the number of charges.
+	if ! timeout 300 bash commands.sh >output 2>&1 || [[ $(tail -2 output) != *'"state":"done"'*$'\n'*4* ]] || grep -v 'level=\| INFO \| WARN ' payments-?.log; then
+		echo "FAIL: first cluster, starting on the $2 library"
+		cat output
+		return 1
+	fi
+	echo "ok: first cluster, starting on the $2 library"
+}
+{ run_first_cluster "$work/release" old && run_first_cluster "$root" new; } & first_cluster=$!
 
 cd "$work/freight"
 api=http://127.0.0.1:7280/bookings
@@ -62,8 +78,10 @@ expect_output open book b1 11 visa 0
 expect_output confirmed curl -sS $api/b1
 expect_output open book b2 20 visa 1800
 expect_output open book b5 1 visa 20
+expect_output open curl -sS -X PUT $api/c1 -d '{"truck":"T8","pallets":4,"card":"visa","dock":"north","customs":true}'
 expect_output "waiting for dock" curl -sS $api/b2
 expect_output "waiting for dock" curl -sS $api/b5
+expect_output "waiting for customs" curl -sS $api/c1
 # shellcheck disable=SC2046
 kill -9 $freight $(cat freight-data/*.pid)
 wait $freight 2>/dev/null || true
@@ -72,6 +90,8 @@ expect_output "waiting for dock" curl -sS $api/b2
 for build in old new; do
 	expect_output docks.reserve ../$build/callkernel -d freight-data/directory.yaml --insecure calls list
 done
+expect_output "" curl -sSf -X PUT $api/c1/decision -d '{"officer":"kim","approved":true}'
+expect_output confirmed curl -sS $api/c1
 expect_output open book b3 20 visa 0
 expect_output truck_full curl -sS $api/b3
 expect_output cancel curl -sS -X DELETE $api/b2
@@ -83,6 +103,5 @@ expect_output confirmed curl -sS $api/b5
 expect_output cancel curl -sS -X DELETE $api/b1
 expect_output '"is_refunded":true}]' curl -sS 'http://127.0.0.1:7281/charges?booking=b1'
 
-cd "$work/service"
-expect_output "$(cat submitted)"$'\nfired reminder\nstopped true receipts 1 2' cat finished
+wait $first_cluster
 echo PASS

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -65,10 +66,43 @@ type replicaReport struct {
 	Copies                    int
 	HasData                   bool   `json:"has_data"`
 	CommitIndex               uint64 `json:"commit_index"`
-	Members                   []struct {
-		Node              string
-		Voter, Responding bool
+	Members                   []memberReport
+}
+
+type memberReport struct {
+	Node              string
+	Voter, Responding bool
+}
+
+// nodeReport is the content of a node's file with statsSuffix.
+type nodeReport struct {
+	Time     time.Time
+	Replicas []replicaReport
+	// NotReady is the error of Node.CheckReady.
+	NotReady string
+}
+
+// readReport returns false unless the node has a current report that was made after start.
+func (n *node) readReport(start time.Time) (latest nodeReport, isCurrent bool) {
+	err := readJSON(n.getFilePath(statsSuffix), &latest)
+	return latest, err == nil && !latest.Time.Before(start) && time.Since(latest.Time) <= time.Second
+}
+
+// waitForReadiness returns once all nodes are ready at the same time.
+func (c *cluster) waitForReadiness(ctx context.Context) (err error) {
+	start := time.Now()
+	for deadline := start.Add(settleTimeout); ctx.Err() == nil && time.Now().Before(deadline); sleep(ctx, 20*time.Millisecond) {
+		err = applyToNodes(c.nodes, func(n *node) error {
+			if latest, isCurrent := n.readReport(start); !isCurrent || latest.NotReady != "" {
+				return fmt.Errorf("%s was not ready within %v: %s", n.Name, settleTimeout, latest.NotReady)
+			}
+			return nil
+		})
+		if err == nil {
+			return nil
+		}
 	}
+	return errors.Join(err, ctx.Err())
 }
 
 // waitForCopies returns once each instance runs, and all its voters have committed what it had at the call.
@@ -92,11 +126,8 @@ func (c *cluster) waitForCopies(ctx context.Context) (err error) {
 func (c *cluster) readReplicaReports(start time.Time) map[string]map[string]replicaReport {
 	reports := map[string]map[string]replicaReport{}
 	for _, n := range c.nodes {
-		var stats struct {
-			Time     time.Time
-			Replicas []replicaReport
-		}
-		if readJSON(n.getFilePath(statsSuffix), &stats) != nil || stats.Time.Before(start) || time.Since(stats.Time) > time.Second {
+		stats, isCurrent := n.readReport(start)
+		if !isCurrent {
 			continue
 		}
 		for _, replica := range stats.Replicas {
