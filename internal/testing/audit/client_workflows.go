@@ -1,5 +1,3 @@
-//go:build !oldrelease
-
 package main
 
 import (
@@ -168,6 +166,3 @@ func (a *application) runQueryClient(ctx context.Context, client string, isStopp
 		time.Sleep(time.Duration(random.ExpFloat64() * float64(a.CallInterval)))
 	}
 }
-
-// optionalKey lets the calls without a routing key reach a keyed service.
-var optionalKey = callkernel.WithOptionalRoutingKey()

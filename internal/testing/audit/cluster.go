@@ -207,16 +207,14 @@ func (c *cluster) distributeDirectory(instances []callkernel.Instance) error {
 	})
 }
 
-// writeDirectory also writes the file for an old release, which refuses the key "services".
 func (c *cluster) writeDirectory(path string, instances []callkernel.Instance) error {
 	content := map[string]any{"instances": instances}
-	err := writeJSON(path+oldDirectorySuffix, content)
 	if c.topology == singleTopology {
 		content["services"] = []map[string]any{{"name": serviceName, "replicas": 1}}
 	} else if c.isElastic() {
 		content["services"] = []map[string]any{{"name": serviceName, "instances": elasticInstanceCount, "keyed": true, "replicas": c.countCopies()}}
 	}
-	return errors.Join(err, writeJSON(path, content))
+	return writeJSON(path, content)
 }
 
 func readJSON(path string, value any) error {

@@ -55,7 +55,7 @@ func (c *cluster) buildWithSteppingClock(ctx context.Context) error {
 }
 
 // buildOldRelease compiles the current source of this package against the library at c.oldRevision.
-// Files that use a name that an old release lacks have the build constraint !oldrelease.
+// current_release.go has the names that b70e4a4 lacks. Earlier releases lack more, and cannot be built.
 func (c *cluster) buildOldRelease(ctx context.Context) error {
 	output, err := runCommand(ctx, "git", "rev-parse", "--show-toplevel")
 	if err != nil {

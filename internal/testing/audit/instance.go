@@ -28,7 +28,6 @@ const (
 const (
 	preDrainDuration = 500 * time.Millisecond
 
-	oldDirectorySuffix = ".old"
 	// The files of an instance or node in manifest.RunDirectory: the cancelIssued events that a sweep probes, the rows
 	// that it found, and the latest statistics of a node.
 	cancelsSuffix, rowsSuffix, statsSuffix = ".cancels.json", ".rows.json", ".stats.json"
@@ -78,9 +77,6 @@ func runInstance(ctx context.Context, encodedManifest string) error {
 	var a application
 	if err := json.Unmarshal([]byte(encodedManifest), &a.manifest); err != nil {
 		return err
-	}
-	if a.IsOldRelease {
-		a.DirectoryPath += oldDirectorySuffix
 	}
 	directory, err := callkernel.LoadDirectory(a.DirectoryPath)
 	if err != nil {

@@ -1,5 +1,3 @@
-//go:build !oldrelease
-
 package main
 
 import (
@@ -37,7 +35,7 @@ func (a *application) runNode(ctx context.Context, directory *callkernel.Directo
 	}
 	a.record(event{Kind: nodeOpened})
 	clientCtx := context.WithoutCancel(ctx) // Shutdown happens under load.
-	go a.reportStats(opened.CheckReady, func() (callkernel.NodeStats, error) { return opened.GetStats(), nil })
+	go a.reportStats(func() error { return checkReady(opened) }, func() (callkernel.NodeStats, error) { return opened.GetStats(), nil })
 	if a.Mode == loadMode && a.Retention == 0 { // With a short retention, a resubmission may make a new call.
 		go a.runSubmissionClient(clientCtx, opened)
 	}
@@ -120,12 +118,12 @@ func (a *application) reportKernelStats(ctx context.Context) {
 	})
 }
 
-func (a *application) reportStats(checkReady func() error, getStats func() (callkernel.NodeStats, error)) {
+func (a *application) reportStats(getReadiness func() error, getStats func() (callkernel.NodeStats, error)) {
 	for range time.Tick(statsInterval) {
 		startedAt := readMachineClock()
 		if stats, err := getStats(); err == nil {
 			content := map[string]any{"Time": startedAt, "Replicas": stats.Replicas}
-			if err := checkReady(); err != nil {
+			if err := getReadiness(); err != nil {
 				content["NotReady"] = err.Error()
 			}
 			if err := writeJSON(a.getFilePath(statsSuffix), content); err != nil {

@@ -1,5 +1,3 @@
-//go:build !oldrelease
-
 package main
 
 import (

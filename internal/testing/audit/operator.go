@@ -82,12 +82,21 @@ func (c *cluster) recoverInstance(ctx context.Context, n *node) error {
 	for isComplete := false; !isComplete; {
 		output, err := runCommand(ctx, c.getPath("callkernel"), "recover", "--json", "--database", n.DatabasePath,
 			"--directory", n.DirectoryPath, "--ca", n.TLS.CAFile, "--cert", n.TLS.CertFile)
-		if exit, ok := errors.AsType[*exec.ExitError](err); err != nil && (!ok || exit.ExitCode() != exitCodeUnreachable) {
-			return err
-		}
-		isComplete = err == nil
 		var report callkernel.RecoveryReport
-		if err := json.Unmarshal(output, &report); err != nil {
+		var periods struct{ Unaccounted []struct{ Peer string } } // An old release's report lacks this field.
+		if decodeErr := errors.Join(json.Unmarshal(output, &report), json.Unmarshal(output, &periods)); decodeErr != nil {
+			return errors.Join(err, decodeErr)
+		}
+		exit, hasExited := errors.AsType[*exec.ExitError](err)
+		isComplete = !hasExited || exit.ExitCode() != exitCodeUnreachable
+		// The command fails if a peer cannot account for a period. In this run, only one that has lost a disk itself may say so.
+		isExplained := len(periods.Unaccounted) > 0
+		for _, period := range periods.Unaccounted {
+			isExplained = isExplained && slices.ContainsFunc(c.history.getEvents(), func(e event) bool {
+				return e.Instance == period.Peer && (e.Kind == diskReplaced || e.IsOldRelease)
+			})
+		}
+		if isComplete && err != nil && !isExplained {
 			return err
 		}
 		for list, entries := range map[string][]callkernel.RecoveryEntry{

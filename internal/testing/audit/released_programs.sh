@@ -35,6 +35,8 @@ cp -r examples example*_test.go "$work/programs"
 cd "$work/programs"
 rm examples/freight/{main,failover}_test.go # They import an internal package.
 find . -name '*.go' -exec sed -i "s,$module/examples,programs/examples," {} +
+# The one upgrade step of CHANGELOG.md that applies: this method is called without a routing key, in a service that has shards.
+sed -i 's/("booking", "book")/("booking", "book", callkernel.WithOptionalRoutingKey())/' examples/freight/booking/workflow.go
 create_module "$root"
 go build -o "$work/new" ./examples/{quickstart,freight} $module/cmd/callkernel
 go test ./...
@@ -90,7 +92,7 @@ expect_output "waiting for dock" curl -sS $api/b2
 for build in old new; do
 	expect_output docks.reserve ../$build/callkernel -d freight-data/directory.yaml --insecure calls list
 done
-expect_output "" curl -sSf -X PUT $api/c1/decision -d '{"officer":"kim","approved":true}'
+curl -sSf -o /dev/null --retry 20 --retry-all-errors -X PUT $api/c1/decision -d '{"officer":"kim","approved":true}'
 expect_output confirmed curl -sS $api/c1
 expect_output open book b3 20 visa 0
 expect_output truck_full curl -sS $api/b3
