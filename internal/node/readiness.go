@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/replication"
 )
 
 // The next node of a service may stop when all of its nodes are ready. A node is not ready for one of three kinds of reason:
@@ -14,7 +15,7 @@ import (
 //   - Its own: it leaves, or one of its replicas does not vote with current data.
 //   - An outage: an instance runs nowhere, or a node has yet to copy a replica that is newly placed on it.
 //   - An instance lacks a copy. That holds back only a node that has never been ready, on which a rollout waits. Otherwise the
-//     node with the missing copy is the one that is not ready.
+//     node with the missing copy is the one that is not ready. If that node is no longer listed, it counts as an outage.
 //
 // Every node sees the last two, but a load balancer must keep most of them. So only one node reports them for longer than
 // outageGracePeriod: one that has never been ready if there is any, and then the first by name.
@@ -28,6 +29,8 @@ type readinessReport struct {
 	ReportsOutage bool `json:"reports_outage,omitempty"`
 	// Degraded is an instance that the node leads and that lacks a current copy, or is empty.
 	Degraded string `json:"degraded,omitempty"`
+	// Unreplaced is such an instance whose missing copy belongs to no node that is expected back.
+	Unreplaced string `json:"unreplaced,omitempty"`
 }
 
 // CheckReady returns nil if the node does not keep the next node of its service from stopping. It waits for nothing.
@@ -47,7 +50,7 @@ func (n *Node) CheckReady() error {
 // updateReadiness returns why the node is not ready, or "".
 func (n *Node) updateReadiness() string {
 	h, now, others := &n.health, n.getTime(), n.members.listResponding()
-	h.report.Degraded = n.findDegradedInstance()
+	h.report.Degraded, h.report.Unreplaced = n.findDegradedInstances()
 	ownReason, outage := n.explainOwnReplicas(), n.explainOutage(others)
 	if h.outageStart = cmp.Or(h.outageStart, now); outage == "" {
 		h.outageStart = 0
@@ -67,13 +70,30 @@ func (n *Node) updateReadiness() string {
 	return reason
 }
 
-func (n *Node) findDegradedInstance() (first string) {
+// findDegradedInstances returns the first instance that the node leads and that lacks a copy, and the first of those with too
+// few members that are expected to run.
+func (n *Node) findDegradedInstances() (degraded, unreplaced string) {
 	for name, status := range n.statuses {
-		if status.IsLeader && status.Copies < status.DesiredCopies && (first == "" || name < first) {
-			first = name
+		if !status.IsLeader || status.Copies >= status.DesiredCopies {
+			continue
+		}
+		degraded = min(cmp.Or(degraded, name), name)
+		expected := slices.DeleteFunc(slices.Clone(status.Members), func(m replication.MemberStatus) bool {
+			entry, _ := n.record.FindNode(m.Node)
+			return !n.members.isHeard(m.Node) && !entry.IsRestarting && !n.isListed(entry)
+		})
+		if len(expected) < status.DesiredCopies {
+			unreplaced = min(cmp.Or(unreplaced, name), name)
 		}
 	}
-	return first
+	return degraded, unreplaced
+}
+
+// hasSingleCopyPeer reports whether the other node of a service of two runs a release that keeps single copies there. This node
+// gets its second copies only once that one is upgraded, so a rollout must not wait for them.
+func (n *Node) hasSingleCopyPeer() bool {
+	return n.record.Deployment == 0 && n.getReplicaCount() == 2 &&
+		slices.ContainsFunc(n.members.listResponding(), func(m *member) bool { return m.report.RecordDigest == 0 })
 }
 
 func (n *Node) explainOwnReplicas() string {
@@ -81,7 +101,7 @@ func (n *Node) explainOwnReplicas() string {
 	if own := n.instances[self]; (n.isPinned() || n.replicas == nil) && (own == nil || !own.isReady()) {
 		return fmt.Sprintf("instance %s has not started", self)
 	}
-	if n.replicas == nil || n.awaitsInit() {
+	if n.replicas == nil || n.awaitsInit() || n.hasSingleCopyPeer() {
 		return ""
 	}
 	if !n.isMember() {
@@ -100,7 +120,7 @@ func (n *Node) explainOwnReplicas() string {
 }
 
 func (n *Node) explainOutage(others []*member) string {
-	if n.replicas == nil || n.awaitsInit() {
+	if n.replicas == nil || n.awaitsInit() || n.hasSingleCopyPeer() {
 		return ""
 	}
 	placed, leaders := n.listPlacedInstances(), *n.leaders.Load()
@@ -120,11 +140,14 @@ func (n *Node) explainOutage(others []*member) string {
 			return fmt.Sprintf("no node runs instance %s", name)
 		}
 	}
-	degraded := n.health.report.Degraded
+	degraded, unreplaced := n.health.report.Degraded, n.health.report.Unreplaced
 	for _, m := range others {
-		degraded = cmp.Or(degraded, m.report.Degraded)
+		degraded, unreplaced = cmp.Or(degraded, m.report.Degraded), cmp.Or(unreplaced, m.report.Unreplaced)
 	}
-	if degraded != "" && !n.health.report.HasBeenReady {
+	if n.health.report.HasBeenReady {
+		degraded = unreplaced
+	}
+	if degraded != "" {
 		return fmt.Sprintf("instance %s lacks a copy", degraded)
 	}
 	return ""

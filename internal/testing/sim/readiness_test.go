@@ -103,6 +103,31 @@ func TestRestartedNodeIsNotReadyWhileAnotherIsDown(t *testing.T) {
 	})
 }
 
+// No probe of the removed node fails, so another node has to say that an instance would lose its majority with the next one.
+func TestOneNodeIsNotReadyUntilCopiesOfRemovedNodeAreReplaced(t *testing.T) {
+	for _, nodeCount := range []int{3, 4} {
+		runFleetScript(t, sixTrucks, nodeCount, func(f *fleet) error {
+			if err := f.waitUntilAllReady(); err != nil {
+				return err
+			}
+			removed := f.machines[nodeCount-1]
+			endOutage := removed.BeginOutage()
+			removed.isInDNS = false
+			removed.Kill()
+			f.Sleep(8 * time.Second)
+			err := f.checkUnreadyNodes(f.machines[0])
+			if f.Sleep(30 * time.Second); nodeCount == 3 {
+				err = errors.Join(err, f.checkUnreadyNodes(f.machines[0]))
+			} else {
+				err = errors.Join(err, f.checkUnreadyNodes())
+			}
+			removed.isInDNS = true
+			endOutage()
+			return errors.Join(err, f.waitUntilAllReady())
+		})
+	}
+}
+
 // A deployment tool can wait for ready nodes before it runs init.
 func TestNodesThatAwaitOnlyInitAreReady(t *testing.T) {
 	scenario := Scenario{run: func(s *simulation) error {
