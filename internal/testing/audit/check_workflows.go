@@ -83,12 +83,9 @@ func (k *checker) checkRedrives() {
 func (k *checker) checkTicks() {
 	ticks := groupEvents(k.instanceEvents[tickRow], func(row event) int64 { return row.Since.Unix() })
 	seconds := slices.Collect(maps.Keys(ticks))
-	// Ticks follow a clock that steps, and the record does not. An old release declares no schedule.
+	// Ticks follow a clock that steps, and the record does not.
 	if len(k.calls) > 0 && k.faultCounts[clockStepFaultName] == 0 {
 		first, last := k.calls[0].plannedAt.Add(scheduleMargin), k.calls[len(k.calls)-1].plannedAt.Add(-scheduleMargin)
-		if k.faultCounts[upgradeFaultName] > 0 {
-			first = last
-		}
 		if !first.After(last) {
 			seconds = append(seconds, first.Unix(), last.Unix())
 		}

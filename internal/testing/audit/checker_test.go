@@ -287,7 +287,7 @@ func listKeyCases() []violationCase {
 func TestCheckerReportsEachViolation(t *testing.T) {
 	covered := map[promise]bool{}
 	cases := slices.Concat(listViolationCases(t), listDataCases(), listOrderingCases(), listDeploymentCases(), listOptionCases(),
-		listKeyCases(), listRejectionCases(), listRegisterCases(), listReplicaCases(t), listWorkflowCases(), listReleaseCases())
+		listKeyCases(), listRejectionCases(), listRegisterCases(), listReplicaCases(t), listWorkflowCases(), listReleaseCases(), listOperationCases())
 	for _, c := range cases {
 		covered[c.violated] = true
 		t.Run(promiseTexts[c.violated], func(t *testing.T) {
