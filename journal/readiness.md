@@ -24,6 +24,10 @@ The promise is therefore about all nodes together: the next one may stop when al
 - A node's own replicas are not enough. A pod with a new name votes in its groups, while other groups still count the dead pod. A node that has
   just started therefore also waits until no leader lacks a copy.
 - The first tick came before the first placement, so a node with nothing placed on it yet counted as having been ready (seed 160 of `operator` at 7df93b0).
+- A dead node that is no longer listed has no probe that could fail. On real processes, all three remaining nodes of four were ready while three of four
+  instances had two copies, and the next stop took their majority. One node now reports that. With the 3 s of grace and the 3 s of silence of the
+  reports, the gap was still 6 s, so it uses the leader's view and no grace.
+- The first upgraded node of a service of two never became ready, because b70e4a4 keeps single copies there. It no longer waits for its copies.
 - Nodes that wait only for `init` are ready, since a deployment tool may wait for them before it runs that. A single empty node is not, because it
   cannot tell a new service from a DNS answer that hides the existing one.
 

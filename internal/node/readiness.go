@@ -15,7 +15,7 @@ import (
 //   - Its own: it leaves, or one of its replicas does not vote with current data.
 //   - An outage: an instance runs nowhere, or a node has yet to copy a replica that is newly placed on it.
 //   - An instance lacks a copy. That holds back only a node that has never been ready, on which a rollout waits. Otherwise the
-//     node with the missing copy is the one that is not ready. If that node is no longer listed, it counts as an outage.
+//     node with the missing copy is the one that is not ready. If that node is no longer listed, one node reports that at once.
 //
 // Every node sees the last two, but a load balancer must keep most of them. So only one node reports them for longer than
 // outageGracePeriod: one that has never been ready if there is any, and then the first by name.
@@ -56,6 +56,13 @@ func (n *Node) updateReadiness() string {
 		h.outageStart = 0
 	}
 	isLasting := outage != "" && now-h.outageStart >= outageGracePeriod
+	unreplaced := h.report.Unreplaced
+	for _, m := range others {
+		unreplaced = cmp.Or(unreplaced, m.report.Unreplaced)
+	}
+	if unreplaced != "" && !n.hasSingleCopyPeer() {
+		outage, isLasting = cmp.Or(outage, fmt.Sprintf("instance %s lacks a copy", unreplaced)), true
+	}
 	isReportedElsewhere := slices.ContainsFunc(others, func(m *member) bool {
 		if m.report.HasBeenReady != h.report.HasBeenReady {
 			return m.report.ReportsOutage && h.report.HasBeenReady
@@ -80,7 +87,7 @@ func (n *Node) findDegradedInstances() (degraded, unreplaced string) {
 		degraded = min(cmp.Or(degraded, name), name)
 		expected := slices.DeleteFunc(slices.Clone(status.Members), func(m replication.MemberStatus) bool {
 			entry, _ := n.record.FindNode(m.Node)
-			return !n.members.isHeard(m.Node) && !entry.IsRestarting && !n.isListed(entry)
+			return m.Node != n.options.Self.Name && !m.IsResponding && !entry.IsRestarting && !n.isListed(entry)
 		})
 		if len(expected) < status.DesiredCopies {
 			unreplaced = min(cmp.Or(unreplaced, name), name)
@@ -140,14 +147,11 @@ func (n *Node) explainOutage(others []*member) string {
 			return fmt.Sprintf("no node runs instance %s", name)
 		}
 	}
-	degraded, unreplaced := n.health.report.Degraded, n.health.report.Unreplaced
+	degraded := n.health.report.Degraded
 	for _, m := range others {
-		degraded, unreplaced = cmp.Or(degraded, m.report.Degraded), cmp.Or(unreplaced, m.report.Unreplaced)
+		degraded = cmp.Or(degraded, m.report.Degraded)
 	}
-	if n.health.report.HasBeenReady {
-		degraded = unreplaced
-	}
-	if degraded != "" {
+	if degraded != "" && !n.health.report.HasBeenReady {
 		return fmt.Sprintf("instance %s lacks a copy", degraded)
 	}
 	return ""

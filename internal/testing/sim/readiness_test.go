@@ -114,7 +114,7 @@ func TestOneNodeIsNotReadyUntilCopiesOfRemovedNodeAreReplaced(t *testing.T) {
 			endOutage := removed.BeginOutage()
 			removed.isInDNS = false
 			removed.Kill()
-			f.Sleep(8 * time.Second)
+			f.Sleep(3 * time.Second)
 			err := f.checkUnreadyNodes(f.machines[0])
 			if f.Sleep(30 * time.Second); nodeCount == 3 {
 				err = errors.Join(err, f.checkUnreadyNodes(f.machines[0]))
