@@ -83,7 +83,8 @@ func Recover(ctx context.Context, config Config, options RecoverOptions) (Recove
 func checkAccounted(report RecoveryReport, err error) (RecoveryReport, error) {
 	if err == nil && len(report.Unaccounted) > 0 {
 		err = base.Errorf(CodeUnaccounted, "instance %s is recovered, but nobody can account for its calls with %s, because %s; "+
-			"compare the business data of each period in RecoveryReport.Unaccounted", report.Instance, report.Unaccounted[0].Peer, report.Unaccounted[0].Reason)
+			"compare the business data of each period in RecoveryReport.Unaccounted",
+			report.Instance, report.Unaccounted[0].Peer, report.Unaccounted[0].Reason)
 	}
 	return report, err
 }
