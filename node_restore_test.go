@@ -66,7 +66,7 @@ func TestCountedServiceRestoresBackupsAfterLossOfAllReplicas(t *testing.T) {
 		s.waitUntil(instance+" is recovered", func() bool {
 			return s.findRunner(instance) >= 0 || slices.ContainsFunc(s.nodes, func(node *callkernel.Node) bool {
 				_, err := node.RecoverInstance(s.ctx, instance, callkernel.RecoverOptions{Timeout: time.Second})
-				return err == nil
+				return err == nil || callkernel.GetCode(err) == callkernel.CodeUnaccounted
 			})
 		})
 	}

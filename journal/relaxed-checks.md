@@ -297,7 +297,7 @@ The reviewer had written none of these changes. A verdict that names no run was 
 | `overload` requires a window, and scales the reconnect limit (154bba0) | Stricter: 24 s for 200 senders. It is unchanged at 90 s for 3,000, which is still looser than the original 60 s. |
 | Throughput counts each call once, and needs a positive baseline (154bba0) | Stricter on slow paths. The baseline is counted in the same way. |
 
-## Ninth review: b70e4a4 to 8974c88
+## Ninth review: b70e4a4 to 9bbe9cc
 
 The reviewer had written none of these changes. A verdict that names no run was made from the diff. `testbed-figures.md` has the histories that the corrected figures still hid.
 
@@ -317,7 +317,7 @@ The reviewer had written none of these changes. A verdict that names no run was 
 | Simulated processes on `Open` ignore `ErrReplicasNeeded`; `failover` does under overlapping faults | Accepted, since their disks stay. A needless refusal on `Open` would go unnoticed by random seeds |
 | The heartbeats of nodes stop after 90 s of idle time instead of 30 s | Stricter: more is simulated |
 | The audit's deposed leader may act for 10 s, or during any fault of its node but a partition (451d4a7) | Stricter, since there was no limit. It is five times the documented 2 s, and a full disk excuses it too |
-| The audit expects ticks throughout the load (451d4a7) | Stricter. A run with a clock step keeps the old check, and an upgrade requires only the last tick |
+| The audit expects ticks throughout the load (451d4a7) | Stricter. A run with a clock step keeps the old check |
 | A failing compensation is counted once (535fb49) | Stricter in the count. It no longer says which side counts |
 | `≥ N` on the status page; 422 for a conflict; changed texts of errors and advice | Accepted. Each asserts the new behavior exactly |
 | A large commit must sync, and a small one must not (cbe28a6) | Accepted. The checks of invisibility are unchanged |
@@ -326,7 +326,11 @@ The reviewer had written none of these changes. A verdict that names no run was 
 | A test waits for `/readyz`, and two expect or avoid `ErrReplicasNeeded` | Accepted. Readiness and `Shutdown` changed by design |
 | The test of an operation inside a `View` fails a write instead of damaging a page | Accepted. It covers the same wait, with `Update` instead of `View` as the inner operation |
 | The test of the goodput was replaced | Accepted, for the new definition. A collapse after the overload's interval is no longer in the ratio, but is in `all_p99_ms` |
+| The audit accepts a `recover` that fails with unaccounted periods | Accepted. Each period's peer must have lost a disk or run b70e4a4, though at any time of the run |
+| The audit upgrades from b70e4a4, and no longer builds earlier releases or their programs (da46c94) | Looser for those releases, whose databases only the fixtures now cover. Stricter for ticks during an upgrade |
+| The scripts of a fork set `SingleCopyNodes` (9bb30d5) | Accepted. A sole voter no longer leads unconfirmed, and a new test requires that |
 | The mutations whose text changed | All keep their names. They were not run for this review |
 
-The reviewer changed three tests, which nobody else has checked. `recoverNode` and the test of a restored service require `ErrUnaccounted` exactly if the report has a period.
+The reviewer changed five tests, which nobody else has checked. `recoverNode` and the test of a restored service require `ErrUnaccounted` exactly if the report has a period,
+and two loops over `RecoverInstance` end at that error too.
 `TestDamagedReplicaOfNodeReturnsErrMoved` selects its instance by name, because another one could run on the first node after the restart.

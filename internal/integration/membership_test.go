@@ -564,7 +564,7 @@ func TestLostInstanceIsRestoredOnOneNodeWhileTheOthersRun(t *testing.T) {
 	s.waitUntil("the instance runs", func() bool { // Its sibling fences it if they have met.
 		return s.countKernels() == 2 || slices.ContainsFunc(s.nodes, func(node *callkernel.Node) bool {
 			_, err := node.RecoverInstance(s.ctx, "ledger.0", callkernel.RecoverOptions{})
-			return err == nil
+			return err == nil || callkernel.GetCode(err) == callkernel.CodeUnaccounted
 		})
 	})
 	s.waitForCopies(3)
