@@ -19,6 +19,7 @@ func newBenchCommand() *cobra.Command {
 		Short: "Run a checked benchmark and measure its floor",
 		Long: `Run a benchmark with one process per instance, and check every call.
 
+  capacity  six instances per core with the load of sparse, at the highest rate with a p99 of 50 ms
   dense     one saturated instance per core
   sparse    60 instances at an average of 56 calls a second each, 1 in 20 cancelled
   latency   two instances, one call at a time
@@ -42,6 +43,7 @@ It runs after the kernel, or for latency in turns with it.`,
 	flags.DurationVar(&options.Retention, "retention", 2*time.Second, "retention of finished calls; it is short so that GC runs within the measurement")
 	flags.IntVar(&options.InstanceCount, "instances", 0, "number of instances (default: by benchmark)")
 	flags.IntVar(&options.Concurrency, "concurrency", 0, "calls in flight per calling instance (default: 256 in dense, 1 in latency)")
+	flags.Float64Var(&options.RateFactor, "rate-factor", 0, "multiplies the rates of sparse and capacity, which then does not search")
 	addReplicasFlag(command, &options.Replicas)
 	flags.BoolVar(&options.SkipFloor, "skip-floor", false, "do not measure the floor")
 	flags.StringVar(&options.DataDirectory, "data-dir", "", "existing directory on the disk to measure (default: the temporary directory)")

@@ -45,7 +45,7 @@ func TestRunChecksCallsAndMeasuresFloor(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			dataDirectory := t.TempDir()
 			result, err := Run(t.Context(), Options{
-				Name: name, Duration: 1500 * time.Millisecond, Warmup: time.Nanosecond, InstanceCount: 2,
+				Name: name, Duration: 1500 * time.Millisecond, Warmup: time.Nanosecond, InstanceCount: 2, RateFactor: 1,
 				DataDirectory: dataDirectory, Progress: t.Output(),
 			})
 			require.NoError(t, err)
@@ -111,13 +111,13 @@ func (s *recordingSystem) executeCall(_ context.Context, call plannedCall) error
 
 func TestRunRefusesInvalidOptions(t *testing.T) {
 	for expected, options := range map[string]Options{
-		"expected one of dense, latency, sparse": {Name: "fast", Duration: time.Second},
-		"duration is 0s":                         {Name: "dense"},
-		"instances is 1":                         {Name: "dense", Duration: time.Second, InstanceCount: 1},
-		"retention is -1s":                       {Name: "dense", Duration: time.Second, Retention: -time.Second},
-		"concurrency is -1":                      {Name: "dense", Duration: time.Second, Concurrency: -1},
-		"replicas is 2":                          {Name: "dense", Duration: time.Second, Replicas: 2},
-		"is an open loop":                        {Name: "sparse", Duration: time.Second, Concurrency: 8},
+		"expected one of capacity, dense, latency, sparse": {Name: "fast", Duration: time.Second},
+		"duration is 0s":    {Name: "dense"},
+		"instances is 1":    {Name: "dense", Duration: time.Second, InstanceCount: 1},
+		"retention is -1s":  {Name: "dense", Duration: time.Second, Retention: -time.Second},
+		"concurrency is -1": {Name: "dense", Duration: time.Second, Concurrency: -1},
+		"replicas is 2":     {Name: "dense", Duration: time.Second, Replicas: 2},
+		"is an open loop":   {Name: "sparse", Duration: time.Second, Concurrency: 8},
 	} {
 		options.Progress = io.Discard
 		_, err := Run(t.Context(), options)

@@ -36,9 +36,17 @@ type benchmark struct {
 	hasOneCaller bool
 	// alternatesWithFloor runs kernel and floor in alternating timeSlices. It requires closed loops.
 	alternatesWithFloor bool
-	warmup              time.Duration
-	load                load
+	// searchesCapacity scales the open loops to the highest rate that holds maxCapacityP99. Services then have multiples of
+	// three instances, so that none needs further nodes.
+	searchesCapacity bool
+	warmup           time.Duration
+	load             load
 }
+
+var (
+	sparseServiceWeights = []int{16, 12, 9, 7, 6, 4, 3, 3}
+	sparseLoad           = load{CallsPerSecond: 56, CancelFraction: 0.05}
+)
 
 var benchmarks = map[string]benchmark{
 	"dense": {
@@ -47,11 +55,10 @@ var benchmarks = map[string]benchmark{
 		warmup:         4 * time.Second,
 		load:           load{Concurrency: 256},
 	},
-	"sparse": {
-		instanceCount:  60,
-		serviceWeights: []int{16, 12, 9, 7, 6, 4, 3, 3},
-		warmup:         6 * time.Second,
-		load:           load{CallsPerSecond: 56, CancelFraction: 0.05},
+	"sparse": {instanceCount: 60, serviceWeights: sparseServiceWeights, warmup: 6 * time.Second, load: sparseLoad},
+	"capacity": {
+		instanceCount: nodesPerCore * runtime.GOMAXPROCS(0), serviceWeights: sparseServiceWeights, searchesCapacity: true,
+		warmup: 3 * time.Second, load: sparseLoad,
 	},
 	"latency": {
 		instanceCount:       2,
@@ -83,7 +90,11 @@ func (b benchmark) buildTopology() ([]directory.Instance, map[string]load) {
 	instances := make([]directory.Instance, b.instanceCount)
 	var services []string
 	for index := range instances {
-		service := weightedServices[index*len(weightedServices)/len(instances)]
+		position := index
+		if b.searchesCapacity && len(instances) >= nodesPerCore {
+			position -= index % 3
+		}
+		service := weightedServices[position*len(weightedServices)/len(instances)]
 		instances[index] = directory.Instance{Name: fmt.Sprintf("%s-%d", service, index), Service: service}
 		services = slices.Compact(append(services, service))
 	}

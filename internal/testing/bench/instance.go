@@ -66,6 +66,8 @@ type instanceConfig struct {
 type round struct {
 	Start            time.Time
 	Warmup, Duration time.Duration
+	// RateFactor multiplies the rates of open loops, unless it is 0.
+	RateFactor float64
 }
 
 // command is one of the further inputs of an instance process. Exactly one field is set.
@@ -142,6 +144,7 @@ func measureRound(ctx context.Context, runner *loadRunner, measured round) (*mea
 	start := time.Now().Add(time.Until(measured.Start)) // This adds a reading of the monotonic clock.
 	runner.windowStart = start.Add(runner.slices.getElapsed(measured.Warmup))
 	runner.windowEnd = runner.windowStart.Add(runner.slices.getElapsed(measured.Duration))
+	runner.rateFactor = measured.RateFactor
 	runner.finishedCount, runner.latency = 0, histogram.Histogram{}
 	ctx, cancel := context.WithDeadline(ctx, runner.windowEnd.Add(drainTimeout))
 	defer cancel()

@@ -51,6 +51,7 @@ type loadRunner struct {
 	directory *directory.Snapshot
 	// The load runs from its start to windowEnd. The time before windowStart is the warm-up.
 	windowStart, windowEnd time.Time
+	rateFactor             float64
 
 	callCount atomic.Uint64
 
@@ -86,7 +87,8 @@ func (r *loadRunner) runOpenLoop(parent context.Context, start time.Time) error 
 	var clients sync.WaitGroup
 	planCall := r.newPlanner(uint64(r.load.Concurrency))
 	loop := loadgen.OpenLoop{
-		Schedule: workload.Schedule{{Duration: r.windowEnd.Sub(start), Rate: r.load.CallsPerSecond}}, Seed: r.load.Seed, Share: 1, Start: start,
+		Schedule: workload.Schedule{{Duration: r.windowEnd.Sub(start), Rate: r.load.CallsPerSecond * cmp.Or(r.rateFactor, 1)}},
+		Seed:     r.load.Seed, Share: 1, Start: start,
 	}
 	err := loop.Run(ctx, func(arrival loadgen.Arrival) func() {
 		call := planCall()

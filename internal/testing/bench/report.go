@@ -3,6 +3,7 @@ package bench
 import (
 	"fmt"
 	"io"
+	"runtime"
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/testing/testbed/report"
@@ -19,6 +20,10 @@ type Report struct {
 	Seconds   float64 `json:"seconds"`
 
 	report.Calls
+
+	// CallsPerSecondPerCore and its floor's are set by the benchmark "capacity". They are 0 if no rate holds the p99.
+	CallsPerSecondPerCore      *float64 `json:"calls_per_second_per_core,omitempty"`
+	FloorCallsPerSecondPerCore *float64 `json:"floor_calls_per_second_per_core,omitempty"`
 
 	// CollectedBytesPerCall is what GC deleted. It is 0 if the retention outlasts the run.
 	CollectedBytesPerCall float64 `json:"collected_bytes_per_call"`
@@ -68,6 +73,19 @@ func (r *Report) setFloorRates(measured *measurement, window time.Duration) {
 	r.FloorP50Ms, r.FloorP99Ms = rates.OverheadP50Ms, rates.OverheadP99Ms
 }
 
+// setCapacity takes the final rounds of the searches. floor may be nil.
+func (r *Report) setCapacity(kernel, floor *measurement, window time.Duration) {
+	compute := func(measured *measurement) *float64 {
+		if !measured.holdsCapacityP99() {
+			return new(0.0)
+		}
+		return new(report.Divide(float64(measured.FinishedCount), window.Seconds()*float64(runtime.GOMAXPROCS(0))))
+	}
+	if r.CallsPerSecondPerCore = compute(kernel); floor != nil {
+		r.FloorCallsPerSecondPerCore = compute(floor)
+	}
+}
+
 // WriteText prints the report for a terminal.
 func (r *Report) WriteText(output io.Writer) {
 	r.Calls.WriteText(output)
@@ -84,6 +102,12 @@ func (r *Report) WriteText(output io.Writer) {
 	}
 	if max(r.CoreBusyShare, r.FloorCoreBusyShare) > saturatedShare && r.Benchmark == "sparse" {
 		fmt.Fprintln(output, "warning     the cores are saturated, which hides the cost of a sparse call; allow more cores or lower --instances")
+	}
+	if r.CallsPerSecondPerCore != nil {
+		fmt.Fprintf(output, "capacity    %.0f calls/s per core at a p99 of at most %v\n", *r.CallsPerSecondPerCore, maxCapacityP99)
+	}
+	if r.FloorCallsPerSecondPerCore != nil {
+		fmt.Fprintf(output, "its floor   %.0f calls/s per core\n", *r.FloorCallsPerSecondPerCore)
 	}
 	fmt.Fprintf(output, "violations  %d\n", r.Violations)
 }

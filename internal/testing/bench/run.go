@@ -31,6 +31,8 @@ type Options struct {
 	// Replicas is the number of copies of each database. Default: that of the library.
 	Replicas  int
 	SkipFloor bool
+	// RateFactor multiplies the rates of open loops, and replaces the search for the capacity, unless it is 0.
+	RateFactor float64
 	// DataDirectory is the parent of the run's temporary directory. Default: os.TempDir().
 	DataDirectory string
 	// InstanceArguments make the current executable call [RunInstance].
@@ -46,6 +48,8 @@ func (o *Options) validate() error {
 		return fmt.Errorf("warmup is %v and retention is %v; neither may be negative", o.Warmup, o.Retention)
 	case o.InstanceCount < 0 || o.InstanceCount == 1:
 		return fmt.Errorf("instances is %d; a benchmark needs at least 2", o.InstanceCount)
+	case !(o.RateFactor >= 0 && o.RateFactor <= maxRateFactor):
+		return fmt.Errorf("rate factor is %v; it must be between 0 and %d", o.RateFactor, maxRateFactor)
 	case o.Concurrency < 0:
 		return fmt.Errorf("concurrency is %d; it must be positive", o.Concurrency)
 	case o.Concurrency > 0 && benchmarks[o.Name].load.Concurrency == 0:
@@ -80,6 +84,9 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 	result.setKernelRates(kernel.measured, options.Duration)
 	if !options.SkipFloor {
 		result.setFloorRates(floor.measured, options.Duration)
+	}
+	if selected.searchesCapacity && options.RateFactor == 0 {
+		result.setCapacity(kernel.measured, floor.measured, options.Duration)
 	}
 
 	fmt.Fprintf(options.Progress, "%s: checking the history\n", options.Name)
@@ -151,7 +158,12 @@ func (r *systemRun) measure(ctx context.Context, options *Options, selected benc
 	}
 	r.instances = instances
 	return runProcesses(ctx, options.InstanceArguments, configs, func(processes *processSet) (err error) {
-		r.measured, err = processes.measureRound(round{Warmup: selected.warmup, Duration: options.Duration})
+		full := round{Warmup: selected.warmup, Duration: options.Duration, RateFactor: options.RateFactor}
+		if selected.searchesCapacity && full.RateFactor == 0 {
+			r.measured, err = searchCapacity(full, processes.measureRound, options.Progress)
+		} else {
+			r.measured, err = processes.measureRound(full)
+		}
 		return err
 	})
 }
