@@ -1,9 +1,11 @@
 package supervisor
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"os/exec"
 	"runtime"
 	"time"
@@ -38,6 +40,17 @@ func exitsByFault(status int, last *instance.Sample) bool {
 }
 
 func (m *member) getLogPath() string { return m.manifest.GetPath(m.name, instance.LogFile) }
+
+// readLastPanic returns the start of the last panic in the node's log, which a test deletes with its directory.
+func (m *member) readLastPanic() []byte {
+	const maxPanicBytes = 3000
+	content, _ := os.ReadFile(m.getLogPath()) // The exit is reported either way.
+	start := max(bytes.LastIndex(content, []byte("panic: ")), bytes.LastIndex(content, []byte("fatal error: ")))
+	if start < 0 {
+		return nil
+	}
+	return append(content[start:min(len(content), start+maxPanicBytes)], '\n')
+}
 
 func (m *member) launchProcess() error {
 	record := &ProcessRecord{Node: m.name, LaunchedAt: time.Now()}
@@ -150,8 +163,8 @@ func (m *member) recordExit(isExpected exitRule) {
 	case !isExpected(status, &m.sample) && status != instance.HandlerExitStatus && !hasFoundDamage:
 		m.ledger.UnexpectedExits++
 		m.unexpectedExitCount++
-		fmt.Fprintf(m.Progress, "node %s exited unexpectedly with status %d and code %q; see %s\n",
-			m.name, status, m.sample.StopCode, m.getLogPath())
+		fmt.Fprintf(m.Progress, "node %s exited unexpectedly with status %d and code %q; see %s\n%s",
+			m.name, status, m.sample.StopCode, m.getLogPath(), m.readLastPanic())
 	case status == signalledStatus:
 		m.ledger.Kills++
 	}
