@@ -20,6 +20,9 @@ func (n *Node) explainReplica(status *replication.Status) string {
 	switch refusal := n.explainRefusal(known); {
 	case status.HasLocalFault:
 		return status.Problem
+	case !status.HasQuorum && n.findOtherRunner(status.Instance) != "":
+		return fmt.Sprintf("Node %s runs the instance without this replica. If that lasts, check the network between the two nodes.",
+			n.findOtherRunner(status.Instance))
 	case !status.HasQuorum:
 		return n.explainMissingMajority(status)
 	case status.IsLeader:

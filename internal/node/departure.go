@@ -25,6 +25,21 @@ func (n *Node) isEvacuating() bool {
 	return n.isLeavingForGood() || n.isDeparting && !n.isRestarting && n.getService().Instances > 0 && n.getReplicaCount() == 1
 }
 
+// listIrreplaceableDepartingNodes returns the nodes that shut down for good while the service has too few others to take their
+// copies. Such a node must not stay a voter: it would block every start without a proof once its disk is gone.
+func (n *Node) listIrreplaceableDepartingNodes() (names []string) {
+	if len(n.targets.nodes) >= n.targets.replicaCount {
+		return nil
+	}
+	for _, node := range n.record.ListNodes(membership.Leaving) {
+		m := n.members.findHeard(node.Name)
+		if !node.IsRestarting && m != nil && m.report.IsLeaving || node.Name == n.options.Self.Name && n.isLeavingForGood() {
+			names = append(names, node.Name)
+		}
+	}
+	return names
+}
+
 // replicaNeed says how an instance depends on the replica of a node that shuts down.
 type replicaNeed struct {
 	// isNeeded says that the instance would lose its majority without this disk.
@@ -120,6 +135,12 @@ func (d departure) assessEvacuation(status replication.Status) (need replicaNeed
 		len(stayingNodes) >= d.getReplicaCount() || slices.ContainsFunc(d.targets.listPlacedNodes(status.Instance), func(node string) bool {
 		return d.isStaying(node) && !d.holdsVotingCopy(node, status)
 	})
+	// The copies suffice, but the group still counts on this vote. A leader of an older release would not give it up.
+	leader := d.running[status.Leader]
+	if d.isLeavingForGood() && !need.isNeeded && status.IsVoter && (leader == nil || leader.report.RecordDigest != 0) {
+		need.isNeeded = true
+		need.isChanging = need.isChanging || !status.IsLeader || d.getTime()-d.departureTime < d.scaleTimeout(absenceTimeout)
+	}
 	return need
 }
 
@@ -199,7 +220,7 @@ func (n *Node) checkReplicasAreDispensable() error {
 	if len(needs) == 0 {
 		return nil
 	}
-	return base.Errorf(base.CodeReplicasNeeded, "node %s has shut down, but the remaining nodes lack a majority of the copies of %s; "+
+	return base.Errorf(base.CodeReplicasNeeded, "node %s has shut down, but the remaining nodes cannot do without its copies of %s; "+
 		"keep %s, and start the node again until other nodes have those copies, or until every directory sets fewer replicas",
 		n.options.Self.Name, formatNames(slices.Sorted(maps.Keys(needs))), n.getReplicaDirectory())
 }

@@ -34,6 +34,8 @@ type formationState struct {
 	ownCreation replication.Creation
 	// requested holds the instances whose creation replication has been asked for.
 	requested map[string]bool
+	// earliestDrawTime delays the id of a formed service after a death, since that node may have one.
+	earliestDrawTime time.Duration
 	// onceListed holds the nodes that any directory of this process has listed while it knew no deployment.
 	onceListed map[string]bool
 	// surveyEndTime bounds the wait for the other services, or is 0. witness is one of their nodes that knows this service.
@@ -118,7 +120,8 @@ func (n *Node) advanceFormation() {
 	if n.isDeploymentChooser() && n.members.hasHeardAllNodes() && n.isUnanimous() {
 		// Two partitions of an upgraded service can each be unanimous, but only one of them runs a given instance.
 		names := n.options.GetDirectory().ListServiceNames(service.Name)
-		if service.Instances == 0 || n.record.Formation == membership.Forming || (*n.leaders.Load())[names[0]].node != "" {
+		if service.Instances == 0 || n.record.Formation == membership.Forming ||
+			(*n.leaders.Load())[names[0]].node != "" && n.getTime() >= n.formation.earliestDrawTime {
 			n.setRecord(n.record.Merge(membership.Record{Deployment: n.random.Uint64() | 1}))
 		}
 	}

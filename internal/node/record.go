@@ -68,6 +68,9 @@ func (n *Node) setRecord(next membership.Record) {
 	}
 	n.record.Record, n.record.digest, n.record.frame, n.record.nextSendTime = next, digest, nil, 0
 	n.sharedRecord.Store(&next)
+	if next.Deployment == 0 && len(next.ListNodes(membership.Dead)) > len(previous.ListNodes(membership.Dead)) {
+		n.formation.earliestDrawTime = n.getTime() + deadTimeout
+	}
 	if next.Deployment != previous.Deployment {
 		n.mux.SetDeployment(next.Deployment)
 		for _, name := range slices.Sorted(maps.Keys(n.instances)) {

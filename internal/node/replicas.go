@@ -202,7 +202,22 @@ func (n *Node) ForceInstance(ctx context.Context, instance string) error {
 	if replicas == nil {
 		return base.Errorf(base.CodeInvalidArgument, "node %s holds no replica", n.options.Self.Name)
 	}
+	var runner string
+	n.update(func() { runner = n.findOtherRunner(instance) })
+	if runner != "" {
+		return base.Errorf(base.CodeInvalidArgument, "node %s runs instance %s, so it needs no forced continuation", runner, instance)
+	}
 	return replicas.ForceGroup(ctx, instance)
+}
+
+// findOtherRunner returns another node that has just reported to run instance, or "". A pinned node does not count, since it keeps
+// its kernel without a majority.
+func (n *Node) findOtherRunner(instance string) string {
+	found := (*n.leaders.Load())[instance]
+	if m := n.members.findHeard(found.node); found.isReady && m != nil && m.report.IsMovable {
+		return found.node
+	}
+	return ""
 }
 
 // requireLeader waits up to timeout for the instance to have a leader, and then forces it to continue here.

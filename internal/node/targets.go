@@ -140,6 +140,7 @@ func (n *Node) publishPlacements() {
 	for _, m := range n.members.listAvailable() {
 		isSettled[m.report.Node] = n.getTime()-m.firstHeard >= settleTime
 	}
+	departing := n.listIrreplaceableDepartingNodes()
 	for _, name := range names {
 		order := n.adjustOrder(name, isSettled)
 		isAdjusted := !slices.Equal(order, cache.orders[name])
@@ -150,9 +151,11 @@ func (n *Node) publishPlacements() {
 				return m == nil || m.report.RecordDigest != 0 || len(m.report.Held) > 0
 			})
 		}
-		if isAdjusted = isAdjusted || len(singleCopyNodes) > 0; isNew || isAdjusted || cache.isAdjusted[name] {
+		if isAdjusted = isAdjusted || len(singleCopyNodes)+len(departing) > 0; isNew || isAdjusted || cache.isAdjusted[name] {
 			cache.isAdjusted[name] = isAdjusted
-			n.replicas.SetPlacement(name, replication.Placement{Nodes: order, ReplicaCount: cache.replicaCount, SingleCopyNodes: singleCopyNodes})
+			n.replicas.SetPlacement(name, replication.Placement{
+				Nodes: order, ReplicaCount: cache.replicaCount, SingleCopyNodes: singleCopyNodes, DepartingNodes: departing,
+			})
 		}
 	}
 }

@@ -87,6 +87,9 @@ type Placement struct {
 	// them that respond, and the first of those that can run the instance leads.
 	Nodes        []string
 	ReplicaCount int
+	// DepartingNodes are those of Nodes that are about to stop for good, although no node can take their copies. They keep
+	// those, but stop voting if the others are a majority of ReplicaCount.
+	DepartingNodes []string
 	// SingleCopyNodes are those of Nodes that are running without replication. They answer no query, and have no replica.
 	SingleCopyNodes []string
 }
