@@ -122,7 +122,7 @@ func (n *network) startTask(task func()) bool {
 }
 
 func (n *network) acceptConnections() {
-	closeListener := closeOnCancel(n.lifetime, n.listener)
+	closeListener := closeOnCancel(n.lifetime, listenerCloser{n.listener.(*net.TCPListener)})
 	defer closeListener()
 	for n.lifetime.Err() == nil {
 		accepted, err := n.listener.Accept()
