@@ -92,6 +92,9 @@ func TestFailoverLastsUntilTheLastWaitingCallIsServed(t *testing.T) {
 func TestInstanceThatWaitsForAPauseToEndIsAMissedFailover(t *testing.T) {
 	pause := []scenario.Fault{{Kind: scenario.Pause, Targets: []string{"trucks-2"}, At: 10 * time.Second, For: 5 * time.Second}}
 	require.Equal(t, Mobility{FailoversMissed: 1}, reportTakeovers(t, 1, pause, []step{{"trucks-2", -1, 0}}).Mobility)
+	served := reportTakeovers(t, 1, pause, []step{{"trucks-2", -1, 0}},
+		newCall("trucks.0", base.StateDone, 10, 10.01), newCall("trucks.0", base.StateDone, 10.2, 10.21))
+	require.InDelta(t, 0.01, served.FailoverMaxSeconds, 1e-9)
 	waited := reportTakeovers(t, 1, pause, []step{{"trucks-2", -1, 0}}, newCall("trucks.0", base.StateDone, 11, 15))
 	require.InDelta(t, 4, waited.FailoverMaxSeconds, 1e-9)
 }

@@ -90,6 +90,8 @@ type outage struct {
 	// firstFinish is the first end of any such call, and lastServed the time at which the last one was served that had
 	// waited since before that end.
 	firstFinish, lastServed time.Duration
+	// longestWait is the most that one of those calls waited after start.
+	longestWait time.Duration
 	// hasServedAfterFault says that the instance made progress on its old node between the fault's end and the takeover.
 	hasServedAfterFault bool
 }
@@ -126,7 +128,7 @@ func (o *outage) visitCall(call waitingCall, otherSideSettled spanSet) {
 		o.first = call.span
 	}
 	if call.start <= lastStart {
-		o.lastServed = max(o.lastServed, call.end)
+		o.lastServed, o.longestWait = max(o.lastServed, call.end), max(o.longestWait, call.end-max(o.start, call.start))
 	}
 }
 
@@ -147,7 +149,8 @@ func (o *outage) measureDuration(seesAllCalls bool) time.Duration {
 		if o.first.start > max(o.fault.End, o.start+outageWindow) {
 			return 0
 		}
-		return end - start
+		// Counting until lastServed would report the outageWindow for an instance that was never disturbed.
+		return max(o.longestWait, o.first.end-start)
 	}
 	firstResult := o.takeover.start
 	if o.takeover.firstResult != never {

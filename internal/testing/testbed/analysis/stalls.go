@@ -38,7 +38,8 @@ type stallAnalyzer struct {
 func (a *stallAnalyzer) visitCall(call checker.Call, scheduledAt, committedAt time.Duration, waiting waitingCall) {
 	a.addWait(call.Caller, "", span{scheduledAt, committedAt})
 	if len(waiting.attempts) > 0 {
-		waiting.span = span{committedAt, slices.Min(waiting.attempts)}
+		// On several hosts, the first attempt can be missing.
+		waiting.span = span{committedAt, min(slices.Min(waiting.attempts), waiting.end)}
 	} else if !waiting.isShort {
 		return
 	}

@@ -66,7 +66,9 @@ func TestStallIsChargedToTheSideForWhichTheCallWaits(t *testing.T) {
 	longHandler := newCall("trucks.0", base.StateDone, 10, 20.1)
 	longHandler.HandlerDuration = 10 * time.Second
 	require.Zero(t, reportStalls(t, nil, longHandler))
-	longHandler.AttemptsStartedAt = []base.WallTime{convertOffset(15), convertOffset(19)}
+	longHandler.AttemptsStartedAt = []base.WallTime{convertOffset(20)}
+	require.Zero(t, reportStalls(t, nil, longHandler), "the attempt after a durable sleep")
+	longHandler.HandlerDuration, longHandler.AttemptsStartedAt = time.Second, []base.WallTime{convertOffset(15), convertOffset(19)}
 	require.Equal(t, Stalls{0.05, "trucks.0", [2]float64{10, 15}}, reportStalls(t, nil, longHandler))
 }
 

@@ -14,6 +14,7 @@ import (
 
 	"github.com/gulmarfreight/callkernel/internal/database"
 	"github.com/gulmarfreight/callkernel/internal/testing/testbed/process"
+	"github.com/gulmarfreight/callkernel/internal/testing/testbed/scenario"
 	"github.com/gulmarfreight/callkernel/internal/testing/workload"
 )
 
@@ -74,12 +75,17 @@ func (m *Manifest) ListHoldings(ctx context.Context) (holdings, standbys []Holdi
 	return holdings, standbys, nil
 }
 
-// findFinalReplica returns the database of the last activation, which has every confirmed commit, if it still exists.
+// findFinalReplica returns the database of the last activation, which has every confirmed commit, unless a fault has deleted or
+// rolled back the disk of its node since.
 func (m *Manifest) findFinalReplica(ctx context.Context, name string, records []ActivationRecord, paths []string) Holding {
 	if len(records) > 0 {
 		last := records[len(records)-1]
 		own := findBestReplica(ctx, name, []string{filepath.Join(string(m.Layout), last.DatabasePath)})
-		if own.Progress.ActivatedAt >= last.OpenedAt.UnixNano() {
+		start, _ := m.ReadStartTime() // Before the start, no fault has happened.
+		isChanged := slices.ContainsFunc(m.ListEvents(last.Node), func(event *scenario.Event) bool {
+			return event.Kind.ChangesDisk() && start.Add(event.Start).After(last.OpenedAt)
+		})
+		if !isChanged && own.Progress.ActivatedAt >= last.OpenedAt.UnixNano() {
 			return own
 		}
 	}

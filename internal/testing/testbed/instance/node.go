@@ -179,10 +179,11 @@ func (n *node) runOwnInstance(ctx context.Context) error {
 		if kernel, err = callkernel.Open(n.addEnvironment(ctx), n.config); err != nil {
 			return err
 		}
-		own := n.getActivation(n.Name)
 		if err := kernel.WaitActive(ctx); err != nil {
 			return err
 		}
+		// A node that waits for its replicas has yet to open its instance when Open returns.
+		own := n.getActivation(n.Name)
 		if err := own.prepareApplication(ctx, kernel); err != nil {
 			return err
 		}
