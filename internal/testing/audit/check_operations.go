@@ -29,6 +29,7 @@ func (k *checker) checkOperations() {
 	for _, e := range k.instanceEvents[commitsResumed] {
 		delay := e.Time.Sub(e.Since)
 		k.maxResumptionDelay = max(k.maxResumptionDelay, delay)
-		k.observe(crashesDoNotStall, fmt.Sprintf("%s took %v from %s", e.Instance, delay, e.Since.Format(time.StampMilli)), delay <= resumptionTimeout)
+		subject := fmt.Sprintf("%s took %v from %s; %s", e.Instance, delay, e.Since.Format(time.StampMilli), e.Message)
+		k.observe(crashesDoNotStall, subject, delay <= resumptionTimeout)
 	}
 }

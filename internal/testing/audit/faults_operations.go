@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"syscall"
 	"time"
@@ -154,6 +155,9 @@ func (c *cluster) listVoters(instance string) (voters []*node) {
 func (c *cluster) measureResumption(ctx context.Context, instance string, restarted []*node) error {
 	start := time.Now()
 	openTime, commitTime := start, start
+	probeCtx, stopProbe := context.WithCancel(ctx)
+	probeResult := make(chan string)
+	go func() { probeResult <- c.describeSyncLatency(probeCtx) }()
 	err := c.history.waitForEvent(ctx, func(e event) bool {
 		if e.Kind == nodeOpened && slices.ContainsFunc(restarted, func(n *node) bool { return n.Name == e.Instance }) {
 			openTime = e.Time
@@ -166,6 +170,25 @@ func (c *cluster) measureResumption(ctx context.Context, instance string, restar
 		commitTime = time.Now()
 		err = fmt.Errorf("%s committed nothing: %w", instance, err)
 	}
-	c.history.record(event{Kind: commitsResumed, Instance: instance, Since: openTime, Time: commitTime})
+	stopProbe()
+	c.history.record(event{Kind: commitsResumed, Instance: instance, Since: openTime, Time: commitTime, Message: <-probeResult})
 	return err
+}
+
+// describeSyncLatency measures the disk that holds all images until ctx ends. It excuses nothing, but tells a slow machine from a stall.
+func (c *cluster) describeSyncLatency(ctx context.Context) string {
+	file, err := os.OpenFile(c.getPath("sync-probe"), os.O_CREATE|os.O_WRONLY|os.O_SYNC, 0o600)
+	if err != nil {
+		return err.Error()
+	}
+	defer file.Close()
+	var longest time.Duration
+	for ; ctx.Err() == nil; sleep(ctx, 20*time.Millisecond) {
+		start := time.Now()
+		if _, err := file.WriteAt([]byte{0}, 0); err != nil {
+			return err.Error()
+		}
+		longest = max(longest, time.Since(start))
+	}
+	return fmt.Sprint("the machine's slowest sync took ", longest)
 }
