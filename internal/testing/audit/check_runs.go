@@ -67,7 +67,11 @@ func (k *checker) mayBeRejected(c *call, attempt, next event) bool {
 	}
 	isRestarted := k.hasEventBetween(attempt.Instance, processStarted, attempt.Time, next.Time)
 	isInLastBatch := !slices.ContainsFunc(k.rowTimes[attempt.getProcessID()], func(at time.Time) bool { return !at.Before(attempt.Time) })
-	return isRestarted && isInLastBatch && hasRemovalReason
+	isSuccessorShutDown := slices.ContainsFunc(k.instanceEvents[shutdownSignaled], func(e event) bool {
+		// The caller sends the call again when it first reaches a later process, which rejects it if it is shutting down.
+		return e.Instance == attempt.Instance && e.Process > attempt.Process && e.Time.Before(next.Time)
+	})
+	return isRestarted && isInLastBatch && (hasRemovalReason || isRemote && isSuccessorShutDown)
 }
 
 // hasCommittedRun reports whether a retry, or a status before next, proves that the run of attempt had committed.

@@ -241,12 +241,16 @@ func listOptionCases() []violationCase {
 // listRejectionCases varies a short handler that a Goexit rolled back, and that ran elsewhere after a shutdown.
 func listRejectionCases() []violationCase {
 	var (
-		short          = plan{Kind: shortCall}
-		first, other   = event{Kind: attemptStarted, Attempt: 1}, event{Kind: attemptStarted, Attempt: 1, Instance: "other"}
-		exit, shutdown = event{Kind: functionExited, Token: "-"}, event{Kind: shutdownSignaled, Token: "-"}
+		short                  = plan{Kind: shortCall}
+		first, other           = event{Kind: attemptStarted, Attempt: 1}, event{Kind: attemptStarted, Attempt: 1, Instance: "other"}
+		exit, shutdown         = event{Kind: functionExited, Token: "-"}, event{Kind: shutdownSignaled, Token: "-"}
+		restart, laterShutdown = event{Kind: processStarted, Token: "-"}, event{Kind: shutdownSignaled, Token: "-", Process: 9}
 	)
 	return []violationCase{
 		{unreachableCallWaits, short, []event{first, exit, shutdown, other, {Kind: attemptStarted, Instance: "third"}}},
+		{unreachableCallWaits, short, []event{first, restart, laterShutdown, other, {Kind: attemptStarted, Instance: "third"}}},
+		{unreachableCallWaits, short, []event{first, restart, other}},
+		{unreachableCallWaits, short, []event{first, {Kind: fireRow, Token: "-"}, restart, laterShutdown, other}},
 		{unreachableCallWaits, short, []event{first, exit, other}},
 		{unreachableCallWaits, short, []event{first, shutdown, other}},
 		{unreachableCallWaits, short, []event{exit, first, shutdown, other}},
