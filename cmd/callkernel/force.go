@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -37,6 +38,22 @@ every peer confirms that it lacks no commit. Otherwise it is fenced until "callk
 	return command
 }
 
+// An instance also lacks a leader during a failover, so force waits for electionWait while a majority of its replicas has data.
+const electionWait, electionPollInterval = 5 * time.Second, 100 * time.Millisecond
+
+func mayBeElecting(replicas []adminapi.Replica) bool {
+	dataCount, desiredCount := 0, 0
+	for _, replica := range replicas {
+		if replica.Leader != "" {
+			return false
+		}
+		if replica.HasData {
+			dataCount, desiredCount = dataCount+1, max(desiredCount, replica.DesiredCopies)
+		}
+	}
+	return 2*dataCount > desiredCount
+}
+
 func (f *forceFlags) forceInstance(ctx context.Context, s *session, args []string) error {
 	name := args[0]
 	if !f.isDryRun && !f.isConfirmed {
@@ -46,6 +63,10 @@ func (f *forceFlags) forceInstance(ctx context.Context, s *session, args []strin
 		return newExitError(exitUsage, "force compares the replicas on all nodes, so it needs --directory instead of --address")
 	}
 	replicas, nodes, err := s.findReplicas(ctx, name)
+	for end := time.Now().Add(electionWait); err == nil && mayBeElecting(replicas) && time.Now().Before(end); {
+		time.Sleep(electionPollInterval)
+		replicas, nodes, err = s.findReplicas(ctx, name)
+	}
 	if err != nil {
 		return err
 	}

@@ -36,6 +36,17 @@ func TestForceContinuesInstanceThatLostItsMajority(t *testing.T) {
 	d.waitForOutput("is done", "calls", "show", id.String())
 }
 
+func TestForceWaitsOnlyForMajorityWithDataAndWithoutLeader(t *testing.T) {
+	t.Parallel()
+	var intact, empty, led adminapi.Replica
+	intact.HasData, intact.DesiredCopies = true, 3
+	led.HasData, led.Leader = true, "payments-1"
+	assert.True(t, mayBeElecting([]adminapi.Replica{intact, intact, empty}))
+	assert.False(t, mayBeElecting([]adminapi.Replica{intact, empty, empty}))
+	assert.False(t, mayBeElecting([]adminapi.Replica{intact, intact, led}))
+	assert.False(t, mayBeElecting([]adminapi.Replica{empty}))
+}
+
 func TestRecoverReportsWhatForcedReplicaLacked(t *testing.T) {
 	t.Parallel()
 	d := startListedNodes(t, fmt.Sprintf("- {name: web-1, service: web, address: %q}\n", kerneltest.ReserveAddress(t)))
