@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/gulmarfreight/callkernel/internal/membership"
 	"github.com/gulmarfreight/callkernel/internal/mux"
 )
 
@@ -70,6 +71,13 @@ func (n *Node) checkLinks() {
 		}
 		if m.report.IsMovable && !m.report.IsLeaving && (isSilent || slices.Contains(m.report.Contacts.Silent, self)) {
 			n.mux.SuspectNode(m.report.Node)
+		}
+	}
+	for _, node := range n.record.ListNodes(membership.Active) { // A link can be broken before this process has heard its node.
+		if watch := n.entries.watches[node.Name]; watch != nil && n.members.byName[node.Name] == nil {
+			if silence := now - watch.aliveTime; silence > n.scaleTimeout(suspicionTimeout) && silence <= absenceTimeout {
+				n.mux.SuspectNode(node.Name)
+			}
 		}
 	}
 	previous := h.brokenLinks
