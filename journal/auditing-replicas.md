@@ -78,3 +78,50 @@ Each has a case in the package's tests. These bugs were also planted in the libr
 - Bounds of time and memory, such as a failover within a second, or none under overload.
 - Signals, schedules, queries and re-drives on single copies. `Signal.Submit`, `RunAt`, re-drives after compensation, and other policies of schedules.
 - The HTTP and SQL adapters, metrics, and certificate rotation.
+
+## Second audit: stored membership and the restart proof
+
+### Promises
+
+| Source | Promise | Check |
+|---|---|---|
+| G10, `docs/nodes.md` | The next node may stop when all are ready | `replace_when_ready` gives every node an empty disk and memory, and waits for nothing but `CheckReady`. Partitions continue |
+| The same | A nil from `Shutdown` releases the disk of an unlisted node, also if several leave | `leave_together` stops two to four of five, and erases exactly the disks without `ErrReplicasNeeded` |
+| The same | A service forms once, whatever `init`, DNS or the directory say | `partial_start` restarts three of five with a list of only those. A second group would repeat a takeover's number |
+| G11, `docs/replication.md` | A commit within 2 s once a majority of crashed processes runs | `crash_turns` kills one voter as the previous one restarts, and measures from the return of `OpenNode` to the next commit |
+| G8, G9 | A reboot has no proof, and a rolled-back disk fails the proof that its host keeps | Power losses and new hosts delete the file on tmpfs. Half of the rollbacks keep it |
+| `CHANGELOG.md` | A rolling upgrade from b70e4a4, which then refuses the files | `--upgrade-from b70e4a4`, now with queries, signals and schedules in the old build |
+| `docs/replication.md` | A large commit deposes no leader, and a short outage copies nothing | Not audited. The simulator and the testbed check them |
+
+`run_all.sh` runs all of it at once. It took 419 s on 32 cores at a load average of 70 to 240.
+
+### Verdicts that failed
+
+| Run | Verdict | Cause |
+|---|---|---|
+| DNS | G11, once in 6 turns: 3.5 s | Not proved. All groups of the run were equally slow, each had one election, and the machine's load was about 115, with four other audits copying disk images. 48 further turns took at most 0.84 s. A violation now names the machine's slowest sync |
+| Upgrade | 39 queries failed with `unknown_method` | The audit's old build had no query handler |
+| Single copies | `recover` exited with 1 | The new report of unaccounted periods, for a peer that had lost its disk too. The audit accepts only that cause |
+| Single copies | 12 calls started on two instances, with one effect each | A power loss discarded their batch, and the next process rejected them while it shut down. That is documented. The check knew only the shutdown of the same process |
+
+### Operator's procedures
+
+About 30 further procedures ran on real processes, each with a counter per routing key that shows a lost or repeated commit. None gave a wrong count.
+
+| Input | Result | Fix |
+|---|---|---|
+| A dead node is removed from the directory or DNS | All nodes were ready with two copies, and the next stop took the majority | [readiness.md](readiness.md) |
+| Two listed nodes of b70e4a4 are upgraded in turn | The first never became ready | The same |
+| A service shrinks from three nodes to two, and a remaining host reboots | `Shutdown` had returned nil for a node that still voted, so every instance needed `force` | That node is demoted first |
+| Two nodes start with a wrong port for each other | No instance moved, so `Submit` at one never reached the instances of the other. Only a node that had been heard was suspected | Any active node of the record is. `TestInstancesLeaveNodesWhoseLinkIsBrokenFromTheirStart` |
+| `callkernel force` just after the leader's process was killed | Accepted in 2 of 5 runs, with two intact voters in an election | The command waits up to 5 s for a leader, and refused in 12 of 12. `Node.ForceInstance` does not wait |
+| One process is killed, and 2 s later another node calls `ShutdownForRestart` and reboots | It waits for the killed one, whose host still runs | None. Not all nodes were ready |
+| The `membership` file is deleted on three of five nodes, and DNS lists only those for 25 s | They draw a second deployment id, and the two sides refuse each other | None at the time of writing |
+| All logs are deleted, and the databases kept | Nothing runs. The advice for a checksum mismatch is to free disk space | None |
+
+These were harmless: emptying each of two nodes, growing from one node to three and back, upgrading onto empty disks, halves of an upgraded service that start
+in turn with `init`, old database files beside a current log, a rollback that keeps its proof, split DNS answers, a duplicate node name, an old image beside empty
+nodes with `init`, new addresses for all nodes, a directory that one node never reloads, and a formation that loses a founder's disk.
+
+The programs of b70e4a4's `service.md`, `first-cluster.md` and quickstart run unchanged. Its freight example answers each new booking with 503, because it calls
+a service with shards without a routing key. Its stored calls continue, and it passes with the one step of the changelog.
