@@ -50,7 +50,8 @@ replica's pre-votes had put its start back into the voters' tables.
 
 Two seeds then showed the rest of that kind. An empty replica does not log its start, so a process that crashes can leave a later start with a learner alone. In `raft-groups` 12738 (cd15127) that
 start superseded a voter only in the election after a lost disk, which made a double fault; voters now compare starts whenever they change. In 20637 (5da1c01) it caused the warning. I had limited that to a higher
-generation, but two crashes raise it. It now needs a member that had replied with the present start.
+generation, but two crashes raise it. It now needs a member that had replied with the present start. That was not enough either (101563 and 108286 at f1255ad), since members relay starts.
+So an empty replica now logs its start as soon as it knows the configuration, which removes the cause.
 
 ## Silence across leaders
 
@@ -63,6 +64,11 @@ now overrides the others.
 The design demotes every silent voter before another node's graceful shutdown. With that, 11 of 200 `operator` seeds broke G11: three nodes stop in turn, the second demotes the
 first, and the first two to return have no majority. A voter now keeps its vote if its host closes or refuses connections, because then only its process is down. And a node that leaves for
 good demotes nobody, since the silent voter's return is then the only way to a majority.
+
+## Add before removing
+
+In `raft-groups` 109258 (f1255ad) a leader with unnoticed damage seeded two new voters, and both intact copies were removed before the new ones had compared their checksums. Real databases also
+check each page that a snapshot reads, but the rule costs one tick: an old voter now stays until every new one is verified.
 
 ## Long round trips
 

@@ -153,7 +153,7 @@ func (g *group) sendReport() {
 	state := report{
 		Term: g.Term, Last: g.log.getLast(), CommitIndex: g.commitIndex, HasData: g.HasData, CanRun: g.canRun(),
 		Timeout: g.node.getTimeouts(nil).congestion, HasProof: g.node.log.hasRestartProof(), IsStopping: g.node.isStopping,
-		Silences: g.silentMembers.listSilences(g.node.interpolateClock()),
+		IsUnverified: !g.isUsable, Silences: g.silentMembers.listSilences(g.node.interpolateClock()),
 	}
 	if i := g.installation; i != nil {
 		state.StreamID, state.PieceCount, state.IsWriting, state.HasFailed = i.streamID, i.writtenCount, len(i.pieces) > 0, i.hasFailed

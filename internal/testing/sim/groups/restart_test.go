@@ -351,6 +351,7 @@ func TestRollingUpgradeFromProtocolVersion1(t *testing.T) {
 			assert.Less(t, s.timeNextCommit(), maxStall)
 			s.startAndConverge()
 		}
+		s.Sleep(time.Second) // The followers learn that the last promotion is committed.
 		s.hosts[0].kill()
 		s.restartProcess(s.hosts[1], time.Second)
 		assert.Less(t, s.timeNextCommit(), maxStall)
