@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/rawio"
 )
 
 // lingerTimeout bounds the wait for the peer to close its side.
@@ -41,9 +42,8 @@ func releaseBuffer(buffer *bytes.Buffer) {
 // crypto/tls cannot resume a partial write, so this is what separates encryption, which never
 // blocks, from the system call, which may accept only a prefix.
 type socket struct {
-	*net.TCPConn
+	*rawio.Conn
 
-	raw      syscall.RawConn
 	closeNow func()
 
 	// limiter is nil after the handshake.
@@ -77,18 +77,17 @@ func closeOnCancel(ctx context.Context, closer io.Closer) (closeNow func()) {
 
 // newSocket takes ownership of a TCP connection, and closes it when ctx ends.
 func newSocket(ctx context.Context, conn net.Conn, limiter *handshakeLimiter, startTime time.Time) (*socket, error) {
-	tcpConn := conn.(*net.TCPConn)
-	raw, err := tcpConn.SyscallConn()
+	rawConn, err := rawio.NewConn(conn.(*net.TCPConn))
 	if err != nil {
 		return nil, errors.Join(err, conn.Close())
 	}
 	// Without this option, megabytes of a large frame queue in the operating system, where a small
 	// frame cannot overtake them. It affects only latency, so a failure is ignored.
-	_ = raw.Control(func(descriptor uintptr) {
+	_ = rawConn.Raw.Control(func(descriptor uintptr) {
 		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxSegmentBytes)
 		limitRetransmissionDelay(descriptor)
 	})
-	s := &socket{TCPConn: tcpConn, raw: raw, closeNow: closeOnCancel(ctx, conn), limiter: limiter, startTime: startTime}
+	s := &socket{Conn: rawConn, closeNow: closeOnCancel(ctx, conn), limiter: limiter, startTime: startTime}
 	s.writeOutputFunc = s.writeOutput
 	return s, nil
 }
@@ -115,7 +114,7 @@ func (s *socket) runHandshake(handshake func() error) error {
 }
 
 func (s *socket) takePendingError() (err error) {
-	_ = s.raw.Control(func(descriptor uintptr) { // After a failure here, the handshake fails too.
+	_ = s.Raw.Control(func(descriptor uintptr) { // After a failure here, the handshake fails too.
 		if errno, _ := unix.GetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_ERROR); errno != 0 {
 			err = syscall.Errno(errno)
 		}
@@ -139,7 +138,7 @@ func (s *socket) abortHandshake() {
 
 func (s *socket) Read(data []byte) (int, error) {
 	if s.limiter == nil {
-		return s.TCPConn.Read(data)
+		return s.Conn.Read(data)
 	}
 	s.limiter.cpuSlots.releaseSlot()
 	defer s.limiter.cpuSlots.acquireSlot(s.startTime)
@@ -151,7 +150,7 @@ func (s *socket) readHandshakeInput(data []byte) (int, error) {
 	waitStart := time.Now()
 	_ = s.SetReadDeadline(waitStart.Add(s.limiter.timeout - s.waitDuration)) // After a failure here, the read fails too.
 	s.evictionTime.Store(new(waitStart.Add(s.getEvictionTimeout())))
-	size, err := s.TCPConn.Read(data)
+	size, err := s.Conn.Read(data)
 	s.evictionTime.Store(nil)
 	if !s.hasReceived.CompareAndSwap(false, size > 0) {
 		s.waitDuration += time.Since(waitStart)
@@ -174,7 +173,7 @@ func (s *socket) Write(data []byte) (int, error) {
 	if s.limiter != nil {
 		s.hasSent = true
 		_ = s.SetWriteDeadline(time.Now().Add(handshakeWriteTimeout)) // After a failure here, the write fails too.
-		return s.TCPConn.Write(data)
+		return s.Conn.Write(data)
 	}
 	s.outputMutex.Lock()
 	defer s.outputMutex.Unlock()
@@ -190,7 +189,7 @@ func (s *socket) Write(data []byte) (int, error) {
 func (s *socket) flushOutput() (remainder *bytes.Buffer) {
 	s.outputMutex.Lock()
 	defer s.outputMutex.Unlock()
-	_ = s.raw.Control(s.writeOutputFunc)
+	_ = s.Raw.Control(s.writeOutputFunc)
 	remainder, s.output = s.output, nil
 	if remainder.Len() > 0 {
 		return remainder
@@ -200,7 +199,7 @@ func (s *socket) flushOutput() (remainder *bytes.Buffer) {
 }
 
 func (s *socket) writeOutput(descriptor uintptr) {
-	if size, err := unix.Write(int(descriptor), s.output.Bytes()); err == nil {
+	if size, err := rawio.Send(descriptor, s.output.Bytes()); err == nil {
 		s.output.Next(size)
 		delayNextAck(descriptor)
 	}
@@ -209,7 +208,7 @@ func (s *socket) writeOutput(descriptor uintptr) {
 // writeRemainder blocks until the operating system has accepted remainder, and releases it.
 func (s *socket) writeRemainder(remainder *bytes.Buffer) error {
 	defer releaseBuffer(remainder)
-	_, err := s.TCPConn.Write(remainder.Bytes())
+	_, err := s.Conn.Write(remainder.Bytes())
 	return err
 }
 
