@@ -53,7 +53,7 @@ type Limits struct {
 	BatchBytes int
 	// MaxChangedBytes bounds the database's pages that one transaction function changes, unless it is a migration.
 	MaxChangedBytes int64
-	// MaxBatchDelay bounds how long a batch waits for further inputs on a saturated disk or core.
+	// MaxBatchDelay bounds how long a batch waits for further inputs on saturated cores.
 	MaxBatchDelay time.Duration
 	// StallTimeout is how long one transaction function runs before it is reported and the health check fails.
 	StallTimeout time.Duration
@@ -122,7 +122,7 @@ func NewDefaultLimits() Limits {
 		BatchDuration:      5 * time.Millisecond,
 		BatchBytes:         4 << 20,
 		MaxChangedBytes:    256 << 20,
-		MaxBatchDelay:      12 * time.Millisecond,
+		MaxBatchDelay:      40 * time.Millisecond,
 		StallTimeout:       10 * time.Second,
 		InlinePayloadBytes: 1024,
 		SegmentRecords:     2048,

@@ -9,6 +9,10 @@ const (
 	uncontendedFactor = 2
 	// batchDelayGain is the delay per unit of queueing time.
 	batchDelayGain = 6
+	// Up to unsaturatedUtilization of the cores, no batch is delayed. Above it, the delay is at most delayPerQueueLength
+	// for each further task that the utilization implies in the queue of a core: 4 ms at 80%, 12 ms at 90% and 28 ms at 95%.
+	unsaturatedUtilization = 0.6
+	delayPerQueueLength    = 1600 * time.Microsecond
 	// amortizedBatchSize is the number of inputs and jobs from which a commit is a small part of
 	// their cost.
 	amortizedBatchSize = 16
@@ -27,13 +31,14 @@ const (
 
 // batchDelay decides how long a batch waits for further inputs (journal/batch-delay.md).
 //
-// Group commit adapts to a writer that is busy, but not to a disk or a core that several mostly idle
-// writers saturate. That shows in commits that take much longer than the fastest one. A delay in
-// proportion to this queueing time replaces many small commits by fewer, which shortens the queue.
-// Without queueing there is no delay, and neither is there if delays gain no inputs, as when
-// clients wait for each commit before they submit the next.
+// Group commit adapts to a writer that is busy, but not to cores that several mostly idle writers
+// saturate. A delay replaces many small commits by fewer, which shortens the cores' queues. It requires both
+// a high utilization and commits that take much longer than the fastest one: the first alone may be work of
+// a lower priority, and the second alone the disk's variance. There is no delay either if delays gain no
+// inputs, as when clients wait for each commit before they submit the next.
 type batchDelay struct {
-	limit time.Duration
+	limit             time.Duration
+	getCPUUtilization func(now time.Duration) float64
 
 	fastestCommit time.Duration
 	// meanCommit, meanBatchSize and hitRate are moving averages.
@@ -64,12 +69,22 @@ func (d *batchDelay) chooseDelay(start time.Duration) time.Duration {
 	if delay < minBatchDelay || d.meanBatchSize >= amortizedBatchSize {
 		return 0
 	}
+	if delay = min(delay, computeSaturationDelay(d.getCPUUtilization(start))); delay < minBatchDelay {
+		return 0
+	}
 	d.skippedCount++
 	if d.hitRate < minHitRate && (d.skippedCount < probeInterval || start < d.nextProbeAt) {
 		return 0
 	}
 	d.skippedCount, d.nextProbeAt = 0, start+minProbeGap
 	return delay
+}
+
+// computeSaturationDelay returns the longest delay that pays at a utilization between 0 and 1.
+func computeSaturationDelay(utilization float64) time.Duration {
+	const maxUtilization = 0.99
+	queueLength := 1/(1-min(utilization, maxUtilization)) - 1/(1-unsaturatedUtilization)
+	return time.Duration(queueLength * float64(delayPerQueueLength))
 }
 
 // recordDelay takes a completed delay and the time from its first input to its last. Only an input

@@ -33,7 +33,7 @@ func runBatches(d *batchDelay, count int, commit time.Duration, batchSize int, s
 }
 
 func newUncontendedDelay() *batchDelay {
-	d := &batchDelay{limit: testDelayLimit}
+	d := &batchDelay{limit: testDelayLimit, getCPUUtilization: func(time.Duration) float64 { return 1 }}
 	runBatches(d, convergenceCount, fastCommit, 1, 1)
 	return d
 }
@@ -44,6 +44,16 @@ func TestBatchDelayFollowsContention(t *testing.T) {
 	assert.Equal(t, 100, runBatches(d, convergenceCount, contendedCommit, 1, 1))
 	assert.Equal(t, testDelayLimit, d.chooseDelay(d.nextProbeAt))
 	assert.Zero(t, runBatches(d, 200, fastCommit, 1, 1))
+}
+
+func TestBatchDelayFollowsCPUUtilization(t *testing.T) {
+	const millisecond = float64(time.Millisecond)
+	for utilization, expected := range map[float64]float64{0: 0, 0.65: 0, 0.8: 4 * millisecond, 0.9: float64(testDelayLimit)} {
+		d := newUncontendedDelay()
+		d.getCPUUtilization = func(time.Duration) float64 { return utilization }
+		runBatches(d, convergenceCount, contendedCommit, 1, 1)
+		assert.InDelta(t, expected, float64(d.chooseDelay(d.nextProbeAt)), 10, "utilization %v", utilization)
+	}
 }
 
 func TestBatchDelayIgnoresOneStall(t *testing.T) {

@@ -56,6 +56,7 @@ func (e *Engine) Abandon(ctx context.Context) {
 
 func newEngine(options Options) *Engine {
 	scheduler := options.Environment.Scheduler
+	delay := batchDelay{limit: options.Limits.MaxBatchDelay, getCPUUtilization: options.Environment.GetCPUUtilization}
 	e := &Engine{
 		options:    options,
 		leadership: options.Leadership,
@@ -63,7 +64,7 @@ func newEngine(options Options) *Engine {
 		openedAt:   scheduler.Now().Wall,
 		inbox:      inbox{signal: scheduler.NewSignal(), scheduler: scheduler},
 		done:       make(chan struct{}),
-		batchState: batchState{abortedJobs: map[jobKey]error{}, batchDelay: batchDelay{limit: options.Limits.MaxBatchDelay}},
+		batchState: batchState{abortedJobs: map[jobKey]error{}, batchDelay: delay},
 		freeFrames: make(frameFreeList, maxFreeFrames),
 		signalPool: sync.Pool{New: func() any { return scheduler.NewSignal() }},
 		attempts:   map[*protocol.Attempt]*Run{},

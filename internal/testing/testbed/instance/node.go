@@ -18,6 +18,7 @@ import (
 
 	"github.com/gulmarfreight/callkernel"
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/cpustat"
 	"github.com/gulmarfreight/callkernel/internal/testing/netfault"
 	"github.com/gulmarfreight/callkernel/internal/testing/testbed/process"
 	"github.com/gulmarfreight/callkernel/internal/testing/testbed/scenario"
@@ -159,6 +160,7 @@ func startCPUProfile(path string) error {
 func (n *node) addEnvironment(ctx context.Context) context.Context {
 	environment := base.Environment{
 		Scheduler:             &n.clock,
+		GetCPUUtilization:     cpustat.NewMeter().GetUtilization,
 		FileHooks:             n.disk.buildHooks(n.events),
 		ReachCommitPoint:      n.crash.reachPoint,
 		RestartProofDirectory: process.GetMemoryDirectory(),
