@@ -14,9 +14,14 @@ const (
 	isInitializedOffset   = 12  // isInit
 	lastFrameOffset       = 16  // mxFrame
 	copiedFramesOffset    = 96  // nBackfill
+	readMarksOffset       = 100 // aReadMark
 	attemptedFramesOffset = 128 // nBackfillAttempted
 	checkpointLockIndex   = 1
+	firstReadLockIndex    = 3
+	readMarkCount         = 5
 
+	lockShared      = sqlite3.SQLITE_SHM_LOCK | sqlite3.SQLITE_SHM_SHARED
+	unlockShared    = sqlite3.SQLITE_SHM_UNLOCK | sqlite3.SQLITE_SHM_SHARED
 	lockExclusive   = sqlite3.SQLITE_SHM_LOCK | sqlite3.SQLITE_SHM_EXCLUSIVE
 	unlockExclusive = sqlite3.SQLITE_SHM_UNLOCK | sqlite3.SQLITE_SHM_EXCLUSIVE
 )
@@ -34,9 +39,11 @@ const (
 type indexState struct {
 	// region is the address of the index header, or 0 while none is mapped.
 	region uintptr
-	// hasWriteLock is SQLite's view. retained holds the locks of Options.RetainedLocks that the VFS has granted.
-	hasWriteLock bool
-	retained     IndexLocks
+	// hasWriteLock and hasCheckpointLock are SQLite's view.
+	hasWriteLock, hasCheckpointLock bool
+	// retained holds the locks of Options.RetainedLocks that the VFS has granted, and implied the read locks that SQLite
+	// holds without the VFS.
+	retained, implied IndexLocks
 }
 
 func (c *Conn) installIndexMethods(table *methodTable) {
@@ -81,6 +88,12 @@ func handleIndexLock(_ *libc.TLS, address uintptr, firstIndex, lockCount, flags 
 		c.observer.EndTransaction()
 	}
 	switch {
+	case flags == unlockShared && c.index.implied&locks != 0:
+		c.index.implied &^= locks
+	case flags == lockShared && firstIndex >= firstReadLockIndex && c.isOnlyModifier():
+		c.index.implied |= locks
+	case flags == lockExclusive && firstIndex > firstReadLockIndex && lockCount == 1 && c.isOnlyModifier() && c.hasUsableReadMark():
+		code = sqlite3.SQLITE_BUSY // SQLite would advance the read mark for a snapshot. It uses an older mark instead.
 	case locks&(c.index.retained|c.options.BorrowedLocks) == locks: // The VFS keeps the lock, whether SQLite requests or releases it.
 	case locks&c.options.RetainedLocks == locks && flags == lockExclusive:
 		if code = f.lockIndex(firstIndex, lockCount, flags); code == sqlite3.SQLITE_OK {
@@ -93,10 +106,29 @@ func handleIndexLock(_ *libc.TLS, address uintptr, firstIndex, lockCount, flags 
 			handleIndexLock(nil, address, checkpointLockIndex, 1, lockExclusive) // The next checkpoint tries again.
 		}
 	}
-	if locks == WriteLock {
-		c.index.hasWriteLock = flags == lockExclusive && code == sqlite3.SQLITE_OK
+	switch isHeld := flags == lockExclusive && code == sqlite3.SQLITE_OK; locks {
+	case WriteLock:
+		c.index.hasWriteLock = isHeld
+	case CheckpointLock:
+		c.index.hasCheckpointLock = isHeld
 	}
 	return code
+}
+
+// isOnlyModifier reports whether no other connection can commit or checkpoint, and this one makes no checkpoint now. A
+// read lock only protects a snapshot from those operations, so this connection's snapshots then need no system call.
+func (c *Conn) isOnlyModifier() bool {
+	return c.HasRetained(WriteLock|CheckpointLock) && !c.index.hasCheckpointLock
+}
+
+// hasUsableReadMark reports whether a snapshot of the whole WAL can share an existing read mark. Mark 0 means no WAL.
+func (c *Conn) hasUsableReadMark() bool {
+	for index := uintptr(1); index < readMarkCount; index++ {
+		if c.getIndexField(readMarksOffset+4*index).Load() <= c.getIndexField(lastFrameOffset).Load() {
+			return true
+		}
+	}
+	return false
 }
 
 func (f *file) releaseRetainedLocks(locks IndexLocks) {
