@@ -144,7 +144,9 @@ func (db *DB) openWriter(files fileSet, cacheBytes int) (err error) {
 		retainedLocks |= sqlite.WriteLock
 	}
 	db.layer.Sleep = files.scheduler.Sleep
-	db.layer.OpenWAL = files.openWAL
+	if db.layer.OpenWAL = files.openWAL; db.replica != nil {
+		db.layer.OpenWAL = files.openUnsyncedWAL
+	}
 	if db.writer, err = files.connect(sqlite.ReadWrite, &db.layer, retainedLocks); err != nil {
 		return err
 	}

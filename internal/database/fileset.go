@@ -84,6 +84,14 @@ func (f fileSet) getOptions(access sqlite.Access, layer sqlite.Layer) sqlite.Opt
 
 func (f fileSet) openWAL() (base.File, error) { return f.OpenFile(f.path + walSuffix) }
 
+// openUnsyncedWAL opens a WAL to which commits write without a sync.
+func (f fileSet) openUnsyncedWAL() (base.File, error) {
+	if f.vfs != "" {
+		return f.openWAL()
+	}
+	return base.OpenMappedFile(f.path+walSuffix, f.hooks)
+}
+
 // runWithoutLayer calls use with a connection that neither verifies nor stores checksums, and that syncs. It repeats
 // each read instead.
 func (f fileSet) runWithoutLayer(use func(*connection) error) error {

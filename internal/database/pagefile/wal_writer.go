@@ -169,7 +169,7 @@ func (w *walWriter) commitThroughHook(capture *Capture) error {
 	changes, err := capture.buildChanges(w, frames, w.commit.getCommittedPageCount())
 	// A full disk must fail the commit before the hook has accepted it.
 	if err == nil {
-		err = w.flushAndPreallocate()
+		err = w.flush()
 	}
 	if err == nil {
 		err = capture.runHook(w, changes)

@@ -1,0 +1,134 @@
+package base
+
+import (
+	"errors"
+	"os"
+	"runtime/debug"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// mappedBytes is the size of the file's prefix that is mapped. It bounds the resident memory.
+	mappedBytes = 8 << 20
+	// maxMappedWriteBytes is the size from which a system call is cheaper than the page table entries.
+	maxMappedWriteBytes = 64 << 10
+	// minSmallWriteCount is the number of consecutive small writes after which further ones are expected.
+	minSmallWriteCount = 8
+	// writableBytes is the size of the range that is made writable at once. It is a multiple of every page size.
+	writableBytes = 512 << 10
+	// writableDuration is the time for which that range is used. Writeback makes pages read-only again, by default
+	// after 30 s.
+	writableDuration = time.Second
+)
+
+// mappedFile stores a series of small writes through a shared mapping, where other processes see them as they see any
+// write. That saves a system call per write, each of which wakes the runtime's monitor thread (journal/mapped-wal.md).
+//
+// A page fault can wait for the disk without releasing its processor, and reports a full disk as SIGBUS. So an ordinary
+// system call first makes the pages writable. Whatever fails on that path is repeated as an ordinary write, which
+// returns the error.
+type mappedFile struct {
+	systemFile
+
+	mutex sync.Mutex
+	// mapping is nil if the file system or the kernel does not support it, and after Close.
+	mapping []byte
+	// The bytes from writableStart to writableEnd exist in the file, and were made writable at writableAt.
+	writableStart, writableEnd int64
+	writableAt                 time.Time
+	smallWriteCount            int
+}
+
+// OpenMappedFile opens an existing file of the operating system for small, sequential writes that are rarely synced.
+// The file can grow by zeros beyond the last write.
+func OpenMappedFile(path string, hooks FileHooks) (File, error) {
+	file, err := os.OpenFile(path, os.O_RDWR, FileMode)
+	if err != nil {
+		return nil, err
+	}
+	mapping, _ := unix.Mmap(int(file.Fd()), 0, mappedBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED) // It is optional.
+	return hooks.WrapFile(&mappedFile{systemFile: systemFile{file}, mapping: mapping}, path), nil
+}
+
+func (f *mappedFile) WriteAt(data []byte, offset int64) (int, error) {
+	if f.tryMappedWrite(data, offset) {
+		return len(data), nil
+	}
+	return f.systemFile.WriteAt(data, offset)
+}
+
+func (f *mappedFile) tryMappedWrite(data []byte, offset int64) (isWritten bool) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	end := offset + int64(len(data))
+	if len(data) >= maxMappedWriteBytes || offset < 0 || end > int64(len(f.mapping)) {
+		f.smallWriteCount = 0
+		return false
+	}
+	if time.Since(f.writableAt) > writableDuration {
+		f.discardWritableRange()
+	}
+	f.smallWriteCount++
+	isWritable := offset >= f.writableStart && end <= f.writableEnd
+	if !isWritable && f.smallWriteCount < minSmallWriteCount {
+		return false
+	}
+	if isWritten = (isWritable || f.makeWritable(offset)) && copyToMapping(f.mapping[offset:end], data); !isWritten {
+		f.discardWritableRange()
+	}
+	return isWritten
+}
+
+func (f *mappedFile) discardWritableRange() {
+	f.writableStart, f.writableEnd, f.writableAt, f.smallWriteCount = 0, 0, time.Now(), 0
+}
+
+// makeWritable extends the file if necessary, reserves its blocks and maps its pages, from offset on.
+func (f *mappedFile) makeWritable(offset int64) bool {
+	start := offset - offset%int64(os.Getpagesize())
+	end := min(start+writableBytes, mappedBytes)
+	size, err := f.Size()
+	if err == nil && size < end {
+		err = f.systemFile.Truncate(end)
+	}
+	if err == nil {
+		err = unix.Madvise(f.mapping[start:end], unix.MADV_POPULATE_WRITE)
+	}
+	if errors.Is(err, unix.EINVAL) { // Linux has had that advice since 5.14.
+		_ = f.unmap()
+	}
+	f.writableStart, f.writableEnd, f.writableAt = start, end, time.Now()
+	return err == nil
+}
+
+// copyToMapping reports false after SIGBUS, which remains possible after writeback or another program's truncation.
+func copyToMapping(target, data []byte) (isCopied bool) {
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true)) // The setting belongs to this goroutine.
+	defer func() { isCopied = recover() == nil }()
+	copy(target, data)
+	return true
+}
+
+func (f *mappedFile) Truncate(size int64) error {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.writableEnd = min(f.writableEnd, size)
+	return f.systemFile.Truncate(size)
+}
+
+func (f *mappedFile) Close() error {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return errors.Join(f.unmap(), f.systemFile.Close())
+}
+
+func (f *mappedFile) unmap() error {
+	mapping := f.mapping
+	if f.mapping = nil; mapping == nil {
+		return nil
+	}
+	return unix.Munmap(mapping)
+}

@@ -1,0 +1,88 @@
+package base
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func openTestMappedFile(t *testing.T) (file *mappedFile, path string) {
+	t.Helper()
+	path = filepath.Join(t.TempDir(), "wal")
+	require.NoError(t, os.WriteFile(path, nil, FileMode))
+	opened, err := OpenMappedFile(path, FileHooks{})
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, opened.Close()) })
+	return opened.(*mappedFile), path
+}
+
+// startMappedWrites returns once a write at offset 0 has used the mapping.
+func startMappedWrites(t *testing.T, file *mappedFile) {
+	t.Helper()
+	for range 100 * minSmallWriteCount {
+		if file.tryMappedWrite([]byte{0}, 0) {
+			return
+		}
+	}
+	if file.mapping == nil {
+		t.Skip("the kernel lacks MADV_POPULATE_WRITE")
+	}
+	t.Fatal("no small write has used the mapping")
+}
+
+func TestMappedFileMatchesOrdinaryWrites(t *testing.T) {
+	file, path := openTestMappedFile(t)
+	startMappedWrites(t, file)
+	random, expected, offset := rand.New(rand.NewPCG(1, 2)), make([]byte, 2*mappedBytes), 0
+	for round := range 3000 {
+		length := 1 + random.IntN(10_000)
+		switch random.IntN(100) {
+		case 0:
+			length += maxMappedWriteBytes
+		case 1:
+			offset = random.IntN(mappedBytes)
+		case 2:
+			offset = mappedBytes - 200_000
+		case 3:
+			size := max(0, offset-random.IntN(20_000))
+			require.NoError(t, file.Truncate(int64(size)))
+			clear(expected[size:])
+		}
+		data := bytes.Repeat([]byte{byte(round) | 1}, length)
+		_, err := file.WriteAt(data, int64(offset))
+		require.NoError(t, err)
+		offset += copy(expected[offset:], data)
+	}
+	actual, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.True(t, bytes.Equal(bytes.TrimRight(expected, "\x00"), bytes.TrimRight(actual, "\x00")))
+}
+
+func TestMappedFileRepeatsWriteAfterBusError(t *testing.T) {
+	file, path := openTestMappedFile(t)
+	startMappedWrites(t, file)
+	require.NoError(t, os.Truncate(path, 0))
+	require.False(t, copyToMapping(file.mapping, []byte("lost")))
+	_, err := file.WriteAt([]byte("stored"), 0)
+	require.NoError(t, err)
+	actual, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.Equal(t, "stored", string(actual))
+}
+
+func TestMappedFileReturnsErrorOfOrdinaryWrite(t *testing.T) {
+	file, path := openTestMappedFile(t)
+	readOnly, err := os.Open(path) // It can neither extend nor write the mapped file.
+	require.NoError(t, err)
+	require.NoError(t, file.File.Close())
+	file.File = readOnly
+	for range 3 * minSmallWriteCount {
+		_, err := file.WriteAt([]byte("refused"), 0)
+		require.ErrorIs(t, err, syscall.EBADF)
+	}
+}
