@@ -116,7 +116,7 @@ About 30 further procedures ran on real processes, each with a counter per routi
 | Two nodes start with a wrong port for each other | No instance moved, so `Submit` at one never reached the instances of the other. Only a node that had been heard was suspected | Any active node of the record is. `TestInstancesLeaveNodesWhoseLinkIsBrokenFromTheirStart` |
 | `callkernel force` just after the leader's process was killed | Accepted in 2 of 5 runs, with two intact voters in an election | The command waits up to 5 s for a leader, and refused in 12 of 12. `Node.ForceInstance` does not wait |
 | One process is killed, and 2 s later another node calls `ShutdownForRestart` and reboots | It waits for the killed one, whose host still runs | None. Not all nodes were ready |
-| The `membership` file is deleted on three of five nodes, and DNS lists only those for 25 s | They draw a second deployment id, and the two sides refuse each other | None at the time of writing |
+| The `membership` file is deleted on three of five nodes, and DNS lists only those for 25 s | They drew a second deployment id, and the two sides refused each other | They now draw no id, and rejoin the others |
 | All logs are deleted, and the databases kept | Nothing runs. The advice for a checksum mismatch is to free disk space | None |
 
 These were harmless: emptying each of two nodes, growing from one node to three and back, upgrading onto empty disks, halves of an upgraded service that start

@@ -24,7 +24,9 @@ func TestInstancesLeaveNodesWhoseLinkIsBrokenFromTheirStart(t *testing.T) {
 		s.nodes[index], err = callkernel.OpenNode(ctx, s.configs[index])
 		require.NoError(t, err)
 	}
-	hasBrokenLink := func(node *callkernel.Node) bool { return strings.Contains(node.GetStats().Problem, "although other nodes can") }
+	hasBrokenLink := func(node *callkernel.Node) bool {
+		return strings.Contains(node.GetStats().Problem, "although other nodes can")
+	}
 	s.waitUntil("both nodes report the link, and the others run every instance", func() bool {
 		return hasBrokenLink(s.nodes[0]) && hasBrokenLink(s.nodes[1]) && len(s.nodes[2].ListKernels())+len(s.nodes[3].ListKernels()) == 8
 	})
