@@ -15,18 +15,22 @@ type commitFunc = callkernel.CommitFunc[int]
 
 const fanOut = 4
 
+var optionalKey = callkernel.WithOptionalRoutingKey()
+
 var (
-	short       = callkernel.NewMethod[int, int]("callee", "short")
-	long        = callkernel.NewMethod[int, int]("callee", "long")
-	block       = callkernel.NewMethod[int, int]("callee", "block")
-	runSteps    = callkernel.NewMethod[int, int]("callee", "steps")
-	runChildren = callkernel.NewMethod[int, int]("callee", "children")
-	report      = callkernel.NewMethod[int, int]("callee", "report")
-	sleep       = callkernel.NewMethod[time.Duration, int]("callee", "sleep")
-	updateRow   = callkernel.NewMethod[int, int]("callee", "update")
-	echoBytes   = callkernel.NewMethod[[]byte, []byte]("callee", "bytes", callkernel.WithCodec(callkernel.BytesCodec{}))
-	echoJSON    = callkernel.NewMethod[string, string]("callee", "json")
+	short       = callkernel.NewMethod[int, int]("callee", "short", optionalKey)
+	long        = callkernel.NewMethod[int, int]("callee", "long", optionalKey)
+	block       = callkernel.NewMethod[int, int]("callee", "block", optionalKey)
+	runSteps    = callkernel.NewMethod[int, int]("callee", "steps", optionalKey)
+	runChildren = callkernel.NewMethod[int, int]("callee", "children", optionalKey)
+	runInOrder  = callkernel.NewMethod[int, int]("callee", "sequence", optionalKey)
+	report      = callkernel.NewMethod[int, int]("callee", "report", optionalKey)
+	sleep       = callkernel.NewMethod[time.Duration, int]("callee", "sleep", optionalKey)
+	updateRow   = callkernel.NewMethod[int, int]("callee", "update", optionalKey)
+	echoBytes   = callkernel.NewMethod[[]byte, []byte]("callee", "bytes", optionalKey, callkernel.WithCodec(callkernel.BytesCodec{}))
+	echoJSON    = callkernel.NewMethod[string, string]("callee", "json", optionalKey)
 	leaf        = callkernel.NewMethod[int, int]("caller", "leaf")
+	readRow     = callkernel.NewQuery[int, int]("callee", "read")
 	reminder    = callkernel.NewTimer[int]("reminder")
 )
 
@@ -58,7 +62,7 @@ func (i *instance) exec(ctx context.Context, query string, args ...any) error {
 	})
 }
 
-func (i *instance) start(ctx context.Context) error {
+func (i *instance) setUp(ctx context.Context) error {
 	reminder.OnFire(i.Kernel, func(ctx context.Context, tx *callkernel.Tx, _ callkernel.TimerID, value int) error {
 		i.firedTimers.Add(1)
 		_, err := insertRow(ctx, tx, value)
@@ -69,7 +73,7 @@ func (i *instance) start(ctx context.Context) error {
 	} else {
 		i.registerHandlers()
 	}
-	return errors.Join(i.exec(ctx, "CREATE TABLE IF NOT EXISTS effects (value INTEGER, padding BLOB)"), i.Start(ctx))
+	return i.exec(ctx, "CREATE TABLE IF NOT EXISTS effects (value INTEGER, padding BLOB)")
 }
 
 func (i *instance) registerHandlers() {
@@ -103,6 +107,14 @@ func (i *instance) registerHandlers() {
 		return run.ReportProgress(ctx, name)
 	}))
 	runChildren.Handle(k, callChildren)
+	runInOrder.Handle(k, repeatStep(func(ctx context.Context, run *callkernel.Run, name string) error {
+		_, err := leaf.RunChild(ctx, run, name, 0)
+		return err
+	}))
+	readRow.Handle(k, func(ctx context.Context, tx *callkernel.Tx, rowID int) (value int, err error) {
+		err = tx.QueryRowContext(ctx, "SELECT value FROM effects WHERE rowid = ?", rowID).Scan(&value)
+		return value, err
+	})
 }
 
 func repeatStep(step func(context.Context, *callkernel.Run, string) error) func(context.Context, *callkernel.Run, int) (commitFunc, error) {

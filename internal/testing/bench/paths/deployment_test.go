@@ -3,6 +3,7 @@ package paths
 import (
 	"bufio"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"log"
@@ -54,7 +55,7 @@ func openInstance(ctx context.Context, layout deployment.Layout, instances *call
 		return nil, err
 	}
 	opened := &instance{Kernel: k}
-	return opened, opened.start(ctx)
+	return opened, errors.Join(opened.setUp(ctx), k.Start(ctx))
 }
 
 // startInstance runs an instance in the benchmark's process.

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -21,7 +20,7 @@ import (
 
 type operation = func(ctx context.Context, index int) error
 
-// startPair runs a caller and a callee in this process, so its CPU time is that of both sides.
+// startPair runs a caller and a callee with one copy each in this process, so its CPU time is that of both sides.
 func startPair(b *testing.B) (caller, callee *instance) {
 	layout := deploy(b, 1)
 	callee, caller = startInstance(b, layout, calleeName), startInstance(b, layout, formatCallerName(0))
@@ -30,13 +29,13 @@ func startPair(b *testing.B) (caller, callee *instance) {
 }
 
 // measure runs op b.N times in each of clientCounts closed loops.
-func measure(b *testing.B, name string, op operation, clientCounts ...int) {
+func (s *services) measure(b *testing.B, name string, op operation, clientCounts ...int) {
 	for _, clientCount := range clientCounts {
 		b.Run(fmt.Sprintf("%s/clients=%d", name, clientCount), func(b *testing.B) {
 			var next atomic.Int64
 			latencies := make([]histogram.Histogram, clientCount)
 			group, ctx := errgroup.WithContext(b.Context())
-			startCPU := process.GetOwnUsage().CPU
+			startEntryCount, startCPU := s.countLogEntries(), process.GetOwnUsage().CPU
 			for client := range latencies {
 				group.Go(func() (err error) {
 					for index := int(next.Add(1)); index <= b.N && err == nil; index = int(next.Add(1)) {
@@ -47,6 +46,7 @@ func measure(b *testing.B, name string, op operation, clientCounts ...int) {
 			}
 			require.NoError(b, group.Wait())
 			b.ReportMetric(float64((process.GetOwnUsage().CPU-startCPU).Microseconds())/float64(b.N), "cpu-µs/op")
+			b.ReportMetric(float64(s.countLogEntries()-startEntryCount)/float64(b.N), "entries/op")
 			var total histogram.Histogram
 			for client := range latencies {
 				total.Merge(&latencies[client])
@@ -63,9 +63,10 @@ func timeOperation(latencies *histogram.Histogram, op func() error) error {
 }
 
 func BenchmarkOperations(b *testing.B) {
-	caller, _ := startPair(b)
+	s := startServices(b)
+	caller := s.caller
 	measureCall := func(name string, method *callkernel.Method[int, int], buildOptions ...func(int) callkernel.CallOption) {
-		measure(b, name, func(ctx context.Context, index int) error {
+		s.measure(b, name, func(ctx context.Context, index int) error {
 			var options []callkernel.CallOption
 			for _, build := range buildOptions {
 				options = append(options, build(index))
@@ -82,9 +83,25 @@ func BenchmarkOperations(b *testing.B) {
 	measureCall("long", long)
 	measureCall("four_steps", runSteps)
 	measureCall("four_children", runChildren)
-	measure(b, "cancel", caller.callAndCancel, 1, 256)
-	measure(b, "watch_four_reports", caller.callAndWatch, 1, 256)
-	measure(b, "timer", caller.setAndAwaitTimer, 1, 256)
+	measureCall("four_children_in_order", runInOrder)
+	s.measure(b, "cancel", caller.callAndCancel, 1, 256)
+	s.measure(b, "watch_four_reports", caller.callAndWatch, 1, 256)
+	s.measure(b, "timer", caller.setAndAwaitTimer, 1, 256)
+	s.measure(b, "query", func(ctx context.Context, _ int) error {
+		_, err := readRow.Run(ctx, caller.Kernel, "key", 1)
+		return err
+	}, 1, 256)
+	measureSubmit := func(name string, method *callkernel.Method[int, int]) {
+		s.measure(b, name, func(ctx context.Context, index int) error {
+			response, err := method.SubmitAndWait(ctx, s.remoteNode, fmt.Sprint(rand.Uint64()), index)
+			if err == nil && response != index {
+				err = fmt.Errorf("%s responded with %d instead of %d", method, response, index)
+			}
+			return err
+		}, 1, 256)
+	}
+	measureSubmit("remote_short", short)
+	measureSubmit("remote_four_reports", report)
 }
 
 func (i *instance) callAndCancel(ctx context.Context, index int) error {
@@ -130,18 +147,19 @@ func (i *instance) watchUntilDone(ctx context.Context, id callkernel.CallID) err
 }
 
 func BenchmarkLookups(b *testing.B) {
-	caller, _ := startPair(b)
+	s := startServices(b)
+	caller := s.caller
 	ids := fillInBatches(b, caller, 200_000, func(ctx context.Context, tx *callkernel.Tx) (callkernel.CallID, error) {
 		return short.Call(ctx, tx, 0)
 	})
 	for _, id := range ids {
 		require.NoError(b, caller.watchUntilDone(b.Context(), id))
 	}
-	measure(b, "get_status", func(ctx context.Context, _ int) error {
+	s.measure(b, "get_status", func(ctx context.Context, _ int) error {
 		_, err := caller.GetStatus(ctx, ids[rand.IntN(len(ids))])
 		return err
 	}, 1, 256)
-	measure(b, "view_get_result", func(ctx context.Context, _ int) error {
+	s.measure(b, "view_get_result", func(ctx context.Context, _ int) error {
 		return caller.View(ctx, func(ctx context.Context, tx *callkernel.Tx) error {
 			_, err := short.GetResult(ctx, tx, ids[rand.IntN(len(ids))])
 			return err
@@ -167,18 +185,26 @@ func fillInBatches(
 
 // BenchmarkPayloads sends each size as the request and again as the response.
 func BenchmarkPayloads(b *testing.B) {
-	caller, _ := startPair(b)
+	s := startServices(b)
+	caller := s.caller
 	for _, size := range []int{0, 64 << 10, 4 << 20} {
-		var data []byte
-		data = append(data, strings.Repeat("x", size)...)
+		data := generateLetters(size)
 		text := string(data[min(size, len(`""`)):])
-		measure(b, fmt.Sprint("bytes=", size), func(ctx context.Context, _ int) error { return callAndCheck(ctx, caller, echoBytes, data) }, 1, 16)
-		measure(b, fmt.Sprint("json=", size), func(ctx context.Context, _ int) error { return callAndCheck(ctx, caller, echoJSON, text) }, 1, 16)
+		s.measure(b, fmt.Sprint("bytes=", size), func(ctx context.Context, _ int) error { return callAndCheck(ctx, caller, echoBytes, data) }, 1, 16)
+		s.measure(b, fmt.Sprint("json=", size), func(ctx context.Context, _ int) error { return callAndCheck(ctx, caller, echoJSON, text) }, 1, 16)
 	}
-	large := make([]byte, 4<<20)
+	large := generateLetters(4 << 20)
 	stop := startProbe(b, func(ctx context.Context, _ int) error { return callAndCheck(ctx, caller, echoBytes, large) })
-	measure(b, "short_beside_4MiB", func(ctx context.Context, index int) error { return callAndCheck(ctx, caller, short, index) }, 1)
+	s.measure(b, "short_beside_4MiB", func(ctx context.Context, index int) error { return callAndCheck(ctx, caller, short, index) }, 1)
 	stop()
+}
+
+// generateLetters returns random letters, which JSON does not escape and replication does not compress.
+func generateLetters(size int) (letters []byte) {
+	for range size {
+		letters = append(letters, 'a'+rand.N[byte](26))
+	}
+	return letters
 }
 
 // startProbe repeats op in the background until stop is called.
@@ -201,7 +227,8 @@ func startProbe(b *testing.B, op operation) (stop func() *histogram.Histogram) {
 
 // BenchmarkLargeDatabase updates random rows of a table that grows from 1 MB to 60 times the cache.
 func BenchmarkLargeDatabase(b *testing.B) {
-	caller, callee := startPair(b)
+	s := startServices(b)
+	caller, callee := s.caller, s.callee
 	const rowsPerInsert = 4000
 	storedCount := 0
 	for _, rowCount := range []int{rowsPerInsert, 4_000_000} {
@@ -209,7 +236,7 @@ func BenchmarkLargeDatabase(b *testing.B) {
 			require.NoError(b, callee.exec(b.Context(), `WITH RECURSIVE n(i) AS (VALUES (1) UNION ALL SELECT i + 1 FROM n WHERE i < ?)
 				INSERT INTO effects SELECT 1000, zeroblob(240) FROM n`, rowsPerInsert))
 		}
-		measure(b, fmt.Sprint("rows=", rowCount), func(ctx context.Context, _ int) error {
+		s.measure(b, fmt.Sprint("rows=", rowCount), func(ctx context.Context, _ int) error {
 			return callAndCheck(ctx, caller, updateRow, 1+rand.IntN(rowCount))
 		}, 1, 256)
 	}
