@@ -38,6 +38,8 @@ type databaseState struct {
 	// requestedIndex is the change up to which the task is to apply. It becomes applyIndex once the log is synced,
 	// so that the database is never ahead of the log.
 	requestedIndex, applyIndex uint64
+	// assembler keeps its buffer for the next step, and is nil from the first tick with nothing to apply.
+	assembler *changeAssembler
 	// partialIndex, if it exceeds writtenIndex, is the entry up to which the database has the slices of a large change.
 	partialIndex uint64
 	// recoveryTarget is an entry that follows every change that the files can have had when they were opened.
@@ -148,6 +150,7 @@ func (g *group) tickDatabase() {
 	g.refreshWrittenIndex()
 	if g.writer != nil || g.isUsable && g.writtenIndex >= g.changeIndex {
 		g.noteApplied()
+		g.assembler = nil
 	}
 	g.requestApply()
 	if g.installation != nil && g.node.clock-g.installation.receivedAt > g.node.limits.DemotionTimeout && !g.installation.hasPiece() {
@@ -188,11 +191,15 @@ func (g *group) applyChanges() error {
 	entries := g.log.selectEntries(after, last, math.MaxInt, g.node.limits.SliceBytes)
 	end := after + uint64(len(entries))
 	finishesRecovery, g.partialIndex = finishesRecovery && end == last, 0
+	if g.assembler == nil {
+		g.assembler = &changeAssembler{}
+	}
+	assembler := g.assembler
 	if err := g.runUnlocked(func() error {
 		if err := g.node.loadCompleteParts(entries); err != nil {
 			return err
 		}
-		if err := applyEntries(opened, entries); err != nil || !finishesRecovery {
+		if err := applyEntries(opened, assembler, entries); err != nil || !finishesRecovery {
 			return err
 		}
 		if index := opened.GetPosition().Index; index > last {
@@ -215,12 +222,8 @@ func (g *group) applyChanges() error {
 	return nil
 }
 
-var assemblerPool base.Pool[changeAssembler]
-
-func applyEntries(opened Database, entries []*raftpb.Entry) error {
-	assembler := assemblerPool.Get()
-	defer assemblerPool.Put(assembler)
-	assembler.start = len(assembler.buffer) // This discards the previous user's content.
+func applyEntries(opened Database, assembler *changeAssembler, entries []*raftpb.Entry) error {
+	assembler.start = len(assembler.buffer) // This discards an incomplete change of the previous step.
 	changes, err := assembler.addEntries(entries)
 	if len(changes) == 0 {
 		return err

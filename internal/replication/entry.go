@@ -132,12 +132,13 @@ type changeAssembler struct {
 	start  int
 }
 
-// addEntries returns the changes that entries complete, which are valid until the next call. Parts with
+// addEntries returns the changes that entries complete, which are valid until the next call and can alias entries. Parts with
 // isComplete, which must be of one change and without other parts, are returned as one slice instead.
 func (a *changeAssembler) addEntries(entries []*raftpb.Entry) (changes []Change, err error) {
 	if a.start > 0 {
 		a.buffer, a.start = append(a.buffer[:0], a.buffer[a.start:]...), 0
 	}
+	a.reserve(entries)
 	var sliceIndex uint64
 	var sliceFlags byte
 	for _, entry := range entries {
@@ -147,6 +148,10 @@ func (a *changeAssembler) addEntries(entries []*raftpb.Entry) (changes []Change,
 		flags, part := entry.GetData()[0], entry.GetData()[1:]
 		if flags&isFirstPart != 0 {
 			a.buffer = a.buffer[:a.start]
+		}
+		if isWholeChange(entry) {
+			changes = append(changes, Change{Index: entry.GetIndex(), Changes: part})
+			continue
 		}
 		if flags&isCompressed == 0 {
 			a.buffer = append(a.buffer, part...)
@@ -163,6 +168,22 @@ func (a *changeAssembler) addEntries(entries []*raftpb.Entry) (changes []Change,
 		changes = append(changes, a.takeChange(sliceIndex, pagefile.NewSpan(sliceFlags&isFirstPart != 0, sliceFlags&isLastPart != 0)))
 	}
 	return changes, nil
+}
+
+// isWholeChange reports whether the data after the flags of a part is a change as it is.
+func isWholeChange(part *raftpb.Entry) bool { return part.GetData()[0] == isFirstPart|isLastPart }
+
+// reserve grows the buffer at most once for entries, with room for somewhat larger ones.
+func (a *changeAssembler) reserve(entries []*raftpb.Entry) {
+	byteCount := 0
+	for _, entry := range entries {
+		if isPart(entry) && !isWholeChange(entry) {
+			byteCount += max(len(entry.GetData()), min(estimateDecompressedBytes(entry), maxPartBytes))
+		}
+	}
+	if byteCount > cap(a.buffer)-len(a.buffer) {
+		a.buffer = slices.Grow(a.buffer, byteCount+byteCount/4)
+	}
 }
 
 func (a *changeAssembler) takeChange(index uint64, span Span) Change {
