@@ -10,8 +10,12 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/base"
 )
 
-// applyBatchBytes is the size from which committed changes are applied before the next tick.
-const applyBatchBytes = 4 << 20
+const (
+	// applyBatchBytes is the size from which committed changes are applied before the next tick.
+	applyBatchBytes = 4 << 20
+	// maxDeferredBytes bounds the changes that a tick leaves for a later one. A new leader applies them in about a millisecond.
+	maxDeferredBytes = 256 << 10
+)
 
 // errInterrupted reports that the replica's data was discarded during an operation on it.
 var errInterrupted = errors.New("the replica was reset")
@@ -38,6 +42,8 @@ type databaseState struct {
 	// requestedIndex is the change up to which the task is to apply. It becomes applyIndex once the log is synced,
 	// so that the database is never ahead of the log.
 	requestedIndex, applyIndex uint64
+	// tickChangeIndex is the changeIndex of the previous tick.
+	tickChangeIndex uint64
 	// assembler keeps its buffer for the next step, and is nil from the first tick with nothing to apply.
 	assembler *changeAssembler
 	// partialIndex, if it exceeds writtenIndex, is the entry up to which the database has the slices of a large change.
@@ -152,13 +158,26 @@ func (g *group) tickDatabase() {
 		g.noteApplied()
 		g.assembler = nil
 	}
-	g.requestApply()
+	if g.canDeferApply() {
+		g.noteApplied()
+	} else {
+		g.requestApply()
+	}
+	g.tickChangeIndex = g.changeIndex
 	if g.installation != nil && g.node.clock-g.installation.receivedAt > g.node.limits.DemotionTimeout && !g.installation.hasPiece() {
 		g.installation = nil
 	}
 	if g.wakeDatabaseTask(); !g.hasTask {
 		g.clearDatabaseError() // The step that failed is no longer needed.
 	}
+}
+
+// canDeferApply lets a follower that keeps up apply a stream of small commits once per election timeout, together with
+// the node's other groups. The system calls of a step hardly depend on its size. A pause in the stream ends the delay.
+func (g *group) canDeferApply() bool {
+	isKeepingUp := g.isUsable && g.canRun() && !g.hasTask && g.requestedIndex <= g.writtenIndex
+	return isKeepingUp && g.leadership == nil && g.changeIndex > max(g.tickChangeIndex, g.writtenIndex) &&
+		!g.node.isElectionTimeoutTick() && g.log.countBytes(g.writtenIndex, g.changeIndex) < maxDeferredBytes
 }
 
 // refreshWrittenIndex accounts for the commits of a Writer's holder.
