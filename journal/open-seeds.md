@@ -1,15 +1,10 @@
-# Seeds that still fail
+# Seeds that failed
 
-A seed selects another run after most changes, so each is given with its commit. No seed below showed a second effect, but each stops before the final check
-of its history.
+A seed selects another run after most changes, so each is given with its commit, and each fix has a scripted test where one could be written.
 
-| Scenario, commit | Seeds | What is known |
-|---|---|---|
-| `lost-machines`, 3b026d0 | 306801711 | A crash interrupts `ForceInstance`, and the simulated operator does not repeat it |
-| `lost-machines`, 3b026d0 and 2bb5974 | 305200255, 308000208, 307801197; 501300804 | A process exits with `commit_unknown`. In the first two that is right after a forced continuation, and the check should accept it |
+## Open
 
-Six further `lost-machines` seeds at 3b026d0 were a deadlock: an operation inside a `View` waited for the next engine, which that `View` kept from opening. They pass
-with the fix, whose test is `TestOperationInsideViewDoesNotWaitForNextEngine`. Seed 501300932 at 2bb5974 has the same symptom and predates the fix.
+No seed is known to fail.
 
 ## Traced
 
@@ -24,3 +19,13 @@ with the fix, whose test is `TestOperationInsideViewDoesNotWaitForNextEngine`. S
 | `failover`, b70e4a4, 813371917 | Another node led for one term and committed nothing, so the first node's `Writer` stayed valid. That node kept the other as the latest runner, and its own submissions waited forever | A leader with an engine is the runner. The seed passes at its commit with that. `TestRequestsReachWriterThatOutlastedAnotherRunner` |
 | `failover`, 44a4456, 920001738 and 920003725 | The caller had dialed the instance before it existed, and then no longer needed it. Its first call met a handover, and continued the old backoff of a second | Failures from before an idle period do not lengthen the backoff. `TestBackoffStartsAgainAfterPeerWasNotNeeded` |
 | `failover`, 9579c64, 930003210 and 930003938 | The caller knew a new leader from DNS only by the name on its inbound connection. After a reset it kept dialing that name, which has no address | Such a location is dropped. `TestCallerFindsLeaderWhoseAddressItHasNeverDialed` |
+| `lost-machines`, 3b026d0, 306801711 | A crash interrupted `ForceInstance`, and the simulated operator did not repeat it | It does now. `TestOperatorRepeatsForceAfterCrash` |
+| `lost-machines`, 3b026d0, 305200255, 308000208 and 307801197; 2bb5974, 501300804 | A commit of the program's start never learned its outcome. In three seeds that was the test application's `Update`, which it must repeat. In 307801197 it was `Kernel.Start`, which no program can repeat | Both continue on the next engine. `TestStartupContinuesAfterCommitWithUnknownOutcome` |
+| `lost-machines`, 3b026d0, six seeds; 2bb5974, 501300932 | An operation inside a `View` waited for the next engine, which that `View` kept from opening | `TestOperationInsideViewDoesNotWaitForNextEngine` |
+| `lost-machines`, 3b026d0, 309800485; 2bb5974, 505800848 | A misread page was stored, and a damaged log hid the growth of a group | See [transient read errors](transient-read-errors.md) |
+| `raft-groups`, b70e4a4, 4315 | A second group formed after the loss of a majority and a power loss of all nodes | A service stores that it has formed. `TestEmptyNodesAndIntactSpareFormNoSecondGroup` shows that on whole nodes. The seed itself was not rerun with a fix, since `raft-groups` has no record |
+| `raft-groups`, 10183a0, 9264 | A clone was reported where there was none, and the failed run then never finished unwinding | The seed passes at its commit once the start of an empty member is logged (ab0f2b0). `World.Close` bounds its events |
+| `operator`, b6bb4aa, 12226 | **A second service.** Three new listed nodes lost the old nodes' lines before those had admitted them, and took that for a first start | No service forms while a node that was just removed might be the existing one (ebc9f61) |
+| `operator`, b6bb4aa, 12442 | After a partition, two voters waited 1.8 s for the backoff of their campaigns | A voter's connection resets it. `TestElectionFollowsTheConnectionThatCompletesAMajority` |
+| `operator`, b6bb4aa, 13131 | A confined instance waited 3 s for the node's other instances to move to a follower under a backup | It waits 0.5 s. The seed passes with that, and there is no scripted test |
+| `operator`, b6bb4aa, 10981 | A node whose link had just been repaired did not report the caller as reached for 15 s | `TestInstanceReturnsToNodeWhoseLinkHasJustBeenRepaired` |

@@ -43,12 +43,17 @@ Each crash restarts the 2 s. A broken link or a lost disk is outside G11, and ge
 | 3 | `init` on new nodes formed a second group |
 | 3 | No failover when a leader could not send to its caller |
 
+With the stored record, the restart proof and readiness, 9 of 4,000 seeds failed, [one with a second service](open-seeds.md). After those fixes, 4,000 further seeds
+passed at 2a9e2c1. Two failures were the scenario's own: it read the status before a closed connection had reached the leader, and checked the history before its
+last client had started.
+
 ## Checks that could not fail
 
 - Coverage counters applied from 2,000 seeds, and CI ran that many in two of nine scenarios. Each scenario now has its own count, and a test reads `.ci/run`.
 - `lost-machines` ended a seed unchecked when the replicas said that none had data. That now needs a corrupted read that the simulator injected, and the history
   is still checked. It occurred in none of 600 seeds.
 - One crash marker anywhere disabled the check that `OnResult` commits with the final state. It now excuses only the calls that overlap the process that wrote it.
+- Read faults and long `View`s were counted in `failover`, but needed a kernel from `Open`, and so did nothing there.
 
 The open seeds with `commit_unknown` were two things. The test application exited on an `Update` whose outcome was unknown, which programs are told to repeat. But
 `Kernel.Start` returned the same error when its replica was replaced during its commit, and no program can repeat `Start`. My first guess, that the check should accept

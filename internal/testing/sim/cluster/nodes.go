@@ -29,7 +29,10 @@ func (p *Process) runNode() error {
 	if shutDownNode := p.Instance.application.ShutDownNode; shutDownNode != nil {
 		return shutDownNode(p)
 	}
-	return p.Node.Shutdown(p.Context())
+	if err := p.Node.Shutdown(p.Context()); base.GetCode(err) != base.CodeReplicasNeeded { // The disk stays.
+		return err
+	}
+	return nil
 }
 
 // IsRunning reports whether the instance has a process that has not been asked to shut down.

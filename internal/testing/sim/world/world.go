@@ -16,8 +16,11 @@ import (
 	"github.com/cespare/xxhash/v2"
 )
 
-// unwindTimeout is the virtual time in which Close expects every task to return.
-const unwindTimeout = 24 * time.Hour
+// Close expects every task to return within unwindTimeout of virtual time. A task that keeps polling exceeds unwindEventCount first.
+const (
+	unwindTimeout    = 24 * time.Hour
+	unwindEventCount = 1_000_000
+)
 
 // Options configures a World.
 type Options struct {
@@ -103,7 +106,7 @@ func (w *World) Close() error {
 	if w.isStalled.Load() {
 		return nil
 	}
-	w.failure, w.EventLimit = nil, 2*w.EventLimit
+	w.failure, w.EventLimit = nil, 2*w.EventCount()+unwindEventCount
 	for _, process := range slices.Clone(w.processes) {
 		process.Kill()
 	}
