@@ -24,6 +24,9 @@ func Unmarshal(encoded envelope.Envelope, target any) error {
 	if err := checkFootprint(document, p); err != nil {
 		return err
 	}
+	if decodeCanonical(document, pointer.Elem(), p) {
+		return nil
+	}
 	if p.traits&(canLoseOnDecode|canIgnoreMembers) == canIgnoreMembers && decodeStrictly(document, target) {
 		return nil
 	}

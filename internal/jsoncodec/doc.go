@@ -1,5 +1,6 @@
 // Package jsoncodec encodes and decodes payloads with encoding/json, and refuses what that package
-// would change silently (journal/json-codec.md). That package parses and writes every value. scan.go only finds their boundaries.
+// would change silently (journal/json-codec.md). That package writes every value, and parses every document except
+// those that canonical.go accepts. scan.go only finds the boundaries of values.
 //
 // Invariants:
 //

@@ -23,6 +23,8 @@ const (
 	hasRemovedNames
 	// isUnbounded marks a type whose values can have any number of parts.
 	isUnbounded
+	// needsStandardDecoder marks a type that decodeCanonical does not support.
+	needsStandardDecoder
 )
 
 // plan describes how encoding/json treats one Go type. It is immutable once it is cached.
@@ -110,6 +112,9 @@ func (b planBuilder) buildPlan(goType reflect.Type) *plan {
 	}
 	if goType == timeType || p.hasPointerMarshaler || p.hasMarshaler && !p.hasUnmarshaler {
 		p.traits |= canLoseOnEncode
+	}
+	if !isPlainType(p) {
+		p.traits |= needsStandardDecoder
 	}
 	return p
 }

@@ -1,0 +1,174 @@
+package jsoncodec
+
+import (
+	"bytes"
+	"encoding/base64"
+	"reflect"
+	"regexp"
+	"strconv"
+	"unicode/utf8"
+)
+
+// maxCanonicalDepth bounds the recursion of canonicalDecoder.
+const maxCanonicalDepth = 32
+
+// plainTagPattern matches the json tags that have one meaning in every release of encoding/json.
+var plainTagPattern = regexp.MustCompile(`^[\w-]*(,omitempty|,omitzero)*$`)
+
+// isPlainType reports whether canonicalDecoder supports the type of p, apart from the types that it contains.
+func isPlainType(p *plan) bool {
+	if p.hasUnmarshaler || p.goType == numberType || p.dropped != nil {
+		return false
+	}
+	switch p.goType.Kind() {
+	case reflect.Struct:
+		for declared := range p.goType.Fields() {
+			if declared.Anonymous || !plainTagPattern.MatchString(declared.Tag.Get("json")) {
+				return false
+			}
+		}
+		return true
+	case reflect.Bool, reflect.String, reflect.Slice, reflect.Pointer,
+		reflect.Int, reflect.Int8, reflect.Int16, reflect.Int32, reflect.Int64,
+		reflect.Uint, reflect.Uint8, reflect.Uint16, reflect.Uint32, reflect.Uint64:
+		return true
+	default:
+		return false
+	}
+}
+
+// decodeCanonical decodes the common case in one pass: a zero target of a plain type, and a document as json.Marshal writes
+// it for that type, without whitespace, escapes, or unknown or reordered members. After true, target has the value that
+// json.Unmarshal gives it. After false, target is unchanged, and encoding/json decides about document.
+func decodeCanonical(document []byte, target reflect.Value, p *plan) bool {
+	if p.traits&needsStandardDecoder != 0 || !target.IsZero() {
+		return false
+	}
+	decoder := canonicalDecoder{input: document}
+	if decoder.decodeValue(target, p, 0) && len(decoder.input) == 0 {
+		return true
+	}
+	target.SetZero()
+	return false
+}
+
+// canonicalDecoder holds the unread part of a document, which need not be valid JSON.
+type canonicalDecoder struct{ input []byte }
+
+// consumePrefix skips prefix if the input starts with it.
+func (d *canonicalDecoder) consumePrefix(prefix string) bool {
+	if len(d.input) < len(prefix) || string(d.input[:len(prefix)]) != prefix {
+		return false
+	}
+	d.input = d.input[len(prefix):]
+	return true
+}
+
+// decodeValue requires target to be zero.
+func (d *canonicalDecoder) decodeValue(target reflect.Value, p *plan, depth int) bool {
+	if depth > maxCanonicalDepth {
+		return false
+	}
+	if d.consumePrefix("null") {
+		return true
+	}
+	switch target.Kind() {
+	case reflect.Struct:
+		return d.decodeStruct(target, p, depth)
+	case reflect.Pointer:
+		target.Set(reflect.New(p.element.goType))
+		return d.decodeValue(target.Elem(), p.element, depth+1)
+	case reflect.Slice:
+		if p.element.goType.Kind() == reflect.Uint8 {
+			return d.decodeBytes(target)
+		}
+		return d.decodeSlice(target, p, depth)
+	case reflect.String:
+		return d.decodeString(target)
+	case reflect.Bool:
+		target.SetBool(d.consumePrefix("true"))
+		return target.Bool() || d.consumePrefix("false")
+	default:
+		return d.decodeInteger(target)
+	}
+}
+
+func (d *canonicalDecoder) decodeStruct(target reflect.Value, p *plan, depth int) bool {
+	if !d.consumePrefix("{") {
+		return false
+	}
+	opening := `"`
+	for index := range p.fields {
+		f, start := &p.fields[index], d.input
+		if !d.consumePrefix(opening) || !d.consumePrefix(f.name) || !d.consumePrefix(`":`) {
+			d.input = start
+			continue
+		}
+		if !d.decodeValue(target.Field(f.index[0]), f.plan, depth+1) {
+			return false
+		}
+		opening = `,"`
+	}
+	return d.consumePrefix("}")
+}
+
+func (d *canonicalDecoder) decodeSlice(target reflect.Value, p *plan, depth int) bool {
+	if d.consumePrefix("[]") {
+		target.Set(reflect.MakeSlice(p.goType, 0, 0))
+		return true
+	}
+	for index, separator := 0, "["; d.consumePrefix(separator); index, separator = index+1, "," {
+		target.Grow(1)
+		target.SetLen(index + 1)
+		if !d.decodeValue(target.Index(index), p.element, depth+1) {
+			return false
+		}
+	}
+	return !target.IsNil() && d.consumePrefix("]")
+}
+
+// readQuotedText returns the bytes between the next two quotes. The caller must refuse backslashes and control characters.
+func (d *canonicalDecoder) readQuotedText() (text []byte, isQuoted bool) {
+	if d.consumePrefix(`"`) {
+		text, d.input, isQuoted = bytes.Cut(d.input, []byte(`"`))
+	}
+	return text, isQuoted
+}
+
+func (d *canonicalDecoder) decodeString(target reflect.Value) bool {
+	text, isQuoted := d.readQuotedText()
+	for _, character := range text {
+		if character < ' ' || character == '\\' {
+			return false
+		}
+	}
+	target.SetString(string(text))
+	return isQuoted && utf8.Valid(text)
+}
+
+func (d *canonicalDecoder) decodeBytes(target reflect.Value) bool {
+	text, isQuoted := d.readQuotedText()
+	data := make([]byte, base64.StdEncoding.DecodedLen(len(text)))
+	length, err := base64.StdEncoding.Decode(data, text)
+	target.SetBytes(data[:length])
+	return isQuoted && err == nil && base64.StdEncoding.EncodedLen(length) == len(text) // Decode skips line breaks.
+}
+
+func (d *canonicalDecoder) decodeInteger(target reflect.Value) bool {
+	start := d.input
+	d.consumePrefix("-")
+	if !d.consumePrefix("0") { // No caller accepts a digit after the value, so a leading zero fails there.
+		for len(d.input) > 0 && '0' <= d.input[0] && d.input[0] <= '9' {
+			d.input = d.input[1:]
+		}
+	}
+	text := string(start[:len(start)-len(d.input)])
+	if target.CanInt() {
+		value, err := strconv.ParseInt(text, 10, target.Type().Bits())
+		target.SetInt(value)
+		return err == nil
+	}
+	value, err := strconv.ParseUint(text, 10, target.Type().Bits())
+	target.SetUint(value)
+	return err == nil
+}

@@ -1,0 +1,92 @@
+package jsoncodec
+
+import (
+	"encoding/json"
+	"math"
+	"net/netip"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+type plainOrder struct {
+	ID       uint64 `json:"id"`
+	Small    int8   `json:"i"`
+	Large    int64  `json:",omitempty"`
+	Name     string `json:"name,omitzero"`
+	NAME     string
+	Excluded int `json:"-"`
+	IsPaid   bool
+	Data     []byte
+	Counts   [][]uint16
+	Limit    **int
+	Children []*plainOrder
+	Empty    struct{}
+}
+
+func buildPlainOrder() plainOrder {
+	return plainOrder{
+		ID: math.MaxUint64, Small: math.MinInt8, Large: math.MaxInt64, Name: "Zürich", NAME: "b", IsPaid: true, Data: []byte{1, 255, 3, 4},
+		Counts: [][]uint16{{0, 10, math.MaxUint16}, {}, nil}, Limit: new(new(0)), Children: []*plainOrder{nil, {Data: []byte{}}},
+	}
+}
+
+// checkCanonicalResult compares decodeCanonical with encoding/json, and reports whether it has accepted document.
+func checkCanonicalResult(t *testing.T, document []byte) bool {
+	t.Helper()
+	var actual, expected plainOrder
+	isAccepted := decodeCanonical(document, reflect.ValueOf(&actual).Elem(), getPlan(reflect.TypeOf(actual)))
+	if isAccepted {
+		require.True(t, json.Valid(document) && decodeStrictly(document, &expected), "document %q", document)
+	}
+	if !reflect.DeepEqual(expected, actual) {
+		require.Equal(t, expected, actual, "document %q", document)
+	}
+	return isAccepted
+}
+
+func TestCanonicalDecoderAgreesWithStandardLibraryAfterEverySingleByteEdit(t *testing.T) {
+	document, err := json.Marshal(buildPlainOrder())
+	require.NoError(t, err)
+	require.True(t, checkCanonicalResult(t, document))
+	for offset := range len(document) + 1 {
+		head, tail := document[:offset], document[min(offset+1, len(document)):]
+		checkCanonicalResult(t, head)
+		checkCanonicalResult(t, slices.Concat(head, tail))
+		for _, character := range []byte("\x00\n\r \"\\,:[]{}-+.019=_eEAn\x7f\xc3\xff") {
+			checkCanonicalResult(t, slices.Concat(head, []byte{character}, tail))
+			checkCanonicalResult(t, slices.Concat(head, []byte{character}, document[offset:]))
+		}
+	}
+}
+
+func FuzzCanonicalDecoder(f *testing.F) {
+	document, err := json.Marshal(buildPlainOrder())
+	require.NoError(f, err)
+	f.Add(document)
+	for _, seed := range []string{
+		`null`, `{}`, `{"id":-0}`, `{"i":-0}`, `{"id":1,"id":null}`, `{"Excluded":1}`, `{"-":1}`, `{"Name":"a"}`, `{"Data":[1]}`,
+		`{"Data":"AQ=="}`, `{"Data":"AR=="}`, "{\"Data\":\"AQ\r\n\r\n==\"}", `{"Counts":]}`, `{"Limit":null}`, `{"name":"a\"}`,
+		strings.Repeat(`{"Children":[`, 6000) + strings.Repeat(`]}`, 6000),
+	} {
+		f.Add([]byte(seed))
+	}
+	f.Fuzz(func(t *testing.T, document []byte) { checkCanonicalResult(t, document) })
+}
+
+func TestCanonicalDecoderSkipsOtherTypesAndNonzeroTargets(t *testing.T) {
+	for _, target := range []any{
+		new(float64), new(any), new(map[string]int), new([1]int), new(json.Number), new(json.RawMessage), new([]time.Time), new(*netip.Addr),
+		new(struct{ plainOrder }), &plainOrder{ID: 1},
+		new(struct {
+			Count int `json:"count,string"`
+		}),
+	} {
+		value := reflect.ValueOf(target).Elem()
+		require.False(t, decodeCanonical([]byte("null"), value, getPlan(value.Type())), "type %T", target)
+	}
+}
