@@ -53,6 +53,33 @@ func (n *Node) Cancel(ctx context.Context, id base.CallID) (base.CancelID, error
 func (n *Node) WaitForCall(
 	ctx context.Context, id base.CallID, payloads engine.Payloads, isSatisfied func(record.CallSummary) bool, read func(*engine.Call) error,
 ) error {
+	if running, kernel := n.findLocalOwner(id); running != nil && kernel.queries.activeEngine.Load() == running {
+		// This copies neither a request nor the call. After an error of the engine, a request finds the next one.
+		hasRead := false
+		err := running.WaitForCall(ctx, id, payloads, isSatisfied, func(call *engine.Call) error {
+			hasRead = true
+			return read(call)
+		})
+		if hasRead || ctx.Err() != nil && errors.Is(err, ctx.Err()) {
+			return err
+		}
+	}
+	return n.waitForCallByRequest(ctx, id, payloads, isSatisfied, read)
+}
+
+// findLocalOwner returns the engine that made the call id, or nil unless the node knows that it runs that engine.
+func (n *Node) findLocalOwner(id base.CallID) (*engine.Engine, *Kernel) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if known := n.instances[n.requests.owners[id.Epoch]]; known != nil && known.isReady() {
+		return known.engine, known.kernel
+	}
+	return nil, nil
+}
+
+func (n *Node) waitForCallByRequest(
+	ctx context.Context, id base.CallID, payloads engine.Payloads, isSatisfied func(record.CallSummary) bool, read func(*engine.Call) error,
+) error {
 	owner, err := n.findOwner(ctx, id)
 	for message := (request{kind: kindRead, instance: owner, callID: id, payloads: payloads, isSatisfied: isSatisfied}); err == nil; {
 		var answer response
