@@ -65,9 +65,10 @@ type Options struct {
 
 // Node is a running node. Its methods are safe for concurrent use.
 type Node struct {
-	options   Options
-	scheduler base.Scheduler
-	logger    *slog.Logger
+	options       Options
+	scheduler     base.Scheduler
+	releaseTimers func()
+	logger        *slog.Logger
 	// layout names the service with its fixed settings. Nodes with different layouts share nothing.
 	layout    string
 	processID uint64
@@ -149,9 +150,12 @@ type leader struct {
 
 func newNode(options Options) *Node {
 	environment := &options.Environment
+	var releaseTimers func()
+	environment.Scheduler, releaseTimers = base.UsePollerTimers(environment.Scheduler)
 	n := &Node{
 		scheduler: environment.Scheduler, logger: options.Logger.With("node", options.Self.Name), random: rand.New(environment.Random),
-		done: make(chan struct{}), unsubscribe: func() {}, signal: environment.Scheduler.NewSignal(), instances: map[string]*instance{},
+		releaseTimers: releaseTimers,
+		done:          make(chan struct{}), unsubscribe: func() {}, signal: environment.Scheduler.NewSignal(), instances: map[string]*instance{},
 	}
 	n.options = options
 	n.layout, n.processID, n.startTime = formatLayout(n.getService()), n.random.Uint64(), n.getTime()

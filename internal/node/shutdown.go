@@ -150,6 +150,7 @@ func (n *Node) releaseResources() error {
 	if n.lock != nil {
 		err = errors.Join(err, n.lock.Close())
 	}
+	n.releaseTimers()
 	n.update(func() {
 		n.isClosed, n.closeErr, n.stopCause = true, err, cmp.Or(n.stopCause, error(errClosed))
 		close(n.done)

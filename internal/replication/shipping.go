@@ -26,8 +26,8 @@ type shipping struct {
 	hasHedged bool
 	// meanDelay is the mean time of a commit.
 	meanDelay time.Duration
-	// commitHedgeAt and readHedgeAt are when the eager followers count as late, or 0. They and hedgeAlarmAt are monotonic times.
-	commitHedgeAt, readHedgeAt, hedgeAlarmAt time.Duration
+	// commitHedgeAt and readHedgeAt are when the eager followers count as late, or 0. They are monotonic times.
+	commitHedgeAt, readHedgeAt time.Duration
 }
 
 func (l *leadership) selectEagerFollowers() {
@@ -52,12 +52,8 @@ func (l *leadership) selectEagerFollowers() {
 // runBatched runs an operation on Raft whose messages need to reach a majority only. It sets *hedgeAt.
 func (l *leadership) runBatched(hedgeAt *time.Duration, operation func()) {
 	if slices.ContainsFunc(l.followers, func(f *follower) bool { return !f.isEager && l.Configuration.hasVoter(f.peer.name) }) {
-		now := l.node.scheduler.Now().Monotonic
-		*hedgeAt = now + max(minHedgeDelay, 3*l.meanDelay)
-		// A pending alarm is neither postponed nor stopped, since setting it again would wake another thread on each commit.
-		if l.hedgeAlarmAt <= now {
-			l.setHedgeAlarm(*hedgeAt, now)
-		}
+		*hedgeAt = l.node.scheduler.Now().Monotonic + max(minHedgeDelay, 3*l.meanDelay)
+		l.updateHedgeAlarm()
 	}
 	l.isBatching = true
 	operation()
@@ -65,9 +61,13 @@ func (l *leadership) runBatched(hedgeAt *time.Duration, operation func()) {
 	l.isBatching = false
 }
 
-func (l *leadership) setHedgeAlarm(at, now time.Duration) {
-	l.hedgeAlarmAt = at
-	l.hedgeAlarm.Reset(at - now)
+// updateHedgeAlarm also stops the alarm, which would otherwise wake the process after each commit.
+func (l *leadership) updateHedgeAlarm() {
+	if at := base.PickEarliest(l.commitHedgeAt, l.readHedgeAt); at == 0 {
+		l.hedgeAlarm.Stop()
+	} else {
+		l.hedgeAlarm.Reset(at - l.node.scheduler.Now().Monotonic)
+	}
 }
 
 func (g *group) handleHedgeAlarm() {
@@ -77,7 +77,7 @@ func (g *group) handleHedgeAlarm() {
 	}
 	switch at := base.PickEarliest(l.commitHedgeAt, l.readHedgeAt); {
 	case at > now:
-		l.setHedgeAlarm(at, now)
+		l.updateHedgeAlarm()
 	case at != 0:
 		l.sendToAllFollowers()
 	}
@@ -85,7 +85,9 @@ func (g *group) handleHedgeAlarm() {
 
 // finishBatched follows the end of a commit or read that runBatched began.
 func (l *leadership) finishBatched(hedgeAt *time.Duration) {
-	if *hedgeAt = 0; l.hasHedged {
+	*hedgeAt = 0
+	l.updateHedgeAlarm()
+	if l.hasHedged {
 		l.selectEagerFollowers()
 	}
 }

@@ -120,7 +120,7 @@ func newNode(launch Launch, output io.Writer) (*node, error) {
 	if !isPlanned {
 		return nil, fmt.Errorf("scenario %s has no node %q", manifest.Name, launch.Name)
 	}
-	scheduler := base.NewSystemScheduler()
+	scheduler, _ := base.UsePollerTimers(base.NewSystemScheduler()) // The library cannot do that for a steppedClock. It lasts until the exit.
 	n := &node{
 		Node: planned, launch: launch, manifest: manifest, service: manifest.GetService(planned.Service), events: manifest.ListEvents(planned.Name),
 		runtime:    workload.NewRuntime(scheduler, func() { os.Exit(HandlerExitStatus) }),
