@@ -17,10 +17,10 @@ const (
 	maxMappedWriteBytes = 64 << 10
 	// minSmallWriteCount is the number of consecutive small writes after which further ones are expected.
 	minSmallWriteCount = 8
-	// writableBytes is the size of the range that is made writable at once. It is a multiple of every page size.
-	writableBytes = 512 << 10
+	// The range that is made writable at once grows with that number, so that a rarely written file needs little memory.
+	writableBytesPerWrite, maxWritableBytes = 4 << 10, 512 << 10
 	// writableDuration is the time for which that range is used. Writeback makes pages read-only again, by default
-	// after 30 s.
+	// after 30 s. A longer pause also ends a series of small writes.
 	writableDuration = time.Second
 )
 
@@ -39,7 +39,9 @@ type mappedFile struct {
 	// The bytes from writableStart to writableEnd exist in the file, and were made writable at writableAt.
 	writableStart, writableEnd int64
 	writableAt                 time.Time
-	smallWriteCount            int
+	// smallWriteCount is the length of the series that ended at writtenAt.
+	smallWriteCount int64
+	writtenAt       time.Time
 }
 
 // OpenMappedFile opens an existing file of the operating system for small, sequential writes that are rarely synced.
@@ -68,28 +70,25 @@ func (f *mappedFile) tryMappedWrite(data []byte, offset int64) (isWritten bool) 
 		f.smallWriteCount = 0
 		return false
 	}
-	if time.Since(f.writableAt) > writableDuration {
-		f.discardWritableRange()
+	now := time.Now()
+	if now.Sub(f.writtenAt) > writableDuration {
+		f.smallWriteCount = 0
 	}
-	f.smallWriteCount++
-	isWritable := offset >= f.writableStart && end <= f.writableEnd
+	f.smallWriteCount, f.writtenAt = f.smallWriteCount+1, now
+	isWritable := offset >= f.writableStart && end <= f.writableEnd && now.Sub(f.writableAt) <= writableDuration
 	if !isWritable && f.smallWriteCount < minSmallWriteCount {
 		return false
 	}
-	if isWritten = (isWritable || f.makeWritable(offset)) && copyToMapping(f.mapping[offset:end], data); !isWritten {
-		f.discardWritableRange()
+	if isWritten = (isWritable || f.makeWritable(offset, end)) && copyToMapping(f.mapping[offset:end], data); !isWritten {
+		f.writableEnd, f.smallWriteCount = 0, 0
 	}
 	return isWritten
 }
 
-func (f *mappedFile) discardWritableRange() {
-	f.writableStart, f.writableEnd, f.writableAt, f.smallWriteCount = 0, 0, time.Now(), 0
-}
-
-// makeWritable extends the file if necessary, reserves its blocks and maps its pages, from offset on.
-func (f *mappedFile) makeWritable(offset int64) bool {
-	start := offset - offset%int64(os.Getpagesize())
-	end := min(start+writableBytes, mappedBytes)
+// makeWritable extends the file if necessary, reserves its blocks and maps its pages, from start to beyond end.
+func (f *mappedFile) makeWritable(start, end int64) bool {
+	start -= start % int64(os.Getpagesize())
+	end = min(end+min(f.smallWriteCount*writableBytesPerWrite, maxWritableBytes), mappedBytes)
 	size, err := f.Size()
 	if err == nil && size < end {
 		err = f.systemFile.Truncate(end)
