@@ -296,6 +296,13 @@ func (r *Replica) writeLabel() error {
 	return r.file.WriteLabel(label)
 }
 
+// GetFileIndex returns the index of the position that Sync would return now.
+func (r *Replica) GetFileIndex() uint64 {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.written.Index
+}
+
 // RequestCheckpoint makes an open DB advance the position of Sync and OpenSnapshot to its latest commit soon.
 func (r *Replica) RequestCheckpoint() {
 	r.mutex.Lock()

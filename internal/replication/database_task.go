@@ -300,8 +300,14 @@ func (g *group) syncDatabase() error {
 	var version Version
 	opened := g.database
 	g.nextSyncAt = g.node.clock + 1
+	// A sync before the checkpoint would write the whole WAL to the disk, and would have to be repeated.
+	if g.writer != nil && opened.GetFileIndex() < g.checkpointIndex {
+		return g.runUnlocked(func() error {
+			opened.RequestCheckpoint()
+			return nil
+		})
+	}
 	if err := g.runUnlocked(func() (err error) {
-		opened.RequestCheckpoint()
 		version, err = opened.Sync()
 		return err
 	}); err != nil {

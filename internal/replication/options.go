@@ -61,6 +61,8 @@ type Database interface {
 	Sync() (Version, error)
 	// IsWriterSyncing reports whether the holder of a Writer waits for the disk. It does not block.
 	IsWriterSyncing() bool
+	// GetFileIndex returns the index that Sync would reach now. It does not block.
+	GetFileIndex() uint64
 	// RequestCheckpoint lets Sync and OpenSnapshot advance to GetPosition soon, while a Writer is held.
 	RequestCheckpoint()
 	// OpenSnapshot returns content in which each byte is of the returned version or a later one.

@@ -204,6 +204,8 @@ func (j *sliceJoiner) joinSlices(p *process, changes []replication.Change) []rep
 
 func (d *database) GetPosition() replication.Version { return d.version }
 
+func (d *database) GetFileIndex() uint64 { return d.fileVersion.Index }
+
 func (d *database) IsWriterSyncing() bool { return d.isWriterSyncing }
 
 func (d *database) Apply(changes []replication.Change) error {
