@@ -20,6 +20,8 @@ type FileSystem interface {
 	OpenFile(path string) (File, error)
 	// CreateFile is like OpenFile, but creates a missing file. It keeps existing content.
 	CreateFile(path string) (File, error)
+	// CreateLogFile is like CreateFile. The caller must exclude other users of the file.
+	CreateLogFile(path string) (LogFile, error)
 	// Rename atomically replaces newPath, which is in the same directory.
 	Rename(oldPath, newPath string) error
 	Remove(path string) error
@@ -56,6 +58,20 @@ type FileHooks struct {
 	BeforeSync func(path string) error
 }
 
+func (h FileHooks) runBeforeWrite(path string, offset int64, length int) error {
+	if h.BeforeWrite == nil {
+		return nil
+	}
+	return h.BeforeWrite(path, offset, length)
+}
+
+func (h FileHooks) runBeforeSync(path string) error {
+	if h.BeforeSync == nil {
+		return nil
+	}
+	return h.BeforeSync(path)
+}
+
 // WrapFile returns file with the hooks applied.
 func (h FileHooks) WrapFile(file File, path string) File {
 	if h.BeforeWrite == nil && h.BeforeSync == nil {
@@ -71,19 +87,15 @@ type hookedFile struct {
 }
 
 func (f hookedFile) WriteAt(data []byte, offset int64) (int, error) {
-	if f.hooks.BeforeWrite != nil {
-		if err := f.hooks.BeforeWrite(f.path, offset, len(data)); err != nil {
-			return 0, err
-		}
+	if err := f.hooks.runBeforeWrite(f.path, offset, len(data)); err != nil {
+		return 0, err
 	}
 	return f.File.WriteAt(data, offset)
 }
 
 func (f hookedFile) Sync() error {
-	if f.hooks.BeforeSync != nil {
-		if err := f.hooks.BeforeSync(f.path); err != nil {
-			return err
-		}
+	if err := f.hooks.runBeforeSync(f.path); err != nil {
+		return err
 	}
 	return f.File.Sync()
 }

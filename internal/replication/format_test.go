@@ -2,6 +2,7 @@ package replication
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/hex"
 	"flag"
 	"fmt"
@@ -173,7 +174,11 @@ func openLog(t testing.TB, content []byte, edit func(*Options)) (*Node, error) {
 
 func TestLogFixturesOpen(t *testing.T) {
 	for version := uint64(oldestLogVersion); version <= logVersion; version++ {
-		current := buildLogFile(listSampleBatchesOfVersion(version)...)
+		batches := listSampleBatchesOfVersion(version)
+		if version >= 2 {
+			batches[1] = padBatch(batches[1], int64(len(buildLogFile(batches[0]))+batchHeaderBytes), 512)
+		}
+		current := buildLogFile(batches...)
 		stored := readFixture(t, "log", version, [][]byte{current})[0]
 		assert.Equal(t, stored, current, "the format has changed without a new logVersion")
 
@@ -195,6 +200,32 @@ func TestLogFixturesOpen(t *testing.T) {
 		assert.Equal(t, stored, continued[:len(stored)])
 		assert.Equal(t, []byte{byte(recordHeader), logVersion}, continued[len(stored)+batchHeaderBytes:][:2])
 	}
+}
+
+func TestBatchesEndWithABlock(t *testing.T) {
+	var directory string
+	content := buildLogFile(listSampleBatchesOfVersion(oldestLogVersion)...)
+	for range 3 {
+		node, err := openLog(t, content, func(options *Options) {
+			directory = cmp.Or(directory, options.LogDirectory)
+			options.LogDirectory = directory
+		})
+		require.NoError(t, err)
+		require.NoError(t, node.Close())
+	}
+	opened, err := base.NewSystemFileSystem(base.FileHooks{}).CreateLogFile(filepath.Join(directory, logFileNames[0]))
+	require.NoError(t, err)
+	defer opened.Close()
+	file, batchCount := logFile{LogFile: opened}, 0
+	file.size, err = opened.Size()
+	require.NoError(t, err)
+	for records, _ := file.readBatch(); records != nil; records, _ = file.readBatch() {
+		if file.offset > int64(len(content)) {
+			batchCount++
+			assert.Zero(t, file.offset%int64(file.GetBlockBytes()))
+		}
+	}
+	assert.GreaterOrEqual(t, batchCount, 3)
 }
 
 func TestMessageFixturesDecode(t *testing.T) {

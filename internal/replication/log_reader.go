@@ -31,7 +31,7 @@ func (l *logWriter) openFiles(fileSystem base.FileSystem, directory string) (err
 	}
 	for index, name := range logFileNames {
 		if err == nil {
-			l.files[index].File, err = fileSystem.CreateFile(filepath.Join(directory, name))
+			l.files[index].LogFile, err = fileSystem.CreateLogFile(filepath.Join(directory, name))
 		}
 	}
 	if err != nil {
@@ -41,7 +41,7 @@ func (l *logWriter) openFiles(fileSystem base.FileSystem, directory string) (err
 }
 
 func (l *logWriter) closeFiles() (err error) {
-	for _, file := range []io.Closer{l.files[0].File, l.files[1].File, l.proof, l.lock} {
+	for _, file := range []io.Closer{l.files[0].LogFile, l.files[1].LogFile, l.proof, l.lock} {
 		if file != nil {
 			err = errors.Join(err, file.Close())
 		}
