@@ -23,8 +23,9 @@ of the WAL still take every lock, since they must see the other readers.
 | A plain shared mapping | A page fault reserves blocks and can wait for the disk with its processor, and a full disk raises SIGBUS. |
 | **A mapping whose pages `MADV_POPULATE_WRITE` makes writable first** | Chosen |
 
-That call is an ordinary one, covers 512 KiB, and returns an error where a store would raise a signal. Writeback makes pages read-only again, so the
-range is used for at most a second. A store can thus fault only if writeback has cleaned its page within that second. SQLite's `-shm` file has always
+That call is an ordinary one, covers up to 512 KiB, and returns an error where a store would raise a signal. Writeback makes pages read-only again, so the
+range is used for at most a second, and neither during nor after a sync of the replica. A store can thus fault only if the kernel has cleaned its page by itself
+within that second. SQLite's `-shm` file has always
 had that risk, with no such limit. SIGBUS becomes a panic of the goroutine, and the write is repeated with `pwrite`, which reports the error.
 
 Large writes, rare writes, other systems and kernels before 5.14 use `pwrite`. A leader also no longer appends zeros to its WAL, which only

@@ -32,27 +32,30 @@ const (
 // returns the error.
 type mappedFile struct {
 	systemFile
+	syncs *SyncTracker
 
 	mutex sync.Mutex
 	// mapping is nil if the file system or the kernel does not support it, and after Close.
 	mapping []byte
-	// The bytes from writableStart to writableEnd exist in the file, and were made writable at writableAt.
+	// The bytes from writableStart to writableEnd exist in the file, and were made writable at writableAt, after
+	// writableSyncCount syncs.
 	writableStart, writableEnd int64
 	writableAt                 time.Time
+	writableSyncCount          uint64
 	// smallWriteCount is the length of the series that ended at writtenAt.
 	smallWriteCount int64
 	writtenAt       time.Time
 }
 
 // OpenMappedFile opens an existing file of the operating system for small, sequential writes that are rarely synced.
-// The file can grow by zeros beyond the last write.
-func OpenMappedFile(path string, hooks FileHooks) (File, error) {
+// The file can grow by zeros beyond the last write. A sync through another descriptor must use syncs.
+func OpenMappedFile(path string, hooks FileHooks, syncs *SyncTracker) (File, error) {
 	file, err := os.OpenFile(path, os.O_RDWR, FileMode)
 	if err != nil {
 		return nil, err
 	}
 	mapping, _ := unix.Mmap(int(file.Fd()), 0, mappedBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED) // It is optional.
-	return hooks.WrapFile(&mappedFile{systemFile: systemFile{file}, mapping: mapping}, path), nil
+	return hooks.WrapFile(&mappedFile{systemFile: systemFile{file}, syncs: syncs, mapping: mapping}, path), nil
 }
 
 func (f *mappedFile) WriteAt(data []byte, offset int64) (int, error) {
@@ -66,7 +69,11 @@ func (f *mappedFile) tryMappedWrite(data []byte, offset int64) (isWritten bool) 
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	end := offset + int64(len(data))
-	if len(data) >= maxMappedWriteBytes || offset < 0 || end > int64(len(f.mapping)) {
+	syncCount, isSyncing := f.syncs.CountSyncs()
+	if syncCount != f.writableSyncCount {
+		f.writableEnd, f.writableSyncCount = 0, syncCount
+	}
+	if isSyncing || len(data) >= maxMappedWriteBytes || offset < 0 || end > int64(len(f.mapping)) {
 		f.smallWriteCount = 0
 		return false
 	}
@@ -110,6 +117,8 @@ func copyToMapping(target, data []byte) (isCopied bool) {
 	copy(target, data)
 	return true
 }
+
+func (f *mappedFile) Sync() error { return f.syncs.SyncFile(f.systemFile) }
 
 func (f *mappedFile) Truncate(size int64) error {
 	f.mutex.Lock()

@@ -15,7 +15,7 @@ func openTestMappedFile(t *testing.T) (file *mappedFile, path string) {
 	t.Helper()
 	path = filepath.Join(t.TempDir(), "wal")
 	require.NoError(t, os.WriteFile(path, nil, FileMode))
-	opened, err := OpenMappedFile(path, FileHooks{})
+	opened, err := OpenMappedFile(path, FileHooks{}, &SyncTracker{})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, opened.Close()) })
 	return opened.(*mappedFile), path
@@ -73,6 +73,17 @@ func TestMappedFileRepeatsWriteAfterBusError(t *testing.T) {
 	actual, err := os.ReadFile(path)
 	require.NoError(t, err)
 	require.Equal(t, "stored", string(actual))
+}
+
+func TestMappedFileAvoidsPagesThatSyncMakesReadOnly(t *testing.T) {
+	file, _ := openTestMappedFile(t)
+	startMappedWrites(t, file)
+	require.NoError(t, file.syncs.SyncFile(FileHooks{BeforeSync: func(string) error {
+		require.False(t, file.tryMappedWrite([]byte{0}, 0))
+		return nil
+	}}.WrapFile(file.systemFile, "")))
+	require.False(t, file.tryMappedWrite([]byte{0}, 0))
+	startMappedWrites(t, file)
 }
 
 func TestMappedFileReturnsErrorOfOrdinaryWrite(t *testing.T) {

@@ -145,7 +145,7 @@ func (db *DB) openWriter(files fileSet, cacheBytes int) (err error) {
 	}
 	db.layer.Sleep = files.scheduler.Sleep
 	if db.layer.OpenWAL = files.openWAL; db.replica != nil {
-		db.layer.OpenWAL = files.openUnsyncedWAL
+		db.layer.OpenWAL = func() (base.File, error) { return files.openUnsyncedWAL(&db.replica.walSyncs) }
 	}
 	if db.writer, err = files.connect(sqlite.ReadWrite, &db.layer, retainedLocks); err != nil {
 		return err

@@ -85,11 +85,11 @@ func (f fileSet) getOptions(access sqlite.Access, layer sqlite.Layer) sqlite.Opt
 func (f fileSet) openWAL() (base.File, error) { return f.OpenFile(f.path + walSuffix) }
 
 // openUnsyncedWAL opens a WAL to which commits write without a sync.
-func (f fileSet) openUnsyncedWAL() (base.File, error) {
+func (f fileSet) openUnsyncedWAL(syncs *base.SyncTracker) (base.File, error) {
 	if f.vfs != "" {
 		return f.openWAL()
 	}
-	return base.OpenMappedFile(f.path+walSuffix, f.hooks)
+	return base.OpenMappedFile(f.path+walSuffix, f.hooks, syncs)
 }
 
 // runWithoutLayer calls use with a connection that neither verifies nor stores checksums, and that syncs. It repeats

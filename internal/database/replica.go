@@ -64,6 +64,8 @@ type Replica struct {
 	files fileSet
 	lock  io.Closer
 	file  *pagefile.ReplicaFile
+	// walSyncs is shared with the WAL of the DB to which the file is lent.
+	walSyncs base.SyncTracker
 
 	// uncertainUntil is the highest index whose bytes the file may already hold. It is unknown after a crash.
 	uncertainUntil uint64
@@ -256,7 +258,7 @@ func (r *Replica) Sync() (Position, error) {
 		return Position{}, r.classifyError(err)
 	}
 	// The disk must not keep frames from before position, which a recovery would copy over later pages.
-	if err := r.files.useFile(walSuffix, base.File.Sync); err != nil {
+	if err := r.files.useFile(walSuffix, r.walSyncs.SyncFile); err != nil {
 		return Position{}, r.classifyError(r.newSyncError(err))
 	}
 	if err := r.syncFile(); err != nil {
