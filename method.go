@@ -74,8 +74,8 @@ func (m *Method[Req, Resp]) Wait(ctx context.Context, k *Kernel, id CallID) (Res
 }
 
 func (m *Method[Req, Resp]) waitForResponse(ctx context.Context, wait callWaiter, id CallID) (response Resp, err error) {
-	isSatisfied := func(call record.CallSummary) bool { return call.Method != m.name || hasOutcome(call.State) }
-	err = wait(ctx, id, engine.ResponsePayload, isSatisfied, func(call *engine.Call) (err error) {
+	condition := record.WaitCondition{Kind: record.WaitForResult, Method: m.name}
+	err = wait(ctx, id, engine.ResponsePayload, condition, func(call *engine.Call) (err error) {
 		if err = m.checkOwnCall(call); err == nil {
 			response, err = m.decodeResponse(call)
 		}

@@ -48,16 +48,16 @@ type runContextKey struct{}
 // WaitForOutcome is WaitForCall for a wait that lasts until the call has finished. If ctx belongs to an
 // attempt, that holds no concurrency slot meanwhile, and the machine learns that its run depends on the call.
 func (e *Engine) WaitForOutcome(
-	ctx context.Context, id base.CallID, payloads Payloads, isSatisfied func(record.CallSummary) bool, read func(*Call) error,
+	ctx context.Context, id base.CallID, payloads Payloads, condition record.WaitCondition, read func(*Call) error,
 ) error {
-	return e.waitInAttempt(ctx, id, true, func() error { return e.WaitForCall(ctx, id, payloads, isSatisfied, read) })
+	return e.waitInAttempt(ctx, id, true, func() error { return e.WaitForCall(ctx, id, payloads, condition, read) })
 }
 
 // WaitForChange is WaitForOutcome for a wait after which the handler can stop following the call.
 func (e *Engine) WaitForChange(
-	ctx context.Context, id base.CallID, payloads Payloads, isSatisfied func(record.CallSummary) bool, read func(*Call) error,
+	ctx context.Context, id base.CallID, payloads Payloads, condition record.WaitCondition, read func(*Call) error,
 ) error {
-	return e.waitInAttempt(ctx, id, false, func() error { return e.WaitForCall(ctx, id, payloads, isSatisfied, read) })
+	return e.waitInAttempt(ctx, id, false, func() error { return e.WaitForCall(ctx, id, payloads, condition, read) })
 }
 
 func (e *Engine) waitInAttempt(ctx context.Context, id base.CallID, needsOutcome bool, waitForCall func() error) error {

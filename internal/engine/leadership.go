@@ -45,6 +45,10 @@ type majorityWait struct {
 	// hasCommitted says that the latest batch reached a majority, and err why it did not. They belong to the writer.
 	hasCommitted bool
 	err          error
+	// proposalCount counts the calls of Leadership.Commit that have begun. committedProposal is the number of the latest one
+	// that committed a transaction, and belongs to the writer.
+	proposalCount     atomic.Uint64
+	committedProposal uint64
 
 	// mutex guards startTime, which is 0 unless the writer waits. The writer runs no operation while it does.
 	mutex     sync.Mutex
@@ -80,9 +84,13 @@ func (e *Engine) IsWaitingForMajority() bool {
 // replicateCommit is the database's commit hook. Each slice is a wait of its own, so a large commit that makes progress
 // does not count as lacking a majority.
 func (e *Engine) replicateCommit(changes []byte, span database.Span) (index uint64, err error) {
+	proposal := e.majority.proposalCount.Add(1)
 	e.waitForMajority(func(ctx context.Context) { index, err = e.leadership.Commit(ctx, changes, span) })
 	if e.majority.hasCommitted = err == nil && span.IsLast(); base.GetCode(err) != base.CodeDiskFull && !errors.Is(err, database.ErrRepeatSlices) {
 		e.majority.err = err
+	}
+	if e.majority.hasCommitted {
+		e.majority.committedProposal = proposal
 	}
 	return index, err
 }

@@ -47,7 +47,7 @@ func (t *watcherTable) addIfUnsatisfied(watcher *callWatcher) (isAdded bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	cached := t.getCacheEntry(watcher.id)
-	if cached.State == 0 || cached.ID != watcher.id || watcher.isSatisfied(*cached) {
+	if cached.State == 0 || cached.ID != watcher.id || watcher.condition.IsSatisfiedBy(*cached) {
 		return false
 	}
 	t.addLocked(watcher)
@@ -76,7 +76,7 @@ func (t *watcherTable) publish(call record.CallSummary) (satisfied *callWatcher)
 		*cached = record.CallSummary{}
 	}
 	for watcher := range t.byCall[call.ID.Counter].iterateList {
-		if watcher.isSatisfied(call) {
+		if watcher.condition.IsSatisfiedBy(call) {
 			t.unlinkLocked(watcher)
 			watcher.next, satisfied = satisfied, watcher
 		}

@@ -11,29 +11,31 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/store"
 )
 
-// callWatcher waits until the committed state of a call satisfies isSatisfied.
+// callWatcher waits until the committed state of a call satisfies condition.
 type callWatcher struct {
 	operation
 
-	id          base.CallID
-	payloads    Payloads
-	isSatisfied func(record.CallSummary) bool
+	id        base.CallID
+	payloads  Payloads
+	condition record.WaitCondition
 	// previous and next link the watchers of one call while isListed is set. watcherTable.mutex guards all three.
 	previous, next *callWatcher
 	isListed       bool
 	call           Call
+	// priorProposalCount is majorityWait.proposalCount at the start of the wait.
+	priorProposalCount uint64
 }
 
 var watcherPool base.Pool[callWatcher]
 
-// WaitForCall waits until the committed state of the call id satisfies isSatisfied, which may run on any
-// task. It then returns the result of read, which must not retain the call: that is too large to copy.
+// WaitForCall waits until the committed state of the call id satisfies condition.
+// It then returns the result of read, which must not retain the call: that is too large to copy.
 func (e *Engine) WaitForCall(
-	ctx context.Context, id base.CallID, payloads Payloads, isSatisfied func(record.CallSummary) bool, read func(*Call) error,
+	ctx context.Context, id base.CallID, payloads Payloads, condition record.WaitCondition, read func(*Call) error,
 ) error {
 	watcher := watcherPool.Get()
-	watcher.id, watcher.payloads, watcher.isSatisfied = id, payloads, isSatisfied
-	watcher.mayDetach = true
+	watcher.id, watcher.payloads, watcher.condition = id, payloads, condition
+	watcher.mayDetach, watcher.priorProposalCount = true, e.majority.proposalCount.Load()
 	if err := e.submitWatcher(ctx, watcher); err != nil {
 		return err
 	}
@@ -41,7 +43,7 @@ func (e *Engine) WaitForCall(
 		e.post(notice(func() { e.removeWatcher(watcher, ctx.Err()) }))
 	})
 	// A final state never changes, but a later leader can have changed anything else (G4).
-	if err == nil && !watcher.call.State.IsFinal() || base.GetCode(err) == base.CodeUnknownCall {
+	if err == nil && !watcher.call.State.IsFinal() && !watcher.isConfirmed || base.GetCode(err) == base.CodeUnknownCall {
 		err = cmp.Or(e.confirmLeadership(ctx), err)
 	}
 	if err != nil {
@@ -79,7 +81,7 @@ func (e *Engine) startWatcher(watcher *callWatcher) {
 	switch {
 	case err != nil:
 		watcher.complete(err)
-	case watcher.isSatisfied(record.Summarize()):
+	case watcher.condition.IsSatisfiedBy(record.Summarize()):
 		e.completeWatcher(watcher, record)
 	default:
 		e.watchers.add(watcher)
@@ -87,6 +89,8 @@ func (e *Engine) startWatcher(watcher *callWatcher) {
 }
 
 func (e *Engine) completeWatcher(watcher *callWatcher, record *record.CallRecord) {
+	// A commit that was proposed during the wait was the latest one at some time within it, as a read round would show.
+	watcher.isConfirmed = e.majority.committedProposal > watcher.priorProposalCount
 	watcher.complete(e.fillCall(&watcher.call, record, watcher.payloads))
 }
 

@@ -51,12 +51,12 @@ func (n *Node) Cancel(ctx context.Context, id base.CallID) (base.CancelID, error
 
 // WaitForCall is engine.WaitForCall on the instance that made the call id.
 func (n *Node) WaitForCall(
-	ctx context.Context, id base.CallID, payloads engine.Payloads, isSatisfied func(record.CallSummary) bool, read func(*engine.Call) error,
+	ctx context.Context, id base.CallID, payloads engine.Payloads, condition record.WaitCondition, read func(*engine.Call) error,
 ) error {
 	if running, kernel := n.findLocalOwner(id); running != nil && kernel.queries.activeEngine.Load() == running {
 		// This copies neither a request nor the call. After an error of the engine, a request finds the next one.
 		hasRead := false
-		err := running.WaitForCall(ctx, id, payloads, isSatisfied, func(call *engine.Call) error {
+		err := running.WaitForCall(ctx, id, payloads, condition, func(call *engine.Call) error {
 			hasRead = true
 			return read(call)
 		})
@@ -64,7 +64,7 @@ func (n *Node) WaitForCall(
 			return err
 		}
 	}
-	return n.waitForCallByRequest(ctx, id, payloads, isSatisfied, read)
+	return n.waitForCallByRequest(ctx, id, payloads, condition, read)
 }
 
 // findLocalOwner returns the engine that made the call id, or nil unless the node knows that it runs that engine.
@@ -78,15 +78,15 @@ func (n *Node) findLocalOwner(id base.CallID) (*engine.Engine, *Kernel) {
 }
 
 func (n *Node) waitForCallByRequest(
-	ctx context.Context, id base.CallID, payloads engine.Payloads, isSatisfied func(record.CallSummary) bool, read func(*engine.Call) error,
+	ctx context.Context, id base.CallID, payloads engine.Payloads, condition record.WaitCondition, read func(*engine.Call) error,
 ) error {
 	owner, err := n.findOwner(ctx, id)
-	for message := (request{kind: kindRead, instance: owner, callID: id, payloads: payloads, isSatisfied: isSatisfied}); err == nil; {
+	for message := (request{kind: kindRead, instance: owner, callID: id, payloads: payloads, condition: condition}); err == nil; {
 		var answer response
-		if answer, err = n.sendRequest(ctx, message); err == nil && isSatisfied(answer.call.Summarize()) {
+		if answer, err = n.sendRequest(ctx, message); err == nil && condition.IsSatisfiedBy(answer.call.Summarize()) {
 			return read(&answer.call)
 		}
-		message.minRevision = answer.call.Revision + 1
+		message.condition.MinRevision = answer.call.Revision + 1 // A node of wire version 3 reads only this field.
 	}
 	return err
 }
@@ -203,11 +203,7 @@ func executeOnEngine(ctx context.Context, running *engine.Engine, message *reque
 	case kindSignal:
 		err = executeSignal(ctx, running, message)
 	case kindRead:
-		isSatisfied := message.isSatisfied
-		if minRevision := message.minRevision; isSatisfied == nil {
-			isSatisfied = func(call record.CallSummary) bool { return call.Revision >= minRevision }
-		}
-		err = running.WaitForCall(ctx, message.callID, message.payloads, isSatisfied, func(call *engine.Call) error {
+		err = running.WaitForCall(ctx, message.callID, message.payloads, message.condition, func(call *engine.Call) error {
 			answer.call = *call
 			return nil
 		})

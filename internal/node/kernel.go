@@ -296,23 +296,23 @@ func (k *Kernel) WaitUntil(ctx context.Context, check func(*protocol.Machine) er
 
 // WaitForCall implements engine.Engine.WaitForCall.
 func (k *Kernel) WaitForCall(
-	ctx context.Context, id base.CallID, payloads engine.Payloads, isSatisfied func(record.CallSummary) bool, read func(*engine.Call) error,
+	ctx context.Context, id base.CallID, payloads engine.Payloads, condition record.WaitCondition, read func(*engine.Call) error,
 ) error {
-	return k.run(ctx, func(current *engine.Engine) error { return current.WaitForCall(ctx, id, payloads, isSatisfied, read) })
+	return k.run(ctx, func(current *engine.Engine) error { return current.WaitForCall(ctx, id, payloads, condition, read) })
 }
 
 // WaitForChange implements engine.Engine.WaitForChange.
 func (k *Kernel) WaitForChange(
-	ctx context.Context, id base.CallID, payloads engine.Payloads, isSatisfied func(record.CallSummary) bool, read func(*engine.Call) error,
+	ctx context.Context, id base.CallID, payloads engine.Payloads, condition record.WaitCondition, read func(*engine.Call) error,
 ) error {
-	return k.run(ctx, func(current *engine.Engine) error { return current.WaitForChange(ctx, id, payloads, isSatisfied, read) })
+	return k.run(ctx, func(current *engine.Engine) error { return current.WaitForChange(ctx, id, payloads, condition, read) })
 }
 
 // WaitForOutcome implements engine.Engine.WaitForOutcome.
 func (k *Kernel) WaitForOutcome(
-	ctx context.Context, id base.CallID, payloads engine.Payloads, isSatisfied func(record.CallSummary) bool, read func(*engine.Call) error,
+	ctx context.Context, id base.CallID, payloads engine.Payloads, condition record.WaitCondition, read func(*engine.Call) error,
 ) error {
 	return k.run(ctx, func(current *engine.Engine) error {
-		return current.WaitForOutcome(ctx, id, payloads, isSatisfied, read)
+		return current.WaitForOutcome(ctx, id, payloads, condition, read)
 	})
 }

@@ -17,7 +17,7 @@ type requestKind uint8
 const (
 	kindSubmit requestKind = iota + 1
 	kindCancel
-	// kindRead returns the call once it has reached minRevision.
+	// kindRead returns the call once it satisfies condition.
 	kindRead
 	// kindAbandon ends the request with the same id.
 	kindAbandon
@@ -33,12 +33,10 @@ type request struct {
 	kind     requestKind
 	instance string
 
-	call        protocol.CallRequest
-	callID      base.CallID
-	minRevision uint64
-	payloads    engine.Payloads
-	// isSatisfied replaces minRevision on the node of the request, so that a wait skips the revisions that it has no use for.
-	isSatisfied func(record.CallSummary) bool
+	call      protocol.CallRequest
+	callID    base.CallID
+	condition record.WaitCondition
+	payloads  engine.Payloads
 }
 
 type response struct {
@@ -60,16 +58,19 @@ func (r *request) codeFields(c *binenc.Coder) {
 		r.call.CodeFields(c)
 	}
 	c.CallID(&r.callID)
-	binenc.Uint(c, &r.minRevision)
+	binenc.Uint(c, &r.condition.MinRevision)
 	binenc.Uint(c, &r.payloads)
 }
 
-// encode appends the header of the payload's envelope, which a node of wire version 3 neither sends nor reads.
+// encode appends the kind of a read's condition, or the header of the payload's envelope. A node of wire version 3 neither
+// sends nor reads them, and so answers a read with any revision from MinRevision on.
 func (r *request) encode() []byte {
 	sent, encoder := *r, binenc.NewEncoder(nil)
 	legacy, header, trailerBytes := envelope.Split(r.call.Payload, base.PayloadBytesCeiling)
 	sent.call.Payload, sent.call.TrailerBytes = legacy, r.call.TrailerBytes+trailerBytes
-	if sent.codeFields(&encoder); len(header) > 0 {
+	if sent.codeFields(&encoder); r.kind == kindRead {
+		sent.condition.CodeKind(&encoder)
+	} else if len(header) > 0 {
 		encoder.Bytes(&header)
 	}
 	return encoder.Buffer()
@@ -80,7 +81,11 @@ func decodeRequest(frame []byte) (message request, err error) {
 	if message.codeFields(&decoder); message.call.TrailerBytes < 0 || message.call.TrailerBytes > len(message.call.Payload) {
 		return message, base.Errorf(base.CodeMalformedFrame, "a request's trailer of %d bytes is outside its payload", message.call.TrailerBytes)
 	}
-	if len(decoder.Buffer()) > 0 {
+	switch {
+	case len(decoder.Buffer()) == 0:
+	case message.kind == kindRead:
+		message.condition.CodeKind(&decoder)
+	default:
 		var header []byte
 		decoder.Bytes(&header)
 		message.call.Payload, message.call.TrailerBytes = envelope.Join(message.call.Payload, header), 0

@@ -1,18 +1,20 @@
 package node
 
 import (
+	"bytes"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/binenc"
 	"github.com/gulmarfreight/callkernel/internal/record"
 )
 
 // FuzzRequestFrames checks that a request that is accepted has its trailer within its payload, and survives a round trip.
 func FuzzRequestFrames(f *testing.F) {
 	for kind := kindSubmit; kind <= kindQuery; kind++ {
-		sample := request{id: 300, kind: kind, instance: "trucks.1", callID: base.CallID{Epoch: 1, Counter: 2}, minRevision: 3}
+		sample := request{id: 300, kind: kind, instance: "trucks.1", callID: base.CallID{Epoch: 1, Counter: 2}, condition: record.WaitCondition{MinRevision: 3}}
 		sample.call.Method, sample.call.Payload, sample.call.TrailerBytes = base.MethodName{Service: "trucks", Name: "book"}, []byte("payload"), 2
 		_, err := decodeRequest(sample.encode())
 		require.NoError(f, err)
@@ -28,6 +30,26 @@ func FuzzRequestFrames(f *testing.F) {
 		require.NoError(t, err)
 		require.Equal(t, first, second)
 	})
+}
+
+func TestReadCarriesItsCondition(t *testing.T) {
+	for _, condition := range []record.WaitCondition{
+		{MinRevision: 3},
+		{Kind: record.WaitForResult, MinRevision: 3, Method: base.MethodName{Service: "trucks", Name: "book"}},
+		{Kind: record.WaitForCancel, MinRevision: 3, Cancel: base.CancelID{Number: 2, Token: 7}},
+	} {
+		sent := request{kind: kindRead, instance: "trucks.1", condition: condition}
+		received, err := decodeRequest(sent.encode())
+		require.NoError(t, err)
+		require.Equal(t, condition, received.condition)
+
+		version3 := binenc.NewEncoder(nil)
+		sent.codeFields(&version3)
+		require.True(t, bytes.HasPrefix(sent.encode(), version3.Buffer()))
+		received, err = decodeRequest(version3.Buffer())
+		require.NoError(t, err)
+		require.Equal(t, record.WaitCondition{MinRevision: 3}, received.condition)
+	}
 }
 
 func FuzzResponseFrames(f *testing.F) {
