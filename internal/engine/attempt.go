@@ -92,10 +92,15 @@ func (r *Run) end(cause error) {
 }
 
 func (r *Run) resume(err error) {
-	if op := r.parkedOperation; op != nil {
-		r.parkedOperation = nil
-		op.complete(err)
+	op, read := r.parkedOperation, r.readOnResume
+	if op == nil {
+		return
 	}
+	r.parkedOperation, r.readOnResume = nil, nil
+	if err == nil && read != nil {
+		err = read()
+	}
+	op.complete(err)
 }
 
 // execute is the task of an attempt.

@@ -111,15 +111,17 @@ func (r *Run) checkSkippedChildren() error {
 func (r *Run) WaitForChild(ctx context.Context, child Child, read func(*Call) error) error {
 	return r.runExclusively(func() error {
 		var call Call
+		fillCall := func(stored record.CallRecord, err error) error {
+			if err != nil {
+				return err
+			}
+			return r.engine.fillCall(&call, &stored, ResponsePayload)
+		}
 		if err := r.runOperation(ctx, record.StepKey{Kind: replay.ChildWait, Name: child.stepName}, func() (err error) {
 			for err == nil && !call.State.IsFinal() {
-				err = r.applyAndPark(ctx, func() error {
-					stored, err := r.engine.machine.AwaitChild(r.attempt, child.ID)
-					if err != nil {
-						return err
-					}
-					return r.engine.fillCall(&call, &stored, ResponsePayload)
-				})
+				err = r.applyAndPark(ctx,
+					func() error { return fillCall(r.engine.machine.AwaitChild(r.attempt, child.ID)) },
+					func() error { return fillCall(r.engine.machine.ReadCall(&protocol.Draft{}, child.ID)) })
 			}
 			return err
 		}); err != nil {

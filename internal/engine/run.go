@@ -31,8 +31,9 @@ type Run struct {
 	// stepCount counts completedSteps for ReportProgress, which can run during a step.
 	stepCount atomic.Int64
 
-	// parkedOperation is the wait of a parked attempt. It belongs to the writer.
+	// parkedOperation is the wait of a parked attempt, and readOnResume, if set, gets its result. They belong to the writer.
 	parkedOperation *operation
+	readOnResume    func() error
 }
 
 // Record returns the run as of the start of the attempt.
@@ -74,17 +75,17 @@ func (r *Run) retryWrite(ctx context.Context, write func() error) error {
 }
 
 // applyAndPark is apply for a change that can park the attempt. It then returns once the attempt
-// is resumed or ended.
-func (r *Run) applyAndPark(ctx context.Context, change func() error) error {
-	return r.retryWrite(ctx, func() error { return r.applyAndParkOnce(ctx, change) })
+// is resumed or ended. readOnResume, which may be nil, runs on the writer after the commit that resumes it.
+func (r *Run) applyAndPark(ctx context.Context, change, readOnResume func() error) error {
+	return r.retryWrite(ctx, func() error { return r.applyAndParkOnce(ctx, change, readOnResume) })
 }
 
-func (r *Run) applyAndParkOnce(ctx context.Context, change func() error) error {
+func (r *Run) applyAndParkOnce(ctx context.Context, change, readOnResume func() error) error {
 	machine := r.engine.machine
 	op := r.newOperation(change)
 	op.afterCommit = func(op *operation) {
 		if r.attempt.IsParked() {
-			r.parkedOperation = op
+			r.parkedOperation, r.readOnResume = op, readOnResume
 		} else {
 			op.complete(machine.CheckAttempt(r.attempt))
 		}

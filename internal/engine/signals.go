@@ -75,7 +75,7 @@ func (r *Run) waitForSelection(ctx context.Context, key record.StepKey, cases *p
 		err = r.applyAndPark(ctx, func() (err error) {
 			selection, isNew, err = machine.Select(r.attempt, key.Name, cases)
 			return err
-		})
+		}, nil)
 		if isNew {
 			r.history.NoteSavedStep(record.Step{StepKey: key})
 		}

@@ -125,13 +125,21 @@ func (r *Run) Do(ctx context.Context, name string, step ValueStep) error {
 	})
 }
 
+// checkCurrent returns an error if ctx or the attempt has ended. The writer ends r.ctx before anybody can learn of the commit
+// that fenced the attempt, so it has to be asked only about a deadline, whose timer can be late.
+func (r *Run) checkCurrent(ctx context.Context, now base.WallTime) error {
+	if expiresAt := r.record.ExpiresAt; expiresAt != 0 && expiresAt <= now {
+		return r.apply(ctx, func() error { return nil })
+	}
+	return cmp.Or(r.engine.checkOutsideTransaction(ctx), context.Cause(r.ctx), explainContextError(ctx, ctx.Err()))
+}
+
 func (r *Run) computeValue(ctx context.Context, key record.StepKey, step ValueStep) (value []byte, err error) {
-	if err := r.apply(ctx, func() error { // A fenced attempt starts no outside work.
-		r.engine.machine.StartStep(r.attempt, key)
-		return nil
-	}); err != nil {
+	now := r.engine.scheduler.Now().Wall
+	if err := r.checkCurrent(ctx, now); err != nil { // A fenced attempt starts no outside work.
 		return nil, err
 	}
+	r.attempt.StartStep(key.Name, now)
 	if value, err = step.Compute(); err != nil {
 		return nil, err
 	}
@@ -163,7 +171,7 @@ func (r *Run) Sleep(ctx context.Context, name string, duration time.Duration) er
 		err := r.applyAndPark(ctx, func() error {
 			isNew = r.engine.machine.Sleep(r.attempt, key.Name, duration)
 			return nil
-		})
+		}, nil)
 		if isNew {
 			r.history.NoteSavedStep(record.Step{StepKey: key})
 		}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync/atomic"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/protocol/scheduler"
@@ -26,8 +27,8 @@ type Attempt struct {
 	cause *base.Error
 	// sleepStep is the latest Sleep.
 	sleepStep record.Step
-	// runningStep has the key and the start time of a Do step whose function has not returned.
-	runningStep record.Step
+	// runningStep is the Do step whose function has not returned, or nil. The attempt's own task sets it.
+	runningStep atomic.Pointer[runningStep]
 	waits       []*CallWait
 	// resumingWait has ended, and its goroutine waits for a concurrency slot.
 	resumingWait *CallWait

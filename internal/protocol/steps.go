@@ -20,9 +20,14 @@ func (m *Machine) ListSteps(a *Attempt) (steps []record.Step, epoch base.Epoch) 
 	return steps, m.position.Epoch
 }
 
-// StartStep notes that a runs the function of a Do step, until its result or its error is saved.
-func (m *Machine) StartStep(a *Attempt, key record.StepKey) {
-	a.runningStep = record.Step{StepKey: key, StartedAt: m.now.Wall}
+type runningStep struct {
+	name      string
+	startedAt base.WallTime
+}
+
+// StartStep notes that a runs the function of the Do step name, until its result or its error is saved. Any task may call it.
+func (a *Attempt) StartStep(name string, now base.WallTime) {
+	a.runningStep.Store(&runningStep{name, now})
 }
 
 // GetRunActivities describes those runs of the calls ids that are in memory, and run a step or wait for a signal.
@@ -37,8 +42,10 @@ func (m *Machine) GetRunActivities(ids []base.CallID) map[base.CallID]base.RunAc
 		case r.State.IsFinal() || !isRequested[r.CallID]:
 		case r.Wait != nil && len(r.Wait.Signals) > 0:
 			activities[r.CallID] = base.RunActivity{Signals: slices.Clone(r.Wait.Signals)}
-		case r.current != nil && r.current.runningStep.Name != "":
-			activities[r.CallID] = base.RunActivity{Step: r.current.runningStep.Name, StepStartedAt: r.current.runningStep.StartedAt.Time()}
+		case r.current != nil:
+			if running := r.current.runningStep.Load(); running != nil {
+				activities[r.CallID] = base.RunActivity{Step: running.name, StepStartedAt: running.startedAt.Time()}
+			}
 		}
 	}
 	return activities
@@ -49,8 +56,10 @@ func (m *Machine) SaveStep(a *Attempt, step record.Step) {
 	r := a.run
 	m.editRun(r)
 	r.HasSteps, step.Epoch = true, m.position.Epoch
-	step.Attempt, step.StartedAt, step.SavedAt = r.Attempt, cmp.Or(step.StartedAt, a.runningStep.StartedAt, m.now.Wall), m.now.Wall
-	a.runningStep = record.Step{}
+	if running := a.runningStep.Swap(nil); running != nil {
+		step.StartedAt = cmp.Or(step.StartedAt, min(running.startedAt, m.now.Wall)) // The transaction's time can be the earlier one.
+	}
+	step.Attempt, step.StartedAt, step.SavedAt = r.Attempt, cmp.Or(step.StartedAt, m.now.Wall), m.now.Wall
 	if step.Kind == record.ValueStep {
 		step.Value = m.newPayload(step.Value).Data
 	}
