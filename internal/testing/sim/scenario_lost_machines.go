@@ -14,6 +14,7 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/database"
 	"github.com/gulmarfreight/callkernel/internal/testing/checker"
 	"github.com/gulmarfreight/callkernel/internal/testing/sim/cluster"
+	"github.com/gulmarfreight/callkernel/internal/testing/sim/disk"
 	"github.com/gulmarfreight/callkernel/internal/testing/sim/groups"
 	"github.com/gulmarfreight/callkernel/internal/testing/sim/world"
 	"github.com/gulmarfreight/callkernel/internal/testing/workload"
@@ -51,11 +52,17 @@ type replicatedService struct {
 	hasDoubleFault bool
 	// lostMember has forgotten something since the service last had all its copies, or is nil.
 	lostMember *node
+	// servedFiles holds the files of each member at the end of its latest process that has run its instance.
+	servedFiles map[*node]disk.Snapshot
 	// confirmedProcesses ran when the service last had all its copies, and restorationCount counts those times.
 	confirmedProcesses []*cluster.Process
 	restorationCount   int
 	// confirmedFlipCounts holds the Disk.FlipCount of each member at that time.
 	confirmedFlipCounts map[*node]int
+}
+
+func newReplicatedService(s *simulation, mix workload.Mix) *replicatedService {
+	return &replicatedService{simulation: s, mix: mix, servedFiles: map[*node]disk.Snapshot{}, confirmedFlipCounts: map[*node]int{}}
 }
 
 func runLostMachinesScenario(s *simulation) error {
@@ -67,7 +74,7 @@ func runLostMachinesScenario(s *simulation) error {
 }
 
 // checkLostMajority returns any cause other than errMajorityLost. It accepts that only if the simulator has also corrupted a read
-// of a surviving member, and then checks the history without the rows of the instances that wait.
+// of a surviving member, and then checks the history so far, in which no loss excuses anything.
 func (r *replicatedService) checkLostMajority(cause error) error {
 	if !errors.Is(cause, errMajorityLost) {
 		return cause
@@ -78,14 +85,44 @@ func (r *replicatedService) checkLostMajority(cause error) error {
 		return fmt.Errorf("G9: only one disk was lost or damaged, but %w", cause)
 	}
 	r.Counters["machines_left_waiting"]++
-	r.nodes = slices.DeleteFunc(r.nodes, func(inspected *node) bool {
-		isWaiting := inspected.isReplicated && inspected.CheckServing() != nil
-		if isWaiting {
-			r.losses = append(r.losses, checker.Loss{Instance: inspected.Name, To: r.Controller().Now().Wall})
+	for _, member := range r.members {
+		if err := r.restoreLostRows(member); err != nil {
+			return err
 		}
-		return isWaiting
-	})
+	}
 	return r.checkHistory(checker.Options{InProgress: true})
+}
+
+// addMember also records the member's files whenever a process that has run its instance ends.
+func (r *replicatedService) addMember(member *node) {
+	r.members, member.isReplicated = append(r.members, member), true
+	member.onAvailable = func() {
+		member.Process.OnKill(func() { r.servedFiles[member] = member.Disk.TakeSnapshot() })
+	}
+}
+
+// restoreLostRows gives a member whose own instance has no leader its servedFiles, if those have more rows. An instance with a leader
+// has all its rows on its own node, even in quarantine.
+func (r *replicatedService) restoreLostRows(member *node) error {
+	replicas, err := member.ListReplicas()
+	if err != nil || slices.ContainsFunc(replicas, func(replica callkernel.ReplicaStats) bool {
+		return replica.Instance == member.Name && replica.Leader != ""
+	}) {
+		return err
+	}
+	countRows := func(files disk.Snapshot) int {
+		var rows checker.History
+		if r.InspectReplica(files, cluster.DatabasePath, func(db *database.DB) error { return r.readRows(db, &rows) }) != nil {
+			return -1
+		}
+		return len(rows)
+	}
+	if files := r.servedFiles[member]; countRows(files) > countRows(member.Disk.TakeSnapshot()) {
+		member.Stop()
+		member.Kill()
+		member.Disk.RestoreSnapshot(files)
+	}
+	return nil
 }
 
 func (s *simulation) loseMachines(service *replicatedService) error {
@@ -131,9 +168,9 @@ func (s *simulation) drawReplicatedService() (service *replicatedService, err er
 		s.addNode(name).Disk.SyncLatency = s.drawLatency(100*time.Microsecond, 20*time.Millisecond)
 	}
 	s.Services = []callkernel.Service{{Name: name, Replicas: replicaCount}}
-	service = &replicatedService{simulation: s, members: s.listNodes(name), mix: workload.DrawMix(random), confirmedFlipCounts: map[*node]int{}}
-	for _, member := range service.members {
-		member.isReplicated = true
+	service = newReplicatedService(s, workload.DrawMix(random))
+	for _, member := range s.listNodes(name) {
+		service.addMember(member)
 	}
 	s.appConfig.GetOwner, err = workload.NewOwnerLookup(s.ListEntries())
 	return service, err

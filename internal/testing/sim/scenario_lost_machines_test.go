@@ -23,10 +23,9 @@ func runReplicatedScript(script func(*replicatedService) error) string {
 	scenario := Scenario{run: func(s *simulation) error {
 		s.addService(workload.Target{Service: "payments", Weight: 1})
 		s.Services = []callkernel.Service{{Name: "payments", Replicas: 3}}
-		r := &replicatedService{simulation: s, confirmedFlipCounts: map[*node]int{}}
+		r := newReplicatedService(s, workload.Mix{})
 		for range 3 {
-			r.members = append(r.members, s.addNode("payments"))
-			s.nodes[len(s.nodes)-1].isReplicated = true
+			r.addMember(s.addNode("payments"))
 		}
 		s.Start()
 		if err := r.waitForCopies(); err != nil {
@@ -47,16 +46,23 @@ func (r *replicatedService) causeUnprovedRestart() {
 	r.members[0].Disk.RestoreSnapshot(nil)
 }
 
-// The survivors lose their databases and keep their logs, as if the library had discarded them.
+// The survivors lose their copies of the first instance and keep their logs, as if the library had discarded the copies.
+// Every instance has committed calls, and the other two wait in quarantine.
 func TestLostMajorityNeedsAnInjectedCauseAndAValidHistory(t *testing.T) {
 	runScript := func(prepare func(*replicatedService)) string {
 		return runReplicatedScript(func(r *replicatedService) error {
+			generator, err := workload.NewGenerator(r.mix, r.services, 1)
+			require.NoError(t, err)
+			for _, member := range r.members {
+				member.startPlan(generator.NextPlan(), nil)
+			}
+			r.Sleep(time.Second)
 			prepare(r)
 			r.causeUnprovedRestart()
 			for _, survivor := range r.members[1:] {
 				survivor.Kill()
 				files := survivor.Disk.TakeSnapshot()
-				maps.DeleteFunc(files, func(name string, _ []byte) bool { return !strings.Contains(name, "/log-") })
+				maps.DeleteFunc(files, func(name string, _ []byte) bool { return strings.Contains(name, "/"+r.members[0].Name+".db") })
 				survivor.Disk.RestoreSnapshot(files)
 			}
 			return r.checkLostMajority(r.waitForCopies())
@@ -76,6 +82,12 @@ func TestLostMajorityNeedsAnInjectedCauseAndAValidHistory(t *testing.T) {
 			r.Sleep(time.Second)
 		}
 	}), "violation")
+	assert.Contains(t, runScript(func(r *replicatedService) {
+		r.members[1].Disk.FlipCount++
+		id, err := callkernel.ParseCallID("0000000000000001-1")
+		require.NoError(t, err)
+		r.Record(checker.Event{Kind: checker.KindCommitted, Instance: r.members[1].Name, Time: r.Controller().Now().Wall, CallID: id})
+	}), "its row is not in the database")
 }
 
 func TestOperatorRepeatsForceAfterCrash(t *testing.T) {
