@@ -36,6 +36,8 @@ func (k *Kernel) WaitActive(ctx context.Context) error {
 // Peers send the instance no new call, except one from [WithSameInstanceAs], or one that a drain
 // waits for through child calls and that no other instance can run.
 //
+// Drain does not wait for failed calls, which the removal deletes. Find them with [CallFilter].Redrivable.
+//
 // The instance keeps draining, across restarts too, until [Kernel.CancelDrain], or until it has left
 // a peer's directory and is listed again. A restart or a deploy needs no drain.
 func (k *Kernel) Drain(ctx context.Context) error {

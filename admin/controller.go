@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"time"
 
@@ -87,6 +88,12 @@ func (c controller) Drain(ctx context.Context, request adminapi.DrainRequest) (a
 	}
 	if errors.Is(drainErr, context.DeadlineExceeded) && ctx.Err() == nil {
 		return c.Drain(ctx, request) // The writer was too busy to start the drain or to report on it.
+	}
+	if drainErr == nil && !request.AbandonFailed {
+		for failed, err := range c.kernel.FindCalls(ctx, callkernel.CallFilter{Redrivable: true}) {
+			remaining := fmt.Sprintf("failed calls that can be re-driven, such as %s", failed.CallID)
+			return adminapi.DrainResult{Draining: true, Remaining: remaining, HasFailedCalls: true}, err
+		}
 	}
 	return adminapi.DrainResult{Draining: true, Drained: drainErr == nil}, drainErr
 }

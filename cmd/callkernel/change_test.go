@@ -86,6 +86,23 @@ func TestDrainWaitsForOpenRunsAndCanBeUndone(t *testing.T) {
 	d.web.WaitForState(waiting, callkernel.StateDone)
 }
 
+func TestDrainFailsWhileFailedCallsCanBeRedriven(t *testing.T) {
+	t.Parallel()
+	d := startDeployment(t)
+	failed := kerneltest.Call(d.web, chargeMethod, "decline")
+	d.web.WaitForState(failed, callkernel.StateFailed)
+	output := d.runCLI(exitUnhealthy, "drain", "web-1")
+	assert.Regexp(t, `web-1 +draining +failed calls .*`+failed.String(), output.stdout)
+	assert.Contains(t, output.stderr, `callkernel redrive --instance web-1 --method "*" --dry-run`)
+	assert.Contains(t, d.runCLI(0, "redrive", "--instance", "web-1", "--method", "*", "--dry-run").stdout, failed.String())
+
+	d.runCLI(0, "redrive", failed.String())
+	output = d.runCLI(exitUnhealthy, "drain", "web-1") // The new call fails too.
+	assert.Contains(t, output.stdout, "failed calls")
+	assert.NotContains(t, output.stdout, failed.String())
+	assert.Regexp(t, `web-1 +drained`, d.runCLI(0, "drain", "web-1", "--abandon-failed").stdout)
+}
+
 func TestRetireAndResolve(t *testing.T) {
 	t.Parallel()
 	d := startDeployment(t)

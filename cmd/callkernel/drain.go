@@ -24,12 +24,15 @@ func newDrainCommand(c *cli) *cobra.Command {
 		Short: "Make instances refuse new calls, and wait until they can be removed",
 		Long: `Make instances refuse new calls, and wait until they can be removed. An instance keeps draining after
 this command ends, across restarts too, until --undo. A restart or a deploy needs no drain.
-Calls that its own open calls wait for are still accepted.`,
+Calls that its own open calls wait for are still accepted.
+
+The removal of an instance deletes its failed calls, so the drain is not complete while one can be re-driven.`,
 		Args:              cobra.MinimumNArgs(1),
 		ValidArgsFunction: c.completeInstanceName,
 		RunE:              c.runChange(flags.drainInstances),
 	}
 	command.Flags().BoolVar(&flags.request.Undo, "undo", false, "make the instances accept calls again")
+	command.Flags().BoolVar(&flags.request.AbandonFailed, "abandon-failed", false, "complete the drain although failed calls can be re-driven")
 	command.Flags().DurationVar(&flags.wait, "wait", time.Minute, "how long to wait for the drain to complete")
 	return command
 }
@@ -49,6 +52,11 @@ func (f *drainFlags) drainInstances(ctx context.Context, s *session, names []str
 			p.printRow(reply.Instance, describeDrain(reply), reply.Result.Remaining)
 		}
 	}), s.reportFailures(adminapi.ListFailures(replies)))
+	hasFailedCalls := func(reply adminapi.Reply[adminapi.DrainResult]) bool { return reply.Result.HasFailedCalls }
+	if index := slices.IndexFunc(replies, hasFailedCalls); err == nil && index >= 0 {
+		return newExitError(exitUnhealthy, "removing %s would delete failed calls that can be re-driven; "+
+			"list them with 'callkernel redrive --instance %[1]s --method \"*\" --dry-run' and re-drive them, or pass --abandon-failed", replies[index].Instance)
+	}
 	isIncomplete := func(reply adminapi.Reply[adminapi.DrainResult]) bool { return !reply.Result.Drained }
 	if err == nil && !f.request.Undo && slices.ContainsFunc(replies, isIncomplete) {
 		return newExitError(exitUnhealthy, "the drain is not complete after --wait %s; run the command again, or pass --undo", f.wait)
@@ -60,7 +68,7 @@ func (f *drainFlags) drainInstances(ctx context.Context, s *session, names []str
 func (f *drainFlags) drainInstance(ctx context.Context, target adminapi.Target) (adminapi.DrainResult, error) {
 	for deadline := time.Now().Add(f.wait); ; {
 		result, err := target.Controller.Drain(ctx, f.request)
-		if err != nil || f.request.Undo || result.Drained || time.Now().After(deadline) {
+		if err != nil || f.request.Undo || result.Drained || result.HasFailedCalls || time.Now().After(deadline) {
 			return result, err
 		}
 		// The next request would restart a drain that another operator has just undone.

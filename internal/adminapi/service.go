@@ -74,6 +74,8 @@ type CancelResult struct {
 // DrainRequest starts a drain, or ends it with Undo.
 type DrainRequest struct {
 	Undo bool `json:"undo,omitzero"`
+	// AbandonFailed lets the drain complete although the instance has failed calls that can be re-driven.
+	AbandonFailed bool `json:"abandon_failed,omitzero"`
 }
 
 // DrainResult is the progress of a drain.
@@ -82,6 +84,8 @@ type DrainResult struct {
 	Drained  bool `json:"drained"`
 	// Remaining says what keeps a draining instance from being drained.
 	Remaining string `json:"remaining,omitzero"`
+	// HasFailedCalls says that only failed calls remain, which no wait ends.
+	HasFailedCalls bool `json:"has_failed_calls,omitzero"`
 }
 
 // RetryResult has the number of failing hooks that were scheduled again.
