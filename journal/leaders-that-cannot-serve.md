@@ -50,4 +50,5 @@ voluntary transfer now keeps it for 4 s, 16 s and then a minute.
 
 Three kills within 2 s confined idle instances, one on each node, and each node then refused all other instances. A takeover now confines only an
 instance with a function to run, and a node refuses others only while a follower can take them. An instance under load can still be confined
-by such kills. If its node is then killed within 10 s and stays down, it waits for a minute: that is the price of keeping a real culprit on one node.
+by such kills. When its node was then killed and stayed down, it waited for a minute. The other replicas now wait only if the machine has evidence against
+a single function. Rapid takeovers alone still freeze the group's members, which is what keeps a real culprit from a fourth node.

@@ -65,6 +65,22 @@ The design demotes every silent voter before another node's graceful shutdown. W
 first, and the first two to return have no majority. A voter now keeps its vote if its host closes or refuses connections, because then only its process is down. And a node that leaves for
 good demotes nobody, since the silent voter's return is then the only way to a majority.
 
+## The vote of a node that leaves a service without a spare
+
+0509800 demoted such a node before its `Shutdown` returned nil, so that a deleted disk blocks no reboot. But a node from DNS cannot tell a restart from a
+scale-in, so every rolling restart ran on two voters. 26 of 15,000 `operator` seeds at 6299493 then broke G11: the node had returned, and one of the two
+voters was down. I had expected a promotion whose commit the followers had not learned. No seed showed that.
+
+| Option | Result |
+|---|---|
+| A returned learner C completes a majority with voter B while voter A is down | Unsafe. B and C commit, B is rolled back, C is cut off and A returns. A and B see exactly what they see when C is gone for good and B has rebooted, where they must continue. One rollback would lose commits |
+| Keep the vote, and return `ErrReplicasNeeded` | Every rolling restart of three nodes would report an error |
+| Demote at once only if the node's own directory or DNS answer has dropped it | Chosen |
+
+Any other departing node keeps its vote for 10 s, or for 1 s once its host is silent, since it then has no proof to return with. The price is that window: if
+its disk is deleted and another node starts without a proof within it, the instance waits for `force`, and loses nothing. The first row also shows why a
+demoted node that returns cannot help while a remaining voter is down.
+
 ## Add before removing
 
 In `raft-groups` 109258 (f1255ad) a leader with unnoticed damage seeded two new voters, and both intact copies were removed before the new ones had compared their checksums. Real databases also

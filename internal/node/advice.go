@@ -38,7 +38,7 @@ func (n *Node) explainReplica(status *replication.Status) string {
 // explainRefusal says why the node does not run an instance if it leads it, or returns "".
 func (n *Node) explainRefusal(known *instance) string {
 	switch now := n.getTime(); {
-	case now < known.confinement.expiry:
+	case known.confinement.excludesOtherNodes(now):
 		return fmt.Sprintf("Only node %s runs the instance, until the function that kills its process is found. Restart that node whenever it exits.",
 			known.confinement.node)
 	case known.schemaVersion > n.options.SchemaVersion:

@@ -13,7 +13,8 @@ import (
 
 // A handler that kills its process would kill the node of each replica in turn, and then each replacement. The
 // machine finds such a function only after several crashes, so the node that sees the evidence confines the instance:
-// no other node runs it, no replica moves, and the node hands its other instances over.
+// no replica moves, and the node hands its other instances over. Kills from outside can cause rapid takeovers too, so the
+// other replicas wait for that node only once the machine has evidence against a single function.
 const (
 	// confinementTakeovers is the takeover that confines: the two before it each ended in a crash within survivalTime.
 	confinementTakeovers = 3
@@ -23,13 +24,19 @@ const (
 	confinedHandOverTimeout = 500 * time.Millisecond
 	// confinedSurvivalTime is how often a confined instance checks whether its culprit has been stopped.
 	confinedSurvivalTime = 10 * time.Second
-	// confinementTimeout is how long other nodes wait for a node that has confined an instance and does not return.
+	// confinementTimeout is how long a confinement outlasts the last report of its node.
 	confinementTimeout = time.Minute
 )
 
 type confinement struct {
 	node   string
 	expiry time.Duration
+	// isExclusive says that the instance has a culprit, so that no other node takes it over.
+	isExclusive bool
+}
+
+func (c confinement) excludesOtherNodes(now time.Duration) bool {
+	return c.isExclusive && now < c.expiry
 }
 
 func (n *Node) isConfinedHere(candidate *instance) bool {
@@ -47,8 +54,10 @@ func (n *Node) hasUnconfinedFollower(instance string) bool {
 
 // confineIfCrashing runs before the instance's functions can.
 func (n *Node) confineIfCrashing(ctx context.Context, started *instance, opened *engine.Engine) (isConfined bool, err error) {
+	var hasCulprit bool
 	if err := opened.Read(ctx, func(machine *protocol.Machine) {
-		isConfined = machine.GetCrashTakeovers() >= confinementTakeovers && machine.HasTasks() || machine.HasCrashCulprit()
+		hasCulprit = machine.HasCrashCulprit()
+		isConfined = hasCulprit || machine.GetCrashTakeovers() >= confinementTakeovers && machine.HasTasks()
 	}); err != nil {
 		return false, err
 	}
@@ -57,7 +66,7 @@ func (n *Node) confineIfCrashing(ctx context.Context, started *instance, opened 
 		return false, nil
 	}
 	n.logger.Warn("the instance stays on this node until the function that kills its process is found", "instance", started.name)
-	n.setConfined(started, true)
+	n.setConfined(started, true, hasCulprit)
 	n.markExamined(started, opened)
 	// At least one reconcile follows, which reports the confinement.
 	hasReconciled := false
@@ -74,10 +83,10 @@ func (n *Node) markExamined(started *instance, opened *engine.Engine) {
 	n.update(func() { started.isExamined = started.isExamined || started.engine == opened })
 }
 
-func (n *Node) setConfined(running *instance, isConfined bool) {
+func (n *Node) setConfined(running *instance, isConfined, isExclusive bool) {
 	n.update(func() {
 		if running.confinement = (confinement{}); isConfined {
-			running.confinement = confinement{n.options.Self.Name, n.getTime() + confinementTimeout}
+			running.confinement = confinement{n.options.Self.Name, n.getTime() + confinementTimeout, isExclusive}
 		}
 	})
 }
@@ -95,7 +104,7 @@ func (n *Node) waitForStability(ctx context.Context, running *instance, opened *
 		if err := opened.Read(ctx, func(machine *protocol.Machine) { hasCulprit = isConfined && machine.HasCrashCulprit() }); err != nil {
 			return err
 		}
-		n.setConfined(running, hasCulprit)
+		n.setConfined(running, hasCulprit, hasCulprit)
 	}
 	n.update(func() { running.failureCount = 0 })
 	return opened.Apply(ctx, (*protocol.Machine).ResetCrashTakeovers)

@@ -25,19 +25,32 @@ func (n *Node) isEvacuating() bool {
 	return n.isLeavingForGood() || n.isDeparting && !n.isRestarting && n.getService().Instances > 0 && n.getReplicaCount() == 1
 }
 
-// listIrreplaceableDepartingNodes returns the nodes that shut down for good while the service has too few others to take their
-// copies. Such a node must not stay a voter: it would block every start without a proof once its disk is gone.
-func (n *Node) listIrreplaceableDepartingNodes() (names []string) {
-	if len(n.targets.nodes) >= n.targets.replicaCount {
-		return nil
+// isRemoved reports whether the node shuts down, and the directory or DNS no longer lists it. DNS can also list a node
+// until it has exited, and its removal is then indistinguishable from a restart.
+func (n *Node) isRemoved() bool {
+	own, _ := n.record.FindNode(n.options.Self.Name)
+	return n.isLeavingForGood() && n.entries.wasListed && !n.isListed(own)
+}
+
+func (n *Node) hasTooFewNodes() bool { return len(n.targets.nodes) < n.targets.replicaCount }
+
+// listIrreplaceableNodes returns the nodes that leave while the service has too few others to take their copies. A removed node
+// must not stay a voter: it would block every start without a proof once its disk is gone. A departing one may be restarting,
+// and without its vote it could not complete a majority on its return.
+func (n *Node) listIrreplaceableNodes() (removed, departing []string) {
+	if !n.hasTooFewNodes() {
+		return nil, nil
 	}
 	for _, node := range n.record.ListNodes(membership.Leaving) {
-		m := n.members.findHeard(node.Name)
-		if !node.IsRestarting && m != nil && m.report.IsLeaving || node.Name == n.options.Self.Name && n.isLeavingForGood() {
-			names = append(names, node.Name)
+		switch m := n.members.findHeard(node.Name); {
+		case node.IsRestarting:
+		case m != nil && m.report.IsRemoved || node.Name == n.options.Self.Name && n.isRemoved():
+			removed = append(removed, node.Name)
+		default:
+			departing = append(departing, node.Name)
 		}
 	}
-	return names
+	return removed, departing
 }
 
 // replicaNeed says how an instance depends on the replica of a node that shuts down.
@@ -137,7 +150,8 @@ func (d departure) assessEvacuation(status replication.Status) (need replicaNeed
 	})
 	// The copies suffice, but the group still counts on this vote. A leader of an older release would not give it up.
 	leader := d.running[status.Leader]
-	if d.isLeavingForGood() && !need.isNeeded && status.IsVoter && (leader == nil || leader.report.RecordDigest != 0) {
+	mustStopVoting := d.isRemoved() || d.isLeavingForGood() && !d.hasTooFewNodes()
+	if mustStopVoting && !need.isNeeded && status.IsVoter && (leader == nil || leader.report.RecordDigest != 0) {
 		need.isNeeded = true
 		need.isChanging = need.isChanging || !status.IsLeader || d.getTime()-d.departureTime < d.scaleTimeout(absenceTimeout)
 	}

@@ -183,7 +183,7 @@ func (n *Node) canRun(candidate *instance) bool {
 		return false
 	case candidate.name != self && service.Instances == 0 && (n.getReplicaCount() == 1 || n.members.isPinned(candidate.name)):
 		return false
-	case now < candidate.confinement.expiry:
+	case candidate.confinement.excludesOtherNodes(now) || n.isConfinedHere(candidate):
 		return candidate.confinement.node == self
 	}
 	mayNeedConfinement := candidate.engine != nil && !candidate.isExamined

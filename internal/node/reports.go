@@ -19,6 +19,8 @@ type report struct {
 	IsMovable  bool `json:"is_mobile,omitempty"`
 	IsObserver bool `json:"is_observer,omitempty"`
 	IsLeaving  bool `json:"is_leaving,omitempty"`
+	// IsRemoved says that the sender shuts down, and that its directory or DNS no longer lists it.
+	IsRemoved bool `json:"is_removed,omitempty"`
 	healthReport
 	IsFormed  bool `json:"is_formed,omitempty"`
 	WantsInit bool `json:"wants_init,omitempty"`
@@ -51,6 +53,8 @@ type runReport struct {
 	SchemaVersion int    `json:"schema_version,omitempty"`
 	IsReady       bool   `json:"is_ready,omitempty"`
 	IsConfined    bool   `json:"is_pinned,omitempty"`
+	// AllowsTakeover says that the confinement is not exclusive.
+	AllowsTakeover bool `json:"allows_takeover,omitempty"`
 	// Epoch is that of the calls that the instance makes, once it is ready.
 	Epoch base.Epoch `json:"epoch,omitempty"`
 }
@@ -71,7 +75,7 @@ func (n *Node) applyReport(received *report) {
 		}
 		reported.runner = runner{received.Node, received.ProcessID, run.Term, run.IsReady}
 		if run.IsConfined {
-			reported.confinement = confinement{received.Node, n.getTime() + confinementTimeout}
+			reported.confinement = confinement{received.Node, n.getTime() + confinementTimeout, !run.AllowsTakeover}
 		} else if run.IsReady {
 			reported.confinement = confinement{}
 		}
@@ -83,7 +87,7 @@ func (t *memberTable) publishReport() {
 	n := t.node
 	own := report{
 		Node: n.options.Self.Name, ProcessID: n.processID, Layout: n.layout, Host: n.options.Host, Zone: n.options.Self.Zone, IsMovable: !n.isPinned(),
-		IsObserver: n.options.IsObserver, IsLeaving: n.isLeaving,
+		IsObserver: n.options.IsObserver, IsLeaving: n.isLeaving, IsRemoved: n.isRemoved(),
 		healthReport: n.health.report, IsFormed: n.record.Formation == membership.Formed, WantsInit: n.initCount > 0,
 	}
 	if record := &n.record; n.hasRecord() {
@@ -99,7 +103,8 @@ func (t *memberTable) publishReport() {
 			}
 		}
 		if current := n.getInstance(name); current.engine != nil {
-			run := runReport{name, current.getTerm(), current.schemaVersion, current.isReady(), n.isConfinedHere(current), 0}
+			run := runReport{name, current.getTerm(), current.schemaVersion, current.isReady(), n.isConfinedHere(current), false, 0}
+			run.AllowsTakeover = run.IsConfined && !current.confinement.isExclusive
 			if run.IsReady {
 				run.Epoch = current.engine.GetEpoch()
 			}

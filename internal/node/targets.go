@@ -140,7 +140,7 @@ func (n *Node) publishPlacements() {
 	for _, m := range n.members.listAvailable() {
 		isSettled[m.report.Node] = n.getTime()-m.firstHeard >= settleTime
 	}
-	departing := n.listIrreplaceableDepartingNodes()
+	removed, departing := n.listIrreplaceableNodes()
 	for _, name := range names {
 		order := n.adjustOrder(name, isSettled)
 		isAdjusted := !slices.Equal(order, cache.orders[name])
@@ -151,10 +151,10 @@ func (n *Node) publishPlacements() {
 				return m == nil || m.report.RecordDigest != 0 || len(m.report.Held) > 0
 			})
 		}
-		if isAdjusted = isAdjusted || len(singleCopyNodes)+len(departing) > 0; isNew || isAdjusted || cache.isAdjusted[name] {
+		if isAdjusted = isAdjusted || len(singleCopyNodes)+len(removed)+len(departing) > 0; isNew || isAdjusted || cache.isAdjusted[name] {
 			cache.isAdjusted[name] = isAdjusted
 			n.replicas.SetPlacement(name, replication.Placement{
-				Nodes: order, ReplicaCount: cache.replicaCount, SingleCopyNodes: singleCopyNodes, DepartingNodes: departing,
+				Nodes: order, ReplicaCount: cache.replicaCount, SingleCopyNodes: singleCopyNodes, RemovedNodes: removed, DepartingNodes: departing,
 			})
 		}
 	}
@@ -175,6 +175,9 @@ func (n *Node) adjustOrder(name string, isSettled map[string]bool) []string {
 		var current []string
 		for _, member := range status.Members {
 			current = append(current, member.Node)
+		}
+		if !known.confinement.isExclusive {
+			return moveToFront(self, current)
 		}
 		return moveToFront(known.confinement.node, current)
 	}

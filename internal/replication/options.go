@@ -89,8 +89,11 @@ type Placement struct {
 	// them that respond, and the first of those that can run the instance leads.
 	Nodes        []string
 	ReplicaCount int
-	// DepartingNodes are those of Nodes that are about to stop for good, although no node can take their copies. They keep
+	// RemovedNodes are those of Nodes that are about to stop for good, although no node can take their copies. They keep
 	// those, but stop voting if the others are a majority of ReplicaCount.
+	RemovedNodes []string
+	// DepartingNodes are those of Nodes that stop and may not return, although no node can take their copies. They keep their
+	// votes for Limits.DemotionTimeout, while their hosts run.
 	DepartingNodes []string
 	// SingleCopyNodes are those of Nodes that are running without replication. They answer no query, and have no replica.
 	SingleCopyNodes []string

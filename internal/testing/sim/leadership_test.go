@@ -17,6 +17,7 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/testing/sim/cluster"
 	"github.com/gulmarfreight/callkernel/internal/testing/sim/disk"
 	"github.com/gulmarfreight/callkernel/internal/testing/sim/world"
+	"github.com/gulmarfreight/callkernel/internal/testing/workload"
 )
 
 const soleInstance = "trucks.0"
@@ -389,7 +390,9 @@ func TestCallerFindsLeaderWhoseAddressItHasNeverDialed(t *testing.T) {
 		added.Start()
 		f.Sleep(5 * time.Second)
 		for _, m := range f.listOtherMachines(added) {
-			m.beforeSetup = func(context.Context, *callkernel.Kernel) error { return errors.New("only the added node may run the instance") }
+			m.beforeSetup = func(context.Context, *callkernel.Kernel) error {
+				return errors.New("only the added node may run the instance")
+			}
 		}
 		leader := f.findRunningMachine()
 		defer leader.BeginOutage()()
@@ -481,5 +484,33 @@ func TestProblemNamesSilentNodesAndLostDisks(t *testing.T) {
 			return err
 		}
 		return f.runOnNode(survivor, func(ctx context.Context, node *callkernel.Node) error { return node.ForceInstance(ctx, soleInstance) })
+	})
+}
+
+// The kills come from outside, so no single function has enough crashes against it to keep the other replicas waiting.
+func TestInstanceConfinedByRapidKillsFailsOver(t *testing.T) {
+	runFleetScript(t, listedTrucks, 5, func(f *fleet) error {
+		f.findPreferredMachine()
+		plan := f.newPlan(soleInstance)
+		plan.Method, plan.Behavior = workload.MethodLong, workload.Behavior{Duration: 20 * time.Second}
+		f.startPlan(plan)
+		f.Sleep(2 * time.Second)
+		for round := range 4 {
+			victim := f.findRunningMachine()
+			endOutage := victim.BeginOutage()
+			victim.Kill()
+			if err := f.WaitUntil(crashStallTimeout, func() error {
+				if f.findRunningMachine() == nil {
+					return fmt.Errorf("no node runs the instance after kill %d: %s", round+1, describeReplicas(f.Instances, soleInstance))
+				}
+				return nil
+			}); err != nil {
+				return err
+			}
+			endOutage()
+			victim.Start()
+			f.Sleep(500 * time.Millisecond)
+		}
+		return nil
 	})
 }

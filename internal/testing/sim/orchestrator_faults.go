@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"path"
+	"slices"
 	"strings"
 	"time"
 
@@ -139,7 +140,8 @@ func (o *orchestrator) cutPower() error {
 	nodes := o.listNodes()
 	for _, m := range nodes[:world.DrawElement(o.Random(), 1, len(nodes))] {
 		m.Tracef("loses power")
-		// A start without a proof needs every other voter, so the node is unavailable until it is ready.
+		// A start without a proof needs every other voter, so the node is unavailable until they have power and it is ready.
+		// Readiness alone does not show that, since only one node reports a lasting outage.
 		endFault := o.monitor.beginFault(m.Instance)
 		m.Host.IsPoweredOff = true
 		killNode(m)
@@ -148,10 +150,21 @@ func (o *orchestrator) cutPower() error {
 			m.Host.IsPoweredOff = false
 			o.restartPod(m)
 			o.Fail(o.waitUntilReady(m))
+			for o.sharesInstanceWithPoweredOffNode(m) && o.Controller().IsAlive() {
+				o.Sleep(monitorInterval)
+			}
 			endFault()
 		})
 	}
 	return nil
+}
+
+func (o *orchestrator) sharesInstanceWithPoweredOffNode(m *machine) bool {
+	return slices.ContainsFunc(o.machines, func(other *machine) bool {
+		return other.isInDNS && other.Host.IsPoweredOff && slices.ContainsFunc(o.monitor.instances, func(instance *monitoredInstance) bool {
+			return holdsDatabase(m.Instance, instance.name) && holdsDatabase(other.Instance, instance.name)
+		})
+	})
 }
 
 // breakLink breaks the link between two hosts in one or both directions.

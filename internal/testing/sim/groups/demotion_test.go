@@ -172,3 +172,44 @@ func TestLongRoundTripSurvivesResetAndRestart(t *testing.T) {
 		}
 	}
 }
+
+func TestDepartingNodeCompletesMajorityOnItsReturn(t *testing.T) {
+	runScript(t, 3, func(s *script) {
+		s.startAndConverge()
+		a, c := s.hosts[0], s.hosts[2]
+		s.instance.placement.DepartingNodes = []string{c.name}
+		s.publishPlacements()
+		s.Sleep(time.Second)
+		c.process.stop()
+		s.Sleep(s.limits.DemotionTimeout - time.Second)
+		a.kill()
+		c.start()
+		assert.Less(t, s.timeNextCommit(), maxStall)
+	})
+}
+
+func TestNodeThatDoesNotReturnBlocksNoReboot(t *testing.T) {
+	for name, tested := range map[string]struct {
+		placement replication.Placement
+		stopNode  func(*host)
+		delay     time.Duration
+	}{
+		"removed":                 {replication.Placement{RemovedNodes: []string{"c"}}, (*host).kill, 0},
+		"departing with host":     {replication.Placement{DepartingNodes: []string{"c"}}, (*host).losePower, 2 * time.Second},
+		"departing from its host": {replication.Placement{DepartingNodes: []string{"c"}}, (*host).kill, 11 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScript(t, 3, func(s *script) {
+				s.startAndConverge()
+				s.instance.placement.RemovedNodes, s.instance.placement.DepartingNodes = tested.placement.RemovedNodes, tested.placement.DepartingNodes
+				s.publishPlacements()
+				s.Sleep(time.Second)
+				tested.stopNode(s.hosts[2])
+				s.Sleep(tested.delay)
+				s.hosts[1].losePower()
+				s.hosts[1].start()
+				assert.Less(t, s.timeNextCommit(), maxStall)
+			})
+		})
+	}
+}

@@ -1,0 +1,48 @@
+package sim
+
+import (
+	"cmp"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+)
+
+// The node cannot tell that its Shutdown is for a restart, and the service has no node to spare.
+func TestDiscoveredNodeCompletesMajorityAfterShutdown(t *testing.T) {
+	for seed := range uint64(3) {
+		assert.Empty(t, runOperatorScript(seed, discoveredTrucks, 3, func(o *orchestrator) error {
+			restarted, killed := o.machines[seed], o.machines[(seed+1)%3]
+			if err := o.stopNode(restarted); err != nil {
+				return err
+			}
+			o.Sleep(5 * time.Second)
+			killNode(killed)
+			restarted.Start()
+			return o.monitor.waitForProbes(crashStallTimeout)
+		}), "seed %d", seed)
+	}
+}
+
+func TestRebootAfterScaleBelowReplicasNeedsNoOperator(t *testing.T) {
+	for name, isUnpublishedFirst := range map[string]bool{"unpublished before Shutdown": true, "unpublished after Shutdown": false} {
+		t.Run(name, func(t *testing.T) {
+			assert.Empty(t, runOperatorScript(1, discoveredTrucks, 3, func(o *orchestrator) error {
+				removed, rebooted := o.machines[0], o.machines[1]
+				if isUnpublishedFirst {
+					removed.isInDNS = false
+					o.Sleep(2500 * time.Millisecond) // The node repeats its lookup.
+				}
+				if err := cmp.Or(o.stopNode(removed), o.deleteDisk(removed, o.Elapsed())); err != nil {
+					return err
+				}
+				if removed.isInDNS = false; !isUnpublishedFirst {
+					o.Sleep(11 * time.Second)
+				}
+				rebooted.Kill()
+				rebooted.Disk.LosePower()
+				return o.monitor.waitForProbes(faultStallTimeout)
+			}), "%s", name)
+		})
+	}
+}
