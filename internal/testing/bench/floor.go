@@ -13,6 +13,7 @@ import (
 
 	"github.com/gulmarfreight/callkernel/internal/certs"
 	"github.com/gulmarfreight/callkernel/internal/directory"
+	"github.com/gulmarfreight/callkernel/internal/rawio"
 )
 
 // A response of the floor is the call's token. A request is the token followed by the payload.
@@ -48,7 +49,12 @@ func openFloor(config instanceConfig, self directory.Instance, instances *direct
 		return nil, err
 	}
 	dial := func(peer directory.Instance) (net.Conn, error) {
-		return tls.Dial("tcp", peer.Address, credentials.NewClientConfig(peer.Name))
+		socket, err := convertToRawConn(net.Dial("tcp", peer.Address))
+		if err != nil {
+			return nil, err
+		}
+		conn := tls.Client(socket, credentials.NewClientConfig(peer.Name))
+		return conn, conn.Handshake()
 	}
 	f.log.followers = newFloorFollowers(self, instances.ListNodes(self.Service), config.Replicas, dial)
 	for _, peer := range instances.ListInstances() {
@@ -61,20 +67,28 @@ func openFloor(config instanceConfig, self directory.Instance, instances *direct
 			return conn, nil
 		})
 	}
-	if f.listener, err = tls.Listen("tcp", self.Address, credentials.NewServerConfig(tls.RequireAndVerifyClientCert)); err != nil {
+	if f.listener, err = net.Listen("tcp", self.Address); err != nil {
 		return nil, err
 	}
-	go f.acceptConnections()
+	go f.acceptConnections(credentials.NewServerConfig(tls.RequireAndVerifyClientCert))
 	return f, nil
 }
 
-func (f *floor) acceptConnections() {
+// convertToRawConn gives a TCP connection the system calls that the kernel's transport uses.
+func convertToRawConn(conn net.Conn, err error) (*rawio.Conn, error) {
+	if err != nil {
+		return nil, err
+	}
+	return rawio.NewConn(conn.(*net.TCPConn))
+}
+
+func (f *floor) acceptConnections(config *tls.Config) {
 	for {
-		conn, err := f.listener.Accept()
+		socket, err := convertToRawConn(f.listener.Accept())
 		if err != nil {
 			return
 		}
-		go f.serveConnection(conn)
+		go f.serveConnection(tls.Server(socket, config))
 	}
 }
 
@@ -144,4 +158,4 @@ func (*floor) listAppliedIndexes() appliedIndexes { return nil }
 
 func (*floor) waitUntilApplied(context.Context, appliedIndexes) error { return nil }
 
-func (f *floor) close() error { return errors.Join(f.listener.Close(), f.log.file.Close()) }
+func (f *floor) close() error { return errors.Join(f.listener.Close(), f.log.close()) }

@@ -6,6 +6,8 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
 )
 
 // floorLogBytes is the size of the floor's circular log, about that of the kernel's WAL.
@@ -36,12 +38,15 @@ func (b *floorBatch) addMessage(conn net.Conn, message []byte) {
 // floorLog is a group commit at the lowest cost: it overwrites blocks that already exist, so a sync
 // writes no metadata, and a submitter that finds it idle commits without waking another goroutine.
 type floorLog struct {
-	file      *os.File
 	syncCount atomic.Int64
 	// followers are as many as complete a majority.
 	followers []*floorFollower
-	// offset belongs to the goroutine that set isCommitting.
-	offset int64
+
+	// fileMutex guards file, offset and isClosed.
+	fileMutex sync.Mutex
+	file      base.LogFile
+	offset    int64
+	isClosed  bool
 
 	// mutex guards the fields below.
 	mutex        sync.Mutex
@@ -51,18 +56,36 @@ type floorLog struct {
 }
 
 func createFloorLog(path string) (*floorLog, error) {
-	file, err := os.Create(path)
+	file, err := base.NewSystemFileSystem(base.FileHooks{}).CreateLogFile(path)
 	if err != nil {
 		return nil, err
 	}
-	// Single pages keep the page cache from using larger units, each of which a sync writes whole.
-	page := make([]byte, os.Getpagesize())
-	for range floorLogBytes / len(page) {
-		if _, err := file.Write(page); err != nil {
-			return nil, err
-		}
+	return &floorLog{file: file, pending: newFloorBatch()}, file.WriteSynced(make([]byte, floorLogBytes), 0)
+}
+
+// close waits for a write in progress, and makes later ones fail.
+func (l *floorLog) close() error {
+	l.fileMutex.Lock()
+	defer l.fileMutex.Unlock()
+	l.isClosed = true
+	return l.file.Close()
+}
+
+// writeRecords makes records durable in blocks of their own, as the kernel's log does. It returns them with their padding.
+func (l *floorLog) writeRecords(records []byte) ([]byte, error) {
+	l.fileMutex.Lock()
+	defer l.fileMutex.Unlock()
+	if l.isClosed {
+		return nil, os.ErrClosed
 	}
-	return &floorLog{file: file, pending: newFloorBatch()}, file.Sync()
+	blockBytes := l.file.GetBlockBytes()
+	records = append(records, make([]byte, (blockBytes-len(records)%blockBytes)%blockBytes)...)
+	if l.offset+int64(len(records)) > floorLogBytes {
+		l.offset = 0
+	}
+	err := l.file.WriteSynced(records, l.offset)
+	l.offset += int64(len(records))
+	return records, err
 }
 
 // submit lets fill add to the next batch, and makes sure that the batch is committed.
@@ -107,17 +130,10 @@ func (l *floorLog) commitBatch(batch *floorBatch) error {
 			return err
 		}
 	}
-	batch.records = append(batch.records, batch.replicaRecords...)
-	if l.offset+int64(len(batch.records)) > floorLogBytes {
-		l.offset = 0
-	}
-	if _, err := l.file.WriteAt(batch.records, l.offset); err != nil {
+	var err error
+	if batch.records, err = l.writeRecords(append(batch.records, batch.replicaRecords...)); err != nil {
 		return err
 	}
-	if err := syncData(l.file); err != nil {
-		return err
-	}
-	l.offset += int64(len(batch.records))
 	l.syncCount.Add(1)
 	return cmp.Or(sendMessages(batch.acknowledgements), batch.countSync())
 }
