@@ -17,7 +17,8 @@ import (
 //
 // The durations are numbers of calls of CheckContacts, so a node that was paused blames no peer.
 const (
-	// rotationTicks is the time in which each link to another service is probed. At least one is probed on each tick.
+	// rotationTicks is the time in which each link to another service is probed. At least one is probed on each tick,
+	// unless the node is quiescent.
 	rotationTicks = 50
 	// A peer is silent after silentTicks without an answer, and unreachable after unreachableTicks.
 	silentTicks      = 2
@@ -107,6 +108,13 @@ func (m *Mux) SuspectNode(node string) {
 	m.contacts.suspect(Peer{m.options.Service, node}, 0)
 }
 
+// HasSuspicions reports whether a peer is watched, or a probe has been unanswered for a tick.
+func (m *Mux) HasSuspicions() bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return len(m.contacts.watches) > 0 || slices.ContainsFunc(m.listOpenLinks(), func(l *link) bool { return l.probeAge > 1 })
+}
+
 func (m *Mux) noteGreeting(l *link) {
 	l.probeAge = 0
 	for _, w := range m.contacts.watches {
@@ -150,12 +158,12 @@ func (m *Mux) greetWhilePaused(l *link) {
 
 // CheckContacts runs on each tick of a node that is not pinned. others are the reports of the other nodes of its service, and
 // timeoutFactor lengthens the timeout of a congested node. It returns the node's report, and the peers behind broken links.
-func (m *Mux) CheckContacts(others []ContactReport, timeoutFactor int) (own ContactReport, broken []Peer) {
+func (m *Mux) CheckContacts(others []ContactReport, timeoutFactor int, isQuiescent bool) (own ContactReport, broken []Peer) {
 	m.update(func(due *events) {
 		t := &m.contacts
 		t.tick++
 		maps.DeleteFunc(t.failedAt, func(_ Peer, tick int) bool { return t.tick-tick > failureTicks })
-		m.probeLinks()
+		m.probeLinks(isQuiescent)
 		isRequested, isReached := m.watchReportedPeers(others)
 		for _, w := range t.watches {
 			// A peer that has been down for a while may only just have returned, so it gets further probes first.
@@ -187,7 +195,7 @@ func (m *Mux) CheckContacts(others []ContactReport, timeoutFactor int) (own Cont
 }
 
 // probeLinks probes the next links to other services, and watches the peers of those that have not answered.
-func (m *Mux) probeLinks() {
+func (m *Mux) probeLinks(isQuiescent bool) {
 	t := &m.contacts
 	links := slices.DeleteFunc(m.listOpenLinks(), func(l *link) bool { return !l.isMultiplexed || l.isInternal || l.service == m.options.Service })
 	for _, l := range links {
@@ -209,7 +217,11 @@ func (m *Mux) probeLinks() {
 			l.locateCount /= 2
 		}
 	}
-	for range (len(links) + rotationTicks - 1) / rotationTicks {
+	remainder := rotationTicks - 1
+	if isQuiescent {
+		remainder = t.tick * len(links) % rotationTicks
+	}
+	for range (len(links) + remainder) / rotationTicks {
 		t.probeCount++
 		l := links[t.probeCount%len(links)]
 		l.probeAge = max(l.probeAge, 1)

@@ -119,7 +119,8 @@ type Node struct {
 	// tickAlarm is nil unless hasTimeouts.
 	tickAlarm base.Alarm
 	isTickDue bool
-	health    health
+	quiescence
+	health health
 	// timeoutFactor lengthens the timeouts after which a congested node gives up an instance or another node.
 	timeoutFactor int
 	// initCount counts the calls of InitService that wait.

@@ -81,7 +81,7 @@ func (n *Node) checkLinks() {
 		}
 	}
 	previous := h.brokenLinks
-	h.report.Contacts, h.brokenLinks = n.mux.CheckContacts(reports, max(n.timeoutFactor, 1))
+	h.report.Contacts, h.brokenLinks = n.mux.CheckContacts(reports, max(n.timeoutFactor, 1), n.isQuiescent)
 	if len(h.brokenLinks) == 0 {
 		if h.report.Penalty = 0; now < h.linkHoldEnd {
 			h.report.Penalty = 1

@@ -46,6 +46,7 @@ func (n *Node) reconcile() {
 	if n.tickAlarm == nil && n.hasTimeouts() {
 		n.startTicks()
 	}
+	n.followQuiescentTick()
 	isTick := n.isTickDue
 	if isTick {
 		n.isTickDue = false
@@ -71,11 +72,12 @@ func (n *Node) reconcile() {
 		n.sendRecord()
 	}
 	n.updateLeaders()
+	n.updateQuiescence()
 	n.closeIfStopped()
 	notifyAll(&n.waiters)
 }
 
-// startTicks makes a tick due now and after each tickInterval.
+// startTicks makes a tick due now and after each tickInterval, except while the node is quiescent.
 func (n *Node) startTicks() {
 	newAlarm := n.options.Environment.NewHeartbeatAlarm
 	if newAlarm == nil {
@@ -84,8 +86,12 @@ func (n *Node) startTicks() {
 	n.isTickDue = true
 	n.tickAlarm = newAlarm(tickInterval, func() {
 		var alarm base.Alarm
-		n.update(func() { n.isTickDue, alarm = true, n.tickAlarm })
-		if n.lifetime.Err() == nil {
+		n.update(func() {
+			if n.isTickDue = true; !n.isQuiescent {
+				alarm = n.tickAlarm
+			}
+		})
+		if alarm != nil && n.lifetime.Err() == nil {
 			alarm.Reset(tickInterval) // The simulator's alarm can take the mutex.
 		}
 	})

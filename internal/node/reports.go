@@ -113,7 +113,7 @@ func (t *memberTable) publishReport() {
 	}
 	encoded, _ := json.Marshal(own) // Its types cannot fail.
 	if now := n.getTime(); !bytes.Equal(encoded, t.published) || now >= t.nextReportTime {
-		t.published, t.nextReportTime = encoded, now+reportInterval
+		t.published, t.nextReportTime = encoded, now+reportInterval-tickInterval/2 // The tick that repeats it can be early.
 		for _, conn := range t.conns {
 			conn.Send(encoded)
 		}

@@ -111,9 +111,12 @@ func listSampleMessages(version uint64) []message {
 			QueryID: 0x3333, HasHistory: true, Term: 3, Last: position{3, 9}, Configuration: sampleConfiguration, ProposedVoters: []string{"c"},
 		}},
 	}
+	if version >= 2 {
+		messages = append(messages, message{Kind: kindQuiescent})
+	}
 	for index := range messages {
 		messages[index].Version = version
-		if m := &messages[index]; m.Kind >= kindRaft {
+		if m := &messages[index]; m.belongsToGroup() {
 			m.Instance, m.Lineage, m.Start, m.SoleVoterIndex, m.GrowthID = "kept", 0x2222, start{2, 0x3333}, 1, 0x8888
 		}
 	}

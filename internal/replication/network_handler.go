@@ -25,6 +25,7 @@ func (n networkHandler) HandleOpen(conn base.Conn) {
 	}
 	l := &link{conn: conn, peer: n.findPeer(conn.Peer()), openedAt: n.clock}
 	l.peer.neededAt = n.clock
+	n.noteActivity()
 	n.linksByConn[conn], n.links = l, append(n.links, l)
 	n.sendHellos(l)
 }
@@ -83,26 +84,34 @@ func (n *Node) handleMessages(l *link, frame []byte) error {
 		return n.handleFirstFrame(l, frame)
 	}
 	// A much longer silence was a fault, and says nothing about the next one.
-	if silence := n.clock - p.heardAt; silence > p.longestSilence {
+	if silence := n.clock - p.heardAt; silence > p.longestSilence && !n.hasExtendedTimeout(p) {
 		if t := n.getTimeouts(p); silence <= t.progress {
 			p.longestSilence = min(silence, t.silence)
 		}
 	}
 	p.heardAt = n.clock
+	var pingedAt time.Duration
+	isQuiescent := false
 	for n.decoder = binenc.NewFrameDecoder(frame); len(n.decoder.Buffer()) > 0 && n.linksByConn[l.conn] != nil; {
 		if err := decodeMessage(&n.decoder, m, p.version); err != nil {
 			return err
 		}
-		switch {
+		switch n.noteMessage(m); {
+		case m.Kind == kindQuiescent:
+			isQuiescent = true
 		case m.Kind == kindPing && m.PingedAt != 0:
 			n.sendDeferred(p, &message{Kind: kindPong, PingedAt: m.PingedAt})
 		case m.Kind == kindPing:
 			p.owesPong = true
 		case m.Kind == kindPong:
-			p.recordPong(m.PingedAt, n.clock-2*n.limits.HeartbeatInterval) // Ping and pong can each wait for a tick.
-		case m.Kind >= kindRaft:
+			pingedAt = max(pingedAt, m.PingedAt)
+		case m.belongsToGroup():
 			n.handleGroupMessage(p, m)
 		}
 	}
+	if n.setQuiescent(&p.quiescence, isQuiescent); n.hasExtendedTimeout(p) {
+		p.pingedAt = 0
+	}
+	p.recordPong(pingedAt, n.clock-2*n.limits.HeartbeatInterval) // Ping and pong can each wait for a tick.
 	return nil
 }

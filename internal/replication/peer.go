@@ -33,6 +33,7 @@ type peer struct {
 	neededAt, connectedAt, heardAt, sentAt, dialAt time.Duration
 	owesPong                                       bool
 	peerDelays
+	quiescence
 }
 
 // link is a connection to a peer.
@@ -73,7 +74,7 @@ func (n *Node) dialPeer(p *peer) {
 
 // send adds m to the frame that sendFrames sends. Without a connection, m is lost.
 func (n *Node) send(p *peer, m *message) {
-	if !p.isConnected() {
+	if n.noteMessage(m); !p.isConnected() {
 		return
 	}
 	if !n.isDeferring {
@@ -113,6 +114,11 @@ func (n *Node) sendFrame(p *peer) {
 		chosen = p.inbound
 	}
 	if chosen != nil && len(p.frame) > 0 {
+		if n.isQuiescent() {
+			n.encoder = binenc.NewEncoder(p.frame)
+			codeMessage(&n.encoder, &message{Version: p.version, Kind: kindQuiescent})
+			p.frame = n.encoder.Buffer()
+		}
 		chosen.conn.Send(p.frame)
 		p.sentAt, p.owesPong = n.clock, false
 		n.counters.FramesSent++
@@ -141,14 +147,14 @@ func (n *Node) tickPeers() {
 		switch {
 		case len(p.frame) > 0:
 			n.scheduleFrame(p)
-		case n.clock-p.sentAt <= n.limits.HeartbeatInterval && !p.owesPong && p.heardAt >= p.sentAt:
+		case n.clock-p.sentAt <= n.limits.HeartbeatInterval && !p.owesPong && p.heardAt >= p.sentAt && !n.isQuiescent():
 		case isNeeded:
 			n.send(p, &message{Kind: kindPing})
 		case p.owesPong:
 			n.send(p, &message{Kind: kindPong})
 		}
 		awaitsPong := p.pingedAt != 0 && n.clock-p.pingedAt < 2*n.limits.DemotionTimeout
-		if isNeeded && p.version >= 2 && !awaitsPong && n.isElectionTimeoutTick() {
+		if isNeeded && p.version >= 2 && !awaitsPong && n.isElectionTimeoutTick() && !n.hasExtendedTimeout(p) {
 			p.pingedAt = n.clock
 			n.sendDeferred(p, &message{Kind: kindPing, PingedAt: n.clock})
 		}
@@ -164,6 +170,7 @@ func (n *Node) closeLink(l *link) {
 	if l == nil || n.linksByConn[l.conn] == nil {
 		return
 	}
+	n.noteActivity()
 	delete(n.linksByConn, l.conn)
 	n.links = slices.DeleteFunc(n.links, func(other *link) bool { return other == l })
 	l.conn.Close()
@@ -178,6 +185,7 @@ func (n *Node) closeLink(l *link) {
 func (n *Node) disconnectPeer(p *peer) {
 	n.closeLink(p.outbound)
 	n.closeLink(p.inbound)
+	p.quiescence = quiescence{}
 	for _, g := range n.groups {
 		g.handleDisconnection(p)
 	}

@@ -23,6 +23,7 @@ func (n *Node) PrepareShutdown(ctx context.Context) {
 		return
 	}
 	n.isStopping = true
+	n.noteActivity()
 	ctx, cancel := base.WithTimeout(ctx, n.scheduler, shutdownTimeouts*n.getTimeouts(nil).silence)
 	defer cancel()
 	for _, g := range n.groups {

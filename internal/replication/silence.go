@@ -36,7 +36,7 @@ func (t silenceTable) find(node string) (since time.Duration, isSilent bool) {
 // interpolateClock adds the time since the last tick to Node.clock. The nodes' ticks are not aligned, so whole ticks
 // would let a silence grow each time that it passes to another node.
 func (n *Node) interpolateClock() time.Duration {
-	interval := n.limits.HeartbeatInterval
+	interval := n.getTickInterval()
 	return n.clock + min(interval, interval+n.scheduler.Now().Monotonic-n.congestion.tickDueAt)
 }
 

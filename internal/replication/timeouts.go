@@ -23,18 +23,21 @@ type timeouts struct {
 // getTimeouts returns the timeouts for p, or with a nil p those that this node's own delays explain.
 func (n *Node) getTimeouts(p *peer) timeouts {
 	if p == nil {
-		return n.computeTimeouts(peerDelays{})
+		return n.computeTimeouts(peerDelays{}, false)
 	}
-	return n.computeTimeouts(p.peerDelays)
+	return n.computeTimeouts(p.peerDelays, n.hasExtendedTimeout(p))
 }
 
 // computeTimeouts derives every timeout from the limits, this node's congestion and the measured delays of a peer.
-func (n *Node) computeTimeouts(measured peerDelays) (t timeouts) {
+func (n *Node) computeTimeouts(measured peerDelays, isQuiescent bool) (t timeouts) {
 	limits := &n.limits
 	queueingDelay := max(n.congestion.commitDelay, processorWaitsPerCommit*n.congestion.tickDelay)
 	t.congestion = min(limits.DemotionTimeout, max(limits.ElectionTimeout, measured.reportedTimeout,
 		time.Duration(limits.TimeoutPerQueueingDelay)*queueingDelay, time.Duration(limits.TimeoutPerRoundTrip)*measured.roundTrip))
 	t.silence = max(t.congestion, min(2*measured.longestSilence, limits.DemotionTimeout/2))
+	if isQuiescent { // A response can wait for one long tick on each node.
+		t.silence = max(t.silence, t.congestion+2*limits.ElectionTimeout-limits.HeartbeatInterval)
+	}
 	t.progress = 2 * t.silence
 	t.hello = max(t.progress, min(2*measured.longestHelloWait, 2*limits.DemotionTimeout))
 	factor := int64(t.congestion / limits.ElectionTimeout)
@@ -62,5 +65,5 @@ func (n *Node) GetTimeoutFactor() int {
 	if nearest != nil {
 		measured.roundTrip = nearest.roundTrip
 	}
-	return int(n.computeTimeouts(measured).congestion / n.limits.ElectionTimeout)
+	return int(n.computeTimeouts(measured, false).congestion / n.limits.ElectionTimeout)
 }

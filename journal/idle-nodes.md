@@ -1,0 +1,39 @@
+# The cost of an idle node
+
+## The problem
+
+An idle node with replicas used 0.74 to 0.84% of a core, against a target of 0.25%. With six nodes on a one-core host, that is 5% of the host.
+The figures are the threads' run time from `schedstat`, over 7 s of `bench sparse --instances 6 --rate-factor 0.00001`.
+
+The profile was flat: a third in the reconciler, a fifth in receiving, a quarter in Go's scheduler. A wake-up costs about 150 µs in a virtual machine
+with cold caches, whatever it does. A node had about 30 a second: 4 ticks of replication, 5 of the reconciler, 8 heartbeat frames, 10 probes and their answers, and the reports.
+
+## Each change
+
+| Variant | Share of a core | Context switches a second |
+|---|---|---|
+| Before | 0.84% | 74 |
+| + alarms on a timerfd (poller-timers.md) | 0.74; 0.75% | 50; 43 |
+| + replication and the reconciler each tick once a second | 0.32% | 19 |
+| + the reconciler uses replication's tick, and each link is probed once in 50 s | 0.16%; on one core 0.11% | 9; 8 |
+
+## Options
+
+- **Announce a longer timeout** in the heartbeat's existing field. It needs no new message, but that field also scales the timeouts of demotion and of moves. Not built.
+- **Slow the node's clock** while it is idle. Its busy peers would take that for silence. Not built.
+- **Align the ticks of all nodes** on the wall clock. Both followers would time out at the same instant, and a fleet would send its frames in one burst. Not built.
+- **Quiescence**, which each frame states. Chosen. A marker in every frame needs no acknowledgement and survives any loss. Nodes of protocol version 1
+  lack it, so their peers never become quiescent.
+
+The timeout is extended on both sides, and for one more second after quiescence. Otherwise the first commit would end the extension while the heartbeats of the node's other groups
+are still up to 2 s old. Round trips and silences are not measured meanwhile, since they would include the long ticks.
+
+## The cost
+
+A leader that falls silent while it or its followers are quiescent is replaced after up to 3 s instead of 1.25 s. A crash is still noticed at once. No member of a group
+that has had a commit or a read in the last 10 s is quiescent.
+
+## What failed
+
+At first only messages ended quiescence. In seed 119 of `restart-proof`, a follower rotated its log in the tick in which it became quiescent, and synced its
+database a long tick late. Any work of the log now counts as activity.
