@@ -72,3 +72,43 @@ Busy cancels and `WatchStatus` were suspected too, and are faster than at `368a1
 | Four children | 390, 461, 458 | 386, 426, 425 |
 
 The factor is now six and the limit 12 ms (fleet-tail.md).
+
+## The utilization of the cores bounds the delay
+
+With replicas, a commit's duration varies so much that the queueing time alone drove the delay to 12 ms beside idle cores, which was half of the latency in `sparse`.
+The delay now also needs saturated cores. Signals:
+
+- **The lateness of timers** is small on a saturated core too, since the kernel prefers a thread that has slept. Not built.
+- **The threads' wait for a core** (`schedstat`) was 1.2 to 1.6 times their run time at 50% utilization, because a process's threads wake each other.
+- **`/proc/pressure/cpu`** covers cores that the process may not use.
+- **The idle time of the allowed cores** in `/proc/stat`, read at most twice a second, and only while commits queue. Chosen. It is the same for all nodes of a host.
+  A container that has exhausted its quota, a platform without the file and the simulator count as 90%, which gives the earlier limit of 12 ms. No real quota was measured.
+
+The bound is 1.6 ms × (1/(1 − utilization) − 2.5), at most 40 ms. That form minimizes the sum of delay and queueing in an M/M/1 model, and the constants are estimates.
+
+Two alternating pairs on a machine whose disk and cores were shared. Each cell is p50 / p99 in ms:
+
+| Case | Before | After |
+|---|---|---|
+| `sparse`, 18 instances on 6 cores, 62 to 72% busy | 12.8 / 26; 20.2 / 122 | 12.7 / 34; 17.7 / 39 |
+| `capacity` on 2 cores, rate factor 0.6 | 20.5 / 70; 31.2 / 67 | 18.4 / 48; 31.2 / 71 |
+| The same, factor 1 | 30.7 / 64; 39.9 / 77 | 27.9 / 60; 39.9 / 79 |
+| On 1 core, factor 1.5 | 23.8 / 57; 45.1 / 90 | 21.8 / 61; 34.3 / 85 |
+
+So the gain is in the p50 beside idle cores, and capacity did not measurably change.
+
+### Other schedules of the batches
+
+`capacity` on two cores at 1,330 calls a second, on tmpfs, three variants at a time:
+
+| Variant | Syncs per call | CPU µs per call | p50, ms | p99, ms |
+|---|---|---|---|---|
+| Adaptive, as above | 2.2; 1.9; 2.4 | 1,300; 1,330; 1,318 | 16; 21; 18 | 34; 43; 46 |
+| 4 ms after the first input | 2.1; 2.3 | 1,406; 1,235 | 21; 15 | 53; 28 |
+| 10 ms after the first input | 1.3; 1.3 | 1,126; 1,271 | 28; 31 | 47; 55 |
+| 10 ms after the previous batch | 1.7; 1.7; 1.7 | 1,179; 1,312; 1,263 | 20; 22; 20 | 42; 49; 40 |
+| At multiples of 10 ms on the wall clock, on all nodes | 1.6; 1.7 | 1,284; 1,133 | 30; 29 | 54; 45 |
+
+I had expected aligned batches to share syncs between a node's own commits and those that it follows. They do not: a node has submitted its own write before its peer's entry arrives,
+and every result then waits for almost a whole period. No variant beats the adaptive one, so capacity has to come from a cheaper commit. Half of the context switches in these runs were
+the monitor thread, which each write of the log wakes. Next I would let a saturated leader hold its own write until a peer's entry can join it.

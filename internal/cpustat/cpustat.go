@@ -22,6 +22,8 @@ type Times struct {
 	CoreCount int
 	// Idle includes waits for I/O. Stolen is the time that the hypervisor has taken.
 	Idle, Stolen time.Duration
+	// ThrottleCount is how often the container has exhausted its CPU quota.
+	ThrottleCount int64
 }
 
 // parseTimes sums the lines of the allowed cores in statistics, the content of /proc/stat.
@@ -43,6 +45,14 @@ func parseTimes(statistics string, isAllowed func(core int) bool) (times Times) 
 		}
 	}
 	return times
+}
+
+// parseThrottleCount returns the field nr_throttled of statistics, the content of a cgroup's cpu.stat, or 0.
+func parseThrottleCount(statistics string) int64 {
+	_, value, _ := strings.Cut(statistics, "nr_throttled ")
+	value, _, _ = strings.Cut(value, "\n")
+	count, _ := strconv.ParseInt(value, 10, 64) // A cgroup without a quota can lack the field.
+	return count
 }
 
 func parseTicks(field string) time.Duration {
@@ -78,7 +88,11 @@ func (m *Meter) GetUtilization(now time.Duration) float64 {
 		m.sample = sample
 	default:
 		idleShare := float64(sample.Idle-m.sample.Idle) / float64(now-m.sampledAt) / float64(sample.CoreCount)
-		m.sample, m.utilization = sample, min(max(1-idleShare, 0), 1)
+		m.utilization = min(max(1-idleShare, 0), 1)
+		if sample.ThrottleCount > m.sample.ThrottleCount { // The process may not use the idle time.
+			m.utilization = max(m.utilization, AssumedUtilization)
+		}
+		m.sample = sample
 	}
 	m.sampledAt = now
 	return m.utilization

@@ -37,6 +37,19 @@ func TestMeterSamplesOncePerInterval(t *testing.T) {
 	require.InDelta(t, 1, meter.GetUtilization(4*time.Second), 1e-9)
 }
 
+func TestThrottledContainerIsSaturatedBesideIdleCores(t *testing.T) {
+	times := Times{CoreCount: 1, Idle: time.Hour, ThrottleCount: parseThrottleCount("usage_usec 5\n")}
+	meter := Meter{readTimes: func() (Times, error) {
+		times.Idle += time.Second
+		return times, nil
+	}}
+	meter.GetUtilization(time.Second)
+	times.ThrottleCount = parseThrottleCount("nr_periods 70\nnr_throttled 3\nthrottled_usec 9000\n")
+	require.EqualValues(t, 3, times.ThrottleCount)
+	require.InDelta(t, AssumedUtilization, meter.GetUtilization(2*time.Second), 1e-9)
+	require.Zero(t, meter.GetUtilization(3*time.Second))
+}
+
 func TestMeterAssumesUtilizationWithoutStatistics(t *testing.T) {
 	for _, err := range []error{nil, errors.ErrUnsupported} {
 		meter := Meter{readTimes: func() (Times, error) { return Times{CoreCount: 1}, err }}

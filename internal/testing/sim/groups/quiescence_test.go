@@ -26,8 +26,8 @@ func (s *script) startAndQuiesce(phase time.Duration) {
 	s.Sleep(phase)
 }
 
-func (s *script) getTerm(index int) uint64 {
-	status, _ := s.hosts[index].getStatus(s.instance.name)
+func (s *script) getHomeTerm() uint64 {
+	status, _ := s.hosts[0].getStatus(s.instance.name)
 	return status.Term
 }
 
@@ -45,21 +45,21 @@ func runAtEachPhase(t *testing.T, body func(s *script)) {
 func TestIdleNodeSendsOneFramePerPeerAndSecond(t *testing.T) {
 	runScript(t, 3, func(s *script) {
 		s.startAndQuiesce(0)
-		term, before := s.getTerm(0), s.getCounters(0).FramesSent
+		term, before := s.getHomeTerm(), s.getCounters(0).FramesSent
 		s.Sleep(time.Minute)
 		assert.InDelta(t, 2*60, s.getCounters(0).FramesSent-before, 2)
-		assert.Equal(t, term, s.getTerm(0))
+		assert.Equal(t, term, s.getHomeTerm())
 	})
 }
 
 func TestLoadAfterQuiescenceCausesNoElectionAndRestoresTimeout(t *testing.T) {
 	runAtEachPhase(t, func(s *script) {
-		term := s.getTerm(0)
+		term := s.getHomeTerm()
 		s.isQuiet = false
 		s.timeNextCommit()
 		s.Sleep(2 * time.Second)
 		assert.Zero(s.t, s.countQuiescentNodes())
-		assert.Equal(s.t, term, s.getTerm(0))
+		assert.Equal(s.t, term, s.getHomeTerm())
 		s.hosts[0].process.Pause()
 		assert.InDelta(s.t, 1.2, s.timeNextCommit().Seconds(), 0.45)
 	})
