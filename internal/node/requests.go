@@ -124,8 +124,9 @@ func (t *requestTable) forward(ctx context.Context, message request, target stri
 		if answer == nil && (n.isClosed || t.hasLeft(message.instance, target)) {
 			answer = &response{err: errRerouted}
 		}
+		var conn base.Conn
 		if answer == nil && now >= resendTime {
-			if t.sendFrame(pending); resendTime != 0 {
+			if conn = t.findOrDial(target); resendTime != 0 {
 				t.noteSilence(target)
 			}
 			resendTime, timeout = now+timeout, min(2*timeout, maxResendTimeout)
@@ -133,6 +134,9 @@ func (t *requestTable) forward(ctx context.Context, message request, target stri
 		n.mutex.Unlock()
 		if answer != nil {
 			return *answer
+		}
+		if conn != nil {
+			conn.Send(pending.frame)
 		}
 		if err := base.WaitWithTimeout(ctx, n.scheduler, pending.signal, resendTime-now); err != nil {
 			return response{err: err}
@@ -154,14 +158,14 @@ func (t *requestTable) listPending() (pending []*pendingRequest) {
 	return pending
 }
 
-func (t *requestTable) sendFrame(pending *pendingRequest) {
-	switch conn, isKnown := t.conns[pending.target]; {
-	case conn != nil:
-		conn.Send(pending.frame)
-	case !isKnown:
-		t.conns[pending.target] = nil
-		t.network.Dial(pending.target, "")
+// findOrDial returns the connection to target, or nil. HandleOpen then sends the pending requests.
+func (t *requestTable) findOrDial(target string) base.Conn {
+	conn, isKnown := t.conns[target]
+	if !isKnown {
+		t.conns[target] = nil
+		t.network.Dial(target, "")
 	}
+	return conn
 }
 
 func (t *requestTable) endRequest(id uint64, pending *pendingRequest) {

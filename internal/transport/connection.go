@@ -5,6 +5,7 @@ import (
 	"context"
 	"io"
 	"net"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -12,6 +13,9 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/certs"
 )
+
+// maxCoalescedFrameBytes excludes the frames whose copy into the queue costs as much as a system call of their own.
+const maxCoalescedFrameBytes = 1 << 10
 
 // connection implements base.Conn.
 type connection struct {
@@ -51,14 +55,19 @@ func (c *connection) BufferedBytes() int {
 	return c.queue.byteCount + c.remainderBytes
 }
 
+// Send writes on the calling goroutine, unless that has met another sender. The frames of concurrent senders then share their
+// TLS records and system calls (journal/other-paths.md).
 func (c *connection) Send(frame []byte) {
-	c.mutex.Lock()
+	isContended := !c.mutex.TryLock()
+	if isContended {
+		c.mutex.Lock()
+	}
 	defer c.mutex.Unlock()
 	switch {
 	case c.isOutputClosed: // The frame is dropped.
 	case c.hasWriter:
 		c.queue.pushFrame(frame)
-	case len(frame) > maxSegmentBytes:
+	case len(frame) > maxSegmentBytes, isContended && len(frame) <= maxCoalescedFrameBytes:
 		c.queue.pushFrame(frame)
 		c.startWriterLocked(nil)
 	default:
@@ -106,9 +115,19 @@ func (c *connection) Close() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if !c.isClosed.Swap(true) {
+		c.flushSmallFramesLocked()
 		c.closeOutputLocked()
 		// This interrupts the reader and the writer. It fails only if the socket is already closed.
 		_ = c.socket.SetDeadline(time.Unix(1, 0))
+	}
+}
+
+// flushSmallFramesLocked offers the operating system the frames that were queued only to share a write.
+func (c *connection) flushSmallFramesLocked() {
+	if c.remainderBytes == 0 && len(c.queue.smallFrames) > 0 {
+		segments := bufferPool.Get()
+		c.queue.popSegments(segments)
+		c.writeSegmentsLocked(segments)
 	}
 }
 
@@ -139,6 +158,9 @@ func (c *connection) startWriterLocked(remainder *bytes.Buffer) {
 	c.hasWriter = true
 	isStarted := c.startTask(func() {
 		for hasMore := true; hasMore; {
+			if remainder == nil && c.BufferedBytes() < chunkBytes {
+				runtime.Gosched() // Runnable senders add their frames first.
+			}
 			remainder, hasMore = c.continueWriting(remainder)
 		}
 	})
