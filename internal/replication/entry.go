@@ -62,7 +62,7 @@ const (
 // splitChange returns the entries of a change or of one slice of it, whose data it appends to buffer.
 func splitChange(data []byte, span Span, chunkBytes int, buffer []byte) ([]*raftpb.Entry, []byte) {
 	var entries []*raftpb.Entry
-	buffer = slices.Grow(buffer, s2.MaxEncodedLen(chunkBytes)+len(data)+len(data)/chunkBytes+1)
+	buffer = growBuffer(buffer, s2.MaxEncodedLen(chunkBytes)+len(data)+len(data)/chunkBytes+1)
 	for {
 		start, length, flags := len(buffer), min(len(data), chunkBytes), byte(0)
 		if span != pagefile.WholeChanges {

@@ -136,7 +136,7 @@ func (w *Writer) Commit(ctx context.Context, change []byte) (index uint64, err e
 func (w *Writer) CommitSlice(ctx context.Context, slice []byte, span Span) (index uint64, err error) {
 	n, p := w.group.node, &w.proposal
 	entries, buffer := splitChange(slice, span, n.limits.ChunkBytes, w.buffer)
-	w.buffer = reuseBuffer(buffer)
+	defer func() { w.buffer = reuseBuffer(buffer) }()
 	n.mutex.Lock()
 	defer n.unlock()
 	switch {
