@@ -32,11 +32,27 @@ Three variants at a time on two cores each, 12 nodes at 333 calls a second, on a
   submit made a sleep of 50 ms and a garbage collection on another goroutine take 829 ms, the rest of the freeze. With an ordinary call they took 54 ms.
   `TestFrozenFileSystemDoesNotStopTheProcess` keeps that from coming back.
 - **`io_uring`** passed that test with a raw call. But Linux completes a direct write on the thread that submitted it, and Go reuses that
-  thread, for example for a database's sync or the application's blocking call. The log would then wait for those. I know this from Linux's design and did
-  not measure it. Docker also denies `io_uring` by default.
+  thread, for example for a database's sync or the application's blocking call. With another goroutine blocked on another file system,
+  a log write took 715 ms instead of 0.5. `runtime.LockOSThread` around the write cures that, but costs 208 to 218 thousand switches, against 190 to 194 for AIO and
+  177 to 187 without the lock. On that later commit, the unsafe variant saved 2, 13 and 2% of the CPU. Docker also denies `io_uring` by default.
 
 So the log uses AIO with an ordinary submit, and awaits the completion in the poller. It needs no `RWF_NOWAIT`, so writes that extend the file or
 meet cached pages take the same path.
+
+Against its parent, at `--rate-factor 0.7` on 6 cores: 3,614; 3,572; 3,607 µs per call became 3,244; 3,547; 3,427. `dense` did not change: 135 and 146 µs
+became 132 and 144. The floor, given the same sockets and file, fell from 2,692; 2,778 to 1,837; 1,874 µs.
+
+## What AIO costs
+
+- **A kernel worker finishes each sync,** on the core that takes the disk's interrupts, so the process's CPU omits it: an estimated 80 µs per call. A disk with one queue
+  sends all of that to one core. With other load on that core, the p50 of `latency` was 4.0; 5.5; 4.7; 4.9 ms, against 4.4; 3.9; 3.8; 3.7 with `fdatasync`.
+- **A killed process closes its sockets later,** because Linux first destroys its AIO contexts: after 59 to 101 ms on a busy machine, instead of 1 or 2. That adds to
+  a failover after a crash.
+
+## What remains
+
+Of the busy time in `capacity`: sending 11%, of which TLS 1.7; the log's write 8%; the monitor thread 7%, besides 1.3% to wake it; receiving 5%. The `setsockopt` is 0.2%.
+The zeros that extend a file cost 1%, and only until it has its full size. I left them on the commit path: a background writer would take the inode's lock, for which the next batch would wait.
 
 ## Crash safety
 

@@ -2,6 +2,7 @@ package base
 
 import (
 	"errors"
+	"io"
 	"os"
 	"syscall"
 
@@ -49,6 +50,8 @@ func (f *systemLogFile) WriteSynced(data []byte, offset int64) error {
 		return f.hooks.runBeforeSync(f.path) // The hook expects to find the data written.
 	case errors.Is(err, syscall.EIO), errors.Is(err, syscall.ENOSPC), errors.Is(err, syscall.EDQUOT):
 		return err
+	case errors.Is(err, io.ErrShortWrite): // The disk has filled up meanwhile, which only another write can report.
+		return f.writeBuffered(data, offset)
 	}
 	// A sandbox, a limit on AIO or the alignment that the file system requires has refused the request.
 	err := f.direct.Close()

@@ -1,6 +1,7 @@
 package rawio
 
 import (
+	"errors"
 	"io"
 	"net"
 	"os"
@@ -64,8 +65,7 @@ func (c *Conn) runTransfer(t *transfer, operation string, poll func(callback fun
 }
 
 func (t *transfer) receiveAvailable(descriptor uintptr) (isDone bool) {
-	size, err := receive(descriptor, t.data)
-	return t.recordResult(size, err)
+	return t.recordResult(receive(descriptor, t.data))
 }
 
 func (t *transfer) sendRemaining(descriptor uintptr) (isDone bool) {
@@ -79,13 +79,9 @@ func (t *transfer) sendRemaining(descriptor uintptr) (isDone bool) {
 
 // recordResult returns false if the socket was not ready.
 func (t *transfer) recordResult(size int, err error) bool {
-	switch err { //nolint:errorlint // It is a bare syscall.Errno.
-	case nil:
-		t.size += size
-	case syscall.EAGAIN:
+	if errors.Is(err, syscall.EAGAIN) {
 		return false
-	default:
-		t.err = err
 	}
+	t.size, t.err = t.size+size, err
 	return true
 }

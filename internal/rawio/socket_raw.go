@@ -31,7 +31,8 @@ func transferData(number, descriptor uintptr, data []byte, flags uintptr) (int, 
 
 // SetSocketOption sets an integer option.
 func SetSocketOption(descriptor uintptr, level, option int, value int32) error {
-	_, _, errno := unix.RawSyscall6(unix.SYS_SETSOCKOPT, descriptor, uintptr(level), uintptr(option), uintptr(unsafe.Pointer(&value)), unsafe.Sizeof(value), 0)
+	_, _, errno := unix.RawSyscall6(unix.SYS_SETSOCKOPT, descriptor, uintptr(level), uintptr(option),
+		uintptr(unsafe.Pointer(&value)), unsafe.Sizeof(value), 0)
 	if errno != 0 {
 		return errno
 	}
