@@ -30,3 +30,37 @@ had that risk, with no such limit. SIGBUS becomes a panic of the goroutine, and 
 
 Large writes, rare writes, other systems and kernels before 5.14 use `pwrite`. A leader also no longer appends zeros to its WAL, which only
 makes syncs cheaper. The cost is the WAL's 4 MiB in the resident set, which were in the page cache before.
+
+A leader on a real file system of 1 MiB accepted and refused the same commits with the mapping as without it: 213 and 2,787.
+
+## Gains
+
+`sparse` with six instances per variant, all at the same time on six cores of a loaded machine, at bc9394e. Cells are µs of CPU per call.
+
+| Variant | Round 1 | Round 2 | Round 3 |
+|---|---|---|---|
+| Neither | 4,319 | 4,468 | 4,402 |
+| No read locks (8ba73e4) | 4,291 | 4,366 | 4,335 |
+| + the mapping (6299493) | 4,101 | 4,156 | 4,097 |
+
+I had expected more. The log's `io_submit` can block, so it is an ordinary call, and causes 3.7 of the 3.8 remaining wake-ups of the monitor thread per call.
+The WAL causes 0.05, a follower's step 0.02, and the check for deleted files 0.014, which therefore stays. Alternating runs varied by more than the gains.
+
+## Followers and rotation
+
+Figures are shares of a profile's samples, from one pair of runs unless two are given.
+
+| Change | Before | After |
+|---|---|---|
+| A busy follower keeps its decompression buffer, which a `sync.Pool` lost between ticks (a8b9c08): applying, in `dense` | 3.9% | 2.7% |
+| A follower applies a stream of small commits once a second, up to 256 KiB (38e93fe): applying, in `sparse` | 1.7% | 0.7% |
+| A rotation syncs a leader's database after its checkpoint, and no longer before it too, which wrote the whole WAL (3cad083): syncing, in `sparse` | 0.31%; 0.42% | 0.14%; under 0.12% |
+
+## What remains
+
+Storage takes 11% of `sparse` and 22% of `dense`, with a flat profile. In `sparse`, copies of pages take 0.5%, making the mapping writable 0.5%, the diffs 0.6%, checkpoints 0.3%
+and the WAL's checksum 0.2%, so I left the checksums, the diffs and the statements as they are.
+
+- **A WAL of 250 frames instead of 1,000** gained nothing: 3,979, 3,911, 3,762 µs against 3,954, 3,903, 3,802 in `sparse`, and 161, 152 against 159, 148 in `dense`.
+- **Not tried:** in `dense`, a reused free page is read on all three nodes for a diff that saves little, which is about 1.5%. SQLite's `pcache1TruncateUnsafe`
+  takes 0.85% at the end of commits, probably because a rebalance that renumbers pages makes it visit the whole cache.
