@@ -20,10 +20,11 @@ func TestOtherProcessAndViewsReadBusyLeader(t *testing.T) {
 		return
 	}
 	options, commitCount := ReplicaOptions{}, uint64(0)
-	db := openTestDB(t, Options{Replica: openTestReplica(t, &options), CacheBytes: 1, CheckpointPages: 32, CommitHook: func([]byte, Span) (uint64, error) {
+	hook := func([]byte, Span) (uint64, error) {
 		commitCount++
 		return commitCount, nil
-	}})
+	}
+	db := openTestDB(t, Options{Replica: openTestReplica(t, &options), CommitHook: hook, CacheBytes: 1, CheckpointPages: 32})
 	commitStatement(t, db, createAccounts)
 	other := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
 	other.Env = append(os.Environ(), pathVariable+"="+options.Path)
@@ -48,7 +49,7 @@ func TestOtherProcessAndViewsReadBusyLeader(t *testing.T) {
 	requireIntegrity(t, db)
 }
 
-// readBusyLeader continues until it has seen several restarts' worth of commits.
+// readBusyLeader continues until it has seen 1,000 commits, during which the WAL restarts many times.
 func readBusyLeader(t *testing.T, other *connection) {
 	t.Helper()
 	for updateCount := int64(0); updateCount < 2000; {
