@@ -144,3 +144,21 @@ func TestStartupContinuesAfterCommitWithUnknownOutcome(t *testing.T) {
 		}), step)
 	}
 }
+
+// A kernel without a majority reports no calls, whatever its database holds.
+func TestKernelThatWaitsForMajorityIsNotIdle(t *testing.T) {
+	require.Empty(t, runReplicatedScript(func(r *replicatedService) error {
+		for _, member := range r.members[1:] {
+			member.BeginOutage()
+			member.Kill()
+		}
+		generator, err := workload.NewGenerator(r.mix, r.services, 1)
+		assert.NoError(t, err)
+		r.members[0].startPlan(generator.NextPlan(), nil)
+		r.Sleep(10 * time.Second)
+		stats, err := r.members[0].GetStats()
+		assert.Equal(t, callkernel.ModeWaiting, stats.Mode)
+		assert.ErrorContains(t, cluster.CheckStatsIdle(stats), "waits for a majority")
+		return err
+	}))
+}

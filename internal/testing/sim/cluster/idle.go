@@ -40,6 +40,9 @@ func (c *Cluster) GetCommitCount() uint64 { return c.commitCount }
 
 // CheckStatsIdle returns an error that says what work a kernel has left, if any.
 func CheckStatsIdle(stats callkernel.Stats) error {
+	if stats.Mode == callkernel.ModeWaiting { // Its statistics are empty.
+		return errors.New("the kernel waits for a majority of its replicas")
+	}
 	if !stats.NextTimerAt.IsZero() {
 		return fmt.Errorf("a timer or delayed call is due at %s", stats.NextTimerAt)
 	}
