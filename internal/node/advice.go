@@ -21,8 +21,8 @@ func (n *Node) explainReplica(status *replication.Status) string {
 	case status.HasLocalFault:
 		return status.Problem
 	case !status.HasQuorum && n.findOtherRunner(status.Instance) != "":
-		return fmt.Sprintf("Node %s runs the instance without this replica. If that lasts, check the network between the two nodes.",
-			n.findOtherRunner(status.Instance))
+		return fmt.Sprintf("Node %s runs the instance without this replica. If that lasts, check the network between the two nodes, "+
+			"or finish their upgrade.", n.findOtherRunner(status.Instance))
 	case !status.HasQuorum:
 		return n.explainMissingMajority(status)
 	case status.IsLeader:
@@ -114,9 +114,8 @@ func (n *Node) explainMissingCopies(status *replication.Status) string {
 	return fmt.Sprintf("%s No response from %s: start or replace that node, or check its disk and network.", status.Problem, joinNames(silent))
 }
 
-// explainMissingMajority compares the voters of a group without a leader with what their nodes report.
-func (n *Node) explainMissingMajority(status *replication.Status) string {
-	var intact, empty, silent []string
+// classifyVoters compares the voters of a group with what their nodes report.
+func (n *Node) classifyVoters(status *replication.Status) (intact, empty, silent []string) {
 	for _, voter := range status.Members {
 		m := n.members.byName[voter.Node]
 		switch isSelf := voter.Node == n.options.Self.Name; {
@@ -129,6 +128,12 @@ func (n *Node) explainMissingMajority(status *replication.Status) string {
 			empty = append(empty, voter.Node)
 		}
 	}
+	return intact, empty, silent
+}
+
+// explainMissingMajority says why a group has no leader.
+func (n *Node) explainMissingMajority(status *replication.Status) string {
+	intact, empty, silent := n.classifyVoters(status)
 	majority, force := (len(intact)+len(empty)+len(silent))/2+1, fmt.Sprintf(`run "callkernel force %s"`, status.Instance)
 	var lost string
 	if len(empty) > 0 {

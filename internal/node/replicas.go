@@ -196,8 +196,31 @@ func (n *Node) newMovedError(instance string, cause error) error {
 	return base.Errorf(base.CodeMoved, "instance %s on node %s: %w", instance, n.options.Self.Name, cause)
 }
 
+// electionWait bounds how long ForceInstance waits for a leader.
+const electionWait = 5 * time.Second
+
 // ForceInstance continues an instance that has no majority from this node's replica. Later commits of other replicas are lost.
+// An instance also lacks a leader during a failover, so it first waits up to electionWait while an election can succeed.
 func (n *Node) ForceInstance(ctx context.Context, instance string) error {
+	n.waitAtMost(ctx, electionWait, func() bool { return !n.mayBeElecting(instance) })
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	return n.forceInstance(ctx, instance)
+}
+
+// mayBeElecting reports whether instance has no leader, although a majority of its voters has data or may be about to connect.
+func (n *Node) mayBeElecting(instance string) bool {
+	status := n.statuses[instance]
+	intact, empty, silent := n.classifyVoters(&status)
+	candidateCount := len(intact)
+	if n.getTime()-n.startTime < responseTimeout {
+		candidateCount += len(silent)
+	}
+	return !status.HasQuorum && 2*candidateCount > len(intact)+len(empty)+len(silent)
+}
+
+func (n *Node) forceInstance(ctx context.Context, instance string) error {
 	replicas := n.getReplicas()
 	if replicas == nil {
 		return base.Errorf(base.CodeInvalidArgument, "node %s holds no replica", n.options.Self.Name)
@@ -230,5 +253,5 @@ func (n *Node) requireLeader(ctx context.Context, instance string, timeout time.
 	if hasLeader || ctx.Err() != nil {
 		return ctx.Err()
 	}
-	return n.ForceInstance(ctx, instance)
+	return n.forceInstance(ctx, instance)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -187,4 +188,23 @@ func (f *fleet) runOnNode(m *machine, operation func(context.Context, *callkerne
 	})
 	waitErr := base.WaitWithTimeout(f.Controller().Context(), f.Controller(), done, 5*time.Minute)
 	return errors.Join(waitErr, err)
+}
+
+func TestForceDuringElectionIsRefused(t *testing.T) {
+	runFleetScript(t, callkernel.Service{Name: "trucks", Instances: 1}, 3, func(f *fleet) error {
+		f.Sleep(5 * time.Second)
+		index := slices.IndexFunc(f.machines, func(m *machine) bool { return m.Process == f.findActivation("trucks.0").process })
+		leader, survivor := f.machines[index], f.machines[(index+1)%len(f.machines)]
+		for _, m := range f.machines {
+			m.Disk.SyncLatency.Typical = 100 * time.Millisecond // Lengthens the election.
+		}
+		defer leader.BeginOutage()()
+		leader.Kill()
+		f.Sleep(20 * time.Millisecond)
+		err := f.runOnNode(survivor, func(ctx context.Context, node *callkernel.Node) error { return node.ForceInstance(ctx, "trucks.0") })
+		if !errors.Is(err, callkernel.ErrInvalidArgument) {
+			return fmt.Errorf("ForceInstance during an election returned %v, expected ErrInvalidArgument", err)
+		}
+		return f.callInstance("trucks.0", 5*time.Second)
+	})
 }
