@@ -84,7 +84,7 @@ func (g *group) describeFitness(status *Status) {
 	isBelowFloor := g.log.getLast().isBefore(g.Floor)
 	status.Obstacle, status.IsVoter = string(g.findObstacle()), own.IsVoter
 	status.HasLocalFault = n.log.err != nil || g.databaseErr != nil || g.conflict != "" && strings.HasPrefix(status.Problem, g.conflict)
-	status.NeedsForce = isBelowFloor || g.confirmation != nil && len(g.listMissingVoters()) == 0 && !g.hasTrustworthyReplies()
+	status.NeedsForce = isBelowFloor && own.IsVoter || g.confirmation != nil && len(g.listMissingVoters()) == 0 && !g.hasTrustworthyReplies()
 	// A reader delays only the database, which the log can restore.
 	isRecovered := g.isUsable || g.canFinishRecovery && (g.isBusy || n.clock-g.appliedAt <= n.getTimeouts(nil).congestion)
 	status.IsCurrentVoter = own.IsVoter && (own.WasVoter || !g.Configuration.isJoint()) && g.raft != nil && g.HasData && isRecovered &&
