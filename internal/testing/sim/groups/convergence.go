@@ -1,6 +1,7 @@
 package groups
 
 import (
+	"bytes"
 	"fmt"
 	"maps"
 	"slices"
@@ -124,6 +125,9 @@ func (r *run) checkReplicasAreEqual() error {
 	return nil
 }
 
+// entryOverheadBytes is what Counters.RetainedBytes adds to the data of each entry. An entry without data has 32 bytes in the log.
+const entryOverheadBytes = 160
+
 func (r *run) checkBounds() error {
 	r.Sleep(2 * time.Second)
 	for _, h := range r.hosts {
@@ -133,8 +137,18 @@ func (r *run) checkBounds() error {
 			return fmt.Errorf("the log of %s has %d bytes", h.name, logBytes)
 		}
 		// Every follower has all entries now, so only those since the databases' last sync remain.
-		if retainedBytes := h.process.node.GetCounters().RetainedBytes; retainedBytes > 4*uint64(logBytes) {
-			return fmt.Errorf("%s retains %d bytes of entries for a log of %d bytes", h.name, retainedBytes, logBytes)
+		logBytes = len(bytes.TrimRight(files["log-0"], "\x00")) + len(bytes.TrimRight(files["log-1"], "\x00")) // Without preallocated space.
+		for _, name := range h.listPartFiles() {
+			logBytes += len(files[name])
+		}
+		var entryCount uint64
+		for _, status := range h.process.node.ListStatuses() {
+			if d := h.process.databases[status.Instance]; d != nil {
+				entryCount += status.LastIndex - min(d.syncedIndex, status.LastIndex)
+			}
+		}
+		if retainedBytes := h.process.node.GetCounters().RetainedBytes; retainedBytes > uint64(logBytes)+entryCount*entryOverheadBytes {
+			return fmt.Errorf("%s retains %d bytes for %d unsynced entries and a log of %d bytes", h.name, retainedBytes, entryCount, logBytes)
 		}
 	}
 	return r.WaitUntil(30*time.Second, r.checkPartFilesAreRemoved)

@@ -2,6 +2,8 @@ package groups
 
 import (
 	"fmt"
+	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -351,9 +353,53 @@ func TestRollingUpgradeFromProtocolVersion1(t *testing.T) {
 			assert.Less(t, s.timeNextCommit(), maxStall)
 			s.startAndConverge()
 		}
-		s.Sleep(time.Second) // The followers learn that the last promotion is committed.
+		s.pollUntil(func() bool { // Until then, the former voters need a majority too.
+			return !slices.ContainsFunc(s.hosts, func(h *host) bool { return s.readStatus(h).IsJoint || !s.readStatus(h).IsCurrentVoter })
+		})
 		s.hosts[0].kill()
 		s.restartProcess(s.hosts[1], time.Second)
 		assert.Less(t, s.timeNextCommit(), maxStall)
+	})
+}
+
+// A learner that is behind shows nothing about the voters, which may be running the instance without it.
+func TestLearnerBelowItsFloorNeedsNoForce(t *testing.T) {
+	runScript(t, 3, func(s *script) {
+		s.startAndConverge()
+		learner := s.hosts[2]
+		unblock := s.blockNode(learner)
+		s.Sleep(s.limits.ProvedDemotionTimeout + 5*time.Second)
+		unblock()
+		s.pollUntil(func() bool { return !s.readStatus(learner).IsVoter })
+		unblock = s.blockNode(learner)
+		s.Sleep(s.limits.ProvedDemotionTimeout + 5*time.Second)
+		learner.losePower()
+		unblock()
+		learner.start()
+		s.pollUntil(func() bool { return s.readStatus(learner).Leader != "" })
+		s.blockNode(learner)
+		s.Sleep(5 * time.Second)
+		status := s.readStatus(learner)
+		assert.Contains(t, status.Problem, "waits for entry")
+		assert.False(t, status.IsVoter)
+		assert.False(t, status.NeedsForce)
+		assert.Positive(t, s.countCommits(time.Second))
+	})
+}
+
+// A follower that catches up logs its entries in few batches, so they take more memory than log space.
+func TestOnlyUnsyncedEntriesMayBeRetained(t *testing.T) {
+	runScript(t, 3, func(s *script) {
+		s.startAndConverge()
+		unblock := s.blockNode(s.hosts[1])
+		s.Sleep(5 * time.Second)
+		s.isQuiet = true
+		unblock()
+		s.Sleep(5 * time.Second)
+		assert.NoError(t, s.checkBounds())
+		for _, d := range s.hosts[1].process.databases {
+			d.syncedIndex = math.MaxUint64 // Every retained entry is now a leak.
+		}
+		assert.ErrorContains(t, s.checkBounds(), "retains")
 	})
 }

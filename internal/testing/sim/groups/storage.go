@@ -134,7 +134,7 @@ func (s storage) Open(instance string, durable replication.Version) (replication
 }
 
 func (s storage) newDatabase(instance string, file base.File, version replication.Version) *database {
-	d := &database{process: s.process, instance: instance, file: file, version: version, fileVersion: version, isRecovering: true}
+	d := &database{process: s.process, instance: instance, file: file, version: version, fileVersion: version, syncedIndex: version.Index, isRecovering: true}
 	s.process.databases[instance] = d
 	return d
 }
@@ -162,6 +162,8 @@ type database struct {
 	// wal has the commits from fileVersion to version. A crash loses them.
 	wal                  []replication.Change
 	version, fileVersion replication.Version
+	// syncedIndex is the entry up to which the file is durable.
+	syncedIndex uint64
 	// isTorn is set after a failed Apply.
 	isRecovering, isTorn, isHeld bool
 	// hasReadFault makes verifications fail until the database is opened again.
@@ -297,7 +299,11 @@ func (d *database) FinishRecovery() error {
 
 func (d *database) Sync() (replication.Version, error) {
 	version := d.fileVersion
-	return version, d.file.Sync()
+	err := d.file.Sync()
+	if err == nil {
+		d.syncedIndex = version.Index
+	}
+	return version, err
 }
 
 // OpenSnapshot lets later changes reach the file before the caller reads it.
