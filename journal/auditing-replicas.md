@@ -114,7 +114,7 @@ About 30 further procedures ran on real processes, each with a counter per routi
 | Two listed nodes of b70e4a4 are upgraded in turn | The first never became ready | The same |
 | A service shrinks from three nodes to two, and a remaining host reboots | `Shutdown` had returned nil for a node that still voted, so every instance needed `force` | That node is demoted first |
 | Two nodes start with a wrong port for each other | No instance moved, so `Submit` at one never reached the instances of the other. Only a node that had been heard was suspected | Any active node of the record is. `TestInstancesLeaveNodesWhoseLinkIsBrokenFromTheirStart` |
-| `callkernel force` just after the leader's process was killed | Accepted in 2 of 5 runs, with two intact voters in an election | The command waits up to 5 s for a leader, and refused in 12 of 12. `Node.ForceInstance` does not wait |
+| `callkernel force` just after the leader's process was killed | Accepted in 2 of 5 runs, with two intact voters in an election | The command waits up to 5 s for a leader, and refused in 12 of 12. `ForceInstance` waits too (`TestForceDuringElectionIsRefused`) |
 | One process is killed, and 2 s later another node calls `ShutdownForRestart` and reboots | It waits for the killed one, whose host still runs | None. Not all nodes were ready |
 | The `membership` file is deleted on three of five nodes, and DNS lists only those for 25 s | They drew a second deployment id, and the two sides refused each other | They now draw no id, and rejoin the others |
 | All logs are deleted, and the databases kept | Nothing runs. The advice for a checksum mismatch is to free disk space | None |

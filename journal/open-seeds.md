@@ -29,3 +29,6 @@ No seed is known to fail.
 | `operator`, b6bb4aa, 12442 | After a partition, two voters waited 1.8 s for the backoff of their campaigns | A voter's connection resets it. `TestElectionFollowsTheConnectionThatCompletesAMajority` |
 | `operator`, b6bb4aa, 13131 | A confined instance waited 3 s for the node's other instances to move to a follower under a backup | It waits 0.5 s. The seed passes with that, and there is no scripted test |
 | `operator`, b6bb4aa, 10981 | A node whose link had just been repaired did not report the caller as reached for 15 s | `TestInstanceReturnsToNodeWhoseLinkHasJustBeenRepaired` |
+| `lost-machines`, 6299493, 1030157 and 1100129 | An error of the check. A destroyed machine, a start without proof and a misread page on the third copy left one instance waiting. The check then skipped the databases of all waiting instances, also intact ones in quarantine, and reported their rows as missing | It reads every database, and for an instance without a leader the files of its last process. No loss excuses anything. Both seeds pass at their commit with that. `TestLostMajorityNeedsAnInjectedCauseAndAValidHistory` |
+| `restart-proof`, 6299493, 1020195 | An error of the check. The node retained exactly the 201 entries since its database's sync. They had almost no data, so each counted 160 bytes in memory and took 32 in the log, which exceeded the factor of 4 | The bound is the log's content and the part files, plus 160 bytes per unsynced entry. `TestOnlyUnsyncedEntriesMayBeRetained` |
+| Freight's `TestBookingsSurviveFaults`, d6a9514, 872 | A kernel that waits for its replicas reports empty statistics, so `WaitUntilIdle` returned while a booking was open | Such a kernel is not idle. The seed passes at its commit with that. `TestKernelThatWaitsForMajorityIsNotIdle` |

@@ -334,3 +334,23 @@ The reviewer had written none of these changes. A verdict that names no run was 
 The reviewer changed five tests, which nobody else has checked. `recoverNode` and the test of a restored service require `ErrUnaccounted` exactly if the report has a period,
 and two loops over `RecoverInstance` end at that error too.
 `TestDamagedReplicaOfNodeReturnsErrMoved` selects its instance by name, because another one could run on the first node after the restart.
+
+## Tenth review: the rest, up to 6299493
+
+The reviewer had written none of these changes. A verdict that names no run was made from the diff.
+
+| Change | Verdict |
+|---|---|
+| The testbed's `lost-machines` unlists its two destroyed nodes after 5 s (9702849) | Looser, because the product changed. b70e4a4 replaced a silent voter after 10 s; the design now waits 5 minutes. Within that time the unchanged scenario destroys or rolls back all three disks of some instances, which its author measured as 322 to 416 lost commits. G9 does not cover that. The delay cannot be much longer, since the next fault follows after 24 s. The scenario no longer shows a repair while a dead node stays listed |
+| "No node ran N instances" is `instances_stopped` instead of a violation of G8 (eda1855) | Accepted. It still fails the run |
+| `raft-groups` skips a rollback if the follower has joined a group since (ab0f2b0) | Too broad: that is a double fault, which may need an operator but must lose no commit. The rollback now happens, and only `force` is allowed |
+| The upgrade from protocol 1 sleeps 1 s before it kills the leader (ab0f2b0) | It now waits only until no replica has a joint configuration and all are current voters. Two crashes before that still stop commits until the leader returns |
+| The test of a promotion empties its node a second time (ab0f2b0) | Accepted. A crash no longer forgets the start, which a new test requires, and no assertion changed |
+| `raft-groups` joins a group once its instance has committed (9bb30d5) | Accepted. It models the record, so only whole nodes test that decision |
+| Nodes of `signals`, `redrive` and `callkerneltest` ignore `ErrReplicasNeeded` (c3e8fea) | Accepted, since their disks stay. In seed 1000016 of `signals` at 6299493 the error was right: a running node had been demoted with a full disk. A needless refusal would go unnoticed there, but not in `operator`, or in `failover` without overlapping faults |
+| The audit accepts a rejection by the successor of a crashed process (d3c5d00) | Accepted. It needs the last batch, a restart, a remote call and a later process's shutdown, and three cases vary those |
+| Four tests match longer texts of problems, and one waits for the advice to force (be4ac43, f1255ad) | Accepted. The last no longer says why the replica waits, which depends on its proof |
+| `isolated_leader_keeps_its_instances` mutates `checkLinks` (be4ac43) | Equivalent: it disables the same decision. It was not run for this review |
+
+The reviewer changed four checks, which nobody else has reviewed. `open-seeds.md` describes three: the rows after a lost majority, the bound of retained entries, and idleness.
+The audit's final drain passes `--abandon-failed`, which is the former behavior.

@@ -1,5 +1,6 @@
 # Nodes lose, roll back, clone and damage their disks under load, and repair them without an operator.
-# booking calls Open. The instances of payments and trucks can move, and trucks loses two of its nodes for good.
+# booking calls Open. The instances of payments and trucks can move, and trucks loses two of its nodes for good,
+# which the directory then drops.
 duration: 100s
 services:
   - {name: booking, instances: 3}
