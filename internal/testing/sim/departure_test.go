@@ -10,14 +10,18 @@ import (
 
 // The node cannot tell that its Shutdown is for a restart, and the service has no node to spare.
 func TestDiscoveredNodeCompletesMajorityAfterShutdown(t *testing.T) {
-	for seed := range uint64(3) {
-		assert.Empty(t, runOperatorScript(seed, discoveredTrucks, 3, func(o *orchestrator) error {
-			restarted, killed := o.machines[seed], o.machines[(seed+1)%3]
+	for seed, nodeCount := range []int{3, 3, 3, 5} {
+		trucks := discoveredTrucks
+		trucks.Replicas = nodeCount
+		assert.Empty(t, runOperatorScript(uint64(seed), trucks, nodeCount, func(o *orchestrator) error {
+			restarted := o.machines[seed]
 			if err := o.stopNode(restarted); err != nil {
 				return err
 			}
 			o.Sleep(5 * time.Second)
-			killNode(killed)
+			for offset := range nodeCount / 2 {
+				killNode(o.machines[(seed+1+offset)%nodeCount])
+			}
 			restarted.Start()
 			return o.monitor.waitForProbes(crashStallTimeout)
 		}), "seed %d", seed)
