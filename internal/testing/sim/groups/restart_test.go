@@ -174,7 +174,8 @@ func TestReturningVoterResetsCampaignBackoff(t *testing.T) {
 		s.hosts[2].losePower()
 		for range 5 {
 			s.restartProcess(s.hosts[1], 6*time.Second)
-			assert.Less(t, s.timeNextCommit(), 400*time.Millisecond)
+			// The new connection alone would start a campaign only after a heartbeat interval.
+			assert.Less(t, s.timeNextCommit(), s.limits.HeartbeatInterval)
 		}
 	})
 }
@@ -272,14 +273,17 @@ func TestRestartedLeaderStillHasEntriesForFollower(t *testing.T) {
 	})
 }
 
-// The first sync of d's log is slow, so its snapshot is installed before the log knows the group.
+// The sync that records the installed snapshot in d's log is slow.
 func TestLearnerIsPromotedOnSyncedStateOnly(t *testing.T) {
 	runScript(t, 4, func(s *script) {
 		s.startAndConverge()
 		a, d := s.hosts[0], s.hosts[3]
 		d.disk.BeforeSync = func() {
-			d.disk.BeforeSync = nil
-			s.Sleep(700 * time.Millisecond)
+			if s.readStatus(d).HasData {
+				d.disk.BeforeSync = nil
+				s.Sleep(700 * time.Millisecond)
+				assert.False(t, s.isVoter(a, d))
+			}
 		}
 		s.instance.placement.Nodes = []string{"a", "b", "d", "c"}
 		s.publishPlacements()
