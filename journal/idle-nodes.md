@@ -37,3 +37,11 @@ that has had a commit or a read in the last 10 s is quiescent.
 
 At first only messages ended quiescence. In seed 119 of `restart-proof`, a follower rotated its log in the tick in which it became quiescent, and synced its
 database a long tick late. Any work of the log now counts as activity.
+
+## What remains
+
+The figures above are for services of three nodes. With the 60 instances of `sparse`, whose services have up to 16 nodes, an idle node uses 0.58%, and has 43 context switches a second.
+I infer that the reports cause that: each node repeats its own every second, on two connections to every other node of its service. Next I would repeat them only between nodes that
+share a group, which first needs another source for `responseTimeout`.
+
+Under load, `sparse` with 18 instances sent 9.5 packets per call: 2 between instances, 5.4 for replication, about 0.6 periodic ones and 1.5 bare TCP acks. I changed none of them.
