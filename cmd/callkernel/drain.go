@@ -55,7 +55,8 @@ func (f *drainFlags) drainInstances(ctx context.Context, s *session, names []str
 	hasFailedCalls := func(reply adminapi.Reply[adminapi.DrainResult]) bool { return reply.Result.HasFailedCalls }
 	if index := slices.IndexFunc(replies, hasFailedCalls); err == nil && index >= 0 {
 		return newExitError(exitUnhealthy, "removing %s would delete failed calls that can be re-driven; "+
-			"list them with 'callkernel redrive --instance %[1]s --method \"*\" --dry-run' and re-drive them, or pass --abandon-failed", replies[index].Instance)
+			"list them with 'callkernel redrive --instance %[1]s --method \"*\" --dry-run' and re-drive them, or pass --abandon-failed",
+			replies[index].Instance)
 	}
 	isIncomplete := func(reply adminapi.Reply[adminapi.DrainResult]) bool { return !reply.Result.Drained }
 	if err == nil && !f.request.Undo && slices.ContainsFunc(replies, isIncomplete) {

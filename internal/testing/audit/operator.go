@@ -194,7 +194,10 @@ func (c *cluster) drainInstances(ctx context.Context) error {
 	}
 	var group errgroup.Group
 	for _, name := range c.listInstanceNames() {
-		group.Go(func() error { _, err := c.runAsOperator(ctx, "drain", name, "--wait", "5s", "--abandon-failed"); return err })
+		group.Go(func() error {
+			_, err := c.runAsOperator(ctx, "drain", name, "--wait", "5s", "--abandon-failed")
+			return err
+		})
 	}
 	return group.Wait()
 }

@@ -203,7 +203,7 @@ func TestForceDuringElectionIsRefused(t *testing.T) {
 		f.Sleep(20 * time.Millisecond)
 		err := f.runOnNode(survivor, func(ctx context.Context, node *callkernel.Node) error { return node.ForceInstance(ctx, "trucks.0") })
 		if !errors.Is(err, callkernel.ErrInvalidArgument) {
-			return fmt.Errorf("ForceInstance during an election returned %v, expected ErrInvalidArgument", err)
+			return fmt.Errorf("ForceInstance during an election returned %w, expected ErrInvalidArgument", err)
 		}
 		return f.callInstance("trucks.0", 5*time.Second)
 	})

@@ -134,7 +134,8 @@ func (s storage) Open(instance string, durable replication.Version) (replication
 }
 
 func (s storage) newDatabase(instance string, file base.File, version replication.Version) *database {
-	d := &database{process: s.process, instance: instance, file: file, version: version, fileVersion: version, syncedIndex: version.Index, isRecovering: true}
+	d := &database{process: s.process, instance: instance, file: file, version: version, fileVersion: version, isRecovering: true}
+	d.syncedIndex = version.Index
 	s.process.databases[instance] = d
 	return d
 }
