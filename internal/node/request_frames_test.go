@@ -14,7 +14,9 @@ import (
 // FuzzRequestFrames checks that a request that is accepted has its trailer within its payload, and survives a round trip.
 func FuzzRequestFrames(f *testing.F) {
 	for kind := kindSubmit; kind <= kindQuery; kind++ {
-		sample := request{id: 300, kind: kind, instance: "trucks.1", callID: base.CallID{Epoch: 1, Counter: 2}, condition: record.WaitCondition{MinRevision: 3}}
+		sample := request{
+			id: 300, kind: kind, instance: "trucks.1", callID: base.CallID{Epoch: 1, Counter: 2}, condition: record.WaitCondition{MinRevision: 3},
+		}
 		sample.call.Method, sample.call.Payload, sample.call.TrailerBytes = base.MethodName{Service: "trucks", Name: "book"}, []byte("payload"), 2
 		_, err := decodeRequest(sample.encode())
 		require.NoError(f, err)

@@ -80,7 +80,7 @@ type rowDigest struct{ count, sum uint64 }
 
 func (d *rowDigest) Record(row checker.Event) {
 	var fields []byte
-	for _, field := range []uint64{uint64(row.Kind), uint64(row.CallID.Epoch), uint64(row.CallID.Counter), row.Token, row.Digest, uint64(row.Number)} {
+	for _, field := range []uint64{uint64(row.Kind), uint64(row.CallID.Epoch), uint64(row.CallID.Counter), row.Token, row.Digest, row.Number} {
 		fields = binary.LittleEndian.AppendUint64(fields, field)
 	}
 	d.count, d.sum = d.count+1, d.sum+xxhash.Sum64(fields)
