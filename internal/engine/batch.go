@@ -5,6 +5,7 @@ import (
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/database"
+	"github.com/gulmarfreight/callkernel/internal/directory"
 	"github.com/gulmarfreight/callkernel/internal/protocol"
 	"github.com/gulmarfreight/callkernel/internal/protocol/flowcontrol"
 )
@@ -19,6 +20,8 @@ const (
 // batchState is the writer's state across transactions.
 type batchState struct {
 	queue inputQueue
+	// directory is the one that the current step has given to the machine.
+	directory *directory.Snapshot
 	// pending holds the inputs that a batch has taken from queue. A finished one is replaced by nil.
 	pending []input
 	running runningWork
@@ -146,7 +149,7 @@ func (e *Engine) finishInputs(inputs []input, err error) {
 func (e *Engine) applyBatch(b *batch) {
 	e.batchStart, e.frameCount = e.scheduler.Now().Monotonic, 0
 	deadline := e.startBudget()
-	for e.hasInput(b) && (b.inputCount == 0 || e.hasBudget(deadline)) {
+	for (b.inputCount == 0 || e.hasBudget(deadline)) && (e.hasInput(b) || e.takeLateInputs(b)) {
 		if b.inputCount == len(b.inputs) {
 			e.pending = append(e.pending, e.queue.pop())
 			b.inputs = e.pending
@@ -223,6 +226,19 @@ func (e *Engine) getQueueDelay(now time.Duration) time.Duration {
 
 func (e *Engine) hasInput(b *batch) bool {
 	return b.inputCount < len(b.inputs) || b.inputCount < b.inputLimit && e.queue.length > 0
+}
+
+// takeLateInputs queues the inputs that have reached a busy writer since the step began, and reports whether b may apply
+// one. They would otherwise wait for a whole commit, as would most transactions that follow the previous one's results.
+func (e *Engine) takeLateInputs(b *batch) bool {
+	if !e.isBusy() || b.inputCount == 0 || b.inputCount >= b.inputLimit {
+		return false
+	}
+	e.takeInputs()
+	if e.options.GetDirectory() != e.directory { // They may rely on the new one, which the next step sets.
+		b.inputLimit = b.inputCount
+	}
+	return e.hasInput(b)
 }
 
 func (e *Engine) runResultJobs(b *batch) {

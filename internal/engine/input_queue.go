@@ -44,7 +44,7 @@ type inputQueue struct {
 	lastNumber uint64
 	lastClass  inputClass
 	length     int
-	// now is the start of the current step.
+	// now is the time at which the latest inputs were queued.
 	now time.Duration
 	// frontExcess is how much longer the front of a delayed classClient has been served than its back.
 	frontExcess time.Duration

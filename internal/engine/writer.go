@@ -25,10 +25,14 @@ func (e *Engine) runWriter() {
 // runs the writer right after the first of them, and each gets a commit of its own
 // (journal/dense-throughput.md). At low load on several processors, it would only wake a thread.
 func (e *Engine) yieldToSubmitters() {
-	const busyBatchSize = 4
-	if e.batchDelay.meanBatchSize > busyBatchSize || runtime.GOMAXPROCS(0) == 1 {
+	if e.isBusy() || runtime.GOMAXPROCS(0) == 1 {
 		runtime.Gosched()
 	}
+}
+
+func (e *Engine) isBusy() bool {
+	const busyBatchSize = 4
+	return e.batchDelay.meanBatchSize > busyBatchSize
 }
 
 // delayBatch lets further inputs join the queued ones, if batchDelay asks for that.
@@ -48,11 +52,9 @@ func (e *Engine) delayBatch() {
 // step runs one batch. It reports whether the next step is due at once, and otherwise sets the
 // alarm for it.
 func (e *Engine) step() (isDue bool) {
-	now := e.scheduler.Now()
-	e.queue.now = now.Monotonic
-	e.inbox.moveTo(&e.queue)
-	e.machine.SetTime(now)
-	e.machine.SetDirectory(e.options.GetDirectory())
+	e.takeInputs()
+	e.directory = e.options.GetDirectory()
+	e.machine.SetDirectory(e.directory)
 	e.runBatch()
 	e.pending = slices.DeleteFunc(e.pending, func(in input) bool { return in == nil })
 	e.inbox.isBehind.Store(e.getQueueDelay(e.scheduler.Now().Monotonic) > maxFrameDelay+e.getBatchDuration())
@@ -62,6 +64,14 @@ func (e *Engine) step() (isDue bool) {
 		e.advanceShutdown()
 	}
 	return e.stopCause != nil || len(e.pending)+e.queue.length > 0 || e.setAlarm(e.getWakeTime())
+}
+
+// takeInputs moves the inbox to the queue, and advances the machine's time for those inputs.
+func (e *Engine) takeInputs() {
+	now := e.scheduler.Now()
+	e.queue.now = now.Monotonic
+	e.inbox.moveTo(&e.queue)
+	e.machine.SetTime(now)
 }
 
 // getWakeTime returns when the next step is due without an input, or 0 for never.
