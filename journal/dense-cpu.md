@@ -45,3 +45,55 @@ The first gains 5% and 3%, and the second 2% with three copies. One copy still c
 | Recycling records | a third of the allocated bytes | It needs manual lifetimes. |
 | Dropping a finished call's request, which is 380 of the 676 bytes kept | no CPU and no written byte | The request shares a pack with the fields that the closed record refers to. |
 | Syncing only the header of a leader's WAL | 4 MiB per rotation of the log | That is a few percent of the written bytes. |
+
+## Second round: three copies
+
+The machine was shared, at load averages of 25 to 90, and the runs had 6 cores. Simultaneous runs compare CPU; only alternating ones compare the disk.
+
+| Change | Parent | Change | Method |
+|---|---|---|---|
+| `6b1fbb8` and `1d0b59b` together, µs | 137; 125; 129 | 121; 108; 113 | simultaneous, tmpfs |
+| `1d0b59b`: `WaitAt` builds no request for a local call, µs | 124; 136; 145 | 131; 121; 123 | three builds at once, noisy |
+| `6b1fbb8`: [one-pass decoding](json-codec.md), on top of that, µs | 131; 121; 123 | 108; 116; 125 | the same runs |
+| Late inputs join a busy writer's batch, µs | 142; 127; 135 | 137; 126; 131 | simultaneous, 3 instances each |
+| The same, thousand calls/s | 16.5; 17.2; 16.7 | 17.8; 17.4; 16.9 | |
+
+In the profiles, decoding fell from 6.1 to 2.1% and `WaitForCall` from 9.4 to 5.1%. The measuring pass and the envelope, which I had suspected, do not appear: the
+benchmark's payloads are too small for the first and need no second. With one copy on tmpfs, one run made 66,900 calls/s at 82 µs, and 79e4adc 82,800 at 66.
+
+**Late inputs.** A call took 4.6 cycles of its writers, where three commits and two half cycles of waiting are the minimum. The rest were transactions that
+follow a result, and arrive just after the next batch has emptied the inbox. I expected 13% and got about 3%. Two further passes over inputs and jobs gave 4 to 5%,
+and a yield before each of them 6 to 9% of the CPU. They call `Advance` several times per transaction and restart its byte limit, which flow control has not been tested with.
+
+Variants that were not kept, in two simultaneous pairs on tmpfs, as µs of the parent and of the variant:
+
+| Variant | Pairs | Remark |
+|---|---|---|
+| No compression of entries | 116, 114; 108, 113 | 1,640 logged bytes per call and copy instead of 1,240 |
+| Followers apply after 512 KiB | 125, 128; 121, 122 | A rotation repeats less, so 5 to 9% fewer logged bytes |
+| A checkpoint at 4,000 pages | 116, 119; 114, 113 | p99 rose by 4 and 18% |
+| A page cache of 4 MiB | 120, 118; 99, 96 | It would cost a service's reads |
+| Segments of 8,192 writes | 95, 97; 119, 118 | |
+
+The profile that remains is flat. About two fifths follow the entry's bytes: the WAL, the diff, compression, TLS, three logs and three database files. Raft clones each proposal,
+and a follower allocates each frame, which together are a third of the allocated bytes. The writer waits for its majority for over half of each cycle, and the cores
+are 70 to 75% busy on the disk against 90% on tmpfs. Moving short-lived records out of the B-trees was not attempted.
+
+### Early writeback, landed and reverted
+
+Every two seconds a rotation syncs all databases, and the log's syncs queue behind their dirty pages. That is the likely cause of the tail on a disk. A script
+that called `sync_file_range` on each database every 100 ms took the p99 from 217 and 143 ms to 97 and 90, and raised throughput from 32,000 and 30,800 to 40,600 and 39,400.
+Commit `e1937cf` did that from a goroutine after each 512 KiB. Alternating runs, in thousand calls/s and ms at p99:
+
+| Runs | Parent | `e1937cf` |
+|---|---|---|
+| 5 s | 34.3, 101; 35.9, 109; 34.0, 103; 33.1, 117 | 34.0, 86; 35.4, 80; 34.3, 84; 33.5, 89 |
+| 8 s, first series | 31.4, 244; 34.3, 133; 32.8, 143 | 11.2, 532; 16.2, 279; 24.8, 123 |
+| Second | 31.2, 154; 30.8, 162 | 33.7, 114; 32.3, 108 |
+| Third | 40.7, 94; 34.7, 109; 32.9, 152 | 36.3, 102; 34.3, 88; 12.8, 328 |
+| Fourth | 36.8, 107; 32.4, 141; 24.1, 324 | 17.7, 205; 27.0, 131; 16.7, 207 |
+
+I blamed the first series on other users of the disk, and landed the change on the second. That was wrong: in the fourth the device received no more bytes than the
+benchmark's own. It got 122 to 146 write requests per logged megabyte instead of 85 to 123, and a sync of the log took 3 to 5 ms instead of 2 to 3. Probably
+reused free pages, which are scattered, merge into fewer requests when they are written together, and this disk limits requests. The next things to try are a
+writeback at most every few hundred milliseconds, and rotations that do not coincide between nodes.

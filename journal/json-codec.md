@@ -88,3 +88,13 @@ of trees is slow, but runs only while sender and receiver have different types.
 In `bench dense --instances 2`, with both builds at the same time on the same cores, CPU per call rose from 82.4, 77.4 and 79.6 µs at `8c25a9e`
 to 97.3, 89.5 and 96.9 µs at `06d00b8`, or by 16 to 22%. Two other series were too noisy to add anything: +3 to +16% at a load average of 90, and
 +1 to +32% in alternating runs on a contended host. The testbed's binary shrank by 3.0 MB.
+
+## One pass for canonical documents
+
+Decoding was still 6% of a dense call with three copies, most of it on the callee's writer. `encoding/json` scans a document twice through a state machine.
+Commit `6b1fbb8` decodes the common case directly, for 2%: a type of structs, slices, pointers, integers, strings and booleans, and a document without whitespace,
+escapes, or unknown or reordered members.
+
+That is a second decoder again, so it has none of the parts on which goccy differed: no floats, embedding, `,string`, repeated keys or unmarshalers. It reports no
+error either. At the first unexpected byte it zeroes the target, and `encoding/json` and the checks decide. A test compares the two after each of
+about 15,000 single-byte edits of a document, and `FuzzCanonicalDecoder` found no difference in 93,000 inputs. A type with a time, a float or a map gains nothing yet.
