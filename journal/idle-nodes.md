@@ -45,3 +45,12 @@ I infer that the reports cause that: each node repeats its own every second, on 
 share a group, which first needs another source for `responseTimeout`.
 
 Under load, `sparse` with 18 instances sent 9.5 packets per call: 2 between instances, 5.4 for replication, about 0.6 periodic ones and 1.5 bare TCP acks. I changed none of them.
+
+## Probes in an overloaded fleet
+
+`fleet` on 100 one-core hosts collapsed without faults, with 51 packets per call, and 1,071 warnings that a node cannot reach peers that others reach. A peer counted as silent after 400 ms
+whatever the load. Its watcher then probed it five times a second on two links, dialed it again, and asked its neighbors to do the same, for up to 16 peers each. That made more peers silent.
+
+A node now checks its contacts only on one tick in `timeoutFactor`, and skips ticks while it has spent a budget for watches and dials. Skipped ticks also lengthen the timeouts, so the feedback is negative.
+A node that suspects 100 silent peers dialed 2,720 times a minute, and now dials at most 180 times, or 60 when congested. A single broken link stays within the budget.
+I did not suspend the checks at a high CPU utilization, since a busy host would then never notice a broken link.

@@ -15,7 +15,9 @@ import (
 //  2. The other nodes then watch that peer too, and report it as reached while it answers them.
 //  3. A silent peer that another node has reached is behind a broken link.
 //
-// The durations are numbers of calls of CheckContacts, so a node that was paused blames no peer.
+// The durations are numbers of the ticks that CheckContacts has not skipped, so a node that was paused blames no peer.
+// Overloaded peers are silent too, and watches add to their load. A congested node, and one that has spent its budget
+// on watches, therefore skips ticks, which both bounds its traffic and lengthens its timeouts (journal/idle-nodes.md).
 const (
 	// rotationTicks is the time in which each link to another service is probed. At least one is probed on each tick,
 	// unless the node is quiescent.
@@ -29,6 +31,10 @@ const (
 	// failureTicks is how long a node does not report a peer as reached after it has failed to reach it. A peer that restarts
 	// answers some nodes earlier than others.
 	failureTicks = 75
+	// A watch costs 1 on each tick, and a dial costs dialCost. The budget gains budgetPerTick, up to maxBudget.
+	dialCost      = 10
+	budgetPerTick = 4
+	maxBudget     = 200
 	// redialTicks separates the dials to an unreachable peer.
 	redialTicks = 2
 	// suspiciousLocates is the number of recent requests for locations which suggests that a peer cannot reach a node of this service.
@@ -57,6 +63,20 @@ type contactTable struct {
 	failedAt map[Peer]int
 	// probeCount rotates the links that are probed, and the addresses that are tried for a peer whose own is unknown.
 	probeCount int
+	// spentBudget is what has not been regained yet, and skippedCount counts the ticks since congestion last allowed one.
+	spentBudget, skippedCount int
+	// report and broken are the results of the latest tick that was not skipped.
+	report ContactReport
+	broken []Peer
+}
+
+// admitTick reports whether a tick is not skipped.
+func (t *contactTable) admitTick(timeoutFactor int) bool {
+	if t.skippedCount++; t.skippedCount < timeoutFactor {
+		return false
+	}
+	t.skippedCount, t.spentBudget = 0, max(t.spentBudget-budgetPerTick, 0)
+	return t.spentBudget <= maxBudget
 }
 
 // linkContact is the state of a link's probes.
@@ -161,17 +181,22 @@ func (m *Mux) greetWhilePaused(l *link) {
 func (m *Mux) CheckContacts(others []ContactReport, timeoutFactor int, isQuiescent bool) (own ContactReport, broken []Peer) {
 	m.update(func(due *events) {
 		t := &m.contacts
+		if !t.admitTick(timeoutFactor) {
+			own, broken = t.report, t.broken
+			return
+		}
 		t.tick++
+		silenceLimit := unreachableTicks * ((timeoutFactor + 1) / 2)
 		maps.DeleteFunc(t.failedAt, func(_ Peer, tick int) bool { return t.tick-tick > failureTicks })
 		m.probeLinks(isQuiescent)
 		isRequested, isReached := m.watchReportedPeers(others)
 		for _, w := range t.watches {
 			// A peer that has been down for a while may only just have returned, so it gets further probes first.
-			if isReached[w.Peer] && !w.isReachedByOthers && w.silence > unreachableTicks*timeoutFactor+1 {
+			if isReached[w.Peer] && !w.isReachedByOthers && w.silence > silenceLimit+1 {
 				w.silence = silentTicks
 			}
 			w.isReachedByOthers = isReached[w.Peer]
-			isSilent, isUnreachable := w.isTested && w.silence >= silentTicks, w.isTested && w.silence >= unreachableTicks*timeoutFactor
+			isSilent, isUnreachable := w.isTested && w.silence >= silentTicks, w.isTested && w.silence >= silenceLimit
 			if isUnreachable && isReached[w.Peer] { // The peer is not restarting, so this node may vouch for it once the link works.
 				delete(t.failedAt, w.Peer)
 			} else if isUnreachable {
@@ -190,6 +215,7 @@ func (m *Mux) CheckContacts(others []ContactReport, timeoutFactor int, isQuiesce
 			}
 		}
 		t.watches = slices.DeleteFunc(t.watches, func(w *watch) bool { return !m.continueWatch(w, due) })
+		t.report, t.broken, t.spentBudget = own, broken, t.spentBudget+len(t.watches)
 	})
 	return own, broken
 }
@@ -273,6 +299,7 @@ func (m *Mux) continueWatch(w *watch, due *events) bool {
 		}
 	}
 	if internal == nil && (shared == nil || w.silence > 1) && (w.silence <= unreachableTicks || w.silence%redialTicks == 0) {
+		m.contacts.spentBudget += dialCost
 		m.dialWatchedPeer(w)
 	}
 	return true

@@ -1,0 +1,63 @@
+package mux_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/directory"
+	"github.com/gulmarfreight/callkernel/internal/mux"
+	"github.com/gulmarfreight/callkernel/internal/testing/sim/world"
+)
+
+// refusingNetwork counts dials, each of which fails after a millisecond.
+type refusingNetwork struct {
+	base.Network
+	scheduler base.Scheduler
+	handler   base.NetworkHandler
+	dialCount int
+}
+
+func (n *refusingNetwork) Listen(_ string, handler base.NetworkHandler) error {
+	n.handler = handler
+	return nil
+}
+
+func (n *refusingNetwork) Dial(peer, _ string) {
+	n.dialCount++
+	n.scheduler.AfterFunc(time.Millisecond, func() { n.handler.HandleDialError(peer, assert.AnError) })
+}
+
+// In an overloaded fleet, every node suspects ever new peers.
+func TestDialsToSilentPeersAreBounded(t *testing.T) {
+	const peerCount, duration, tickInterval = 100, time.Minute, 200 * time.Millisecond
+	var entries []directory.Instance
+	for index := range peerCount + 1 {
+		entries = append(entries, directory.Instance{Name: fmt.Sprint("a-", index), Service: "a", Address: fmt.Sprintf("a-%d:1", index)})
+	}
+	snapshot, err := directory.NewWithServices(nil, entries...)
+	require.NoError(t, err)
+	for timeoutFactor, maxDialCount := range map[int]int{1: 180, 10: 60} {
+		w := world.New(world.Options{Seed: 1})
+		require.NoError(t, w.Run(func() {
+			physical := &refusingNetwork{scheduler: w.NewProcess("a-0", new(world.Clock))}
+			node := mux.New(mux.Options{
+				Node: "a-0", Service: "a", Scheduler: physical.scheduler, GetDirectory: func() *directory.Snapshot { return snapshot },
+			})
+			assert.NoError(t, node.Listen(physical, "a-0:1"))
+			for w.Elapsed() < duration {
+				for _, entry := range entries[1:] {
+					node.SuspectNode(entry.Name)
+				}
+				node.CheckContacts(nil, timeoutFactor, false)
+				w.Sleep(tickInterval)
+			}
+			assert.Positive(t, physical.dialCount)
+			assert.LessOrEqual(t, physical.dialCount, maxDialCount, "timeoutFactor %d", timeoutFactor)
+		}))
+	}
+}
