@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/placement"
 	"github.com/gulmarfreight/callkernel/internal/replication"
 )
 
@@ -113,6 +114,10 @@ func (n *Node) explainOwnReplicas() string {
 	}
 	if !n.isMember() {
 		return "it has not joined its service"
+	}
+	// The placement follows the record after a delay, and until then lists no instance for a node that has just joined.
+	if !hasBeenReady && !slices.ContainsFunc(n.targets.nodes, func(placed placement.Node) bool { return placed.Name == self }) {
+		return "its replicas have yet to be placed"
 	}
 	for _, name := range n.listPlacedInstances() {
 		switch status := n.statuses[name]; {
