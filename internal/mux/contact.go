@@ -39,8 +39,10 @@ const (
 	redialTicks = 2
 	// suspiciousLocates is the number of recent requests for locations which suggests that a peer cannot reach a node of this service.
 	suspiciousLocates = 4
-	// pausedGreetingInterval is how often a link that is not read shows its peer that it is not broken.
+	// pausedGreetingInterval is how often a link that is not read shows its peer that it is not broken. All links
+	// together send at most maxPausedGreetings in that time. A peer that misses them probes the node on an internal link.
 	pausedGreetingInterval = 200 * time.Millisecond
+	maxPausedGreetings     = 4
 )
 
 // Peer is another node. Target is its name, or an address from DNS.
@@ -166,8 +168,11 @@ func (m *Mux) greetWhilePaused(l *link) {
 		return
 	}
 	l.hasGreetingAlarm = true
-	m.options.Scheduler.AfterFunc(pausedGreetingInterval, func() {
+	m.greetedLinkCount++
+	intervalCount := m.timeoutFactor * ((m.greetedLinkCount + maxPausedGreetings - 1) / maxPausedGreetings)
+	m.options.Scheduler.AfterFunc(time.Duration(intervalCount)*pausedGreetingInterval, func() {
 		m.update(func(*events) {
+			m.greetedLinkCount--
 			if l.hasGreetingAlarm = false; l.pausedCount > 0 && l.isMultiplexed && !l.isClosed && !m.isClosed {
 				m.sendGreeting(l)
 				m.greetWhilePaused(l)
@@ -181,7 +186,7 @@ func (m *Mux) greetWhilePaused(l *link) {
 func (m *Mux) CheckContacts(others []ContactReport, timeoutFactor int, isQuiescent bool) (own ContactReport, broken []Peer) {
 	m.update(func(due *events) {
 		t := &m.contacts
-		if !t.admitTick(timeoutFactor) {
+		if m.timeoutFactor = timeoutFactor; !t.admitTick(timeoutFactor) {
 			own, broken = t.report, t.broken
 			return
 		}

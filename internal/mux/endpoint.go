@@ -198,9 +198,9 @@ func (m *Mux) retryDial(s *stream, due *events) {
 	if s.isOpen || s.hasEnded.Load() {
 		return
 	}
-	intervalCount := 1
+	intervalCount := m.timeoutFactor
 	if m.isSearchLimited() {
-		intervalCount = limitedRetryFactor
+		intervalCount = max(intervalCount, limitedRetryFactor)
 	}
 	s.alarm.Reset(time.Duration(intervalCount) * retryInterval)
 	l := s.link

@@ -131,7 +131,7 @@ func (m *Mux) searchInstance(instance string, failed *link) {
 	if m.isSearchLimited() {
 		return
 	}
-	m.searchBudgetFullAt = max(m.searchBudgetFullAt, m.options.Scheduler.Now().Monotonic) + searchInterval
+	m.searchBudgetFullAt = max(m.searchBudgetFullAt, m.options.Scheduler.Now().Monotonic) + time.Duration(m.timeoutFactor)*searchInterval
 	service, _ := m.findService(instance)
 	targets, _ := m.listTargets(service, instance) // The dial itself reports a failed lookup.
 	targets = slices.DeleteFunc(targets, func(target string) bool { return target == failed.getTarget() })

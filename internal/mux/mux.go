@@ -86,6 +86,10 @@ type Mux struct {
 	// knownServices holds the services that an instance on this node has met. survey is nil unless one is under way.
 	knownServices map[string]bool
 	survey        *survey
+	// timeoutFactor is the latest argument of CheckContacts. A congested node repeats its requests that many times less often.
+	timeoutFactor int
+	// greetedLinkCount is the number of links with hasGreetingAlarm.
+	greetedLinkCount int
 	// searchCount rotates the nodes that are asked for a location.
 	searchCount int
 	// searchBudgetFullAt is when a whole burst of searches is allowed again.
@@ -106,7 +110,7 @@ func New(options Options) *Mux {
 		options: options, endpoints: map[string]*Endpoint{}, openLinks: map[base.Conn]*link{}, dialingLinks: map[string][]*link{},
 		sharedLinks: map[linkKey]*link{}, addresses: map[string]string{}, pinnedNodes: map[string]bool{}, locations: map[string]*location{},
 		contacts: contactTable{failedAt: map[Peer]int{}}, handshakes: map[string][]*stream{},
-		queryStreams: map[string]*stream{}, knownServices: map[string]bool{}, dials: map[string]map[string]*stream{},
+		queryStreams: map[string]*stream{}, knownServices: map[string]bool{}, dials: map[string]map[string]*stream{}, timeoutFactor: 1,
 	}
 }
 
