@@ -112,7 +112,9 @@ func (t *memberTable) publishReport() {
 		}
 	}
 	encoded, _ := json.Marshal(own) // Its types cannot fail.
-	if now := n.getTime(); !bytes.Equal(encoded, t.published) || now >= t.nextReportTime {
+	// On a congested node, changes wait for the next repetition. Each report is a packet to every node of the service.
+	canSendChange := n.timeoutFactor <= 2 || n.isLeaving
+	if now := n.getTime(); canSendChange && !bytes.Equal(encoded, t.published) || now >= t.nextReportTime {
 		t.published, t.nextReportTime = encoded, now+reportInterval-tickInterval/2 // The tick that repeats it can be early.
 		for _, conn := range t.conns {
 			conn.Send(encoded)
