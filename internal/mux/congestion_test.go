@@ -105,3 +105,22 @@ func TestCongestedNodeSearchesLessOften(t *testing.T) {
 	assert.Positive(t, frameCounts[10])
 	assert.Less(t, 5*frameCounts[10], frameCounts[1])
 }
+
+func TestPeerThatOnlyCongestedNodeReachesGetsItsTimeout(t *testing.T) {
+	const tickInterval = 200 * time.Millisecond
+	for reporterFactor, expectedDelay := range map[int]time.Duration{0: time.Second, 1: time.Second, 10: 40 * time.Second} {
+		runFixture(t, func(f *fixture) {
+			watcher := f.startNode("a-1")
+			f.startNode("a-2")
+			f.processes["a-2"].Pause()
+			others := []mux.ContactReport{{Reached: []mux.Peer{{Service: "a", Target: "a-2"}}, TimeoutFactor: reporterFactor}}
+			for f.Elapsed() < 5*time.Minute {
+				if _, broken := watcher.CheckContacts(others, 1, false); len(broken) > 0 {
+					break
+				}
+				f.Sleep(tickInterval)
+			}
+			assert.InEpsilon(t, expectedDelay.Seconds(), f.Elapsed().Seconds(), 0.6, "TimeoutFactor %d", reporterFactor)
+		})
+	}
+}

@@ -1,6 +1,7 @@
 package mux
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -55,6 +56,8 @@ type Peer struct {
 type ContactReport struct {
 	Silent  []Peer `json:"silent,omitempty"`
 	Reached []Peer `json:"reached,omitempty"`
+	// TimeoutFactor is that of the node if Reached is not empty. A congested node counts a slow peer as reached.
+	TimeoutFactor int `json:"timeout_factor,omitempty"`
 }
 
 // contactTable holds the watched peers. Mux.mutex guards it.
@@ -191,38 +194,45 @@ func (m *Mux) CheckContacts(others []ContactReport, timeoutFactor int, isQuiesce
 			return
 		}
 		t.tick++
-		silenceLimit := unreachableTicks * ((timeoutFactor + 1) / 2)
 		maps.DeleteFunc(t.failedAt, func(_ Peer, tick int) bool { return t.tick-tick > failureTicks })
 		m.probeLinks(isQuiescent)
-		isRequested, isReached := m.watchReportedPeers(others)
+		isRequested, reachedFactors := m.watchReportedPeers(others)
 		for _, w := range t.watches {
+			// The peer gets as long to answer this node as it had to answer the other one.
+			isReached := reachedFactors[w.Peer] > 0
+			silenceLimit := max(getSilenceLimit(timeoutFactor), getSilenceLimit(reachedFactors[w.Peer])) / timeoutFactor
 			// A peer that has been down for a while may only just have returned, so it gets further probes first.
-			if isReached[w.Peer] && !w.isReachedByOthers && w.silence > silenceLimit+1 {
+			if isReached && !w.isReachedByOthers && w.silence > silenceLimit+1 {
 				w.silence = silentTicks
 			}
-			w.isReachedByOthers = isReached[w.Peer]
+			w.isReachedByOthers = isReached
 			isSilent, isUnreachable := w.isTested && w.silence >= silentTicks, w.isTested && w.silence >= silenceLimit
-			if isUnreachable && isReached[w.Peer] { // The peer is not restarting, so this node may vouch for it once the link works.
+			if isUnreachable && isReached { // The peer is not restarting, so this node may vouch for it once the link works.
 				delete(t.failedAt, w.Peer)
 			} else if isUnreachable {
 				t.failedAt[w.Peer] = t.tick
 			}
 			_, hasFailed := t.failedAt[w.Peer]
 			switch {
-			case isSilent && isReached[w.Peer]:
+			case isSilent && isReached:
 				if w.neededAt, own.Silent = t.tick, append(own.Silent, w.Peer); isUnreachable {
 					broken = append(broken, w.Peer)
 				}
 			case isSilent && w.isOwn:
 				own.Silent = append(own.Silent, w.Peer)
 			case !isSilent && w.hasAnswered && !hasFailed && (isRequested[w.Peer] || t.tick < w.searchEnd):
-				w.neededAt, own.Reached = t.tick, append(own.Reached, w.Peer)
+				w.neededAt, own.Reached, own.TimeoutFactor = t.tick, append(own.Reached, w.Peer), timeoutFactor
 			}
 		}
 		t.watches = slices.DeleteFunc(t.watches, func(w *watch) bool { return !m.continueWatch(w, due) })
 		t.report, t.broken, t.spentBudget = own, broken, t.spentBudget+len(t.watches)
 	})
 	return own, broken
+}
+
+// getSilenceLimit returns the ticks, skipped ones included, after which a node with timeoutFactor counts a peer as unreachable.
+func getSilenceLimit(timeoutFactor int) int {
+	return unreachableTicks * ((timeoutFactor + 1) / 2) * timeoutFactor
 }
 
 // probeLinks probes the next links to other services, and watches the peers of those that have not answered.
@@ -260,10 +270,10 @@ func (m *Mux) probeLinks(isQuiescent bool) {
 	}
 }
 
-// watchReportedPeers returns the peers that other nodes report as silent, and those that they report as reached.
-func (m *Mux) watchReportedPeers(others []ContactReport) (isRequested, isReached map[Peer]bool) {
+// watchReportedPeers returns the peers that other nodes report as silent, and for each reached one the lowest TimeoutFactor of its reports.
+func (m *Mux) watchReportedPeers(others []ContactReport) (isRequested map[Peer]bool, reachedFactors map[Peer]int) {
 	t, self := &m.contacts, Peer{m.options.Service, m.options.Node}
-	isRequested, isReached = map[Peer]bool{}, map[Peer]bool{}
+	isRequested, reachedFactors = map[Peer]bool{}, map[Peer]int{}
 	for _, other := range others {
 		for _, peer := range other.Silent {
 			if _, hasFailed := t.failedAt[peer]; peer != self && !hasFailed {
@@ -271,12 +281,12 @@ func (m *Mux) watchReportedPeers(others []ContactReport) (isRequested, isReached
 			}
 		}
 		for _, peer := range other.Reached {
-			if peer != self {
-				isReached[peer] = t.addWatch(peer) != nil
+			if factor := max(other.TimeoutFactor, 1); peer != self && t.addWatch(peer) != nil {
+				reachedFactors[peer] = min(factor, cmp.Or(reachedFactors[peer], factor))
 			}
 		}
 	}
-	return isRequested, isReached
+	return isRequested, reachedFactors
 }
 
 // continueWatch probes the peer, or returns false if the watch has ended. A link that carries calls may only be congested, so
