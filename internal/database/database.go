@@ -63,7 +63,7 @@ type DB struct {
 	replica *Replica
 	// hookErr passes the error of the CommitHook to Commit.
 	hookErr error
-	// isFileReturned says that the replica may change the file below a running View.
+	// isFileReturned says that the replica or the next DB may change the file below a running View.
 	isFileReturned atomic.Bool
 	// viewErr is the damage that a View has found in the replica.
 	viewErr atomic.Pointer[error]
@@ -191,7 +191,7 @@ func (db *DB) recordCommit(walFrames int) {
 }
 
 // Close rolls back an open transaction and releases the files. A running View keeps its snapshot, or on a Replica
-// fails at its next read from a file.
+// or a VFS fails at its next read from a file.
 func (db *DB) Close() error {
 	if db.isClosed {
 		return nil
@@ -200,8 +200,9 @@ func (db *DB) Close() error {
 	if db.writer != nil {
 		err = errors.Join(err, db.closeWriter())
 	}
+	// In a VFS, each Open has its own WAL index, so the next DB would not see a running View's read lock.
+	db.isFileReturned.Store(db.replica != nil || db.checkpointer.files.memoryIndex != nil)
 	if db.replica != nil {
-		db.isFileReturned.Store(true)
 		db.replica.returnFile(db.layer.Capture, db.fatalErr)
 	}
 	if db.lock != nil {
