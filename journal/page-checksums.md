@@ -30,6 +30,10 @@ invalid frame is damage, not a torn write, if a frame of the next transaction fo
 a 24-byte marker after each sync. The marker is itself unsynced: after a power loss, damage to the very last commit can still look
 like a torn write. Correcting single bits from the WAL checksum was rejected, because a flip of a word's top bit cannot be located.
 
+A frame header that spans two sectors can tear, and then combines the previous content's commit field with the new checksum. `Open` took that for a
+synced commit and refused an intact database. Such a header now counts as a commit only if its frame is valid. Damage to that very frame is
+still reported once a sync marker or a frame after the next commit follows. Comparing the salt was rejected: a tear after 8 bytes leaves the new salt.
+
 ## Another program's writes
 
 Such a write leaves a stale checksum, exactly as damage does. Accepting both would defeat the checksums, and refusing both would break

@@ -21,6 +21,8 @@ const (
 	frameHeaderBytes  = 24
 	// walSumBytes is the size of the cumulative checksum in which both kinds of header end.
 	walSumBytes = 8
+	// sectorBytes is the smallest unit that a disk writes atomically.
+	sectorBytes = 512
 )
 
 // frameHeader precedes each page in the WAL.
@@ -39,6 +41,9 @@ func (h *frameHeader) getSum() walSum { return walSum(h[frameHeaderBytes-walSumB
 func getFrameOffset(index, pageBytes int) int64 {
 	return walHeaderBytes + int64(index)*int64(frameHeaderBytes+pageBytes)
 }
+
+// canHeaderTear reports whether the frame header at offset spans two sectors.
+func canHeaderTear(offset int64) bool { return offset%sectorBytes+frameHeaderBytes > sectorBytes }
 
 func getFrameIndex(offset int64, pageBytes int) int {
 	return int((offset - walHeaderBytes) / int64(frameHeaderBytes+pageBytes))
@@ -127,7 +132,9 @@ func CheckWAL(wal io.ReaderAt) error {
 			isValid && followsCommit && isPageValid(current.getPageNumber(), frame[frameHeaderBytes:]):
 			return newWALError(validCount + 1)
 		}
-		previousSum, followsCommit = current.getSum(), current.getCommittedPageCount() != 0
+		// A torn header can combine the commit field of the previous content with the checksum of the new frame.
+		previousSum = current.getSum()
+		followsCommit = current.getCommittedPageCount() != 0 && (isValid || !canHeaderTear(getFrameOffset(index, pageBytes)))
 	}
 }
 
