@@ -186,10 +186,11 @@ func (k *Kernel) runQuery(ctx context.Context, query *registeredQuery, payload [
 		return nil, base.Errorf(base.CodeMoved, "%w", err)
 	}
 	hasRun := false
-	err = k.View(ctx, func(ctx context.Context, tx *engine.Tx) (err error) {
+	var handlerErr error
+	err = k.View(ctx, func(ctx context.Context, tx *engine.Tx) error {
 		hasRun = true
-		encoded, err = query.handler(ctx, tx, payload)
-		return err
+		encoded, handlerErr = query.handler(ctx, tx, payload)
+		return handlerErr
 	})
 	switch {
 	case err == nil:
@@ -201,6 +202,8 @@ func (k *Kernel) runQuery(ctx context.Context, query *registeredQuery, payload [
 		return nil, base.Errorf(base.CodeAttemptTimeout, "the query exceeded its handler's timeout of %s", query.policy.AttemptTimeout)
 	case !hasRun || k.Err() != nil:
 		return nil, base.Errorf(base.CodeMoved, "%w", err)
+	case base.GetCode(err) == base.CodeMoved && base.GetCode(handlerErr) != base.CodeMoved:
+		return nil, err // View has found the replica damaged, and k.Err is nil until the writer has stopped.
 	}
 	return nil, protocol.ConvertHandlerError(err)
 }
