@@ -33,3 +33,5 @@ No seed is known to fail.
 | `restart-proof`, 6299493, 1020195 | An error of the check. The node retained exactly the 201 entries since its database's sync. They had almost no data, so each counted 160 bytes in memory and took 32 in the log, which exceeded the factor of 4 | The bound is the log's content and the part files, plus 160 bytes per unsynced entry. `TestOnlyUnsyncedEntriesMayBeRetained` |
 | Freight's `TestBookingsSurviveFaults`, d6a9514, 872 | A kernel that waits for its replicas reports empty statistics, so `WaitUntilIdle` returned while a booking was open | Such a kernel is not idle. The seed passes at its commit with that. `TestKernelThatWaitsForMajorityIsNotIdle` |
 | `failover`, 9c044e2, 2140070 | An error of the simulated environment. An unreplicated instance reopened its database after a failed sync, while a `View` was running. On a VFS each `Open` has its own WAL index, so the new writer missed that read lock and checkpointed later commits below the snapshot. The operating system's files share the index, and keep the snapshot | On a VFS such a `View` fails at its next read from a file, as on a replica. The seed passes with that. `TestViewNeverReadsCommitsOfReopenedDatabase` covers both kinds of files |
+| `redrive`, 9c044e2, 2980003 | No read error. A power loss tore a WAL frame header that spans two sectors. Its stale commit field made an unsynced transaction look synced, so `Open` refused an intact database | Such a header counts as a commit only if its frame is valid. The seed passes with that. `TestCheckWALAcceptsAnyLostSectorOfUnsyncedCommit` |
+| `failover`, 9c044e2, 2770100 | A query read an injected flipped bit. Its `View` returned `moved` before the writer had stopped, and that became `handler_failed` | The query is repeated at the next leader. The seed passes with that. `TestQueryThatReadsDamagedPageIsRepeatedAtNextLeader` |
