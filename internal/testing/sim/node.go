@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -88,6 +89,11 @@ func (n *node) startKernel(process *cluster.Process) error {
 	config.Runtime, config.Recorder = environment, environment
 	config.IsDiskIntact = func() bool { return n.Disk.FlipCount == 0 && n.simulation.Counters["machine_damaged"] == 0 }
 	app, err := workload.New(process.Context(), process.Kernel, config)
+	if errors.Is(err, callkernel.ErrFenced) { // The instance was forced, and so quarantined, while the first Update waited for a majority.
+		if err = process.Kernel.WaitActive(process.Context()); err == nil {
+			app, err = workload.New(process.Context(), process.Kernel, config)
+		}
+	}
 	if err != nil {
 		return err
 	}

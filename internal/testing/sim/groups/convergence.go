@@ -136,22 +136,35 @@ func (r *run) checkBounds() error {
 		if logBytes > 8<<20 {
 			return fmt.Errorf("the log of %s has %d bytes", h.name, logBytes)
 		}
-		// Every follower has all entries now, so only those since the databases' last sync remain.
-		logBytes = len(bytes.TrimRight(files["log-0"], "\x00")) + len(bytes.TrimRight(files["log-1"], "\x00")) // Without preallocated space.
-		for _, name := range h.listPartFiles() {
-			logBytes += len(files[name])
+		// A replica trims its entries at the first heartbeat after a sync. A quiescent leader sends one per ElectionTimeout.
+		var trimDeadline time.Duration
+		for _, d := range h.process.databases {
+			trimDeadline = max(trimDeadline, d.syncedAt+r.limits.ElectionTimeout+r.limits.HeartbeatInterval)
 		}
-		var entryCount uint64
-		for _, status := range h.process.node.ListStatuses() {
-			if d := h.process.databases[status.Instance]; d != nil {
-				entryCount += status.LastIndex - min(d.syncedIndex, status.LastIndex)
-			}
-		}
-		if retainedBytes := h.process.node.GetCounters().RetainedBytes; retainedBytes > uint64(logBytes)+entryCount*entryOverheadBytes {
-			return fmt.Errorf("%s retains %d bytes for %d unsynced entries and a log of %d bytes", h.name, retainedBytes, entryCount, logBytes)
+		if err := r.WaitUntil(trimDeadline-r.Elapsed(), h.checkRetainedBytes); err != nil {
+			return err
 		}
 	}
 	return r.WaitUntil(30*time.Second, r.checkPartFilesAreRemoved)
+}
+
+// checkRetainedBytes requires that every follower has all entries, so that only those since the databases' last sync remain.
+func (h *host) checkRetainedBytes() error {
+	files := h.disk.TakeSnapshot()
+	logBytes := len(bytes.TrimRight(files["log-0"], "\x00")) + len(bytes.TrimRight(files["log-1"], "\x00")) // Without preallocated space.
+	for _, name := range h.listPartFiles() {
+		logBytes += len(files[name])
+	}
+	var entryCount uint64
+	for _, status := range h.process.node.ListStatuses() {
+		if d := h.process.databases[status.Instance]; d != nil {
+			entryCount += status.LastIndex - min(d.syncedIndex, status.LastIndex)
+		}
+	}
+	if retainedBytes := h.process.node.GetCounters().RetainedBytes; retainedBytes > uint64(logBytes)+entryCount*entryOverheadBytes {
+		return fmt.Errorf("%s retains %d bytes for %d unsynced entries and a log of %d bytes", h.name, retainedBytes, entryCount, logBytes)
+	}
+	return nil
 }
 
 func (r *run) checkPartFilesAreRemoved() error {

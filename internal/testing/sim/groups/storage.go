@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"syscall"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -163,8 +164,9 @@ type database struct {
 	// wal has the commits from fileVersion to version. A crash loses them.
 	wal                  []replication.Change
 	version, fileVersion replication.Version
-	// syncedIndex is the entry up to which the file is durable.
+	// syncedIndex is the entry up to which the file is durable, and syncedAt is when it last changed.
 	syncedIndex uint64
+	syncedAt    time.Duration
 	// isTorn is set after a failed Apply.
 	isRecovering, isTorn, isHeld bool
 	// hasReadFault makes verifications fail until the database is opened again.
@@ -301,8 +303,8 @@ func (d *database) FinishRecovery() error {
 func (d *database) Sync() (replication.Version, error) {
 	version := d.fileVersion
 	err := d.file.Sync()
-	if err == nil {
-		d.syncedIndex = version.Index
+	if err == nil && version.Index != d.syncedIndex {
+		d.syncedIndex, d.syncedAt = version.Index, d.process.host.run.Elapsed()
 	}
 	return version, err
 }
