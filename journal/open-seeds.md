@@ -35,3 +35,5 @@ No seed is known to fail.
 | `failover`, 9c044e2, 2140070 | An error of the simulated environment. An unreplicated instance reopened its database after a failed sync, while a `View` was running. On a VFS each `Open` has its own WAL index, so the new writer missed that read lock and checkpointed later commits below the snapshot. The operating system's files share the index, and keep the snapshot | On a VFS such a `View` fails at its next read from a file, as on a replica. The seed passes with that. `TestViewNeverReadsCommitsOfReopenedDatabase` covers both kinds of files |
 | `redrive`, 9c044e2, 2980003 | No read error. A power loss tore a WAL frame header that spans two sectors. Its stale commit field made an unsynced transaction look synced, so `Open` refused an intact database | Such a header counts as a commit only if its frame is valid. The seed passes with that. `TestCheckWALAcceptsAnyLostSectorOfUnsyncedCommit` |
 | `failover`, 9c044e2, 2770100 | A query read an injected flipped bit. Its `View` returned `moved` before the writer had stopped, and that became `handler_failed` | The query is repeated at the next leader. The seed passes with that. `TestQueryThatReadsDamagedPageIsRepeatedAtNextLeader` |
+| `restart-proof`, 9c044e2, 2030021; `raft-groups`, 9c044e2, 2410226, 2050108 and 2030180 | An error of the check. A follower's database was synced, but a follower trims only at a periodic heartbeat, and the quiescent leader sent one every 1 to 1.5 s. The entries were freed 10 to 900 ms after the check | The bound is unchanged, and must hold one election timeout and one heartbeat interval after the node's latest sync. The four seeds pass with that. No scripted test has a late sync |
+| `lost-machines`, 9c044e2, 2210006 | An error of the test application. Its first `Update` waited for a majority, the instance was forced, and the `Update` returned the documented `ErrFenced` of a quarantine | It calls `WaitActive` and repeats the `Update`. The seed passes with that. `TestStartupWaitsForQuarantineThatBeginsBeforeFirstUpdate` |

@@ -354,3 +354,10 @@ The reviewer had written none of these changes. A verdict that names no run was 
 
 The reviewer changed four checks, which nobody else has reviewed. `open-seeds.md` describes three: the rows after a lost majority, the bound of retained entries, and idleness.
 The audit's final drain passes `--abandon-failed`, which is the former behavior.
+
+## The deadline of the bound of retained entries
+
+This change has no second reviewer. The check read the retained bytes once, 2 s after the replicas were equal. A database's sync can be later than that start,
+and a follower trims only at the next periodic heartbeat, which a quiescent leader sends once per election timeout. The bound in bytes is unchanged. A node may now exceed it
+until one election timeout and one heartbeat interval after its latest sync that advanced a database. Any other node fails at once, as `TestOnlyUnsyncedEntriesMayBeRetained` shows.
+The trace hashes of 100 seeds each of `raft-groups` and `restart-proof` are unchanged.
