@@ -21,3 +21,29 @@
 
 `fleet-10x` was not run. Its half rate on one-core hosts has the load per core of the two-core rows, but only after the one-core failure is understood is it
 worth ten times the machines.
+
+## The collapse after broken-link detection
+
+`fleet` without faults, cut to a ramp of 30 s and 70 s at the full rate, on the same 100 one-core hosts. Each row is one run. The hosts were busy from the first second in all of them.
+
+| Build | Calls/s | `all_p50_ms`, `all_p99_ms` | CPU, packets per call | Moves | Unfinished, of 2.6 to 2.8 million | `instances_stopped` |
+|---|---|---|---|---|---|---|
+| b70e4a4 | 27,447 | 2.8 s, 98 s | 2,098 µs | 42 | 252,344 | |
+| fe3061e | 8,525 | 58 s, 108 s | 4,626 µs, 51 | 281 | 1,600,224 | 154 |
+| e445473 without `checkLinks` | 25,118 | 4.5 s, 102 s | 1,973 µs, 13.2 | 0 | 435,637 | 0 |
+| 7d66faa and c96eabe: bounded probes, searches and greetings | 31,287 | 1.0 s, 74 s | 1,822 µs, 9.9 | 177 | 27,508 | 1 |
+| + 76d7c05: batched reports | 33,445 | 0.59 s, 29 s | 1,716 µs, 8.5 | 30 | 0 | 0 |
+| + 92b23bf, with the processes launched 19 s after the load's start | 29,818 | 3.6 s, 96 s | 1,722 µs, 8.7 | 33 | 203,710 | 0 |
+
+The last three builds also counted a sample of their sends. No row had a violation or a lost commit.
+
+- Packets are the cost on these hosts, and the control traffic grew with the overload. The probes were the main cause (idle-nodes.md).
+- Without them, a profile of one host had 150 samples of sends. A third were searches for instances whose dials were only slow, and their answers. A sixth were the greetings that each paused link sent
+  five times a second, and a sixth were reports. Searches, retries of dials and greetings now slow down with `timeoutFactor`, and all paused links share 20 greetings a second.
+- While the nodes started, reports were then 570 of a host's 1,270 frames a second. A congested node now sends changes with its next repetition. Repetitions are still about 220 of 1,140.
+- My guess that the formation survey had opened the many connections was wrong: only services with an instance count make one.
+- A node whose load had drained blamed its link to an overloaded peer after 800 ms, while a congested node with a limit of 40 s reported that peer as reached. 92b23bf applies the reporter's limit.
+  **It has no measured gain**: its run started late, and had 95 such warnings against 96. The full run had 363, with faults, and two-core hosts without faults had 50.
+- `instances_stopped` also counts an instance that runs too slowly to answer a sample. Of the 154, 83 had never left their node. The one of the full run at 8c3196c made 180 commits in six minutes,
+  against 1,260 to 2,615 for the other nodes of its host. Commits took only 32 s of that time. I did not find out where its writer spent the rest.
+- A first run with real power losses was void. It was launched after `--start-at`, and the testbed then never initializes a service with `dns`.
