@@ -4,7 +4,23 @@ A seed selects another run after most changes, so each is given with its commit,
 
 ## Open
 
-No seed is known to fail.
+`operator`, b0ef0d7, 3710093 violates G11: `trucks.0` commits nothing for 5 s with two of its three database copies available. The cause is known, and there is no fix.
+
+| Virtual second | Event |
+|---|---|
+| 3.168 | `trucks-1` is partitioned from the other nodes. The voters are `trucks-1`, `trucks-2` and the leader `trucks-4` |
+| 9.854 | `trucks-2` alone gets a partial DNS answer, which omits `trucks-1` |
+| 16.255 | `trucks-2` declares `trucks-1` dead, after the 13 s for a silent node that is missing from DNS |
+| 16.588 | The leader demotes `trucks-1`, before it adds the spare `trucks-3` as a learner |
+| 16.594 | `trucks-2` is destroyed, which leaves one of two voters |
+| 18.965 | The partition ends. `trucks-1` is a learner, and its promotion needs `trucks-2` |
+
+This is the second double fault in [the limit of G9](../docs/guarantees.md#the-limit-of-g9). The instance waits, and its status names `callkernel force`.
+The check is unchanged, because it [deliberately accepts no demotion as an exemption](simulated-operator.md#how-to-know-that-g11-applies), and this one was avoidable:
+one node's DNS answer shortened the demotion timeout from 60 s to 13 s. Had `trucks-1` still been a voter, it would have formed a majority with `trucks-4`.
+
+Two candidate fixes are untested. `mustDemote` could keep a dead voter until an available spare is promoted in the same joint configuration, which prolongs
+the first double fault. Or `detectDeadNodes` could require that a majority's DNS answers omit the node. Either changes the timing of membership changes, and needs a full simulator run.
 
 ## Traced
 
