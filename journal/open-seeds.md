@@ -22,6 +22,11 @@ one node's DNS answer shortened the demotion timeout from 60 s to 13 s. Had `tru
 Two candidate fixes are untested. `mustDemote` could keep a dead voter until an available spare is promoted in the same joint configuration, which prolongs
 the first double fault. Or `detectDeadNodes` could require that a majority's DNS answers omit the node. Either changes the timing of membership changes, and needs a full simulator run.
 
+`operator`, b0ef0d7, 3240076 leaves `trucks.2` without a node that runs it. No commit is lost, and `/readyz` reports it. A canary on `trucks-1` held the instance while a backup
+kept the placed node from joining, and raised its `SchemaVersion`. After the canary's rollback, the replica moved to its placed node at 15.98 s. When the canary returned, it was the
+only node that could run the instance, but held no replica, since placement ignores schema versions. Upgrading one of the three holders should end the outage. There is no fix: a leader
+would have to add a replica on a node that can run the instance when no member can.
+
 ## Traced
 
 | Scenario, commit, seed | Cause | Fix and test |
