@@ -41,6 +41,8 @@ type update struct {
 	ctx         context.Context
 	fn          TxFunc
 	isMigration bool
+	// hasFailed says that the latest run of fn was discarded with an error.
+	hasFailed bool
 }
 
 var updatePool base.Pool[update]
@@ -50,6 +52,7 @@ func (u *update) run() error {
 		return err
 	}
 	err := u.engine.runTx(u.ctx, &Tx{isMigration: u.isMigration}, u.fn)
+	u.hasFailed = err != nil
 	if err == nil && u.engine.db.InTransaction() {
 		u.engine.machine.RaiseSchemaVersion(u.engine.options.SchemaVersion)
 	}
@@ -69,8 +72,12 @@ func (e *Engine) submitUpdate(ctx context.Context, fn TxFunc, isMigration bool) 
 	err := e.execute(ctx, &u.operation)
 	// Without a commit, nothing shows that fn has read the latest state.
 	isUnconfirmed := e.isReplicated() && u.owner.Load() == ownerWriter && !u.isConfirmed
-	if isUnconfirmed && (err == nil || e.Err() == nil && base.GetCode(err) != base.CodeCommitUnknown) {
-		err = cmp.Or(e.confirmLeadership(ctx), err)
+	if isUnconfirmed && base.GetCode(err) != base.CodeCommitUnknown {
+		if cause := e.Err(); err == nil || cause == nil {
+			err = cmp.Or(e.confirmLeadership(ctx), err)
+		} else if u.hasFailed {
+			err = cause // A stopped engine cannot confirm the state from which fn derived its error.
+		}
 	}
 	if err != nil {
 		return err // The inbox may still refer to u.
