@@ -87,7 +87,7 @@ func (s *simulation) hasWrittenCrashMarker(instance string, start, end base.Wall
 	return slices.ContainsFunc(s.lifetimes, func(lifetime *processLifetime) bool {
 		process := lifetime.process
 		overlaps := lifetime.start <= end && (process.IsAlive() || lifetime.end >= start)
-		return process.Name() == instance && overlaps && process.GetCounter("suspect_marked") > 0
+		return process.Name() == instance && overlaps && process.HasCountedEvent("suspect_marked")
 	})
 }
 

@@ -73,6 +73,11 @@ func (p *Process) GetCounter(name string) uint64 {
 	return p.getEvents()[name]
 }
 
+// HasCountedEvent reports whether any engine of the process has counted the event name. GetCounter reads only the latest one.
+func (p *Process) HasCountedEvent(name string) bool {
+	return slices.ContainsFunc(p.eventGetters, func(getEvents func() map[string]uint64) bool { return getEvents()[name] > 0 })
+}
+
 // ListEntries returns the directory entries of all instances, with each service's shards split evenly.
 func (c *Cluster) ListEntries() []callkernel.Instance {
 	entries := make([]callkernel.Instance, len(c.Instances))
