@@ -31,7 +31,7 @@ func TestDeposedLeaderReturnsNoErrorOfUpdateFunction(t *testing.T) {
 		old.process.Resume()
 		f.Sleep(time.Minute)
 		if !hasRun || !errors.Is(result, callkernel.ErrMoved) {
-			return fmt.Errorf("the function has run: %t, and Update returned %v, expected true and ErrMoved", hasRun, result)
+			return fmt.Errorf("the function has run: %t, and Update returned %w, expected true and ErrMoved", hasRun, result)
 		}
 		return nil
 	})
