@@ -58,3 +58,5 @@ would have to add a replica on a node that can run the instance when no member c
 | `failover`, 9c044e2, 2770100 | A query read an injected flipped bit. Its `View` returned `moved` before the writer had stopped, and that became `handler_failed` | The query is repeated at the next leader. The seed passes with that. `TestQueryThatReadsDamagedPageIsRepeatedAtNextLeader` |
 | `restart-proof`, 9c044e2, 2030021; `raft-groups`, 9c044e2, 2410226, 2050108 and 2030180 | An error of the check. A follower's database was synced, but a follower trims only at a periodic heartbeat, and the quiescent leader sent one every 1 to 1.5 s. The entries were freed 10 to 900 ms after the check | The bound is unchanged, and must hold one election timeout and one heartbeat interval after the node's latest sync. The four seeds pass with that. No scripted test has a late sync |
 | `lost-machines`, 9c044e2, 2210006 | An error of the test application. Its first `Update` waited for a majority, the instance was forced, and the `Update` returned the documented `ErrFenced` of a quarantine | It calls `WaitActive` and repeats the `Update`. The seed passes with that. `TestStartupWaitsForQuarantineThatBeginsBeforeFirstUpdate` |
+| `signals`, b0ef0d7, 3090017 | **A wrong answer.** A leader resumed from a pause, and a signal's `Update` did not find a call that its successor had committed. The engine stopped before the read round, which was then skipped, so `unknown_call` was returned | Such an `Update` returns the engine's stop cause. The seed passes with that. `TestDeposedLeaderReturnsNoErrorOfUpdateFunction` |
+| `lost-machines`, b0ef0d7, 3530039 | An error of the check. The hook had a crash marker, so it ran one commit after the final state. The check looked for markers only in the process's latest engine, which `ForceInstance` had replaced | It looks in every engine of the process. The seed passes with that and the same trace. There is no scripted test |
