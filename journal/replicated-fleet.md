@@ -47,3 +47,6 @@ The last three builds also counted a sample of their sends. No row had a violati
 - `instances_stopped` also counts an instance that runs too slowly to answer a sample. Of the 154, 83 had never left their node. The one of the full run at 8c3196c made 180 commits in six minutes,
   against 1,260 to 2,615 for the other nodes of its host. Commits took only 32 s of that time. I did not find out where its writer spent the rest.
 - A first run with real power losses was void. It was launched after `--start-at`, and the testbed then never initializes a service with `dns`.
+
+On two-core hosts with faults, b0ef0d7 had a p99 of 868 ms, 945 moves and a slowest failover of 17.1 s, where 7b9c12b had 299 ms, 116 and 11.2 s on other hosts. Nodes handed their instances
+over 565 times for a broken link, so I suspect those moves, but did not test it. A congested node also repeats its searches less often now, which may lengthen a failover.
