@@ -147,8 +147,8 @@ func (e *Engine) View(ctx context.Context, fn TxFunc) error {
 	return view()
 }
 
-// IsInsideFunction reports whether a View or a transaction function waits for the caller. The next engine opens only after
-// those have returned, so such a caller must not wait for it.
+// IsInsideFunction reports whether a View or a transaction function waits for the caller. The next engine of a replicated
+// instance opens only after those have returned, so such a caller must not wait for it.
 func IsInsideFunction(ctx context.Context) bool { return countEnclosingFunctions(ctx) > 0 }
 
 // countEnclosingFunctions returns the number of Views and transaction functions that wait for a View with ctx.
