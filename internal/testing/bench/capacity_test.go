@@ -8,31 +8,42 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// searchModel searches a system that holds the p99 up to shortLimit in short rounds, and up to fullLimit in full ones.
-func searchModel(t *testing.T, shortLimit, fullLimit float64) (rateFactor float64, holds bool) {
-	full := round{Duration: 8 * time.Second}
-	measured, err := searchCapacity(full, func(tried round) (*measurement, error) {
+// searchModel searches a system that holds the p99 up to limit, except that the round with invertedIndex has the opposite outcome.
+func searchModel(t *testing.T, limit float64, invertedIndex int) (rateFactor float64, holds bool, roundCount int) {
+	first := round{Duration: 8 * time.Second}
+	measured, err := searchCapacity(first, func(tried round) (*measurement, error) {
+		require.Equal(t, first.Duration, tried.Duration)
 		result, latency := &measurement{FinishedCount: int64(1000 * tried.RateFactor)}, time.Millisecond
-		if tried.RateFactor > shortLimit || tried.Duration == full.Duration && tried.RateFactor > fullLimit {
+		if (tried.RateFactor > limit) != (roundCount == invertedIndex) {
 			latency = time.Second
 		}
+		roundCount++
 		result.Latency.Record(latency)
 		return result, nil
 	}, io.Discard)
 	require.NoError(t, err)
-	return float64(measured.FinishedCount) / 1000, measured.holdsCapacityP99()
+	return float64(measured.FinishedCount) / 1000, measured.holdsCapacityP99(), roundCount
 }
 
-func TestSearchFindsHighestRateThatHoldsForFullRound(t *testing.T) {
-	for _, limits := range [][2]float64{{0.3, 0.3}, {1, 1}, {7, 7}, {7, 6}} {
-		rateFactor, holds := searchModel(t, limits[0], limits[1])
+func TestSearchFindsHighestRateThatHolds(t *testing.T) {
+	for _, limit := range []float64{0.3, 1, 6, 7} {
+		rateFactor, holds, _ := searchModel(t, limit, -1)
 		require.True(t, holds)
-		require.LessOrEqual(t, rateFactor, limits[1])
-		require.Greater(t, rateFactor, limits[1]*0.85)
+		require.LessOrEqual(t, rateFactor, limit)
+		require.Greater(t, rateFactor, limit/finalStep)
 	}
-	for _, shortLimit := range []float64{0, 2} {
-		_, holds := searchModel(t, shortLimit, 0)
-		require.False(t, holds)
+	_, holds, _ := searchModel(t, 0, -1)
+	require.False(t, holds)
+}
+
+func TestNoSingleRoundChangesResultOfSearch(t *testing.T) {
+	for _, limit := range []float64{0, 0.3, 7} {
+		expectedFactor, expectedHolds, roundCount := searchModel(t, limit, -1)
+		for invertedIndex := range roundCount {
+			rateFactor, holds, _ := searchModel(t, limit, invertedIndex)
+			require.Equal(t, expectedFactor, rateFactor, "limit %v, round %d", limit, invertedIndex)
+			require.Equal(t, expectedHolds, holds)
+		}
 	}
 }
 
