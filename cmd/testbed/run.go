@@ -44,19 +44,25 @@ func newRunCommand() *cobra.Command {
 		Args: cobra.MaximumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error { return flags.runScenario(cmd, append(args, "demo")[0]) },
 	}
+	flags.addScenarioFlags(command)
 	set := command.Flags()
-	set.Uint64Var(&flags.seed, "seed", 1, "seed of the topology, load and faults")
-	set.DurationVar(&flags.duration, "duration", 0, "scale the scenario's timeline to this duration")
-	set.Float64Var(&flags.rateFactor, "rate-factor", 1, "multiply every arrival rate")
 	set.Float64Var(&flags.capacity, "capacity", 0, "done calls per second that the topology can take (default: measured before an overload)")
-	addReplicasFlag(command, &flags.replicaCount)
 	set.StringVar(&flags.oldExecutable, "old-testbed", "", "testbed executable of an earlier release, which a node runs until its upgrade fault")
-	set.StringVar(&flags.dataDirectory, "data-dir", "", "keep the databases in this directory (default: temporary, kept only after a failure)")
-	set.StringVar(&flags.historyDirectory, "history-dir", "", "keep the history in this directory (default: the data directory)")
 	set.BoolVar(&flags.profileCPU, "cpu-profile", false, "write a CPU profile of each node to the history directory")
-	addJSONFlag(command, &flags.asJSON)
-	flags.addHostFlags(command)
 	return command
+}
+
+// addScenarioFlags adds the flags that "run" and "floor run" share.
+func (f *runFlags) addScenarioFlags(command *cobra.Command) {
+	set := command.Flags()
+	set.Uint64Var(&f.seed, "seed", 1, "seed of the topology, load and faults")
+	set.DurationVar(&f.duration, "duration", 0, "scale the scenario's timeline to this duration")
+	set.Float64Var(&f.rateFactor, "rate-factor", 1, "multiply every arrival rate")
+	addReplicasFlag(command, &f.replicaCount)
+	set.StringVar(&f.dataDirectory, "data-dir", "", "keep the databases in this directory (default: temporary, kept only after a failure)")
+	set.StringVar(&f.historyDirectory, "history-dir", "", "keep the history in this directory (default: the data directory)")
+	addJSONFlag(command, &f.asJSON)
+	f.addHostFlags(command)
 }
 
 func (f *runFlags) runScenario(cmd *cobra.Command, name string) error {

@@ -83,15 +83,18 @@ type command struct {
 // measurement holds the figures of the measured window, for one instance or for all.
 type measurement struct {
 	FinishedCount int64
-	Latency       histogram.Histogram
-	Usage         process.Usage
-	Counters      counters
+	// UnfinishedCount is the number of calls that had no result after the drain.
+	UnfinishedCount int64
+	Latency         histogram.Histogram
+	Usage           process.Usage
+	Counters        counters
 	// Cores covers the whole window on all cores. It is zero for a load that has only some slices of it.
 	Cores coreUsage
 }
 
 func (m *measurement) add(other *measurement) {
 	m.FinishedCount += other.FinishedCount
+	m.UnfinishedCount += other.UnfinishedCount
 	m.Latency.Merge(&other.Latency)
 	m.Usage.Add(other.Usage)
 	m.Counters.add(other.Counters, 1)
@@ -159,6 +162,7 @@ func measureRound(ctx context.Context, runner *loadRunner, measured round) (*mea
 	after.Usage.CPU -= before.Usage.CPU
 	after.Counters.add(before.Counters, -1)
 	after.FinishedCount, after.Latency = runner.finishedCount, runner.latency
+	after.UnfinishedCount = int64(runner.callCount.Load()) - runner.endedCount
 	return &after, nil
 }
 

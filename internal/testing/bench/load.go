@@ -30,6 +30,8 @@ type load struct {
 	CallsPerSecond float64
 	// CancelFraction of the calls get a cancel request in a second transaction.
 	CancelFraction float64
+	// Streams are the instance's shares of a scenario's loads.
+	Streams []scenarioStream
 }
 
 // plannedCall is one call of a load.
@@ -59,6 +61,8 @@ type loadRunner struct {
 	mutex sync.Mutex
 	// finishedCount counts the calls that ended within the window.
 	finishedCount int64
+	// endedCount counts the calls that ended at any time.
+	endedCount int64
 	// latency covers the calls that were scheduled within the window, however late they ended.
 	latency histogram.Histogram
 }
@@ -76,20 +80,20 @@ func (r *loadRunner) run(ctx context.Context, start time.Time) error {
 		})
 	}
 	if r.load.CallsPerSecond > 0 {
-		group.Go(func() error { return r.runOpenLoop(ctx, start) })
+		schedule := workload.Schedule{{Duration: r.windowEnd.Sub(start), Rate: r.load.CallsPerSecond * cmp.Or(r.rateFactor, 1)}}
+		loop := loadgen.OpenLoop{Schedule: schedule, Seed: r.load.Seed, Share: 1, Start: start}
+		group.Go(func() error { return r.runOpenLoop(ctx, loop, r.newPlanner(uint64(r.load.Concurrency))) })
+	}
+	for _, stream := range r.load.Streams {
+		group.Go(func() error { return r.runScenarioStream(ctx, stream, start) })
 	}
 	return group.Wait()
 }
 
-func (r *loadRunner) runOpenLoop(parent context.Context, start time.Time) error {
+func (r *loadRunner) runOpenLoop(parent context.Context, loop loadgen.OpenLoop, planCall func() plannedCall) error {
 	ctx, fail := context.WithCancelCause(parent)
 	defer fail(nil)
 	var clients sync.WaitGroup
-	planCall := r.newPlanner(uint64(r.load.Concurrency))
-	loop := loadgen.OpenLoop{
-		Schedule: workload.Schedule{{Duration: r.windowEnd.Sub(start), Rate: r.load.CallsPerSecond * cmp.Or(r.rateFactor, 1)}},
-		Seed:     r.load.Seed, Share: 1, Start: start,
-	}
 	err := loop.Run(ctx, func(arrival loadgen.Arrival) func() {
 		call := planCall()
 		clients.Add(1)
@@ -112,9 +116,8 @@ func (r *loadRunner) newPlanner(stream uint64) func() plannedCall {
 	random := rand.New(rand.NewPCG(r.load.Seed, stream))
 	keys := rand.NewZipf(random, keyExponent, 1, keyCount-1)
 	return func() plannedCall {
-		const counterBits = 36
 		call := plannedCall{
-			token:       r.load.Seed<<counterBits | r.callCount.Add(1),
+			token:       r.allocateToken(),
 			service:     r.load.Services[random.IntN(len(r.load.Services))],
 			routingKey:  strconv.FormatUint(keys.Uint64(), 10),
 			payload:     make([]byte, 0, payloadBytes),
@@ -128,6 +131,11 @@ func (r *loadRunner) newPlanner(stream uint64) func() plannedCall {
 	}
 }
 
+func (r *loadRunner) allocateToken() uint64 {
+	const counterBits = 36
+	return r.load.Seed<<counterBits | r.callCount.Add(1)
+}
+
 func (r *loadRunner) measureCall(ctx context.Context, call plannedCall, scheduledAt time.Time) error {
 	if err := r.system.executeCall(ctx, call); err != nil {
 		return err
@@ -135,6 +143,7 @@ func (r *loadRunner) measureCall(ctx context.Context, call plannedCall, schedule
 	now := time.Now()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	r.endedCount++
 	if r.isInWindow(now) {
 		r.finishedCount++
 	}

@@ -104,11 +104,11 @@ func runCommand[Answer any](s *processSet, sent command, handle func(*Answer)) e
 	return readAnswers(s, handle)
 }
 
-// measureRound starts measured now, and returns the sum of the processes' measurements.
+// measureRound starts measured at its Start, or else now, and returns the sum of the processes' measurements.
 func (s *processSet) measureRound(measured round) (*measurement, error) {
 	var total measurement
 	var sampling errgroup.Group
-	if measured.Start = time.Now(); !s.isSliced {
+	if measured.Start = cmp.Or(measured.Start, time.Now()); !s.isSliced {
 		sampling.Go(func() (err error) {
 			total.Cores, err = measureCores(measured.Start.Add(measured.Warmup), measured.Duration)
 			return err

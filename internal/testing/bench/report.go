@@ -20,6 +20,7 @@ type Report struct {
 	Seconds   float64 `json:"seconds"`
 
 	report.Calls
+	floorRates
 
 	// CallsPerSecondPerCore and its floor's are set by the benchmark "capacity". They are 0 if no rate holds the p99.
 	CallsPerSecondPerCore      *float64 `json:"calls_per_second_per_core,omitempty"`
@@ -33,14 +34,6 @@ type Report struct {
 	// CoreBusyShare its share of their time. Near 1, calls queue and share their syncs, so costs per call look lower.
 	CoreMicrosecondsPerCall float64 `json:"core_us_per_call,omitempty"`
 	CoreBusyShare           float64 `json:"core_busy_share,omitempty"`
-
-	FloorCoreMicrosecondsPerCall float64         `json:"floor_core_us_per_call,omitempty"`
-	FloorCoreBusyShare           float64         `json:"floor_core_busy_share,omitempty"`
-	FloorCallsPerSecond          float64         `json:"floor_calls_per_second,omitempty"`
-	FloorCPUMicrosecondsPerCall  float64         `json:"floor_cpu_us_per_call,omitempty"`
-	FloorSyncsPerCall            float64         `json:"floor_syncs_per_call,omitempty"`
-	FloorP50Ms                   report.Quantile `json:"floor_p50_ms"`
-	FloorP99Ms                   report.Quantile `json:"floor_p99_ms"`
 }
 
 func computeRates(measured *measurement, window time.Duration) report.Calls {
@@ -66,13 +59,6 @@ func (r *Report) setKernelRates(measured *measurement, window time.Duration) {
 	r.CollectedBytesPerCall = report.Divide(float64(measured.Counters.CollectedBytes), float64(measured.FinishedCount))
 }
 
-func (r *Report) setFloorRates(measured *measurement, window time.Duration) {
-	rates := computeRates(measured, window)
-	r.FloorCallsPerSecond, r.FloorCPUMicrosecondsPerCall, r.FloorSyncsPerCall = rates.CallsPerSecond, rates.CPUMicrosecondsPerCall, rates.SyncsPerCall
-	r.FloorCoreMicrosecondsPerCall, r.FloorCoreBusyShare = computeCoreRates(measured)
-	r.FloorP50Ms, r.FloorP99Ms = rates.OverheadP50Ms, rates.OverheadP99Ms
-}
-
 // setCapacity takes the final rounds of the searches. floor may be nil.
 func (r *Report) setCapacity(kernel, floor *measurement, window time.Duration) {
 	compute := func(measured *measurement) *float64 {
@@ -91,8 +77,7 @@ func (r *Report) WriteText(output io.Writer) {
 	r.Calls.WriteText(output)
 	fmt.Fprintf(output, "GC          %.0f bytes of records deleted per call\n", r.CollectedBytesPerCall)
 	if r.FloorCallsPerSecond > 0 {
-		fmt.Fprintf(output, "floor       %.0f calls/s; per call %.0f µs of CPU, %.3g syncs; p50 %s, p99 %s\n",
-			r.FloorCallsPerSecond, r.FloorCPUMicrosecondsPerCall, r.FloorSyncsPerCall, r.FloorP50Ms, r.FloorP99Ms)
+		r.writeFloorText(output)
 		fmt.Fprintf(output, "ratio       %.2f times the floor's CPU per call, %.2f times its p50\n",
 			report.Divide(r.CPUMicrosecondsPerCall, r.FloorCPUMicrosecondsPerCall), report.Divide(float64(r.OverheadP50Ms), float64(r.FloorP50Ms)))
 	}

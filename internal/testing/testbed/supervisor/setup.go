@@ -23,12 +23,39 @@ const (
 	secretVariable = "CALLKERNEL_TESTBED_SECRET"
 )
 
+// WriteDeployment writes only the directory file and the local nodes' certificates, for a program that takes the place of the
+// nodes. No service may use DNS. The manifest is not saved, and release frees the ports.
+func WriteDeployment(options Options) (manifest *instance.Manifest, release func(), err error) {
+	s := &supervisor{Options: options, manifest: options.buildManifest()}
+	addresses, err := s.assignAddresses()
+	if err == nil {
+		err = s.writeDeployment(addresses, nil)
+	}
+	return s.manifest, func() {
+		for _, cleanUp := range s.cleanups {
+			cleanUp()
+		}
+	}, err
+}
+
+func (o *Options) buildManifest() *instance.Manifest {
+	return &instance.Manifest{
+		Plan: *o.Plan, HostIndex: o.HostIndex, HostCount: max(len(o.Hosts), 1),
+		Layout: deployment.Layout(o.DataDirectory), HistoryDirectory: o.HistoryDirectory, ProfileCPU: o.ProfileCPU,
+	}
+}
+
+func (s *supervisor) writeDeployment(addresses, dnsNames map[string]string) error {
+	entries, services := s.buildDirectory(addresses, dnsNames)
+	if _, err := directory.NewWithServices(services, entries...); err != nil {
+		return fmt.Errorf("the list of hosts is not valid: %w", err)
+	}
+	return errors.Join(s.writeCredentials(), s.manifest.Layout.WriteDirectory(entries, services))
+}
+
 // prepareDirectories adds what it has to release afterwards to s.cleanups.
 func (s *supervisor) prepareDirectories(ctx context.Context) error {
-	s.manifest = &instance.Manifest{
-		Plan: *s.Plan, HostIndex: s.HostIndex, HostCount: max(len(s.Hosts), 1),
-		Layout: deployment.Layout(s.DataDirectory), HistoryDirectory: s.HistoryDirectory, ProfileCPU: s.ProfileCPU,
-	}
+	s.manifest = s.buildManifest()
 	if err := s.openLedger(ctx); err != nil {
 		return err
 	}
@@ -40,14 +67,11 @@ func (s *supervisor) prepareDirectories(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	entries, services := s.buildDirectory(addresses, dnsNames)
-	if _, err := directory.NewWithServices(services, entries...); err != nil {
-		return fmt.Errorf("the list of hosts is not valid: %w", err)
+	if err := s.writeDeployment(addresses, dnsNames); err != nil {
+		return err
 	}
 	return errors.Join(
 		s.startWitness(ctx),
-		s.writeCredentials(),
-		s.manifest.Layout.WriteDirectory(entries, services),
 		s.saveLedger(),
 		instance.WriteJSON(s.manifest.GetPath(instance.ManifestFile), s.manifest))
 }
