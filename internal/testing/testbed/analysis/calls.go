@@ -182,7 +182,7 @@ func (a *callAnalyzer) hasFault(name string, exposure span) bool {
 }
 
 func (a *callAnalyzer) finishFigures() callFigures {
-	a.figures.Backlog, a.figures.Mobility = a.backlog.finishFigures(), a.failovers.finishFigures()
+	a.figures.Backlog, a.figures.Mobility = a.backlog.finishFigures(), a.failovers.finishFigures(a.majorities)
 	a.figures.Stalls = a.stalls.finishFigures()
 	return a.figures
 }

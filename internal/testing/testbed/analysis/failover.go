@@ -58,7 +58,11 @@ type Mobility struct {
 	Failovers          int     `json:"failovers"`
 	FailoverMaxSeconds float64 `json:"failover_max_seconds"`
 	// FailoverSlowest names the instance and the fault of FailoverMaxSeconds.
-	FailoverSlowest   string  `json:"failover_slowest,omitzero"`
+	FailoverSlowest string `json:"failover_slowest,omitzero"`
+	// FailoverWithMajorityMaxSeconds counts each wait only until its instance loses its majority.
+	FailoverWithMajorityMaxSeconds float64 `json:"failover_with_majority_max_seconds"`
+	FailoverWithMajoritySlowest    string  `json:"failover_with_majority_slowest,omitzero"`
+
 	FailoversMissed   int     `json:"failovers_missed"`
 	Moves             int     `json:"moves"`
 	Migrations        int     `json:"migrations"`
@@ -71,6 +75,9 @@ func (f *Mobility) mergeFigures(other *Mobility) {
 	f.BusiestNodeExcess = max(f.BusiestNodeExcess, other.BusiestNodeExcess)
 	if other.FailoverMaxSeconds > f.FailoverMaxSeconds {
 		f.FailoverMaxSeconds, f.FailoverSlowest = other.FailoverMaxSeconds, other.FailoverSlowest
+	}
+	if other.FailoverWithMajorityMaxSeconds > f.FailoverWithMajorityMaxSeconds {
+		f.FailoverWithMajorityMaxSeconds, f.FailoverWithMajoritySlowest = other.FailoverWithMajorityMaxSeconds, other.FailoverWithMajoritySlowest
 	}
 }
 
@@ -159,9 +166,14 @@ func (a *failoverAnalyzer) visitCall(name string, call waitingCall, otherSideSet
 	}
 }
 
-func (a *failoverAnalyzer) finishFigures() Mobility {
+func (a *failoverAnalyzer) finishFigures(majorities *majorities) Mobility {
 	addOutage := func(current *outage) {
-		a.figures.mergeFigures(&Mobility{FailoverMaxSeconds: roundSeconds(current.measureDuration(a.isComplete)), FailoverSlowest: current.String()})
+		duration := current.measureDuration(a.isComplete)
+		withMajority := min(duration, current.measureMajorityDuration(majorities.getSettledTime(current.instance)))
+		a.figures.mergeFigures(&Mobility{
+			FailoverMaxSeconds: roundSeconds(duration), FailoverSlowest: current.String(),
+			FailoverWithMajorityMaxSeconds: roundSeconds(withMajority), FailoverWithMajoritySlowest: current.String(),
+		})
 	}
 	for _, causes := range a.changes {
 		if index := slices.IndexFunc(causes, func(cause *outage) bool { return cause.isCauseOfTakeover(a.isComplete) }); index >= 0 {

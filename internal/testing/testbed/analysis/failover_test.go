@@ -54,7 +54,10 @@ func TestFailoverRunsFromTheFaultWhileACallWaits(t *testing.T) {
 	early, late := newCall("trucks.0", base.StateDone, 9.9, 10.8), newCall("trucks.0", base.StateDone, 10.6, 10.9)
 	result := reportTakeovers(t, 1, kill, steps, early, late,
 		newCall("trucks.1", base.StateDone, 11, 11.1), newCall("trucks.0", base.StateDone, 14, 14.1))
-	expected := Mobility{Failovers: 1, FailoverMaxSeconds: 0.8, FailoverSlowest: "trucks.0 after kill of trucks-2 at 10s", Moves: 1}
+	const slowest = "trucks.0 after kill of trucks-2 at 10s"
+	expected := Mobility{
+		Failovers: 1, Moves: 1, FailoverMaxSeconds: 0.8, FailoverSlowest: slowest, FailoverWithMajorityMaxSeconds: 0.8, FailoverWithMajoritySlowest: slowest,
+	}
 	require.Equal(t, expected, result.Mobility)
 	require.EqualValues(t, 2, result.CallsTouched, "neither another node's instance nor one that has been taken over is touched")
 	require.InDelta(t, 0.3, reportTakeovers(t, 1, kill, steps, late).FailoverMaxSeconds, 1e-9)
@@ -71,7 +74,20 @@ func TestTakeoverIsAFailoverHoweverLateItComes(t *testing.T) {
 	// The instance has recovered on its node, so the later change is a move.
 	result := reportTakeovers(t, 1, []scenario.Fault{newFault(scenario.Pause, 10, 11, "trucks-2")}, steps,
 		newCall("trucks.0", base.StateDone, 10, 11), newCall("trucks.0", base.StateDone, 12, 12.1), newCall("trucks.0", base.StateDone, 39.9, 40.1))
-	require.Equal(t, Mobility{Moves: 1, FailoverMaxSeconds: 1, FailoverSlowest: "trucks.0 after pause of trucks-2 at 10s"}, result.Mobility)
+	const slowest = "trucks.0 after pause of trucks-2 at 10s"
+	require.Equal(t, Mobility{
+		Moves: 1, FailoverMaxSeconds: 1, FailoverSlowest: slowest, FailoverWithMajorityMaxSeconds: 1, FailoverWithMajoritySlowest: slowest,
+	}, result.Mobility)
+}
+
+func TestFailoverWithMajorityEndsWhenTheMajorityIsLost(t *testing.T) {
+	steps, waiting := []step{{"trucks-2", -1, 0}, {"trucks-3", 30, 30}}, newCall("trucks.0", base.StateDone, 10, 30)
+	for secondKillSeconds, expectedSeconds := range map[int]float64{5: 0, 14: 4, 35: 20} {
+		faults := []scenario.Fault{newFault(scenario.Kill, 10, 30, "trucks-2"), newFault(scenario.Kill, secondKillSeconds, 40, "trucks-1")}
+		result := reportTakeovers(t, 1, faults, steps, waiting)
+		assert.InDelta(t, 20, result.FailoverMaxSeconds, 1e-9, secondKillSeconds)
+		assert.InDelta(t, expectedSeconds, result.FailoverWithMajorityMaxSeconds, 1e-9, secondKillSeconds)
+	}
 }
 
 func TestFailoverLastsUntilTheLastWaitingCallIsServed(t *testing.T) {

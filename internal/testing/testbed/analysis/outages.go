@@ -165,6 +165,19 @@ func (o *outage) measureDuration(seesAllCalls bool) time.Duration {
 	return max(end, min(firstResult, o.firstFinish)) - start
 }
 
+// measureMajorityDuration returns for how long the instance kept its majority, of which settled is the time. It counts from the
+// fault, or without one from the first wait. A stall after the majority's return counts in Stalls.
+func (o *outage) measureMajorityDuration(settled spanSet) time.Duration {
+	start := o.start
+	if o.fault == nil && o.first.start != never {
+		start = max(start, o.first.start)
+	}
+	if period, isFound := settled.findSpan(start); isFound {
+		return period.end - start
+	}
+	return 0
+}
+
 func (o *outage) String() string {
 	if o.fault == nil {
 		return fmt.Sprintf("%s, which %s lost without a fault at %s", o.instance, o.node, o.takeover.start.Round(time.Millisecond))

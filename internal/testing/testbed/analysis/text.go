@@ -67,6 +67,9 @@ func (f *Mobility) writeMobility(output io.Writer) {
 	if f.Failovers+f.FailoversMissed > 0 {
 		fmt.Fprintf(output, "failovers   %d, and %d missed; the slowest took %.2f s: %s\n",
 			f.Failovers, f.FailoversMissed, f.FailoverMaxSeconds, f.FailoverSlowest)
+		if f.FailoverWithMajorityMaxSeconds < f.FailoverMaxSeconds {
+			fmt.Fprintf(output, "            while a majority remained, %.2f s: %s\n", f.FailoverWithMajorityMaxSeconds, f.FailoverWithMajoritySlowest)
+		}
 	}
 	if f.Moves > 0 {
 		fmt.Fprintf(output, "moves       %d, and %d migrations; the busiest node ran %.2f instances more than its share\n",
