@@ -73,7 +73,7 @@ func (r *Replica) openFile() (label pagefile.Label, err error) {
 	if err == nil && header.IsDatabase() && header.HasLabel() {
 		label, err = header.GetLabel()
 	}
-	r.file = pagefile.NewReplicaFile(file, header.GetPageBytes(), label)
+	r.file = pagefile.NewReplicaFile(base.EnableWriteback(file), header.GetPageBytes(), label)
 	return label, err
 }
 
