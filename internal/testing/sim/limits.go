@@ -42,6 +42,7 @@ func drawLimits(random *rand.Rand) base.Limits {
 	limits.FailureRetention = world.DrawLogUniform(random, 10*time.Millisecond, 10*time.Minute)
 	shrinkLimit(random, &limits.FailureRetentionBytes, 64, 16<<10)
 	shrinkLimit(random, &limits.Replication.SliceBytes, 256, 16<<10)
+	limits.Replication.RotationInterval = time.Second // Runs are short.
 	limits.MaxChangedBytes = maxChangedBytes
 	return limits
 }

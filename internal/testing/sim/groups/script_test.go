@@ -183,7 +183,7 @@ func TestSlowOrFullFollowerSlowsNobody(t *testing.T) {
 
 func TestLogAndMemoryStayBoundedWhileFollowerIsDown(t *testing.T) {
 	runScript(t, 3, func(s *script) {
-		s.limits.RotationBytes, s.limits.RetainedBytes = 64<<10, 1<<20
+		s.limits.RotationBytes, s.limits.RotationInterval, s.limits.RetainedBytes = 64<<10, time.Second, 1<<20
 		s.startAndConverge()
 		s.hosts[2].kill()
 		s.Sleep(2 * time.Minute)

@@ -1,0 +1,51 @@
+package replication
+
+import (
+	"slices"
+	"time"
+)
+
+// urgentRotationFactor times Limits.RotationBytes is the size of the file from which nothing delays a rotation.
+const urgentRotationFactor = 16
+
+// isRotationDue reports whether the next batch should begin the other file. A rotation syncs every database and overwrites
+// the older file, so it waits for nextRotationAt, and for the followers that lack entries of that file.
+func (n *Node) isRotationDue() bool {
+	log := &n.log
+	size, rotationBytes := log.files[log.fileIndex].offset, int64(n.limits.RotationBytes)
+	if !log.isCheckpointed || log.current.beginsFile || size < rotationBytes {
+		return false
+	}
+	return size >= rotationBytes*urgentRotationFactor || n.clock >= log.nextRotationAt && !slices.ContainsFunc(n.groups, (*group).retainsOlderFile)
+}
+
+// retainsOlderFile reports whether a member may lack entries that only the older file has. After a restart without
+// them, this node could give that member only a snapshot.
+func (g *group) retainsOlderFile() bool { return g.HasData && g.log.base.Index < g.checkpointIndex }
+
+// rotateLog makes the next batch, which must be empty, begin the other file.
+func (n *Node) rotateLog() {
+	log := &n.log
+	log.fileIndex, log.sequence = 1-log.fileIndex, log.sequence+1
+	// Nodes with equal load would otherwise rotate at the same time, and saturate a disk or cores that they share.
+	log.nextRotationAt = n.clock + n.limits.RotationInterval + time.Duration(n.random.Int64N(int64(n.limits.RotationInterval)))
+	log.isCheckpointed, log.next.beginsFile = false, true
+	n.logHeader()
+	for _, g := range n.groups {
+		if g.isLogged {
+			g.refreshWrittenIndex()
+			g.logState()
+			g.logBase()
+			g.wakeDatabaseTask()
+		}
+	}
+	n.finishCheckpoint()
+}
+
+// finishCheckpoint frees the older file once no database depends on it.
+func (n *Node) finishCheckpoint() {
+	if !n.log.isCheckpointed && !slices.ContainsFunc(n.groups, (*group).needsSync) {
+		n.log.isCheckpointed = true
+		n.appendRecord(&logRecord{Kind: recordCheckpoint})
+	}
+}
