@@ -21,6 +21,8 @@ type report struct {
 	IsLeaving  bool `json:"is_leaving,omitempty"`
 	// IsRemoved says that the sender shuts down, and that its directory or DNS no longer lists it.
 	IsRemoved bool `json:"is_removed,omitempty"`
+	// SchemaVersion is that of the sender's program. It is nil if the sender is of an older release.
+	SchemaVersion *int `json:"schema_version,omitempty"`
 	healthReport
 	IsFormed  bool `json:"is_formed,omitempty"`
 	WantsInit bool `json:"wants_init,omitempty"`
@@ -87,7 +89,7 @@ func (t *memberTable) publishReport() {
 	n := t.node
 	own := report{
 		Node: n.options.Self.Name, ProcessID: n.processID, Layout: n.layout, Host: n.options.Host, Zone: n.options.Self.Zone, IsMovable: !n.isPinned(),
-		IsObserver: n.options.IsObserver, IsLeaving: n.isLeaving, IsRemoved: n.isRemoved(),
+		IsObserver: n.options.IsObserver, IsLeaving: n.isLeaving, IsRemoved: n.isRemoved(), SchemaVersion: &n.options.SchemaVersion,
 		healthReport: n.health.report, IsFormed: n.record.Formation == membership.Formed, WantsInit: n.initCount > 0,
 	}
 	if record := &n.record; n.hasRecord() {

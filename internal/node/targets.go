@@ -142,7 +142,10 @@ func (n *Node) publishPlacements() {
 	}
 	removed, departing := n.listIrreplaceableNodes()
 	for _, name := range names {
-		order := n.adjustOrder(name, isSettled)
+		order, replicaCount := n.adjustOrder(name, isSettled), cache.replicaCount
+		if extraNode := n.chooseExtraNode(name); extraNode != "" {
+			order, replicaCount = moveToFront(extraNode, order), replicaCount+1
+		}
 		isAdjusted := !slices.Equal(order, cache.orders[name])
 		var singleCopyNodes []string
 		if name == n.options.Self.Name {
@@ -154,19 +157,57 @@ func (n *Node) publishPlacements() {
 		if isAdjusted = isAdjusted || len(singleCopyNodes)+len(removed)+len(departing) > 0; isNew || isAdjusted || cache.isAdjusted[name] {
 			cache.isAdjusted[name] = isAdjusted
 			n.replicas.SetPlacement(name, replication.Placement{
-				Nodes: order, ReplicaCount: cache.replicaCount, SingleCopyNodes: singleCopyNodes, RemovedNodes: removed, DepartingNodes: departing,
+				Nodes: order, ReplicaCount: replicaCount, SingleCopyNodes: singleCopyNodes, RemovedNodes: removed, DepartingNodes: departing,
 			})
 		}
 	}
+}
+
+func moveToFront(node string, nodes []string) []string {
+	return append([]string{node}, slices.DeleteFunc(slices.Clone(nodes), func(other string) bool { return other == node })...)
+}
+
+// chooseExtraNode returns a node that gets an additional replica of instance, because the schema version of every placed
+// node is too low to run it. Otherwise it returns "". The placed nodes keep their replicas, on which their readiness depends.
+func (n *Node) chooseExtraNode(instance string) string {
+	known := n.instances[instance]
+	if known == nil || known.schemaVersion == 0 {
+		return ""
+	}
+	supportsSchema := func(node string) bool {
+		if node == n.options.Self.Name {
+			return n.options.SchemaVersion >= known.schemaVersion
+		}
+		m := n.members.byName[node]
+		if m == nil { // This process may have just started.
+			return n.getTime()-n.startTime <= absenceTimeout
+		}
+		return n.getTime()-m.lastHeard <= n.scaleTimeout(absenceTimeout) && (m.report.SchemaVersion == nil || *m.report.SchemaVersion >= known.schemaVersion)
+	}
+	if slices.ContainsFunc(n.targets.listPlacedNodes(instance), supportsSchema) {
+		return ""
+	}
+	var candidates []string
+	for _, node := range n.targets.nodes {
+		if supportsSchema(node.Name) && !n.members.isPinned(node.Name) {
+			candidates = append(candidates, node.Name)
+		}
+	}
+	for _, member := range n.statuses[instance].Members {
+		if slices.Contains(candidates, member.Node) {
+			return member.Node
+		}
+	}
+	if len(candidates) == 0 {
+		return ""
+	}
+	return directory.Rank(instance, candidates)[0]
 }
 
 // adjustOrder returns the nodes for an instance, in the order in which this node prefers them if it leads. It only ever keeps
 // the instance where it is, so nodes that hear different peers cannot pass it round.
 func (n *Node) adjustOrder(name string, isSettled map[string]bool) []string {
 	self, order := n.options.Self.Name, n.targets.orders[name]
-	moveToFront := func(node string, nodes []string) []string {
-		return append([]string{node}, slices.DeleteFunc(slices.Clone(nodes), func(other string) bool { return other == node })...)
-	}
 	status, isHeld := n.statuses[name]
 	if !isHeld {
 		return order
