@@ -22,7 +22,11 @@ const (
 	// writableDuration is the time for which that range is used. Writeback makes pages read-only again, by default
 	// after 30 s. A longer pause also ends a series of small writes.
 	writableDuration = time.Second
+	// extensionBytes is the size and alignment of the writes that extend the file.
+	extensionBytes = 128 << 10
 )
+
+var extensionZeros [extensionBytes]byte
 
 // mappedFile stores a series of small writes through a shared mapping, where other processes see them as they see any
 // write. That saves a system call per write, each of which wakes the runtime's monitor thread (journal/mapped-wal.md).
@@ -96,10 +100,7 @@ func (f *mappedFile) tryMappedWrite(data []byte, offset int64) (isWritten bool) 
 func (f *mappedFile) makeWritable(start, end int64) bool {
 	start -= start % int64(os.Getpagesize())
 	end = min(end+min(f.smallWriteCount*writableBytesPerWrite, maxWritableBytes), mappedBytes)
-	size, err := f.Size()
-	if err == nil && size < end {
-		err = f.systemFile.Truncate(end)
-	}
+	err := f.extendFile(end)
 	if err == nil {
 		err = unix.Madvise(f.mapping[start:end], unix.MADV_POPULATE_WRITE)
 	}
@@ -108,6 +109,18 @@ func (f *mappedFile) makeWritable(start, end int64) bool {
 	}
 	f.writableStart, f.writableEnd, f.writableAt = start, end, time.Now()
 	return err == nil
+}
+
+// extendFile appends zeros up to at least minSize. Written zeros occupy large folios of the operating system's cache, which
+// are mapped with one fault each. The holes that a truncation adds take a fault per page, and five times the CPU.
+func (f *mappedFile) extendFile(minSize int64) error {
+	size, err := f.Size()
+	for err == nil && size < minSize {
+		var length int
+		length, err = f.systemFile.WriteAt(extensionZeros[size%extensionBytes:], size)
+		size += int64(length)
+	}
+	return err
 }
 
 // copyToMapping reports false after SIGBUS, which remains possible after writeback or another program's truncation.
