@@ -31,6 +31,8 @@ const (
 	maxRetainedChangesBytes = 2 << 20
 	// skipBytes is the size of the blocks that appendPage compares at once.
 	skipBytes = 128
+	// sampleStrideBytes is the distance between the words that isRewritten compares. It is no power of two, which rows can be.
+	sampleStrideBytes = 17 * wordBytes
 )
 
 var (
@@ -56,10 +58,10 @@ func (e *changesEncoder) begin(pageBytes int, before uint64, pageCount uint32) {
 // reserve saves the copies of growing step by step. It leaves some room for the pages that are not counted.
 func (e *changesEncoder) reserve(byteCount int) { e.data = slices.Grow(e.data, byteCount+byteCount/64) }
 
-// appendPage encodes how page differs from stored. If that is nil, it encodes the whole page.
+// appendPage encodes how page differs from stored. If that is nil or shares little with page, it encodes the whole page.
 func (e *changesEncoder) appendPage(number uint32, stored, page []byte, checksum uint64) {
 	tag := uint64(number-e.lastNumber) << 1
-	if stored == nil {
+	if stored == nil || isRewritten(stored, page) {
 		tag, stored = tag|1, zeroWindow[:]
 	}
 	data := binary.LittleEndian.AppendUint64(binary.AppendUvarint(e.data, tag), checksum)
@@ -80,6 +82,24 @@ func (e *changesEncoder) appendPage(number uint32, stored, page []byte, checksum
 	}
 	data = append(data, 0)
 	e.data, e.lastNumber = data, number
+}
+
+// isRewritten estimates whether page is about as short against zeros as against stored, which a follower then need
+// not read. SQLite zeroes each free page that it reuses, so the difference would consist mostly of zeros.
+func isRewritten(stored, page []byte) bool {
+	var keptCount, clearedCount, replacedCount int
+	for offset := 0; offset < len(page)-TrailerBytes; offset += sampleStrideBytes {
+		switch before, after := binary.LittleEndian.Uint64(stored[offset:]), binary.LittleEndian.Uint64(page[offset:]); {
+		case before == 0:
+		case after == before:
+			keptCount++
+		case after == 0:
+			clearedCount++
+		default:
+			replacedCount++
+		}
+	}
+	return clearedCount+replacedCount/8 > keptCount
 }
 
 func isWordEqual(a, b []byte, offset int) bool {

@@ -50,6 +50,7 @@ func FuzzParseChanges(f *testing.F) {
 func FuzzChangesRoundTrip(f *testing.F) {
 	f.Add([]byte("edit"), uint16(100), true)
 	f.Add(make([]byte, 300), uint16(3900), false)
+	f.Add(make([]byte, 3500), uint16(100), false)
 	f.Fuzz(func(t *testing.T, edit []byte, offset uint16, isNew bool) {
 		const number = 7
 		replica := newRandomPage(1, defaultPageBytes)
