@@ -13,14 +13,12 @@ import (
 const (
 	// mappedBytes is the size of the file's prefix that is mapped. It bounds the resident memory.
 	mappedBytes = 8 << 20
-	// maxMappedWriteBytes is the size from which a system call is cheaper than the page table entries.
-	maxMappedWriteBytes = 64 << 10
-	// minSmallWriteCount is the number of consecutive small writes after which further ones are expected.
-	minSmallWriteCount = 8
+	// minWriteCount is the number of consecutive writes after which further ones are expected.
+	minWriteCount = 8
 	// The range that is made writable at once grows with that number, so that a rarely written file needs little memory.
 	writableBytesPerWrite, maxWritableBytes = 4 << 10, 512 << 10
 	// writableDuration is the time for which that range is used. Writeback makes pages read-only again, by default
-	// after 30 s. A longer pause also ends a series of small writes.
+	// after 30 s. A longer pause also ends a series of writes.
 	writableDuration = time.Second
 	// extensionBytes is the size and alignment of the writes that extend the file.
 	extensionBytes = 128 << 10
@@ -28,7 +26,7 @@ const (
 
 var extensionZeros [extensionBytes]byte
 
-// mappedFile stores a series of small writes through a shared mapping, where other processes see them as they see any
+// mappedFile stores a series of writes through a shared mapping, where other processes see them as they see any
 // write. That saves a system call per write, each of which wakes the runtime's monitor thread (journal/mapped-wal.md).
 //
 // A page fault can wait for the disk without releasing its processor, and reports a full disk as SIGBUS. So an ordinary
@@ -46,12 +44,12 @@ type mappedFile struct {
 	writableStart, writableEnd int64
 	writableAt                 time.Time
 	writableSyncCount          uint64
-	// smallWriteCount is the length of the series that ended at writtenAt.
-	smallWriteCount int64
-	writtenAt       time.Time
+	// writeCount is the length of the series that ended at writtenAt.
+	writeCount int64
+	writtenAt  time.Time
 }
 
-// OpenMappedFile opens an existing file of the operating system for small, sequential writes that are rarely synced.
+// OpenMappedFile opens an existing file of the operating system for sequential writes that are rarely synced.
 // The file can grow by zeros beyond the last write. A sync through another descriptor must use syncs.
 func OpenMappedFile(path string, hooks FileHooks, syncs *SyncTracker) (File, error) {
 	file, err := os.OpenFile(path, os.O_RDWR, FileMode)
@@ -77,21 +75,21 @@ func (f *mappedFile) tryMappedWrite(data []byte, offset int64) (isWritten bool) 
 	if syncCount != f.writableSyncCount {
 		f.writableEnd, f.writableSyncCount = 0, syncCount
 	}
-	if isSyncing || len(data) >= maxMappedWriteBytes || offset < 0 || end > int64(len(f.mapping)) {
-		f.smallWriteCount = 0
+	if isSyncing || offset < 0 || end > int64(len(f.mapping)) {
+		f.writeCount = 0
 		return false
 	}
 	now := time.Now()
 	if now.Sub(f.writtenAt) > writableDuration {
-		f.smallWriteCount = 0
+		f.writeCount = 0
 	}
-	f.smallWriteCount, f.writtenAt = f.smallWriteCount+1, now
+	f.writeCount, f.writtenAt = f.writeCount+1, now
 	isWritable := offset >= f.writableStart && end <= f.writableEnd && now.Sub(f.writableAt) <= writableDuration
-	if !isWritable && f.smallWriteCount < minSmallWriteCount {
+	if !isWritable && f.writeCount < minWriteCount {
 		return false
 	}
 	if isWritten = (isWritable || f.makeWritable(offset, end)) && copyToMapping(f.mapping[offset:end], data); !isWritten {
-		f.writableEnd, f.smallWriteCount = 0, 0
+		f.writableEnd, f.writeCount = 0, 0
 	}
 	return isWritten
 }
@@ -99,7 +97,7 @@ func (f *mappedFile) tryMappedWrite(data []byte, offset int64) (isWritten bool) 
 // makeWritable extends the file if necessary, reserves its blocks and maps its pages, from start to beyond end.
 func (f *mappedFile) makeWritable(start, end int64) bool {
 	start -= start % int64(os.Getpagesize())
-	end = min(end+min(f.smallWriteCount*writableBytesPerWrite, maxWritableBytes), mappedBytes)
+	end = min(end+min(f.writeCount*writableBytesPerWrite, maxWritableBytes), mappedBytes)
 	err := f.extendFile(end)
 	if err == nil {
 		err = unix.Madvise(f.mapping[start:end], unix.MADV_POPULATE_WRITE)

@@ -24,7 +24,7 @@ func openTestMappedFile(t *testing.T) (file *mappedFile, path string) {
 // startMappedWrites returns once a write at offset 0 has used the mapping.
 func startMappedWrites(t *testing.T, file *mappedFile) {
 	t.Helper()
-	for range 100 * minSmallWriteCount {
+	for range 100 * minWriteCount {
 		if file.tryMappedWrite([]byte{0}, 0) {
 			return
 		}
@@ -32,7 +32,7 @@ func startMappedWrites(t *testing.T, file *mappedFile) {
 	if file.mapping == nil {
 		t.Skip("the kernel lacks MADV_POPULATE_WRITE")
 	}
-	t.Fatal("no small write has used the mapping")
+	t.Fatal("no write has used the mapping")
 }
 
 func TestMappedFileMatchesOrdinaryWrites(t *testing.T) {
@@ -43,7 +43,7 @@ func TestMappedFileMatchesOrdinaryWrites(t *testing.T) {
 		length := 1 + random.IntN(10_000)
 		switch random.IntN(100) {
 		case 0:
-			length += maxMappedWriteBytes
+			length += extensionBytes
 		case 1:
 			offset = random.IntN(mappedBytes)
 		case 2:
@@ -92,7 +92,7 @@ func TestMappedFileReturnsErrorOfOrdinaryWrite(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, file.File.Close())
 	file.File = readOnly
-	for range 3 * minSmallWriteCount {
+	for range 3 * minWriteCount {
 		_, err := file.WriteAt([]byte("refused"), 0)
 		require.ErrorIs(t, err, syscall.EBADF)
 	}
