@@ -220,7 +220,8 @@ func (m *Mux) CheckContacts(others []ContactReport, timeoutFactor int, isQuiesce
 				}
 			case isSilent && w.isOwn:
 				own.Silent = append(own.Silent, w.Peer)
-			case !isSilent && w.hasAnswered && !hasFailed && (isRequested[w.Peer] || t.tick < w.searchEnd):
+			// A peer without a known address is not probed once its link has closed, so it is neither silent nor reached.
+			case w.silence < silentTicks && w.hasAnswered && !hasFailed && (isRequested[w.Peer] || t.tick < w.searchEnd):
 				w.neededAt, own.Reached, own.TimeoutFactor = t.tick, append(own.Reached, w.Peer), timeoutFactor
 			}
 		}

@@ -61,3 +61,31 @@ func TestDialsToSilentPeersAreBounded(t *testing.T) {
 		}))
 	}
 }
+
+// A node from DNS that has only dialed this one has no known address, so nothing probes it once its link has closed.
+func TestPeerThatCannotBeProbedIsNotReportedAsReached(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		names := f.listNodesOfServiceA(2)
+		watcher, peer := f.startNode(names[0]), f.startNode(names[1])
+		others := []mux.ContactReport{{Silent: []mux.Peer{{Service: "a", Target: names[1]}}}}
+		checkContacts := func() []mux.Peer {
+			f.listNodesOfServiceA(1)
+			own, _ := watcher.CheckContacts(others, 1, false)
+			return own.Reached
+		}
+		assert.Empty(t, checkContacts())
+
+		f.listNodesOfServiceA(2)
+		f.listen(watcher.NewNodeEndpoint("test", false))
+		endpoint := peer.NewNodeEndpoint("test", false)
+		f.listen(endpoint)
+		endpoint.Dial(names[0], "")
+		f.Sleep(100 * time.Millisecond)
+		assert.NoError(t, peer.Close())
+		f.Sleep(100 * time.Millisecond)
+		assert.Equal(t, others[0].Silent, checkContacts())
+
+		checkContacts()
+		assert.Empty(t, checkContacts())
+	})
+}
