@@ -144,12 +144,11 @@ func HasToken(request *http.Request, token string) bool {
 type endpoint func(request *http.Request, operator string) (any, error)
 
 func (s Server) requireOperator(serve endpoint) http.HandlerFunc {
-	serve = serializeLargeRequests(serve, s.largeRequestTurn)
 	return func(writer http.ResponseWriter, request *http.Request) {
 		var result any
 		operator, err := s.IdentifyOperator(request)
 		if err == nil {
-			result, err = serve(request, operator)
+			result, err = s.serveInTurn(serve, writer, request, operator)
 		} else {
 			writer.Header().Set("Connection", "close") // A client can present a renewed certificate only in a new handshake.
 		}
