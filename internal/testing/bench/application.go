@@ -14,6 +14,7 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/directory"
 	"github.com/gulmarfreight/callkernel/internal/testing/checker"
 	"github.com/gulmarfreight/callkernel/internal/testing/testbed/deployment"
+	"github.com/gulmarfreight/callkernel/internal/testing/testbed/process"
 	"github.com/gulmarfreight/callkernel/internal/testing/testbed/report"
 )
 
@@ -65,7 +66,8 @@ func openApplication(ctx context.Context, config instanceConfig, self directory.
 	if a.observations, err = checker.OpenLog(layout.InstanceFile(self.Name, observationsFile)); err != nil {
 		return nil, err
 	}
-	a.node, err = callkernel.OpenNode(ctx, callkernel.NodeConfig{
+	environment := base.Environment{RestartProofDirectory: process.GetMemoryDirectory()}
+	a.node, err = callkernel.OpenNode(base.WithEnvironment(ctx, environment), callkernel.NodeConfig{
 		Name: self.Name, DataDirectory: getDataDirectory(layout, self.Name), Directory: instances, TLS: layout.BuildConfig(self.Name, instances).TLS,
 		Retention: config.Retention,
 		Setup: func(ctx context.Context, k *callkernel.Kernel) error {

@@ -34,7 +34,7 @@ func startInstance(group *process.Group, arguments []string, config instanceConf
 		return nil, errors.Join(err, stdin.Close())
 	}
 	defer childStdout.Close()
-	child, err := group.Start(process.Spec{Args: arguments, Stdin: childStdin, Stdout: childStdout, Stderr: os.Stderr})
+	child, err := group.Start(process.Spec{Args: arguments, Host: config.Name, Stdin: childStdin, Stdout: childStdout, Stderr: os.Stderr})
 	if err != nil {
 		return nil, errors.Join(err, stdin.Close(), stdout.Close())
 	}

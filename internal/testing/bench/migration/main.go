@@ -89,6 +89,7 @@ func startService(group *process.Group, directory string, addresses []string) (n
 		}
 		started, err := group.Start(process.Spec{
 			Args: append([]string{directory, strconv.Itoa(index)}, addresses...), Stdin: requestReader, Stdout: replyWriter, Stderr: os.Stderr,
+			Host: strconv.Itoa(index),
 		})
 		if err := errors.Join(err, requestReader.Close(), replyWriter.Close()); err != nil {
 			return nil, err

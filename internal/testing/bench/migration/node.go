@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/gulmarfreight/callkernel"
+	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/testing/testbed/process"
 )
 
@@ -99,7 +100,8 @@ func runNode() error {
 	if err != nil {
 		return err
 	}
-	opened, err := callkernel.OpenNode(ctx, callkernel.NodeConfig{
+	environment := base.Environment{RestartProofDirectory: process.GetMemoryDirectory()}
+	opened, err := callkernel.OpenNode(base.WithEnvironment(ctx, environment), callkernel.NodeConfig{
 		Name: name, DataDirectory: filepath.Join(flag.Arg(0), name), Directory: directory, Insecure: true,
 		Logger: slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelError})),
 		Setup: func(ctx context.Context, k *callkernel.Kernel) error {
