@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/testing/testbed/process"
 	"github.com/gulmarfreight/callkernel/internal/testing/workload"
 )
@@ -46,13 +47,15 @@ func (l *OpenLoop) Run(ctx context.Context, newClient func(Arrival) func()) erro
 	idleGoroutines := make(chan func())
 	defer close(idleGoroutines)
 	if l.IsLean {
-		timer, err := process.NewTimer()
-		if err != nil {
-			return err
+		// In an idle process a runtime timer is up to a millisecond late, and wakes the process up to three times.
+		scheduler, release := base.UsePollerTimers(base.NewSystemScheduler())
+		defer release()
+		sleep = func(duration time.Duration) {
+			const cancelCheckInterval = 100 * time.Millisecond
+			for deadline := time.Now().Add(duration); duration > 0 && ctx.Err() == nil; duration = time.Until(deadline) {
+				scheduler.Sleep(min(duration, cancelCheckInterval))
+			}
 		}
-		defer timer.Close()
-		defer context.AfterFunc(ctx, func() { _ = timer.Close() })()
-		sleep = timer.Sleep
 		for range reusedGoroutineCount {
 			go runClients(idleGoroutines)
 		}
