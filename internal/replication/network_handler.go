@@ -72,8 +72,9 @@ func (n networkHandler) HandleFrame(conn base.Conn, frame []byte) {
 		l.peer.dialAt = n.clock + n.limits.ElectionTimeout
 		n.closeLink(l)
 	}
-	// While this connection is blocked, it cannot deliver the acknowledgements that a local commit waits for.
-	if n.options.CanBlockInHandler && n.waitingCount == 0 && n.log.meanSync <= maxInlineSyncDuration && n.canFlushLog() {
+	// While this connection is blocked, it cannot deliver the acknowledgements that a local commit waits for. Further
+	// frames usually follow a full one, and are decrypted during the sync.
+	if n.options.CanBlockInHandler && len(frame) < n.limits.ChunkBytes && n.waitingCount == 0 && n.log.meanSync <= maxInlineSyncDuration && n.canFlushLog() {
 		n.flushLog()
 	}
 }

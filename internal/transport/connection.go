@@ -36,11 +36,13 @@ type connection struct {
 	// mutex guards the fields below and the order of writes. It is never held while blocking.
 	mutex sync.Mutex
 	queue sendQueue
-	// remainderBytes is the size of the blocking write in progress.
+	// remainderBytes is the size of the write that is in progress without the mutex.
 	remainderBytes int
 	// hasWriter is set while the writer goroutine runs. Otherwise nothing waits to be sent.
 	hasWriter      bool
 	isOutputClosed bool
+	// wasFrameFull says that the latest frame had chunkBytes or more.
+	wasFrameFull bool
 	// resumed is nil unless reading is paused. Closing it ends the pause.
 	resumed chan struct{}
 }
@@ -56,18 +58,21 @@ func (c *connection) BufferedBytes() int {
 }
 
 // Send writes on the calling goroutine, unless that has met another sender. The frames of concurrent senders then share their
-// TLS records and system calls (journal/other-paths.md).
+// TLS records and system calls (journal/other-paths.md). A series of frames of chunkBytes or more is left to the writer goroutine,
+// so that a large commit is encrypted for each follower in parallel, and during the leader's own sync (journal/large-payloads.md).
 func (c *connection) Send(frame []byte) {
 	isContended := !c.mutex.TryLock()
 	if isContended {
 		c.mutex.Lock()
 	}
 	defer c.mutex.Unlock()
+	isSeries := c.wasFrameFull && len(frame) >= chunkBytes
+	c.wasFrameFull = len(frame) >= chunkBytes
 	switch {
 	case c.isOutputClosed: // The frame is dropped.
 	case c.hasWriter:
 		c.queue.pushFrame(frame)
-	case len(frame) > maxSegmentBytes, isContended && len(frame) <= maxCoalescedFrameBytes:
+	case len(frame) > maxSegmentBytes, isSeries, isContended && len(frame) <= maxCoalescedFrameBytes:
 		c.queue.pushFrame(frame)
 		c.startWriterLocked(nil)
 	default:
@@ -125,9 +130,7 @@ func (c *connection) Close() {
 // flushSmallFramesLocked offers the operating system the frames that were queued only to share a write.
 func (c *connection) flushSmallFramesLocked() {
 	if c.remainderBytes == 0 && len(c.queue.smallFrames) > 0 {
-		segments := bufferPool.Get()
-		c.queue.popSegments(segments)
-		c.writeSegmentsLocked(segments)
+		c.writeSegmentsLocked(c.queue.popSegments())
 	}
 }
 
@@ -138,16 +141,24 @@ func (c *connection) closeOutputLocked() {
 	_ = c.socket.CloseWrite() // It fails only if the connection has already ended.
 }
 
-// writeSegmentsLocked encrypts, writes and releases segments without blocking. It returns what the
-// operating system did not accept, or nil.
-func (c *connection) writeSegmentsLocked(segments *bytes.Buffer) (remainder *bytes.Buffer) {
+// writeSegments encrypts, writes and releases segments without blocking. It returns what the operating system did not
+// accept, or nil. The caller must hold the mutex or have set remainderBytes.
+func (c *connection) writeSegments(segments *bytes.Buffer) (remainder *bytes.Buffer, err error) {
 	defer releaseBuffer(segments)
 	if _, err := c.writer.Write(segments.Bytes()); err != nil {
-		c.closeOutputLocked()
-		return nil
+		return nil, err
 	}
-	remainder = c.socket.flushOutput()
-	if remainder != nil {
+	return c.socket.flushOutput(), nil
+}
+
+func (c *connection) writeSegmentsLocked(segments *bytes.Buffer) (remainder *bytes.Buffer) {
+	return c.finishWriteLocked(c.writeSegments(segments))
+}
+
+func (c *connection) finishWriteLocked(remainder *bytes.Buffer, err error) *bytes.Buffer {
+	if c.remainderBytes = 0; err != nil {
+		c.closeOutputLocked()
+	} else if remainder != nil {
 		c.remainderBytes = remainder.Len()
 	}
 	return remainder
@@ -182,9 +193,15 @@ func (c *connection) continueWriting(previous *bytes.Buffer) (remainder *bytes.B
 		c.hasWriter, c.queue = false, sendQueue{}
 		return nil, false
 	}
-	segments := bufferPool.Get()
-	c.queue.popSegments(segments)
-	return c.writeSegmentsLocked(segments), true
+	segments := c.queue.popSegments()
+	if segments.Len() < chunkBytes {
+		return c.writeSegmentsLocked(segments), true
+	}
+	c.remainderBytes = segments.Len()
+	c.mutex.Unlock() // Senders fill the queue meanwhile.
+	remainder, err := c.writeSegments(segments)
+	c.mutex.Lock()
+	return c.finishWriteLocked(remainder, err), true
 }
 
 // deliverEvents reports the connection's whole life to handler, then closes the socket.

@@ -35,7 +35,8 @@ func appendSegment(buffer *bytes.Buffer, kind segmentKind, content []byte) {
 
 // sendQueue holds the frames that wait for the writer goroutine.
 type sendQueue struct {
-	smallFrames [][]byte
+	// smallFrames holds buffers of bufferPool, each with the segments of about chunkBytes of frames.
+	smallFrames []*bytes.Buffer
 	// largeFrames[0] lacks the chunks that were already taken.
 	largeFrames [][]byte
 	byteCount   int
@@ -45,27 +46,27 @@ func (q *sendQueue) isEmpty() bool { return len(q.smallFrames)+len(q.largeFrames
 
 // pushFrame copies or retains frame, as base.Conn.Send describes.
 func (q *sendQueue) pushFrame(frame []byte) {
-	if len(frame) <= base.MaxCopiedFrameBytes {
-		frame = bytes.Clone(frame)
-	}
-	q.byteCount += len(frame)
-	if len(frame) <= maxSegmentBytes {
-		q.smallFrames = append(q.smallFrames, frame)
-	} else {
+	if q.byteCount += len(frame); len(frame) > maxSegmentBytes {
 		q.largeFrames = append(q.largeFrames, frame)
+		return
 	}
+	if count := len(q.smallFrames); count == 0 || q.smallFrames[count-1].Len() >= chunkBytes {
+		q.smallFrames = append(q.smallFrames, bufferPool.Get())
+	}
+	q.byteCount += segmentHeaderBytes
+	appendSegment(q.smallFrames[len(q.smallFrames)-1], segmentFrame, frame)
 }
 
-// popSegments moves about chunkBytes of small frames and then one chunk to buffer, so that neither
+// popSegments returns a buffer of bufferPool with about chunkBytes of small frames and then one chunk, so that neither
 // kind of frame starves the other.
-func (q *sendQueue) popSegments(buffer *bytes.Buffer) {
-	for len(q.smallFrames) > 0 && buffer.Len() < chunkBytes {
-		frame := popFirst(&q.smallFrames)
-		q.byteCount -= len(frame)
-		appendSegment(buffer, segmentFrame, frame)
+func (q *sendQueue) popSegments() (buffer *bytes.Buffer) {
+	if len(q.smallFrames) > 0 {
+		buffer = popFirst(&q.smallFrames)
+	} else {
+		buffer = bufferPool.Get()
 	}
-	if len(q.largeFrames) == 0 {
-		return
+	if q.byteCount -= buffer.Len(); len(q.largeFrames) == 0 {
+		return buffer
 	}
 	rest := q.largeFrames[0]
 	q.byteCount -= min(len(rest), chunkBytes)
@@ -75,12 +76,13 @@ func (q *sendQueue) popSegments(buffer *bytes.Buffer) {
 	} else {
 		appendSegment(buffer, segmentLastChunk, popFirst(&q.largeFrames))
 	}
+	return buffer
 }
 
-func popFirst(frames *[][]byte) []byte {
-	first := (*frames)[0]
-	(*frames)[0] = nil
-	*frames = (*frames)[1:]
+func popFirst[T any](queue *[]T) T {
+	first := (*queue)[0]
+	clear((*queue)[:1])
+	*queue = (*queue)[1:]
 	return first
 }
 
