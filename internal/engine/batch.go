@@ -32,8 +32,10 @@ type batchState struct {
 	abortedJobs      map[jobKey]error
 	pausedUntil      time.Duration
 	needsMaintenance bool
-	batchDelay       batchDelay
-	batchLimits      batchLimits
+	// isMaintenanceDeferred says that the previous step has left its maintenance to this one.
+	isMaintenanceDeferred bool
+	batchDelay            batchDelay
+	batchLimits           batchLimits
 	// batchStart is when the work of the current transaction began.
 	batchStart time.Duration
 	// frameCount counts the frames of the current transaction.
@@ -155,7 +157,7 @@ func (e *Engine) applyBatch(b *batch) {
 			b.inputs = e.pending
 		}
 		current := b.inputs[b.inputCount : b.inputCount+1]
-		if op, isOperation := current[0].(*operation); isOperation && op.startsBatch && b.inputCount > 0 {
+		if b.inputCount > 0 && e.startsBatch(current[0]) {
 			break
 		}
 		b.inputCount++
@@ -191,6 +193,18 @@ func (e *Engine) applyBatch(b *batch) {
 			e.runJob(b, job)
 		}
 		e.runResultJobs(b)
+	}
+}
+
+// startsBatch reports whether next must not join the inputs that the transaction has. Small ones would wait for the commit of a large frame.
+func (e *Engine) startsBatch(next input) bool {
+	switch next := next.(type) {
+	case *operation:
+		return next.startsBatch
+	case *frameInput:
+		return next.size >= largeCommitBytes && e.batchBytes < largeCommitBytes
+	default:
+		return false
 	}
 }
 

@@ -107,9 +107,12 @@ func (e *Engine) stopFenced() {
 	}
 }
 
-// maintainDatabase runs checkpoints once the outputs of a commit are on their way.
+// maintainDatabase runs checkpoints once the outputs of a commit are on their way. Inputs that have waited for a
+// large commit get one batch before its checkpoint, and so before the large transaction that its result often causes.
 func (e *Engine) maintainDatabase() {
-	if e.needsMaintenance || e.db.NeedsMaintenance() {
+	e.isMaintenanceDeferred = e.needsMaintenance && !e.isMaintenanceDeferred &&
+		e.db.GetCommitBytes() >= largeCommitBytes && e.inbox.getArrivals().first != 0
+	if !e.isMaintenanceDeferred && (e.needsMaintenance || e.db.NeedsMaintenance()) {
 		e.needsMaintenance = false
 		e.stop(e.db.Maintain())
 	}
