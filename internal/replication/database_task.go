@@ -242,7 +242,7 @@ func (g *group) applyChanges() error {
 }
 
 func applyEntries(opened Database, assembler *changeAssembler, entries []*raftpb.Entry) error {
-	assembler.start = len(assembler.buffer) // This discards an incomplete change of the previous step.
+	defer assembler.reset()
 	changes, err := assembler.addEntries(entries)
 	if len(changes) == 0 {
 		return err

@@ -10,6 +10,7 @@ import (
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/binenc"
+	"github.com/gulmarfreight/callkernel/internal/bufferpool"
 	"github.com/gulmarfreight/callkernel/internal/database/pagefile"
 )
 
@@ -62,7 +63,7 @@ const (
 // splitChange returns the entries of a change or of one slice of it, whose data it appends to buffer.
 func splitChange(data []byte, span Span, chunkBytes int, buffer []byte) ([]*raftpb.Entry, []byte) {
 	var entries []*raftpb.Entry
-	buffer = growBuffer(buffer, s2.MaxEncodedLen(chunkBytes)+len(data)+len(data)/chunkBytes+1)
+	buffer = bufferpool.Grow(buffer, s2.MaxEncodedLen(chunkBytes)+len(data)+len(data)/chunkBytes+1)
 	for {
 		start, length, flags := len(buffer), min(len(data), chunkBytes), byte(0)
 		if span != pagefile.WholeChanges {
@@ -173,7 +174,7 @@ func (a *changeAssembler) addEntries(entries []*raftpb.Entry) (changes []Change,
 // isWholeChange reports whether the data after the flags of a part is a change as it is.
 func isWholeChange(part *raftpb.Entry) bool { return part.GetData()[0] == isFirstPart|isLastPart }
 
-// reserve grows the buffer at most once for entries, with room for somewhat larger ones.
+// reserve grows the buffer at most once for entries.
 func (a *changeAssembler) reserve(entries []*raftpb.Entry) {
 	byteCount := 0
 	for _, entry := range entries {
@@ -181,10 +182,11 @@ func (a *changeAssembler) reserve(entries []*raftpb.Entry) {
 			byteCount += max(len(entry.GetData()), min(estimateDecompressedBytes(entry), maxPartBytes))
 		}
 	}
-	if byteCount > cap(a.buffer)-len(a.buffer) {
-		a.buffer = slices.Grow(a.buffer, byteCount+byteCount/4)
-	}
+	a.buffer = bufferpool.Grow(a.buffer, byteCount)
 }
+
+// reset discards an incomplete change, and invalidates the returned ones.
+func (a *changeAssembler) reset() { a.buffer, a.start = bufferpool.Reset(a.buffer), 0 }
 
 func (a *changeAssembler) takeChange(index uint64, span Span) Change {
 	change := Change{Index: index, Changes: slices.Clip(a.buffer[a.start:]), Span: span}

@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/bufferpool"
 	"github.com/gulmarfreight/callkernel/internal/database/pagefile"
 )
 
@@ -136,7 +137,7 @@ func (w *Writer) Commit(ctx context.Context, change []byte) (index uint64, err e
 func (w *Writer) CommitSlice(ctx context.Context, slice []byte, span Span) (index uint64, err error) {
 	n, p := w.group.node, &w.proposal
 	entries, buffer := splitChange(slice, span, n.limits.ChunkBytes, w.buffer)
-	defer func() { w.buffer = reuseBuffer(buffer) }()
+	defer func() { w.buffer = bufferpool.Reset(buffer) }()
 	n.mutex.Lock()
 	defer n.unlock()
 	switch {

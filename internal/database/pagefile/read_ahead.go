@@ -5,7 +5,7 @@ import (
 	"slices"
 )
 
-// readAhead merges the reads of consecutive frames, of which a checkpoint issues one per page. It must be reset
+// readAhead merges the reads of consecutive frames, of which a checkpoint or a Capture issues one per page. It must be reset
 // before the frames that it holds can change.
 type readAhead struct {
 	// data is the content at offset, and nextOffset follows the latest read.
@@ -16,7 +16,7 @@ type readAhead struct {
 func (r *readAhead) reset() { r.data, r.nextOffset = r.data[:0], 0 }
 
 func (r *readAhead) readAt(file io.ReaderAt, target []byte, offset int64) (int, error) {
-	isSequential, end := offset == r.nextOffset, offset+int64(len(target))
+	isSequential, end := offset == r.nextOffset || offset == r.nextOffset+frameHeaderBytes, offset+int64(len(target))
 	r.nextOffset = end
 	if offset < r.offset || end > r.offset+int64(len(r.data)) {
 		if !isSequential || len(target) > windowBytes {
@@ -29,4 +29,14 @@ func (r *readAhead) readAt(file io.ReaderAt, target []byte, offset int64) (int, 
 		}
 	}
 	return copy(target, r.data[offset-r.offset:]), nil
+}
+
+// readAheadFile reads file through readAhead.
+type readAheadFile struct {
+	readAhead *readAhead
+	file      io.ReaderAt
+}
+
+func (f readAheadFile) ReadAt(target []byte, offset int64) (int, error) {
+	return f.readAhead.readAt(f.file, target, offset)
 }

@@ -166,6 +166,7 @@ func (w *walWriter) commitThroughHook(capture *Capture) error {
 		return base.Errorf(base.CodeCorrupt, "another program has written to the replicated database")
 	}
 	frames := w.pageNumbers[:getFrameIndex(w.commitOffset, w.pageBytes)+1]
+	w.readAhead.reset()
 	changes, err := capture.buildChanges(w, frames, w.commit.getCommittedPageCount())
 	// A full disk must fail the commit before the hook has accepted it.
 	if err == nil {
@@ -215,7 +216,11 @@ func (w *walWriter) readPage(index int, buffer []byte) ([]byte, error) {
 		return page, nil
 	}
 	page := buffer[:w.pageBytes]
-	if err := readWithZeroFill(w, page, offset+frameHeaderBytes); err != nil {
+	var source io.ReaderAt = w
+	if offset >= w.firstOffset { // A large transaction is read back in the order of its frames.
+		source = readAheadFile{&w.readAhead, &w.writeBuffer}
+	}
+	if err := readWithZeroFill(source, page, offset+frameHeaderBytes); err != nil {
 		return nil, err
 	}
 	if !isPageValid(w.pageNumbers[index], page) {
