@@ -76,7 +76,7 @@ func (e *Engine) runBatch() {
 	e.machine.Warn("a transaction failed", "error", err)
 	for index := range whole.inputCount {
 		single := batch{inputs: whole.inputs[index : index+1]}
-		if err := e.commitBatch(&single); err != nil {
+		if err := e.commitBatch(&single); err != nil && e.stopCause == nil {
 			e.finishInputs(single.inputs, err)
 		}
 	}
