@@ -141,6 +141,7 @@ func (n *Node) publishPlacements() {
 		isSettled[m.report.Node] = n.getTime()-m.firstHeard >= settleTime
 	}
 	removed, departing := n.listIrreplaceableNodes()
+	crashed := n.listCrashedNodes()
 	for _, name := range names {
 		order, replicaCount := n.adjustOrder(name, isSettled), cache.replicaCount
 		if extraNode := n.chooseExtraNode(name); extraNode != "" {
@@ -154,10 +155,11 @@ func (n *Node) publishPlacements() {
 				return m == nil || m.report.RecordDigest != 0 || len(m.report.Held) > 0
 			})
 		}
-		if isAdjusted = isAdjusted || len(singleCopyNodes)+len(removed)+len(departing) > 0; isNew || isAdjusted || cache.isAdjusted[name] {
+		if isAdjusted = isAdjusted || len(singleCopyNodes)+len(removed)+len(departing)+len(crashed) > 0; isNew || isAdjusted || cache.isAdjusted[name] {
 			cache.isAdjusted[name] = isAdjusted
 			n.replicas.SetPlacement(name, replication.Placement{
 				Nodes: order, ReplicaCount: replicaCount, SingleCopyNodes: singleCopyNodes, RemovedNodes: removed, DepartingNodes: departing,
+				CrashedNodes: crashed,
 			})
 		}
 	}

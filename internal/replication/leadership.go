@@ -39,8 +39,10 @@ type follower struct {
 	hasResponded                   bool
 	needsSnapshot, wasSentSnapshot bool
 	stream                         *stream
-	// retryStreamAt and retryTransferAt delay the next attempt after a failure.
-	retryStreamAt, retryTransferAt time.Duration
+	// awaitsStartCommit says that the learner needs a configuration that carries its start.
+	awaitsStartCommit bool
+	// These delay the next attempt after a failure.
+	retryStreamAt, retryTransferAt, retryStartCommitAt time.Duration
 
 	// isEager says that the follower gets each entry at once. For the others, held collects them.
 	isEager bool

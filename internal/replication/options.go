@@ -95,6 +95,9 @@ type Placement struct {
 	// DepartingNodes are those of Nodes that stop and may not return, although no node can take their copies. They keep their
 	// votes for Limits.DemotionTimeout, while their hosts run.
 	DepartingNodes []string
+	// CrashedNodes are those of Nodes that have stopped alone and without notice. While the host of such a node refuses
+	// connections, Limits.CrashReplacementTimeout applies to it.
+	CrashedNodes []string
 	// SingleCopyNodes are those of Nodes that are running without replication. They answer no query, and have no replica.
 	SingleCopyNodes []string
 }

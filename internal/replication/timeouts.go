@@ -14,8 +14,9 @@ type timeouts struct {
 	hello, disconnection time.Duration
 	// demotion applies to a silent voter unless provedDemotion does, and to a node that has no replica.
 	demotion, provedDemotion time.Duration
-	// replacement is the silence after which another node gets a copy in place of the peer.
-	replacement time.Duration
+	// replacement is the silence after which another node gets a copy in place of the peer. crashReplacement applies instead to
+	// one of Placement.CrashedNodes.
+	replacement, crashReplacement time.Duration
 	// move is how long a leader keeps an instance that the peer should rather run.
 	move time.Duration
 }
@@ -45,6 +46,7 @@ func (n *Node) computeTimeouts(measured peerDelays, isQuiescent bool) (t timeout
 	t.disconnection = max(t.hello, t.demotion/2)
 	t.provedDemotion = max(t.demotion, limits.ProvedDemotionTimeout)
 	t.replacement = max(t.provedDemotion, limits.ReplacementTimeout)
+	t.crashReplacement = min(t.replacement, max(t.demotion, limits.CrashReplacementTimeout))
 	if t.congestion > 2*limits.ElectionTimeout {
 		t.move = time.Duration(limits.TimeoutsPerMove) * t.congestion
 	}

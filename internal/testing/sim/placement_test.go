@@ -2,12 +2,15 @@ package sim
 
 import (
 	"cmp"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 
 	"github.com/gulmarfreight/callkernel"
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/testing/sim/network"
 )
 
 var oneDiscoveredInstance = callkernel.Service{Name: "trucks", Instances: 1, Keyed: true, DNS: "trucks:7000"}
@@ -23,6 +26,33 @@ func (o *orchestrator) classifyMachines() (leader *machine, followers, spares []
 		}
 	}
 	return leader, followers, spares
+}
+
+// The partitioned voter is declared dead, and the other follower is destroyed before the spare has its copy.
+func TestDeadVoterKeepsItsVoteUntilItsReplacementVotes(t *testing.T) {
+	for name, isSpareDown := range map[string]bool{"slow copy": false, "crashed spare": true} {
+		t.Run(name, func(t *testing.T) {
+			assert.Empty(t, runOperatorScript(1, oneDiscoveredInstance, 4, func(o *orchestrator) error {
+				leader, followers, spares := o.classifyMachines()
+				partitioned, destroyed := followers[0], followers[1]
+				repairs := []func(){o.monitor.beginFault(partitioned.Instance)}
+				for _, other := range []*machine{leader, destroyed, spares[0]} {
+					repairs = append(repairs, setLinkStates(partitioned, other, network.LinkDown, network.LinkDown))
+				}
+				o.overrideDNS(destroyed, slices.Concat(leader.hosts, destroyed.hosts, spares[0].hosts), time.Minute)
+				if spares[0].Disk.SyncLatency.Typical = time.Minute; isSpareDown {
+					killNode(spares[0])
+				}
+				o.Sleep(20 * time.Second)
+				assert.Contains(t, leader.Process.Node.GetStats().Membership.Nodes, base.MemberNodeStats{Node: partitioned.Name, State: "dead"})
+				o.destroyMachine(destroyed)
+				for _, repair := range repairs {
+					repair()
+				}
+				return o.monitor.waitForProbes(faultStallTimeout)
+			}))
+		})
+	}
 }
 
 func TestOnlyNodeWithSchemaVersionGetsAdditionalReplica(t *testing.T) {
@@ -46,4 +76,44 @@ func TestOnlyNodeWithSchemaVersionGetsAdditionalReplica(t *testing.T) {
 		assert.False(t, holdsDatabase(spares[0].Instance, "trucks.0"))
 		return cmp.Or(o.monitor.waitForProbes(time.Second), o.checkHealthy())
 	}))
+}
+
+// With a spare, no voter is demoted for a crash, so the instance keeps three voters and G11 holds.
+func TestCrashedNodeIsReplacedBeforeItsDemotion(t *testing.T) {
+	trucks := callkernel.Service{Name: "trucks", Instances: 1}
+	assert.Empty(t, runOperatorScript(1, trucks, 4, func(o *orchestrator) error {
+		leader, followers, spares := o.classifyMachines()
+		killNode(followers[0])
+		o.Sleep(19 * time.Second)
+		assert.False(t, holdsDatabase(spares[0].Instance, "trucks.0"))
+		o.Sleep(4 * time.Second)
+		assert.True(t, holdsDatabase(spares[0].Instance, "trucks.0"))
+		o.Sleep(time.Minute)
+		killNode(leader)
+		followers[0].Start()
+		return o.monitor.waitForProbes(crashStallTimeout)
+	}))
+}
+
+func TestOutageThatIsExpectedToEndCopiesNothing(t *testing.T) {
+	for name, stopNode := range map[string]func(o *orchestrator, follower, spare *machine){
+		"shutdown":    func(o *orchestrator, follower, _ *machine) { assert.NoError(t, o.stopNode(follower)) },
+		"silent host": func(_ *orchestrator, follower, _ *machine) { follower.Host.IsPoweredOff = true; killNode(follower) },
+		"two nodes":   func(_ *orchestrator, follower, spare *machine) { killNode(follower); killNode(spare) },
+		"zone": func(o *orchestrator, follower, _ *machine) {
+			o.changeNodeList(func() { follower.Entry.Zone = "north" })
+			o.Sleep(2 * maxPropagationDelay)
+			killNode(follower)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			assert.Empty(t, runOperatorScript(1, callkernel.Service{Name: "trucks", Instances: 1}, 5, func(o *orchestrator) error {
+				_, followers, spares := o.classifyMachines()
+				stopNode(o, followers[0], spares[0])
+				o.Sleep(50 * time.Second)
+				assert.False(t, slices.ContainsFunc(spares, func(m *machine) bool { return holdsDatabase(m.Instance, "trucks.0") }))
+				return nil
+			}))
+		})
+	}
 }

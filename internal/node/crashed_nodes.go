@@ -1,0 +1,34 @@
+package node
+
+import (
+	"slices"
+
+	"github.com/gulmarfreight/callkernel/internal/placement"
+)
+
+// listCrashedNodes returns the placed nodes that this process has heard, and that have since stopped alone and without a Shutdown.
+// Nodes that stop together, or with their whole zone, indicate an outage that ends with their disks intact.
+func (n *Node) listCrashedNodes() (crashed []string) {
+	var stopped []*member
+	for _, node := range n.targets.nodes {
+		if m := n.members.byName[node.Name]; m != nil && !n.members.isHeard(node.Name) {
+			stopped = append(stopped, m)
+		}
+	}
+	for _, m := range stopped {
+		hasStoppedTogether := slices.ContainsFunc(stopped, func(other *member) bool {
+			return other != m && (other.lastHeard-m.lastHeard).Abs() <= responseTimeout
+		})
+		if !m.report.IsLeaving && !hasStoppedTogether && n.isZoneRunning(m.report.Node) {
+			crashed = append(crashed, m.report.Node)
+		}
+	}
+	return crashed
+}
+
+// isZoneRunning reports whether node has no zone, or some node of its zone is heard.
+func (n *Node) isZoneRunning(node string) bool {
+	entry, _ := n.record.FindNode(node)
+	return entry.Zone == "" ||
+		slices.ContainsFunc(n.targets.nodes, func(other placement.Node) bool { return other.Zone == entry.Zone && n.members.isHeard(other.Name) })
+}
