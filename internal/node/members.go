@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// reportInterval is how often an unchanged report is repeated.
+	// reportInterval is how often a report is repeated, and a doubted connection is probed.
 	reportInterval = time.Second
 	// responseTimeout is the silence after which a node is not counted on to take an instance.
 	responseTimeout = 3 * time.Second
@@ -26,8 +26,9 @@ const (
 
 // member is another node of the deployment, or one that cannot say which it belongs to.
 type member struct {
-	report                report
-	encoded               []byte
+	report  report
+	encoded []byte
+	// lastHeard also advances while the node is presumed alive (liveness.go).
 	firstHeard, lastHeard time.Duration
 	// isMerged says that this node's record includes one of that process.
 	isMerged bool
@@ -52,8 +53,9 @@ type memberTable struct {
 	// foreignTargets holds the targets whose latest dial has reached another deployment.
 	foreignTargets map[string]bool
 	published      []byte
-	// nextReportTime is when published is repeated.
-	nextReportTime time.Duration
+	// nextReportTime is when published is repeated. From repeatEndTime on, only nodes that send no probes get the repetitions.
+	nextReportTime, repeatEndTime time.Duration
+	livenessState
 }
 
 func newMemberTable(n *Node) memberTable {

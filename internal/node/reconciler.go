@@ -53,6 +53,7 @@ func (n *Node) reconcile() {
 		if n.replicas != nil {
 			n.timeoutFactor = n.replicas.GetTimeoutFactor()
 		}
+		n.members.checkLiveness()
 		n.checkHealth()
 	}
 	n.convertIfNeeded()

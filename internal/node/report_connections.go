@@ -22,6 +22,7 @@ type reportConn struct {
 	// node is the sender's name while it is admitted as a member.
 	node                string
 	openTime, lastHeard time.Duration
+	connLiveness
 	// record has arrived and waits to be merged. isMerged says that an earlier one was.
 	record   *membership.Record
 	isMerged bool
@@ -134,12 +135,16 @@ func (t *memberTable) HandleFrame(conn base.Conn, frame []byte) {
 	if index < 0 || len(frame) == 0 {
 		return
 	}
+	if bytes.Equal(frame, probeFrame) {
+		conn.Send(t.published)
+		return
+	}
 	source := t.conns[index]
 	if err := t.decodeFrame(source, frame); err != nil {
 		conn.Close()
 		return
 	}
-	source.lastHeard = n.getTime()
+	source.lastHeard, source.doubt = n.getTime(), noDoubt
 	sender := t.admitSender(source)
 	if !n.hasTimeouts() {
 		conn.Send(t.published) // No tick repeats it.

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"bytes"
 	"encoding/json"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
@@ -24,6 +23,7 @@ type report struct {
 	// SchemaVersion is that of the sender's program. It is nil if the sender is of an older release.
 	SchemaVersion *int `json:"schema_version,omitempty"`
 	healthReport
+	livenessReport
 	IsFormed  bool `json:"is_formed,omitempty"`
 	WantsInit bool `json:"wants_init,omitempty"`
 	// Deployment, Formation and RecordDigest describe the sender's record. The digest is 0 if it has none: it is of an
@@ -92,6 +92,7 @@ func (t *memberTable) publishReport() {
 		IsObserver: n.options.IsObserver, IsLeaving: n.isLeaving, IsRemoved: n.isRemoved(), SchemaVersion: &n.options.SchemaVersion,
 		healthReport: n.health.report, IsFormed: n.record.Formation == membership.Formed, WantsInit: n.initCount > 0,
 	}
+	own.AnswersProbes, own.Unheard = n.hasTimeouts(), t.unheard
 	if record := &n.record; n.hasRecord() {
 		own.Deployment, own.Formation, own.RecordDigest = record.Deployment, record.Formation, record.digest
 		own.IsRecordUnsaved = record.digest != record.savedDigest && (record.Deployment == 0 || !own.IsFormed)
@@ -114,12 +115,5 @@ func (t *memberTable) publishReport() {
 		}
 	}
 	encoded, _ := json.Marshal(own) // Its types cannot fail.
-	// On a congested node, changes wait for the next repetition. Each report is a packet to every node of the service.
-	canSendChange := n.timeoutFactor <= 2 || n.isLeaving
-	if now := n.getTime(); canSendChange && !bytes.Equal(encoded, t.published) || now >= t.nextReportTime {
-		t.published, t.nextReportTime = encoded, now+reportInterval-tickInterval/2 // The tick that repeats it can be early.
-		for _, conn := range t.conns {
-			conn.Send(encoded)
-		}
-	}
+	t.sendReport(encoded)
 }

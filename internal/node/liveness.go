@@ -1,0 +1,131 @@
+package node
+
+import (
+	"bytes"
+	"slices"
+	"time"
+)
+
+// A node sends its report to every connection when it changes, but does not keep repeating it, so its periodic traffic does not grow
+// with the size of its service (journal/report-probes.md). Instead it presumes that a peer with an open connection is alive, until
+// one of these makes the connection doubted:
+//
+//   - It is the connection's turn. A node doubts one in each reportInterval, and less often the more nodes share a group with it,
+//     since those notice a silence first.
+//   - The peer shares a group with this node, and its replication frames have stopped.
+//   - A node of the service, or this one, reports the peer as unheard.
+//   - This node has just found a peer unheard, and so may be on one side of a partition.
+//
+// A doubted connection is probed once in each reportInterval, and the peer answers with its report. Its lastHeard advances only
+// with frames, as does that of a peer which answers no probes and repeats its report instead.
+
+// changeRepeatTime is how long a changed report is repeated to every connection, because a frame may be lost.
+const changeRepeatTime = 5 * reportInterval / 2
+
+// probeFrame asks for the receiver's report. Only a node whose report has AnswersProbes gets one.
+var probeFrame = []byte(`{"probe":true}`)
+
+// livenessReport is the part of a report that replaces its repetitions.
+type livenessReport struct {
+	// AnswersProbes also says that the sender needs no repetitions of an unchanged report.
+	AnswersProbes bool `json:"answers_probes,omitempty"`
+	// Unheard lists, sorted, the nodes that have a connection to the sender, but do not answer its probes.
+	Unheard []string `json:"unheard,omitempty"`
+}
+
+// doubt says why the peer of a connection is not presumed alive. Its next frame clears it.
+type doubt int
+
+const (
+	noDoubt doubt = iota
+	// reportedDoubt follows from an Unheard list. It adds the peer to no further list, since each change of a report reaches all nodes.
+	reportedDoubt
+	ownDoubt
+)
+
+// connLiveness is the state of the probes of one connection.
+type connLiveness struct {
+	doubt         doubt
+	nextProbeTime time.Duration
+}
+
+// livenessState is the state of the probes of all connections.
+type livenessState struct {
+	unheard []string
+	// turnCount rotates the connection that is doubted at nextTurnTime.
+	turnCount    int
+	nextTurnTime time.Duration
+}
+
+// getRepeatTime returns when something that is done now is due again. The tick that repeats it can be early.
+func getRepeatTime(now time.Duration) time.Duration { return now + reportInterval - tickInterval/2 }
+
+// checkLiveness runs on each tick, before anything reads lastHeard.
+func (t *memberTable) checkLiveness() {
+	n, now := t.node, t.node.getTime()
+	var silences map[string]time.Duration
+	if n.replicas != nil {
+		silences = n.replicas.GetPeerSilences()
+	}
+	if now >= t.nextTurnTime && len(t.conns) > 0 {
+		t.turnCount, t.nextTurnTime = t.turnCount+1, getRepeatTime(now)+time.Duration(len(silences))*reportInterval
+		t.conns[(uint64(t.turnCount)+n.processID>>1)%uint64(len(t.conns))].doubt = ownDoubt
+	}
+	// The first start and a shutdown decide from who responds now.
+	doubtsAll := t.updateUnheard() || !n.isFormed() || n.isLeaving
+	reported := slices.Clone(t.unheard)
+	for _, m := range t.byName {
+		if now-m.lastHeard <= responseTimeout {
+			reported = append(reported, m.report.Unheard...)
+		}
+	}
+	for _, conn := range t.conns {
+		switch sender, silence := t.findSender(conn), silences[conn.node]; {
+		case !conn.report.AnswersProbes:
+			continue
+		case doubtsAll || silence > reportInterval:
+			conn.doubt = ownDoubt
+		case slices.Contains(reported, conn.node):
+			conn.doubt = max(conn.doubt, reportedDoubt)
+		case conn.doubt == noDoubt:
+			if conn.lastHeard = max(conn.lastHeard, now-silence); sender != nil {
+				sender.lastHeard = max(sender.lastHeard, conn.lastHeard)
+			}
+		}
+		if conn.doubt != noDoubt && now >= conn.nextProbeTime {
+			conn.nextProbeTime = getRepeatTime(now)
+			conn.Send(probeFrame)
+		}
+	}
+}
+
+// updateUnheard reports whether the list has gained a node.
+func (t *memberTable) updateUnheard() (hasGrown bool) {
+	var unheard []string
+	for _, conn := range t.conns {
+		isOverdue := t.node.getTime()-conn.lastHeard > t.node.scaleTimeout(suspicionTimeout)
+		if conn.doubt == ownDoubt && conn.report.AnswersProbes && conn.node != "" && isOverdue {
+			unheard, hasGrown = append(unheard, conn.node), hasGrown || !slices.Contains(t.unheard, conn.node)
+		}
+	}
+	slices.Sort(unheard)
+	t.unheard = slices.Compact(unheard)
+	return hasGrown
+}
+
+// sendReport sends the encoded report of this node if it has changed or is due.
+func (t *memberTable) sendReport(encoded []byte) {
+	n, now, hasChanged := t.node, t.node.getTime(), !bytes.Equal(encoded, t.published)
+	// On a congested node, changes wait for the next repetition. Each is a packet to every node of the service.
+	if canSendChange := n.timeoutFactor <= 2 || n.isLeaving; now < t.nextReportTime && !(hasChanged && canSendChange) {
+		return
+	}
+	if t.published, t.nextReportTime = encoded, getRepeatTime(now); hasChanged {
+		t.repeatEndTime = now + changeRepeatTime
+	}
+	for _, conn := range t.conns {
+		if now < t.repeatEndTime || !conn.report.AnswersProbes || !n.hasTimeouts() {
+			conn.Send(encoded)
+		}
+	}
+}
