@@ -21,6 +21,8 @@ const (
 	defaultQueryTimeout = 5 * time.Second
 	// defaultQueryLimit bounds the queries of one kind that an instance holds at once, most of which wait for a reader.
 	defaultQueryLimit = 4096
+	// maxGrownStackCount bounds those of them that hold a stack of SQLite's size while they wait.
+	maxGrownStackCount = 256
 )
 
 // QueryHandler answers a query in a read-only transaction.
@@ -174,8 +176,10 @@ func (k *Kernel) runQuery(ctx context.Context, query *registeredQuery, payload [
 		limit = defaultQueryLimit
 	}
 	defer query.activeCount.Add(-1)
-	if query.activeCount.Add(1) > limit {
+	if activeCount := query.activeCount.Add(1); activeCount > limit {
 		return nil, base.Errorf(base.CodeBacklogFull, "instance %s already has %d of these queries", k.Self.Name, limit)
+	} else if activeCount <= maxGrownStackCount {
+		growStack(0)
 	}
 	if timeout := query.policy.AttemptTimeout; timeout > 0 {
 		var cancel context.CancelFunc
@@ -206,4 +210,13 @@ func (k *Kernel) runQuery(ctx context.Context, query *registeredQuery, payload [
 		return nil, err // View has found the replica damaged, and k.Err is nil until the writer has stopped.
 	}
 	return nil, protocol.ConvertHandlerError(err)
+}
+
+// growStack makes the runtime enlarge the goroutine's stack to what SQLite needs. A growth costs time for each frame on the
+// stack, and took a tenth of a query's CPU time when it happened inside SQLite. index keeps the compiler from omitting the frame.
+//
+//go:noinline
+func growStack(index int) byte {
+	var frame [12 << 10]byte
+	return frame[index]
 }
