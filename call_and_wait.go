@@ -21,9 +21,15 @@ func (m *Method[Req, Resp]) CallAndWait(ctx context.Context, k *Kernel, request 
 func (m *Method[Req, Resp]) SubmitAndWait(
 	ctx context.Context, node *Node, idempotencyKey string, request Req, options ...CallOption,
 ) (response Resp, err error) {
-	id, err := m.Submit(ctx, node, idempotencyKey, request, options...)
-	if err != nil {
+	submitted, err := m.submitCall(ctx, node, idempotencyKey, request, options, true)
+	switch {
+	case err != nil:
+		return response, err
+	case !submitted.State.IsFinal():
+		return m.WaitAt(ctx, node, submitted.ID)
+	}
+	if err := m.checkOwnCall(&submitted); err != nil {
 		return response, err
 	}
-	return m.WaitAt(ctx, node, id)
+	return m.decodeResponse(&submitted)
 }

@@ -5,6 +5,7 @@ import (
 	"iter"
 	"slices"
 
+	"github.com/gulmarfreight/callkernel/internal/engine"
 	"github.com/gulmarfreight/callkernel/internal/protocol"
 )
 
@@ -15,11 +16,22 @@ import (
 // The key is hashed like a routing key, so the node's service must set [Service.Instances] or assign its shards. With Instances,
 // a key keeps its owner for good. A listed instance that is given another's shards gets neither its rows nor its keys.
 func (m *Method[Req, Resp]) Submit(ctx context.Context, node *Node, idempotencyKey string, request Req, options ...CallOption) (CallID, error) {
+	submitted, err := m.submitCall(ctx, node, idempotencyKey, request, options, false)
+	return submitted.ID, err
+}
+
+func (m *Method[Req, Resp]) submitCall(
+	ctx context.Context, node *Node, idempotencyKey string, request Req, options []CallOption, awaitsResult bool,
+) (submitted engine.Call, err error) {
 	var call protocol.CallRequest
 	if err := m.fillCall(&call, request, append(slices.Clip(options), WithIdempotencyKey(idempotencyKey))); err != nil {
-		return CallID{}, err
+		return submitted, err
 	}
-	return m.sendCall(&call, func() (CallID, error) { return node.runtime.Submit(ctx, &call) })
+	_, err = m.sendCall(&call, func() (_ CallID, err error) {
+		submitted, err = node.runtime.Submit(ctx, &call, awaitsResult)
+		return submitted.ID, err
+	})
+	return submitted, err
 }
 
 // WaitAt is [Method.Wait] for a call of any instance of node's service. It continues through failovers.

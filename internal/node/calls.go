@@ -12,16 +12,22 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/record"
 )
 
-// maxCachedEpochs bounds requestTable.owners. Each takeover adds one epoch.
-const maxCachedEpochs = 1 << 14
+const (
+	// maxCachedEpochs bounds requestTable.owners. Each takeover adds one epoch.
+	maxCachedEpochs = 1 << 14
+	// submitResultTimeout bounds how long a submitter lacks the id of its committed call. A repeated request finds that call
+	// only while its idempotency key is retained.
+	submitResultTimeout = minResendTimeout / 2
+)
 
-// Submit commits call on the instance that owns its idempotency key.
-func (n *Node) Submit(ctx context.Context, call *protocol.CallRequest) (base.CallID, error) {
+// Submit commits call on the instance that owns its idempotency key, and returns a call with at least its id. With
+// awaitsResult, another node answers with the final state and the response of a call that ends soon, which saves a request.
+func (n *Node) Submit(ctx context.Context, call *protocol.CallRequest, awaitsResult bool) (engine.Call, error) {
 	if err := record.CheckSize("request", len(call.Payload), n.options.Limits.MaxPayloadBytes); err != nil {
-		return base.CallID{}, err
+		return engine.Call{}, err
 	}
 	if err := call.CheckRoutingKey(n.options.GetDirectory(), &n.options.Limits); err != nil {
-		return base.CallID{}, err
+		return engine.Call{}, err
 	}
 	engine.InterceptCall(ctx, n.options.Interceptor, call, n.logger.Debug)
 	service, shard := n.getService(), directory.GetShard(call.IdempotencyKey)
@@ -29,14 +35,15 @@ func (n *Node) Submit(ctx context.Context, call *protocol.CallRequest) (base.Cal
 	if service.Instances > 0 {
 		owner = service.GetOwner(shard)
 	} else if !hasOwner {
-		return base.CallID{}, base.Errorf(base.CodeInvalidArgument,
+		return engine.Call{}, base.Errorf(base.CodeInvalidArgument,
 			`Submit needs "instances" or "shards" for service %q in the directory, so that a key keeps its owner when a node is added`, service.Name)
 	}
-	answer, err := n.sendRequest(ctx, request{kind: kindSubmit, instance: owner, call: *call})
+	awaitsResult = awaitsResult && (*n.leaders.Load())[owner].node != n.options.Self.Name
+	answer, err := n.sendRequest(ctx, request{kind: kindSubmit, instance: owner, call: *call, awaitsResult: awaitsResult})
 	if err == nil {
 		n.rememberOwner(answer.call.ID, owner)
 	}
-	return answer.call.ID, err
+	return answer.call, err
 }
 
 // Cancel commits a cancel request on the instance that made the call id.
@@ -177,12 +184,27 @@ func (n *Node) executeRequest(ctx context.Context, message request) (answer resp
 	if err == nil {
 		answer, err = executeOnEngine(ctx, running, &message)
 	}
+	if err == nil && message.kind == kindSubmit && message.awaitsResult {
+		n.awaitResult(ctx, running, message.call.Method, &answer.call)
+	}
 	isDamaged := base.GetCode(err) == base.CodeCorrupt && kernel.isStoppedBy(ctx, running, err)
 	if cause := running.Err(); isDamaged || cause != nil && errors.Is(err, cause) {
 		err = errRerouted
 	}
 	answer.err = err
 	return answer
+}
+
+// awaitResult completes submitted, which has only its id, if that call ends within submitResultTimeout.
+func (n *Node) awaitResult(ctx context.Context, running *engine.Engine, method base.MethodName, submitted *engine.Call) {
+	ctx, cancel := base.WithTimeout(ctx, n.scheduler, submitResultTimeout)
+	defer cancel()
+	condition := record.WaitCondition{Kind: record.WaitForResult, Method: method}
+	// After an error, the submitter waits with a request of its own, which reports a lasting one.
+	_ = running.WaitForCall(ctx, submitted.ID, engine.ResponsePayload, condition, func(call *engine.Call) error {
+		*submitted = *call
+		return nil
+	})
 }
 
 func executeOnEngine(ctx context.Context, running *engine.Engine, message *request) (response, error) {

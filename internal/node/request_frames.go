@@ -37,11 +37,13 @@ type request struct {
 	callID    base.CallID
 	condition record.WaitCondition
 	payloads  engine.Payloads
+	// awaitsResult lets the response to kindSubmit wait up to submitResultTimeout for the call's result.
+	awaitsResult bool
 }
 
 type response struct {
 	err error
-	// cancelID answers kindCancel. call answers kindRead, and its id kindSubmit.
+	// cancelID answers kindCancel. call answers kindRead, and kindSubmit with its id or its final state.
 	cancelID base.CancelID
 	call     engine.Call
 }
@@ -63,15 +65,17 @@ func (r *request) codeFields(c *binenc.Coder) {
 }
 
 // encode appends the kind of a read's condition, or the header of the payload's envelope. A node of wire version 3 neither
-// sends nor reads them, and so answers a read with any revision from MinRevision on.
+// sends nor reads them, and so answers a read with any revision from MinRevision on. awaitsResult follows the header, and an
+// earlier node ignores it. It is left out where an empty header would make that node discard TrailerBytes.
 func (r *request) encode() []byte {
 	sent, encoder := *r, binenc.NewEncoder(nil)
 	legacy, header, trailerBytes := envelope.Split(r.call.Payload, base.PayloadBytesCeiling)
 	sent.call.Payload, sent.call.TrailerBytes = legacy, r.call.TrailerBytes+trailerBytes
 	if sent.codeFields(&encoder); r.kind == kindRead {
 		sent.condition.CodeKind(&encoder)
-	} else if len(header) > 0 {
+	} else if len(header) > 0 || r.awaitsResult && sent.call.TrailerBytes == 0 {
 		encoder.Bytes(&header)
+		encoder.Bool(&sent.awaitsResult)
 	}
 	return encoder.Buffer()
 }
@@ -87,7 +91,9 @@ func decodeRequest(frame []byte) (message request, err error) {
 		message.condition.CodeKind(&decoder)
 	default:
 		var header []byte
-		decoder.Bytes(&header)
+		if decoder.Bytes(&header); len(decoder.Buffer()) > 0 {
+			decoder.Bool(&message.awaitsResult)
+		}
 		message.call.Payload, message.call.TrailerBytes = envelope.Join(message.call.Payload, header), 0
 	}
 	return message, decoder.Err()

@@ -71,3 +71,14 @@ func FuzzResponseFrames(f *testing.F) {
 		require.Equal(t, first, second)
 	})
 }
+
+func TestSubmitAwaitsResultUnlessAnEarlierNodeWouldMisreadIt(t *testing.T) {
+	for trailerBytes, expected := range []bool{true, false} {
+		sent := request{kind: kindSubmit, instance: "trucks.1", awaitsResult: true}
+		sent.call.Payload, sent.call.TrailerBytes = []byte("payload"), trailerBytes
+		received, err := decodeRequest(sent.encode())
+		require.NoError(t, err)
+		require.Equal(t, expected, received.awaitsResult)
+		require.Equal(t, sent.call, received.call)
+	}
+}

@@ -89,6 +89,13 @@ func (f *fleet) submitBooking(ctx context.Context, node *callkernel.Node, key in
 	if f.services[0].Keyed {
 		routing = callkernel.WithRoutingKey(strconv.Itoa(key))
 	}
+	if key%4 == 1 { // The Submit that follows must find this call.
+		if response, err := bookTruck.SubmitAndWait(ctx, node, strconv.Itoa(key), key, routing); err != nil {
+			return ignoreRefusal(fmt.Errorf("submit and wait for %d: %w", key, err))
+		} else if response != key {
+			return fmt.Errorf("the call for key %d returned %d", key, response)
+		}
+	}
 	id, err := bookTruck.Submit(ctx, node, strconv.Itoa(key), key, routing)
 	if err != nil {
 		return ignoreRefusal(fmt.Errorf("submit %d: %w", key, err))
