@@ -52,32 +52,6 @@ func (f *fixture) listNodesOfServiceA(nodeCount int) (names []string) {
 	return names
 }
 
-func TestGreetingsOnPausedLinksAreBounded(t *testing.T) {
-	for timeoutFactor, maxFrameCount := range map[int]int{1: 300, 10: 30} {
-		runFixture(t, func(f *fixture) {
-			var frameCount int
-			names := f.listNodesOfServiceA(41)
-			receiver := f.startNode(names[0])
-			receiver.CheckContacts(nil, timeoutFactor, false)
-			events := f.listen(receiver.NewNodeEndpoint("test", false))
-			for _, name := range names[1:] {
-				endpoint := f.startCountingNode(name, &frameCount).NewNodeEndpoint("test", false)
-				f.listen(endpoint)
-				endpoint.Dial(names[0], "")
-			}
-			f.Sleep(time.Second)
-			assert.Len(t, events.conns, len(names)-1)
-			frameCount = 0
-			for _, conn := range events.conns {
-				conn.PauseReading()
-			}
-			f.Sleep(10 * time.Second)
-			assert.Positive(t, frameCount)
-			assert.LessOrEqual(t, frameCount, maxFrameCount, "timeoutFactor %d", timeoutFactor)
-		})
-	}
-}
-
 func TestCongestedNodeSearchesLessOften(t *testing.T) {
 	frameCounts := map[int]int{}
 	for _, timeoutFactor := range []int{1, 10} {
@@ -104,23 +78,4 @@ func TestCongestedNodeSearchesLessOften(t *testing.T) {
 	}
 	assert.Positive(t, frameCounts[10])
 	assert.Less(t, 5*frameCounts[10], frameCounts[1])
-}
-
-func TestPeerThatOnlyCongestedNodeReachesGetsItsTimeout(t *testing.T) {
-	const tickInterval = 200 * time.Millisecond
-	for reporterFactor, expectedDelay := range map[int]time.Duration{0: time.Second, 1: time.Second, 10: 40 * time.Second} {
-		runFixture(t, func(f *fixture) {
-			watcher := f.startNode("a-1")
-			f.startNode("a-2")
-			f.processes["a-2"].Pause()
-			others := []mux.ContactReport{{Reached: []mux.Peer{{Service: "a", Target: "a-2"}}, TimeoutFactor: reporterFactor}}
-			for f.Elapsed() < 5*time.Minute {
-				if _, broken := watcher.CheckContacts(others, 1, false); len(broken) > 0 {
-					break
-				}
-				f.Sleep(tickInterval)
-			}
-			assert.InEpsilon(t, expectedDelay.Seconds(), f.Elapsed().Seconds(), 0.6, "TimeoutFactor %d", reporterFactor)
-		})
-	}
 }

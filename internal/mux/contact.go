@@ -4,26 +4,26 @@ import (
 	"cmp"
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 )
 
-// A node cannot tell a broken link from a dead peer, but its service can: the link is broken if another node reaches the
-// peer. Contact is a round trip, an offer and its greeting, so a fault in either direction counts.
+// A node cannot tell a broken link from a dead peer, but its service can: the link is broken if another node reaches the peer.
 //
-//  1. A node probes its links to other services in turn. It watches a peer that does not answer, and reports it as silent.
-//  2. The other nodes then watch that peer too, and report it as reached while it answers them.
-//  3. A silent peer that another node has reached is behind a broken link.
+//  1. A node watches a peer that does not answer a probe (probes.go) or whose link has closed, and reports it as silent.
+//  2. The nodes that could take its instances then watch that peer too, and report it as reached while it answers them.
+//  3. A peer that another node has reached is behind a broken link if it fails a test (isUnreachable).
 //
 // The durations are numbers of the ticks that CheckContacts has not skipped, so a node that was paused blames no peer.
-// Overloaded peers are silent too, and watches add to their load. A congested node, and one that has spent its budget
-// on watches, therefore skips ticks, which both bounds its traffic and lengthens its timeouts (journal/idle-nodes.md).
+// Overloaded peers are silent too, and watches add to their load (journal/saturated-hosts.md).
+//
+// Invariants:
+//   - A dial in progress fails no test: a handshake can take any time on a busy host, and a connection attempt has its own timeout.
+//   - A link that carries calls fails a test only if the peer, this node and the reporter are all free of congestion.
+//   - A report starts a watch only on the nodes that it concerns, so watches do not spread through a service.
+//   - A congested node, and one that has spent its budget, skips ticks, which bounds its traffic and lengthens its timeouts.
 const (
-	// rotationTicks is the time in which each link to another service is probed. At least one is probed on each tick,
-	// unless the node is quiescent.
-	rotationTicks = 50
-	// A peer is silent after silentTicks without an answer, and unreachable after unreachableTicks.
+	// A peer is silent after silentTicks without an answer. A test takes unreachableTicks, times the highest timeout factor.
 	silentTicks      = 2
 	unreachableTicks = 4
 	// watchTicks is how long a peer is watched without a reason, and maxWatches bounds the work that dead peers cause.
@@ -38,12 +38,9 @@ const (
 	maxBudget     = 200
 	// redialTicks separates the dials to an unreachable peer.
 	redialTicks = 2
-	// suspiciousLocates is the number of recent requests for locations which suggests that a peer cannot reach a node of this service.
-	suspiciousLocates = 4
-	// pausedGreetingInterval is how often a link that is not read shows its peer that it is not broken. All links
-	// together send at most maxPausedGreetings in that time. A peer that misses them probes the node on an internal link.
-	pausedGreetingInterval = 200 * time.Millisecond
-	maxPausedGreetings     = 4
+	// slowAnswerFactor is the timeout factor of a peer that may not be reading its links, and maxAnswerFactor bounds a received one.
+	slowAnswerFactor = 2
+	maxAnswerFactor  = 10
 )
 
 // Peer is another node. Target is its name, or an address from DNS.
@@ -52,12 +49,19 @@ type Peer struct {
 	Target  string `json:"target"`
 }
 
+// ReachedPeer is a peer that answers the reporter.
+type ReachedPeer struct {
+	Peer
+	// TimeoutFactor is the higher of those of the reporter and the peer.
+	TimeoutFactor int `json:"timeout_factor,omitempty"`
+	// MissedNode is a node of this service for whose instance the peer keeps searching, or empty.
+	MissedNode string `json:"missed_node,omitempty"`
+}
+
 // ContactReport is what a node tells the other nodes of its service about the peers that it watches.
 type ContactReport struct {
-	Silent  []Peer `json:"silent,omitempty"`
-	Reached []Peer `json:"reached,omitempty"`
-	// TimeoutFactor is that of the node if Reached is not empty. A congested node counts a slow peer as reached.
-	TimeoutFactor int `json:"timeout_factor,omitempty"`
+	Silent  []Peer        `json:"silent,omitempty"`
+	Reached []ReachedPeer `json:"reached,omitempty"`
 }
 
 // contactTable holds the watched peers. Mux.mutex guards it.
@@ -70,6 +74,8 @@ type contactTable struct {
 	probeCount int
 	// spentBudget is what has not been regained yet, and skippedCount counts the ticks since congestion last allowed one.
 	spentBudget, skippedCount int
+	// pauseEnd is watchTicks after the latest tick in which a link was paused.
+	pauseEnd int
 	// report and broken are the results of the latest tick that was not skipped.
 	report ContactReport
 	broken []Peer
@@ -84,45 +90,54 @@ func (t *contactTable) admitTick(timeoutFactor int) bool {
 	return t.spentBudget <= maxBudget
 }
 
-// linkContact is the state of a link's probes.
-type linkContact struct {
-	// probeAge is the number of ticks since the oldest unanswered probe plus 1, or 0.
-	probeAge int
-	// locateCount counts the peer's requests for locations, and decays.
-	locateCount int
-	// hasGreetingAlarm says that greetWhilePaused is due.
-	hasGreetingAlarm bool
+func (t *contactTable) notePause() { t.pauseEnd = t.tick + watchTicks }
+
+// getAnswerFactor returns by how much a peer should lengthen its wait for this node's greetings.
+func (m *Mux) getAnswerFactor() int {
+	if m.contacts.tick < m.contacts.pauseEnd {
+		return max(m.timeoutFactor, slowAnswerFactor)
+	}
+	return m.timeoutFactor
 }
 
 type watch struct {
 	Peer
-	// silence counts the ticks since the latest answer.
-	silence int
-	// isOwn says that this node has noticed the silence itself. isTested says that it has had a link to the peer or has dialed it.
-	isOwn, isTested, hasAnswered bool
-	// isReachedByOthers is the state of the previous tick.
-	isReachedByOthers bool
-	// neededAt is the latest tick with a reason for the watch, and until searchEnd the peer seems to miss a node of this service.
+	// silence counts the ticks since the latest answer, and the others those of them in which that link was open.
+	silence, sharedSilence, internalSilence int
+	// hasLostLink says that a link has closed or a dial has failed since that answer. isBroken lasts until the next one.
+	hasLostLink, isBroken bool
+	// isOwn says that this node has noticed the silence itself.
+	isOwn bool
+	// answerFactor is the timeout factor in the peer's latest answer, or 0 without one.
+	answerFactor int
+	// reachedFactor is the lowest TimeoutFactor with which other nodes report the peer as reached, or 0 if none does.
+	reachedFactor int
+	// neededAt is the latest tick with a reason for the watch, and until searchEnd the peer seems not to reach missedNode.
 	neededAt, searchEnd int
+	missedNode          string
+}
+
+func (t *contactTable) findWatch(peer Peer) *watch {
+	if index := slices.IndexFunc(t.watches, func(w *watch) bool { return w.Peer == peer }); index >= 0 {
+		return t.watches[index]
+	}
+	return nil
 }
 
 // addWatch returns nil if the node watches too many peers.
 func (t *contactTable) addWatch(peer Peer) *watch {
-	if index := slices.IndexFunc(t.watches, func(w *watch) bool { return w.Peer == peer }); index >= 0 {
-		return t.watches[index]
+	w := t.findWatch(peer)
+	if w == nil && len(t.watches) < maxWatches {
+		w = &watch{Peer: peer, neededAt: t.tick}
+		t.watches = append(t.watches, w)
 	}
-	if len(t.watches) == maxWatches {
-		return nil
-	}
-	added := &watch{Peer: peer, neededAt: t.tick}
-	t.watches = append(t.watches, added)
-	return added
+	return w
 }
 
-// suspect watches a peer that has not answered this node for silence ticks.
+// suspect watches a peer that has not answered on its shared link for silence ticks.
 func (t *contactTable) suspect(peer Peer, silence int) {
 	if w := t.addWatch(peer); w != nil && !w.isOwn {
-		w.isOwn, w.isTested, w.silence = true, true, max(w.silence, silence)
+		w.isOwn, w.silence, w.sharedSilence = true, max(w.silence, silence), max(w.sharedSilence, silence)
 	}
 }
 
@@ -140,48 +155,34 @@ func (m *Mux) HasSuspicions() bool {
 	return len(m.contacts.watches) > 0 || slices.ContainsFunc(m.listOpenLinks(), func(l *link) bool { return l.probeAge > 1 })
 }
 
-func (m *Mux) noteGreeting(l *link) {
+func (m *Mux) isLinkTo(l *link, peer Peer) bool {
+	return peer.Service == l.service && (l.leadsTo(peer.Target) || l.dialedTarget != "" && l.dialedTarget == m.addresses[peer.Target])
+}
+
+func (m *Mux) noteGreeting(l *link, greeting controlFrame) {
 	l.probeAge = 0
 	for _, w := range m.contacts.watches {
 		if w.Service == l.service && l.leadsTo(w.Target) {
-			w.silence, w.hasAnswered = 0, true
+			w.silence, w.sharedSilence, w.internalSilence, w.hasLostLink, w.isBroken = 0, 0, 0, false, false
+			w.answerFactor = int(min(cmp.Or(greeting.timeoutFactor, slowAnswerFactor), maxAnswerFactor))
 		}
 	}
 }
 
-// noteLinkLoss watches the peer of a link to another service that has closed or could not be dialed.
+// noteLinkLoss follows a link that has closed or could not be dialed. It watches the peer of one to another service.
 func (m *Mux) noteLinkLoss(l *link) {
 	peer := Peer{l.service, l.getTarget()}
-	if m.options.IsPinned || l.isInternal || l.service == "" || l.service == m.options.Service {
-		return
-	}
-	if m.canDial(peer.Target) {
+	if !m.options.IsPinned && !l.isInternal && l.service != "" && l.service != m.options.Service && m.canDial(peer.Target) {
 		m.contacts.suspect(peer, 0)
+	}
+	for _, w := range m.contacts.watches {
+		w.hasLostLink = w.hasLostLink || m.isLinkTo(l, w.Peer)
 	}
 }
 
 func (m *Mux) canDial(target string) bool {
 	_, isListed := m.options.GetDirectory().GetNode(target)
 	return isListed || base.IsAddress(target) || m.addresses[target] != ""
-}
-
-// greetWhilePaused answers the probes that a paused link does not read, so that an overloaded node causes no move.
-func (m *Mux) greetWhilePaused(l *link) {
-	if l.hasGreetingAlarm {
-		return
-	}
-	l.hasGreetingAlarm = true
-	m.greetedLinkCount++
-	intervalCount := m.timeoutFactor * ((m.greetedLinkCount + maxPausedGreetings - 1) / maxPausedGreetings)
-	m.options.Scheduler.AfterFunc(time.Duration(intervalCount)*pausedGreetingInterval, func() {
-		m.update(func(*events) {
-			m.greetedLinkCount--
-			if l.hasGreetingAlarm = false; l.pausedCount > 0 && l.isMultiplexed && !l.isClosed && !m.isClosed {
-				m.sendGreeting(l)
-				m.greetWhilePaused(l)
-			}
-		})
-	})
 }
 
 // CheckContacts runs on each tick of a node that is not pinned. others are the reports of the other nodes of its service, and
@@ -196,111 +197,91 @@ func (m *Mux) CheckContacts(others []ContactReport, timeoutFactor int, isQuiesce
 		t.tick++
 		maps.DeleteFunc(t.failedAt, func(_ Peer, tick int) bool { return t.tick-tick > failureTicks })
 		m.probeLinks(isQuiescent)
-		isRequested, reachedFactors := m.watchReportedPeers(others)
+		isRequested := m.watchReportedPeers(others)
 		for _, w := range t.watches {
-			// The peer gets as long to answer this node as it had to answer the other one.
-			isReached := reachedFactors[w.Peer] > 0
-			silenceLimit := max(getSilenceLimit(timeoutFactor), getSilenceLimit(reachedFactors[w.Peer])) / timeoutFactor
-			// A peer that has been down for a while may only just have returned, so it gets further probes first.
-			if isReached && !w.isReachedByOthers && w.silence > silenceLimit+1 {
-				w.silence = silentTicks
-			}
-			w.isReachedByOthers = isReached
-			isSilent, isUnreachable := w.isTested && w.silence >= silentTicks, w.isTested && w.silence >= silenceLimit
-			if isUnreachable && isReached { // The peer is not restarting, so this node may vouch for it once the link works.
-				delete(t.failedAt, w.Peer)
+			isReached, isSilent := w.reachedFactor > 0, w.silence >= silentTicks
+			if isUnreachable := m.isUnreachable(w); isUnreachable && isReached {
+				w.isBroken = true
+				delete(t.failedAt, w.Peer) // The peer is not restarting, so this node may vouch for it once the link works.
 			} else if isUnreachable {
 				t.failedAt[w.Peer] = t.tick
 			}
 			_, hasFailed := t.failedAt[w.Peer]
-			switch {
+			switch isMissing := t.tick < w.searchEnd; {
 			case isSilent && isReached:
-				if w.neededAt, own.Silent = t.tick, append(own.Silent, w.Peer); isUnreachable {
+				if w.neededAt, own.Silent = t.tick, append(own.Silent, w.Peer); w.isBroken {
 					broken = append(broken, w.Peer)
 				}
 			case isSilent && w.isOwn:
 				own.Silent = append(own.Silent, w.Peer)
-			// A peer without a known address is not probed once its link has closed, so it is neither silent nor reached.
-			case w.silence < silentTicks && w.hasAnswered && !hasFailed && (isRequested[w.Peer] || t.tick < w.searchEnd):
-				w.neededAt, own.Reached, own.TimeoutFactor = t.tick, append(own.Reached, w.Peer), timeoutFactor
+			case !isSilent && w.answerFactor > 0 && !hasFailed && (isRequested[w.Peer] || isMissing):
+				reached := ReachedPeer{Peer: w.Peer, TimeoutFactor: max(timeoutFactor, w.answerFactor)}
+				if isMissing {
+					reached.MissedNode = w.missedNode
+				}
+				w.neededAt, own.Reached = t.tick, append(own.Reached, reached)
 			}
 		}
-		t.watches = slices.DeleteFunc(t.watches, func(w *watch) bool { return !m.continueWatch(w, due) })
+		t.watches = slices.DeleteFunc(t.watches, func(w *watch) bool { return !m.continueWatch(w, isRequested[w.Peer], due) })
 		t.report, t.broken, t.spentBudget = own, broken, t.spentBudget+len(t.watches)
 	})
 	return own, broken
 }
 
-// getSilenceLimit returns the ticks, skipped ones included, after which a node with timeoutFactor counts a peer as unreachable.
-func getSilenceLimit(timeoutFactor int) int {
-	return unreachableTicks * ((timeoutFactor + 1) / 2) * timeoutFactor
+// getTestTicks returns for how many ticks, skipped ones excluded, a link to the peer of w may leave its probes unanswered.
+func (m *Mux) getTestTicks(w *watch) int {
+	return unreachableTicks * max(w.reachedFactor, m.timeoutFactor) / m.timeoutFactor
 }
 
-// probeLinks probes the next links to other services, and watches the peers of those that have not answered.
-func (m *Mux) probeLinks(isQuiescent bool) {
-	t := &m.contacts
-	links := slices.DeleteFunc(m.listOpenLinks(), func(l *link) bool { return !l.isMultiplexed || l.isInternal || l.service == m.options.Service })
-	for _, l := range links {
-		peer := Peer{l.service, l.node}
-		switch {
-		case l.pausedCount > 0: // This node does not read the answer.
-			l.probeAge = 0
-		case l.probeAge >= silentTicks:
-			t.suspect(peer, silentTicks)
-		case l.probeAge > 0:
-			l.probeAge++
-		}
-		if l.locateCount >= suspiciousLocates {
-			if w := t.addWatch(peer); w != nil {
-				w.searchEnd = t.tick + watchTicks
-			}
-		}
-		if t.tick%watchTicks == 0 {
-			l.locateCount /= 2
-		}
-	}
-	remainder := rotationTicks - 1
-	if isQuiescent {
-		remainder = t.tick * len(links) % rotationTicks
-	}
-	for range (len(links) + remainder) / rotationTicks {
-		t.probeCount++
-		l := links[t.probeCount%len(links)]
-		l.probeAge = max(l.probeAge, 1)
-		l.sendOffer()
-	}
+// isUnreachable reports whether the peer has failed a test.
+func (m *Mux) isUnreachable(w *watch) bool {
+	testTicks, isCongested := m.getTestTicks(w), max(w.reachedFactor, m.timeoutFactor) > 1
+	return w.internalSilence >= testTicks || w.hasLostLink && w.silence >= testTicks || !isCongested && w.sharedSilence >= testTicks
 }
 
-// watchReportedPeers returns the peers that other nodes report as silent, and for each reached one the lowest TimeoutFactor of its reports.
-func (m *Mux) watchReportedPeers(others []ContactReport) (isRequested map[Peer]bool, reachedFactors map[Peer]int) {
+// watchReportedPeers sets each reachedFactor, and returns the peers that other nodes report as silent.
+func (m *Mux) watchReportedPeers(others []ContactReport) (isRequested map[Peer]bool) {
 	t, self := &m.contacts, Peer{m.options.Service, m.options.Node}
-	isRequested, reachedFactors = map[Peer]bool{}, map[Peer]int{}
+	isRequested, reachedFactors := map[Peer]bool{}, map[Peer]int{}
 	for _, other := range others {
 		for _, peer := range other.Silent {
 			if _, hasFailed := t.failedAt[peer]; peer != self && !hasFailed {
 				isRequested[peer] = t.addWatch(peer) != nil
 			}
 		}
-		for _, peer := range other.Reached {
-			if factor := max(other.TimeoutFactor, 1); peer != self && t.addWatch(peer) != nil {
-				reachedFactors[peer] = min(factor, cmp.Or(reachedFactors[peer], factor))
+		for _, reached := range other.Reached {
+			if reached.MissedNode == self.Target {
+				t.addWatch(reached.Peer)
 			}
+			factor := cmp.Or(reached.TimeoutFactor, slowAnswerFactor)
+			reachedFactors[reached.Peer] = min(factor, cmp.Or(reachedFactors[reached.Peer], factor))
 		}
 	}
-	return isRequested, reachedFactors
+	for _, w := range t.watches {
+		wasReached := w.reachedFactor > 0
+		w.reachedFactor = reachedFactors[w.Peer]
+		// A peer that has been down for a while may only just have returned, so its test starts again.
+		if w.reachedFactor > 0 && !wasReached && w.silence > m.getTestTicks(w)+1 {
+			w.silence, w.sharedSilence, w.internalSilence = silentTicks, min(w.sharedSilence, silentTicks), min(w.internalSilence, silentTicks)
+			w.hasLostLink, w.isBroken = false, false
+		}
+	}
+	return isRequested
 }
 
-// continueWatch probes the peer, or returns false if the watch has ended. A link that carries calls may only be congested, so
-// a silent peer is also probed on an internal link.
-func (m *Mux) continueWatch(w *watch, due *events) bool {
+// continueWatch probes the peer, or returns false if the watch has ended.
+func (m *Mux) continueWatch(w *watch, isRequested bool, due *events) bool {
 	target := w.Target
 	if address := m.addresses[target]; address != "" && m.sharedLinks[linkKey{target, true}] == nil {
 		target = address
 	}
 	shared, internal := m.sharedLinks[linkKey{target: w.Target}], m.sharedLinks[linkKey{target, true}]
+	if shared != nil && shared.probeAge >= silentTicks && w.silence < silentTicks { // A new watch would need a new internal link.
+		w.neededAt = m.contacts.tick
+	}
 	hasEnded := m.contacts.tick-w.neededAt > watchTicks
 	// A connection that has been silent for long may retransmit only after a further minute.
-	if internal != nil && internal.dialedTarget != "" && w.Service != m.options.Service && (hasEnded || w.silence%watchTicks == watchTicks-1) {
+	if internal != nil && internal.dialedTarget != "" && w.Service != m.options.Service && (hasEnded || w.internalSilence > m.getTestTicks(w)+watchTicks) {
 		m.closeLink(internal, errUnanswered, due)
 		internal = nil
 	}
@@ -308,31 +289,37 @@ func (m *Mux) continueWatch(w *watch, due *events) bool {
 		return false
 	}
 	w.silence++
-	for _, l := range []*link{shared, internal} {
-		if l != nil && l.conn != nil {
-			w.isTested = true
-			l.sendOffer()
-		}
-	}
-	if internal == nil && (shared == nil || w.silence > 1) && (w.silence <= unreachableTicks || w.silence%redialTicks == 0) {
+	w.sharedSilence, w.internalSilence = probeOpenLink(shared, w.sharedSilence), probeOpenLink(internal, w.internalSilence)
+	// A handshake costs a slow or restarting peer far more than a probe, so it must be able to decide something.
+	needsTest := w.reachedFactor > 0 && (shared == nil || w.silence > m.getTestTicks(w))
+	needsContact := shared == nil && !w.isOwn && (isRequested || m.contacts.tick < w.searchEnd)
+	if internal == nil && (needsTest || needsContact) && (w.silence <= unreachableTicks || w.silence%redialTicks == 0) {
 		m.contacts.spentBudget += dialCost
 		m.dialWatchedPeer(w)
 	}
 	return true
 }
 
+// probeOpenLink probes l, which may be nil, if this node can read its answer. It returns the next value of the link's silence.
+func probeOpenLink(l *link, silence int) int {
+	if l == nil || l.conn == nil || l.pausedCount > 0 {
+		return 0
+	}
+	l.sendOffer()
+	return silence + 1
+}
+
 // dialWatchedPeer dials the peer. If that has only ever dialed this node, it tries the next address of the peer's service.
 func (m *Mux) dialWatchedPeer(w *watch) {
 	if m.canDial(w.Target) {
-		_, err := m.getLink(linkKey{w.Target, true}, w.Service)
-		w.isTested = w.isTested || err == nil
+		_, _ = m.getLink(linkKey{w.Target, true}, w.Service) // The next tick tries again.
 		return
 	}
 	service, _ := m.options.GetDirectory().GetService(w.Service)
 	if service.DNS == "" {
 		return
 	}
-	addresses, _ := m.options.ListAddresses(service) // The next tick tries again.
+	addresses, _ := m.options.ListAddresses(service) // The same.
 	known := slices.Collect(maps.Values(m.addresses))
 	if addresses = slices.DeleteFunc(slices.Clone(addresses), func(address string) bool { return slices.Contains(known, address) }); len(addresses) > 0 {
 		m.contacts.probeCount++

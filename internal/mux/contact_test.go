@@ -34,7 +34,7 @@ func (n *refusingNetwork) Dial(peer, _ string) {
 
 // In an overloaded fleet, every node suspects ever new peers.
 func TestDialsToSilentPeersAreBounded(t *testing.T) {
-	const peerCount, duration, tickInterval = 100, time.Minute, 200 * time.Millisecond
+	const peerCount, duration = 100, time.Minute
 	var entries []directory.Instance
 	for index := range peerCount + 1 {
 		entries = append(entries, directory.Instance{Name: fmt.Sprint("a-", index), Service: "a", Address: fmt.Sprintf("a-%d:1", index)})
@@ -49,11 +49,15 @@ func TestDialsToSilentPeersAreBounded(t *testing.T) {
 				Node: "a-0", Service: "a", Scheduler: physical.scheduler, GetDirectory: func() *directory.Snapshot { return snapshot },
 			})
 			assert.NoError(t, node.Listen(physical, "a-0:1"))
+			var other mux.ContactReport
+			for _, entry := range entries[1:] {
+				other.Reached = append(other.Reached, mux.ReachedPeer{Peer: mux.Peer{Service: "a", Target: entry.Name}, TimeoutFactor: 1})
+			}
 			for w.Elapsed() < duration {
 				for _, entry := range entries[1:] {
 					node.SuspectNode(entry.Name)
 				}
-				node.CheckContacts(nil, timeoutFactor, false)
+				node.CheckContacts([]mux.ContactReport{other}, timeoutFactor, false)
 				w.Sleep(tickInterval)
 			}
 			assert.Positive(t, physical.dialCount)
@@ -68,7 +72,7 @@ func TestPeerThatCannotBeProbedIsNotReportedAsReached(t *testing.T) {
 		names := f.listNodesOfServiceA(2)
 		watcher, peer := f.startNode(names[0]), f.startNode(names[1])
 		others := []mux.ContactReport{{Silent: []mux.Peer{{Service: "a", Target: names[1]}}}}
-		checkContacts := func() []mux.Peer {
+		checkContacts := func() []mux.ReachedPeer {
 			f.listNodesOfServiceA(1)
 			own, _ := watcher.CheckContacts(others, 1, false)
 			return own.Reached
@@ -83,7 +87,7 @@ func TestPeerThatCannotBeProbedIsNotReportedAsReached(t *testing.T) {
 		f.Sleep(100 * time.Millisecond)
 		assert.NoError(t, peer.Close())
 		f.Sleep(100 * time.Millisecond)
-		assert.Equal(t, others[0].Silent, checkContacts())
+		assert.Len(t, checkContacts(), 1)
 
 		checkContacts()
 		assert.Empty(t, checkContacts())

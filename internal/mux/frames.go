@@ -41,6 +41,8 @@ type controlFrame struct {
 	needsReply            bool
 	// deployment is 0 if the sender has none, or is of a release that does not send it.
 	deployment uint64
+	// timeoutFactor is the result of getAnswerFactor, or 0 from a release that does not send it.
+	timeoutFactor uint64
 
 	streamID uint64
 	// from and to name the endpoints of kindOpen. to is also the instance of kindLocate and kindLocation.
@@ -65,6 +67,9 @@ func (f *controlFrame) codeFields(c *binenc.Coder) {
 		c.Bool(&f.needsReply)
 		if !c.IsDecoding() || len(c.Buffer()) > 0 {
 			binenc.Uint(c, &f.deployment)
+		}
+		if !c.IsDecoding() || len(c.Buffer()) > 0 {
+			binenc.Uint(c, &f.timeoutFactor)
 		}
 	case kindOpen, kindAccept:
 		binenc.Uint(c, &f.streamID)

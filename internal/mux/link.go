@@ -81,7 +81,7 @@ func (m *Mux) sendGreeting(l *link) {
 	l.hasOffered = true
 	l.sendControl(controlFrame{
 		kind: kindGreeting, node: m.options.Node, service: m.options.Service, deployment: m.deployment,
-		isMovable: !m.options.IsPinned, isInternal: l.isInternal, needsReply: !l.isMultiplexed,
+		isMovable: !m.options.IsPinned, isInternal: l.isInternal, needsReply: !l.isMultiplexed, timeoutFactor: uint64(m.getAnswerFactor()),
 	})
 }
 
@@ -149,7 +149,7 @@ func (m *Mux) receiveGreeting(l *link, greeting controlFrame, due *events) error
 		l.isMultiplexed, l.node, l.service = true, greeting.node, greeting.service
 		l.isInternal = l.isInternal || !l.conn.IsOutbound() && greeting.isInternal
 	}
-	if m.noteGreeting(l); greeting.needsReply {
+	if m.noteGreeting(l, greeting); greeting.needsReply {
 		m.sendGreeting(l)
 	}
 	if wasMultiplexed {

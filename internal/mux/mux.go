@@ -88,8 +88,6 @@ type Mux struct {
 	survey        *survey
 	// timeoutFactor is the latest argument of CheckContacts. A congested node repeats its requests that many times less often.
 	timeoutFactor int
-	// greetedLinkCount is the number of links with hasGreetingAlarm.
-	greetedLinkCount int
 	// searchCount rotates the nodes that are asked for a location.
 	searchCount int
 	// searchBudgetFullAt is when a whole burst of searches is allowed again.
@@ -236,6 +234,7 @@ func (m *Mux) receiveFrame(conn base.Conn, frame []byte, due *events) (receiver 
 		return nil, nil
 	}
 	l.frameCount++
+	l.unansweredSendCount.Store(0)
 	var err error
 	switch {
 	case len(frame) == 0: // Part of a large frame has arrived, which shows every stream that its peer is alive.
@@ -281,7 +280,7 @@ func (m *Mux) receiveControlFrame(l *link, data []byte, due *events) error {
 	case frame.kind == kindClose:
 		m.receiveClose(l, frame, due)
 	case frame.kind == kindLocate:
-		l.locateCount++
+		m.noteLocate(l, frame.to)
 		m.sendLocation(l, frame.to)
 	case frame.kind == kindLocation:
 		m.receiveLocation(l, frame, due)

@@ -52,6 +52,7 @@ var bufferPool = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 const maxPrefixBytes = 16
 
 func (s *stream) Send(frame []byte) {
+	s.link.unansweredSendCount.Add(1)
 	switch {
 	case s.hasEnded.Load(): // The frame is dropped.
 	case s.id == directStreamID:
@@ -83,7 +84,7 @@ func (s *stream) setPaused(isPaused bool) {
 	case isPaused:
 		l.pausedCount++
 		l.conn.PauseReading()
-		s.endpoint.mux.greetWhilePaused(l)
+		s.endpoint.mux.contacts.notePause()
 	default:
 		if l.pausedCount--; l.pausedCount == 0 {
 			l.conn.ResumeReading()

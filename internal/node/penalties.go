@@ -64,10 +64,18 @@ func (n *Node) checkHealth() {
 func (n *Node) checkLinks() {
 	h, now, self := &n.health, n.getTime(), mux.Peer{Service: n.options.Self.Service, Target: n.options.Self.Name}
 	var reports []mux.ContactReport
+	sharesGroup := map[string]bool{}
+	for _, status := range n.statuses {
+		for _, member := range status.Members {
+			sharesGroup[member.Node] = true
+		}
+	}
 	for _, m := range n.members.listMembers(absenceTimeout) {
 		isSilent := now-m.lastHeard > n.scaleTimeout(suspicionTimeout)
-		if !isSilent {
+		if !isSilent && sharesGroup[m.report.Node] {
 			reports = append(reports, m.report.Contacts)
+		} else if !isSilent { // This node could not take that one's instances, so it does not probe its silent peers.
+			reports = append(reports, mux.ContactReport{Reached: m.report.Contacts.Reached})
 		}
 		if m.report.IsMovable && !m.report.IsLeaving && (isSilent || slices.Contains(m.report.Contacts.Silent, self)) {
 			n.mux.SuspectNode(m.report.Node)
