@@ -1,8 +1,11 @@
 package main
 
-import "context"
+import (
+	"context"
+	"slices"
+)
 
-// scriptedMutation is a mutation that a test of package groups must detect.
+// scriptedMutation is a mutation that a test must detect.
 type scriptedMutation struct {
 	testName string
 	mutation
@@ -13,11 +16,23 @@ func (m scriptedMutation) detectInTest(ctx context.Context) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	return findFailingCheck(ctx, mutated, []string{"test", "-run", "^" + m.testName + "$", "./internal/testing/sim/groups"})
+	return findFailingCheck(ctx, mutated, []string{"test", "-run", "^" + m.testName + "$", m.getTestDirectory()})
 }
 
-// scriptedMutations break the rules of replication/restart_proof.go, and the policy of demotion.
-var scriptedMutations = []scriptedMutation{
+func (m scriptedMutation) getTestDirectory() string {
+	switch {
+	case slices.Contains(recordMutations, m):
+		return "./internal/integration"
+	case slices.Contains(orchestratorMutations, m):
+		return "./internal/testing/sim"
+	}
+	return "./internal/testing/sim/groups"
+}
+
+var scriptedMutations = slices.Concat(restartMutations, recordMutations, orchestratorMutations)
+
+// restartMutations break the rules of replication/restart_proof.go, and the policy of demotion.
+var restartMutations = []scriptedMutation{
 	// Rule 1.
 	{"TestCrashDuringSyncKeepsProof", mutation{"pending_checksum_is_not_stored", "replication", "writeBatch",
 		`l.proof.StorePendingChecksum(checksum)`, ``}},
@@ -44,6 +59,8 @@ var scriptedMutations = []scriptedMutation{
 		`if g.isCampaigning`, `if false`}},
 
 	// Demotion and replacement.
+	{"TestLearnerWaitsUntilItsStartIsCommitted", mutation{"leader_alone_confirms_learner", "replication", "isCommittedLearner",
+		`latest.Configuration.Index > c.firstLeaderReply.Last.Index &&`, ``}},
 	{"TestSilenceIsCountedAcrossLeadersAndRestarts", mutation{"restarted_leader_ignores_silences", "replication", "handleReport",
 		`l.extendSilences(received.Silences)`, ``}},
 	{"TestOutdatedSilenceDemotesNobody", mutation{"outdated_silence_is_kept", "replication", "recordSilences",
