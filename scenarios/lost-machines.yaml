@@ -27,9 +27,8 @@ loads:
       watch: 0.3
       cancel: 0.05
 faults:
-  # A dead node that stays listed is replaced only after 5 minutes, and the later faults would be double faults until then.
-  - {kind: destroy, targets: [trucks-5], at: 30s, unlist_after: 5s}
-  - {kind: destroy, targets: [trucks-4], at: 62s, unlist_after: 5s}
+  - {kind: destroy, targets: [trucks-5], at: 30s}
+  - {kind: destroy, targets: [trucks-4], at: 62s}
   # These disks are lost while another replica is down, so their instances wait for it.
   - {kind: pause, targets: [booking-1], at: 76s, for: 4s}
   - {kind: rollback, targets: [booking-2], at: 77s, snapshot_age: 2s}

@@ -117,3 +117,17 @@ func TestOutageThatIsExpectedToEndCopiesNothing(t *testing.T) {
 		})
 	}
 }
+
+func TestRestartedLeaderReplacesSecondCrashedNode(t *testing.T) {
+	assert.Empty(t, runOperatorScript(1, callkernel.Service{Name: "trucks", Instances: 1}, 5, func(o *orchestrator) error {
+		leader, followers, spares := o.classifyMachines()
+		killNode(followers[0])
+		o.Sleep(25 * time.Second)
+		leader.Kill()
+		o.Sleep(10 * time.Second)
+		killNode(followers[1])
+		o.Sleep(25 * time.Second)
+		assert.False(t, slices.ContainsFunc(spares, func(m *machine) bool { return !holdsDatabase(m.Instance, "trucks.0") }))
+		return nil
+	}))
+}
