@@ -101,9 +101,6 @@ func (c *Capture) buildChanges(wal *walWriter, pageNumbers []uint32, pageCount u
 	c.next = captureState{position: c.position, pageCount: pageCount, frameCount: len(pageNumbers)}
 	c.encoder.begin(wal.pageBytes, c.position.Checksum, pageCount)
 	maxWholeBytes, isLarge := maxWholeSliceCount*c.sliceBytes, false
-	if pageCount > c.pageCount { // New pages are usually most of a large commit.
-		c.encoder.reserve(min(int(pageCount-c.pageCount)*wal.pageBytes, maxWholeBytes))
-	}
 	if err := c.visitWrittenPages(wal, func(number uint32, stored, page []byte) error {
 		if storedChecksum, checksum := getChecksums(number, stored, page); checksum != storedChecksum {
 			c.next.position.Checksum ^= storedChecksum ^ checksum

@@ -6,9 +6,9 @@ import (
 	"hash/crc32"
 	"math"
 	"math/bits"
-	"slices"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/bufferpool"
 )
 
 // The changes of one commit are encoded as follows. Fixed-size numbers are little-endian.
@@ -27,8 +27,6 @@ const (
 	changesHeaderBytes = 22
 	afterOffset        = 10
 	wordBytes          = 8
-	// maxRetainedChangesBytes bounds the buffer that an encoder keeps for the next commit.
-	maxRetainedChangesBytes = 2 << 20
 	// skipBytes is the size of the blocks that appendPage compares at once.
 	skipBytes = 128
 	// sampleStrideBytes is the distance between the words that isRewritten compares. It is no power of two, which rows can be.
@@ -55,8 +53,8 @@ func (e *changesEncoder) begin(pageBytes int, before uint64, pageCount uint32) {
 	e.data = binary.LittleEndian.AppendUint32(e.data, pageCount)
 }
 
-// reserve saves the copies of growing step by step. It leaves some room for the pages that are not counted.
-func (e *changesEncoder) reserve(byteCount int) { e.data = slices.Grow(e.data, byteCount+byteCount/64) }
+// release invalidates the changes, and frees a large buffer.
+func (e *changesEncoder) release() { e.data = bufferpool.Reset(e.data) }
 
 // appendPage encodes how page differs from stored. If that is nil or shares little with page, it encodes the whole page.
 func (e *changesEncoder) appendPage(number uint32, stored, page []byte, checksum uint64) {
@@ -64,7 +62,7 @@ func (e *changesEncoder) appendPage(number uint32, stored, page []byte, checksum
 	if stored == nil || isRewritten(stored, page) {
 		tag, stored = tag|1, zeroWindow[:]
 	}
-	data := binary.LittleEndian.AppendUint64(binary.AppendUvarint(e.data, tag), checksum)
+	data := binary.LittleEndian.AppendUint64(binary.AppendUvarint(bufferpool.Grow(e.data, 2*len(page)), tag), checksum)
 	content := getContent(page)
 	stored = stored[:len(content)]
 	for previousEnd := 0; ; {
@@ -129,7 +127,7 @@ func (e *changesEncoder) takeSlice() []byte {
 	return slice
 }
 
-// finish returns changes that are valid until the next begin.
+// finish returns changes that are valid until the next begin or release.
 func (e *changesEncoder) finish(after uint64) []byte {
 	e.setAfter(after)
 	return e.takeLastSlice()
@@ -137,11 +135,7 @@ func (e *changesEncoder) finish(after uint64) []byte {
 
 func (e *changesEncoder) takeLastSlice() []byte {
 	e.data = binary.LittleEndian.AppendUint32(e.data, crc32.Update(e.crc, castagnoliTable, e.data))
-	changes := e.data
-	if cap(changes) > maxRetainedChangesBytes {
-		e.data = nil
-	}
-	return changes
+	return e.data
 }
 
 // Changes is the parsed form of a commit's changes.

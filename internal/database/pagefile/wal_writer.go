@@ -167,6 +167,7 @@ func (w *walWriter) commitThroughHook(capture *Capture) error {
 	}
 	frames := w.pageNumbers[:getFrameIndex(w.commitOffset, w.pageBytes)+1]
 	w.readAhead.reset()
+	defer capture.encoder.release()
 	changes, err := capture.buildChanges(w, frames, w.commit.getCommittedPageCount())
 	// A full disk must fail the commit before the hook has accepted it.
 	if err == nil {
