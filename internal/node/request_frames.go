@@ -1,7 +1,6 @@
 package node
 
 import (
-	"bytes"
 	"errors"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
@@ -10,6 +9,7 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/envelope"
 	"github.com/gulmarfreight/callkernel/internal/protocol"
 	"github.com/gulmarfreight/callkernel/internal/record"
+	"github.com/gulmarfreight/callkernel/internal/wire"
 )
 
 type requestKind uint8
@@ -81,7 +81,7 @@ func (r *request) encode() []byte {
 }
 
 func decodeRequest(frame []byte) (message request, err error) {
-	decoder := binenc.NewFrameDecoder(bytes.Clone(frame))
+	decoder := binenc.NewFrameDecoder(wire.DetachPayload(frame))
 	if message.codeFields(&decoder); message.call.TrailerBytes < 0 || message.call.TrailerBytes > len(message.call.Payload) {
 		return message, base.Errorf(base.CodeMalformedFrame, "a request's trailer of %d bytes is outside its payload", message.call.TrailerBytes)
 	}
@@ -159,7 +159,7 @@ func (r *response) encode(id uint64) []byte {
 
 func decodeResponse(frame []byte) (id uint64, answer response, err error) {
 	var failure *base.Error
-	decoder := binenc.NewFrameDecoder(bytes.Clone(frame))
+	decoder := binenc.NewFrameDecoder(wire.DetachPayload(frame))
 	suffix := responseSuffix{client: record.AnyClient}
 	if answer.codeFields(&decoder, &id, &failure); len(decoder.Buffer()) > 0 {
 		suffix.codeFields(&decoder)
