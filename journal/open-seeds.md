@@ -4,28 +4,7 @@ A seed selects another run after most changes, so each is given with its commit,
 
 ## Open
 
-`operator`, b0ef0d7, 3710093 violates G11: `trucks.0` commits nothing for 5 s with two of its three database copies available. The cause is known, and there is no fix.
-
-| Virtual second | Event |
-|---|---|
-| 3.168 | `trucks-1` is partitioned from the other nodes. The voters are `trucks-1`, `trucks-2` and the leader `trucks-4` |
-| 9.854 | `trucks-2` alone gets a partial DNS answer, which omits `trucks-1` |
-| 16.255 | `trucks-2` declares `trucks-1` dead, after the 13 s for a silent node that is missing from DNS |
-| 16.588 | The leader demotes `trucks-1`, before it adds the spare `trucks-3` as a learner |
-| 16.594 | `trucks-2` is destroyed, which leaves one of two voters |
-| 18.965 | The partition ends. `trucks-1` is a learner, and its promotion needs `trucks-2` |
-
-This is the second double fault in [the limit of G9](../docs/guarantees.md#the-limit-of-g9). The instance waits, and its status names `callkernel force`.
-The check is unchanged, because it [deliberately accepts no demotion as an exemption](simulated-operator.md#how-to-know-that-g11-applies), and this one was avoidable:
-one node's DNS answer shortened the demotion timeout from 60 s to 13 s. Had `trucks-1` still been a voter, it would have formed a majority with `trucks-4`.
-
-Two candidate fixes are untested. `mustDemote` could keep a dead voter until an available spare is promoted in the same joint configuration, which prolongs
-the first double fault. Or `detectDeadNodes` could require that a majority's DNS answers omit the node. Either changes the timing of membership changes, and needs a full simulator run.
-
-`operator`, b0ef0d7, 3240076 leaves `trucks.2` without a node that runs it. No commit is lost, and `/readyz` reports it. A canary on `trucks-1` held the instance while a backup
-kept the placed node from joining, and raised its `SchemaVersion`. After the canary's rollback, the replica moved to its placed node at 15.98 s. When the canary returned, it was the
-only node that could run the instance, but held no replica, since placement ignores schema versions. Upgrading one of the three holders should end the outage. There is no fix: a leader
-would have to add a replica on a node that can run the instance when no member can.
+None.
 
 ## Traced
 
@@ -60,3 +39,7 @@ would have to add a replica on a node that can run the instance when no member c
 | `lost-machines`, 9c044e2, 2210006 | An error of the test application. Its first `Update` waited for a majority, the instance was forced, and the `Update` returned the documented `ErrFenced` of a quarantine | It calls `WaitActive` and repeats the `Update`. The seed passes with that. `TestStartupWaitsForQuarantineThatBeginsBeforeFirstUpdate` |
 | `signals`, b0ef0d7, 3090017 | **A wrong answer.** A leader resumed from a pause, and a signal's `Update` did not find a call that its successor had committed. The engine stopped before the read round, which was then skipped, so `unknown_call` was returned | Such an `Update` returns the engine's stop cause. The seed passes with that. `TestDeposedLeaderReturnsNoErrorOfUpdateFunction` |
 | `lost-machines`, b0ef0d7, 3530039 | An error of the check. The hook had a crash marker, so it ran one commit after the final state. The check looked for markers only in the process's latest engine, which `ForceInstance` had replaced | It looks in every engine of the process. The seed passes with that and the same trace. There is no scripted test |
+| `operator`, b0ef0d7, 3710093; ef0ba57, 4163960 | One node's partial DNS answer had a partitioned voter declared dead after 13 s. The leader demoted it before a spare voted, and a second voter was then destroyed | The spare [is promoted first](replacement-before-demotion.md). Both seeds pass at ef0ba57 with that. `TestDeadVoterKeepsItsVoteUntilItsReplacementVotes` |
+| `operator`, b0ef0d7, 3240076 | A canary raised an instance's `SchemaVersion`, and later was the only node that could run it, but held no replica | The leader adds a replica there. It displaces no placed one, whose node would otherwise never be ready. `TestOnlyNodeWithSchemaVersionGetsAdditionalReplica` |
+| `failover`, ef0ba57, 4205968 | A full disk failed a batch, and a read error stopped the engine while it committed the inputs singly. That input got `sync_failed` instead of the stop cause, so `Submit` did not repeat it | It gets the stop cause. `TestSubmitIsRepeatedAfterFailedCommit` |
+| `failover`, ef0ba57, 4208857 | A node that had no address for a departed peer never probed it, and reported it as reached for good. The others took their links for broken, and gave it all instances | Only a peer that has just answered is reached. The seed passes with that. `TestPeerThatCannotBeProbedIsNotReportedAsReached` |

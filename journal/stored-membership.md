@@ -73,5 +73,8 @@ The `operator` scenario failed 96 of 200 seeds on b70e4a4. Readiness and the res
 A listed service whose disks are all empty, while no other service that knows it can answer, looks exactly like a first start.
 
 The first version compared ids only within a service. A caller that dialed the stale address then still ran its calls in staging, in three runs of three. It now
-expects the id of its oldest link to a node that is still listed. Storing that id was rejected, since a service that is restored gets a new one. So a caller whose very
-first link goes to a stale address is not protected until DNS drops that, and neither is a single copy, which has no id. Separate authorities prevent both.
+expects the id of its oldest link to a node that is still listed. Storing that id was rejected, since a service that is restored gets a new one. A caller whose very
+first link went to a stale address still ran its calls in staging (`TestFirstLinkToAnotherDeploymentCarriesNoCall`, at c4d60d8). So the first link to an address from DNS
+now opens no stream until a second node shows the same id, or two further dials have ended without contradicting it. Asking every address was rejected untried, for its
+connections in a large service. A DNS answer in which two of the three dialed nodes belong to one other deployment still misleads a new caller, as does a wrong address
+in the directory, and a single copy has no id. Separate authorities prevent all three.

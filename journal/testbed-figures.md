@@ -90,5 +90,5 @@ The witnesses repeat the totals to each other every second. Without that, replac
 | `crash-loop`, before the restart proof | A `stalled_share` of 0.51, and 19 snapshots. With the proof alone, placement by reachability still sent 8 |
 | `upgrade-replicated` | A partition did not cut the links of nodes from DNS, which are dialed by address |
 | `autoscale` | `failover_max_seconds` was always 0.25 s, the window in which the calls that meet a fault are selected |
-| `lost-machines` | It destroys two nodes for good, 32 s apart, and rolls back a third in between. With replacement after 10 s that lost nothing. With demotion after 60 s and replacement after 5 minutes, four instances waited for `force`, and those on exactly these three nodes lost 322 to 416 commits. The scenario now removes a dead node's entry after 5 s, which has it replaced at once |
+| `lost-machines` | It destroys two nodes for good, 32 s apart, and rolls back a third in between. With replacement after 10 s that lost nothing. With demotion after 60 s and replacement after 5 minutes, four instances waited for `force`, and those on exactly these three nodes lost 322 to 416 commits. 9702849 removed a dead node's entry after 5 s. That is undone, since a crashed process is now [replaced after 20 s](replacement-before-demotion.md) |
 | `lost-hosts` on six virtual machines, twice | 431,409 and 305,380 calls, 101 and 69 kills, 10 and 9 power losses of a host, and every host destroyed and replaced: nothing lost, in doubt or forced |

@@ -61,8 +61,8 @@ func (m *Mux) checkDeployment(service string, id uint64) error {
 	return nil
 }
 
-// findDeployment returns the id that the nodes of service must have, or 0. That of another service comes from the oldest link to
-// a node that the directory or DNS still lists. It is not stored, so a service that is restored with a new id is accepted.
+// findDeployment returns the id that the nodes of service must have, or 0. That of another service comes from the oldest confirmed
+// link to a node that the directory or DNS still lists. It is not stored, so a service that is restored with a new id is accepted.
 func (m *Mux) findDeployment(service string) uint64 {
 	if service == m.options.Service {
 		return m.deployment
@@ -73,7 +73,7 @@ func (m *Mux) findDeployment(service string) uint64 {
 	}
 	var oldest *link
 	for _, l := range m.openLinks {
-		if l.service != service || l.deployment == 0 || oldest != nil && oldest.number < l.number {
+		if l.service != service || l.deployment == 0 || m.needsConfirmation(l) || oldest != nil && oldest.number < l.number {
 			continue
 		}
 		if _, isListed := m.options.GetDirectory().GetNode(l.dialedTarget); isListed || slices.Contains(addresses, l.dialedTarget) {

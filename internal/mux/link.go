@@ -31,6 +31,7 @@ type link struct {
 	isInternal    bool
 	// deployment is the id in the latest greeting.
 	deployment uint64
+	linkConfirmation
 
 	hasOffered    bool
 	isMultiplexed bool
@@ -131,6 +132,7 @@ func (m *Mux) closeLink(l *link, cause error, due *events) {
 	for _, s := range l.listStreams() {
 		m.endStream(s, cause, due)
 	}
+	m.resumeConfirmations(l, due)
 }
 
 func (m *Mux) receiveGreeting(l *link, greeting controlFrame, due *events) error {
@@ -172,6 +174,7 @@ func (m *Mux) receiveGreeting(l *link, greeting controlFrame, due *events) error
 		l.sendControl(controlFrame{kind: kindLocate, to: instance})
 	}
 	l.pendingLocates = nil
+	m.resumeConfirmations(l, due)
 	return nil
 }
 

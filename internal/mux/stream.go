@@ -202,6 +202,9 @@ func (m *Mux) sendOpen(s *stream, due *events) {
 		m.closeStream(s, err, due)
 		return
 	}
+	if !m.confirmDeployment(s.link, due) {
+		return
+	}
 	frame := controlFrame{kind: kindOpen, streamID: s.id, from: s.endpoint.name, to: s.endpoint.name, term: s.endpoint.term}
 	if s.endpoint.dialsInstances {
 		frame.to = s.peer
