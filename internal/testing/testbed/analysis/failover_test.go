@@ -56,7 +56,8 @@ func TestFailoverRunsFromTheFaultWhileACallWaits(t *testing.T) {
 		newCall("trucks.1", base.StateDone, 11, 11.1), newCall("trucks.0", base.StateDone, 14, 14.1))
 	const slowest = "trucks.0 after kill of trucks-2 at 10s"
 	expected := Mobility{
-		Failovers: 1, Moves: 1, FailoverMaxSeconds: 0.8, FailoverSlowest: slowest, FailoverWithMajorityMaxSeconds: 0.8, FailoverWithMajoritySlowest: slowest,
+		Failovers: 1, Moves: 1, FailoverMaxSeconds: 0.8, FailoverSlowest: slowest,
+		FailoverWithMajorityMaxSeconds: 0.8, FailoverWithMajoritySlowest: slowest,
 	}
 	require.Equal(t, expected, result.Mobility)
 	require.EqualValues(t, 2, result.CallsTouched, "neither another node's instance nor one that has been taken over is touched")
