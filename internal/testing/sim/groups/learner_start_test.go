@@ -27,3 +27,21 @@ func TestLearnerWaitsUntilItsStartIsCommitted(t *testing.T) {
 		assert.True(t, s.isVoter(a, d), "the promotion of d must not follow the demotion of c")
 	})
 }
+
+// Four voters with a silent one would not tolerate the loss of another, although readiness allows it.
+func TestSilentVoterIsDemotedWithThePromotionOfAnotherNode(t *testing.T) {
+	for name, nodes := range map[string][]string{"removed": {"a", "b", "d"}, "still placed": {"a", "c", "d", "b"}} {
+		t.Run(name, func(t *testing.T) {
+			runScript(t, 4, func(s *script) {
+				s.startAndConverge()
+				a, c, d := s.hosts[0], s.hosts[2], s.hosts[3]
+				c.losePower()
+				s.Sleep(2 * time.Second)
+				s.instance.placement.Nodes = nodes
+				s.publishPlacements()
+				s.pollUntil(func() bool { return s.isVoter(a, d) })
+				assert.False(t, s.isVoter(a, c))
+			})
+		})
+	}
+}
