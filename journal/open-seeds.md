@@ -43,3 +43,4 @@ None.
 | `operator`, b0ef0d7, 3240076 | A canary raised an instance's `SchemaVersion`, and later was the only node that could run it, but held no replica | The leader adds a replica there. It displaces no placed one, whose node would otherwise never be ready. `TestOnlyNodeWithSchemaVersionGetsAdditionalReplica` |
 | `failover`, ef0ba57, 4205968 | A full disk failed a batch, and a read error stopped the engine while it committed the inputs singly. That input got `sync_failed` instead of the stop cause, so `Submit` did not repeat it | It gets the stop cause. `TestSubmitIsRepeatedAfterFailedCommit` |
 | `failover`, ef0ba57, 4208857 | A node that had no address for a departed peer never probed it, and reported it as reached for good. The others took their links for broken, and gave it all instances | Only a peer that has just answered is reached. The seed passes with that. `TestPeerThatCannotBeProbedIsNotReportedAsReached` |
+| `operator`, f3f3627, 13 | Caused by c4d60d8. A spare was promoted beside a silent voter, which left four voters, and readiness then let one of the three running ones go | The silent one is demoted in the same joint configuration. `TestSilentVoterIsDemotedWithThePromotionOfAnotherNode` |

@@ -20,6 +20,9 @@ other voter, the silent one too. Demotion had come first out of necessity.
 | Confirm a learner with a majority of replies | Unsafe. The voter that did not reply can become leader and promote an earlier start of that node |
 | **Confirm it by a committed configuration that carries its start** | Chosen. Every later leader has that entry. It needs no new message, since two replies of one term show it |
 
+My first version left four voters until the old one could be removed, which a `View` or a stale placement delayed. With one of them silent, the group needed all three
+others, while readiness let the next node go. Two of the first 63 `operator` seeds showed that once timings had shifted. A silent voter is now demoted with the promotion.
+
 The price is that a dead voter blocks a start without proof until its replacement votes, for at most the 60 s that apply to any silent voter.
 
 ## When to replace
@@ -36,7 +39,7 @@ so three such losses within 5 minutes still lose commits, unless the first one's
 
 My first run of `lost-machines` lost nothing, but ended with two copies missing. A leader that had restarted did not know of the first crash, counted on that
 node, and so did not replace the second. A refusing member that no longer votes is therefore never counted on. The original scenario then passed with 61,645 calls:
-no commit lost, no operator action and no copy missing (one run).
+no commit lost, no operator action and no copy missing. `crash-loop` sent no snapshot, with a `stalled_share` of 0.009 (one run each).
 
 ## Why G11 keeps its limit
 

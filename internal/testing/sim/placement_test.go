@@ -101,7 +101,7 @@ func TestOutageThatIsExpectedToEndCopiesNothing(t *testing.T) {
 		"silent host": func(_ *orchestrator, follower, _ *machine) { follower.Host.IsPoweredOff = true; killNode(follower) },
 		"two nodes":   func(_ *orchestrator, follower, spare *machine) { killNode(follower); killNode(spare) },
 		"zone": func(o *orchestrator, follower, _ *machine) {
-			o.changeNodeList(func() { follower.Entry.Zone = "north" })
+			o.changeNodeList(func() { follower.Zone = "north" })
 			o.Sleep(2 * maxPropagationDelay)
 			killNode(follower)
 		},
