@@ -30,6 +30,10 @@ type nodeService struct {
 
 func newNodeService(t *testing.T, nodeCount int, service callkernel.Service) *nodeService {
 	t.Parallel()
+	return newSerialNodeService(t, nodeCount, service)
+}
+
+func newSerialNodeService(t *testing.T, nodeCount int, service callkernel.Service) *nodeService {
 	ctx, cancel := context.WithTimeout(t.Context(), kerneltest.Timeout)
 	t.Cleanup(cancel)
 	s := &nodeService{t: t, ctx: ctx, nodes: make([]*callkernel.Node, nodeCount)}

@@ -24,6 +24,7 @@ type timerDescriptor interface {
 // runDueAlarms is pending.
 type pollerScheduler struct {
 	systemScheduler
+	preemptionTimer preemptionTimer
 
 	mutex sync.Mutex
 	// descriptor is nil after close. Each alarm then has a runtime timer.

@@ -74,6 +74,7 @@ func (e *Engine) rollBack() {
 
 // release sends the outputs. A read that fails outside a transaction stops the engine.
 func (e *Engine) release() {
+	base.EnsurePreemption(e.scheduler) // The outputs start long handlers, and resume the tasks that wait.
 	if e.stopCause == nil {
 		e.machine.Release()
 		e.checkReleased()

@@ -37,6 +37,7 @@ func (e *Engine) invokeOnWriter(tx *Tx, fn TxFunc) (err error) {
 	e.stallMonitor.runningTx.Store(tx)
 	defer e.stallMonitor.runningTx.Store(nil)
 	e.armStallCheck(nil, 0)
+	base.EnsurePreemption(e.scheduler)
 	markTransactionStack(func() { err = e.invoke(&tx.context, tx, fn) })
 	return err
 }

@@ -141,6 +141,7 @@ func (t *requestTable) forward(ctx context.Context, message request, target stri
 		if err := base.WaitWithTimeout(ctx, n.scheduler, pending.signal, resendTime-now); err != nil {
 			return response{err: err}
 		}
+		base.EnsurePreemption(n.scheduler)
 	}
 }
 

@@ -28,6 +28,7 @@ func (w *Writer) Confirm(ctx context.Context) error {
 	n.waitingCount++
 	n.unlock()
 	err := waiting.signal.Wait(ctx)
+	base.EnsurePreemption(n.scheduler)
 	n.mutex.Lock()
 	n.waitingCount--
 	switch {
