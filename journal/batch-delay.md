@@ -115,3 +115,25 @@ the monitor thread, which each write of the log wakes. Next I would let a satura
 
 Half the bound, and a moving average of the utilization, made no difference beyond the noise in 42 runs on one and three cores. On one core at 1,040 calls a second,
 the p99 was 59 to 120 ms as built and 54 to 129 ms with both changes. The disk was shared, so the constants deserve another look on a quiet one.
+
+## A steady delay
+
+`capacity --rate-factor 6` on four cores, 2,020 calls a second per core. Two such groups ran at once on a quiet machine with one disk. Each variant had six runs of 3 s.
+
+| Variant | Mean delay, ms | Commits per call | p50, ms | p99, ms |
+|---|---|---|---|---|
+| Before | 9 to 26 | 0.19 to 0.28 | 28 to 58 | 61; 61; 69; 83; 385; 1,819 |
+| **The same target, averaged over 1.5 s, for batches of any size** | 7 to 14 | 0.18 to 0.31 | 24 to 43 | 45; 46; 49; 54; 57; 80 |
+| The same with half the gain | 6 to 8 | 0.26 to 0.36 | 24 to 34 | 51; 55; 64; 67; 69; 71 |
+| Fixed | 6 | 0.28 to 0.34 | 25 to 40 | 54; 57; 60; 74; 75; 104 |
+| Fixed | 9 | 0.21 to 0.27 | 25 to 43 | 46; 48; 52; 63; 75; 110 |
+
+The target was right, and its variance was the fault. The mean of 16 commits covers 160 ms, so each burst of slow commits raised the delay by six times its excess,
+just when calls were already late. "Before" ran first in each round, and its two outliers began with a backlog from the start. The delay now has a time constant of 1 s.
+Batches are delayed up to 48 inputs and jobs instead of 16, which is where they cost as much as their commit. The busiest nodes of this benchmark exceed 16.
+
+CPU per call was 427 to 474 µs in all runs without a backlog. I had expected it to follow the commits. But a core that is nearly full batches the wake-ups by itself, so
+whatever the delay saves is spent on more of them, and appears as a lower latency instead.
+
+**Not reading calls during the delay** should have saved the wake-up for each frame. I tried it with a high `SO_RCVLOWAT` for the time of the delay. The writer then has to
+yield until the readers have run, which on a saturated core costs a turn in its queue. In two pairs on a busy machine, the p50 rose from 47 ms to 65 and 74, at the same CPU.

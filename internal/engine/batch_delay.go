@@ -13,9 +13,11 @@ const (
 	// for each further task that the utilization implies in the queue of a core: 4 ms at 80%, 12 ms at 90% and 28 ms at 95%.
 	unsaturatedUtilization = 0.6
 	delayPerQueueLength    = 1600 * time.Microsecond
-	// amortizedBatchSize is the number of inputs and jobs from which a commit is a small part of
-	// their cost.
-	amortizedBatchSize = 16
+	// delayTimeConstant is the time in which the delay moves to its target. A call waits for three delays, so a delay that
+	// followed each burst of slow commits would multiply that burst in the tail of the latency.
+	delayTimeConstant = time.Second
+	// amortizedBatchSize is the number of inputs and jobs that together cost about as much as their commit.
+	amortizedBatchSize = 48
 	// minHitRate is the share of delays that must gain an input for delays to continue.
 	minHitRate = 0.15
 	// While the hit rate is lower, two delays are at least probeInterval batches and minProbeGap apart. The
@@ -45,6 +47,8 @@ type batchDelay struct {
 	meanCommit    time.Duration
 	meanBatchSize float64
 	hitRate       float64
+	// delay is the moving average of computeTarget until updatedAt.
+	delay, updatedAt time.Duration
 	// skippedCount counts the batches since the last delay that hitRate has denied one.
 	skippedCount int
 	// nextProbeAt is minProbeGap after the start of the last delay.
@@ -65,11 +69,9 @@ func (d *batchDelay) recordCommit(duration time.Duration, batchSize int) {
 
 // chooseDelay returns how long after start, the arrival of its first input, the next batch begins, or 0.
 func (d *batchDelay) chooseDelay(start time.Duration) time.Duration {
-	delay := min(batchDelayGain*(d.meanCommit-uncontendedFactor*d.fastestCommit), d.limit)
-	if delay < minBatchDelay || d.meanBatchSize >= amortizedBatchSize {
-		return 0
-	}
-	if delay = min(delay, computeSaturationDelay(d.getCPUUtilization(start))); delay < minBatchDelay {
+	weight := min(float64(start-d.updatedAt)/float64(delayTimeConstant), 1)
+	d.delay, d.updatedAt = d.delay+time.Duration(weight*float64(d.computeTarget(start)-d.delay)), start
+	if d.delay < minBatchDelay || d.meanBatchSize >= amortizedBatchSize {
 		return 0
 	}
 	d.skippedCount++
@@ -77,7 +79,16 @@ func (d *batchDelay) chooseDelay(start time.Duration) time.Duration {
 		return 0
 	}
 	d.skippedCount, d.nextProbeAt = 0, start+minProbeGap
-	return delay
+	return d.delay
+}
+
+// computeTarget returns the delay that the latest commits and the utilization call for.
+func (d *batchDelay) computeTarget(now time.Duration) time.Duration {
+	target := min(batchDelayGain*(d.meanCommit-uncontendedFactor*d.fastestCommit), d.limit)
+	if target < minBatchDelay { // The utilization is costly to read.
+		return 0
+	}
+	return max(min(target, computeSaturationDelay(d.getCPUUtilization(now))), 0)
 }
 
 // computeSaturationDelay returns the longest delay that pays at a utilization between 0 and 1.

@@ -18,7 +18,7 @@ const (
 // In each delay, the last input arrives after spanFraction of it.
 func runBatches(d *batchDelay, count int, commit time.Duration, batchSize int, spanFraction float64) (delayedCount int) {
 	const batchInterval = 10 * time.Millisecond
-	start := d.nextProbeAt
+	start := d.updatedAt
 	for index := range count {
 		start += batchInterval
 		if delay := d.chooseDelay(start); delay > 0 {
@@ -42,8 +42,8 @@ func TestBatchDelayFollowsContention(t *testing.T) {
 	d := newUncontendedDelay()
 	assert.Zero(t, runBatches(d, convergenceCount, fastCommit, 1, 1))
 	assert.Equal(t, 100, runBatches(d, convergenceCount, contendedCommit, 1, 1))
-	assert.Equal(t, testDelayLimit, d.chooseDelay(d.nextProbeAt))
-	assert.Zero(t, runBatches(d, 200, fastCommit, 1, 1))
+	assert.InDelta(t, testDelayLimit, d.chooseDelay(d.nextProbeAt), 1000)
+	assert.Zero(t, runBatches(d, 400, fastCommit, 1, 1))
 }
 
 func TestBatchDelayFollowsCPUUtilization(t *testing.T) {
@@ -52,7 +52,7 @@ func TestBatchDelayFollowsCPUUtilization(t *testing.T) {
 		d := newUncontendedDelay()
 		d.getCPUUtilization = func(time.Duration) float64 { return utilization }
 		runBatches(d, convergenceCount, contendedCommit, 1, 1)
-		assert.InDelta(t, expected, float64(d.chooseDelay(d.nextProbeAt)), 10, "utilization %v", utilization)
+		assert.InDelta(t, expected, float64(d.chooseDelay(d.nextProbeAt)), 1000, "utilization %v", utilization)
 	}
 }
 
@@ -60,6 +60,16 @@ func TestBatchDelayIgnoresOneStall(t *testing.T) {
 	d := newUncontendedDelay()
 	d.recordCommit(time.Minute, 1)
 	assert.Zero(t, runBatches(d, 100, fastCommit, 1, 1))
+}
+
+func TestBatchDelayHardlyFollowsShortBurstOfSlowCommits(t *testing.T) {
+	d := newUncontendedDelay()
+	d.limit = 40 * time.Millisecond
+	const usualCommit = 2 * time.Millisecond
+	runBatches(d, 500, usualCommit, 1, 1)
+	usualDelay := d.chooseDelay(d.updatedAt)
+	runBatches(d, 10, 5*usualCommit, 1, 1)
+	assert.InEpsilon(t, usualDelay, d.chooseDelay(d.updatedAt), 0.2)
 }
 
 func TestBatchDelayEndsOnPermanentlySlowerDisk(t *testing.T) {
