@@ -28,7 +28,7 @@ range is used for at most a second, and neither during nor after a sync of the r
 within that second. SQLite's `-shm` file has always
 had that risk, with no such limit. SIGBUS becomes a panic of the goroutine, and the write is repeated with `pwrite`, which reports the error.
 
-Large writes, rare writes, other systems and kernels before 5.14 use `pwrite`. A leader also no longer appends zeros to its WAL, which only
+Large writes ([until bcde1ee](short-commit-path.md)), rare writes, other systems and kernels before 5.14 use `pwrite`. A leader also no longer appends zeros to its WAL, which only
 makes syncs cheaper. The cost is the WAL's 4 MiB in the resident set, which were in the page cache before.
 
 A leader on a real file system of 1 MiB accepted and refused the same commits with the mapping as without it: 213 and 2,787.

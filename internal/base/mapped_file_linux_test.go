@@ -97,3 +97,15 @@ func TestMappedFileReturnsErrorOfOrdinaryWrite(t *testing.T) {
 		require.ErrorIs(t, err, syscall.EBADF)
 	}
 }
+
+func TestMappedFileExtensionKeepsContent(t *testing.T) {
+	file, path := openTestMappedFile(t)
+	expected := bytes.Repeat([]byte{1}, extensionBytes+100)
+	require.NoError(t, os.WriteFile(path, expected, FileMode))
+	for _, minSize := range []int64{1, 2*extensionBytes + 1, 3 * extensionBytes} {
+		require.NoError(t, file.extendFile(minSize))
+	}
+	actual, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.True(t, bytes.Equal(append(expected, make([]byte, 2*extensionBytes-100)...), actual))
+}
