@@ -12,18 +12,19 @@ import (
 func (e *Engine) runWriter() {
 	defer e.endWriter()
 	e.stallMonitor.writerGoroutine.Store(getGoroutineID())
-	for e.stopCause == nil {
-		e.yieldToSubmitters()
-		if isDue := e.step(); !isDue {
+	for isDue := true; e.stopCause == nil; isDue = e.step() {
+		if !isDue {
 			_ = e.inbox.signal.Wait(context.Background()) // The context cannot end.
-			e.delayBatch()
+		}
+		if isDue || !e.delayBatch() {
+			e.yieldToSubmitters()
 		}
 	}
 }
 
 // yieldToSubmitters lets runnable goroutines add their inputs before a step. The runtime otherwise
 // runs the writer right after the first of them, and each gets a commit of its own
-// (journal/dense-throughput.md). At low load on several processors, it would only wake a thread.
+// (journal/dense-throughput.md). At low load on several processors, or after a delay, it would only wake a thread.
 func (e *Engine) yieldToSubmitters() {
 	if e.isBusy() || runtime.GOMAXPROCS(0) == 1 {
 		runtime.Gosched()
@@ -36,17 +37,18 @@ func (e *Engine) isBusy() bool {
 }
 
 // delayBatch lets further inputs join the queued ones, if batchDelay asks for that.
-func (e *Engine) delayBatch() {
+func (e *Engine) delayBatch() (isDelayed bool) {
 	start := e.inbox.getArrivals().first
 	if start == 0 {
-		return
+		return false
 	}
 	delay := e.batchDelay.chooseDelay(start)
 	if delay == 0 {
-		return
+		return false
 	}
 	e.scheduler.Sleep(start + delay - e.scheduler.Now().Monotonic)
 	e.batchDelay.recordDelay(delay, e.inbox.getArrivals().last-start)
+	return true
 }
 
 // step runs one batch. It reports whether the next step is due at once, and otherwise sets the
