@@ -25,6 +25,7 @@ type contactNode struct {
 	events                *recorder
 	timeoutFactor         int
 	dialDelay             time.Duration
+	refusesDials          bool
 	droppedPeer           string
 	dialCount, frameCount int
 	report                mux.ContactReport
@@ -39,7 +40,13 @@ func (n *contactNode) Close() error { return n.Network.Close() }
 
 func (n *contactNode) Dial(peer, address string) {
 	n.dialCount++
-	n.scheduler.AfterFunc(n.dialDelay, func() { n.Network.Dial(peer, address) })
+	n.scheduler.AfterFunc(n.dialDelay, func() {
+		if n.refusesDials {
+			n.HandleDialError(peer, assert.AnError)
+		} else {
+			n.Network.Dial(peer, address)
+		}
+	})
 }
 
 func (n *contactNode) HandleFrame(conn base.Conn, frame []byte) {
@@ -126,6 +133,29 @@ func TestPeerThatPausesItsLinkIsNotBehindBrokenLink(t *testing.T) {
 			assert.Zero(t, service[2].dialCount, "a node that no report concerns")
 		})
 	}
+}
+
+// The reporter is congested, so it vouches for a peer for seconds after that has been killed.
+func TestOutdatedReportOfKilledPeerCausesNoBrokenLink(t *testing.T) {
+	for killDelay := 5 * time.Second; killDelay < 9*time.Second; killDelay += tickInterval {
+		runFixture(t, func(f *fixture) {
+			service, peers := f.startContactNodes(1)
+			service[0].timeoutFactor, service[1].timeoutFactor, service[0].dialDelay = 10, 10, 4*time.Second
+			f.hosts["a-0"].ResetConnections()
+			assert.Zero(t, f.runContactTicks(service, killDelay+4*time.Second))
+			assert.NoError(t, peers[0].Mux.Close())
+			assert.Zero(t, f.runContactTicks(service, 30*time.Second), "killDelay %v", killDelay)
+		})
+	}
+}
+
+func TestDialsThatKeepFailingAreBrokenLink(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		service, _ := f.startContactNodes(1)
+		service[0].refusesDials = true
+		f.hosts["a-0"].ResetConnections()
+		assert.InDelta(t, 2, f.runContactTicks(service, time.Minute).Seconds(), 1)
+	})
 }
 
 func TestTimeToNoticeBrokenLinkGrowsLinearlyWithCongestion(t *testing.T) {

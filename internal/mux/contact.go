@@ -52,7 +52,8 @@ type Peer struct {
 // ReachedPeer is a peer that answers the reporter.
 type ReachedPeer struct {
 	Peer
-	// TimeoutFactor is the higher of those of the reporter and the peer.
+	// TimeoutFactor is the higher of those of the reporter and the peer. It also covers the ticks that the reporter skips, since
+	// it reports a peer that has died for silentTicks more.
 	TimeoutFactor int `json:"timeout_factor,omitempty"`
 	// MissedNode is a node of this service for whose instance the peer keeps searching, or empty.
 	MissedNode string `json:"missed_node,omitempty"`
@@ -72,8 +73,9 @@ type contactTable struct {
 	failedAt map[Peer]int
 	// probeCount rotates the links that are probed, and the addresses that are tried for a peer whose own is unknown.
 	probeCount int
-	// spentBudget is what has not been regained yet, and skippedCount counts the ticks since congestion last allowed one.
-	spentBudget, skippedCount int
+	// spentBudget is what has not been regained yet. skippedCount counts the ticks since the latest one that was not skipped, and
+	// interval those between the latest two.
+	spentBudget, skippedCount, interval int
 	// pauseEnd is watchTicks after the latest tick in which a link was paused.
 	pauseEnd int
 	// report and broken are the results of the latest tick that was not skipped.
@@ -83,11 +85,14 @@ type contactTable struct {
 
 // admitTick reports whether a tick is not skipped.
 func (t *contactTable) admitTick(timeoutFactor int) bool {
-	if t.skippedCount++; t.skippedCount < timeoutFactor {
+	if t.skippedCount++; t.skippedCount%timeoutFactor != 0 {
 		return false
 	}
-	t.skippedCount, t.spentBudget = 0, max(t.spentBudget-budgetPerTick, 0)
-	return t.spentBudget <= maxBudget
+	if t.spentBudget = max(t.spentBudget-budgetPerTick, 0); t.spentBudget > maxBudget {
+		return false
+	}
+	t.interval, t.skippedCount = t.skippedCount, 0
+	return true
 }
 
 func (t *contactTable) notePause() { t.pauseEnd = t.tick + watchTicks }
@@ -104,8 +109,10 @@ type watch struct {
 	Peer
 	// silence counts the ticks since the latest answer, and the others those of them in which that link was open.
 	silence, sharedSilence, internalSilence int
-	// hasLostLink says that a link has closed or a dial has failed since that answer. isBroken lasts until the next one.
-	hasLostLink, isBroken bool
+	// firstDialFailure and lastDialFailure are the ticks in which dials have failed since that answer, or 0.
+	firstDialFailure, lastDialFailure int
+	// isBroken lasts until the next answer.
+	isBroken bool
 	// isOwn says that this node has noticed the silence itself.
 	isOwn bool
 	// answerFactor is the timeout factor in the peer's latest answer, or 0 without one.
@@ -115,6 +122,12 @@ type watch struct {
 	// neededAt is the latest tick with a reason for the watch, and until searchEnd the peer seems not to reach missedNode.
 	neededAt, searchEnd int
 	missedNode          string
+}
+
+// restartTest forgets all failures, apart from a silence of up to maxSilence ticks.
+func (w *watch) restartTest(maxSilence int) {
+	w.silence, w.sharedSilence, w.internalSilence = min(w.silence, maxSilence), min(w.sharedSilence, maxSilence), min(w.internalSilence, maxSilence)
+	w.firstDialFailure, w.lastDialFailure, w.isBroken = 0, 0, false
 }
 
 func (t *contactTable) findWatch(peer Peer) *watch {
@@ -155,28 +168,30 @@ func (m *Mux) HasSuspicions() bool {
 	return len(m.contacts.watches) > 0 || slices.ContainsFunc(m.listOpenLinks(), func(l *link) bool { return l.probeAge > 1 })
 }
 
-func (m *Mux) isLinkTo(l *link, peer Peer) bool {
-	return peer.Service == l.service && (l.leadsTo(peer.Target) || l.dialedTarget != "" && l.dialedTarget == m.addresses[peer.Target])
-}
-
 func (m *Mux) noteGreeting(l *link, greeting controlFrame) {
 	l.probeAge = 0
 	for _, w := range m.contacts.watches {
 		if w.Service == l.service && l.leadsTo(w.Target) {
-			w.silence, w.sharedSilence, w.internalSilence, w.hasLostLink, w.isBroken = 0, 0, 0, false, false
+			w.restartTest(0)
 			w.answerFactor = int(min(cmp.Or(greeting.timeoutFactor, slowAnswerFactor), maxAnswerFactor))
 		}
 	}
 }
 
-// noteLinkLoss follows a link that has closed or could not be dialed. It watches the peer of one to another service.
+// noteLinkLoss watches the peer of a link to another service that has closed or could not be dialed.
 func (m *Mux) noteLinkLoss(l *link) {
 	peer := Peer{l.service, l.getTarget()}
 	if !m.options.IsPinned && !l.isInternal && l.service != "" && l.service != m.options.Service && m.canDial(peer.Target) {
 		m.contacts.suspect(peer, 0)
 	}
+}
+
+// noteDialError takes a link whose dial the network has ended.
+func (m *Mux) noteDialError(l *link) {
 	for _, w := range m.contacts.watches {
-		w.hasLostLink = w.hasLostLink || m.isLinkTo(l, w.Peer)
+		if !l.isClosed && w.Service == l.service && (l.dialedTarget == w.Target || l.dialedTarget == m.addresses[w.Target]) {
+			w.firstDialFailure, w.lastDialFailure = cmp.Or(w.firstDialFailure, m.contacts.tick), m.contacts.tick
+		}
 	}
 }
 
@@ -191,6 +206,9 @@ func (m *Mux) CheckContacts(others []ContactReport, timeoutFactor int, isQuiesce
 	m.update(func(due *events) {
 		t := &m.contacts
 		if m.timeoutFactor = timeoutFactor; !t.admitTick(timeoutFactor) {
+			if t.skippedCount > 2*max(t.interval, timeoutFactor) { // Its factors no longer cover its age.
+				t.report.Reached = nil
+			}
 			own, broken = t.report, t.broken
 			return
 		}
@@ -203,7 +221,7 @@ func (m *Mux) CheckContacts(others []ContactReport, timeoutFactor int, isQuiesce
 			if isUnreachable := m.isUnreachable(w); isUnreachable && isReached {
 				w.isBroken = true
 				delete(t.failedAt, w.Peer) // The peer is not restarting, so this node may vouch for it once the link works.
-			} else if isUnreachable {
+			} else if isUnreachable || w.isOwn && !isReached && w.silence >= unreachableTicks {
 				t.failedAt[w.Peer] = t.tick
 			}
 			_, hasFailed := t.failedAt[w.Peer]
@@ -215,7 +233,7 @@ func (m *Mux) CheckContacts(others []ContactReport, timeoutFactor int, isQuiesce
 			case isSilent && w.isOwn:
 				own.Silent = append(own.Silent, w.Peer)
 			case !isSilent && w.answerFactor > 0 && !hasFailed && (isRequested[w.Peer] || isMissing):
-				reached := ReachedPeer{Peer: w.Peer, TimeoutFactor: max(timeoutFactor, w.answerFactor)}
+				reached := ReachedPeer{Peer: w.Peer, TimeoutFactor: max(timeoutFactor, w.answerFactor, t.interval)}
 				if isMissing {
 					reached.MissedNode = w.missedNode
 				}
@@ -236,7 +254,7 @@ func (m *Mux) getTestTicks(w *watch) int {
 // isUnreachable reports whether the peer has failed a test.
 func (m *Mux) isUnreachable(w *watch) bool {
 	testTicks, isCongested := m.getTestTicks(w), max(w.reachedFactor, m.timeoutFactor) > 1
-	return w.internalSilence >= testTicks || w.hasLostLink && w.silence >= testTicks || !isCongested && w.sharedSilence >= testTicks
+	return w.internalSilence >= testTicks || w.lastDialFailure-w.firstDialFailure >= testTicks || !isCongested && w.sharedSilence >= testTicks
 }
 
 // watchReportedPeers sets each reachedFactor, and returns the peers that other nodes report as silent.
@@ -262,8 +280,9 @@ func (m *Mux) watchReportedPeers(others []ContactReport) (isRequested map[Peer]b
 		w.reachedFactor = reachedFactors[w.Peer]
 		// A peer that has been down for a while may only just have returned, so its test starts again.
 		if w.reachedFactor > 0 && !wasReached && w.silence > m.getTestTicks(w)+1 {
-			w.silence, w.sharedSilence, w.internalSilence = silentTicks, min(w.sharedSilence, silentTicks), min(w.internalSilence, silentTicks)
-			w.hasLostLink, w.isBroken = false, false
+			w.restartTest(silentTicks)
+		} else if w.reachedFactor == 0 {
+			w.firstDialFailure, w.lastDialFailure = 0, 0
 		}
 	}
 	return isRequested

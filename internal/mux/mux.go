@@ -190,7 +190,11 @@ func (h linkHandler) HandleOpen(conn base.Conn) {
 }
 
 func (h linkHandler) HandleDialError(peer string, err error) {
-	h.update(func(due *events) { h.closeLink(h.popDialingLink(peer, true), err, due) })
+	h.update(func(due *events) {
+		failed := h.popDialingLink(peer, true)
+		h.noteDialError(failed)
+		h.closeLink(failed, err, due)
+	})
 }
 
 // popDialingLink pairs the outcome of a dial with a link that waits for peer. Dials to one peer are equivalent, so a

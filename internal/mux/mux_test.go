@@ -35,12 +35,13 @@ type fixture struct {
 	network   *network.Network
 	snapshot  *directory.Snapshot
 	processes map[string]*world.Process
+	hosts     map[string]*network.Host
 	leaders   map[string]string
 }
 
 func runFixture(t *testing.T, script func(*fixture)) {
 	f := &fixture{World: world.New(world.Options{Seed: 1}), t: t, processes: map[string]*world.Process{}, leaders: map[string]string{}}
-	f.network = network.New(f.World)
+	f.network, f.hosts = network.New(f.World), map[string]*network.Host{}
 	var entries []directory.Instance
 	for _, name := range []string{"a-1", "a-2", "a-3", "b-1", "b-2"} {
 		entries = append(entries, directory.Instance{Name: name, Service: name[:1], Address: name + ":1"})
@@ -53,7 +54,8 @@ func runFixture(t *testing.T, script func(*fixture)) {
 
 func (f *fixture) newNetwork(name string) base.Network {
 	f.processes[name] = f.NewProcess(name, new(world.Clock))
-	return f.network.AddHost(name, name+":1").NewEndpoint(f.processes[name])
+	f.hosts[name] = f.network.AddHost(name, name+":1")
+	return f.hosts[name].NewEndpoint(f.processes[name])
 }
 
 func (f *fixture) startNode(name string) *mux.Mux {

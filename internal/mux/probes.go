@@ -3,6 +3,7 @@ package mux
 import (
 	"slices"
 	"sync/atomic"
+	"time"
 )
 
 // A probe is an offer, which the peer answers with a greeting, so a fault in either direction leaves it unanswered. Probes
@@ -15,8 +16,9 @@ const (
 	maxSuspiciousProbes = 2
 	// quiescentRotationTicks is the shortest time in which a quiescent node probes all its links.
 	quiescentRotationTicks = 50
-	// suspiciousLocates is the number of recent requests for locations which suggests that a peer cannot reach a node of this service.
+	// A peer that asks suspiciousLocates times within locateCountTime for the instances of one node seems not to reach it.
 	suspiciousLocates = 4
+	locateCountTime   = 5 * time.Second
 )
 
 // linkContact is the state of a link's probes.
@@ -27,9 +29,10 @@ type linkContact struct {
 	wasSuspicious bool
 	// probeAge is the number of ticks since the oldest unanswered probe plus 1, or 0.
 	probeAge int
-	// locateCount counts the peer's requests for locations, and decays. missedNode leads the instance of the latest.
-	locateCount int
-	missedNode  string
+	// locateCount counts, until locateCountEnd, the peer's requests for the locations of instances that missedNode leads.
+	locateCount    int
+	locateCountEnd time.Duration
+	missedNode     string
 }
 
 func (l *link) sendProbe() {
@@ -39,8 +42,20 @@ func (l *link) sendProbe() {
 }
 
 func (m *Mux) noteLocate(l *link, instance string) {
-	if node, _ := m.options.FindLeader(instance); node != "" && node != m.options.Node {
-		l.locateCount, l.missedNode = l.locateCount+1, node
+	node, _ := m.options.FindLeader(instance)
+	if node == "" || node == m.options.Node {
+		return
+	}
+	if now := m.options.Scheduler.Now().Monotonic; now >= l.locateCountEnd {
+		l.locateCount, l.locateCountEnd, l.missedNode = 0, now+locateCountTime, node
+	}
+	if node != l.missedNode {
+		return
+	}
+	if l.locateCount++; l.locateCount >= suspiciousLocates && l.service != m.options.Service && !m.options.IsPinned {
+		if w := m.contacts.addWatch(Peer{l.service, l.node}); w != nil {
+			w.searchEnd, w.missedNode = m.contacts.tick+watchTicks, node
+		}
 	}
 }
 
@@ -51,13 +66,12 @@ func (m *Mux) probeLinks(isQuiescent bool) {
 	probedCount := 0
 	for index := range links {
 		l := links[(t.tick+index)%len(links)]
-		peer := Peer{l.service, l.node}
 		switch {
 		case l.pausedCount > 0: // This node does not read the answer.
 			l.probeAge = 0
 			t.notePause()
 		case l.probeAge >= silentTicks:
-			t.suspect(peer, silentTicks)
+			t.suspect(Peer{l.service, l.node}, silentTicks)
 		case l.probeAge > 0:
 			l.probeAge++
 		case probedCount < maxSuspiciousProbes && l.wasSuspicious && l.unansweredSendCount.Load() >= suspiciousSends:
@@ -65,14 +79,6 @@ func (m *Mux) probeLinks(isQuiescent bool) {
 			l.sendProbe()
 		}
 		l.wasSuspicious = l.unansweredSendCount.Load() >= suspiciousSends
-		if l.locateCount >= suspiciousLocates {
-			if w := t.addWatch(peer); w != nil {
-				w.searchEnd, w.missedNode = t.tick+watchTicks, l.missedNode
-			}
-		}
-		if t.tick%watchTicks == 0 {
-			l.locateCount /= 2
-		}
 	}
 	if len(links) > 0 && (!isQuiescent || t.tick*len(links)%quiescentRotationTicks < len(links)) {
 		t.probeCount++
