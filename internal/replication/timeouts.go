@@ -33,13 +33,16 @@ func (n *Node) getTimeouts(p *peer) timeouts {
 func (n *Node) computeTimeouts(measured peerDelays, isQuiescent bool) (t timeouts) {
 	limits := &n.limits
 	queueingDelay := max(n.congestion.commitDelay, processorWaitsPerCommit*n.congestion.tickDelay)
+	roundTripTimeout := min(limits.DemotionTimeout, time.Duration(limits.TimeoutPerRoundTrip)*measured.roundTrip)
 	t.congestion = min(limits.DemotionTimeout, max(limits.ElectionTimeout, measured.reportedTimeout,
-		time.Duration(limits.TimeoutPerQueueingDelay)*queueingDelay, time.Duration(limits.TimeoutPerRoundTrip)*measured.roundTrip))
-	t.silence = max(t.congestion, min(2*measured.longestSilence, limits.DemotionTimeout/2))
+		time.Duration(limits.TimeoutPerQueueingDelay)*queueingDelay, roundTripTimeout))
+	// Every failover waits for this, so beyond two election timeouts, queueing counts half (journal/saturated-hosts.md).
+	electionTimeout := max(min(t.congestion, 2*limits.ElectionTimeout), t.congestion/2, roundTripTimeout)
+	t.silence = max(electionTimeout, min(2*measured.longestSilence, limits.DemotionTimeout/2))
 	if isQuiescent { // A response can wait for one long tick on each node.
-		t.silence = max(t.silence, t.congestion+2*limits.ElectionTimeout-limits.HeartbeatInterval)
+		t.silence = max(t.silence, electionTimeout+2*limits.ElectionTimeout-limits.HeartbeatInterval)
 	}
-	t.progress = 2 * t.silence
+	t.progress = 2 * max(t.silence, t.congestion)
 	t.hello = max(t.progress, min(2*measured.longestHelloWait, 2*limits.DemotionTimeout))
 	factor := int64(t.congestion / limits.ElectionTimeout)
 	t.demotion = limits.DemotionTimeout * time.Duration(factor)
@@ -48,7 +51,7 @@ func (n *Node) computeTimeouts(measured peerDelays, isQuiescent bool) (t timeout
 	t.replacement = max(t.provedDemotion, limits.ReplacementTimeout)
 	t.crashReplacement = min(t.replacement, max(t.demotion, limits.CrashReplacementTimeout))
 	if t.congestion > 2*limits.ElectionTimeout {
-		t.move = time.Duration(limits.TimeoutsPerMove) * t.congestion
+		t.move = time.Duration(limits.TimeoutsPerMove) * electionTimeout
 	}
 	return t
 }

@@ -139,6 +139,16 @@ func TestOverloadCausesNoElectionAndNoDemotion(t *testing.T) {
 	})
 }
 
+func TestFailoverUnderLastingOverloadTakesAtMostTenSeconds(t *testing.T) {
+	runScript(t, 3, func(s *script) {
+		s.startAndConverge()
+		s.network.Latency = world.Latency{Typical: 30 * time.Millisecond, Tail: 300 * time.Millisecond}
+		assert.Positive(t, s.countCommits(30*time.Second))
+		s.hosts[0].process.Pause()
+		assert.InDelta(t, 6, s.timeNextCommit().Seconds(), 1.5)
+	})
+}
+
 func TestCommitCostsTwoSyncsAndTwoFrames(t *testing.T) {
 	runScript(t, 3, func(s *script) {
 		s.startAndConverge()
