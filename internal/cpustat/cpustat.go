@@ -22,6 +22,8 @@ type Times struct {
 	CoreCount int
 	// Idle includes waits for I/O. Stolen is the time that the hypervisor has taken.
 	Idle, Stolen time.Duration
+	// Process is the CPU time that this process has used since its start.
+	Process time.Duration
 	// ThrottleCount is how often the container has exhausted its CPU quota.
 	ThrottleCount int64
 }

@@ -3,6 +3,7 @@ package cpustat
 import (
 	"errors"
 	"os"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -15,5 +16,8 @@ func ReadTimes() (Times, error) {
 	times := parseTimes(string(statistics), allowed.IsSet)
 	cgroupStatistics, _ := os.ReadFile("/sys/fs/cgroup/cpu.stat") // A container sees its own cgroup there, if it has version 2.
 	times.ThrottleCount = parseThrottleCount(string(cgroupStatistics))
-	return times, errors.Join(affinityErr, err)
+	var usage unix.Rusage
+	usageErr := unix.Getrusage(unix.RUSAGE_SELF, &usage)
+	times.Process = time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+	return times, errors.Join(affinityErr, err, usageErr)
 }

@@ -29,6 +29,7 @@ type healthReport struct {
 	Penalty int      `json:"penalty,omitempty"`
 	Avoided []string `json:"avoided,omitempty"`
 	readinessReport
+	balancingReport
 }
 
 // health is the state behind the node's healthReport. Node.mutex guards it.
@@ -43,6 +44,7 @@ type health struct {
 	hasTicked    bool
 	// outageStart is when the service began to lack an instance or a copy, or 0.
 	outageStart time.Duration
+	balancing
 }
 
 func (n *Node) scaleTimeout(timeout time.Duration) time.Duration {
@@ -54,6 +56,7 @@ func (n *Node) checkHealth() {
 	if n.replicas != nil && !n.isPinned() {
 		n.checkLinks()
 		n.checkStalls()
+		n.checkBalance()
 	}
 	if n.health.hasTicked { // The first tick precedes the first placement.
 		n.updateReadiness()
@@ -122,20 +125,34 @@ func (n *Node) notePenalties() {
 	}
 }
 
+// findHealthReport returns an empty report for a node that is not known.
+func (n *Node) findHealthReport(node string) *healthReport {
+	if node == n.options.Self.Name {
+		return &n.health.report
+	} else if m := n.members.byName[node]; m != nil {
+		return &m.report.healthReport
+	}
+	return &emptyHealthReport
+}
+
+// emptyHealthReport is never modified.
+var emptyHealthReport healthReport
+
 // sortByPenalty returns order with its first placedCount nodes in the order in which they should lead instance. It moves no replica.
+// Among equal penalties, the instance's delegate is first.
 func (n *Node) sortByPenalty(instance string, order []string, placedCount int) []string {
-	if !n.health.hasPenalties {
+	delegate := n.findDelegate(instance)
+	if !n.health.hasPenalties && delegate == "" {
 		return order
 	}
-	getPenalty := func(node string) int {
-		if node == n.options.Self.Name {
-			return n.health.report.getPenalty(instance)
-		} else if m := n.members.byName[node]; m != nil {
-			return m.report.getPenalty(instance)
+	getRank := func(node string) int {
+		rank := 2 * n.findHealthReport(node).getPenalty(instance)
+		if node == delegate {
+			return rank - 1
 		}
-		return 0
+		return rank
 	}
 	order = slices.Clone(order)
-	slices.SortStableFunc(order[:min(placedCount, len(order))], func(a, b string) int { return cmp.Compare(getPenalty(a), getPenalty(b)) })
+	slices.SortStableFunc(order[:min(placedCount, len(order))], func(a, b string) int { return cmp.Compare(getRank(a), getRank(b)) })
 	return order
 }

@@ -23,6 +23,7 @@ type reportConn struct {
 	node                string
 	openTime, lastHeard time.Duration
 	connLiveness
+	load reportedLoad
 	// record has arrived and waits to be merged. isMerged says that an earlier one was.
 	record   *membership.Record
 	isMerged bool
@@ -140,6 +141,9 @@ func (t *memberTable) HandleFrame(conn base.Conn, frame []byte) {
 		return
 	}
 	source := t.conns[index]
+	if source.receiveLoad(frame, n.getTime()) {
+		return
+	}
 	if err := t.decodeFrame(source, frame); err != nil {
 		conn.Close()
 		return

@@ -48,6 +48,8 @@ type Instance struct {
 	Clock         world.Clock
 	CPU           world.CPU
 	MessageFaults *netfault.Layer
+	// IdleShare is what the machine reports of its one core, unless CPU is slowed. InstanceCores is what it reports for its process.
+	IdleShare, InstanceCores float64
 	// FileIdentity is the identity of the database file. A copy of the file has another.
 	FileIdentity string
 	// Build identifies the executable of the next process. A deploy increments it.
@@ -82,6 +84,7 @@ func (c *Cluster) newInstance(entry Entry, application Application) *Instance {
 		Disk:         disk.New(c.World),
 		FileIdentity: "original",
 		Build:        1,
+		IdleShare:    0.9,
 		application:  application,
 	}
 	instance.Host = c.Network.AddHost(instance.Name, instance.Address)

@@ -161,6 +161,7 @@ func (n *node) addEnvironment(ctx context.Context) context.Context {
 	environment := base.Environment{
 		Scheduler:             &n.clock,
 		GetCPUUtilization:     cpustat.NewMeter().GetUtilization,
+		ReadCPUTimes:          cpustat.ReadTimes,
 		FileHooks:             n.disk.buildHooks(n.events),
 		ReachCommitPoint:      n.crash.reachPoint,
 		RestartProofDirectory: process.GetMemoryDirectory(),

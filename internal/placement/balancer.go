@@ -1,0 +1,90 @@
+package placement
+
+import (
+	"math/rand/v2"
+	"time"
+)
+
+const (
+	// A host is busy up to busyIdleShare, and has spare capacity from spareIdleShare.
+	busyIdleShare  = 0.2
+	spareIdleShare = 0.35
+	// minIdleGain is the least difference between two idle shares that is not noise.
+	minIdleGain = 0.03
+	// An instance moves after its host has been too busy for a random time between minMoveDelay and maxMoveDelay. The nodes of a
+	// host decide independently, and the later ones see the effect of the first move.
+	minMoveDelay = 10 * time.Second
+	maxMoveDelay = 40 * time.Second
+	// returnDelayFactor lengthens that time for a return to the preferred node that relieves no host.
+	returnDelayFactor = 4
+	// moveInterval is the least time between a move and the start of the next delay.
+	moveInterval = 30 * time.Second
+)
+
+// Load describes the cores that a node may use.
+type Load struct {
+	CoreCount int     `json:"core_count"`
+	IdleShare float64 `json:"idle_share"`
+	// InstanceCores is the number of cores that the node's process uses, divided by the instances that it runs.
+	InstanceCores float64 `json:"instance_cores"`
+}
+
+// getIdleShareWith returns the idle share that would remain after taking an instance from source.
+func (l Load) getIdleShareWith(source Load) float64 {
+	return l.IdleShare - source.InstanceCores/float64(max(l.CoreCount, 1))
+}
+
+// Balancer decides, on the preferred node of one instance, whether another of its placed nodes should lead it
+// (journal/saturated-hosts.md). The zero value prefers no other node.
+//
+// Invariants:
+//   - After a move, the new host is expected to be twice as idle as the old one was. An instance that saturates its host by
+//     itself therefore stays, and no move is a reason for the opposite one.
+//   - Two moves are at least moveInterval plus minMoveDelay apart, unless the delegate has stopped reporting its load.
+type Balancer struct {
+	// Delegate is the node that should lead instead of the preferred one, or empty.
+	Delegate string
+	// imbalanceStart is when the present reason for a move began, or 0, and delay is how long it must last.
+	imbalanceStart, delay time.Duration
+	nextImbalanceStart    time.Duration
+}
+
+// Update takes the placed nodes, of which the first is the preferred one, and the recent loads of those that can lead.
+func (b *Balancer) Update(now time.Duration, nodes []string, loads map[string]Load, random *rand.Rand) {
+	if _, hasLoad := loads[b.Delegate]; !hasLoad {
+		b.Delegate = ""
+	}
+	target, delayFactor := b.chooseTarget(nodes, loads)
+	switch {
+	case target == "" || now < b.nextImbalanceStart:
+		b.imbalanceStart = 0
+	case b.imbalanceStart == 0:
+		b.imbalanceStart, b.delay = now, minMoveDelay+time.Duration(random.Int64N(int64(maxMoveDelay-minMoveDelay)))
+	case now-b.imbalanceStart >= delayFactor*b.delay:
+		if b.Delegate, b.imbalanceStart, b.nextImbalanceStart = target, 0, now+moveInterval; target == nodes[0] {
+			b.Delegate = ""
+		}
+	}
+}
+
+// chooseTarget returns "" if the instance should stay.
+func (b *Balancer) chooseTarget(nodes []string, loads map[string]Load) (target string, delayFactor time.Duration) {
+	leader := nodes[0]
+	if b.Delegate != "" {
+		leader = b.Delegate
+	}
+	source, hasSource := loads[leader]
+	if !hasSource {
+		return "", 0
+	}
+	bestIdleShare := 2*source.IdleShare + minIdleGain
+	for _, node := range nodes {
+		if load, hasLoad := loads[node]; hasLoad && source.IdleShare <= busyIdleShare && load.getIdleShareWith(source) > bestIdleShare {
+			target, bestIdleShare = node, load.getIdleShareWith(source)
+		}
+	}
+	if target == "" && leader != nodes[0] && loads[nodes[0]].getIdleShareWith(source) >= spareIdleShare {
+		return nodes[0], returnDelayFactor
+	}
+	return target, 1
+}
