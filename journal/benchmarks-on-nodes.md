@@ -15,6 +15,7 @@ gave 0.9 to 1.25 times its floor instead of 1.4 to 1.6. Process time also omits 
   core, which is where this disk's completions ran (about 80 µs per sparse call, by estimate). `sparse` warns above 80% busy.
 - `capacity` bisects in short rounds, and reports only a rate that has held for a round of full length. One stall fails a short round, and the search never returns above a
   failed rate, so it errs low. Six runs of 4a897be on four cores gave 527; 320; 603 and, on a more contended host, 319; 255; 259 calls a second per core.
+  Two of three rounds of full length [now decide each rate](rotation-stalls.md).
 
 ## Single changes on a quiet machine
 

@@ -96,4 +96,4 @@ Commit `e1937cf` did that from a goroutine after each 512 KiB. Alternating runs,
 I blamed the first series on other users of the disk, and landed the change on the second. That was wrong: in the fourth the device received no more bytes than the
 benchmark's own. It got 122 to 146 write requests per logged megabyte instead of 85 to 123, and a sync of the log took 3 to 5 ms instead of 2 to 3. Probably
 reused free pages, which are scattered, merge into fewer requests when they are written together, and this disk limits requests. The next things to try are a
-writeback at most every few hundred milliseconds, and rotations that do not coincide between nodes.
+writeback at most every few hundred milliseconds, and rotations that do not coincide between nodes. [Both worked](rotation-stalls.md).
