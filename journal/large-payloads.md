@@ -50,3 +50,43 @@ seventh time if it arrives in chunks. Storing it takes 4 more (parameter, row, p
 
 I changed nothing. No avoidable copy has more than 4.2% of the profile: joining the chunks 4.2%, encoding the frame 3.7%, binding the parameter 2.6%
 and the segment 2.2%. The largest excess is in file writes and syncs, 25% or three times their roofline, because of the checkpoint's 4 KiB writes.
+
+## With three replicas
+
+An echo of 4 MiB took 245 ms of CPU and 150 ms, and a short call beside such echoes 85 to 190 ms.
+
+**Its 195 log entries are all needed.** They are three payloads of 65 entries: the request at the caller, which must be sent again after a crash, the response at the callee,
+likewise, and the response at the caller, which commits with the final state. A short handler's request is not stored. Deleting a payload reads its overflow pages, and writes only
+the free list. With a `RetentionBytes` of 64 MiB, so that every payload reused pages, an echo still had 195 entries, and the deletion took 4% of its CPU time.
+
+| Per stored payload | Copies in memory | Checksums | Files | TLS and socket |
+|---|---|---|---|---|
+| SQLite and the WAL | 4 | 2 | 1 write | |
+| Capture | 3 | 2 | 1 read | |
+| Compression, Raft and the leader's log | 4 | 1 | 1 write | |
+| Sending, to 2 followers | 10 | | | 2 |
+| Checkpoint | 3 | 1 | 1 read, 1 write | |
+| 2 followers | 8 | 6 | 4 writes | 2 |
+
+At the prices above, an echo's roofline is about 100 ms of CPU: 28 for 16 passes of AES-GCM, 29 for 8 transfers, 26 for 21 writes and 3 reads, 11 for checksums and 4 for the codec.
+
+A timeline of each writer showed where one commit of 38 ms went: 2 in SQLite, 11 in the WAL and the capture, 1.5 in compression, **13 in the proposal**, which encrypted and sent
+the commit to both followers under the node's mutex, and 9 in the leader's log, which began only then. The checkpoint took another 4.
+
+| Change | Its own effect, on 8 shared cores |
+|---|---|
+| A series of full frames goes to the connection's writer goroutine, and a follower does not stop reading to sync one (`f105901`) | The proposal takes 4 ms, and the commit 29 |
+| Waiting inputs commit before a large commit's checkpoint, and a large frame starts a batch (`3fbf811`) | A short call meets 0.5 echoes instead of 0.8 |
+| A pool for the capture, the log and the assembler, and a read-back in windows (`2ee5ef8`, `c03e565`) | 96 MB are allocated per echo instead of 128 |
+
+BENCHBOX
+
+What failed:
+
+- **Sending every full frame from the writer goroutine.** A lone echo of 64 KiB then took 12 ms of CPU instead of 10, for the wake-ups. Only the second full frame in a row starts it.
+- **A pool of weak pointers alone** allocated more than no pool, 50 MB per echo instead of 37. A collection ran every second or third echo and emptied it, and each buffer then
+  doubled its way up. The earlier `sync.Pool` had missed for another reason: no processor can take another's latest value.
+- I expected fresh memory to be most of the excess. It was about a tenth. The rest is spread over the 32 copies, none of which has 4% of the profile.
+
+Not built: storing a payload's chunks in several small commits, so that other calls commit in between. A response could be stored that way, but a request is created inside the caller's
+transaction, which must commit whole. A short call would still wait for one large commit in three, and the store would need a GC for abandoned chunks.

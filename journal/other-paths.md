@@ -45,8 +45,35 @@ last one of a handover.
 
 - `ReportProgress` costs a commit on each side. Merging it into the next step's commit would save 3 commits of a booking, but it is documented to commit, and to
   report a fenced attempt. Delaying its status would hide short stages from the caller.
-- `SubmitAndWait` is two requests. One would save a round trip, but the call's id has to survive a failover between the two halves.
 - A finished child is read from its table for the wait and again, to be rewritten, when its parent ends: about 10% of `four_children_in_order`.
-- A query spends 13% on `BEGIN` and `COMMIT`, and 8% on growing the stack of its new goroutine.
-- A 4 MiB echo stores three payloads on three nodes, in the log and in the database: 72 MiB, besides the leaders' WAL. It takes over 300 ms of CPU, where three times
-  the roofline of one copy (large-payloads.md) is 100 ms. System calls are a third, and copies a fifth. A short call still waits for it.
+- A query spends 13% on `BEGIN` and `COMMIT`.
+
+## Second pass
+
+At `ef0ba57` on 12 cores, a booking took 16.6 ms of CPU and 5.9 syncs of all nodes together. I again expected commits per step and child to matter, and again they were shared.
+
+| Part of `perf record`, without the 7% of the shell client | Share |
+|---|---|
+| The writers; of that, commits with their replication | 21%; 10% |
+| Go's scheduler and `sysmon` | 19% |
+| The network's readers | 11% |
+| The example's HTTP server | 10% |
+| Queries | 6% |
+| Allocation, and growth of stacks | 5%, 2.5% |
+| The customers' HTTP clients | 6% |
+
+| Change, against its parent on 4 shared cores | Before | After |
+|---|---|---|
+| A remote `SubmitAndWait` is one request (`952c1e0`): CPU µs with 256 clients | 190, 175, 198 | 161, 151, 141 |
+| A query grows its stack before it enters SQLite (`32b983c`): share of the growth in the profile | 10.3% | 4.9% |
+
+**The single request waits for at most 250 ms,** and then answers with the id alone. A repeated submission finds its call only while the idempotency key is retained, so a request that waited
+for a day could have made a second call after a failover. The flag follows the fields that an earlier node reads, and that node answers with the id at once.
+
+Tried and removed: not rewriting a run's row for its second and later steps. The rewrite is 7.6% of `four_steps`, but three pairs showed no gain above their noise (295, 246, 189 µs against
+253, 219, 243), and it would have left the end of a wait unwritten for longer.
+
+A step costs about 35 µs, a child 130 µs and an idempotency key 20 µs, beside a short call's 70 to 80. None of their profiles has an avoidable part above 8%. What is left for a booking:
+
+- `WatchStatus` sends one request per revision, about five of a booking's twelve. A stream would save about 5% of its frames.
+- A submission over HTTP with `wait` makes five requests and two read rounds, where `SubmitAndWait` makes one.
