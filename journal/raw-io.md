@@ -36,7 +36,7 @@ Three variants at a time on two cores each, 12 nodes at 333 calls a second, on a
   a log write took 715 ms instead of 0.5. `runtime.LockOSThread` around the write cures that, but costs 208 to 218 thousand switches, against 190 to 194 for AIO and
   177 to 187 without the lock. On that later commit, the unsafe variant saved 2, 13 and 2% of the CPU. Docker also denies `io_uring` by default.
 
-So the log uses AIO with an ordinary submit, and awaits the completion in the poller. It needs no `RWF_NOWAIT`, so writes that extend the file or
+[io-uring.md](io-uring.md) later removed that dependency. Without io_uring, the log uses AIO with an ordinary submit, and awaits the completion in the poller. It needs no `RWF_NOWAIT`, so writes that extend the file or
 meet cached pages take the same path.
 
 Against its parent, at `--rate-factor 0.7` on 6 cores: 3,614; 3,572; 3,607 µs per call became 3,244; 3,547; 3,427. `dense` did not change: 135 and 146 µs

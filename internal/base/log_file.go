@@ -53,7 +53,7 @@ func (f *systemLogFile) WriteSynced(data []byte, offset int64) error {
 	case errors.Is(err, io.ErrShortWrite): // The disk has filled up meanwhile, which only another write can report.
 		return f.writeBuffered(data, offset)
 	}
-	// A sandbox, a limit on AIO or the alignment that the file system requires has refused the request.
+	// A sandbox, a resource limit or the alignment that the file system requires has refused the request.
 	err := f.direct.Close()
 	f.direct = nil
 	return errors.Join(err, f.writeBuffered(data, offset))

@@ -29,21 +29,28 @@ func denySystemCall(t *testing.T, number uint32, errno unix.Errno) {
 	}
 }
 
-func TestLogFileWorksWithoutAIO(t *testing.T) {
+func TestLogFileWorksWithDeniedSystemCalls(t *testing.T) {
 	for name, c := range map[string]struct {
-		number uint32
-		errno  unix.Errno
+		errnos         map[uint32]unix.Errno
+		mayRemainAsync bool
 	}{
-		"forbidden": {unix.SYS_IO_SETUP, unix.EPERM}, "exhausted": {unix.SYS_IO_SETUP, unix.EAGAIN}, "refused request": {unix.SYS_IO_SUBMIT, unix.EINVAL},
+		"io_uring forbidden":       {map[uint32]unix.Errno{unix.SYS_IO_URING_SETUP: unix.EPERM}, true},
+		"io_uring refuses eventfd": {map[uint32]unix.Errno{unix.SYS_IO_URING_REGISTER: unix.EPERM}, true},
+		"both forbidden":           {map[uint32]unix.Errno{unix.SYS_IO_URING_SETUP: unix.EPERM, unix.SYS_IO_SETUP: unix.EPERM}, false},
+		"AIO exhausted":            {map[uint32]unix.Errno{unix.SYS_IO_URING_SETUP: unix.ENOSYS, unix.SYS_IO_SETUP: unix.EAGAIN}, false},
+		"AIO refuses request":      {map[uint32]unix.Errno{unix.SYS_IO_URING_SETUP: unix.EPERM, unix.SYS_IO_SUBMIT: unix.EINVAL}, false},
+		"both refuse request":      {map[uint32]unix.Errno{unix.SYS_IO_URING_ENTER: unix.EAGAIN, unix.SYS_IO_SUBMIT: unix.EINVAL}, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			path := filepath.Join(t.TempDir(), "log")
 			file, err := NewSystemFileSystem(FileHooks{}).CreateLogFile(path)
 			require.NoError(t, err)
-			denySystemCall(t, c.number, c.errno)
+			for number, errno := range c.errnos {
+				denySystemCall(t, number, errno)
+			}
 			data := bytes.Repeat([]byte{1}, file.GetBlockBytes())
 			require.NoError(t, file.WriteSynced(data, 0))
-			assert.Nil(t, file.(*systemLogFile).direct)
+			assert.True(t, c.mayRemainAsync || file.(*systemLogFile).direct == nil)
 			require.NoError(t, file.WriteSynced(data, int64(len(data))))
 			require.NoError(t, file.Close())
 			stored, err := os.ReadFile(path)

@@ -1,55 +1,57 @@
 package rawio
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"io/fs"
 	"os"
 	"sync"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
-// request is Linux's struct iocb.
-type request struct {
-	_                           [2]uint64
-	opcode, _                   uint16
-	descriptor                  uint32
-	address, size               uint64
-	offset                      int64
-	_                           uint64
-	flags, completionDescriptor uint32
-}
-
 const (
-	opcodeWrite          = 1 // IOCB_CMD_PWRITE
-	flagSignalCompletion = 1 // IOCB_FLAG_RESFD
+	// A request is abandoned after between half of completionTimeout and all of it. Most writes then need not
+	// set the timer.
+	completionTimeout = 100 * time.Millisecond
+	// blockingPeriod is how long writes use blocking calls after that, so that a slow disk gets few duplicates.
+	blockingPeriod = time.Second
 )
 
-// completion is Linux's struct io_event. Its result is a byte count or a negated errno.
-type completion struct {
-	_         [2]uint64
-	result, _ int64
+// requestQueue is an interface of Linux for asynchronous writes to one file. It holds at most one request, and
+// signals an eventfd when that completes.
+type requestQueue interface {
+	submitWrite(data []byte, offset int64) error
+	// takeResult does not block. result is a byte count or a negated errno.
+	takeResult() (result int64, isComplete bool)
+	close() error
 }
 
-// DirectFile writes and syncs with one request of Linux AIO, past the page cache. No thread waits for the disk meanwhile.
+// DirectFile writes and syncs with one asynchronous request, past the page cache. No thread waits for the disk meanwhile.
 // Calls of its methods must not overlap.
+//
+// io_uring reports a completion through the thread that submitted the request, which another goroutine can block in
+// an unrelated system call. A late request is therefore abandoned, and its data is written again with a blocking call.
+//
+// Invariant: while a request is pending, its buffer is unchanged, and no other data is written to its range.
 type DirectFile struct {
 	file *os.File
-	// context is created by the first write, since Linux takes tens of milliseconds to destroy one.
-	context uintptr
-	// events is an eventfd. It is never read, since each completion is a new edge for the poller.
-	events *os.File
-	poller syscall.RawConn
+	// queue is created by the first write, since Linux takes tens of milliseconds to destroy an AIO context.
+	queue  requestQueue
+	events eventWaiter
+	// deadline precedes the expiry of the timer of events.
+	deadline      time.Time
+	blockingUntil time.Time
 
-	request    *request
-	completion completion
-	// inFlight keeps the data of the request alive, and off the stack, which can move.
-	inFlight []byte
-	// takeCompletionFunc is takeCompletion, bound once so that a write does not allocate a closure.
-	takeCompletionFunc func(uintptr) bool
+	// pendingBuffer holds the data of the pending request, or is nil. That data ends at the file offset pendingEnd.
+	pendingBuffer *[]byte
+	pendingEnd    int64
+	// result is that of the latest completed request.
+	result int64
 }
 
 // OpenDirectFile opens an existing file. It fails if the file system lacks O_DIRECT.
@@ -61,103 +63,112 @@ func OpenDirectFile(path string) (_ *DirectFile, err error) {
 	if f.file, err = os.OpenFile(path, os.O_RDWR|unix.O_DIRECT|unix.O_DSYNC, 0); err != nil {
 		return nil, err
 	}
-	if err := f.initialize(); err != nil {
+	if err := errors.Join(unix.Flock(int(f.file.Fd()), unix.LOCK_EX), f.events.open()); err != nil {
 		return nil, errors.Join(&fs.PathError{Op: "open", Path: path, Err: err}, f.Close())
 	}
 	return f, nil
 }
 
-func (f *DirectFile) initialize() error {
-	descriptor := f.file.Fd()
-	if err := unix.Flock(int(descriptor), unix.LOCK_EX); err != nil {
-		return err
+// openQueue prefers io_uring, which many container runtimes deny.
+func openQueue(descriptor uintptr, eventDescriptor int) (requestQueue, error) {
+	if queue, err := openRingQueue(descriptor, eventDescriptor); err == nil {
+		return queue, nil
 	}
-	eventDescriptor, err := unix.Eventfd(0, unix.EFD_NONBLOCK|unix.EFD_CLOEXEC)
-	if err != nil {
-		return err
-	}
-	f.events, f.takeCompletionFunc = os.NewFile(uintptr(eventDescriptor), "eventfd"), f.takeCompletion
-	f.request = &request{
-		opcode: opcodeWrite, descriptor: uint32(descriptor), flags: flagSignalCompletion, completionDescriptor: uint32(eventDescriptor),
-	}
-	f.poller, err = f.events.SyscallConn()
-	return err
+	return openAIOQueue(descriptor, eventDescriptor)
 }
 
-// bufferPool holds the *[]byte into which unaligned data is copied.
+// bufferPool holds the *[]byte into which data is copied, for its alignment and because a request can outlast WriteSynced.
 var bufferPool = sync.Pool{New: func() any { return new([]byte) }}
 
 func getAddress(data []byte) uintptr { return uintptr(unsafe.Pointer(unsafe.SliceData(data))) }
 
-// WriteSynced returns once data is durable. Its length and offset must be multiples of BlockBytes.
-// It also fails if AIO is forbidden, or if fs.aio-max-nr is exhausted.
-func (f *DirectFile) WriteSynced(data []byte, offset int64) error {
-	if getAddress(data)%BlockBytes != 0 {
-		buffer := bufferPool.Get().(*[]byte)
-		defer bufferPool.Put(buffer)
-		if len(*buffer) < len(data)+BlockBytes {
-			*buffer = make([]byte, len(data)+BlockBytes)
-		}
-		aligned := (*buffer)[-getAddress(*buffer)%BlockBytes:]
-		data = aligned[:copy(aligned, data)]
+func copyAligned(buffer *[]byte, data []byte) []byte {
+	if len(*buffer) < len(data)+BlockBytes {
+		*buffer = make([]byte, len(data)+BlockBytes)
 	}
-	f.inFlight = data
-	err := f.executeRequest(offset)
-	if f.inFlight = nil; err != nil {
-		return &fs.PathError{Op: "write", Path: f.file.Name(), Err: err}
-	}
-	return nil
+	aligned := (*buffer)[-getAddress(*buffer)%BlockBytes:]
+	return aligned[:copy(aligned, data)]
 }
 
-func (f *DirectFile) executeRequest(offset int64) error {
-	if f.context == 0 {
-		if _, _, errno := unix.Syscall(unix.SYS_IO_SETUP, 1, uintptr(unsafe.Pointer(&f.context)), 0); errno != 0 {
-			return errno
+// WriteSynced returns once data is durable. Its length and offset must be multiples of BlockBytes.
+// It also fails if neither io_uring nor AIO is available.
+func (f *DirectFile) WriteSynced(data []byte, offset int64) error {
+	if offset < f.pendingEnd {
+		if err := f.waitForAbandonedRequest(); err != nil {
+			return err
 		}
 	}
-	f.request.address, f.request.size, f.request.offset = uint64(getAddress(f.inFlight)), uint64(len(f.inFlight)), offset
-	// This call must not be raw. Even with RWF_NOWAIT it blocks on a frozen file system, and can wait for the journal.
-	if _, _, errno := unix.Syscall(unix.SYS_IO_SUBMIT, f.context, 1, uintptr(unsafe.Pointer(&f.request))); errno != 0 {
-		return errno
+	if now := time.Now(); f.takeCompletion() && !now.Before(f.blockingUntil) {
+		switch err := f.executeRequest(data, offset, now); {
+		case err == nil:
+			return nil
+		// io_uring cancels a request if it cannot start a worker, or if the submitting thread exits.
+		case errors.Is(err, os.ErrDeadlineExceeded), errors.Is(err, syscall.ECANCELED):
+			f.blockingUntil = time.Now().Add(blockingPeriod)
+		default:
+			return &fs.PathError{Op: "write", Path: f.file.Name(), Err: err}
+		}
 	}
-	switch err := f.poller.Read(f.takeCompletionFunc); {
-	case err != nil:
+	buffer := bufferPool.Get().(*[]byte)
+	defer bufferPool.Put(buffer)
+	_, err := f.file.WriteAt(copyAligned(buffer, data), offset)
+	return err
+}
+
+func (f *DirectFile) executeRequest(data []byte, offset int64, now time.Time) (err error) {
+	if f.queue == nil {
+		if f.queue, err = openQueue(f.file.Fd(), f.events.eventDescriptor); err != nil {
+			return err
+		}
+	}
+	if f.deadline.Sub(now) < completionTimeout/2 {
+		f.deadline = now.Add(completionTimeout)
+		if err := f.events.setTimer(completionTimeout); err != nil {
+			return err
+		}
+	}
+	buffer := bufferPool.Get().(*[]byte)
+	if err := f.queue.submitWrite(copyAligned(buffer, data), offset); err != nil {
 		return err
-	case f.completion.result < 0:
-		return syscall.Errno(-f.completion.result)
-	case f.completion.result < int64(len(f.inFlight)):
+	}
+	f.pendingBuffer, f.pendingEnd = buffer, offset+int64(len(data))
+	switch err := f.events.waitUntil(f.hasWaitEnded); {
+	case f.pendingBuffer != nil:
+		return cmp.Or(err, os.ErrDeadlineExceeded)
+	case f.result < 0:
+		return syscall.Errno(-f.result)
+	case f.result < int64(len(data)):
 		return io.ErrShortWrite
 	}
 	return nil
 }
 
-// takeCompletion does not wait, since it asks for at least 0 completions.
-func (f *DirectFile) takeCompletion(uintptr) (isDone bool) {
-	for {
-		var timeout unix.Timespec
-		count, _, errno := unix.RawSyscall6(unix.SYS_IO_GETEVENTS, f.context, 0, 1,
-			uintptr(unsafe.Pointer(&f.completion)), uintptr(unsafe.Pointer(&timeout)), 0)
-		switch errno {
-		case 0:
-			return count == 1
-		case unix.EINTR:
-		default:
-			f.completion.result = -int64(errno)
-			return true
-		}
-	}
+func (f *DirectFile) hasWaitEnded() bool {
+	return f.takeCompletion() || time.Until(f.deadline) <= 0
 }
 
-// Close waits for a request that is still in flight, and releases the file.
+// takeCompletion returns false while a request is pending. It does not block.
+func (f *DirectFile) takeCompletion() (isComplete bool) {
+	if f.pendingBuffer == nil {
+		return true
+	}
+	if f.result, isComplete = f.queue.takeResult(); isComplete {
+		bufferPool.Put(f.pendingBuffer)
+		f.pendingBuffer, f.pendingEnd = nil, 0
+	}
+	return isComplete
+}
+
+// waitForAbandonedRequest ignores the request's result, since its data was written again.
+func (f *DirectFile) waitForAbandonedRequest() error {
+	return f.events.waitUntil(f.takeCompletion)
+}
+
+// Close waits for a request that is still pending, and releases the file.
 func (f *DirectFile) Close() (err error) {
-	if f.context != 0 {
-		if _, _, errno := unix.Syscall(unix.SYS_IO_DESTROY, f.context, 0, 0); errno != 0 {
-			err = os.NewSyscallError("io_destroy", errno)
-		}
-		f.context = 0
+	if f.queue != nil {
+		err = errors.Join(f.waitForAbandonedRequest(), f.queue.close())
+		f.queue = nil
 	}
-	if f.events != nil {
-		err = errors.Join(err, f.events.Close())
-	}
-	return errors.Join(err, f.file.Close())
+	return errors.Join(err, f.events.close(), f.file.Close())
 }
