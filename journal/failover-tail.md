@@ -42,6 +42,6 @@ The first 23 s of the scenario, three times each on 16 quiet cores, with the fal
 | AIO | 69; 68; 68 | 2,988 to 3,331 |
 | `pwrite` and `fdatasync` | 46; 41; 37 | 3,648 to 3,881 |
 
-So the whole remainder is AIO's. `raw-io.md` has the log's other options.
+So the whole remainder is AIO's. The log now prefers [io_uring](io-uring.md), which has no such delay.
 
 My first comparison used `--duration`, and gave p99s of seconds. That flag scales the faults' `at` but not their `every`, so the two series of kills in one service overlapped.

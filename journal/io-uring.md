@@ -18,6 +18,19 @@ One build with a switch. All variants ran at once on a quiet machine with one di
 
 AIO stays as the second choice: Docker's default profile denies io_uring, and blocking calls cost a third more. The floor uses the same file type as the log.
 
+I had hoped for the splice, which needs no kernel thread for the sync and should not depend on the submitting thread. Its p50 is lower on a contended disk, like that of the blocking call. But
+it saves no CPU, and alone on the disk it was slower: a p50 of 1.98; 2.21; 2.59 ms in `latency`.
+
+| Three runs each | AIO | io_uring |
+|---|---|---|
+| `failover`, first 23 s, on 8 cores of a shared machine: `all_p99_ms` | 46; 68; 41 | 34; 19; 32 |
+| Its `failover_max_seconds` | 0.15; 0.18; 0.14 | 0.06; 0.10; 0.11 |
+| `latency`: p50, ms | 1.98; 2.27; 1.97 | 1.86; 2.18; 2.18 |
+| `dense`: thousand calls a second, p99 in ms | 72, 55; 78, 49; 68, 55 | 69, 52; 78, 51; 65, 55 |
+| `capacity --rate-factor 5` on two saturated cores: p50 and p99, ms | 31, 122; 29, 64; 29, 58 | 30, 137; 30, 65; 27, 65 |
+
+So it pays with idle cores and after a crash, and not at saturation. The worker thread of io_uring takes back part of what the monitor thread cost: one more wake-up per write.
+
 ## The submitting thread
 
 Linux reports the completion of a direct write through the thread that submitted it, and Go may meanwhile have given that thread to a goroutine that blocks on another disk.

@@ -164,10 +164,17 @@ func TestWriteDoesNotWaitForTheSubmittingThread(t *testing.T) {
 func TestAbandonedRequestOverwritesNoLaterData(t *testing.T) {
 	runWithQueues(t, func(t *testing.T, open queueOpener) {
 		file, path := createDirectFile(t, t.TempDir(), open)
-		queue, delayedSubmissions := file.queue, make(chan func() error, 1)
+		queue, delayedSubmissions, submitted := file.queue, make(chan func() error, 1), make(chan struct{})
 		file.queue = interceptedQueue{queue, func(data []byte, offset int64) error {
-			file.queue = queue
-			delayedSubmissions <- func() error { return queue.submitWrite(data, offset) }
+			file.queue = interceptedQueue{queue, func(data []byte, offset int64) error {
+				assert.Nil(t, file.pendingBuffer, "the queue already has a request")
+				<-submitted // The race detector does not know that a submission precedes its completion.
+				return queue.submitWrite(data, offset)
+			}}
+			delayedSubmissions <- func() error {
+				defer close(submitted)
+				return queue.submitWrite(data, offset)
+			}
 			return nil
 		}}
 		var expected []byte
