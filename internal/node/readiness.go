@@ -90,6 +90,9 @@ func (n *Node) findDegradedInstances() (degraded, unreplaced string) {
 			entry, _ := n.record.FindNode(m.Node)
 			return m.Node != n.options.Self.Name && !m.IsResponding && !entry.IsRestarting && !n.isListed(entry)
 		})
+		if len(expected) < len(status.Members) { // A learner replaces the missing member only once it votes.
+			expected = slices.DeleteFunc(expected, func(m replication.MemberStatus) bool { return !m.IsVoter })
+		}
 		if len(expected) < status.DesiredCopies {
 			unreplaced = min(cmp.Or(unreplaced, name), name)
 		}

@@ -131,3 +131,25 @@ func TestRestartedLeaderReplacesSecondCrashedNode(t *testing.T) {
 		return nil
 	}))
 }
+
+func TestServiceIsNotReadyWhileReplacementIsLearner(t *testing.T) {
+	assert.Empty(t, runOperatorScript(1, oneDiscoveredInstance, 4, func(o *orchestrator) error {
+		leader, followers, spares := o.classifyMachines()
+		o.destroyMachine(followers[0])
+		o.unpublishNodes(followers[0])
+		var learnerPollCount, readyPollCount int
+		for end := o.Elapsed() + 30*time.Second; o.Elapsed() < end; o.Sleep(20 * time.Millisecond) {
+			for _, member := range leader.Process.Node.GetStats().Replicas[0].Members {
+				if member.Node != spares[0].Name || member.Voter {
+					continue
+				}
+				if learnerPollCount++; checkReady(leader, followers[1], spares[0]) == nil {
+					readyPollCount++
+				}
+			}
+		}
+		assert.Positive(t, learnerPollCount)
+		assert.Zero(t, readyPollCount)
+		return checkReady(leader, followers[1], spares[0])
+	}))
+}
