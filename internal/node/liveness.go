@@ -117,7 +117,7 @@ func (t *memberTable) updateUnheard() (hasGrown bool) {
 func (t *memberTable) sendReport(encoded []byte) {
 	n, now, hasChanged := t.node, t.node.getTime(), !bytes.Equal(encoded, t.published)
 	// On a congested node, changes wait for the next repetition. Each is a packet to every node of the service.
-	if canSendChange := n.timeoutFactor <= 2 || n.isLeaving; now < t.nextReportTime && !(hasChanged && canSendChange) {
+	if canSendChange := n.timeoutFactor <= 2 || n.isLeaving; now < t.nextReportTime && (!hasChanged || !canSendChange) {
 		return
 	}
 	if t.published, t.nextReportTime = encoded, getRepeatTime(now); hasChanged {
