@@ -6,7 +6,6 @@ A seed selects another run after most changes, so each is given with its commit,
 
 - `operator`, c4d60d8, 5158109 (G11, five replicas). A sixth voter made a majority depend on two voters that needed snapshots, which 4d97585 prevents.
   With that change the seed still fails: only four nodes vote, two of them crash, and the third running copy is a learner.
-- `operator`, c4d60d8, 5164947. A leader noticed its broken link to the caller, but kept the instance for 9 s. For at least the last 2 s another voter had no penalty.
 
 ## Traced
 
@@ -47,3 +46,4 @@ A seed selects another run after most changes, so each is given with its commit,
 | `failover`, ef0ba57, 4208857 | A node that had no address for a departed peer never probed it, and reported it as reached for good. The others took their links for broken, and gave it all instances | Only a peer that has just answered is reached. The seed passes with that. `TestPeerThatCannotBeProbedIsNotReportedAsReached` |
 | `operator`, f3f3627, 13 | Caused by c4d60d8. A spare was promoted beside a silent voter, which left four voters, and readiness then let one of the three running ones go | The silent one is demoted in the same joint configuration. `TestSilentVoterIsDemotedWithThePromotionOfAnotherNode` |
 | `operator`, c4d60d8, 5154488 | **A commit on one disk.** Readiness took a lost node for replaced once its replacement was a learner, still without data, so the next disk was deleted | Only voters count while a member is gone. The seed passes at its commit with that. `TestServiceIsNotReadyWhileReplacementIsLearner` |
+| `operator`, c4d60d8, 5164947 | A leader had regained the instance twice, so a move backoff of 16 s kept it there when its link to the caller broke | With a broken link the backoff is 4 s. The seed passes at its commit with that. `TestBrokenLinkShortensMoveBackoff` |

@@ -141,13 +141,13 @@ func (n *Node) publishPlacements() {
 		isSettled[m.report.Node] = n.getTime()-m.firstHeard >= settleTime
 	}
 	removed, departing := n.listIrreplaceableNodes()
-	crashed := n.listCrashedNodes()
+	crashed, hasBrokenLink := n.listCrashedNodes(), len(n.health.brokenLinks) > 0
 	for _, name := range names {
 		order, replicaCount := n.adjustOrder(name, isSettled), cache.replicaCount
 		if extraNode := n.chooseExtraNode(name); extraNode != "" {
 			order, replicaCount = moveToFront(extraNode, order), replicaCount+1
 		}
-		isAdjusted := !slices.Equal(order, cache.orders[name])
+		isAdjusted := hasBrokenLink || !slices.Equal(order, cache.orders[name])
 		var singleCopyNodes []string
 		if name == n.options.Self.Name {
 			singleCopyNodes = slices.DeleteFunc(slices.Clone(order), func(node string) bool {
@@ -159,7 +159,7 @@ func (n *Node) publishPlacements() {
 			cache.isAdjusted[name] = isAdjusted
 			n.replicas.SetPlacement(name, replication.Placement{
 				Nodes: order, ReplicaCount: replicaCount, SingleCopyNodes: singleCopyNodes, RemovedNodes: removed, DepartingNodes: departing,
-				CrashedNodes: crashed,
+				CrashedNodes: crashed, HasBrokenLink: hasBrokenLink,
 			})
 		}
 	}

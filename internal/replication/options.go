@@ -100,4 +100,6 @@ type Placement struct {
 	CrashedNodes []string
 	// SingleCopyNodes are those of Nodes that are running without replication. They answer no query, and have no replica.
 	SingleCopyNodes []string
+	// HasBrokenLink says that this node cannot reach a peer that others reach. Calls wait for its transfer, whose backoff then does not grow.
+	HasBrokenLink bool
 }

@@ -28,6 +28,8 @@ func (l *leadership) getMoveBackoff() time.Duration {
 		return last.backoff
 	case last.term == 0 || l.startedAt-last.movedAt > last.backoff+minMoveBackoff/2:
 		return 0
+	case l.settings.placement.HasBrokenLink:
+		return minMoveBackoff
 	default:
 		return min(max(moveBackoffFactor*last.backoff, minMoveBackoff), maxMoveBackoff)
 	}
