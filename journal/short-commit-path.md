@@ -73,6 +73,6 @@ were the ones that exceeded 4 KiB, and compression had removed the zeros. The ga
 
 - **A page cache that starts small.** With 1 MiB instead of 16, `dense` took 104, 93, 88 µs against 104, 95, 89, and its largest process 104 MiB against
   128 to 135. `sparse` took 3,482 and 3,026 µs against 3,538 and 3,065. New pages then reuse warm memory, and SQLite's scan of the cache after a rebalance, 1% of
-  `dense`, is short. The cache would have to grow with the service's misses but not with those of GC.
+  `dense`, is short. [This is now built](page-cache-target.md).
 - **Shorter records.** A call keeps 317 bytes besides its request, and its closed form repeats most fields of the open one. Halving that removes about a tenth of the pages
   of `dense` on all three replicas, and needs a new format.
