@@ -30,6 +30,7 @@ Three alternating runs of 6 s on 8 cores of a quiet machine:
 | With the target | 1 | 101.0; 103.7; 113.9 | 65; 64; 57 | 40; 41; 37 | 48; 48; 48 |
 
 That is 4% more calls with three copies. **The goal is still missed**, by 13% of the calls, and the CPU is 1.5 times the roofline of 55 to 60 µs.
+With one copy, three simultaneous pairs of 3 s on a shared machine took 79; 74; 76 µs per call, against 71; 66; 68 at 79e4adc.
 
 ## What did not help
 
