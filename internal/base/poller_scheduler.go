@@ -2,6 +2,8 @@ package base
 
 import (
 	"container/heap"
+	"context"
+	"runtime"
 	"sync"
 	"time"
 )
@@ -25,6 +27,9 @@ type timerDescriptor interface {
 type pollerScheduler struct {
 	systemScheduler
 	preemptionTimer preemptionTimer
+	eventPool       eventPool
+	// hasSeveralProcessors describes GOMAXPROCS at the start.
+	hasSeveralProcessors bool
 
 	mutex sync.Mutex
 	// descriptor is nil after close. Each alarm then has a runtime timer.
@@ -33,8 +38,8 @@ type pollerScheduler struct {
 	armedAt    time.Duration
 }
 
-// UsePollerTimers returns a scheduler whose alarms cost fewer wake-ups, if scheduler is the system's and the platform has
-// timer descriptors, and otherwise scheduler. release frees the descriptor and its goroutine; alarms keep working after it.
+// UsePollerTimers returns a scheduler whose alarms and signals cost fewer wake-ups, if scheduler is the system's and the platform has
+// timer descriptors, and otherwise scheduler. release frees its descriptors and its goroutine; the scheduler keeps working after it.
 func UsePollerTimers(scheduler Scheduler) (_ Scheduler, release func()) {
 	system, isSystem := scheduler.(systemScheduler)
 	if !isSystem {
@@ -44,12 +49,13 @@ func UsePollerTimers(scheduler Scheduler) (_ Scheduler, release func()) {
 	if err != nil {
 		return scheduler, func() {}
 	}
-	s := &pollerScheduler{systemScheduler: system, descriptor: descriptor}
+	s := &pollerScheduler{systemScheduler: system, descriptor: descriptor, hasSeveralProcessors: runtime.GOMAXPROCS(0) > 1}
 	go descriptor.handleExpiries(s.runDueAlarms)
 	return s, s.close
 }
 
 func (s *pollerScheduler) close() {
+	s.eventPool.close()
 	s.mutex.Lock()
 	descriptor, now := s.descriptor, time.Since(s.origin)
 	for _, alarm := range s.alarms {
@@ -64,9 +70,9 @@ func (s *pollerScheduler) close() {
 
 func (s *pollerScheduler) Sleep(duration time.Duration) {
 	if duration > 0 {
-		elapsed := make(channelSignal, 1)
+		elapsed := s.NewSignal()
 		(&pollerAlarm{scheduler: s, callback: elapsed.Notify, isInline: true, index: notPending}).Reset(duration)
-		<-elapsed
+		_ = elapsed.Wait(context.Background()) // The context cannot end.
 	}
 }
 
@@ -114,7 +120,7 @@ const notPending = -1
 type pollerAlarm struct {
 	scheduler *pollerScheduler
 	callback  func()
-	// isInline says that callback takes no lock, and so needs no goroutine of its own.
+	// isInline says that callback only notifies a signal, and so needs no goroutine of its own.
 	isInline     bool
 	deadline     time.Duration
 	index        int

@@ -11,6 +11,7 @@ import (
 	"net"
 	"sync"
 
+	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/certs"
 	"github.com/gulmarfreight/callkernel/internal/directory"
 	"github.com/gulmarfreight/callkernel/internal/rawio"
@@ -32,8 +33,10 @@ type floor struct {
 	listener net.Listener
 	// dialers holds, by instance name, a function that connects on its first call.
 	dialers map[string]func() (net.Conn, error)
-	// results maps the token of each open call to the channel that its response closes.
-	results sync.Map
+	// results maps the token of each open call to the signal that its response notifies.
+	results          sync.Map
+	scheduler        base.Scheduler
+	releaseScheduler func()
 }
 
 type dialFunc func(peer directory.Instance) (net.Conn, error)
@@ -70,6 +73,7 @@ func openFloor(config instanceConfig, self directory.Instance, instances *direct
 	if f.listener, err = net.Listen("tcp", self.Address); err != nil {
 		return nil, err
 	}
+	f.scheduler, f.releaseScheduler = base.UsePollerTimers(base.NewSystemScheduler())
 	go f.acceptConnections(credentials.NewServerConfig(tls.RequireAndVerifyClientCert))
 	return f, nil
 }
@@ -127,7 +131,7 @@ func (f *floor) readMessages(conn net.Conn, reader *bufio.Reader, messageBytes i
 func (f *floor) addResponse(batch *floorBatch, response []byte) {
 	batch.records = append(batch.records, response...)
 	if result, ok := f.results.LoadAndDelete(binary.LittleEndian.Uint64(response)); ok {
-		batch.results = append(batch.results, result.(chan struct{}))
+		batch.results = append(batch.results, result.(base.Signal))
 	}
 }
 
@@ -136,18 +140,16 @@ func (f *floor) executeCall(ctx context.Context, call plannedCall) error {
 	if err != nil {
 		return err
 	}
-	result := make(chan struct{})
+	result := f.scheduler.NewSignal()
 	f.results.Store(call.token, result)
 	f.log.submit(func(batch *floorBatch) {
 		batch.records = append(binary.LittleEndian.AppendUint64(batch.records, call.token), call.payload...)
 		batch.addMessage(callee, batch.records[len(batch.records)-floorRequestBytes:])
 	})
-	select {
-	case <-result:
-		return nil
-	case <-ctx.Done():
-		return fmt.Errorf("floor call to %s has no response: %w", call.owner, errors.Join(f.log.getError(), ctx.Err()))
+	if err := result.Wait(ctx); err != nil {
+		return fmt.Errorf("floor call to %s has no response: %w", call.owner, errors.Join(f.log.getError(), err))
 	}
+	return nil
 }
 
 func (f *floor) getCounters(context.Context) (counters, error) {
@@ -158,4 +160,7 @@ func (*floor) listAppliedIndexes() appliedIndexes { return nil }
 
 func (*floor) waitUntilApplied(context.Context, appliedIndexes) error { return nil }
 
-func (f *floor) close() error { return errors.Join(f.listener.Close(), f.log.close()) }
+func (f *floor) close() error {
+	f.releaseScheduler()
+	return errors.Join(f.listener.Close(), f.log.close())
+}

@@ -17,7 +17,7 @@ const floorLogBytes = 4 << 20
 type floorBatch struct {
 	records  []byte
 	messages map[net.Conn][]byte
-	results  []chan struct{}
+	results  []base.Signal
 	// replicaRecords are those of other nodes. Each gets its acknowledgements as soon as they are synced here.
 	replicaRecords   []byte
 	acknowledgements map[net.Conn][]byte
@@ -147,7 +147,7 @@ func (b *floorBatch) countSync() error {
 		return err
 	}
 	for _, result := range b.results {
-		close(result)
+		result.Notify()
 	}
 	b.records, b.replicaRecords, b.results = b.records[:0], b.replicaRecords[:0], b.results[:0]
 	floorBatchPool.Put(b)
