@@ -10,7 +10,7 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/wire"
 )
 
-// crossedDialWindow is how close in time two sessions must be to count as a simultaneous dial.
+// crossedDialWindow is how long after the establishment of a session a new inbound connection counts as a simultaneous dial.
 const crossedDialWindow = time.Second
 
 var (
@@ -43,7 +43,8 @@ type handshake struct {
 	firstHelloAt  time.Duration
 	helloDue      bool
 	helloTimeouts int
-	establishedAt time.Duration
+	// openedAt and establishedAt are the start and the end of the handshake.
+	openedAt, establishedAt time.Duration
 }
 
 func (m *Machine) attachPeer(s *session, name string) {
@@ -185,6 +186,9 @@ func (m *Machine) advanceHandshakes() {
 		m.repeatHellos()
 	}
 	for _, s := range out.handshakes {
+		if s.channel != nil && !s.closed && m.losesCrossedDial(s) {
+			m.closeSession(s, errSessionReplaced) // Its last Hello would make the peer close the other session.
+		}
 		if s.helloDue && !s.closed {
 			m.sendHello(s)
 		}
@@ -230,17 +234,19 @@ func (m *Machine) sendHello(s *session) {
 	}))
 }
 
-// establishSession makes s the session of its peer. A newer session replaces an older one, which
-// may be dead. After a simultaneous dial, both sides keep the one that the lower name dialed.
+// losesCrossedDial reports whether s and the session of its peer were dialed simultaneously, the latter by the lower name, so that
+// both sides keep that one. The duration of the handshakes must not matter: on busy instances they end seconds apart and in opposite
+// orders, and each side would close the session that the other keeps. An outbound dial began while there was no session.
+func (m *Machine) losesCrossedDial(s *session) bool {
+	old, prefersOutbound := s.peer.session, m.self.Name < s.peer.name
+	return old != nil && old.conn.IsOutbound() == prefersOutbound && s.conn.IsOutbound() != prefersOutbound &&
+		(s.conn.IsOutbound() || s.openedAt-old.establishedAt < crossedDialWindow)
+}
+
+// establishSession makes s the session of its peer. A newer session replaces an older one, which may be dead.
 func (m *Machine) establishSession(s *session) {
 	p := s.peer
 	if old := p.session; old != nil {
-		preferOutbound := m.self.Name < p.name
-		if m.now.Monotonic-old.establishedAt < crossedDialWindow &&
-			old.conn.IsOutbound() == preferOutbound && s.conn.IsOutbound() != preferOutbound {
-			m.closeSession(s, errSessionReplaced)
-			return
-		}
 		m.events[eventSessionReplaced]++
 		m.closeSession(old, errSessionReplaced)
 	}

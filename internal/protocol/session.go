@@ -79,7 +79,7 @@ func (m *Machine) HandleOpen(conn base.Conn) {
 	m.outputs.lastSessionID++
 	s := &session{id: m.outputs.lastSessionID, conn: conn, windows: map[*method]*window{}, flows: map[*method]*flow{}}
 	s.outbox, s.timeouts = sessionstate.NewOutbox(conn, &m.outputs.frame), sessionstate.NewTimeouts(&m.limits, len(m.directory.ListNames()))
-	m.sessions[conn] = s
+	m.sessions[conn], s.openedAt = s, m.now.Monotonic
 	if conn.IsOutbound() {
 		m.attachPeer(s, conn.Peer())
 		m.endDial(s.peer)
