@@ -7,6 +7,9 @@ import (
 	"time"
 )
 
+// maxYieldInterval bounds the time without a yield after one that included a pause of the process.
+const maxYieldInterval = 250 * time.Millisecond
+
 // prioritySemaphore gives each free slot to the waiter with the earliest start time.
 //
 // A handshake acquires a slot after each read. In order of arrival, every step would queue behind all
@@ -16,6 +19,8 @@ type prioritySemaphore struct {
 	freeCount int
 	// waiters is sorted by startTime, and is empty unless freeCount is 0.
 	waiters []slotWaiter
+	// nextYieldTime follows the end of the latest yield by that yield's duration.
+	nextYieldTime time.Time
 }
 
 type slotWaiter struct {
@@ -40,13 +45,26 @@ func (s *prioritySemaphore) acquireSlot(startTime time.Time) {
 // releaseSlot yields first, so that the other runnable handshakes become waiters. On one core they would
 // otherwise each find the slot free, and all run before the writer's next turn.
 func (s *prioritySemaphore) releaseSlot() {
-	runtime.Gosched()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.yieldIfDueLocked()
 	if len(s.waiters) == 0 {
 		s.freeCount++
 		return
 	}
 	close(s.waiters[0].granted)
 	s.waiters = s.waiters[1:]
+}
+
+// yieldIfDueLocked gives the handshakes about as much time as all other goroutines. A yield on a saturated host takes 100 ms
+// or more, so one for each step would allow only a few handshakes a second (journal/saturated-hosts.md).
+func (s *prioritySemaphore) yieldIfDueLocked() {
+	start := time.Now()
+	if start.Before(s.nextYieldTime) {
+		return
+	}
+	s.mutex.Unlock()
+	runtime.Gosched()
+	s.mutex.Lock()
+	s.nextYieldTime = time.Now().Add(min(time.Since(start), maxYieldInterval))
 }
