@@ -54,3 +54,23 @@ func TestOpenSessionFollowsHostInNewDirectory(t *testing.T) {
 		require.Equal(t, calleeHost == "proxy", s.isOnSameHost)
 	}
 }
+
+func TestSimultaneousDialsKeepOneSessionAfterSlowHandshakes(t *testing.T) {
+	pair := newTestPair(ShortHandler)
+	pair.startCall()
+	for _, n := range []*testNode{pair.caller, pair.callee} {
+		n.other.machine.host = &dialRecorder{testNode: n.other} // No further dial can replace the sessions.
+		n.crash()
+	}
+	pair.runControl()
+	pair.caller.Dial("", "")
+	pair.callee.Dial("", "")
+	for pair.control.length() > 0 {
+		pair.now.Monotonic += crossedDialWindow
+		pair.control.pop()()
+	}
+	require.NotNil(t, pair.caller.getSession())
+	require.NotNil(t, pair.callee.getSession())
+	require.True(t, pair.callee.getSession().conn.IsOutbound())
+	require.False(t, pair.caller.getSession().conn.IsOutbound())
+}

@@ -47,7 +47,7 @@ func (s *prioritySemaphore) acquireSlot(startTime time.Time) {
 func (s *prioritySemaphore) releaseSlot() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.yieldIfDueLocked()
+	s.yieldIfDueLocked(runtime.Gosched)
 	if len(s.waiters) == 0 {
 		s.freeCount++
 		return
@@ -58,13 +58,13 @@ func (s *prioritySemaphore) releaseSlot() {
 
 // yieldIfDueLocked gives the handshakes about as much time as all other goroutines. A yield on a saturated host takes 100 ms
 // or more, so one for each step would allow only a few handshakes a second (journal/saturated-hosts.md).
-func (s *prioritySemaphore) yieldIfDueLocked() {
+func (s *prioritySemaphore) yieldIfDueLocked(yield func()) {
 	start := time.Now()
 	if start.Before(s.nextYieldTime) {
 		return
 	}
 	s.mutex.Unlock()
-	runtime.Gosched()
+	yield()
 	s.mutex.Lock()
 	s.nextYieldTime = time.Now().Add(min(time.Since(start), maxYieldInterval))
 }

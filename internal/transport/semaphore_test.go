@@ -26,3 +26,19 @@ func TestSlotGoesToTheEarliestStartTime(t *testing.T) {
 		require.Equal(t, []int64{1, 2, 3}, []int64{<-order, <-order, <-order})
 	})
 }
+
+func TestHandshakesGetAsMuchTimeAsTheLatestYieldTook(t *testing.T) {
+	for _, yieldDuration := range []time.Duration{time.Millisecond, 100 * time.Millisecond, time.Minute} {
+		synctest.Test(t, func(t *testing.T) {
+			var slots prioritySemaphore
+			slots.mutex.Lock()
+			slots.yieldIfDueLocked(func() { time.Sleep(yieldDuration) })
+			start := time.Now()
+			for hasYielded := false; !hasYielded; {
+				time.Sleep(time.Millisecond)
+				slots.yieldIfDueLocked(func() { hasYielded = true })
+			}
+			require.Equal(t, min(yieldDuration, maxYieldInterval), time.Since(start))
+		})
+	}
+}
