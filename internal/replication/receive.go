@@ -114,7 +114,10 @@ func (g *group) handleLeaderMessage(p *peer, m *raftpb.Message, extension heartb
 	}
 	g.node.isDeferring = extension.CanDefer && m.GetTerm() == g.Term && len(m.GetContext()) == 0
 	defer func() { g.node.isDeferring = false }()
-	g.step(m)
+	hasEntries := len(m.GetEntries()) > 0
+	if g.step(m); hasEntries {
+		g.node.offerSharedWrite()
+	}
 	g.setLeader(p)
 	if extension.CanRun && g.writer != nil {
 		g.writer.end(errSuperseded)
