@@ -28,9 +28,6 @@ type Leadership struct {
 	Commit func(ctx context.Context, changes []byte, span database.Span) (index uint64, err error)
 	// Confirm returns nil if no other node had committed a later change when it was called.
 	Confirm func(ctx context.Context) error
-	// DelayCommit returns at the monotonic time latestEnd, or from earliestEnd on if the next commit can then share a write of the
-	// node's log. That write waits for the commit for at most holdTimeout.
-	DelayCommit func(earliestEnd, latestEnd, holdTimeout time.Duration)
 	// Lineage identifies the group. It changes when the group continues without a majority.
 	Lineage string
 	// IsSoleVoter says that no other replica vouches for the database, so peers are asked as for a single copy.

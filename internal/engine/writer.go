@@ -46,12 +46,7 @@ func (e *Engine) delayBatch() (isDelayed bool) {
 	if delay == 0 {
 		return false
 	}
-	if e.isReplicated() {
-		e.leadership.DelayCommit(start+delay/3, start+delay, delay/4)
-		delay = min(delay, e.scheduler.Now().Monotonic-start)
-	} else {
-		e.scheduler.Sleep(start + delay - e.scheduler.Now().Monotonic)
-	}
+	e.scheduler.Sleep(start + delay - e.scheduler.Now().Monotonic)
 	e.batchDelay.recordDelay(delay, e.inbox.getArrivals().last-start)
 	return true
 }

@@ -114,10 +114,7 @@ func (g *group) handleLeaderMessage(p *peer, m *raftpb.Message, extension heartb
 	}
 	g.node.isDeferring = extension.CanDefer && m.GetTerm() == g.Term && len(m.GetContext()) == 0
 	defer func() { g.node.isDeferring = false }()
-	hasEntries := len(m.GetEntries()) > 0
-	if g.step(m); hasEntries {
-		g.node.offerSharedWrite()
-	}
+	g.step(m)
 	g.setLeader(p)
 	if extension.CanRun && g.writer != nil {
 		g.writer.end(errSuperseded)

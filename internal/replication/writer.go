@@ -48,8 +48,6 @@ type Writer struct {
 	changeTerm uint64
 	// isSlicing says that CommitSlice is running, or expects a further slice.
 	isSlicing bool
-	// hasSharedWrite says that entries have ended the latest DelayCommit. It belongs to the holder.
-	hasSharedWrite bool
 
 	// readRound identifies the confirmation that is under way, or is 0. It answers activeReads, and the next one queuedReads.
 	readRound                uint64
@@ -153,7 +151,6 @@ func (w *Writer) CommitSlice(ctx context.Context, slice []byte, span Span) (inde
 	*p = proposal{entries: entries, span: span, isPending: true, signal: p.signal}
 	w.isSlicing = true
 	n.waitingCount++
-	n.sharedWrite.releaseLog()
 	w.propose()
 	// The leader syncs while its followers do. Unlike a task of its own, this goroutine needs no waking for that.
 	if n.canFlushLog() {
