@@ -111,7 +111,7 @@ So the gain is in the p50 beside idle cores, and capacity did not measurably cha
 
 I had expected aligned batches to share syncs between a node's own commits and those that it follows. They do not: a node has submitted its own write before its peer's entry arrives,
 and every result then waits for almost a whole period. No variant beats the adaptive one, so capacity has to come from a cheaper commit. Half of the context switches in these runs were
-the monitor thread, which each write of the log wakes. Next I would let a saturated leader hold its own write until a peer's entry can join it.
+the monitor thread, which each write of the log wakes. [Shared writes](shared-writes.md) did not help either.
 
 Half the bound, and a moving average of the utilization, made no difference beyond the noise in 42 runs on one and three cores. On one core at 1,040 calls a second,
 the p99 was 59 to 120 ms as built and 54 to 129 ms with both changes. The disk was shared, so the constants deserve another look on a quiet one.

@@ -40,9 +40,9 @@ database a long tick late. Any work of the log now counts as activity.
 
 ## What remains
 
-The figures above are for services of three nodes. With the 60 instances of `sparse`, whose services have up to 16 nodes, an idle node uses 0.58%, and has 43 context switches a second.
-I infer that the reports cause that: each node repeats its own every second, on two connections to every other node of its service. Next I would repeat them only between nodes that
-share a group, which first needs another source for `responseTimeout`.
+The figures above are for services of three nodes. With the 60 instances of `sparse`, whose services have up to 16 nodes, an idle node used 0.58%, and had 43 context switches a second.
+Reports are no longer repeated ([report probes](report-probes.md)). Two consecutive windows of 5 s, 29 s after the start of one run on four cores, now gave 0.14 and 0.12%,
+with 19 and 13 context switches a second. Larger services were not measured.
 
 Under load, `sparse` with 18 instances sent 9.5 packets per call: 2 between instances, 5.4 for replication, about 0.6 periodic ones and 1.5 bare TCP acks. I changed none of them.
 
