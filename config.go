@@ -65,7 +65,7 @@ type Config struct {
 	// ShutdownGracePeriod is how long [Kernel.Shutdown] lets long handlers continue before it
 	// cancels their contexts. Default: 1 second.
 	ShutdownGracePeriod time.Duration
-	// CacheBytes is the size up to which the writer's page cache grows. Default: 16 MiB.
+	// CacheBytes is the size of the writer's page cache. Default: 16 MiB.
 	CacheBytes int
 }
 

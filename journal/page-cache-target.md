@@ -14,7 +14,7 @@ The kernel appends pages that only GC reads again. They filled the writer's 16 M
 | A fixed cache of 512 KiB | 79 and 85 µs against 92 and 92, alternating on a shared machine. It would cost a service's reads |
 | `PRAGMA cache_size` between statements | Not built. One long statement would keep the small cache, and the pragma also sizes sorts and decides when a transaction spills |
 | Trimming the cache after each commit | Not built. It frees and allocates each page |
-| **A target below `cache_size`** | Kept. It starts at 128 pages, gains 2 per miss outside GC's sweep, and loses 1/512 per commit |
+| A target below `cache_size` | Built in c302ca3, and removed. It starts at 128 pages, gains 2 per miss outside GC's sweep, and loses 1/512 per commit |
 
 The target is the private field `nMax` of SQLite's cache, whose name the compiler checks. A program's own cache implementation is left alone.
 **The cost:** a service's working set is read once more while the cache grows, and up to about four misses per commit remain to sustain it. That follows from the
@@ -31,6 +31,9 @@ Three alternating runs of 6 s on 8 cores of a quiet machine:
 
 That is 4% more calls with three copies. **The goal is still missed**, by 13% of the calls, and the CPU is 1.5 times the roofline of 55 to 60 µs.
 With one copy, three simultaneous pairs of 3 s on a shared machine took 79; 74; 76 µs per call, against 71; 66; 68 at 79e4adc.
+
+**It was removed.** The gain lies within the parent's range, the cost to a service's reads was unmeasured, and it wrote a field that SQLite does not document,
+after probing the cache's layout behind a fault handler. An update of SQLite could change that field's meaning without a compile error.
 
 ## What did not help
 

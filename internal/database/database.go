@@ -162,7 +162,6 @@ func (db *DB) openWriter(files fileSet, cacheBytes int) (err error) {
 	if db.pageBytes, err = queryValue[int64](db.writer, "PRAGMA schema_version; PRAGMA page_size"); err != nil {
 		return err
 	}
-	db.writer.EnableCacheTarget()
 	if err := files.syncDirectory(); err != nil {
 		return err
 	}

@@ -32,13 +32,6 @@ func (db *DB) Exec(query string, args ...any) error {
 	return db.recordFailure(db.writer.kernelScripts.exec(context.Background(), query, args))
 }
 
-// RunWithoutCacheGrowth calls fn, whose statements read pages that will not be read again.
-func (db *DB) RunWithoutCacheGrowth(fn func()) {
-	db.writer.SetCacheGrowthPaused(true)
-	defer db.writer.SetCacheGrowthPaused(false)
-	fn()
-}
-
 // InTransaction reports whether a write transaction awaits Commit or Rollback.
 func (db *DB) InTransaction() bool { return db.inTransaction }
 

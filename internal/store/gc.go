@@ -44,7 +44,7 @@ func (s *Store) collectGarbage(now base.WallTime) {
 		s.expireFailures(now)
 	}
 	if due := s.getSweepTime(); due != 0 && due <= now {
-		s.db.RunWithoutCacheGrowth(s.sweepOldestSegment)
+		s.sweepOldestSegment()
 	}
 	if due := s.state.nextKeyExpiry; due != 0 && due <= now {
 		s.expireKeys(now)

@@ -64,9 +64,7 @@ func checkInterrupt(_ *libc.TLS, address uintptr) int32 {
 }
 
 func reportCommit(_ *libc.TLS, address, _, _ uintptr, walFrames int32) int32 {
-	conn := getPointer[Conn](address)
-	conn.cacheTarget.recordCommit()
-	if conn.onCommit != nil {
+	if conn := getPointer[Conn](address); conn.onCommit != nil {
 		conn.onCommit(int(walFrames))
 	}
 	return sqlite3.SQLITE_OK

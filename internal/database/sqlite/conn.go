@@ -26,8 +26,6 @@ type Conn struct {
 	callbackErr error
 	onCommit    func(walFrames int)
 
-	cacheTarget cacheTarget
-
 	options  Options
 	observer WriteObserver
 	// vfs is the address of the privateVFS, and files holds what it has opened.
@@ -140,7 +138,6 @@ func (c *Conn) Close() (err error) {
 		err = c.unpinFiles() // The last connection needs an exclusive lock to delete the WAL.
 	}
 	c.isClosing = true
-	c.cacheTarget.disable()
 	if closeErr := c.checkResult(sqlite3.Xsqlite3_close(c.tls, c.handle)); closeErr != nil {
 		return closeErr // The files are still open, and need the memory below.
 	}

@@ -75,7 +75,6 @@ func findFile(address uintptr) *file {
 
 func handleRead(_ *libc.TLS, address, data uintptr, length int32, offset int64) int32 {
 	f, target := findFile(address), getBytes(data, int(length))
-	f.conn.cacheTarget.recordRead()
 	readLength, err := f.outer.ReadAt(target, offset)
 	if errors.Is(err, io.EOF) {
 		clear(target[readLength:])
