@@ -4,8 +4,7 @@ A seed selects another run after most changes, so each is given with its commit,
 
 ## Open
 
-- `operator`, c4d60d8, 5158109 (G11, five replicas). A sixth voter made a majority depend on two voters that needed snapshots, which 4d97585 prevents.
-  With that change the seed still fails: only four nodes vote, two of them crash, and the third running copy is a learner.
+None.
 
 ## Traced
 
@@ -47,3 +46,5 @@ A seed selects another run after most changes, so each is given with its commit,
 | `operator`, f3f3627, 13 | Caused by c4d60d8. A spare was promoted beside a silent voter, which left four voters, and readiness then let one of the three running ones go | The silent one is demoted in the same joint configuration. `TestSilentVoterIsDemotedWithThePromotionOfAnotherNode` |
 | `operator`, c4d60d8, 5154488 | **A commit on one disk.** Readiness took a lost node for replaced once its replacement was a learner, still without data, so the next disk was deleted | Only voters count while a member is gone. The seed passes at its commit with that. `TestServiceIsNotReadyWhileReplacementIsLearner` |
 | `operator`, c4d60d8, 5164947 | A leader had regained the instance twice, so a move backoff of 16 s kept it there when its link to the caller broke | With a broken link the backoff is 4 s. The seed passes at its commit with that. `TestBrokenLinkShortensMoveBackoff` |
+| `operator`, c4d60d8, 5158109 | Five replicas. Of two silent voters, the promotion demoted the one that was still placed. The other then returned without a usable copy, which left four voters | A voter that is expected back is demoted last. The seed passes at its commit with that and 4d97585. `TestPlacedVoterIsDemotedLastAmongSilentVoters` |
+| `operator`, 06aee5f, 6005601 | A leader of 80 ms promoted a spare, and gave the destroyed voter time to respond. That left four voters when the next node was removed | Silence from earlier terms counts. The seed passes with that. `TestNewLeaderDemotesSilentVoterWithItsFirstPromotion` |

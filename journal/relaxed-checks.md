@@ -371,3 +371,7 @@ The trace hashes of 100 seeds each of `raft-groups` and `restart-proof` are unch
 | `operator`'s power loss lasts while another holder has no power | Right, since G11 covers crashed processes only |
 | `TestNodeThatHasLeftNoLongerVotes` drops the node from DNS first | **Looser.** Its old form is the 10 s in which a node that DNS still lists keeps its vote. Demoting it at once failed G11 in 26 of 15,000 seeds |
 | `lost-machines` removes a destroyed node's line after 5 s | **Looser.** The old schedule takes three disks of an instance within 32 s, and lost 322 to 416 commits once replacement waited 5 minutes. Replacing within its 24 s would copy databases in every partition of 30 s |
+| `lost-machines` has its old schedule again (3b27e0b) | As strict as before the previous row |
+| The batch delay may take 400 batches to decay instead of 200, within 1 µs (ebbeb3e) | **Looser.** The delay is now smoothed over a second |
+| Two tests of broken links were replaced (91757e5) | **Partly looser.** The bound for 40 paused links at ten times the timeout is gone |
+| The simulator rotates logs every second (e11bca5) | The same bounds, but the default of 5 s is not simulated |

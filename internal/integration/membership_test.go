@@ -224,14 +224,27 @@ func TestInitAfterRestartWithPartialDNSCreatesNothing(t *testing.T) {
 	all := makeIndexes(9)
 	s.formService(all...)
 	s.recordEntries(1)
-	heldCount := len(s.nodes[0].GetStats().Replicas) + len(s.nodes[1].GetStats().Replicas) + len(s.nodes[2].GetStats().Replicas)
+	holders, commitIndexes := map[string][]int{}, map[string]uint64{}
+	for index, node := range s.nodes[:3] {
+		for _, replica := range node.GetStats().Replicas {
+			holders[replica.Instance], commitIndexes[replica.Instance] = append(holders[replica.Instance], index), replica.CommitIndex
+		}
+	}
 	s.abortNodes(all...)
 
 	s.publishNodes(0, 1, 2)
 	s.startNodes(0, 1, 2)
 	require.NoError(t, s.nodes[0].InitService(s.ctx))
 	s.waitUntil("the node names the missing instances", func() bool {
-		require.LessOrEqual(t, s.countReplicas(hasReplicaData), heldCount)
+		for index, node := range s.nodes[:3] {
+			for _, replica := range node.GetStats().Replicas {
+				// Only an instance that has kept its majority may add a replica, which must have that instance's history.
+				if replica.HasData && !slices.Contains(holders[replica.Instance], index) {
+					require.Len(t, holders[replica.Instance], 2, replica.Instance)
+					require.GreaterOrEqual(t, replica.LastIndex, commitIndexes[replica.Instance], replica.Instance)
+				}
+			}
+		}
 		return strings.Contains(s.nodes[0].GetStats().Problem, "Start the nodes that have one")
 	})
 	s.publishNodes(all...)

@@ -300,7 +300,8 @@ func (m *Mux) continueWatch(w *watch, isRequested bool, due *events) bool {
 	}
 	hasEnded := m.contacts.tick-w.neededAt > watchTicks
 	// A connection that has been silent for long may retransmit only after a further minute.
-	if internal != nil && internal.dialedTarget != "" && w.Service != m.options.Service && (hasEnded || w.internalSilence > m.getTestTicks(w)+watchTicks) {
+	if internal != nil && internal.dialedTarget != "" && w.Service != m.options.Service &&
+		(hasEnded || w.internalSilence > m.getTestTicks(w)+watchTicks) {
 		m.closeLink(internal, errUnanswered, due)
 		internal = nil
 	}

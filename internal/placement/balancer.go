@@ -60,7 +60,7 @@ func (b *Balancer) Update(now time.Duration, nodes []string, loads map[string]Lo
 		b.imbalanceStart = 0
 	case b.imbalanceStart == 0:
 		b.imbalanceStart, b.delay = now, minMoveDelay+time.Duration(random.Int64N(int64(maxMoveDelay-minMoveDelay)))
-	case now-b.imbalanceStart >= delayFactor*b.delay:
+	case now-b.imbalanceStart >= time.Duration(delayFactor)*b.delay:
 		if b.Delegate, b.imbalanceStart, b.nextImbalanceStart = target, 0, now+moveInterval; target == nodes[0] {
 			b.Delegate = ""
 		}
@@ -68,7 +68,7 @@ func (b *Balancer) Update(now time.Duration, nodes []string, loads map[string]Lo
 }
 
 // chooseTarget returns "" if the instance should stay.
-func (b *Balancer) chooseTarget(nodes []string, loads map[string]Load) (target string, delayFactor time.Duration) {
+func (b *Balancer) chooseTarget(nodes []string, loads map[string]Load) (target string, delayFactor int) {
 	leader := nodes[0]
 	if b.Delegate != "" {
 		leader = b.Delegate

@@ -74,7 +74,8 @@ func (n networkHandler) HandleFrame(conn base.Conn, frame []byte) {
 	}
 	// While this connection is blocked, it cannot deliver the acknowledgements that a local commit waits for. Further
 	// frames usually follow a full one, and are decrypted during the sync.
-	if n.options.CanBlockInHandler && len(frame) < n.limits.ChunkBytes && n.waitingCount == 0 && n.log.meanSync <= maxInlineSyncDuration && n.canFlushLog() {
+	if n.options.CanBlockInHandler && len(frame) < n.limits.ChunkBytes && n.waitingCount == 0 &&
+		n.log.meanSync <= maxInlineSyncDuration && n.canFlushLog() {
 		n.flushLog()
 	}
 }

@@ -45,3 +45,35 @@ func TestSilentVoterIsDemotedWithThePromotionOfAnotherNode(t *testing.T) {
 		})
 	}
 }
+
+func TestNewLeaderDemotesSilentVoterWithItsFirstPromotion(t *testing.T) {
+	runScript(t, 4, func(s *script) {
+		s.startAndConverge()
+		a, b, c, d := s.hosts[0], s.hosts[1], s.hosts[2], s.hosts[3]
+		c.losePower()
+		s.Sleep(2 * time.Second)
+		s.instance.placement.Nodes = []string{"b", "a", "c"}
+		s.publishPlacements()
+		s.pollUntil(func() bool { return s.readStatus(b).IsLeader })
+		s.instance.placement.Nodes = []string{"b", "a", "d", "c"}
+		s.publishPlacements()
+		s.pollUntil(func() bool { return s.isVoter(a, d) })
+		assert.False(t, s.isVoter(a, c))
+	})
+}
+
+func TestPlacedVoterIsDemotedLastAmongSilentVoters(t *testing.T) {
+	runScript(t, 6, func(s *script) {
+		s.instance.placement.ReplicaCount = 5
+		s.startAndConverge()
+		a, d, e, f := s.hosts[0], s.hosts[3], s.hosts[4], s.hosts[5]
+		d.kill()
+		e.kill()
+		s.Sleep(2 * time.Second)
+		s.instance.placement.Nodes = []string{"a", "b", "c", "d", "f"}
+		s.publishPlacements()
+		s.pollUntil(func() bool { return s.isVoter(a, f) })
+		assert.True(t, s.isVoter(a, d))
+		assert.False(t, s.isVoter(a, e))
+	})
+}
