@@ -48,3 +48,4 @@ None.
 | `operator`, c4d60d8, 5164947 | A leader had regained the instance twice, so a move backoff of 16 s kept it there when its link to the caller broke | With a broken link the backoff is 4 s. The seed passes at its commit with that. `TestBrokenLinkShortensMoveBackoff` |
 | `operator`, c4d60d8, 5158109 | Five replicas. Of two silent voters, the promotion demoted the one that was still placed. The other then returned without a usable copy, which left four voters | A voter that is expected back is demoted last. The seed passes at its commit with that and 4d97585. `TestPlacedVoterIsDemotedLastAmongSilentVoters` |
 | `operator`, 06aee5f, 6005601 | A leader of 80 ms promoted a spare, and gave the destroyed voter time to respond. That left four voters when the next node was removed | Silence from earlier terms counts. The seed passes with that. `TestNewLeaderDemotesSilentVoterWithItsFirstPromotion` |
+| `operator`, 53a9cef, 7017001 | An error of the simulated operator. It skipped the first `init` because the chosen node was still opening, so the service rightly waited | It waits for that node. The seed passes with that. There is no scripted test |

@@ -63,7 +63,13 @@ func startOrchestrator(s *simulation, trucks callkernel.Service, nodeCount int, 
 	if trucks.DNS != "" {
 		s.Sleep(time.Second)
 		for range world.DrawElement(s.Random(), 1, 1, 2) {
-			o.startTask(s.drawOffset(time.Second), func() { o.runInit(o.drawNode()) })
+			o.startTask(s.drawOffset(time.Second), func() {
+				m := o.drawNode()
+				for m.Process == nil || m.Process.Node == nil { // An operator repeats a command that reaches no node.
+					s.Sleep(10 * time.Millisecond)
+				}
+				o.runInit(m)
+			})
 		}
 	}
 	if err := s.WaitUntil(time.Minute, f.checkHealthy); err != nil {

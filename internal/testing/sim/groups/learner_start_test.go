@@ -52,11 +52,16 @@ func TestNewLeaderDemotesSilentVoterWithItsFirstPromotion(t *testing.T) {
 		a, b, c, d := s.hosts[0], s.hosts[1], s.hosts[2], s.hosts[3]
 		c.losePower()
 		s.Sleep(2 * time.Second)
-		s.instance.placement.Nodes = []string{"b", "a", "c"}
+		d.disk.SyncLatency.Typical = 30 * time.Millisecond // The leader changes before d has its copy.
+		s.instance.placement.Nodes = []string{"a", "b", "d", "c"}
 		s.publishPlacements()
-		s.pollUntil(func() bool { return s.readStatus(b).IsLeader })
+		s.pollUntil(func() bool {
+			status, _ := d.getStatus(s.instance.name)
+			return status.Term != 0
+		})
 		s.instance.placement.Nodes = []string{"b", "a", "d", "c"}
 		s.publishPlacements()
+		s.pollUntil(func() bool { return s.readStatus(b).IsLeader })
 		s.pollUntil(func() bool { return s.isVoter(a, d) })
 		assert.False(t, s.isVoter(a, c))
 	})
