@@ -122,7 +122,7 @@ func NewDefaultLimits() Limits {
 		BatchDuration:      5 * time.Millisecond,
 		BatchBytes:         4 << 20,
 		MaxChangedBytes:    256 << 20,
-		MaxBatchDelay:      40 * time.Millisecond,
+		MaxBatchDelay:      120 * time.Millisecond,
 		StallTimeout:       10 * time.Second,
 		InlinePayloadBytes: 1024,
 		SegmentRecords:     2048,

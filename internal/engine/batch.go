@@ -42,6 +42,8 @@ type batchState struct {
 	frameCount int
 	// batchSize counts the inputs and jobs of the latest transaction.
 	batchSize int
+	// hasRunAllJobs says that no limit has ended the jobs of the latest transaction.
+	hasRunAllJobs bool
 }
 
 // batch describes one transaction, and records how far it got.
@@ -149,7 +151,7 @@ func (e *Engine) finishInputs(inputs []input, err error) {
 
 // applyBatch runs as much of b as the batch limits allow, and stops at the first failure.
 func (e *Engine) applyBatch(b *batch) {
-	e.batchStart, e.frameCount = e.scheduler.Now().Monotonic, 0
+	e.batchStart, e.frameCount, e.hasRunAllJobs = e.scheduler.Now().Monotonic, 0, false
 	deadline := e.startBudget()
 	for (b.inputCount == 0 || e.hasBudget(deadline)) && (e.hasInput(b) || e.takeLateInputs(b)) {
 		if b.inputCount == len(b.inputs) {
@@ -184,6 +186,7 @@ func (e *Engine) applyBatch(b *batch) {
 	for b.jobCount < b.jobLimit && e.store.Err() == nil && (b.jobCount == 0 || e.hasBudget(deadline)) {
 		job, ok := e.machine.NextJob()
 		if !ok {
+			e.hasRunAllJobs = true
 			return
 		}
 		b.jobCount++

@@ -13,6 +13,9 @@ const (
 	// for each further task that the utilization implies in the queue of a core: 4 ms at 80%, 12 ms at 90% and 28 ms at 95%.
 	unsaturatedUtilization = 0.6
 	delayPerQueueLength    = 1600 * time.Microsecond
+	// Where commits are slow, a queued task costs more, and counts as 1/queuedTasksPerCommit of a commit, up to maxDelayPerQueueLength.
+	queuedTasksPerCommit   = 3
+	maxDelayPerQueueLength = 4 * time.Millisecond
 	// delayTimeConstant is the time in which the delay moves to its target. A call waits for three delays, so a delay that
 	// followed each burst of slow commits would multiply that burst in the tail of the latency.
 	delayTimeConstant = time.Second
@@ -88,14 +91,14 @@ func (d *batchDelay) computeTarget(now time.Duration) time.Duration {
 	if target < minBatchDelay { // The utilization is costly to read.
 		return 0
 	}
-	return max(min(target, computeSaturationDelay(d.getCPUUtilization(now))), 0)
+	return max(min(target, computeSaturationDelay(d.getCPUUtilization(now), d.meanCommit)), 0)
 }
 
 // computeSaturationDelay returns the longest delay that pays at a utilization between 0 and 1.
-func computeSaturationDelay(utilization float64) time.Duration {
+func computeSaturationDelay(utilization float64, meanCommit time.Duration) time.Duration {
 	const maxUtilization = 0.99
 	queueLength := 1/(1-min(utilization, maxUtilization)) - 1/(1-unsaturatedUtilization)
-	return time.Duration(queueLength * float64(delayPerQueueLength))
+	return time.Duration(queueLength * float64(min(max(meanCommit/queuedTasksPerCommit, delayPerQueueLength), maxDelayPerQueueLength)))
 }
 
 // recordDelay takes a completed delay and the time from its first input to its last. Only an input

@@ -16,7 +16,8 @@ func (e *Engine) runWriter() {
 		if !isDue {
 			_ = e.inbox.signal.Wait(context.Background()) // The context cannot end.
 		}
-		if isDue || !e.delayBatch() {
+		// During a slow commit, some timer nearly always expires. That must not prevent the delay.
+		if isDue && e.hasUnfinishedWork() || !e.delayBatch() {
 			e.yieldToSubmitters()
 		}
 	}
@@ -29,6 +30,10 @@ func (e *Engine) yieldToSubmitters() {
 	if e.isBusy() || runtime.GOMAXPROCS(0) == 1 {
 		runtime.Gosched()
 	}
+}
+
+func (e *Engine) hasUnfinishedWork() bool {
+	return len(e.pending)+e.queue.length > 0 || !e.hasRunAllJobs
 }
 
 func (e *Engine) isBusy() bool {
