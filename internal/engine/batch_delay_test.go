@@ -48,11 +48,19 @@ func TestBatchDelayFollowsContention(t *testing.T) {
 
 func TestBatchDelayFollowsCPUUtilization(t *testing.T) {
 	const millisecond = float64(time.Millisecond)
-	for utilization, expected := range map[float64]float64{0: 0, 0.65: 0, 0.8: 4 * millisecond, 0.9: float64(testDelayLimit)} {
+	for utilization, expected := range map[float64]float64{0: 0, 0.65: 0, 0.8: 4.167 * millisecond, 0.9: float64(testDelayLimit)} {
 		d := newUncontendedDelay()
 		d.getCPUUtilization = func(time.Duration) float64 { return utilization }
 		runBatches(d, convergenceCount, contendedCommit, 1, 1)
 		assert.InDelta(t, expected, float64(d.chooseDelay(d.nextProbeAt)), 1000, "utilization %v", utilization)
+	}
+}
+
+func TestSaturationDelayGrowsWithCommitDurationWithinBounds(t *testing.T) {
+	for meanCommit, expected := range map[time.Duration]time.Duration{
+		time.Millisecond: 12 * time.Millisecond, 8 * time.Millisecond: 20 * time.Millisecond, time.Second: 30 * time.Millisecond,
+	} {
+		assert.InDelta(t, expected, computeSaturationDelay(0.9, meanCommit), 1000, "meanCommit %v", meanCommit)
 	}
 }
 
