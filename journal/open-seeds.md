@@ -50,3 +50,4 @@ None.
 | `operator`, 06aee5f, 6005601 | A leader of 80 ms promoted a spare, and gave the destroyed voter time to respond. That left four voters when the next node was removed | Silence from earlier terms counts. The seed passes with that. `TestNewLeaderDemotesSilentVoterWithItsFirstPromotion` |
 | `operator`, 53a9cef, 7017001 | An error of the simulated operator. It skipped the first `init` because the chosen node was still opening, so the service rightly waited | It waits for that node. The seed passes with that. There is no scripted test |
 | `raft-groups`, 53a9cef, 7495954 | A transfer raised the successor's term, and a partition hid that until the group had removed it. It refused its removal by a leader of an earlier term forever, and its pre-votes kept recreating an empty replica on another node | It reports its term, and the leader adopts that, which costs one election. The condition for a deletion is unchanged, since a deposed leader cannot know whether the replica was added again. The seed passes with that. `TestRemovedReplicaWithLaterTermIsDeleted` |
+| `raft-groups`, 53a9cef, 7475393 | The headers of both log files were damaged, and their other batches were read in the order of the file names. An old state made the node look like a sole voter, so it refused to open. In the opposite case it would have discarded a real sole voter's log | The file ids order the batches. The seed passes at its commit with that. `TestLaterFileDecidesWhenBothHeadersAreDamaged` |

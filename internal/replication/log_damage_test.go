@@ -2,6 +2,7 @@ package replication
 
 import (
 	"bytes"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -114,5 +115,28 @@ func TestDamageDoesNotRestoreSoleVoter(t *testing.T) {
 		node, err = openLog(t, nil, func(options *Options) { options.LogDirectory = directory })
 		require.NoError(t, err)
 		assert.Empty(t, node.ListStatuses())
+	}
+}
+
+func TestLaterFileDecidesWhenBothHeadersAreDamaged(t *testing.T) {
+	for name, c := range map[string]struct {
+		earlier, later configuration
+		expected       base.Code
+	}{
+		"group has grown":  {soleVoterConfiguration, sampleConfiguration, ""},
+		"group was forced": {sampleConfiguration, soleVoterConfiguration, base.CodeCorrupt},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for _, fileID := range []uint64{12, math.MaxUint64} {
+				older, checksum := buildLinkedLogFile(fileID, 0, listStateBatches(2, c.earlier))
+				newer, _ := buildLinkedLogFile(fileID+1, checksum, listStateBatches(3, c.later))
+				for _, files := range [][2][]byte{{older, newer}, {newer, older}} {
+					_, err := openLog(t, flipBit(files[0], 0), func(options *Options) {
+						require.NoError(t, os.WriteFile(filepath.Join(options.LogDirectory, logFileNames[1]), flipBit(files[1], 0), 0o600))
+					})
+					assert.Equal(t, c.expected, base.GetCode(err), "%v", err)
+				}
+			}
+		})
 	}
 }
