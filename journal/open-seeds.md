@@ -4,7 +4,12 @@ A seed selects another run after most changes, so each is given with its commit,
 
 ## Open
 
-None.
+All are at f0c2e75.
+
+- `operator`, 8001101 and 8014969: after all nodes restart, no node runs an instance for 7 minutes. Not traced.
+- `operator`, 8000746 (G11): a node with a partial DNS answer crashes, and loses its vote just before another voter crashes. Not traced.
+- `operator`, 8013840 (G11): an outgoing voter leads, commits the end of a joint configuration, and steps down without telling its followers. Not fixed.
+- `lost-machines`, 8204296 (G11): an instance commits nothing for 2 s in a run without faults. Not traced.
 
 ## Traced
 
