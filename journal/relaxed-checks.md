@@ -375,3 +375,4 @@ The trace hashes of 100 seeds each of `raft-groups` and `restart-proof` are unch
 | The batch delay may take 400 batches to decay instead of 200, within 1 µs (ebbeb3e) | **Looser.** The delay is now smoothed over a second |
 | Two tests of broken links were replaced (91757e5) | **Partly looser.** The bound for 40 paused links at ten times the timeout is gone |
 | The simulator rotates logs every second (e11bca5) | The same bounds, but the default of 5 s is not simulated |
+| `TestInitAfterRestartWithPartialDNSCreatesNothing` allows a third copy of an instance that has kept two (53a9cef) | Right, and as strict for its purpose: with an `InitService` that creates one missing instance, both forms failed 3 of 3 runs. Neither saw a group formed over an existing replica, or after the last poll, so the test now also requires that no node logs a formation after the restart |

@@ -1,15 +1,18 @@
 package integration_test
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"io"
+	"log/slog"
 	"net"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -218,10 +221,27 @@ func TestNewNodesDoNotFormAServiceWhenTheOldLinesAreRemovedTooEarly(t *testing.T
 	s.recordEntries(2)
 }
 
+// formationCounter forwards log records to output, and counts those that report a new replication group.
+type formationCounter struct {
+	output io.Writer
+	count  atomic.Int64
+}
+
+func (c *formationCounter) Write(record []byte) (int, error) {
+	if bytes.Contains(record, []byte(`msg="group is formed"`)) {
+		c.count.Add(1)
+	}
+	return c.output.Write(record)
+}
+
 func TestInitAfterRestartWithPartialDNSCreatesNothing(t *testing.T) {
 	t.Parallel()
 	s := newLedgerService(t, 9, callkernel.Service{Instances: 12, Keyed: true, DNS: discoveredLedger.DNS})
 	all := makeIndexes(9)
+	formations := &formationCounter{output: t.Output()}
+	for index := range s.configs {
+		s.configs[index].Logger = slog.New(slog.NewTextHandler(formations, &slog.HandlerOptions{Level: slog.LevelDebug}))
+	}
 	s.formService(all...)
 	s.recordEntries(1)
 	holders, commitIndexes := map[string][]int{}, map[string]uint64{}
@@ -231,6 +251,7 @@ func TestInitAfterRestartWithPartialDNSCreatesNothing(t *testing.T) {
 		}
 	}
 	s.abortNodes(all...)
+	require.GreaterOrEqual(t, formations.count.Swap(0), int64(s.settings.Instances), "groups formed by the first start")
 
 	s.publishNodes(0, 1, 2)
 	s.startNodes(0, 1, 2)
@@ -247,10 +268,12 @@ func TestInitAfterRestartWithPartialDNSCreatesNothing(t *testing.T) {
 		}
 		return strings.Contains(s.nodes[0].GetStats().Problem, "Start the nodes that have one")
 	})
+	require.Zero(t, formations.count.Load(), "groups formed with partial DNS")
 	s.publishNodes(all...)
 	s.startNodes(all[3:]...)
 	s.recordEntries(1)
 	s.recordEntries(2)
+	require.Zero(t, formations.count.Load(), "groups formed since the restart")
 }
 
 func TestServiceThatAPeerKnowsIsNotFormedAgain(t *testing.T) {
