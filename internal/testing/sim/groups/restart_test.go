@@ -304,7 +304,13 @@ func TestLearnerIsPromotedOnSyncedStateOnly(t *testing.T) {
 }
 
 // Node c is down during the removal of b and its return, so it still knows a start of b's earlier replica.
+// A leader keeps the starts of removed members, so the running voters forget that start only if the leader changes.
 func TestReturningMemberIsNotTakenForClone(t *testing.T) {
+	t.Run("same leader", func(t *testing.T) { testReturningMember(t, []string{"a", "d", "f"}) })
+	t.Run("new leader", func(t *testing.T) { testReturningMember(t, []string{"d", "a", "f"}) })
+}
+
+func testReturningMember(t *testing.T, nodesBeforeReturn []string) {
 	runScript(t, 6, func(s *script) {
 		s.startAndConverge()
 		b, c := s.hosts[1], s.hosts[2]
@@ -314,7 +320,7 @@ func TestReturningMemberIsNotTakenForClone(t *testing.T) {
 		}
 		c.kill()
 		s.maxPause = time.Second
-		for _, nodes := range [][]string{{"a", "d", "e"}, {"a", "d", "f"}, {"b", "a", "c"}} {
+		for _, nodes := range [][]string{{"a", "d", "e"}, nodesBeforeReturn, {"b", "a", "c"}} {
 			s.instance.placement.Nodes = nodes
 			s.publishPlacements()
 			s.Sleep(20 * time.Second)
