@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/gulmarfreight/callkernel/internal/rawio"
 )
 
 // timerFile is a timerfd.
@@ -22,9 +24,8 @@ func openTimerDescriptor() (timerDescriptor, error) {
 		return nil, err
 	}
 	file := os.NewFile(uintptr(descriptor), "timerfd")
-	raw, err := file.SyscallConn()
-	// SetDeadline fails if the poller has not accepted the descriptor.
-	if err = errors.Join(err, file.SetDeadline(time.Time{})); err != nil {
+	raw, err := rawio.GetPolledConn(file)
+	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
 	return &timerFile{file, raw, descriptor}, nil

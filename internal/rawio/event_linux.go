@@ -4,7 +4,6 @@ import (
 	"errors"
 	"os"
 	"syscall"
-	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -24,9 +23,8 @@ func OpenEvent() (*Event, error) {
 		return nil, err
 	}
 	file := os.NewFile(uintptr(descriptor), "eventfd")
-	raw, err := file.SyscallConn()
-	// SetDeadline fails if the poller has not accepted the descriptor.
-	if err = errors.Join(err, file.SetDeadline(time.Time{})); err != nil {
+	raw, err := GetPolledConn(file)
+	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
 	return &Event{file, raw}, nil

@@ -39,9 +39,8 @@ func (w *eventWaiter) open() error {
 	if err != nil {
 		return err
 	}
-	epoll := w.files[len(w.files)-1]
-	w.poller, err = epoll.SyscallConn()
-	return errors.Join(err, epoll.SetDeadline(time.Time{})) // That fails if the poller has not accepted the descriptor.
+	w.poller, err = GetPolledConn(w.files[len(w.files)-1])
+	return err
 }
 
 // setTimer replaces the timer's expiry.
