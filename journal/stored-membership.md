@@ -5,7 +5,7 @@
 At b70e4a4 a node derived four things from whoever it could see: the replica count, whether the instances existed, the placement, and its own
 right to leave. Each ordinary operation that changed the view therefore lost data. Removing a dead node's line deleted the second copies.
 A restart with a partial DNS answer and `init` formed second groups. `Shutdown` returned nil with the only copy. One broken link passed an instance
-round to term 1,858. `internal/integration/membership_test.go` has each input, and every test there fails on b70e4a4.
+round to term 1,858. `internal/integration` has a test for each input, and each of those fails on b70e4a4.
 
 ## Where the record lives
 

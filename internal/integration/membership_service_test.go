@@ -25,6 +25,11 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/testing/kerneltest"
 )
 
+var (
+	listedLedger     = callkernel.Service{Instances: 4, Keyed: true}
+	discoveredLedger = callkernel.Service{Instances: 4, Keyed: true, DNS: "set by newLedgerService"}
+)
+
 // recordEntry stores its request, and returns how many rows the instance has for it.
 var recordEntry = callkernel.NewMethod[int, int]("ledger", "record")
 
