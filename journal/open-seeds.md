@@ -6,10 +6,12 @@ A seed selects another run after most changes, so each is given with its commit,
 
 All are at f0c2e75.
 
-- `operator`, 8001101 and 8014969: after all nodes restart, no node runs an instance for 7 minutes. Not traced.
-- `operator`, 8000746 (G11): a node with a partial DNS answer crashes, and loses its vote just before another voter crashes. Not traced.
+- `operator`, 8001101 and 8014969: while all nodes are down, `init` on empty nodes creates a second deployment, which never becomes ready.
+  The caller still tries those nodes 7 minutes after the old ones have returned. Not fixed.
+- `operator`, 8000746 (G11): a node with a partial DNS answer crashes, and loses its vote just before another voter crashes.
+  Probably `chooseOwnState` marks it as leaving on its own answer alone. That is untested.
 - `operator`, 8013840 (G11): an outgoing voter leads, commits the end of a joint configuration, and steps down without telling its followers. Not fixed.
-- `lost-machines`, 8204296 (G11): an instance commits nothing for 2 s in a run without faults. Not traced.
+- `lost-machines`, 8204296 (G11): without a fault, the monitor's `Update` stays unconfirmed for 2 s, although the instance commits others. Not traced.
 
 ## Traced
 
