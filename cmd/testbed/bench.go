@@ -23,6 +23,7 @@ func newBenchCommand() *cobra.Command {
   dense     one saturated instance per core
   sparse    60 instances at an average of 56 calls a second each, 1 in 20 cancelled
   latency   two instances, one call at a time
+  large-*   two instances, 300 small calls a second beside two calls with a request or response of 4 MiB, or both
 
 The floor is a program that does only three synced writes and one TLS round trip per call,
 under the same load. With replicas, it syncs each write on a majority of them.

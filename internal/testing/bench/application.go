@@ -72,6 +72,9 @@ func openApplication(ctx context.Context, config instanceConfig, self directory.
 		Retention: config.Retention,
 		Setup: func(ctx context.Context, k *callkernel.Kernel) error {
 			newMethod(self.Service).HandleTx(k, applyEffect)
+			if config.HasLargeCalls {
+				newLargeMethod(self.Service).HandleTx(k, applyLargeEffect)
+			}
 			return k.Migrate(ctx, func(ctx context.Context, tx *callkernel.Tx) error {
 				_, err := tx.ExecContext(ctx, schemaSQL)
 				return err
@@ -131,15 +134,20 @@ func applyEffect(ctx context.Context, tx *callkernel.Tx, received request) (resp
 	return response{EffectID: effectID}, err
 }
 
+// callFunc makes a call in a transaction, and waitFunc returns its response.
+type (
+	callFunc func(context.Context, *callkernel.Tx) (callkernel.CallID, error)
+	waitFunc func(callkernel.CallID) (response, error)
+)
+
 // commitCall commits call with its booking on any kernel of the node.
-func (a *application) commitCall(ctx context.Context, call plannedCall) (kernel *callkernel.Kernel, id callkernel.CallID, err error) {
+func (a *application) commitCall(ctx context.Context, call plannedCall, start callFunc) (kernel *callkernel.Kernel, id callkernel.CallID, err error) {
 	for err = callkernel.ErrMoved; errors.Is(err, callkernel.ErrMoved); {
 		if kernel, err = a.node.GetKernel(ctx); err != nil {
 			return nil, id, err
 		}
 		err = kernel.Update(ctx, func(ctx context.Context, tx *callkernel.Tx) (err error) {
-			id, err = a.methods[call.service].Call(ctx, tx, request{Token: call.token, Payload: call.payload}, callkernel.WithRoutingKey(call.routingKey))
-			if err == nil {
+			if id, err = start(ctx, tx); err == nil {
 				_, err = tx.ExecContext(ctx, "INSERT INTO bookings VALUES (?, ?, ?)", id, int64(call.token), call.payload)
 			}
 			return err
@@ -149,7 +157,14 @@ func (a *application) commitCall(ctx context.Context, call plannedCall) (kernel 
 }
 
 func (a *application) executeCall(ctx context.Context, call plannedCall) error {
-	kernel, id, err := a.commitCall(ctx, call)
+	method := a.methods[call.service]
+	return a.executeAndRecord(ctx, call, func(ctx context.Context, tx *callkernel.Tx) (callkernel.CallID, error) {
+		return method.Call(ctx, tx, request{Token: call.token, Payload: call.payload}, callkernel.WithRoutingKey(call.routingKey))
+	}, func(id callkernel.CallID) (response, error) { return method.WaitAt(ctx, a.node, id) })
+}
+
+func (a *application) executeAndRecord(ctx context.Context, call plannedCall, start callFunc, wait waitFunc) error {
+	kernel, id, err := a.commitCall(ctx, call, start)
 	if err != nil {
 		return err
 	}
@@ -159,7 +174,7 @@ func (a *application) executeCall(ctx context.Context, call plannedCall) error {
 	}
 	var result response
 	if err == nil {
-		result, err = a.methods[call.service].WaitAt(ctx, a.node, id)
+		result, err = wait(id)
 	}
 	// With Peer, the checker also verifies that the effect is on the owner of the routing key.
 	final := checker.Event{Kind: checker.KindStatus, CallID: id, Peer: call.owner}

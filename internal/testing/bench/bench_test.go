@@ -52,6 +52,7 @@ func TestRunChecksCallsAndMeasuresFloor(t *testing.T) {
 			require.NoError(t, result.Err())
 			assert.Positive(t, result.CallsDone)
 			assert.Equal(t, result.CallsOffered, result.CallsDone+result.CallsCancelled)
+			assert.Equal(t, benchmarks[name].load.Large.CallsPerSecond > 0, result.LargeCalls > 0)
 			assert.Positive(t, result.FloorCPUMicrosecondsPerCall)
 			assert.Positive(t, result.FloorSyncsPerCall)
 			remaining, err := os.ReadDir(dataDirectory)
@@ -111,7 +112,7 @@ func (s *recordingSystem) executeCall(_ context.Context, call plannedCall) error
 
 func TestRunRefusesInvalidOptions(t *testing.T) {
 	for expected, options := range map[string]Options{
-		"expected one of capacity, dense, latency, sparse": {Name: "fast", Duration: time.Second},
+		"expected one of capacity, dense, large-echoes": {Name: "fast", Duration: time.Second},
 		"duration is 0s":    {Name: "dense"},
 		"instances is 1":    {Name: "dense", Duration: time.Second, InstanceCount: 1},
 		"retention is -1s":  {Name: "dense", Duration: time.Second, Retention: -time.Second},

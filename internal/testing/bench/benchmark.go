@@ -68,6 +68,9 @@ var benchmarks = map[string]benchmark{
 		warmup:              3 * time.Second,
 		load:                load{Concurrency: 1},
 	},
+	"large-requests":  newLargeBenchmark(largeLoad{RequestPaddingBytes: largePaddingBytes}),
+	"large-responses": newLargeBenchmark(largeLoad{ResponsePaddingBytes: largePaddingBytes}),
+	"large-echoes":    newLargeBenchmark(largeLoad{RequestPaddingBytes: largePaddingBytes, ResponsePaddingBytes: largePaddingBytes}),
 }
 
 // ListNames returns the sorted names of the benchmarks.

@@ -106,5 +106,5 @@ func (r *loadRunner) runScenarioStream(ctx context.Context, stream scenarioStrea
 			call.owner, _ = r.directory.GetOwner(planned.Service, directory.GetShard(planned.RoutingKey))
 		}
 		return call
-	})
+	}, r.measureCall)
 }

@@ -60,6 +60,8 @@ type instanceConfig struct {
 	Load      load
 	Slices    timeSlices
 	Retention time.Duration
+	// HasLargeCalls says that some instance's load has large calls.
+	HasLargeCalls bool
 }
 
 // round is one period of load. Its window is measured, and follows a warm-up.
@@ -86,8 +88,10 @@ type measurement struct {
 	// UnfinishedCount is the number of calls that had no result after the drain.
 	UnfinishedCount int64
 	Latency         histogram.Histogram
-	Usage           process.Usage
-	Counters        counters
+	// LargeLatency covers the large calls, which no other field counts.
+	LargeLatency histogram.Histogram
+	Usage        process.Usage
+	Counters     counters
 	// Cores covers the whole window on all cores. It is zero for a load that has only some slices of it.
 	Cores coreUsage
 }
@@ -96,6 +100,7 @@ func (m *measurement) add(other *measurement) {
 	m.FinishedCount += other.FinishedCount
 	m.UnfinishedCount += other.UnfinishedCount
 	m.Latency.Merge(&other.Latency)
+	m.LargeLatency.Merge(&other.LargeLatency)
 	m.Usage.Add(other.Usage)
 	m.Counters.add(other.Counters, 1)
 }
@@ -148,7 +153,7 @@ func measureRound(ctx context.Context, runner *loadRunner, measured round) (*mea
 	runner.windowStart = start.Add(runner.slices.getElapsed(measured.Warmup))
 	runner.windowEnd = runner.windowStart.Add(runner.slices.getElapsed(measured.Duration))
 	runner.rateFactor = measured.RateFactor
-	runner.finishedCount, runner.latency = 0, histogram.Histogram{}
+	runner.finishedCount, runner.latency, runner.largeLatency = 0, histogram.Histogram{}, histogram.Histogram{}
 	ctx, cancel := context.WithDeadline(ctx, runner.windowEnd.Add(drainTimeout))
 	defer cancel()
 	group, ctx := errgroup.WithContext(ctx)
@@ -161,7 +166,7 @@ func measureRound(ctx context.Context, runner *loadRunner, measured round) (*mea
 	}
 	after.Usage.CPU -= before.Usage.CPU
 	after.Counters.add(before.Counters, -1)
-	after.FinishedCount, after.Latency = runner.finishedCount, runner.latency
+	after.FinishedCount, after.Latency, after.LargeLatency = runner.finishedCount, runner.latency, runner.largeLatency
 	after.UnfinishedCount = int64(runner.callCount.Load()) - runner.endedCount
 	return &after, nil
 }

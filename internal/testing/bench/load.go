@@ -30,6 +30,8 @@ type load struct {
 	CallsPerSecond float64
 	// CancelFraction of the calls get a cancel request in a second transaction.
 	CancelFraction float64
+	// Large calls run beside the others. The floor does not make them.
+	Large largeLoad
 	// Streams are the instance's shares of a scenario's loads.
 	Streams []scenarioStream
 }
@@ -64,7 +66,7 @@ type loadRunner struct {
 	// endedCount counts the calls that ended at any time.
 	endedCount int64
 	// latency covers the calls that were scheduled within the window, however late they ended.
-	latency histogram.Histogram
+	latency, largeLatency histogram.Histogram
 }
 
 // run returns once every call has ended, or with the first error.
@@ -82,7 +84,10 @@ func (r *loadRunner) run(ctx context.Context, start time.Time) error {
 	if r.load.CallsPerSecond > 0 {
 		schedule := workload.Schedule{{Duration: r.windowEnd.Sub(start), Rate: r.load.CallsPerSecond * cmp.Or(r.rateFactor, 1)}}
 		loop := loadgen.OpenLoop{Schedule: schedule, Seed: r.load.Seed, Share: 1, Start: start}
-		group.Go(func() error { return r.runOpenLoop(ctx, loop, r.newPlanner(uint64(r.load.Concurrency))) })
+		group.Go(func() error { return r.runOpenLoop(ctx, loop, r.newPlanner(uint64(r.load.Concurrency)), r.measureCall) })
+	}
+	if kernel, ok := r.system.(*application); ok && r.load.Large.CallsPerSecond > 0 {
+		group.Go(func() error { return r.runLargeCalls(ctx, kernel, start) })
 	}
 	for _, stream := range r.load.Streams {
 		group.Go(func() error { return r.runScenarioStream(ctx, stream, start) })
@@ -90,7 +95,9 @@ func (r *loadRunner) run(ctx context.Context, start time.Time) error {
 	return group.Wait()
 }
 
-func (r *loadRunner) runOpenLoop(parent context.Context, loop loadgen.OpenLoop, planCall func() plannedCall) error {
+func (r *loadRunner) runOpenLoop(
+	parent context.Context, loop loadgen.OpenLoop, planCall func() plannedCall, measure func(context.Context, plannedCall, time.Time) error,
+) error {
 	ctx, fail := context.WithCancelCause(parent)
 	defer fail(nil)
 	var clients sync.WaitGroup
@@ -99,7 +106,7 @@ func (r *loadRunner) runOpenLoop(parent context.Context, loop loadgen.OpenLoop, 
 		clients.Add(1)
 		return func() {
 			defer clients.Done()
-			if err := r.measureCall(ctx, call, arrival.ScheduledAt); err != nil {
+			if err := measure(ctx, call, arrival.ScheduledAt); err != nil {
 				fail(err)
 			}
 		}

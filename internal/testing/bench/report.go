@@ -26,6 +26,11 @@ type Report struct {
 	CallsPerSecondPerCore      *float64 `json:"calls_per_second_per_core,omitempty"`
 	FloorCallsPerSecondPerCore *float64 `json:"floor_calls_per_second_per_core,omitempty"`
 
+	// LargeCalls is the number of large calls in the window. The other latencies and rates are those of the small calls.
+	LargeCalls int64   `json:"large_calls,omitempty"`
+	LargeP50Ms float64 `json:"large_p50_ms,omitempty"`
+	LargeP99Ms float64 `json:"large_p99_ms,omitempty"`
+
 	// CollectedBytesPerCall is what GC deleted. It is 0 if the retention outlasts the run.
 	CollectedBytesPerCall float64 `json:"collected_bytes_per_call"`
 	// Takeovers counts the moves of instances within the window. The other counters lack what a kernel had counted when it moved.
@@ -56,6 +61,9 @@ func computeCoreRates(measured *measurement) (microsecondsPerCall, busyShare flo
 func (r *Report) setKernelRates(measured *measurement, window time.Duration) {
 	r.Calls, r.Takeovers = computeRates(measured, window), measured.Counters.Takeovers
 	r.CoreMicrosecondsPerCall, r.CoreBusyShare = computeCoreRates(measured)
+	if large := &measured.LargeLatency; large.Count() > 0 {
+		r.LargeCalls, r.LargeP50Ms, r.LargeP99Ms = int64(large.Count()), large.QuantileMilliseconds(0.5), large.QuantileMilliseconds(0.99)
+	}
 	r.CollectedBytesPerCall = report.Divide(float64(measured.Counters.CollectedBytes), float64(measured.FinishedCount))
 }
 
@@ -76,6 +84,9 @@ func (r *Report) setCapacity(kernel, floor *measurement, window time.Duration) {
 func (r *Report) WriteText(output io.Writer) {
 	r.Calls.WriteText(output)
 	fmt.Fprintf(output, "GC          %.0f bytes of records deleted per call\n", r.CollectedBytesPerCall)
+	if r.LargeCalls > 0 {
+		fmt.Fprintf(output, "large calls %d, p50 %.0f ms, p99 %.0f ms\n", r.LargeCalls, r.LargeP50Ms, r.LargeP99Ms)
+	}
 	if r.FloorCallsPerSecond > 0 {
 		r.writeFloorText(output)
 		fmt.Fprintf(output, "ratio       %.2f times the floor's CPU per call, %.2f times its p50\n",

@@ -153,7 +153,7 @@ func (r *systemRun) measure(ctx context.Context, options *Options, selected benc
 	for index, instance := range instances {
 		configs[index] = instanceConfig{
 			Name: instance.Name, Layout: r.layout, IsFloor: r.isFloor, Load: loads[instance.Name], Slices: r.slices,
-			Retention: options.Retention, Replicas: options.Replicas,
+			Retention: options.Retention, Replicas: options.Replicas, HasLargeCalls: selected.load.Large.CallsPerSecond > 0,
 		}
 	}
 	r.instances = instances
