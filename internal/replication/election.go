@@ -39,6 +39,18 @@ func (g *group) setLeader(p *peer) {
 	}
 }
 
+// isDemotedLeader reports whether p, the leader of this term, has lost its vote and so has stepped down. That happens to an
+// outgoing voter that leads. Until an entry of this term is committed, the configuration can predate the promotion of p.
+func (g *group) isDemotedLeader(p *peer) bool {
+	return !g.Configuration.hasVoter(p.name) && g.log.getPosition(g.commitIndex).Term == g.Term
+}
+
+// replaceLeader starts an election without waiting for the leader's timeout.
+func (g *group) replaceLeader() {
+	g.setLeader(nil)
+	g.startElection()
+}
+
 func (g *group) handleRole(role raft.StateType) {
 	switch {
 	case role != raft.StateLeader:

@@ -115,6 +115,10 @@ func (g *group) handleLeaderMessage(p *peer, m *raftpb.Message, extension heartb
 	g.node.isDeferring = extension.CanDefer && m.GetTerm() == g.Term && len(m.GetContext()) == 0
 	defer func() { g.node.isDeferring = false }()
 	g.step(m)
+	if g.isDemotedLeader(p) {
+		g.replaceLeader()
+		return
+	}
 	g.setLeader(p)
 	if extension.CanRun && g.writer != nil {
 		g.writer.end(errSuperseded)
@@ -197,7 +201,6 @@ func (g *group) handleDisconnection(p *peer) {
 	case g.leadership != nil:
 		g.leadership.handleDisconnection(p)
 	case g.leader == p:
-		g.setLeader(nil)
-		g.startElection()
+		g.replaceLeader()
 	}
 }

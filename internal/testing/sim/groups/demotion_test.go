@@ -213,3 +213,21 @@ func TestNodeThatDoesNotReturnBlocksNoReboot(t *testing.T) {
 		})
 	}
 }
+
+// Only the outgoing voter c receives the exit from the joint configuration before the leader crashes. So c wins the election,
+// and loses its vote with its first commit.
+func TestElectionFollowsDemotionOfLeaderAtOnce(t *testing.T) {
+	runScript(t, 4, func(s *script) {
+		s.startAndConverge()
+		a, c := s.hosts[0], s.hosts[2]
+		s.instance.placement.Nodes = []string{"a", "b", "d"}
+		s.publishPlacements()
+		s.pollUntil(func() bool { return !s.isVoter(a, c) })
+		s.blockLinks([2]string{"a", "b"}, [2]string{"a", "d"})
+		s.pollUntil(func() bool { return !s.isVoter(c, c) })
+		a.kill()
+		a.network.ResetConnections()
+		assert.Less(t, s.timeNextCommit(), s.limits.ElectionTimeout/2)
+		assert.EqualValues(t, 1, s.getCounters(2).ElectionsWon)
+	})
+}
