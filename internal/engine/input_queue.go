@@ -35,11 +35,11 @@ const maxFIFODelay = 50 * time.Millisecond
 // Invariants:
 //   - Each class keeps its order, except that a delayed classClient is served from both ends. Those get equal time,
 //     so a burst of large transactions leaves half of the writer to later small ones.
-//   - No input overtakes a Hello, which may prove that the database has lost commits (G8).
+//   - No input overtakes a peer's Hello, which may prove that the database has lost commits (G8).
 //   - No input of classControl overtakes one of classClient, so a shutdown follows the transactions before it.
 type inputQueue struct {
 	classes [classCount]deque.Deque[queuedInput]
-	// hellos holds the numbers of the queued frames that contain a Hello.
+	// hellos holds the numbers of the queued frames that contain a peer's Hello.
 	hellos     deque.Deque[uint64]
 	lastNumber uint64
 	lastClass  inputClass
@@ -63,7 +63,7 @@ func (q *inputQueue) push(in input) {
 	q.lastNumber++
 	q.length++
 	q.classes[getInputClass(in)].PushBack(queuedInput{in, q.lastNumber, q.now})
-	if containsHello(in) {
+	if containsPeerHello(in) {
 		q.hellos.PushBack(q.lastNumber)
 	}
 }
@@ -140,9 +140,14 @@ func getInputClass(in input) inputClass {
 	}
 }
 
-func containsHello(in input) bool {
+// containsPeerHello ignores a Hello that this engine has sent to itself, which knows no more than its database.
+func containsPeerHello(in input) bool {
 	received, ok := in.(*frameInput)
-	return ok && slices.ContainsFunc(received.frame.Messages, func(message wire.Message) bool {
+	if !ok {
+		return false
+	}
+	_, isLoopback := received.conn.(*loopbackConn)
+	return !isLoopback && slices.ContainsFunc(received.frame.Messages, func(message wire.Message) bool {
 		_, isHello := message.(*wire.Hello)
 		return isHello
 	})

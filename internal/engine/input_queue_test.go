@@ -18,6 +18,7 @@ func listPopOrder(delay time.Duration, arrivals string) string {
 		in := map[byte]input{
 			'f': &frameInput{},
 			'h': &frameInput{frame: wire.Frame{Messages: []wire.Message{&wire.Hello{}}}},
+			'l': &frameInput{conn: &loopbackConn{}, frame: wire.Frame{Messages: []wire.Message{&wire.Hello{}}}},
 			'a': &operation{class: classAttempt},
 			'u': &operation{class: classClient},
 			's': &operation{},
@@ -48,6 +49,10 @@ func TestControlInputFollowsEarlierTransactions(t *testing.T) {
 func TestDelayedTransactionsAreServedFromBothEnds(t *testing.T) {
 	require.Equal(t, "u1 u5 u2 u4 u3", listPopOrder(2*maxFIFODelay, "u1 u2 u3 u4 u5"))
 	require.Equal(t, "f1 u1 f2 u2 f3 u3 h u4", listPopOrder(2*maxFIFODelay, "u1 u2 u3 f1 f2 f3 h u4"))
+}
+
+func TestLoopbackHelloDoesNotDelayNewestTransaction(t *testing.T) {
+	require.Equal(t, "f1 u1 f2 u4 f3 u2 l u3", listPopOrder(2*maxFIFODelay, "u1 u2 u3 f1 f2 f3 l u4"))
 }
 
 func TestBothEndsOfDelayedTransactionsGetEqualTime(t *testing.T) {
