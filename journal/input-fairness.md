@@ -27,3 +27,7 @@ CPU there to fill the queue. A later run on a quieter machine showed the gap aga
 Alternation also moved an attempt's commit ahead of frames that had arrived before it. If one of those was a `Hello` that proved a rollback,
 an effect could commit after the instance had met its informed peer, for as long as the queue lasted. This was found by reading: the simulator's
 check submits only an `Update` there. An attempt's operation now stays behind every earlier `Hello`. Only a unit test of the order covers that.
+
+That rule also suspends the service of the newest transactions. In seed 8204296 of `lost-machines` at f0c2e75, shrunk limits left an instance about 20 inputs a second, and its
+oldest `Update` had waited 4 s. Its first call to itself then kept a `Hello` in the queue for 2 s, so a new `Update` waited behind all others. That `Hello` comes from the same
+database and proves nothing, so it is now exempt, and the `Update` takes 0.33 s. A peer's `Hello` still has that effect, and an `Update` in the middle of a long queue has no bound.
