@@ -2,9 +2,11 @@ package mux
 
 import (
 	"cmp"
+	"errors"
 	"maps"
 	"net"
 	"slices"
+	"syscall"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 )
@@ -36,6 +38,8 @@ type link struct {
 	hasOffered    bool
 	isMultiplexed bool
 	isClosed      bool
+	// isRefused says that no process listened at the dialed address.
+	isRefused bool
 	linkContact
 	// hasUsedDirectStream says that the direct stream has been opened or refused. It cannot open again.
 	hasUsedDirectStream bool
@@ -117,7 +121,7 @@ func (m *Mux) closeLink(l *link, cause error, due *events) {
 	if l.isClosed {
 		return
 	}
-	l.isClosed = true
+	l.isClosed, l.isRefused = true, errors.Is(cause, syscall.ECONNREFUSED)
 	m.noteLinkLoss(l)
 	l.stopAlarm()
 	if l.conn != nil {

@@ -50,7 +50,8 @@ func (m *Mux) EndSurvey() {
 	m.survey = nil
 }
 
-// dialSurveyedNodes returns false while the nodes of a service are not known.
+// dialSurveyedNodes dials each node until it has answered or refused a connection. It returns false while the nodes of a service
+// are not known.
 func (m *Mux) dialSurveyedNodes() (isComplete bool) {
 	snapshot, isVisited := m.options.GetDirectory(), map[string]bool{m.options.Service: true}
 	isComplete = true
@@ -63,7 +64,8 @@ func (m *Mux) dialSurveyedNodes() (isComplete bool) {
 		targets, _ := m.listTargets(service, m.options.Node) // The survey's caller bounds the wait for DNS.
 		isComplete = isComplete && len(targets) > 0
 		for _, target := range targets[:min(len(targets), surveyedNodeCount)] {
-			if _, isDialed := m.survey.links[target]; !isDialed {
+			// A link can end although its node runs: the network abandons a dial when that node's own connection arrives first.
+			if l, isDialed := m.survey.links[target]; !isDialed || l != nil && l.isClosed && !l.isRefused && !m.survey.isAnswered[l] {
 				m.survey.links[target], _ = m.getLink(linkKey{target: target}, service.Name) // That node is not asked.
 			}
 		}

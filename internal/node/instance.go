@@ -239,10 +239,10 @@ var errSetupExited error = base.Errorf(base.CodePanic, "NodeConfig.Setup called 
 
 // runInstance is the task that takes an opened engine to its start.
 func (n *Node) runInstance(ctx context.Context, started *instance, opened *engine.Engine, options engine.Options) error {
+	n.recordKnownServices(ctx, opened) // A survey can arrive while the verification waits for peers.
 	if err := opened.WaitVerified(ctx); err != nil {
 		return err
 	}
-	n.recordKnownServices(ctx, opened)
 	if n.isPinned() {
 		return n.pinned.attachEngine(ctx, opened)
 	}
