@@ -46,11 +46,18 @@ func (n *Node) listIrreplaceableNodes() (removed, departing []string) {
 		case node.IsRestarting:
 		case m != nil && m.report.IsRemoved || node.Name == n.options.Self.Name && n.isRemoved():
 			removed = append(removed, node.Name)
-		default:
+		case n.isDepartureConfirmed(node):
 			departing = append(departing, node.Name)
 		}
 	}
 	return removed, departing
+}
+
+// isDepartureConfirmed reports whether a leaving node was seen to shut down, or this node's directory or DNS answer omits it too.
+// Otherwise only its own answer may have been partial, and its silence is then an ordinary crash.
+func (n *Node) isDepartureConfirmed(node membership.Node) bool {
+	m, hasListing := n.members.byName[node.Name], n.getService().DNS == "" || len(n.members.addresses) > 0
+	return m != nil && m.report.IsLeaving || hasListing && !n.isListed(node)
 }
 
 // replicaNeed says how an instance depends on the replica of a node that shuts down.

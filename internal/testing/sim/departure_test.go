@@ -50,3 +50,23 @@ func TestRebootAfterScaleBelowReplicasNeedsNoOperator(t *testing.T) {
 		})
 	}
 }
+
+// The node marks itself as leaving on its own DNS answer, which no other node shares. Its crash must not cost it its vote.
+func TestNodeWithPartialDNSAnswerKeepsItsVoteAfterCrash(t *testing.T) {
+	for index := range 3 {
+		assert.Empty(t, runOperatorScript(uint64(index), discoveredTrucks, 3, func(o *orchestrator) error {
+			omitted, other := o.machines[index], o.machines[(index+1)%3]
+			omitted.staleAnswer = other.hosts
+			o.Sleep(6 * time.Second)
+			if err := checkProblem(other, "but has 2 nodes"); err != nil {
+				return err
+			}
+			killNode(omitted)
+			omitted.staleAnswer = nil
+			o.Sleep(15 * time.Second)
+			killNode(other)
+			omitted.Start()
+			return o.monitor.waitForProbes(crashStallTimeout)
+		}), "node %d", index)
+	}
+}
