@@ -6,10 +6,6 @@ A seed selects another run after most changes, so each is given with its commit,
 
 All are at f0c2e75.
 
-- `operator`, 8001101 and 8014969: while all nodes are down, `init` on empty nodes creates a second deployment, which never becomes ready.
-  The caller still tries those nodes 7 minutes after the old ones have returned. Not fixed.
-- `operator`, 8000746 (G11): a node with a partial DNS answer crashes, and loses its vote just before another voter crashes.
-  Probably `chooseOwnState` marks it as leaving on its own answer alone. That is untested.
 - `operator`, 8013840 (G11): an outgoing voter leads, commits the end of a joint configuration, and steps down without telling its followers. Not fixed.
 - `lost-machines`, 8204296 (G11): without a fault, the monitor's `Update` stays unconfirmed for 2 s, although the instance commits others. Not traced.
 
@@ -58,3 +54,5 @@ All are at f0c2e75.
 | `operator`, 53a9cef, 7017001 | An error of the simulated operator. It skipped the first `init` because the chosen node was still opening, so the service rightly waited | It waits for that node. The seed passes with that. There is no scripted test |
 | `raft-groups`, 53a9cef, 7495954 | A transfer raised the successor's term, and a partition hid that until the group had removed it. It refused its removal by a leader of an earlier term forever, and its pre-votes kept recreating an empty replica on another node | It reports its term, and the leader adopts that, which costs one election. The condition for a deletion is unchanged, since a deposed leader cannot know whether the replica was added again. The seed passes with that. `TestRemovedReplicaWithLaterTermIsDeleted` |
 | `raft-groups`, 53a9cef, 7475393 | The headers of both log files were damaged, and their other batches were read in the order of the file names. An old state made the node look like a sole voter, so it refused to open. In the opposite case it would have discarded a real sole voter's log | The file ids order the batches. The seed passes at its commit with that. `TestLaterFileDecidesWhenBothHeadersAreDamaged` |
+| `operator`, 47ec827, 8001101 and 8014969 | **A second deployment.** The caller dialed the founder just as that dialed it for its survey. The network abandoned the survey's dial, and a closed link counted as an answer | The survey dials again unless the connection was refused. Both seeds pass at their commit with that. `TestSurveyAsksPeerThatDialsSimultaneously`. The caller's return is [a separate change](second-deployment.md) |
+| `operator`, 47ec827, 8000746 | A node marked itself as leaving on its own partial DNS answer, and crashed. The leader took that for a departure from a service without a spare, and demoted it after 3.4 s | A departure needs a `Shutdown` that the leader saw, or the leader's own DNS answer. The seed passes at its commit with that. `TestNodeWithPartialDNSAnswerKeepsItsVoteAfterCrash` |

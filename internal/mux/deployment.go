@@ -35,6 +35,26 @@ func (m *Mux) SetDeployment(id uint64) {
 	})
 }
 
+// SetIsolation closes the links to other services with cause, and refuses further ones until a call with nil. Those services
+// then accept another deployment of this one.
+func (m *Mux) SetIsolation(cause error) {
+	m.updateFromEndpoint(func(due *events) {
+		m.isolationCause = cause
+		for _, l := range m.listOpenLinks() {
+			if err := m.checkIsolation(l.service); l.isMultiplexed && err != nil {
+				m.closeLink(l, err, due)
+			}
+		}
+	})
+}
+
+func (m *Mux) checkIsolation(service string) error {
+	if service == m.options.Service {
+		return nil
+	}
+	return m.isolationCause
+}
+
 // SetAddress says that a node of the deployment has just answered at address.
 func (m *Mux) SetAddress(node, address string) {
 	m.mutex.Lock()

@@ -140,6 +140,9 @@ func (m *Mux) closeLink(l *link, cause error, due *events) {
 }
 
 func (m *Mux) receiveGreeting(l *link, greeting controlFrame, due *events) error {
+	if err := m.checkIsolation(greeting.service); err != nil {
+		return err
+	}
 	if greeting.deployment != l.deployment {
 		if err := m.checkDeployment(greeting.service, greeting.deployment); err != nil {
 			m.sendGreeting(l) // A peer of this service then reports the cause too.

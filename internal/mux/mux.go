@@ -62,7 +62,9 @@ type Mux struct {
 	// deployment and isJoining are the result of SetDeployment.
 	deployment uint64
 	isJoining  bool
-	endpoints  map[string]*Endpoint
+	// isolationCause is the argument of SetIsolation.
+	isolationCause error
+	endpoints      map[string]*Endpoint
 	// openLinks holds every link that has a connection.
 	openLinks map[base.Conn]*link
 	// dialingLinks holds, for each dialed peer, the links that wait for a connection, oldest first.

@@ -76,9 +76,14 @@ func (n *Node) explainForeignNodes() string {
 	if len(n.members.foreignTargets) == 0 {
 		return ""
 	}
+	foreign := formatNames(slices.Sorted(maps.Keys(n.members.foreignTargets)))
+	if n.isIsolated {
+		return fmt.Sprintf("Most instances of deployment %016x are fenced, and these nodes belong to another deployment: %s. This node "+
+			"therefore refuses all other services. If those nodes have the service's data, restart all nodes of this deployment with empty "+
+			"disks, and recover nothing. Otherwise correct the directory or DNS.", n.record.Deployment, foreign)
+	}
 	return fmt.Sprintf("These nodes belong to another deployment than %016x, and are refused: %s. Correct the directory or DNS, "+
-		"or give each node a disk of this deployment or an empty one.",
-		n.record.Deployment, formatNames(slices.Sorted(maps.Keys(n.members.foreignTargets))))
+		"or give each node a disk of this deployment or an empty one.", n.record.Deployment, foreign)
 }
 
 func (n *Node) explainLostInstances() string {

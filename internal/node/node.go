@@ -132,6 +132,8 @@ type Node struct {
 	isLeaving, isClosing, isClosed, isRecovering bool
 	// isDeparting says that Shutdown has been called, and isRestarting that the node has announced its return.
 	isDeparting, isRestarting bool
+	// isIsolated says that the node refuses other services (isolation.go).
+	isIsolated bool
 	// isAwaitingCopies says that it waits for other nodes, since departureTime.
 	isAwaitingCopies bool
 	departureTime    time.Duration

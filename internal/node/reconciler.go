@@ -73,6 +73,7 @@ func (n *Node) reconcile() {
 		n.sendRecord()
 	}
 	n.updateLeaders()
+	n.updateIsolation()
 	n.updateQuiescence()
 	n.closeIfStopped()
 	notifyAll(&n.waiters)

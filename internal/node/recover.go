@@ -30,14 +30,17 @@ func Recover(ctx context.Context, options Options, recovery base.RecoverOptions)
 // RecoverInstance runs engine.Recover on an instance that this node leads and does not run.
 func (n *Node) RecoverInstance(ctx context.Context, name string, recovery base.RecoverOptions) (base.RecoveryReport, error) {
 	var recovered *instance
+	var refusal error
 	n.update(func() {
-		if known := n.instances[name]; known != nil && !known.isRecovering && !known.isReady() && (n.replicas == nil || n.statuses[name].IsLeader) {
+		if n.isIsolated { // The peers would retire the database of the other deployment.
+			refusal = base.Errorf(base.CodeFenced, "node %s cannot recover instance %q. %s", n.options.Self.Name, name, n.explainForeignNodes())
+		} else if known := n.instances[name]; known != nil && !known.isRecovering && !known.isReady() && (n.replicas == nil || n.statuses[name].IsLeader) {
 			recovered, known.isRecovering = known, true
 		}
 	})
 	if recovered == nil {
-		return base.RecoveryReport{}, base.Errorf(base.CodeInvalidArgument,
-			"node %s cannot recover instance %q: it must lead the instance, which must not be running", n.options.Self.Name, name)
+		return base.RecoveryReport{}, cmp.Or[error](refusal, base.Errorf(base.CodeInvalidArgument,
+			"node %s cannot recover instance %q: it must lead the instance, which must not be running", n.options.Self.Name, name))
 	}
 	defer n.update(func() { recovered.isRecovering, recovered.backoffEnd = false, 0 })
 	return n.runRecovery(ctx, recovered, recovery)

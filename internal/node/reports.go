@@ -45,7 +45,9 @@ type report struct {
 	// Held lists, sorted, the instances of which the node has a replica.
 	Held []string `json:"held,omitempty"`
 	// Forming lists those of them that have yet to commit anything. Another attempt can replace such a group.
-	Forming []string    `json:"forming,omitempty"`
+	Forming []string `json:"forming,omitempty"`
+	// Fenced lists those whose latest failure on the node was a fence.
+	Fenced  []string    `json:"fenced,omitempty"`
 	Running []runReport `json:"running,omitempty"`
 }
 
@@ -105,7 +107,11 @@ func (t *memberTable) publishReport() {
 				own.Forming = append(own.Forming, name)
 			}
 		}
-		if current := n.getInstance(name); current.engine != nil {
+		current := n.getInstance(name)
+		if current.wasFenced() {
+			own.Fenced = append(own.Fenced, name)
+		}
+		if current.engine != nil {
 			run := runReport{name, current.getTerm(), current.schemaVersion, current.isReady(), n.isConfinedHere(current), false, 0}
 			run.AllowsTakeover = run.IsConfined && !current.confinement.isExclusive
 			if run.IsReady {
