@@ -15,6 +15,8 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"sort"
+	"strings"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -97,24 +99,39 @@ func (r Record) Validate() error {
 	return nil
 }
 
-// ComputeDigest returns a hash that is not 0, and is equal for equal records.
-func (r Record) ComputeDigest() uint64 {
-	encoded, _ := json.Marshal(r) // Its types cannot fail.
-	return xxhash.Sum64(encoded) | 1
+// Encode returns the record as JSON, and a hash of that which is not 0.
+func (r Record) Encode() (encoded []byte, digest uint64) {
+	encoded, _ = json.Marshal(r) // Its types cannot fail.
+	return encoded, xxhash.Sum64(encoded) | 1
+}
+
+// Equals reports whether the records have the same content.
+func (r Record) Equals(other Record) bool {
+	return r.Deployment == other.Deployment && r.Formation == other.Formation && slices.Equal(r.Instances, other.Instances) &&
+		slices.EqualFunc(r.Nodes, other.Nodes, func(a, b Node) bool { return a.Name == b.Name && compareEntries(a, b) == 0 })
 }
 
 // FindNode returns the entry of the node called name.
 func (r Record) FindNode(name string) (Node, bool) {
-	index, isFound := slices.BinarySearchFunc(r.Nodes, name, func(node Node, name string) int { return cmp.Compare(node.Name, name) })
+	index, isFound := searchNode(r.Nodes, name)
 	if !isFound {
 		return Node{}, false
 	}
 	return r.Nodes[index], true
 }
 
+func searchNode(nodes []Node, name string) (index int, isFound bool) {
+	return sort.Find(len(nodes), func(index int) int { return strings.Compare(name, nodes[index].Name) })
+}
+
 // ListNodes returns the entries that have one of states.
-func (r Record) ListNodes(states ...State) []Node {
-	return slices.DeleteFunc(slices.Clone(r.Nodes), func(node Node) bool { return !slices.Contains(states, node.State) })
+func (r Record) ListNodes(states ...State) (nodes []Node) {
+	for index := range r.Nodes {
+		if slices.Contains(states, r.Nodes[index].State) {
+			nodes = append(nodes, r.Nodes[index])
+		}
+	}
+	return nodes
 }
 
 // HasInstance reports whether Instances contains name.
@@ -151,17 +168,18 @@ func (r Record) WithNode(node Node) Record {
 
 // Merge returns the union of two records, which must not have two different ids.
 func (r Record) Merge(other Record) Record {
-	nodes := slices.Concat(r.Nodes, other.Nodes)
-	slices.SortFunc(nodes, func(a, b Node) int {
-		if a.Name != b.Name {
-			return cmp.Compare(a.Name, b.Name)
+	nodes := slices.Clone(r.Nodes)
+	for _, node := range other.Nodes {
+		if index, isFound := searchNode(nodes, node.Name); !isFound {
+			nodes = slices.Insert(nodes, index, node)
+		} else if compareEntries(node, nodes[index]) > 0 {
+			nodes[index] = node
 		}
-		return compareEntries(b, a)
-	})
+	}
 	return Record{
 		Deployment: max(r.Deployment, other.Deployment), Formation: max(r.Formation, other.Formation),
 		Instances: slices.Compact(slices.Sorted(slices.Values(slices.Concat(r.Instances, other.Instances)))),
-		Nodes:     dropOldestDeadNodes(slices.CompactFunc(nodes, func(a, b Node) bool { return a.Name == b.Name })),
+		Nodes:     dropOldestDeadNodes(nodes),
 	}
 }
 

@@ -32,9 +32,9 @@ func TestMergeIsCommutativeAssociativeAndIdempotent(t *testing.T) {
 		a, b, c := drawRecord(random), drawRecord(random), drawRecord(random)
 		merged := a.Merge(b)
 		require.NoError(t, merged.Validate())
-		require.Equal(t, merged.ComputeDigest(), b.Merge(a).ComputeDigest())
-		require.Equal(t, merged.ComputeDigest(), merged.Merge(a).ComputeDigest())
-		require.Equal(t, merged.Merge(c).ComputeDigest(), a.Merge(b.Merge(c)).ComputeDigest())
+		require.Equal(t, merged, b.Merge(a))
+		require.Equal(t, merged, merged.Merge(a))
+		require.Equal(t, merged.Merge(c), a.Merge(b.Merge(c)))
 	}
 }
 

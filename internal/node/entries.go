@@ -231,10 +231,14 @@ func (n *Node) getSilenceTimeout(node membership.Node, listedTimeout time.Durati
 // getListedNodeTimeout returns the timeout of a node that is expected back. It is 0 on the minority's side of a partition, and
 // in a service without an instance count, whose groups use their spare nodes instead.
 func (n *Node) getListedNodeTimeout() time.Duration {
+	if n.getService().Instances == 0 {
+		return 0
+	}
 	active := n.record.ListNodes(membership.Active)
-	respondingCount := len(slices.DeleteFunc(slices.Clone(active), func(node membership.Node) bool { return !n.members.isHeard(node.Name) }))
+	activeCount := len(active)
+	respondingCount := len(slices.DeleteFunc(active, func(node membership.Node) bool { return !n.members.isHeard(node.Name) }))
 	switch {
-	case n.getService().Instances == 0 || 2*respondingCount <= len(active):
+	case 2*respondingCount <= activeCount:
 		return 0
 	case n.isEvacuating() && respondingCount >= n.getReplicaCount(): // Its replicas cannot wait for the silent node.
 		return n.scaleTimeout(absenceTimeout)

@@ -43,6 +43,7 @@ type memberTable struct {
 	network base.Network
 	byName  map[string]*member
 	conns   []*reportConn
+	byConn  map[base.Conn]*reportConn
 	// connCounts counts conns by their node.
 	connCounts map[string]int
 	// nextDialTimes holds when each target may be dialed again, or -1 during its dial.
@@ -61,7 +62,7 @@ type memberTable struct {
 func newMemberTable(n *Node) memberTable {
 	return memberTable{
 		node: n, network: n.mux.NewNodeEndpoint(mux.ReportProtocol, true), byName: map[string]*member{}, connCounts: map[string]int{},
-		nextDialTimes: map[string]time.Duration{}, foreignTargets: map[string]bool{},
+		byConn: map[base.Conn]*reportConn{}, nextDialTimes: map[string]time.Duration{}, foreignTargets: map[string]bool{},
 	}
 }
 

@@ -29,7 +29,7 @@ type recordFrame struct {
 type recordCopy struct {
 	membership.Record
 	digest, savedDigest uint64
-	// frame is the encoding of Record, or nil until it is needed.
+	// frame is Record, encoded as a recordFrame.
 	frame    []byte
 	isSaving bool
 	// nextSaveTime follows a failure, and nextSendTime a pass of sendRecord with the same digest.
@@ -62,11 +62,13 @@ func (n *Node) hasOnlyUpgradedNodes() bool {
 }
 
 func (n *Node) setRecord(next membership.Record) {
-	digest, previous := next.ComputeDigest(), n.record.Record
-	if digest == n.record.digest {
+	previous := n.record.Record
+	if n.record.digest != 0 && next.Equals(previous) {
 		return
 	}
-	n.record.Record, n.record.digest, n.record.frame, n.record.nextSendTime = next, digest, nil, 0
+	encoded, digest := next.Encode()
+	n.record.Record, n.record.digest, n.record.nextSendTime = next, digest, 0
+	n.record.frame = slices.Concat(recordFramePrefix, encoded, []byte("}"))
 	n.sharedRecord.Store(&next)
 	if next.Deployment == 0 && len(next.ListNodes(membership.Dead)) > len(previous.ListNodes(membership.Dead)) {
 		n.formation.earliestDrawTime = n.getTime() + deadTimeout
@@ -161,9 +163,6 @@ func (n *Node) sendRecord() {
 		if !isDue && conn.sentDigest != 0 {
 			continue
 		}
-		if record.frame == nil {
-			record.frame, _ = json.Marshal(recordFrame{record.Record}) // Its types cannot fail.
-		}
 		conn.Send(record.frame)
 		conn.sentDigest, conn.resendTime, isSent[conn.report.Node] = record.digest, now+reportInterval, true
 		remainingCount--
@@ -181,16 +180,17 @@ func decodeRecordFrame(frame []byte) (received *membership.Record, isRecord bool
 
 // mergeRecords merges the records that have arrived from nodes of this deployment, or of the one that this node joins.
 func (n *Node) mergeRecords() {
+	own, _ := n.record.FindNode(n.options.Self.Name)
 	for _, conn := range n.members.conns {
 		if received := conn.record; received != nil && conn.report.Layout == n.layout && n.acceptsRecord(received) {
 			conn.record = nil
 			n.setRecord(n.record.Merge(*received))
 			conn.isMerged = true
+			own, _ = n.record.FindNode(n.options.Self.Name)
 		}
 		if m := n.members.findSender(conn); m != nil {
 			isEqual := conn.report.RecordDigest == n.record.digest
 			if m.isMerged = m.isMerged || conn.isMerged || isEqual || conn.report.RecordDigest == 0; isEqual {
-				own, _ := n.record.FindNode(n.options.Self.Name)
 				m.knownOwnVersion = own.Version
 			}
 		}

@@ -60,21 +60,19 @@ func (t *memberTable) maintainConnections() {
 	}
 	targets := t.listTargets()
 	maps.DeleteFunc(t.foreignTargets, func(target string, _ bool) bool { return !slices.Contains(targets, target) })
-	hasDNS := n.getService().DNS != ""
+	hasDNS, dialsAll := n.getService().DNS != "", n.getService().Instances > 0 || n.isDeploymentChooser()
+	isDialed := func(name string) bool { return dialsAll || n.targets.neighbors[name] }
 	for _, node := range n.record.Nodes { // A node that the directory or DNS omits can still hold replicas.
 		switch {
-		case node.Name == n.options.Self.Name || node.State == membership.Dead || n.isListed(node):
+		case node.Name == n.options.Self.Name || node.State == membership.Dead || !isDialed(node.Name) || n.isListed(node):
 		case hasDNS:
 			targets = append(targets, node.Addresses...)
 		default:
 			targets = append(targets, node.Name)
 		}
 	}
-	if n.getService().Instances == 0 && !n.isDeploymentChooser() {
-		targets = slices.DeleteFunc(targets, func(name string) bool { return !n.targets.neighbors[name] })
-	}
 	for _, target := range targets {
-		if next := t.nextDialTimes[target]; !isConnected[target] && next >= 0 && next <= now {
+		if next := t.nextDialTimes[target]; isDialed(target) && !isConnected[target] && next >= 0 && next <= now {
 			t.nextDialTimes[target] = -1
 			t.network.Dial(target, "")
 		}
@@ -85,7 +83,8 @@ func (t *memberTable) maintainConnections() {
 
 func (t *memberTable) HandleOpen(conn base.Conn) {
 	t.node.update(func() {
-		t.conns = append(t.conns, &reportConn{Conn: conn, openTime: t.node.getTime(), lastHeard: t.node.getTime()})
+		opened := &reportConn{Conn: conn, openTime: t.node.getTime(), lastHeard: t.node.getTime()}
+		t.conns, t.byConn[conn] = append(t.conns, opened), opened
 		if conn.IsOutbound() {
 			t.nextDialTimes[conn.Peer()] = t.node.getTime() + redialInterval
 			delete(t.foreignTargets, conn.Peer())
@@ -110,9 +109,10 @@ func (t *memberTable) HandleDialError(peer string, err error) {
 
 func (t *memberTable) HandleClose(conn base.Conn, _ error) {
 	t.node.update(func() {
-		if index := slices.IndexFunc(t.conns, func(other *reportConn) bool { return other.Conn == conn }); index >= 0 {
-			t.setConnNode(t.conns[index], "")
-			t.conns = slices.Delete(t.conns, index, index+1)
+		if closed := t.byConn[conn]; closed != nil {
+			t.setConnNode(closed, "")
+			t.conns = slices.DeleteFunc(t.conns, func(other *reportConn) bool { return other == closed })
+			delete(t.byConn, conn)
 		}
 	})
 }
@@ -132,15 +132,14 @@ func (t *memberTable) HandleFrame(conn base.Conn, frame []byte) {
 	n := t.node
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	index := slices.IndexFunc(t.conns, func(other *reportConn) bool { return other.Conn == conn })
-	if index < 0 || len(frame) == 0 {
+	source := t.byConn[conn]
+	if source == nil || len(frame) == 0 {
 		return
 	}
 	if bytes.Equal(frame, probeFrame) {
 		conn.Send(t.published)
 		return
 	}
-	source := t.conns[index]
 	if source.receiveLoad(frame, n.getTime()) {
 		return
 	}
@@ -163,6 +162,10 @@ func (t *memberTable) decodeFrame(source *reportConn, frame []byte) error {
 		return nil
 	}
 	t.node.signal.Notify()
+	if own := &t.node.record; bytes.Equal(frame, own.frame) { // Several nodes send each change.
+		source.record = new(own.Record)
+		return nil
+	}
 	if received, isRecord, err := decodeRecordFrame(frame); isRecord {
 		if err == nil {
 			source.record = received

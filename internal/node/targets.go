@@ -143,24 +143,29 @@ func (n *Node) publishPlacements() {
 	removed, departing := n.listIrreplaceableNodes()
 	crashed, hasBrokenLink := n.listCrashedNodes(), len(n.health.brokenLinks) > 0
 	for _, name := range names {
-		order, replicaCount := n.adjustOrder(name, isSettled), cache.replicaCount
-		if extraNode := n.chooseExtraNode(name); extraNode != "" {
-			order, replicaCount = moveToFront(extraNode, order), replicaCount+1
+		_, isHeld := n.statuses[name]
+		extraNode := n.chooseExtraNode(name)
+		if !isNew && !isHeld && !cache.isAdjusted[name] && extraNode == "" && name != n.options.Self.Name {
+			continue
 		}
-		isAdjusted := hasBrokenLink || !slices.Equal(order, cache.orders[name])
-		var singleCopyNodes []string
+		next := replication.Placement{Nodes: n.adjustOrder(name, isSettled), ReplicaCount: cache.replicaCount}
+		if extraNode != "" {
+			next.Nodes, next.ReplicaCount = moveToFront(extraNode, next.Nodes), next.ReplicaCount+1
+		}
+		if isHeld { // Only a leader reads these, so a fault causes no work for the other instances of the service.
+			next.RemovedNodes, next.DepartingNodes, next.CrashedNodes, next.HasBrokenLink = removed, departing, crashed, hasBrokenLink
+		}
 		if name == n.options.Self.Name {
-			singleCopyNodes = slices.DeleteFunc(slices.Clone(order), func(node string) bool {
+			next.SingleCopyNodes = slices.DeleteFunc(slices.Clone(next.Nodes), func(node string) bool {
 				m := n.members.findHeard(node)
 				return m == nil || m.report.RecordDigest != 0 || len(m.report.Held) > 0
 			})
 		}
-		if isAdjusted = isAdjusted || len(singleCopyNodes)+len(removed)+len(departing)+len(crashed) > 0; isNew || isAdjusted || cache.isAdjusted[name] {
+		isAdjusted := next.HasBrokenLink || !slices.Equal(next.Nodes, cache.orders[name]) ||
+			len(next.SingleCopyNodes)+len(next.RemovedNodes)+len(next.DepartingNodes)+len(next.CrashedNodes) > 0
+		if isNew || isAdjusted || cache.isAdjusted[name] {
 			cache.isAdjusted[name] = isAdjusted
-			n.replicas.SetPlacement(name, replication.Placement{
-				Nodes: order, ReplicaCount: replicaCount, SingleCopyNodes: singleCopyNodes, RemovedNodes: removed, DepartingNodes: departing,
-				CrashedNodes: crashed, HasBrokenLink: hasBrokenLink,
-			})
+			n.replicas.SetPlacement(name, next)
 		}
 	}
 }

@@ -98,7 +98,7 @@ func (c *connection) receiveFrame(frame []byte) {
 		return
 	}
 	network := c.getNetwork()
-	network.FrameCount++
+	network.FrameCount, network.ByteCount = network.FrameCount+1, network.ByteCount+len(frame)
 	network.world.HashBytes(frame)
 	if content := mux.GetStreamContent(frame); network.ObserveFrame != nil && content != nil {
 		network.ObserveFrame(c.remote.endpoint.host.name, c.endpoint.host.name, content)

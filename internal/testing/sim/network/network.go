@@ -34,8 +34,8 @@ type Network struct {
 	SocketBufferBytes int
 	// ObserveFrame, if set, sees each frame just before its receiver does.
 	ObserveFrame func(sender, receiver string, frame []byte)
-	// FrameCount counts the delivered frames of all streams.
-	FrameCount int
+	// FrameCount and ByteCount count the delivered frames of all streams.
+	FrameCount, ByteCount int
 
 	world *world.World
 	hosts map[string]*Host
