@@ -27,6 +27,8 @@ The promise is therefore about all nodes together: the next one may stop when al
 - A dead node that is no longer listed has no probe that could fail. On real processes, all three remaining nodes of four were ready while three of four
   instances had two copies, and the next stop took their majority. One node now reports that. With the 3 s of grace and the 3 s of silence of the
   reports, the gap was still 6 s, so it uses the leader's view and no grace.
+- A node that has once been ready ignores a missing copy, so one wrong moment is enough. There were two. A new leader reported its instance as running up to
+  200 ms before it reported the missing copy. And a silent leader's report stopped counting after 3 s, while its instance counted as running for 10 s. Both facts now come from one report.
 - The first upgraded node of a service of two never became ready, because b70e4a4 keeps single copies there. It no longer waits for its copies.
 - Nodes that wait only for `init` are ready, since a deployment tool may wait for them before it runs that. A single empty node is not, because it
   cannot tell a new service from a DNS answer that hides the existing one.

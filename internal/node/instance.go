@@ -277,6 +277,8 @@ func (n *Node) markStarted(kernel *Kernel, opened *engine.Engine, handle any) {
 		if started := n.getInstance(kernel.Self.Name); started.engine == opened {
 			started.isStarted, started.kernel, started.handle, started.problem, started.schemaVersion = true, kernel, handle, nil, n.options.SchemaVersion
 			n.requests.rememberOwner(opened.GetEpoch(), started.name)
+			// The predecessor no longer reports a missing copy, so this cannot wait for the next tick.
+			n.health.report.Degraded, n.health.report.Unreplaced = n.findDegradedInstances()
 		}
 	})
 }

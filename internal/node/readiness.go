@@ -151,7 +151,7 @@ func (n *Node) explainOutage(others []*member) string {
 	}
 	for _, name := range names {
 		// A pinned node answers for its instance itself.
-		if !leaders[name].isReady && !n.members.isPinned(name) {
+		if !n.isInstanceRunning(name, leaders[name]) && !n.members.isPinned(name) {
 			return fmt.Sprintf("no node runs instance %s", name)
 		}
 	}
@@ -163,4 +163,15 @@ func (n *Node) explainOutage(others []*member) string {
 		return fmt.Sprintf("instance %s lacks a copy", degraded)
 	}
 	return ""
+}
+
+// isInstanceRunning reports whether runner runs instance. Only the runner's report says whether the instance lacks a copy, so a node
+// that has never been ready needs both facts from one current report.
+func (n *Node) isInstanceRunning(instance string, runner leader) bool {
+	if !runner.isReady || n.health.report.HasBeenReady || runner.node == n.options.Self.Name {
+		return runner.isReady
+	}
+	m := n.members.byName[runner.node]
+	return n.members.isResponding(m) &&
+		slices.ContainsFunc(m.report.Running, func(run runReport) bool { return run.Instance == instance && run.IsReady })
 }

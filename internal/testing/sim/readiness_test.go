@@ -147,3 +147,54 @@ func TestNodesThatAwaitOnlyInitAreReady(t *testing.T) {
 	}}
 	require.Empty(t, scenario.runOnce(1, nil).Failure)
 }
+
+// checkStaysUnready probes m every 10 ms for duration.
+func (f *fleet) checkStaysUnready(m *machine, duration time.Duration) error {
+	for end := f.Elapsed() + duration; f.Elapsed() < end; f.Sleep(10 * time.Millisecond) {
+		if checkReady(m) == nil {
+			return fmt.Errorf("at %s, %s is ready although a copy is missing: %s", f.Elapsed(), m.Name, describeReplicas(f.Instances, soleInstance))
+		}
+	}
+	return nil
+}
+
+// Only a leader reports the missing copy, so its successor must do that from its first report.
+func TestRestartedNodeStaysUnreadyDuringHandover(t *testing.T) {
+	trucks := discoveredTrucks
+	trucks.Replicas = 5
+	for step := range 4 { // The handover falls on different phases of the ticks.
+		runFleetScript(t, trucks, 5, func(f *fleet) error {
+			leader := f.findPreferredMachine()
+			others := f.listOtherMachines(leader)
+			restarted, stopped := others[step], others[(step+1)%4]
+			defer stopped.BeginOutage()()
+			stopped.Kill()
+			restarted.Kill()
+			f.Sleep(5*time.Second + time.Duration(step)*50*time.Millisecond)
+			defer leader.BeginOutage()()
+			leader.announcesRestart = true
+			leader.Restart()
+			if err := f.checkStaysUnready(restarted, 2*time.Second); err != nil || slices.Contains(others, f.findRunningMachine()) {
+				return err
+			}
+			return errors.New("the instance has not moved")
+		})
+	}
+}
+
+// The node has no replica, so it knows the instance only from the reports of its leader.
+func TestRestartedNodeStaysUnreadyWhileLeaderIsSilent(t *testing.T) {
+	runFleetScript(t, discoveredTrucks, 4, func(f *fleet) error {
+		leader := f.findPreferredMachine()
+		others := f.listOtherMachines(leader)
+		spare := others[slices.IndexFunc(others, func(m *machine) bool { return !holdsDatabase(m.Instance, soleInstance) })]
+		stopped := others[slices.IndexFunc(others, func(m *machine) bool { return m != spare })]
+		defer stopped.BeginOutage()()
+		stopped.Kill()
+		spare.Kill()
+		f.Sleep(5 * time.Second)
+		leader.Process.Pause()
+		defer leader.Process.Resume()
+		return f.checkStaysUnready(spare, 9*time.Second)
+	})
+}

@@ -27,7 +27,7 @@ var orchestratorMutations = []scriptedMutation{
 	{"TestEmptyNodeIsNotReadyUntilItHasItsCopies", mutation{"node_is_ready_without_its_copies", "node", "updateReadiness",
 		`n.explainOwnReplicas(), n.explainOutage(others)`, `"", ""`}},
 	{"TestRolledBackCanaryIsTheOnlyNodeThatIsNotReady", mutation{"readiness_ignores_stopped_instance", "node", "explainOutage",
-		`!leaders[name].isReady &&`, `false && !leaders[name].isReady &&`}},
+		`!n.isInstanceRunning(name, leaders[name]) &&`, `false && !n.isInstanceRunning(name, leaders[name]) &&`}},
 	{"TestDeadVoterKeepsItsVoteUntilItsReplacementVotes", mutation{"dead_voter_is_demoted_at_once", "replication", "mustDemote",
 		`case isDeparting &&`, `case l.hasLeft(f.peer.name) || isDeparting &&`}},
 }
