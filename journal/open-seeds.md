@@ -4,10 +4,7 @@ A seed selects another run after most changes, so each is given with its commit,
 
 ## Open
 
-All are at f0c2e75.
-
-- `operator`, 8013840 (G11): an outgoing voter leads, commits the end of a joint configuration, and steps down without telling its followers. Not fixed.
-- `lost-machines`, 8204296 (G11): without a fault, the monitor's `Update` stays unconfirmed for 2 s, although the instance commits others. Not traced.
+None.
 
 ## Traced
 
@@ -56,3 +53,5 @@ All are at f0c2e75.
 | `raft-groups`, 53a9cef, 7475393 | The headers of both log files were damaged, and their other batches were read in the order of the file names. An old state made the node look like a sole voter, so it refused to open. In the opposite case it would have discarded a real sole voter's log | The file ids order the batches. The seed passes at its commit with that. `TestLaterFileDecidesWhenBothHeadersAreDamaged` |
 | `operator`, 47ec827, 8001101 and 8014969 | **A second deployment.** The caller dialed the founder just as that dialed it for its survey. The network abandoned the survey's dial, and a closed link counted as an answer | The survey dials again unless the connection was refused. Both seeds pass at their commit with that. `TestSurveyAsksPeerThatDialsSimultaneously`. The caller's return is [a separate change](second-deployment.md) |
 | `operator`, 47ec827, 8000746 | A node marked itself as leaving on its own partial DNS answer, and crashed. The leader took that for a departure from a service without a spare, and demoted it after 3.4 s | A departure needs a `Shutdown` that the leader saw, or the leader's own DNS answer. The seed passes at its commit with that. `TestNodeWithPartialDNSAnswerKeepsItsVoteAfterCrash` |
+| `operator`, f0c2e75, 8013840 | Two outgoing voters led in turn. Each committed the exit from a joint configuration and stepped down, which its followers noticed only after their timeout | A [last heartbeat](demoted-leader.md) starts the election. The seed passes at 47ec827 with that. `TestElectionFollowsDemotionOfLeaderAtOnce` |
+| `lost-machines`, f0c2e75, 8204296 | The instance committed throughout, but shrunk limits had left it 4 s of queued transactions. Its `Hello`s to itself kept the monitor's `Update` behind all of them | Only a peer's `Hello` [holds later inputs back](input-fairness.md). The seed passes at 47ec827 with that. `TestLoopbackHelloDoesNotDelayNewestTransaction`. The monitor still takes a long queue for a stall |
