@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
@@ -22,6 +23,9 @@ type host struct {
 // the hosts' speed. Hosts get equal numbers of nodes, each service is spread over them, and the busiest remaining
 // node goes to the least busy host.
 func (p *Plan) PlaceNodes(hostCount int) error {
+	if hostCount > 1 && slices.ContainsFunc(p.Loads, p.hasMovableHeldCall) {
+		return errors.New("a hold_open load from a movable instance needs a run on one host")
+	}
 	rates, err := p.estimateCallRates()
 	if err != nil {
 		return err
@@ -122,4 +126,11 @@ func estimateShardShares(mix workload.Mix) ([]float64, error) {
 		shares[directory.GetShard(generator.NextPlan().RoutingKey)] += 1.0 / keySampleCount
 	}
 	return shares, nil
+}
+
+// hasMovableHeldCall reports whether the id of a held call, which is stored in a file of one host, could be needed on another.
+func (p *Plan) hasMovableHeldCall(load Load) bool {
+	return load.HoldOpen && slices.ContainsFunc(p.Services, func(service Service) bool {
+		return service.HasMovableInstances() && (len(load.From) == 0 || slices.Contains(load.From, service.Name))
+	})
 }

@@ -113,9 +113,6 @@ func (v *validator) validateLoad(load *Load) {
 	requireRange(v, "rate", load.Rate, 0, maxRate)
 	sources := slices.DeleteFunc([]bool{load.Rate > 0, len(load.Schedule) > 0, load.HoldOpen}, func(isSet bool) bool { return !isSet })
 	v.requireThat(len(sources) == 1, "rate", "a load needs exactly one of rate, schedule and hold_open")
-	for _, caller := range v.selectServices(load.From) {
-		v.requireThat(!load.HoldOpen || caller.Nodes == 0 && !caller.Failover, "hold_open", `service %q sets "nodes" or "failover"`, caller.Name)
-	}
 	requireRange(v, "dependencies", load.Dependencies, 0, len(v.Services))
 	requireRange(v, "caller_skew", load.CallerSkew, 0, 5)
 	requireRange(v, "max_clients", load.MaxClients, 0, 1_000_000)
