@@ -2,7 +2,9 @@ package jsoncodec
 
 import (
 	"bytes"
+	"encoding"
 	"encoding/base64"
+	"encoding/json"
 	"reflect"
 	"regexp"
 	"strconv"
@@ -17,7 +19,10 @@ var plainTagPattern = regexp.MustCompile(`^[\w-]*(,omitempty|,omitzero)*$`)
 
 // isPlainType reports whether canonicalDecoder supports the type of p, apart from the types that it contains.
 func isPlainType(p *plan) bool {
-	if p.hasUnmarshaler || p.goType == numberType || p.dropped != nil {
+	if p.hasUnmarshaler { // encoding/json ignores the methods that an unnamed struct inherits.
+		return p.goType == timeType || p.goType.Name() != "" && !reflect.PointerTo(p.goType).Implements(reflect.TypeFor[json.Unmarshaler]())
+	}
+	if p.goType == numberType || p.dropped != nil {
 		return false
 	}
 	switch p.goType.Kind() {
@@ -28,7 +33,9 @@ func isPlainType(p *plan) bool {
 			}
 		}
 		return true
-	case reflect.Bool, reflect.String, reflect.Slice, reflect.Pointer,
+	case reflect.Pointer:
+		return p.goType.Name() == "" // A named pointer type hides the unmarshaler of its element.
+	case reflect.Bool, reflect.String, reflect.Slice,
 		reflect.Int, reflect.Int8, reflect.Int16, reflect.Int32, reflect.Int64,
 		reflect.Uint, reflect.Uint8, reflect.Uint16, reflect.Uint32, reflect.Uint64:
 		return true
@@ -71,6 +78,9 @@ func (d *canonicalDecoder) decodeValue(target reflect.Value, p *plan, depth int)
 	}
 	if d.consumePrefix("null") {
 		return true
+	}
+	if p.hasUnmarshaler {
+		return d.decodeText(target)
 	}
 	switch target.Kind() {
 	case reflect.Struct:
@@ -135,15 +145,28 @@ func (d *canonicalDecoder) readQuotedText() (text []byte, isQuoted bool) {
 	return text, isQuoted
 }
 
-func (d *canonicalDecoder) decodeString(target reflect.Value) bool {
+// readString returns the content of a string without escapes.
+func (d *canonicalDecoder) readString() (text []byte, isValid bool) {
 	text, isQuoted := d.readQuotedText()
 	for _, character := range text {
 		if character < ' ' || character == '\\' {
-			return false
+			return nil, false
 		}
 	}
+	return text, isQuoted && utf8.Valid(text)
+}
+
+func (d *canonicalDecoder) decodeString(target reflect.Value) bool {
+	text, isValid := d.readString()
 	target.SetString(string(text))
-	return isQuoted && utf8.Valid(text)
+	return isValid
+}
+
+// decodeText decodes a value whose type has UnmarshalText. For time.Time, that accepts the same text as UnmarshalJSON.
+func (d *canonicalDecoder) decodeText(target reflect.Value) bool {
+	text, isValid := d.readString()
+	unmarshaler, isUnmarshaler := reflect.TypeAssert[encoding.TextUnmarshaler](target.Addr())
+	return isValid && isUnmarshaler && unmarshaler.UnmarshalText(text) == nil
 }
 
 func (d *canonicalDecoder) decodeBytes(target reflect.Value) bool {

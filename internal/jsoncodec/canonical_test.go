@@ -26,12 +26,15 @@ type plainOrder struct {
 	Limit    **int
 	Children []*plainOrder
 	Empty    struct{}
+	Due      time.Time
+	Origins  []*netip.Addr
 }
 
 func buildPlainOrder() plainOrder {
 	return plainOrder{
 		ID: math.MaxUint64, Small: math.MinInt8, Large: math.MaxInt64, Name: "Zürich", NAME: "b", IsPaid: true, Data: []byte{1, 255, 3, 4},
 		Counts: [][]uint16{{0, 10, math.MaxUint16}, {}, nil}, Limit: new(new(0)), Children: []*plainOrder{nil, {Data: []byte{}}},
+		Due: time.Unix(1_800_000_000, 5).In(time.FixedZone("", 3600)), Origins: []*netip.Addr{nil, new(netip.MustParseAddr("192.0.2.1"))},
 	}
 }
 
@@ -70,7 +73,7 @@ func FuzzCanonicalDecoder(f *testing.F) {
 	f.Add(document)
 	for _, seed := range []string{
 		`null`, `{}`, `{"id":-0}`, `{"i":-0}`, `{"id":1,"id":null}`, `{"Excluded":1}`, `{"-":1}`, `{"Name":"a"}`, `{"Data":[1]}`,
-		`{"Data":"AQ=="}`, `{"Data":"AR=="}`, "{\"Data\":\"AQ\r\n\r\n==\"}", `{"Counts":]}`, `{"Limit":null}`, `{"name":"a\"}`,
+		`{"Data":"AQ=="}`, `{"Data":"AR=="}`, "{\"Data\":\"AQ\r\n\r\n==\"}", `{"Counts":]}`, `{"Limit":null}`, `{"Due":null}`, `{"Origins":[""]}`, `{"name":"a\"}`,
 		strings.Repeat(`{"Children":[`, 6000) + strings.Repeat(`]}`, 6000),
 	} {
 		f.Add([]byte(seed))
@@ -79,8 +82,9 @@ func FuzzCanonicalDecoder(f *testing.F) {
 }
 
 func TestCanonicalDecoderSkipsOtherTypesAndNonzeroTargets(t *testing.T) {
+	type addressPointer *netip.Addr
 	for _, target := range []any{
-		new(float64), new(any), new(map[string]int), new([1]int), new(json.Number), new(json.RawMessage), new([]time.Time), new(*netip.Addr),
+		new(float64), new(any), new(map[string]int), new([1]int), new(json.Number), new(json.RawMessage), new(struct{ netip.Addr }), new(addressPointer),
 		new(struct{ plainOrder }), &plainOrder{ID: 1},
 		new(struct {
 			Count int `json:"count,string"`

@@ -3,10 +3,8 @@ package jsoncodec
 import (
 	"bytes"
 	"encoding/json"
-	"maps"
 	"math"
 	"reflect"
-	"slices"
 	"unicode/utf8"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
@@ -52,10 +50,7 @@ func Marshal(value any, declaredType reflect.Type) (encoded envelope.Envelope, _
 	if err := checkFootprint(document, getPlan(declaredType)); err != nil { // The receiver would refuse it.
 		return encoded, err
 	}
-	if encoded.Body = document; inspector.omitted != nil {
-		encoded.OmittedFields = slices.Sorted(maps.Keys(inspector.omitted))
-	}
-	return encoded, nil
+	return envelope.Envelope{Body: document, OmittedFields: inspector.omitted.sortDistinct()}, nil
 }
 
 // valueInspector searches a value for what its document does not preserve, and for its omitted fields.
@@ -64,7 +59,7 @@ type valueInspector struct {
 	visitsAll bool
 	// hasReplacement says that the document contains U+FFFD, which encoding/json writes for invalid UTF-8.
 	hasReplacement bool
-	omitted        omittedSet
+	omitted        omittedList
 }
 
 // position describes where a value lies in its document.
@@ -205,12 +200,9 @@ func (i *valueInspector) inspectStruct(value reflect.Value, p *plan, at position
 		fieldPosition.path = at.path.extend(f.nameHash)
 		content, err := value.FieldByIndexErr(f.index)
 		if f.isOptional && (err != nil || mayBeOmitted(content)) {
-			if i.omitted == nil {
-				i.omitted = omittedSet{}
-			}
-			i.omitted[fieldPosition.path.truncate()] = struct{}{}
+			i.omitted.addPath(fieldPosition.path)
 		}
-		if err != nil { // An embedded pointer is nil.
+		if err != nil || f.isOmittedIfZero && content.IsZero() { // The document has nothing of the field.
 			continue
 		}
 		if err := i.inspectValue(content, f.plan, fieldPosition); err != nil {
@@ -222,9 +214,10 @@ func (i *valueInspector) inspectStruct(value reflect.Value, p *plan, at position
 
 // mayBeOmitted is true for every value that omitempty or omitzero omits. Listing another one does no harm.
 func mayBeOmitted(value reflect.Value) bool {
-	if isOmittable(value) {
-		return true
-	}
+	return isOmittable(value) || hasIsZeroMethod(value.Type())
+}
+
+func hasIsZeroMethod(goType reflect.Type) bool {
 	zeroerType := reflect.TypeFor[interface{ IsZero() bool }]()
-	return value.Type().Implements(zeroerType) || reflect.PointerTo(value.Type()).Implements(zeroerType)
+	return goType.Implements(zeroerType) || reflect.PointerTo(goType).Implements(zeroerType)
 }

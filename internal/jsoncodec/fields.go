@@ -33,6 +33,8 @@ type field struct {
 	isQuoted bool
 	// isOptional says that the member can be absent from a document of this very type.
 	isOptional bool
+	// isOmittedIfZero comes from the tag option omitzero, unless an IsZero method decides.
+	isOmittedIfZero bool
 }
 
 // droppedField is a field that is meant to be encoded, but that encoding/json skips.
@@ -118,6 +120,7 @@ func (b planBuilder) collectFields(p *plan, candidates *[]field, embeddings []re
 			b.collectFields(p, candidates, append(slices.Clip(embeddings), inner), f)
 		case !isEmbedded:
 			f.isOptional = parent.isOptional || slices.Contains(options, "omitempty") || slices.Contains(options, "omitzero")
+			f.isOmittedIfZero = slices.Contains(options, "omitzero") && !hasIsZeroMethod(declared.Type)
 			f.nameHash, f.plan, f.isQuoted = hashName(f.name), b.buildPlan(declared.Type), slices.Contains(options, "string")
 			*candidates = append(*candidates, f)
 		}

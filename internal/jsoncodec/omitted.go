@@ -1,6 +1,7 @@
 package jsoncodec
 
 import (
+	"slices"
 	"strings"
 
 	"github.com/cespare/xxhash/v2"
@@ -33,6 +34,25 @@ func newOmittedSet(hashes []uint32) omittedSet {
 		omitted[hash] = struct{}{}
 	}
 	return omitted
+}
+
+// omittedList collects the leading bits of path hashes, for which a map would cost more than the encoding of the document.
+type omittedList []uint32
+
+// addPath removes duplicates whenever the list is full, since each element of a slice repeats the same paths.
+func (l *omittedList) addPath(path pathHash) {
+	const minSpareCapacity = 16
+	if len(*l) == cap(*l) {
+		distinct := l.sortDistinct()
+		*l = slices.Grow(distinct, max(len(distinct), minSpareCapacity))
+	}
+	*l = append(*l, path.truncate())
+}
+
+// sortDistinct reuses the array of l.
+func (l *omittedList) sortDistinct() []uint32 {
+	slices.Sort(*l)
+	return slices.Compact(*l)
 }
 
 func (s omittedSet) contains(path pathHash) bool {
