@@ -57,7 +57,7 @@ func (p *readerPool) runInSnapshot(ctx context.Context, read func(*connection) e
 		return err
 	}
 	if p.clearsCaches {
-		if err := conn.exec("PRAGMA shrink_memory"); err != nil {
+		if err := conn.ClearCache(); err != nil {
 			return classifyError(err)
 		}
 	}
@@ -89,6 +89,11 @@ func (p *readerPool) acquireConnection() (*connection, error) {
 
 // release ends a snapshot. conn is nil if none was opened.
 func (p *readerPool) release(ticket *snapshotTicket, conn *connection) {
+	// A full cache grows by taking the pages of other connections. While it holds them, SQLite frees each clean page of the
+	// writer after its use (journal/one-channel-rate.md).
+	if conn != nil && conn.GetCacheBytes() >= readerCacheBytes {
+		_ = conn.ClearCache() // The pages stay valid if that fails.
+	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	switch {

@@ -1,0 +1,23 @@
+package sqlite
+
+import sqlite3 "modernc.org/sqlite/lib"
+
+// GetCacheBytes returns the approximate memory of the connection's page cache.
+func (c *Conn) GetCacheBytes() int { return c.getStatus(sqlite3.SQLITE_DBSTATUS_CACHE_USED) }
+
+// GetCacheMissCount returns the number of pages that the connection has read from a file.
+func (c *Conn) GetCacheMissCount() int { return c.getStatus(sqlite3.SQLITE_DBSTATUS_CACHE_MISS) }
+
+func (c *Conn) getStatus(counter int32) int {
+	output := c.tls.Alloc(2 * wordBytes)
+	defer c.tls.Free(2 * wordBytes)
+	sqlite3.Xsqlite3_db_status(c.tls, c.handle, counter, output, output+wordBytes, 0) // Only an unknown counter fails.
+	return int(*getPointer[int32](output))
+}
+
+// ClearCache frees the cached pages of the main database, outside a transaction. Unlike PRAGMA shrink_memory, it leaves
+// those of the process's other connections.
+func (c *Conn) ClearCache() error {
+	_, err := c.controlFile(sqlite3.SQLITE_FCNTL_RESET_CACHE, 0)
+	return err
+}
