@@ -58,12 +58,21 @@ func (e *Engine) commit() (hasWritten bool, err error) {
 		end := e.scheduler.Now()
 		if e.db.GetCommitBytes() < largeCommitBytes {
 			e.batchDelay.recordCommit(end.Monotonic-start.Monotonic, e.batchSize)
+		} else if e.hasWaitingWork() {
+			// The small calls that have waited for this commit then travel ahead of its payload. Behind it, they would wait
+			// for its commit at the peer too, and again for that of its response (journal/large-payloads.md).
+			e.machine.HoldLargeFrames()
 		}
 		e.batchLimits.recordCommit(end.Monotonic-start.Monotonic, start.Monotonic-e.batchStart)
 		e.machine.SetTime(end)
 	}
 	e.machine.Commit()
 	return hasWritten, nil
+}
+
+// hasWaitingWork reports whether any input or job is left for the next batch.
+func (e *Engine) hasWaitingWork() bool {
+	return e.inbox.getArrivals().first != 0 || e.queue.length > 0 || !e.hasRunAllJobs
 }
 
 func (e *Engine) rollBack() {
@@ -112,7 +121,7 @@ func (e *Engine) stopFenced() {
 // large commit get one batch before its checkpoint, and so before the large transaction that its result often causes.
 func (e *Engine) maintainDatabase() {
 	e.isMaintenanceDeferred = e.needsMaintenance && !e.isMaintenanceDeferred &&
-		e.db.GetCommitBytes() >= largeCommitBytes && e.inbox.getArrivals().first != 0
+		e.db.GetCommitBytes() >= largeCommitBytes && e.hasWaitingWork()
 	if !e.isMaintenanceDeferred && (e.needsMaintenance || e.db.NeedsMaintenance()) {
 		e.needsMaintenance = false
 		e.stop(e.db.Maintain())

@@ -66,11 +66,12 @@ func (e *Engine) step() (isDue bool) {
 	e.pending = slices.DeleteFunc(e.pending, func(in input) bool { return in == nil })
 	e.inbox.isBehind.Store(e.getQueueDelay(e.scheduler.Now().Monotonic) > maxFrameDelay+e.getBatchDuration())
 	if e.stopCause == nil {
+		isDue = e.machine.SendHeldFrames()
 		e.checkConditions()
 		e.maintainDatabase()
 		e.advanceShutdown()
 	}
-	return e.stopCause != nil || len(e.pending)+e.queue.length > 0 || e.setAlarm(e.getWakeTime())
+	return isDue || e.stopCause != nil || len(e.pending)+e.queue.length > 0 || e.setAlarm(e.getWakeTime())
 }
 
 // takeInputs moves the inbox to the queue, and advances the machine's time for those inputs.

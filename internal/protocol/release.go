@@ -44,6 +44,12 @@ func (m *Machine) touch(object reconciler) {
 	}
 }
 
+// HoldLargeFrames holds back the large frames of the releases before the next SendHeldFrames, until the call after that.
+func (m *Machine) HoldLargeFrames() { m.outputs.frame.HoldLargeFrames() }
+
+// SendHeldFrames sends the frames that were held before its previous call. It reports whether others remain.
+func (m *Machine) SendHeldFrames() (hasMore bool) { return m.outputs.frame.SendHeldFrames() }
+
 // Release produces the outputs that follow from the committed state. The engine calls it after
 // Commit or Rollback, outside any transaction.
 func (m *Machine) Release() {

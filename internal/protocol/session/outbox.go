@@ -10,6 +10,7 @@ package session
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/wire"
@@ -18,12 +19,38 @@ import (
 // FrameTargetBytes is the size at which a frame is sent without waiting for more messages.
 const FrameTargetBytes = 32 << 10
 
-// FrameBuffer is the scratch space in which all outboxes of an instance encode frames. The zero value is ready for use.
-type FrameBuffer struct{ data []byte }
+// FrameBuffer is the scratch space in which all outboxes of an instance encode frames. It also keeps the frames that are held
+// back. The zero value is ready for use.
+type FrameBuffer struct {
+	data      []byte
+	isHolding bool
+	// The first dueCount of heldFrames leave with the next SendHeldFrames.
+	heldFrames []heldFrame
+	dueCount   int
+}
+
+type heldFrame struct {
+	conn base.Conn
+	data []byte
+}
+
+// HoldLargeFrames holds back the frames over base.MaxCopiedFrameBytes that are sent before the next SendHeldFrames. They
+// leave with the call after that.
+func (b *FrameBuffer) HoldLargeFrames() { b.isHolding = true }
+
+// SendHeldFrames sends the frames that were held before its previous call. It reports whether others remain.
+func (b *FrameBuffer) SendHeldFrames() (hasMore bool) {
+	for _, frame := range b.heldFrames[:b.dueCount] {
+		frame.conn.Send(frame.data)
+	}
+	b.heldFrames = slices.Delete(b.heldFrames, 0, b.dueCount)
+	b.isHolding, b.dueCount = false, len(b.heldFrames)
+	return b.dueCount > 0
+}
 
 // Outbox combines the messages of one connection into frames.
 //
-// Invariant: between calls, less than FrameTargetBytes of messages wait, so a large payload is never retained.
+// Invariant: between calls, less than FrameTargetBytes of messages wait, so an outbox never retains a large payload.
 type Outbox struct {
 	conn   base.Conn
 	buffer *FrameBuffer
@@ -68,10 +95,11 @@ func (o *Outbox) Flush(header wire.Header) {
 	}
 }
 
-// MayBeTransferring reports whether a message with payloadBytes can still be in the transport, where later
+// MayBeTransferring reports whether a message with payloadBytes can still be held or in the transport, where later
 // messages overtake it.
 func (o *Outbox) MayBeTransferring(payloadBytes int) bool {
-	return payloadBytes >= FrameTargetBytes && o.conn.BufferedBytes() > 0
+	return payloadBytes >= FrameTargetBytes &&
+		(o.conn.BufferedBytes() > 0 || slices.ContainsFunc(o.buffer.heldFrames, func(frame heldFrame) bool { return frame.conn == o.conn }))
 }
 
 func (o *Outbox) appendAcks() {
@@ -82,6 +110,10 @@ func (o *Outbox) appendAcks() {
 }
 
 func (o *Outbox) sendFrame(frame []byte) {
+	if o.buffer.isHolding && len(frame) > base.MaxCopiedFrameBytes {
+		o.buffer.heldFrames = append(o.buffer.heldFrames, heldFrame{o.conn, frame})
+		return
+	}
 	o.conn.Send(frame)
 	if cap(frame) <= base.MaxCopiedFrameBytes {
 		o.buffer.data = frame
