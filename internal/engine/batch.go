@@ -19,7 +19,8 @@ const (
 
 // batchState is the writer's state across transactions.
 type batchState struct {
-	queue inputQueue
+	queue       inputQueue
+	largeFrames largeFrameQueue
 	// directory is the one that the current step has given to the machine.
 	directory *directory.Snapshot
 	// pending holds the inputs that a batch has taken from queue. A finished one is replaced by nil.
@@ -67,6 +68,9 @@ type batch struct {
 // runBatch is the group commit: everything that is ready shares one transaction. If that fails and
 // no single function is the cause, as on a full disk, each part gets a transaction of its own.
 func (e *Engine) runBatch() {
+	if !e.isMaintenanceDeferred { // Otherwise this batch is for the work that has waited for a large commit.
+		e.pending = e.largeFrames.appendOldest(e.pending, e.options.Limits.BatchBytes)
+	}
 	whole := batch{inputs: e.pending, inputLimit: e.batchLimits.getSize(&e.options.Limits)}
 	if e.scheduler.Now().Monotonic >= e.pausedUntil {
 		whole.advance, whole.jobLimit = true, whole.inputLimit
@@ -155,8 +159,10 @@ func (e *Engine) applyBatch(b *batch) {
 	deadline := e.startBudget()
 	for (b.inputCount == 0 || e.hasBudget(deadline)) && (e.hasInput(b) || e.takeLateInputs(b)) {
 		if b.inputCount == len(b.inputs) {
-			e.pending = append(e.pending, e.queue.pop())
-			b.inputs = e.pending
+			e.pending = e.largeFrames.appendOrDefer(e.pending, e.queue.pop())
+			if b.inputs = e.pending; b.inputCount == len(b.inputs) {
+				continue
+			}
 		}
 		current := b.inputs[b.inputCount : b.inputCount+1]
 		if b.inputCount > 0 && e.startsBatch(current[0]) {
@@ -205,7 +211,7 @@ func (e *Engine) startsBatch(next input) bool {
 	case *operation:
 		return next.startsBatch
 	case *frameInput:
-		return next.size >= largeCommitBytes && e.batchBytes < largeCommitBytes
+		return next.size >= largeCommitBytes && (e.batchBytes < largeCommitBytes || e.batchBytes+next.size > e.options.Limits.BatchBytes)
 	default:
 		return false
 	}

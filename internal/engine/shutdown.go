@@ -140,7 +140,7 @@ func (e *Engine) tearDown() {
 	e.logRunningAttempts(cause)
 	e.inbox.close(cause)
 	e.inbox.moveTo(&e.queue)
-	unfinished := slices.Concat(e.pending, e.queue.popAll())
+	unfinished := slices.Concat(e.pending, e.largeFrames.frames, e.queue.popAll())
 	if err := e.closeResources(); err != nil && errors.Is(cause, errShutDown) {
 		e.options.Logger.Warn("closing the kernel failed", "error", err)
 	}

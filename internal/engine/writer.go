@@ -33,7 +33,12 @@ func (e *Engine) yieldToSubmitters() {
 }
 
 func (e *Engine) hasUnfinishedWork() bool {
-	return len(e.pending)+e.queue.length > 0 || !e.hasRunAllJobs
+	return e.hasTakenInputs() || !e.hasRunAllJobs
+}
+
+// hasTakenInputs reports whether an input has left the inbox and is not finished.
+func (e *Engine) hasTakenInputs() bool {
+	return len(e.pending)+e.queue.length+len(e.largeFrames.frames) > 0
 }
 
 func (e *Engine) isBusy() bool {
@@ -71,7 +76,7 @@ func (e *Engine) step() (isDue bool) {
 		e.maintainDatabase()
 		e.advanceShutdown()
 	}
-	return isDue || e.stopCause != nil || len(e.pending)+e.queue.length > 0 || e.setAlarm(e.getWakeTime())
+	return isDue || e.stopCause != nil || e.hasTakenInputs() || e.setAlarm(e.getWakeTime())
 }
 
 // takeInputs moves the inbox to the queue, and advances the machine's time for those inputs.
