@@ -16,6 +16,8 @@ const (
 	// minSegmentDuration overrides that, up to half of a short retention period. The end of a segment
 	// and its sweep cost as much as several calls, however few records it has.
 	minSegmentDuration = time.Second
+	// maxSegmentBytes bounds the duration of a sweep, which reads every page of the payloads that it deletes.
+	maxSegmentBytes = 3 << 20
 )
 
 // segmentState divides the commits into segments. Bookkeeping that would dirty further pages in
@@ -88,7 +90,7 @@ func (s *Store) loadOldestSegment() {
 func (s *Store) advanceSegment(changes *record.Changes) {
 	state := &s.state
 	isOld := state.endAt != 0 && state.endAt <= changes.Time
-	isFull := state.openWrites >= s.limits.SegmentRecords || state.openBytes > s.limits.RetentionBytes/segmentsPerRetention
+	isFull := state.openWrites >= s.limits.SegmentRecords || state.openBytes > min(s.limits.RetentionBytes/segmentsPerRetention, maxSegmentBytes)
 	changeCount := len(changes.Calls) + len(changes.Runs)
 	if state.endAt == 0 && changeCount+len(changes.ReleasedRuns) > 0 {
 		s.scheduleSegmentEnd(changes.Time)
