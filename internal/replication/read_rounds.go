@@ -49,7 +49,7 @@ func (w *Writer) startReadRound() {
 	g.node.counters.ReadRounds++
 	w.readRound = g.node.counters.ReadRounds
 	w.activeReads, w.queuedReads = w.queuedReads, nil
-	g.leadership.runBatched(&g.leadership.readHedgeAt, func() { g.raft.ReadIndex(binary.LittleEndian.AppendUint64(nil, w.readRound)) })
+	g.leadership.runBatched(&g.leadership.readHedgeAt, 0, func() { g.raft.ReadIndex(binary.LittleEndian.AppendUint64(nil, w.readRound)) })
 }
 
 // finishRead follows Raft's confirmation of a round. w may be nil.

@@ -10,18 +10,26 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/base"
 )
 
-// minHedgeDelay is the least time for which a commit or a read waits for the eager followers alone.
-const minHedgeDelay = 3 * time.Millisecond
+const (
+	// minHedgeDelay is the least time for which a commit or a read waits for the eager followers alone.
+	minHedgeDelay = 3 * time.Millisecond
+	// hedgeDelayPerByte extends that time for a large change, as on a link of 100 MB/s.
+	hedgeDelayPerByte = 10 * time.Nanosecond
+)
 
 // shipping decides when a leader's messages leave.
 //
 // Only the followers that a majority needs are eager, and get each entry at once. The others get one message for
 // each tick or Limits.BatchBytes, and so sync and reply that rarely. If an eager follower is late, all get what is
 // held, and the fastest become eager (journal/replication-shipping.md). A commit index has no message of its own.
+//
+// A change of Limits.BatchBytes or more reaches the others after its commit, so that it does not share the leader's link before.
 type shipping struct {
 	// isBatching is set while Raft handles a change or a read, whose messages only eager followers get at once.
 	isBatching bool
-	isPeriodic bool
+	// isChangeLarge is set while that is a change of Limits.BatchBytes or more.
+	isChangeLarge bool
+	isPeriodic    bool
 	// hasHedged says that the eager followers were late since they were selected.
 	hasHedged bool
 	// meanDelay is the mean time of a commit.
@@ -50,15 +58,19 @@ func (l *leadership) selectEagerFollowers() {
 }
 
 // runBatched runs an operation on Raft whose messages need to reach a majority only. It sets *hedgeAt.
-func (l *leadership) runBatched(hedgeAt *time.Duration, operation func()) {
+func (l *leadership) runBatched(hedgeAt *time.Duration, changeBytes int, operation func()) {
+	delay := max(minHedgeDelay, 3*l.meanDelay)
+	if l.isChangeLarge = changeBytes >= l.node.limits.BatchBytes; l.isChangeLarge {
+		delay += time.Duration(changeBytes) * hedgeDelayPerByte
+	}
 	if slices.ContainsFunc(l.followers, func(f *follower) bool { return !f.isEager && l.Configuration.hasVoter(f.peer.name) }) {
-		*hedgeAt = l.node.scheduler.Now().Monotonic + max(minHedgeDelay, 3*l.meanDelay)
+		*hedgeAt = l.node.scheduler.Now().Monotonic + delay
 		l.updateHedgeAlarm()
 	}
 	l.isBatching = true
 	operation()
 	l.handleReady()
-	l.isBatching = false
+	l.isBatching, l.isChangeLarge = false, false
 }
 
 // updateHedgeAlarm also stops the alarm, which would otherwise wake the process after each commit.
@@ -87,6 +99,11 @@ func (g *group) handleHedgeAlarm() {
 func (l *leadership) finishBatched(hedgeAt *time.Duration) {
 	*hedgeAt = 0
 	l.updateHedgeAlarm()
+	for _, f := range l.followers {
+		if f.heldBytes >= l.node.limits.BatchBytes && l.commitHedgeAt == 0 {
+			l.sendHeldEntries(f)
+		}
+	}
 	if l.hasHedged {
 		l.selectEagerFollowers()
 	}
@@ -158,7 +175,7 @@ func (l *leadership) sendEntries(f *follower, m *raftpb.Message) {
 		m.Entries = slices.Clip(m.Entries) // Raft may share their array.
 		f.held, f.lastHeldBytes = append(f.held, m), size
 	}
-	if f.heldBytes += size; f.isEager || !l.isBatching || f.heldBytes >= l.node.limits.BatchBytes {
+	if f.heldBytes += size; f.isEager || !l.isBatching || f.heldBytes >= l.node.limits.BatchBytes && !l.isChangeLarge {
 		l.sendHeldEntries(f)
 	}
 }

@@ -56,7 +56,9 @@ type Writer struct {
 
 type proposal struct {
 	entries []*raftpb.Entry
-	span    Span
+	// entryBytes is the size of their data.
+	entryBytes int
+	span       Span
 	// last is the change's last entry, or zero while the change is in no log.
 	last                             position
 	isPending, isCommitted, isSynced bool
@@ -148,7 +150,7 @@ func (w *Writer) CommitSlice(ctx context.Context, slice []byte, span Span) (inde
 		return 0, n.log.err
 	}
 	start := n.scheduler.Now().Monotonic
-	*p = proposal{entries: entries, span: span, isPending: true, signal: p.signal}
+	*p = proposal{entries: entries, entryBytes: len(buffer), span: span, isPending: true, signal: p.signal}
 	w.isSlicing = true
 	n.waitingCount++
 	w.propose()
@@ -227,7 +229,7 @@ func (w *Writer) propose() {
 		return
 	}
 	entries := p.entries // Raft copies them.
-	l.runBatched(&l.commitHedgeAt, func() {
+	l.runBatched(&l.commitHedgeAt, p.entryBytes, func() {
 		// Raft sends one message for each proposal, and further ones only after a reply.
 		for index := range entries {
 			if g.raft.Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), Entries: entries[index : index+1]}) != nil {
