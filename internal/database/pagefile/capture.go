@@ -40,6 +40,8 @@ type Capture struct {
 	written    []uint64
 	isAccepted bool
 
+	// storedPages reads the database file ahead for a commit of more than cachedPageCount pages, such as a payload in free pages.
+	storedPages              readAhead
 	encoder                  changesEncoder
 	pageBuffer, storedBuffer []byte
 }
@@ -92,6 +94,7 @@ func (c *Capture) restartWAL() {
 // the next state, and returns nil.
 func (c *Capture) buildChanges(wal *walWriter, pageNumbers []uint32, pageCount uint32) ([]byte, error) {
 	c.written = c.written[:0]
+	c.storedPages.reset()
 	for index := c.frameCount; index < len(pageNumbers); index++ {
 		if pageNumbers[index] <= pageCount {
 			c.written = append(c.written, uint64(pageNumbers[index])<<32|uint64(index))
@@ -191,7 +194,11 @@ func (c *Capture) readStoredPage(wal *walWriter, number uint32) ([]byte, error) 
 	if index, ok := c.latestFrames[number]; ok {
 		return wal.readPage(index, c.storedBuffer)
 	}
-	_, err := checkedDatabase{File: c.replica}.ReadAt(c.storedBuffer, getPageOffset(number, wal.pageBytes))
+	var file base.File = c.replica
+	if len(c.written) > cachedPageCount {
+		file = readAheadFile{c.replica, &c.storedPages}
+	}
+	_, err := checkedDatabase{File: file}.ReadAt(c.storedBuffer, getPageOffset(number, wal.pageBytes))
 	return c.storedBuffer, err
 }
 

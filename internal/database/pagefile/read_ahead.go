@@ -3,10 +3,12 @@ package pagefile
 import (
 	"io"
 	"slices"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
 )
 
-// readAhead merges the reads of consecutive frames, of which a checkpoint or a Capture issues one per page. It must be reset
-// before the frames that it holds can change.
+// readAhead merges the reads of consecutive frames or pages, of which a checkpoint or a Capture issues one per page. It must be
+// reset before the bytes that it holds can change.
 type readAhead struct {
 	// data is the content at offset, and nextOffset follows the latest read.
 	data               []byte
@@ -31,12 +33,12 @@ func (r *readAhead) readAt(file io.ReaderAt, target []byte, offset int64) (int, 
 	return copy(target, r.data[offset-r.offset:]), nil
 }
 
-// readAheadFile reads file through readAhead.
+// readAheadFile reads File through readAhead.
 type readAheadFile struct {
+	base.File
 	readAhead *readAhead
-	file      io.ReaderAt
 }
 
 func (f readAheadFile) ReadAt(target []byte, offset int64) (int, error) {
-	return f.readAhead.readAt(f.file, target, offset)
+	return f.readAhead.readAt(f.File, target, offset)
 }

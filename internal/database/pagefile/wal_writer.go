@@ -219,7 +219,7 @@ func (w *walWriter) readPage(index int, buffer []byte) ([]byte, error) {
 	page := buffer[:w.pageBytes]
 	var source io.ReaderAt = w
 	if offset >= w.firstOffset { // A large transaction is read back in the order of its frames.
-		source = readAheadFile{&w.readAhead, &w.writeBuffer}
+		source = readAheadFile{&w.writeBuffer, &w.readAhead}
 	}
 	if err := readWithZeroFill(source, page, offset+frameHeaderBytes); err != nil {
 		return nil, err
