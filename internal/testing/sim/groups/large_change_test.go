@@ -151,3 +151,23 @@ func TestDiskThatStallsUnderLargeTransactionLosesLeadership(t *testing.T) {
 		assert.Contains(t, []string{"b", "c"}, status.Leader)
 	})
 }
+
+func TestLargeChangeReachesFollowerOutsideMajorityAfterItsCommit(t *testing.T) {
+	runScript(t, 3, func(s *script) {
+		s.limits.BatchBytes = largeSliceBytes / 2
+		c := s.startForLargeChange()
+		var sentBytes []uint64
+		recordSentBytes := func() { sentBytes = append(sentBytes, s.getCounters(0).BytesSent) }
+		assert.NoError(t, s.commitLargeChange(c, func(number int) {
+			if number <= 2 {
+				recordSentBytes()
+			}
+			if number == 1 {
+				c.AfterFunc(100*time.Microsecond, recordSentBytes)
+			}
+		}))
+		assert.InEpsilon(t, largeSliceBytes, sentBytes[1]-sentBytes[0], 0.1, "before the commit")
+		assert.InEpsilon(t, 2*largeSliceBytes, sentBytes[2]-sentBytes[0], 0.1, "after the commit")
+		s.checkRecovery()
+	})
+}
