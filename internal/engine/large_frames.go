@@ -43,7 +43,7 @@ func canOvertakeFrame(in input) bool {
 	}
 	return !slices.ContainsFunc(frame.frame.Messages, func(message wire.Message) bool {
 		switch message.(type) {
-		case *wire.Call, *wire.Status, *wire.Ack, *wire.LeaseRequest, *wire.Lease, *wire.Grant:
+		case *wire.Call, *wire.Status, *wire.Ack, *wire.LeaseRequest, *wire.Lease, *wire.Grant, *wire.Report, *wire.ReportAck:
 			return false
 		default:
 			return true
