@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"strconv"
@@ -16,6 +17,7 @@ import (
 type hostFlags struct {
 	hosts          []string
 	hostIndex      int
+	zoneCount      int
 	startAt        string
 	externalFaults []string
 }
@@ -24,9 +26,10 @@ func (f *hostFlags) addHostFlags(command *cobra.Command) {
 	set := command.Flags()
 	set.StringSliceVar(&f.hosts, "hosts", nil, "every host of the run, as HOST or HOST:FIRST_PORT (default port 7000)")
 	set.IntVar(&f.hostIndex, "host-index", 0, "index of this host in --hosts, from 0")
+	set.IntVar(&f.zoneCount, "zones", 1, "number of zones, to which the hosts of --hosts belong in turn")
 	set.StringVar(&f.startAt, "start-at", "", "start of the load on every host, in RFC 3339 or Unix seconds")
 	set.StringArrayVar(&f.externalFaults, "external-fault", nil,
-		"count calls as touched by a fault that you inject: HOST_INDEXES@START+LENGTH, as in 3,4@60s+5s")
+		"count calls as touched by a fault that you inject: HOST_INDEXES@START+LENGTH, as in 3,4@60s+5s; without +LENGTH, the hosts never return")
 	command.MarkFlagsRequiredTogether("hosts", "host-index", "start-at")
 }
 
@@ -35,6 +38,9 @@ func (f *hostFlags) applyHostFlags(plan *scenario.Plan) error {
 	hostCount := max(len(f.hosts), 1)
 	if f.hostIndex < 0 || f.hostIndex >= hostCount {
 		return fmt.Errorf("--host-index is %d; it must be from 0 to %d", f.hostIndex, hostCount-1)
+	}
+	if f.zoneCount < 1 || f.zoneCount > hostCount {
+		return fmt.Errorf("--zones is %d; it must be from 1 to the number of hosts, %d", f.zoneCount, hostCount)
 	}
 	for index, host := range f.hosts {
 		f.hosts[index] = strings.TrimSpace(host)
@@ -49,12 +55,12 @@ func (f *hostFlags) applyHostFlags(plan *scenario.Plan) error {
 			}
 		}
 	}
-	if err := plan.PlaceNodes(hostCount); err != nil {
+	if err := plan.PlaceNodes(hostCount, f.zoneCount); err != nil {
 		return err
 	}
 	for _, text := range f.externalFaults {
 		if !addExternalFault(plan, text, hostCount) {
-			return fmt.Errorf("--external-fault %q is not HOST_INDEXES@START+LENGTH with indexes below %d and a start before %s",
+			return fmt.Errorf("--external-fault %q is not HOST_INDEXES@START[+LENGTH] with indexes below %d and a start before %s",
 				text, hostCount, plan.Duration)
 		}
 	}
@@ -63,9 +69,9 @@ func (f *hostFlags) applyHostFlags(plan *scenario.Plan) error {
 
 func addExternalFault(plan *scenario.Plan, text string, hostCount int) (isValid bool) {
 	indexes, times, _ := strings.Cut(text, "@")
-	startText, lengthText, _ := strings.Cut(times, "+")
+	startText, lengthText, hasLength := strings.Cut(times, "+")
 	start, startErr := time.ParseDuration(startText)
-	length, lengthErr := time.ParseDuration(lengthText)
+	length, lengthErr := time.ParseDuration(cmp.Or(lengthText, "0s"))
 	var targets []string
 	for indexText := range strings.SplitSeq(indexes, ",") {
 		index, err := strconv.Atoi(indexText)
@@ -76,7 +82,7 @@ func addExternalFault(plan *scenario.Plan, text string, hostCount int) (isValid 
 			targets = append(targets, node.Name)
 		}
 	}
-	if errors.Join(startErr, lengthErr) != nil || start < 0 || start >= plan.Duration || length <= 0 || len(targets) == 0 {
+	if errors.Join(startErr, lengthErr) != nil || start < 0 || start >= plan.Duration || hasLength && length <= 0 || len(targets) == 0 {
 		return false
 	}
 	plan.AddExternalFault(targets, start, length)

@@ -98,7 +98,7 @@ func TestDestroyedHostsAreReplacedOrLeftOutOfTheCheck(t *testing.T) {
 	require.NoError(t, err)
 	plan, err := scenario.NewPlan(definition, 1)
 	require.NoError(t, err)
-	require.NoError(t, plan.PlaceNodes(hostCount))
+	require.NoError(t, plan.PlaceNodes(hostCount, 1))
 	replaced, _ := plan.GetNode("booking-1")
 	lost, _ := plan.GetNode("trucks-1")
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/testing/testbed/instance"
 	"github.com/gulmarfreight/callkernel/internal/testing/testbed/scenario"
 	"github.com/gulmarfreight/callkernel/internal/testing/testbed/supervisor"
@@ -19,11 +20,14 @@ type majorities struct {
 	copies map[string]map[string]spanSet
 	// settled caches the results of getSettledTime.
 	settled map[string]spanSet
+	// isMultiHost says that the disks are unknown, and that calls are seen from their callers only.
+	isMultiHost bool
 }
 
 func newMajorities(manifest *instance.Manifest, ledger *supervisor.Ledger, start time.Time) *majorities {
 	m := &majorities{
 		plan: &manifest.Plan, uptimes: make(map[string]spanSet), copies: make(map[string]map[string]spanSet), settled: make(map[string]spanSet),
+		isMultiHost: manifest.HostCount > 1,
 	}
 	for _, record := range ledger.Copies {
 		if m.copies[record.Instance] == nil {
@@ -50,7 +54,40 @@ func newMajorities(manifest *instance.Manifest, ledger *supervisor.Ledger, start
 		}
 		m.uptimes[node.Name] = joinSpans(lifetimes[node.Name]...).subtractSpans(downtimes...)
 	}
+	for _, service := range manifest.Services {
+		if m.isMultiHost && service.Nodes == 0 && service.IsReplicated() {
+			m.addPlannedCopies(service)
+		}
+	}
 	return m
+}
+
+// addPlannedCopies takes the copies of the instances of service from the library's placement. Once a placed node has been down for
+// so long that its copy may have been replaced, every node of the service counts.
+func (m *majorities) addPlannedCopies(service scenario.Service) {
+	limits, nodes := base.NewDefaultLimits().Replication, m.plan.SelectNodes([]string{service.Name})
+	for name, placed := range m.plan.ListPlacedNodes(service) {
+		replacedAt := never
+		m.copies[name] = make(map[string]spanSet)
+		for _, node := range placed {
+			for _, event := range m.plan.ListEvents(node) {
+				timeout := limits.CrashReplacementTimeout
+				if event.Kind == scenario.External || event.Kind == scenario.Outage {
+					timeout = limits.ReplacementTimeout
+				}
+				if downtime := getEventSpan(event); event.Kind != scenario.Network && downtime.end-downtime.start > timeout {
+					replacedAt = min(replacedAt, downtime.start+timeout)
+				}
+			}
+		}
+		for _, node := range nodes {
+			if slices.Contains(placed, node) {
+				m.copies[name][node] = spanSet{always}
+			} else if replacedAt != never {
+				m.copies[name][node] = spanSet{{replacedAt, never}}
+			}
+		}
+	}
 }
 
 // convertPeriod takes a zero to for a period without an end.
@@ -107,6 +144,9 @@ func (m *majorities) findMajorityTime(planned scenario.Instance, minAge time.Dur
 			}
 		}
 		sides[len(partitions)] = append(sides[len(partitions)], m.limitToCopy(connected.delayStarts(minAge), planned, node)...)
+	}
+	if m.isMultiHost { // The callers on the other hosts cannot reach a majority among the targets of a partition.
+		sides = sides[len(partitions):]
 	}
 	var total spanSet
 	for _, side := range sides {

@@ -38,7 +38,7 @@ func (n *node) runMovableInstances(ctx context.Context) error {
 		}
 	}
 	opened, err := callkernel.OpenNode(n.addEnvironment(ctx), callkernel.NodeConfig{
-		Name: n.Name, Service: n.Service, DataDirectory: n.config.Path + nodeDirectorySuffix, SchemaVersion: n.launch.SchemaVersion,
+		Name: n.Name, Service: n.Service, Zone: n.Zone, DataDirectory: n.config.Path + nodeDirectorySuffix, SchemaVersion: n.launch.SchemaVersion,
 		Directory: n.config.Directory, ListenAddress: n.config.ListenAddress, Resolver: n.config.Resolver, TLS: n.config.TLS,
 		Retention: n.config.Retention, RetentionBytes: n.config.RetentionBytes,
 		Setup: func(ctx context.Context, kernel *callkernel.Kernel) error {

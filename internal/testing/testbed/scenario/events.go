@@ -28,12 +28,12 @@ func (e *Event) IsActive(offset time.Duration) bool { return e.Start <= offset &
 
 // IsPermanent reports whether the targets never run again.
 func (e *Event) IsPermanent() bool {
-	return e.Kind == Drain || e.Kind == RemoveNode || e.Kind == Destroy && !e.hasLength()
+	return e.Kind == Drain || e.Kind == RemoveNode || (e.Kind == Destroy || e.Kind == External) && !e.hasLength()
 }
 
 // EndsProcess reports whether the process that the targets have at Start never continues.
 func (e *Event) EndsProcess() bool {
-	return e.Kind.StopsProcess() && e.Kind != Pause && (e.Kind != BitFlip || e.Start < e.End)
+	return e.IsPermanent() || e.Kind.StopsProcess() && e.Kind != Pause && (e.Kind != BitFlip || e.Start < e.End)
 }
 
 func (f *Fault) hasLength() bool { return f.For > 0 || f.Every == 0 && f.Until > 0 }
@@ -164,7 +164,7 @@ func (p *Plan) sortEvents() {
 	slices.SortStableFunc(p.Events, func(a, b Event) int { return cmp.Compare(a.Start, b.Start) })
 }
 
-// AddExternalFault declares that something other than the testbed disturbs nodes from start on.
+// AddExternalFault declares that something other than the testbed disturbs nodes from start on. With a length of 0, it destroys them.
 func (p *Plan) AddExternalFault(nodes []string, start, length time.Duration) {
 	event := p.newEvent(Fault{Kind: External, At: start, For: length}, start)
 	event.Nodes = nodes

@@ -3,10 +3,13 @@ package scenario
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"slices"
+	"strconv"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/directory"
+	"github.com/gulmarfreight/callkernel/internal/placement"
 	"github.com/gulmarfreight/callkernel/internal/testing/workload"
 )
 
@@ -17,12 +20,19 @@ type host struct {
 	index, nodeCount int
 	serviceCounts    map[string]int
 	callRate         float64
+	zone             *zone
+}
+
+type zone struct {
+	// name is empty if the run has only one zone.
+	name          string
+	serviceCounts map[string]int
 }
 
 // PlaceNodes assigns each node to one of hostCount hosts, as a scheduler does that knows the nodes' load but not
 // the hosts' speed. Hosts get equal numbers of nodes, each service is spread over them, and the busiest remaining
-// node goes to the least busy host.
-func (p *Plan) PlaceNodes(hostCount int) error {
+// node goes to the least busy host. The hosts belong to zoneCount zones in turn, and spreading a service over those comes first.
+func (p *Plan) PlaceNodes(hostCount, zoneCount int) error {
 	if hostCount > 1 && slices.ContainsFunc(p.Loads, p.hasMovableHeldCall) {
 		return errors.New("a hold_open load from a movable instance needs a run on one host")
 	}
@@ -36,8 +46,14 @@ func (p *Plan) PlaceNodes(hostCount int) error {
 		}
 	}
 	hosts, nodes := make([]*host, hostCount), make([]*Node, len(p.Nodes))
+	zones := make([]zone, zoneCount)
+	for index := range zones {
+		if zones[index].serviceCounts = map[string]int{}; zoneCount > 1 {
+			zones[index].name = fmt.Sprint("zone-", index)
+		}
+	}
 	for index := range hosts {
-		hosts[index] = &host{index: index, serviceCounts: map[string]int{}}
+		hosts[index] = &host{index: index, serviceCounts: map[string]int{}, zone: &zones[index%zoneCount]}
 	}
 	for index := range nodes {
 		nodes[index] = &p.Nodes[index]
@@ -46,12 +62,14 @@ func (p *Plan) PlaceNodes(hostCount int) error {
 	hostIndexes := make(map[string]int)
 	for _, node := range nodes {
 		best := slices.MinFunc(hosts, func(a, b *host) int {
-			return cmp.Or(a.nodeCount-b.nodeCount, a.serviceCounts[node.Service]-b.serviceCounts[node.Service], cmp.Compare(a.callRate, b.callRate))
+			return cmp.Or(a.zone.serviceCounts[node.Service]-b.zone.serviceCounts[node.Service],
+				a.nodeCount-b.nodeCount, a.serviceCounts[node.Service]-b.serviceCounts[node.Service], cmp.Compare(a.callRate, b.callRate))
 		})
 		best.nodeCount++
 		best.serviceCounts[node.Service]++
+		best.zone.serviceCounts[node.Service]++
 		best.callRate += rates[node.Name]
-		node.HostIndex, hostIndexes[node.Name] = best.index, best.index
+		node.HostIndex, node.Zone, hostIndexes[node.Name] = best.index, best.zone.name, best.index
 	}
 	for index, instance := range p.Instances {
 		p.Instances[index].HostIndex = hostIndexes[instance.Name]
@@ -71,6 +89,21 @@ func divideRates(rates map[string]float64, instances, nodes []string) {
 // ListHostNodes returns the nodes that run on a host.
 func (p *Plan) ListHostNodes(hostIndex int) []Node {
 	return slices.DeleteFunc(slices.Clone(p.Nodes), func(node Node) bool { return node.HostIndex != hostIndex })
+}
+
+// ListPlacedNodes returns, for each instance of a service whose nodes never change, the nodes on which the library places its replicas.
+func (p *Plan) ListPlacedNodes(service Service) map[string][]string {
+	var nodes []placement.Node
+	for _, node := range p.Nodes {
+		if node.Service == service.Name {
+			nodes = append(nodes, placement.Node{Name: node.Name, Host: strconv.Itoa(node.HostIndex), Zone: node.Zone})
+		}
+	}
+	orders := placement.Compute(p.SelectInstances([]string{service.Name}), nodes, service.GetReplicaCount())
+	for name, order := range orders {
+		orders[name] = order[:min(len(order), service.GetReplicaCount())]
+	}
+	return orders
 }
 
 // estimateCallRates returns, by instance name, the calls made and received per second at the peak of all loads.

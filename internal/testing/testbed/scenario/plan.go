@@ -21,8 +21,9 @@ type Instance struct {
 // Node is one process of a plan.
 type Node struct {
 	Name, Service string
-	// HostIndex is 0 until PlaceNodes is called.
+	// HostIndex and Zone are zero until PlaceNodes is called.
 	HostIndex int
+	Zone      string `json:",omitempty"`
 }
 
 // Plan is a scenario with every choice of topology and faults drawn from a seed.

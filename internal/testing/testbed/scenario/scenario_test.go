@@ -71,7 +71,7 @@ func TestBuiltInPlansDependOnlyOnTheSeed(t *testing.T) {
 
 func TestHostsShareTheInstancesAndTheLoad(t *testing.T) {
 	plan := buildPlan(t, "fleet", 1)
-	require.NoError(t, plan.PlaceNodes(100))
+	require.NoError(t, plan.PlaceNodes(100, 1))
 	rates, err := plan.estimateCallRates()
 	require.NoError(t, err)
 	var names []string

@@ -116,7 +116,7 @@ func (s *supervisor) assignAddresses() (map[string]string, error) {
 func (s *supervisor) buildDirectory(addresses, dnsNames map[string]string) (entries []directory.Instance, services []directory.Service) {
 	for _, node := range s.Plan.Nodes {
 		if !s.Plan.GetService(node.Service).DNS {
-			entries = append(entries, directory.Instance{Name: node.Name, Service: node.Service, Address: addresses[node.Name]})
+			entries = append(entries, directory.Instance{Name: node.Name, Service: node.Service, Address: addresses[node.Name], Zone: node.Zone})
 		}
 	}
 	entries = directory.AssignShards(entries...)
