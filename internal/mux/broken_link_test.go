@@ -195,3 +195,36 @@ func TestBrokenLinkInUseIsNoticedAmongManyWithFewProbes(t *testing.T) {
 		assert.InDelta(t, 1.2, f.runContactTicks(service, time.Minute).Seconds(), 0.5)
 	})
 }
+
+// The peer pauses its link for 20 s, and meanwhile sends a frame every 2 s.
+func TestCongestedPeerThatStillSendsGetsFewProbesAndNoTestDial(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		service, peers := f.startContactNodes(1)
+		peers[0].CheckContacts(nil, 10, true)
+		assert.Zero(t, f.runContactTicks(service, time.Second))
+		service[0].dialCount, peers[0].frameCount = 0, 0
+		peers[0].events.conns[0].PauseReading()
+		for range 10 {
+			peers[0].events.conns[0].Send([]byte{1})
+			assert.Zero(t, f.runContactTicks(service, 2*time.Second))
+		}
+		peers[0].events.conns[0].ResumeReading()
+		f.Sleep(100 * time.Millisecond)
+		assert.Zero(t, service[0].dialCount)
+		assert.LessOrEqual(t, peers[0].frameCount, 60)
+	})
+}
+
+// After its process has been stopped, the peer answers the reporter 600 ms before the node that has probed it longest.
+func TestPeerThatResumesIsNotBehindBrokenLink(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		service, peers := f.startContactNodes(1)
+		peers[0].CheckContacts(nil, 1, false)
+		f.Sleep(2 * time.Second)
+		service[0].droppedPeer = "b-0"
+		assert.Zero(t, f.runContactTicks(service, 1600*time.Millisecond))
+		assert.NotEmpty(t, service[1].report.Reached)
+		service[0].droppedPeer = ""
+		assert.Zero(t, f.runContactTicks(service, 10*time.Second))
+	})
+}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 )
@@ -21,6 +22,8 @@ import (
 //   - A dial in progress fails no test: a handshake can take any time on a busy host, and a connection attempt has its own timeout.
 //   - A link that carries calls fails a test only if the peer, this node and the reporter are all free of congestion.
 //   - A report starts a watch only on the nodes that it concerns, so watches do not spread through a service.
+//   - A slow peer gets the same probes from each of its hundreds of peers, so their rate falls with its timeout factor and its silence.
+//     It gets a test dial only once nothing at all has arrived from it.
 //   - A congested node, and one that has spent its budget, skips ticks, which bounds its traffic and lengthens its timeouts.
 const (
 	// A peer is silent after silentTicks without an answer. A test takes unreachableTicks, times the highest timeout factor.
@@ -36,11 +39,15 @@ const (
 	dialCost      = 10
 	budgetPerTick = 4
 	maxBudget     = 200
+	// maxProbeTicks bounds the backoff of unanswered probes.
+	maxProbeTicks = 8
 	// redialTicks separates the dials to an unreachable peer.
 	redialTicks = 2
 	// slowAnswerFactor is the timeout factor of a peer that may not be reading its links, and maxAnswerFactor bounds a received one.
 	slowAnswerFactor = 2
 	maxAnswerFactor  = 10
+	// A node whose ticks have stopped for stoppedTickTime was paused, and answers its queued probes one after another.
+	stoppedTickTime = time.Second
 )
 
 // Peer is another node. Target is its name, or an address from DNS.
@@ -78,6 +85,8 @@ type contactTable struct {
 	spentBudget, skippedCount, interval int
 	// pauseEnd is watchTicks after the latest tick in which a link was paused.
 	pauseEnd int
+	// tickDeadline is when the next tick counts as stopped, or 0 on a quiescent node.
+	tickDeadline time.Duration
 	// report and broken are the results of the latest tick that was not skipped.
 	report ContactReport
 	broken []Peer
@@ -99,11 +108,18 @@ func (t *contactTable) notePause() { t.pauseEnd = t.tick + watchTicks }
 
 // getAnswerFactor returns by how much a peer should lengthen its wait for this node's greetings.
 func (m *Mux) getAnswerFactor() int {
-	if m.contacts.tick < m.contacts.pauseEnd {
+	if m.contacts.tick < m.contacts.pauseEnd || m.hasMissedTicks() {
 		return max(m.timeoutFactor, slowAnswerFactor)
 	}
 	return m.timeoutFactor
 }
+
+func (m *Mux) hasMissedTicks() bool {
+	return m.contacts.tickDeadline != 0 && m.options.Scheduler.Now().Monotonic > m.contacts.tickDeadline
+}
+
+// getAnswerTicks returns how many ticks, skipped ones excluded, stand for one of a peer with answerFactor.
+func (m *Mux) getAnswerTicks(answerFactor int) int { return max(answerFactor/m.timeoutFactor, 1) }
 
 type watch struct {
 	Peer
@@ -111,6 +127,8 @@ type watch struct {
 	silence, sharedSilence, internalSilence int
 	// firstDialFailure and lastDialFailure are the ticks in which dials have failed since that answer, or 0.
 	firstDialFailure, lastDialFailure int
+	// probeCount counts the probes since that answer, and probedAt is the tick of the latest probe.
+	probeCount, probedAt int
 	// isBroken lasts until the next answer.
 	isBroken bool
 	// isOwn says that this node has noticed the silence itself.
@@ -127,7 +145,7 @@ type watch struct {
 // restartTest forgets all failures, apart from a silence of up to maxSilence ticks.
 func (w *watch) restartTest(maxSilence int) {
 	w.silence, w.sharedSilence, w.internalSilence = min(w.silence, maxSilence), min(w.sharedSilence, maxSilence), min(w.internalSilence, maxSilence)
-	w.firstDialFailure, w.lastDialFailure, w.isBroken = 0, 0, false
+	w.firstDialFailure, w.lastDialFailure, w.probeCount, w.isBroken = 0, 0, 0, false
 }
 
 func (t *contactTable) findWatch(peer Peer) *watch {
@@ -169,11 +187,11 @@ func (m *Mux) HasSuspicions() bool {
 }
 
 func (m *Mux) noteGreeting(l *link, greeting controlFrame) {
-	l.probeAge = 0
+	l.probeAge, l.answerFactor = 0, int(min(cmp.Or(greeting.timeoutFactor, slowAnswerFactor), maxAnswerFactor))
 	for _, w := range m.contacts.watches {
 		if w.Service == l.service && l.leadsTo(w.Target) {
 			w.restartTest(0)
-			w.answerFactor = int(min(cmp.Or(greeting.timeoutFactor, slowAnswerFactor), maxAnswerFactor))
+			w.answerFactor = l.answerFactor
 		}
 	}
 }
@@ -205,6 +223,12 @@ func (m *Mux) canDial(target string) bool {
 func (m *Mux) CheckContacts(others []ContactReport, timeoutFactor int, isQuiescent bool) (own ContactReport, broken []Peer) {
 	m.update(func(due *events) {
 		t := &m.contacts
+		if m.hasMissedTicks() {
+			t.notePause()
+		}
+		if t.tickDeadline = 0; !isQuiescent {
+			t.tickDeadline = m.options.Scheduler.Now().Monotonic + stoppedTickTime
+		}
 		if m.timeoutFactor = timeoutFactor; !t.admitTick(timeoutFactor) {
 			if t.skippedCount > 2*max(t.interval, timeoutFactor) { // Its factors no longer cover its age.
 				t.report.Reached = nil
@@ -217,11 +241,11 @@ func (m *Mux) CheckContacts(others []ContactReport, timeoutFactor int, isQuiesce
 		m.probeLinks(isQuiescent)
 		isRequested := m.watchReportedPeers(others)
 		for _, w := range t.watches {
-			isReached, isSilent := w.reachedFactor > 0, w.silence >= silentTicks
+			isReached, isSilent := w.reachedFactor > 0, w.silence >= silentTicks*m.getAnswerTicks(w.answerFactor)
 			if isUnreachable := m.isUnreachable(w); isUnreachable && isReached {
 				w.isBroken = true
 				delete(t.failedAt, w.Peer) // The peer is not restarting, so this node may vouch for it once the link works.
-			} else if isUnreachable || w.isOwn && !isReached && w.silence >= unreachableTicks {
+			} else if isUnreachable || w.isOwn && !isReached && w.silence >= unreachableTicks*m.getAnswerTicks(w.answerFactor) {
 				t.failedAt[w.Peer] = t.tick
 			}
 			_, hasFailed := t.failedAt[w.Peer]
@@ -248,12 +272,12 @@ func (m *Mux) CheckContacts(others []ContactReport, timeoutFactor int, isQuiesce
 
 // getTestTicks returns for how many ticks, skipped ones excluded, a link to the peer of w may leave its probes unanswered.
 func (m *Mux) getTestTicks(w *watch) int {
-	return unreachableTicks * max(w.reachedFactor, m.timeoutFactor) / m.timeoutFactor
+	return unreachableTicks * max(w.reachedFactor, w.answerFactor, m.timeoutFactor) / m.timeoutFactor
 }
 
 // isUnreachable reports whether the peer has failed a test.
 func (m *Mux) isUnreachable(w *watch) bool {
-	testTicks, isCongested := m.getTestTicks(w), max(w.reachedFactor, m.timeoutFactor) > 1
+	testTicks, isCongested := m.getTestTicks(w), max(w.reachedFactor, w.answerFactor, m.timeoutFactor) > 1
 	return w.internalSilence >= testTicks || w.lastDialFailure-w.firstDialFailure >= testTicks || !isCongested && w.sharedSilence >= testTicks
 }
 
@@ -309,9 +333,10 @@ func (m *Mux) continueWatch(w *watch, isRequested bool, due *events) bool {
 		return false
 	}
 	w.silence++
-	w.sharedSilence, w.internalSilence = probeOpenLink(shared, w.sharedSilence), probeOpenLink(internal, w.internalSilence)
+	sendsProbe := m.admitProbe(w)
+	w.sharedSilence, w.internalSilence = probeOpenLink(shared, w.sharedSilence, sendsProbe), probeOpenLink(internal, w.internalSilence, sendsProbe)
 	// A handshake costs a slow or restarting peer far more than a probe, so it must be able to decide something.
-	needsTest := w.reachedFactor > 0 && (shared == nil || w.silence > m.getTestTicks(w))
+	needsTest := w.reachedFactor > 0 && (shared == nil || min(w.sharedSilence, m.contacts.tick-shared.receiveTick) > m.getTestTicks(w))
 	needsContact := shared == nil && !w.isOwn && (isRequested || m.contacts.tick < w.searchEnd)
 	if internal == nil && (needsTest || needsContact) && (w.silence <= unreachableTicks || w.silence%redialTicks == 0) {
 		m.contacts.spentBudget += dialCost
@@ -320,12 +345,24 @@ func (m *Mux) continueWatch(w *watch, isRequested bool, due *events) bool {
 	return true
 }
 
-// probeOpenLink probes l, which may be nil, if this node can read its answer. It returns the next value of the link's silence.
-func probeOpenLink(l *link, silence int) int {
+// admitProbe reports whether a probe of w is due. The interval doubles once a whole test has passed without an answer.
+func (m *Mux) admitProbe(w *watch) bool {
+	backoff := min(1<<min(max(w.probeCount-unreachableTicks, 0), maxProbeTicks), maxProbeTicks)
+	if w.probedAt != 0 && m.contacts.tick-w.probedAt < max(m.getAnswerTicks(w.answerFactor), backoff) {
+		return false
+	}
+	w.probeCount, w.probedAt = w.probeCount+1, m.contacts.tick
+	return true
+}
+
+// probeOpenLink takes a link, or nil, and skips one whose answer this node cannot read. It returns the next value of the link's silence.
+func probeOpenLink(l *link, silence int, sendsProbe bool) int {
 	if l == nil || l.conn == nil || l.pausedCount > 0 {
 		return 0
 	}
-	l.sendOffer()
+	if sendsProbe {
+		l.sendOffer()
+	}
 	return silence + 1
 }
 

@@ -240,6 +240,7 @@ func (m *Mux) receiveFrame(conn base.Conn, frame []byte, due *events) (receiver 
 		return nil, nil
 	}
 	l.frameCount++
+	l.receiveTick = m.contacts.tick
 	l.unansweredSendCount.Store(0)
 	var err error
 	switch {

@@ -29,6 +29,10 @@ type linkContact struct {
 	wasSuspicious bool
 	// probeAge is the number of ticks since the oldest unanswered probe plus 1, or 0.
 	probeAge int
+	// receiveTick is the tick in which the latest frame arrived.
+	receiveTick int
+	// answerFactor is the timeout factor in the peer's latest greeting.
+	answerFactor int
 	// locateCount counts, until locateCountEnd, the peer's requests for the locations of instances that missedNode leads.
 	locateCount    int
 	locateCountEnd time.Duration
@@ -70,7 +74,7 @@ func (m *Mux) probeLinks(isQuiescent bool) {
 		case l.pausedCount > 0: // This node does not read the answer.
 			l.probeAge = 0
 			t.notePause()
-		case l.probeAge >= silentTicks:
+		case l.probeAge >= silentTicks*m.getAnswerTicks(l.answerFactor):
 			t.suspect(Peer{l.service, l.node}, silentTicks)
 		case l.probeAge > 0:
 			l.probeAge++
@@ -82,6 +86,8 @@ func (m *Mux) probeLinks(isQuiescent bool) {
 	}
 	if len(links) > 0 && (!isQuiescent || t.tick*len(links)%quiescentRotationTicks < len(links)) {
 		t.probeCount++
-		links[t.probeCount%len(links)].sendProbe()
+		if l := links[t.probeCount%len(links)]; t.findWatch(Peer{l.service, l.node}) == nil {
+			l.sendProbe()
+		}
 	}
 }
