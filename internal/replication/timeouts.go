@@ -36,8 +36,8 @@ func (n *Node) computeTimeouts(measured peerDelays, isQuiescent bool) (t timeout
 	roundTripTimeout := min(limits.DemotionTimeout, time.Duration(limits.TimeoutPerRoundTrip)*measured.roundTrip)
 	t.congestion = min(limits.DemotionTimeout, max(limits.ElectionTimeout, measured.reportedTimeout,
 		time.Duration(limits.TimeoutPerQueueingDelay)*queueingDelay, roundTripTimeout))
-	// Every failover waits for this, and the measured silences extend it, so queueing counts a third (journal/fleet-failovers.md).
-	electionTimeout := max(limits.ElectionTimeout, t.congestion/3, roundTripTimeout)
+	// Every failover waits for this, and the measured silences extend it, so queueing counts half (journal/fleet-failovers.md).
+	electionTimeout := max(limits.ElectionTimeout, t.congestion/2, roundTripTimeout)
 	t.silence = max(electionTimeout, min(2*measured.longestSilence, limits.DemotionTimeout/2))
 	if isQuiescent { // A response can wait for one long tick on each node.
 		t.silence = max(t.silence, electionTimeout+2*limits.ElectionTimeout-limits.HeartbeatInterval)
@@ -51,7 +51,7 @@ func (n *Node) computeTimeouts(measured peerDelays, isQuiescent bool) (t timeout
 	t.replacement = max(t.provedDemotion, limits.ReplacementTimeout)
 	t.crashReplacement = min(t.replacement, max(t.demotion, limits.CrashReplacementTimeout))
 	if t.congestion > 2*limits.ElectionTimeout {
-		t.move = time.Duration(limits.TimeoutsPerMove) * max(2*limits.ElectionTimeout, t.congestion/2, roundTripTimeout)
+		t.move = time.Duration(limits.TimeoutsPerMove) * max(2*limits.ElectionTimeout, electionTimeout)
 	}
 	return t
 }

@@ -32,16 +32,25 @@ func (a *App) ReadCommittedArrivals(ctx context.Context, stream uint64) (Committ
 	if a.inheritedRowCount == 0 {
 		return CommittedArrivals{}, nil
 	}
-	var rows checker.History
+	var rows arrivalRows
 	skippedCount := max(0, a.inheritedRowCount-resumedRowCount)
 	if err := a.kernel.View(ctx, func(ctx context.Context, tx *callkernel.Tx) error {
 		return readRowsAfter(ctx, tx, skippedCount, 0, &rows)
 	}); err != nil {
 		return CommittedArrivals{}, err
 	}
-	committed := findCommittedArrivals(rows, stream, skippedCount > 0)
+	committed := findCommittedArrivals(checker.History(rows), stream, skippedCount > 0)
 	committed.RowCount = a.inheritedRowCount
 	return committed, nil
+}
+
+// arrivalRows is a checker.Recorder that keeps only the rows that findCommittedArrivals reads, since a takeover's load waits for them.
+type arrivalRows checker.History
+
+func (r *arrivalRows) Record(row checker.Event) {
+	if len(*r) == 0 || row.Kind == checker.KindCallRow {
+		*r = append(*r, checker.Event{Kind: row.Kind, Time: row.Time, Number: row.Number, ScheduledAt: row.ScheduledAt})
+	}
 }
 
 func findCommittedArrivals(rows checker.History, stream uint64, hasEarlierRows bool) CommittedArrivals {

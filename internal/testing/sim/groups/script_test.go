@@ -414,3 +414,15 @@ func TestPinnedWriterOutlastsPartitionAndChangesOfTerm(t *testing.T) {
 		assert.EqualValues(t, 1, s.counters["writers"])
 	})
 }
+
+// Commits queue for 10 to 20 ms, as on hosts that are 80% busy.
+func TestFailoverUnderMildCongestionIsAsFastAsWithout(t *testing.T) {
+	runScript(t, 3, func(s *script) {
+		s.startAndConverge()
+		s.network.Latency = world.Latency{Typical: time.Millisecond, Tail: 40 * time.Millisecond}
+		assert.Positive(t, s.countCommits(30*time.Second))
+		t.Log(s.hosts[0].node.GetTimeoutFactor())
+		s.hosts[0].process.Pause()
+		assert.Less(t, s.timeNextCommit(), 1700*time.Millisecond)
+	})
+}

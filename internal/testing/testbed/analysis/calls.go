@@ -73,9 +73,9 @@ type callAnalyzer struct {
 func newCallAnalyzer(manifest *instance.Manifest, ledger *supervisor.Ledger, start time.Time, activations map[string][]activation) *callAnalyzer {
 	a := &callAnalyzer{
 		start: base.NewWallTime(start), measured: span{manifest.WarmUp, manifest.Duration}, runEnd: ledger.EndedAt.Sub(start),
-		faults: make(map[string][]span), backlog: newBacklogAnalyzer(&manifest.Plan), failovers: newFailoverAnalyzer(manifest, activations),
-		majorities: newMajorities(manifest, ledger, start),
+		faults: make(map[string][]span), backlog: newBacklogAnalyzer(&manifest.Plan), majorities: newMajorities(manifest, ledger, start),
 	}
+	a.failovers = newFailoverAnalyzer(manifest, activations, a.majorities)
 	a.stalls = stallAnalyzer{majorities: a.majorities, measured: a.measured, waits: make(map[string]map[string][]span)}
 	a.figures.Goodput = newGoodputFigures(&manifest.Plan, a.majorities)
 	for _, rebuild := range ledger.Rebuilds {
@@ -182,7 +182,7 @@ func (a *callAnalyzer) hasFault(name string, exposure span) bool {
 }
 
 func (a *callAnalyzer) finishFigures() callFigures {
-	a.figures.Backlog, a.figures.Mobility = a.backlog.finishFigures(), a.failovers.finishFigures(a.majorities)
+	a.figures.Backlog, a.figures.Mobility = a.backlog.finishFigures(), a.failovers.finishFigures()
 	a.figures.Stalls = a.stalls.finishFigures()
 	return a.figures
 }

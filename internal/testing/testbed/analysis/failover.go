@@ -86,6 +86,7 @@ type failoverAnalyzer struct {
 	// isComplete says that one host saw all activations and calls.
 	isComplete  bool
 	activations map[string][]activation
+	majorities  *majorities
 	isCallee    map[string]bool
 	// outages holds, by instance, every outage that the calls have to measure.
 	outages map[string][]*outage
@@ -94,9 +95,9 @@ type failoverAnalyzer struct {
 	figures Mobility
 }
 
-func newFailoverAnalyzer(manifest *instance.Manifest, activations map[string][]activation) *failoverAnalyzer {
+func newFailoverAnalyzer(manifest *instance.Manifest, activations map[string][]activation, majorities *majorities) *failoverAnalyzer {
 	a := &failoverAnalyzer{
-		plan: &manifest.Plan, isComplete: manifest.HostCount == 1, activations: activations,
+		plan: &manifest.Plan, isComplete: manifest.HostCount == 1, activations: activations, majorities: majorities,
 		outages: make(map[string][]*outage), isCallee: make(map[string]bool),
 	}
 	for _, planned := range manifest.Instances {
@@ -138,14 +139,15 @@ func (a *failoverAnalyzer) addChange(name string, current *activation) {
 }
 
 // addFault measures the wait for each instance that node ran at the start of event, also if no takeover follows. On several hosts,
-// the callers do not know where an instance runs, so they measure each that the node can have run.
+// the callers do not know where an instance runs, so they measure each of which the node can have had a copy.
 func (a *failoverAnalyzer) addFault(event *scenario.Event, node string) {
 	planned, isPlanned := a.plan.GetNode(node)
 	if !isPlanned || !a.plan.GetService(planned.Service).HasMovableInstances() {
 		return
 	}
 	for _, name := range a.plan.SelectInstances([]string{planned.Service}) {
-		if !a.isComplete || slices.ContainsFunc(a.activations[name], func(current activation) bool {
+		_, hasCopy := a.majorities.limitToCopy(spanSet{always}, name, node).findSpan(event.Start)
+		if !a.isComplete && hasCopy || a.isComplete && slices.ContainsFunc(a.activations[name], func(current activation) bool {
 			return current.node == node && current.containsOffset(event.Start)
 		}) {
 			a.outages[name] = append(a.outages[name], newOutage(name, node, event, event.Start, nil))
@@ -166,10 +168,10 @@ func (a *failoverAnalyzer) visitCall(name string, call waitingCall, otherSideSet
 	}
 }
 
-func (a *failoverAnalyzer) finishFigures(majorities *majorities) Mobility {
+func (a *failoverAnalyzer) finishFigures() Mobility {
 	addOutage := func(current *outage) {
 		duration := current.measureDuration(a.isComplete)
-		withMajority := min(duration, current.measureMajorityDuration(majorities.getSettledTime(current.instance)))
+		withMajority := min(duration, current.measureMajorityDuration(a.majorities.getSettledTime(current.instance)))
 		a.figures.mergeFigures(&Mobility{
 			FailoverMaxSeconds: roundSeconds(duration), FailoverSlowest: current.String(),
 			FailoverWithMajorityMaxSeconds: roundSeconds(withMajority), FailoverWithMajoritySlowest: current.String(),

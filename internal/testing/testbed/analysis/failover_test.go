@@ -1,6 +1,7 @@
 package analysis
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -145,4 +146,33 @@ func TestCallsThatEndUnservedHideNoFailover(t *testing.T) {
 		result := reportTakeovers(t, 1, pause, steps, calls...)
 		assert.Equal(t, []float64{1, 30}, []float64{float64(result.Failovers), result.FailoverMaxSeconds}, name)
 	}
+}
+
+// The 8 nodes have one instance each, and trucks-1 waits from 10 s to 20 s.
+func TestSeveralHostsJudgeAnInstanceByItsPlacedNodes(t *testing.T) {
+	newPlan := func(faults ...scenario.Fault) *scenario.Plan {
+		plan, err := scenario.NewPlan(&scenario.Scenario{
+			Duration: 50 * time.Second, Services: []scenario.Service{{Name: "trucks", Instances: 8, Failover: true}, {Name: "booking", Instances: 1}},
+			Faults: faults, Loads: []scenario.Load{{Schedule: workload.Schedule{{Duration: time.Second}}}},
+		}, 1)
+		require.NoError(t, err)
+		require.NoError(t, plan.PlaceNodes(9, 1))
+		return plan
+	}
+	measure := func(plan *scenario.Plan) [2]float64 {
+		analyzer := newCallAnalyzer(&instance.Manifest{Plan: *plan, HostCount: 9}, &supervisor.Ledger{EndedAt: testStart.Add(time.Minute)}, testStart, nil)
+		analyzer.visitCall(newCall("trucks-1", base.StateDone, 10, 20))
+		mobility := analyzer.finishFigures().Mobility
+		return [2]float64{mobility.FailoverMaxSeconds, mobility.FailoverWithMajorityMaxSeconds}
+	}
+	plan := newPlan()
+	placed := plan.ListPlacedNodes(plan.GetService("trucks"))["trucks-1"]
+	others := slices.DeleteFunc(plan.SelectNodes([]string{"trucks"}), func(node string) bool { return slices.Contains(placed, node) })
+	assert.Equal(t, [2]float64{0, 0}, measure(newPlan(newFault(scenario.Kill, 10, 20, others...))))
+	assert.Equal(t, [2]float64{10, 10}, measure(newPlan(newFault(scenario.Partition, 10, 20, placed[1], others[0]))))
+	assert.Equal(t, [2]float64{10, 0}, measure(newPlan(newFault(scenario.Partition, 10, 20, placed[:2]...))))
+
+	plan = newPlan(newFault(scenario.Pause, 10, 20, placed[0]))
+	plan.AddExternalFault(placed[1:2], time.Second, 0)
+	assert.Equal(t, [2]float64{10, 0}, measure(plan), "a destroyed node never returns")
 }

@@ -140,10 +140,10 @@ func (m *majorities) findMajorityTime(planned scenario.Instance, minAge time.Dur
 		for index, partition := range partitions {
 			if cut := getEventSpan(&partition); slices.Contains(partition.Nodes, node) {
 				connected = connected.subtractSpans(cut)
-				sides[index] = append(sides[index], m.limitToCopy(uptime.delayStarts(minAge), planned, node).intersectWith(spanSet{cut})...)
+				sides[index] = append(sides[index], m.limitToCopy(uptime.delayStarts(minAge), planned.Name, node).intersectWith(spanSet{cut})...)
 			}
 		}
-		sides[len(partitions)] = append(sides[len(partitions)], m.limitToCopy(connected.delayStarts(minAge), planned, node)...)
+		sides[len(partitions)] = append(sides[len(partitions)], m.limitToCopy(connected.delayStarts(minAge), planned.Name, node)...)
 	}
 	if m.isMultiHost { // The callers on the other hosts cannot reach a majority among the targets of a partition.
 		sides = sides[len(partitions):]
@@ -158,10 +158,10 @@ func (m *majorities) findMajorityTime(planned scenario.Instance, minAge time.Dur
 	return total
 }
 
-// limitToCopy returns the part of uptime in which node was one of the nodes of planned. Where the disks are unknown,
+// limitToCopy returns the part of uptime in which node had a copy of the instance called name. Where the disks are unknown,
 // every node of the service counts, which expects more of the instance and never less.
-func (m *majorities) limitToCopy(uptime spanSet, planned scenario.Instance, node string) spanSet {
-	if copies, isKnown := m.copies[planned.Name]; isKnown {
+func (m *majorities) limitToCopy(uptime spanSet, name, node string) spanSet {
+	if copies, isKnown := m.copies[name]; isKnown {
 		return uptime.intersectWith(copies[node])
 	}
 	return uptime

@@ -165,3 +165,21 @@ func TestFaultsThatDoNotSuitTheirServiceAreRefused(t *testing.T) {
 		require.ErrorContains(t, err, expected)
 	}
 }
+
+func TestNoZoneHasTwoReplicasOfAnInstance(t *testing.T) {
+	plan := buildPlan(t, "fleet", 1)
+	require.NoError(t, plan.PlaceNodes(100, 3))
+	for hostIndex := range 100 {
+		require.InDelta(t, 6, len(plan.ListHostNodes(hostIndex)), 1)
+	}
+	for _, service := range plan.Services {
+		for name, placed := range plan.ListPlacedNodes(service) {
+			zones := map[string]bool{}
+			for _, nodeName := range placed {
+				node, _ := plan.GetNode(nodeName)
+				zones[node.Zone] = true
+			}
+			require.Len(t, zones, service.GetReplicaCount(), name)
+		}
+	}
+}
