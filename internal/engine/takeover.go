@@ -51,8 +51,10 @@ func GetRefusedSchemaVersion(cause error) (version int, ok bool) {
 	return int(refused), ok
 }
 
-// Announce connects to every peer in the channel table, which may still be waiting for the previous leader. It does not block.
-func (e *Engine) Announce() { e.post(notice(func() { e.machine.AnnounceTakeover() })) }
+// Announce connects to every peer in the channel table, which may still be waiting for the previous leader.
+func (e *Engine) Announce(ctx context.Context) error {
+	return e.Apply(ctx, (*protocol.Machine).AnnounceTakeover)
+}
 
 // prepareMeta adapts the stored meta of a replicated database to a new leader. fileIdentity is that of the local file.
 // It reports whether the group vouches for the database.

@@ -228,3 +228,21 @@ func TestPeerThatResumesIsNotBehindBrokenLink(t *testing.T) {
 		assert.Zero(t, f.runContactTicks(service, 10*time.Second))
 	})
 }
+
+// The first node is cut off from the peer and from the reporter's reports, so its probes have backed off when the partition heals.
+func TestHealedPartitionIsNoBrokenLink(t *testing.T) {
+	for length := time.Second; length < 5*time.Second; length += tickInterval {
+		runFixture(t, func(f *fixture) {
+			service, peers := f.startContactNodes(1)
+			peers[0].CheckContacts(nil, 2, true)
+			service[0].droppedPeer = "b-0"
+			for range length / tickInterval {
+				f.Sleep(tickInterval)
+				service[0].report, _ = service[0].CheckContacts(nil, 1, false)
+				service[1].report, _ = service[1].CheckContacts([]mux.ContactReport{service[0].report}, 1, false)
+			}
+			service[0].droppedPeer = ""
+			assert.Zero(t, f.runContactTicks(service, 10*time.Second), "length %v", length)
+		})
+	}
+}

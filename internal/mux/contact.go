@@ -118,6 +118,16 @@ func (m *Mux) hasMissedTicks() bool {
 	return m.contacts.tickDeadline != 0 && m.options.Scheduler.Now().Monotonic > m.contacts.tickDeadline
 }
 
+func (m *Mux) noteTick(isQuiescent bool) {
+	t := &m.contacts
+	if m.hasMissedTicks() {
+		t.notePause()
+	}
+	if t.tickDeadline = 0; !isQuiescent {
+		t.tickDeadline = m.options.Scheduler.Now().Monotonic + stoppedTickTime
+	}
+}
+
 // getAnswerTicks returns how many ticks, skipped ones excluded, stand for one of a peer with answerFactor.
 func (m *Mux) getAnswerTicks(answerFactor int) int { return max(answerFactor/m.timeoutFactor, 1) }
 
@@ -223,12 +233,7 @@ func (m *Mux) canDial(target string) bool {
 func (m *Mux) CheckContacts(others []ContactReport, timeoutFactor int, isQuiescent bool) (own ContactReport, broken []Peer) {
 	m.update(func(due *events) {
 		t := &m.contacts
-		if m.hasMissedTicks() {
-			t.notePause()
-		}
-		if t.tickDeadline = 0; !isQuiescent {
-			t.tickDeadline = m.options.Scheduler.Now().Monotonic + stoppedTickTime
-		}
+		m.noteTick(isQuiescent)
 		if m.timeoutFactor = timeoutFactor; !t.admitTick(timeoutFactor) {
 			if t.skippedCount > 2*max(t.interval, timeoutFactor) { // Its factors no longer cover its age.
 				t.report.Reached = nil
@@ -302,11 +307,14 @@ func (m *Mux) watchReportedPeers(others []ContactReport) (isRequested map[Peer]b
 	for _, w := range t.watches {
 		wasReached := w.reachedFactor > 0
 		w.reachedFactor = reachedFactors[w.Peer]
-		// A peer that has been down for a while may only just have returned, so its test starts again.
-		if w.reachedFactor > 0 && !wasReached && w.silence > m.getTestTicks(w)+1 {
-			w.restartTest(silentTicks)
-		} else if w.reachedFactor == 0 {
+		switch testTicks := m.getTestTicks(w); {
+		case w.reachedFactor == 0:
 			w.firstDialFailure, w.lastDialFailure = 0, 0
+		case wasReached: // The test continues.
+		case w.silence > testTicks+1: // A peer that has been down for a while may only just have returned.
+			w.restartTest(silentTicks)
+		case w.probeCount > unreachableTicks: // The latest probe may precede its return.
+			w.restartTest(max(testTicks-unreachableTicks, silentTicks))
 		}
 	}
 	return isRequested
@@ -345,10 +353,13 @@ func (m *Mux) continueWatch(w *watch, isRequested bool, due *events) bool {
 	return true
 }
 
-// admitProbe reports whether a probe of w is due. The interval doubles once a whole test has passed without an answer.
+// admitProbe reports whether a probe of w is due. Outside a test, the interval doubles after unreachableTicks unanswered probes.
 func (m *Mux) admitProbe(w *watch) bool {
-	backoff := min(1<<min(max(w.probeCount-unreachableTicks, 0), maxProbeTicks), maxProbeTicks)
-	if w.probedAt != 0 && m.contacts.tick-w.probedAt < max(m.getAnswerTicks(w.answerFactor), backoff) {
+	interval := m.getAnswerTicks(max(w.answerFactor, w.reachedFactor))
+	if isTested := w.reachedFactor > 0 && !w.isBroken; !isTested && w.probeCount > unreachableTicks {
+		interval = max(interval, min(1<<min(w.probeCount-unreachableTicks, maxProbeTicks), maxProbeTicks))
+	}
+	if w.probedAt != 0 && m.contacts.tick-w.probedAt < interval {
 		return false
 	}
 	w.probeCount, w.probedAt = w.probeCount+1, m.contacts.tick

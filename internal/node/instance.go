@@ -260,12 +260,11 @@ func (n *Node) runInstance(ctx context.Context, started *instance, opened *engin
 	n.mutex.Unlock()
 	kernel.current.Store(opened)
 	n.enterPhase(started, opened, phaseSetup, kernel)
-	opened.Announce() // The handshakes overlap the commits of Setup and Start.
 	handle, err := n.callSetup(ctx, kernel)
 	if err != nil {
 		return fmt.Errorf("NodeConfig.Setup: %w", err)
 	}
-	if err := kernel.Start(ctx); err != nil {
+	if err := cmp.Or(kernel.Start(ctx), opened.Announce(ctx)); err != nil {
 		return err
 	}
 	n.markStarted(kernel, opened, handle)

@@ -11,12 +11,13 @@ const (
 
 // AnnounceTakeover dials every peer that has a channel. One whose connection to a silent leader is still open would
 // otherwise wait for its timeout.
-func (m *Machine) AnnounceTakeover() {
+func (m *Machine) AnnounceTakeover() error {
 	for _, p := range m.listPeers() {
 		if _, isListed := m.directory.GetInstance(p.name); isListed && p.getLiveChannel() != nil {
 			m.requestConnection(p)
 		}
 	}
+	return nil
 }
 
 // RaiseSchemaVersion keeps nodes with a lower version from running the instance.

@@ -419,9 +419,8 @@ func TestPinnedWriterOutlastsPartitionAndChangesOfTerm(t *testing.T) {
 func TestFailoverUnderMildCongestionIsAsFastAsWithout(t *testing.T) {
 	runScript(t, 3, func(s *script) {
 		s.startAndConverge()
-		s.network.Latency = world.Latency{Typical: time.Millisecond, Tail: 40 * time.Millisecond}
+		s.network.Latency = world.Latency{Typical: 4 * time.Millisecond, Tail: 100 * time.Millisecond}
 		assert.Positive(t, s.countCommits(30*time.Second))
-		t.Log(s.hosts[0].node.GetTimeoutFactor())
 		s.hosts[0].process.Pause()
 		assert.Less(t, s.timeNextCommit(), 1700*time.Millisecond)
 	})

@@ -172,7 +172,7 @@ func TestSeveralHostsJudgeAnInstanceByItsPlacedNodes(t *testing.T) {
 	assert.Equal(t, [2]float64{10, 10}, measure(newPlan(newFault(scenario.Partition, 10, 20, placed[1], others[0]))))
 	assert.Equal(t, [2]float64{10, 0}, measure(newPlan(newFault(scenario.Partition, 10, 20, placed[:2]...))))
 
-	plan = newPlan(newFault(scenario.Pause, 10, 20, placed[0]))
+	plan = newPlan(newFault(scenario.Kill, 10, 10, placed[0]))
 	plan.AddExternalFault(placed[1:2], time.Second, 0)
-	assert.Equal(t, [2]float64{10, 0}, measure(plan), "a destroyed node never returns")
+	assert.Equal(t, [2]float64{10, 0}, measure(plan), "a destroyed node never returns, and a restart takes time")
 }

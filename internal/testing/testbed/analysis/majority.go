@@ -49,7 +49,8 @@ func newMajorities(manifest *instance.Manifest, ledger *supervisor.Ledger, start
 		var downtimes []span
 		for _, event := range manifest.ListEvents(node.Name) {
 			if event.Kind == scenario.Pause || event.Kind == scenario.External || event.Kind.StopsProcess() && !isRecorded {
-				downtimes = append(downtimes, getEventSpan(event))
+				// A process that is restarted at once is down too.
+				downtimes = append(downtimes, span{event.Start, max(getEventSpan(event).end, event.Start+time.Millisecond)})
 			}
 		}
 		m.uptimes[node.Name] = joinSpans(lifetimes[node.Name]...).subtractSpans(downtimes...)
