@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync"
 
+	"github.com/gulmarfreight/callkernel/internal/engine"
 	"github.com/gulmarfreight/callkernel/internal/node"
 )
 
@@ -84,7 +85,7 @@ func (k *Kernel) CheckHealth() error { return k.engine.CheckHealth() }
 // matches ErrSyncFailed. A panic or runtime.Goexit in fn is returned as [ErrPanic]. If fn changes
 // more than 256 MiB of the database, it fails with [ErrTransactionTooLarge].
 func (k *Kernel) Update(ctx context.Context, fn TxFunc) error {
-	return k.engine.Update(ctx, adaptTxFunc(fn))
+	return k.engine.UpdateFrom(ctx, engine.GetSource(fn), adaptTxFunc(fn))
 }
 
 // Migrate is [Kernel.Update] for changes of the service's schema. It follows SQLite's procedure for them

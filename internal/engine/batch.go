@@ -220,15 +220,15 @@ func (e *Engine) startsBatch(next input) bool {
 // applyInput applies current[0].
 func (e *Engine) applyInput(current []input) {
 	var startedAt time.Duration
-	if e.queue.needsCharge() {
+	if e.queue.clients.needsCharge() {
 		startedAt = e.scheduler.Now().Monotonic
 	}
 	e.options.Environment.ChargeWork(base.WorkInput, 1)
 	e.running.input = current
 	current[0].apply(e)
 	e.running.input = nil
-	if e.queue.needsCharge() {
-		e.queue.chargeDuration(e.scheduler.Now().Monotonic - startedAt)
+	if e.queue.clients.needsCharge() {
+		e.queue.clients.chargeDuration(e.scheduler.Now().Monotonic - startedAt)
 	}
 }
 

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -19,26 +20,23 @@ const (
 	classNetwork
 	// classAttempt holds the operations of long handlers and abort hooks.
 	classAttempt
-	// classClient holds the application's transactions and waits. Each has a task of its own, so any order is valid.
+	// classClient holds the application's transactions and waits.
 	classClient
 	classCount
 )
 
-// maxFIFODelay is the wait up to which classClient is served in order of arrival.
-const maxFIFODelay = 50 * time.Millisecond
-
 // inputQueue orders the inputs that the writer has taken from the inbox (journal/input-fairness.md).
 //
-// The classes take turns, so a burst in one delays another by at most one input per input. A frame holds many
-// results, acks or cancels, so that favors the work that finishes calls. Taking an input costs constant time.
+// The classes take turns, so a burst in one delays another by at most one input per input. A frame holds many results,
+// acks or cancels, so that favors the work that finishes calls. The cost of taking an input does not depend on their number.
 //
 // Invariants:
-//   - Each class keeps its order, except that a delayed classClient is served from both ends. Those get equal time,
-//     so a burst of large transactions leaves half of the writer to later small ones.
+//   - Each class keeps its order, except for classClient.
 //   - No input overtakes a peer's Hello, which may prove that the database has lost commits (G8).
 //   - No input of classControl overtakes one of classClient, so a shutdown follows the transactions before it.
 type inputQueue struct {
-	classes [classCount]deque.Deque[queuedInput]
+	classes [classClient]deque.Deque[queuedInput]
+	clients clientQueue
 	// hellos holds the numbers of the queued frames that contain a peer's Hello.
 	hellos     deque.Deque[uint64]
 	lastNumber uint64
@@ -46,10 +44,6 @@ type inputQueue struct {
 	length     int
 	// now is the time at which the latest inputs were queued.
 	now time.Duration
-	// frontExcess is how much longer the front of a delayed classClient has been served than its back.
-	frontExcess time.Duration
-	// chargeSign is 1 if the latest pop chose that front, -1 if it chose that back, and otherwise 0.
-	chargeSign int
 }
 
 type queuedInput struct {
@@ -62,7 +56,11 @@ type queuedInput struct {
 func (q *inputQueue) push(in input) {
 	q.lastNumber++
 	q.length++
-	q.classes[getInputClass(in)].PushBack(queuedInput{in, q.lastNumber, q.now})
+	if class, queued := getInputClass(in), (queuedInput{in, q.lastNumber, q.now}); class == classClient {
+		q.clients.push(queued)
+	} else {
+		q.classes[class].PushBack(queued)
+	}
 	if containsPeerHello(in) {
 		q.hellos.PushBack(q.lastNumber)
 	}
@@ -74,40 +72,34 @@ func (q *inputQueue) pop() input {
 	for !q.isEligible(q.lastClass) {
 		q.lastClass = (q.lastClass + 1) % classCount
 	}
-	q.length, q.chargeSign = q.length-1, 0
-	inputs := &q.classes[q.lastClass]
-	if q.lastClass == classClient && q.now-inputs.Front().queuedAt > maxFIFODelay && !q.followsHello(inputs.Back()) {
-		if q.frontExcess > 0 {
-			q.frontExcess, q.chargeSign = q.frontExcess-1, -1
-			return inputs.PopBack().input
-		}
-		q.frontExcess, q.chargeSign = q.frontExcess+1, 1
+	q.length, q.clients.uncharged = q.length-1, nil
+	if q.lastClass == classClient {
+		return q.clients.pop(q.now, q.getMaxNumber())
 	}
-	next := inputs.PopFront()
+	next := q.classes[q.lastClass].PopFront()
 	if q.hellos.Len() > 0 && q.hellos.Front() == next.number {
 		q.hellos.PopFront()
 	}
 	return next.input
 }
 
-// needsCharge reports whether the duration of the latest popped input affects the order.
-func (q *inputQueue) needsCharge() bool { return q.chargeSign != 0 }
-
-// chargeDuration takes that duration. A single long transaction excludes its end for at most maxFIFODelay.
-func (q *inputQueue) chargeDuration(duration time.Duration) {
-	q.frontExcess, q.chargeSign = max(min(q.frontExcess+time.Duration(q.chargeSign)*duration, maxFIFODelay), -maxFIFODelay), 0
-}
-
 func (q *inputQueue) isEligible(class inputClass) bool {
-	inputs, clients := &q.classes[class], &q.classes[classClient]
-	if inputs.Len() == 0 || q.followsHello(inputs.Front()) {
+	if class == classClient {
+		return q.clients.length > 0 && q.clients.getOldestNumber() <= q.getMaxNumber()
+	}
+	inputs := &q.classes[class]
+	if inputs.Len() == 0 || inputs.Front().number > q.getMaxNumber() {
 		return false
 	}
-	return class != classControl || clients.Len() == 0 || inputs.Front().number < clients.Front().number
+	return class != classControl || q.clients.length == 0 || inputs.Front().number < q.clients.getOldestNumber()
 }
 
-func (q *inputQueue) followsHello(queued queuedInput) bool {
-	return q.hellos.Len() > 0 && q.hellos.Front() < queued.number
+// getMaxNumber returns the highest number of an input that would overtake no Hello.
+func (q *inputQueue) getMaxNumber() uint64 {
+	if q.hellos.Len() == 0 {
+		return math.MaxUint64
+	}
+	return q.hellos.Front()
 }
 
 // getOldestTime returns when the oldest input of classNetwork or classAttempt was queued, or 0 if there is none. Those

@@ -69,8 +69,25 @@ func TestBothEndsOfDelayedTransactionsGetEqualTime(t *testing.T) {
 	counts := map[time.Duration]int{}
 	for range 55 {
 		duration := durations[queue.pop()]
-		queue.chargeDuration(duration)
+		queue.clients.chargeDuration(duration)
 		counts[duration]++
 	}
 	require.Equal(t, map[time.Duration]int{10 * time.Millisecond: 5, time.Millisecond: 50}, counts)
+}
+
+func TestBurstOfOneSourceDelaysNoOtherSource(t *testing.T) {
+	var queue inputQueue
+	const burstSource, otherSource = 1, 2
+	for index := range 1000 {
+		if queue.push(&operation{class: classClient, source: burstSource}); index/10 == 50 {
+			queue.push(&operation{class: classClient, source: otherSource})
+		}
+	}
+	queue.now += 2 * maxFIFODelay
+	counts := map[Source]int{}
+	for range 20 {
+		counts[queue.pop().(*operation).source]++
+		queue.clients.chargeDuration(time.Millisecond)
+	}
+	require.Equal(t, map[Source]int{burstSource: 10, otherSource: 10}, counts)
 }

@@ -16,6 +16,7 @@ type operation struct {
 	// complete is called, then or later.
 	afterCommit func(*operation)
 	class       inputClass
+	source      Source
 	// mayDetach lets the submitter return while the operation's commit waits for a majority. The operation must then
 	// write nothing that the submitter still reads.
 	mayDetach bool

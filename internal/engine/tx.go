@@ -60,14 +60,23 @@ func (u *update) run() error {
 }
 
 // Update runs fn in the next group commit.
-func (e *Engine) Update(ctx context.Context, fn TxFunc) error { return e.submitUpdate(ctx, fn, false) }
+func (e *Engine) Update(ctx context.Context, fn TxFunc) error {
+	return e.UpdateFrom(ctx, GetSource(fn), fn)
+}
+
+// UpdateFrom is Update for an fn that wraps the function of source.
+func (e *Engine) UpdateFrom(ctx context.Context, source Source, fn TxFunc) error {
+	return e.submitUpdate(ctx, source, fn, false)
+}
 
 // Migrate is Update with foreign keys checked at the end of fn instead of enforced.
-func (e *Engine) Migrate(ctx context.Context, fn TxFunc) error { return e.submitUpdate(ctx, fn, true) }
+func (e *Engine) Migrate(ctx context.Context, fn TxFunc) error {
+	return e.submitUpdate(ctx, GetSource(fn), fn, true)
+}
 
-func (e *Engine) submitUpdate(ctx context.Context, fn TxFunc, isMigration bool) error {
+func (e *Engine) submitUpdate(ctx context.Context, source Source, fn TxFunc, isMigration bool) error {
 	u := updatePool.Get()
-	u.change, u.class, u.engine, u.ctx, u.fn = u.run, classClient, e, ctx, fn
+	u.change, u.class, u.source, u.engine, u.ctx, u.fn = u.run, classClient, source, e, ctx, fn
 	u.mayDetach, u.isMigration, u.startsBatch = true, isMigration, isMigration
 	err := e.execute(ctx, &u.operation)
 	// Without a commit, nothing shows that fn has read the latest state.

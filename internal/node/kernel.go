@@ -267,9 +267,9 @@ func (k *Kernel) GetStats(ctx context.Context) (stats base.Stats, err error) {
 	return stats, err
 }
 
-// Update implements engine.Engine.Update.
-func (k *Kernel) Update(ctx context.Context, fn engine.TxFunc) error {
-	return k.run(ctx, func(current *engine.Engine) error { return current.Update(ctx, fn) })
+// UpdateFrom implements engine.Engine.UpdateFrom.
+func (k *Kernel) UpdateFrom(ctx context.Context, source engine.Source, fn engine.TxFunc) error {
+	return k.run(ctx, func(current *engine.Engine) error { return current.UpdateFrom(ctx, source, fn) })
 }
 
 // Migrate implements engine.Engine.Migrate.
