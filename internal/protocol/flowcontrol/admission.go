@@ -180,7 +180,7 @@ func (a *Admission[T]) Reconcile(now time.Duration, limits Limits, load Load, ou
 		// The Demand that ends a turn may be in the queue, or in a socket if this process has been stopped.
 		a.expireTurns(a.nextPollAt-load.QueueDelay, output)
 		a.nextPollAt = now + pollInterval
-		a.throttle.liftFlows(now, a.method, a.starts.estimateCount(now, pollInterval), output)
+		a.liftThrottles(now, output)
 	}
 	allowedTasks := max(min(a.estimateRunQueueLimit(now), load.BatchSize), minDemandCalls)
 	writerPressure := getPressure(load.QueueDelay, writerQueueBatches*max(load.BatchDuration, time.Millisecond))
@@ -228,7 +228,8 @@ func (a *Admission[T]) expireTurns(now time.Duration, output Output[T]) {
 
 // grantTurns serves the waiting flows in turn, until the open turns and excessTasks fill the window.
 func (a *Admission[T]) grantTurns(now time.Duration, limits Limits, excessTasks int, output Output[T]) {
-	share, isPaced := max(a.window.calls/len(a.flows), 1), a.isPaced(now)
+	windowCalls := max(a.window.calls, minCallsPerFrame*a.load.FrameCount)
+	share, isPaced := max(windowCalls/len(a.flows), 1), a.isPaced(now)
 	for a.waiting.Len() > 0 && (!isPaced || now >= a.pacer.nextGrantAt) {
 		f := a.waiting.Front()
 		hasShare := f.turns.Len() > 0 && (!f.isPipelined || f.reserved.Calls >= share)
@@ -240,7 +241,7 @@ func (a *Admission[T]) grantTurns(now time.Duration, limits Limits, excessTasks 
 		demand := Demand{Calls: max(f.demand.Calls, minDemandCalls), RequestBytes: f.demand.RequestBytes}
 		credit := limits.SizeTurn(demand, a.getTurnCalls(f, now, limits, share))
 		usedCalls := a.reserved.Calls + a.turnCount*turnOverheadCalls + excessTasks
-		if usedCalls > 0 && usedCalls+credit.Calls > a.window.calls {
+		if usedCalls > 0 && usedCalls+credit.Calls > windowCalls {
 			a.window.isLimiting = true
 			return
 		}
@@ -270,10 +271,11 @@ func (a *Admission[T]) startTurn(f *Flow[T], credit wire.Credit, now time.Durati
 // getTurnCalls divides the calls that start in a round among the callers. A turn exceeds TypicalTurnCalls only if
 // the window is large and no pacing applies.
 func (a *Admission[T]) getTurnCalls(f *Flow[T], now time.Duration, limits Limits, share int) int {
-	round, minCalls := firstRoundDuration, 1
+	round, minCalls := firstRoundDuration, a.load.FrameCount
 	if f.hasTurn {
-		round, minCalls = roundDuration, clamp(a.slowStarts.estimateCount(now, minTurnDuration), 1, min(TypicalTurnCalls/2, limits.Window.Calls))
+		round, minCalls = roundDuration, max(minCalls, a.slowStarts.estimateCount(now, minTurnDuration))
 	}
+	minCalls = clamp(minCalls, 1, min(TypicalTurnCalls/2, limits.Window.Calls))
 	if a.isPaced(now) {
 		share = TypicalTurnCalls
 	} else if f.isPipelined {

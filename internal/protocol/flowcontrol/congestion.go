@@ -9,6 +9,9 @@ const (
 	writerQueueBatches = 3
 	// The target of the frames in one batch is 1/frameBatchDivisor of its size.
 	frameBatchDivisor = 8
+	// The window has at least minCallsPerFrame for each frame of the latest batch. Handshakes, acks and fresh calls cause a
+	// queue that no smaller window shortens, and would otherwise displace the turns, whose calls cost the least.
+	minCallsPerFrame = 8
 	// Beyond longRoundTrip, doubling would take many seconds to reach the bandwidth-delay product.
 	longRoundTrip     = 200 * time.Millisecond
 	longRoundTripGain = 3

@@ -84,7 +84,8 @@ func (d Demand) Add(other Demand) Demand {
 type WriterLoad struct {
 	// QueueDelay is the age of the oldest frame or operation of an attempt that the batch has left in the queue, or 0.
 	QueueDelay time.Duration
-	// FrameCount is the number of frames that it has applied.
+	// StartedAt is when it began, and FrameCount the number of frames that it has applied.
+	StartedAt  time.Duration
 	FrameCount int
 	// BatchSize and BatchDuration are its limits, which grow with the duration of a commit.
 	BatchSize     int

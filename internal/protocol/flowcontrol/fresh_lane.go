@@ -5,6 +5,7 @@ import (
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/deque"
+	"github.com/gulmarfreight/callkernel/internal/protocol/routing"
 	"github.com/gulmarfreight/callkernel/internal/wire"
 )
 
@@ -24,6 +25,8 @@ const (
 	maxLiftDelay     = 500 * time.Millisecond
 	// firstLiftDivisor gives the fraction of the throttles that are lifted first. It doubles with each poll.
 	firstLiftDivisor = 32
+	// minSampleCalls is the least number of fresh calls from which the rate of all callers is extrapolated.
+	minSampleCalls = 32
 )
 
 // throttle bounds the delay of the fresh lane. Windows alone cannot: a thousand callers with one call each are a
@@ -33,12 +36,24 @@ type throttle[T any] struct {
 	// flows holds the throttled flows, oldest first, and some that have closed since.
 	flows    deque.Deque[*Flow[T]]
 	pressure int
+	// batchCallCount counts the fresh calls since pressure was observed.
+	batchCallCount int
 	// aboveTargetSince is 0 while the queue is within its target.
 	aboveTargetSince time.Duration
 	isCongested      bool
 	congestedAt      time.Duration
-	// liftCount is the size of the latest group, or 0 after congestion.
-	liftCount int
+	sample           liftSample
+}
+
+// liftSample measures the fresh calls of the flows that were lifted since the latest congestion.
+type liftSample struct {
+	// groupSize and liftedAt describe the latest group.
+	groupSize int
+	liftedAt  time.Duration
+	flowCount int
+	// callCount calls were made in flowTime, which is summed over the flows.
+	callCount int
+	flowTime  time.Duration
 }
 
 type flowThrottle struct {
@@ -46,8 +61,14 @@ type flowThrottle struct {
 	throttledAt time.Duration
 }
 
+// getFreshPressure takes the queues that the latest batch has left, and that batch itself. A writer with slow commits
+// applies its whole queue in one long batch, which a throttle shortens if the calls came in many frames.
 func (a *Admission[T]) getFreshPressure(now time.Duration, limits Limits) int {
 	return max(
+		min(
+			getPressure(now-a.load.StartedAt, runQueueDelay+a.load.BatchDuration/2),
+			getPressure(min(a.load.FrameCount, a.throttle.batchCallCount), TypicalTurnCalls),
+		),
 		getPressure(a.load.QueueDelay, runQueueDelay+2*a.load.BatchDuration),
 		getPressure(a.load.FreshTasks, a.estimateRunQueueLimit(now)+limits.Standing.Calls),
 	)
@@ -55,7 +76,10 @@ func (a *Admission[T]) getFreshPressure(now time.Duration, limits Limits) int {
 
 // ReceiveFreshCall returns the Throttle that answers a call in the fresh lane, or nil. getFlow returns the call's flow.
 func (a *Admission[T]) ReceiveFreshCall(getFlow func() *Flow[T], now time.Duration) *wire.Throttle {
-	if a.lastFreshCallAt = now; !a.throttle.isCongested {
+	a.lastFreshCallAt = now
+	a.throttle.batchCallCount++
+	if !a.throttle.isCongested {
+		a.throttle.sample.callCount++
 		return nil
 	}
 	f := getFlow()
@@ -97,27 +121,41 @@ func (t *throttle[T]) isIdle() bool { return t.aboveTargetSince == 0 && t.flows.
 func (t *throttle[T]) hasShortQueue() bool { return t.pressure < fullPressure/2 }
 
 func (t *throttle[T]) observePressure(now time.Duration, pressure int) {
-	if t.pressure = pressure; pressure <= fullPressure {
-		t.aboveTargetSince, t.isCongested = 0, false
+	if t.pressure, t.batchCallCount = pressure, 0; pressure <= fullPressure {
+		t.aboveTargetSince, t.isCongested = 0, t.isCongested && t.flows.Len() > 0
 		return
 	}
 	t.aboveTargetSince = base.PickEarliest(t.aboveTargetSince, now)
-	if t.isCongested = t.flows.Len() > 0 || now-t.aboveTargetSince >= congestionDuration; t.isCongested {
-		t.congestedAt, t.liftCount = now, 0
+	if t.flows.Len() > 0 || now-t.aboveTargetSince >= congestionDuration {
+		t.noteCongestion(now)
 	}
 }
 
-// liftFlows runs once per pollInterval, in which startCount calls start. Each flow that it lifts brings about one call.
-func (t *throttle[T]) liftFlows(now time.Duration, method base.MethodName, startCount int, output Output[T]) {
+func (t *throttle[T]) noteCongestion(now time.Duration) {
+	t.isCongested, t.congestedAt, t.sample = true, now, liftSample{}
+}
+
+// liftThrottles runs once per pollInterval. A group is lifted only after the previous one has had the time to send its calls.
+func (a *Admission[T]) liftThrottles(now time.Duration, output Output[T]) {
+	t, sample := &a.throttle, &a.throttle.sample
 	delay := min(minLiftDelay+time.Duration(t.flows.Len())*liftDelayPerFlow, maxLiftDelay)
-	if t.flows.Len() == 0 || !t.hasShortQueue() || now-t.congestedAt < delay {
+	if t.flows.Len() == 0 || !t.hasShortQueue() || now-t.congestedAt < delay || now-sample.liftedAt < min(a.turnaround, maxLiftDelay) {
 		return
 	}
-	t.liftCount = clamp(2*t.liftCount, max(t.flows.Len()/firstLiftDivisor, 1), startCount)
-	for remaining := t.liftCount; remaining > 0 && t.flows.Len() > 0; {
+	if sample.flowCount > 0 && sample.callCount >= minSampleCalls && a.waiting.Len() > 0 {
+		flowTime := sample.flowTime / time.Duration(sample.flowCount+t.flows.Len())
+		if sample.callCount > a.slowStarts.estimateCount(now, flowTime) {
+			t.noteCongestion(now)
+			return
+		}
+	}
+	sample.groupSize = clamp(2*sample.groupSize, max(t.flows.Len()/firstLiftDivisor, 1), a.starts.estimateCount(now, pollInterval))
+	sample.flowTime += time.Duration(sample.flowCount)*(now-sample.liftedAt) + time.Duration(sample.groupSize)*routing.RecentCallAge
+	sample.flowCount, sample.liftedAt, t.isCongested = sample.flowCount+sample.groupSize, now, false
+	for remaining := sample.groupSize; remaining > 0 && t.flows.Len() > 0; {
 		if f := t.flows.PopFront(); f.isThrottled {
 			f.isThrottled = false
-			output.Send(f.connection, &wire.Throttle{Method: method})
+			output.Send(f.connection, &wire.Throttle{Method: a.method})
 			remaining--
 		}
 	}
