@@ -180,7 +180,7 @@ func (a *Admission[T]) Reconcile(now time.Duration, limits Limits, load Load, ou
 		// The Demand that ends a turn may be in the queue, or in a socket if this process has been stopped.
 		a.expireTurns(a.nextPollAt-load.QueueDelay, output)
 		a.nextPollAt = now + pollInterval
-		a.liftThrottles(now, output)
+		a.throttle.liftFlows(now, a.method, a.starts.estimateCount(now, pollInterval), output)
 	}
 	allowedTasks := max(min(a.estimateRunQueueLimit(now), load.BatchSize), minDemandCalls)
 	writerPressure := getPressure(load.QueueDelay, writerQueueBatches*max(load.BatchDuration, time.Millisecond))
@@ -228,7 +228,7 @@ func (a *Admission[T]) expireTurns(now time.Duration, output Output[T]) {
 
 // grantTurns serves the waiting flows in turn, until the open turns and excessTasks fill the window.
 func (a *Admission[T]) grantTurns(now time.Duration, limits Limits, excessTasks int, output Output[T]) {
-	windowCalls := max(a.window.calls, minCallsPerFrame*a.load.FrameCount)
+	windowCalls := a.window.getCalls(a.load.WriterLoad)
 	share, isPaced := max(windowCalls/len(a.flows), 1), a.isPaced(now)
 	for a.waiting.Len() > 0 && (!isPaced || now >= a.pacer.nextGrantAt) {
 		f := a.waiting.Front()
@@ -269,7 +269,7 @@ func (a *Admission[T]) startTurn(f *Flow[T], credit wire.Credit, now time.Durati
 }
 
 // getTurnCalls divides the calls that start in a round among the callers. A turn exceeds TypicalTurnCalls only if
-// the window is large and no pacing applies.
+// the window is large and no pacing applies. The more frames the writer applies, the more calls it has at least.
 func (a *Admission[T]) getTurnCalls(f *Flow[T], now time.Duration, limits Limits, share int) int {
 	round, minCalls := firstRoundDuration, a.load.FrameCount
 	if f.hasTurn {

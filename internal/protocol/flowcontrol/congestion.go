@@ -9,8 +9,8 @@ const (
 	writerQueueBatches = 3
 	// The target of the frames in one batch is 1/frameBatchDivisor of its size.
 	frameBatchDivisor = 8
-	// The window has at least minCallsPerFrame for each frame of the latest batch. Handshakes, acks and fresh calls cause a
-	// queue that no smaller window shortens, and would otherwise displace the turns, whose calls cost the least.
+	// While the writer's queue is within maxFloorDelay, the window has minCallsPerFrame for each frame of the latest batch.
+	maxFloorDelay    = 500 * time.Millisecond
 	minCallsPerFrame = 8
 	// Beyond longRoundTrip, doubling would take many seconds to reach the bandwidth-delay product.
 	longRoundTrip     = 200 * time.Millisecond
@@ -68,6 +68,15 @@ type congestionWindow struct {
 	minPressures  [2]int
 	lastPressure  int
 	intervalStart time.Duration
+}
+
+// getCalls returns the window for the next turns. Handshakes, acks and fresh calls cause a queue that no smaller window
+// shortens. They would otherwise displace the turns, whose calls cost the least.
+func (w *congestionWindow) getCalls(load WriterLoad) int {
+	if load.QueueDelay > maxFloorDelay {
+		return w.calls
+	}
+	return max(w.calls, minCallsPerFrame*load.FrameCount)
 }
 
 func (w *congestionWindow) noteEndedTurn(calls int, hasSpareCredit bool, pathPressure int) {

@@ -5,7 +5,6 @@ import (
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/deque"
-	"github.com/gulmarfreight/callkernel/internal/protocol/routing"
 	"github.com/gulmarfreight/callkernel/internal/wire"
 )
 
@@ -25,8 +24,6 @@ const (
 	maxLiftDelay     = 500 * time.Millisecond
 	// firstLiftDivisor gives the fraction of the throttles that are lifted first. It doubles with each poll.
 	firstLiftDivisor = 32
-	// minSampleCalls is the least number of fresh calls from which the rate of all callers is extrapolated.
-	minSampleCalls = 32
 )
 
 // throttle bounds the delay of the fresh lane. Windows alone cannot: a thousand callers with one call each are a
@@ -40,20 +37,11 @@ type throttle[T any] struct {
 	batchCallCount int
 	// aboveTargetSince is 0 while the queue is within its target.
 	aboveTargetSince time.Duration
-	isCongested      bool
-	congestedAt      time.Duration
-	sample           liftSample
-}
-
-// liftSample measures the fresh calls of the flows that were lifted since the latest congestion.
-type liftSample struct {
-	// groupSize and liftedAt describe the latest group.
-	groupSize int
-	liftedAt  time.Duration
-	flowCount int
-	// callCount calls were made in flowTime, which is summed over the flows.
-	callCount int
-	flowTime  time.Duration
+	// isCongested lasts until the first group is lifted, so that the callers that have yet to call are throttled too.
+	isCongested bool
+	congestedAt time.Duration
+	// liftCount is the size of the latest group, or 0 after congestion.
+	liftCount int
 }
 
 type flowThrottle struct {
@@ -79,7 +67,6 @@ func (a *Admission[T]) ReceiveFreshCall(getFlow func() *Flow[T], now time.Durati
 	a.lastFreshCallAt = now
 	a.throttle.batchCallCount++
 	if !a.throttle.isCongested {
-		a.throttle.sample.callCount++
 		return nil
 	}
 	f := getFlow()
@@ -127,35 +114,21 @@ func (t *throttle[T]) observePressure(now time.Duration, pressure int) {
 	}
 	t.aboveTargetSince = base.PickEarliest(t.aboveTargetSince, now)
 	if t.flows.Len() > 0 || now-t.aboveTargetSince >= congestionDuration {
-		t.noteCongestion(now)
+		t.isCongested, t.congestedAt, t.liftCount = true, now, 0
 	}
 }
 
-func (t *throttle[T]) noteCongestion(now time.Duration) {
-	t.isCongested, t.congestedAt, t.sample = true, now, liftSample{}
-}
-
-// liftThrottles runs once per pollInterval. A group is lifted only after the previous one has had the time to send its calls.
-func (a *Admission[T]) liftThrottles(now time.Duration, output Output[T]) {
-	t, sample := &a.throttle, &a.throttle.sample
+// liftFlows runs once per pollInterval, in which startCount calls start. Each flow that it lifts brings about one call.
+func (t *throttle[T]) liftFlows(now time.Duration, method base.MethodName, startCount int, output Output[T]) {
 	delay := min(minLiftDelay+time.Duration(t.flows.Len())*liftDelayPerFlow, maxLiftDelay)
-	if t.flows.Len() == 0 || !t.hasShortQueue() || now-t.congestedAt < delay || now-sample.liftedAt < min(a.turnaround, maxLiftDelay) {
+	if t.flows.Len() == 0 || !t.hasShortQueue() || now-t.congestedAt < delay {
 		return
 	}
-	if sample.flowCount > 0 && sample.callCount >= minSampleCalls && a.waiting.Len() > 0 {
-		flowTime := sample.flowTime / time.Duration(sample.flowCount+t.flows.Len())
-		if sample.callCount > a.slowStarts.estimateCount(now, flowTime) {
-			t.noteCongestion(now)
-			return
-		}
-	}
-	sample.groupSize = clamp(2*sample.groupSize, max(t.flows.Len()/firstLiftDivisor, 1), a.starts.estimateCount(now, pollInterval))
-	sample.flowTime += time.Duration(sample.flowCount)*(now-sample.liftedAt) + time.Duration(sample.groupSize)*routing.RecentCallAge
-	sample.flowCount, sample.liftedAt, t.isCongested = sample.flowCount+sample.groupSize, now, false
-	for remaining := sample.groupSize; remaining > 0 && t.flows.Len() > 0; {
+	t.isCongested, t.liftCount = false, clamp(2*t.liftCount, max(t.flows.Len()/firstLiftDivisor, 1), startCount)
+	for remaining := t.liftCount; remaining > 0 && t.flows.Len() > 0; {
 		if f := t.flows.PopFront(); f.isThrottled {
 			f.isThrottled = false
-			output.Send(f.connection, &wire.Throttle{Method: a.method})
+			output.Send(f.connection, &wire.Throttle{Method: method})
 			remaining--
 		}
 	}

@@ -12,9 +12,9 @@ import (
 )
 
 const (
-	// Up to maxRecentCalls per queue may still take the fresh lane for RecentCallAge.
+	// Up to maxRecentCalls per queue may still take the fresh lane for recentCallAge.
 	maxRecentCalls = 64
-	RecentCallAge  = time.Second
+	recentCallAge  = time.Second
 	// maxOutagePriority is how long after the start of an outage its calls go before older ones.
 	maxOutagePriority = 30 * time.Second
 	// maxOutages is the number of outages per queue whose calls go before older ones.
@@ -150,7 +150,7 @@ func (q *Queue[R]) CountCalls() int { return q.count }
 
 // GetRecentCalls returns the calls that may take the fresh lane.
 func (q *Queue[R]) GetRecentCalls(now time.Duration) IDRange {
-	for q.recent.Len() > 0 && now-q.recent.Front().enqueuedAt > RecentCallAge {
+	for q.recent.Len() > 0 && now-q.recent.Front().enqueuedAt > recentCallAge {
 		q.recent.PopFront()
 	}
 	if q.recent.Len() == 0 {

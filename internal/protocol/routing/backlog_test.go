@@ -34,7 +34,7 @@ func TestOnlyNewestYoungCallsAreRecent(t *testing.T) {
 	require.Equal(t, IDRange{201 - maxRecentCalls, 200}, q.GetRecentCalls(time.Second))
 	q.RemoveRecentCalls(150)
 	require.Equal(t, IDRange{150, 200}, q.GetRecentCalls(time.Second))
-	require.Equal(t, IDRange{191, 200}, q.GetRecentCalls(RecentCallAge+90*time.Millisecond))
+	require.Equal(t, IDRange{191, 200}, q.GetRecentCalls(recentCallAge+90*time.Millisecond))
 	require.Zero(t, q.GetRecentCalls(time.Minute))
 }
 

@@ -1,0 +1,67 @@
+package flowcontrol
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/gulmarfreight/callkernel/internal/wire"
+)
+
+// runBatch advances the time by duration, in which callCount fresh calls arrive, and returns whether the last was throttled.
+func (m *model) runBatch(load WriterLoad, duration time.Duration, callCount int) (isThrottled bool) {
+	caller := new(modelCaller)
+	caller.flow = m.admission.NewFlow(caller, true)
+	for range callCount {
+		m.admission.ReceiveFreshCall(func() *Flow[*modelCaller] { return caller.flow }, m.now)
+	}
+	load.StartedAt, load.BatchSize, load.BatchDuration = m.now, 512, max(load.BatchDuration, 5*tick)
+	m.now += duration
+	m.admission.Reconcile(m.now, m.limits, Load{WriterLoad: load}, m)
+	return caller.flow.isThrottled
+}
+
+func TestLongBatchesOfManyFramesAreThrottled(t *testing.T) {
+	for name, test := range map[string]struct {
+		load       WriterLoad
+		callCount  int
+		isExpected bool
+	}{
+		"saturated":     {WriterLoad{FrameCount: 500, BatchDuration: 400 * tick}, 500, true},
+		"slow sync":     {WriterLoad{FrameCount: 500, BatchDuration: 2000 * tick}, 500, false},
+		"shared frames": {WriterLoad{FrameCount: 10, BatchDuration: 400 * tick}, 500, false},
+		"backlog":       {WriterLoad{FrameCount: 500, BatchDuration: 400 * tick}, 10, false},
+	} {
+		m := newModel(t, 1, 1, 2*tick, true)
+		m.runBatch(test.load, 600*tick, test.callCount)
+		m.runBatch(test.load, 600*tick, test.callCount)
+		require.Equal(t, test.isExpected, m.runBatch(test.load, 600*tick, test.callCount), name)
+	}
+}
+
+func TestCallersAreThrottledUntilTheFirstLift(t *testing.T) {
+	m := newModel(t, 1, 1, 2*tick, true)
+	for range 5 {
+		m.runBatch(WriterLoad{QueueDelay: time.Second}, 50*tick, 1)
+	}
+	m.runBatch(WriterLoad{}, tick, 0)
+	require.True(t, m.runBatch(WriterLoad{}, tick, 1))
+	m.runBatch(WriterLoad{}, maxLiftDelay, 0)
+	require.False(t, m.runBatch(WriterLoad{}, tick, 1))
+}
+
+func TestFramesOfOtherWorkDoNotDisplaceTurns(t *testing.T) {
+	grantFirstTurns := func(load WriterLoad) (turnCount, callCount int) {
+		m := newModel(t, 100, 1, 2*tick, true)
+		for _, caller := range m.callers {
+			m.admission.ReceiveDemand(caller.flow, &wire.Demand{Calls: 50}, m.now)
+		}
+		m.runBatch(load, tick, 0)
+		return m.admission.turnCount, m.admission.reserved.Calls
+	}
+	turnCount, callCount := grantFirstTurns(WriterLoad{FrameCount: 100, QueueDelay: 200 * tick})
+	require.Equal(t, []int{20, 20 * 32}, []int{turnCount, callCount})
+	_, callCount = grantFirstTurns(WriterLoad{FrameCount: 100, QueueDelay: time.Second})
+	require.LessOrEqual(t, callCount, TypicalTurnCalls)
+}
