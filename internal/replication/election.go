@@ -16,8 +16,9 @@ type election struct {
 	leader *peer
 	// leaderLacksData says that the leader waits for a snapshot itself.
 	leaderLacksData bool
-	// leaderSeenAt is on Node.clock.
-	leaderSeenAt  time.Duration
+	// leaderSeenAt and leaderTimedOutAt are on Node.clock. The latter is 0 if no leader has been silent for too long.
+	leaderSeenAt, leaderTimedOutAt time.Duration
+
 	campaignAlarm base.Alarm
 	isCampaigning bool
 	campaignCount int
@@ -67,6 +68,7 @@ func (g *group) tickFollower() {
 	n := g.node
 	silence := n.clock - g.leaderSeenAt
 	if g.leader != nil && silence > n.getTimeouts(g.leader).silence {
+		g.leaderTimedOutAt = n.clock
 		g.setLeader(nil)
 	}
 	if g.leader != nil {

@@ -35,6 +35,13 @@ func (l *leadership) getMoveBackoff() time.Duration {
 	}
 }
 
+// mustDelayMove reports whether it is too early to give f an instance that the leader can run. The calls that have waited for a
+// silent leader are served first, and the placement may not show yet that the preferred node is gone.
+func (l *leadership) mustDelayMove(f *follower) bool {
+	followsTimeout := l.leaderTimedOutAt != 0 && l.node.clock-l.leaderTimedOutAt < minMoveBackoff && !l.settings.placement.HasBrokenLink
+	return followsTimeout || l.node.clock-l.startedAt < max(l.node.getTimeouts(f.peer).move, l.getMoveBackoff())
+}
+
 // chooseSuccessor returns the follower that should lead instead, or nil.
 func (l *leadership) chooseSuccessor() *follower {
 	isStalled := l.node.isLogStalled()
@@ -51,8 +58,8 @@ func (l *leadership) chooseSuccessor() *follower {
 		switch f := l.findFollower(node); {
 		case canRun && (node == l.node.options.Name || len(l.settings.placement.Nodes) == 0):
 			return nil
-		case f != nil && canRun && l.node.clock-l.startedAt < max(l.node.getTimeouts(f.peer).move, l.getMoveBackoff()):
-			// A move that nothing forces can wait.
+		case f != nil && canRun && f != l.successor && l.mustDelayMove(f):
+			// A move that nothing forces can wait. One that has begun continues, since the kernel is already stopping.
 		case f != nil && f.report.CanRun && canLead(f):
 			return f
 		}
