@@ -62,7 +62,7 @@ func (r *Report) setKernelRates(measured *measurement, window time.Duration) {
 	r.Calls, r.Takeovers = computeRates(measured, window), measured.Counters.Takeovers
 	r.CoreMicrosecondsPerCall, r.CoreBusyShare = computeCoreRates(measured)
 	if large := &measured.LargeLatency; large.Count() > 0 {
-		r.LargeCalls, r.LargeP50Ms, r.LargeP99Ms = int64(large.Count()), large.QuantileMilliseconds(0.5), large.QuantileMilliseconds(0.99)
+		r.LargeCalls, r.LargeP50Ms, r.LargeP99Ms = large.Count(), large.QuantileMilliseconds(0.5), large.QuantileMilliseconds(0.99)
 	}
 	r.CollectedBytesPerCall = report.Divide(float64(measured.Counters.CollectedBytes), float64(measured.FinishedCount))
 }

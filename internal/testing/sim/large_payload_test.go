@@ -50,7 +50,8 @@ func TestSmallResultOvertakesQueuedLargeFrame(t *testing.T) {
 		for index, plan := range []workload.Plan{newLargePlan(0, largePayloadBytes), shortPlan} {
 			id, process := s.commitCall(plan), s.caller.Process
 			process.Go(func() {
-				for range process.Kernel.WatchStatus(process.Context(), id) {
+				for _, err := range process.Kernel.WatchStatus(process.Context(), id) {
+					assert.NoError(t, err)
 					finishTimes[index] = s.Elapsed()
 				}
 			})
