@@ -1,7 +1,6 @@
 // Package jsoncodec encodes and decodes payloads with encoding/json, and refuses what that package
-// would change silently (journal/json-codec.md). That package writes every value except a large text
-// (large_text.go), and parses every document except those that canonical.go accepts.
-// scan.go only finds the boundaries of values.
+// would change silently (journal/json-codec.md). That package writes every value, and parses every document except
+// those that canonical.go accepts. scan.go only finds the boundaries of values.
 //
 // Invariants:
 //

@@ -35,7 +35,7 @@ func Marshal(value any, declaredType reflect.Type) (encoded envelope.Envelope, _
 			return encoded, err
 		}
 	}
-	document, encodeErr := marshalDocument(value, p)
+	document, encodeErr := json.Marshal(value)
 	var inspector valueInspector
 	inspector.hasReplacement = bytes.Contains(document, []byte(`\ufffd`)) || bytes.Contains(document, []byte(string(utf8.RuneError)))
 	inspector.visitsAll = encodeErr != nil || inspector.hasReplacement ||
