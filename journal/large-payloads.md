@@ -79,8 +79,6 @@ the commit to both followers under the node's mutex, and 9 in the leader's log, 
 | Waiting inputs commit before a large commit's checkpoint, and a large frame starts a batch (`3fbf811`) | A short call meets 0.5 echoes instead of 0.8 |
 | A pool for the capture, the log and the assembler, and a read-back in windows (`2ee5ef8`, `c03e565`) | 96 MB are allocated per echo instead of 128 |
 
-BENCHBOX
-
 What failed:
 
 - **Sending every full frame from the writer goroutine.** A lone echo of 64 KiB then took 12 ms of CPU instead of 10, for the wake-ups. Only the second full frame in a row starts it.
@@ -90,3 +88,61 @@ What failed:
 
 Not built: storing a payload's chunks in several small commits, so that other calls commit in between. A response could be stored that way, but a request is created inside the caller's
 transaction, which must commit whole. A short call would still wait for one large commit in three, and the store would need a GC for abandoned chunks.
+
+## Small calls in an open loop
+
+The target is a p99 of 100 ms for small calls beside two 4 MiB calls a second. `testbed bench large-echoes` gave 244, 117 and 107 ms on 32 idle cores.
+
+I expected the copies to be the cause. A timeline of both writers showed an ordering problem first: the slowest small calls took as long as the whole echo. A call that had waited
+for the request's commit left right behind that request, so it waited at the callee too, and then behind the response. Two further causes appeared only where large calls overlap:
+a queued large frame took the small inputs behind it into its batch, and a sweep deleted up to 64 MiB of payloads in one commit, at 4 ms for each 4 MiB.
+
+| Change, each on top of the previous | Its own effect, on 4 cores of a busy machine, with files in memory |
+|---|---|
+| None | p99 of 162, 205, 207 ms |
+| A large frame leaves after the batch that has waited for its commit (`62a4d24`) | 128, 131, 116 |
+| Small inputs overtake a queued large frame (`3829894`) | 158, 112, 120: no gain above the noise. It is kept because its scripted test shows a whole commit saved |
+| A segment ends after 3 MiB (`b585c06`) | 137, 137, 82, likewise. The timeline had two commits with 70 ms before their capture, which I attribute to sweeps |
+| The follower outside the majority gets a large change after its commit (`30aea51`) | Capture and replication take 16.4 instead of 18.3 ms, and on the disk 21.1 instead of 23.3 |
+| The capture reads stored pages in windows (`16af01b`) | 15.8, and on the disk 20.0 |
+
+The last two rows are medians of 66 commits each, whose variants alternated within one run, so the machine's load affected all alike. Both include the first failed change below.
+
+| On 32 idle cores, alternating | p99 before, ms | After |
+|---|---|---|
+| `large-requests` | 93, 61, 63 | 55, 60, 59 |
+| `large-responses` | 108, 72, 83 | 62, 79, 64 |
+| `large-echoes`, after: with the timeline compiled in | 244, 117, 107 | 85, 71, 83 |
+| `large-echoes`, on a second machine | | 121, 94, 88 |
+| `dense`, calls/s | 66,000, 69,100, 70,800 | 63,800, 69,700, 79,100 |
+
+**Only frames that infer no loss overtake.** A probe's reply or a demand that passed a large frame would cause its resend, so such a frame first releases the queued ones.
+
+### Roofline of one large commit
+
+| On the writer, ms | Median | Roofline, at the prices above |
+|---|---|---|
+| Encoding JSON | 9.5 | 1.1, one copy |
+| Rows and pages; the WAL | 2.6; about 3.5 | 1.1; 2.6 |
+| Capture | 3.9 | 0, within the WAL's pass |
+| Compression and the proposal | 3.3 | 0, within the transfer |
+| Transfer, and the syncs of two logs | 11 | 7 |
+| Sum | 34 | 12 |
+
+A callee also decodes the request, in 4.7 ms. An echo of raw bytes takes 166 to 170 ms of CPU against its roofline of 100, and took 166 to 197 before. Freed pages are not zeroed, and no
+payload is written twice.
+
+### What failed
+
+- **Sending each four entries as soon as Raft has them,** instead of after the whole proposal: 18.3 ms against 18.4.
+- **Inserting a large string into the document without `encoding/json`** (`28956f2`, removed by the next commit). 3 MiB of letters took 2.4 ms instead of 5.6, but bytes 4.2 instead of 5.1,
+  lines of text the same, and markup longer. The p99 was 116, 95, 94 ms against 99, 111, 99. It would have served mostly the benchmark's own payload.
+- **No batch for small work while large frames pause their connection.** In the burst below, 1.1, 3.0, 2.1 s against 1.2, 1.2, 2.0 s.
+
+### What is left
+
+The slowest percent meets two or three large `Update` calls in a row, since a small call commits twice at its caller. The writer learns a function's size only by running it. Leaving a gap
+between two would mean rolling one back and encoding it again, which was not built.
+
+With about 100 large calls at once, on the 4 busy cores, the p99 is 270 to 370 ms for requests (230 to 320 before), and 1.2 to 2.5 s for echoes (2.1 to 2.8 before). Responses have no credit in
+bytes, so they exceed the 16 MiB of queued frames, and small frames then wait in the paused connection.
