@@ -305,3 +305,21 @@ func TestCleanReplicaOpensUnreplicatedAndBack(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, entries, 1, "only the lock file remains")
 }
+
+// The second update begins within the pages that the capture of the first has read ahead.
+func TestOverlappingLargeUpdatesKeepReplicaChecksum(t *testing.T) {
+	leader := (&testLeader{}).open(t)
+	for _, query := range []string{
+		"WITH RECURSIVE n(i) AS (VALUES (1) UNION ALL SELECT i + 1 FROM n WHERE i < 4000) INSERT INTO items SELECT i, randomblob(4000) FROM n",
+		"UPDATE items SET body = randomblob(4000) WHERE id <= 3000",
+		"UPDATE items SET body = randomblob(4000) WHERE id >= 3000",
+	} {
+		commitStatement(t, leader.DB, query)
+		require.NoError(t, leader.Maintain())
+	}
+	follower := openTestReplica(t, &ReplicaOptions{})
+	require.NoError(t, follower.Apply(leader.log))
+	isDone, err := follower.VerifyNext(32 << 20)
+	require.NoError(t, err)
+	require.True(t, isDone)
+}
