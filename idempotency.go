@@ -5,7 +5,10 @@ import (
 	"errors"
 	"reflect"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/gulmarfreight/callkernel/internal/envelope"
+	"github.com/gulmarfreight/callkernel/internal/jsoncodec"
 	"github.com/gulmarfreight/callkernel/internal/protocol"
 )
 
@@ -28,12 +31,36 @@ func findEquivalentPayload[T any](codec Codec, err error, payload []byte) (first
 	return conflict.FirstPayload, err == nil && reflect.DeepEqual(firstValue, value)
 }
 
-// sendCall passes call to send, and does that again with the first request of its idempotency key if that is equivalent.
-func (m *Method[Req, Resp]) sendCall(call *protocol.CallRequest, send func() (CallID, error)) (CallID, error) {
+// computeFingerprint returns 0 for a codec of which the library cannot tell what it ignores of a value.
+func computeFingerprint[T any](codec Codec, value T, payload []byte) uint64 {
+	switch codec.(type) {
+	case JSONCodec:
+		return jsoncodec.ComputeFingerprint(value)
+	case BytesCodec:
+		return xxhash.Sum64(payload)
+	}
+	return 0
+}
+
+// sendCall passes call, which has the payload of request, to send. After a conflict, it does that again with the first request of
+// the idempotency key if that is equivalent, or with the fingerprints of the type's former names.
+func (m *Method[Req, Resp]) sendCall(call *protocol.CallRequest, request Req, send func() (CallID, error)) (CallID, error) {
+	if call.IdempotencyKey == "" {
+		return send()
+	}
+	if fingerprint := computeFingerprint(m.options.codec, request, call.Payload); fingerprint != 0 {
+		call.Fingerprints = []uint64{fingerprint}
+	}
 	id, err := send()
 	if first, found := findEquivalentPayload[Req](m.options.codec, err, call.Payload); found {
 		call.Payload, call.TrailerBytes = first, countTrailerBytes(m.options.codec, first)
 		return send()
+	}
+	if len(call.Fingerprints) > 0 && errors.Is(err, ErrIdempotencyConflict) {
+		if former := jsoncodec.ListFormerFingerprints(request); len(former) > 0 {
+			call.Fingerprints = append(call.Fingerprints, former...)
+			return send()
+		}
 	}
 	return id, err
 }

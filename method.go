@@ -43,7 +43,7 @@ func (m *Method[Req, Resp]) Call(ctx context.Context, tx *Tx, request Req, optio
 	if err := m.fillCall(call, request, options); err != nil {
 		return CallID{}, err
 	}
-	return m.sendCall(call, func() (CallID, error) { return tx.unwrap().Call(ctx, call) })
+	return m.sendCall(call, request, func() (CallID, error) { return tx.unwrap().Call(ctx, call) })
 }
 
 var callRequestPool base.Pool[protocol.CallRequest]
@@ -89,6 +89,8 @@ type Result[Req, Resp any] struct {
 	CallID  CallID
 	State   State
 	Request Req
+	// IsRequestExpired says that Request is zero, because Config.Retention has ended and only an idempotency key keeps the call.
+	IsRequestExpired bool
 	// Response is set in StateDone.
 	Response Resp
 	// Err is set in StateFailed, StateCancelled and StateInDoubt.
@@ -127,9 +129,11 @@ func (m *Method[Req, Resp]) decodeResponse(call *engine.Call) (response Resp, er
 }
 
 func (m *Method[Req, Resp]) decodeResult(call *engine.Call) (result Result[Req, Resp], err error) {
-	result.CallID, result.State = call.ID, call.State
-	if result.Request, err = decodePayload[Req](m.options.codec, "request", call.Request.Data); err != nil {
-		return result, err
+	result.CallID, result.State, result.IsRequestExpired = call.ID, call.State, call.IsSummary
+	if !call.IsSummary {
+		if result.Request, err = decodePayload[Req](m.options.codec, "request", call.Request.Data); err != nil {
+			return result, err
+		}
 	}
 	if call.State == StateDone {
 		result.Response, err = m.decodeResponse(call)

@@ -27,7 +27,7 @@ func (m *Method[Req, Resp]) submitCall(
 	if err := m.fillCall(&call, request, append(slices.Clip(options), WithIdempotencyKey(idempotencyKey))); err != nil {
 		return submitted, err
 	}
-	_, err = m.sendCall(&call, func() (_ CallID, err error) {
+	_, err = m.sendCall(&call, request, func() (_ CallID, err error) {
 		submitted, err = node.runtime.Submit(ctx, &call, awaitsResult)
 		return submitted.ID, err
 	})

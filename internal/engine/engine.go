@@ -38,8 +38,8 @@ type Options struct {
 	Leadership *Leadership
 	// SchemaVersion is stored with the application's first write. A database that has a higher one is refused.
 	SchemaVersion int
-	// MayRaiseFormat reports whether every node that can run the replicated database reads store.FormatVersion. The writer calls it.
-	MayRaiseFormat func() bool
+	// GetMaxFormat returns the latest format that every node that can run the replicated database reads. The writer calls it.
+	GetMaxFormat func() int
 	// NoteDiskFull is called on the writer for each transaction that fails for lack of space.
 	NoteDiskFull func()
 	// NoteStop is called once the database is closed, before Done.

@@ -120,7 +120,7 @@ func (e *Engine) loadMachine() (err error) {
 		Incarnation:  protocol.DrawIncarnation(random),
 		Epoch:        base.Epoch(1 + random.Uint64N(math.MaxUint64)),
 	}
-	e.epoch, identity.KeepsPreviousFormat = identity.Epoch, !e.mayRaiseFormat()
+	e.epoch, identity.MaxFormat = identity.Epoch, e.getMaxFormat()
 	isVouchedFor := false
 	identity.PrepareMeta = func(meta *record.Meta) error {
 		if e.isReplicated() {
@@ -138,7 +138,7 @@ func (e *Engine) loadMachine() (err error) {
 	e.machine = protocol.New(protocol.Options{
 		Self: options.Self, Directory: options.GetDirectory(), FileIdentity: fileIdentity, Limits: options.Limits,
 		Storage: e.store, Host: machineHost{e}, Random: random, Logger: options.Logger, Recovery: options.Recovery, IsReplicated: isVouchedFor,
-		MayRaiseFormat: e.mayRaiseFormat,
+		GetMaxFormat: e.getMaxFormat,
 	}, snapshot, e.scheduler.Now())
 	if environment.ExposeEvents != nil {
 		environment.ExposeEvents(e.machine.GetEvents)
@@ -149,8 +149,14 @@ func (e *Engine) loadMachine() (err error) {
 	return e.store.Err()
 }
 
-func (e *Engine) mayRaiseFormat() bool {
-	return !e.isReplicated() || e.options.MayRaiseFormat != nil && e.options.MayRaiseFormat()
+func (e *Engine) getMaxFormat() int {
+	switch {
+	case !e.isReplicated():
+		return record.FormatVersion
+	case e.options.GetMaxFormat == nil:
+		return record.EnvelopeFormat - 1
+	}
+	return e.options.GetMaxFormat()
 }
 
 func checkVerified(machine *protocol.Machine) error {

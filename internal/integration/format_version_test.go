@@ -3,6 +3,7 @@ package integration_test
 import (
 	"context"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -11,7 +12,7 @@ import (
 )
 
 // A node that has never been heard of may run a release that reads only format 4.
-func TestReplicatedDatabaseKeepsFormat4UntilEveryNodeIsKnownToBeUpgraded(t *testing.T) {
+func TestReplicatedDatabaseKeepsItsFormatUntilEveryNodeIsKnownToBeUpgraded(t *testing.T) {
 	t.Parallel()
 	cluster := kerneltest.NewCluster(t, "customs-1", "customs-2", "customs-3", "customs-4")
 	require.NoError(t, cluster.Directory.ReplaceWithServices([]callkernel.Service{{Name: "customs", Replicas: 3}}, cluster.Directory.ListInstances()...))
@@ -41,7 +42,16 @@ func TestReplicatedDatabaseKeepsFormat4UntilEveryNodeIsKnownToBeUpgraded(t *test
 	require.Zero(t, countEnvelopes())
 	require.Equal(t, 4, first.QueryInt(`SELECT version FROM callkernel_meta`))
 
-	cluster.Nodes[3].Start()
+	last := cluster.Nodes[3]
+	last.Environment.ReportedDatabaseFormat = 5
+	last.Start()
 	kerneltest.WaitUntil(t, "the format has risen", func() bool { return first.QueryInt(`SELECT version FROM callkernel_meta`) == 5 })
 	require.Positive(t, countEnvelopes())
+	require.Never(t, func() bool { return first.QueryInt(`SELECT version FROM callkernel_meta`) != 5 }, 2*time.Second, 50*time.Millisecond)
+
+	last.Environment.ReportedDatabaseFormat = 0
+	last.Restart()
+	for _, node := range cluster.Nodes {
+		kerneltest.WaitUntil(t, "the format is 6", func() bool { return node.QueryInt(`SELECT version FROM callkernel_meta`) == 6 })
+	}
 }

@@ -73,7 +73,8 @@ func FuzzCanonicalDecoder(f *testing.F) {
 	f.Add(document)
 	for _, seed := range []string{
 		`null`, `{}`, `{"id":-0}`, `{"i":-0}`, `{"id":1,"id":null}`, `{"Excluded":1}`, `{"-":1}`, `{"Name":"a"}`, `{"Data":[1]}`,
-		`{"Data":"AQ=="}`, `{"Data":"AR=="}`, "{\"Data\":\"AQ\r\n\r\n==\"}", `{"Counts":]}`, `{"Limit":null}`, `{"Due":null}`, `{"Origins":[""]}`, `{"name":"a\"}`,
+		`{"Data":"AQ=="}`, `{"Data":"AR=="}`, "{\"Data\":\"AQ\r\n\r\n==\"}", `{"Counts":]}`, `{"Limit":null}`, `{"name":"a\"}`,
+		`{"Due":null}`, `{"Origins":[""]}`,
 		strings.Repeat(`{"Children":[`, 6000) + strings.Repeat(`]}`, 6000),
 	} {
 		f.Add([]byte(seed))

@@ -11,6 +11,7 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/engine"
 	"github.com/gulmarfreight/callkernel/internal/membership"
 	"github.com/gulmarfreight/callkernel/internal/protocol"
+	"github.com/gulmarfreight/callkernel/internal/record"
 	"github.com/gulmarfreight/callkernel/internal/replication"
 )
 
@@ -117,7 +118,7 @@ func (n *Node) advanceFormation() {
 			n.recordOwnInstances()
 		}
 	}
-	if n.isDeploymentChooser() && n.members.hasHeardAllNodes() && n.isUnanimous() {
+	if n.record.Deployment == 0 && n.isRecordChooser() && n.members.hasHeardAllNodes() && n.isUnanimous() {
 		// Two partitions of an upgraded service can each be unanimous, but only one of them runs a given instance.
 		names := n.options.GetDirectory().ListServiceNames(service.Name)
 		if service.Instances == 0 || n.record.Formation == membership.Forming ||
@@ -127,9 +128,10 @@ func (n *Node) advanceFormation() {
 	}
 }
 
-// isDeploymentChooser reports whether the deployment has no id yet, and this is the first of its nodes that is not dead.
-func (n *Node) isDeploymentChooser() bool {
-	if !n.hasRecord() || n.record.Deployment != 0 || n.record.Formation == membership.Unformed {
+// isRecordChooser reports whether the record lacks an id or this release's database format, and this is the first of its nodes
+// that is not dead.
+func (n *Node) isRecordChooser() bool {
+	if !n.hasRecord() || n.record.Deployment != 0 && n.record.DatabaseFormat >= record.FormatVersion || n.record.Formation == membership.Unformed {
 		return false
 	}
 	index := slices.IndexFunc(n.record.Nodes, func(node membership.Node) bool { return node.State != membership.Dead })

@@ -147,7 +147,7 @@ func (n *Node) acquireDatabase(running *instance) (_ engine.Options, isAcquired 
 	return engine.Options{
 		Self: self, Path: n.getDatabasePath(running.name), GetDirectory: options.GetDirectory, Network: network, Environment: environment,
 		Limits: options.Limits, Logger: options.Logger.With("instance", running.name), Interceptor: options.Interceptor,
-		SchemaVersion: options.SchemaVersion, Leadership: leadership, MayRaiseFormat: n.hasOnlyUpgradedNodes,
+		SchemaVersion: options.SchemaVersion, Leadership: leadership, GetMaxFormat: n.getMaxDatabaseFormat,
 		NoteStop: func(cause error) { n.update(func() { n.releaseInstance(running, cause) }) },
 	}, true
 }

@@ -53,14 +53,6 @@ func (n *Node) isMember() bool {
 	return n.isFormed() && own.State == membership.Active
 }
 
-// hasOnlyUpgradedNodes reports whether every node of the service is known to run a release with the record. Any other node
-// prevents the choice of a deployment id. It takes the mutex.
-func (n *Node) hasOnlyUpgradedNodes() bool {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	return n.record.Deployment != 0
-}
-
 func (n *Node) setRecord(next membership.Record) {
 	previous := n.record.Record
 	if n.record.digest != 0 && next.Equals(previous) {
@@ -75,6 +67,8 @@ func (n *Node) setRecord(next membership.Record) {
 	}
 	if next.Deployment != previous.Deployment {
 		n.mux.SetDeployment(next.Deployment)
+	}
+	if next.Deployment != previous.Deployment || next.DatabaseFormat != previous.DatabaseFormat {
 		for _, name := range slices.Sorted(maps.Keys(n.instances)) {
 			if running := n.instances[name].engine; running != nil {
 				running.Wake() // It may raise the format of its database.
@@ -238,9 +232,14 @@ func (n *Node) isUnanimous() bool {
 		return m == nil || m.report.RecordDigest != n.record.digest || m.report.IsRecordUnsaved
 	}
 	return n.record.digest == n.record.savedDigest && !slices.ContainsFunc(n.members.listMembers(responseTimeout), disagrees) &&
-		!slices.ContainsFunc(n.record.Nodes, func(node membership.Node) bool {
-			return node.State != membership.Dead && node.Name != n.options.Self.Name && disagrees(n.members.findHeard(node.Name))
-		})
+		!n.hasLiveNode(disagrees)
+}
+
+// hasLiveNode reports whether another node of the record is not dead and satisfies matches, which gets nil for a silent one.
+func (n *Node) hasLiveNode(matches func(*member) bool) bool {
+	return slices.ContainsFunc(n.record.Nodes, func(node membership.Node) bool {
+		return node.State != membership.Dead && node.Name != n.options.Self.Name && matches(n.members.findHeard(node.Name))
+	})
 }
 
 // reconcileRecord brings the record up to date with the directory and with what the other nodes have sent.
@@ -255,6 +254,7 @@ func (n *Node) reconcileRecord(isTick bool) {
 	}
 	n.mergeRecords()
 	n.advanceFormation()
+	n.raiseDatabaseFormat()
 	n.updateOwnEntry()
 	if isTick {
 		n.updateEntriesOfOlderNodes()

@@ -1,10 +1,12 @@
 package node
 
 import (
+	"cmp"
 	"encoding/json"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/membership"
+	"github.com/gulmarfreight/callkernel/internal/record"
 )
 
 // report is what a node tells the other nodes of its service about itself. It is encoded as JSON.
@@ -22,6 +24,8 @@ type report struct {
 	IsRemoved bool `json:"is_removed,omitempty"`
 	// SchemaVersion is that of the sender's program. It is nil if the sender is of an older release.
 	SchemaVersion *int `json:"schema_version,omitempty"`
+	// DatabaseFormat is the latest that the sender reads. A release that reads none after 5 omits it.
+	DatabaseFormat int `json:"database_format,omitempty"`
 	healthReport
 	livenessReport
 	IsFormed  bool `json:"is_formed,omitempty"`
@@ -93,6 +97,7 @@ func (t *memberTable) publishReport() {
 		Node: n.options.Self.Name, ProcessID: n.processID, Layout: n.layout, Host: n.options.Host, Zone: n.options.Self.Zone, IsMovable: !n.isPinned(),
 		IsObserver: n.options.IsObserver, IsLeaving: n.isLeaving, IsRemoved: n.isRemoved(), SchemaVersion: &n.options.SchemaVersion,
 		healthReport: n.health.report, IsFormed: n.record.Formation == membership.Formed, WantsInit: n.initCount > 0,
+		DatabaseFormat: cmp.Or(n.options.Environment.ReportedDatabaseFormat, record.FormatVersion),
 	}
 	own.AnswersProbes, own.Unheard = n.hasTimeouts(), t.unheard
 	if record := &n.record; n.hasRecord() {

@@ -65,17 +65,18 @@ func (r *request) codeFields(c *binenc.Coder) {
 }
 
 // encode appends the kind of a read's condition, or the header of the payload's envelope. A node of wire version 3 neither
-// sends nor reads them, and so answers a read with any revision from MinRevision on. awaitsResult follows the header, and an
-// earlier node ignores it. It is left out where an empty header would make that node discard TrailerBytes.
+// sends nor reads them, and so answers a read with any revision from MinRevision on. awaitsResult and the fingerprints follow the
+// header, and an earlier node ignores them. They are left out where an empty header would make that node discard TrailerBytes.
 func (r *request) encode() []byte {
 	sent, encoder := *r, binenc.NewEncoder(nil)
 	legacy, header, trailerBytes := envelope.Split(r.call.Payload, base.PayloadBytesCeiling)
 	sent.call.Payload, sent.call.TrailerBytes = legacy, r.call.TrailerBytes+trailerBytes
 	if sent.codeFields(&encoder); r.kind == kindRead {
 		sent.condition.CodeKind(&encoder)
-	} else if len(header) > 0 || r.awaitsResult && sent.call.TrailerBytes == 0 {
+	} else if len(header) > 0 || (r.awaitsResult || len(r.call.Fingerprints) > 0) && sent.call.TrailerBytes == 0 {
 		encoder.Bytes(&header)
 		encoder.Bool(&sent.awaitsResult)
+		binenc.Slice(&encoder, &sent.call.Fingerprints, binenc.Fixed64)
 	}
 	return encoder.Buffer()
 }
@@ -93,6 +94,9 @@ func decodeRequest(frame []byte) (message request, err error) {
 		var header []byte
 		if decoder.Bytes(&header); len(decoder.Buffer()) > 0 {
 			decoder.Bool(&message.awaitsResult)
+		}
+		if len(decoder.Buffer()) > 0 {
+			binenc.Slice(&decoder, &message.call.Fingerprints, binenc.Fixed64)
 		}
 		message.call.Payload, message.call.TrailerBytes = envelope.Join(message.call.Payload, header), 0
 	}

@@ -58,8 +58,10 @@ func (m *Machine) DraftCall(draft *Draft, request *CallRequest) (base.CallID, er
 		return base.CallID{}, err
 	}
 	digest := request.computeDigest()
-	if found && first.Digest != digest {
-		return base.CallID{}, m.describeCallConflict(draft, request, first.CallID)
+	if found && !first.HasDigest(digest) {
+		if err := m.compareWithFirstCall(draft, request, first.CallID); err != nil {
+			return base.CallID{}, err
+		}
 	}
 	if found {
 		m.events[eventKeyResubmitted]++
@@ -117,6 +119,9 @@ func (m *Machine) draftNewCall(draft *Draft, request *CallRequest, parent base.R
 			HasIdempotencyKey: request.IdempotencyKey != "", Compensates: request.Compensates,
 			RoutingKey: request.RoutingKey, IdempotencyKey: request.IdempotencyKey, Labels: request.Labels,
 		}
+	}
+	if request.IdempotencyKey != "" && len(request.Fingerprints) > 0 && m.hasFormat(record.SummaryFormat) {
+		c.Options.Fingerprint = request.bindFingerprint(request.Fingerprints[0])
 	}
 	draft.calls = append(draft.calls, c)
 	return c.ID, nil

@@ -126,7 +126,7 @@ func (k *EditChecker) checkStoredCalls(resident []record.CallRecord) error {
 		} else if !ok && c.State != 0 {
 			var err error
 			expected, err = m.storage.FindCall(c.ID)
-			ok = err == nil // GC can delete a closed call in the commit that loads it.
+			ok = err == nil && expected.IsSummary == c.IsSummary // GC can delete or summarize a closed call in the commit that loads it.
 		}
 		if k.adjusted[c.ID.Counter] {
 			expected.Hook = c.Hook

@@ -7,22 +7,24 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/wire"
 )
 
-// A replicated database keeps format 4 while a node that reads no later one may have to run it (journal/payload-envelope.md).
-// Until then it stores no envelope and no record.ScheduleGap.
+// A replicated database keeps its format while a node that reads no later one may have to run it (journal/payload-envelope.md).
 
-func (m *Machine) hasCurrentFormat() bool { return m.formatVersion.Get() == record.FormatVersion }
+func (m *Machine) hasFormat(version int) bool { return m.formatVersion.Get() >= version }
 
 func (m *Machine) advanceFormat() {
-	if !m.hasCurrentFormat() && m.mayRaiseFormat() {
-		m.formatVersion.Set(&m.transaction.undo, record.FormatVersion)
-		m.storage.RaiseFormat()
+	if m.hasFormat(record.FormatVersion) {
+		return
+	}
+	if version := m.getMaxFormat(); !m.hasFormat(version) {
+		m.formatVersion.Set(&m.transaction.undo, version)
+		m.storage.RaiseFormat(version)
 		m.forceCommit()
 	}
 }
 
 // convertPayload returns payload as the database's format stores it.
 func (m *Machine) convertPayload(payload []byte, maxBytes int) []byte {
-	if m.hasCurrentFormat() {
+	if m.hasFormat(record.EnvelopeFormat) {
 		return payload
 	}
 	return envelope.Downgrade(payload, maxBytes)

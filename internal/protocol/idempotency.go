@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
@@ -10,6 +11,7 @@ import (
 
 // The machine compares the digests of encoded requests. Only the application's code has the request's type, so after a mismatch it
 // gets the first request, and repeats the operation with those bytes if they decode to its own value (journal/idempotency-keys.md).
+// Once the first call is a summary, its fingerprint replaces the request.
 //
 // Each HTTP client has its own keys. The first client that uses a key is stored under the shared name, where database format 4
 // stored every client, and each further one under a name of its own. So a request that an older node forwards finds its call too.
@@ -58,11 +60,17 @@ func (m *Machine) readFirstCall(draft *Draft, id base.CallID) (record.CallRecord
 	return stored, err
 }
 
-// describeCallConflict returns the error for request, whose idempotency key belongs to the call firstID with another digest.
-func (m *Machine) describeCallConflict(draft *Draft, request *CallRequest, firstID base.CallID) error {
+// compareWithFirstCall takes a request whose idempotency key belongs to the call firstID with another digest. It returns a conflict,
+// unless that call is a summary with a fingerprint of request.
+func (m *Machine) compareWithFirstCall(draft *Draft, request *CallRequest, firstID base.CallID) error {
 	stored, err := m.readFirstCall(draft, firstID)
 	if err != nil {
 		return err
+	}
+	if stored.IsSummary && slices.ContainsFunc(request.Fingerprints, func(fingerprint uint64) bool {
+		return request.bindFingerprint(fingerprint) == stored.Options.Fingerprint
+	}) {
+		return nil
 	}
 	if !stored.Request.Load(m.storage, firstID.Counter, record.RequestSlot) {
 		return base.Errorf(base.CodeStorageFailed, "the request of call %s cannot be read", firstID)

@@ -56,8 +56,8 @@ type Options struct {
 	// IsReplicated says that a majority of replicas has shown the database to be current. The machine then ignores
 	// FileIdentity, waits for no objection and sends no report. A peer's proof of lost commits still fences it.
 	IsReplicated bool
-	// MayRaiseFormat is asked in each cycle while the database has an earlier format than record.FormatVersion.
-	MayRaiseFormat func() bool
+	// GetMaxFormat is asked in each cycle while the database has an earlier format than record.FormatVersion.
+	GetMaxFormat func() int
 	// Recovery, if set, opens the machine to catch up from its peers instead of to be started.
 	Recovery *base.RecoverOptions
 }
@@ -73,8 +73,8 @@ type Machine struct {
 	log       throttledLog
 	events    [eventCount]uint64
 
-	formatVersion  undo.Value[int]
-	mayRaiseFormat func() bool
+	formatVersion undo.Value[int]
+	getMaxFormat  func() int
 
 	now      base.Instant
 	meta     record.Meta
@@ -139,7 +139,7 @@ func New(options Options, snapshot record.Snapshot, now base.Instant) *Machine {
 		sessions:  map[base.Conn]*session{},
 		tracer:    dependencyTracer{Tracer: waitgraph.New(options.Limits.RejectionTimeout)},
 	}
-	m.formatVersion, m.mayRaiseFormat = undo.NewValue(snapshot.FormatVersion), options.MayRaiseFormat
+	m.formatVersion, m.getMaxFormat = undo.NewValue(snapshot.FormatVersion), options.GetMaxFormat
 	m.createGuard(options)
 	m.handoff.Tracker = handoff.New(m.self.Name, m.random)
 	for _, record := range snapshot.Channels {

@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/binenc"
 	"github.com/gulmarfreight/callkernel/internal/directory"
@@ -39,7 +41,10 @@ type CallRequest struct {
 	Method  base.MethodName
 	Payload []byte
 	// TrailerBytes is the length of the trailer of a Payload without an envelope; see envelope.Downgrade.
-	TrailerBytes   int
+	TrailerBytes int
+	// Fingerprints are hashes of the request's value: for its current type, and then for earlier ones. A call that has none is
+	// stored whole for as long as its idempotency key.
+	Fingerprints   []uint64
 	RoutingKey     string
 	SameInstanceAs base.CallID
 	// AllowsAnyInstance waives the routing key of a keyed service. It is not forwarded: the submitting node calls CheckRoutingKey.
@@ -111,4 +116,9 @@ func (r *CallRequest) computeDigest() (digest [sha256.Size]byte) {
 	hash.Write(getComparedBytes(r.Payload, r.TrailerBytes))
 	hash.Sum(digest[:0])
 	return digest
+}
+
+// bindFingerprint returns CallOptions.Fingerprint for an element of Fingerprints.
+func (r *CallRequest) bindFingerprint(fingerprint uint64) uint64 {
+	return max(xxhash.Sum64(append(binary.LittleEndian.AppendUint64(nil, fingerprint), r.RoutingKey...)), 1)
 }

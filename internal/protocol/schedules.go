@@ -189,7 +189,7 @@ func (m *Machine) advanceSchedules() {
 func (m *Machine) advanceSchedule(s *Schedule) time.Duration {
 	current := s.GetRecord(m.meta.Schedules, m.now.Wall)
 	defer func() {
-		if !m.hasCurrentFormat() {
+		if !m.hasFormat(record.EnvelopeFormat) {
 			current.Gaps = record.ScheduleGaps{}
 		}
 		m.saveSchedules(schedule.SetRecord(m.meta.Schedules, current))

@@ -43,7 +43,7 @@ func (m *Machine) DraftSignal(draft *Draft, request *SignalRequest) error {
 		return m.draftNewSignal(draft, request)
 	}
 	key, digest := request.getStoredKey(), sha256.Sum256(getComparedBytes(request.Payload, request.TrailerBytes))
-	if first, found := m.loadKey(draft, key); found && first.Digest != digest {
+	if first, found := m.loadKey(draft, key); found && !first.HasDigest(digest) {
 		message := fmt.Sprintf("idempotency key %q belongs to a signal %s of call %s that has another payload",
 			request.IdempotencyKey, request.Name, request.Call)
 		return NewKeyConflict(message, []byte(first.SignalPayload))

@@ -48,6 +48,9 @@ type CallOptions struct {
 	Detached bool
 	// HasIdempotencyKey keeps the closed record for as long as the key lasts.
 	HasIdempotencyKey bool
+	// Fingerprint, unless 0, is a hash of the routing key and the request's value. A resubmission is compared with it once the call
+	// is a summary.
+	Fingerprint uint64
 	// IsCompensation marks a call that OnCompensate or OnAbort made, and its descendants. It has no retry limit.
 	IsCompensation bool
 	// Compensates is the call whose OnCompensate or OnAbort hook made this one, or zero.
@@ -126,6 +129,9 @@ type CallRecord struct {
 	RecoveredBinding Binding
 	// RedrivenAs is the call that repeats this failed one, or zero.
 	RedrivenAs base.CallID
+	// IsSummary says that the retention of the call has ended, and only its idempotency key keeps it. It has no request, no
+	// sequence number, no keys, and no label but ClientLabel.
+	IsSummary bool
 }
 
 // GetOptions returns the call's options.

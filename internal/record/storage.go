@@ -7,7 +7,15 @@ import (
 )
 
 // FormatVersion is the version of the schema and of the layout of its body columns.
-const FormatVersion = 5
+const FormatVersion = SummaryFormat
+
+// The format versions that a replicated database reaches while it runs.
+const (
+	// EnvelopeFormat allows envelopes in payloads, and ScheduleGap.
+	EnvelopeFormat = 5
+	// SummaryFormat allows CallOptions.Fingerprint, and stores idempotency keys as hashes.
+	SummaryFormat = 6
+)
 
 // Storage is the machine's view of the current transaction.
 //
@@ -42,8 +50,8 @@ type Storage interface {
 	LoadKey(key string) (KeyRecord, bool)
 	SaveKey(key string, record KeyRecord, now base.WallTime)
 
-	// RaiseFormat gives the database FormatVersion.
-	RaiseFormat()
+	// RaiseFormat gives the database the format version.
+	RaiseFormat(version int)
 
 	// Save writes the records that a transaction changed. It returns the ids that Open will no longer
 	// read unless FinishSave lists them.
@@ -88,9 +96,18 @@ type Entry struct {
 // KeyRecord is what an idempotency key remembers of its first call.
 type KeyRecord struct {
 	CallID base.CallID
+	// Digest is a SHA-256 sum, of which only the first KeyDigestBytes need be stored.
 	Digest [sha256.Size]byte
 	// SignalPayload is set in the key of a signal, which is itself deleted on delivery. It is stored after Digest, in the same column.
 	SignalPayload string
+}
+
+// KeyDigestBytes is the part of KeyRecord.Digest that is compared.
+const KeyDigestBytes = 16
+
+// HasDigest reports whether the key was first used with digest.
+func (k KeyRecord) HasDigest(digest [sha256.Size]byte) bool {
+	return [KeyDigestBytes]byte(k.Digest[:]) == [KeyDigestBytes]byte(digest[:])
 }
 
 // Changes is what one transaction changed. Storage does not modify it or its records.

@@ -56,7 +56,9 @@ func (s *Store) collectGarbage(now base.WallTime) {
 const (
 	isInSegment   = `id >= ?2 AND id < ?3`
 	isNotResident = `id NOT IN callkernel_resident`
-	isOrphanChunk = `NOT EXISTS (SELECT 1 FROM callkernel_records WHERE id = callkernel_payloads.id / 1024)`
+	// A summary keeps the chunks of its response.
+	isOrphanChunk = `NOT EXISTS (SELECT 1 FROM callkernel_records WHERE id = callkernel_payloads.id / 1024) AND
+		(id % 1024 < 512 OR NOT EXISTS (SELECT 1 FROM callkernel_summaries WHERE id = callkernel_payloads.id / 1024))`
 	// selectDeletedIDs has an id in each block of the search index from which the sweep deletes.
 	selectDeletedIDs = `SELECT ?3 - 1 UNION ALL SELECT id FROM ` + closedPacks + ` WHERE id < ?3 AND closed_at <= ?1
 		UNION ALL SELECT id FROM callkernel_expiry WHERE closed_at <= ?3`
@@ -96,6 +98,7 @@ func (s *Store) sweepOldestSegment() {
 	} else {
 		s.exec(deleteExpiredRecords+` AND `+isNotResident, args...)
 	}
+	s.summarizeKeyedCalls(args)
 	for _, statement := range remainingSweepStatements {
 		s.exec(statement, args...)
 	}
@@ -106,9 +109,11 @@ func (s *Store) sweepOldestSegment() {
 	s.loadOldestSegment()
 }
 
+const insertExpiry = `INSERT OR IGNORE INTO callkernel_expiry VALUES (?, ?)`
+
 // scheduleExpiry hands a record that the sweep had to pass over to the segment of commit.
 func (s *Store) scheduleExpiry(id, commit base.RecordID) {
 	if id < s.state.gcCursor {
-		s.exec(`INSERT OR IGNORE INTO callkernel_expiry VALUES (?, ?)`, int64(commit), int64(id))
+		s.exec(insertExpiry, int64(commit), int64(id))
 	}
 }

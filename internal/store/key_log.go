@@ -26,10 +26,11 @@ const (
 
 type keyEntry struct{ hash, id int64 }
 
-// hashKey is cryptographic, since clients choose the keys.
-func hashKey(key string) int64 {
+// hashKey returns the hash of an entry, and the short name that identifies key. It is cryptographic, since clients choose the keys.
+func hashKey(key string) (hash int64, shortName []byte) {
+	const shortNameBytes = 16
 	digest := sha256.Sum256([]byte(key))
-	return int64(binary.BigEndian.Uint32(digest[:]) % keyHashCount)
+	return int64(binary.BigEndian.Uint32(digest[:]) % keyHashCount), digest[sha256.Size-shortNameBytes:]
 }
 
 func getKeyPartition(hash int64) int64 { return hash / (keyHashCount / keyPartitionCount) }

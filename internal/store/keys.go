@@ -11,13 +11,14 @@ import (
 
 // An idempotency key starts in the log of key_log.go, from which only the oldest can be deleted. One that has
 // to stay longer than its successors moves to callkernel_keys, which also holds those of format versions 1 and 2.
+// A row that was written before format version 6 has the key itself instead of its short name, and a whole digest.
 
 // maxKeyExpiryDelay bounds how long the first key of the log delays the expiry of later ones, as after a step of
 // the clock or a reduction of IdempotencyKeyRetention.
 const maxKeyExpiryDelay = 24 * time.Hour
 
 // keyedOffset is added to closed_at in the row of a call that has a key, so that no sweep deletes it. The row is
-// deleted together with its key.
+// deleted together with its key, unless the sweep has replaced it with a summary.
 const keyedOffset = 1 << 62
 
 // recordNeedsKey is true until the retention of the key's call has ended. It takes packSpanIDs as ?3. A call of an
@@ -34,24 +35,31 @@ func (s *Store) LoadKey(key string) (record record.KeyRecord, found bool) {
 		content := row.Bytes(2)
 		record.SignalPayload = string(content[copy(record.Digest[:], content):])
 	}
-	name, hash := s.convertName(key), hashKey(key)
+	hash, shortName := hashKey(key)
+	name := s.convertName(key)
 	for _, entry := range s.keys.partitions[getKeyPartition(hash)] {
 		if entry.hash == hash {
-			s.query(selectKey+`callkernel_key_log WHERE key = ? AND id = ?`, scan, name, entry.id)
+			s.query(selectKey+`callkernel_key_log WHERE key IN (?, ?) AND id = ?`, scan, name, shortName, entry.id)
 		}
 	}
-	s.query(selectKey+`callkernel_key_index AS entry CROSS JOIN callkernel_key_log USING (id) WHERE key = ?1 AND entry.hash = ?2
-		UNION ALL `+selectKey+`callkernel_keys WHERE key = ?1`, scan, name, hash)
+	s.query(selectKey+`callkernel_key_index AS entry CROSS JOIN callkernel_key_log USING (id) WHERE key IN (?1, ?2) AND entry.hash = ?3
+		UNION ALL `+selectKey+`callkernel_keys WHERE key IN (?1, ?2)`, scan, name, shortName, hash)
 	return record, found
 }
 
 // SaveKey implements record.Storage.
-func (s *Store) SaveKey(key string, record record.KeyRecord, now base.WallTime) {
+func (s *Store) SaveKey(key string, first record.KeyRecord, now base.WallTime) {
 	s.state.lastKeyID++
-	entry, expiresAt := keyEntry{hash: hashKey(key), id: s.state.lastKeyID}, now.Add(s.limits.IdempotencyKeyRetention)
-	content := append(record.Digest[:], record.SignalPayload...)
+	hash, shortName := hashKey(key)
+	entry, expiresAt := keyEntry{hash: hash, id: s.state.lastKeyID}, now.Add(s.limits.IdempotencyKeyRetention)
+	name, content := s.convertName(key), append(first.Digest[:], first.SignalPayload...)
+	if s.state.formatVersion >= record.SummaryFormat {
+		if name = shortName; first.SignalPayload == "" {
+			content = content[:record.KeyDigestBytes]
+		}
+	}
 	s.exec(`INSERT INTO callkernel_key_log VALUES (?, ?, ?, ?, ?, ?, ?)`,
-		entry.id, entry.hash, int64(expiresAt), int64(record.CallID.Epoch), int64(record.CallID.Counter), content, s.convertName(key))
+		entry.id, entry.hash, int64(expiresAt), int64(first.CallID.Epoch), int64(first.CallID.Counter), content, name)
 	s.indexKey(entry)
 	s.noteKeyExpiry(expiresAt)
 }
@@ -94,10 +102,10 @@ func (s *Store) expireKeys(now base.WallTime) {
 func (s *Store) deleteKeyedCalls(query string, args ...any) {
 	var ids []base.RecordID
 	s.query(query, func(row database.Row) { ids = append(ids, base.RecordID(row.Int(0))) }, args...)
+	countRow := func(row database.Row) { s.state.collectedBytes += rowOverheadBytes + row.Int(0) }
 	for _, id := range ids {
-		s.query(`DELETE FROM callkernel_records WHERE id = ? AND closed_at >= ? RETURNING length(body)`, func(row database.Row) {
-			s.state.collectedBytes += rowOverheadBytes + row.Int(0)
-		}, int64(id), int64(keyedOffset))
+		s.query(`DELETE FROM callkernel_records WHERE id = ? AND closed_at >= ? RETURNING length(body)`, countRow, int64(id), int64(keyedOffset))
+		s.query(`DELETE FROM callkernel_summaries WHERE id = ? RETURNING length(body)`, countRow, int64(id))
 		s.exec(`DELETE FROM callkernel_payloads WHERE id >= ? AND id < ?`, computeFirstChunkID(id, 0), computeFirstChunkID(id+1, 0))
 	}
 	s.pruneSearchIndex(ids)

@@ -17,7 +17,7 @@ func formatKey(number int) string { return fmt.Sprint("key-", number) }
 
 // newKeyRecord returns a record whose call is no longer stored.
 func newKeyRecord(number int) record.KeyRecord {
-	return record.KeyRecord{CallID: base.CallID{Epoch: base.Epoch(number + 1)}, Digest: [32]byte{31: byte(number)}}
+	return record.KeyRecord{CallID: base.CallID{Epoch: base.Epoch(number + 1)}, Digest: [32]byte{record.KeyDigestBytes - 1: byte(number)}}
 }
 
 func (s *testStore) saveKey(number int) { s.SaveKey(formatKey(number), newKeyRecord(number), s.now) }
@@ -30,7 +30,7 @@ func (s *testStore) requireKey(number int, isExpected bool) {
 }
 
 func (s *testStore) requireNoKeys() {
-	for _, table := range []string{"callkernel_keys", "callkernel_key_log", "callkernel_key_index"} {
+	for _, table := range []string{"callkernel_keys", "callkernel_key_log", "callkernel_key_index", "callkernel_summaries"} {
 		require.Zero(s.t, s.queryInt(`SELECT count(*) FROM `+table), table)
 	}
 }
@@ -101,11 +101,13 @@ func TestKeysMatchModelThroughRollbacksRestartsAndExpiry(t *testing.T) {
 
 func TestKeysWithEqualHashesStayDistinct(t *testing.T) {
 	const first, second = 431463, 1490666
-	require.Equal(t, hashKey(formatKey(first)), hashKey(formatKey(second)))
+	firstHash, _ := hashKey(formatKey(first))
+	secondHash, _ := hashKey(formatKey(second))
+	require.Equal(t, firstHash, secondHash)
 	s := openTestStore(t, nil)
 	s.saveKey(first)
 	s.requireKey(second, false)
-	for number := 0; s.queryInt(`SELECT count(*) FROM callkernel_key_index WHERE hash = ?`, hashKey(formatKey(first))) == 0; number++ {
+	for number := 0; s.queryInt(`SELECT count(*) FROM callkernel_key_index WHERE hash = ?`, firstHash) == 0; number++ {
 		require.Less(t, number, first)
 		s.saveKey(number)
 	}

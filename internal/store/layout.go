@@ -255,7 +255,11 @@ func codeCallOptions(c *binenc.Coder, pointer **record.CallOptions) {
 	binenc.Uint(c, &options.Parent)
 	compensatesCall := options.Compensates != base.CallID{}
 	hasTerms, isRedrive := options.RoutingKey != "" || options.IdempotencyKey != "" || len(options.Labels) > 0, !options.Redrives.IsZero()
-	c.Flags(&options.Detached, &options.HasIdempotencyKey, &options.IsCompensation, &compensatesCall, &hasTerms, &isRedrive)
+	hasFingerprint := options.Fingerprint != 0
+	c.Flags(&options.Detached, &options.HasIdempotencyKey, &options.IsCompensation, &compensatesCall, &hasTerms, &isRedrive, &hasFingerprint)
+	if hasFingerprint {
+		binenc.Fixed64(c, &options.Fingerprint)
+	}
 	if hasTerms {
 		binenc.String(c, &options.RoutingKey)
 		binenc.String(c, &options.IdempotencyKey)

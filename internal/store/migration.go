@@ -8,24 +8,19 @@ const minFormatVersion = 1
 // Version 2 appends an optional field to the bodies of calls and of callkernel_meta, and adds
 // kindCallDelta. Version 3 allows wider packs, and adds the tables of key_log.sql. Version 4 adds
 // runs.sql, signalsSchema, failuresSchema, searchSchema and optional fields of calls and runs. Version 5 allows envelopes
-// in payloads, and the gaps of schedules. None changes a stored row.
-func (s *Store) migrateFormat(version int64) {
-	s.exec(keyLogSchema + signalsSchema + failuresSchema + searchSchema)
+// in payloads, and the gaps of schedules. Version 6 adds summariesSchema, the fingerprints of calls and the short names
+// of keys. None changes a stored row.
+func (s *Store) migrateFormat(version int) {
+	s.exec(keyLogSchema + signalsSchema + failuresSchema + searchSchema + summariesSchema)
 	if hasSchema, err := s.reader.hasRunsSchema(); s.check(err) && !hasSchema {
 		s.exec(runsSchema)
 	}
 	s.addRemovalIndexes()
-	s.exec(raiseVersion, version)
+	s.RaiseFormat(version)
 }
 
-const raiseVersion = `UPDATE callkernel_meta SET version = ?1 WHERE version < ?1`
-
 // RaiseFormat implements record.Storage.
-func (s *Store) RaiseFormat() { s.exec(raiseVersion, int64(FormatVersion)) }
-
-func (i Identity) getFormatVersion() int64 {
-	if i.KeepsPreviousFormat {
-		return FormatVersion - 1
-	}
-	return FormatVersion
+func (s *Store) RaiseFormat(version int) {
+	s.exec(`UPDATE callkernel_meta SET version = ?1 WHERE version < ?1`, int64(version))
+	s.state.formatVersion = int(s.queryInt(`SELECT version FROM callkernel_meta`))
 }

@@ -36,7 +36,10 @@ func (r Reader) ReadMeta() (meta record.Meta, found bool, err error) {
 
 // ReadCall returns the call whose id has the counter id.
 func (r Reader) ReadCall(id base.RecordID) (call record.CallRecord, found bool, err error) {
-	return readRecordBody(r, id, kindCall, codeCall)
+	if call, found, err = readRecordBody(r, id, kindCall, codeCall); found || err != nil {
+		return call, found, err
+	}
+	return r.readSummary(id)
 }
 
 // ReadRun returns the run id.

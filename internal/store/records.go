@@ -88,6 +88,10 @@ func (s *Store) FinishSave(residentIDs []base.RecordID, now base.WallTime) {
 }
 
 func (s *Store) saveCall(call *record.CallRecord, commit base.RecordID, now base.WallTime) {
+	if call.IsSummary {
+		s.saveSummary(call)
+		return
+	}
 	id := call.ID.Counter
 	if id > s.committed.lastCommit {
 		s.indexCall(call)
@@ -111,7 +115,7 @@ func (s *Store) saveCall(call *record.CallRecord, commit base.RecordID, now base
 		s.saveRow(record)
 	}
 	s.setResident(id, call.IsResident())
-	if isForSweep {
+	if isForSweep || isKeptByKey && canSummarize(call) {
 		s.scheduleExpiry(id, commit)
 	}
 }

@@ -43,6 +43,7 @@ type Store struct {
 
 // storeState caches what the next commit needs to know of the tables.
 type storeState struct {
+	formatVersion int
 	lastCommit    base.RecordID
 	lastChannel   record.ChannelID
 	lastKeyID     int64
@@ -61,8 +62,8 @@ type Identity struct {
 	Incarnation  base.Incarnation
 	FileIdentity string
 	Epoch        base.Epoch
-	// KeepsPreviousFormat creates or migrates the database only up to the format before FormatVersion.
-	KeepsPreviousFormat bool
+	// MaxFormat, unless 0, replaces FormatVersion as the format up to which the database is created or migrated.
+	MaxFormat int
 	// PrepareMeta, if set, can change the meta record in the commit of the epoch, or refuse the database.
 	PrepareMeta func(*record.Meta) error
 }
@@ -95,7 +96,7 @@ func Open(db *database.DB, identity Identity, limits base.Limits, now base.WallT
 	s.loadSearchEntries()
 	s.state.timerCount = int(s.queryInt(`SELECT count(*) FROM callkernel_timers`))
 	s.loadEncoding()
-	snapshot.FormatVersion = int(s.queryInt(`SELECT version FROM callkernel_meta`))
+	snapshot.FormatVersion = s.state.formatVersion
 
 	snapshot.Meta, snapshot.Position = meta, base.Position{Epoch: identity.Epoch, Commit: s.state.lastCommit + 1}
 	s.exec(`UPDATE callkernel_epochs SET last_commit = ? WHERE last_commit IS NULL`, int64(s.state.lastCommit))
@@ -105,6 +106,7 @@ func Open(db *database.DB, identity Identity, limits base.Limits, now base.WallT
 }
 
 func (s *Store) ensureSchema(identity Identity) (record.Meta, error) {
+	version := cmp.Or(identity.MaxFormat, FormatVersion)
 	meta, found, err := s.reader.ReadMeta()
 	switch {
 	case err != nil:
@@ -114,10 +116,11 @@ func (s *Store) ensureSchema(identity Identity) (record.Meta, error) {
 	case !found:
 		meta = record.Meta{Instance: identity.Instance, Incarnation: identity.Incarnation, FileIdentity: identity.FileIdentity}
 		meta.Shards.IsTracked = true
-		s.exec(schema + removalSchema + keyLogSchema + runsSchema + signalsSchema + failuresSchema + searchSchema)
-		s.exec(`INSERT INTO callkernel_meta (id, version, body) VALUES (1, ?, ?)`, identity.getFormatVersion(), encodeBody(nil, &meta, codeMeta))
+		s.exec(schema + removalSchema + keyLogSchema + runsSchema + signalsSchema + failuresSchema + searchSchema + summariesSchema)
+		s.exec(`INSERT INTO callkernel_meta (id, version, body) VALUES (1, ?, ?)`, int64(version), encodeBody(nil, &meta, codeMeta))
+		s.state.formatVersion = version
 	default:
-		s.migrateFormat(identity.getFormatVersion())
+		s.migrateFormat(version)
 	}
 	return meta, s.Err()
 }

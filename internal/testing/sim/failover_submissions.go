@@ -14,8 +14,19 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/testing/sim/world"
 )
 
-// bookTruck stores its request, which is also its idempotency key, without a unique constraint.
-var bookTruck = callkernel.NewMethod[int, int]("trucks", "book")
+type truckBooking struct{ Key int }
+
+// extendedBooking is truckBooking after a change of the type, so that the same value has other bytes.
+type extendedBooking struct {
+	Note string
+	Key  int
+}
+
+// bookTruck stores the Key of its request, which is also its idempotency key, without a unique constraint.
+var (
+	bookTruck         = callkernel.NewMethod[truckBooking, int]("trucks", "book")
+	bookTruckExtended = callkernel.NewMethod[extendedBooking, int]("trucks", "book")
+)
 
 // countBookings returns how often the instance has stored its request.
 var countBookings = callkernel.NewQuery[int, int]("trucks", "count")
@@ -30,10 +41,10 @@ type submissionLog struct {
 
 func setUpSubmissions(ctx context.Context, kernel *callkernel.Kernel) error {
 	if kernel.Instance().Service == "trucks" {
-		bookTruck.HandleTx(kernel, func(ctx context.Context, tx *callkernel.Tx, key int) (int, error) {
+		bookTruck.HandleTx(kernel, func(ctx context.Context, tx *callkernel.Tx, request truckBooking) (int, error) {
 			info, _ := callkernel.GetCallInfo(ctx)
-			_, err := tx.ExecContext(ctx, `INSERT INTO bookings VALUES (?, ?)`, key, info.CallID)
-			return key, err
+			_, err := tx.ExecContext(ctx, `INSERT INTO bookings VALUES (?, ?)`, request.Key, info.CallID)
+			return request.Key, err
 		})
 		countBookings.Handle(kernel, func(ctx context.Context, tx *callkernel.Tx, key int) (count int, err error) {
 			return count, tx.QueryRowContext(ctx, `SELECT count(*) FROM bookings WHERE key = ?`, key).Scan(&count)
@@ -90,13 +101,13 @@ func (f *fleet) submitBooking(ctx context.Context, node *callkernel.Node, key in
 		routing = callkernel.WithRoutingKey(strconv.Itoa(key))
 	}
 	if key%4 == 1 { // The Submit that follows must find this call.
-		if response, err := bookTruck.SubmitAndWait(ctx, node, strconv.Itoa(key), key, routing); err != nil {
+		if response, err := bookTruck.SubmitAndWait(ctx, node, strconv.Itoa(key), truckBooking{key}, routing); err != nil {
 			return ignoreRefusal(fmt.Errorf("submit and wait for %d: %w", key, err))
 		} else if response != key {
 			return fmt.Errorf("the call for key %d returned %d", key, response)
 		}
 	}
-	id, err := bookTruck.Submit(ctx, node, strconv.Itoa(key), key, routing)
+	id, err := bookTruck.Submit(ctx, node, strconv.Itoa(key), truckBooking{key}, routing)
 	if err != nil {
 		return ignoreRefusal(fmt.Errorf("submit %d: %w", key, err))
 	}
@@ -122,12 +133,30 @@ func (f *fleet) submitBooking(ctx context.Context, node *callkernel.Node, key in
 	} else if response != key {
 		return fmt.Errorf("call %s for key %d returned %d", id, key, response)
 	}
+	if err := checkResubmissions(ctx, node, key, id, routing); err != nil {
+		return ignoreRefusal(err)
+	}
 	if process := f.caller.Process; f.services[0].Keyed && process != nil && process.Node != nil {
 		process.Go(func() {
 			if err := f.queryBooking(process, key); process.IsAlive() && process.Node.Err() == nil {
 				f.Fail(err)
 			}
 		})
+	}
+	return nil
+}
+
+// checkResubmissions requires that the key of the finished call id accepts its value under another type, and no other value.
+func checkResubmissions(ctx context.Context, node *callkernel.Node, key int, id callkernel.CallID, routing callkernel.CallOption) error {
+	repeatedID, err := bookTruckExtended.Submit(ctx, node, strconv.Itoa(key), extendedBooking{Key: key}, routing)
+	if err != nil {
+		return fmt.Errorf("submit %d with another type: %w", key, err)
+	} else if repeatedID != id {
+		return fmt.Errorf("idempotency key %d made the calls %s and %s", key, id, repeatedID)
+	}
+	_, err = bookTruckExtended.Submit(ctx, node, strconv.Itoa(key), extendedBooking{Key: key, Note: "other"}, routing)
+	if !errors.Is(err, callkernel.ErrIdempotencyConflict) {
+		return errors.Join(fmt.Errorf("another request with idempotency key %d got no conflict", key), err)
 	}
 	return nil
 }

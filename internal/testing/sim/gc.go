@@ -14,7 +14,7 @@ import (
 var garbageSources = []string{
 	"callkernel_records WHERE kind <> 0", "callkernel_payloads", "callkernel_resident", "callkernel_expiry", "callkernel_backlog",
 	"callkernel_ordering", "callkernel_timers", "callkernel_children", "callkernel_steps", "callkernel_keys",
-	"callkernel_open_packs", "callkernel_closed_packs", "callkernel_key_log", "callkernel_key_index",
+	"callkernel_open_packs", "callkernel_closed_packs", "callkernel_key_log", "callkernel_key_index", "callkernel_summaries",
 	"callkernel_callees", "callkernel_shard_runs", "callkernel_signals",
 	"callkernel_failures", "callkernel_failed_runs", "callkernel_compensations", "callkernel_search_blocks", "callkernel_search_entries",
 }

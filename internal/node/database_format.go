@@ -1,0 +1,28 @@
+package node
+
+import (
+	"slices"
+
+	"github.com/gulmarfreight/callkernel/internal/membership"
+	"github.com/gulmarfreight/callkernel/internal/record"
+)
+
+// getMaxDatabaseFormat returns the latest format that every node of the service is known to read. It takes the mutex.
+func (n *Node) getMaxDatabaseFormat() int {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if n.record.Deployment == 0 { // A node that reads no envelopes prevents the choice of an id.
+		return record.EnvelopeFormat - 1
+	}
+	return min(max(n.record.DatabaseFormat, record.EnvelopeFormat), record.FormatVersion)
+}
+
+// raiseDatabaseFormat writes this release's format into the record once every node that is not dead has reported it. An
+// earlier release drops that field, so its digest would differ from then on.
+func (n *Node) raiseDatabaseFormat() {
+	isOlder := func(m *member) bool { return m == nil || m.report.DatabaseFormat < record.FormatVersion }
+	if n.record.Deployment != 0 && n.isRecordChooser() && n.members.hasHeardAllNodes() &&
+		!slices.ContainsFunc(n.members.listMembers(responseTimeout), isOlder) && !n.hasLiveNode(isOlder) {
+		n.setRecord(n.record.Merge(membership.Record{DatabaseFormat: record.FormatVersion}))
+	}
+}
