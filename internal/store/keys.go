@@ -112,12 +112,14 @@ func (s *Store) deleteKeyedCalls(query string, args ...any) {
 }
 
 // truncateKeyLog removes a batch from the front of the log, and moves the keys that are still needed to callkernel_keys.
+// It deletes about as many bytes of payloads as one sweep.
 func (s *Store) truncateKeyLog(now base.WallTime) {
 	var last keyEntry
-	isDue, dueCount := true, int64(0)
-	s.query(`SELECT hash, id, expires_at FROM callkernel_key_log ORDER BY id LIMIT ? + 0`, func(row database.Row) {
-		if isDue = isDue && s.getLogRemovalTime(base.WallTime(row.Int(2)), now) <= now; isDue {
-			last, dueCount = keyEntry{hash: row.Int(0), id: row.Int(1)}, dueCount+1
+	isDue, dueCount, payloadBytes := true, int64(0), int64(0)
+	s.query(`SELECT hash, id, expires_at, (SELECT sum(length(data)) FROM callkernel_payloads WHERE id >= 1024 * call AND id < 1024 * (call + 1))
+		FROM callkernel_key_log ORDER BY id LIMIT ? + 0`, func(row database.Row) {
+		if isDue = isDue && payloadBytes < maxSegmentBytes && s.getLogRemovalTime(base.WallTime(row.Int(2)), now) <= now; isDue {
+			last, dueCount, payloadBytes = keyEntry{hash: row.Int(0), id: row.Int(1)}, dueCount+1, payloadBytes+row.Int(3)
 		}
 	}, int64(s.limits.BatchSize))
 	if dueCount == 0 {

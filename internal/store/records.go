@@ -102,7 +102,8 @@ func (s *Store) saveCall(call *record.CallRecord, commit base.RecordID, now base
 	isKeptByKey := call.IsClosed() && call.GetOptions().HasIdempotencyKey
 	isKeptForRedrive := call.IsClosed() && call.IsNeededForRedrive()
 	isForSweep := call.IsClosed() && !isKeptByKey && !isKeptForRedrive
-	record := s.newRecord(id, kindCall, isForSweep, commit, externalBytes)
+	isForSummary := isKeptByKey && canSummarize(call)
+	record := s.newRecord(id, kindCall, isForSweep || isForSummary, commit, externalBytes)
 	if isKeptForRedrive {
 		record.closedAt = failedOffset + commit
 		s.appendFailure(id, record.closedAt, int64(len(s.buffer)+externalBytes), now)
@@ -115,7 +116,7 @@ func (s *Store) saveCall(call *record.CallRecord, commit base.RecordID, now base
 		s.saveRow(record)
 	}
 	s.setResident(id, call.IsResident())
-	if isForSweep || isKeptByKey && canSummarize(call) {
+	if isForSweep || isForSummary {
 		s.scheduleExpiry(id, commit)
 	}
 }

@@ -38,7 +38,6 @@ func (s *Store) summarizeKeyedCalls(args []any) {
 		default:
 			s.saveSummary(&call)
 			s.exec(`DELETE FROM callkernel_records WHERE id = ?`, int64(stored.id))
-			s.state.collectedBytes += int64(len(stored.body) - len(s.buffer) + call.Request.ExternalSize)
 		}
 	}
 }

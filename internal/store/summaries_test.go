@@ -114,3 +114,19 @@ func TestKeysOfFormat5StayReadableAfterItRises(t *testing.T) {
 		require.True(t, found && first.HasDigest(digest), key)
 	}
 }
+
+func TestOneCommitDeletesFewLargeResponsesOfExpiredKeys(t *testing.T) {
+	const callCount = 3
+	s := openTestStore(t, nil)
+	for number := range callCount {
+		call := finishCall(s.commitKeyedCall(formatKey(number), 1))
+		call.Response.Data = make([]byte, maxSegmentBytes)
+		s.commitCalls(call)
+	}
+	s.advanceTime(s.limits.IdempotencyKeyRetention - 1)
+	s.now = s.now.Add(time.Hour)
+	s.commitCalls()
+	require.Equal(t, int64(callCount-1), s.queryInt(`SELECT count(*) FROM callkernel_summaries`))
+	s.advanceTime(time.Second)
+	s.requireNoKeys()
+}

@@ -31,7 +31,8 @@ func (k *checker) checkData(c *call) {
 			case resultRead:
 				result := c.getResult()
 				isSame := e.State == result.State && e.Code == result.Code && e.Value == result.Value
-				k.observe(storedPayloadsAreIntact, c.Token, e.CallID == id && e.RequestHash == requestHash && isSame)
+				mayLackRequest := c.IsIdempotent && e.Retention > 0
+				k.observe(storedPayloadsAreIntact, c.Token, e.CallID == id && (e.RequestHash == requestHash || mayLackRequest) && isSame)
 			case attemptStarted:
 				hasOwnMetadata := maps.Equal(e.Metadata, map[string]string{tokenMetadataKey: c.Token})
 				k.observe(dataBelongsToCall, c.Token, e.RequestHash == requestHash && e.Method == method && e.Caller == c.caller && hasOwnMetadata)

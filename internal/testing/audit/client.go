@@ -88,7 +88,11 @@ func (a *application) readStoredResult(ctx context.Context, row event) {
 	err := a.kernel.View(ctx, func(ctx context.Context, tx *callkernel.Tx) error {
 		result, err := methods[row.Plan.Kind].GetResult(ctx, tx, row.CallID)
 		if err == nil {
-			a.record(describeResult(resultRead, row.Plan, result))
+			read := describeResult(resultRead, row.Plan, result)
+			if isRequestExpired(result) {
+				read.Retention = a.Retention
+			}
+			a.record(read)
 		}
 		return err
 	})

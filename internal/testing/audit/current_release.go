@@ -8,3 +8,5 @@ import "github.com/gulmarfreight/callkernel"
 var optionalKey = callkernel.WithOptionalRoutingKey()
 
 func checkReady(opened *callkernel.Node) error { return opened.CheckReady() }
+
+func isRequestExpired(result callResult) bool { return result.IsRequestExpired }

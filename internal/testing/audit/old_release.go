@@ -12,3 +12,5 @@ import (
 var optionalKey = callkernel.WithCodec(nil)
 
 func checkReady(*callkernel.Node) error { return errors.ErrUnsupported }
+
+func isRequestExpired(callResult) bool { return false }

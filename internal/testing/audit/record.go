@@ -133,7 +133,7 @@ type event struct {
 	Value    string              `json:",omitzero"`
 	Stopped  bool                `json:",omitzero"`
 	Attempt  int                 `json:",omitzero"`
-	// WorkingCount is set in workStarted, and Retention in lookupExpired and keysProbed.
+	// WorkingCount is set in workStarted, and Retention in lookupExpired, keysProbed and a resultRead whose request has expired.
 	WorkingCount int32         `json:",omitzero"`
 	Retention    time.Duration `json:",omitzero"`
 	// Message is that of the callkernel.Error with Code.
