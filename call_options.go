@@ -47,8 +47,8 @@ func WithSameInstanceAs(id CallID) CallOption {
 // WithIdempotencyKey makes a resubmission harmless: another call of the same method on the same
 // instance with this key returns the id of the first, or [ErrIdempotencyConflict] if its routing key
 // or the value of its request differs. The first request is decoded with the current type for that, so a
-// compatible change of the type is no difference. Config.IdempotencyKeyRetention says how long a key
-// and the result of its call last.
+// compatible change of the type is no difference, except after Config.Retention the removal of a field that
+// the first request had set. Config.IdempotencyKeyRetention says how long a key and the result of its call last.
 func WithIdempotencyKey(key string) CallOption {
 	return CallOption{func(call *protocol.CallRequest) error {
 		call.IdempotencyKey = key

@@ -38,12 +38,12 @@ type Config struct {
 
 	// Retention is the least time for which a finished call can be looked up. Default: 1 hour.
 	Retention time.Duration
-	// RetentionBytes ends retention early when finished records exceed it. Calls that have an
-	// idempotency key do not count, and are kept. Default: 1 GiB.
+	// RetentionBytes ends retention early when finished records exceed it. What an idempotency key
+	// keeps afterwards does not count. Default: 1 GiB.
 	RetentionBytes int64
 	// IdempotencyKeyRetention is the least time for which a key from [WithIdempotencyKey] is
-	// remembered. A key and its call, with the result, are deleted together, and not before Retention
-	// has ended too. Default: 24 hours.
+	// remembered. A key and the result of its call are deleted together, and not before Retention
+	// has ended too. The request may be deleted after Retention. Default: 24 hours.
 	IdempotencyKeyRetention time.Duration
 	// FailureRetention is the least time for which a failed call can be found and re-driven. Its callee keeps the steps and
 	// children of a long handler for as long. Default: 7 days.

@@ -79,3 +79,37 @@ and only a second client gets a row of its own. That costs one more lookup for e
 
 A token's hash cannot be the identity, since a rotation would then repeat effects. For the same reason `Tokens` with two entries is refused: the manual told users to list two
 during a rotation, and others listed one for each partner. Either guess gives one of them a wrong result.
+
+## A summary after the retention
+
+A keyed call kept its whole record for a day. `BenchmarkKeyStorage` measures the files after a day and a half of simulated time, with default settings, random keys of
+36 bytes and requests of 256 bytes. The target was 200 bytes per call beyond the response. Only the last option was built, and the other sizes are sums of field lengths.
+
+| Option | Bytes | Verdict |
+|---|---|---|
+| Format 5, as it was | 644, measured | |
+| Format 5, with the request cut out of the row | 250 and more | An older leader needs the key's text and a whole digest. Rows that shrink leave pages partly empty |
+| Compressed blocks of calls without requests, with their keys and labels | 165 to 200 | It keeps searches. But a call that finishes late rewrites a block, and the size depends on the keys |
+| A summary that is written when the call closes | About 205 | One more page in each such commit, and inserts out of order |
+| Format 6: keys as 16-byte hashes, digests of 16 bytes, and a summary that the sweep appends | 180, measured | Chosen. The size depends only on the names of the method and the HTTP client |
+
+Those two measurements have 200,000 calls a day, and include the hour of whole records. The callee's file adds 6 to 7 bytes, since its runs never outlasted `Retention`.
+
+**The comparison by value needed the first request,** which alone exceeds the target. No fixed-size hash can answer for every later type, since that may drop any field.
+
+| Replacement | Verdict |
+|---|---|
+| Compare bytes after `Retention` | An added field is a conflict again |
+| A hash per field | It survives removals, but grows with the type |
+| Power sums over the fields' hashes, as in an erasure code | Each 8 bytes survive one declared removal of a scalar. Not built: old `removed` tags accumulate, and removals need no tag |
+| One sum over the fields that are not zero, computed with the type | Chosen. After a conflict, the submitter also tries up to 64 combinations of former names |
+
+So one promise is narrower: after `Retention`, a resubmission whose type has lost a field that the first request had set is a conflict. Where the library cannot
+define a fingerprint, as for protocol buffers and other codecs, the call stays whole and nothing changes.
+
+**The format rises through the service's record.** A field in each node's entry would have been simplest, but ef0ba57 drops unknown fields, so the digests of a
+mixed service would never agree. Nodes report their format instead, and the first live node writes it into the record once all have. `upgrade-replicated` from
+b70e4a4 and from ef0ba57, at half its rate, ended with all 60 files in format 6.
+
+I first added the resubmission checks to the `failover` scenario alone. A planted fault survived 100 seeds, because that scenario has the default `Retention`.
+A scripted test now shortens it.

@@ -376,3 +376,11 @@ The trace hashes of 100 seeds each of `raft-groups` and `restart-proof` are unch
 | Two tests of broken links were replaced (91757e5) | **Partly looser.** The bound for 40 paused links at ten times the timeout is gone |
 | The simulator rotates logs every second (e11bca5) | The same bounds, but the default of 5 s is not simulated |
 | `TestInitAfterRestartWithPartialDNSCreatesNothing` allows a third copy of an instance that has kept two (53a9cef) | Right, and as strict for its purpose: with an `InitService` that creates one missing instance, both forms failed 3 of 3 runs. Neither saw a group formed over an existing replica, or after the last poll, so the test now also requires that no node logs a formation after the restart |
+
+## Summaries of keyed calls
+
+| Change | Verdict of its author, not yet reviewed |
+|---|---|
+| Under `--retention`, the audit accepts `IsRequestExpired` for a call with an idempotency key | **Looser,** as the new behaviour requires. Its id, state and response are still compared |
+| The store's key model varies byte 15 of a digest instead of byte 31 | As strict. Only 16 bytes are stored |
+| `retention` has three nodes per service, and its kills take all three | Stricter. It ran with one copy. It now needs a single host |
