@@ -160,6 +160,7 @@ func TestInvalidArgumentsNameTheCause(t *testing.T) {
 		"run upgrade":                    "--old-testbed is needed",
 		"run --rate-factor 0":            "rate factor is 0",
 		"run --external-fault 1@2s+1s":   "indexes below 1",
+		"run --zones 3":                  "--zones is 3",
 		"check testdata":                 "has neither manifest.json nor summary.json",
 
 		hostArguments + "--host-index 2 --start-at 1":          "--host-index is 2",

@@ -162,8 +162,11 @@ func (db *DB) openWriter(files fileSet, cacheBytes int) (err error) {
 	if db.pageBytes, err = queryValue[int64](db.writer, "PRAGMA schema_version; PRAGMA page_size"); err != nil {
 		return err
 	}
-	if err := files.syncDirectory(); err != nil {
-		return err
+	// The log makes a replica's commits durable, so its WAL may be lost, and a takeover does not wait for the file system's journal.
+	if db.replica == nil {
+		if err := files.syncDirectory(); err != nil {
+			return err
+		}
 	}
 	if err := db.checkpointer.start(db.pageBytes); err != nil || files.vfs != "" {
 		return err

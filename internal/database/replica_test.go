@@ -97,6 +97,26 @@ func TestCommitIsInvisibleAndUnsyncedDuringHook(t *testing.T) {
 	require.Equal(t, []int64{0, 1}, readBackupItems(t, options.Path))
 }
 
+// directorySyncCounter is a FileSystem that counts the calls of SyncDirectory.
+type directorySyncCounter struct {
+	base.FileSystem
+	syncCount int
+}
+
+func (c *directorySyncCounter) SyncDirectory(path string) error {
+	c.syncCount++
+	return c.FileSystem.SyncDirectory(path)
+}
+
+func TestOnlyCreationOfReplicaSyncsItsDirectory(t *testing.T) {
+	files := &directorySyncCounter{FileSystem: base.NewSystemFileSystem(base.FileHooks{})}
+	replica := openTestReplica(t, &ReplicaOptions{Environment: base.Environment{FileSystem: files}})
+	require.Positive(t, files.syncCount)
+	files.syncCount = 0
+	openTestDB(t, Options{Replica: replica, CommitHook: func([]byte, Span) (uint64, error) { return 1, nil }})
+	require.Zero(t, files.syncCount)
+}
+
 func TestFullDiskLeavesLeaderUsable(t *testing.T) {
 	leader, failingWriteCount := &testLeader{}, 0
 	leader.options.Environment.FileHooks.BeforeWrite = func(string, int64, int) error {
