@@ -7,7 +7,8 @@ import (
 )
 
 // listCrashedNodes returns the placed nodes that this process has heard, and that have since stopped alone and without a Shutdown.
-// Nodes that stop together, or with their whole zone, indicate an outage that ends with their disks intact.
+// Nodes that stop together, or with their whole zone, indicate an outage that ends with their disks intact. They do not all return
+// at once, so each gets the whole CrashReplacementTimeout after the others.
 func (n *Node) listCrashedNodes() (crashed []string) {
 	var stopped []*member
 	for _, node := range n.targets.nodes {
@@ -19,7 +20,9 @@ func (n *Node) listCrashedNodes() (crashed []string) {
 		hasStoppedTogether := slices.ContainsFunc(stopped, func(other *member) bool {
 			return other != m && (other.lastHeard-m.lastHeard).Abs() <= responseTimeout
 		})
-		if !m.report.IsLeaving && !hasStoppedTogether && n.isZoneRunning(m.report.Node) {
+		if hasStoppedTogether || !n.isZoneRunning(m.report.Node) {
+			m.outageEnd = n.getTime() + n.options.Limits.Replication.CrashReplacementTimeout
+		} else if !m.report.IsLeaving && n.getTime() >= m.outageEnd {
 			crashed = append(crashed, m.report.Node)
 		}
 	}

@@ -30,6 +30,8 @@ type member struct {
 	encoded []byte
 	// lastHeard also advances while the node is presumed alive (liveness.go).
 	firstHeard, lastHeard time.Duration
+	// outageEnd is the time until which its silence belongs to an outage of several nodes (crashed_nodes.go).
+	outageEnd time.Duration
 	// isMerged says that this node's record includes one of that process.
 	isMerged bool
 	// knownOwnVersion is the latest version of this node's entry that the member has reported to have.

@@ -37,6 +37,9 @@ func (n networkHandler) HandleDialError(name string, err error) {
 	p.isDialing, p.hasDialFailed = false, true
 	// The first dial after a close can still reach the exiting process, and then ends with another error.
 	p.hasExited = errors.Is(err, syscall.ECONNREFUSED) || p.hasExited && n.clock-p.heardAt <= n.getTimeouts(p).silence
+	if !p.hasExited {
+		p.hostSilentAt = n.clock
+	}
 	for _, g := range n.groups {
 		if !n.isClosed {
 			g.advanceConfirmation()

@@ -25,6 +25,8 @@ type peer struct {
 	hasDialFailed bool
 	// hasExited says that the peer's host has closed or refused the latest connection, so that only its process is down.
 	hasExited bool
+	// hostSilentAt is the latest failure of a dial that its host did not refuse, or 0.
+	hostSilentAt time.Duration
 	// frame collects messages. If isFrameDue, it is sent when the mutex is released, and otherwise with the next tick.
 	frame      []byte
 	isFrameDue bool

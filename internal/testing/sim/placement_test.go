@@ -118,6 +118,36 @@ func TestOutageThatIsExpectedToEndCopiesNothing(t *testing.T) {
 	}
 }
 
+// After 30 s, the follower looks like a process that has crashed alone. It is replaced only if it stays down for a further 20 s.
+func TestNodeThatIsLateAfterAnOutageIsNotReplacedAtOnce(t *testing.T) {
+	for name, beginOutage := range map[string]func(follower, spare *machine) (endOutage func()){
+		"its host boots": func(follower, _ *machine) func() {
+			follower.Host.IsPoweredOff = true
+			return func() { follower.Host.IsPoweredOff = false }
+		},
+		"another node returns first": func(_, spare *machine) func() {
+			killNode(spare)
+			return func() { spare.Start() }
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			assert.Empty(t, runOperatorScript(1, callkernel.Service{Name: "trucks", Instances: 1}, 5, func(o *orchestrator) error {
+				_, followers, spares := o.classifyMachines()
+				hasCopy := func(m *machine) bool { return holdsDatabase(m.Instance, "trucks.0") }
+				endOutage := beginOutage(followers[0], spares[0])
+				killNode(followers[0])
+				o.Sleep(30 * time.Second)
+				endOutage()
+				o.Sleep(15 * time.Second)
+				assert.False(t, slices.ContainsFunc(spares, hasCopy))
+				o.Sleep(10 * time.Second)
+				assert.True(t, slices.ContainsFunc(spares, hasCopy))
+				return nil
+			}))
+		})
+	}
+}
+
 func TestRestartedLeaderReplacesSecondCrashedNode(t *testing.T) {
 	assert.Empty(t, runOperatorScript(1, callkernel.Service{Name: "trucks", Instances: 1}, 5, func(o *orchestrator) error {
 		leader, followers, spares := o.classifyMachines()
