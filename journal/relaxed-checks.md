@@ -384,3 +384,12 @@ The trace hashes of 100 seeds each of `raft-groups` and `restart-proof` are unch
 | Under `--retention`, the audit accepts `IsRequestExpired` for a call with an idempotency key | **Looser,** as the new behaviour requires. Its id, state and response are still compared |
 | The store's key model varies byte 15 of a digest instead of byte 31 | As strict. Only 16 bytes are stored |
 | `retention` has three nodes per service, and its kills take all three | Stricter. It ran with one copy. It now needs a single host |
+
+## Failovers on several hosts
+
+This change has no second reviewer yet. On several hosts, `failover_max_seconds` charged a fault with the calls of every instance of its node's service, and
+`failover_with_majority_max_seconds` and `stalled_share` counted every node of the service toward a majority. So "while a majority remains" excluded nothing in a
+service of 60 nodes. **Looser:** both now use the three nodes on which the library places a listed instance, until one of those has been down long enough to be
+replaced. A majority among the targets of a partition no longer counts, and a kill without a length interrupts its node's time. `failover_max_seconds` still
+includes the waits without a majority. Runs on one host are unchanged, except that a kill without a length interrupts a node that has no recorded process.
+`TestSeveralHostsJudgeAnInstanceByItsPlacedNodes` has the cases.
