@@ -235,7 +235,7 @@ func (e *Engine) applyInput(current []input) {
 func (e *Engine) getWriterLoad() flowcontrol.WriterLoad {
 	return flowcontrol.WriterLoad{
 		QueueDelay: e.getQueueDelay(e.batchStart), StartedAt: e.batchStart, FrameCount: e.frameCount,
-		BatchSize: e.batchLimits.getSize(&e.options.Limits), BatchDuration: e.getBatchDuration(),
+		BatchSize: e.batchLimits.getSize(&e.options.Limits), BatchDuration: e.getBatchDuration(), CommitDuration: e.batchLimits.latestCommit,
 	}
 }
 

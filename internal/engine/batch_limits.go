@@ -28,10 +28,12 @@ type batchLimits struct {
 	// commitWaits holds the latest samples. Their minimum counts, so a single stall changes nothing.
 	commitWaits    [2]time.Duration
 	longBatchCount int
+	latestCommit   time.Duration
 }
 
 // recordCommit takes the durations of a commit and of the work before it.
 func (l *batchLimits) recordCommit(commitDuration, workDuration time.Duration) {
+	l.latestCommit = commitDuration
 	if workDuration <= commitDuration || l.longBatchCount == shortBatchPeriod-1 {
 		// Up to half as long as the work is attributed to writing its pages.
 		l.commitWaits, l.longBatchCount = [...]time.Duration{l.commitWaits[1], max(commitDuration-workDuration/2, 0)}, 0

@@ -80,8 +80,8 @@ type Flow[T any] struct {
 	reserved  wire.Credit
 	lastGrant wire.Grant
 	endedTurn uint64
-	// turnaround is the duration of the latest turn, and minTurnaround that of the shortest on the current path.
-	turnaround, minTurnaround, minTurnaroundAt time.Duration
+	// turnaround is the duration of the latest turn.
+	turnaround time.Duration
 	// leaseCountedAt is when leaseHolders last counted the caller.
 	leaseCountedAt time.Duration
 	flowThrottle
@@ -128,17 +128,21 @@ func (a *Admission[T]) ReceiveDemand(f *Flow[T], message *wire.Demand, now time.
 	}
 	f.endedTurn, f.lastGrant.Turn = message.Turn, max(f.lastGrant.Turn, message.Turn)
 	for f.turns.Len() > 0 && f.turns.Front().number <= message.Turn {
+		openTurns := a.weighOpenTurns()
 		ended := a.releaseTurn(f)
 		f.turnaround = min(now-ended.grantedAt, maxTurnaround)
 		if !message.HasSpareCredit {
 			a.turnaround = f.turnaround
 		}
-		a.pacer.noteEndedTurn(ended, now, len(a.flows))
-		a.window.noteEndedTurn(ended.credit.Calls+turnOverheadCalls, message.HasSpareCredit, a.getPathPressure(f, now))
+		a.pacer.observeBaseline(max(f.turnaround, a.load.CommitDuration), message.Calls == 0)
+		if a.isPaced(now) {
+			a.pacer.noteEndedTurn(ended, now, openTurns)
+		}
+		a.window.noteEndedTurn(ended.credit.Calls+turnOverheadCalls, message.HasSpareCredit)
 	}
 	f.demand = Demand{Calls: max(message.Calls-f.reserved.Calls, 0), RequestBytes: message.RequestBytes}
 	if f.demand.Calls > 0 && !f.isListed {
-		f.isListed, f.minTurnaround, a.flows = true, 0, append(a.flows, f)
+		f.isListed, a.flows = true, append(a.flows, f)
 	}
 	a.enqueueFlow(f)
 	return nil
@@ -176,16 +180,17 @@ type Output[T any] interface {
 func (a *Admission[T]) Reconcile(now time.Duration, limits Limits, load Load, output Output[T]) (wakeAt time.Duration) {
 	a.load, a.starts.period = load, max(startRatePeriod, 2*load.BatchDuration, 2*a.turnaround)
 	a.throttle.observePressure(now, a.getFreshPressure(now, limits))
+	a.pacer.observeFlows(now, len(a.flows), a.throttle.flows.Len() > 0)
 	if now >= a.nextPollAt {
 		// The Demand that ends a turn may be in the queue, or in a socket if this process has been stopped.
 		a.expireTurns(a.nextPollAt-load.QueueDelay, output)
 		a.nextPollAt = now + pollInterval
+		a.pacer.observeDemand(now, a.countDemandCalls())
 		a.throttle.liftFlows(now, a.method, a.starts.estimateCount(now, pollInterval), output)
 	}
 	allowedTasks := max(min(a.estimateRunQueueLimit(now), load.BatchSize), minDemandCalls)
 	writerPressure := getPressure(load.QueueDelay, writerQueueBatches*max(load.BatchDuration, time.Millisecond))
 	a.window.observePressure(now, max(writerPressure, getPressure(load.BacklogTasks, allowedTasks)), a.turnaround)
-	a.pacer.observeFlows(len(a.flows), a.throttle.flows.Len() > 0)
 	if len(a.flows) > 0 {
 		a.window.adjust(now, limits, a.turnaround, getPressure(load.FrameCount, max(load.BatchSize/frameBatchDivisor, minDemandCalls)))
 		a.grantTurns(now, limits, max(load.BacklogTasks-allowedTasks, 0), output)
@@ -206,6 +211,15 @@ func (a *Admission[T]) hasFreshCalls(now time.Duration) bool {
 
 func (a *Admission[T]) isPaced(now time.Duration) bool {
 	return a.pacer.isActive() && a.hasFreshCalls(now)
+}
+
+func (a *Admission[T]) weighOpenTurns() float64 { return weighTurns(a.turnCount, a.reserved.Calls) }
+
+func (a *Admission[T]) countDemandCalls() (count int) {
+	for _, f := range a.flows {
+		count += f.demand.Calls
+	}
+	return count
 }
 
 func (a *Admission[T]) estimateRunQueueLimit(now time.Duration) int {
@@ -230,13 +244,16 @@ func (a *Admission[T]) expireTurns(now time.Duration, output Output[T]) {
 func (a *Admission[T]) grantTurns(now time.Duration, limits Limits, excessTasks int, output Output[T]) {
 	windowCalls := a.window.getCalls(a.load.WriterLoad)
 	share, isPaced := max(windowCalls/len(a.flows), 1), a.isPaced(now)
-	for a.waiting.Len() > 0 && (!isPaced || now >= a.pacer.nextGrantAt) {
+	for a.waiting.Len() > 0 {
 		f := a.waiting.Front()
 		hasShare := f.turns.Len() > 0 && (!f.isPipelined || f.reserved.Calls >= share)
 		if f.demand.Calls == 0 || hasShare {
 			a.window.isLimiting = a.window.isLimiting || f.demand.Calls > 0
 			a.waiting.PopFront().isWaiting = false
 			continue
+		}
+		if isPaced && !a.pacer.admitTurn(now, a.weighOpenTurns()) {
+			return
 		}
 		demand := Demand{Calls: max(f.demand.Calls, minDemandCalls), RequestBytes: f.demand.RequestBytes}
 		credit := limits.SizeTurn(demand, a.getTurnCalls(f, now, limits, share))
@@ -247,9 +264,6 @@ func (a *Admission[T]) grantTurns(now time.Duration, limits Limits, excessTasks 
 		}
 		if a.reserved.Calls > 0 && !limits.getBudget().Covers(a.reserved.Add(credit)) {
 			return
-		}
-		if isPaced {
-			a.pacer.chargeTurn(now, min(credit.Calls, f.demand.Calls))
 		}
 		a.waiting.PopFront().isWaiting = false
 		a.startTurn(f, credit, now, output)
@@ -269,7 +283,7 @@ func (a *Admission[T]) startTurn(f *Flow[T], credit wire.Credit, now time.Durati
 }
 
 // getTurnCalls divides the calls that start in a round among the callers. A turn exceeds TypicalTurnCalls only if
-// the window is large and no pacing applies. The more frames the writer applies, the more calls it has at least.
+// the caller's share is large. The more frames the writer applies, the more calls it has at least.
 func (a *Admission[T]) getTurnCalls(f *Flow[T], now time.Duration, limits Limits, share int) int {
 	round, minCalls := firstRoundDuration, a.load.FrameCount
 	if f.hasTurn {
@@ -277,8 +291,12 @@ func (a *Admission[T]) getTurnCalls(f *Flow[T], now time.Duration, limits Limits
 	}
 	minCalls = clamp(minCalls, 1, min(TypicalTurnCalls/2, limits.Window.Calls))
 	if a.isPaced(now) {
-		share = TypicalTurnCalls
-	} else if f.isPipelined {
+		share = min(share, a.pacer.getCallLimit()/len(a.flows))
+		if a.pacer.isLimiting { // Smaller turns would not follow each other any sooner.
+			minCalls = min(TypicalTurnCalls, limits.Window.Calls)
+		}
+	}
+	if f.isPipelined {
 		share /= turnsPerShare
 	}
 	roundCalls := max(a.starts.estimateCount(now, round), TypicalTurnCalls)

@@ -17,11 +17,6 @@ const (
 	longRoundTripGain = 3
 	// Each started call lets startedCallsFactor ended ones raise the window, since starts lag a round trip behind.
 	startedCallsFactor = 4
-	// pathDelayTarget is the queueing outside the callee that the backlog of minPathFlows or more callers may cause.
-	pathDelayTarget = 5 * time.Millisecond
-	minPathFlows    = 4
-	// A delay that persists for pathChangeDuration at the smallest window has another cause, and becomes the baseline.
-	pathChangeDuration = 2 * time.Second
 	// windowIdleTimeout is the time without a caller after which the window starts small again.
 	windowIdleTimeout = 2 * time.Second
 )
@@ -29,19 +24,6 @@ const (
 // getPressure returns the length of a queue relative to its target.
 func getPressure[T ~int | ~int64](length, target T) int {
 	return int(min(length, 2*target) * fullPressure / target)
-}
-
-// getPathPressure takes the turn of f that has just ended. Many callers can saturate a disk, a link or cores that they
-// share, which delays fresh calls although the callee has no queue. That shows in turns that take longer than their
-// caller's shortest. It is ignored while no fresh call would gain.
-func (a *Admission[T]) getPathPressure(f *Flow[T], now time.Duration) int {
-	if f.minTurnaround == 0 || f.turnaround < f.minTurnaround || f.minTurnaroundAt < a.window.pathChangedAt {
-		f.minTurnaround, f.minTurnaroundAt = f.turnaround, now
-	}
-	if len(a.flows) < minPathFlows || !a.hasFreshCalls(now) {
-		return 0
-	}
-	return getPressure(f.turnaround-f.minTurnaround, pathDelayTarget+f.minTurnaround/2)
 }
 
 // congestionWindow bounds the calls in the open turns of one method.
@@ -56,11 +38,7 @@ type congestionWindow struct {
 	isLimiting bool
 	// endedCalls sums the turns that have ended since then, and promptCalls those whose caller had no spare credit.
 	endedCalls, promptCalls int
-	// pathPressure is the mean over those turns.
-	pathPressure int
-	// unconstrainedAt is when the window was last above its minimum, or not held there by pathPressure.
-	unconstrainedAt, pathChangedAt time.Duration
-	adjustedAt                     time.Duration
+	adjustedAt              time.Duration
 	// startedCalls bounds the next growth, since an empty queue before a burst does not show that it will be served.
 	startedCalls int
 
@@ -79,8 +57,7 @@ func (w *congestionWindow) getCalls(load WriterLoad) int {
 	return max(w.calls, minCallsPerFrame*load.FrameCount)
 }
 
-func (w *congestionWindow) noteEndedTurn(calls int, hasSpareCredit bool, pathPressure int) {
-	w.pathPressure = (w.pathPressure*w.endedCalls + pathPressure*calls) / (w.endedCalls + calls)
+func (w *congestionWindow) noteEndedTurn(calls int, hasSpareCredit bool) {
 	w.endedCalls += calls
 	if !hasSpareCredit {
 		w.promptCalls += calls
@@ -99,7 +76,7 @@ func (w *congestionWindow) observePressure(now time.Duration, pressure int, roun
 func (w *congestionWindow) adjust(now time.Duration, limits Limits, roundTrip time.Duration, framePressure int) {
 	w.startedCalls = min(w.startedCalls, w.calls)
 	servedCalls := min(w.promptCalls, startedCallsFactor*w.startedCalls)
-	switch pressure := max(min(w.minPressures[0], w.minPressures[1]), framePressure, w.pathPressure); {
+	switch pressure := max(min(w.minPressures[0], w.minPressures[1]), framePressure); {
 	case now-w.adjustedAt > windowIdleTimeout && w.endedCalls == 0:
 		w.calls = 0
 	case pressure > fullPressure:
@@ -111,11 +88,6 @@ func (w *congestionWindow) adjust(now time.Duration, limits Limits, roundTrip ti
 	}
 	maxCalls := limits.getBudget().Calls
 	w.calls, w.adjustedAt = clamp(w.calls, min(TypicalTurnCalls, maxCalls), maxCalls), now
-	if w.calls > TypicalTurnCalls || w.pathPressure < fullPressure {
-		w.unconstrainedAt = now
-	} else if now-w.unconstrainedAt > pathChangeDuration {
-		w.unconstrainedAt, w.pathChangedAt = now, now
-	}
 	if w.endedCalls > 0 {
 		w.startedCalls -= servedCalls / startedCallsFactor
 		w.endedCalls, w.promptCalls, w.isLimiting = 0, 0, false

@@ -90,6 +90,8 @@ type WriterLoad struct {
 	// BatchSize and BatchDuration are its limits, which grow with the duration of a commit.
 	BatchSize     int
 	BatchDuration time.Duration
+	// CommitDuration is that of the latest commit.
+	CommitDuration time.Duration
 }
 
 // Load is what a callee's admission observes after a batch.

@@ -22,6 +22,10 @@ type model struct {
 	callers   []*modelCaller
 	capacity  int
 	delay     time.Duration
+	// host commits the calls of the callers. Several models can share it.
+	host *callerHost
+	// commitDuration is reported as that of the callee.
+	commitDuration time.Duration
 
 	now    time.Duration
 	events map[time.Duration][]func()
@@ -29,6 +33,13 @@ type model struct {
 	queues                             [wire.LaneCount]deque.Deque[*modelCaller]
 	startCount, peakQueue, expiryCount int
 }
+
+// callerHost commits one call per callDuration, in order of arrival.
+type callerHost struct {
+	callDuration, idleAt time.Duration
+}
+
+func (h *callerHost) getQueueDelay(now time.Duration) time.Duration { return max(h.idleAt-now, 0) }
 
 type modelCaller struct {
 	Window
@@ -43,7 +54,7 @@ func newModel(t *testing.T, callerCount, capacity int, roundTrip time.Duration, 
 	defaults := base.NewDefaultLimits()
 	m := &model{
 		t: t, limits: NewLimits(&defaults, callerCount), admission: NewAdmission[*modelCaller](base.MethodName{}),
-		capacity: capacity, delay: roundTrip / 2, now: time.Hour, events: map[time.Duration][]func(){},
+		capacity: capacity, delay: roundTrip / 2, host: &callerHost{}, now: time.Hour, events: map[time.Duration][]func(){},
 	}
 	for range callerCount {
 		caller := &modelCaller{Window: NewWindow(base.MethodName{}, m.limits.Standing, m.limits, isPipelined)}
@@ -54,6 +65,12 @@ func newModel(t *testing.T, callerCount, capacity int, roundTrip time.Duration, 
 
 func (m *model) transmit(deliver func()) {
 	m.events[m.now+m.delay] = append(m.events[m.now+m.delay], deliver)
+}
+
+// transmitFromCaller delivers a message after the calls that the host has yet to commit.
+func (m *model) transmitFromCaller(deliver func()) {
+	arrival := m.now + m.host.getQueueDelay(m.now).Truncate(tick) + m.delay
+	m.events[arrival] = append(m.events[arrival], deliver)
 }
 
 func (m *model) NoteExpiry() { m.expiryCount++ }
@@ -75,7 +92,8 @@ func (m *model) sendCall(caller *modelCaller, lane wire.Lane) bool {
 	}
 	caller.Acquire(lane, 0)
 	caller.held[lane].Calls++
-	m.transmit(func() {
+	m.host.idleAt = max(m.host.idleAt, m.now) + m.host.callDuration
+	m.transmitFromCaller(func() {
 		m.queues[lane].PushBack(caller)
 		if lane == wire.LaneFresh {
 			if throttle := m.admission.ReceiveFreshCall(func() *Flow[*modelCaller] { return caller.flow }, m.now); throttle != nil {
@@ -92,7 +110,7 @@ func (m *model) stepCaller(caller *modelCaller) {
 	}
 	caller.EndTurns()
 	if message, _ := caller.NextDemand(Demand{Calls: caller.backlogCalls}, caller.demandedAt == 0, m.now); message != nil {
-		m.transmit(func() { m.admission.ReceiveDemand(caller.flow, message, m.now) })
+		m.transmitFromCaller(func() { m.admission.ReceiveDemand(caller.flow, message, m.now) })
 	}
 	require.NoError(m.t, caller.CheckInvariants(caller.held))
 }
@@ -111,7 +129,7 @@ func (m *model) stepCallee() {
 			caller.held[lane].Calls--
 		})
 	}
-	load := Load{WriterLoad{BatchSize: 512, BatchDuration: 5 * tick}, m.queues[wire.LaneFresh].Len(), m.queues[wire.LaneBacklog].Len()}
+	load := Load{WriterLoad{BatchSize: 512, BatchDuration: 5 * tick, CommitDuration: m.commitDuration}, m.queues[wire.LaneFresh].Len(), m.queues[wire.LaneBacklog].Len()}
 	m.peakQueue = max(m.peakQueue, load.FreshTasks+load.BacklogTasks)
 	m.admission.Reconcile(m.now, m.limits, load, m)
 	require.NoError(m.t, m.admission.CheckInvariants(m.limits))
@@ -240,35 +258,6 @@ func TestCancelWindowAdmitsFromBothEnds(t *testing.T) {
 	}
 	require.Equal(t, []wire.Sequence{1, 2, 3, 7, 6, 5}, admitted)
 	require.Zero(t, window)
-}
-
-func TestBacklogYieldsToDelayOnPathUntilThatPersists(t *testing.T) {
-	m := newModel(t, 20, 10, 2*tick, true)
-	for _, caller := range m.callers {
-		caller.backlogCalls = 1_000_000
-	}
-	require.GreaterOrEqual(t, m.run(time.Second, 1), 90)
-	m.delay = 40 * tick
-	require.Less(t, m.run(1500*tick, 1), 50)
-	m.run(4*time.Second, 1)
-	require.GreaterOrEqual(t, m.run(time.Second, 1), 90)
-}
-
-func TestVaryingDelayPacesBacklogOnlyBesideFreshCalls(t *testing.T) {
-	countStarts := func(newCalls int) (count int) {
-		m := newModel(t, 20, 50, 2*tick, true)
-		for _, caller := range m.callers {
-			caller.backlogCalls = 1_000_000
-		}
-		for index := range 100 {
-			m.delay = tick + time.Duration(index%2)*3*tick
-			m.run(50*tick, newCalls)
-			count += m.startCount - 50*newCalls
-		}
-		return count / 5
-	}
-	require.InDelta(t, 2*minPacedRate, countStarts(1), minPacedRate)
-	require.Greater(t, countStarts(0), 40_000)
 }
 
 func TestNewConnectionsTogetherSendOneWindowOfFreshCalls(t *testing.T) {

@@ -1,85 +1,149 @@
 package flowcontrol
 
 import (
-	"cmp"
+	"math"
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 )
 
-// The rates are in calls per second, for one method of one instance.
 const (
-	// minPacedRate is what the backlog lane may take whatever the delay. The congestion window protects a slower callee.
-	minPacedRate     = 1_500
-	initialPacedRate = 3_000
-	maxPacedRate     = 100_000
-	// pacerDelayTarget is the queueing that a turn may meet, beyond half of the shortest turnaround.
-	pacerDelayTarget = 3 * time.Millisecond
-	// The shortest turnaround is that of the last one to two baselineInterval, so a longer path does not count as a queue.
-	baselineInterval = time.Second
-	// maxPacerLag is how much unused time the pacer makes up for, since the writer wakes late.
-	maxPacerLag = 20 * time.Millisecond
-	// Each call of a turn within pacerDelayTarget raises the rate by 1/rateGrowthCalls of itself.
-	rateGrowthCalls = 3_000
-	// The rate halves when maxLateCalls of TypicalTurnCalls are late. Among thousands of small turns, a few always are.
-	maxLateCalls = TypicalTurnCalls / 4
+	// A turn can wait for a commit in progress, so baselineFactor times the shortest turnaround is no queue yet.
+	baselineFactor = 2
+	// sharedQueueDelay is divided among the callers. With few of them, a turn mostly queues behind its caller's own
+	// results, and that queue keeps the caller busy.
+	sharedQueueDelay = 200 * time.Millisecond
+	// maxQueueDelay bounds the queueing that a turn may meet. A fresh call meets it about three times.
+	maxQueueDelay = 40 * time.Millisecond
+	// A drain should progress evenly over plannedDrainDuration. As it falls from minDrainLag to maxDrainLag behind that
+	// plan, its urgency rises from 0 to 1, and its turns may meet that share of maxQueueDelay.
+	plannedDrainDuration = 20 * time.Second
+	minDrainLag          = 3 * time.Second
+	maxDrainLag          = 6 * time.Second
+	// The limit doubles or halves in at least doublingDuration, and at least one round trip.
+	doublingDuration = 150 * time.Millisecond
+	// Whatever the delay, a turn is open for minTurnLimit of the time, and for minUrgentTurnLimit at full urgency.
+	minTurnLimit       = 1.0 / 8
+	minUrgentTurnLimit = 1.0 / 2
+	// While callers connect at the start of a drain, the limit is at most connectingTurnLimit divided by their number.
+	// Their handshakes need the cores, and delay even the shortest turn, so there is no baseline yet.
+	connectingTurnLimit = 16
+	// Once in probeIntervalFactor target turnarounds, a turn measures the baseline without the queue of this callee's other
+	// turns. A callee that has started behind a queue would otherwise keep it, and displace all others.
+	probeIntervalFactor = 16
+	// A delay that persists for pathChangeDuration has another cause, and becomes the baseline.
+	pathChangeDuration = 2 * time.Second
 )
 
-// pacer spaces the turns of one drain, which lasts until no caller has a turn or a demand.
+// pacer limits the open turns of one drain by their turnaround, the time from a Grant to the Demand that ends its turn.
 //
-// The congestion window cannot leave a shared disk or shared cores idle: at its minimum each callee still has a turn
-// open at all times, and a dozen such callees saturate a host. The pacer lowers the rate of turns until they take about
-// as long as the shortest one. The zero value is the state before a drain.
+// That time includes the queues of the caller's writer and of the callee's, and any disk, link or cores that they share.
+// Fresh calls wait in the same queues. The limit can be below one turn, since a dozen callees with one each saturate a
+// host: a pause then follows each turn. So the rate follows from the measured turnaround, and has no constant bound.
+// A drain lasts until no caller has a turn or a demand. The zero value is the state before one.
 type pacer struct {
-	// rate is 0 until turns are late while the drain has minPathFlows callers. It then stays in force for the last of
-	// them, which have the largest backlogs and would otherwise be saturated by the results from all their callees.
-	rate int
+	// turnLimit is in the unit of weighTurns.
+	turnLimit float64
+	// isLimiting says that turnLimit was reached while the latest ended turn was open.
+	isLimiting                         bool
+	refusedAt, adjustedAt, nextGrantAt time.Duration
 	// hasThrottled says that the callee itself was the bottleneck in this drain, which then needs all of its capacity.
-	hasThrottled             bool
-	nextGrantAt, decreasedAt time.Duration
-	// minTurnarounds covers the previous baselineInterval and the one since intervalStart.
-	minTurnarounds [2]time.Duration
-	intervalStart  time.Duration
-	// lateCalls is the part of sampledCalls whose turns exceeded pacerDelayTarget.
-	sampledCalls, lateCalls int
+	hasThrottled bool
+
+	minTurnaround time.Duration
+	// From nextProbeAt, the next turn waits until no other is open.
+	nextProbeAt time.Duration
+	// lateSince is the end of the first in a series of turns that suggest a path change, or 0.
+	lateSince time.Duration
+
+	startedAt time.Duration
+	// peakFlowCount also applies to the last callers, which have the largest backlogs.
+	peakFlowCount, peakDemandCalls int
+	// urgency is from 0 to 1. It never falls, since the target and turnLimit would then oscillate against each other.
+	urgency float64
 }
 
-func (p *pacer) observeFlows(flowCount int, isThrottling bool) {
-	if p.hasThrottled = p.hasThrottled || isThrottling; flowCount == 0 {
+// weighTurns counts a turn as 1, since its commits cost more than a few calls, and larger turns by their calls.
+func weighTurns(turnCount, calls int) float64 {
+	return max(float64(turnCount), float64(calls)/TypicalTurnCalls)
+}
+
+// observeFlows starts and ends a drain.
+func (p *pacer) observeFlows(now time.Duration, flowCount int, isThrottling bool) {
+	if flowCount == 0 {
 		*p = pacer{}
-	}
-}
-
-func (p *pacer) isActive() bool { return p.rate > 0 && !p.hasThrottled }
-
-func (p *pacer) getMinTurnaround() time.Duration {
-	return base.PickEarliest(p.minTurnarounds[0], p.minTurnarounds[1])
-}
-
-// chargeTurn requires isActive.
-func (p *pacer) chargeTurn(now time.Duration, calls int) {
-	p.nextGrantAt = max(p.nextGrantAt, now-maxPacerLag-p.getMinTurnaround()) + time.Duration(calls)*time.Second/time.Duration(p.rate)
-}
-
-func (p *pacer) noteEndedTurn(turn openTurn, now time.Duration, flowCount int) {
-	turnaround, calls := now-turn.grantedAt, turn.credit.Calls
-	if now-p.intervalStart >= baselineInterval {
-		p.minTurnarounds, p.intervalStart = [...]time.Duration{p.minTurnarounds[1], turnaround}, now
-	}
-	p.minTurnarounds[1] = base.PickEarliest(p.minTurnarounds[1], turnaround)
-	if p.rate == 0 && flowCount < minPathFlows || turn.grantedAt < p.decreasedAt {
 		return
 	}
-	if turnaround > p.getMinTurnaround()*3/2+pacerDelayTarget {
-		p.lateCalls += calls
-	} else if p.rate > 0 {
-		p.rate = min(p.rate+max(p.rate*calls/rateGrowthCalls, 1), maxPacedRate)
+	if p.turnLimit == 0 {
+		p.turnLimit, p.startedAt, p.adjustedAt = 1, now, now
 	}
-	p.sampledCalls += calls
-	if p.lateCalls >= maxLateCalls {
-		p.rate, p.decreasedAt = max(cmp.Or(p.rate/2, initialPacedRate), minPacedRate), now
+	if flowCount > p.peakFlowCount && now-p.startedAt < minDrainLag {
+		p.turnLimit = min(p.turnLimit, max(connectingTurnLimit/float64(flowCount), minTurnLimit))
 	}
-	if p.lateCalls >= maxLateCalls || p.sampledCalls >= TypicalTurnCalls {
-		p.sampledCalls, p.lateCalls = 0, 0
+	p.hasThrottled, p.peakFlowCount = p.hasThrottled || isThrottling, max(p.peakFlowCount, flowCount)
+}
+
+// observeDemand takes the calls that all callers have waiting.
+func (p *pacer) observeDemand(now time.Duration, demandCalls int) {
+	if p.peakDemandCalls = max(p.peakDemandCalls, demandCalls); p.peakDemandCalls > 0 {
+		drainedShare := 1 - float64(demandCalls)/float64(p.peakDemandCalls)
+		lag := now - p.startedAt - time.Duration(drainedShare*float64(plannedDrainDuration))
+		p.urgency = max(p.urgency, min(float64(lag-minDrainLag)/float64(maxDrainLag-minDrainLag), 1))
+	}
+}
+
+func (p *pacer) isActive() bool { return p.turnLimit > 0 && !p.hasThrottled }
+
+func (p *pacer) getCallLimit() int { return int(p.turnLimit * TypicalTurnCalls) }
+
+// admitTurn reports whether a turn may start beside openTurns.
+func (p *pacer) admitTurn(now time.Duration, openTurns float64) bool {
+	isProbeDue := now >= p.nextProbeAt
+	if now < p.nextGrantAt || openTurns >= p.turnLimit || isProbeDue && openTurns > 0 {
+		p.refusedAt = now
+		return false
+	}
+	if isProbeDue {
+		p.nextProbeAt = now + probeIntervalFactor*p.getTargetTurnaround()
+	}
+	return true
+}
+
+// observeBaseline takes a turnaround of at least the duration of the callee's own commit, which only an idle callee skips.
+// A caller's last turn can be without calls, and then lacks the caller's commit.
+func (p *pacer) observeBaseline(turnaround time.Duration, isLastTurn bool) {
+	if !isLastTurn || p.minTurnaround == 0 {
+		p.minTurnaround = base.PickEarliest(p.minTurnaround, turnaround)
+	}
+}
+
+// noteEndedTurn requires isActive, and follows observeBaseline. openTurns includes turn.
+func (p *pacer) noteEndedTurn(turn openTurn, now time.Duration, openTurns float64) {
+	turnaround, turnWeight := min(now-turn.grantedAt, maxTurnaround), weighTurns(1, turn.credit.Calls)
+	p.detectPathChange(now, turnaround)
+	p.isLimiting = p.refusedAt >= turn.grantedAt || openTurns+1 > p.turnLimit
+	target := p.getTargetTurnaround()
+	if excess := max(min(float64(turnaround-target)/float64(target-p.minTurnaround), 1), -1); excess > 0 || p.isLimiting {
+		gain := min(float64(now-p.adjustedAt)/float64(doublingDuration), turnWeight/p.turnLimit, 1)
+		p.turnLimit = max(p.turnLimit*math.Exp2(-excess*gain), minTurnLimit, p.urgency*minUrgentTurnLimit)
+	}
+	p.adjustedAt = now
+	if overshoot := min(openTurns-p.turnLimit, 1); overshoot > 0 {
+		p.nextGrantAt = now + time.Duration(float64(turnaround)*overshoot/p.turnLimit)
+	}
+}
+
+func (p *pacer) getTargetTurnaround() time.Duration {
+	queueDelay := max(sharedQueueDelay/time.Duration(p.peakFlowCount), time.Duration(p.urgency*float64(maxQueueDelay)))
+	return baselineFactor*p.minTurnaround + min(queueDelay, maxQueueDelay)
+}
+
+// detectPathChange accepts a lasting delay as the baseline. That delay can also be the queue of other callees, which must not
+// raise each other's targets without end. So it has to exceed the highest target by half, and gets no baselineFactor.
+func (p *pacer) detectPathChange(now, turnaround time.Duration) {
+	if highestTarget := baselineFactor*p.minTurnaround + maxQueueDelay; turnaround <= highestTarget*3/2 {
+		p.lateSince = 0
+	} else if p.lateSince = base.PickEarliest(p.lateSince, now); now-p.lateSince > pathChangeDuration {
+		p.minTurnaround, p.turnLimit, p.lateSince = turnaround/baselineFactor, max(p.turnLimit, 1), 0
 	}
 }

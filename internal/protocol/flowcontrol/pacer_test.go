@@ -1,0 +1,116 @@
+package flowcontrol
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func newDrainModel(t *testing.T, callerCount, callsPerCaller int) *model {
+	m := newModel(t, callerCount, 50, 2*tick, true)
+	for _, caller := range m.callers {
+		caller.backlogCalls = callsPerCaller
+	}
+	return m
+}
+
+// measureSharedHost drains 15 callees from a host that commits callsPerSecond, with one fresh call per callee and
+// freshInterval. It returns the host's utilization in percent and the mean wait there, in the second half of duration.
+func measureSharedHost(t *testing.T, callsPerSecond, callsPerCaller int, duration, freshInterval time.Duration) (utilization int, meanWait time.Duration) {
+	host := &callerHost{callDuration: time.Second / time.Duration(callsPerSecond)}
+	var models []*model
+	for range 15 {
+		m := newDrainModel(t, 40, callsPerCaller)
+		m.host, models = host, append(models, m)
+	}
+	var startCount int
+	var totalWait time.Duration
+	for elapsed := time.Duration(0); elapsed < duration; elapsed += tick {
+		for index, m := range models {
+			newCalls := 0
+			if freshInterval != 0 && elapsed%freshInterval == time.Duration(index)*tick {
+				newCalls = 1
+			}
+			if m.run(tick, newCalls); elapsed >= duration/2 {
+				startCount += m.startCount
+			}
+		}
+		if elapsed >= duration/2 {
+			totalWait += host.getQueueDelay(models[0].now)
+		}
+	}
+	return 100 * startCount / int(duration/2/host.callDuration), totalWait / (duration / 2 / tick)
+}
+
+func TestDrainFollowsCapacityOfCallers(t *testing.T) {
+	for _, callsPerSecond := range []int{8_000, 30_000, 200_000} {
+		callsPerCaller := callsPerSecond / 50 // The drain would take 12 s.
+		utilization, meanWait := measureSharedHost(t, callsPerSecond, callsPerCaller, 4*time.Second, 100*tick)
+		t.Logf("%d calls per second: %d%% utilization, and a wait of %s", callsPerSecond, utilization, meanWait)
+		require.GreaterOrEqual(t, utilization, 80)
+		require.Less(t, meanWait, 30*tick)
+	}
+}
+
+func TestDrainIsNotPacedWithoutFreshCalls(t *testing.T) {
+	utilization, meanWait := measureSharedHost(t, 30_000, 1000, 2*time.Second, 0)
+	require.GreaterOrEqual(t, utilization, 95)
+	require.Greater(t, meanWait, 2*maxQueueDelay)
+}
+
+func TestDrainBehindPlanQueuesUpToMaxQueueDelay(t *testing.T) {
+	_, meanWait := measureSharedHost(t, 30_000, 1_000_000, 3*maxDrainLag, 100*tick)
+	require.InDelta(t, maxQueueDelay, meanWait, float64(maxQueueDelay/2))
+}
+
+func TestJitterDoesNotSlowDrainOfFewCallers(t *testing.T) {
+	m := newDrainModel(t, 12, 1_000_000)
+	utilization := 0
+	for index := range 40 {
+		m.delay = tick + time.Duration(index%2)*3*tick
+		utilization += m.run(50*tick, 1)
+	}
+	require.GreaterOrEqual(t, utilization/40, 70)
+}
+
+func TestBaselineIncludesCommitOfCallee(t *testing.T) {
+	m := newDrainModel(t, 100, 1_000_000)
+	m.capacity, m.commitDuration = 10, 40*tick
+	m.run(100*tick, 1) // The callee is idle, so these turns meet none of its commits.
+	m.delay = 20 * tick
+	m.run(time.Second, 1)
+	require.GreaterOrEqual(t, m.run(500*tick, 1), 70)
+}
+
+func TestLastTurnOfCallerIsNoBaseline(t *testing.T) {
+	var p pacer
+	p.observeBaseline(50*tick, true)
+	p.observeBaseline(40*tick, false)
+	p.observeBaseline(tick, true)
+	require.Equal(t, 40*tick, p.minTurnaround)
+}
+
+func TestBacklogYieldsToDelayOnPathUntilThatPersists(t *testing.T) {
+	m := newModel(t, 20, 10, 2*tick, true)
+	for _, caller := range m.callers {
+		caller.backlogCalls = 1_000_000
+	}
+	require.GreaterOrEqual(t, m.run(time.Second, 1), 90)
+	m.delay = 40 * tick
+	require.Less(t, m.run(1500*tick, 1), 50)
+	m.run(4*time.Second, 1)
+	require.GreaterOrEqual(t, m.run(time.Second, 1), 90)
+}
+
+func TestConnectingCallersLimitTurns(t *testing.T) {
+	m := newModel(t, 100, 50, 2*tick, true)
+	utilization := 0
+	for _, caller := range m.callers {
+		caller.backlogCalls = 1_000_000
+		utilization = m.run(20*tick, 1)
+	}
+	require.Less(t, utilization, 25)
+	m.run(time.Second, 1)
+	require.GreaterOrEqual(t, m.run(time.Second, 1), 90)
+}
