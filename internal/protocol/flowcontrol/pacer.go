@@ -133,8 +133,9 @@ func (p *pacer) noteEndedTurn(turn openTurn, now time.Duration, openTurns float6
 	}
 }
 
+// getTargetTurnaround allows for the jitter of slow commits with half of the baseline.
 func (p *pacer) getTargetTurnaround() time.Duration {
-	queueDelay := max(sharedQueueDelay/time.Duration(p.peakFlowCount), time.Duration(p.urgency*float64(maxQueueDelay)))
+	queueDelay := max(sharedQueueDelay/time.Duration(p.peakFlowCount), p.minTurnaround/2, time.Duration(p.urgency*float64(maxQueueDelay)))
 	return baselineFactor*p.minTurnaround + min(queueDelay, maxQueueDelay)
 }
 
