@@ -129,7 +129,8 @@ func (m *model) stepCallee() {
 			caller.held[lane].Calls--
 		})
 	}
-	load := Load{WriterLoad{BatchSize: 512, BatchDuration: 5 * tick, CommitDuration: m.commitDuration}, m.queues[wire.LaneFresh].Len(), m.queues[wire.LaneBacklog].Len()}
+	writerLoad := WriterLoad{BatchSize: 512, BatchDuration: 5 * tick, CommitDuration: m.commitDuration}
+	load := Load{writerLoad, m.queues[wire.LaneFresh].Len(), m.queues[wire.LaneBacklog].Len()}
 	m.peakQueue = max(m.peakQueue, load.FreshTasks+load.BacklogTasks)
 	m.admission.Reconcile(m.now, m.limits, load, m)
 	require.NoError(m.t, m.admission.CheckInvariants(m.limits))

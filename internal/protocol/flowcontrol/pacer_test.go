@@ -17,7 +17,9 @@ func newDrainModel(t *testing.T, callerCount, callsPerCaller int) *model {
 
 // measureSharedHost drains 15 callees from a host that commits callsPerSecond, with one fresh call per callee and
 // freshInterval. It returns the host's utilization in percent and the mean wait there, in the second half of duration.
-func measureSharedHost(t *testing.T, callsPerSecond, callsPerCaller int, duration, freshInterval time.Duration) (utilization int, meanWait time.Duration) {
+func measureSharedHost(
+	t *testing.T, callsPerSecond, callsPerCaller int, duration, freshInterval time.Duration,
+) (utilization int, meanWait time.Duration) {
 	host := &callerHost{callDuration: time.Second / time.Duration(callsPerSecond)}
 	var models []*model
 	for range 15 {
