@@ -175,7 +175,7 @@ func (m *Machine) SetDirectory(snapshot *directory.Snapshot) {
 	m.abandonObsoleteDials(snapshot)
 	m.directory = snapshot
 	m.rankings = routing.NewRankings(m.self.Name, snapshot, m.limits.SubsetSize)
-	m.creditLimits = flowcontrol.NewLimits(&m.limits, len(snapshot.ListNames()))
+	m.creditLimits = flowcontrol.NewLimits(&m.limits, len(snapshot.ListNames()), len(snapshot.ListServiceNames(m.self.Service)))
 	for _, s := range m.listSessions() {
 		s.isOnSameHost = s.peer != nil && m.rankings.IsOnSameHost(s.peer.name)
 	}

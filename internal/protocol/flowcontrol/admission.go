@@ -180,7 +180,7 @@ type Output[T any] interface {
 func (a *Admission[T]) Reconcile(now time.Duration, limits Limits, load Load, output Output[T]) (wakeAt time.Duration) {
 	a.load, a.starts.period = load, max(startRatePeriod, 2*load.BatchDuration, 2*a.turnaround)
 	a.throttle.observePressure(now, a.getFreshPressure(now, limits))
-	a.pacer.observeFlows(now, len(a.flows), a.throttle.flows.Len() > 0)
+	a.pacer.observeFlows(now, len(a.flows), limits.CalleeCount, a.throttle.flows.Len() > 0)
 	if now >= a.nextPollAt {
 		// The Demand that ends a turn may be in the queue, or in a socket if this process has been stopped.
 		a.expireTurns(a.nextPollAt-load.QueueDelay, output)

@@ -44,15 +44,18 @@ type Limits struct {
 	// InitialCalls bounds that window until a call has left it. All callers of a restarted instance connect at once, and
 	// their standing windows would fill its sockets before its first Throttle arrives.
 	InitialCalls int
+	// CalleeCount is the number of instances of this instance's service, and at least 1.
+	CalleeCount int
 }
 
-// NewLimits returns the limits of an instance whose directory has instanceCount instances.
-func NewLimits(limits *base.Limits, instanceCount int) Limits {
+// NewLimits returns the limits of an instance whose directory has instanceCount instances, serviceInstanceCount of them in its service.
+func NewLimits(limits *base.Limits, instanceCount, serviceInstanceCount int) Limits {
 	divisor := max(instanceCount/standingBudgetFactor, standingBudgetFactor)
 	return Limits{
 		Window:       wire.Credit{Calls: limits.WindowCalls, Bytes: limits.WindowBytes},
 		Standing:     wire.Credit{Calls: max(limits.WindowCalls/divisor, 1), Bytes: limits.WindowBytes / divisor},
 		InitialCalls: max(limits.WindowCalls/max(instanceCount, 1), 1),
+		CalleeCount:  max(serviceInstanceCount, 1),
 	}
 }
 

@@ -12,7 +12,11 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/wire"
 )
 
-const tick = time.Millisecond
+const (
+	tick = time.Millisecond
+	// modelCalleeCount is the size of the service of a model's callee.
+	modelCalleeCount = 15
+)
 
 // model is one callee that starts capacity calls per tick, and its callers behind a link of fixed delay.
 type model struct {
@@ -53,7 +57,7 @@ type modelCaller struct {
 func newModel(t *testing.T, callerCount, capacity int, roundTrip time.Duration, isPipelined bool) *model {
 	defaults := base.NewDefaultLimits()
 	m := &model{
-		t: t, limits: NewLimits(&defaults, callerCount), admission: NewAdmission[*modelCaller](base.MethodName{}),
+		t: t, limits: NewLimits(&defaults, callerCount, modelCalleeCount), admission: NewAdmission[*modelCaller](base.MethodName{}),
 		capacity: capacity, delay: roundTrip / 2, host: &callerHost{}, now: time.Hour, events: map[time.Duration][]func(){},
 	}
 	for range callerCount {

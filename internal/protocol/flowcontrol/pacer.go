@@ -8,18 +8,19 @@ import (
 )
 
 const (
-	// A turn can wait for a commit in progress, so baselineFactor times the shortest turnaround is no queue yet.
-	baselineFactor = 2
-	// sharedQueueDelay is divided among the callers. With few of them, a turn mostly queues behind its caller's own
-	// results, and that queue keeps the caller busy.
-	sharedQueueDelay = 200 * time.Millisecond
 	// maxQueueDelay bounds the queueing that a turn may meet. A fresh call meets it about three times.
 	maxQueueDelay = 40 * time.Millisecond
+	// With few callers or few callees, a turn mostly waits in a queue that keeps their writers busy, and they cannot saturate
+	// a host. It may then meet maxQueueDelay. Beyond these counts, that delay falls with the square of the count.
+	fewCallers = 10
+	fewCallees = 3
 	// A drain should progress evenly over plannedDrainDuration. As it falls from minDrainLag to maxDrainLag behind that
 	// plan, its urgency rises from 0 to 1, and its turns may meet that share of maxQueueDelay.
 	plannedDrainDuration = 20 * time.Second
 	minDrainLag          = 3 * time.Second
 	maxDrainLag          = 6 * time.Second
+	// A drain that is maxDrainLead ahead of the plan gets no allowance for jitter, which lowers the latency further.
+	maxDrainLead = 2 * time.Second
 	// The limit doubles or halves in at least doublingDuration, and at least one round trip.
 	doublingDuration = 150 * time.Millisecond
 	// Whatever the delay, a turn is open for minTurnLimit of the time, and for minUrgentTurnLimit at full urgency.
@@ -28,9 +29,6 @@ const (
 	// While callers connect at the start of a drain, the limit is at most connectingTurnLimit divided by their number.
 	// Their handshakes need the cores, and delay even the shortest turn, so there is no baseline yet.
 	connectingTurnLimit = 16
-	// Once in probeIntervalFactor target turnarounds, a turn measures the baseline without the queue of this callee's other
-	// turns. A callee that has started behind a queue would otherwise keep it, and displace all others.
-	probeIntervalFactor = 16
 	// A delay that persists for pathChangeDuration has another cause, and becomes the baseline.
 	pathChangeDuration = 2 * time.Second
 )
@@ -51,16 +49,17 @@ type pacer struct {
 	hasThrottled bool
 
 	minTurnaround time.Duration
-	// From nextProbeAt, the next turn waits until no other is open.
-	nextProbeAt time.Duration
 	// lateSince is the end of the first in a series of turns that suggest a path change, or 0.
 	lateSince time.Duration
 
-	startedAt time.Duration
+	startedAt   time.Duration
+	calleeCount int
 	// peakFlowCount also applies to the last callers, which have the largest backlogs.
 	peakFlowCount, peakDemandCalls int
 	// urgency is from 0 to 1. It never falls, since the target and turnLimit would then oscillate against each other.
 	urgency float64
+	// jitterShare falls from 1 to 0 as the drain gets ahead of its plan.
+	jitterShare float64
 }
 
 // weighTurns counts a turn as 1, since its commits cost more than a few calls, and larger turns by their calls.
@@ -69,13 +68,13 @@ func weighTurns(turnCount, calls int) float64 {
 }
 
 // observeFlows starts and ends a drain.
-func (p *pacer) observeFlows(now time.Duration, flowCount int, isThrottling bool) {
+func (p *pacer) observeFlows(now time.Duration, flowCount, calleeCount int, isThrottling bool) {
 	if flowCount == 0 {
 		*p = pacer{}
 		return
 	}
 	if p.turnLimit == 0 {
-		p.turnLimit, p.startedAt, p.adjustedAt = 1, now, now
+		*p = pacer{turnLimit: 1, jitterShare: 1, calleeCount: calleeCount, startedAt: now, adjustedAt: now}
 	}
 	if flowCount > p.peakFlowCount && now-p.startedAt < minDrainLag {
 		p.turnLimit = min(p.turnLimit, max(connectingTurnLimit/float64(flowCount), minTurnLimit))
@@ -89,6 +88,7 @@ func (p *pacer) observeDemand(now time.Duration, demandCalls int) {
 		drainedShare := 1 - float64(demandCalls)/float64(p.peakDemandCalls)
 		lag := now - p.startedAt - time.Duration(drainedShare*float64(plannedDrainDuration))
 		p.urgency = max(p.urgency, min(float64(lag-minDrainLag)/float64(maxDrainLag-minDrainLag), 1))
+		p.jitterShare = max(min(1+float64(lag)/float64(maxDrainLead), 1), 0)
 	}
 }
 
@@ -98,13 +98,9 @@ func (p *pacer) getCallLimit() int { return int(p.turnLimit * TypicalTurnCalls) 
 
 // admitTurn reports whether a turn may start beside openTurns.
 func (p *pacer) admitTurn(now time.Duration, openTurns float64) bool {
-	isProbeDue := now >= p.nextProbeAt
-	if now < p.nextGrantAt || openTurns >= p.turnLimit || isProbeDue && openTurns > 0 {
+	if now < p.nextGrantAt || openTurns >= p.turnLimit {
 		p.refusedAt = now
 		return false
-	}
-	if isProbeDue {
-		p.nextProbeAt = now + probeIntervalFactor*p.getTargetTurnaround()
 	}
 	return true
 }
@@ -133,18 +129,20 @@ func (p *pacer) noteEndedTurn(turn openTurn, now time.Duration, openTurns float6
 	}
 }
 
-// getTargetTurnaround allows for the jitter of slow commits with half of the baseline.
+// getTargetTurnaround exceeds minTurnaround. The jitter is the wait for a commit in progress, and slow commits get half of it again.
 func (p *pacer) getTargetTurnaround() time.Duration {
-	queueDelay := max(sharedQueueDelay/time.Duration(p.peakFlowCount), p.minTurnaround/2, time.Duration(p.urgency*float64(maxQueueDelay)))
-	return baselineFactor*p.minTurnaround + min(queueDelay, maxQueueDelay)
+	jitter := time.Duration(p.jitterShare * float64(p.minTurnaround))
+	countRatio := max(fewCallers/float64(p.peakFlowCount), fewCallees/float64(p.calleeCount))
+	queueDelay := max(time.Duration(max(countRatio*countRatio, p.urgency)*float64(maxQueueDelay)), jitter/2, 1)
+	return p.minTurnaround + jitter + min(queueDelay, maxQueueDelay)
 }
 
 // detectPathChange accepts a lasting delay as the baseline. That delay can also be the queue of other callees, which must not
-// raise each other's targets without end. So it has to exceed the highest target by half, and gets no baselineFactor.
+// raise each other's targets without end. So it has to exceed the highest target by half, and half of it counts as jitter.
 func (p *pacer) detectPathChange(now, turnaround time.Duration) {
-	if highestTarget := baselineFactor*p.minTurnaround + maxQueueDelay; turnaround <= highestTarget*3/2 {
+	if highestTarget := 2*p.minTurnaround + maxQueueDelay; turnaround <= highestTarget*3/2 {
 		p.lateSince = 0
 	} else if p.lateSince = base.PickEarliest(p.lateSince, now); now-p.lateSince > pathChangeDuration {
-		p.minTurnaround, p.turnLimit, p.lateSince = turnaround/baselineFactor, max(p.turnLimit, 1), 0
+		p.minTurnaround, p.turnLimit, p.lateSince = turnaround/2, max(p.turnLimit, 1), 0
 	}
 }

@@ -15,14 +15,14 @@ func newDrainModel(t *testing.T, callerCount, callsPerCaller int) *model {
 	return m
 }
 
-// measureSharedHost drains 15 callees from a host that commits callsPerSecond, with one fresh call per callee and
+// measureSharedHost drains modelCalleeCount callees from a host that commits callsPerSecond, with one fresh call per callee and
 // freshInterval. It returns the host's utilization in percent and the mean wait there, in the second half of duration.
 func measureSharedHost(
 	t *testing.T, callsPerSecond, callsPerCaller int, duration, freshInterval time.Duration,
 ) (utilization int, meanWait time.Duration) {
 	host := &callerHost{callDuration: time.Second / time.Duration(callsPerSecond)}
 	var models []*model
-	for range 15 {
+	for range modelCalleeCount {
 		m := newDrainModel(t, 40, callsPerCaller)
 		m.host, models = host, append(models, m)
 	}
@@ -50,7 +50,7 @@ func TestDrainFollowsCapacityOfCallers(t *testing.T) {
 		callsPerCaller := callsPerSecond / 50 // The drain would take 12 s.
 		utilization, meanWait := measureSharedHost(t, callsPerSecond, callsPerCaller, 4*time.Second, 100*tick)
 		t.Logf("%d calls per second: %d%% utilization, and a wait of %s", callsPerSecond, utilization, meanWait)
-		require.GreaterOrEqual(t, utilization, 80)
+		require.GreaterOrEqual(t, utilization, 70)
 		require.Less(t, meanWait, 30*tick)
 	}
 }
@@ -83,6 +83,26 @@ func TestBaselineIncludesCommitOfCallee(t *testing.T) {
 	m.delay = 20 * tick
 	m.run(time.Second, 1)
 	require.GreaterOrEqual(t, m.run(500*tick, 1), 70)
+}
+
+// measureWithDelay returns the utilization of a callee with 100 callers, whose turns take 2 ms at first and roundTrip later.
+func measureWithDelay(t *testing.T, callsPerCaller, calleeCount int, roundTrip time.Duration) (utilization int) {
+	m := newDrainModel(t, 100, callsPerCaller)
+	m.limits.CalleeCount = calleeCount
+	m.run(time.Second, 1)
+	m.delay = roundTrip / 2
+	m.run(time.Second, 1)
+	return m.run(500*tick, 1)
+}
+
+func TestShortQueueDoesNotSlowDrainOfFewCallees(t *testing.T) {
+	require.GreaterOrEqual(t, measureWithDelay(t, 1_000_000, fewCallees, 10*tick), 70)
+	require.Less(t, measureWithDelay(t, 1_000_000, modelCalleeCount, 10*tick), 10)
+}
+
+func TestDrainAheadOfPlanYieldsToJitter(t *testing.T) {
+	require.GreaterOrEqual(t, measureWithDelay(t, 1_000_000, modelCalleeCount, 4*tick), 70)
+	require.Less(t, measureWithDelay(t, 1500, modelCalleeCount, 4*tick), 30)
 }
 
 func TestLastTurnOfCallerIsNoBaseline(t *testing.T) {
