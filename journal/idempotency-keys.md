@@ -94,6 +94,7 @@ A keyed call kept its whole record for a day. `BenchmarkKeyStorage` measures the
 | Format 6: keys as 16-byte hashes, digests of 16 bytes, and a summary that the sweep appends | 180, measured | Chosen. The size depends only on the names of the method and the HTTP client |
 
 Those two measurements have 200,000 calls a day, and include the hour of whole records. The callee's file adds 6 to 7 bytes, since its runs never outlasted `Retention`.
+At 56 calls a second, or 4.8 million a day, format 6 took 178 bytes at the caller and 6 at the callee.
 
 **The comparison by value needed the first request,** which alone exceeds the target. No fixed-size hash can answer for every later type, since that may drop any field.
 
