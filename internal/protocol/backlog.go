@@ -11,10 +11,9 @@ import (
 )
 
 const (
-	// A transaction binds at most 1/bindingBatchDivisor of its batch size from the backlog, and a further
-	// 1/busyBindingDivisor of that while received frames wait, since their results finish calls.
+	// A transaction binds at most 1/bindingBatchDivisor of its batch size from the backlog. That bounds the results that
+	// return at once, however many callees grant turns.
 	bindingBatchDivisor = 2
-	busyBindingDivisor  = 4
 	// callsPerExtraInstance spreads a large backlog without routing keys beyond Limits.SubsetSize.
 	callsPerExtraInstance = 1024
 )
@@ -114,11 +113,7 @@ func (m *Machine) bindBacklogCalls() {
 		return
 	}
 	b.needsBinding = false
-	queues, budget := b.ListQueues(), m.writerLoad.BatchSize/bindingBatchDivisor
-	if m.writerLoad.QueueDelay > 0 {
-		budget /= busyBindingDivisor
-	}
-	budget = max(budget, 1)
+	queues, budget := b.ListQueues(), max(m.writerLoad.BatchSize/bindingBatchDivisor, 1)
 	m.random.Shuffle(len(queues), func(i, j int) { queues[i], queues[j] = queues[j], queues[i] })
 	for _, q := range queues {
 		switch {
