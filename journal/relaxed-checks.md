@@ -393,3 +393,8 @@ service of 60 nodes. **Looser:** both now use the three nodes on which the libra
 replaced. A majority among the targets of a partition no longer counts, and a kill without a length interrupts its node's time. `failover_max_seconds` still
 includes the waits without a majority. Runs on one host are unchanged, except that a kill without a length interrupts a node that has no recorded process.
 `TestSeveralHostsJudgeAnInstanceByItsPlacedNodes` has the cases.
+
+## The refusal of `RecoverInstance` in a second deployment
+
+`TestCallerLeavesFencedDeploymentWhenOriginalReturns` expected that refusal as soon as the caller had reached the original nodes. After unrelated changes, a restarted caller reached them in 0.57 s, before
+the tested node had dialed them at all, so it could not know. The test now first waits up to 2 s until all three mistaken nodes report their isolation. The bound on the caller is unchanged.

@@ -108,6 +108,11 @@ func TestCallerLeavesFencedDeploymentWhenOriginalReturns(t *testing.T) {
 			if err := f.callInstances(f.instanceNames[1:], 10*time.Second); err != nil {
 				return err
 			}
+			for _, m := range second { // The caller can find the original nodes before the next DNS answer of m has them.
+				if err := f.WaitUntil(2*time.Second, func() error { return checkProblem(m, "refuses all other services") }); err != nil {
+					return err
+				}
+			}
 			if err := checkErrorContains(f.runOnNode(second[0], func(ctx context.Context, node *callkernel.Node) error {
 				_, err := node.RecoverInstance(ctx, "trucks.0", callkernel.RecoverOptions{})
 				return err
