@@ -246,3 +246,22 @@ func TestHealedPartitionIsNoBrokenLink(t *testing.T) {
 		})
 	}
 }
+
+// A congested reporter vouches for the peer at first, and then one that is not congested, which shortens the test.
+func TestShortenedTestBlamesNoPeerThatAnswers(t *testing.T) {
+	for congestedTicks := range 12 {
+		runFixture(t, func(f *fixture) {
+			service, _ := f.startContactNodes(1)
+			peer := mux.Peer{Service: "b", Target: "b-0"}
+			for tick := range 20 {
+				reached := mux.ReachedPeer{Peer: peer, TimeoutFactor: 1}
+				if tick < congestedTicks {
+					reached.TimeoutFactor = 10
+				}
+				f.Sleep(tickInterval)
+				_, broken := service[0].CheckContacts([]mux.ContactReport{{Silent: []mux.Peer{peer}, Reached: []mux.ReachedPeer{reached}}}, 1, false)
+				assert.Empty(t, broken, "tick %d after %d congested ones", tick, congestedTicks)
+			}
+		})
+	}
+}

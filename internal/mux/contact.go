@@ -145,6 +145,8 @@ type watch struct {
 	isOwn bool
 	// answerFactor is the timeout factor in the peer's latest answer, or 0 without one.
 	answerFactor int
+	// peerFactor is answerFactor, or until the first answer that of the shared link. It sets both the probes' interval and the test's length.
+	peerFactor int
 	// reachedFactor is the lowest TimeoutFactor with which other nodes report the peer as reached, or 0 if none does.
 	reachedFactor int
 	// neededAt is the latest tick with a reason for the watch, and until searchEnd the peer seems not to reach missedNode.
@@ -201,7 +203,7 @@ func (m *Mux) noteGreeting(l *link, greeting controlFrame) {
 	for _, w := range m.contacts.watches {
 		if w.Service == l.service && l.leadsTo(w.Target) {
 			w.restartTest(0)
-			w.answerFactor = l.answerFactor
+			w.answerFactor, w.peerFactor = l.answerFactor, l.answerFactor
 		}
 	}
 }
@@ -277,12 +279,12 @@ func (m *Mux) CheckContacts(others []ContactReport, timeoutFactor int, isQuiesce
 
 // getTestTicks returns for how many ticks, skipped ones excluded, a link to the peer of w may leave its probes unanswered.
 func (m *Mux) getTestTicks(w *watch) int {
-	return unreachableTicks * max(w.reachedFactor, w.answerFactor, m.timeoutFactor) / m.timeoutFactor
+	return unreachableTicks * max(w.reachedFactor, w.peerFactor, m.timeoutFactor) / m.timeoutFactor
 }
 
 // isUnreachable reports whether the peer has failed a test.
 func (m *Mux) isUnreachable(w *watch) bool {
-	testTicks, isCongested := m.getTestTicks(w), max(w.reachedFactor, w.answerFactor, m.timeoutFactor) > 1
+	testTicks, isCongested := m.getTestTicks(w), max(w.reachedFactor, w.peerFactor, m.timeoutFactor) > 1
 	return w.internalSilence >= testTicks || w.lastDialFailure-w.firstDialFailure >= testTicks || !isCongested && w.sharedSilence >= testTicks
 }
 
@@ -341,6 +343,9 @@ func (m *Mux) continueWatch(w *watch, isRequested bool, due *events) bool {
 		return false
 	}
 	w.silence++
+	if w.peerFactor == 0 && shared != nil {
+		w.peerFactor = shared.answerFactor
+	}
 	sendsProbe := m.admitProbe(w)
 	w.sharedSilence, w.internalSilence = probeOpenLink(shared, w.sharedSilence, sendsProbe), probeOpenLink(internal, w.internalSilence, sendsProbe)
 	// A handshake costs a slow or restarting peer far more than a probe, so it must be able to decide something.
@@ -355,7 +360,7 @@ func (m *Mux) continueWatch(w *watch, isRequested bool, due *events) bool {
 
 // admitProbe reports whether a probe of w is due. Outside a test, the interval doubles after unreachableTicks unanswered probes.
 func (m *Mux) admitProbe(w *watch) bool {
-	interval := m.getAnswerTicks(max(w.answerFactor, w.reachedFactor))
+	interval := m.getAnswerTicks(w.peerFactor)
 	if isTested := w.reachedFactor > 0 && !w.isBroken; !isTested && w.probeCount > unreachableTicks {
 		interval = max(interval, min(1<<min(w.probeCount-unreachableTicks, maxProbeTicks), maxProbeTicks))
 	}
