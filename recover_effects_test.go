@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -193,4 +194,27 @@ func TestAbandonedRunIsUndoneOnceItsCallHasFailed(t *testing.T) {
 	require.NoError(t, booking.Kernel.Drain(ctx))
 	require.Equal(t, []int{1}, listEffects(t, payments, "refund"))
 	require.Equal(t, []int{1}, listEffects(t, booking, "abort"))
+}
+
+func TestAbandonedRunIsUndoneAfterItsCancelledCallBecameSummary(t *testing.T) {
+	ctx, nodes := newCluster(t, "gateway-1", "booking-1", "payments-1")
+	gateway, booking, payments := nodes[0], nodes[1], nodes[2]
+	startNode(payments, handleCharge)
+	startNode(booking, handleLong(book, chargeChildAndSleep), func(k *callkernel.Kernel) {
+		book.OnAbort(k, func(_ context.Context, _ *callkernel.AbortedRun, request int) (callkernel.TxFunc, error) {
+			return func(ctx context.Context, tx *callkernel.Tx) error { return insertEffect(ctx, tx, "abort", request) }, nil
+		})
+	})
+	gateway.Config.Retention = 100 * time.Millisecond
+	startNode(gateway)
+	id := kerneltest.Call(gateway, book, 7, callkernel.WithIdempotencyKey("order-7"))
+	gateway.WaitForStatus(id, hasProgress)
+	booking.Stop()
+	_, err := callkernel.Recover(ctx, booking.Config, callkernel.RecoverOptions{Timeout: kerneltest.Timeout, Force: true})
+	require.NoError(t, err)
+	require.NoError(t, gateway.Kernel.ResolveCall(ctx, id, callkernel.Resolution{State: callkernel.StateCancelled}))
+	kerneltest.WaitUntil(t, "the call is a summary", func() bool { return gateway.QueryInt(`SELECT count(*) FROM callkernel_summaries`) == 1 })
+
+	booking.Start()
+	waitForEffects(t, booking, "abort", 7)
 }

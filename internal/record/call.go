@@ -130,7 +130,7 @@ type CallRecord struct {
 	// RedrivenAs is the call that repeats this failed one, or zero.
 	RedrivenAs base.CallID
 	// IsSummary says that the retention of the call has ended, and only its idempotency key keeps it. It has no request, no
-	// sequence number, no keys, and no label but ClientLabel.
+	// keys, and no label but ClientLabel.
 	IsSummary bool
 }
 

@@ -71,13 +71,19 @@ func codeSummary(c *binenc.Coder, call *record.CallRecord) {
 	binenc.Fixed64(c, &call.CreatedAt)
 	binenc.Int(c, &duration)
 	binenc.Uint(c, &call.Channel)
+	binenc.Uint(c, &call.Sequence)
 	binenc.Uint(c, &call.RunID)
 	binenc.Int(c, &call.Attempt)
 	codePayload(c, &call.Response)
 	hasClient := client != ""
 	hasRareFields := call.Progress != "" || options.Instance != "" || call.Error != nil || call.CancelCount != 0 || call.IsCancelRequested()
-	if c.Flags(&hasClient, &hasRareFields); hasClient {
+	hasRecoveredBinding := call.RecoveredBinding != record.Binding{}
+	if c.Flags(&hasClient, &hasRareFields, &hasRecoveredBinding); hasClient {
 		binenc.String(c, &client)
+	}
+	if hasRecoveredBinding {
+		binenc.Fixed64(c, &call.RecoveredBinding.ChannelTag)
+		binenc.Uint(c, &call.RecoveredBinding.Sequence)
 	}
 	if hasRareFields {
 		binenc.String(c, &call.Progress)

@@ -67,6 +67,7 @@ func TestSummaryKeepsStatusAndLaterCancels(t *testing.T) {
 	expected := record.CallRecord{
 		ID: id, Method: base.MethodName{Service: "payments", Name: "charge"}, Shard: 3, CreatedAt: s.now, FinishedAt: s.now - 5,
 		State: base.StateCancelled, Phase: record.PhaseFinished, Revision: 4, Channel: 2, RunID: 9, Attempt: 2, Progress: "half",
+		Sequence: 5, Inherited: true, RecoveredBinding: record.Binding{ChannelTag: 6, Sequence: 7},
 		CancelCount: 1, CancelRanges: []record.CancelRange{{FirstNumber: 1, Token: 8}}, CancelCode: base.CodeCancelled, StoppedBy: 1,
 		Error: &base.Error{Code: base.CodeCancelled, Message: "stopped"},
 		Options: &record.CallOptions{
@@ -75,7 +76,7 @@ func TestSummaryKeepsStatusAndLaterCancels(t *testing.T) {
 	}
 	s.commitCalls(&expected)
 	s.advanceTime(2 * s.limits.Retention)
-	expected.IsSummary = true
+	expected.IsSummary, expected.Inherited = true, false
 	require.Equal(t, expected, s.requireStoredCall(id, true))
 
 	expected.AppendCancels(1, 9)
