@@ -114,3 +114,8 @@ b70e4a4 and from ef0ba57, at half its rate, ended with all 60 files in format 6.
 
 I first added the resubmission checks to the `failover` scenario alone. A planted fault survived 100 seeds, because that scenario has the default `Retention`.
 A scripted test now shortens it.
+
+**The first summary lacked the call's sequence number,** which a review found. A recovered callee identifies an abandoned run by it, so it learned no outcome, and ran no `OnAbort` for
+a cancelled call. The summary now has the binding, which adds 1 to 4 bytes to the measurements above. `TestAbandonedRunIsUndoneAfterItsCancelledCallBecameSummary`.
+
+Two different requests have one fingerprint if all that distinguishes them is zero: a nil embedded pointer and one to a zero struct, or two struct types behind `any`. That remains.

@@ -379,22 +379,40 @@ The trace hashes of 100 seeds each of `raft-groups` and `restart-proof` are unch
 
 ## Summaries of keyed calls
 
-| Change | Verdict of its author, not yet reviewed |
+| Change | Verdict of its author, confirmed by a second reviewer |
 |---|---|
 | Under `--retention`, the audit accepts `IsRequestExpired` for a call with an idempotency key | **Looser,** as the new behaviour requires. Its id, state and response are still compared |
 | The store's key model varies byte 15 of a digest instead of byte 31 | As strict. Only 16 bytes are stored |
 | `retention` has three nodes per service, and its kills take all three | Stricter. It ran with one copy. It now needs a single host |
 
+The reviewer adds that the audit does not check whether the request expired early. `TestSummaryReplacesKeyedCallUntilItsKeyExpires` does, and without `--retention` the audit is unchanged.
+
 ## Failovers on several hosts
 
-This change has no second reviewer yet. On several hosts, `failover_max_seconds` charged a fault with the calls of every instance of its node's service, and
+On several hosts, `failover_max_seconds` charged a fault with the calls of every instance of its node's service, and
 `failover_with_majority_max_seconds` and `stalled_share` counted every node of the service toward a majority. So "while a majority remains" excluded nothing in a
 service of 60 nodes. **Looser:** both now use the three nodes on which the library places a listed instance, until one of those has been down long enough to be
 replaced. A majority among the targets of a partition no longer counts, and a kill without a length interrupts its node's time. `failover_max_seconds` still
 includes the waits without a majority. Runs on one host are unchanged, except that a kill without a length interrupts a node that has no recorded process.
 `TestSeveralHostsJudgeAnInstanceByItsPlacedNodes` has the cases.
 
+A second reviewer's verdict: **looser, and right for G11,** which concerns the instance's own nodes. No check of a call's outcome has changed. But `failover_max_seconds` is
+looser too, since it no longer measures an instance during a fault of a node outside its three. The placement is predicted, and nothing compares it with the disks.
+Figures from before and after 15337ac are therefore not comparable.
+
 ## The refusal of `RecoverInstance` in a second deployment
 
 `TestCallerLeavesFencedDeploymentWhenOriginalReturns` expected that refusal as soon as the caller had reached the original nodes. After unrelated changes, a restarted caller reached them in 0.57 s, before
 the tested node had dialed them at all, so it could not know. The test now first waits up to 2 s until all three mistaken nodes report their isolation. The bound on the caller is unchanged.
+
+A second reviewer's verdict: **looser by up to 2 s, and right.** A node can refuse only once it has found the other deployment. The test now also requires the isolation of
+all three nodes. Until then `RecoverInstance` is accepted, even if a caller has already returned to the original nodes.
+
+## Other checks that changed after 47ec827
+
+| Change | Verdict of a reader who did not write it |
+|---|---|
+| The simulated operator waits for a node before the first `init` (613d349) | As strict. It only adds an `init` that was skipped, and the first start keeps its bound of a minute, which includes that wait |
+| `TestDrainFollowsCapacityOfCallers` requires 70% utilization instead of 80% (f81f2e4) | **Looser,** in the commit that changed the pacer. It now measures 77%, 86% and 100%, so the first case would fail the old bound. The test is new in 5a7fc75 |
+| `TestVaryingDelayPacesBacklogOnlyBesideFreshCalls` was removed (5a7fc75) | **Not equivalent.** It required a minimal rate under jitter, and `TestJitterDoesNotSlowDrainOfFewCallers` requires the opposite, as the new design intends. `TestDrainIsNotPacedWithoutFreshCalls` covers its second half |
+| A Raft group's `Open` may fail only with a disk error of that `Open` (72ac9e8); merged records are compared whole; submissions are repeated with another type | Stricter |
