@@ -49,6 +49,8 @@ const (
 type Admission[T any] struct {
 	method base.MethodName
 	load   Load
+	// freshCallCount counts the fresh calls since the latest batch, and freshFrameCount bounds the frames that had those of that batch.
+	freshCallCount, freshFrameCount int
 	// starts and slowStarts measure the rate of first attempts over a short and a long period.
 	starts, slowStarts rateMeter
 	// turnaround is that of the latest turn whose caller had no spare credit.
@@ -179,6 +181,7 @@ type Output[T any] interface {
 // at wakeAt unless that is 0.
 func (a *Admission[T]) Reconcile(now time.Duration, limits Limits, load Load, output Output[T]) (wakeAt time.Duration) {
 	a.load, a.starts.period = load, max(startRatePeriod, 2*load.BatchDuration, 2*a.turnaround)
+	a.freshFrameCount, a.freshCallCount = min(a.freshCallCount, load.FrameCount), 0
 	a.throttle.observePressure(now, a.getFreshPressure(now, limits))
 	a.pacer.observeFlows(now, len(a.flows), limits.CalleeCount, a.throttle.flows.Len() > 0)
 	if now >= a.nextPollAt {
@@ -242,7 +245,7 @@ func (a *Admission[T]) expireTurns(now time.Duration, output Output[T]) {
 
 // grantTurns serves the waiting flows in turn, until the open turns and excessTasks fill the window.
 func (a *Admission[T]) grantTurns(now time.Duration, limits Limits, excessTasks int, output Output[T]) {
-	windowCalls := a.window.getCalls(a.load.WriterLoad)
+	windowCalls := a.window.getCalls(a.load.WriterLoad, a.freshFrameCount)
 	share, isPaced := max(windowCalls/len(a.flows), 1), a.isPaced(now)
 	for a.waiting.Len() > 0 {
 		f := a.waiting.Front()

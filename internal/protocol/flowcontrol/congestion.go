@@ -9,7 +9,8 @@ const (
 	writerQueueBatches = 3
 	// The target of the frames in one batch is 1/frameBatchDivisor of its size.
 	frameBatchDivisor = 8
-	// While the writer's queue is within maxFloorDelay, the window has minCallsPerFrame for each frame of the latest batch.
+	// The window has minCallsPerFrame for each frame of the latest batch. Once the writer's queue exceeds maxFloorDelay,
+	// only frames with fresh calls count, since the others can be the turns' own.
 	maxFloorDelay    = 500 * time.Millisecond
 	minCallsPerFrame = 8
 	// Beyond longRoundTrip, doubling would take many seconds to reach the bandwidth-delay product.
@@ -50,9 +51,9 @@ type congestionWindow struct {
 
 // getCalls returns the window for the next turns. Handshakes, acks and fresh calls cause a queue that no smaller window
 // shortens. They would otherwise displace the turns, whose calls cost the least.
-func (w *congestionWindow) getCalls(load WriterLoad) int {
+func (w *congestionWindow) getCalls(load WriterLoad, freshFrameCount int) int {
 	if load.QueueDelay > maxFloorDelay {
-		return w.calls
+		return max(w.calls, minCallsPerFrame*freshFrameCount)
 	}
 	return max(w.calls, minCallsPerFrame*load.FrameCount)
 }

@@ -33,8 +33,6 @@ type throttle[T any] struct {
 	// flows holds the throttled flows, oldest first, and some that have closed since.
 	flows    deque.Deque[*Flow[T]]
 	pressure int
-	// batchCallCount counts the fresh calls since pressure was observed.
-	batchCallCount int
 	// aboveTargetSince is 0 while the queue is within its target.
 	aboveTargetSince time.Duration
 	// isCongested lasts until the first group is lifted, so that the callers that have yet to call are throttled too.
@@ -55,7 +53,7 @@ func (a *Admission[T]) getFreshPressure(now time.Duration, limits Limits) int {
 	return max(
 		min(
 			getPressure(now-a.load.StartedAt, runQueueDelay+a.load.BatchDuration/2),
-			getPressure(min(a.load.FrameCount, a.throttle.batchCallCount), TypicalTurnCalls),
+			getPressure(a.freshFrameCount, TypicalTurnCalls),
 		),
 		getPressure(a.load.QueueDelay, runQueueDelay+2*a.load.BatchDuration),
 		getPressure(a.load.FreshTasks, a.estimateRunQueueLimit(now)+limits.Standing.Calls),
@@ -64,8 +62,7 @@ func (a *Admission[T]) getFreshPressure(now time.Duration, limits Limits) int {
 
 // ReceiveFreshCall returns the Throttle that answers a call in the fresh lane, or nil. getFlow returns the call's flow.
 func (a *Admission[T]) ReceiveFreshCall(getFlow func() *Flow[T], now time.Duration) *wire.Throttle {
-	a.lastFreshCallAt = now
-	a.throttle.batchCallCount++
+	a.lastFreshCallAt, a.freshCallCount = now, a.freshCallCount+1
 	if !a.throttle.isCongested {
 		return nil
 	}
@@ -108,7 +105,7 @@ func (t *throttle[T]) isIdle() bool { return t.aboveTargetSince == 0 && t.flows.
 func (t *throttle[T]) hasShortQueue() bool { return t.pressure < fullPressure/2 }
 
 func (t *throttle[T]) observePressure(now time.Duration, pressure int) {
-	if t.pressure, t.batchCallCount = pressure, 0; pressure <= fullPressure {
+	if t.pressure = pressure; pressure <= fullPressure {
 		t.aboveTargetSince, t.isCongested = 0, t.isCongested && t.flows.Len() > 0
 		return
 	}

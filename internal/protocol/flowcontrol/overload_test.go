@@ -52,16 +52,21 @@ func TestCallersAreThrottledUntilTheFirstLift(t *testing.T) {
 }
 
 func TestFramesOfOtherWorkDoNotDisplaceTurns(t *testing.T) {
-	grantFirstTurns := func(load WriterLoad) (turnCount, callCount int) {
+	grantFirstTurns := func(load WriterLoad, freshCallCount int) (turnCount, callCount int) {
 		m := newModel(t, 100, 1, 2*tick, true)
+		for range 5 { // The callee throttles, so it does not pace.
+			m.runBatch(WriterLoad{QueueDelay: time.Second}, 50*tick, 1)
+		}
 		for _, caller := range m.callers {
 			m.admission.ReceiveDemand(caller.flow, &wire.Demand{Calls: 50}, m.now)
 		}
-		m.runBatch(load, tick, 0)
+		m.runBatch(load, tick, freshCallCount)
 		return m.admission.turnCount, m.admission.reserved.Calls
 	}
-	turnCount, callCount := grantFirstTurns(WriterLoad{FrameCount: 100, QueueDelay: 200 * tick})
+	turnCount, callCount := grantFirstTurns(WriterLoad{FrameCount: 100, QueueDelay: 200 * tick}, 0)
 	require.Equal(t, []int{20, 20 * 32}, []int{turnCount, callCount})
-	_, callCount = grantFirstTurns(WriterLoad{FrameCount: 100, QueueDelay: time.Second})
+	_, callCount = grantFirstTurns(WriterLoad{FrameCount: 100, QueueDelay: time.Second}, 0)
 	require.LessOrEqual(t, callCount, TypicalTurnCalls)
+	turnCount, _ = grantFirstTurns(WriterLoad{FrameCount: 100, QueueDelay: time.Second}, 50)
+	require.Equal(t, 10, turnCount, "fresh calls do not starve the backlog lane behind a long queue")
 }
