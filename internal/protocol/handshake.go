@@ -67,7 +67,7 @@ func (m *Machine) repeatHellos() {
 
 func (m *Machine) receiveHello(s *session, position base.Position, hello *wire.Hello) {
 	if s.channel != nil {
-		m.scheduleHandshake(s, !hello.Established && !m.mayHaveCrossed(s.helloSentAt))
+		m.scheduleHandshake(s, !hello.Established)
 		return
 	}
 	if err := m.checkIdentity(s, hello); err != nil {
@@ -89,8 +89,7 @@ func (m *Machine) receiveHello(s *session, position base.Position, hello *wire.H
 		return
 	}
 	peerAwaitsReady := m.isReady() && !hello.Established
-	isAnswered := s.hello != nil && !hello.Ready && !hello.Claim && m.mayHaveCrossed(s.helloSentAt)
-	m.scheduleHandshake(s, s.hello == nil || hello.Claim || peerAwaitsReady && !isAnswered)
+	m.scheduleHandshake(s, s.hello == nil || hello.Claim || peerAwaitsReady)
 	if s.hello = hello; s.unansweredSince != 0 {
 		s.timeouts.AddHandshakeRoundTrip(m.now.Monotonic - s.unansweredSince)
 		s.unansweredSince = 0

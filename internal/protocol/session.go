@@ -60,9 +60,6 @@ type session struct {
 	receivedProbe *wire.BatchProbe
 	// receivedClockQuery awaits its report in the next Release, or is 0. The time of an earlier part of the cycle can precede the query.
 	receivedClockQuery time.Duration
-	// repliedProbeNumber and probeRepliedAt describe the latest reply.
-	repliedProbeNumber uint64
-	probeRepliedAt     time.Duration
 }
 
 func (s *session) isEstablished() bool { return s.peer != nil && s.peer.session == s }

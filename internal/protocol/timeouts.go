@@ -50,12 +50,6 @@ func (m *Machine) withdrawOverdue(item *probeItem) {
 	}
 }
 
-// mayHaveCrossed reports whether a repeated message that is handled now can have been sent before its answer of
-// answeredAt arrived. A writer that is behind does not spend its time on answering such a repetition.
-func (m *Machine) mayHaveCrossed(answeredAt time.Duration) bool {
-	return m.now.Monotonic-answeredAt < 2*m.writerLoad.QueueDelay
-}
-
 // reportOverdue adds a message to the next probe of s. sequence is 0 unless the probe has to ask about a call.
 func (m *Machine) reportOverdue(s *session, item *probeItem, owner probeOwner, sequence wire.Sequence) {
 	if delay := s.timeouts.GetRepeatDelay(m.now.Monotonic); delay > 0 && s.prober.CountOverdue() == 0 {
@@ -100,10 +94,8 @@ func (m *Machine) receiveReportAck(s *session, ack *wire.ReportAck) {
 
 // receiveBatchProbe keeps only the latest probe of a batch, so a queue of repetitions costs one reply.
 func (m *Machine) receiveBatchProbe(s *session, probe *wire.BatchProbe) {
-	if probe.Number != s.repliedProbeNumber || !m.mayHaveCrossed(s.probeRepliedAt) {
-		s.receivedProbe = probe
-		m.scheduleFlush(s)
-	}
+	s.receivedProbe = probe
+	m.scheduleFlush(s)
 }
 
 // replyToBatchProbe runs last in Release, so the reply follows every status and ack of the batch.
@@ -113,7 +105,6 @@ func (m *Machine) replyToBatchProbe(s *session) {
 		return
 	}
 	reply := &wire.BatchProbeReply{Number: probe.Number}
-	s.repliedProbeNumber, s.probeRepliedAt = probe.Number, m.now.Monotonic
 	for _, sequence := range probe.Sequences {
 		switch r := s.channel.runs[sequence]; {
 		case !s.channel.Received.Contains(sequence):
