@@ -12,7 +12,7 @@ These were made before the cause was known, and none was measured alone on 100 h
   A run still has up to 31 such warnings.
 - **The election timeout** (a21d9eb) reached 10 s, although the longest gap between a node's ticks was 1.7 s. Beyond 2 s, queueing now counts half.
 - **Balancing** (01bc0a6). A process on a saturated host gets only its fair share of the core, so its instance moves to a follower whose host would remain twice as idle.
-  It has **no measured gain** here: all hosts are busy, a move costs a handshake with each of up to 260 peers, and the best run below had it switched off.
+  It has **no measured gain** here: all hosts are busy, a move costs a handshake with each of up to 260 peers, and the best run below had it switched off. With faults it does gain (fleet-failovers.md).
 
 ## Causes
 
