@@ -265,3 +265,22 @@ func TestShortenedTestBlamesNoPeerThatAnswers(t *testing.T) {
 		})
 	}
 }
+
+func TestPeerThatIsWatchedForAnotherNodeIsReportedOnceItFallsSilent(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		service, _ := f.startContactNodes(1)
+		watcher, peers := service[0], []mux.Peer{{Service: "b", Target: "b-0"}}
+		runTicks := func(count int, others ...mux.ContactReport) {
+			for range count {
+				f.Sleep(tickInterval)
+				watcher.report, _ = watcher.CheckContacts(others, 1, false)
+			}
+		}
+		runTicks(2, mux.ContactReport{Silent: peers})
+		assert.Len(t, watcher.report.Reached, 1)
+
+		watcher.droppedPeer = "b-0"
+		runTicks(4)
+		assert.Equal(t, peers, watcher.report.Silent)
+	})
+}

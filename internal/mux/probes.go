@@ -86,8 +86,15 @@ func (m *Mux) probeLinks(isQuiescent bool) {
 	}
 	if len(links) > 0 && (!isQuiescent || t.tick*len(links)%quiescentRotationTicks < len(links)) {
 		t.probeCount++
-		if l := links[t.probeCount%len(links)]; t.findWatch(Peer{l.service, l.node}) == nil {
+		if l := links[t.probeCount%len(links)]; !m.isProbedByOwnWatch(l) {
 			l.sendProbe()
 		}
 	}
+}
+
+// isProbedByOwnWatch reports whether a further probe of l could change nothing. A watch that another node has requested reports no
+// silence until such a probe has failed, and no watch probes a second link to its peer.
+func (m *Mux) isProbedByOwnWatch(l *link) bool {
+	w := m.contacts.findWatch(Peer{l.service, l.node})
+	return w != nil && w.isOwn && l == m.sharedLinks[linkKey{target: w.Target}]
 }
