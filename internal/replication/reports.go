@@ -11,6 +11,11 @@ func (l *leadership) handleResponse(p *peer, m *raftpb.Message) {
 	if f == nil || m.GetIndex() > l.log.getLastIndex() {
 		return
 	}
+	if m.GetReject() && m.GetIndex() <= f.matchIndex {
+		// The rejection is stale, or the follower has lost entries. Raft would answer with the same append, without any delay.
+		// handleReport repairs the loss, but a follower sends no report while its database fails.
+		return
+	}
 	isAcknowledgement := m.GetType() == raftpb.MsgAppResp && !m.GetReject()
 	hasAdvanced, wasCurrent := isAcknowledgement && m.GetIndex() > f.matchIndex, l.isCurrent(f)
 	if hasAdvanced {

@@ -413,3 +413,32 @@ func TestOnlyUnsyncedEntriesMayBeRetained(t *testing.T) {
 		assert.ErrorContains(t, s.checkBounds(), "retains")
 	})
 }
+
+// A follower without a working database sends no report, so its leader does not learn of the rollback.
+func TestRolledBackFollowerWithFullDiskCausesNoMessageLoop(t *testing.T) {
+	runScript(t, 3, func(s *script) {
+		s.startAndConverge()
+		follower := s.hosts[2]
+		files := follower.disk.TakeDurableSnapshot()
+		assert.Positive(t, s.countCommits(time.Second))
+		s.isQuiet = true
+		s.Sleep(time.Second)
+		follower.losePower()
+		follower.disk.RestoreSnapshot(files)
+		follower.hasApplyFault = true
+		follower.start()
+		s.Sleep(3 * time.Second)
+		assert.Contains(t, s.getProblem(follower), "disk_full")
+		s.isQuiet = false
+		assert.Positive(t, s.countCommits(time.Second))
+		s.isQuiet = true
+		follower.network.ResetConnections()
+		s.Sleep(2 * time.Second)
+
+		frameCount := s.getCounters(0).FramesSent
+		s.Sleep(time.Second)
+		assert.Less(t, s.getCounters(0).FramesSent-frameCount, uint64(50))
+		follower.hasApplyFault, s.isQuiet = false, false
+		assert.NoError(t, s.waitForConvergence())
+	})
+}

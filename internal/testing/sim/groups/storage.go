@@ -215,6 +215,9 @@ func (d *database) IsWriterSyncing() bool { return d.isWriterSyncing }
 
 func (d *database) Apply(changes []replication.Change) error {
 	d.checkNotHeld()
+	if d.process.host.hasApplyFault {
+		return base.Errorf(base.CodeDiskFull, "%w", syscall.ENOSPC)
+	}
 	if err := d.checkpoint(); err != nil {
 		return err
 	}
