@@ -57,3 +57,5 @@ None.
 | `operator`, 47ec827, 8000746 | A node marked itself as leaving on its own partial DNS answer, and crashed. The leader took that for a departure from a service without a spare, and demoted it after 3.4 s | A departure needs a `Shutdown` that the leader saw, or the leader's own DNS answer. The seed passes at its commit with that. `TestNodeWithPartialDNSAnswerKeepsItsVoteAfterCrash` |
 | `operator`, f0c2e75, 8013840 | Two outgoing voters led in turn. Each committed the exit from a joint configuration and stepped down, which its followers noticed only after their timeout | A [last heartbeat](demoted-leader.md) starts the election. The seed passes at 47ec827 with that. `TestElectionFollowsDemotionOfLeaderAtOnce` |
 | `lost-machines`, f0c2e75, 8204296 | The instance committed throughout, but shrunk limits had left it 4 s of queued transactions. Its `Hello`s to itself kept the monitor's `Update` behind all of them | Only a peer's `Hello` [holds later inputs back](input-fairness.md). The seed passes at 47ec827 with that. `TestLoopbackHelloDoesNotDelayNewestTransaction`. The monitor still takes a long queue for a stall |
+| `restart-proof`, df18660, 12506205 | A rolled-back follower with a full disk sent no report, so its leader kept its old match index. Each rejection then caused the same append, at the speed of the link | The leader ignores a rejection at or below that index. The seed passes with that. `TestRolledBackFollowerWithFullDiskCausesNoMessageLoop`, in which the leader sent 6,567 frames a second |
+| `lost-machines`, df18660, 12204060 | An error of the check. Two voters lost power, and the only copy of an entry that they may have acknowledged was in a damaged part file. That is a double fault, but only damage to `log-` files counted as a lost log, so no operator ran the `force` that the status asked for | Part files count too. The seed passes with that, and loses no commit. There is no scripted test |

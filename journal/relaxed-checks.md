@@ -416,3 +416,8 @@ all three nodes. Until then `RecoverInstance` is accepted, even if a caller has 
 | `TestDrainFollowsCapacityOfCallers` requires 70% utilization instead of 80% (f81f2e4) | **Looser,** in the commit that changed the pacer. It now measures 77%, 86% and 100%, so the first case would fail the old bound. The test is new in 5a7fc75 |
 | `TestVaryingDelayPacesBacklogOnlyBesideFreshCalls` was removed (5a7fc75) | **Not equivalent.** It required a minimal rate under jitter, and `TestJitterDoesNotSlowDrainOfFewCallers` requires the opposite, as the new design intends. `TestDrainIsNotPacedWithoutFreshCalls` covers its second half |
 | A Raft group's `Open` may fail only with a disk error of that `Open` (72ac9e8); merged records are compared whole; submissions are repeated with another type | Stricter |
+
+## A damaged part file is a damaged log
+
+`lost-machines` lets its operator force an instance only after a double fault: a member has lost its log, and another has restarted. Damage counted as a lost log only in a `log-` file,
+although a part file holds the data of log entries. It now counts there too (seed 12204060 in [open-seeds.md](open-seeds.md)). The history after the `force` is still checked without any excuse for a loss.

@@ -163,7 +163,7 @@ func (r *replicatedService) damageMachine(target *node) error {
 		target.Tracef("flip a bit of %s at offset %d", name, offset)
 		files[name][offset] ^= 1 << random.IntN(8)
 	}
-	if strings.Contains(name, "/log-") {
+	if strings.Contains(name, "/log-") || strings.Contains(name, "/parts-") { // A part file holds the data of log entries.
 		r.watchForDoubleFault(target)
 	}
 	r.replaceDisk(target, files)
