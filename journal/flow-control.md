@@ -1,6 +1,6 @@
 # Flow control
 
-The pacer of this entry was later replaced by a congestion window; see [overload.md](overload.md).
+The pacer of this entry was later replaced by a congestion window; see [overload.md](overload.md). [backlog-pacing.md](backlog-pacing.md) has the current pacer.
 
 ## Problem
 

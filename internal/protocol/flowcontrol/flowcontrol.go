@@ -14,7 +14,7 @@
 // Leases and turns expire, so a paused caller holds no credit for long. No guarantee depends on credit: the callee
 // does not refuse a call that exceeds it. So nothing here is durable or needs a rollback.
 //
-// journal/flow-control.md and journal/overload.md have the alternatives and their measurements.
+// journal/flow-control.md, journal/overload.md and journal/backlog-pacing.md have the alternatives and their measurements.
 package flowcontrol
 
 import (
