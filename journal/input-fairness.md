@@ -31,3 +31,16 @@ check submits only an `Update` there. An attempt's operation now stays behind ev
 That rule also suspends the service of the newest transactions. In seed 8204296 of `lost-machines` at f0c2e75, shrunk limits left an instance about 20 inputs a second, and its
 oldest `Update` had waited 4 s. Its first call to itself then kept a `Hello` in the queue for 2 s, so a new `Update` waited behind all others. That `Hello` comes from the same
 database and proves nothing, so it is now exempt, and the `Update` takes 0.33 s. A peer's `Hello` still has that effect, and an `Update` in the middle of a long queue has no bound.
+
+## A call among 50,000 transactions
+
+Serving a delayed queue from both ends helps the transactions that come after a burst, but those that arrive during it are in the middle. A limit that refuses transactions would
+fail the burst, and one that blocks them only moves the queue. Their content is unknown beforehand, but the code of their function is not, so each function literal now gets its own subqueue and
+equal time. `BenchmarkMassCancel` with one cancel per transaction, in three alternating runs on 6 cores and tmpfs:
+
+| | p99 of other calls, ms | p99 of other cancels, ms | All 50,000 cancels, s |
+|---|---|---|---|
+| Both ends of one queue | 803; 819; 868 | 836; 836; 901 | 2.9; 2.9; 3.2 |
+| A subqueue per function | 295; 154; 240 | 311; 178; 240 | 3.1; 3.2; 3.0 |
+
+Transactions of 100 cancels are unchanged, at 130 to 156 ms. An application that passes all its transactions through one wrapper has one subqueue, as do all uses of `CallAndWait`.
