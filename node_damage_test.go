@@ -48,6 +48,28 @@ func TestViewOfOpenOutlastsDamagedReplica(t *testing.T) {
 	require.NoError(t, s.kernels[0].View(s.ctx, readText))
 }
 
+// ErrCorrupt would advise a restore, although the other replicas have every commit.
+func TestShutdownReturnsNoErrorForDamageThatNextStartRepairs(t *testing.T) {
+	s := newOpenService(t, callkernel.Service{})
+	s.startKernels(0, 1, 2)
+	require.NoError(t, s.kernels[0].Update(s.ctx, insertText))
+	require.NoError(t, s.kernels[0].Shutdown(s.ctx))
+	s.startKernels(0)
+	k := s.kernels[0]
+	isReady := func() bool { return k.CheckReady() == nil }
+	s.waitUntil("the kernel is ready", isReady)
+	damageText(t, k)
+	shutdownErrs := make(chan error, 1)
+	require.Error(t, k.Update(s.ctx, func(ctx context.Context, tx *callkernel.Tx) error {
+		go func() { shutdownErrs <- k.Shutdown(s.ctx) }()
+		s.waitUntil("the shutdown has begun", func() bool { return !isReady() })
+		return readText(ctx, tx)
+	}))
+	require.NoError(t, <-shutdownErrs)
+	s.startKernels(0)
+	require.NoError(t, s.kernels[0].View(s.ctx, readText))
+}
+
 // The next engine cannot open before the View has returned, so an operation inside it must not wait for that engine.
 func TestOperationInsideViewDoesNotWaitForNextEngine(t *testing.T) {
 	s := newOpenService(t, callkernel.Service{})

@@ -73,7 +73,12 @@ func (n *Node) scheduleReopen(stopped *instance, cause error) {
 	if stopped.lastFailureTime = now; base.GetCode(cause) == base.CodeCorrupt {
 		stopped.failureCount++
 	}
-	if n.isLeaving || !n.isReplicated() || !isRepairable(cause) || stopped.failureCount > maxCorruptEngines {
+	canRepair := n.isReplicated() && isRepairable(cause) && stopped.failureCount <= maxCorruptEngines
+	switch {
+	case canRepair && n.isLeaving && base.GetCode(cause) == base.CodeCorrupt:
+		// The next start gets a snapshot. An operator who followed cause and restored a backup would lose commits.
+		n.stopCause = errClosed
+	case !canRepair || n.isLeaving:
 		n.stopCause, n.isLeaving = cause, true
 	}
 }
