@@ -59,3 +59,6 @@ None.
 | `lost-machines`, f0c2e75, 8204296 | The instance committed throughout, but shrunk limits had left it 4 s of queued transactions. Its `Hello`s to itself kept the monitor's `Update` behind all of them | Only a peer's `Hello` [holds later inputs back](input-fairness.md). The seed passes at 47ec827 with that. `TestLoopbackHelloDoesNotDelayNewestTransaction`. The monitor still takes a long queue for a stall |
 | `restart-proof`, df18660, 12506205 | A rolled-back follower with a full disk sent no report, so its leader kept its old match index. Each rejection then caused the same append, at the speed of the link | The leader ignores a rejection at or below that index. The seed passes with that. `TestRolledBackFollowerWithFullDiskCausesNoMessageLoop`, in which the leader sent 6,567 frames a second |
 | `lost-machines`, df18660, 12204060 | An error of the check. Two voters lost power, and the only copy of an entry that they may have acknowledged was in a damaged part file. That is a double fault, but only damage to `log-` files counted as a lost log, so no operator ran the `force` that the status asked for | Part files count too. The seed passes with that, and loses no commit. There is no scripted test |
+| `lost-machines`, 29d4966, 13201413 | A kernel from `Open` read a damaged page during its `Shutdown`, which then advised a restore, although two replicas were intact | That `Shutdown` returns nil, and the next start gets a snapshot. The seed passes with that. `TestShutdownReturnsNoErrorForDamageThatNextStartRepairs` |
+| `raft-groups`, 29d4966, 13477426 | An error of the scenario. It destroyed a node while another, which has no restart proof, was 2 s into its shutdown. That is the double fault that it means to avoid there | It skips that loss. The seed passes with that. There is no scripted test |
+| `operator`, 29d4966, 13012228 | An error of the check. A node of three got SIGTERM while its own partial DNS answer omitted it, so it gave up its vote, as documented. It returned while one of the two voters was down, which is the second limit of G9 | The monitor counts such a node as unavailable until the service has all its copies. The seed passes with that. Requiring the leader's answer too would instead keep a really removed node voting under stale DNS |

@@ -421,3 +421,10 @@ all three nodes. Until then `RecoverInstance` is accepted, even if a caller has 
 
 `lost-machines` lets its operator force an instance only after a double fault: a member has lost its log, and another has restarted. Damage counted as a lost log only in a `log-` file,
 although a part file holds the data of log entries. It now counts there too (seed 12204060 in [open-seeds.md](open-seeds.md)). The history after the `force` is still checked without any excuse for a loss.
+
+## Two documented limits that the scenarios did not know
+
+Both are in [open-seeds.md](open-seeds.md).
+
+- `raft-groups` skips the loss of a log while another node without a restart proof is shutting down (seed 13477426). It assumed that a shutdown takes at most a second. `causeDoubleFault` still injects that combination, with an operator.
+- In `operator`, a node that gets SIGTERM while its own DNS answer omits it counts as unavailable for G11, if the service has no spare (seed 13012228). That lasts until the procedure's end, and the bound is meanwhile 5 s instead of 2 s.

@@ -63,7 +63,7 @@ type monitoredInstance struct {
 	nextProbeAt time.Duration
 	// seenKernels have run since the latest change of the environment.
 	seenKernels []*callkernel.Kernel
-	// lostHolders have lost their copy, and count as unavailable until noteDisksRestored.
+	// lostHolders have lost their copy, and count as unavailable until noteCopiesRestored.
 	lostHolders []*cluster.Instance
 }
 
@@ -158,8 +158,8 @@ func (m *commitMonitor) beginFault(node *cluster.Instance) (endFault func()) {
 	}
 }
 
-// noteDiskLoss precedes a loss or rollback of the disk of node.
-func (m *commitMonitor) noteDiskLoss(node *cluster.Instance) {
+// noteCopyLoss precedes a loss or rollback of the disk of node, or the loss of its votes.
+func (m *commitMonitor) noteCopyLoss(node *cluster.Instance) {
 	for _, instance := range m.instances {
 		if holdsDatabase(node, instance.name) {
 			instance.lostHolders = append(instance.lostHolders, node)
@@ -167,8 +167,8 @@ func (m *commitMonitor) noteDiskLoss(node *cluster.Instance) {
 	}
 }
 
-// noteDisksRestored follows the library's report that the lost copies have been replaced.
-func (m *commitMonitor) noteDisksRestored() {
+// noteCopiesRestored follows the library's report that the lost copies have been replaced.
+func (m *commitMonitor) noteCopiesRestored() {
 	for _, instance := range m.instances {
 		instance.lostHolders = nil
 	}

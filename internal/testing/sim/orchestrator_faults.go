@@ -233,7 +233,7 @@ func (o *orchestrator) getMachine(instance *cluster.Instance) *machine {
 // destroyMachine loses the disk of m, whose host falls silent in half of the cases.
 func (o *orchestrator) destroyMachine(m *machine) {
 	m.Tracef("is destroyed")
-	o.monitor.noteDiskLoss(m.Instance)
+	o.monitor.noteCopyLoss(m.Instance)
 	m.Host.IsPoweredOff = o.Random().IntN(2) == 0
 	killNode(m)
 	m.Disk.RestoreSnapshot(nil)

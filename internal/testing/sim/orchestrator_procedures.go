@@ -220,7 +220,7 @@ func (o *orchestrator) replaceNodesInTurn() error {
 	for _, m := range nodes[:min(len(nodes), 4)] {
 		readyAt := o.Elapsed()
 		o.stopOrKillNode(m)
-		o.monitor.noteDiskLoss(m.Instance)
+		o.monitor.noteCopyLoss(m.Instance)
 		if err := o.deleteDisk(m, readyAt); err != nil {
 			return err
 		}
@@ -233,7 +233,7 @@ func (o *orchestrator) replaceNodesInTurn() error {
 		if err := o.waitUntilReady(m); err != nil {
 			return err
 		}
-		o.monitor.noteDisksRestored()
+		o.monitor.noteCopiesRestored()
 	}
 	return nil
 }
