@@ -428,3 +428,9 @@ Both are in [open-seeds.md](open-seeds.md).
 
 - `raft-groups` skips the loss of a log while another node without a restart proof is shutting down (seed 13477426). It assumed that a shutdown takes at most a second. `causeDoubleFault` still injects that combination, with an operator.
 - In `operator`, a node that gets SIGTERM while its own DNS answer omits it counts as unavailable for G11, if the service has no spare (seed 13012228). That lasts until the procedure's end, and the bound is meanwhile 5 s instead of 2 s.
+
+## Eight parallel tests under the race detector
+
+`TestLateReloadOfTheDirectoryMovesNoInstanceInCircles` failed once under the race detector. Eight kernels took over 10 s to load, so their nodes avoided those instances for 3 minutes, as designed,
+and no even placement followed within 90 s. In a run of that package alone, its 32 parallel tests waited 2,231 s for mutexes, at least 60% of it for that of the SQLite driver's allocator.
+With `-parallel 8` the package takes as long, 63 s against 62 s, and that test 6.6 s instead of 22 s. CI now uses that. No test or bound has changed.
