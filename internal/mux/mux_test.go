@@ -37,6 +37,7 @@ type fixture struct {
 	processes map[string]*world.Process
 	hosts     map[string]*network.Host
 	leaders   map[string]string
+	dialCount int
 }
 
 func runFixture(t *testing.T, script func(*fixture)) {
@@ -55,7 +56,7 @@ func runFixture(t *testing.T, script func(*fixture)) {
 func (f *fixture) newNetwork(name string) base.Network {
 	f.processes[name] = f.NewProcess(name, new(world.Clock))
 	f.hosts[name] = f.network.AddHost(name, name+":1")
-	return f.hosts[name].NewEndpoint(f.processes[name])
+	return dialCountingNetwork{f.hosts[name].NewEndpoint(f.processes[name]), f}
 }
 
 func (f *fixture) startNode(name string) *mux.Mux {
