@@ -129,7 +129,8 @@ func (s *supervisor) superviseMembers(ctx context.Context) error {
 func (s *supervisor) fixStartTime(ctx context.Context) error {
 	const pollInterval, noticeDelay = 50 * time.Millisecond, 250 * time.Millisecond
 	if len(s.Hosts) == 0 {
-		timeout := processTimeout
+		const timeoutPerNode = 100 * time.Millisecond
+		timeout := processTimeout + time.Duration(len(s.members))*timeoutPerNode
 		for _, service := range s.Plan.Services {
 			timeout += time.Duration(service.FillerBytes/minFillerBytesPerSecond) * time.Second
 		}
