@@ -434,3 +434,13 @@ Both are in [open-seeds.md](open-seeds.md).
 `TestLateReloadOfTheDirectoryMovesNoInstanceInCircles` failed once under the race detector. Eight kernels took over 10 s to load, so their nodes avoided those instances for 3 minutes, as designed,
 and no even placement followed within 90 s. In a run of that package alone, its 32 parallel tests waited 2,231 s for mutexes, at least 60% of it for that of the SQLite driver's allocator.
 With `-parallel 8` the package takes as long, 63 s against 62 s, and that test 6.6 s instead of 22 s. CI now uses that. No test or bound has changed.
+The check permits a `force` after damage to any part file, although the node keeps its replica if that part is already applied or abandoned. As with a `log-` file, it also counts a restart that
+has a proof, and covers every instance without a leader. It can thus hide a stall with another cause, but no lost commit. Seeds 12204000 to 12204999 damaged 39 part files. The check permitted a `force`
+after 9 of them, and one needed it. A stricter variant, which also requires the status "The data on NODE is lost" for the damaged member, passed all 1,000 seeds. It is not committed, since only that one seed exercises it.
+
+## The key retention of an instance that moves
+
+`audit --retention 1s --duration 120s --seed 1` reported that 13 of 3,560 probes found a batch of idempotency keys expired early. The audit gives its nodes different values of
+`IdempotencyKeyRetention`, and compared a batch's age with the value of the node that probed it. A key's expiry is set when it is stored, and each of the 13 batches had been stored by a node with a
+shorter value, before its instance moved. The audit now uses the value of the storing node, by which none of the 3,560 was early. That is **looser** after a move to a node with a longer value, and
+stricter after a move to one with a shorter value, as in 436 of those probes. The changed audit passes with the same arguments. No second reviewer has checked this change yet.

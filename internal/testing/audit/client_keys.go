@@ -34,7 +34,8 @@ var (
 
 // keyBatch commits with its keys, so a restored database has both or neither.
 type keyBatch struct {
-	// Origin has the batch's token, and the time and process of its transaction.
+	// Origin has the batch's token, and the time, process and KeyRetention of its transaction. After a failover, the node that
+	// probes the batch can have another KeyRetention, which does not apply to stored keys.
 	Origin  event
 	CallIDs []callkernel.CallID
 }
@@ -95,7 +96,7 @@ func (a *application) rollBackKeys(ctx context.Context, token string, batchSize 
 // submitKeys returns the number of keys in the database, and of those from another release. Both are 0 if the batch did not commit.
 func (a *application) submitKeys(ctx context.Context, token string, batchSize int) (keyCount, otherReleaseCount int) {
 	err := a.updateKeys(ctx, func(ctx context.Context, tx *callkernel.Tx) (err error) {
-		batch := keyBatch{Origin: a.stampEvent(event{Token: token}), CallIDs: make([]callkernel.CallID, batchSize)}
+		batch := keyBatch{Origin: a.stampEvent(event{Token: token, Retention: a.KeyRetention}), CallIDs: make([]callkernel.CallID, batchSize)}
 		for index := range batch.CallIDs {
 			if batch.CallIDs[index], err = callWithKey(ctx, tx, token, index, token); err != nil {
 				return err
@@ -141,7 +142,7 @@ func (a *application) probeKeys(ctx context.Context, keyNumber int) (lastKey int
 	}
 	origin := batch.Origin
 	probe.Age, probe.IsAfterRestart, probe.IsFromOldRelease = readMachineClock().Sub(origin.Time), origin.Process < a.Process, origin.IsOldRelease
-	a.record(event{Kind: keysProbed, Token: origin.Token, Probe: &probe, Retention: a.KeyRetention})
+	a.record(event{Kind: keysProbed, Token: origin.Token, Probe: &probe, Retention: origin.Retention})
 	return lastKey
 }
 
