@@ -444,3 +444,9 @@ after 9 of them, and one needed it. A stricter variant, which also requires the 
 `IdempotencyKeyRetention`, and compared a batch's age with the value of the node that probed it. A key's expiry is set when it is stored, and each of the 13 batches had been stored by a node with a
 shorter value, before its instance moved. The audit now uses the value of the storing node, by which none of the 3,560 was early. That is **looser** after a move to a node with a longer value, and
 stricter after a move to one with a shorter value, as in 436 of those probes. The changed audit passes with the same arguments. No second reviewer has checked this change yet.
+A second reviewer's verdict: **looser, and right, but not as strict as it can be.** In that seed, two voters restart without a proof at entry 50 and wait for entry 51. Its only holder
+reads the damaged part and discards its replica, which is the limit of G9. The seed fails with the old check, and passes with the new one after one `force`.
+
+The check permits a `force` after damage to any part file, although the node keeps its replica if that part is already applied or abandoned. As with a `log-` file, it also counts a restart that
+has a proof, and covers every instance without a leader. It can thus hide a stall with another cause, but no lost commit. Seeds 12204000 to 12204999 damaged 39 part files. The check permitted a `force`
+after 9 of them, and one needed it. A stricter variant, which also requires the status "The data on NODE is lost" for the damaged member, passed all 1,000 seeds. It is not committed, since only that one seed exercises it.
