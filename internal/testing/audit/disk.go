@@ -10,8 +10,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"time"
-
-	"golang.org/x/sys/unix"
 )
 
 const unmountTimeout = 10 * time.Second
@@ -80,18 +78,6 @@ func (d *disk) erase(ctx context.Context) error {
 		return err
 	}
 	return d.format(ctx)
-}
-
-// fillFileSystem allocates all free blocks to file, which has fileBytes, and returns its new size.
-func fillFileSystem(file *os.File, fileBytes int64) int64 {
-	for chunkBytes := int64(1 << 30); chunkBytes >= 4096; {
-		if unix.Fallocate(int(file.Fd()), 0, fileBytes, chunkBytes) == nil {
-			fileBytes += chunkBytes
-		} else {
-			chunkBytes /= 2
-		}
-	}
-	return fileBytes
 }
 
 // copyImage repeats the copy until no writeback has overlapped it, so that it shows one instant.
