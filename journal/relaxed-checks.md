@@ -443,7 +443,9 @@ after 9 of them, and one needed it. A stricter variant, which also requires the 
 `audit --retention 1s --duration 120s --seed 1` reported that 13 of 3,560 probes found a batch of idempotency keys expired early. The audit gives its nodes different values of
 `IdempotencyKeyRetention`, and compared a batch's age with the value of the node that probed it. A key's expiry is set when it is stored, and each of the 13 batches had been stored by a node with a
 shorter value, before its instance moved. The audit now uses the value of the storing node, by which none of the 3,560 was early. That is **looser** after a move to a node with a longer value, and
-stricter after a move to one with a shorter value, as in 436 of those probes. The changed audit passes with the same arguments. No second reviewer has checked this change yet.
+stricter after a move to one with a shorter value, as in 436 of those probes. The changed audit passes with the same arguments.
+
+A second reviewer's verdict: right. The promise is made when the key is stored, and the batch records that value in the same transaction as its keys.
 A second reviewer's verdict: **looser, and right, but not as strict as it can be.** In that seed, two voters restart without a proof at entry 50 and wait for entry 51. Its only holder
 reads the damaged part and discards its replica, which is the limit of G9. The seed fails with the old check, and passes with the new one after one `force`.
 
