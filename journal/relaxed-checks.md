@@ -422,6 +422,13 @@ all three nodes. Until then `RecoverInstance` is accepted, even if a caller has 
 `lost-machines` lets its operator force an instance only after a double fault: a member has lost its log, and another has restarted. Damage counted as a lost log only in a `log-` file,
 although a part file holds the data of log entries. It now counts there too (seed 12204060 in [open-seeds.md](open-seeds.md)). The history after the `force` is still checked without any excuse for a loss.
 
+A second reviewer's verdict: **looser, and right, but not as strict as it can be.** In that seed, two voters restart without a proof at entry 50 and wait for entry 51. Its only holder
+reads the damaged part and discards its replica, which is the limit of G9. The seed fails with the old check, and passes with the new one after one `force`.
+
+The check permits a `force` after damage to any part file, although the node keeps its replica if that part is already applied or abandoned. As with a `log-` file, it also counts a restart that
+has a proof, and covers every instance without a leader. It can thus hide a stall with another cause, but no lost commit. Seeds 12204000 to 12204999 damaged 39 part files. The check permitted a `force`
+after 9 of them, and one needed it. A stricter variant, which also requires the status "The data on NODE is lost" for the damaged member, passed all 1,000 seeds. It is not committed, since only that one seed exercises it.
+
 ## Two documented limits that the scenarios did not know
 
 Both are in [open-seeds.md](open-seeds.md).
@@ -446,9 +453,3 @@ shorter value, before its instance moved. The audit now uses the value of the st
 stricter after a move to one with a shorter value, as in 436 of those probes. The changed audit passes with the same arguments.
 
 A second reviewer's verdict: right. The promise is made when the key is stored, and the batch records that value in the same transaction as its keys.
-A second reviewer's verdict: **looser, and right, but not as strict as it can be.** In that seed, two voters restart without a proof at entry 50 and wait for entry 51. Its only holder
-reads the damaged part and discards its replica, which is the limit of G9. The seed fails with the old check, and passes with the new one after one `force`.
-
-The check permits a `force` after damage to any part file, although the node keeps its replica if that part is already applied or abandoned. As with a `log-` file, it also counts a restart that
-has a proof, and covers every instance without a leader. It can thus hide a stall with another cause, but no lost commit. Seeds 12204000 to 12204999 damaged 39 part files. The check permitted a `force`
-after 9 of them, and one needed it. A stricter variant, which also requires the status "The data on NODE is lost" for the damaged member, passed all 1,000 seeds. It is not committed, since only that one seed exercises it.
