@@ -64,12 +64,15 @@ type ReachedPeer struct {
 	TimeoutFactor int `json:"timeout_factor,omitempty"`
 	// MissedNode is a node of this service for whose instance the peer keeps searching, or empty.
 	MissedNode string `json:"missed_node,omitempty"`
+	LinkHealth
 }
 
 // ContactReport is what a node tells the other nodes of its service about the peers that it watches.
 type ContactReport struct {
 	Silent  []Peer        `json:"silent,omitempty"`
 	Reached []ReachedPeer `json:"reached,omitempty"`
+	// SharesNoGroup is set by a receiver that could not take the reporter's instances, and so does not probe its silent peers.
+	SharesNoGroup bool `json:"-"`
 }
 
 // contactTable holds the watched peers. Mux.mutex guards it.
@@ -87,6 +90,8 @@ type contactTable struct {
 	pauseEnd int
 	// tickDeadline is when the next tick counts as stopped, or 0 on a quiescent node.
 	tickDeadline time.Duration
+	// blockedQueryEnd is blockedQueryHold after a query last waited for a silent peer.
+	blockedQueryEnd time.Duration
 	// report and broken are the results of the latest tick that was not skipped.
 	report ContactReport
 	broken []Peer
@@ -152,6 +157,10 @@ type watch struct {
 	// neededAt is the latest tick with a reason for the watch, and until searchEnd the peer seems not to reach missedNode.
 	neededAt, searchEnd int
 	missedNode          string
+	// answerHealth is from the peer's latest answer.
+	answerHealth LinkHealth
+	// peerMoveEnd is the tick until which the broken link is left to the peer (faulty_end.go), or 0.
+	peerMoveEnd int
 }
 
 // restartTest forgets all failures, apart from a silence of up to maxSilence ticks.
@@ -203,7 +212,7 @@ func (m *Mux) noteGreeting(l *link, greeting controlFrame) {
 	for _, w := range m.contacts.watches {
 		if w.Service == l.service && l.leadsTo(w.Target) {
 			w.restartTest(0)
-			w.answerFactor, w.peerFactor = l.answerFactor, l.answerFactor
+			w.answerFactor, w.peerFactor, w.answerHealth, w.peerMoveEnd = l.answerFactor, l.answerFactor, greeting.health, 0
 		}
 	}
 }
@@ -248,7 +257,7 @@ func (m *Mux) CheckContacts(others []ContactReport, timeoutFactor int, isQuiesce
 		m.probeLinks(isQuiescent)
 		isRequested := m.watchReportedPeers(others)
 		for _, w := range t.watches {
-			isReached, isSilent := w.reachedFactor > 0, w.silence >= silentTicks*m.getAnswerTicks(w.answerFactor)
+			isReached, isSilent := w.reachedFactor > 0, m.isSilent(w)
 			if isUnreachable := m.isUnreachable(w); isUnreachable && isReached {
 				w.isBroken = true
 				delete(t.failedAt, w.Peer) // The peer is not restarting, so this node may vouch for it once the link works.
@@ -258,13 +267,13 @@ func (m *Mux) CheckContacts(others []ContactReport, timeoutFactor int, isQuiesce
 			_, hasFailed := t.failedAt[w.Peer]
 			switch isMissing := t.tick < w.searchEnd; {
 			case isSilent && isReached:
-				if w.neededAt, own.Silent = t.tick, append(own.Silent, w.Peer); w.isBroken {
+				if w.neededAt, own.Silent = t.tick, append(own.Silent, w.Peer); w.isBroken && !m.leaveLinkToPeer(w, others) {
 					broken = append(broken, w.Peer)
 				}
 			case isSilent && w.isOwn:
 				own.Silent = append(own.Silent, w.Peer)
 			case !isSilent && w.answerFactor > 0 && !hasFailed && (isRequested[w.Peer] || isMissing):
-				reached := ReachedPeer{Peer: w.Peer, TimeoutFactor: max(timeoutFactor, w.answerFactor, t.interval)}
+				reached := ReachedPeer{Peer: w.Peer, TimeoutFactor: max(timeoutFactor, w.answerFactor, t.interval), LinkHealth: w.answerHealth}
 				if isMissing {
 					reached.MissedNode = w.missedNode
 				}
@@ -275,6 +284,10 @@ func (m *Mux) CheckContacts(others []ContactReport, timeoutFactor int, isQuiesce
 		t.report, t.broken, t.spentBudget = own, broken, t.spentBudget+len(t.watches)
 	})
 	return own, broken
+}
+
+func (m *Mux) isSilent(w *watch) bool {
+	return w.silence >= silentTicks*m.getAnswerTicks(w.answerFactor)
 }
 
 // getTestTicks returns for how many ticks, skipped ones excluded, a link to the peer of w may leave its probes unanswered.
@@ -294,7 +307,7 @@ func (m *Mux) watchReportedPeers(others []ContactReport) (isRequested map[Peer]b
 	isRequested, reachedFactors := map[Peer]bool{}, map[Peer]int{}
 	for _, other := range others {
 		for _, peer := range other.Silent {
-			if _, hasFailed := t.failedAt[peer]; peer != self && !hasFailed {
+			if _, hasFailed := t.failedAt[peer]; peer != self && !hasFailed && !other.SharesNoGroup {
 				isRequested[peer] = t.addWatch(peer) != nil
 			}
 		}

@@ -63,7 +63,7 @@ func (m *Mux) SuspectInstance(instance string) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if s := m.queryStreams[instance]; s != nil {
-		m.searchInstance(instance, s.link)
+		m.searchInstance(s)
 	}
 }
 
@@ -222,6 +222,6 @@ func (m *Mux) retryDial(s *stream, due *events) {
 		}
 	}
 	if s.endpoint.dialsInstances && !s.hasEnded.Load() {
-		m.searchInstance(s.peer, l)
+		m.searchInstance(s)
 	}
 }

@@ -43,6 +43,8 @@ type controlFrame struct {
 	deployment uint64
 	// timeoutFactor is the result of getAnswerFactor, or 0 from a release that does not send it.
 	timeoutFactor uint64
+	// health is zero from a release that does not send it.
+	health LinkHealth
 
 	streamID uint64
 	// from and to name the endpoints of kindOpen. to is also the instance of kindLocate and kindLocation.
@@ -70,6 +72,11 @@ func (f *controlFrame) codeFields(c *binenc.Coder) {
 		}
 		if !c.IsDecoding() || len(c.Buffer()) > 0 {
 			binenc.Uint(c, &f.timeoutFactor)
+		}
+		if !c.IsDecoding() || len(c.Buffer()) > 0 {
+			c.Bool(&f.health.CanHandOver)
+			binenc.Uint(c, &f.health.BrokenLinkCount)
+			c.Bool(&f.health.IsVacated)
 		}
 	case kindOpen, kindAccept:
 		binenc.Uint(c, &f.streamID)

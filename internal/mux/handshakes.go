@@ -26,7 +26,7 @@ func (m *Mux) watchHandshake(s *stream) {
 			if s.missingFrameCount == 0 || m.isClosed {
 				return
 			}
-			m.searchInstance(s.peer, s.link)
+			m.searchInstance(s)
 			delay := max(retryInterval, elapsed-handshakeSearchTime)
 			if elapsed += delay; elapsed < answerTimeout {
 				s.alarm.Reset(delay)

@@ -90,6 +90,7 @@ func (m *Mux) sendGreeting(l *link) {
 	l.sendControl(controlFrame{
 		kind: kindGreeting, node: m.options.Node, service: m.options.Service, deployment: m.deployment,
 		isMovable: !m.options.IsPinned, isInternal: l.isInternal, needsReply: !l.isMultiplexed, timeoutFactor: uint64(m.getAnswerFactor()),
+		health: m.getLinkHealth(),
 	})
 }
 

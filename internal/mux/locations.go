@@ -114,7 +114,7 @@ func (m *Mux) noteDialFailure(s *stream) {
 	if known := m.locations[s.peer]; known != nil {
 		known.target = ""
 		known.failureCount++
-		m.searchInstance(s.peer, s.link)
+		m.searchInstance(s)
 	}
 }
 
@@ -122,11 +122,13 @@ func (m *Mux) isSearchLimited() bool {
 	return m.searchBudgetFullAt-m.options.Scheduler.Now().Monotonic >= maxSearchBurst*searchInterval
 }
 
-// searchInstance asks a few nodes other than that of failed for the location of instance. It prefers nodes that have a link.
-func (m *Mux) searchInstance(instance string, failed *link) {
+// searchInstance asks a few nodes other than that of unanswered for the location of its instance. It prefers nodes that have a link.
+func (m *Mux) searchInstance(unanswered *stream) {
+	instance, failed := unanswered.peer, unanswered.link
 	if !m.canSearch(instance) {
 		return
 	}
+	m.noteUnansweredStream(unanswered)
 	m.getLocation(instance).term = 0
 	if m.isSearchLimited() {
 		return

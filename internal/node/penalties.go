@@ -75,10 +75,9 @@ func (n *Node) checkLinks() {
 	}
 	for _, m := range n.members.listMembers(absenceTimeout) {
 		isSilent := now-m.lastHeard > n.scaleTimeout(suspicionTimeout)
-		if !isSilent && sharesGroup[m.report.Node] {
-			reports = append(reports, m.report.Contacts)
-		} else if !isSilent { // This node could not take that one's instances, so it does not probe its silent peers.
-			reports = append(reports, mux.ContactReport{Reached: m.report.Contacts.Reached})
+		if contacts := m.report.Contacts; !isSilent {
+			contacts.SharesNoGroup = !sharesGroup[m.report.Node]
+			reports = append(reports, contacts)
 		}
 		if m.report.IsMovable && !m.report.IsLeaving && (isSilent || slices.Contains(m.report.Contacts.Silent, self)) {
 			n.mux.SuspectNode(m.report.Node)
