@@ -67,6 +67,19 @@ func (m *Mux) SuspectInstance(instance string) {
 	}
 }
 
+// CountInstanceStreams returns the number of streams and dials of each instance that this node runs.
+func (m *Mux) CountInstanceStreams() map[string]int {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	counts := map[string]int{}
+	for name, endpoint := range m.endpoints {
+		if endpoint.isInstance {
+			counts[name] = len(endpoint.streams)
+		}
+	}
+	return counts
+}
+
 // Listen implements base.Network. The address is that of the Mux.
 func (e *Endpoint) Listen(_ string, handler base.NetworkHandler) error {
 	e.deliveryMutex.Lock()

@@ -13,10 +13,17 @@ import (
 
 // Leadership slowly leaves a host that stays much busier than those of its followers. Each node sends its load to the preferred nodes
 // of the instances that are placed on it. Those alone decide (placement.Balancer) and report their delegates, so all leaders agree.
+//
+// Independent deciders choose the same idle node, so each first reports its choice as a candidate. That node accepts one instance at
+// a time, and the other deciders withdraw once its load says that it is settling (journal/fleet-10x.md).
 const (
 	loadInterval = 4 * time.Second
 	// loadTimeout is the age from which a node's load is unknown. It allows for lost frames and a congested sender.
 	loadTimeout = 5 * loadInterval
+	// A takeover has settled takeoverSettleTime after its kernel's start, so that the next load covers only the time since. A node
+	// waits for that until acceptanceTimeout, since the instance may never arrive.
+	takeoverSettleTime = 3 * loadInterval
+	acceptanceTimeout  = time.Minute
 )
 
 // loadFramePrefix precedes the JSON of a placement.Load. Only a node whose report has AcceptsLoads gets such a frame.
@@ -27,13 +34,19 @@ type balancingReport struct {
 	AcceptsLoads bool `json:"accepts_loads,omitempty"`
 	// Delegates names, for instances that prefer the sender, the node that should lead instead.
 	Delegates map[string]string `json:"delegates,omitempty"`
+	// Candidates names, for such instances, the node that should lead next if it accepts.
+	Candidates map[string]string `json:"candidates,omitempty"`
+	// AcceptedInstance is the one that the sender has agreed to take over, until that has settled.
+	AcceptedInstance string `json:"accepted_instance,omitempty"`
 }
 
 // balancing is the state behind the node's balancingReport. Node.mutex guards it.
 type balancing struct {
 	sample                    cpustat.Times
 	sampleTime, nextCheckTime time.Duration
-	balancers                 map[string]*placement.Balancer
+	balancers                 []placement.Balancer
+	// acceptanceEnd is when AcceptedInstance is cleared.
+	acceptanceEnd time.Duration
 }
 
 // reportedLoad is the latest load that has arrived on a connection.
@@ -45,20 +58,28 @@ type reportedLoad struct {
 // receiveLoad reports whether frame has a load.
 func (c *reportConn) receiveLoad(frame []byte, now time.Duration) bool {
 	encoded, isLoad := bytes.CutPrefix(frame, loadFramePrefix)
-	if isLoad && json.Unmarshal(encoded, &c.load.Load) == nil {
-		c.load.receiveTime = now
+	if received := (reportedLoad{receiveTime: now}); isLoad && json.Unmarshal(encoded, &received.Load) == nil {
+		c.load = received
 	}
 	return isLoad
 }
 
 // checkBalance runs on each tick.
 func (n *Node) checkBalance() {
-	b, now := &n.health.balancing, n.getTime()
-	if n.options.Environment.ReadCPUTimes == nil || now < b.nextCheckTime {
+	if n.options.Environment.ReadCPUTimes == nil {
 		return
 	}
-	b.nextCheckTime = now + loadInterval
-	loads := map[string]placement.Load{}
+	if b, now := &n.health.balancing, n.getTime(); now >= b.nextCheckTime {
+		b.nextCheckTime = now + loadInterval
+		n.updateBalancers(n.exchangeLoads())
+	}
+	n.updateAcceptedInstance()
+	n.updateDelegates()
+}
+
+// exchangeLoads sends this node's load, and returns it with the recent ones of the other nodes.
+func (n *Node) exchangeLoads() map[string]placement.Load {
+	loads, now := map[string]placement.Load{}, n.getTime()
 	if own, isKnown := n.measureLoad(); isKnown {
 		loads[n.options.Self.Name] = own
 		n.sendLoad(own)
@@ -69,7 +90,7 @@ func (n *Node) checkBalance() {
 			loads[conn.node] = conn.load.Load
 		}
 	}
-	n.updateDelegates(loads)
+	return loads
 }
 
 // measureLoad returns the load since its previous call. A quiescent node has no work to balance, and saves the measurement.
@@ -87,6 +108,7 @@ func (n *Node) measureLoad() (_ placement.Load, isKnown bool) {
 	return placement.Load{
 		CoreCount: sample.CoreCount, IdleShare: float64(sample.Idle-previous.Idle) / elapsed / float64(sample.CoreCount),
 		InstanceCores: float64(sample.Process-previous.Process) / elapsed / float64(max(len(n.running), 1)),
+		PeerCounts:    n.mux.CountInstanceStreams(), IsSettling: n.health.report.AcceptedInstance != "",
 	}, sample.CoreCount == previous.CoreCount
 }
 
@@ -105,28 +127,64 @@ func (n *Node) sendLoad(own placement.Load) {
 	}
 }
 
-func (n *Node) updateDelegates(loads map[string]placement.Load) {
-	b, report := &n.health.balancing, balancingReport{AcceptsLoads: true, Delegates: map[string]string{}}
-	balancers := map[string]*placement.Balancer{}
+func (n *Node) updateBalancers(loads map[string]placement.Load) {
+	b := &n.health.balancing
+	var balancers []placement.Balancer
 	for _, name := range n.listPlacedInstances() {
 		nodes := n.targets.listPlacedNodes(name)
 		if nodes[0] != n.options.Self.Name {
 			continue
 		}
-		balancer := b.balancers[name]
-		if balancer == nil || !slices.Contains(nodes, cmp.Or(balancer.Delegate, nodes[0])) {
-			balancer = new(placement.Balancer)
+		balancer := placement.Balancer{Instance: name}
+		index := slices.IndexFunc(b.balancers, func(previous placement.Balancer) bool { return previous.Instance == name })
+		if index >= 0 && slices.Contains(nodes, cmp.Or(b.balancers[index].Delegate, nodes[0])) {
+			balancer = b.balancers[index]
 		}
-		previous := balancer.Delegate
-		if balancer.Update(n.getTime(), nodes, loads, n.random); balancer.Delegate != previous {
-			n.logger.Info("the load of the hosts changes the preferred leader", "instance", name, "leader", cmp.Or(balancer.Delegate, nodes[0]),
-				"previous_leader", cmp.Or(previous, nodes[0]))
-		}
-		if balancers[name] = balancer; balancer.Delegate != "" {
-			report.Delegates[name] = balancer.Delegate
+		balancer.Update(n.getTime(), nodes, loads, n.random)
+		balancers = append(balancers, balancer)
+	}
+	b.balancers = balancers
+}
+
+func (n *Node) updateAcceptedInstance() {
+	b, report, now := &n.health.balancing, &n.health.report, n.getTime()
+	if accepted := n.instances[report.AcceptedInstance]; accepted != nil && accepted.isReady() {
+		b.acceptanceEnd = min(b.acceptanceEnd, now+n.scaleTimeout(takeoverSettleTime))
+	}
+	if now < b.acceptanceEnd {
+		return
+	}
+	report.AcceptedInstance = ""
+	for _, name := range n.listPlacedInstances() {
+		if decider := n.targets.orders[name][0]; n.findHealthReport(decider).Candidates[name] == n.options.Self.Name && n.members.isHeard(decider) {
+			report.AcceptedInstance, b.acceptanceEnd = name, now+n.scaleTimeout(acceptanceTimeout)
+			return
 		}
 	}
-	b.balancers, n.health.report.balancingReport = balancers, report
+}
+
+// updateDelegates confirms the moves that their candidates have accepted, and reports the state of the balancers.
+func (n *Node) updateDelegates() {
+	report, self := &n.health.report, n.options.Self.Name
+	delegates, candidates := map[string]string{}, map[string]string{}
+	for index := range n.health.balancers {
+		balancer := &n.health.balancers[index]
+		name := balancer.Instance
+		if n.findHealthReport(balancer.Candidate).AcceptedInstance == name {
+			balancer.ConfirmMove(n.getTime(), self)
+		}
+		if previous := report.Delegates[name]; balancer.Delegate != previous {
+			n.logger.Info("the load of the hosts changes the preferred leader", "instance", name, "leader", cmp.Or(balancer.Delegate, self),
+				"previous_leader", cmp.Or(previous, self))
+		}
+		if balancer.Delegate != "" {
+			delegates[name] = balancer.Delegate
+		}
+		if balancer.Candidate != "" {
+			candidates[name] = balancer.Candidate
+		}
+	}
+	report.AcceptsLoads, report.Delegates, report.Candidates = true, delegates, candidates
 }
 
 // findDelegate returns the node that should lead instance in place of its preferred one, or "".

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"time"
 )
@@ -17,6 +18,8 @@ const (
 	maxMoveDelay = 40 * time.Second
 	// returnDelayFactor lengthens that time for a return to the preferred node that relieves no host.
 	returnDelayFactor = 4
+	// A move costs a handshake with each peer of the instance, so that time is added again for each peersPerDelay of them.
+	peersPerDelay = 100
 	// moveInterval is the least time between a move and the start of the next delay.
 	moveInterval = 30 * time.Second
 )
@@ -27,10 +30,17 @@ type Load struct {
 	IdleShare float64 `json:"idle_share"`
 	// InstanceCores is the number of cores that the node's process uses, divided by the instances that it runs.
 	InstanceCores float64 `json:"instance_cores"`
+	// PeerCounts holds the number of connected peers of each of those instances.
+	PeerCounts map[string]int `json:"peer_counts,omitempty"`
+	// IsSettling says that the node has accepted a takeover whose load the other fields may not show yet.
+	IsSettling bool `json:"is_settling,omitempty"`
 }
 
-// getIdleShareWith returns the idle share that would remain after taking an instance from source.
+// getIdleShareWith returns the idle share that would remain after taking an instance from source. A settling node has no spare capacity.
 func (l Load) getIdleShareWith(source Load) float64 {
+	if l.IsSettling {
+		return 0
+	}
 	return l.IdleShare - source.InstanceCores/float64(max(l.CoreCount, 1))
 }
 
@@ -42,8 +52,11 @@ func (l Load) getIdleShareWith(source Load) float64 {
 //     itself therefore stays, and no move is a reason for the opposite one.
 //   - Two moves are at least moveInterval plus minMoveDelay apart, unless the delegate has stopped reporting its load.
 type Balancer struct {
+	Instance string
 	// Delegate is the node that should lead instead of the preferred one, or empty.
 	Delegate string
+	// Candidate is the node that should lead next, or empty. Its acceptance leads to ConfirmMove.
+	Candidate string
 	// imbalanceStart is when the present reason for a move began, or 0, and delay is how long it must last.
 	imbalanceStart, delay time.Duration
 	nextImbalanceStart    time.Duration
@@ -55,24 +68,28 @@ func (b *Balancer) Update(now time.Duration, nodes []string, loads map[string]Lo
 		b.Delegate = ""
 	}
 	target, delayFactor := b.chooseTarget(nodes, loads)
-	switch {
+	delayFactor *= 1 + float64(loads[cmp.Or(b.Delegate, nodes[0])].PeerCounts[b.Instance])/peersPerDelay
+	switch b.Candidate = ""; {
 	case target == "" || now < b.nextImbalanceStart:
 		b.imbalanceStart = 0
 	case b.imbalanceStart == 0:
 		b.imbalanceStart, b.delay = now, minMoveDelay+time.Duration(random.Int64N(int64(maxMoveDelay-minMoveDelay)))
-	case now-b.imbalanceStart >= time.Duration(delayFactor)*b.delay:
-		if b.Delegate, b.imbalanceStart, b.nextImbalanceStart = target, 0, now+moveInterval; target == nodes[0] {
-			b.Delegate = ""
-		}
+	case now-b.imbalanceStart >= time.Duration(delayFactor*float64(b.delay)):
+		b.Candidate = target
 	}
 }
 
-// chooseTarget returns "" if the instance should stay.
-func (b *Balancer) chooseTarget(nodes []string, loads map[string]Load) (target string, delayFactor int) {
-	leader := nodes[0]
-	if b.Delegate != "" {
-		leader = b.Delegate
+// ConfirmMove records that Candidate has accepted the instance.
+func (b *Balancer) ConfirmMove(now time.Duration, preferredNode string) {
+	if b.Delegate = b.Candidate; b.Delegate == preferredNode {
+		b.Delegate = ""
 	}
+	b.Candidate, b.imbalanceStart, b.nextImbalanceStart = "", 0, now+moveInterval
+}
+
+// chooseTarget returns "" if the instance should stay.
+func (b *Balancer) chooseTarget(nodes []string, loads map[string]Load) (target string, delayFactor float64) {
+	leader := cmp.Or(b.Delegate, nodes[0])
 	source, hasSource := loads[leader]
 	if !hasSource {
 		return "", 0

@@ -23,8 +23,8 @@ func runBalancer(seed uint64, instanceCores float64, getIdleShare func(node stri
 			}
 			loads[node] = load
 		}
-		previous := balancer.Delegate
-		if balancer.Update(now, balancedNodes, loads, random); balancer.Delegate != previous {
+		if balancer.Update(now, balancedNodes, loads, random); balancer.Candidate != "" {
+			balancer.ConfirmMove(now, "a")
 			moveCount++
 		}
 		if leader = balancer.Delegate; leader == "" {
@@ -62,4 +62,16 @@ func TestShortBurstsMoveNoInstance(t *testing.T) {
 		return 0.8
 	})
 	assert.Zero(t, moveCount)
+}
+
+func TestMoveDelayGrowsWithPeerCount(t *testing.T) {
+	measureDelay := func(peerCount int) (delay time.Duration) {
+		balancer, random := Balancer{Instance: "trucks.0"}, rand.New(rand.NewPCG(1, 0))
+		loads := map[string]Load{"a": {PeerCounts: map[string]int{"trucks.0": peerCount, "trucks.1": 1000}}, "b": {IdleShare: 1}}
+		for ; balancer.Candidate == ""; delay += 100 * time.Millisecond {
+			balancer.Update(time.Second+delay, balancedNodes, loads, random)
+		}
+		return delay
+	}
+	assert.InDelta(t, 4*measureDelay(0), measureDelay(3*peersPerDelay), float64(time.Second))
 }

@@ -2,8 +2,11 @@ package sim
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
+
+	"github.com/gulmarfreight/callkernel"
 )
 
 func TestInstanceLeavesBusyHostAndReturns(t *testing.T) {
@@ -39,5 +42,27 @@ func TestInstanceReturnsToBusyHostWhenItsDelegateFails(t *testing.T) {
 		preferred.IdleShare = 0.9
 		endOutage()
 		return err
+	})
+}
+
+// Each of twelve instances would leave its saturated host for the same node, which has the capacity for two.
+func TestIdleNodeAcceptsOneInstanceAtATime(t *testing.T) {
+	const instanceCores = 0.2
+	runFleetScript(t, callkernel.Service{Name: "trucks", Instances: 18}, 3, func(f *fleet) error {
+		f.Sleep(5 * time.Second)
+		idle := f.machines[0]
+		for _, m := range f.listOtherMachines(idle) {
+			m.IdleShare, m.InstanceCores = 0, 6*instanceCores
+		}
+		startCount, takeoverCount := idle.Process.Node.GetStats().Takeovers, uint64(0)
+		for range 120 {
+			takeoverCount = idle.Process.Node.GetStats().Takeovers - startCount
+			idle.IdleShare = max(0.55-instanceCores*float64(takeoverCount), 0)
+			f.startCallsFor(time.Second)
+		}
+		if takeoverCount != 2 {
+			return fmt.Errorf("the idle node took %d instances over, expected 2", takeoverCount)
+		}
+		return nil
 	})
 }
