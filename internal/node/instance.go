@@ -58,6 +58,8 @@ type execution struct {
 	stallWatch
 	// predecessor ran the instance before.
 	predecessor runner
+	// postponementEnd is the time until which a fault causes the postponed announcement, or 0.
+	postponementEnd time.Duration
 	// lastQuorumTime is when the group last had a quorum.
 	lastQuorumTime time.Duration
 	// firstDiskFullTime and lastDiskFullTime bound the latest series of transactions that found the disk full.
@@ -70,6 +72,8 @@ type runner struct {
 	term      uint64
 	// isServing is false once the process has begun to hand the instance over.
 	isServing bool
+	// isHandingOver is that of its runReport.
+	isHandingOver bool
 }
 
 func (e *execution) isReady() bool { return e.isStarted && !e.isStopping }
@@ -264,7 +268,10 @@ func (n *Node) runInstance(ctx context.Context, started *instance, opened *engin
 	if err != nil {
 		return fmt.Errorf("NodeConfig.Setup: %w", err)
 	}
-	if err := cmp.Or(kernel.Start(ctx), opened.Announce(ctx)); err != nil {
+	if err = kernel.Start(ctx); err == nil && !n.postponeAnnouncement(started, opened) {
+		err = opened.Announce(ctx)
+	}
+	if err != nil {
 		return err
 	}
 	n.markStarted(kernel, opened, handle)

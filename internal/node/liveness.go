@@ -117,9 +117,10 @@ func (t *memberTable) updateUnheard() (hasGrown bool) {
 func (t *memberTable) sendReport(encoded []byte) {
 	n, now, hasChanged := t.node, t.node.getTime(), !bytes.Equal(encoded, t.published)
 	// On a congested node, changes wait for the next repetition. Each is a packet to every node of the service. A successor
-	// that misses the start of a handover would count a failover.
+	// that misses the start of a handover would count a failover, and one that misses its end would dial every peer.
 	isHandingOver := slices.ContainsFunc(n.running, func(running *instance) bool { return running.isStopping })
-	if canSendChange := n.timeoutFactor <= 2 || n.isLeaving || isHandingOver; now < t.nextReportTime && (!hasChanged || !canSendChange) {
+	canSendChange := n.timeoutFactor <= 2 || n.isLeaving || isHandingOver || t.wasHandingOver
+	if t.wasHandingOver = isHandingOver; now < t.nextReportTime && (!hasChanged || !canSendChange) {
 		return
 	}
 	if t.published, t.nextReportTime = encoded, getRepeatTime(now); hasChanged {

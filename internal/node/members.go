@@ -58,6 +58,8 @@ type memberTable struct {
 	published      []byte
 	// nextReportTime is when published is repeated. From repeatEndTime on, only nodes that send no probes get the repetitions.
 	nextReportTime, repeatEndTime time.Duration
+	// wasHandingOver says that the previous report had an instance that was stopping.
+	wasHandingOver bool
 	livenessState
 }
 

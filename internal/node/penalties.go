@@ -57,6 +57,7 @@ func (n *Node) checkHealth() {
 		n.checkLinks()
 		n.checkStalls()
 		n.checkBalance()
+		n.checkAnnouncements()
 	}
 	if n.health.hasTicked { // The first tick precedes the first placement.
 		n.updateReadiness()

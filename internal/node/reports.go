@@ -65,6 +65,8 @@ type runReport struct {
 	AllowsTakeover bool `json:"allows_takeover,omitempty"`
 	// Epoch is that of the calls that the instance makes, once it is ready.
 	Epoch base.Epoch `json:"epoch,omitempty"`
+	// IsHandingOver says that a kernel that has been ready is stopping for a successor, and closes its streams.
+	IsHandingOver bool `json:"is_handing_over,omitempty"`
 }
 
 // applyReport records what another node says about the instances that it runs.
@@ -81,7 +83,7 @@ func (n *Node) applyReport(received *report) {
 		if run.Epoch != 0 && n.requests.owners[run.Epoch] != run.Instance {
 			n.requests.rememberOwner(run.Epoch, run.Instance)
 		}
-		reported.runner = runner{received.Node, received.ProcessID, run.Term, run.IsReady}
+		reported.runner = runner{received.Node, received.ProcessID, run.Term, run.IsReady, run.IsHandingOver}
 		if run.IsConfined {
 			reported.confinement = confinement{received.Node, n.getTime() + confinementTimeout, !run.AllowsTakeover}
 		} else if run.IsReady {
@@ -117,7 +119,8 @@ func (t *memberTable) publishReport() {
 			own.Fenced = append(own.Fenced, name)
 		}
 		if current.engine != nil {
-			run := runReport{name, current.getTerm(), current.schemaVersion, current.isReady(), n.isConfinedHere(current), false, 0}
+			isHandingOver := current.isStarted && current.isStopping && !current.isAborted
+			run := runReport{name, current.getTerm(), current.schemaVersion, current.isReady(), n.isConfinedHere(current), false, 0, isHandingOver}
 			run.AllowsTakeover = run.IsConfined && !current.confinement.isExclusive
 			if run.IsReady {
 				run.Epoch = current.engine.GetEpoch()

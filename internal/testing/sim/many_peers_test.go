@@ -13,14 +13,14 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/testing/netfault"
 )
 
-// callerFleet is a fleet whose calling service is replicated too, with one instance for each of callers.
+// callerFleet is a fleet whose calling service has one instance for each of callers.
 type callerFleet struct {
 	*fleet
 	callers []*machine
 }
 
 // runCallerFleetScript is runFleetScript for three nodes that run soleInstance, to which each of callerCount instances has made a call.
-func runCallerFleetScript(t *testing.T, seed uint64, callerCount int, script func(*callerFleet) error) {
+func runCallerFleetScript(t *testing.T, seed uint64, callerCount, callerReplicaCount int, script func(*callerFleet) error) {
 	t.Helper()
 	scenario := Scenario{Name: t.Name(), run: func(s *simulation) error {
 		trucks, err := newFleet(s, callkernel.Service{Name: "trucks", Instances: 1, Keyed: true}, 3)
@@ -32,7 +32,7 @@ func runCallerFleetScript(t *testing.T, seed uint64, callerCount int, script fun
 			added := f.newMachine(fmt.Sprint("booking-", len(f.callers)+1), "booking")
 			f.callers, f.instanceNames, entries = append(f.callers, added), append(f.instanceNames, added.Name), append(entries, added.Entry)
 		}
-		entries[0].Shards, s.Services = "", append(s.Services, callkernel.Service{Name: "booking"})
+		entries[0].Shards, s.Services = "", append(s.Services, callkernel.Service{Name: "booking", Replicas: callerReplicaCount})
 		s.PublishDirectory(entries)
 		for _, instance := range f.Instances {
 			instance.Start()
@@ -84,7 +84,7 @@ func (f *callerFleet) cutLinksToCallers(callers []*machine) (repair func()) {
 
 func TestOnlyNodeWithManyBrokenLinksHandsOver(t *testing.T) {
 	for seed := range uint64(3) {
-		runCallerFleetScript(t, seed, 8, func(f *callerFleet) error {
+		runCallerFleetScript(t, seed, 8, 3, func(f *callerFleet) error {
 			startCount, repair := f.Counters["kernel_started"], f.cutLinksToCallers(f.callers[:4])
 			err := f.checkCallsFor(f.callers, 30*time.Second, 2*time.Second)
 			repair()
@@ -99,7 +99,7 @@ func TestOnlyNodeWithManyBrokenLinksHandsOver(t *testing.T) {
 
 func TestSingleBrokenLinkBetweenReplicatedServicesIsAvoidedAtOnce(t *testing.T) {
 	for _, direction := range []netfault.Direction{netfault.Outbound, netfault.Inbound} {
-		runCallerFleetScript(t, 1, 4, func(f *callerFleet) error {
+		runCallerFleetScript(t, 1, 4, 3, func(f *callerFleet) error {
 			leader := f.findRunningMachine()
 			leader.MessageFaults.SetPartitioned(f.caller.Name, direction, true)
 			defer leader.MessageFaults.Heal()
@@ -109,7 +109,7 @@ func TestSingleBrokenLinkBetweenReplicatedServicesIsAvoidedAtOnce(t *testing.T) 
 }
 
 func TestCallersMoveIfNodeWithManyBrokenLinksCannotHandOver(t *testing.T) {
-	runCallerFleetScript(t, 1, 4, func(f *callerFleet) error {
+	runCallerFleetScript(t, 1, 4, 3, func(f *callerFleet) error {
 		leader := f.findRunningMachine()
 		leader.schemaVersion = 1
 		leader.Restart()
@@ -136,7 +136,7 @@ func TestNodeDoesNotWaitForSingleCopyWithManyBrokenLinks(t *testing.T) {
 
 // A node that runs no instance still needs its links for queries.
 func TestQueryFromNodeWithManyBrokenLinksIsAnswered(t *testing.T) {
-	runCallerFleetScript(t, 1, 4, func(f *callerFleet) error {
+	runCallerFleetScript(t, 1, 4, 3, func(f *callerFleet) error {
 		leader := f.findRunningMachine()
 		cutLinks(f.caller.Instance, f.callers[1].Name)
 		f.Sleep(10 * time.Second)
@@ -149,4 +149,52 @@ func TestQueryFromNodeWithManyBrokenLinksIsAnswered(t *testing.T) {
 			return err
 		})
 	})
+}
+
+// recentCallerCount is the number of most recent peers that every start of a kernel asks for an objection.
+const recentCallerCount = 32
+
+// returnToPreferredMachine fails soleInstance over, leaves all but the last recentCallerCount callers idle, and calls beforeMove
+// just before the planned move back. It returns the previous leader.
+func (f *callerFleet) returnToPreferredMachine(beforeMove func()) (*machine, error) {
+	preferred := f.findRunningMachine()
+	endOutage := preferred.BeginOutage()
+	preferred.Kill()
+	f.Sleep(time.Second)
+	err := f.checkCallsFor(f.callers[len(f.callers)-recentCallerCount:], 2*time.Second, time.Second)
+	previous := f.findRunningMachine()
+	endOutage()
+	preferred.Start()
+	f.Sleep(2 * time.Second)
+	err = errors.Join(err, f.waitUntilRunningOn(previous, 0))
+	beforeMove()
+	return previous, errors.Join(err, f.waitUntilRunningOn(preferred, 5*time.Second))
+}
+
+func TestLeaderDialsNoIdlePeerAfterPlannedMove(t *testing.T) {
+	runCallerFleetScript(t, 1, recentCallerCount+8, 1, func(f *callerFleet) error {
+		if _, err := f.returnToPreferredMachine(func() {}); err != nil {
+			return err
+		}
+		f.Sleep(30 * time.Second)
+		running := f.findActivation(soleInstance)
+		stats, err := running.kernel.GetStats(running.ctx)
+		if count := stats.Events["session_established"]; count != recentCallerCount {
+			return fmt.Errorf("the new leader made %d handshakes, expected %d", count, recentCallerCount)
+		}
+		return errors.Join(err, f.checkCallsFor(f.callers, time.Second, 50*time.Millisecond))
+	})
+}
+
+func TestLeaderDialsIdlePeerThatHasMissedCloseOfItsStream(t *testing.T) {
+	for _, test := range []struct {
+		unreachablePeer string
+		timeout         time.Duration
+	}{{"booking-1", 10 * time.Second}, {netfault.AllPeers, 2 * time.Second}} {
+		runCallerFleetScript(t, 1, recentCallerCount+1, 1, func(f *callerFleet) error {
+			previous, err := f.returnToPreferredMachine(func() { f.cutLinksToCallers(f.callers[:1]) })
+			defer cutLinks(previous.Instance, test.unreachablePeer)()
+			return errors.Join(err, f.callInstance(soleInstance, test.timeout))
+		})
+	}
 }
