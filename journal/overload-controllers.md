@@ -62,6 +62,10 @@ so 245 senders for 730 ms, and 400 ms for the calls, beside the start. That is t
 
 **`failover-saturated` takes 18 to 27 s.** The new leader is elected within about 1 s, and sends its first result 2 to 4 s after the kill. In the slow cases, a node without connections to the callers
 takes over two instances. It then accepted about 300 TLS connections from 100 callers, at 15 a second, and the last had queued for 18 s. Other takeovers took 4 to 10 s, including up to 4 s that a call had waited before the kill.
-Next I would find out why a caller opens three connections to one node, and let it share one dial.
+[Sharing one dial](shared-dials.md) removed the surplus connections, but not the delay. On a machine with a disk, these failovers took 32 to 57 s.
 
 **`overload-3000` can fail its own check.** With seed 1, the drain now ends less than 8 s after the last handshake, so no window of 5 s lies between them.
+
+**The single run of `overload` with a goodput of 1.04 did not repeat.** On 32 idle cores, 29d4966 had 0.55. I suspected the removal of the last controller in the table (8044527), which only the simulator had judged.
+Three alternating pairs, with the capacity fixed at the measured 1,524 calls a second and with 83af520, had 0.81, 0.72 and 0.73 without that controller, and 0.77, 0.79 and 0.65 with it. So it stays removed.
+The callee exceeds its capacity until the kill, and then stays below it for the remaining 15 s, while the senders reconnect. I did not test f1309cd alone.

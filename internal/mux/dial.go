@@ -13,9 +13,6 @@ var errUnanswered = errors.New("the node did not answer; it is unreachable, paus
 // getLink returns the shared link to target, a node of service, and dials it if there is none.
 func (m *Mux) getLink(key linkKey, service string) (*link, error) {
 	if l := m.sharedLinks[key]; l != nil && l.service == service {
-		if l.needsMultiplexing = true; l.conn != nil && !l.hasOffered && !l.isMultiplexed {
-			l.sendOffer()
-		}
 		return l, nil
 	}
 	if key.target == m.options.Node {
@@ -26,20 +23,6 @@ func (m *Mux) getLink(key linkKey, service string) (*link, error) {
 	}
 	l, err := m.dialLink(key, service)
 	if err == nil {
-		m.sharedLinks[key], l.needsMultiplexing = l, true
-	}
-	return l, err
-}
-
-// getDirectLink returns a link that is being dialed, and has no direct stream. Other streams and searches share that dial,
-// since a saturated node pays for each handshake (journal/shared-dials.md).
-func (m *Mux) getDirectLink(key linkKey, service string) (*link, error) {
-	shared, canShare := m.sharedLinks[key], key.target != m.options.Node
-	if canShare && shared != nil && shared.conn == nil && !shared.hasUsedDirectStream && shared.service == service {
-		return shared, nil
-	}
-	l, err := m.dialLink(key, service)
-	if canShare && shared == nil && err == nil {
 		m.sharedLinks[key] = l
 	}
 	return l, err

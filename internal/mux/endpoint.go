@@ -162,7 +162,7 @@ func (m *Mux) routeDial(s *stream, due *events) {
 	isDirect := m.shouldDialDirectly(s, key)
 	var l *link
 	if err == nil && isDirect {
-		l, err = m.getDirectLink(key, service)
+		l, err = m.dialLink(key, service)
 	} else if err == nil {
 		l, err = m.getLink(key, service)
 	}

@@ -35,9 +35,6 @@ type link struct {
 	deployment uint64
 	linkConfirmation
 
-	// needsMultiplexing says that the link has a use other than its direct stream.
-	needsMultiplexing bool
-
 	hasOffered    bool
 	isMultiplexed bool
 	isClosed      bool
@@ -101,7 +98,7 @@ func (m *Mux) openLink(l *link, conn base.Conn, due *events) {
 	}
 	l.conn, m.openLinks[conn] = conn, l
 	direct := l.streams[directStreamID]
-	if !m.options.IsPinned || conn.IsOutbound() && (direct == nil || l.needsMultiplexing) {
+	if !m.options.IsPinned || conn.IsOutbound() && direct == nil {
 		l.sendOffer()
 	}
 	if direct != nil {

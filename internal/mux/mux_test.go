@@ -37,7 +37,6 @@ type fixture struct {
 	processes map[string]*world.Process
 	hosts     map[string]*network.Host
 	leaders   map[string]string
-	dialCount int
 }
 
 func runFixture(t *testing.T, script func(*fixture)) {
@@ -56,7 +55,7 @@ func runFixture(t *testing.T, script func(*fixture)) {
 func (f *fixture) newNetwork(name string) base.Network {
 	f.processes[name] = f.NewProcess(name, new(world.Clock))
 	f.hosts[name] = f.network.AddHost(name, name+":1")
-	return dialCountingNetwork{f.hosts[name].NewEndpoint(f.processes[name]), f}
+	return f.hosts[name].NewEndpoint(f.processes[name])
 }
 
 func (f *fixture) startNode(name string) *mux.Mux {

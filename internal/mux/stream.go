@@ -109,8 +109,6 @@ func (m *Mux) detach(s *stream, due *events) {
 	case l.isClosed:
 	case l.isMultiplexed:
 		l.sendControl(controlFrame{kind: kindClose, streamID: s.id})
-	case s.id == directStreamID && l.conn == nil && !s.hasEnded.Load() && m.sharedLinks[linkKey{target: l.dialedTarget}] == l:
-		l.hasUsedDirectStream = false // The handshake continues anyway, and a redirected dial often returns.
 	case s.id == directStreamID:
 		m.closeLink(l, net.ErrClosed, due)
 	}
