@@ -23,6 +23,11 @@ func (o logObserver) Handle(ctx context.Context, record slog.Record) error {
 		if r.counters["clone_warnings"]++; r.hostCount == len(r.hosts) && !r.hasLostData && !r.mayNeedOperator {
 			o.process.failf("a clone is reported, but every node has had one disk only")
 		}
+		// A partition has hidden the clone until now. The replica starts again without a proof, which is the double fault.
+		if h := o.process.host; h.wasCloned && r.hostWithoutLog != nil && r.hostWithoutLog != h {
+			r.mayNeedOperator = true
+			r.counters["fault_double_after_clone"]++
+		}
 	}
 	return o.Handler.Handle(ctx, record)
 }
