@@ -453,3 +453,8 @@ shorter value, before its instance moved. The audit now uses the value of the st
 stricter after a move to one with a shorter value, as in 436 of those probes. The changed audit passes with the same arguments.
 
 A second reviewer's verdict: right. The promise is made when the key is stored, and the batch records that value in the same transaction as its keys.
+
+## A clone that is noticed after the loss of a log
+
+`raft-groups` and `restart-proof` permit an operator if a host that was cloned reports its clone while another node's lost log is not yet repaired (seed 14508874 in [open-seeds.md](open-seeds.md)).
+That replica starts again without a proof. No commit may be lost.
