@@ -38,8 +38,8 @@ A queue buys nothing on a saturated disk. On saturated cores it buys larger batc
 | The whole pacer | Short, 8 cores | 23.2, 19.0; 209, 147 | 15.3; 5,243 | Kept |
 | Urgency behind the plan | The same | The same | 28.9; 125 | Kept |
 | The limit while callers connect | The same, alternating | 18.9, 22.5; 158, 195 | 17.6, 23.5; 283, 303 | Kept |
-| No jitter allowance ahead of the plan | `backlog`, 32 cores | @AHEAD@ | 12.6, 12.9, 13.4; 38, 39, 68 | Kept |
-| The higher target for few callees | 3 callees, 32 cores | @FEW@ | 15.7; 23 | Kept |
+| No jitter allowance ahead of the plan | `backlog`, 32 cores | 19.7, 20.4, 25.5; 38, 29, 242, on another machine | 12.6, 12.9, 13.4; 38, 39, 68 | Kept, but these runs show no gain. It needs an alternating comparison |
+| The higher target for few callees | 3 callees, 32 cores | 10.1, 11.0, 11.8; 102, 174, 168, on another machine | 15.7; 23 | Kept |
 | The callee's commit in the baseline, with the next row | A sync of 40 ms at the callees, 8 cores | 24.9; 647 | Over 48; 283 | Kept |
 | Full turns while the pacer limits | That sync; short | 31.9; 23.2, 19.0 | 36.1; 17.3 | Kept for slow commits, but within the noise |
 | The caller's binding budget | 3 callers and 15 callees, unpaced, 4 cores; p99 of calls to another service | 340, 446, 459 | 2,621, 3,998, 4,096 | Kept |

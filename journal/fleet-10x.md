@@ -113,3 +113,7 @@ and the check looks for a takeover only between the first and the last record.
 - **The neighbors of a faulty node in its own service** still hand over.
 
 For the next run: fetch the summaries alone and first, and keep the hosts until the merge has succeeded.
+
+## The changes on 100 hosts
+
+`fleet` on 100 one-core hosts at 690bdaa had 108 moves, 18 handshakes per 1,000 calls and no unfinished call. The earlier run had 137 and 23, but on other hosts and with five of them destroyed, so this shows no gain by itself.
