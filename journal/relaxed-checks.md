@@ -436,6 +436,13 @@ Both are in [open-seeds.md](open-seeds.md).
 - `raft-groups` skips the loss of a log while another node without a restart proof is shutting down (seed 13477426). It assumed that a shutdown takes at most a second. `causeDoubleFault` still injects that combination, with an operator.
 - In `operator`, a node that gets SIGTERM while its own DNS answer omits it counts as unavailable for G11, if the service has no spare (seed 13012228). That lasts until the procedure's end, and the bound is meanwhile 5 s instead of 2 s.
 
+A second reviewer's verdict: **both looser, and right.** Each seed fails at 29d4966 and passes at 35b9d04. Neither change excuses a lost commit.
+
+- In the first, node c shuts down from 8.5 s to 13.0 s, and b is destroyed at 10.8 s. That is the first limit of G9. The loss is now skipped, so the passing seed does not show that
+  this history loses no commit. `causeDoubleFault` cuts the power instead of shutting down, so the combination is not quite the same. Injecting the loss and permitting `force` would be stricter.
+- In the second, trucks-4 and trucks-6 run, but the voters are trucks-5 and trucks-6. That is the second limit of G9. It is a real cost of the design: one wrong DNS answer during a SIGTERM
+  takes a vote at once, and two running nodes of three can then commit nothing. The exemption is decided from the scenario's own state, and applies even if the node keeps its vote.
+
 ## Eight parallel tests under the race detector
 
 `TestLateReloadOfTheDirectoryMovesNoInstanceInCircles` failed once under the race detector. Eight kernels took over 10 s to load, so their nodes avoided those instances for 3 minutes, as designed,
@@ -444,6 +451,10 @@ With `-parallel 8` the package takes as long, 63 s against 62 s, and that test 6
 The check permits a `force` after damage to any part file, although the node keeps its replica if that part is already applied or abandoned. As with a `log-` file, it also counts a restart that
 has a proof, and covers every instance without a leader. It can thus hide a stall with another cause, but no lost commit. Seeds 12204000 to 12204999 damaged 39 part files. The check permitted a `force`
 after 9 of them, and one needed it. A stricter variant, which also requires the status "The data on NODE is lost" for the damaged member, passed all 1,000 seeds. It is not committed, since only that one seed exercises it.
+
+A second reviewer's verdict, from the diff: **right, with less load.** No assertion has changed, and the 3 minutes are [documented](../docs/nodes.md). The mutex is shared by all kernels of a process,
+so the contention between 32 tests does not occur in a deployment, although one node's instances do share it. The race detector now sees fewer schedules with starved goroutines. The timings were not repeated.
+`make race` lacks `-parallel 8`, and can still fail in this way on a machine with many cores.
 
 ## The key retention of an instance that moves
 
@@ -458,3 +469,22 @@ A second reviewer's verdict: right. The promise is made when the key is stored, 
 
 `raft-groups` and `restart-proof` permit an operator if a host that was cloned reports its clone while another node's lost log is not yet repaired (seed 14508874 in [open-seeds.md](open-seeds.md)).
 That replica starts again without a proof. No commit may be lost.
+
+A second reviewer's verdict: **looser, and right.** The seed fails at 35b9d04, and passes with only f7be1f8 added, after one `force`. The clone of a stops at 11.5 s, b is destroyed at 12.6 s, and a learns
+of the later start at 13.1 s. The clone may have acknowledged entries that a lacks, so a must not vote on its own log. The scenario forces only after 30 s without convergence, and still permits no lost commit.
+
+The exemption relies on the library's own warning, and `wasCloned` is never reset. A false warning on a host that was cloned earlier would thus be excused during a loss. The limit of G9
+says that a node *starts* without a proof, and does not mention that a running replica loses its confirmation in this way.
+
+## Three errors of the audit
+
+These changes have no second reviewer.
+
+| Failure | Cause | Change |
+|---|---|---|
+| `--upgrade-from ef0ba57`: 1 of 4,807 calls had five attempts with a `MaxAttempts` of 4 | A leader was paused in attempt 2. Its successor ran attempts 2 to 4, and the first leader wrote its event after those. The check compared only the first and the last event, which came from one process | It looks for an interruption between the first event and any later one. **Looser** only for that order, since the same events passed in order of time. The record passes. `TestExtraAttemptRequiresInterruption` |
+| `--topology replicated`: 7 of 363 seconds had no tick | The check took the last call as the end of the load. Handlers made child calls for 17 s after that end, in processes that declare no schedule. Every second up to the end had one tick | The last call of a client ends the period. **Looser** only after the load. The record passes. `TestTicksAreRequiredUntilLastClientCall` |
+| `released_programs.sh`: the new freight example never answered | The script waited for the killed supervisor, but not for its nodes. That run kept no logs. In 2 of 32 repetitions of the step under load, a new node exited with `database_locked`, with the same symptom. The program of b70e4a4 does the same if an old node exits late | It waits until the nodes have exited. No assertion has changed |
+
+In the same run, `--dns` failed because it never exercised "a kernel answers no read or write that begins after its successor's first commit". That topology has no partitions, and both pauses
+of a single node hit one that ran no instance. Two other topologies made 49 observations of it without a violation. The schedule is unchanged.

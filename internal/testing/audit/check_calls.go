@@ -192,8 +192,9 @@ func (k *checker) checkOutcome(c *call, result event) {
 		k.observe(deadlineCancels, c.Token, result.Time.Sub(c.plannedAt) >= c.Timeout)
 	case codeBusy, callkernel.CodePanic:
 		attempts := k.listCountedAttempts(c)
-		// Attempts that a crash or a shutdown interrupted do not count.
-		isInterrupted := len(attempts) > maxAttempts && k.isInterruptedBetween(attempts[0], attempts[len(attempts)-1])
+		// Attempts that a crash or a shutdown interrupted do not count. A paused leader can write its event after its successor's.
+		isInterrupted := len(attempts) > maxAttempts &&
+			slices.ContainsFunc(attempts[1:], func(attempt event) bool { return k.isInterruptedBetween(attempts[0], attempt) })
 		k.observe(errorsAreRetried, c.Token, len(attempts) == maxAttempts || isInterrupted)
 	}
 }

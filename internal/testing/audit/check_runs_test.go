@@ -53,3 +53,24 @@ func TestCallMovesOnlyAfterPossibleRejection(t *testing.T) {
 		})
 	}
 }
+
+func TestExtraAttemptRequiresInterruption(t *testing.T) {
+	for name, c := range map[string]struct {
+		expectedViolationCount    int
+		processes, attemptNumbers []int
+	}{
+		"takeover":                      {0, []int{1, 1, 2, 2, 2}, []int{1, 2, 2, 3, 4}},
+		"paused leader writes last":     {0, []int{1, 2, 2, 2, 1}, []int{1, 2, 3, 4, 2}},
+		"no takeover":                   {1, []int{1, 1, 1, 1, 1}, []int{1, 2, 3, 4, 2}},
+		"takeover and too few attempts": {1, []int{1, 2, 2}, []int{1, 2, 3}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var events []event
+			for index, process := range c.processes {
+				events = append(events, event{Kind: attemptStarted, Process: process, Attempt: c.attemptNumbers[index]})
+			}
+			events = append(events, event{Kind: resultRow, State: failed, Code: codeBusy})
+			require.Len(t, checkEvents(plan{Kind: shortCall}, events...).verdicts[errorsAreRetried].violations, c.expectedViolationCount)
+		})
+	}
+}

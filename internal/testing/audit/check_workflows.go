@@ -85,7 +85,7 @@ func (k *checker) checkTicks() {
 	seconds := slices.Collect(maps.Keys(ticks))
 	// Ticks follow a clock that steps, and the record does not.
 	if len(k.calls) > 0 && k.faultCounts[clockStepFaultName] == 0 {
-		first, last := k.calls[0].plannedAt.Add(scheduleMargin), k.calls[len(k.calls)-1].plannedAt.Add(-scheduleMargin)
+		first, last := k.calls[0].plannedAt.Add(scheduleMargin), k.getLoadEndTime().Add(-scheduleMargin)
 		if !first.After(last) {
 			seconds = append(seconds, first.Unix(), last.Unix())
 		}
@@ -96,6 +96,16 @@ func (k *checker) checkTicks() {
 	for second, last := slices.Min(seconds), slices.Max(seconds); second <= last; second++ {
 		k.observe(tickFiresOnce, fmt.Sprintf("%s has %d effects", time.Unix(second, 0).UTC(), len(ticks[second])), len(ticks[second]) == 1)
 	}
+}
+
+// getLoadEndTime returns when a client planned its last call. Handlers also make calls in serveMode, which declares no schedule.
+func (k *checker) getLoadEndTime() time.Time {
+	for _, c := range slices.Backward(k.calls) {
+		if !c.isMadeByHandler() {
+			return c.plannedAt
+		}
+	}
+	return time.Time{}
 }
 
 // checkUniqueTimers compares each Set that returned a new id with the first Set of the timer before it.

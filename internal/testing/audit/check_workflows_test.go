@@ -2,8 +2,28 @@ package main
 
 import (
 	"slices"
+	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 )
+
+func TestTicksAreRequiredUntilLastClientCall(t *testing.T) {
+	for name, c := range map[string]struct {
+		expectedViolationCount int
+		lastPlan               plan
+	}{
+		"client call": {2, plan{Token: "b"}},
+		"child":       {0, plan{Token: "a/0", Parent: "a"}},
+		"follow-up":   {0, plan{Token: "a" + followUpSuffix}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			tick := event{Kind: tickRow, Token: "-", Since: time.Unix(10, 0)}
+			lastCall := event{Kind: callPlanned, Token: c.lastPlan.Token, Plan: &c.lastPlan, Time: time.Unix(12, 0).Add(scheduleMargin)}
+			require.Len(t, checkEvents(plan{}, failoverRun, tick, lastCall).verdicts[tickFiresOnce].violations, c.expectedViolationCount)
+		})
+	}
+}
 
 func listWorkflowCases() []violationCase {
 	buildEvent := func(kind eventKind, value string) event {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"math/rand/v2"
+	"strings"
 	"time"
 
 	"github.com/gulmarfreight/callkernel"
@@ -196,7 +197,13 @@ func (p *plan) planDetachedChild() plan {
 	return child
 }
 
-func (p *plan) planFollowUp() plan { return plan{Token: p.Token + "/follow-up", Kind: shortCall} }
+const followUpSuffix = "/follow-up"
+
+func (p *plan) isMadeByHandler() bool {
+	return p.Parent != "" || strings.HasSuffix(p.Token, followUpSuffix)
+}
+
+func (p *plan) planFollowUp() plan { return plan{Token: p.Token + followUpSuffix, Kind: shortCall} }
 
 func (p *plan) buildRequest() request {
 	return request{Plan: *p, Padding: buildPadding(p.Token, p.RequestPaddingBytes)}

@@ -84,9 +84,11 @@ expect_output open curl -sS -X PUT $api/c1 -d '{"truck":"T8","pallets":4,"card":
 expect_output "waiting for dock" curl -sS $api/b2
 expect_output "waiting for dock" curl -sS $api/b5
 expect_output "waiting for customs" curl -sS $api/c1
-# shellcheck disable=SC2046
-kill -9 $freight $(cat freight-data/*.pid)
+mapfile -t old_pids < <(cat freight-data/*.pid)
+kill -9 $freight "${old_pids[@]}"
 wait $freight 2>/dev/null || true
+# A killed node holds its database lock until each of its threads has exited or is in state Z.
+while [[ $(ps -L -o state= -p "${old_pids[*]}") == *[RSD]* ]]; do sleep 0.05; done
 ../new/freight 2>new.log &
 expect_output "waiting for dock" curl -sS $api/b2
 for build in old new; do
