@@ -60,6 +60,9 @@ func (m *Mux) noteUnansweredStream(s *stream) {
 
 // leaveLinkToPeer starts or restarts the timeout of the peer's move, and reports whether the broken link of w is still ignored.
 func (m *Mux) leaveLinkToPeer(w *watch, others []ContactReport) bool {
+	if w.Service == m.options.Service {
+		return false
+	}
 	var peer LinkHealth
 	ownCount, reporterCount := m.getLinkHealth().BrokenLinkCount, uint64(1)
 	for _, other := range others {
@@ -73,7 +76,7 @@ func (m *Mux) leaveLinkToPeer(w *watch, others []ContactReport) bool {
 		}
 	}
 	startsTimeout := w.peerMoveEnd == 0 && max(peer.BrokenLinkCount, reporterCount) > ownCount
-	if peer.CanHandOver && w.Service != m.options.Service && (startsTimeout || peer.IsVacated && peer.BrokenLinkCount > ownCount) {
+	if peer.CanHandOver && (startsTimeout || peer.IsVacated && peer.BrokenLinkCount > ownCount) {
 		w.peerMoveEnd = m.contacts.tick + peerMoveTests*m.getTestTicks(w)
 	}
 	return m.contacts.tick < w.peerMoveEnd

@@ -137,7 +137,7 @@ func (n *Node) updateBalancers(loads map[string]placement.Load) {
 		}
 		balancer := placement.Balancer{Instance: name}
 		index := slices.IndexFunc(b.balancers, func(previous placement.Balancer) bool { return previous.Instance == name })
-		if index >= 0 && slices.Contains(nodes, cmp.Or(b.balancers[index].Delegate, nodes[0])) {
+		if index >= 0 && slices.Contains(nodes, b.balancers[index].GetLeader(nodes)) {
 			balancer = b.balancers[index]
 		}
 		balancer.Update(n.getTime(), nodes, loads, n.random)

@@ -68,7 +68,7 @@ func (b *Balancer) Update(now time.Duration, nodes []string, loads map[string]Lo
 		b.Delegate = ""
 	}
 	target, delayFactor := b.chooseTarget(nodes, loads)
-	delayFactor *= 1 + float64(loads[cmp.Or(b.Delegate, nodes[0])].PeerCounts[b.Instance])/peersPerDelay
+	delayFactor *= 1 + float64(loads[b.GetLeader(nodes)].PeerCounts[b.Instance])/peersPerDelay
 	switch b.Candidate = ""; {
 	case target == "" || now < b.nextImbalanceStart:
 		b.imbalanceStart = 0
@@ -78,6 +78,9 @@ func (b *Balancer) Update(now time.Duration, nodes []string, loads map[string]Lo
 		b.Candidate = target
 	}
 }
+
+// GetLeader returns the node that should lead, given the placed nodes with the preferred one first.
+func (b *Balancer) GetLeader(nodes []string) string { return cmp.Or(b.Delegate, nodes[0]) }
 
 // ConfirmMove records that Candidate has accepted the instance.
 func (b *Balancer) ConfirmMove(now time.Duration, preferredNode string) {
@@ -89,7 +92,7 @@ func (b *Balancer) ConfirmMove(now time.Duration, preferredNode string) {
 
 // chooseTarget returns "" if the instance should stay.
 func (b *Balancer) chooseTarget(nodes []string, loads map[string]Load) (target string, delayFactor float64) {
-	leader := cmp.Or(b.Delegate, nodes[0])
+	leader := b.GetLeader(nodes)
 	source, hasSource := loads[leader]
 	if !hasSource {
 		return "", 0
