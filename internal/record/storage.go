@@ -7,7 +7,7 @@ import (
 )
 
 // FormatVersion is the version of the schema and of the layout of its body columns.
-const FormatVersion = SummaryFormat
+const FormatVersion = DecisionFormat
 
 // The format versions that a replicated database reaches while it runs.
 const (
@@ -15,6 +15,8 @@ const (
 	EnvelopeFormat = 5
 	// SummaryFormat allows CallOptions.Fingerprint, and stores idempotency keys as hashes.
 	SummaryFormat = 6
+	// DecisionFormat allows the fields that store decisions and obligations, which earlier releases derive from the running process.
+	DecisionFormat = 7
 )
 
 // Storage is the machine's view of the current transaction.

@@ -11,11 +11,14 @@ import (
 // The wire format versions that this build speaks.
 const (
 	MinVersion = 2
-	MaxVersion = 4
+	MaxVersion = DecisionVersion
 )
 
 // EnvelopeVersion is the first version whose payloads can be sealed by package envelope.
 const EnvelopeVersion = 4
+
+// DecisionVersion is the first version with the fields that database format 7 stores.
+const DecisionVersion = 5
 
 // Frame is the unit that a connection carries: a header and any number of messages.
 type Frame struct {
