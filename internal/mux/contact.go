@@ -241,8 +241,9 @@ func (m *Mux) canDial(target string) bool {
 
 // CheckContacts runs on each tick of a node that is not pinned. others are the reports of the other nodes of its service, and
 // timeoutFactor lengthens the timeout of a congested node. It returns the node's report, and the peers behind broken links.
+// Its caller may hold a mutex that a handler takes.
 func (m *Mux) CheckContacts(others []ContactReport, timeoutFactor int, isQuiescent bool) (own ContactReport, broken []Peer) {
-	m.update(func(due *events) {
+	m.updateFromEndpoint(func(due *events) {
 		t := &m.contacts
 		m.noteTick(isQuiescent)
 		if m.timeoutFactor = timeoutFactor; !t.admitTick(timeoutFactor) {
@@ -341,7 +342,7 @@ func (m *Mux) continueWatch(w *watch, isRequested bool, due *events) bool {
 	if address := m.addresses[target]; address != "" && m.sharedLinks[linkKey{target, true}] == nil {
 		target = address
 	}
-	shared, internal := m.sharedLinks[linkKey{target: w.Target}], m.sharedLinks[linkKey{target, true}]
+	shared, internal := m.findSharedLink(linkKey{target: w.Target}, w.Service), m.findSharedLink(linkKey{target, true}, w.Service)
 	if shared != nil && shared.probeAge >= silentTicks && w.silence < silentTicks { // A new watch would need a new internal link.
 		w.neededAt = m.contacts.tick
 	}

@@ -10,9 +10,17 @@ import (
 
 var errUnanswered = errors.New("the node did not answer; it is unreachable, paused or of an older release")
 
+// findSharedLink returns the shared link to a node of service, or nil. Another service can have taken the address of key over.
+func (m *Mux) findSharedLink(key linkKey, service string) *link {
+	if l := m.sharedLinks[key]; l != nil && l.service == service {
+		return l
+	}
+	return nil
+}
+
 // getLink returns the shared link to target, a node of service, and dials it if there is none.
 func (m *Mux) getLink(key linkKey, service string) (*link, error) {
-	if l := m.sharedLinks[key]; l != nil && l.service == service {
+	if l := m.findSharedLink(key, service); l != nil {
 		return l, nil
 	}
 	if key.target == m.options.Node {
