@@ -1,0 +1,80 @@
+package main
+
+import (
+	"fmt"
+	"io/fs"
+	"path"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+const (
+	casesDirectory = "testdata/bugs"
+	scriptName     = "run.sh"
+)
+
+var caseLinkPattern = regexp.MustCompile(`\]\((` + casesDirectory + `/[^)]+)\)`)
+
+type testCase struct {
+	directory string
+	// isControl omits the bug's trigger.
+	isControl bool
+	expected  verdict
+}
+
+func (c testCase) String() string {
+	name := strings.TrimPrefix(c.directory, casesDirectory+"/")
+	if c.isControl {
+		return name + " (control)"
+	}
+	return name
+}
+
+// listCases returns the cases of module whose directory contains one of selectors, or all if there is no selector.
+func listCases(module fs.FS, selectors []string, includesControls bool) ([]testCase, error) {
+	knownIssues, err := listKnownIssues(module)
+	if err != nil {
+		return nil, err
+	}
+	scripts, err := fs.Glob(module, path.Join(casesDirectory, "*", "*", scriptName))
+	if err != nil {
+		return nil, err
+	}
+	var cases []testCase
+	for _, script := range scripts {
+		current := testCase{directory: path.Dir(script), expected: verdictPassed}
+		isSelected := slices.ContainsFunc(selectors, func(selector string) bool { return strings.Contains(current.directory, selector) })
+		if path.Base(current.directory) == "harness" || len(selectors) > 0 && !isSelected {
+			continue
+		}
+		if slices.Contains(knownIssues, current.directory) {
+			current.expected = verdictReproduced
+		}
+		if cases = append(cases, current); includesControls {
+			cases = append(cases, testCase{directory: current.directory, isControl: true, expected: verdictPassed})
+		}
+	}
+	if len(cases) == 0 {
+		return nil, fmt.Errorf("no case in %s matches the selectors %q", casesDirectory, selectors)
+	}
+	return cases, nil
+}
+
+// listKnownIssues returns the directories of the cases that README.md links under "Known issues".
+func listKnownIssues(module fs.FS) ([]string, error) {
+	readme, err := fs.ReadFile(module, "README.md")
+	if err != nil {
+		return nil, err
+	}
+	_, section, _ := strings.Cut(string(readme), "\n## Known issues\n")
+	section, _, _ = strings.Cut(section, "\n## ")
+	var directories []string
+	for _, match := range caseLinkPattern.FindAllStringSubmatch(section, -1) {
+		if _, err := fs.Stat(module, path.Join(match[1], scriptName)); err != nil {
+			return nil, fmt.Errorf("a known issue in README.md has no script: %w", err)
+		}
+		directories = append(directories, match[1])
+	}
+	return directories, nil
+}
