@@ -211,6 +211,6 @@ func (s *Snapshot) addOwner(instance Instance, owners *[base.ShardCount]int32, a
 		assigned.Add(shard)
 		owners[shard] = int32(instanceIndex)
 	}
-	s.entries[instance.Name] = entry{instanceIndex: instanceIndex, shardFingerprint: shards.getFingerprint()}
+	s.entries[instance.Name] = entry{instanceIndex: instanceIndex, shardFingerprint: shards.GetFingerprint()}
 	return nil
 }

@@ -71,7 +71,8 @@ func (s *ShardSet) String() string {
 	return strings.Join(ranges, ",")
 }
 
-func (s *ShardSet) getFingerprint() uint64 { return max(1, xxhash.Sum64(s[:])) }
+// GetFingerprint returns a hash of s that is not 0. It is stored, so it never changes.
+func (s *ShardSet) GetFingerprint() uint64 { return max(1, xxhash.Sum64(s[:])) }
 
 // findGap formats the first range of shards that is not in s.
 func (s *ShardSet) findGap() (gap string, ok bool) {

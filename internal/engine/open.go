@@ -135,10 +135,14 @@ func (e *Engine) loadMachine() (err error) {
 	if e.store, snapshot, err = store.Open(e.db, identity, options.Limits, e.openedAt); err != nil {
 		return err
 	}
+	var node string
+	if options.Leadership != nil {
+		node = options.Leadership.Node
+	}
 	e.machine = protocol.New(protocol.Options{
 		Self: options.Self, Directory: options.GetDirectory(), FileIdentity: fileIdentity, Limits: options.Limits,
 		Storage: e.store, Host: machineHost{e}, Random: random, Logger: options.Logger, Recovery: options.Recovery, IsReplicated: isVouchedFor,
-		GetMaxFormat: e.getMaxFormat,
+		GetMaxFormat: e.getMaxFormat, Node: node,
 	}, snapshot, e.scheduler.Now())
 	if environment.ExposeEvents != nil {
 		environment.ExposeEvents(e.machine.GetEvents)

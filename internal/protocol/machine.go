@@ -56,6 +56,8 @@ type Options struct {
 	// IsReplicated says that a majority of replicas has shown the database to be current. The machine then ignores
 	// FileIdentity, waits for no objection and sends no report. A peer's proof of lost commits still fences it.
 	IsReplicated bool
+	// Node names the node that supplies the directory. It is empty for a single copy, which no other node ever runs.
+	Node string
 	// GetMaxFormat is asked in each cycle while the database has an earlier format than record.FormatVersion.
 	GetMaxFormat func() int
 	// Recovery, if set, opens the machine to catch up from its peers instead of to be started.
@@ -65,6 +67,7 @@ type Options struct {
 // Machine is the protocol state of one instance. It is not safe for concurrent use.
 type Machine struct {
 	self      directory.Instance
+	node      string
 	directory *directory.Snapshot
 	limits    base.Limits
 	storage   record.Storage
@@ -122,6 +125,7 @@ type Machine struct {
 func New(options Options, snapshot record.Snapshot, now base.Instant) *Machine {
 	m := &Machine{
 		self:      options.Self,
+		node:      options.Node,
 		limits:    options.Limits,
 		storage:   options.Storage,
 		host:      options.Host,

@@ -27,6 +27,8 @@ type ChannelRecord struct {
 	// Service is the peer's service. It is empty until a session of wire.HandoffVersion.
 	Service string
 	Drain   wire.DrainState
+	// RemovedOnNode is, with wire.DrainedAndRemoved, the latest node that has run this instance with a directory without the peer.
+	RemovedOnNode string
 	// UpdatedAt is the local commit that last stored the record.
 	UpdatedAt base.RecordID
 }

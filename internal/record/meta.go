@@ -24,6 +24,7 @@ type Meta struct {
 	// DrainStartedAfter is a record id that precedes the commit of the latest drain.
 	DrainStartedAfter base.RecordID
 	Shards            ShardState
+	Assignment        ShardAssignment
 	Schedules         ScheduleState
 	// Running is set from Start until a clean shutdown.
 	Running bool

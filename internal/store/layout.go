@@ -71,7 +71,13 @@ func codeMeta(c *binenc.Coder, meta *record.Meta) {
 	hasDrainStart := meta.DrainStartedAfter != 0
 	hasSchedules := len(meta.Schedules.Records) > 0 || meta.Schedules.LostThrough != 0
 	hasGaps := slices.ContainsFunc(meta.Schedules.Records, func(schedule record.ScheduleRecord) bool { return schedule.Gaps != record.ScheduleGaps{} })
-	c.Flags(&meta.Draining, &hasDrainStart, &meta.Shards.IsTracked, &hasSchedules, &hasGaps)
+	hasAssignment := len(meta.Assignment.Nodes) > 0
+	c.Flags(&meta.Draining, &hasDrainStart, &meta.Shards.IsTracked, &hasSchedules, &hasGaps, &hasAssignment)
+	if hasAssignment {
+		c.Array(meta.Assignment.Shards[:])
+		binenc.Slice(c, &meta.Assignment.Nodes, binenc.String[string])
+		binenc.Slice(c, &meta.Assignment.Superseded, binenc.Fixed64)
+	}
 	if hasSchedules {
 		codeSchedules(c, &meta.Schedules, hasGaps)
 	}
@@ -155,7 +161,11 @@ func codeChannel(c *binenc.Coder, channel *record.ChannelRecord) {
 		binenc.Uint(c, &received.Last)
 	})
 	hasService := channel.Service != "" || channel.Drain != 0
-	c.Flags(&channel.Retired, &hasService)
+	hasRemoval := channel.RemovedOnNode != ""
+	c.Flags(&channel.Retired, &hasService, &hasRemoval)
+	if hasRemoval {
+		binenc.String(c, &channel.RemovedOnNode)
+	}
 	if hasService {
 		binenc.String(c, &channel.Service)
 		binenc.Uint(c, &channel.Drain)
