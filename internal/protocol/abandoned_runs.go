@@ -48,12 +48,12 @@ func (m *Machine) settleAbandonedRun(r *run, state base.State) {
 	m.editRun(r)
 	r.AwaitsOutcome = false
 	m.endChildren(r, state)
-	switch target := r.task.method; {
+	switch {
 	case state == base.StateInDoubt:
 		m.log.logger.Warn("the work of an abandoned run is not undone, because its call was sent again or its caller has no record of it",
 			"call", r.CallID, "method", r.Method.String())
 		m.closeRun(r)
-	case state != base.StateDone && (target.has(AbortHook) || !target.hasHandler()):
+	case state != base.StateDone && r.mayHaveAbortHook():
 		r.State, r.AbortPending = state, true
 		m.scheduleTask(&r.task)
 	default:

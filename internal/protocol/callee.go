@@ -172,10 +172,7 @@ func (m *Machine) finishRun(r *run, state base.State, response []byte, runErr *b
 	} else {
 		m.endChildren(r, state)
 	}
-	// Without a handler, as after the rollback of a deploy, the hook may be missing only for now.
-	target := r.task.method
-	mayHaveAbortHook := target.has(AbortHook) || !target.hasHandler()
-	if state != base.StateDone && r.Attempt > 0 && mayHaveAbortHook {
+	if state != base.StateDone && r.Attempt > 0 && r.mayHaveAbortHook() {
 		r.AbortPending = true
 		m.saveFailedRun(r, true, false)
 	} else {

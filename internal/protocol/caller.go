@@ -158,8 +158,7 @@ func (m *Machine) finishCall(c *call, state base.State, response []byte, callErr
 	if c.Method.IsTimer() {
 		c.ResultPending = state == base.StateDone
 	} else {
-		// Before Start, the hook may yet be registered.
-		c.ResultPending = !m.started.Get() || c.task.method.has(ResultHook)
+		m.decideResultHook(c)
 		m.transaction.finishedCalls.push(c)
 	}
 	m.updateTimerEntry(c)

@@ -37,13 +37,13 @@ func (m *Machine) updateDeadlineTimer(c *call) {
 }
 
 // updateTimerEntry keeps one entry in TimerIndex for the start time or deadline of an unbound
-// call, whichever is earlier. c must be under edit.
+// call, whichever is earlier, or for a deferred hook. c must be under edit.
 func (m *Machine) updateTimerEntry(c *call) {
 	var due base.WallTime
 	if c.Phase != record.PhaseBound {
 		due = getActiveDeadline(c)
 	}
-	if c.Phase == record.PhaseDelayed {
+	if c.Phase == record.PhaseDelayed || c.HasDeferredHook() {
 		due = base.PickEarliest(due, c.NotBefore)
 	}
 	if int64(due) == c.TimerKey {
@@ -72,6 +72,8 @@ func (m *Machine) wakeDueCalls() {
 	for _, entry := range m.storage.ListEntries(record.TimerIndex, record.Entry{}, int64(m.now.Wall), limit) {
 		switch c := m.loadCall(entry.Call); {
 		case c == nil || c.TimerKey != entry.Key: // Handling an earlier entry has moved the call.
+		case c.HasDeferredHook():
+			m.examineDeferredHook(c)
 		case m.isPastDeadline(c):
 			m.applyDeadline(c)
 		default:

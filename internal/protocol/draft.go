@@ -123,6 +123,9 @@ func (m *Machine) draftNewCall(draft *Draft, request *CallRequest, parent base.R
 	if request.IdempotencyKey != "" && len(request.Fingerprints) > 0 && m.hasFormat(record.SummaryFormat) {
 		c.Options.Fingerprint = request.bindFingerprint(request.Fingerprints[0])
 	}
+	if m.hasFormat(record.DecisionFormat) {
+		c.RequiresResultHook, c.SubmitterBuild = request.RequiresResultHook, request.SubmitterBuild
+	}
 	draft.calls = append(draft.calls, c)
 	return c.ID, nil
 }

@@ -95,6 +95,7 @@ func (m *Machine) countAttempt(r *run) {
 	m.updateRun(r)
 	r.State = base.StateRunning
 	r.Attempt++
+	m.recordAbortHook(r)
 }
 
 // handleMissingFunction serves a task whose function this release has not registered.
@@ -105,7 +106,8 @@ func (m *Machine) handleMissingFunction(t *task, kind FunctionKind) {
 	case kind == ShortHandler:
 		m.suspendTask(t, m.newMissingFunctionError(t.method, "handler"))
 	case t.requiresHook(kind):
-		m.failHook(t, m.newMissingFunctionError(t.method, "hook"))
+		m.failHook(t, base.Errorf(base.CodeUnknownMethod,
+			"instance %s has no hook for %s; the call waits for a release that registers the hook, which may do nothing", m.self.Name, t.method.name))
 	default:
 		m.completeHook(t, kind)
 	}
@@ -124,7 +126,9 @@ func (t *task) requiresHook(kind FunctionKind) bool {
 	case t.method.name.IsTimer():
 		return true
 	case kind == AbortHook:
-		return !t.method.hasHandler()
+		return t.run.mayHaveAbortHook()
+	case kind == ResultHook && t.call.RequiresResultHook, kind == CompensateHook && t.call.RequiresCompensateHook:
+		return true
 	default: // A failure proves that an earlier release had the hook.
 		return t.getExecution().Failures > 0
 	}

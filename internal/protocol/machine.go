@@ -60,6 +60,8 @@ type Options struct {
 	Node string
 	// GetMaxFormat is asked in each cycle while the database has an earlier format than record.FormatVersion.
 	GetMaxFormat func() int
+	// GetBuild identifies the executable. It is asked only for a call with a SubmitterBuild.
+	GetBuild func() uint64
 	// Recovery, if set, opens the machine to catch up from its peers instead of to be started.
 	Recovery *base.RecoverOptions
 }
@@ -78,6 +80,7 @@ type Machine struct {
 
 	formatVersion undo.Value[int]
 	getMaxFormat  func() int
+	getBuild      func() uint64
 
 	now      base.Instant
 	meta     record.Meta
@@ -143,7 +146,7 @@ func New(options Options, snapshot record.Snapshot, now base.Instant) *Machine {
 		sessions:  map[base.Conn]*session{},
 		tracer:    dependencyTracer{Tracer: waitgraph.New(options.Limits.RejectionTimeout)},
 	}
-	m.formatVersion, m.getMaxFormat = undo.NewValue(snapshot.FormatVersion), options.GetMaxFormat
+	m.formatVersion, m.getMaxFormat, m.getBuild = undo.NewValue(snapshot.FormatVersion), options.GetMaxFormat, options.GetBuild
 	m.createGuard(options)
 	m.handoff.Tracker = handoff.New(m.self.Name, m.random)
 	for _, record := range snapshot.Channels {

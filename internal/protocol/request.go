@@ -58,9 +58,13 @@ type CallRequest struct {
 	Detached          bool
 	IsCompensation    bool
 	Compensates       base.CallID
+	// RequiresResultHook says that the release of the node that forwards the request has an OnResult hook for Method.
+	RequiresResultHook bool
+	// SubmitterBuild identifies the executable of that node instead, if it does not know its hooks.
+	SubmitterBuild uint64
 }
 
-// CodeFields encodes or decodes the request, for a node that forwards it.
+// CodeFields encodes or decodes the request, for a node that forwards it. Every release reads these fields.
 func (r *CallRequest) CodeFields(c *binenc.Coder) {
 	c.MethodName(&r.Method)
 	c.Bytes(&r.Payload)
@@ -82,6 +86,14 @@ func (r *CallRequest) CodeFields(c *binenc.Coder) {
 // ShortenTimeout subtracts elapsed, the time since the application made the request, from a relative deadline.
 func (r *CallRequest) ShortenTimeout(elapsed time.Duration) {
 	r.Deadline.offset = max(r.Deadline.offset-elapsed, 0)
+}
+
+// HasTimeout reports whether the deadline is relative.
+func (r *CallRequest) HasTimeout() bool { return r.Deadline.isRelative }
+
+// ResolveTimeout makes a relative deadline count from now, instead of from the creation of the call.
+func (r *CallRequest) ResolveTimeout(now base.WallTime) {
+	r.Deadline = TimeSpec{absolute: r.Deadline.resolve(now)}
 }
 
 // CheckRoutingKey returns an error if the service of the request needs a routing key, and nothing else selects an instance.

@@ -56,6 +56,7 @@ func (m *Machine) editCall(c *call) {
 	m.markCallDirty(c)
 	if !c.State.IsFinal() {
 		c.Revision++
+		m.recordCallHooks(c)
 	}
 }
 

@@ -115,6 +115,11 @@ type CallRecord struct {
 	ParentState       base.State
 	ResultPending     bool
 	CompensatePending bool
+	// RequiresResultHook and RequiresCompensateHook say that a release had that hook while the call was open.
+	RequiresResultHook, RequiresCompensateHook bool
+	// SubmitterBuild, unless 0, identifies an executable that submitted the call and may have a result hook for it. A finished call
+	// that has one is examined again at NotBefore.
+	SubmitterBuild uint64
 	// IsCompensated says that a compensate hook has committed.
 	IsCompensated bool
 	Hook          Execution
@@ -148,6 +153,9 @@ func (c *CallRecord) IsCancelRequested() bool { return c.CancelCode != "" }
 // HasPendingHook reports whether a hook of the call has yet to commit.
 func (c *CallRecord) HasPendingHook() bool { return c.ResultPending || c.CompensatePending }
 
+// HasDeferredHook reports whether it is not yet known if the finished call has a result hook.
+func (c *CallRecord) HasDeferredHook() bool { return c.SubmitterBuild != 0 && c.State.IsFinal() }
+
 // IsResident reports whether the call must be in memory. Other open calls are found by an Index or an Evictor.
 func (c *CallRecord) IsResident() bool {
 	return c.Phase == PhaseBound && !c.IsEvicted || c.HasPendingHook()
@@ -155,5 +163,5 @@ func (c *CallRecord) IsResident() bool {
 
 // IsClosed reports whether only lookups still need the record, so that retention has begun.
 func (c *CallRecord) IsClosed() bool {
-	return c.State.IsFinal() && !c.HasPendingHook() && (c.GetOptions().Parent == 0 || c.ParentState != 0)
+	return c.State.IsFinal() && !c.HasPendingHook() && !c.HasDeferredHook() && (c.GetOptions().Parent == 0 || c.ParentState != 0)
 }

@@ -28,7 +28,9 @@ func (c *CallRecord) GetCalleeEntry(getPeerName func(ChannelID) string) Entry {
 	case !c.State.IsFinal() && c.Phase != PhaseBound:
 		callee = c.Options.Instance
 	case c.State == base.StateDone && c.Options.Parent != 0 && c.ParentState == 0:
-		callee, method = getPeerName(c.Channel), c.Method
+		if callee = getPeerName(c.Channel); !c.RequiresCompensateHook {
+			method = c.Method
+		}
 	}
 	if callee == "" {
 		return Entry{}

@@ -45,6 +45,8 @@ type RunRecord struct {
 
 	HasSteps     bool
 	AbortPending bool
+	// RequiresAbortHook says that the release of one of the attempts had an abort hook.
+	RequiresAbortHook bool
 	// Inherited says that the abort hook may already have run, in commits that were lost.
 	Inherited bool
 	// Abandoned marks a failed run that such commits may have finished. It is not the final state of

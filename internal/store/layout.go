@@ -217,7 +217,12 @@ func codeCallThroughRequest(c *binenc.Coder, call *record.CallRecord) {
 	hasRisk := call.Risk != record.NoRisk
 	hasSignals := call.SignalCount != 0
 	isRedriven := !call.RedrivenAs.IsZero()
-	c.Flags(&call.Inherited, &hasRisk, &call.IsEvicted, &hasSignals, &call.IsCompensated, &isRedriven)
+	hasSubmitterBuild := call.SubmitterBuild != 0
+	c.Flags(&call.Inherited, &hasRisk, &call.IsEvicted, &hasSignals, &call.IsCompensated, &isRedriven,
+		&call.RequiresResultHook, &call.RequiresCompensateHook, &hasSubmitterBuild)
+	if hasSubmitterBuild {
+		binenc.Fixed64(c, &call.SubmitterBuild)
+	}
 	if isRedriven {
 		c.CallID(&call.RedrivenAs)
 	}
@@ -309,7 +314,7 @@ func codeRun(c *binenc.Coder, run *record.RunRecord) {
 	hasExpiry, hasSignalFields := run.ExpiresAt != 0, run.SignalCount != 0 || run.Wait != nil
 	isRedrive := run.Redrive != nil
 	c.Flags(&run.Abandoned, &run.HadChildren, &run.HasShard, &run.IsCompensation, &run.IsEvicted, &hasExpiry, &run.AwaitsOutcome,
-		&hasSignalFields, &isRedrive, &run.IsResumable)
+		&hasSignalFields, &isRedrive, &run.IsResumable, &run.RequiresAbortHook)
 	if isRedrive {
 		if c.IsDecoding() {
 			run.Redrive = &record.RunRedrive{}

@@ -1,0 +1,57 @@
+package protocol
+
+import (
+	"time"
+
+	"github.com/gulmarfreight/callkernel/internal/record"
+)
+
+// A record stores which hooks a release had while it was open, so that it waits for them if it finishes under another release.
+//
+// A node that has yet to run NodeConfig.Setup does not know its hooks, so its calls store its executable instead. If another one
+// finishes such a call without a hook, the decision is deferred. The call waits on disk, and is examined again with a backoff.
+
+// The delay before a deferred hook is examined again is a fraction of its age, within these bounds.
+const (
+	minDeferredHookDelay = time.Second
+	maxDeferredHookDelay = time.Hour
+)
+
+// recordCallHooks adds the hooks of this release to c, which must be under edit.
+func (m *Machine) recordCallHooks(c *call) {
+	if m.hasFormat(record.DecisionFormat) && !c.Method.IsTimer() {
+		c.RequiresResultHook = c.RequiresResultHook || c.task.method.has(ResultHook)
+		c.RequiresCompensateHook = c.RequiresCompensateHook || c.task.method.has(CompensateHook) && c.Options != nil && c.Options.Parent != 0
+	}
+}
+
+// recordAbortHook is recordCallHooks for a run.
+func (m *Machine) recordAbortHook(r *run) {
+	r.RequiresAbortHook = r.RequiresAbortHook || r.task.method.has(AbortHook) && m.hasFormat(record.DecisionFormat)
+}
+
+// mayHaveAbortHook reports whether r has to wait for an abort hook. Without a handler, as after the rollback of a deploy, the hook of
+// a run from an earlier format may be missing only for now.
+func (r *run) mayHaveAbortHook() bool {
+	return r.RequiresAbortHook || r.task.method.has(AbortHook) || !r.task.method.hasHandler()
+}
+
+// decideResultHook sets ResultPending of the finished call c, or defers that. c must be under edit.
+func (m *Machine) decideResultHook(c *call) {
+	c.ResultPending = c.RequiresResultHook || c.task.method.has(ResultHook)
+	age := time.Duration(m.now.Wall - c.FinishedAt)
+	if c.SubmitterBuild != 0 && !c.ResultPending &&
+		(!m.started.Get() || c.SubmitterBuild != m.getBuild() && age < m.limits.IdempotencyKeyRetention) {
+		c.NotBefore = m.now.Wall.Add(min(max(age/4, minDeferredHookDelay), maxDeferredHookDelay))
+		return
+	}
+	c.ResultPending, c.SubmitterBuild = c.ResultPending || !m.started.Get(), 0 // Before Start, the hook may yet be registered.
+}
+
+func (m *Machine) examineDeferredHook(c *call) {
+	m.editCall(c)
+	m.decideResultHook(c)
+	m.recordCallHooks(c)
+	m.updateTimerEntry(c)
+	m.scheduleTask(&c.task)
+}
