@@ -5,6 +5,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -25,7 +26,8 @@ func newCancelCommand(c *cli) *cobra.Command {
 		Use:   "cancel [CALL_ID... | -]",
 		Short: "Cancel calls by id or by filter",
 		Long: `Cancel calls by id or by filter. The caller commits the request and the callee decides, so the outcome
-is "stopped", "already_finished", or "requested" while it is not known. A filter needs --dry-run or --yes.`,
+is "stopped", "already_finished", or "requested" while it is not known. A filter needs --dry-run or --yes.
+It skips compensations, such as the refunds that an earlier cancel has caused. Only an id cancels one.`,
 		Example: "  callkernel cancel 9f3c0a1b5d7e2f48-1207\n  callkernel cancel --method carriers.quote --older-than 1h --dry-run",
 		Args:    flags.validateArgs,
 		RunE: c.runChange(func(ctx context.Context, s *session, args []string) error {
@@ -73,8 +75,12 @@ func (f *cancelFlags) cancelByFilter(ctx context.Context, s *session) error {
 		return newExitError(exitUsage, "--state %q includes a final state; only open calls can be cancelled", f.stateNames)
 	}
 	filter.NewestFirst = true
+	var compensationCount atomic.Int64
 	replies := adminapi.Broadcast(s.selected, func(caller adminapi.Target) (results []adminapi.CancelResult, _ error) {
 		for calls, err := range caller.ScanPages(ctx, filter) {
+			matchCount := len(calls)
+			calls = slices.DeleteFunc(slices.Clone(calls), func(call adminapi.Record) bool { return call.IsCompensation })
+			compensationCount.Add(int64(matchCount - len(calls)))
 			var pageResults []adminapi.CancelResult
 			if err == nil && len(calls) > 0 {
 				pageResults, err = f.cancelCalls(ctx, caller, calls, 0)
@@ -89,6 +95,9 @@ func (f *cancelFlags) cancelByFilter(ctx context.Context, s *session) error {
 	var results []adminapi.CancelResult
 	for _, reply := range replies {
 		results = append(results, reply.Result...)
+	}
+	if count := compensationCount.Load(); count > 0 {
+		s.printNotice("compensations that match the filter and were skipped: %d. Only an id cancels one.", count)
 	}
 	return cmp.Or(f.printResults(s, results), s.reportFailures(adminapi.ListFailures(replies)))
 }
