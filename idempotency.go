@@ -48,6 +48,7 @@ func (m *Method[Req, Resp]) sendCall(call *protocol.CallRequest, request Req, se
 	if call.IdempotencyKey == "" {
 		return send()
 	}
+	call.RecordOwner()
 	if fingerprint := computeFingerprint(m.options.codec, request, call.Payload); fingerprint != 0 {
 		call.Fingerprints = []uint64{fingerprint}
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/gulmarfreight/callkernel"
 	"github.com/gulmarfreight/callkernel/callkernelhttp"
+	"github.com/gulmarfreight/callkernel/internal/record"
 )
 
 const (
@@ -92,13 +93,14 @@ func TestOnlyDefaultClientAccessesCallsOfTheService(t *testing.T) {
 	d.sendRequest(http.StatusAccepted, "GET", "/calls/"+id.String(), "", "")
 }
 
-// A node of b70e4a4 submits the key of any client with the prefix "http:" and without a client.
+// A node of b70e4a4 submits the key of any client with the prefix "http:" and without a client, for which record.AnyClient stands.
 func TestKeyWithoutClientTakesEffectOnce(t *testing.T) {
 	t.Parallel()
 	d := startDeployment(t, 3)
 	alice, _ := d.serveClients()
 	submitWithoutClient := func(key string) callkernel.CallID {
-		id, err := book.Submit(t.Context(), d.nodes[0], "http:"+key, order{Truck: key}, callkernel.WithRoutingKey(key))
+		id, err := book.Submit(t.Context(), d.nodes[0], "http:"+key, order{Truck: key}, callkernel.WithRoutingKey(key),
+			callkernel.WithLabel(record.ClientLabel, record.AnyClient))
 		require.NoError(t, err)
 		return id
 	}
@@ -110,4 +112,27 @@ func TestKeyWithoutClientTakesEffectOnce(t *testing.T) {
 	alice.sendRequest(http.StatusUnprocessableEntity, "POST", "/calls/booking.book", "before", `{"truck": "other"}`)
 	during := alice.sendRequest(http.StatusOK, "POST", "/calls/booking.book?wait=1m", "during", `{"truck": "during"}`)
 	assert.Contains(t, during, submitWithoutClient("during").String())
+}
+
+func TestOwnKeyWithHTTPPrefixBelongsToNoClient(t *testing.T) {
+	t.Parallel()
+	d := startDeployment(t, 3)
+	alice, _ := d.serveClients()
+	submitOwnReview := func(key string) string {
+		id, err := review.Submit(t.Context(), d.nodes[0], "http:"+key, order{})
+		require.NoError(t, err)
+		return "/calls/" + id.String()
+	}
+	const firstKey, secondKey = "//erp.example/orders/17", "18"
+	ownPath := submitOwnReview(firstKey)
+	alice.requireNoAccess(ownPath)
+	d.sendRequest(http.StatusAccepted, "GET", ownPath, "", "")
+	assert.NotEqual(t, ownPath, alice.submitReview(firstKey))
+	assert.Equal(t, ownPath, submitOwnReview(firstKey))
+
+	alicePath := alice.submitReview(secondKey)
+	ownPath = submitOwnReview(secondKey)
+	alice.requireNoAccess(ownPath)
+	assert.Equal(t, alicePath, alice.submitReview(secondKey))
+	assert.Equal(t, ownPath, submitOwnReview(secondKey))
 }

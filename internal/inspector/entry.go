@@ -1,6 +1,8 @@
 package inspector
 
 import (
+	"maps"
+
 	"github.com/gulmarfreight/callkernel/internal/adminapi"
 	"github.com/gulmarfreight/callkernel/internal/record"
 	"github.com/gulmarfreight/callkernel/internal/store"
@@ -39,7 +41,10 @@ func (q *query) convertCall(call *record.CallRecord) adminapi.Record {
 		IsCompensation: call.GetOptions().IsCompensation, Compensates: call.GetOptions().Compensates,
 	}
 	if options := call.Options; options != nil {
-		stored.Labels, stored.RoutingKey, stored.IdempotencyKey = options.Labels, options.RoutingKey, options.IdempotencyKey
+		stored.Labels, stored.RoutingKey, stored.IdempotencyKey = maps.Clone(options.Labels), options.RoutingKey, options.IdempotencyKey
+		if call.GetClient() == "" {
+			delete(stored.Labels, record.ClientLabel)
+		}
 	}
 	stored.Redrives, stored.RedrivenAs, stored.Redrivable = call.GetOptions().Redrives, call.RedrivenAs, call.IsRedrivable()
 	if call.Phase == record.PhaseDelayed {

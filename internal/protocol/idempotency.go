@@ -2,8 +2,10 @@ package protocol
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/record"
@@ -15,6 +17,7 @@ import (
 //
 // Each HTTP client has its own keys. The first client that uses a key is stored under the shared name, where database format 4
 // stored every client, and each further one under a name of its own. So a request that an older node forwards finds its call too.
+// For a key with record.HTTPKeyPrefix, the service's own code is the client with the empty name.
 
 // KeyConflictError is the cause of an error with CodeIdempotencyConflict.
 type KeyConflictError struct {
@@ -30,10 +33,23 @@ func NewKeyConflict(message string, firstPayload []byte) *base.Error {
 	return base.Errorf(base.CodeIdempotencyConflict, "%w", &KeyConflictError{Message: message, FirstPayload: firstPayload})
 }
 
+// RecordOwner attributes a request without a client to the service's own code, if its idempotency key resembles that of a client.
+func (r *CallRequest) RecordOwner() {
+	if _, hasLabel := r.Labels[record.ClientLabel]; !hasLabel && strings.HasPrefix(r.IdempotencyKey, record.HTTPKeyPrefix) {
+		labels := map[string]string{record.ClientLabel: ""}
+		maps.Copy(labels, r.Labels)
+		r.Labels = labels
+	}
+}
+
 // findCallKey returns the name under which the idempotency key of request is stored, or is to be stored.
 func (m *Machine) findCallKey(draft *Draft, request *CallRequest) (name string, first record.KeyRecord, found bool, _ error) {
-	sharedName, client := request.Method.Service+"/"+request.Method.Name+"/"+request.IdempotencyKey, request.Labels[record.ClientLabel]
-	if client == "" {
+	if m.hasFormat(record.SummaryFormat) { // Every node names its HTTP clients, but an earlier release does not call RecordOwner.
+		request.RecordOwner()
+	}
+	sharedName := request.Method.Service + "/" + request.Method.Name + "/" + request.IdempotencyKey
+	client, hasLabel := request.Labels[record.ClientLabel]
+	if !hasLabel || client == record.AnyClient {
 		first, found = m.loadKey(draft, sharedName)
 		return sharedName, first, found, nil
 	}
@@ -45,7 +61,7 @@ func (m *Machine) findCallKey(draft *Draft, request *CallRequest) (name string, 
 		return sharedName, first, false, nil
 	}
 	stored, err := m.readFirstCall(draft, first.CallID)
-	if owner := stored.GetOptions().Labels[record.ClientLabel]; owner != "" && owner != client {
+	if stored.HasStoredOwner() && stored.GetClient() != client {
 		return ownName, record.KeyRecord{}, false, err
 	}
 	return sharedName, first, true, err

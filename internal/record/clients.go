@@ -4,9 +4,9 @@ import "strings"
 
 // A call that package callkernelhttp has submitted belongs to one client. These values are stored, so they never change.
 const (
-	// ClientLabel is the label that holds the name of the client.
+	// ClientLabel is the label that holds the name of the client. It is empty for the service's own call with a key that has HTTPKeyPrefix.
 	ClientLabel = "callkernel.client"
-	// HTTPKeyPrefix keeps the idempotency keys of clients apart from those that the service's own code chooses.
+	// HTTPKeyPrefix precedes the idempotency key of a client.
 	HTTPKeyPrefix = "http:"
 	// AnyClient is the client of an HTTP call of database format 4, which did not record one. It is not a valid name.
 	AnyClient = "*"
@@ -15,9 +15,16 @@ const (
 // GetClient returns the name of the HTTP client that submitted the call, AnyClient, or "" for a call of the service's own code.
 func (c *CallRecord) GetClient() string {
 	options := c.GetOptions()
-	client := options.Labels[ClientLabel]
-	if client == "" && strings.HasPrefix(options.IdempotencyKey, HTTPKeyPrefix) {
+	if !c.HasStoredOwner() && strings.HasPrefix(options.IdempotencyKey, HTTPKeyPrefix) {
 		return AnyClient
 	}
-	return client
+	return options.Labels[ClientLabel]
+}
+
+// HasStoredOwner reports whether ClientLabel, or its absence, says who made a call with HTTPKeyPrefix. A database has fingerprints
+// only once all nodes of its service record clients.
+func (c *CallRecord) HasStoredOwner() bool {
+	options := c.GetOptions()
+	client, hasLabel := options.Labels[ClientLabel]
+	return client != AnyClient && (hasLabel || options.Fingerprint != 0)
 }
