@@ -49,8 +49,8 @@ func (n *Node) WatchStatus(ctx context.Context, id CallID) iter.Seq2[Status, err
 	return watchStatus(ctx, n.runtime.WaitForCall, id)
 }
 
-// Cancel commits a cancel request, like [Tx.Cancel], for a call of any instance of the node's service. If a failover hides
-// whether the request was committed, Cancel commits another. Its outcome then has StateCancelled without Stopped.
+// Cancel commits a cancel request, like [Tx.Cancel], for a call of any instance of the node's service. It continues through
+// failovers. After an error of ctx, or [ErrCommitUnknown], the request may have been committed.
 func (n *Node) Cancel(ctx context.Context, id CallID) (CancelID, error) {
 	return n.runtime.Cancel(ctx, id)
 }

@@ -60,11 +60,8 @@ func (q *Query[Req, Resp]) Handle(k *Kernel, handler func(ctx context.Context, t
 // Run asks the instance that owns routingKey, and returns its response or its handler's error. It tries again through a
 // failover or a restart, and returns context.DeadlineExceeded at the deadline of ctx, or after 5 seconds if ctx has none.
 //
-// Run waits for another process, so a transaction function of k cannot call it. A long handler can, preferably in a step.
+// Run waits for another process, so a transaction function cannot call it. A long handler can, preferably in a step.
 func (q *Query[Req, Resp]) Run(ctx context.Context, k *Kernel, routingKey string, request Req) (response Resp, err error) {
-	if err := k.engine.CheckOutsideTransaction(ctx); err != nil {
-		return response, err
-	}
 	return q.run(ctx, k.engine.Node, routingKey, request)
 }
 

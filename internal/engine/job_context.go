@@ -66,8 +66,8 @@ func GetCallInfo(ctx context.Context) (base.CallInfo, bool) {
 	return base.CallInfo{}, false
 }
 
-// markCompensation marks a call that is made by OnCompensate, OnAbort or one of their descendants.
-func markCompensation(ctx context.Context, request *protocol.CallRequest) {
+// MarkCompensation marks a call that is made by OnCompensate, OnAbort or one of their descendants.
+func MarkCompensation(ctx context.Context, request *protocol.CallRequest) {
 	job, ok := ctx.Value(jobContextKey{}).(*jobContext)
 	request.IsCompensation = ok && job.isCompensation
 	if ok && (job.kind == protocol.CompensateHook || job.kind == protocol.AbortHook) {

@@ -6,7 +6,8 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/base"
 )
 
-// A transaction function that waits for the writer would wait for itself. Two signs reveal one: its
+// A transaction function that waits for the writer would wait for itself. One that waits for another instance would
+// commit work there that its own failure does not discard, and the two writers could wait for each other. Two signs reveal one: its
 // context, which also covers the goroutines that it starts, and its stack, which covers a function
 // that uses some other context.
 
@@ -42,14 +43,19 @@ func (e *Engine) invokeOnWriter(tx *Tx, fn TxFunc) (err error) {
 	return err
 }
 
+// CheckOutsideTransaction returns CodeInTransaction if the caller is a transaction function of any engine.
+func CheckOutsideTransaction(ctx context.Context) error {
+	if tx, ok := ctx.Value(txContextKey{}).(*Tx); ok && !tx.ended.Load() || transactionMark.isOnStack() {
+		return errInTransaction
+	}
+	return nil
+}
+
+// checkOutsideTransaction is CheckOutsideTransaction for an operation that commits nothing of the application's. It can only
+// deadlock, for which the writer of e has to be in a transaction function.
 func (e *Engine) checkOutsideTransaction(ctx context.Context) error {
 	if e.stallMonitor.runningTx.Load() == nil {
 		return nil
 	}
-	tx, ok := ctx.Value(txContextKey{}).(*Tx)
-	hasOpenTx := ok && tx.engine == e && !tx.ended.Load()
-	if hasOpenTx || transactionMark.isOnStack() {
-		return errInTransaction
-	}
-	return nil
+	return CheckOutsideTransaction(ctx)
 }

@@ -75,6 +75,9 @@ func (e *Engine) Migrate(ctx context.Context, fn TxFunc) error {
 }
 
 func (e *Engine) submitUpdate(ctx context.Context, source Source, fn TxFunc, isMigration bool) error {
+	if err := CheckOutsideTransaction(ctx); err != nil {
+		return err
+	}
 	u := updatePool.Get()
 	u.change, u.class, u.source, u.engine, u.ctx, u.fn = u.run, classClient, source, e, ctx, fn
 	u.mayDetach, u.isMigration, u.startsBatch = true, isMigration, isMigration
@@ -201,12 +204,12 @@ func (tx *Tx) Call(ctx context.Context, request *protocol.CallRequest) (base.Cal
 		return base.CallID{}, err
 	}
 	tx.engine.interceptCall(ctx, request)
+	MarkCompensation(tx.context.Context, request)
 	return tx.CallWithoutInterceptor(request)
 }
 
-// CallWithoutInterceptor is Call for a request that has passed InterceptCall, in a transaction of Update.
+// CallWithoutInterceptor is Call for a request that has passed InterceptCall and MarkCompensation, in a transaction of Update.
 func (tx *Tx) CallWithoutInterceptor(request *protocol.CallRequest) (base.CallID, error) {
-	markCompensation(tx.context.Context, request)
 	tx.engine.batchBytes += len(request.Payload)
 	return tx.engine.machine.DraftCall(tx.draft, request)
 }
@@ -217,6 +220,11 @@ func (tx *Tx) Cancel(id base.CallID) (base.CancelID, error) {
 		return base.CancelID{}, err
 	}
 	return tx.engine.machine.DraftCancel(tx.draft, id)
+}
+
+// CancelWithToken is Cancel for a request that may be repeated with the same token. It must be the only cancel of an Update.
+func (tx *Tx) CancelWithToken(id base.CallID, token uint64) (base.CancelID, error) {
+	return tx.engine.machine.DraftCancelWithToken(tx.draft, id, token)
 }
 
 // ReadCall returns the call id as the transaction sees it.

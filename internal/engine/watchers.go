@@ -42,8 +42,7 @@ func (e *Engine) WaitForCall(
 	err := e.waitForOperation(ctx, &watcher.operation, func() {
 		e.post(notice(func() { e.removeWatcher(watcher, ctx.Err()) }))
 	})
-	// A final state never changes, but a later leader can have changed anything else (G4).
-	if err == nil && !watcher.call.State.IsFinal() && !watcher.isConfirmed || base.GetCode(err) == base.CodeUnknownCall {
+	if err == nil && !watcher.hasImmutableAnswer() && !watcher.isConfirmed || base.GetCode(err) == base.CodeUnknownCall {
 		err = cmp.Or(e.confirmLeadership(ctx), err)
 	}
 	if err != nil {
@@ -55,6 +54,21 @@ func (e *Engine) WaitForCall(
 		watcherPool.Put(watcher)
 	}
 	return err
+}
+
+// hasImmutableAnswer reports whether no later leader can have changed what w has read (G4). A final state never changes, but such a
+// call still gains cancel requests, and one that is not done its re-drive.
+func (w *callWatcher) hasImmutableAnswer() bool {
+	switch call := &w.call; {
+	case !call.State.IsFinal():
+		return false
+	case w.condition.Kind == record.WaitForResult:
+		return true
+	case w.condition.Kind == record.WaitForCancel:
+		return call.Summarize().HasCancel(w.condition.Cancel)
+	default:
+		return call.State == base.StateDone || !call.RedrivenAs.IsZero()
+	}
 }
 
 func (e *Engine) submitWatcher(ctx context.Context, watcher *callWatcher) error {

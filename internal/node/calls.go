@@ -23,12 +23,14 @@ const (
 // Submit commits call on the instance that owns its idempotency key, and returns a call with at least its id. With
 // awaitsResult, another node answers with the final state and the response of a call that ends soon, which saves a request.
 func (n *Node) Submit(ctx context.Context, call *protocol.CallRequest, awaitsResult bool) (engine.Call, error) {
-	if err := record.CheckSize("request", len(call.Payload), n.options.Limits.MaxPayloadBytes); err != nil {
+	if err := cmp.Or(
+		engine.CheckOutsideTransaction(ctx),
+		record.CheckSize("request", len(call.Payload), n.options.Limits.MaxPayloadBytes),
+		call.CheckRoutingKey(n.options.GetDirectory(), &n.options.Limits),
+	); err != nil {
 		return engine.Call{}, err
 	}
-	if err := call.CheckRoutingKey(n.options.GetDirectory(), &n.options.Limits); err != nil {
-		return engine.Call{}, err
-	}
+	engine.MarkCompensation(ctx, call)
 	engine.InterceptCall(ctx, n.options.Interceptor, call, n.logger.Debug)
 	service, shard := n.getService(), directory.GetShard(call.IdempotencyKey)
 	owner, hasOwner := n.options.GetDirectory().GetOwner(service.Name, shard)
@@ -48,11 +50,17 @@ func (n *Node) Submit(ctx context.Context, call *protocol.CallRequest, awaitsRes
 
 // Cancel commits a cancel request on the instance that made the call id.
 func (n *Node) Cancel(ctx context.Context, id base.CallID) (base.CancelID, error) {
+	if err := engine.CheckOutsideTransaction(ctx); err != nil {
+		return base.CancelID{}, err
+	}
 	owner, err := n.findOwner(ctx, id)
 	if err != nil {
 		return base.CancelID{}, err
 	}
-	answer, err := n.sendRequest(ctx, request{kind: kindCancel, instance: owner, callID: id})
+	n.mutex.Lock()
+	token := max(n.random.Uint64(), record.NoCancelToken+1)
+	n.mutex.Unlock()
+	answer, err := n.sendRequest(ctx, request{kind: kindCancel, instance: owner, callID: id, cancelToken: token})
 	return answer.cancelID, err
 }
 
@@ -60,6 +68,9 @@ func (n *Node) Cancel(ctx context.Context, id base.CallID) (base.CancelID, error
 func (n *Node) WaitForCall(
 	ctx context.Context, id base.CallID, payloads engine.Payloads, condition record.WaitCondition, read func(*engine.Call) error,
 ) error {
+	if err := engine.CheckOutsideTransaction(ctx); err != nil {
+		return err
+	}
 	if running, kernel := n.findLocalOwner(id); running != nil && kernel.queries.activeEngine.Load() == running {
 		// This copies neither a request nor the call. After an error of the engine, a request finds the next one.
 		hasRead := false
@@ -169,6 +180,17 @@ func (s *ownerSearch) addAnswer(instance string, err error) (isDone bool) {
 
 // executeRequest runs message on this node. An error has CodeMoved if another attempt may succeed.
 func (n *Node) executeRequest(ctx context.Context, message request) (answer response) {
+	switch now := n.scheduler.Now(); {
+	case message.kind == kindClock:
+		return response{clock: processTime{n.processID, now.Monotonic}}
+	case message.startTime == processTime{}:
+		message.call.ResolveTimeout(now.Wall)
+	case message.startTime.processID != n.processID:
+		return response{err: errRerouted}
+	default:
+		message.call.ShortenTimeout(max(now.Monotonic-message.startTime.monotonic, 0))
+		message.call.ResolveTimeout(now.Wall)
+	}
 	var running *engine.Engine
 	var kernel *Kernel
 	n.mutex.Lock()
@@ -179,6 +201,7 @@ func (n *Node) executeRequest(ctx context.Context, message request) (answer resp
 	if running == nil {
 		return response{err: errRerouted}
 	}
+	hooks := n.resolveSubmitterBuild(&message.call)
 	// A new database may replace a lost one, which has the keys and the calls.
 	err := kernel.waitUntilActive(ctx)
 	if err == nil {
@@ -191,7 +214,7 @@ func (n *Node) executeRequest(ctx context.Context, message request) (answer resp
 	if cause := running.Err(); isDamaged || cause != nil && errors.Is(err, cause) {
 		err = errRerouted
 	}
-	answer.err = err
+	answer.err, answer.resultHooks = err, hooks
 	return answer
 }
 
@@ -219,7 +242,7 @@ func executeOnEngine(ctx context.Context, running *engine.Engine, message *reque
 		})
 	case kindCancel:
 		err = running.Update(ctx, func(_ context.Context, tx *engine.Tx) (err error) {
-			answer.cancelID, err = tx.Cancel(message.callID)
+			answer.cancelID, err = tx.CancelWithToken(message.callID, message.cancelToken)
 			return err
 		})
 	case kindSignal:

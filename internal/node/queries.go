@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -81,7 +82,7 @@ func newQueryTable(n *Node) requestTable {
 
 // Query asks the instance that owns routingKey, and repeats that through failovers until its timeout.
 func (n *Node) Query(ctx context.Context, name base.MethodName, routingKey string, payload []byte) ([]byte, error) {
-	if err := base.ValidateKey("routing key", routingKey); err != nil {
+	if err := cmp.Or(engine.CheckOutsideTransaction(ctx), base.ValidateKey("routing key", routingKey)); err != nil {
 		return nil, err
 	}
 	if err := record.CheckSize("request", len(payload), n.options.Limits.MaxPayloadBytes); err != nil {

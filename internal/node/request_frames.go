@@ -25,6 +25,8 @@ const (
 	kindSignal
 	// kindQuery uses the method, routing key and payload of call.
 	kindQuery
+	// kindClock reads the clock of the node.
+	kindClock
 )
 
 // request is an operation on an instance that another node may run.
@@ -39,6 +41,10 @@ type request struct {
 	payloads  engine.Payloads
 	// awaitsResult lets the response to kindSubmit wait up to submitResultTimeout for the call's result.
 	awaitsResult bool
+	// startTime is when the timeout of call began. If it is unset, that begins at the arrival.
+	startTime processTime
+	// cancelToken is the same in every attempt of one kindCancel.
+	cancelToken uint64
 }
 
 type response struct {
@@ -46,6 +52,42 @@ type response struct {
 	// cancelID answers kindCancel. call answers kindRead, and kindSubmit with its id or its final state.
 	cancelID base.CancelID
 	call     engine.Call
+	// clock answers kindClock.
+	clock processTime
+	// resultHooks answers a kindSubmit whose SubmitterBuild is that of the receiver.
+	resultHooks resultHooks
+	// wasResent says that the request was sent more than once, so that this may not be its only execution. It is not encoded.
+	wasResent bool
+}
+
+// requestSuffix ends a request unless it is zero. A node that reads no record.DecisionFormat ignores it.
+type requestSuffix struct {
+	isCompensation, requiresResultHook bool
+	compensates                        base.CallID
+	startTime                          processTime
+	cancelToken, submitterBuild        uint64
+}
+
+func (s *requestSuffix) codeFields(c *binenc.Coder) {
+	c.Flags(&s.isCompensation, &s.requiresResultHook)
+	c.CallID(&s.compensates)
+	s.startTime.codeFields(c)
+	binenc.Uint(c, &s.cancelToken)
+	binenc.Fixed64(c, &s.submitterBuild)
+}
+
+func (t *processTime) codeFields(c *binenc.Coder) {
+	binenc.Uint(c, &t.processID)
+	binenc.Int(c, &t.monotonic)
+}
+
+func (r *request) getSuffix() requestSuffix {
+	return requestSuffix{r.call.IsCompensation, r.call.RequiresResultHook, r.call.Compensates, r.startTime, r.cancelToken, r.call.SubmitterBuild}
+}
+
+func (r *request) setSuffix(s requestSuffix) {
+	r.call.IsCompensation, r.call.RequiresResultHook, r.call.Compensates = s.isCompensation, s.requiresResultHook, s.compensates
+	r.startTime, r.cancelToken, r.call.SubmitterBuild = s.startTime, s.cancelToken, s.submitterBuild
 }
 
 func (r *request) codeFields(c *binenc.Coder) {
@@ -67,16 +109,22 @@ func (r *request) codeFields(c *binenc.Coder) {
 // encode appends the kind of a read's condition, or the header of the payload's envelope. A node of wire version 3 neither
 // sends nor reads them, and so answers a read with any revision from MinRevision on. awaitsResult and the fingerprints follow the
 // header, and an earlier node ignores them. They are left out where an empty header would make that node discard TrailerBytes.
+// A request with a payload has a suffix only if its receiver reads that.
 func (r *request) encode() []byte {
 	sent, encoder := *r, binenc.NewEncoder(nil)
 	legacy, header, trailerBytes := envelope.Split(r.call.Payload, base.PayloadBytesCeiling)
 	sent.call.Payload, sent.call.TrailerBytes = legacy, r.call.TrailerBytes+trailerBytes
+	suffix := r.getSuffix()
+	hasSuffix := suffix != requestSuffix{}
 	if sent.codeFields(&encoder); r.kind == kindRead {
 		sent.condition.CodeKind(&encoder)
-	} else if len(header) > 0 || (r.awaitsResult || len(r.call.Fingerprints) > 0) && sent.call.TrailerBytes == 0 {
+	} else if len(header) > 0 || hasSuffix || (r.awaitsResult || len(r.call.Fingerprints) > 0) && sent.call.TrailerBytes == 0 {
 		encoder.Bytes(&header)
 		encoder.Bool(&sent.awaitsResult)
 		binenc.Slice(&encoder, &sent.call.Fingerprints, binenc.Fixed64)
+		if hasSuffix {
+			suffix.codeFields(&encoder)
+		}
 	}
 	return encoder.Buffer()
 }
@@ -98,7 +146,13 @@ func decodeRequest(frame []byte) (message request, err error) {
 		if len(decoder.Buffer()) > 0 {
 			binenc.Slice(&decoder, &message.call.Fingerprints, binenc.Fixed64)
 		}
-		message.call.Payload, message.call.TrailerBytes = envelope.Join(message.call.Payload, header), 0
+		var suffix requestSuffix
+		if len(decoder.Buffer()) > 0 {
+			suffix.codeFields(&decoder)
+		}
+		if message.setSuffix(suffix); len(header) > 0 || suffix == (requestSuffix{}) {
+			message.call.Payload, message.call.TrailerBytes = envelope.Join(message.call.Payload, header), 0
+		}
 	}
 	return message, decoder.Err()
 }
@@ -138,12 +192,23 @@ type responseSuffix struct {
 	firstPayload []byte
 	// responseHeader is the header of the response's envelope.
 	responseHeader []byte
+	// A node that reads no record.DecisionFormat omits the remaining fields.
+	redrives, redrivenAs base.CallID
+	clock                processTime
+	resultHooks          resultHooks
 }
 
 func (s *responseSuffix) codeFields(c *binenc.Coder) {
 	binenc.String(c, &s.client)
 	c.Bytes(&s.firstPayload)
 	c.Bytes(&s.responseHeader)
+	if !c.IsDecoding() || len(c.Buffer()) > 0 {
+		c.CallID(&s.redrives)
+		c.CallID(&s.redrivenAs)
+		s.clock.codeFields(c)
+		c.Bool(&s.resultHooks.isKnown)
+		binenc.Slice(c, &s.resultHooks.methods, (*binenc.Coder).MethodName)
+	}
 }
 
 func (r *response) encode(id uint64) []byte {
@@ -152,6 +217,7 @@ func (r *response) encode(id uint64) []byte {
 		failure = base.Errorf(base.CodeStorageFailed, "%w", r.err)
 	}
 	sent, encoder, suffix := *r, binenc.NewEncoder(nil), responseSuffix{client: r.call.GetClient()}
+	suffix.redrives, suffix.redrivenAs, suffix.clock, suffix.resultHooks = r.call.GetOptions().Redrives, r.call.RedrivenAs, r.clock, r.resultHooks
 	sent.call.Response.Data, suffix.responseHeader, _ = envelope.Split(r.call.Response.Data, base.PayloadBytesCeiling)
 	sent.codeFields(&encoder, &id, &failure)
 	if conflict, isConflict := errors.AsType[*protocol.KeyConflictError](r.err); isConflict {
@@ -169,7 +235,8 @@ func decodeResponse(frame []byte) (id uint64, answer response, err error) {
 		suffix.codeFields(&decoder)
 	}
 	answer.call.Response.Data = envelope.Join(answer.call.Response.Data, suffix.responseHeader)
-	answer.call.Options = &record.CallOptions{Labels: map[string]string{record.ClientLabel: suffix.client}}
+	answer.call.Options = &record.CallOptions{Labels: map[string]string{record.ClientLabel: suffix.client}, Redrives: suffix.redrives}
+	answer.call.RedrivenAs, answer.clock, answer.resultHooks = suffix.redrivenAs, suffix.clock, suffix.resultHooks
 	if failure != nil {
 		if answer.err = failure; failure.Code == base.CodeIdempotencyConflict {
 			answer.err = protocol.NewKeyConflict(failure.Message, suffix.firstPayload)

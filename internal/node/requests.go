@@ -13,12 +13,7 @@ const (
 	// A request is repeated, with the same id, after a timeout that doubles.
 	minResendTimeout = 500 * time.Millisecond
 	maxResendTimeout = 30 * time.Second
-	// requestRetryDelay is the pause before a request goes to a node that has just refused it or could not be reached.
-	requestRetryDelay = 50 * time.Millisecond
 )
-
-// errRerouted ends one attempt of a request, which is then sent to the instance's current node.
-var errRerouted = base.Errorf(base.CodeMoved, "the request did not reach the node that runs the instance")
 
 // requestTable sends requests to the node that runs their instance, and serves those of other nodes. Every request
 // may be executed more than once. Node.mutex guards the table.
@@ -43,6 +38,9 @@ type requestTable struct {
 	usedInstances map[string]bool
 	// owners caches the instance of each epoch.
 	owners map[base.Epoch]string
+	// clocks holds the latest reading of each node's clock.
+	clocks      map[string]clockReading
+	resultHooks resultHooks
 }
 
 type pendingRequest struct {
@@ -65,47 +63,11 @@ func newRequestTable(n *Node, network base.Network) requestTable {
 		noteSilence: func(string) {},
 		node:        n, network: network, conns: map[string]base.Conn{},
 		pending: map[uint64]*pendingRequest{}, served: map[servedKey]context.CancelFunc{}, owners: map[base.Epoch]string{},
-		usedInstances: map[string]bool{},
+		usedInstances: map[string]bool{}, clocks: map[string]clockReading{},
 	}
 }
 
 func (t *requestTable) listen() error { return t.network.Listen("", t) }
-
-// sendRequest executes message wherever its instance runs, and repeats that across failovers until ctx ends.
-func (n *Node) sendRequest(ctx context.Context, message request) (response, error) {
-	for countedUntil := n.getTime(); ; {
-		var target leader
-		if err := n.waitUntil(ctx, &n.routeWaiters, func() bool {
-			if !n.requests.usedInstances[message.instance] {
-				n.requests.usedInstances[message.instance] = true
-				n.targets.addNeighbors(message.instance)
-			}
-			target = (*n.leaders.Load())[message.instance]
-			return target.isReady
-		}); err != nil {
-			return response{}, err
-		}
-		now := n.getTime()
-		message.call.ShortenTimeout(now - countedUntil)
-		countedUntil = now
-		var answer response
-		if target.node == n.options.Self.Name {
-			answer = n.executeRequest(ctx, message)
-		} else {
-			answer = n.requests.forward(ctx, message, target.node)
-		}
-		if code := base.GetCode(answer.err); code != base.CodeMoved && code != base.CodeCommitUnknown || ctx.Err() != nil {
-			return answer, answer.err
-		}
-		n.waitForOtherLeader(ctx, message.instance, target)
-	}
-}
-
-func (n *Node) waitForOtherLeader(ctx context.Context, instance string, previous leader) {
-	ctx, cancel := base.WithTimeout(ctx, n.scheduler, requestRetryDelay)
-	defer cancel()
-	_ = n.waitUntil(ctx, &n.routeWaiters, func() bool { return (*n.leaders.Load())[instance] != previous }) // The caller tries again either way.
-}
 
 // forward sends message to target, and returns its answer, or errRerouted once the instance has left that node.
 func (t *requestTable) forward(ctx context.Context, message request, target string) response {
@@ -118,7 +80,7 @@ func (t *requestTable) forward(ctx context.Context, message request, target stri
 	n.mutex.Unlock()
 	defer t.endRequest(message.id, pending)
 
-	for timeout, resendTime := minResendTimeout, time.Duration(0); ; {
+	for timeout, resendTime, wasResent := minResendTimeout, time.Duration(0), false; ; {
 		n.mutex.Lock()
 		answer, now := pending.answer, n.getTime()
 		if answer == nil && (n.isClosed || t.hasLeft(message.instance, target)) {
@@ -128,11 +90,13 @@ func (t *requestTable) forward(ctx context.Context, message request, target stri
 		if answer == nil && now >= resendTime {
 			if conn = t.findOrDial(target); resendTime != 0 {
 				t.noteSilence(target)
+				wasResent = true
 			}
 			resendTime, timeout = now+timeout, min(2*timeout, maxResendTimeout)
 		}
 		n.mutex.Unlock()
 		if answer != nil {
+			answer.wasResent = wasResent
 			return *answer
 		}
 		if conn != nil {

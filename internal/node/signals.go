@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
@@ -12,7 +13,7 @@ import (
 
 // SendSignal commits signal on the instance that made its call. It needs an idempotency key, since a failover repeats the request.
 func (n *Node) SendSignal(ctx context.Context, signal *protocol.SignalRequest) error {
-	if err := record.CheckSize("signal", len(signal.Payload), base.MaxSignalBytes); err != nil {
+	if err := cmp.Or(engine.CheckOutsideTransaction(ctx), record.CheckSize("signal", len(signal.Payload), base.MaxSignalBytes)); err != nil {
 		return err
 	}
 	owner, err := n.findOwner(ctx, signal.Call)

@@ -19,6 +19,25 @@ func (m *Machine) DraftCancel(draft *Draft, id base.CallID) (base.CancelID, erro
 	return base.CancelID{CallID: id, Number: record.CancelCount + 1, Token: draft.cancelToken}, nil
 }
 
+// DraftCancelWithToken is DraftCancel for the only cancel of draft, which may be repeated with the same token. Only the first request
+// of a call can stop it, so only that one stores token and is returned to a repetition. Any later two have the same outcome.
+func (m *Machine) DraftCancelWithToken(draft *Draft, id base.CallID, token uint64) (base.CancelID, error) {
+	first := base.CancelID{CallID: id, Number: decidingCancel, Token: token}
+	switch stored, err := m.ReadCall(draft, id); {
+	case err != nil:
+		return base.CancelID{}, err
+	case token == record.NoCancelToken:
+	case stored.Summarize().HasCancel(first):
+		return first, nil
+	case stored.CancelCount == 0:
+		// An earlier attempt with token may have been rolled back, so no other request may inherit it.
+		draft.cancelToken, draft.wasRolledBack = token, true
+		setDraftEntry(draft, &draft.cancels, id.Counter, 1)
+		return first, nil
+	}
+	return m.DraftCancel(draft, id)
+}
+
 // takeCancelToken returns a token that no discarded request has. Only applyCancels gives it back.
 func (m *Machine) takeCancelToken() (token uint64) {
 	token, m.cancelToken = m.cancelToken, record.NoCancelToken

@@ -1,0 +1,119 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/record"
+)
+
+// requestRetryDelay is the pause before a request goes to a node that has just refused it or could not be reached.
+const requestRetryDelay = 50 * time.Millisecond
+
+// errRerouted ends one attempt of a request, which is then sent to the instance's current node.
+var errRerouted = base.Errorf(base.CodeMoved, "the request did not reach the node that runs the instance")
+
+// conclusiveCodes prove that no attempt of a request has committed or will. An instance derives them from the request and from
+// confirmed state, after it has looked for the request's idempotency key.
+var conclusiveCodes = []base.Code{
+	base.CodeIdempotencyConflict, base.CodeCallFinished, base.CodeTooManySignals, base.CodeUnknownCall, base.CodeUnknownService,
+	base.CodeInvalidArgument, base.CodePayloadTooLarge,
+}
+
+// sendRequest executes message wherever its instance runs, and repeats that across failovers until ctx ends. It never returns
+// CodeMoved. Once an attempt may have committed, its error is that of ctx, or has CodeCommitUnknown or one of conclusiveCodes.
+func (n *Node) sendRequest(ctx context.Context, message request) (response, error) {
+	startTime, mayHaveCommitted := n.getTime(), false
+	for {
+		target, isCurrent, err := n.waitForTarget(ctx, &message)
+		if err != nil {
+			return response{}, convertRequestError(ctx, err, mayHaveCommitted)
+		}
+		var answer response
+		switch {
+		case target.node == n.options.Self.Name:
+			local := message
+			local.startTime = processTime{n.processID, startTime}
+			answer = n.executeRequest(ctx, local)
+		case message.kind == kindSubmit && isCurrent:
+			answer = n.forwardSubmit(ctx, message, target.node, startTime)
+		default:
+			sent := message
+			sent.call.ShortenTimeout(n.getTime() - startTime)
+			answer = n.requests.forward(ctx, sent, target.node)
+		}
+		code := base.GetCode(answer.err)
+		isRepeatable := code == base.CodeMoved || code == base.CodeCommitUnknown
+		mayHaveCommitted = mayHaveCommitted || message.kind != kindRead && (isRepeatable || answer.wasResent)
+		if !isRepeatable || ctx.Err() != nil {
+			return answer, convertRequestError(ctx, answer.err, mayHaveCommitted)
+		}
+		n.waitForOtherLeader(ctx, message.instance, target)
+	}
+}
+
+// convertRequestError keeps only the text of an err whose code would claim that nothing was committed.
+func convertRequestError(ctx context.Context, err error, mayHaveCommitted bool) error {
+	switch code := base.GetCode(err); {
+	case err == nil || code == base.CodeCommitUnknown || slices.Contains(conclusiveCodes, code):
+		return err
+	case code != base.CodeMoved && !mayHaveCommitted, code == "" && errors.Is(err, ctx.Err()):
+		return err
+	case ctx.Err() != nil:
+		return fmt.Errorf("%w; the latest attempt ended with %q", ctx.Err(), err.Error())
+	}
+	return base.Errorf(base.CodeCommitUnknown, "an earlier attempt of the request may have committed, and the latest ended with %q", err.Error())
+}
+
+// waitForTarget returns the node that runs the instance of message, and whether it reads a requestSuffix. A compensation waits for
+// such a node, since any other one would store it as an ordinary call, which a retry limit ends.
+func (n *Node) waitForTarget(ctx context.Context, message *request) (target leader, isCurrent bool, err error) {
+	hasWarned := false
+	err = n.waitUntil(ctx, &n.routeWaiters, func() bool {
+		if !n.requests.usedInstances[message.instance] {
+			n.requests.usedInstances[message.instance] = true
+			n.targets.addNeighbors(message.instance)
+		}
+		if target = (*n.leaders.Load())[message.instance]; !target.isReady || n.isClosed {
+			return false
+		}
+		m := n.members.byName[target.node]
+		isCurrent = target.node == n.options.Self.Name || m != nil && m.report.DatabaseFormat >= record.DecisionFormat
+		isSuitable := isCurrent || !message.call.IsCompensation
+		if !isSuitable && !hasWarned {
+			hasWarned = true
+			n.logger.Warn("a compensation is submitted only once its instance runs on an upgraded node",
+				"method", message.call.Method.String(), "instance", message.instance, "leader", target.node)
+		}
+		return isSuitable
+	})
+	return target, isCurrent, err
+}
+
+func (n *Node) waitForOtherLeader(ctx context.Context, instance string, previous leader) {
+	ctx, cancel := base.WithTimeout(ctx, n.scheduler, requestRetryDelay)
+	defer cancel()
+	_ = n.waitUntil(ctx, &n.routeWaiters, func() bool { return (*n.leaders.Load())[instance] != previous }) // The caller tries again either way.
+}
+
+// forwardSubmit adds what target cannot know to message: the hooks of this release, and when the application made the request.
+func (n *Node) forwardSubmit(ctx context.Context, message request, target string, startTime time.Duration) response {
+	n.describeResultHook(&message.call)
+	if message.call.HasTimeout() {
+		clock, err := n.getClock(ctx, message.instance, target)
+		if err != nil {
+			return response{err: err}
+		}
+		message.startTime = clock.convertTime(startTime)
+	}
+	answer := n.requests.forward(ctx, message, target)
+	n.adoptResultHooks(answer.resultHooks)
+	if base.GetCode(answer.err) == base.CodeMoved { // target may have restarted.
+		n.forgetClock(target)
+	}
+	return answer
+}

@@ -1,0 +1,46 @@
+package node
+
+import (
+	"context"
+	"reflect"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/protocol"
+)
+
+func TestSubmitCarriesEveryFieldOfItsCall(t *testing.T) {
+	sent := request{kind: kindSubmit, instance: "trucks.1", awaitsResult: true, startTime: processTime{1, -time.Second}, call: protocol.CallRequest{
+		Method: base.MethodName{Service: "trucks", Name: "book"}, Payload: []byte("payload"), TrailerBytes: 2, Fingerprints: []uint64{3},
+		RoutingKey: "routing", SameInstanceAs: base.CallID{Epoch: 1, Counter: 2}, IdempotencyKey: "idempotency", OrderingKey: "ordering",
+		Metadata: map[string]string{"a": "b"}, Labels: map[string]string{"c": "d"}, Start: protocol.NewAbsoluteTime(time.Unix(4, 0)),
+		Deadline: protocol.NewRelativeTime(time.Second), Detached: true, IsCompensation: true, Compensates: base.CallID{Epoch: 5, Counter: 6},
+		RequiresResultHook: true, SubmitterBuild: 7,
+	}}
+	for field, value := range reflect.ValueOf(sent.call).Fields() {
+		require.Equal(t, field.Name == "AllowsAnyInstance", value.IsZero(), "the sample must set field %s", field.Name)
+	}
+	received, err := decodeRequest(sent.encode())
+	require.NoError(t, err)
+	require.Equal(t, sent, received)
+}
+
+func TestNoErrorDeniesPossibleCommit(t *testing.T) {
+	ended, cancel := context.WithCancel(t.Context())
+	cancel()
+	for _, code := range []base.Code{base.CodeMoved, base.CodeStopped, base.CodeFenced, base.CodeDiskFull, base.CodeBacklogFull, base.CodeNotReady} {
+		cause := base.Errorf(code, "cause")
+		err := convertRequestError(t.Context(), cause, true)
+		require.Equal(t, base.CodeCommitUnknown, base.GetCode(err))
+		require.NotErrorIs(t, err, cause)
+		err = convertRequestError(ended, cause, true)
+		require.ErrorIs(t, err, context.Canceled)
+		require.NotErrorIs(t, err, cause)
+	}
+	refusal, conflict := base.Errorf(base.CodeBacklogFull, "cause"), base.Errorf(base.CodeIdempotencyConflict, "cause")
+	require.Same(t, refusal, convertRequestError(t.Context(), refusal, false))
+	require.Same(t, conflict, convertRequestError(t.Context(), conflict, true))
+}
