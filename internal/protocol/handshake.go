@@ -220,7 +220,7 @@ func (m *Machine) sendHello(s *session) {
 			MinVersion: wire.MinVersion, MaxVersion: wire.MaxVersion,
 			From: m.self.Name, To: s.peer.name,
 			Incarnation: m.meta.Incarnation, Predecessors: m.meta.Predecessors,
-			SeenIncarnation: seen.Incarnation, SeenPosition: seen.Position, SeenDrain: s.peer.getSeenDrain(),
+			SeenIncarnation: seen.Incarnation, SeenPosition: seen.Position, SeenDrain: m.getPresentedDrain(s.peer),
 			Retired:        s.peer.listRetiredIncarnations(),
 			Ready:          s.hello != nil && m.isReady(),
 			Claim:          s.hello != nil && m.fencing.IsClaimPending(s.peer.name),

@@ -12,7 +12,8 @@ import (
 // A peer stores the end of an instance's drain in their channel, so that the name can be used again:
 //
 //   - A new database of that name is accepted as the successor, since the old one left nothing open.
-//   - The old database is told when it has been removed from the directory and listed again, which ends its drain.
+//   - The old database is told when it has been removed from the directory and listed again, which ends its drain. Only a
+//     node that had the directory without it can tell: another node's directory may still be the earlier one.
 
 var errPeerListedAgain = errors.New("the drained peer is in the directory again")
 
@@ -20,12 +21,30 @@ var errPeerListedAgain = errors.New("the drained peer is in the directory again"
 func (m *Machine) storeDrainState(ch *channel, state wire.DrainState) {
 	if ch.Drain != state {
 		m.editChannel(ch)
-		ch.Drain = state
+		ch.Drain, ch.RemovedOnNode = state, ""
 		m.forceCommit()
 	}
 }
 
-// getSeenDrain returns the value of Hello.SeenDrain for p.
+// storeRemoval records that the directory of this node lacks the drained peer of ch.
+func (m *Machine) storeRemoval(ch *channel) {
+	m.storeDrainState(ch, wire.DrainedAndRemoved)
+	if ch.RemovedOnNode != m.node && m.hasFormat(record.DecisionFormat) {
+		m.editChannel(ch)
+		ch.RemovedOnNode = m.node
+		m.forceCommit()
+	}
+}
+
+// getPresentedDrain returns the value of Hello.SeenDrain for p.
+func (m *Machine) getPresentedDrain(p *peer) wire.DrainState {
+	if p.getLiveRecord().RemovedOnNode != m.node {
+		return min(p.getSeenDrain(), wire.Drained)
+	}
+	return p.getSeenDrain()
+}
+
+// getSeenDrain returns the stored state of the drain of p, unless a record is still open.
 func (p *peer) getSeenDrain() wire.DrainState {
 	if p.hasOpenRecords() {
 		return wire.NotDrained
@@ -43,8 +62,8 @@ func (m *Machine) checkListedPeers() {
 		switch _, isListed := m.directory.GetInstance(ch.Peer); {
 		case ch.Retired || ch.Drain == wire.NotDrained: // The peer's removal needs no record.
 		case !isListed:
-			m.storeDrainState(ch, wire.DrainedAndRemoved)
-		case ch.Drain == wire.DrainedAndRemoved:
+			m.storeRemoval(ch)
+		case ch.Drain == wire.DrainedAndRemoved && ch.RemovedOnNode == m.node:
 			if s := ch.peer.session; s != nil {
 				m.closeSession(s, errPeerListedAgain) // Only a Hello carries the state.
 			}

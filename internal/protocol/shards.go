@@ -19,6 +19,8 @@ type shardHandoff struct {
 	*handoff.Tracker
 	// listed has the shards that the directory assigns to the instance.
 	listed directory.ShardSet
+	// isOutdated says that listed is the stored assignment instead, because the node's directory is an earlier one.
+	isOutdated bool
 	// isNeeded is false until the first keyed call for the only instance of a service, which has all shards by default, and
 	// in a service of more than maxEagerInstances listed instances.
 	isNeeded bool
@@ -38,6 +40,7 @@ func (m *Machine) loadListedShards() {
 	h := &m.handoff
 	h.isScheduleOwner = m.loadScheduleOwner()
 	h.listed, h.isNeeded, h.hasNews = m.directory.GetShards(m.self.Name), h.isNeeded || isEager || h.isScheduleOwner, true
+	m.ignoreOutdatedAssignment()
 }
 
 func (m *Machine) hasFixedShards() bool {
@@ -71,8 +74,10 @@ func (m *Machine) hasAssignedShards() bool {
 	return m.meta.Shards.IsTracked && m.meta.Shards.Held == assigned && m.meta.Shards.Owned == assigned
 }
 
+func (m *Machine) canHandOff() bool { return m.started.Get() && m.isReady() && !m.stopping }
+
 func (m *Machine) isHandoffDue() bool {
-	return m.started.Get() && m.isReady() && !m.stopping && (m.handoff.hasNews || !m.handoff.timer.isArmed()) && !m.hasAssignedShards()
+	return m.canHandOff() && (m.handoff.hasNews || !m.handoff.timer.isArmed()) && !m.hasAssignedShards()
 }
 
 // scheduleHandoff causes another cycle if this one has made the handoff due.
@@ -84,6 +89,9 @@ func (m *Machine) scheduleHandoff() {
 
 func (m *Machine) advanceHandoff() {
 	h := &m.handoff
+	if m.canHandOff() {
+		m.storeAssignment()
+	}
 	if !m.isHandoffDue() {
 		return
 	}
@@ -107,6 +115,9 @@ func (m *Machine) advanceHandoff() {
 
 // describeHandoff says what keeps the instance from owning exactly its assigned shards, or returns "".
 func (m *Machine) describeHandoff() string {
+	if m.handoff.isOutdated {
+		return m.describeOutdatedAssignment()
+	}
 	if m.hasAssignedShards() {
 		return ""
 	}
