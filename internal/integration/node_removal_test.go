@@ -75,8 +75,16 @@ func TestShutdownNamesCopiesThatAnEmptyNodeStillLacks(t *testing.T) {
 			s := newLedgerService(t, 3, settings)
 			s.formService(0, 1, 2)
 			s.recordEntries(1)
-			require.NoError(t, s.shutDownNodes(s.ctx, 0)[0])
-			s.deleteDisk(0)
+			removeNode := func(index int) {
+				if err := s.shutDownNodes(s.ctx, index)[0]; settings.DNS == "" {
+					require.NoError(t, err)
+				} else { // DNS lists the node, so it keeps its vote.
+					requireReplicasNeeded(t, err)
+				}
+				require.Equal(t, 8, s.countReplicas(hasReplicaData), "both other nodes have every copy")
+				s.deleteDisk(index)
+			}
+			removeNode(0)
 			restoreWrites := s.startNodeWithFullDisk(0)
 			s.waitUntil("the empty node is known", func() bool {
 				return s.countReplicas(func(replica callkernel.ReplicaStats) bool { return !replica.HasData }) == 4
@@ -89,8 +97,7 @@ func TestShutdownNamesCopiesThatAnEmptyNodeStillLacks(t *testing.T) {
 			s.startNodes(1)
 			s.recordEntries(2)
 			defer time.AfterFunc(time.Second, restoreWrites).Stop()
-			require.NoError(t, s.shutDownNodes(s.ctx, 1)[0])
-			s.deleteDisk(1)
+			removeNode(1)
 			s.recordEntries(3)
 		})
 	}

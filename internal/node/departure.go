@@ -11,8 +11,12 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/replication"
 )
 
-// evacuationTimeout bounds the time for which Shutdown waits without one more of its replicas becoming dispensable.
-const evacuationTimeout = 5 * time.Minute
+const (
+	// evacuationTimeout bounds the time for which Shutdown waits without one more of its replicas becoming dispensable.
+	evacuationTimeout = 5 * time.Minute
+	// removalTimeout bounds its wait for the leaders' DNS answers to omit the node, as its own does.
+	removalTimeout = 20 * time.Second
+)
 
 // isLeavingForGood reports whether the node shuts down and may never return: it is from DNS, or its entry was removed.
 func (n *Node) isLeavingForGood() bool {
@@ -29,14 +33,14 @@ func (n *Node) isEvacuating() bool {
 // until it has exited, and its removal is then indistinguishable from a restart.
 func (n *Node) isRemoved() bool {
 	own, _ := n.record.FindNode(n.options.Self.Name)
-	return n.isLeavingForGood() && n.entries.wasListed && !n.isListed(own)
+	return n.isLeavingForGood() && n.isOmitted(own)
 }
 
 func (n *Node) hasTooFewNodes() bool { return len(n.targets.nodes) < n.targets.replicaCount }
 
 // listIrreplaceableNodes returns the nodes that leave while the service has too few others to take their copies. A removed node
 // must not stay a voter: it would block every start without a proof once its disk is gone. A departing one may be restarting,
-// and without its vote it could not complete a majority on its return.
+// and without its vote it could not complete a majority on its return. One DNS answer can be partial, so a removal needs this node's too.
 func (n *Node) listIrreplaceableNodes() (removed, departing []string) {
 	if !n.hasTooFewNodes() {
 		return nil, nil
@@ -44,7 +48,7 @@ func (n *Node) listIrreplaceableNodes() (removed, departing []string) {
 	for _, node := range n.record.ListNodes(membership.Leaving) {
 		switch m := n.members.findHeard(node.Name); {
 		case node.IsRestarting:
-		case m != nil && m.report.IsRemoved || node.Name == n.options.Self.Name && n.isRemoved():
+		case m != nil && m.report.IsRemoved && (n.getService().DNS == "" || n.isOmitted(node)), node.Name == n.options.Self.Name && n.isRemoved():
 			removed = append(removed, node.Name)
 		case n.isDepartureConfirmed(node):
 			departing = append(departing, node.Name)
@@ -56,8 +60,13 @@ func (n *Node) listIrreplaceableNodes() (removed, departing []string) {
 // isDepartureConfirmed reports whether a leaving node was seen to shut down, or this node's directory or DNS answer omits it too.
 // Otherwise only its own answer may have been partial, and its silence is then an ordinary crash.
 func (n *Node) isDepartureConfirmed(node membership.Node) bool {
-	m, hasListing := n.members.byName[node.Name], n.getService().DNS == "" || len(n.members.addresses) > 0
-	return m != nil && m.report.IsLeaving || hasListing && !n.isListed(node)
+	m := n.members.byName[node.Name]
+	return m != nil && m.report.IsLeaving || n.isOmitted(node)
+}
+
+// isOmitted reports whether this node has a directory or a DNS answer without node.
+func (n *Node) isOmitted(node membership.Node) bool {
+	return (n.getService().DNS == "" || len(n.members.addresses) > 0) && !n.isListed(node)
 }
 
 // replicaNeed says how an instance depends on the replica of a node that shuts down.
@@ -151,18 +160,28 @@ func (d departure) assessEvacuation(status replication.Status) (need replicaNeed
 	}
 	need.isNeeded = d.isLeavingForGood() && (status.IsJoint || 2*copyCount <= max(voterCount, d.getReplicaCount()))
 	stayingNodes := slices.DeleteFunc(slices.Clone(d.targets.orders[status.Instance]), func(node string) bool { return !d.isStaying(node) })
-	need.isChanging = d.targets.isOutdated || status.IsJoint || need.isNeeded && (isUninformed || d.hasJoiningNode) ||
+	hasSurplusVoter := voterCount > d.getReplicaCount() && copyCount > 0 && status.IsVoter // It stays until the new copies are verified.
+	need.isChanging = d.targets.isOutdated || status.IsJoint || hasSurplusVoter || need.isNeeded && (isUninformed || d.hasJoiningNode) ||
 		len(stayingNodes) >= d.getReplicaCount() || slices.ContainsFunc(d.targets.listPlacedNodes(status.Instance), func(node string) bool {
 		return d.isStaying(node) && !d.holdsVotingCopy(node, status)
 	})
-	// The copies suffice, but the group still counts on this vote. A leader of an older release would not give it up.
-	leader := d.running[status.Leader]
-	mustStopVoting := d.isRemoved() || d.isLeavingForGood() && !d.hasTooFewNodes()
-	if mustStopVoting && !need.isNeeded && status.IsVoter && (leader == nil || leader.report.RecordDigest != 0) {
-		need.isNeeded = true
-		need.isChanging = need.isChanging || !status.IsLeader || d.getTime()-d.departureTime < d.scaleTimeout(absenceTimeout)
+	// The copies suffice, but a start without a proof would wait for this voter.
+	if d.isLeavingForGood() && !need.isNeeded && status.IsVoter {
+		need.isNeeded, need.isChanging = true, need.isChanging || d.hasJoiningNode || d.awaitsDemotion(status)
 	}
 	return need
+}
+
+// awaitsDemotion reports whether the group can be expected to give up this node's vote.
+func (d departure) awaitsDemotion(status replication.Status) bool {
+	switch leader, elapsed := d.running[status.Leader], d.getTime()-d.departureTime; {
+	case leader != nil && leader.report.RecordDigest == 0: // It is of an older release.
+		return false
+	case d.hasTooFewNodes() && (!d.isRemoved() || d.getService().DNS != "" && elapsed >= d.scaleTimeout(removalTimeout)):
+		return false
+	default:
+		return !status.IsLeader || elapsed < d.scaleTimeout(absenceTimeout)
+	}
 }
 
 // assessRestart presumes that a silent member returns with its copy, as this node will. Only a running node is known to lack one.
@@ -231,6 +250,10 @@ func (n *Node) hasRunningMajority(status replication.Status) bool {
 	return 2*runningCount > voterCount
 }
 
+func (n *Node) hasNeededReplica() bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(n.assessReplicas())), func(need replicaNeed) bool { return need.isNeeded })
+}
+
 // checkReplicasAreDispensable returns CodeReplicasNeeded if an instance depends on this node's disk.
 func (n *Node) checkReplicasAreDispensable() error {
 	needs := n.assessReplicas()
@@ -242,6 +265,6 @@ func (n *Node) checkReplicasAreDispensable() error {
 		return nil
 	}
 	return base.Errorf(base.CodeReplicasNeeded, "node %s has shut down, but the remaining nodes cannot do without its copies of %s; "+
-		"keep %s, and start the node again until other nodes have those copies, or until every directory sets fewer replicas",
+		"keep %s, and start the node again; before you remove it, add a node, set fewer replicas in every directory, or take it out of DNS",
 		n.options.Self.Name, formatNames(slices.Sorted(maps.Keys(needs))), n.getReplicaDirectory())
 }

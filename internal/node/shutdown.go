@@ -42,11 +42,10 @@ func (n *Node) Shutdown(ctx context.Context) error { return n.shutDown(ctx, fals
 func (n *Node) ShutdownForRestart(ctx context.Context) error { return n.shutDown(ctx, true) }
 
 func (n *Node) shutDown(ctx context.Context, isRestarting bool) error {
-	var isExpectedBack bool
 	n.update(func() {
 		n.shutdownCount, n.isLeaving, n.isDeparting, n.isRestarting = n.shutdownCount+1, true, true, isRestarting
 		n.departureTime = n.getTime()
-		if isExpectedBack = !n.isClosing && !n.isLeavingForGood(); !n.isClosing {
+		if !n.isClosing {
 			n.reconcile() // The waits below need the node's new entry, and the placement that follows from it.
 		}
 	})
@@ -61,7 +60,11 @@ func (n *Node) shutDown(ctx context.Context, isRestarting bool) error {
 		return isAlone() || !slices.ContainsFunc(n.replicas.ListStatuses(), func(s replication.Status) bool { return s.IsLeader && s.HasQuorum })
 	})
 	// If this node does not return, a silent voter that does is the instance's only way to a majority.
-	if replicas := n.getReplicas(); replicas != nil && isExpectedBack {
+	var mustReturn bool
+	n.update(func() {
+		mustReturn = !n.isClosing && (!n.isLeavingForGood() || ctx.Err() == nil && n.hasNeededReplica())
+	})
+	if replicas := n.getReplicas(); replicas != nil && mustReturn {
 		replicas.PrepareShutdown(ctx)
 	}
 	var neededErr error

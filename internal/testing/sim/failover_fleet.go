@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/gulmarfreight/callkernel"
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/directory"
 	"github.com/gulmarfreight/callkernel/internal/testing/checker"
 	"github.com/gulmarfreight/callkernel/internal/testing/netfault"
 	"github.com/gulmarfreight/callkernel/internal/testing/sim/cluster"
@@ -130,7 +132,8 @@ func (f *fleet) shutDownNode(m *machine, process *cluster.Process) error {
 		m.Tracef("Shutdown returns %v", err)
 		m.shutdownErr = err
 	}
-	if f.hasOrchestrator || f.hasOverlappingFaults && base.GetCode(err) == base.CodeReplicasNeeded { // It restarts with its disk.
+	keepsVote := f.trucks.DNS != "" && len(f.listDNSHosts()) <= cmp.Or(f.trucks.Replicas, directory.DefaultReplicas)
+	if f.hasOrchestrator || (f.hasOverlappingFaults || keepsVote) && base.GetCode(err) == base.CodeReplicasNeeded { // It restarts with its disk.
 		return nil
 	}
 	return err

@@ -135,6 +135,10 @@ func (o *orchestrator) removeDiscoveredNode(m *machine) (err error) {
 		o.Counters["shutdown_kept_disk"]++
 		m.Start()
 		o.Sleep(maxPropagationDelay)
+		if m.isInDNS && len(o.listNodes()) <= o.monitor.replicaCount { // It keeps its vote for as long as DNS lists it.
+			o.unpublishNodes(m)
+			o.Sleep(maxPropagationDelay)
+		}
 	}
 	return fmt.Errorf("liveness: %s cannot leave: %w", m.Name, err)
 }
