@@ -29,6 +29,9 @@ type recordFrame struct {
 type recordCopy struct {
 	membership.Record
 	digest, savedDigest uint64
+	// base is the record that was loaded, or the latest one at which no sole voter waited (sole_voter.go).
+	base       membership.Record
+	baseDigest uint64
 	// frame is Record, encoded as a recordFrame.
 	frame    []byte
 	isSaving bool
@@ -108,7 +111,7 @@ func (n *Node) loadRecord() error {
 	}
 	n.update(func() {
 		n.setRecord(stored.Record)
-		n.record.savedDigest = n.record.digest
+		n.record.savedDigest, n.record.base, n.record.baseDigest = n.record.digest, n.record.Record, n.record.digest
 		n.mux.SetDeployment(n.record.Deployment)
 	})
 	return nil
@@ -116,7 +119,8 @@ func (n *Node) loadRecord() error {
 
 func (n *Node) saveRecord() {
 	record := &n.record
-	if record.isSaving || record.digest == record.savedDigest || record.Formation == membership.Unformed || n.getTime() < record.nextSaveTime {
+	if record.isSaving || record.digest == record.savedDigest || record.Formation == membership.Unformed || n.getTime() < record.nextSaveTime ||
+		n.awaitsDepartedNode() {
 		return
 	}
 	record.isSaving = true
@@ -260,6 +264,7 @@ func (n *Node) reconcileRecord(isTick bool) {
 		n.updateEntriesOfOlderNodes()
 		n.detectDeadNodes()
 	}
+	n.updateBaseRecord()
 	n.saveRecord()
 }
 

@@ -33,6 +33,8 @@ type targetCache struct {
 	placementInput
 	// orders holds, for each instance, its placed nodes and then a few others.
 	orders map[string][]string
+	// ownOrder is the order of the instance that has the node's name, also while that has a single copy.
+	ownOrder []string
 	// placedInstances lists the instances that have this node among their placed ones.
 	placedInstances []string
 	// neighbors holds the nodes in the orders that include this node, and in those of the instances that it has sent requests to.
@@ -102,6 +104,7 @@ func (n *Node) computeOrders(service directory.Service) {
 	cache, self := &n.targets, n.options.Self.Name
 	cache.placementInput, cache.isOutdated, cache.snapshot, cache.neighbors = cache.next, false, nil, map[string]bool{}
 	cache.orders = placement.Compute(cache.instances, cache.nodes, cache.replicaCount)
+	cache.ownOrder = cache.orders[self]
 	for _, name := range cache.instances {
 		if service.Instances == 0 && cache.replicaCount == 1 {
 			cache.orders[name] = []string{name} // The single copy of a listed instance belongs to its node.
@@ -143,7 +146,7 @@ func (n *Node) publishPlacements() {
 	removed, departing := n.listIrreplaceableNodes()
 	crashed, hasBrokenLink := n.listCrashedNodes(), len(n.health.brokenLinks) > 0
 	for _, name := range names {
-		_, isHeld := n.statuses[name]
+		status, isHeld := n.statuses[name]
 		extraNode := n.chooseExtraNode(name)
 		if !isNew && !isHeld && !cache.isAdjusted[name] && extraNode == "" && name != n.options.Self.Name {
 			continue
@@ -155,6 +158,9 @@ func (n *Node) publishPlacements() {
 		if isHeld { // Only a leader reads these, so a fault causes no work for the other instances of the service.
 			next.RemovedNodes, next.DepartingNodes, next.CrashedNodes, next.HasBrokenLink = removed, departing, crashed, hasBrokenLink
 		}
+		if status.IsUnconfirmedSoleVoter {
+			next.PossibleVoters, next.RequiredAnswerCount = n.listPossibleVoters(name)
+		}
 		if name == n.options.Self.Name {
 			next.SingleCopyNodes = slices.DeleteFunc(slices.Clone(next.Nodes), func(node string) bool {
 				m := n.members.findHeard(node)
@@ -162,7 +168,7 @@ func (n *Node) publishPlacements() {
 			})
 		}
 		isAdjusted := next.HasBrokenLink || !slices.Equal(next.Nodes, cache.orders[name]) ||
-			len(next.SingleCopyNodes)+len(next.RemovedNodes)+len(next.DepartingNodes)+len(next.CrashedNodes) > 0
+			len(next.SingleCopyNodes)+len(next.RemovedNodes)+len(next.DepartingNodes)+len(next.CrashedNodes)+len(next.PossibleVoters) > 0
 		if isNew || isAdjusted || cache.isAdjusted[name] {
 			cache.isAdjusted[name] = isAdjusted
 			n.replicas.SetPlacement(name, next)

@@ -100,6 +100,10 @@ type Placement struct {
 	CrashedNodes []string
 	// SingleCopyNodes are those of Nodes that are running without replication. They answer no query, and have no replica.
 	SingleCopyNodes []string
+	// PossibleVoters are the nodes to which the group of a sole voter may have grown. Without a restart proof, that replica waits until
+	// RequiredAnswerCount of them have answered.
+	PossibleVoters      []string
+	RequiredAnswerCount int
 	// HasBrokenLink says that this node cannot reach a peer that others reach. Calls wait for its transfer, whose backoff then does not grow.
 	HasBrokenLink bool
 }

@@ -31,6 +31,7 @@ func (n *Node) handleGroupMessage(p *peer, m *message) {
 	case !g.admitSender(p, m):
 	case m.Kind == kindRaft:
 		g.handleRaftMessage(p, m)
+	case m.Kind == kindSnapshotPiece && g.followsForkedLeader():
 	case m.Kind == kindSnapshotPiece:
 		g.handleSnapshotPiece(p, m.Piece)
 	case g.leadership != nil && m.Report.Term == g.Term:
@@ -102,11 +103,11 @@ func (g *group) handleLeaderMessage(p *peer, m *raftpb.Message, extension heartb
 		if *m.Commit = 0; g.log.contains(position{m.GetTerm(), index}) {
 			*m.Commit = index
 		}
-	case !g.canAcceptEntries():
+	case !g.canAcceptEntries() || g.followsForkedLeader():
 		return
 	case g.conflictsWithCommittedEntries(m):
-		g.logWarning("the leader's log differs from committed entries of this replica", "leader", p.name)
-		g.forgetGroup(p.name)
+		g.fork.leaderTerm = m.GetTerm()
+		g.recordFork(p)
 		return
 	case m.GetIndex() < g.commitIndex && g.commitIndex < m.GetIndex()+uint64(len(m.GetEntries())):
 		// Raft would drop the whole message, and the leader would notice that only with a later heartbeat.
@@ -158,6 +159,10 @@ func (g *group) sendReport() {
 		Term: g.Term, Last: g.log.getLast(), CommitIndex: g.commitIndex, HasData: g.HasData, CanRun: g.canRun(),
 		Timeout: g.node.getTimeouts(nil).congestion, HasProof: g.node.log.hasRestartProof(), IsStopping: g.node.isStopping,
 		IsUnverified: !g.isUsable, Silences: g.silentMembers.listSilences(g.node.interpolateClock()),
+	}
+	if g.followsForkedLeader() { // The leader then finds that it lacks this entry.
+		state.Last = g.log.getPosition(g.commitIndex)
+		g.recordFork(g.leader)
 	}
 	if i := g.installation; i != nil {
 		state.StreamID, state.PieceCount, state.IsWriting, state.HasFailed = i.streamID, i.writtenCount, len(i.pieces) > 0, i.hasFailed

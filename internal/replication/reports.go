@@ -58,6 +58,10 @@ func (l *leadership) handleReport(p *peer, received report) {
 	if f == nil {
 		return
 	}
+	if l.lacksCommittedEntry(received) {
+		l.recordFork(p)
+		return
+	}
 	isMatchUnknown := f.report.Term == 0 || f.needsSnapshot || f.matchIndex < l.log.base.Index
 	f.report, p.reportedTimeout = received, received.Timeout
 	f.recordResponse(l.node.clock)

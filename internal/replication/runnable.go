@@ -14,6 +14,7 @@ const (
 	noObstacle       obstacle = ""
 	obstacleNoData   obstacle = "its replica waits for a snapshot"
 	obstacleFailure  obstacle = "its replica cannot be used"
+	obstacleFork     obstacle = "its replicas have two histories"
 	obstacleWriter   obstacle = "its previous kernel has not closed the database"
 	obstacleReader   obstacle = "a backup, a View or another program is reading its replica"
 	obstacleRecovery obstacle = "its replica is being recovered"
@@ -29,6 +30,8 @@ func (g *group) findObstacle() obstacle {
 		return obstacleNoData
 	case g.databaseErr != nil:
 		return obstacleFailure
+	case g.isForked():
+		return obstacleFork
 	case g.writer != nil && g.writer.err != nil:
 		return obstacleWriter
 	case g.writer != nil:
@@ -83,7 +86,7 @@ func (g *group) describeFitness(status *Status) {
 	own, _ := g.Configuration.findMember(n.options.Name)
 	isBelowFloor := g.log.getLast().isBefore(g.Floor)
 	status.Obstacle, status.IsVoter = string(g.findObstacle()), own.IsVoter
-	status.HasLocalFault = n.log.err != nil || g.databaseErr != nil || g.conflict != "" && strings.HasPrefix(status.Problem, g.conflict)
+	status.HasLocalFault = n.log.err != nil || g.databaseErr != nil || g.isForked() || g.conflict != "" && strings.HasPrefix(status.Problem, g.conflict)
 	status.NeedsForce = isBelowFloor && own.IsVoter || g.confirmation != nil && len(g.listMissingVoters()) == 0 && !g.hasTrustworthyReplies()
 	// A reader delays only the database, which the log can restore.
 	isRecovered := g.isUsable || g.canFinishRecovery && (g.isBusy || n.clock-g.appliedAt <= n.getTimeouts(nil).congestion)

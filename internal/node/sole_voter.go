@@ -1,0 +1,60 @@
+package node
+
+import (
+	"slices"
+
+	"github.com/gulmarfreight/callkernel/internal/directory"
+	"github.com/gulmarfreight/callkernel/internal/membership"
+)
+
+// The disk of a sole voter without a restart proof can be an image from before its group grew, onto any nodes. The nodes that it
+// reaches in a partition declare the others dead and get their placement, so neither the placement nor the present record says whom to ask.
+
+func hasDeparted(node membership.Node) bool {
+	return node.State == membership.Dead || node.State == membership.Leaving
+}
+
+// updateBaseRecord follows the record for as long as no sole voter waits.
+func (n *Node) updateBaseRecord() {
+	for _, status := range n.statuses {
+		if status.IsUnconfirmedSoleVoter {
+			return
+		}
+	}
+	n.record.base, n.record.baseDigest = n.record.Record, n.record.digest
+}
+
+func (n *Node) hasDepartedSinceBase(node membership.Node) bool {
+	before, _ := n.record.base.FindNode(node.Name)
+	return hasDeparted(node) && !hasDeparted(before)
+}
+
+// awaitsDepartedNode reports whether the next process, if it loaded the present record, would ask too few nodes.
+func (n *Node) awaitsDepartedNode() bool {
+	return n.record.baseDigest != n.record.digest && slices.ContainsFunc(n.record.Nodes, n.hasDepartedSinceBase)
+}
+
+// listPossibleVoters returns the other nodes to which the group of instance may have grown, and how many of them include a voter for certain.
+func (n *Node) listPossibleVoters(instance string) (names []string, requiredCount int) {
+	service, replicaCount := n.getService(), max(n.targets.replicaCount, n.getReplicaCount())
+	order := n.targets.orders[instance]
+	if replicaCount == 1 {
+		order = n.targets.ownOrder[:min(len(n.targets.ownOrder), directory.DefaultReplicas)]
+	}
+	for _, node := range n.record.Nodes {
+		isPossible := n.isListed(node) && (service.Instances > 0 || slices.Contains(order, node.Name))
+		if service.DNS != "" {
+			isPossible = !hasDeparted(node) || n.hasDepartedSinceBase(node)
+		}
+		if isPossible && node.Name != n.options.Self.Name {
+			names = append(names, node.Name)
+		}
+	}
+	switch {
+	case replicaCount == 1 && slices.ContainsFunc(n.members.listResponding(), func(m *member) bool { return m.isMerged }):
+		return nil, 0 // That node's record would have the higher count.
+	case replicaCount == 2 || len(names) < 2:
+		return names, len(names)
+	}
+	return names, len(names) - 1
+}

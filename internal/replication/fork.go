@@ -1,0 +1,44 @@
+package replication
+
+import (
+	"fmt"
+	"time"
+)
+
+var errForked = fmt.Errorf("%w: another replica has a different history", ErrNotCommitted)
+
+// forkEvidence says that a peer of the same lineage has committed entries that this replica's history lacks. Both histories can have
+// confirmed commits, so neither replaces the other, and neither runs until an operator has chosen. Each heartbeat renews the evidence.
+type forkEvidence struct {
+	peer      string
+	expiresAt time.Duration
+	// leaderTerm is the term in which peer, as the leader, has sent entries that conflict with committed ones, or 0.
+	leaderTerm uint64
+}
+
+func (g *group) isForked() bool { return g.node.clock < g.fork.expiresAt }
+
+func (g *group) recordFork(p *peer) {
+	wasForked := g.isForked()
+	if g.fork.peer, g.fork.expiresAt = p.name, g.node.clock+g.node.limits.DemotionTimeout; wasForked {
+		return
+	}
+	g.node.options.Logger.Error("the instance stops, because its replicas have two histories", "replica", g.instance, "peer", p.name)
+	g.abandonWriter(errForked)
+	g.node.options.Notify()
+}
+
+// followsForkedLeader reports whether the leader of the present term has another history.
+func (g *group) followsForkedLeader() bool { return g.fork.leaderTerm == g.Term && g.Term != 0 }
+
+// lacksCommittedEntry reports whether the sender of received has committed an entry that the leader's log does not have.
+func (l *leadership) lacksCommittedEntry(received report) bool {
+	last := received.Last
+	return received.HasData && (received.CommitIndex > l.log.getLastIndex() ||
+		l.log.base.Index <= last.Index && last.Index <= received.CommitIndex && !l.log.contains(last))
+}
+
+func (g *group) describeFork() string {
+	return fmt.Sprintf("Node %s has a replica from another deployment or history, and each of the two has commits that the other lacks. "+
+		"Back up both, choose one, and give the nodes of the other one empty disks.", g.fork.peer)
+}
