@@ -1,11 +1,12 @@
 package sim
 
 import (
-	"cmp"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
+
+	"github.com/gulmarfreight/callkernel"
 )
 
 // The node cannot tell that its Shutdown is for a restart, and the service has no node to spare.
@@ -15,9 +16,7 @@ func TestDiscoveredNodeCompletesMajorityAfterShutdown(t *testing.T) {
 		trucks.Replicas = nodeCount
 		assert.Empty(t, runOperatorScript(uint64(seed), trucks, nodeCount, func(o *orchestrator) error {
 			restarted := o.machines[seed]
-			if err := o.stopNode(restarted); err != nil {
-				return err
-			}
+			assert.ErrorIs(t, o.stopNode(restarted), callkernel.ErrReplicasNeeded)
 			o.Sleep(5 * time.Second)
 			for offset := range nodeCount / 2 {
 				killNode(o.machines[(seed+1+offset)%nodeCount])
@@ -33,11 +32,13 @@ func TestRebootAfterScaleBelowReplicasNeedsNoOperator(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			assert.Empty(t, runOperatorScript(1, discoveredTrucks, 3, func(o *orchestrator) error {
 				removed, rebooted := o.machines[0], o.machines[1]
+				var expectedErr error = callkernel.ErrReplicasNeeded
 				if isUnpublishedFirst {
-					removed.isInDNS = false
+					removed.isInDNS, expectedErr = false, nil
 					o.Sleep(2500 * time.Millisecond) // The node repeats its lookup.
 				}
-				if err := cmp.Or(o.stopNode(removed), o.deleteDisk(removed, o.Elapsed())); err != nil {
+				assert.ErrorIs(t, o.stopNode(removed), expectedErr)
+				if err := o.deleteDisk(removed, o.Elapsed()); err != nil {
 					return err
 				}
 				if removed.isInDNS = false; !isUnpublishedFirst {
