@@ -47,6 +47,10 @@ func (db *DB) Commit() error {
 	if db.err != nil || !db.inTransaction {
 		return db.err
 	}
+	if err := db.writer.FlushTemporaryTables(); err != nil {
+		return db.recordFailure(err)
+	}
+	durableCount := db.layer.DurableCommitCount
 	err := db.writer.exec("COMMIT")
 	switch {
 	case err == nil:
@@ -57,10 +61,12 @@ func (db *DB) Commit() error {
 		}
 	case db.hasUnfinishedCommit():
 		err = base.Errorf(base.CodeSyncFailed, "the commit is replicated, but this replica could not store it: %w", err)
+	case db.layer.DurableCommitCount != durableCount:
+		err = base.Errorf(base.CodeSyncFailed, "the commit is durable, but SQLite could not finish it: %w", err)
+	case sqlite.IsStatementFailure(err), sqlite.IsInconsistency(err): // A virtual table runs statements in its commit.
+		err = base.Errorf(base.CodeTransactionAborted, "SQLite refused the commit: %w", err)
 	case sqlite.GetClass(err) == sqlite.ClassCorrupt: // A read has failed before the commit frame.
-	case sqlite.GetClass(err) == sqlite.ClassFull:
-		// The frame that marks the commit is the last write, so it is incomplete.
-		db.checkpointer.requestCheckpoint()
+	case sqlite.GetClass(err) == sqlite.ClassFull: // The frame that marks the commit is incomplete.
 	default:
 		err = base.Errorf(base.CodeSyncFailed, "the outcome of the commit is unknown until the database is reopened: %w", err)
 	}
@@ -179,8 +185,12 @@ func (db *DB) endIsolation(keepChanges bool) error {
 // checkApplicationError sets Err if the failure of an application's statement affects more than
 // that statement. It returns the error for the application.
 func (db *DB) checkApplicationError(err error) error {
+	// The transaction has the write lock, so no other program can cause ClassBusy.
 	switch {
-	case !sqlite.IsStatementFailure(err):
+	case sqlite.IsInconsistency(err): // SQLite refuses all further writes of the transaction.
+		return db.recordFailure(base.Errorf(base.CodeTransactionAborted,
+			"a statement found rows that contradict each other, as after a change of the rows that an open query reads: %w", err))
+	case !sqlite.IsStatementFailure(err) && sqlite.GetClass(err) != sqlite.ClassBusy:
 		return db.recordFailure(err)
 	case db.inTransaction && !db.writer.InTransaction():
 		return db.recordFailure(base.Errorf(base.CodeTransactionAborted, "a statement rolled back the whole transaction: %w", err))
@@ -192,7 +202,9 @@ func (db *DB) checkApplicationError(err error) error {
 // recordFailure sets Err to err unless it is set or err is nil, and returns Err.
 func (db *DB) recordFailure(err error) error {
 	if err != nil && db.err == nil {
-		db.err = classifyError(err)
+		if db.err = classifyError(err); base.GetCode(db.err) == base.CodeDiskFull && db.inTransaction {
+			db.checkpointer.requestCheckpoint()
+		}
 		if db.fatalErr == nil && !isRecoverable(base.GetCode(db.err)) {
 			db.fatalErr = db.err
 		}

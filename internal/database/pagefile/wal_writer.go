@@ -135,6 +135,7 @@ func (w *walWriter) commitWithSync() error {
 	if err := w.layer.syncFile(w.File); err != nil {
 		return err
 	}
+	w.layer.DurableCommitCount++
 	end := w.getCommitEnd()
 	marker := buildSyncMarker(w.commit.getSalt(), getFrameIndex(end, w.pageBytes))
 	_ = writeAt(w.File, marker[:], end) // The commit is durable. Without the marker, damage to it looks like a torn write.
@@ -180,6 +181,7 @@ func (w *walWriter) commitThroughHook(capture *Capture) error {
 		capture.clearCache()
 		return err
 	}
+	w.layer.DurableCommitCount++
 	offset := w.commitOffset
 	w.commitOffset, w.layer.pageCount = 0, w.commit.getCommittedPageCount()
 	for waited := time.Duration(0); ; waited += fullDiskInterval {

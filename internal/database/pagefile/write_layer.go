@@ -33,6 +33,8 @@ type WriteLayer struct {
 	pageCount uint32
 	// SyncCount counts the syncs of both files.
 	SyncCount uint64
+	// DurableCommitCount counts the commits that are synced or that the hook has accepted, whatever SQLite reports afterwards.
+	DurableCommitCount uint64
 	// transactionBytes is about what the latest transaction has written to the WAL.
 	transactionBytes int64
 	// remainingBytes is the size of the pages that may still enter the WAL, unless limitErr is nil.

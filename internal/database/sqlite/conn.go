@@ -34,9 +34,10 @@ type Conn struct {
 	database *file
 	index    indexState
 	// fileErr is the cause of the latest failure of a file, which SQLite knows only by its code.
-	fileErr        *Error
-	temporaryName  uintptr
-	transferBuffer buffer
+	fileErr         *Error
+	temporaryName   uintptr
+	temporarySchema uintptr
+	transferBuffer  buffer
 	// ownedBuffers are freed after the files are closed.
 	ownedBuffers        []buffer
 	isPinned, isClosing bool

@@ -104,6 +104,13 @@ func IsStatementFailure(err error) bool {
 	return class == ClassOther || class == ClassFull && !pagefile.IsDiskFull(err)
 }
 
+// IsInconsistency reports whether SQLite has found a contradiction in pages that all match their checksums. Statements can
+// cause that in an intact file, such as by deleting the row that a running join is about to read.
+func IsInconsistency(err error) bool {
+	failure, ok := errors.AsType[*Error](err)
+	return ok && failure.cause == nil && GetClass(failure) == ClassCorrupt
+}
+
 // checkCode converts the result of a function that leaves no message on the connection.
 func checkCode(tls *libc.TLS, code int32) error {
 	if code == sqlite3.SQLITE_OK {

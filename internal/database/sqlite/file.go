@@ -64,6 +64,8 @@ func (c *Conn) wrapFile(address uintptr, flags int32) error {
 		f.outer = outer
 	case flags&sqlite3.SQLITE_OPEN_WAL != 0:
 		f.outer = c.options.Hooks.WrapFile(f, c.options.Path+"-wal")
+	case flags&sqlite3.SQLITE_OPEN_TEMP_DB != 0:
+		f.outer = c.options.Hooks.WrapFile(f, c.options.Path+"-temp")
 	}
 	return nil
 }
