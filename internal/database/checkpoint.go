@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/gulmarfreight/callkernel/internal/database/pagefile"
 	"github.com/gulmarfreight/callkernel/internal/database/sqlite"
 )
 
@@ -33,6 +34,7 @@ type checkpointer struct {
 	isReplica bool
 	conn      *connection
 	readers   *readerPool
+	expected  pagefile.ExpectedChecksums
 	// copier is nil until the first large commit, and hasLargeCommit is set until the WAL restarts.
 	copier                       *walCopier
 	canUseCopier, hasLargeCommit bool
@@ -130,7 +132,7 @@ func (c *checkpointer) maintain() error {
 // startCopy reports false if the writer has to make the checkpoint, which then meets any lasting error itself.
 func (c *checkpointer) startCopy() bool {
 	if c.copier == nil {
-		c.copier, _ = openWALCopier(c.files)
+		c.copier, _ = openWALCopier(c.files, c.expected)
 	}
 	if c.copier == nil || !c.conn.HasRetained(sqlite.CheckpointLock) {
 		return false

@@ -26,9 +26,9 @@ type walCopier struct {
 	err        error
 }
 
-func openWALCopier(files fileSet) (w *walCopier, err error) {
+func openWALCopier(files fileSet, expected pagefile.ExpectedChecksums) (w *walCopier, err error) {
 	w = &walCopier{done: files.scheduler.NewSignal()}
-	w.layer.OpenWAL = files.openWAL
+	w.layer.OpenWAL, w.layer.Expected = files.openWAL, expected
 	options := files.getOptions(sqlite.ReadWrite, &w.layer)
 	options.BorrowedLocks = sqlite.CheckpointLock
 	if w.conn, err = openConnection(options); err != nil {

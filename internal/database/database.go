@@ -65,7 +65,7 @@ type DB struct {
 	hookErr error
 	// isFileReturned says that the replica or the next DB may change the file below a running View.
 	isFileReturned atomic.Bool
-	// viewErr is the damage that a View has found in the replica.
+	// viewErr is the first failure of a View's read from the replica.
 	viewErr atomic.Pointer[error]
 
 	checkpointer checkpointer
@@ -111,9 +111,9 @@ func Open(options Options) (*DB, error) {
 func openFiles(files fileSet, options Options) (*DB, error) {
 	defaults := base.NewDefaultLimits()
 	db := &DB{maxChangedBytes: cmp.Or(options.MaxChangedBytes, defaults.MaxChangedBytes)}
-	db.tooLargeErr = newTooLargeError(db.maxChangedBytes)
+	db.tooLargeErr, db.layer.Expected.Pages = newTooLargeError(db.maxChangedBytes), new(pagefile.ChecksumTable)
 	db.readers = newReaderPool(files, func() (*connection, error) {
-		return files.connect(sqlite.ReadOnly, &pagefile.ReadLayer{FinishRead: db.finishViewRead}, 0)
+		return files.connect(sqlite.ReadOnly, &pagefile.ReadLayer{FinishRead: db.finishViewRead, Expected: db.layer.Expected}, 0)
 	})
 	db.checkpointer.readers, db.checkpointer.thresholdFrames = db.readers, cmp.Or(options.CheckpointPages, defaults.CheckpointPages)
 	db.checkpointer.canUseCopier = options.Wake != nil && options.Replica == nil
@@ -127,7 +127,7 @@ func openFiles(files fileSet, options Options) (*DB, error) {
 	} else if err := files.prepare(); err != nil {
 		return nil, describeOpenError(files.path, err)
 	}
-	db.layer.FailsOnFullDisk = options.FailsOnFullDisk
+	db.layer.FailsOnFullDisk, db.checkpointer.expected = options.FailsOnFullDisk, db.layer.Expected
 	if err := db.openWriter(files, cmp.Or(options.CacheBytes, defaults.CacheBytes)); err != nil {
 		db.fatalErr = describeOpenError(files.path, err)
 		_ = db.Close() // The error of openWriter is the cause.
@@ -171,7 +171,7 @@ func (db *DB) openWriter(files fileSet, cacheBytes int) (err error) {
 	if err := db.checkpointer.start(db.pageBytes); err != nil || files.vfs != "" {
 		return err
 	}
-	return errors.Join(db.writer.PinFiles(), db.presence.start(files.path))
+	return errors.Join(db.writer.PinFiles(), db.presence.start(files.path, files.path+walSuffix))
 }
 
 // enterWALMode converts a restored backup. It needs no rollback journal, since it changes only the header's local fields.

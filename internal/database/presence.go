@@ -17,9 +17,9 @@ type presenceCheck struct {
 	checkedAt time.Time
 }
 
-func (p *presenceCheck) start(databasePath string) (err error) {
+func (p *presenceCheck) start(paths ...string) (err error) {
 	p.openFiles = map[string]os.FileInfo{}
-	for _, path := range []string{databasePath, databasePath + "-wal"} {
+	for _, path := range paths {
 		if p.openFiles[path], err = os.Stat(path); err != nil {
 			return err
 		}
@@ -33,6 +33,11 @@ func (p *presenceCheck) checkIfDue() error {
 		return nil
 	}
 	p.checkedAt = time.Now()
+	return p.checkFiles()
+}
+
+// checkFiles is safe for concurrent use.
+func (p *presenceCheck) checkFiles() error {
 	for path, opened := range p.openFiles {
 		if current, err := os.Stat(path); os.IsNotExist(err) || err == nil && !os.SameFile(opened, current) {
 			return base.Errorf(base.CodeStorageFailed, "%q was deleted, moved or replaced while the database was open", path)

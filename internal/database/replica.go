@@ -1,6 +1,7 @@
 package database
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"math"
@@ -39,6 +40,12 @@ func isSlice(entries []Entry) bool {
 // ErrReplicaBusy says that a reader or an unfinished operation delays the request, which has changed nothing.
 var ErrReplicaBusy = errors.New("the replica is in use")
 
+// ErrVerificationPending says that FinishRecovery has verified a part of the file, and must be called again.
+var ErrVerificationPending = errors.New("the replica is not completely verified yet")
+
+// verificationStepBytes bounds the reads of one FinishRecovery, so that a large replica applies entries in between.
+const verificationStepBytes = 32 << 20
+
 // CheckChanges validates what a CommitHook has received, and returns the database's checksum before and after it.
 func CheckChanges(changes []byte) (before, after uint64, err error) {
 	parsed, err := pagefile.ParseChanges(changes)
@@ -61,9 +68,10 @@ func GetEmptyChecksum() uint64 { return pagefile.GetEmptyChecksum() }
 // One task at a time may call Apply, FinishRecovery, Close and Remove, or open and close a DB. One task at a time may
 // call Sync. The other methods are safe for concurrent use.
 type Replica struct {
-	files fileSet
-	lock  io.Closer
-	file  *pagefile.ReplicaFile
+	files    fileSet
+	lock     io.Closer
+	file     *pagefile.ReplicaFile
+	presence presenceCheck
 	// walSyncs is shared with the WAL of the DB to which the file is lent.
 	walSyncs base.SyncTracker
 
@@ -72,6 +80,8 @@ type Replica struct {
 	invalidPages   pagefile.InvalidPages
 	// needsWALMerge says that a WAL may hold commits up to position.
 	needsWALMerge bool
+	// walPages is the content of that WAL, or nil if that is unknown.
+	walPages pagefile.WALPages
 	// slices is nil except between the slices of a commit.
 	slices *sliceApplication
 
@@ -186,7 +196,7 @@ func (r *Replica) prepareWrite() error {
 	r.mutex.Lock()
 	err, isLent := r.err, r.db != nil
 	r.mutex.Unlock()
-	switch {
+	switch err = cmp.Or(err, r.presence.checkFiles()); {
 	case err != nil:
 		return err
 	case isLent:
@@ -211,8 +221,8 @@ func (r *Replica) checkWrittenPages() error {
 }
 
 // FinishRecovery declares that every entry that was committed when the replica was opened has been applied. It fails
-// with CodeCorrupt if a page is still invalid. It reads the whole file only if that came from a snapshot or may be
-// an older copy.
+// with CodeCorrupt if a page is still invalid. Once after each OpenReplica it compares the whole file with the checksum
+// of its position, since nothing else reveals an earlier version of a page. That can take several calls: see ErrVerificationPending.
 func (r *Replica) FinishRecovery() error { return r.classifyError(r.finishRecovery()) }
 
 func (r *Replica) finishRecovery() error {
@@ -228,18 +238,23 @@ func (r *Replica) finishRecovery() error {
 	if r.foreignChecksum != 0 {
 		return nil
 	}
-	if err := errors.Join(r.checkWrittenPages(), pagefile.VerifyFirstPage(r.file)); err != nil || !r.needsScan {
+	if err := errors.Join(r.checkWrittenPages(), pagefile.VerifyFirstPage(r.file)); err != nil {
 		return err
 	}
-	result, err := pagefile.Scan(r.file)
-	if err != nil {
-		return err
+	if !r.file.IsVerified() {
+		isDone, err := r.file.VerifyNext(verificationStepBytes)
+		if IsChecksumMismatch(err) { // The fault may have been one of reading.
+			isDone, err = r.file.VerifyNext(verificationStepBytes)
+		}
+		if err != nil || !isDone {
+			return cmp.Or(err, ErrVerificationPending)
+		}
+		if err := r.files.removeReplacedDatabase(); err != nil {
+			return err
+		}
 	}
-	if err := result.Err(); err != nil {
-		return err
-	}
-	if err := pagefile.CompareChecksums(result.Checksum, r.position.Checksum); err != nil {
-		return err
+	if !r.needsScan {
+		return nil
 	}
 	r.update(func() { r.needsScan = false })
 	return r.checkWrittenPages()
@@ -254,7 +269,7 @@ func (r *Replica) Sync() (Position, error) {
 	if err != nil || isForeign {
 		return position, err
 	}
-	if err := r.writeLabel(); err != nil {
+	if err := cmp.Or(r.presence.checkFiles(), r.writeLabel()); err != nil {
 		return Position{}, r.classifyError(err)
 	}
 	// The disk must not keep frames from before position, which a recovery would copy over later pages.
@@ -322,7 +337,7 @@ func (r *Replica) IsWriterSyncing() bool { return r.file.IsWriterSyncing() }
 // during recovery or between the parts of a checkpoint.
 func (r *Replica) VerifyNext(maxBytes int) (isDone bool, err error) {
 	isDone, err = r.file.VerifyNext(maxBytes)
-	return isDone, r.classifyError(err)
+	return isDone, r.classifyError(cmp.Or(err, r.presence.checkFiles()))
 }
 
 func (r *Replica) update(edit func()) {
@@ -333,7 +348,7 @@ func (r *Replica) update(edit func()) {
 
 // classifyError gives err its code, and remembers it unless the operation can be repeated.
 func (r *Replica) classifyError(err error) error {
-	if err == nil || errors.Is(err, ErrReplicaBusy) || base.GetCode(err) == base.CodeInvalidArgument {
+	if err == nil || errors.Is(err, ErrReplicaBusy) || errors.Is(err, ErrVerificationPending) || base.GetCode(err) == base.CodeInvalidArgument {
 		return err
 	}
 	if err = classifyError(err); !isRecoverable(base.GetCode(err)) {

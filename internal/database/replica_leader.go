@@ -16,29 +16,32 @@ func (db *DB) borrowReplica(replica *Replica, hook CommitHook, sliceBytes int) (
 		}
 		return index, err
 	})
+	if err == nil {
+		db.layer.Expected = db.layer.Capture.GetExpectedChecksums()
+	}
 	return err
 }
 
-// finishViewRead makes damage to a replica stop the writer too, so that another copy replaces this one. An
+// finishViewRead makes a failed read of a replica stop the writer too, so that the log or another copy repairs this one. An
 // unreplicated database continues, since its other pages are all that there is.
 func (db *DB) finishViewRead(err error) error {
 	if db.isFileReturned.Load() {
 		return errClosed
 	}
-	if db.replica != nil && base.GetCode(err) == base.CodeCorrupt {
-		db.viewErr.Store(new(err))
+	if err = classifyError(err); db.replica != nil && err != nil {
+		db.viewErr.CompareAndSwap(nil, new(err))
 		db.checkpointer.requestMaintenance()
 	}
 	return err
 }
 
-// HasDamagedReplica reports whether a View has found damage that stops the writer. It is safe for concurrent use.
+// HasDamagedReplica reports whether a View's read has failed, which stops the writer. It is safe for concurrent use.
 func (db *DB) HasDamagedReplica() bool { return db.viewErr.Load() != nil }
 
 // lendFile prepares the replica for db, whose commits go through hook. returnFile must follow a success.
 func (r *Replica) lendFile(db *DB, sliceBytes int, hook CommitHook) (*pagefile.Capture, error) {
 	if err := r.prepareWrite(); err != nil {
-		return nil, err
+		return nil, r.classifyError(err)
 	}
 	// Another program has opened the follower's file if that has a WAL, and has written if the WAL is not empty.
 	walBytes, err := r.files.getFileSize(walSuffix)
@@ -47,7 +50,7 @@ func (r *Replica) lendFile(db *DB, sliceBytes int, hook CommitHook) (*pagefile.C
 	}
 	r.needsWALMerge = walBytes >= 0
 	r.update(func() { r.needsScan = r.needsScan || walBytes > 0 })
-	if err := r.FinishRecovery(); err != nil {
+	if err := r.finishVerification(); err != nil {
 		return nil, err
 	}
 	if r.foreignChecksum != 0 {
@@ -75,7 +78,18 @@ func (r *Replica) commitForeignChanges(hook CommitHook, sliceBytes int) error {
 	if err != nil {
 		return err
 	}
-	return r.Apply([]Entry{{Index: index, Changes: changes}})
+	if err := r.Apply([]Entry{{Index: index, Changes: changes}}); err != nil {
+		return err
+	}
+	return r.finishVerification()
+}
+
+func (r *Replica) finishVerification() error {
+	for {
+		if err := r.FinishRecovery(); !errors.Is(err, ErrVerificationPending) {
+			return err
+		}
+	}
 }
 
 // finishCommit follows each commit that SQLite has published.
@@ -88,6 +102,9 @@ func (r *Replica) finishCommit(capture *pagefile.Capture) {
 func (r *Replica) returnFile(capture *pagefile.Capture, failure error) {
 	if index, ok := capture.GetUnfinishedIndex(); ok {
 		r.uncertainUntil = index // The WAL may hold that commit.
+		r.file.MarkUnverified()
+	} else {
+		r.walPages = capture.GetWALPages()
 	}
 	r.needsWALMerge = true
 	r.update(func() {

@@ -44,6 +44,9 @@ func openLockedReplica(files fileSet, lock io.Closer, durable Position) (*Replic
 	} else {
 		err = r.continueFrom(durable)
 	}
+	if err == nil && files.vfs == "" {
+		err = r.presence.start(files.path)
+	}
 	if err == nil {
 		err = files.withPath(files.path + applyLockSuffix).createFile()
 	}
@@ -188,7 +191,9 @@ func (r *Replica) mergeWAL() error {
 	walBytes, err := r.files.getFileSize(walSuffix)
 	journalBytes, journalErr := r.files.getFileSize(journalSuffix)
 	if err = errors.Join(err, journalErr); err == nil && max(walBytes, journalBytes) >= 0 {
-		r.file.RestartVerification()
+		if r.file.RestartVerification(); r.walPages == nil && max(walBytes, journalBytes) > 0 {
+			r.file.MarkUnverified()
+		}
 		err = r.files.runWithoutLayer(truncateWAL)
 	}
 	switch sqlite.GetClass(err) {
@@ -207,7 +212,10 @@ func (r *Replica) mergeWAL() error {
 	if err := r.files.syncDirectory(); err != nil {
 		return err
 	}
-	r.needsWALMerge = false
+	if err := r.file.CheckMergedPages(r.walPages); err != nil {
+		return err
+	}
+	r.needsWALMerge, r.walPages = false, nil
 	r.update(func() { r.written = r.position })
 	return nil
 }

@@ -3,12 +3,17 @@ package database
 import (
 	"errors"
 	"io"
+	"io/fs"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/database/pagefile"
 )
 
-const snapshotSuffix = "-snapshot"
+const (
+	snapshotSuffix = "-snapshot"
+	// replacedSuffix names the database that a snapshot has replaced, until that snapshot is verified.
+	replacedSuffix = "-replaced"
+)
 
 // OpenSnapshot returns the file as it changes. Each byte has its value at position or later, so a replay of the
 // entries after position makes a copy exact. It is readable, in whole pages, until the replica is closed. A damaged page
@@ -124,7 +129,8 @@ func (w *SnapshotWriter) Abort() error {
 }
 
 // Install replaces the database, whose Replica must be closed, and opens it at the position and the size of the
-// last OpenSnapshot. That is then the durable position. The replica's FinishRecovery verifies the whole file.
+// last OpenSnapshot. That is then the durable position. The replica's FinishRecovery verifies the whole file, and only
+// then removes the earlier database.
 func (w *SnapshotWriter) Install(position Position, size int64) (*Replica, error) {
 	lock, err := w.files.lock()
 	if err != nil {
@@ -149,7 +155,7 @@ func (w *SnapshotWriter) replaceDatabase(size int64) error {
 		return err
 	}
 	for _, step := range []func() error{
-		func() error { return w.file.Truncate(size) }, w.Sync,
+		func() error { return w.file.Truncate(size) }, w.Sync, w.files.keepReplacedDatabase,
 		// SQLite would apply the old WAL to the new file.
 		func() error { return w.files.removeFiles(walSuffix, indexSuffix, journalSuffix) }, w.files.syncDirectory,
 		func() error { return w.files.Rename(w.files.path+snapshotSuffix, w.files.path) }, w.files.syncDirectory,
@@ -159,4 +165,21 @@ func (w *SnapshotWriter) replaceDatabase(size int64) error {
 		}
 	}
 	return nil
+}
+
+// keepReplacedDatabase renames the database and its WAL, unless they are an unverified snapshot themselves.
+func (f fileSet) keepReplacedDatabase() error {
+	if size, err := f.getFileSize(replacedSuffix); err != nil || size >= 0 {
+		return err
+	}
+	for _, suffix := range []string{"", walSuffix} {
+		if err := f.Rename(f.path+suffix, f.path+replacedSuffix+suffix); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
+}
+
+func (f fileSet) removeReplacedDatabase() error {
+	return f.withPath(f.path+replacedSuffix).removeFiles(walSuffix, indexSuffix, "")
 }

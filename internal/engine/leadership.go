@@ -170,7 +170,7 @@ func (e *Engine) Abort(cause error) {
 // IsStoppedBy reports whether an operation has returned err because the engine stops.
 func (e *Engine) IsStoppedBy(err error) bool {
 	code, cause := base.GetCode(err), e.Err()
-	if code == base.CodeCorrupt && e.wasAvailable.Load() && e.db.HasDamagedReplica() {
+	if (code == base.CodeCorrupt || code == base.CodeStorageFailed) && e.wasAvailable.Load() && e.db.HasDamagedReplica() {
 		return true // The View returns before the writer has noticed.
 	}
 	isStopping := cause != nil || e.majority.isAborted.Load()

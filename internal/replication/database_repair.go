@@ -84,11 +84,14 @@ func (g *group) clearDatabaseError() {
 func (g *group) handleDatabaseError(err error) {
 	self := g.node.options.Name
 	isDamaged := base.GetCode(err) == base.CodeCorrupt && g.HasData
+	// The recovery after a failed read verifies and syncs the whole database, so its failure shows that a sector stays unusable.
+	isUnreadable := g.hasReadFailed && g.HasData && (database.IsReadFailure(err) || base.GetCode(err) == base.CodeSyncFailed)
+	g.hasReadFailed = g.hasReadFailed || database.IsReadFailure(err)
 	switch {
 	case errors.Is(err, database.ErrReplicaBusy):
 		g.isFailing = true
 		g.noteReader()
-	case isDamaged && !g.Configuration.isSoleVoter(self):
+	case (isDamaged || isUnreadable) && !g.Configuration.isSoleVoter(self):
 		g.node.options.Logger.Error("replica is damaged, and will be replaced with a snapshot", "replica", g.instance, "error", err)
 		g.node.counters.DamagedReplicas++
 		g.HasData, g.databaseErr = false, nil

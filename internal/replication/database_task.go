@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/database"
 )
 
 const (
@@ -33,6 +34,8 @@ type databaseState struct {
 	// databaseErr is the failure of the latest step. The next tick clears isFailing, and the task tries again.
 	databaseErr error
 	isFailing   bool
+	// hasReadFailed says that a read of the files has failed since the database was last usable.
+	hasReadFailed bool
 	// isBusy says that a reader has delayed the latest write, and appliedAt is the time of the latest noteApplied.
 	isBusy    bool
 	appliedAt time.Duration
@@ -121,7 +124,8 @@ func (g *group) chooseStepOnOpenDatabase() func() error {
 	clock := g.node.clock
 	isSyncDue := g.needsSync() && clock >= g.nextSyncAt
 	switch {
-	case isSyncDue && g.partialIndex > g.writtenIndex: // The rotation of the node's log does not wait for a large change.
+	case isSyncDue && (g.partialIndex > g.writtenIndex || g.writtenIndex >= g.checkpointIndex):
+		// The rotation of the node's log waits for neither a large change, nor a verification, nor a backup.
 		return g.syncDatabase
 	case g.writer == nil && (g.applyIndex > g.writtenIndex || g.canFinishRecovery && !g.isUsable):
 		return g.applyChanges
@@ -213,7 +217,7 @@ func (g *group) applyChanges() error {
 	if g.assembler == nil {
 		g.assembler = &changeAssembler{}
 	}
-	assembler := g.assembler
+	assembler, hasReadFailed := g.assembler, g.hasReadFailed
 	if err := g.runUnlocked(func() error {
 		if err := g.node.loadCompleteParts(entries); err != nil {
 			return err
@@ -224,15 +228,22 @@ func (g *group) applyChanges() error {
 		if index := opened.GetPosition().Index; index > last {
 			return base.Errorf(base.CodeCorrupt, "the database is at entry %d, but the latest committed change is entry %d", index, last)
 		}
-		return opened.FinishRecovery()
-	}); err != nil {
+		err := opened.FinishRecovery()
+		if err == nil && hasReadFailed { // The log may have repaired the page in the operating system's cache only.
+			_, err = opened.Sync()
+		}
+		return err
+	}); errors.Is(err, database.ErrVerificationPending) {
+		g.writtenIndex = last
+		return nil
+	} else if err != nil {
 		return err
 	}
 	if end < last {
 		g.writtenIndex, g.partialIndex = max(g.writtenIndex, opened.GetPosition().Index), end
 		return nil
 	}
-	g.writtenIndex, g.isUsable = last, g.isUsable || finishesRecovery
+	g.writtenIndex, g.isUsable, g.hasReadFailed = last, g.isUsable || finishesRecovery, g.hasReadFailed && !finishesRecovery
 	g.clearDatabaseError()
 	g.noteApplied()
 	if g.leadership != nil {

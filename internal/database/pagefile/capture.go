@@ -31,8 +31,9 @@ type Capture struct {
 
 	captureState
 	// latestFrames holds the index of each page's last committed frame.
-	latestFrames map[uint32]int
-	cache        [cachedPageCount]cachedPage
+	latestFrames   map[uint32]int
+	frameChecksums ChecksumTable
+	cache          [cachedPageCount]cachedPage
 
 	// next is the state after the running commit, whose pages are in written.
 	next captureState
@@ -79,6 +80,25 @@ func (c *Capture) FinishCommit() Position {
 // GetUnfinishedIndex returns the index of a commit that the hook has accepted and SQLite has not published.
 func (c *Capture) GetUnfinishedIndex() (index uint64, ok bool) {
 	return c.next.position.Index, c.isAccepted
+}
+
+// GetExpectedChecksums returns the tables for the connections of the database.
+func (c *Capture) GetExpectedChecksums() ExpectedChecksums {
+	return ExpectedChecksums{Pages: &c.replica.pageChecksums, Frames: &c.frameChecksums}
+}
+
+// WALPages maps the number of each page that the commits in a WAL have written to its latest checksum.
+type WALPages map[uint32]shortChecksum
+
+// GetWALPages describes the published commits. The result is not nil.
+func (c *Capture) GetWALPages() WALPages {
+	pages := make(WALPages, len(c.latestFrames))
+	for number, index := range c.latestFrames {
+		if number <= c.pageCount {
+			pages[number] = c.frameChecksums.getChecksum(index)
+		}
+	}
+	return pages
 }
 
 func (c *Capture) restartWAL() {
@@ -198,7 +218,7 @@ func (c *Capture) readStoredPage(wal *walWriter, number uint32) ([]byte, error) 
 	if len(c.written) > cachedPageCount {
 		file = readAheadFile{c.replica, &c.storedPages}
 	}
-	_, err := checkedDatabase{File: file}.ReadAt(c.storedBuffer, getPageOffset(number, wal.pageBytes))
+	_, err := checkedDatabase{File: file, expected: &c.replica.pageChecksums}.ReadAt(c.storedBuffer, getPageOffset(number, wal.pageBytes))
 	return c.storedBuffer, err
 }
 

@@ -15,14 +15,20 @@ type ReadLayer struct {
 	IsDisabled bool
 	// FinishRead, if set, receives the result of each read of a page, and replaces it.
 	FinishRead func(error) error
+	Expected   ExpectedChecksums
+	// hasWAL is false while SQLite reads page 1 without a lock that excludes checkpoints. It discards that page.
+	hasWAL bool
 }
 
 // WrapDatabase returns the file that SQLite uses as the database.
-func (l *ReadLayer) WrapDatabase(file base.File) base.File { return checkedDatabase{file, l} }
+func (l *ReadLayer) WrapDatabase(file base.File) base.File {
+	return checkedDatabase{file, l, l.Expected.Pages}
+}
 
 // WrapWAL returns the file that SQLite uses as the WAL.
 func (l *ReadLayer) WrapWAL(file base.File) (base.File, error) {
-	return &checkedWAL{File: file, layer: l}, nil
+	l.hasWAL = true
+	return &checkedWAL{File: file, layer: l, expected: l.Expected.Frames}, nil
 }
 
 func (l *ReadLayer) isDisabled() bool { return l != nil && l.IsDisabled }
@@ -36,7 +42,8 @@ func (l *ReadLayer) finishRead(err error) error {
 
 type checkedDatabase struct {
 	base.File
-	layer *ReadLayer // It is nil on the writer.
+	layer    *ReadLayer // It is nil on the writer.
+	expected *ChecksumTable
 }
 
 func (d checkedDatabase) ReadAt(page []byte, offset int64) (int, error) {
@@ -44,16 +51,21 @@ func (d checkedDatabase) ReadAt(page []byte, offset int64) (int, error) {
 		return d.File.ReadAt(page, offset)
 	}
 	err := readWithZeroFill(d.File, page, offset)
-	if number := uint32(offset/int64(len(page))) + 1; err == nil && (!isPageValid(number, page) || number == 1 && !(*Header)(page).hasValidMode()) {
+	switch number := uint32(offset/int64(len(page))) + 1; {
+	case err != nil:
+	case !isPageValid(number, page) || number == 1 && !(*Header)(page).hasValidMode():
 		err = newPageError(number)
+	case d.layer == nil || d.layer.hasWAL || number != 1:
+		err = d.expected.checkPage("page", int(number-1), page)
 	}
 	return len(page), d.layer.finishRead(err)
 }
 
 type checkedWAL struct {
 	base.File
-	layer *ReadLayer // It is nil on the writer.
-	frame []byte
+	layer    *ReadLayer // It is nil on the writer.
+	expected *ChecksumTable
+	frame    []byte
 }
 
 func (w *checkedWAL) ReadAt(page []byte, offset int64) (int, error) {
@@ -62,6 +74,9 @@ func (w *checkedWAL) ReadAt(page []byte, offset int64) (int, error) {
 	}
 	w.frame = slices.Grow(w.frame[:0], frameHeaderBytes+len(page))[:frameHeaderBytes+len(page)]
 	err := readFrame(w.File, w.frame, offset-frameHeaderBytes, w.layer == nil)
+	if err == nil {
+		err = w.expected.checkPage("WAL frame", getFrameIndex(offset, len(page)), w.frame[frameHeaderBytes:])
+	}
 	return copy(page, w.frame[frameHeaderBytes:]), w.layer.finishRead(err)
 }
 

@@ -1,6 +1,8 @@
 package pagefile
 
 import (
+	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -30,6 +32,9 @@ type ReplicaFile struct {
 	expectedChecksum uint64
 	verifiedCount    uint32
 	verifiedChecksum uint64
+	// pageChecksums has the written pages, and all others once a complete pass of VerifyNext has set isVerified.
+	pageChecksums ChecksumTable
+	isVerified    bool
 }
 
 // NewReplicaFile wraps a database file whose header has label.
@@ -58,6 +63,13 @@ func (f *ReplicaFile) WriteAt(pages []byte, offset int64) (int, error) {
 	}
 	if err == nil {
 		err = writeAt(f.File, pages, offset)
+	}
+	for start := 0; start < len(pages); start += f.pageBytes {
+		var checksum shortChecksum // A failed write may have changed any of the pages.
+		if err == nil {
+			checksum = getShortChecksum(pages[start:][:f.pageBytes])
+		}
+		f.pageChecksums.setChecksum(int((offset+int64(start))/int64(f.pageBytes)), checksum)
 	}
 	if err != nil {
 		f.verifiedCount, f.verifiedChecksum = 0, 0
@@ -131,6 +143,34 @@ func (f *ReplicaFile) RestartVerification() {
 	f.expectedChecksum, f.verifiedCount, f.verifiedChecksum = 0, 0, 0
 }
 
+// IsVerified reports whether the whole file has been compared with the checksum of its position, and every later write is known.
+func (f *ReplicaFile) IsVerified() bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.isVerified
+}
+
+// MarkUnverified must precede a write of unknown pages that bypasses f.
+func (f *ReplicaFile) MarkUnverified() {
+	f.RestartVerification()
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.isVerified = false
+	f.pageChecksums.clearChecksums()
+}
+
+// CheckMergedPages follows a checkpoint that has bypassed f. It fails unless the file now has pages.
+func (f *ReplicaFile) CheckMergedPages(pages WALPages) error {
+	file, page := checkedDatabase{File: f.File, expected: &f.pageChecksums}, make([]byte, f.pageBytes)
+	for _, number := range slices.Sorted(maps.Keys(pages)) {
+		f.pageChecksums.setChecksum(int(number-1), pages[number])
+		if _, err := file.ReadAt(page, getPageOffset(number, f.pageBytes)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // VerifyNext checks about maxBytes of further pages, or none while the file is not consistent. After the last page
 // it compares the checksum of the whole database, which reveals a lost write, and reports isDone.
 func (f *ReplicaFile) VerifyNext(maxBytes int) (isDone bool, err error) {
@@ -156,7 +196,10 @@ func (f *ReplicaFile) verifyChunk(maxBytes int) (isDone bool, err error) {
 		if !isPageValid(number, page) {
 			return false, newPageError(number)
 		}
-		checksum ^= getStoredChecksum(number, page)
+		if checksum ^= getStoredChecksum(number, page); f.isVerified {
+			return false, f.pageChecksums.checkPage("page", int(number-1), page)
+		}
+		f.pageChecksums.setChecksum(int(number-1), getShortChecksum(page))
 		return false, nil
 	})
 	if err != nil {
@@ -166,7 +209,7 @@ func (f *ReplicaFile) verifyChunk(maxBytes int) (isDone bool, err error) {
 		f.verifiedCount, f.verifiedChecksum = last, checksum
 		return false, nil
 	}
-	f.verifiedCount, f.verifiedChecksum = 0, 0
+	f.verifiedCount, f.verifiedChecksum, f.isVerified = 0, 0, f.isVerified || checksum == f.expectedChecksum
 	return true, CompareChecksums(checksum, f.expectedChecksum)
 }
 

@@ -28,8 +28,14 @@ func (f *ReplicaFile) ReadPages(pages []byte, offset int64, isLeader bool) error
 		number, page := uint32((offset+start)/pageBytes)+1, pages[start:start+pageBytes]
 		// A checkpoint extends the file before it has written all new pages.
 		isUnwritten := f.expectedChecksum == 0 && getStoredChecksum(number, page) == 0
-		if offset+start != lockByteOffset && !isUnwritten && !isPageValid(number, page) {
+		if offset+start == lockByteOffset || isUnwritten {
+			continue
+		}
+		if !isPageValid(number, page) {
 			return newPageError(number)
+		}
+		if err := f.pageChecksums.checkPage("page", int(number-1), page); err != nil {
+			return err
 		}
 	}
 	return nil

@@ -75,6 +75,7 @@ func (w *walWriter) WriteAt(data []byte, offset int64) (int, error) {
 		}
 	case w.pageBytes:
 		stampFramePage(w.pageNumbers[index], buffered)
+		w.layer.Expected.Frames.setChecksum(index, getShortChecksum(buffered))
 	}
 	return len(data), nil
 }
@@ -229,7 +230,7 @@ func (w *walWriter) readPage(index int, buffer []byte) ([]byte, error) {
 	if !isPageValid(w.pageNumbers[index], page) {
 		return nil, newWALError(index + 1)
 	}
-	return page, nil
+	return page, w.layer.Expected.Frames.checkPage("WAL frame", index, page)
 }
 
 // RewriteFile writes the content of wal over itself and syncs it. A sync alone is not enough after a failed one,

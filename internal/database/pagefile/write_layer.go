@@ -22,6 +22,8 @@ type WriteLayer struct {
 	OpenWAL func() (base.File, error)
 	// Capture is nil unless the database is replicated.
 	Capture *Capture
+	// Expected receives the checksums of the written pages. With a Capture, it must be that of the Capture.
+	Expected ExpectedChecksums
 	// FailsOnFullDisk keeps a replicated commit from waiting for space.
 	FailsOnFullDisk bool
 	// Sleep waits for space on the disk.
@@ -70,7 +72,7 @@ func (l *WriteLayer) WrapWAL(base.File) (base.File, error) {
 		_ = file.Close() // The error of ReadHeader is the cause.
 		return nil, err
 	}
-	return &checkedWAL{File: l.wal}, nil
+	return &checkedWAL{File: l.wal, expected: l.Expected.Frames}, nil
 }
 
 // BeginCheckpoint precedes a checkpoint's writes. Only a complete checkpoint ends with a sync.
@@ -144,7 +146,7 @@ type databaseWriter struct {
 // ReadAt accepts a page that has never been written. With auto_vacuum, SQLite reads the position from which it has
 // just moved a page of the running transaction.
 func (d *databaseWriter) ReadAt(page []byte, offset int64) (int, error) {
-	length, err := checkedDatabase{File: &d.writeBuffer}.ReadAt(page, offset)
+	length, err := checkedDatabase{File: &d.writeBuffer, expected: d.layer.Expected.Pages}.ReadAt(page, offset)
 	isNew := d.layer.wal != nil && offset >= int64(d.layer.pageCount)*int64(len(page))
 	if isNew && base.GetCode(err) == base.CodeCorrupt && bytes.Equal(page, zeroWindow[:len(page)]) {
 		return length, nil
@@ -179,6 +181,9 @@ func (d *databaseWriter) WriteAt(page []byte, offset int64) (int, error) {
 	}
 	if offset == 0 {
 		(*Header)(buffered).SetLabel(Label{}) // The copy in SQLite's cache is unverified. A ReplicaFile sets its own.
+	}
+	if d.isInCheckpoint && d.layer.Capture == nil { // A partial checkpoint is not synced. A ReplicaFile records its own writes.
+		d.layer.Expected.Pages.setChecksum(int(offset/int64(len(page))), getShortChecksum(page))
 	}
 	if !d.canBuffer {
 		err = d.flush()

@@ -104,6 +104,15 @@ func IsStatementFailure(err error) bool {
 	return class == ClassOther || class == ClassFull && !pagefile.IsDiskFull(err)
 }
 
+// IsReadFailure reports whether the VFS could not read a file. The unix VFS returns SQLITE_IOERR_CORRUPTFS for EIO.
+func IsReadFailure(err error) bool {
+	failure, ok := errors.AsType[*Error](err)
+	if ok && failure.cause != nil {
+		return IsReadFailure(failure.cause)
+	}
+	return ok && (failure.ExtendedCode == sqlite3.SQLITE_IOERR_READ || failure.ExtendedCode == sqlite3.SQLITE_IOERR_CORRUPTFS)
+}
+
 // IsInconsistency reports whether SQLite has found a contradiction in pages that all match their checksums. Statements can
 // cause that in an intact file, such as by deleting the row that a running join is about to read.
 func IsInconsistency(err error) bool {
