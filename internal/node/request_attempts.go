@@ -24,6 +24,9 @@ var conclusiveCodes = []base.Code{
 	base.CodeInvalidArgument, base.CodePayloadTooLarge,
 }
 
+// storageFaultCodes hide the outcome of an earlier attempt only until the fault is repaired or the instance moves.
+var storageFaultCodes = []base.Code{base.CodeDiskFull, base.CodeStorageFailed, base.CodeCorrupt}
+
 // sendRequest executes message wherever its instance runs, and repeats that across failovers until ctx ends. It never returns
 // CodeMoved. Once an attempt may have committed, its error is that of ctx, or has CodeCommitUnknown or one of conclusiveCodes.
 func (n *Node) sendRequest(ctx context.Context, message request) (response, error) {
@@ -49,6 +52,7 @@ func (n *Node) sendRequest(ctx context.Context, message request) (response, erro
 		code := base.GetCode(answer.err)
 		isRepeatable := code == base.CodeMoved || code == base.CodeCommitUnknown
 		mayHaveCommitted = mayHaveCommitted || message.kind != kindRead && (isRepeatable || answer.wasResent)
+		isRepeatable = isRepeatable || mayHaveCommitted && slices.Contains(storageFaultCodes, code)
 		if !isRepeatable || ctx.Err() != nil {
 			return answer, convertRequestError(ctx, answer.err, mayHaveCommitted)
 		}
