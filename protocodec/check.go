@@ -3,6 +3,7 @@ package protocodec
 import (
 	"fmt"
 	"math"
+	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/reflect/protoreflect"
@@ -19,7 +20,7 @@ const (
 var errTooDeep = fmt.Errorf("the message has a cycle or more than %d levels", base.MaxNestingDepth)
 
 // payloadChecker finds what proto.Unmarshal accepts silently: it treats a field with another wire type as unknown, truncates
-// an integer that is too large, and allocates a whole message for two bytes. Unknown field numbers are fine.
+// an integer that is too large, keeps the last of several values, and allocates a whole message for two bytes. Unknown field numbers are fine.
 type payloadChecker struct{ decodedBytes int64 }
 
 func checkPayload(data []byte, message protoreflect.MessageDescriptor) error {
@@ -35,12 +36,18 @@ func (c *payloadChecker) checkFields(data []byte, message protoreflect.MessageDe
 		return errTooDeep
 	}
 	c.decodedBytes += messageHeaderBytes + bytesPerField*int64(message.Fields().Len())
+	var seenSingulars []protoreflect.Descriptor
 	for len(data) > 0 {
 		number, wireType, length := protowire.ConsumeField(data)
 		if length < 0 {
 			return fmt.Errorf("invalid wire-format data: %w", protowire.ParseError(length))
 		}
 		if field := message.Fields().ByNumber(number); field != nil {
+			if singular := getSingularDescriptor(field); slices.Contains(seenSingulars, singular) {
+				return fmt.Errorf("%s has several values in the payload, of which it would keep one", singular.FullName())
+			} else if singular != nil {
+				seenSingulars = append(seenSingulars, singular)
+			}
 			_, _, tagLength := protowire.ConsumeTag(data)
 			if err := c.checkField(data[tagLength:length], wireType, field, depth); err != nil {
 				return err
@@ -49,6 +56,17 @@ func (c *payloadChecker) checkFields(data []byte, message protoreflect.MessageDe
 		data = data[length:]
 	}
 	return nil
+}
+
+// getSingularDescriptor returns the field or oneof that holds the one value of field, or nil if field is repeated.
+func getSingularDescriptor(field protoreflect.FieldDescriptor) protoreflect.Descriptor {
+	if oneof := field.ContainingOneof(); oneof != nil {
+		return oneof
+	}
+	if field.Cardinality() == protoreflect.Repeated {
+		return nil
+	}
+	return field
 }
 
 func (c *payloadChecker) checkField(value []byte, wireType protowire.Type, field protoreflect.FieldDescriptor, depth int) error {

@@ -34,6 +34,8 @@ type fieldSchema struct {
 	isSet bool
 	// messageIndex is 1 more than the index of the type of the field's message or map value, or 0 if the payload has none.
 	messageIndex uint32
+	// values and keys are empty in a schema of 0579392, and keys also unless the field is a map.
+	values, keys valueClasses
 }
 
 func codeSchema(c *binenc.Coder, messages *[]messageSchema) {
@@ -76,6 +78,7 @@ func (Codec) MarshalSchema(value any) []byte {
 	builder.addMessage(message.ProtoReflect())
 	encoder := binenc.NewEncoder(nil)
 	codeSchema(&encoder, &builder.messages)
+	codeValueClasses(&encoder, builder.messages)
 	return encoder.Buffer()
 }
 
@@ -97,6 +100,7 @@ func (b *schemaBuilder) addMessage(message protoreflect.Message) uint32 {
 		if !message.Has(field) {
 			continue
 		}
+		described.addValueClasses(field, message.Get(field))
 		switch described.isSet = true; {
 		case getMessageType(field) == nil:
 		case field.IsMap():
@@ -130,8 +134,8 @@ func describeMessage(descriptor protoreflect.MessageDescriptor) messageSchema {
 }
 
 // CheckSchema implements callkernel.SchemaCodec. It refuses a payload with a value in a field that the type of value has
-// under another number. A field that has changed both its name and its number looks like one removed and one added field, so
-// that is refused too, unless the removed number is reserved.
+// under another number, or with a type that changes the value. A field that has changed both its name and its number looks like
+// one removed and one added field, so that is refused too, unless the removed number is reserved.
 func (Codec) CheckSchema(schema []byte, value any) error {
 	message, ok := value.(proto.Message)
 	if !ok {
@@ -139,7 +143,10 @@ func (Codec) CheckSchema(schema []byte, value any) error {
 	}
 	var messages []messageSchema
 	decoder := binenc.NewFrameDecoder(schema)
-	if codeSchema(&decoder, &messages); decoder.Err() != nil {
+	if codeSchema(&decoder, &messages); len(decoder.Buffer()) > 0 {
+		codeValueClasses(&decoder, messages)
+	}
+	if decoder.Err() != nil {
 		return addCode(errInvalidSchema)
 	}
 	type pair struct {
@@ -156,6 +163,9 @@ func (Codec) CheckSchema(schema []byte, value any) error {
 				continue
 			}
 			target, err := sent.findTarget(field, received)
+			if target != nil {
+				err = field.checkValueClasses(target)
+			}
 			if err != nil {
 				return addCode(err)
 			}

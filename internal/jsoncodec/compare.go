@@ -19,21 +19,27 @@ var printableNamePattern = regexp.MustCompile(`^[A-Za-z_][A-Za-z_-]{0,63}[0-9]?$
 type comparison struct {
 	// omitted holds the fields that the sender's type has and the document may lack.
 	omitted omittedSet
-	// unknownNames and absentNames hold, in lower case, the differences of the objects compared so far.
+	// unknownNames and absentNames hold, in lower case, the differences of the objects compared so far. An unknown name is
+	// true if it has a value other than zero.
 	unknownNames, absentNames map[string]bool
+	// unreachedPlans holds the types of the values that the document omits, or that are null or empty.
+	unreachedPlans map[*plan]bool
 }
 
 func compareDocuments(received, decoded []byte, p *plan, omitted omittedSet) error {
-	c := comparison{omitted: omitted, unknownNames: map[string]bool{}, absentNames: map[string]bool{}}
+	c := comparison{omitted: omitted, unknownNames: map[string]bool{}, absentNames: map[string]bool{}, unreachedPlans: map[*plan]bool{}}
 	if err := c.compareValues(parseTree(received), parseTree(decoded), p, 0); err != nil {
 		return err
 	}
-	for _, name := range slices.Sorted(maps.Keys(c.absentNames)) {
-		if c.unknownNames[name] {
-			return newFieldError("field %q has moved to another object, so its value would be lost", name)
-		}
-	}
-	return nil
+	return c.checkMoves()
+}
+
+func newRoundingError(p *plan) *fieldError {
+	return newFieldError("type %v cannot hold the JSON number exactly", p.goType)
+}
+
+func newArrayLengthError(p *plan) *fieldError {
+	return newFieldError("the JSON array has more elements than type %v", p.goType)
 }
 
 // compareValues takes a nil decoded for a value that the second document omits.
@@ -43,14 +49,17 @@ func (c *comparison) compareValues(received, decoded any, p *plan, path pathHash
 	if element == nil {
 		element = getPlan(reflect.TypeFor[any]())
 	}
+	if received == nil || p.element != nil && isOmittable(reflect.ValueOf(received)) {
+		c.unreachedPlans[p] = true
+	}
 	switch received := received.(type) {
 	case json.Number:
 		if number, ok := decoded.(json.Number); ok && isRounded(received, number) {
-			return newFieldError("type %v cannot hold the JSON number exactly", p.goType)
+			return newRoundingError(p)
 		}
 	case []any:
 		if p.goType.Kind() == reflect.Array && !p.hasUnmarshaler && len(received) > p.goType.Len() {
-			return newFieldError("the JSON array has more elements than type %v", p.goType)
+			return newArrayLengthError(p)
 		}
 		elements, _ := decoded.([]any)
 		for index := range min(len(received), len(elements)) {
@@ -105,6 +114,11 @@ func (c *comparison) compareObjects(received, decoded map[string]any, p *plan, p
 			return err.addParent(label)
 		}
 	}
+	for _, f := range p.fields {
+		if absent[f.name] {
+			c.unreachedPlans[f.plan] = true
+		}
+	}
 	maps.DeleteFunc(absent, func(name string, _ bool) bool { return c.isKnownToSender(name, p, path) })
 	return c.checkDifferences(received, unknown, slices.Sorted(maps.Keys(absent)), p)
 }
@@ -119,7 +133,7 @@ func (c *comparison) isKnownToSender(name string, p *plan, path pathHash) bool {
 func (c *comparison) checkDifferences(received map[string]any, unknown, absent []string, p *plan) *fieldError {
 	if !p.hasUnmarshaler {
 		for _, name := range unknown {
-			c.unknownNames[strings.ToLower(name)] = true
+			c.unknownNames[strings.ToLower(name)] = c.unknownNames[strings.ToLower(name)] || !isZeroTree(received[name])
 		}
 		for _, name := range absent {
 			c.absentNames[strings.ToLower(name)] = true

@@ -20,6 +20,17 @@ func Unmarshal(encoded envelope.Envelope, target any) error {
 		return p.err
 	}
 	encoded = encoded.MoveTrailer()
+	if err := decodeDocument(encoded, pointer, p); err != nil || len(encoded.OmittedFields) == 0 {
+		return err
+	}
+	if err := (&base64Checker{scanner{document: encoded.Body}, newOmittedSet(encoded.OmittedFields)}).checkValue(p, 0); err != nil {
+		return err
+	}
+	return nil
+}
+
+func decodeDocument(encoded envelope.Envelope, pointer reflect.Value, p *plan) error {
+	target := pointer.Interface()
 	document := applyDeclaredChanges(encoded.Body, p, false)
 	if err := checkFootprint(document, p); err != nil {
 		return err

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"math"
 	"reflect"
+	"slices"
 	"unicode/utf8"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
@@ -36,7 +37,7 @@ func Marshal(value any, declaredType reflect.Type) (encoded envelope.Envelope, _
 		}
 	}
 	document, encodeErr := json.Marshal(value)
-	var inspector valueInspector
+	inspector := valueInspector{omitted: slices.Clone(p.repeatedNameMarks)}
 	inspector.hasReplacement = bytes.Contains(document, []byte(`\ufffd`)) || bytes.Contains(document, []byte(string(utf8.RuneError)))
 	inspector.visitsAll = encodeErr != nil || inspector.hasReplacement ||
 		len(document) > base.MaxNestingDepth && bytes.Count(document, []byte("{"))+bytes.Count(document, []byte("[")) > base.MaxNestingDepth
@@ -89,6 +90,9 @@ func (i *valueInspector) inspectValue(value reflect.Value, p *plan, at position)
 		if err := i.inspectMarshaler(value, p, &at); err != nil {
 			return err
 		}
+		if err := checkEmbeddedMethods(value, p, at); err != nil {
+			return err
+		}
 	}
 	switch value.Kind() {
 	case reflect.Pointer, reflect.Interface:
@@ -111,6 +115,9 @@ func (i *valueInspector) inspectValue(value reflect.Value, p *plan, at position)
 	default:
 		if at.isCustom {
 			return nil
+		}
+		if value.Kind() == reflect.String && mayBeBase64(value.String()) {
+			i.omitted.addPath(at.path.extend(stringMark))
 		}
 		return inspectScalar(value, at)
 	}
@@ -158,6 +165,9 @@ func checkUntypedNumbers(value reflect.Value) *fieldError {
 }
 
 func (i *valueInspector) inspectElements(value reflect.Value, p *plan, at position) *fieldError {
+	if p.isByteSlice() && value.Len() > 0 && !at.isCustom {
+		i.omitted.addPath(at.path.extend(bytesMark))
+	}
 	if p.key == nil {
 		if p.element.goType.Kind() == reflect.Uint8 && !p.element.hasMarshaler {
 			return nil
@@ -190,7 +200,7 @@ func (i *valueInspector) inspectStruct(value reflect.Value, p *plan, at position
 			return newFieldError("type %v has no exported field and no marshaler, so its content would be lost", p.goType)
 		}
 		for _, dropped := range p.dropped {
-			if content, err := value.FieldByIndexErr(dropped.index); err == nil && !content.IsZero() {
+			if hasContent(value, dropped.index) {
 				return newFieldError("encoding/json skips the field, because %s", dropped.reason).addParent(dropped.name)
 			}
 		}

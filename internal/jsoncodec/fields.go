@@ -52,8 +52,8 @@ type structFields struct {
 	removedNames []string
 	// isOpaque marks a struct that has only unexported fields and no json tag.
 	isOpaque bool
-	// embeddedMarshaler is the index of an embedded field whose marshaler the struct may inherit, or nil.
-	embeddedMarshaler []int
+	// embeddedCoders has the indexes of the embedded fields whose marshaler or unmarshaler the struct may inherit.
+	embeddedCoders []int
 }
 
 // resolveFields applies encoding/json's rules for names, embedding and conflicts to the struct of p.
@@ -62,23 +62,17 @@ func (b planBuilder) resolveFields(p *plan) {
 	var candidates []field
 	b.collectFields(p, &candidates, []reflect.Type{p.goType}, field{})
 	for _, candidate := range candidates {
-		isHidden, isAmbiguous := false, false
-		for _, other := range candidates {
-			if other.name == candidate.name && !slices.Equal(other.index, candidate.index) {
-				order := comparePrecedence(other, candidate)
-				isHidden, isAmbiguous = isHidden || order < 0, isAmbiguous || order == 0
-			}
-		}
-		switch {
-		case isHidden: // An outer field shadows it, as in Go.
-		case isAmbiguous:
+		isDropped := slices.ContainsFunc(candidates, func(other field) bool {
+			return other.name == candidate.name && !slices.Equal(other.index, candidate.index) && comparePrecedence(other, candidate) <= 0
+		})
+		if isDropped {
 			p.dropped = append(p.dropped, droppedField{candidate.name, candidate.index, "two fields have this name"})
-		default:
+		} else {
 			p.fields = append(p.fields, candidate)
 		}
 	}
 	p.traits |= canIgnoreMembers
-	if p.isOpaque || p.dropped != nil || p.embeddedMarshaler != nil || slices.ContainsFunc(p.fields, func(f field) bool { return f.isOptional }) {
+	if p.isOpaque || p.dropped != nil || p.embeddedCoders != nil || slices.ContainsFunc(p.fields, func(f field) bool { return f.isOptional }) {
 		p.traits |= canLoseOnEncode
 	}
 }
@@ -108,8 +102,8 @@ func (b planBuilder) collectFields(p *plan, candidates *[]field, embeddings []re
 		isEmbedded := inner.Kind() == reflect.Struct && name == "" && (declared.Anonymous || supportsEmbedOption && slices.Contains(options, "embed"))
 		isVisible := declared.IsExported() || declared.Anonymous && inner.Kind() == reflect.Struct
 		p.isOpaque = p.isOpaque && !hasTag && !isVisible
-		if declared.Anonymous && declared.IsExported() && parent.index == nil && isMarshaler(reflect.PointerTo(inner)) {
-			p.embeddedMarshaler = f.index
+		if declared.Anonymous && parent.index == nil && (isMarshaler(reflect.PointerTo(inner)) || isUnmarshaler(reflect.PointerTo(inner))) {
+			p.embeddedCoders = append(p.embeddedCoders, f.index[0])
 		}
 		switch {
 		case tag == "-", !isVisible && !hasTag: // The type excludes the field.
@@ -117,13 +111,21 @@ func (b planBuilder) collectFields(p *plan, candidates *[]field, embeddings []re
 			p.dropped = append(p.dropped, droppedField{declared.Name, f.index, "it has a json tag, but is not exported"})
 		case isEmbedded && !slices.Contains(embeddings, inner):
 			f.isOptional = parent.isOptional || declared.Type.Kind() == reflect.Pointer
-			b.collectFields(p, candidates, append(slices.Clip(embeddings), inner), f)
+			b.collectEmbeddedFields(p, candidates, append(slices.Clip(embeddings), inner), f)
 		case !isEmbedded:
 			f.isOptional = parent.isOptional || slices.Contains(options, "omitempty") || slices.Contains(options, "omitzero")
 			f.isOmittedIfZero = slices.Contains(options, "omitzero") && !hasIsZeroMethod(declared.Type)
 			f.nameHash, f.plan, f.isQuoted = hashName(f.name), b.buildPlan(declared.Type), slices.Contains(options, "string")
 			*candidates = append(*candidates, f)
 		}
+	}
+}
+
+func (b planBuilder) collectEmbeddedFields(p *plan, candidates *[]field, embeddings []reflect.Type, embedded field) {
+	earlierCount := len(*candidates)
+	b.collectFields(p, candidates, embeddings, embedded)
+	if len(*candidates) == earlierCount && isMarshaler(reflect.PointerTo(embeddings[len(embeddings)-1])) {
+		p.dropped = append(p.dropped, droppedField{embedded.name, embedded.index, "it is embedded, and its marshaler is not called; give it a name"})
 	}
 }
 
@@ -156,6 +158,14 @@ func (p *plan) findField(name string) *field {
 		return nil
 	}
 	return &p.fields[index]
+}
+
+// findRenamedField returns the field that has name among its former names, or nil.
+func (p *plan) findRenamedField(name string) *field {
+	if index := slices.IndexFunc(p.fields, func(f field) bool { return containsFold(f.formerNames, name) }); index >= 0 {
+		return &p.fields[index]
+	}
+	return nil
 }
 
 func containsFold(names []string, name string) bool {

@@ -64,8 +64,7 @@ func (r *renamer) visitObject(p *plan) {
 		f := p.findField(name)
 		if f != nil {
 			isPresent[f] = true
-		} else if index := slices.IndexFunc(p.fields, func(f field) bool { return containsFold(f.formerNames, name) }); index >= 0 {
-			f = &p.fields[index]
+		} else if f = p.findRenamedField(name); f != nil {
 			nameEdit.replacement, _ = json.Marshal(f.name) // A string cannot fail.
 			renames[f] = append(renames[f], nameEdit)
 		}

@@ -32,8 +32,6 @@ func (i *valueInspector) inspectMarshaler(value reflect.Value, p *plan, at *posi
 	switch {
 	case i.hasReplacement && hasInvalidText(value, 0):
 		return newFieldError(invalidTextProblem)
-	case p.embeddedMarshaler != nil && losesFieldsToEmbedded(value, p):
-		return newFieldError("type %v inherits the marshaler of an embedded field, which drops its other fields; give that field a name", p.goType)
 	case at.isUntyped:
 		return checkUntypedNumbers(value)
 	}
@@ -61,21 +59,6 @@ func survivesRoundTrip(value reflect.Value) bool {
 	}
 	reencoded, err := json.Marshal(result.Interface())
 	return err == nil && bytes.Equal(document, reencoded)
-}
-
-// losesFieldsToEmbedded reports whether the struct value has the encoding of its embedded marshaler alone,
-// although another of its fields is set.
-func losesFieldsToEmbedded(value reflect.Value, p *plan) bool {
-	for _, f := range p.fields {
-		if content, err := value.FieldByIndexErr(f.index); err == nil && f.index[0] != p.embeddedMarshaler[0] && !content.IsZero() {
-			addressable := reflect.New(p.goType)
-			addressable.Elem().Set(value)
-			whole, _ := json.Marshal(addressable.Interface())
-			embedded, err := json.Marshal(addressable.Elem().FieldByIndex(p.embeddedMarshaler).Addr().Interface())
-			return err == nil && bytes.Equal(whole, embedded)
-		}
-	}
-	return false
 }
 
 // hasInvalidText searches the text of a marshaler, and all its fields including the unexported ones, for invalid UTF-8.

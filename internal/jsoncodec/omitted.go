@@ -11,7 +11,7 @@ import (
 
 // A field with omitempty or omitzero can be absent because it is empty, or because the sender's type has it under another
 // name. The document alone cannot tell the receiver which. So envelope.Envelope.OmittedFields lists the fields which the
-// sender's type has and the document may lack. Without that list, Unmarshal can only refuse more.
+// sender's type has and the document may lack. The list also holds the marks of base64.go and moves.go.
 
 // pathHash identifies a field by the member names that lead to it, without array indexes and map keys.
 type pathHash uint64

@@ -43,6 +43,8 @@ type plan struct {
 	inlineBytes, nameBytes int64
 	// maxValueBytes is set in a root, and bounds what one value of a document adds to its Footprint.
 	maxValueBytes int64
+	// repeatedNameMarks is set in a root.
+	repeatedNameMarks omittedList
 
 	// traits and err include those of every type that is reachable from this one.
 	traits traits
@@ -67,6 +69,7 @@ func getPlan(goType reflect.Type) *plan {
 		hasChanged = builder.propagateTraits()
 	}
 	builder.computeSizes(root)
+	root.repeatedNameMarks = root.listRepeatedNameMarks()
 	planCache.Store(goType, root)
 	return root
 }
@@ -84,8 +87,7 @@ func (b planBuilder) buildPlan(goType reflect.Type) *plan {
 	if kind := goType.Kind(); kind != reflect.Pointer && kind != reflect.Interface {
 		p.hasMarshaler = isMarshaler(goType)
 		p.hasPointerMarshaler = !p.hasMarshaler && isMarshaler(pointerType)
-		p.hasUnmarshaler = pointerType.Implements(reflect.TypeFor[json.Unmarshaler]()) ||
-			pointerType.Implements(reflect.TypeFor[encoding.TextUnmarshaler]())
+		p.hasUnmarshaler = isUnmarshaler(pointerType)
 	}
 	switch goType.Kind() {
 	case reflect.Pointer, reflect.Slice:
@@ -110,7 +112,7 @@ func (b planBuilder) buildPlan(goType reflect.Type) *plan {
 	} else if p.hasUnmarshaler {
 		p.traits |= canLoseOnDecode
 	}
-	if goType == timeType || p.hasPointerMarshaler || p.hasMarshaler && !p.hasUnmarshaler {
+	if goType == timeType || goType.Kind() == reflect.String || p.isByteSlice() || p.hasPointerMarshaler || p.hasMarshaler && !p.hasUnmarshaler {
 		p.traits |= canLoseOnEncode
 	}
 	if !isPlainType(p) {
@@ -137,6 +139,10 @@ func (b planBuilder) propagateTraits() (hasChanged bool) {
 
 func isMarshaler(goType reflect.Type) bool {
 	return goType.Implements(reflect.TypeFor[json.Marshaler]()) || goType.Implements(reflect.TypeFor[encoding.TextMarshaler]())
+}
+
+func isUnmarshaler(goType reflect.Type) bool {
+	return goType.Implements(reflect.TypeFor[json.Unmarshaler]()) || goType.Implements(reflect.TypeFor[encoding.TextUnmarshaler]())
 }
 
 // dereference returns the plan behind any pointers.

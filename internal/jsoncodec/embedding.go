@@ -1,0 +1,76 @@
+package jsoncodec
+
+import (
+	"bytes"
+	"encoding/json"
+	"reflect"
+	"slices"
+)
+
+// A struct inherits the marshaler or unmarshaler of an embedded field at any depth, and that method sees only its own receiver.
+// Reflection does not tell an inherited method from a declared one, so these checks examine what the method does.
+
+// checkEmbeddedMethods refuses a struct value if an inherited method would drop the content of one of its fields.
+func checkEmbeddedMethods(value reflect.Value, p *plan, at position) *fieldError {
+	if p.embeddedCoders == nil {
+		return nil
+	}
+	original := reflect.New(p.goType)
+	original.Elem().Set(value)
+	document, err := json.Marshal(original.Interface())
+	if err != nil { // Marshal reports it.
+		return nil
+	}
+	const problem = "type %v inherits the %s of an embedded field, which drops its other fields; give that field a name"
+	if at.isCustom && isDroppedByMarshaler(original.Elem(), document, 0) {
+		return newFieldError(problem, p.goType, "marshaler")
+	}
+	if decoded := reflect.New(p.goType); p.hasUnmarshaler && !at.isUntyped && json.Unmarshal(document, decoded.Interface()) == nil &&
+		isDroppedByUnmarshaler(value, decoded.Elem(), 0) {
+		return newFieldError(problem, p.goType, "unmarshaler")
+	}
+	return nil
+}
+
+// isDroppedByMarshaler reports whether document, the encoding of the addressable value, is that of an embedded field alone,
+// although another field is set.
+func isDroppedByMarshaler(value reflect.Value, document []byte, depth int) bool {
+	return slices.ContainsFunc(listEmbeddedCoders(value, depth), func(index int) bool {
+		embedded := value.Field(index)
+		// NewAt lets json.Marshal take a field that is not exported.
+		pointer := reflect.NewAt(embedded.Type(), embedded.Addr().UnsafePointer())
+		if !hasOtherContent(value, index) && !isDroppedByMarshaler(reflect.Indirect(pointer.Elem()), document, depth+1) {
+			return false
+		}
+		embeddedDocument, err := json.Marshal(pointer.Interface())
+		return err == nil && bytes.Equal(document, embeddedDocument)
+	})
+}
+
+// isDroppedByUnmarshaler reports whether decoded has lost all the content that original has beside an embedded field.
+func isDroppedByUnmarshaler(original, decoded reflect.Value, depth int) bool {
+	return decoded.IsValid() && slices.ContainsFunc(listEmbeddedCoders(original, depth), func(index int) bool {
+		return hasOtherContent(original, index) && !hasOtherContent(decoded, index) ||
+			isDroppedByUnmarshaler(reflect.Indirect(original.Field(index)), reflect.Indirect(decoded.Field(index)), depth+1)
+	})
+}
+
+func listEmbeddedCoders(value reflect.Value, depth int) []int {
+	if !value.IsValid() || depth > maxHiddenDepth {
+		return nil
+	}
+	return getPlan(value.Type()).embeddedCoders
+}
+
+// hasOtherContent reports whether the struct value has content to encode outside its field at embeddedIndex.
+func hasOtherContent(value reflect.Value, embeddedIndex int) bool {
+	p := getPlan(value.Type())
+	isSet := func(index []int) bool { return index[0] != embeddedIndex && hasContent(value, index) }
+	return slices.ContainsFunc(p.fields, func(f field) bool { return isSet(f.index) }) ||
+		slices.ContainsFunc(p.dropped, func(f droppedField) bool { return isSet(f.index) })
+}
+
+func hasContent(value reflect.Value, index []int) bool {
+	content, err := value.FieldByIndexErr(index)
+	return err == nil && !isOmittable(content)
+}

@@ -1,0 +1,93 @@
+package jsoncodec
+
+import (
+	"bytes"
+	"encoding/json"
+	"math/big"
+	"reflect"
+	"strconv"
+)
+
+// maxCustomMemberCount bounds the checked members without a field in one object, since each check decodes that object again.
+const maxCustomMemberCount = 16
+
+// CheckInput refuses a document from outside the kernel that goType does not hold exactly. encoding/json must have decoded it, with
+// DisallowUnknownFields and UseNumber.
+func CheckInput(document []byte, goType reflect.Type) error {
+	if err := (&inputChecker{scanner{document: document}}).checkValue(getPlan(goType)); err != nil {
+		return err
+	}
+	return nil
+}
+
+type inputChecker struct{ scanner }
+
+func (c *inputChecker) checkValue(p *plan) *fieldError {
+	p = p.dereference()
+	isObject, start, childCount := c.peekValue() == '{', c.offset, 0
+	seenNames := map[string]bool{}
+	var unknownNames []string
+	err := c.checkChildren(p, func(name string, f *field, child *plan) *fieldError {
+		if child == nil {
+			if isObject && len(unknownNames) < maxCustomMemberCount {
+				unknownNames = append(unknownNames, name)
+			}
+			return nil
+		}
+		if childCount++; isObject {
+			if name = normalizeName(name, f, p); seenNames[name] {
+				return newFieldError("the object has this member twice")
+			}
+			seenNames[name] = true
+		}
+		return c.checkValue(child)
+	})
+	switch kind, text := p.goType.Kind(), c.document[start:c.offset]; {
+	case err != nil:
+		return err
+	case kind == reflect.Struct && unknownNames != nil:
+		return checkUnknownMembers(text, unknownNames, p)
+	case p.hasUnmarshaler:
+	case kind == reflect.Array && childCount > p.goType.Len():
+		return newArrayLengthError(p)
+	case (kind == reflect.Float32 || kind == reflect.Float64) && !fitsFloat(text, p.goType.Bits()):
+		return newRoundingError(p)
+	}
+	return nil
+}
+
+// normalizeName returns one name for all members that encoding/json stores in the same field or under the same integer key.
+func normalizeName(name string, f *field, p *plan) string {
+	if f != nil {
+		return f.name
+	}
+	if p.key != nil && p.key.goType.Kind() != reflect.String && !p.key.hasUnmarshaler {
+		if integer, ok := new(big.Int).SetString(name, 10); ok {
+			return integer.String()
+		}
+	}
+	return name
+}
+
+// fitsFloat takes a number, which the tag option string can have quoted.
+func fitsFloat(text []byte, bitCount int) bool {
+	number := json.Number(bytes.Trim(text, `"`))
+	exact, err := number.Float64()
+	if err != nil { // It is null, or an enclosing unmarshaler gives it another meaning.
+		return true
+	}
+	stored := json.Number(strconv.FormatFloat(exact, 'g', -1, bitCount))
+	storedFloat, _ := stored.Float64()
+	return storedFloat == exact && !isRounded(number, stored)
+}
+
+// checkUnknownMembers is for the objects below a custom unmarshaler, to which DisallowUnknownFields does not apply.
+func checkUnknownMembers(object []byte, unknownNames []string, p *plan) *fieldError {
+	members, _ := expandTree(parseTree(object)).(map[string]any)
+	for _, name := range unknownNames {
+		if isIgnoredByUnmarshaler(members, name, p) {
+			return newFieldError("type %v has no field %q", p.goType, maskName(name))
+		}
+	}
+	return nil
+}
