@@ -34,8 +34,11 @@ func ParseTicks(expression string, location *time.Location) (*Ticks, error) {
 		return nil, base.Errorf(base.CodeInvalidArgument, "the cron expression has %d bytes; the limit is %d", len(expression), maxExpressionBytes)
 	}
 	expression = strings.Join(strings.Fields(expression), " ")
-	parser := cron.MustNewParser(fields | cron.Descriptor | cron.Extended | cron.DowOrDom)
-	parsed, err := parser.WithMaxSearchYears(maxSearchYears).Parse(expression)
+	parser := cron.MustNewParser(fields | cron.Descriptor | cron.Extended | cron.DowOrDom).WithMaxSearchYears(maxSearchYears)
+	parsed, err := parser.Parse(expression)
+	if err == nil {
+		parsed, err = parser.Parse(expandWrappingWeekdays(expression))
+	}
 	if err != nil {
 		return nil, base.Errorf(base.CodeInvalidArgument, "cron expression %q: %w", expression, err)
 	}
