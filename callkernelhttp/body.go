@@ -150,7 +150,9 @@ func decodeBody[T any](ctx context.Context, body *requestBody) (value T, err err
 		decoder := json.NewDecoder(bytes.NewReader(body.text))
 		decoder.DisallowUnknownFields()
 		decoder.UseNumber()
-		err = decoder.Decode(&value)
+		if err = decoder.Decode(&value); err == nil {
+			err = jsoncodec.CheckInput(body.text, reflect.TypeFor[T]())
+		}
 	}
 	if err != nil {
 		return value, base.Errorf(base.CodeInvalidPayload, "the body is not JSON of the expected type: %s", base.ShortenText(err.Error(), maxCauseBytes))

@@ -86,7 +86,7 @@ func TestIdenticalPostFollowsDeclaredChanges(t *testing.T) {
 	renamed := d.serve(callkernelhttp.Options{Tokens: []string{token}}, callkernelhttp.ExposeMethod(
 		callkernel.NewMethod[renamedOrder, int]("booking", "book"), func(request renamedOrder) string { return request.Vehicle }))
 	for _, body := range []string{`{"truck": "t", "note": "n"}`, `{ "note": "n" , "note": "n", "truck": "t"}`} {
-		first := d.sendRequest(http.StatusOK, "POST", "/calls/booking.book?wait=1m", body, body)
+		first := d.sendRequest(http.StatusOK, "POST", "/calls/booking.book?wait=1m", body, strings.Replace(body, `"note": "n" ,`, "", 1))
 		assert.Equal(t, first, renamed.sendRequest(http.StatusOK, "POST", "/calls/booking.book", body, body))
 	}
 }

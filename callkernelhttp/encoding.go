@@ -1,9 +1,11 @@
 package callkernelhttp
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"net/http"
+	"net/url"
 	"slices"
 	"strings"
 	"time"
@@ -33,8 +35,15 @@ func readIdempotencyKey(request *http.Request) (string, error) {
 
 // readDurations returns the value of each of names in the URL, or 0. Any other parameter is an error.
 func readDurations(request *http.Request, names ...string) (map[string]time.Duration, error) {
-	durations, parameters := map[string]time.Duration{}, request.URL.Query()
+	parameters, err := url.ParseQuery(request.URL.RawQuery)
+	if err != nil {
+		return nil, base.Errorf(base.CodeInvalidArgument, "the query string is not valid: %w", err)
+	}
+	durations := map[string]time.Duration{}
 	for _, name := range names {
+		if len(parameters[name]) > 1 {
+			return nil, base.Errorf(base.CodeInvalidArgument, "parameter %s occurs %d times", name, len(parameters[name]))
+		}
 		if text := parameters.Get(name); parameters.Has(name) {
 			duration, err := time.ParseDuration(text)
 			if err != nil || duration <= 0 {
@@ -91,22 +100,37 @@ var statusCodes = map[base.Code]int{
 var unavailableCodes = []base.Code{
 	"", base.CodeUnknownService, base.CodeCommitUnknown, base.CodeMoved, base.CodeStopped, base.CodeDiskFull, base.CodeFenced, base.CodeDraining,
 	base.CodeStorageFailed, base.CodeSyncFailed, base.CodeCorrupt, base.CodeTransactionAborted, base.CodeUnsupportedVersion,
+	base.CodeNotReady, base.CodeUnresponsive, base.CodeDatabaseLocked, base.CodeWrongDatabase, base.CodeMalformedFrame,
 }
 
+// callReadError is a failure to read a call that exists. It never blames the request, since the client would then use a new key.
+type callReadError struct {
+	error
+
+	id callkernel.CallID
+}
+
+func (e callReadError) Unwrap() error { return e.error }
+
 func writeError(writer http.ResponseWriter, err error) {
-	shown, statusCode := convertError(err), http.StatusUnprocessableEntity
-	if code := base.GetCode(err); statusCodes[code] != 0 {
-		statusCode = statusCodes[code]
-	} else if slices.Contains(unavailableCodes, code) {
+	code := base.GetCode(err)
+	shown, statusCode := convertError(err), cmp.Or(statusCodes[code], http.StatusUnprocessableEntity)
+	readErr, hasCall := errors.AsType[callReadError](err)
+	// After a mismatch, a node of another release can decode the response.
+	if hasCall && code != base.CodeExpired || base.IsMismatch(err) || slices.Contains(unavailableCodes, code) {
 		// The cause can name paths and addresses of the deployment.
 		shown, statusCode = &base.Error{Code: "unavailable", Message: "repeat the request, with the same Idempotency-Key"}, http.StatusServiceUnavailable
+		if base.IsMismatch(err) {
+			shown.Message = "this node's type cannot hold the response; " + shown.Message
+		}
 	}
 	if statusCode == http.StatusServiceUnavailable || statusCode == http.StatusTooManyRequests {
 		writer.Header().Set("Retry-After", "1")
 	}
 	_ = writeJSON(writer, statusCode, struct { // An error is always JSON.
-		Error *base.Error `json:"error"`
-	}{shown})
+		ID    callkernel.CallID `json:"id,omitzero"`
+		Error *base.Error       `json:"error"`
+	}{readErr.id, shown})
 }
 
 // convertError hides the text of an error that a handler did not give a code, which can hold SQL, addresses or a stack.

@@ -32,7 +32,9 @@ type call struct {
 	// Stopped is set in the answer to a cancel, once the call is final.
 	Stopped  *bool           `json:"stopped,omitempty"`
 	Response json.RawMessage `json:"response,omitempty"`
-	Error    *base.Error     `json:"error,omitempty"`
+	// ResponseError replaces a Response that JSON cannot represent.
+	ResponseError *base.Error `json:"response_error,omitempty"`
+	Error         *base.Error `json:"error,omitempty"`
 }
 
 func runWithTimeout[T any](ctx context.Context, operation func(context.Context) (T, error)) (T, error) {
@@ -70,10 +72,13 @@ func (h *handler) describeCall(ctx context.Context, status callkernel.Status) (c
 	response, err := runWithTimeout(ctx, func(ctx context.Context) (any, error) {
 		return h.methods[status.Method].readResponse(ctx, h.node, status.CallID)
 	})
-	if err == nil {
-		described.Response, err = json.Marshal(response)
+	if err != nil {
+		return described, callReadError{err, status.CallID}
 	}
-	return described, err
+	if described.Response, err = json.Marshal(response); err != nil {
+		described.ResponseError = &base.Error{Code: base.CodeInvalidPayload, Message: "the call is done, but JSON cannot represent its response"}
+	}
+	return described, nil
 }
 
 // waitUntilFinal returns the latest status within wait. The call continues either way.
@@ -129,7 +134,7 @@ func (h *handler) serveSubmit(writer http.ResponseWriter, request *http.Request)
 	}
 	status, err := h.getStatus(ctx, id)
 	if err != nil {
-		return err
+		return callReadError{err, id}
 	}
 	return h.writeCall(writer, request, h.waitUntilFinal(ctx, status, durations["wait"]), nil)
 }
