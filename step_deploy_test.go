@@ -166,22 +166,30 @@ func TestSuspendedRunCanBeCancelled(t *testing.T) {
 	require.Equal(t, []int{1500}, listEffects(t, open.callee, "charge"))
 }
 
-func TestAddedReorderedAndRemovedStepsNeedNoDeclaration(t *testing.T) {
+func TestReorderedAndRemovedStepsNeedDeclarationOnlyBeforeNewEffect(t *testing.T) {
 	var executionCount atomic.Int32
 	deposit, quote := newChildStep(charge, "charge", 1500), newValueStep("quote", 7, &executionCount)
 	open := startOpenRun(t, deposit, newValueStep("removed", true, &executionCount), quote, newSleepStep("wait", time.Millisecond))
-	open.deployRelease(newSleepStep("first", 2*time.Millisecond), quote, newValueStep("check", "ok", &executionCount),
-		newValueStep("notify", struct{}{}, &executionCount), newChildStep(refund, "discount", 5), deposit, newChildStep(charge, "fee", 30))
+	steps := []step{
+		newSleepStep("first", 2*time.Millisecond), quote, deposit, newValueStep("check", "ok", &executionCount),
+		newValueStep("notify", struct{}{}, &executionCount), newChildStep(charge, "fee", 30),
+	}
+	open.deployRelease(steps...)
+	open.requireSuspended(t, `the new do step "check" may repeat the saved step "removed"`)
+	open.deployRelease(append([]step{newDeclaration(func(run *callkernel.Run) { run.DeclareRemovedStep("removed") })}, steps...)...)
 	open.requireDone(t, 1500, 30)
 	require.EqualValues(t, 4, executionCount.Load())
 }
 
-func TestAddedStepThatResemblesSavedOneContinuesAfterFreshRun(t *testing.T) {
+func TestFreshRunDoesNotReleaseSuspendedRun(t *testing.T) {
 	open := startOpenRun(t, newChildStep(charge, "charge", 1500))
 	open.deployRelease(newChildStep(charge, "fee", 30), newChildStep(charge, "charge", 1500))
 	open.requireSuspended(t, "DeclareAddedStep")
-	completeCall(t, open.parent, book, 2) // It shows that the handler still has the step "charge".
-	open.requireDone(t, 1500, 30, 1500, 30)
+	completeCall(t, open.parent, book, 2) // It reaches the step "charge", but may have taken another branch.
+	attempt := open.parent.GetStatus(open.id).Attempt
+	status := open.parent.WaitForStatus(open.id, func(status callkernel.Status) bool { return status.State.IsFinal() || status.Attempt > attempt+1 })
+	require.True(t, isSuspended(status))
+	require.Equal(t, []int{1500, 30, 1500}, listEffects(t, open.callee, "charge"))
 }
 
 func TestChildrenInAnotherOrderContinueWithoutDeploy(t *testing.T) {
@@ -191,10 +199,10 @@ func TestChildrenInAnotherOrderContinueWithoutDeploy(t *testing.T) {
 	open.requireDone(t, 1, 2, 3, 4)
 }
 
-func TestChildThatReplacesSavedOneWithoutDeployIsReported(t *testing.T) {
+func TestChildThatSameExecutableOmitsIsNoRename(t *testing.T) {
 	open := startOpenRun(t, newChildStep(charge, "charge", 1500))
 	open.restartWith(newChildStep(refund, "credit", 1500))
-	open.requireSuspended(t, `never reached the saved child step "charge"`)
+	open.requireDone(t, 1500)
 }
 
 func TestRenameOfFailedStepSuspendsRun(t *testing.T) {

@@ -30,14 +30,14 @@ func (h machineHost) StartAttempt(attempt *protocol.Attempt, job protocol.Job) {
 	h.attempts[attempt] = run
 	var steps []record.Step
 	var epoch base.Epoch
+	build := GetBuild(&h.options.Environment)
 	if job.Function.Kind() == protocol.LongHandler {
-		if steps, epoch = h.machine.ListSteps(attempt); h.store.Err() != nil {
+		if steps, epoch = h.machine.ListSteps(attempt, build); h.store.Err() != nil {
 			return // release stops the engine.
 		}
 	}
-	knownNames := h.stepNames[job.Run.Method]
 	h.scheduler.Go(func() {
-		run.history = replay.NewHistory(steps, epoch, knownNames)
+		run.history = replay.NewHistory(steps, epoch, build, (*historyHost)(run))
 		steps = nil
 		run.execute(run.ctx, function, request)
 	})
@@ -109,7 +109,7 @@ func (r *Run) execute(ctx context.Context, function LongHandler, request []byte)
 	ctx, endExecution := e.interceptExecution(ctx, r.root)
 	var commit CommitFunc
 	var err error = errFunctionExited
-	var retried []record.StepKey
+	var retried []record.Step
 	defer func() {
 		endExecution(r.commitOutcome(ctx, commit, err, retried))
 		r.cancel(context.Canceled)
@@ -120,12 +120,13 @@ func (r *Run) execute(ctx context.Context, function LongHandler, request []byte)
 	}()
 	defer e.recoverPanic(&err)
 	markAttemptStack(func() { commit, err = function(ctx, r, request) })
+	r.history.NoteReturn()
 	retried, err = r.checkOutcome(inspectError(err))
 }
 
-// commitOutcome commits the effect or the error of the attempt, unless that is fenced. retried are the saved
-// errors that functionErr passes on.
-func (r *Run) commitOutcome(ctx context.Context, commit CommitFunc, functionErr error, retried []record.StepKey) error {
+// commitOutcome commits the effect or the error of the attempt, unless that is fenced. retried are the steps
+// that record which errors functionErr passes on.
+func (r *Run) commitOutcome(ctx context.Context, commit CommitFunc, functionErr error, retried []record.Step) error {
 	e := r.engine
 	for {
 		var outcome error
@@ -135,11 +136,15 @@ func (r *Run) commitOutcome(ctx context.Context, commit CommitFunc, functionErr 
 			if outcome == nil {
 				response, outcome = e.runCommitFunc(ctx, func(ctx context.Context, tx *Tx) ([]byte, error) {
 					tx.draft.MayRepeat = r.Record().Inherited
-					return commit(ctx, tx)
+					response, err := commit(ctx, tx)
+					if mismatch := r.mismatch.Load(); mismatch != nil {
+						return nil, *mismatch
+					}
+					return response, err
 				})
 			}
-			for _, key := range retried {
-				e.machine.SaveStep(r.attempt, record.Step{StepKey: key})
+			for _, step := range retried {
+				e.machine.SaveStep(r.attempt, step)
 			}
 			e.machine.FinishAttempt(r.attempt, response, outcome)
 			return nil

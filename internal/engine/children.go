@@ -2,22 +2,24 @@ package engine
 
 import (
 	"context"
-	"crypto/sha256"
-	"slices"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
-	"github.com/gulmarfreight/callkernel/internal/directory"
-	"github.com/gulmarfreight/callkernel/internal/envelope"
 	"github.com/gulmarfreight/callkernel/internal/protocol"
 	"github.com/gulmarfreight/callkernel/internal/record"
 	"github.com/gulmarfreight/callkernel/internal/replay"
-	"github.com/gulmarfreight/callkernel/internal/wire"
 )
 
 // Child identifies a child call and its step.
 type Child struct {
 	ID       base.CallID
 	stepName string
+}
+
+// childState is what an attempt knows of a child step that it has completed.
+type childState struct {
+	id base.CallID
+	// isReplayed says that an earlier attempt made the child, and isAwaited that a wait of this one has returned its result.
+	isReplayed, isAwaited bool
 }
 
 // CallChild returns the child call of the step name, which it makes unless an earlier attempt has.
@@ -27,106 +29,100 @@ func (r *Run) CallChild(ctx context.Context, name string, request *protocol.Call
 	err = r.runStep(ctx, record.ChildStep, name, func(key record.StepKey, saved *replay.SavedStep) (err error) {
 		if child.stepName = key.Name; saved == nil {
 			child.ID, err = r.callNewChild(ctx, key, request)
+		} else {
+			child.ID, err = saved.GetChild(), r.checkChildMethod(saved, request.Method)
+		}
+		if err != nil {
 			return err
 		}
-		if err := r.describeChildren(saved); err != nil {
-			return err
+		if r.children == nil {
+			r.children = map[string]childState{}
 		}
-		if saved.Child.Method != request.Method { // Its response would be decoded as the wrong type.
-			return replay.NewMismatch("step %q called %s in an earlier attempt, and now calls %s", key.Name, saved.Child.Method, request.Method)
-		}
-		child.ID, err = base.ParseCallID(string(saved.Value))
-		return err
+		r.children[key.Name] = childState{id: child.ID, isReplayed: saved != nil}
+		return nil
 	})
 	return child, err
 }
 
+// checkChildMethod keeps the response of a saved child from being decoded as the wrong type.
+func (r *Run) checkChildMethod(saved *replay.SavedStep, method base.MethodName) error {
+	stored, err := r.readChild(saved)
+	if err == nil && stored.Method != method {
+		return replay.NewMismatch("step %q called %s in an earlier attempt, and now calls %s", saved.Name, stored.Method, method)
+	}
+	return err
+}
+
 func (r *Run) callNewChild(ctx context.Context, key record.StepKey, request *protocol.CallRequest) (id base.CallID, err error) {
-	step := record.Step{StepKey: key, Build: GetBuild(&r.engine.options.Environment)}
-	if unmatched := r.history.ListUnmatched(record.ChildStep); len(unmatched) > 0 {
-		if err := r.describeChildren(unmatched...); err != nil {
-			return id, err
-		}
-		child := replay.Child{Method: request.Method, Shard: wire.NoShard, RequestDigest: computeRequestDigest(request.Payload)}
-		if request.RoutingKey != "" {
-			child.Shard = wire.Shard(directory.GetShard(request.RoutingKey))
-		}
-		if step, err = r.history.CheckNewChild(key, child, step.Build); err != nil {
-			return id, err
-		}
+	if err := r.history.CheckNewEffect(key, r.mayHaveEffect); err != nil {
+		return id, err
 	}
 	err = r.apply(ctx, func() (err error) {
 		r.engine.batchBytes += len(request.Payload)
-		id, err = r.engine.machine.CallChild(r.attempt, step, request)
+		id, err = r.engine.machine.CallChild(r.attempt, record.Step{StepKey: key}, request)
 		return err
 	})
 	if err == nil {
-		r.history.NoteSavedStep(step)
+		r.history.NoteSavedStep()
 	}
 	return id, err
 }
 
-// computeRequestDigest is the same for the forms that database formats 4 and 5 store.
-func computeRequestDigest(payload []byte) [sha256.Size]byte {
-	return sha256.Sum256(envelope.Open(payload).MoveTrailer().Body)
-}
-
-// describeChildren sets the Child of each ChildStep among steps.
-func (r *Run) describeChildren(steps ...*replay.SavedStep) error {
-	steps = slices.DeleteFunc(slices.Clone(steps), func(saved *replay.SavedStep) bool { return saved.Kind != record.ChildStep || saved.Child != nil })
-	for _, saved := range steps {
-		id, err := base.ParseCallID(string(saved.Value))
-		if err != nil {
-			return err
-		}
-		var call Call
-		if err := r.apply(r.ctx, func() error {
-			stored, err := r.engine.machine.ReadCall(&protocol.Draft{}, id)
-			if err != nil {
-				return err
-			}
-			return r.engine.fillCall(&call, &stored, 1<<record.RequestSlot)
-		}); err != nil {
-			return err
-		}
-		saved.Child = &replay.Child{
-			Method: call.Method, Shard: call.Shard, RequestDigest: computeRequestDigest(call.Request.Data),
-			HasNoEffect: call.State == base.StateFailed || call.State == base.StateCancelled,
-		}
-	}
-	return nil
-}
-
-func (r *Run) checkSkippedChildren() error {
-	if !r.history.HasSkippedChild() {
-		return nil
-	}
-	if err := r.describeChildren(r.history.ListUnmatched(record.ChildStep)...); err != nil {
+func (r *Run) readChild(saved *replay.SavedStep) (stored record.CallRecord, err error) {
+	err = r.apply(r.ctx, func() (err error) {
+		stored, err = r.engine.machine.ReadCall(&protocol.Draft{}, saved.GetChild())
 		return err
-	}
-	return r.history.CheckFinished()
+	})
+	return stored, err
+}
+
+// mayHaveEffect is also true if the child of saved cannot be read.
+func (r *Run) mayHaveEffect(saved *replay.SavedStep) bool {
+	stored, err := r.readChild(saved)
+	return err != nil || stored.MayHaveEffect()
 }
 
 // WaitForChild waits until child has finished, and returns the result of read.
 func (r *Run) WaitForChild(ctx context.Context, child Child, read func(*Call) error) error {
 	return r.runExclusively(func() error {
 		var call Call
-		fillCall := func(stored record.CallRecord, err error) error {
-			if err != nil {
-				return err
-			}
-			return r.engine.fillCall(&call, &stored, ResponsePayload)
-		}
-		if err := r.runOperation(ctx, record.StepKey{Kind: replay.ChildWait, Name: child.stepName}, func() (err error) {
-			for err == nil && !call.State.IsFinal() {
-				err = r.applyAndPark(ctx,
-					func() error { return fillCall(r.engine.machine.AwaitChild(r.attempt, child.ID)) },
-					func() error { return fillCall(r.engine.machine.ReadCall(&protocol.Draft{}, child.ID)) })
-			}
-			return err
+		var mayHaveEffect bool
+		if err := r.runOperation(ctx, record.StepKey{Kind: replay.ChildWait, Name: child.stepName}, func() error {
+			return r.awaitChild(ctx, child, func(stored *record.CallRecord) error {
+				mayHaveEffect = stored.MayHaveEffect()
+				return r.engine.fillCall(&call, stored, ResponsePayload)
+			})
 		}); err != nil {
 			return err
 		}
-		return read(&call)
+		if state, found := r.children[child.stepName]; found && !state.isAwaited {
+			state.isAwaited = true
+			r.children[child.stepName] = state
+			r.stepCount.Add(1)
+		}
+		err := read(&call)
+		if err != nil && call.State != base.StateDone {
+			return r.history.FailChild(child.stepName, err, mayHaveEffect)
+		}
+		return err
 	})
+}
+
+// awaitChild runs read on the writer once child has finished.
+func (r *Run) awaitChild(ctx context.Context, child Child, read func(*record.CallRecord) error) (err error) {
+	isFinal := false
+	readIfFinal := func(stored record.CallRecord, err error) error {
+		if isFinal = err == nil && stored.State.IsFinal(); !isFinal {
+			return err
+		}
+		return read(&stored)
+	}
+	poll := func() error { return readIfFinal(r.engine.machine.ReadCall(&protocol.Draft{}, child.ID)) }
+	if r.children[child.stepName].isReplayed { // An earlier attempt may have got the result before ctx ended.
+		err = r.apply(context.WithoutCancel(ctx), poll)
+	}
+	for err == nil && !isFinal {
+		err = r.applyAndPark(ctx, func() error { return readIfFinal(r.engine.machine.AwaitChild(r.attempt, child.ID)) }, poll)
+	}
+	return err
 }

@@ -17,7 +17,6 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/database"
 	"github.com/gulmarfreight/callkernel/internal/directory"
 	"github.com/gulmarfreight/callkernel/internal/protocol"
-	"github.com/gulmarfreight/callkernel/internal/replay"
 	"github.com/gulmarfreight/callkernel/internal/store"
 )
 
@@ -84,8 +83,6 @@ type Engine struct {
 	checker    cycleChecker
 	conditions []*conditionWaiter
 	attempts   map[*protocol.Attempt]*Run
-	// stepNames holds the step names that the handler of each method has asked for.
-	stepNames map[base.MethodName]*replay.NameSet
 	// attemptCount numbers the attempts, which gives them a deterministic order.
 	attemptCount uint64
 	shutdown     shutdownState

@@ -24,12 +24,16 @@ type Run struct {
 	ctx    context.Context
 	cancel context.CancelCauseFunc
 
-	// inStep is set during a step or a wait, and guards history and completedSteps.
+	// inStep is set during a step or a wait, and guards history, completedSteps and children.
 	inStep         atomic.Bool
 	history        *replay.History
 	completedSteps map[string]bool
-	// stepCount counts completedSteps for ReportProgress, which can run during a step.
+	// children has the completed child steps, by their stored names.
+	children map[string]childState
+	// stepCount counts completedSteps and the awaited children for ReportProgress, which can run during a step.
 	stepCount atomic.Int64
+	// mismatch, if set, replaces the outcome of the attempt.
+	mismatch atomic.Pointer[error]
 
 	// parkedOperation is the wait of a parked attempt, and readOnResume, if set, gets its result. They belong to the writer.
 	parkedOperation *operation
@@ -115,6 +119,9 @@ func explainContextError(ctx context.Context, err error) error {
 
 // DisableCancel commits the point of no return.
 func (r *Run) DisableCancel(ctx context.Context) error {
+	if r.record.CancelDisabled { // An earlier attempt got nil.
+		ctx = context.WithoutCancel(ctx)
+	}
 	return r.apply(ctx, func() error {
 		r.engine.machine.DisableCancel(r.attempt)
 		return nil
@@ -123,5 +130,9 @@ func (r *Run) DisableCancel(ctx context.Context) error {
 
 // ReportProgress commits progress.
 func (r *Run) ReportProgress(ctx context.Context, progress string) error {
-	return r.apply(ctx, func() error { return r.engine.machine.ReportProgress(r.attempt, progress, int(r.stepCount.Load())) })
+	stepCount := int(r.stepCount.Load())
+	if r.record.Progress != "" && stepCount <= r.record.ProgressStepCount { // An earlier attempt got nil.
+		ctx = context.WithoutCancel(ctx)
+	}
+	return r.apply(ctx, func() error { return r.engine.machine.ReportProgress(r.attempt, progress, stepCount) })
 }

@@ -31,13 +31,17 @@ func (r *Run) Select(ctx context.Context, name string, cases *protocol.WaitCases
 	return r.runStep(ctx, record.SelectStep, name, func(key record.StepKey, saved *replay.SavedStep) (err error) {
 		var selection record.Selection
 		if saved == nil {
-			err = r.history.CheckNewStep(key, func(other *replay.SavedStep) bool { return resemblesSelection(cases, other) })
+			err = r.history.CheckNewWait(key, func(other *replay.SavedStep) bool { return resemblesSelection(cases, other) })
 		} else {
 			selection, err = record.DecodeSelection(saved.Value)
-			saved.Value = nil // The attempt can last long.
 		}
 		if err == nil && !selection.IsDecided() {
 			selection, err = r.waitForSelection(ctx, key, cases)
+		}
+		if repeated, found := r.children[selection.ChildStep]; found && err == nil {
+			selection.Child = repeated.id
+			// The choice is made, so the end of ctx must not replace it.
+			err = r.awaitChild(context.WithoutCancel(ctx), Child{repeated.id, selection.ChildStep}, func(*record.CallRecord) error { return nil })
 		}
 		switch {
 		case err != nil:
@@ -45,6 +49,8 @@ func (r *Run) Select(ctx context.Context, name string, cases *protocol.WaitCases
 		case !cases.Contains(&selection):
 			return replay.NewMismatch("step %q ended with %s in an earlier attempt, which is no longer one of its cases",
 				key.Name, describeSelection(&selection))
+		case saved != nil:
+			saved.Value = nil // The attempt can last long.
 		}
 		return accept(&selection)
 	})
@@ -77,7 +83,7 @@ func (r *Run) waitForSelection(ctx context.Context, key record.StepKey, cases *p
 			return err
 		}, nil)
 		if isNew {
-			r.history.NoteSavedStep(record.Step{StepKey: key})
+			r.history.NoteSavedStep()
 		}
 	}
 	if err == nil || !selection.IsDecided() {

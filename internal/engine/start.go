@@ -6,7 +6,6 @@ import (
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/protocol"
-	"github.com/gulmarfreight/callkernel/internal/replay"
 )
 
 // Registration is a function of a method, or a schedule.
@@ -37,9 +36,7 @@ func (e *Engine) Start(ctx context.Context, registrations []Registration) error 
 
 func (e *Engine) applyRegistrations(registrations []Registration) error {
 	var errs []error
-	e.stepNames = map[base.MethodName]*replay.NameSet{}
 	for _, r := range registrations {
-		e.stepNames[r.Name] = new(replay.NameSet)
 		if r.Err == nil && r.Schedule != nil {
 			r.Err = e.machine.RegisterSchedule(r.Schedule)
 		} else if r.Err == nil {

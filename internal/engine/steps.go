@@ -16,6 +16,18 @@ var errConcurrentSteps = base.MarkPermanent(base.Errorf(base.CodeInvalidArgument
 // History returns the attempt's view of its saved steps, for declarations between steps.
 func (r *Run) History() *replay.History { return r.history }
 
+// historyHost implements replay.Host.
+type historyHost Run
+
+// SaveStep implements replay.Host.
+func (h *historyHost) SaveStep(step record.Step) error { return (*Run)(h).saveStep(h.ctx, step) }
+
+// Suspend implements replay.Host. A transaction function cannot commit the suspension, which the handler's return then does.
+func (h *historyHost) Suspend(err error) {
+	h.mismatch.CompareAndSwap(nil, &err)
+	h.cancel((*Run)(h).suspendOnMismatch(err))
+}
+
 // runExclusively runs a step or a wait, unless another is running or the attempt has ended. A mismatch error
 // suspends the run at once, so that the handler cannot continue past it.
 func (r *Run) runExclusively(function func() error) error {
@@ -55,8 +67,10 @@ func (r *Run) runOperation(ctx context.Context, operation record.StepKey, execut
 	case r.ctx.Err() != nil:
 		return context.Cause(r.ctx)
 	}
-	step, err := r.history.FailOperation(operation, cause)
-	return cmp.Or(r.saveStep(ctx, step), err) // The handler must not see an error that a later attempt lacks.
+	if err := r.engine.checkOutsideTransaction(ctx); err != nil {
+		return err
+	}
+	return r.history.FailOperation(operation, cause)
 }
 
 // saveStep commits step even if ctx has just ended.
@@ -89,6 +103,7 @@ func (r *Run) runStep(ctx context.Context, kind record.StepKind, name string, st
 		}
 		r.completedSteps[name] = true
 		r.stepCount.Add(1)
+		r.history.NoteCompletedStep(key)
 		return nil
 	})
 }
@@ -99,8 +114,6 @@ type ValueStep interface {
 	Compute() ([]byte, error)
 	// Decode sets the step's result.
 	Decode(value []byte) error
-	// CanBeResult reports whether the saved value of another step can be of this step's type.
-	CanBeResult(value []byte) bool
 }
 
 // Do decodes the saved result of the step name, which it first computes and saves if there is none.
@@ -111,10 +124,7 @@ func (r *Run) Do(ctx context.Context, name string, step ValueStep) error {
 			saved.Value = nil // The attempt can last long.
 			return step.Decode(value)
 		}
-		if err := r.describeChildren(r.history.ListUnmatched(record.ValueStep)...); err != nil {
-			return err
-		}
-		if err := r.history.CheckNewValue(key, step.CanBeResult); err != nil {
+		if err := r.history.CheckNewEffect(key, r.mayHaveEffect); err != nil {
 			return err
 		}
 		value, err := r.computeValue(ctx, key, step)
@@ -154,7 +164,7 @@ func (r *Run) computeValue(ctx context.Context, key record.StepKey, step ValueSt
 	}); err != nil {
 		return nil, err
 	}
-	r.history.NoteSavedStep(added)
+	r.history.NoteSavedStep()
 	return value, nil
 }
 
@@ -163,9 +173,11 @@ func (r *Run) Sleep(ctx context.Context, name string, duration time.Duration) er
 	return r.runStep(ctx, record.SleepStep, name, func(key record.StepKey, saved *replay.SavedStep) error {
 		if saved == nil && duration > 0 {
 			// A step of format versions 1 to 3 has no duration, and so resembles no other.
-			if err := r.history.CheckNewStep(key, func(other *replay.SavedStep) bool { return other.Duration == duration }); err != nil {
+			if err := r.history.CheckNewWait(key, func(other *replay.SavedStep) bool { return other.Duration == duration }); err != nil {
 				return err
 			}
+		} else if isOver, err := r.isSleepOver(ctx, key.Name, duration); isOver || err != nil {
+			return err
 		}
 		isNew := false
 		err := r.applyAndPark(ctx, func() error {
@@ -173,13 +185,22 @@ func (r *Run) Sleep(ctx context.Context, name string, duration time.Duration) er
 			return nil
 		}, nil)
 		if isNew {
-			r.history.NoteSavedStep(record.Step{StepKey: key})
+			r.history.NoteSavedStep()
 		}
 		return err
 	})
 }
 
-// Predates reports whether an earlier process ran the handler beyond this point without asking for change.
+// isSleepOver ignores the end of ctx, since an earlier attempt may have completed the sleep before that.
+func (r *Run) isSleepOver(ctx context.Context, name string, duration time.Duration) (isOver bool, err error) {
+	err = r.apply(context.WithoutCancel(ctx), func() error {
+		isOver = r.engine.machine.IsSleepOver(r.attempt, name, duration)
+		return nil
+	})
+	return isOver, err
+}
+
+// Predates reports whether another executable ran the handler beyond this point without asking for change.
 func (r *Run) Predates(ctx context.Context, change string) (predates bool, err error) {
 	if err := base.ValidateKey("change name", change); err != nil {
 		return false, base.MarkPermanent(err)
@@ -200,17 +221,20 @@ func (r *Run) Predates(ctx context.Context, change string) (predates bool, err e
 }
 
 // checkOutcome returns the error with which the attempt ends, given that the handler has returned handlerErr,
-// and the saved errors that the next attempt must not replay.
-func (r *Run) checkOutcome(handlerErr error) (retried []record.StepKey, err error) {
+// and the steps that make the next attempt repeat what has failed.
+func (r *Run) checkOutcome(handlerErr error) (retries []record.Step, err error) {
+	if mismatch := r.mismatch.Load(); mismatch != nil {
+		return nil, *mismatch
+	}
 	if !r.inStep.CompareAndSwap(false, true) { // Another goroutine of the handler is in a step.
 		return nil, handlerErr
 	}
 	defer r.inStep.Store(false)
 	if handlerErr == nil {
-		return nil, r.checkSkippedChildren()
+		return nil, r.history.CheckFinished(r.mayHaveEffect)
 	}
-	if retried, err = r.history.ListRetriedErrors(handlerErr); err != nil {
+	if retries, err = r.history.ListRetries(handlerErr); err != nil {
 		return nil, err
 	}
-	return retried, handlerErr
+	return retries, handlerErr
 }

@@ -25,6 +25,8 @@ type Attempt struct {
 	kind FunctionKind
 	// cause is why the attempt stopped being current, if not for the usual reasons.
 	cause *base.Error
+	// build is the Step.Build of the attempt, and lastSequence the highest Step.Sequence of its run.
+	build, lastSequence uint64
 	// sleepStep is the latest Sleep.
 	sleepStep record.Step
 	// runningStep is the Do step whose function has not returned, or nil. The attempt's own task sets it.

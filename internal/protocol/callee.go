@@ -172,6 +172,7 @@ func (m *Machine) finishRun(r *run, state base.State, response []byte, runErr *b
 	} else {
 		m.endChildren(r, state)
 	}
+	r.HasNoEffect = state != base.StateDone && m.hasFormat(record.DecisionFormat) && m.hasNoEffect(r)
 	if state != base.StateDone && r.Attempt > 0 && r.mayHaveAbortHook() {
 		r.AbortPending = true
 		m.saveFailedRun(r, true, false)

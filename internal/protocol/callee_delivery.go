@@ -128,7 +128,7 @@ func (m *Machine) sendStatus(r *run, s *session) {
 		}
 		m.send(s, &wire.LateResult{ChannelTag: m.computeIncomingTag(r.channel), Method: r.Method, Status: *status})
 	} else {
-		status.AckNow = r.announced
+		status.AckNow, status.HasNoEffect = r.announced, r.HasNoEffect && s.hello.MaxVersion >= wire.DecisionVersion
 		m.send(s, status)
 	}
 	timeout := m.getResendTimeout(s, r.resendCount, r.Response.Size())

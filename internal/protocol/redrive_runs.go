@@ -1,9 +1,7 @@
 package protocol
 
 import (
-	"cmp"
-	"encoding/binary"
-	"strings"
+	"slices"
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
@@ -13,8 +11,7 @@ import (
 // A callee keeps the steps of a failed run of a long handler. Before its first attempt, the run of a re-drive takes them
 // over, in one transaction, so that at most one run continues them. It first waits until the undoing of the failed run has ended.
 //
-// A step whose effect stands is replayed, and its child gets the new run as its parent. Any other is replaced by an empty
-// ErrorStep, which is how a retry marks an operation that has to run again. If anything is missing, the re-drive fails.
+// redrive_steps.go decides which steps are replayed. If anything is missing, the re-drive fails.
 //
 // A child that was cancelled by its deadline or by the failure of its parent is repeated with that parent, so its run counts as
 // failed here.
@@ -43,9 +40,13 @@ func (m *Machine) saveFailedRun(r *run, isAbortPending, isAborted bool) bool {
 	if r.State != base.StateFailed && !r.IsResumable || r.Rejected || r.Abandoned || r.needsTakeover() || !isLong || !hasStarted {
 		return false
 	}
-	m.storage.SaveFailedRun(r.FormatFailedRunKey(r.channel.Peer), record.FailedRun{
+	failed := record.FailedRun{
 		ID: r.ID, CallID: r.CallID, ExternalKey: r.GetExternalKey(), Error: r.Error, IsAbortPending: isAbortPending, IsAborted: isAborted,
-	}, m.now.Wall)
+	}
+	if m.hasFormat(record.DecisionFormat) && r.channel.Predecessor == 0 {
+		failed.Incarnation = m.meta.Incarnation
+	}
+	m.storage.SaveFailedRun(r.FormatFailedRunKey(r.channel.Peer), failed, m.now.Wall)
 	return true
 }
 
@@ -73,14 +74,18 @@ func (m *Machine) takeOverFailedRun(r *run) {
 	m.scheduleTask(&r.task)
 }
 
-// takeover is what a re-drive knows of the failed run.
-type takeover struct {
-	failed record.FailedRun
-	steps  []record.Step
-	// children has the call of each ChildStep and each Step.FailedChild.
-	children map[base.CallID]*record.CallRecord
-	// lastEffectAt is when the latest step whose effect stands was saved.
-	lastEffectAt base.WallTime
+// hasNoEffect reports whether nothing stands of r, which has just failed or been cancelled, or of the runs that it re-drives.
+func (m *Machine) hasNoEffect(r *run) bool {
+	if r.needsTakeover() {
+		return r.task.method.has(ShortHandler)
+	}
+	return !r.HasSteps || !slices.ContainsFunc(m.storage.ListSteps(r.ID), func(step record.Step) bool {
+		if id := step.GetChild(); !id.IsZero() {
+			child, err := m.ReadCall(&Draft{}, id)
+			return err != nil || child.MayHaveEffect()
+		}
+		return step.Kind == record.ValueStep
+	})
 }
 
 func refuseRedrive(format string, args ...any) error {
@@ -94,28 +99,42 @@ func (m *Machine) planTakeover(r *run) (*takeover, error) {
 	if !found {
 		return nil, refuseRedrive("instance %s does not have the steps of call %s", m.self.Name, r.Redrive.Origin)
 	}
+	if len(m.meta.Predecessors) > 0 && failed.Incarnation != m.meta.Incarnation && failed.CallID != r.Redrive.Redrives {
+		return nil, refuseRedrive("instance %s has lost commits, in which a re-drive may have continued the steps of call %s", m.self.Name, failed.CallID)
+	}
 	if failed.IsAbortPending {
 		return nil, base.Errorf(base.CodeSuspended, "the re-drive waits for the OnAbort hook of call %s", failed.CallID)
 	}
-	plan := &takeover{failed: failed, steps: m.storage.ListSteps(failed.ID), children: map[base.CallID]*record.CallRecord{}}
+	steps, children := m.storage.ListSteps(failed.ID), map[base.CallID]*record.CallRecord{}
 	err := m.checkCompensations(failed.CallID)
-	for index := 0; index < len(plan.steps) && err == nil; index++ {
-		step := &plan.steps[index]
-		hasEffect := step.Kind == record.ValueStep && !failed.IsAborted
-		if id := step.GetChild(); !id.IsZero() {
-			plan.children[id], err = m.readSettledChild(id)
-			hasEffect = err == nil && hasStandingEffect(plan.children[id])
-		}
-		if hasEffect {
-			plan.lastEffectAt = max(plan.lastEffectAt, step.SavedAt)
+	for index := 0; index < len(steps) && err == nil; index++ {
+		if id := steps[index].GetChild(); !id.IsZero() {
+			children[id], err = m.readSettledChild(id)
 		}
 	}
-	return plan, err
+	if err != nil {
+		return nil, err
+	}
+	plan := newTakeover(failed, steps, children)
+	return plan, m.checkCauseIsKnown(plan)
 }
 
-// hasStandingEffect is also true for a detached child that is still open.
-func hasStandingEffect(child *record.CallRecord) bool {
-	return !child.State.IsFinal() || child.State == base.StateDone && !child.IsCompensated
+// checkCauseIsKnown refuses a re-drive that would have to guess whether the handler returned the error of a child. If the format
+// allows, it records those errors as not returned, so that a further re-drive replays them and thereby learns the cause.
+func (m *Machine) checkCauseIsKnown(plan *takeover) error {
+	names := plan.listPossibleCauses()
+	if len(names) == 0 {
+		return nil
+	}
+	if m.hasFormat(record.DecisionFormat) {
+		for _, name := range names {
+			m.storage.SaveStep(plan.failed.ID, record.Step{StepKey: record.StepKey{Kind: record.FailureStep, Name: name}})
+		}
+	}
+	return refuseRedrive("an earlier database format did not record whether call %s failed with the error of its child step %q, "+
+		"which an effect followed; once all nodes are upgraded, a re-drive of this call replays that error, "+
+		"and if the handler returns it, the next one repeats the child",
+		plan.failed.CallID, names[0])
 }
 
 func (m *Machine) readSettledChild(id base.CallID) (*record.CallRecord, error) {
@@ -141,29 +160,6 @@ func (m *Machine) checkCompensations(id base.CallID) error {
 	}
 }
 
-// isReplayed reports whether the new run gets the saved outcome of step. That includes an error or a timeout past which the
-// handler went on to a lasting effect, since another branch could add a second one.
-func (t *takeover) isReplayed(step *record.Step) bool {
-	switch step.Kind {
-	case record.ValueStep:
-		return !t.failed.IsAborted
-	case record.ChildStep:
-		child := t.children[step.GetChild()]
-		if hasStandingEffect(child) || child.IsCompensated {
-			return !child.IsCompensated
-		}
-		isCause := child.Error != nil && t.failed.Error != nil && strings.Contains(t.failed.Error.Message, child.Error.Message)
-		return !isCause && child.FinishedAt <= t.lastEffectAt
-	case record.SelectStep:
-		selection, _ := record.DecodeSelection(step.Value) // An invalid one is undecided.
-		return selection.Signal != "" || selection.IsTimeout && step.SavedAt <= t.lastEffectAt
-	case record.ErrorStep:
-		return len(step.Value) > 0 && step.SavedAt <= t.lastEffectAt
-	default:
-		return true
-	}
-}
-
 func (m *Machine) applyTakeover(r *run, plan *takeover) {
 	m.events[eventStepsTakenOver]++
 	m.updateRun(r)
@@ -171,32 +167,16 @@ func (m *Machine) applyTakeover(r *run, plan *takeover) {
 	if plan.failed.IsAborted { // The hook has voided the key.
 		r.Redrive.ExternalKey = r.CallID
 	}
-	var retries []record.Step
-	for _, step := range plan.steps {
-		child := plan.children[step.GetChild()]
-		isReplayed := plan.isReplayed(&step)
-		if child != nil && (isReplayed || child.State != base.StateDone) {
+	for index := range plan.steps {
+		if child := plan.children[plan.steps[index].GetChild()]; child != nil && !child.IsCompensated {
 			m.adoptChild(r, child.ID)
 		}
-		switch {
-		case isReplayed:
-			if step.Kind == record.SleepStep && len(step.Value) == 0 { // A cancel may have interrupted it.
-				step.Value = binary.AppendVarint(nil, int64(step.StartedAt.Add(step.Duration)))
-			}
-			m.storage.SaveStep(r.ID, step)
-		case step.Kind == record.ErrorStep:
-			step.Value = nil
-			m.storage.SaveStep(r.ID, step)
-		default:
-			retry := record.Step{StepKey: record.GetErrorKey(step.StepKey), Epoch: step.Epoch}
-			if child != nil && child.State != base.StateDone {
-				retry.FailedChild = child.ID
-			}
-			retries = append(retries, retry)
-		}
 	}
-	for _, retry := range retries { // Last, since each replaces an earlier ErrorStep of its operation.
-		m.storage.SaveStep(r.ID, retry)
+	for _, step := range plan.listInheritedSteps() {
+		if !m.hasFormat(record.DecisionFormat) {
+			step.Sequence, step.MustReplay = 0, false
+		}
+		m.storage.SaveStep(r.ID, step)
 	}
 	m.storage.CopySignals(plan.failed.ID, r.ID)
 	m.storage.SupersedeFailedRun(plan.failed.ID)
@@ -226,12 +206,4 @@ func (m *Machine) continueFailedChild(r *run, key record.StepKey, c *call) {
 	}
 	retry.FailedChild = base.CallID{}
 	m.storage.SaveStep(r.ID, retry)
-}
-
-// keepFailedChild copies Step.FailedChild from the stored step that step replaces.
-func (m *Machine) keepFailedChild(r *run, step *record.Step) {
-	if r.Redrive != nil && step.Kind == record.ErrorStep {
-		stored, _ := m.storage.LoadStep(r.ID, step.StepKey)
-		step.FailedChild = cmp.Or(step.FailedChild, stored.FailedChild)
-	}
 }

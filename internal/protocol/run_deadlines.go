@@ -22,6 +22,9 @@ func (m *Machine) buildCallTerms(c *call, s *session) *wire.CallTerms {
 		return nil
 	}
 	terms := &wire.CallTerms{IsCompensation: options.IsCompensation, IsAwaited: isAwaited, Origin: options.Origin}
+	if !options.Origin.IsZero() && s.hello.MaxVersion >= wire.DecisionVersion {
+		terms.Redrives = options.Redrives
+	}
 	if options.Deadline != 0 {
 		terms.Timeout = max(m.getDelayUntil(options.Deadline), time.Nanosecond)
 		terms.ExpiresBy = s.clock.GetBound(m.now, terms.Timeout)
@@ -41,6 +44,9 @@ func (m *Machine) applyCallTerms(r *run, terms *wire.CallTerms) {
 	r.IsCompensation = terms.IsCompensation
 	if !terms.Origin.IsZero() {
 		r.Redrive = &record.RunRedrive{Origin: terms.Origin}
+		if m.hasFormat(record.DecisionFormat) {
+			r.Redrive.Redrives = terms.Redrives
+		}
 	}
 	if timeout := terms.Timeout; timeout > 0 {
 		if terms.ExpiresBy != 0 {

@@ -12,12 +12,21 @@ import (
 
 // The methods in this file and CallChild act for an attempt that has passed CheckAttempt.
 
-// ListSteps returns the saved steps of the run of a, and the epoch that SaveStep gives new ones.
-func (m *Machine) ListSteps(a *Attempt) (steps []record.Step, epoch base.Epoch) {
+// ListSteps returns the saved steps of the run of a, and the epoch that SaveStep gives new ones. It must precede SaveStep, which
+// also stores the executable build.
+func (m *Machine) ListSteps(a *Attempt, build uint64) (steps []record.Step, epoch base.Epoch) {
 	if a.run.HasSteps {
 		steps = m.storage.ListSteps(a.run.ID)
 	}
+	a.build, a.lastSequence = build, findLastSequence(steps)
 	return steps, m.position.Epoch
+}
+
+func findLastSequence(steps []record.Step) (last uint64) {
+	for index := range steps {
+		last = max(last, steps[index].Sequence)
+	}
+	return last
 }
 
 type runningStep struct {
@@ -54,8 +63,14 @@ func (m *Machine) GetRunActivities(ids []base.CallID) map[base.CallID]base.RunAc
 // SaveStep adds or replaces a step, without counting it as progress.
 func (m *Machine) SaveStep(a *Attempt, step record.Step) {
 	r := a.run
+	if m.hasFormat(record.DecisionFormat) {
+		a.lastSequence++
+		step.Sequence = a.lastSequence
+	} else if step.Kind == record.FailureStep {
+		return
+	}
 	m.editRun(r)
-	r.HasSteps, step.Epoch = true, m.position.Epoch
+	r.HasSteps, step.Epoch, step.Build = true, m.position.Epoch, a.build
 	if running := a.runningStep.Swap(nil); running != nil {
 		step.StartedAt = cmp.Or(step.StartedAt, min(running.startedAt, m.now.Wall)) // The transaction's time can be the earlier one.
 	}
@@ -63,7 +78,13 @@ func (m *Machine) SaveStep(a *Attempt, step record.Step) {
 	if step.Kind == record.ValueStep {
 		step.Value = m.newPayload(step.Value).Data
 	}
-	m.keepFailedChild(r, &step)
+	if step.Kind == record.ErrorStep || step.Kind == record.FailureStep {
+		stored, _ := m.storage.LoadStep(r.ID, step.StepKey)
+		step.FailedChild, step.FirstSequence = stored.FailedChild, stored.FirstSequence
+		if len(stored.Value) == 0 { // Otherwise the first error can be of an earlier format.
+			step.FirstSequence = cmp.Or(stored.FirstSequence, step.Sequence)
+		}
+	}
 	m.storage.SaveStep(r.ID, step)
 }
 
@@ -96,12 +117,11 @@ func (m *Machine) markRunHealthy(r *run) {
 // has ended, so a step that already exists is complete, unless it holds the wake time of an interrupted sleep.
 func (m *Machine) Sleep(a *Attempt, name string, duration time.Duration) (isNew bool) {
 	r := a.run
-	a.sleepStep = record.Step{StepKey: record.StepKey{Kind: record.SleepStep, Name: name}, Duration: duration}
-	saved, isSaved := m.storage.LoadStep(r.ID, a.sleepStep.StepKey)
-	a.sleepStep.StartedAt = cmp.Or(saved.StartedAt, m.now.Wall)
+	key := record.StepKey{Kind: record.SleepStep, Name: name}
+	saved, isSaved := m.storage.LoadStep(r.ID, key)
+	a.sleepStep = record.Step{StepKey: key, Duration: cmp.Or(saved.Duration, duration), StartedAt: cmp.Or(saved.StartedAt, m.now.Wall)}
 	if isSaved {
-		wakeAt, _ := binary.Varint(saved.Value) // It is 0 for a complete step.
-		duration = min(duration, time.Duration(base.WallTime(wakeAt)-m.now.Wall))
+		duration = min(duration, m.getRemainingSleep(&saved))
 	}
 	switch {
 	case duration <= 0:
@@ -114,6 +134,17 @@ func (m *Machine) Sleep(a *Attempt, name string, duration time.Duration) (isNew 
 	m.delayExecution(m.editExecution(&r.task), duration)
 	m.parkRun(r)
 	return !isSaved
+}
+
+func (m *Machine) getRemainingSleep(saved *record.Step) time.Duration {
+	wakeAt, _ := binary.Varint(saved.Value) // It is 0 for a complete step.
+	return time.Duration(base.WallTime(wakeAt) - m.now.Wall)
+}
+
+// IsSleepOver reports whether Sleep would not park a.
+func (m *Machine) IsSleepOver(a *Attempt, name string, duration time.Duration) bool {
+	saved, isSaved := m.storage.LoadStep(a.run.ID, record.StepKey{Kind: record.SleepStep, Name: name})
+	return duration <= 0 || isSaved && m.getRemainingSleep(&saved) <= 0
 }
 
 // AbandonWait lets a parked attempt continue because the context of its wait has ended.

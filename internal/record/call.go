@@ -109,6 +109,8 @@ type CallRecord struct {
 	Response Payload
 	// Error explains a failed, cancelled or in-doubt call, or is the latest error of an open one.
 	Error *base.Error
+	// HasNoEffect is that of the final status. It needs DecisionFormat.
+	HasNoEffect bool
 
 	// ParentState is the final state of the parent run, StateInDoubt if that of an abandoned one is unknown, or 0. A
 	// parent with RunRecord.IsResumable counts as failed.

@@ -8,6 +8,8 @@ type RunRedrive struct {
 	Origin base.CallID
 	// ExternalKey is the result of Run.IdempotencyKey. It is zero until the run has taken the steps over.
 	ExternalKey base.CallID
+	// Redrives is CallOptions.Redrives of the call until then, or zero if it is unknown. It needs DecisionFormat.
+	Redrives base.CallID
 }
 
 // FailedRun is what a callee keeps of a failed run of a long handler, besides its steps.
@@ -19,6 +21,8 @@ type FailedRun struct {
 	Error       *base.Error
 	// IsAbortPending says that the abort hook has yet to commit, and IsAborted that it has.
 	IsAbortPending, IsAborted bool
+	// Incarnation is that of the database in which the run began and failed, or 0 if it is unknown. It needs DecisionFormat.
+	Incarnation base.Incarnation
 }
 
 // FailedRunStorage is the part of Storage that holds failed runs. key names the caller and the origin of the run's call.
@@ -63,6 +67,15 @@ func (r *RunRecord) GetExternalKey() base.CallID {
 // failed run, or it is a compensation that has not taken effect.
 func (c *CallRecord) IsNeededForRedrive() bool {
 	return c.State == base.StateFailed && !c.Method.IsTimer() || c.ParentState == base.StateFailed || c.GetCompensationEntry().Call != 0
+}
+
+// MayHaveEffect reports whether an effect of the call, or of a step of its run, stands or may yet commit.
+func (c *CallRecord) MayHaveEffect() bool {
+	if !c.State.IsFinal() || c.State == base.StateDone {
+		return !c.IsCompensated
+	}
+	mayHaveStarted := c.Attempt > 0 || !c.GetOptions().Origin.IsZero() || c.Error != nil && c.Error.Code == base.CodeResolved
+	return mayHaveStarted && !c.HasNoEffect
 }
 
 // IsRedrivable reports whether the call has failed, has no re-drive yet, and is not a step of a parent.

@@ -42,6 +42,8 @@ type RunRecord struct {
 	Response Payload
 	// Error explains a failed or cancelled run, or is the latest error of an open one.
 	Error *base.Error
+	// HasNoEffect says that no step of the failed or cancelled run has left an effect. It needs DecisionFormat.
+	HasNoEffect bool
 
 	HasSteps     bool
 	AbortPending bool

@@ -14,6 +14,8 @@ type Selection struct {
 	Payload   []byte
 	Child     base.CallID
 	IsTimeout bool
+	// ChildStep, which a re-drive sets, is the name of the step of Child. The call that repeats that step replaces Child.
+	ChildStep string
 }
 
 // IsDecided reports whether the wait has ended.
@@ -25,6 +27,9 @@ func (s *Selection) codeFields(c *binenc.Coder) {
 	c.Bytes(&s.Payload)
 	c.CallID(&s.Child)
 	c.Bool(&s.IsTimeout)
+	if s.ChildStep != "" || c.IsDecoding() && len(c.Buffer()) > 0 {
+		binenc.String(c, &s.ChildStep)
+	}
 }
 
 // Encode returns the value of the step. Its layout is part of the storage format.

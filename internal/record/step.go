@@ -1,6 +1,8 @@
 package record
 
 import (
+	"encoding/json"
+	"strings"
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
@@ -23,6 +25,9 @@ const (
 	ChangeStep StepKind = "change"
 	// ErrorStep holds the errors that an operation returned to the handler.
 	ErrorStep StepKind = "error"
+	// FailureStep says that the handler got the error of the ChildStep with its name. Its value is empty unless the handler
+	// returned that error. It needs DecisionFormat.
+	FailureStep StepKind = "failure"
 )
 
 // StepKey identifies a step within its run.
@@ -42,11 +47,42 @@ type Step struct {
 	Build uint64
 	// Duration is the length of a SleepStep.
 	Duration time.Duration
-	// HasSkippedChild says that the attempt had not replayed a child of an earlier process when it made this ChildStep.
+	// HasSkippedChild says that the attempt had not replayed a child of an earlier process when it made this ChildStep. Only
+	// releases before DecisionFormat set it.
 	HasSkippedChild bool
 	// FailedChild is set in the ErrorStep of a child step that a re-drive has yet to repeat. It is the earlier child.
 	FailedChild base.CallID
-	// Attempt, StartedAt and SavedAt are only shown to operators.
+	// Attempt, StartedAt and SavedAt are shown to operators. SavedAt also orders the steps that have no Sequence.
 	Attempt            int
 	StartedAt, SavedAt base.WallTime
+
+	// Sequence increases with each save in a run and its re-drives. It and the following fields need DecisionFormat.
+	Sequence uint64
+	// FirstSequence is the Sequence at the first error of an ErrorStep or FailureStep, or 0 if that is unknown.
+	FirstSequence uint64
+	// MustReplay marks a standing effect that follows a step which a re-drive repeats, and whose new result can select another branch.
+	MustReplay bool
+}
+
+// GetOperation returns the key of the step, or for an ErrorStep that of the failed operation.
+func (s *Step) GetOperation() StepKey {
+	if s.Kind != ErrorStep {
+		return s.StepKey
+	}
+	kind, name, _ := strings.Cut(s.Name, ":")
+	return StepKey{Kind: StepKind(kind), Name: name}
+}
+
+// CountErrors returns the number of errors in an ErrorStep, whose value belongs to package replay.
+func (s *Step) CountErrors() int {
+	var value struct {
+		Count int `json:"count"`
+	}
+	_ = json.Unmarshal(s.Value, &value) // An empty value has no error.
+	return value.Count
+}
+
+// Encloses reports whether sequence lies between the first error of an ErrorStep or FailureStep and its latest save.
+func (s *Step) Encloses(sequence uint64) bool {
+	return s.FirstSequence != 0 && s.FirstSequence < sequence && sequence < s.Sequence
 }

@@ -13,5 +13,5 @@ func DescribeErrorStep(step record.Step) (operation record.StepKey, message stri
 	if json.Unmarshal(step.Value, &stored) == nil && len(stored.Error.Causes) > 0 {
 		message = stored.Error.Error()
 	}
-	return getFailedOperation(step.Name), message
+	return step.GetOperation(), message
 }

@@ -1,9 +1,14 @@
 package replay
 
 import (
+	"context"
 	"encoding/json"
+	"errors"
+	"io/fs"
+	"os"
 	"reflect"
 	"slices"
+	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 )
@@ -12,10 +17,15 @@ import (
 // fields are left out unless they belong to a coded error.
 const maxCauses = 16
 
-// encodedError is what a later attempt needs of an error to take the same branch. As an error, it supports
-// errors.Is for sentinels and codes, and errors.As for types whose exported fields determine their text.
+// standardTargets are the sentinels that errors of the standard library match through an Is method.
+var standardTargets = []error{
+	context.Canceled, context.DeadlineExceeded, os.ErrDeadlineExceeded, fs.ErrExist, fs.ErrNotExist, fs.ErrPermission, errors.ErrUnsupported,
+}
+
+// encodedError is the saved form of an error. It answers errors.Is for sentinels and codes, and errors.As for types whose
+// exported fields determine their text.
 type encodedError struct {
-	// Causes has the error itself, and then those that it wraps in depth-first order.
+	// Causes has the error itself, and then those that it wraps in depth-first order, and the other standardTargets that it matches.
 	Causes      []encodedCause `json:"causes"`
 	IsPermanent bool           `json:"is_permanent,omitzero"`
 }
@@ -30,27 +40,39 @@ type encodedCause struct {
 func encodeError(err error) encodedError {
 	encoded := encodedError{IsPermanent: base.IsPermanent(err)}
 	encoded.addCause(err)
+	for _, target := range standardTargets {
+		if errors.Is(err, target) && !encoded.Is(target) {
+			encoded.Causes = append(encoded.Causes, describeCause(target))
+		}
+	}
 	return encoded
 }
 
-func describeCause(err error) encodedCause {
+func describeCause(err error) (cause encodedCause) {
+	cause.Type = reflect.TypeOf(err).String()
+	defer func() { _ = recover() }() // A target of errors.Is can be a zero value whose Error method dereferences nil.
 	message := err.Error()
 	// The conversion to runes replaces invalid bytes as JSON does.
-	return encodedCause{Type: reflect.TypeOf(err).String(), Message: string([]rune(message[:min(len(message), base.MaxTextBytes)]))}
+	cause.Message = string([]rune(message[:min(len(message), base.MaxTextBytes)]))
+	return cause
+}
+
+func encodeCause(err error) encodedCause {
+	cause := describeCause(err)
+	if coded, ok := err.(*base.Error); ok { //nolint:errorlint // The caller visits each error of the tree.
+		cause.Code = coded.Code
+	}
+	if fields, encodeErr := json.Marshal(err); encodeErr == nil && (len(fields) <= base.MaxTextBytes || cause.Code != "") {
+		cause.Fields = fields
+	}
+	return cause
 }
 
 func (e *encodedError) addCause(err error) {
 	if err == nil || len(e.Causes) == maxCauses {
 		return
 	}
-	cause := describeCause(err)
-	if coded, ok := err.(*base.Error); ok { //nolint:errorlint // The recursion visits each error of the tree.
-		cause.Code = coded.Code
-	}
-	if fields, encodeErr := json.Marshal(err); encodeErr == nil && (len(fields) <= base.MaxTextBytes || cause.Code != "") {
-		cause.Fields = fields
-	}
-	e.Causes = append(e.Causes, cause)
+	e.Causes = append(e.Causes, encodeCause(err))
 	switch wrapper := err.(type) { //nolint:errorlint // As above.
 	case interface{ Unwrap() error }:
 		e.addCause(wrapper.Unwrap())
@@ -61,20 +83,10 @@ func (e *encodedError) addCause(err error) {
 	}
 }
 
-func (e *encodedError) restoreError() error {
-	if e.IsPermanent {
-		return base.MarkPermanent(e)
-	}
-	return e
-}
-
 func (e *encodedError) Error() string { return e.Causes[0].Message }
 
 // Is matches a coded error by its code, and a sentinel by its type and text.
 func (e *encodedError) Is(target error) bool {
-	if _, hasIdentity := target.(*operationError); hasIdentity {
-		return false
-	}
 	described := describeCause(target)
 	return slices.ContainsFunc(e.Causes, func(cause encodedCause) bool {
 		if cause.Code != "" {
@@ -84,21 +96,52 @@ func (e *encodedError) Is(target error) bool {
 	})
 }
 
-// As rebuilds an error of the type of *target from its exported fields, if that gives the original text.
-func (e *encodedError) As(target any) bool {
-	variable := reflect.ValueOf(target).Elem()
+// findCause returns the first cause from which an error of errorType can be rebuilt, or nil.
+func (e *encodedError) findCause(errorType reflect.Type) *encodedCause {
 	for _, cause := range e.Causes {
-		if cause.Type != variable.Type().String() {
+		if cause.Type != errorType.String() {
 			continue
 		}
-		if rebuilt, ok := cause.rebuildError(variable.Type()); ok {
-			variable.Set(rebuilt)
-			return true
+		if _, ok := cause.rebuildError(errorType); ok {
+			return &cause
 		}
 	}
-	return false
+	return nil
 }
 
+// encodeCompletely returns nil unless a replay can rebuild the error original with all that a handler can branch on.
+func encodeCompletely(original reflect.Value) *encodedCause {
+	if err, isError := reflect.TypeAssert[error](original); isError {
+		cause := encodeCause(err)
+		if rebuilt, ok := cause.rebuildError(original.Type()); ok && !hasLostField(original, rebuilt) {
+			return &cause
+		}
+	}
+	return nil
+}
+
+// hasLostField reports whether a field is set in original and zero in rebuilt. A wrapped error does not count, since it is a cause.
+func hasLostField(original, rebuilt reflect.Value) bool {
+	switch kind := original.Kind(); {
+	case original.IsZero() || original.Type() == reflect.TypeFor[error]():
+		return false
+	case kind == reflect.Slice || kind == reflect.Map:
+		return original.Len() != rebuilt.Len()
+	case kind == reflect.Pointer && !rebuilt.IsNil():
+		return hasLostField(original.Elem(), rebuilt.Elem())
+	case kind == reflect.Struct && original.Type() != reflect.TypeFor[time.Time]():
+		for index := range original.NumField() {
+			if hasLostField(original.Field(index), rebuilt.Field(index)) {
+				return true
+			}
+		}
+		return false
+	default:
+		return rebuilt.IsZero()
+	}
+}
+
+// rebuildError builds an error of errorType from the exported fields, and reports whether that has the original text.
 func (c encodedCause) rebuildError(errorType reflect.Type) (rebuilt reflect.Value, ok bool) {
 	defer func() { _ = recover() }() // Error can dereference an unexported field, which is now nil.
 	pointer := reflect.New(errorType)

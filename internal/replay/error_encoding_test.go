@@ -17,13 +17,27 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/record"
 )
 
+// recordingHost keeps the latest saved step.
+type recordingHost struct {
+	step       record.Step
+	suspension error
+}
+
+func (h *recordingHost) SaveStep(step record.Step) error {
+	h.step = step
+	return nil
+}
+
+func (h *recordingHost) Suspend(err error) { h.suspension = err }
+
 // replayError returns what an attempt in a later process gets for cause.
 func replayError(t *testing.T, cause error) error {
 	t.Helper()
 	operation := record.StepKey{Kind: record.ValueStep, Name: "step"}
-	step, first := NewHistory(nil, 1, new(NameSet)).FailOperation(operation, cause)
+	host := new(recordingHost)
+	first := NewHistory(nil, 1, 1, host).FailOperation(operation, cause)
 	require.ErrorIs(t, first, cause)
-	history := NewHistory([]record.Step{step}, 2, new(NameSet))
+	history := NewHistory([]record.Step{host.step}, 2, 1, host)
 	replayed := history.BeginOperation(operation)
 	require.NoError(t, history.BeginOperation(operation), "the error occurred once")
 	return replayed

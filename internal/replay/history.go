@@ -13,27 +13,33 @@ import (
 // workKinds are the kinds that share the namespace of step names.
 var workKinds = []record.StepKind{record.ValueStep, record.SleepStep, record.ChildStep, record.SelectStep}
 
-// History is one attempt's view of the saved steps of its run. It is not safe for concurrent use.
-//
-// Steps are matched by name, so their order does not matter. The hard case is a step that is not saved while
-// others have not been replayed yet: it is either new, or one of those under another name. Only running the
-// rest of the handler would tell, and that needs the step's result. So the step is refused with a mismatch
-// error if it resembles a saved step that the deployed code may lack (journal/safe-deploys.md). The code is
-// known to have a step if this process saved it, or if any run of the method has asked for its name.
+// Host commits for the attempt of a History. Any goroutine can call it.
+type Host interface {
+	SaveStep(step record.Step) error
+	// Suspend ends the attempt with the mismatch error err.
+	Suspend(err error)
+}
+
+// History is one attempt's view of the saved steps of its run. It is not safe for concurrent use, unlike the errors that it returns.
+// Steps are matched by name, so their order does not matter.
 type History struct {
-	knownNames *NameSet
-	steps      map[record.StepKey]*SavedStep
-	// unvisited has the steps of earlier processes, other than ChangeSteps, oldest first. Visited ones
+	host  Host
+	steps map[record.StepKey]*SavedStep
+	// unvisited has the operations that another executable saved or that have MustReplay, oldest first. Visited ones
 	// are removed lazily.
 	unvisited []*SavedStep
+	// retried has the visited ErrorSteps that are empty.
+	retried []*SavedStep
 	// workCount counts the saved steps of workKinds.
 	workCount int
-	// replayedThrough is the latest Step.SavedAt among the visited steps.
-	replayedThrough base.WallTime
+	// replayedThrough has, for each Step.Build, the highest Sequence among the visited steps that never failed.
+	replayedThrough map[uint64]uint64
+	// childPositions has errorState.failureCount at each child step of this attempt, unless that is 0.
+	childPositions map[string]int
 
 	formerNames                      map[string][]string
 	isFormerName, isAdded, isRemoved map[string]bool
-	// hasSkippedChild says that the attempt has visited or made a step with Step.HasSkippedChild.
+	// hasSkippedChild says that the attempt has visited a step with Step.HasSkippedChild.
 	hasSkippedChild bool
 	errorState
 }
@@ -42,29 +48,39 @@ type History struct {
 type SavedStep struct {
 	record.Step
 
-	// Child is nil until the engine has described the call of a ChildStep.
-	Child *Child
 	// operation is the key of the step, or for an ErrorStep that of the failed operation.
-	operation record.StepKey
-	isVisited bool
+	operation                record.StepKey
+	isVisited, hasOtherBuild bool
 }
 
-// NewHistory returns the history of an attempt in the process epoch. knownNames belongs to the run's method.
-func NewHistory(steps []record.Step, epoch base.Epoch, knownNames *NameSet) *History {
-	h := &History{knownNames: knownNames}
+func (s *SavedStep) isRetriedError() bool { return s.Kind == record.ErrorStep && len(s.Value) == 0 }
+
+// isComplete is false for a Sleep that was interrupted, and for a Select that still waits.
+func (s *SavedStep) isComplete() bool {
+	if s.Kind == record.SelectStep {
+		selection, err := record.DecodeSelection(s.Value)
+		return err != nil || selection.IsDecided()
+	}
+	return s.Kind != record.SleepStep || len(s.Value) == 0
+}
+
+// NewHistory returns the history of an attempt in the process epoch of the executable build, which is 0 if it is unknown.
+func NewHistory(steps []record.Step, epoch base.Epoch, build uint64, host Host) *History {
+	h := &History{host: host}
 	for _, step := range steps {
-		saved := &SavedStep{Step: step, operation: step.StepKey}
-		if step.Kind == record.ErrorStep {
-			saved.operation = getFailedOperation(step.Name)
-		} else if step.Kind != record.ChangeStep {
+		saved := &SavedStep{Step: step, operation: step.GetOperation(), hasOtherBuild: step.Epoch != epoch && (build == 0 || step.Build != build)}
+		isWork := slices.Contains(workKinds, step.Kind)
+		if isWork {
 			h.workCount++
 		}
 		setEntry(&h.steps, step.StepKey, saved)
-		if step.Kind != record.ChangeStep && step.Epoch != epoch && !saved.isRetriedError() {
+		if (isWork || step.Kind == record.ErrorStep) && (saved.hasOtherBuild || step.MustReplay) {
 			h.unvisited = append(h.unvisited, saved)
 		}
 	}
-	slices.SortStableFunc(h.unvisited, func(a, b *SavedStep) int { return cmp.Compare(a.SavedAt, b.SavedAt) })
+	slices.SortStableFunc(h.unvisited, func(a, b *SavedStep) int {
+		return cmp.Or(cmp.Compare(a.Sequence, b.Sequence), cmp.Compare(a.SavedAt, b.SavedAt))
+	})
 	return h
 }
 
@@ -113,71 +129,53 @@ func (h *History) VisitStep(requested record.StepKey) (record.StepKey, *SavedSte
 	if h.isFormerName[requested.Name] {
 		return requested, nil, NewMismatch("step name %q is used, although the handler declares it as renamed", requested.Name)
 	}
-	h.knownNames.Add(requested.Name)
+	// After a rollback, several names of the step can have records. A completed step precedes the others.
+	var found *SavedStep
+	var foundKey record.StepKey
 	for _, name := range h.listNames(requested.Name) {
 		key := record.StepKey{Kind: requested.Kind, Name: name}
-		if saved := h.steps[key]; saved != nil {
-			saved.isVisited, h.hasSkippedChild = true, h.hasSkippedChild || saved.HasSkippedChild
-			h.replayedThrough = max(h.replayedThrough, saved.SavedAt)
-			return key, saved, nil
+		saved, errorStep := h.steps[key], h.steps[record.GetErrorKey(key)]
+		h.markVisited(saved)
+		h.markVisited(errorStep)
+		if found != nil && found.isComplete() {
+			continue
 		}
 		for _, kind := range workKinds {
-			if h.steps[record.StepKey{Kind: kind, Name: name}] != nil {
+			if saved == nil && h.steps[record.StepKey{Kind: kind, Name: name}] != nil {
 				return key, nil, NewMismatch("step %q was saved as a %s step, and is now a %s step", name, kind, requested.Kind)
 			}
 		}
-		if h.steps[record.GetErrorKey(key)] != nil {
-			return key, nil, nil
+		if foundKey.Name == "" && (saved != nil || errorStep != nil) || saved != nil && saved.isComplete() {
+			foundKey, found = key, saved
 		}
 	}
-	return requested, nil, nil
+	return cmp.Or(foundKey, requested), found, nil
+}
+
+// markVisited accepts nil.
+func (h *History) markVisited(saved *SavedStep) {
+	if saved == nil || saved.isVisited {
+		return
+	}
+	saved.isVisited, h.hasSkippedChild = true, h.hasSkippedChild || saved.HasSkippedChild
+	if saved.isRetriedError() {
+		h.retried = append(h.retried, saved)
+	} else if saved.hasOtherBuild && h.steps[record.GetErrorKey(saved.operation)] == nil {
+		setEntry(&h.replayedThrough, saved.Build, max(h.replayedThrough[saved.Build], saved.Sequence))
+	}
 }
 
 // NoteSavedStep must follow the commit of a new step of workKinds.
-func (h *History) NoteSavedStep(step record.Step) {
-	h.workCount++
-	h.hasSkippedChild = h.hasSkippedChild || step.HasSkippedChild
-}
+func (h *History) NoteSavedStep() { h.workCount++ }
 
-// hasEffect reports whether a step of kind does outside work. A deploy can turn one such kind into the other.
-func hasEffect(kind record.StepKind) bool {
-	return kind == record.ValueStep || kind == record.ChildStep
-}
-
-// isAhead reports whether the attempt has replayed no step that was saved after saved. A new step then has its position.
-func (h *History) isAhead(saved *SavedStep) bool { return saved.SavedAt >= h.replayedThrough }
-
-// ListUnmatched returns the saved steps and errors that a step of kind can replace, that this attempt has not
-// replayed, and that the deployed code is not known to have.
-func (h *History) ListUnmatched(kind record.StepKind) (unmatched []*SavedStep) {
-	for _, saved := range h.listUnvisited() {
-		name := saved.operation.Name
-		isReplaceable := saved.operation.Kind == kind || hasEffect(kind) && hasEffect(saved.operation.Kind) && h.isAhead(saved)
-		if isReplaceable && !h.isRemoved[name] && !h.isFormerName[name] && !h.knownNames.Contains(name) {
-			unmatched = append(unmatched, saved)
-		}
+// NoteCompletedStep must follow each step that returns no error, whether it is new or replayed.
+func (h *History) NoteCompletedStep(key record.StepKey) {
+	if hasEffect(key.Kind) {
+		h.effectCount++
 	}
-	return unmatched
-}
-
-func (h *History) listUnvisited() []*SavedStep {
-	h.unvisited = slices.DeleteFunc(h.unvisited, func(saved *SavedStep) bool { return saved.isVisited })
-	return h.unvisited
-}
-
-// CheckNewStep returns a mismatch error if the step key, which is not saved, may be a renamed one. isSimilar
-// compares it with a step of ListUnmatched. A saved error counts as similar, since it says nothing of its step.
-func (h *History) CheckNewStep(key record.StepKey, isSimilar func(*SavedStep) bool) error {
-	if h.isAdded[key.Name] || h.steps[record.GetErrorKey(key)] != nil { // An earlier attempt has tried the step.
-		return nil
+	if key.Kind == record.ChildStep && h.failureCount > 0 {
+		setEntry(&h.childPositions, key.Name, h.failureCount)
 	}
-	for _, saved := range h.ListUnmatched(key.Kind) {
-		if name := saved.operation.Name; saved.Kind == record.ErrorStep || isSimilar(saved) {
-			return NewMismatch("the new %s step %q may repeat the saved step %q, which the handler has not reached; "+
-				"roll back, or declare the change with Run.DeclareRenamedStep, DeclareAddedStep or DeclareRemovedStep", key.Kind, key.Name, name)
-		}
-	}
-	return nil
 }
 
 // GetChange returns the answer to Run.Predates for the change name, and whether it is saved.
@@ -185,8 +183,8 @@ func (h *History) GetChange(name string) (predates, isSaved bool) {
 	if saved := h.steps[record.StepKey{Kind: record.ChangeStep, Name: name}]; saved != nil {
 		return len(saved.Value) > 0, true
 	}
-	// An earlier process got beyond this point without asking.
-	return len(h.listUnvisited()) > 0, false
+	// Another executable got beyond this point without asking.
+	return slices.ContainsFunc(h.listUnvisited(), func(saved *SavedStep) bool { return saved.hasOtherBuild && !h.isOnErrorPath(saved) }), false
 }
 
 // NewChangeStep returns the step that saves an answer of GetChange.

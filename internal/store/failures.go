@@ -124,6 +124,9 @@ func codeFailedRun(c *binenc.Coder, run *record.FailedRun) {
 	c.CallID(&run.ExternalKey)
 	c.OptionalError(&run.Error)
 	c.Flags(&run.IsAbortPending, &run.IsAborted)
+	if hasTrailingField(c, run.Incarnation != 0) {
+		binenc.Fixed64(c, &run.Incarnation)
+	}
 }
 
 // SaveFailedRun implements record.FailedRunStorage.

@@ -219,7 +219,7 @@ func codeCallThroughRequest(c *binenc.Coder, call *record.CallRecord) {
 	isRedriven := !call.RedrivenAs.IsZero()
 	hasSubmitterBuild := call.SubmitterBuild != 0
 	c.Flags(&call.Inherited, &hasRisk, &call.IsEvicted, &hasSignals, &call.IsCompensated, &isRedriven,
-		&call.RequiresResultHook, &call.RequiresCompensateHook, &hasSubmitterBuild)
+		&call.RequiresResultHook, &call.RequiresCompensateHook, &hasSubmitterBuild, &call.HasNoEffect)
 	if hasSubmitterBuild {
 		binenc.Fixed64(c, &call.SubmitterBuild)
 	}
@@ -313,14 +313,18 @@ func codeRun(c *binenc.Coder, run *record.RunRecord) {
 	c.Bool(&run.Inherited)
 	hasExpiry, hasSignalFields := run.ExpiresAt != 0, run.SignalCount != 0 || run.Wait != nil
 	isRedrive := run.Redrive != nil
+	hasRedrives := isRedrive && !run.Redrive.Redrives.IsZero()
 	c.Flags(&run.Abandoned, &run.HadChildren, &run.HasShard, &run.IsCompensation, &run.IsEvicted, &hasExpiry, &run.AwaitsOutcome,
-		&hasSignalFields, &isRedrive, &run.IsResumable, &run.RequiresAbortHook)
+		&hasSignalFields, &isRedrive, &run.IsResumable, &run.RequiresAbortHook, &run.HasNoEffect, &hasRedrives)
 	if isRedrive {
 		if c.IsDecoding() {
 			run.Redrive = &record.RunRedrive{}
 		}
 		c.CallID(&run.Redrive.Origin)
 		c.CallID(&run.Redrive.ExternalKey)
+		if hasRedrives {
+			c.CallID(&run.Redrive.Redrives)
+		}
 	}
 	if hasSignalFields {
 		binenc.Uint(c, &run.SignalCount)

@@ -20,13 +20,19 @@ func codeStepDetails(c *binenc.Coder, step *record.Step) {
 	binenc.Fixed64(c, &step.Build)
 	binenc.Int(c, &step.Duration)
 	c.Bool(&step.HasSkippedChild)
-	if hasTrailingField(c, step.SavedAt != 0 || !step.FailedChild.IsZero()) {
+	hasSequence := step.Sequence != 0 || step.MustReplay
+	if hasTrailingField(c, step.SavedAt != 0 || !step.FailedChild.IsZero() || hasSequence) {
 		binenc.Int(c, &step.Attempt)
 		binenc.Int(c, &step.StartedAt)
 		binenc.Int(c, &step.SavedAt)
 	}
-	if hasTrailingField(c, !step.FailedChild.IsZero()) {
+	if hasTrailingField(c, !step.FailedChild.IsZero() || hasSequence) {
 		c.CallID(&step.FailedChild)
+	}
+	if hasTrailingField(c, hasSequence) {
+		binenc.Uint(c, &step.Sequence)
+		binenc.Uint(c, &step.FirstSequence)
+		c.Flags(&step.MustReplay)
 	}
 }
 

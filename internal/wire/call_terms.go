@@ -27,6 +27,8 @@ type CallTerms struct {
 	IsAwaited bool
 	// Origin, if not zero, names the failed call whose steps the run has to take over.
 	Origin base.CallID
+	// Redrives, from DecisionVersion on, is the latest failed call of Origin, or zero.
+	Redrives base.CallID
 }
 
 func (m *Call) getKind() messageKind {
@@ -40,12 +42,15 @@ func (t *CallTerms) codeFields(c *binenc.Coder) {
 	if t != nil {
 		binenc.Int(c, &t.Timeout)
 		c.Bool(&t.IsCompensation)
-		hasOrigin, hasExpiry := !t.Origin.IsZero(), t.ExpiresBy != 0
-		if c.Flags(&t.IsAwaited, &hasOrigin, &hasExpiry); hasOrigin {
+		hasOrigin, hasExpiry, hasRedrives := !t.Origin.IsZero(), t.ExpiresBy != 0, !t.Redrives.IsZero()
+		if c.Flags(&t.IsAwaited, &hasOrigin, &hasExpiry, &hasRedrives); hasOrigin {
 			c.CallID(&t.Origin)
 		}
 		if hasExpiry {
 			binenc.Int(c, &t.ExpiresBy)
+		}
+		if hasRedrives {
+			c.CallID(&t.Redrives)
 		}
 	}
 }

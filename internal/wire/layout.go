@@ -251,7 +251,7 @@ func (m *Status) codeFields(c binenc.Coder) binenc.Coder {
 	binenc.Uint(&c, &m.State)
 	binenc.Int(&c, &m.Attempt)
 	binenc.Uint(&c, &m.CancelNumber)
-	c.Bool(&m.Rejected)
+	c.Flags(&m.Rejected, &m.HasNoEffect)
 	c.Bool(&m.AckNow)
 	binenc.String(&c, &m.Progress)
 	c.OptionalError(&m.Error)

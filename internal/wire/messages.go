@@ -162,6 +162,8 @@ type Status struct {
 	CancelNumber uint64
 	// Rejected says that the call never started here and may be bound again.
 	Rejected bool
+	// HasNoEffect, from DecisionVersion on, says that no step of the failed or cancelled run has left an effect.
+	HasNoEffect bool
 	// AckNow asks for an Ack without the usual delay.
 	AckNow bool
 	// Progress is the handler's text. In a rejection with CodeWrongShard, it is the instance that has yet to release the shard, if known.

@@ -1,0 +1,229 @@
+package protocol
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+	"strings"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/record"
+)
+
+// A re-drive replays each step whose effect stands, and each decision that such an effect followed: an error, the failure of a child
+// or the choice of a Select. Another branch could add a second effect. The exception is an error that the handler returned.
+// Any other step is replaced by an empty ErrorStep, which is how a retry marks an operation that has to run again.
+
+// takeover is what a re-drive knows of the failed run.
+type takeover struct {
+	failed record.FailedRun
+	// steps is ordered by stepPosition.
+	steps      []record.Step
+	stepsByKey map[record.StepKey]*record.Step
+	// children has the call of each ChildStep and each Step.FailedChild.
+	children map[base.CallID]*record.CallRecord
+	// effects has the steps whose effect stands or may stand, latest first.
+	effects []*record.Step
+	// lastSignal is the latest SelectStep that consumed a signal, or nil.
+	lastSignal *record.Step
+}
+
+// stepPosition orders the steps of a run. Those without a sequence number are of an earlier format, and so precede the others.
+type stepPosition struct {
+	sequence uint64
+	time     base.WallTime
+}
+
+func (p stepPosition) compareTo(other stepPosition) int {
+	return cmp.Or(cmp.Compare(p.sequence, other.sequence), cmp.Compare(p.time, other.time))
+}
+
+func newTakeover(failed record.FailedRun, steps []record.Step, children map[base.CallID]*record.CallRecord) *takeover {
+	t := &takeover{failed: failed, steps: steps, children: children, stepsByKey: map[record.StepKey]*record.Step{}}
+	slices.SortStableFunc(steps, func(a, b record.Step) int { return t.getPosition(&a).compareTo(t.getPosition(&b)) })
+	for index := range slices.Backward(steps) {
+		step := &steps[index]
+		if t.stepsByKey[step.StepKey] = step; t.mayHaveEffect(step) {
+			t.effects = append(t.effects, step)
+		}
+		if t.lastSignal == nil && decodeSelection(step).Signal != "" {
+			t.lastSignal = step
+		}
+	}
+	return t
+}
+
+// decodeSelection returns an undecided selection unless step is a valid SelectStep.
+func decodeSelection(step *record.Step) (selection record.Selection) {
+	if step.Kind == record.SelectStep {
+		selection, _ = record.DecodeSelection(step.Value)
+	}
+	return selection
+}
+
+func (t *takeover) getPosition(step *record.Step) stepPosition {
+	if step.SavedAt == 0 && !step.GetChild().IsZero() {
+		return stepPosition{step.Sequence, t.children[step.GetChild()].CreatedAt}
+	}
+	return stepPosition{step.Sequence, step.SavedAt}
+}
+
+func (t *takeover) mayHaveEffect(step *record.Step) bool {
+	if child := t.children[step.GetChild()]; child != nil {
+		return child.MayHaveEffect()
+	}
+	return step.Kind == record.ValueStep && !t.failed.IsAborted
+}
+
+// isUndone reports whether step had a result, and runs again because a hook has undone it.
+func (t *takeover) isUndone(step *record.Step) bool {
+	return step.Kind == record.ValueStep && t.failed.IsAborted || step.Kind == record.ChildStep && t.children[step.GetChild()].IsCompensated
+}
+
+// isReplayed reports whether the new run gets the saved outcome of step.
+func (t *takeover) isReplayed(step *record.Step) bool {
+	switch step.Kind {
+	case record.ValueStep:
+		return !t.failed.IsAborted
+	case record.ChildStep:
+		if child := t.children[step.GetChild()]; !child.State.IsFinal() || child.State == base.StateDone {
+			return !child.IsCompensated
+		}
+		return t.isFailureKept(step)
+	case record.FailureStep:
+		childStep := t.stepsByKey[record.StepKey{Kind: record.ChildStep, Name: step.Name}]
+		return childStep != nil && t.isFailureKept(childStep)
+	case record.SelectStep:
+		selection := decodeSelection(step)
+		return selection.Signal != "" || selection.IsDecided() && t.isDecisionKept(step, t.getPosition(step))
+	case record.ErrorStep:
+		first := stepPosition{step.FirstSequence, step.SavedAt}
+		if first.sequence == 0 && step.CountErrors() > 1 {
+			first.time = 0 // SavedAt is that of the latest error.
+		}
+		return len(step.Value) > 0 && t.isDecisionKept(step, first)
+	default:
+		return true
+	}
+}
+
+// isDecisionKept reports whether an effect may have followed the outcome that step got at position. For a Select, a consumed signal
+// counts too, since the repeated wait would otherwise take a later signal first.
+func (t *takeover) isDecisionKept(step *record.Step, position stepPosition) bool {
+	return len(t.effects) > 0 && position.compareTo(t.getPosition(t.effects[0])) <= 0 ||
+		t.lastSignal != nil && step.GetOperation().Kind == record.SelectStep && position.compareTo(t.getPosition(t.lastSignal)) <= 0
+}
+
+func (t *takeover) findFailureStep(childStep *record.Step) *record.Step {
+	return t.stepsByKey[record.StepKey{Kind: record.FailureStep, Name: childStep.Name}]
+}
+
+// isFailureKept reports whether the handler may have gone on from the failure of the child of step to an effect, without returning it.
+func (t *takeover) isFailureKept(step *record.Step) bool {
+	failure := t.findFailureStep(step)
+	switch {
+	case failure != nil && len(failure.Value) > 0:
+		return false
+	case failure != nil && t.isDecisionKept(failure, stepPosition{sequence: failure.FirstSequence}):
+		return true
+	case step.Sequence != 0:
+		return false
+	}
+	// Under an earlier format, the handler can have seen the failure at any time since it happened.
+	finishedAt := t.children[step.GetChild()].FinishedAt
+	return slices.ContainsFunc(t.effects, func(effect *record.Step) bool {
+		savedAt := t.getPosition(effect).time
+		return effect != step && (savedAt >= finishedAt || savedAt == 0 && step.SavedAt == 0)
+	})
+}
+
+// listPossibleCauses returns the child steps of an earlier format whose failure is kept, although the run's error has its text and
+// that of no child which is repeated.
+func (t *takeover) listPossibleCauses() (names []string) {
+	for index := range t.steps {
+		step := &t.steps[index]
+		if step.Kind != record.ChildStep || t.failed.Error == nil {
+			continue
+		}
+		switch childErr := t.children[step.GetChild()].Error; {
+		case childErr == nil || !t.children[step.GetChild()].State.IsFinal():
+		case !strings.Contains(t.failed.Error.Error(), cmp.Or(childErr.Message, string(childErr.Code))):
+		case !t.isFailureKept(step):
+			return nil
+		case t.findFailureStep(step) == nil:
+			names = append(names, step.Name)
+		}
+	}
+	return names
+}
+
+// listInheritedSteps returns the steps of the new run. A later one replaces an earlier one with the same key.
+func (t *takeover) listInheritedSteps() []record.Step {
+	var inherited, retries []record.Step
+	stepNames := map[base.CallID]string{}
+	followsUndoneStep, nextSequence, returned := false, findLastSequence(t.steps)+1, t.listReturnedErrors()
+	for index := range t.steps {
+		if original := &t.steps[index]; original.Kind == record.ChildStep {
+			stepNames[original.GetChild()] = original.Name
+		}
+	}
+	for index, step := range t.steps {
+		original := &t.steps[index]
+		step.MustReplay = (step.MustReplay || followsUndoneStep) && t.mayHaveEffect(original) && !t.isOnErrorPath(original, returned)
+		followsUndoneStep = followsUndoneStep || t.isUndone(original)
+		switch selection := decodeSelection(original); {
+		case !t.isReplayed(original):
+			if step.Kind == record.ErrorStep {
+				inherited = append(inherited, t.newRetryStep(&step, nextSequence))
+			} else if step.Kind != record.FailureStep {
+				retries = append(retries, t.newRetryStep(&step, nextSequence))
+			}
+			continue
+		case step.Kind == record.SleepStep && len(step.Value) == 0: // A cancel may have interrupted it.
+			step.Value = binary.AppendVarint(nil, int64(step.StartedAt.Add(step.Duration)))
+		case !selection.Child.IsZero():
+			selection.ChildStep = cmp.Or(selection.ChildStep, stepNames[selection.Child])
+			step.Value = selection.Encode()
+		}
+		inherited = append(inherited, step)
+	}
+	return append(inherited, retries...)
+}
+
+// newRetryStep returns the ErrorStep that makes the operation of step run again, after those of its errors that are kept.
+func (t *takeover) newRetryStep(step *record.Step, sequence uint64) record.Step {
+	if step.Kind == record.ErrorStep {
+		retry := *step
+		if retry.Value = nil; len(step.Value) > 0 {
+			retry.FirstSequence = 0 // The handler did not return the error.
+		}
+		return retry
+	}
+	retry := record.Step{StepKey: record.GetErrorKey(step.StepKey)}
+	if earlier := t.stepsByKey[retry.StepKey]; earlier != nil && t.isReplayed(earlier) {
+		retry = *earlier
+	}
+	retry.Epoch, retry.Build, retry.Sequence, retry.MustReplay = step.Epoch, step.Build, sequence, step.MustReplay
+	if child := t.children[step.GetChild()]; child != nil && child.State != base.StateDone {
+		retry.FailedChild = child.ID
+		if failure := t.findFailureStep(step); failure != nil && len(retry.Value) == 0 {
+			retry.FirstSequence = failure.FirstSequence
+		}
+	}
+	return retry
+}
+
+// listReturnedErrors returns the ErrorSteps and FailureSteps of the errors that an attempt has returned.
+func (t *takeover) listReturnedErrors() (returned []*record.Step) {
+	for index := range t.steps {
+		if step := &t.steps[index]; step.Kind == record.ErrorStep && len(step.Value) == 0 || step.Kind == record.FailureStep && len(step.Value) > 0 {
+			returned = append(returned, step)
+		}
+	}
+	return returned
+}
+
+// isOnErrorPath reports whether step may lie between one of the errors returned and its return, so that a retry need not reach it.
+func (*takeover) isOnErrorPath(step *record.Step, returned []*record.Step) bool {
+	return slices.ContainsFunc(returned, func(failure *record.Step) bool { return failure.Encloses(step.Sequence) })
+}

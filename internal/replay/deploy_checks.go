@@ -1,0 +1,88 @@
+package replay
+
+import (
+	"slices"
+
+	"github.com/gulmarfreight/callkernel/internal/record"
+)
+
+// A step that is not saved, while a step of another executable has not been replayed yet, is either new or that step under
+// another name. Only running the rest of the handler would tell, and that needs the step's result (journal/safe-deploys.md).
+
+const declarationAdvice = "declare the change with Run.DeclareRenamedStep(%[3]q, %[2]q), DeclareAddedStep(%[2]q) or DeclareRemovedStep(%[3]q)"
+
+// hasEffect reports whether a step of kind does outside work. A deploy can turn one such kind into the other.
+func hasEffect(kind record.StepKind) bool {
+	return kind == record.ValueStep || kind == record.ChildStep
+}
+
+func (h *History) listUnvisited() []*SavedStep {
+	h.unvisited = slices.DeleteFunc(h.unvisited, func(saved *SavedStep) bool { return saved.isVisited })
+	return h.unvisited
+}
+
+func (h *History) isDeclared(saved *SavedStep) bool {
+	return h.isRemoved[saved.operation.Name] || h.isFormerName[saved.operation.Name]
+}
+
+// isOnErrorPath reports whether the executable that saved the step has left it behind: the step lies between an error and the
+// return of that error, and this attempt has replayed a further step, which that executable saved after the retry.
+func (h *History) isOnErrorPath(saved *SavedStep) bool {
+	return slices.ContainsFunc(h.retried, func(failure *SavedStep) bool {
+		return failure.Encloses(saved.Sequence) && failure.Sequence < h.replayedThrough[saved.Build]
+	})
+}
+
+// CheckNewEffect returns a mismatch error if the Do or child key, which is not saved, may repeat or replace a saved one.
+// mayHaveEffect gets a step with a FailedChild, and reports whether an effect may stand below that child.
+func (h *History) CheckNewEffect(key record.StepKey, mayHaveEffect func(*SavedStep) bool) error {
+	return h.checkNewStep(key, func(saved *SavedStep) bool {
+		return hasEffect(saved.operation.Kind) && (!saved.isRetriedError() || !saved.FailedChild.IsZero() && mayHaveEffect(saved))
+	})
+}
+
+// CheckNewWait returns a mismatch error if the Sleep or Select key, which is not saved, may be a renamed one. isSimilar compares
+// it with a saved step of its kind. A saved error counts as similar, since it says nothing of its step.
+func (h *History) CheckNewWait(key record.StepKey, isSimilar func(*SavedStep) bool) error {
+	return h.checkNewStep(key, func(saved *SavedStep) bool {
+		return saved.hasOtherBuild && saved.operation.Kind == key.Kind && !saved.isRetriedError() && (saved.Kind == record.ErrorStep || isSimilar(saved))
+	})
+}
+
+func (h *History) checkNewStep(key record.StepKey, mayReplace func(*SavedStep) bool) error {
+	if h.isAdded[key.Name] {
+		return nil
+	}
+	tried := h.steps[record.GetErrorKey(key)]
+	for _, saved := range h.listUnvisited() {
+		// The two steps differ if one executable had both, or if key was last tried while saved existed.
+		isDistinct := tried != nil && (tried.Build == saved.Build || tried.Sequence >= saved.Sequence)
+		switch {
+		case isDistinct || h.isDeclared(saved) || h.isOnErrorPath(saved) || !mayReplace(saved):
+		case saved.hasOtherBuild:
+			return NewMismatch("the new %s step %q may repeat the saved step %q, which the handler has not reached; "+
+				"roll back, or "+declarationAdvice, key.Kind, key.Name, saved.operation.Name)
+		default:
+			return NewMismatch("the re-drive has taken another branch than the failed run: its new %s step %q precedes the saved step %q, "+
+				"whose effect stands; cancel the call, or "+declarationAdvice, key.Kind, key.Name, saved.operation.Name)
+		}
+	}
+	return nil
+}
+
+// CheckFinished returns a mismatch error if the handler must not commit, because it has omitted a saved step whose effect stands.
+// mayHaveEffect reports that for a step with a child.
+func (h *History) CheckFinished(mayHaveEffect func(*SavedStep) bool) error {
+	for _, saved := range h.listUnvisited() {
+		switch {
+		case h.isDeclared(saved):
+		case saved.MustReplay:
+			return NewMismatch("the re-drive has taken another branch than the failed run, and never reached the saved step %q, whose effect stands; "+
+				"cancel the call, or accept that with Run.DeclareRemovedStep", saved.operation.Name)
+		case h.hasSkippedChild && saved.Kind == record.ChildStep && mayHaveEffect(saved):
+			return NewMismatch("the handler made a new child call and never reached the saved child step %q; "+
+				"cancel the call to compensate both, or accept both with Run.DeclareRemovedStep", saved.Name)
+		}
+	}
+	return nil
+}

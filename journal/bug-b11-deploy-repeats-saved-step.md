@@ -1,0 +1,12 @@
+# A deploy repeated a saved step
+
+- **Found by:** the model tester `known`.
+- **Symptom:** A rename in one branch, or one with another type or method and position, charged twice.
+- **Cause:** A new step ran unless it resembled a saved one, and a name that any run had reached counted as still present.
+- **Fix:** Another executable runs no new `Do` or child while a saved one is neither replayed nor declared. The resemblance of effects and the known
+  names of journal/safe-deploys.md are gone. One exception keeps unchanged handlers running: a step between an error and its return, once the same
+  executable has retried that error and saved a further step that the attempt has replayed. A deploy that both renames such a step and moves it behind
+  that further step is not noticed.
+- **Cost:** Undeclared insertions and removals that continued before are suspended. So is an unchanged handler after a deploy, if it is within a loop
+  over a map or omits a saved step. docs/deploys.md has the declarations.
+- **Test:** `TestReplacedStepAtLaterPositionSuspendsRun`, `TestFreshRunDoesNotReleaseSuspendedRun`.
