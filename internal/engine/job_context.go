@@ -21,6 +21,8 @@ type jobContext struct {
 	metadata map[string]string
 	// isCompensation says that the calls of the function are compensations.
 	isCompensation bool
+	// compensates is CallOptions.Compensates of the call of a hook.
+	compensates base.CallID
 }
 
 type jobContextKey struct{}
@@ -35,6 +37,7 @@ func (e *Engine) newJobContext(job protocol.Job) *jobContext {
 		options := job.Call.GetOptions()
 		ctx.method, ctx.caller, ctx.attempt = job.Call.Method, e.options.Self.Name, job.Call.Attempt
 		ctx.deadline, ctx.metadata = options.Deadline, options.Metadata
+		ctx.compensates = options.Compensates
 		ctx.isCompensation = options.IsCompensation || ctx.kind == protocol.CompensateHook
 	}
 	return ctx
@@ -72,5 +75,7 @@ func MarkCompensation(ctx context.Context, request *protocol.CallRequest) {
 	request.IsCompensation = ok && job.isCompensation
 	if ok && (job.kind == protocol.CompensateHook || job.kind == protocol.AbortHook) {
 		request.Compensates = job.callID
+	} else if ok {
+		request.Compensates = job.compensates
 	}
 }

@@ -86,7 +86,16 @@ func (r *Run) applyAndPark(ctx context.Context, change, readOnResume func() erro
 
 func (r *Run) applyAndParkOnce(ctx context.Context, change, readOnResume func() error) error {
 	machine := r.engine.machine
-	op := r.newOperation(change)
+	waitContext := protocol.AttemptContext
+	if _, hasDeadline := ctx.Deadline(); hasDeadline {
+		waitContext = protocol.DeadlineContext
+	} else if ctx.Done() != nil && ctx.Done() != r.ctx.Done() {
+		waitContext = protocol.CancellableContext
+	}
+	op := r.newOperation(func() error {
+		r.attempt.WaitContext = waitContext
+		return change()
+	})
 	op.afterCommit = func(op *operation) {
 		if r.attempt.IsParked() {
 			r.parkedOperation, r.readOnResume = op, readOnResume

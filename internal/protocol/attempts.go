@@ -19,8 +19,23 @@ var (
 	ErrAttemptTimeout = base.Errorf(base.CodeAttemptTimeout, "the attempt took too long: %w", context.DeadlineExceeded)
 )
 
+// WaitContext describes the context of a wait. Only the waiting goroutine notices the end of that.
+type WaitContext uint8
+
+const (
+	// AttemptContext ends with the attempt.
+	AttemptContext WaitContext = iota
+	// CancellableContext keeps its goroutine within Limits.MaxParkedAttempts.
+	CancellableContext
+	// DeadlineContext always keeps its goroutine, since a new attempt could start its timeout again.
+	DeadlineContext
+)
+
 // Attempt is one execution of a long handler or an abort hook, outside any transaction.
 type Attempt struct {
+	// WaitContext belongs to the latest wait. The host sets it on the writer.
+	WaitContext WaitContext
+
 	run  *run
 	kind FunctionKind
 	// cause is why the attempt stopped being current, if not for the usual reasons.
@@ -134,7 +149,7 @@ func (m *Machine) endAttempts(shouldEnd func(*run) bool) {
 // parkRun makes the current attempt wait. If too many do, it ends the attempt instead.
 func (m *Machine) parkRun(r *run) {
 	m.markRunHealthy(r)
-	if m.stopping || m.scheduler.parkedAttempts >= m.limits.MaxParkedAttempts {
+	if m.stopping || m.scheduler.parkedAttempts >= m.limits.MaxParkedAttempts && r.current.WaitContext != DeadlineContext {
 		m.events[eventWaitingAttemptEnded]++
 		m.detachAttempt(r)
 		return

@@ -37,6 +37,8 @@ type run struct {
 	isFresh bool
 	// isAwaitedByDrain says that a trace from a draining instance has reached the run.
 	isAwaitedByDrain bool
+	// awaitedCompensation is the oldest open call for which the takeover of a re-drive last had to wait, or 0.
+	awaitedCompensation base.RecordID
 }
 
 func (m *Machine) addRun(record *record.RunRecord) *run {
@@ -167,6 +169,7 @@ func (m *Machine) finishRun(r *run, state base.State, response []byte, runErr *b
 	m.updateRun(r)
 	r.State, r.FinishedAt, r.Response, r.Error = state, m.now.Wall, m.newPayload(response), runErr
 	r.current, r.parked, r.Wait, r.Execution = nil, false, nil, record.Execution{}
+	r.awaitedCompensation = 0
 	if r.IsResumable { // Its children are kept, and cancelled, like those of a failed run.
 		m.endChildren(r, base.StateFailed)
 	} else {

@@ -149,7 +149,6 @@ func (m *Machine) finishCancelled(c *call, number uint64) {
 func (m *Machine) finishCall(c *call, state base.State, response []byte, callErr *base.Error) {
 	m.editCall(c)
 	m.removeFromBacklog(c)
-	m.noteOutcome(c, state, callErr)
 	c.State, c.Phase, c.FinishedAt = state, record.PhaseFinished, m.now.Wall
 	c.Response, c.Error = m.newPayload(response), callErr
 	if c.SignalCount > 0 {
@@ -161,6 +160,7 @@ func (m *Machine) finishCall(c *call, state base.State, response []byte, callErr
 		m.decideResultHook(c)
 		m.transaction.finishedCalls.push(c)
 	}
+	m.noteOutcome(c)
 	m.updateTimerEntry(c)
 	if !c.ResultPending { // Otherwise the next call waits for the hook, which keeps hooks in order too.
 		m.leaveOrdering(c)

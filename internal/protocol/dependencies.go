@@ -71,7 +71,7 @@ func (m *Machine) traceRun(r *run, trace wire.Trace) {
 		return
 	}
 	r.isAwaitedByDrain = r.isAwaitedByDrain || trace.Waiter.IsZero()
-	isWaiting := len(listAwaitedChildren(&r.RunRecord)) > 0 || len(r.listCallWaits()) > 0
+	isWaiting := len(listAwaitedChildren(&r.RunRecord)) > 0 || len(r.listCallWaits()) > 0 || r.awaitedCompensation != 0
 	if !isWaiting || !m.tracer.VisitRun(r.ID, trace, m.now.Monotonic) {
 		return
 	}

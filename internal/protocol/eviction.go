@@ -89,8 +89,8 @@ func (r *run) isTraced() bool {
 // updateRunEvictionTimer gives a wait of unknown length Limits.MinEvictedSleep to end. A wait for a signal gets that
 // time before it loses its goroutine.
 func (m *Machine) updateRunEvictionTimer(r *run) {
-	switch isParkedForSignal := r.parked && r.awaitsSignal(); {
-	case !isParkedForSignal && !m.canEvictRun(r):
+	switch {
+	case !r.canEndSignalWait() && !m.canEvictRun(r):
 		m.stopTimer(&r.evictionTimer)
 	case r.evictionTimer.isArmed():
 	case r.parked || r.Wait != nil && !r.awaitsSignal():
@@ -100,12 +100,16 @@ func (m *Machine) updateRunEvictionTimer(r *run) {
 	}
 }
 
+func (r *run) canEndSignalWait() bool {
+	return r.parked && r.awaitsSignal() && r.current.WaitContext == AttemptContext
+}
+
 // runEviction is the handler of run.evictionTimer.
 type runEviction run
 
 func (e *runEviction) handleTimer(m *Machine, _ *timer) {
 	r := (*run)(e)
-	if r.parked && r.awaitsSignal() {
+	if r.canEndSignalWait() {
 		m.events[eventWaitingAttemptEnded]++
 		m.detachAttempt(r)
 	}
@@ -114,7 +118,9 @@ func (e *runEviction) handleTimer(m *Machine, _ *timer) {
 	}
 	m.events[eventRunEvicted]++
 	m.editRun(r)
-	r.IsEvicted = true
+	if r.IsEvicted = true; r.awaitsSignal() {
+		m.saveWaitBuild()
+	}
 	m.addEviction(r.GetEviction(), r.task.method)
 	m.scheduleTask(&r.task) // Stops the timer, which could otherwise change the due time in this transaction.
 }

@@ -212,6 +212,7 @@ func (m *Machine) completeHook(t *task, kind FunctionKind) {
 		m.closeRun(t.run)
 	case kind == ResultHook:
 		t.call.ResultPending = false
+		m.settleCompensation(t.call)
 		m.leaveOrdering(t.call)
 	default:
 		t.call.CompensatePending, t.call.IsCompensated = false, t.method.has(CompensateHook)

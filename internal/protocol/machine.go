@@ -60,7 +60,7 @@ type Options struct {
 	Node string
 	// GetMaxFormat is asked in each cycle while the database has an earlier format than record.FormatVersion.
 	GetMaxFormat func() int
-	// GetBuild identifies the executable. It is asked only for a call with a SubmitterBuild.
+	// GetBuild identifies the executable. It is asked only for a call with a SubmitterBuild, and for evicted runs.
 	GetBuild func() uint64
 	// Recovery, if set, opens the machine to catch up from its peers instead of to be started.
 	Recovery *base.RecoverOptions
@@ -115,6 +115,7 @@ type Machine struct {
 	fencing    fencingState
 	handoff    shardHandoff
 	schedules  scheduleTable
+	waitScan   waitScan
 	// outcomeTimer repeats the queries of abandoned runs.
 	outcomeTimer timer
 	// drainWaitExpiresAt is when the latest DrainWait stops holding the drain in its first phase.
@@ -199,6 +200,7 @@ func (m *Machine) SetDirectory(snapshot *directory.Snapshot) {
 func (m *Machine) Start() {
 	m.started.Set(&m.transaction.undo, true)
 	m.endRunWaits()
+	m.startWaitScan()
 	m.accountForLastExit()
 	m.resumeSuspendedTasks()
 	m.startSchedules()

@@ -11,7 +11,7 @@ import (
 // The open calls that share an ordering key form a queue in OrderingIndex, of which only the first
 // may be bound. A hash collision merges two queues, which costs time but keeps both orders.
 //
-// The exception is a descendant of the first call, which overtakes the queue (ordering_cycles.go). It
+// The exception is a descendant of the first call, or a compensation for which that waits. It overtakes the queue (ordering_cycles.go). It
 // can outlast its ancestor, so it gets a second entry, and the queue continues only when none is left.
 
 // hashKey returns a positive index key for parts. The function is part of the storage format.
@@ -66,7 +66,7 @@ func (m *Machine) leaveOrdering(c *call) {
 		return
 	}
 	m.storage.RemoveEntry(record.OrderingIndex, entry)
-	if c.Options.Parent != 0 {
+	if c.Options.Parent != 0 || !c.Options.Compensates.IsZero() {
 		m.storage.RemoveEntry(record.OrderingIndex, getOvertakingEntry(c))
 	}
 	if next := m.loadFirstCall(record.OrderingIndex, entry.Key); next != nil && next.Phase == record.PhaseOrdered {

@@ -114,23 +114,35 @@ func (m *Machine) linkNewCall(c *call) {
 	if c.Options == nil {
 		return
 	}
-	m.replaceEntry(record.CompensationIndex, record.Entry{}, c.GetCompensationEntry())
+	if !c.Method.IsTimer() || m.hasFormat(record.DecisionFormat) {
+		m.replaceEntry(record.CompensationIndex, record.Entry{}, c.GetCompensationEntry())
+	}
 	if c.Options.Redrives.IsZero() {
 		return
 	}
 	if failed := m.loadCall(c.Options.Redrives.Counter); failed != nil {
 		m.events[eventCallRedriven]++
 		m.editCall(failed)
-		m.replaceEntry(record.CompensationIndex, failed.GetCompensationEntry(), record.Entry{})
 		failed.RedrivenAs = c.ID
+		m.settleCompensation(failed)
 	}
 }
 
-// noteOutcome must precede the change of c to its final state. The log omits the error's message, which can quote a payload.
-func (m *Machine) noteOutcome(c *call, state base.State, callErr *base.Error) {
-	if state == base.StateDone {
-		m.replaceEntry(record.CompensationIndex, c.GetCompensationEntry(), record.Entry{})
-	} else if state == base.StateFailed && callErr != nil {
-		m.Warn("a call has failed", "method", c.Method.String(), "call", c.ID, "code", callErr.Code)
+// settleCompensation must follow each change of the finished call c that can end its entry in CompensationIndex.
+func (m *Machine) settleCompensation(c *call) {
+	if c.Options == nil || c.Options.Compensates.IsZero() {
+		return
+	}
+	indexed := c.CallRecord
+	indexed.ResultPending = c.ResultPending && m.hasFormat(record.DecisionFormat) // An earlier release would not remove the entry later.
+	if indexed.GetCompensationEntry().Call == 0 {
+		m.storage.RemoveEntry(record.CompensationIndex, record.Entry{Key: record.GetCompensationKey(c.Options.Compensates), Call: c.ID.Counter})
+	}
+}
+
+// noteOutcome must follow the change of c to its final state. The log omits the error's message, which can quote a payload.
+func (m *Machine) noteOutcome(c *call) {
+	if m.settleCompensation(c); c.State == base.StateFailed && c.Error != nil {
+		m.Warn("a call has failed", "method", c.Method.String(), "call", c.ID, "code", c.Error.Code)
 	}
 }

@@ -57,6 +57,7 @@ func (m *Machine) takeOverFailedRun(r *run) {
 		m.updateRun(r)
 		r.State = base.StateRunning
 	}
+	r.awaitedCompensation = 0
 	plan, err := m.planTakeover(r)
 	switch {
 	case base.IsPermanent(err):
@@ -113,10 +114,30 @@ func (m *Machine) planTakeover(r *run) (*takeover, error) {
 		}
 	}
 	if err != nil {
+		m.traceCompensations(r, failed.CallID, steps)
 		return nil, err
 	}
 	plan := newTakeover(failed, steps, children)
 	return plan, m.checkCauseIsKnown(plan)
+}
+
+// traceCompensations searches for an ordering key through which the compensations of the failed call id wait for its re-drive r.
+// Only the oldest one may overtake r, so they keep their order.
+func (m *Machine) traceCompensations(r *run, id base.CallID, steps []record.Step) {
+	undone := []base.CallID{id}
+	for index := range steps {
+		undone = append(undone, steps[index].GetChild())
+	}
+	var awaited []base.RecordID
+	for _, id := range slices.DeleteFunc(undone, base.CallID.IsZero) {
+		if c := m.loadFirstCall(record.CompensationIndex, record.GetCompensationKey(id)); c != nil && !c.State.IsFinal() {
+			awaited = append(awaited, c.ID.Counter)
+		}
+	}
+	if len(awaited) > 0 && m.hasFormat(record.DecisionFormat) { // An earlier release expects only children to overtake.
+		r.awaitedCompensation = slices.Min(awaited)
+		m.scheduleOrderingTrace(r.ID, r.awaitedCompensation)
+	}
 }
 
 // checkCauseIsKnown refuses a re-drive that would have to guess whether the handler returned the error of a child. If the format
@@ -148,12 +169,12 @@ func (m *Machine) readSettledChild(id base.CallID) (*record.CallRecord, error) {
 	return &child, m.checkCompensations(id)
 }
 
-// checkCompensations returns nil if each call that a hook of the call id has made is done.
+// checkCompensations returns nil if each call and timer that a hook of the call id has made is done, and so are those of their hooks.
 func (m *Machine) checkCompensations(id base.CallID) error {
 	switch c := m.loadFirstCall(record.CompensationIndex, record.GetCompensationKey(id)); {
 	case c == nil:
 		return nil
-	case c.State.IsFinal():
+	case c.State.IsFinal() && !c.ResultPending:
 		return refuseRedrive("the compensation %s of call %s is %s and has no re-drive", c.ID, id, c.State)
 	default:
 		return base.Errorf(base.CodeSuspended, "the re-drive waits for the compensation %s of call %s", c.ID, id)

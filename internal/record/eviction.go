@@ -51,6 +51,8 @@ type Evictor interface {
 	FindFirstEviction(first base.RecordID) base.RecordID
 	// ListEvictions returns the first limit entries by their due time, up to lastDueTime.
 	ListEvictions(lastDueTime base.WallTime, limit int) []Eviction
+	// ListEvictedRuns returns the lowest ids of evicted runs from first through last, at most limit of them.
+	ListEvictedRuns(first, last base.RecordID, limit int) []base.RecordID
 	// LoadRun returns the run that an entry refers to. A missing run is a failure.
 	LoadRun(id base.RecordID) (RunRecord, bool)
 }

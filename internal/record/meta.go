@@ -38,6 +38,8 @@ type Meta struct {
 	SchemaVersion int
 	// CrashTakeovers counts the consecutive takeovers after a crash, of which all but the last soon ended in another.
 	CrashTakeovers int
+	// WaitBuild is the executable that began each evicted wait for a signal, or 0 if that is unknown. It needs DecisionFormat.
+	WaitBuild uint64
 }
 
 // ShardState says for which shards an instance may run calls; see package handoff.

@@ -89,9 +89,11 @@ func GetCompensationKey(id base.CallID) int64 {
 	return GetCalleeKey(id.String(), base.MethodName{})
 }
 
-// GetCompensationEntry returns the entry of the call in CompensationIndex, or zero.
+// GetCompensationEntry returns the entry of the call in CompensationIndex, or zero. It outlasts the result hook, which can continue
+// the compensation. Before DecisionFormat, the index has no timers and no done calls.
 func (c *CallRecord) GetCompensationEntry() Entry {
-	if c.Options == nil || c.Options.Compensates.IsZero() || c.Method.IsTimer() || c.State == base.StateDone || !c.RedrivenAs.IsZero() {
+	isSettled := (c.State == base.StateDone || c.Method.IsTimer() && c.State.IsFinal() || !c.RedrivenAs.IsZero()) && !c.ResultPending
+	if c.Options == nil || c.Options.Compensates.IsZero() || isSettled {
 		return Entry{}
 	}
 	return Entry{Key: GetCompensationKey(c.Options.Compensates), Call: c.ID.Counter}

@@ -60,6 +60,14 @@ func (s *Store) ListEvictions(lastDueTime base.WallTime, limit int) (evictions [
 	return evictions
 }
 
+// ListEvictedRuns implements record.Evictor.
+func (s *Store) ListEvictedRuns(first, last base.RecordID, limit int) (ids []base.RecordID) {
+	s.query(`SELECT id FROM callkernel_evicted WHERE id BETWEEN ? AND ? AND kind = ? ORDER BY id LIMIT ? + 0`, func(row database.Row) {
+		ids = append(ids, base.RecordID(row.Int(0)))
+	}, int64(first), int64(last), kindRun, int64(limit))
+	return ids
+}
+
 // LoadRun implements record.Evictor.
 func (s *Store) LoadRun(id base.RecordID) (record.RunRecord, bool) {
 	run, found, err := s.reader.ReadRun(id)

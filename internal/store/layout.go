@@ -72,7 +72,11 @@ func codeMeta(c *binenc.Coder, meta *record.Meta) {
 	hasSchedules := len(meta.Schedules.Records) > 0 || meta.Schedules.LostThrough != 0
 	hasGaps := slices.ContainsFunc(meta.Schedules.Records, func(schedule record.ScheduleRecord) bool { return schedule.Gaps != record.ScheduleGaps{} })
 	hasAssignment := len(meta.Assignment.Nodes) > 0
-	c.Flags(&meta.Draining, &hasDrainStart, &meta.Shards.IsTracked, &hasSchedules, &hasGaps, &hasAssignment)
+	hasWaitBuild := meta.WaitBuild != 0
+	c.Flags(&meta.Draining, &hasDrainStart, &meta.Shards.IsTracked, &hasSchedules, &hasGaps, &hasAssignment, &hasWaitBuild)
+	if hasWaitBuild {
+		binenc.Fixed64(c, &meta.WaitBuild)
+	}
 	if hasAssignment {
 		c.Array(meta.Assignment.Shards[:])
 		binenc.Slice(c, &meta.Assignment.Nodes, binenc.String[string])
