@@ -86,7 +86,7 @@ func TestFailedChildFailsParentAndCompensatesSibling(t *testing.T) {
 	status := parent.WaitForState(kerneltest.Call(parent, book, 1), callkernel.StateFailed)
 	require.ErrorIs(t, status.Err, errDeclined)
 	require.Equal(t, 1, status.Attempt)
-	require.NoError(t, parent.Kernel.Drain(parent.Cluster.Context))
+	require.NoError(t, parent.Kernel.DrainAndAbandonFailedCalls(parent.Cluster.Context))
 	require.Equal(t, []int{1}, listEffects(t, callee, "refund"))
 }
 
@@ -200,7 +200,7 @@ func TestDetachedChildOfFailedParentFinishesAndIsCompensated(t *testing.T) {
 		return cmp.Or(err, callkernel.Permanent(errDeclined))
 	})
 	parent.WaitForState(kerneltest.Call(parent, book, 1), callkernel.StateFailed)
-	require.NoError(t, parent.Kernel.Drain(parent.Cluster.Context))
+	require.NoError(t, parent.Kernel.DrainAndAbandonFailedCalls(parent.Cluster.Context))
 	require.Equal(t, []int{1}, listEffects(t, callee, "charge"))
 	require.Equal(t, []int{1}, listEffects(t, callee, "refund"))
 }

@@ -56,8 +56,9 @@ type Directory struct {
 	snapshot atomic.Pointer[directory.Snapshot]
 
 	// mutex serializes updates, so that an earlier read of the file never replaces a later one. It
-	// also guards subscribers.
+	// also guards history and subscribers.
 	mutex       sync.Mutex
+	history     directory.ServiceHistory
 	subscribers []*func()
 }
 
@@ -156,8 +157,11 @@ func (d *Directory) updateSnapshot(buildSnapshot func() (*directory.Snapshot, er
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	snapshot, err := buildSnapshot()
+	if d.history == nil {
+		d.history = directory.ServiceHistory{}
+	}
 	if err == nil {
-		err = snapshot.CheckSuccessorOf(d.getSnapshot())
+		err = d.history.AddSnapshot(snapshot)
 	}
 	if err != nil {
 		return err

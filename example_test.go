@@ -134,7 +134,7 @@ func ExampleMethod_OnCompensate() {
 
 	_, err := order.Wait(ctx, k, commitCall(k, order, "pallet"))
 	fmt.Println(err)
-	exitOnError(k.Drain(ctx))
+	exitOnError(k.DrainAndAbandonFailedCalls(ctx))
 	fmt.Println(release.Wait(ctx, k, releaseID))
 	// Output:
 	// declined: the card was declined

@@ -38,6 +38,9 @@ type shardMove struct {
 func startShardMove(t *testing.T, isOldOwnerListed bool, handler registration) *shardMove {
 	_, nodes := newCluster(t, "booking-1", "booking-2", "payments-1")
 	move := &shardMove{oldCaller: nodes[0], newCaller: nodes[1], oldOwner: nodes[2], key: findRoutingKey(5)}
+	startNode(move.oldOwner, handler)
+	startNode(move.oldCaller)
+	kerneltest.WaitUntil(t, "the old owner has its shards", func() bool { return move.oldOwner.GetStats().OwnedShards != "" })
 	move.newOwner = nodes[0].Cluster.AddNode("payments-2")
 	move.newEntries = nodes[0].Cluster.Directory.ListInstances()
 	move.newEntries[2].Shards, move.newEntries[3].Shards = "", "0-1023"
@@ -48,8 +51,6 @@ func startShardMove(t *testing.T, isOldOwnerListed bool, handler registration) *
 	move.newCaller.Config.Directory, err = callkernel.NewDirectoryWithServices(move.newCaller.Cluster.Directory.ListServices(), move.newEntries...)
 	require.NoError(t, err)
 	move.newOwner.Config.Directory = move.newCaller.Config.Directory
-	startNode(move.oldOwner, handler)
-	startNode(move.oldCaller)
 	startNode(move.newCaller)
 	return move
 }
@@ -154,11 +155,16 @@ func TestNewOwnerWaitsForStoppedOrUnlistedOwnerUntilItIsRetired(t *testing.T) {
 	}
 }
 
-func TestFirstDeploymentDoesNotWaitForInstanceThatHasNotStarted(t *testing.T) {
+// The silent instance could be serving the shards behind a partition, with an earlier directory.
+func TestFirstClaimWaitsForInstanceThatNobodyHasMet(t *testing.T) {
 	_, nodes := newCluster(t, "booking-1", "payments-1", "payments-2")
 	startNode(nodes[0])
 	startNode(nodes[1], handleCharge)
-	completeCall(t, nodes[0], charge, 1, findRoutingKey(0))
+	id := kerneltest.Call(nodes[0], charge, 1, findRoutingKey(0))
+	waitForProblem(t, nodes[1], "shards 0-511 wait for their release by peer payments-2")
+	require.Empty(t, listEffects(t, nodes[1], "charge"))
+	startNode(nodes[2], handleCharge)
+	requireDone(t, nodes[0], charge, id, 1)
 }
 
 func TestShardFunctionInSQLMatchesRouting(t *testing.T) {

@@ -36,11 +36,26 @@ func (k *Kernel) WaitActive(ctx context.Context) error {
 // Peers send the instance no new call, except one from [WithSameInstanceAs], or one that a drain
 // waits for through child calls and that no other instance can run.
 //
-// Drain does not wait for failed calls, which the removal deletes. Find them with [CallFilter].Redrivable.
+// The removal deletes the failed calls that can still be re-driven, so Drain returns [ErrDraining] if any is left at its end.
+// Find them with [CallFilter].Redrivable and re-drive them, or use [Kernel.DrainAndAbandonFailedCalls].
 //
 // The instance keeps draining, across restarts too, until [Kernel.CancelDrain], or until it has left
 // a peer's directory and is listed again. A restart or a deploy needs no drain.
 func (k *Kernel) Drain(ctx context.Context) error {
+	if err := k.DrainAndAbandonFailedCalls(ctx); err != nil {
+		return err
+	}
+	for failed, err := range k.FindCalls(ctx, CallFilter{Redrivable: true}) {
+		if err != nil {
+			return err
+		}
+		return base.Errorf(CodeDraining, "%w, such as %s", base.ErrFailedCalls, failed.CallID)
+	}
+	return nil
+}
+
+// DrainAndAbandonFailedCalls is [Kernel.Drain] for an instance whose failed calls may be deleted with it.
+func (k *Kernel) DrainAndAbandonFailedCalls(ctx context.Context) error {
 	if err := k.engine.Apply(ctx, (*protocol.Machine).StartDrain); err != nil {
 		return err
 	}

@@ -3,7 +3,6 @@ package admin
 import (
 	"context"
 	"errors"
-	"fmt"
 	"sync"
 	"time"
 
@@ -82,18 +81,15 @@ func (c controller) Drain(ctx context.Context, request adminapi.DrainRequest) (a
 	}
 	waitCtx, cancel := context.WithTimeout(ctx, drainWait)
 	defer cancel()
-	drainErr := c.kernel.Drain(waitCtx)
+	drainErr := c.kernel.DrainAndAbandonFailedCalls(waitCtx)
+	if drainErr == nil && !request.AbandonFailed {
+		drainErr = c.kernel.Drain(ctx) // The search for failed calls can outlast drainWait.
+	}
 	if remaining, ok := errors.AsType[*base.Error](drainErr); ok && remaining.Code == base.CodeDraining {
-		return adminapi.DrainResult{Draining: true, Remaining: remaining.Message}, nil
+		return adminapi.DrainResult{Draining: true, Remaining: remaining.Message, HasFailedCalls: errors.Is(drainErr, base.ErrFailedCalls)}, nil
 	}
 	if errors.Is(drainErr, context.DeadlineExceeded) && ctx.Err() == nil {
 		return c.Drain(ctx, request) // The writer was too busy to start the drain or to report on it.
-	}
-	if drainErr == nil && !request.AbandonFailed {
-		for failed, err := range c.kernel.FindCalls(ctx, callkernel.CallFilter{Redrivable: true}) {
-			remaining := fmt.Sprintf("failed calls that can be re-driven, such as %s", failed.CallID)
-			return adminapi.DrainResult{Draining: true, Remaining: remaining, HasFailedCalls: true}, err
-		}
 	}
 	return adminapi.DrainResult{Draining: true, Drained: drainErr == nil}, drainErr
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"strconv"
@@ -116,15 +117,20 @@ func (s Service) deriveInstances() []Instance {
 	return instances
 }
 
-// CheckSuccessorOf returns an error if s changes how a service of previous divides its data among instances.
-func (s *Snapshot) CheckSuccessorOf(previous *Snapshot) error {
-	for _, listed := range slices.Concat(previous.listedServices, s.listedServices) {
-		before, wasKnown := previous.GetService(listed.Name)
-		after, isKnown := s.GetService(listed.Name)
-		if wasKnown && isKnown && (before.Instances != after.Instances || before.Keyed != after.Keyed) {
+// ServiceHistory holds the latest settings of every service that a series of snapshots has listed.
+type ServiceHistory map[string]Service
+
+// AddSnapshot returns an error, and adds nothing, if s changes how a service divides its data among instances.
+func (h ServiceHistory) AddSnapshot(s *Snapshot) error {
+	for _, name := range slices.Sorted(maps.Keys(s.services)) {
+		after := s.services[name].settings
+		if before, wasKnown := h[name]; wasKnown && (before.Instances != after.Instances || before.Keyed != after.Keyed) {
 			return base.Errorf(base.CodeInvalidArgument, "service %q has instances: %d and keyed: %t, which cannot change to %d and %t",
-				listed.Name, before.Instances, before.Keyed, after.Instances, after.Keyed)
+				name, before.Instances, before.Keyed, after.Instances, after.Keyed)
 		}
+	}
+	for name, added := range s.services {
+		h[name] = added.settings
 	}
 	return nil
 }

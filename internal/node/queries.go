@@ -154,7 +154,7 @@ func (n *Node) answerQuery(ctx context.Context, callerService string, message re
 		return response{err: base.Errorf(base.CodeMoved, "its directory gives the key to %q", owner)}
 	}
 	var answer response
-	answer.call.Response.Data, answer.err = kernel.runQuery(ctx, query, message.call.Payload)
+	answer.call.Response.Data, answer.err = kernel.runQuery(ctx, query, directory.GetShard(message.call.RoutingKey), message.call.Payload)
 	return answer
 }
 
@@ -171,7 +171,7 @@ func (k *Kernel) waitUntilActive(ctx context.Context) error {
 	return err
 }
 
-func (k *Kernel) runQuery(ctx context.Context, query *registeredQuery, payload []byte) (encoded []byte, err error) {
+func (k *Kernel) runQuery(ctx context.Context, query *registeredQuery, shard int, payload []byte) (encoded []byte, err error) {
 	limit := int64(query.policy.ConcurrencyLimit)
 	if limit <= 0 {
 		limit = defaultQueryLimit
@@ -193,10 +193,16 @@ func (k *Kernel) runQuery(ctx context.Context, query *registeredQuery, payload [
 	hasRun := false
 	var handlerErr error
 	err = k.View(ctx, func(ctx context.Context, tx *engine.Tx) error {
+		if err := k.checkShardIsOwned(tx, shard); err != nil {
+			return err
+		}
 		hasRun = true
 		encoded, handlerErr = query.handler(ctx, tx, payload)
 		return handlerErr
 	})
+	if !hasRun && base.GetCode(err) == base.CodeWrongShard {
+		err = cmp.Or(k.Apply(ctx, (*protocol.Machine).RequestShards), err)
+	}
 	switch {
 	case err == nil:
 		if err := record.CheckSize("response", len(encoded), k.Node.options.Limits.MaxPayloadBytes); err != nil {

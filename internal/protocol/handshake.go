@@ -50,7 +50,6 @@ type handshake struct {
 func (m *Machine) attachPeer(s *session, name string) {
 	s.peer, s.isOnSameHost = m.getPeer(name), m.rankings.IsOnSameHost(name)
 	s.peer.handshakes++
-	m.handoff.NoteConnection(name)
 }
 
 func (m *Machine) scheduleHandshake(s *session, sendHello bool) {

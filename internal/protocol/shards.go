@@ -124,6 +124,12 @@ func (m *Machine) describeHandoff() string {
 	return m.handoff.GetObstacle()
 }
 
+// RequestShards makes an instance that has had no keyed call claim its listed shards.
+func (m *Machine) RequestShards() error {
+	m.handoff.isNeeded = true
+	return nil
+}
+
 // checkShard returns why a call with a routing key in shard must not run here.
 func (m *Machine) checkShard(shard int, isAwaited bool) error {
 	h := &m.handoff
@@ -180,7 +186,7 @@ func (e handoffEnvironment) GetPeer(name string) handoff.Peer {
 	live := p.getLiveChannel()
 	return handoff.Peer{
 		IsListed: isListed, HasSession: p.session != nil, IsOld: p.session != nil && !p.session.supportsHandoff(),
-		HasChannel: len(p.channels) > 0, HasLeft: len(p.channels) > 0 && (live == nil || live.Drain != wire.NotDrained),
+		HasLeft: len(p.channels) > 0 && (live == nil || live.Drain != wire.NotDrained),
 	}
 }
 

@@ -30,10 +30,9 @@ const (
 //  3. A shard that none of them holds becomes Owned, and only then are its calls accepted.
 //  4. A shard that is no longer assigned leaves both sets once its last run has closed.
 //
-// An instance that does not answer is waited for if it may hold shards, which is so if anyone has met it and it was
-// neither drained nor retired. A database without shards knows few instances, so it also asks observers: its other
-// peers, and the witnesses of the instances that it cannot reach. A first deployment thus waits for no instance that
-// has yet to start.
+// An instance that is listed or that anyone has met is waited for, unless it was drained or retired: one that has yet to
+// start looks like one that serves its shards behind a partition. A database without shards knows few unlisted instances,
+// so it also asks observers: its other peers and its witnesses.
 //
 // A service with an instance count skips steps 1 and 2: its nodes store the count, so no shard ever has another owner.
 //
@@ -42,9 +41,7 @@ const (
 type Tracker struct {
 	self   string
 	random *rand.Rand
-	// connected has the peers with which this process has had a connection.
-	connected map[string]bool
-	claim     claim
+	claim  claim
 	// obstacle is the result of GetObstacle.
 	obstacle string
 }
@@ -65,8 +62,8 @@ type Peer struct {
 	IsListed, HasSession bool
 	// IsOld says that the session has no wire.HandoffVersion.
 	IsOld bool
-	// HasChannel says that the peer was met. HasLeft says that it was drained or retired since.
-	HasChannel, HasLeft bool
+	// HasLeft says that the peer was drained or retired.
+	HasLeft bool
 }
 
 // Environment is the part of the instance that a Tracker reads.
@@ -94,7 +91,7 @@ type Step struct {
 
 // New returns the tracker of the instance self.
 func New(self string, random *rand.Rand) *Tracker {
-	return &Tracker{self: self, random: random, connected: map[string]bool{}}
+	return &Tracker{self: self, random: random}
 }
 
 // Advance returns the next step from state toward assigned, at the monotonic time now.
@@ -132,11 +129,11 @@ func (t *Tracker) Advance(state record.ShardState, assigned directory.ShardSet, 
 func (t *Tracker) advanceClaim(step *Step, environment Environment, now time.Duration) {
 	c := &t.claim
 	step.Query.Nonce, step.Delay = c.nonce, min(minQueryInterval+(now-c.startedAt)/2, maxQueryInterval)
-	silent, absent := t.listSilentInstances(environment)
+	silent := t.listSilentInstances(environment)
 	// An answer that is only under way is no obstacle.
 	overdue := slices.DeleteFunc(slices.Clone(silent), func(name string) bool { return !c.failed[name] && now-c.startedAt < maxQueryInterval })
 	if step.State.Owned.IsEmpty() && now-c.startedAt < observerTimeout {
-		silent = append(silent, t.listSilentObservers(environment, absent)...)
+		silent = append(silent, t.listSilentObservers(environment)...)
 	}
 	free, holders := c.shards, []string(nil)
 	for name, held := range c.reports {
@@ -155,7 +152,7 @@ func (t *Tracker) advanceClaim(step *Step, environment Environment, now time.Dur
 		}
 	}
 	if awaited := listDistinct(overdue, holders); len(awaited) > 0 {
-		t.obstacle = fmt.Sprintf("shards %s wait for their release by %s; give all instances the same directory, "+
+		t.obstacle = fmt.Sprintf("shards %s wait for their release by %s; start all instances with the same directory, "+
 			`and run "callkernel retire" for one that is gone for good`, &c.shards, base.DescribePeers(awaited))
 	}
 }
@@ -169,27 +166,20 @@ func (t *Tracker) hasLeft(name string, peer Peer) bool {
 	return peer.HasLeft && !peer.HasSession && (!peer.IsListed || t.claim.failed[name])
 }
 
-// listSilentInstances returns the instances of the service that have to answer and have not, and those that nobody is known to have met.
-func (t *Tracker) listSilentInstances(environment Environment) (silent, absent []string) {
+// listSilentInstances returns the instances of the service that have to answer and have not.
+func (t *Tracker) listSilentInstances(environment Environment) (silent []string) {
 	c := &t.claim
 	for _, name := range slices.AppendSeq(slices.Clone(environment.ListServicePeers()), maps.Keys(c.named)) {
 		_, hasReported := c.reports[name]
-		switch peer := environment.GetPeer(name); {
-		case name == t.self || hasReported || peer.IsOld || t.hasLeft(name, peer): // No answer is needed.
-		case peer.HasChannel || t.connected[name] || c.named[name] || !c.failed[name]:
+		if peer := environment.GetPeer(name); name != t.self && !hasReported && !peer.IsOld && !t.hasLeft(name, peer) {
 			silent = append(silent, name)
-		default:
-			absent = append(absent, name)
 		}
 	}
-	return silent, absent
+	return silent
 }
 
-func (t *Tracker) listSilentObservers(environment Environment, absent []string) []string {
-	observers := environment.ListConnectedPeers()
-	for _, name := range append(absent, t.self) {
-		observers = append(observers, environment.ListWitnesses(name)...)
-	}
+func (t *Tracker) listSilentObservers(environment Environment) []string {
+	observers := append(environment.ListConnectedPeers(), environment.ListWitnesses(t.self)...)
 	return slices.DeleteFunc(observers, func(name string) bool {
 		_, hasReported := t.claim.reports[name]
 		peer := environment.GetPeer(name)
@@ -209,9 +199,6 @@ func (t *Tracker) NoteReport(name string, report *wire.ShardReport) {
 
 // DiscardReport makes the current claim wait for another answer of the peer name.
 func (t *Tracker) DiscardReport(name string) { delete(t.claim.reports, name) }
-
-// NoteConnection reports that the peer name is running, even if it goes on to refuse the handshake.
-func (t *Tracker) NoteConnection(name string) { t.connected[name] = true }
 
 // NoteConnectionFailure reports that a dial or a connection to the peer name has ended.
 func (t *Tracker) NoteConnectionFailure(name string) {

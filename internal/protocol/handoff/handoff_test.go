@@ -47,7 +47,7 @@ func (i *instance) commitStep(assigned directory.ShardSet) Step {
 
 var (
 	firstShard = directory.ShardSet{1}
-	connected  = Peer{IsListed: true, HasSession: true, HasChannel: true}
+	connected  = Peer{IsListed: true, HasSession: true}
 )
 
 // Three instances change their directories at random, lose commits and restart. Messages are delayed, lost and repeated.
@@ -98,24 +98,19 @@ func TestNoShardHasTwoOwners(t *testing.T) {
 
 func TestUnreachableInstanceIsAwaitedOnlyIfItMayHoldShards(t *testing.T) {
 	for name, testCase := range map[string]struct {
-		peer                           Peer
-		isNamed, wasConnected, isOwner bool
+		peer             Peer
+		isNamed, isOwner bool
 	}{
-		"never met":            {peer: Peer{IsListed: true}, isOwner: true},
-		"met":                  {peer: Peer{IsListed: true, HasChannel: true}},
-		"met and unlisted":     {peer: Peer{HasChannel: true}},
-		"met by an observer":   {peer: Peer{IsListed: true}, isNamed: true},
-		"refuses the instance": {peer: Peer{IsListed: true}, wasConnected: true},
-		"drained or retired":   {peer: Peer{IsListed: true, HasChannel: true, HasLeft: true}, isNamed: true, isOwner: true},
-		"of wire version 2":    {peer: Peer{IsListed: true, HasChannel: true, HasSession: true, IsOld: true}, isOwner: true},
+		"listed":             {peer: Peer{IsListed: true}},
+		"met and unlisted":   {},
+		"met by an observer": {peer: Peer{IsListed: true}, isNamed: true},
+		"drained or retired": {peer: Peer{IsListed: true, HasLeft: true}, isNamed: true, isOwner: true},
+		"of wire version 2":  {peer: Peer{IsListed: true, HasSession: true, IsOld: true}, isOwner: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			claimant := newInstance("a", map[string]Peer{"b": testCase.peer, "observer": connected})
 			claimant.observers = []string{"observer"}
 			report := &wire.ShardReport{Nonce: claimant.commitStep(firstShard).Query.Nonce}
-			if testCase.wasConnected {
-				claimant.NoteConnection("b")
-			}
 			claimant.NoteConnectionFailure("b")
 			require.Zero(t, claimant.commitStep(firstShard).State.Owned, "the observer has not answered")
 			if testCase.isNamed {
@@ -138,7 +133,7 @@ func TestShardIsReleasedAfterItsLastRun(t *testing.T) {
 }
 
 func TestFixedShardsAreOwnedWithoutAnyQuery(t *testing.T) {
-	owner := newInstance("a", map[string]Peer{"b": connected, "c": {IsListed: true, HasChannel: true}})
+	owner := newInstance("a", map[string]Peer{"b": connected, "c": {IsListed: true}})
 	owner.isFixed = true
 	step := owner.commitStep(firstShard)
 	require.Equal(t, firstShard, step.State.Owned)

@@ -189,7 +189,11 @@ func (a *application) startWorkload(ctx context.Context) error {
 	}
 	sleep(ctx, preDrainDuration)
 	stopClients()
-	err := a.kernel.Drain(ctx)
+	drain := a.kernel.Drain // That of 0579392 and earlier abandons failed calls.
+	if kernel, ok := any(a.kernel).(interface{ DrainAndAbandonFailedCalls(context.Context) error }); ok {
+		drain = kernel.DrainAndAbandonFailedCalls
+	}
+	err := drain(ctx)
 	if err == nil {
 		a.record(event{Kind: drainFinished})
 	}
