@@ -24,7 +24,7 @@ type frameSelection uint8
 
 const (
 	noFrames frameSelection = iota
-	// requestFrames are forwarded requests and their responses.
+	// requestFrames are forwarded requests, queries and their responses.
 	requestFrames
 	allFrames
 )
@@ -69,7 +69,7 @@ func (n *delayingNetwork) isRequestFrame(conn base.Conn, frame []byte) bool {
 		return false
 	}
 	id, _ := binary.Uvarint(frame[1:])
-	if frame[0] == openFrameKind && bytes.Contains(frame, []byte("/requests")) {
+	if frame[0] == openFrameKind && (bytes.Contains(frame, []byte("/requests")) || bytes.Contains(frame, []byte("/queries"))) {
 		n.requestStreams.Store(streamKey{conn, id}, true)
 	}
 	_, isRequestStream := n.requestStreams.Load(streamKey{conn, id})
@@ -107,10 +107,12 @@ func (n *delayingNetwork) holdFrames(selection frameSelection) {
 	n.selection = selection
 }
 
-func (n *delayingNetwork) hasHeldFrame() bool {
+func (n *delayingNetwork) hasHeldFrame() bool { return n.countHeldFrames() > 0 }
+
+func (n *delayingNetwork) countHeldFrames() int {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	return len(n.deliveries) > 0
+	return len(n.deliveries)
 }
 
 // dropFrames stops holding frames, and returns the deliveries of the held ones.

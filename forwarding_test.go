@@ -254,3 +254,22 @@ func TestTransactionFunctionCannotUseOtherInstances(t *testing.T) {
 		}
 	}
 }
+
+func TestQueryWithDelayedResponseIsNotRepeated(t *testing.T) {
+	s := newForwardingService(t, 1)
+	count := callkernel.NewQuery[int, int32]("payments", "count")
+	var executionCount atomic.Int32
+	s.startNodes(allNodes, func(k *callkernel.Kernel) {
+		count.Handle(k, func(context.Context, *callkernel.Tx, int) (int32, error) { return executionCount.Add(1), nil })
+	})
+	_, follower := s.waitForLeader()
+	s.networks[follower].holdFrames(requestFrames)
+	result := runInBackground(func() error {
+		_, err := count.RunAt(s.ctx, s.nodes[follower], "key", 0)
+		return err
+	})
+	s.waitUntil("a second frame follows the response", func() bool { return s.networks[follower].countHeldFrames() > 1 })
+	assert.EqualValues(t, 1, executionCount.Load())
+	s.networks[follower].releaseFrames()
+	require.NoError(t, receiveValue(t, result))
+}

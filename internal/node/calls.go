@@ -253,7 +253,7 @@ func executeOnEngine(ctx context.Context, running *engine.Engine, message *reque
 			return nil
 		})
 	default:
-		err = base.Errorf(base.CodeUnsupportedVersion, "the node does not know requests of kind %d", message.kind)
+		err = newUnknownKindError(message.kind)
 	}
 	if err != nil {
 		return response{}, err

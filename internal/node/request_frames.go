@@ -27,6 +27,9 @@ const (
 	kindQuery
 	// kindClock reads the clock of the node.
 	kindClock
+	// kindProbe asks whether the request with the same id is being executed. The answer follows any response to that request, which is
+	// therefore repeated only if it was lost, and not if the connection is slow.
+	kindProbe
 )
 
 // request is an operation on an instance that another node may run.

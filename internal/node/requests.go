@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// A request is repeated, with the same id, after a timeout that doubles.
+	// An unanswered request is probed after a timeout that doubles.
 	minResendTimeout = 500 * time.Millisecond
 	maxResendTimeout = 30 * time.Second
 )
@@ -26,7 +26,7 @@ type requestTable struct {
 	hasLeft func(instance, target string) bool
 	// closesOnMove says that a connection serves one instance, so that it is dialed again once that has moved.
 	closesOnMove bool
-	// noteSilence is called, under the mutex, when a request to target is repeated.
+	// noteSilence is called, under the mutex, when a request to target is probed.
 	noteSilence func(target string)
 	// conns holds the outbound connection to each node, which is nil during its dial.
 	conns map[string]base.Conn
@@ -34,6 +34,9 @@ type requestTable struct {
 	pending map[uint64]*pendingRequest
 	served  map[servedKey]context.CancelFunc
 	lastID  uint64
+	// waitingResponses has a signal for each response that waits for its connection, and waitingBytes their total size.
+	waitingResponses map[base.Conn][]base.Signal
+	waitingBytes     int
 	// usedInstances holds the instances to which the node has sent requests, whose leaders it therefore follows.
 	usedInstances map[string]bool
 	// owners caches the instance of each epoch.
@@ -49,6 +52,8 @@ type pendingRequest struct {
 	signal base.Signal
 	// answer is set by the response, or by the end of the connection.
 	answer *response
+	// isProbed says that a probe has been sent since the frame, and wasResent that the frame was sent again.
+	isProbed, wasResent bool
 }
 
 type servedKey struct {
@@ -63,7 +68,7 @@ func newRequestTable(n *Node, network base.Network) requestTable {
 		noteSilence: func(string) {},
 		node:        n, network: network, conns: map[string]base.Conn{},
 		pending: map[uint64]*pendingRequest{}, served: map[servedKey]context.CancelFunc{}, owners: map[base.Epoch]string{},
-		usedInstances: map[string]bool{}, clocks: map[string]clockReading{},
+		usedInstances: map[string]bool{}, clocks: map[string]clockReading{}, waitingResponses: map[base.Conn][]base.Signal{},
 	}
 }
 
@@ -80,17 +85,18 @@ func (t *requestTable) forward(ctx context.Context, message request, target stri
 	n.mutex.Unlock()
 	defer t.endRequest(message.id, pending)
 
-	for timeout, resendTime, wasResent := minResendTimeout, time.Duration(0), false; ; {
+	for timeout, resendTime := minResendTimeout, time.Duration(0); ; {
 		n.mutex.Lock()
 		answer, now := pending.answer, n.getTime()
 		if answer == nil && (n.isClosed || t.hasLeft(message.instance, target)) {
 			answer = &response{err: errRerouted}
 		}
 		var conn base.Conn
+		frame, wasResent := pending.frame, pending.wasResent
 		if answer == nil && now >= resendTime {
 			if conn = t.findOrDial(target); resendTime != 0 {
 				t.noteSilence(target)
-				wasResent = true
+				frame, pending.isProbed = (&request{id: message.id, kind: kindProbe, instance: message.instance}).encode(), true
 			}
 			resendTime, timeout = now+timeout, min(2*timeout, maxResendTimeout)
 		}
@@ -100,7 +106,7 @@ func (t *requestTable) forward(ctx context.Context, message request, target stri
 			return *answer
 		}
 		if conn != nil {
-			conn.Send(pending.frame)
+			conn.Send(frame)
 		}
 		if err := base.WaitWithTimeout(ctx, n.scheduler, pending.signal, resendTime-now); err != nil {
 			return response{err: err}
@@ -204,7 +210,14 @@ func (t *requestTable) receiveResponse(conn base.Conn, frame []byte) error {
 	}
 	t.node.mutex.Lock()
 	defer t.node.mutex.Unlock()
-	if pending := t.pending[id]; err == nil && pending != nil {
+	switch pending := t.pending[id]; {
+	case err != nil || pending == nil:
+	case isProbeAnswer(answer.err):
+		if pending.isProbed && pending.answer == nil {
+			pending.isProbed, pending.wasResent = false, true
+			conn.Send(pending.frame)
+		}
+	default:
 		pending.answer = &answer
 		pending.signal.Notify()
 	}
@@ -225,11 +238,15 @@ func (t *requestTable) receiveRequest(conn base.Conn, frame []byte) error {
 		}
 		return nil
 	}
+	if message.kind == kindProbe {
+		conn.Send((&response{err: errUnknownProbe}).encode(message.id))
+		return nil
+	}
 	ctx, cancel := context.WithCancel(n.lifetime)
 	t.served[key] = cancel
 	n.scheduler.Go(func() {
 		if answer := t.execute(ctx, conn.Peer(), message); ctx.Err() == nil {
-			conn.Send(answer.encode(message.id))
+			t.sendResponse(ctx, conn, &message, &answer)
 		}
 		cancel()
 		n.mutex.Lock()

@@ -91,6 +91,9 @@ func (r *CallRequest) ShortenTimeout(elapsed time.Duration) {
 // HasTimeout reports whether the deadline is relative.
 func (r *CallRequest) HasTimeout() bool { return r.Deadline.isRelative }
 
+// GetTimeout returns the relative deadline, or 0.
+func (r *CallRequest) GetTimeout() time.Duration { return r.Deadline.offset }
+
 // ResolveTimeout makes a relative deadline count from now, instead of from the creation of the call.
 func (r *CallRequest) ResolveTimeout(now base.WallTime) {
 	r.Deadline = TimeSpec{absolute: r.Deadline.resolve(now)}
