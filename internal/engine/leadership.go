@@ -164,7 +164,10 @@ func (e *Engine) Abort(cause error) {
 		return
 	}
 	e.post(notice(func() { e.stop(cause) }))
-	e.scheduler.AfterFunc(majorityTimeout, func() { e.majority.cancel(cause) })
+	e.scheduler.AfterFunc(majorityTimeout, func() {
+		e.majority.cancel(cause)
+		e.releaseWaiters(cause)
+	})
 }
 
 // IsStoppedBy reports whether an operation has returned err because the engine stops.

@@ -28,6 +28,8 @@ type operation struct {
 	err    error
 	// isConfirmed says that a majority has committed the transaction in which the operation ran.
 	isConfirmed bool
+	// previousWaiting and nextWaiting belong to waitingOperations.
+	previousWaiting, nextWaiting *operation
 }
 
 // The values of operation.owner. Whoever replaces ownerNone decides whether the operation runs.
@@ -44,7 +46,7 @@ func (op *operation) claim() bool {
 func (op *operation) mayWrite() bool { return op.change != nil }
 
 func (op *operation) apply(*Engine) {
-	if op.claim() && op.change != nil {
+	if op.change != nil && op.claim() {
 		op.err = op.change()
 	}
 }
@@ -98,6 +100,10 @@ func (e *Engine) executeInterruptible(ctx context.Context, op *operation, interr
 // waitForOperation is the second half of executeInterruptible. It reuses op.signal if the writer has either
 // notified that once, which was consumed, or will never do so.
 func (e *Engine) waitForOperation(ctx context.Context, op *operation, interrupt func()) error {
+	if e.isReplicated() && op.mayDetach {
+		e.watchers.operations.add(op)
+		defer e.watchers.operations.remove(op)
+	}
 	isDetached, err := false, op.signal.Wait(ctx)
 	switch {
 	case err == nil:

@@ -19,6 +19,8 @@ type watcherTable struct {
 	// change of such a call is yet to be published. The summary can be older than what a View has
 	// seen, so it never completes a watcher (G4).
 	published [1024]record.CallSummary
+	// operations also has the watchers that have yet to reach the writer.
+	operations waitingOperations
 }
 
 // iterateList yields the list that starts with w. yield may complete the watcher that it gets.

@@ -4,12 +4,16 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/protocol"
 	"github.com/gulmarfreight/callkernel/internal/record"
 	"github.com/gulmarfreight/callkernel/internal/store"
 )
+
+// explanationTimeout is how long a wait whose context has ended lets the writer explain what holds its call up.
+const explanationTimeout = 250 * time.Millisecond
 
 // callWatcher waits until the committed state of a call satisfies condition.
 type callWatcher struct {
@@ -39,9 +43,18 @@ func (e *Engine) WaitForCall(
 	if err := e.submitWatcher(ctx, watcher); err != nil {
 		return err
 	}
+	var fallback base.Alarm
 	err := e.waitForOperation(ctx, &watcher.operation, func() {
 		e.post(notice(func() { e.removeWatcher(watcher, ctx.Err()) }))
+		fallback = e.scheduler.AfterFunc(explanationTimeout, func() {
+			if e.watchers.remove(watcher) {
+				watcher.complete(ctx.Err())
+			}
+		})
 	})
+	if fallback != nil {
+		fallback.Stop()
+	}
 	if err == nil && !watcher.hasImmutableAnswer() && !watcher.isConfirmed || base.GetCode(err) == base.CodeUnknownCall {
 		err = cmp.Or(e.confirmLeadership(ctx), err)
 	}
