@@ -92,7 +92,7 @@ func (t *task) getNextFunction() (kind FunctionKind, isPending bool) {
 	}
 	switch r := t.run; {
 	case r.State.IsFinal():
-		return AbortHook, r.AbortPending && len(r.attempts) == 0
+		return AbortHook, r.AbortPending && (len(r.attempts) == 0 || r.current != nil && r.current.resumingWait != nil)
 	case r.State == 0, r.IsEvicted, r.Wait != nil && r.Execution.WakeAt == 0, r.current != nil && !r.parked && r.current.resumingWait == nil:
 		return 0, false
 	case t.method.has(LongHandler):
