@@ -7,20 +7,25 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/envelope"
 	"github.com/gulmarfreight/callkernel/internal/jsoncodec"
 	"github.com/gulmarfreight/callkernel/internal/protocol"
 )
 
-// findEquivalentPayload returns the payload with which an idempotency key was first used, if err is a conflict and that payload
-// decodes to the same value of T as payload. The bytes of one value differ after a change of its type, such as an added field.
-func findEquivalentPayload[T any](codec Codec, err error, payload []byte) (first []byte, found bool) {
-	conflict, isConflict := errors.AsType[*protocol.KeyConflictError](err)
+// findEquivalentPayload returns the payload with which an idempotency key was first used, if *sendErr is a conflict and that payload
+// decodes to the same value of T as payload. The bytes of one value differ after a change of its type, such as an added field. If T cannot
+// hold the first payload, as during a deploy that renames a field, the conflict is not proven, and *sendErr is replaced.
+func findEquivalentPayload[T any](codec Codec, sendErr *error, payload []byte) (first []byte, found bool) {
+	conflict, isConflict := errors.AsType[*protocol.KeyConflictError](*sendErr)
 	if !isConflict {
 		return nil, false
 	}
 	firstValue, err := decodePayload[T](codec, "request", conflict.FirstPayload)
 	if err != nil {
+		if len(conflict.FirstPayload) > 0 {
+			*sendErr = newIncomparableError(err.Error())
+		}
 		return nil, false
 	}
 	reencoded, err := encodePayload(codec, "request", firstValue)
@@ -31,10 +36,18 @@ func findEquivalentPayload[T any](codec Codec, err error, payload []byte) (first
 	return conflict.FirstPayload, err == nil && reflect.DeepEqual(firstValue, value)
 }
 
+func newIncomparableError(reason string) error {
+	return base.Errorf(CodeCommitUnknown, "the idempotency key belongs to a request of another release, which may be the same as this one; "+
+		"repeat it with the same key once the deploy has ended: %s", reason)
+}
+
 // computeFingerprint returns 0 for a codec of which the library cannot tell what it ignores of a value.
 func computeFingerprint[T any](codec Codec, value T, payload []byte) uint64 {
 	switch codec.(type) {
 	case JSONCodec:
+		if reflect.TypeFor[T]().Kind() == reflect.Interface { // The receiver sees the zero fields of the dynamic type.
+			return 0
+		}
 		return jsoncodec.ComputeFingerprint(value)
 	case BytesCodec:
 		return xxhash.Sum64(payload)
@@ -53,7 +66,7 @@ func (m *Method[Req, Resp]) sendCall(call *protocol.CallRequest, request Req, se
 		call.Fingerprints = []uint64{fingerprint}
 	}
 	id, err := send()
-	if first, found := findEquivalentPayload[Req](m.options.codec, err, call.Payload); found {
+	if first, found := findEquivalentPayload[Req](m.options.codec, &err, call.Payload); found {
 		call.Payload, call.TrailerBytes = first, countTrailerBytes(m.options.codec, first)
 		return send()
 	}
@@ -69,7 +82,7 @@ func (m *Method[Req, Resp]) sendCall(call *protocol.CallRequest, request Req, se
 // sendSignal is [Method.sendCall] for a signal.
 func (s *Signal[T]) sendSignal(request *protocol.SignalRequest, send func() error) error {
 	err := send()
-	if first, found := findEquivalentPayload[T](s.codec, err, request.Payload); found {
+	if first, found := findEquivalentPayload[T](s.codec, &err, request.Payload); found {
 		request.Payload, request.TrailerBytes = first, countTrailerBytes(s.codec, first)
 		return send()
 	}

@@ -96,12 +96,27 @@ func (h *fingerprinter) hashStruct(value reflect.Value, p *plan) (hash uint64) {
 		f := &p.fields[index]
 		if content, err := value.FieldByIndexErr(f.index); err == nil && !content.IsZero() {
 			hash += hashPair(h.hashFieldName(f, p), h.hashValue(content, f.plan))
+		} else if err == nil && len(f.index) > 1 && isBehindEmptyPointer(value, p, f) {
+			h.isUnsupported = true // It would have the hash of a nil pointer.
 		}
 	}
 	return hash
 }
 
-// hashFieldName ignores case, as decoding does, unless only case distinguishes f from another field of p.
+// isBehindEmptyPointer reports whether the field f of value belongs to an embedded pointer that is not nil, and none of whose fields is set.
+func isBehindEmptyPointer(value reflect.Value, p *plan, f *field) bool {
+	for depth := 1; depth < len(f.index); depth++ {
+		isSetSibling := func(other field) bool {
+			content, err := value.FieldByIndexErr(other.index)
+			return len(other.index) > depth && slices.Equal(other.index[:depth], f.index[:depth]) && err == nil && !content.IsZero()
+		}
+		if value.FieldByIndex(f.index[:depth]).Kind() == reflect.Pointer && !slices.ContainsFunc(p.fields, isSetSibling) {
+			return true
+		}
+	}
+	return false
+}
+
 func (h *fingerprinter) hashFieldName(f *field, p *plan) uint64 {
 	name := f.name
 	if len(f.formerNames) > 0 {
@@ -112,6 +127,11 @@ func (h *fingerprinter) hashFieldName(f *field, p *plan) uint64 {
 			name = f.formerNames[index-1]
 		}
 	}
+	return hashMemberName(name, f, p)
+}
+
+// hashMemberName ignores case, as decoding does, unless only case distinguishes the name of f from another field of p.
+func hashMemberName(name string, f *field, p *plan) uint64 {
 	for index := range p.fields {
 		if other := &p.fields[index]; other != f && strings.EqualFold(other.name, name) {
 			return xxhash.Sum64String(name)

@@ -1,0 +1,61 @@
+package callkernel_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/gulmarfreight/callkernel"
+	"github.com/gulmarfreight/callkernel/internal/testing/kerneltest"
+)
+
+// submitOrder calls a method whose request type is Req with key.
+func submitOrder[Req any](caller *kerneltest.Node, key string, request Req) (callkernel.CallID, error) {
+	return kerneltest.TryCall(caller, callkernel.NewMethod[Req, int]("payments", "order"), request, callkernel.WithIdempotencyKey(key))
+}
+
+// startShortRetention starts a caller whose callee is down.
+func startShortRetention(t *testing.T) *kerneltest.Node {
+	_, caller, _ := newPair(t)
+	caller.Config.Retention = 20 * time.Millisecond
+	startNode(caller)
+	return caller
+}
+
+// expireOrder submits and cancels an order, and waits for the end of its retention.
+func expireOrder[Req any](t *testing.T, caller *kerneltest.Node, key string, request Req) callkernel.CallID {
+	id, err := submitOrder(caller, key, request)
+	require.NoError(t, err)
+	caller.Cancel(id)
+	laterID := kerneltest.Call(caller, charge, 0)
+	caller.Cancel(laterID)
+	waitForExpiry(t, caller, laterID, func() {})
+	return id
+}
+
+func TestRequestsThatDifferInZeroValuesConflictAfterRetention(t *testing.T) {
+	type Limit struct{ Cents int }
+	type account struct{ *Limit }
+	caller := startShortRetention(t)
+	for key, requests := range map[string][2]account{"nil first": {{}, {&Limit{}}}, "zero first": {{&Limit{}}, {}}} {
+		expireOrder(t, caller, key, requests[0])
+		_, err := submitOrder(caller, key, requests[1])
+		require.ErrorIs(t, err, callkernel.ErrIdempotencyConflict, key)
+	}
+	expireOrder[any](t, caller, "interface", struct{ Frozen bool }{})
+	_, err := submitOrder[any](caller, "interface", struct{ Approved bool }{})
+	require.ErrorIs(t, err, callkernel.ErrIdempotencyConflict)
+}
+
+func TestRequestThatEarlierTypeCannotDecodeIsNoConflict(t *testing.T) {
+	type renamedOrder struct {
+		AmountCents int `callkernel:"formerly=Cents"`
+	}
+	caller := startShortRetention(t)
+	_, err := submitOrder(caller, "key", renamedOrder{500})
+	require.NoError(t, err)
+	_, err = submitOrder(caller, "key", struct{ Cents int }{500})
+	require.ErrorIs(t, err, callkernel.ErrCommitUnknown)
+	require.NotErrorIs(t, err, callkernel.ErrIdempotencyConflict)
+}
