@@ -127,6 +127,9 @@ func (q *query) listChildren(runID base.RecordID) (children []*entry, isTruncate
 		if err = cmp.Or(runErr, err); err == nil && isFinished && !run.Abandoned {
 			children, isTruncated, err = q.readMovedChildren(&run)
 		}
+		if err == nil && isFinished && run.Attempt > 0 && len(children) == 0 && !isTruncated {
+			isTruncated, err = q.reader.HasCollected(closingCommit) // A run that awaits its ack outlasts its children.
+		}
 		return err
 	})
 	if err == nil && isFinished {

@@ -107,6 +107,12 @@ func (r Reader) FindCall(id base.CallID) (record.CallRecord, error) {
 	return record.CallRecord{}, base.Errorf(base.CodeUnknownCall, "this instance has not committed a call with id %q", id)
 }
 
+// HasCollected reports whether GC has deleted the records that commit closed, as far as they were not resident.
+func (r Reader) HasCollected(commit base.RecordID) (bool, error) {
+	cursor, err := r.readInt(`SELECT gc_cursor FROM callkernel_meta`)
+	return commit != 0 && commit <= base.RecordID(cursor), err
+}
+
 // FindCallWithoutRequest is a faster FindCall, whose result has an empty request.
 func (r Reader) FindCallWithoutRequest(id base.CallID) (record.CallRecord, error) {
 	r.omitsRequests = true
