@@ -1,0 +1,13 @@
+# C11: only the leader reported a re-drive
+
+**Found by** the model testers `history` and `connectors`.
+
+**Symptom.** `Redrives` and `RedrivenAs` were zero at every other node.
+
+**Cause.** The response did not encode them.
+
+**Fix.** It does.
+
+**Cost.** None.
+
+**Test.** `TestEveryNodeReportsTheSameStatusOfRedrive`.
