@@ -6,9 +6,9 @@
 
 **Cause.** Only the writer ended a wait. A queued `Submit` missed the failover in the same way.
 
-**Fix.** A wait whose context has ended removes itself if the writer has not done so within 250 ms. Half a second after `Abort`, every wait and every operation that has not begun ends with the cause.
+**Fix.** A wait whose context has ended removes itself if the writer has not done so within 250 ms. Half a second after `Abort`, every wait and every `Submit`, `Cancel` or signal that has not begun ends with the cause.
 A transaction whose function has run in the blocked batch still waits for the writer.
 
-**Cost.** Two lock operations per operation of a replicated instance.
+**Cost.** Two lock operations per wait or request at a replicated instance.
 
 **Test.** `TestWaitsLeaveLeaderWithBlockedWriter`.

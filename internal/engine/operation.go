@@ -20,6 +20,8 @@ type operation struct {
 	// mayDetach lets the submitter return while the operation's commit waits for a majority. The operation must then
 	// write nothing that the submitter still reads.
 	mayDetach bool
+	// mayMove says that the submitter continues at the next leader, and so must not wait for the writer of an aborted engine.
+	mayMove bool
 	// startsBatch keeps the operation from following other inputs in a transaction.
 	startsBatch bool
 
@@ -100,7 +102,7 @@ func (e *Engine) executeInterruptible(ctx context.Context, op *operation, interr
 // waitForOperation is the second half of executeInterruptible. It reuses op.signal if the writer has either
 // notified that once, which was consumed, or will never do so.
 func (e *Engine) waitForOperation(ctx context.Context, op *operation, interrupt func()) error {
-	if e.isReplicated() && op.mayDetach {
+	if e.isReplicated() && op.mayMove {
 		e.watchers.operations.add(op)
 		defer e.watchers.operations.remove(op)
 	}

@@ -45,6 +45,14 @@ type update struct {
 	hasFailed bool
 }
 
+type updateKind uint8
+
+const (
+	applicationUpdate updateKind = iota
+	migrationUpdate
+	requestUpdate
+)
+
 var updatePool base.Pool[update]
 
 func (u *update) run() error {
@@ -59,28 +67,28 @@ func (u *update) run() error {
 	return err
 }
 
-// Update runs fn in the next group commit.
+// Update runs fn in the next group commit. It serves a request that continues at the next leader.
 func (e *Engine) Update(ctx context.Context, fn TxFunc) error {
-	return e.UpdateFrom(ctx, GetSource(fn), fn)
+	return e.submitUpdate(ctx, GetSource(fn), fn, requestUpdate)
 }
 
-// UpdateFrom is Update for an fn that wraps the function of source.
+// UpdateFrom is Update for an fn that wraps the application's function of source.
 func (e *Engine) UpdateFrom(ctx context.Context, source Source, fn TxFunc) error {
-	return e.submitUpdate(ctx, source, fn, false)
+	return e.submitUpdate(ctx, source, fn, applicationUpdate)
 }
 
 // Migrate is Update with foreign keys checked at the end of fn instead of enforced.
 func (e *Engine) Migrate(ctx context.Context, fn TxFunc) error {
-	return e.submitUpdate(ctx, GetSource(fn), fn, true)
+	return e.submitUpdate(ctx, GetSource(fn), fn, migrationUpdate)
 }
 
-func (e *Engine) submitUpdate(ctx context.Context, source Source, fn TxFunc, isMigration bool) error {
+func (e *Engine) submitUpdate(ctx context.Context, source Source, fn TxFunc, kind updateKind) error {
 	if err := CheckOutsideTransaction(ctx); err != nil {
 		return err
 	}
 	u := updatePool.Get()
 	u.change, u.class, u.source, u.engine, u.ctx, u.fn = u.run, classClient, source, e, ctx, fn
-	u.mayDetach, u.isMigration, u.startsBatch = true, isMigration, isMigration
+	u.mayDetach, u.mayMove, u.isMigration, u.startsBatch = true, kind == requestUpdate, kind == migrationUpdate, kind == migrationUpdate
 	err := e.execute(ctx, &u.operation)
 	// Without a commit, nothing shows that fn has read the latest state.
 	isUnconfirmed := e.isReplicated() && u.owner.Load() == ownerWriter && !u.isConfirmed

@@ -39,7 +39,7 @@ func (e *Engine) WaitForCall(
 ) error {
 	watcher := watcherPool.Get()
 	watcher.id, watcher.payloads, watcher.condition = id, payloads, condition
-	watcher.mayDetach, watcher.priorProposalCount = true, e.majority.proposalCount.Load()
+	watcher.mayDetach, watcher.mayMove, watcher.priorProposalCount = true, true, e.majority.proposalCount.Load()
 	if err := e.submitWatcher(ctx, watcher); err != nil {
 		return err
 	}
