@@ -32,7 +32,7 @@ func (a *adapter) Driver() driver.Driver { return a }
 type adapterConn struct{ adapter *adapter }
 
 func (c adapterConn) QueryContext(ctx context.Context, query string, args []driver.NamedValue) (driver.Rows, error) {
-	return openRows(ctx, c.adapter.tx, query, unwrapArguments(args), denyControl)
+	return openRows(ctx, c.adapter.tx, c.adapter.tx.scripts, query, unwrapArguments(args), denyControl)
 }
 
 func (c adapterConn) ExecContext(ctx context.Context, query string, args []driver.NamedValue) (driver.Result, error) {

@@ -62,7 +62,7 @@ func (g *guard) prepare(query string) (statement, string, error) {
 
 func (g *guard) checkStatement(prepared *sqlite.Statement, text string) error {
 	if g.isReadOnly && !prepared.IsReadOnly() {
-		return base.Errorf(base.CodeStatementDenied, "a write is not allowed in View; use Update")
+		return base.Errorf(base.CodeStatementDenied, "a write is not allowed in View or in a read-only transaction; use Update")
 	}
 	if g.droppedTable != "" && !g.isMigration {
 		return g.conn.checkDropTable(g.droppedTable)

@@ -40,6 +40,16 @@ var errNoTransaction = base.Errorf(base.CodeStatementDenied, "a statement on the
 type LibraryAccess struct {
 	Tx   *Tx
 	Mark MarkFunc
+	// isReadOnly is set inside an sql.Tx that has that option.
+	isReadOnly bool
+}
+
+// getScripts returns the cache whose guard applies.
+func (a LibraryAccess) getScripts() *scriptCache {
+	if a.isReadOnly {
+		return a.Tx.conn.viewScripts
+	}
+	return a.Tx.scripts
 }
 
 func (a LibraryAccess) runControl(control *transactionControl) error {
@@ -82,14 +92,14 @@ func (c *libraryConn) ExecContext(ctx context.Context, query string, args []driv
 	if err != nil {
 		return nil, err
 	}
-	return access.Tx.exec(ctx, query, unwrapArguments(args), access.runControl)
+	return access.Tx.exec(ctx, access.getScripts(), query, unwrapArguments(args), access.runControl)
 }
 
 func (c *libraryConn) QueryContext(ctx context.Context, query string, args []driver.NamedValue) (driver.Rows, error) {
 	access, err := c.getAccess(ctx)
 	switch {
 	case err == nil:
-		return openRows(ctx, access.Tx, query, unwrapArguments(args), access.runControl)
+		return openRows(ctx, access.Tx, access.getScripts(), query, unwrapArguments(args), access.runControl)
 	case strings.EqualFold(query, "SELECT sqlite_version()"): // gorm.Open asks with a context of its own.
 		return &versionRows{}, nil
 	}
@@ -111,7 +121,7 @@ func (*libraryConn) Begin() (driver.Tx, error) { return nil, errors.ErrUnsupport
 func (*libraryConn) Close() error { return nil }
 
 // BeginTx ignores the isolation level, since every transaction is serializable.
-func (c *libraryConn) BeginTx(ctx context.Context, _ driver.TxOptions) (driver.Tx, error) {
+func (c *libraryConn) BeginTx(ctx context.Context, options driver.TxOptions) (driver.Tx, error) {
 	access, err := c.getAccess(ctx)
 	if err != nil {
 		return nil, err
@@ -124,6 +134,7 @@ func (c *libraryConn) BeginTx(ctx context.Context, _ driver.TxOptions) (driver.T
 	if err := access.runControl(&transactionControl{verb: "BEGIN"}); err != nil {
 		return nil, err
 	}
+	access.isReadOnly = options.ReadOnly
 	c.begun = access
 	return libraryTx{ctx: ctx, conn: c, depth: access.Tx.countTransactionsLocked()}, nil
 }

@@ -25,7 +25,7 @@ type rows struct {
 
 // openRows runs query to its first row, so that a write takes effect even if no row is read.
 // It overwrites args.
-func openRows(ctx context.Context, tx *Tx, query string, args []any, runControl controlFunc) (driver.Rows, error) {
+func openRows(ctx context.Context, tx *Tx, scripts *scriptCache, query string, args []any, runControl controlFunc) (driver.Rows, error) {
 	args, err := convertArguments(args[:0], args)
 	if err != nil {
 		return nil, err
@@ -35,7 +35,7 @@ func openRows(ctx context.Context, tx *Tx, query string, args []any, runControl 
 	if err := tx.beginStatementLocked(ctx); err != nil {
 		return nil, err
 	}
-	opened := &rows{ctx: ctx, tx: tx, script: tx.scripts.acquire(query)}
+	opened := &rows{ctx: ctx, tx: tx, script: scripts.acquire(query)}
 	if opened.statement, err = opened.script.start(ctx, args, runControl); err != nil {
 		opened.script.release()
 		return nil, tx.checkErrorLocked(err)

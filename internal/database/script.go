@@ -37,8 +37,9 @@ type statement struct {
 type script struct {
 	cache      *scriptCache
 	statements []statement
-	// tail is the text that is not prepared yet.
-	tail string
+	// tail is the text that is not prepared yet, and placeholders describes its parameters.
+	tail         string
+	placeholders []placeholder
 	// argumentCount is the number of arguments that statements take.
 	argumentCount   int
 	namedParameters []parameter
@@ -89,11 +90,16 @@ func (s *script) prepareNext() error {
 		s.tail = "SELECT NULL WHERE false"
 		return s.prepareNext()
 	}
+	count := prepared.CountParameters()
+	if count > len(s.placeholders) {
+		prepared.Close()
+		return base.Errorf(base.CodeInvalidArgument, "the query has a parameter of an unsupported form")
+	}
 	s.tail = tail
 	if blankPattern.MatchString(tail) {
 		s.tail = ""
 	}
-	prepared.parameters = s.assignArguments(prepared.GetParameterNames())
+	prepared.parameters, s.placeholders = s.assignArguments(s.placeholders[:count]), s.placeholders[count:]
 	s.statements = append(s.statements, prepared)
 	return nil
 }
@@ -173,7 +179,8 @@ func (c *scriptCache) acquire(query string) *script {
 		cached.isInUse, cached.wasReused = true, true
 		return cached
 	}
-	created := &script{cache: c, tail: query, isInUse: true}
+	created := &script{cache: c, isInUse: true}
+	created.tail, created.placeholders = extractPlaceholders(query)
 	if cached == nil && len(query) <= maxCachedQueryBytes && !dropPattern.MatchString(query) && c.reserveEntry() {
 		created.isCached = true
 		c.scripts[query] = created

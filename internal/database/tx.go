@@ -41,10 +41,10 @@ func newViewTx(ctx context.Context, conn *connection) *Tx {
 
 // ExecContext runs one or more statements. ctx never interrupts a write that has started.
 func (tx *Tx) ExecContext(ctx context.Context, query string, args ...any) (sql.Result, error) {
-	return tx.exec(ctx, query, args, denyControl)
+	return tx.exec(ctx, tx.scripts, query, args, denyControl)
 }
 
-func (tx *Tx) exec(ctx context.Context, query string, args []any, runControl controlFunc) (sql.Result, error) {
+func (tx *Tx) exec(ctx context.Context, scripts *scriptCache, query string, args []any, runControl controlFunc) (sql.Result, error) {
 	converted, err := convertArguments(make([]any, 0, inlineArgumentCount), args)
 	if err != nil {
 		return nil, err
@@ -54,7 +54,7 @@ func (tx *Tx) exec(ctx context.Context, query string, args []any, runControl con
 	if err := tx.beginStatementLocked(ctx); err != nil {
 		return nil, err
 	}
-	if err := tx.scripts.run(ctx, query, ignoreRow, converted, runControl); err != nil {
+	if err := scripts.run(ctx, query, ignoreRow, converted, runControl); err != nil {
 		return nil, tx.checkErrorLocked(err)
 	}
 	return result{lastInsertID: tx.conn.GetLastInsertID(), rowCount: tx.conn.GetChangeCount()}, nil

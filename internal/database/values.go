@@ -5,52 +5,33 @@ import (
 	"database/sql/driver"
 	"slices"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 )
 
-// timeLayouts are the formats that SQLite's date functions accept, and that of time.Time.String,
-// which modernc.org/sqlite writes. Arguments use the first, in UTC, so that text order is time order.
-var timeLayouts = []string{
-	"2006-01-02 15:04:05.999999999-07:00",
-	"2006-01-02 15:04:05.999999999",
-	"2006-01-02 15:04:05.999999999Z07:00",
-	time.RFC3339Nano,
-	"2006-01-02T15:04:05.999999999",
-	"2006-01-02 15:04",
-	"2006-01-02T15:04",
-	time.DateOnly,
-	"2006-01-02 15:04:05.999999999 -0700 MST",
-}
-
 // parameter says which argument a statement's parameter takes: the sql.NamedArg called name if there
 // is one, and otherwise the one at argumentIndex.
 type parameter struct {
-	name          string
+	placeholder
 	argumentIndex int
 }
 
 // assignArguments numbers the parameters of a script's next statement, as SQLite does within one
 // statement: "?N" and "$N" take argument N, a repeated name takes the same argument again, and any
 // other parameter takes the argument after the highest so far.
-func (s *script) assignArguments(names []string) []parameter {
-	// SQLite reports the unused numbers below a "?N" as unnamed parameters.
-	hasNumbers := slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, "?") })
-	parameters := make([]parameter, len(names))
-	for index, name := range names {
-		assigned := parameter{name: name[min(1, len(name)):], argumentIndex: s.argumentCount}
-		earlierIndex := slices.IndexFunc(s.namedParameters, func(earlier parameter) bool { return earlier.name == assigned.name })
-		switch number, _ := strconv.Atoi(assigned.name); {
+func (s *script) assignArguments(placeholders []placeholder) []parameter {
+	parameters := make([]parameter, len(placeholders))
+	for index, current := range placeholders {
+		assigned := parameter{placeholder: current, argumentIndex: s.argumentCount}
+		earlierIndex := slices.IndexFunc(s.namedParameters, func(earlier parameter) bool { return earlier.name == current.name })
+		switch number, _ := strconv.Atoi(current.name); {
 		case number > 0:
-			assigned = parameter{argumentIndex: number - 1}
+			assigned.name, assigned.argumentIndex = "", number-1
 		case earlierIndex >= 0:
-			assigned = s.namedParameters[earlierIndex]
-		case name != "":
+			assigned.argumentIndex = s.namedParameters[earlierIndex].argumentIndex
+		case current.name != "":
 			s.namedParameters = append(s.namedParameters, assigned)
-		case hasNumbers:
-			assigned.argumentIndex = index
 		}
 		parameters[index] = assigned
 		s.argumentCount = max(s.argumentCount, assigned.argumentIndex+1)
@@ -63,6 +44,9 @@ func (s statement) bindArguments(args []any) error {
 		value, isFound := parameter.findArgument(args)
 		if !isFound {
 			return base.Errorf(base.CodeInvalidArgument, "no argument is named %q", parameter.name)
+		}
+		if instant, ok := value.(time.Time); ok {
+			value = formatTime(instant, parameter.bound)
 		}
 		if err := s.Bind(index, value); err != nil {
 			return err
@@ -85,7 +69,7 @@ func (p parameter) findArgument(args []any) (value any, isFound bool) {
 	return args[p.argumentIndex], true
 }
 
-// convertArguments appends an application's arguments to converted, as types that SQLite stores.
+// convertArguments appends an application's arguments to converted, as time.Time or types that SQLite stores.
 func convertArguments(converted, args []any) ([]any, error) {
 	for index, argument := range args {
 		value, err := convertArgument(argument)
@@ -103,30 +87,11 @@ func convertArgument(argument any) (value any, err error) {
 		return named, err
 	}
 	value, err = driver.DefaultParameterConverter.ConvertValue(argument)
-	switch typed := value.(type) {
-	case bool:
+	if typed, ok := value.(bool); ok {
 		value = int64(0)
 		if typed {
 			value = int64(1)
 		}
-	case time.Time:
-		value = typed.UTC().Format(timeLayouts[0])
 	}
 	return value, err
-}
-
-// isTimeType reports whether text in a column of the upper-case declaredType scans as a time.Time.
-func isTimeType(declaredType string) bool {
-	return declaredType == "DATE" || declaredType == "DATETIME" || declaredType == "TIMESTAMP"
-}
-
-// parseTime returns text as a time.Time, or unchanged if it has none of timeLayouts.
-func parseTime(text string) driver.Value {
-	withoutMonotonic, _, _ := strings.Cut(text, " m=")
-	for _, layout := range timeLayouts {
-		if parsed, err := time.ParseInLocation(layout, withoutMonotonic, time.UTC); err == nil {
-			return parsed
-		}
-	}
-	return text
 }

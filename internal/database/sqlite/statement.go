@@ -6,7 +6,6 @@ import (
 	"reflect"
 	"unsafe"
 
-	"modernc.org/libc"
 	sqlite3 "modernc.org/sqlite/lib"
 )
 
@@ -58,14 +57,8 @@ func (s *Statement) IsReadOnly() bool {
 	return sqlite3.Xsqlite3_stmt_readonly(s.conn.tls, s.handle) != 0
 }
 
-// GetParameterNames returns each parameter's name with its prefix, or "" for a plain "?".
-func (s *Statement) GetParameterNames() []string {
-	names := make([]string, len(s.buffers))
-	for index := range names {
-		names[index] = libc.GoString(sqlite3.Xsqlite3_bind_parameter_name(s.conn.tls, s.handle, int32(index+1)))
-	}
-	return names
-}
+// CountParameters returns the number of parameters.
+func (s *Statement) CountParameters() int { return len(s.buffers) }
 
 // Bind sets a parameter to a copy of value: an int64, float64, string, []byte or nil. A nil slice
 // is NULL.
