@@ -15,7 +15,7 @@ type LogFile interface {
 	// GetBlockBytes returns the size of the blocks that a power loss during a write can damage as a whole.
 	GetBlockBytes() int
 	// WriteSynced is like WriteAt followed by Sync, but need not make earlier writes durable. It is fastest when it
-	// overwrites whole blocks.
+	// overwrites whole blocks. It fails if the file no longer has its path.
 	WriteSynced(data []byte, offset int64) error
 }
 
@@ -24,21 +24,29 @@ func (s systemFileSystem) CreateLogFile(path string) (LogFile, error) {
 	if err != nil {
 		return nil, err
 	}
+	var presence FilePresence
+	if err := presence.RecordFiles(path); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
 	direct, _ := rawio.OpenDirectFile(path) // Without it, writes only cost more CPU.
-	return &systemLogFile{File: s.hooks.WrapFile(systemFile{file}, path), direct: direct, hooks: s.hooks, path: path}, nil
+	return &systemLogFile{File: s.hooks.WrapFile(systemFile{file}, path), direct: direct, hooks: s.hooks, path: path, presence: presence}, nil
 }
 
 type systemLogFile struct {
 	File
 	// direct is nil if it is unavailable, or has refused a request.
-	direct *rawio.DirectFile
-	hooks  FileHooks
-	path   string
+	direct   *rawio.DirectFile
+	hooks    FileHooks
+	path     string
+	presence FilePresence
 }
 
 func (*systemLogFile) GetBlockBytes() int { return rawio.BlockBytes }
 
 func (f *systemLogFile) WriteSynced(data []byte, offset int64) error {
+	if err := f.presence.CheckFiles(); err != nil {
+		return err
+	}
 	if f.direct == nil || offset%rawio.BlockBytes != 0 || len(data)%rawio.BlockBytes != 0 {
 		return f.writeBuffered(data, offset)
 	}

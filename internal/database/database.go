@@ -69,7 +69,7 @@ type DB struct {
 	viewErr atomic.Pointer[error]
 
 	checkpointer checkpointer
-	presence     presenceCheck
+	presence     base.FilePresence
 	pageBytes    int64
 	// tooLargeErr aborts a function that changes more than maxChangedBytes.
 	maxChangedBytes int64
@@ -171,7 +171,7 @@ func (db *DB) openWriter(files fileSet, cacheBytes int) (err error) {
 	if err := db.checkpointer.start(db.pageBytes); err != nil || files.vfs != "" {
 		return err
 	}
-	return errors.Join(db.writer.PinFiles(), db.presence.start(files.path, files.path+walSuffix))
+	return errors.Join(db.writer.PinFiles(), db.presence.RecordFiles(files.path, files.path+walSuffix))
 }
 
 // enterWALMode converts a restored backup. It needs no rollback journal, since it changes only the header's local fields.

@@ -89,12 +89,25 @@ func TestDeletedFileStopsWriter(t *testing.T) {
 		db := openTestDB(t, Options{Path: path})
 		commitStatement(t, db, insertItem, int64(1))
 		require.NoError(t, os.Remove(path+suffix))
-		db.presence.checkedAt = db.presence.checkedAt.Add(-presenceCheckInterval)
-		requireCode(t, base.CodeStorageFailed, db.Maintain())
+		require.NoError(t, db.Exec(insertItem, int64(3)))
+		requireCode(t, base.CodeStorageFailed, db.Commit())
 		requireCode(t, base.CodeStorageFailed, db.Exec(insertItem, int64(2)))
 		require.NoError(t, db.Close())
 		if suffix == "-wal" {
 			require.Equal(t, []int64{1}, queryIntegers(t, openTestDB(t, Options{Path: path}), selectItems))
 		}
 	}
+}
+
+// A kill between the commit and the truncation of a rebuild leaves such a file.
+func TestFileWithSurplusPagesBecomesReplica(t *testing.T) {
+	options := ReplicaOptions{Path: newTestPath(t)}
+	files, err := newFileSet(options.Path, base.Environment{})
+	require.NoError(t, err)
+	require.NoError(t, files.runWithoutLayer(func(conn *connection) error {
+		require.NoError(t, conn.ReserveBytes(16))
+		return conn.exec(testSchema + "\nINSERT INTO items (id) VALUES (1)")
+	}))
+	require.NoError(t, os.Truncate(options.Path, 1<<20))
+	require.Equal(t, []int64{1}, queryIntegers(t, (&testLeader{options: options}).open(t), selectItems))
 }

@@ -71,7 +71,7 @@ type Replica struct {
 	files    fileSet
 	lock     io.Closer
 	file     *pagefile.ReplicaFile
-	presence presenceCheck
+	presence base.FilePresence
 	// walSyncs is shared with the WAL of the DB to which the file is lent.
 	walSyncs base.SyncTracker
 
@@ -196,7 +196,7 @@ func (r *Replica) prepareWrite() error {
 	r.mutex.Lock()
 	err, isLent := r.err, r.db != nil
 	r.mutex.Unlock()
-	switch err = cmp.Or(err, r.presence.checkFiles()); {
+	switch err = cmp.Or(err, r.presence.CheckFiles()); {
 	case err != nil:
 		return err
 	case isLent:
@@ -269,7 +269,7 @@ func (r *Replica) Sync() (Position, error) {
 	if err != nil || isForeign {
 		return position, err
 	}
-	if err := cmp.Or(r.presence.checkFiles(), r.writeLabel()); err != nil {
+	if err := cmp.Or(r.presence.CheckFiles(), r.writeLabel()); err != nil {
 		return Position{}, r.classifyError(err)
 	}
 	// The disk must not keep frames from before position, which a recovery would copy over later pages.
@@ -337,7 +337,7 @@ func (r *Replica) IsWriterSyncing() bool { return r.file.IsWriterSyncing() }
 // during recovery or between the parts of a checkpoint.
 func (r *Replica) VerifyNext(maxBytes int) (isDone bool, err error) {
 	isDone, err = r.file.VerifyNext(maxBytes)
-	return isDone, r.classifyError(cmp.Or(err, r.presence.checkFiles()))
+	return isDone, r.classifyError(cmp.Or(err, r.presence.CheckFiles()))
 }
 
 func (r *Replica) update(edit func()) {

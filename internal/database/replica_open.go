@@ -45,7 +45,7 @@ func openLockedReplica(files fileSet, lock io.Closer, durable Position) (*Replic
 		err = r.continueFrom(durable)
 	}
 	if err == nil && files.vfs == "" {
-		err = r.presence.start(files.path)
+		err = r.presence.RecordFiles(files.path)
 	}
 	if err == nil {
 		err = files.withPath(files.path + applyLockSuffix).createFile()

@@ -47,6 +47,11 @@ func (db *DB) Commit() error {
 	if db.err != nil || !db.inTransaction {
 		return db.err
 	}
+	if err := db.presence.CheckFiles(); err != nil {
+		// A deleted WAL is still readable through its descriptor, so the checkpoint saves its commits.
+		_, _ = db.writer.rollback(), db.checkpointer.checkpoint() // err is the cause.
+		return db.recordFailure(err)
+	}
 	if err := db.writer.FlushTemporaryTables(); err != nil {
 		return db.recordFailure(err)
 	}
@@ -110,11 +115,6 @@ func (db *DB) Maintain() error {
 	}
 	if err := db.viewErr.Load(); err != nil {
 		return db.recordFailure(*err)
-	}
-	if err := db.presence.checkIfDue(); err != nil {
-		// A deleted WAL is still readable through its descriptor, so the checkpoint saves its commits.
-		_ = db.checkpointer.checkpoint() // err is the cause.
-		return db.recordFailure(err)
 	}
 	return db.recordFailure(db.checkpointer.maintain())
 }

@@ -127,6 +127,8 @@ func StampPages(file base.File) error {
 		})
 	}
 	for _, step := range []func() error{
+		// In rollback mode, SQLite truncates the file after its commit. A seal would make the surplus part of the database.
+		func() error { return file.Truncate(int64(pageCount) * int64(pageBytes)) },
 		stampOtherPages, file.Sync,
 		func() error { return StampFirstPage(file) }, file.Sync,
 		func() error { return UpdateHeader(file, func(header *Header) { header.SetLabel(Label{}) }) }, file.Sync,
