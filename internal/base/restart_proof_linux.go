@@ -11,14 +11,13 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"strings"
 	"sync/atomic"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
-// The file of a restart proof has the synced and the pending checksum in the host's byte order, and then its proofOwner as JSON.
+// The file of a restart proof has the synced and the pending checksum in the host's byte order, and then its storedProofOwner as JSON.
 const (
 	defaultProofDirectory = "/dev/shm"
 	proofFilePrefix       = "callkernel-restart-proof-"
@@ -30,8 +29,13 @@ const (
 type proofOwner struct {
 	BootID       string `json:"boot_id"`
 	LogDirectory string `json:"log_directory"`
-	Device       uint64 `json:"device"`
-	Inode        uint64 `json:"inode"`
+	fileID
+}
+
+// storedProofOwner adds the result of readAncestorIDs for LogDirectory. Commit 0579392 omits and ignores it.
+type storedProofOwner struct {
+	proofOwner
+	Ancestors []fileID `json:"ancestors"`
 }
 
 // mappedProof is a RestartProof in a file on tmpfs.
@@ -79,12 +83,8 @@ func readProofOwner(logDirectory string) (proofOwner, error) {
 	if err != nil {
 		return proofOwner{}, err
 	}
-	var status unix.Stat_t
-	if err := unix.Stat(logDirectory, &status); err != nil {
-		return proofOwner{}, &fs.PathError{Op: "stat", Path: logDirectory, Err: err}
-	}
-	//nolint:unconvert // The type of Dev depends on the architecture.
-	return proofOwner{BootID: string(bytes.TrimSpace(bootID)), LogDirectory: logDirectory, Device: uint64(status.Dev), Inode: status.Ino}, nil
+	id, err := readFileID(logDirectory)
+	return proofOwner{BootID: string(bytes.TrimSpace(bootID)), LogDirectory: logDirectory, fileID: id}, err
 }
 
 // openPrivateFile refuses what another user can have created or written, since every user may write to /dev/shm.
@@ -111,18 +111,24 @@ func lockProofFile(file *os.File) error {
 	return nil
 }
 
-// readStoredOwner returns false if file is new or incomplete.
-func readStoredOwner(file *os.File) (owner proofOwner, isValid bool) {
+// readStoredOwner returns the zero value if file is new or incomplete.
+func readStoredOwner(file *os.File) (owner storedProofOwner) {
 	const maxOwnerBytes = 8 * unix.PathMax
-	err := json.NewDecoder(io.NewSectionReader(file, proofChecksumBytes, maxOwnerBytes)).Decode(&owner)
-	return owner, err == nil
+	if json.NewDecoder(io.NewSectionReader(file, proofChecksumBytes, maxOwnerBytes)).Decode(&owner) != nil {
+		return storedProofOwner{}
+	}
+	return owner
 }
 
 // mapProofFile clears the checksums of any other owner. That write also allocates the mapped page, so a full tmpfs
 // fails here, and not with SIGBUS at a later store.
 func mapProofFile(file *os.File, owner proofOwner) ([]byte, error) {
-	if stored, _ := readStoredOwner(file); stored != owner {
-		encoded, _ := json.Marshal(owner) // Strings and integers cannot fail.
+	if readStoredOwner(file).proofOwner != owner {
+		ancestors, err := readAncestorIDs(owner.LogDirectory)
+		if err != nil {
+			return nil, err
+		}
+		encoded, _ := json.Marshal(storedProofOwner{owner, ancestors}) // Strings and integers cannot fail.
 		if _, err := file.WriteAt(append(make([]byte, proofChecksumBytes), encoded...), 0); err != nil {
 			return nil, err
 		}
@@ -135,27 +141,6 @@ func mapProofFile(file *os.File, owner proofOwner) ([]byte, error) {
 	defer unlocked.Close()
 	memory, err := unix.Mmap(int(unlocked.Fd()), 0, proofChecksumBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 	return memory, os.NewSyscallError("mmap", err)
-}
-
-// removeStaleProofs deletes this user's unlocked proofs whose logs have been deleted. It ignores errors, since each
-// start tries again.
-func removeStaleProofs(directory string) {
-	entries, _ := os.ReadDir(directory)
-	for _, entry := range entries {
-		if !strings.HasPrefix(entry.Name(), proofFilePrefix) {
-			continue
-		}
-		file, err := openPrivateFile(filepath.Join(directory, entry.Name()), 0)
-		if err != nil {
-			continue
-		}
-		if owner, isValid := readStoredOwner(file); isValid {
-			if _, err := os.Stat(owner.LogDirectory); errors.Is(err, fs.ErrNotExist) && lockProofFile(file) == nil {
-				_ = os.Remove(file.Name())
-			}
-		}
-		_ = file.Close()
-	}
 }
 
 func (p *mappedProof) LoadChecksums() (synced, pending uint64) {

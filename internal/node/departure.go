@@ -103,7 +103,8 @@ func (n *Node) assessReplicas() map[string]replicaNeed {
 		_, isListed := n.options.GetDirectory().GetInstance(name)
 		isMember := slices.ContainsFunc(status.Members, func(m replication.MemberStatus) bool { return m.Node == n.options.Self.Name })
 		switch {
-		case !isListed || !isMember || !status.HasData || status.IsForming:
+		case !isListed && (name == n.options.Self.Name || !n.keepsUnlistedInstances()):
+		case !isMember || !status.HasData || status.IsForming:
 		case n.isEvacuating():
 			needs[name] = d.assessEvacuation(status)
 		default:
@@ -201,8 +202,8 @@ func (d departure) assessRestart(status replication.Status) replicaNeed {
 	return replicaNeed{isNeeded: isNeeded, isChanging: isNeeded || status.IsJoint} // The former voters may have no majority without it.
 }
 
-// waitForReplicas returns once waiting makes no instance safer, or ctx has ended.
-func (n *Node) waitForReplicas(ctx context.Context) {
+// waitForReplicas returns once waiting makes no instance safer, or ctx has ended. mayRunInstances enables mustKeepRunning meanwhile.
+func (n *Node) waitForReplicas(ctx context.Context, mayRunInstances bool) (isNeeded bool) {
 	startTime := n.getTime()
 	// A group without a leader changes no member. An election or a transfer interrupts that only briefly.
 	lastQuorumTimes := map[string]time.Duration{}
@@ -222,10 +223,12 @@ func (n *Node) waitForReplicas(ctx context.Context) {
 		if changingCount < fewestCount || fewestCount == 0 {
 			fewestCount, progressTime = changingCount, now
 		}
-		n.isAwaitingCopies = changingCount > 0 && now-progressTime <= evacuationTimeout
-		return !n.isAwaitingCopies
+		isWaiting := changingCount > 0 && now-progressTime <= evacuationTimeout
+		n.isAwaitingCopies = isWaiting && mayRunInstances
+		return !isWaiting
 	})
-	n.update(func() { n.isAwaitingCopies = false })
+	n.update(func() { n.isAwaitingCopies, isNeeded = false, n.hasNeededReplica() })
+	return isNeeded
 }
 
 // mustKeepRunning reports whether a node that waits for copies should run instance meanwhile, because no voter that stays can.

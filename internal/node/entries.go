@@ -82,7 +82,16 @@ func (n *Node) addListedNodes() {
 // isListed reports whether this node's directory or DNS answer has node.
 func (n *Node) isListed(node membership.Node) bool {
 	listed, _ := n.options.GetDirectory().GetNode(node.Name)
-	return listed.Service == n.options.Self.Service || slices.ContainsFunc(node.Addresses, n.members.isInDNS)
+	return listed.Service == n.options.Self.Service || slices.ContainsFunc(node.Addresses, func(address string) bool {
+		return n.members.isInDNS(address) && (n.members.isConnected(node.Name) || !n.isAddressTaken(address, node.Name))
+	})
+}
+
+// isAddressTaken reports whether a node other than formerOwner answers at address.
+func (n *Node) isAddressTaken(address, formerOwner string) bool {
+	return slices.ContainsFunc(n.members.conns, func(conn *reportConn) bool {
+		return conn.Peer() == address && conn.report.Node != "" && conn.report.Node != formerOwner
+	})
 }
 
 // updateOwnEntry writes the node's entry if that has changed, or if another node has replaced it.

@@ -58,6 +58,9 @@ type execution struct {
 	stallWatch
 	// predecessor ran the instance before.
 	predecessor runner
+	// hasPresumedCrash says that the takeover has taken its closed connections for a crash. isWithdrawingCrash delays
+	// the handover, which the predecessor's return causes too.
+	hasPresumedCrash, isWithdrawingCrash bool
 	// postponementEnd is the time until which a fault causes the postponed announcement, or 0.
 	postponementEnd time.Duration
 	// lastQuorumTime is when the group last had a quorum.
@@ -163,6 +166,7 @@ func (n *Node) reconcileInstance(current *instance) {
 	}
 	switch {
 	case current.writer != nil:
+		n.withdrawCrashOfLivePredecessor(current)
 		n.superviseLeadership(current)
 	case current.engine != nil || !canRun || current.isRecovering:
 	case n.isPinned() && n.getReplicaFailure(current.name) != nil:
@@ -208,7 +212,7 @@ func (n *Node) superviseLeadership(running *instance) {
 		running.abort(base.Errorf(base.CodeMoved, "node %s has lost the majority of instance %s", n.options.Self.Name, running.name))
 	case status.Successor != "" && running.stall != nil:
 		n.abandonInstance(running)
-	case status.Successor != "" && !running.isStopping:
+	case status.Successor != "" && !running.isStopping && !running.isWithdrawingCrash:
 		running.isStopping = true
 		running.engine.HandOver(base.Errorf(base.CodeMoved, "instance %s has moved to node %s", running.name, status.Successor))
 	}

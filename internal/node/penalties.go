@@ -74,13 +74,15 @@ func (n *Node) checkLinks() {
 			sharesGroup[member.Node] = true
 		}
 	}
+	overdue := n.replicas.ListOverduePeers()
 	for _, m := range n.members.listMembers(absenceTimeout) {
 		isSilent := now-m.lastHeard > n.scaleTimeout(suspicionTimeout)
 		if contacts := m.report.Contacts; !isSilent {
 			contacts.SharesNoGroup = !sharesGroup[m.report.Node]
 			reports = append(reports, contacts)
 		}
-		if m.report.IsMovable && !m.report.IsLeaving && (isSilent || slices.Contains(m.report.Contacts.Silent, self)) {
+		isOverdue := n.timeoutFactor <= 1 && slices.Contains(overdue, m.report.Node)
+		if m.report.IsMovable && !m.report.IsLeaving && (isSilent || isOverdue || slices.Contains(m.report.Contacts.Silent, self)) {
 			n.mux.SuspectNode(m.report.Node)
 		}
 	}

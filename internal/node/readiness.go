@@ -82,7 +82,7 @@ func (n *Node) updateReadiness() string {
 // few members that are expected to run.
 func (n *Node) findDegradedInstances() (degraded, unreplaced string) {
 	for name, status := range n.statuses {
-		if !status.IsLeader || status.Copies >= status.DesiredCopies {
+		if _, isListed := n.options.GetDirectory().GetInstance(name); !isListed || !status.IsLeader || status.Copies >= status.DesiredCopies {
 			continue
 		}
 		degraded = min(cmp.Or(degraded, name), name)

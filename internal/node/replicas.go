@@ -170,7 +170,7 @@ func (n *Node) acquireLeadership(acquired *instance) *engine.Leadership {
 		return nil
 	}
 	isPredecessorAlive := n.members.isAlive(acquired.runner)
-	acquired.writer, acquired.lastQuorumTime = writer, n.getTime()
+	acquired.writer, acquired.lastQuorumTime, acquired.hasPresumedCrash = writer, n.getTime(), !isPredecessorAlive
 	acquired.predecessor, acquired.runner = acquired.runner, runner{node: n.options.Self.Name, processID: n.processID, term: writer.Term}
 	convertError := func(err error) error {
 		switch {

@@ -50,7 +50,7 @@ func (n *Node) shutDown(ctx context.Context, isRestarting bool) error {
 		}
 	})
 	defer n.update(func() { n.shutdownCount-- })
-	n.waitForReplicas(ctx)
+	wasNeeded := n.waitForReplicas(ctx, true)
 	isAlone := func() bool { return n.replicas == nil || n.isPinned() || len(n.members.listAvailable()) == 0 }
 	n.waitAtMost(ctx, handOverTimeout, func() bool { return len(n.listRunningInstances()) == 0 || isAlone() })
 	if err := n.stopEngines(ctx); err != nil {
@@ -66,6 +66,9 @@ func (n *Node) shutDown(ctx context.Context, isRestarting bool) error {
 	})
 	if replicas := n.getReplicas(); replicas != nil && mustReturn {
 		replicas.PrepareShutdown(ctx)
+	}
+	if !wasNeeded { // A node that was silent can have returned without its vote since.
+		n.waitForReplicas(ctx, false)
 	}
 	var neededErr error
 	n.update(func() {

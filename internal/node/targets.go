@@ -129,6 +129,13 @@ func (c *targetCache) listPlacedNodes(instance string) []string {
 	return c.orders[instance][:min(len(c.orders[instance]), c.replicaCount)]
 }
 
+// keepsUnlistedInstances reports whether the group of an instance that has left the directory has to keep its majority. Without
+// that, its name could never be listed again.
+func (n *Node) keepsUnlistedInstances() bool {
+	service, isListed := n.options.GetDirectory().GetService(n.options.Self.Service)
+	return isListed && service.Instances == 0 && n.targets.replicaCount > 1
+}
+
 // publishPlacements gives replication the orders that have changed.
 func (n *Node) publishPlacements() {
 	cache, snapshot := &n.targets, n.options.GetDirectory()
@@ -138,6 +145,9 @@ func (n *Node) publishPlacements() {
 		cache.placedInstances = slices.DeleteFunc(slices.Clone(names), func(name string) bool {
 			return !slices.Contains(cache.listPlacedNodes(name), n.options.Self.Name)
 		})
+	}
+	if n.keepsUnlistedInstances() {
+		names = slices.Compact(slices.Sorted(slices.Values(slices.Concat(names, cache.instances))))
 	}
 	isSettled := map[string]bool{}
 	for _, m := range n.members.listAvailable() {

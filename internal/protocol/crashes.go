@@ -13,6 +13,7 @@ func (m *Machine) accountForLastExit() {
 	meta, tasks := m.editMeta(), m.listTasks()
 	if meta.Running {
 		m.armTimer(&m.scheduler.stableTimer, scheduler.StableUptime, timerFunc(func(m *Machine) { m.editMeta().UncleanExits = 0 }))
+		m.saveCrashBaseline(tasks)
 		m.attributeCrash(tasks)
 		m.delayCrashCandidates(tasks)
 		return

@@ -43,8 +43,10 @@ func (m *Machine) ResetCrashTakeovers() error {
 
 // HasCrashCulprit reports whether a function that is still to run has repeatedly been running when the process died.
 func (m *Machine) HasCrashCulprit() bool {
+	// Every crash raises the CrashCount of a long handler, so that is evidence only if the processes died soon after their starts.
+	isCrashLoop := m.meta.UncleanExits >= culpritCrashes-1
 	return slices.ContainsFunc(m.listTasks(), func(t *task) bool {
 		execution := t.getExecution()
-		return execution.AttributedCrashCount >= culpritMarkedCrashes || execution.CrashCount >= culpritCrashes
+		return execution.AttributedCrashCount >= culpritMarkedCrashes || isCrashLoop && execution.CrashCount >= culpritCrashes
 	})
 }

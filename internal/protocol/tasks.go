@@ -30,7 +30,8 @@ type task struct {
 type taskScheduler struct {
 	scheduler.Scheduler[*task]
 
-	crashes scheduler.CrashDetector
+	crashes       scheduler.CrashDetector
+	crashBaseline crashBaseline
 	// stableTimer resets Meta.UncleanExits, and quietTimer Meta.InQuietPeriod.
 	stableTimer, quietTimer timer
 	parkedAttempts          int

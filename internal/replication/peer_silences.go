@@ -14,3 +14,15 @@ func (n *Node) GetPeerSilences() map[string]time.Duration {
 	}
 	return silences
 }
+
+// ListOverduePeers returns the connected peers that have missed two heartbeats, although neither node is quiescent.
+func (n *Node) ListOverduePeers() (names []string) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	for _, p := range n.peers {
+		if p.isConnected() && p.neededAt == n.clock && !n.hasExtendedTimeout(p) && n.clock-p.heardAt > 2*n.limits.HeartbeatInterval {
+			names = append(names, p.name)
+		}
+	}
+	return names
+}

@@ -1,6 +1,8 @@
 package replication
 
 import (
+	"slices"
+
 	"go.etcd.io/raft/v3/raftpb"
 )
 
@@ -21,6 +23,10 @@ func (n *Node) handleGroupMessage(p *peer, m *message) {
 	}
 	if c := g.confirmation; c != nil && m.Lineage != 0 && c.contact == "" {
 		c.contact = p.name
+		g.advanceConfirmation()
+	}
+	if c := g.confirmation; c != nil && m.Heartbeat.IsPeriodic && !slices.Contains(g.listKnownNodes(&c.configuration), p.name) {
+		c.leaders = append(c.leaders, p.name)
 		g.advanceConfirmation()
 	}
 	switch {

@@ -32,7 +32,7 @@ func TestRebootAfterScaleBelowReplicasNeedsNoOperator(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			assert.Empty(t, runOperatorScript(1, discoveredTrucks, 3, func(o *orchestrator) error {
 				removed, rebooted := o.machines[0], o.machines[1]
-				var expectedErr error = callkernel.ErrReplicasNeeded
+				expectedErr := callkernel.ErrReplicasNeeded
 				if isUnpublishedFirst {
 					removed.isInDNS, expectedErr = false, nil
 					o.Sleep(2500 * time.Millisecond) // The node repeats its lookup.

@@ -1,0 +1,69 @@
+package sim
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/gulmarfreight/callkernel/internal/testing/sim/network"
+	"github.com/gulmarfreight/callkernel/internal/testing/workload"
+)
+
+func (f *fleet) startHealthyLongHandler() {
+	f.findPreferredMachine()
+	plan := f.newPlan(soleInstance)
+	plan.Method, plan.Behavior = workload.MethodLong, workload.Behavior{Duration: 40 * time.Second}
+	f.startPlan(plan)
+}
+
+func (f *fleet) waitForFailoverFrom(previous *machine) error {
+	return f.WaitUntil(crashStallTimeout, func() error {
+		if running := f.findRunningMachine(); running == nil || running == previous {
+			return errors.New("no other node runs the instance: " + describeReplicas(f.Instances, soleInstance))
+		}
+		return nil
+	})
+}
+
+func TestSpacedCrashesDuringOneHandlerDelayNoFailover(t *testing.T) {
+	runFleetScript(t, listedTrucks, 3, func(f *fleet) error {
+		f.startHealthyLongHandler()
+		for range 6 {
+			f.Sleep(15 * time.Second)
+			victim := f.findRunningMachine()
+			killNode(victim)
+			if err := f.waitForFailoverFrom(victim); err != nil {
+				return err
+			}
+			victim.Start()
+		}
+		return nil
+	})
+}
+
+func TestConnectionResetsAreNoCrashes(t *testing.T) {
+	runFleetScript(t, listedTrucks, 3, func(f *fleet) error {
+		f.startHealthyLongHandler()
+		for range 6 {
+			f.Sleep(6 * time.Second)
+			leader := f.findRunningMachine()
+			leader.Host.ResetConnections()
+			f.Sleep(f.Network.Latency.Typical * 2)
+			var repairs []func()
+			for _, follower := range f.listOtherMachines(leader) {
+				follower.Host.ResetConnections()
+				repairs = append(repairs, setLinkStates(leader, follower, network.LinkDown, network.LinkDown))
+			}
+			if err := f.waitForFailoverFrom(leader); err != nil {
+				return err
+			}
+			for _, repair := range repairs {
+				repair()
+			}
+		}
+		assert.Zero(t, f.GetCounter("suspect_marked"))
+		return nil
+	})
+}
