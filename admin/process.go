@@ -87,12 +87,23 @@ func (p *process) listKernels() []*callkernel.Kernel {
 func (p *process) getDeployment() adminapi.Deployment {
 	listNodes := func(context.Context) ([]adminapi.Node, error) { return []adminapi.Node{{Controller: p}}, nil }
 	deployment := adminapi.Deployment{Services: []adminapi.Service{{Name: p.service, ListNodes: listNodes}}, IsOneNode: true}
+	if p.node != nil {
+		deployment.ListServiceInstances = p.listServiceInstances
+	}
 	for _, k := range p.listKernels() {
 		reader := p.getInspector(k)
 		deployment.Instances = append(deployment.Instances,
 			adminapi.Target{Name: k.Instance().Name, Service: p.service, Inspector: reader, Controller: controller{k, reader}})
 	}
 	return deployment
+}
+
+func (p *process) listServiceInstances() []string {
+	snapshot, err := p.buildSnapshot()
+	if err != nil { // The directory changed while it was read.
+		return nil
+	}
+	return snapshot.ListServiceNames(p.service)
 }
 
 func (p *process) getInspector(k *callkernel.Kernel) *inspector.Inspector {

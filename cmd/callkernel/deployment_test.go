@@ -26,7 +26,7 @@ const markupText = "<img src=x onerror=alert(1)><b>&amp;</b>\x1b[2J\nsecond row\
 var (
 	// bookMethod runs a charge that is done, and then a charge with its own request, as children.
 	bookMethod = callkernel.NewMethod[string, string]("booking", "book")
-	// chargeMethod is done for "ok", fails for "decline", and otherwise reports its request as progress
+	// chargeMethod is done for "ok", fails for "decline" and "stolen card", and otherwise reports its request as progress
 	// and blocks.
 	chargeMethod = callkernel.NewMethod[string, string]("payments", "charge",
 		callkernel.WithRetryPolicy(callkernel.RetryPolicy{InitialBackoff: time.Hour}))
@@ -118,6 +118,8 @@ func handleCharge(ctx context.Context, run *callkernel.Run, request string) (cal
 		return func(context.Context, *callkernel.Tx) (string, error) { return "receipt", nil }, nil
 	case "decline":
 		return nil, callkernel.Permanent(callkernel.NewError("declined", "the card has expired"))
+	case "stolen card":
+		return nil, callkernel.Permanent(callkernel.NewError("stolen", "the card is blocked"))
 	}
 	if err := run.ReportProgress(ctx, request); err != nil {
 		return nil, err

@@ -1,6 +1,7 @@
 package adminapi
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"slices"
@@ -55,7 +56,7 @@ func selectDeployment(deployment Deployment, request *http.Request) (Deployment,
 		if !isServed {
 			return deployment, newNotServedError(instance)
 		}
-		deployment.Instances, name = Fleet{target}, target.Service
+		deployment.Instances, name = Fleet{target}, cmp.Or(name, target.Service)
 	}
 	if name == "" {
 		return deployment, nil
@@ -81,7 +82,7 @@ func (d *dashboard) serveListing(request *http.Request, _ string) (any, error) {
 	if err := body.Filter.Validate(); err != nil {
 		return nil, err
 	}
-	deployment, err := selectDeployment(d.server.GetDeployment(), request)
+	deployment, err := selectDeployment(d.server.GetDeployment().addAbsentInstances(), request)
 	if err != nil {
 		return nil, err
 	}
@@ -93,7 +94,7 @@ func (d *dashboard) serveTrace(request *http.Request, _ string) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	fleet := d.limitWaits(d.server.GetDeployment().Instances)
+	fleet := d.limitWaits(d.server.GetDeployment().addAbsentInstances().Instances)
 	return fleet.TraceCall(request.Context(), fleet, id, request.URL.Query().Get("payloads") == "true")
 }
 

@@ -18,6 +18,8 @@ type Deployment struct {
 	Problem string
 	// IsOneNode says that Instances has only those that the server's own node runs.
 	IsOneNode bool
+	// ListServiceInstances, if set with IsOneNode, returns the names of all instances of the node's service.
+	ListServiceInstances func() []string
 }
 
 // Service finds the nodes of one service.

@@ -6,8 +6,6 @@ import { createFleetView } from "./fleet.js";
 import { createInstanceView } from "./instance.js";
 
 const callIdPattern = /^["']?([0-9a-f]{16}-\d+)["']?,?$/i;
-// A key in base64 can end with "=", which does not make it a label.
-const labelPattern = /^[^=]+=[^=]/;
 const redrawIntervalMs = 1000;
 
 const main = document.querySelector("main");
@@ -57,7 +55,7 @@ function handleSubmit(form, handleValue) {
 
 handleSubmit(document.querySelector("#search"), (text) => {
   const call = text.match(callIdPattern)?.[1];
-  location.hash = encodeParameters(call ? { call } : { view: "calls", state: "all", [labelPattern.test(text) ? "label" : "search"]: text });
+  location.hash = encodeParameters(call ? { call } : { view: "calls", state: "all", search: text });
 });
 handleSubmit(loginForm, (token) => {
   saveToken(token);

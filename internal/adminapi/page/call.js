@@ -24,7 +24,7 @@ function renderTrace(trace, withPayloads, source) {
     createElement("h1", {}, trace.method, createBadge(trace.state), createElement("span", { class: "muted id" }, trace.call_id),
       createElement("span", { class: "actions" },
         !withPayloads && createLink({ call: trace.call_id, payloads: true }, "Show payloads"),
-        createRedriveButton([caller], source),
+        createRedriveButton([caller], () => source.reload()),
         cancel?.possible && createButton("Cancel call", () => confirmCancel(trace, source), "bad"))),
     createBanner("diagnosis", trace.needs_attention ? "bad" : getTone(trace.state), createText(trace.diagnosis),
       caller?.compensates && createNote("It undoes call ", createCallLink(caller.compensates), "."),
@@ -47,7 +47,7 @@ const describeCancel = {
 
 function confirmCancel({ method, call_id, caller, cancel }, source) {
   confirmChange({
-    title: `Cancel ${method}?`,
+    title: `Cancel ${method} ${call_id}?`,
     consequences: cancel.consequences,
     confirmLabel: "Confirm cancel",
     apply: async () => {

@@ -8,12 +8,16 @@ import { Source } from "./source.js";
 
 const pageSize = 25;
 const maxScanNs = 1e9;
+// A key in base64 can end with "=", which does not make it a label.
+const labelPattern = /^[^=]+=[^=]/;
 const openStates = ["pending", "running", "in_doubt"];
 const finalStates = ["done", "failed", "cancelled"];
 const stateLabels = Object.fromEntries(["open", "all", ...openStates, ...finalStates].map((state) => [state, state.replace("_", " ")]));
 const problemLabels = {
   "": "all", retrying: "keeps failing", suspended: "suspended", compensation: "failing compensation", hook: "failing hook",
 };
+
+const getRecordKey = (record) => record.kind + record.call_id;
 
 // A route without a state or a side gets those in which its problem can occur. The form shows them, and sends both.
 const defaultsByProblem = { hook: { state: "all", kind: "both" }, suspended: { kind: "run" }, retrying: { kind: "run" } };
@@ -42,29 +46,52 @@ function buildFilter(route) {
 export const loadRecords = (route, limit, cursors) => sendRequest("calls/list",
   { instance: route.instance, service: route.service }, { filter: buildFilter(route), limit, cursors, max_scan_ns: maxScanNs });
 
+// A search for NAME=VALUE can mean a key, the value of a label, or a whole label. Its cursors are those of both listings.
+async function loadPage(route, cursors = []) {
+  const requests = [loadRecords(route, pageSize, cursors[0])];
+  if (!route.label && labelPattern.test(route.search ?? "")) {
+    requests.push(loadRecords({ ...route, search: undefined, label: route.search }, pageSize, cursors[1])
+      .catch((error) => (error.code === "invalid_argument" ? { records: [], failures: [] } : Promise.reject(error))));
+  }
+  const listings = await Promise.all(requests);
+  const mergeDistinct = (name, getKey) => [...new Map(listings.flatMap((listing) => listing[name]).map((item) => [getKey(item), item])).values()];
+  return {
+    records: mergeDistinct("records", getRecordKey), failures: mergeDistinct("failures", ({ instance }) => instance),
+    truncated: listings.some((listing) => listing.truncated), cursors: listings.map((listing) => listing.cursors),
+  };
+}
+
 export function createCallsView(route) {
   // The cursors at which each page after the first starts, up to the current one.
   const pageCursors = [];
-  const source = new Source(async () => {
-    const pageIndex = pageCursors.length;
-    return { pageIndex, ...await loadRecords(route, pageSize, pageCursors.at(-1)) };
-  });
   const selection = new RedriveSelection();
+  let reloadCount = 0;
+  const source = new Source(async () => {
+    const listing = { pageIndex: pageCursors.length, reloadCount, ...await loadPage(route, pageCursors.at(-1)) };
+    // The rows must not move while the operator selects among them.
+    const isSelecting = !selection.isEmpty || document.querySelector("[data-key=Results]:hover .selection");
+    return isSelecting && source.value?.reloadCount === reloadCount ? { ...source.value, isPaused: true } : listing;
+  });
+  const reload = () => {
+    reloadCount++;
+    selection.clear();
+    source.reload();
+  };
   const contradiction = explainContradiction(completeRoute(route));
   const createPageButton = (label, listing, ...nextCursors) => createButton(label, () => {
     pageCursors.splice(nextCursors.length > 0 ? listing.pageIndex : listing.pageIndex - 1, Infinity, ...nextCursors);
-    selection.clear();
-    source.reload();
+    reload();
   });
   const renderListing = (listing) => createCard(
     [
       "Results",
       createElement("span", { class: "muted" }, `page ${listing.pageIndex + 1}, ${buildFilter(route).newest_first ? "newest" : "oldest"} first`),
-      selection.createButtons(listing.records, source),
+      listing.isPaused && createElement("span", { class: "muted" }, "paused while you select"),
       listing.pageIndex > 0 && createPageButton("Previous", listing),
       listing.truncated && createPageButton("Next", listing, listing.cursors),
     ],
     contradiction && createNote(contradiction),
+    selection.createButtons(listing.records, reload),
     createRecordTable(listing, selection));
   const render = () => [createElement("h1", {}, "Calls"), createFilterForm(completeRoute(route)), source.render(renderListing)];
   return { sources: [source], render };
@@ -98,9 +125,10 @@ export const createLabelLinks = (labels) => Object.entries(labels).map((entry) =
 
 // selection is a RedriveSelection, or undefined.
 export function createRecordTable({ records, truncated, failures }, selection) {
-  const isIncomplete = records.length === 0 && truncated;
+  const isIncomplete = records.length === 0 && (truncated || failures.length > 0);
+  const gap = truncated ? "more records remain to be searched" : "some records are unavailable";
   return [
-    isIncomplete ? createNote("None so far; more records remain to be searched.") : createTable(records, (record) => record.kind + record.call_id, {
+    isIncomplete ? createNote(`None so far; ${gap}.`) : createTable(records, getRecordKey, {
       Call: (record) => [selection?.createCheckbox(record), createCallLink(record.call_id)],
       Method: (record) => record.method,
       State: (record) => createBadge(record.suspended ? "suspended" : record.state),

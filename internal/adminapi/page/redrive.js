@@ -13,6 +13,10 @@ export class RedriveSelection {
     this.#ids.clear();
   }
 
+  get isEmpty() {
+    return this.#ids.size === 0;
+  }
+
   createCheckbox({ call_id, redrivable }) {
     const onclick = ({ target }) => {
       this.#ids[target.checked ? "add" : "delete"](call_id);
@@ -22,26 +26,27 @@ export class RedriveSelection {
   }
 
   // Returns a button that selects the calls of each error code, and one that re-drives the selected ones among records.
-  createButtons(records, source) {
+  // That one comes last in a row of their own, so that it moves nothing when it appears.
+  createButtons(records, reload) {
     const callsByCode = Map.groupBy(records.filter((record) => record.redrivable), (call) => call.error?.code);
-    return [
+    return callsByCode.size > 0 && createElement("div", { class: "selection", "data-key": "selection" },
       [...callsByCode].slice(0, maxCodeButtons).map(([code, calls]) => createButton(`Select ${calls.length} with ${code}`, () => {
         for (const call of calls) this.#ids.add(call.call_id);
         requestRedraw();
       })),
-      createRedriveButton(records.filter((record) => this.#ids.has(record.call_id)), source, "accent"),
-    ];
+      createRedriveButton(records.filter((record) => this.#ids.has(record.call_id)), reload, "accent"));
   }
 }
 
-// Returns a button for those of records that can be re-driven, if there are any. source is reloaded afterwards.
-export function createRedriveButton(records, source, tone) {
+// Returns a button for those of records that can be re-driven, if there are any. reload is called afterwards.
+export function createRedriveButton(records, reload, tone) {
   const calls = records.filter((record) => record?.redrivable);
   const subject = calls.length === 1 ? "1 call" : `${calls.length} calls`;
   return calls.length > 0 && createButton(`Re-drive ${subject}`, () => confirmChange({
     title: `Re-drive ${subject}?`,
     consequences: [
-      ...[...Map.groupBy(calls, (call) => `${call.method}, failed with ${call.error?.code}`)].map(([kind, group]) => `${group.length} of ${kind}.`),
+      ...[...Map.groupBy(calls, (call) => `${call.method}, failed with ${call.error?.code}`)]
+        .map(([kind, group]) => `${group.length} of ${kind}: ${group.map((call) => call.call_id).join(", ")}.`),
       "Each is made again as a new call with the same request.",
       "A long handler keeps the steps and children whose effect still stands.",
       "A failed call stays failed, and is re-driven at most once.",
@@ -49,7 +54,7 @@ export function createRedriveButton(records, source, tone) {
     confirmLabel: "Confirm re-drive",
     apply: async () => {
       const results = await Promise.all([...Map.groupBy(calls, (call) => call.instance)].map(redriveOnInstance));
-      source.reload();
+      reload();
       const isComplete = results.flat().every((result) => result.new_call_id);
       return { tone: isComplete ? "good" : "warning", content: createElement("ul", {}, results.flat().map(createOutcome)) };
     },

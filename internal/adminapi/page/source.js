@@ -4,6 +4,7 @@ import { formatAge } from "./format.js";
 const minRefreshIntervalMs = 1000;
 // A source that is slow to load is refreshed less often, which bounds the load that an open page causes.
 const idleToLoadRatio = 4;
+const maxIdleMs = 4000;
 const staleAgeMs = 5000;
 
 // One request of a view, which is repeated at its own pace, so that a slow one delays no other.
@@ -27,10 +28,11 @@ export class Source {
       Object.assign(this, outcome);
       if (!outcome.error) this.#loadedAt = Date.now();
       onChange();
+      const idleMs = Math.min(maxIdleMs, Math.max(minRefreshIntervalMs, (performance.now() - startTime) * idleToLoadRatio));
       await new Promise((resolve) => {
         this.#wake = resolve;
         // A hidden tab gets no animation frames, so it sends no requests.
-        setTimeout(() => requestAnimationFrame(resolve), Math.max(minRefreshIntervalMs, (performance.now() - startTime) * idleToLoadRatio));
+        setTimeout(() => requestAnimationFrame(resolve), idleMs);
       });
     }
   }
