@@ -123,7 +123,7 @@ func compareDecoders(t *testing.T, target reflect.Type, document []byte) {
 	if err == nil {
 		require.Equal(t, expected, actual, "%s as %v", document, target)
 	} else {
-		require.Regexp(t, "lacks its field|has moved|cannot hold the JSON number|more elements", err.Error(), "%s as %v", document, target)
+		require.Regexp(t, "lacks its field|has moved|cannot hold the JSON number|more elements|has null", err.Error(), "%s as %v", document, target)
 	}
 	value := reflect.ValueOf(expected).Elem().Interface()
 	if payload, err := codec.Marshal(value); err == nil {

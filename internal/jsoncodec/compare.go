@@ -44,7 +44,7 @@ func newArrayLengthError(p *plan) *fieldError {
 
 // compareValues takes a nil decoded for a value that the second document omits.
 func (c *comparison) compareValues(received, decoded any, p *plan, path pathHash) *fieldError {
-	p, received, decoded = p.dereference(), expandTree(received), expandTree(decoded)
+	p, received, decoded = p.unwrapPlan(), expandTree(received), expandTree(decoded)
 	element := p.element
 	if element == nil {
 		element = getPlan(reflect.TypeFor[any]())
@@ -62,6 +62,9 @@ func (c *comparison) compareValues(received, decoded any, p *plan, path pathHash
 			return newArrayLengthError(p)
 		}
 		elements, _ := decoded.([]any)
+		if decoded == nil {
+			elements = make([]any, len(received))
+		}
 		for index := range min(len(received), len(elements)) {
 			if err := c.compareValues(received[index], elements[index], element, path); err != nil {
 				return err.addParent(anyElement)

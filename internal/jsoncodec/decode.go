@@ -20,10 +20,10 @@ func Unmarshal(encoded envelope.Envelope, target any) error {
 		return p.err
 	}
 	encoded = encoded.MoveTrailer()
-	if err := decodeDocument(encoded, pointer, p); err != nil || len(encoded.OmittedFields) == 0 {
+	if err := decodeDocument(encoded, pointer, p); err != nil || len(encoded.OmittedFields) == 0 && !bytes.Contains(encoded.Body, []byte("null")) {
 		return err
 	}
-	if err := (&base64Checker{scanner{document: encoded.Body}, newOmittedSet(encoded.OmittedFields)}).checkValue(p, 0); err != nil {
+	if err := (&kindChecker{scanner{document: encoded.Body}, newOmittedSet(encoded.OmittedFields)}).checkValue(p, 0); err != nil {
 		return err
 	}
 	return nil

@@ -101,6 +101,9 @@ func (i *valueInspector) inspectValue(value reflect.Value, p *plan, at position)
 		}
 		at.pointerCount++
 		if p.element != nil {
+			if at.isDecodedByType() && pointsToNull(value, p.element) {
+				return newFieldError("the pointer's target is encoded as null, which is decoded as a nil pointer; use a struct around the target")
+			}
 			return i.inspectValue(value.Elem(), p.element, at)
 		}
 		if value.NumMethod() > 0 && at.isDecodedByType() {
@@ -195,6 +198,9 @@ func (i *valueInspector) inspectElements(value reflect.Value, p *plan, at positi
 }
 
 func (i *valueInspector) inspectStruct(value reflect.Value, p *plan, at position) *fieldError {
+	if at.isCustom && p.wrapped != nil {
+		return i.inspectValue(value.FieldByIndex(p.wrapped.index), p.wrapped.plan, at)
+	}
 	if !at.isCustom {
 		if p.isOpaque && !value.IsZero() {
 			return newFieldError("type %v has no exported field and no marshaler, so its content would be lost", p.goType)

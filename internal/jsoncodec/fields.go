@@ -54,6 +54,8 @@ type structFields struct {
 	isOpaque bool
 	// embeddedCoders has the indexes of the embedded fields whose marshaler or unmarshaler the struct may inherit.
 	embeddedCoders []int
+	// wrapped is the result of findWrappedField.
+	wrapped *field
 }
 
 // resolveFields applies encoding/json's rules for names, embedding and conflicts to the struct of p.
@@ -71,7 +73,7 @@ func (b planBuilder) resolveFields(p *plan) {
 			p.fields = append(p.fields, candidate)
 		}
 	}
-	p.traits |= canIgnoreMembers
+	p.traits, p.wrapped = p.traits|canIgnoreMembers, b.findWrappedField(p)
 	if p.isOpaque || p.dropped != nil || p.embeddedCoders != nil || slices.ContainsFunc(p.fields, func(f field) bool { return f.isOptional }) {
 		p.traits |= canLoseOnEncode
 	}

@@ -43,7 +43,7 @@ func applyDeclaredChanges(document []byte, p *plan, dropsRemoved bool) []byte {
 }
 
 func (r *renamer) visitValue(p *plan) {
-	switch p = p.dereference(); {
+	switch p = p.unwrapPlan(); {
 	case p.traits&(hasFormerNames|hasRemovedNames) == 0:
 		r.readValue()
 	case p.goType.Kind() != reflect.Struct:

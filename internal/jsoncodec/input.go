@@ -23,7 +23,7 @@ func CheckInput(document []byte, goType reflect.Type) error {
 type inputChecker struct{ scanner }
 
 func (c *inputChecker) checkValue(p *plan) *fieldError {
-	p = p.dereference()
+	p = p.unwrapPlan()
 	isObject, start, childCount := c.peekValue() == '{', c.offset, 0
 	seenNames := map[string]bool{}
 	var unknownNames []string

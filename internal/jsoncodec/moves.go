@@ -18,7 +18,9 @@ func (p *plan) countFieldNames() map[string]int {
 		if visitCounts[p]++; p == nil || visitCounts[p] > 2 {
 			return
 		}
-		visit(p.element)
+		if visit(p.element); p.wrapped != nil {
+			visit(p.wrapped.plan)
+		}
 		for _, f := range p.fields {
 			nameCounts[strings.ToLower(f.name)]++
 			visit(f.plan)

@@ -115,6 +115,9 @@ func (b planBuilder) buildPlan(goType reflect.Type) *plan {
 	if goType == timeType || goType.Kind() == reflect.String || p.isByteSlice() || p.hasPointerMarshaler || p.hasMarshaler && !p.hasUnmarshaler {
 		p.traits |= canLoseOnEncode
 	}
+	if goType.Kind() == reflect.Pointer && p.element.mayEncodeAsNull() {
+		p.traits |= canLoseOnEncode
+	}
 	if !isPlainType(p) {
 		p.traits |= needsStandardDecoder
 	}
@@ -125,6 +128,9 @@ func (b planBuilder) buildPlan(goType reflect.Type) *plan {
 func (b planBuilder) propagateTraits() (hasChanged bool) {
 	for _, parent := range b {
 		children := []*plan{parent.element}
+		if parent.wrapped != nil {
+			children = append(children, parent.wrapped.plan)
+		}
 		for _, f := range parent.fields {
 			children = append(children, f.plan)
 		}

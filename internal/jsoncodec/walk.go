@@ -19,6 +19,7 @@ func (s *scanner) checkChildren(p *plan, check func(name string, f *field, child
 		} else if p.goType.Kind() == reflect.Interface {
 			child = p
 		}
+		s.peekValue()
 		start := s.offset
 		if err == nil {
 			err = check(name, f, child).addParent(label)

@@ -2,6 +2,7 @@ package jsoncodec
 
 import (
 	"encoding/base64"
+	"encoding/json"
 	"reflect"
 	"strings"
 )
@@ -29,18 +30,47 @@ func mayBeBase64(text string) bool {
 	return err == nil
 }
 
-// base64Checker compares the marks of a valid document with the type that it is decoded as.
-type base64Checker struct {
+func isNillable(kind reflect.Kind) bool {
+	return kind == reflect.Pointer || kind == reflect.Slice || kind == reflect.Map || kind == reflect.Interface
+}
+
+func (p *plan) mayEncodeAsNull() bool {
+	return isNillable(p.goType.Kind()) || p.goType != timeType && (p.hasMarshaler || p.hasPointerMarshaler)
+}
+
+// pointsToNull takes a pointer that is not nil, and the plan of its target.
+func pointsToNull(pointer reflect.Value, target *plan) bool {
+	if !target.hasMarshaler && !target.hasPointerMarshaler || target.goType == timeType {
+		return isNillable(target.goType.Kind()) && pointer.Elem().IsNil()
+	}
+	if !pointer.CanInterface() {
+		return false
+	}
+	document, _ := json.Marshal(pointer.Interface()) // Marshal reports an error.
+	return string(document) == "null"
+}
+
+// acceptsNull is false if encoding/json ignores null for the type, which leaves a zero that the sender has not sent.
+func (p *plan) acceptsNull() bool {
+	return isNillable(p.goType.Kind()) || p.goType.Size() == 0 ||
+		p.goType != timeType && reflect.PointerTo(p.goType).Implements(reflect.TypeFor[json.Unmarshaler]())
+}
+
+// kindChecker finds the values of a valid document that encoding/json accepts for a type of another kind: null, and base64.
+type kindChecker struct {
 	scanner
 
 	marks omittedSet
 }
 
-func (c *base64Checker) checkValue(p *plan, path pathHash) *fieldError {
+func (c *kindChecker) checkValue(p *plan, path pathHash) *fieldError {
 	if p == nil {
 		return nil
 	}
-	p = p.dereference()
+	if c.peekValue() == 'n' && !p.acceptsNull() {
+		return newFieldError("the payload has null, which type %v cannot hold; use a pointer", p.goType)
+	}
+	p = p.unwrapPlan()
 	ownMark, otherMark, otherType := stringMark, bytesMark, "[]byte"
 	switch {
 	case p.isByteSlice():
