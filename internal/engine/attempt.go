@@ -72,9 +72,7 @@ func (e *Engine) waitInAttempt(ctx context.Context, id base.CallID, needsOutcome
 	e.post(notice(func() { e.machine.BeginWait(wait) }))
 	err := waitForCall()
 	e.post(notice(func() { e.machine.EndWait(wait) }))
-	if ctx.Err() == nil {
-		_ = hasSlot.Wait(run.ctx) // An attempt that has ended needs no slot.
-	}
+	_ = hasSlot.Wait(run.ctx) // An attempt that has ended needs no slot.
 	return run.suspendOnMismatch(err)
 }
 

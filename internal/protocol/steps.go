@@ -147,7 +147,7 @@ func (m *Machine) IsSleepOver(a *Attempt, name string, duration time.Duration) b
 	return duration <= 0 || isSaved && m.getRemainingSleep(&saved) <= 0
 }
 
-// AbandonWait lets a parked attempt continue because the context of its wait has ended.
+// AbandonWait lets a parked attempt continue, once it has a concurrency slot, because the context of its wait has ended.
 func (m *Machine) AbandonWait(a *Attempt) {
 	r := a.run
 	if !r.parked {
@@ -158,7 +158,7 @@ func (m *Machine) AbandonWait(a *Attempt) {
 		interrupted.Value = binary.AppendVarint(nil, int64(wakeAt))
 		m.SaveStep(a, interrupted)
 	}
-	m.unparkRun(r)
+	m.endRunWait(r)
 }
 
 // DisableCancel makes later cancels leave the run of a alone.
