@@ -153,6 +153,8 @@ func TestEveryNodeReportsTheSameStatusOfRedrive(t *testing.T) {
 	_, err = reserve.WaitAt(s.ctx, s.nodes[follower], failedID)
 	require.ErrorIs(t, err, errDeclined)
 	kernel := s.nodes[leader].ListKernels()[0]
+	before, err := kernel.GetStatus(s.ctx, failedID)
+	require.NoError(t, err)
 	var newID callkernel.CallID
 	require.NoError(t, kernel.Update(s.ctx, func(ctx context.Context, tx *callkernel.Tx) (err error) {
 		newID, err = tx.Redrive(ctx, failedID, callkernel.RedriveOptions{Force: true})
@@ -163,6 +165,9 @@ func TestEveryNodeReportsTheSameStatusOfRedrive(t *testing.T) {
 	for _, id := range []callkernel.CallID{failedID, newID} {
 		expected, err := kernel.GetStatus(s.ctx, id)
 		require.NoError(t, err)
+		if id == failedID {
+			assert.Greater(t, expected.Revision, before.Revision)
+		}
 		require.NotEqual(t, expected.Redrives, expected.RedrivenAs)
 		actual, err := s.nodes[follower].GetStatus(s.ctx, id)
 		require.NoError(t, err)

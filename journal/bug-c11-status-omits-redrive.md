@@ -6,7 +6,7 @@
 
 **Cause.** The response did not encode them.
 
-**Fix.** It does.
+**Fix.** It does, and a re-drive raises the failed call's `Revision`.
 
 **Cost.** None.
 

@@ -124,7 +124,8 @@ func (m *Machine) checkCall(s *session, target *method, message *wire.Call) (may
 			return false, err
 		}
 	}
-	return false, record.CheckSize("request", len(message.Request), m.limits.MaxPayloadBytes)
+	isCompensation := message.Terms != nil && message.Terms.IsCompensation // It waits for a higher limit.
+	return isCompensation, record.CheckSize("request", len(message.Request), m.limits.MaxPayloadBytes)
 }
 
 func (m *Machine) newMissingFunctionError(target *method, function string) error {

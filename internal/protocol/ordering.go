@@ -66,7 +66,7 @@ func (m *Machine) leaveOrdering(c *call) {
 		return
 	}
 	m.storage.RemoveEntry(record.OrderingIndex, entry)
-	if c.Options.Parent != 0 || !c.Options.Compensates.IsZero() {
+	if c.Options.Parent != 0 || c.Options.IsCompensation {
 		m.storage.RemoveEntry(record.OrderingIndex, getOvertakingEntry(c))
 	}
 	if next := m.loadFirstCall(record.OrderingIndex, entry.Key); next != nil && next.Phase == record.PhaseOrdered {

@@ -41,6 +41,7 @@ func (m *Machine) DraftRedrive(draft *Draft, request RedriveRequest) (id base.Ca
 	repeated := CallRequest{
 		Method: failed.Method, Payload: failed.Request.Data, RoutingKey: options.RoutingKey, OrderingKey: options.OrderingKey,
 		Metadata: maps.Clone(options.Metadata), Labels: options.Labels, IsCompensation: options.IsCompensation, Compensates: options.Compensates,
+		RequiresResultHook: failed.RequiresResultHook, SubmitterBuild: failed.SubmitterBuild,
 		AllowsAnyInstance: true, // The failed call was accepted, and its shard or instance is copied below.
 	}
 	if options.Deadline != 0 {
@@ -55,7 +56,10 @@ func (m *Machine) DraftRedrive(draft *Draft, request RedriveRequest) (id base.Ca
 	c := draft.findCall(id)
 	c.Options = cmp.Or(c.Options, &record.CallOptions{})
 	c.Shard, c.Options.Redrives = failed.Shard, failed.ID // A call of an earlier format has a shard without its key.
-	c.Options.IdempotencyKey = options.IdempotencyKey
+	if repeated.IdempotencyKey = options.IdempotencyKey; failed.HasStoredOwner() {
+		repeated.RecordOwner() // The re-drive has no fingerprint, which may be all that shows the owner of the failed call.
+	}
+	c.Options.IdempotencyKey, c.Options.Labels = repeated.IdempotencyKey, repeated.Labels
 	if _, isListed := m.directory.GetInstance(options.Instance); isListed || options.Origin.IsZero() && !request.Force {
 		c.Options.Instance = options.Instance
 	}
@@ -77,6 +81,8 @@ func (m *Machine) explainRedriveRefusal(failed *record.CallRecord, request Redri
 		return "its OnResult hook has not committed yet"
 	case request.Force:
 		return ""
+	case failed.CancelCode == base.CodeCancelled || len(failed.CancelRanges) > 0: // A deadline's request has no token.
+		return "its caller has asked to cancel it" + override
 	case failed.Error != nil && failed.Error.Code == base.CodeResolved:
 		return "it was in doubt, so its steps are not known" + override
 	case m.mayPrecedeRecovery(failed):
@@ -124,6 +130,7 @@ func (m *Machine) linkNewCall(c *call) {
 		m.events[eventCallRedriven]++
 		m.editCall(failed)
 		failed.RedrivenAs = c.ID
+		failed.Revision++
 		m.settleCompensation(failed)
 	}
 }

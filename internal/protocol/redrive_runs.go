@@ -42,6 +42,7 @@ func (m *Machine) saveFailedRun(r *run, isAbortPending, isAborted bool) bool {
 	}
 	failed := record.FailedRun{
 		ID: r.ID, CallID: r.CallID, ExternalKey: r.GetExternalKey(), Error: r.Error, IsAbortPending: isAbortPending, IsAborted: isAborted,
+		CancelDisabled: r.CancelDisabled && m.hasFormat(record.DecisionFormat),
 	}
 	if m.hasFormat(record.DecisionFormat) && r.channel.Predecessor == 0 {
 		failed.Incarnation = m.meta.Incarnation
@@ -188,9 +189,12 @@ func (m *Machine) applyTakeover(r *run, plan *takeover) {
 	if plan.failed.IsAborted { // The hook has voided the key.
 		r.Redrive.ExternalKey = r.CallID
 	}
+	r.CancelDisabled = plan.failed.CancelDisabled && !plan.failed.IsAborted // The point of no return stands unless work was undone.
 	for index := range plan.steps {
 		if child := plan.children[plan.steps[index].GetChild()]; child != nil && !child.IsCompensated {
 			m.adoptChild(r, child.ID)
+		} else if child != nil {
+			r.CancelDisabled = false
 		}
 	}
 	for _, step := range plan.listInheritedSteps() {

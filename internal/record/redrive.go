@@ -21,6 +21,8 @@ type FailedRun struct {
 	Error       *base.Error
 	// IsAbortPending says that the abort hook has yet to commit, and IsAborted that it has.
 	IsAbortPending, IsAborted bool
+	// CancelDisabled says that the run had passed its point of no return. It needs DecisionFormat.
+	CancelDisabled bool
 	// Incarnation is that of the database in which the run began and failed, or 0 if it is unknown. It needs DecisionFormat.
 	Incarnation base.Incarnation
 }
