@@ -47,8 +47,8 @@ func WithSameInstanceAs(id CallID) CallOption {
 // WithIdempotencyKey makes a resubmission harmless: another call of the same method on the same
 // instance with this key returns the id of the first, or [ErrIdempotencyConflict] if its routing key
 // or the value of its request differs. The first request is decoded with the current type for that, so a
-// compatible change of the type is no difference, except after Config.Retention the removal of a field that
-// the first request had set. Config.IdempotencyKeyRetention says how long a key and the result of its call last.
+// compatible change of the type is no difference. If the type cannot hold the first request, the error is
+// [ErrCommitUnknown]. Config.IdempotencyKeyRetention says how long a key and the result of its call last.
 func WithIdempotencyKey(key string) CallOption {
 	return CallOption{func(call *protocol.CallRequest) error {
 		call.IdempotencyKey = key
@@ -64,7 +64,7 @@ func WithIdempotencyKey(key string) CallOption {
 // children fails with [ErrDeadlock]. So does a call for which the earlier call's handler waits in
 // [Method.Wait], directly or through other calls. If the handler can abandon that wait, because it
 // runs on another goroutine or its context has a deadline or a cancel function, the call fails only
-// once the wait has lasted for Config.RejectionTimeout.
+// once the wait has lasted for Config.RejectionTimeout. A compensation is sent instead of failing.
 func WithOrderingKey(key string) CallOption {
 	return CallOption{func(call *protocol.CallRequest) error {
 		call.OrderingKey = key

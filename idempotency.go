@@ -56,7 +56,7 @@ func computeFingerprint[T any](codec Codec, value T, payload []byte) uint64 {
 }
 
 // sendCall passes call, which has the payload of request, to send. After a conflict, it does that again with the first request of
-// the idempotency key if that is equivalent, or with the fingerprints of the type's former names.
+// the idempotency key if that is equivalent, or with the fingerprints that request had under earlier types.
 func (m *Method[Req, Resp]) sendCall(call *protocol.CallRequest, request Req, send func() (CallID, error)) (CallID, error) {
 	if call.IdempotencyKey == "" {
 		return send()
@@ -64,19 +64,32 @@ func (m *Method[Req, Resp]) sendCall(call *protocol.CallRequest, request Req, se
 	call.RecordOwner()
 	if fingerprint := computeFingerprint(m.options.codec, request, call.Payload); fingerprint != 0 {
 		call.Fingerprints = []uint64{fingerprint}
+		if _, isJSON := m.options.codec.(JSONCodec); isJSON {
+			call.FieldHashes = jsoncodec.ComputeFieldHashes(request, fingerprint)
+		}
 	}
 	id, err := send()
 	if first, found := findEquivalentPayload[Req](m.options.codec, &err, call.Payload); found {
 		call.Payload, call.TrailerBytes = first, countTrailerBytes(m.options.codec, first)
 		return send()
 	}
-	if len(call.Fingerprints) > 0 && errors.Is(err, ErrIdempotencyConflict) {
-		if former := jsoncodec.ListFormerFingerprints(request); len(former) > 0 {
-			call.Fingerprints = append(call.Fingerprints, former...)
-			return send()
-		}
+	conflict, isConflict := errors.AsType[*protocol.KeyConflictError](err)
+	if !isConflict || len(call.Fingerprints) == 0 {
+		return id, err
 	}
-	return id, err
+	former := jsoncodec.ListFormerFingerprints(request)
+	switch firstFingerprint, comparison := jsoncodec.CompareFieldHashes(request, conflict.FirstFieldHashes); comparison {
+	case jsoncodec.Equal:
+		former = append(former, firstFingerprint)
+	case jsoncodec.Ambiguous:
+		return id, newIncomparableError("the first request sets a field that this type lacks, and lacks one of this type")
+	case jsoncodec.Different:
+	}
+	if len(former) == 0 {
+		return id, err
+	}
+	call.Fingerprints = append(call.Fingerprints, former...)
+	return send()
 }
 
 // sendSignal is [Method.sendCall] for a signal.

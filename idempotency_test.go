@@ -59,3 +59,31 @@ func TestRequestThatEarlierTypeCannotDecodeIsNoConflict(t *testing.T) {
 	require.ErrorIs(t, err, callkernel.ErrCommitUnknown)
 	require.NotErrorIs(t, err, callkernel.ErrIdempotencyConflict)
 }
+
+func TestResubmissionAfterRetentionIgnoresRemovedFields(t *testing.T) {
+	type pallet struct{ Weight int }
+	type firstPallet struct{ Weight, Height int }
+	type firstOrder struct {
+		Cents   int
+		Note    string
+		Pallets []firstPallet
+	}
+	type order struct {
+		Amount  int `callkernel:"formerly=Cents"`
+		Pallets []pallet
+	}
+	caller := startShortRetention(t)
+	expected := expireOrder(t, caller, "key", firstOrder{500, "fragile", []firstPallet{{1, 2}, {3, 4}}})
+	require.Equal(t, 1, caller.QueryInt("SELECT count(*) FROM callkernel_summaries"))
+	id, err := submitOrder(caller, "key", order{500, []pallet{{1}, {3}}})
+	require.NoError(t, err)
+	require.Equal(t, expected, id)
+	for _, other := range []order{
+		{501, []pallet{{1}, {3}}}, {0, []pallet{{1}, {3}}}, {500, []pallet{{3}, {1}}}, {500, []pallet{{1}, {3}, {}}}, {500, []pallet{{}, {}}}, {500, nil},
+	} {
+		_, err = submitOrder(caller, "key", other)
+		require.ErrorIs(t, err, callkernel.ErrIdempotencyConflict, "%v", other)
+	}
+	_, err = submitOrder(caller, "key", struct{ UndeclaredName int }{})
+	require.ErrorIs(t, err, callkernel.ErrCommitUnknown)
+}

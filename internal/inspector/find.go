@@ -119,16 +119,17 @@ func (q *query) LoadPayload(id base.RecordID, slot record.PayloadSlot) ([]byte, 
 // finished run are among the records between its own and the commit that closed it, unless a re-drive has moved them.
 func (q *query) listChildren(runID base.RecordID) (children []*entry, isTruncated bool, err error) {
 	var isFinished bool
+	var childCount int
 	var closingCommit, cursor base.RecordID
 	err = q.runInSnapshot(func() (err error) {
 		run, _, runErr := q.reader.ReadRun(runID)
-		isFinished, children = run.State.IsFinal(), q.readIndexedChildren(runID)
+		isFinished, childCount, children = run.State.IsFinal(), run.ChildCount, q.readIndexedChildren(runID)
 		closingCommit, err = q.reader.ReadClosingCommit(runID)
 		if err = cmp.Or(runErr, err); err == nil && isFinished && !run.Abandoned {
 			children, isTruncated, err = q.readMovedChildren(&run)
 		}
 		if err == nil && isFinished && run.Attempt > 0 && len(children) == 0 && !isTruncated {
-			isTruncated, err = q.reader.HasCollected(closingCommit) // A run that awaits its ack outlasts its children.
+			isTruncated, err = q.reader.HasCollected(closingCommit) // A run of an earlier format has no ChildCount.
 		}
 		return err
 	})
@@ -144,7 +145,8 @@ func (q *query) listChildren(runID base.RecordID) (children []*entry, isTruncate
 		slices.SortFunc(children, func(a, b *entry) int { return cmp.Compare(a.stored.ID, b.stored.ID) })
 		children = slices.CompactFunc(children, func(a, b *entry) bool { return a.stored.ID == b.stored.ID })
 	}
-	return children[:min(len(children), maxChildren)], isTruncated || cursor != 0 || len(children) > maxChildren, err
+	isTruncated = isTruncated || cursor != 0 || len(children) > maxChildren || len(children) < childCount
+	return children[:min(len(children), maxChildren)], isTruncated, err
 }
 
 // readMovedChildren returns the children of a finished run that a re-drive has taken over from it, and those that it has taken over

@@ -88,12 +88,16 @@ func (n *Node) Query(ctx context.Context, name base.MethodName, routingKey strin
 	if err := record.CheckSize("request", len(payload), n.options.Limits.MaxPayloadBytes); err != nil {
 		return nil, err
 	}
-	if _, hasDeadline := ctx.Deadline(); !hasDeadline {
+	timeout := defaultQueryTimeout
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		timeout = deadline.Sub(n.scheduler.Now().Wall.Time())
+	} else {
 		var cancel context.CancelFunc
 		ctx, cancel = base.WithTimeout(ctx, n.scheduler, defaultQueryTimeout)
 		defer cancel()
 	}
 	message := request{kind: kindQuery, call: protocol.CallRequest{Method: name, RoutingKey: routingKey, Payload: payload}}
+	message.call.Deadline = protocol.NewRelativeTime(timeout)
 	lastProblem := "it has not answered"
 	for attempt := 0; ctx.Err() == nil; attempt++ {
 		var err error

@@ -46,6 +46,7 @@ func (n *Node) sendRequest(ctx context.Context, message request) (response, erro
 			answer = n.forwardSubmit(ctx, message, target.node, startTime)
 		default:
 			sent := message
+			sent.call.FieldHashes = nil // They would need a suffix.
 			sent.call.ShortenTimeout(n.getTime() - startTime)
 			answer = n.requests.forward(ctx, sent, target.node)
 		}

@@ -69,6 +69,7 @@ type requestSuffix struct {
 	compensates                        base.CallID
 	startTime                          processTime
 	cancelToken, submitterBuild        uint64
+	fieldHashes                        string
 }
 
 func (s *requestSuffix) codeFields(c *binenc.Coder) {
@@ -77,6 +78,7 @@ func (s *requestSuffix) codeFields(c *binenc.Coder) {
 	s.startTime.codeFields(c)
 	binenc.Uint(c, &s.cancelToken)
 	binenc.Fixed64(c, &s.submitterBuild)
+	binenc.String(c, &s.fieldHashes)
 }
 
 func (t *processTime) codeFields(c *binenc.Coder) {
@@ -85,12 +87,17 @@ func (t *processTime) codeFields(c *binenc.Coder) {
 }
 
 func (r *request) getSuffix() requestSuffix {
-	return requestSuffix{r.call.IsCompensation, r.call.RequiresResultHook, r.call.Compensates, r.startTime, r.cancelToken, r.call.SubmitterBuild}
+	return requestSuffix{
+		r.call.IsCompensation, r.call.RequiresResultHook, r.call.Compensates, r.startTime, r.cancelToken, r.call.SubmitterBuild, string(r.call.FieldHashes),
+	}
 }
 
 func (r *request) setSuffix(s requestSuffix) {
 	r.call.IsCompensation, r.call.RequiresResultHook, r.call.Compensates = s.isCompensation, s.requiresResultHook, s.compensates
 	r.startTime, r.cancelToken, r.call.SubmitterBuild = s.startTime, s.cancelToken, s.submitterBuild
+	if s.fieldHashes != "" {
+		r.call.FieldHashes = []byte(s.fieldHashes)
+	}
 }
 
 func (r *request) codeFields(c *binenc.Coder) {
@@ -197,6 +204,7 @@ type responseSuffix struct {
 	responseHeader []byte
 	// A node that reads no record.DecisionFormat omits the remaining fields.
 	redrives, redrivenAs base.CallID
+	firstFieldHashes     []byte
 	clock                processTime
 	resultHooks          resultHooks
 }
@@ -212,6 +220,9 @@ func (s *responseSuffix) codeFields(c *binenc.Coder) {
 		c.Bool(&s.resultHooks.isKnown)
 		binenc.Slice(c, &s.resultHooks.methods, (*binenc.Coder).MethodName)
 	}
+	if !c.IsDecoding() || len(c.Buffer()) > 0 {
+		c.Bytes(&s.firstFieldHashes)
+	}
 }
 
 func (r *response) encode(id uint64) []byte {
@@ -224,7 +235,7 @@ func (r *response) encode(id uint64) []byte {
 	sent.call.Response.Data, suffix.responseHeader, _ = envelope.Split(r.call.Response.Data, base.PayloadBytesCeiling)
 	sent.codeFields(&encoder, &id, &failure)
 	if conflict, isConflict := errors.AsType[*protocol.KeyConflictError](r.err); isConflict {
-		suffix.firstPayload = conflict.FirstPayload
+		suffix.firstPayload, suffix.firstFieldHashes = conflict.FirstPayload, conflict.FirstFieldHashes
 	}
 	suffix.codeFields(&encoder)
 	return encoder.Buffer()
@@ -242,7 +253,7 @@ func decodeResponse(frame []byte) (id uint64, answer response, err error) {
 	answer.call.RedrivenAs, answer.clock, answer.resultHooks = suffix.redrivenAs, suffix.clock, suffix.resultHooks
 	if failure != nil {
 		if answer.err = failure; failure.Code == base.CodeIdempotencyConflict {
-			answer.err = protocol.NewKeyConflict(failure.Message, suffix.firstPayload)
+			answer.err = protocol.NewKeyConflict(failure.Message, suffix.firstPayload, suffix.firstFieldHashes)
 		}
 	}
 	return id, answer, decoder.Err()

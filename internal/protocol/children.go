@@ -46,13 +46,16 @@ func (m *Machine) readChild(r *run, id base.CallID) (record.CallRecord, error) {
 	return child, err
 }
 
-// endChildren tells the children of r, which has just finished, its final state.
+// endChildren tells the children of r, which has just finished, its final state. r must be under edit.
 func (m *Machine) endChildren(r *run, state base.State) {
 	if !r.HasSteps {
 		return
 	}
 	key := int64(r.ID)
 	entries := m.storage.ListEntries(record.ChildIndex, record.Entry{Key: key}, key, math.MaxInt)
+	if m.hasFormat(record.DecisionFormat) {
+		r.ChildCount = len(entries)
+	}
 	// Newest first: cancelling an ordered call would otherwise bind its successor.
 	for _, entry := range slices.Backward(entries) {
 		child := m.loadCall(entry.Call)

@@ -122,6 +122,9 @@ func (m *Machine) draftNewCall(draft *Draft, request *CallRequest, parent base.R
 	}
 	if request.IdempotencyKey != "" && len(request.Fingerprints) > 0 && m.hasFormat(record.SummaryFormat) {
 		c.Options.Fingerprint = request.bindFingerprint(request.Fingerprints[0])
+		if m.hasFormat(record.DecisionFormat) {
+			c.Options.FieldHashes = request.FieldHashes
+		}
 	}
 	if m.hasFormat(record.DecisionFormat) {
 		c.RequiresResultHook, c.SubmitterBuild = request.RequiresResultHook, request.SubmitterBuild
@@ -153,6 +156,7 @@ func (m *Machine) ReadCall(draft *Draft, id base.CallID) (record record.CallReco
 	}
 	if newID, isRedriven := draft.redrives[id.Counter]; isRedriven {
 		record.RedrivenAs = newID
+		record.Revision++
 	}
 	if count := draft.cancels[id.Counter]; count > 0 {
 		record.CancelCount += count

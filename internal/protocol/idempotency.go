@@ -24,13 +24,15 @@ type KeyConflictError struct {
 	Message string
 	// FirstPayload is the payload that the key was first used with. It is empty if that is not stored.
 	FirstPayload []byte
+	// FirstFieldHashes is CallOptions.FieldHashes of a first call that is a summary.
+	FirstFieldHashes []byte
 }
 
 func (e *KeyConflictError) Error() string { return e.Message }
 
 // NewKeyConflict returns an error with CodeIdempotencyConflict that wraps a KeyConflictError.
-func NewKeyConflict(message string, firstPayload []byte) *base.Error {
-	return base.Errorf(base.CodeIdempotencyConflict, "%w", &KeyConflictError{Message: message, FirstPayload: firstPayload})
+func NewKeyConflict(message string, firstPayload, firstFieldHashes []byte) *base.Error {
+	return base.Errorf(base.CodeIdempotencyConflict, "%w", &KeyConflictError{Message: message, FirstPayload: firstPayload, FirstFieldHashes: firstFieldHashes})
 }
 
 // RecordOwner attributes a request without a client to the service's own code, if its idempotency key resembles that of a client.
@@ -92,5 +94,8 @@ func (m *Machine) compareWithFirstCall(draft *Draft, request *CallRequest, first
 		return base.Errorf(base.CodeStorageFailed, "the request of call %s cannot be read", firstID)
 	}
 	message := fmt.Sprintf("idempotency key %q belongs to call %s, which has another request or routing key", request.IdempotencyKey, firstID)
-	return NewKeyConflict(message, stored.Request.Data)
+	if stored.IsSummary {
+		return NewKeyConflict(message, nil, stored.Options.FieldHashes)
+	}
+	return NewKeyConflict(message, stored.Request.Data, nil)
 }

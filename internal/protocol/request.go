@@ -44,7 +44,9 @@ type CallRequest struct {
 	TrailerBytes int
 	// Fingerprints are hashes of the request's value: for its current type, and then for earlier ones. A call that has none is
 	// stored whole for as long as its idempotency key.
-	Fingerprints   []uint64
+	Fingerprints []uint64
+	// FieldHashes becomes CallOptions.FieldHashes.
+	FieldHashes    []byte
 	RoutingKey     string
 	SameInstanceAs base.CallID
 	// AllowsAnyInstance waives the routing key of a keyed service. It is not forwarded: the submitting node calls CheckRoutingKey.

@@ -46,7 +46,7 @@ func (m *Machine) DraftSignal(draft *Draft, request *SignalRequest) error {
 	if first, found := m.loadKey(draft, key); found && !first.HasDigest(digest) {
 		message := fmt.Sprintf("idempotency key %q belongs to a signal %s of call %s that has another payload",
 			request.IdempotencyKey, request.Name, request.Call)
-		return NewKeyConflict(message, []byte(first.SignalPayload))
+		return NewKeyConflict(message, []byte(first.SignalPayload), nil)
 	} else if found {
 		m.events[eventKeyResubmitted]++
 		return nil

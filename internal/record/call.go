@@ -51,6 +51,8 @@ type CallOptions struct {
 	// Fingerprint, unless 0, is a hash of the routing key and the request's value. A resubmission is compared with it once the call
 	// is a summary.
 	Fingerprint uint64
+	// FieldHashes lets the application compare a resubmission whose type has lost fields. It needs DecisionFormat.
+	FieldHashes []byte
 	// IsCompensation marks a call that OnCompensate or OnAbort made, and its descendants. It has no retry limit.
 	IsCompensation bool
 	// Compensates is the call whose OnCompensate or OnAbort hook made this one, or zero.

@@ -47,6 +47,8 @@ type RunRecord struct {
 
 	HasSteps     bool
 	AbortPending bool
+	// ChildCount is the number of children with which the run finished. It needs DecisionFormat.
+	ChildCount int
 	// RequiresAbortHook says that the release of one of the attempts had an abort hook.
 	RequiresAbortHook bool
 	// Inherited says that the abort hook may already have run, in commits that were lost.

@@ -274,8 +274,12 @@ func codeCallOptions(c *binenc.Coder, pointer **record.CallOptions) {
 	binenc.Uint(c, &options.Parent)
 	compensatesCall := options.Compensates != base.CallID{}
 	hasTerms, isRedrive := options.RoutingKey != "" || options.IdempotencyKey != "" || len(options.Labels) > 0, !options.Redrives.IsZero()
-	hasFingerprint := options.Fingerprint != 0
-	c.Flags(&options.Detached, &options.HasIdempotencyKey, &options.IsCompensation, &compensatesCall, &hasTerms, &isRedrive, &hasFingerprint)
+	hasFingerprint, hasFieldHashes := options.Fingerprint != 0, len(options.FieldHashes) > 0
+	c.Flags(&options.Detached, &options.HasIdempotencyKey, &options.IsCompensation, &compensatesCall, &hasTerms, &isRedrive, &hasFingerprint,
+		&hasFieldHashes)
+	if hasFieldHashes {
+		c.Bytes(&options.FieldHashes)
+	}
 	if hasFingerprint {
 		binenc.Fixed64(c, &options.Fingerprint)
 	}
@@ -318,8 +322,12 @@ func codeRun(c *binenc.Coder, run *record.RunRecord) {
 	hasExpiry, hasSignalFields := run.ExpiresAt != 0, run.SignalCount != 0 || run.Wait != nil
 	isRedrive := run.Redrive != nil
 	hasRedrives := isRedrive && !run.Redrive.Redrives.IsZero()
+	hasChildren := run.ChildCount != 0
 	c.Flags(&run.Abandoned, &run.HadChildren, &run.HasShard, &run.IsCompensation, &run.IsEvicted, &hasExpiry, &run.AwaitsOutcome,
-		&hasSignalFields, &isRedrive, &run.IsResumable, &run.RequiresAbortHook, &run.HasNoEffect, &hasRedrives)
+		&hasSignalFields, &isRedrive, &run.IsResumable, &run.RequiresAbortHook, &run.HasNoEffect, &hasRedrives, &hasChildren)
+	if hasChildren {
+		binenc.Int(c, &run.ChildCount)
+	}
 	if isRedrive {
 		if c.IsDecoding() {
 			run.Redrive = &record.RunRedrive{}

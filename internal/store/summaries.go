@@ -78,8 +78,12 @@ func codeSummary(c *binenc.Coder, call *record.CallRecord) {
 	hasClient := client != ""
 	hasRareFields := call.Progress != "" || options.Instance != "" || call.Error != nil || call.CancelCount != 0 || call.IsCancelRequested()
 	hasRecoveredBinding := call.RecoveredBinding != record.Binding{}
-	if c.Flags(&hasClient, &hasRareFields, &hasRecoveredBinding); hasClient {
+	hasFieldHashes := len(options.FieldHashes) > 0
+	if c.Flags(&hasClient, &hasRareFields, &hasRecoveredBinding, &hasFieldHashes); hasClient {
 		binenc.String(c, &client)
+	}
+	if hasFieldHashes {
+		c.Bytes(&options.FieldHashes)
 	}
 	if hasRecoveredBinding {
 		binenc.Fixed64(c, &call.RecoveredBinding.ChannelTag)
@@ -96,7 +100,9 @@ func codeSummary(c *binenc.Coder, call *record.CallRecord) {
 	}
 	if c.IsDecoding() {
 		call.IsSummary, call.Phase, call.FinishedAt = true, record.PhaseFinished, call.CreatedAt+duration
-		call.Options = &record.CallOptions{HasIdempotencyKey: true, Fingerprint: options.Fingerprint, Instance: options.Instance}
+		call.Options = &record.CallOptions{
+			HasIdempotencyKey: true, Fingerprint: options.Fingerprint, FieldHashes: options.FieldHashes, Instance: options.Instance,
+		}
 		if hasClient {
 			call.Options.Labels = map[string]string{record.ClientLabel: client}
 		}
