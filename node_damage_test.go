@@ -118,7 +118,7 @@ func TestDamagedReplicaOfNodeReturnsErrMoved(t *testing.T) {
 
 // The instance may have lost all its disks, and with them the idempotency key.
 func TestSubmitWaitsUntilNewDatabaseIsConfirmed(t *testing.T) {
-	s := newNodeService(t, 1, callkernel.Service{Instances: 1})
+	s := newNodeService(t, 1, callkernel.Service{})
 	directory := s.configs[0].Directory
 	absent := callkernel.Instance{Name: "booking-1", Service: "booking", Address: kerneltest.ReserveAddress(t)}
 	require.NoError(t, directory.Replace(append(directory.ListInstances(), absent)...))

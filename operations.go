@@ -15,8 +15,8 @@ type Mode = base.Mode
 const (
 	// ModeActive is normal operation.
 	ModeActive = base.ModeActive
-	// ModeUnconfirmed is a new database that no peer has confirmed yet. Transactions commit,
-	// and their calls wait.
+	// ModeUnconfirmed is a new database that its peers have yet to confirm, since it might stand in for one that is lost or not
+	// mounted. The setup before [Kernel.Start] runs. Later transactions and lookups wait, except for [Kernel.Migrate].
 	ModeUnconfirmed = base.ModeUnconfirmed
 	// ModeQuarantined is a copied or moved database. Transactions and lookups return [ErrFenced]
 	// until every peer has confirmed that it lost nothing.

@@ -141,9 +141,10 @@ func TestCallAndWaitReturnsResponseOfOneCall(t *testing.T) {
 // An empty disk looks like a first start until a peer has answered, so its rows may be missing.
 func TestUnconfirmedDatabaseAnswersNoQuery(t *testing.T) {
 	ctx, witness, callee := newPair(t)
-	startNode(callee, func(k *callkernel.Kernel) {
+	callee.Register = func(k *callkernel.Kernel) {
 		echoText.Handle(k, func(_ context.Context, _ *callkernel.Tx, text string) (string, error) { return text, nil })
-	})
+	}
+	callee.StartUnconfirmed()
 	require.Equal(t, callkernel.ModeUnconfirmed, callee.GetStats().Mode)
 	shortCtx, cancel := context.WithTimeout(ctx, 300*time.Millisecond)
 	defer cancel()

@@ -208,14 +208,15 @@ func TestPeerThatLostItsDatabaseCannotConfirmCopy(t *testing.T) {
 
 func TestWaitErrorNamesMissingWitness(t *testing.T) {
 	ctx, caller, _ := newPair(t)
-	startNode(caller)
+	require.NoError(t, caller.Open())
 	id := kerneltest.Call(caller, charge, 1)
+	require.NoError(t, caller.Kernel.Start(ctx))
 	kerneltest.WaitUntil(t, "a wait has reached the writer before its timeout", func() bool {
 		ctx, cancel := context.WithTimeout(ctx, 20*time.Millisecond)
 		defer cancel()
 		_, err := charge.Wait(ctx, caller.Kernel, id)
 		require.ErrorIs(t, err, context.DeadlineExceeded)
-		return strings.Contains(err.Error(), "one of its witnesses answers: peer payments-1")
+		return strings.Contains(err.Error(), "peer payments-1 must still confirm")
 	})
 }
 

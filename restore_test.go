@@ -65,7 +65,7 @@ func TestRestoredCallerThatAdvancedIsFencedOnReconnect(t *testing.T) {
 
 func TestNewDatabaseIsUnconfirmedUntilWitnessAnswers(t *testing.T) {
 	ctx, caller, callee := newPair(t)
-	startNode(caller)
+	caller.StartUnconfirmed()
 	require.Equal(t, callkernel.ModeUnconfirmed, caller.GetStats().Mode)
 	startNode(callee)
 	require.NoError(t, caller.Kernel.WaitActive(ctx))

@@ -54,6 +54,22 @@ func mayBeElecting(replicas []adminapi.Replica) bool {
 	return 2*dataCount > desiredCount
 }
 
+// chooseForcedReplica returns the best of the sorted replicas, or one with a restored file if none has data.
+func chooseForcedReplica(name string, replicas []adminapi.Replica) (adminapi.Replica, error) {
+	bestIndex := slices.IndexFunc(replicas, func(replica adminapi.Replica) bool { return replica.HasData })
+	if index := slices.IndexFunc(replicas, func(replica adminapi.Replica) bool { return replica.Leader != "" }); index >= 0 && bestIndex >= 0 {
+		return adminapi.Replica{}, newExitError(exitFailure, "instance %s has the leader %s, so it has not lost its majority", name, replicas[index].Leader)
+	}
+	if bestIndex < 0 {
+		bestIndex = slices.IndexFunc(replicas, func(replica adminapi.Replica) bool { return replica.HasRestoredFile })
+	}
+	if bestIndex < 0 {
+		return adminapi.Replica{}, newExitError(exitFailure,
+			"no node that answers has data of instance %s; restore a backup and run 'callkernel recover'", name)
+	}
+	return replicas[bestIndex], nil
+}
+
 func (f *forceFlags) forceInstance(ctx context.Context, s *session, args []string) error {
 	name := args[0]
 	if !f.isDryRun && !f.isConfirmed {
@@ -70,12 +86,9 @@ func (f *forceFlags) forceInstance(ctx context.Context, s *session, args []strin
 	if err != nil {
 		return err
 	}
-	if index := slices.IndexFunc(replicas, func(replica adminapi.Replica) bool { return replica.Leader != "" }); index >= 0 {
-		return newExitError(exitFailure, "instance %s has the leader %s, so it has not lost its majority", name, replicas[index].Leader)
-	}
-	best := replicas[0]
-	if !best.HasData {
-		return newExitError(exitFailure, "no node that answers has data of instance %s; restore a backup and run 'callkernel recover'", name)
+	best, err := chooseForcedReplica(name, replicas)
+	if err != nil {
+		return err
 	}
 	for _, node := range nodes {
 		if node.Error != nil {

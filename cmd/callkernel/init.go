@@ -15,20 +15,28 @@ import (
 )
 
 func newInitCommand(c *cli) *cobra.Command {
-	return &cobra.Command{
+	var isForced bool
+	command := &cobra.Command{
 		Use:   "init SERVICE",
 		Short: "Create the instances of a new service whose nodes are found through DNS",
 		Long: `Create the instances of a new service whose nodes are found through DNS. Run it once, after the first nodes have
 started, with the service's own certificate. It changes nothing for a service that has its instances. Nodes never
-do this themselves, because nodes that cannot see the existing ones would create the service a second time.`,
+do this themselves, because nodes that cannot see the existing ones would create the service a second time.
+
+Every other service of the directory must answer that it does not know this one. If some cannot, and you know that
+this service has never run, pass --force. That also works for listed nodes whose new databases wait for silent peers.`,
 		Example:           "  callkernel init trucks --directory directory.yaml --ca ca.crt --cert certs/services/trucks.crt",
 		Args:              cobra.ExactArgs(1),
 		ValidArgsFunction: c.completeServiceName,
-		RunE:              func(command *cobra.Command, names []string) error { return c.initService(command.Context(), names[0]) },
+		RunE: func(command *cobra.Command, names []string) error {
+			return c.initService(command.Context(), names[0], isForced)
+		},
 	}
+	command.Flags().BoolVar(&isForced, "force", false, "declare that no silent peer knows an earlier database of the service")
+	return command
 }
 
-func (c *cli) initService(ctx context.Context, name string) error {
+func (c *cli) initService(ctx context.Context, name string, isForced bool) error {
 	snapshot, err := c.loadDirectory()
 	if err != nil {
 		return err
@@ -53,8 +61,10 @@ func (c *cli) initService(ctx context.Context, name string) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, c.timeout)
 	defer cancel()
-	if err := node.InitService(ctx, options); err != nil {
+	if err := node.InitService(ctx, options, isForced); err != nil {
 		return err
 	}
-	return c.printResult(service, func(p *printer) { p.printLine("Service %s has its %d instances.", name, service.Instances) })
+	return c.printResult(service, func(p *printer) {
+		p.printLine("Service %s has its %d instances.", name, len(snapshot.ListServiceNames(name)))
+	})
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/gulmarfreight/callkernel"
 	"github.com/gulmarfreight/callkernel/internal/adminapi"
+	"github.com/gulmarfreight/callkernel/internal/base"
 )
 
 type recoverFlags struct {
@@ -26,7 +27,8 @@ func newRecoverCommand(c *cli) *cobra.Command {
 The command changes no call of a database that lost nothing, and can be repeated.
 
 With INSTANCE, the running node that leads the instance recovers and starts it. That needs a service that uses
-OpenNode, and an operator's certificate. An instance without a leader needs "callkernel force" first.
+OpenNode, and an operator's certificate. An instance without a leader needs "callkernel force" first. An instance
+that already runs after a recovery is stopped while the command reads its peers again.
 
 With --database, the command connects to the peers as the stopped instance, so run it on the instance's machine,
 with the instance's own certificate.`,
@@ -46,19 +48,29 @@ with the instance's own certificate.`,
 	return command
 }
 
+// recoverOnLeader follows the leader for up to electionWait, because each node hands a fenced instance to the next.
 func (f *recoverFlags) recoverOnLeader(ctx context.Context, s *session, names []string) error {
-	replicas, _, err := s.findReplicas(ctx, names[0])
-	if err != nil {
-		return err
+	for deadline := time.Now().Add(electionWait); ; time.Sleep(electionPollInterval) {
+		replicas, _, err := s.findReplicas(ctx, names[0])
+		if err != nil {
+			return err
+		}
+		canRetry := time.Now().Before(deadline)
+		if !replicas[0].IsLeader() {
+			if canRetry && (mayBeElecting(replicas) || replicas[0].Leader != "") {
+				continue
+			}
+			return newExitError(exitFailure,
+				"instance %s has no leader that answers; if its majority is lost for good, run 'callkernel force %[1]s'", names[0])
+		}
+		report, err := replicas[0].Controller.RecoverInstance(ctx, adminapi.RecoverRequest{Instance: names[0], Timeout: s.timeout, Force: f.isForced})
+		if err == nil {
+			return s.printRecovery(report)
+		}
+		if !canRetry || base.GetCode(err) != base.CodeMoved {
+			return err
+		}
 	}
-	if !replicas[0].IsLeader() {
-		return newExitError(exitFailure, "instance %s has no leader that answers; if its majority is lost for good, run 'callkernel force %[1]s'", names[0])
-	}
-	report, err := replicas[0].Controller.RecoverInstance(ctx, adminapi.RecoverRequest{Instance: names[0], Timeout: s.timeout, Force: f.isForced})
-	if err != nil {
-		return err
-	}
-	return s.printRecovery(report)
 }
 
 func (f *recoverFlags) recoverDatabase(ctx context.Context, c *cli) error {

@@ -161,7 +161,11 @@ func (c *Client) exchangeJSON(ctx context.Context, instance, route string, body,
 		return false, base.Errorf(CodeUnreachable, "%w", err)
 	}
 	defer response.Body.Close()
-	content, err := io.ReadAll(io.LimitReader(response.Body, maxResponseBytes))
+	var reader io.Reader = response.Body
+	if route != recoverRoute { // A report has an entry for each lost call.
+		reader = io.LimitReader(reader, maxResponseBytes)
+	}
+	content, err := io.ReadAll(reader)
 	var failure errorResponse
 	switch {
 	case err != nil:

@@ -71,6 +71,8 @@ type ReplicaStats struct {
 	HasData   bool   `json:"has_data"`
 	LastTerm  uint64 `json:"last_term"`
 	LastIndex uint64 `json:"last_index"`
+	// HasRestoredFile says that the node has a backup from which the instance continues if no replica has data.
+	HasRestoredFile bool `json:"has_restored_file,omitempty"`
 	// Problem says why the instance waits or this node cannot run it, or is empty.
 	Problem string        `json:"problem,omitempty"`
 	Members []MemberStats `json:"members,omitempty"`

@@ -41,6 +41,8 @@ type Options struct {
 	GetMaxFormat func() int
 	// NoteDiskFull is called on the writer for each transaction that fails for lack of space.
 	NoteDiskFull func()
+	// NoteConfirmation is called on the writer when the result of IsUnconfirmed changes.
+	NoteConfirmation func()
 	// NoteStop is called once the database is closed, before Done.
 	NoteStop func(cause error)
 }
@@ -65,6 +67,8 @@ type Engine struct {
 	stallMonitor stallMonitor
 	// wasAvailable is set once the machine has allowed transactions.
 	wasAvailable atomic.Bool
+	// isUnconfirmed says that the latest committed mode is base.ModeUnconfirmed.
+	isUnconfirmed atomic.Bool
 	// done is closed once the database is closed.
 	done chan struct{}
 

@@ -33,7 +33,10 @@ func (e *Engine) catchUp(ctx context.Context) (report base.RecoveryReport, err e
 			return nil
 		})
 	}
-	return report, err
+	if err != nil {
+		return report, err
+	}
+	return report, e.Apply(ctx, (*protocol.Machine).FinishRecovery)
 }
 
 // waitForRecoveryPhase starts the timeout only now, since the commit before it can take longer.

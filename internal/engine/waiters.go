@@ -30,6 +30,7 @@ func (e *Engine) WaitUntil(ctx context.Context, check func(*protocol.Machine) er
 }
 
 func (e *Engine) checkConditions() {
+	e.publishConfirmation()
 	if !e.wasAvailable.Load() && e.machine.GetMode() != base.ModeVerifying {
 		e.wasAvailable.Store(e.machine.CheckAvailable() == nil)
 	}

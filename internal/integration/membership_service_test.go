@@ -160,7 +160,9 @@ func (s *ledgerService) formService(indexes ...int) {
 	s.t.Helper()
 	s.publishNodes(indexes...)
 	s.startNodes(indexes...)
-	if s.settings.DNS != "" {
+	if len(s.otherEntries) > 0 { // Those have not started yet.
+		require.NoError(s.t, s.nodes[indexes[0]].ForceInitService(s.ctx))
+	} else if s.settings.DNS != "" {
 		require.NoError(s.t, s.nodes[indexes[0]].InitService(s.ctx))
 	}
 	s.waitForCopies(min(len(indexes), 3))

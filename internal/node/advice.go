@@ -2,12 +2,14 @@ package node
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/protocol/fencing"
 	"github.com/gulmarfreight/callkernel/internal/replication"
 )
 
@@ -55,6 +57,9 @@ func (n *Node) explainRefusal(known *instance) string {
 func suggestRepair(instance string, failure error) string {
 	switch base.GetCode(failure) {
 	case base.CodeFenced:
+		if errors.Is(failure, fencing.ErrNewDatabase) {
+			return fmt.Sprintf(`Without the disks or a backup, "callkernel recover %s" continues with no rows.`, instance)
+		}
 		return fmt.Sprintf(`Run "callkernel recover %s".`, instance)
 	case base.CodeDiskFull:
 		return "Free space on its disk."

@@ -25,6 +25,7 @@ func (n *Node) listMissingInstances() []string {
 
 // createGroups asks replication for the groups that this node may create now, and withdraws its other requests.
 func (n *Node) createGroups() {
+	n.restoreGroups()
 	state := &n.formation
 	if !n.hasRecord() || n.record.Formation != membership.Forming && len(state.restored)+len(state.requested) == 0 && state.ownCreation == 0 {
 		return
@@ -103,23 +104,40 @@ func (n *Node) listAwaitedNodes() (awaited []string) {
 	return awaited
 }
 
-// findRestoredInstances follows the opening of the log.
-func (n *Node) findRestoredInstances() error {
+// listDatabaseFiles returns the instances that this node could restore, and of which it has a file.
+func (n *Node) listDatabaseFiles() ([]string, error) {
 	files, names := n.options.Environment.FileSystem, n.options.GetDirectory().ListServiceNames(n.options.Self.Service)
 	if n.getService().Instances == 0 {
 		names = []string{n.options.Self.Name}
 	}
 	if len(names) == 0 {
-		return nil
+		return nil, nil
 	}
 	fileNames, err := files.ListDirectory(filepath.Dir(n.getDatabasePath(names[0])))
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool {
+		_, isFound := slices.BinarySearch(fileNames, filepath.Base(n.getDatabasePath(name)))
+		return !isFound
+	}), addStorageCode(err)
+}
+
+// openReplicasWithRestores opens the log, and records which database files are restores.
+func (n *Node) openReplicasWithRestores() error {
+	names, err := n.listDatabaseFiles()
+	if err != nil {
+		return err
+	}
+	empty := n.classifyDatabaseFiles(names)
+	if err := n.openReplicas(); err != nil {
+		return err
+	}
 	n.update(func() {
 		n.readStatuses()
-		for _, name := range names {
-			if _, isFound := slices.BinarySearch(fileNames, filepath.Base(n.getDatabasePath(name))); isFound && n.statuses[name].Term == 0 {
-				n.formation.restored = append(n.formation.restored, name)
+		n.formation.restored = slices.DeleteFunc(names, func(name string) bool { return n.statuses[name].Term != 0 })
+		for _, name := range empty {
+			if n.statuses[name].LastIndex == 0 { // Otherwise it can be a replica that damage has truncated.
+				n.formation.files.recordFile(name, false)
 			}
 		}
 	})
-	return addStorageCode(err)
+	return nil
 }

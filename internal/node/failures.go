@@ -1,11 +1,13 @@
 package node
 
 import (
+	"errors"
 	"slices"
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/engine"
+	"github.com/gulmarfreight/callkernel/internal/protocol/fencing"
 )
 
 const (
@@ -31,6 +33,8 @@ type failures struct {
 	// failureCount counts them since the instance last ran stably. On a pinned node, only corrupt databases count.
 	failureCount int
 	backoffEnd   time.Duration
+	// fenceTerm is the term in which the latest engine found the database fenced, or 0.
+	fenceTerm uint64
 }
 
 // isRepairable reports whether an engine has stopped because of its own replica only.
@@ -52,8 +56,13 @@ func (n *Node) handleEngineStop(stopped *instance, cause error) {
 	if version, isTooNew := engine.GetRefusedSchemaVersion(cause); isTooNew {
 		stopped.schemaVersion = max(stopped.schemaVersion, version)
 	}
+	if stopped.fenceTerm = 0; base.GetCode(cause) == base.CodeFenced && !stopped.isRecovering {
+		stopped.fenceTerm = stopped.getTerm()
+	}
 	switch {
 	case stopped.isRecovering:
+	case errors.Is(cause, fencing.ErrNewDatabase) && n.hasRestoredFile(stopped.name): // A pinned node continues too.
+		n.startBackoff(stopped, cause)
 	case n.isPinned():
 		n.scheduleReopen(stopped, cause)
 	case base.GetCode(cause) != base.CodeMoved && !n.isLeaving:

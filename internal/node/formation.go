@@ -19,7 +19,8 @@ import (
 //
 //  1. Once every node has heard from all in its directory or DNS answer that they know no deployment, the first starts a record. Two
 //     DNS answers could each look complete, so there it also takes a request of InitService. The node first asks the other
-//     services, since they may know instances whose nodes are all down. Only a restore overrides them.
+//     services, since they may know instances whose nodes are all down. Each of them must answer, unless InitService is
+//     forced. Only a restore overrides one that knows the service.
 //  2. Each of these founders adds itself, and saves the record. Once all report the same one, the first draws the deployment id.
 //  3. While all report the same record, the node that is to run an instance creates its group.
 //  4. The first node that sees every group with all its voters marks the record as formed.
@@ -31,6 +32,7 @@ import (
 type formationState struct {
 	// restored lists the instances that had a database file but no group at the start, until some node has their group.
 	restored []string
+	files    restoredFiles
 	// ownCreation is how the group of the node's name is created, if it is.
 	ownCreation replication.Creation
 	// requested holds the instances whose creation replication has been asked for.
@@ -39,13 +41,17 @@ type formationState struct {
 	earliestDrawTime time.Duration
 	// onceListed holds the nodes that any directory of this process has listed while it knew no deployment.
 	onceListed map[string]bool
-	// surveyEndTime bounds the wait for the other services, or is 0. witness is one of their nodes that knows this service.
-	surveyEndTime time.Duration
-	witness       string
+	// surveyStartTime is when the latest survey of the other services began, or 0. witness is one of their nodes that knows this service.
+	surveyStartTime time.Duration
+	witness         string
+	// silentServices are those of which no node has answered the latest finished survey.
+	silentServices []string
+	// forcedInitCount counts the calls of InitService with isForced that wait.
+	forcedInitCount int
 }
 
-// surveyTimeout is how long a first start waits for other services that neither answer nor refuse a connection. Such a peer
-// fences the new instances later, if it knows their predecessors.
+// surveyTimeout is how long a survey waits for nodes that neither answer nor refuse a connection. It is repeated unless some node of
+// each service has answered.
 const surveyTimeout = 2 * time.Second
 
 // recordKnownServices lets the node answer the survey of a service that the instance of opened has met. It delays no failover.
@@ -64,13 +70,37 @@ func (n *Node) recordKnownServices(ctx context.Context, opened *engine.Engine) {
 	})
 }
 
-// isNewToOtherServices continues the survey, and reports whether that has ended without a witness.
+// isNewToOtherServices continues the survey, and reports whether every other service has answered that it does not know this one.
 func (n *Node) isNewToOtherServices() bool {
-	state := &n.formation
-	state.surveyEndTime = cmp.Or(state.surveyEndTime, n.getTime()+surveyTimeout)
+	state, now := &n.formation, n.getTime()
+	state.surveyStartTime = cmp.Or(state.surveyStartTime, now)
 	witness, isComplete := n.mux.SurveyOtherServices()
 	state.witness = cmp.Or(state.witness, witness)
-	return state.witness == "" && (isComplete || n.getTime() >= state.surveyEndTime)
+	if !isComplete && now-state.surveyStartTime < surveyTimeout {
+		return false
+	}
+	if state.silentServices = n.mux.ListSilentServices(); len(state.silentServices) > 0 && now-state.surveyStartTime >= redialInterval {
+		state.surveyStartTime = now
+		n.mux.RepeatSurvey()
+	}
+	return state.witness == "" && (len(state.silentServices) == 0 || n.isInitForced())
+}
+
+func (n *Node) endSurvey() {
+	if n.formation.surveyStartTime != 0 {
+		n.formation.surveyStartTime, n.formation.silentServices = 0, nil
+		n.mux.EndSurvey()
+	}
+}
+
+// findSilentServices returns the other services whose silence keeps this one from forming.
+func (n *Node) findSilentServices() []string {
+	for _, m := range n.members.listMembers(responseTimeout) {
+		if len(m.report.SilentServices) > 0 {
+			return m.report.SilentServices
+		}
+	}
+	return n.formation.silentServices
 }
 
 // findWitness returns a node of another service because of which this one does not form, or "".
@@ -105,6 +135,7 @@ func (n *Node) advanceFormation() {
 	service := n.getService()
 	if n.record.Formation != membership.Unformed {
 		n.formation.witness = ""
+		n.endSurvey()
 	}
 	switch n.record.Formation {
 	case membership.Unformed:
@@ -163,15 +194,13 @@ func (n *Node) startRecord(service directory.Service) {
 	default:
 		return
 	}
-	if n.formation.surveyEndTime != 0 {
-		n.formation.surveyEndTime = 0
-		n.mux.EndSurvey()
-	}
+	n.endSurvey()
 }
 
-// awaitsInit reports whether only a request of InitService is missing for the service to form.
+// awaitsInit reports whether only a request of InitService or the answer of another service is missing for the service to form.
 func (n *Node) awaitsInit() bool {
-	return n.getService().DNS != "" && n.record.Formation == membership.Unformed && n.canStartFormation() && n.findWitness() == ""
+	return n.record.Formation == membership.Unformed && (n.getService().DNS != "" || len(n.findSilentServices()) > 0) &&
+		n.canStartFormation() && n.findWitness() == ""
 }
 
 func (n *Node) canStartFormation() bool {

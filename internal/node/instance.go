@@ -154,12 +154,15 @@ func (n *Node) acquireDatabase(running *instance) (_ engine.Options, isAcquired 
 	return engine.Options{
 		Self: self, Path: n.getDatabasePath(running.name), GetDirectory: options.GetDirectory, Network: network, Environment: environment,
 		Limits: options.Limits, Logger: options.Logger.With("instance", running.name), Interceptor: options.Interceptor,
-		SchemaVersion: options.SchemaVersion, Leadership: leadership, GetMaxFormat: n.getMaxDatabaseFormat,
+		SchemaVersion: options.SchemaVersion, Leadership: leadership, GetMaxFormat: n.getMaxDatabaseFormat, NoteConfirmation: n.signal.Notify,
 		NoteStop: func(cause error) { n.update(func() { n.releaseInstance(running, cause) }) },
 	}, true
 }
 
 func (n *Node) reconcileInstance(current *instance) {
+	if current.wasFenced() && n.mustExamineFence(current) {
+		current.backoffEnd = 0
+	}
 	canRun := n.canRun(current)
 	if n.replicas != nil {
 		n.replicas.SetCanRun(current.name, canRun)

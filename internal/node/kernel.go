@@ -35,6 +35,8 @@ type Kernel struct {
 	canMove bool
 	// migrationCount counts the calls of Migrate that have not returned.
 	migrationCount atomic.Int32
+	// isSetUp is set once Start has been called.
+	isSetUp atomic.Bool
 
 	// Node.mutex guards the remaining fields.
 	registrations []engine.Registration
@@ -108,6 +110,19 @@ func (k *Kernel) run(ctx context.Context, operation func(*engine.Engine) error) 
 	}
 }
 
+// runConfirmed is run for an operation whose result reaches a client. It waits while the database may stand in for another one.
+// The setup before Start does not wait, because it runs again on that other database.
+func (k *Kernel) runConfirmed(ctx context.Context, operation func(*engine.Engine) error) error {
+	return k.run(ctx, func(current *engine.Engine) error {
+		if k.isSetUp.Load() {
+			if err := current.WaitConfirmed(ctx); err != nil {
+				return err
+			}
+		}
+		return operation(current)
+	})
+}
+
 // convertStopError gives CodeMoved to the error of an operation that another node can repeat.
 func (k *Kernel) convertStopError(stopped *engine.Engine, err error) error {
 	switch {
@@ -161,6 +176,7 @@ func (k *Kernel) Start(ctx context.Context) error {
 	if err := cmp.Or(k.startQueries(), ctx.Err()); err != nil {
 		return err
 	}
+	k.isSetUp.Store(true)
 	isRepeated := false
 	return k.run(ctx, func(current *engine.Engine) error {
 		k.Node.mutex.Lock()
@@ -269,7 +285,7 @@ func (k *Kernel) GetStats(ctx context.Context) (stats base.Stats, err error) {
 
 // UpdateFrom implements engine.Engine.UpdateFrom.
 func (k *Kernel) UpdateFrom(ctx context.Context, source engine.Source, fn engine.TxFunc) error {
-	return k.run(ctx, func(current *engine.Engine) error { return current.UpdateFrom(ctx, source, fn) })
+	return k.runConfirmed(ctx, func(current *engine.Engine) error { return current.UpdateFrom(ctx, source, fn) })
 }
 
 // Migrate implements engine.Engine.Migrate.
@@ -281,7 +297,7 @@ func (k *Kernel) Migrate(ctx context.Context, fn engine.TxFunc) error {
 
 // View implements engine.Engine.View.
 func (k *Kernel) View(ctx context.Context, fn engine.TxFunc) error {
-	return k.run(ctx, func(current *engine.Engine) error { return current.View(ctx, fn) })
+	return k.runConfirmed(ctx, func(current *engine.Engine) error { return current.View(ctx, fn) })
 }
 
 // Apply implements engine.Engine.Apply.
@@ -298,21 +314,21 @@ func (k *Kernel) WaitUntil(ctx context.Context, check func(*protocol.Machine) er
 func (k *Kernel) WaitForCall(
 	ctx context.Context, id base.CallID, payloads engine.Payloads, condition record.WaitCondition, read func(*engine.Call) error,
 ) error {
-	return k.run(ctx, func(current *engine.Engine) error { return current.WaitForCall(ctx, id, payloads, condition, read) })
+	return k.runConfirmed(ctx, func(current *engine.Engine) error { return current.WaitForCall(ctx, id, payloads, condition, read) })
 }
 
 // WaitForChange implements engine.Engine.WaitForChange.
 func (k *Kernel) WaitForChange(
 	ctx context.Context, id base.CallID, payloads engine.Payloads, condition record.WaitCondition, read func(*engine.Call) error,
 ) error {
-	return k.run(ctx, func(current *engine.Engine) error { return current.WaitForChange(ctx, id, payloads, condition, read) })
+	return k.runConfirmed(ctx, func(current *engine.Engine) error { return current.WaitForChange(ctx, id, payloads, condition, read) })
 }
 
 // WaitForOutcome implements engine.Engine.WaitForOutcome.
 func (k *Kernel) WaitForOutcome(
 	ctx context.Context, id base.CallID, payloads engine.Payloads, condition record.WaitCondition, read func(*engine.Call) error,
 ) error {
-	return k.run(ctx, func(current *engine.Engine) error {
+	return k.runConfirmed(ctx, func(current *engine.Engine) error {
 		return current.WaitForOutcome(ctx, id, payloads, condition, read)
 	})
 }

@@ -39,6 +39,10 @@ func (n *Node) explainFormation() string {
 		return "The service exists. This node joins it once the other nodes find it in DNS."
 	case n.findWitness() != "":
 		return n.explainWitness(n.findWitness())
+	case len(n.findSilentServices()) > 0:
+		return fmt.Sprintf("No node has a record of service %s, and these services have yet to say whether it has run before: %s. If it has, "+
+			`start its nodes with their disks. Otherwise start those services, or run "callkernel init %[1]s --force".`,
+			service.Name, formatNames(n.findSilentServices()))
 	case len(silent) > 0:
 		return fmt.Sprintf("Not all instances exist yet, and not all nodes answer with the same settings: %s.", formatNames(silent))
 	case len(n.listUnheardRemovedNodes()) > 0:

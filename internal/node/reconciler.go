@@ -68,6 +68,7 @@ func (n *Node) reconcile() {
 	for _, name := range n.listLocalInstances() {
 		n.reconcileInstance(n.getInstance(name))
 	}
+	n.declareFirstStarts()
 	n.members.publishReport()
 	if n.hasRecord() {
 		n.sendRecord()

@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/engine"
+	"github.com/gulmarfreight/callkernel/internal/protocol"
 )
 
 // Recover runs engine.Recover on the instance of the node's name. If that is replicated and has no majority, it
@@ -27,40 +29,86 @@ func Recover(ctx context.Context, options Options, recovery base.RecoverOptions)
 	return report, errors.Join(err, n.close())
 }
 
-// RecoverInstance runs engine.Recover on an instance that this node leads and does not run.
+// RecoverInstance runs engine.Recover on an instance that this node leads. It fails with CodeMoved if another attempt, at the node
+// that leads the instance then, can succeed.
 func (n *Node) RecoverInstance(ctx context.Context, name string, recovery base.RecoverOptions) (base.RecoveryReport, error) {
 	var recovered *instance
-	var refusal error
-	n.update(func() {
-		if n.isIsolated { // The peers would retire the database of the other deployment.
-			refusal = base.Errorf(base.CodeFenced, "node %s cannot recover instance %q. %s", n.options.Self.Name, name, n.explainForeignNodes())
-		} else if known := n.instances[name]; known != nil && !known.isRecovering && !known.isReady() && (n.replicas == nil || n.statuses[name].IsLeader) {
-			recovered, known.isRecovering = known, true
-		}
-	})
-	if recovered == nil {
-		return base.RecoveryReport{}, cmp.Or[error](refusal, base.Errorf(base.CodeInvalidArgument,
-			"node %s cannot recover instance %q: it must lead the instance, which must not be running", n.options.Self.Name, name))
+	var err error
+	// Force would put the open calls of a running instance in doubt, although the operator may only be repeating a command.
+	mayStop := !recovery.Force && n.isRunningRecovered(ctx, name)
+	if n.update(func() { recovered, err = n.reserveForRecovery(name, mayStop) }); err != nil {
+		return base.RecoveryReport{}, fmt.Errorf("node %s cannot recover instance %q: %w", n.options.Self.Name, name, err)
 	}
 	defer n.update(func() { recovered.isRecovering, recovered.backoffEnd = false, 0 })
 	return n.runRecovery(ctx, recovered, recovery)
+}
+
+// isRunningRecovered reports whether the node runs the instance on a database that has been recovered. The report of that recovery
+// may have been lost or incomplete.
+func (n *Node) isRunningRecovered(ctx context.Context, name string) bool {
+	var running *engine.Engine
+	n.update(func() {
+		if known := n.instances[name]; known != nil && known.isReady() {
+			running = known.engine
+		}
+	})
+	hasPredecessors := false
+	return running != nil && running.Read(ctx, func(machine *protocol.Machine) { hasPredecessors = machine.HasPredecessors() }) == nil && hasPredecessors
+}
+
+// reserveForRecovery refuses an instance that runs, unless mayStop is set.
+func (n *Node) reserveForRecovery(name string, mayStop bool) (*instance, error) {
+	known := n.instances[name]
+	switch {
+	case n.isIsolated: // The peers would retire the database of the other deployment.
+		return nil, base.Errorf(base.CodeFenced, "%s", n.explainForeignNodes())
+	case known == nil:
+		return nil, base.Errorf(base.CodeInvalidArgument, "it has no replica of the instance")
+	case n.replicas != nil && !n.statuses[name].IsLeader:
+		return nil, base.Errorf(base.CodeMoved, "it does not lead the instance")
+	case known.isRecovering:
+		return nil, base.Errorf(base.CodeMoved, "another recovery has not ended")
+	case known.isReady() && !mayStop:
+		return nil, base.Errorf(base.CodeInvalidArgument, "the instance is running; only an earlier recovery can be repeated then, and without force")
+	case n.isRestorePending(known):
+		return nil, base.Errorf(base.CodeMoved, "the restored file on node %s may yet replace its database", n.findRestorer(name))
+	}
+	known.isRecovering, known.fenceTerm = true, 0
+	return known, nil
 }
 
 // runRecovery waits until the node may write recovered, which is reserved for it, and runs engine.Recover.
 func (n *Node) runRecovery(ctx context.Context, recovered *instance, recovery base.RecoverOptions) (base.RecoveryReport, error) {
 	var options engine.Options
 	var failure error
-	err := n.waitUntil(ctx, &n.waiters, func() (isDone bool) {
-		if recovered.engine != nil { // It is quarantined, or about to find its fence.
-			recovered.abort(base.Errorf(base.CodeMoved, "instance %s is being recovered", recovered.name))
+	timeout := recovery.Timeout + electionWait
+	waitCtx, cancel := base.WithTimeout(ctx, n.scheduler, timeout)
+	defer cancel()
+	err := n.waitUntil(waitCtx, &n.waiters, func() (isDone bool) {
+		if recovered.engine != nil {
+			recovered.stopForRecovery()
 		} else if failure = n.getReplicaFailure(recovered.name); failure == nil {
 			options, isDone = n.acquireDatabase(recovered)
 		}
 		return isDone || failure != nil
 	})
+	if err != nil && waitCtx.Err() != nil && ctx.Err() == nil {
+		err = base.Errorf(base.CodeMoved, "node %s could not write instance %s within %v%s",
+			n.options.Self.Name, recovered.name, timeout, n.describeProblem())
+	}
 	if err = cmp.Or(err, failure); err != nil {
 		return base.RecoveryReport{}, err
 	}
 	options.Recovery = &recovery
 	return engine.Recover(ctx, options)
+}
+
+func (i *instance) stopForRecovery() {
+	cause := base.Errorf(base.CodeMoved, "instance %s is being recovered", i.name)
+	if !i.isStarted { // It is quarantined, or about to find its fence.
+		i.abort(cause)
+	} else if !i.isStopping {
+		i.isStopping = true
+		i.engine.HandOver(cause)
+	}
 }

@@ -57,10 +57,12 @@ func addStorageCode(err error) error {
 func (n *Node) openReplicas() error {
 	environment := n.options.Environment
 	environment.Random = n.newRandom()
+	files := &n.formation.files
+	files.node, files.Storage = n, replication.NewFileStorage(environment, n.getDatabasePath)
 	replicas, err := replication.Open(replication.Options{
 		Name: n.options.Self.Name, Service: n.layout, Environment: environment, Logger: n.logger,
 		Network: n.mux.NewNodeEndpoint("replication", true), CanBlockInHandler: environment.Network == nil && environment.WrapNetwork == nil,
-		LogDirectory: n.getReplicaDirectory(), Storage: replication.NewFileStorage(environment, n.getDatabasePath),
+		LogDirectory: n.getReplicaDirectory(), Storage: files,
 		Notify: n.signal.Notify, Limits: n.options.Limits.Replication,
 	})
 	n.update(func() { n.replicas, n.entries.seededSnapshot = replicas, nil })
@@ -89,10 +91,7 @@ func (n *Node) startReplicas(wasRunning bool) error {
 		creation, err = n.chooseCreation()
 	}
 	if err == nil {
-		err = n.openReplicas()
-	}
-	if err == nil {
-		err = n.findRestoredInstances()
+		err = n.openReplicasWithRestores()
 	}
 	if err != nil || !hasOwnInstance {
 		return err
@@ -229,6 +228,9 @@ func (n *Node) forceInstance(ctx context.Context, instance string) error {
 	n.update(func() { runner = n.findOtherRunner(instance) })
 	if runner != "" {
 		return base.Errorf(base.CodeInvalidArgument, "node %s runs instance %s, so it needs no forced continuation", runner, instance)
+	}
+	if status, _ := replicas.GetStatus(instance); !status.HasData && n.hasRestoredFile(instance) {
+		return n.forceRestore(ctx, instance)
 	}
 	return replicas.ForceGroup(ctx, instance)
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/membership"
 	"github.com/gulmarfreight/callkernel/internal/record"
+	"github.com/gulmarfreight/callkernel/internal/replication"
 )
 
 // report is what a node tells the other nodes of its service about itself. It is encoded as JSON.
@@ -30,6 +31,8 @@ type report struct {
 	livenessReport
 	IsFormed  bool `json:"is_formed,omitempty"`
 	WantsInit bool `json:"wants_init,omitempty"`
+	// ForcesInit says that the sender waits in InitService with isForced.
+	ForcesInit bool `json:"forces_init,omitempty"`
 	// Deployment, Formation and RecordDigest describe the sender's record. The digest is 0 if it has none: it is of an
 	// older release, an observer or a single copy.
 	Deployment   uint64               `json:"deployment,omitempty"`
@@ -44,8 +47,14 @@ type report struct {
 	AwaitsNodes bool `json:"awaits_nodes,omitempty"`
 	// Witness is a node of another service that knows this one, although the sender does not.
 	Witness string `json:"witness,omitempty"`
+	// SilentServices are the other services that have yet to say whether they know this one.
+	SilentServices []string `json:"silent_services,omitempty"`
 	// Restored lists the instances of which the node has a database file, and of which it knows no group.
 	Restored []string `json:"restored,omitempty"`
+	// RestoredFiles lists the instances of which the node has a restored file that may yet replace their group.
+	RestoredFiles []string `json:"restored_files,omitempty"`
+	// FencedNew has the groups that the node leads, and whose database a peer has fenced while it was new.
+	FencedNew map[string]replication.GroupIdentity `json:"fenced_new,omitempty"`
 	// Held lists, sorted, the instances of which the node has a replica.
 	Held []string `json:"held,omitempty"`
 	// Forming lists those of them that have yet to commit anything. Another attempt can replace such a group.
@@ -67,6 +76,8 @@ type runReport struct {
 	Epoch base.Epoch `json:"epoch,omitempty"`
 	// IsHandingOver says that a kernel that has been ready is stopping for a successor, and closes its streams.
 	IsHandingOver bool `json:"is_handing_over,omitempty"`
+	// IsUnconfirmed is the result of engine.Engine.IsUnconfirmed.
+	IsUnconfirmed bool `json:"is_unconfirmed,omitempty"`
 }
 
 // applyReport records what another node says about the instances that it runs.
@@ -101,6 +112,8 @@ func (t *memberTable) publishReport() {
 		healthReport: n.health.report, IsFormed: n.record.Formation == membership.Formed, WantsInit: n.initCount > 0,
 		DatabaseFormat: cmp.Or(n.options.Environment.ReportedDatabaseFormat, record.FormatVersion),
 	}
+	own.ForcesInit, own.SilentServices = n.formation.forcedInitCount > 0, n.formation.silentServices
+	own.RestoredFiles, own.FencedNew = n.formation.files.listInstances(), n.listFencedNewGroups()
 	own.AnswersProbes, own.Unheard = n.hasTimeouts(), t.unheard
 	if record := &n.record; n.hasRecord() {
 		own.Deployment, own.Formation, own.RecordDigest = record.Deployment, record.Formation, record.digest
@@ -120,7 +133,10 @@ func (t *memberTable) publishReport() {
 		}
 		if current.engine != nil {
 			isHandingOver := current.isStarted && current.isStopping && !current.isAborted
-			run := runReport{name, current.getTerm(), current.schemaVersion, current.isReady(), n.isConfinedHere(current), false, 0, isHandingOver}
+			run := runReport{
+				Instance: name, Term: current.getTerm(), SchemaVersion: current.schemaVersion, IsReady: current.isReady(),
+				IsConfined: n.isConfinedHere(current), IsHandingOver: isHandingOver, IsUnconfirmed: current.engine.IsUnconfirmed(),
+			}
 			run.AllowsTakeover = run.IsConfined && !current.confinement.isExclusive
 			if run.IsReady {
 				run.Epoch = current.engine.GetEpoch()

@@ -15,7 +15,7 @@ func (n *Node) GetStats() base.NodeStats {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	stats := base.NodeStats{Node: n.options.Self.Name, Service: n.options.Self.Service, Takeovers: n.takeoverCount}
-	stats.Problem = cmp.Or(n.explainMembership(), n.explainBrokenLinks())
+	stats.Problem = cmp.Or(n.explainMembership(), n.explainUnusedFiles(), n.explainBrokenLinks())
 	stats.Membership = n.getMembershipStats()
 	if n.replicas == nil {
 		own := n.getInstance(stats.Node)
@@ -33,7 +33,7 @@ func (n *Node) GetStats() base.NodeStats {
 		replica := base.ReplicaStats{
 			Instance: status.Instance, Leader: status.Leader, Term: status.Term, Running: known.writer != nil, Copies: status.Copies,
 			DesiredCopies: status.DesiredCopies, CommitIndex: status.CommitIndex, AppliedIndex: status.AppliedIndex, Problem: n.explainReplica(&status),
-			HasData: status.HasData, LastTerm: status.LastTerm, LastIndex: status.LastIndex,
+			HasData: status.HasData, LastTerm: status.LastTerm, LastIndex: status.LastIndex, HasRestoredFile: n.hasRestoredFile(status.Instance),
 		}
 		replica.PreviousLeader, replica.IsFailover = known.predecessor.node, known.predecessor.isServing
 		for _, member := range status.Members {

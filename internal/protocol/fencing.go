@@ -50,7 +50,7 @@ func (m *Machine) startVerification() {
 
 func (m *Machine) warnIfUnconfirmed() {
 	if m.GetMode() == base.ModeUnconfirmed {
-		m.Warn("calls wait for a witness", "error", m.CheckActive())
+		m.Warn("the new database waits for its peers", "error", m.CheckActive())
 	}
 }
 
@@ -128,7 +128,7 @@ func (m *Machine) fence(p *peer, format string, args ...any) {
 	reason := "peer " + p.name + " " + fmt.Sprintf(format, args...)
 	if m.recovery == nil {
 		m.fencing.Fence(reason)
-	} else if m.meta.Fence == "" {
+	} else if !m.meta.HasLostCommits() {
 		m.editMeta().Fence = reason
 	}
 }

@@ -47,7 +47,7 @@ func (m *Machine) replaceIncarnation(known []base.Incarnation) {
 	m.addPredecessors(append(known, m.meta.Incarnation)...)
 	previous, meta := m.meta.Incarnation, m.editMeta()
 	meta.Incarnation = DrawIncarnation(m.random, meta.Predecessors...)
-	meta.Fence, meta.FileIdentity, meta.Confirmed, meta.Running = "", m.fencing.FileIdentity, true, false
+	meta.FileIdentity, meta.Confirmed, meta.Running = m.fencing.FileIdentity, true, false
 	meta.Shards = record.ShardState{IsTracked: true} // The lost commits may have released any shard.
 	m.skipLostTicks()
 	for _, s := range m.listSessions() {

@@ -15,6 +15,9 @@ func (m *Machine) IsAwaitingClaim() bool { return m.fencing.IsAwaitingClaim() }
 // IsCopy reports whether the database is not in the file in which it was last trusted.
 func (m *Machine) IsCopy() bool { return m.fencing.IsCopy() }
 
+// DeclareFirstStart lets a new database become active without the answers of silent peers.
+func (m *Machine) DeclareFirstStart() { m.fencing.DeclareFirstStart() }
+
 func (m *Machine) isFenced() bool { return m.fencing.GetFenceReason() != "" }
 
 // canExecute reports whether handlers, hooks and durable timers may run.
@@ -27,7 +30,7 @@ func (m *Machine) allowsTransactions() bool {
 
 // isReady reports whether sessions may be established.
 func (m *Machine) isReady() bool {
-	isCatchingUp := m.recovery != nil && m.recovery.isCatchingUp.Get() && m.meta.Fence == ""
+	isCatchingUp := m.recovery != nil && m.recovery.isCatchingUp.Get() && !m.meta.HasLostCommits()
 	return (m.started.Get() || isCatchingUp) && m.GetMode() == base.ModeActive
 }
 

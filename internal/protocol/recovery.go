@@ -24,8 +24,7 @@ var errPeerNotReady = errors.New("the peer did not answer, or is not active")
 //  1. Each peer says in its Hello what it has seen of this instance.
 //  2. After [Machine.StartCatchUp], each peer retires the predecessors and lists its records of them.
 //
-// Every commit of phase 2 leaves a database that is safe to run, so a recovery can be interrupted
-// and repeated at any point.
+// The database stays fenced until [Machine.FinishRecovery], so a recovery can be interrupted and repeated at any point.
 type recovery struct {
 	base.RecoverOptions
 	scans map[string]*peerScan
@@ -51,7 +50,7 @@ type peerScan struct {
 }
 
 func (m *Machine) startRecovery(options base.RecoverOptions) {
-	m.recovery = &recovery{RecoverOptions: options, scans: map[string]*peerScan{}}
+	m.recovery = &recovery{RecoverOptions: options, scans: map[string]*peerScan{}, reason: undo.NewValue(m.meta.GetUnfinishedRecovery())}
 	for _, name := range m.directory.ListNames() {
 		if name != m.self.Name {
 			m.recovery.scans[name] = &peerScan{peer: m.getPeer(name)}
@@ -93,7 +92,7 @@ func (m *Machine) noteRecoveryHello(p *peer, hello *wire.Hello) {
 // CheckRecoveryPhase returns an error while the current phase waits for a peer.
 func (m *Machine) CheckRecoveryPhase() error {
 	state := m.recovery
-	mustRestartCatchUp := state.isCatchingUp.Get() && m.meta.Fence != ""
+	mustRestartCatchUp := state.isCatchingUp.Get() && m.meta.HasLostCommits()
 	if !state.timeoutTimer.isArmed() || mustRestartCatchUp {
 		return nil
 	}
@@ -117,6 +116,7 @@ func (m *Machine) StartCatchUp() error {
 	if m.loadLocalOutcomes(cause != ""); cause != "" {
 		m.replaceIncarnation(state.knownIncarnations)
 		state.reason.Set(&m.transaction.undo, cmp.Or(state.reason.Get(), cause))
+		m.editMeta().MarkRecoveryUnfinished(state.reason.Get())
 	}
 	state.isCatchingUp.Set(&m.transaction.undo, true)
 	for _, scan := range state.scans {
@@ -126,6 +126,20 @@ func (m *Machine) StartCatchUp() error {
 	m.sendRecordQueries()
 	return nil
 }
+
+// FinishRecovery lets the database start again. It follows a final report.
+func (m *Machine) FinishRecovery() error {
+	if m.meta.HasLostCommits() {
+		return base.Errorf(base.CodeFenced, "the recovery of instance %s must be repeated: %s", m.self.Name, m.meta.Fence)
+	}
+	if m.meta.Fence != "" {
+		m.editMeta().Fence = ""
+	}
+	return nil
+}
+
+// HasPredecessors reports whether the database has replaced an earlier incarnation.
+func (m *Machine) HasPredecessors() bool { return len(m.meta.Predecessors) > 0 }
 
 func (m *Machine) moveScan(scan *peerScan, after base.RecordID, isListed bool) {
 	scan.after.Set(&m.transaction.undo, after)
@@ -138,7 +152,7 @@ func (m *Machine) findLossCause() string {
 	state := m.recovery
 	silent := slices.DeleteFunc(m.fencing.ListMissingPeers(), m.fencing.HasConfirmed)
 	switch {
-	case m.meta.Fence != "":
+	case m.meta.HasLostCommits():
 		return m.meta.Fence
 	case m.fencing.IsCopy() && len(silent) > 0:
 		return fmt.Sprintf("the database is a copy that %s did not confirm", base.DescribePeers(silent))

@@ -57,7 +57,7 @@ func (m *Machine) reportAbandonedRun(record *record.RunRecord) {
 // has objected since, so that phase 2 has to start again.
 func (m *Machine) BuildRecoveryReport() (report base.RecoveryReport, isFinal bool) {
 	state := m.recovery
-	if m.meta.Fence != "" {
+	if m.meta.HasLostCommits() {
 		return report, false
 	}
 	for _, c := range m.calls {

@@ -3,7 +3,7 @@ package protocol
 import "github.com/gulmarfreight/callkernel/internal/wire"
 
 func (m *Machine) chooseWitnesses() {
-	m.fencing.SetDirectory(m.directory.ListNames(), m.position.Commit)
+	m.fencing.SetDirectory(m.directory, m.position.Commit)
 	m.scheduleReports()
 }
 

@@ -36,26 +36,29 @@ type Options struct {
 //  1. Verifying lasts until the witnesses and recent peers have answered, or until VerifyTimeout.
 //  2. A copy is then quarantined. Every peer must confirm it, and then store its epoch (the claim). The original may
 //     still be running, and a peer stores no epoch of the copy once it has heard more from the original.
-//  3. A new database is instead unconfirmed until a witness, or else another peer, knows of no other incarnation.
+//  3. A new database is instead unconfirmed until each of its confirmers has answered that it knows of no other incarnation.
 //
 // In any mode, one proof of lost commits fences the database. The invariants are:
 //
 //   - A fence is never lifted, not even by a rollback.
 //   - Only a copy claims its epoch.
-//   - The witnesses are the first peers of the ranking, and no substitute is one of them.
+//   - The witnesses are the first peers of the ranking.
 type Guard struct {
 	Options
 
 	// ranking has the other instances, in the order in which they become witnesses.
 	ranking   []string
 	witnesses []string
-	peers     map[string]*peerState
+	directory *directory.Snapshot
+	// confirmers has, by service, the peers that a new database asks unless isFirstStart is set.
+	confirmers   map[string][]string
+	isFirstStart bool
+	peers        map[string]*peerState
 
 	// awaited holds the peers that the verification waits for.
 	awaited     []string
 	isVerifying bool
 	isClaiming  undo.Value[bool]
-	search      substituteSearch
 	// hasTimedOut says that the Timeout of the latest Step has passed.
 	hasTimedOut bool
 	reason      string
@@ -119,11 +122,12 @@ func (g *Guard) getPeer(name string) *peerState {
 	return g.peers[name]
 }
 
-// SetDirectory chooses the witnesses among the listed names. They have to learn of lastCommit.
-func (g *Guard) SetDirectory(names []string, lastCommit base.RecordID) {
-	g.ranking = slices.DeleteFunc(directory.Rank(g.Self.Name, names), func(name string) bool { return name == g.Self.Name })
+// SetDirectory chooses the witnesses among the instances of snapshot. They have to learn of lastCommit.
+func (g *Guard) SetDirectory(snapshot *directory.Snapshot, lastCommit base.RecordID) {
+	g.ranking = slices.DeleteFunc(directory.Rank(g.Self.Name, snapshot.ListNames()), func(name string) bool { return name == g.Self.Name })
 	g.witnesses = g.ranking[:min(len(g.ranking), g.Limits.WitnessCount)]
-	g.search, g.lastWork = substituteSearch{}, lastCommit
+	g.lastWork = lastCommit
+	g.chooseConfirmers(snapshot)
 }
 
 // StartVerification asks the witnesses and recentPeers for objections. A replicated database does not wait for them.
@@ -147,7 +151,8 @@ func (g *Guard) Advance() (step Step) {
 	case base.ModeQuarantined:
 		step = g.advanceQuarantine()
 	case base.ModeUnconfirmed:
-		step = g.advanceSearch()
+		step.Missing = g.ListMissingPeers()
+		step.Trust = len(step.Missing) == 0
 	default: // No answer is awaited.
 	}
 	g.hasTimedOut = g.hasTimedOut && step.Timeout == 0
@@ -184,7 +189,7 @@ func (g *Guard) IsClaimPending(name string) bool {
 // NeedsAnswer reports whether the instance waits for the peer name in order to become active.
 func (g *Guard) NeedsAnswer(name string) bool {
 	if !g.IsCopy() {
-		return !g.Meta.Confirmed && g.IsWitness(name) && !g.HasConfirmed(name)
+		return g.needsConfirmation(name)
 	}
 	p := g.getPeer(name)
 	if name == g.Self.Name { // A copy does not displace an original that it can reach.
@@ -197,7 +202,7 @@ func (g *Guard) NeedsAnswer(name string) bool {
 
 // ListMissingPeers returns the peers for which NeedsAnswer is true.
 func (g *Guard) ListMissingPeers() []string {
-	names := slices.Clone(g.witnesses)
+	names := g.listConfirmers()
 	if g.IsCopy() {
 		names = append(slices.Clone(g.ranking), g.Self.Name)
 		slices.Sort(names)
@@ -231,8 +236,8 @@ func (g *Guard) CheckInvariants() error {
 		return fmt.Errorf("the database stores the fence %q, but the guard is not fenced", g.Meta.Fence)
 	case g.isClaiming.Get() && !g.IsCopy() && !g.IsRecovering:
 		return errors.New("a database that is not a copy claims its epoch")
-	case g.IsWitness(g.Self.Name) || slices.ContainsFunc(g.search.round, g.IsWitness):
-		return fmt.Errorf("witnesses %v include the instance or one of the substitutes %v", g.witnesses, g.search.round)
+	case g.IsWitness(g.Self.Name):
+		return fmt.Errorf("witnesses %v include the instance", g.witnesses)
 	}
 	return nil
 }

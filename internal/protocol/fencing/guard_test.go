@@ -2,7 +2,7 @@ package fencing
 
 import (
 	"fmt"
-	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -23,16 +23,28 @@ const (
 func newGuard(t *testing.T, meta record.Meta, peerCount int, isReplicated bool) *Guard {
 	meta.Incarnation = ownIncarnation
 	g := New(Options{
-		Self: directory.Instance{Name: "self"}, Meta: &meta, Log: new(undo.Log), FileIdentity: "file", Epoch: ownEpoch,
+		Self: directory.Instance{Name: "self", Service: "self"}, Meta: &meta, Log: new(undo.Log), FileIdentity: "file", Epoch: ownEpoch,
 		Limits: base.NewDefaultLimits(), IsReplicated: isReplicated,
 	})
 	names := []string{"self"}
 	for index := range peerCount {
 		names = append(names, fmt.Sprint("peer-", index))
 	}
-	g.SetDirectory(names, 1)
+	g.SetDirectory(buildSnapshot(t, names...), 1)
 	t.Cleanup(func() { require.NoError(t, g.CheckInvariants()) })
 	return g
+}
+
+// buildSnapshot lists names, each in the service that precedes its hyphen.
+func buildSnapshot(t *testing.T, names ...string) *directory.Snapshot {
+	var instances []directory.Instance
+	for _, name := range names {
+		service, _, _ := strings.Cut(name, "-")
+		instances = append(instances, directory.Instance{Name: name, Service: service, Address: name + ":1"})
+	}
+	snapshot, err := directory.New(instances...)
+	require.NoError(t, err)
+	return snapshot
 }
 
 func confirmAll(g *Guard, epoch base.Epoch, names ...string) {
@@ -65,31 +77,31 @@ func TestVerificationEndsWithLastAnswerOrTimeout(t *testing.T) {
 	}
 }
 
-func TestNewDatabaseAsksEveryPeerInRounds(t *testing.T) {
-	g := newGuard(t, record.Meta{FileIdentity: "file"}, 40, false)
-	asked := slices.Clone(g.witnesses)
-	failAll(g, g.StartVerification(nil).Connect...)
-	for step := g.Advance(); len(step.Connect) > 0; step = g.Advance() {
-		require.LessOrEqual(t, len(step.Connect), substitutesPerRound)
-		asked = append(asked, step.Connect...)
-		failAll(g, step.Connect...)
+func TestNewDatabaseWaitsForConfirmersOfEveryService(t *testing.T) {
+	for name, endWait := range map[string]func(*Guard){
+		"answer":      func(g *Guard) { confirmAll(g, 0, "booking-2") },
+		"retirement":  func(g *Guard) { g.NoteRetirement("booking-2") },
+		"declaration": (*Guard).DeclareFirstStart,
+	} {
+		g := newGuard(t, record.Meta{FileIdentity: "file"}, 0, false)
+		g.SetDirectory(buildSnapshot(t, "self", "self-1", "self-2", "self-3", "self-4", "self-5", "audit-1", "booking-1", "booking-2"), 1)
+		require.Subset(t, g.StartVerification(nil).Connect, []string{"audit-1", "booking-1", "booking-2"})
+		require.Len(t, g.ListMissingPeers(), 3)
+		confirmAll(g, 0, "self-1", "self-2", "self-3", "self-4", "self-5", "audit-1", "booking-1")
+		failAll(g, "booking-2")
+		g.HandleTimeout()
+		require.Equal(t, Step{Missing: []string{"booking-2"}}, g.Advance())
+		require.ErrorContains(t, g.CheckActive(), "is new, and peer booking-2 must still confirm")
+		endWait(g)
+		require.True(t, g.Advance().Trust, name)
 	}
-	require.Equal(t, g.ranking, asked)
-	require.ErrorContains(t, g.CheckActive(), "is new")
-
-	g.HandleTimeout()
-	require.Equal(t, asked[3:3+substitutesPerRound], g.Advance().Connect, "the second pass waits for the timeout")
-	confirmAll(g, 0, asked[39])
-	require.True(t, g.Advance().Trust)
 }
 
-func TestSubstituteConfirmsOnlyAtEndOfRound(t *testing.T) {
-	g := newGuard(t, record.Meta{FileIdentity: "file"}, 6, false)
-	failAll(g, g.StartVerification(nil).Connect...)
-	round := g.Advance().Connect
-	confirmAll(g, 0, round[0])
-	require.False(t, g.Advance().Trust)
-	failAll(g, round[1:]...)
+func TestNewDatabaseNeedsThreeOfFourConfirmersOfLargeService(t *testing.T) {
+	g := newGuard(t, record.Meta{FileIdentity: "file"}, 40, false)
+	confirmAll(g, 0, g.ranking[2:]...)
+	require.ElementsMatch(t, g.ranking[:2], g.Advance().Missing)
+	confirmAll(g, 0, g.ranking[1])
 	require.True(t, g.Advance().Trust)
 }
 

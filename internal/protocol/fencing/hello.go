@@ -52,7 +52,7 @@ func (g *Guard) canConfirm(evidence Evidence) bool {
 // NoteHello records the verdict of evidence. Any objection must have been applied. It reports whether the database is still trusted.
 func (g *Guard) NoteHello(evidence Evidence) (isTrusted bool) {
 	p := g.getPeer(evidence.Hello.From)
-	isTrusted = g.reason == "" && g.Meta.Fence == ""
+	isTrusted = g.reason == "" && !g.Meta.HasLostCommits()
 	if isTrusted && g.canConfirm(evidence) {
 		p.verdict.Set(g.Log, confirmed)
 		p.isRetired.Set(g.Log, false)

@@ -1,9 +1,14 @@
 package fencing
 
 import (
+	"errors"
+
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/record"
 )
+
+// ErrNewDatabase is in the error of a fenced database that was never confirmed, and so has confirmed no commit to a client.
+var ErrNewDatabase = errors.New("this database is new")
 
 // GetMode returns how far the instance trusts its database.
 func (g *Guard) GetMode() base.Mode {
@@ -35,6 +40,10 @@ func (g *Guard) CheckActive() error {
 	case base.ModeActive:
 		return nil
 	case base.ModeFenced:
+		if !g.Meta.Confirmed {
+			return base.Errorf(base.CodeFenced, "instance %s has run before, but %w: %s. Start the instance with its disks, or restore a backup; "+
+				"only if neither exists, run \"callkernel recover\" on this database", name, ErrNewDatabase, g.reason)
+		}
 		return base.Errorf(base.CodeFenced, "the database of instance %s has lost commits: %s. "+
 			"Start the instance on its current database if that still exists; otherwise run \"callkernel recover\" on this one",
 			name, g.reason)
@@ -46,8 +55,9 @@ func (g *Guard) CheckActive() error {
 		return base.Errorf(base.CodeFenced, "the database of instance %s is a copy, and %s must still confirm that it lost nothing. "+
 			"It then resumes; run \"callkernel retire\" for a peer that is gone for good", name, base.DescribePeers(g.ListMissingPeers()))
 	case base.ModeUnconfirmed:
-		return base.Errorf(base.CodeFenced, "the database of instance %s is new, so it sends and accepts no call until one of its witnesses answers: %s. "+
-			"Any other peer can answer instead, so start one", name, base.DescribePeers(g.ListMissingPeers()))
+		return base.Errorf(base.CodeFenced, "the database of instance %s is new, and %s must still confirm that it replaces no other. "+
+			"If the instance has run before, start it with its disks. Otherwise start those peers, or run \"callkernel init %s --force\"",
+			name, base.DescribePeers(g.ListMissingPeers()), g.Self.Service)
 	default:
 		return base.Errorf(base.CodeFenced, "instance %s is %s", name, mode)
 	}

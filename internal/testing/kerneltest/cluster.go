@@ -4,7 +4,10 @@ package kerneltest
 
 import (
 	"context"
+	"errors"
+	"io/fs"
 	"log/slog"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -71,7 +74,7 @@ func (c *Cluster) AddNode(name string) *Node {
 func (c *Cluster) Start() {
 	c.tb.Helper()
 	for _, node := range c.Nodes {
-		node.Start()
+		node.StartUnconfirmed()
 	}
 	for _, node := range c.Nodes {
 		require.NoError(c.tb, node.Kernel.WaitActive(c.Context))
@@ -100,8 +103,18 @@ func (n *Node) Open() error {
 	return err
 }
 
-// Start opens the kernel, calls Register and starts the kernel.
+// Start is StartUnconfirmed, except that it declares the node's first start as such, so that its peers can start later.
 func (n *Node) Start() {
+	n.Cluster.tb.Helper()
+	_, err := os.Stat(n.Config.Path)
+	isFirstStart := n.Kernel == nil && errors.Is(err, fs.ErrNotExist)
+	if n.StartUnconfirmed(); isFirstStart {
+		require.NoError(n.Cluster.tb, n.Kernel.ForceInitService(n.Cluster.Context))
+	}
+}
+
+// StartUnconfirmed opens the kernel, calls Register and starts the kernel. A new database then waits for its peers.
+func (n *Node) StartUnconfirmed() {
 	n.Cluster.tb.Helper()
 	require.NoError(n.Cluster.tb, n.Open())
 	if n.Register != nil {

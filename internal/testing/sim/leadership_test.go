@@ -359,7 +359,11 @@ func TestFirstHandshakeFollowsFailover(t *testing.T) {
 			return err
 		}
 		repair := cutLinks(f.caller.Instance, netfault.AllPeers)
-		if err := f.startFleet(); err != nil {
+		for _, instance := range f.Instances {
+			instance.Start()
+		}
+		f.Sleep(time.Second)
+		if err := errors.Join(f.runOnNode(f.machines[0], forceInitService), f.waitUntilSettled(f.checkBalanced)); err != nil {
 			return err
 		}
 		leader := f.findPreferredMachine()

@@ -13,9 +13,14 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/gulmarfreight/callkernel"
+	"github.com/gulmarfreight/callkernel/internal/directory"
 )
 
 func initService(ctx context.Context, node *callkernel.Node) error { return node.InitService(ctx) }
+
+func forceInitService(ctx context.Context, node *callkernel.Node) error {
+	return node.ForceInitService(ctx)
+}
 
 func (f *fleet) callInstances(names []string, timeout time.Duration) error {
 	for _, name := range names {
@@ -73,11 +78,11 @@ func checkErrorContains(err error, expected string) error {
 	return nil
 }
 
-// formSecondDeployment runs init on empty nodes while the caller is down. It returns once the caller has connected to them.
+// formSecondDeployment forces init on empty nodes while the caller is down. It returns once the caller has connected to them.
 func (f *fleet) formSecondDeployment() (original, second []*machine, err error) {
 	killNode(f.caller)
 	original, second = f.replaceWithEmptyNodes()
-	err = f.runOnNode(second[0], initService)
+	err = f.runOnNode(second[0], forceInitService)
 	f.caller.Start()
 	f.Sleep(10 * time.Second)
 	isFenced := func(m *machine) bool { return checkProblem(m, "knows the instance by incarnation") == nil }
@@ -130,7 +135,20 @@ func TestCallerLeavesFencedDeploymentWhenOriginalReturns(t *testing.T) {
 
 // A few fenced instances and a wrong DNS record must not stop a deployment.
 func TestDeploymentWithFewFencedInstancesKeepsServing(t *testing.T) {
-	assert.Empty(t, runSecondDeploymentScript(1, 24, 1, func(f *fleet) error {
+	scenario := Scenario{run: func(s *simulation) error {
+		f, err := newFleet(s, callkernel.Service{Name: "trucks", Instances: 24, Keyed: true, DNS: "trucks:7000"}, 3)
+		if err != nil {
+			return err
+		}
+		for _, m := range f.machines {
+			m.Start()
+		}
+		f.Sleep(time.Second)
+		err = f.runOnNode(f.machines[0], forceInitService)
+		f.caller.Start() // It has missed the first start, and so meets only a few instances.
+		if err := cmp.Or(err, f.waitUntilSettled(f.checkBalanced), f.callInstance("trucks.0", 5*time.Second)); err != nil {
+			return err
+		}
 		original, second, err := f.formSecondDeployment()
 		if err != nil {
 			return err
@@ -138,6 +156,8 @@ func TestDeploymentWithFewFencedInstancesKeepsServing(t *testing.T) {
 		original[0].isInDNS = true
 		original[0].Start()
 		f.Sleep(10 * time.Second)
-		return errors.Join(checkProblem(second[0], "belong to another deployment than"), f.callInstance("trucks.23", 5*time.Second))
-	}))
+		unknown := directory.Rank(f.caller.Name, f.instanceNames[2:])[22]
+		return errors.Join(checkProblem(second[0], "belong to another deployment than"), f.callInstance(unknown, 5*time.Second))
+	}}
+	assert.Empty(t, scenario.runOnce(1, nil).Failure)
 }

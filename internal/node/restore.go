@@ -1,0 +1,170 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/engine"
+	"github.com/gulmarfreight/callkernel/internal/protocol/fencing"
+	"github.com/gulmarfreight/callkernel/internal/replication"
+)
+
+// A restored file creates the group of its instance if there is none (creation.go). It also replaces a group that cannot hold a
+// confirmed commit: one whose members all answer that they have no data, or one whose database was fenced while it was new.
+// Any other group wins, and the file is kept beside its replica.
+
+// classifyDatabaseFiles precedes the opening of the log. It records the restored files among those of instances, and returns the empty ones.
+func (n *Node) classifyDatabaseFiles(instances []string) (empty []string) {
+	for _, name := range instances {
+		switch kind, err := engine.ClassifyFile(n.getDatabasePath(name), name, n.options.Environment); {
+		case err != nil:
+			n.logger.Warn("the database file cannot restore its instance", "instance", name, "error", err)
+		case kind == engine.RestoredFile:
+			n.formation.files.recordFile(name, false)
+		case kind == engine.EmptyFile:
+			empty = append(empty, name)
+		}
+	}
+	return empty
+}
+
+func (n *Node) restoreGroups() {
+	files := &n.formation.files
+	if n.replicas == nil || n.isConverting {
+		return
+	}
+	for _, name := range files.listInstances() {
+		isSetAside, _ := files.findFile(name)
+		isInUse := !isSetAside && n.statuses[name].HasData && n.statuses[name].AppliedIndex > 0
+		if isInUse || isSetAside && n.findConfirmedInstances()[name] {
+			files.forgetFile(name)
+		} else if replaced := n.findReplaceableGroup(name); replaced.ID != 0 && n.findRestorer(name) == n.options.Self.Name {
+			n.restoreGroup(name, replaced)
+		}
+	}
+}
+
+func (n *Node) restoreGroup(name string, replaced replication.GroupIdentity) {
+	n.replicas.RestoreGroup(name, replaced, func() error { return n.formation.files.placeFile(name) })
+}
+
+func (n *Node) hasRestoredFile(name string) bool {
+	_, isFound := n.formation.files.findFile(name)
+	return isFound
+}
+
+// forceRestore continues the instance from this node's restored file without waiting for silent members.
+func (n *Node) forceRestore(ctx context.Context, name string) error {
+	replaced := n.getReplicas().GetGroupIdentity(name)
+	var refusal error
+	err := n.waitUntil(ctx, &n.waiters, func() bool {
+		switch status := n.statuses[name]; {
+		case status.HasData:
+			return true
+		case status.Err != nil:
+			refusal = status.Err
+		case n.isHeldElsewhere(name):
+			refusal = base.Errorf(base.CodeInvalidArgument, "another node has a replica of instance %s, which precedes a restored file", name)
+		case replaced.ID == 0:
+			refusal = base.Errorf(base.CodeInvalidArgument, "instance %s is restored once every node answers or has left the directory or DNS", name)
+		default:
+			n.restoreGroup(name, replaced)
+		}
+		return refusal != nil
+	})
+	return errors.Join(err, refusal)
+}
+
+func (n *Node) isHeldElsewhere(name string) bool {
+	return slices.ContainsFunc(n.members.listResponding(), func(m *member) bool { return slices.Contains(m.report.Held, name) })
+}
+
+// findRestorer returns the first node by name that has a restored file of the instance, or "".
+func (n *Node) findRestorer(name string) (restorer string) {
+	if n.hasRestoredFile(name) {
+		restorer = n.options.Self.Name
+	}
+	for _, m := range n.members.listResponding() {
+		if slices.Contains(m.report.RestoredFiles, name) && (restorer == "" || m.report.Node < restorer) {
+			return m.report.Node
+		}
+	}
+	return restorer
+}
+
+// findReplaceableGroup returns the zero value unless a restored file may replace the group of the instance.
+func (n *Node) findReplaceableGroup(name string) replication.GroupIdentity {
+	status := n.statuses[name]
+	if n.leadsFencedNewDatabase(name) {
+		return n.replicas.GetGroupIdentity(name)
+	}
+	for _, m := range n.members.listResponding() {
+		if fenced, isFound := m.report.FencedNew[name]; isFound && fenced.Term >= status.Term {
+			return fenced
+		}
+	}
+	hasHeardAll := len(n.listAwaitedNodes()) == 0
+	if n.getService().Instances > 0 {
+		hasHeardAll = n.members.hasHeardAllNodes() && n.isUnanimous()
+	}
+	canCreate := status.IsForming || len(status.Members) == 0 || len(status.Members) == 1 && status.IsVoter && status.Term == 0
+	if status.HasData || n.isHeldElsewhere(name) || !hasHeardAll || len(n.listSilentMembers(&status)) > 0 || canCreate {
+		return replication.GroupIdentity{}
+	}
+	return n.replicas.GetGroupIdentity(name)
+}
+
+func (n *Node) listSilentMembers(status *replication.Status) (silent []string) {
+	for _, m := range status.Members {
+		if m.Node != n.options.Self.Name && !n.members.isResponding(n.members.byName[m.Node]) {
+			silent = append(silent, m.Node)
+		}
+	}
+	return silent
+}
+
+// leadsFencedNewDatabase reports whether this node has found, in its present term as leader, that a peer has fenced the database
+// before any had confirmed it. Only a recovery on this node, or a later term, can change that.
+func (n *Node) leadsFencedNewDatabase(name string) bool {
+	known, status := n.instances[name], n.statuses[name]
+	return known != nil && status.IsLeader && status.HasQuorum && known.fenceTerm == status.Term && errors.Is(known.problem, fencing.ErrNewDatabase)
+}
+
+// listFencedNewGroups returns report.FencedNew.
+func (n *Node) listFencedNewGroups() map[string]replication.GroupIdentity {
+	groups := map[string]replication.GroupIdentity{}
+	for name, known := range n.instances {
+		if known.fenceTerm != 0 && n.leadsFencedNewDatabase(name) {
+			groups[name] = n.replicas.GetGroupIdentity(name)
+		}
+	}
+	return groups
+}
+
+// mustExamineFence reports whether a restored file waits for this node, as the leader, to open a database that may be fenced.
+func (n *Node) mustExamineFence(known *instance) bool {
+	status := n.statuses[known.name]
+	return known.engine == nil && (known.problem == nil || known.wasFenced()) && status.IsLeader && status.HasData &&
+		known.fenceTerm != status.Term && n.findRestorer(known.name) != ""
+}
+
+// isRestorePending reports whether a restored file may be about to replace the database that this node leads.
+func (n *Node) isRestorePending(known *instance) bool {
+	isOpening := known.engine != nil && known.phase == phaseLoading
+	return n.findRestorer(known.name) != "" &&
+		(isOpening || !n.statuses[known.name].HasData || n.mustExamineFence(known) || n.leadsFencedNewDatabase(known.name))
+}
+
+// explainUnusedFiles names a restored file that has made way for the copy of a group, or returns "".
+func (n *Node) explainUnusedFiles() string {
+	for _, name := range n.formation.files.listInstances() {
+		if isSetAside, _ := n.formation.files.findFile(name); isSetAside {
+			return fmt.Sprintf("The restored file of instance %s is not in use, because other nodes have a database of it. It is kept as %s. "+
+				"To use it instead, stop all nodes, move every file of the instance away, and restore it again.", name, n.getDatabasePath(name)+unusedSuffix)
+		}
+	}
+	return ""
+}

@@ -1,0 +1,101 @@
+package node
+
+import (
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/gulmarfreight/callkernel/internal/replication"
+)
+
+// unusedSuffix follows the name of a restored file that has made way for the copy of an existing group.
+const unusedSuffix = ".unused"
+
+// restoredFiles is the node's replication.Storage. It keeps replication from overwriting or deleting a file that an operator has restored.
+type restoredFiles struct {
+	replication.Storage
+	node *Node
+
+	// mutex is taken last, and is not held during I/O. Replication runs one operation of an instance at a time.
+	mutex sync.Mutex
+	// isSetAside has an entry for each restored file that may still be needed, which is true once it has unusedSuffix.
+	isSetAside map[string]bool
+}
+
+func (f *restoredFiles) listInstances() []string {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return slices.Sorted(maps.Keys(f.isSetAside))
+}
+
+func (f *restoredFiles) findFile(instance string) (isSetAside, isFound bool) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	isSetAside, isFound = f.isSetAside[instance]
+	return isSetAside, isFound
+}
+
+func (f *restoredFiles) recordFile(instance string, isSetAside bool) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.isSetAside == nil {
+		f.isSetAside = map[string]bool{}
+	}
+	f.isSetAside[instance] = isSetAside
+}
+
+func (f *restoredFiles) forgetFile(instance string) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	delete(f.isSetAside, instance)
+}
+
+// CreateSnapshot implements replication.Storage.
+func (f *restoredFiles) CreateSnapshot(instance string) (replication.SnapshotWriter, error) {
+	if err := f.setFileAside(instance); err != nil {
+		return nil, err
+	}
+	return f.Storage.CreateSnapshot(instance)
+}
+
+// Remove implements replication.Storage.
+func (f *restoredFiles) Remove(instance string) error {
+	if err := f.setFileAside(instance); err != nil {
+		return err
+	}
+	return f.Storage.Remove(instance)
+}
+
+func (f *restoredFiles) setFileAside(instance string) error {
+	if isSetAside, isFound := f.findFile(instance); isSetAside || !isFound {
+		return nil
+	}
+	path := f.node.getDatabasePath(instance)
+	if err := f.renameDatabase(path, path+unusedSuffix); err != nil {
+		return err
+	}
+	f.recordFile(instance, true)
+	f.node.logger.Warn("the restored file is set aside, because other nodes have the instance", "instance", instance, "path", path+unusedSuffix)
+	return nil
+}
+
+// placeFile undoes setFileAside. It deletes the replica that has taken the file's place.
+func (f *restoredFiles) placeFile(instance string) error {
+	if isSetAside, _ := f.findFile(instance); !isSetAside {
+		return nil
+	}
+	path := f.node.getDatabasePath(instance)
+	if err := f.Storage.Remove(instance); err != nil {
+		return err
+	}
+	if err := f.renameDatabase(path+unusedSuffix, path); err != nil {
+		return err
+	}
+	f.recordFile(instance, false)
+	return nil
+}
+
+// renameDatabase moves only the main file. engine.ClassifyFile has merged any WAL into it.
+func (f *restoredFiles) renameDatabase(oldPath, newPath string) error {
+	return addStorageCode(f.node.options.Environment.FileSystem.Rename(oldPath, newPath))
+}

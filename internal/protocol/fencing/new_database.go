@@ -1,0 +1,42 @@
+package fencing
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/gulmarfreight/callkernel/internal/directory"
+)
+
+// A new database may stand in for one that is lost or not mounted, and only a peer that has met that one can tell. So it waits for
+// the answers of Limits.WitnessCount instances of each other service, or of its own service if there is no other. These confirmers
+// store its incarnation. They come from the first WitnessCount+1 of their service in the ranking, so one instance of a larger service may
+// be down, and an empty successor still asks most of the same ones. No timeout replaces an answer.
+
+func (g *Guard) chooseConfirmers(snapshot *directory.Snapshot) {
+	hasOtherService := len(snapshot.ListNames()) > len(snapshot.ListServiceNames(g.Self.Service))
+	g.directory, g.confirmers = snapshot, map[string][]string{}
+	for _, name := range g.ranking {
+		peer, _ := snapshot.GetInstance(name)
+		if len(g.confirmers[peer.Service]) <= g.Limits.WitnessCount && (peer.Service != g.Self.Service || !hasOtherService) {
+			g.confirmers[peer.Service] = append(g.confirmers[peer.Service], name)
+		}
+	}
+}
+
+func (g *Guard) listConfirmers() []string {
+	return slices.Sorted(slices.Values(slices.Concat(slices.Collect(maps.Values(g.confirmers))...)))
+}
+
+// DeclareFirstStart reports that an operator knows the silent confirmers to have no objection. One that answers still fences the database.
+func (g *Guard) DeclareFirstStart() { g.isFirstStart = true }
+
+// needsConfirmation reports whether a new database waits for the peer name.
+func (g *Guard) needsConfirmation(name string) bool {
+	if g.Meta.Confirmed || g.isFirstStart {
+		return false
+	}
+	peer, _ := g.directory.GetInstance(name)
+	candidates := g.confirmers[peer.Service]
+	silent := slices.DeleteFunc(slices.Clone(candidates), func(name string) bool { return g.HasConfirmed(name) || g.getPeer(name).isRetired.Get() })
+	return len(candidates)-len(silent) < g.Limits.WitnessCount && slices.Contains(silent, name)
+}
