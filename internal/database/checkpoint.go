@@ -30,11 +30,12 @@ var ErrCheckpoint = errors.New("checkpoint")
 // themselves. So the writer waits briefly for short readers, and if the WAL still grows, new Views
 // wait for the running ones. A reader that outlasts both lets the WAL grow until it ends.
 type checkpointer struct {
-	files     fileSet
-	isReplica bool
-	conn      *connection
-	readers   *readerPool
-	expected  pagefile.ExpectedChecksums
+	files fileSet
+	// replica is nil for a single copy.
+	replica *Replica
+	conn    *connection
+	readers *readerPool
+	layer   *pagefile.WriteLayer
 	// copier is nil until the first large commit, and hasLargeCommit is set until the WAL restarts.
 	copier                       *walCopier
 	canUseCopier, hasLargeCommit bool
@@ -69,7 +70,7 @@ func (c *checkpointer) getLimitBytes(pageBytes int64) int64 {
 
 // rewriteWAL only takes the write lock of a replica, whose log makes it durable.
 func (c *checkpointer) rewriteWAL() error {
-	if c.isReplica {
+	if c.replica != nil {
 		return c.conn.exec("BEGIN IMMEDIATE; ROLLBACK")
 	}
 	return c.files.rewriteWAL(c.conn)
@@ -132,7 +133,7 @@ func (c *checkpointer) maintain() error {
 // startCopy reports false if the writer has to make the checkpoint, which then meets any lasting error itself.
 func (c *checkpointer) startCopy() bool {
 	if c.copier == nil {
-		c.copier, _ = openWALCopier(c.files, c.expected)
+		c.copier, _ = openWALCopier(c.files, c.layer.Expected)
 	}
 	if c.copier == nil || !c.conn.HasRetained(sqlite.CheckpointLock) {
 		return false
@@ -179,6 +180,9 @@ func (c *checkpointer) checkpoint() error {
 	if sqlite.GetClass(err) == sqlite.ClassBusy && copiedFrames != c.copiedFrames {
 		copiedFrames, err = c.copyFrames(mode, readerWaitTimeout)
 	}
+	if sqlite.GetClass(err) == sqlite.ClassFull && c.trimWAL() == nil {
+		copiedFrames, err = c.copyFrames(mode, 0)
+	}
 	// An attempt costs time in proportion to the WAL's length, so the interval grows with it.
 	c.dueFrames = max(c.thresholdFrames, c.walFrames+c.walFrames/8+1)
 	switch class := sqlite.GetClass(err); {
@@ -191,7 +195,21 @@ func (c *checkpointer) checkpoint() error {
 		c.conn.ResetCheckpointProgress()
 		return fmt.Errorf("%w: %w", ErrCheckpoint, err)
 	}
+	if err != nil && mode == sqlite.TruncateWAL && c.replica != nil {
+		c.replica.noteBlockedCheckpoint()
+	}
 	return nil
+}
+
+// trimWAL frees the space of rolled-back frames, which a checkpoint may need.
+func (c *checkpointer) trimWAL() error { return c.conn.trimWAL(c.layer.TrimWAL) }
+
+// trimWAL calls trim with the number of committed frames, while it holds the write lock.
+func (c *connection) trimWAL(trim func(frameCount int) error) error {
+	if err := c.exec("BEGIN IMMEDIATE"); err != nil {
+		return err
+	}
+	return errors.Join(trim(c.CountWALFrames()), c.rollback())
 }
 
 func (c *checkpointer) copyFrames(mode sqlite.CheckpointMode, timeout time.Duration) (copiedFrames int, err error) {

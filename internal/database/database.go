@@ -88,6 +88,7 @@ type DB struct {
 // Open opens or creates the database. Without a Replica, everything that it can read on return is on disk.
 func Open(options Options) (*DB, error) {
 	if options.Replica != nil {
+		defer options.Replica.beginOperation().endOperation()
 		return openFiles(options.Replica.files, options)
 	}
 	files, err := newFileSet(options.Path, options.Environment)
@@ -127,7 +128,7 @@ func openFiles(files fileSet, options Options) (*DB, error) {
 	} else if err := files.prepare(); err != nil {
 		return nil, describeOpenError(files.path, err)
 	}
-	db.layer.FailsOnFullDisk, db.checkpointer.expected = options.FailsOnFullDisk, db.layer.Expected
+	db.layer.FailsOnFullDisk, db.checkpointer.layer = options.FailsOnFullDisk, &db.layer
 	if err := db.openWriter(files, cmp.Or(options.CacheBytes, defaults.CacheBytes)); err != nil {
 		db.fatalErr = describeOpenError(files.path, err)
 		_ = db.Close() // The error of openWriter is the cause.
@@ -150,7 +151,7 @@ func (db *DB) openWriter(files fileSet, cacheBytes int) (err error) {
 	if db.writer, err = files.connect(sqlite.ReadWrite, &db.layer, retainedLocks); err != nil {
 		return err
 	}
-	db.checkpointer.files, db.checkpointer.conn, db.checkpointer.isReplica = files, db.writer, db.replica != nil
+	db.checkpointer.files, db.checkpointer.conn, db.checkpointer.replica = files, db.writer, db.replica
 	db.writer.SetCommitCallback(db.recordCommit)
 	if err := db.writer.exec(durabilitySettings + "; PRAGMA foreign_keys = ON"); err != nil {
 		return err
@@ -196,6 +197,7 @@ func (db *DB) recordCommit(walFrames int) {
 // Close rolls back an open transaction and releases the files. A running View keeps its snapshot, or on a Replica
 // or a VFS fails at its next read from a file.
 func (db *DB) Close() error {
+	defer db.replica.beginOperation().endOperation()
 	if db.isClosed {
 		return nil
 	}
@@ -233,6 +235,7 @@ func (db *DB) closeWriter() error {
 
 // View runs fn on a read-only snapshot of the committed state.
 func (db *DB) View(ctx context.Context, fn func(*Tx) error) error {
+	defer db.replica.beginOperation().endOperation()
 	if err := ctx.Err(); err != nil {
 		return err
 	}

@@ -49,6 +49,7 @@ func readColumn[T any](row Row, index int, read func(*sqlite.Statement, int) T) 
 
 // Query implements Querier on the writer, so it sees uncommitted changes. It begins no transaction.
 func (db *DB) Query(query string, scan func(Row) error, args ...any) error {
+	defer db.replica.beginOperation().endOperation()
 	if db.function != nil {
 		return db.function.Query(query, scan, args...)
 	}

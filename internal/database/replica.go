@@ -6,6 +6,7 @@ import (
 	"io"
 	"math"
 	"sync"
+	"sync/atomic"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/database/pagefile"
@@ -62,6 +63,7 @@ func GetEmptyChecksum() uint64 { return pagefile.GetEmptyChecksum() }
 // Invariants:
 //   - Each byte of the file, on disk and in the cache, has its value at the position that Sync last returned, or at a
 //     later committed one. Entries hold absolute values, so replaying the log from there repairs any torn page.
+//     After a blocked checkpoint, that applies to the file together with its WAL.
 //   - The same holds for every valid frame of the WAL, so any program may checkpoint the WAL after a crash.
 //   - Once the position has reached uncertainUntil, the file and the WAL hold exactly that position.
 //
@@ -73,15 +75,18 @@ type Replica struct {
 	file     *pagefile.ReplicaFile
 	presence base.FilePresence
 	// walSyncs is shared with the WAL of the DB to which the file is lent.
-	walSyncs base.SyncTracker
+	walSyncs       base.SyncTracker
+	operationCount atomic.Int32
 
 	// uncertainUntil is the highest index whose bytes the file may already hold. It is unknown after a crash.
 	uncertainUntil uint64
 	invalidPages   pagefile.InvalidPages
 	// needsWALMerge says that a WAL may hold commits up to position.
 	needsWALMerge bool
-	// walPages is the content of that WAL, or nil if that is unknown.
-	walPages pagefile.WALPages
+	// abandonedChecksum is the result of Capture.GetAbandonedChecksum, until the file changes.
+	abandonedChecksum uint64
+	// skippedCommit is set by skipAbandonedCommit, until the other program's changes are committed.
+	skippedCommit *pagefile.Batch
 	// slices is nil except between the slices of a commit.
 	slices *sliceApplication
 
@@ -98,6 +103,11 @@ type Replica struct {
 	foreignChecksum uint64
 	// db is the DB to which the file is lent, or nil.
 	db *DB
+	// capture describes the WAL from lendFile until that WAL is merged, and is otherwise nil.
+	capture *pagefile.Capture
+	// isCheckpointBlocked says that a reader or a full disk has kept written behind. Sync and OpenSnapshot then use the WAL too,
+	// so that the log stays bounded.
+	isCheckpointBlocked bool
 	// err is the failure after which the file's state is unknown.
 	err error
 }
@@ -124,7 +134,7 @@ func (r *Replica) Apply(entries []Entry) error {
 	r.endSlices()
 	position := r.GetPosition()
 	batch := pagefile.Batch{Checksum: position.Checksum}
-	for _, entry := range entries {
+	for index, entry := range entries {
 		if entry.Index <= position.Index {
 			return base.Errorf(base.CodeInvalidArgument, "entry %d does not follow index %d", entry.Index, position.Index)
 		}
@@ -136,11 +146,33 @@ func (r *Replica) Apply(entries []Entry) error {
 			return wrapError(base.GetCode(err), "entry %d for %q: %w", entry.Index, r.files.path, err)
 		}
 		if isFirst && r.foreignChecksum != 0 && r.foreignChecksum != batch.Checksum {
-			return r.newForeignWriteError()
+			return r.skipAbandonedCommit(&batch, entry.Index, entries[index+1:])
 		}
 	}
 	position.Checksum = batch.Checksum
 	return r.classifyError(r.applyBatch(&batch, position))
+}
+
+// skipAbandonedCommit handles a commit that cannot be applied over another program's changes. If this replica had proposed it and
+// closed without its outcome, nobody has seen its effect: any other leader commits again before it answers. The other program's
+// changes then undo it. Otherwise no replica could continue after that program has written to all of them.
+func (r *Replica) skipAbandonedCommit(commit *pagefile.Batch, index uint64, laterEntries []Entry) error {
+	switch abandonedChecksum, err := r.file.LoadAbandonedChecksum(); {
+	case err != nil:
+		return r.classifyError(err)
+	case abandonedChecksum != commit.Checksum:
+		return r.newForeignWriteError()
+	}
+	r.skippedCommit = commit
+	r.update(func() { r.position = Position{Index: index, Checksum: commit.Checksum} })
+	return r.Apply(laterEntries)
+}
+
+// advanceWrittenLocked records that the file alone holds the position.
+func (r *Replica) advanceWrittenLocked() {
+	if r.skippedCommit == nil {
+		r.written = r.position
+	}
 }
 
 func (r *Replica) newForeignWriteError() error {
@@ -165,7 +197,10 @@ func (r *Replica) applyBatch(batch *pagefile.Batch, position Position) error {
 }
 
 func (r *Replica) advancePosition(position Position) error {
-	r.update(func() { r.position, r.written = position, position })
+	r.update(func() {
+		r.position = position
+		r.advanceWrittenLocked()
+	})
 	if position.Index < r.uncertainUntil {
 		return nil
 	}
@@ -188,6 +223,7 @@ func (r *Replica) writeBatch(batch *pagefile.Batch, invalidPages pagefile.Invali
 		}
 		r.update(func() { r.foreignChecksum = 0 })
 	}
+	r.skippedCommit, r.abandonedChecksum = nil, 0
 	return r.file.Apply(batch, invalidPages)
 }
 
@@ -261,10 +297,11 @@ func (r *Replica) finishRecovery() error {
 }
 
 // Sync returns the position from which a replay of the log restores the replica after a power loss. While a DB is
-// open, that advances only with its checkpoints. After any error but ErrReplicaBusy the replica must be opened again.
+// open, that advances only with its checkpoints, unless those are blocked. After any error but ErrReplicaBusy the replica must be
+// opened again.
 func (r *Replica) Sync() (Position, error) {
 	r.mutex.Lock()
-	position, isForeign, err := r.written, r.foreignChecksum != 0, r.err
+	position, isForeign, needsWAL, err := r.getStoredPositionLocked(), r.foreignChecksum != 0, r.isCheckpointBlocked, r.err
 	r.mutex.Unlock()
 	if err != nil || isForeign {
 		return position, err
@@ -272,14 +309,34 @@ func (r *Replica) Sync() (Position, error) {
 	if err := cmp.Or(r.presence.CheckFiles(), r.writeLabel()); err != nil {
 		return Position{}, r.classifyError(err)
 	}
-	// The disk must not keep frames from before position, which a recovery would copy over later pages.
-	if err := r.files.useFile(walSuffix, r.walSyncs.SyncFile); err != nil {
+	if err := r.syncWAL(needsWAL); err != nil {
 		return Position{}, r.classifyError(r.newSyncError(err))
 	}
 	if err := r.syncFile(); err != nil {
 		return Position{}, r.classifyError(err)
 	}
 	return position, nil
+}
+
+// syncWAL is necessary even if the file has every commit: a recovery would copy earlier frames over later pages.
+func (r *Replica) syncWAL(isNeeded bool) error {
+	syncContent := func() error { return r.files.useFile(walSuffix, r.walSyncs.SyncFile) }
+	if !isNeeded {
+		return syncContent()
+	}
+	return r.file.SyncWAL(func() error { return errors.Join(syncContent(), r.files.syncDirectory()) })
+}
+
+// getStoredPositionLocked returns the position of Sync and OpenSnapshot.
+func (r *Replica) getStoredPositionLocked() Position {
+	if r.isCheckpointBlocked {
+		return r.position
+	}
+	return r.written
+}
+
+func (r *Replica) noteBlockedCheckpoint() {
+	r.update(func() { r.isCheckpointBlocked = r.capture != nil })
 }
 
 // syncFile returns ErrReplicaBusy while a large checkpoint syncs.
@@ -317,7 +374,7 @@ func (r *Replica) writeLabel() error {
 func (r *Replica) GetFileIndex() uint64 {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return r.written.Index
+	return r.getStoredPositionLocked().Index
 }
 
 // RequestCheckpoint makes an open DB advance the position of Sync and OpenSnapshot to its latest commit soon.
@@ -330,8 +387,22 @@ func (r *Replica) RequestCheckpoint() {
 	}
 }
 
-// IsWriterSyncing reports whether a large transaction or checkpoint of the open DB waits for the disk.
-func (r *Replica) IsWriterSyncing() bool { return r.file.IsWriterSyncing() }
+// IsInUse reports whether an operation of the DB is running, which may be waiting for the disk.
+func (r *Replica) IsInUse() bool { return r.operationCount.Load() > 0 }
+
+// beginOperation makes IsInUse true until endOperation. It returns r, which may be nil.
+func (r *Replica) beginOperation() *Replica {
+	if r != nil {
+		r.operationCount.Add(1)
+	}
+	return r
+}
+
+func (r *Replica) endOperation() {
+	if r != nil {
+		r.operationCount.Add(-1)
+	}
+}
 
 // VerifyNext checks about maxBytes of the file, and reports isDone after each complete pass. It makes no progress
 // during recovery or between the parts of a checkpoint.

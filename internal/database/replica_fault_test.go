@@ -333,6 +333,23 @@ func (g *simulatedGroup) commitDuringView() {
 	}))
 }
 
+// syncDuringView makes commits durable in the WAL alone, and sends a snapshot that needs them.
+func (g *simulatedGroup) syncDuringView() {
+	leader := g.members[0]
+	require.NoError(g.t, g.db.View(g.t.Context(), func(*Tx) error {
+		require.NoError(g.t, errors.Join(g.commit(), g.commit()))
+		leader.replica.RequestCheckpoint()
+		require.NoError(g.t, errors.Join(g.db.Maintain(), g.sync(leader)))
+		require.Len(g.t, g.log, int(leader.options.Durable.Index))
+		if g.random.IntN(2) == 0 {
+			g.sendSnapshot()
+			require.GreaterOrEqual(g.t, g.members[1].options.Durable.Index, leader.options.Durable.Index)
+			g.catchUp(g.members[1].replica)
+		}
+		return nil
+	}))
+}
+
 func (g *simulatedGroup) runStep() {
 	member := g.members[g.random.IntN(2)]
 	switch step := g.random.IntN(100); {
@@ -364,19 +381,36 @@ func (g *simulatedGroup) runStep() {
 }
 
 func TestReplicasMatchLogUnderRandomFaults(t *testing.T) {
+	runSimulatedGroups(t, 100, (*simulatedGroup).runStep)
+}
+
+func TestLongViewDelaysNeitherSyncNorSnapshot(t *testing.T) {
+	runSimulatedGroups(t, 8, func(g *simulatedGroup) {
+		g.syncDuringView()
+		for range g.random.IntN(4) {
+			require.NoError(g.t, g.commit())
+		}
+		g.runWithFault(g.members[0])
+	}, 696, 3778) // These lose power after a restart of the WAL, and with a file that SQLite refuses.
+}
+
+func runSimulatedGroups(t *testing.T, stepCount int, runStep func(*simulatedGroup), seeds ...uint64) {
 	seedCount, err := strconv.Atoi(os.Getenv("CALLKERNEL_REPLICA_SEEDS"))
 	if err != nil {
 		seedCount = 30
 	}
 	for seed := range uint64(seedCount) {
+		seeds = append(seeds, seed)
+	}
+	for _, seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			w := world.New(world.Options{Seed: seed})
 			g := &simulatedGroup{t: t, world: w, random: w.Random()}
 			require.NoError(t, w.Run(func() {
 				g.start()
-				for range 100 {
-					g.runStep()
+				for range stepCount {
+					runStep(g)
 				}
 				g.swapRoles()
 				require.NoError(t, errors.Join(g.db.Close(), g.members[0].replica.Close(), g.members[1].replica.Close()))

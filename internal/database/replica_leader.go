@@ -59,18 +59,18 @@ func (r *Replica) lendFile(db *DB, sliceBytes int, hook CommitHook) (*pagefile.C
 		}
 	}
 	capture, err := pagefile.NewCapture(r.file, r.position, hook, sliceBytes, func(position Position) {
-		r.update(func() { r.written = position })
+		r.update(func() { r.written, r.isCheckpointBlocked = position, false })
 	})
 	if err != nil {
 		return nil, r.classifyError(err)
 	}
-	r.update(func() { r.db = db })
+	r.update(func() { r.db, r.capture = db, capture })
 	return capture, nil
 }
 
 // commitForeignChanges replicates what another program has written to the closed file, such as a migration.
 func (r *Replica) commitForeignChanges(hook CommitHook, sliceBytes int) error {
-	changes, err := pagefile.BuildForeignChanges(r.file, r.position.Checksum)
+	changes, err := pagefile.BuildForeignChanges(r.file, r.position.Checksum, r.skippedCommit)
 	if err != nil {
 		return r.classifyError(err)
 	}
@@ -103,10 +103,8 @@ func (r *Replica) returnFile(capture *pagefile.Capture, failure error) {
 	if index, ok := capture.GetUnfinishedIndex(); ok {
 		r.uncertainUntil = index // The WAL may hold that commit.
 		r.file.MarkUnverified()
-	} else {
-		r.walPages = capture.GetWALPages()
 	}
-	r.needsWALMerge = true
+	r.needsWALMerge, r.abandonedChecksum = true, capture.GetAbandonedChecksum()
 	r.update(func() {
 		r.db = nil
 		if code := base.GetCode(failure); code == base.CodeCorrupt || code == base.CodeStorageFailed {

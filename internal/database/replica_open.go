@@ -191,16 +191,19 @@ func (r *Replica) mergeWAL() error {
 	walBytes, err := r.files.getFileSize(walSuffix)
 	journalBytes, journalErr := r.files.getFileSize(journalSuffix)
 	if err = errors.Join(err, journalErr); err == nil && max(walBytes, journalBytes) >= 0 {
-		if r.file.RestartVerification(); r.walPages == nil && max(walBytes, journalBytes) > 0 {
+		if r.file.RestartVerification(); r.capture == nil && max(walBytes, journalBytes) > 0 {
 			r.file.MarkUnverified()
 		}
-		err = r.files.runWithoutLayer(truncateWAL)
+		err = r.files.runWithoutLayer(r.truncateWAL)
 	}
 	switch sqlite.GetClass(err) {
 	case sqlite.ClassBusy:
+		r.noteBlockedCheckpoint()
 		return ErrReplicaBusy
 	case sqlite.ClassCorrupt: // After a power loss, SQLite can refuse files that the log will repair.
-		err = r.files.removeFiles(walSuffix, indexSuffix)
+		if err = r.files.useFile(walSuffix, r.file.MergeWAL); err == nil {
+			err = r.files.removeFiles(walSuffix, indexSuffix)
+		}
 	default:
 	}
 	if err != nil {
@@ -212,26 +215,38 @@ func (r *Replica) mergeWAL() error {
 	if err := r.files.syncDirectory(); err != nil {
 		return err
 	}
-	if err := r.file.CheckMergedPages(r.walPages); err != nil {
+	if err := r.capture.CheckMergedPages(); err != nil {
 		return err
 	}
-	r.needsWALMerge, r.walPages = false, nil
-	r.update(func() { r.written = r.position })
+	r.needsWALMerge = false
+	r.update(func() {
+		r.capture, r.isCheckpointBlocked = nil, false
+		r.advanceWrittenLocked()
+	})
 	return nil
 }
 
-func truncateWAL(conn *connection) error {
+func (r *Replica) truncateWAL(conn *connection) error {
 	conn.SetBusyTimeout(readerWaitTimeout)
 	// The read opens the WAL even if it then finds page 1 torn.
 	if err := conn.exec("PRAGMA schema_version"); err != nil && sqlite.GetClass(err) != sqlite.ClassCorrupt {
 		return err
 	}
 	conn.ResetCheckpointProgress()
-	if _, err := conn.Checkpoint(sqlite.TruncateWAL); err != nil {
+	_, err := conn.Checkpoint(sqlite.TruncateWAL)
+	if sqlite.GetClass(err) == sqlite.ClassFull && conn.trimWAL(r.trimWAL) == nil {
+		conn.ResetCheckpointProgress()
+		_, err = conn.Checkpoint(sqlite.TruncateWAL)
+	}
+	if err != nil {
 		return err
 	}
 	conn.InvalidateWALIndex()
 	return nil
+}
+
+func (r *Replica) trimWAL(frameCount int) error {
+	return r.files.useFile(walSuffix, func(wal base.File) error { return pagefile.TrimWAL(wal, frameCount, r.file.GetPageBytes()) })
 }
 
 // Close marks the file as clean if it holds exactly its position. Any DB on it must be closed first.
@@ -251,6 +266,11 @@ func (r *Replica) Close() error {
 func (r *Replica) markClean() error {
 	if err := r.prepareWrite(); err != nil {
 		return err
+	}
+	if r.abandonedChecksum != 0 {
+		if err := r.file.StoreAbandonedChecksum(r.abandonedChecksum); err != nil {
+			return err
+		}
 	}
 	position, err := r.Sync()
 	if err != nil {

@@ -343,3 +343,19 @@ func TestOverlappingLargeUpdatesKeepReplicaChecksum(t *testing.T) {
 	require.NoError(t, err)
 	require.True(t, isDone)
 }
+
+func TestReplicaIsInUseDuringEveryWriteOfItsLeader(t *testing.T) {
+	leader, writeCount := &testLeader{}, 0
+	leader.options.Environment.FileHooks.BeforeWrite = func(string, int64, int) error {
+		if leader.DB != nil && !leader.isClosed {
+			writeCount++
+			require.True(t, leader.replica.IsInUse())
+		}
+		return nil
+	}
+	commitStatement(t, leader.open(t).DB, insertAmount)
+	leader.replica.RequestCheckpoint()
+	require.NoError(t, leader.Maintain())
+	require.Positive(t, writeCount)
+	require.False(t, leader.replica.IsInUse())
+}

@@ -1,6 +1,7 @@
 package database
 
 import (
+	"bytes"
 	"errors"
 	"io"
 	"io/fs"
@@ -20,29 +21,53 @@ const (
 // fails with CodeCorrupt, so that it does not replace a good copy.
 func (r *Replica) OpenSnapshot() (position Position, content *io.SectionReader, err error) {
 	r.mutex.Lock()
-	position, isForeign, isLent, err := r.written, r.foreignChecksum != 0, r.db != nil, r.err
-	r.mutex.Unlock()
-	if err == nil && isForeign {
-		err = ErrReplicaBusy
+	position, err = r.getStoredPositionLocked(), r.err
+	reader := snapshotReader{replica: r, isLent: r.db != nil}
+	if r.isCheckpointBlocked {
+		reader.capture = r.capture
 	}
+	r.mutex.Unlock()
 	if err != nil {
 		return Position{}, nil, err
 	}
-	size, err := r.file.GetWholePagesSize()
-	return position, io.NewSectionReader(snapshotReader{r.file, isLent}, 0, size), r.classifyError(err)
+	size, err := reader.getSize()
+	return position, io.NewSectionReader(reader, 0, size), r.classifyError(err)
 }
 
 // snapshotReader stays readable if the file shrinks.
 type snapshotReader struct {
-	file   *pagefile.ReplicaFile
-	isLent bool
+	replica *Replica
+	isLent  bool
+	// capture is nil unless the snapshot includes the WAL.
+	capture *pagefile.Capture
+}
+
+func (r snapshotReader) getSize() (int64, error) {
+	if r.capture != nil {
+		return r.capture.GetSize(), nil
+	}
+	return r.replica.file.GetWholePagesSize()
 }
 
 func (r snapshotReader) ReadAt(pages []byte, offset int64) (int, error) {
-	if err := r.file.ReadPages(pages, offset, r.isLent); err != nil {
+	if err := r.readPages(pages, offset); err != nil {
 		return 0, classifyError(err)
 	}
 	return len(pages), nil
+}
+
+func (r snapshotReader) readPages(pages []byte, offset int64) error {
+	if r.capture == nil {
+		return r.replica.file.ReadPages(pages, offset, r.isLent)
+	}
+	wal, err := r.replica.files.openWAL()
+	if errors.Is(err, fs.ErrNotExist) { // It has just been merged.
+		return r.capture.ReadPages(bytes.NewReader(nil), pages, offset)
+	}
+	if err != nil {
+		return err
+	}
+	return errors.Join(r.capture.ReadPages(wal, pages, offset), wal.Close())
 }
 
 // SnapshotWriter receives the content from another replica's OpenSnapshot in a file beside the database. Install or
@@ -151,7 +176,12 @@ func (w *SnapshotWriter) replaceDatabase(size int64) error {
 	if err != nil {
 		return err
 	}
-	if err := file.WriteLabel(unverifiedLabel); err != nil {
+	// With the sender's label, this replica awaits the commit of another program's changes as the sender does.
+	hasForeignChanges, err := pagefile.HasForeignChanges(file)
+	if err == nil && !hasForeignChanges {
+		err = file.WriteLabel(unverifiedLabel)
+	}
+	if err != nil {
 		return err
 	}
 	for _, step := range []func() error{

@@ -22,6 +22,7 @@ const (
 // RunFunction they are discarded with the function. Each of args is an int64, string, []byte or
 // nil; a nil slice is NULL.
 func (db *DB) Exec(query string, args ...any) error {
+	defer db.replica.beginOperation().endOperation()
 	if tx := db.function; tx != nil {
 		tx.mutex.Lock()
 		defer tx.mutex.Unlock()
@@ -44,6 +45,7 @@ func (db *DB) Err() error { return db.err }
 // CodeTransactionAborted it is certainly not committed; after CodeSyncFailed only the next Open can
 // tell. Rollback must follow a failure.
 func (db *DB) Commit() error {
+	defer db.replica.beginOperation().endOperation()
 	if db.err != nil || !db.inTransaction {
 		return db.err
 	}
@@ -91,16 +93,21 @@ func (db *DB) GetCommitBytes() int64 { return db.layer.GetCommitBytes() }
 
 // Rollback discards the transaction, if there is one, and clears Err.
 func (db *DB) Rollback() error {
+	defer db.replica.beginOperation().endOperation()
 	if db.isClosed {
 		return nil
 	}
-	wasInTransaction := db.inTransaction
+	wasInTransaction, wasDiskFull := db.inTransaction, base.GetCode(db.err) == base.CodeDiskFull
 	db.err, db.inTransaction, db.isolation = nil, false, isolationNone
 	if err := db.writer.rollback(); err != nil || !wasInTransaction {
 		return db.recordFailure(err)
 	}
-	if db.layer.GetTransactionBytes() > db.checkpointer.getLimitBytes(db.pageBytes) {
-		db.checkpointer.requestTruncation() // The discarded frames may have filled the disk.
+	isLarge := db.layer.GetTransactionBytes() > db.checkpointer.getLimitBytes(db.pageBytes)
+	if (isLarge || wasDiskFull) && db.fatalErr == nil {
+		_ = db.checkpointer.trimWAL() // A checkpoint that lacks the space repeats it.
+	}
+	if isLarge {
+		db.checkpointer.requestTruncation()
 	}
 	return nil
 }
@@ -109,6 +116,7 @@ func (db *DB) Rollback() error {
 // which therefore never wait for it. Any error is fatal; a reader or a full disk only postpones the
 // checkpoint.
 func (db *DB) Maintain() error {
+	defer db.replica.beginOperation().endOperation()
 	db.checkpointer.isRequested.Store(false)
 	if db.err != nil || db.fatalErr != nil || db.writer.InTransaction() {
 		return nil
@@ -125,6 +133,7 @@ func (db *DB) NeedsMaintenance() bool { return db.checkpointer.isRequested.Load(
 // RunFunction runs fn in the transaction, which its first statement begins if necessary. If the result is an
 // error, fn's changes are discarded, and unless Err is set the transaction remains usable.
 func (db *DB) RunFunction(fn func(*Tx) error) (err error) {
+	defer db.replica.beginOperation().endOperation()
 	if db.function != nil {
 		return base.Errorf(base.CodeInTransaction, "another function of this transaction is still running")
 	}

@@ -12,8 +12,10 @@ const urgentRotationFactor = 16
 // the older file, so it waits for nextRotationAt, and for the followers that lack entries of that file.
 func (n *Node) isRotationDue() bool {
 	log := &n.log
-	size, rotationBytes := log.files[log.fileIndex].offset, int64(n.limits.RotationBytes)
-	if !log.isCheckpointed || log.current.beginsFile || size < rotationBytes {
+	file, rotationBytes := &log.files[log.fileIndex], int64(n.limits.RotationBytes)
+	size := file.offset
+	// The first batch repeats the entries that a backup keeps from being applied, and so would that of the next file.
+	if !log.isCheckpointed || log.current.beginsFile || size < max(rotationBytes, file.firstBatchBytes+file.firstBatchBytes/2) {
 		return false
 	}
 	return size >= rotationBytes*urgentRotationFactor || n.clock >= log.nextRotationAt && !slices.ContainsFunc(n.groups, (*group).retainsOlderFile)

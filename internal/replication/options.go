@@ -55,12 +55,12 @@ type Database interface {
 	// committed change comes alone, and after an error its change starts again with the first slice.
 	Apply(changes []Change) error
 	// FinishRecovery is called once everything has been applied that was committed when the copy was opened. Until
-	// then, it may be a mixture of versions.
+	// then, it may be a mixture of versions. It is repeated after database.ErrVerificationPending.
 	FinishRecovery() error
 	// Sync returns the version up to which the copy is durable.
 	Sync() (Version, error)
-	// IsWriterSyncing reports whether the holder of a Writer waits for the disk. It does not block.
-	IsWriterSyncing() bool
+	// IsInUse reports whether the holder of a Writer may be waiting for the disk. It does not block.
+	IsInUse() bool
 	// GetFileIndex returns the index that Sync would reach now. It does not block.
 	GetFileIndex() uint64
 	// RequestCheckpoint lets Sync and OpenSnapshot advance to GetPosition soon, while a Writer is held.

@@ -2,6 +2,7 @@ package pagefile
 
 import (
 	"slices"
+	"sync"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 )
@@ -29,6 +30,8 @@ type Capture struct {
 	// onWALRestart receives a position that the database file has reached, and that no frame in the WAL precedes.
 	onWALRestart func(Position)
 
+	// mutex is held by ReadPages and GetSize, and while the writer changes captureState or latestFrames.
+	mutex sync.Mutex
 	captureState
 	// latestFrames holds the index of each page's last committed frame.
 	latestFrames   map[uint32]int
@@ -40,6 +43,8 @@ type Capture struct {
 	// written holds a page's number in the upper half of each element, and the index of its frame in the lower.
 	written    []uint64
 	isAccepted bool
+	// isAbandoned says that the hook has failed for the latest commit, which the log may hold nevertheless.
+	isAbandoned bool
 
 	// storedPages reads the database file ahead for a commit of more than cachedPageCount pages, such as a payload in free pages.
 	storedPages              readAhead
@@ -70,6 +75,8 @@ func NewCapture(replica *ReplicaFile, position Position, hook CommitHook, sliceB
 
 // FinishCommit must be called once SQLite has published a commit. It returns the new position.
 func (c *Capture) FinishCommit() Position {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	for _, entry := range c.written {
 		c.latestFrames[uint32(entry>>32)] = int(uint32(entry))
 	}
@@ -82,26 +89,22 @@ func (c *Capture) GetUnfinishedIndex() (index uint64, ok bool) {
 	return c.next.position.Index, c.isAccepted
 }
 
+// GetAbandonedChecksum returns the checksum that the database would have had after a commit whose hook has failed, or 0.
+func (c *Capture) GetAbandonedChecksum() uint64 {
+	if !c.isAbandoned {
+		return 0
+	}
+	return c.next.position.Checksum
+}
+
 // GetExpectedChecksums returns the tables for the connections of the database.
 func (c *Capture) GetExpectedChecksums() ExpectedChecksums {
 	return ExpectedChecksums{Pages: &c.replica.pageChecksums, Frames: &c.frameChecksums}
 }
 
-// WALPages maps the number of each page that the commits in a WAL have written to its latest checksum.
-type WALPages map[uint32]shortChecksum
-
-// GetWALPages describes the published commits. The result is not nil.
-func (c *Capture) GetWALPages() WALPages {
-	pages := make(WALPages, len(c.latestFrames))
-	for number, index := range c.latestFrames {
-		if number <= c.pageCount {
-			pages[number] = c.frameChecksums.getChecksum(index)
-		}
-	}
-	return pages
-}
-
 func (c *Capture) restartWAL() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	if len(c.latestFrames) > maxRetainedFrameCount {
 		c.latestFrames = map[uint32]int{}
 	}
@@ -229,7 +232,7 @@ func (c *Capture) runHook(wal *walWriter, changes []byte) (err error) {
 	} else {
 		c.next.position.Index, err = c.hook.commitSlices(func(consume sliceConsumer) error { return c.encodeSlices(wal, consume) })
 	}
-	c.isAccepted = err == nil
+	c.isAccepted, c.isAbandoned = err == nil, err != nil
 	return err
 }
 
@@ -238,25 +241,4 @@ func (c *Capture) clearCache() {
 	for index := range c.cache {
 		c.cache[index].number = 0
 	}
-}
-
-// BuildForeignChanges returns the changes that another program has made to a file whose checksum was before. They
-// consist of every page that differs from its checksum.
-func BuildForeignChanges(file base.File, before uint64) ([]byte, error) {
-	pageBytes, pageCount, err := readGeometry(file)
-	if err != nil {
-		return nil, err
-	}
-	var encoder changesEncoder
-	var after uint64
-	encoder.begin(pageBytes, before, pageCount)
-	err = visitPages(repeatedReadFile{file}, pageBytes, 1, pageCount, func(number uint32, page []byte) (bool, error) {
-		checksum := computeChecksum(number, page)
-		after ^= checksum
-		if number == 1 || checksum != getStoredChecksum(number, page) {
-			encoder.appendPage(number, nil, page, checksum)
-		}
-		return false, nil
-	})
-	return encoder.finish(after), err
 }

@@ -1,8 +1,6 @@
 package pagefile
 
 import (
-	"maps"
-	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -22,8 +20,8 @@ type ReplicaFile struct {
 	// syncMutex is held during TrySync, and guards syncErr.
 	syncMutex sync.Mutex
 	syncErr   error
-	// isWriterSyncing is set while a large transaction or checkpoint waits for a sync.
-	isWriterSyncing atomic.Bool
+	// SyncWAL sets mustSyncCheckpoint and mustSyncRestart. hasWALSyncFailed says that the WAL may have lost frames.
+	mustSyncCheckpoint, mustSyncRestart, hasWALSyncFailed atomic.Bool
 
 	// mutex is held during reads and writes of the file, but not during a sync.
 	mutex sync.Mutex
@@ -41,6 +39,9 @@ type ReplicaFile struct {
 func NewReplicaFile(file base.File, pageBytes int, label Label) *ReplicaFile {
 	return &ReplicaFile{File: file, pageBytes: pageBytes, label: label}
 }
+
+// GetPageBytes returns the page size.
+func (f *ReplicaFile) GetPageBytes() int { return f.pageBytes }
 
 // GetWholePagesSize returns the size of the file without a partial page at its end.
 func (f *ReplicaFile) GetWholePagesSize() (int64, error) {
@@ -99,15 +100,6 @@ func (f *ReplicaFile) TrySync() (isSynced bool, err error) {
 	return f.syncErr == nil, f.syncErr
 }
 
-// IsWriterSyncing reports whether a large transaction or checkpoint waits for the disk.
-func (f *ReplicaFile) IsWriterSyncing() bool { return f.isWriterSyncing.Load() }
-
-func (f *ReplicaFile) runWriterSync(syncFile func() error) error {
-	f.isWriterSyncing.Store(true)
-	defer f.isWriterSyncing.Store(false)
-	return describeSyncError(syncFile())
-}
-
 // Truncate sets the size of the file.
 func (f *ReplicaFile) Truncate(size int64) error {
 	f.mutex.Lock()
@@ -157,18 +149,6 @@ func (f *ReplicaFile) MarkUnverified() {
 	defer f.mutex.Unlock()
 	f.isVerified = false
 	f.pageChecksums.clearChecksums()
-}
-
-// CheckMergedPages follows a checkpoint that has bypassed f. It fails unless the file now has pages.
-func (f *ReplicaFile) CheckMergedPages(pages WALPages) error {
-	file, page := checkedDatabase{File: f.File, expected: &f.pageChecksums}, make([]byte, f.pageBytes)
-	for _, number := range slices.Sorted(maps.Keys(pages)) {
-		f.pageChecksums.setChecksum(int(number-1), pages[number])
-		if _, err := file.ReadAt(page, getPageOffset(number, f.pageBytes)); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // VerifyNext checks about maxBytes of further pages, or none while the file is not consistent. After the last page

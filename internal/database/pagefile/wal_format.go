@@ -149,3 +149,13 @@ func ignoreEOF(err error) error {
 func newWALError(frameNumber int) error {
 	return base.Errorf(base.CodeCorrupt, "frame %d of the WAL %w", frameNumber, ErrChecksumMismatch)
 }
+
+// TrimWAL frees the space of the discarded frames that follow the first frameCount. That needs neither a checkpoint nor
+// free space. The caller must hold the write lock. One further frame stays, as evidence for CheckWAL.
+func TrimWAL(wal base.File, frameCount, pageBytes int) error {
+	size, err := wal.Size()
+	if keptBytes := getFrameOffset(frameCount+1, pageBytes); err == nil && size > keptBytes {
+		return wal.Truncate(keptBytes)
+	}
+	return err
+}

@@ -37,6 +37,8 @@ type walWriter struct {
 	commitOffset int64
 	// knownSize is at most the size of the file.
 	knownSize int64
+	// usedBytes is the end of the furthest commit since the file was last emptied.
+	usedBytes int64
 	// commitBytes counts what SQLite wrote between its last two syncs, and unsyncedBytes since then.
 	commitBytes, unsyncedBytes int64
 	pacer                      syncPacer
@@ -50,7 +52,7 @@ func (w *walWriter) WriteAt(data []byte, offset int64) (int, error) {
 	}
 	// A frame takes two writes. Rewriting only its header makes as much of the operating system's cache dirty.
 	if w.pacer.recordWrite(w.layer.Capture, w.pageBytes/2) {
-		if err := w.layer.Capture.replica.runWriterSync(w.File.Sync); err != nil {
+		if err := w.syncReplicatedWAL(); err != nil {
 			return 0, err
 		}
 	}
@@ -93,12 +95,11 @@ func (w *walWriter) ReadAt(data []byte, offset int64) (int, error) {
 }
 
 func (w *walWriter) Truncate(size int64) error {
-	w.knownSize = 0
-	err := w.writeBuffer.Truncate(size)
-	if capture := w.layer.Capture; err == nil && size == 0 && capture != nil {
-		capture.restartWAL()
+	w.knownSize, w.usedBytes = 0, min(w.usedBytes, size)
+	if err := w.writeBuffer.Truncate(size); err != nil || size > 0 {
+		return err
 	}
-	return err
+	return w.finishRestart()
 }
 
 // Sync follows a commit or a new header of the WAL, or precedes a checkpoint.
@@ -116,13 +117,18 @@ func (w *walWriter) Sync() error {
 		return err
 	}
 	if hasNewHeader && capture != nil {
-		capture.restartWAL()
+		return w.finishRestart()
 	}
 	return w.layer.syncFile(w.File)
 }
 
 func (w *walWriter) getCommitEnd() int64 {
 	return w.commitOffset + frameHeaderBytes + int64(w.pageBytes)
+}
+
+func (w *walWriter) recordDurableCommit() {
+	w.layer.DurableCommitCount++
+	w.usedBytes = max(w.usedBytes, w.getCommitEnd())
 }
 
 func (w *walWriter) commitWithSync() error {
@@ -136,7 +142,7 @@ func (w *walWriter) commitWithSync() error {
 	if err := w.layer.syncFile(w.File); err != nil {
 		return err
 	}
-	w.layer.DurableCommitCount++
+	w.recordDurableCommit()
 	end := w.getCommitEnd()
 	marker := buildSyncMarker(w.commit.getSalt(), getFrameIndex(end, w.pageBytes))
 	_ = writeAt(w.File, marker[:], end) // The commit is durable. Without the marker, damage to it looks like a torn write.
@@ -182,7 +188,7 @@ func (w *walWriter) commitThroughHook(capture *Capture) error {
 		capture.clearCache()
 		return err
 	}
-	w.layer.DurableCommitCount++
+	w.recordDurableCommit()
 	offset := w.commitOffset
 	w.commitOffset, w.layer.pageCount = 0, w.commit.getCommittedPageCount()
 	for waited := time.Duration(0); ; waited += fullDiskInterval {

@@ -16,7 +16,7 @@ import (
 //   - Every page in the database file has a valid checksum, unless the WAL or a Capture's log replaces it.
 //   - Without a Capture, a commit is synced before SQLite publishes it.
 //   - With a Capture, no commit frame reaches the file before the hook has accepted that commit, and only a large
-//     transaction or checkpoint syncs (syncPacer).
+//     transaction or checkpoint syncs (syncPacer), or a checkpoint after ReplicaFile.SyncWAL.
 type WriteLayer struct {
 	// OpenWAL opens the WAL that SQLite has just opened.
 	OpenWAL func() (base.File, error)
@@ -116,6 +116,11 @@ func (l *WriteLayer) GetCommitBytes() int64 { return l.wal.commitBytes }
 // GetTransactionBytes returns about how much the latest transaction has written to the WAL, even if it was rolled back.
 func (l *WriteLayer) GetTransactionBytes() int64 { return l.transactionBytes }
 
+// TrimWAL is the function of that name, but keeps the space that earlier commits have used, and that later ones reuse.
+func (l *WriteLayer) TrimWAL(frameCount int) error {
+	return TrimWAL(l.wal, max(frameCount, getFrameIndex(l.wal.usedBytes, l.wal.pageBytes)), l.wal.pageBytes)
+}
+
 // GetWALSize returns the size of the WAL file.
 func (l *WriteLayer) GetWALSize() (int64, error) { return l.wal.Size() }
 
@@ -164,11 +169,8 @@ func (d *databaseWriter) Truncate(size int64) error {
 
 func (d *databaseWriter) WriteAt(page []byte, offset int64) (int, error) {
 	if capture := d.layer.Capture; d.pacer.recordWrite(capture, len(page)) {
-		if err := capture.replica.runWriterSync(func() error {
-			_, err := capture.replica.TrySync()
-			return err
-		}); err != nil {
-			return 0, err
+		if _, err := capture.replica.TrySync(); err != nil {
+			return 0, describeSyncError(err)
 		}
 	}
 	buffered, err := d.add(page, offset)
@@ -197,6 +199,7 @@ func (d *databaseWriter) Sync() error {
 	}
 	if capture := d.layer.Capture; capture != nil {
 		capture.replica.MarkConsistent(capture.position.Checksum)
+		return capture.replica.finishCheckpoint(d.layer.Sleep)
 	}
 	return d.layer.syncFile(d.File)
 }

@@ -145,7 +145,7 @@ func TestDamagedPartIsRestoredFromOtherReplicas(t *testing.T) {
 func TestDiskThatStallsUnderLargeTransactionLosesLeadership(t *testing.T) {
 	runScript(t, 3, func(s *script) {
 		c := s.startForLargeChange()
-		c.database.isWriterSyncing, s.hosts[0].disk.SyncLatency.Typical = true, time.Minute
+		c.database.isInUse, s.hosts[0].disk.SyncLatency.Typical = true, time.Minute
 		s.Sleep(2 * time.Second)
 		status, _ := s.hosts[1].getStatus(s.instance.name)
 		assert.Contains(t, []string{"b", "c"}, status.Leader)

@@ -170,9 +170,9 @@ type database struct {
 	// isTorn is set after a failed Apply.
 	isRecovering, isTorn, isHeld bool
 	// hasReadFault makes verifications fail until the database is opened again.
-	hasReadFault    bool
-	isWriterSyncing bool
-	slices          sliceJoiner
+	hasReadFault bool
+	isInUse      bool
+	slices       sliceJoiner
 }
 
 // sliceJoiner collects the slices of a large change.
@@ -211,7 +211,7 @@ func (d *database) GetPosition() replication.Version { return d.version }
 
 func (d *database) GetFileIndex() uint64 { return d.fileVersion.Index }
 
-func (d *database) IsWriterSyncing() bool { return d.isWriterSyncing }
+func (d *database) IsInUse() bool { return d.isInUse }
 
 func (d *database) Apply(changes []replication.Change) error {
 	d.checkNotHeld()
