@@ -28,12 +28,23 @@ func findEquivalentPayload[T any](codec Codec, sendErr *error, payload []byte) (
 		}
 		return nil, false
 	}
-	reencoded, err := encodePayload(codec, "request", firstValue)
-	if err == nil && bytes.Equal(envelope.Open(reencoded).Body, envelope.Open(payload).Body) {
+	if isEncodingOf(codec, payload, firstValue) {
 		return conflict.FirstPayload, true
 	}
-	value, err := decodePayload[T](codec, "request", payload) // A codec may write the entries of a map in any order.
-	return conflict.FirstPayload, err == nil && reflect.DeepEqual(firstValue, value)
+	keeper, keepsUnknownFields := codec.(unknownFieldKeeper)
+	return conflict.FirstPayload, keepsUnknownFields && keeper.DiscardUnknownFields(firstValue) == nil && isEncodingOf(codec, payload, firstValue)
+}
+
+// unknownFieldKeeper is a codec whose decoded values keep the fields that their type has lost.
+type unknownFieldKeeper interface{ DiscardUnknownFields(value any) error }
+
+func isEncodingOf[T any](codec Codec, payload []byte, value T) bool {
+	encoded, err := encodePayload(codec, "request", value)
+	if err == nil && bytes.Equal(envelope.Open(encoded).Body, envelope.Open(payload).Body) {
+		return true
+	}
+	decoded, err := decodePayload[T](codec, "request", payload) // A codec may write the entries of a map in any order.
+	return err == nil && reflect.DeepEqual(value, decoded)
 }
 
 func newIncomparableError(reason string) error {

@@ -30,7 +30,9 @@ func TestRunThatOutlastsItsChildrenShowsThemAsUnknown(t *testing.T) {
 			return nil, run.Sleep(ctx, "pickup", time.Hour)
 		})
 		settleMethod.OnAbort(k, func(ctx context.Context, _ *callkernel.AbortedRun, _ string) (callkernel.TxFunc, error) {
-			<-ctx.Done() // This keeps the run stored.
+			if k.Config().Retention < time.Hour {
+				<-ctx.Done() // This keeps the run stored.
+			}
 			return nil, ctx.Err()
 		})
 	}
@@ -42,7 +44,15 @@ func TestRunThatOutlastsItsChildrenShowsThemAsUnknown(t *testing.T) {
 		_, err := booking.Kernel.GetStatus(t.Context(), childID)
 		return err != nil
 	})
-	trace := decodeOutput[adminapi.Trace](d, 0, "calls", "show", id.String())
-	require.NotNil(t, trace.Callee, trace.Note)
+	d.stopNode(booking)
+	booking.Config.Retention = time.Hour
+	booking.Start()
+	var trace adminapi.Trace
+	kerneltest.WaitUntil(t, "the hook has committed", func() bool {
+		trace = decodeOutput[adminapi.Trace](d, 0, "calls", "show", id.String())
+		require.NotNil(t, trace.Callee, trace.Note)
+		return trace.Callee.Hook == nil
+	})
+	assert.NotContains(t, trace.Diagnosis, "without an effect")
 	assert.True(t, trace.Callee.ChildrenTruncated)
 }

@@ -32,7 +32,8 @@ func (e *KeyConflictError) Error() string { return e.Message }
 
 // NewKeyConflict returns an error with CodeIdempotencyConflict that wraps a KeyConflictError.
 func NewKeyConflict(message string, firstPayload, firstFieldHashes []byte) *base.Error {
-	return base.Errorf(base.CodeIdempotencyConflict, "%w", &KeyConflictError{Message: message, FirstPayload: firstPayload, FirstFieldHashes: firstFieldHashes})
+	conflict := &KeyConflictError{Message: message, FirstPayload: firstPayload, FirstFieldHashes: firstFieldHashes}
+	return base.Errorf(base.CodeIdempotencyConflict, "%w", conflict)
 }
 
 // RecordOwner attributes a request without a client to the service's own code, if its idempotency key resembles that of a client.
