@@ -30,9 +30,13 @@ type batchState struct {
 	batchBytes int
 	// abortedJobs holds the errors of jobs that made SQLite roll back or ended the writer. The rerun
 	// records the error in place of running the function.
-	abortedJobs      map[jobKey]error
-	pausedUntil      time.Duration
-	needsMaintenance bool
+	abortedJobs map[jobKey]error
+	// hasUncommittedFunction says that a function has succeeded in the current transaction. One that then makes SQLite roll back has seen
+	// work whose rerun can end differently, so it runs again at the start of a transaction. If it is a handler, isolatedHandler is its call.
+	hasUncommittedFunction bool
+	isolatedHandler        base.CallID
+	pausedUntil            time.Duration
+	needsMaintenance       bool
 	// isMaintenanceDeferred says that the previous step has left its maintenance to this one.
 	isMaintenanceDeferred bool
 	batchDelay            batchDelay
@@ -55,6 +59,8 @@ type batch struct {
 	// advance includes the machine's timers, backlog and GC.
 	advance  bool
 	jobLimit int
+	// onlyHandler, unless zero, is the call whose handler is the only job.
+	onlyHandler base.CallID
 
 	inputCount, jobCount int
 	// lastJob is the latest job whose function ran.
@@ -76,6 +82,11 @@ func (e *Engine) runBatch() {
 		whole.advance, whole.jobLimit = true, whole.inputLimit
 	}
 	err := e.commitBatch(&whole)
+	if id := e.isolatedHandler; !id.IsZero() {
+		if e.isolatedHandler = (base.CallID{}); err == nil {
+			_ = e.commitBatch(&batch{jobLimit: 1, onlyHandler: id}) // After a failure, the handler is queued again.
+		}
+	}
 	if err == nil || e.stopCause != nil {
 		return
 	}
@@ -111,7 +122,7 @@ func (e *Engine) runOwnWorkSingly(jobCount int) {
 // commitBatch commits b, without the functions that abort it, and finishes its inputs.
 func (e *Engine) commitBatch(b *batch) error {
 	for e.stopCause == nil {
-		*b = batch{inputs: b.inputs, inputLimit: b.inputLimit, advance: b.advance, jobLimit: b.jobLimit}
+		*b = batch{inputs: b.inputs, inputLimit: b.inputLimit, advance: b.advance, jobLimit: b.jobLimit, onlyHandler: b.onlyHandler}
 		e.majority.hasCommitted = false
 		e.applyBatch(b)
 		e.batchSize = b.inputCount + b.jobCount
@@ -156,6 +167,7 @@ func (e *Engine) finishInputs(inputs []input, err error) {
 // applyBatch runs as much of b as the batch limits allow, and stops at the first failure.
 func (e *Engine) applyBatch(b *batch) {
 	e.batchStart, e.frameCount, e.hasRunAllJobs = e.scheduler.Now().Monotonic, 0, false
+	e.hasUncommittedFunction = false
 	deadline := e.startBudget()
 	for (b.inputCount == 0 || e.hasBudget(deadline)) && (e.hasInput(b) || e.takeLateInputs(b)) {
 		if b.inputCount == len(b.inputs) {
@@ -175,7 +187,7 @@ func (e *Engine) applyBatch(b *batch) {
 		if err := e.store.Err(); err != nil {
 			if database.IsAbortedByFunction(err) {
 				b.abortedByFunction = true
-				e.finishInputs(current, err)
+				e.finishAbortingInput(current, err)
 			}
 			return
 		}
@@ -190,7 +202,7 @@ func (e *Engine) applyBatch(b *batch) {
 	}
 	deadline = e.startBudget()
 	for b.jobCount < b.jobLimit && e.store.Err() == nil && (b.jobCount == 0 || e.hasBudget(deadline)) {
-		job, ok := e.machine.NextJob()
+		job, ok := e.takeJob(b)
 		if !ok {
 			e.hasRunAllJobs = true
 			return
@@ -203,6 +215,27 @@ func (e *Engine) applyBatch(b *batch) {
 		}
 		e.runResultJobs(b)
 	}
+}
+
+// finishAbortingInput ends current[0], which has made SQLite roll back, unless it has to run again at the start of a transaction.
+func (e *Engine) finishAbortingInput(current []input, err error) {
+	if op, isOperation := current[0].(*operation); isOperation && e.mayRestOnUncommittedWork(err) && !op.startsBatch {
+		op.startsBatch = true
+	} else {
+		e.finishInputs(current, err)
+	}
+}
+
+// mayRestOnUncommittedWork excludes an oversized function, which is costly to repeat and has only itself as the cause.
+func (e *Engine) mayRestOnUncommittedWork(abortErr error) bool {
+	return e.hasUncommittedFunction && base.GetCode(abortErr) != base.CodeTransactionTooLarge
+}
+
+func (e *Engine) takeJob(b *batch) (protocol.Job, bool) {
+	if !b.onlyHandler.IsZero() {
+		return e.machine.NextHandlerJob(b.onlyHandler)
+	}
+	return e.machine.NextJob()
 }
 
 // startsBatch reports whether next must not join the inputs that the transaction has. Small ones would wait for the commit of a large frame.

@@ -31,6 +31,9 @@ func (e *Engine) runJob(b *batch, job protocol.Job) {
 	switch storeErr := e.store.Err(); {
 	case storeErr == nil:
 		e.machine.FinishJob(job, response, err)
+	case database.IsAbortedByFunction(storeErr) && key.kind == protocol.ShortHandler && e.mayRestOnUncommittedWork(storeErr):
+		// Its error may rest on the work of the others. That of a hook may too, but is always retried.
+		e.isolatedHandler, b.jobLimit, b.abortedByFunction = key.callID, 0, true
 	case database.IsAbortedByFunction(storeErr):
 		e.abortedJobs[key], b.abortedByFunction = cmp.Or(err, storeErr), true
 	}

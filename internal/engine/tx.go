@@ -59,11 +59,8 @@ func (u *update) run() error {
 	if err := u.engine.machine.CheckAvailable(); err != nil {
 		return err
 	}
-	err := u.engine.runTx(u.ctx, &Tx{isMigration: u.isMigration}, u.fn)
+	err := u.engine.runWithSchemaVersion(func() error { return u.engine.runTx(u.ctx, &Tx{isMigration: u.isMigration}, u.fn) })
 	u.hasFailed = err != nil
-	if err == nil && u.engine.db.InTransaction() {
-		u.engine.machine.RaiseSchemaVersion(u.engine.options.SchemaVersion)
-	}
 	return err
 }
 
@@ -127,6 +124,7 @@ func (e *Engine) runTx(ctx context.Context, tx *Tx, fn TxFunc) (err error) {
 	switch {
 	case err == nil:
 		e.machine.ApplyDraft(tx.draft)
+		e.hasUncommittedFunction = true
 	case functionErr != nil && database.IsAbortedByFunction(err):
 		return functionErr // The function has seen the rollback, and decides whether it is permanent.
 	}
@@ -218,6 +216,9 @@ func (tx *Tx) Call(ctx context.Context, request *protocol.CallRequest) (base.Cal
 
 // CallWithoutInterceptor is Call for a request that has passed InterceptCall and MarkCompensation, in a transaction of Update.
 func (tx *Tx) CallWithoutInterceptor(request *protocol.CallRequest) (base.CallID, error) {
+	if request.HasRelativeTime() { // The function may have run for long.
+		tx.engine.machine.SetTime(tx.engine.scheduler.Now())
+	}
 	tx.engine.batchBytes += len(request.Payload)
 	return tx.engine.machine.DraftCall(tx.draft, request)
 }

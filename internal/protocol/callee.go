@@ -30,6 +30,7 @@ type run struct {
 	// attempts have not returned yet. All but current are fenced.
 	attempts []*Attempt
 	runDelivery
+	runExpiryState
 	expiryTimer, evictionTimer timer
 	// sharesFrame says that Request.Data is a slice of a received frame.
 	sharesFrame bool

@@ -48,6 +48,18 @@ func (m *Machine) NextJob() (Job, bool) {
 	return m.serveTask(t), true
 }
 
+// NextHandlerJob is NextJob for the run of the call id, which it serves out of turn.
+func (m *Machine) NextHandlerJob(id base.CallID) (Job, bool) {
+	for _, r := range listByKey(m.runs) {
+		if r.CallID == id && r.task.entry.IsQueued() && !r.State.IsFinal() && m.canExecute() {
+			m.dequeueTask(&r.task)
+			m.touch(r)
+			return m.serveTask(&r.task), true
+		}
+	}
+	return Job{}, false
+}
+
 // NextResultJob is NextJob for the result hooks of the calls that this transaction has finished. They
 // commit with the final state, so no batch limit applies to them.
 func (m *Machine) NextResultJob() (Job, bool) {
@@ -63,6 +75,8 @@ func (m *Machine) NextResultJob() (Job, bool) {
 
 func (m *Machine) serveTask(t *task) Job {
 	switch kind, _ := t.getNextFunction(); {
+	case t.run != nil && m.isExpiryDue(t.run) && m.awaitsExpiryConfirmation(t.run):
+		m.PostponeJob(Job{task: t}, expiryRecheckInterval)
 	case t.run != nil && m.isExpiryDue(t.run):
 		m.expireRun(t.run)
 	case t.run != nil && m.failIfForbidden(t.run):

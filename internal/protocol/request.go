@@ -93,6 +93,9 @@ func (r *CallRequest) ShortenTimeout(elapsed time.Duration) {
 // HasTimeout reports whether the deadline is relative.
 func (r *CallRequest) HasTimeout() bool { return r.Deadline.isRelative }
 
+// HasRelativeTime reports whether the start or the deadline counts from the creation of the call.
+func (r *CallRequest) HasRelativeTime() bool { return r.Start.isRelative || r.HasTimeout() }
+
 // GetTimeout returns the relative deadline, or 0.
 func (r *CallRequest) GetTimeout() time.Duration { return r.Deadline.offset }
 

@@ -53,6 +53,7 @@ func (m *Machine) applyCallTerms(r *run, terms *wire.CallTerms) {
 			timeout = min(timeout, max(terms.ExpiresBy-m.now.Monotonic, 0))
 		}
 		r.ExpiresAt = m.now.Wall.Add(timeout)
+		m.setExpiryTime(r, timeout)
 	}
 }
 
@@ -62,17 +63,21 @@ func (r *run) canExpire() bool {
 
 // isExpiryDue reports whether the timer of r is about to cancel it. Inputs and jobs can precede a due timer.
 func (m *Machine) isExpiryDue(r *run) bool {
-	if r.expiryTimer.isArmed() {
-		return r.canExpire() && r.expiryTimer.at <= m.now.Monotonic
-	}
-	return r.canExpire() && r.ExpiresAt <= m.now.Wall // The call has arrived in this cycle.
+	return r.canExpire() && m.getExpiryTime(r) <= m.now.Monotonic
 }
 
 func (m *Machine) updateExpiryTimer(r *run) {
 	if !r.canExpire() || !m.canExecute() {
 		m.stopTimer(&r.expiryTimer)
-	} else if !r.expiryTimer.isArmed() {
-		m.armTimer(&r.expiryTimer, m.getDelayUntil(r.ExpiresAt), (*runExpiry)(r))
+		return
+	}
+	m.getExpiryTime(r)
+	if m.confirmExpiry(r); !r.expiryTimer.isArmed() {
+		delay := max(r.expiryTime-m.now.Monotonic, 0)
+		if m.awaitsExpiryConfirmation(r) {
+			delay = max(delay, expiryRecheckInterval)
+		}
+		m.armTimer(&r.expiryTimer, delay, (*runExpiry)(r))
 	}
 }
 
@@ -83,7 +88,7 @@ func (e *runExpiry) handleTimer(m *Machine, _ *timer) { m.expireRun((*run)(e)) }
 
 // expireRun acts as the cancel that the caller sends at the deadline.
 func (m *Machine) expireRun(r *run) {
-	if m.touch(r); r.canExpire() {
+	if m.touch(r); r.canExpire() && !m.awaitsExpiryConfirmation(r) {
 		m.events[eventRunExpired]++
 		m.stopRun(r, &wire.Cancel{Number: decidingCancel, IsDeadline: true})
 	}

@@ -60,6 +60,7 @@ type session struct {
 	receivedProbe *wire.BatchProbe
 	// receivedClockQuery awaits its report in the next Release, or is 0. The time of an earlier part of the cycle can precede the query.
 	receivedClockQuery time.Duration
+	callerClock        callerClock
 }
 
 func (s *session) isEstablished() bool { return s.peer != nil && s.peer.session == s }
@@ -190,6 +191,10 @@ func (m *Machine) receiveMessage(s *session, message wire.Message) {
 		m.scheduleFlush(s)
 	case *wire.ClockReport:
 		s.clock.AddReading(m.now, message.QueriedAt, message.Clock)
+	case *wire.WallClockQuery:
+		m.sendAfterCommit(s, &wire.WallClockReport{QueriedAt: message.SentAt, Clock: m.now.Wall})
+	case *wire.WallClockReport:
+		m.receiveWallClockReport(s, message)
 	case *wire.Report:
 		m.receiveReport(s)
 	case *wire.ReportAck:

@@ -20,6 +20,9 @@ func (m *Machine) AnnounceTakeover() error {
 	return nil
 }
 
+// GetSchemaVersion returns Meta.SchemaVersion.
+func (m *Machine) GetSchemaVersion() int { return m.meta.SchemaVersion }
+
 // RaiseSchemaVersion keeps nodes with a lower version from running the instance.
 func (m *Machine) RaiseSchemaVersion(version int) {
 	if version > m.meta.SchemaVersion {

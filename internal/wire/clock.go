@@ -5,16 +5,20 @@ import (
 	"math"
 	"time"
 
+	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/binenc"
 )
 
-// ClockVersion is the first version that has the messages of this file, Hello.Clock and CallTerms.ExpiresBy.
+// ClockVersion is the first version that has ClockQuery, ClockReport, Hello.Clock and CallTerms.ExpiresBy.
 const ClockVersion = 4
 
 const (
 	kindHelloWithClock messageKind = 60
 	kindClockQuery     messageKind = 61
 	kindClockReport    messageKind = 62
+	// These two need DecisionVersion.
+	kindWallClockQuery  messageKind = 64
+	kindWallClockReport messageKind = 65
 )
 
 // ClockQuery asks for a ClockReport.
@@ -50,4 +54,32 @@ func (m *ClockReport) validateFields() error {
 
 func checkClock(field string, reading time.Duration) error {
 	return checkRange(field, reading, 0, math.MaxInt64)
+}
+
+// WallClockQuery asks a caller for a WallClockReport.
+type WallClockQuery ClockQuery
+
+// WallClockReport has a reading of the sender's wall clock, for the query with SentAt equal to QueriedAt.
+type WallClockReport struct {
+	QueriedAt time.Duration
+	Clock     base.WallTime
+}
+
+func (*WallClockQuery) getKind() messageKind  { return kindWallClockQuery }
+func (*WallClockReport) getKind() messageKind { return kindWallClockReport }
+
+func (m *WallClockQuery) codeFields(c binenc.Coder) binenc.Coder {
+	return (*ClockQuery)(m).codeFields(c)
+}
+
+func (m *WallClockReport) codeFields(c binenc.Coder) binenc.Coder {
+	binenc.Int(&c, &m.QueriedAt)
+	binenc.Int(&c, &m.Clock)
+	return c
+}
+
+func (m *WallClockQuery) validateFields() error { return checkClock("SentAt", m.SentAt) }
+
+func (m *WallClockReport) validateFields() error {
+	return cmp.Or(checkClock("QueriedAt", m.QueriedAt), checkClock("Clock", time.Duration(m.Clock)))
 }

@@ -82,6 +82,8 @@ func newSampleFrame() Frame {
 			&RecordPage{After: 60, Summary: &RecordSummary{
 				CollectedThrough: 55, CollectedUntil: 1_800_000_000_000_000_000, Channels: []ChannelSummary{{Incarnation: 21, LastSent: 30, LastReceived: 4}},
 			}},
+			&WallClockQuery{SentAt: 5},
+			&WallClockReport{QueriedAt: 5, Clock: 7},
 		},
 	}
 }

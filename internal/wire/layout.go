@@ -120,6 +120,10 @@ func newInfrequentMessage(kind messageKind) Message {
 		return &Hello{Clock: 1} // Any time but 0 makes codeFields read the field.
 	case kindClockQuery:
 		return new(ClockQuery)
+	case kindWallClockQuery:
+		return new(WallClockQuery)
+	case kindWallClockReport:
+		return new(WallClockReport)
 	case kindClockReport:
 		return new(ClockReport)
 	case kindLastRecordPage:

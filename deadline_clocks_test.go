@@ -1,0 +1,36 @@
+package callkernel_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/gulmarfreight/callkernel"
+	"github.com/gulmarfreight/callkernel/internal/testing/kerneltest"
+)
+
+func TestTimeoutCountsFromCallAndNotFromStartOfTransaction(t *testing.T) {
+	_, caller, callee := newPair(t)
+	clock := installClock(caller)
+	startNode(callee, handleCharge)
+	startNode(caller)
+	var id callkernel.CallID
+	caller.Update(func(ctx context.Context, tx *callkernel.Tx) (err error) {
+		clock.addFiveMinutes()
+		id, err = charge.Call(ctx, tx, 1, callkernel.WithTimeout(2*time.Minute))
+		return err
+	})
+	requireDone(t, caller, charge, id, 1)
+}
+
+func TestClockOfRestartedCalleeExpiresNoRunEarly(t *testing.T) {
+	_, caller, callee := newPair(t)
+	clock, blocker := installClock(callee), newLatch()
+	startNode(callee, handleLong(charge, blocker.blockAttempt))
+	startNode(caller)
+	id := kerneltest.Call(caller, charge, 1, callkernel.WithTimeout(time.Hour))
+	receiveValue(t, blocker.arrivals)
+	clock.restartAfter(2 * time.Hour)
+	blocker.release()
+	requireDone(t, caller, charge, id, 1)
+}

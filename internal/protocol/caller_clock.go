@@ -1,0 +1,80 @@
+package protocol
+
+import (
+	"math"
+	"time"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/wire"
+)
+
+// A run that is loaded from disk has its expiry only as a wall time, of a clock that may have stepped or belonged to another host. So
+// the callee reads the clock of the caller, by which the deadline is defined. A run that seems to have expired neither starts nor ends
+// meanwhile. Without an answer, the callee's own clock decides.
+
+const (
+	// expiryConfirmationTimeout covers a caller's new connection after a failover.
+	expiryConfirmationTimeout = 5 * time.Second
+	expiryRecheckInterval     = 100 * time.Millisecond
+	// callerClockInterval is how long a reading is used, and how long a query is awaited.
+	callerClockInterval = time.Second
+	// clockTolerance is the difference up to which the stored expiry stands.
+	clockTolerance = 100 * time.Millisecond
+)
+
+// callerClock is the latest reading of a peer's wall clock. The other times are monotonic.
+type callerClock struct {
+	queriedAt, receivedAt, roundTrip time.Duration
+	wall                             base.WallTime
+}
+
+// runExpiryState is volatile. Its times are monotonic.
+type runExpiryState struct {
+	// expiryTime is 0 until getExpiryTime has derived it.
+	expiryTime time.Duration
+	// confirmationEnd is 0 unless expiryTime rests on this instance's wall clock.
+	confirmationEnd time.Duration
+}
+
+func (m *Machine) getExpiryTime(r *run) time.Duration {
+	if r.expiryTime == 0 {
+		m.setExpiryTime(r, m.getDelayUntil(r.ExpiresAt))
+		r.confirmationEnd = m.now.Monotonic + expiryConfirmationTimeout
+	}
+	return r.expiryTime
+}
+
+func (m *Machine) setExpiryTime(r *run, remaining time.Duration) {
+	r.expiryTime = m.now.Monotonic + min(max(remaining, 0), math.MaxInt64-m.now.Monotonic)
+}
+
+func (m *Machine) awaitsExpiryConfirmation(r *run) bool {
+	return r.current == nil && m.now.Monotonic < r.confirmationEnd
+}
+
+// confirmExpiry corrects the expiry of r by a recent reading of its caller's clock, or asks for one. Only Release may call it.
+func (m *Machine) confirmExpiry(r *run) {
+	s, now := r.channel.peer.session, m.now.Monotonic
+	switch {
+	case r.confirmationEnd == 0 || s == nil:
+	case s.hello.MaxVersion < wire.DecisionVersion || r.Deadline == 0:
+		r.confirmationEnd = 0
+	case s.callerClock.wall != 0 && now-s.callerClock.receivedAt < callerClockInterval:
+		latest := time.Duration(r.Deadline-s.callerClock.wall) - (now - s.callerClock.receivedAt)
+		if stored := r.expiryTime - now; stored < latest-s.callerClock.roundTrip-clockTolerance || stored-clockTolerance > latest {
+			m.setExpiryTime(r, latest)
+		}
+		r.confirmationEnd = 0
+		m.stopTimer(&r.expiryTimer)
+	case s.callerClock.queriedAt == 0 || now-s.callerClock.queriedAt >= callerClockInterval:
+		s.callerClock.queriedAt = now
+		m.send(s, &wire.WallClockQuery{SentAt: now})
+	}
+}
+
+func (m *Machine) receiveWallClockReport(s *session, report *wire.WallClockReport) {
+	if clock := &s.callerClock; report.QueriedAt <= m.now.Monotonic && report.QueriedAt > clock.receivedAt-clock.roundTrip {
+		clock.wall, clock.receivedAt, clock.roundTrip = report.Clock, m.now.Monotonic, m.now.Monotonic-report.QueriedAt
+		m.touchRuns(s.peer)
+	}
+}
