@@ -127,10 +127,12 @@ func writeError(writer http.ResponseWriter, err error) {
 	if statusCode == http.StatusServiceUnavailable || statusCode == http.StatusTooManyRequests {
 		writer.Header().Set("Retry-After", "1")
 	}
-	_ = writeJSON(writer, statusCode, struct { // An error is always JSON.
-		ID    callkernel.CallID `json:"id,omitzero"`
-		Error *base.Error       `json:"error"`
-	}{readErr.id, shown})
+	_ = writeJSON(writer, statusCode, errorBody{readErr.id, shown}) // An error is always JSON.
+}
+
+type errorBody struct {
+	ID    callkernel.CallID `json:"id,omitzero"`
+	Error *base.Error       `json:"error"`
 }
 
 // convertError hides the text of an error that a handler did not give a code, which can hold SQL, addresses or a stack.

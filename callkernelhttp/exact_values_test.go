@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"net/http"
+	"net/http/httptest"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -108,4 +109,20 @@ func TestBodyThatItsTypeCannotHoldIsRefused(t *testing.T) {
 	} {
 		d.sendRequest(http.StatusOK, "POST", "/calls/booking.book?wait=1m", fmt.Sprint(index), body)
 	}
+}
+
+func TestEveryErrorIsJSON(t *testing.T) {
+	t.Parallel()
+	d := serveBookAs[*order, int](startDeployment(t, 1))
+	for _, body := range []string{
+		d.sendRequest(http.StatusNotFound, "GET", "/calls/", "", ""),
+		d.sendRequest(http.StatusMethodNotAllowed, "GET", "/queries/booking.count", "", ""),
+	} {
+		assert.Contains(t, body, `{"error":{"code":`)
+	}
+	request, recorder := httptest.NewRequest(http.MethodPost, "/calls/booking.book", nil), httptest.NewRecorder()
+	request.Header.Set("Sec-Fetch-Site", "cross-site")
+	d.handlers[0].ServeHTTP(recorder, request)
+	assert.Contains(t, recorder.Body.String(), `{"error":{"code":"permission_denied"`)
+	d.sendRequest(http.StatusBadRequest, "POST", "/calls/booking.book", "key", " null\n")
 }

@@ -50,7 +50,7 @@ func NewHandler(node *callkernel.Node, options Options, routes ...Route) (http.H
 		})
 	}
 	// A browser sends cookies and client certificates with the requests of other sites too.
-	protected := http.NewCrossOriginProtection().Handler(mux)
+	protection := http.NewCrossOriginProtection()
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		writer.Header().Set("X-Content-Type-Options", "nosniff")
 		writer.Header().Set("Cache-Control", "no-store")
@@ -60,6 +60,23 @@ func NewHandler(node *callkernel.Node, options Options, routes ...Route) (http.H
 			writeError(writer, errUnauthenticated)
 			return
 		}
-		protected.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), clientKey{}, client)))
+		if err := protection.Check(request); err != nil {
+			writeError(writer, base.Errorf(base.CodePermissionDenied, "%w", err))
+			return
+		}
+		if _, pattern := mux.Handler(request); pattern == "" {
+			writer = unmatchedWriter{writer}
+		}
+		mux.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), clientKey{}, client)))
 	}), nil
 }
+
+// unmatchedWriter replaces the plain text with which a ServeMux answers a request that matches no pattern.
+type unmatchedWriter struct{ http.ResponseWriter }
+
+func (w unmatchedWriter) WriteHeader(statusCode int) {
+	failure := &base.Error{Code: base.CodeUnknownMethod, Message: "no endpoint has this path and HTTP method"}
+	_ = writeJSON(w.ResponseWriter, statusCode, errorBody{Error: failure}) // An error is always JSON.
+}
+
+func (unmatchedWriter) Write(text []byte) (int, error) { return len(text), nil }

@@ -40,9 +40,14 @@ func (s *Simulation) runClientOnce(process *cluster.Process, attempt clientAttem
 		defer finished.Notify()
 		s.exitIfKilled()
 		isInterrupted, err = attempt(process)
-		isInterrupted = isInterrupted || !process.IsAlive() || errors.Is(err, callkernel.ErrDiskFull)
+		isInterrupted = isInterrupted || !process.IsAlive() || isDiskFault(err)
 	})
 	_ = finished.Wait(context.Background()) // The context never ends.
 	s.exitIfKilled()
 	return isInterrupted, err
+}
+
+// isDiskFault reports whether err is one that only an injected fault causes. In a View, that does not stop the kernel.
+func isDiskFault(err error) bool {
+	return errors.Is(err, callkernel.ErrDiskFull) || errors.Is(err, callkernel.ErrStorageFailed) || errors.Is(err, callkernel.ErrCorrupt)
 }

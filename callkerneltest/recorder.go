@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"runtime"
 	"strings"
+	"sync"
 	"testing"
 )
 
@@ -12,6 +13,20 @@ type failureRecorder struct {
 	testing.TB
 	output    strings.Builder
 	hasFailed bool
+	cleanups  []func()
+}
+
+func (r *failureRecorder) Cleanup(cleanup func()) { r.cleanups = append(r.cleanups, cleanup) }
+
+// runCleanups gives each function a goroutine, which FailNow exits.
+func (r *failureRecorder) runCleanups() {
+	for last := len(r.cleanups) - 1; last >= 0; last = len(r.cleanups) - 1 {
+		var group sync.WaitGroup
+		cleanup := r.cleanups[last]
+		r.cleanups = r.cleanups[:last]
+		group.Go(cleanup)
+		group.Wait()
+	}
 }
 
 func (r *failureRecorder) Failed() bool { return r.hasFailed }

@@ -67,7 +67,7 @@ func FindFailure(t testing.TB, options Options, scenario Scenario) (seed uint64,
 	for _, seed := range options.listSeeds(t) {
 		recorder := &failureRecorder{TB: t}
 		runSeed(recorder, options, seed, scenario)
-		if recorder.Failed() {
+		if recorder.runCleanups(); recorder.Failed() {
 			return seed, recorder.output.String(), true
 		}
 	}

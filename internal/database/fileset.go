@@ -5,6 +5,7 @@ import (
 	"io"
 	"io/fs"
 	"path/filepath"
+	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/database/pagefile"
@@ -25,9 +26,10 @@ type fileSet struct {
 	path      string
 	scheduler base.Scheduler
 	hooks     base.FileHooks
-	// vfs and memoryIndex are zero on the operating system's files.
+	// vfs, memoryIndex and simulation are zero on the operating system's files.
 	vfs         string
 	memoryIndex *sqlite.MemoryIndex
+	simulation  *sqlite.Simulation
 }
 
 // newFileSet creates no file.
@@ -44,6 +46,9 @@ func newFileSet(path string, environment base.Environment) (files fileSet, err e
 	}
 	if files.vfs != "" {
 		files.memoryIndex = &sqlite.MemoryIndex{}
+		if scheduler := files.scheduler; environment.Random != nil {
+			files.simulation = &sqlite.Simulation{GetTime: func() time.Time { return scheduler.Now().Wall.Time() }, Random: environment.Random}
+		}
 		return files, nil
 	}
 	files.path, err = resolvePath(path)
@@ -79,7 +84,10 @@ func (f fileSet) connect(access sqlite.Access, layer sqlite.Layer, retainedLocks
 }
 
 func (f fileSet) getOptions(access sqlite.Access, layer sqlite.Layer) sqlite.Options {
-	return sqlite.Options{Path: f.path, Access: access, VFS: f.vfs, MemoryIndex: f.memoryIndex, Layer: layer, Hooks: f.hooks, Sleep: f.scheduler.Sleep}
+	return sqlite.Options{
+		Path: f.path, Access: access, VFS: f.vfs, MemoryIndex: f.memoryIndex, Layer: layer, Hooks: f.hooks, Sleep: f.scheduler.Sleep,
+		Simulation: f.simulation,
+	}
 }
 
 func (f fileSet) openWAL() (base.File, error) { return f.OpenFile(f.path + walSuffix) }

@@ -170,6 +170,12 @@ func (m *Machine) isCallOpen(id base.CallID) bool {
 	return err == nil && !stored.State.IsFinal()
 }
 
+// isUnorderedCallOpen reports whether id is open and has no ordering key, like the tick of an earlier policy.
+func (m *Machine) isUnorderedCallOpen(id base.CallID) bool {
+	stored, err := m.ReadCall(&Draft{}, id)
+	return err == nil && !stored.State.IsFinal() && stored.GetOptions().OrderingKey == ""
+}
+
 func (m *Machine) advanceSchedules() {
 	if len(m.schedules.declared) == 0 || m.schedules.timer.isArmed() || !m.ownsSchedules() || m.stopping {
 		return
@@ -208,6 +214,8 @@ func (m *Machine) advanceSchedule(s *Schedule) time.Duration {
 		case s.Overlap == schedule.SkipOverlap && m.isCallOpen(current.LastCall):
 			m.events[eventTickOverlapped]++
 			m.Warn("a schedule skips a tick because its previous call is open", "schedule", s.Name, "tick", tick.Time(), "call", current.LastCall)
+		case s.Overlap == schedule.QueueOverlap && m.isUnorderedCallOpen(current.LastCall):
+			return tickRetryDelay
 		default:
 			id, err := m.fireTick(s, tick)
 			if err != nil {

@@ -60,6 +60,8 @@ type Options struct {
 	BorrowedLocks IndexLocks
 	// Sleep waits between the attempts to get a lock.
 	Sleep func(time.Duration)
+	// Simulation is optional.
+	Simulation *Simulation
 }
 
 // Access selects whether a connection can write.
@@ -101,6 +103,11 @@ func (c *Conn) openHandle() error {
 	c.handle = *getPointer[uintptr](output)
 	if err := c.checkResult(code); err != nil {
 		return err
+	}
+	if c.options.Simulation != nil {
+		if err := c.replaceRandomFunctions(); err != nil {
+			return err
+		}
 	}
 	return c.enableOption(sqlite3.SQLITE_DBCONFIG_DEFENSIVE)
 }

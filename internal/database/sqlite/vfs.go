@@ -64,6 +64,9 @@ func (c *Conn) registerVFS() (err error) {
 	*vfs = privateVFS{Tsqlite3_vfs: *getPointer[sqlite3.Tsqlite3_vfs](inner), inner: inner, connAddress: uintptr(unsafe.Pointer(c))}
 	sqlite3.Xsqlite3_mutex_leave(c.tls, listMutex)
 	vfs.FxOpen, vfs.FxDelete, vfs.FxSleep = getFunctionAddress(handleOpen), getFunctionAddress(handleDelete), getFunctionAddress(handleSleep)
+	if c.options.Simulation != nil {
+		vfs.FiVersion, vfs.FxCurrentTimeInt64 = max(vfs.FiVersion, 2), getFunctionAddress(handleCurrentTime)
+	}
 	if vfs.FzName, err = c.allocateText(fmt.Sprintf("callkernel-%x", address)); err != nil {
 		return err
 	}

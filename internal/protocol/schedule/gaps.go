@@ -19,7 +19,7 @@ func FindCursor(current *record.ScheduleRecord, now base.WallTime) *base.WallTim
 		case gap.Before <= now:
 		case gap.IsResumed:
 			return &gap.After
-		case IsAheadOfClock(current, now): // The ticks before now are not owed, and a small step of the clock is waited out.
+		default: // The ticks before now are not owed.
 			gap.After, gap.IsResumed = max(gap.After, now), true
 			return &gap.After
 		}
@@ -35,18 +35,21 @@ func IsAheadOfClock(current *record.ScheduleRecord, now base.WallTime) bool {
 // SkipTo moves cursor, which belongs to current, to end, and remembers that no tick before end has fired.
 func SkipTo(current *record.ScheduleRecord, cursor *base.WallTime, end base.WallTime) {
 	added := record.ScheduleGap{After: *cursor, Before: end}
-	if *cursor = max(*cursor, end); added.After.Add(MaxLateness) < end {
-		gaps := slices.Concat(current.Gaps[:], []record.ScheduleGap{added})
-		slices.SortFunc(gaps, func(a, b record.ScheduleGap) int { return cmp.Compare(a.Before, b.Before) })
-		copy(current.Gaps[:], gaps[1:])
+	if *cursor = max(*cursor, end); added.After >= end {
+		return
 	}
+	gaps := slices.Concat(current.Gaps[:], []record.ScheduleGap{added})
+	slices.SortFunc(gaps, func(a, b record.ScheduleGap) int { return cmp.Compare(a.Before, b.Before) })
+	// The earliest unused or short gap makes room, and otherwise the earliest one.
+	index := max(slices.IndexFunc(gaps, func(gap record.ScheduleGap) bool { return gap.Before <= gap.After.Add(MaxLateness) }), 0)
+	copy(current.Gaps[:], slices.Delete(gaps, index, index+1))
 }
 
 // GetNextTick returns the first tick that has not been handled and will be if the clock continues from now, or 0.
 func (d *Definition) GetNextTick(current record.ScheduleRecord, now base.WallTime) base.WallTime {
 	FindCursor(&current, now)
 	for _, gap := range current.Gaps {
-		if gap.Before <= now || !gap.IsResumed && !IsAheadOfClock(&current, max(now, gap.After)) {
+		if gap.Before <= now {
 			continue
 		}
 		if tick := d.Ticks.GetNext(gap.After); tick != 0 && tick < gap.Before {

@@ -108,8 +108,11 @@ func (w *World) WaitClosed(done <-chan struct{}) {
 	}
 }
 
+// maxPollInterval is well below the default retention, so that a result outlasts the wait for it.
+const maxPollInterval = 10 * time.Minute
+
 // WaitUntil suspends the calling task until check returns nil, or returns check's error after
-// timeout. The polling interval is a quarter of the time waited so far.
+// timeout. The polling interval is a quarter of the time waited so far, up to maxPollInterval.
 func (w *World) WaitUntil(timeout time.Duration, check func() error) error {
 	for start := w.elapsed; ; {
 		err := check()
@@ -117,7 +120,7 @@ func (w *World) WaitUntil(timeout time.Duration, check func() error) error {
 		if err == nil || waited >= timeout {
 			return err
 		}
-		if err := w.SleepContext(w.CurrentProcess().ctx, min(max(waited/4, minPollInterval), timeout-waited)); err != nil {
+		if err := w.SleepContext(w.CurrentProcess().ctx, min(max(waited/4, minPollInterval), maxPollInterval, timeout-waited)); err != nil {
 			return err
 		}
 	}
