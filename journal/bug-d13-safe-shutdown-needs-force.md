@@ -7,7 +7,8 @@
 **Cause.** A node that may be restarting keeps its vote, but returned nil.
 
 **Fix.** A node that may never return gets `ErrReplicasNeeded` for as long as it votes. Giving up the vote instead would cause [D14](bug-d14-restart-outside-dns-loses-vote.md) at every restart.
+A leader promotes no learner that is departing, and `Shutdown` waits once more if its disk has become needed while its engines stopped.
 
 **Cost.** In a service from DNS without a spare node, every `Shutdown` of a node that DNS lists returns that error. `ShutdownForRestart` does not.
 
-**Test.** `TestShutdownOfDiscoveredVoterReportsItsDiskAsNeeded`.
+**Test.** `TestShutdownOfDiscoveredVoterReportsItsDiskAsNeeded`, `TestDepartingLearnerIsNotPromoted`.

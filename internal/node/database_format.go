@@ -1,6 +1,7 @@
 package node
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/gulmarfreight/callkernel/internal/membership"
@@ -25,4 +26,25 @@ func (n *Node) raiseDatabaseFormat() {
 		!slices.ContainsFunc(n.members.listMembers(responseTimeout), isOlder) && !n.hasLiveNode(isOlder) {
 		n.setRecord(n.record.Merge(membership.Record{DatabaseFormat: record.FormatVersion}))
 	}
+}
+
+// isOutdatedNode reports whether node runs a release that cannot read the service's databases, as after a rollback.
+func (n *Node) isOutdatedNode(node string) bool {
+	m := n.members.byName[node]
+	return m != nil && m.report.DatabaseFormat < n.record.DatabaseFormat
+}
+
+// explainOutdatedNodes names the responding ones of those nodes, which do not know that themselves, or returns "".
+func (n *Node) explainOutdatedNodes() string {
+	var names []string
+	for _, m := range n.members.listResponding() {
+		if n.isOutdatedNode(m.report.Node) {
+			names = append(names, m.report.Node)
+		}
+	}
+	if len(names) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("These nodes cannot read database format %d, so they can run no instance: %s. Upgrade them.",
+		n.record.DatabaseFormat, formatNames(names))
 }

@@ -127,9 +127,9 @@ func (n *Node) hasUnmetNode() bool {
 	return slices.ContainsFunc(n.members.listTargets(), func(target string) bool { return !isMet[target] })
 }
 
-// isStaying reports whether node runs and does not shut down.
+// isStaying reports whether node runs, does not shut down, and can read the databases.
 func (d departure) isStaying(node string) bool {
-	return d.running[node] != nil && !d.running[node].report.IsLeaving
+	return d.running[node] != nil && !d.running[node].report.IsLeaving && !d.isOutdatedNode(node)
 }
 
 // holdsVotingCopy reports whether node runs, has a copy of the instance, and votes according to this node's replica.

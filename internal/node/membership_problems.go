@@ -18,7 +18,7 @@ func (n *Node) explainMembership() string {
 	if !n.isFormed() {
 		return n.explainFormation()
 	}
-	return cmp.Or(n.explainForeignNodes(), n.explainLostInstances(), n.explainNodeShortage())
+	return cmp.Or(n.explainForeignNodes(), n.explainOutdatedNodes(), n.explainLostInstances(), n.explainNodeShortage())
 }
 
 func (n *Node) explainFormation() string {

@@ -138,6 +138,9 @@ func (n *Node) explainOutage(others []*member) string {
 	if n.replicas == nil || n.awaitsInit() || n.hasSingleCopyPeer() {
 		return ""
 	}
+	if outdated := n.explainOutdatedNodes(); outdated != "" {
+		return outdated
+	}
 	placed, leaders := n.listPlacedInstances(), *n.leaders.Load()
 	for _, name := range placed {
 		if status := n.statuses[name]; !status.IsCurrentVoter || !status.HasQuorum {

@@ -33,6 +33,8 @@ type targetCache struct {
 	placementInput
 	// orders holds, for each instance, its placed nodes and then a few others.
 	orders map[string][]string
+	// sortSpares is replication.Placement.SortSpares.
+	sortSpares func(spares, chosen []string)
 	// ownOrder is the order of the instance that has the node's name, also while that has a single copy.
 	ownOrder []string
 	// placedInstances lists the instances that have this node among their placed ones.
@@ -104,7 +106,7 @@ func (n *Node) computeOrders(service directory.Service) {
 	cache, self := &n.targets, n.options.Self.Name
 	cache.placementInput, cache.isOutdated, cache.snapshot, cache.neighbors = cache.next, false, nil, map[string]bool{}
 	cache.orders = placement.Compute(cache.instances, cache.nodes, cache.replicaCount)
-	cache.ownOrder = cache.orders[self]
+	cache.ownOrder, cache.sortSpares = cache.orders[self], placement.NewSpareSorter(cache.nodes)
 	for _, name := range cache.instances {
 		if service.Instances == 0 && cache.replicaCount == 1 {
 			cache.orders[name] = []string{name} // The single copy of a listed instance belongs to its node.
@@ -161,7 +163,7 @@ func (n *Node) publishPlacements() {
 		if !isNew && !isHeld && !cache.isAdjusted[name] && extraNode == "" && name != n.options.Self.Name {
 			continue
 		}
-		next := replication.Placement{Nodes: n.adjustOrder(name, isSettled), ReplicaCount: cache.replicaCount}
+		next := replication.Placement{Nodes: n.adjustOrder(name, isSettled), ReplicaCount: cache.replicaCount, SortSpares: cache.sortSpares}
 		if extraNode != "" {
 			next.Nodes, next.ReplicaCount = moveToFront(extraNode, next.Nodes), next.ReplicaCount+1
 		}
@@ -245,6 +247,9 @@ func (n *Node) adjustOrder(name string, isSettled map[string]bool) []string {
 			return moveToFront(self, current)
 		}
 		return moveToFront(known.confinement.node, current)
+	}
+	if slices.ContainsFunc(order, n.isOutdatedNode) {
+		order = slices.DeleteFunc(slices.Clone(order), n.isOutdatedNode)
 	}
 	index, order := slices.Index(order, self), n.appendRemainingMembers(order, status)
 	if !n.isPinned() && index != 0 && len(order) > 0 && !n.members.isPinned(order[0]) {

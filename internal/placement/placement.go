@@ -48,14 +48,14 @@ func Compute(instances []string, nodes []Node, replicaCount int) Placement {
 		maxLoad := ((replicaIndex+1)*len(instances) + len(nodes) - 1) / len(nodes)
 		for index, instance := range instances {
 			if len(placer.placement[instance]) == replicaIndex {
-				placer.addReplica(instance, placer.chooseNode(instance, rankings[index], maxLoad))
+				placer.addReplica(instance, placer.chooseNode(placer.placement[instance], rankings[index], maxLoad))
 			}
 		}
 	}
 	for index, instance := range instances {
 		placed := placer.placement[instance]
 		spares := slices.DeleteFunc(rankings[index], func(name string) bool { return slices.Contains(placed, name) })
-		placer.placement[instance] = append(placed, spares[:min(len(spares), SpareCount)]...)
+		placer.placement[instance] = append(placed, placer.chooseSpares(placed, spares)...)
 	}
 	return placer.placement
 }
@@ -73,8 +73,7 @@ func (p *placer) addReplica(instance, node string) {
 }
 
 // chooseNode returns the first node of ranking that has the lowest penalty.
-func (p *placer) chooseNode(instance string, ranking []string, maxLoad int) string {
-	chosen := p.placement[instance]
+func (p *placer) chooseNode(chosen, ranking []string, maxLoad int) string {
 	best, lowestPenalty := "", math.MaxInt
 	for _, name := range ranking {
 		if penalty := p.computePenalty(p.nodes[name], chosen, maxLoad); penalty < lowestPenalty {

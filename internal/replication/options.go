@@ -89,6 +89,8 @@ type Placement struct {
 	// them that respond, and the first of those that can run the instance leads.
 	Nodes        []string
 	ReplicaCount int
+	// SortSpares, unless nil, orders the nodes after the first ReplicaCount as substitutes beside chosen. It must not block or call the Node.
+	SortSpares func(spares, chosen []string)
 	// RemovedNodes are those of Nodes that are about to stop for good, although no node can take their copies. They keep
 	// those, but stop voting if the others are a majority of ReplicaCount.
 	RemovedNodes []string
