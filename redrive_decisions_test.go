@@ -236,3 +236,36 @@ func TestRedriveRefusesStepsOfEarlierRunFromBackup(t *testing.T) {
 		})
 	}
 }
+
+func TestRedriveKeepsEndOfChildThatHandlerLearnedWithoutChildWait(t *testing.T) {
+	t.Parallel()
+	for _, way := range []string{"cancel", "select", "method wait"} {
+		t.Run(way, func(t *testing.T) {
+			var booking atomic.Pointer[failedBooking]
+			blocker := newLatch()
+			booking.Store(startFailingBooking(t, newBlockingStep(blocker), func(ctx context.Context, run *callkernel.Run) error {
+				k, isRedrive := booking.Load().parent.Kernel, booking.Load().hasOutageEnded.Load()
+				var options []callkernel.CallOption
+				if way == "cancel" && !isRedrive {
+					options = append(options, callkernel.WithDelay(time.Hour))
+				}
+				card, err := chargeUnreliably.CallChild(ctx, run, "card", 1, options...)
+				switch {
+				case err != nil:
+				case way == "select":
+					_, err = run.Select(ctx, "card-ended", card)
+				case way == "cancel" && !isRedrive:
+					err = k.Update(ctx, func(ctx context.Context, tx *callkernel.Tx) error {
+						_, err := tx.Cancel(ctx, card.ID())
+						return err
+					})
+				default:
+					_, _ = chargeUnreliably.Wait(ctx, k, card.ID())
+				}
+				return err
+			}, newChildStep(charge, "account", 2), newChildStep(chargeUnreliably, "dock", 3)))
+			blocker.release()
+			booking.Load().redriveAfterOutage(t).requireDone(t, 2, 3)
+		})
+	}
+}

@@ -73,7 +73,7 @@ func (e *Engine) waitInAttempt(ctx context.Context, id base.CallID, needsOutcome
 	err := waitForCall()
 	e.post(notice(func() { e.machine.EndWait(wait) }))
 	_ = hasSlot.Wait(run.ctx) // An attempt that has ended needs no slot.
-	return run.suspendOnMismatch(err)
+	return run.noteChildEnd(id, run.suspendOnMismatch(err))
 }
 
 // ResumeAttempt implements protocol.Host.

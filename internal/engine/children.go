@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
@@ -46,7 +47,7 @@ func (r *Run) CallChild(ctx context.Context, name string, request *protocol.Call
 
 // checkChildMethod keeps the response of a saved child from being decoded as the wrong type.
 func (r *Run) checkChildMethod(saved *replay.SavedStep, method base.MethodName) error {
-	stored, err := r.readChild(saved)
+	stored, err := r.readChild(saved.GetChild())
 	if err == nil && stored.Method != method {
 		return replay.NewMismatch("step %q called %s in an earlier attempt, and now calls %s", saved.Name, stored.Method, method)
 	}
@@ -68,9 +69,9 @@ func (r *Run) callNewChild(ctx context.Context, key record.StepKey, request *pro
 	return id, err
 }
 
-func (r *Run) readChild(saved *replay.SavedStep) (stored record.CallRecord, err error) {
+func (r *Run) readChild(id base.CallID) (stored record.CallRecord, err error) {
 	err = r.apply(r.ctx, func() (err error) {
-		stored, err = r.engine.machine.ReadCall(&protocol.Draft{}, saved.GetChild())
+		stored, err = r.engine.machine.ReadCall(&protocol.Draft{}, id)
 		return err
 	})
 	return stored, err
@@ -78,7 +79,7 @@ func (r *Run) readChild(saved *replay.SavedStep) (stored record.CallRecord, err 
 
 // mayHaveEffect is also true if the child of saved cannot be read.
 func (r *Run) mayHaveEffect(saved *replay.SavedStep) bool {
-	stored, err := r.readChild(saved)
+	stored, err := r.readChild(saved.GetChild())
 	return err != nil || stored.MayHaveEffect()
 }
 
@@ -106,6 +107,26 @@ func (r *Run) WaitForChild(ctx context.Context, child Child, read func(*Call) er
 		}
 		return err
 	})
+}
+
+// noteChildEnd follows a wait for the call id other than WaitForChild, and returns its error waitErr. If the call is a child that has failed
+// or was cancelled, it saves that the handler knows. A wait within a step needs no record, since the step has one.
+func (r *Run) noteChildEnd(id base.CallID, waitErr error) error {
+	if !attemptMark.isOnStack() || !r.inStep.CompareAndSwap(false, true) {
+		return waitErr
+	}
+	defer r.inStep.Store(false)
+	for name, child := range r.children {
+		if child.id != id {
+			continue
+		}
+		stored, err := r.readChild(id)
+		if err != nil || !stored.State.IsFinal() || stored.State == base.StateDone {
+			return cmp.Or(err, waitErr)
+		}
+		return r.history.FailChild(name, waitErr, stored.MayHaveEffect())
+	}
+	return waitErr
 }
 
 // awaitChild runs read on the writer once child has finished.

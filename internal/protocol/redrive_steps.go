@@ -24,6 +24,8 @@ type takeover struct {
 	children map[base.CallID]*record.CallRecord
 	// effects has the steps whose effect stands or may stand, latest first.
 	effects []*record.Step
+	// selectSteps has the first SelectStep that chose each child.
+	selectSteps map[base.CallID]*record.Step
 	// lastSignal is the latest SelectStep that consumed a signal, or nil.
 	lastSignal *record.Step
 }
@@ -40,13 +42,16 @@ func (p stepPosition) compareTo(other stepPosition) int {
 
 func newTakeover(failed record.FailedRun, steps []record.Step, children map[base.CallID]*record.CallRecord) *takeover {
 	t := &takeover{failed: failed, steps: steps, children: children, stepsByKey: map[record.StepKey]*record.Step{}}
+	t.selectSteps = map[base.CallID]*record.Step{}
 	slices.SortStableFunc(steps, func(a, b record.Step) int { return t.getPosition(&a).compareTo(t.getPosition(&b)) })
 	for index := range slices.Backward(steps) {
 		step := &steps[index]
 		if t.stepsByKey[step.StepKey] = step; t.mayHaveEffect(step) {
 			t.effects = append(t.effects, step)
 		}
-		if t.lastSignal == nil && decodeSelection(step).Signal != "" {
+		if selection := decodeSelection(step); !selection.Child.IsZero() {
+			t.selectSteps[selection.Child] = step
+		} else if t.lastSignal == nil && selection.Signal != "" {
 			t.lastSignal = step
 		}
 	}
@@ -126,6 +131,8 @@ func (t *takeover) isFailureKept(step *record.Step) bool {
 		return false
 	case failure != nil && t.isDecisionKept(failure, stepPosition{sequence: failure.FirstSequence}):
 		return true
+	case failure == nil && t.isEndKept(step):
+		return true
 	case step.Sequence != 0:
 		return false
 	}
@@ -135,6 +142,17 @@ func (t *takeover) isFailureKept(step *record.Step) bool {
 		savedAt := t.getPosition(effect).time
 		return effect != step && (savedAt >= finishedAt || savedAt == 0 && step.SavedAt == 0)
 	})
+}
+
+// isEndKept reports whether an effect may have followed the end of the child of step, which the handler knew without its error: the
+// application cancelled the child, or a Select chose it.
+func (t *takeover) isEndKept(step *record.Step) bool {
+	if selectStep := t.selectSteps[step.GetChild()]; selectStep != nil && t.isReplayed(selectStep) {
+		return true
+	}
+	child := t.children[step.GetChild()]
+	isCancelledByApplication := child.State == base.StateCancelled && len(child.CancelRanges) > 0 && child.CancelRanges[0].FirstNumber == decidingCancel
+	return isCancelledByApplication && t.isDecisionKept(step, t.getPosition(step))
 }
 
 // listPossibleCauses returns the child steps of an earlier format whose failure is kept, although the run's error has its text and

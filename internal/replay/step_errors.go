@@ -110,13 +110,16 @@ func (e *childError) Is(target error) bool {
 }
 
 // FailChild saves that the handler gets cause as the result of the child step name, and returns the error for the handler.
-// mayHaveEffect says that an effect may stand below the child.
+// mayHaveEffect says that an effect may stand below the child. cause is nil if the handler gets a status instead.
 func (h *History) FailChild(name string, cause error, mayHaveEffect bool) error {
 	key := record.StepKey{Kind: record.FailureStep, Name: name}
 	if h.steps[key] == nil && h.latestFailures[key] == nil {
 		if err := h.host.SaveStep(record.Step{StepKey: key}); err != nil {
 			return err
 		}
+	}
+	if cause == nil {
+		return nil
 	}
 	err := &childError{cause, h.addFailure(key)}
 	if mayHaveEffect {
