@@ -10,3 +10,6 @@
 - **Cost:** Undeclared insertions and removals that continued before are suspended. So is an unchanged handler after a deploy, if it is within a loop
   over a map or omits a saved step. docs/deploys.md has the declarations.
 - **Test:** `TestReplacedStepAtLaterPositionSuspendsRun`, `TestFreshRunDoesNotReleaseSuspendedRun`.
+
+`go test ./internal/testing/paths -programs 200 -v` interrupts 200 generated handlers at 3,331 points, and re-drives them. Every trial was done after a crash,
+and after a rename, its rollback and its declaration. After a deploy of the unchanged handler, 289 were suspended. None was refused. The test fails at 0579392.

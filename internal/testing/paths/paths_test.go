@@ -1,0 +1,230 @@
+package paths
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/gulmarfreight/callkernel"
+	"github.com/gulmarfreight/callkernel/callkerneltest"
+)
+
+var programCount = flag.Int("programs", 12, "the number of generated handlers")
+
+type release int
+
+const (
+	firstRelease release = iota
+	// renamedRelease renames every step, and declaredRelease also declares that.
+	renamedRelease
+	declaredRelease
+)
+
+// interruptions has the releases that each kind of interruption deploys. The first is a crash.
+var interruptions = [][]release{nil, {firstRelease}, {renamedRelease, firstRelease, declaredRelease}}
+
+// fixture is one simulated instance, which runs the trials of one program in turn.
+type fixture struct {
+	t        testing.TB
+	sim      *callkerneltest.Simulation
+	instance *callkerneltest.Instance
+	current  *trial
+}
+
+// trial is one call of a program with its re-drives, and one interruption.
+type trial struct {
+	*fixture
+
+	number, redriveCount int
+	// remainingPoints is the number of points that precede the interruption.
+	remainingPoints int
+	releases        []release
+	isInterrupting  bool
+	externalEffects map[string]int
+}
+
+// TestSurvivingEffectsBelongToOnePath logs how often a trial ended with a suspension or a refusal instead.
+func TestSurvivingEffectsBelongToOnePath(t *testing.T) {
+	options, outcomeCounts := callkerneltest.Options{Seeds: *programCount, NoFaults: true}, map[string]int{}
+	if testing.Short() {
+		options.Seeds = 2
+	}
+	callkerneltest.Run(t, options, func(t testing.TB, sim *callkerneltest.Simulation) {
+		program := node{First: generateNodes(sim.Random(), "step", 3, 2)}
+		f := &fixture{t: t, sim: sim, current: new(trial)}
+		f.instance = sim.AddInstance("booking-1", "booking", f.newSetUp(firstRelease))
+		sim.Start()
+		for _, releases := range interruptions {
+			for point := 0; point == 0 || f.current.remainingPoints < 0; point++ {
+				f.current = &trial{fixture: f, number: f.current.number + 1, remainingPoints: point, releases: releases, externalEffects: map[string]int{}}
+				outcomeCounts[fmt.Sprintf("%s after %d deploys", f.current.runProgram(program), len(releases))]++
+			}
+		}
+	})
+	t.Log(outcomeCounts)
+}
+
+func (f *fixture) newSetUp(deployed release) callkerneltest.KernelFunc {
+	addEffect := func(ctx context.Context, tx *callkernel.Tx, r request, count int) error {
+		_, err := tx.ExecContext(ctx, "INSERT INTO effects VALUES (?, ?, ?)", r.Trial, r.Node.Name, count)
+		return err
+	}
+	handleEffect := func(ctx context.Context, tx *callkernel.Tx, r request) (bool, error) {
+		return true, errors.Join(addEffect(ctx, tx, r, 1), f.current.checkOutage(r.Node))
+	}
+	return func(ctx context.Context, k *callkernel.Kernel) error {
+		charge.HandleTx(k, handleEffect)
+		hold.HandleTx(k, handleEffect)
+		quote.HandleTx(k, handleEffect)
+		hold.OnCompensate(k, func(ctx context.Context, tx *callkernel.Tx, child callkernel.Result[request, bool]) error {
+			return addEffect(ctx, tx, child.Request, -1)
+		})
+		flow.Handle(k, func(ctx context.Context, run *callkernel.Run, r request) (callkernel.CommitFunc[[]string], error) {
+			attempt := &interpreter{trial: f.current, release: deployed, run: run}
+			return func(context.Context, *callkernel.Tx) ([]string, error) { return attempt.path, nil }, attempt.executeNodes(ctx, r.Node.First)
+		})
+		return k.Update(ctx, func(ctx context.Context, tx *callkernel.Tx) error {
+			_, err := tx.ExecContext(ctx, "CREATE TABLE IF NOT EXISTS effects (trial INTEGER, name TEXT, count INTEGER)")
+			return err
+		})
+	}
+}
+
+func (r *trial) checkOutage(current node) error {
+	switch {
+	case r.redriveCount >= current.OutageCount:
+		return nil
+	case current.Kind == timedChargeNode:
+		return errOutage
+	default:
+		return callkernel.Permanent(errOutage)
+	}
+}
+
+// applyExternalEffect is idempotent, as outside work has to be.
+func (r *trial) applyExternalEffect(current node) error {
+	err := r.checkOutage(current)
+	if err == nil {
+		r.externalEffects[current.Name] = 1
+	}
+	return err
+}
+
+// passPoint blocks the attempt that reaches the point of the interruption, until its process ends.
+func (r *trial) passPoint(ctx context.Context) error {
+	if r.remainingPoints--; r.remainingPoints != -1 {
+		return nil
+	}
+	r.isInterrupting = true
+	r.sim.Go(func() {
+		if r.releases == nil {
+			r.instance.Crash()
+		}
+		for _, deployed := range r.releases {
+			r.instance.Deploy(r.newSetUp(deployed))
+			r.sim.Sleep(time.Second)
+		}
+		r.isInterrupting = false
+	})
+	return r.sim.SleepContext(ctx, time.Hour)
+}
+
+// runProgram re-drives program until it is done, suspended or refused, checks its effects, and returns that outcome.
+func (r *trial) runProgram(program node) (outcome string) {
+	var id callkernel.CallID
+	var path []string
+	r.runTransaction(func(ctx context.Context, tx *callkernel.Tx) (err error) {
+		id, err = flow.Call(ctx, tx, request{r.number, program}, callkernel.WithIdempotencyKey(fmt.Sprint("trial-", r.number)))
+		return err
+	})
+	for outcome = r.waitForOutcome(id, &path); outcome == "failed"; outcome = r.waitForOutcome(id, &path) {
+		r.redriveCount++
+		require.LessOrEqual(r.t, r.redriveCount, outageCount, "trial %d fails without an outage: %+v", r.number, program)
+		failedID := id
+		r.runTransaction(func(ctx context.Context, tx *callkernel.Tx) (err error) {
+			id, err = tx.Redrive(ctx, failedID, callkernel.RedriveOptions{})
+			return err
+		})
+	}
+	effects := r.countEffects()
+	for name, count := range effects {
+		require.Equal(r.t, 1, count, "effect %s of trial %d", name, r.number)
+	}
+	names := slices.Sorted(maps.Keys(effects))
+	require.Subset(r.t, names, path)
+	r.checkBranches(program, names)
+	require.True(r.t, outcome == "done" || r.releases != nil, "trial %d is %s without a deploy: %+v", r.number, outcome, program)
+	r.runTransaction(func(ctx context.Context, tx *callkernel.Tx) error {
+		_, err := tx.Cancel(ctx, id)
+		return err
+	})
+	r.sim.WaitUntilIdle()
+	if len(r.releases) > 1 {
+		r.instance.Deploy(r.newSetUp(firstRelease))
+	}
+	return outcome
+}
+
+func (r *trial) runTransaction(function callkernel.TxFunc) {
+	require.NoError(r.t, r.instance.RunClient(func(ctx context.Context, k *callkernel.Kernel) error { return k.Update(ctx, function) }))
+}
+
+// waitForOutcome sets *path if the call is done.
+func (r *trial) waitForOutcome(id callkernel.CallID, path *[]string) (outcome string) {
+	for outcome == "" {
+		if r.sim.Sleep(time.Minute); r.isInterrupting {
+			continue
+		}
+		require.NoError(r.t, r.instance.RunClient(func(ctx context.Context, k *callkernel.Kernel) error {
+			var result callkernel.Result[request, []string]
+			err := k.View(ctx, func(ctx context.Context, tx *callkernel.Tx) (err error) {
+				result, err = flow.GetResult(ctx, tx, id)
+				return err
+			})
+			stats, statsErr := k.GetStats(ctx)
+			switch *path = result.Response; {
+			case errors.Is(result.Err, callkernel.ErrRedriveRefused):
+				outcome = "refused"
+			case result.State.IsFinal():
+				outcome = result.State.String()
+			case slices.ContainsFunc(stats.Methods, func(method callkernel.MethodStats) bool { return method.SuspendedRuns > 0 }):
+				outcome = "suspended"
+			}
+			return errors.Join(err, statsErr)
+		}))
+	}
+	return outcome
+}
+
+func (r *trial) countEffects() map[string]int {
+	var encoded []byte
+	r.runTransaction(func(ctx context.Context, tx *callkernel.Tx) error {
+		return tx.QueryRowContext(ctx, `SELECT json_group_object(name, total) FROM (
+			SELECT name, sum(count) AS total FROM effects WHERE trial = ? GROUP BY name HAVING total != 0)`, r.number).Scan(&encoded)
+	})
+	counts := maps.Clone(r.externalEffects)
+	require.NoError(r.t, json.Unmarshal(encoded, &counts))
+	return counts
+}
+
+// checkBranches fails the test if both branches of a node have effects. Only a long child can fail after a part of its effects.
+func (r *trial) checkBranches(current node, effects []string) {
+	hasEffect := func(branch string) bool {
+		return slices.ContainsFunc(effects, func(name string) bool { return strings.HasPrefix(name, current.Name+branch) })
+	}
+	if current.Kind != fallbackNode || current.First[0].Kind != flowNode {
+		require.False(r.t, hasEffect(".first") && hasEffect(".second"), "trial %d ran both branches of %+v: %v", r.number, current, effects)
+	}
+	for _, nested := range slices.Concat(current.First, current.Second) {
+		r.checkBranches(nested, effects)
+	}
+}

@@ -1,0 +1,200 @@
+package paths
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/gulmarfreight/callkernel"
+)
+
+type nodeKind int
+
+const (
+	// These have one effect, or fail during their outage.
+	chargeNode nodeKind = iota
+	timedChargeNode
+	valueNode
+	holdNode
+	// flowNode runs First in a long child.
+	flowNode
+	// fallbackNode runs Second if its one node First fails.
+	fallbackNode
+	// notifyNode saves a step if First fails, and returns the wrapped error.
+	notifyNode
+	// selectNode runs First if a compensated child wins a Select, and Second if another child or the timeout does.
+	selectNode
+	// loopNode repeats a step that fails twice. It runs First if the first error is errLowBalance, and otherwise Second.
+	loopNode
+	nodeKindCount
+)
+
+// outageCount is the number of outages, of which each re-drive ends one.
+const outageCount = 2
+
+// node is a statement of a generated handler.
+type node struct {
+	Kind nodeKind
+	// Name starts with the name of the enclosing node, followed by ".first" or ".second".
+	Name string
+	// OutageCount is the number of re-drives before which the node fails.
+	OutageCount   int
+	Variant       int
+	First, Second []node
+}
+
+func generateNodes(random *rand.Rand, prefix string, count, depth int) []node {
+	nodes := make([]node, count)
+	for index := range nodes {
+		kindCount := nodeKindCount
+		if depth <= 0 {
+			kindCount = flowNode
+		}
+		nodes[index] = generateNode(random, fmt.Sprint(prefix, ".", index), nodeKind(random.IntN(int(kindCount))), depth)
+	}
+	return nodes
+}
+
+func generateNode(random *rand.Rand, name string, kind nodeKind, depth int) node {
+	generated := node{Kind: kind, Name: name, OutageCount: max(random.IntN(outageCount+2)-1, 0), Variant: random.IntN(3)}
+	if kind == fallbackNode {
+		generated.First = []node{generateNode(random, name+".first", nodeKind(random.IntN(int(fallbackNode))), depth-1)}
+	} else if kind >= flowNode {
+		generated.First = generateNodes(random, name+".first", 1+random.IntN(2), depth-1)
+	}
+	if kind == fallbackNode || kind >= selectNode {
+		generated.Second = generateNodes(random, name+".second", 1+random.IntN(2), depth-1)
+	}
+	return generated
+}
+
+// request is that of each method. Trial tells apart the executions of one program.
+type request struct {
+	Trial int
+	Node  node
+}
+
+var (
+	flow   = callkernel.NewMethod[request, []string]("booking", "flow")
+	charge = callkernel.NewMethod[request, bool]("booking", "charge")
+	hold   = callkernel.NewMethod[request, bool]("booking", "hold")
+	quote  = callkernel.NewMethod[request, bool]("booking", "quote")
+
+	errOutage     = errors.New("the provider is unavailable")
+	errLowBalance = errors.New("the balance is low")
+)
+
+// providerError matches errLowBalance only through its Is method.
+type providerError struct{ isLowBalance bool }
+
+func (providerError) Error() string { return "the provider refused the request" }
+
+func (e providerError) Is(target error) bool { return e.isLowBalance && target == errLowBalance }
+
+// interpreter is one attempt of flow.
+type interpreter struct {
+	trial   *trial
+	release release
+	run     *callkernel.Run
+	// path has the effects that the attempt has passed.
+	path []string
+}
+
+func (i *interpreter) getStepName(name string) string {
+	if i.release == declaredRelease {
+		i.run.DeclareRenamedStep(name, "renamed"+name)
+	}
+	if i.release == firstRelease {
+		return name
+	}
+	return "renamed" + name
+}
+
+func (i *interpreter) executeNodes(ctx context.Context, nodes []node) error {
+	for _, current := range nodes {
+		err := i.executeNode(ctx, current)
+		if err == nil && current.Kind < flowNode {
+			i.path = append(i.path, current.Name)
+		}
+		if err = errors.Join(err, i.trial.passPoint(ctx)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (i *interpreter) executeNode(ctx context.Context, current node) (err error) {
+	name, childRequest := i.getStepName(current.Name), request{i.trial.number, current}
+	switch current.Kind {
+	case chargeNode:
+		_, err = charge.RunChild(ctx, i.run, name, childRequest)
+	case timedChargeNode:
+		_, err = charge.RunChild(ctx, i.run, name, childRequest, callkernel.WithTimeout(5*time.Second))
+	case holdNode:
+		_, err = hold.RunChild(ctx, i.run, name, childRequest)
+	case valueNode:
+		_, err = callkernel.Do(ctx, i.run, name, func(context.Context) (bool, error) { return true, i.trial.applyExternalEffect(current) })
+	case flowNode:
+		var path []string
+		path, err = flow.RunChild(ctx, i.run, name, childRequest)
+		i.path = append(i.path, path...)
+	case fallbackNode:
+		if i.executeNodes(ctx, current.First) != nil {
+			err = i.executeNodes(ctx, current.Second)
+		}
+	case notifyNode:
+		if err = i.executeNodes(ctx, current.First); err != nil {
+			_, notifyErr := callkernel.Do(ctx, i.run, name, func(context.Context) (bool, error) { return true, nil })
+			err = errors.Join(err, notifyErr)
+		}
+	case selectNode:
+		err = i.executeSelect(ctx, current)
+	default:
+		err = i.executeLoop(ctx, current)
+	}
+	return err
+}
+
+func (i *interpreter) executeBranch(ctx context.Context, current node, isFirst bool) error {
+	if err := i.trial.passPoint(ctx); err != nil {
+		return err
+	}
+	if isFirst {
+		return i.executeNodes(ctx, current.First)
+	}
+	return i.executeNodes(ctx, current.Second)
+}
+
+func (i *interpreter) executeSelect(ctx context.Context, current node) error {
+	getDelay := func(index int) time.Duration { return time.Duration(1+(index+current.Variant)%3) * time.Second }
+	var cases []callkernel.Case
+	for index, method := range []*callkernel.Method[request, bool]{hold, quote} {
+		offer := node{Name: fmt.Sprint(current.Name, ".offer", index)}
+		child, err := method.CallChild(ctx, i.run, i.getStepName(offer.Name), request{i.trial.number, offer}, callkernel.WithDelay(getDelay(index)))
+		if err != nil {
+			return err
+		}
+		cases = append(cases, child)
+	}
+	index, err := i.run.Select(ctx, i.getStepName(current.Name), append(cases, callkernel.After(getDelay(2)))...)
+	if err == nil {
+		err = i.run.Sleep(ctx, i.getStepName(current.Name+".sleep"), 5*time.Second) // The other cases happen meanwhile.
+	}
+	if err != nil {
+		return err
+	}
+	return i.executeBranch(ctx, current, index == 0)
+}
+
+func (i *interpreter) executeLoop(ctx context.Context, current node) error {
+	var matches [2]bool
+	for index := range matches {
+		_, err := callkernel.Do(ctx, i.run, i.getStepName(current.Name), func(context.Context) (bool, error) {
+			return false, providerError{(index+current.Variant+i.trial.redriveCount)%2 == 0}
+		})
+		matches[index] = errors.Is(err, errLowBalance)
+	}
+	return i.executeBranch(ctx, current, matches[0])
+}
