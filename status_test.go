@@ -86,6 +86,8 @@ func TestRetentionEndsLookupOfCallWithoutIdempotencyKey(t *testing.T) {
 	require.Equal(t, keyedID, completeCall(t, caller, charge, 0, key))
 
 	clock.restartAfter(25 * time.Hour)
+	require.Equal(t, keyedID, completeCall(t, caller, charge, 0, key), "downtime cannot be told from a wrong clock")
+	clock.elapsed.Add(int64(25 * time.Hour))
 	kerneltest.WaitUntil(t, "expiry of the key", func() bool { return kerneltest.Call(caller, charge, 0, key) != keyedID })
 	_, err := caller.Kernel.GetStatus(t.Context(), keyedID)
 	require.ErrorIs(t, err, callkernel.ErrExpired)

@@ -44,6 +44,8 @@ type steppedClock struct {
 	base.Scheduler
 	node   *kerneltest.Node
 	offset atomic.Int64
+	// elapsed is added to both clocks.
+	elapsed atomic.Int64
 }
 
 // installClock takes effect at the node's next start.
@@ -55,7 +57,8 @@ func installClock(node *kerneltest.Node) *steppedClock {
 
 func (c *steppedClock) Now() base.Instant {
 	now := c.Scheduler.Now()
-	now.Wall += base.WallTime(c.offset.Load())
+	now.Wall += base.WallTime(c.offset.Load() + c.elapsed.Load())
+	now.Monotonic += time.Duration(c.elapsed.Load())
 	return now
 }
 

@@ -9,3 +9,6 @@
 - **Cost:** One commit per failed child, and format 7. A handler that does work after an error and quotes it with `%v` no longer has that child
   repeated.
 - **Test:** `TestRedriveKeepsToleratedFailureWithTextOfCause`; `TestRedriveRepeatsReturnedFailureThatEffectFollowed` is its control.
+
+The first version of the fix kept a failure only if `Child.Wait` had returned it. That repeated a child which the handler had cancelled, selected or
+followed with `Method.Wait`. `TestRedriveKeepsEndOfChildThatHandlerLearnedWithoutChildWait` covers those.

@@ -13,6 +13,7 @@
 package protocol
 
 import (
+	"cmp"
 	"log/slog"
 	"math/rand/v2"
 	"time"
@@ -88,6 +89,8 @@ type Machine struct {
 	lastID   base.RecordID // never rolled back, so an epoch issues no id twice
 	started  undo.Value[bool]
 	stopping bool
+	// retentionOrigin is the retention clock at the monotonic time 0.
+	retentionOrigin base.WallTime
 	// cancelToken is the token that the next cancel request may reuse, or NoCancelToken.
 	cancelToken uint64
 
@@ -148,6 +151,8 @@ func New(options Options, snapshot record.Snapshot, now base.Instant) *Machine {
 		tracer:    dependencyTracer{Tracer: waitgraph.New(options.Limits.RejectionTimeout)},
 	}
 	m.formatVersion, m.getMaxFormat, m.getBuild = undo.NewValue(snapshot.FormatVersion), options.GetMaxFormat, options.GetBuild
+	m.retentionOrigin = cmp.Or(m.meta.RetentionTime, now.Wall).Add(-now.Monotonic)
+	m.SetTime(now)
 	m.createGuard(options)
 	m.handoff.Tracker = handoff.New(m.self.Name, m.random)
 	for _, record := range snapshot.Channels {
@@ -173,7 +178,10 @@ func New(options Options, snapshot record.Snapshot, now base.Instant) *Machine {
 }
 
 // SetTime sets the time of the operations that follow.
-func (m *Machine) SetTime(now base.Instant) { m.now = now }
+func (m *Machine) SetTime(now base.Instant) {
+	m.now = now
+	m.storage.SetRetentionLag(time.Duration(now.Wall - m.getRetentionTime()))
+}
 
 // SetDirectory replaces the directory. Bound calls keep their callee.
 func (m *Machine) SetDirectory(snapshot *directory.Snapshot) {

@@ -3,6 +3,7 @@ package protocol
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/record"
@@ -81,6 +82,8 @@ func (s *memoryStorage) LoadCall(id base.RecordID) (record.CallRecord, bool) {
 func (s *memoryStorage) ContainsPosition(position base.Position) (contains, ok bool) {
 	return position.Commit <= s.epochs[position.Epoch], true
 }
+
+func (*memoryStorage) SetRetentionLag(time.Duration) {}
 
 func (*memoryStorage) GetMaintenanceTime() base.WallTime { return 0 }
 

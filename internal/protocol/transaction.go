@@ -142,6 +142,7 @@ func (m *Machine) NeedsCommit() bool {
 func (m *Machine) Flush(hasApplicationWrites bool) {
 	changes := &m.transaction.changes
 	m.updateRemovalIndexes()
+	m.saveRetentionTime()
 	changes.Commit, changes.Time = m.allocateID(), m.now.Wall
 	for _, record := range changes.Channels {
 		record.UpdatedAt = changes.Commit

@@ -2,6 +2,7 @@ package record
 
 import (
 	"crypto/sha256"
+	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 )
@@ -61,6 +62,8 @@ type Storage interface {
 	// FinishSave must follow Save. residentIDs are the sorted ids in leavingTail whose records are resident
 	// once the transaction has committed. It also does a bounded amount of GC.
 	FinishSave(residentIDs []base.RecordID, now base.WallTime)
+	// SetRetentionLag says how far the clock that ages keys and failures is behind the wall clock.
+	SetRetentionLag(lag time.Duration)
 	// GetMaintenanceTime returns when GC next needs a Save, or 0 for never.
 	GetMaintenanceTime() base.WallTime
 	// GetCollectionHorizon returns a commit after which no record that GC has deleted was closed, and its time if that is known.

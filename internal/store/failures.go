@@ -13,7 +13,7 @@ import (
 // an entry in callkernel_failures, a log whose keys are cumulative sizes. The oldest entry is removed once it is older than
 // FailureRetention or the log exceeds FailureRetentionBytes. That deletes a run, and returns a call to the sweep or to its key.
 //
-// A call that is saved again gets another entry. Only the one that has the row's closed_at counts.
+// A child that a re-drive adopts and closes again gets another entry. Only the one that has the row's closed_at counts.
 
 // failedOffset is added to closed_at in the row of such a call, so that neither a sweep nor the expiry of its key deletes it.
 const failedOffset = keyedOffset + keyedOffset/2
@@ -50,9 +50,19 @@ func (s *Store) loadFailureLog() {
 	})
 }
 
+// keepFailedCall gives the closed call id an entry unless it has one, and returns the closed_at of its row.
+func (s *Store) keepFailedCall(id, commit base.RecordID, size int64, now base.WallTime) base.RecordID {
+	closedAt := base.RecordID(s.queryInt(`SELECT closed_at FROM callkernel_records WHERE id = ?`, int64(id)))
+	if closedAt < failedOffset {
+		closedAt = failedOffset + commit
+		s.appendFailure(id, closedAt, size, now)
+	}
+	return closedAt
+}
+
 func (s *Store) appendFailure(id, closedAt base.RecordID, size int64, now base.WallTime) {
 	log := &s.state.failures
-	size += failureOverheadBytes
+	size, now = size+failureOverheadBytes, now.Add(-s.retentionLag)
 	if log.endOffset += size; log.oldestAt == 0 {
 		log.oldestAt = now
 	}

@@ -2,6 +2,7 @@ package store
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/database"
@@ -12,7 +13,19 @@ const longAgo base.WallTime = 1
 
 // GetMaintenanceTime implements record.Storage.
 func (s *Store) GetMaintenanceTime() base.WallTime {
-	return base.PickEarliest(base.PickEarliest(s.state.endAt, s.getFailureExpiryTime()), base.PickEarliest(s.getSweepTime(), s.state.nextKeyExpiry))
+	expiryTime := s.convertToWallTime(base.PickEarliest(s.getFailureExpiryTime(), s.state.nextKeyExpiry))
+	return base.PickEarliest(base.PickEarliest(s.state.endAt, s.getSweepTime()), expiryTime)
+}
+
+// SetRetentionLag implements record.Storage.
+func (s *Store) SetRetentionLag(lag time.Duration) { s.retentionLag = lag }
+
+// convertToWallTime keeps 0 and longAgo.
+func (s *Store) convertToWallTime(retentionTime base.WallTime) base.WallTime {
+	if retentionTime <= longAgo {
+		return retentionTime
+	}
+	return retentionTime.Add(s.retentionLag)
 }
 
 // GetCollectionHorizon implements record.Storage. A sweep can reach into the segment after its own, which is now the oldest.
@@ -33,6 +46,8 @@ func (s *Store) getSweepTime() base.WallTime {
 		return 0
 	case s.state.retainedBytes > s.limits.RetentionBytes:
 		return longAgo
+	case s.state.horizon.lastCommit <= s.state.endBound.lastCommit:
+		return min(s.state.horizon.endedAt, s.convertToWallTime(s.state.endBound.endedAt)).Add(s.limits.Retention)
 	default:
 		return s.state.horizon.endedAt.Add(s.limits.Retention)
 	}
@@ -40,14 +55,18 @@ func (s *Store) getSweepTime() base.WallTime {
 
 // collectGarbage deletes at most one segment per commit, which is as fast as they can end.
 func (s *Store) collectGarbage(now base.WallTime) {
-	if due := s.getFailureExpiryTime(); due != 0 && due <= now {
-		s.expireFailures(now)
+	retentionTime := now.Add(-s.retentionLag)
+	if state := &s.state; state.horizon.endedAt > now && state.horizon.lastCommit > state.endBound.lastCommit {
+		state.endBound = segment{lastCommit: state.lastEnd, endedAt: retentionTime}
+	}
+	if due := s.getFailureExpiryTime(); due != 0 && due <= retentionTime {
+		s.expireFailures(retentionTime)
 	}
 	if due := s.getSweepTime(); due != 0 && due <= now {
 		s.sweepOldestSegment()
 	}
-	if due := s.state.nextKeyExpiry; due != 0 && due <= now {
-		s.expireKeys(now)
+	if due := s.state.nextKeyExpiry; due != 0 && due <= retentionTime {
+		s.expireKeys(retentionTime)
 	}
 }
 

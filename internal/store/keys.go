@@ -51,7 +51,7 @@ func (s *Store) LoadKey(key string) (record record.KeyRecord, found bool) {
 func (s *Store) SaveKey(key string, first record.KeyRecord, now base.WallTime) {
 	s.state.lastKeyID++
 	hash, shortName := hashKey(key)
-	entry, expiresAt := keyEntry{hash: hash, id: s.state.lastKeyID}, now.Add(s.limits.IdempotencyKeyRetention)
+	entry, expiresAt := keyEntry{hash: hash, id: s.state.lastKeyID}, now.Add(-s.retentionLag).Add(s.limits.IdempotencyKeyRetention)
 	name, content := s.convertName(key), append(first.Digest[:], first.SignalPayload...)
 	if s.state.formatVersion >= record.SummaryFormat {
 		if name = shortName; first.SignalPayload == "" {

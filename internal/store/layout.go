@@ -73,7 +73,11 @@ func codeMeta(c *binenc.Coder, meta *record.Meta) {
 	hasGaps := slices.ContainsFunc(meta.Schedules.Records, func(schedule record.ScheduleRecord) bool { return schedule.Gaps != record.ScheduleGaps{} })
 	hasAssignment := len(meta.Assignment.Nodes) > 0
 	hasWaitBuild := meta.WaitBuild != 0
-	c.Flags(&meta.Draining, &hasDrainStart, &meta.Shards.IsTracked, &hasSchedules, &hasGaps, &hasAssignment, &hasWaitBuild)
+	hasRetentionTime := meta.RetentionTime != 0
+	c.Flags(&meta.Draining, &hasDrainStart, &meta.Shards.IsTracked, &hasSchedules, &hasGaps, &hasAssignment, &hasWaitBuild, &hasRetentionTime)
+	if hasRetentionTime {
+		binenc.Int(c, &meta.RetentionTime)
+	}
 	if hasWaitBuild {
 		binenc.Fixed64(c, &meta.WaitBuild)
 	}

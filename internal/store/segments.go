@@ -34,6 +34,9 @@ type segmentState struct {
 	// horizon is oldest or its successor. The sweep waits until horizon has expired, and deletes the
 	// records of oldest that were closed by then.
 	horizon segment
+	// endBound is set when a step of the wall clock has left the end of horizon in the future. The segments through its commit had ended by
+	// its time, which is on the clock of Store.retentionLag.
+	endBound segment
 	// collectedBytes sums the segments that GC has deleted since Open.
 	collectedBytes int64
 
@@ -66,8 +69,11 @@ func (s *Store) loadSegmentState(now base.WallTime) {
 }
 
 func (s *Store) scheduleSegmentEnd(now base.WallTime) {
-	retention := s.limits.Retention
-	s.state.endAt = now.Add(max(retention/segmentsPerRetention, min(retention/2, minSegmentDuration)))
+	s.state.endAt = now.Add(s.getSegmentDuration())
+}
+
+func (s *Store) getSegmentDuration() time.Duration {
+	return max(s.limits.Retention/segmentsPerRetention, min(s.limits.Retention/2, minSegmentDuration))
 }
 
 // loadOldestSegment sets oldest and horizon. Under load many calls finish one segment after their
@@ -89,6 +95,7 @@ func (s *Store) loadOldestSegment() {
 // advanceSegment ends the segment with the commit of changes if it is full or old.
 func (s *Store) advanceSegment(changes *record.Changes) {
 	state := &s.state
+	state.endAt = min(state.endAt, changes.Time.Add(s.getSegmentDuration())) // The wall clock can have stepped back.
 	isOld := state.endAt != 0 && state.endAt <= changes.Time
 	isFull := state.openWrites >= s.limits.SegmentRecords || state.openBytes > min(s.limits.RetentionBytes/segmentsPerRetention, maxSegmentBytes)
 	changeCount := len(changes.Calls) + len(changes.Runs)

@@ -4,6 +4,7 @@ package store
 import (
 	"cmp"
 	_ "embed" // for schema.sql
+	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/database"
@@ -32,6 +33,8 @@ type Store struct {
 	packs         packWriter
 	keys          keyBuffer
 	isUTF16       bool
+	// retentionLag is subtracted from the wall time to get the times of keys and failures.
+	retentionLag time.Duration
 
 	// state mirrors the current transaction, and committed the last commit.
 	state, committed storeState
@@ -89,9 +92,10 @@ func Open(db *database.DB, identity Identity, limits base.Limits, now base.WallT
 		s.channels[channel.ID], s.state.lastChannel = channel, channel.ID
 	}
 	s.state.lastCommit = base.RecordID(s.queryInt(`SELECT max(id) FROM callkernel_records`))
+	s.retentionLag = time.Duration(now - cmp.Or(meta.RetentionTime, now))
 	s.loadSegmentState(now)
 	s.loadKeyBuffer()
-	s.loadNextKeyExpiry(now)
+	s.loadNextKeyExpiry(now.Add(-s.retentionLag))
 	s.loadFailureLog()
 	s.loadSearchEntries()
 	s.state.timerCount = int(s.queryInt(`SELECT count(*) FROM callkernel_timers`))

@@ -1,0 +1,28 @@
+package protocol
+
+import (
+	"time"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/record"
+)
+
+// The storage ages idempotency keys and failures by the retention clock, which counts only monotonic time. Each process continues it from
+// Meta.RetentionTime, since it cannot tell downtime from a wrong wall clock. So no wall clock shortens their retention.
+
+// getRetentionTime returns the wall time while an earlier release, which compares the stored times with that, may run the database.
+func (m *Machine) getRetentionTime() base.WallTime {
+	if !m.hasFormat(record.DecisionFormat) {
+		return m.now.Wall
+	}
+	return m.retentionOrigin.Add(m.now.Monotonic)
+}
+
+// saveRetentionTime is part of each commit. It bounds the time that a crash takes off the clock.
+func (m *Machine) saveRetentionTime() {
+	const savesPerRetention, maxInterval = 16, time.Minute
+	interval := min(m.limits.Retention/savesPerRetention, maxInterval)
+	if now := m.getRetentionTime(); m.hasFormat(record.DecisionFormat) && now >= m.meta.RetentionTime.Add(interval) {
+		m.editMeta().RetentionTime = now
+	}
+}
