@@ -2,6 +2,7 @@ package callkernel
 
 import (
 	"context"
+	"strconv"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/protocol"
@@ -69,11 +70,20 @@ func (k *Kernel) CancelDrain(ctx context.Context) error {
 
 // RetirePeer declares that the database of the named instance is permanently lost. Open calls to it
 // become in doubt, that database is never accepted again, and a new one may take its name. It
-// returns the calls that became in doubt.
-func (k *Kernel) RetirePeer(ctx context.Context, instance string) ([]CallID, error) {
+// returns the calls that became in doubt. If this instance may never have met that database, pass the
+// PeerStats.Incarnation by which other instances know it.
+func (k *Kernel) RetirePeer(ctx context.Context, instance string, incarnations ...string) ([]CallID, error) {
+	var retired []base.Incarnation
+	for _, text := range incarnations {
+		incarnation, err := strconv.ParseUint(text, 16, 64)
+		if err != nil || incarnation == 0 {
+			return nil, base.Errorf(CodeInvalidArgument, "incarnation %q is not a positive hexadecimal number", text)
+		}
+		retired = append(retired, base.Incarnation(incarnation))
+	}
 	var inDoubt []CallID
 	if err := k.engine.Apply(ctx, func(machine *protocol.Machine) (err error) {
-		inDoubt, err = machine.RetirePeer(instance)
+		inDoubt, err = machine.RetirePeer(instance, retired...)
 		return err
 	}); err != nil {
 		return nil, err

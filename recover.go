@@ -31,6 +31,8 @@ type RecoverOptions = base.RecoverOptions
 //	InDoubt          []RecoveryEntry // calls of and to it, and its timers, with no known outcome
 //	UnreachablePeers []UnreachablePeer
 //	Unaccounted      []UnaccountedPeriod
+//
+// EarlierLostEffects, EarlierExtraEffects and EarlierLostCalls have the entries of losses from which the database had been recovered before.
 type RecoveryReport = base.RecoveryReport
 
 // RecoveryEntry is one call in a [RecoveryReport]. Its fields are:
@@ -68,7 +70,7 @@ type UnaccountedPeriod = base.UnaccountedPeriod
 // Call it again after any other error, or to include peers that were unreachable.
 //
 // A replicated instance needs it only after the loss of a majority. If that instance gets no leader within the timeout,
-// Recover first continues it from this node's replica, like [Kernel.ForceInstance].
+// Recover fails. With Force, it continues the instance from this node's replica, like [Kernel.ForceInstance].
 func Recover(ctx context.Context, config Config, options RecoverOptions) (RecoveryReport, error) {
 	if err := applyRecoverDefaults(&options); err != nil {
 		return RecoveryReport{}, err

@@ -151,7 +151,13 @@ func TestForcedRecoveryWithoutPeersGetsLateResult(t *testing.T) {
 	callee.Start()
 	caller.WaitForState(runningID, callkernel.StateDone)
 	require.Equal(t, callkernel.StateInDoubt, caller.GetStatus(unsentID).State)
-	require.NoError(t, caller.Kernel.ResolveCall(ctx, unsentID, callkernel.Resolution{State: callkernel.StatePending}))
+	resolution := callkernel.Resolution{State: callkernel.StatePending}
+	require.ErrorContains(t, caller.Kernel.ResolveCall(ctx, unsentID, resolution), "an instance that the recovery did not reach")
+	waitForEffects(t, caller, "done", 1)
+	caller.Stop()
+	recoverNode(t, caller)
+	caller.Start()
+	require.NoError(t, caller.Kernel.ResolveCall(ctx, unsentID, resolution))
 	waitForEffects(t, caller, "done", 1, 2)
 	require.Equal(t, []int{1, 2}, listEffects(t, callee, "charge"))
 }

@@ -103,7 +103,7 @@ func (c controller) RetryHooks(ctx context.Context, _ struct{}) (adminapi.RetryR
 }
 
 func (c controller) RetirePeer(ctx context.Context, request adminapi.RetireRequest) (adminapi.RetireResult, error) {
-	inDoubt, err := c.kernel.RetirePeer(ctx, request.Peer)
+	inDoubt, err := c.kernel.RetirePeer(ctx, request.Peer, request.Incarnations...)
 	return adminapi.RetireResult{InDoubt: append([]base.CallID{}, inDoubt...)}, err
 }
 

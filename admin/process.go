@@ -181,7 +181,7 @@ func checkKernelServing(ctx context.Context, k *callkernel.Kernel) error {
 	case !stats.Started && stats.Mode != base.ModeWaiting:
 		return &base.Error{Code: "not_started"}
 	case stats.Mode != base.ModeActive && stats.Mode != base.ModeUnconfirmed:
-		// An unconfirmed instance commits, and its calls wait as for any peer that is down. That peer may be
+		// An unconfirmed instance waits for a peer that is down. That peer may be
 		// waiting for this one to become ready, as in the ordered start of a StatefulSet.
 		return &base.Error{Code: base.Code(stats.Mode)}
 	case stats.Draining:

@@ -176,4 +176,8 @@ func printRecoveryReport(p *printer, report callkernel.RecoveryReport) {
 			p.printRow(entry.CallID, entry.Method, entry.Caller, entry.Callee, entry.State)
 		}
 	}
+	if count := len(report.EarlierLostEffects) + len(report.EarlierExtraEffects) + len(report.EarlierLostCalls); count > 0 {
+		p.printLine("")
+		p.printLine("Entries of earlier recoveries (not listed above; --json has them): %d", count)
+	}
 }

@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -38,15 +39,22 @@ func (f *retireFlags) retireInstance(ctx context.Context, s *session, args []str
 	if err := s.checkNotRunning(ctx, name); err != nil {
 		return err
 	}
+	if err := s.checkNoReplica(ctx, name); err != nil {
+		return err
+	}
 	s.selected = slices.DeleteFunc(s.selected, func(target adminapi.Target) bool { return target.Name == name })
 	if len(s.selected) == 0 {
 		return newExitError(exitUsage, "no peer of %s is selected", name)
 	}
-	if err := s.checkNotConnected(ctx, name); err != nil {
+	knowledge, err := s.collectPeerKnowledge(ctx, name)
+	if err != nil {
 		return err
 	}
 	replies := adminapi.Broadcast(s.selected, func(peer adminapi.Target) (adminapi.RetireResult, error) {
-		return f.retireOnPeer(ctx, peer, name)
+		return f.retireOnPeer(ctx, peer, name, knowledge.listUnknownIncarnations(peer.Name))
+	})
+	replies = slices.DeleteFunc(replies, func(reply adminapi.Reply[adminapi.RetireResult]) bool {
+		return reply.Error != nil && knowledge.isRetired[reply.Instance]
 	})
 	failures := adminapi.ListFailures(replies)
 	return cmp.Or(s.printResult(replies, func(p *printer) {
@@ -81,23 +89,53 @@ func (s *session) checkNotRunning(ctx context.Context, name string) error {
 	return nil
 }
 
-// checkNotConnected protects a live instance whose admin API is down. It precedes every change,
-// because one peer's retirement is enough to fence the instance.
-func (s *session) checkNotConnected(ctx context.Context, name string) error {
-	for _, reply := range adminapi.Broadcast(s.selected, func(peer adminapi.Target) (bool, error) {
-		stats, err := peer.Inspector.GetStats(ctx)
-		return slices.ContainsFunc(stats.Peers, func(link base.PeerStats) bool { return link.Instance == name && link.Connected }), err
-	}) {
-		if reply.Result {
-			return newExitError(exitFailure, "%s is connected to instance %s, so that is not lost", reply.Instance, name)
-		}
+// checkNoReplica protects an instance that only lacks a majority.
+func (s *session) checkNoReplica(ctx context.Context, name string) error {
+	replicas, _, _ := s.findReplicas(ctx, name) // The nodes of a lost instance need not answer, or be listed.
+	if index := slices.IndexFunc(replicas, func(replica adminapi.Replica) bool { return replica.HasData }); index >= 0 {
+		return newExitError(exitFailure, "node %s has a replica of instance %s, so that is not lost; continue from it with 'callkernel force' or "+
+			"'callkernel recover', or stop the node and delete the replica", replicas[index].Node, name)
 	}
 	return nil
 }
 
-func (f *retireFlags) retireOnPeer(ctx context.Context, peer adminapi.Target, name string) (adminapi.RetireResult, error) {
+// peerKnowledge is what the selected instances know of the one that is to be retired, and of each other.
+type peerKnowledge struct {
+	// incarnations has, by instance, the incarnation by which that knows the lost one.
+	incarnations map[string]string
+	// isRetired is true for an instance that is retired on every peer that knows it. The command does not wait for it.
+	isRetired map[string]bool
+}
+
+func (k peerKnowledge) listUnknownIncarnations(instance string) []string {
+	all := slices.Compact(slices.Sorted(maps.Values(k.incarnations)))
+	return slices.DeleteFunc(all, func(incarnation string) bool { return incarnation == k.incarnations[instance] })
+}
+
+// collectPeerKnowledge also protects a live instance whose admin API is down. It precedes every change,
+// because one peer's retirement is enough to fence the instance.
+func (s *session) collectPeerKnowledge(ctx context.Context, name string) (peerKnowledge, error) {
+	knowledge := peerKnowledge{incarnations: map[string]string{}, isRetired: map[string]bool{}}
+	for _, reply := range adminapi.Broadcast(s.selected, func(peer adminapi.Target) (base.Stats, error) { return peer.Inspector.GetStats(ctx) }) {
+		for _, link := range reply.Result.Peers {
+			if link.Instance == name && link.Connected {
+				return knowledge, newExitError(exitFailure, "%s is connected to instance %s, so that is not lost", reply.Instance, name)
+			}
+			if link.Incarnation == "" {
+				continue
+			}
+			isRetired, isKnown := knowledge.isRetired[link.Instance]
+			if knowledge.isRetired[link.Instance] = link.Retired && (isRetired || !isKnown); link.Instance == name {
+				knowledge.incarnations[reply.Instance] = link.Incarnation
+			}
+		}
+	}
+	return knowledge, nil
+}
+
+func (f *retireFlags) retireOnPeer(ctx context.Context, peer adminapi.Target, name string, incarnations []string) (adminapi.RetireResult, error) {
 	if !f.isDryRun {
-		return peer.Controller.RetirePeer(ctx, adminapi.RetireRequest{Peer: name})
+		return peer.Controller.RetirePeer(ctx, adminapi.RetireRequest{Peer: name, Incarnations: incarnations})
 	}
 	result := adminapi.RetireResult{InDoubt: []base.CallID{}}
 	for calls, err := range peer.ScanPages(ctx, adminapi.Filter{Peer: name, States: []base.State{base.StatePending, base.StateRunning}}) {

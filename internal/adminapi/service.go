@@ -96,6 +96,8 @@ type RetryResult struct {
 // RetireRequest declares the database of Peer lost.
 type RetireRequest struct {
 	Peer string `json:"peer"`
+	// Incarnations are those by which other instances know Peer.
+	Incarnations []string `json:"incarnations,omitempty"`
 }
 
 // RetireResult lists the calls that became in doubt.

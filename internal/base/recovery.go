@@ -32,6 +32,10 @@ type RecoveryReport struct {
 	UnreachablePeers []UnreachablePeer `json:"unreachable_peers"`
 	// Unaccounted lists the periods whose calls may be missing from LostEffects, ExtraEffects and LostCalls.
 	Unaccounted []UnaccountedPeriod `json:"unaccounted"`
+	// These lists have the entries of losses from which the database had been recovered before.
+	EarlierLostEffects  []RecoveryEntry `json:"earlier_lost_effects"`
+	EarlierExtraEffects []RecoveryEntry `json:"earlier_extra_effects"`
+	EarlierLostCalls    []RecoveryEntry `json:"earlier_lost_calls"`
 }
 
 // UnaccountedPeriod is a time in which calls between the instance and Peer may have been lost without a record on either side.

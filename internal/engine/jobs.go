@@ -64,6 +64,7 @@ func (e *Engine) callJobFunction(ctx context.Context, tx *Tx, job protocol.Job) 
 		if err != nil {
 			return nil, err
 		}
+		tx.draft.MayRepeat = protocol.IsResubmitted(job.Run)
 		return function(ctx, tx, request)
 	case ResultHook:
 		hook = CallHook(function)

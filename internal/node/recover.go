@@ -11,8 +11,8 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/protocol"
 )
 
-// Recover runs engine.Recover on the instance of the node's name. If that is replicated and has no majority, it
-// continues from this node's replica.
+// Recover runs engine.Recover on the instance of the node's name. If that is replicated and has no majority, recovery.Force
+// continues it from this node's replica.
 func Recover(ctx context.Context, options Options, recovery base.RecoverOptions) (report base.RecoveryReport, err error) {
 	n := newPinnedNode(options)
 	recovered := n.getInstance(options.Self.Name)
@@ -21,7 +21,7 @@ func Recover(ctx context.Context, options Options, recovery base.RecoverOptions)
 		return report, err
 	}
 	if n.getReplicas() != nil {
-		err = n.requireLeader(ctx, recovered.name, recovery.Timeout)
+		err = n.requireLeader(ctx, recovered.name, recovery)
 	}
 	if err == nil {
 		report, err = n.runRecovery(ctx, recovered, recovery)

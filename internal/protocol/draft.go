@@ -12,7 +12,7 @@ import (
 // Draft collects the calls, signals and cancels of one application function. They reach the machine only
 // through ApplyDraft, so a function that fails leaves no trace. The zero value is empty.
 type Draft struct {
-	// MayRepeat says that the function is a hook of an inherited record, or a step of a resubmitted call. Its calls
+	// MayRepeat says that the function is a hook of an inherited record, or a handler of a resubmitted call. Its calls
 	// start in doubt, because a lost commit of the same function may have made them already.
 	MayRepeat bool
 

@@ -22,9 +22,10 @@ type divergence struct {
 }
 
 type peerRun struct {
-	peer   string
-	method base.MethodName
-	status wire.Status
+	peer       string
+	method     base.MethodName
+	status     wire.Status
+	channelTag uint64
 }
 
 // scanRecords visits every stored call and run.
@@ -72,7 +73,7 @@ func (m *Machine) checkPeerRun(run peerRun) {
 	isSameRun := stored.RunID == status.RunID && m.GetPeerName(stored.Channel) == run.peer
 	wasResolvedAsDone := stored.State == base.StateDone && stored.RunID == 0
 	if err == nil && stored.State != base.StateInDoubt && !isSameRun && !wasResolvedAsDone {
-		m.addFinding(findingExtraEffect, newRecoveryEntry(status.CallID, run.method, m.self.Name, run.peer, status.State))
+		m.addChannelFinding(findingExtraEffect, run.channelTag, newRecoveryEntry(status.CallID, run.method, m.self.Name, run.peer, status.State))
 	}
 }
 
@@ -86,7 +87,8 @@ func (m *Machine) findExtraEffects() {
 	}
 	m.scanRecords(func(*record.CallRecord) {}, func(stored *record.RunRecord) {
 		if stored.State == base.StateDone && m.recovery.callsWithoutEffect[stored.CallID] {
-			m.addFinding(findingExtraEffect, newRecoveryEntry(stored.CallID, stored.Method, m.GetPeerName(stored.Channel), m.self.Name, stored.State))
+			m.addChannelFinding(findingExtraEffect, m.computeIncomingTag(m.getChannel(stored.Channel)),
+				newRecoveryEntry(stored.CallID, stored.Method, m.GetPeerName(stored.Channel), m.self.Name, stored.State))
 		}
 	})
 }

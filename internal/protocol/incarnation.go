@@ -44,7 +44,8 @@ func (m *Machine) addPredecessors(incarnations ...base.Incarnation) {
 // commits may have executed anything that is open here, so none of it executes again. known lists
 // the incarnations of this instance that peers have stored.
 func (m *Machine) replaceIncarnation(known []base.Incarnation) {
-	m.addPredecessors(append(known, m.meta.Incarnation)...)
+	m.addPredecessors(m.meta.Incarnation)
+	m.addPredecessors(known...)
 	previous, meta := m.meta.Incarnation, m.editMeta()
 	meta.Incarnation = DrawIncarnation(m.random, meta.Predecessors...)
 	meta.FileIdentity, meta.Confirmed, meta.Running = m.fencing.FileIdentity, true, false

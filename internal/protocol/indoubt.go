@@ -23,7 +23,8 @@ func (m *Machine) markInDoubt(c *call, cause string) {
 // commits. That run may have made children, so those of the new run start in doubt.
 const resubmittedKey = "callkernel-resubmitted"
 
-func (r *run) isResubmitted() bool {
+// IsResubmitted reports whether the call of r has resubmittedKey, so that every call that r makes starts in doubt.
+func IsResubmitted(r *record.RunRecord) bool {
 	_, found := r.Metadata[resubmittedKey]
 	return found
 }
@@ -49,6 +50,8 @@ func checkRisk(stored *record.CallRecord, state base.State) error {
 	switch {
 	case stored.Risk == record.RiskOfRun && state != base.StateDone:
 		reason = "its callee has received it, and may have finished it or still do so. A result from there ends the doubt"
+	case stored.Risk == record.RiskOfUnlistedRun && state != base.StateDone:
+		reason = `lost commits may have sent it to an instance that the recovery did not reach. Repeat "callkernel recover" once that answers`
 	case state != base.StatePending: // Nothing is executed again.
 	case stored.Risk == record.RiskOfChildren:
 		reason = "its abandoned run has made child calls, which a new run would make again. " +
@@ -110,12 +113,13 @@ func (m *Machine) ResolveCall(id base.CallID, resolution Resolution) error {
 }
 
 // markResubmitted sets or removes resubmittedKey. An unbound call of a recovered caller needs none, unless the caller
-// could have run it itself.
+// could have run it itself, or a callee could not list its runs.
 func (m *Machine) markResubmitted(c *call, isResubmitted bool) error {
 	options := c.GetOptions()
 	options.Metadata = maps.Collect(maps.All(options.Metadata))
 	delete(options.Metadata, resubmittedKey)
-	if isResubmitted && !c.Method.IsTimer() && (!c.Inherited || c.Channel != 0 || c.Method.Service == m.self.Service) {
+	mayHaveLostRun := !c.Inherited || c.Channel != 0 || c.Method.Service == m.self.Service || c.Risk == record.RiskOfLostRun
+	if isResubmitted && !c.Method.IsTimer() && mayHaveLostRun {
 		options.Metadata[resubmittedKey] = ""
 	}
 	if err := m.checkRequestSize(&CallRequest{Metadata: options.Metadata}); err != nil {

@@ -49,7 +49,7 @@ func (m *Machine) findCallInDoubt(id base.CallID) *call {
 func (m *Machine) applyLateResult(s *session, result *wire.LateResult) {
 	status := &result.Status
 	entry := newRecoveryEntry(status.CallID, result.Method, m.self.Name, s.peer.name, status.State)
-	run := peerRun{peer: s.peer.name, method: result.Method, status: *status}
+	run := peerRun{peer: s.peer.name, method: result.Method, status: *status, channelTag: result.ChannelTag}
 	switch c := m.findCallInDoubt(status.CallID); {
 	case c != nil && status.State.IsFinal():
 		m.finishInDoubtCall(s, c, result)
@@ -63,7 +63,7 @@ func (m *Machine) applyLateResult(s *session, result *wire.LateResult) {
 		if contains, ok := m.containsPosition(base.Position{Epoch: status.CallID.Epoch, Commit: status.CallID.Counter}); contains {
 			m.checkPeerRun(run)
 		} else if ok {
-			m.addFinding(findingLostCall, entry)
+			m.addChannelFinding(findingLostCall, result.ChannelTag, entry)
 		}
 	}
 }

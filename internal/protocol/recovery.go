@@ -37,6 +37,7 @@ type recovery struct {
 	timeoutTimer, scanTimer timer
 	findings                [findingCount]map[findingKey]base.RecoveryEntry
 	divergence
+	earlierLoss
 }
 
 // peerScan is the progress of a recovery with one peer.
@@ -113,6 +114,9 @@ func (m *Machine) CheckRecoveryPhase() error {
 func (m *Machine) StartCatchUp() error {
 	state := m.recovery
 	cause := m.findLossCause()
+	if !state.isCatchingUp.Get() {
+		state.earlierIncarnations = m.listEarlierIncarnations(cause != "" && state.reason.Get() == "")
+	}
 	if m.loadLocalOutcomes(cause != ""); cause != "" {
 		m.replaceIncarnation(state.knownIncarnations)
 		state.reason.Set(&m.transaction.undo, cmp.Or(state.reason.Get(), cause))
@@ -135,6 +139,7 @@ func (m *Machine) FinishRecovery() error {
 	if m.meta.Fence != "" {
 		m.editMeta().Fence = ""
 	}
+	m.noteCoverageRisks()
 	return nil
 }
 
@@ -206,7 +211,7 @@ func (m *Machine) receiveRecordPage(s *session, page *wire.RecordPage) {
 		case retained.State != base.StateDone:
 			m.recovery.callsWithoutEffect[retained.CallID] = true
 		case !m.hasEffect(s.peer, retained):
-			m.addFinding(findingLostEffect, entry)
+			m.addChannelFinding(findingLostEffect, retained.ChannelTag, entry)
 		}
 	}
 	m.RestartRecoveryTimeout()

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
@@ -149,4 +150,28 @@ func (s *peerScan) countDeletedCalls(abandonedRuns map[findingKey]base.RecoveryE
 		}
 	}
 	return count
+}
+
+// noteCoverageRisks stores, with each call that the recovery leaves in doubt, whether a run of it can be missing from the peers' lists.
+func (m *Machine) noteCoverageRisks() {
+	risks := map[string]record.Risk{}
+	for _, period := range m.listUnaccountedPeriods() {
+		listed, _ := m.directory.GetInstance(period.Peer)
+		risks[cmp.Or(listed.Service, m.getPeer(period.Peer).getLiveRecord().Service)] = record.RiskOfLostRun
+	}
+	for _, scan := range listByKey(m.recovery.scans) {
+		switch listed, _ := m.directory.GetInstance(scan.peer.name); {
+		case scan.isListed.Get():
+		case len(scan.peer.channels) > 0 && scan.peer.getLiveChannel() == nil: // It is retired, and so will list nothing.
+			risks[listed.Service] = cmp.Or(risks[listed.Service], record.RiskOfLostRun)
+		default:
+			risks[listed.Service] = record.RiskOfUnlistedRun
+		}
+	}
+	for _, c := range listByKey(m.calls) {
+		hasNoEvidence := c.Risk == record.NoRisk || c.Risk == record.RiskOfUnlistedRun
+		if c.State == base.StateInDoubt && c.Inherited && !c.Method.IsTimer() && hasNoEvidence {
+			m.noteRisk(c, risks[c.Method.Service])
+		}
+	}
 }

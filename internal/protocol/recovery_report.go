@@ -42,11 +42,16 @@ func (m *Machine) addFinding(kind finding, entry base.RecoveryEntry) {
 		m.log.logger.Warn("a peer ran a call whose state does not come from that run",
 			"call", entry.CallID, "method", entry.Method, "peer", entry.Callee, "state", entry.State)
 	case m.recovery == nil: // Only a recovery has a report.
-	case m.recovery.findings[kind] == nil:
-		m.recovery.findings[kind] = map[findingKey]base.RecoveryEntry{{entry.CallID, entry.Callee}: entry}
 	default:
-		m.recovery.findings[kind][findingKey{entry.CallID, entry.Callee}] = entry
+		storeFinding(&m.recovery.findings[kind], entry)
 	}
+}
+
+func storeFinding(findings *map[findingKey]base.RecoveryEntry, entry base.RecoveryEntry) {
+	if *findings == nil {
+		*findings = map[findingKey]base.RecoveryEntry{}
+	}
+	(*findings)[findingKey{entry.CallID, entry.Callee}] = entry
 }
 
 func (m *Machine) reportAbandonedRun(record *record.RunRecord) {
@@ -68,10 +73,13 @@ func (m *Machine) BuildRecoveryReport() (report base.RecoveryReport, isFinal boo
 	m.findExtraEffects()
 	report = base.RecoveryReport{
 		Instance: m.self.Name, Incarnation: m.meta.Incarnation.String(), Reason: state.reason.Get(),
-		Recovered: state.listFindings(findingRecovered), LostEffects: state.listFindings(findingLostEffect),
-		LostCalls: state.listFindings(findingLostCall), AbandonedRuns: state.listFindings(findingAbandonedRun),
-		ExtraEffects: state.listFindings(findingExtraEffect), InDoubt: state.listFindings(findingInDoubt), UnreachablePeers: []base.UnreachablePeer{},
-		Unaccounted: m.listUnaccountedPeriods(),
+		Recovered: sortFindings(state.findings[findingRecovered]), LostEffects: sortFindings(state.findings[findingLostEffect]),
+		LostCalls: sortFindings(state.findings[findingLostCall]), AbandonedRuns: sortFindings(state.findings[findingAbandonedRun]),
+		ExtraEffects: sortFindings(state.findings[findingExtraEffect]), InDoubt: sortFindings(state.findings[findingInDoubt]),
+		UnreachablePeers: []base.UnreachablePeer{}, Unaccounted: m.listUnaccountedPeriods(),
+		EarlierLostEffects:  sortFindings(state.earlierFindings[findingLostEffect]),
+		EarlierExtraEffects: sortFindings(state.earlierFindings[findingExtraEffect]),
+		EarlierLostCalls:    sortFindings(state.earlierFindings[findingLostCall]),
 	}
 	for _, scan := range listByKey(state.scans) {
 		if p := scan.peer; m.findScan(p) != nil {
@@ -82,8 +90,8 @@ func (m *Machine) BuildRecoveryReport() (report base.RecoveryReport, isFinal boo
 	return report, true
 }
 
-func (r *recovery) listFindings(kind finding) []base.RecoveryEntry {
-	entries := slices.AppendSeq([]base.RecoveryEntry{}, maps.Values(r.findings[kind]))
+func sortFindings(findings map[findingKey]base.RecoveryEntry) []base.RecoveryEntry {
+	entries := slices.AppendSeq([]base.RecoveryEntry{}, maps.Values(findings))
 	slices.SortFunc(entries, func(a, b base.RecoveryEntry) int {
 		return cmp.Or(cmp.Compare(a.Caller, b.Caller), cmp.Compare(a.CallID.Counter, b.CallID.Counter),
 			cmp.Compare(a.CallID.Epoch, b.CallID.Epoch), cmp.Compare(a.Callee, b.Callee))

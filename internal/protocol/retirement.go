@@ -32,8 +32,8 @@ func (m *Machine) touchRuns(p *peer) {
 }
 
 // RetirePeer declares the database of the instance name lost. It returns the calls that become in
-// doubt.
-func (m *Machine) RetirePeer(name string) ([]base.CallID, error) {
+// doubt. incarnations are those by which other instances know it, and are refused too.
+func (m *Machine) RetirePeer(name string, incarnations ...base.Incarnation) ([]base.CallID, error) {
 	if _, isListed := m.directory.GetInstance(name); !isListed && m.peers[name] == nil {
 		return nil, newUnlistedError(name)
 	}
@@ -42,13 +42,20 @@ func (m *Machine) RetirePeer(name string) ([]base.CallID, error) {
 		return nil, base.Errorf(base.CodeInvalidArgument, "instance %s is running and connected, so it is not lost", name)
 	}
 	m.fencing.NoteRetirement(name)
-	if len(p.channels) == 0 {
+	if len(p.channels) == 0 && len(incarnations) == 0 {
 		m.createChannel(p, 0) // Only records the retirement.
 	}
+	const reason = "was retired as lost"
+	var inDoubt []base.CallID
 	if ch := p.getLiveChannel(); ch != nil {
-		return m.retireChannel(ch, "was retired as lost"), nil
+		inDoubt = m.retireChannel(ch, reason)
 	}
-	return nil, nil
+	for _, incarnation := range incarnations {
+		if !slices.Contains(p.listRetiredIncarnations(), incarnation) {
+			m.retireChannel(m.createChannel(p, incarnation), reason)
+		}
+	}
+	return inDoubt, nil
 }
 
 // retireChannel ends all messages on ch. Its open calls become in doubt, since "failed" would

@@ -122,6 +122,9 @@ func (m *Machine) getPeerStats(p *peer, backlogCalls int) base.PeerStats {
 	if p.dialer.LastError != nil {
 		stats.LastError = p.dialer.LastError.Error()
 	}
+	if retired := p.listRetiredIncarnations(); len(retired) > 0 {
+		stats.Incarnation = retired[len(retired)-1].String()
+	}
 	if ch := p.getLiveChannel(); ch != nil {
 		stats.Retired, stats.Incarnation = false, ch.Incarnation.String()
 		stats.BoundCalls, stats.OpenRuns = ch.countCalls(), ch.countRuns()

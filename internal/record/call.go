@@ -34,6 +34,10 @@ const (
 	RiskOfChildren Risk = 2
 	// RiskOfDuplicate says that lost commits may have made the same call under another id.
 	RiskOfDuplicate Risk = 3
+	// RiskOfUnlistedRun says that the recovery has not read the records of an instance that may have received the call.
+	RiskOfUnlistedRun Risk = 4
+	// RiskOfLostRun says that such an instance has lost or deleted records. It refuses nothing, but marks the call when it is sent again.
+	RiskOfLostRun Risk = 5
 )
 
 // CallOptions holds the immutable parameters that most calls lack.

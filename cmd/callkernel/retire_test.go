@@ -1,0 +1,38 @@
+package main
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/gulmarfreight/callkernel"
+	"github.com/gulmarfreight/callkernel/internal/adminapi"
+	"github.com/gulmarfreight/callkernel/internal/testing/kerneltest"
+)
+
+func TestRetireRefusesInstanceWithReplica(t *testing.T) {
+	t.Parallel()
+	d := startListedNodes(t)
+	survivor := d.findNode(d.waitForStatus(0, hasCopies(3))[0].Replica.Leader)
+	d.stopAtOnce((survivor + 1) % 3)
+	d.stopAtOnce((survivor + 2) % 3)
+	d.waitForStatus(exitUnreachable, func(instance adminapi.InstanceStatus) bool { return instance.Replica.Leader == "" })
+	assert.Contains(t, d.runCLI(exitFailure, "retire", "payments.0", "--yes").stderr, "has a replica of instance payments.0")
+}
+
+func TestPeerThatNeverMetRetiredDatabaseRefusesIt(t *testing.T) {
+	t.Parallel()
+	d := newDeployment(t, "web-1", "booking-1", "payments-1")
+	d.web, d.booking, d.payments = d.Nodes[0], d.Nodes[1], d.Nodes[2]
+	d.booking.Start()
+	d.payments.Start()
+	_, err := kerneltest.CallAndWait(d.booking, chargeMethod, "ok")
+	require.NoError(t, err)
+	d.stopNode(d.payments)
+	d.web.Start()
+	d.waitForOutput("retired on 2 of 2 peers", "retire", "payments-1", "--yes")
+	d.stopNode(d.booking)
+	require.ErrorIs(t, d.payments.Open(), callkernel.ErrFenced)
+	d.waitForOutput("retired on 1 of 1 peers", "retire", "booking-1", "--yes") // It does not wait for the retired instance.
+}

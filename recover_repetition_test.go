@@ -1,0 +1,96 @@
+package callkernel_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/gulmarfreight/callkernel"
+	"github.com/gulmarfreight/callkernel/internal/testing/kerneltest"
+)
+
+func TestSecondLossListsEntriesOfFirstSeparately(t *testing.T) {
+	_, caller, callee := startPair(t, handleCharge)
+	completeCall(t, caller, charge, 1)
+	restore := backUpDatabase(t, callee)
+	firstID := completeCall(t, caller, charge, 2)
+	restore()
+	requireEntries(t, recoverNode(t, callee).LostEffects, firstID)
+	callee.Start()
+
+	restore = backUpDatabase(t, callee)
+	secondID := completeCall(t, caller, charge, 3)
+	restore()
+	for range 2 {
+		report := recoverNode(t, callee)
+		requireEntries(t, report.LostEffects, secondID)
+		requireEntries(t, report.EarlierLostEffects, firstID)
+	}
+}
+
+// Caller and callee both lose a call whose handler has made a call to an intact third instance.
+func TestResubmittedCallRepeatsNoCallOfItsHandler(t *testing.T) {
+	for _, kind := range []string{"short", "long"} {
+		t.Run(kind, func(t *testing.T) {
+			ctx, nodes := newCluster(t, "front-1", "booking-1", "payments-1")
+			front, booking, payments := nodes[0], nodes[1], nodes[2]
+			chargeIDs := make(chan callkernel.CallID, 2)
+			callCharge := func(ctx context.Context, tx *callkernel.Tx, request int) (int, error) {
+				id, err := charge.Call(ctx, tx, request)
+				chargeIDs <- id
+				return 0, err
+			}
+			startNode(payments, handleCharge)
+			startNode(front)
+			startNode(booking, func(k *callkernel.Kernel) {
+				if kind == "short" {
+					book.HandleTx(k, callCharge)
+					return
+				}
+				book.Handle(k, func(_ context.Context, _ *callkernel.Run, request int) (intCommit, error) {
+					return func(ctx context.Context, tx *callkernel.Tx) (int, error) { return callCharge(ctx, tx, request) }, nil
+				})
+			})
+			restoreBooking := backUpDatabase(t, booking)
+			booking.Stop()
+			front.Restart() // Without a session, the call stays unbound.
+			id := kerneltest.Call(front, book, 7)
+			restoreFront := backUpDatabase(t, front)
+			booking.Start()
+			requireDone(t, booking, charge, receiveValue(t, chargeIDs), 7)
+			restoreFront()
+			restoreBooking()
+
+			_, err := callkernel.Recover(ctx, booking.Config, callkernel.RecoverOptions{Timeout: 100 * time.Millisecond, Force: true})
+			require.NoError(t, err)
+			booking.Start()
+			_, err = callkernel.Recover(ctx, front.Config, callkernel.RecoverOptions{Timeout: kerneltest.Timeout, Force: true})
+			require.ErrorIs(t, err, callkernel.ErrUnaccounted)
+			front.Start()
+			require.NoError(t, front.Kernel.ResolveCall(ctx, id, callkernel.Resolution{State: callkernel.StatePending}))
+			front.WaitForState(id, callkernel.StateDone)
+			require.Equal(t, callkernel.StateInDoubt, booking.GetStatus(receiveValue(t, chargeIDs)).State)
+			require.Equal(t, []int{7}, listEffects(t, payments, "charge"))
+		})
+	}
+}
+
+func TestRecoverForcesReplicaOnlyOnRequest(t *testing.T) {
+	ctx, nodes := newCluster(t, "payments-1", "payments-2")
+	directory := nodes[0].Cluster.Directory
+	require.NoError(t, directory.ReplaceWithServices([]callkernel.Service{{Name: "payments", Replicas: 2}}, directory.ListInstances()...))
+	for _, node := range nodes {
+		require.NoError(t, node.Open())
+	}
+	require.NoError(t, nodes[0].Kernel.WaitActive(ctx))
+	ended, cancel := context.WithCancel(ctx)
+	cancel()
+	for _, node := range nodes {
+		_ = node.Kernel.Shutdown(ended) // The second node has lost its majority.
+		node.Kernel = nil
+	}
+	_, err := callkernel.Recover(ctx, nodes[0].Config, callkernel.RecoverOptions{Timeout: 500 * time.Millisecond})
+	require.ErrorContains(t, err, "other replicas may have later commits")
+}
