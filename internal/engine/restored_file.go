@@ -7,6 +7,7 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/database"
 	"github.com/gulmarfreight/callkernel/internal/database/pagefile"
+	"github.com/gulmarfreight/callkernel/internal/record"
 	"github.com/gulmarfreight/callkernel/internal/store"
 )
 
@@ -18,8 +19,10 @@ const (
 	ReplicaFile FileKind = iota
 	// EmptyFile has no content.
 	EmptyFile
-	// RestoredFile is a backup, or has last been opened as a single copy.
-	RestoredFile
+	// BackupFile is a result of "callkernel backup".
+	BackupFile
+	// SingleCopyFile has last been opened without replicas, as by a recovery.
+	SingleCopyFile
 )
 
 // ClassifyFile examines the existing database file of instance, which must not be open.
@@ -49,6 +52,8 @@ func ClassifyFile(path, instance string, environment base.Environment) (FileKind
 		return ReplicaFile, err
 	case meta.Instance != instance:
 		return ReplicaFile, base.Errorf(base.CodeWrongDatabase, "the database belongs to instance %s, not to %s", meta.Instance, instance)
+	case meta.FileIdentity == record.BackupFileIdentity:
+		return BackupFile, nil
 	}
-	return RestoredFile, nil
+	return SingleCopyFile, nil
 }

@@ -168,3 +168,32 @@ func TestForceRestoresBackupWhileMemberIsSilent(t *testing.T) {
 	s.recoverInstance("ledger.0")
 	require.Equal(t, 1, s.countBackedUpRows("ledger.0"))
 }
+
+// No other service can tell the empty nodes that the instance has existed.
+func TestBackupThatRunningInstanceDisplacesIsKeptAndReported(t *testing.T) {
+	t.Parallel()
+	s := newLedgerService(t, 3, callkernel.Service{Instances: 1})
+	s.formService(0, 1, 2)
+	backup := s.backUpRow("ledger.0")
+	s.replaceDisks(0, 1, 2)
+	s.waitForCopies(3)
+	s.restoreFile(0, "ledger.0", backup)
+	s.waitUntil("the node reports the backup, and has a new replica", func() bool {
+		return strings.Contains(s.nodes[0].GetStats().Problem, "backup of instance ledger.0 is not in use") && s.nodes[0].CheckReady() == nil
+	})
+
+	s.abortNodes(0, 1, 2) // The steps are those of that problem.
+	kept, err := os.ReadFile(s.getDatabasePath(0, "ledger.0") + ".unused")
+	require.NoError(t, err)
+	for index := range 3 {
+		paths, err := filepath.Glob(s.getDatabasePath(index, "ledger.0") + "*")
+		require.NoError(t, err)
+		for _, path := range paths {
+			require.NoError(t, os.Remove(path))
+		}
+	}
+	s.restoreFile(0, "ledger.0", kept)
+	s.startNodes(1, 2)
+	s.recoverInstance("ledger.0")
+	require.Equal(t, 1, s.countBackedUpRows("ledger.0"))
+}

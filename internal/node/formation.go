@@ -33,6 +33,8 @@ type formationState struct {
 	// restored lists the instances that had a database file but no group at the start, until some node has their group.
 	restored []string
 	files    restoredFiles
+	// backups lists the instances whose file was a backup at the start, until a group uses that.
+	backups []string
 	// ownCreation is how the group of the node's name is created, if it is.
 	ownCreation replication.Creation
 	// requested holds the instances whose creation replication has been asked for.

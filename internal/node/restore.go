@@ -22,7 +22,10 @@ func (n *Node) classifyDatabaseFiles(instances []string) (empty []string) {
 		switch kind, err := engine.ClassifyFile(n.getDatabasePath(name), name, n.options.Environment); {
 		case err != nil:
 			n.logger.Warn("the database file cannot restore its instance", "instance", name, "error", err)
-		case kind == engine.RestoredFile:
+		case kind == engine.BackupFile:
+			n.formation.files.recordFile(name, false)
+			n.update(func() { n.formation.backups = append(n.formation.backups, name) })
+		case kind == engine.SingleCopyFile:
 			n.formation.files.recordFile(name, false)
 		case kind == engine.EmptyFile:
 			empty = append(empty, name)
@@ -41,6 +44,7 @@ func (n *Node) restoreGroups() {
 		isInUse := !isSetAside && n.statuses[name].HasData && n.statuses[name].AppliedIndex > 0
 		if isInUse || isSetAside && n.findConfirmedInstances()[name] {
 			files.forgetFile(name)
+			n.formation.backups = slices.DeleteFunc(n.formation.backups, func(other string) bool { return isInUse && other == name })
 		} else if replaced := n.findReplaceableGroup(name); replaced.ID != 0 && n.findRestorer(name) == n.options.Self.Name {
 			n.restoreGroup(name, replaced)
 		}
@@ -158,12 +162,13 @@ func (n *Node) isRestorePending(known *instance) bool {
 		(isOpening || !n.statuses[known.name].HasData || n.mustExamineFence(known) || n.leadsFencedNewDatabase(known.name))
 }
 
-// explainUnusedFiles names a restored file that has made way for the copy of a group, or returns "".
+// explainUnusedFiles names a backup that has made way for the copy of a group, or returns "".
 func (n *Node) explainUnusedFiles() string {
-	for _, name := range n.formation.files.listInstances() {
-		if isSetAside, _ := n.formation.files.findFile(name); isSetAside {
-			return fmt.Sprintf("The restored file of instance %s is not in use, because other nodes have a database of it. It is kept as %s. "+
-				"To use it instead, stop all nodes, move every file of the instance away, and restore it again.", name, n.getDatabasePath(name)+unusedSuffix)
+	for _, name := range n.formation.backups {
+		if isSetAside, isFound := n.formation.files.findFile(name); isSetAside || !isFound {
+			return fmt.Sprintf("The backup of instance %s is not in use, because other nodes have a database of it. It is kept as %s. "+
+				"To use it instead, stop all nodes, move every file of the instance away, and restore it again. Otherwise restart this node.",
+				name, n.getDatabasePath(name)+unusedSuffix)
 		}
 	}
 	return ""
