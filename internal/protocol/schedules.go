@@ -156,10 +156,15 @@ func (m *Machine) hasWorkFromBeforeDrain() bool {
 }
 
 // hasOpenTick reports whether the next owner could overlap a call that must not be overlapped.
-func (m *Machine) hasOpenTick() bool {
-	return slices.ContainsFunc(m.schedules.declared, func(s *Schedule) bool {
-		return s.Overlap != schedule.AllowOverlap && m.isCallOpen(s.GetRecord(m.meta.Schedules, m.now.Wall).LastCall)
-	})
+func (m *Machine) hasOpenTick() bool { return len(m.listOpenTicks()) > 0 }
+
+func (m *Machine) listOpenTicks() (ids []base.CallID) {
+	for _, s := range m.schedules.declared {
+		if id := s.GetRecord(m.meta.Schedules, m.now.Wall).LastCall; s.Overlap != schedule.AllowOverlap && m.isCallOpen(id) {
+			ids = append(ids, id)
+		}
+	}
+	return ids
 }
 
 func (m *Machine) isCallOpen(id base.CallID) bool {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/directory"
+	"github.com/gulmarfreight/callkernel/internal/protocol/schedule"
 	"github.com/gulmarfreight/callkernel/internal/protocol/waitgraph"
 	"github.com/gulmarfreight/callkernel/internal/record"
 	"github.com/gulmarfreight/callkernel/internal/wire"
@@ -32,13 +33,20 @@ type serviceShard struct {
 	shard   wire.Shard
 }
 
-// traceReleasedShards starts a trace at the next maxTracedCalls open runs of shards.
+// traceReleasedShards starts a trace at the next maxTracedCalls open runs of shards, and at the ticks that keep schedule.Shard.
 func (m *Machine) traceReleasedShards(shards directory.ShardSet) {
 	h := &m.handoff
 	if m.now.Monotonic < h.nextTraceAt {
 		return
 	}
 	h.nextTraceAt = m.now.Monotonic + waitgraph.MinTraceInterval
+	if shards.Contains(schedule.Shard) {
+		for _, id := range m.listOpenTicks() {
+			if c := m.loadCall(id.Counter); c != nil {
+				m.traceCallOrBlockerForDrain(c)
+			}
+		}
+	}
 	budget := maxTracedCalls
 	for shard := range shards.All {
 		if key := int64(shard); key < h.nextRun.Key {
