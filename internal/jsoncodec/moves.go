@@ -11,13 +11,16 @@ import (
 var repeatedNameMark = pathHash(hashName("\x00repeated"))
 
 // countFieldNames returns, for the lower-case name of each field at any depth of p, 1 if one path leads to it, and otherwise more.
+// It follows no recursion, which would repeat every name.
 func (p *plan) countFieldNames() map[string]int {
-	nameCounts, visitCounts := map[string]int{}, map[*plan]int{}
+	nameCounts, visitCounts, isEnclosing := map[string]int{}, map[*plan]int{}, map[*plan]bool{}
 	var visit func(*plan)
 	visit = func(p *plan) {
-		if visitCounts[p]++; p == nil || visitCounts[p] > 2 {
+		if p == nil || isEnclosing[p] || visitCounts[p] == 2 {
 			return
 		}
+		visitCounts[p], isEnclosing[p] = visitCounts[p]+1, true
+		defer delete(isEnclosing, p)
 		if visit(p.element); p.wrapped != nil {
 			visit(p.wrapped.plan)
 		}
