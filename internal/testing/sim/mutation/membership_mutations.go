@@ -17,7 +17,7 @@ var recordMutations = []scriptedMutation{
 		`min(n.record.GetReplicaCount(), directory.DefaultReplicas),`, ``}},
 	// A node has left only when the configurations exclude it.
 	{"TestLastNodesNameTheirCopies", mutation{"shutdown_ignores_needed_copies", "node", "assessEvacuation",
-		`need.isNeeded = d.isLeavingForGood() &&`, `need.isNeeded = false &&`}},
+		`return need`, `return replicaNeed{isChanging: need.isChanging}`}},
 }
 
 // orchestratorMutations break departure, readiness and replacement. Scripted tests of package sim detect them.
