@@ -230,7 +230,10 @@ func (db *DB) closeWriter() error {
 		// A sync that follows a failed one can succeed without writing, so the WAL must survive.
 		err = errors.Join(err, db.writer.DisableCheckpointOnClose())
 	}
-	return errors.Join(err, db.writer.close())
+	if err = errors.Join(err, db.writer.close()); err == nil && db.fatalErr == nil && db.replica == nil {
+		_ = db.checkpointer.files.sealSharedDatabase() // Every commit is synced. Without a seal, another program's write needs Adopt.
+	}
+	return err
 }
 
 // View runs fn on a read-only snapshot of the committed state.

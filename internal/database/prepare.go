@@ -13,6 +13,9 @@ import (
 // rebuildSuffix names the copy through which a database gets room for its checksums.
 const rebuildSuffix = "-rebuild"
 
+var errUnclosedReplica = base.Errorf(base.CodeCorrupt, "the file is a replica that was not closed, so it needs its node's log: "+
+	"start it as a replica with that log, or run `callkernel adopt` to keep only the commits that the file has")
+
 // prepare makes the file an unreplicated database in which every page has a checksum. It scans the file only if
 // another program may have written to it (journal/page-checksums.md). The caller holds the lock file.
 func (f fileSet) prepare() error {
@@ -66,8 +69,7 @@ func (f fileSet) prepareLabelledFile(conn *connection, header *pagefile.Header, 
 	}
 	isReplica := label.Position != pagefile.Position{}
 	if isReplica && !label.IsClean {
-		return base.Errorf(base.CodeCorrupt, "the file is a replica that was not closed, so it needs its node's log: "+
-			"start it as a replica, or run `callkernel adopt` to keep the commits that it has")
+		return errUnclosedReplica
 	}
 	err = f.useFile(walSuffix, func(wal base.File) error { return pagefile.CheckWAL(wal) })
 	if base.GetCode(err) == base.CodeCorrupt {

@@ -13,6 +13,12 @@ import (
 // maxForeignBytes bounds the pages of another program that a replica commits as one entry.
 const maxForeignBytes = 256 << 20
 
+// firstIndex is the position that a replica reaches before its group is in the log.
+const firstIndex = 1
+
+// ErrOtherDatabase is in the chain of the error of OpenReplica if a whole database, such as a backup, has replaced the replica.
+var ErrOtherDatabase = errors.New("another database has replaced the file")
+
 // ReplicaOptions configures OpenReplica.
 type ReplicaOptions struct {
 	Path        string
@@ -86,8 +92,11 @@ func (r *Replica) convertFile() error {
 	if err != nil {
 		return err
 	}
-	// A replica that has lost its log is right only if it holds exactly the labelled position.
+	// After an interrupted conversion, the file is right if it holds exactly the labelled position.
 	isUnclean := label.Position != Position{} && !label.IsClean
+	if isUnclean && label.Position.Index > firstIndex {
+		return errUnclosedReplica
+	}
 	if !isUnclean {
 		if err := r.reopenPreparedFile(); err != nil {
 			return err
@@ -126,12 +135,14 @@ func (r *Replica) reopenPreparedFile() error {
 
 func (r *Replica) continueFrom(durable Position) error {
 	label, err := r.openFile()
-	if err != nil {
+	if IsChecksumMismatch(err) { // The replay and the verification need no label.
+		label = unverifiedLabel
+	} else if err != nil {
 		return err
 	}
 	isBehind := label.Position.Checksum != durable.Checksum && label.Position.Index <= durable.Index
 	if label.Position == (Position{}) || label.IsClean && isBehind {
-		return base.Errorf(base.CodeCorrupt, "the file is missing or has been replaced: its log continues from index %d", durable.Index)
+		return r.describeUnrelatedFile(durable)
 	}
 	r.position, r.uncertainUntil, r.needsScan = durable, unknownIndex, isBehind
 	if label.IsClean {
@@ -146,6 +157,17 @@ func (r *Replica) continueFrom(durable Position) error {
 		return r.detectForeignChanges()
 	}
 	return nil
+}
+
+// describeUnrelatedFile returns the error for a file that the log cannot continue.
+func (r *Replica) describeUnrelatedFile(durable Position) error {
+	if r.file == nil {
+		return base.Errorf(base.CodeCorrupt, "the file is missing, but its log continues from index %d: put it back, or restore a backup", durable.Index)
+	}
+	if err := pagefile.CheckGeometry(r.file); err != nil {
+		return err
+	}
+	return base.Errorf(base.CodeCorrupt, "%w: its log continues from index %d", ErrOtherDatabase, durable.Index)
 }
 
 // detectForeignChanges finds what another program has written since a clean Close.

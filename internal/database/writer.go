@@ -62,6 +62,8 @@ func (db *DB) Commit() error {
 	switch {
 	case err == nil:
 		db.inTransaction = false
+		db.adoptForeignFrames()
+		return nil
 	case db.hookErr != nil:
 		if err, db.hookErr = db.hookErr, nil; !isRecoverable(base.GetCode(err)) {
 			err = base.Errorf(base.CodeSyncFailed, "the commit is not in this replica, and may be in others: %w", err)

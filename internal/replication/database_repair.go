@@ -101,7 +101,7 @@ func (g *group) handleDatabaseError(err error) {
 		g.node.finishCheckpoint()
 		g.sendReport()
 		g.maintainLeadership()
-	case isDamaged && g.database == nil && g.Configuration.Continuation == 0:
+	case isDamaged && errors.Is(err, database.ErrOtherDatabase) && g.Configuration.Continuation == 0:
 		// There is no other copy, so an operator has probably put a backup in its place.
 		g.logWarning("the only replica does not match the log, and starts a new group", "error", err)
 		g.forgetGroup("")
@@ -114,7 +114,9 @@ func (g *group) handleDatabaseError(err error) {
 		if g.databaseErr, g.isFailing = err, true; isDamaged {
 			g.verifyAt = 0
 		}
-		if g.database != nil && !isDamaged && base.GetCode(err) != base.CodeDiskFull {
+		// Damage may have been a fault of reading, or may be within reach of the log.
+		if g.database != nil && (!isDamaged || g.node.clock >= g.reopenAt) && base.GetCode(err) != base.CodeDiskFull {
+			g.reopenAt = g.node.clock + g.node.limits.DemotionTimeout
 			g.abandonWriter(fmt.Errorf("%w: %w", errReplaced, err))
 			g.invalidateDatabase()
 		}

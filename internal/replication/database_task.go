@@ -58,6 +58,8 @@ type databaseState struct {
 	checkpointIndex uint64
 	// nextSyncAt, verifyAt and retryAt are on Node.clock.
 	nextSyncAt, verifyAt, retryAt time.Duration
+	// reopenAt is the earliest time at which a sole voter opens a damaged database again.
+	reopenAt time.Duration
 
 	installation *installation
 	// snapshotWriter is that of the installation with the id writtenStreamID.

@@ -59,6 +59,12 @@ func readGeometry(file base.File) (pageBytes int, pageCount uint32, err error) {
 	return pageBytes, pageCount, err
 }
 
+// CheckGeometry fails with CodeCorrupt unless file has the header of a database, and the size that this states.
+func CheckGeometry(file base.File) error {
+	_, _, err := readGeometry(file)
+	return err
+}
+
 // VerifyFirstPage checks the page that changes with the schema and the size, and the size itself, of a database
 // without WAL frames.
 func VerifyFirstPage(file base.File) error {

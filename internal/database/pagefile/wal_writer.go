@@ -39,6 +39,8 @@ type walWriter struct {
 	knownSize int64
 	// usedBytes is the end of the furthest commit since the file was last emptied.
 	usedBytes int64
+	// nextOffset is where the next transaction begins, unless another program commits first.
+	nextOffset int64
 	// commitBytes counts what SQLite wrote between its last two syncs, and unsyncedBytes since then.
 	commitBytes, unsyncedBytes int64
 	pacer                      syncPacer
@@ -75,6 +77,8 @@ func (w *walWriter) WriteAt(data []byte, offset int64) (int, error) {
 				clear(buffered)
 			}
 		}
+	case walHeaderBytes:
+		w.nextOffset = walHeaderBytes
 	case w.pageBytes:
 		stampFramePage(w.pageNumbers[index], buffered)
 		w.layer.Expected.Frames.setChecksum(index, getShortChecksum(buffered))
@@ -128,6 +132,7 @@ func (w *walWriter) getCommitEnd() int64 {
 
 func (w *walWriter) recordDurableCommit() {
 	w.layer.DurableCommitCount++
+	w.layer.FollowsForeignCommit, w.nextOffset = w.firstOffset != w.nextOffset, w.getCommitEnd()
 	w.usedBytes = max(w.usedBytes, w.getCommitEnd())
 }
 

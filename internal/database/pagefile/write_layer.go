@@ -37,6 +37,8 @@ type WriteLayer struct {
 	SyncCount uint64
 	// DurableCommitCount counts the commits that are synced or that the hook has accepted, whatever SQLite reports afterwards.
 	DurableCommitCount uint64
+	// FollowsForeignCommit says that frames of another connection precede the latest commit.
+	FollowsForeignCommit bool
 	// transactionBytes is about what the latest transaction has written to the WAL.
 	transactionBytes int64
 	// remainingBytes is the size of the pages that may still enter the WAL, unless limitErr is nil.

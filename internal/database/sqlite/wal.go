@@ -10,6 +10,11 @@ func (c *Conn) DisableCheckpointOnClose() error {
 	return c.enableOption(sqlite3.SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE)
 }
 
+// CanCheckpoint reports whether neither a transaction nor a running query of this connection has a snapshot.
+func (c *Conn) CanCheckpoint() bool {
+	return sqlite3.Xsqlite3_txn_state(c.tls, c.handle, 0) == sqlite3.SQLITE_TXN_NONE
+}
+
 // CheckpointMode says what a complete checkpoint does with the WAL.
 type CheckpointMode int32
 

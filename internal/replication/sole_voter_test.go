@@ -1,0 +1,130 @@
+package replication
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/database"
+)
+
+const soleInstance, replicaFileName = "payments", "replica.db"
+
+// soleVoter is a group of one on the operating system's files.
+type soleVoter struct {
+	*Node
+	t         *testing.T
+	directory string
+}
+
+func openSoleVoter(t *testing.T, directory string) soleVoter {
+	t.Helper()
+	node, err := openLog(t, nil, func(options *Options) {
+		options.LogDirectory, options.Limits.HeartbeatInterval = directory, 10*time.Millisecond
+		options.Storage = NewFileStorage(options.Environment, func(string) string { return filepath.Join(directory, replicaFileName) })
+	})
+	require.NoError(t, err)
+	node.SetPlacement(soleInstance, Placement{Nodes: []string{"a"}, ReplicaCount: 1})
+	node.SetCanRun(soleInstance, true)
+	node.CreateGroup(soleInstance, AdoptDatabase)
+	return soleVoter{node, t, directory}
+}
+
+func (v soleVoter) useDatabase(use func(*database.DB)) {
+	var writer *Writer
+	require.Eventually(v.t, func() bool { writer = v.AcquireWriter(soleInstance); return writer != nil }, time.Minute, time.Millisecond)
+	defer writer.Release()
+	db, err := database.Open(database.Options{Replica: writer.GetReplica(), CommitHook: func(changes []byte, span Span) (uint64, error) {
+		return writer.CommitSlice(context.Background(), changes, span)
+	}})
+	require.NoError(v.t, err)
+	defer db.Close()
+	use(db)
+}
+
+func readRow(db *database.DB) error {
+	return db.View(context.Background(), func(tx *database.Tx) error {
+		return tx.QueryRowContext(context.Background(), "SELECT id FROM charges").Scan(new(int))
+	})
+}
+
+func (v soleVoter) requireRow() {
+	v.useDatabase(func(db *database.DB) { require.NoError(v.t, readRow(db)) })
+}
+
+func (v soleVoter) requireRefusal() {
+	var status Status
+	require.Eventually(v.t, func() bool {
+		status, _ = v.GetStatus(soleInstance)
+		return status.Err != nil || status.AppliedIndex > 0
+	}, time.Minute, time.Millisecond)
+	require.Equal(v.t, base.CodeCorrupt, base.GetCode(status.Err))
+}
+
+// buildDirectoryAfterPowerLoss returns the files of a sole voter whose row is only in the log, and the path of its database.
+func buildDirectoryAfterPowerLoss(t *testing.T) (directory, path string) {
+	v, directory := openSoleVoter(t, t.TempDir()), t.TempDir()
+	v.useDatabase(func(db *database.DB) {
+		require.NoError(t, errors.Join(db.Exec("CREATE TABLE charges (id)"), db.Commit()))
+	})
+	v.useDatabase(func(db *database.DB) {
+		require.NoError(t, errors.Join(db.Exec("INSERT INTO charges VALUES (1)"), db.Commit(), os.CopyFS(directory, os.DirFS(v.directory))))
+	})
+	path = filepath.Join(directory, replicaFileName)
+	require.NoError(t, os.Remove(path+"-wal"))
+	return directory, path
+}
+
+func flipFileBit(t *testing.T, path string, offset int) {
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(path, flipBit(content, offset), base.FileMode))
+}
+
+func TestSoleVoterRepairsDamagedLabelFromItsLog(t *testing.T) {
+	directory, path := buildDirectoryAfterPowerLoss(t)
+	flipFileBit(t, path, 75)
+	openSoleVoter(t, directory).requireRow()
+}
+
+func TestSoleVoterKeepsItsLogWhileItsFileIsMissingOrNoDatabase(t *testing.T) {
+	for name, content := range map[string][]byte{"missing": nil, "empty": {}, "zeros": make([]byte, 8192)} {
+		t.Run(name, func(t *testing.T) {
+			directory, path := buildDirectoryAfterPowerLoss(t)
+			require.NoError(t, os.Rename(path, path+".moved"))
+			if content != nil {
+				require.NoError(t, os.WriteFile(path, content, base.FileMode))
+			}
+			v := openSoleVoter(t, directory)
+			v.requireRefusal()
+			require.NoError(t, os.Rename(path+".moved", path))
+			v.requireRow()
+		})
+	}
+}
+
+func TestUnclosedReplicaWithoutLogFormsNoGroup(t *testing.T) {
+	directory, _ := buildDirectoryAfterPowerLoss(t)
+	for _, name := range logFileNames {
+		require.NoError(t, os.Remove(filepath.Join(directory, name)))
+	}
+	openSoleVoter(t, directory).requireRefusal()
+}
+
+func TestSoleVoterContinuesAfterTransientDamage(t *testing.T) {
+	directory, path := buildDirectoryAfterPowerLoss(t)
+	v := openSoleVoter(t, directory)
+	v.useDatabase(func(db *database.DB) {
+		flipFileBit(t, path, 5000)
+		require.Equal(t, base.CodeCorrupt, base.GetCode(readRow(db)))
+		flipFileBit(t, path, 5000)
+		require.Error(t, db.Maintain())
+	})
+	v.requireRow()
+}
