@@ -1,0 +1,29 @@
+"""A retired database returns, and calls a peer that had confirmed the retirement without having met it."""
+from cluster import *
+
+def run_retirement():
+    define_cluster({"front": {"node_count": 1}, "booking": {"node_count": 3, "instances": 1}, "payments": {"node_count": 1}})
+    # Trigger: payments-1 has no channel to booking.0 at the retirement.
+    require_value(start_nodes([name for name in nodes if IS_CONTROL or name != "payments-1"]), "the nodes start")
+    if IS_CONTROL:
+        wait_for_final_state("booking.0", make_call("booking.0", "payments.hold", {"token": "probe"}))
+    else:  # The new databases would wait for payments-1.
+        [execute_cli("init", service, "--force", "--timeout", "20s").check_returncode() for service in ("booking", "front")]
+    call_id = make_call("front-1", "booking.flow", {"token": "booking", "steps": [
+        {"kind": "sleep", "name": "pickup", "duration_ms": 3000}, build_child_step("charge", "payments.charge", "deposit")]})
+    require_value(wait_until(lambda: get_status("front-1", call_id)["state"] == "running", 20), "the call runs")
+    time.sleep(0.5)
+    stop_nodes(list_nodes("booking"))
+    require_value(IS_CONTROL or start_nodes(["payments-1"]), "payments-1 starts")
+    time.sleep(3)
+    require_value(execute_cli("retire", "booking.0", "--yes", is_printed=True).returncode == 0, "every peer confirms the retirement")
+    execute_cli("resolve", call_id, "--state", "cancelled").check_returncode()
+    partition_nodes(["front-1"], list_nodes("booking"))
+    require_value(start_nodes(list_nodes("booking")), "the nodes return with their disks")
+    wait_until(lambda: count_effects("payments")["charge:deposit"], 10)
+    end_partition(["front-1"])
+    wait_until(lambda: "fenced" in execute_cli("status").stdout, 10)
+    execute_cli("status", is_printed=True)
+    return "cancelled, 0 charge(s)", f"{get_status('front-1', call_id)['state']}, {count_effects('payments')['charge:deposit']} charge(s)"
+
+run_case(run_retirement)
