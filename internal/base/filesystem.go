@@ -30,6 +30,8 @@ type FileSystem interface {
 	// ListDirectory returns the sorted names of the files and directories in path.
 	ListDirectory(path string) ([]string, error)
 	SyncDirectory(path string) error
+	// GetFreeBytes returns by how much the files in directory can grow, or math.MaxInt64 if that is unknown. It ignores user quotas.
+	GetFreeBytes(directory string) int64
 	// LockFile creates path if necessary, and locks it until Close or the end of the process. It returns
 	// ErrFileLocked if another holder exists, in this process too.
 	LockFile(path string) (io.Closer, error)

@@ -58,7 +58,8 @@ func TestOpenOnFullDiskFreesSpaceOfDiscardedFrames(t *testing.T) {
 
 	leader := (&testLeader{}).open(t)
 	path = copyWithDiscardedFrames(leader.DB, leader.options.Path)
-	replica := openTestReplica(t, &ReplicaOptions{Path: path, Durable: leader.options.Durable, Environment: base.Environment{FileHooks: limitDiskSpace(path)}})
+	environment := base.Environment{FileHooks: limitDiskSpace(path)}
+	replica := openTestReplica(t, &ReplicaOptions{Path: path, Durable: leader.options.Durable, Environment: environment})
 	require.NoError(t, replica.Apply(leader.log))
 	require.NoError(t, replica.FinishRecovery())
 }

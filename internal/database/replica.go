@@ -377,6 +377,16 @@ func (r *Replica) GetFileIndex() uint64 {
 	return r.getStoredPositionLocked().Index
 }
 
+// GetPendingGrowth returns by how many bytes the commit that the hook is receiving extends the database.
+func (r *Replica) GetPendingGrowth() int64 {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.capture == nil {
+		return 0
+	}
+	return r.capture.GetPendingGrowth()
+}
+
 // RequestCheckpoint makes an open DB advance the position of Sync and OpenSnapshot to its latest commit soon.
 func (r *Replica) RequestCheckpoint() {
 	r.mutex.Lock()

@@ -20,6 +20,8 @@ type leadership struct {
 	// successor is a follower that should lead instead, and transferAt is when the transfer to it began, or 0.
 	successor  *follower
 	transferAt time.Duration
+	// The large parts after refusedAfter, up to refusedIndex, belong to changes that this leader has given up.
+	refusedAfter, refusedIndex uint64
 }
 
 // follower is a leader's view of another member.

@@ -61,6 +61,8 @@ type Database interface {
 	Sync() (Version, error)
 	// IsInUse reports whether the holder of a Writer may be waiting for the disk. It does not block.
 	IsInUse() bool
+	// GetPendingGrowth returns by how many bytes the commit of a Writer's holder extends the database. It does not block.
+	GetPendingGrowth() int64
 	// GetFileIndex returns the index that Sync would reach now. It does not block.
 	GetFileIndex() uint64
 	// RequestCheckpoint lets Sync and OpenSnapshot advance to GetPosition soon, while a Writer is held.

@@ -87,6 +87,7 @@ func (g *group) storeParts(entries []*raftpb.Entry) []*raftpb.Entry {
 			file := g.choosePartFile(entry)
 			reference := partReference{fileID: file.id, offset: file.size, length: uint32(len(data)), checksum: xxhash.Sum64(data)}
 			file.size += uint64(len(data))
+			g.node.freeBytes -= int64(len(data))
 			file.firstIndex, file.lastIndex = min(file.firstIndex, entry.GetIndex()), max(file.lastIndex, entry.GetIndex())
 			batch.parts, batch.partBytes = append(batch.parts, partWrite{reference, data}), batch.partBytes+len(data)
 			stored[index] = newEntry(getPosition(entry), false, reference.encode(data[0]))

@@ -56,6 +56,7 @@ func (l *leadership) loadMessage(m *raftpb.Message) bool {
 		return isInLog()
 	}
 	m.Entries = l.log.copyEntries(m.GetIndex(), lastIndex, math.MaxInt)
+	l.emptyRefusedParts(m.Entries)
 	n.unlock()
 	err := n.loadParts(m.Entries)
 	n.mutex.Lock()

@@ -109,7 +109,7 @@ func (g *group) handleLeaderMessage(p *peer, m *raftpb.Message, extension heartb
 		if *m.Commit = 0; g.log.contains(position{m.GetTerm(), index}) {
 			*m.Commit = index
 		}
-	case !g.canAcceptEntries() || g.followsForkedLeader():
+	case !g.canAcceptEntries() || !g.node.hasSpaceForParts(m.GetEntries()) || g.followsForkedLeader():
 		return
 	case g.conflictsWithCommittedEntries(m):
 		g.fork.leaderTerm = m.GetTerm()
@@ -164,16 +164,16 @@ func (g *group) sendReport() {
 	state := report{
 		Term: g.Term, Last: g.log.getLast(), CommitIndex: g.commitIndex, HasData: g.HasData, CanRun: g.canRun(),
 		Timeout: g.node.getTimeouts(nil).congestion, HasProof: g.node.log.hasRestartProof(), IsStopping: g.node.isStopping,
-		IsUnverified: !g.isUsable, Silences: g.silentMembers.listSilences(g.node.interpolateClock()),
+		IsUnverified: !g.isUsable, FreeBytes: uint64(max(g.node.freeBytes, 1)), Silences: g.silentMembers.listSilences(g.node.interpolateClock()),
 	}
 	if g.followsForkedLeader() { // The leader then finds that it lacks this entry.
 		state.Last = g.log.getPosition(g.commitIndex)
 		g.recordFork(g.leader)
 	}
-	if i := g.installation; i != nil {
+	if i := g.installation; i != nil && (!i.isInstalled || g.node.clock-i.receivedAt <= g.node.limits.HeartbeatInterval) {
 		state.StreamID, state.PieceCount, state.IsWriting, state.HasFailed = i.streamID, i.writtenCount, len(i.pieces) > 0, i.hasFailed
 	}
-	if !g.node.log.isFlushing && g.node.log.next.isEmpty() {
+	if g.node.log.err == nil && !g.node.log.isFlushing && g.node.log.next.isEmpty() {
 		g.send(g.leader, &message{Kind: kindReport, Report: state})
 		return
 	}

@@ -142,12 +142,12 @@ func (w *Writer) CommitSlice(ctx context.Context, slice []byte, span Span) (inde
 	defer func() { w.buffer = bufferpool.Reset(buffer) }()
 	n.mutex.Lock()
 	defer n.unlock()
-	switch {
-	case w.err != nil:
+	if w.err != nil {
 		return 0, w.err
-	case base.GetCode(n.log.err) == base.CodeDiskFull:
+	}
+	if err := w.group.checkSpace(span, len(buffer)); err != nil {
 		w.isSlicing = false
-		return 0, n.log.err
+		return 0, err
 	}
 	start := n.scheduler.Now().Monotonic
 	*p = proposal{entries: entries, entryBytes: len(buffer), span: span, isPending: true, signal: p.signal}
@@ -209,8 +209,10 @@ func (w *Writer) resume() {
 		return
 	}
 	// The transaction's rollback frees its space, which the log of every group on this node waits for.
-	if p, err := &w.proposal, w.group.node.log.err; p.isPending && !p.span.IsLast() && base.GetCode(err) == base.CodeDiskFull {
-		p.fail(err)
+	if p := &w.proposal; p.isPending && !p.isResolved() && !p.span.IsLast() {
+		if err := w.group.checkSpace(p.span, 0); err != nil {
+			p.fail(err)
+		}
 	}
 	w.propose()
 	w.startReadRound()

@@ -3,6 +3,7 @@ package pagefile
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 )
@@ -39,7 +40,8 @@ type Capture struct {
 	cache          [cachedPageCount]cachedPage
 
 	// next is the state after the running commit, whose pages are in written.
-	next captureState
+	next        captureState
+	growthBytes atomic.Int64
 	// written holds a page's number in the upper half of each element, and the index of its frame in the lower.
 	written    []uint64
 	isAccepted bool
@@ -89,6 +91,9 @@ func (c *Capture) GetUnfinishedIndex() (index uint64, ok bool) {
 	return c.next.position.Index, c.isAccepted
 }
 
+// GetPendingGrowth returns by how many bytes the latest commit that has begun extends the database. It is safe for concurrent use.
+func (c *Capture) GetPendingGrowth() int64 { return c.growthBytes.Load() }
+
 // GetAbandonedChecksum returns the checksum that the database would have had after a commit whose hook has failed, or 0.
 func (c *Capture) GetAbandonedChecksum() uint64 {
 	if !c.isAbandoned {
@@ -125,6 +130,7 @@ func (c *Capture) buildChanges(wal *walWriter, pageNumbers []uint32, pageCount u
 	}
 	slices.Sort(c.written)
 	c.next = captureState{position: c.position, pageCount: pageCount, frameCount: len(pageNumbers)}
+	c.growthBytes.Store(max(int64(pageCount)-int64(c.pageCount), 0) * int64(wal.pageBytes))
 	c.encoder.begin(wal.pageBytes, c.position.Checksum, pageCount)
 	maxWholeBytes, isLarge := maxWholeSliceCount*c.sliceBytes, false
 	if err := c.visitWrittenPages(wal, func(number uint32, stored, page []byte) error {

@@ -98,6 +98,8 @@ func (s *fileSystem) SyncDirectory(directory string) error {
 	return s.checkAlive()
 }
 
+func (s *fileSystem) GetFreeBytes(string) int64 { return int64(max(s.disk.FreeBytes, 0)) }
+
 // LockFile creates no file, so that snapshots hold only data.
 func (s *fileSystem) LockFile(name string) (io.Closer, error) {
 	name = path.Clean(name)

@@ -170,9 +170,10 @@ type database struct {
 	// isTorn is set after a failed Apply.
 	isRecovering, isTorn, isHeld bool
 	// hasReadFault makes verifications fail until the database is opened again.
-	hasReadFault bool
-	isInUse      bool
-	slices       sliceJoiner
+	hasReadFault  bool
+	pendingGrowth int64
+	isInUse       bool
+	slices        sliceJoiner
 }
 
 // sliceJoiner collects the slices of a large change.
@@ -210,6 +211,8 @@ func (j *sliceJoiner) joinSlices(p *process, changes []replication.Change) []rep
 func (d *database) GetPosition() replication.Version { return d.version }
 
 func (d *database) GetFileIndex() uint64 { return d.fileVersion.Index }
+
+func (d *database) GetPendingGrowth() int64 { return d.pendingGrowth }
 
 func (d *database) IsInUse() bool { return d.isInUse }
 
@@ -285,6 +288,10 @@ func (d *database) RequestCheckpoint() { _ = d.checkpoint() } // The next call r
 func (d *database) readContent() ([]byte, error) {
 	if err := d.checkpoint(); err != nil {
 		return nil, err
+	}
+	if d.process.failingReadCount > 0 {
+		d.process.failingReadCount--
+		return nil, &fs.PathError{Op: "read", Path: d.instance, Err: syscall.EIO}
 	}
 	content, err := readFile(d.file)
 	if err == nil && xxhash.Sum64(content) != d.version.Checksum {
