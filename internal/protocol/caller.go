@@ -101,6 +101,7 @@ func (m *Machine) bindCall(c *call, w *window, lane wire.Lane) {
 func (m *Machine) clearBinding(c *call, cause *base.Error) {
 	m.editCall(c)
 	c.Channel, c.Sequence, c.RunID, c.RunCounter, c.AckedSignalCount, c.Error = 0, 0, 0, 0, 0, cause
+	c.NotBefore = min(c.NotBefore, m.now.Wall) // It has passed, even if the clock has stepped back since.
 }
 
 // unbindCall handles a rejection, which proves that the callee committed no effect and started no long handler.
@@ -121,6 +122,7 @@ func (m *Machine) unbindCall(c *call, rejection *base.Error) {
 			m.Warn("call was rejected and will be offered again", "call", c.ID, "error", rejection, "timeout", m.limits.RejectionTimeout)
 		}
 		c.NotBefore = m.now.Wall.Add(m.addJitter(min(minRebindDelay+elapsed/2, maxRebindDelay)))
+		m.noteRejectionBackoff(c.NotBefore)
 	}
 	m.events[eventCallRebound]++
 	m.dispatchCall(c)

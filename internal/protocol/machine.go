@@ -106,7 +106,10 @@ type Machine struct {
 	timers      timerHeap
 	// nextDueAt is at most the lowest key of TimerIndex, and 0 only if that is empty.
 	nextDueAt undo.Value[base.WallTime]
-	backlog   backlog
+	// steppedBackoffs is what remains of rejectionBackoffs from before a backward step of the clock. backoffTimer causes the next batch.
+	rejectionBackoffs, steppedBackoffs undo.Value[backoffRange]
+	backoffTimer                       timer
+	backlog                            backlog
 	// rankings and creditLimits follow the directory.
 	rankings     routing.Rankings
 	creditLimits flowcontrol.Limits
@@ -253,6 +256,7 @@ func (m *Machine) Advance(load flowcontrol.WriterLoad) {
 	m.checkListedPeers()
 	m.advanceHandoff()
 	m.advanceSchedules()
+	m.endBackoffsAfterClockStep()
 	m.wakeDueCalls()
 	m.restoreDueRecords()
 	m.bindBacklogCalls()
