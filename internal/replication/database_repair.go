@@ -8,17 +8,24 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/database"
 )
 
-// retryDiscardedDatabase opens a database that was found damaged once more, if the leader cannot replace it either. The
+// retryDiscardedDatabase opens a database that was found damaged once more, if no leader can replace it. The
 // fault may have been one of reading. Checksums keep a damaged page from being used.
 func (g *group) retryDiscardedDatabase() {
 	n := g.node
-	if g.HasData || g.Durable.Index == 0 || g.installation != nil || g.hasTask || g.leadership == nil && !g.leaderLacksData {
+	if g.HasData || g.Durable.Index == 0 || g.installation != nil || g.hasTask || !g.lacksSnapshotSource() {
 		g.retryAt = n.clock + n.limits.DemotionTimeout
 	} else if n.clock >= g.retryAt {
 		g.logWarning("no replica can replace the damaged database, so it is opened again")
 		g.HasData, g.verifyAt = true, 0
 		g.logState()
 	}
+}
+
+// lacksSnapshotSource reports whether the leader has no data, or the voters are connected and yet elect none, as after a double fault.
+// It is called only on a replica without data.
+func (g *group) lacksSnapshotSource() bool {
+	isReachable := func(node string) bool { return node == g.node.options.Name || g.node.getPeer(node).isConnected() }
+	return g.leadership != nil || g.leaderLacksData || g.leader == nil && g.Configuration.intersectsEveryQuorum(isReachable)
 }
 
 func (g *group) verifyDatabase() error {

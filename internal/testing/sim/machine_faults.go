@@ -163,7 +163,8 @@ func (r *replicatedService) damageMachine(target *node) error {
 		target.Tracef("flip a bit of %s at offset %d", name, offset)
 		files[name][offset] ^= 1 << random.IntN(8)
 	}
-	if strings.Contains(name, "/log-") || strings.Contains(name, "/parts-") { // A part file holds the data of log entries.
+	target.wasDamaged, r.hasDamagedPart = true, strings.Contains(name, "/parts-")
+	if strings.Contains(name, "/log-") || r.hasDamagedPart {
 		r.watchForDoubleFault(target)
 	}
 	r.replaceDisk(target, files)

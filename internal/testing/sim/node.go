@@ -28,6 +28,8 @@ type node struct {
 	isReplicated bool
 	// isLeaving stops the node's load, for a scale-in.
 	isLeaving bool
+	// wasDamaged says that a fault has changed or deleted one of the node's files.
+	wasDamaged bool
 	// onAvailable, if set, is called when the kernel of a process first allows transactions.
 	onAvailable func()
 	// onHello, if set, is called just before a Hello from peer reaches the kernel.
@@ -87,7 +89,7 @@ func (n *node) startKernel(process *cluster.Process) error {
 		config.Release = n.releases[process.Build-2]
 	}
 	config.Runtime, config.Recorder = environment, environment
-	config.IsDiskIntact = func() bool { return n.Disk.FlipCount == 0 && n.simulation.Counters["machine_damaged"] == 0 }
+	config.IsDiskIntact = func() bool { return n.Disk.FlipCount == 0 && !n.wasDamaged }
 	app, err := workload.New(process.Context(), process.Kernel, config)
 	if errors.Is(err, callkernel.ErrFenced) { // The instance was forced, and so quarantined, while the first Update waited for a majority.
 		if err = process.Kernel.WaitActive(process.Context()); err == nil {

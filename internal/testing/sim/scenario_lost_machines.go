@@ -14,7 +14,6 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/database"
 	"github.com/gulmarfreight/callkernel/internal/testing/checker"
 	"github.com/gulmarfreight/callkernel/internal/testing/sim/cluster"
-	"github.com/gulmarfreight/callkernel/internal/testing/sim/disk"
 	"github.com/gulmarfreight/callkernel/internal/testing/sim/groups"
 	"github.com/gulmarfreight/callkernel/internal/testing/sim/world"
 	"github.com/gulmarfreight/callkernel/internal/testing/workload"
@@ -33,9 +32,8 @@ var lostMachinesScenario = Scenario{
 	},
 }
 
-// errMajorityLost says that no replica with the latest entries of an instance has a usable database after a double fault.
-// The instance waits, and continuing it would be the recovery of lostDisksScenario.
-var errMajorityLost = errors.New("no replica with the latest entries has a usable database")
+// errMajorityLost fails a run, since only one disk at a time loses anything.
+var errMajorityLost = errors.New("G9: no replica with the latest entries has a usable database")
 
 // maxForceAttempts is how often an operator repeats a ForceInstance that a crash has interrupted.
 const maxForceAttempts = 5
@@ -50,19 +48,13 @@ type replicatedService struct {
 	mix     workload.Mix
 	// hasDoubleFault says that a member restarted while another one had lost its log.
 	hasDoubleFault bool
+	// hasDamagedPart says that lostMember has lost only data of a part file, which costs it its log only if that part is still needed.
+	hasDamagedPart bool
 	// lostMember has forgotten something since the service last had all its copies, or is nil.
 	lostMember *node
-	// servedFiles holds the files of each member at the end of its latest process that has run its instance.
-	servedFiles map[*node]disk.Snapshot
 	// confirmedProcesses ran when the service last had all its copies, and restorationCount counts those times.
 	confirmedProcesses []*cluster.Process
 	restorationCount   int
-	// confirmedFlipCounts holds the Disk.FlipCount of each member at that time.
-	confirmedFlipCounts map[*node]int
-}
-
-func newReplicatedService(s *simulation, mix workload.Mix) *replicatedService {
-	return &replicatedService{simulation: s, mix: mix, servedFiles: map[*node]disk.Snapshot{}, confirmedFlipCounts: map[*node]int{}}
 }
 
 func runLostMachinesScenario(s *simulation) error {
@@ -70,59 +62,11 @@ func runLostMachinesScenario(s *simulation) error {
 	if err != nil {
 		return err
 	}
-	return service.checkLostMajority(s.loseMachines(service))
+	return s.loseMachines(service)
 }
 
-// checkLostMajority returns any cause other than errMajorityLost. It accepts that only if the simulator has also corrupted a read
-// of a surviving member, and then checks the history so far, in which no loss excuses anything.
-func (r *replicatedService) checkLostMajority(cause error) error {
-	if !errors.Is(cause, errMajorityLost) {
-		return cause
-	}
-	if !slices.ContainsFunc(r.members, func(member *node) bool {
-		return member != r.lostMember && member.Disk.FlipCount > r.confirmedFlipCounts[member]
-	}) {
-		return fmt.Errorf("G9: only one disk was lost or damaged, but %w", cause)
-	}
-	r.Counters["machines_left_waiting"]++
-	for _, member := range r.members {
-		if err := r.restoreLostRows(member); err != nil {
-			return err
-		}
-	}
-	return r.checkHistory(checker.Options{InProgress: true})
-}
-
-// addMember also records the member's files whenever a process that has run its instance ends.
 func (r *replicatedService) addMember(member *node) {
 	r.members, member.isReplicated = append(r.members, member), true
-	member.onAvailable = func() {
-		member.Process.OnKill(func() { r.servedFiles[member] = member.Disk.TakeSnapshot() })
-	}
-}
-
-// restoreLostRows gives a member whose own instance has no leader its servedFiles, if those have more rows. An instance with a leader
-// has all its rows on its own node, even in quarantine.
-func (r *replicatedService) restoreLostRows(member *node) error {
-	replicas, err := member.ListReplicas()
-	if err != nil || slices.ContainsFunc(replicas, func(replica callkernel.ReplicaStats) bool {
-		return replica.Instance == member.Name && replica.Leader != ""
-	}) {
-		return err
-	}
-	countRows := func(files disk.Snapshot) int {
-		var rows checker.History
-		if r.InspectReplica(files, cluster.DatabasePath, func(db *database.DB) error { return r.readRows(db, &rows) }) != nil {
-			return -1
-		}
-		return len(rows)
-	}
-	if files := r.servedFiles[member]; countRows(files) > countRows(member.Disk.TakeSnapshot()) {
-		member.Stop()
-		member.Kill()
-		member.Disk.RestoreSnapshot(files)
-	}
-	return nil
 }
 
 func (s *simulation) loseMachines(service *replicatedService) error {
@@ -168,7 +112,7 @@ func (s *simulation) drawReplicatedService() (service *replicatedService, err er
 		s.addNode(name).Disk.SyncLatency = s.drawLatency(100*time.Microsecond, 20*time.Millisecond)
 	}
 	s.Services = []callkernel.Service{{Name: name, Replicas: replicaCount}}
-	service = newReplicatedService(s, workload.DrawMix(random))
+	service = &replicatedService{simulation: s, mix: workload.DrawMix(random)}
 	for _, member := range s.listNodes(name) {
 		service.addMember(member)
 	}
@@ -195,19 +139,35 @@ func (r *replicatedService) checkCopies() error { return r.CheckCopies(r.members
 func (r *replicatedService) hasOtherMemberRestarted() bool {
 	return slices.ContainsFunc(r.members, func(member *node) bool {
 		replicas, _ := member.ListReplicas() // A member that does not answer has restarted.
-		isWaiting := slices.ContainsFunc(replicas, func(replica callkernel.ReplicaStats) bool {
+		isWaiting := r.countProcesses(member) > 1 && slices.ContainsFunc(replicas, func(replica callkernel.ReplicaStats) bool {
 			return strings.Contains(replica.Problem, "waits for entry")
 		})
 		return member != r.lostMember && (isWaiting || !slices.Contains(r.confirmedProcesses, member.Process))
 	})
 }
 
-// waitForCopies returns once the service has all its copies. It calls an operator only after a double fault.
-func (r *replicatedService) waitForCopies() error {
+func (s *simulation) countProcesses(member *node) (count int) {
+	for _, lifetime := range s.lifetimes {
+		if lifetime.process.Instance == member.Instance {
+			count++
+		}
+	}
+	return count
+}
+
+// isCausedByDoubleFault reports whether the injected faults explain problems, the text of an error of checkCopies.
+func (r *replicatedService) isCausedByDoubleFault(problems string) bool {
+	if r.hasDoubleFault && (!r.hasDamagedPart || strings.Contains(problems, "The log on "+r.lostMember.Name+" is lost")) {
+		return true
+	}
 	// A replica that has restarted waits for the entries that it may have acknowledged, even if their only holder is lost
 	// before it has caught up. That is a double fault too.
-	err := r.WaitUntil(time.Minute, r.checkCopies)
-	if err != nil && (r.hasDoubleFault || r.lostMember != nil && r.hasOtherMemberRestarted() && strings.Contains(err.Error(), "waits for entry")) {
+	return r.lostMember != nil && r.hasOtherMemberRestarted() && strings.Contains(problems, "waits for entry")
+}
+
+// waitForCopies returns once the service has all its copies. It calls an operator only after a double fault.
+func (r *replicatedService) waitForCopies() error {
+	if err := r.WaitUntil(time.Minute, r.checkCopies); err != nil && r.isCausedByDoubleFault(err.Error()) {
 		if err := r.forceContinuations(); err != nil {
 			return err
 		}
@@ -215,11 +175,8 @@ func (r *replicatedService) waitForCopies() error {
 	if err := r.WaitUntil(restorationTimeout, r.checkCopies); err != nil {
 		return fmt.Errorf("liveness: %w", err)
 	}
-	r.hasDoubleFault, r.lostMember, r.confirmedProcesses = false, nil, r.ListProcesses(r.members[0].Service)
+	r.hasDoubleFault, r.hasDamagedPart, r.lostMember, r.confirmedProcesses = false, false, nil, r.ListProcesses(r.members[0].Service)
 	r.restorationCount++
-	for _, member := range r.members {
-		r.confirmedFlipCounts[member] = member.Disk.FlipCount
-	}
 	return nil
 }
 

@@ -2,8 +2,9 @@ package sim
 
 import (
 	"cmp"
-	"maps"
-	"strings"
+	"errors"
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -23,7 +24,7 @@ func runReplicatedScript(script func(*replicatedService) error) string {
 	scenario := Scenario{run: func(s *simulation) error {
 		s.addService(workload.Target{Service: "payments", Weight: 1})
 		s.Services = []callkernel.Service{{Name: "payments", Replicas: 3}}
-		r := newReplicatedService(s, workload.Mix{})
+		r := &replicatedService{simulation: s}
 		for range 3 {
 			r.addMember(s.addNode("payments"))
 		}
@@ -46,48 +47,57 @@ func (r *replicatedService) causeUnprovedRestart() {
 	r.members[0].Disk.RestoreSnapshot(nil)
 }
 
-// The survivors lose their copies of the first instance and keep their logs, as if the library had discarded the copies.
-// Every instance has committed calls, and the other two wait in quarantine.
-func TestLostMajorityNeedsAnInjectedCauseAndAValidHistory(t *testing.T) {
-	runScript := func(prepare func(*replicatedService)) string {
+// The survivors of a double fault have both discarded their copies of the first instance after a faulty read.
+// Their disks have every commit, unless the damage is permanent.
+func TestDiscardedReplicasKeepEveryCommitAfterDoubleFault(t *testing.T) {
+	runScript := func(isDamagePermanent bool) string {
 		return runReplicatedScript(func(r *replicatedService) error {
 			generator, err := workload.NewGenerator(r.mix, r.services, 1)
-			require.NoError(t, err)
+			if err != nil {
+				return err
+			}
 			for _, member := range r.members {
 				member.startPlan(generator.NextPlan(), nil)
 			}
 			r.Sleep(time.Second)
-			prepare(r)
 			r.causeUnprovedRestart()
+			r.Sleep(5 * time.Second)
 			for _, survivor := range r.members[1:] {
-				survivor.Kill()
-				files := survivor.Disk.TakeSnapshot()
-				maps.DeleteFunc(files, func(name string, _ []byte) bool { return strings.Contains(name, "/"+r.members[0].Name+".db") })
-				survivor.Disk.RestoreSnapshot(files)
+				if err := r.discardReplica(survivor, r.members[0].Name, isDamagePermanent); err != nil {
+					return err
+				}
 			}
-			return r.checkLostMajority(r.waitForCopies())
+			if err := r.waitForCopies(); err != nil {
+				return err
+			}
+			return cmp.Or(r.checkFullLiveness(), r.checkHistory(checker.Options{}, checkIntegrity))
 		})
 	}
-	assert.Contains(t, runScript(func(*replicatedService) {}), "G9: only one disk was lost")
-	assert.Empty(t, runScript(func(r *replicatedService) { r.members[1].Disk.FlipCount++ }))
-	assert.Contains(t, runScript(func(r *replicatedService) {
-		r.members[1].Disk.FlipCount++
-		id, err := callkernel.ParseCallID("0000000000000001-1")
-		require.NoError(t, err)
-		for _, revision := range []uint64{3, 2} {
-			r.Record(checker.Event{
-				Kind: checker.KindStatus, Instance: "booking-1", Time: r.Controller().Now().Wall, CallID: id,
-				State: base.StatePending, Revision: revision,
-			})
-			r.Sleep(time.Second)
+	assert.Empty(t, runScript(false))
+	assert.Contains(t, runScript(true), errMajorityLost.Error())
+}
+
+// discardReplica restarts holder with a damaged database of instance. Unless isDamagePermanent, it then restores that file.
+func (r *replicatedService) discardReplica(holder *node, instance string, isDamagePermanent bool) error {
+	invertFile := func() {
+		holder.Kill()
+		files := holder.Disk.TakeSnapshot()
+		content := files[cluster.DatabasePath+".replicas/"+instance+".db"]
+		for offset := range content {
+			content[offset] ^= 0xff
 		}
-	}), "violation")
-	assert.Contains(t, runScript(func(r *replicatedService) {
-		r.members[1].Disk.FlipCount++
-		id, err := callkernel.ParseCallID("0000000000000001-1")
-		require.NoError(t, err)
-		r.Record(checker.Event{Kind: checker.KindCommitted, Instance: r.members[1].Name, Time: r.Controller().Now().Wall, CallID: id})
-	}), "its row is not in the database")
+		holder.Disk.RestoreSnapshot(files)
+	}
+	invertFile()
+	r.Sleep(5 * time.Second)
+	replicas, err := holder.ListReplicas()
+	if !slices.ContainsFunc(replicas, func(replica callkernel.ReplicaStats) bool { return replica.Instance == instance && !replica.HasData }) {
+		return errors.Join(fmt.Errorf("%s has not discarded its replica of %s", holder.Name, instance), err)
+	}
+	if !isDamagePermanent {
+		invertFile()
+	}
+	return nil
 }
 
 func TestOperatorRepeatsForceAfterCrash(t *testing.T) {
