@@ -123,7 +123,11 @@ func compareDecoders(t *testing.T, target reflect.Type, document []byte) {
 	if err == nil {
 		require.Equal(t, expected, actual, "%s as %v", document, target)
 	} else {
-		require.Regexp(t, "lacks its field|has moved|cannot hold the JSON number|more elements|has null", err.Error(), "%s as %v", document, target)
+		reasons := "lacks its field|has moved|cannot hold the JSON number|more elements"
+		if bytes.Contains(document, []byte("null")) {
+			reasons += "|has null"
+		}
+		require.Regexp(t, reasons, err.Error(), "%s as %v", document, target)
 	}
 	value := reflect.ValueOf(expected).Elem().Interface()
 	if payload, err := codec.Marshal(value); err == nil {

@@ -3,11 +3,11 @@ package callkernel_test
 import (
 	"os"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmarfreight/callkernel"
+	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/testing/kerneltest"
 )
 
@@ -95,15 +95,13 @@ func TestCopiedDatabaseIsQuarantinedUntilPeersConfirm(t *testing.T) {
 
 func TestMovedDatabaseAcceptsTransactionsWhenOpenReturns(t *testing.T) {
 	_, caller, _ := startPair(t, handleCharge)
+	// After VerifyTimeout, Open correctly returns a quarantined kernel.
+	caller.Environment.AdjustLimits = func(limits *base.Limits) { limits.VerifyTimeout = kerneltest.Timeout }
 	for range 10 {
 		caller.Stop()
 		require.NoError(t, os.WriteFile(caller.Config.Path+".copy", readDatabaseFile(t, caller), 0o600))
 		caller.Config.Path += ".copy"
-		startedAt := time.Now()
 		require.NoError(t, caller.Open())
-		if time.Since(startedAt) >= time.Second {
-			t.Skip("Open reached its timeout for peers, after which a quarantine is correct")
-		}
 		kerneltest.Call(caller, charge, 1)
 	}
 }

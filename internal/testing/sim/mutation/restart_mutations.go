@@ -25,11 +25,18 @@ func (m scriptedMutation) getTestDirectory() string {
 		return "./internal/integration"
 	case slices.Contains(orchestratorMutations, m):
 		return "./internal/testing/sim"
+	case slices.Contains(kernelMutations, m):
+		return "."
 	}
 	return "./internal/testing/sim/groups"
 }
 
-var scriptedMutations = slices.Concat(restartMutations, recordMutations, orchestratorMutations)
+var scriptedMutations = slices.Concat(restartMutations, recordMutations, orchestratorMutations, formationMutations, kernelMutations)
+
+var formationMutations = []scriptedMutation{
+	{"TestFirstStartWaitsForEveryReplica", mutation{"second_bootstrap", "replication", "canFormGroup",
+		`g.hasEnoughAnswers()`, `true`}},
+}
 
 // restartMutations break the rules of replication/restart_proof.go, and the policy of demotion.
 var restartMutations = []scriptedMutation{

@@ -136,6 +136,11 @@ func (a *activation) prepareApplication(ctx context.Context, kernel *callkernel.
 	config := workload.Config{
 		Instance: a.Name, Service: a.Service, Runtime: a.node.runtime, Recorder: a.log, GetOwner: a.node.getOwner,
 		ConcurrencyLimit: service.Concurrency,
+		IsDiskIntact: func() bool {
+			return !slices.ContainsFunc(a.node.manifest.Events, func(event scenario.Event) bool {
+				return event.Kind == scenario.BitFlip && slices.Contains(event.Nodes, a.node.Name)
+			})
+		},
 	}
 	if a.node.confirmations != nil {
 		config.Recorder = a.node.confirmations.WrapRecorder(a.log)
