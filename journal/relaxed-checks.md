@@ -485,3 +485,68 @@ A second reviewer's verdict, from the diffs: right. Extra attempts still need an
 
 In the same run, `--dns` failed because it never exercised "a kernel answers no read or write that begins after its successor's first commit". That topology has no partitions, and both pauses
 of a single node hit one that ran no instance. Two other topologies made 49 observations of it without a violation. The schedule is unchanged.
+
+## Checks that changed after 0579392
+
+A model reviewer who had written none of them read every change to an existing test, scenario, mutation and reproduction. The verdicts are from the diffs.
+An asterisk marks a change that its author had not declared.
+
+| Change | Verdict |
+|---|---|
+| `Shutdown` of a voter that DNS lists returns `ErrReplicasNeeded`, in three tests | As strict. The old result was the bug, the new one is exact, and one test also counts the copies |
+| `failover` accepts that error without a spare node, and the operator of `operator` then unpublishes the node | Accepted. It needs DNS and no spare, and a disk is still deleted only after nil |
+| `shutdown_ignores_needed_copies` drops two rules instead of one | **Looser.** No mutation shows that the rule about the number of copies is needed beside the rule about voters |
+| A first shard claim waits for an instance that nobody has met (`TestFirstClaimWaitsForInstanceThatNobodyHasMet`, the table of `handoff`, `startShardMove`) | Stricter. The old expectation was the bug |
+| Tests, the simulator, the testbed and the audit call `DrainAndAbandonFailedCalls` | Equivalent, since that is the former `Drain`. Only scripted tests cover the new refusal; no random seed does |
+| An added step before an unreplayed one suspends its run, and a fresh run does not release it (`step_deploy_test.go`) | Stricter for repeated effects. The first test no longer inserts a child before a saved one; the second has that case |
+| `TestChildThatSameExecutableOmitsIsNoRename` expects done instead of suspended | **Looser,** by design. Nothing reports a step name that changes under one executable. The old report came only after the second effect |
+| Four mutations of deploys patch other lines | Equivalent. Each still disables the rule that it names |
+| `TestIdenticalPostFollowsDeclaredChanges` omits a duplicate member from its first post | As strict. Accepting that member was the bug |
+| `TestKeyWithoutClientTakesEffectOnce` imitates b70e4a4 with a label | Same assertions. The input is now an internal marker, and no longer what that release submits |
+| The decoder's fuzz test accepts the reason "has null" | Too broad: any document passed with it. The document must now contain `null` |
+| `kerneltest.Node.Start` forces a node's very first start | Accepted. `Cluster.Start`, every later start and the three tests of the unconfirmed mode do not force |
+| Three tests, two helpers and `known/shard-has-two-owners` force `init` while a listed peer is down | As strict. They need an active database in order to reach what they check, and had one before |
+| `TestDeploymentWithFewFencedInstancesKeepsServing` starts its caller later | As strict. It needs a caller that knows few instances, and now derives an unknown one from the ranking |
+| Three tests in which a substitute confirmed a new database expect a wait | Stricter. The old expectation was the bug |
+| `TestSubmitWaitsUntilNewDatabaseIsConfirmed` has no `instances`; `TestWaitErrorNamesMissingWitness` calls before `Start` | Same assertions, apart from the error's text. A service with `instances` no longer reaches that state |
+| `TestForcedRecoveryWithoutPeersGetsLateResult` first expects a refusal | Stricter |
+| A key survives a restart with a later wall clock | Stricter. It must still expire once both clocks have advanced |
+| \* `TestDeletedFileStopsWriter` fails the next commit, instead of maintenance a second later | Stricter |
+| \* `TestDamageInViewStopsLeader` damages the file after it is opened | As strict. A start now verifies the file, so earlier damage would never reach the `View` |
+| \* The simulator's `WaitUntil` polls at least every 10 minutes | Equivalent. No timeout changed |
+| \* The browser resolves `127.0.0.*`; the `history` harness lost its unused client; test doubles follow new interfaces | No check changed |
+| Wire version 5 and format 7 in two tests | Equivalent |
+
+## Restoring the loosened safety checks
+
+The checks that had been loosened up to 0579392 were tried again. One hid a bug: [a discarded replica could not be forced](bug-discarded-replica-cannot-be-forced.md).
+
+| Loosened check | Now |
+|---|---|
+| No loss during a shutdown without a proof (35b9d04) | **Restored.** The loss is injected, and permits `force` but no lost commit. No seed of 5,000 reached it, so `TestLossDuringShutdownWithoutProofKeepsEveryCommit` has 60 timings, and reads the disks after a power loss |
+| A leaderless instance was read from the destroyed machine's files (d8e3ffc) | **Removed,** with the whole exemption. Every run must reach the full final check on the surviving disks |
+| No kill while a log is lost (980d87b) | **Restored.** A kill with a proof happens in both scenarios, and permits no operator. One in four without a proof happens, and permits `force`: 159 in 5,000 seeds, without a lost commit |
+| `force` after damage to any part file (cd43007) | **Narrowed.** The damaged member's log must be reported as lost |
+| A member's "waits for entry" counts as a restart (154bba0) | **Narrowed.** It must have restarted. 1,000 seeds of `lost-machines` passed without this exemption and the previous one. Both stay, since the double fault is real: without its equivalent, 1 of 3,000 seeds of the Raft groups failed, in which the only holder of an entry was rolled back just after another node's power loss |
+| `corrupt` lookups (154bba0) | **Narrowed** to the damaged node, in the simulator and the testbed |
+| Dropped mutations (ba88ebd) | **Restored** with scripted tests: `second_bootstrap`, `disable_cancel_is_not_saved` and `failed_sync_is_a_rollback`. `TestEmptyMajorityDoesNotFormSecondGroup` no longer detects the first; `TestFirstStartWaitsForEveryReplica` does |
+| `TestNodeThatHasLeftNoLongerVotes` first drops the node from DNS (4a633ff) | **The bug is fixed.** The old test now gets `ErrReplicasNeeded`, and so deletes no disk. `TestShutdownOfDiscoveredVoterReportsItsDiskAsNeeded` requires that |
+| A second deployment gets 2 s to see the first (0693012) | Kept. Without the wait, 3 of 60 seeds asked a node that had not seen it yet. It refused only because it did not lead the instance |
+| `wasCloned` is never reset (f7be1f8) | Kept. 5 of 59 warnings on cloned hosts came from a process that started after the clone had ended, so the flag cannot end with the process. It permits no lost commit |
+| The upgrade from protocol 1 waits for the end of a joint configuration; a rollback after a join permits `force` (ab0f2b0, 7fbb0ed) | Kept, from reading. Raft needs both majorities, and the rollback permits no lost commit |
+| `ErrReplicasNeeded` is ignored where the disk stays (7158fcd, c3e8fea) | **Still loose.** It can hide a needless refusal, but no loss. `failover` without overlapping faults detects one |
+| The audit's exemptions for extra attempts, ticks, key retention and a second instance (c391fe0, 1980d85, d3c5d00) | Kept on the reviews above, and not run again. The old checks demanded what the documents do not promise |
+| The audit's exemptions for an old shard owner, a deposed leader and a failed `recover` (f0186c9, 451d4a7) | **Still loose,** and not tried. A bound of 2 s needs an idle machine |
+| The exemptions of `lost-disks` (68b0837 and later) | Kept, and not run again. They are the limit of G8 |
+
+These timing and scale checks are still loosened:
+
+| Check | Promise |
+|---|---|
+| Retained entries get 160 more bytes each, and one more election timeout (7fbb0ed, aeb294b) | Bounded memory |
+| 3,000 senders reconnect in 90 s instead of 60 s, and queues settle in 3 s instead of 2 s (9ffd82b, babf068) | Returning senders do not swamp a service |
+| No bound for greetings on 40 paused links (91757e5) | The same |
+| A drain uses 70% of the capacity instead of 80% (f81f2e4) | None |
+| Failover figures count only three predicted nodes (15337ac); `failover` keeps the default slice size | G11 |
+| The start timeout grows with the nodes, and 1,000 callers are 20 services (6754787); fleets get a warm-up and 30 s to drain (a9bb7d9, 55849fd) | Scale, and G2 for the drain |
+| The batch delay decays in 400 batches instead of 200 (ebbeb3e) | None |
