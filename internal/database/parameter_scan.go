@@ -8,54 +8,32 @@ import (
 // placeholder is one occurrence of a parameter in SQL text.
 type placeholder struct {
 	// name lacks its prefix, and is empty for a plain "?".
-	name  string
-	bound rangeBound
+	name string
+	// isLowerBound says that a comparison treats an equal value like a greater one, as in "x >= ?" and "x < ?".
+	isLowerBound bool
 }
-
-// rangeBound says how a comparison treats a stored text that is equal to its parameter.
-type rangeBound uint8
-
-const (
-	noBound rangeBound = iota
-	// lowerBound, as in "x >= ?" and "x < ?", treats it like a greater one.
-	lowerBound
-	// upperBound, as in "x <= ?" and "x > ?", treats it like a lesser one.
-	upperBound
-)
 
 // extractPlaceholders replaces each parameter of query with "?". SQLite numbers parameters within one statement, and
 // merges those whose numbers coincide there, so its own description of them does not suffice for a script.
 func extractPlaceholders(query string) (string, []placeholder) {
 	var text strings.Builder
 	var placeholders []placeholder
-	var previous [3]string // The latest token is first.
+	var previous string
 	copiedBytes := 0
 	for start, token := range scanTokens(query) {
 		switch {
 		case token[0] == '?' || len(token) > 1 && strings.IndexByte(":@$#", token[0]) >= 0:
-			placeholders = append(placeholders, placeholder{name: token[1:], bound: getBoundAfter(previous)})
+			isLowerBound := previous == ">=" || previous == "<" || strings.EqualFold(previous, "BETWEEN")
+			placeholders = append(placeholders, placeholder{name: token[1:], isLowerBound: isLowerBound})
 			text.WriteString(query[copiedBytes:start])
 			text.WriteByte('?')
 			copiedBytes, token = start+len(token), "?"
-		case previous[0] != "?":
-		case token == "<=" || token == ">":
-			placeholders[len(placeholders)-1].bound = lowerBound
-		case token == ">=" || token == "<":
-			placeholders[len(placeholders)-1].bound = upperBound
+		case previous == "?" && (token == "<=" || token == ">"):
+			placeholders[len(placeholders)-1].isLowerBound = true
 		}
-		previous = [3]string{token, previous[0], previous[1]}
+		previous = token
 	}
 	return text.String() + query[copiedBytes:], placeholders
-}
-
-func getBoundAfter(previous [3]string) rangeBound {
-	switch {
-	case previous[0] == ">=" || previous[0] == "<" || strings.EqualFold(previous[0], "BETWEEN"):
-		return lowerBound
-	case previous[0] == "<=" || previous[0] == ">" || strings.EqualFold(previous[0], "AND") && strings.EqualFold(previous[2], "BETWEEN"):
-		return upperBound
-	}
-	return noBound
 }
 
 // scanTokens yields the offset and the text of each token of query that is neither white space nor a comment.

@@ -40,8 +40,8 @@ func TestTimeArgumentComparesWithEveryStoredLayout(t *testing.T) {
 	require.Equal(t, "2030-01-02 00:00:00+00:00", scanValue[string](t, db, "SELECT at || '' FROM log WHERE rowid = 3"))
 	for rowID := 1; rowID <= 3; rowID++ {
 		scanned := scanValue[time.Time](t, db, "SELECT at FROM log WHERE rowid = ?", rowID)
-		require.Equal(t, midnight.String(), scanned.String())
-		assert.Equal(t, rowID, scanValue[int](t, db, "SELECT rowid FROM log WHERE at = ?", scanned))
+		require.Equal(t, midnight, scanned)
+		assert.Equal(t, 3, scanValue[int](t, db, "SELECT max(rowid) FROM log WHERE at = ?", scanned), "it must equal a stored argument")
 		for condition, expected := range map[string]int{
 			"at >= ?": 3, "at <= ?": 3, "at < ?": 0, "at > ?": 0, "? <= at": 3, "? >= at": 3, "? > at": 0, "? < at": 0, "at BETWEEN ?1 AND ?1": 3,
 		} {

@@ -46,7 +46,7 @@ func (s statement) bindArguments(args []any) error {
 			return base.Errorf(base.CodeInvalidArgument, "no argument is named %q", parameter.name)
 		}
 		if instant, ok := value.(time.Time); ok {
-			value = formatTime(instant, parameter.bound)
+			value = formatTime(instant, parameter.isLowerBound)
 		}
 		if err := s.Bind(index, value); err != nil {
 			return err
