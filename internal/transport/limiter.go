@@ -1,6 +1,8 @@
 package transport
 
 import (
+	"net"
+	"net/netip"
 	"runtime"
 	"slices"
 	"sync"
@@ -23,6 +25,8 @@ const (
 	firstReadTimeout          = 50 * time.Millisecond
 	laterReadTimeout          = 500 * time.Millisecond
 	contendedHandshakeTimeout = 10 * time.Second
+	// stallingAddressTimeout replaces that for the clients from the result of findStallingAddress.
+	stallingAddressTimeout = time.Second
 	// evictionInterval is how often a full limiter looks for such clients.
 	evictionInterval = 10 * time.Millisecond
 )
@@ -58,6 +62,7 @@ func (l *handshakeLimiter) admitInbound(admitted *socket) {
 		select {
 		case l.inboundSlots <- struct{}{}:
 			l.mutex.Lock()
+			admitted.address = admitted.RemoteAddr().(*net.TCPAddr).AddrPort().Addr()
 			l.inbound = append(l.inbound, admitted)
 			l.mutex.Unlock()
 			return
@@ -67,18 +72,38 @@ func (l *handshakeLimiter) admitInbound(admitted *socket) {
 	}
 }
 
-func (l *handshakeLimiter) releaseInbound(released *socket) {
+func (l *handshakeLimiter) releaseInbound(released *socket, isAuthenticated bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.inbound = slices.DeleteFunc(l.inbound, func(s *socket) bool { return s == released })
+	for _, s := range l.inbound {
+		s.hasAuthenticatedNeighbor = s.hasAuthenticatedNeighbor || isAuthenticated && s.address == released.address
+	}
 	<-l.inboundSlots
+}
+
+// findStallingAddress returns the address that holds most slots without completing a handshake, or the zero one. Many real peers
+// behind one address complete some. The caller holds the mutex.
+func (l *handshakeLimiter) findStallingAddress() (stalling netip.Addr) {
+	slotCounts := map[netip.Addr]int{}
+	for _, s := range l.inbound {
+		if slotCounts[s.address]++; slotCounts[s.address] > maxInboundHandshakes/2 {
+			stalling = s.address
+		}
+	}
+	if slices.ContainsFunc(l.inbound, func(s *socket) bool { return s.address == stalling && s.hasAuthenticatedNeighbor }) {
+		return netip.Addr{}
+	}
+	return stalling
 }
 
 func (l *handshakeLimiter) evictIdleSockets(now time.Time) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	stalling := l.findStallingAddress()
 	for _, s := range l.inbound {
-		if evictionTime := s.evictionTime.Load(); evictionTime != nil && now.After(*evictionTime) {
+		waitStart, evictionTime := s.waitStart.Load(), s.evictionTime.Load()
+		if evictionTime != nil && now.After(*evictionTime) || s.address == stalling && waitStart != nil && now.Sub(*waitStart) > stallingAddressTimeout {
 			s.abortHandshake()
 		}
 	}

@@ -146,7 +146,7 @@ func (n *network) admitConnection(accepted net.Conn) error {
 	n.tasks.Go(func() {
 		established := &connection{socket: inbound, startTask: n.startTask, largeFrames: n.largeFrames, afterFirstFrame: n.AbandonDial}
 		err := n.openConnection(established, n.runServerHandshake)
-		n.handshakes.releaseInbound(inbound)
+		n.handshakes.releaseInbound(inbound, err == nil)
 		if err != nil && !errors.Is(err, errNoData) {
 			n.logWarning("refused an inbound connection", fmt.Errorf("%s: %w", inbound.RemoteAddr(), err))
 		}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"net/netip"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -54,8 +55,12 @@ type socket struct {
 	waitDuration time.Duration
 	hasReceived  atomic.Bool
 	hasSent      bool
-	// evictionTime is set while the handshake waits for the peer.
-	evictionTime atomic.Pointer[time.Time]
+	// waitStart and evictionTime are set while the handshake waits for the peer.
+	waitStart, evictionTime atomic.Pointer[time.Time]
+	// address is that of an inbound client. hasAuthenticatedNeighbor says that another handshake from it has succeeded meanwhile.
+	// The limiter's mutex guards both.
+	address                  netip.Addr
+	hasAuthenticatedNeighbor bool
 
 	// outputMutex is needed because TLS also writes while it reads: alerts and key updates.
 	outputMutex sync.Mutex
@@ -149,9 +154,11 @@ func (s *socket) Read(data []byte) (int, error) {
 func (s *socket) readHandshakeInput(data []byte) (int, error) {
 	waitStart := time.Now()
 	_ = s.SetReadDeadline(waitStart.Add(s.limiter.timeout - s.waitDuration)) // After a failure here, the read fails too.
+	s.waitStart.Store(&waitStart)
 	s.evictionTime.Store(new(waitStart.Add(s.getEvictionTimeout())))
 	size, err := s.Conn.Read(data)
 	s.evictionTime.Store(nil)
+	s.waitStart.Store(nil)
 	if !s.hasReceived.CompareAndSwap(false, size > 0) {
 		s.waitDuration += time.Since(waitStart)
 	}
