@@ -8,7 +8,6 @@ import (
 	"io"
 	"net/http"
 	"reflect"
-	"slices"
 	"strconv"
 	"sync/atomic"
 	"time"
@@ -141,8 +140,7 @@ func decodeBody[T any](ctx context.Context, body *requestBody) (value T, err err
 	switch {
 	case len(bytes.TrimSpace(body.text)) == 0:
 		err = errors.New("it is empty")
-	case string(bytes.TrimSpace(body.text)) == "null" && slices.Contains([]reflect.Kind{reflect.Pointer, reflect.Struct}, reflect.TypeFor[T]().Kind()) &&
-		reflect.TypeFor[T]().Size() > 0:
+	case string(bytes.TrimSpace(body.text)) == "null" && reflect.TypeFor[T]().Kind() == reflect.Pointer:
 		err = errors.New("it is null")
 	case !utf8.Valid(body.text):
 		err = errors.New("it is not valid UTF-8")

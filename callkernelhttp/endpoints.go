@@ -9,6 +9,7 @@ import (
 
 	"github.com/gulmarfreight/callkernel"
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/jsoncodec"
 	"github.com/gulmarfreight/callkernel/internal/record"
 )
 
@@ -75,7 +76,7 @@ func (h *handler) describeCall(ctx context.Context, status callkernel.Status) (c
 	if err != nil {
 		return described, callReadError{err, status.CallID}
 	}
-	if described.Response, err = json.Marshal(response); err != nil {
+	if described.Response, err = jsoncodec.MarshalOutput(response); err != nil {
 		described.ResponseError = &base.Error{Code: base.CodeInvalidPayload, Message: "the call is done, but JSON cannot represent its response"}
 	}
 	return described, nil
@@ -259,5 +260,9 @@ func (h *handler) serveQuery(writer http.ResponseWriter, request *http.Request) 
 	if body.release(); err != nil {
 		return err
 	}
-	return writeJSON(writer, http.StatusOK, response)
+	encoded, err := jsoncodec.MarshalOutput(response)
+	if err != nil {
+		return base.Errorf(base.CodeHandlerFailed, "JSON cannot represent the response: %w", err)
+	}
+	return writeJSON(writer, http.StatusOK, json.RawMessage(encoded))
 }

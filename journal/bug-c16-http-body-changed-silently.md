@@ -5,6 +5,5 @@
 - **Cause:** The body was decoded by `encoding/json` alone, and the codec saw only the result.
 - **Fix:** `jsoncodec.CheckInput` walks the body with its type. The codec's own comparison did not fit: it sees no repeated members, and accepts
   unknown ones.
-- **Cost:** One more pass over a body. Below a custom unmarshaler, only the first 16 unknown members of an object are checked, since each check
-  decodes it twice.
+- **Cost:** One more pass over a body.
 - **Test:** `TestBodyThatItsTypeCannotHoldIsRefused`.

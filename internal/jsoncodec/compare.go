@@ -22,12 +22,12 @@ type comparison struct {
 	// unknownNames and absentNames hold, in lower case, the differences of the objects compared so far. An unknown name is
 	// true if it has a value other than zero.
 	unknownNames, absentNames map[string]bool
-	// unreachedPlans holds the types of the values that the document omits, or that are null or empty.
-	unreachedPlans map[*plan]bool
+	// unreached holds the values that the document omits, or that are null or empty.
+	unreached map[planPosition]bool
 }
 
 func compareDocuments(received, decoded []byte, p *plan, omitted omittedSet) error {
-	c := comparison{omitted: omitted, unknownNames: map[string]bool{}, absentNames: map[string]bool{}, unreachedPlans: map[*plan]bool{}}
+	c := comparison{omitted: omitted, unknownNames: map[string]bool{}, absentNames: map[string]bool{}, unreached: map[planPosition]bool{}}
 	if err := c.compareValues(parseTree(received), parseTree(decoded), p, 0); err != nil {
 		return err
 	}
@@ -44,13 +44,16 @@ func newArrayLengthError(p *plan) *fieldError {
 
 // compareValues takes a nil decoded for a value that the second document omits.
 func (c *comparison) compareValues(received, decoded any, p *plan, path pathHash) *fieldError {
-	p, received, decoded = p.unwrapPlan(), expandTree(received), expandTree(decoded)
+	if received, decoded = expandTree(received), expandTree(decoded); received == nil && isZeroScalar(decoded) && !p.acceptsNull() {
+		return newNullError(p)
+	}
+	p = p.unwrapPlan()
 	element := p.element
 	if element == nil {
 		element = getPlan(reflect.TypeFor[any]())
 	}
 	if received == nil || p.element != nil && isOmittable(reflect.ValueOf(received)) {
-		c.unreachedPlans[p] = true
+		c.unreached[planPosition{p, path}] = true
 	}
 	switch received := received.(type) {
 	case json.Number:
@@ -58,18 +61,7 @@ func (c *comparison) compareValues(received, decoded any, p *plan, path pathHash
 			return newRoundingError(p)
 		}
 	case []any:
-		if p.goType.Kind() == reflect.Array && !p.hasUnmarshaler && len(received) > p.goType.Len() {
-			return newArrayLengthError(p)
-		}
-		elements, _ := decoded.([]any)
-		if decoded == nil {
-			elements = make([]any, len(received))
-		}
-		for index := range min(len(received), len(elements)) {
-			if err := c.compareValues(received[index], elements[index], element, path); err != nil {
-				return err.addParent(anyElement)
-			}
-		}
+		return c.compareArrays(received, decoded, p, element, path)
 	case map[string]any:
 		members, isObject := decoded.(map[string]any)
 		if !isObject && decoded != nil { // A custom unmarshaler accepts several forms.
@@ -82,6 +74,22 @@ func (c *comparison) compareValues(received, decoded any, p *plan, path pathHash
 			if err := c.compareValues(received[key], members[key], element, path); err != nil {
 				return err.addParent(anyElement)
 			}
+		}
+	}
+	return nil
+}
+
+func (c *comparison) compareArrays(received []any, decoded any, p, element *plan, path pathHash) *fieldError {
+	if p.goType.Kind() == reflect.Array && !p.hasUnmarshaler && len(received) > p.goType.Len() {
+		return newArrayLengthError(p)
+	}
+	elements, _ := decoded.([]any)
+	if decoded == nil {
+		elements = make([]any, len(received))
+	}
+	for index := range min(len(received), len(elements)) {
+		if err := c.compareValues(received[index], elements[index], element, path); err != nil {
+			return err.addParent(anyElement)
 		}
 	}
 	return nil
@@ -119,7 +127,7 @@ func (c *comparison) compareObjects(received, decoded map[string]any, p *plan, p
 	}
 	for _, f := range p.fields {
 		if absent[f.name] {
-			c.unreachedPlans[f.plan] = true
+			c.unreached[planPosition{f.plan, path.extend(f.nameHash)}] = true
 		}
 	}
 	maps.DeleteFunc(absent, func(name string, _ bool) bool { return c.isKnownToSender(name, p, path) })
@@ -188,9 +196,11 @@ func isZeroTree(tree any) bool {
 	case map[string]any:
 		return !slices.ContainsFunc(slices.Collect(maps.Values(tree)), func(member any) bool { return !isZeroTree(member) })
 	default:
-		return tree == nil || tree == "" || tree == false || tree == json.Number("0")
+		return tree == nil || isZeroScalar(tree)
 	}
 }
+
+func isZeroScalar(tree any) bool { return tree == "" || tree == false || tree == json.Number("0") }
 
 // isRounded reports whether decoded is a floating-point approximation of received. A greater difference is the
 // work of a custom unmarshaler, such as a conversion of units.

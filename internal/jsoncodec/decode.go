@@ -23,7 +23,7 @@ func Unmarshal(encoded envelope.Envelope, target any) error {
 	if err := decodeDocument(encoded, pointer, p); err != nil || len(encoded.OmittedFields) == 0 && !bytes.Contains(encoded.Body, []byte("null")) {
 		return err
 	}
-	if err := (&kindChecker{scanner{document: encoded.Body}, newOmittedSet(encoded.OmittedFields)}).checkValue(p, 0); err != nil {
+	if err := (&kindChecker{scanner{document: encoded.Body}, newOmittedSet(encoded.OmittedFields)}).checkValue(p, 0, false); err != nil {
 		return err
 	}
 	return nil

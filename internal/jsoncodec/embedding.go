@@ -15,8 +15,7 @@ func checkEmbeddedMethods(value reflect.Value, p *plan, at position) *fieldError
 	if p.embeddedCoders == nil {
 		return nil
 	}
-	original := reflect.New(p.goType)
-	original.Elem().Set(value)
+	original := newPointerTo(value)
 	document, err := json.Marshal(original.Interface())
 	if err != nil { // Marshal reports it.
 		return nil
@@ -36,14 +35,9 @@ func checkEmbeddedMethods(value reflect.Value, p *plan, at position) *fieldError
 // although another field is set.
 func isDroppedByMarshaler(value reflect.Value, document []byte, depth int) bool {
 	return slices.ContainsFunc(listEmbeddedCoders(value, depth), func(index int) bool {
-		embedded := value.Field(index)
-		// NewAt lets json.Marshal take a field that is not exported.
-		pointer := reflect.NewAt(embedded.Type(), embedded.Addr().UnsafePointer())
-		if !hasOtherContent(value, index) && !isDroppedByMarshaler(reflect.Indirect(pointer.Elem()), document, depth+1) {
-			return false
-		}
-		embeddedDocument, err := json.Marshal(pointer.Interface())
-		return err == nil && bytes.Equal(document, embeddedDocument)
+		pointer := getFieldPointer(value, index)
+		return (hasOtherContent(value, index) || isDroppedByMarshaler(reflect.Indirect(pointer.Elem()), document, depth+1)) &&
+			hasDocument(pointer, document)
 	})
 }
 
@@ -73,4 +67,20 @@ func hasOtherContent(value reflect.Value, embeddedIndex int) bool {
 func hasContent(value reflect.Value, index []int) bool {
 	content, err := value.FieldByIndexErr(index)
 	return err == nil && !isOmittable(content)
+}
+
+func newPointerTo(value reflect.Value) reflect.Value {
+	pointer := reflect.New(value.Type())
+	pointer.Elem().Set(value)
+	return pointer
+}
+
+// getFieldPointer returns a pointer that json.Marshal can take, even if the field of the addressable value is not exported.
+func getFieldPointer(value reflect.Value, index int) reflect.Value {
+	return reflect.NewAt(value.Field(index).Type(), value.Field(index).Addr().UnsafePointer())
+}
+
+func hasDocument(pointer reflect.Value, expected []byte) bool {
+	document, err := json.Marshal(pointer.Interface())
+	return err == nil && bytes.Equal(document, expected)
 }

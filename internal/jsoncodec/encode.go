@@ -38,7 +38,7 @@ func Marshal(value any, declaredType reflect.Type) (encoded envelope.Envelope, _
 	}
 	document, encodeErr := json.Marshal(value)
 	inspector := valueInspector{omitted: slices.Clone(p.repeatedNameMarks)}
-	inspector.hasReplacement = bytes.Contains(document, []byte(`\ufffd`)) || bytes.Contains(document, []byte(string(utf8.RuneError)))
+	inspector.hasReplacement = hasReplacement(document)
 	inspector.visitsAll = encodeErr != nil || inspector.hasReplacement ||
 		len(document) > base.MaxNestingDepth && bytes.Count(document, []byte("{"))+bytes.Count(document, []byte("[")) > base.MaxNestingDepth
 	if err := inspector.inspectValue(reflect.ValueOf(value), p, position{isUntyped: declaredType.Kind() == reflect.Interface}); err != nil {
@@ -52,6 +52,23 @@ func Marshal(value any, declaredType reflect.Type) (encoded envelope.Envelope, _
 		return encoded, err
 	}
 	return envelope.Envelope{Body: document, OmittedFields: inspector.omitted.sortDistinct()}, nil
+}
+
+// MarshalOutput encodes value for a reader outside the kernel, which does not decode it by its Go type.
+func MarshalOutput(value any) ([]byte, error) {
+	document, err := json.Marshal(value)
+	if err != nil || value == nil {
+		return document, err
+	}
+	inspector := valueInspector{hasReplacement: hasReplacement(document)}
+	if err := inspector.inspectValue(reflect.ValueOf(value), getPlan(reflect.TypeOf(value)), position{isOutput: true}); err != nil {
+		return nil, err
+	}
+	return document, nil
+}
+
+func hasReplacement(document []byte) bool {
+	return bytes.Contains(document, []byte(`\ufffd`)) || bytes.Contains(document, []byte(string(utf8.RuneError)))
 }
 
 // valueInspector searches a value for what its document does not preserve, and for its omitted fields.
@@ -74,6 +91,8 @@ type position struct {
 	isCustom bool
 	// hasUnmarshaler says that the value's type or an enclosing one decodes itself.
 	hasUnmarshaler bool
+	// isOutput says that MarshalOutput encodes the document.
+	isOutput bool
 }
 
 func (i *valueInspector) inspectValue(value reflect.Value, p *plan, at position) *fieldError {
@@ -127,7 +146,9 @@ func (i *valueInspector) inspectValue(value reflect.Value, p *plan, at position)
 }
 
 // isDecodedByType reports whether encoding/json's own rules for the value's Go type decode it.
-func (at position) isDecodedByType() bool { return !at.isUntyped && !at.isCustom && !at.hasUnmarshaler }
+func (at position) isDecodedByType() bool {
+	return !at.isUntyped && !at.isCustom && !at.hasUnmarshaler && !at.isOutput
+}
 
 func newInterfaceError(goType reflect.Type) *fieldError {
 	return newFieldError("interface type %v cannot be decoded; use a concrete type", goType)
@@ -199,7 +220,7 @@ func (i *valueInspector) inspectElements(value reflect.Value, p *plan, at positi
 
 func (i *valueInspector) inspectStruct(value reflect.Value, p *plan, at position) *fieldError {
 	if at.isCustom && p.wrapped != nil {
-		return i.inspectValue(value.FieldByIndex(p.wrapped.index), p.wrapped.plan, at)
+		return i.inspectWrapped(value, p, at)
 	}
 	if !at.isCustom {
 		if p.isOpaque && !value.IsZero() {

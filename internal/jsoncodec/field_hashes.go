@@ -137,7 +137,10 @@ func (h *fieldHasher) addFields(value reflect.Value, p *plan, parentPaths []fiel
 		if h.currentPaths != nil {
 			paths = h.appendFormerPaths(paths, parentPaths, f, p)
 		}
-		content, _ := value.FieldByIndexErr(f.index) // It is invalid behind a nil pointer.
+		content, err := value.FieldByIndexErr(f.index)
+		if err != nil { // The paths behind a nil embedded pointer are still those of the type.
+			content = reflect.Zero(f.plan.goType)
+		}
 		h.addValue(content, f.plan, paths, position)
 	}
 }

@@ -60,7 +60,9 @@ type structFields struct {
 
 // resolveFields applies encoding/json's rules for names, embedding and conflicts to the struct of p.
 func (b planBuilder) resolveFields(p *plan) {
-	p.isOpaque = p.goType.NumField() > 0
+	// A protocol buffer has internal state, and marks its content with tags.
+	_, isMessage := reflect.PointerTo(p.goType).MethodByName("ProtoReflect")
+	p.isOpaque = p.goType.NumField() > 0 && !isMessage
 	var candidates []field
 	b.collectFields(p, &candidates, []reflect.Type{p.goType}, field{})
 	for _, candidate := range candidates {
@@ -108,6 +110,8 @@ func (b planBuilder) collectFields(p *plan, candidates *[]field, embeddings []re
 			p.embeddedCoders = append(p.embeddedCoders, f.index[0])
 		}
 		switch {
+		case !isVisible && declared.Tag.Get("protobuf")+declared.Tag.Get("protobuf_oneof") != "":
+			p.dropped = append(p.dropped, droppedField{declared.Name, f.index, "it is not exported"})
 		case tag == "-", !isVisible && !hasTag: // The type excludes the field.
 		case !isVisible:
 			p.dropped = append(p.dropped, droppedField{declared.Name, f.index, "it has a json tag, but is not exported"})

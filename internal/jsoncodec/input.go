@@ -8,9 +8,6 @@ import (
 	"strconv"
 )
 
-// maxCustomMemberCount bounds the checked members without a field in one object, since each check decodes that object again.
-const maxCustomMemberCount = 16
-
 // CheckInput refuses a document from outside the kernel that goType does not hold exactly. encoding/json must have decoded it, with
 // DisallowUnknownFields and UseNumber.
 func CheckInput(document []byte, goType reflect.Type) error {
@@ -23,20 +20,21 @@ func CheckInput(document []byte, goType reflect.Type) error {
 type inputChecker struct{ scanner }
 
 func (c *inputChecker) checkValue(p *plan) *fieldError {
-	p = p.unwrapPlan()
+	if c.peekValue() == 'n' && !p.acceptsNull() {
+		return newNullError(p)
+	}
+	if p = p.dereference(); p.hasCustomDocument() && c.peekValue() != 'n' {
+		return checkCustomInput(c.readValue(), p)
+	}
 	isObject, start, childCount := c.peekValue() == '{', c.offset, 0
 	seenNames := map[string]bool{}
-	var unknownNames []string
 	err := c.checkChildren(p, func(name string, f *field, child *plan) *fieldError {
 		if child == nil {
-			if isObject && len(unknownNames) < maxCustomMemberCount {
-				unknownNames = append(unknownNames, name)
-			}
 			return nil
 		}
 		if childCount++; isObject {
 			if name = normalizeName(name, f, p); seenNames[name] {
-				return newFieldError("the object has this member twice")
+				return newRepeatedMemberError()
 			}
 			seenNames[name] = true
 		}
@@ -45,8 +43,6 @@ func (c *inputChecker) checkValue(p *plan) *fieldError {
 	switch kind, text := p.goType.Kind(), c.document[start:c.offset]; {
 	case err != nil:
 		return err
-	case kind == reflect.Struct && unknownNames != nil:
-		return checkUnknownMembers(text, unknownNames, p)
 	case p.hasUnmarshaler:
 	case kind == reflect.Array && childCount > p.goType.Len():
 		return newArrayLengthError(p)
@@ -81,13 +77,4 @@ func fitsFloat(text []byte, bitCount int) bool {
 	return storedFloat == exact && !isRounded(number, stored)
 }
 
-// checkUnknownMembers is for the objects below a custom unmarshaler, to which DisallowUnknownFields does not apply.
-func checkUnknownMembers(object []byte, unknownNames []string, p *plan) *fieldError {
-	members, _ := expandTree(parseTree(object)).(map[string]any)
-	for _, name := range unknownNames {
-		if isIgnoredByUnmarshaler(members, name, p) {
-			return newFieldError("type %v has no field %q", p.goType, maskName(name))
-		}
-	}
-	return nil
-}
+func newRepeatedMemberError() *fieldError { return newFieldError("the object has a member twice") }

@@ -52,24 +52,33 @@ func pointsToNull(pointer reflect.Value, target *plan) bool {
 
 // acceptsNull is false if encoding/json ignores null for the type, which leaves a zero that the sender has not sent.
 func (p *plan) acceptsNull() bool {
-	return isNillable(p.goType.Kind()) || p.goType.Size() == 0 ||
-		p.goType != timeType && reflect.PointerTo(p.goType).Implements(reflect.TypeFor[json.Unmarshaler]())
+	return isNillable(p.goType.Kind()) || p.goType.Size() == 0 || p.hasCustomDocument()
+}
+
+func (p *plan) hasCustomDocument() bool {
+	return p.hasUnmarshaler && p.goType != timeType && reflect.PointerTo(p.goType).Implements(reflect.TypeFor[json.Unmarshaler]())
+}
+
+func newNullError(p *plan) *fieldError {
+	return newFieldError("the payload has null, which type %v cannot hold; omit the member, or use a pointer", p.goType)
 }
 
 // kindChecker finds the values of a valid document that encoding/json accepts for a type of another kind: null, and base64.
+// Below an unmarshaler, the fields need not describe the document, so only the comparison examines null there.
 type kindChecker struct {
 	scanner
 
 	marks omittedSet
 }
 
-func (c *kindChecker) checkValue(p *plan, path pathHash) *fieldError {
+func (c *kindChecker) checkValue(p *plan, path pathHash, isCustom bool) *fieldError {
 	if p == nil {
 		return nil
 	}
-	if c.peekValue() == 'n' && !p.acceptsNull() {
-		return newFieldError("the payload has null, which type %v cannot hold; use a pointer", p.goType)
+	if !isCustom && c.peekValue() == 'n' && !p.acceptsNull() {
+		return newNullError(p)
 	}
+	isCustom = isCustom || p.dereference().hasUnmarshaler
 	p = p.unwrapPlan()
 	ownMark, otherMark, otherType := stringMark, bytesMark, "[]byte"
 	switch {
@@ -78,9 +87,9 @@ func (c *kindChecker) checkValue(p *plan, path pathHash) *fieldError {
 	case p.goType.Kind() != reflect.String:
 		return c.checkChildren(p, func(name string, f *field, child *plan) *fieldError {
 			if f != nil {
-				return c.checkValue(child, path.extend(hashName(name)))
+				return c.checkValue(child, path.extend(hashName(name)), isCustom)
 			}
-			return c.checkValue(child, path)
+			return c.checkValue(child, path, isCustom)
 		})
 	}
 	if c.readValue(); !p.hasUnmarshaler && c.marks.contains(path.extend(otherMark)) && !c.marks.contains(path.extend(ownMark)) {

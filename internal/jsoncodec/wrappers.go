@@ -18,7 +18,7 @@ func (b planBuilder) findWrappedField(p *plan) *field {
 	return &field{index: candidates[0].Index, plan: b.buildPlan(candidates[0].Type)}
 }
 
-// hasDocumentOf reports whether wrapperType decodes and reproduces the document of an empty contentType, which can contain fields.
+// hasDocumentOf reports whether wrapperType decodes and reproduces the document of a sample of contentType.
 func hasDocumentOf(wrapperType, contentType reflect.Type) (isEqual bool) {
 	defer func() { _ = recover() }() // A type's methods need not expect this document.
 	if contentType.Kind() == reflect.Pointer {
@@ -26,9 +26,15 @@ func hasDocumentOf(wrapperType, contentType reflect.Type) (isEqual bool) {
 	}
 	content := reflect.New(contentType)
 	switch kind := contentType.Kind(); {
+	case kind == reflect.String:
+		content.Elem().SetString("a b")
+	case kind == reflect.Slice && contentType.Elem().Kind() == reflect.Uint8:
+		content = reflect.MakeSlice(contentType, 1, 1)
 	case kind == reflect.Slice:
 		content = reflect.MakeSlice(contentType, 0, 0)
-	case kind != reflect.Struct && kind != reflect.Array || isUnmarshaler(content.Type()):
+	case kind == reflect.Map:
+		content = reflect.MakeMap(contentType)
+	case kind != reflect.Struct && kind != reflect.Array:
 		return false
 	}
 	wrapper := reflect.New(wrapperType).Interface()
@@ -46,4 +52,16 @@ func (p *plan) unwrapPlan() *plan {
 		return p.wrapped.plan.dereference()
 	}
 	return p
+}
+
+// inspectWrapped inspects the content of a wrapper like any other value, unless the wrapper has given it another document.
+func (i *valueInspector) inspectWrapped(value reflect.Value, p *plan, at position) *fieldError {
+	if !value.CanInterface() {
+		return i.inspectValue(value.FieldByIndex(p.wrapped.index), p.wrapped.plan, at)
+	}
+	wrapper := newPointerTo(value)
+	content := getFieldPointer(wrapper.Elem(), p.wrapped.index[0])
+	document, _ := json.Marshal(wrapper.Interface()) // Marshal reports an error.
+	at.isCustom = !hasDocument(content, document)
+	return i.inspectValue(content.Elem(), p.wrapped.plan, at)
 }

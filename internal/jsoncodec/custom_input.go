@@ -1,0 +1,90 @@
+package jsoncodec
+
+import (
+	"cmp"
+	"encoding/json"
+	"reflect"
+	"slices"
+	"strings"
+)
+
+// maxProbeCount bounds the probes of one value, since each decodes it again.
+const maxProbeCount = 16
+
+// customInputChecker checks input for a type with its own UnmarshalJSON, whose fields need not describe its document. It compares the
+// input with the encoding of the result. A member or element that this lacks is dropped if no other value of it changes the result.
+type customInputChecker struct {
+	scanner
+
+	plan       *plan
+	decoded    any
+	probeCount int
+}
+
+func checkCustomInput(document []byte, p *plan) *fieldError {
+	c := customInputChecker{scanner: scanner{document: document}, plan: p, decoded: reflect.New(p.goType).Interface()}
+	_ = json.Unmarshal(document, c.decoded) // The caller has decoded it.
+	reencoded, _ := json.Marshal(c.decoded) // The codec reports an error.
+	return c.checkValue(parseTree(reencoded))
+}
+
+func (c *customInputChecker) checkValue(reencoded any) (err *fieldError) {
+	reencoded = expandTree(reencoded)
+	elements, _ := reencoded.([]any)
+	members, _ := reencoded.(map[string]any)
+	hasSameForm := c.peekValue() == '{' && members != nil || c.peekValue() == '[' && elements != nil || reencoded == nil
+	start, index, ownNames, seenNames := c.offset, 0, map[string]string{}, map[string]bool{}
+	for name := range members {
+		ownNames[strings.ToLower(name)] = name
+	}
+	c.scanChildren(func(quotedName []byte) {
+		var child any
+		var isReproduced bool
+		if quotedName != nil {
+			name := unquoteName(quotedName)
+			if _, isExact := members[name]; !isExact {
+				name = cmp.Or(ownNames[strings.ToLower(name)], name)
+			}
+			if child, isReproduced = members[name]; seenNames[name] {
+				err = newRepeatedMemberError()
+			}
+			seenNames[name] = true
+		} else if isReproduced = index < len(elements); isReproduced {
+			child, index = elements[index], index+1
+		}
+		c.peekValue()
+		childStart := c.offset
+		if err = cmp.Or(err, c.checkValue(child)); err == nil && hasSameForm && !isReproduced && c.isIgnored(childStart) {
+			err = c.newDroppedError(quotedName)
+		}
+	})
+	return cmp.Or(err, c.compareScalar(c.document[start:c.offset], reencoded))
+}
+
+func (c *customInputChecker) compareScalar(text []byte, reencoded any) *fieldError {
+	if string(text) == "null" && len(text) < len(c.document) && isZeroScalar(reencoded) {
+		return newNullError(c.plan)
+	}
+	if number, ok := reencoded.(json.Number); ok && (text[0] == '-' || '0' <= text[0] && text[0] <= '9') && isRounded(json.Number(text), number) {
+		return newRoundingError(c.plan)
+	}
+	return nil
+}
+
+// isIgnored replaces the value from start up to the scanner's offset by one that fits few types.
+func (c *customInputChecker) isIgnored(start int) (isEqual bool) {
+	if c.probeCount++; c.probeCount > maxProbeCount {
+		return false
+	}
+	defer func() { _ = recover() }() // An unmarshaler that panics has read the value.
+	probed := reflect.New(c.plan.goType).Interface()
+	err := json.Unmarshal(slices.Concat(c.document[:start], []byte(`[{"":[true]}]`), c.document[c.offset:]), probed)
+	return err == nil && reflect.DeepEqual(probed, c.decoded)
+}
+
+func (c *customInputChecker) newDroppedError(quotedName []byte) *fieldError {
+	if quotedName == nil {
+		return newArrayLengthError(c.plan)
+	}
+	return newFieldError("type %v has no field %q", c.plan.goType, maskName(unquoteName(quotedName)))
+}
