@@ -1,6 +1,9 @@
 package callkernel
 
-import "github.com/gulmarfreight/callkernel/internal/base"
+import (
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/protocol"
+)
 
 // Code classifies an error. It is a string of at most 128 bytes, and services define their own
 // beside the kernel's.
@@ -14,6 +17,10 @@ type Code = base.Code
 // The type that implements error, and that errors.As finds, is *Error. errors.Is reports two of them
 // with the same Code as equal.
 type Error = base.Error
+
+// ErrEffectKept completes a hook of [Method.OnCompensate] or [Method.OnAbort] that undoes nothing, as if the method had no such hook.
+// The writes of the hook are discarded, and a re-drive does not repeat the effect.
+var ErrEffectKept = protocol.ErrEffectKept
 
 // NewError returns an error with a code. Declare it where caller and callee both see it, and the
 // caller can test for it with errors.Is.

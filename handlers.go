@@ -68,7 +68,7 @@ func (m *Method[Req, Resp]) OnResult(k *Kernel, hook func(ctx context.Context, t
 // OnCompensate registers, at the caller, a transaction function that commits exactly once for each
 // child call of the method that is done although its parent was cancelled or failed, whichever
 // happened first. It typically calls the method that undoes the child, with [WithSameInstanceAs].
-// It is retried like the hook of [Method.OnResult].
+// It is retried like the hook of [Method.OnResult]. A re-drive calls the child again, unless the hook returns [ErrEffectKept].
 //
 // The calls that it makes are compensations, and so are the calls that their handlers and hooks make. No
 // retry limit, crash or Config.RejectionTimeout ends one. Only a cancel, a deadline, [ErrPermissionDenied] or
@@ -82,7 +82,8 @@ func (m *Method[Req, Resp]) OnCompensate(k *Kernel, hook func(ctx context.Contex
 // for each started run that ends cancelled or failed, once its attempts have returned or their
 // process has died. Like a long handler it works outside any transaction, at least once, and
 // returns a transaction function, or nil, that commits exactly once. Errors are retried without
-// limit. The calls that it makes are compensations, like those of [Method.OnCompensate].
+// limit. The calls that it makes are compensations, like those of [Method.OnCompensate]. A re-drive
+// runs each [Do] again, unless the hook returns [ErrEffectKept].
 func (m *Method[Req, Resp]) OnAbort(k *Kernel, hook func(ctx context.Context, run *AbortedRun, request Req) (TxFunc, error)) {
 	m.register(k, nil, hook == nil, engine.AbortHook(func(ctx context.Context, run *engine.Run, payload []byte) (engine.CommitFunc, error) {
 		request, err := m.decodeRequest(payload)

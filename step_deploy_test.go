@@ -199,10 +199,10 @@ func TestChildrenInAnotherOrderContinueWithoutDeploy(t *testing.T) {
 	open.requireDone(t, 1, 2, 3, 4)
 }
 
-func TestChildThatSameExecutableOmitsIsNoRename(t *testing.T) {
+func TestChildThatReplacesSavedOneWithoutDeployIsReported(t *testing.T) {
 	open := startOpenRun(t, newChildStep(charge, "charge", 1500))
 	open.restartWith(newChildStep(refund, "credit", 1500))
-	open.requireDone(t, 1500)
+	open.requireSuspended(t, `never reached the saved child step "charge"`)
 }
 
 func TestRenameOfFailedStepSuspendsRun(t *testing.T) {

@@ -107,9 +107,9 @@ func (r *Run) execute(ctx context.Context, function LongHandler, request []byte)
 	ctx, endExecution := e.interceptExecution(ctx, r.root)
 	var commit CommitFunc
 	var err error = errFunctionExited
-	var retried []record.Step
+	var failure handlerFailure
 	defer func() {
-		endExecution(r.commitOutcome(ctx, commit, err, retried))
+		endExecution(r.commitOutcome(ctx, commit, err, failure))
 		r.cancel(context.Canceled)
 		e.post(notice(func() {
 			delete(e.attempts, r.attempt)
@@ -119,12 +119,12 @@ func (r *Run) execute(ctx context.Context, function LongHandler, request []byte)
 	defer e.recoverPanic(&err)
 	markAttemptStack(func() { commit, err = function(ctx, r, request) })
 	r.history.NoteReturn()
-	retried, err = r.checkOutcome(inspectError(err))
+	failure, err = r.checkOutcome(inspectError(err))
 }
 
-// commitOutcome commits the effect or the error of the attempt, unless that is fenced. retried are the steps
-// that record which errors functionErr passes on.
-func (r *Run) commitOutcome(ctx context.Context, commit CommitFunc, functionErr error, retried []record.Step) error {
+// commitOutcome commits the effect or the error of the attempt, unless that is fenced. failure has the
+// errors that functionErr passes on.
+func (r *Run) commitOutcome(ctx context.Context, commit CommitFunc, functionErr error, failure handlerFailure) error {
 	e := r.engine
 	for {
 		var outcome error
@@ -141,9 +141,7 @@ func (r *Run) commitOutcome(ctx context.Context, commit CommitFunc, functionErr 
 					return response, err
 				})
 			}
-			for _, step := range retried {
-				e.machine.SaveStep(r.attempt, step)
-			}
+			r.saveRetries(failure, outcome)
 			e.machine.FinishAttempt(r.attempt, response, outcome)
 			return nil
 		})

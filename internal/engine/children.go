@@ -21,6 +21,8 @@ type childState struct {
 	id base.CallID
 	// isReplayed says that an earlier attempt made the child, and isAwaited that a wait of this one has returned its result.
 	isReplayed, isAwaited bool
+	// isDeferred is Step.IsDeferred, and isAbandoned says that the latest wait for the child had another outcome.
+	isDeferred, isAbandoned bool
 }
 
 // CallChild returns the child call of the step name, which it makes unless an earlier attempt has.
@@ -28,18 +30,22 @@ func (r *Run) CallChild(ctx context.Context, name string, request *protocol.Call
 	r.engine.interceptCall(ctx, request)
 	request.IsCompensation = r.root.isCompensation
 	err = r.runStep(ctx, record.ChildStep, name, func(key record.StepKey, saved *replay.SavedStep) (err error) {
-		if child.stepName = key.Name; saved == nil {
-			child.ID, err = r.callNewChild(ctx, key, request)
-		} else {
-			child.ID, err = saved.GetChild(), r.checkChildMethod(saved, request.Method)
+		var state childState
+		switch {
+		case saved == nil:
+			state.id, err = r.callNewChild(ctx, key, request)
+		case !saved.FailedChild.IsZero(): // An earlier attempt has completed the step, so the end of ctx must not fail it.
+			state.id, err = r.commitChild(context.WithoutCancel(ctx), record.Step{StepKey: key, FailedChild: saved.FailedChild}, request)
+		default:
+			state, err = childState{id: saved.GetChild(), isReplayed: true, isDeferred: saved.IsDeferred}, r.checkChildMethod(saved, request.Method)
 		}
-		if err != nil {
+		if child = (Child{state.id, key.Name}); err != nil {
 			return err
 		}
 		if r.children == nil {
 			r.children = map[string]childState{}
 		}
-		r.children[key.Name] = childState{id: child.ID, isReplayed: saved != nil}
+		r.children[key.Name] = state
 		return nil
 	})
 	return child, err
@@ -58,9 +64,13 @@ func (r *Run) callNewChild(ctx context.Context, key record.StepKey, request *pro
 	if err := r.history.CheckNewEffect(key, r.mayHaveEffect); err != nil {
 		return id, err
 	}
+	return r.commitChild(ctx, r.history.NewChildStep(key), request)
+}
+
+func (r *Run) commitChild(ctx context.Context, step record.Step, request *protocol.CallRequest) (id base.CallID, err error) {
 	err = r.apply(ctx, func() (err error) {
 		r.engine.batchBytes += len(request.Payload)
-		id, err = r.engine.machine.CallChild(r.attempt, record.Step{StepKey: key}, request)
+		id, err = r.engine.machine.CallChild(r.attempt, step, request)
 		return err
 	})
 	if err == nil {
@@ -87,14 +97,17 @@ func (r *Run) mayHaveEffect(saved *replay.SavedStep) bool {
 func (r *Run) WaitForChild(ctx context.Context, child Child, read func(*Call) error) error {
 	return r.runExclusively(func() error {
 		var call Call
-		var mayHaveEffect bool
+		names := []string{child.stepName}
 		if err := r.runOperation(ctx, record.StepKey{Kind: replay.ChildWait, Name: child.stepName}, func() error {
-			return r.awaitChild(ctx, child, func(stored *record.CallRecord) error {
-				mayHaveEffect = stored.MayHaveEffect()
-				return r.engine.fillCall(&call, stored, ResponsePayload)
-			})
+			if err := r.repeatDeferredChildren(ctx, names); err != nil {
+				return err
+			}
+			return r.awaitChild(ctx, child, func(stored *record.CallRecord) error { return r.engine.fillCall(&call, stored, ResponsePayload) })
 		}); err != nil {
-			return err
+			if r.ctx.Err() != nil || base.IsMismatch(err) {
+				return err
+			}
+			return cmp.Or(r.abandonChildren(ctx, names), err)
 		}
 		if state, found := r.children[child.stepName]; found && !state.isAwaited {
 			state.isAwaited = true
@@ -103,7 +116,7 @@ func (r *Run) WaitForChild(ctx context.Context, child Child, read func(*Call) er
 		}
 		err := read(&call)
 		if err != nil && call.State != base.StateDone {
-			return r.history.FailChild(child.stepName, err, mayHaveEffect)
+			return r.history.FailChild(child.stepName, err)
 		}
 		return err
 	})
@@ -124,7 +137,9 @@ func (r *Run) noteChildEnd(id base.CallID, waitErr error) error {
 		if err != nil || !stored.State.IsFinal() || stored.State == base.StateDone {
 			return cmp.Or(err, waitErr)
 		}
-		return r.history.FailChild(name, waitErr, stored.MayHaveEffect())
+		child.isDeferred = false
+		r.children[name] = child
+		return r.history.FailChild(name, waitErr)
 	}
 	return waitErr
 }

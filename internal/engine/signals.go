@@ -2,6 +2,7 @@ package engine
 
 import (
 	"context"
+	"slices"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/protocol"
@@ -35,8 +36,11 @@ func (r *Run) Select(ctx context.Context, name string, cases *protocol.WaitCases
 		} else {
 			selection, err = record.DecodeSelection(saved.Value)
 		}
+		childNames := r.listChildNames(cases.Children)
 		if err == nil && !selection.IsDecided() {
-			selection, err = r.waitForSelection(ctx, key, cases)
+			if err = r.repeatDeferredChildren(ctx, childNames); err == nil {
+				selection, err = r.waitForSelection(ctx, key, cases)
+			}
 		}
 		if repeated, found := r.children[selection.ChildStep]; found && err == nil {
 			selection.Child = repeated.id
@@ -52,8 +56,23 @@ func (r *Run) Select(ctx context.Context, name string, cases *protocol.WaitCases
 		case saved != nil:
 			saved.Value = nil // The attempt can last long.
 		}
+		if err := r.noteSelection(ctx, &selection, childNames); err != nil {
+			return err
+		}
 		return accept(&selection)
 	})
+}
+
+// noteSelection must precede the return of selection, among whose cases are the child steps childNames.
+func (r *Run) noteSelection(ctx context.Context, selection *record.Selection, childNames []string) error {
+	if selection.Signal != "" {
+		r.history.NoteSignal()
+	}
+	if index := slices.IndexFunc(childNames, func(name string) bool { return r.children[name].id == selection.Child }); index >= 0 {
+		r.setAbandoned(childNames[index], false)
+		childNames = slices.Delete(childNames, index, index+1)
+	}
+	return r.abandonChildren(ctx, childNames)
 }
 
 // resemblesSelection reports whether a Select of cases may be saved under another name. It would otherwise wait for a

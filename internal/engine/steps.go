@@ -3,6 +3,7 @@ package engine
 import (
 	"cmp"
 	"context"
+	"maps"
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
@@ -221,20 +222,21 @@ func (r *Run) Predates(ctx context.Context, change string) (predates bool, err e
 }
 
 // checkOutcome returns the error with which the attempt ends, given that the handler has returned handlerErr,
-// and the steps that make the next attempt repeat what has failed.
-func (r *Run) checkOutcome(handlerErr error) (retries []record.Step, err error) {
+// and what the next attempt has to repeat.
+func (r *Run) checkOutcome(handlerErr error) (failure handlerFailure, err error) {
 	if mismatch := r.mismatch.Load(); mismatch != nil {
-		return nil, *mismatch
+		return failure, *mismatch
 	}
 	if !r.inStep.CompareAndSwap(false, true) { // Another goroutine of the handler is in a step.
-		return nil, handlerErr
+		return failure, handlerErr
 	}
 	defer r.inStep.Store(false)
 	if handlerErr == nil {
-		return nil, r.history.CheckFinished(r.mayHaveEffect)
+		return failure, r.history.CheckFinished(r.mayHaveEffect)
 	}
-	if retries, err = r.history.ListRetries(handlerErr); err != nil {
-		return nil, err
+	if failure.retries, err = r.history.ListRetries(handlerErr); err != nil {
+		return failure, err
 	}
-	return retries, handlerErr
+	failure.children = maps.Clone(r.children)
+	return failure, handlerErr
 }

@@ -20,7 +20,7 @@ func (m *Machine) CallChild(a *Attempt, step record.Step, request *CallRequest) 
 		return id, err
 	}
 	if r.Redrive != nil {
-		m.continueFailedChild(r, step.StepKey, draft.findCall(id))
+		m.continueFailedChild(r, &step, draft.findCall(id))
 	}
 	m.ApplyDraft(&draft)
 	step.Value = []byte(id.String())

@@ -1,11 +1,15 @@
 package protocol
 
 import (
+	"errors"
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/record"
 )
+
+// ErrEffectKept completes a compensate or abort hook that has undone nothing.
+var ErrEffectKept = errors.New("the hook keeps the effect")
 
 // Job is one execution of an application function.
 type Job struct {
@@ -121,9 +125,10 @@ func (m *Machine) handleMissingFunction(t *task, kind FunctionKind) {
 		m.suspendTask(t, m.newMissingFunctionError(t.method, "handler"))
 	case t.requiresHook(kind):
 		m.failHook(t, base.Errorf(base.CodeUnknownMethod,
-			"instance %s has no hook for %s; the call waits for a release that registers the hook, which may do nothing", m.self.Name, t.method.name))
+			"instance %s has no hook for %s; the call waits for a release that registers the hook; "+
+				"an OnResult hook may do nothing, and an OnCompensate or OnAbort hook may return ErrEffectKept", m.self.Name, t.method.name))
 	default:
-		m.completeHook(t, kind)
+		m.completeHook(t, kind, false)
 	}
 }
 
@@ -164,7 +169,9 @@ func (m *Machine) finishFunction(t *task, kind FunctionKind, response []byte, er
 	case kind.isHandler():
 		m.failHandler(t.run, err)
 	case err == nil:
-		m.completeHook(t, kind)
+		m.completeHook(t, kind, true)
+	case kind != ResultHook && errors.Is(err, ErrEffectKept):
+		m.completeHook(t, kind, false)
 	default:
 		m.failHook(t, err)
 	}
@@ -176,9 +183,18 @@ func (m *Machine) PostponeJob(job Job, delay time.Duration) {
 	m.scheduleTask(job.task)
 }
 
-func (m *Machine) failHandler(r *run, err error) {
+// IsFinalError reports whether the handler error err of a would fail its run.
+func (a *Attempt) IsFinalError(err error) bool {
+	return !base.IsMismatch(err) && a.run.isFinalError(err)
+}
+
+func (r *run) isFinalError(err error) bool {
 	isExhausted := r.Execution.Failures+1 >= r.task.method.policy.Retry.MaxAttempts && r.hasRetryLimit()
-	if isExhausted || base.IsPermanent(err) {
+	return isExhausted || base.IsPermanent(err)
+}
+
+func (m *Machine) failHandler(r *run, err error) {
+	if r.isFinalError(err) {
 		m.finishRun(r, base.StateFailed, nil, ConvertHandlerError(err))
 		return
 	}
@@ -219,17 +235,19 @@ func (m *Machine) scheduleRetry(t *task, hookErr *base.Error) {
 	m.delayExecution(execution, m.addJitter(base.ComputeBackoff(retry.InitialBackoff, retry.MaxBackoff, execution.Failures-1)))
 }
 
-func (m *Machine) completeHook(t *task, kind FunctionKind) {
+// completeHook ends the hook of kind. isUndone says that a compensate or abort hook has undone the effects.
+func (m *Machine) completeHook(t *task, kind FunctionKind, isUndone bool) {
 	*m.editExecution(t) = record.Execution{}
 	switch {
 	case t.run != nil:
+		t.run.AbortPending = isUndone
 		m.closeRun(t.run)
 	case kind == ResultHook:
 		t.call.ResultPending = false
 		m.settleCompensation(t.call)
 		m.leaveOrdering(t.call)
 	default:
-		t.call.CompensatePending, t.call.IsCompensated = false, t.method.has(CompensateHook)
+		t.call.CompensatePending, t.call.IsCompensated = false, isUndone
 	}
 	m.scheduleTask(t)
 }

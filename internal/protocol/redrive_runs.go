@@ -220,15 +220,19 @@ func (m *Machine) adoptChild(r *run, id base.CallID) {
 }
 
 // continueFailedChild makes the drafted child c a re-drive, if its step had made a call of the same method that failed or was cancelled.
-func (m *Machine) continueFailedChild(r *run, key record.StepKey, c *call) {
-	retry, _ := m.storage.LoadStep(r.ID, record.GetErrorKey(key))
-	if retry.FailedChild.IsZero() {
+// step has a FailedChild if that was deferred.
+func (m *Machine) continueFailedChild(r *run, step *record.Step, c *call) {
+	id := step.FailedChild
+	step.FailedChild = base.CallID{}
+	if retry, _ := m.storage.LoadStep(r.ID, record.GetErrorKey(step.StepKey)); !retry.FailedChild.IsZero() {
+		id, retry.FailedChild = retry.FailedChild, base.CallID{}
+		m.storage.SaveStep(r.ID, retry)
+	}
+	if id.IsZero() {
 		return
 	}
-	if failed := m.loadCall(retry.FailedChild.Counter); failed != nil && failed.Method == c.Method && failed.Shard == c.Shard {
+	if failed := m.loadCall(id.Counter); failed != nil && failed.Method == c.Method && failed.Shard == c.Shard {
 		c.Options.Redrives = failed.ID
 		m.continueFailedCall(c, &failed.CallRecord)
 	}
-	retry.FailedChild = base.CallID{}
-	m.storage.SaveStep(r.ID, retry)
 }

@@ -13,6 +13,8 @@ import (
 // A re-drive replays each step whose effect stands, and each decision that such an effect followed: an error, the failure of a child
 // or the choice of a Select. Another branch could add a second effect. The exception is an error that the handler returned.
 // Any other step is replaced by an empty ErrorStep, which is how a retry marks an operation that has to run again.
+//
+// An effect can also follow a child whose end the handler never waited for. That child is deferred (deferred_children.go).
 
 // takeover is what a re-drive knows of the failed run.
 type takeover struct {
@@ -22,12 +24,10 @@ type takeover struct {
 	stepsByKey map[record.StepKey]*record.Step
 	// children has the call of each ChildStep and each Step.FailedChild.
 	children map[base.CallID]*record.CallRecord
-	// effects has the steps whose effect stands or may stand, latest first.
+	// effects has the steps whose effect stands or may stand, latest first. Consuming a signal is such an effect.
 	effects []*record.Step
 	// selectSteps has the first SelectStep that chose each child.
 	selectSteps map[base.CallID]*record.Step
-	// lastSignal is the latest SelectStep that consumed a signal, or nil.
-	lastSignal *record.Step
 }
 
 // stepPosition orders the steps of a run. Those without a sequence number are of an earlier format, and so precede the others.
@@ -46,13 +46,12 @@ func newTakeover(failed record.FailedRun, steps []record.Step, children map[base
 	slices.SortStableFunc(steps, func(a, b record.Step) int { return t.getPosition(&a).compareTo(t.getPosition(&b)) })
 	for index := range slices.Backward(steps) {
 		step := &steps[index]
-		if t.stepsByKey[step.StepKey] = step; t.mayHaveEffect(step) {
+		selection := decodeSelection(step)
+		if t.stepsByKey[step.StepKey] = step; t.mayHaveEffect(step) || selection.Signal != "" {
 			t.effects = append(t.effects, step)
 		}
-		if selection := decodeSelection(step); !selection.Child.IsZero() {
+		if !selection.Child.IsZero() {
 			t.selectSteps[selection.Child] = step
-		} else if t.lastSignal == nil && selection.Signal != "" {
-			t.lastSignal = step
 		}
 	}
 	return t
@@ -94,29 +93,27 @@ func (t *takeover) isReplayed(step *record.Step) bool {
 		if child := t.children[step.GetChild()]; !child.State.IsFinal() || child.State == base.StateDone {
 			return !child.IsCompensated
 		}
-		return t.isFailureKept(step)
+		return t.isFailureKept(step) || t.isDeferred(step)
 	case record.FailureStep:
 		childStep := t.stepsByKey[record.StepKey{Kind: record.ChildStep, Name: step.Name}]
 		return childStep != nil && t.isFailureKept(childStep)
 	case record.SelectStep:
 		selection := decodeSelection(step)
-		return selection.Signal != "" || selection.IsDecided() && t.isDecisionKept(step, t.getPosition(step))
+		return selection.IsDecided() && t.isDecisionKept(t.getPosition(step))
 	case record.ErrorStep:
 		first := stepPosition{step.FirstSequence, step.SavedAt}
 		if first.sequence == 0 && step.CountErrors() > 1 {
 			first.time = 0 // SavedAt is that of the latest error.
 		}
-		return len(step.Value) > 0 && t.isDecisionKept(step, first)
+		return len(step.Value) > 0 && t.isDecisionKept(first)
 	default:
 		return true
 	}
 }
 
-// isDecisionKept reports whether an effect may have followed the outcome that step got at position. For a Select, a consumed signal
-// counts too, since the repeated wait would otherwise take a later signal first.
-func (t *takeover) isDecisionKept(step *record.Step, position stepPosition) bool {
-	return len(t.effects) > 0 && position.compareTo(t.getPosition(t.effects[0])) <= 0 ||
-		t.lastSignal != nil && step.GetOperation().Kind == record.SelectStep && position.compareTo(t.getPosition(t.lastSignal)) <= 0
+// isDecisionKept reports whether an effect may have followed the outcome that the handler got at position.
+func (t *takeover) isDecisionKept(position stepPosition) bool {
+	return len(t.effects) > 0 && position.compareTo(t.getPosition(t.effects[0])) <= 0
 }
 
 func (t *takeover) findFailureStep(childStep *record.Step) *record.Step {
@@ -129,19 +126,32 @@ func (t *takeover) isFailureKept(step *record.Step) bool {
 	switch {
 	case failure != nil && len(failure.Value) > 0:
 		return false
-	case failure != nil && t.isDecisionKept(failure, stepPosition{sequence: failure.FirstSequence}):
+	case failure != nil && t.isDecisionKept(stepPosition{sequence: failure.FirstSequence}), t.isEndKept(step):
 		return true
-	case failure == nil && t.isEndKept(step):
-		return true
-	case step.Sequence != 0:
-		return false
+	default: // Under an earlier format, the handler can have waited for the child at any time since it ended.
+		return step.Sequence == 0 && t.hasEffectAfterEnd(step)
 	}
-	// Under an earlier format, the handler can have seen the failure at any time since it happened.
+}
+
+// hasEffectAfterEnd reports whether an effect was saved after the child of step had finished.
+func (t *takeover) hasEffectAfterEnd(step *record.Step) bool {
 	finishedAt := t.children[step.GetChild()].FinishedAt
 	return slices.ContainsFunc(t.effects, func(effect *record.Step) bool {
 		savedAt := t.getPosition(effect).time
-		return effect != step && (savedAt >= finishedAt || savedAt == 0 && step.SavedAt == 0)
+		return effect != step && effect.Sequence >= step.Sequence && (savedAt >= finishedAt || savedAt == 0 && step.SavedAt == 0)
 	})
+}
+
+// isDeferred reports whether step has a failed or cancelled child whose end no wait has returned, and which an effect may replace:
+// one that followed a wait with another outcome, or the end, which the handler can have read from a status or from rows.
+func (t *takeover) isDeferred(step *record.Step) bool {
+	if step.Kind != record.ChildStep || step.Sequence == 0 || t.findFailureStep(step) != nil {
+		return false
+	}
+	if child := t.children[step.GetChild()]; !child.State.IsFinal() || child.State == base.StateDone || t.isEndKept(step) {
+		return false
+	}
+	return step.FirstSequence != 0 && t.isDecisionKept(stepPosition{sequence: step.FirstSequence}) || t.hasEffectAfterEnd(step)
 }
 
 // isEndKept reports whether an effect may have followed the end of the child of step, which the handler knew without its error: the
@@ -152,7 +162,7 @@ func (t *takeover) isEndKept(step *record.Step) bool {
 	}
 	child := t.children[step.GetChild()]
 	isCancelledByApplication := child.State == base.StateCancelled && len(child.CancelRanges) > 0 && child.CancelRanges[0].FirstNumber == decidingCancel
-	return isCancelledByApplication && t.isDecisionKept(step, t.getPosition(step))
+	return isCancelledByApplication && t.isDecisionKept(t.getPosition(step)) && t.effects[0] != step
 }
 
 // listPossibleCauses returns the child steps of an earlier format whose failure is kept, although the run's error has its text and
@@ -168,7 +178,7 @@ func (t *takeover) listPossibleCauses() (names []string) {
 		case !strings.Contains(t.failed.Error.Error(), cmp.Or(childErr.Message, string(childErr.Code))):
 		case !t.isFailureKept(step):
 			return nil
-		case t.findFailureStep(step) == nil:
+		case step.Sequence == 0 && t.findFailureStep(step) == nil:
 			names = append(names, step.Name)
 		}
 	}
@@ -188,7 +198,7 @@ func (t *takeover) listInheritedSteps() []record.Step {
 	for index, step := range t.steps {
 		original := &t.steps[index]
 		step.MustReplay = (step.MustReplay || followsUndoneStep) && t.mayHaveEffect(original) && !t.isOnErrorPath(original, returned)
-		followsUndoneStep = followsUndoneStep || t.isUndone(original)
+		step.IsDeferred, followsUndoneStep = t.isDeferred(original), followsUndoneStep || t.isUndone(original)
 		switch selection := decodeSelection(original); {
 		case !t.isReplayed(original):
 			if step.Kind == record.ErrorStep {

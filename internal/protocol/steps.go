@@ -85,6 +85,11 @@ func (m *Machine) SaveStep(a *Attempt, step record.Step) {
 			step.FirstSequence = cmp.Or(stored.FirstSequence, step.Sequence)
 		}
 	}
+	if step.Kind == record.SelectStep || step.Kind == record.SleepStep {
+		if stored, found := m.storage.LoadStep(r.ID, step.StepKey); found { // The step proves that this executable reached the wait.
+			step.Epoch, step.Build = stored.Epoch, stored.Build
+		}
+	}
 	m.storage.SaveStep(r.ID, step)
 }
 

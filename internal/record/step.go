@@ -47,10 +47,10 @@ type Step struct {
 	Build uint64
 	// Duration is the length of a SleepStep.
 	Duration time.Duration
-	// HasSkippedChild says that the attempt had not replayed a child of an earlier process when it made this ChildStep. Only
-	// releases before DecisionFormat set it.
+	// HasSkippedChild says that the attempt had not replayed a child of an earlier process when it made this ChildStep.
 	HasSkippedChild bool
-	// FailedChild is set in the ErrorStep of a child step that a re-drive has yet to repeat. It is the earlier child.
+	// FailedChild is set in the ErrorStep of a child step that a re-drive has yet to repeat. It is the earlier child. A ChildStep
+	// with IsDeferred has it once the handler has waited for that child.
 	FailedChild base.CallID
 	// Attempt, StartedAt and SavedAt are shown to operators. SavedAt also orders the steps that have no Sequence.
 	Attempt            int
@@ -58,10 +58,13 @@ type Step struct {
 
 	// Sequence increases with each save in a run and its re-drives. It and the following fields need DecisionFormat.
 	Sequence uint64
-	// FirstSequence is the Sequence at the first error of an ErrorStep or FailureStep, or 0 if that is unknown.
+	// FirstSequence is the Sequence at the first error of an ErrorStep or FailureStep, or 0 if that is unknown. In a ChildStep, it is
+	// that of the first wait for the child which had another outcome, or 0.
 	FirstSequence uint64
 	// MustReplay marks a standing effect that follows a step which a re-drive repeats, and whose new result can select another branch.
 	MustReplay bool
+	// IsDeferred marks the ChildStep of a failed or cancelled child that a re-drive repeats only if the handler waits for it.
+	IsDeferred bool
 }
 
 // GetOperation returns the key of the step, or for an ErrorStep that of the failed operation.

@@ -1,6 +1,7 @@
 package replay
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/gulmarfreight/callkernel/internal/record"
@@ -17,6 +18,9 @@ func hasEffect(kind record.StepKind) bool {
 }
 
 func (h *History) listUnvisited() []*SavedStep {
+	if inexact := h.inexactFailure.Swap(nil); inexact != nil {
+		h.requireStepsAfter(inexact.operation)
+	}
 	h.unvisited = slices.DeleteFunc(h.unvisited, func(saved *SavedStep) bool { return saved.isVisited })
 	return h.unvisited
 }
@@ -55,16 +59,46 @@ func (h *History) checkNewStep(key record.StepKey, mayReplace func(*SavedStep) b
 	}
 	tried := h.steps[record.GetErrorKey(key)]
 	for _, saved := range h.listUnvisited() {
-		// The two steps differ if one executable had both, or if key was last tried while saved existed.
-		isDistinct := tried != nil && (tried.Build == saved.Build || tried.Sequence >= saved.Sequence)
+		// The two steps differ if one executable had both, or if key was last tried while saved existed. Only the latter shows that they
+		// are on one branch, and it is unknown for two steps of an earlier format.
+		wasTriedLater := tried != nil && tried.Sequence >= saved.Sequence
+		isDistinct := tried != nil && (tried.Build == saved.Build || wasTriedLater && tried.Sequence != 0)
 		switch {
-		case isDistinct || h.isDeclared(saved) || h.isOnErrorPath(saved) || !mayReplace(saved):
-		case saved.hasOtherBuild:
+		case h.isDeclared(saved) || h.isOnErrorPath(saved):
+		case isDistinct && !saved.MustReplay, wasTriedLater && (isDistinct || !saved.hasOtherBuild), !mayReplace(saved):
+		case saved.hasOtherBuild && !isDistinct:
 			return NewMismatch("the new %s step %q may repeat the saved step %q, which the handler has not reached; "+
 				"roll back, or "+declarationAdvice, key.Kind, key.Name, saved.operation.Name)
 		default:
-			return NewMismatch("the re-drive has taken another branch than the failed run: its new %s step %q precedes the saved step %q, "+
-				"whose effect stands; cancel the call, or "+declarationAdvice, key.Kind, key.Name, saved.operation.Name)
+			return NewMismatch("%[4]s: its new %[1]s step %[2]q precedes the saved step %[3]q, whose effect stands; cancel the call, or "+declarationAdvice,
+				key.Kind, key.Name, saved.operation.Name, saved.describeOmission())
+		}
+	}
+	return nil
+}
+
+// describeOmission says why the handler has omitted a step with MustReplay.
+func (s *SavedStep) describeOmission() string {
+	if s.inexactStepName == "" {
+		return "the re-drive has taken another branch than the failed run"
+	}
+	return fmt.Sprintf("the replay has taken another branch after the error of step %q, whose wrapped error supports only errors.Is", s.inexactStepName)
+}
+
+// NewChildStep returns the step for a new child key.
+func (h *History) NewChildStep(key record.StepKey) record.Step {
+	step := record.Step{StepKey: key, HasSkippedChild: !h.isAdded[key.Name] && h.findSkippedChild(func(*SavedStep) bool { return true }) != nil}
+	h.hasSkippedChild = h.hasSkippedChild || step.HasSkippedChild
+	return step
+}
+
+// findSkippedChild returns a child of an earlier process that is not replayed, declared or possibly on the path of an error, or nil.
+func (h *History) findSkippedChild(matches func(*SavedStep) bool) *SavedStep {
+	h.earlierChildren = slices.DeleteFunc(h.earlierChildren, func(saved *SavedStep) bool { return saved.isVisited })
+	for _, saved := range h.earlierChildren {
+		mayBeOnErrorPath := h.lastErrorStep != nil && saved.Sequence <= h.lastErrorStep.Sequence
+		if !mayBeOnErrorPath && !h.isDeclared(saved) && matches(saved) {
+			return saved
 		}
 	}
 	return nil
@@ -74,15 +108,17 @@ func (h *History) checkNewStep(key record.StepKey, mayReplace func(*SavedStep) b
 // mayHaveEffect reports that for a step with a child.
 func (h *History) CheckFinished(mayHaveEffect func(*SavedStep) bool) error {
 	for _, saved := range h.listUnvisited() {
-		switch {
-		case h.isDeclared(saved):
-		case saved.MustReplay:
-			return NewMismatch("the re-drive has taken another branch than the failed run, and never reached the saved step %q, whose effect stands; "+
-				"cancel the call, or accept that with Run.DeclareRemovedStep", saved.operation.Name)
-		case h.hasSkippedChild && saved.Kind == record.ChildStep && mayHaveEffect(saved):
-			return NewMismatch("the handler made a new child call and never reached the saved child step %q; "+
-				"cancel the call to compensate both, or accept both with Run.DeclareRemovedStep", saved.Name)
+		if saved.MustReplay && !h.isDeclared(saved) {
+			return NewMismatch("%s, and never reached the saved step %q, whose effect stands; cancel the call, or accept that with Run.DeclareRemovedStep",
+				saved.describeOmission(), saved.operation.Name)
 		}
+	}
+	if !h.hasSkippedChild {
+		return nil
+	}
+	if saved := h.findSkippedChild(mayHaveEffect); saved != nil {
+		return NewMismatch("the handler made a new child call and never reached the saved child step %q; "+
+			"cancel the call to compensate both, or accept both with Run.DeclareRemovedStep", saved.Name)
 	}
 	return nil
 }

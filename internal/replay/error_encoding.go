@@ -35,6 +35,8 @@ type encodedCause struct {
 	Message string          `json:"message"`
 	Code    base.Code       `json:"code,omitzero"`
 	Fields  json.RawMessage `json:"fields,omitzero"`
+	// Wrapped has the fields of type error by name. Only the cause of a probe has it.
+	Wrapped map[string]*wrappedError `json:"wrapped,omitzero"`
 }
 
 func encodeError(err error) encodedError {
@@ -113,6 +115,7 @@ func (e *encodedError) findCause(errorType reflect.Type) *encodedCause {
 func encodeCompletely(original reflect.Value) *encodedCause {
 	if err, isError := reflect.TypeAssert[error](original); isError {
 		cause := encodeCause(err)
+		cause.separateWrappedErrors(original)
 		if rebuilt, ok := cause.rebuildError(original.Type()); ok && !hasLostField(original, rebuilt) {
 			return &cause
 		}
@@ -147,6 +150,9 @@ func (c encodedCause) rebuildError(errorType reflect.Type) (rebuilt reflect.Valu
 	pointer := reflect.New(errorType)
 	if json.Unmarshal(c.Fields, pointer.Interface()) != nil {
 		return rebuilt, false
+	}
+	for name, wrapped := range c.Wrapped { // This panics if a deploy has removed the field.
+		reflect.Indirect(pointer.Elem()).FieldByName(name).Set(reflect.ValueOf(wrapped))
 	}
 	err, isError := reflect.TypeAssert[error](pointer.Elem())
 	return pointer.Elem(), isError && (c.Code != "" || describeCause(err).Message == c.Message)

@@ -77,8 +77,11 @@ func (e *operationError) As(target any) bool {
 	if !result.Matches {
 		return false
 	}
-	if result.Cause != nil {
+	if result.Cause != nil && (e.original == nil || result.Cause.Wrapped == nil) {
 		if rebuilt, ok := result.Cause.rebuildError(variable.Type()); ok {
+			if result.Cause.Wrapped != nil {
+				e.owner.inexactFailure.CompareAndSwap(nil, e.failure)
+			}
 			variable.Set(rebuilt)
 			return true
 		}

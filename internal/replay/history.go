@@ -34,8 +34,10 @@ type History struct {
 	workCount int
 	// replayedThrough has, for each Step.Build, the highest Sequence among the visited steps that never failed.
 	replayedThrough map[uint64]uint64
-	// childPositions has errorState.failureCount at each child step of this attempt, unless that is 0.
-	childPositions map[string]int
+	// earlierChildren has the child steps of earlier processes, oldest first. Visited ones are removed lazily.
+	earlierChildren []*SavedStep
+	// lastErrorStep is the visited ErrorStep with the highest Sequence, or nil.
+	lastErrorStep *SavedStep
 
 	formerNames                      map[string][]string
 	isFormerName, isAdded, isRemoved map[string]bool
@@ -51,6 +53,8 @@ type SavedStep struct {
 	// operation is the key of the step, or for an ErrorStep that of the failed operation.
 	operation                record.StepKey
 	isVisited, hasOtherBuild bool
+	// inexactStepName, if set, is the step whose inexact error has set MustReplay for this attempt.
+	inexactStepName string
 }
 
 func (s *SavedStep) isRetriedError() bool { return s.Kind == record.ErrorStep && len(s.Value) == 0 }
@@ -77,11 +81,17 @@ func NewHistory(steps []record.Step, epoch base.Epoch, build uint64, host Host) 
 		if (isWork || step.Kind == record.ErrorStep) && (saved.hasOtherBuild || step.MustReplay) {
 			h.unvisited = append(h.unvisited, saved)
 		}
+		if step.Kind == record.ChildStep && step.Epoch != epoch {
+			h.earlierChildren = append(h.earlierChildren, saved)
+		}
 	}
-	slices.SortStableFunc(h.unvisited, func(a, b *SavedStep) int {
-		return cmp.Or(cmp.Compare(a.Sequence, b.Sequence), cmp.Compare(a.SavedAt, b.SavedAt))
-	})
+	slices.SortFunc(h.unvisited, compareSteps)
+	slices.SortFunc(h.earlierChildren, compareSteps)
 	return h
+}
+
+func compareSteps(a, b *SavedStep) int {
+	return cmp.Or(cmp.Compare(a.Sequence, b.Sequence), cmp.Compare(a.SavedAt, b.SavedAt), cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Name, b.Name))
 }
 
 // setEntry allocates *entries on first use, since most attempts need none of the maps of a History.
@@ -158,6 +168,9 @@ func (h *History) markVisited(saved *SavedStep) {
 		return
 	}
 	saved.isVisited, h.hasSkippedChild = true, h.hasSkippedChild || saved.HasSkippedChild
+	if saved.Kind == record.ErrorStep && (h.lastErrorStep == nil || h.lastErrorStep.Sequence < saved.Sequence) {
+		h.lastErrorStep = saved
+	}
 	if saved.isRetriedError() {
 		h.retried = append(h.retried, saved)
 	} else if saved.hasOtherBuild && h.steps[record.GetErrorKey(saved.operation)] == nil {
@@ -173,10 +186,13 @@ func (h *History) NoteCompletedStep(key record.StepKey) {
 	if hasEffect(key.Kind) {
 		h.effectCount++
 	}
-	if key.Kind == record.ChildStep && h.failureCount > 0 {
-		setEntry(&h.childPositions, key.Name, h.failureCount)
+	if key.Kind == record.ChildStep {
+		h.childNames = append(h.childNames, key.Name)
 	}
 }
+
+// NoteSignal must follow each Select that returns a signal, whether it is new or replayed.
+func (h *History) NoteSignal() { h.effectCount++ }
 
 // GetChange returns the answer to Run.Predates for the change name, and whether it is saved.
 func (h *History) GetChange(name string) (predates, isSaved bool) {

@@ -3,6 +3,7 @@ package replay
 import (
 	"cmp"
 	"errors"
+	"maps"
 	"slices"
 
 	"github.com/gulmarfreight/callkernel/internal/record"
@@ -14,16 +15,18 @@ type failure struct {
 	operation record.StepKey
 	// position and index count the earlier failures of the attempt and of the operation.
 	position, index int
-	// keptCount is the number of the operation's earlier failures that a Do or a child has followed.
+	// keptCount is the number of the operation's earlier failures that an effect has followed.
 	keptCount int
 	// effectCount is errorState.effectCount at the failure, and workCount is errorRecord.WorkCount.
 	effectCount, workCount int
-	isReplayed             bool
-	owner                  *History
+	// childCount is the length of errorState.childNames at the failure.
+	childCount int
+	isReplayed bool
+	owner      *History
 }
 
 func (h *History) addFailure(operation record.StepKey) *failure {
-	added := &failure{operation: operation, position: h.failureCount, effectCount: h.effectCount, owner: h}
+	added := &failure{operation: operation, position: h.failureCount, effectCount: h.effectCount, childCount: len(h.childNames), owner: h}
 	if previous := h.latestFailures[operation]; previous != nil {
 		added.index, added.keptCount = previous.index+1, previous.keptCount
 		if previous.effectCount < h.effectCount {
@@ -55,46 +58,81 @@ func (f *failure) addToCollector(target error) bool {
 // NoteReturn must follow the return of the handler.
 func (h *History) NoteReturn() { h.hasReturned.Store(true) }
 
-// ListRetries returns the steps to save when the handler returns handlerErr, so that the next attempt or a re-drive repeats
-// the failed operations: those whose errors it wraps, and the last one unless later steps exist. It returns a mismatch error
-// instead if the handler gives up on a replayed error that an earlier attempt continued past.
-func (h *History) ListRetries(handlerErr error) (steps []record.Step, _ error) {
+// Retries holds the failed operations that the next attempt or a re-drive repeats.
+type Retries struct {
+	// retries is ordered by the time of the failure.
+	retries    []retry
+	childNames []string
+	// childFailures and isRemoved are copies of errorState.latestFailures and History.isRemoved.
+	childFailures map[record.StepKey]*failure
+	isRemoved     map[string]bool
+}
+
+type retry struct {
+	// step makes the operation run again.
+	step record.Step
+	// childCount is the number of childNames that precede the failure.
+	childCount int
+}
+
+// ListRetries returns the operations to repeat when the handler returns handlerErr: those whose errors it wraps, and the last one unless
+// later steps exist. It returns a mismatch error instead if the handler gives up on a replayed error that an earlier attempt continued past.
+func (h *History) ListRetries(handlerErr error) (result Retries, _ error) {
 	collector := &collectorError{owner: h}
 	_ = errors.Is(handlerErr, collector)
 	causes := collector.failures
 	if latest := h.latest; latest != nil && h.workCount <= latest.workCount {
 		causes = append(causes, latest)
 	} else if slices.Contains(causes, latest) && latest.isReplayed && h.hasUnvisitedWorkAfter(h.steps[record.GetErrorKey(latest.operation)]) {
-		return nil, NewMismatch("an earlier attempt continued past the error of step %q, and this one returned it; "+
+		return result, NewMismatch("an earlier attempt continued past the error of step %q, and this one returned it; "+
 			"test such an error with errors.Is or GetCode: %s", latest.operation.Name, handlerErr.Error())
 	}
+	slices.SortFunc(causes, func(a, b *failure) int { return cmp.Compare(a.position, b.position) })
 	isListed := map[record.StepKey]bool{}
-	for _, cause := range h.selectRetriedFailures(causes) {
+	for _, cause := range causes {
 		if !isListed[cause.operation] {
 			isListed[cause.operation] = true
-			steps = append(steps, h.newRetryStep(cause))
+			result.retries = append(result.retries, retry{h.newRetryStep(cause), cause.childCount})
 		}
 	}
-	return steps, nil
+	result.childNames = h.childNames
+	result.childFailures, result.isRemoved = maps.Clone(h.latestFailures), maps.Clone(h.isRemoved)
+	return result, nil
 }
 
-// selectRetriedFailures returns the failures to repeat for causes, oldest first. A child that has failed after a part of its effects can
-// be the fallback for any earlier failure. It has to be continued, so it takes the place of the causes that precede its call.
-func (h *History) selectRetriedFailures(causes []*failure) []*failure {
-	for _, partial := range h.partialFailures {
-		count := len(causes)
-		causes = slices.DeleteFunc(causes, func(cause *failure) bool { return cause.position < h.childPositions[partial.operation.Name] })
-		if len(causes) < count {
-			causes = append(causes, partial)
-		}
+// ListSteps returns the steps to save with the handler's error.
+func (r Retries) ListSteps() (steps []record.Step) {
+	for _, listed := range r.retries {
+		steps = append(steps, listed.step)
 	}
-	slices.SortFunc(causes, func(a, b *failure) int { return cmp.Compare(a.position, b.position) })
-	return causes
+	return steps
+}
+
+// PlanRedrive returns the retries of a run that fails. An unfinished child, below which an effect may stand, can be the fallback for any
+// earlier failure. It has to be continued, so it replaces the failures that precede its call. fallback is the last such child step, or "".
+func (r Retries) PlanRedrive(isUnfinished func(name string) bool) (_ Retries, fallback string) {
+	r.retries = slices.Clone(r.retries)
+	for index, name := range r.childNames {
+		precedesChild := func(listed retry) bool { return listed.childCount <= index }
+		if r.isRemoved[name] || !slices.ContainsFunc(r.retries, precedesChild) || !isUnfinished(name) {
+			continue
+		}
+		key, childCount := record.StepKey{Kind: record.FailureStep, Name: name}, len(r.childNames)
+		if received := r.childFailures[key]; received != nil {
+			childCount = received.childCount
+		}
+		r.retries, fallback = append(slices.DeleteFunc(r.retries, precedesChild), retry{newReturnedFailure(key), childCount}), name
+	}
+	return r, fallback
+}
+
+func newReturnedFailure(key record.StepKey) record.Step {
+	return record.Step{StepKey: key, Value: []byte{1}}
 }
 
 func (h *History) newRetryStep(cause *failure) record.Step {
 	if cause.operation.Kind == record.FailureStep {
-		return record.Step{StepKey: cause.operation, Value: []byte{1}}
+		return newReturnedFailure(cause.operation)
 	}
 	h.recordMutex.Lock()
 	defer h.recordMutex.Unlock()

@@ -21,14 +21,16 @@ type errorState struct {
 	records     map[record.StepKey]errorRecord
 	// hasReturned says that the handler has returned.
 	hasReturned atomic.Bool
+	// inexactFailure is a failure that errors.As has rebuilt with a substitute for a wrapped error, until listUnvisited takes it.
+	inexactFailure atomic.Pointer[failure]
 
 	// latestFailures has the latest failure of each operation in this attempt.
 	latestFailures map[record.StepKey]*failure
 	// latest is the failure of the attempt's latest operation, or nil if that succeeded.
 	latest *failure
-	// partialFailures are those of children below which an effect may stand.
-	partialFailures []*failure
-	// failureCount and effectCount count the attempt's failures, and its completed Do and child steps.
+	// childNames has the attempt's child steps in order.
+	childNames []string
+	// failureCount and effectCount count the attempt's failures, and its effects: Do steps, child steps and consumed signals.
 	failureCount, effectCount int
 }
 
@@ -110,8 +112,8 @@ func (e *childError) Is(target error) bool {
 }
 
 // FailChild saves that the handler gets cause as the result of the child step name, and returns the error for the handler.
-// mayHaveEffect says that an effect may stand below the child. cause is nil if the handler gets a status instead.
-func (h *History) FailChild(name string, cause error, mayHaveEffect bool) error {
+// cause is nil if the handler gets a status instead.
+func (h *History) FailChild(name string, cause error) error {
 	key := record.StepKey{Kind: record.FailureStep, Name: name}
 	if h.steps[key] == nil && h.latestFailures[key] == nil {
 		if err := h.host.SaveStep(record.Step{StepKey: key}); err != nil {
@@ -121,9 +123,5 @@ func (h *History) FailChild(name string, cause error, mayHaveEffect bool) error 
 	if cause == nil {
 		return nil
 	}
-	err := &childError{cause, h.addFailure(key)}
-	if mayHaveEffect {
-		h.partialFailures = append(h.partialFailures, err.failure)
-	}
-	return err
+	return &childError{cause, h.addFailure(key)}
 }

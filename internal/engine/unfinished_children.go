@@ -1,0 +1,105 @@
+package engine
+
+import (
+	"context"
+	"slices"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/protocol"
+	"github.com/gulmarfreight/callkernel/internal/replay"
+)
+
+// listChildNames returns the sorted step names of the children ids.
+func (r *Run) listChildNames(ids []base.CallID) (names []string) {
+	if len(ids) == 0 {
+		return nil
+	}
+	isListed := make(map[base.CallID]bool, len(ids))
+	for _, id := range ids {
+		isListed[id] = true
+	}
+	for name, child := range r.children {
+		if isListed[child.id] {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	return names
+}
+
+// repeatDeferredChildren must precede a new wait for the child steps names. If a re-drive has deferred any, it ends the attempt.
+func (r *Run) repeatDeferredChildren(ctx context.Context, names []string) error {
+	var deferred []string
+	for _, name := range names {
+		if r.children[name].isDeferred {
+			deferred = append(deferred, name)
+		}
+	}
+	if len(deferred) == 0 {
+		return nil
+	}
+	return r.applyAndPark(context.WithoutCancel(ctx), func() error {
+		r.engine.machine.RepeatDeferredChildren(r.attempt, deferred)
+		return nil
+	}, nil)
+}
+
+// abandonChildren must follow a wait, new or replayed, that has ended without the child steps names.
+func (r *Run) abandonChildren(ctx context.Context, names []string) error {
+	names = slices.DeleteFunc(names, func(name string) bool {
+		child, found := r.children[name]
+		return !found || child.isAbandoned
+	})
+	if len(names) == 0 {
+		return nil
+	}
+	if err := r.apply(context.WithoutCancel(ctx), func() error {
+		for _, name := range names {
+			r.engine.machine.NoteAbandonedChild(r.attempt, name)
+		}
+		return nil
+	}); err != nil {
+		return err
+	}
+	for _, name := range names {
+		r.setAbandoned(name, true)
+	}
+	return nil
+}
+
+func (r *Run) setAbandoned(name string, isAbandoned bool) {
+	child := r.children[name]
+	child.isAbandoned = isAbandoned
+	r.children[name] = child
+}
+
+// handlerFailure is what an attempt knows when its handler returns an error. The writer reads it.
+type handlerFailure struct {
+	retries  replay.Retries
+	children map[string]childState
+}
+
+// saveRetries marks the operations that the next attempt or a re-drive repeats after handlerErr. It runs on the writer.
+func (r *Run) saveRetries(failure handlerFailure, handlerErr error) {
+	machine, retries := r.engine.machine, failure.retries
+	if handlerErr != nil && r.attempt.IsFinalError(handlerErr) {
+		var fallback string
+		if retries, fallback = retries.PlanRedrive(func(name string) bool { return r.isUnfinished(failure.children[name]) }); fallback != "" {
+			machine.Warn("a re-drive will continue an unfinished child instead of retrying the errors before it; "+
+				"Run.DeclareRemovedStep exempts a child that is no fallback", "method", r.record.Method.String(), "call", r.record.CallID, "step", fallback)
+		}
+	}
+	for _, step := range retries.ListSteps() {
+		machine.SaveStep(r.attempt, step)
+	}
+}
+
+// isUnfinished reports whether child may have an effect, although it has failed, the end of the run cancels it, or the handler stopped waiting for it.
+func (r *Run) isUnfinished(child childState) bool {
+	stored, err := r.engine.machine.ReadCall(&protocol.Draft{}, child.id)
+	if err != nil {
+		return true
+	}
+	mayComplete := stored.State == base.StateDone || !stored.State.IsFinal() && stored.GetOptions().Detached
+	return stored.MayHaveEffect() && (!mayComplete || child.isAbandoned && !child.isAwaited)
+}

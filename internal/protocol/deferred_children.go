@@ -1,0 +1,30 @@
+package protocol
+
+import "github.com/gulmarfreight/callkernel/internal/record"
+
+// A handler can go on without a child: the child loses a Select, or its status shows a failure. The records do not tell whether the
+// effects after that replace the child or accompany it. So a re-drive replays the failed or cancelled child, and repeats it only once
+// the handler waits for it.
+
+// NoteAbandonedChild records that the latest step of a has ended a wait for the child step name without its result.
+func (m *Machine) NoteAbandonedChild(a *Attempt, name string) {
+	step, _ := m.storage.LoadStep(a.run.ID, record.StepKey{Kind: record.ChildStep, Name: name})
+	if step.Sequence != 0 && step.FirstSequence == 0 {
+		step.FirstSequence = a.lastSequence
+		m.storage.SaveStep(a.run.ID, step)
+	}
+}
+
+// RepeatDeferredChildren ends a, so that the next attempt calls the children of the steps names again.
+func (m *Machine) RepeatDeferredChildren(a *Attempt, names []string) {
+	r := a.run
+	for _, name := range names {
+		if step, found := m.storage.LoadStep(r.ID, record.StepKey{Kind: record.ChildStep, Name: name}); found {
+			step.FailedChild = step.GetChild()
+			m.storage.SaveStep(r.ID, step)
+		}
+	}
+	m.markRunHealthy(r)
+	m.detachAttempt(r)
+	m.scheduleTask(&r.task)
+}
