@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmarfreight/callkernel"
+	"github.com/gulmarfreight/callkernel/internal/testing/kerneltest"
 )
 
 // statusError matches errTransient by state that no encoding has.
@@ -207,4 +208,31 @@ func TestDeclaredRenameFindsStepThatRollbackCompleted(t *testing.T) {
 	open.deployRelease(rename, newValueStep("deposit", 1, &executionCount))
 	open.requireDone(t)
 	require.EqualValues(t, 1, executionCount.Load())
+}
+
+func TestWaitThatEndsAfterDeployKeepsErrorPathBehind(t *testing.T) {
+	approval, blocker := callkernel.NewSignal[int]("approval"), newLatch()
+	reserve := func(ctx context.Context, run *callkernel.Run) error {
+		if err := failStep(ctx, run, "reserve", map[int]error{1: errTransient}[run.Info().Attempt]); err != nil {
+			return errors.Join(err, newChildStep(refund, "notify-delay", 0)(ctx, run))
+		}
+		return nil
+	}
+	waitForApproval := func(ctx context.Context, run *callkernel.Run) error {
+		_, err := approval.Wait(ctx, run, "approval")
+		return err
+	}
+	open := startOpenRun(t, reserve)
+	open.restartWith(reserve, waitForApproval)
+	kerneltest.WaitUntil(t, "the saved wait", func() (isSaved bool) {
+		require.NoError(t, open.parent.Kernel.View(t.Context(), func(ctx context.Context, tx *callkernel.Tx) error {
+			return tx.QueryRowContext(ctx, `SELECT count(*) FROM callkernel_steps WHERE CAST(name AS TEXT) = 'select:approval'`).Scan(&isSaved)
+		}))
+		return isSaved
+	})
+	open.deployRelease(reserve, waitForApproval, newBlockingStep(blocker))
+	open.parent.Update(func(ctx context.Context, tx *callkernel.Tx) error { return approval.Send(ctx, tx, open.id, 1) })
+	receiveValue(t, blocker.arrivals)
+	open.restartWith(reserve, waitForApproval, newChildStep(charge, "dock", 1))
+	open.requireDone(t, 1)
 }

@@ -94,7 +94,8 @@ func (r *Run) saveRetries(failure handlerFailure, handlerErr error) {
 	}
 }
 
-// isUnfinished reports whether child may have an effect, although it has failed, the end of the run cancels it, or the handler stopped waiting for it.
+// isUnfinished reports whether child may have an effect, although it has failed, the end of the run cancels it, or the handler
+// stopped waiting for it.
 func (r *Run) isUnfinished(child childState) bool {
 	stored, err := r.engine.machine.ReadCall(&protocol.Draft{}, child.id)
 	if err != nil {

@@ -50,6 +50,8 @@ type trial struct {
 	releases        []release
 	isInterrupting  bool
 	externalEffects map[string]int
+	// mayChangeBranch says that a re-drive has reached a carrierNode.
+	mayChangeBranch bool
 }
 
 // TestSurvivingEffectsBelongToOnePath logs how often a trial ended with a suspension or a refusal instead.
@@ -59,18 +61,46 @@ func TestSurvivingEffectsBelongToOnePath(t *testing.T) {
 		options.Seeds = 2
 	}
 	callkerneltest.Run(t, options, func(t testing.TB, sim *callkerneltest.Simulation) {
-		program := node{First: generateNodes(sim.Random(), "step", 3, 2)}
-		f := &fixture{t: t, sim: sim, current: new(trial)}
-		f.instance = sim.AddInstance("booking-1", "booking", f.newSetUp(firstRelease))
-		sim.Start()
-		for _, releases := range interruptions {
-			for point := 0; point == 0 || f.current.remainingPoints < 0; point++ {
-				f.current = &trial{fixture: f, number: f.current.number + 1, remainingPoints: point, releases: releases, externalEffects: map[string]int{}}
-				outcomeCounts[fmt.Sprintf("%s after %d deploys", f.current.runProgram(program), len(releases))]++
-			}
-		}
+		runTrials(t, sim, node{First: generateNodes(sim.Random(), "step", 3, maxDepth)}, interruptions, outcomeCounts)
 	})
 	t.Log(outcomeCounts)
+}
+
+func TestMinimalProgramsKeepOnePath(t *testing.T) {
+	newBranches := func(kind nodeKind, variant, firstOutageCount, secondOutageCount int) node {
+		return node{
+			Kind: kind, Name: "pay", Variant: variant, OutageCount: 1,
+			First: []node{{Name: "pay.first", OutageCount: firstOutageCount}}, Second: []node{{Name: "pay.second", OutageCount: secondOutageCount}},
+		}
+	}
+	for name, statement := range map[string]node{
+		"cancelled child":          newBranches(abandonNode, cancelledVariant, 1, 0),
+		"child that lost a Select": newBranches(abandonNode, timedOutVariant, 1, 0),
+		"polled child":             newBranches(abandonNode, polledVariant, 1, 0),
+		"signal after an error":    newBranches(fallbackNode, 0, 1, 1),
+		"open fallback":            newBranches(slowFallbackNode, 0, 1, 0),
+		"branch of an earlier run": newBranches(carrierNode, 0, 1, 0),
+		"failed alert":             {Kind: alertNode, Name: "pay"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			callkerneltest.Run(t, callkerneltest.Options{Seeds: 1, NoFaults: true}, func(t testing.TB, sim *callkerneltest.Simulation) {
+				runTrials(t, sim, node{First: []node{statement, {Name: "dock", OutageCount: outageCount}}}, interruptions[:1], map[string]int{})
+			})
+		})
+	}
+}
+
+// runTrials interrupts program at each point with each of deploys, and adds the outcomes to outcomeCounts.
+func runTrials(t testing.TB, sim *callkerneltest.Simulation, program node, deploys [][]release, outcomeCounts map[string]int) {
+	f := &fixture{t: t, sim: sim, current: new(trial)}
+	f.instance = sim.AddInstance("booking-1", "booking", f.newSetUp(firstRelease))
+	sim.Start()
+	for _, releases := range deploys {
+		for point := 0; point == 0 || f.current.remainingPoints < 0; point++ {
+			f.current = &trial{fixture: f, number: f.current.number + 1, remainingPoints: point, releases: releases, externalEffects: map[string]int{}}
+			outcomeCounts[fmt.Sprintf("%s after %d deploys", f.current.runProgram(program), len(releases))]++
+		}
+	}
 }
 
 func (f *fixture) newSetUp(deployed release) callkerneltest.KernelFunc {
@@ -79,7 +109,7 @@ func (f *fixture) newSetUp(deployed release) callkerneltest.KernelFunc {
 		return err
 	}
 	handleEffect := func(ctx context.Context, tx *callkernel.Tx, r request) (bool, error) {
-		return true, errors.Join(addEffect(ctx, tx, r, 1), f.current.checkOutage(r.Node))
+		return f.current.redriveCount%2 == 0, errors.Join(addEffect(ctx, tx, r, 1), f.current.checkOutage(r.Node))
 	}
 	return func(ctx context.Context, k *callkernel.Kernel) error {
 		charge.HandleTx(k, handleEffect)
@@ -89,8 +119,12 @@ func (f *fixture) newSetUp(deployed release) callkerneltest.KernelFunc {
 			return addEffect(ctx, tx, child.Request, -1)
 		})
 		flow.Handle(k, func(ctx context.Context, run *callkernel.Run, r request) (callkernel.CommitFunc[[]string], error) {
-			attempt := &interpreter{trial: f.current, release: deployed, run: run}
-			return func(context.Context, *callkernel.Tx) ([]string, error) { return attempt.path, nil }, attempt.executeNodes(ctx, r.Node.First)
+			attempt := &interpreter{trial: f.current, release: deployed, kernel: k, run: run}
+			err := attempt.executeNodes(ctx, r.Node.First)
+			if err == nil && r.Node.Kind == slowFallbackNode && f.current.checkOutage(r.Node) != nil {
+				err = f.sim.SleepContext(ctx, time.Hour)
+			}
+			return func(context.Context, *callkernel.Tx) ([]string, error) { return attempt.path, nil }, err
 		})
 		return k.Update(ctx, func(ctx context.Context, tx *callkernel.Tx) error {
 			_, err := tx.ExecContext(ctx, "CREATE TABLE IF NOT EXISTS effects (trial INTEGER, name TEXT, count INTEGER)")
@@ -162,7 +196,7 @@ func (r *trial) runProgram(program node) (outcome string) {
 	names := slices.Sorted(maps.Keys(effects))
 	require.Subset(r.t, names, path)
 	r.checkBranches(program, names)
-	require.True(r.t, outcome == "done" || r.releases != nil, "trial %d is %s without a deploy: %+v", r.number, outcome, program)
+	require.True(r.t, outcome == "done" || r.releases != nil || r.mayChangeBranch, "trial %d is %s without a deploy: %+v", r.number, outcome, program)
 	r.runTransaction(func(ctx context.Context, tx *callkernel.Tx) error {
 		_, err := tx.Cancel(ctx, id)
 		return err
@@ -221,7 +255,7 @@ func (r *trial) checkBranches(current node, effects []string) {
 	hasEffect := func(branch string) bool {
 		return slices.ContainsFunc(effects, func(name string) bool { return strings.HasPrefix(name, current.Name+branch) })
 	}
-	if current.Kind != fallbackNode || current.First[0].Kind != flowNode {
+	if current.Kind != fallbackNode && current.Kind != slowFallbackNode || current.First[0].Kind != flowNode {
 		require.False(r.t, hasEffect(".first") && hasEffect(".second"), "trial %d ran both branches of %+v: %v", r.number, current, effects)
 	}
 	for _, nested := range slices.Concat(current.First, current.Second) {

@@ -20,7 +20,7 @@ const (
 	holdNode
 	// flowNode runs First in a long child.
 	flowNode
-	// fallbackNode runs Second if its one node First fails.
+	// fallbackNode runs Second if its one node First fails. Variant 0 receives a signal in between.
 	fallbackNode
 	// notifyNode saves a step if First fails, and returns the wrapped error.
 	notifyNode
@@ -28,8 +28,27 @@ const (
 	selectNode
 	// loopNode repeats a step that fails twice. It runs First if the first error is errLowBalance, and otherwise Second.
 	loopNode
+	// carrierNode runs First or Second by the result of a compensated child, which changes with each re-drive.
+	carrierNode
+	// abandonNode runs Second instead of a child for which it never calls Child.Wait. Its Variant says why.
+	abandonNode
+	// alertNode has a step that fails once. It then calls a child that fails after an effect, and returns the first error.
+	alertNode
+	// slowFallbackNode is a fallbackNode that runs Second in a long child. During its outage, it times out and returns both errors.
+	// It occurs only at the top level, since a later effect would keep the timeout for good.
+	slowFallbackNode
 	nodeKindCount
 )
+
+// The variants of abandonNode.
+const (
+	cancelledVariant = iota
+	timedOutVariant
+	polledVariant
+)
+
+// maxDepth is the number of levels below the top level of a program.
+const maxDepth = 2
 
 // outageCount is the number of outages, of which each re-drive ends one.
 const outageCount = 2
@@ -51,6 +70,8 @@ func generateNodes(random *rand.Rand, prefix string, count, depth int) []node {
 		kindCount := nodeKindCount
 		if depth <= 0 {
 			kindCount = flowNode
+		} else if depth < maxDepth {
+			kindCount = slowFallbackNode
 		}
 		nodes[index] = generateNode(random, fmt.Sprint(prefix, ".", index), nodeKind(random.IntN(int(kindCount))), depth)
 	}
@@ -59,12 +80,12 @@ func generateNodes(random *rand.Rand, prefix string, count, depth int) []node {
 
 func generateNode(random *rand.Rand, name string, kind nodeKind, depth int) node {
 	generated := node{Kind: kind, Name: name, OutageCount: max(random.IntN(outageCount+2)-1, 0), Variant: random.IntN(3)}
-	if kind == fallbackNode {
+	if kind == fallbackNode || kind == slowFallbackNode {
 		generated.First = []node{generateNode(random, name+".first", nodeKind(random.IntN(int(fallbackNode))), depth-1)}
-	} else if kind >= flowNode {
+	} else if kind >= flowNode && kind <= carrierNode {
 		generated.First = generateNodes(random, name+".first", 1+random.IntN(2), depth-1)
 	}
-	if kind == fallbackNode || kind >= selectNode {
+	if kind == fallbackNode || kind >= selectNode && kind != alertNode {
 		generated.Second = generateNodes(random, name+".second", 1+random.IntN(2), depth-1)
 	}
 	return generated
@@ -82,6 +103,8 @@ var (
 	hold   = callkernel.NewMethod[request, bool]("booking", "hold")
 	quote  = callkernel.NewMethod[request, bool]("booking", "quote")
 
+	approval = callkernel.NewSignal[bool]("approval")
+
 	errOutage     = errors.New("the provider is unavailable")
 	errLowBalance = errors.New("the balance is low")
 )
@@ -93,10 +116,18 @@ func (providerError) Error() string { return "the provider refused the request" 
 
 func (e providerError) Is(target error) bool { return e.isLowBalance && target == errLowBalance }
 
+// requestError wraps an error in an exported field.
+type requestError struct{ Err error }
+
+func (e *requestError) Error() string { return "request: " + e.Err.Error() }
+
+func (e *requestError) Unwrap() error { return e.Err }
+
 // interpreter is one attempt of flow.
 type interpreter struct {
 	trial   *trial
 	release release
+	kernel  *callkernel.Kernel
 	run     *callkernel.Run
 	// path has the effects that the attempt has passed.
 	path []string
@@ -142,8 +173,22 @@ func (i *interpreter) executeNode(ctx context.Context, current node) (err error)
 		i.path = append(i.path, path...)
 	case fallbackNode:
 		if i.executeNodes(ctx, current.First) != nil {
-			err = i.executeNodes(ctx, current.Second)
+			err = i.executeFallback(ctx, current)
 		}
+	case slowFallbackNode:
+		if err = i.executeNodes(ctx, current.First); err != nil {
+			err = i.executeSlowFallback(ctx, current, err)
+		}
+	case carrierNode:
+		var isFirst bool
+		if isFirst, err = hold.RunChild(ctx, i.run, name, request{i.trial.number, node{Name: current.Name}}); err == nil {
+			i.trial.mayChangeBranch = i.trial.mayChangeBranch || i.trial.redriveCount > 0
+			err = i.executeBranch(ctx, current, isFirst)
+		}
+	case abandonNode:
+		err = i.executeAbandon(ctx, current)
+	case alertNode:
+		err = i.executeAlert(ctx, current)
 	case notifyNode:
 		if err = i.executeNodes(ctx, current.First); err != nil {
 			_, notifyErr := callkernel.Do(ctx, i.run, name, func(context.Context) (bool, error) { return true, nil })
@@ -151,8 +196,10 @@ func (i *interpreter) executeNode(ctx context.Context, current node) (err error)
 		}
 	case selectNode:
 		err = i.executeSelect(ctx, current)
-	default:
+	case loopNode:
 		err = i.executeLoop(ctx, current)
+	default:
+		err = callkernel.Permanent(fmt.Errorf("node %s has the unknown kind %d", current.Name, current.Kind))
 	}
 	return err
 }
@@ -192,9 +239,9 @@ func (i *interpreter) executeLoop(ctx context.Context, current node) error {
 	var matches [2]bool
 	for index := range matches {
 		_, err := callkernel.Do(ctx, i.run, i.getStepName(current.Name), func(context.Context) (bool, error) {
-			return false, providerError{(index+current.Variant+i.trial.redriveCount)%2 == 0}
+			return false, &requestError{providerError{(index+current.Variant+i.trial.redriveCount)%2 == 0}}
 		})
-		matches[index] = errors.Is(err, errLowBalance)
+		matches[index] = errors.As(err, new(*requestError)) && errors.Is(err, errLowBalance)
 	}
 	return i.executeBranch(ctx, current, matches[0])
 }
