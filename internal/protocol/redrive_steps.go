@@ -197,7 +197,8 @@ func (t *takeover) listInheritedSteps() []record.Step {
 	}
 	for index, step := range t.steps {
 		original := &t.steps[index]
-		step.MustReplay = (step.MustReplay || followsUndoneStep) && t.mayHaveEffect(original) && !t.isOnErrorPath(original, returned)
+		step.IsOnErrorPath = step.IsOnErrorPath || t.isOnErrorPath(original, returned)
+		step.MustReplay = (step.MustReplay || followsUndoneStep) && t.mayHaveEffect(original) && !step.IsOnErrorPath
 		step.IsDeferred, followsUndoneStep = t.isDeferred(original), followsUndoneStep || t.isUndone(original)
 		switch selection := decodeSelection(original); {
 		case !t.isReplayed(original):

@@ -65,6 +65,8 @@ type Step struct {
 	MustReplay bool
 	// IsDeferred marks the ChildStep of a failed or cancelled child that a re-drive repeats only if the handler waits for it.
 	IsDeferred bool
+	// IsOnErrorPath says that an earlier run saved the step between an error and the return of that error.
+	IsOnErrorPath bool
 }
 
 // GetOperation returns the key of the step, or for an ErrorStep that of the failed operation.

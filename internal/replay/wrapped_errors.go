@@ -64,7 +64,7 @@ func (h *History) requireStepsAfter(operation record.StepKey) {
 		}
 	}
 	for _, saved := range h.steps {
-		if !hasEffect(saved.Kind) || saved.MustReplay || saved.Sequence < errorStep.FirstSequence ||
+		if !hasEffect(saved.Kind) || saved.MustReplay || saved.IsOnErrorPath || saved.Sequence < errorStep.FirstSequence ||
 			slices.ContainsFunc(retried, func(other *SavedStep) bool { return other.Encloses(saved.Sequence) }) {
 			continue
 		}

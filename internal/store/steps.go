@@ -32,7 +32,7 @@ func codeStepDetails(c *binenc.Coder, step *record.Step) {
 	if hasTrailingField(c, hasSequence) {
 		binenc.Uint(c, &step.Sequence)
 		binenc.Uint(c, &step.FirstSequence)
-		c.Flags(&step.MustReplay, &step.IsDeferred)
+		c.Flags(&step.MustReplay, &step.IsDeferred, &step.IsOnErrorPath)
 	}
 }
 

@@ -80,6 +80,7 @@ func TestMinimalProgramsKeepOnePath(t *testing.T) {
 		"signal after an error":    newBranches(fallbackNode, 0, 1, 1),
 		"open fallback":            newBranches(slowFallbackNode, 0, 1, 0),
 		"branch of an earlier run": newBranches(carrierNode, 0, 1, 0),
+		"error path of two runs":   {Kind: notifyNode, Name: "notify", First: []node{newBranches(loopNode, 0, 2, 2)}},
 		"failed alert":             {Kind: alertNode, Name: "pay"},
 	} {
 		t.Run(name, func(t *testing.T) {
