@@ -24,6 +24,16 @@ func (p *openPeriod) UnmarshalJSON(data []byte) error {
 	return json.Unmarshal(data, (*plain)(p))
 }
 
+// nullableCents writes zero as null, and needs no unmarshaler.
+type nullableCents int
+
+func (c nullableCents) MarshalJSON() ([]byte, error) {
+	if c == 0 {
+		return []byte("null"), nil
+	}
+	return json.Marshal(int(c))
+}
+
 // route resembles a wrapper while it is empty, but gives its stops another form.
 type route struct{ stops []struct{ port string } }
 
@@ -47,7 +57,7 @@ func (r *route) UnmarshalJSON(data []byte) error {
 func TestCustomTypesDecodeTheirOwnDocuments(t *testing.T) {
 	for _, value := range []any{
 		openPeriod{Start: time.Unix(5, 0).UTC()}, route{[]struct{ port string }{{"Oslo"}}}, newOptional("MSKU"), newOptional([]byte{1}),
-		newOptional(wrap(time.Unix(5, 0).UTC())),
+		newOptional(wrap(time.Unix(5, 0).UTC())), []nullableCents{0, 5},
 	} {
 		actual, err := convertPayload(t, value, value)
 		require.NoError(t, err, "%T", value)

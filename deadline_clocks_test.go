@@ -34,3 +34,19 @@ func TestClockOfRestartedCalleeExpiresNoRunEarly(t *testing.T) {
 	blocker.release()
 	requireDone(t, caller, charge, id, 1)
 }
+
+func TestStepOfCallersClockExpiresNoRunOfARestartedCallee(t *testing.T) {
+	_, caller, callee := newPair(t)
+	clock, blocker := installClock(caller), newLatch()
+	startNode(callee, handleLong(charge, blocker.blockAttempt), handleRefund)
+	startNode(caller)
+	id := kerneltest.Call(caller, charge, 1, callkernel.WithTimeout(time.Hour))
+	receiveValue(t, blocker.arrivals)
+	clock.offset.Store(int64(2 * time.Hour))
+	callee.Restart()
+	for request := range 3 { // The reading of the clock takes one round trip.
+		completeCall(t, caller, refund, request)
+	}
+	blocker.release()
+	requireDone(t, caller, charge, id, 1)
+}

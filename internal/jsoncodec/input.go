@@ -72,6 +72,9 @@ func fitsFloat(text []byte, bitCount int) bool {
 	if err != nil { // It is null, or an enclosing unmarshaler gives it another meaning.
 		return true
 	}
+	if float64(float32(exact)) == exact { // The shortest text of that float32 can be another number.
+		bitCount = 64
+	}
 	stored := json.Number(strconv.FormatFloat(exact, 'g', -1, bitCount))
 	storedFloat, _ := stored.Float64()
 	return storedFloat == exact && !isRounded(number, stored)

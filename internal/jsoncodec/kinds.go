@@ -52,7 +52,8 @@ func pointsToNull(pointer reflect.Value, target *plan) bool {
 
 // acceptsNull is false if encoding/json ignores null for the type, which leaves a zero that the sender has not sent.
 func (p *plan) acceptsNull() bool {
-	return isNillable(p.goType.Kind()) || p.goType.Size() == 0 || p.hasCustomDocument()
+	return isNillable(p.goType.Kind()) || p.goType.Size() == 0 || p.hasCustomDocument() ||
+		p.goType != timeType && reflect.PointerTo(p.goType).Implements(reflect.TypeFor[json.Marshaler]()) // Its zero can be null.
 }
 
 func (p *plan) hasCustomDocument() bool {

@@ -52,7 +52,8 @@ func (m *Machine) awaitsExpiryConfirmation(r *run) bool {
 	return r.current == nil && m.now.Monotonic < r.confirmationEnd
 }
 
-// confirmExpiry corrects the expiry of r by a recent reading of its caller's clock, or asks for one. Only Release may call it.
+// confirmExpiry extends the expiry of r by a recent reading of its caller's clock, or asks for one. Only Release may call it.
+// It shortens none, since that clock can have stepped too, and a caller that answers can cancel.
 func (m *Machine) confirmExpiry(r *run) {
 	s, now := r.channel.peer.session, m.now.Monotonic
 	switch {
@@ -61,7 +62,7 @@ func (m *Machine) confirmExpiry(r *run) {
 		r.confirmationEnd = 0
 	case s.callerClock.wall != 0 && now-s.callerClock.receivedAt < callerClockInterval:
 		latest := time.Duration(r.Deadline-s.callerClock.wall) - (now - s.callerClock.receivedAt)
-		if stored := r.expiryTime - now; stored < latest-s.callerClock.roundTrip-clockTolerance || stored-clockTolerance > latest {
+		if r.expiryTime-now < latest-s.callerClock.roundTrip-clockTolerance {
 			m.setExpiryTime(r, latest)
 		}
 		r.confirmationEnd = 0

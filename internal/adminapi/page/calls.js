@@ -70,7 +70,9 @@ export function createCallsView(route) {
     const listing = { pageIndex: pageCursors.length, reloadCount, ...await loadPage(route, pageCursors.at(-1)) };
     // The rows must not move while the operator selects among them.
     const isSelecting = !selection.isEmpty || document.querySelector("[data-key=Results]:hover .selection");
-    return isSelecting && source.value?.reloadCount === reloadCount ? { ...source.value, isPaused: true } : listing;
+    if (isSelecting && source.value?.reloadCount === reloadCount) return { ...source.value, isPaused: true };
+    selection.clear();
+    return listing;
   });
   const reload = () => {
     reloadCount++;
