@@ -4,18 +4,25 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmarfreight/callkernel"
+	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/directory"
 	"github.com/gulmarfreight/callkernel/internal/testing/kerneltest"
 )
 
 // The stale record is the address that a new caller dials first. Both deployments have one instance, so staging would run the calls.
-func TestFirstLinkToAnotherDeploymentCarriesNoCall(t *testing.T) {
+func TestFirstLinkToAnotherDeploymentCarriesNoCall(t *testing.T) { testCallsWithStaleRecords(t, 1, 3) }
+
+func TestMajorityOfStaleRecordsGetsNoCall(t *testing.T) { testCallsWithStaleRecords(t, 3, 1) }
+
+// testCallsWithStaleRecords starts a caller whose DNS answer has staleCount addresses of staging, and currentCount of production.
+func testCallsWithStaleRecords(t *testing.T, staleCount, currentCount int) {
 	t.Parallel()
 	settings := callkernel.Service{Instances: 1, Keyed: true, Replicas: 3, DNS: discoveredLedger.DNS}
 	production := newLedgerService(t, 6, settings)
@@ -41,7 +48,12 @@ func TestFirstLinkToAnotherDeploymentCarriesNoCall(t *testing.T) {
 	config := production.configs[0]
 	config.Name, config.Service, config.ListenAddress, config.DataDirectory = "shop-1", "shop", "", t.TempDir()
 	config.Setup = func(context.Context, *callkernel.Kernel) error { return nil }
-	shop, err := callkernel.OpenNode(production.ctx, config)
+	var hosts []string
+	for _, index := range slices.Concat(ranked[:staleCount], ranked[3:3+currentCount]) {
+		hosts = append(hosts, getLedgerHost(index).String())
+	}
+	environment := base.Environment{LookupHost: func(context.Context, string) ([]string, error) { return slices.Clone(hosts), nil }}
+	shop, err := callkernel.OpenNode(base.WithEnvironment(production.ctx, environment), config)
 	require.NoError(t, err)
 	defer func() { require.NoError(t, shop.Shutdown(production.ctx)) }()
 	for amount := range 16 {

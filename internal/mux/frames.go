@@ -45,6 +45,8 @@ type controlFrame struct {
 	timeoutFactor uint64
 	// health is zero from a release that does not send it.
 	health LinkHealth
+	// digests is zero from a release that does not send it.
+	digests directoryDigests
 
 	streamID uint64
 	// from and to name the endpoints of kindOpen. to is also the instance of kindLocate and kindLocation.
@@ -77,6 +79,10 @@ func (f *controlFrame) codeFields(c *binenc.Coder) {
 			c.Bool(&f.health.CanHandOver)
 			binenc.Uint(c, &f.health.BrokenLinkCount)
 			c.Bool(&f.health.IsVacated)
+		}
+		if f.digests.sender != 0 || c.IsDecoding() && len(c.Buffer()) > 0 {
+			binenc.Uint(c, &f.digests.sender)
+			binenc.Uint(c, &f.digests.receiver)
 		}
 	case kindOpen, kindAccept:
 		binenc.Uint(c, &f.streamID)

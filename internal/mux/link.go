@@ -87,7 +87,7 @@ func (m *Mux) sendGreeting(l *link) {
 	l.sendControl(controlFrame{
 		kind: kindGreeting, node: m.options.Node, service: m.options.Service, deployment: m.deployment,
 		isMovable: !m.options.IsPinned, isInternal: l.isInternal, needsReply: !l.isMultiplexed, timeoutFactor: uint64(m.getAnswerFactor()),
-		health: m.getLinkHealth(),
+		health: m.getLinkHealth(), digests: m.computeDigests(l),
 	})
 }
 
@@ -152,6 +152,8 @@ func (m *Mux) receiveGreeting(l *link, greeting controlFrame, due *events) error
 	}
 	wasMultiplexed := l.isMultiplexed
 	l.deployment = greeting.deployment
+	isDigestNew := l.digests.receiver == 0 && greeting.digests.receiver != 0
+	l.digests = directoryDigests{sender: greeting.digests.sender, receiver: cmp.Or(greeting.digests.receiver, l.digests.receiver)}
 	if !wasMultiplexed {
 		if err := m.checkGreeting(l, greeting); err != nil {
 			return err
@@ -163,6 +165,9 @@ func (m *Mux) receiveGreeting(l *link, greeting controlFrame, due *events) error
 		m.sendGreeting(l)
 	}
 	if wasMultiplexed {
+		if isDigestNew {
+			m.resumeConfirmations(l, due)
+		}
 		return nil
 	}
 	l.stopAlarm()
