@@ -67,6 +67,7 @@ func (e *Engine) commit() (hasWritten bool, err error) {
 		e.machine.SetTime(end)
 	}
 	e.machine.Commit()
+	e.storeRestartProof()
 	return hasWritten, nil
 }
 

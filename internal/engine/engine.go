@@ -79,7 +79,9 @@ type Engine struct {
 	// The remaining fields belong to the writer.
 	machine *protocol.Machine
 	store   *store.Store
-	draft   protocol.Draft
+	// restartProof is nil unless the database is the only copy, and its host supports that.
+	restartProof base.RestartProof
+	draft        protocol.Draft
 	// alarm wakes the writer at alarmAt.
 	alarm   base.Alarm
 	alarmAt time.Duration

@@ -187,6 +187,10 @@ func (e *Engine) closeResources() error {
 	if e.alarm != nil {
 		e.alarm.Stop()
 	}
+	if e.restartProof != nil {
+		err = errors.Join(err, e.restartProof.Close())
+		e.restartProof = nil
+	}
 	if e.db != nil {
 		err = errors.Join(err, e.db.Close())
 	}

@@ -48,9 +48,24 @@ func (m *Machine) startVerification() {
 	}
 }
 
+// checkRestartProof makes the database wait for its peers unless it contains proved, the latest position that its host has seen.
+func (m *Machine) checkRestartProof(proved base.Position) {
+	if contains, _ := m.containsPosition(proved); contains || !m.meta.Confirmed || m.fencing.IsCopy() { // The engine checks for a storage failure.
+		return
+	}
+	m.fencing.RequireConfirmations(slices.DeleteFunc(m.ListKnownPeers(), func(name string) bool {
+		return name == m.self.Name || m.getPeer(name).getSeenDrain() != wire.NotDrained
+	}))
+}
+
+// GetProvedPosition returns the latest commit, unless the database may lack earlier ones.
+func (m *Machine) GetProvedPosition() (_ base.Position, isProved bool) {
+	return m.position, m.GetMode() == base.ModeActive && m.fencing.IsProved()
+}
+
 func (m *Machine) warnIfUnconfirmed() {
 	if m.GetMode() == base.ModeUnconfirmed {
-		m.Warn("the new database waits for its peers", "error", m.CheckActive())
+		m.Warn("the database waits for its peers", "error", m.CheckActive())
 	}
 }
 

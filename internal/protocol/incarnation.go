@@ -50,6 +50,7 @@ func (m *Machine) replaceIncarnation(known []base.Incarnation) {
 	meta.Incarnation = DrawIncarnation(m.random, meta.Predecessors...)
 	meta.FileIdentity, meta.Confirmed, meta.Running = m.fencing.FileIdentity, true, false
 	meta.Shards = record.ShardState{IsTracked: true} // The lost commits may have released any shard.
+	m.fencing.RequireConfirmations(nil)              // The new incarnation has no commit to lose.
 	m.skipLostTicks()
 	for _, s := range m.listSessions() {
 		m.closeSession(s, errIncarnationReplaced)

@@ -63,6 +63,8 @@ type Options struct {
 	GetMaxFormat func() int
 	// GetBuild identifies the executable. It is asked only for a call with a SubmitterBuild, and for evicted runs.
 	GetBuild func() uint64
+	// ProvedPosition is set for the only copy of a database. It is zero if the host has no restart proof.
+	ProvedPosition *base.Position
 	// Recovery, if set, opens the machine to catch up from its peers instead of to be started.
 	Recovery *base.RecoverOptions
 }
@@ -174,6 +176,9 @@ func New(options Options, snapshot record.Snapshot, now base.Instant) *Machine {
 	m.loadEvictedCounts(snapshot.Evicted)
 	if options.Recovery != nil {
 		m.startRecovery(*options.Recovery)
+	}
+	if options.ProvedPosition != nil {
+		m.checkRestartProof(*options.ProvedPosition)
 	}
 	m.startVerification()
 	m.scheduleOutcomeQueries(0)

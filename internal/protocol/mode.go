@@ -15,7 +15,7 @@ func (m *Machine) IsAwaitingClaim() bool { return m.fencing.IsAwaitingClaim() }
 // IsCopy reports whether the database is not in the file in which it was last trusted.
 func (m *Machine) IsCopy() bool { return m.fencing.IsCopy() }
 
-// DeclareFirstStart lets a new database become active without the answers of silent peers.
+// DeclareFirstStart lets an unconfirmed database become active without the answers of silent peers.
 func (m *Machine) DeclareFirstStart() { m.fencing.DeclareFirstStart() }
 
 func (m *Machine) isFenced() bool { return m.fencing.GetFenceReason() != "" }

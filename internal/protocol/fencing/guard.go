@@ -37,6 +37,7 @@ type Options struct {
 //  2. A copy is then quarantined. Every peer must confirm it, and then store its epoch (the claim). The original may
 //     still be running, and a peer stores no epoch of the copy once it has heard more from the original.
 //  3. A new database is instead unconfirmed until each of its confirmers has answered that it knows of no other incarnation.
+//     So is a single copy without a restart proof, until each peer that it knows has answered.
 //
 // In any mode, one proof of lost commits fences the database. The invariants are:
 //
@@ -53,7 +54,9 @@ type Guard struct {
 	// confirmers has, by service, the peers that a new database asks unless isFirstStart is set.
 	confirmers   map[string][]string
 	isFirstStart bool
-	peers        map[string]*peerState
+	// unprovedPeers is the sorted argument of RequireConfirmations, until all have answered.
+	unprovedPeers []string
+	peers         map[string]*peerState
 
 	// awaited holds the peers that the verification waits for.
 	awaited     []string
@@ -147,6 +150,7 @@ func (g *Guard) Advance() (step Step) {
 	if g.isVerifying && (g.hasTimedOut || g.haveResponded(g.awaited)) {
 		g.isVerifying, g.awaited = false, nil
 	}
+	g.advanceProof()
 	switch g.GetMode() {
 	case base.ModeQuarantined:
 		step = g.advanceQuarantine()
@@ -189,7 +193,7 @@ func (g *Guard) IsClaimPending(name string) bool {
 // NeedsAnswer reports whether the instance waits for the peer name in order to become active.
 func (g *Guard) NeedsAnswer(name string) bool {
 	if !g.IsCopy() {
-		return g.needsConfirmation(name)
+		return g.needsConfirmation(name) || g.needsProof(name)
 	}
 	p := g.getPeer(name)
 	if name == g.Self.Name { // A copy does not displace an original that it can reach.
@@ -202,7 +206,10 @@ func (g *Guard) NeedsAnswer(name string) bool {
 
 // ListMissingPeers returns the peers for which NeedsAnswer is true.
 func (g *Guard) ListMissingPeers() []string {
-	names := g.listConfirmers()
+	names := slices.Clone(g.unprovedPeers)
+	if !g.Meta.Confirmed {
+		names = g.listConfirmers()
+	}
 	if g.IsCopy() {
 		names = append(slices.Clone(g.ranking), g.Self.Name)
 		slices.Sort(names)

@@ -19,7 +19,7 @@ func (g *Guard) GetMode() base.Mode {
 		return base.ModeVerifying
 	case g.IsCopy():
 		return base.ModeQuarantined
-	case !g.Meta.Confirmed:
+	case !g.Meta.Confirmed || !g.IsProved() && !g.IsRecovering:
 		return base.ModeUnconfirmed
 	}
 	return base.ModeActive
@@ -55,6 +55,11 @@ func (g *Guard) CheckActive() error {
 		return base.Errorf(base.CodeFenced, "the database of instance %s is a copy, and %s must still confirm that it lost nothing. "+
 			"It then resumes; run \"callkernel retire\" for a peer that is gone for good", name, base.DescribePeers(g.ListMissingPeers()))
 	case base.ModeUnconfirmed:
+		if g.Meta.Confirmed {
+			return base.Errorf(base.CodeFenced, "the only copy of instance %s has no restart proof, and %s must still confirm that it was not "+
+				"rolled back. Start those peers, or run \"callkernel init %s --force\" if you know that it was not",
+				name, base.DescribePeers(g.ListMissingPeers()), g.Self.Service)
+		}
 		return base.Errorf(base.CodeFenced, "the database of instance %s is new, and %s must still confirm that it replaces no other. "+
 			"If the instance has run before, start it with its disks. Otherwise start those peers, or run \"callkernel init %s --force\"",
 			name, base.DescribePeers(g.ListMissingPeers()), g.Self.Service)
