@@ -75,6 +75,9 @@ func (f *damageFixture) readEverything(t *testing.T, node *kerneltest.Node) (err
 	if err := k.Start(ctx); err != nil {
 		return err
 	}
+	if err := k.ForceInitService(ctx); err != nil { // The fixture is older than the restart proof.
+		return err
+	}
 	for request, id := range f.doneIDs {
 		response, err := charge.Wait(ctx, k, id)
 		if err != nil {

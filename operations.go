@@ -18,6 +18,7 @@ const (
 	ModeActive = base.ModeActive
 	// ModeUnconfirmed is a new database that its peers have yet to confirm, since it might stand in for one that is lost or not
 	// mounted. The setup before [Kernel.Start] runs. Later transactions and lookups wait, except for [Kernel.Migrate].
+	// A single copy also has this mode after a reboot, until its peers have confirmed that it was not rolled back.
 	ModeUnconfirmed = base.ModeUnconfirmed
 	// ModeQuarantined is a copied or moved database. Transactions and lookups return [ErrFenced]
 	// until every peer has confirmed that it lost nothing.

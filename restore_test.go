@@ -48,7 +48,7 @@ func TestRestoredCallerThatAdvancedIsFencedOnReconnect(t *testing.T) {
 	completeCall(t, caller, charge, 101)
 	callee.Stop()
 	restore()
-	caller.Start()
+	caller.StartForced()
 	var ids []callkernel.CallID
 	for request := range 30 {
 		ids = append(ids, kerneltest.Call(caller, charge, request))

@@ -24,7 +24,8 @@ started, with the service's own certificate. It changes nothing for a service th
 do this themselves, because nodes that cannot see the existing ones would create the service a second time.
 
 Every other service of the directory must answer that it does not know this one. If some cannot, and you know that
-this service has never run, pass --force. That also works for listed nodes whose new databases wait for silent peers.`,
+this service has never run, pass --force. That also works for listed nodes whose new databases wait for silent peers,
+and for single copies that wait after a reboot, if you know that their volumes were not rolled back.`,
 		Example:           "  callkernel init trucks --directory directory.yaml --ca ca.crt --cert certs/services/trucks.crt",
 		Args:              cobra.ExactArgs(1),
 		ValidArgsFunction: c.completeServiceName,

@@ -122,7 +122,8 @@ func (s *Summary) listProblems(replica base.ReplicaStats) []string {
 			problems = append(problems, "waits for a majority of its replicas")
 		}
 	case base.ModeVerifying, base.ModeUnconfirmed:
-		problems = append(problems, fmt.Sprintf(`database is %s until a peer answers: start those of "callkernel peers"`, s.Mode))
+		problems = append(problems,
+			fmt.Sprintf(`database is %s until its peers answer: start those of "callkernel peers", or see "callkernel init --help"`, s.Mode))
 	case base.ModeQuarantined:
 		problems = append(problems, `database is quarantined until all peers answer: start those of "callkernel peers", or run "callkernel recover"`)
 	case base.ModeFenced:

@@ -20,8 +20,10 @@ func (m *Machine) DeclareFirstStart() { m.fencing.DeclareFirstStart() }
 
 func (m *Machine) isFenced() bool { return m.fencing.GetFenceReason() != "" }
 
-// canExecute reports whether handlers, hooks and durable timers may run.
-func (m *Machine) canExecute() bool { return m.started.Get() && m.allowsTransactions() }
+// canExecute reports whether handlers, hooks and durable timers may run. Lost commits may have ended those of an unproved database.
+func (m *Machine) canExecute() bool {
+	return m.started.Get() && m.allowsTransactions() && m.fencing.IsProved()
+}
 
 func (m *Machine) allowsTransactions() bool {
 	mode := m.GetMode()

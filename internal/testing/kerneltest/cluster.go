@@ -107,10 +107,18 @@ func (n *Node) Open() error {
 func (n *Node) Start() {
 	n.Cluster.tb.Helper()
 	_, err := os.Stat(n.Config.Path)
-	isFirstStart := n.Kernel == nil && errors.Is(err, fs.ErrNotExist)
-	if n.StartUnconfirmed(); isFirstStart {
-		require.NoError(n.Cluster.tb, n.Kernel.ForceInitService(n.Cluster.Context))
+	if n.Kernel == nil && errors.Is(err, fs.ErrNotExist) {
+		n.StartForced()
+	} else {
+		n.StartUnconfirmed()
 	}
+}
+
+// StartForced is StartUnconfirmed, except that the database does not wait for silent peers.
+func (n *Node) StartForced() {
+	n.Cluster.tb.Helper()
+	n.StartUnconfirmed()
+	require.NoError(n.Cluster.tb, n.Kernel.ForceInitService(n.Cluster.Context))
 }
 
 // StartUnconfirmed opens the kernel, calls Register and starts the kernel. A new database then waits for its peers.

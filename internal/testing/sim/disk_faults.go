@@ -122,6 +122,13 @@ func (o *operator) restoreInPlace(source *backup) error {
 	return o.replaceFiles(source, source.files)
 }
 
+// forceConfirmation acts as an operator who wrongly overrides the wait for silent peers.
+func (n *node) forceConfirmation() {
+	if process := n.Process; process != nil && process.Kernel != nil {
+		process.Go(func() { _ = process.Kernel.ForceInitService(process.Context()) }) // A fence or a crash can end it.
+	}
+}
+
 // restoreInPartition lets an old database advance, often past its lost position, before a peer sees it.
 func (o *operator) restoreInPartition(source *backup) error {
 	o.announceFault(source.target, "disk_advanced_in_partition")
@@ -134,6 +141,7 @@ func (o *operator) restoreInPartition(source *backup) error {
 		return err
 	}
 	o.Sleep(o.limits.VerifyTimeout + time.Second)
+	source.target.forceConfirmation()
 	err := o.scheduleLoad(workload.Mix{}, 8*len(o.nodes), time.Second)
 	o.Sleep(time.Second)
 	return err

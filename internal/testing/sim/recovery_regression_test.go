@@ -102,6 +102,7 @@ func TestFenceStoresNoRunOfItsRolledBackTransaction(t *testing.T) {
 		require.NoError(t, o.restoreInPlace(source))
 		o.clearObjectors()
 		s.caller = s.addPeer("booking")
+		s.callee.forceConfirmation()
 		s.requireStateAfter(20*time.Millisecond, s.commitCall(shortPlan), callkernel.StateDone)
 
 		// The callee reads a call and then the proof of its loss in one transaction.
