@@ -132,7 +132,12 @@ func (n *Node) openReplicasWithRestores() error {
 	}
 	n.update(func() {
 		n.readStatuses()
-		n.formation.restored = slices.DeleteFunc(names, func(name string) bool { return n.statuses[name].Term != 0 })
+		n.formation.restored = slices.DeleteFunc(names, func(name string) bool {
+			// A group that this node was still forming may have begun with a restored file, so no empty one may replace it.
+			status := n.statuses[name]
+			wasForming := status.IsForming && status.IsVoter && status.HasData
+			return status.Term != 0 && !wasForming
+		})
 		for _, name := range empty {
 			if n.statuses[name].LastIndex == 0 { // Otherwise it can be a replica that damage has truncated.
 				n.formation.files.recordFile(name, false)

@@ -195,7 +195,9 @@ func formatLayout(service directory.Service) string {
 func (n *Node) isPinned() bool { return n.options.isPinned }
 
 // hasTimeouts reports whether the node ticks. A pinned single copy depends on no other node, and stays idle.
-func (n *Node) hasTimeouts() bool { return !n.isPinned() || n.replicas != nil }
+func (n *Node) hasTimeouts() bool {
+	return !n.isPinned() || n.replicas != nil || n.isRecoveringWithoutLog()
+}
 
 func (n *Node) getTime() time.Duration { return n.scheduler.Now().Monotonic }
 

@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/engine"
@@ -22,11 +24,31 @@ func Recover(ctx context.Context, options Options, recovery base.RecoverOptions)
 	}
 	if n.getReplicas() != nil {
 		err = n.requireLeader(ctx, recovered.name, recovery)
+	} else if n.getService().Replicas > 1 {
+		err = n.checkNoOtherReplica(ctx, recovered.name, recovery.Timeout)
 	}
 	if err == nil {
 		report, err = n.runRecovery(ctx, recovered, recovery)
 	}
 	return report, errors.Join(err, n.close())
+}
+
+// isRecoveringWithoutLog reports whether Recover has opened a file of which other nodes may have a group.
+func (n *Node) isRecoveringWithoutLog() bool {
+	return n.isRecovering && n.replicas == nil && n.getService().Replicas > 1
+}
+
+// checkNoOtherReplica refuses a recovery that would retire a group which no peer has fenced. It waits up to timeout for the other nodes.
+func (n *Node) checkNoOtherReplica(ctx context.Context, name string, timeout time.Duration) (err error) {
+	n.waitAtMost(ctx, timeout, n.members.hasHeardAllNodes)
+	n.update(func() {
+		isFenced := slices.ContainsFunc(n.members.listResponding(), func(m *member) bool { return slices.Contains(m.report.Fenced, name) })
+		if n.isHeldElsewhere(name) && !isFenced || n.findConfirmedInstances()[name] {
+			err = base.Errorf(base.CodeInvalidArgument, "other nodes have a replica of instance %s, which this recovery would retire. "+
+				`Start the node instead, and follow "callkernel status"`, name)
+		}
+	})
+	return cmp.Or(ctx.Err(), err)
 }
 
 // RecoverInstance runs engine.Recover on an instance that this node leads. It fails with CodeMoved if another attempt, at the node
@@ -66,6 +88,9 @@ func (n *Node) reserveForRecovery(name string, mayStop bool) (*instance, error) 
 		return nil, base.Errorf(base.CodeInvalidArgument, "it has no replica of the instance")
 	case n.replicas != nil && !n.statuses[name].IsLeader:
 		return nil, base.Errorf(base.CodeMoved, "it does not lead the instance")
+	case !known.isReady() && n.findConfirmedInstances()[name]:
+		return nil, base.Errorf(base.CodeMoved, "another node runs it. If that lasts, this replica is of a history that a restore has replaced, "+
+			"so restart its nodes with empty disks")
 	case known.isRecovering:
 		return nil, base.Errorf(base.CodeMoved, "another recovery has not ended")
 	case known.isReady() && !mayStop:

@@ -60,7 +60,8 @@ func (t *memberTable) maintainConnections() {
 	}
 	targets := t.listTargets()
 	maps.DeleteFunc(t.foreignTargets, func(target string, _ bool) bool { return !slices.Contains(targets, target) })
-	hasDNS, dialsAll := n.getService().DNS != "", n.getService().Instances > 0 || n.isRecordChooser() || n.options.IsObserver
+	hasDNS, dialsAll := n.getService().DNS != "", n.getService().Instances > 0 || n.isRecordChooser() || n.options.IsObserver ||
+		n.isRecoveringWithoutLog()
 	isDialed := func(name string) bool { return dialsAll || n.targets.neighbors[name] }
 	for _, node := range n.record.Nodes { // A node that the directory or DNS omits can still hold replicas.
 		switch {

@@ -114,6 +114,7 @@ func (t *memberTable) publishReport() {
 	}
 	own.ForcesInit, own.SilentServices = n.formation.forcedInitCount > 0, n.formation.silentServices
 	own.RestoredFiles, own.FencedNew = n.formation.files.listInstances(), n.listFencedNewGroups()
+	own.IsMovable = own.IsMovable || n.isRecoveringWithoutLog() // Another node may be running its instance, and must not stop that.
 	own.AnswersProbes, own.Unheard = n.hasTimeouts(), t.unheard
 	if record := &n.record; n.hasRecord() {
 		own.Deployment, own.Formation, own.RecordDigest = record.Deployment, record.Formation, record.digest

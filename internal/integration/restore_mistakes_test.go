@@ -1,0 +1,110 @@
+package integration_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/gulmarfreight/callkernel"
+)
+
+// replaceDiskWithFile leaves a stopped node with content as its only file, that of instance.
+func (s *ledgerService) replaceDiskWithFile(index int, instance string, content []byte) {
+	s.abortNodes(index)
+	s.deleteDisk(index)
+	s.writeDatabaseFile(index, instance, content)
+}
+
+func (s *ledgerService) writeDatabaseFile(index int, instance string, content []byte) {
+	path := s.getDatabasePath(index, instance)
+	require.NoError(s.t, os.MkdirAll(filepath.Dir(path), 0o700))
+	require.NoError(s.t, os.WriteFile(path, content, 0o600))
+}
+
+func TestOfflineRecoveryRefusesInstanceThatOtherNodesRun(t *testing.T) {
+	t.Parallel()
+	s := newLedgerService(t, 3, callkernel.Service{})
+	s.publishNodes(0, 1, 2)
+	s.startNodes(0, 1, 2)
+	s.replaceDiskWithFile(0, "ledger-0", s.backUpRow("ledger-0"))
+	_, err := callkernel.Recover(s.ctx, callkernel.Config{
+		Instance: "ledger-0", Path: s.getDatabasePath(0, "ledger-0"), Directory: s.directory, Insecure: true, Logger: s.configs[0].Logger,
+	}, callkernel.RecoverOptions{Timeout: time.Minute})
+	require.ErrorContains(t, err, "other nodes have a replica of instance ledger-0")
+	require.Equal(t, 1, s.countBackedUpRows("ledger-0"))
+}
+
+func TestRecoveryRefusesGroupThatRestoreHasReplaced(t *testing.T) {
+	t.Parallel()
+	s := newLedgerService(t, 6, callkernel.Service{Instances: 1})
+	s.formService(makeIndexes(6)...)
+	backup := s.backUpRow("ledger.0")
+	holders := slices.DeleteFunc(makeIndexes(6), func(index int) bool { return !slices.ContainsFunc(s.nodes[index].GetStats().Replicas, hasReplicaData) })
+	others := slices.DeleteFunc(makeIndexes(6), func(index int) bool { return slices.Contains(holders, index) })
+	s.abortNodes(holders...)
+	s.publishNodes(others...)
+	s.restoreFile(others[0], "ledger.0", backup)
+	s.recoverInstance("ledger.0")
+	s.waitForCopies(3)
+
+	for _, index := range holders { // Like a fence, this keeps the old group from running.
+		s.configs[index].Setup = failSetup
+	}
+	s.publishNodes(makeIndexes(6)...)
+	s.startNodes(holders...)
+	s.waitUntil("the leader of the old group refuses", func() bool {
+		return slices.ContainsFunc(holders, func(index int) bool {
+			_, err := s.nodes[index].RecoverInstance(s.ctx, "ledger.0", callkernel.RecoverOptions{})
+			return strings.Contains(fmt.Sprint(err), "another node runs it")
+		})
+	})
+}
+
+func failSetup(context.Context, *callkernel.Kernel) error { return errors.New("the setup fails") }
+
+func TestRestartDuringRestoreKeepsEveryBackup(t *testing.T) {
+	t.Parallel()
+	const instanceCount = 16
+	s := newLedgerService(t, 3, callkernel.Service{Instances: instanceCount})
+	s.formService(0, 1, 2)
+	backups := map[string][]byte{}
+	for index := range instanceCount {
+		instance := fmt.Sprint("ledger.", index)
+		backups[instance] = s.backUpRow(instance)
+	}
+	s.abortNodes(0, 1, 2)
+	for index := range 3 {
+		s.deleteDisk(index)
+	}
+	for instance, content := range backups {
+		s.writeDatabaseFile(0, instance, content)
+	}
+	s.startNodes(0, 1)
+	s.startNodeWithFullDisk(2) // No group gets all its voters.
+	s.waitUntil("two nodes have every file", func() bool { return s.countReplicas(hasReplicaData) == 2*instanceCount })
+	s.abortNodes(0, 1, 2)
+	for _, index := range []int{1, 2} { // They keep only their record, as if no copy had begun.
+		paths, err := filepath.Glob(filepath.Join(filepath.Dir(s.getDatabasePath(index, "ledger.0")), "l*"))
+		require.NoError(t, err)
+		for _, path := range paths {
+			require.NoError(t, os.Remove(path))
+		}
+	}
+
+	s.startNodes(0, 1, 2)
+	for instance := range backups {
+		s.waitForReplicaProblem(instance, "it is a backup", 1)
+	}
+	s.waitUntil("every group has its voters", func() bool {
+		return s.countReplicas(func(replica callkernel.ReplicaStats) bool { return replica.HasData && replica.Copies == 3 }) == 3*instanceCount
+	})
+	require.Zero(t, s.countKernels(), "only an empty database runs without a recovery")
+}
