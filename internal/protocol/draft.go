@@ -110,6 +110,7 @@ func (m *Machine) draftNewCall(draft *Draft, request *CallRequest, parent base.R
 		State:     base.StatePending,
 		Revision:  1,
 	}
+	m.transaction.issuedIDs.addID(c.ID.Counter)
 	deadline := request.Deadline.resolve(m.now.Wall)
 	if instance != "" || request.OrderingKey != "" || len(request.Metadata) > 0 || deadline != 0 || parent != 0 ||
 		request.IsCompensation || request.IdempotencyKey != "" || request.RoutingKey != "" || len(request.Labels) > 0 {

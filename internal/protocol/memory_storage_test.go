@@ -25,6 +25,9 @@ type memoryStorage struct {
 	entries   [record.IndexCount][]record.Entry
 }
 
+// SaveDiscardedIDs has nothing to store, since no record expires.
+func (*memoryStorage) SaveDiscardedIDs(_, _ base.RecordID) {}
+
 func newMemoryStorage(name string, incarnation base.Incarnation) *memoryStorage {
 	return &memoryStorage{
 		meta:      record.Meta{Instance: name, Incarnation: incarnation},

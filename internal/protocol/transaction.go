@@ -9,10 +9,12 @@ import (
 
 // transaction tracks the edits of the current cycle.
 type transaction struct {
-	calls    []callImage
-	runs     []runImage
-	channels []channelImage
-	undo     undo.Log
+	// issuedIDs has the ids of the calls that were drafted since the last commit. A rollback keeps them.
+	issuedIDs idRanges
+	calls     []callImage
+	runs      []runImage
+	channels  []channelImage
+	undo      undo.Log
 	// finishedCalls have reached their final state, and NextResultJob has yet to serve them.
 	finishedCalls queue[*call]
 	// replies and acks depend on the edits, so a rollback drops them.
@@ -143,6 +145,7 @@ func (m *Machine) Flush(hasApplicationWrites bool) {
 	changes := &m.transaction.changes
 	m.updateRemovalIndexes()
 	m.saveRetentionTime()
+	m.saveDiscardedIDs()
 	changes.Commit, changes.Time = m.allocateID(), m.now.Wall
 	for _, record := range changes.Channels {
 		record.UpdatedAt = changes.Commit
@@ -158,7 +161,7 @@ func (m *Machine) Flush(hasApplicationWrites bool) {
 func (m *Machine) Commit() {
 	t := &m.transaction
 	if t.flushed {
-		m.position.Commit = t.changes.Commit
+		m.position.Commit, t.issuedIDs = t.changes.Commit, t.issuedIDs[:0]
 		for _, record := range t.changes.Channels {
 			m.getChannel(record.ID).dirty = false
 		}

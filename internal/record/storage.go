@@ -53,6 +53,8 @@ type Storage interface {
 	LoadKey(key string) (KeyRecord, bool)
 	SaveKey(key string, record KeyRecord, now base.WallTime)
 
+	// SaveDiscardedIDs records that the ids from first to last belong to calls that were rolled back.
+	SaveDiscardedIDs(first, last base.RecordID)
 	// RaiseFormat gives the database the format version.
 	RaiseFormat(version int)
 

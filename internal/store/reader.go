@@ -98,10 +98,14 @@ func (r Reader) FindCall(id base.CallID) (record.CallRecord, error) {
 	}
 	sweptCount, err := r.readInt(`SELECT count(*) FROM callkernel_epochs, callkernel_meta
 		WHERE epoch = ?1 AND ?2 > first_commit AND ?2 < min(gc_cursor, coalesce(last_commit, gc_cursor))`, int64(id.Epoch), int64(id.Counter))
+	isDiscarded := false
+	if sweptCount > 0 {
+		isDiscarded, err = r.isDiscarded(id.Counter)
+	}
 	switch {
 	case err != nil:
 		return record.CallRecord{}, err
-	case sweptCount > 0:
+	case sweptCount > 0 && !isDiscarded:
 		return record.CallRecord{}, base.Errorf(base.CodeExpired, "the retention of call %s has ended", id)
 	}
 	return record.CallRecord{}, base.Errorf(base.CodeUnknownCall, "this instance has not committed a call with id %q", id)

@@ -52,7 +52,9 @@ type storeState struct {
 	lastKeyID     int64
 	nextKeyExpiry base.WallTime
 	timerCount    int
-	failures      failureLog
+	// discardedCount counts the rows of SaveDiscardedIDs since Open.
+	discardedCount int
+	failures       failureLog
 	// searchEntries belong to the calls of the tail.
 	searchEntries []searchEntry
 	segmentState
