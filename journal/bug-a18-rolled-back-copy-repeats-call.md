@@ -10,7 +10,8 @@ and executes nothing until every listed peer that it knows has answered. Only th
 **Rejected.** Holding back only old calls and their statuses. A `View` would still be stale, a resubmitted key would run again, and a cancelled run could commit.
 
 **Cost.** After a reboot, in a container with a new `/dev/shm`, at the first start after the upgrade and always on macOS, a single copy waits while a peer that it knows is down.
-`init --force`, `retire` or the peer's removal from the directory ends the wait. Each cycle of the writer has two more stores to memory.
+`init --force`, `retire` or the peer's removal from the directory ends the wait. That adds a condition to G2, which seed 44 of the scenario `faults` showed: its check of a healed subset now forces such an instance.
+Each cycle of the writer has two more stores to memory.
 
 **Still open.** A rollback passes if the lost commits reached only peers that the old content has never met, or no peer.
 

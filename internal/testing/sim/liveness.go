@@ -73,7 +73,18 @@ func (h *healedSubset) findNode(name string) *node {
 	return nil
 }
 
+// forceConfirmations does what "callkernel status" advises for an instance that waits for a peer outside the subset: a new one, or a
+// single copy after a power loss. Those are the only waits that may involve such a peer.
+func (h *healedSubset) forceConfirmations() {
+	for _, member := range h.nodes {
+		if stats, err := member.GetStats(); err == nil && stats.Mode == callkernel.ModeUnconfirmed && len(h.nodes) < len(h.simulation.nodes) {
+			member.forceConfirmation()
+		}
+	}
+}
+
 func (h *healedSubset) checkCallsFinished() error {
+	h.forceConfirmations()
 	history := h.simulation.history
 	isExempt := map[callkernel.CallID]bool{}
 	for index := range history {
@@ -100,6 +111,9 @@ func (h *healedSubset) checkCallFinished(callerName string, id callkernel.CallID
 	}
 	if err := caller.CheckServing(); err != nil {
 		return err
+	}
+	if stats, err := caller.GetStats(); err != nil || stats.Mode != callkernel.ModeActive { // GetStatus would wait.
+		return errors.Join(err, fmt.Errorf("%s is %s", callerName, stats.Mode))
 	}
 	status, err := caller.Process.Kernel.GetStatus(caller.Process.Context(), id)
 	// Any other unbound call can wait for an outside instance through its routing or ordering key.
