@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmarfreight/callkernel"
+	"github.com/gulmarfreight/callkernel/internal/base"
 )
 
 // replaceDiskWithFile leaves a stopped node with content as its only file, that of instance.
@@ -47,7 +48,9 @@ func TestRecoveryRefusesGroupThatRestoreHasReplaced(t *testing.T) {
 	s := newLedgerService(t, 6, callkernel.Service{Instances: 1})
 	s.formService(makeIndexes(6)...)
 	backup := s.backUpRow("ledger.0")
-	holders := slices.DeleteFunc(makeIndexes(6), func(index int) bool { return !slices.ContainsFunc(s.nodes[index].GetStats().Replicas, hasReplicaData) })
+	holders := slices.DeleteFunc(makeIndexes(6), func(index int) bool {
+		return !slices.ContainsFunc(s.nodes[index].GetStats().Replicas, hasReplicaData)
+	})
 	others := slices.DeleteFunc(makeIndexes(6), func(index int) bool { return slices.Contains(holders, index) })
 	s.abortNodes(holders...)
 	s.publishNodes(others...)
@@ -99,7 +102,17 @@ func TestRestartDuringRestoreKeepsEveryBackup(t *testing.T) {
 		}
 	}
 
-	s.startNodes(0, 1, 2)
+	s.startNodes(1, 2)
+	// With slow syncs, the restoring node answers the others long before it leads again.
+	slowDisk := base.Environment{FileHooks: base.FileHooks{BeforeSync: func(path string) error {
+		if strings.HasPrefix(filepath.Base(path), "log-") {
+			time.Sleep(100 * time.Millisecond)
+		}
+		return nil
+	}}}
+	var err error
+	s.nodes[0], err = callkernel.OpenNode(base.WithEnvironment(s.ctx, slowDisk), s.configs[0])
+	require.NoError(t, err)
 	for instance := range backups {
 		s.waitForReplicaProblem(instance, "it is a backup", 1)
 	}
