@@ -25,6 +25,9 @@ const (
 	ModeQuarantined = base.ModeQuarantined
 )
 
+// IsUnconfirmed reports whether the instance is in [ModeUnconfirmed]. It never waits.
+func (k *Kernel) IsUnconfirmed() bool { return k.engine.IsUnconfirmed() }
+
 // WaitActive returns once the instance is in [ModeActive].
 func (k *Kernel) WaitActive(ctx context.Context) error {
 	return k.engine.WaitUntil(ctx, (*protocol.Machine).CheckActive)

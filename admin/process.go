@@ -108,7 +108,7 @@ func (p *process) listServiceInstances() []string {
 
 func (p *process) getInspector(k *callkernel.Kernel) *inspector.Inspector {
 	stored, isKnown := p.inspectors.LoadOrStore(k, inspector.New(inspector.Options{
-		Path: k.Config().Path, GetStats: k.GetStats, GetRunActivities: k.GetRunActivities, GetDirectory: p.buildSnapshot,
+		Path: k.Config().Path, GetStats: k.GetStats, GetRunActivities: k.GetRunActivities, GetDirectory: p.buildSnapshot, IsUnconfirmed: k.IsUnconfirmed,
 		View: func(ctx context.Context) error {
 			return k.View(ctx, func(context.Context, *callkernel.Tx) error { return nil })
 		},

@@ -17,6 +17,9 @@ const maxChildren = 100
 
 // FindRecord implements adminapi.Inspector.
 func (i *Inspector) FindRecord(ctx context.Context, lookup adminapi.Lookup) (_ adminapi.Record, err error) {
+	if err := i.checkConfirmed(); err != nil {
+		return adminapi.Record{}, err
+	}
 	q := i.newQuery(ctx)
 	if lookup.Run && lookup.RunID == 0 {
 		if lookup.RunID, err = q.findResidentRun(lookup.CallID); err != nil {

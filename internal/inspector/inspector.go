@@ -28,6 +28,8 @@ type Options struct {
 	GetRunActivities func(context.Context, ...base.CallID) (map[base.CallID]base.RunActivity, error)
 	// GetDirectory, if not nil, tells which instance a waiting call with a routing key goes to.
 	GetDirectory func() (*directory.Snapshot, error)
+	// IsUnconfirmed is Kernel.IsUnconfirmed, or nil.
+	IsUnconfirmed func() bool
 	// View, if not nil, runs an empty Kernel.View. It tells the kernel of a damaged page, which starts the repair of a replica.
 	View func(context.Context) error
 }
@@ -92,6 +94,13 @@ func (i *Inspector) Close() {
 	if i.isClosed = true; i.database != nil {
 		_ = i.database.Close() // A read-only connection has nothing to lose.
 	}
+}
+
+func (i *Inspector) checkConfirmed() error {
+	if i.options.IsUnconfirmed != nil && i.options.IsUnconfirmed() {
+		return base.Errorf(base.CodeFenced, `the database is unconfirmed, and so may lack records; see "callkernel status"`)
+	}
+	return nil
 }
 
 func (i *Inspector) readSnapshot(ctx context.Context, read func(store.Reader) error) error {

@@ -119,6 +119,9 @@ func chooseOpenScope(previous store.Scope, openCount int) store.Scope {
 
 // ListRecords implements adminapi.Inspector.
 func (i *Inspector) ListRecords(ctx context.Context, filter adminapi.Filter) (adminapi.Page, error) {
+	if err := i.checkConfirmed(); err != nil {
+		return adminapi.Page{}, err
+	}
 	if err := filter.Validate(); err != nil {
 		return adminapi.Page{}, err
 	}

@@ -48,6 +48,8 @@ type Options struct {
 	// FindMember returns the last listed address of a node that the record of Service has, or "". A node that has left the
 	// directory must stay reachable while it holds replicas. FindMember may be nil, and must not block or call the Mux.
 	FindMember func(node string) (address string)
+	// CanDenyService reports whether the node may tell a survey that it does not know a service. Otherwise it stays silent.
+	CanDenyService func() bool
 	// FindLeader returns the node that leads an instance of Service, or "". It must not block or call the Mux.
 	FindLeader func(instance string) (node string, term uint64)
 }

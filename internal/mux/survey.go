@@ -111,7 +111,9 @@ func (m *Mux) dialSurveyedNodes() (isComplete bool) {
 func (m *Mux) receiveSurveyFrame(l *link, frame controlFrame) {
 	switch {
 	case frame.kind == kindInquiry:
-		l.sendControl(controlFrame{kind: kindInquiryReply, knowsService: m.knownServices[l.service]})
+		if isKnown := m.knownServices[l.service]; isKnown || m.options.CanDenyService() {
+			l.sendControl(controlFrame{kind: kindInquiryReply, knowsService: isKnown})
+		}
 	case m.survey != nil:
 		if m.survey.isAnswered[l], m.survey.answeredServices[l.service] = true, true; frame.knowsService {
 			m.survey.witness = l.node

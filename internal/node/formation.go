@@ -5,6 +5,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/directory"
@@ -48,6 +49,10 @@ type formationState struct {
 	witness         string
 	// silentServices are those of which no node has answered the latest finished survey.
 	silentServices []string
+	// hasReadChannels says that the node has opened an instance, and so knows which services that has met.
+	hasReadChannels bool
+	// canDenyService is read by the multiplexer, which cannot take Node.mutex.
+	canDenyService atomic.Bool
 	// forcedInitCount counts the calls of InitService with isForced that wait.
 	forcedInitCount int
 }
@@ -60,16 +65,32 @@ const surveyTimeout = 2 * time.Second
 func (n *Node) recordKnownServices(ctx context.Context, opened *engine.Engine) {
 	snapshot := n.options.GetDirectory()
 	if !slices.ContainsFunc(snapshot.ListServices(), func(s directory.Service) bool { return s.Instances > 0 && s.Name != n.options.Self.Service }) {
+		n.noteChannelsRead()
 		return
 	}
 	n.scheduler.Go(func() {
 		var names []string
-		_ = opened.Read(ctx, func(machine *protocol.Machine) { names = machine.ListKnownPeers() }) // The next engine repeats it.
+		if opened.Read(ctx, func(machine *protocol.Machine) { names = machine.ListKnownPeers() }) != nil {
+			return // The next engine repeats it.
+		}
 		for _, name := range names {
 			peer, _ := snapshot.GetInstance(name)
 			n.mux.AddKnownService(peer.Service)
 		}
+		n.noteChannelsRead()
 	})
+}
+
+func (n *Node) noteChannelsRead() {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.formation.hasReadChannels = true
+	n.updateSurveyAnswer()
+}
+
+// updateSurveyAnswer lets the node speak for its service once it has opened an instance, or while all nodes agree that none exists.
+func (n *Node) updateSurveyAnswer() {
+	n.formation.canDenyService.Store(n.formation.hasReadChannels || n.hasRecord() && n.record.Formation == membership.Unformed && !n.awaitsNodes())
 }
 
 // isNewToOtherServices continues the survey, and reports whether every other service has answered that it does not know this one.

@@ -259,6 +259,12 @@ func (k *Kernel) CheckHealth() error {
 	return k.Err()
 }
 
+// IsUnconfirmed implements engine.Engine.IsUnconfirmed.
+func (k *Kernel) IsUnconfirmed() bool {
+	current := k.current.Load()
+	return current != nil && current.IsUnconfirmed()
+}
+
 // GetBuild returns engine.GetBuild for the node's environment.
 func (k *Kernel) GetBuild() uint64 { return engine.GetBuild(&k.Node.options.Environment) }
 

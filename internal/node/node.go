@@ -173,6 +173,7 @@ func newNode(options Options) *Node {
 		HasServiceCertificate: options.Credentials != nil && options.Credentials.GetIdentity().Role == certs.RoleService,
 		ListAddresses:         n.discovery.listAddresses,
 		FindMember:            n.findListedAddress,
+		CanDenyService:        n.formation.canDenyService.Load,
 		FindLeader: func(instance string) (string, uint64) {
 			found := (*n.leaders.Load())[instance]
 			return found.node, found.term

@@ -69,6 +69,7 @@ func (n *Node) reconcile() {
 		n.reconcileInstance(n.getInstance(name))
 	}
 	n.declareFirstStarts()
+	n.updateSurveyAnswer()
 	n.members.publishReport()
 	if n.hasRecord() {
 		n.sendRecord()
