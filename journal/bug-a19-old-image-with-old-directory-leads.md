@@ -6,11 +6,11 @@
 
 **Cause.** Its record and its directory both said one copy, so it was its own majority.
 
-**Fix.** A sole voter without a restart proof also waits at a count of 1, until it has merged the record of another node, which would have the higher count, or until
+**Fix.** A sole voter without a restart proof also waits at a count of 1, until
 the possible voters have answered as in [A3](bug-a3-old-image-overwrites-majority.md). That also covers a service that began with one copy, which a stored flag
 "has had more voters" would not.
 
-**Cost.** In a service of several nodes with `replicas: 1`, a rebooted node runs its instances only once it has reached one other node.
+**Cost.** In a service of several nodes with `replicas: 1`, a rebooted node runs its instances only once all but one of the others have answered. [One answer](bug-empty-node-confirms-old-image.md) was not enough.
 
 **Remains.** An image from a time when the service had one node, in a partition in which its directory or DNS names no other, has nobody to ask.
 

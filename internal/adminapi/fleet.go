@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/directory"
 )
 
 // maxConcurrentRequests is high enough that the timeouts of unreachable instances overlap.
@@ -20,6 +21,8 @@ type Target struct {
 	Inspector Inspector
 	// Controller is nil for a database file.
 	Controller Controller
+	// Directory is the one that lists the instance, or nil.
+	Directory *directory.Snapshot
 }
 
 // Fleet is a set of instances.

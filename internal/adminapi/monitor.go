@@ -81,6 +81,7 @@ func (m *Monitor) GetStatus(ctx context.Context, deployment Deployment) Status {
 	group.Go(func() { status.Nodes = m.ListNodes(ctx, deployment.Services...) })
 	status.Instances = mapConcurrently(deployment.Instances, func(target Target) InstanceStatus {
 		summary, age, err := pollTarget(ctx, m, m.summaries.getValue(target.Name), target.Inspector.GetSummary)
+		target.addShardProblem(&summary)
 		return InstanceStatus{Reply: Reply[Summary]{target.Name, summary, convertError(err)}, Service: target.Service, Age: age}
 	})
 	group.Wait()

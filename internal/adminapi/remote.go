@@ -78,7 +78,8 @@ func (r *Remote) GetDeployment(snapshot *directory.Snapshot) (deployment Deploym
 		instance, _ := snapshot.GetInstance(name)
 		client := &Client{options: ClientOptions{Instance: name, Timeout: r.options.Timeout}}
 		client.locate = func(ctx context.Context) (*Client, string, error) { return r.locateInstance(ctx, snapshot, instance) }
-		deployment.Instances = append(deployment.Instances, Target{Name: name, Service: instance.Service, Inspector: client, Controller: client})
+		deployment.Instances = append(deployment.Instances,
+			Target{Name: name, Service: instance.Service, Inspector: client, Controller: client, Directory: snapshot})
 		serviceNames = append(serviceNames, instance.Service)
 	}
 	slices.Sort(serviceNames)

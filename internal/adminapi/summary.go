@@ -16,6 +16,8 @@ type Summary struct {
 	Mode     base.Mode `json:"mode"`
 	Started  bool      `json:"started"`
 	Draining bool      `json:"draining"`
+	// OwnedShards is that of base.Stats.
+	OwnedShards string `json:"owned_shards,omitzero"`
 	// OpenedAt is zero if the summary was read from a database file, or if the kernel has no figures in ModeWaiting.
 	OpenedAt time.Time `json:"opened_at,omitzero"`
 
@@ -51,7 +53,7 @@ type Summary struct {
 // Summarize sums stats.
 func Summarize(stats base.Stats) Summary {
 	summary := Summary{
-		Instance: stats.Instance, Service: stats.Service, Mode: stats.Mode, Started: stats.Started,
+		Instance: stats.Instance, Service: stats.Service, Mode: stats.Mode, Started: stats.Started, OwnedShards: stats.OwnedShards,
 		Draining: stats.Draining, OpenedAt: stats.OpenedAt, DatabaseBytes: stats.Storage.DatabaseBytes, Schedules: stats.Schedules,
 	}
 	for _, method := range stats.Methods {

@@ -199,7 +199,7 @@ func (s *Snapshot) addMembers(instances []Instance, memberIndexes []int) *fieldE
 }
 
 func (s *Snapshot) addOwner(instance Instance, owners *[base.ShardCount]int32, assigned *ShardSet) error {
-	shards, err := parseShards(instance.Shards)
+	shards, err := ParseShards(instance.Shards)
 	if err != nil {
 		return err
 	}

@@ -69,8 +69,8 @@ func formatShardRange(first, last int) string {
 	}
 }
 
-// parseShards parses a comma-separated list of shards and inclusive ranges.
-func parseShards(text string) (ShardSet, error) {
+// ParseShards parses a comma-separated list of shards and inclusive ranges.
+func ParseShards(text string) (ShardSet, error) {
 	var shards ShardSet
 	for element := range strings.SplitSeq(text, ",") {
 		firstText, lastText, isRange := strings.Cut(element, "-")

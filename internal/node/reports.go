@@ -59,6 +59,8 @@ type report struct {
 	Held []string `json:"held,omitempty"`
 	// Forming lists those of them that have yet to commit anything. Another attempt can replace such a group.
 	Forming []string `json:"forming,omitempty"`
+	// Forked lists those of which the node has met a replica with another history.
+	Forked []string `json:"forked,omitempty"`
 	// Fenced lists those whose latest failure on the node was a fence.
 	Fenced  []string    `json:"fenced,omitempty"`
 	Running []runReport `json:"running,omitempty"`
@@ -127,6 +129,9 @@ func (t *memberTable) publishReport() {
 			if own.Held = append(own.Held, name); status.IsForming {
 				own.Forming = append(own.Forming, name)
 			}
+		}
+		if n.statuses[name].HasMetFork {
+			own.Forked = append(own.Forked, name)
 		}
 		current := n.getInstance(name)
 		if current.wasFenced() {

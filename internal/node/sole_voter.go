@@ -50,10 +50,7 @@ func (n *Node) listPossibleVoters(instance string) (names []string, requiredCoun
 			names = append(names, node.Name)
 		}
 	}
-	switch {
-	case replicaCount == 1 && slices.ContainsFunc(n.members.listResponding(), func(m *member) bool { return m.isMerged }):
-		return nil, 0 // That node's record would have the higher count.
-	case replicaCount == 2 || len(names) < 2:
+	if replicaCount == 2 || len(names) < 2 {
 		return names, len(names)
 	}
 	return names, len(names) - 1

@@ -156,6 +156,7 @@ func (n *Node) publishPlacements() {
 		isSettled[m.report.Node] = n.getTime()-m.firstHeard >= settleTime
 	}
 	removed, departing := n.listIrreplaceableNodes()
+	forkWitnesses := n.findForkWitnesses()
 	crashed, hasBrokenLink := n.listCrashedNodes(), len(n.health.brokenLinks) > 0
 	for _, name := range names {
 		status, isHeld := n.statuses[name]
@@ -169,6 +170,7 @@ func (n *Node) publishPlacements() {
 		}
 		if isHeld { // Only a leader reads these, so a fault causes no work for the other instances of the service.
 			next.RemovedNodes, next.DepartingNodes, next.CrashedNodes, next.HasBrokenLink = removed, departing, crashed, hasBrokenLink
+			next.ForkWitness = forkWitnesses[name]
 		}
 		if status.IsUnconfirmedSoleVoter {
 			next.PossibleVoters, next.RequiredAnswerCount = n.listPossibleVoters(name)
@@ -179,7 +181,7 @@ func (n *Node) publishPlacements() {
 				return m == nil || m.report.RecordDigest != 0 || len(m.report.Held) > 0
 			})
 		}
-		isAdjusted := next.HasBrokenLink || !slices.Equal(next.Nodes, cache.orders[name]) ||
+		isAdjusted := next.HasBrokenLink || next.ForkWitness != "" || !slices.Equal(next.Nodes, cache.orders[name]) ||
 			len(next.SingleCopyNodes)+len(next.RemovedNodes)+len(next.DepartingNodes)+len(next.CrashedNodes)+len(next.PossibleVoters) > 0
 		if isNew || isAdjusted || cache.isAdjusted[name] {
 			cache.isAdjusted[name] = isAdjusted

@@ -34,7 +34,8 @@ func (m *Machine) endBackoffsAfterClockStep() {
 	entries := m.storage.ListEntries(record.TimerIndex, stepped.first, int64(stepped.lastAt), m.limits.BatchSize)
 	for _, entry := range entries {
 		stepped.first = record.Entry{Key: entry.Key, Call: entry.Call + 1}
-		if c := m.loadCall(entry.Call); c != nil && c.Phase == record.PhaseDelayed && !c.State.IsFinal() && c.FirstRejectedAt != 0 && c.NotBefore > latestAt {
+		c := m.loadCall(entry.Call)
+		if c != nil && c.Phase == record.PhaseDelayed && !c.State.IsFinal() && c.FirstRejectedAt != 0 && c.NotBefore > latestAt {
 			m.editCall(c)
 			c.NotBefore = m.now.Wall
 			m.dispatchCall(c)

@@ -3,6 +3,7 @@ package protocol
 import (
 	"fmt"
 
+	"github.com/gulmarfreight/callkernel/internal/directory"
 	"github.com/gulmarfreight/callkernel/internal/protocol/schedule"
 	"github.com/gulmarfreight/callkernel/internal/record"
 )
@@ -14,6 +15,22 @@ func (m *Machine) ignoreOutdatedAssignment() {
 		h.listed = m.meta.Assignment.Shards
 		h.isScheduleOwner = len(m.schedules.declared) > 0 && h.listed.Contains(schedule.Shard)
 	}
+}
+
+// withholdAddedShards keeps a failover to a node with a later directory from claiming shards. That can be the old owner's node, which
+// gets the directory before the rows are copied.
+func (m *Machine) withholdAddedShards() {
+	h := &m.handoff
+	h.withheld = directory.ShardSet{}
+	if m.node == "" || m.node == m.self.Name || !m.hasFormat(record.DecisionFormat) || m.hasFixedShards() {
+		return
+	}
+	h.withheld = h.listed.Subtract(m.meta.Assignment.Shards.Union(m.getShardState().Held))
+	h.listed, h.isScheduleOwner = h.listed.Subtract(h.withheld), h.isScheduleOwner && !h.withheld.Contains(schedule.Shard)
+}
+
+func (m *Machine) describeWithheldShards() string {
+	return fmt.Sprintf("shards %s wait until node %s runs the instance with a directory that assigns them", &m.handoff.withheld, m.self.Name)
 }
 
 // storeAssignment precedes each step of the handoff, so no claim or release commits without its assignment.

@@ -21,6 +21,8 @@ type shardHandoff struct {
 	listed directory.ShardSet
 	// isOutdated says that listed is the stored assignment instead, because the node's directory is an earlier one.
 	isOutdated bool
+	// withheld has the further shards of the directory, which only the node of the instance's name can add to listed.
+	withheld directory.ShardSet
 	// isNeeded is false until the first keyed call for the only instance of a service, which has all shards by default, and
 	// in a service of more than maxEagerInstances listed instances.
 	isNeeded bool
@@ -41,6 +43,7 @@ func (m *Machine) loadListedShards() {
 	h.isScheduleOwner = m.loadScheduleOwner()
 	h.listed, h.isNeeded, h.hasNews = m.directory.GetShards(m.self.Name), h.isNeeded || isEager || h.isScheduleOwner, true
 	m.ignoreOutdatedAssignment()
+	m.withholdAddedShards()
 }
 
 func (m *Machine) hasFixedShards() bool {
@@ -117,6 +120,9 @@ func (m *Machine) advanceHandoff() {
 func (m *Machine) describeHandoff() string {
 	if m.handoff.isOutdated {
 		return m.describeOutdatedAssignment()
+	}
+	if !m.handoff.withheld.IsEmpty() {
+		return m.describeWithheldShards()
 	}
 	if m.hasAssignedShards() {
 		return ""

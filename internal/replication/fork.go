@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 )
@@ -12,11 +13,24 @@ var errForked = fmt.Errorf("%w: another replica has a different history", ErrNot
 type forkEvidence struct {
 	peer      string
 	expiresAt time.Duration
+	// witness is the latest Placement.ForkWitness. reportExpiresAt bridges a restart of that node.
+	witness         string
+	reportExpiresAt time.Duration
 	// leaderTerm is the term in which peer, as the leader, has sent entries that conflict with committed ones, or 0.
 	leaderTerm uint64
 }
 
-func (g *group) isForked() bool { return g.node.clock < g.fork.expiresAt }
+func (g *group) isForked() bool {
+	return g.node.clock < max(g.fork.expiresAt, g.fork.reportExpiresAt) || g.settings.placement.ForkWitness != ""
+}
+
+// applyForkWitness follows a change of the placement, whose ForkWitness was previous.
+func (g *group) applyForkWitness(previous string) {
+	if witness := cmp.Or(g.settings.placement.ForkWitness, previous); witness != "" {
+		g.fork.witness, g.fork.reportExpiresAt = witness, g.node.clock+g.node.limits.DemotionTimeout
+		g.abandonWriter(errForked)
+	}
+}
 
 func (g *group) recordFork(p *peer) {
 	wasForked := g.isForked()
@@ -39,6 +53,10 @@ func (l *leadership) lacksCommittedEntry(received report) bool {
 }
 
 func (g *group) describeFork() string {
+	if g.node.clock >= g.fork.expiresAt {
+		return fmt.Sprintf("The instance has two histories, and each of the two has commits that the other lacks. "+
+			`Replace no disk before you have read the problem of node %s in "callkernel nodes".`, g.fork.witness)
+	}
 	return fmt.Sprintf("Node %s has a replica from another deployment or history, and each of the two has commits that the other lacks. "+
 		"Back up both, choose one, and give the nodes of the other one empty disks.", g.fork.peer)
 }

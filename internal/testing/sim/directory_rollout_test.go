@@ -86,3 +86,18 @@ func TestFailoverOfPeerToNodeWithEarlierDirectoryKeepsDrain(t *testing.T) {
 		return o.checkOwnedShardsAfter(5*time.Second, "trucks-4", "768-1023")
 	}))
 }
+
+// The rows are copied only after the old owner's node has got the new directory.
+func TestFailoverToNodeWithLaterDirectoryClaimsNoShard(t *testing.T) {
+	assert.Empty(t, runOperatorScript(1, callkernel.Service{Name: "trucks"}, 3, func(o *orchestrator) error {
+		newOwner := o.machines[1]
+		o.publishShardMove()
+		o.reloadDirectory(o.machines[0])
+		o.reloadDirectory(o.machines[2])
+		killNode(newOwner)
+		assert.NoError(t, o.checkOwnedShardsAfter(5*time.Second, newOwner.Name, "341-681"))
+		assert.Contains(t, o.getInstanceStats(newOwner.Name).ShardHandoff, "shards 100-340 wait until node trucks-2")
+		newOwner.Start()
+		return o.checkOwnedShardsAfter(10*time.Second, newOwner.Name, "100-681")
+	}))
+}

@@ -22,14 +22,39 @@ func (o *orchestrator) setReplicaCount(replicaCount int) (holders []*machine) {
 	return slices.DeleteFunc(slices.Clone(o.machines), func(m *machine) bool { return !holdsDatabase(m.Instance, soleInstance) })
 }
 
+// partitionImageSide also removes voters from the DNS answers of imageSide.
+func partitionImageSide(imageSide, voters []*machine) (repairAll func()) {
+	var repairs []func()
+	for _, m := range imageSide {
+		for _, voter := range voters {
+			repairs = append(repairs, setLinkStates(m, voter, network.LinkDown, network.LinkDown))
+		}
+		for _, reachable := range imageSide {
+			m.staleAnswer = append(m.staleAnswer, reachable.hosts...)
+		}
+	}
+	return func() {
+		for _, repair := range repairs {
+			repair()
+		}
+		for _, m := range imageSide {
+			m.staleAnswer = nil
+		}
+	}
+}
+
 // The monitor fails the run if the image commits a probe, since that does not see the previous one.
 func TestImageOfSoleVoterDoesNotLeadInPartition(t *testing.T) {
-	for name, tested := range map[string]struct{ nodeCount, firstReplicaCount, restoredReplicaCount int }{
-		"with two spare nodes":         {5, 3, 3},
-		"of a service that had one":    {5, 1, 3},
-		"with its earlier directory":   {3, 3, 1},
-		"with its first directory":     {3, 1, 1},
-		"with spares and old settings": {5, 3, 1},
+	for name, tested := range map[string]struct {
+		nodeCount, firstReplicaCount, restoredReplicaCount int
+		hasEmptySpares                                     bool
+	}{
+		"with two spare nodes":         {5, 3, 3, false},
+		"of a service that had one":    {5, 1, 3, false},
+		"with its earlier directory":   {3, 3, 1, false},
+		"with its first directory":     {3, 1, 1, false},
+		"with spares and old settings": {5, 3, 1, false},
+		"with an empty spare":          {4, 1, 1, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			trucks := callkernel.Service{Name: "trucks", Instances: 1, Keyed: true, DNS: "trucks:7000", Replicas: tested.firstReplicaCount}
@@ -44,16 +69,15 @@ func TestImageOfSoleVoterDoesNotLeadInPartition(t *testing.T) {
 				restored.Disk.RestoreSnapshot(image)
 
 				imageSide := slices.DeleteFunc(slices.Clone(o.machines), func(m *machine) bool { return slices.Contains(voters, m) })
-				var repairs []func()
+				repair := partitionImageSide(imageSide, voters)
+				o.Services[0].Replicas = tested.restoredReplicaCount
 				for _, m := range imageSide {
-					for _, voter := range voters {
-						repairs = append(repairs, setLinkStates(m, voter, network.LinkDown, network.LinkDown))
-					}
-					for _, reachable := range imageSide {
-						m.staleAnswer = append(m.staleAnswer, reachable.hosts...)
+					if m != restored && tested.hasEmptySpares {
+						killNode(m)
+						m.Disk.RestoreSnapshot(nil)
+						m.Start()
 					}
 				}
-				o.Services[0].Replicas = tested.restoredReplicaCount
 				for range 2 { // The first process sees the voters declared dead.
 					killNode(restored)
 					restored.Start()
@@ -61,12 +85,7 @@ func TestImageOfSoleVoterDoesNotLeadInPartition(t *testing.T) {
 					assert.NoError(t, checkProblem(restored, "could be outdated", voters[0].Name))
 				}
 
-				for _, repair := range repairs {
-					repair()
-				}
-				for _, m := range imageSide {
-					m.staleAnswer = nil
-				}
+				repair()
 				o.setReplicaCount(3)
 				return cmp.Or(o.monitor.waitForProbes(time.Minute), o.WaitUntil(time.Minute, func() error { return checkReady(o.machines...) }))
 			}))
