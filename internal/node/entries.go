@@ -191,7 +191,8 @@ func (n *Node) detectDeadNodes() {
 	watches, now, isCounted := n.entries.watches, n.getTime(), n.getService().Instances > 0
 	listedTimeout := n.getListedNodeTimeout()
 	for _, node := range n.record.Nodes {
-		if node.State == membership.Dead || node.Name == n.options.Self.Name || !isCounted && !n.targets.neighbors[node.Name] {
+		isWatched := isCounted || n.targets.neighbors[node.Name] || node.State == membership.Leaving && !n.isListed(node)
+		if node.State == membership.Dead || node.Name == n.options.Self.Name || !isWatched {
 			delete(watches, node.Name)
 			continue
 		}
