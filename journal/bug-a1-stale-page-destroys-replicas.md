@@ -13,6 +13,9 @@ which every later read and every page of a snapshot is compared. The old file st
 A leader of 0579392 can still send such a commit. Its followers then keep `PATH-replaced`, but do not return to it by themselves. A stale page in a file that
 another program has also edited is not detected.
 
+The model tester `disks` found that a second snapshot after an unverified one needed space for three copies (`replaced-database-blocks-snapshot`). On a full
+disk, one of the two earlier copies is now removed (`TestSecondSnapshotNeedsNoSpaceForThirdCopy`).
+
 **Cost.** Each start reads every replica before it can run. Memory of 4 bytes per page. A sole voter with a damaged page stops at its start instead of 10
 minutes later.
 

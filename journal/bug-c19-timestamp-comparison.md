@@ -11,6 +11,8 @@
 `=`, `IN` and row values still miss SQLite's form, since no text equals both. Dropping the suffix would break the stored rows. Passing a scanned value back in
 its own layout was built and removed: it no longer matched the rows that earlier releases had stored from the same value, which defeats a `UNIQUE` constraint.
 
+The model tester `disks` found that regression (`scanned-time-misses-stored-rows`).
+
 **Cost.** None.
 
 **Test.** `TestTimeArgumentComparesWithEveryStoredLayout`.

@@ -6,8 +6,11 @@
 
 **Cause.** The numbers came from SQLite, which sees one statement and merges parameters whose numbers coincide in it.
 
-**Fix.** `extractPlaceholders` finds the parameters of the whole text, and gives SQLite a plain `?` for each occurrence.
+**Fix.** `extractPlaceholders` finds the parameters of the whole text, and renumbers them for each statement.
 
-**Cost.** One scan of each text that is not cached. A result column that is a bare parameter is named `?`.
+The first version gave each occurrence its own `?`. The model tester `disks` found that a compound `ORDER BY` then no longer matched its column, and that a
+large `INSERT` exceeded the limit of parameters (`repeated-parameter-refused`). Repeated parameters share a number again.
+
+**Cost.** One scan of each text that is not cached. A result column that is a bare parameter is named by its new number.
 
 **Test.** `TestParametersAreNumberedAcrossStatements`.

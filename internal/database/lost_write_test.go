@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"os"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -185,4 +186,27 @@ func TestLargeReplicaAppliesEntriesDuringItsVerification(t *testing.T) {
 	commitStatement(t, leader.DB, updateAmount)
 	require.NoError(t, follower.Apply(leader.log[len(leader.log)-1:]))
 	require.NoError(t, follower.FinishRecovery())
+}
+
+func TestSecondSnapshotNeedsNoSpaceForThirdCopy(t *testing.T) {
+	for removedSuffix, isFirstSnapshotOpen := range map[string]bool{"-replaced": true, "": false} {
+		leader, options := (&testLeader{}).open(t), ReplicaOptions{}
+		require.NoError(t, openTestReplica(t, &options).Close())
+		if installed := installSnapshot(t, leader.replica, options.Path); !isFirstSnapshotOpen {
+			require.NoError(t, installed.Close())
+		}
+		options.Environment.FileHooks.BeforeWrite = func(string, int64, int) error {
+			if getSizeOrZero(options.Path) > 0 && getSizeOrZero(options.Path+"-replaced") > 0 {
+				return syscall.ENOSPC
+			}
+			return nil
+		}
+		writer, err := CreateSnapshotWriter(options)
+		require.NoError(t, err)
+		_, err = writer.Write(make([]byte, 4096))
+		require.NoError(t, errors.Join(err, writer.Abort()))
+		for _, suffix := range []string{"", "-replaced"} {
+			require.Equal(t, suffix == removedSuffix, getSizeOrZero(options.Path+suffix) == 0)
+		}
+	}
 }

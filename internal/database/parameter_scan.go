@@ -2,10 +2,11 @@ package database
 
 import (
 	"iter"
+	"strconv"
 	"strings"
 )
 
-// placeholder is one occurrence of a parameter in SQL text.
+// placeholder is a parameter of one statement, as SQLite sees it.
 type placeholder struct {
 	// name lacks its prefix, and is empty for a plain "?".
 	name string
@@ -13,27 +14,43 @@ type placeholder struct {
 	isLowerBound bool
 }
 
-// extractPlaceholders replaces each parameter of query with "?". SQLite numbers parameters within one statement, and
-// merges those whose numbers coincide there, so its own description of them does not suffice for a script.
+// extractPlaceholders numbers the parameters of each statement of query consecutively. SQLite
+// merges those whose original numbers coincide in a statement, so its own description of them does not suffice for a script.
 func extractPlaceholders(query string) (string, []placeholder) {
 	var text strings.Builder
 	var placeholders []placeholder
 	var previous string
-	copiedBytes := 0
+	copiedBytes, statementStart, numbers := 0, 0, map[placeholder]int{}
 	for start, token := range scanTokens(query) {
 		switch {
 		case token[0] == '?' || len(token) > 1 && strings.IndexByte(":@$#", token[0]) >= 0:
 			isLowerBound := previous == ">=" || previous == "<" || strings.EqualFold(previous, "BETWEEN")
-			placeholders = append(placeholders, placeholder{name: token[1:], isLowerBound: isLowerBound})
 			text.WriteString(query[copiedBytes:start])
 			text.WriteByte('?')
-			copiedBytes, token = start+len(token), "?"
-		case previous == "?" && (token == "<=" || token == ">"):
-			placeholders[len(placeholders)-1].isLowerBound = true
+			copiedBytes = start + len(token)
+			next := getFirstToken(query[copiedBytes:])
+			current := placeholder{name: token[1:], isLowerBound: isLowerBound || next == "<=" || next == ">"}
+			if current.name == "" || numbers[current] == 0 {
+				placeholders = append(placeholders, current)
+				numbers[current] = len(placeholders) - statementStart
+			}
+			if current.name != "" { // SQLite compares expressions by their text, and limits the number of distinct parameters.
+				text.WriteString(strconv.Itoa(numbers[current]))
+			}
+		case token == ";": // A trigger's body has no parameters.
+			statementStart = len(placeholders)
+			clear(numbers)
 		}
 		previous = token
 	}
 	return text.String() + query[copiedBytes:], placeholders
+}
+
+func getFirstToken(query string) string {
+	for _, token := range scanTokens(query) {
+		return token
+	}
+	return ""
 }
 
 // scanTokens yields the offset and the text of each token of query that is neither white space nor a comment.

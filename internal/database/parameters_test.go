@@ -20,12 +20,13 @@ func scanValue[T any](t *testing.T, db *DB, query string, args ...any) (value T)
 func TestParametersAreNumberedAcrossStatements(t *testing.T) {
 	db := openTestDB(t, Options{})
 	for query, expected := range map[string]string{
-		"SELECT ?, ?; SELECT ?1 || ?":         "ac",
-		"SELECT ?, ?; SELECT ? || ?1":         "ca",
-		"SELECT ?, ?; SELECT :x || ?1 || :x":  "cac",
-		"SELECT ?2 || ?":                      "bc",
-		"SELECT \ufeff$3 || ?1":               "ca",
-		"SELECT ?; SELECT ?3 || ?1 LIMIT?2>0": "ca",
+		"SELECT ?, ?; SELECT ?1 || ?":                       "ac",
+		"SELECT ?, ?; SELECT ? || ?1":                       "ca",
+		"SELECT ?, ?; SELECT :x || ?1 || :x":                "cac",
+		"SELECT ?2 || ?3 UNION SELECT ?3 ORDER BY ?2 || ?3": "bc",
+		"SELECT ?2 || ?":                                    "bc",
+		"SELECT \ufeff$3 || ?1":                             "ca",
+		"SELECT ?; SELECT ?3 || ?1 LIMIT?2>0":               "ca",
 		"SELECT '?1 '' :x' || /* ? */ ?3 AS a$b -- ?\n FROM (SELECT 1 [?], 2 \"@y\", 3 `$1`, 4 é$2)": "?1 ' :xc",
 	} {
 		assert.Equal(t, expected, scanValue[string](t, db, query, "a", "b", "c"), query)

@@ -100,7 +100,11 @@ func CreateSnapshotWriter(options ReplicaOptions) (*SnapshotWriter, error) {
 
 // Write appends data. After CodeDiskFull it has appended nothing, and can be repeated.
 func (w *SnapshotWriter) Write(data []byte) (int, error) {
-	if _, err := w.file.WriteAt(data, w.size); err != nil {
+	_, err := w.file.WriteAt(data, w.size)
+	if pagefile.IsDiskFull(err) && w.files.removeSurplusCopy() {
+		_, err = w.file.WriteAt(data, w.size)
+	}
+	if err != nil {
 		return 0, classifyError(err)
 	}
 	w.size += int64(len(data))
@@ -208,6 +212,19 @@ func (f fileSet) keepReplacedDatabase() error {
 		}
 	}
 	return nil
+}
+
+// removeSurplusCopy frees space for a snapshot that follows an unverified one, and reports whether it has. It removes that
+// earlier snapshot if no Replica has it open, as after a failed verification, and otherwise the database that it has replaced.
+func (f fileSet) removeSurplusCopy() bool {
+	if size, err := f.getFileSize(replacedSuffix); err != nil || size < 0 {
+		return false
+	}
+	lock, err := f.lock()
+	if err != nil {
+		return base.GetCode(err) == base.CodeDatabaseLocked && f.removeReplacedDatabase() == nil
+	}
+	return errors.Join(f.Remove(f.path), lock.Close()) == nil
 }
 
 func (f fileSet) removeReplacedDatabase() error {
