@@ -39,7 +39,9 @@ func (l *leadership) getMoveBackoff() time.Duration {
 // silent leader are served first, and the placement may not show yet that the preferred node is gone.
 func (l *leadership) mustDelayMove(f *follower) bool {
 	followsTimeout := l.leaderTimedOutAt != 0 && l.node.clock-l.leaderTimedOutAt < minMoveBackoff && !l.settings.placement.HasBrokenLink
-	return followsTimeout || l.node.clock-l.startedAt < max(l.node.getTimeouts(f.peer).move, l.getMoveBackoff())
+	preferred := l.findFollower(l.settings.placement.Nodes[0])
+	followsExit := preferred != nil && !preferred.peer.isConnected() && l.node.clock-l.startedAt <= l.node.limits.HeartbeatInterval
+	return followsTimeout || followsExit || l.node.clock-l.startedAt < max(l.node.getTimeouts(f.peer).move, l.getMoveBackoff())
 }
 
 // chooseSuccessor returns the follower that should lead instead, or nil.
