@@ -11,7 +11,8 @@
 `=`, `IN` and row values still miss SQLite's form, since no text equals both. Dropping the suffix would break the stored rows. Passing a scanned value back in
 its own layout was built and removed: it no longer matched the rows that earlier releases had stored from the same value, which defeats a `UNIQUE` constraint.
 
-The model tester `disks` found that regression (`scanned-time-misses-stored-rows`).
+The model tester `disks` found that regression (`scanned-time-misses-stored-rows`). It also found that `x < ?1 OR x = ?1 AND id < ?2` now omitted rows,
+so a statement that also tests the same time for equality keeps the earlier text. The other cursors of `timestamp-cursor-skips-rows` stay open.
 
 **Cost.** None.
 

@@ -11,7 +11,8 @@ type placeholder struct {
 	// name lacks its prefix, and is empty for a plain "?".
 	name string
 	// isLowerBound says that a comparison treats an equal value like a greater one, as in "x >= ?" and "x < ?".
-	isLowerBound bool
+	isLowerBound      bool
+	isEqualityOperand bool
 }
 
 // extractPlaceholders numbers the parameters of each statement of query consecutively. SQLite
@@ -20,6 +21,7 @@ func extractPlaceholders(query string) (string, []placeholder) {
 	var text strings.Builder
 	var placeholders []placeholder
 	var previous string
+	var isInAssignments bool
 	copiedBytes, statementStart, numbers := 0, 0, map[placeholder]int{}
 	for start, token := range scanTokens(query) {
 		switch {
@@ -30,6 +32,7 @@ func extractPlaceholders(query string) (string, []placeholder) {
 			copiedBytes = start + len(token)
 			next := getFirstToken(query[copiedBytes:])
 			current := placeholder{name: token[1:], isLowerBound: isLowerBound || next == "<=" || next == ">"}
+			current.isEqualityOperand = !isInAssignments && (strings.HasPrefix(previous, "=") || strings.HasPrefix(next, "="))
 			if current.name == "" || numbers[current] == 0 {
 				placeholders = append(placeholders, current)
 				numbers[current] = len(placeholders) - statementStart
@@ -37,8 +40,10 @@ func extractPlaceholders(query string) (string, []placeholder) {
 			if current.name != "" { // SQLite compares expressions by their text, and limits the number of distinct parameters.
 				text.WriteString(strconv.Itoa(numbers[current]))
 			}
+		case strings.EqualFold(token, "SET"), strings.EqualFold(token, "WHERE"):
+			isInAssignments = strings.EqualFold(token, "SET")
 		case token == ";": // A trigger's body has no parameters.
-			statementStart = len(placeholders)
+			statementStart, isInAssignments = len(placeholders), false
 			clear(numbers)
 		}
 		previous = token
@@ -88,7 +93,11 @@ func measureToken(text string) (length int, isBlank bool) {
 	case strings.IndexByte("<>=-", first) >= 0:
 		return len(text) - len(strings.TrimLeft(text[1:], "<>=")), false
 	case isIdentifierRune(rune(first)) || strings.IndexByte(":@#", first) >= 0:
-		return len(text) - len(strings.TrimLeftFunc(text[1:], isIdentifierRune)), false
+		rest := strings.TrimLeftFunc(text[1:], isIdentifierRune)
+		for strings.HasPrefix(rest, "::") { // SQLite takes that for a part of a parameter's name.
+			rest = strings.TrimLeftFunc(rest[2:], isIdentifierRune)
+		}
+		return len(text) - len(rest), false
 	}
 	return 1, text[0] <= ' '
 }

@@ -24,6 +24,7 @@ func TestParametersAreNumberedAcrossStatements(t *testing.T) {
 		"SELECT ?, ?; SELECT ? || ?1":                       "ca",
 		"SELECT ?, ?; SELECT :x || ?1 || :x":                "cac",
 		"SELECT ?2 || ?3 UNION SELECT ?3 ORDER BY ?2 || ?3": "bc",
+		"SELECT $1::text || $2::text || $3::text":           "abc",
 		"SELECT ?2 || ?":                                    "bc",
 		"SELECT \ufeff$3 || ?1":                             "ca",
 		"SELECT ?; SELECT ?3 || ?1 LIMIT?2>0":               "ca",
@@ -45,11 +46,13 @@ func TestTimeArgumentComparesWithEveryStoredLayout(t *testing.T) {
 		assert.Equal(t, 3, scanValue[int](t, db, "SELECT max(rowid) FROM log WHERE at = ?", scanned), "it must equal a stored argument")
 		for condition, expected := range map[string]int{
 			"at >= ?": 3, "at <= ?": 3, "at < ?": 0, "at > ?": 0, "? <= at": 3, "? >= at": 3, "? > at": 0, "? < at": 0, "at BETWEEN ?1 AND ?1": 3,
+			"at < ?1 OR at = ?1 AND rowid < 9": 3,
 		} {
 			assert.Equal(t, expected, scanValue[int](t, db, "SELECT count(*) FROM log WHERE "+condition, scanned), "row %d: %s", rowID, condition)
 		}
 		assert.Equal(t, 3, scanValue[int](t, db, "SELECT count(*) FROM log WHERE at < ?1 AND at <> ?1", scanned.Add(1)))
 	}
+	assert.Equal(t, 3, scanValue[int](t, db, "UPDATE log SET at = ?1 WHERE at >= ?1; SELECT changes()", midnight))
 }
 
 func TestReadOnlyTransactionDeniesWrites(t *testing.T) {

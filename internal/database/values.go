@@ -46,13 +46,23 @@ func (s statement) bindArguments(args []any) error {
 			return base.Errorf(base.CodeInvalidArgument, "no argument is named %q", parameter.name)
 		}
 		if instant, ok := value.(time.Time); ok {
-			value = formatTime(instant, parameter.isLowerBound)
+			value = formatTime(instant, parameter.isLowerBound && !s.testsEquality(instant, args))
 		}
 		if err := s.Bind(index, value); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// testsEquality reports whether instant is an operand of "=". A range must then use the same text, or a cursor such as
+// "x < ?1 OR x = ?1 AND id < ?2" would omit the rows that have a shorter one.
+func (s statement) testsEquality(instant time.Time, args []any) bool {
+	return slices.ContainsFunc(s.parameters, func(p parameter) bool {
+		value, _ := p.findArgument(args)
+		other, isTime := value.(time.Time)
+		return p.isEqualityOperand && isTime && other.Equal(instant)
+	})
 }
 
 func (p parameter) findArgument(args []any) (value any, isFound bool) {
