@@ -40,7 +40,6 @@ func (m *Machine) applyCallTerms(r *run, terms *wire.CallTerms) {
 	if terms == nil {
 		return
 	}
-	m.editRun(r)
 	r.IsCompensation = terms.IsCompensation
 	if !terms.Origin.IsZero() {
 		r.Redrive = &record.RunRedrive{Origin: terms.Origin}

@@ -98,7 +98,6 @@ func (m *Machine) SaveNewStep(a *Attempt, step record.Step) {
 	r := a.run
 	m.SaveStep(a, step)
 	m.markRunHealthy(r)
-	m.editRun(r)
 	if r.Execution.Failures = 0; r.Error != nil {
 		m.updateRun(r)
 		r.Error = nil

@@ -84,6 +84,9 @@ var deletionChecks = [][]string{
 	{"test", "./internal/protocol/..."},
 	{"run", "./cmd/testbed", "sim", "--workers", "1", "--seeds", "200"},
 	{"run", "./cmd/testbed", "sim", "--workers", "1", "--seeds", "200", "--scenario", "lost-disks"},
+	{"run", "./cmd/testbed", "sim", "--workers", "1", "--seeds", "200", "--scenario", "redrive"},
+	{"run", "./cmd/testbed", "sim", "--workers", "1", "--seeds", "200", "--scenario", "signals"},
+	{"run", "./cmd/testbed", "sim", "--workers", "1", "--seeds", "200", "--scenario", "wait-cycles"},
 	{"test", "./internal/testing/sim"},
 }
 
