@@ -222,12 +222,6 @@ func (o *orchestrator) unpublishNodes(nodes ...*machine) {
 func (o *orchestrator) stopNode(m *machine) error {
 	m.Tracef("gets SIGTERM")
 	m.shutdownErr = errKilled
-	// Without a spare, a node that its own DNS answer omits gives up its vote, as after a real removal.
-	isInAnswer := func(host string) bool { return slices.Contains(m.staleAnswer, host) }
-	if m.isInDNS && len(m.staleAnswer) > 0 && !slices.ContainsFunc(m.hosts, isInAnswer) && len(o.listNodes()) <= o.monitor.replicaCount {
-		o.Counters["operator_shutdown_while_omitted"]++
-		o.monitor.noteCopyLoss(m.Instance)
-	}
 	m.Stop()
 	if process := m.Process; process != nil {
 		defer o.Controller().AfterFunc(terminationGracePeriod+time.Second, process.Kill).Stop()
