@@ -112,7 +112,7 @@ var (
 	// ErrTransactionAborted means that a statement made SQLite roll back, as INSERT OR ROLLBACK does,
 	// or that another program held the database's write lock for 2 seconds.
 	ErrTransactionAborted = NewError(CodeTransactionAborted, "")
-	// ErrTransactionTooLarge means that one transaction function added more than 100,000 calls and timers, or
+	// ErrTransactionTooLarge means that one transaction function added more than 100,000 calls, signals and timers, or
 	// more than 256 MiB of payloads, or changed more than 256 MiB of the database outside [Kernel.Migrate].
 	ErrTransactionTooLarge = NewError(CodeTransactionTooLarge, "")
 	// ErrNotReady is the result of [Node.CheckReady] while the next node of the service must not stop.
@@ -129,11 +129,11 @@ var (
 	ErrUnsupportedVersion = NewError(CodeUnsupportedVersion, "")
 	// ErrDiskFull means that the transaction was not committed for lack of space. Work resumes when space returns.
 	ErrDiskFull = NewError(CodeDiskFull, "")
-	// ErrSyncFailed means that a commit may or may not be on disk, and the kernel has stopped.
+	// ErrSyncFailed means that a commit may or may not be on disk. The kernel has stopped, unless the error is also [ErrCommitUnknown].
 	ErrSyncFailed = NewError(CodeSyncFailed, "")
 	// ErrStorageFailed means that reading or writing the database failed, and the kernel has stopped.
 	ErrStorageFailed = NewError(CodeStorageFailed, "")
-	// ErrCorrupt means that the database is damaged, and the kernel has stopped.
+	// ErrCorrupt means that the database is damaged. A single copy stops if its writer has met the damage, and a replica is replaced.
 	ErrCorrupt = NewError(CodeCorrupt, "")
 	// ErrFenced means that the database has lost commits, or is a copy that peers have not confirmed yet.
 	ErrFenced = NewError(CodeFenced, "")

@@ -111,6 +111,9 @@ type Failover = base.Failover
 //	IsFailover    bool   // that node did not hand it over
 //	Copies        int    // the voters; the leader counts only those that are current
 //	DesiredCopies int
+//	HasData       bool   // false while the replica waits for a snapshot
+//	LastTerm      uint64 // of the replicas with data, the best has the highest LastTerm,
+//	LastIndex     uint64 // and then the highest LastIndex
 //	CommitIndex   uint64
 //	AppliedIndex  uint64
 //	Problem       string // why the instance waits or lacks copies, or why this node cannot run it, or ""

@@ -19,7 +19,7 @@ type Instance struct {
 }
 
 // AddInstance adds an instance of service, before [Simulation.Start]. The shards of a service are
-// split evenly among its instances. As in production, a service of three or more instances is replicated.
+// split evenly among its instances. As in production, a service of two or more instances is replicated.
 //
 // setUp, unless nil, runs between Open and Start in each of the instance's processes. It creates the
 // tables, if they do not exist, and registers the handlers.
