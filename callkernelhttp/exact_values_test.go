@@ -104,7 +104,7 @@ func TestBodyThatItsTypeCannotHoldIsRefused(t *testing.T) {
 		})
 	}
 	for index, body := range []string{
-		`{"Ports": ["Oslo"], "Weight": 0.1, "Volume": 0.1234567890123456789}`, `{"Weight": 2147483648, "Price": null}`,
+		`{"Ports": ["Oslo"], "Weight": 0.1, "Volume": 0.1234567890123456789}`, `{"Weight": 2147483648, "Price": null}`, `{"Weight": 2.50e7}`,
 		`{"Price": {"LegacyCurrency": "NOK"}}`, `{"Extra": {"a": 1, "A": 2}, "Pallets": {"1": "a", "-1": "b"}}`,
 	} {
 		d.sendRequest(http.StatusOK, "POST", "/calls/booking.book?wait=1m", fmt.Sprint(index), body)

@@ -205,7 +205,7 @@ func (f *fleet) setUpKernel(ctx context.Context, process *cluster.Process, kerne
 	if started.app, err = workload.New(ctx, kernel, config); err != nil {
 		return err
 	}
-	if err := setUpSubmissions(ctx, kernel); err != nil || !process.IsAlive() {
+	if err := setUpSubmissions(ctx, kernel, version); err != nil || !process.IsAlive() {
 		return err
 	}
 	// The commits above follow everything in previous, but a paused process can learn of them after a later kernel has started.

@@ -39,7 +39,8 @@ type submissionLog struct {
 	activeCount int
 }
 
-func setUpSubmissions(ctx context.Context, kernel *callkernel.Kernel) error {
+// setUpSubmissions also migrates to schemaVersion, which only a Setup that changes the database stores before Start.
+func setUpSubmissions(ctx context.Context, kernel *callkernel.Kernel, schemaVersion int) error {
 	if kernel.Instance().Service == "trucks" {
 		bookTruck.HandleTx(kernel, func(ctx context.Context, tx *callkernel.Tx, request truckBooking) (int, error) {
 			info, _ := callkernel.GetCallInfo(ctx)
@@ -52,6 +53,9 @@ func setUpSubmissions(ctx context.Context, kernel *callkernel.Kernel) error {
 	}
 	return kernel.Update(ctx, func(ctx context.Context, tx *callkernel.Tx) error {
 		_, err := tx.ExecContext(ctx, `CREATE TABLE IF NOT EXISTS bookings (key INTEGER, call_id TEXT)`)
+		if err == nil && schemaVersion > 0 {
+			_, err = tx.ExecContext(ctx, fmt.Sprintf(`CREATE TABLE IF NOT EXISTS migration_%d (id INTEGER)`, schemaVersion))
+		}
 		return err
 	})
 }
