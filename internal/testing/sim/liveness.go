@@ -77,6 +77,9 @@ func (h *healedSubset) findNode(name string) *node {
 // single copy after a power loss. Those are the only waits that may involve such a peer.
 func (h *healedSubset) forceConfirmations() {
 	for _, member := range h.nodes {
+		if member.hasCommitted && member.Disk.PowerLossCount == 0 {
+			continue
+		}
 		if stats, err := member.GetStats(); err == nil && stats.Mode == callkernel.ModeUnconfirmed && len(h.nodes) < len(h.simulation.nodes) {
 			member.forceConfirmation()
 		}
