@@ -43,6 +43,8 @@ type Options struct {
 	NoteDiskFull func()
 	// NoteConfirmation is called on the writer when the result of IsUnconfirmed changes.
 	NoteConfirmation func()
+	// ReadCall reads a call of any instance of the service. It is nil for a single copy.
+	ReadCall func(ctx context.Context, id base.CallID, read func(*Call) error) error
 	// NoteStop is called once the database is closed, before Done.
 	NoteStop func(cause error)
 }
@@ -65,6 +67,8 @@ type Engine struct {
 	// signalPool holds the signals of operations that have ended. None is notified.
 	signalPool   sync.Pool
 	stallMonitor stallMonitor
+	// submittedLookups belongs to the writer. Its keys are the first ids of the lookups.
+	submittedLookups map[base.CallID]*submittedLookup
 	// wasAvailable is set once the machine has allowed transactions.
 	wasAvailable atomic.Bool
 	// isUnconfirmed says that the latest committed mode is base.ModeUnconfirmed.

@@ -142,7 +142,8 @@ func (e *Engine) loadMachine() (err error) {
 	e.machine = protocol.New(protocol.Options{
 		Self: options.Self, Directory: options.GetDirectory(), FileIdentity: fileIdentity, Limits: options.Limits,
 		Storage: e.store, Host: machineHost{e}, Random: random, Logger: options.Logger, Recovery: options.Recovery, IsReplicated: isVouchedFor,
-		GetMaxFormat: e.getMaxFormat, GetBuild: func() uint64 { return GetBuild(&e.options.Environment) }, Node: node,
+		CheckSubmittedCalls: e.checkSubmittedCalls,
+		GetMaxFormat:        e.getMaxFormat, GetBuild: func() uint64 { return GetBuild(&e.options.Environment) }, Node: node,
 		ProvedPosition: e.openRestartProof(),
 	}, snapshot, e.scheduler.Now())
 	if environment.ExposeEvents != nil {

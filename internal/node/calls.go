@@ -44,6 +44,7 @@ func (n *Node) Submit(ctx context.Context, call *protocol.CallRequest, awaitsRes
 	answer, err := n.sendRequest(ctx, request{kind: kindSubmit, instance: owner, call: *call, awaitsResult: awaitsResult})
 	if err == nil {
 		n.rememberOwner(answer.call.ID, owner)
+		err = engine.NoteSubmittedCall(ctx, answer.call.ID, owner)
 	}
 	return answer.call, err
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/engine"
+	"github.com/gulmarfreight/callkernel/internal/record"
 	"github.com/gulmarfreight/callkernel/internal/replication"
 )
 
@@ -155,6 +156,9 @@ func (n *Node) acquireDatabase(running *instance) (_ engine.Options, isAcquired 
 		Self: self, Path: n.getDatabasePath(running.name), GetDirectory: options.GetDirectory, Network: network, Environment: environment,
 		Limits: options.Limits, Logger: options.Logger.With("instance", running.name), Interceptor: options.Interceptor,
 		SchemaVersion: options.SchemaVersion, Leadership: leadership, GetMaxFormat: n.getMaxDatabaseFormat, NoteConfirmation: n.signal.Notify,
+		ReadCall: func(ctx context.Context, id base.CallID, read func(*engine.Call) error) error {
+			return n.WaitForCall(ctx, id, 0, record.WaitCondition{}, read)
+		},
 		NoteStop: func(cause error) { n.update(func() { n.releaseInstance(running, cause) }) },
 	}, true
 }

@@ -63,6 +63,8 @@ type Options struct {
 	GetMaxFormat func() int
 	// GetBuild identifies the executable. It is asked only for a call with a SubmitterBuild, and for evicted runs.
 	GetBuild func() uint64
+	// CheckSubmittedCalls is asked only for a failed run with a record.SubmittedStep.
+	CheckSubmittedCalls CheckSubmittedFunc
 	// ProvedPosition is set for the only copy of a database. It is zero if the host has no restart proof.
 	ProvedPosition *base.Position
 	// Recovery, if set, opens the machine to catch up from its peers instead of to be started.
@@ -84,6 +86,8 @@ type Machine struct {
 	formatVersion undo.Value[int]
 	getMaxFormat  func() int
 	getBuild      func() uint64
+
+	checkSubmittedCalls CheckSubmittedFunc
 
 	now      base.Instant
 	meta     record.Meta
@@ -156,6 +160,7 @@ func New(options Options, snapshot record.Snapshot, now base.Instant) *Machine {
 		tracer:    dependencyTracer{Tracer: waitgraph.New(options.Limits.RejectionTimeout)},
 	}
 	m.formatVersion, m.getMaxFormat, m.getBuild = undo.NewValue(snapshot.FormatVersion), options.GetMaxFormat, options.GetBuild
+	m.checkSubmittedCalls = options.CheckSubmittedCalls
 	m.retentionOrigin = cmp.Or(m.meta.RetentionTime, now.Wall).Add(-now.Monotonic)
 	m.SetTime(now)
 	m.createGuard(options)

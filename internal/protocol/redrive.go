@@ -106,11 +106,18 @@ func (m *Machine) continueFailedCall(c *call, failed *record.CallRecord) {
 	if c.Options.Origin = failed.GetOptions().Origin; c.Options.Origin.IsZero() && failed.Attempt > 0 {
 		c.Options.Origin = failed.ID
 	}
-	if c.Options.Origin.IsZero() || c.Shard != wire.NoShard || c.Options.Instance != "" {
+	if !c.Options.Origin.IsZero() {
+		m.directToSameCallee(c, failed)
+	}
+}
+
+// directToSameCallee sends the drafted call c to the instance of earlier, unless c has a route of its own.
+func (m *Machine) directToSameCallee(c *call, earlier *record.CallRecord) {
+	if c.Shard != wire.NoShard || c.Options.Instance != "" {
 		return
 	}
 	// An earlier re-drive may never have been bound. Any other instance runs a short handler, and refuses a long one.
-	if callee, isListed := m.directory.GetInstance(cmp.Or(failed.GetOptions().Instance, m.GetPeerName(failed.Channel))); isListed {
+	if callee, isListed := m.directory.GetInstance(cmp.Or(earlier.GetOptions().Instance, m.GetPeerName(earlier.Channel))); isListed {
 		c.Options.Instance = callee.Name
 	}
 }

@@ -118,6 +118,9 @@ func (m *Machine) planTakeover(r *run) (*takeover, error) {
 		m.traceCompensations(r, failed.CallID, steps)
 		return nil, err
 	}
+	if err := m.checkSubmittedCompensations(failed.CallID, steps); err != nil {
+		return nil, err
+	}
 	plan := newTakeover(failed, steps, children)
 	return plan, m.checkCauseIsKnown(plan)
 }
@@ -172,14 +175,18 @@ func (m *Machine) readSettledChild(id base.CallID) (*record.CallRecord, error) {
 
 // checkCompensations returns nil if each call and timer that a hook of the call id has made is done, and so are those of their hooks.
 func (m *Machine) checkCompensations(id base.CallID) error {
-	switch c := m.loadFirstCall(record.CompensationIndex, record.GetCompensationKey(id)); {
-	case c == nil:
-		return nil
-	case c.State.IsFinal() && !c.ResultPending:
-		return refuseRedrive("the compensation %s of call %s is %s and has no re-drive", c.ID, id, c.State)
-	default:
-		return base.Errorf(base.CodeSuspended, "the re-drive waits for the compensation %s of call %s", c.ID, id)
+	if c := m.loadFirstCall(record.CompensationIndex, record.GetCompensationKey(id)); c != nil {
+		return newCompensationError(c.ID, id, c.State, c.State.IsFinal() && !c.ResultPending)
 	}
+	return nil
+}
+
+// newCompensationError returns the error of planTakeover for the compensation id of the call undoneID, which is not done.
+func newCompensationError(id, undoneID base.CallID, state base.State, hasEnded bool) error {
+	if hasEnded {
+		return refuseRedrive("the compensation %s of call %s is %s and has no re-drive", id, undoneID, state)
+	}
+	return base.Errorf(base.CodeSuspended, "the re-drive waits for the compensation %s of call %s", id, undoneID)
 }
 
 func (m *Machine) applyTakeover(r *run, plan *takeover) {
@@ -231,7 +238,11 @@ func (m *Machine) continueFailedChild(r *run, step *record.Step, c *call) {
 	if id.IsZero() {
 		return
 	}
-	if failed := m.loadCall(id.Counter); failed != nil && failed.Method == c.Method && failed.Shard == c.Shard {
+	switch failed := m.loadCall(id.Counter); {
+	case failed == nil || failed.Method != c.Method || failed.Shard != c.Shard:
+	case failed.State == base.StateDone:
+		m.directToSameCallee(c, &failed.CallRecord)
+	default:
 		c.Options.Redrives = failed.ID
 		m.continueFailedCall(c, &failed.CallRecord)
 	}

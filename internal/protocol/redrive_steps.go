@@ -28,6 +28,9 @@ type takeover struct {
 	effects []*record.Step
 	// selectSteps has the first SelectStep that chose each child.
 	selectSteps map[base.CallID]*record.Step
+	// isFollowed has the channels of the started children that are not done, and were directed to their instance. A compensated child
+	// of such a channel is repeated there, so that WithSameInstanceAs leads to the steps of those children again.
+	isFollowed map[record.ChannelID]bool
 }
 
 // stepPosition orders the steps of a run. Those without a sequence number are of an earlier format, and so precede the others.
@@ -42,7 +45,12 @@ func (p stepPosition) compareTo(other stepPosition) int {
 
 func newTakeover(failed record.FailedRun, steps []record.Step, children map[base.CallID]*record.CallRecord) *takeover {
 	t := &takeover{failed: failed, steps: steps, children: children, stepsByKey: map[record.StepKey]*record.Step{}}
-	t.selectSteps = map[base.CallID]*record.Step{}
+	t.selectSteps, t.isFollowed = map[base.CallID]*record.Step{}, map[record.ChannelID]bool{}
+	for _, child := range children {
+		if child.State != base.StateDone && child.Attempt > 0 && child.GetOptions().Instance != "" {
+			t.isFollowed[child.Channel] = true
+		}
+	}
 	slices.SortStableFunc(steps, func(a, b record.Step) int { return t.getPosition(&a).compareTo(t.getPosition(&b)) })
 	for index := range slices.Backward(steps) {
 		step := &steps[index]
@@ -196,6 +204,9 @@ func (t *takeover) listInheritedSteps() []record.Step {
 		}
 	}
 	for index, step := range t.steps {
+		if step.Kind == record.SubmittedStep {
+			continue
+		}
 		original := &t.steps[index]
 		step.IsOnErrorPath = step.IsOnErrorPath || t.isOnErrorPath(original, returned)
 		step.MustReplay = (step.MustReplay || followsUndoneStep) && t.mayHaveEffect(original) && !step.IsOnErrorPath
@@ -233,7 +244,7 @@ func (t *takeover) newRetryStep(step *record.Step, sequence uint64) record.Step 
 		retry = *earlier
 	}
 	retry.Epoch, retry.Build, retry.Sequence, retry.MustReplay = step.Epoch, step.Build, sequence, step.MustReplay
-	if child := t.children[step.GetChild()]; child != nil && child.State != base.StateDone {
+	if child := t.children[step.GetChild()]; child != nil && (child.State != base.StateDone || step.Sequence != 0 && t.isFollowed[child.Channel]) {
 		retry.FailedChild = child.ID
 		if failure := t.findFailureStep(step); failure != nil && len(retry.Value) == 0 {
 			retry.FirstSequence = failure.FirstSequence

@@ -66,8 +66,11 @@ func (r *RunRecord) GetExternalKey() base.CallID {
 }
 
 // IsNeededForRedrive reports whether the closed call is kept for Limits.FailureRetention: it has failed, it is a child of a
-// failed run, or it is a compensation that has not taken effect.
+// failed run, or it is a compensation that has not taken effect. So is a re-drive to which the resubmission of a key leads.
 func (c *CallRecord) IsNeededForRedrive() bool {
+	if c.Options != nil && !c.Options.Redrives.IsZero() && c.Options.IdempotencyKey != "" {
+		return true
+	}
 	return c.State == base.StateFailed && !c.Method.IsTimer() || c.ParentState == base.StateFailed || c.GetCompensationEntry().Call != 0
 }
 

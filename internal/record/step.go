@@ -28,6 +28,8 @@ const (
 	// FailureStep says that the handler got the error of the ChildStep with its name. Its value is empty unless the handler
 	// returned that error. It needs DecisionFormat.
 	FailureStep StepKind = "failure"
+	// SubmittedStep says that the abort hook has submitted a call to another instance. Its name is the call's id. It needs DecisionFormat.
+	SubmittedStep StepKind = "submitted"
 )
 
 // StepKey identifies a step within its run.
@@ -49,8 +51,8 @@ type Step struct {
 	Duration time.Duration
 	// HasSkippedChild says that the attempt had not replayed a child of an earlier process when it made this ChildStep.
 	HasSkippedChild bool
-	// FailedChild is set in the ErrorStep of a child step that a re-drive has yet to repeat. It is the earlier child. A ChildStep
-	// with IsDeferred has it once the handler has waited for that child.
+	// FailedChild is set in the ErrorStep of a child step that a re-drive has yet to repeat. It is the earlier child, which is done
+	// only if the new one has to use its instance. A ChildStep with IsDeferred has it once the handler has waited for that child.
 	FailedChild base.CallID
 	// Attempt, StartedAt and SavedAt are shown to operators. SavedAt also orders the steps that have no Sequence.
 	Attempt            int
