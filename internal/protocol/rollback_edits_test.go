@@ -153,6 +153,7 @@ func TestRolledBackTickFiresAtOnce(t *testing.T) {
 	}))
 	pair.commit(pair.caller, pair.caller.machine.startSchedules)
 	pair.advanceTime(time.Second)
+	pair.caller.machine.stopTimer(&pair.caller.machine.schedules.timer) // It stays unarmed while another instance owns the schedules.
 	pair.failNextCommit = true
 	pair.advanceTime(time.Minute)
 	pair.advanceTime(time.Millisecond)

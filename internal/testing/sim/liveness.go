@@ -115,10 +115,11 @@ func (h *healedSubset) checkCallFinished(callerName string, id callkernel.CallID
 	if err := caller.CheckServing(); err != nil {
 		return err
 	}
+	process := caller.Process // It can exit during GetStats.
 	if stats, err := caller.GetStats(); err != nil || stats.Mode != callkernel.ModeActive { // GetStatus would wait.
 		return errors.Join(err, fmt.Errorf("%s is %s", callerName, stats.Mode))
 	}
-	status, err := caller.Process.Kernel.GetStatus(caller.Process.Context(), id)
+	status, err := process.Kernel.GetStatus(process.Context(), id)
 	// Any other unbound call can wait for an outside instance through its routing or ordering key.
 	isWithinSubset := h.findNode(status.Instance) != nil || status.Instance == "" && slices.Contains(h.probes, id)
 	switch {
