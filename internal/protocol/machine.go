@@ -270,7 +270,7 @@ func (m *Machine) Advance(load flowcontrol.WriterLoad) {
 	m.wakeDueCalls()
 	m.restoreDueRecords()
 	m.bindBacklogCalls()
-	if due := m.storage.GetMaintenanceTime(); due != 0 && due <= m.now.Wall {
+	if m.needsMaintenanceCommit() {
 		m.forceCommit()
 	}
 }

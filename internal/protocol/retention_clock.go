@@ -26,3 +26,12 @@ func (m *Machine) saveRetentionTime() {
 		m.editMeta().RetentionTime = now
 	}
 }
+
+// needsMaintenanceCommit reports whether GC has work, or waits for a retention clock whose saved reading is old. Without the latter, an
+// idle instance would lose all its running time at each crash or failover, and might never delete a key.
+func (m *Machine) needsMaintenanceCommit() bool {
+	const maxUnsavedTime = 15 * time.Minute
+	due := m.storage.GetMaintenanceTime()
+	isReadingOld := m.meta.RetentionTime != 0 && m.getRetentionTime() >= m.meta.RetentionTime.Add(maxUnsavedTime)
+	return due != 0 && (due <= m.now.Wall || isReadingOld)
+}
