@@ -56,3 +56,9 @@ func TestRedriveRepeatsNoEffectThatHookHasKept(t *testing.T) {
 	require.Equal(t, []int{1}, listEffects(t, callee, "charge"))
 	require.EqualValues(t, 1, executionCount.Load())
 }
+
+func TestRedriveRetriesErrorBeforeUnfinishedChildThatIsDeclared(t *testing.T) {
+	declaration := newDeclaration(func(run *callkernel.Run) { run.DeclareRemovedStep("alert") })
+	pay := newStepWithFallback(newChildStep(chargeUnreliably, "card", 1), newChildStep(chargeAndMail, "alert", 2), selectPrimaryError)
+	startFailingBooking(t, declaration, pay).redriveAfterOutage(t).requireDone(t, 1, 2)
+}
