@@ -207,9 +207,13 @@ func (a *Admission[T]) Reconcile(now time.Duration, limits Limits, load Load, ou
 	return a.nextPollAt
 }
 
-// hasFreshCalls reports whether a slower drain would lower the latency of any call.
+// hasFreshCalls reports whether a slower drain may lower the latency of any call.
 func (a *Admission[T]) hasFreshCalls(now time.Duration) bool {
-	return a.lastFreshCallAt != 0 && now-a.lastFreshCallAt <= freshCallMemory
+	if a.lastFreshCallAt == 0 {
+		// A restarted instance that dials its peers has all their demands before any fresh call can arrive.
+		return a.pacer.peakFlowCount > fewCallers && now-a.pacer.startedAt <= freshCallMemory
+	}
+	return now-a.lastFreshCallAt <= freshCallMemory
 }
 
 func (a *Admission[T]) isPaced(now time.Duration) bool {

@@ -61,6 +61,11 @@ func TestDrainIsNotPacedWithoutFreshCalls(t *testing.T) {
 	require.Greater(t, meanWait, 2*maxQueueDelay)
 }
 
+func TestDrainOfManyCallersIsPacedBeforeFirstFreshCall(t *testing.T) {
+	_, meanWait := measureSharedHost(t, 30_000, 1000, freshCallMemory, 0)
+	require.Less(t, meanWait, maxQueueDelay)
+}
+
 func TestDrainBehindPlanQueuesUpToMaxQueueDelay(t *testing.T) {
 	_, meanWait := measureSharedHost(t, 30_000, 1_000_000, 3*maxDrainLag, 100*tick)
 	require.InDelta(t, maxQueueDelay, meanWait, float64(maxQueueDelay/2))
