@@ -20,6 +20,8 @@ func TestNodeThatCannotReadTheFormatStopsTheRollout(t *testing.T) {
 		stored, _ := membership.Load(base.GetEnvironment(s.ctx).FileSystem, s.configs[0].DataDirectory+"/ledger-0.db.replicas")
 		return stored.Record.DatabaseFormat == record.FormatVersion
 	})
+	// A node that has never been ready would report the outage instead of the first by name.
+	s.waitUntil("the nodes that stay are ready", func() bool { return s.nodes[0].CheckReady() == nil && s.nodes[1].CheckReady() == nil })
 	s.abortNodes(2)
 	s.deleteDisk(2)
 	var err error
@@ -29,5 +31,5 @@ func TestNodeThatCannotReadTheFormatStopsTheRollout(t *testing.T) {
 		err := s.nodes[0].CheckReady()
 		return err != nil && strings.Contains(err.Error(), "cannot read database format")
 	})
-	require.Contains(t, s.nodes[1].GetStats().Problem, "ledger-2")
+	s.waitUntil("the second upgraded node names it too", func() bool { return strings.Contains(s.nodes[1].GetStats().Problem, "instance: ledger-2") })
 }
