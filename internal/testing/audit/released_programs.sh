@@ -35,7 +35,8 @@ cp -r examples example*_test.go "$work/programs"
 cd "$work/programs"
 rm examples/freight/{main,failover}_test.go # They import an internal package.
 find . -name '*.go' -exec sed -i "s,$module/examples,programs/examples," {} +
-# The one upgrade step of CHANGELOG.md that applies: this method is called without a routing key, in a service that has shards.
+# The upgrade steps of CHANGELOG.md that apply: an example drains with a failed call, and a method with shards is called without a routing key.
+sed -i 's/\.Drain(/.DrainAndAbandonFailedCalls(/' example*_test.go
 sed -i 's/("booking", "book")/("booking", "book", callkernel.WithOptionalRoutingKey())/' examples/freight/booking/workflow.go
 create_module "$root"
 go build -o "$work/new" ./examples/{quickstart,freight} $module/cmd/callkernel
