@@ -4,12 +4,15 @@ import (
 	"cmp"
 	"encoding/json"
 	"reflect"
+	"regexp"
 	"slices"
 	"strings"
 )
 
 // maxProbeCount bounds the probes of one value, since each decodes it again.
 const maxProbeCount = 16
+
+var numberPattern = regexp.MustCompile(`-?\d[\d.eE+-]{6,}`) // A shorter one is never rounded.
 
 // customInputChecker checks input for a type with its own UnmarshalJSON, whose fields need not describe its document. It compares the
 // input with the encoding of the result. A member or element that this lacks is dropped if no other value of it changes the result.
@@ -19,12 +22,18 @@ type customInputChecker struct {
 	plan       *plan
 	decoded    any
 	probeCount int
+	// numbers holds those of the encoded result, which can have them in another order.
+	numbers map[string]bool
 }
 
 func checkCustomInput(document []byte, p *plan) *fieldError {
 	c := customInputChecker{scanner: scanner{document: document}, plan: p, decoded: reflect.New(p.goType).Interface()}
 	_ = json.Unmarshal(document, c.decoded) // The caller has decoded it.
 	reencoded, _ := json.Marshal(c.decoded) // The codec reports an error.
+	c.numbers = map[string]bool{}
+	for _, number := range numberPattern.FindAll(reencoded, -1) {
+		c.numbers[string(number)] = true
+	}
 	return c.checkValue(parseTree(reencoded))
 }
 
@@ -65,7 +74,8 @@ func (c *customInputChecker) compareScalar(text []byte, reencoded any) *fieldErr
 	if string(text) == "null" && len(text) < len(c.document) && isZeroScalar(reencoded) {
 		return newNullError(c.plan)
 	}
-	if number, ok := reencoded.(json.Number); ok && (text[0] == '-' || '0' <= text[0] && text[0] <= '9') && isRounded(json.Number(text), number) {
+	isNumber := text[0] == '-' || '0' <= text[0] && text[0] <= '9'
+	if number, ok := reencoded.(json.Number); ok && isNumber && !c.numbers[string(text)] && isRounded(json.Number(text), number) {
 		return newRoundingError(c.plan)
 	}
 	return nil

@@ -128,7 +128,7 @@ func (i *valueInspector) inspectValue(value reflect.Value, p *plan, at position)
 		if value.NumMethod() > 0 && at.isDecodedByType() {
 			return newInterfaceError(p.goType)
 		}
-		at.isUntyped = true
+		at.isUntyped = !at.isOutput
 		return i.inspectValue(value.Elem(), getPlan(value.Elem().Type()), at)
 	case reflect.Struct:
 		return i.inspectStruct(value, p, at.descend())

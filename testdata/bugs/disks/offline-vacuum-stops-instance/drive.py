@@ -1,0 +1,23 @@
+"""All nodes shut down cleanly, another program runs VACUUM on each node's file, and all nodes start again. The control omits one node's VACUUM."""
+import os, sqlite3
+from cluster import Cluster, build_query, report_result, wait_until
+
+with Cluster() as cluster:
+    def has_row():
+        return any(cluster.send_steps(node, instance, "view", [build_query("SELECT id FROM charges")], 1).get("value") == [[1]] for node in cluster.nodes)
+
+    cluster.start_all_nodes()
+    (instance, leader), = cluster.wait_for_stable_leaders().items()
+    cluster.run_steps(leader, instance, "update", ["CREATE TABLE charges (id INTEGER PRIMARY KEY); INSERT INTO charges VALUES (1)"])
+    for node in cluster.nodes:
+        cluster.processes[node].terminate()
+    for node in cluster.nodes:
+        cluster.stop_node(node)
+    for node in cluster.nodes[1 if os.environ.get("CONTROL") == "1" else 0:]:
+        connection = sqlite3.connect(cluster.get_database_path(node, instance))
+        connection.executescript("VACUUM")
+        connection.close()
+    cluster.start_all_nodes()
+    is_available = wait_until(has_row, 30)
+    print({node: [replica.get("problem") for replica in cluster.list_replicas(node)] for node in cluster.nodes})
+report_result("the instance runs", "the instance runs" if is_available else "the instance is down for 30 s")

@@ -1,0 +1,24 @@
+import os
+
+from cluster import IS_CONTROL, FINAL_STATES, run_case, wait_until
+
+
+def execute_case(cluster):
+    """With CONTROL=1, only two attempts are killed."""
+    def find_running_node():
+        return next((node for node, process in cluster.processes.items() if os.path.exists(f"flags/attempt-{process.pid}")), None)
+
+    cluster.set_flag("slow")
+    call_id = cluster.submit_booking("b1")
+    for _ in range(2 if IS_CONTROL else 12):
+        wait_until("an attempt or a result", lambda: find_running_node() or cluster.get_status(call_id)["state"] in FINAL_STATES, 300)
+        if not (node := find_running_node()):
+            break
+        cluster.stop_node(node)
+        cluster.start_node(node)
+    cluster.set_flag("slow", False)
+    print(status := cluster.wait_for_result(call_id, 120))
+    return "done", status["state"]
+
+
+run_case(execute_case)

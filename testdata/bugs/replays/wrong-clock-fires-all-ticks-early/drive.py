@@ -1,0 +1,13 @@
+"""A schedule with FireAllMissed has a tick every 2 s. The clock is 300 s ahead for 5 s. The control does not step it."""
+import time
+from cluster import IS_CONTROL, Cluster, report_result
+
+NAME = "payments-1"
+with Cluster([NAME], arguments=["-cron", "*/2 * * * * *"]) as cluster:
+    cluster.start_processes()
+    time.sleep(3)
+    cluster.set_clock_offset(NAME, 0 if IS_CONTROL else 300)
+    time.sleep(5)
+    cluster.set_clock_offset(NAME, 0)
+    rows = cluster.run_request(NAME, "view", sql=f"SELECT count(*) FROM events WHERE kind = 'tick' AND value + 0 > {int(time.time()) + 60}")
+report_result(0, rows[0][0])

@@ -1,0 +1,15 @@
+"""Removes one of four instances, and then lowers replicas to 2 in every directory, as docs/operations.md requires before the next removal.
+The control starts with three instances."""
+from listed_service import *
+
+def list_copy_counts():
+    return [line.split()[3] for line in execute_cli("status", "-s", "payments").stdout.splitlines() if line.startswith("payments-")]
+
+start_services([f"payments-{index}" for index in range(3 if IS_CONTROL else 4)])
+if not IS_CONTROL:
+    remove_instance("payments-3")
+directory = json.loads(pathlib.Path("directory.json").read_text())
+write_directory(directory["services"] + [{"name": "payments", "replicas": 2}], directory["instances"])
+assert all(pod.get_value("reload") for pod in list_pods())
+wait_until(lambda: list_copy_counts() == ["2/2"] * 3, 35, 0.5)
+report_result({"copies": ["2/2"] * 3}, {"copies": list_copy_counts()})
