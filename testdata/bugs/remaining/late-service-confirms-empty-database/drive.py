@@ -1,0 +1,24 @@
+"""booking joins after the six instances of payments, so it meets only some. Those six then start without their volumes.
+In the control booking is listed from the start."""
+from cluster import *
+
+def run_empty_disks():
+    payments, booking = create_nodes("payments", 6), Node("booking-1")
+    services, founders = [{"name": "payments", "replicas": 1}], all_nodes if IS_CONTROL else payments
+    write_directory(services, founders)
+    start_nodes(founders)
+    for node in payments:
+        node.get_value("update", Key="original-row")
+    write_directory(services, all_nodes)
+    for node in all_nodes:
+        node.get_value("reload_directory") if node.is_running() else node.start_process()
+    booking.get_value("update", Key="started")
+    time.sleep(8)  # Each instance dials a new service within WitnessInterval (3 s), plus its dial backoff.
+    kill_nodes(payments)
+    for node in payments:
+        node.data_directory.rename(node.name + ".volume"), node.clear_shared_memory(), node.start_process(may_fail=True)
+    serving_nodes = wait_until(lambda: [node.name for node in payments
+                                        if node.list_keys(0.5) == [] and "value" in node.send_command("update", Key="on-empty-disk")], 12)
+    return not serving_nodes, "no empty database answers a View and confirms an Update", f"these do: {serving_nodes}"
+
+run_case(run_empty_disks)

@@ -1,0 +1,19 @@
+"""The only service of a deployment starts once without its volumes. The control has a second service, which knows the first."""
+from cluster import *
+
+def run_empty_disks():
+    payments = create_nodes("payments", 3)
+    booking = Node("booking-1") if IS_CONTROL else None
+    write_directory([LISTED_PAYMENTS], all_nodes)
+    start_nodes(all_nodes)
+    first_nonce = wait_until_stable(payments).get_value("submit_and_wait", Key="order-1")
+    if booking:
+        booking.get_value("submit_and_wait", Key="order-2")
+    kill_nodes(payments)
+    for node in payments:
+        node.data_directory.rename(node.name + ".volume"), node.clear_shared_memory()
+    start_nodes(payments)
+    repeated = payments[0].send_command("submit_and_wait", 15, Key="order-1")
+    return repeated.get("value", first_nonce) == first_nonce, f"the resubmission waits, fails or returns {first_nonce}", repeated
+
+run_case(run_empty_disks)

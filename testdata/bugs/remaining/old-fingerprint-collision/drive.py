@@ -1,0 +1,19 @@
+"""0579392 reduces a keyed call to a summary. After the upgrade, its key is reused for another request. In the control the new release
+stores the call."""
+from cluster import *
+
+def run_collision():
+    if not IS_CONTROL:
+        shutil.copy(os.environ["OLD_EXECUTABLE"], "bin/testnode-next")  # The flag -release selects this file.
+    node = Node("payments-1")
+    write_directory([LISTED_PAYMENTS], all_nodes)
+    node.start_process("-release", "", "-retention", "1s")
+    first_nonce = node.get_value("submit_zero_limit", Key="limit-1")
+    for index in range(35):  # Commits let garbage collection reduce the call to a summary.
+        node.get_value("submit_and_wait", Key=f"other-{index}"), time.sleep(0.2)
+    node.stop_process(signal.SIGTERM), node.start_process("-retention", "1s")
+    response = node.send_command("submit_no_limit", 20, Key="limit-1")
+    require_condition("value" in response or response["code"] == "idempotency_conflict", f"the node decides on the request: {response}")
+    return "value" not in response, "idempotency_conflict", f"{response}; result of the first request={first_nonce}"
+
+run_case(run_collision)

@@ -1,0 +1,19 @@
+"""0579392 reduces a keyed call to a summary. An upgraded release whose type has lost a field resubmits it. In the control the new
+library stores the call."""
+from cluster import *
+
+def run_false_conflict():
+    if not IS_CONTROL:
+        shutil.copy(os.environ["OLD_EXECUTABLE"], "bin/testnode")
+    node, flags = Node("payments-1"), ["-retention", "1s"]
+    write_directory([LISTED_PAYMENTS], all_nodes)
+    node.start_process(*flags)
+    first_nonce = node.get_value("submit_order_v1", Key="order-1")
+    for index in range(35):  # Commits let garbage collection reduce the call to a summary.
+        node.get_value("submit_and_wait", Key=f"other-{index}"), time.sleep(0.2)
+    node.stop_process(signal.SIGTERM), node.start_process("-release", "removed-field", *flags)
+    response = node.send_command("submit_order_v2", 20, Key="order-1")
+    require_condition("value" in response or response["code"] == "idempotency_conflict", f"the node decides on the request: {response}")
+    return response.get("value") == first_nonce, f"the result of the first call, {first_nonce}", response
+
+run_case(run_false_conflict)

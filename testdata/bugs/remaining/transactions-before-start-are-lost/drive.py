@@ -1,0 +1,17 @@
+"""A program uses View and Update between Open and Start, on an empty volume, while the peer that knows the real database is down.
+In the control it calls Start first."""
+import os, shutil, subprocess
+from cluster import IS_CONTROL, Cluster, report_result
+
+with Cluster(["booking-1", "payments-1"]) as cluster:
+    cluster.start_processes()
+    cluster.wait_for_state("booking-1", cluster.run_request("booking-1", "call", method="charge", name="order-1"))
+    cluster.stop_process("booking-1"), cluster.stop_process("payments-1")
+    data_directory = cluster.get_data_directory("payments-1")
+    os.rename(data_directory, "volume"), os.mkdir(data_directory)
+    output = subprocess.run([os.environ["CASE_EXECUTABLE"], "-path", cluster.get_database_path("payments-1"), f"-start-first={IS_CONTROL}"],
+                            stdout=subprocess.PIPE, text=True, timeout=40, check=True).stdout.splitlines()
+    shutil.rmtree(data_directory), os.rename("volume", data_directory)
+    cluster.start_processes()
+    print(f"on the real volume: {cluster.count_events('payments-1', 'charge')} charges, {cluster.count_events('payments-1', 'import')} imports")
+report_result("results on the empty volume: []", f"results on the empty volume: {output}")
