@@ -18,6 +18,8 @@ const (
 	maxFaultDuration = 1500 * time.Millisecond
 )
 
+const longPauseFaultName = "long_pause"
+
 // injector applies a fault to one instance.
 type injector func(ctx context.Context, n *node, duration time.Duration) error
 
@@ -79,7 +81,15 @@ func (c *cluster) injectFaults(ctx context.Context) (err error) {
 func (c *cluster) injectRounds(ctx context.Context, random *rand.Rand, faults []fault, duration time.Duration) error {
 	for start, round := time.Now(), 0; round == 0 || time.Since(start) < duration; round++ {
 		for _, index := range random.Perm(len(faults)) {
-			if err := injectFault(ctx, random, faults[index], c.drawTargets(random, faults[index].maxTargetCount)); err != nil {
+			targets := c.drawTargets(random, faults[index].maxTargetCount)
+			if c.usesDNS && faults[index].name == longPauseFaultName { // Without partitions, only a pause deposes a leader.
+				leader, err := c.waitForLeader(ctx)
+				if err != nil {
+					return err
+				}
+				targets = slices.DeleteFunc(slices.Clone(c.nodes), func(n *node) bool { return n.Name != leader })
+			}
+			if err := injectFault(ctx, random, faults[index], targets); err != nil {
 				return err
 			}
 		}

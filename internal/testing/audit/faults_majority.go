@@ -56,13 +56,18 @@ func (c *cluster) redirectProxies(name, address string) {
 	}
 }
 
-// pauseOtherNodes pauses every node but one that has just committed, whose next commits then get no majority.
-func (c *cluster) pauseOtherNodes(ctx context.Context, targets []*node, duration time.Duration) error {
-	var leader string
-	err := c.history.waitForEvent(ctx, func(e event) bool {
+// waitForLeader returns the name of the next node that commits.
+func (c *cluster) waitForLeader(ctx context.Context) (leader string, err error) {
+	err = c.history.waitForEvent(ctx, func(e event) bool {
 		leader = e.getNode()
 		return e.Kind == registerAccessed && e.Access.Mode == swapAccess && !e.Access.HasFailed
 	})
+	return leader, err
+}
+
+// pauseOtherNodes pauses every node but one that has just committed, whose next commits then get no majority.
+func (c *cluster) pauseOtherNodes(ctx context.Context, targets []*node, duration time.Duration) error {
+	leader, err := c.waitForLeader(ctx)
 	others := slices.DeleteFunc(slices.Clone(targets), func(n *node) bool { return n.Name == leader })
 	if err := errors.Join(err, signalNodes(others, syscall.SIGSTOP)); err != nil {
 		return err

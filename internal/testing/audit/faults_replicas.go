@@ -52,7 +52,7 @@ func (c *cluster) listReplicaFaults(random *rand.Rand) []fault {
 		fault{"crash_turns", allNodes, func(ctx context.Context, _ []*node, _ time.Duration) error { return c.crashInTurns(ctx, random) }},
 		fault{"total_power_loss", allNodes, cutAllPower}, fault{fullDiskFaultName, allNodes, c.fillDisks},
 		fault{"majority_pause", allNodes, c.pauseOtherNodes}, fault{"detached_disks", 3, c.detachDisks},
-		buildFault("long_pause", 1, c.buildOutage(syscall.SIGSTOP)), buildFault("long_kill", 1, c.buildOutage(syscall.SIGKILL)),
+		buildFault(longPauseFaultName, 1, c.buildOutage(syscall.SIGSTOP)), buildFault("long_kill", 1, c.buildOutage(syscall.SIGKILL)),
 		buildFault("destroy", 1, c.buildDiskLoss(c.destroyDisk)), buildFault("rollback", 1, c.buildDiskLoss(c.rollBackDisk)),
 		buildFault("damage", 1, c.buildDiskLoss(func(_ context.Context, n *node, _ time.Duration) error { return damageFiles(random, n) })),
 	)
