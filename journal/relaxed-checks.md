@@ -499,7 +499,7 @@ An asterisk marks a change that its author had not declared.
 | A first shard claim waits for an instance that nobody has met (`TestFirstClaimWaitsForInstanceThatNobodyHasMet`, the table of `handoff`, `startShardMove`) | Stricter. The old expectation was the bug |
 | Tests, the simulator, the testbed and the audit call `DrainAndAbandonFailedCalls` | Equivalent, since that is the former `Drain`. Only scripted tests cover the new refusal; no random seed does |
 | An added step before an unreplayed one suspends its run, and a fresh run does not release it (`step_deploy_test.go`) | Stricter for repeated effects. The first test no longer inserts a child before a saved one; the second has that case |
-| `TestChildThatSameExecutableOmitsIsNoRename` expects done instead of suspended | **Looser,** by design. Nothing reports a step name that changes under one executable. The old report came only after the second effect |
+| `TestChildThatSameExecutableOmitsIsNoRename` expects done instead of suspended | Looser, and since reverted to `TestChildThatReplacesSavedOneWithoutDeployIsReported` |
 | Four mutations of deploys patch other lines | Equivalent. Each still disables the rule that it names |
 | `TestIdenticalPostFollowsDeclaredChanges` omits a duplicate member from its first post | As strict. Accepting that member was the bug |
 | `TestKeyWithoutClientTakesEffectOnce` imitates b70e4a4 with a label | Same assertions. The input is now an internal marker, and no longer what that release submits |
@@ -511,11 +511,20 @@ An asterisk marks a change that its author had not declared.
 | `TestSubmitWaitsUntilNewDatabaseIsConfirmed` has no `instances`; `TestWaitErrorNamesMissingWitness` calls before `Start` | Same assertions, apart from the error's text. A service with `instances` no longer reaches that state |
 | `TestForcedRecoveryWithoutPeersGetsLateResult` first expects a refusal | Stricter |
 | A key survives a restart with a later wall clock | Stricter. It must still expire once both clocks have advanced |
-| \* `TestDeletedFileStopsWriter` fails the next commit, instead of maintenance a second later | Stricter |
-| \* `TestDamageInViewStopsLeader` damages the file after it is opened | As strict. A start now verifies the file, so earlier damage would never reach the `View` |
+| `TestDeletedFileStopsWriter` fails the next commit, instead of maintenance a second later | Stricter |
+| `TestDamageInViewStopsLeader` damages the file after it is opened | As strict. A start now verifies the file, so earlier damage would never reach the `View` |
 | \* The simulator's `WaitUntil` polls at least every 10 minutes | Equivalent. No timeout changed |
 | \* The browser resolves `127.0.0.*`; the `history` harness lost its unused client; test doubles follow new interfaces | No check changed |
 | Wire version 5 and format 7 in two tests | Equivalent |
+| The liveness check of a healed subset forces its unconfirmed members | **Looser,** as G2 now is: a single copy without a restart proof waits for its peers. It also hid a wait after a mere crash. The member must now be new or have lost power |
+| Five tests and `restoreInPartition` force a rolled-back database | As strict. They need it to run undetected, as it did before |
+| `TestFirstLinkToAnotherDeploymentCarriesNoCall` gets its addresses from `LookupHost` | Equivalent |
+| `TestSurvivingEffectsBelongToOnePath` accepts a suspension after a re-drive has reached a `carrierNode` | Accepted. That node is new, its result really changes, and the effects are still checked |
+| \* `known/stalled-handshakes-block-peers` forces `init`, and ignores an error of a submission | As strict. Every call must still arrive within 10 s |
+| \* `TestBodyThatItsTypeCannotHoldIsRefused` lost the accepted inputs `2.50e7` and `null` for a number | The first is restored. The second is now refused on purpose |
+| \* `TestTimeArgumentComparesWithEveryStoredLayout` no longer requires that a scanned time equals its own row | **Looser.** That part of the fix was reverted, and [remains open](bug-c19-timestamp-comparison.md) |
+
+The reviewer's own changes are below and in [flaky tests](flaky-tests.md).
 
 ## Restoring the loosened safety checks
 
@@ -525,6 +534,7 @@ The checks that had been loosened up to 0579392 were tried again. One hid a bug:
 |---|---|
 | No loss during a shutdown without a proof (35b9d04) | **Restored.** The loss is injected, and permits `force` but no lost commit. No seed of 5,000 reached it, so `TestLossDuringShutdownWithoutProofKeepsEveryCommit` has 60 timings, and reads the disks after a power loss |
 | A leaderless instance was read from the destroyed machine's files (d8e3ffc) | **Removed,** with the whole exemption. Every run must reach the full final check on the surviving disks |
+| A node that shuts down with a partial DNS answer counts as unavailable (35b9d04) | **Removed,** since the node now keeps its vote. No stall in 2,500 seeds of `operator`, of which about 1 in 250 has the case |
 | No kill while a log is lost (980d87b) | **Restored.** A kill with a proof happens in both scenarios, and permits no operator. One in four without a proof happens, and permits `force`: 159 in 5,000 seeds, without a lost commit |
 | `force` after damage to any part file (cd43007) | **Narrowed.** The damaged member's log must be reported as lost |
 | A member's "waits for entry" counts as a restart (154bba0) | **Narrowed.** It must have restarted. 1,000 seeds of `lost-machines` passed without this exemption and the previous one. Both stay, since the double fault is real: without its equivalent, 1 of 3,000 seeds of the Raft groups failed, in which the only holder of an entry was rolled back just after another node's power loss |

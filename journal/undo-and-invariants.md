@@ -40,3 +40,9 @@ both caught it.
 
 At ef9bf48, `-deletions 30` detected 22 deletions within a few minutes. The other eight had passed the protocol's tests and were still running seeds after seven
 minutes, so they have to be taken as undetected. The command is not part of CI until each has a test or is shown to be redundant.
+
+At b2c0374, all 80 statements were deleted in turn, in one executable with a switch for each. 17 passed the protocol's short tests and 12 seeds of each of
+six scenarios. Others had been missed only because the command ran no seed of `redrive`, `signals` or `wait-cycles`, which it now does.
+
+Two of the 17 were redundant, and are gone: `createRun` precedes `applyCallTerms`, and `SaveStep` the edit in `SaveNewStep`. `rollback_edits_test.go` covers the other 15,
+and each of the 78 deletions now fails a test or one of 30 seeds. No statement was wrong. The command is still not part of CI, since it builds once per statement.

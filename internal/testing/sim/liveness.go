@@ -115,7 +115,7 @@ func (h *healedSubset) checkCallFinished(callerName string, id callkernel.CallID
 	if err := caller.CheckServing(); err != nil {
 		return err
 	}
-	process := caller.Process // It can exit during GetStats.
+	process := caller.Process                                                               // It can exit during GetStats.
 	if stats, err := caller.GetStats(); err != nil || stats.Mode != callkernel.ModeActive { // GetStatus would wait.
 		return errors.Join(err, fmt.Errorf("%s is %s", callerName, stats.Mode))
 	}
