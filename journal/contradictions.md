@@ -13,10 +13,10 @@ A model tester listed 16 places in which the documents of 0579392 disagreed. The
 | The steps of a failed run | They are kept, but the timeline omits them | Read in `closeRun` and `readSteps` |
 | `ErrCorrupt` and `ErrSyncFailed` | A replicated kernel can continue after either | `TestViewOfOpenOutlastsDamagedReplica`; read for `ErrCommitUnknown` |
 | Other writers | Their changes through SQLite are adopted | `TestWritesOfOtherProgramAreAdopted` |
-| The batch delay | At most 120 ms. The 40 ms are in the changelog of a release, which stays | `TestSaturationDelayGrowsWithCommitDurationWithinBounds` |
+| The batch delay | At most 120 ms. The 40 ms are in the changelog of a release, which stays | Read in `MaxBatchDelay` |
 | The decoded size | 64 MiB, or 16 times the payload | Read in `CheckDecodedSize` |
 | Two nodes | They are replicated | `TestTwoNodesKeepTwoCopies` |
 | Overload | It causes a planned move, but no election | `TestInstanceLeavesBusyHostAndReturns`, `TestOverloadCausesNoElectionAndNoDemotion` |
 | A refused request of a short handler | It fails after `RejectionTimeout` | `TestUndecodableRequestFailsAfterRejectionTimeout` |
-| Clocks | After one backup is recovered twice without any witness, G4 needs the wall clock. G6 does not name that exception | [No other evidence exists](relaxed-checks.md#the-four-checks-that-the-review-left-loose) |
+| Clocks | After one backup is recovered twice without any witness, G4 needs the wall clock. G6 now links that exception | [No other evidence exists](relaxed-checks.md#the-four-checks-that-the-review-left-loose) |
 | Three doc comments | Signals count toward a transaction's limit, `Select` restarts the attempt timeout, and `ReplicaStats` defines the best replica | Read |

@@ -523,6 +523,9 @@ An asterisk marks a change that its author had not declared.
 | \* `known/stalled-handshakes-block-peers` forces `init`, and ignores an error of a submission | As strict. Every call must still arrive within 10 s |
 | \* `TestBodyThatItsTypeCannotHoldIsRefused` lost the accepted inputs `2.50e7` and `null` for a number | The first is restored. The second is now refused on purpose |
 | \* `TestTimeArgumentComparesWithEveryStoredLayout` no longer requires that a scanned time equals its own row | **Looser.** That part of the fix was reverted, and [remains open](bug-c19-timestamp-comparison.md) |
+| `empty-hook-makes-redrive-charge-twice` returns `ErrEffectKept` from its hook | Same assertion, and it follows the new advice as it did the old. A hook that undoes nothing and returns nil still makes a re-drive charge twice |
+| Two reproductions about retirement force `init`; `wrong-backup-displaces-right-one` lets the node refuse the wrong file | As strict. Their expected results are unchanged |
+| `late-service-confirms-empty-database` waits 8 s before the volumes are lost | **Looser.** The bug remains for a loss in the first seconds after a service is added |
 
 The reviewer's own changes are below and in [flaky tests](flaky-tests.md).
 
