@@ -10,8 +10,9 @@ import (
 )
 
 const (
-	casesDirectory = "testdata/bugs"
-	scriptName     = "run.sh"
+	casesDirectory      = "testdata/bugs"
+	scriptName          = "run.sh"
+	knownIssuesSelector = "known-issues"
 )
 
 var caseLinkPattern = regexp.MustCompile(`\]\((` + casesDirectory + `/[^)]+)\)`)
@@ -44,11 +45,14 @@ func listCases(module fs.FS, selectors []string, includesControls bool) ([]testC
 	var cases []testCase
 	for _, script := range scripts {
 		current := testCase{directory: path.Dir(script), expected: verdictPassed}
-		isSelected := slices.ContainsFunc(selectors, func(selector string) bool { return strings.Contains(current.directory, selector) })
+		isKnownIssue := slices.Contains(knownIssues, current.directory)
+		isSelected := slices.ContainsFunc(selectors, func(selector string) bool {
+			return strings.Contains(current.directory, selector) || isKnownIssue && selector == knownIssuesSelector
+		})
 		if path.Base(current.directory) == "harness" || len(selectors) > 0 && !isSelected {
 			continue
 		}
-		if slices.Contains(knownIssues, current.directory) {
+		if isKnownIssue {
 			current.expected = verdictReproduced
 		}
 		if cases = append(cases, current); includesControls {

@@ -1,7 +1,8 @@
 // Command reproductions runs the scripts in testdata/bugs, each of which reproduces a bug on real processes. A script that the
 // section "Known issues" of README.md links must show its bug, and every other one must pass. A harness error is a failure.
 //
-// Run it as root on Linux, from the module's root directory. Arguments select the cases whose names contain one of them.
+// Run it as root on Linux, from the module's root directory. Arguments select the cases whose names contain one of them, and
+// "known-issues" selects those of the README.
 package main
 
 import (
@@ -35,6 +36,17 @@ func main() {
 
 type scriptRunner func(context.Context, testCase) (actual verdict, log []byte)
 
+// runCase gives a known issue several runs to show itself, since it can depend on a race. It repeats no failure or harness error.
+func runCase(ctx context.Context, current testCase, run scriptRunner) (actual verdict, log []byte) {
+	const maxRunCount = 3
+	for range maxRunCount {
+		if actual, log = run(ctx, current); actual != verdictPassed || current.expected == verdictPassed {
+			break
+		}
+	}
+	return actual, log
+}
+
 // runCases returns an error unless every case has its expected verdict. It writes the log of each other one to output.
 func runCases(ctx context.Context, output io.Writer, cases []testCase, jobCount int, run scriptRunner) error {
 	var (
@@ -47,7 +59,7 @@ func runCases(ctx context.Context, output io.Writer, cases []testCase, jobCount 
 	for _, current := range cases {
 		workers.Go(func() error {
 			startTime := time.Now()
-			actual, log := run(ctx, current)
+			actual, log := runCase(ctx, current, run)
 			if ctx.Err() != nil {
 				return ctx.Err()
 			}

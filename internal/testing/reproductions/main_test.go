@@ -23,7 +23,7 @@ func TestOnlyKnownIssuesAreExpectedToFail(t *testing.T) {
 	fixed, open := testCase{"testdata/bugs/a/fixed", false, verdictPassed}, testCase{"testdata/bugs/a/open", false, verdictReproduced}
 	require.Equal(t, []testCase{fixed, open}, cases)
 
-	cases, err = listCases(module, []string{"open"}, true)
+	cases, err = listCases(module, []string{"known-issues"}, true)
 	require.NoError(t, err)
 	require.Equal(t, []testCase{open, {open.directory, true, verdictPassed}}, cases)
 
@@ -48,5 +48,16 @@ func TestEveryUnexpectedVerdictFails(t *testing.T) {
 			require.Equal(t, expected != actual, err != nil, "expected=%s actual=%s", expected, actual)
 			require.Equal(t, expected != actual, strings.Contains(output.String(), "script log"))
 		}
+	}
+}
+
+func TestOnlyAKnownIssueThatPassesIsRepeated(t *testing.T) {
+	for _, verdicts := range [][2]verdict{{verdictPassed, verdictReproduced}, {verdictReproduced, verdictPassed}, {verdictHarnessError, verdictPassed}} {
+		runCount := 0
+		actual, _ := runCase(t.Context(), testCase{expected: verdicts[1]}, func(context.Context, testCase) (verdict, []byte) {
+			runCount++
+			return verdicts[runCount-1], nil
+		})
+		require.Equal(t, verdicts[0] == verdictPassed, actual == verdicts[1], verdicts)
 	}
 }
