@@ -33,8 +33,8 @@ type Conn struct {
 	files    map[*file]struct{}
 	database *file
 	index    indexState
-	// fileErr is the cause of the latest failure of a file, which SQLite knows only by its code.
-	fileErr         *Error
+	// fileErrors has the latest cause of each code that a file has returned. SQLite reports the first, also if its rollback meets another.
+	fileErrors      map[int32]error
 	temporaryName   uintptr
 	temporarySchema uintptr
 	transferBuffer  buffer

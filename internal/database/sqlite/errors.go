@@ -154,14 +154,14 @@ func (c *Conn) convertFileError(err error, failureCode int32) int32 {
 	case base.GetCode(err) == base.CodeCorrupt:
 		failureCode = sqlite3.SQLITE_IOERR_DATA // SQLite continues after SQLITE_CORRUPT in some statements.
 	}
-	c.fileErr = &Error{ExtendedCode: failureCode, cause: err}
+	if c.fileErrors == nil {
+		c.fileErrors = map[int32]error{}
+	}
+	c.fileErrors[failureCode] = err
 	return failureCode
 }
 
 func (c *Conn) attachFileError(err *Error) *Error {
-	if c.fileErr != nil && c.fileErr.ExtendedCode == err.ExtendedCode {
-		err.cause = c.fileErr.cause
-	}
-	c.fileErr = nil
+	err.cause, c.fileErrors = c.fileErrors[err.ExtendedCode], nil
 	return err
 }

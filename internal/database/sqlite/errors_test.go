@@ -19,3 +19,12 @@ func TestFullWALIndexIsRecognizedAndStaysAnIOError(t *testing.T) {
 		assert.Equal(t, ClassIO, GetClass(err), errno)
 	}
 }
+
+func TestReadFailureInRollbackDoesNotHideFullDisk(t *testing.T) {
+	var conn Conn
+	code := conn.convertFileError(syscall.ENOSPC, sqlite3.SQLITE_IOERR_WRITE)
+	conn.convertFileError(syscall.EIO, sqlite3.SQLITE_IOERR_READ)
+	err := conn.attachFileError(&Error{ExtendedCode: code})
+	assert.False(t, IsStatementFailure(err))
+	assert.ErrorIs(t, err, syscall.ENOSPC)
+}
