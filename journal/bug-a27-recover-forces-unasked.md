@@ -4,7 +4,7 @@
 
 **Fix.** Without a leader it now fails and says why, unless `Force` is set.
 
-**Not changed.** `callkernel force` chooses among the nodes that answer, and names each one that it takes for lost. A second `force` while the first forced node is down gives two lineages. That was not reproduced.
+**Not changed.** `callkernel force` chooses among the nodes that answer, and names each one that it takes for lost. A second `force` while the first forced node is down gives [two histories](bug-second-force-creates-two-histories.md).
 
 **Cost.** A program that relied on this must set `Force`.
 

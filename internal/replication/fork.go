@@ -8,7 +8,7 @@ import (
 
 var errForked = fmt.Errorf("%w: another replica has a different history", ErrNotCommitted)
 
-// forkEvidence says that a peer of the same lineage has committed entries that this replica's history lacks. Both histories can have
+// forkEvidence says that a peer of the same group has committed entries that this replica's history lacks. Both histories can have
 // confirmed commits, so neither replaces the other, and neither runs until an operator has chosen. Each heartbeat renews the evidence.
 type forkEvidence struct {
 	peer      string
@@ -40,6 +40,13 @@ func (g *group) recordFork(p *peer) {
 	g.node.options.Logger.Error("the instance stops, because its replicas have two histories", "replica", g.instance, "peer", p.name)
 	g.abandonWriter(errForked)
 	g.node.options.Notify()
+}
+
+// renewForkEvidence queries the peer with the other history. It may be a member of no configuration that would send it heartbeats.
+func (g *group) renewForkEvidence() {
+	if n := g.node; n.clock < g.fork.expiresAt && n.isElectionTimeoutTick() {
+		g.send(n.getPeer(g.fork.peer), &message{Kind: kindQuery})
+	}
 }
 
 // followsForkedLeader reports whether the leader of the present term has another history.

@@ -1,0 +1,41 @@
+package groups
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+)
+
+func TestTwoForcedReplicasStopUntilOneIsDeleted(t *testing.T) {
+	runScript(t, 3, func(s *script) {
+		s.startAndConverge()
+		s.isQuiet = true // The checker allows one value for each commit.
+		s.Sleep(2 * time.Second)
+		for _, h := range s.hosts {
+			h.kill()
+		}
+		forced := s.hosts[:2]
+		for _, h := range forced {
+			s.start(h)
+			s.Sleep(2 * time.Second)
+			assert.NoError(t, h.process.node.ForceGroup(s.Controller().Context(), s.instance.name))
+			s.Sleep(2 * time.Second)
+			h.kill()
+		}
+		s.instance.forcedCount++
+		s.start(forced...)
+		s.Sleep(2 * time.Second)
+
+		s.isQuiet = false
+		assert.Zero(t, s.countCommits(2*time.Minute))
+		for index, h := range forced {
+			assert.Contains(t, s.getProblem(h), "each of the two has commits that the other lacks")
+			assert.Zero(t, s.getCounters(index).SnapshotsInstalled)
+		}
+
+		forced[1].kill()
+		forced[1].disk.RestoreSnapshot(nil)
+		assert.NoError(t, s.waitForConvergence())
+	})
+}
