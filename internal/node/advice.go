@@ -28,7 +28,7 @@ func (n *Node) explainReplica(status *replication.Status) string {
 	case !status.HasQuorum:
 		return n.explainMissingMajority(status)
 	case status.IsLeader:
-		return cmp.Or(refusal, n.explainIdleLeader(known, status), n.explainMissingCopies(status))
+		return cmp.Or(refusal, n.explainIdleLeader(known, status), n.explainMissingCopies(status), explainSharedHost(&n.record.Record, status))
 	case n.isPinned() && known.name == n.options.Self.Name && status.Obstacle != "":
 		return cmp.Or(status.Problem,
 			fmt.Sprintf("This node cannot run its instance yet, because %s. The instance starts when that has ended.", status.Obstacle))
