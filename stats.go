@@ -166,6 +166,7 @@ type MethodStats = base.MethodStats
 //	Witness         bool   // this instance reports its position to the peer
 //	Draining        bool
 //	Retired         bool
+//	IsSuccessor     bool   // Incarnation is not retired, and has replaced one that is
 //	LastError       string // why the last connection or dial failed; "" while connected
 //	RoundTrip       time.Duration
 //	BoundCalls      int

@@ -12,7 +12,10 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/base"
 )
 
-type retireFlags struct{ isDryRun, isConfirmed bool }
+type retireFlags struct {
+	isDryRun, isConfirmed bool
+	incarnation           string
+}
 
 func newRetireCommand(c *cli) *cobra.Command {
 	var flags retireFlags
@@ -28,6 +31,7 @@ command again until every peer has answered.`,
 	}
 	command.Flags().BoolVar(&flags.isDryRun, "dry-run", false, "print the calls that would become in doubt and change nothing")
 	command.Flags().BoolVar(&flags.isConfirmed, "yes", false, "confirm the retirement")
+	command.Flags().StringVar(&flags.incarnation, "incarnation", "", "the `ID` of the lost database; required if it has replaced an earlier one")
 	return command
 }
 
@@ -48,6 +52,9 @@ func (f *retireFlags) retireInstance(ctx context.Context, s *session, args []str
 	}
 	knowledge, err := s.collectPeerKnowledge(ctx, name)
 	if err != nil {
+		return err
+	}
+	if err := f.checkIncarnation(name, knowledge); err != nil && !f.isDryRun {
 		return err
 	}
 	replies := adminapi.Broadcast(s.selected, func(peer adminapi.Target) (adminapi.RetireResult, error) {
@@ -71,6 +78,18 @@ func (f *retireFlags) retireInstance(ctx context.Context, s *session, args []str
 			p.printLine("%s is retired on %d of %d peers. End each call in doubt with 'callkernel resolve'.", name, len(replies)-len(failures), len(replies))
 		}
 	}), s.reportFailures(failures))
+}
+
+// checkIncarnation protects a successor that restarts while the command is repeated for its predecessor.
+func (f *retireFlags) checkIncarnation(name string, knowledge peerKnowledge) error {
+	switch {
+	case len(knowledge.successors) > 0 && !slices.Contains(knowledge.successors, f.incarnation):
+		return newExitError(exitFailure, "an earlier database of %s is retired already, and its successor informs the remaining peers; "+
+			"if that is lost too, pass --incarnation %s", name, slices.Max(knowledge.successors))
+	case f.incarnation != "" && !slices.Contains(slices.Collect(maps.Values(knowledge.incarnations)), f.incarnation):
+		return newExitError(exitFailure, "no peer that answers knows %s by --incarnation %s", name, f.incarnation)
+	}
+	return nil
 }
 
 // checkNotRunning protects a live instance, or the replacement of a lost one. A peer checks only its
@@ -103,6 +122,8 @@ func (s *session) checkNoReplica(ctx context.Context, name string) error {
 type peerKnowledge struct {
 	// incarnations has, by instance, the incarnation by which that knows the lost one.
 	incarnations map[string]string
+	// successors are those of the incarnations that have replaced a retired one, and are not retired.
+	successors []string
 	// isRetired is true for an instance that is retired on every peer that knows it. The command does not wait for it.
 	isRetired map[string]bool
 }
@@ -123,6 +144,9 @@ func (s *session) collectPeerKnowledge(ctx context.Context, name string) (peerKn
 			}
 			if link.Incarnation == "" {
 				continue
+			}
+			if link.Instance == name && link.IsSuccessor {
+				knowledge.successors = append(knowledge.successors, link.Incarnation)
 			}
 			isRetired, isKnown := knowledge.isRetired[link.Instance]
 			if knowledge.isRetired[link.Instance] = link.Retired && (isRetired || !isKnown); link.Instance == name {

@@ -36,3 +36,22 @@ func TestPeerThatNeverMetRetiredDatabaseRefusesIt(t *testing.T) {
 	require.ErrorIs(t, d.payments.Open(), callkernel.ErrFenced)
 	d.waitForOutput("retired on 1 of 1 peers", "retire", "booking-1", "--yes") // It does not wait for the retired instance.
 }
+
+func TestRetireRefusesSuccessorUnlessItsIncarnationIsNamed(t *testing.T) {
+	t.Parallel()
+	d := startDeployment(t)
+	d.stopNode(d.payments)
+	d.waitForOutput("retired on 2 of 2 peers", "retire", "payments-1", "--yes")
+	d.payments.Config.Path += ".successor"
+	d.payments.Start()
+	_, err := kerneltest.CallAndWait(d.booking, chargeMethod, "ok")
+	require.NoError(t, err)
+	stats, err := d.payments.Kernel.GetStats(t.Context())
+	require.NoError(t, err)
+	d.stopNode(d.payments)
+
+	d.waitForOutput("dry run", "retire", "payments-1", "--dry-run")
+	assert.Contains(t, d.runCLI(exitFailure, "retire", "payments-1", "--yes").stderr, "--incarnation "+stats.Incarnation)
+	d.runCLI(exitFailure, "retire", "payments-1", "--yes", "--incarnation", "0000000000000001")
+	d.runCLI(0, "retire", "payments-1", "--yes", "--incarnation", stats.Incarnation)
+}

@@ -94,6 +94,8 @@ type PeerStats struct {
 	Witness     bool   `json:"witness"`
 	Draining    bool   `json:"draining"`
 	Retired     bool   `json:"retired"`
+	// IsSuccessor says that Incarnation is not retired, and has replaced one that is.
+	IsSuccessor bool `json:"is_successor,omitempty"`
 	// LastError says why the last connection or dial failed. It is empty while connected.
 	LastError  string        `json:"last_error,omitempty"`
 	RoundTrip  time.Duration `json:"round_trip_ns"`

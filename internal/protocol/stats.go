@@ -126,6 +126,7 @@ func (m *Machine) getPeerStats(p *peer, backlogCalls int) base.PeerStats {
 		stats.Incarnation = retired[len(retired)-1].String()
 	}
 	if ch := p.getLiveChannel(); ch != nil {
+		stats.IsSuccessor = stats.Incarnation != ""
 		stats.Retired, stats.Incarnation = false, ch.Incarnation.String()
 		stats.BoundCalls, stats.OpenRuns = ch.countCalls(), ch.countRuns()
 	}
