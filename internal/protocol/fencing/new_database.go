@@ -27,6 +27,25 @@ func (g *Guard) listConfirmers() []string {
 	return slices.Sorted(slices.Values(slices.Concat(slices.Collect(maps.Values(g.confirmers))...)))
 }
 
+// ListUnmetConfirmers returns the confirmers that the database still has to meet, since they would confirm an empty successor.
+// An active one has them after a change of the directory, a declared first start, or an upgrade.
+func (g *Guard) ListUnmetConfirmers(hasMet func(name string) bool) (names []string) {
+	for _, candidates := range g.confirmers {
+		names = append(names, g.listMissingConfirmers(candidates, hasMet)...)
+	}
+	slices.Sort(names)
+	return names
+}
+
+// listMissingConfirmers returns the candidates of one service that have not answered, or nil if enough have.
+func (g *Guard) listMissingConfirmers(candidates []string, hasAnswered func(name string) bool) []string {
+	missing := slices.DeleteFunc(slices.Clone(candidates), func(name string) bool { return hasAnswered(name) || g.getPeer(name).isRetired.Get() })
+	if len(candidates)-len(missing) >= g.Limits.WitnessCount {
+		return nil
+	}
+	return missing
+}
+
 // DeclareFirstStart reports that an operator knows the silent confirmers to have no objection. One that answers still fences the database.
 func (g *Guard) DeclareFirstStart() { g.isFirstStart = true }
 
@@ -36,7 +55,5 @@ func (g *Guard) needsConfirmation(name string) bool {
 		return false
 	}
 	peer, _ := g.directory.GetInstance(name)
-	candidates := g.confirmers[peer.Service]
-	silent := slices.DeleteFunc(slices.Clone(candidates), func(name string) bool { return g.HasConfirmed(name) || g.getPeer(name).isRetired.Get() })
-	return len(candidates)-len(silent) < g.Limits.WitnessCount && slices.Contains(silent, name)
+	return slices.Contains(g.listMissingConfirmers(g.confirmers[peer.Service], g.HasConfirmed), name)
 }
