@@ -94,3 +94,25 @@ func TestRecoverForcesReplicaOnlyOnRequest(t *testing.T) {
 	_, err := callkernel.Recover(ctx, nodes[0].Config, callkernel.RecoverOptions{Timeout: 500 * time.Millisecond})
 	require.ErrorContains(t, err, "other replicas may have later commits")
 }
+
+func TestSecondLossListsEntriesOfPeerThatFirstRecoveryMissedAsNew(t *testing.T) {
+	ctx, caller, callee := startPair(t, handleCharge)
+	restore := backUpDatabase(t, callee)
+	lostID := completeCall(t, caller, charge, 1)
+	caller.Stop()
+	restore()
+	report, err := callkernel.Recover(ctx, callee.Config, callkernel.RecoverOptions{Timeout: 100 * time.Millisecond, Force: true})
+	require.NoError(t, err)
+	require.Empty(t, report.LostEffects)
+	caller.Start()
+	callee.Start()
+	completeCall(t, caller, charge, 2)
+
+	backUpDatabase(t, callee)()
+	for _, isForced := range []bool{true, false} {
+		report, err = callkernel.Recover(ctx, callee.Config, callkernel.RecoverOptions{Timeout: kerneltest.Timeout, Force: isForced})
+		require.NoError(t, err)
+		requireEntries(t, report.LostEffects, lostID)
+		require.Empty(t, report.EarlierLostEffects)
+	}
+}

@@ -15,6 +15,7 @@ import (
 
 	"github.com/gulmarfreight/callkernel"
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/testing/kerneltest"
 )
 
 // replaceDiskWithFile leaves a stopped node with content as its only file, that of instance.
@@ -43,20 +44,44 @@ func TestOfflineRecoveryRefusesInstanceThatOtherNodesRun(t *testing.T) {
 	require.Equal(t, 1, s.countBackedUpRows("ledger-0"))
 }
 
-func TestRecoveryRefusesGroupThatRestoreHasReplaced(t *testing.T) {
+func TestOfflineRecoveryOfBackupNeedsForceWhileNodesAreSilent(t *testing.T) {
 	t.Parallel()
-	s := newLedgerService(t, 6, callkernel.Service{Instances: 1})
-	s.formService(makeIndexes(6)...)
+	s := newLedgerService(t, 3, callkernel.Service{})
+	s.publishNodes(0, 1, 2)
+	s.startNodes(0, 1, 2)
+	s.replaceDiskWithFile(0, "ledger-0", s.backUpRow("ledger-0"))
+	s.abortNodes(1, 2)
+	recoverFile := func(isForced bool) error {
+		_, err := callkernel.Recover(s.ctx, callkernel.Config{
+			Instance: "ledger-0", Path: s.getDatabasePath(0, "ledger-0"), Directory: s.directory, Insecure: true, Logger: s.configs[0].Logger,
+		}, callkernel.RecoverOptions{Timeout: 100 * time.Millisecond, Force: isForced})
+		return err
+	}
+	require.ErrorContains(t, recoverFile(false), "have not answered: ledger-1, ledger-2")
+	require.NoError(t, recoverFile(true))
+	require.NoError(t, recoverFile(false), "a repetition needs no Force")
+}
+
+// restoreOnOtherNodes stops and unlists those three of six nodes that hold ledger.0, and recovers its backup on the others.
+func (s *ledgerService) restoreOnOtherNodes() (holders, others []int) {
 	backup := s.backUpRow("ledger.0")
-	holders := slices.DeleteFunc(makeIndexes(6), func(index int) bool {
+	holders = slices.DeleteFunc(makeIndexes(6), func(index int) bool {
 		return !slices.ContainsFunc(s.nodes[index].GetStats().Replicas, hasReplicaData)
 	})
-	others := slices.DeleteFunc(makeIndexes(6), func(index int) bool { return slices.Contains(holders, index) })
+	others = slices.DeleteFunc(makeIndexes(6), func(index int) bool { return slices.Contains(holders, index) })
 	s.abortNodes(holders...)
 	s.publishNodes(others...)
 	s.restoreFile(others[0], "ledger.0", backup)
 	s.recoverInstance("ledger.0")
 	s.waitForCopies(3)
+	return holders, others
+}
+
+func TestRecoveryRefusesGroupThatRestoreHasReplaced(t *testing.T) {
+	t.Parallel()
+	s := newLedgerService(t, 6, callkernel.Service{Instances: 1})
+	s.formService(makeIndexes(6)...)
+	holders, _ := s.restoreOnOtherNodes()
 
 	for _, index := range holders { // Like a fence, this keeps the old group from running.
 		s.configs[index].Setup = failSetup
@@ -69,6 +94,38 @@ func TestRecoveryRefusesGroupThatRestoreHasReplaced(t *testing.T) {
 			return strings.Contains(fmt.Sprint(err), "another node runs it")
 		})
 	})
+}
+
+func TestRecoveryOfRetiredGroupNeedsForceWhileItsSuccessorIsSilent(t *testing.T) {
+	t.Parallel()
+	s := newLedgerService(t, 6, callkernel.Service{Instances: 1})
+	s.otherEntries = []callkernel.Instance{{Name: "shop-1", Service: "shop", Address: kerneltest.ReserveAddress(t)}}
+	s.formService(makeIndexes(6)...)
+	shop, err := callkernel.Open(s.ctx, callkernel.Config{
+		Instance: "shop-1", Path: filepath.Join(t.TempDir(), "shop-1.db"), Directory: s.directory, Insecure: true, Logger: s.configs[0].Logger,
+	})
+	require.NoError(t, err)
+	defer func() { require.NoError(t, shop.Shutdown(s.ctx)) }()
+	require.NoError(t, shop.Start(s.ctx))
+	s.waitUntil("shop-1 has met ledger.0", func() bool { return !shop.IsUnconfirmed() })
+	holders, others := s.restoreOnOtherNodes()
+	s.waitUntil("shop-1 has met the successor", func() bool {
+		stats, err := shop.GetStats(s.ctx)
+		return err == nil && slices.ContainsFunc(stats.Peers, func(peer callkernel.PeerStats) bool { return peer.IsSuccessor })
+	})
+
+	s.abortNodes(others...)
+	s.publishNodes(makeIndexes(6)...)
+	s.startNodes(holders...)
+	for _, isForced := range []bool{false, true} {
+		s.waitUntil("the leader of the old group answers", func() bool {
+			return slices.ContainsFunc(holders, func(index int) bool {
+				_, err = s.nodes[index].RecoverInstance(s.ctx, "ledger.0", callkernel.RecoverOptions{Timeout: kerneltest.Timeout, Force: isForced})
+				return err == nil || strings.Contains(err.Error(), "replaced by incarnation")
+			})
+		})
+		require.Equal(t, isForced, err == nil, "error: %v", err)
+	}
 }
 
 func failSetup(context.Context, *callkernel.Kernel) error { return errors.New("the setup fails") }

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/engine"
@@ -25,7 +24,7 @@ func Recover(ctx context.Context, options Options, recovery base.RecoverOptions)
 	if n.getReplicas() != nil {
 		err = n.requireLeader(ctx, recovered.name, recovery)
 	} else if n.getService().Replicas > 1 {
-		err = n.checkNoOtherReplica(ctx, recovered.name, recovery.Timeout)
+		err = n.checkNoOtherReplica(ctx, recovered.name, recovery)
 	}
 	if err == nil {
 		report, err = n.runRecovery(ctx, recovered, recovery)
@@ -38,14 +37,22 @@ func (n *Node) isRecoveringWithoutLog() bool {
 	return n.isRecovering && n.replicas == nil && n.getService().Replicas > 1
 }
 
-// checkNoOtherReplica refuses a recovery that would retire a group which no peer has fenced. It waits up to timeout for the other nodes.
-func (n *Node) checkNoOtherReplica(ctx context.Context, name string, timeout time.Duration) (err error) {
-	n.waitAtMost(ctx, timeout, n.members.hasHeardAllNodes)
+// checkNoOtherReplica refuses a recovery that would retire a group which no peer has fenced. Silent nodes may have one, so
+// they need recovery.Force, except for a file that was last used as a single copy, as by an earlier recovery.
+func (n *Node) checkNoOtherReplica(ctx context.Context, name string, recovery base.RecoverOptions) error {
+	kind, err := engine.ClassifyFile(n.getDatabasePath(name), name, n.options.Environment)
+	if err != nil {
+		return err
+	}
+	n.waitAtMost(ctx, recovery.Timeout, n.members.hasHeardAllNodes)
 	n.update(func() {
 		isFenced := slices.ContainsFunc(n.members.listResponding(), func(m *member) bool { return slices.Contains(m.report.Fenced, name) })
 		if n.isHeldElsewhere(name) && !isFenced || n.findConfirmedInstances()[name] {
 			err = base.Errorf(base.CodeInvalidArgument, "other nodes have a replica of instance %s, which this recovery would retire. "+
 				`Start the node instead, and follow "callkernel status"`, name)
+		} else if silent := n.members.listSilentTargets(); len(silent) > 0 && !isFenced && !recovery.Force && kind != engine.SingleCopyFile {
+			err = base.Errorf(base.CodeInvalidArgument, "these nodes may have a replica of instance %s, which this recovery would retire, and have "+
+				"not answered: %s. Start them, or recover with force if their replicas are lost", name, formatNames(silent))
 		}
 	})
 	return cmp.Or(ctx.Err(), err)

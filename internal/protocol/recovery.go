@@ -114,8 +114,8 @@ func (m *Machine) CheckRecoveryPhase() error {
 func (m *Machine) StartCatchUp() error {
 	state := m.recovery
 	cause := m.findLossCause()
-	if !state.isCatchingUp.Get() {
-		state.earlierIncarnations = m.listEarlierIncarnations(cause != "" && state.reason.Get() == "")
+	if err := m.checkNoSuccessor(); err != nil {
+		return err
 	}
 	if m.loadLocalOutcomes(cause != ""); cause != "" {
 		m.replaceIncarnation(state.knownIncarnations)
@@ -131,6 +131,22 @@ func (m *Machine) StartCatchUp() error {
 	return nil
 }
 
+// checkNoSuccessor refuses a group that has returned after its replacement. Unlike a restored file, it does not show that an operator
+// has given the successor up.
+func (m *Machine) checkNoSuccessor() error {
+	if !m.fencing.IsReplicated || m.fencing.IsCopy() || m.recovery.Force {
+		return nil
+	}
+	for _, scan := range listByKey(m.recovery.scans) {
+		if hello := scan.hello; hello != nil && hello.SeenIncarnation != 0 && slices.Contains(hello.Retired, m.meta.Incarnation) {
+			return base.Errorf(base.CodeInvalidArgument, "this database of instance %s was replaced by incarnation %s, as %s knows, and the recovery "+
+				"would retire that. Start its nodes, and restart these with empty disks. Recover with force only if it is lost",
+				m.self.Name, hello.SeenIncarnation, scan.peer.name)
+		}
+	}
+	return nil
+}
+
 // FinishRecovery lets the database start again. It follows a final report.
 func (m *Machine) FinishRecovery() error {
 	if m.meta.HasLostCommits() {
@@ -140,6 +156,7 @@ func (m *Machine) FinishRecovery() error {
 		m.editMeta().Fence = ""
 	}
 	m.noteCoverageRisks()
+	m.storeListedPeers()
 	return nil
 }
 

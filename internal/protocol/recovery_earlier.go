@@ -4,26 +4,35 @@ import (
 	"slices"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/record"
 )
 
 // Peers list their records of every predecessor. Those of an incarnation that was replaced before the latest loss have been in the
-// report of that time, and an operator who followed both reports would enter an effect twice. So the report lists them apart.
+// report of that time if the peer answered, and an operator who followed both reports would enter an effect twice. So the report lists them apart.
 
 // earlierLoss is that part of a recovery. Like the other findings, it needs no undo.
 type earlierLoss struct {
-	earlierIncarnations []base.Incarnation
-	earlierFindings     [findingCount]map[findingKey]base.RecoveryEntry
+	earlierFindings [findingCount]map[findingKey]base.RecoveryEntry
 }
 
-// listEarlierIncarnations returns the predecessors that the database had before its latest loss. isNewLoss says that no recovery
-// has replaced the incarnation for that loss yet.
-func (m *Machine) listEarlierIncarnations(isNewLoss bool) []base.Incarnation {
-	if isNewLoss && m.meta.Confirmed {
-		return m.meta.Predecessors
+// storeListedPeers records which peers the final report covers.
+func (m *Machine) storeListedPeers() {
+	for _, scan := range listByKey(m.recovery.scans) {
+		if ch := scan.peer.getLiveChannel(); ch != nil && scan.isListed.Get() && m.hasFormat(record.DecisionFormat) {
+			m.editChannel(ch)
+			ch.HasListedRecords = true
+			m.forceCommit()
+		}
 	}
+}
+
+// listEarlierIncarnations returns the predecessors whose records at p have been in a report before the latest loss.
+func (m *Machine) listEarlierIncarnations(p *peer) []base.Incarnation {
 	count := 0
-	for _, ch := range m.channels { // replaceIncarnation adds the incarnation of these channels before all others.
-		count = max(count, slices.Index(m.meta.Predecessors, ch.Predecessor))
+	for _, ch := range p.channels {
+		if ch.HasListedRecords { // replaceIncarnation adds the incarnation of ch directly after its predecessors.
+			count = max(count, slices.Index(m.meta.Predecessors, ch.Predecessor))
+		}
 	}
 	return m.meta.Predecessors[:count]
 }
@@ -42,7 +51,7 @@ func (m *Machine) isEarlierChannel(peerName string, tag uint64) bool {
 	if scan == nil || scan.hello == nil {
 		return false
 	}
-	return slices.ContainsFunc(m.recovery.earlierIncarnations, func(own base.Incarnation) bool {
+	return slices.ContainsFunc(m.listEarlierIncarnations(scan.peer), func(own base.Incarnation) bool {
 		matches := func(other base.Incarnation) bool {
 			return tag == computeChannelTag(own, other) || tag == computeChannelTag(other, own)
 		}

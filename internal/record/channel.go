@@ -29,6 +29,8 @@ type ChannelRecord struct {
 	Drain   wire.DrainState
 	// RemovedOnNode is, with wire.DrainedAndRemoved, the latest node that has run this instance with a directory without the peer.
 	RemovedOnNode string
+	// HasListedRecords says that a finished recovery of this incarnation has read the peer's records of all predecessors. It needs DecisionFormat.
+	HasListedRecords bool
 	// UpdatedAt is the local commit that last stored the record.
 	UpdatedAt base.RecordID
 }

@@ -170,7 +170,7 @@ func codeChannel(c *binenc.Coder, channel *record.ChannelRecord) {
 	})
 	hasService := channel.Service != "" || channel.Drain != 0
 	hasRemoval := channel.RemovedOnNode != ""
-	c.Flags(&channel.Retired, &hasService, &hasRemoval)
+	c.Flags(&channel.Retired, &hasService, &hasRemoval, &channel.HasListedRecords)
 	if hasRemoval {
 		binenc.String(c, &channel.RemovedOnNode)
 	}
