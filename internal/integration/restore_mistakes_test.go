@@ -178,3 +178,13 @@ func TestRestartDuringRestoreKeepsEveryBackup(t *testing.T) {
 	})
 	require.Zero(t, s.countKernels(), "only an empty database runs without a recovery")
 }
+
+func TestBackupOfOtherInstanceFailsOpenNode(t *testing.T) {
+	t.Parallel()
+	s := newLedgerService(t, 3, callkernel.Service{Instances: 2})
+	s.formService(0, 1, 2)
+	s.replaceDiskWithFile(0, "ledger.0", s.backUpRow("ledger.1"))
+	_, err := callkernel.OpenNode(s.ctx, s.configs[0])
+	require.Equal(t, callkernel.CodeWrongDatabase, callkernel.GetCode(err))
+	require.ErrorContains(t, err, s.getDatabasePath(0, "ledger.0"))
+}

@@ -126,7 +126,10 @@ func (n *Node) openReplicasWithRestores() error {
 	if err != nil {
 		return err
 	}
-	empty := n.classifyDatabaseFiles(names)
+	empty, err := n.classifyDatabaseFiles(names)
+	if err != nil {
+		return err
+	}
 	if err := n.openReplicas(); err != nil {
 		return err
 	}

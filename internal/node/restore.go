@@ -17,9 +17,11 @@ import (
 // Any other group wins, and the file is kept beside its replica.
 
 // classifyDatabaseFiles precedes the opening of the log. It records the restored files among those of instances, and returns the empty ones.
-func (n *Node) classifyDatabaseFiles(instances []string) (empty []string) {
+func (n *Node) classifyDatabaseFiles(instances []string) (empty []string, _ error) {
 	for _, name := range instances {
 		switch kind, err := engine.ClassifyFile(n.getDatabasePath(name), name, n.options.Environment); {
+		case base.GetCode(err) == base.CodeWrongDatabase: // Its group would displace the right backup.
+			return nil, fmt.Errorf("restored file %s: %w", n.getDatabasePath(name), err)
 		case err != nil:
 			n.logger.Warn("the database file cannot restore its instance", "instance", name, "error", err)
 		case kind == engine.BackupFile:
@@ -31,7 +33,7 @@ func (n *Node) classifyDatabaseFiles(instances []string) (empty []string) {
 			empty = append(empty, name)
 		}
 	}
-	return empty
+	return empty, nil
 }
 
 func (n *Node) restoreGroups() {
