@@ -44,7 +44,8 @@ with the instance's own certificate.`,
 		},
 	}
 	command.Flags().StringVar(&flags.listenAddress, "listen", "", "the instance's Config.ListenAddress as `HOST:PORT`; default: its directory address")
-	command.Flags().BoolVar(&flags.isForced, "force", false, "recover even if no reachable peer proves that commits were lost, or silent nodes may have a later database")
+	command.Flags().BoolVar(&flags.isForced, "force", false,
+		"recover even if no reachable peer proves that commits were lost, or silent nodes may have a later database")
 	return command
 }
 
