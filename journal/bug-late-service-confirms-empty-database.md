@@ -8,6 +8,6 @@
 
 **Cost.** The same channels as after a first start. A listed service that never starts is dialed every 3 s.
 
-**Remains.** A loss within the seconds before that dial. The script now waits 8 s.
+**Remains.** A loss within the seconds before that dial. The script shows that, and passed with a wait of 8 s before the loss.
 
 **Test.** `TestInstancesMeetTheConfirmersOfServiceThatIsAddedLater`.

@@ -13,7 +13,6 @@ def run_empty_disks():
     for node in all_nodes:
         node.get_value("reload_directory") if node.is_running() else node.start_process()
     booking.get_value("update", Key="started")
-    time.sleep(8)  # Each instance dials a new service within WitnessInterval (3 s), plus its dial backoff.
     kill_nodes(payments)
     for node in payments:
         node.data_directory.rename(node.name + ".volume"), node.clear_shared_memory(), node.start_process(may_fail=True)
