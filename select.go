@@ -93,8 +93,8 @@ func (c *Child[Resp]) addToCases(cases *protocol.WaitCases) error {
 	if c == nil {
 		return base.Errorf(CodeInvalidArgument, "a child among the cases of Select is nil")
 	}
-	cases.Children = append(cases.Children, c.ID())
+	cases.Children = append(cases.Children, c.call.ID)
 	return nil
 }
 
-func (c *Child[Resp]) isSelected(selection *record.Selection) bool { return selection.Child == c.ID() }
+func (c *Child[Resp]) isSelected(selection *record.Selection) bool { return selection.Child == c.call.ID }

@@ -109,7 +109,11 @@ func (r *Run) execute(ctx context.Context, function LongHandler, request []byte)
 	var err error = errFunctionExited
 	var failure handlerFailure
 	defer func() {
-		endExecution(r.commitOutcome(ctx, commit, err, failure))
+		if name := r.childToRepeat.Swap(&noStepName); name != nil {
+			endExecution(r.commitRepetition(*name))
+		} else {
+			endExecution(r.commitOutcome(ctx, commit, err, failure))
+		}
 		r.cancel(context.Canceled)
 		e.post(notice(func() {
 			delete(e.attempts, r.attempt)

@@ -14,6 +14,7 @@ import (
 type Child struct {
 	ID       base.CallID
 	stepName string
+	deferred *deferredChild
 }
 
 // childState is what an attempt knows of a child step that it has completed.
@@ -21,8 +22,10 @@ type childState struct {
 	id base.CallID
 	// isReplayed says that an earlier attempt made the child, and isAwaited that a wait of this one has returned its result.
 	isReplayed, isAwaited bool
-	// isDeferred is Step.IsDeferred, and isAbandoned says that the latest wait for the child had another outcome.
-	isDeferred, isAbandoned bool
+	// isAbandoned says that the latest wait for the child had another outcome.
+	isAbandoned bool
+	// deferred is nil unless the step has IsDeferred.
+	deferred *deferredChild
 }
 
 // CallChild returns the child call of the step name, which it makes unless an earlier attempt has.
@@ -37,9 +40,12 @@ func (r *Run) CallChild(ctx context.Context, name string, request *protocol.Call
 		case !saved.FailedChild.IsZero(): // An earlier attempt has completed the step, so the end of ctx must not fail it.
 			state.id, err = r.commitChild(context.WithoutCancel(ctx), record.Step{StepKey: key, FailedChild: saved.FailedChild}, request)
 		default:
-			state, err = childState{id: saved.GetChild(), isReplayed: true, isDeferred: saved.IsDeferred}, r.checkChildMethod(saved, request.Method)
+			state, err = childState{id: saved.GetChild(), isReplayed: true}, r.checkChildMethod(saved, request.Method)
+			if err == nil && saved.IsDeferred {
+				state.deferred, err = r.addDeferredChild(key.Name, state.id, request)
+			}
 		}
-		if child = (Child{state.id, key.Name}); err != nil {
+		if child = (Child{state.id, key.Name, state.deferred}); err != nil {
 			return err
 		}
 		if r.children == nil {
@@ -68,6 +74,9 @@ func (r *Run) callNewChild(ctx context.Context, key record.StepKey, request *pro
 }
 
 func (r *Run) commitChild(ctx context.Context, step record.Step, request *protocol.CallRequest) (id base.CallID, err error) {
+	if err := r.endPredecessorDeferrals(request); err != nil {
+		return id, err
+	}
 	err = r.apply(ctx, func() (err error) {
 		r.engine.batchBytes += len(request.Payload)
 		id, err = r.engine.machine.CallChild(r.attempt, step, request)
@@ -137,8 +146,9 @@ func (r *Run) noteChildEnd(id base.CallID, waitErr error) error {
 		if err != nil || !stored.State.IsFinal() || stored.State == base.StateDone {
 			return cmp.Or(err, waitErr)
 		}
-		child.isDeferred = false
-		r.children[name] = child
+		if child.deferred != nil {
+			child.deferred.isKept.Store(true)
+		}
 		return r.history.FailChild(name, waitErr)
 	}
 	return waitErr

@@ -76,6 +76,9 @@ func (r *Run) runOperation(ctx context.Context, operation record.StepKey, execut
 
 // saveStep commits step even if ctx has just ended.
 func (r *Run) saveStep(ctx context.Context, step record.Step) error {
+	if err := r.saveKeptChildren(); err != nil {
+		return err
+	}
 	return r.apply(context.WithoutCancel(ctx), func() error {
 		r.engine.machine.SaveStep(r.attempt, step)
 		return nil
@@ -156,6 +159,9 @@ func (r *Run) computeValue(ctx context.Context, key record.StepKey, step ValueSt
 	}
 	if err := record.CheckSize("step result", len(value), r.engine.options.Limits.MaxPayloadBytes); err != nil {
 		return nil, base.MarkPermanent(err)
+	}
+	if err := r.saveKeptChildren(); err != nil {
+		return nil, err
 	}
 	added := record.Step{StepKey: key, Value: value}
 	// The work is done, so its result is saved even if ctx has just ended.

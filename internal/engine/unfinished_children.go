@@ -27,23 +27,6 @@ func (r *Run) listChildNames(ids []base.CallID) (names []string) {
 	return names
 }
 
-// repeatDeferredChildren must precede a new wait for the child steps names. If a re-drive has deferred any, it ends the attempt.
-func (r *Run) repeatDeferredChildren(ctx context.Context, names []string) error {
-	var deferred []string
-	for _, name := range names {
-		if r.children[name].isDeferred {
-			deferred = append(deferred, name)
-		}
-	}
-	if len(deferred) == 0 {
-		return nil
-	}
-	return r.applyAndPark(context.WithoutCancel(ctx), func() error {
-		r.engine.machine.RepeatDeferredChildren(r.attempt, deferred)
-		return nil
-	}, nil)
-}
-
 // abandonChildren must follow a wait, new or replayed, that has ended without the child steps names.
 func (r *Run) abandonChildren(ctx context.Context, names []string) error {
 	names = slices.DeleteFunc(names, func(name string) bool {

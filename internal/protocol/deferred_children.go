@@ -4,13 +4,21 @@ import "github.com/gulmarfreight/callkernel/internal/record"
 
 // A handler can go on without a child: the child loses a Select, or its status shows a failure. The records do not tell whether the
 // effects after that replace the child or accompany it. So a re-drive replays the failed or cancelled child, and repeats it only once
-// the handler waits for it.
+// the handler depends on it.
 
 // NoteAbandonedChild records that the latest step of a has ended a wait for the child step name without its result.
 func (m *Machine) NoteAbandonedChild(a *Attempt, name string) {
 	step, _ := m.storage.LoadStep(a.run.ID, record.StepKey{Kind: record.ChildStep, Name: name})
 	if step.Sequence != 0 && step.FirstSequence == 0 {
 		step.FirstSequence = a.lastSequence
+		m.storage.SaveStep(a.run.ID, step)
+	}
+}
+
+// KeepDeferredChild makes the outcome of the deferred child of the step name final for the run of a.
+func (m *Machine) KeepDeferredChild(a *Attempt, name string) {
+	if step, found := m.storage.LoadStep(a.run.ID, record.StepKey{Kind: record.ChildStep, Name: name}); found {
+		step.IsDeferred = false
 		m.storage.SaveStep(a.run.ID, step)
 	}
 }

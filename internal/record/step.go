@@ -52,7 +52,7 @@ type Step struct {
 	// HasSkippedChild says that the attempt had not replayed a child of an earlier process when it made this ChildStep.
 	HasSkippedChild bool
 	// FailedChild is set in the ErrorStep of a child step that a re-drive has yet to repeat. It is the earlier child, which is done
-	// only if the new one has to use its instance. A ChildStep with IsDeferred has it once the handler has waited for that child.
+	// only if the new one has to use its instance. A ChildStep with IsDeferred has it once the handler depends on that child.
 	FailedChild base.CallID
 	// Attempt, StartedAt and SavedAt are shown to operators. SavedAt also orders the steps that have no Sequence.
 	Attempt            int
@@ -65,7 +65,7 @@ type Step struct {
 	FirstSequence uint64
 	// MustReplay marks a standing effect that follows a step which a re-drive repeats, and whose new result can select another branch.
 	MustReplay bool
-	// IsDeferred marks the ChildStep of a failed or cancelled child that a re-drive repeats only if the handler waits for it.
+	// IsDeferred marks the ChildStep of a failed or cancelled child that a re-drive repeats only if the handler depends on it.
 	IsDeferred bool
 	// IsOnErrorPath says that an earlier run saved the step between an error and the return of that error.
 	IsOnErrorPath bool

@@ -1,0 +1,116 @@
+package engine
+
+import (
+	"context"
+	"sync/atomic"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/protocol"
+)
+
+// A re-drive defers a child (Step.IsDeferred) only until the handler first depends on it. A wait repeats the child. Any other use
+// repeats it if the end of the failed run cancelled it, and otherwise keeps its outcome, which no later wait revokes.
+
+var errChildIsRepeated = base.Errorf(base.CodeAttemptEnded, "a new attempt repeats a child of the failed run: %w", context.Canceled)
+
+// noStepName is the constant target of Run.childToRepeat after the handler has returned.
+var noStepName string
+
+// deferredChild is what an attempt knows of a replayed step with IsDeferred.
+type deferredChild struct {
+	run                            *Run
+	stepName, service, orderingKey string
+	isCancelledByParent            bool
+	// isKept says that no wait may repeat the child. isSaved, which Run.inStep guards, says that its step has that decision.
+	isKept  atomic.Bool
+	isSaved bool
+}
+
+func (r *Run) addDeferredChild(stepName string, id base.CallID, request *protocol.CallRequest) (*deferredChild, error) {
+	stored, err := r.readChild(id)
+	if err != nil {
+		return nil, err
+	}
+	child := &deferredChild{
+		run: r, stepName: stepName, service: request.Method.Service, orderingKey: request.OrderingKey,
+		// A child that the application has cancelled is never deferred.
+		isCancelledByParent: stored.State == base.StateCancelled && stored.CancelCode == base.CodeCancelled,
+	}
+	r.deferredChildren = append(r.deferredChildren, child)
+	return child, nil
+}
+
+// ExposeID returns the id of c for the handler. It never blocks, so a transaction function can call it.
+func (c Child) ExposeID() base.CallID {
+	if c.deferred != nil {
+		c.deferred.run.endDeferral(c.deferred)
+	}
+	return c.ID
+}
+
+// endDeferral keeps child, or fences the attempt so that the next one repeats it.
+func (r *Run) endDeferral(child *deferredChild) {
+	if !child.isCancelledByParent || child.isKept.Load() {
+		child.isKept.Store(true)
+	} else if r.childToRepeat.CompareAndSwap(nil, &child.stepName) {
+		r.cancel(errChildIsRepeated)
+	}
+}
+
+// endPredecessorDeferrals must precede the child call request, which a deferred child with its ordering key could otherwise follow.
+func (r *Run) endPredecessorDeferrals(request *protocol.CallRequest) error {
+	if request.OrderingKey == "" {
+		return nil
+	}
+	for _, child := range r.deferredChildren {
+		if child.orderingKey == request.OrderingKey && child.service == request.Method.Service {
+			r.endDeferral(child)
+		}
+	}
+	return r.saveKeptChildren()
+}
+
+// saveKeptChildren must precede the save of a step that can have used a deferred child, since its replay does not.
+func (r *Run) saveKeptChildren() error {
+	for _, child := range r.deferredChildren {
+		if child.isSaved || !child.isKept.Load() {
+			continue
+		}
+		if err := r.apply(context.WithoutCancel(r.ctx), func() error {
+			r.engine.machine.KeepDeferredChild(r.attempt, child.stepName)
+			return nil
+		}); err != nil {
+			return err
+		}
+		child.isSaved = true
+	}
+	return nil
+}
+
+// commitRepetition replaces the outcome of an attempt that endDeferral has fenced for the child step name.
+func (r *Run) commitRepetition(name string) error {
+	if err := r.apply(context.Background(), func() error {
+		r.engine.machine.RepeatDeferredChildren(r.attempt, []string{name})
+		return nil
+	}); err != nil {
+		return err
+	}
+	return errChildIsRepeated
+}
+
+// repeatDeferredChildren must precede a new wait for the child steps names. If a re-drive has deferred any, it ends the attempt.
+func (r *Run) repeatDeferredChildren(ctx context.Context, names []string) error {
+	var deferred []string
+	for _, name := range names {
+		if child := r.children[name].deferred; child != nil && !child.isKept.Load() {
+			deferred = append(deferred, name)
+		}
+	}
+	if len(deferred) == 0 {
+		return nil
+	}
+	return r.applyAndPark(context.WithoutCancel(ctx), func() error {
+		r.engine.machine.RepeatDeferredChildren(r.attempt, deferred)
+		return nil
+	}, nil)
+}
