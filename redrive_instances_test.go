@@ -16,7 +16,20 @@ import (
 )
 
 func TestRedriveWaitsForCompensationOfAnotherInstance(t *testing.T) {
+	checkRedriveWaitsForRemoteRelease(t, release)
+}
+
+func TestRedriveWaitsForCallOfResultHookAtAnotherInstance(t *testing.T) {
+	checkRedriveWaitsForRemoteRelease(t, voidReservation)
+}
+
+// voidReservation has an OnResult hook that calls release.
+var voidReservation = callkernel.NewMethod[int, int]("payments", "void", callkernel.WithOptionalRoutingKey())
+
+// checkRedriveWaitsForRemoteRelease lets OnAbort submit compensation to another instance.
+func checkRedriveWaitsForRemoteRelease(t *testing.T, compensation intMethod) {
 	s, releaseIDs, blocker := newForwardingService(t, 3), make(chan callkernel.CallID, 16), newLatch()
+	var abortedKernel atomic.Pointer[callkernel.Kernel]
 	declineReserve, declineRelease := declineOnce(), declineOnce()
 	s.startNodes(allNodes, func(k *callkernel.Kernel) {
 		reserve.Handle(k, func(context.Context, *callkernel.Run, int) (intCommit, error) { return nil, declineReserve() })
@@ -26,14 +39,26 @@ func TestRedriveWaitsForCompensationOfAnotherInstance(t *testing.T) {
 			}
 			return nil, errors.Join(blocker.blockAttempt(ctx, run, 0), declineRelease())
 		})
+		voidReservation.HandleTx(k, func(context.Context, *callkernel.Tx, int) (int, error) { return 0, nil })
+		voidReservation.OnResult(k, func(ctx context.Context, tx *callkernel.Tx, _ intResult) error {
+			if abortedKernel.Load() == k {
+				return nil
+			}
+			id, err := release.Call(ctx, tx, 1, callkernel.WithAnyInstance())
+			releaseIDs <- id
+			return err
+		})
 		reserve.OnAbort(k, func(ctx context.Context, _ *callkernel.AbortedRun, _ int) (callkernel.TxFunc, error) {
+			abortedKernel.Store(k)
 			for index := 0; ; index++ { // It ends at the first key of another instance.
-				id, err := release.Submit(ctx, s.nodes[0], fmt.Sprint("release-", index), 1, callkernel.WithMetadata("hook", k.Instance().Name))
+				id, err := compensation.Submit(ctx, s.nodes[0], fmt.Sprint("release-", index), 1, callkernel.WithMetadata("hook", k.Instance().Name))
 				if err != nil {
 					return nil, err
 				}
 				if _, err := k.GetStatus(ctx, id); errors.Is(err, callkernel.ErrUnknownCall) {
-					releaseIDs <- id
+					if compensation == release {
+						releaseIDs <- id
+					}
 					return nil, nil
 				}
 			}

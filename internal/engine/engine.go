@@ -45,6 +45,8 @@ type Options struct {
 	NoteConfirmation func()
 	// ReadCall reads a call of any instance of the service. It is nil for a single copy.
 	ReadCall func(ctx context.Context, id base.CallID, read func(*Call) error) error
+	// FindCompensation is Engine.FindCompensation on the instance that made the call submittedID. It is nil if ReadCall is.
+	FindCompensation func(ctx context.Context, submittedID, undoneID base.CallID) (base.CallID, base.State, error)
 	// NoteStop is called once the database is closed, before Done.
 	NoteStop func(cause error)
 }

@@ -35,10 +35,10 @@ func NoteSubmittedCall(ctx context.Context, id base.CallID, owner string) error 
 }
 
 // checkSubmittedCalls implements protocol.CheckSubmittedFunc. It returns the result of an earlier lookup, or starts one.
-func (e *Engine) checkSubmittedCalls(ids []base.CallID) (base.CallID, base.State) {
+func (e *Engine) checkSubmittedCalls(undoneID base.CallID, ids []base.CallID) (base.CallID, base.State) {
 	switch lookup := e.submittedLookups[ids[0]]; {
 	case lookup == nil && e.options.ReadCall != nil:
-		e.startSubmittedLookup(ids)
+		e.startSubmittedLookup(undoneID, ids)
 	case lookup != nil && lookup.hasEnded:
 		delete(e.submittedLookups, ids[0])
 		return lookup.id, lookup.state
@@ -46,7 +46,7 @@ func (e *Engine) checkSubmittedCalls(ids []base.CallID) (base.CallID, base.State
 	return ids[0], base.StatePending
 }
 
-func (e *Engine) startSubmittedLookup(ids []base.CallID) {
+func (e *Engine) startSubmittedLookup(undoneID base.CallID, ids []base.CallID) {
 	if e.submittedLookups == nil {
 		e.submittedLookups = map[base.CallID]*submittedLookup{}
 	}
@@ -62,15 +62,16 @@ func (e *Engine) startSubmittedLookup(ids []base.CallID) {
 		}))
 	})
 	e.scheduler.Go(func() {
-		id, state := e.findUnsettledCall(ctx, ids)
+		id, state := e.findUnsettledCall(ctx, undoneID, ids)
 		e.post(notice(func() { *lookup = submittedLookup{id, state, true} }))
 	})
 }
 
-// findUnsettledCall returns the first of ids, or its latest re-drive, that is not known to be done.
-func (e *Engine) findUnsettledCall(ctx context.Context, ids []base.CallID) (base.CallID, base.State) {
-	for _, next := range ids {
-		for !next.IsZero() {
+// findUnsettledCall returns the first of ids, or its latest re-drive, that is not known to be done, or another compensation
+// of the call undoneID at their instances.
+func (e *Engine) findUnsettledCall(ctx context.Context, undoneID base.CallID, ids []base.CallID) (base.CallID, base.State) {
+	for _, submittedID := range ids {
+		for next := submittedID; !next.IsZero(); {
 			id, state := next, base.StatePending
 			err := e.options.ReadCall(ctx, id, func(call *Call) error {
 				state, next = call.State, call.RedrivenAs
@@ -83,6 +84,25 @@ func (e *Engine) findUnsettledCall(ctx context.Context, ids []base.CallID) (base
 				return id, state
 			}
 		}
+		switch id, state, err := e.options.FindCompensation(ctx, submittedID, undoneID); {
+		case err != nil:
+			return submittedID, base.StatePending
+		case !id.IsZero():
+			return id, state
+		}
 	}
 	return base.CallID{}, base.StateDone
+}
+
+// FindCompensation is protocol.Machine.FindCompensation in a transaction.
+func (e *Engine) FindCompensation(ctx context.Context, undoneID base.CallID) (base.CallID, base.State, error) {
+	var id base.CallID
+	var state base.State
+	if err := e.Update(ctx, func(context.Context, *Tx) error {
+		id, state = e.machine.FindCompensation(undoneID)
+		return nil
+	}); err != nil {
+		return base.CallID{}, 0, err
+	}
+	return id, state, nil
 }

@@ -86,6 +86,16 @@ func (n *Node) WaitForCall(
 	return n.waitForCallByRequest(ctx, id, payloads, condition, read)
 }
 
+// findCompensation is engine.FindCompensation on the instance that made the call submittedID.
+func (n *Node) findCompensation(ctx context.Context, submittedID, undoneID base.CallID) (base.CallID, base.State, error) {
+	var answer response
+	owner, err := n.findOwner(ctx, submittedID)
+	if err == nil {
+		answer, err = n.sendRequest(ctx, request{kind: kindFindCompensation, instance: owner, callID: undoneID})
+	}
+	return answer.call.ID, answer.call.State, err
+}
+
 // findLocalOwner returns the engine that made the call id, or nil unless the node knows that it runs that engine.
 func (n *Node) findLocalOwner(id base.CallID) (*engine.Engine, *Kernel) {
 	n.mutex.Lock()
@@ -248,6 +258,8 @@ func executeOnEngine(ctx context.Context, running *engine.Engine, message *reque
 		})
 	case kindSignal:
 		err = executeSignal(ctx, running, message)
+	case kindFindCompensation:
+		answer.call.ID, answer.call.State, err = running.FindCompensation(ctx, message.callID)
 	case kindRead:
 		err = running.WaitForCall(ctx, message.callID, message.payloads, message.condition, func(call *engine.Call) error {
 			answer.call = *call

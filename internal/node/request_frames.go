@@ -30,6 +30,8 @@ const (
 	// kindProbe asks whether the request with the same id is being executed. The answer follows any response to that request, which is
 	// therefore repeated only if it was lost, and not if the connection is slow.
 	kindProbe
+	// kindFindCompensation returns the results of engine.Engine.FindCompensation for callID, as the id and state of a call.
+	kindFindCompensation
 )
 
 // request is an operation on an instance that another node may run.

@@ -175,15 +175,15 @@ func (m *Machine) readSettledChild(id base.CallID) (*record.CallRecord, error) {
 
 // checkCompensations returns nil if each call and timer that a hook of the call id has made is done, and so are those of their hooks.
 func (m *Machine) checkCompensations(id base.CallID) error {
-	if c := m.loadFirstCall(record.CompensationIndex, record.GetCompensationKey(id)); c != nil {
-		return newCompensationError(c.ID, id, c.State, c.State.IsFinal() && !c.ResultPending)
+	if unsettledID, state := m.FindCompensation(id); !unsettledID.IsZero() {
+		return newCompensationError(unsettledID, id, state)
 	}
 	return nil
 }
 
 // newCompensationError returns the error of planTakeover for the compensation id of the call undoneID, which is not done.
-func newCompensationError(id, undoneID base.CallID, state base.State, hasEnded bool) error {
-	if hasEnded {
+func newCompensationError(id, undoneID base.CallID, state base.State) error {
+	if state.IsFinal() {
 		return refuseRedrive("the compensation %s of call %s is %s and has no re-drive", id, undoneID, state)
 	}
 	return base.Errorf(base.CodeSuspended, "the re-drive waits for the compensation %s of call %s", id, undoneID)

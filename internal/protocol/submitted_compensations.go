@@ -7,9 +7,21 @@ import (
 
 // An abort hook can submit a compensation to another instance. The failed run then stores its id, so that a re-drive can wait for it.
 
-// CheckSubmittedFunc returns one of the calls ids of other instances that is not known to be done, or zero. state is final if that call has ended
-// without an effect or a re-drive. The function must not block.
-type CheckSubmittedFunc func(ids []base.CallID) (id base.CallID, state base.State)
+// CheckSubmittedFunc returns one of the calls ids of other instances that is not known to be done, another unsettled compensation of
+// the call undoneID there, or zero. state is final if that call has ended without an effect or a re-drive. The function must not block.
+type CheckSubmittedFunc func(undoneID base.CallID, ids []base.CallID) (id base.CallID, state base.State)
+
+// FindCompensation returns an unsettled call or timer of this instance that compensates the call undoneID, like a CheckSubmittedFunc.
+func (m *Machine) FindCompensation(undoneID base.CallID) (base.CallID, base.State) {
+	switch c := m.loadFirstCall(record.CompensationIndex, record.GetCompensationKey(undoneID)); {
+	case c == nil:
+		return base.CallID{}, base.StateDone
+	case c.ResultPending:
+		return c.ID, base.StateRunning
+	default:
+		return c.ID, c.State
+	}
+}
 
 // NoteSubmittedCompensation records that the abort hook a has submitted the call id to another instance.
 func (m *Machine) NoteSubmittedCompensation(a *Attempt, id base.CallID) {
@@ -32,8 +44,8 @@ func (m *Machine) checkSubmittedCompensations(failedID base.CallID, steps []reco
 	if len(ids) == 0 {
 		return nil
 	}
-	if id, state := m.checkSubmittedCalls(ids); !id.IsZero() {
-		return newCompensationError(id, failedID, state, state.IsFinal())
+	if id, state := m.checkSubmittedCalls(failedID, ids); !id.IsZero() {
+		return newCompensationError(id, failedID, state)
 	}
 	return nil
 }
