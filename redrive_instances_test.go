@@ -26,9 +26,25 @@ func TestRedriveWaitsForCallOfResultHookAtAnotherInstance(t *testing.T) {
 // voidReservation has an OnResult hook that calls release.
 var voidReservation = callkernel.NewMethod[int, int]("payments", "void", callkernel.WithOptionalRoutingKey())
 
+func handleVoid(k *callkernel.Kernel, abortedKernel *atomic.Pointer[callkernel.Kernel], releaseIDs chan<- callkernel.CallID) {
+	voidReservation.HandleTx(k, func(context.Context, *callkernel.Tx, int) (int, error) { return 0, nil })
+	voidReservation.OnResult(k, func(ctx context.Context, tx *callkernel.Tx, _ intResult) error {
+		if abortedKernel.Load() == k {
+			return nil
+		}
+		id, err := release.Call(ctx, tx, 1, callkernel.WithAnyInstance())
+		releaseIDs <- id
+		return err
+	})
+}
+
 // checkRedriveWaitsForRemoteRelease lets OnAbort submit compensation to another instance.
 func checkRedriveWaitsForRemoteRelease(t *testing.T, compensation intMethod) {
 	s, releaseIDs, blocker := newForwardingService(t, 3), make(chan callkernel.CallID, 16), newLatch()
+	submittedIDs := make(chan callkernel.CallID, 16)
+	if compensation == release {
+		releaseIDs = submittedIDs
+	}
 	var abortedKernel atomic.Pointer[callkernel.Kernel]
 	declineReserve, declineRelease := declineOnce(), declineOnce()
 	s.startNodes(allNodes, func(k *callkernel.Kernel) {
@@ -39,15 +55,7 @@ func checkRedriveWaitsForRemoteRelease(t *testing.T, compensation intMethod) {
 			}
 			return nil, errors.Join(blocker.blockAttempt(ctx, run, 0), declineRelease())
 		})
-		voidReservation.HandleTx(k, func(context.Context, *callkernel.Tx, int) (int, error) { return 0, nil })
-		voidReservation.OnResult(k, func(ctx context.Context, tx *callkernel.Tx, _ intResult) error {
-			if abortedKernel.Load() == k {
-				return nil
-			}
-			id, err := release.Call(ctx, tx, 1, callkernel.WithAnyInstance())
-			releaseIDs <- id
-			return err
-		})
+		handleVoid(k, &abortedKernel, releaseIDs)
 		reserve.OnAbort(k, func(ctx context.Context, _ *callkernel.AbortedRun, _ int) (callkernel.TxFunc, error) {
 			abortedKernel.Store(k)
 			for index := 0; ; index++ { // It ends at the first key of another instance.
@@ -56,9 +64,7 @@ func checkRedriveWaitsForRemoteRelease(t *testing.T, compensation intMethod) {
 					return nil, err
 				}
 				if _, err := k.GetStatus(ctx, id); errors.Is(err, callkernel.ErrUnknownCall) {
-					if compensation == release {
-						releaseIDs <- id
-					}
+					submittedIDs <- id
 					return nil, nil
 				}
 			}

@@ -97,4 +97,6 @@ func (c *Child[Resp]) addToCases(cases *protocol.WaitCases) error {
 	return nil
 }
 
-func (c *Child[Resp]) isSelected(selection *record.Selection) bool { return selection.Child == c.call.ID }
+func (c *Child[Resp]) isSelected(selection *record.Selection) bool {
+	return selection.Child == c.call.ID
+}

@@ -45,7 +45,7 @@ func (r *Run) Select(ctx context.Context, name string, cases *protocol.WaitCases
 		if repeated, found := r.children[selection.ChildStep]; found && err == nil {
 			selection.Child = repeated.id
 			// The choice is made, so the end of ctx must not replace it.
-			err = r.awaitChild(context.WithoutCancel(ctx), Child{ID: repeated.id, stepName: selection.ChildStep}, func(*record.CallRecord) error { return nil })
+			err = r.awaitChild(context.WithoutCancel(ctx), Child{repeated.id, selection.ChildStep, nil}, func(*record.CallRecord) error { return nil })
 		}
 		switch {
 		case err != nil:
