@@ -552,6 +552,10 @@ The checks that had been loosened up to 0579392 were tried again. One hid a bug:
 | The audit's exemptions for an old shard owner, a deposed leader and a failed `recover` (f0186c9, 451d4a7) | **Still loose,** and not tried. A bound of 2 s needs an idle machine |
 | The exemptions of `lost-disks` (68b0837 and later) | Kept, and not run again. They are the limit of G8 |
 
+Three later changes were also reviewed by a model that had not written them. `TestNodeThatCannotReadTheFormatStopsTheRollout` now waits for each
+node's report, and `restores/wrong-backup-displaces-right-one` accepts a refused start. Both are as strict. `TestDestroyedHostsAreReplacedOrLeftOutOfTheCheck`
+now waits for a confirmed call before its kill. That avoids a stall, which is the known issue `remaining/first-claim-waits-for-own-node`.
+
 These timing and scale checks are still loosened:
 
 | Check | Promise |
