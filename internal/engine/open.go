@@ -122,6 +122,7 @@ func (e *Engine) loadMachine() (err error) {
 	}
 	e.epoch, identity.MaxFormat = identity.Epoch, e.getMaxFormat()
 	isVouchedFor := false
+	var provedPosition *base.Position
 	identity.PrepareMeta = func(meta *record.Meta) error {
 		if e.isReplicated() {
 			isVouchedFor, fileIdentity = e.prepareMeta(meta, fileIdentity), groupIdentityPrefix+e.leadership.Lineage
@@ -129,7 +130,11 @@ func (e *Engine) loadMachine() (err error) {
 		if meta.SchemaVersion > options.SchemaVersion && options.Recovery == nil {
 			return base.Errorf(base.CodeUnsupportedVersion, "%w, but this node has %d", schemaVersionError(meta.SchemaVersion), options.SchemaVersion)
 		}
-		return nil
+		latestEpoch, err := store.NewReader(e.db).ReadLatestEpoch()
+		if err == nil {
+			provedPosition = e.openRestartProof(latestEpoch)
+		}
+		return err
 	}
 	var snapshot record.Snapshot
 	if e.store, snapshot, err = store.Open(e.db, identity, options.Limits, e.openedAt); err != nil {
@@ -144,7 +149,7 @@ func (e *Engine) loadMachine() (err error) {
 		Storage: e.store, Host: machineHost{e}, Random: random, Logger: options.Logger, Recovery: options.Recovery, IsReplicated: isVouchedFor,
 		CheckSubmittedCalls: e.checkSubmittedCalls,
 		GetMaxFormat:        e.getMaxFormat, GetBuild: func() uint64 { return GetBuild(&e.options.Environment) }, Node: node,
-		ProvedPosition: e.openRestartProof(),
+		ProvedPosition: provedPosition,
 	}, snapshot, e.scheduler.Now())
 	if environment.ExposeEvents != nil {
 		environment.ExposeEvents(e.machine.GetEvents)
