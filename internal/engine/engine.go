@@ -85,7 +85,7 @@ type Engine struct {
 	// The remaining fields belong to the writer.
 	machine *protocol.Machine
 	store   *store.Store
-	// restartProof is nil unless the database is the only copy, and its host supports that.
+	// restartProof is nil if the host does not support it.
 	restartProof base.RestartProof
 	draft        protocol.Draft
 	// alarm wakes the writer at alarmAt.
