@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmarfreight/callkernel"
+	"github.com/gulmarfreight/callkernel/internal/testing/kerneltest"
 )
 
 func TestQueryThatReadsDamagedPageIsRepeatedAtNextLeader(t *testing.T) {
@@ -29,8 +30,14 @@ func TestQueryThatReadsDamagedPageIsRepeatedAtNextLeader(t *testing.T) {
 			executeSQL(s.ctx, k.Update, "CREATE TABLE IF NOT EXISTS blobs AS SELECT zeroblob(5e6)") == nil &&
 			executeSQL(s.ctx, k.Update, "PRAGMA user_version = 1") == nil
 	})
-	content, err := os.ReadFile(damaged.Config().Path)
-	require.NoError(t, err)
+	var content []byte
+	kerneltest.WaitUntil(t, "the background checkpoint has copied the row and the blob", func() bool {
+		var err error
+		content, err = os.ReadFile(damaged.Config().Path)
+		require.NoError(t, err)
+		require.NoError(t, executeSQL(s.ctx, damaged.Update, "PRAGMA user_version = 1"))
+		return len(content) > 5e6 && bytes.Contains(content, []byte(storedText))
+	})
 	file, err := os.OpenFile(damaged.Config().Path, os.O_WRONLY, 0)
 	require.NoError(t, err)
 	defer file.Close()

@@ -1,0 +1,8 @@
+# E3: OnAbort commits while an attempt still works (open)
+
+- **Found by:** the model tester `history`.
+- **Symptom:** `OnAbort` commits while an attempt still does outside work. It happens when the call is cancelled while that attempt runs on a
+  partitioned leader. Make the undoing also block later work with the run's idempotency key.
+- **Cause:** `getNextFunction` (`internal/protocol/tasks.go:95`) knows only the attempts of its own process.
+- **Fix:** Open, and not attempted for this input.
+- **Test:** `testdata/bugs/history/known-abort-before-attempt-ends`, which is expected to fail.

@@ -1,0 +1,8 @@
+# Under a 0579392 leader, the only cancel reports that it did not stop the call (open)
+
+- **Found by:** reading. The model tester `remaining` reproduced it.
+- **Symptom:** `WaitCancel` reports a cancelled call without `Stopped`, although this cancel stopped it. It happens when a 0579392 leader fails during
+  the cancel. Rely on `State` until the upgrade is complete.
+- **Cause:** The old leader stores no token, so the repetition after the failover is a second cancel.
+- **Fix:** Open, and not attempted for this input.
+- **Test:** `testdata/bugs/remaining/old-leader-cancel-reports-not-stopped`, which is expected to fail.

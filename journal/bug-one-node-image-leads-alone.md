@@ -1,0 +1,8 @@
+# An image of a one-node service leads alone (open)
+
+- **Found by:** reading. The model tester `remaining` reproduced it.
+- **Symptom:** A node returns old rows and confirms writes that the real instance lacks. It happens when a disk image and directory file from the time
+  of one node start in a partition. Delete such images after growing a service, and keep the directory file outside them.
+- **Cause:** Neither the image nor its directory names another node, so it has nobody to ask.
+- **Fix:** Open, and not attempted for this input.
+- **Test:** `testdata/bugs/remaining/one-node-image-leads-alone`, which is expected to fail.
