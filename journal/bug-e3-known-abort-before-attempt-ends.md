@@ -6,3 +6,5 @@
 - **Cause:** `getNextFunction` (`internal/protocol/tasks.go:95`) knows only the attempts of its own process.
 - **Fix:** Open, and not attempted for this input.
 - **Test:** `testdata/bugs/history/known-abort-before-attempt-ends`, which is expected to fail.
+- **Changed script:** In 13 of 48 runs, the next leader's attempt finished before the cancel arrived, which is right, and the script failed for lack of an
+  `OnAbort`. That attempt now works for 4 s. The expectation is unchanged.
