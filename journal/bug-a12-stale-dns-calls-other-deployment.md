@@ -14,3 +14,6 @@ A node that differs in both ends is always refused. A caller that never meets st
 **Still open.** A caller cannot detect staging if all the nodes that it dials belong to it, and its directory equals the caller's in either end.
 
 **Test.** `TestMajorityOfStaleRecordsGetsNoCall`.
+
+**Still open.** In 7 of 14 runs at fedf076, the script exited with 3 because staging had no leader. In the run whose logs were read, the caller had presented
+production's incarnation to staging, which fenced itself. No fix was attempted.
