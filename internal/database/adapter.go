@@ -50,7 +50,7 @@ func (tx *Tx) compileFirstStatement(ctx context.Context, query string) error {
 	if err := tx.beginStatementLocked(ctx); err != nil {
 		return err
 	}
-	compiled := tx.scripts.acquire(query)
+	compiled := tx.scripts.acquire(query, nil)
 	defer compiled.release()
 	if len(compiled.statements) == 0 {
 		if err := compiled.prepareNext(); err != nil {

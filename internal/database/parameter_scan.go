@@ -10,9 +10,6 @@ import (
 type placeholder struct {
 	// name lacks its prefix, and is empty for a plain "?".
 	name string
-	// isLowerBound says that a comparison treats an equal value like a greater one, as in "x >= ?" and "x < ?".
-	isLowerBound      bool
-	isEqualityOperand bool
 }
 
 // extractPlaceholders numbers the parameters of each statement of query consecutively. SQLite
@@ -20,19 +17,14 @@ type placeholder struct {
 func extractPlaceholders(query string) (string, []placeholder) {
 	var text strings.Builder
 	var placeholders []placeholder
-	var previous string
-	var isInAssignments bool
 	copiedBytes, statementStart, numbers := 0, 0, map[placeholder]int{}
 	for start, token := range scanTokens(query) {
 		switch {
 		case token[0] == '?' || len(token) > 1 && strings.IndexByte(":@$#", token[0]) >= 0:
-			isLowerBound := previous == ">=" || previous == "<" || strings.EqualFold(previous, "BETWEEN")
 			text.WriteString(query[copiedBytes:start])
 			text.WriteByte('?')
 			copiedBytes = start + len(token)
-			next := getFirstToken(query[copiedBytes:])
-			current := placeholder{name: token[1:], isLowerBound: isLowerBound || next == "<=" || next == ">"}
-			current.isEqualityOperand = !isInAssignments && (strings.HasPrefix(previous, "=") || strings.HasPrefix(next, "="))
+			current := placeholder{name: token[1:]}
 			if current.name == "" || numbers[current] == 0 {
 				placeholders = append(placeholders, current)
 				numbers[current] = len(placeholders) - statementStart
@@ -40,22 +32,12 @@ func extractPlaceholders(query string) (string, []placeholder) {
 			if current.name != "" { // SQLite compares expressions by their text, and limits the number of distinct parameters.
 				text.WriteString(strconv.Itoa(numbers[current]))
 			}
-		case strings.EqualFold(token, "SET"), strings.EqualFold(token, "WHERE"):
-			isInAssignments = strings.EqualFold(token, "SET")
 		case token == ";": // A trigger's body has no parameters.
-			statementStart, isInAssignments = len(placeholders), false
+			statementStart = len(placeholders)
 			clear(numbers)
 		}
-		previous = token
 	}
 	return text.String() + query[copiedBytes:], placeholders
-}
-
-func getFirstToken(query string) string {
-	for _, token := range scanTokens(query) {
-		return token
-	}
-	return ""
 }
 
 // scanTokens yields the offset and the text of each token of query that is neither white space nor a comment.
@@ -90,7 +72,7 @@ func measureToken(text string) (length int, isBlank bool) {
 		return measureUntil(1, "]"), false
 	case first == '?':
 		return len(text) - len(strings.TrimLeft(text[1:], "0123456789")), false
-	case strings.IndexByte("<>=-", first) >= 0:
+	case strings.IndexByte("<>=!-", first) >= 0:
 		return len(text) - len(strings.TrimLeft(text[1:], "<>=")), false
 	case isIdentifierRune(rune(first)) || strings.IndexByte(":@#", first) >= 0:
 		rest := strings.TrimLeftFunc(text[1:], isIdentifierRune)

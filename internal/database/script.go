@@ -142,14 +142,17 @@ func scanRows(ctx context.Context, prepared *sqlite.Statement, scan func(Row) er
 // prepareFunc compiles the first statement of query, like [sqlite.Conn.Prepare].
 type prepareFunc func(query string) (prepared statement, tail string, err error)
 
+// scriptKey includes describeTimeArguments, since comparisons with times are compiled differently.
+type scriptKey struct{ query, timeArguments string }
+
 // scriptCache runs SQL texts on one connection and keeps their compiled form.
 type scriptCache struct {
 	prepare prepareFunc
-	scripts map[string]*script
+	scripts map[scriptKey]*script
 }
 
 func newScriptCache(prepare prepareFunc) *scriptCache {
-	return &scriptCache{prepare: prepare, scripts: map[string]*script{}}
+	return &scriptCache{prepare: prepare, scripts: map[scriptKey]*script{}}
 }
 
 func (c *scriptCache) exec(ctx context.Context, query string, args []any) error {
@@ -163,7 +166,7 @@ func (c *scriptCache) query(ctx context.Context, query string, scan func(Row) er
 }
 
 func (c *scriptCache) run(ctx context.Context, query string, scan func(Row) error, args []any, runControl controlFunc) error {
-	compiled := c.acquire(query)
+	compiled := c.acquire(query, args)
 	defer compiled.release()
 	last, err := compiled.start(ctx, args, runControl)
 	if err != nil {
@@ -173,17 +176,21 @@ func (c *scriptCache) run(ctx context.Context, query string, scan func(Row) erro
 }
 
 // acquire returns a script for exclusive use. A nested use of the same query gets its own copy.
-func (c *scriptCache) acquire(query string) *script {
-	cached := c.scripts[query]
+func (c *scriptCache) acquire(query string, args []any) *script {
+	key := scriptKey{query, describeTimeArguments(args)}
+	cached := c.scripts[key]
 	if cached != nil && !cached.isInUse {
 		cached.isInUse, cached.wasReused = true, true
 		return cached
 	}
 	created := &script{cache: c, isInUse: true}
 	created.tail, created.placeholders = extractPlaceholders(query)
+	if key.timeArguments != "" {
+		created.tail = rewriteTimeComparisons(created.tail, findTimePlaceholders(created.placeholders, args))
+	}
 	if cached == nil && len(query) <= maxCachedQueryBytes && !dropPattern.MatchString(query) && c.reserveEntry() {
 		created.isCached = true
-		c.scripts[query] = created
+		c.scripts[key] = created
 	}
 	return created
 }
@@ -194,10 +201,10 @@ func (c *scriptCache) reserveEntry() bool {
 	if len(c.scripts) < maxCachedScripts {
 		return true
 	}
-	for query, cached := range c.scripts {
+	for key, cached := range c.scripts {
 		if !cached.wasReused && !cached.isInUse {
 			cached.close()
-			delete(c.scripts, query)
+			delete(c.scripts, key)
 		}
 		cached.wasReused = false
 	}

@@ -4,6 +4,8 @@ import (
 	"database/sql/driver"
 	"strings"
 	"time"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
 )
 
 // timeLayouts are the formats that SQLite's date functions accept, and that of time.Time.String,
@@ -20,21 +22,12 @@ var timeLayouts = []string{
 	"2006-01-02 15:04:05.999999999 -0700 MST",
 }
 
-// shortLayouts are prefixes of timeLayouts[0], shortest first. CURRENT_DATE and CURRENT_TIMESTAMP store two of them.
-var shortLayouts = []string{time.DateOnly, "2006-01-02 15:04", "2006-01-02 15:04:05.999999999"}
-
-// formatTime returns the text of an argument. timeLayouts[0] gives the greatest of the texts for one time. A lower bound gets
-// the least, so a range is right for stored values of any of shortLayouts too.
-func formatTime(value time.Time, isLowerBound bool) string {
-	if isLowerBound {
-		for _, layout := range shortLayouts {
-			text := value.UTC().Format(layout)
-			if parsed, err := time.Parse(layout, text); err == nil && parsed.Equal(value) {
-				return text
-			}
-		}
+// formatTime returns the text of an argument. Without four digits in the year, it could be neither scanned nor ordered.
+func formatTime(value time.Time) (string, error) {
+	if year := value.UTC().Year(); year < 0 || year > 9999 {
+		return "", base.Errorf(base.CodeInvalidArgument, "a time argument has the year %d in UTC; SQLite supports 0 to 9999", year)
 	}
-	return value.UTC().Format(timeLayouts[0])
+	return value.UTC().Format(timeLayouts[0]), nil
 }
 
 // isTimeType reports whether text in a column of the upper-case declaredType scans as a time.Time.

@@ -46,7 +46,11 @@ func (s statement) bindArguments(args []any) error {
 			return base.Errorf(base.CodeInvalidArgument, "no argument is named %q", parameter.name)
 		}
 		if instant, ok := value.(time.Time); ok {
-			value = formatTime(instant, parameter.isLowerBound && !s.testsEquality(instant, args))
+			text, err := formatTime(instant)
+			if err != nil {
+				return err
+			}
+			value = text
 		}
 		if err := s.Bind(index, value); err != nil {
 			return err
@@ -55,14 +59,38 @@ func (s statement) bindArguments(args []any) error {
 	return nil
 }
 
-// testsEquality reports whether instant is an operand of "=". A range must then use the same text, or a cursor such as
-// "x < ?1 OR x = ?1 AND id < ?2" would omit the rows that have a shorter one.
-func (s statement) testsEquality(instant time.Time, args []any) bool {
-	return slices.ContainsFunc(s.parameters, func(p parameter) bool {
-		value, _ := p.findArgument(args)
-		other, isTime := value.(time.Time)
-		return p.isEqualityOperand && isTime && other.Equal(instant)
-	})
+func isTimeArgument(argument any) bool {
+	if named, ok := argument.(sql.NamedArg); ok {
+		argument = named.Value
+	}
+	_, isTime := argument.(time.Time)
+	return isTime
+}
+
+// describeTimeArguments returns a text that determines the result of findTimePlaceholders. It is empty if args has no time.
+func describeTimeArguments(args []any) string {
+	if !slices.ContainsFunc(args, isTimeArgument) {
+		return ""
+	}
+	var description []byte
+	for _, argument := range args {
+		if named, ok := argument.(sql.NamedArg); ok {
+			description = strconv.AppendQuote(description, named.Name)
+		}
+		description = strconv.AppendBool(description, isTimeArgument(argument))
+	}
+	return string(description)
+}
+
+func findTimePlaceholders(placeholders []placeholder, args []any) (isTime []bool) {
+	isTime = make([]bool, len(placeholders))
+	for index, parameter := range new(script).assignArguments(placeholders) {
+		if parameter.argumentIndex < len(args) { // script.start reports a missing argument.
+			value, _ := parameter.findArgument(args)
+			isTime[index] = isTimeArgument(value)
+		}
+	}
+	return isTime
 }
 
 func (p parameter) findArgument(args []any) (value any, isFound bool) {
