@@ -19,22 +19,11 @@ func GetShard(key string) int { return int(xxhash.Sum64String(key) % base.ShardC
 // Rank returns a copy of candidates in rendezvous hashing order for subject. Adding or removing a
 // candidate does not change the relative order of the others.
 func Rank(subject string, candidates []string) []string {
-	type scoredName struct {
-		score uint64
-		name  string
-	}
 	scored := make([]scoredName, len(candidates))
-	input := append([]byte(subject), 0)
 	for index, name := range candidates {
-		input = append(input[:len(subject)+1], name...)
-		scored[index] = scoredName{xxhash.Sum64(input), name}
+		scored[index] = scoreName(subject, name)
 	}
-	slices.SortFunc(scored, func(a, b scoredName) int {
-		if a.score == b.score {
-			return cmp.Compare(a.name, b.name)
-		}
-		return cmp.Compare(b.score, a.score)
-	})
+	slices.SortFunc(scored, compareScores)
 	ranked := make([]string, len(scored))
 	for index := range scored {
 		ranked[index] = scored[index].name
@@ -91,4 +80,32 @@ func ParseShards(text string) (ShardSet, error) {
 		}
 	}
 	return shards, nil
+}
+
+// IsRankedWithin reports whether name, one of candidates, is among the first count results of Rank. It rarely reads all candidates.
+func IsRankedWithin(subject, name string, candidates []string, count int) bool {
+	scored := scoreName(subject, name)
+	for index := 0; index < len(candidates) && count > 0; index++ {
+		if compareScores(scoreName(subject, candidates[index]), scored) < 0 {
+			count--
+		}
+	}
+	return count > 0
+}
+
+type scoredName struct {
+	score uint64
+	name  string
+}
+
+func scoreName(subject, name string) scoredName {
+	var buffer [128]byte
+	return scoredName{xxhash.Sum64(append(append(append(buffer[:0], subject...), 0), name...)), name}
+}
+
+func compareScores(a, b scoredName) int {
+	if a.score == b.score {
+		return cmp.Compare(a.name, b.name)
+	}
+	return cmp.Compare(b.score, a.score)
 }

@@ -35,6 +35,8 @@ type Options struct {
 	Recovery *base.RecoverOptions
 	// Leadership is set for a replicated database.
 	Leadership *Leadership
+	// IsServiceRestored is that of protocol.Options.
+	IsServiceRestored bool
 	// SchemaVersion is stored with the application's first write. A database that has a higher one is refused.
 	SchemaVersion int
 	// GetMaxFormat returns the latest format that every node that can run the replicated database reads. The writer calls it.

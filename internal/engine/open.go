@@ -149,7 +149,7 @@ func (e *Engine) loadMachine() (err error) {
 		Storage: e.store, Host: machineHost{e}, Random: random, Logger: options.Logger, Recovery: options.Recovery, IsReplicated: isVouchedFor,
 		CheckSubmittedCalls: e.checkSubmittedCalls,
 		GetMaxFormat:        e.getMaxFormat, GetBuild: func() uint64 { return GetBuild(&e.options.Environment) }, Node: node,
-		ProvedPosition: provedPosition,
+		ProvedPosition: provedPosition, IsServiceRestored: options.IsServiceRestored,
 	}, snapshot, e.scheduler.Now())
 	if environment.ExposeEvents != nil {
 		environment.ExposeEvents(e.machine.GetEvents)

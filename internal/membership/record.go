@@ -6,7 +6,7 @@
 //
 // Invariants:
 //   - Deployment changes once, from 0. Records with two different ids are never merged.
-//   - Formation, DatabaseFormat and Instances only grow.
+//   - Formation, DatabaseFormat, IsRestored and Instances only grow.
 //   - Of two entries for a node, the one with the higher Version remains.
 package membership
 
@@ -77,6 +77,8 @@ type Record struct {
 	Formation  Formation `json:"formation"`
 	// DatabaseFormat is a format version that every node reads, or 0 until that is known for one after 5.
 	DatabaseFormat int `json:"database_format,omitempty"`
+	// IsRestored says that a restored file started the formation of a service with an instance count.
+	IsRestored bool `json:"is_restored,omitempty"`
 	// Instances lists, sorted, the instances of a service without an instance count whose group has existed.
 	Instances []string `json:"instances,omitempty"`
 	// Nodes is sorted by name.
@@ -110,7 +112,7 @@ func (r Record) Encode() (encoded []byte, digest uint64) {
 // Equals reports whether the records have the same content.
 func (r Record) Equals(other Record) bool {
 	return r.Deployment == other.Deployment && r.Formation == other.Formation && r.DatabaseFormat == other.DatabaseFormat &&
-		slices.Equal(r.Instances, other.Instances) &&
+		r.IsRestored == other.IsRestored && slices.Equal(r.Instances, other.Instances) &&
 		slices.EqualFunc(r.Nodes, other.Nodes, func(a, b Node) bool { return a.Name == b.Name && compareEntries(a, b) == 0 })
 }
 
@@ -182,6 +184,7 @@ func (r Record) Merge(other Record) Record {
 	return Record{
 		Deployment: max(r.Deployment, other.Deployment), Formation: max(r.Formation, other.Formation),
 		DatabaseFormat: max(r.DatabaseFormat, other.DatabaseFormat),
+		IsRestored:     r.IsRestored || other.IsRestored,
 		Instances:      slices.Compact(slices.Sorted(slices.Values(slices.Concat(r.Instances, other.Instances)))),
 		Nodes:          dropOldestDeadNodes(nodes),
 	}

@@ -21,11 +21,14 @@ func (n *Node) getMaxDatabaseFormat() int {
 // raiseDatabaseFormat writes this release's format into the record once every node that is not dead has reported it. An
 // earlier release drops that field, so its digest would differ from then on.
 func (n *Node) raiseDatabaseFormat() {
-	isOlder := func(m *member) bool { return m == nil || m.report.DatabaseFormat < record.FormatVersion }
 	if n.record.Deployment != 0 && n.isRecordChooser() && n.members.hasHeardAllNodes() &&
-		!slices.ContainsFunc(n.members.listMembers(responseTimeout), isOlder) && !n.hasLiveNode(isOlder) {
+		!slices.ContainsFunc(n.members.listMembers(responseTimeout), mayHaveOlderFormat) && !n.hasLiveNode(mayHaveOlderFormat) {
 		n.setRecord(n.record.Merge(membership.Record{DatabaseFormat: record.FormatVersion}))
 	}
+}
+
+func mayHaveOlderFormat(m *member) bool {
+	return m == nil || m.report.DatabaseFormat < record.FormatVersion
 }
 
 // isOutdatedNode reports whether node runs a release that cannot read the service's databases, as after a rollback.

@@ -159,8 +159,8 @@ func (n *Node) acquireDatabase(running *instance) (_ engine.Options, isAcquired 
 		ReadCall: func(ctx context.Context, id base.CallID, read func(*engine.Call) error) error {
 			return n.WaitForCall(ctx, id, 0, record.WaitCondition{}, read)
 		},
-		FindCompensation: n.findCompensation,
-		NoteStop:         func(cause error) { n.update(func() { n.releaseInstance(running, cause) }) },
+		FindCompensation: n.findCompensation, IsServiceRestored: n.record.IsRestored,
+		NoteStop: func(cause error) { n.update(func() { n.releaseInstance(running, cause) }) },
 	}, true
 }
 

@@ -3,6 +3,7 @@ package protocol
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
@@ -25,7 +26,7 @@ type fencingState struct {
 func (m *Machine) createGuard(options Options) {
 	m.fencing.Guard = fencing.New(fencing.Options{
 		Self: m.self, Meta: &m.meta, Log: &m.transaction.undo, FileIdentity: options.FileIdentity, Epoch: m.position.Epoch,
-		Limits: m.limits, IsReplicated: options.IsReplicated, IsRecovering: options.Recovery != nil,
+		Limits: m.limits, IsReplicated: options.IsReplicated, IsRecovering: options.Recovery != nil, IsServiceRestored: options.IsServiceRestored,
 	})
 }
 
@@ -53,9 +54,38 @@ func (m *Machine) checkRestartProof(proved base.Position) {
 	if contains, _ := m.containsPosition(proved); contains || !m.meta.Confirmed || m.fencing.IsCopy() { // The engine checks for a storage failure.
 		return
 	}
-	m.fencing.RequireConfirmations(slices.DeleteFunc(m.ListKnownPeers(), func(name string) bool {
+	m.fencing.RequireConfirmations(slices.DeleteFunc(append(m.ListKnownPeers(), m.listUnmetCallees()...), func(name string) bool {
 		return name == m.self.Name || m.getPeer(name).getSeenDrain() != wire.NotDrained
 	}))
+}
+
+// listUnmetCallees returns the instances without a channel to which lost commits may have sent a call that is open in the database.
+func (m *Machine) listUnmetCallees() []string {
+	unmet := slices.DeleteFunc(slices.Clone(m.directory.ListNames()), func(name string) bool {
+		return name == m.self.Name || m.peers[name] != nil && len(m.peers[name].channels) > 0
+	})
+	if len(unmet) == 0 {
+		return nil
+	}
+	// A call that waits for its ordering key follows a resident, delayed or backlogged one to the same service.
+	isCalled := map[string]bool{}
+	noteCall := func(c *record.CallRecord) {
+		if !c.Method.IsTimer() && (!c.State.IsFinal() || c.ResultPending) {
+			isCalled[c.Method.Service] = true
+		}
+	}
+	for _, c := range m.calls {
+		noteCall(&c.CallRecord)
+	}
+	for _, entry := range m.storage.ListEntries(record.TimerIndex, record.Entry{}, math.MaxInt64, math.MaxInt) {
+		if stored, ok := m.storage.LoadCall(entry.Call); ok {
+			noteCall(&stored)
+		}
+	}
+	return slices.DeleteFunc(unmet, func(name string) bool {
+		callee, _ := m.directory.GetInstance(name)
+		return !isCalled[callee.Service] && m.backlog.CountServiceCalls(callee.Service) == 0
+	})
 }
 
 // GetProvedPosition returns the latest commit, unless the database may lack earlier ones.
@@ -84,6 +114,9 @@ func (m *Machine) performFencingStep(step fencing.Step) {
 	if step.RepeatHellos {
 		m.repeatHellos()
 	}
+	if step.Objection != "" {
+		m.applyFence(step.Objection)
+	}
 	if step.Trust {
 		meta := m.editMeta()
 		meta.Confirmed, meta.FileIdentity = true, m.fencing.FileIdentity
@@ -94,7 +127,7 @@ func (m *Machine) performFencingStep(step fencing.Step) {
 // checkOwnHistory compares what p has seen of this instance with the local history. It fences the
 // instance and returns false if p has seen something that is missing here.
 func (m *Machine) checkOwnHistory(p *peer, hello *wire.Hello) bool {
-	evidence := fencing.Evidence{Hello: hello, Channel: p.getLiveRecord()}
+	evidence := fencing.Evidence{Hello: hello, Channel: p.getLiveRecord(), IsUnknown: len(p.channels) == 0}
 	if hello.SeenIncarnation == m.meta.Incarnation {
 		contains, ok := m.containsPosition(hello.SeenPosition)
 		if !ok {
@@ -140,7 +173,10 @@ func (m *Machine) containsPosition(position base.Position) (contains, ok bool) {
 
 // fence stops the instance until a recovery, because p has proven that the database lost commits.
 func (m *Machine) fence(p *peer, format string, args ...any) {
-	reason := "peer " + p.name + " " + fmt.Sprintf(format, args...)
+	m.applyFence("peer " + p.name + " " + fmt.Sprintf(format, args...))
+}
+
+func (m *Machine) applyFence(reason string) {
 	if m.recovery == nil {
 		m.fencing.Fence(reason)
 	} else if !m.meta.HasLostCommits() {

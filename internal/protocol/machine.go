@@ -57,6 +57,8 @@ type Options struct {
 	// IsReplicated says that a majority of replicas has shown the database to be current. The machine then ignores
 	// FileIdentity, waits for no objection and sends no report. A peer's proof of lost commits still fences it.
 	IsReplicated bool
+	// IsServiceRestored is that of fencing.Options.
+	IsServiceRestored bool
 	// Node names the node that supplies the directory. It is empty for a single copy, which no other node ever runs.
 	Node string
 	// GetMaxFormat is asked in each cycle while the database has an earlier format than record.FormatVersion.

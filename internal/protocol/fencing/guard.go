@@ -28,6 +28,8 @@ type Options struct {
 	IsReplicated bool
 	// IsRecovering says that the database is open for a recovery, which a stored fence does not stop.
 	IsRecovering bool
+	// IsServiceRestored says that the instances of the service were created by a restore, so each has had an earlier database.
+	IsServiceRestored bool
 }
 
 // Guard derives the mode of an instance from what its peers have seen of it. Its owner reports handshakes, failed
@@ -37,7 +39,7 @@ type Options struct {
 //  2. A copy is then quarantined. Every peer must confirm it, and then store its epoch (the claim). The original may
 //     still be running, and a peer stores no epoch of the copy once it has heard more from the original.
 //  3. A new database is instead unconfirmed until each of its confirmers has answered that it knows of no other incarnation.
-//     So is a single copy without a restart proof, until each peer that it knows has answered.
+//     So is a single copy without a restart proof, until each peer that may know of later commits has answered.
 //
 // In any mode, one proof of lost commits fences the database. The invariants are:
 //
@@ -107,6 +109,8 @@ type Step struct {
 	RepeatHellos bool
 	// Trust asks for a commit that sets Meta.Confirmed and Meta.FileIdentity.
 	Trust bool
+	// Objection, unless empty, is a reason to fence the database.
+	Objection string
 }
 
 // New returns a guard. SetDirectory and StartVerification must follow.
@@ -138,7 +142,7 @@ func (g *Guard) StartVerification(recentPeers []string) Step {
 	if g.IsReplicated && g.Meta.Confirmed && !g.IsCopy() {
 		return Step{Connect: recentPeers}
 	}
-	g.isVerifying, g.awaited = true, slices.Concat(g.witnesses, g.ListMissingPeers(), recentPeers)
+	g.isVerifying, g.awaited = true, slices.Concat(g.witnesses, g.ListMissingPeers(), g.listPeersToConfirm(), recentPeers)
 	return Step{Connect: g.awaited, Timeout: g.Limits.VerifyTimeout}
 }
 
@@ -156,7 +160,8 @@ func (g *Guard) Advance() (step Step) {
 		step = g.advanceQuarantine()
 	case base.ModeUnconfirmed:
 		step.Missing = g.ListMissingPeers()
-		step.Trust = len(step.Missing) == 0
+		step.Objection = g.findRestoreObjection(step.Missing)
+		step.Trust = len(step.Missing) == 0 && step.Objection == ""
 	default: // No answer is awaited.
 	}
 	g.hasTimedOut = g.hasTimedOut && step.Timeout == 0

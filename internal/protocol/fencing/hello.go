@@ -14,6 +14,8 @@ type Evidence struct {
 	Hello *wire.Hello
 	// Channel is the live channel to the peer, or zero.
 	Channel record.ChannelRecord
+	// IsUnknown says that the database has no channel to the peer, not even a retired one.
+	IsUnknown bool
 	// LacksSeenPosition says that Hello.SeenPosition is not in the local history.
 	LacksSeenPosition bool
 }
@@ -29,6 +31,10 @@ func (g *Guard) FindObjection(evidence Evidence) string {
 		return fmt.Sprintf("knows the instance by incarnation %s, but this database is %s", hello.SeenIncarnation, own)
 	case !g.canConfirm(evidence) && slices.Contains(hello.Predecessors, evidence.Channel.Incarnation):
 		return "has lost its own database since this copy was made, and so cannot confirm it"
+	case g.isBackup() && hello.Claim:
+		return "runs on a copy too, and so cannot confirm this backup"
+	case g.isBackup() && evidence.IsUnknown && len(hello.Predecessors) > 0:
+		return "has lost a database that may have met this instance after the backup, and so cannot confirm it"
 	}
 	return ""
 }

@@ -29,10 +29,12 @@ func (g *Guard) GetMode() base.Mode {
 // own, so of the replicated databases only a backup is a copy.
 func (g *Guard) IsCopy() bool {
 	if g.IsReplicated {
-		return g.Meta.FileIdentity == record.BackupFileIdentity
+		return g.isBackup()
 	}
 	return g.Meta.FileIdentity != g.FileIdentity
 }
+
+func (g *Guard) isBackup() bool { return g.Meta.FileIdentity == record.BackupFileIdentity }
 
 // CheckActive returns an error that explains any mode but ModeActive.
 func (g *Guard) CheckActive() error {

@@ -57,3 +57,26 @@ func (g *Guard) needsConfirmation(name string) bool {
 	peer, _ := g.directory.GetInstance(name)
 	return slices.Contains(g.listMissingConfirmers(g.confirmers[peer.Service], g.HasConfirmed), name)
 }
+
+// findRestoreObjection returns why a new database of a restored service must not become active, or "". Other services answer first,
+// since they may know that its predecessor is retired. Siblings may be just as new, and stop answering once they are fenced.
+func (g *Guard) findRestoreObjection(missingPeers []string) string {
+	awaitsOtherService := len(missingPeers) > 0 && g.confirmers[g.Self.Service] == nil
+	if !g.IsServiceRestored || g.Meta.Confirmed || len(g.Meta.Predecessors) > 0 || awaitsOtherService {
+		return ""
+	}
+	return "its service was restored without a backup of this instance"
+}
+
+// listPeersToConfirm returns, for a new database, the instances of other services that have it among their confirmers. Until it has
+// met one, it would confirm an empty successor of that.
+func (g *Guard) listPeersToConfirm() []string {
+	if g.Meta.Confirmed {
+		return nil
+	}
+	siblings := g.directory.ListServiceNames(g.Self.Service)
+	return slices.DeleteFunc(slices.Clone(g.ranking), func(name string) bool {
+		peer, _ := g.directory.GetInstance(name)
+		return peer.Service == g.Self.Service || !directory.IsRankedWithin(name, g.Self.Name, siblings, g.Limits.WitnessCount+1)
+	})
+}

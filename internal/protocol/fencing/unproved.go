@@ -3,11 +3,12 @@ package fencing
 import "slices"
 
 // The disk of a single copy cannot tell a crash from the rollback of its volume. Only a restart proof can, and without one, each
-// peer that the database has met may know of later commits. So the database is unconfirmed until all of them have answered.
+// peer that the database has met, or that could run one of its open calls, may know of later commits. So the database is
+// unconfirmed until all of them have answered.
 
-// RequireConfirmations makes a confirmed database wait for knownPeers. It precedes StartVerification.
-func (g *Guard) RequireConfirmations(knownPeers []string) {
-	g.unprovedPeers = slices.Sorted(slices.Values(knownPeers))
+// RequireConfirmations makes a confirmed database wait for peers. It precedes StartVerification.
+func (g *Guard) RequireConfirmations(peers []string) {
+	g.unprovedPeers = slices.Sorted(slices.Values(peers))
 }
 
 // IsProved reports whether no peer of RequireConfirmations has yet to answer.

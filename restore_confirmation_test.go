@@ -1,0 +1,178 @@
+package callkernel_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/gulmarfreight/callkernel"
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/database"
+	"github.com/gulmarfreight/callkernel/internal/store"
+	"github.com/gulmarfreight/callkernel/internal/testing/kerneltest"
+)
+
+// createMarkedBackup does what "callkernel backup" does. restore copies the backup over path.
+func createMarkedBackup(t *testing.T, path string) (restore func()) {
+	backupPath := filepath.Join(t.TempDir(), "backup.db")
+	reader, err := database.OpenReader(path)
+	require.NoError(t, err)
+	require.NoError(t, reader.Backup(t.Context(), backupPath, store.MarkAsCopy))
+	require.NoError(t, reader.Close())
+	return func() {
+		require.NoError(t, os.MkdirAll(filepath.Dir(path), 0o700))
+		require.NoError(t, errors.Join(os.RemoveAll(path+"-wal"), os.RemoveAll(path+"-shm"), os.Rename(backupPath, path)))
+	}
+}
+
+// requireFence opens node, and waits until it is fenced.
+func requireFence(t *testing.T, node *kerneltest.Node) {
+	t.Helper()
+	err := node.Open()
+	if err == nil {
+		err = node.Kernel.WaitActive(node.Cluster.Context)
+		_ = node.Kernel.Shutdown(node.Cluster.Context) // It repeats err.
+	}
+	node.Kernel = nil
+	require.ErrorIs(t, err, callkernel.ErrFenced, node.Config.Instance)
+	require.NoError(t, node.Cluster.Context.Err())
+}
+
+func TestRestoreOfOnlyServiceFencesInstanceWithoutBackup(t *testing.T) {
+	s := newNodeService(t, 1, callkernel.Service{Instances: 6, Keyed: true})
+	s.startAllNodes()
+	s.waitForKernelCounts(1, 6)
+	for amount := range 24 {
+		s.chargeAmount(0, strconv.Itoa(amount), amount)
+	}
+	restore := createMarkedBackup(t, s.getReplicaPath(0, "payments.0"))
+	require.NoError(t, s.nodes[0].Shutdown(s.ctx))
+	require.NoError(t, os.RemoveAll(s.configs[0].DataDirectory))
+	restore()
+	s.startAllNodes()
+	for index := 1; index < 6; index++ {
+		instance := fmt.Sprint("payments.", index)
+		s.waitUntil(instance+" is fenced", func() bool {
+			for _, k := range s.nodes[0].ListKernels() {
+				require.True(t, k.IsUnconfirmed(), "%s serves an empty database", k.Instance().Name)
+			}
+			return slices.ContainsFunc(s.nodes[0].GetStats().Replicas, func(replica callkernel.ReplicaStats) bool {
+				return replica.Instance == instance && strings.Contains(replica.Problem, "restored without a backup of this instance")
+			})
+		})
+	}
+	s.waitUntil("payments.1 is recovered without rows", func() bool {
+		_, err := s.nodes[0].RecoverInstance(s.ctx, "payments.1", callkernel.RecoverOptions{Timeout: 100 * time.Millisecond})
+		return err == nil
+	})
+	s.waitUntil("payments.1 runs", func() bool { return s.findRunner("payments.1") == 0 })
+}
+
+func TestNewServiceKnowsEveryInstanceThatItConfirms(t *testing.T) {
+	ctx, payments := newCluster(t, "payments-1", "payments-2", "payments-3", "payments-4", "payments-5", "payments-6")
+	cluster := payments[0].Cluster
+	cluster.Start()
+	booking := cluster.AddNode("booking-1")
+	booking.Environment.AdjustLimits = func(limits *base.Limits) { limits.VerifyTimeout = kerneltest.Timeout }
+	require.NoError(t, booking.Open()) // Without Start, no handshake establishes a session.
+	require.NoError(t, booking.Kernel.WaitActive(ctx))
+	for _, node := range payments {
+		node.Stop()
+		node.Config.Path += ".empty"
+	}
+	for _, node := range payments {
+		requireFence(t, node)
+	}
+}
+
+func TestTwoBackupsDoNotConfirmEachOther(t *testing.T) {
+	ctx, caller, callee := startPair(t, handleCharge)
+	completeCall(t, caller, charge, 1)
+	callee.Stop()
+	id := kerneltest.Call(caller, charge, 2)
+	caller.Stop()
+	restoreCaller, restoreCallee := createMarkedBackup(t, caller.Config.Path), createMarkedBackup(t, callee.Config.Path)
+	caller.Cluster.Start()
+	requireDone(t, caller, charge, id, 2)
+	caller.Stop()
+	callee.Stop()
+	restoreCaller()
+	restoreCallee()
+
+	require.NoError(t, caller.Open())
+	callee.Kernel = nil
+	err := callee.Open()
+	kerneltest.WaitUntil(t, "a backup is fenced", func() bool {
+		if err == nil {
+			err = errors.Join(caller.Kernel.Err(), callee.Kernel.Err())
+		}
+		return err != nil
+	})
+	require.ErrorContains(t, err, "runs on a copy too")
+	for _, node := range caller.Cluster.Nodes {
+		if node.Kernel != nil {
+			_, err := node.Kernel.GetStatus(ctx, id)
+			require.ErrorIs(t, err, callkernel.ErrFenced)
+			_ = node.Kernel.Shutdown(ctx) // The other one is fenced too, or stays quarantined.
+			node.Kernel = nil
+		}
+	}
+}
+
+func TestRecoveredPeerDoesNotConfirmBackupThatNeverMetIt(t *testing.T) {
+	ctx, caller, callee := newPair(t)
+	startNode(callee, handleCharge)
+	restoreCallee := backUpDatabase(t, callee)
+	callee.Stop()
+	startNode(caller)
+	id := kerneltest.Call(caller, charge, 1)
+	caller.Stop()
+	restoreCaller := createMarkedBackup(t, caller.Config.Path)
+	caller.Cluster.Start()
+	requireDone(t, caller, charge, id, 1)
+	caller.Stop()
+	restoreCaller()
+	restoreCallee()
+	_, err := callkernel.Recover(ctx, callee.Config, callkernel.RecoverOptions{Timeout: time.Millisecond, Force: true})
+	require.NoError(t, err)
+	callee.Start()
+	requireFence(t, caller)
+}
+
+func TestRolledBackSingleCopyWaitsForCalleeThatItNeverMet(t *testing.T) {
+	for name, options := range map[string][]callkernel.CallOption{"backlog": nil, "delayed": {callkernel.WithDelay(time.Second)}} {
+		t.Run(name, func(t *testing.T) {
+			ctx, nodes := newCluster(t, "booking-1", "payments-1", "payments-2")
+			caller, knownCallee, unmetCallee := nodes[0], nodes[1], nodes[2]
+			startNode(knownCallee, handleCharge)
+			startNode(caller)
+			completeCall(t, caller, charge, 0)
+			knownCallee.Stop()
+			caller.Restart()
+			id := kerneltest.Call(caller, charge, 1, options...)
+			restore := backUpDatabase(t, caller)
+			startNode(unmetCallee, handleCharge)
+			requireDone(t, caller, charge, id, 1)
+			unmetCallee.Stop()
+			restore()
+			knownCallee.Start()
+			caller.Start()
+			shortCtx, cancel := context.WithTimeout(ctx, 200*time.Millisecond)
+			defer cancel()
+			require.ErrorIs(t, caller.Kernel.WaitActive(shortCtx), context.DeadlineExceeded)
+			caller.Stop()
+			unmetCallee.Start()
+			requireFence(t, caller)
+			require.Equal(t, []int{0}, listEffects(t, knownCallee, "charge"))
+		})
+	}
+}
