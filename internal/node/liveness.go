@@ -2,6 +2,7 @@ package node
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"time"
 )
@@ -13,6 +14,7 @@ import (
 //   - It is the connection's turn. A node doubts one in each reportInterval, and less often the more nodes share a group with it,
 //     since those notice a silence first.
 //   - The peer shares a group with this node, and its replication frames have stopped.
+//   - The peer holds no replica, so that no node expects its frames, and it follows this node in the cyclic order of names.
 //   - A node of the service, or this one, reports the peer as unheard.
 //   - This node has just found a peer unheard, and so may be on one side of a partition.
 //
@@ -79,6 +81,9 @@ func (t *memberTable) checkLiveness() {
 			reported = append(reported, m.report.Unheard...)
 		}
 	}
+	if conn := t.findSuccessorConn(); conn != nil && len(conn.report.Held) == 0 && now >= conn.nextProbeTime {
+		conn.doubt = ownDoubt
+	}
 	for _, conn := range t.conns {
 		switch sender, silence := t.findSender(conn), silences[conn.node]; {
 		case !conn.report.AnswersProbes:
@@ -97,6 +102,23 @@ func (t *memberTable) checkLiveness() {
 			conn.Send(probeFrame)
 		}
 	}
+}
+
+// findSuccessorConn returns a connection to the node that follows this one in the cyclic order of names, or nil.
+func (t *memberTable) findSuccessorConn() *reportConn {
+	var first, next *reportConn
+	for _, conn := range t.conns {
+		if t.findSender(conn) == nil {
+			continue
+		}
+		if first == nil || conn.node < first.node {
+			first = conn
+		}
+		if conn.node > t.node.options.Self.Name && (next == nil || conn.node < next.node) {
+			next = conn
+		}
+	}
+	return cmp.Or(next, first)
 }
 
 // updateUnheard reports whether the list has gained a node.
