@@ -1,8 +1,14 @@
-# Two peers that are restored from agreeing backups run a call again (open)
+# Two peers that were restored from agreeing backups ran a call again
 
-- **Found by:** reading. The model tester `remaining` reproduced it.
-- **Symptom:** A finished call runs again with another result, and nothing reports it. It happens when its caller and callee are both restored from
-  backups that were taken after a shutdown. Restore one service at a time, and recover it before the next.
-- **Cause:** Each quarantined copy confirms the other, since both have lost the evidence.
-- **Fix:** Open, and not attempted for this input.
-- **Test:** `testdata/bugs/remaining/two-restored-peers-repeat-call`, which is expected to fail.
+**Found by** reading. The model tester `remaining` reproduced it: a finished call ran again with another result, and nothing reported it.
+
+**Cause.** Each quarantined backup confirmed the other, although both had lost the evidence.
+
+**Fix.** A copy becomes active only after every peer has stored its claim, so the other of two copies always gets a claim while it is still quarantined. That claim now fences a backup.
+The first copy stays quarantined, and the recovery of the second fences it. So does the recovery of a peer that a backup has never met. No message changed.
+
+**Cost.** Instances that are restored together need `recover` even if they lost nothing.
+
+**Not changed.** Two plain file copies still confirm each other. They are the same files and answers as in two simultaneous moves, which are plain use. `docs/guarantees.md` has that limit.
+
+**Tests.** `TestTwoBackupsDoNotConfirmEachOther` and `TestRecoveredPeerDoesNotConfirmBackupThatNeverMetIt`, both seen failing without the fix.

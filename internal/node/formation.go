@@ -214,7 +214,8 @@ func (n *Node) startRecord(service directory.Service) {
 	case isRestore || n.isNewToOtherServices():
 		n.addNodes(n.options.GetDirectory().ListNodes(service.Name))
 		// An earlier release drops IsRestored, so the founders would never report the same record.
-		n.setRecord(n.record.Merge(membership.Record{Formation: membership.Forming, IsRestored: isRestore && !slices.ContainsFunc(others, mayHaveOlderFormat)}))
+		isRestored := isRestore && !slices.ContainsFunc(others, mayHaveOlderFormat)
+		n.setRecord(n.record.Merge(membership.Record{Formation: membership.Forming, IsRestored: isRestored}))
 	default:
 		return
 	}
