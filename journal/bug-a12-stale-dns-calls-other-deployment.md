@@ -11,9 +11,10 @@ A node that differs in both ends is always refused. A caller that never meets st
 
 **Cost.** Up to 20 bytes in a greeting, and a caller's first stream waits for the second greeting. With two equal directories, new links wait until DNS is corrected.
 
-**Still open.** A caller cannot detect staging if all the nodes that it dials belong to it, and its directory equals the caller's in either end.
+**Second cause.** The script still fenced staging in 7 of 14 runs. Only the caller's own streams waited for the confirmation of a link, while staging could
+open one on the link that the caller had dialed, and was then shown production's incarnation. Streams now wait in both directions, and a link whose greeting shows another
+directory is closed at once, so it answers no survey either.
 
-**Test.** `TestMajorityOfStaleRecordsGetsNoCall`.
+**Remains.** `bug-identical-staging-gets-calls.md`.
 
-**Still open.** In 7 of 14 runs at fedf076, the script exited with 3 because staging had no leader. In the run whose logs were read, the caller had presented
-production's incarnation to staging, which fenced itself. No fix was attempted.
+**Tests.** `TestMajorityOfStaleRecordsGetsNoCall` and `TestOtherDeploymentOpensNoStreamOnDialedLink`.

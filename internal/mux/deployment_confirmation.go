@@ -9,7 +9,7 @@ import (
 )
 
 // A stale DNS record can lead to a node of another deployment, which would run this node's calls. So while no id is known for a
-// service, a link to an address from DNS opens no stream until other addresses have been dialed, and their nodes agree with its id.
+// service, a link to an address from DNS carries no stream until other addresses have been dialed, and their nodes agree with its id.
 // Of two deployments, the one whose directory is closer to this node's wins. Their numbers of addresses decide nothing.
 
 // confirmationDialCount is the number of those other addresses, and mismatchDialCount that for a node whose directory differs.
@@ -27,7 +27,7 @@ func (m *Mux) needsConfirmation(l *link) bool {
 	return !l.isConfirmed && l.deployment != 0 && l.service != m.options.Service && base.IsAddress(l.dialedTarget)
 }
 
-// confirmDeployment reports whether l may open streams. It closes l if other nodes of its service contradict its id.
+// confirmDeployment reports whether l may carry streams. It closes l if other nodes of its service contradict its id.
 func (m *Mux) confirmDeployment(l *link, due *events) bool {
 	if !m.needsConfirmation(l) {
 		return true

@@ -164,6 +164,11 @@ func (m *Mux) receiveGreeting(l *link, greeting controlFrame, due *events) error
 	if m.noteGreeting(l, greeting); greeting.needsReply {
 		m.sendGreeting(l)
 	}
+	if isDigestNew {
+		if err := m.checkDigests(l); err != nil {
+			return err
+		}
+	}
 	if wasMultiplexed {
 		if isDigestNew {
 			m.resumeConfirmations(l, due)

@@ -213,6 +213,9 @@ func (m *Mux) sendOpen(s *stream, due *events) {
 }
 
 func (m *Mux) receiveOpen(l *link, frame controlFrame, due *events) {
+	if !m.confirmDeployment(l, due) { // The peer shares the links that this node has dialed. It repeats its request.
+		return
+	}
 	addressed := m.endpoints[frame.to]
 	endpoint := addressed
 	if frame.from == queryEndpointName && addressed != nil && addressed.isInstance {
