@@ -18,11 +18,12 @@ type Node struct {
 	Host, Zone string
 }
 
-// Placement maps each instance to the nodes of its replicas. The first node runs the instance. Up to SpareCount further
+// Placement maps each instance to the nodes of its replicas. The first node runs the instance. A few further
 // nodes follow, which take the place of a node that is down.
 type Placement map[string][]string
 
-// SpareCount is small, because an empty node asks each node of its instance whether that exists.
+// SpareCount is small, because an empty node asks each node of its instance whether that exists. Hosts and zones can add one
+// spare for each replica.
 const SpareCount = 4
 
 // Compute places min(replicaCount, len(nodes)) replicas of each instance on distinct nodes, by rendezvous hashing

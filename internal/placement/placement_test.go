@@ -29,7 +29,9 @@ func TestNoNodeRunsMoreThanItsShare(t *testing.T) {
 	for nodeCount := 1; nodeCount <= 40; nodeCount++ {
 		runCounts := map[string]int{}
 		for _, nodes := range placement.Compute(listNames("trucks.", 32), listNodes(nodeCount), 3) {
-			require.Len(t, slices.Compact(slices.Sorted(slices.Values(nodes))), min(3+placement.SpareCount, nodeCount))
+			require.Len(t, slices.Compact(slices.Sorted(slices.Values(nodes))), len(nodes))
+			require.GreaterOrEqual(t, len(nodes), min(3+placement.SpareCount, nodeCount))
+			require.LessOrEqual(t, len(nodes), 2*3+placement.SpareCount)
 			runCounts[nodes[0]]++
 			require.LessOrEqual(t, runCounts[nodes[0]], (32+nodeCount-1)/nodeCount)
 		}

@@ -2,11 +2,13 @@ package placement
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"slices"
 )
 
-// chooseSpares returns SpareCount of the candidates, in their order. They include the best substitute of each placed node.
+// chooseSpares returns SpareCount of the candidates, in their order. They include the best substitute of each placed node. Its second
+// best is added if that shares fewer hosts and zones with the other placed nodes than the other spares do.
 func (p *placer) chooseSpares(placed, candidates []string) []string {
 	if len(candidates) <= SpareCount {
 		return candidates
@@ -17,6 +19,12 @@ func (p *placer) chooseSpares(placed, candidates []string) []string {
 	}
 	for index := 0; len(isChosen) < SpareCount; index++ {
 		isChosen[candidates[index]] = true
+	}
+	for index := range placed {
+		others := slices.Concat(placed[:index], placed[index+1:])
+		best := p.chooseNode(others, candidates, math.MaxInt)
+		ranking := append(slices.Sorted(maps.Keys(isChosen)), candidates...) // A tie adds no spare.
+		isChosen[p.chooseNode(others, slices.DeleteFunc(ranking, func(name string) bool { return name == best }), math.MaxInt)] = true
 	}
 	return slices.DeleteFunc(candidates, func(name string) bool { return !isChosen[name] })
 }
