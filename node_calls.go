@@ -14,7 +14,8 @@ import (
 // of the first call; see [WithIdempotencyKey]. After an error of ctx, or [ErrCommitUnknown], submit it again.
 //
 // The key is hashed like a routing key, so the node's service must set [Service.Instances] or assign its shards. With Instances,
-// a key keeps its owner for good. A listed instance that is given another's shards gets neither its rows nor its keys.
+// a key keeps its owner for good. After a shard has moved between listed instances, Submit also waits for its former owner, until
+// that one's keys have expired. The keys of an instance that is removed from the directory end with it.
 func (m *Method[Req, Resp]) Submit(ctx context.Context, node *Node, idempotencyKey string, request Req, options ...CallOption) (CallID, error) {
 	submitted, err := m.submitCall(ctx, node, idempotencyKey, request, options, false)
 	return submitted.ID, err

@@ -47,6 +47,7 @@ const ModeWaiting = base.ModeWaiting
 //	OpenedAt       time.Time
 //	OwnedShards    string            // the shards whose calls the instance runs, as in "0-511,700"
 //	ShardHandoff   string            // why those differ from the shards that the directory assigns, or ""
+//	FormerOwners   []string          // the instances that still have idempotency keys of those shards
 //	CollectedBytes int64             // the size of the finished records that GC has deleted
 //	NextTimerAt    time.Time         // when the next timer or delayed call is due, or zero
 //	PendingTimers  int               // timers, and unsent calls that have a start time or a deadline ahead

@@ -1,8 +1,10 @@
-# During an upgrade, a failover undoes a shard move (open)
+# During an upgrade, a failover undid a shard move
 
 - **Found by:** reading. The model tester `remaining` reproduced it.
-- **Symptom:** Confirmed writes stay at the old owner of a shard, where no query finds them. It happens when that owner fails over during a shard move
-  while a node of its service still has 0579392. Finish the upgrade before you move shards.
-- **Cause:** The release of shards is stored only from format 7, so the next leader takes them back by its own, older directory.
-- **Fix:** Open, and not attempted for this input.
-- **Test:** `testdata/bugs/remaining/shard-move-undone-before-format-7`, which is expected to fail.
+- **Symptom:** Confirmed writes stayed at the old owner of a shard, which had failed over during the move while a node of its service still had 0579392.
+- **Cause:** The assignment of shards is stored only from format 7, so the next leader took them back by its own, older directory.
+- **Fix:** Before format 7, a replicated instance keeps and serves the shards that its directory gives away, and `status` reports that, so step 1 of the move
+  does not end. It also gains shards only on the node of its name, as from format 7 on.
+- **Cost:** A move waits for the end of the upgrade.
+- **Remains:** A 0579392 node that runs the old owner with the new directory releases the shards by itself, and another such node can take them back.
+- **Test:** `TestShardMoveWaitsForEndOfUpgrade`. The script now obeys that report of `status`.

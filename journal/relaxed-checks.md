@@ -554,7 +554,7 @@ The checks that had been loosened up to 0579392 were tried again. One hid a bug:
 
 Three later changes were also reviewed by a model that had not written them. `TestNodeThatCannotReadTheFormatStopsTheRollout` now waits for each
 node's report, and `restores/wrong-backup-displaces-right-one` accepts a refused start. Both are as strict. `TestDestroyedHostsAreReplacedOrLeftOutOfTheCheck`
-now waits for a confirmed call before its kill. That avoids a stall, which is the known issue `remaining/first-claim-waits-for-own-node`.
+waited for a confirmed call before its kill, which avoided a stall. It was restored with the fix of `bug-first-claim-waits-for-own-node.md`.
 
 These timing and scale checks are still loosened:
 

@@ -120,8 +120,6 @@ func TestDestroyedHostsAreReplacedOrLeftOutOfTheCheck(t *testing.T) {
 	for _, planned := range plan.Instances {
 		waitForFile(t, filepath.Join(directories[planned.HostIndex], planned.Name, "observations*"))
 	}
-	// Observations precede the first activation's commit and its claim of shards, without which no failover can follow.
-	waitForConfirmedCall(t, directories[lost.HostIndex], lost.Name)
 	time.Sleep(time.Until(start.Add(2 * time.Second)))
 	destroyedEpoch := waitForConfirmedCall(t, directories[replaced.HostIndex], replaced.Name).Epoch
 	running[lost.HostIndex].Kill()

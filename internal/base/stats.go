@@ -20,6 +20,8 @@ type Stats struct {
 	OwnedShards string `json:"owned_shards,omitempty"`
 	// ShardHandoff says why those differ from the shards that the directory assigns, or is empty.
 	ShardHandoff string `json:"shard_handoff,omitempty"`
+	// FormerOwners lists the instances that still have idempotency keys of those shards.
+	FormerOwners []string `json:"former_owners,omitempty"`
 	// CollectedBytes is the size of the finished records that GC has deleted.
 	CollectedBytes int64 `json:"collected_bytes"`
 	// NextTimerAt is when the next timer or delayed call is due, or zero if there is none.

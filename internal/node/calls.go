@@ -43,8 +43,8 @@ func (n *Node) Submit(ctx context.Context, call *protocol.CallRequest, awaitsRes
 	awaitsResult = awaitsResult && (*n.leaders.Load())[owner].node != n.options.Self.Name
 	answer, err := n.sendRequest(ctx, request{kind: kindSubmit, instance: owner, call: *call, awaitsResult: awaitsResult})
 	if err == nil {
-		n.rememberOwner(answer.call.ID, owner)
-		err = engine.NoteSubmittedCall(ctx, answer.call.ID, owner)
+		n.rememberOwner(answer.call.ID, answer.instance)
+		err = engine.NoteSubmittedCall(ctx, answer.call.ID, answer.instance)
 	}
 	return answer.call, err
 }
@@ -216,9 +216,9 @@ func (n *Node) executeRequest(ctx context.Context, message request) (answer resp
 	// A new database may replace a lost one, which has the keys and the calls.
 	err := kernel.waitUntilActive(ctx)
 	if err == nil {
-		answer, err = executeOnEngine(ctx, running, &message)
+		answer, err = n.executeOnEngine(ctx, running, &message)
 	}
-	if err == nil && message.kind == kindSubmit && message.awaitsResult {
+	if err == nil && message.kind == kindSubmit && message.awaitsResult && answer.instance == "" {
 		n.awaitResult(ctx, running, message.call.Method, &answer.call)
 	}
 	isDamaged := base.GetCode(err) == base.CodeCorrupt && kernel.isStoppedBy(ctx, running, err)
@@ -241,16 +241,12 @@ func (n *Node) awaitResult(ctx context.Context, running *engine.Engine, method b
 	})
 }
 
-func executeOnEngine(ctx context.Context, running *engine.Engine, message *request) (response, error) {
+func (n *Node) executeOnEngine(ctx context.Context, running *engine.Engine, message *request) (response, error) {
 	var answer response
 	var err error
 	switch message.kind {
 	case kindSubmit:
-		message.call.AllowsAnyInstance = true // Submit has checked the routing key.
-		err = running.Update(ctx, func(_ context.Context, tx *engine.Tx) (err error) {
-			answer.call.ID, err = tx.CallWithoutInterceptor(&message.call)
-			return err
-		})
+		return n.executeSubmit(ctx, running, message)
 	case kindCancel:
 		err = running.Update(ctx, func(_ context.Context, tx *engine.Tx) (err error) {
 			answer.cancelID, err = tx.CancelWithToken(message.callID, message.cancelToken)

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -50,14 +51,19 @@ func (n *Node) sendRequest(ctx context.Context, message request) (response, erro
 			sent.call.ShortenTimeout(n.getTime() - startTime)
 			answer = n.requests.forward(ctx, sent, target.node)
 		}
+		if answer.lacksKey && message.isForFormerOwner {
+			return answer, nil
+		}
+		answer.instance = cmp.Or(answer.instance, message.instance)
 		code := base.GetCode(answer.err)
 		isRepeatable := code == base.CodeMoved || code == base.CodeCommitUnknown
-		mayHaveCommitted = mayHaveCommitted || message.kind != kindRead && (isRepeatable || answer.wasResent)
+		mayHaveCommitted = mayHaveCommitted || message.kind != kindRead && (isRepeatable && !answer.lacksKey || answer.wasResent)
 		isRepeatable = isRepeatable || mayHaveCommitted && slices.Contains(storageFaultCodes, code)
 		if !isRepeatable || ctx.Err() != nil {
 			return answer, convertRequestError(ctx, answer.err, mayHaveCommitted)
 		}
 		n.waitForOtherLeader(ctx, message.instance, target)
+		n.updateKeyOwner(&message)
 	}
 }
 

@@ -50,6 +50,8 @@ type request struct {
 	startTime processTime
 	// cancelToken is the same in every attempt of one kindCancel.
 	cancelToken uint64
+	// isForFormerOwner says that an answer with lacksKey ends a kindSubmit. It is not encoded.
+	isForFormerOwner bool
 }
 
 type response struct {
@@ -61,6 +63,10 @@ type response struct {
 	clock processTime
 	// resultHooks answers a kindSubmit whose SubmitterBuild is that of the receiver.
 	resultHooks resultHooks
+	// instance has made the call of a kindSubmit. Its receiver sets it only for a former owner of the key's shard.
+	instance string
+	// lacksKey says that the instance has neither the idempotency key of a kindSubmit nor its shard.
+	lacksKey bool
 	// wasResent says that the request was sent more than once, so that this may not be its only execution. It is not encoded.
 	wasResent bool
 }
@@ -209,6 +215,8 @@ type responseSuffix struct {
 	firstFieldHashes     []byte
 	clock                processTime
 	resultHooks          resultHooks
+	instance             string
+	lacksKey             bool
 }
 
 func (s *responseSuffix) codeFields(c *binenc.Coder) {
@@ -225,6 +233,10 @@ func (s *responseSuffix) codeFields(c *binenc.Coder) {
 	if !c.IsDecoding() || len(c.Buffer()) > 0 {
 		c.Bytes(&s.firstFieldHashes)
 	}
+	if !c.IsDecoding() || len(c.Buffer()) > 0 {
+		binenc.String(c, &s.instance)
+		c.Bool(&s.lacksKey)
+	}
 }
 
 func (r *response) encode(id uint64) []byte {
@@ -235,6 +247,7 @@ func (r *response) encode(id uint64) []byte {
 	sent, encoder, suffix := *r, binenc.NewEncoder(nil), responseSuffix{client: r.call.GetClient()}
 	suffix.redrives, suffix.redrivenAs, suffix.clock, suffix.resultHooks = r.call.GetOptions().Redrives, r.call.RedrivenAs, r.clock, r.resultHooks
 	sent.call.Response.Data, suffix.responseHeader, _ = envelope.Split(r.call.Response.Data, base.PayloadBytesCeiling)
+	suffix.instance, suffix.lacksKey = r.instance, r.lacksKey
 	sent.codeFields(&encoder, &id, &failure)
 	if conflict, isConflict := errors.AsType[*protocol.KeyConflictError](r.err); isConflict {
 		suffix.firstPayload, suffix.firstFieldHashes = conflict.FirstPayload, conflict.FirstFieldHashes
@@ -253,6 +266,7 @@ func decodeResponse(frame []byte) (id uint64, answer response, err error) {
 	answer.call.Response.Data = envelope.Join(answer.call.Response.Data, suffix.responseHeader)
 	answer.call.Options = &record.CallOptions{Labels: map[string]string{record.ClientLabel: suffix.client}, Redrives: suffix.redrives}
 	answer.call.RedrivenAs, answer.clock, answer.resultHooks = suffix.redrivenAs, suffix.clock, suffix.resultHooks
+	answer.instance, answer.lacksKey = suffix.instance, suffix.lacksKey
 	if failure != nil {
 		if answer.err = failure; failure.Code == base.CodeIdempotencyConflict {
 			answer.err = protocol.NewKeyConflict(failure.Message, suffix.firstPayload, suffix.firstFieldHashes)

@@ -23,6 +23,10 @@ type shardHandoff struct {
 	isOutdated bool
 	// withheld has the further shards of the directory, which only the node of the instance's name can add to listed.
 	withheld directory.ShardSet
+	// heldElsewhere has the shards that other instances have reported as held or released.
+	heldElsewhere directory.ShardSet
+	// retained has the shards of listed that the directory has given away, until the database's format can store that.
+	retained directory.ShardSet
 	// isNeeded is false until the first keyed call for the only instance of a service, which has all shards by default, and
 	// in a service of more than maxEagerInstances listed instances.
 	isNeeded bool
@@ -31,6 +35,10 @@ type shardHandoff struct {
 	// hasNews makes the next step advance the tracker before timer has fired.
 	hasNews bool
 	timer   timer
+	// keyQueryTimer separates the calls of queryFormerOwners.
+	keyQueryTimer timer
+	// hasCheckedKeys says that no key was stored without a claim since releaseUnclaimedShards found none.
+	hasCheckedKeys bool
 	releaseTraces
 }
 
@@ -44,6 +52,7 @@ func (m *Machine) loadListedShards() {
 	h.listed, h.isNeeded, h.hasNews = m.directory.GetShards(m.self.Name), h.isNeeded || isEager || h.isScheduleOwner, true
 	m.ignoreOutdatedAssignment()
 	m.withholdAddedShards()
+	m.retainRemovedShards()
 }
 
 func (m *Machine) hasFixedShards() bool {
@@ -92,8 +101,15 @@ func (m *Machine) scheduleHandoff() {
 
 func (m *Machine) advanceHandoff() {
 	h := &m.handoff
+	if m.isReady() {
+		m.releaseUnclaimedShards()
+	}
 	if m.canHandOff() {
+		if !h.retained.IsEmpty() && m.hasFormat(record.DecisionFormat) {
+			m.loadListedShards()
+		}
 		m.storeAssignment()
+		m.queryFormerOwners()
 	}
 	if !m.isHandoffDue() {
 		return
@@ -101,7 +117,9 @@ func (m *Machine) advanceHandoff() {
 	h.hasNews = false
 	step := h.Advance(m.getShardState(), m.getAssignedShards(), handoffEnvironment{m}, m.now.Monotonic)
 	if step.State != m.meta.Shards {
+		m.storeReleasedShards(m.meta.Shards.Owned.Subtract(step.State.Owned))
 		m.editMeta().Shards = step.State
+		m.storeAssignment() // A first claim on another node has had none.
 		m.repeatDrainRequests()
 	}
 	for _, name := range step.Connect {
@@ -120,6 +138,9 @@ func (m *Machine) advanceHandoff() {
 func (m *Machine) describeHandoff() string {
 	if m.handoff.isOutdated {
 		return m.describeOutdatedAssignment()
+	}
+	if !m.handoff.retained.IsEmpty() && !m.meta.Draining {
+		return m.describeRetainedShards()
 	}
 	if !m.handoff.withheld.IsEmpty() {
 		return m.describeWithheldShards()
@@ -156,12 +177,19 @@ func (m *Machine) receiveShardQuery(s *session, query *wire.ShardQuery) {
 	m.storeDrainState(s.channel, wire.NotDrained)
 	report := &wire.ShardReport{Nonce: query.Nonce, Instances: m.listMetInstances(s.channel.Service), Schedules: m.listScheduleCursors(s)}
 	if s.channel.Service == m.self.Service {
-		report.Held = m.getShardState().Held
+		if report.Held = m.getShardState().Held; s.hello.MaxVersion >= wire.DecisionVersion {
+			m.addReleasedShards(report)
+		}
 	}
 	m.sendAfterCommit(s, report)
 }
 
 func (m *Machine) receiveShardReport(s *session, report *wire.ShardReport) {
+	if report.HasKeys && !m.hasFormat(record.DecisionFormat) {
+		return // The sender's format shows that this one is about to be raised. The claim repeats its query.
+	}
+	m.storeFormerOwner(s.peer.name, report)
+	m.noteShardsHeldElsewhere(report.Held.Union(report.Released))
 	m.mergeScheduleCursors(report.Schedules)
 	m.handoff.NoteReport(s.peer.name, report)
 	if name := s.peer.name; len(report.Schedules) > 0 {

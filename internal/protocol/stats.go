@@ -58,6 +58,7 @@ func (m *Machine) GetStats() base.Stats {
 		Methods:     m.getMethodStats(),
 	}
 	stats.OwnedShards, stats.ShardHandoff = m.meta.Shards.Owned.String(), m.describeHandoff()
+	stats.FormerOwners = m.listFormerOwnerNames()
 	stats.NextTimerAt, stats.Schedules = m.readNextDueTime().Time(), m.getScheduleStats()
 	for _, c := range m.calls {
 		if c.HasPendingHook() {

@@ -25,6 +25,7 @@ type Meta struct {
 	DrainStartedAfter base.RecordID
 	Shards            ShardState
 	Assignment        ShardAssignment
+	Keys              KeyOwnership
 	Schedules         ScheduleState
 	// Running is set from Start until a clean shutdown.
 	Running bool

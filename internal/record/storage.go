@@ -52,6 +52,8 @@ type Storage interface {
 
 	LoadKey(key string) (KeyRecord, bool)
 	SaveKey(key string, record KeyRecord, now base.WallTime)
+	// HasKeysThrough returns false only if no key is left of those that were saved while id was the highest record id.
+	HasKeysThrough(id base.RecordID) bool
 
 	// SaveDiscardedIDs records that the ids from first to last belong to calls that were rolled back.
 	SaveDiscardedIDs(first, last base.RecordID)

@@ -47,6 +47,12 @@ func (s *Store) LoadKey(key string) (record record.KeyRecord, found bool) {
 	return record, found
 }
 
+// HasKeysThrough implements record.Storage. Each key of the log was saved after its first one.
+func (s *Store) HasKeysThrough(id base.RecordID) bool {
+	return s.queryInt(`SELECT NOT (coalesce((SELECT call <= ?1 FROM callkernel_key_log ORDER BY id LIMIT 1), 0)
+		OR EXISTS (SELECT 1 FROM callkernel_keys WHERE call <= ?1))`, int64(id)) == 0 // A failed query returns 0.
+}
+
 // SaveKey implements record.Storage.
 func (s *Store) SaveKey(key string, first record.KeyRecord, now base.WallTime) {
 	s.state.lastKeyID++

@@ -99,13 +99,23 @@ func codeMeta(c *binenc.Coder, meta *record.Meta) {
 	c.Bool(&meta.Running)
 	binenc.Int(c, &meta.UncleanExits)
 	c.Bool(&meta.InQuietPeriod)
-	hasNodeFields := meta.SchemaVersion != 0 || meta.CrashTakeovers != 0
+	hasKeyOwnership := !meta.Keys.IsZero()
+	hasNodeFields := meta.SchemaVersion != 0 || meta.CrashTakeovers != 0 || hasKeyOwnership
 	if hasTrailingField(c, meta.FunctionStoppedAt != 0 || hasNodeFields) {
 		binenc.Int(c, &meta.FunctionStoppedAt)
 	}
 	if hasTrailingField(c, hasNodeFields) {
 		binenc.Int(c, &meta.SchemaVersion)
 		binenc.Int(c, &meta.CrashTakeovers)
+	}
+	if hasTrailingField(c, hasKeyOwnership) {
+		c.Array(meta.Keys.Released[:])
+		binenc.Uint(c, &meta.Keys.ReleasedAfter)
+		binenc.Slice(c, &meta.Keys.FormerOwners, func(c *binenc.Coder, owner *record.FormerOwner) {
+			binenc.String(c, &owner.Instance)
+			c.Array(owner.Shards[:])
+			binenc.Fixed64(c, &owner.Nonce)
+		})
 	}
 }
 

@@ -38,10 +38,20 @@ type ShardReport struct {
 	Instances []string
 	// Schedules has the cursors of that service, if the sender belongs to it.
 	Schedules []ScheduleCursor
+	// Released, from DecisionVersion on, has the shards that the sender has ever given up. HasKeys says that it still has
+	// idempotency keys from before its latest release.
+	Released directory.ShardSet
+	HasKeys  bool
 }
 
-func (*ShardQuery) getKind() messageKind  { return kindShardQuery }
-func (*ShardReport) getKind() messageKind { return kindShardReport }
+func (*ShardQuery) getKind() messageKind { return kindShardQuery }
+
+func (m *ShardReport) getKind() messageKind {
+	if m.HasKeys || !m.Released.IsEmpty() {
+		return kindShardReportAfterRelease
+	}
+	return kindShardReport
+}
 
 func (m *ShardQuery) codeFields(c binenc.Coder) binenc.Coder {
 	binenc.Fixed64(&c, &m.Nonce)
@@ -53,6 +63,10 @@ func (m *ShardReport) codeFields(c binenc.Coder) binenc.Coder {
 	c.Array(m.Held[:])
 	binenc.Slice(&c, &m.Instances, binenc.String)
 	binenc.Slice(&c, &m.Schedules, CodeScheduleCursor)
+	if m.getKind() == kindShardReportAfterRelease {
+		c.Array(m.Released[:])
+		c.Bool(&m.HasKeys)
+	}
 	return c
 }
 

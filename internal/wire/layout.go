@@ -43,6 +43,8 @@ const (
 	kindShardReport     messageKind = 43
 	kindOutcomeQuery    messageKind = 44
 	kindOutcomeReport   messageKind = 45
+
+	kindShardReportAfterRelease messageKind = 46
 )
 
 func (*Cancel) getKind() messageKind    { return kindCancel }
@@ -152,6 +154,8 @@ func newInfrequentMessage(kind messageKind) Message {
 		return new(ShardQuery)
 	case kindShardReport:
 		return new(ShardReport)
+	case kindShardReportAfterRelease:
+		return &ShardReport{HasKeys: true}
 	case kindDrainAck:
 		return new(DrainAck)
 	case kindDrainNotice:

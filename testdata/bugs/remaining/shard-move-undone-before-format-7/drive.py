@@ -15,6 +15,11 @@ assert wait_until(lambda: (leader := find_leader("payments-0")) and leader.name 
 
 set_listed_nodes(nodes, new_shards, reloading_nodes=["payments-0"])  # Step 1.
 time.sleep(3)
+if "are released once every node of the service is upgraded" in execute_cli("status").stdout:  # Step 1 waits while `status` reports that.
+    assert not IS_CONTROL, "a complete upgrade delays the move"
+    pods["payments-2"].stop_process(signal.SIGKILL), pods["payments-2"].start_process(), pods["payments-2"].wait_until_started()
+    assert wait_until(lambda: execute_cli("status", "--instance", "payments-0").returncode == 0, 60), execute_cli("status").stdout
+    assert wait_until_ready()
 keys = create_keys_in_shards(20, moved_shards)
 client = start_thread(submit_charges, pods["booking-0"], keys, 90)
 time.sleep(1)
