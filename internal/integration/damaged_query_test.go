@@ -31,7 +31,7 @@ func TestQueryThatReadsDamagedPageIsRepeatedAtNextLeader(t *testing.T) {
 			executeSQL(s.ctx, k.Update, "PRAGMA user_version = 1") == nil
 	})
 	var content []byte
-	kerneltest.WaitUntil(t, "the background checkpoint has copied the row and the blob", func() bool {
+	kerneltest.WaitUntil(t, "a checkpoint has copied the row and the blob", func() bool {
 		var err error
 		content, err = os.ReadFile(damaged.Config().Path)
 		require.NoError(t, err)

@@ -74,7 +74,7 @@ func (f *fleet) checkIdle() error {
 
 // readAllRows reads every instance through its kernel.
 func (f *fleet) readAllRows(rows *checker.History, bookings map[int][]callkernel.CallID) error {
-	*rows = nil
+	*rows = slices.Clone(f.removedRows)
 	clear(bookings)
 	for _, name := range f.instanceNames {
 		running := f.findActivation(name)

@@ -28,6 +28,8 @@ type fleet struct {
 	caller   *machine
 	// instanceNames lists the instances of both services.
 	instanceNames []string
+	// removedRows has the rows that removed instances had when their drain ended.
+	removedRows checker.History
 	// activations holds the kernels that may still run, by instance and oldest first.
 	activations map[string][]*activation
 	// schemaVersions holds the highest version with which each instance has been set up.

@@ -13,18 +13,21 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/testing/sim/world"
 )
 
-var machineFaults = []func(*replicatedService, *node) error{
+// machineFault makes a member forget something.
+type machineFault func(*replicatedService, *node) error
+
+var machineFaults = []machineFault{
 	(*replicatedService).destroyMachine, (*replicatedService).destroyMachine, (*replicatedService).rollBackMachine,
 	(*replicatedService).rollBackInPartition, (*replicatedService).cloneMachine, (*replicatedService).damageMachine,
 	(*replicatedService).damageMachine, (*replicatedService).loseMajority, (*replicatedService).causeDoubleFault,
 }
 
 // loseMachine makes one member forget something, once the service has all its copies, and waits until it has them again.
-func (r *replicatedService) loseMachine() error {
+func (r *replicatedService) loseMachine(faults []machineFault) error {
 	if err := r.waitForCopies(); err != nil {
 		return err
 	}
-	if err := world.DrawElement(r.Random(), machineFaults...)(r, world.DrawElement(r.Random(), r.members...)); err != nil {
+	if err := world.DrawElement(r.Random(), faults...)(r, world.DrawElement(r.Random(), r.members...)); err != nil {
 		return err
 	}
 	return r.waitForCopies()

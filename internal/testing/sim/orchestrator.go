@@ -101,16 +101,20 @@ func (o *orchestrator) restartPod(m *machine) {
 			m.Host.AddAddress(next + ":7000")
 			m.hosts[0], o.freeHost = next, previous
 		})
-		// The node is not connected while neither it nor the others can learn an address.
-		endFault := o.monitor.beginFault(m.Instance)
-		o.startTask(0, func() {
-			for slices.ContainsFunc(o.machines, func(other *machine) bool { return other.staleAnswer != nil }) && o.Controller().IsAlive() {
-				o.Sleep(monitorInterval)
-			}
-			endFault()
-		})
+		o.noteAddressChange(m)
 	}
 	m.Start()
+}
+
+// noteAddressChange counts m as not connected while neither it nor the others can learn an address.
+func (o *orchestrator) noteAddressChange(m *machine) {
+	endFault := o.monitor.beginFault(m.Instance)
+	o.startTask(0, func() {
+		for slices.ContainsFunc(o.machines, func(other *machine) bool { return other.staleAnswer != nil }) && o.Controller().IsAlive() {
+			o.Sleep(monitorInterval)
+		}
+		endFault()
+	})
 }
 
 // startTask runs task in the controller after delay. waitForTasks waits for it.
@@ -180,6 +184,13 @@ func (o *orchestrator) reloadDirectory(m *machine) {
 	m.Tracef("reloads the directory")
 	o.monitor.noteChange()
 	o.Fail(m.ReloadDirectory())
+}
+
+// reloadDirectories makes each node reload the directory at its own time.
+func (o *orchestrator) reloadDirectories() {
+	for _, m := range append(o.listNodes(), o.caller) {
+		o.startTask(o.drawOffset(maxPropagationDelay), func() { o.reloadDirectory(m) })
+	}
 }
 
 // overrideDNS makes hosts the answer that m gets for duration, unless it has a stale one already.

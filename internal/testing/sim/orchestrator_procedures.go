@@ -74,12 +74,14 @@ func (o *orchestrator) addMissingNode() error {
 
 // changeReplicaCount edits the directory from three copies to five or back. The nodes reload it at different times.
 func (o *orchestrator) changeReplicaCount() error {
-	o.trucks.Replicas = 3 + 5 - o.monitor.replicaCount
-	o.Services[0], o.monitor.replicaCount = o.trucks, 3
+	return o.setReplicaCount(3 + 5 - o.monitor.replicaCount)
+}
+
+func (o *orchestrator) setReplicaCount(replicaCount int) error {
+	o.trucks.Replicas = replicaCount
+	o.Services[0], o.monitor.replicaCount = o.trucks, min(o.monitor.replicaCount, replicaCount)
 	o.Tracef(world.TopicFault, "all", "the directory has %d replicas", o.trucks.Replicas)
-	for _, m := range append(o.listNodes(), o.caller) {
-		o.startTask(o.drawOffset(maxPropagationDelay), func() { o.reloadDirectory(m) })
-	}
+	o.reloadDirectories()
 	err := cmp.Or(o.waitForTasks(), o.WaitUntil(repairTimeout, func() error {
 		for _, m := range o.listNodes() {
 			if err := m.CheckNodeOpen(); err != nil {
@@ -259,8 +261,10 @@ func (o *orchestrator) stopForRestart(m *machine) {
 	m.announcesRestart = false
 }
 
-func (o *orchestrator) restartNodesInTurn() error {
-	for _, m := range o.listNodes() {
+func (o *orchestrator) restartNodesInTurn() error { return o.restartInTurn(o.listNodes()) }
+
+func (o *orchestrator) restartInTurn(nodes []*machine) error {
+	for _, m := range nodes {
 		o.stopForRestart(m)
 		o.Sleep(o.drawOffset(2 * time.Second))
 		o.restartPod(m)

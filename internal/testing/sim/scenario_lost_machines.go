@@ -24,7 +24,7 @@ import (
 // only after a double fault.
 var lostMachinesScenario = Scenario{
 	Name:              "lost-machines",
-	run:               runLostMachinesScenario,
+	run:               func(s *simulation) error { return s.runMachineFaults(machineFaults) },
 	coverageSeedCount: 1000,
 	requiredCounters: []string{
 		"machine_destroyed", "machine_rolled_back", "machine_rolled_back_in_partition", "machine_cloned", "machine_damaged",
@@ -57,19 +57,19 @@ type replicatedService struct {
 	restorationCount   int
 }
 
-func runLostMachinesScenario(s *simulation) error {
+func (s *simulation) runMachineFaults(faults []machineFault) error {
 	service, err := s.drawReplicatedService()
 	if err != nil {
 		return err
 	}
-	return s.loseMachines(service)
+	return s.loseMachines(service, faults)
 }
 
 func (r *replicatedService) addMember(member *node) {
 	r.members, member.isReplicated = append(r.members, member), true
 }
 
-func (s *simulation) loseMachines(service *replicatedService) error {
+func (s *simulation) loseMachines(service *replicatedService, faults []machineFault) error {
 	random := s.Random()
 	s.EventLimit = 10 * eventLimit
 	s.Start()
@@ -92,7 +92,7 @@ func (s *simulation) loseMachines(service *replicatedService) error {
 	end := s.Elapsed() + duration
 	for lossCount := 0; lossCount == 0 || s.Elapsed() < end && lossCount < 4; lossCount++ {
 		s.Sleep(s.drawOffset(duration / 3))
-		if err := service.loseMachine(); err != nil {
+		if err := service.loseMachine(faults); err != nil {
 			return err
 		}
 	}

@@ -18,9 +18,9 @@ const maxNodeCount = 7
 // reports, never call ForceInstance, and a commitMonitor checks G10 and G11 throughout.
 var operatorScenario = Scenario{
 	Name:              "operator",
-	run:               runOperatorScenario,
+	run:               func(s *simulation) error { return s.runProcedures(procedures) },
 	coverageSeedCount: 500,
-	requiredCounters: append(listProcedureCounters(),
+	requiredCounters: append(listProcedureCounters(procedures),
 		"operator_init", "operator_backup", "operator_long_view", "operator_crash", "operator_partial_dns", "operator_stale_dns",
 		"operator_late_reload", "operator_two_addresses", "operator_two_nodes", "operator_announced_restart", "operator_new_address",
 		"canary_stalled_instance", "disk_copies_checked"),
@@ -55,14 +55,15 @@ var procedures = []procedure{
 	{"lost_disk_in_partition", (*orchestrator).hasThreeNodes, (*orchestrator).loseDiskInPartition, false},
 }
 
-func listProcedureCounters() (names []string) {
-	for _, listed := range procedures {
+func listProcedureCounters(candidates []procedure) (names []string) {
+	for _, listed := range candidates {
 		names = append(names, "procedure_"+listed.name)
 	}
 	return names
 }
 
-func runOperatorScenario(s *simulation) error {
+// runProcedures runs one to three of candidates on a random service.
+func (s *simulation) runProcedures(candidates []procedure) error {
 	random := s.Random()
 	trucks, nodeCount := callkernel.Service{Name: "trucks"}, world.DrawElement(random, 2, 3, 3, 3, 3, 4, 4, 5, 6, maxNodeCount)
 	if form := random.IntN(6); form > 0 {
@@ -87,7 +88,7 @@ func runOperatorScenario(s *simulation) error {
 	}
 	o.changesAddresses = trucks.DNS != "" && random.IntN(2) == 0
 	for range world.DrawElement(random, 1, 2, 2, 3) {
-		applicable := slices.DeleteFunc(slices.Clone(procedures), func(p procedure) bool { return p.isApplicable != nil && !p.isApplicable(o) })
+		applicable := slices.DeleteFunc(slices.Clone(candidates), func(p procedure) bool { return p.isApplicable != nil && !p.isApplicable(o) })
 		selected := world.DrawElement(random, applicable...)
 		if err := o.runProcedure(selected); err != nil {
 			return fmt.Errorf("%s: %w", selected.name, err)

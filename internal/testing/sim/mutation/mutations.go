@@ -10,7 +10,7 @@ import (
 // or GC.
 var mutations = slices.Concat(
 	faultMutations, lostDiskMutations, deployMutations, signalMutations, groupMutations, machineMutations, failoverMutations,
-	redriveMutations,
+	redriveMutations, lostWriteMutations, rolloutMutations,
 )
 
 // getScenarioName returns the scenario that must detect m.
@@ -35,6 +35,12 @@ func (m mutation) getScenarioName() string {
 	}
 	if slices.Contains(redriveMutations, m) {
 		return "redrive"
+	}
+	if slices.Contains(lostWriteMutations, m) {
+		return "lost-writes"
+	}
+	if slices.Contains(rolloutMutations, m) {
+		return "rollouts"
 	}
 	return sim.DefaultScenario
 }
