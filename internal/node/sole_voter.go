@@ -24,9 +24,10 @@ func (n *Node) updateBaseRecord() {
 	n.record.base, n.record.baseDigest = n.record.Record, n.record.digest
 }
 
+// hasDepartedSinceBase includes a node that had departed before, if its entry has changed: it may have returned and voted in between.
 func (n *Node) hasDepartedSinceBase(node membership.Node) bool {
 	before, _ := n.record.base.FindNode(node.Name)
-	return hasDeparted(node) && !hasDeparted(before)
+	return hasDeparted(node) && (!hasDeparted(before) || node.Version != before.Version)
 }
 
 // awaitsDepartedNode reports whether the next process, if it loaded the present record, would ask too few nodes.

@@ -19,8 +19,8 @@ func (o *orchestrator) canRemoveInstance() bool {
 	return o.hasListedInstances() && len(o.listNodes()) > o.monitor.replicaCount
 }
 
-// getInstanceStats asks the kernel that runs the instance name.
-func (f *fleet) getInstanceStats(name string) (callkernel.Stats, error) {
+// fetchInstanceStats asks the kernel that runs the instance name.
+func (f *fleet) fetchInstanceStats(name string) (callkernel.Stats, error) {
 	running := f.findActivation(name)
 	if running == nil {
 		return callkernel.Stats{}, fmt.Errorf("no node runs %s", name)
@@ -34,7 +34,7 @@ func (o *orchestrator) checkDuringFailover(m *machine, name string, check func(c
 	o.stopForRestart(m)
 	defer m.Start()
 	for end := o.Elapsed() + o.drawOffset(8*time.Second); o.Elapsed() < end && o.Controller().IsAlive(); o.Sleep(monitorInterval) {
-		if stats, err := o.getInstanceStats(name); err == nil && check(stats) != nil {
+		if stats, err := o.fetchInstanceStats(name); err == nil && check(stats) != nil {
 			return fmt.Errorf("after the stop of %s: %w", m.Name, check(stats))
 		}
 	}
@@ -69,7 +69,7 @@ func (o *orchestrator) moveShards() error {
 	o.PublishDirectory(entries)
 	o.reloadDirectory(nodes[0])
 	if err := o.WaitUntil(repairTimeout, func() error {
-		stats, err := o.getInstanceStats(first.Name)
+		stats, err := o.fetchInstanceStats(first.Name)
 		return cmp.Or(err, checkReleased(stats))
 	}); err != nil {
 		return fmt.Errorf("liveness: %w", err)
@@ -94,7 +94,7 @@ func (o *orchestrator) finishDirectoryRollout() error {
 	o.reloadDirectories()
 	return o.WaitUntil(repairTimeout, func() error {
 		for _, entry := range o.Directory() {
-			if stats, err := o.getInstanceStats(entry.Name); err != nil {
+			if stats, err := o.fetchInstanceStats(entry.Name); err != nil {
 				return fmt.Errorf("liveness: %w", err)
 			} else if stats.OwnedShards != entry.Shards {
 				return fmt.Errorf("liveness: %s owns shards %q instead of %q: %s", entry.Name, stats.OwnedShards, entry.Shards, stats.ShardHandoff)

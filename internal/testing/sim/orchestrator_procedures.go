@@ -74,10 +74,10 @@ func (o *orchestrator) addMissingNode() error {
 
 // changeReplicaCount edits the directory from three copies to five or back. The nodes reload it at different times.
 func (o *orchestrator) changeReplicaCount() error {
-	return o.setReplicaCount(3 + 5 - o.monitor.replicaCount)
+	return o.rollOutReplicaCount(3 + 5 - o.monitor.replicaCount)
 }
 
-func (o *orchestrator) setReplicaCount(replicaCount int) error {
+func (o *orchestrator) rollOutReplicaCount(replicaCount int) error {
 	o.trucks.Replicas = replicaCount
 	o.Services[0], o.monitor.replicaCount = o.trucks, min(o.monitor.replicaCount, replicaCount)
 	o.Tracef(world.TopicFault, "all", "the directory has %d replicas", o.trucks.Replicas)

@@ -94,12 +94,12 @@ func (o *orchestrator) swapAddressWithCaller() error {
 // from that time, cut off from the present holders of its instance, but not from the other nodes.
 func (o *orchestrator) startSingleCopyImage() error {
 	replicaCount, name := o.monitor.replicaCount, world.DrawElement(o.Random(), o.instanceNames[1:]...)
-	if err := o.setReplicaCount(1); err != nil {
+	if err := o.rollOutReplicaCount(1); err != nil {
 		return fmt.Errorf("lower replicas to 1: %w", err)
 	}
 	voter := o.getMachine(o.findActivation(name).process.Instance)
 	image := voter.Disk.TakeDurableSnapshot()
-	if err := cmp.Or(o.setReplicaCount(replicaCount), o.waitForAllCopies()); err != nil {
+	if err := cmp.Or(o.rollOutReplicaCount(replicaCount), o.waitForAllCopies()); err != nil {
 		return fmt.Errorf("raise replicas to %d: %w", replicaCount, err)
 	}
 	o.destroyMachine(voter)

@@ -92,3 +92,27 @@ func TestImageOfSoleVoterDoesNotLeadInPartition(t *testing.T) {
 		})
 	}
 }
+
+func TestImageOfSoleVoterWaitsForVoterThatHadLeftInItsRecord(t *testing.T) {
+	trucks := callkernel.Service{Name: "trucks", Instances: 1, Keyed: true, DNS: "trucks:7000", Replicas: 3}
+	assert.Empty(t, runOperatorScript(1, trucks, 5, func(o *orchestrator) error {
+		o.monitor.isExempt = func() bool { return true }
+		killNode(o.caller) // It would fence the image.
+		holders, restored := o.setReplicaCount(3), o.setReplicaCount(1)[0]
+		voters := slices.DeleteFunc(slices.Clone(holders), func(m *machine) bool { return m == restored })
+		assert.NoError(t, o.stopNode(voters[0]))
+		o.Sleep(time.Second)
+		image := restored.Disk.TakeDurableSnapshot()
+		voters[0].Start()
+		assert.Equal(t, holders, o.setReplicaCount(3))
+		killNode(restored)
+		restored.Disk.LosePower()
+		restored.Disk.RestoreSnapshot(image)
+
+		partitionImageSide(slices.DeleteFunc(slices.Clone(o.machines), func(m *machine) bool { return slices.Contains(voters, m) }), voters)
+		o.Sleep(40 * time.Second) // The spare nodes declare the voters dead.
+		restored.Start()
+		o.Sleep(40 * time.Second)
+		return checkProblem(restored, "could be outdated", voters[0].Name)
+	}))
+}
