@@ -150,7 +150,7 @@ func TestOpenParentKeepsChildPastRetention(t *testing.T) {
 	id := kerneltest.Call(parent, book, 1)
 	receiveValue(t, blocker.arrivals)
 	unrelatedID := completeCall(t, parent, charge, 7)
-	waitForExpiry(t, parent, unrelatedID, clock.addFiveMinutes)
+	waitForExpiry(t, parent, unrelatedID, clock.elapseFiveMinutes)
 	parent.Restart()
 	require.Equal(t, 2, receiveValue(t, blocker.arrivals))
 

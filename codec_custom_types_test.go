@@ -96,7 +96,7 @@ func TestFieldHashesNoticeANilEmbeddedPointer(t *testing.T) {
 
 		ID int
 	}
-	first := jsoncodec.ComputeFieldHashes(insured{new(wrap(oldPrice{900})), 17}, 1)
+	first, _ := jsoncodec.ComputeFieldHashes(insured{new(wrap(oldPrice{900})), 17}, 1)
 	_, comparison := jsoncodec.CompareFieldHashes(insured{ID: 17}, first)
 	require.Equal(t, jsoncodec.Different, comparison)
 }

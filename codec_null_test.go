@@ -57,3 +57,16 @@ func TestChangeInsideAWrapperOrAnOmittedArrayIsChecked(t *testing.T) {
 	require.NoError(t, err)
 	assert.Equal(t, wrap(newOptional(order{ID: 7})), reduced)
 }
+
+// priority has a marshaler that never writes null.
+type priority int
+
+func (p priority) MarshalJSON() ([]byte, error) { return json.Marshal(int(p)) }
+
+func TestNoZeroIsDecodedThatWasNotSent(t *testing.T) {
+	assert.ErrorContains(t, decodeWithEnvelope(t, struct{ Item *int }{}, wrapper[priority]{}), "null")
+	assert.ErrorContains(t, decodeWithEnvelope(t, wrap([]int{1}), wrapper[[2]int]{}), "fewer")
+	assert.ErrorContains(t, decodeWithEnvelope(t, wrap(1e-50), wrapper[float32]{}), "exactly")
+	assert.NoError(t, decodeWithEnvelope(t, wrap(float32(1e-45)), wrapper[float32]{}))
+	assert.NoError(t, decodeWithEnvelope(t, wrap(int64(1<<31)), wrapper[float32]{}))
+}

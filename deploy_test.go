@@ -130,7 +130,9 @@ func TestUnknownMethodFailsAfterRejectionTimeout(t *testing.T) {
 	require.ErrorIs(t, status.Err, callkernel.ErrUnknownMethod)
 	require.Equal(t, callkernel.StatePending, status.State)
 
-	installClock(caller).restartAfter(16 * time.Minute)
+	clock := installClock(caller)
+	caller.Restart()
+	clock.elapsed.Add(int64(16 * time.Minute))
 	_, err := charge.Wait(ctx, caller.Kernel, id)
 	require.ErrorIs(t, err, callkernel.ErrUnknownMethod)
 	require.ErrorContains(t, err, "payments.charge")

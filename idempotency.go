@@ -2,6 +2,7 @@ package callkernel
 
 import (
 	"bytes"
+	"encoding/json"
 	"errors"
 	"reflect"
 
@@ -40,11 +41,22 @@ type unknownFieldKeeper interface{ DiscardUnknownFields(value any) error }
 
 func isEncodingOf[T any](codec Codec, payload []byte, value T) bool {
 	encoded, err := encodePayload(codec, "request", value)
-	if err == nil && bytes.Equal(envelope.Open(encoded).Body, envelope.Open(payload).Body) {
+	if err == nil && bytes.Equal(normalizeBody(codec, encoded), normalizeBody(codec, payload)) {
 		return true
 	}
 	decoded, err := decodePayload[T](codec, "request", payload) // A codec may write the entries of a map in any order.
 	return err == nil && reflect.DeepEqual(value, decoded)
+}
+
+// normalizeBody escapes JSON as earlier releases did, since a json.RawMessage that is decoded from their payloads keeps the escapes.
+func normalizeBody(codec Codec, payload []byte) []byte {
+	body := envelope.Open(payload).Body
+	if _, isJSON := codec.(JSONCodec); !isJSON {
+		return body
+	}
+	var escaped bytes.Buffer
+	json.HTMLEscape(&escaped, body)
+	return escaped.Bytes()
 }
 
 func newIncomparableError(reason string) error {
@@ -73,11 +85,12 @@ func (m *Method[Req, Resp]) sendCall(call *protocol.CallRequest, request Req, se
 		return send()
 	}
 	call.RecordOwner()
-	if fingerprint := computeFingerprint(m.options.codec, request, call.Payload); fingerprint != 0 {
+	fingerprint, canSummarize := computeFingerprint(m.options.codec, request, call.Payload), true
+	if _, isJSON := m.options.codec.(JSONCodec); isJSON && fingerprint != 0 {
+		call.FieldHashes, canSummarize = jsoncodec.ComputeFieldHashes(request, fingerprint)
+	}
+	if fingerprint != 0 && canSummarize {
 		call.Fingerprints = []uint64{fingerprint}
-		if _, isJSON := m.options.codec.(JSONCodec); isJSON {
-			call.FieldHashes = jsoncodec.ComputeFieldHashes(request, fingerprint)
-		}
 	}
 	id, err := send()
 	if first, found := findEquivalentPayload[Req](m.options.codec, &err, call.Payload); found {
@@ -85,10 +98,13 @@ func (m *Method[Req, Resp]) sendCall(call *protocol.CallRequest, request Req, se
 		return send()
 	}
 	conflict, isConflict := errors.AsType[*protocol.KeyConflictError](err)
-	if !isConflict || len(call.Fingerprints) == 0 {
+	if !isConflict || fingerprint == 0 {
 		return id, err
 	}
 	former := jsoncodec.ListFormerFingerprints(request)
+	if !canSummarize { // The first call can still be a summary, of an earlier release or type.
+		former = append([]uint64{fingerprint}, former...)
+	}
 	switch firstFingerprint, comparison := jsoncodec.CompareFieldHashes(request, conflict.FirstFieldHashes); comparison {
 	case jsoncodec.Equal:
 		former = append(former, firstFingerprint)
@@ -96,11 +112,14 @@ func (m *Method[Req, Resp]) sendCall(call *protocol.CallRequest, request Req, se
 		return id, newIncomparableError("the first request sets a field that this type lacks, and lacks one of this type")
 	case jsoncodec.Different:
 	}
-	if len(former) == 0 {
-		return id, err
+	if len(former) > 0 {
+		call.Fingerprints = append(call.Fingerprints, former...)
+		id, err = send()
 	}
-	call.Fingerprints = append(call.Fingerprints, former...)
-	return send()
+	if errors.Is(err, ErrIdempotencyConflict) && len(conflict.FirstPayload)+len(conflict.FirstFieldHashes) == 0 && jsoncodec.DeclaresRemoval(request) {
+		return id, newIncomparableError("the summary of the first request has one hash, which can include a field that this type has removed")
+	}
+	return id, err
 }
 
 // sendSignal is [Method.sendCall] for a signal.

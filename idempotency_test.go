@@ -1,6 +1,7 @@
 package callkernel_test
 
 import (
+	"encoding/json"
 	"testing"
 	"time"
 
@@ -85,5 +86,55 @@ func TestResubmissionAfterRetentionIgnoresRemovedFields(t *testing.T) {
 		require.ErrorIs(t, err, callkernel.ErrIdempotencyConflict, "%v", other)
 	}
 	_, err = submitOrder(caller, "key", struct{ UndeclaredName int }{})
+	require.ErrorIs(t, err, callkernel.ErrCommitUnknown)
+}
+
+type sevenFields[T any] struct{ A, B, C, D, E, F, G T }
+
+func requireSameCall[Req any](t *testing.T, caller *kerneltest.Node, expected callkernel.CallID, key string, request Req) {
+	id, err := submitOrder(caller, key, request)
+	require.NoError(t, err)
+	require.Equal(t, expected, id)
+}
+
+func TestWideRequestMatchesAfterRetentionAndAChangeOfItsType(t *testing.T) {
+	type wideOrder struct {
+		Cents   int
+		Details sevenFields[sevenFields[sevenFields[int]]]
+	}
+	type firstOrder struct {
+		wideOrder
+
+		Note string
+	}
+	caller, request := startShortRetention(t), wideOrder{Cents: 500}
+	requireSameCall(t, caller, expireOrder(t, caller, "removed", firstOrder{request, "fragile"}), "removed", request)
+	requireSameCall(t, caller, expireOrder(t, caller, "widened", struct{ Cents int }{500}), "widened", request)
+	_, err := submitOrder(caller, "removed", wideOrder{Cents: 501})
+	require.ErrorIs(t, err, callkernel.ErrIdempotencyConflict)
+}
+
+func TestWrappedRequestMatchesAfterRetentionAndAnAddedField(t *testing.T) {
+	caller := startShortRetention(t)
+	expected := expireOrder(t, caller, "key", newOptional(struct{ Cents int }{500}))
+	requireSameCall(t, caller, expected, "key", newOptional(struct{ Cents, Tax int }{Cents: 500}))
+}
+
+func TestRequestMatchesThePayloadThatAnEarlierReleaseEscaped(t *testing.T) {
+	caller := startShortRetention(t)
+	expected, err := submitOrder(caller, "key", json.RawMessage(`"\u003cid\u003e"`))
+	require.NoError(t, err)
+	requireSameCall(t, caller, expected, "key", "<id>")
+	requireSameCall(t, caller, expected, "key", json.RawMessage(`"<id>"`))
+}
+
+func TestSummaryWithoutFieldHashesIsNoConflictAfterADeclaredRemoval(t *testing.T) {
+	type reducedOrder struct {
+		Cents int
+		_     struct{} `callkernel:"removed=Note"`
+	}
+	caller := startShortRetention(t)
+	expireOrder(t, caller, "key", map[string]any{"Cents": 500, "Note": "fragile"}) // A map has one hash, like any request of format 6.
+	_, err := submitOrder(caller, "key", reducedOrder{Cents: 500})
 	require.ErrorIs(t, err, callkernel.ErrCommitUnknown)
 }

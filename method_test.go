@@ -137,7 +137,9 @@ func TestUndecodableRequestFailsAfterRejectionTimeout(t *testing.T) {
 	require.ErrorIs(t, status.Err, callkernel.ErrInvalidPayload)
 	require.Equal(t, callkernel.StatePending, status.State)
 
-	installClock(caller).restartAfter(16 * time.Minute)
+	clock := installClock(caller)
+	caller.Restart()
+	clock.elapsed.Add(int64(16 * time.Minute))
 	_, err := textCharge.Wait(ctx, caller.Kernel, id)
 	require.ErrorIs(t, err, callkernel.ErrInvalidPayload)
 	require.Empty(t, listEffects(t, callee, "charge"))

@@ -101,7 +101,7 @@ func collectRuns(t *testing.T, caller, callee *kerneltest.Node) {
 	clock := installClock(callee)
 	callee.Restart()
 	laterID := completeCall(t, callee, refund, 0)
-	waitForExpiry(t, callee, laterID, clock.addFiveMinutes)
+	waitForExpiry(t, callee, laterID, clock.elapseFiveMinutes)
 	clock.restartAfter(30 * 24 * time.Hour)
 }
 

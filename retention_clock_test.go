@@ -53,3 +53,45 @@ func TestRepeatedCancelsDoNotExhaustFailureRetentionBytes(t *testing.T) {
 	}
 	require.Equal(t, 1, node.QueryInt("SELECT count(*) FROM callkernel_failed_runs"))
 }
+
+func TestForwardClockStepDoesNotEndRetention(t *testing.T) {
+	_, nodes := newCluster(t, "payments-1")
+	node, clock := nodes[0], installClock(nodes[0])
+	startNode(node, handleRefund)
+	id := completeCall(t, node, refund, 1)
+	for range 4 { // Each round can end a segment and delete one.
+		clock.offset.Add(int64(2 * time.Hour))
+		completeCall(t, node, refund, 0)
+		clock.restartAfter(2 * time.Hour)
+	}
+	requireDone(t, node, refund, id, 1)
+	waitForExpiry(t, node, id, clock.elapseFiveMinutes)
+}
+
+func TestForwardClockStepDoesNotEndRejectionTimeout(t *testing.T) {
+	_, caller, callee := startPair(t)
+	id := kerneltest.Call(caller, charge, 1)
+	caller.WaitForStatus(id, hasError)
+	installClock(caller).restartAfter(time.Hour)
+	kerneltest.WaitUntil(t, "the call was rejected again", func() bool {
+		stats, err := caller.Kernel.GetStats(t.Context())
+		return err == nil && stats.Events["call_rebound"] > 0 || caller.GetStatus(id).State.IsFinal()
+	})
+	callee.Stop()
+	startNode(callee, handleCharge)
+	requireDone(t, caller, charge, id, 1)
+}
+
+func TestBackwardClockStepDuringDowntimeDoesNotDelayARejectedCall(t *testing.T) {
+	_, caller, callee := startPair(t)
+	ids := callRange(caller, charge, 20) // The stop can find some of them outside their backoff.
+	for _, id := range ids {
+		caller.WaitForStatus(id, hasError)
+	}
+	caller.Stop()
+	callee.Stop()
+	startNode(callee, handleCharge)
+	installClock(caller).offset.Store(int64(-time.Hour))
+	caller.Start()
+	requireAllDone(t, caller, charge, ids)
+}

@@ -78,10 +78,11 @@ func TestRetentionEndsLookupOfCallWithoutIdempotencyKey(t *testing.T) {
 	openID := kerneltest.Call(caller, charge, 1)
 	id, keyedID := completeCall(t, caller, charge, 0), completeCall(t, caller, charge, 0, key)
 
-	clock.restartAfter(50 * time.Minute)
+	clock.elapsed.Add(int64(50 * time.Minute))
+	caller.Restart()
 	requireDone(t, caller, charge, id, 0)
-	waitForExpiry(t, caller, id, clock.addFiveMinutes)
-	require.Less(t, time.Duration(clock.offset.Load()), 3*time.Hour)
+	waitForExpiry(t, caller, id, clock.elapseFiveMinutes)
+	require.Less(t, time.Duration(clock.elapsed.Load()), 3*time.Hour)
 	require.False(t, caller.GetStatus(openID).State.IsFinal())
 	require.Equal(t, keyedID, completeCall(t, caller, charge, 0, key))
 

@@ -64,6 +64,8 @@ func (c *steppedClock) Now() base.Instant {
 
 func (c *steppedClock) addFiveMinutes() { c.offset.Add(int64(5 * time.Minute)) }
 
+func (c *steppedClock) elapseFiveMinutes() { c.elapsed.Add(int64(5 * time.Minute)) }
+
 // restartAfter restarts the node as if it had been stopped for downtime.
 func (c *steppedClock) restartAfter(downtime time.Duration) {
 	c.node.Stop()
@@ -89,7 +91,7 @@ func TestTimerFiresOnceAfterDowntime(t *testing.T) {
 
 	clock.restartAfter(24 * time.Hour)
 	waitForEffects(t, node, "reminder", 1, 3)
-	waitForExpiry(t, node, firedID, clock.addFiveMinutes)
+	waitForExpiry(t, node, firedID, clock.elapseFiveMinutes)
 	require.False(t, cancelReminder(node, firedID))
 }
 

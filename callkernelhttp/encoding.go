@@ -17,6 +17,8 @@ import (
 
 const (
 	maxKeyBytes = 255
+	// codeUnavailable is the code of every answer with status 503.
+	codeUnavailable base.Code = "unavailable"
 	// bodyTimeout bounds the upload of a request, and the write of one response or line.
 	bodyTimeout = time.Minute
 )
@@ -86,6 +88,7 @@ var statusCodes = map[base.Code]int{
 	base.CodeUnknownMethod:           http.StatusNotFound,
 	base.CodeIdempotencyConflict:     http.StatusUnprocessableEntity,
 	base.CodeCallFinished:            http.StatusConflict,
+	base.CodeTooManySignals:          http.StatusConflict,
 	base.CodeInDoubt:                 http.StatusConflict,
 	base.CodeExpired:                 http.StatusGone,
 	base.CodePayloadTooLarge:         http.StatusRequestEntityTooLarge,
@@ -93,6 +96,7 @@ var statusCodes = map[base.Code]int{
 	base.CodeHandlerFailed:           http.StatusInternalServerError,
 	base.CodePanic:                   http.StatusInternalServerError,
 	base.CodeStatementDenied:         http.StatusInternalServerError,
+	codeUnavailable:                  http.StatusServiceUnavailable,
 	base.CodeAttemptTimeout:          http.StatusGatewayTimeout,
 }
 
@@ -100,7 +104,7 @@ var statusCodes = map[base.Code]int{
 var unavailableCodes = []base.Code{
 	"", base.CodeUnknownService, base.CodeCommitUnknown, base.CodeMoved, base.CodeStopped, base.CodeDiskFull, base.CodeFenced, base.CodeDraining,
 	base.CodeStorageFailed, base.CodeSyncFailed, base.CodeCorrupt, base.CodeTransactionAborted, base.CodeUnsupportedVersion,
-	base.CodeNotReady, base.CodeUnresponsive, base.CodeDatabaseLocked, base.CodeWrongDatabase, base.CodeMalformedFrame,
+	base.CodeNotReady, base.CodeUnresponsive, base.CodeDatabaseLocked, base.CodeWrongDatabase, base.CodeMalformedFrame, base.CodeWrongShard,
 }
 
 // callReadError is a failure to read a call that exists. It never blames the request, since the client would then use a new key.
@@ -119,7 +123,7 @@ func writeError(writer http.ResponseWriter, err error) {
 	// After a mismatch, a node of another release can decode the response.
 	if hasCall && code != base.CodeExpired || base.IsMismatch(err) || slices.Contains(unavailableCodes, code) {
 		// The cause can name paths and addresses of the deployment.
-		shown, statusCode = &base.Error{Code: "unavailable", Message: "repeat the request, with the same Idempotency-Key"}, http.StatusServiceUnavailable
+		shown, statusCode = &base.Error{Code: codeUnavailable, Message: "repeat the request, with the same Idempotency-Key"}, http.StatusServiceUnavailable
 		if base.IsMismatch(err) {
 			shown.Message = "this node's type cannot hold the response; " + shown.Message
 		}

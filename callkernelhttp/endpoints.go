@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"net/http"
 	"time"
 
 	"github.com/gulmarfreight/callkernel"
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/jsoncodec"
+	"github.com/gulmarfreight/callkernel/internal/node"
 	"github.com/gulmarfreight/callkernel/internal/record"
 )
 
@@ -110,11 +112,13 @@ func (h *handler) writeCall(writer http.ResponseWriter, request *http.Request, s
 
 func (h *handler) serveSubmit(writer http.ResponseWriter, request *http.Request) error {
 	ctx, route := request.Context(), h.methods[request.PathValue("method")]
-	if route == nil {
-		return base.Errorf(base.CodeUnknownMethod, "method %.300q is not exposed", request.PathValue("method"))
-	}
 	durations, durationErr := readDurations(request, "wait", "timeout")
 	key, keyErr := readIdempotencyKey(request)
+	options := []callkernel.CallOption{callkernel.WithLabel(record.ClientLabel, getClient(ctx))}
+	lookUpKey := h.newCallKeyLookup(request.PathValue("method"), key, options)
+	if route == nil {
+		return confirmRefusal(ctx, base.Errorf(base.CodeUnknownMethod, "method %.300q is not exposed", request.PathValue("method")), nil, lookUpKey)
+	}
 	if err := cmp.Or(durationErr, keyErr); err != nil {
 		return err
 	}
@@ -122,13 +126,13 @@ func (h *handler) serveSubmit(writer http.ResponseWriter, request *http.Request)
 	if err != nil {
 		return err
 	}
-	options := []callkernel.CallOption{callkernel.WithLabel(record.ClientLabel, getClient(ctx))}
 	if timeout := durations["timeout"]; timeout != 0 {
 		options = append(options, callkernel.WithTimeout(timeout))
 	}
 	id, err := runWithTimeout(ctx, func(ctx context.Context) (callkernel.CallID, error) {
 		defer body.release() // A wait for the call does not need it.
-		return route.submit(ctx, h.node, key, body, options)
+		id, err := route.submit(ctx, h.node, key, body, options)
+		return id, confirmRefusal(ctx, err, body, lookUpKey)
 	})
 	if err != nil {
 		return err
@@ -214,10 +218,7 @@ func (h *handler) serveCancel(writer http.ResponseWriter, request *http.Request)
 }
 
 func (h *handler) serveSignal(writer http.ResponseWriter, request *http.Request) error {
-	route := h.signals[request.PathValue("name")]
-	if route == nil {
-		return base.Errorf(base.CodeUnknownMethod, "signal %.300q is not exposed", request.PathValue("name"))
-	}
+	name := request.PathValue("name")
 	key, err := readIdempotencyKey(request)
 	if err != nil {
 		return err
@@ -233,8 +234,12 @@ func (h *handler) serveSignal(writer http.ResponseWriter, request *http.Request)
 	}
 	ctx, cancel := context.WithTimeout(request.Context(), operationTimeout)
 	defer cancel()
-	if err := route.submit(ctx, h.node, status.CallID, key, body); err != nil {
-		return err
+	err = base.Errorf(base.CodeUnknownMethod, "signal %.300q is not exposed", name)
+	if route := h.signals[name]; route != nil {
+		err = route.submit(ctx, h.node, status.CallID, key, body)
+	}
+	if err != nil {
+		return confirmRefusal(ctx, err, body, h.newSignalKeyLookup(name, status.CallID, key))
 	}
 	writer.WriteHeader(http.StatusNoContent)
 	return nil
@@ -258,11 +263,22 @@ func (h *handler) serveQuery(writer http.ResponseWriter, request *http.Request) 
 	defer cancel()
 	response, err := route.run(ctx, h.node, body)
 	if body.release(); err != nil {
-		return err
+		return convertQueryError(err)
 	}
 	encoded, err := jsoncodec.MarshalOutput(response)
 	if err != nil {
 		return base.Errorf(base.CodeHandlerFailed, "JSON cannot represent the response: %w", err)
 	}
 	return writeJSON(writer, http.StatusOK, json.RawMessage(encoded))
+}
+
+// convertQueryError does not blame a request that this node has accepted. In a deploy, the owner can have another release.
+func convertQueryError(err error) error {
+	switch _, isRefusal := errors.AsType[node.OwnerRefusalError](err); {
+	case !isRefusal:
+		return err
+	case base.GetCode(err) == base.CodePayloadTooLarge:
+		return base.Errorf(base.CodeHandlerFailed, "the response exceeds the limit")
+	}
+	return base.Errorf(codeUnavailable, "the instance has answered with %s, as another release does; repeat the request", base.GetCode(err))
 }

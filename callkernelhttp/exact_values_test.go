@@ -95,7 +95,7 @@ func TestBodyThatItsTypeCannotHoldIsRefused(t *testing.T) {
 	for _, body := range []string{
 		`{"Ports": ["Oslo", "Kiel", "Riga"]}`, `{"Weight": 20000001}`, `{"Weight": 1e-50}`, `{"Volume": 9007199254740993}`,
 		`{"Price": {"Curency": "NOK"}}`, `{"Price": {"Tax": {"Cent": 5}}}`, `{"truck": "a", "truck": "b"}`, `{"truck": "a", "Tr\u0075ck": "b"}`,
-		`{"Pallets": {"1": "a", "01": "b"}}`, `{"Extra": [{"a": 1, "a": 2}]}`,
+		`{"Pallets": {"1": "a", "01": "b"}}`, `{"Extra": [{"a": 1, "a": 2}]}`, `{"Ports": ["Oslo"]}`,
 	} {
 		t.Run(body, func(t *testing.T) {
 			d := *d
@@ -104,7 +104,7 @@ func TestBodyThatItsTypeCannotHoldIsRefused(t *testing.T) {
 		})
 	}
 	for index, body := range []string{
-		`{"Ports": ["Oslo"], "Weight": 0.1, "Volume": 0.1234567890123456789}`, `{"Weight": 2147483648, "Price": null}`, `{"Weight": 2.50e7}`,
+		`{"Ports": ["Oslo", "Kiel"], "Weight": 0.1, "Volume": 0.1234567890123456789}`, `{"Weight": 2147483648, "Price": null}`, `{"Weight": 2.50e7}`,
 		`{"Price": {"LegacyCurrency": "NOK"}}`, `{"Extra": {"a": 1, "A": 2}, "Pallets": {"1": "a", "-1": "b"}}`,
 	} {
 		d.sendRequest(http.StatusOK, "POST", "/calls/booking.book?wait=1m", fmt.Sprint(index), body)

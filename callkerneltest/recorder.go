@@ -8,12 +8,12 @@ import (
 	"testing"
 )
 
-// failureRecorder is a testing.TB that records failures and does not pass them on.
+// failureRecorder is a testing.TB that records failures and skips, and does not pass them on.
 type failureRecorder struct {
 	testing.TB
-	output    strings.Builder
-	hasFailed bool
-	cleanups  []func()
+	output               strings.Builder
+	hasFailed, isSkipped bool
+	cleanups             []func()
 }
 
 func (r *failureRecorder) Cleanup(cleanup func()) { r.cleanups = append(r.cleanups, cleanup) }
@@ -51,3 +51,17 @@ func (r *failureRecorder) Fatal(args ...any) {
 }
 
 func (r *failureRecorder) Fatalf(format string, args ...any) { r.Fatal(fmt.Sprintf(format, args...)) }
+
+func (r *failureRecorder) Skipped() bool { return r.isSkipped }
+
+func (r *failureRecorder) SkipNow() {
+	r.isSkipped = true
+	runtime.Goexit()
+}
+
+func (r *failureRecorder) Skip(args ...any) {
+	r.Log(args...)
+	r.SkipNow()
+}
+
+func (r *failureRecorder) Skipf(format string, args ...any) { r.Skip(fmt.Sprintf(format, args...)) }

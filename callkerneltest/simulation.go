@@ -56,6 +56,9 @@ func newSimulation(t testing.TB, options Options, seed uint64, trace func(world.
 			limits.MaxParkedAttempts = 1
 		}
 	}
+	if !options.NoFaults && seed%4 == 0 { // A transaction function runs again after another one has aborted its batch.
+		simulated.RollbackProbability = 0.1
+	}
 	return &Simulation{
 		t:           t,
 		options:     options,

@@ -84,3 +84,35 @@ func TestSQLHasTheTimeAndTheRandomNumbersOfTheSeed(t *testing.T) {
 	require.Equal(t, draws[0], draws[1])
 	require.NotEqual(t, draws[0], draws[2])
 }
+
+func TestSkipInFindFailureEndsOnlyItsSeed(t *testing.T) {
+	var isSkipped bool
+	t.Run("search", func(t *testing.T) {
+		defer func() { isSkipped = t.Skipped() }()
+		_, _, found := callkerneltest.FindFailure(t, callkerneltest.Options{Seeds: 2}, func(t testing.TB, _ *callkerneltest.Simulation) { t.SkipNow() })
+		require.False(t, found)
+	})
+	require.False(t, isSkipped)
+}
+
+func TestFaultsRepeatATransactionFunctionThatThenCommits(t *testing.T) {
+	_, message, _ := callkerneltest.FindFailure(t, callkerneltest.Options{Seeds: 4}, func(t testing.TB, sim *callkerneltest.Simulation) {
+		instance := sim.AddInstance("booking-1", "booking", nil)
+		sim.Start()
+		for range 50 {
+			require.NoError(t, instance.RunClient(func(ctx context.Context, k *callkernel.Kernel) error {
+				executionCount := 0
+				err := k.Update(ctx, func(ctx context.Context, tx *callkernel.Tx) error {
+					executionCount++
+					_, err := tx.ExecContext(ctx, "CREATE TABLE IF NOT EXISTS orders (id); INSERT INTO orders VALUES (1)")
+					return err
+				})
+				if err == nil && executionCount > 1 {
+					t.Error("the function was repeated")
+				}
+				return err
+			}))
+		}
+	})
+	require.Contains(t, message, "the function was repeated")
+}

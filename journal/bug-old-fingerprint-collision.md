@@ -4,5 +4,6 @@
 - **Symptom:** A different request gets the result of its key's first call. It affects calls that 0579392 kept past `Retention`, if the requests
   differ only in a nil embedded pointer. Never reuse a key for another request.
 - **Cause:** The old fingerprint of a pointer to a zero struct equals that of a nil pointer, and the request is gone.
-- **Fix:** Open, and not attempted for this input.
+- **Fix:** None is possible; this is an argument, not an attempt. 0579392 stores the same fingerprint for both requests. The key's digest differs, but
+  it also does for the same request after any compatible change of its type, which must match.
 - **Test:** `testdata/bugs/remaining/old-fingerprint-collision`, which is expected to fail.

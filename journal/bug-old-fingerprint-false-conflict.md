@@ -4,5 +4,8 @@
 - **Symptom:** A resubmission gets `ErrIdempotencyConflict`. It affects calls that 0579392 stored, after `Retention` and the removal of a request
   field. Remove no field until `IdempotencyKeyRetention` has passed since the upgrade.
 - **Cause:** The old summary has one hash for all fields.
-- **Fix:** Open, and not attempted for this input.
-- **Test:** `testdata/bugs/remaining/old-fingerprint-false-conflict`, which is expected to fail.
+- **Fix:** In part. The hash includes the removed field's content, which no longer exists, so no node can tell the same request from another. If the
+  type declares a removal, the answer is now `ErrCommitUnknown`, which does not lead a client to a new key. Without that tag, nothing distinguishes
+  the case from a real conflict.
+- **Test:** `TestSummaryWithoutFieldHashesIsNoConflictAfterADeclaredRemoval`. `testdata/bugs/remaining/old-fingerprint-false-conflict` requires the
+  first call, and is expected to fail.

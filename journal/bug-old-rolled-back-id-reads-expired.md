@@ -4,5 +4,7 @@
 - **Symptom:** `GetStatus` returns `ErrExpired` for a call that never existed. It happens for a rolled-back id after 100,000 later rollbacks of calls.
   Keep an id only if its transaction has committed.
 - **Cause:** Only the latest 100,000 ranges of rolled-back ids are stored.
-- **Fix:** Open, and not attempted for this input.
+- **Fix:** None is possible in bounded space; this is an argument, not an attempt. An id is returned before its transaction ends, so it cannot encode
+  the outcome. Any subset of the ids can be rolled back, so telling them from expired ones for ever takes up to a bit per id for ever. A denser table
+  would only move the limit. Beyond it, `ErrExpired` is the safe answer, since `ErrUnknownCall` would deny calls that have taken effect.
 - **Test:** `testdata/bugs/remaining/old-rolled-back-id-reads-expired`, which is expected to fail.

@@ -39,7 +39,7 @@ func newRoundingError(p *plan) *fieldError {
 }
 
 func newArrayLengthError(p *plan) *fieldError {
-	return newFieldError("the JSON array has more elements than type %v", p.goType)
+	return newFieldError("the JSON array has fewer or more elements than type %v", p.goType)
 }
 
 // compareValues takes a nil decoded for a value that the second document omits.
@@ -57,7 +57,7 @@ func (c *comparison) compareValues(received, decoded any, p *plan, path pathHash
 	}
 	switch received := received.(type) {
 	case json.Number:
-		if number, ok := decoded.(json.Number); ok && isRounded(received, number) {
+		if isChangedNumber(received, decoded, p) {
 			return newRoundingError(p)
 		}
 	case []any:
@@ -80,7 +80,7 @@ func (c *comparison) compareValues(received, decoded any, p *plan, path pathHash
 }
 
 func (c *comparison) compareArrays(received []any, decoded any, p, element *plan, path pathHash) *fieldError {
-	if p.goType.Kind() == reflect.Array && !p.hasUnmarshaler && len(received) > p.goType.Len() {
+	if p.goType.Kind() == reflect.Array && !p.hasUnmarshaler && len(received) != p.goType.Len() {
 		return newArrayLengthError(p)
 	}
 	elements, _ := decoded.([]any)
@@ -201,6 +201,20 @@ func isZeroTree(tree any) bool {
 }
 
 func isZeroScalar(tree any) bool { return tree == "" || tree == false || tree == json.Number("0") }
+
+// isChangedNumber also knows that a float32 can underflow, and that its shortest text can differ from its exact value.
+func isChangedNumber(received json.Number, decoded any, p *plan) bool {
+	const minNormalFloat32 = 0x1p-126
+	if p.goType.Kind() == reflect.Float32 && !p.hasUnmarshaler {
+		if fitsFloat([]byte(received), 32) {
+			return false
+		} else if exact, _ := received.Float64(); math.Abs(exact) < minNormalFloat32 {
+			return true
+		}
+	}
+	number, isNumber := decoded.(json.Number)
+	return isNumber && isRounded(received, number)
+}
 
 // isRounded reports whether decoded is a floating-point approximation of received. A greater difference is the
 // work of a custom unmarshaler, such as a conversion of units.

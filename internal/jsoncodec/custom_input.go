@@ -12,6 +12,8 @@ import (
 // maxProbeCount bounds the probes of one value, since each decodes it again.
 const maxProbeCount = 16
 
+var zeroPattern = regexp.MustCompile(`^(null|false|""|0(\.0+)?|\[\s*\]|\{\s*\})$`)
+
 var numberPattern = regexp.MustCompile(`-?\d[\d.eE+-]{6,}`) // A shorter one is never rounded.
 
 // customInputChecker checks input for a type with its own UnmarshalJSON, whose fields need not describe its document. It compares the
@@ -19,9 +21,10 @@ var numberPattern = regexp.MustCompile(`-?\d[\d.eE+-]{6,}`) // A shorter one is 
 type customInputChecker struct {
 	scanner
 
-	plan       *plan
-	decoded    any
-	probeCount int
+	plan    *plan
+	decoded any
+	// probeCounts has separate counts for zero values, which omitempty drops from the encoding, and for others.
+	probeCounts map[bool]int
 	// numbers holds those of the encoded result, which can have them in another order.
 	numbers map[string]bool
 }
@@ -30,7 +33,7 @@ func checkCustomInput(document []byte, p *plan) *fieldError {
 	c := customInputChecker{scanner: scanner{document: document}, plan: p, decoded: reflect.New(p.goType).Interface()}
 	_ = json.Unmarshal(document, c.decoded) // The caller has decoded it.
 	reencoded, _ := json.Marshal(c.decoded) // The codec reports an error.
-	c.numbers = map[string]bool{}
+	c.numbers, c.probeCounts = map[string]bool{}, map[bool]int{}
 	for _, number := range numberPattern.FindAll(reencoded, -1) {
 		c.numbers[string(number)] = true
 	}
@@ -83,7 +86,8 @@ func (c *customInputChecker) compareScalar(text []byte, reencoded any) *fieldErr
 
 // isIgnored replaces the value from start up to the scanner's offset by one that fits few types.
 func (c *customInputChecker) isIgnored(start int) (isEqual bool) {
-	if c.probeCount++; c.probeCount > maxProbeCount {
+	isZero := zeroPattern.Match(c.document[start:c.offset])
+	if c.probeCounts[isZero]++; c.probeCounts[isZero] > maxProbeCount {
 		return false
 	}
 	defer func() { _ = recover() }() // An unmarshaler that panics has read the value.

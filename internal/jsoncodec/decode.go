@@ -49,7 +49,7 @@ func decodeDocument(encoded envelope.Envelope, pointer reflect.Value, p *plan) e
 	}
 	recorder := reencodingRecorder{document: document}
 	// A type that is only decodable has no second document, and is compared by its plan alone.
-	_ = json.NewEncoder(&recorder).Encode(pointer.Elem().Interface())
+	_ = newEncoder(&recorder).Encode(pointer.Elem().Interface())
 	if recorder.isEqual {
 		return nil
 	}

@@ -3,6 +3,7 @@ package jsoncodec
 import (
 	"bytes"
 	"encoding/json"
+	"io"
 	"math"
 	"reflect"
 	"slices"
@@ -36,7 +37,7 @@ func Marshal(value any, declaredType reflect.Type) (encoded envelope.Envelope, _
 			return encoded, err
 		}
 	}
-	document, encodeErr := json.Marshal(value)
+	document, encodeErr := marshalDocument(value)
 	inspector := valueInspector{omitted: slices.Clone(p.repeatedNameMarks)}
 	inspector.hasReplacement = hasReplacement(document)
 	inspector.visitsAll = encodeErr != nil || inspector.hasReplacement ||
@@ -52,6 +53,19 @@ func Marshal(value any, declaredType reflect.Type) (encoded envelope.Envelope, _
 		return encoded, err
 	}
 	return envelope.Envelope{Body: document, OmittedFields: inspector.omitted.sortDistinct()}, nil
+}
+
+// newEncoder returns an encoder that does not expand each "<", ">" and "&" to six bytes.
+func newEncoder(writer io.Writer) *json.Encoder {
+	encoder := json.NewEncoder(writer)
+	encoder.SetEscapeHTML(false)
+	return encoder
+}
+
+func marshalDocument(value any) ([]byte, error) {
+	var document bytes.Buffer
+	err := newEncoder(&document).Encode(value)
+	return bytes.TrimSuffix(document.Bytes(), []byte("\n")), err
 }
 
 // MarshalOutput encodes value for a reader outside the kernel, which does not decode it by its Go type.

@@ -37,13 +37,17 @@ type fieldHasher struct {
 	// currentPaths maps each path with a former name to the present one. It is nil unless the hasher compares.
 	currentPaths    map[fieldPath]fieldPath
 	declaresRemoval bool
+	hasHiddenFields bool
 }
 
-// ComputeFieldHashes returns the field hashes of value, preceded by its fingerprint. They are empty if it has no field or too many.
-func ComputeFieldHashes(value any, fingerprint uint64) (encoded []byte) {
+// ComputeFieldHashes returns the field hashes of value, preceded by its fingerprint. They are empty if it has no field. isComplete is
+// false if it has too many, or some behind a marshaler. Only the value itself can then be compared after a change of its type.
+func ComputeFieldHashes(value any, fingerprint uint64) (encoded []byte, isComplete bool) {
 	hasher := fieldHasher{contents: map[fieldPath]uint64{}}
-	if hasher.addRoot(value); len(hasher.contents) <= 1 || len(hasher.contents) > maxFieldPathCount {
-		return nil
+	if hasher.addRoot(value); hasher.hasHiddenFields || len(hasher.contents) > maxFieldPathCount {
+		return nil, false
+	} else if len(hasher.contents) <= 1 {
+		return nil, true
 	}
 	encoded = binary.LittleEndian.AppendUint64(nil, fingerprint)
 	for _, path := range slices.Sorted(maps.Keys(hasher.contents)) {
@@ -53,7 +57,7 @@ func ComputeFieldHashes(value any, fingerprint uint64) (encoded []byte) {
 			encoded = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint32(encoded, uint32(path|contentFlag)), content)
 		}
 	}
-	return encoded
+	return encoded, true
 }
 
 // CompareFieldHashes compares value, which has a fingerprint, with the value from which encoded was computed. It ignores the fields that
@@ -63,6 +67,11 @@ func CompareFieldHashes(value any, encoded []byte) (fingerprint uint64, _ Compar
 		return 0, Different
 	}
 	return binary.LittleEndian.Uint64(encoded), compareEntries(value, encoded[8:])
+}
+
+// DeclaresRemoval reports whether the type of value, at any depth, declares that it has lost a field.
+func DeclaresRemoval(value any) bool {
+	return getPlan(reflect.TypeOf(value)).traits&hasRemovedNames != 0
 }
 
 func compareEntries(value any, encoded []byte) Comparison {
@@ -109,6 +118,7 @@ func (h *fieldHasher) addValue(value reflect.Value, p *plan, paths []fieldPath, 
 	case kind == reflect.Invalid || value.IsZero() && (kind != reflect.Array || isLeaf || p.traits&canIgnoreMembers == 0):
 	case isLeaf || p.traits&canIgnoreMembers == 0 || p.element == nil:
 		content = hashPair(position, h.hashDocument(value))
+		h.hasHiddenFields = h.hasHiddenFields || isLeaf && len(p.fields) == 0 && p.containsFields()
 	case kind == reflect.Pointer:
 		content = hashPair(position, 0)
 		h.addValue(value.Elem(), p.element, paths, position)
@@ -158,4 +168,17 @@ func (h *fieldHasher) appendFormerPaths(paths, parentPaths []fieldPath, f *field
 
 func extendPath(parent fieldPath, nameHash uint64) fieldPath {
 	return fieldPath(hashPair(uint64(parent), nameHash)) &^ contentFlag
+}
+
+// containsFields reports whether the type is a wrapper or a container of a struct with fields.
+func (p *plan) containsFields() bool {
+	for depth := 0; p != nil && depth < maxHiddenDepth; depth++ {
+		if p = p.unwrapPlan(); len(p.fields) > 0 {
+			return true
+		}
+		if p.wrapped == nil {
+			p = p.element
+		}
+	}
+	return false
 }

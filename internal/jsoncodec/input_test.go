@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -25,4 +26,19 @@ func TestOutputKeepsALargeIntegerInAnInterface(t *testing.T) {
 	document, err := MarshalOutput([]any{int64(9007199254740993)})
 	require.NoError(t, err)
 	require.Equal(t, "[9007199254740993]", string(document))
+}
+
+type sparseLines []struct {
+	Cents int `json:",omitempty"`
+}
+
+func (s *sparseLines) UnmarshalJSON(data []byte) error {
+	type plain sparseLines
+	return json.Unmarshal(data, (*plain)(s))
+}
+
+func TestOmittedZerosDoNotHideAnUnknownMember(t *testing.T) {
+	zeros := strings.Repeat(`{"Cents": 0},`, maxProbeCount+1)
+	require.NoError(t, CheckInput([]byte("["+zeros+`{"Cents": 500}]`), reflect.TypeFor[sparseLines]()))
+	require.ErrorContains(t, CheckInput([]byte("["+zeros+`{"Cnets": 500}]`), reflect.TypeFor[sparseLines]()), "Cnets")
 }

@@ -52,8 +52,12 @@ func pointsToNull(pointer reflect.Value, target *plan) bool {
 
 // acceptsNull is false if encoding/json ignores null for the type, which leaves a zero that the sender has not sent.
 func (p *plan) acceptsNull() bool {
-	return isNillable(p.goType.Kind()) || p.goType.Size() == 0 || p.hasCustomDocument() ||
-		p.goType != timeType && reflect.PointerTo(p.goType).Implements(reflect.TypeFor[json.Marshaler]()) // Its zero can be null.
+	return isNillable(p.goType.Kind()) || p.goType.Size() == 0 || p.hasCustomDocument() || p.encodesZeroAsNull()
+}
+
+func (p *plan) encodesZeroAsNull() (isNull bool) {
+	defer func() { _ = recover() }() // A marshaler need not expect the zero value.
+	return pointsToNull(reflect.New(p.goType), p)
 }
 
 func (p *plan) hasCustomDocument() bool {

@@ -25,13 +25,13 @@ const (
 func (n *Node) Submit(ctx context.Context, call *protocol.CallRequest, awaitsResult bool) (engine.Call, error) {
 	if err := cmp.Or(
 		engine.CheckOutsideTransaction(ctx),
-		record.CheckSize("request", len(call.Payload), n.options.Limits.MaxPayloadBytes),
+		checkKeyedPayloadSize("request", call.Payload, n.options.Limits.MaxPayloadBytes),
 		call.CheckRoutingKey(n.options.GetDirectory(), &n.options.Limits),
 	); err != nil {
 		return engine.Call{}, err
 	}
 	engine.MarkCompensation(ctx, call)
-	engine.InterceptCall(ctx, n.options.Interceptor, call, n.logger.Debug)
+	engine.InterceptCall(ctx, n.options.Interceptor, call, n.logger.Warn)
 	service, shard := n.getService(), directory.GetShard(call.IdempotencyKey)
 	owner, hasOwner := n.options.GetDirectory().GetOwner(service.Name, shard)
 	if service.Instances > 0 {

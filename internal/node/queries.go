@@ -107,7 +107,7 @@ func (n *Node) Query(ctx context.Context, name base.MethodName, routingKey strin
 		answer := n.queries.forward(ctx, message, message.instance)
 		if base.GetCode(answer.err) != base.CodeMoved {
 			if answer.err == nil || ctx.Err() == nil {
-				return answer.call.Response.Data, answer.err
+				return answer.call.Response.Data, markOwnerRefusal(answer.err)
 			}
 			break
 		}
@@ -120,6 +120,18 @@ func (n *Node) Query(ctx context.Context, name base.MethodName, routingKey strin
 		}
 	}
 	return nil, fmt.Errorf("%w: query %s to instance %s: %s", context.Cause(ctx), name, message.instance, lastProblem)
+}
+
+// OwnerRefusalError says that the owner of a query lacks its handler, or has refused a payload that the querying node had accepted.
+type OwnerRefusalError struct{ error }
+
+func (e OwnerRefusalError) Unwrap() error { return e.error }
+
+func markOwnerRefusal(err error) error {
+	if code := base.GetCode(err); code == base.CodeUnknownMethod || code == base.CodeInvalidPayload || code == base.CodePayloadTooLarge {
+		return OwnerRefusalError{err}
+	}
+	return err
 }
 
 func (n *Node) findKeyOwner(service, routingKey string) (string, error) {

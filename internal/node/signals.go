@@ -7,13 +7,12 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/engine"
 	"github.com/gulmarfreight/callkernel/internal/protocol"
-	"github.com/gulmarfreight/callkernel/internal/record"
 	"github.com/gulmarfreight/callkernel/internal/wire"
 )
 
 // SendSignal commits signal on the instance that made its call. It needs an idempotency key, since a failover repeats the request.
 func (n *Node) SendSignal(ctx context.Context, signal *protocol.SignalRequest) error {
-	if err := cmp.Or(engine.CheckOutsideTransaction(ctx), record.CheckSize("signal", len(signal.Payload), base.MaxSignalBytes)); err != nil {
+	if err := cmp.Or(engine.CheckOutsideTransaction(ctx), checkKeyedPayloadSize("signal", signal.Payload, base.MaxSignalBytes)); err != nil {
 		return err
 	}
 	owner, err := n.findOwner(ctx, signal.Call)

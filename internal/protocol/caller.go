@@ -112,8 +112,8 @@ func (m *Machine) unbindCall(c *call, rejection *base.Error) {
 		return
 	}
 	if rejection.Code != base.CodeDraining {
-		c.FirstRejectedAt = base.PickEarliest(c.FirstRejectedAt, m.now.Wall)
-		elapsed := time.Duration(m.now.Wall - c.FirstRejectedAt)
+		c.FirstRejectedAt = base.PickEarliest(c.FirstRejectedAt, m.getRetentionTime())
+		elapsed := time.Duration(m.getRetentionTime() - c.FirstRejectedAt)
 		if elapsed >= m.limits.RejectionTimeout && !c.GetOptions().IsCompensation {
 			m.finishCall(c, base.StateFailed, nil, rejection)
 			return

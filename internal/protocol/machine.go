@@ -180,6 +180,7 @@ func New(options Options, snapshot record.Snapshot, now base.Instant) *Machine {
 	m.SetDirectory(options.Directory)
 	m.loadBacklog(snapshot.Backlog)
 	m.nextDueAt = undo.NewValue(m.readNextDueTime())
+	m.rejectionBackoffs = undo.NewValue(backoffRange{first: record.Entry{Key: int64(now.Wall)}, lastAt: m.meta.BackoffEnd})
 	m.loadEvictedCounts(snapshot.Evicted)
 	if options.Recovery != nil {
 		m.startRecovery(*options.Recovery)

@@ -5,7 +5,7 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/record"
 )
 
-// backoffRange covers the entries of record.TimerIndex at which this process has scheduled the next offer of a rejected call.
+// backoffRange covers the entries of record.TimerIndex at which the next offer of a rejected call can be scheduled.
 type backoffRange struct {
 	first  record.Entry
 	lastAt base.WallTime
@@ -19,6 +19,9 @@ func (m *Machine) noteRejectionBackoff(dueAt base.WallTime) {
 	}
 	pending.lastAt = max(pending.lastAt, dueAt)
 	m.rejectionBackoffs.Set(&m.transaction.undo, pending)
+	if m.hasFormat(record.DecisionFormat) && dueAt > m.meta.BackoffEnd { // The next process can have an earlier clock.
+		m.editMeta().BackoffEnd = dueAt
+	}
 }
 
 // endBackoffsAfterClockStep offers the next batch of the rejected calls that a backward step of the wall clock would delay by its size.
@@ -43,6 +46,9 @@ func (m *Machine) endBackoffsAfterClockStep() {
 	}
 	if len(entries) < m.limits.BatchSize {
 		stepped = backoffRange{}
+		if m.meta.BackoffEnd > latestAt {
+			m.editMeta().BackoffEnd = latestAt
+		}
 	} else {
 		m.armTimer(&m.backoffTimer, 0, timerFunc(func(*Machine) {}))
 	}

@@ -41,8 +41,10 @@ type Meta struct {
 	CrashTakeovers int
 	// WaitBuild is the executable that began each evicted wait for a signal, or 0 if that is unknown. It needs DecisionFormat.
 	WaitBuild uint64
-	// RetentionTime is a recent reading of the clock by which Storage ages keys and failures, or 0. It needs DecisionFormat.
+	// RetentionTime is a recent reading of the clock by which Storage ages its records, or 0. It needs DecisionFormat.
 	RetentionTime base.WallTime
+	// BackoffEnd is not before the next offer of any rejected call. It needs DecisionFormat.
+	BackoffEnd base.WallTime
 }
 
 // ShardState says for which shards an instance may run calls; see package handoff.

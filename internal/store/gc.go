@@ -13,8 +13,8 @@ const longAgo base.WallTime = 1
 
 // GetMaintenanceTime implements record.Storage.
 func (s *Store) GetMaintenanceTime() base.WallTime {
-	expiryTime := s.convertToWallTime(base.PickEarliest(s.getFailureExpiryTime(), s.state.nextKeyExpiry))
-	return base.PickEarliest(base.PickEarliest(s.state.endAt, s.getSweepTime()), expiryTime)
+	expiryTime := base.PickEarliest(s.getFailureExpiryTime(), s.state.nextKeyExpiry)
+	return base.PickEarliest(s.state.endAt, s.convertToWallTime(base.PickEarliest(s.getSweepTime(), expiryTime)))
 }
 
 // SetRetentionLag implements record.Storage.
@@ -33,13 +33,13 @@ func (s *Store) GetCollectionHorizon() (base.RecordID, base.WallTime) {
 	if s.state.gcCursor == 0 {
 		return 0, 0
 	}
-	return max(s.state.gcCursor, s.state.oldest.lastCommit), s.state.oldest.endedAt
+	return max(s.state.gcCursor, s.state.oldest.lastCommit), s.convertToWallTime(s.state.oldest.endedAt)
 }
 
 // GetCollectedBytes returns the size of the records that GC has deleted since Open.
 func (s *Store) GetCollectedBytes() int64 { return s.committed.collectedBytes }
 
-// getSweepTime returns when the oldest segment may be deleted, or 0 while it is part of the tail.
+// getSweepTime returns the retention time at which the oldest segment may be deleted, or 0 while it is part of the tail.
 func (s *Store) getSweepTime() base.WallTime {
 	switch oldest := s.state.oldest; {
 	case oldest.lastCommit == 0 || oldest.lastCommit > s.state.tailStart:
@@ -47,7 +47,7 @@ func (s *Store) getSweepTime() base.WallTime {
 	case s.state.retainedBytes > s.limits.RetentionBytes:
 		return longAgo
 	case s.state.horizon.lastCommit <= s.state.endBound.lastCommit:
-		return min(s.state.horizon.endedAt, s.convertToWallTime(s.state.endBound.endedAt)).Add(s.limits.Retention)
+		return min(s.state.horizon.endedAt, s.state.endBound.endedAt).Add(s.limits.Retention)
 	default:
 		return s.state.horizon.endedAt.Add(s.limits.Retention)
 	}
@@ -56,13 +56,13 @@ func (s *Store) getSweepTime() base.WallTime {
 // collectGarbage deletes at most one segment per commit, which is as fast as they can end.
 func (s *Store) collectGarbage(now base.WallTime) {
 	retentionTime := now.Add(-s.retentionLag)
-	if state := &s.state; state.horizon.endedAt > now && state.horizon.lastCommit > state.endBound.lastCommit {
+	if state := &s.state; state.horizon.endedAt > retentionTime && state.horizon.lastCommit > state.endBound.lastCommit {
 		state.endBound = segment{lastCommit: state.lastEnd, endedAt: retentionTime}
 	}
 	if due := s.getFailureExpiryTime(); due != 0 && due <= retentionTime {
 		s.expireFailures(retentionTime)
 	}
-	if due := s.getSweepTime(); due != 0 && due <= now {
+	if due := s.getSweepTime(); due != 0 && due <= retentionTime {
 		s.sweepOldestSegment()
 	}
 	if due := s.state.nextKeyExpiry; due != 0 && due <= retentionTime {

@@ -73,8 +73,12 @@ func codeMeta(c *binenc.Coder, meta *record.Meta) {
 	hasGaps := slices.ContainsFunc(meta.Schedules.Records, func(schedule record.ScheduleRecord) bool { return schedule.Gaps != record.ScheduleGaps{} })
 	hasAssignment := len(meta.Assignment.Nodes) > 0
 	hasWaitBuild := meta.WaitBuild != 0
-	hasRetentionTime := meta.RetentionTime != 0
-	c.Flags(&meta.Draining, &hasDrainStart, &meta.Shards.IsTracked, &hasSchedules, &hasGaps, &hasAssignment, &hasWaitBuild, &hasRetentionTime)
+	hasRetentionTime, hasBackoffEnd := meta.RetentionTime != 0, meta.BackoffEnd != 0
+	c.Flags(&meta.Draining, &hasDrainStart, &meta.Shards.IsTracked, &hasSchedules, &hasGaps, &hasAssignment, &hasWaitBuild, &hasRetentionTime,
+		&hasBackoffEnd)
+	if hasBackoffEnd {
+		binenc.Int(c, &meta.BackoffEnd)
+	}
 	if hasRetentionTime {
 		binenc.Int(c, &meta.RetentionTime)
 	}

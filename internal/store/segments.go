@@ -34,8 +34,7 @@ type segmentState struct {
 	// horizon is oldest or its successor. The sweep waits until horizon has expired, and deletes the
 	// records of oldest that were closed by then.
 	horizon segment
-	// endBound is set when a step of the wall clock has left the end of horizon in the future. The segments through its commit had ended by
-	// its time, which is on the clock of Store.retentionLag.
+	// endBound is set when a step of the clock has left the end of horizon in the future. The segments through its commit had ended by its time.
 	endBound segment
 	// collectedBytes sums the segments that GC has deleted since Open.
 	collectedBytes int64
@@ -49,8 +48,9 @@ type segmentState struct {
 
 type segment struct {
 	lastCommit base.RecordID
-	endedAt    base.WallTime
-	bytes      int64
+	// endedAt is on the clock of Store.retentionLag.
+	endedAt base.WallTime
+	bytes   int64
 }
 
 func (s *Store) loadSegmentState(now base.WallTime) {
@@ -126,7 +126,7 @@ func (s *Store) endSegment(changes *record.Changes, tailStart base.RecordID) {
 	}
 	state.tailStart = tailStart
 
-	ended := segment{lastCommit: changes.Commit, endedAt: changes.Time, bytes: state.openBytes}
+	ended := segment{lastCommit: changes.Commit, endedAt: changes.Time.Add(-s.retentionLag), bytes: state.openBytes}
 	s.exec(`INSERT INTO callkernel_segments VALUES (?, ?, ?)`, int64(ended.lastCommit), int64(ended.endedAt), ended.bytes)
 	s.loadOldestSegment()
 	state.retainedBytes += ended.bytes

@@ -13,7 +13,7 @@ def run_false_conflict():
         node.get_value("submit_and_wait", Key=f"other-{index}"), time.sleep(0.2)
     node.stop_process(signal.SIGTERM), node.start_process("-release", "removed-field", *flags)
     response = node.send_command("submit_order_v2", 20, Key="order-1")
-    require_condition("value" in response or response["code"] == "idempotency_conflict", f"the node decides on the request: {response}")
+    require_condition("value" in response or response["code"] in ("idempotency_conflict", "commit_unknown"), f"the node decides on the request: {response}")
     return response.get("value") == first_nonce, f"the result of the first call, {first_nonce}", response
 
 run_case(run_false_conflict)

@@ -1,0 +1,22 @@
+# C24: smaller wrong values and status codes
+
+The model testers `connectors`, `clients`, `interfaces`, `regressions` and `single-copy` observed these, or found them by reading.
+
+| Symptom and cause | Fix | Test |
+|---|---|---|
+| A query that its owner's release lacks or cannot decode got 404 or 400, and one with too large a response 413. The code alone chose the status | 503, and 500 for the response | `TestQueryThatOnlyItsOwnerRefusesCanBeRepeated` |
+| `too_many_signals` and some stop causes of a node got 422, the default status | 409 and 503 | None |
+| A repetition that a new field or envelope took just beyond the limit got `payload_too_large`, before its key was looked up | Within 4 KiB of the limit, the instance decides | `TestRepetitionThatANewFieldTakesBeyondTheLimitFindsItsKey` |
+| A short array was padded with zeros, `1e-50` became a `float32` of 0, and `null` the zero of any type with `MarshalJSON` | Refused | `TestNoZeroIsDecodedThatWasNotSent` |
+| The codec refused 2147483648 for a `float32`, whose shortest text differs | Accepted | The same |
+| Zeros that `omitempty` drops used up the 16 probes for unknown members below an `UnmarshalJSON` | They have their own 16 | `TestOmittedZerosDoNotHideAnUnknownMember` |
+| `Submit` logged dropped metadata at debug level | A warning | None |
+| `t.Skip` in `FindFailure` skipped the outer test | It ends its seed | `TestSkipInFindFailureEndsOnlyItsSeed` |
+| `callkerneltest` hardly ever ran a transaction function twice | Every fourth seed rolls batches back | `TestFaultsRepeatATransactionFunctionThatThenCommits` |
+
+These are right as they are, by reading:
+
+- A call that `WithAllowedCallers` forbids is committed and then fails, so it gets 200 with that state, as `docs/http.md` now says.
+- A protobuf `oneof` in an HTTP body is refused with 400, not changed.
+- The timeout of a short handler uses the real clock in a simulation. Virtual time stands still inside a transaction, so nothing else could end a handler that waits for its context.
+- After a change from `AllowOverlap`, a tick is compared with the previous call only, as `docs/schedules.md` says.
