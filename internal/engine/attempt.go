@@ -145,8 +145,7 @@ func (r *Run) commitOutcome(ctx context.Context, commit CommitFunc, functionErr 
 					return response, err
 				})
 			}
-			r.saveRetries(failure, outcome)
-			e.machine.FinishAttempt(r.attempt, response, outcome)
+			r.finishAttempt(response, outcome, failure)
 			return nil
 		})
 		if code := base.GetCode(err); code != base.CodeTransactionAborted && code != base.CodeTransactionTooLarge && !errors.Is(err, errFunctionExited) {

@@ -56,17 +56,17 @@ func (r *Run) Select(ctx context.Context, name string, cases *protocol.WaitCases
 		case saved != nil:
 			saved.Value = nil // The attempt can last long.
 		}
-		if err := r.noteSelection(ctx, &selection, childNames); err != nil {
+		if err := r.noteSelection(ctx, key, &selection, childNames); err != nil {
 			return err
 		}
 		return accept(&selection)
 	})
 }
 
-// noteSelection must precede the return of selection, among whose cases are the child steps childNames.
-func (r *Run) noteSelection(ctx context.Context, selection *record.Selection, childNames []string) error {
+// noteSelection must precede the return of selection by the step key, among whose cases are the child steps childNames.
+func (r *Run) noteSelection(ctx context.Context, key record.StepKey, selection *record.Selection, childNames []string) error {
 	if selection.Signal != "" {
-		r.history.NoteSignal()
+		r.history.NoteSignal(key)
 	}
 	if index := slices.IndexFunc(childNames, func(name string) bool { return r.children[name].id == selection.Child }); index >= 0 {
 		r.setAbandoned(childNames[index], false)

@@ -99,6 +99,9 @@ func (r *Run) runStep(ctx context.Context, kind record.StepKind, name string, st
 		if err != nil {
 			return err
 		}
+		if err := r.noteReplayedStep(ctx, saved); err != nil {
+			return err
+		}
 		if err := r.runOperation(ctx, key, func() error { return step(key, saved) }); err != nil {
 			return err
 		}

@@ -6,7 +6,6 @@ import (
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/protocol"
-	"github.com/gulmarfreight/callkernel/internal/replay"
 )
 
 // listChildNames returns the sorted step names of the children ids.
@@ -54,27 +53,6 @@ func (r *Run) setAbandoned(name string, isAbandoned bool) {
 	child := r.children[name]
 	child.isAbandoned = isAbandoned
 	r.children[name] = child
-}
-
-// handlerFailure is what an attempt knows when its handler returns an error. The writer reads it.
-type handlerFailure struct {
-	retries  replay.Retries
-	children map[string]childState
-}
-
-// saveRetries marks the operations that the next attempt or a re-drive repeats after handlerErr. It runs on the writer.
-func (r *Run) saveRetries(failure handlerFailure, handlerErr error) {
-	machine, retries := r.engine.machine, failure.retries
-	if handlerErr != nil && r.attempt.IsFinalError(handlerErr) {
-		var fallback string
-		if retries, fallback = retries.PlanRedrive(func(name string) bool { return r.isUnfinished(failure.children[name]) }); fallback != "" {
-			machine.Warn("a re-drive will continue an unfinished child instead of retrying the errors before it; "+
-				"Run.DeclareRemovedStep exempts a child that is no fallback", "method", r.record.Method.String(), "call", r.record.CallID, "step", fallback)
-		}
-	}
-	for _, step := range retries.ListSteps() {
-		machine.SaveStep(r.attempt, step)
-	}
 }
 
 // isUnfinished reports whether child may have an effect, although it has failed, the end of the run cancels it, or the handler

@@ -32,7 +32,12 @@ func (m *Machine) RepeatDeferredChildren(a *Attempt, names []string) {
 			m.storage.SaveStep(r.ID, step)
 		}
 	}
-	m.markRunHealthy(r)
-	m.detachAttempt(r)
-	m.scheduleTask(&r.task)
+	m.replaceAttempt(a)
+}
+
+// replaceAttempt ends a and starts the next attempt at once, without counting a failure.
+func (m *Machine) replaceAttempt(a *Attempt) {
+	m.markRunHealthy(a.run)
+	m.detachAttempt(a.run)
+	m.scheduleTask(&a.run.task)
 }

@@ -81,13 +81,15 @@ func (m *Machine) hasNoEffect(r *run) bool {
 	if r.needsTakeover() {
 		return r.task.method.has(ShortHandler)
 	}
-	return !r.HasSteps || !slices.ContainsFunc(m.storage.ListSteps(r.ID), func(step record.Step) bool {
-		if id := step.GetChild(); !id.IsZero() {
-			child, err := m.ReadCall(&Draft{}, id)
-			return err != nil || child.MayHaveEffect()
-		}
-		return step.Kind == record.ValueStep
-	})
+	return !r.HasSteps || !slices.ContainsFunc(m.storage.ListSteps(r.ID), m.mayHaveEffect)
+}
+
+func (m *Machine) mayHaveEffect(step record.Step) bool {
+	if id := step.GetChild(); !id.IsZero() {
+		child, err := m.ReadCall(&Draft{}, id)
+		return err != nil || child.MayHaveEffect()
+	}
+	return step.Kind == record.ValueStep
 }
 
 func refuseRedrive(format string, args ...any) error {

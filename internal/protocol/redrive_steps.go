@@ -11,7 +11,8 @@ import (
 )
 
 // A re-drive replays each step whose effect stands, and each decision that such an effect followed: an error, the failure of a child
-// or the choice of a Select. Another branch could add a second effect. The exception is an error that the handler returned.
+// or the choice of a Select. Another branch could add a second effect. The exception is an error that the handler returned,
+// unless its retry is deferred (deferred_retries.go).
 // Any other step is replaced by an empty ErrorStep, which is how a retry marks an operation that has to run again.
 //
 // An effect can also follow a child whose end the handler never waited for. That child is deferred (deferred_children.go).
@@ -208,9 +209,10 @@ func (t *takeover) listInheritedSteps() []record.Step {
 			continue
 		}
 		original := &t.steps[index]
-		step.IsOnErrorPath = step.IsOnErrorPath || t.isOnErrorPath(original, returned)
+		step.IsOnErrorPath = step.IsOnErrorPath || !step.IsOnReplayedPath && t.isOnErrorPath(original, returned)
 		step.MustReplay = (step.MustReplay || followsUndoneStep) && t.mayHaveEffect(original) && !step.IsOnErrorPath
-		step.IsDeferred, followsUndoneStep = t.isDeferred(original), followsUndoneStep || t.isUndone(original)
+		step.IsDeferred = step.IsDeferred && step.Kind != record.ChildStep || t.isDeferred(original)
+		followsUndoneStep = followsUndoneStep || t.isUndone(original)
 		switch selection := decodeSelection(original); {
 		case !t.isReplayed(original):
 			if step.Kind == record.ErrorStep {
@@ -234,7 +236,7 @@ func (t *takeover) listInheritedSteps() []record.Step {
 func (t *takeover) newRetryStep(step *record.Step, sequence uint64) record.Step {
 	if step.Kind == record.ErrorStep {
 		retry := *step
-		if retry.Value = nil; len(step.Value) > 0 {
+		if retry.Value, retry.IsDeferred = nil, false; len(step.Value) > 0 {
 			retry.FirstSequence = 0 // The handler did not return the error.
 		}
 		return retry
@@ -256,7 +258,8 @@ func (t *takeover) newRetryStep(step *record.Step, sequence uint64) record.Step 
 // listReturnedErrors returns the ErrorSteps and FailureSteps of the errors that an attempt has returned.
 func (t *takeover) listReturnedErrors() (returned []*record.Step) {
 	for index := range t.steps {
-		if step := &t.steps[index]; step.Kind == record.ErrorStep && len(step.Value) == 0 || step.Kind == record.FailureStep && len(step.Value) > 0 {
+		step := &t.steps[index]
+		if step.Kind == record.ErrorStep && (len(step.Value) == 0 || step.IsDeferred) || step.Kind == record.FailureStep && len(step.Value) > 0 {
 			returned = append(returned, step)
 		}
 	}

@@ -65,10 +65,13 @@ type Step struct {
 	FirstSequence uint64
 	// MustReplay marks a standing effect that follows a step which a re-drive repeats, and whose new result can select another branch.
 	MustReplay bool
-	// IsDeferred marks the ChildStep of a failed or cancelled child that a re-drive repeats only if the handler depends on it.
+	// IsDeferred marks the ChildStep of a failed or cancelled child that a re-drive repeats only if the handler depends on it. In an
+	// ErrorStep or FailureStep, it marks an error that a failed run returned, and that a re-drive retries only if it returns it too.
 	IsDeferred bool
 	// IsOnErrorPath says that an earlier run saved the step between an error and the return of that error.
 	IsOnErrorPath bool
+	// IsOnReplayedPath says that an attempt has reached the step without an error that is retried, even if such an error encloses it.
+	IsOnReplayedPath bool
 }
 
 // GetOperation returns the key of the step, or for an ErrorStep that of the failed operation.

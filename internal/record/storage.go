@@ -45,6 +45,7 @@ type Storage interface {
 	ListSteps(run base.RecordID) []Step
 	LoadStep(run base.RecordID, key StepKey) (Step, bool)
 	SaveStep(run base.RecordID, step Step)
+	DeleteStep(run base.RecordID, key StepKey)
 	DeleteSteps(run base.RecordID)
 	Evictor
 	SignalStorage

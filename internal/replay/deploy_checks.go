@@ -32,7 +32,7 @@ func (h *History) isDeclared(saved *SavedStep) bool {
 // isOnErrorPath reports whether the executable that saved the step has left it behind: the step lies between an error and the
 // return of that error, and this attempt has replayed a further step, which that executable saved after the retry.
 func (h *History) isOnErrorPath(saved *SavedStep) bool {
-	return slices.ContainsFunc(h.retried, func(failure *SavedStep) bool {
+	return !saved.IsOnReplayedPath && slices.ContainsFunc(h.retried, func(failure *SavedStep) bool {
 		return failure.Encloses(saved.Sequence) && failure.Sequence < h.replayedThrough[saved.Build]
 	})
 }

@@ -184,15 +184,12 @@ func (h *History) NoteSavedStep() { h.workCount++ }
 // NoteCompletedStep must follow each step that returns no error, whether it is new or replayed.
 func (h *History) NoteCompletedStep(key record.StepKey) {
 	if hasEffect(key.Kind) {
-		h.effectCount++
-	}
-	if key.Kind == record.ChildStep {
-		h.childNames = append(h.childNames, key.Name)
+		h.effects = append(h.effects, key)
 	}
 }
 
-// NoteSignal must follow each Select that returns a signal, whether it is new or replayed.
-func (h *History) NoteSignal() { h.effectCount++ }
+// NoteSignal must follow each Select key that returns a signal, whether it is new or replayed.
+func (h *History) NoteSignal(key record.StepKey) { h.effects = append(h.effects, key) }
 
 // GetChange returns the answer to Run.Predates for the change name, and whether it is saved.
 func (h *History) GetChange(name string) (predates, isSaved bool) {

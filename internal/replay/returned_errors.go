@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/gulmarfreight/callkernel/internal/record"
 )
@@ -17,19 +18,29 @@ type failure struct {
 	position, index int
 	// keptCount is the number of the operation's earlier failures that an effect has followed.
 	keptCount int
-	// effectCount is errorState.effectCount at the failure, and workCount is errorRecord.WorkCount.
+	// effectCount is the length of errorState.effects at the failure, and workCount is errorRecord.WorkCount.
 	effectCount, workCount int
-	// childCount is the length of errorState.childNames at the failure.
-	childCount int
-	isReplayed bool
-	owner      *History
+	// isDeferred is Step.IsDeferred of a replayed failure.
+	isReplayed, isDeferred bool
+	owner                  *History
+}
+
+// getStepKey returns the key of the ErrorStep or FailureStep that saves f.
+func (f *failure) getStepKey() record.StepKey {
+	if f.operation.Kind == record.FailureStep {
+		return f.operation
+	}
+	return record.GetErrorKey(f.operation)
 }
 
 func (h *History) addFailure(operation record.StepKey) *failure {
-	added := &failure{operation: operation, position: h.failureCount, effectCount: h.effectCount, childCount: len(h.childNames), owner: h}
+	added := &failure{operation: operation, position: h.failureCount, effectCount: len(h.effects), owner: h}
+	if saved := h.steps[added.getStepKey()]; saved != nil {
+		added.isDeferred = saved.IsDeferred
+	}
 	if previous := h.latestFailures[operation]; previous != nil {
 		added.index, added.keptCount = previous.index+1, previous.keptCount
-		if previous.effectCount < h.effectCount {
+		if previous.effectCount < added.effectCount {
 			added.keptCount = added.index
 		}
 	}
@@ -58,29 +69,11 @@ func (f *failure) addToCollector(target error) bool {
 // NoteReturn must follow the return of the handler.
 func (h *History) NoteReturn() { h.hasReturned.Store(true) }
 
-// Retries holds the failed operations that the next attempt or a re-drive repeats.
-type Retries struct {
-	// retries is ordered by the time of the failure.
-	retries    []retry
-	childNames []string
-	// childFailures and isRemoved are copies of errorState.latestFailures and History.isRemoved.
-	childFailures map[record.StepKey]*failure
-	isRemoved     map[string]bool
-}
-
-type retry struct {
-	// step makes the operation run again.
-	step record.Step
-	// childCount is the number of childNames that precede the failure.
-	childCount int
-}
-
 // ListRetries returns the operations to repeat when the handler returns handlerErr: those whose errors it wraps, and the last one unless
 // later steps exist. It returns a mismatch error instead if the handler gives up on a replayed error that an earlier attempt continued past.
 func (h *History) ListRetries(handlerErr error) (result Retries, _ error) {
-	collector := &collectorError{owner: h}
-	_ = errors.Is(handlerErr, collector)
-	causes := collector.failures
+	causes := h.collectFailures(handlerErr)
+	result.hasOtherCause = h.hasOtherCause(handlerErr)
 	if latest := h.latest; latest != nil && h.workCount <= latest.workCount {
 		causes = append(causes, latest)
 	} else if slices.Contains(causes, latest) && latest.isReplayed && h.hasUnvisitedWorkAfter(h.steps[record.GetErrorKey(latest.operation)]) {
@@ -88,55 +81,57 @@ func (h *History) ListRetries(handlerErr error) (result Retries, _ error) {
 			"test such an error with errors.Is or GetCode: %s", latest.operation.Name, handlerErr.Error())
 	}
 	slices.SortFunc(causes, func(a, b *failure) int { return cmp.Compare(a.position, b.position) })
-	isListed := map[record.StepKey]bool{}
+	h.recordMutex.Lock()
+	defer h.recordMutex.Unlock()
 	for _, cause := range causes {
-		if !isListed[cause.operation] {
-			isListed[cause.operation] = true
-			result.retries = append(result.retries, retry{h.newRetryStep(cause), cause.childCount})
-		}
+		result.retries = append(result.retries, retry{cause, h.records[cause.operation]})
 	}
-	result.childNames = h.childNames
-	result.childFailures, result.isRemoved = maps.Clone(h.latestFailures), maps.Clone(h.isRemoved)
+	result.effects, result.childFailures = h.effects, maps.Clone(h.latestFailures)
+	result.isAdded, result.isRemoved = maps.Clone(h.isAdded), maps.Clone(h.isRemoved)
 	return result, nil
 }
 
-// ListSteps returns the steps to save with the handler's error.
-func (r Retries) ListSteps() (steps []record.Step) {
-	for _, listed := range r.retries {
-		steps = append(steps, listed.step)
-	}
-	return steps
+func (h *History) collectFailures(err error) []*failure {
+	collector := &collectorError{owner: h}
+	_ = errors.Is(err, collector)
+	return collector.failures
 }
 
-// PlanRedrive returns the retries of a run that fails. An unfinished child, below which an effect may stand, can be the fallback for any
-// earlier failure. It has to be continued, so it replaces the failures that precede its call. fallback is the last such child step, or "".
-func (r Retries) PlanRedrive(isUnfinished func(name string) bool) (_ Retries, fallback string) {
-	r.retries = slices.Clone(r.retries)
-	for index, name := range r.childNames {
-		precedesChild := func(listed retry) bool { return listed.childCount <= index }
-		if r.isRemoved[name] || !slices.ContainsFunc(r.retries, precedesChild) || !isUnfinished(name) {
-			continue
+// hasOtherCause reports whether a branch of the tree of err leads to no failure. In the form "%w: %w", the first error
+// only classifies the second.
+func (h *History) hasOtherCause(err error) bool {
+	if len(h.collectFailures(err)) == 0 {
+		return err != nil
+	}
+	switch wrapper := err.(type) { //nolint:errorlint // This function does the unwrapping.
+	case *childError, *operationError:
+	case interface{ Unwrap() error }:
+		return h.hasOtherCause(wrapper.Unwrap())
+	case interface{ Unwrap() []error }:
+		wrapped := wrapper.Unwrap()
+		for len(wrapped) > 1 && wrapped[0] != nil && len(h.collectFailures(wrapped[0])) == 0 && strings.Contains(err.Error(), wrapped[0].Error()+": ") {
+			wrapped = wrapped[1:]
 		}
-		key, childCount := record.StepKey{Kind: record.FailureStep, Name: name}, len(r.childNames)
-		if received := r.childFailures[key]; received != nil {
-			childCount = received.childCount
+		return slices.ContainsFunc(wrapped, h.hasOtherCause)
+	}
+	return false
+}
+
+// HasLeftErrorPath reports whether saved lies between errors and their return, and this attempt has reached it without those errors.
+func (h *History) HasLeftErrorPath(saved *SavedStep) bool {
+	enclosesStep := func(errorStep *SavedStep) bool { return errorStep != nil && errorStep.Encloses(saved.Sequence) }
+	if saved.IsOnReplayedPath || !saved.IsOnErrorPath && !slices.ContainsFunc(h.retried, enclosesStep) {
+		return false
+	}
+	for operation := range h.latestFailures {
+		if operation.Kind == record.FailureStep {
+			operation.Kind = record.ChildStep
 		}
-		r.retries, fallback = append(slices.DeleteFunc(r.retries, precedesChild), retry{newReturnedFailure(key), childCount}), name
+		if errorStep := h.steps[record.GetErrorKey(operation)]; enclosesStep(errorStep) && errorStep.isRetriedError() {
+			return false
+		}
 	}
-	return r, fallback
-}
-
-func newReturnedFailure(key record.StepKey) record.Step {
-	return record.Step{StepKey: key, Value: []byte{1}}
-}
-
-func (h *History) newRetryStep(cause *failure) record.Step {
-	if cause.operation.Kind == record.FailureStep {
-		return newReturnedFailure(cause.operation)
-	}
-	h.recordMutex.Lock()
-	defer h.recordMutex.Unlock()
-	return record.Step{StepKey: record.GetErrorKey(cause.operation), Value: h.records[cause.operation].truncateErrors(cause.keptCount).encodeValue()}
+	return true
 }
 
 // hasUnvisitedWorkAfter ignores a step that precedes errorStep, such as one that a deploy has removed: an attempt can also have

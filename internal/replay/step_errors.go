@@ -28,10 +28,10 @@ type errorState struct {
 	latestFailures map[record.StepKey]*failure
 	// latest is the failure of the attempt's latest operation, or nil if that succeeded.
 	latest *failure
-	// childNames has the attempt's child steps in order.
-	childNames []string
-	// failureCount and effectCount count the attempt's failures, and its effects: Do steps, child steps and consumed signals.
-	failureCount, effectCount int
+	// effects has the attempt's Do steps, child steps and the Selects that consumed a signal, in order.
+	effects []record.StepKey
+	// failureCount counts the attempt's failures.
+	failureCount int
 }
 
 // BeginOperation must precede each operation. It returns the error that an earlier attempt got at this point, or nil.

@@ -32,7 +32,7 @@ func codeStepDetails(c *binenc.Coder, step *record.Step) {
 	if hasTrailingField(c, hasSequence) {
 		binenc.Uint(c, &step.Sequence)
 		binenc.Uint(c, &step.FirstSequence)
-		c.Flags(&step.MustReplay, &step.IsDeferred, &step.IsOnErrorPath)
+		c.Flags(&step.MustReplay, &step.IsDeferred, &step.IsOnErrorPath, &step.IsOnReplayedPath)
 	}
 }
 
@@ -114,6 +114,11 @@ func (s *Store) LoadStep(run base.RecordID, key record.StepKey) (step record.Ste
 func (s *Store) SaveStep(run base.RecordID, step record.Step) {
 	s.buffer = encodeBody(s.buffer, &step, codeStepDetails)
 	s.exec(`INSERT OR REPLACE INTO callkernel_steps VALUES (?, ?, ?, ?)`, int64(run), s.convertStepKey(step.StepKey), step.Value, s.buffer)
+}
+
+// DeleteStep implements record.Storage.
+func (s *Store) DeleteStep(run base.RecordID, key record.StepKey) {
+	s.exec(`DELETE FROM callkernel_steps WHERE run = ? AND name = ?`, int64(run), s.convertStepKey(key))
 }
 
 // DeleteSteps implements record.Storage.

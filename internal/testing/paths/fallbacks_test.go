@@ -8,9 +8,13 @@ import (
 	"time"
 
 	"github.com/gulmarfreight/callkernel"
+	"github.com/gulmarfreight/callkernel/internal/base"
 )
 
-func (i *interpreter) executeFallback(ctx context.Context, current node) error {
+func (i *interpreter) executeFallback(ctx context.Context, current node, firstErr error) error {
+	if current.Kind == joinedFallbackNode {
+		i.handledErr = errors.Join(i.handledErr, firstErr)
+	}
 	if current.Variant == 0 {
 		err := i.kernel.Update(ctx, func(ctx context.Context, tx *callkernel.Tx) error {
 			return approval.Send(ctx, tx, i.run.Info().CallID, true)
@@ -80,14 +84,54 @@ func (i *interpreter) decideAbandon(ctx context.Context, current node, child *ca
 	return index == 0, err
 }
 
-func (i *interpreter) executeAlert(ctx context.Context, current node) error {
+// failOnce returns a transient error the first time that the trial asks for current, unless that would fail the run without an outage.
+func (i *interpreter) failOnce(current node) error {
+	if i.trial.hasFailed[current.Name] || base.IsPermanent(errors.Join(i.handledErr, i.collectedErr)) {
+		return nil
+	}
+	i.trial.hasFailed[current.Name] = true
+	return errOutage
+}
+
+func (i *interpreter) executeTransientStep(ctx context.Context, current node) error {
 	_, err := callkernel.Do(ctx, i.run, i.getStepName(current.Name), func(context.Context) (bool, error) {
-		if i.trial.externalEffects[current.Name] == 0 {
+		err := i.failOnce(current)
+		if err == nil || current.Kind == alertNode {
 			i.trial.externalEffects[current.Name] = 1
-			return false, errOutage
 		}
-		return true, nil
+		return true, err
 	})
+	return err
+}
+
+func (i *interpreter) executeCollect(ctx context.Context, current node) error {
+	kind := []nodeKind{transientNode, valueNode, chargeNode}[current.Variant]
+	err := i.executeNodes(ctx, []node{{Kind: kind, Name: current.Name, OutageCount: current.OutageCount}})
+	if handledErr, collectedErr := i.handledErr, i.collectedErr; err != nil {
+		i.collectedErr = errors.Join(collectedErr, err)
+		// The errors that First handles are dropped, since returning one without a later cause asks for its retry.
+		defer func() { i.handledErr, i.collectedErr = handledErr, collectedErr }()
+	}
+	return errors.Join(err, i.executeNodes(ctx, current.First))
+}
+
+func (i *interpreter) executeCarrier(ctx context.Context, current node) error {
+	isFirst, err := hold.RunChild(ctx, i.run, i.getStepName(current.Name), request{i.trial.number, node{Name: current.Name}})
+	if err != nil {
+		return err
+	}
+	i.trial.mayChangeBranch = i.trial.mayChangeBranch || i.trial.redriveCount > 0
+	if current.Kind == carrierNode {
+		return i.executeBranch(ctx, current, isFirst)
+	}
+	if current.Name += ".collected"; !isFirst {
+		current.First = current.Second
+	}
+	return i.executeCollect(ctx, current)
+}
+
+func (i *interpreter) executeAlert(ctx context.Context, current node) error {
+	err := i.executeTransientStep(ctx, current)
 	if err == nil {
 		return nil
 	}

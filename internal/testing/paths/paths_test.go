@@ -50,6 +50,8 @@ type trial struct {
 	releases        []release
 	isInterrupting  bool
 	externalEffects map[string]int
+	// hasFailed has the nodes for which failOnce has returned its error.
+	hasFailed map[string]bool
 	// mayChangeBranch says that a re-drive has reached a carrierNode.
 	mayChangeBranch bool
 }
@@ -73,15 +75,24 @@ func TestMinimalProgramsKeepOnePath(t *testing.T) {
 			First: []node{{Name: "pay.first", OutageCount: firstOutageCount}}, Second: []node{{Name: "pay.second", OutageCount: secondOutageCount}},
 		}
 	}
+	newSequence := func(nodes ...node) node { return node{Kind: flowNode, Name: "flow", First: nodes} }
+	collectAgain := node{Kind: collectNode, Name: "inner", Variant: 2, OutageCount: 2, First: []node{{Name: "fee"}}}
 	for name, statement := range map[string]node{
-		"cancelled child":          newBranches(abandonNode, cancelledVariant, 1, 0),
-		"child that lost a Select": newBranches(abandonNode, timedOutVariant, 1, 0),
-		"polled child":             newBranches(abandonNode, polledVariant, 1, 0),
-		"signal after an error":    newBranches(fallbackNode, 0, 1, 1),
-		"open fallback":            newBranches(slowFallbackNode, 0, 1, 0),
-		"branch of an earlier run": newBranches(carrierNode, 0, 1, 0),
-		"error path of two runs":   {Kind: notifyNode, Name: "notify", First: []node{newBranches(loopNode, 0, 2, 2)}},
-		"failed alert":             {Kind: alertNode, Name: "pay"},
+		"cancelled child":                          newBranches(abandonNode, cancelledVariant, 1, 0),
+		"child that lost a Select":                 newBranches(abandonNode, timedOutVariant, 1, 0),
+		"polled child":                             newBranches(abandonNode, polledVariant, 1, 0),
+		"signal after an error":                    newBranches(fallbackNode, 0, 1, 1),
+		"open fallback":                            newBranches(slowFallbackNode, 0, 1, 0),
+		"branch of an earlier run":                 newBranches(carrierNode, 0, 1, 0),
+		"error path of two runs":                   {Kind: notifyNode, Name: "notify", First: []node{newBranches(loopNode, 0, 2, 2)}},
+		"handled error joined with that of a step": newBranches(joinedFallbackNode, 1, 1, 0),
+		"handled error joined with a plain one": newSequence(
+			newBranches(joinedFallbackNode, 1, 1, 0), node{Kind: plainErrorNode, Name: "check", Variant: 1, OutageCount: 1}),
+		"collected transient error":  newBranches(collectingCarrierNode, 0, 0, 0),
+		"collected error of a Do":    newBranches(collectingCarrierNode, 1, 0, 0),
+		"collected error of a child": newBranches(collectingCarrierNode, 2, 0, 0),
+		"two collected errors":       {Kind: collectNode, Name: "outer", Variant: 2, OutageCount: 2, First: []node{{Name: "pay"}, collectAgain}},
+		"failed alert":               {Kind: alertNode, Name: "pay"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			callkerneltest.Run(t, callkerneltest.Options{Seeds: 1, NoFaults: true}, func(t testing.TB, sim *callkerneltest.Simulation) {
@@ -98,7 +109,10 @@ func runTrials(t testing.TB, sim *callkerneltest.Simulation, program node, deplo
 	sim.Start()
 	for _, releases := range deploys {
 		for point := 0; point == 0 || f.current.remainingPoints < 0; point++ {
-			f.current = &trial{fixture: f, number: f.current.number + 1, remainingPoints: point, releases: releases, externalEffects: map[string]int{}}
+			f.current = &trial{
+				fixture: f, number: f.current.number + 1, remainingPoints: point, releases: releases,
+				externalEffects: map[string]int{}, hasFailed: map[string]bool{},
+			}
 			outcomeCounts[fmt.Sprintf("%s after %d deploys", f.current.runProgram(program), len(releases))]++
 		}
 	}
@@ -122,7 +136,9 @@ func (f *fixture) newSetUp(deployed release) callkerneltest.KernelFunc {
 		flow.Handle(k, func(ctx context.Context, run *callkernel.Run, r request) (callkernel.CommitFunc[[]string], error) {
 			attempt := &interpreter{trial: f.current, release: deployed, kernel: k, run: run}
 			err := attempt.executeNodes(ctx, r.Node.First)
-			if err == nil && r.Node.Kind == slowFallbackNode && f.current.checkOutage(r.Node) != nil {
+			if err != nil {
+				err = errors.Join(attempt.handledErr, err)
+			} else if r.Node.Kind == slowFallbackNode && f.current.checkOutage(r.Node) != nil {
 				err = f.sim.SleepContext(ctx, time.Hour)
 			}
 			return func(context.Context, *callkernel.Tx) ([]string, error) { return attempt.path, nil }, err
@@ -256,7 +272,7 @@ func (r *trial) checkBranches(current node, effects []string) {
 	hasEffect := func(branch string) bool {
 		return slices.ContainsFunc(effects, func(name string) bool { return strings.HasPrefix(name, current.Name+branch) })
 	}
-	if current.Kind != fallbackNode && current.Kind != slowFallbackNode || current.First[0].Kind != flowNode {
+	if !current.Kind.hasFallback() || current.First[0].Kind != flowNode {
 		require.False(r.t, hasEffect(".first") && hasEffect(".second"), "trial %d ran both branches of %+v: %v", r.number, current, effects)
 	}
 	for _, nested := range slices.Concat(current.First, current.Second) {

@@ -34,11 +34,25 @@ const (
 	abandonNode
 	// alertNode has a step that fails once. It then calls a child that fails after an effect, and returns the first error.
 	alertNode
+	// joinedFallbackNode is a fallbackNode whose first error the handler adds to any later one that it returns.
+	joinedFallbackNode
+	// collectNode runs First although an earlier operation has failed, and then returns that error. Its Variant selects the operation.
+	collectNode
+	// collectingCarrierNode is a carrierNode that runs its branch like a collectNode.
+	collectingCarrierNode
+	// transientNode is a Do that fails once.
+	transientNode
+	// plainErrorNode fails without a step: once in Variant 0, and otherwise during its outage.
+	plainErrorNode
 	// slowFallbackNode is a fallbackNode that runs Second in a long child. During its outage, it times out and returns both errors.
 	// It occurs only at the top level, since a later effect would keep the timeout for good.
 	slowFallbackNode
 	nodeKindCount
 )
+
+func (k nodeKind) hasFallback() bool {
+	return k == fallbackNode || k == joinedFallbackNode || k == slowFallbackNode
+}
 
 // The variants of abandonNode.
 const (
@@ -80,12 +94,15 @@ func generateNodes(random *rand.Rand, prefix string, count, depth int) []node {
 
 func generateNode(random *rand.Rand, name string, kind nodeKind, depth int) node {
 	generated := node{Kind: kind, Name: name, OutageCount: max(random.IntN(outageCount+2)-1, 0), Variant: random.IntN(3)}
-	if kind == fallbackNode || kind == slowFallbackNode {
+	switch {
+	case kind == joinedFallbackNode && generated.Variant == 2:
+		generated.First = []node{{Kind: transientNode, Name: name + ".first"}}
+	case kind.hasFallback():
 		generated.First = []node{generateNode(random, name+".first", nodeKind(random.IntN(int(fallbackNode))), depth-1)}
-	} else if kind >= flowNode && kind <= carrierNode {
+	case kind >= flowNode && kind <= carrierNode || kind == collectNode || kind == collectingCarrierNode:
 		generated.First = generateNodes(random, name+".first", 1+random.IntN(2), depth-1)
 	}
-	if kind == fallbackNode || kind >= selectNode && kind != alertNode {
+	if kind.hasFallback() || kind >= selectNode && kind <= abandonNode || kind == collectingCarrierNode {
 		generated.Second = generateNodes(random, name+".second", 1+random.IntN(2), depth-1)
 	}
 	return generated
@@ -131,6 +148,8 @@ type interpreter struct {
 	run     *callkernel.Run
 	// path has the effects that the attempt has passed.
 	path []string
+	// handledErr joins the first errors of the joinedFallbackNodes, and collectedErr those of the enclosing collectNodes.
+	handledErr, collectedErr error
 }
 
 func (i *interpreter) getStepName(name string) string {
@@ -171,20 +190,24 @@ func (i *interpreter) executeNode(ctx context.Context, current node) (err error)
 		var path []string
 		path, err = flow.RunChild(ctx, i.run, name, childRequest)
 		i.path = append(i.path, path...)
-	case fallbackNode:
-		if i.executeNodes(ctx, current.First) != nil {
-			err = i.executeFallback(ctx, current)
+	case fallbackNode, joinedFallbackNode:
+		if firstErr := i.executeNodes(ctx, current.First); firstErr != nil {
+			err = i.executeFallback(ctx, current, firstErr)
+		}
+	case collectNode:
+		err = i.executeCollect(ctx, current)
+	case plainErrorNode:
+		if err = i.trial.checkOutage(current); current.Variant == 0 {
+			err = i.failOnce(current)
 		}
 	case slowFallbackNode:
 		if err = i.executeNodes(ctx, current.First); err != nil {
 			err = i.executeSlowFallback(ctx, current, err)
 		}
-	case carrierNode:
-		var isFirst bool
-		if isFirst, err = hold.RunChild(ctx, i.run, name, request{i.trial.number, node{Name: current.Name}}); err == nil {
-			i.trial.mayChangeBranch = i.trial.mayChangeBranch || i.trial.redriveCount > 0
-			err = i.executeBranch(ctx, current, isFirst)
-		}
+	case carrierNode, collectingCarrierNode:
+		err = i.executeCarrier(ctx, current)
+	case transientNode:
+		err = i.executeTransientStep(ctx, current)
 	case abandonNode:
 		err = i.executeAbandon(ctx, current)
 	case alertNode:
