@@ -27,7 +27,7 @@ type CallFilter struct {
 }
 
 func (f *CallFilter) matchesState(state State) bool {
-	return (len(f.States) == 0 || slices.Contains(f.States, state)) && (!f.Redrivable || state == StateFailed)
+	return (len(f.States) == 0 || slices.Contains(f.States, state)) && (!f.Redrivable || state.IsFinal() && state != StateDone)
 }
 
 func (f *CallFilter) matchesCall(call *record.CallRecord) bool {
@@ -84,9 +84,9 @@ type RedriveOptions struct {
 // If the hook of [Method.OnAbort] has run, it also repeats each [Do], under a new
 // [Run.IdempotencyKey]. If its callee no longer has the steps, the new call fails with [ErrRedriveRefused].
 //
-// A deadline moves, so that the new call has as much time as the failed one had. Redrive returns [ErrInvalidArgument] for a
-// call that has not failed, for a child whose parent has to be re-driven instead, and while the hook of [Method.OnResult] is
-// pending, except in that hook.
+// A deadline moves, so that the new call has as much time as the failed one had. If it cancels the new call before its handler
+// starts, that call counts as failed here and in [CallFilter]. Redrive returns [ErrInvalidArgument] for a call that has not failed,
+// for a child whose parent has to be re-driven instead, and while the hook of [Method.OnResult] is pending, except in that hook.
 func (tx *Tx) Redrive(_ context.Context, id CallID, options RedriveOptions) (CallID, error) {
 	return tx.unwrap().Redrive(id, options.Force)
 }

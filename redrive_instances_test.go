@@ -38,6 +38,20 @@ func handleVoid(k *callkernel.Kernel, abortedKernel *atomic.Pointer[callkernel.K
 	})
 }
 
+func (s *forwardingService) redriveCall(id callkernel.CallID) (newID callkernel.CallID) {
+	s.waitUntil("the instance of the call re-drives it", func() bool {
+		for _, node := range s.nodes {
+			for _, k := range node.ListKernels() {
+				if results, err := k.RedriveCalls(s.ctx, []callkernel.CallID{id}, callkernel.RedriveOptions{}); err == nil && !results[0].NewCallID.IsZero() {
+					newID = results[0].NewCallID
+				}
+			}
+		}
+		return !newID.IsZero()
+	})
+	return newID
+}
+
 // checkRedriveWaitsForRemoteRelease lets OnAbort submit compensation to another instance.
 func checkRedriveWaitsForRemoteRelease(t *testing.T, compensation intMethod) {
 	s, releaseIDs, blocker := newForwardingService(t, 3), make(chan callkernel.CallID, 16), newLatch()
@@ -79,19 +93,9 @@ func checkRedriveWaitsForRemoteRelease(t *testing.T, compensation intMethod) {
 		})
 		return status
 	}
-	redriveFailedCall := func(id callkernel.CallID) (newID callkernel.CallID) {
+	redriveFailedCall := func(id callkernel.CallID) callkernel.CallID {
 		require.Equal(t, callkernel.StateFailed, waitForStatus(id, false).State)
-		s.waitUntil("the instance of the call re-drives it", func() bool {
-			for _, node := range s.nodes {
-				for _, k := range node.ListKernels() {
-					if results, err := k.RedriveCalls(s.ctx, []callkernel.CallID{id}, callkernel.RedriveOptions{}); err == nil && !results[0].NewCallID.IsZero() {
-						newID = results[0].NewCallID
-					}
-				}
-			}
-			return !newID.IsZero()
-		})
-		return newID
+		return s.redriveCall(id)
 	}
 	id, err := reserve.Submit(s.ctx, s.nodes[0], "key", 1)
 	require.NoError(t, err)

@@ -49,10 +49,12 @@ func (c controller) cancelCall(ctx context.Context, tx *callkernel.Tx, id base.C
 	result := adminapi.CancelResult{
 		Instance: c.kernel.Config().Instance, CallID: id, Method: status.Method, State: status.State, Outcome: adminapi.CancelAlreadyFinished,
 	}
-	if status.State.IsFinal() || base.GetCode(err) == base.CodeExpired {
+	if status.State == base.StateDone || base.GetCode(err) == base.CodeExpired {
 		return result, base.CancelID{}, nil
 	}
-	result.Outcome = adminapi.CancelRequested
+	if !status.State.IsFinal() { // Otherwise the request only records that nobody expects a re-drive.
+		result.Outcome = adminapi.CancelRequested
+	}
 	cancelID, err := tx.Cancel(ctx, id)
 	return result, cancelID, err
 }

@@ -1,14 +1,9 @@
-# Faults of workflows that stay open
+# B29: a refund that had failed for good was only logged
 
-The model testers `workflows` and `replays` suspected these, or the documents admitted them. Each case is in `testdata/bugs/replays`, reproduces the fault,
-and is expected to fail.
-
-| Case | Cause | Why it is not fixed |
-|---|---|---|
-| `wrapped-error-retries-replaced-step` | The handler returns an error whose fallback has charged | No record tells a fallback from an alert. Keeping such errors lost a refund (bug-returned-error-is-never-retried.md) |
-| `collected-error-hides-changed-branch` | An effect between an error and its return gets no `MustReplay` | It would also suspend the re-drive of each handler with a compensated hold and an alert |
-| `cancelled-redrive-ends-chain` | A deadline or cancel stops a re-drive before its handler starts | No cancelled call can be re-driven, as documented. No fix was attempted |
-| `outside-kills-fail-healthy-call` | Each attempt ends with the process | An outside SIGKILL leaves the same records as exhausted memory |
-| `wrong-clock-fires-all-ticks-early` | `FireAllMissed` follows the wall clock | A wrong clock looks like downtime |
-
-A refund that has failed for good is counted among the failed calls of `status`, and can be re-driven. It has no problem line of its own.
+- **Found by:** the documents, which admitted it. They also admitted [outside kills](bug-outside-kills-fail-healthy-call.md) and
+  [early ticks](bug-wrong-clock-fires-all-ticks-early.md).
+- **Symptom:** `callkernel status` exited with 0 although a charge would never be refunded. The log record had the error's message, which can quote a payload.
+- **Cause:** Only open compensations were counted.
+- **Fix:** `status` reports each stored failed call of a compensating hook until it has a re-drive, or a cancel that accepts the failure. The record has only the code.
+- **Cost:** `callkernel cancel ID` now records its request on any failed call, as `Tx.Cancel` does, so its re-drive needs `--force`. A summary reads up to 10,000 entries of the index of compensations.
+- **Test:** `TestStatusReportsFailedCompensationUntilItIsCancelled` fails without the fix.

@@ -1,8 +1,9 @@
-# A re-drive that is cancelled before its handler starts cannot be repeated (open)
+# A re-drive that its deadline cancelled before its handler started could not be repeated
 
 - **Found by:** the model tester `replays`.
-- **Symptom:** A re-drive cannot be repeated. It happens when a cancel or its deadline ends it before its handler starts. Re-drive once the
-  compensations are done.
-- **Cause:** Not traced.
-- **Fix:** Open. See [bug-b29-admitted-faults.md](bug-b29-admitted-faults.md).
-- **Test:** `testdata/bugs/replays/cancelled-redrive-ends-chain`, which is expected to fail.
+- **Symptom:** A re-drive waited for a slow compensation until its deadline. Neither it nor the failed call could then be re-driven.
+- **Cause:** A call has one re-drive, and only a failed call could have one.
+- **Fix:** Such a re-drive counts as failed for re-drives, their filter, `FailureRetention` and drains. The next one continues the same steps.
+  A cancel by the application stays final, since cancelling the re-drive is the only way to stop a re-driven booking.
+- **Cost:** None.
+- **Test:** `TestRedriveThatExpiresBeforeItsHandlerCanBeRedriven` fails without the fix.

@@ -1,8 +1,11 @@
-# The deploy that upgrades from 0579392 drops a new refund (open)
+# The deploy that upgraded from 0579392 dropped a new refund
 
 - **Found by:** reading. The model tester `remaining` reproduced it.
-- **Symptom:** A cancelled call's charge is never refunded. It happens when `OnCompensate` is added in the deploy that upgrades from 0579392, and an
-  old node handles the cancel. Upgrade first, and add the hook in a later deploy.
-- **Cause:** A child's need for a hook is stored only from format 7. An old node cancels the parent without it.
-- **Fix:** Open, and not attempted for this input.
-- **Test:** `testdata/bugs/remaining/upgrade-drops-new-compensation`, which is expected to fail.
+- **Symptom:** `OnCompensate` was added in the deploy that upgraded from 0579392. An old node handled the cancel, and the charge was never refunded.
+- **Cause:** A child's need for the hook was stored only from format 7.
+- **Fix:** 0579392 waits for a missing hook that has failed before. Under an earlier format, a child that needs the hook therefore starts with two failures.
+- **Limit:** 0579392 resets that count if it runs an `OnResult` hook of the same child, and no field makes it wait for a new `OnAbort`. The upgrade step,
+  to add no hook in that deploy, stays.
+- **Cost:** Such a hook shows two failures too many. If an old node finishes the child before its `Start`, it reports a missing `OnResult` until an
+  upgraded node runs the instance.
+- **Test:** `TestChildOfFormat6RequiresOnlyItsCompensateHook` fails without the fix. The case `remaining/upgrade-drops-new-compensation` runs 0579392.

@@ -4,7 +4,7 @@
 - **Symptom:** An unchanged handler that had saved a step on the path of an error is suspended at its next new step.
 - **Cause:** 0579392 overwrites the time of an error when the handler returns it. Its records are therefore the same whether the omitted step followed
   the error, or preceded it and has since been renamed and moved.
-- **Fix:** None. The suggested order by attempt cannot tell those two apart, and would charge twice in the second case. The suspension names
+- **Why no fix is possible** (an argument, not an attempt): The suggested order by attempt cannot tell those two apart, and would charge twice in the second case. The suspension names
   `DeclareRemovedStep`, which is also an upgrade step.
 - **Cost:** None.
 - **Test:** The case `replays/upgrade-suspends-retried-run` is expected to fail.

@@ -246,7 +246,7 @@ func (f *Filter) Matches(record *Record, now time.Time) bool {
 
 // MatchesState reports whether state meets the condition of States.
 func (f *Filter) MatchesState(state base.State) bool {
-	return (len(f.States) == 0 || slices.Contains(f.States, state)) && (!f.Redrivable || state == base.StateFailed)
+	return (len(f.States) == 0 || slices.Contains(f.States, state)) && (!f.Redrivable || state.IsFinal() && state != base.StateDone)
 }
 
 // Page is part of a listing. The time spent on it is bounded, so it can be short or empty although

@@ -74,7 +74,8 @@ func (r *Run) callNewChild(ctx context.Context, key record.StepKey, request *pro
 }
 
 func (r *Run) commitChild(ctx context.Context, step record.Step, request *protocol.CallRequest) (id base.CallID, err error) {
-	if err := r.endPredecessorDeferrals(request); err != nil {
+	r.endPredecessorDeferrals(request)
+	if err := r.saveKeptChildren(); err != nil {
 		return id, err
 	}
 	err = r.apply(ctx, func() (err error) {

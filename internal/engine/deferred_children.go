@@ -33,10 +33,10 @@ func (r *Run) addDeferredChild(stepName string, id base.CallID, request *protoco
 	}
 	child := &deferredChild{
 		run: r, stepName: stepName, service: request.Method.Service, orderingKey: request.OrderingKey,
-		// A child that the application has cancelled is never deferred.
 		isCancelledByParent: stored.State == base.StateCancelled && stored.CancelCode == base.CodeCancelled,
 	}
-	r.deferredChildren = append(r.deferredChildren, child)
+	child.isKept.Store(len(stored.CancelRanges) > 0) // See Machine.RepeatDeferredChildren.
+	r.deferredChildren.Store(new(append(r.listDeferredChildren(), child)))
 	return child, nil
 }
 
@@ -57,22 +57,32 @@ func (r *Run) endDeferral(child *deferredChild) {
 	}
 }
 
-// endPredecessorDeferrals must precede the child call request, which a deferred child with its ordering key could otherwise follow.
-func (r *Run) endPredecessorDeferrals(request *protocol.CallRequest) error {
-	if request.OrderingKey == "" {
-		return nil
-	}
-	for _, child := range r.deferredChildren {
-		if child.orderingKey == request.OrderingKey && child.service == request.Method.Service {
+// endPredecessorDeferrals must precede the call request, which a deferred child with its ordering key could otherwise follow.
+// It reports whether the attempt is fenced. Any goroutine can call it.
+func (r *Run) endPredecessorDeferrals(request *protocol.CallRequest) (isFenced bool) {
+	for _, child := range r.listDeferredChildren() {
+		if child.orderingKey != "" && child.orderingKey == request.OrderingKey && child.service == request.Method.Service {
 			r.endDeferral(child)
 		}
 	}
-	return r.saveKeptChildren()
+	return r.mustRepeatChild()
+}
+
+func (r *Run) mustRepeatChild() bool {
+	name := r.childToRepeat.Load()
+	return name != nil && *name != ""
+}
+
+func (r *Run) listDeferredChildren() []*deferredChild {
+	if children := r.deferredChildren.Load(); children != nil {
+		return *children
+	}
+	return nil
 }
 
 // saveKeptChildren must precede the save of a step that can have used a deferred child, since its replay does not.
 func (r *Run) saveKeptChildren() error {
-	for _, child := range r.deferredChildren {
+	for _, child := range r.listDeferredChildren() {
 		if child.isSaved || !child.isKept.Load() {
 			continue
 		}

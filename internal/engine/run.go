@@ -24,14 +24,14 @@ type Run struct {
 	ctx    context.Context
 	cancel context.CancelCauseFunc
 
-	// inStep is set during a step or a wait, and guards history, completedSteps, children and deferredChildren.
+	// inStep is set during a step or a wait, and guards history, completedSteps, children and changes of deferredChildren.
 	inStep         atomic.Bool
 	history        *replay.History
 	completedSteps map[string]bool
 	// children has the completed child steps, by their stored names.
 	children map[string]childState
 	// deferredChildren is in the order of the CallChild steps.
-	deferredChildren []*deferredChild
+	deferredChildren atomic.Pointer[[]*deferredChild]
 	// childToRepeat is the step name of a deferred child that fences the attempt. It points to "" once the handler has returned.
 	childToRepeat atomic.Pointer[string]
 	// stepCount counts completedSteps and the awaited children for ReportProgress, which can run during a step.
@@ -59,7 +59,7 @@ func (r *Run) newOperation(change func() error) *operation {
 		if err := r.engine.machine.CheckAttempt(r.attempt); err != nil {
 			return err
 		}
-		if name := r.childToRepeat.Load(); name != nil && *name != "" {
+		if r.mustRepeatChild() {
 			return errChildIsRepeated
 		}
 		return change()

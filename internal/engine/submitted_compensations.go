@@ -77,8 +77,8 @@ func (e *Engine) findUnsettledCall(ctx context.Context, undoneID base.CallID, id
 				state, next = call.State, call.RedrivenAs
 				return nil
 			})
-			if base.GetCode(err) == base.CodeExpired { // Only a compensation that is done expires before FailureRetention.
-				break
+			if code := base.GetCode(err); code == base.CodeExpired || code == base.CodeUnknownCall {
+				return id, 0
 			}
 			if err != nil || state != base.StateDone && next.IsZero() {
 				return id, state

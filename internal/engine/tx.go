@@ -211,6 +211,11 @@ func (tx *Tx) Call(ctx context.Context, request *protocol.CallRequest) (base.Cal
 	}
 	tx.engine.interceptCall(ctx, request)
 	MarkCompensation(tx.context.Context, request)
+	if request.OrderingKey != "" {
+		if run := tx.engine.findRedrive(tx.context.Context); run != nil && run.endPredecessorDeferrals(request) {
+			return base.CallID{}, errChildIsRepeated
+		}
+	}
 	return tx.CallWithoutInterceptor(request)
 }
 
@@ -228,6 +233,9 @@ func (tx *Tx) Cancel(id base.CallID) (base.CancelID, error) {
 	if err := tx.checkWritable(); err != nil {
 		return base.CancelID{}, err
 	}
+	if err := tx.checkChildIsCurrent(id); err != nil {
+		return base.CancelID{}, err
+	}
 	return tx.engine.machine.DraftCancel(tx.draft, id)
 }
 
@@ -237,11 +245,18 @@ func (tx *Tx) CancelWithToken(id base.CallID, token uint64) (base.CancelID, erro
 }
 
 // ReadCall returns the call id as the transaction sees it.
-func (tx *Tx) ReadCall(id base.CallID, payloads Payloads) (call Call, err error) {
-	switch {
-	case tx.ended.Load():
-		return call, errTxEnded
-	case tx.readOnly:
+func (tx *Tx) ReadCall(id base.CallID, payloads Payloads) (Call, error) {
+	if tx.ended.Load() {
+		return Call{}, errTxEnded
+	}
+	if err := tx.checkChildIsCurrent(id); err != nil {
+		return Call{}, err
+	}
+	return tx.readCall(id, payloads)
+}
+
+func (tx *Tx) readCall(id base.CallID, payloads Payloads) (call Call, err error) {
+	if tx.readOnly {
 		return readStoredCall(store.NewReader(tx.sql), id, payloads)
 	}
 	record, err := tx.engine.machine.ReadCall(tx.draft, id)

@@ -37,6 +37,9 @@ var watcherPool base.Pool[callWatcher]
 func (e *Engine) WaitForCall(
 	ctx context.Context, id base.CallID, payloads Payloads, condition record.WaitCondition, read func(*Call) error,
 ) error {
+	if err := e.checkChildIsCurrent(ctx, id); err != nil {
+		return err
+	}
 	watcher := watcherPool.Get()
 	watcher.id, watcher.payloads, watcher.condition = id, payloads, condition
 	watcher.mayDetach, watcher.mayMove, watcher.priorProposalCount = true, true, e.majority.proposalCount.Load()

@@ -2,6 +2,7 @@ package inspector
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"os"
 	"slices"
@@ -31,8 +32,14 @@ func (i *Inspector) GetSummary(ctx context.Context) (adminapi.Summary, error) {
 	}
 	if err := i.readSnapshot(ctx, func(reader store.Reader) error {
 		count, isComplete, err := reader.CountFailedCalls(maxCountedFailures)
-		if err == nil {
-			summary.FailedCalls, summary.MoreFailedCalls = &count, !isComplete
+		if err != nil {
+			return err
+		}
+		summary.FailedCalls, summary.MoreFailedCalls = &count, !isComplete
+		ids, err := reader.ListFailedCompensations(maxCountedFailures)
+		if len(ids) > 0 {
+			summary.Problems = append(summary.Problems,
+				fmt.Sprintf("failed compensations: %d, such as %s; re-drive each, or cancel it by its id to accept its failure", len(ids), ids[0]))
 		}
 		return err
 	}); err != nil { // The other figures are needed most when the file is damaged.

@@ -87,12 +87,15 @@ func (m *Machine) sendOutcomeQueries() {
 
 func (m *Machine) sendOutcomeQuery(ch *channel, runs []*run) {
 	switch s := ch.peer.session; {
-	case ch.peer.getLiveChannel() == nil || s != nil && !s.supportsHandoff(): // The caller is retired, or cannot answer.
+	case ch.peer.getLiveChannel() == nil: // The caller is retired.
 		for _, r := range runs {
 			m.settleAbandonedRun(r, base.StateInDoubt)
 		}
 	case s == nil:
 		m.requestConnection(ch.peer)
+	case !s.supportsHandoff():
+		m.Warn("the work of an abandoned run is undone only once its caller is upgraded and reports the final state",
+			"call", runs[0].CallID, "peer", ch.Peer)
 	case m.noteTimeout(s):
 		query := &wire.OutcomeQuery{}
 		for _, r := range runs {

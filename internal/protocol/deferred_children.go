@@ -23,12 +23,14 @@ func (m *Machine) KeepDeferredChild(a *Attempt, name string) {
 	}
 }
 
-// RepeatDeferredChildren ends a, so that the next attempt calls the children of the steps names again.
+// RepeatDeferredChildren ends a, so that the next attempt calls the children of the steps names again. It keeps a child for which
+// the application has requested a cancel, since that has reported its end.
 func (m *Machine) RepeatDeferredChildren(a *Attempt, names []string) {
 	r := a.run
 	for _, name := range names {
-		if step, found := m.storage.LoadStep(r.ID, record.StepKey{Kind: record.ChildStep, Name: name}); found {
-			step.FailedChild = step.GetChild()
+		step, _ := m.storage.LoadStep(r.ID, record.StepKey{Kind: record.ChildStep, Name: name})
+		if child, err := m.ReadCall(&Draft{}, step.GetChild()); err == nil && len(child.CancelRanges) == 0 {
+			step.FailedChild = child.ID
 			m.storage.SaveStep(r.ID, step)
 		}
 	}

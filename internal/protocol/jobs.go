@@ -149,7 +149,7 @@ func (t *task) requiresHook(kind FunctionKind) bool {
 	case kind == ResultHook && t.call.RequiresResultHook, kind == CompensateHook && t.call.RequiresCompensateHook:
 		return true
 	default: // A failure proves that an earlier release had the hook.
-		return t.getExecution().Failures > 0
+		return t.call.Hook.Failures > 0 && (kind == CompensateHook || !t.call.mayHaveOnlyHookMarker())
 	}
 }
 
@@ -216,7 +216,7 @@ func (m *Machine) reportCompensationCall(c *call) {
 	case c.Error == nil || !c.GetOptions().IsCompensation:
 	case c.State == base.StateFailed:
 		m.events[eventCompensationFailed]++
-		m.log.logger.Error("a compensation has failed permanently", "method", c.Method.String(), "call", c.ID, "error", c.Error)
+		m.log.logger.Error("a compensation has failed permanently", "method", c.Method.String(), "call", c.ID, "code", c.Error.Code)
 	case !c.State.IsFinal():
 		m.Warn("a compensation is still open after an error", "method", c.Method.String(), "call", c.ID, "error", c.Error)
 	}
@@ -244,6 +244,7 @@ func (m *Machine) completeHook(t *task, kind FunctionKind, isUndone bool) {
 		m.closeRun(t.run)
 	case kind == ResultHook:
 		t.call.ResultPending = false
+		m.recordCallHooks(t.call)
 		m.settleCompensation(t.call)
 		m.leaveOrdering(t.call)
 	default:

@@ -73,7 +73,7 @@ func (m *Machine) DraftRedrive(draft *Draft, request RedriveRequest) (id base.Ca
 func (m *Machine) explainRedriveRefusal(failed *record.CallRecord, request RedriveRequest) string {
 	const override = "; --force (RedriveOptions.Force) runs it from the start"
 	switch {
-	case failed.State != base.StateFailed || failed.Method.IsTimer():
+	case !failed.IsFailure() || failed.Method.IsTimer():
 		return "it is " + failed.State.String() + ", and only a failed call can be"
 	case !failed.IsRedrivable():
 		return "it is a child call; re-drive its parent"
@@ -87,10 +87,15 @@ func (m *Machine) explainRedriveRefusal(failed *record.CallRecord, request Redri
 		return "it was in doubt, so its steps are not known" + override
 	case m.mayPrecedeRecovery(failed):
 		return "this instance has lost commits, which may have re-driven it" + override
-	case failed.Attempt > 0 && failed.Channel != 0 && m.getChannel(failed.Channel).Service == "":
+	case m.lacksFailedSteps(failed):
 		return "the release of its callee keeps no steps of failed runs" + override
 	}
 	return ""
+}
+
+// lacksFailedSteps reports whether the call had started at a callee of wire version 2.
+func (m *Machine) lacksFailedSteps(failed *record.CallRecord) bool {
+	return failed.Attempt > 0 && failed.Channel != 0 && m.getChannel(failed.Channel).Service == ""
 }
 
 // mayPrecedeRecovery reports whether the call may have been made by an earlier incarnation of this instance.

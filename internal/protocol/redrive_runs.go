@@ -124,6 +124,12 @@ func (m *Machine) planTakeover(r *run) (*takeover, error) {
 		return nil, err
 	}
 	plan := newTakeover(failed, steps, children)
+	for index := range steps {
+		step := &steps[index]
+		if child := children[step.GetChild()]; child != nil && plan.mayRedriveChild(step) && m.lacksFailedSteps(child) {
+			return nil, refuseRedrive("the callee of the child call %s has a release that keeps no steps of failed runs", child.ID)
+		}
+	}
 	return plan, m.checkCauseIsKnown(plan)
 }
 
@@ -185,6 +191,9 @@ func (m *Machine) checkCompensations(id base.CallID) error {
 
 // newCompensationError returns the error of planTakeover for the compensation id of the call undoneID, which is not done.
 func newCompensationError(id, undoneID base.CallID, state base.State) error {
+	if state == 0 {
+		return refuseRedrive("no instance of this service still has the outcome of the compensation %s of call %s", id, undoneID)
+	}
 	if state.IsFinal() {
 		return refuseRedrive("the compensation %s of call %s is %s and has no re-drive", id, undoneID, state)
 	}

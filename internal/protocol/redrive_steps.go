@@ -120,6 +120,17 @@ func (t *takeover) isReplayed(step *record.Step) bool {
 	}
 }
 
+// mayRedriveChild reports whether the new run can repeat the child of step, which has failed or was cancelled.
+func (t *takeover) mayRedriveChild(step *record.Step) bool {
+	state := t.children[step.GetChild()].State
+	return state.IsFinal() && state != base.StateDone && (step.Kind != record.ChildStep || !t.isFailureKept(step) || t.hasDeferredRetry(step))
+}
+
+func (t *takeover) hasDeferredRetry(childStep *record.Step) bool {
+	failure := t.findFailureStep(childStep)
+	return failure != nil && failure.IsDeferred
+}
+
 // isDecisionKept reports whether an effect may have followed the outcome that the handler got at position.
 func (t *takeover) isDecisionKept(position stepPosition) bool {
 	return len(t.effects) > 0 && position.compareTo(t.getPosition(t.effects[0])) <= 0

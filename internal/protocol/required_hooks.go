@@ -3,6 +3,7 @@ package protocol
 import (
 	"time"
 
+	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/record"
 )
 
@@ -17,11 +18,26 @@ const (
 	maxDeferredHookDelay = time.Hour
 )
 
+// requiredCompensateHook is CallRecord.Hook of a child that has RequiresCompensateHook before record.DecisionFormat. Release 0579392 waits for a
+// missing hook that has failures. An even number keeps OnResult before OnCompensate.
+var requiredCompensateHook = record.Execution{Failures: 2}
+
+// mayHaveOnlyHookMarker reports whether c.Hook.Failures may come from requiredCompensateHook, and from the waits of 0579392 that it has caused.
+// That release also waits for OnResult if the child finishes before Start.
+func (c *call) mayHaveOnlyHookMarker() bool {
+	return c.Hook == requiredCompensateHook || c.GetOptions().Parent != 0 && c.Hook.LastError != nil && c.Hook.LastError.Code == base.CodeUnknownMethod
+}
+
 // recordCallHooks adds the hooks of this release to c, which must be under edit.
 func (m *Machine) recordCallHooks(c *call) {
-	if m.hasFormat(record.DecisionFormat) && !c.Method.IsTimer() {
+	hasCompensateHook := c.task.method.has(CompensateHook) && c.Options != nil && c.Options.Parent != 0
+	switch {
+	case c.Method.IsTimer():
+	case m.hasFormat(record.DecisionFormat):
 		c.RequiresResultHook = c.RequiresResultHook || c.task.method.has(ResultHook)
-		c.RequiresCompensateHook = c.RequiresCompensateHook || c.task.method.has(CompensateHook) && c.Options != nil && c.Options.Parent != 0
+		c.RequiresCompensateHook = c.RequiresCompensateHook || hasCompensateHook
+	case hasCompensateHook && c.Hook == record.Execution{}:
+		c.Hook = requiredCompensateHook
 	}
 }
 

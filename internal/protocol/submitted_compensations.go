@@ -8,7 +8,8 @@ import (
 // An abort hook can submit a compensation to another instance. The failed run then stores its id, so that a re-drive can wait for it.
 
 // CheckSubmittedFunc returns one of the calls ids of other instances that is not known to be done, another unsettled compensation of
-// the call undoneID there, or zero. state is final if that call has ended without an effect or a re-drive. The function must not block.
+// the call undoneID there, or zero. state is final if that call has ended without an effect or a re-drive, and 0 if no
+// instance has it. The function must not block.
 type CheckSubmittedFunc func(undoneID base.CallID, ids []base.CallID) (id base.CallID, state base.State)
 
 // FindCompensation returns an unsettled call or timer of this instance that compensates the call undoneID, like a CheckSubmittedFunc.

@@ -66,12 +66,13 @@ func (r *RunRecord) GetExternalKey() base.CallID {
 }
 
 // IsNeededForRedrive reports whether the closed call is kept for Limits.FailureRetention: it has failed, it is a child of a
-// failed run, or it is a compensation that has not taken effect. So is a re-drive to which the resubmission of a key leads.
+// failed run, or it is a compensation that has not taken effect. So is a re-drive to which the resubmission of a key leads, and a
+// compensation that a hook of another instance may have submitted.
 func (c *CallRecord) IsNeededForRedrive() bool {
-	if c.Options != nil && !c.Options.Redrives.IsZero() && c.Options.IdempotencyKey != "" {
+	if c.Options != nil && c.Options.IdempotencyKey != "" && (!c.Options.Redrives.IsZero() || !c.Options.Compensates.IsZero()) {
 		return true
 	}
-	return c.State == base.StateFailed && !c.Method.IsTimer() || c.ParentState == base.StateFailed || c.GetCompensationEntry().Call != 0
+	return c.IsFailure() && !c.Method.IsTimer() || c.ParentState == base.StateFailed || c.GetCompensationEntry().Call != 0
 }
 
 // MayHaveEffect reports whether an effect of the call, or of a step of its run, stands or may yet commit.
@@ -83,10 +84,17 @@ func (c *CallRecord) MayHaveEffect() bool {
 	return mayHaveStarted && !c.HasNoEffect
 }
 
+// IsFailure reports whether the call has failed, or is a re-drive that its deadline cancelled before the handler started.
+// The latter leaves the failure that it was to repeat as it was.
+func (c *CallRecord) IsFailure() bool {
+	hasExpired := c.State == base.StateCancelled && c.Error != nil && c.Error.Code == base.CodeDeadlineExceeded
+	return c.State == base.StateFailed || hasExpired && c.Attempt == 0 && !c.GetOptions().Redrives.IsZero()
+}
+
 // IsRedrivable reports whether the call has failed, has no re-drive yet, and is not a step of a parent.
 func (c *CallRecord) IsRedrivable() bool {
 	isIndependent := c.GetOptions().Parent == 0 || c.Options.Detached && c.ParentState == base.StateDone
-	return c.State == base.StateFailed && c.RedrivenAs.IsZero() && !c.Method.IsTimer() && isIndependent
+	return c.IsFailure() && c.RedrivenAs.IsZero() && !c.Method.IsTimer() && isIndependent
 }
 
 // GetCompensationKey returns the key in CompensationIndex of the calls that the hooks of the call id have made.

@@ -95,9 +95,8 @@ func (r Retries) findLastEffect(end int, mayHaveEffect func(record.StepKey) bool
 }
 
 // PlanRedrive returns the retries of a run that fails. An unfinished child, below which an effect may stand, can be the fallback for any
-// earlier failure. It has to be continued, so it replaces the failures that precede its call. fallback is the last such child step, or "".
+// earlier failure. It has to be continued, so it defers the failures that precede its call. fallback is the last such child step, or "".
 func (r Retries) PlanRedrive(isUnfinished func(name string) bool) (_ Retries, fallback string) {
-	r.retries = slices.Clone(r.retries)
 	for index, effect := range r.effects {
 		precedesChild := func(listed retry) bool { return listed.effectCount <= index }
 		if effect.Kind != record.ChildStep || r.isRemoved[effect.Name] || !slices.ContainsFunc(r.retries, precedesChild) || !isUnfinished(effect.Name) {
@@ -108,7 +107,8 @@ func (r Retries) PlanRedrive(isUnfinished func(name string) bool) (_ Retries, fa
 		if received == nil {
 			received = &failure{operation: key, effectCount: len(r.effects)}
 		}
-		r.retries, fallback = append(slices.DeleteFunc(r.retries, precedesChild), retry{failure: received}), effect.Name
+		r = r.deferRetries(precedesChild)
+		r.retries, fallback = append(r.retries, retry{failure: received}), effect.Name
 	}
 	return r, fallback
 }

@@ -3,12 +3,13 @@ package store
 import (
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/database"
+	"github.com/gulmarfreight/callkernel/internal/record"
 )
 
 // CountFailedCalls counts the failed calls that are kept for FailureRetention. It examines the newest maxEntries entries of
 // their log, and isComplete says that there are no others.
 func (r Reader) CountFailedCalls(maxEntries int) (count int, isComplete bool, _ error) {
-	if tableCount, err := r.readInt(`SELECT count(*) FROM sqlite_schema WHERE name = 'callkernel_failures'`); tableCount == 0 {
+	if hasSchema, err := r.hasFailuresSchema(); !hasSchema {
 		return 0, true, err
 	}
 	// The state follows the call's id, which has at most 18 bytes.
@@ -23,4 +24,27 @@ func (r Reader) CountFailedCalls(maxEntries int) (count int, isComplete bool, _ 
 		return nil
 	}, int64(maxEntries))
 	return count, entryCount <= maxEntries, err
+}
+
+func (r Reader) hasFailuresSchema() (bool, error) {
+	tableCount, err := r.readInt(`SELECT count(*) FROM sqlite_schema WHERE name = 'callkernel_failures'`)
+	return tableCount > 0, err
+}
+
+// ListFailedCompensations returns the failed calls of CompensationIndex that have neither a re-drive nor a cancel of the application.
+// It examines at most maxEntries entries.
+func (r Reader) ListFailedCompensations(maxEntries int) (ids []base.CallID, _ error) {
+	if hasSchema, err := r.hasFailuresSchema(); !hasSchema {
+		return nil, err
+	}
+	err := r.querier.Query(`SELECT stored.body FROM (SELECT call FROM callkernel_compensations LIMIT ? + 0) AS entry
+		CROSS JOIN callkernel_records AS stored ON stored.id = entry.call WHERE stored.closed_at >= ?`, func(row database.Row) error {
+		var call record.CallRecord
+		err := decodeBody(row.Bytes(0), &call, codeCall)
+		if call.IsFailure() && len(call.CancelRanges) == 0 {
+			ids = append(ids, call.ID)
+		}
+		return err
+	}, int64(maxEntries), int64(failedOffset))
+	return ids, err
 }

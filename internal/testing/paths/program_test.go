@@ -240,17 +240,23 @@ func (i *interpreter) executeBranch(ctx context.Context, current node, isFirst b
 func (i *interpreter) executeSelect(ctx context.Context, current node) error {
 	getDelay := func(index int) time.Duration { return time.Duration(1+(index+current.Variant)%3) * time.Second }
 	var cases []callkernel.Case
+	var children []*callkernel.Child[bool]
 	for index, method := range []*callkernel.Method[request, bool]{hold, quote} {
 		offer := node{Name: fmt.Sprint(current.Name, ".offer", index)}
 		child, err := method.CallChild(ctx, i.run, i.getStepName(offer.Name), request{i.trial.number, offer}, callkernel.WithDelay(getDelay(index)))
 		if err != nil {
 			return err
 		}
-		cases = append(cases, child)
+		cases, children = append(cases, child), append(children, child)
 	}
 	index, err := i.run.Select(ctx, i.getStepName(current.Name), append(cases, callkernel.After(getDelay(2)))...)
 	if err == nil {
 		err = i.run.Sleep(ctx, i.getStepName(current.Name+".sleep"), 5*time.Second) // The other cases happen meanwhile.
+	}
+	for _, child := range children {
+		if err == nil && i.collectedErr != nil { // An abandoned child would count as the fallback for that error.
+			_, err = child.Wait(ctx)
+		}
 	}
 	if err != nil {
 		return err

@@ -1,0 +1,63 @@
+package engine
+
+import (
+	"context"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/protocol"
+	"github.com/gulmarfreight/callkernel/internal/record"
+	"github.com/gulmarfreight/callkernel/internal/replay"
+)
+
+// A handler can have the id of a child from a Do or from rows of the failed run. Once the re-drive has repeated that child, the outcome of
+// the old call says nothing of its effect, and a fallback that relied on it would add a second one.
+
+// findRedrive returns the attempt of a re-drive's handler on e to which ctx belongs, or nil.
+func (e *Engine) findRedrive(ctx context.Context) *Run {
+	if run, ok := ctx.Value(runContextKey{}).(*Run); ok && run.engine == e && run.record.Redrive != nil && !run.record.State.IsFinal() {
+		return run
+	}
+	return nil
+}
+
+// checkChildIsCurrent ends the attempt with a mismatch error if a child of the run repeats the call id.
+func (r *Run) checkChildIsCurrent(id base.CallID, readCall func(base.CallID) (record.CallRecord, error)) error {
+	latest, err := readCall(id)
+	for err == nil && !latest.RedrivenAs.IsZero() {
+		latest, err = readCall(latest.RedrivenAs)
+	}
+	if isRepeated := err == nil && latest.ID != id && latest.GetOptions().Parent == r.record.ID; !isRepeated {
+		return nil
+	}
+	mismatch := replay.NewMismatch("the handler reads or cancels the child %s of the failed run, which the re-drive has repeated as %s; "+
+		"deploy a handler that takes the id from Child.ID, or cancel the call", id, latest.ID)
+	r.mismatch.CompareAndSwap(nil, &mismatch)
+	r.cancel(mismatch)
+	return mismatch
+}
+
+// checkChildIsCurrent is Run.checkChildIsCurrent for the re-drive to which ctx belongs, if any.
+func (e *Engine) checkChildIsCurrent(ctx context.Context, id base.CallID) error {
+	run := e.findRedrive(ctx)
+	if run == nil {
+		return nil
+	}
+	if err := run.apply(ctx, func() error {
+		return run.checkChildIsCurrent(id, func(id base.CallID) (record.CallRecord, error) { return e.machine.ReadCall(&protocol.Draft{}, id) })
+	}); base.IsMismatch(err) {
+		return err
+	}
+	return nil // An attempt that has ended can still read calls.
+}
+
+// checkChildIsCurrent is Run.checkChildIsCurrent for the re-drive that runs the transaction, if any.
+func (tx *Tx) checkChildIsCurrent(id base.CallID) error {
+	run := tx.engine.findRedrive(tx.context.Context)
+	if run == nil {
+		return nil
+	}
+	return run.checkChildIsCurrent(id, func(id base.CallID) (record.CallRecord, error) {
+		call, err := tx.readCall(id, NoPayloads)
+		return call.CallRecord, err
+	})
+}

@@ -1,0 +1,16 @@
+# A re-drive used a child without `Child.ID`
+
+**Found by** reading the fixes for deferred children.
+
+| Symptom and cause | Fix | Test, which fails without it |
+|---|---|---|
+| A `Do` had saved the id of a deferred child. Its cancel was confirmed, and `Child.Wait` then repeated it | A deferred child with a cancel of the application is kept | `TestCancelBySavedIDKeepsDeferredChild` |
+| The saved id of a repeated child led to the cancelled call, so a fallback ran beside the new one | A cancel or read of that call with the attempt's context suspends the run | `TestRedriveThatUsesSavedIDOfRepeatedChildIsSuspended` |
+| A call of a transaction overtook a deferred child with its ordering key | It ends the deferral, as a child does | `TestCallOfTransactionKeepsOrderOfDeferredChild` |
+
+**Rejected.** Replacing the id in saved results would miss ids in the service's rows.
+
+**Not a bug.** A handler that reads `Child.ID`, and goes on to a fallback without a cancel, gets both effects in a re-drive. Its first run allows that
+too, since an open child can commit until its parent ends.
+
+**Cost.** Each status read of a re-drive's handler asks the writer once more. A handler that reads the old call on purpose needs another context.
