@@ -112,3 +112,5 @@ func (s *memoryStorage) ListEntries(index record.Index, first record.Entry, last
 	}
 	return entries
 }
+
+func (*memoryStorage) HasKeysThrough(base.RecordID) bool { return false }
