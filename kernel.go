@@ -22,8 +22,8 @@ type Kernel struct {
 // ctx bounds Open only, not the life of the kernel.
 //
 // Transactions work at once, unless the database is a copy that a peer has yet to confirm; see
-// [Kernel.WaitActive]. A copy can take one more second. No call is sent or run until [Kernel.Start]. Serve no client before that,
-// since only then do transactions wait for the confirmation of a new database; see [ModeUnconfirmed].
+// [Kernel.WaitActive]. A copy can take one more second. No call is sent or run until [Kernel.Start]. In [ModeUnconfirmed],
+// transactions wait for peers, except for [Kernel.Migrate] and an Update that only changes the schema. Insert initial rows in Migrate.
 //
 // In a service of several nodes, the database is replicated, and this process also holds replicas of other
 // instances, in the directory PATH.replicas. An empty, old or damaged disk is restored from the other nodes. If no

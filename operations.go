@@ -17,7 +17,8 @@ const (
 	// ModeActive is normal operation.
 	ModeActive = base.ModeActive
 	// ModeUnconfirmed is a new database that its peers have yet to confirm, since it might stand in for one that is lost or not
-	// mounted. The setup before [Kernel.Start] runs. Later transactions and lookups wait, except for [Kernel.Migrate].
+	// mounted. Transactions and lookups wait, except for [Kernel.Migrate], those of NodeConfig.Setup, and an Update before
+	// [Kernel.Start] that only changes the schema.
 	// A single copy also has this mode after a reboot, until its peers have confirmed that it was not rolled back.
 	ModeUnconfirmed = base.ModeUnconfirmed
 	// ModeQuarantined is a copied or moved database. Transactions and lookups return [ErrFenced]

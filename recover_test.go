@@ -215,7 +215,11 @@ func TestPeerThatLostItsDatabaseCannotConfirmCopy(t *testing.T) {
 func TestWaitErrorNamesMissingWitness(t *testing.T) {
 	ctx, caller, _ := newPair(t)
 	require.NoError(t, caller.Open())
-	id := kerneltest.Call(caller, charge, 1)
+	var id callkernel.CallID
+	require.NoError(t, caller.Kernel.Migrate(ctx, func(ctx context.Context, tx *callkernel.Tx) (err error) {
+		id, err = charge.Call(ctx, tx, 1)
+		return err
+	}))
 	require.NoError(t, caller.Kernel.Start(ctx))
 	kerneltest.WaitUntil(t, "a wait has reached the writer before its timeout", func() bool {
 		ctx, cancel := context.WithTimeout(ctx, 20*time.Millisecond)

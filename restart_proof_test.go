@@ -67,7 +67,10 @@ func TestSingleCopyWithoutRestartProofExecutesNothingUntilPeerAnswers(t *testing
 			fired <- payload
 			return nil
 		})
-		setReminder(caller, time.Millisecond, 7)
+		require.NoError(t, k.Migrate(t.Context(), func(ctx context.Context, tx *callkernel.Tx) error {
+			_, err := reminder.Set(ctx, tx, time.Millisecond, 7)
+			return err
+		}))
 	})
 	require.Never(t, func() bool { return len(fired) > 0 }, 200*time.Millisecond, 10*time.Millisecond)
 	require.Equal(t, callkernel.ModeUnconfirmed, caller.GetStats().Mode)

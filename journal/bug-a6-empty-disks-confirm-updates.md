@@ -7,7 +7,7 @@
 **Fix.** After `Start`, `Update`, `View` and all lookups of calls wait for the confirmation. `Migrate` and the setup before `Start` do not: they run again on the real database.
 
 **Tried first.** Letting an `Update` between `Open` and `Start` wait too. Programs create their tables there, so an ordered start deadlocked, as did most
-tests of the root package. A program that serves clients before `Start` therefore remains exposed; the comment of `Open` says so.
+tests of the root package. A program that serves clients before `Start` needed [a later fix](bug-transactions-before-start-are-lost.md).
 
 **Cost.** A new instance serves nobody until its peers have answered. Each operation loads two more atomic flags.
 

@@ -30,6 +30,7 @@ type Tx struct {
 	pendingQueryCount int32
 	hasStatements     bool
 	hasEnded          bool
+	kinds             statementKinds
 
 	// kernelQueries counts the calls of Query, which release mutex while they scan.
 	kernelQueries sync.WaitGroup
@@ -54,6 +55,7 @@ func (tx *Tx) exec(ctx context.Context, scripts *scriptCache, query string, args
 	if err := tx.beginStatementLocked(ctx); err != nil {
 		return nil, err
 	}
+	tx.kinds.recordQuery(query)
 	if err := scripts.run(ctx, query, ignoreRow, converted, runControl); err != nil {
 		return nil, tx.checkErrorLocked(err)
 	}

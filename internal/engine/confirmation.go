@@ -2,6 +2,7 @@ package engine
 
 import (
 	"context"
+	"errors"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/protocol"
@@ -16,6 +17,29 @@ func (e *Engine) WaitConfirmed(ctx context.Context) error {
 		return nil
 	}
 	return e.WaitUntil(ctx, (*protocol.Machine).CheckActive)
+}
+
+var errNeedsConfirmation = errors.New("the transaction does more than change the schema of an unconfirmed database")
+
+// UpdateBeforeStart is WaitConfirmed followed by UpdateFrom, except that an fn which only changes the schema does not wait. Programs
+// create their tables that way before their peers run, and do it again on any other database. Any other fn is rolled back and repeated.
+func (e *Engine) UpdateBeforeStart(ctx context.Context, source Source, fn TxFunc) error {
+	if e.IsUnconfirmed() {
+		err := e.UpdateFrom(ctx, source, func(ctx context.Context, tx *Tx) error {
+			tx.sql.RecordStatementKinds()
+			if err := fn(ctx, tx); tx.sql.HasOnlySchemaStatements() && tx.draft.IsEmpty() {
+				return err
+			}
+			return errNeedsConfirmation
+		})
+		if !errors.Is(err, errNeedsConfirmation) {
+			return err
+		}
+	}
+	if err := e.WaitConfirmed(ctx); err != nil {
+		return err
+	}
+	return e.UpdateFrom(ctx, source, fn)
 }
 
 // DeclareFirstStart queues protocol.Machine.DeclareFirstStart.

@@ -111,10 +111,10 @@ func (k *Kernel) run(ctx context.Context, operation func(*engine.Engine) error) 
 }
 
 // runConfirmed is run for an operation whose result reaches a client. It waits while the database may stand in for another one.
-// The setup before Start does not wait, because it runs again on that other database.
+// Options.Setup does not wait, because no client has its kernel yet, and it runs again on that other database.
 func (k *Kernel) runConfirmed(ctx context.Context, operation func(*engine.Engine) error) error {
 	return k.run(ctx, func(current *engine.Engine) error {
-		if k.isSetUp.Load() {
+		if k.isSetUp.Load() || k.isPinned() {
 			if err := current.WaitConfirmed(ctx); err != nil {
 				return err
 			}
@@ -291,6 +291,9 @@ func (k *Kernel) GetStats(ctx context.Context) (stats base.Stats, err error) {
 
 // UpdateFrom implements engine.Engine.UpdateFrom.
 func (k *Kernel) UpdateFrom(ctx context.Context, source engine.Source, fn engine.TxFunc) error {
+	if k.isPinned() && !k.isSetUp.Load() {
+		return k.run(ctx, func(current *engine.Engine) error { return current.UpdateBeforeStart(ctx, source, fn) })
+	}
 	return k.runConfirmed(ctx, func(current *engine.Engine) error { return current.UpdateFrom(ctx, source, fn) })
 }
 

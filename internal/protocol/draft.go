@@ -35,6 +35,9 @@ type Draft struct {
 // Reset empties d for another function.
 func (d *Draft) Reset() { *d = Draft{calls: truncate(d.calls)} }
 
+// IsEmpty reports whether d has no call, timer, cancel or signal.
+func (d *Draft) IsEmpty() bool { return len(d.calls)+len(d.cancels)+len(d.signals) == 0 }
+
 func (d *Draft) findCall(id base.CallID) *call {
 	index, found := slices.BinarySearchFunc(d.calls, id.Counter, func(c *call, counter base.RecordID) int {
 		return cmp.Compare(c.ID.Counter, counter)

@@ -103,10 +103,14 @@ func New(ctx context.Context, kernel *callkernel.Kernel, config Config) (*App, e
 		}
 		return err
 	}
-	err := kernel.Update(ctx, createTable)
+	commit := kernel.Update
+	if kernel.IsUnconfirmed() { // An Update that counts rows would wait for the peers.
+		commit = kernel.Migrate
+	}
+	err := commit(ctx, createTable)
 	for errors.Is(err, callkernel.ErrCommitUnknown) && ctx.Err() == nil { // The transaction is idempotent.
 		if err = kernel.WaitActive(ctx); err == nil { // A forced continuation is quarantined at first.
-			err = kernel.Update(ctx, createTable)
+			err = commit(ctx, createTable)
 		}
 	}
 	if err != nil {
