@@ -116,3 +116,21 @@ func TestSecondLossListsEntriesOfPeerThatFirstRecoveryMissedAsNew(t *testing.T) 
 		require.Empty(t, report.EarlierLostEffects)
 	}
 }
+
+func TestCallResolvedAsDoneIsListedOnlyAfterAnotherLoss(t *testing.T) {
+	ctx, caller, callee := startPair(t, handleLong(charge, sleepForHours))
+	id := kerneltest.Call(caller, charge, 1)
+	caller.WaitForState(id, callkernel.StateRunning)
+	restore := backUpDatabase(t, callee)
+	caller.WaitForState(kerneltest.Call(caller, charge, 2), callkernel.StateRunning)
+	restore()
+	requireEntries(t, recoverNode(t, callee).AbandonedRuns, id)
+	require.NoError(t, caller.Kernel.ResolveCall(ctx, id, callkernel.Resolution{State: callkernel.StateDone, Response: []byte("1")}))
+	caller.Restart()
+	report := recoverNode(t, callee)
+	require.Empty(t, report.LostEffects)
+	require.Empty(t, report.Unaccounted)
+
+	restore()
+	requireEntries(t, recoverNode(t, callee).LostEffects, id)
+}

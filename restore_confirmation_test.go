@@ -176,3 +176,51 @@ func TestRolledBackSingleCopyWaitsForCalleeThatItNeverMet(t *testing.T) {
 		})
 	}
 }
+
+func TestRetirementRefutesFenceOfPeerThatMissedIt(t *testing.T) {
+	ctx, nodes := newCluster(t, "front-1", "booking-1", "payments-1")
+	latePeer, informedPeer, callee := nodes[0], nodes[1], nodes[2]
+	startNode(callee, handleCharge)
+	for _, caller := range nodes[:2] {
+		startNode(caller)
+		completeCall(t, caller, charge, 1)
+	}
+	callee.Stop()
+	informedPeer.Restart()
+	_, err := informedPeer.Kernel.RetirePeer(ctx, "payments-1")
+	require.NoError(t, err)
+	informedPeer.Stop()
+	callee.Config.Path += ".empty"
+	callee.Environment.AdjustLimits = func(limits *base.Limits) { limits.VerifyTimeout = kerneltest.Timeout }
+	requireFence(t, callee)
+	latePeer.Stop()
+	require.ErrorIs(t, callee.Open(), callkernel.ErrFenced, "silence refutes nothing")
+
+	latePeer.Start()
+	informedPeer.Start()
+	callee.StartUnconfirmed()
+	for _, caller := range nodes[:2] {
+		completeCall(t, caller, charge, 2)
+	}
+}
+
+func TestResolveRefusesCallThatSuccessorOfRetiredPeerMayHaveRun(t *testing.T) {
+	ctx, caller, callee := startPair(t, handleCharge)
+	completeCall(t, caller, charge, 1)
+	callee.Stop()
+	caller.Restart()
+	_, err := caller.Kernel.RetirePeer(ctx, "payments-1")
+	require.NoError(t, err)
+	id := kerneltest.Call(caller, charge, 2)
+	restore := backUpDatabase(t, caller)
+	callee.Config.Path += ".empty"
+	callee.Start()
+	requireDone(t, caller, charge, id, 2)
+	callee.Stop()
+	restore()
+	_, err = callkernel.Recover(ctx, caller.Config, callkernel.RecoverOptions{Timeout: time.Millisecond, Force: true})
+	require.NoError(t, err)
+	caller.Start()
+	err = caller.Kernel.ResolveCall(ctx, id, callkernel.Resolution{State: callkernel.StatePending})
+	require.ErrorContains(t, err, "an instance that the recovery did not reach")
+}

@@ -188,3 +188,23 @@ func TestBackupOfOtherInstanceFailsOpenNode(t *testing.T) {
 	require.Equal(t, callkernel.CodeWrongDatabase, callkernel.GetCode(err))
 	require.ErrorContains(t, err, s.getDatabasePath(0, "ledger.0"))
 }
+
+func TestReplacedGroupAdvisesEmptyingNoNodeOfItsSuccessor(t *testing.T) {
+	t.Parallel()
+	s := newLedgerService(t, 6, callkernel.Service{Instances: 1})
+	s.formService(makeIndexes(6)...)
+	holders, _ := s.restoreOnOtherNodes()
+	for _, index := range holders { // Like a fence, this keeps the old group from running.
+		s.configs[index].Setup = failSetup
+	}
+	s.publishNodes(makeIndexes(6)...)
+	s.startNodes(holders...)
+	s.waitUntil("a replica of the old group names its own node", func() bool {
+		return slices.ContainsFunc(holders, func(index int) bool {
+			return slices.ContainsFunc(s.nodes[index].GetStats().Replicas, func(replica callkernel.ReplicaStats) bool {
+				require.NotContains(t, replica.Problem, "Give that node")
+				return strings.Contains(replica.Problem, "restart node "+s.configs[index].Name+" with an empty disk")
+			})
+		})
+	})
+}

@@ -20,6 +20,8 @@ const slowStartTime = 2 * time.Second
 func (n *Node) explainReplica(status *replication.Status) string {
 	known := n.getInstance(status.Instance)
 	switch refusal := n.explainRefusal(known); {
+	case status.HasConflict:
+		return status.Problem + " " + n.suggestConflictRepair(status)
 	case status.HasLocalFault:
 		return status.Problem
 	case !status.HasQuorum && n.findOtherRunner(status.Instance) != "":
@@ -35,6 +37,28 @@ func (n *Node) explainReplica(status *replication.Status) string {
 	default:
 		return cmp.Or(status.Problem, refusal)
 	}
+}
+
+// suggestConflictRepair says which of two groups of an instance to give up. It names one only while the other alone runs the instance.
+func (n *Node) suggestConflictRepair(status *replication.Status) string {
+	var runners []string
+	if known := n.getInstance(status.Instance); known.isReady() && !known.engine.IsUnconfirmed() {
+		runners = append(runners, n.options.Self.Name)
+	}
+	isActive := func(run runReport) bool { return run.Instance == status.Instance && run.IsReady && !run.IsUnconfirmed }
+	for _, m := range n.members.listResponding() {
+		if slices.ContainsFunc(m.report.Running, isActive) {
+			runners = append(runners, m.report.Node)
+		}
+	}
+	switch {
+	case len(runners) != 1:
+		return "Keep both disks until exactly one of the two histories runs the instance. Stop the nodes of the one that you know to be outdated."
+	case slices.ContainsFunc(status.Members, func(m replication.MemberStatus) bool { return m.IsVoter && m.Node == runners[0] }):
+		return "Give that node its own disk, or an empty one."
+	}
+	return fmt.Sprintf("Node %s runs the instance without this replica. If a restore has replaced it, restart node %s with an empty disk.",
+		runners[0], n.options.Self.Name)
 }
 
 // explainRefusal says why the node does not run an instance if it leads it, or returns "".

@@ -133,10 +133,11 @@ func (n *Node) listSilentMembers(status *replication.Status) (silent []string) {
 }
 
 // leadsFencedNewDatabase reports whether this node has found, in its present term as leader, that a peer has fenced the database
-// before any had confirmed it. Only a recovery on this node, or a later term, can change that.
+// before any had confirmed it. Only a recovery or another engine on this node, or a later term, can change that.
 func (n *Node) leadsFencedNewDatabase(name string) bool {
 	known, status := n.instances[name], n.statuses[name]
-	return known != nil && status.IsLeader && status.HasQuorum && known.fenceTerm == status.Term && errors.Is(known.problem, fencing.ErrNewDatabase)
+	return known != nil && known.engine == nil && status.IsLeader && status.HasQuorum && known.fenceTerm == status.Term &&
+		errors.Is(known.problem, fencing.ErrNewDatabase)
 }
 
 // listFencedNewGroups returns report.FencedNew.

@@ -135,6 +135,10 @@ func (m *Machine) checkOwnHistory(p *peer, hello *wire.Hello) bool {
 		}
 		evidence.LacksSeenPosition = !contains
 	}
+	if m.fencing.IsFenceRefuted(hello) {
+		m.editMeta().Fence = ""
+		m.scheduleLazyCommit()
+	}
 	if objection := m.fencing.FindObjection(evidence); objection != "" {
 		m.fence(p, "%s", objection)
 	}

@@ -95,6 +95,7 @@ func (m *Machine) ResolveCall(id base.CallID, resolution Resolution) error {
 	reason = truncateText(cmp.Or(reason, "resolved by an operator"), base.MaxTextBytes)
 	switch state {
 	case base.StateDone:
+		m.moveToSuccessor(c)
 		m.finishCall(c, state, response, nil)
 	case base.StateFailed:
 		m.finishCall(c, state, nil, &base.Error{Code: base.CodeResolved, Message: reason})
@@ -110,6 +111,20 @@ func (m *Machine) ResolveCall(id base.CallID, resolution Resolution) error {
 		return base.Errorf(base.CodeInvalidArgument, "state %q is neither final nor pending", state)
 	}
 	return nil
+}
+
+// moveToSuccessor records that an operator has found or entered the effect of c in the database that replaced its callee's. Only the
+// loss of that database then lists the call for a recovery.
+func (m *Machine) moveToSuccessor(c *call) {
+	if c.Sequence == 0 || !m.hasFormat(record.DecisionFormat) {
+		return
+	}
+	bound := m.getChannel(c.Channel)
+	if live := bound.peer.getLiveChannel(); live != nil && live.Incarnation != bound.Incarnation {
+		m.editCall(c)
+		c.RecoveredBinding = m.getBinding(&c.CallRecord)
+		c.Channel, c.Sequence = live.ID, 0
+	}
 }
 
 // markResubmitted sets or removes resubmittedKey. An unbound call of a recovered caller needs none, unless the caller

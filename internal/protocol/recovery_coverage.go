@@ -160,11 +160,8 @@ func (m *Machine) noteCoverageRisks() {
 		risks[cmp.Or(listed.Service, m.getPeer(period.Peer).getLiveRecord().Service)] = record.RiskOfLostRun
 	}
 	for _, scan := range listByKey(m.recovery.scans) {
-		switch listed, _ := m.directory.GetInstance(scan.peer.name); {
-		case scan.isListed.Get():
-		case len(scan.peer.channels) > 0 && scan.peer.getLiveChannel() == nil: // It is retired, and so will list nothing.
-			risks[listed.Service] = cmp.Or(risks[listed.Service], record.RiskOfLostRun)
-		default:
+		// That includes a retired peer, since the lost commits may have met its successor.
+		if listed, _ := m.directory.GetInstance(scan.peer.name); !scan.isListed.Get() {
 			risks[listed.Service] = record.RiskOfUnlistedRun
 		}
 	}

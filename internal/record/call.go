@@ -138,7 +138,7 @@ type CallRecord struct {
 	// Risk is what a resolution of the call, while it is in doubt, is known to risk.
 	Risk Risk
 	// RecoveredBinding comes from the late result of an inherited call. It overrides Channel and
-	// Sequence, since the lost commits may have bound the call.
+	// Sequence, since the lost commits may have bound the call. From DecisionFormat on, a call that was resolved as done can have one too.
 	RecoveredBinding Binding
 	// RedrivenAs is the call that repeats this failed one, or zero.
 	RedrivenAs base.CallID

@@ -86,7 +86,8 @@ func (g *group) describeFitness(status *Status) {
 	own, _ := g.Configuration.findMember(n.options.Name)
 	isBelowFloor := g.log.getLast().isBefore(g.Floor)
 	status.Obstacle, status.IsVoter = string(g.findObstacle()), own.IsVoter
-	status.HasLocalFault = n.log.err != nil || g.databaseErr != nil || g.isForked() || g.conflict != "" && strings.HasPrefix(status.Problem, g.conflict)
+	status.HasConflict = g.conflict != "" && strings.HasPrefix(status.Problem, g.conflict)
+	status.HasLocalFault = n.log.err != nil || g.databaseErr != nil || g.isForked() || status.HasConflict
 	status.NeedsForce = isBelowFloor && own.IsVoter || g.confirmation != nil && len(g.listMissingVoters()) == 0 && !g.hasTrustworthyReplies()
 	// A reader delays only the database, which the log can restore.
 	isRecovered := g.isUsable || g.canFinishRecovery && (g.isBusy || n.clock-g.appliedAt <= n.getTimeouts(nil).congestion)

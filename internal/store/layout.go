@@ -240,8 +240,9 @@ func codeCallThroughRequest(c *binenc.Coder, call *record.CallRecord) {
 	hasSignals := call.SignalCount != 0
 	isRedriven := !call.RedrivenAs.IsZero()
 	hasSubmitterBuild := call.SubmitterBuild != 0
+	hasResolvedBinding := !call.Inherited && call.RecoveredBinding != record.Binding{}
 	c.Flags(&call.Inherited, &hasRisk, &call.IsEvicted, &hasSignals, &call.IsCompensated, &isRedriven,
-		&call.RequiresResultHook, &call.RequiresCompensateHook, &hasSubmitterBuild, &call.HasNoEffect)
+		&call.RequiresResultHook, &call.RequiresCompensateHook, &hasSubmitterBuild, &call.HasNoEffect, &hasResolvedBinding)
 	if hasSubmitterBuild {
 		binenc.Fixed64(c, &call.SubmitterBuild)
 	}
@@ -255,7 +256,7 @@ func codeCallThroughRequest(c *binenc.Coder, call *record.CallRecord) {
 	if hasRisk {
 		binenc.Uint(c, &call.Risk)
 	}
-	if call.Inherited {
+	if call.Inherited || hasResolvedBinding {
 		binenc.Fixed64(c, &call.RecoveredBinding.ChannelTag)
 		binenc.Uint(c, &call.RecoveredBinding.Sequence)
 	}

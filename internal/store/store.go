@@ -199,6 +199,10 @@ func MarkAsCopy(writer database.Querier) error {
 	if err != nil {
 		return err
 	}
+	if !meta.Confirmed { // A scheduled backup of it would rotate the real ones out.
+		return base.Errorf(base.CodeFenced, "the database of instance %s is new and unconfirmed, so it may stand in for one that is not mounted",
+			meta.Instance)
+	}
 	meta.FileIdentity = record.BackupFileIdentity
 	if meta.Running && meta.Fence == "" {
 		meta.Fence = "it is a backup of an instance that had not shut down"

@@ -43,7 +43,7 @@ type Options struct {
 //
 // In any mode, one proof of lost commits fences the database. The invariants are:
 //
-//   - A fence is never lifted, not even by a rollback.
+//   - A guard never lifts its fence, not even in a rollback.
 //   - Only a copy claims its epoch.
 //   - The witnesses are the first peers of the ranking.
 type Guard struct {
@@ -116,7 +116,7 @@ type Step struct {
 // New returns a guard. SetDirectory and StartVerification must follow.
 func New(options Options) *Guard {
 	g := &Guard{Options: options, peers: map[string]*peerState{}}
-	if !options.IsRecovering {
+	if !options.IsRecovering && !g.hasRefutableFence() {
 		g.reason = options.Meta.Fence
 	}
 	return g
@@ -153,6 +153,9 @@ func (g *Guard) HandleTimeout() { g.hasTimedOut = true }
 func (g *Guard) Advance() (step Step) {
 	if g.isVerifying && (g.hasTimedOut || g.haveResponded(g.awaited)) {
 		g.isVerifying, g.awaited = false, nil
+	}
+	if !g.isVerifying && g.hasRefutableFence() {
+		g.Fence(g.Meta.Fence)
 	}
 	g.advanceProof()
 	switch g.GetMode() {
@@ -244,7 +247,7 @@ func (g *Guard) GetFenceReason() string { return g.reason }
 // CheckInvariants returns an error if an invariant of [Guard] is violated.
 func (g *Guard) CheckInvariants() error {
 	switch {
-	case g.Meta.Fence != "" && g.reason == "" && !g.IsRecovering:
+	case g.Meta.Fence != "" && g.reason == "" && !g.IsRecovering && !g.hasRefutableFence():
 		return fmt.Errorf("the database stores the fence %q, but the guard is not fenced", g.Meta.Fence)
 	case g.isClaiming.Get() && !g.IsCopy() && !g.IsRecovering:
 		return errors.New("a database that is not a copy claims its epoch")

@@ -27,8 +27,8 @@ func (g *Guard) FindObjection(evidence Evidence) string {
 		return fmt.Sprintf("has retired its incarnation %s", own)
 	case hello.SeenIncarnation == own && evidence.LacksSeenPosition:
 		return DescribeLostPosition(hello.SeenPosition)
-	case hello.SeenIncarnation != own && !g.maySucceed(hello):
-		return fmt.Sprintf("knows the instance by incarnation %s, but this database is %s", hello.SeenIncarnation, own)
+	case hello.SeenIncarnation != own && !g.maySucceed(hello) && !g.hasFenceFor(hello.SeenIncarnation):
+		return g.describeOtherIncarnation(hello.SeenIncarnation)
 	case !g.canConfirm(evidence) && slices.Contains(hello.Predecessors, evidence.Channel.Incarnation):
 		return "has lost its own database since this copy was made, and so cannot confirm it"
 	case g.isBackup() && hello.Claim:
