@@ -1,9 +1,14 @@
-# A peer that missed a retirement still fences the successor if it answers first, and `retire` can then not be repeated (open)
+# A peer that had missed a retirement fenced the successor for good
 
-- **Found by:** the model tester `restores`.
-- **Symptom:** The successor of a retired instance is fenced. It happens when a peer that missed `retire` answers it first. Finish `retire` on every
-  peer before you start it.
-- **Cause:** the first objection fences a new database. `cmd/callkernel/retire.go`, `checkNoReplica` counts a database that was fenced while it was
-  new.
-- **Fix:** Open, and not attempted for this input.
-- **Test:** `testdata/bugs/restores/late-peer-still-fences-successor`, which is expected to fail.
+**Found by** the model tester `restores`. That peer answered the empty successor before the peer that knew of the retirement.
+
+**Cause.** The first objection fences a new database, and a stored fence ended every later `Open` before any peer was asked.
+
+**Fix.** Each `Open` of a new database whose fence names another incarnation verifies again. A peer that has retired that incarnation removes the fence. Otherwise it applies when the verification ends,
+so silence lifts nothing. The successor then informs the late peer, and `retire` need not be repeated.
+
+**Rejected.** Deferring the objection until all confirmers have answered. While one is down, an empty database would not be fenced, so no backup could replace it.
+
+**Cost.** Such an `Open` takes up to a second to fail. A node tries again only after its backoff, of at most 30 s.
+
+**Test.** `TestRetirementRefutesFenceOfPeerThatMissedIt`, seen failing without the fix.
