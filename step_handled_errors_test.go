@@ -69,3 +69,41 @@ func TestOneRedriveRepeatsAllCollectedFailures(t *testing.T) {
 		return joined
 	}).redriveAfterOutage(t).requireDone(t, 1, 3, 4, 2, 0)
 }
+
+func TestUnrelatedErrorRetriesLastStepOnlyWithoutLaterWork(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		work          string
+		handlerErr    error
+		expectedCount int32
+	}{
+		"no work":             {"", errDeclined, 2},
+		"text of the error":   {"update", errors.New("card: " + errTransient.Error()), 2},
+		"update":              {"update", errDeclined, 1},
+		"outside request":     {"key", errDeclined, 1},
+		"update and re-drive": {"update", callkernel.Permanent(errDeclined), 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var executionCount, attemptCount atomic.Int32
+			_, parent, _ := newPair(t)
+			startNode(parent, handleSteps(func(ctx context.Context, run *callkernel.Run) (err error) {
+				_, _ = callkernel.Do(ctx, run, "card", func(context.Context) (int32, error) { return executionCount.Add(1), errTransient })
+				switch test.work {
+				case "update":
+					err = parent.Kernel.Update(ctx, func(ctx context.Context, tx *callkernel.Tx) error { return insertEffect(ctx, tx, "account", 1) })
+				case "key":
+					_ = run.IdempotencyKey()
+				}
+				if err != nil || attemptCount.Add(1) > 1 {
+					return err
+				}
+				return test.handlerErr
+			}))
+			id := kerneltest.Call(parent, book, 1)
+			if _, err := book.Wait(t.Context(), parent.Kernel, id); err != nil {
+				requireDone(t, parent, book, redriveCall(t, parent, id, callkernel.RedriveOptions{}).NewCallID, 1)
+			}
+			require.Equal(t, test.expectedCount, executionCount.Load())
+		})
+	}
+}

@@ -6,6 +6,5 @@
 - **Fix:** `Child.ID` ends the deferral. A child that its parent's failure cancelled is repeated by a new attempt, and any other keeps its outcome.
   Removing the deferral was rejected by reading: repeating each such child at its `CallChild` charges both a child that lost a `Select` and its fallback,
   which the property test forbids, and keeping each one fails every re-drive that waits for it.
-- **Cost:** One more attempt for each such child, which repeats a `Do` that read the id. A handler that reads the id and goes on to a fallback
-  without cancelling the child gets both effects, as at 0579392.
+- **Cost:** That fix made [a logged id charge twice](bug-logged-child-id-charges-twice.md), so the use of the id now ends the deferral instead.
 - **Test:** `TestCancelAndSignalReachRepetitionOfDeferredChild/cancel`, `TestRedriveKeepsFailureOfDeferredChildWhoseIDWasRead`.

@@ -3,6 +3,6 @@
 - **Found by:** the model tester `regressions`.
 - **Symptom:** The signal failed with `call_finished`, and the re-drive never completed.
 - **Cause:** `Child.ID` returned the cancelled call of the failed run.
-- **Fix:** `Child.ID` fences the attempt, so that the step with the signal is not saved, and the next attempt repeats the child.
-- **Cost:** That of [the cancel](bug-deferred-child-ignores-cancel.md).
+- **Fix:** The signal fences the attempt, so that its step is not saved, and the next attempt repeats the child.
+- **Cost:** One more attempt for each such child.
 - **Test:** `TestCancelAndSignalReachRepetitionOfDeferredChild/signal`.

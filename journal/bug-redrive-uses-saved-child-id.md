@@ -1,6 +1,6 @@
 # A re-drive used a child without `Child.ID`
 
-**Found by** reading the fixes for deferred children.
+**Found by** reading the fixes for deferred children. The model tester `embedding` reproduced the first as `stored-child-id-defeats-cancel`.
 
 | Symptom and cause | Fix | Test, which fails without it |
 |---|---|---|
@@ -9,8 +9,5 @@
 | A call of a transaction overtook a deferred child with its ordering key | It ends the deferral, as a child does | `TestCallOfTransactionKeepsOrderOfDeferredChild` |
 
 **Rejected.** Replacing the id in saved results would miss ids in the service's rows.
-
-**Not a bug.** A handler that reads `Child.ID`, and goes on to a fallback without a cancel, gets both effects in a re-drive. Its first run allows that
-too, since an open child can commit until its parent ends.
 
 **Cost.** Each status read of a re-drive's handler asks the writer once more. A handler that reads the old call on purpose needs another context.

@@ -14,7 +14,6 @@ import (
 type Child struct {
 	ID       base.CallID
 	stepName string
-	deferred *deferredChild
 }
 
 // childState is what an attempt knows of a child step that it has completed.
@@ -45,7 +44,7 @@ func (r *Run) CallChild(ctx context.Context, name string, request *protocol.Call
 				state.deferred, err = r.addDeferredChild(key.Name, state.id, request)
 			}
 		}
-		if child = (Child{state.id, key.Name, state.deferred}); err != nil {
+		if child = (Child{state.id, key.Name}); err != nil {
 			return err
 		}
 		if r.children == nil {
@@ -165,7 +164,7 @@ func (r *Run) awaitChild(ctx context.Context, child Child, read func(*record.Cal
 		return read(&stored)
 	}
 	poll := func() error { return readIfFinal(r.engine.machine.ReadCall(&protocol.Draft{}, child.ID)) }
-	if r.children[child.stepName].isReplayed { // An earlier attempt may have got the result before ctx ended.
+	if state := r.children[child.stepName]; state.isReplayed || state.isAwaited { // An earlier wait may have got the result before ctx ended.
 		err = r.apply(context.WithoutCancel(ctx), poll)
 	}
 	for err == nil && !isFinal {

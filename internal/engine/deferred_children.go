@@ -8,8 +8,8 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/protocol"
 )
 
-// A re-drive defers a child (Step.IsDeferred) only until the handler first depends on it. A wait repeats the child. Any other use
-// repeats it if the end of the failed run cancelled it, and otherwise keeps its outcome, which no later wait revokes.
+// A re-drive defers a child (Step.IsDeferred) only until the handler first depends on it. A wait repeats the child. A cancel keeps its
+// outcome, which no later wait revokes. Any other use of its id repeats it if the end of the failed run cancelled it, and otherwise keeps it.
 
 var errChildIsRepeated = base.Errorf(base.CodeAttemptEnded, "a new attempt repeats a child of the failed run: %w", context.Canceled)
 
@@ -18,7 +18,7 @@ var noStepName string
 
 // deferredChild is what an attempt knows of a replayed step with IsDeferred.
 type deferredChild struct {
-	run                            *Run
+	id                             base.CallID
 	stepName, service, orderingKey string
 	isCancelledByParent            bool
 	// isKept says that no wait may repeat the child. isSaved, which Run.inStep guards, says that its step has that decision.
@@ -32,7 +32,7 @@ func (r *Run) addDeferredChild(stepName string, id base.CallID, request *protoco
 		return nil, err
 	}
 	child := &deferredChild{
-		run: r, stepName: stepName, service: request.Method.Service, orderingKey: request.OrderingKey,
+		id: id, stepName: stepName, service: request.Method.Service, orderingKey: request.OrderingKey,
 		isCancelledByParent: stored.State == base.StateCancelled && stored.CancelCode == base.CodeCancelled,
 	}
 	child.isKept.Store(len(stored.CancelRanges) > 0) // See Machine.RepeatDeferredChildren.
@@ -40,12 +40,30 @@ func (r *Run) addDeferredChild(stepName string, id base.CallID, request *protoco
 	return child, nil
 }
 
-// ExposeID returns the id of c for the handler. It never blocks, so a transaction function can call it.
-func (c Child) ExposeID() base.CallID {
-	if c.deferred != nil {
-		c.deferred.run.endDeferral(c.deferred)
+// childUse is what a handler does with the id of a child.
+type childUse uint8
+
+const (
+	signalUse childUse = iota
+	readUse
+	cancelUse
+)
+
+// endDeferralByID is endDeferral for the call id, if that is a deferred child. It returns an error if the attempt is fenced.
+// A cancel keeps the child, and so does a read during the replay, since a saved effect may replace it. Any goroutine can call it.
+func (r *Run) endDeferralByID(id base.CallID, use childUse) error {
+	for _, child := range r.listDeferredChildren() {
+		if child.id != id {
+			continue
+		}
+		if use == cancelUse || use == readUse && r.history.IsReplaying() {
+			child.isKept.Store(true)
+		}
+		if r.endDeferral(child); r.mustRepeatChild() {
+			return errChildIsRepeated
+		}
 	}
-	return c.ID
+	return nil
 }
 
 // endDeferral keeps child, or fences the attempt so that the next one repeats it.

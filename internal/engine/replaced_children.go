@@ -29,15 +29,15 @@ func (r *Run) checkChildIsCurrent(id base.CallID, readCall func(base.CallID) (re
 	if isRepeated := err == nil && latest.ID != id && latest.GetOptions().Parent == r.record.ID; !isRepeated {
 		return nil
 	}
-	mismatch := replay.NewMismatch("the handler reads or cancels the child %s of the failed run, which the re-drive has repeated as %s; "+
+	mismatch := replay.NewMismatch("the handler uses the child %s of the failed run, which the re-drive has repeated as %s; "+
 		"deploy a handler that takes the id from Child.ID, or cancel the call", id, latest.ID)
 	r.mismatch.CompareAndSwap(nil, &mismatch)
 	r.cancel(mismatch)
 	return mismatch
 }
 
-// checkChildIsCurrent is Run.checkChildIsCurrent for the re-drive to which ctx belongs, if any.
-func (e *Engine) checkChildIsCurrent(ctx context.Context, id base.CallID) error {
+// prepareRead must precede a read of the call id with ctx, which may belong to a re-drive.
+func (e *Engine) prepareRead(ctx context.Context, id base.CallID) error {
 	run := e.findRedrive(ctx)
 	if run == nil {
 		return nil
@@ -47,17 +47,20 @@ func (e *Engine) checkChildIsCurrent(ctx context.Context, id base.CallID) error 
 	}); base.IsMismatch(err) {
 		return err
 	}
-	return nil // An attempt that has ended can still read calls.
+	return run.endDeferralByID(id, readUse) // An attempt that has ended can still read other calls.
 }
 
-// checkChildIsCurrent is Run.checkChildIsCurrent for the re-drive that runs the transaction, if any.
-func (tx *Tx) checkChildIsCurrent(id base.CallID) error {
+// prepareUse must precede a use of the call id by the transaction, which may belong to a re-drive.
+func (tx *Tx) prepareUse(id base.CallID, use childUse) error {
 	run := tx.engine.findRedrive(tx.context.Context)
 	if run == nil {
 		return nil
 	}
-	return run.checkChildIsCurrent(id, func(id base.CallID) (record.CallRecord, error) {
+	if err := run.checkChildIsCurrent(id, func(id base.CallID) (record.CallRecord, error) {
 		call, err := tx.readCall(id, NoPayloads)
 		return call.CallRecord, err
-	})
+	}); err != nil {
+		return err
+	}
+	return run.endDeferralByID(id, use)
 }

@@ -36,6 +36,7 @@ func (r *Run) finishAttempt(response []byte, handlerErr error, failure handlerFa
 		r.warnOfFallback(fallback, "a re-drive will continue an unfinished child instead of retrying the errors before it; "+
 			"Run.DeclareRemovedStep exempts a child that is no fallback")
 	}
+	r.warnOfFallback(retries.HandledStep, "a step is not retried, because other work followed its error and the handler's error does not wrap it")
 	retries, fallback = retries.KeepHandledErrors(mayHaveEffect)
 	r.warnOfFallback(fallback, "the errors before a step that may be their fallback are not retried while the handler also returns a later error; "+
 		"Run.DeclareAddedStep exempts a failed step that has no fallback")
@@ -48,7 +49,7 @@ func (r *Run) finishAttempt(response []byte, handlerErr error, failure handlerFa
 		retries = retries.KeepErrorsAfterUndoneSteps(mayHaveEffect, func(key record.StepKey) bool { return machine.MayUndoStep(r.attempt, key) })
 		replayedPath, _ := retries.SplitEffects()
 		machine.DeferRetries(r.attempt, retries.ListDeferredErrors())
-		machine.NoteReplayedPath(r.attempt, replayedPath)
+		machine.NoteReplayedPath(r.attempt, append(retries.ListErrorsBeforeUnsavedWork(), replayedPath...))
 	}
 	for _, step := range retries.ListSteps() {
 		machine.SaveStep(r.attempt, step)
@@ -60,6 +61,25 @@ func (r *Run) warnOfFallback(stepName, message string) {
 	if stepName != "" {
 		r.engine.machine.Warn(message, "method", r.record.Method.String(), "call", r.record.CallID, "step", stepName)
 	}
+}
+
+// NoteUnsavedWork must precede a commit with ctx, which may belong to a long handler.
+func NoteUnsavedWork(ctx context.Context) {
+	if run, ok := ctx.Value(runContextKey{}).(*Run); ok {
+		run.noteUnsavedWork()
+	}
+}
+
+func (r *Run) noteUnsavedWork() {
+	if !r.inStep.Load() {
+		r.history.NoteUnsavedWork()
+	}
+}
+
+// ExposeExternalKey returns the key under which the handler is about to work in an outside system.
+func (r *Run) ExposeExternalKey() base.CallID {
+	r.noteUnsavedWork()
+	return r.record.GetExternalKey()
 }
 
 // noteReplayedStep commits that saved, which may be nil, does not depend on the error that preceded it, if this attempt shows that.

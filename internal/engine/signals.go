@@ -15,6 +15,9 @@ func (tx *Tx) SendSignal(request *protocol.SignalRequest) error {
 	if err := tx.reserveMessage(len(request.Payload)); err != nil {
 		return err
 	}
+	if err := tx.prepareUse(request.Call, signalUse); err != nil {
+		return err
+	}
 	tx.engine.batchBytes += len(request.Payload)
 	return tx.engine.machine.DraftSignal(tx.draft, request)
 }
@@ -45,7 +48,7 @@ func (r *Run) Select(ctx context.Context, name string, cases *protocol.WaitCases
 		if repeated, found := r.children[selection.ChildStep]; found && err == nil {
 			selection.Child = repeated.id
 			// The choice is made, so the end of ctx must not replace it.
-			err = r.awaitChild(context.WithoutCancel(ctx), Child{repeated.id, selection.ChildStep, nil}, func(*record.CallRecord) error { return nil })
+			err = r.awaitChild(context.WithoutCancel(ctx), Child{repeated.id, selection.ChildStep}, func(*record.CallRecord) error { return nil })
 		}
 		switch {
 		case err != nil:

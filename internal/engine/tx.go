@@ -71,6 +71,7 @@ func (e *Engine) Update(ctx context.Context, fn TxFunc) error {
 
 // UpdateFrom is Update for an fn that wraps the application's function of source.
 func (e *Engine) UpdateFrom(ctx context.Context, source Source, fn TxFunc) error {
+	NoteUnsavedWork(ctx)
 	return e.submitUpdate(ctx, source, fn, applicationUpdate)
 }
 
@@ -233,7 +234,7 @@ func (tx *Tx) Cancel(id base.CallID) (base.CancelID, error) {
 	if err := tx.checkWritable(); err != nil {
 		return base.CancelID{}, err
 	}
-	if err := tx.checkChildIsCurrent(id); err != nil {
+	if err := tx.prepareUse(id, cancelUse); err != nil {
 		return base.CancelID{}, err
 	}
 	return tx.engine.machine.DraftCancel(tx.draft, id)
@@ -249,7 +250,7 @@ func (tx *Tx) ReadCall(id base.CallID, payloads Payloads) (Call, error) {
 	if tx.ended.Load() {
 		return Call{}, errTxEnded
 	}
-	if err := tx.checkChildIsCurrent(id); err != nil {
+	if err := tx.prepareUse(id, readUse); err != nil {
 		return Call{}, err
 	}
 	return tx.readCall(id, payloads)

@@ -37,7 +37,7 @@ var watcherPool base.Pool[callWatcher]
 func (e *Engine) WaitForCall(
 	ctx context.Context, id base.CallID, payloads Payloads, condition record.WaitCondition, read func(*Call) error,
 ) error {
-	if err := e.checkChildIsCurrent(ctx, id); err != nil {
+	if err := e.prepareRead(ctx, id); err != nil {
 		return err
 	}
 	watcher := watcherPool.Get()

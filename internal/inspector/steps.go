@@ -21,7 +21,7 @@ func (q *query) readSteps(run *entry) error {
 	}
 	steps, isTruncated, err := q.reader.ReadLatestSteps(run.stored.ID, maxSteps)
 	for _, step := range slices.Backward(steps) {
-		if step.Kind != record.ChangeStep && step.Kind != record.FailureStep && step.Kind != record.SubmittedStep {
+		if step.Kind != record.ChangeStep && step.Kind != record.FailureStep && step.Kind != record.SubmittedStep && step.Kind != record.SignalStep {
 			run.Steps = append(run.Steps, convertStep(step, run.stored.Run, q.startedAt))
 		}
 	}

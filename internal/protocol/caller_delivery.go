@@ -253,6 +253,9 @@ func (m *Machine) copyStatus(c *call, status *wire.Status) {
 	m.editCall(c)
 	c.RunID, c.RunCounter, c.Attempt, c.Progress = status.RunID, status.Counter, status.Attempt, status.Progress
 	c.HasNoEffect = status.HasNoEffect && m.hasFormat(record.DecisionFormat)
+	if status.State.IsFinal() {
+		c.noteKeptSignals(status)
+	}
 	switch {
 	case status.State == base.StateCancelled:
 		m.applyDeadline(c) // Without a cancel request, the callee has noticed the deadline first.

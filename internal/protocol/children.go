@@ -20,7 +20,7 @@ func (m *Machine) CallChild(a *Attempt, step record.Step, request *CallRequest) 
 		return id, err
 	}
 	if r.Redrive != nil {
-		m.continueFailedChild(r, &step, draft.findCall(id))
+		m.continueFailedChild(r, &step, &draft, draft.findCall(id))
 	}
 	m.ApplyDraft(&draft)
 	step.Value = []byte(id.String())
@@ -56,6 +56,7 @@ func (m *Machine) endChildren(r *run, state base.State) {
 	if m.hasFormat(record.DecisionFormat) {
 		r.ChildCount = len(entries)
 	}
+	isOmitted := m.listOmittedChildren(r)
 	// Newest first: cancelling an ordered call would otherwise bind its successor.
 	for _, entry := range slices.Backward(entries) {
 		child := m.loadCall(entry.Call)
@@ -64,7 +65,9 @@ func (m *Machine) endChildren(r *run, state base.State) {
 		}
 		m.storage.RemoveEntry(record.ChildIndex, entry)
 		m.editCall(child)
-		child.ParentState = state
+		if child.ParentState = state; isOmitted[child.ID] { // A detached one must not become re-drivable.
+			child.ParentState = base.StateFailed
+		}
 		if child.State.IsFinal() {
 			m.reportToParent(child)
 		} else if !child.Options.Detached {

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -237,9 +238,9 @@ func (m *Machine) adoptChild(r *run, id base.CallID) {
 	m.storage.AddEntry(record.ChildIndex, record.Entry{Key: int64(r.ID), Call: id.Counter})
 }
 
-// continueFailedChild makes the drafted child c a re-drive, if its step had made a call of the same method that failed or was cancelled.
+// continueFailedChild makes the drafted child c a re-drive, if its step had made a call that failed or was cancelled.
 // step has a FailedChild if that was deferred.
-func (m *Machine) continueFailedChild(r *run, step *record.Step, c *call) {
+func (m *Machine) continueFailedChild(r *run, step *record.Step, draft *Draft, c *call) {
 	id := step.FailedChild
 	step.FailedChild = base.CallID{}
 	if retry, _ := m.storage.LoadStep(r.ID, record.GetErrorKey(step.StepKey)); !retry.FailedChild.IsZero() {
@@ -249,12 +250,36 @@ func (m *Machine) continueFailedChild(r *run, step *record.Step, c *call) {
 	if id.IsZero() {
 		return
 	}
-	switch failed := m.loadCall(id.Counter); {
-	case failed == nil || failed.Method != c.Method || failed.Shard != c.Shard:
+	failed := m.loadCall(id.Counter)
+	if failed == nil {
+		return
+	}
+	if failed.State != base.StateDone {
+		c.Options.Redrives = failed.ID
+	}
+	if mark, isResubmitted := failed.Options.Metadata[resubmittedKey]; isResubmitted && failed.State != base.StateDone {
+		metadata := map[string]string{resubmittedKey: mark}
+		maps.Copy(metadata, c.Options.Metadata)
+		c.Options.Metadata = metadata
+	}
+	switch {
+	case failed.Method != c.Method || failed.Shard != c.Shard && !failed.MayHaveEffect():
 	case failed.State == base.StateDone:
 		m.directToSameCallee(c, &failed.CallRecord)
-	default:
-		c.Options.Redrives = failed.ID
+	default: // If another instance has the new shard, it refuses a long handler.
 		m.continueFailedCall(c, &failed.CallRecord)
+		m.draftLostSignals(draft, c, failed)
 	}
+}
+
+// listOmittedChildren returns the children of the failed run that its re-drive r was to repeat, and has not.
+func (m *Machine) listOmittedChildren(r *run) map[base.CallID]bool {
+	if r.Redrive == nil {
+		return nil
+	}
+	isOmitted := map[base.CallID]bool{}
+	for _, step := range m.storage.ListSteps(r.ID) {
+		isOmitted[step.FailedChild] = true
+	}
+	return isOmitted
 }

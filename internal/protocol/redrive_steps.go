@@ -25,7 +25,8 @@ type takeover struct {
 	stepsByKey map[record.StepKey]*record.Step
 	// children has the call of each ChildStep and each Step.FailedChild.
 	children map[base.CallID]*record.CallRecord
-	// effects has the steps whose effect stands or may stand, latest first. Consuming a signal is such an effect.
+	// effects has the steps whose effect stands or may stand, latest first. Consuming a signal is such an effect,
+	// and so is work outside steps, for which the error before it stands.
 	effects []*record.Step
 	// selectSteps has the first SelectStep that chose each child.
 	selectSteps map[base.CallID]*record.Step
@@ -56,7 +57,7 @@ func newTakeover(failed record.FailedRun, steps []record.Step, children map[base
 	for index := range slices.Backward(steps) {
 		step := &steps[index]
 		selection := decodeSelection(step)
-		if t.stepsByKey[step.StepKey] = step; t.mayHaveEffect(step) || selection.Signal != "" {
+		if t.stepsByKey[step.StepKey] = step; t.mayHaveEffect(step) || selection.Signal != "" || step.PrecedesUnsavedWork() {
 			t.effects = append(t.effects, step)
 		}
 		if !selection.Child.IsZero() {

@@ -30,6 +30,9 @@ const (
 	FailureStep StepKind = "failure"
 	// SubmittedStep says that the abort hook has submitted a call to another instance. Its name is the call's id. It needs DecisionFormat.
 	SubmittedStep StepKind = "submitted"
+	// SignalStep holds a signal that a failed or cancelled child has not received. Its name is the child's id and the signal's number,
+	// and its value the signal's name, a zero byte and the payload. It needs DecisionFormat.
+	SignalStep StepKind = "signal"
 )
 
 // StepKey identifies a step within its run.
@@ -71,6 +74,7 @@ type Step struct {
 	// IsOnErrorPath says that an earlier run saved the step between an error and the return of that error.
 	IsOnErrorPath bool
 	// IsOnReplayedPath says that an attempt has reached the step without an error that is retried, even if such an error encloses it.
+	// For an ErrorStep or FailureStep, see PrecedesUnsavedWork.
 	IsOnReplayedPath bool
 }
 
@@ -90,6 +94,11 @@ func (s *Step) CountErrors() int {
 	}
 	_ = json.Unmarshal(s.Value, &value) // An empty value has no error.
 	return value.Count
+}
+
+// PrecedesUnsavedWork reports whether s is an ErrorStep or FailureStep after which the failed run did work outside steps.
+func (s *Step) PrecedesUnsavedWork() bool {
+	return s.IsOnReplayedPath && (s.Kind == ErrorStep || s.Kind == FailureStep)
 }
 
 // Encloses reports whether sequence lies between the first error of an ErrorStep or FailureStep and its latest save.

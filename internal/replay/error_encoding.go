@@ -59,12 +59,12 @@ func describeCause(err error) (cause encodedCause) {
 	return cause
 }
 
-func encodeCause(err error) encodedCause {
+func encodeCause(err error, maxFieldBytes int) encodedCause {
 	cause := describeCause(err)
 	if coded, ok := err.(*base.Error); ok { //nolint:errorlint // The caller visits each error of the tree.
 		cause.Code = coded.Code
 	}
-	if fields, encodeErr := json.Marshal(err); encodeErr == nil && (len(fields) <= base.MaxTextBytes || cause.Code != "") {
+	if fields, encodeErr := json.Marshal(err); encodeErr == nil && (len(fields) <= maxFieldBytes || cause.Code != "") {
 		cause.Fields = fields
 	}
 	return cause
@@ -74,7 +74,7 @@ func (e *encodedError) addCause(err error) {
 	if err == nil || len(e.Causes) == maxCauses {
 		return
 	}
-	e.Causes = append(e.Causes, encodeCause(err))
+	e.Causes = append(e.Causes, encodeCause(err, base.MaxTextBytes))
 	switch wrapper := err.(type) { //nolint:errorlint // As above.
 	case interface{ Unwrap() error }:
 		e.addCause(wrapper.Unwrap())
@@ -112,10 +112,10 @@ func (e *encodedError) findCause(errorType reflect.Type) *encodedCause {
 }
 
 // encodeCompletely returns nil unless a replay can rebuild the error original with all that a handler can branch on.
-func encodeCompletely(original reflect.Value) *encodedCause {
+func encodeCompletely(original reflect.Value, maxFieldBytes int) *encodedCause {
 	if err, isError := reflect.TypeAssert[error](original); isError {
-		cause := encodeCause(err)
-		cause.separateWrappedErrors(original)
+		cause := encodeCause(err, maxFieldBytes)
+		cause.separateWrappedErrors(original, maxFieldBytes)
 		if rebuilt, ok := cause.rebuildError(original.Type()); ok && !hasLostField(original, rebuilt) {
 			return &cause
 		}

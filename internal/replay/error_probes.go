@@ -107,12 +107,25 @@ func (e *operationError) probeType(targetType reflect.Type) probe {
 	found := reflect.New(targetType)
 	actual := probe{probeKey: key, Matches: errors.As(e.original, found.Interface())}
 	if actual.Matches {
-		actual.Cause = encodeCompletely(found.Elem())
+		actual.Cause = encodeCompletely(found.Elem(), e.getMaxFieldBytes())
 	}
 	if reflect.DeepEqual(actual, restored) {
 		return restored
 	}
 	return e.saveProbe(actual, restored)
+}
+
+// getMaxFieldBytes returns the limit for the fields of a new probe. Those of one operation share half of its record.
+func (e *operationError) getMaxFieldBytes() int {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	remainingBytes := maxErrorRecordBytes / 2
+	for _, saved := range e.probes {
+		if saved.Cause != nil {
+			remainingBytes -= len(saved.Cause.Fields)
+		}
+	}
+	return max(remainingBytes, base.MaxTextBytes)
 }
 
 func (e *operationError) identifyTarget(target error) probeKey {

@@ -5,6 +5,7 @@ package replay
 import (
 	"cmp"
 	"slices"
+	"sync/atomic"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/record"
@@ -30,6 +31,8 @@ type History struct {
 	unvisited []*SavedStep
 	// retried has the visited ErrorSteps that are empty.
 	retried []*SavedStep
+	// unvisitedEffectCount counts the saved steps with isReplayedEffect that the attempt has not reached.
+	unvisitedEffectCount atomic.Int64
 	// workCount counts the saved steps of workKinds.
 	workCount int
 	// replayedThrough has, for each Step.Build, the highest Sequence among the visited steps that never failed.
@@ -59,6 +62,8 @@ type SavedStep struct {
 
 func (s *SavedStep) isRetriedError() bool { return s.Kind == record.ErrorStep && len(s.Value) == 0 }
 
+func (s *SavedStep) isReplayedEffect() bool { return hasEffect(s.Kind) && !s.IsOnErrorPath }
+
 // isComplete is false for a Sleep that was interrupted, and for a Select that still waits.
 func (s *SavedStep) isComplete() bool {
 	if s.Kind == record.SelectStep {
@@ -76,6 +81,9 @@ func NewHistory(steps []record.Step, epoch base.Epoch, build uint64, host Host) 
 		isWork := slices.Contains(workKinds, step.Kind)
 		if isWork {
 			h.workCount++
+		}
+		if saved.isReplayedEffect() {
+			h.unvisitedEffectCount.Add(1)
 		}
 		setEntry(&h.steps, step.StepKey, saved)
 		if (isWork || step.Kind == record.ErrorStep) && (saved.hasOtherBuild || step.MustReplay) {
@@ -168,6 +176,9 @@ func (h *History) markVisited(saved *SavedStep) {
 		return
 	}
 	saved.isVisited, h.hasSkippedChild = true, h.hasSkippedChild || saved.HasSkippedChild
+	if saved.isReplayedEffect() {
+		h.unvisitedEffectCount.Add(-1)
+	}
 	if saved.Kind == record.ErrorStep && (h.lastErrorStep == nil || h.lastErrorStep.Sequence < saved.Sequence) {
 		h.lastErrorStep = saved
 	}
@@ -177,6 +188,9 @@ func (h *History) markVisited(saved *SavedStep) {
 		setEntry(&h.replayedThrough, saved.Build, max(h.replayedThrough[saved.Build], saved.Sequence))
 	}
 }
+
+// IsReplaying reports whether the attempt has yet to reach a saved effect. Any goroutine can call it.
+func (h *History) IsReplaying() bool { return h.unvisitedEffectCount.Load() > 0 }
 
 // NoteSavedStep must follow the commit of a new step of workKinds.
 func (h *History) NoteSavedStep() { h.workCount++ }

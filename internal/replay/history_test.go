@@ -2,6 +2,7 @@ package replay
 
 import (
 	"io"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -24,4 +25,18 @@ func TestRetryKeepsEarlierErrorThatSignalFollowed(t *testing.T) {
 	retries, err := history.ListRetries(history.FailOperation(operation, io.ErrClosedPipe))
 	require.NoError(t, err)
 	require.Equal(t, 1, retries.ListSteps()[0].CountErrors())
+}
+
+type responseError struct{ Body string }
+
+func (*responseError) Error() string { return "the provider returned status 502" }
+
+func TestReplayRebuildsErrorWithLargeField(t *testing.T) {
+	host, operation := new(recordingHost), record.StepKey{Kind: record.ValueStep, Name: "charge"}
+	original := &responseError{strings.Repeat("<p>Bad gateway</p>", 2000)}
+	var rebuilt *responseError
+	require.ErrorAs(t, NewHistory(nil, 1, 1, host).FailOperation(operation, original), &rebuilt)
+	rebuilt = nil
+	require.ErrorAs(t, NewHistory([]record.Step{host.step}, 1, 1, host).BeginOperation(operation), &rebuilt)
+	require.Equal(t, original, rebuilt)
 }

@@ -1,20 +1,27 @@
 package replay
 
 import (
+	"maps"
 	"slices"
+	"strings"
 
 	"github.com/gulmarfreight/callkernel/internal/record"
 )
 
 // Retries holds the failed operations that the next attempt or a re-drive repeats.
 type Retries struct {
+	// HandledStep, if set, is the last operation, whose error is not retried only because work outside steps has followed it.
+	HandledStep string
+
 	// retries has the failures of each operation in their order. deferred has the returned failures that stay saved.
 	retries, deferred []retry
 	// hasOtherCause says that the handler's error also has a cause that no operation returned.
 	hasOtherCause bool
-	// effects, childFailures, isAdded and isRemoved are copies of the fields of History.
+	// unrelatedMessage is the text of the handler's error, if that asks for no retry.
+	unrelatedMessage string
+	// effects, latestFailures, isAdded and isRemoved are copies of the fields of History.
 	effects            []record.StepKey
-	childFailures      map[record.StepKey]*failure
+	latestFailures     map[record.StepKey]*failure
 	isAdded, isRemoved map[string]bool
 }
 
@@ -51,6 +58,20 @@ func (r Retries) ListSteps() (steps []record.Step) {
 func (r Retries) ListDeferredErrors() (keys []record.StepKey) {
 	for _, listed := range listOperations(r.deferred) {
 		keys = append(keys, listed.getStepKey())
+	}
+	return keys
+}
+
+// ListErrorsBeforeUnsavedWork returns the keys of the ErrorSteps and FailureSteps that work outside steps has followed.
+func (r Retries) ListErrorsBeforeUnsavedWork() (keys []record.StepKey) {
+	failures := slices.SortedFunc(maps.Values(r.latestFailures), compareFailures)
+	if last := len(failures) - 1; last >= 0 && strings.Contains(r.unrelatedMessage, failures[last].message) {
+		failures = failures[:last] // The handler has formatted it with %v.
+	}
+	for _, latest := range failures {
+		if slices.Contains(r.effects[latest.effectCount:], unsavedEffect) {
+			keys = append(keys, latest.getStepKey())
+		}
 	}
 	return keys
 }
@@ -103,7 +124,7 @@ func (r Retries) PlanRedrive(isUnfinished func(name string) bool) (_ Retries, fa
 			continue
 		}
 		key := record.StepKey{Kind: record.FailureStep, Name: effect.Name}
-		received := r.childFailures[key]
+		received := r.latestFailures[key]
 		if received == nil {
 			received = &failure{operation: key, effectCount: len(r.effects)}
 		}
@@ -134,7 +155,7 @@ func (r Retries) KeepHandledErrors(mayHaveEffect func(record.StepKey) bool) (_ R
 // KeepErrorsAfterUndoneSteps defers each error of a failing run that is followed by an effect, if a hook may undo a step before that effect.
 // The re-drive gets the error again, so it can omit the effect only because the repeated step has selected another branch.
 func (r Retries) KeepErrorsAfterUndoneSteps(mayHaveEffect, mayBeUndone func(record.StepKey) bool) Retries {
-	index := r.findLastEffect(len(r.effects), mayHaveEffect)
+	index := r.findLastEffect(len(r.effects), func(key record.StepKey) bool { return key != unsavedEffect && mayHaveEffect(key) })
 	if index < 0 || !slices.ContainsFunc(r.effects[:index], mayBeUndone) {
 		return r
 	}

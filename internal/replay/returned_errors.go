@@ -23,7 +23,11 @@ type failure struct {
 	// isDeferred is Step.IsDeferred of a replayed failure.
 	isReplayed, isDeferred bool
 	owner                  *History
+	// message is the text of the error.
+	message string
 }
+
+func compareFailures(a, b *failure) int { return cmp.Compare(a.position, b.position) }
 
 // getStepKey returns the key of the ErrorStep or FailureStep that saves f.
 func (f *failure) getStepKey() record.StepKey {
@@ -70,23 +74,33 @@ func (f *failure) addToCollector(target error) bool {
 func (h *History) NoteReturn() { h.hasReturned.Store(true) }
 
 // ListRetries returns the operations to repeat when the handler returns handlerErr: those whose errors it wraps, and the last one unless
-// later steps exist. It returns a mismatch error instead if the handler gives up on a replayed error that an earlier attempt continued past.
+// later steps exist, or other work has followed it and handlerErr lacks its text.
+// It returns a mismatch error instead if the handler gives up on a replayed error that an earlier attempt continued past.
 func (h *History) ListRetries(handlerErr error) (result Retries, _ error) {
 	causes := h.collectFailures(handlerErr)
 	result.hasOtherCause = h.hasOtherCause(handlerErr)
+	h.addUnsavedEffect()
 	if latest := h.latest; latest != nil && h.workCount <= latest.workCount {
-		causes = append(causes, latest)
+		if latest.effectCount == len(h.effects) || strings.Contains(handlerErr.Error(), latest.message) {
+			causes = append(causes, latest)
+			result.hasOtherCause = result.hasOtherCause && len(causes) > 1
+		} else if !slices.Contains(causes, latest) {
+			result.HandledStep = latest.operation.Name
+		}
 	} else if slices.Contains(causes, latest) && latest.isReplayed && h.hasUnvisitedWorkAfter(h.steps[record.GetErrorKey(latest.operation)]) {
 		return result, NewMismatch("an earlier attempt continued past the error of step %q, and this one returned it; "+
 			"test such an error with errors.Is or GetCode: %s", latest.operation.Name, handlerErr.Error())
 	}
-	slices.SortFunc(causes, func(a, b *failure) int { return cmp.Compare(a.position, b.position) })
+	if len(causes) == 0 {
+		result.unrelatedMessage = handlerErr.Error()
+	}
+	slices.SortFunc(causes, compareFailures)
 	h.recordMutex.Lock()
 	defer h.recordMutex.Unlock()
 	for _, cause := range causes {
 		result.retries = append(result.retries, retry{cause, h.records[cause.operation]})
 	}
-	result.effects, result.childFailures = h.effects, maps.Clone(h.latestFailures)
+	result.effects, result.latestFailures = h.effects, maps.Clone(h.latestFailures)
 	result.isAdded, result.isRemoved = maps.Clone(h.isAdded), maps.Clone(h.isRemoved)
 	return result, nil
 }

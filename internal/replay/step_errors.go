@@ -21,6 +21,8 @@ type errorState struct {
 	records     map[record.StepKey]errorRecord
 	// hasReturned says that the handler has returned.
 	hasReturned atomic.Bool
+	// hasUnsavedWork is set from NoteUnsavedWork until addUnsavedEffect.
+	hasUnsavedWork atomic.Bool
 	// inexactFailure is a failure that errors.As has rebuilt with a substitute for a wrapped error, until listUnvisited takes it.
 	inexactFailure atomic.Pointer[failure]
 
@@ -28,15 +30,28 @@ type errorState struct {
 	latestFailures map[record.StepKey]*failure
 	// latest is the failure of the attempt's latest operation, or nil if that succeeded.
 	latest *failure
-	// effects has the attempt's Do steps, child steps and the Selects that consumed a signal, in order.
+	// effects has the attempt's Do steps, child steps and the Selects that consumed a signal, and unsavedEffect for other work, in order.
 	effects []record.StepKey
 	// failureCount counts the attempt's failures.
 	failureCount int
 }
 
+// unsavedEffect stands for work that no step records.
+var unsavedEffect = record.StepKey{Kind: "unsaved", Name: "(work outside steps)"}
+
+// NoteUnsavedWork must precede work of the handler outside steps, which can be a fallback. Any goroutine can call it.
+func (h *History) NoteUnsavedWork() { h.hasUnsavedWork.Store(true) }
+
+func (h *History) addUnsavedEffect() {
+	if h.hasUnsavedWork.Swap(false) && h.failureCount > 0 {
+		h.effects = append(h.effects, unsavedEffect)
+	}
+}
+
 // BeginOperation must precede each operation. It returns the error that an earlier attempt got at this point, or nil.
 func (h *History) BeginOperation(operation record.StepKey) error {
 	h.latest = nil
+	h.addUnsavedEffect()
 	saved := h.steps[record.GetErrorKey(operation)]
 	if saved == nil {
 		return nil
@@ -91,7 +106,7 @@ func (h *History) newOperationError(operation record.StepKey, stored errorRecord
 	h.latest = h.addFailure(operation)
 	h.latest.workCount, h.latest.isReplayed = stored.WorkCount, original == nil
 	err := &operationError{failure: h.latest, encoded: stored.getError(h.latest.index), original: original, probes: stored.Probes}
-	if err.encoded.IsPermanent {
+	if h.latest.message = err.Error(); err.encoded.IsPermanent {
 		return base.MarkPermanent(err)
 	}
 	return err
@@ -123,5 +138,7 @@ func (h *History) FailChild(name string, cause error) error {
 	if cause == nil {
 		return nil
 	}
-	return &childError{cause, h.addFailure(key)}
+	added := h.addFailure(key)
+	added.message = cause.Error()
+	return &childError{cause, added}
 }

@@ -5,7 +5,6 @@ import (
 	"reflect"
 	"slices"
 
-	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/record"
 )
 
@@ -34,7 +33,7 @@ func (e *wrappedError) As(target any) bool {
 }
 
 // separateWrappedErrors moves the exported fields of type error of original from c.Fields to c.Wrapped.
-func (c *encodedCause) separateWrappedErrors(original reflect.Value) {
+func (c *encodedCause) separateWrappedErrors(original reflect.Value, maxFieldBytes int) {
 	if original = reflect.Indirect(original); original.Kind() != reflect.Struct {
 		return
 	}
@@ -49,7 +48,7 @@ func (c *encodedCause) separateWrappedErrors(original reflect.Value) {
 		setEntry(&c.Wrapped, field.Name, &wrappedError{encodeError(err), hasTimeout && timeout.Timeout()})
 		value.SetZero()
 	}
-	if fields, err := json.Marshal(remainder.Interface()); c.Wrapped != nil && err == nil && len(fields) <= base.MaxTextBytes {
+	if fields, err := json.Marshal(remainder.Interface()); c.Wrapped != nil && err == nil && len(fields) <= maxFieldBytes {
 		c.Fields = fields
 	}
 }

@@ -259,7 +259,11 @@ func (m *Status) codeFields(c binenc.Coder) binenc.Coder {
 	binenc.Uint(&c, &m.State)
 	binenc.Int(&c, &m.Attempt)
 	binenc.Uint(&c, &m.CancelNumber)
-	c.Flags(&m.Rejected, &m.HasNoEffect)
+	hasLostSignal := m.FirstLostSignal != 0
+	c.Flags(&m.Rejected, &m.HasNoEffect, &hasLostSignal)
+	if hasLostSignal {
+		binenc.Uint(&c, &m.FirstLostSignal)
+	}
 	c.Bool(&m.AckNow)
 	binenc.String(&c, &m.Progress)
 	c.OptionalError(&m.Error)

@@ -164,6 +164,8 @@ type Status struct {
 	Rejected bool
 	// HasNoEffect, from DecisionVersion on, says that no step of the failed or cancelled run has left an effect.
 	HasNoEffect bool
+	// FirstLostSignal, from DecisionVersion on, is the number of the first signal that the failed or cancelled run leaves to no re-drive.
+	FirstLostSignal uint64
 	// AckNow asks for an Ack without the usual delay.
 	AckNow bool
 	// Progress is the handler's text. In a rejection with CodeWrongShard, it is the instance that has yet to release the shard, if known.

@@ -1,0 +1,67 @@
+package protocol
+
+import (
+	"bytes"
+	"fmt"
+	"math"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/record"
+	"github.com/gulmarfreight/callkernel/internal/wire"
+)
+
+// A re-drive does not repeat the step that has signalled a child. A callee keeps the signals of a failed run that had started.
+// The others become steps of the parent, which sends them to the child's re-drive.
+
+// getFirstLostSignal returns wire.Status.FirstLostSignal for r.
+func (r *run) getFirstLostSignal() uint64 {
+	switch {
+	case !r.State.IsFinal() || r.State == base.StateDone:
+		return 0
+	case r.Attempt > 0 || r.Redrive != nil && !r.needsTakeover():
+		return r.SignalCount + 1
+	default:
+		return 1
+	}
+}
+
+// noteKeptSignals sets c.AckedSignalCount to the number of signals that the callee keeps after the final status. c must be under edit.
+func (c *call) noteKeptSignals(status *wire.Status) {
+	switch {
+	case status.FirstLostSignal != 0:
+		c.AckedSignalCount = min(status.FirstLostSignal-1, c.SignalCount)
+	case status.Attempt == 0:
+		c.AckedSignalCount = 0
+	default: // A callee before wire.DecisionVersion may have them, although its acknowledgement is lost.
+		c.AckedSignalCount = c.SignalCount
+	}
+}
+
+func getSignalStepKey(child base.CallID, number uint64) record.StepKey {
+	return record.StepKey{Kind: record.SignalStep, Name: fmt.Sprint(child, "/", number)}
+}
+
+// saveLostSignals must precede the deletion of the signals of c, which has just finished.
+func (m *Machine) saveLostSignals(c *call) {
+	if c.State == base.StateDone || c.AckedSignalCount == c.SignalCount || !c.mayBeRepeatedByParent() || !m.hasFormat(record.DecisionFormat) {
+		return
+	}
+	if len(m.storage.ListSteps(c.Options.Parent)) == 0 { // The parent's steps have expired.
+		return
+	}
+	for _, signal := range m.storage.ListSignals(c.ID.Counter, c.AckedSignalCount, math.MaxInt) {
+		value := append([]byte(signal.Name+"\x00"), signal.Payload...)
+		m.storage.SaveStep(c.Options.Parent, record.Step{StepKey: getSignalStepKey(c.ID, signal.Number), Value: value})
+	}
+}
+
+// draftLostSignals moves the saved signals of the child failed to its drafted re-drive c.
+func (m *Machine) draftLostSignals(draft *Draft, c, failed *call) {
+	for number := failed.AckedSignalCount + 1; number <= failed.SignalCount; number++ {
+		if step, found := m.storage.LoadStep(c.Options.Parent, getSignalStepKey(failed.ID, number)); found {
+			name, payload, _ := bytes.Cut(step.Value, []byte{0})
+			draft.signals = append(draft.signals, draftSignal{wire.Signal{Name: string(name), Payload: payload}, c.ID.Counter})
+			m.storage.DeleteStep(c.Options.Parent, step.StepKey)
+		}
+	}
+}

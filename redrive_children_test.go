@@ -1,0 +1,164 @@
+package callkernel_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/gulmarfreight/callkernel"
+	"github.com/gulmarfreight/callkernel/internal/testing/kerneltest"
+)
+
+func TestChildIDRepeatsNoChildThatFallbackReplaced(t *testing.T) {
+	_, parent, _ := newPair(t)
+	startNode(parent, handleSteps(func(ctx context.Context, run *callkernel.Run) error {
+		card, err := charge.CallChild(ctx, run, "card", 1)
+		if err == nil {
+			_, err = parent.Kernel.GetStatus(ctx, card.ID())
+		}
+		if err == nil {
+			err = deferChild(ctx, run, card)
+		}
+		if err != nil {
+			return err
+		}
+		return run.ReportProgress(ctx, "replaced "+card.ID().String())
+	}))
+	requireDone(t, parent, book, redriveFailedBooking(t, parent), 1)
+	require.Len(t, findCallIDs(t, parent, callkernel.CallFilter{Method: charge.String()}), 1)
+}
+
+func receiveThreeApprovals(payloads chan<- []int) registration {
+	return handleLong(charge, func(ctx context.Context, run *callkernel.Run, _ int) (err error) {
+		received := make([]int, 3)
+		for index := 0; index < len(received) && err == nil; index++ {
+			if received[index], err = approval.Wait(ctx, run, fmt.Sprint("approval-", index)); err == nil {
+				err = run.ReportProgress(ctx, "approved")
+			}
+		}
+		if err == nil {
+			payloads <- received
+		}
+		return err
+	})
+}
+
+func TestRepeatedChildReceivesEachSignalOnce(t *testing.T) {
+	t.Parallel()
+	for name, hasStarted := range map[string]bool{"child had started": true, "child was never sent": false} {
+		t.Run(name, func(t *testing.T) {
+			_, parent, callee := newPair(t)
+			blocker, payloads := newLatch(), make(chan []int, 1)
+			startNode(callee, receiveThreeApprovals(payloads))
+			startNode(parent, handleSteps(func(ctx context.Context, run *callkernel.Run) error {
+				var delay time.Duration
+				if !hasStarted && run.IdempotencyKey() == run.Info().CallID.String() {
+					delay = time.Hour
+				}
+				child, err := charge.CallChild(ctx, run, "card", 1, callkernel.WithDelay(delay))
+				sendSignal := func(payload int) step {
+					return func(ctx context.Context, run *callkernel.Run) error {
+						_, err := callkernel.Do(ctx, run, fmt.Sprint("signal-", payload), func(ctx context.Context) (bool, error) {
+							return true, parent.Kernel.Update(ctx, func(ctx context.Context, tx *callkernel.Tx) error {
+								return approval.Send(ctx, tx, child.ID(), payload)
+							})
+						})
+						return err
+					}
+				}
+				for _, next := range []step{sendSignal(1), newBlockingStep(blocker), sendSignal(2), failFirstRunAfterEffect, sendSignal(3)} {
+					if err == nil {
+						err = next(ctx, run)
+					}
+				}
+				if err == nil {
+					_, err = child.Wait(ctx)
+				}
+				return err
+			}))
+			id := kerneltest.Call(parent, book, 1)
+			receiveValue(t, blocker.arrivals)
+			if hasStarted {
+				parent.WaitForStatus(findCallIDs(t, parent, callkernel.CallFilter{Method: charge.String()})[0], hasProgress)
+			}
+			callee.Stop()
+			blocker.release()
+			parent.WaitForState(id, callkernel.StateFailed)
+			callee.Start()
+			redriveCall(t, parent, id, callkernel.RedriveOptions{})
+			require.Equal(t, []int{1, 2, 3}, receiveValue(t, payloads))
+		})
+	}
+}
+
+// selectRunKey returns a routing key whose shard differs between the first run and its re-drive.
+func selectRunKey(run *callkernel.Run) callkernel.CallOption {
+	return callkernel.WithRoutingKey(fmt.Sprint("is-first-run-", run.IdempotencyKey() == run.Info().CallID.String()))
+}
+
+func TestRepeatedChildKeepsItsEffectsUnderAnotherShard(t *testing.T) {
+	startFailingBooking(t, func(ctx context.Context, run *callkernel.Run) error {
+		_, err := chargeAndMail.RunChild(ctx, run, "pay", 1, selectRunKey(run))
+		return err
+	}).redriveAfterOutage(t).requireDone(t, 1)
+}
+
+func TestDetachedChildOfFailedRunDoesNotBecomeRedrivable(t *testing.T) {
+	t.Parallel()
+	for name, isReplaced := range map[string]bool{"replaced": true, "omitted": false} {
+		t.Run(name, func(t *testing.T) {
+			booking := startFailingBooking(t, func(ctx context.Context, run *callkernel.Run) (err error) {
+				if isReplaced || run.IdempotencyKey() == run.Info().CallID.String() {
+					_, err = chargeUnreliably.RunChild(ctx, run, "pay", 1, selectRunKey(run), callkernel.WithDetached())
+				}
+				return err
+			}).redriveAfterOutage(t)
+			requireDone(t, booking.parent, book, booking.id, 1)
+			require.Empty(t, findCallIDs(t, booking.parent, callkernel.CallFilter{Redrivable: true}))
+		})
+	}
+}
+
+func TestRepeatedChildInheritsResubmissionMark(t *testing.T) {
+	const markKey = "callkernel-resubmitted"
+	marks, decline := make(chan string, 2), declineOnce()
+	_, parent, callee := newPair(t)
+	startNode(callee, handleLong(charge, func(_ context.Context, run *callkernel.Run, _ int) error {
+		marks <- run.Info().Metadata[markKey]
+		return decline()
+	}))
+	startNode(parent, handleSteps(func(ctx context.Context, run *callkernel.Run) error {
+		var options []callkernel.CallOption
+		if run.IdempotencyKey() == run.Info().CallID.String() { // ResolveCall adds this to a call that is sent again.
+			options = append(options, callkernel.WithMetadata(markKey, "1"))
+		}
+		_, err := charge.RunChild(ctx, run, "reserve", 1, options...)
+		return err
+	}))
+	redriveFailedBooking(t, parent)
+	require.Equal(t, []string{"1", "1"}, []string{receiveValue(t, marks), receiveValue(t, marks)})
+}
+
+func TestSecondWaitForChildIgnoresEndedContext(t *testing.T) {
+	waitErrors := make(chan error, 1)
+	_, parent, callee := newPair(t)
+	startNode(callee, handleCharge)
+	startNode(parent, handleSteps(func(ctx context.Context, run *callkernel.Run) error {
+		child, err := charge.CallChild(ctx, run, "card", 1)
+		if err != nil {
+			return err
+		}
+		ctx, cancel := context.WithCancel(ctx)
+		_, firstErr := child.Wait(ctx)
+		cancel()
+		_, secondErr := child.Wait(ctx)
+		waitErrors <- errors.Join(firstErr, secondErr)
+		return nil
+	}))
+	kerneltest.Call(parent, book, 1)
+	require.NoError(t, receiveValue(t, waitErrors))
+}

@@ -1,0 +1,17 @@
+from cluster import IS_CONTROL, run_case
+
+
+def execute_case(cluster):
+    """With CONTROL=1, the handler omits the second Child.Wait."""
+    if not IS_CONTROL:
+        cluster.set_flag("read-receipt")
+    call_id = cluster.submit_booking("b1")
+    cluster.wait_for_progress(call_id, "charged")
+    cluster.stop_node(cluster.get_leader("booking"))
+    if cluster.wait_for_result(call_id, 3)["state"] == "running":
+        cluster.send_signal(call_id, "approval", "yes")
+    print(cluster.wait_for_result(call_id, 10))
+    return ["charge:card"], cluster.list_effects("payments", "b1")
+
+
+run_case(execute_case)
