@@ -84,6 +84,8 @@ type departure struct {
 	running map[string]*member
 	// hasJoiningNode says that a node runs that is about to become active.
 	hasJoiningNode bool
+	// absentCount counts the nodes that stopped shortly before this one began to, and may be restarting.
+	absentCount int
 }
 
 func (n *Node) assessReplicas() map[string]replicaNeed {
@@ -91,13 +93,19 @@ func (n *Node) assessReplicas() map[string]replicaNeed {
 	for _, m := range n.members.listMembers(n.scaleTimeout(responseTimeout)) {
 		if n.members.isConnected(m.report.Node) {
 			entry, _ := n.record.FindNode(m.report.Node)
-			d.running[m.report.Node], d.hasJoiningNode = m, d.hasJoiningNode || entry.State == membership.Joining || entry.State == ""
+			hasReturned := entry.State != membership.Active && !m.report.IsLeaving && n.getTime()-m.firstHeard < absenceTimeout
+			d.running[m.report.Node], d.hasJoiningNode = m, d.hasJoiningNode || entry.State == membership.Joining || entry.State == "" || hasReturned
 		}
 	}
 	d.hasJoiningNode = d.hasJoiningNode || slices.ContainsFunc(n.members.conns, func(conn *reportConn) bool {
 		return conn.report.RecordDigest != 0 && conn.report.Formation == membership.Unformed && n.getTime()-conn.openTime < joinTimeout
 	})
 	d.hasJoiningNode = d.hasJoiningNode || n.getTime()-n.departureTime < responseTimeout && n.hasUnmetNode()
+	for _, m := range n.members.listMembers(absenceTimeout) {
+		if d.running[m.report.Node] == nil && m.lastHeard < n.departureTime { // Nodes that leave together do not wait for each other.
+			d.absentCount++
+		}
+	}
 	needs := map[string]replicaNeed{}
 	for name, status := range n.statuses {
 		_, isListed := n.options.GetDirectory().GetInstance(name)
@@ -161,14 +169,15 @@ func (d departure) assessEvacuation(status replication.Status) (need replicaNeed
 	}
 	need.isNeeded = d.isLeavingForGood() && (status.IsJoint || 2*copyCount <= max(voterCount, d.getReplicaCount()))
 	stayingNodes := slices.DeleteFunc(slices.Clone(d.targets.orders[status.Instance]), func(node string) bool { return !d.isStaying(node) })
+	expectsNode := d.hasJoiningNode || len(stayingNodes)+d.absentCount >= d.getReplicaCount()
 	hasSurplusVoter := voterCount > d.getReplicaCount() && copyCount > 0 && status.IsVoter // It stays until the new copies are verified.
-	need.isChanging = d.targets.isOutdated || status.IsJoint || hasSurplusVoter || need.isNeeded && (isUninformed || d.hasJoiningNode) ||
+	need.isChanging = d.targets.isOutdated || status.IsJoint || hasSurplusVoter || need.isNeeded && (isUninformed || expectsNode) ||
 		len(stayingNodes) >= d.getReplicaCount() || slices.ContainsFunc(d.targets.listPlacedNodes(status.Instance), func(node string) bool {
 		return d.isStaying(node) && !d.holdsVotingCopy(node, status)
 	})
 	// The copies suffice, but a start without a proof would wait for this voter.
 	if d.isLeavingForGood() && !need.isNeeded && status.IsVoter {
-		need.isNeeded, need.isChanging = true, need.isChanging || d.hasJoiningNode || d.awaitsDemotion(status)
+		need.isNeeded, need.isChanging = true, need.isChanging || expectsNode || d.awaitsDemotion(status)
 	}
 	return need
 }

@@ -75,3 +75,15 @@ func TestNodeWithPartialDNSAnswerKeepsItsVoteAfterShutdown(t *testing.T) {
 		}), "node %d", index)
 	}
 }
+
+func TestShutdownWaitsForPodThatIsBeingRecreated(t *testing.T) {
+	trucks := callkernel.Service{Name: "trucks", Instances: 12, Keyed: true, DNS: "trucks:7000"}
+	assert.Empty(t, runOperatorScript(1, trucks, 4, func(o *orchestrator) error {
+		recreated := o.machines[2]
+		assert.NoError(t, o.stopNode(recreated))
+		o.startTask(3*time.Second, recreated.Start)
+		o.Sleep(100 * time.Millisecond)
+		assert.NoError(t, o.stopNode(o.machines[3]))
+		return o.waitForTasks()
+	}))
+}
