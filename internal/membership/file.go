@@ -13,8 +13,10 @@ import (
 )
 
 const (
-	fileName      = "membership"
-	formatVersion = 1
+	fileName = "membership"
+	// deploymentFileName holds the first record that had the deployment id. Only that id is read.
+	deploymentFileName = "deployment"
+	formatVersion      = 1
 )
 
 // Stored is the content of a node's file.
@@ -40,7 +42,16 @@ type content struct {
 // Load reads the file in directory. It returns fs.ErrNotExist without one, base.CodeCorrupt for a damaged one, and
 // base.CodeUnsupportedVersion for one of a later release.
 func Load(files base.FileSystem, directory string) (Stored, error) {
-	path := filepath.Join(directory, fileName)
+	return loadFile(files, filepath.Join(directory, fileName))
+}
+
+// LoadDeployment returns the second copy of the deployment id in directory, or 0 if that cannot be read.
+func LoadDeployment(files base.FileSystem, directory string) uint64 {
+	stored, _ := loadFile(files, filepath.Join(directory, deploymentFileName)) // The next Save replaces it.
+	return stored.Record.Deployment
+}
+
+func loadFile(files base.FileSystem, path string) (Stored, error) {
 	file, err := files.OpenFile(path)
 	if err != nil {
 		return Stored{}, err
@@ -71,9 +82,17 @@ func Load(files base.FileSystem, directory string) (Stored, error) {
 
 // Save replaces the file in directory atomically and durably.
 func Save(files base.FileSystem, directory string, stored Stored) error {
+	err := saveFile(files, directory, fileName, stored)
+	if id := stored.Record.Deployment; err != nil || id == 0 || id == LoadDeployment(files, directory) {
+		return err
+	}
+	return saveFile(files, directory, deploymentFileName, stored)
+}
+
+func saveFile(files base.FileSystem, directory, name string, stored Stored) error {
 	encoded, _ := json.Marshal(content{formatVersion, stored})        // Its types cannot fail.
 	data, _ := json.Marshal(envelope{xxhash.Sum64(encoded), encoded}) // The same.
-	path := filepath.Join(directory, fileName)
+	path := filepath.Join(directory, name)
 	temporaryPath := path + ".new"
 	if err := files.Remove(temporaryPath); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err

@@ -42,6 +42,8 @@ type formationState struct {
 	requested map[string]bool
 	// earliestDrawTime delays the id of a formed service after a death, since that node may have one.
 	earliestDrawTime time.Duration
+	// formerDeployment is the id that the node's disk has had, or 0. It outlasts the loss of the record.
+	formerDeployment uint64
 	// onceListed holds the nodes that any directory of this process has listed while it knew no deployment.
 	onceListed map[string]bool
 	// surveyStartTime is when the latest survey of the other services began, or 0. witness is one of their nodes that knows this service.
@@ -177,9 +179,17 @@ func (n *Node) advanceFormation() {
 		names := n.options.GetDirectory().ListServiceNames(service.Name)
 		if service.Instances == 0 || n.record.Formation == membership.Forming ||
 			(*n.leaders.Load())[names[0]].node != "" && n.getTime() >= n.formation.earliestDrawTime {
-			n.setRecord(n.record.Merge(membership.Record{Deployment: n.random.Uint64() | 1}))
+			n.setRecord(n.record.Merge(membership.Record{Deployment: n.chooseDeployment()}))
 		}
 	}
+}
+
+// chooseDeployment keeps the id of a formed service whose record was lost, since nodes behind a partition may still have it.
+func (n *Node) chooseDeployment() uint64 {
+	if n.record.Formation == membership.Formed && n.formation.formerDeployment != 0 {
+		return n.formation.formerDeployment
+	}
+	return n.random.Uint64() | 1
 }
 
 // isRecordChooser reports whether the record lacks an id or this release's database format, and this is the first of its nodes

@@ -109,7 +109,9 @@ func (n *Node) loadRecord() error {
 		return base.Errorf(base.CodeWrongDatabase, "%s belongs to node %q of service %q, not to node %q of service %q",
 			n.getReplicaDirectory(), stored.Node, stored.Layout, n.options.Self.Name, n.layout)
 	}
+	formerDeployment := membership.LoadDeployment(n.options.Environment.FileSystem, n.getReplicaDirectory())
 	n.update(func() {
+		n.formation.formerDeployment = formerDeployment
 		n.setRecord(stored.Record)
 		n.record.savedDigest, n.record.base, n.record.baseDigest = n.record.digest, n.record.Record, n.record.digest
 		n.mux.SetDeployment(n.record.Deployment)
