@@ -14,3 +14,6 @@ counts as a decision only on a node that has had the present one. Elsewhere it i
 **Cost.** About 150 bytes in `meta`, and one commit when a node first runs an instance with listed shards. It needs format 7, so every node must be upgraded before a move.
 
 **Test.** `TestFailoverToNodeWithEarlierDirectoryMovesNoShard`.
+
+**Remains,** from reading. After a move and a move back, a third node that runs the old owner and only then loads the withdrawn directory makes it release the shards again. It sees exactly
+what it would see in a second, intended move. No other instance gains them, since that needs the new owner's own node. Their calls wait, and `status` names the node that needs each directory.

@@ -127,3 +127,15 @@ func TestFormerOwnerIsNotNeededAfterItsKeysHaveExpired(t *testing.T) {
 	_, err := recordEntry.Submit(s.ctx, s.nodes[1], "order-3", 1, callkernel.WithRoutingKey(movedKey))
 	require.NoError(t, err)
 }
+
+func TestDrainedInstanceStoresNoNewIdempotencyKey(t *testing.T) {
+	t.Parallel()
+	s := newLedgerService(t, 3, callkernel.Service{})
+	s.assignMovedKey(s.directory, 0)
+	s.startNodes(0, 1, 2)
+	s.waitForShardState("ledger-0", "0,3-1023", "")
+	s.useKernel("ledger-0", func(k *callkernel.Kernel) error { return k.Drain(s.ctx) })
+	require.ErrorIs(t, s.submitWithShortTimeout(1, movedKey), context.DeadlineExceeded)
+	s.assignShards(s.directory, "", "0-1,3-1023", "2")
+	s.submitEntry(1, movedKey)
+}
