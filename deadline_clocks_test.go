@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/gulmarfreight/callkernel"
 	"github.com/gulmarfreight/callkernel/internal/testing/kerneltest"
 )
@@ -49,4 +51,24 @@ func TestStepOfCallersClockExpiresNoRunOfARestartedCallee(t *testing.T) {
 	}
 	blocker.release()
 	requireDone(t, caller, charge, id, 1)
+}
+
+func TestClockOfRestartedCallerExpiresNoRunningCallEarly(t *testing.T) {
+	ctx, caller, callee := newPair(t)
+	callerClock, calleeClock, blocker := installClock(caller), installClock(callee), newLatch()
+	startNode(callee, handleLong(charge, blocker.blockAttempt), handleRefund)
+	startNode(caller)
+	var ids []callkernel.CallID
+	for _, timeout := range []time.Duration{time.Hour, 3 * time.Hour} {
+		ids = append(ids, kerneltest.Call(caller, charge, 1, callkernel.WithTimeout(timeout)))
+		receiveValue(t, blocker.arrivals)
+		caller.WaitForState(ids[len(ids)-1], callkernel.StateRunning)
+	}
+	callerClock.restartAfter(4 * time.Hour)
+	calleeClock.elapsed.Add(int64(2 * time.Hour))
+	completeCall(t, caller, refund, 0)
+	_, err := charge.Wait(ctx, caller.Kernel, ids[0])
+	require.ErrorIs(t, err, callkernel.ErrDeadlineExceeded)
+	blocker.release()
+	requireDone(t, caller, charge, ids[1], 1)
 }

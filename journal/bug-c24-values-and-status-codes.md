@@ -10,6 +10,7 @@ The model testers `connectors`, `clients`, `interfaces`, `regressions` and `sing
 | A short array was padded with zeros, `1e-50` became a `float32` of 0, and `null` the zero of any type with `MarshalJSON` | Refused | `TestNoZeroIsDecodedThatWasNotSent` |
 | The codec refused 2147483648 for a `float32`, whose shortest text differs | Accepted | The same |
 | Zeros that `omitempty` drops used up the 16 probes for unknown members below an `UnmarshalJSON` | They have their own 16 | `TestOmittedZerosDoNotHideAnUnknownMember` |
+| Each retry of a query for a moving shard closed the stream to its instance, and so cancelled all other queries | Only a move of the instance closes it | `TestRefusalOfOneKeyKeepsTheStreamOfOtherQueries` |
 | `Submit` logged dropped metadata at debug level | A warning | None |
 | `t.Skip` in `FindFailure` skipped the outer test | It ends its seed | `TestSkipInFindFailureEndsOnlyItsSeed` |
 | `callkerneltest` hardly ever ran a transaction function twice | Every fourth seed rolls batches back | `TestFaultsRepeatATransactionFunctionThatThenCommits` |
@@ -20,3 +21,6 @@ These are right as they are, by reading:
 - A protobuf `oneof` in an HTTP body is refused with 400, not changed.
 - The timeout of a short handler uses the real clock in a simulation. Virtual time stands still inside a transaction, so nothing else could end a handler that waits for its context.
 - After a change from `AllowOverlap`, a tick is compared with the previous call only, as `docs/schedules.md` says.
+- `LostThrough` stays in the future after a recovery under a clock that was ahead. The lost commits may have fired those ticks, and a warning names the next one.
+
+These were not run again: a `Submit` at a leader with a frozen file system, and the `wrong_database` after a first start with a mistyped `instances`.

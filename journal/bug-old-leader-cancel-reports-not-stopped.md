@@ -4,5 +4,6 @@
 - **Symptom:** `WaitCancel` reports a cancelled call without `Stopped`, although this cancel stopped it. It happens when a 0579392 leader fails during
   the cancel. Rely on `State` until the upgrade is complete.
 - **Cause:** The old leader stores no token, so the repetition after the failover is a second cancel.
-- **Fix:** Open, and not attempted for this input.
+- **Fix:** None is possible; this is an argument, not an attempt. The record is the same if the first attempt was lost and another client's cancel
+  stopped the call, and `Stopped` would then be wrong. The old leader draws the token, and only its lost response has it.
 - **Test:** `testdata/bugs/remaining/old-leader-cancel-reports-not-stopped`, which is expected to fail.

@@ -4,5 +4,7 @@
 - **Symptom:** A handler runs after its call's timeout. It happens when a `Submit` is delayed on its way to a 0579392 leader. Finish the upgrade, or
   check a deadline of your own in the handler.
 - **Cause:** The old leader counts the timeout from the request's arrival.
-- **Fix:** Open, and not attempted for this input.
+- **Fix:** Open; this is an argument, not an attempt. The submitter already subtracts the time until it sends. A delay after that is visible only to
+  the old leader, which reads either a duration or a wall time, and reports no reading of its clock. A wall time would expire calls early whenever
+  that clock is ahead. Waiting for an upgraded leader would stall every `Submit` with a timeout during a plain upgrade.
 - **Test:** `testdata/bugs/remaining/old-leader-forwarded-submit-outlives-timeout`, which is expected to fail.

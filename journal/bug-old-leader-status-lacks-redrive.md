@@ -4,5 +4,6 @@
 - **Symptom:** `Status.RedrivenAs` is empty for a call that was re-driven. It happens at other nodes while a 0579392 node runs the instance. Ask that
   node, or finish the upgrade.
 - **Cause:** The old leader's response has no such field.
-- **Fix:** Open, and not attempted for this input.
+- **Fix:** Open; this is an argument, not an attempt. No request between nodes makes 0579392 return the field, and the asking node need not have a
+  replica. Refusing the status of every failed call during the upgrade would hide its state too.
 - **Test:** `testdata/bugs/remaining/old-leader-status-lacks-redrive`, which is expected to fail.

@@ -4,5 +4,8 @@
 - **Symptom:** Any HTTP client that knows its id can read and cancel a call of the service's own code. It affects calls that 0579392 stored with a
   non-JSON codec and a key that starts with `http:`, until the key expires. Use another prefix before the upgrade.
 - **Cause:** A stored call without a fingerprint or client label passes for an HTTP call of format 4.
-- **Fix:** Open, and not attempted for this input.
-- **Test:** `testdata/bugs/remaining/old-own-key-reachable-over-http`, which is expected to fail.
+- **Fix:** In part. A request with a schema, as `protocodec` writes it, comes from a release that labels its HTTP calls, so such a call is now the
+  service's own. That needs an upgraded leader, and a request that is small enough to be stored inside its record. With a codec without a schema, the
+  record equals that of an HTTP call of format 4. Hiding those would answer 404 to a client whose call stands, and lead it to a new key.
+- **Test:** `TestUnlabelledCallWithASchemaBelongsToNoClient`, which fails without the change.
+  `testdata/bugs/remaining/old-own-key-reachable-over-http` has a codec without a schema, and is expected to fail.

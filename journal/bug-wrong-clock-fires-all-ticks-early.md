@@ -3,5 +3,7 @@
 - **Found by:** the model tester `replays`.
 - **Symptom:** Ticks fire early. It happens with `FireAllMissed` while a clock is ahead. Keep the clocks synchronized.
 - **Cause:** One machine cannot tell a wrong clock from downtime or suspension, after which `FireAllMissed` has to fire each tick.
-- **Fix:** Open. See [bug-b29-admitted-faults.md](bug-b29-admitted-faults.md).
+- **Fix:** None is possible on one machine; this is an argument, not an attempt. A step to a wrong time, the correction of a clock that was behind,
+  and the end of a suspension all advance the wall clock without the monotonic one. The last two must fire each tick. A delay after a step would only
+  hide errors that are shorter than it. For the same reason, a schedule that first starts under a clock in the past fires every tick since.
 - **Test:** `testdata/bugs/replays/wrong-clock-fires-all-ticks-early`, which is expected to fail.

@@ -167,7 +167,7 @@ func (n *Node) answerQuery(ctx context.Context, callerService string, message re
 	case query.policy.RestrictsCallers && !slices.Contains(query.policy.AllowedCallers, callerService):
 		return response{err: base.Errorf(base.CodePermissionDenied, "query %s does not allow service %s", name, callerService)}
 	case owner != message.instance:
-		return response{err: base.Errorf(base.CodeMoved, "its directory gives the key to %q", owner)}
+		return response{err: base.Errorf(base.CodeMoved, otherOwnerText+" %q", owner)}
 	}
 	var answer response
 	answer.call.Response.Data, answer.err = kernel.runQuery(ctx, query, directory.GetShard(message.call.RoutingKey), message.call.Payload)

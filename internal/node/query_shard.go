@@ -1,10 +1,21 @@
 package node
 
 import (
+	"strings"
+
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/engine"
 	"github.com/gulmarfreight/callkernel/internal/store"
 )
+
+// otherOwnerText starts the same answer in every release, so it must not change.
+const otherOwnerText = "its directory gives the key to"
+
+// isShardRefusal reports whether an answer with CodeMoved concerns only the key of one query, so that the instance is still at that node.
+func isShardRefusal(err error) bool {
+	cause := strings.TrimPrefix(err.Error(), string(base.CodeMoved)+": ")
+	return strings.HasPrefix(cause, otherOwnerText) || strings.HasPrefix(cause, string(base.CodeWrongShard))
+}
 
 // checkShardIsOwned returns CodeWrongShard unless the instance owns shard in the snapshot of tx. The directory of the node
 // does not show that: another instance may have taken the shard over.

@@ -205,7 +205,7 @@ func (t *requestTable) HandleFrame(conn base.Conn, frame []byte) {
 
 func (t *requestTable) receiveResponse(conn base.Conn, frame []byte) error {
 	id, answer, err := decodeResponse(frame)
-	if t.closesOnMove && base.GetCode(answer.err) == base.CodeMoved {
+	if t.closesOnMove && base.GetCode(answer.err) == base.CodeMoved && !isShardRefusal(answer.err) {
 		conn.Close()
 	}
 	t.node.mutex.Lock()

@@ -1,6 +1,10 @@
 package record
 
-import "strings"
+import (
+	"strings"
+
+	"github.com/gulmarfreight/callkernel/internal/envelope"
+)
 
 // A call that package callkernelhttp has submitted belongs to one client. These values are stored, so they never change.
 const (
@@ -15,16 +19,16 @@ const (
 // GetClient returns the name of the HTTP client that submitted the call, AnyClient, or "" for a call of the service's own code.
 func (c *CallRecord) GetClient() string {
 	options := c.GetOptions()
-	if !c.HasStoredOwner() && strings.HasPrefix(options.IdempotencyKey, HTTPKeyPrefix) {
+	if strings.HasPrefix(options.IdempotencyKey, HTTPKeyPrefix) && !c.HasStoredOwner() {
 		return AnyClient
 	}
 	return options.Labels[ClientLabel]
 }
 
 // HasStoredOwner reports whether ClientLabel, or its absence, says who made a call with HTTPKeyPrefix. A database has fingerprints
-// only once all nodes of its service record clients.
+// only once all nodes of its service record clients, and so does every release that gives a request a schema.
 func (c *CallRecord) HasStoredOwner() bool {
 	options := c.GetOptions()
 	client, hasLabel := options.Labels[ClientLabel]
-	return client != AnyClient && (hasLabel || options.Fingerprint != 0)
+	return client != AnyClient && (hasLabel || options.Fingerprint != 0 || len(envelope.Open(c.Request.Data).Schema) > 0)
 }

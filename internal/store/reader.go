@@ -121,7 +121,10 @@ func (r Reader) HasCollected(commit base.RecordID) (bool, error) {
 func (r Reader) FindCallWithoutRequest(id base.CallID) (record.CallRecord, error) {
 	r.omitsRequests = true
 	call, err := r.FindCall(id)
-	call.Request = record.Payload{}
+	if call.Request = (record.Payload{}); err == nil && call.GetClient() == record.AnyClient { // Only the request can show its owner.
+		r.omitsRequests = false
+		return r.FindCall(id)
+	}
 	return call, err
 }
 
