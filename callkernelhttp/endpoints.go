@@ -32,6 +32,7 @@ type call struct {
 	Attempt         int               `json:"attempt"`
 	Progress        string            `json:"progress,omitempty"`
 	CancelRequested bool              `json:"cancel_requested,omitempty"`
+	RedrivenAs      callkernel.CallID `json:"redriven_as,omitzero"`
 	// Stopped is set in the answer to a cancel, once the call is final.
 	Stopped  *bool           `json:"stopped,omitempty"`
 	Response json.RawMessage `json:"response,omitempty"`
@@ -67,7 +68,7 @@ func (h *handler) findCall(request *http.Request) (callkernel.Status, error) {
 func (h *handler) describeCall(ctx context.Context, status callkernel.Status) (call, error) {
 	described := call{
 		ID: status.CallID, Method: status.Method, State: status.State, Revision: status.Revision, Attempt: status.Attempt, Progress: status.Progress,
-		CancelRequested: status.CancelRequested, Error: convertError(status.Err),
+		CancelRequested: status.CancelRequested, RedrivenAs: status.RedrivenAs, Error: convertError(status.Err),
 	}
 	if status.State != callkernel.StateDone {
 		return described, nil

@@ -1,6 +1,6 @@
 # C24: smaller wrong values and status codes
 
-The model testers `connectors`, `clients`, `interfaces`, `regressions` and `single-copy` observed these, or found them by reading.
+The model testers `connectors`, `clients`, `embedding`, `interfaces`, `regressions` and `single-copy` observed these, or found them by reading.
 
 | Symptom and cause | Fix | Test |
 |---|---|---|
@@ -11,7 +11,11 @@ The model testers `connectors`, `clients`, `interfaces`, `regressions` and `sing
 | The codec refused 2147483648 for a `float32`, whose shortest text differs | Accepted | The same |
 | Zeros that `omitempty` drops used up the 16 probes for unknown members below an `UnmarshalJSON` | They have their own 16 | `TestOmittedZerosDoNotHideAnUnknownMember` |
 | Each retry of a query for a moving shard closed the stream to its instance, and so cancelled all other queries | Only a move of the instance closes it | `TestRefusalOfOneKeyKeepsTheStreamOfOtherQueries` |
-| `Submit` logged dropped metadata at debug level | A warning | None |
+| `Rollback` of a read-only nested transaction discarded what its function had written meanwhile, since both share one savepoint | It releases the savepoint. `optimize`, its one way to write, is denied | `TestRollbackOfReadOnlyTransactionKeepsTheWritesOfItsFunction` |
+| `EXPLAIN BEGIN` began a transaction | It does nothing | `TestExplainBeginsNoTransaction` |
+| An HTTP client could not find the re-drive of its call, to cancel it | `redriven_as` | `TestClientCanFollowTheRedriveOfItsCall` |
+| HTTP took `"null"` for 0 under the option `string`, and accepted a rounded member below an `UnmarshalJSON` if its digits occurred elsewhere | Refused | `TestQuotedNullIsNoNumber`, `TestSameDigitsElsewhereDoNotHideARoundedNumber` |
+| `Submit` logged dropped metadata at debug level | A warning | `testdata/bugs/records/submit-drops-metadata-without-warning` |
 | `t.Skip` in `FindFailure` skipped the outer test | It ends its seed | `TestSkipInFindFailureEndsOnlyItsSeed` |
 | `callkerneltest` hardly ever ran a transaction function twice | Every fourth seed rolls batches back | `TestFaultsRepeatATransactionFunctionThatThenCommits` |
 

@@ -26,6 +26,8 @@ var (
 		locking_mode max_page_count mmap_size module_list page_count page_size pragma_list query_only
 		recursive_triggers schema_version secure_delete synchronous temp_store trusted_schema wal_autocheckpoint`)
 
+	explainPattern = regexp.MustCompile(`(?i)^(?:[\s;\x{feff}]|--[^\n]*\n|/\*(?:[^*]|\*+[^*/])*\*+/)*explain\b`)
+
 	// kernelTargetPattern finds the two uses of a name that SQLite does not show to an authorizer:
 	// the new name of a table, and the parent of a foreign key, which could fail a kernel DELETE.
 	kernelTargetPattern = regexp.MustCompile(strings.ReplaceAll(
@@ -53,6 +55,9 @@ func (g *guard) prepare(query string) (statement, string, error) {
 		return statement{}, tail, err
 	}
 	compiled := statement{Statement: prepared, control: g.control}
+	if g.control != nil && explainPattern.MatchString(query) {
+		compiled.control = nil
+	}
 	if err := g.checkStatement(prepared, query[:len(query)-len(tail)]); err != nil {
 		prepared.Close()
 		return statement{}, "", err
@@ -113,6 +118,8 @@ func (g *guard) authorize(action sqlite.Action) error {
 
 func (g *guard) checkPragma(name string, hasArgument bool) error {
 	switch {
+	case name == "optimize" && g.isReadOnly:
+		return base.Errorf(base.CodeStatementDenied, "PRAGMA optimize can write, so it is not allowed in View or in a read-only transaction")
 	case slices.Contains(pragmasWithArgument, name), !hasArgument && slices.Contains(pragmasWithoutArgument, name):
 		return nil
 	case name != "foreign_keys" && name != "defer_foreign_keys":

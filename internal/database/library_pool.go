@@ -168,6 +168,9 @@ func (t libraryTx) end(ctx context.Context, verb string) error {
 	case depth < t.depth:
 		return base.Errorf(base.CodeStatementDenied, "a statement has already ended this transaction of Tx.DB")
 	}
+	if access.isReadOnly { // Any change since its start was made outside it.
+		verb = "COMMIT"
+	}
 	return access.runControl(&transactionControl{verb: verb})
 }
 

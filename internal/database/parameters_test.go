@@ -76,3 +76,25 @@ func TestReadOnlyTransactionDeniesWrites(t *testing.T) {
 	}))
 	require.Equal(t, []int64{4}, queryIntegers(t, db, selectItems))
 }
+
+func TestRollbackOfReadOnlyTransactionKeepsTheWritesOfItsFunction(t *testing.T) {
+	db := openTestDB(t, Options{})
+	require.NoError(t, db.RunFunction(func(tx *Tx) error {
+		pool := tx.OpenPool(func() func() { return func() { t.Error("the function's calls were discarded") } })
+		nested, err := pool.BeginTx(t.Context(), &sql.TxOptions{ReadOnly: true})
+		require.NoError(t, err)
+		_, err = tx.ExecContext(t.Context(), insertItem, 1)
+		require.NoError(t, err)
+		_, err = nested.ExecContext(t.Context(), "SELECT * FROM pragma_optimize(0x10002)")
+		assert.Error(t, err, "it can write statistics")
+		return nested.Rollback()
+	}))
+	require.Equal(t, []int64{1}, queryIntegers(t, db, selectItems))
+}
+
+func TestExplainBeginsNoTransaction(t *testing.T) {
+	require.NoError(t, openTestDB(t, Options{}).RunFunction(func(tx *Tx) error {
+		_, err := tx.OpenPool(markNothing).ExecContext(t.Context(), "; /* plan */ explain BEGIN")
+		return err
+	}))
+}

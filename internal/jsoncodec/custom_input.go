@@ -25,22 +25,27 @@ type customInputChecker struct {
 	decoded any
 	// probeCounts has separate counts for zero values, which omitempty drops from the encoding, and for others.
 	probeCounts map[bool]int
-	// numbers holds those of the encoded result, which can have them in another order.
-	numbers map[string]bool
+	// numbers holds those of the encoded result, which can have them in another order. Each has its count there, less that in the input.
+	numbers map[string]int
 }
 
 func checkCustomInput(document []byte, p *plan) *fieldError {
 	c := customInputChecker{scanner: scanner{document: document}, plan: p, decoded: reflect.New(p.goType).Interface()}
 	_ = json.Unmarshal(document, c.decoded) // The caller has decoded it.
 	reencoded, _ := json.Marshal(c.decoded) // The codec reports an error.
-	c.numbers, c.probeCounts = map[string]bool{}, map[bool]int{}
+	c.numbers, c.probeCounts = map[string]int{}, map[bool]int{}
 	for _, number := range numberPattern.FindAll(reencoded, -1) {
-		c.numbers[string(number)] = true
+		c.numbers[string(number)]++
 	}
-	return c.checkValue(parseTree(reencoded))
+	for _, number := range numberPattern.FindAll(document, -1) {
+		if _, isKept := c.numbers[string(number)]; isKept {
+			c.numbers[string(number)]--
+		}
+	}
+	return c.checkValue(parseTree(reencoded), false)
 }
 
-func (c *customInputChecker) checkValue(reencoded any) (err *fieldError) {
+func (c *customInputChecker) checkValue(reencoded any, isElement bool) (err *fieldError) {
 	reencoded = expandTree(reencoded)
 	elements, _ := reencoded.([]any)
 	members, _ := reencoded.(map[string]any)
@@ -66,19 +71,21 @@ func (c *customInputChecker) checkValue(reencoded any) (err *fieldError) {
 		}
 		c.peekValue()
 		childStart := c.offset
-		if err = cmp.Or(err, c.checkValue(child)); err == nil && hasSameForm && !isReproduced && c.isIgnored(childStart) {
+		if err = cmp.Or(err, c.checkValue(child, quotedName == nil)); err == nil && hasSameForm && !isReproduced && c.isIgnored(childStart) {
 			err = c.newDroppedError(quotedName)
 		}
 	})
-	return cmp.Or(err, c.compareScalar(c.document[start:c.offset], reencoded))
+	return cmp.Or(err, c.compareScalar(c.document[start:c.offset], reencoded, isElement))
 }
 
-func (c *customInputChecker) compareScalar(text []byte, reencoded any) *fieldError {
+func (c *customInputChecker) compareScalar(text []byte, reencoded any, isElement bool) *fieldError {
 	if string(text) == "null" && len(text) < len(c.document) && isZeroScalar(reencoded) {
 		return newNullError(c.plan)
 	}
 	isNumber := text[0] == '-' || '0' <= text[0] && text[0] <= '9'
-	if number, ok := reencoded.(json.Number); ok && isNumber && !c.numbers[string(text)] && isRounded(json.Number(text), number) {
+	surplusCount, isKept := c.numbers[string(text)]
+	isKept = isKept && (surplusCount >= 0 || isElement) // A set drops repeated elements.
+	if number, ok := reencoded.(json.Number); ok && isNumber && !isKept && isRounded(json.Number(text), number) {
 		return newRoundingError(c.plan)
 	}
 	return nil

@@ -20,7 +20,10 @@ func CheckInput(document []byte, goType reflect.Type) error {
 type inputChecker struct{ scanner }
 
 func (c *inputChecker) checkValue(p *plan) *fieldError {
-	if c.peekValue() == 'n' && !p.acceptsNull() {
+	// With the tag option string, encoding/json takes a quoted null for null.
+	isNull := c.peekValue() == 'n' ||
+		p.goType.Kind() != reflect.String && !p.hasUnmarshaler && bytes.HasPrefix(c.document[c.offset:], []byte(`"null"`))
+	if isNull && !p.acceptsNull() {
 		return newNullError(p)
 	}
 	if p = p.dereference(); p.hasCustomDocument() && c.peekValue() != 'n' {

@@ -42,3 +42,27 @@ func TestOmittedZerosDoNotHideAnUnknownMember(t *testing.T) {
 	require.NoError(t, CheckInput([]byte("["+zeros+`{"Cents": 500}]`), reflect.TypeFor[sparseLines]()))
 	require.ErrorContains(t, CheckInput([]byte("["+zeros+`{"Cnets": 500}]`), reflect.TypeFor[sparseLines]()), "Cnets")
 }
+
+type weighing struct {
+	Reference string
+	Grams     float32
+}
+
+func (w *weighing) UnmarshalJSON(data []byte) error {
+	type plain weighing
+	return json.Unmarshal(data, (*plain)(w))
+}
+
+func TestSameDigitsElsewhereDoNotHideARoundedNumber(t *testing.T) {
+	require.ErrorContains(t, CheckInput([]byte(`{"Reference": "20000001", "Grams": 20000001}`), reflect.TypeFor[weighing]()), "exactly")
+}
+
+func TestQuotedNullIsNoNumber(t *testing.T) {
+	type charge struct {
+		Cents int64  `json:",string"`
+		Limit *int64 `json:",string"`
+		Note  string
+	}
+	require.ErrorContains(t, CheckInput([]byte(`{"Cents": "null"}`), reflect.TypeFor[charge]()), "null")
+	require.NoError(t, CheckInput([]byte(`{"Cents": "5", "Limit": "null", "Note": "null"}`), reflect.TypeFor[charge]()))
+}
