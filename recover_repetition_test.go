@@ -134,3 +134,59 @@ func TestCallResolvedAsDoneIsListedOnlyAfterAnotherLoss(t *testing.T) {
 	restore()
 	requireEntries(t, recoverNode(t, callee).LostEffects, id)
 }
+
+func TestResultHookOfRestoredCallThatIsSentAgainRepeatsNoCall(t *testing.T) {
+	ctx, nodes := newCluster(t, "booking-1", "payments-1")
+	booking, payments := nodes[0], nodes[1]
+	blocker, chargeIDs := newLatch(), make(chan callkernel.CallID, 2)
+	startNode(payments, handleCharge)
+	startNode(booking, handleLong(book, blocker.blockAttempt), func(k *callkernel.Kernel) {
+		book.OnResult(k, func(ctx context.Context, tx *callkernel.Tx, result intResult) error {
+			id, err := charge.Call(ctx, tx, result.Request)
+			chargeIDs <- id
+			return err
+		})
+	})
+	id := kerneltest.Call(booking, book, 7)
+	restore := backUpDatabase(t, booking)
+	blocker.release()
+	requireDone(t, booking, charge, receiveValue(t, chargeIDs), 7)
+	restore()
+	recoverNode(t, booking)
+	booking.Start()
+
+	require.NoError(t, booking.Kernel.ResolveCall(ctx, id, sendAgain))
+	booking.WaitForState(receiveValue(t, chargeIDs), callkernel.StateInDoubt)
+	require.Equal(t, []int{7}, listEffects(t, payments, "charge"))
+}
+
+func TestResubmittedRunRepeatsNoCallOutsideItsCommit(t *testing.T) {
+	ctx, nodes := newCluster(t, "gateway-1", "booking-1", "payments-1")
+	gateway, booking, payments := nodes[0], nodes[1], nodes[2]
+	blocker := newLatch()
+	startNode(payments, handleCharge)
+	startNode(gateway)
+	startNode(booking, func(k *callkernel.Kernel) {
+		handleLong(book, func(ctx context.Context, run *callkernel.Run, request int) error {
+			if _, err := charge.CallAndWait(ctx, k, request, callkernel.WithIdempotencyKey("deposit")); err != nil {
+				return err
+			}
+			return blocker.blockAttempt(ctx, run, request)
+		})(k)
+	})
+	require.NoError(t, booking.Kernel.WaitActive(ctx))
+	restore := backUpDatabase(t, booking)
+	id := kerneltest.Call(gateway, book, 7)
+	waitForEffects(t, payments, "charge", 7)
+	restore()
+	recoverNode(t, booking)
+	blocker.release()
+	booking.Start()
+
+	require.NoError(t, gateway.Kernel.ResolveCall(ctx, id, sendAgain))
+	kerneltest.WaitUntil(t, "the new run has made its call", func() bool { return getMethodStats(booking, "payments.charge").CallsStarted == 1 })
+	chargeID := kerneltest.Call(booking, charge, 7, callkernel.WithIdempotencyKey("deposit"))
+	require.NoError(t, booking.Kernel.ResolveCall(ctx, chargeID, callkernel.Resolution{State: callkernel.StateDone, Response: []byte("7")}))
+	gateway.WaitForState(id, callkernel.StateDone)
+	require.Equal(t, []int{7}, listEffects(t, payments, "charge"))
+}

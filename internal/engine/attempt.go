@@ -137,7 +137,6 @@ func (r *Run) commitOutcome(ctx context.Context, commit CommitFunc, functionErr 
 			outcome = functionErr
 			if outcome == nil {
 				response, outcome = e.runCommitFunc(ctx, func(ctx context.Context, tx *Tx) ([]byte, error) {
-					tx.draft.MayRepeat = r.Record().Inherited || protocol.IsResubmitted(r.Record())
 					response, err := commit(ctx, tx)
 					if mismatch := r.mismatch.Load(); mismatch != nil {
 						return nil, *mismatch

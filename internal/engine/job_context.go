@@ -23,6 +23,8 @@ type jobContext struct {
 	isCompensation bool
 	// compensates is CallOptions.Compensates of the call of a hook.
 	compensates base.CallID
+	// mayRepeat becomes protocol.Draft.MayRepeat of every transaction with this context.
+	mayRepeat bool
 }
 
 type jobContextKey struct{}
@@ -33,11 +35,12 @@ func (e *Engine) newJobContext(job protocol.Job) *jobContext {
 		ctx.method, ctx.caller, ctx.attempt = run.Method, e.machine.GetPeerName(run.Channel), run.Attempt
 		ctx.deadline, ctx.metadata = run.Deadline, run.Metadata
 		ctx.isCompensation = run.IsCompensation || ctx.kind == protocol.AbortHook
+		ctx.mayRepeat = run.Inherited || protocol.IsResubmitted(run)
 	} else {
 		options := job.Call.GetOptions()
 		ctx.method, ctx.caller, ctx.attempt = job.Call.Method, e.options.Self.Name, job.Call.Attempt
 		ctx.deadline, ctx.metadata = options.Deadline, options.Metadata
-		ctx.compensates = options.Compensates
+		ctx.compensates, ctx.mayRepeat = options.Compensates, job.Call.Inherited
 		ctx.isCompensation = options.IsCompensation || ctx.kind == protocol.CompensateHook
 	}
 	return ctx
@@ -78,4 +81,10 @@ func MarkCompensation(ctx context.Context, request *protocol.CallRequest) {
 	} else if ok {
 		request.Compensates = job.compensates
 	}
+}
+
+// MayRepeat reports whether ctx belongs to a handler or hook that may also have run in lost commits.
+func MayRepeat(ctx context.Context) bool {
+	job, ok := ctx.Value(jobContextKey{}).(*jobContext)
+	return ok && job.mayRepeat
 }

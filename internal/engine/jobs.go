@@ -64,14 +64,12 @@ func (e *Engine) callJobFunction(ctx context.Context, tx *Tx, job protocol.Job) 
 		if err != nil {
 			return nil, err
 		}
-		tx.draft.MayRepeat = protocol.IsResubmitted(job.Run)
 		return function(ctx, tx, request)
 	case ResultHook:
 		hook = CallHook(function)
 	case CompensateHook:
 		hook = CallHook(function)
 	}
-	tx.draft.MayRepeat = job.Call.Inherited
 	var call Call
 	if err := e.fillCall(&call, job.Call, AllPayloads); err != nil {
 		return nil, err

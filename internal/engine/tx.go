@@ -110,6 +110,7 @@ func (e *Engine) runFunction(ctx context.Context, fn TxFunc) error { return e.ru
 
 func (e *Engine) runTx(ctx context.Context, tx *Tx, fn TxFunc) (err error) {
 	e.draft.Reset()
+	e.draft.MayRepeat = MayRepeat(ctx)
 	tx.engine, tx.draft, tx.context = e, &e.draft, txContext{Context: ctx, tx: tx}
 	var functionErr error
 	run := func(sqlTx *database.Tx) error {
@@ -226,6 +227,7 @@ func (tx *Tx) CallWithoutInterceptor(request *protocol.CallRequest) (base.CallID
 		tx.engine.machine.SetTime(tx.engine.scheduler.Now())
 	}
 	tx.engine.batchBytes += len(request.Payload)
+	tx.draft.MayRepeat = tx.draft.MayRepeat || request.MayRepeat
 	return tx.engine.machine.DraftCall(tx.draft, request)
 }
 

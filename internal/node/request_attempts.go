@@ -94,10 +94,10 @@ func (n *Node) waitForTarget(ctx context.Context, message *request) (target lead
 		}
 		m := n.members.byName[target.node]
 		isCurrent = target.node == n.options.Self.Name || m != nil && m.report.DatabaseFormat >= record.DecisionFormat
-		isSuitable := isCurrent || !message.call.IsCompensation
+		isSuitable := isCurrent || !message.call.IsCompensation && !message.call.MayRepeat
 		if !isSuitable && !hasWarned {
 			hasWarned = true
-			n.logger.Warn("a compensation is submitted only once its instance runs on an upgraded node",
+			n.logger.Warn("a possible duplicate or a compensation is submitted only once its instance runs on an upgraded node",
 				"method", message.call.Method.String(), "instance", message.instance, "leader", target.node)
 		}
 		return isSuitable

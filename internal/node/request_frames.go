@@ -74,6 +74,7 @@ type response struct {
 // requestSuffix ends a request unless it is zero. A node that reads no record.DecisionFormat ignores it.
 type requestSuffix struct {
 	isCompensation, requiresResultHook bool
+	mayRepeat                          bool
 	compensates                        base.CallID
 	startTime                          processTime
 	cancelToken, submitterBuild        uint64
@@ -81,7 +82,7 @@ type requestSuffix struct {
 }
 
 func (s *requestSuffix) codeFields(c *binenc.Coder) {
-	c.Flags(&s.isCompensation, &s.requiresResultHook)
+	c.Flags(&s.isCompensation, &s.requiresResultHook, &s.mayRepeat)
 	c.CallID(&s.compensates)
 	s.startTime.codeFields(c)
 	binenc.Uint(c, &s.cancelToken)
@@ -96,13 +97,14 @@ func (t *processTime) codeFields(c *binenc.Coder) {
 
 func (r *request) getSuffix() requestSuffix {
 	return requestSuffix{
-		r.call.IsCompensation, r.call.RequiresResultHook, r.call.Compensates, r.startTime, r.cancelToken, r.call.SubmitterBuild, string(r.call.FieldHashes),
+		r.call.IsCompensation, r.call.RequiresResultHook, r.call.MayRepeat, r.call.Compensates,
+		r.startTime, r.cancelToken, r.call.SubmitterBuild, string(r.call.FieldHashes),
 	}
 }
 
 func (r *request) setSuffix(s requestSuffix) {
 	r.call.IsCompensation, r.call.RequiresResultHook, r.call.Compensates = s.isCompensation, s.requiresResultHook, s.compensates
-	r.startTime, r.cancelToken, r.call.SubmitterBuild = s.startTime, s.cancelToken, s.submitterBuild
+	r.startTime, r.cancelToken, r.call.SubmitterBuild, r.call.MayRepeat = s.startTime, s.cancelToken, s.submitterBuild, s.mayRepeat
 	if s.fieldHashes != "" {
 		r.call.FieldHashes = []byte(s.fieldHashes)
 	}

@@ -106,7 +106,7 @@ func (m *Machine) ResolveCall(id base.CallID, resolution Resolution) error {
 		if err := m.markResubmitted(c, !resolution.Force); err != nil {
 			return err
 		}
-		m.reopenCall(c)
+		m.reopenCall(c, resolution.Force)
 	default:
 		return base.Errorf(base.CodeInvalidArgument, "state %q is neither final nor pending", state)
 	}
@@ -148,10 +148,12 @@ func (m *Machine) markResubmitted(c *call, isResubmitted bool) error {
 	return nil
 }
 
-// reopenCall treats c like a new call. Since it never finished, none of its hooks can have run.
-func (m *Machine) reopenCall(c *call) {
+// reopenCall treats c like a new call. A call without an effect may still have finished in lost commits, and run its hooks there, so
+// it stays inherited unless isForced. A timer that has not fired has run none.
+func (m *Machine) reopenCall(c *call, isForced bool) {
 	m.clearBinding(c, nil)
-	c.State, c.Inherited, c.Risk, c.Attempt, c.Progress = base.StatePending, false, record.NoRisk, 0, ""
+	c.Inherited = c.Inherited && !isForced && !c.Method.IsTimer()
+	c.State, c.Risk, c.Attempt, c.Progress = base.StatePending, record.NoRisk, 0, ""
 	if c.IsCancelRequested() {
 		m.finishCancelled(c, decidingCancel)
 	} else {

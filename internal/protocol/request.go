@@ -60,6 +60,8 @@ type CallRequest struct {
 	Detached          bool
 	IsCompensation    bool
 	Compensates       base.CallID
+	// MayRepeat is Draft.MayRepeat of the function that submits the request, which may run on another node.
+	MayRepeat bool
 	// RequiresResultHook says that the release of the node that forwards the request has an OnResult hook for Method.
 	RequiresResultHook bool
 	// SubmitterBuild identifies the executable of that node instead, if it does not know its hooks.

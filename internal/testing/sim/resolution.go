@@ -52,7 +52,9 @@ func (o *operator) resolveCalls() error {
 
 // hasInheritedHook reports whether a hook of state is still to run, whose calls would start in doubt.
 func hasInheritedHook(state *record.Snapshot) bool {
-	return slices.ContainsFunc(state.Calls, func(call record.CallRecord) bool { return call.Inherited && call.HasPendingHook() }) ||
+	return slices.ContainsFunc(state.Calls, func(call record.CallRecord) bool {
+		return call.Inherited && (call.HasPendingHook() || !call.State.IsFinal())
+	}) ||
 		slices.ContainsFunc(state.Runs, func(run record.RunRecord) bool { return run.Abandoned && !run.IsClosed() })
 }
 

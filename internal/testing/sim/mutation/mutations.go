@@ -111,5 +111,5 @@ var lostDiskMutations = []mutation{
 	{"open_does_not_wait_for_peers", "protocol/fencing", "Advance",
 		`g.haveResponded(g.awaited)`, `true`},
 	{"call_in_doubt_is_sent_again", "protocol", "markInDoubt",
-		`m.updateTimerEntry(c)`, `m.updateTimerEntry(c); if m.recovery == nil { m.reopenCall(c) }`},
+		`m.updateTimerEntry(c)`, `m.updateTimerEntry(c); if m.recovery == nil { m.reopenCall(c, true) }`},
 }
