@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -161,4 +162,45 @@ func TestSecondWaitForChildIgnoresEndedContext(t *testing.T) {
 	}))
 	kerneltest.Call(parent, book, 1)
 	require.NoError(t, receiveValue(t, waitErrors))
+}
+
+func TestSecondRedriveKeepsChildThatFirstKept(t *testing.T) {
+	var hasFailed atomic.Bool
+	decline, declineRedrive := declineOnce(), declineOnce()
+	_, parent, callee := newPair(t)
+	startNode(callee, handleLong(charge, func(context.Context, *callkernel.Run, int) error { return decline() }))
+	startNode(parent, func(k *callkernel.Kernel) {
+		charge.OnResult(k, func(context.Context, *callkernel.Tx, intResult) error {
+			hasFailed.Store(true)
+			return nil
+		})
+	}, handleSteps(func(ctx context.Context, run *callkernel.Run) error {
+		card, err := charge.CallChild(ctx, run, "card", 1)
+		kerneltest.WaitUntil(t, "the child has failed", hasFailed.Load)
+		if err = errors.Join(err, failFirstRunAfterEffect(ctx, run)); err != nil {
+			return err
+		}
+		err = updateInStep(ctx, run, parent.Kernel, func(ctx context.Context, tx *callkernel.Tx) error { // A fallback for the failure that it reads.
+			_, err := tx.GetStatus(ctx, card.ID())
+			return err
+		})
+		if err = errors.Join(err, declineRedrive()); err == nil {
+			_, _ = card.Wait(ctx)
+		}
+		return err
+	}))
+	id := parent.WaitForState(redriveFailedBooking(t, parent), callkernel.StateFailed).CallID
+	requireDone(t, parent, book, redriveCall(t, parent, id, callkernel.RedriveOptions{}).NewCallID, 1)
+	require.Len(t, findCallIDs(t, parent, callkernel.CallFilter{Method: charge.String()}), 1)
+}
+
+func TestRedriveIsSuspendedIfFailedChildWithEffectsChangesItsMethod(t *testing.T) {
+	booking := startFailingBooking(t, newChildStep(chargeAndMail, "pay", 1))
+	booking.parent.WaitForState(booking.id, callkernel.StateFailed)
+	booking.deployRelease(newChildStep(charge, "pay", 2))
+	status := booking.parent.WaitForStatus(booking.redriveAfterOutage(t).id, func(status callkernel.Status) bool {
+		return status.State.IsFinal() || status.Attempt > 0 && status.Err != nil
+	})
+	require.ErrorIs(t, status.Err, callkernel.ErrSuspended)
+	require.Equal(t, []int{1}, listEffects(t, booking.callee, "charge"))
 }

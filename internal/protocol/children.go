@@ -14,6 +14,9 @@ func (m *Machine) CallChild(a *Attempt, step record.Step, request *CallRequest) 
 	if request.IdempotencyKey != "" {
 		return base.CallID{}, base.Errorf(base.CodeInvalidArgument, "a child call takes no idempotency key; its step name %q is one", step.Name)
 	}
+	if err := m.checkRepeatedMethod(r, &step, request.Method); err != nil {
+		return base.CallID{}, err
+	}
 	draft := Draft{MayRepeat: IsResubmitted(&r.RunRecord)}
 	id, err := m.draftNewCall(&draft, request, r.ID)
 	if err != nil {

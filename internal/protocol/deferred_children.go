@@ -15,11 +15,13 @@ func (m *Machine) NoteAbandonedChild(a *Attempt, name string) {
 	}
 }
 
-// KeepDeferredChild makes the outcome of the deferred child of the step name final for the run of a.
+// KeepDeferredChild makes the outcome of the deferred child of the step name final for the run of a. Its FailureStep
+// makes it final for later re-drives too, once an effect has followed.
 func (m *Machine) KeepDeferredChild(a *Attempt, name string) {
 	if step, found := m.storage.LoadStep(a.run.ID, record.StepKey{Kind: record.ChildStep, Name: name}); found {
 		step.IsDeferred = false
 		m.storage.SaveStep(a.run.ID, step)
+		m.SaveStep(a, record.Step{StepKey: record.StepKey{Kind: record.FailureStep, Name: name}})
 	}
 }
 

@@ -59,3 +59,11 @@ func TestChildOfFormat6RequiresOnlyItsCompensateHook(t *testing.T) {
 	m.failHook(&child.task, m.newMissingFunctionError(child.task.method, "hook")) // 0579392 does so if the child finishes before Start.
 	require.False(t, child.task.requiresHook(ResultHook))
 }
+
+func TestRedriveOfResolvedChildNeedsItsSteps(t *testing.T) {
+	f := newEditFixture()
+	resolved, repeated := f.call.CallRecord, &call{CallRecord: record.CallRecord{Options: new(record.CallOptions)}}
+	resolved.State, resolved.Error = base.StateFailed, &base.Error{Code: base.CodeResolved}
+	f.caller.machine.continueFailedCall(repeated, &resolved)
+	require.Equal(t, resolved.ID, repeated.Options.Origin)
+}

@@ -108,7 +108,7 @@ func (m *Machine) mayPrecedeRecovery(stored *record.CallRecord) bool {
 
 // continueFailedCall directs the drafted call c, which has options, to the steps that the runs of failed have left.
 func (m *Machine) continueFailedCall(c *call, failed *record.CallRecord) {
-	if c.Options.Origin = failed.GetOptions().Origin; c.Options.Origin.IsZero() && failed.Attempt > 0 {
+	if c.Options.Origin = failed.GetOptions().Origin; c.Options.Origin.IsZero() && (failed.Attempt > 0 || failed.MayHaveEffect()) {
 		c.Options.Origin = failed.ID
 	}
 	if !c.Options.Origin.IsZero() {

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -236,6 +237,23 @@ func (m *Machine) adoptChild(r *run, id base.CallID) {
 	options.Parent = r.ID
 	child.Options, child.ParentState = &options, 0
 	m.storage.AddEntry(record.ChildIndex, record.Entry{Key: int64(r.ID), Call: id.Counter})
+}
+
+// checkRepeatedMethod returns a mismatch error if step had called another method, and an effect may stand below that failed child.
+func (m *Machine) checkRepeatedMethod(r *run, step *record.Step, method base.MethodName) error {
+	if r.Redrive == nil {
+		return nil
+	}
+	retry, _ := m.storage.LoadStep(r.ID, record.GetErrorKey(step.StepKey))
+	id := cmp.Or(retry.FailedChild, step.FailedChild)
+	if id.IsZero() {
+		return nil
+	}
+	if failed := m.loadCall(id.Counter); failed != nil && failed.Method != method && failed.MayHaveEffect() {
+		return base.MarkMismatch(base.Errorf(base.CodeSuspended, "step %q called %s in the failed run, whose effects may stand, and now calls %s; "+
+			"roll back, or use another step name and Run.DeclareRemovedStep(%[1]q)", step.Name, failed.Method, method))
+	}
+	return nil
 }
 
 // continueFailedChild makes the drafted child c a re-drive, if its step had made a call that failed or was cancelled.

@@ -163,13 +163,16 @@ func (t *takeover) hasEffectAfterEnd(step *record.Step) bool {
 	})
 }
 
-// isDeferred reports whether step has a failed or cancelled child whose end no wait has returned, and which an effect may replace:
+// isDeferred reports whether step has a failed or cancelled child whose failure is neither returned nor kept, and which an effect may replace:
 // one that followed a wait with another outcome, or the end, which the handler can have read from a status or from rows.
 func (t *takeover) isDeferred(step *record.Step) bool {
-	if step.Kind != record.ChildStep || step.Sequence == 0 || t.findFailureStep(step) != nil {
+	if step.Kind != record.ChildStep || step.Sequence == 0 {
 		return false
 	}
-	if child := t.children[step.GetChild()]; !child.State.IsFinal() || child.State == base.StateDone || t.isEndKept(step) {
+	if failure := t.findFailureStep(step); failure != nil && len(failure.Value) > 0 {
+		return false
+	}
+	if child := t.children[step.GetChild()]; !child.State.IsFinal() || child.State == base.StateDone || t.isFailureKept(step) {
 		return false
 	}
 	return step.FirstSequence != 0 && t.isDecisionKept(stepPosition{sequence: step.FirstSequence}) || t.hasEffectAfterEnd(step)

@@ -128,8 +128,8 @@ func hasLostField(original, rebuilt reflect.Value) bool {
 	switch kind := original.Kind(); {
 	case original.IsZero() || original.Type() == reflect.TypeFor[error]():
 		return false
-	case kind == reflect.Slice || kind == reflect.Map:
-		return original.Len() != rebuilt.Len()
+	case kind == reflect.Slice || kind == reflect.Array || kind == reflect.Map:
+		return original.Len() != rebuilt.Len() || hasLostElement(original, rebuilt)
 	case kind == reflect.Pointer && !rebuilt.IsNil():
 		return hasLostField(original.Elem(), rebuilt.Elem())
 	case kind == reflect.Struct && original.Type() != reflect.TypeFor[time.Time]():
@@ -142,6 +142,22 @@ func hasLostField(original, rebuilt reflect.Value) bool {
 	default:
 		return rebuilt.IsZero()
 	}
+}
+
+// hasLostElement is hasLostField for the elements of two slices, arrays or maps of one length.
+func hasLostElement(original, rebuilt reflect.Value) bool {
+	for key, element := range original.Seq2() {
+		var other reflect.Value
+		if original.Kind() == reflect.Map {
+			other = rebuilt.MapIndex(key)
+		} else {
+			other = rebuilt.Index(int(key.Int()))
+		}
+		if !other.IsValid() || hasLostField(element, other) {
+			return true
+		}
+	}
+	return false
 }
 
 // rebuildError builds an error of errorType from the exported fields, and reports whether that has the original text.

@@ -40,3 +40,14 @@ func TestReplayRebuildsErrorWithLargeField(t *testing.T) {
 	require.ErrorAs(t, NewHistory([]record.Step{host.step}, 1, 1, host).BeginOperation(operation), &rebuilt)
 	require.Equal(t, original, rebuilt)
 }
+
+type itemsError struct{ Items []struct{ isCharged bool } }
+
+func (*itemsError) Error() string { return "some items have failed" }
+
+func TestErrorKeepsUnexportedFieldsOfItsElements(t *testing.T) {
+	original := &itemsError{[]struct{ isCharged bool }{{true}}}
+	var found *itemsError
+	require.ErrorAs(t, NewHistory(nil, 1, 1, new(recordingHost)).FailOperation(record.StepKey{Kind: record.ValueStep, Name: "charge"}, original), &found)
+	require.Equal(t, original, found)
+}
