@@ -13,6 +13,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmarfreight/callkernel"
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/database"
 	"github.com/gulmarfreight/callkernel/internal/store"
 	"github.com/gulmarfreight/callkernel/internal/testing/kerneltest"
 )
@@ -197,4 +199,17 @@ func finishFixture(t *testing.T, version int) {
 		require.Equal(t, []int{1, 2}, []int{finished.Request, finished.Response})
 		require.Equal(t, stoppedOutcome, caller.WaitCancel(cancelID))
 	}
+}
+
+func TestOfflineRecoveryKeepsTheFormat(t *testing.T) {
+	ctx, caller, _ := newFixturePair(t, time.Minute)
+	copyFixtureFile(t, getFixturePath(store.FormatVersion-1, caller), caller.Config.Path)
+	_, err := callkernel.Recover(ctx, caller.Config, callkernel.RecoverOptions{Timeout: 100 * time.Millisecond, Force: true})
+	require.NoError(t, err)
+	db, err := database.Open(database.Options{Path: caller.Config.Path, Environment: base.GetEnvironment(ctx)})
+	require.NoError(t, err)
+	defer func() { require.NoError(t, db.Close()) }()
+	_, snapshot, err := store.Open(db, store.Identity{Instance: caller.Config.Instance, Epoch: 1, MaxFormat: 1}, base.Limits{}, 0)
+	require.NoError(t, err)
+	require.Equal(t, store.FormatVersion-1, snapshot.FormatVersion)
 }

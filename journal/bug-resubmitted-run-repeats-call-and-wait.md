@@ -8,4 +8,4 @@
 
 **Limits.** A call with an unrelated context is not attributed to the run. Signals have no state in doubt, and are sent again.
 
-**Tests.** `TestResubmittedRunRepeatsNoCallOutsideItsCommit`, seen failing without the fix, and `testdata/bugs/upgrades/resubmitted-run-repeats-call-and-wait`.
+**Tests.** `TestResubmittedRunRepeatsNoCallOutsideItsCommit`, seen failing without the fix, `TestSubmissionsOfResubmittedRunStartInDoubt`, and `testdata/bugs/upgrades/resubmitted-run-repeats-call-and-wait`.

@@ -25,6 +25,8 @@ import (
 	"github.com/gulmarfreight/callkernel/callkernelprom"
 	"github.com/gulmarfreight/callkernel/internal/adminapi"
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/membership"
+	"github.com/gulmarfreight/callkernel/internal/record"
 	"github.com/gulmarfreight/callkernel/internal/testing/kerneltest"
 )
 
@@ -110,6 +112,7 @@ func (d *nodeDeployment) startNode(index int, config callkernel.NodeConfig) {
 		d.networks[index] = network
 		return network
 	}}
+	environment.ReportedDatabaseFormat = base.GetEnvironment(ctx).ReportedDatabaseFormat
 	node, err := callkernel.OpenNode(base.WithEnvironment(ctx, environment), config)
 	require.NoError(d.tb, err)
 	d.nodes[index] = node
@@ -229,4 +232,22 @@ func TestStatusShowsSingleCopyAndWaitingKernel(t *testing.T) {
 	d.Nodes[2].Stop()
 	d.Nodes[3].Stop()
 	assert.Regexp(t, `payments-1 +waiting .*waits for a majority`, d.waitForOutput("waits for a majority", "status"))
+}
+
+func TestProblemOfNodeDecidesExitCodeOfStatus(t *testing.T) {
+	t.Parallel()
+	d := startListedNodes(t)
+	follower := (d.findNode(d.waitForStatus(0, hasCopies(3))[0].Replica.Leader) + 1) % 3
+	config := d.nodes[follower].Config()
+	kerneltest.WaitUntil(t, "the record has the format", func() bool {
+		other := d.nodes[(follower+1)%3].Config()
+		stored, _ := membership.Load(base.GetEnvironment(t.Context()).FileSystem, other.DataDirectory+"/"+other.Name+".db.replicas")
+		return stored.Record.DatabaseFormat == record.FormatVersion
+	})
+	d.stopAtOnce(follower)
+	d.tb = contextTB{t, base.WithEnvironment(t.Context(), base.Environment{ReportedDatabaseFormat: record.FormatVersion - 1})}
+	d.startNode(follower, config)
+	d.waitForStatus(exitUnhealthy, func(instance adminapi.InstanceStatus) bool {
+		return hasCopies(3)(instance) && len(instance.Result.Problems) == 0
+	})
 }

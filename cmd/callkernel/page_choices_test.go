@@ -153,3 +153,24 @@ func TestFilterByInstanceAndAnotherServiceSelectsNothing(t *testing.T) {
 	b.applyFilter("service", "payments")
 	b.waitForText("None.")
 }
+
+func TestNextPageClearsSelectionThatWasMadeWhileItLoaded(t *testing.T) {
+	t.Parallel()
+	b, d := startBrowser(t), startDeployment(t)
+	oldest := d.failCharge("decline")
+	for range 25 {
+		d.failCharge("decline")
+	}
+	b.runActions(chromedp.Navigate(d.startUI() + "&view=calls&state=failed"))
+	b.waitForText("Select 25 with declined")
+	b.interceptResponses("calls/list")
+	b.evaluateCondition(closeGate)
+	b.clickLabel("Next")
+	b.clickLabel("Select 25 with declined")
+	b.waitForText("Re-drive 25 calls")
+	b.evaluateCondition("openGate()")
+	b.waitForCallIDs(oldest)
+	b.evaluateCondition("responseCount = 0")
+	b.waitForCondition("responseCount >= 2")
+	assert.False(t, b.evaluateCondition(`/paused/i.test(document.body.innerText)`))
+}

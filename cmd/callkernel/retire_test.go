@@ -1,6 +1,8 @@
 package main
 
 import (
+	"context"
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -54,4 +56,16 @@ func TestRetireRefusesSuccessorUnlessItsIncarnationIsNamed(t *testing.T) {
 	assert.Contains(t, d.runCLI(exitFailure, "retire", "payments-1", "--yes").stderr, "--incarnation "+stats.Incarnation)
 	d.runCLI(exitFailure, "retire", "payments-1", "--yes", "--incarnation", "0000000000000001")
 	d.runCLI(0, "retire", "payments-1", "--yes", "--incarnation", stats.Incarnation)
+}
+
+// earlierController answers like the release 0579392.
+type earlierController struct{ adminapi.Controller }
+
+func (earlierController) RetirePeer(context.Context, adminapi.RetireRequest) (adminapi.RetireResult, error) {
+	return adminapi.RetireResult{}, errors.New(`invalid_argument: request body: json: unknown field "incarnations"`)
+}
+
+func TestRetireAsksForUpgradeOfPeerThatRefusesIncarnations(t *testing.T) {
+	_, err := new(retireFlags).retireOnPeer(t.Context(), adminapi.Target{Controller: earlierController{}}, "payments-1", []string{"0000000000000001"})
+	require.ErrorContains(t, err, "upgrade it")
 }

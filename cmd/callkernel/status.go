@@ -53,6 +53,10 @@ func (s *session) printStatus(ctx context.Context, onlyProblems bool) error {
 	if err == nil && len(unhealthy) > 0 {
 		return newExitError(exitUnhealthy, "%d of %d instances report problems", len(unhealthy), len(s.selected))
 	}
+	index := slices.IndexFunc(unhealthyNodes, func(node adminapi.NodeStatus) bool { return node.Result.Problem != "" })
+	if err == nil && index >= 0 {
+		return newExitError(exitUnhealthy, "node %s reports a problem: %s", unhealthyNodes[index].Node, unhealthyNodes[index].Result.Problem)
+	}
 	return err
 }
 

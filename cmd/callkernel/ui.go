@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -40,7 +41,7 @@ func (s *session) servePage(ctx context.Context, port uint16) error {
 	defer listener.Close()
 	token, logger := rand.Text(), slog.New(slog.NewTextHandler(s.stderr, nil))
 	server := adminapi.NewHTTPServer(adminapi.Server{
-		GetDeployment: s.watchDeployment(),
+		GetDeployment: s.watchDeployment(ctx),
 		Logger:        logger,
 		IdentifyOperator: func(request *http.Request) (string, error) {
 			if !adminapi.HasToken(request, token) {
@@ -60,23 +61,45 @@ func (s *session) servePage(ctx context.Context, port uint16) error {
 	return nil
 }
 
-// watchDeployment returns a function that follows the directory file. An invalid file leaves the last valid one in use.
-func (s *session) watchDeployment() func() adminapi.Deployment {
+// watchDeployment returns a function that follows the directory file, or the node at --address. A failure leaves the last result in use.
+func (s *session) watchDeployment(ctx context.Context) func() adminapi.Deployment {
 	const reloadInterval = time.Second
 	var mutex sync.Mutex
-	deployment, loadTime := adminapi.Deployment{Instances: s.selected, Services: s.services}, time.Now()
+	var loadTime time.Time
+	deployment := adminapi.Deployment{Instances: s.selected, Services: s.services}
 	return func() adminapi.Deployment {
 		mutex.Lock()
 		defer mutex.Unlock()
-		if s.address != "" || time.Since(loadTime) < reloadInterval {
-			return deployment
-		}
-		loadTime = time.Now()
-		if snapshot, err := s.loadDirectory(); err != nil {
-			deployment.Problem = "The page uses an earlier version of the directory: " + err.Error()
-		} else {
-			deployment = s.filterDeployment(s.remote.GetDeployment(snapshot))
+		if time.Since(loadTime) >= reloadInterval {
+			deployment = s.reloadDeployment(ctx, deployment)
+			loadTime = time.Now()
 		}
 		return deployment
 	}
+}
+
+func (s *session) reloadDeployment(ctx context.Context, previous adminapi.Deployment) adminapi.Deployment {
+	if s.address == "" {
+		snapshot, err := s.loadDirectory()
+		if err != nil {
+			previous.Problem = "The page uses an earlier version of the directory: " + err.Error()
+			return previous
+		}
+		return s.filterDeployment(s.remote.GetDeployment(snapshot))
+	}
+	const reloadTimeout = 2 * time.Second
+	ctx, cancel := context.WithTimeout(ctx, reloadTimeout)
+	defer cancel()
+	deployment, err := s.remote.GetDeploymentAt(ctx, s.address)
+	if err != nil {
+		previous.Problem = "The page uses an earlier list of the node's instances: " + err.Error()
+		return previous
+	}
+	names, err := s.remote.ListServiceInstancesAt(ctx, s.address)
+	if err != nil {
+		deployment.Problem = "The page covers only the instances that the node runs, and cannot name the others: " + err.Error()
+	}
+	names = slices.DeleteFunc(names, func(name string) bool { return !s.isSelected(name, deployment.Services[0].Name) })
+	deployment.Instances, deployment.ListServiceInstances = s.filterDeployment(deployment).Instances, func() []string { return names }
+	return deployment
 }

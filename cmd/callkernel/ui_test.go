@@ -137,3 +137,28 @@ func TestDocumentedUICommandStarts(t *testing.T) {
 	assert.Contains(t, startUI(t, strings.Fields(string(command[1]))...), "http://127.0.0.1:")
 	assert.Regexp(t, "--directory.*--cert.*--insecure", captureCommand(t, "ui").stderr)
 }
+
+func TestPageOfAddressFollowsFailover(t *testing.T) {
+	t.Parallel()
+	b, d := startBrowser(t), startListedNodes(t)
+	leader := d.findNode(d.waitForStatus(0, hasCopies(3))[0].Replica.Leader)
+	id, err := chargeMethod.Submit(t.Context(), d.nodes[leader], "order", "ok")
+	require.NoError(t, err)
+	var locations []string
+	for _, address := range d.adminAddresses {
+		locations = append(locations, startUI(t, slices.Concat(d.flags[2:], []string{"--address", address, "ui"})...)+"&view=calls&state=all")
+	}
+	b.runActions(chromedp.Navigate(locations[(leader+1)%3]))
+	b.waitForText("The records of these instances are missing")
+	b.openRoute("")
+	b.waitForText("The counts and plots lack 1 of 1 instances")
+	assert.False(t, b.hasText("The node has not answered"))
+	d.stopAtOnce(leader)
+	successor := -1
+	kerneltest.WaitUntil(t, "another node runs the instance", func() bool {
+		successor = slices.IndexFunc(d.nodes, func(node *callkernel.Node) bool { return len(node.ListKernels()) > 0 })
+		return successor >= 0
+	})
+	b.runActions(chromedp.Navigate("about:blank"), chromedp.Navigate(locations[successor]))
+	b.waitForText(id.String())
+}

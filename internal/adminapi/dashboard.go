@@ -31,6 +31,8 @@ type FleetStatus struct {
 	Status
 
 	Members map[string][]Member `json:"members,omitzero"`
+	// AbsentCount counts the instances of the service that Status omits, because it covers only one node.
+	AbsentCount int `json:"absent_count,omitzero"`
 }
 
 // serveFleet takes the optional parameters "service" and "instance".
@@ -40,10 +42,22 @@ func (d *dashboard) serveFleet(request *http.Request, _ string) (any, error) {
 		return nil, err
 	}
 	status := FleetStatus{Status: d.monitor.GetStatus(request.Context(), deployment)}
+	if request.URL.Query().Get("instance") == "" {
+		for _, target := range deployment.addAbsentInstances().Instances[len(deployment.Instances):] {
+			if !slices.ContainsFunc(status.Instances, func(listed InstanceStatus) bool { return listed.Instance == target.Name }) {
+				status.AbsentCount++
+			}
+		}
+	}
 	if len(deployment.Services) == 1 {
 		status.Members = map[string][]Member{}
 		for instance, replicas := range GroupReplicas(status.Nodes) {
 			status.Members[instance] = ListMembers(replicas)
+			for index, member := range status.Members[instance] {
+				if isOneNode := deployment.IsOneNode || deployment.ListServiceInstances != nil; isOneNode && member.Problem == silentNodeProblem {
+					status.Members[instance][index].Problem = "" // That node was not asked.
+				}
+			}
 		}
 	}
 	return status, nil

@@ -10,6 +10,8 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/base"
 )
 
+const silentNodeProblem = "The node has not answered."
+
 // Deployment is what a command or a status page covers.
 type Deployment struct {
 	Instances Fleet
@@ -211,7 +213,7 @@ func ListMembers(replicas []Replica) (members []Member) {
 		if first.IsLeader() && !listed.Responding {
 			member.Problem = cmp.Or(member.Problem, "The replica does not respond to the leader.")
 		} else if !first.IsLeader() && !member.HasAnswered {
-			member.Problem = "The node has not answered."
+			member.Problem = silentNodeProblem
 		}
 	}
 	if first.IsLeader() {

@@ -79,7 +79,11 @@ type Record struct {
 	ChildrenTruncated bool     `json:"children_truncated,omitzero"`
 	// Compensations are the calls that the record's OnCompensate or OnAbort hook has made.
 	Compensations []Record `json:"compensations,omitzero"`
-	// Steps are those of a run that is not closed, oldest first. StepsTruncated says that it has earlier ones.
+	// SubmittedCalls are those that the OnAbort hook has submitted to other instances. They are stored with the steps.
+	SubmittedCalls []base.CallID `json:"submitted_calls,omitzero"`
+	// Resubmitted says that another run of the call may be among lost commits.
+	Resubmitted bool `json:"resubmitted,omitzero"`
+	// Steps are those of a run that has failed or is not closed, oldest first. StepsTruncated says that it has earlier ones.
 	Steps          []Step            `json:"steps,omitzero"`
 	StepsTruncated bool              `json:"steps_truncated,omitzero"`
 	Metadata       map[string]string `json:"metadata,omitzero"`
@@ -147,6 +151,8 @@ type Lookup struct {
 	Run          bool          `json:"run,omitzero"`
 	RunID        base.RecordID `json:"run_id,omitzero"`
 	WithPayloads bool          `json:"with_payloads,omitzero"`
+	// Compensation selects a call that undoes CallID, and is neither done nor re-driven.
+	Compensation bool `json:"compensation,omitzero"`
 }
 
 // OpenStates are the states that are not final.

@@ -118,6 +118,11 @@ func (r *Remote) GetDeploymentAt(ctx context.Context, address string) (deploymen
 	return deployment, err
 }
 
+// ListServiceInstancesAt returns the result of Deployment.ListServiceInstances on the node at address.
+func (r *Remote) ListServiceInstancesAt(ctx context.Context, address string) ([]string, error) {
+	return sendRequest[[]string](ctx, r.getClient(nodeKey{address: address}).Client, serviceInstancesRoute, nil)
+}
+
 func (r *Remote) listNodes(ctx context.Context, snapshot *directory.Snapshot, name string) (nodes []Node, _ error) {
 	addNode := func(node, address string) {
 		nodes = append(nodes, Node{node, address, r.getClient(nodeKey{node, name, address})})

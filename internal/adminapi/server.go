@@ -31,10 +31,11 @@ const (
 
 // The client's routes that address a node.
 const (
-	statusRoute  = "GET /api/v1/status"
-	nodeRoute    = "GET /api/v1/node"
-	forceRoute   = "POST /api/v1/node/force"
-	recoverRoute = "POST /api/v1/node/recover"
+	statusRoute           = "GET /api/v1/status"
+	serviceInstancesRoute = "GET /api/v1/service/instances"
+	nodeRoute             = "GET /api/v1/node"
+	forceRoute            = "POST /api/v1/node/force"
+	recoverRoute          = "POST /api/v1/node/recover"
 )
 
 const (
@@ -91,6 +92,7 @@ func (s Server) NewHandler() http.Handler {
 	board := &dashboard{server: s, monitor: Monitor{MaxWait: statusWait}}
 	for route, serve := range map[string]endpoint{
 		statusRoute:               s.serveStatus,
+		serviceInstancesRoute:     s.serveServiceInstances,
 		"GET /api/v1/fleet":       board.serveFleet,
 		"POST /api/v1/calls/list": board.serveListing,
 		"GET /api/v1/calls/{id}":  board.serveTrace,
@@ -250,4 +252,11 @@ func convertError(err error) *base.Error {
 		return coded
 	}
 	return &base.Error{Code: "internal", Message: err.Error()}
+}
+
+func (s Server) serveServiceInstances(*http.Request, string) (any, error) {
+	if listInstances := s.GetDeployment().ListServiceInstances; listInstances != nil {
+		return listInstances(), nil
+	}
+	return []string{}, nil
 }

@@ -37,6 +37,8 @@ type Trace struct {
 	isCalleeUnknown bool
 	// isRunDeleted says that the call has had an attempt, of which the callee has no record any more.
 	isRunDeleted bool
+	// submittedCallErr says why a call that OnAbort has submitted may be missing from Compensations.
+	submittedCallErr error
 }
 
 // TraceCall finds a call among candidates, and follows it and its children through the fleet.
@@ -109,12 +111,45 @@ func (t *tracer) completeTrace(ctx context.Context, trace *Trace) *Trace {
 	}
 	if run := trace.Callee; run != nil {
 		trace.Children, run.Children = traceCalls(run.Children), nil
+		submitted, err := t.findSubmittedCalls(ctx, run)
+		compensations, trace.submittedCallErr = append(compensations, submitted...), err
 	}
 	trace.Compensations = traceCalls(compensations)
 	record := cmp.Or(trace.Caller, trace.Callee)
 	trace.CallID, trace.Method, trace.State = record.CallID, record.Method, record.State
 	trace.Diagnosis = trace.diagnoseCall()
 	return trace
+}
+
+// findSubmittedCalls returns the calls that the OnAbort hook of run has submitted to other instances. A cancelled run does not keep
+// their ids, so each instance of its service is asked for one that is not done.
+func (t *tracer) findSubmittedCalls(ctx context.Context, run *Record) (calls []Record, err error) {
+	for _, id := range run.SubmittedCalls {
+		call, err := t.fleet.FindRecord(ctx, Lookup{CallID: id})
+		if err != nil {
+			return calls, err
+		}
+		calls = append(calls, call)
+	}
+	if len(calls) > 0 || run.State != base.StateCancelled || run.Attempt == 0 {
+		return calls, nil
+	}
+	callee, _ := t.fleet.GetTarget(run.Instance)
+	siblings := slices.DeleteFunc(slices.Clone(t.fleet), func(target Target) bool {
+		return target.Service != callee.Service || target.Name == run.Instance
+	})
+	for _, reply := range Broadcast(siblings, func(target Target) (Record, error) {
+		return target.Inspector.FindRecord(ctx, Lookup{CallID: run.CallID, Compensation: true})
+	}) {
+		switch {
+		case reply.Error == nil:
+			calls = append(calls, reply.Result)
+		case reply.Error.Code == base.CodeInvalidArgument: // An earlier release gets no submitted compensations.
+		case reply.Error.Code != base.CodeUnknownCall:
+			err = fmt.Errorf("%s: %w", reply.Instance, reply.Error)
+		}
+	}
+	return calls, err
 }
 
 // diagnoseCall prefers the side that has to act next.

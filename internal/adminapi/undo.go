@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/record"
 )
 
 // undoState says what has become of the work below a call that has failed or was cancelled.
@@ -15,6 +16,8 @@ type undoState struct {
 	compensated, uncompensated []string
 	// deleted names the calls whose children are unknown, because their runs are no longer stored.
 	deleted []string
+	// steps names the saved steps of Do, which may have done work outside the database.
+	steps []string
 }
 
 func (u *undoState) addObstacle(format string, args ...any) {
@@ -39,6 +42,8 @@ func (u *undoState) addAbortedCall(t *Trace) {
 		}
 	}
 	switch run := t.Callee; {
+	case t.Caller != nil && t.Caller.Resubmitted:
+		u.addObstacle("lost commits may have had another run of %s; its calls are in the recovery report", t.formatName())
 	case t.isCalleeUnknown:
 		u.addObstacle("the children and hooks of %s are not known: %s", t.formatName(), t.Note)
 	case t.isRunDeleted:
@@ -48,6 +53,14 @@ func (u *undoState) addAbortedCall(t *Trace) {
 		u.addObstacle("%s has started, and %s", t.formatName(), run.Waiting)
 	case run.ChildrenTruncated:
 		u.addObstacle("not all children of %s are listed", t.formatName())
+	case t.submittedCallErr != nil:
+		u.addObstacle("the outcome of any call that OnAbort of %s has submitted is not known: %v", t.formatName(), t.submittedCallErr)
+	default:
+		for _, step := range run.Steps {
+			if step.Kind == string(record.ValueStep) {
+				u.steps = append(u.steps, step.Name)
+			}
+		}
 	}
 }
 
@@ -87,6 +100,8 @@ func (t *Trace) diagnoseAbort(cause *base.Error) (_ string, needsAttention bool)
 			t.State, joinNames(undo.deleted), cause), false
 	case len(undo.compensated) > 0:
 		return fmt.Sprintf("%s, and the effect of %s was undone: %v", t.State, joinNames(undo.compensated), cause), false
+	case len(undo.steps) > 0:
+		return fmt.Sprintf("%s after the steps %s, whose outside work only OnAbort can undo: %v", t.State, joinNames(undo.steps), cause), false
 	}
 	return "finished without an effect: " + cause.Error(), false
 }

@@ -121,6 +121,11 @@ func (e *Engine) loadMachine() (err error) {
 		Epoch:        base.Epoch(1 + random.Uint64N(math.MaxUint64)),
 	}
 	e.epoch, identity.MaxFormat = identity.Epoch, e.getMaxFormat()
+	if options.Recovery != nil && !e.isReplicated() {
+		if _, isFound, err := store.NewReader(e.db).ReadMeta(); err == nil && !isFound { // store.Open reports an error.
+			identity.MaxFormat = record.FormatVersion
+		}
+	}
 	isVouchedFor := false
 	var provedPosition *base.Position
 	identity.PrepareMeta = func(meta *record.Meta) error {
@@ -162,9 +167,9 @@ func (e *Engine) loadMachine() (err error) {
 
 func (e *Engine) getMaxFormat() int {
 	switch {
-	case !e.isReplicated():
+	case !e.isReplicated() && e.options.Recovery == nil:
 		return record.FormatVersion
-	case e.options.GetMaxFormat == nil:
+	case !e.isReplicated() || e.options.GetMaxFormat == nil: // The CLI that recovers a file can be of a later release than its service.
 		return record.EnvelopeFormat - 1
 	}
 	return e.options.GetMaxFormat()

@@ -9,6 +9,7 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/adminapi"
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/envelope"
+	"github.com/gulmarfreight/callkernel/internal/protocol"
 	"github.com/gulmarfreight/callkernel/internal/record"
 	"github.com/gulmarfreight/callkernel/internal/store"
 )
@@ -75,7 +76,11 @@ func (q *query) findResidentRun(id base.CallID) (runID base.RecordID, err error)
 }
 
 func (q *query) readCall(lookup adminapi.Lookup) (*entry, error) {
-	call, err := q.reader.FindCall(lookup.CallID)
+	findCall := q.reader.FindCall
+	if lookup.Compensation {
+		findCall = q.reader.FindCompensation
+	}
+	call, err := findCall(lookup.CallID)
 	if err != nil {
 		return nil, err
 	}
@@ -84,7 +89,7 @@ func (q *query) readCall(lookup adminapi.Lookup) (*entry, error) {
 		q.attachPayloads(found, call.GetOptions().Metadata, call.Request, call.Response)
 	}
 	parent, _, err := q.reader.ReadRun(call.GetOptions().Parent)
-	found.Parent = parent.CallID
+	found.Parent, found.Resubmitted = parent.CallID, protocol.IsResubmittedCall(&call)
 	return found, err
 }
 

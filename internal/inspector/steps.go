@@ -16,12 +16,15 @@ const maxSteps = 200
 
 // readSteps sets the latest saved steps of a run, oldest first.
 func (q *query) readSteps(run *entry) error {
-	if !run.stored.Run.HasSteps {
+	if !run.stored.Run.HasSteps && run.State != base.StateFailed { // A failed run keeps them for a re-drive.
 		return nil
 	}
 	steps, isTruncated, err := q.reader.ReadLatestSteps(run.stored.ID, maxSteps)
 	for _, step := range slices.Backward(steps) {
-		if step.Kind != record.ChangeStep && step.Kind != record.FailureStep && step.Kind != record.SubmittedStep && step.Kind != record.SignalStep {
+		if step.Kind == record.SubmittedStep {
+			id, _ := base.ParseCallID(step.Name) // The kernel has formatted it.
+			run.SubmittedCalls = append(run.SubmittedCalls, id)
+		} else if step.Kind != record.ChangeStep && step.Kind != record.FailureStep && step.Kind != record.SignalStep {
 			run.Steps = append(run.Steps, convertStep(step, run.stored.Run, q.startedAt))
 		}
 	}

@@ -197,3 +197,41 @@ func TestBackupThatRunningInstanceDisplacesIsKeptAndReported(t *testing.T) {
 	s.recoverInstance("ledger.0")
 	require.Equal(t, 1, s.countBackedUpRows("ledger.0"))
 }
+
+func TestNodeWithoutReplicaSetsUnusedBackupsAside(t *testing.T) {
+	t.Parallel()
+	s := newLedgerService(t, 4, callkernel.Service{Instances: 1})
+	s.formService(0, 1, 2, 3)
+	backup := s.backUpRow("ledger.0")
+	spare := slices.IndexFunc(s.nodes, func(node *callkernel.Node) bool {
+		return !slices.ContainsFunc(node.GetStats().Replicas, hasReplicaData)
+	})
+	path := s.getDatabasePath(spare, "ledger.0")
+	for range 2 {
+		s.restoreFile(spare, "ledger.0", backup)
+		s.waitUntil("the node reports the backup", func() bool { return strings.Contains(s.nodes[spare].GetStats().Problem, "is not in use") })
+	}
+	require.FileExists(t, path+".unused")
+	require.FileExists(t, path+".unused.1")
+}
+
+func TestLaterOfTwoBackupsRestoresInstance(t *testing.T) {
+	t.Parallel()
+	s := newLedgerService(t, 3, callkernel.Service{Instances: 1})
+	s.formService(0, 1, 2)
+	earlier := s.backUpRow("ledger.0")
+	s.useKernel("ledger.0", func(k *callkernel.Kernel) error {
+		return k.Update(s.ctx, func(ctx context.Context, tx *callkernel.Tx) error {
+			_, err := tx.ExecContext(ctx, `REPLACE INTO entries (rowid, amount) VALUES (78, 77)`)
+			return err
+		})
+	})
+	later := s.backUpRow("ledger.0")
+	s.abortNodes(0, 1, 2)
+	for index, content := range [][]byte{nil, earlier, later} {
+		s.replaceDiskWithFile(index, "ledger.0", content)
+	}
+	s.startNodes(0, 1, 2)
+	s.recoverInstance("ledger.0")
+	require.Equal(t, 2, s.countBackedUpRows("ledger.0"))
+}

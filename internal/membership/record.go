@@ -64,6 +64,8 @@ type Node struct {
 	IsRestarting bool   `json:"is_restarting,omitempty"`
 	Host         string `json:"host,omitempty"`
 	Zone         string `json:"zone,omitempty"`
+	// IsPinned says that the node uses Open, so that no other node may run its instance. It needs DatabaseFormat 7.
+	IsPinned bool `json:"is_pinned,omitempty"`
 	// Addresses are those at which the directory or DNS last showed the node, sorted.
 	Addresses []string `json:"addresses,omitempty"`
 	// ReplicaCount is the count that the node asks for, or 0 if another node has written the entry for it.
@@ -200,7 +202,7 @@ func compareEntries(a, b Node) int {
 	}
 	return cmp.Or(cmp.Compare(a.Version, b.Version), cmp.Compare(b.State, a.State), rank(b.IsSuspect)-rank(a.IsSuspect),
 		rank(a.IsRestarting)-rank(b.IsRestarting), cmp.Compare(a.ReplicaCount, b.ReplicaCount), cmp.Compare(a.Host, b.Host),
-		cmp.Compare(a.Zone, b.Zone), slices.Compare(a.Addresses, b.Addresses))
+		cmp.Compare(a.Zone, b.Zone), slices.Compare(a.Addresses, b.Addresses), rank(a.IsPinned)-rank(b.IsPinned))
 }
 
 func dropOldestDeadNodes(nodes []Node) []Node {

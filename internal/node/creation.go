@@ -66,18 +66,18 @@ func (n *Node) listCreatableInstances(missing []string) []string {
 		isForming && (n.record.Deployment == 0 || 2*activeCount <= len(n.record.Nodes)) {
 		return nil
 	}
-	// The first node by name with a database file creates the group, since an empty one would replace that file.
-	restorers := map[string]string{}
-	for _, m := range slices.Backward(n.members.listMembers(responseTimeout)) {
+	// A node with a database file creates the group, since an empty one would replace that file.
+	restorers := map[string][]*member{}
+	for _, m := range n.members.listMembers(responseTimeout) {
 		for _, name := range m.report.Restored {
-			restorers[name] = m.report.Node
+			restorers[name] = append(restorers[name], m)
 		}
 	}
 	return slices.DeleteFunc(missing, func(name string) bool {
 		if slices.Contains(n.formation.restored, name) {
-			return restorers[name] != "" && restorers[name] < self
+			return n.chooseRestorer(name, true, restorers[name]) != self
 		}
-		return !isForming || restorers[name] != "" || n.targets.orders[name][0] != self
+		return !isForming || len(restorers[name]) > 0 || n.targets.orders[name][0] != self
 	})
 }
 

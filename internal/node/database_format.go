@@ -21,10 +21,26 @@ func (n *Node) getMaxDatabaseFormat() int {
 // raiseDatabaseFormat writes this release's format into the record once every node that is not dead has reported it. An
 // earlier release drops that field, so its digest would differ from then on.
 func (n *Node) raiseDatabaseFormat() {
-	if n.record.Deployment != 0 && n.isRecordChooser() && n.members.hasHeardAllNodes() &&
-		!slices.ContainsFunc(n.members.listMembers(responseTimeout), mayHaveOlderFormat) && !n.hasLiveNode(mayHaveOlderFormat) {
+	if n.record.Deployment != 0 && n.record.DatabaseFormat < record.FormatVersion && n.isRecordChooser() && n.members.hasHeardAllNodes() &&
+		!slices.ContainsFunc(n.members.listMembers(responseTimeout), mayHaveOlderFormat) && !n.hasLiveNode(mayHaveOlderFormat) && !n.needsDeadNodes() {
 		n.setRecord(n.record.Merge(membership.Record{DatabaseFormat: record.FormatVersion}))
 	}
+}
+
+// needsDeadNodes reports whether the service has yet to replace its dead nodes, which may return with an earlier release.
+func (n *Node) needsDeadNodes() bool {
+	if len(n.record.ListNodes(membership.Dead)) == 0 {
+		return false
+	}
+	for _, status := range n.statuses {
+		for _, m := range status.Members {
+			_, isListed := n.options.GetDirectory().GetInstance(status.Instance)
+			if entry, _ := n.record.FindNode(m.Node); isListed && entry.State == membership.Dead {
+				return true
+			}
+		}
+	}
+	return len(n.record.ListNodes(membership.Active)) < n.getReplicaCount() || n.getService().Instances > 0 && len(n.listMissingInstances()) > 0
 }
 
 func mayHaveOlderFormat(m *member) bool {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/gulmarfreight/callkernel/internal/directory"
 	"github.com/gulmarfreight/callkernel/internal/membership"
+	"github.com/gulmarfreight/callkernel/internal/record"
 )
 
 const (
@@ -104,6 +105,9 @@ func (n *Node) updateOwnEntry() {
 	} else if n.getService().DNS != "" {
 		own.Zone = n.options.Self.Zone
 		setAddresses(&own, n.members.listAddresses(own.Name, n.processID), n.options.Host)
+	}
+	if !n.isRecovering { // Recover does not know the node's program.
+		own.IsPinned = n.isPinned() && n.record.DatabaseFormat >= record.DecisionFormat
 	}
 	own.State = n.chooseOwnState(own)
 	if n.record.Differs(own) && (own.State != state.written.State || own.IsRestarting != state.written.IsRestarting || now >= state.nextWriteTime) {
@@ -217,7 +221,7 @@ func (n *Node) detectDeadNodes() {
 			n.setRecord(n.record.WithNode(node))
 		case now-watch.versionTime >= n.scaleTimeout(refutationTimeout):
 			n.logger.Warn("a node is declared dead, and other nodes get its replicas", "peer", node.Name, "silence", now-watch.aliveTime)
-			n.setRecord(n.record.WithNode(membership.Node{Name: node.Name, State: membership.Dead}))
+			n.setRecord(n.record.WithNode(membership.Node{Name: node.Name, State: membership.Dead, IsPinned: node.IsPinned}))
 		}
 	}
 	maps.DeleteFunc(watches, func(name string, _ *silenceWatch) bool {

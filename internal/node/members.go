@@ -145,7 +145,11 @@ func (t *memberTable) computeDNSDigest() uint64 {
 }
 
 func (t *memberTable) isPinned(node string) bool {
-	return t.byName[node] != nil && !t.byName[node].report.IsMovable
+	if m := t.byName[node]; m != nil {
+		return !m.report.IsMovable
+	}
+	entry, _ := t.node.record.FindNode(node)
+	return entry.IsPinned
 }
 
 // isResponding reports whether m, which may be nil, runs and is heard.

@@ -40,7 +40,7 @@ func (n *Node) isRecoveringWithoutLog() bool {
 // checkNoOtherReplica refuses a recovery that would retire a group which no peer has fenced. Silent nodes may have one, so
 // they need recovery.Force, except for a file that was last used as a single copy, as by an earlier recovery.
 func (n *Node) checkNoOtherReplica(ctx context.Context, name string, recovery base.RecoverOptions) error {
-	kind, err := engine.ClassifyFile(n.getDatabasePath(name), name, n.options.Environment)
+	kind, _, err := engine.ClassifyFile(n.getDatabasePath(name), name, n.options.Environment)
 	if err != nil {
 		return err
 	}

@@ -3,8 +3,10 @@ package node
 import (
 	"cmp"
 	"encoding/json"
+	"slices"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/engine"
 	"github.com/gulmarfreight/callkernel/internal/membership"
 	"github.com/gulmarfreight/callkernel/internal/record"
 	"github.com/gulmarfreight/callkernel/internal/replication"
@@ -53,6 +55,8 @@ type report struct {
 	Restored []string `json:"restored,omitempty"`
 	// RestoredFiles lists the instances of which the node has a restored file that may yet replace their group.
 	RestoredFiles []string `json:"restored_files,omitempty"`
+	// RestoredVersions has the known versions of the files of both lists.
+	RestoredVersions map[string]engine.FileVersion `json:"restored_versions,omitempty"`
 	// FencedNew has the groups that the node leads, and whose database a peer has fenced while it was new.
 	FencedNew map[string]replication.GroupIdentity `json:"fenced_new,omitempty"`
 	// Held lists, sorted, the instances of which the node has a replica.
@@ -124,6 +128,7 @@ func (t *memberTable) publishReport() {
 		own.Witness, own.AwaitsNodes = n.formation.witness, record.Formation == membership.Unformed && n.awaitsNodes()
 		own.PlacementDigest, own.DNSDigest, own.Restored = n.targets.digest, t.computeDNSDigest(), n.formation.restored
 	}
+	own.RestoredVersions = n.listRestoredVersions(slices.Concat(own.Restored, own.RestoredFiles))
 	for _, name := range n.listLocalInstances() {
 		if status := n.statuses[name]; status.HasData {
 			if own.Held = append(own.Held, name); status.IsForming {

@@ -18,8 +18,13 @@ import (
 
 // classifyDatabaseFiles precedes the opening of the log. It records the restored files among those of instances, and returns the empty ones.
 func (n *Node) classifyDatabaseFiles(instances []string) (empty []string, _ error) {
+	versions := map[string]engine.FileVersion{}
 	for _, name := range instances {
-		switch kind, err := engine.ClassifyFile(n.getDatabasePath(name), name, n.options.Environment); {
+		kind, version, err := engine.ClassifyFile(n.getDatabasePath(name), name, n.options.Environment)
+		if kind != engine.ReplicaFile {
+			versions[name] = version
+		}
+		switch {
 		case base.GetCode(err) == base.CodeWrongDatabase: // Its group would displace the right backup.
 			return nil, fmt.Errorf("restored file %s: %w", n.getDatabasePath(name), err)
 		case err != nil:
@@ -33,6 +38,7 @@ func (n *Node) classifyDatabaseFiles(instances []string) (empty []string, _ erro
 			empty = append(empty, name)
 		}
 	}
+	n.update(func() { n.formation.files.versions = versions })
 	return empty, nil
 }
 
@@ -49,8 +55,36 @@ func (n *Node) restoreGroups() {
 			n.formation.backups = slices.DeleteFunc(n.formation.backups, func(other string) bool { return isInUse && other == name })
 		} else if replaced := n.findReplaceableGroup(name); replaced.ID != 0 && n.findRestorer(name) == n.options.Self.Name {
 			n.restoreGroup(name, replaced)
+		} else if n.isLeftoverFile(name) {
+			n.startSettingAside(name)
 		}
 	}
+}
+
+// isLeftoverFile reports whether other nodes run the instance without a replica on this one, so that no copy displaces its restored file.
+func (n *Node) isLeftoverFile(name string) bool {
+	status := n.statuses[name]
+	return n.getService().Instances > 0 && !status.HasData && len(status.Members) == 0 && !n.formation.requested[name] &&
+		!slices.Contains(n.formation.restored, name) && n.isHeldElsewhere(name) && n.findConfirmedInstances()[name]
+}
+
+// startSettingAside keeps a later start from taking the file of the instance for a restore.
+func (n *Node) startSettingAside(name string) {
+	files := &n.formation.files
+	if files.hasTask || n.isLeaving || n.getTime() < files.nextTaskTime {
+		return
+	}
+	files.hasTask = true
+	n.scheduler.Go(func() {
+		err := files.setFileAside(name)
+		n.update(func() {
+			if files.hasTask = false; err != nil {
+				n.logger.Warn("setting an unused restored file aside failed, and is repeated", "instance", name, "error", err)
+				files.nextTaskTime = n.getTime() + absenceTimeout
+			}
+			notifyAll(&n.fileTaskWaiters)
+		})
+	})
 }
 
 func (n *Node) restoreGroup(name string, replaced replication.GroupIdentity) {
@@ -86,19 +120,6 @@ func (n *Node) forceRestore(ctx context.Context, name string) error {
 
 func (n *Node) isHeldElsewhere(name string) bool {
 	return slices.ContainsFunc(n.members.listResponding(), func(m *member) bool { return slices.Contains(m.report.Held, name) })
-}
-
-// findRestorer returns the first node by name that has a restored file of the instance, or "".
-func (n *Node) findRestorer(name string) (restorer string) {
-	if n.hasRestoredFile(name) {
-		restorer = n.options.Self.Name
-	}
-	for _, m := range n.members.listResponding() {
-		if slices.Contains(m.report.RestoredFiles, name) && (restorer == "" || m.report.Node < restorer) {
-			return m.report.Node
-		}
-	}
-	return restorer
 }
 
 // findReplaceableGroup returns the zero value unless a restored file may replace the group of the instance.

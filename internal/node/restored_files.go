@@ -1,10 +1,15 @@
 package node
 
 import (
+	"fmt"
 	"maps"
+	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 
+	"github.com/gulmarfreight/callkernel/internal/engine"
 	"github.com/gulmarfreight/callkernel/internal/replication"
 )
 
@@ -16,7 +21,14 @@ type restoredFiles struct {
 	replication.Storage
 	node *Node
 
-	// mutex is taken last, and is not held during I/O. Replication runs one operation of an instance at a time.
+	// versions describes the files at the start. hasTask and nextTaskTime belong to startSettingAside. Node.mutex guards these three.
+	versions     map[string]engine.FileVersion
+	hasTask      bool
+	nextTaskTime time.Duration
+
+	// isRenaming is the lock of lockRenames.
+	isRenaming atomic.Bool
+	// mutex is taken last, and is not held during I/O.
 	mutex sync.Mutex
 	// isSetAside has an entry for each restored file that may still be needed, which is true once it has unusedSuffix.
 	isSetAside map[string]bool
@@ -66,11 +78,36 @@ func (f *restoredFiles) Remove(instance string) error {
 	return f.Storage.Remove(instance)
 }
 
+// lockRenames waits through the scheduler, since no mutex may be held during I/O.
+func (f *restoredFiles) lockRenames() (unlock func()) {
+	for !f.isRenaming.CompareAndSwap(false, true) {
+		f.node.scheduler.Sleep(time.Millisecond)
+	}
+	return func() { f.isRenaming.Store(false) }
+}
+
+// keepEarlierFile appends an unused number to the name of the file at path, if there is one.
+func (f *restoredFiles) keepEarlierFile(path string) error {
+	names, err := f.node.options.Environment.FileSystem.ListDirectory(filepath.Dir(path))
+	freePath := path
+	for number := 1; slices.Contains(names, filepath.Base(freePath)); number++ {
+		freePath = fmt.Sprint(path, ".", number)
+	}
+	if err != nil || freePath == path {
+		return addStorageCode(err)
+	}
+	return f.renameDatabase(path, freePath)
+}
+
 func (f *restoredFiles) setFileAside(instance string) error {
+	defer f.lockRenames()()
 	if isSetAside, isFound := f.findFile(instance); isSetAside || !isFound {
 		return nil
 	}
 	path := f.node.getDatabasePath(instance)
+	if err := f.keepEarlierFile(path + unusedSuffix); err != nil {
+		return err
+	}
 	if err := f.renameDatabase(path, path+unusedSuffix); err != nil {
 		return err
 	}
@@ -81,6 +118,7 @@ func (f *restoredFiles) setFileAside(instance string) error {
 
 // placeFile undoes setFileAside. It deletes the replica that has taken the file's place.
 func (f *restoredFiles) placeFile(instance string) error {
+	defer f.lockRenames()()
 	if isSetAside, _ := f.findFile(instance); !isSetAside {
 		return nil
 	}

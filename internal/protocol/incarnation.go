@@ -107,6 +107,10 @@ func (m *Machine) inheritCall(c *call) {
 // computeFirstRevision returns the lowest revision of an inherited call. If one backup is restored twice and
 // no peer that answers knows the first recovery, the generation repeats, and only the clock orders the two.
 func (m *Machine) computeFirstRevision() uint64 {
-	generation := uint64(m.meta.Incarnation >> incarnationRandomBits)
-	return generation<<revisionBits + uint64(max(time.Duration(m.now.Wall).Milliseconds(), 0))
+	return GetGeneration(m.meta.Incarnation)<<revisionBits + uint64(max(time.Duration(m.now.Wall).Milliseconds(), 0))
+}
+
+// GetGeneration returns a number that is higher for incarnation than for any of its predecessors.
+func GetGeneration(incarnation base.Incarnation) uint64 {
+	return uint64(incarnation >> incarnationRandomBits)
 }

@@ -29,6 +29,12 @@ func IsResubmitted(r *record.RunRecord) bool {
 	return found
 }
 
+// IsResubmittedCall is IsResubmitted for the caller's record.
+func IsResubmittedCall(c *record.CallRecord) bool {
+	_, found := c.GetOptions().Metadata[resubmittedKey]
+	return found
+}
+
 // markPossibleDuplicate puts a new call in doubt, because lost commits of the same function may have made it already.
 func (m *Machine) markPossibleDuplicate(c *call) {
 	m.markInDoubt(c, "a handler or hook that may also have run in lost commits made the call")

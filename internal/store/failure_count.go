@@ -48,3 +48,19 @@ func (r Reader) ListFailedCompensations(maxEntries int) (ids []base.CallID, _ er
 	}, int64(maxEntries), int64(failedOffset))
 	return ids, err
 }
+
+// FindCompensation returns the first call of CompensationIndex that undoes the call undoneID.
+func (r Reader) FindCompensation(undoneID base.CallID) (call record.CallRecord, _ error) {
+	hasSchema, err := r.hasFailuresSchema()
+	if hasSchema {
+		var id int64
+		id, err = r.readInt(`SELECT call FROM callkernel_compensations WHERE key = ? LIMIT 1`, record.GetCompensationKey(undoneID))
+		if id != 0 {
+			call, _, err = r.ReadCall(base.RecordID(id))
+		}
+	}
+	if err == nil && (call.ID.IsZero() || call.GetOptions().Compensates != undoneID) {
+		err = base.Errorf(base.CodeUnknownCall, "call %s has no unsettled compensation here", undoneID)
+	}
+	return call, err
+}

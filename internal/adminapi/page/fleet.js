@@ -25,7 +25,7 @@ function renderStatus(status, service, rates) {
     createElement("h1", {}, service ?? "Fleet",
       createElement("small", { class: "muted" }, `${describeAnswers(instances, "instances")} answer, and ${describeAnswers(nodes, "nodes")}`)),
     createProblemsCard(status),
-    createCounters(instances, { service }),
+    createCounters(instances, { service }, status.absent_count),
     rates.createPlots(),
     members ? createNodesCard(nodes) : createServicesCard(status),
     createInstancesCard(instances, members ? Infinity : maxFleetInstances),

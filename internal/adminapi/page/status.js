@@ -67,8 +67,8 @@ const counters = [
   ["Failed calls", (summary) => summary.failed_calls, "warning", { state: "failed" }],
 ];
 
-export function createCounters(instances, selection) {
-  const summaries = instances.map(getFigures);
+export function createCounters(instances, selection, absentCount = 0) {
+  const summaries = [...instances.map(getFigures), ...Array(absentCount)];
   const missingCount = summaries.filter((summary) => !summary).length;
   return [
     createElement("div", { "data-key": "counters", class: "counters" }, counters.map(([label, getCount, tone, filter]) => {
@@ -77,7 +77,7 @@ export function createCounters(instances, selection) {
       return (total > 0 || tone !== "bad") && createLink({ view: "calls", ...selection, ...filter },
         [createNote(label), createElement("strong", {}, text)], `card ${total > 0 ? tone : ""}`);
     })),
-    missingCount > 0 && createNote(`The counts and plots lack ${missingCount} of ${instances.length} instances, whose figures are unknown.`),
+    missingCount > 0 && createNote(`The counts and plots lack ${missingCount} of ${summaries.length} instances, whose figures are unknown.`),
   ];
 }
 

@@ -1,0 +1,27 @@
+import signal
+
+from cluster import IS_CONTROL, wait_until
+from deployment import run_case
+
+
+def execute_case(deployment):
+    """booking-3 still uses Open, and is down while the two others restart. With CONTROL=1, they set no SchemaVersion."""
+    arguments = ["-node", "-schema-version", "0" if IS_CONTROL else "7"]
+    for node in ("booking-1", "booking-2"):
+        deployment.stop_node(node, signal.SIGTERM)
+        deployment.start_node(node, *arguments)
+        deployment.wait_until_ready()
+    deployment.stop_node("booking-3")
+    for node in ("booking-1", "booking-2"):
+        deployment.stop_node(node)
+        deployment.start_node(node, *arguments)
+    call_instance = lambda: deployment.try_instance("booking-3", "call", key="b1")
+    print("call while booking-3 is down:", wait_until("another node runs booking-3", call_instance, 15, is_required=False))
+    deployment.start_node("booking-3")
+    process = deployment.processes["booking-3"]
+    wait_until("booking-3 is ready or has exited", lambda: process.poll() or deployment.is_ready("booking-3"), 15, is_required=False)
+    print(open("booking-3.log").readlines()[-1], deployment.run_cli("--directory", "directory.yaml", "status")[1])
+    return "ready", "ready" if deployment.is_ready("booking-3") else f"not ready, exit code {process.poll()}"
+
+
+run_case(execute_case, has_listed_instances=True)

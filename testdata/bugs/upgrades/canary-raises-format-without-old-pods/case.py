@@ -1,0 +1,44 @@
+"""One of three pods is upgraded. The pods of 0579392 are absent from DNS for about 15 s, and return with their volumes. The upgraded pod then fails."""
+from cluster import *
+
+def create_pods_of_release(names, executable):
+    os.remove("bin/node")
+    os.symlink(os.path.abspath(executable), "bin/node")
+    create_pods(names)
+
+def count_confirmed_charges():
+    return submit_charges(pods["payments-1"], create_keys(8), timeout=10)
+
+def has_upgraded_leader():
+    return pods["payments-3"].get_value("select", "SELECT json_array()")
+
+set_up_environment()
+os.link("bin/node", "bin/node-current")
+old_executable, old_names = os.environ["OLD_EXECUTABLE"], ["payments-1", "payments-2"]
+write_directory([build_dns_service("payments", 4)])
+create_pods_of_release([*old_names, "payments-3"], old_executable)
+init_service("payments")
+assert wait_until_healthy() and count_confirmed_charges() == 8
+delete_pods(["payments-3"])
+create_pods_of_release(["payments-3"], "bin/node-current")
+assert wait_until_healthy()
+delete_pods(old_names, signal_number=signal.SIGKILL)
+# Trigger: a pod that DNS omits is declared dead after 13 s.
+record_path = pathlib.Path("data/payments-3/payments-3.db.replicas/membership")
+log("the old pods are deleted")
+log("the record has format 7:", wait_until(lambda: '"database_format":7' in record_path.read_text(), 2 if IS_CONTROL else 35))
+create_pods_of_release(old_names, old_executable)
+assert wait_until(lambda: count_confirmed_charges() == 8, 20)
+log("status exits with 0:", bool(wait_until_healthy(10)))
+for name in old_names * 2:  # Failovers give the upgraded pod an instance, if balancing has not.
+    if wait_until(has_upgraded_leader, 3):
+        break
+    pods[name].stop_process()
+    pods[name].start_process()
+    assert pods[name].wait_until_started() and wait_until(lambda: count_confirmed_charges() == 8, 20)
+assert has_upgraded_leader()
+submit_charges(pods["payments-3"], create_keys(40))
+pods["payments-3"].stop_process(signal.SIGKILL)
+confirmed_count = count_confirmed_charges()
+print_diagnostics()
+report_result({"confirmed_count": 8}, {"confirmed_count": confirmed_count})

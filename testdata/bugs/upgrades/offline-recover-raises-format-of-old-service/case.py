@@ -1,0 +1,21 @@
+"""The current CLI recovers the backups of a replicated service whose nodes all run 0579392."""
+from cluster import *
+
+def run_recovery():
+    start_cluster({"booking": {"node_count": 1}, "payments": {"node_count": 3, "version": "0579392"}})
+    names = list_nodes("payments")
+    for name in names:
+        execute_cli("backup", "--database", nodes[name].get_database_path(name), name + ".backup").check_returncode()
+    destroy_nodes(names)
+    for name in names:
+        restore_backup(name + ".backup", name, name)
+        arguments = ["recover", "--database", nodes[name].get_database_path(name), "--force", "--timeout", "1s"]
+        # Trigger: the CLI is upgraded before the service. If it refuses, that of 0579392 is used.
+        versions = ["0579392"] if IS_CONTROL else ["current", "0579392"]
+        require_value(any("can be started" in execute_cli(*arguments, version=version, node_name=name).stdout for version in versions), "the recovery ends")
+    start_nodes(names)
+    state = wait_for_final_state("booking-1", make_call("booking-1", "payments.charge", {"token": "deposit"}), 12)["state"]
+    print(pathlib.Path("payments-1.log").read_text().splitlines()[-1])
+    return "done", state
+
+run_case(run_recovery)
