@@ -43,6 +43,22 @@ func (m *Machine) inheritRun(r *run) {
 	}
 }
 
+// forgetAbandonedSequences lets a later recovery tell the abandoned runs of retired channels from finished ones, once GC has deleted both.
+func (m *Machine) forgetAbandonedSequences() {
+	for _, ch := range m.channels {
+		var sequences []wire.Sequence
+		for _, r := range listByKey(ch.runs) {
+			if r.Abandoned && ch.Received.Contains(r.Sequence) {
+				sequences = append(sequences, r.Sequence)
+			}
+		}
+		if len(sequences) > 0 {
+			m.editChannel(ch)
+			ch.Received = ch.Received.Without(sequences)
+		}
+	}
+}
+
 // settleAbandonedRun applies the final state of the call of r, or StateInDoubt if that will never be known.
 func (m *Machine) settleAbandonedRun(r *run, state base.State) {
 	m.editRun(r)

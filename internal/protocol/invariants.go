@@ -61,7 +61,7 @@ func (m *Machine) checkRuns() error {
 			return fmt.Errorf("the run of call %s is in memory after its eviction", r.CallID)
 		case r.channel.runs[r.Sequence] != r:
 			return fmt.Errorf("the run of call %s is missing from its channel", r.CallID)
-		case !r.channel.Received.Contains(r.Sequence):
+		case !r.channel.Received.Contains(r.Sequence) && (!r.Abandoned || !r.channel.Retired):
 			return fmt.Errorf("the run of call %s has sequence %d, which a duplicate could use again", r.CallID, r.Sequence)
 		}
 	}

@@ -119,6 +119,7 @@ func (m *Machine) StartCatchUp() error {
 	}
 	if m.loadLocalOutcomes(cause != ""); cause != "" {
 		m.replaceIncarnation(state.knownIncarnations)
+		m.forgetAbandonedSequences()
 		state.reason.Set(&m.transaction.undo, cmp.Or(state.reason.Get(), cause))
 		m.editMeta().MarkRecoveryUnfinished(state.reason.Get())
 	}

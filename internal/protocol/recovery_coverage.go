@@ -23,8 +23,6 @@ type peerCoverage struct {
 	summary *wire.RecordSummary
 	// listed has the bindings in the peer's list that this database lacks, by channel tag.
 	listed map[uint64]map[wire.Sequence]bool
-	// listedOpenCalls has the calls in the peer's list whose runs were open in this database.
-	listedOpenCalls map[base.CallID]bool
 }
 
 func (c *peerCoverage) addListed(binding record.Binding) {
@@ -53,13 +51,7 @@ func (m *Machine) buildRecordSummary(p *peer) *wire.RecordSummary {
 
 // noteCoverage takes a page of the peer of scan.
 func (m *Machine) noteCoverage(scan *peerScan, page *wire.RecordPage) {
-	if scan.listedOpenCalls == nil {
-		scan.listedOpenCalls = map[base.CallID]bool{}
-	}
 	for _, retained := range page.Calls {
-		if _, wasOpen := m.recovery.findings[findingAbandonedRun][findingKey{retained.CallID, m.self.Name}]; wasOpen {
-			scan.listedOpenCalls[retained.CallID] = true
-		}
 		if !slices.ContainsFunc(scan.peer.channels, func(ch *channel) bool {
 			return m.computeIncomingTag(ch) == retained.ChannelTag && ch.Received.Contains(retained.Sequence)
 		}) {
@@ -98,7 +90,7 @@ func (m *Machine) listUnaccountedPeriods() []base.UnaccountedPeriod {
 				period.Reason = "its release does not report whether it has deleted records"
 			}
 		default:
-			if period.MaxCalls = scan.countDeletedCalls(m.recovery.findings[findingAbandonedRun]); period.MaxCalls > 0 {
+			if period.MaxCalls = scan.countDeletedCalls(); period.MaxCalls > 0 {
 				period.Reason = "it has deleted the records, because its retention has ended"
 				if until := scan.summary.CollectedUntil; until != 0 {
 					period.Until = until.Time()
@@ -126,9 +118,8 @@ func (s *peerScan) hasReplacedDatabase() bool {
 }
 
 // countDeletedCalls returns an upper bound of the calls of the lost commits whose records the peer has deleted. That includes
-// those of abandonedRuns, which this database has received, and the lost commits may have finished.
-func (s *peerScan) countDeletedCalls(abandonedRuns map[findingKey]base.RecoveryEntry) (count uint64) {
-	hasDeleted := false
+// those of abandoned runs, which no longer count as received, since the lost commits may have finished them.
+func (s *peerScan) countDeletedCalls() (count uint64) {
 	for _, remote := range s.summary.Channels {
 		var local record.ChannelRecord
 		for _, ch := range s.peer.channels {
@@ -139,15 +130,9 @@ func (s *peerScan) countDeletedCalls(abandonedRuns map[findingKey]base.RecoveryE
 		if s.summary.CollectedThrough <= local.Position.Commit {
 			continue
 		}
-		hasDeleted = true
 		knownIncoming := local.Received.Count() + uint64(len(s.listed[computeChannelTag(s.hello.Incarnation, remote.Incarnation)]))
 		knownOutgoing := uint64(local.LastSequence) + uint64(len(s.listed[computeChannelTag(remote.Incarnation, s.hello.Incarnation)]))
 		count += max(uint64(remote.LastSent), knownIncoming) - knownIncoming + max(uint64(remote.LastReceived), knownOutgoing) - knownOutgoing
-	}
-	for _, run := range abandonedRuns {
-		if hasDeleted && run.Caller == s.peer.name && !s.listedOpenCalls[run.CallID] {
-			count++
-		}
 	}
 	return count
 }

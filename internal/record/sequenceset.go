@@ -68,6 +68,25 @@ func (s SequenceSet) With(sequence wire.Sequence) SequenceSet {
 	return SequenceSet{Watermark: s.Watermark, Ranges: slices.Concat(s.Ranges[:start], []SequenceRange{merged}, s.Ranges[end:])}
 }
 
+// Without returns the set that lacks sequences, which are sorted elements of s. It does not modify s.
+func (s SequenceSet) Without(sequences []wire.Sequence) (rest SequenceSet) {
+	keepRange := func(first, last wire.Sequence) {
+		if first == 1 {
+			rest.Watermark = last
+		} else if first <= last {
+			rest.Ranges = append(rest.Ranges, SequenceRange{first, last})
+		}
+	}
+	for _, current := range slices.Concat([]SequenceRange{{1, s.Watermark}}, s.Ranges) {
+		for ; len(sequences) > 0 && sequences[0] <= current.Last; sequences = sequences[1:] {
+			keepRange(current.First, sequences[0]-1)
+			current.First = sequences[0] + 1
+		}
+		keepRange(current.First, current.Last)
+	}
+	return rest
+}
+
 // findRange returns the index of the first range that ends at or after sequence.
 func (s SequenceSet) findRange(sequence wire.Sequence) int {
 	return sort.Search(len(s.Ranges), func(index int) bool { return s.Ranges[index].Last >= sequence })
