@@ -70,12 +70,16 @@ func (r *Reader) copyDatabase(ctx context.Context, partial fileSet) error {
 		if err := target.exec("PRAGMA synchronous = OFF"); err != nil {
 			return err
 		}
-		return r.runInSnapshot(ctx, func(source *connection) error {
-			if err := r.checkReplicaSnapshot(source); err != nil {
+		var expected pagefile.ExpectedCopy
+		if err := r.runInSnapshot(ctx, func(source *connection) (err error) {
+			if expected, err = r.checkSnapshot(ctx, source); err != nil {
 				return err
 			}
 			return source.CopyTo(ctx, target.Conn)
-		})
+		}); err != nil {
+			return err
+		}
+		return expected.CheckFile(target.GetDatabaseFile())
 	})
 }
 

@@ -76,11 +76,15 @@ func (c *connection) runInSnapshot(read func(*connection) error) (err error) {
 			err = classifyError(rollbackErr)
 		}
 	}()
-	// BEGIN alone would defer the snapshot to the first read.
-	if err := c.exec("BEGIN; SELECT 1 FROM sqlite_schema LIMIT 0"); err != nil {
+	if err := c.beginSnapshot(); err != nil {
 		return classifyError(err)
 	}
 	return read(c)
+}
+
+// beginSnapshot reads, since BEGIN alone would defer the snapshot to the first read.
+func (c *connection) beginSnapshot() error {
+	return c.exec("BEGIN; SELECT 1 FROM sqlite_schema LIMIT 0")
 }
 
 func (c *connection) close() error {

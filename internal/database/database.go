@@ -112,7 +112,7 @@ func Open(options Options) (*DB, error) {
 func openFiles(files fileSet, options Options) (*DB, error) {
 	defaults := base.NewDefaultLimits()
 	db := &DB{maxChangedBytes: cmp.Or(options.MaxChangedBytes, defaults.MaxChangedBytes)}
-	db.tooLargeErr, db.layer.Expected.Pages = newTooLargeError(db.maxChangedBytes), new(pagefile.ChecksumTable)
+	db.tooLargeErr = newTooLargeError(db.maxChangedBytes)
 	db.readers = newReaderPool(files, func() (*connection, error) {
 		return files.connect(sqlite.ReadOnly, &pagefile.ReadLayer{FinishRead: db.finishViewRead, Expected: db.layer.Expected}, 0)
 	})
@@ -125,7 +125,7 @@ func openFiles(files fileSet, options Options) (*DB, error) {
 		if err := db.borrowReplica(options.Replica, options.CommitHook, cmp.Or(options.SliceBytes, defaults.Replication.SliceBytes)); err != nil {
 			return nil, err
 		}
-	} else if err := files.prepare(); err != nil {
+	} else if err := db.prepareSingleCopy(files); err != nil {
 		return nil, describeOpenError(files.path, err)
 	}
 	db.layer.FailsOnFullDisk, db.checkpointer.layer = options.FailsOnFullDisk, &db.layer
@@ -135,6 +135,17 @@ func openFiles(files fileSet, options Options) (*DB, error) {
 		return nil, db.fatalErr
 	}
 	return db, nil
+}
+
+func (db *DB) prepareSingleCopy(files fileSet) error {
+	if err := files.prepare(); err != nil {
+		return err
+	}
+	db.layer.WriteChecksumFile = files.writeChecksumFile
+	return files.runWithoutLayer(func(conn *connection) (err error) {
+		db.layer.Expected.Pages, err = files.loadPageChecksums(conn.GetDatabaseFile())
+		return err
+	})
 }
 
 func (db *DB) openWriter(files fileSet, cacheBytes int) (err error) {
@@ -163,6 +174,7 @@ func (db *DB) openWriter(files fileSet, cacheBytes int) (err error) {
 	if db.pageBytes, err = queryValue[int64](db.writer, "PRAGMA schema_version; PRAGMA page_size"); err != nil {
 		return err
 	}
+	db.publishChecksums()
 	// The log makes a replica's commits durable, so its WAL may be lost, and a takeover does not wait for the file system's journal.
 	if db.replica == nil {
 		if err := files.syncDirectory(); err != nil {
@@ -191,6 +203,7 @@ func (db *DB) recordCommit(walFrames int) {
 	db.checkpointer.recordCommit(walFrames)
 	if db.replica != nil {
 		db.replica.finishCommit(db.layer.Capture)
+		db.publishChecksums()
 	}
 }
 
@@ -230,6 +243,7 @@ func (db *DB) closeWriter() error {
 		// A sync that follows a failed one can succeed without writing, so the WAL must survive.
 		err = errors.Join(err, db.writer.DisableCheckpointOnClose())
 	}
+	db.writer.GetSharedValue().Store(0)
 	if err = errors.Join(err, db.writer.close()); err == nil && db.fatalErr == nil && db.replica == nil {
 		_ = db.checkpointer.files.sealSharedDatabase() // Every commit is synced. Without a seal, another program's write needs Adopt.
 	}

@@ -104,7 +104,7 @@ func (f fileSet) adoptContent(conn *connection) error {
 	if err := errors.Join(conn.exec("PRAGMA synchronous = EXTRA"), conn.configureMemory(readerCacheBytes)); err != nil {
 		return err
 	}
-	if err := f.rewriteWAL(conn); err != nil {
+	if err := errors.Join(f.removeFiles(checksumSuffix), f.rewriteWAL(conn)); err != nil {
 		return err
 	}
 	header, err := emptyWAL(conn)

@@ -89,9 +89,15 @@ type Replica struct {
 	skippedCommit *pagefile.Batch
 	// slices is nil except between the slices of a commit.
 	slices *sliceApplication
+	// hasReadChecksumFile limits adoptSavedChecksums to one attempt.
+	hasReadChecksumFile bool
+	// hasSnapshotFailed says that a read for OpenSnapshot has failed.
+	hasSnapshotFailed atomic.Bool
 
 	// labelMutex keeps an older label from replacing a newer one.
 	labelMutex sync.Mutex
+	// checksumFileMutex is held during saveChecksums.
+	checksumFileMutex sync.Mutex
 	// mutex guards the fields below, which Sync and the other concurrent methods read.
 	mutex    sync.Mutex
 	position Position
@@ -257,7 +263,7 @@ func (r *Replica) checkWrittenPages() error {
 }
 
 // FinishRecovery declares that every entry that was committed when the replica was opened has been applied. It fails
-// with CodeCorrupt if a page is still invalid. Once after each OpenReplica it compares the whole file with the checksum
+// with CodeCorrupt if a page is still invalid. Once after each OpenReplica it compares the whole file, or its saved checksums, with the checksum
 // of its position, since nothing else reveals an earlier version of a page. That can take several calls: see ErrVerificationPending.
 func (r *Replica) FinishRecovery() error { return r.classifyError(r.finishRecovery()) }
 
@@ -278,14 +284,7 @@ func (r *Replica) finishRecovery() error {
 		return err
 	}
 	if !r.file.IsVerified() {
-		isDone, err := r.file.VerifyNext(verificationStepBytes)
-		if IsChecksumMismatch(err) { // The fault may have been one of reading.
-			isDone, err = r.file.VerifyNext(verificationStepBytes)
-		}
-		if err != nil || !isDone {
-			return cmp.Or(err, ErrVerificationPending)
-		}
-		if err := r.files.removeReplacedDatabase(); err != nil {
+		if err := r.continueVerification(); err != nil {
 			return err
 		}
 	}
@@ -294,6 +293,21 @@ func (r *Replica) finishRecovery() error {
 	}
 	r.update(func() { r.needsScan = false })
 	return r.checkWrittenPages()
+}
+
+func (r *Replica) continueVerification() error {
+	isDone, err := r.file.VerifyNext(verificationStepBytes)
+	if IsChecksumMismatch(err) { // The fault may have been one of reading.
+		isDone, err = r.file.VerifyNext(verificationStepBytes)
+	}
+	if err != nil {
+		return err
+	}
+	if !isDone {
+		return r.adoptSavedChecksums()
+	}
+	r.saveChecksums()
+	return r.files.removeReplacedDatabase()
 }
 
 // Sync returns the position from which a replay of the log restores the replica after a power loss. While a DB is
@@ -315,6 +329,7 @@ func (r *Replica) Sync() (Position, error) {
 	if err := r.syncFile(); err != nil {
 		return Position{}, r.classifyError(err)
 	}
+	r.saveChecksums()
 	return position, nil
 }
 

@@ -14,12 +14,22 @@ func (db *DB) borrowReplica(replica *Replica, hook CommitHook, sliceBytes int) (
 		if !errors.Is(err, ErrRepeatSlices) {
 			db.hookErr = err
 		}
+		if err == nil && span.IsLast() {
+			db.publishChecksums()
+		}
 		return index, err
 	})
 	if err == nil {
 		db.layer.Expected = db.layer.Capture.GetExpectedChecksums()
 	}
 	return err
+}
+
+// publishChecksums tells a backup in any process which checksum its snapshot of a leader must have.
+func (db *DB) publishChecksums() {
+	if capture := db.layer.Capture; capture != nil {
+		db.writer.GetSharedValue().Store(uint64(capture.GetVisibleChecksums()))
+	}
 }
 
 // finishViewRead makes a failed read of a replica stop the writer too, so that the log or another copy repairs this one. An

@@ -129,8 +129,13 @@ func (r *Replica) reopenPreparedFile() error {
 	if err := db.Close(); err != nil {
 		return err
 	}
-	_, err = r.openFile()
-	return err
+	if _, err = r.openFile(); err != nil {
+		return err
+	}
+	if err := (pagefile.ExpectedCopy{Pages: db.layer.Expected.Pages}).CheckFile(r.file); err != nil {
+		return err
+	}
+	return r.files.removeFiles(checksumSuffix)
 }
 
 func (r *Replica) continueFrom(durable Position) error {
@@ -281,6 +286,9 @@ func (r *Replica) Close() error {
 		if err = r.markClean(); errors.Is(err, ErrReplicaBusy) {
 			err = nil // The next OpenReplica replays the log.
 		}
+	}
+	if r.err != nil || r.hasSnapshotFailed.Load() { // The next recovery must read the whole file.
+		err = errors.Join(err, r.files.removeFiles(checksumSuffix))
 	}
 	return classifyError(errors.Join(err, r.releaseFiles()))
 }

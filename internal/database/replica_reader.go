@@ -40,22 +40,51 @@ func (r *Reader) excludeApply(ctx context.Context) (*flock.Flock, error) {
 	return lock, nil
 }
 
-// checkReplicaSnapshot fails unless the snapshot on source is a committed state. The file of a replica can mix
-// several states, from a crash or a snapshot until the replica has caught up. The caller has excluded Apply.
-func (r *Reader) checkReplicaSnapshot(source *connection) error {
+// restartSnapshot replaces the snapshot on source with one to which the result of DB.publishChecksums applies.
+func restartSnapshot(ctx context.Context, source *connection) (pagefile.ChecksumPair, error) {
+	for {
+		published := source.GetSharedValue().Load()
+		if err := errors.Join(ctx.Err(), source.rollback(), source.beginSnapshot()); err != nil || published == source.GetSharedValue().Load() {
+			return pagefile.ChecksumPair(published), err
+		}
+	}
+}
+
+// checkSnapshot restarts the snapshot on source, and returns what a copy of it must match. It fails unless the snapshot is a
+// committed state. The caller has excluded Apply.
+func (r *Reader) checkSnapshot(ctx context.Context, source *connection) (expected pagefile.ExpectedCopy, err error) {
+	published, err := restartSnapshot(ctx, source)
+	if err != nil {
+		return expected, err
+	}
 	file := source.GetDatabaseFile()
 	header, err := pagefile.ReadHeader(file)
 	if err != nil || !header.HasLabel() {
-		return err
+		return expected, err
 	}
-	label, err := header.GetLabel()
-	if err != nil || label.IsClean || label.Position == (Position{}) {
-		return err
+	label, labelErr := header.GetLabel()
+	hasForeignWrite, err := pagefile.HasForeignWrite(file, &header)
+	switch err = errors.Join(labelErr, err); {
+	case err != nil:
+		return expected, err
+	case label.Position == Position{}:
+		expected.Pages, err = r.files.loadPageChecksums(file)
+		return expected, err
+	case label.IsClean:
+		if !hasForeignWrite && source.CountWALFrames() == 0 {
+			expected.States = pagefile.NewChecksumPair(label.Position.Checksum, label.Position.Checksum)
+		}
+		return expected, nil
 	}
 	if isLeader, err := r.hasRunningLeader(); err != nil || isLeader {
-		return err
+		return pagefile.ExpectedCopy{States: published}, err
 	}
-	result, err := pagefile.Scan(file)
+	return expected, r.checkFollowerSnapshot(source, label)
+}
+
+// checkFollowerSnapshot fails if the file mixes several states, as it can from a crash or a snapshot until the replica has caught up.
+func (r *Reader) checkFollowerSnapshot(source *connection, label pagefile.Label) error {
+	result, err := pagefile.Scan(source.GetDatabaseFile())
 	if err != nil && base.GetCode(err) != base.CodeCorrupt {
 		return err
 	}

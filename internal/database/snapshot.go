@@ -51,6 +51,7 @@ func (r snapshotReader) getSize() (int64, error) {
 
 func (r snapshotReader) ReadAt(pages []byte, offset int64) (int, error) {
 	if err := r.readPages(pages, offset); err != nil {
+		r.replica.hasSnapshotFailed.Store(true)
 		return 0, classifyError(err)
 	}
 	return len(pages), nil
@@ -191,7 +192,7 @@ func (w *SnapshotWriter) replaceDatabase(size int64) error {
 	for _, step := range []func() error{
 		func() error { return w.file.Truncate(size) }, w.Sync, w.files.keepReplacedDatabase,
 		// SQLite would apply the old WAL to the new file.
-		func() error { return w.files.removeFiles(walSuffix, indexSuffix, journalSuffix) }, w.files.syncDirectory,
+		func() error { return w.files.removeFiles(walSuffix, indexSuffix, journalSuffix, checksumSuffix) }, w.files.syncDirectory,
 		func() error { return w.files.Rename(w.files.path+snapshotSuffix, w.files.path) }, w.files.syncDirectory,
 	} {
 		if err := step(); err != nil {

@@ -2,6 +2,7 @@ package pagefile
 
 import (
 	"encoding/binary"
+	"io"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 )
@@ -38,18 +39,27 @@ func BuildForeignChanges(file base.File, before uint64, skipped *Batch) ([]byte,
 }
 
 // The filler of page 1 has no use in the database file, and other programs preserve it. A closed replica keeps there the
-// checksum after a commit that it has proposed, and has neither stored nor confirmed to anyone.
+// checksum after a commit that it has proposed, and has neither stored nor confirmed to anyone. A sealed
+// unreplicated database keeps there the digest of its saved ChecksumTable.
 const fillerBytes = 8
 
 // StoreAbandonedChecksum stores the result of Capture.GetAbandonedChecksum, without a sync.
 func (f *ReplicaFile) StoreAbandonedChecksum(checksum uint64) error {
-	return writeAt(f.File, binary.LittleEndian.AppendUint64(nil, checksum), int64(f.pageBytes-fillerBytes))
+	return writeFiller(f.File, f.pageBytes, checksum)
+}
+
+func writeFiller(file io.WriterAt, pageBytes int, value uint64) error {
+	return writeAt(file, binary.LittleEndian.AppendUint64(nil, value), int64(pageBytes-fillerBytes))
 }
 
 // LoadAbandonedChecksum returns the value of StoreAbandonedChecksum, or an arbitrary one.
 func (f *ReplicaFile) LoadAbandonedChecksum() (uint64, error) {
+	return readFiller(f.File, f.pageBytes)
+}
+
+func readFiller(file io.ReaderAt, pageBytes int) (uint64, error) {
 	var filler [fillerBytes]byte
-	err := readWithZeroFill(f.File, filler[:], int64(f.pageBytes-fillerBytes))
+	err := readWithZeroFill(file, filler[:], int64(pageBytes-fillerBytes))
 	return binary.LittleEndian.Uint64(filler[:]), err
 }
 

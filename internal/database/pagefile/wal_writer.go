@@ -116,12 +116,16 @@ func (w *walWriter) Sync() error {
 	case w.commitOffset != 0:
 		return w.commitWithSync()
 	}
-	hasNewHeader := w.find(0, walHeaderBytes) != nil
+	newHeader := w.find(0, walHeaderBytes)
+	hasNewHeader := newHeader != nil
 	if err := w.flush(); err != nil {
 		return err
 	}
 	if hasNewHeader && capture != nil {
 		return w.finishRestart()
+	}
+	if hasNewHeader { // The database file is synced, and has every commit.
+		w.layer.savePageChecksums((*walHeader)(newHeader).getTableID())
 	}
 	return w.layer.syncFile(w.File)
 }

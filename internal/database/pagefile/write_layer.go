@@ -24,6 +24,8 @@ type WriteLayer struct {
 	Capture *Capture
 	// Expected receives the checksums of the written pages. With a Capture, it must be that of the Capture.
 	Expected ExpectedChecksums
+	// WriteChecksumFile, if set, calls write with the file in which an unreplicated database saves Expected.Pages.
+	WriteChecksumFile func(write func(base.File) error)
 	// FailsOnFullDisk keeps a replicated commit from waiting for space.
 	FailsOnFullDisk bool
 	// Sleep waits for space on the disk.
@@ -103,8 +105,15 @@ func (l *WriteLayer) FinishClose() error {
 	if l.Capture != nil {
 		return nil
 	}
-	if err := UpdateHeader(l.database.File, func(header *Header) { header.setSealed(true) }); err != nil {
+	var sealed Header
+	if err := UpdateHeader(l.database.File, func(header *Header) {
+		header.setSealed(true)
+		sealed = *header
+	}); err != nil {
 		return err
+	}
+	if digest := l.Expected.Pages.getDigest(); digest != 0 && writeFiller(l.database.File, sealed.GetPageBytes(), digest) == nil {
+		l.savePageChecksums(sealed.getTableID(digest))
 	}
 	return l.database.Sync()
 }

@@ -15,6 +15,7 @@ const (
 	lastFrameOffset       = 16  // mxFrame
 	copiedFramesOffset    = 96  // nBackfill
 	readMarksOffset       = 100 // aReadMark
+	lockBytesOffset       = 120 // aLock, which SQLite locks but never reads or writes
 	attemptedFramesOffset = 128 // nBackfillAttempted
 	checkpointLockIndex   = 1
 	firstReadLockIndex    = 3
@@ -153,6 +154,15 @@ func (c *Conn) getIndexField(offset uintptr) *atomic.Uint32 {
 		return new(atomic.Uint32)
 	}
 	return getPointer[atomic.Uint32](c.index.region + offset)
+}
+
+// GetSharedValue returns a variable that the connections of all processes share, and that is 0 in a new WAL index. It is not
+// shared if no index is mapped.
+func (c *Conn) GetSharedValue() *atomic.Uint64 {
+	if c.index.region == 0 {
+		return new(atomic.Uint64)
+	}
+	return getPointer[atomic.Uint64](c.index.region + lockBytesOffset)
 }
 
 // ResetCheckpointProgress makes the next checkpoint copy the whole WAL. A partial checkpoint does not

@@ -1,0 +1,69 @@
+package database
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"io/fs"
+	"math"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/database/pagefile"
+)
+
+// checksumSuffix names the saved pagefile.ChecksumTable. A database works without it, so no error of that file fails an operation.
+const checksumSuffix = "-checksums"
+
+func (f fileSet) writeChecksumFile(write func(base.File) error) {
+	if file, err := f.CreateFile(f.path + checksumSuffix); err == nil {
+		_, _ = write(file), file.Close() // An incomplete table does not match its digest.
+	}
+}
+
+func (f fileSet) readChecksumFile() (content []byte) {
+	_ = f.useFile(checksumSuffix, func(file base.File) (err error) { // An incomplete table does not match its digest.
+		content, err = io.ReadAll(io.NewSectionReader(file, 0, math.MaxInt64))
+		return err
+	})
+	return content
+}
+
+// loadPageChecksums returns the saved checksums that still apply to file, the unreplicated database of f.
+func (f fileSet) loadPageChecksums(file base.File) (*pagefile.ChecksumTable, error) {
+	content := f.readChecksumFile()
+	if len(content) == 0 {
+		return new(pagefile.ChecksumTable), nil
+	}
+	wal, err := f.openWAL()
+	if errors.Is(err, fs.ErrNotExist) {
+		return pagefile.LoadPageChecksums(content, file, bytes.NewReader(nil))
+	}
+	if err != nil {
+		return nil, err
+	}
+	defer wal.Close()
+	return pagefile.LoadPageChecksums(content, file, wal)
+}
+
+// saveChecksums lets the next start of a large replica run the instance before it has read the whole file.
+func (r *Replica) saveChecksums() {
+	r.checksumFileMutex.Lock()
+	defer r.checksumFileMutex.Unlock()
+	if size, err := r.file.Size(); err == nil && size > verificationStepBytes && r.file.IsVerified() {
+		r.files.writeChecksumFile(r.file.SaveChecksums)
+	}
+}
+
+// adoptSavedChecksums returns ErrVerificationPending unless the saved checksums replace the rest of the first verification.
+func (r *Replica) adoptSavedChecksums() error {
+	if r.needsScan || r.hasReadChecksumFile {
+		return ErrVerificationPending
+	}
+	r.hasReadChecksumFile = true
+	if content := r.files.readChecksumFile(); len(content) > 0 {
+		if err := r.file.AdoptChecksums(content); err != nil || r.file.IsVerified() {
+			return err
+		}
+	}
+	return ErrVerificationPending
+}
