@@ -71,6 +71,9 @@ func (f fileSet) prepareLabelledFile(conn *connection, header *pagefile.Header, 
 	if isReplica && !label.IsClean {
 		return errUnclosedReplica
 	}
+	if err := f.repairWAL(conn); err != nil {
+		return err
+	}
 	err = f.useFile(walSuffix, func(wal base.File) error { return pagefile.CheckWAL(wal) })
 	if base.GetCode(err) == base.CodeCorrupt {
 		return base.Errorf(base.CodeCorrupt, "%w, and synced commits follow it: restore a backup, "+
@@ -94,6 +97,20 @@ func (f fileSet) prepareLabelledFile(conn *connection, header *pagefile.Header, 
 	default:
 		return nil
 	}
+}
+
+// repairWAL restores a damaged last commit. Another process may keep a WAL index that lacks it.
+func (f fileSet) repairWAL(conn *connection) error {
+	return f.useFile(walSuffix, func(wal base.File) error {
+		if isRepaired, err := pagefile.RepairWAL(wal); err != nil || !isRepaired {
+			return err
+		}
+		if err := errors.Join(conn.DisableCheckpointOnClose(), conn.exec("BEGIN IMMEDIATE")); err != nil {
+			return err
+		}
+		conn.InvalidateWALIndex()
+		return conn.rollback()
+	})
 }
 
 // adoptContent gives each page the checksum of what it holds. A crash at any point leaves the content intact, and

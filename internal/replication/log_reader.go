@@ -52,7 +52,7 @@ func (l *logWriter) closeFiles() (err error) {
 // readRecords appends the records of at most maxBatchCount further batches.
 func (f *logFile) readRecords(records []logRecord, maxBatchCount int) ([]logRecord, error) {
 	for batchCount := 0; batchCount != maxBatchCount; batchCount++ {
-		batch, err := f.readBatch()
+		batch, err := f.readOrRepairBatch()
 		if batch == nil {
 			return records, err
 		}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/parity"
 )
 
 const (
@@ -44,6 +45,7 @@ type walWriter struct {
 	// commitBytes counts what SQLite wrote between its last two syncs, and unsyncedBytes since then.
 	commitBytes, unsyncedBytes int64
 	pacer                      syncPacer
+	parityRecord               []byte
 }
 
 func (w *walWriter) WriteAt(data []byte, offset int64) (int, error) {
@@ -148,6 +150,7 @@ func (w *walWriter) commitWithSync() error {
 	if err != nil {
 		return err
 	}
+	_ = w.writeParity() // The commit's frames are complete, so this must not fail it.
 	if err := w.layer.syncFile(w.File); err != nil {
 		return err
 	}
@@ -211,11 +214,11 @@ func (w *walWriter) commitThroughHook(capture *Capture) error {
 // flushAndPreallocate appends zeros after a commit that has extended the WAL. The next commits then overwrite, and
 // their syncs need not write the file's metadata. fallocate does not achieve that.
 func (w *walWriter) flushAndPreallocate() (err error) {
-	end := w.getCommitEnd()
-	if err := w.flush(); err != nil || end+frameHeaderBytes <= w.knownSize {
+	end := w.getParityOffset() + parity.RecordBytes
+	if err := w.flush(); err != nil || end <= w.knownSize {
 		return err
 	}
-	if w.knownSize, err = w.Size(); err != nil || w.knownSize >= end+frameHeaderBytes {
+	if w.knownSize, err = w.Size(); err != nil || w.knownSize >= end {
 		return err
 	}
 	for targetSize := end + min(end, maxPreallocatedBytes); w.knownSize < targetSize; {

@@ -1,0 +1,36 @@
+package parity
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestRecordRepairsExactlyOneBlock(t *testing.T) {
+	const start, end, key = 512, maxReadBytes + 2*blockBytes + 100, 7
+	content := make([]byte, GetRecordOffset(end))
+	_, _ = rand.NewChaCha8([32]byte{}).Read(content)
+	content, err := AppendRecord(content, bytes.NewReader(content[start:end]), start, end, key)
+	require.NoError(t, err)
+	findRepair := func(damaged []byte, offset int64, key uint64) *Repair {
+		repair, err := FindRepair(bytes.NewReader(damaged), offset, key)
+		require.NoError(t, err)
+		return repair
+	}
+	require.Nil(t, findRepair(content, start, key))
+	for offset := 0; offset < end; offset += blockBytes {
+		damaged := bytes.Clone(content)
+		clear(damaged[max(start, offset):min(end, offset+blockBytes)])
+		require.Nil(t, findRepair(damaged, start, key+1))
+		require.Nil(t, findRepair(damaged, end, key))
+		repair := findRepair(damaged, start, key)
+		require.NotNil(t, repair, "offset %d", offset)
+		copy(damaged[repair.Offset:], repair.Data)
+		require.True(t, bytes.Equal(content, damaged), "offset %d", offset)
+	}
+	content[start]++
+	content[end-1]++
+	require.Nil(t, findRepair(content, start, key))
+}
