@@ -105,6 +105,8 @@ type Replica struct {
 	written Position
 	// needsScan says that only a comparison of the whole file with position can show it to be right.
 	needsScan bool
+	// minLabelIndex is 0, or exceeds firstIndex once a synced label does. The file then never passes for an interrupted conversion.
+	minLabelIndex uint64
 	// foreignChecksum is not 0 while the file holds another program's changes that are not in the log.
 	foreignChecksum uint64
 	// db is the DB to which the file is lent, or nil.
@@ -379,7 +381,7 @@ func (r *Replica) writeLabel() error {
 	label := unverifiedLabel
 	r.update(func() {
 		if !r.needsScan {
-			label = pagefile.Label{Position: r.written}
+			label = pagefile.Label{Position: Position{Index: max(r.written.Index, r.minLabelIndex), Checksum: r.written.Checksum}}
 		}
 	})
 	return r.file.WriteLabel(label)

@@ -68,6 +68,9 @@ func (r *Replica) lendFile(db *DB, sliceBytes int, hook CommitHook) (*pagefile.C
 			return nil, err
 		}
 	}
+	if err := r.markDependentOnLog(); err != nil {
+		return nil, r.classifyError(err)
+	}
 	capture, err := pagefile.NewCapture(r.file, r.position, hook, sliceBytes, func(position Position) {
 		r.update(func() { r.written, r.isCheckpointBlocked = position, false })
 	})
@@ -76,6 +79,15 @@ func (r *Replica) lendFile(db *DB, sliceBytes int, hook CommitHook) (*pagefile.C
 	}
 	r.update(func() { r.db, r.capture = db, capture })
 	return capture, nil
+}
+
+// markDependentOnLog precedes the first commit of a new group, which only the log makes durable.
+func (r *Replica) markDependentOnLog() error {
+	if r.minLabelIndex > firstIndex {
+		return nil
+	}
+	r.update(func() { r.minLabelIndex = firstIndex + 1 })
+	return r.markOpen()
 }
 
 // commitForeignChanges replicates what another program has written to the closed file, such as a migration.

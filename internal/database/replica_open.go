@@ -149,6 +149,9 @@ func (r *Replica) continueFrom(durable Position) error {
 	if label.Position == (Position{}) || label.IsClean && isBehind {
 		return r.describeUnrelatedFile(durable)
 	}
+	if max(label.Position.Index, durable.Index) > firstIndex {
+		r.minLabelIndex = firstIndex + 1
+	}
 	r.position, r.uncertainUntil, r.needsScan = durable, unknownIndex, isBehind
 	if label.IsClean {
 		r.position, r.uncertainUntil = Position{Index: max(durable.Index, label.Position.Index), Checksum: label.Position.Checksum}, 0

@@ -128,3 +128,14 @@ func TestSoleVoterContinuesAfterTransientDamage(t *testing.T) {
 	})
 	v.requireRow()
 }
+
+func TestNewGroupWithoutLogFormsNoGroup(t *testing.T) {
+	v, directory := openSoleVoter(t, t.TempDir()), t.TempDir()
+	v.useDatabase(func(db *database.DB) {
+		require.NoError(t, errors.Join(db.Exec("CREATE TABLE charges (id)"), db.Commit(), os.CopyFS(directory, os.DirFS(v.directory))))
+	})
+	for _, name := range append(logFileNames[:], replicaFileName+"-wal") {
+		require.NoError(t, os.Remove(filepath.Join(directory, name)))
+	}
+	openSoleVoter(t, directory).requireRefusal()
+}
