@@ -214,11 +214,11 @@ func (w *walWriter) commitThroughHook(capture *Capture) error {
 // flushAndPreallocate appends zeros after a commit that has extended the WAL. The next commits then overwrite, and
 // their syncs need not write the file's metadata. fallocate does not achieve that.
 func (w *walWriter) flushAndPreallocate() (err error) {
-	end := w.getParityOffset() + parity.RecordBytes
-	if err := w.flush(); err != nil || end <= w.knownSize {
+	end, parityEnd := w.getCommitEnd(), w.getParityOffset()+parity.RecordBytes
+	if err := w.flush(); err != nil || parityEnd <= w.knownSize {
 		return err
 	}
-	if w.knownSize, err = w.Size(); err != nil || w.knownSize >= end {
+	if w.knownSize, err = w.Size(); err != nil || w.knownSize >= parityEnd {
 		return err
 	}
 	for targetSize := end + min(end, maxPreallocatedBytes); w.knownSize < targetSize; {
