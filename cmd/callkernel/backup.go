@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -9,8 +10,12 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/store"
 )
 
+// A backup waits for staleReplicaTimeout, so that an election does not fail it.
+const staleReplicaTimeout, staleReplicaPollInterval = 5 * time.Second, 20 * time.Millisecond
+
 func newBackupCommand(c *cli) *cobra.Command {
-	return &cobra.Command{
+	var allowsStale bool
+	command := &cobra.Command{
 		Use:   "backup --database FILE DESTINATION",
 		Short: "Write a consistent copy of a running or stopped instance's database",
 		Long: `Write a consistent copy of a running or stopped instance's database to a new file. The copy is marked
@@ -18,11 +23,25 @@ as one, so however it is restored, it runs nothing until "callkernel recover" or
 shut down, until every peer has confirmed that it lost no commit.`,
 		Example: "  callkernel backup --database payments-1.db /backups/payments-1.db",
 		Args:    cobra.ExactArgs(1),
-		RunE:    func(command *cobra.Command, args []string) error { return c.backUpDatabase(command.Context(), args[0]) },
+		RunE: func(command *cobra.Command, args []string) error {
+			return c.backUpDatabase(command.Context(), args[0], allowsStale)
+		},
 	}
+	command.Flags().BoolVar(&allowsStale, "allow-stale", false, "copy a replica although it does not receive the instance's commits")
+	return command
 }
 
-func (c *cli) backUpDatabase(ctx context.Context, destination string) error {
+func (c *cli) waitUntilCurrent(ctx context.Context, reader *database.Reader) error {
+	for deadline := time.Now().Add(staleReplicaTimeout); time.Now().Before(deadline); time.Sleep(staleReplicaPollInterval) {
+		if isStale, err := reader.IsStale(ctx); err != nil || !isStale {
+			return err
+		}
+	}
+	return newExitError(exitFailure, "replica %q may be stale, because it has no leader or is catching up, or its node has crashed: "+
+		"back up another replica, or pass --allow-stale to copy it without the commits that it lacks", c.databasePath)
+}
+
+func (c *cli) backUpDatabase(ctx context.Context, destination string, allowsStale bool) error {
 	instance, err := c.readDatabaseOwner(ctx)
 	if err != nil {
 		return err
@@ -32,6 +51,11 @@ func (c *cli) backUpDatabase(ctx context.Context, destination string) error {
 		return err
 	}
 	defer reader.Close()
+	if !allowsStale {
+		if err := c.waitUntilCurrent(ctx, reader); err != nil {
+			return err
+		}
+	}
 	if err := reader.Backup(ctx, destination, store.MarkAsCopy); err != nil {
 		return err
 	}

@@ -54,7 +54,7 @@ func openLockedReplica(files fileSet, lock io.Closer, durable Position) (*Replic
 		err = r.presence.RecordFiles(files.path)
 	}
 	if err == nil {
-		err = files.withPath(files.path + applyLockSuffix).createFile()
+		err = errors.Join(files.withPath(files.path+applyLockSuffix).createFile(), files.withPath(files.path+currentLockSuffix).createFile())
 	}
 	if err == nil && r.foreignChecksum == 0 {
 		err = r.markOpen()
@@ -338,6 +338,7 @@ func (r *Replica) releaseFiles() (err error) {
 		return nil
 	}
 	r.endSlices()
+	r.SetCurrent(false)
 	if r.file != nil {
 		err = r.file.Close()
 	}

@@ -61,6 +61,10 @@ type databaseState struct {
 	// reopenAt is the earliest time at which a sole voter opens a damaged database again.
 	reopenAt time.Duration
 
+	// currentDatabase is the database that SetCurrent has marked, or nil. markAt is the earliest time of the next attempt.
+	currentDatabase Database
+	markAt          time.Duration
+
 	installation *installation
 	// snapshotWriter is that of the installation with the id writtenStreamID.
 	snapshotWriter  SnapshotWriter
@@ -126,6 +130,8 @@ func (g *group) chooseStepOnOpenDatabase() func() error {
 	clock := g.node.clock
 	isSyncDue := g.needsSync() && clock >= g.nextSyncAt
 	switch {
+	case g.receivesCommits() != (g.currentDatabase == g.database) && clock >= g.markAt:
+		return g.markCurrent
 	case isSyncDue && (g.partialIndex > g.writtenIndex || g.writtenIndex >= g.checkpointIndex):
 		// The rotation of the node's log waits for neither a large change, nor a verification, nor a backup.
 		return g.syncDatabase
@@ -139,6 +145,26 @@ func (g *group) chooseStepOnOpenDatabase() func() error {
 		return g.verifyDatabase
 	}
 	return nil
+}
+
+// receivesCommits reports whether the replica leads, or is a recovered voter that accepts the entries of its leader.
+func (g *group) receivesCommits() bool {
+	return g.leadership != nil || g.leader != nil && g.isUsable && g.databaseErr == nil && g.node.log.err == nil &&
+		g.Configuration.hasVoter(g.node.options.Name)
+}
+
+func (g *group) markCurrent() error {
+	opened, isCurrent, isMarked := g.database, g.receivesCommits(), false
+	err := g.runUnlocked(func() error {
+		isMarked = opened.SetCurrent(isCurrent)
+		return nil
+	})
+	if g.currentDatabase = nil; !isMarked {
+		g.markAt = g.node.clock + 1
+	} else if isCurrent {
+		g.currentDatabase = opened
+	}
+	return err
 }
 
 // runUnlocked runs operation without the mutex.

@@ -139,3 +139,25 @@ func TestNewGroupWithoutLogFormsNoGroup(t *testing.T) {
 	}
 	openSoleVoter(t, directory).requireRefusal()
 }
+
+func TestReplicaIsStaleUnlessItReceivesCommits(t *testing.T) {
+	directory, path := buildDirectoryAfterPowerLoss(t)
+	waitForStaleness := func(expected bool) {
+		reader, err := database.OpenReader(path)
+		require.NoError(t, err)
+		defer reader.Close()
+		require.Eventually(t, func() bool {
+			isStale, err := reader.IsStale(t.Context())
+			return err == nil && isStale == expected
+		}, time.Minute, 10*time.Millisecond)
+	}
+	waitForStaleness(true)
+	v := openSoleVoter(t, directory)
+	v.requireRow()
+	waitForStaleness(false)
+	v.SetPlacement(soleInstance, Placement{Nodes: []string{"a", "b", "c"}, ReplicaCount: 3})
+	v.mutex.Lock()
+	v.groups[0].startConfirmation()
+	v.unlock()
+	waitForStaleness(true)
+}

@@ -381,3 +381,5 @@ func (w *snapshotWriter) Install(version replication.Version, size int64) (repli
 }
 
 func (w *snapshotWriter) Abort() error { return w.storage.fileSystem.Remove(w.instance + "-snapshot") }
+
+func (*database) SetCurrent(bool) bool { return true }
