@@ -7,7 +7,7 @@
 **Cause.** A restart proof that did not match was only cleared.
 
 **Fix.** If the proof names a later batch and remains of one follow the log's end, the log is damaged. The refusal keeps the proof. After a reboot, or if
-nothing of the batch remains, the log still looks torn or rolled back.
+nothing of the batch remains, the log still looks torn or rolled back, unless [parity](bug-rebooted-sole-voter-drops-last-batch.md) restores the batch.
 
 **Cost.** None.
 

@@ -1,8 +1,15 @@
-# The backup of a leader copies a stale page (open)
+# The backup of a leader copied a stale page
 
-- **Found by:** reading. The model tester `remaining` reproduced it.
-- **Symptom:** A backup lacks confirmed rows, although the command succeeded. It happens when the leader's disk returns an old page that no
-  verification has found yet. Keep several backups, from different nodes.
-- **Cause:** `backup` verifies each page's own checksum, which an old page passes.
-- **Fix:** Open, and not attempted for this input.
-- **Test:** `testdata/bugs/remaining/leader-backup-copies-stale-page`, which is expected to fail.
+**Found by** reading. The model tester `remaining` reproduced it.
+
+**Symptom.** A backup lacked confirmed rows, although the command succeeded.
+
+**Cause.** `backup` compared the checksum of the whole database only for a running follower. An old page passes its own checksum.
+
+**Fix.** A leader publishes the checksum of its latest commit, and of the one that it is finishing, in 8 bytes of the WAL index that SQLite only locks. A backup reads them before and after
+it begins its snapshot, and compares the finished copy. It compares a closed replica with its label, and a single copy with its [saved checksums](bug-single-copy-reads-stale-page.md).
+A leader of 0579392 publishes nothing, so its backup is not compared.
+
+**Cost.** A backup reads its copy once more.
+
+**Tests.** `TestBackupRefusesStalePageOfReplica`, `TestBackupDuringCommitsFindsNoStalePage`.

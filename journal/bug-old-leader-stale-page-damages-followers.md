@@ -4,5 +4,6 @@
 - **Symptom:** An instance answers only with errors although two disks were intact. It happens when the disk of a 0579392 leader returns an old page
   during the upgrade. Keep the upgrade short, and take a backup before it.
 - **Cause:** The old leader does not detect the page, and replicates a change that is based on it.
-- **Fix:** Open, and not attempted for this input.
+- **Fix:** None is possible on the followers. The defect is in the 0579392 executable, which has confirmed a commit that lacks an earlier one. No file has both, so
+  returning to `PATH-replaced` would drop a confirmed commit too. The followers keep that file for an operator.
 - **Test:** `testdata/bugs/remaining/old-leader-stale-page-damages-followers`, which is expected to fail.

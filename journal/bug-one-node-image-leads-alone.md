@@ -4,5 +4,5 @@
 - **Symptom:** A node returns old rows and confirms writes that the real instance lacks. It happens when a disk image and directory file from the time
   of one node start in a partition. Delete such images after growing a service, and keep the directory file outside them.
 - **Cause:** Neither the image nor its directory names another node, so it has nobody to ask.
-- **Fix:** Open, and not attempted for this input.
+- **Fix:** None is possible. The disk, the directory and the silence of the network are the same as after the reboot of a service that still has one node, which must run.
 - **Test:** `testdata/bugs/remaining/one-node-image-leads-alone`, which is expected to fail.

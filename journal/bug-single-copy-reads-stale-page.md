@@ -1,8 +1,18 @@
-# A single copy returns the content of a stale page (open)
+# A single copy returned the content of a stale page
 
-- **Found by:** reading. The model tester `remaining` reproduced it.
-- **Symptom:** A read returns a value that a confirmed commit had replaced. It happens when the disk of a single copy loses a write and keeps the
-  page's previous version. Use replicas, or a file system with checksums.
-- **Cause:** The old page has a valid checksum of its own, and `Open` does not verify the whole database.
-- **Fix:** Open, and not attempted for this input.
-- **Test:** `testdata/bugs/remaining/single-copy-reads-stale-page`, which is expected to fail.
+**Found by** reading. The model tester `remaining` reproduced it.
+
+**Symptom.** After a lost write and a restart, a read returned a value that a confirmed commit had replaced.
+
+**Cause.** The old page has a valid checksum of its own, and the checksums of the written pages were only in memory.
+
+**Fix.** They are saved in `PATH-checksums` at each restart of the WAL and at a clean close. The table names the state that it describes: the WAL's salt, or the seal's change counter and a digest in page 1.
+After a restore, another program's checkpoint or a torn save it is ignored, so it cannot condemn an intact file. `callkernel adopt` removes it.
+
+**Rejected.** Reading the whole file at `Open` needs a checksum of the whole database, and delays each start.
+
+**Limit.** The table is not synced. A write that was lost before the table was last ignored, as after a power loss under load, stays undetected.
+
+**Cost.** 1 MiB of disk per GiB, and an unsynced write of the changed blocks per checkpoint.
+
+**Tests.** `TestSingleCopyDetectsLostWriteAfterRestart`, `TestSingleCopyIgnoresChecksumsOfAnotherState`.

@@ -1,6 +1,14 @@
-# The backup of a stale follower does not state its age
+# The backup of a stale follower passed for a current one
 
 **Found by** the model tester `remaining`. The follower had been partitioned for 12 s.
 
-**Not fixed.** The file does not store the time of its last commit. Its modification time is no substitute, since it is as old for an idle instance that is current.
-A fix has to ask the leader, for which `backup` would need a directory and a certificate.
+**Cause.** Nothing in the file shows whether the replica still receives commits. Its modification time is as old for an idle instance.
+
+**Fix.** A node locks `PATH-current-lock` while its replica leads, or is a recovered voter that has a leader. `backup` refuses a replica that is neither locked nor shut down,
+after 5 s, unless it has `--allow-stale`. A paused process keeps its lock, and the file of a node that was shut down is copied as of that shutdown.
+
+**Rejected.** Asking the leader needs a directory and a certificate. A timestamp would make every idle replica write.
+
+**Cost.** The backup of a crashed node's replica, or of an instance without a majority, needs the flag.
+
+**Test.** `TestReplicaIsStaleUnlessItReceivesCommits`.

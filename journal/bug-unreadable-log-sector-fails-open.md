@@ -1,8 +1,12 @@
-# One unreadable sector in the unused end of the log fails `OpenNode` (open)
+# One unreadable sector of the log failed `OpenNode`
 
-- **Found by:** reading. The model tester `remaining` reproduced it.
-- **Symptom:** `OpenNode` fails with `storage_failed` although the other replicas are intact. It happens when one sector of the node's replication log
-  is unreadable. Give that node an empty disk.
-- **Cause:** EIO in the log is `storage_failed`, and is not handled like damage.
-- **Fix:** Open, and not attempted for this input.
-- **Test:** `testdata/bugs/remaining/unreadable-log-sector-fails-open`, which is expected to fail.
+**Found by** reading. The model tester `remaining` reproduced it on a follower whose two peers were intact.
+
+**Cause.** EIO in the log was `storage_failed`, and was not handled like damage.
+
+**Fix.** Up to 16 unreadable blocks of a file count as damage: the file is truncated after its valid batches, and the other voters confirm the node. `OpenNode` still fails, and changes nothing, for a sole voter,
+for more blocks, or if a block is readable again, since an outage of shared storage must not truncate every log.
+
+**Cost.** That start has no restart proof.
+
+**Test.** `TestUnreadableLogSectorIsDamageOnlyIfLastingAndReplicated`.
