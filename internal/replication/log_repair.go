@@ -64,11 +64,15 @@ func (f *logFile) ReadAt(buffer []byte, offset int64) (length int, err error) {
 	if length, err = f.LogFile.ReadAt(buffer, offset); !errors.Is(err, syscall.EIO) {
 		return length, err
 	}
+	firstErr := err
 	for length, err = 0, nil; length < len(buffer) && err == nil; {
 		start := offset + int64(length)
 		var count int
 		count, err = f.readWithinBlock(buffer[length:min(len(buffer), length+int(readBlockBytes-start%readBlockBytes))], start)
 		length += count
+	}
+	if f.readErr == nil { // No sector explains the error.
+		return 0, firstErr
 	}
 	return length, err
 }
