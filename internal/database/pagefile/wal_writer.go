@@ -142,7 +142,22 @@ func (w *walWriter) recordDurableCommit() {
 	w.usedBytes = max(w.usedBytes, w.getCommitEnd())
 }
 
+// checkHeaderExists fails if another program has truncated the WAL, since a recovery ignores the frames of a WAL without a header.
+func (w *walWriter) checkHeaderExists() error {
+	if w.firstOffset == walHeaderBytes { // This transaction has written the header.
+		return nil
+	}
+	var header walHeader
+	if err := readWithZeroFill(&w.writeBuffer, header[:], 0); err != nil || header != (walHeader{}) {
+		return err
+	}
+	return errors.New("the WAL was emptied while the database was open, so its commits are lost")
+}
+
 func (w *walWriter) commitWithSync() error {
+	if err := w.checkHeaderExists(); err != nil {
+		return err
+	}
 	err := w.flushAndPreallocate()
 	if IsDiskFull(err) {
 		err = w.verifyFailedCommit(err)

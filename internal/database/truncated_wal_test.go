@@ -1,0 +1,25 @@
+package database
+
+import (
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+)
+
+func TestEmptiedWALStopsWriter(t *testing.T) {
+	path := newTestPath(t)
+	db := openTestDB(t, Options{Path: path})
+	commitStatement(t, db, insertItem, int64(1))
+	require.NoError(t, db.Close())
+	db = openTestDB(t, Options{Path: path})
+	commitStatement(t, db, insertItem, int64(2))
+	require.NoError(t, os.Truncate(path+"-wal", 0))
+	require.NoError(t, db.Exec(insertItem, int64(3)))
+	require.ErrorContains(t, db.Commit(), "was emptied")
+	requireCode(t, base.CodeSyncFailed, db.Exec(insertItem, int64(4)))
+	require.NoError(t, db.Close())
+	require.Equal(t, []int64{1}, queryIntegers(t, openTestDB(t, Options{Path: path}), selectItems))
+}
