@@ -37,7 +37,7 @@ func (m *Method[Req, Resp]) submitCall(
 
 // WaitAt is [Method.Wait] for a call of any instance of node's service. It continues through failovers.
 func (m *Method[Req, Resp]) WaitAt(ctx context.Context, node *Node, id CallID) (Resp, error) {
-	return m.waitForResponse(ctx, node.runtime.WaitForCall, id)
+	return m.waitForResponse(ctx, node.runtime.WaitInAttempt, id)
 }
 
 // GetStatus is [Kernel.GetStatus] for a call of any instance of the node's service.
@@ -47,7 +47,7 @@ func (n *Node) GetStatus(ctx context.Context, id CallID) (Status, error) {
 
 // WatchStatus is [Kernel.WatchStatus] for a call of any instance of the node's service. It continues through failovers.
 func (n *Node) WatchStatus(ctx context.Context, id CallID) iter.Seq2[Status, error] {
-	return watchStatus(ctx, n.runtime.WaitForCall, id)
+	return watchStatus(ctx, n.runtime.WaitInAttempt, id)
 }
 
 // Cancel commits a cancel request, like [Tx.Cancel], for a call of any instance of the node's service. It continues through
@@ -58,5 +58,5 @@ func (n *Node) Cancel(ctx context.Context, id CallID) (CancelID, error) {
 
 // WaitCancel is [Kernel.WaitCancel] for a call of any instance of the node's service.
 func (n *Node) WaitCancel(ctx context.Context, id CancelID) (CancelOutcome, error) {
-	return waitForCancel(ctx, n.runtime.WaitForCall, id)
+	return waitForCancel(ctx, n.runtime.WaitInAttempt, id)
 }

@@ -1,8 +1,10 @@
-# A drain loads every open call into memory (open)
+# A drain loaded every open call into memory
 
 - **Found by:** reading. The model tester `remaining` reproduced it.
-- **Symptom:** An instance's memory grows sharply when a drain starts. It happens with many open calls that wait for signals. Let such calls finish
-  first, or leave memory for them.
-- **Cause:** `StartDrain` calls `restoreAllRecords` (`internal/protocol/drain.go`).
-- **Fix:** Open, and not attempted for this input.
-- **Test:** `testdata/bugs/remaining/drain-loads-every-open-call`, which is expected to fail.
+- **Symptom:** The heap of an instance with 50,000 waiting calls grew sharply when a drain started.
+- **Cause:** `StartDrain` restored each evicted call in order to trace it, and a trace restored each evicted parent and kept it in memory.
+- **Fix:** The drain traces evicted calls in batches, from their index entries, and counts them. A trace reads an evicted run without restoring it.
+- **Cost and limits:** Each evicted parent that a trace has reached keeps one map entry. Before database format 7 a drain still loads its calls, since
+  0579392 would overlook evicted ones.
+- **Test:** `TestDrainLeavesWaitingRecordsEvictedAndWaitsForThem`.
+  That and `testdata/bugs/remaining/drain-loads-every-open-call` failed without the fix.

@@ -1,8 +1,9 @@
-# Sleeping runs keep their requests in memory (open)
+# Sleeping runs kept their requests in memory
 
 - **Found by:** reading. The model tester `remaining` reproduced it.
-- **Symptom:** A node's memory grows with the requests of its sleeping runs. It matters when thousands of runs with large requests use `Run.Sleep`.
-  Pass a reference instead of a large payload.
-- **Cause:** Sleeping attempts are limited in number (4,096), not in bytes.
-- **Fix:** Open, and not attempted for this input.
-- **Test:** `testdata/bugs/remaining/sleeping-runs-keep-requests-in-memory`, which is expected to fail.
+- **Symptom:** The heap grew with the requests of sleeping runs.
+- **Cause:** Parked attempts were limited in number (4,096), not in bytes.
+- **Fix:** Once parked attempts have 32 MiB of requests, a further one with over 8 KiB ends at its wait, and is replayed afterwards.
+- **Cost and limits:** Those replays. A wait whose context has a deadline still keeps its goroutine, since a replay would start that timeout again.
+- **Test:** `TestSleepingAttemptsAreLimitedInBytes`.
+  That and `testdata/bugs/remaining/sleeping-runs-keep-requests-in-memory` failed without the fix.

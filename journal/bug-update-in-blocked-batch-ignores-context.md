@@ -1,8 +1,11 @@
-# An `Update` in a blocked batch ignores its context (open)
+# An `Update` in a blocked batch ignored its context
 
 - **Found by:** reading. The model tester `remaining` reproduced it.
-- **Symptom:** An `Update` does not return when its context ends. It happens when a later transaction function of the same batch blocks. Never wait
-  inside a transaction function.
-- **Cause:** Only the writer ends a transaction whose function has run.
-- **Fix:** Open, and not attempted for this input.
-- **Test:** `testdata/bugs/remaining/update-in-blocked-batch-ignores-context`, which is expected to fail.
+- **Symptom:** `Update` did not return when its context ended, while a later transaction function of the same batch blocked.
+- **Cause:** Only the writer ended a transaction whose function had run.
+- **Fix:** Once its context has ended and one other function has run for 2 s more, the `Update` takes its operation from the writer and returns
+  `ErrCommitUnknown`. Its own function is never running then, and does not run again.
+- **Cost and limits:** Two atomic operations per transaction. A single copy can now return `ErrCommitUnknown` too. An `Update` still waits for its own
+  function and for a stalled sync.
+- **Test:** `TestUpdateReturnsWhileLaterFunctionOfItsBatchBlocks`.
+  That and `testdata/bugs/remaining/update-in-blocked-batch-ignores-context` failed without the fix.

@@ -45,35 +45,18 @@ func (h machineHost) StartAttempt(attempt *protocol.Attempt, job protocol.Job) {
 
 type runContextKey struct{}
 
-// WaitForOutcome is WaitForCall for a wait that lasts until the call has finished. If ctx belongs to an
-// attempt, that holds no concurrency slot meanwhile, and the machine learns that its run depends on the call.
+// WaitForOutcome is WaitForCall within WaitInAttempt, for a wait that lasts until the call has finished.
 func (e *Engine) WaitForOutcome(
 	ctx context.Context, id base.CallID, payloads Payloads, condition record.WaitCondition, read func(*Call) error,
 ) error {
-	return e.waitInAttempt(ctx, id, true, func() error { return e.WaitForCall(ctx, id, payloads, condition, read) })
+	return WaitInAttempt(ctx, e.options.Self.Name, id, condition, func() error { return e.WaitForCall(ctx, id, payloads, condition, read) })
 }
 
 // WaitForChange is WaitForOutcome for a wait after which the handler can stop following the call.
 func (e *Engine) WaitForChange(
 	ctx context.Context, id base.CallID, payloads Payloads, condition record.WaitCondition, read func(*Call) error,
 ) error {
-	return e.waitInAttempt(ctx, id, false, func() error { return e.WaitForCall(ctx, id, payloads, condition, read) })
-}
-
-func (e *Engine) waitInAttempt(ctx context.Context, id base.CallID, needsOutcome bool, waitForCall func() error) error {
-	run, ok := ctx.Value(runContextKey{}).(*Run)
-	if !ok || run.engine != e || e.checkOutsideTransaction(ctx) != nil {
-		return waitForCall()
-	}
-	hasSlot := e.scheduler.NewSignal()
-	// The handler can abandon a wait that has a deadline or a cancel function, or that another goroutine performs.
-	isOptional := !needsOutcome || ctx.Done() != run.ctx.Done() || !attemptMark.isOnStack()
-	wait := &protocol.CallWait{Attempt: run.attempt, Call: id, IsOptional: isOptional, Resume: hasSlot.Notify}
-	e.post(notice(func() { e.machine.BeginWait(wait) }))
-	err := waitForCall()
-	e.post(notice(func() { e.machine.EndWait(wait) }))
-	_ = hasSlot.Wait(run.ctx) // An attempt that has ended needs no slot.
-	return run.noteChildEnd(id, run.suspendOnMismatch(err))
+	return WaitInAttempt(ctx, e.options.Self.Name, id, condition, func() error { return e.WaitForCall(ctx, id, payloads, condition, read) })
 }
 
 // ResumeAttempt implements protocol.Host.

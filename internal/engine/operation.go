@@ -17,7 +17,7 @@ type operation struct {
 	afterCommit func(*operation)
 	class       inputClass
 	source      Source
-	// mayDetach lets the submitter return while the operation's commit waits for a majority. The operation must then
+	// mayDetach lets the submitter return while the operation's commit waits for a majority or a blocked function. The operation must then
 	// write nothing that the submitter still reads.
 	mayDetach bool
 	// mayMove says that the submitter continues at the next leader, and so must not wait for the writer of an aborted engine.
@@ -39,6 +39,8 @@ const (
 	ownerNone int32 = iota
 	ownerWriter
 	ownerSubmitter
+	// ownerChange replaces ownerWriter while change runs.
+	ownerChange
 )
 
 func (op *operation) claim() bool {
@@ -48,7 +50,8 @@ func (op *operation) claim() bool {
 func (op *operation) mayWrite() bool { return op.change != nil }
 
 func (op *operation) apply(*Engine) {
-	if op.change != nil && op.claim() {
+	if op.change != nil && op.claim() && op.owner.CompareAndSwap(ownerWriter, ownerChange) {
+		defer op.owner.Store(ownerWriter) // change can call runtime.Goexit.
 		op.err = op.change()
 	}
 }
@@ -111,7 +114,7 @@ func (e *Engine) waitForOperation(ctx context.Context, op *operation, interrupt 
 	case err == nil:
 		err = op.err
 	case op.owner.CompareAndSwap(ownerNone, ownerSubmitter):
-	case e.isReplicated() && op.mayDetach:
+	case op.mayDetach:
 		interrupt()
 		isDetached, err = e.waitOrDetach(op, err)
 	default:

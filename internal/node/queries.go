@@ -104,7 +104,7 @@ func (n *Node) Query(ctx context.Context, name base.MethodName, routingKey strin
 		if message.instance, err = n.findKeyOwner(name.Service, routingKey); err != nil {
 			return nil, err
 		}
-		answer := n.queries.forward(ctx, message, message.instance)
+		answer := n.forwardQuery(ctx, message)
 		if base.GetCode(answer.err) != base.CodeMoved {
 			if answer.err == nil || ctx.Err() == nil {
 				return answer.call.Response.Data, markOwnerRefusal(answer.err)
@@ -156,7 +156,6 @@ func (n *Node) answerQuery(ctx context.Context, callerService string, message re
 		kernel, query = known.kernel, known.kernel.queries.byName[name]
 	}
 	n.mutex.Unlock()
-	owner, _ := n.findKeyOwner(name.Service, message.call.RoutingKey) // Without an owner, the comparison fails.
 	switch {
 	case message.kind != kindQuery:
 		return response{err: base.Errorf(base.CodePermissionDenied, "a request of kind %d is no query", message.kind)}
@@ -166,11 +165,12 @@ func (n *Node) answerQuery(ctx context.Context, callerService string, message re
 		return response{err: base.Errorf(base.CodeUnknownMethod, "instance %s has no handler for query %s", message.instance, name)}
 	case query.policy.RestrictsCallers && !slices.Contains(query.policy.AllowedCallers, callerService):
 		return response{err: base.Errorf(base.CodePermissionDenied, "query %s does not allow service %s", name, callerService)}
-	case owner != message.instance:
-		return response{err: base.Errorf(base.CodeMoved, otherOwnerText+" %q", owner)}
 	}
 	var answer response
 	answer.call.Response.Data, answer.err = kernel.runQuery(ctx, query, directory.GetShard(message.call.RoutingKey), message.call.Payload)
+	if refusal, isRefusal := errors.AsType[shardRefusalError](answer.err); isRefusal {
+		answer.instance = refusal.holder
+	}
 	return answer
 }
 
@@ -217,7 +217,7 @@ func (k *Kernel) runQuery(ctx context.Context, query *registeredQuery, shard int
 		return handlerErr
 	})
 	if !hasRun && base.GetCode(err) == base.CodeWrongShard {
-		err = cmp.Or(k.Apply(ctx, (*protocol.Machine).RequestShards), err)
+		err = k.refuseShard(ctx, shard, err)
 	}
 	switch {
 	case err == nil:

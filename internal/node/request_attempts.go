@@ -45,7 +45,9 @@ func (n *Node) sendRequest(ctx context.Context, message request) (response, erro
 			answer = n.executeRequest(ctx, local)
 		case message.kind == kindSubmit && isCurrent:
 			answer = n.forwardSubmit(ctx, message, target.node, startTime)
-		default:
+		case message.kind != kindSubmit:
+			answer = n.requests.forwardInWindow(ctx, message, target.node)
+		default: // An earlier release could not subtract the wait for a window from the call's timeout.
 			sent := message
 			sent.call.FieldHashes = nil // They would need a suffix.
 			sent.call.ShortenTimeout(n.getTime() - startTime)
@@ -63,7 +65,7 @@ func (n *Node) sendRequest(ctx context.Context, message request) (response, erro
 			return answer, convertRequestError(ctx, answer.err, mayHaveCommitted)
 		}
 		n.waitForOtherLeader(ctx, message.instance, target)
-		n.updateKeyOwner(&message)
+		n.updateKeyOwner(&message, answer.instance)
 	}
 }
 
@@ -121,7 +123,7 @@ func (n *Node) forwardSubmit(ctx context.Context, message request, target string
 		}
 		message.startTime = clock.convertTime(startTime)
 	}
-	answer := n.requests.forward(ctx, message, target)
+	answer := n.requests.forwardInWindow(ctx, message, target)
 	n.adoptResultHooks(answer.resultHooks)
 	if base.GetCode(answer.err) == base.CodeMoved { // target may have restarted.
 		n.forgetClock(target)

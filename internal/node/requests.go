@@ -37,6 +37,7 @@ type requestTable struct {
 	// waitingResponses has a signal for each response that waits for its connection, and waitingBytes their total size.
 	waitingResponses map[base.Conn][]base.Signal
 	waitingBytes     int
+	windows          map[windowKey]*requestWindow
 	// usedInstances holds the instances to which the node has sent requests, whose leaders it therefore follows.
 	usedInstances map[string]bool
 	// owners caches the instance of each epoch.
@@ -69,6 +70,7 @@ func newRequestTable(n *Node, network base.Network) requestTable {
 		node:        n, network: network, conns: map[string]base.Conn{},
 		pending: map[uint64]*pendingRequest{}, served: map[servedKey]context.CancelFunc{}, owners: map[base.Epoch]string{},
 		usedInstances: map[string]bool{}, clocks: map[string]clockReading{}, waitingResponses: map[base.Conn][]base.Signal{},
+		windows: map[windowKey]*requestWindow{},
 	}
 }
 
@@ -76,6 +78,11 @@ func (t *requestTable) listen() error { return t.network.Listen("", t) }
 
 // forward sends message to target, and returns its answer, or errRerouted once the instance has left that node.
 func (t *requestTable) forward(ctx context.Context, message request, target string) response {
+	return t.forwardPreemptibly(ctx, message, target, nil)
+}
+
+// forwardPreemptibly also returns errRerouted after waitTimeSlice while other requests wait for window, which may be nil.
+func (t *requestTable) forwardPreemptibly(ctx context.Context, message request, target string, window *requestWindow) response {
 	n := t.node
 	pending := &pendingRequest{target: target, signal: n.scheduler.NewSignal()}
 	n.mutex.Lock()
@@ -85,10 +92,12 @@ func (t *requestTable) forward(ctx context.Context, message request, target stri
 	n.mutex.Unlock()
 	defer t.endRequest(message.id, pending)
 
+	sliceEnd := n.getTime() + waitTimeSlice
 	for timeout, resendTime := minResendTimeout, time.Duration(0); ; {
 		n.mutex.Lock()
 		answer, now := pending.answer, n.getTime()
-		if answer == nil && (n.isClosed || t.hasLeft(message.instance, target)) {
+		isPreempted := window != nil && now >= sliceEnd && window.waiters.Len() > 0
+		if answer == nil && (isPreempted || n.isClosed || t.hasLeft(message.instance, target)) {
 			answer = &response{err: errRerouted}
 		}
 		var conn base.Conn
@@ -108,7 +117,11 @@ func (t *requestTable) forward(ctx context.Context, message request, target stri
 		if conn != nil {
 			conn.Send(frame)
 		}
-		if err := base.WaitWithTimeout(ctx, n.scheduler, pending.signal, resendTime-now); err != nil {
+		delay := resendTime - now
+		if window != nil {
+			delay = min(delay, waitTimeSlice)
+		}
+		if err := base.WaitWithTimeout(ctx, n.scheduler, pending.signal, delay); err != nil {
 			return response{err: err}
 		}
 		base.EnsurePreemption(n.scheduler)

@@ -19,6 +19,10 @@ var (
 	ErrAttemptTimeout = base.Errorf(base.CodeAttemptTimeout, "the attempt took too long: %w", context.DeadlineExceeded)
 )
 
+// maxParkedBytes is the total size of the requests of parked attempts from which only attempts with small requests are parked. Those add
+// at most the same size again.
+const maxParkedBytes = 32 << 20
+
 // WaitContext describes the context of a wait. Only the waiting goroutine notices the end of that.
 type WaitContext uint8
 
@@ -38,6 +42,8 @@ type Attempt struct {
 
 	run  *run
 	kind FunctionKind
+	// parkedBytes is requestBytes from the transaction that parks the attempt until it is resumed, and otherwise 0.
+	requestBytes, parkedBytes int
 	// cause is why the attempt stopped being current, if not for the usual reasons.
 	cause *base.Error
 	// build is the Step.Build of the attempt, and lastSequence the highest Step.Sequence of its run.
@@ -64,7 +70,7 @@ func (m *Machine) beginAttempt(r *run, kind FunctionKind) {
 		m.events[eventAbortHookStarted]++
 		m.editRun(r) // Saves Execution.CrashCount.
 	}
-	r.current = &Attempt{run: r, kind: kind}
+	r.current = &Attempt{run: r, kind: kind, requestBytes: r.Request.Size()}
 	r.attempts = append(r.attempts, r.current)
 	m.setSlot(r.current, true)
 }
@@ -149,13 +155,24 @@ func (m *Machine) endAttempts(shouldEnd func(*run) bool) {
 // parkRun makes the current attempt wait. If too many do, it ends the attempt instead.
 func (m *Machine) parkRun(r *run) {
 	m.markRunHealthy(r)
-	if m.stopping || m.scheduler.parkedAttempts >= m.limits.MaxParkedAttempts && r.current.WaitContext != DeadlineContext {
+	isFull := m.scheduler.parkedAttempts >= m.limits.MaxParkedAttempts ||
+		m.scheduler.parkedBytes >= maxParkedBytes && r.current.requestBytes > maxParkedBytes/m.limits.MaxParkedAttempts
+	if m.stopping || isFull && r.current.WaitContext != DeadlineContext {
 		m.events[eventWaitingAttemptEnded]++
 		m.detachAttempt(r)
 		return
 	}
 	m.saveRunImage(r)
 	r.parked = true
+	m.updateParkedBytes(r.current)
+}
+
+func (m *Machine) updateParkedBytes(a *Attempt) {
+	m.scheduler.parkedBytes -= a.parkedBytes
+	if a.parkedBytes = 0; a == a.run.current && a.run.parked {
+		a.parkedBytes = a.requestBytes
+	}
+	m.scheduler.parkedBytes += a.parkedBytes
 }
 
 func (m *Machine) unparkRun(r *run) {
@@ -168,6 +185,7 @@ func (m *Machine) unparkRun(r *run) {
 func (m *Machine) reconcileAttempts(r *run) {
 	for _, a := range r.attempts {
 		m.reconcileWaits(a)
+		m.updateParkedBytes(a)
 		switch {
 		case a == r.current:
 			m.reconcileCurrentAttempt(a)

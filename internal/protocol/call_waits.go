@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/record"
 )
 
 // CallWait is the wait of an attempt for a call that it has not made with CallChild. Unlike the wait for
@@ -13,6 +14,10 @@ import (
 type CallWait struct {
 	Attempt *Attempt
 	Call    base.CallID
+	// Owner is the instance that made Call, or "" if that is this one.
+	Owner string
+	// MinRevision, unless 0, is the revision with which the wait ends, although Call may still be open.
+	MinRevision uint64
 	// IsOptional says that the run can finish before the call, so that a cycle through the wait is a deadlock
 	// only once it has lasted for Limits.RejectionTimeout.
 	IsOptional bool
@@ -70,13 +75,19 @@ func (m *Machine) reconcileWaits(a *Attempt) {
 	a.resumeWait()
 }
 
-// loadOpenCall returns the call of w, or nil if that has finished.
-func (w *CallWait) loadOpenCall(m *Machine) *call {
-	// The id comes from the application, so it may belong to no call.
-	if record, err := m.ReadCall(&Draft{}, w.Call); err != nil || record.State.IsFinal() {
+// loadOpenCall returns nil unless id, which may belong to no call, is an open call of this instance.
+func (m *Machine) loadOpenCall(id base.CallID) *call {
+	if record, err := m.ReadCall(&Draft{}, id); err != nil || record.State.IsFinal() {
 		return nil
 	}
-	return m.loadCall(w.Call.Counter)
+	return m.loadCall(id.Counter)
+}
+
+// isAbandonable reports whether the handler can stop following the call c of w, which may be nil, before that has run. The status
+// of a call does not change while it waits for its ordering key.
+func (w *CallWait) isAbandonable(c *call) bool {
+	isUnchanging := c != nil && c.Phase == record.PhaseOrdered && c.Revision < w.MinRevision
+	return w.IsOptional || w.MinRevision != 0 && !isUnchanging
 }
 
 func (r *run) listCallWaits() []*CallWait {

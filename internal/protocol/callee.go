@@ -92,7 +92,7 @@ func (m *Machine) receiveCall(s *session, message *wire.Call) {
 			s.hasSentDrain = true
 		}
 		if base.GetCode(refusal) == base.CodeWrongShard {
-			r.Progress = m.findShardHolder(int(message.Shard))
+			r.Progress = m.findShardHolder(int(message.Shard), s.peer.name)
 		}
 		r.Rejected = mayRebind
 		m.finishRun(r, base.StateFailed, nil, convertError(refusal))
@@ -115,7 +115,9 @@ func (m *Machine) checkCall(s *session, target *method, message *wire.Call) (may
 		return true, m.newMissingFunctionError(target, "handler")
 	}
 	if message.Shard != wire.NoShard {
-		if err := m.checkShard(int(message.Shard), message.Terms != nil && message.Terms.IsAwaited); err != nil {
+		shard := int(message.Shard)
+		err := m.checkShard(shard, message.Terms != nil && message.Terms.IsAwaited)
+		if err != nil && (!m.meta.Shards.Owned.Contains(shard) || !m.maySendAwaitedSignal(shard, target)) {
 			return true, err
 		}
 	}

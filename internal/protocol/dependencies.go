@@ -11,6 +11,17 @@ import (
 type dependencyTracer struct {
 	*waitgraph.Tracer
 	timer, drainTimer timer
+	// nextEvictedCall is the id at which the next trace of a drain continues.
+	nextEvictedCall base.RecordID
+	// awaitedRuns holds run.isAwaitedByDrain for evicted runs.
+	awaitedRuns map[base.RecordID]bool
+}
+
+func (t *dependencyTracer) addAwaitedRun(id base.RecordID) {
+	if t.awaitedRuns == nil {
+		t.awaitedRuns = map[base.RecordID]bool{}
+	}
+	t.awaitedRuns[id] = true
 }
 
 // updateTracerTimer must follow each change of the tracer.
@@ -71,7 +82,10 @@ func (m *Machine) traceRun(r *run, trace wire.Trace) {
 		return
 	}
 	r.isAwaitedByDrain = r.isAwaitedByDrain || trace.Waiter.IsZero()
-	isWaiting := len(listAwaitedChildren(&r.RunRecord)) > 0 || len(r.listCallWaits()) > 0 || r.awaitedCompensation != 0
+	if r.IsEvicted && r.isAwaitedByDrain {
+		m.tracer.addAwaitedRun(r.ID)
+	}
+	isWaiting := len(listAwaitedChildren(&r.RunRecord)) > 0 || len(r.listCallWaits()) > 0 || r.needsTakeover()
 	if !isWaiting || !m.tracer.VisitRun(r.ID, trace, m.now.Monotonic) {
 		return
 	}
@@ -80,5 +94,51 @@ func (m *Machine) traceRun(r *run, trace wire.Trace) {
 		m.traceRunForDrain(r)
 	} else {
 		m.traceRunForOrdering(r, trace)
+	}
+	if r.needsTakeover() && !r.State.IsFinal() {
+		m.traceFailedRun(r, trace)
+	}
+}
+
+// traceFailedRun continues trace at what has to end before the re-drive r can take over the steps of its failed run.
+func (m *Machine) traceFailedRun(r *run, trace wire.Trace) {
+	failed, found := m.storage.LoadFailedRun(r.FormatFailedRunKey(r.channel.Peer))
+	isForDrain := trace.Waiter.IsZero()
+	if !found || !isForDrain && !m.hasFormat(record.DecisionFormat) { // A compensation could not overtake, and would fail.
+		return
+	}
+	if failed.IsAbortPending {
+		m.traceRun(m.runs[failed.ID], trace)
+		return
+	}
+	steps := m.storage.ListSteps(failed.ID)
+	for index := range steps {
+		if step := &steps[index]; step.Kind == record.SubmittedStep {
+			m.traceSubmittedCompensation(step, trace)
+		} else if id := step.GetChild(); !id.IsZero() {
+			m.traceCancelledChild(id, trace)
+		}
+	}
+}
+
+// traceSubmittedCompensation tells the connected instances of the service, since step does not name the owner of its call. A drain in a
+// small service also connects to the others.
+func (m *Machine) traceSubmittedCompensation(step *record.Step, trace wire.Trace) {
+	id, _ := base.ParseCallID(step.Name) // NoteSubmittedCompensation has formatted it.
+	names := m.directory.ListServiceNames(m.self.Service)
+	for _, name := range names {
+		if p := m.peers[name]; p != nil && p.session != nil || trace.Waiter.IsZero() && len(names) <= maxEagerInstances {
+			m.sendRemoteDependency(name, id, trace)
+		}
+	}
+}
+
+func (m *Machine) traceCancelledChild(id base.CallID, trace wire.Trace) {
+	switch child := m.loadOpenCall(id); {
+	case child == nil || !child.IsCancelRequested():
+	case trace.Waiter.IsZero():
+		m.traceCallForDrain(child)
+	default:
+		m.followEdge(child, waitgraph.Edge{IsChild: true}, trace)
 	}
 }

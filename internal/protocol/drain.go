@@ -63,7 +63,9 @@ func (m *Machine) StartDrain() error {
 	if !m.meta.Draining {
 		meta := m.editMeta()
 		meta.Draining, meta.DrainStartedAfter = true, m.lastID
-		m.restoreAllRecords(func(key record.EvictionKey) bool { return key.IsCall })
+		if !m.mayEvictCalls() {
+			m.restoreAllRecords(func(key record.EvictionKey) bool { return key.IsCall })
+		}
 	}
 	for _, p := range m.listPeers() {
 		m.touch(p)
@@ -127,8 +129,7 @@ func (m *Machine) repeatDrainRequests() {
 }
 
 func (m *Machine) checkWorkFinished() error {
-	if m.countRuns()+len(m.calls) > 0 || !m.backlog.IsEmpty() {
-		callCount := len(m.calls)
+	if callCount := m.countCalls(); m.countRuns()+callCount > 0 || !m.backlog.IsEmpty() {
 		for _, q := range m.backlog.ListQueues() {
 			callCount += q.CountCalls()
 		}

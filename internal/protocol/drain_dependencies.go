@@ -20,7 +20,7 @@ var errDrainRestarted = errors.New("the draining instance has further calls to w
 func (m *Machine) canAdvanceDrain() bool { return m.meta.Draining && m.canExecute() && !m.stopping }
 
 func (m *Machine) isDrainWaitingForCalls() bool {
-	return m.canAdvanceDrain() && (len(m.calls) > 0 || !m.backlog.IsEmpty())
+	return m.canAdvanceDrain() && (m.countCalls() > 0 || !m.backlog.IsEmpty())
 }
 
 // scheduleDrainTrace keeps the rate of Dependency messages below one batch per waitgraph.MinTraceInterval.
@@ -40,9 +40,27 @@ func (m *Machine) traceDrain() {
 	for _, c := range listByKey(m.calls) {
 		m.sendDependency(c, wire.Trace{})
 	}
+	m.traceEvictedCalls()
 	for _, q := range m.backlog.ListQueues() {
 		if m.findDrainingWindow(q.Route) != nil {
 			m.traceEntriesForDrain(record.BacklogIndex, record.Entry{Key: q.Key}, maxTracedCalls)
+		}
+	}
+}
+
+// traceEvictedCalls starts a trace at the next batch of evicted calls, without loading them.
+func (m *Machine) traceEvictedCalls() {
+	if m.scheduler.nextEvictedDueAt.Get() == 0 {
+		return
+	}
+	evictions := m.storage.ListEvictedCalls(m.tracer.nextEvictedCall, m.limits.BatchSize)
+	m.tracer.nextEvictedCall = 0
+	if len(evictions) == m.limits.BatchSize {
+		m.tracer.nextEvictedCall = evictions[len(evictions)-1].ID + 1
+	}
+	for _, eviction := range evictions {
+		if s := m.requireSession(m.getChannel(eviction.Channel)); s != nil {
+			m.sendAfterCommit(s, &wire.Dependency{Sequence: eviction.Sequence})
 		}
 	}
 }
@@ -92,8 +110,15 @@ func (m *Machine) traceRunForDrain(r *run) {
 	if children := listAwaitedChildren(&r.RunRecord); len(children) > 0 {
 		m.traceChildrenForDrain(r, children)
 	}
+	if r.awaitedCompensation != 0 {
+		if c := m.loadCall(r.awaitedCompensation); c != nil {
+			m.traceCallOrBlockerForDrain(c)
+		}
+	}
 	for _, wait := range r.listCallWaits() {
-		if c := wait.loadOpenCall(m); c != nil {
+		if wait.Owner != "" {
+			m.sendRemoteDependency(wait.Owner, wait.Call, wire.Trace{})
+		} else if c := m.loadOpenCall(wait.Call); c != nil {
 			m.traceCallOrBlockerForDrain(c)
 		}
 	}
@@ -136,7 +161,7 @@ func (m *Machine) traceEntriesForDrain(index record.Index, first record.Entry, l
 func (m *Machine) traceCallForDrain(c *call) {
 	if c.Phase != record.PhaseBacklog {
 		m.sendDependency(c, wire.Trace{})
-		m.bindToShardHolder(c)
+		m.bindToShardHolder(c, true)
 		return
 	}
 	if w := m.findDrainingWindow(m.getRoute(c)); m.canBindDependency(c, w) {

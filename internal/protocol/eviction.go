@@ -16,7 +16,7 @@ import (
 //   - A run without a goroutine that sleeps, or waits for signals or children, and whose status the caller has
 //     acknowledged. It is restored when it is due, when a message asks for it, or when such a child finishes.
 //   - A call that is running at its callee, while more than Limits.MaxParkedAttempts calls are in memory. It is
-//     restored at its deadline or by its next edit. A draining instance evicts none, since it traces each call.
+//     restored at its deadline or by its next edit.
 
 // loadEvictedCounts is part of New.
 func (m *Machine) loadEvictedCounts(groups []record.EvictedGroup) {
@@ -83,7 +83,7 @@ func (m *Machine) canEvictRun(r *run) bool {
 
 // isTraced reports whether the search for wait cycles needs r in memory.
 func (r *run) isTraced() bool {
-	return len(listAwaitedChildren(&r.RunRecord)) > 0 && (r.awaitsOrderedChild || r.isAwaitedByDrain || r.channel.Retired)
+	return len(listAwaitedChildren(&r.RunRecord)) > 0 && (r.awaitsOrderedChild || r.channel.Retired)
 }
 
 // updateRunEvictionTimer gives a wait of unknown length Limits.MinEvictedSleep to end. A wait for a signal gets that
@@ -121,6 +121,9 @@ func (e *runEviction) handleTimer(m *Machine, _ *timer) {
 	if r.IsEvicted = true; r.awaitsSignal() {
 		m.saveWaitBuild()
 	}
+	if r.isAwaitedByDrain {
+		m.tracer.addAwaitedRun(r.ID)
+	}
 	m.addEviction(r.GetEviction(), r.task.method)
 	m.scheduleTask(&r.task) // Stops the timer, which could otherwise change the due time in this transaction.
 }
@@ -142,7 +145,31 @@ func (m *Machine) findTracedRun(ch *channel, sequence wire.Sequence) *run {
 	if r := ch.runs[sequence]; r != nil && !r.IsEvicted || ch.evicted.Get().Runs == 0 {
 		return r
 	}
-	return m.findWaitingParent(m.storage.FindEviction(record.EvictionKey{Channel: ch.ID, Sequence: sequence}), 0)
+	return m.readTracedRun(m.storage.FindEviction(record.EvictionKey{Channel: ch.ID, Sequence: sequence}))
+}
+
+// readTracedRun returns the run id, or nil. For an evicted run that waits for a child it returns a copy, which only traceRun may use.
+func (m *Machine) readTracedRun(id base.RecordID) *run {
+	if r := m.runs[id]; r != nil && !r.IsEvicted {
+		return r
+	}
+	if stored := m.readRun(id); len(listAwaitedChildren(&stored)) > 0 {
+		r := &run{channel: m.getChannel(stored.Channel)}
+		r.RunRecord = stored
+		return r
+	}
+	return nil
+}
+
+// readRun returns the record of the run id, which is zero unless that is in memory or evicted.
+func (m *Machine) readRun(id base.RecordID) (stored record.RunRecord) {
+	if r := m.runs[id]; r != nil {
+		return r.RunRecord
+	}
+	if id != 0 && m.scheduler.nextEvictedDueAt.Get() != 0 && m.storage.FindFirstEviction(id) == id {
+		stored, _ = m.storage.LoadRun(id) // It is zero after a storage failure.
+	}
+	return stored
 }
 
 // restoreRun makes the evicted run id resident. It returns nil after a storage failure.
@@ -158,7 +185,8 @@ func (m *Machine) restoreRun(id base.RecordID) *run {
 	}
 	m.removeEviction(r.GetEviction(), r.task.method)
 	m.editRun(r)
-	r.IsEvicted = false
+	r.IsEvicted, r.isAwaitedByDrain = false, m.tracer.awaitedRuns[id]
+	delete(m.tracer.awaitedRuns, id)
 	return r
 }
 
@@ -198,7 +226,7 @@ func (m *Machine) checkEvictedCounts(stored []record.EvictedGroup) error {
 	for _, group := range stored {
 		byChannel[group.Channel] = byChannel[group.Channel].Add(group.EvictedCounts)
 		byMethod[group.Method] = byMethod[group.Method].Add(group.EvictedCounts)
-		if group.Calls > 0 && m.meta.Draining {
+		if group.Calls > 0 && !m.mayEvictCalls() {
 			return fmt.Errorf("%d calls of %s are evicted during a drain", group.Calls, group.Method)
 		}
 	}

@@ -36,7 +36,7 @@ func (m *Machine) CheckSubmission(
 	if isSoleOwner && m.meta.Keys.ReleasedAfter != record.OpenRelease {
 		m.handoff.hasCheckedKeys = false
 	}
-	if isSoleOwner || m.checkShard(shard, false) == nil {
+	if isSoleOwner || m.checkShard(shard, m.hasFormat(record.DecisionFormat)) == nil { // The release may be waiting for this call.
 		// A shard that has left and returned since askedOwners answered has another Nonce.
 		if formerOwners = m.listFormerOwners(shard); len(formerOwners) == 0 || slices.Equal(formerOwners, askedOwners) {
 			return true, nil

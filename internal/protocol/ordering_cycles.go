@@ -17,14 +17,19 @@ func (m *Machine) scheduleOrderingTrace(runID, callID base.RecordID) {
 
 // startOrderingTrace returns the call from which it has sent a trace for origin, or zero if that needs none any more.
 func (m *Machine) startOrderingTrace(origin waitgraph.Origin) base.CallID {
+	remoteID := m.requestRemoteTraces(origin)
 	waiter := m.loadWaiter(origin)
 	if waiter == nil || waiter.ID.Counter == origin.Call && m.isFirstInOrder(waiter) {
-		return base.CallID{}
+		return remoteID
 	}
+	m.traceBlocker(waiter)
+	return waiter.ID
+}
+
+func (m *Machine) traceBlocker(waiter *call) {
 	if blocker := m.loadBlocker(waiter); blocker != nil {
 		m.sendDependency(blocker, wire.Trace{Waiter: waiter.ID, Blocker: blocker.ID.Counter})
 	}
-	return waiter.ID
 }
 
 // loadWaiter returns the call that has to finish next for the wait origin to end, or nil if that has ended.
@@ -40,8 +45,8 @@ func (m *Machine) loadWaiter(origin waitgraph.Origin) *call {
 		return m.loadCall(origin.Call)
 	}
 	for _, wait := range r.listCallWaits() {
-		if wait.Call.Counter == origin.Call {
-			return wait.loadOpenCall(m)
+		if wait.Call.Counter == origin.Call && wait.Owner == "" {
+			return m.loadOpenCall(wait.Call)
 		}
 	}
 	return nil
@@ -55,9 +60,13 @@ func (m *Machine) traceRunForOrdering(r *run, trace wire.Trace) {
 		m.followEdge(m.loadAwaitedCall(child), waitgraph.Edge{IsChild: true}, trace)
 	}
 	for _, wait := range r.listCallWaits() {
-		// A handler that sleeps, or waits for a child, is not blocked by the wait of another goroutine.
-		if !wait.IsOptional || !r.parked {
-			m.followEdge(wait.loadOpenCall(m), waitgraph.Edge{IsAbandonable: wait.IsOptional, Age: m.now.Monotonic - wait.startedAt}, trace)
+		c := m.loadOpenCall(wait.Call)
+		switch edge := (waitgraph.Edge{IsAbandonable: wait.isAbandonable(c), Age: m.now.Monotonic - wait.startedAt}); {
+		case edge.IsAbandonable && r.parked: // A handler that sleeps, or waits for a child, is not blocked by the wait of another goroutine.
+		case wait.Owner == "":
+			m.followEdge(c, edge, trace)
+		case !edge.IsAbandonable || edge.Age >= m.limits.RejectionTimeout || !wait.IsOptional && wait.Call == trace.Waiter:
+			m.sendRemoteDependency(wait.Owner, wait.Call, trace)
 		}
 	}
 }

@@ -171,7 +171,7 @@ func (m *Machine) traceDependentCalls(s *session) {
 			switch c := m.loadCall(entry.Call); {
 			case c == nil: // The storage has failed.
 			case c.State.IsFinal():
-				m.traceRun(m.findWaitingParent(c.GetOptions().Parent, 0), wire.Trace{})
+				m.traceRun(m.readTracedRun(c.GetOptions().Parent), wire.Trace{})
 			default:
 				m.traceCallOrBlockerForDrain(c)
 			}

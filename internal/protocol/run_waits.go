@@ -144,22 +144,13 @@ func listAwaitedChildren(r *record.RunRecord) []base.RecordID {
 	return r.Wait.Children
 }
 
-// findWaitingParent returns the run id, or nil. It restores an evicted run only if that waits for child, or for any
-// child if child is 0.
+// findWaitingParent returns the run id, or nil. It restores an evicted run only if that waits for child.
 func (m *Machine) findWaitingParent(id, child base.RecordID) *run {
 	if r := m.runs[id]; r != nil && !r.IsEvicted {
 		return r
 	}
-	if id == 0 || m.scheduler.nextEvictedDueAt.Get() == 0 || m.storage.FindFirstEviction(id) != id {
-		return nil
-	}
-	var stored record.RunRecord
-	if r := m.runs[id]; r != nil { // This transaction has evicted it.
-		stored = r.RunRecord
-	} else {
-		stored, _ = m.storage.LoadRun(id) // It is zero after a storage failure.
-	}
-	if children := listAwaitedChildren(&stored); child == 0 && len(children) > 0 || slices.Contains(children, child) {
+	stored := m.readRun(id)
+	if children := listAwaitedChildren(&stored); slices.Contains(children, child) {
 		return m.restoreRun(id)
 	}
 	return nil

@@ -204,7 +204,7 @@ func (m *Machine) receiveMessage(s *session, message wire.Message) {
 	case *wire.Dependency:
 		m.traceRun(m.findTracedRun(s.channel, message.Sequence), message.Trace)
 	case *wire.LateDependency:
-		m.traceRun(m.findRetiredRun(s, message.CallID), message.Trace)
+		m.receiveLateDependency(s, message)
 	case *wire.DrainNotice:
 		m.receiveDrainNotice(s)
 	case *wire.Drain:

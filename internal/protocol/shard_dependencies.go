@@ -28,6 +28,12 @@ type releaseTraces struct {
 	holders map[serviceShard]string
 }
 
+// A handoff counts as stalled once a call has been rejected for Limits.RejectionTimeout/stalledHandoffDivisor and for minHandoffStall.
+const (
+	stalledHandoffDivisor = 32
+	minHandoffStall       = time.Second
+)
+
 type serviceShard struct {
 	service string
 	shard   wire.Shard
@@ -55,7 +61,7 @@ func (m *Machine) traceReleasedShards(shards directory.ShardSet) {
 			h.nextRun = record.Entry{Key: key}
 		}
 		for _, entry := range m.storage.ListEntries(record.ShardIndex, h.nextRun, h.nextRun.Key, budget) {
-			m.traceRun(m.findWaitingParent(entry.Call, 0), wire.Trace{})
+			m.traceRun(m.readTracedRun(entry.Call), wire.Trace{})
 			h.nextRun.Call, budget = entry.Call+1, budget-1
 		}
 		if budget == 0 {
@@ -66,11 +72,52 @@ func (m *Machine) traceReleasedShards(shards directory.ShardSet) {
 }
 
 // findShardHolder returns the instance whose release of shard is awaited, or "" if this instance knows none.
-func (m *Machine) findShardHolder(shard int) string {
+func (m *Machine) findShardHolder(shard int, caller string) string {
 	if m.meta.Shards.Owned.Contains(shard) {
 		return m.self.Name
 	}
+	if owner, _ := m.directory.GetOwner(m.self.Service, shard); owner == caller && owner != m.self.Name {
+		return owner // Only the old owner has the new directory, and this instance gets it after the release.
+	}
 	return m.handoff.FindHolder(shard)
+}
+
+// FindOtherShardHolder returns another instance that may serve queries and submissions for shard, or "". It names none while an earlier
+// release can run, since that would serve them without owning the shard.
+func (m *Machine) FindOtherShardHolder(shard int) string {
+	owner, _ := m.directory.GetOwner(m.self.Service, shard)
+	if holder := m.findShardHolder(shard, owner); holder != m.self.Name && m.hasFormat(record.DecisionFormat) {
+		return holder
+	}
+	return ""
+}
+
+// maySendAwaitedSignal reports whether one of the oldest open runs of shard waits for a signal that the handler of target may send. That
+// excludes the methods of the waiting runs, whose new calls would keep the shard for ever.
+func (m *Machine) maySendAwaitedSignal(shard int, target *method) (isAwaited bool) {
+	for _, entry := range m.storage.ListEntries(record.ShardIndex, record.Entry{Key: int64(shard)}, int64(shard), maxTracedCalls) {
+		if stored := m.readRun(entry.Call); stored.Wait != nil && len(stored.Wait.Signals) > 0 {
+			if stored.Method == target.name {
+				return false
+			}
+			isAwaited = true
+		}
+	}
+	return isAwaited
+}
+
+// offerToShardHolder follows the rejection of c by the instance rejecter. No trace reaches a call whose handler sends an awaited signal, so
+// the holder has to decide on each. Another instance is asked only once the handoff has stalled.
+func (m *Machine) offerToShardHolder(c *call, rejecter string) {
+	holder := m.handoff.holders[serviceShard{c.Method.Service, c.Shard}]
+	if holder == "" || holder == rejecter {
+		return
+	}
+	owner, _ := m.directory.GetOwner(c.Method.Service, int(c.Shard))
+	hasStalled := time.Duration(m.getRetentionTime()-c.FirstRejectedAt) >= max(m.limits.RejectionTimeout/stalledHandoffDivisor, minHandoffStall)
+	if owner == rejecter && (holder == m.self.Name || hasStalled) {
+		m.bindToShardHolder(c, false)
+	}
 }
 
 func (m *Machine) noteShardHolder(c *call, rejection *wire.Status) {
@@ -86,7 +133,7 @@ func (m *Machine) noteShardHolder(c *call, rejection *wire.Status) {
 }
 
 // bindToShardHolder does nothing unless c waits for its next offer after a rejection that named a holder.
-func (m *Machine) bindToShardHolder(c *call) {
+func (m *Machine) bindToShardHolder(c *call, isAwaited bool) {
 	holder := m.handoff.holders[serviceShard{c.Method.Service, c.Shard}]
 	if holder == "" || c.Phase != record.PhaseDelayed || c.Error == nil || c.Error.Code != base.CodeWrongShard {
 		return
@@ -99,6 +146,8 @@ func (m *Machine) bindToShardHolder(c *call) {
 	if m.canBindDependency(c, w) {
 		m.events[eventShardDependencyBound]++
 		m.bindCall(c, w, wire.LaneFresh)
-		c.awaitedSequence = c.Sequence
+		if isAwaited {
+			c.awaitedSequence = c.Sequence
+		}
 	}
 }

@@ -32,6 +32,10 @@ type shardHandoff struct {
 	isNeeded bool
 	// isScheduleOwner assigns schedule.Shard to the instance, even in a service without shards.
 	isScheduleOwner bool
+	// isClaimed says that another instance of the service has asked for shards since the latest change of the directory.
+	isClaimed bool
+	// keepsIdleShards delays the release of every shard while one has open runs, which may need the others, and nobody claims them.
+	keepsIdleShards bool
 	// hasNews makes the next step advance the tracker before timer has fired.
 	hasNews bool
 	timer   timer
@@ -48,7 +52,7 @@ func (m *Machine) loadListedShards() {
 	listed, _ := m.directory.GetInstance(m.self.Name)
 	isEager := listed.Shards != "" && (m.hasFixedShards() || len(m.directory.ListServiceNames(m.self.Service)) <= maxEagerInstances)
 	h := &m.handoff
-	h.isScheduleOwner = m.loadScheduleOwner()
+	h.isScheduleOwner, h.isClaimed = m.loadScheduleOwner(), false
 	h.listed, h.isNeeded, h.hasNews = m.directory.GetShards(m.self.Name), h.isNeeded || isEager || h.isScheduleOwner, true
 	m.ignoreOutdatedAssignment()
 	m.withholdAddedShards()
@@ -114,7 +118,7 @@ func (m *Machine) advanceHandoff() {
 	if !m.isHandoffDue() {
 		return
 	}
-	h.hasNews = false
+	h.hasNews, h.keepsIdleShards = false, !h.isClaimed && m.hasRunsInUnassignedShards()
 	step := h.Advance(m.getShardState(), m.getAssignedShards(), handoffEnvironment{m}, m.now.Monotonic)
 	if step.State != m.meta.Shards {
 		m.storeReleasedShards(m.meta.Shards.Owned.Subtract(step.State.Owned))
@@ -177,6 +181,7 @@ func (m *Machine) receiveShardQuery(s *session, query *wire.ShardQuery) {
 	m.storeDrainState(s.channel, wire.NotDrained)
 	report := &wire.ShardReport{Nonce: query.Nonce, Instances: m.listMetInstances(s.channel.Service), Schedules: m.listScheduleCursors(s)}
 	if s.channel.Service == m.self.Service {
+		m.handoff.isClaimed = true
 		if report.Held = m.getShardState().Held; s.hello.MaxVersion >= wire.DecisionVersion {
 			m.addReleasedShards(report)
 		}
@@ -239,7 +244,17 @@ func (e handoffEnvironment) ListWitnesses(name string) []string {
 }
 
 func (e handoffEnvironment) HasOpenRuns(shard int) bool {
-	return e.machine.hasShardRuns(shard) || shard == schedule.Shard && e.machine.hasOpenTick()
+	return e.machine.handoff.keepsIdleShards || e.machine.hasShardRuns(shard) || shard == schedule.Shard && e.machine.hasOpenTick()
+}
+
+func (m *Machine) hasRunsInUnassignedShards() bool {
+	unassigned := m.meta.Shards.Owned.Subtract(m.getAssignedShards())
+	for shard := range unassigned.All {
+		if m.hasShardRuns(shard) {
+			return true
+		}
+	}
+	return false
 }
 
 func (m *Machine) hasShardRuns(shard int) bool {

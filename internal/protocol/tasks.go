@@ -33,8 +33,8 @@ type taskScheduler struct {
 	crashes       scheduler.CrashDetector
 	crashBaseline crashBaseline
 	// stableTimer resets Meta.UncleanExits, and quietTimer Meta.InQuietPeriod.
-	stableTimer, quietTimer timer
-	parkedAttempts          int
+	stableTimer, quietTimer     timer
+	parkedAttempts, parkedBytes int
 	// slotHolders includes fenced attempts that have not returned, whose runs may have left memory.
 	slotHolders map[*Attempt]bool
 	// nextEvictedDueAt is at most the earliest due time of an evicted record, and 0 only if there is none.

@@ -53,6 +53,8 @@ type Evictor interface {
 	ListEvictions(lastDueTime base.WallTime, limit int) []Eviction
 	// ListEvictedRuns returns the lowest ids of evicted runs from first through last, at most limit of them.
 	ListEvictedRuns(first, last base.RecordID, limit int) []base.RecordID
+	// ListEvictedCalls returns the evicted calls with the lowest ids from first, at most limit of them.
+	ListEvictedCalls(first base.RecordID, limit int) []Eviction
 	// LoadRun returns the run that an entry refers to. A missing run is a failure.
 	LoadRun(id base.RecordID) (RunRecord, bool)
 }

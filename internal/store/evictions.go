@@ -54,9 +54,21 @@ func (s *Store) FindFirstEviction(first base.RecordID) base.RecordID {
 func (s *Store) ListEvictions(lastDueTime base.WallTime, limit int) (evictions []record.Eviction) {
 	// The addition keeps SQLite from preparing the statement again for each value of the limit.
 	s.query(`SELECT * FROM callkernel_evicted WHERE due_at <= ? ORDER BY due_at, id LIMIT ? + 0`, func(row database.Row) {
-		key := record.EvictionKey{Channel: record.ChannelID(row.Int(2)), IsCall: row.Int(3) == kindCall, Sequence: wire.Sequence(row.Int(4))}
-		evictions = append(evictions, record.Eviction{EvictionKey: key, ID: base.RecordID(row.Int(0)), DueAt: base.WallTime(row.Int(1))})
+		evictions = append(evictions, scanEviction(row))
 	}, int64(lastDueTime), int64(limit))
+	return evictions
+}
+
+func scanEviction(row database.Row) record.Eviction {
+	key := record.EvictionKey{Channel: record.ChannelID(row.Int(2)), IsCall: row.Int(3) == kindCall, Sequence: wire.Sequence(row.Int(4))}
+	return record.Eviction{EvictionKey: key, ID: base.RecordID(row.Int(0)), DueAt: base.WallTime(row.Int(1))}
+}
+
+// ListEvictedCalls implements record.Evictor.
+func (s *Store) ListEvictedCalls(first base.RecordID, limit int) (evictions []record.Eviction) {
+	s.query(`SELECT * FROM callkernel_evicted WHERE id >= ? AND kind = ? ORDER BY id LIMIT ? + 0`, func(row database.Row) {
+		evictions = append(evictions, scanEviction(row))
+	}, int64(first), kindCall, int64(limit))
 	return evictions
 }
 

@@ -34,6 +34,8 @@ type Dependency struct {
 
 // LateDependency is a Dependency on a call that is in doubt since its caller lost commits. The run, if
 // there is one, is on a retired channel, and the caller may have lost its sequence number.
+//
+// If the receiver has made the call, a run of the sender waits for it. A Trace with a Waiter but no Blocker then requests a new trace.
 type LateDependency struct {
 	CallID base.CallID
 	Trace

@@ -26,7 +26,7 @@ var signalMutations = []mutation{
 	{"cancelled_run_keeps_signals", "protocol", "closeRun",
 		`r.SignalCount > 0`, `false`},
 	{"child_misses_evicted_parent", "protocol", "findWaitingParent",
-		`|| slices.Contains(children, child)`, ``},
+		`slices.Contains(children, child)`, `slices.Contains(children, 0)`},
 	{"stale_wait_survives_restart", "protocol", "Start",
 		`m.endRunWaits()`, ``},
 	{"tick_fires_without_ownership", "protocol", "advanceSchedules",

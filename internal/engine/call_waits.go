@@ -1,0 +1,37 @@
+package engine
+
+import (
+	"context"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/protocol"
+	"github.com/gulmarfreight/callkernel/internal/record"
+)
+
+// IsInAttempt reports whether ctx belongs to an attempt.
+func IsInAttempt(ctx context.Context) bool { return ctx.Value(runContextKey{}) != nil }
+
+// WaitInAttempt runs waitForCall, which waits until the call id of the instance owner satisfies condition. If ctx belongs to an attempt,
+// that holds no concurrency slot meanwhile, and its machine learns that the run depends on the call.
+func WaitInAttempt(ctx context.Context, owner string, id base.CallID, condition record.WaitCondition, waitForCall func() error) error {
+	run, ok := ctx.Value(runContextKey{}).(*Run)
+	if !ok || CheckOutsideTransaction(ctx) != nil || run.engine.checkOutsideTransaction(ctx) != nil {
+		return waitForCall()
+	}
+	e := run.engine
+	hasSlot := e.scheduler.NewSignal()
+	// The handler can abandon a wait that has a deadline or a cancel function, or that another goroutine performs.
+	isOptional := ctx.Done() != run.ctx.Done() || !attemptMark.isOnStack()
+	wait := &protocol.CallWait{Attempt: run.attempt, Call: id, IsOptional: isOptional, Resume: hasSlot.Notify}
+	if condition.Kind == record.WaitForRevision {
+		wait.MinRevision, wait.IsOptional = condition.MinRevision, isOptional || condition.MinRevision == 0
+	}
+	if owner != e.options.Self.Name {
+		wait.Owner = owner
+	}
+	e.post(notice(func() { e.machine.BeginWait(wait) }))
+	err := waitForCall()
+	e.post(notice(func() { e.machine.EndWait(wait) }))
+	_ = hasSlot.Wait(run.ctx) // An attempt that has ended needs no slot.
+	return run.noteChildEnd(id, run.suspendOnMismatch(err))
+}

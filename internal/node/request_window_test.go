@@ -1,0 +1,44 @@
+package node
+
+import (
+	"context"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/protocol"
+)
+
+func TestSubmissionWaitsWhileWindowOfItsInstanceIsFull(t *testing.T) {
+	table := newRequestTable(&Node{scheduler: base.NewSystemScheduler()}, nil)
+	conn := &congestedConn{frames: make(chan []byte, 1024)}
+	table.conns["leader"], table.hasLeft = conn, func(string, string) bool { return false }
+	forwardSubmit := func(ctx context.Context, instance, key string, payloadBytes int) {
+		call := protocol.CallRequest{IdempotencyKey: key, Payload: make([]byte, payloadBytes)}
+		table.forwardInWindow(ctx, request{kind: kindSubmit, instance: instance, call: call}, "leader")
+	}
+	receiveKey := func() string {
+		for {
+			message, err := decodeRequest(<-conn.frames)
+			require.NoError(t, err)
+			if message.kind == kindSubmit {
+				return message.call.IdempotencyKey
+			}
+		}
+	}
+	largeCtx, cancelLarge := context.WithCancel(t.Context())
+	defer cancelLarge()
+	for range 2 {
+		go forwardSubmit(largeCtx, "payments-1", "large", maxForwardedBytes/2)
+		require.Equal(t, "large", receiveKey())
+	}
+	abandonedCtx, cancel := context.WithCancel(t.Context())
+	cancel()
+	forwardSubmit(abandonedCtx, "payments-1", "abandoned", 1)
+	go forwardSubmit(t.Context(), "payments-1", "waiting", 1)
+	go forwardSubmit(t.Context(), "payments-2", "other instance", 1)
+	require.Equal(t, "other instance", receiveKey())
+	cancelLarge()
+	require.Equal(t, "waiting", receiveKey())
+}
