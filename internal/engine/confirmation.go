@@ -11,6 +11,9 @@ import (
 // IsUnconfirmed reports whether the database waits for its peers in base.ModeUnconfirmed. It is valid once WaitVerified has succeeded.
 func (e *Engine) IsUnconfirmed() bool { return e.isUnconfirmed.Load() }
 
+// IsActive reports whether protocol.Machine.CheckActive returned nil after the writer's latest step.
+func (e *Engine) IsActive() bool { return e.isActive.Load() }
+
 // WaitConfirmed waits while IsUnconfirmed is true. A caller inside a View or a transaction function has been admitted already.
 func (e *Engine) WaitConfirmed(ctx context.Context) error {
 	if !e.IsUnconfirmed() || IsInsideFunction(ctx) {
@@ -53,6 +56,7 @@ func (e *Engine) DeclareFirstStart() {
 // publishConfirmation keeps isUnconfirmed for a fenced database, whose engine is about to stop.
 func (e *Engine) publishConfirmation() {
 	mode := e.machine.GetMode()
+	e.isActive.Store(mode == base.ModeActive && e.machine.CheckActive() == nil)
 	isUnconfirmed := mode == base.ModeUnconfirmed
 	if mode == base.ModeFenced || isUnconfirmed == e.IsUnconfirmed() {
 		return

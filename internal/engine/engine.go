@@ -77,6 +77,7 @@ type Engine struct {
 	wasAvailable atomic.Bool
 	// isUnconfirmed says that the latest committed mode is base.ModeUnconfirmed.
 	isUnconfirmed atomic.Bool
+	isActive      atomic.Bool
 	// done is closed once the database is closed.
 	done chan struct{}
 

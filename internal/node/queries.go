@@ -180,7 +180,10 @@ func (k *Kernel) waitUntilActive(ctx context.Context) error {
 	if current != nil && k.queries.activeEngine.Load() == current {
 		return nil
 	}
-	err := k.WaitUntil(ctx, (*protocol.Machine).CheckActive)
+	var err error
+	if current == nil || !current.IsActive() { // The writer can be busy for long, as with a migration.
+		err = k.WaitUntil(ctx, (*protocol.Machine).CheckActive)
+	}
 	if err == nil {
 		k.queries.activeEngine.Store(current)
 	}

@@ -45,6 +45,8 @@ type follower struct {
 	awaitsStartCommit bool
 	// These delay the next attempt after a failure.
 	retryStreamAt, retryTransferAt, retryStartCommitAt time.Duration
+	// streamFailureCount counts the consecutive snapshots that the follower could not store.
+	streamFailureCount int
 
 	// isEager says that the follower gets each entry at once. For the others, held collects them.
 	isEager bool

@@ -4,6 +4,8 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
 )
 
 func (l *leadership) handleResponse(p *peer, m *raftpb.Message) {
@@ -36,7 +38,7 @@ func (l *leadership) handleRestart(node string) {
 	if f := l.findFollower(node); f != nil {
 		f.isRestarted, f.report = f.matchIndex > 0, report{}
 		f.abortStream()
-		f.retryStreamAt = 0
+		f.retryStreamAt, f.streamFailureCount = 0, 0
 	}
 }
 
@@ -108,7 +110,14 @@ func (l *leadership) updateStream(f *follower) {
 		s.progressAt = l.node.clock
 	}
 	s.writtenCount = min(max(s.writtenCount, state.PieceCount), s.sentCount)
-	if state.HasFailed || s.isSent && s.writtenCount == s.sentCount {
+	if timeout := l.node.limits.ElectionTimeout; state.HasFailed {
+		if f.streamFailureCount > 0 {
+			f.retryStreamAt = l.node.clock + base.ComputeBackoff(timeout, maxStreamBackoff, f.streamFailureCount)
+		}
+		f.streamFailureCount++
+		f.abortStream()
+	} else if s.isSent && s.writtenCount == s.sentCount {
+		f.streamFailureCount = 0
 		f.abortStream()
 	}
 	l.wakeDatabaseTask()

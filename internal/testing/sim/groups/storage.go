@@ -354,6 +354,9 @@ type snapshotWriter struct {
 }
 
 func (w *snapshotWriter) Write(data []byte) (int, error) {
+	if w.storage.process.host.hasSnapshotFault {
+		return 0, base.Errorf(base.CodeDiskFull, "no space for the snapshot")
+	}
 	count, err := w.WriteAt(data, int64(w.size))
 	w.size += uint64(count)
 	return count, err
