@@ -45,12 +45,20 @@ func (k *Kernel) WaitActive(ctx context.Context) error {
 // The removal deletes the failed calls that can still be re-driven, so Drain returns [ErrDraining] if any is left at its end.
 // Find them with [CallFilter].Redrivable and re-drive them, or use [Kernel.DrainAndAbandonFailedCalls].
 //
+// The removal also deletes the instance's idempotency keys, so that a repeated [Method.Submit] would make a second call. In a service
+// with listed shards or one listed instance, Drain therefore returns [ErrDraining] without starting while a key is stored, and checks
+// again at its end. Move the shards and wait for the keys to expire, or use [Kernel.DrainAndAbandonKeys].
+//
 // The instance keeps draining, across restarts too, until [Kernel.CancelDrain], or until it has left
 // a peer's directory and is listed again. A restart or a deploy needs no drain.
 func (k *Kernel) Drain(ctx context.Context) error {
 	if err := k.DrainAndAbandonFailedCalls(ctx); err != nil {
 		return err
 	}
+	return k.checkNoFailedCalls(ctx)
+}
+
+func (k *Kernel) checkNoFailedCalls(ctx context.Context) error {
 	for failed, err := range k.FindCalls(ctx, CallFilter{Redrivable: true}) {
 		if err != nil {
 			return err
@@ -62,6 +70,25 @@ func (k *Kernel) Drain(ctx context.Context) error {
 
 // DrainAndAbandonFailedCalls is [Kernel.Drain] for an instance whose failed calls may be deleted with it.
 func (k *Kernel) DrainAndAbandonFailedCalls(ctx context.Context) error {
+	if err := k.engine.Apply(ctx, (*protocol.Machine).CheckKeysExpired); err != nil {
+		return err
+	}
+	if err := k.ForceDrain(ctx); err != nil {
+		return err
+	}
+	return k.engine.Apply(ctx, (*protocol.Machine).CheckKeysExpired)
+}
+
+// DrainAndAbandonKeys is [Kernel.Drain] for an instance whose idempotency keys may be deleted with it.
+func (k *Kernel) DrainAndAbandonKeys(ctx context.Context) error {
+	if err := k.ForceDrain(ctx); err != nil {
+		return err
+	}
+	return k.checkNoFailedCalls(ctx)
+}
+
+// ForceDrain is [Kernel.Drain] for an instance whose failed calls and idempotency keys may be deleted with it. It still waits for open work.
+func (k *Kernel) ForceDrain(ctx context.Context) error {
 	if err := k.engine.Apply(ctx, (*protocol.Machine).StartDrain); err != nil {
 		return err
 	}

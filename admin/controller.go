@@ -83,9 +83,17 @@ func (c controller) Drain(ctx context.Context, request adminapi.DrainRequest) (a
 	}
 	waitCtx, cancel := context.WithTimeout(ctx, drainWait)
 	defer cancel()
-	drainErr := c.kernel.DrainAndAbandonFailedCalls(waitCtx)
+	drainOpenWork, drainAll := c.kernel.DrainAndAbandonFailedCalls, c.kernel.Drain
+	if request.AbandonKeys {
+		drainOpenWork, drainAll = c.kernel.ForceDrain, c.kernel.DrainAndAbandonKeys
+	}
+	drainErr := drainOpenWork(waitCtx)
 	if drainErr == nil && !request.AbandonFailed {
-		drainErr = c.kernel.Drain(ctx) // The search for failed calls can outlast drainWait.
+		drainErr = drainAll(ctx) // The search for failed calls can outlast drainWait.
+	}
+	if errors.Is(drainErr, base.ErrStoredKeys) {
+		summary, err := c.inspector.GetSummary(ctx)
+		return adminapi.DrainResult{Draining: summary.Draining, Remaining: base.ErrStoredKeys.Error(), HasKeys: true}, err
 	}
 	if remaining, ok := errors.AsType[*base.Error](drainErr); ok && remaining.Code == base.CodeDraining {
 		return adminapi.DrainResult{Draining: true, Remaining: remaining.Message, HasFailedCalls: errors.Is(drainErr, base.ErrFailedCalls)}, nil

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -26,13 +27,15 @@ func newDrainCommand(c *cli) *cobra.Command {
 this command ends, across restarts too, until --undo. A restart or a deploy needs no drain.
 Calls that its own open calls wait for are still accepted.
 
-The removal of an instance deletes its failed calls, so the drain is not complete while one can be re-driven.`,
+The removal of an instance deletes its failed calls, so the drain is not complete while one can be re-driven.
+It also deletes its idempotency keys, so the drain of an instance that can own shards is refused until those have expired.`,
 		Args:              cobra.MinimumNArgs(1),
 		ValidArgsFunction: c.completeInstanceName,
 		RunE:              c.runChange(flags.drainInstances),
 	}
 	command.Flags().BoolVar(&flags.request.Undo, "undo", false, "make the instances accept calls again")
 	command.Flags().BoolVar(&flags.request.AbandonFailed, "abandon-failed", false, "complete the drain although failed calls can be re-driven")
+	command.Flags().BoolVar(&flags.request.AbandonKeys, "abandon-keys", false, "drain although idempotency keys have not expired")
 	command.Flags().DurationVar(&flags.wait, "wait", time.Minute, "how long to wait for the drain to complete")
 	return command
 }
@@ -52,6 +55,11 @@ func (f *drainFlags) drainInstances(ctx context.Context, s *session, names []str
 			p.printRow(reply.Instance, describeDrain(reply), reply.Result.Remaining)
 		}
 	}), s.reportFailures(adminapi.ListFailures(replies)))
+	hasKeys := func(reply adminapi.Reply[adminapi.DrainResult]) bool { return reply.Result.HasKeys }
+	if index := slices.IndexFunc(replies, hasKeys); err == nil && index >= 0 {
+		return newExitError(exitUnhealthy, "removing %s would delete idempotency keys, so a repeated request would make a second call; "+
+			"move its shards while it is not draining and wait for IdempotencyKeyRetention, or pass --abandon-keys", replies[index].Instance)
+	}
 	hasFailedCalls := func(reply adminapi.Reply[adminapi.DrainResult]) bool { return reply.Result.HasFailedCalls }
 	if index := slices.IndexFunc(replies, hasFailedCalls); err == nil && index >= 0 {
 		return newExitError(exitUnhealthy, "removing %s would delete failed calls that can be re-driven; "+
@@ -67,9 +75,13 @@ func (f *drainFlags) drainInstances(ctx context.Context, s *session, names []str
 
 // drainInstance repeats the request, each of which waits briefly at the instance.
 func (f *drainFlags) drainInstance(ctx context.Context, target adminapi.Target) (adminapi.DrainResult, error) {
-	for deadline := time.Now().Add(f.wait); ; {
-		result, err := target.Controller.Drain(ctx, f.request)
-		if err != nil || f.request.Undo || result.Drained || result.HasFailedCalls || time.Now().After(deadline) {
+	for request, deadline := f.request, time.Now().Add(f.wait); ; {
+		result, err := target.Controller.Drain(ctx, request)
+		if err != nil && request.AbandonKeys && strings.Contains(err.Error(), `unknown field "abandon_keys"`) {
+			request.AbandonKeys = false // An earlier release always abandons them.
+			continue
+		}
+		if err != nil || f.request.Undo || result.Drained || result.HasFailedCalls || result.HasKeys || time.Now().After(deadline) {
 			return result, err
 		}
 		// The next request would restart a drain that another operator has just undone.

@@ -76,6 +76,8 @@ type DrainRequest struct {
 	Undo bool `json:"undo,omitzero"`
 	// AbandonFailed lets the drain complete although the instance has failed calls that can be re-driven.
 	AbandonFailed bool `json:"abandon_failed,omitzero"`
+	// AbandonKeys lets the instance drain although it has idempotency keys that have not expired.
+	AbandonKeys bool `json:"abandon_keys,omitzero"`
 }
 
 // DrainResult is the progress of a drain.
@@ -86,6 +88,8 @@ type DrainResult struct {
 	Remaining string `json:"remaining,omitzero"`
 	// HasFailedCalls says that only failed calls remain, which no wait ends.
 	HasFailedCalls bool `json:"has_failed_calls,omitzero"`
+	// HasKeys says that the request was refused because of idempotency keys that have not expired.
+	HasKeys bool `json:"has_keys,omitzero"`
 }
 
 // RetryResult has the number of failing hooks that were scheduled again.

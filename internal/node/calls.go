@@ -140,7 +140,7 @@ func (n *Node) findOwner(ctx context.Context, id base.CallID) (owner string, err
 	n.mutex.Lock()
 	owner = n.requests.owners[id.Epoch]
 	n.mutex.Unlock()
-	if owner != "" {
+	if _, isListed := n.options.GetDirectory().GetInstance(owner); isListed {
 		return owner, nil
 	}
 	searchCtx, cancel := context.WithCancel(ctx)

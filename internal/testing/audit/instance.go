@@ -190,8 +190,8 @@ func (a *application) startWorkload(ctx context.Context) error {
 	sleep(ctx, preDrainDuration)
 	stopClients()
 	drain := a.kernel.Drain // That of 0579392 and earlier abandons failed calls.
-	if kernel, ok := any(a.kernel).(interface{ DrainAndAbandonFailedCalls(context.Context) error }); ok {
-		drain = kernel.DrainAndAbandonFailedCalls
+	if kernel, ok := any(a.kernel).(interface{ ForceDrain(context.Context) error }); ok {
+		drain = kernel.ForceDrain
 	}
 	err := drain(ctx)
 	if err == nil {

@@ -195,7 +195,7 @@ func (c *cluster) drainInstances(ctx context.Context) error {
 	var group errgroup.Group
 	for _, name := range c.listInstanceNames() {
 		group.Go(func() error {
-			_, err := c.runAsOperator(ctx, "drain", name, "--wait", "5s", "--abandon-failed")
+			_, err := c.runAsOperator(ctx, "drain", name, "--wait", "5s", "--abandon-failed", "--abandon-keys")
 			return err
 		})
 	}

@@ -103,7 +103,7 @@ func (n *node) startAndCancelDrain() {
 	process := n.Process
 	ctx, cancel := process.WithTimeout(process.Context(), world.DrawLogUniform(n.Cluster.Random(), time.Millisecond, 2*time.Second))
 	defer cancel()
-	if process.Kernel.DrainAndAbandonFailedCalls(ctx) != nil && process.Kernel.CancelDrain(process.Context()) == nil {
+	if process.Kernel.ForceDrain(ctx) != nil && process.Kernel.CancelDrain(process.Context()) == nil {
 		n.Cluster.Counters["operation_drain_cancelled"]++
 	}
 }
@@ -117,7 +117,7 @@ func (n *node) drainKernel() error {
 	n.Tracef("drain")
 	ctx, cancel := n.Process.WithTimeout(n.Process.Context(), time.Minute)
 	defer cancel()
-	if err := n.Process.Kernel.DrainAndAbandonFailedCalls(ctx); err != nil {
+	if err := n.Process.Kernel.ForceDrain(ctx); err != nil {
 		return fmt.Errorf("drain %s: %w", n.Name, err)
 	}
 	return clientErr

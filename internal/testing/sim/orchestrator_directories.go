@@ -144,7 +144,7 @@ func (f *fleet) drainInstance(name string) error {
 	}
 	ctx, cancel := running.process.WithTimeout(running.ctx, time.Minute)
 	defer cancel()
-	if err := running.kernel.DrainAndAbandonFailedCalls(ctx); err != nil {
+	if err := running.kernel.ForceDrain(ctx); err != nil {
 		return fmt.Errorf("drain %s: %w", name, err)
 	}
 	var rows checker.History

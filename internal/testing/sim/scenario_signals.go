@@ -216,7 +216,7 @@ func (c *customs) removeMember() error {
 		process := leaving.Process
 		ctx, cancel := process.WithTimeout(process.Context(), time.Minute)
 		defer cancel()
-		if err := process.Kernel.DrainAndAbandonFailedCalls(ctx); err != nil {
+		if err := process.Kernel.ForceDrain(ctx); err != nil {
 			return err
 		}
 		return c.readEffects(servingKernel{process, process.Kernel})

@@ -42,7 +42,7 @@ func (a *activation) drainKernel(ctx context.Context) error {
 	for {
 		// A client that is still at work can make a call after Drain has returned.
 		wasIdle := a.countClients() == 0
-		if err := a.kernel.DrainAndAbandonFailedCalls(ctx); err != nil {
+		if err := a.kernel.ForceDrain(ctx); err != nil {
 			return err
 		}
 		if wasIdle {

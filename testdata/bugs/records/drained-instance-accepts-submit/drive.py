@@ -4,13 +4,14 @@ from cluster import IS_CONTROL, wait_until
 from listed_cluster import run_case
 
 REMAINING_SHARDS = {"booking-1": "0-255", "booking-2": "256-511", "booking-3": "512-1023", "payments-1": ""}
+DRAIN_FLAGS = ["--abandon-keys"] if IS_CONTROL else []
 
 
 def execute_case(cluster):
     key = next(key for key in map("order-{}".format, itertools.count()) if cluster.send_request("booking-1", "shard", key=key) >= 768)
     submit_charge = lambda: cluster.try_request("booking-1", "charge", key=key)
     call_id = submit_charge() if IS_CONTROL else None
-    assert cluster.run_command("drain", "booking-4").returncode == 0
+    assert cluster.run_command("drain", "booking-4", *DRAIN_FLAGS).returncode == 0
     call_id = call_id or submit_charge()
     print("Submit at booking-1 returned", call_id)
     cluster.distribute_directory(REMAINING_SHARDS, list(REMAINING_SHARDS))

@@ -1,0 +1,55 @@
+package integration_test
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/gulmarfreight/callkernel"
+)
+
+func TestDrainIsRefusedWhileIdempotencyKeyIsStored(t *testing.T) {
+	t.Parallel()
+	s := newLedgerService(t, 3, callkernel.Service{Replicas: 1})
+	s.assignMovedKey(s.directory, 0)
+	s.startNodes(0, 1, 2)
+	firstID, k := s.submitEntry(1, movedKey), s.nodes[0].ListKernels()[0]
+	require.ErrorIs(t, k.Drain(s.ctx), callkernel.ErrDraining)
+	require.ErrorContains(t, k.DrainAndAbandonFailedCalls(s.ctx), "idempotency keys")
+	s.submitEntry(1, "order-2") // The instance has kept its shards.
+
+	s.assignShards(s.directory, "", "0-1,3-1023", "2")
+	require.Equal(t, firstID, s.submitEntry(1, movedKey))
+	require.ErrorIs(t, k.Drain(s.ctx), callkernel.ErrDraining)
+	require.NoError(t, k.DrainAndAbandonKeys(s.ctx))
+}
+
+func TestDrainSucceedsAfterIdempotencyKeysHaveExpired(t *testing.T) {
+	t.Parallel()
+	s := newLedgerService(t, 3, callkernel.Service{Replicas: 1})
+	s.configs[0].Retention, s.configs[0].IdempotencyKeyRetention = time.Second, time.Second
+	s.assignMovedKey(s.directory, 0)
+	s.startNodes(0, 1, 2)
+	s.waitUntil("the owner has a key", func() bool { return s.submitWithShortTimeout(0, movedKey) == nil })
+	s.waitUntil("the drain succeeds", func() bool { return s.nodes[0].ListKernels()[0].Drain(s.ctx) == nil })
+}
+
+func TestCallOfRemovedInstanceIsUnknownAtNodeThatSubmittedIt(t *testing.T) {
+	t.Parallel()
+	s := newLedgerService(t, 3, callkernel.Service{Replicas: 1})
+	s.assignMovedKey(s.directory, 2)
+	s.startNodes(0, 1, 2)
+	id := s.submitEntry(0, movedKey)
+	require.NoError(t, s.nodes[2].ListKernels()[0].ForceDrain(s.ctx))
+	s.assignShards(s.directory, "0", "1-1023")
+	s.shutDownNodes(s.ctx, 2)
+	s.waitUntil("the call is unknown", func() bool {
+		ctx, cancel := context.WithTimeout(s.ctx, time.Second)
+		defer cancel()
+		_, err := s.nodes[0].GetStatus(ctx, id)
+		return errors.Is(err, callkernel.ErrUnknownCall)
+	})
+}
