@@ -177,7 +177,7 @@ func finishFixture(t *testing.T, version int) {
 	waitForEffects(t, caller, "refunded", makeRange(packedCallCount)...)
 	waitForEffects(t, caller, "charge", 1)
 	waitForEffects(t, caller, "reminder", 1)
-	require.NoError(t, caller.Kernel.Drain(ctx))
+	require.NoError(t, caller.Kernel.DrainAndAbandonKeys(ctx))
 	waitForEffects(t, callee, "charge", charges...)
 	waitForEffects(t, callee, "refund", makeRange(packedCallCount)...)
 	waitForEffects(t, callee, "archive", 0)

@@ -224,3 +224,39 @@ func TestResolveRefusesCallThatSuccessorOfRetiredPeerMayHaveRun(t *testing.T) {
 	err = caller.Kernel.ResolveCall(ctx, id, callkernel.Resolution{State: callkernel.StatePending})
 	require.ErrorContains(t, err, "an instance that the recovery did not reach")
 }
+
+func TestListedInstancesDoNotStartEmptyBesideRestoredOne(t *testing.T) {
+	s := newNodeService(t, 5, callkernel.Service{})
+	s.startAllNodes()
+	s.waitForKernelCounts(3, 1, 1, 1, 1, 1)
+	getPath := func(index int) string {
+		return filepath.Join(s.configs[index].DataDirectory, s.configs[index].Name+".db")
+	}
+	restore := createMarkedBackup(t, getPath(0))
+	cancelledCtx, cancel := context.WithCancel(s.ctx)
+	cancel()
+	for index, node := range s.nodes {
+		require.NoError(t, node.ShutdownForRestart(cancelledCtx))
+		require.NoError(t, os.RemoveAll(s.configs[index].DataDirectory))
+	}
+	restore()
+	s.startNode(0)
+	for index := 1; index < len(s.nodes); index++ {
+		node := s.startNode(index)
+		s.waitUntil("the node has the record of payments-0", func() bool {
+			problem := node.GetStats().Problem
+			return strings.Contains(problem, "replica of") && !strings.Contains(problem, "payments-0")
+		})
+	}
+	for _, node := range s.nodes[1:] {
+		s.waitUntil("the node asks for a backup", func() bool {
+			require.Empty(t, node.ListKernels())
+			return strings.Contains(node.GetStats().Problem, "restore a backup")
+		})
+	}
+
+	require.NoError(t, s.nodes[1].ShutdownForRestart(cancelledCtx))
+	require.NoError(t, os.WriteFile(getPath(1), nil, 0o600))
+	s.startNode(1)
+	s.waitUntil("the empty file has created payments-1", func() bool { return s.findRunner("payments-1") >= 0 })
+}

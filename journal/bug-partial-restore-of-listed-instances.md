@@ -1,10 +1,12 @@
-# Listed instances of the only service confirm each other beside a restored one (open)
+# Listed instances of the only service confirmed each other beside a restored one
 
-**Found by** a search for variants of [the same bug with `instances`](bug-partial-restore-confirms-empty-siblings.md). Six listed instances lost every disk, one backup was restored, and another instance answered from an empty database.
+**Found by** a search for variants of [the same bug with `instances`](bug-partial-restore-confirms-empty-siblings.md). Six listed instances lost every disk, one backup was restored, and the others answered from empty databases.
 
-**Cause.** Without another service, three siblings confirm a new database. From five instances on, all three can be just as new.
+**Cause.** Without another service, three siblings confirm a new database. From five instances on, all three can be just as new. The record that says which instances have existed was lost with the disks.
 
-**Not attempted.** The other fix does not apply: such a service has no single formation, and new instances join it at any time. Waiting for every sibling
-[stops a service whose last node has yet to start](bug-a5-empty-instances-confirm-each-other.md), and needs a channel for each pair.
+**Fix.** A node of the only service that starts on a backup, with a record that lacks its instance, records every listed instance as having existed. The other nodes then wait for a backup or an empty file, and say so.
+They need that record before they create their groups, so [a variant remains](bug-restored-instance-starts-last.md).
 
-**Test.** `testdata/bugs/remaining/partial-restore-of-listed-instances`, which is expected to fail.
+**Cost.** An instance that is listed at that moment and has never started needs an empty file too.
+
+**Tests.** `TestListedInstancesDoNotStartEmptyBesideRestoredOne` and `testdata/bugs/remaining/partial-restore-of-listed-instances`.

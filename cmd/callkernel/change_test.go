@@ -103,6 +103,16 @@ func TestDrainFailsWhileFailedCallsCanBeRedriven(t *testing.T) {
 	assert.Regexp(t, `web-1 +drained`, d.runCLI(0, "drain", "web-1", "--abandon-failed").stdout)
 }
 
+func TestDrainFailsWhileIdempotencyKeysAreStored(t *testing.T) {
+	t.Parallel()
+	d := startDeployment(t)
+	d.web.WaitForState(kerneltest.Call(d.web, chargeMethod, "ok", callkernel.WithIdempotencyKey("order-1")), callkernel.StateDone)
+	output := d.runCLI(exitUnhealthy, "drain", "web-1", "--abandon-failed")
+	assert.Regexp(t, `web-1 +accepting calls +idempotency keys`, output.stdout)
+	assert.Contains(t, output.stderr, "--abandon-keys")
+	assert.Regexp(t, `web-1 +drained`, d.runCLI(0, "drain", "web-1", "--abandon-keys").stdout)
+}
+
 func TestRetireAndResolve(t *testing.T) {
 	t.Parallel()
 	d := startDeployment(t)

@@ -27,11 +27,11 @@ type session struct {
 	stdin io.Reader
 	// selected are the instances that the flags select. A trace can continue on the others of known.
 	selected, known adminapi.Fleet
-	// services are those of the selected instances.
-	services    []adminapi.Service
-	credentials *certs.Credentials
-	remote      *adminapi.Remote
-	closeFuncs  []func()
+	// services are those of the selected instances, and knownServices those of known.
+	services, knownServices []adminapi.Service
+	credentials             *certs.Credentials
+	remote                  *adminapi.Remote
+	closeFuncs              []func()
 }
 
 type (
@@ -137,6 +137,7 @@ func (s *session) loadCredentials() (err error) {
 // selectLocalTargets applies --instance and --service to the instances of --address or --database.
 func (s *session) selectLocalTargets(deployment adminapi.Deployment) error {
 	s.known, s.selected, s.services = deployment.Instances, s.filterDeployment(deployment).Instances, deployment.Services
+	s.knownServices = deployment.Services
 	if len(s.selected) > 0 || len(s.known) == 0 {
 		return nil
 	}
@@ -161,6 +162,7 @@ func (s *session) selectDirectoryTargets() error {
 	}
 	selected := s.filterDeployment(deployment)
 	s.known, s.selected, s.services = deployment.Instances, selected.Instances, selected.Services
+	s.knownServices = deployment.Services
 	return s.checkSelection(snapshot, len(s.selected))
 }
 

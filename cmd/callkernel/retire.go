@@ -58,6 +58,10 @@ func (f *retireFlags) retireInstance(ctx context.Context, s *session, args []str
 	if err := f.checkIncarnation(name, knowledge); err != nil && !f.isDryRun {
 		return err
 	}
+	if s.address != "" && !f.isDryRun {
+		return newExitError(exitUsage, "--address cannot show whether %s runs or has a replica, so its retirement needs --directory; "+
+			"select a single peer with --instance", name)
+	}
 	replies := adminapi.Broadcast(s.selected, func(peer adminapi.Target) (adminapi.RetireResult, error) {
 		return f.retireOnPeer(ctx, peer, name, knowledge.listUnknownIncarnations(peer.Name))
 	})
@@ -111,7 +115,10 @@ func (s *session) checkNotRunning(ctx context.Context, name string) error {
 
 // checkNoReplica protects an instance that only lacks a majority.
 func (s *session) checkNoReplica(ctx context.Context, name string) error {
-	replicas, _, _ := s.findReplicas(ctx, name) // The nodes of a lost instance need not answer, or be listed.
+	// The nodes of a lost instance need not answer, or be listed.
+	target, _ := s.known.GetTarget(name)
+	services := slices.DeleteFunc(slices.Clone(s.knownServices), func(service adminapi.Service) bool { return service.Name != target.Service })
+	replicas := adminapi.GroupReplicas(new(adminapi.Monitor).ListNodes(ctx, services...))[name]
 	if index := slices.IndexFunc(replicas, func(replica adminapi.Replica) bool { return replica.HasData }); index >= 0 {
 		return newExitError(exitFailure, "node %s has a replica of instance %s, so that is not lost; continue from it with 'callkernel force' or "+
 			"'callkernel recover', or stop the node and delete the replica", replicas[index].Node, name)
@@ -119,7 +126,7 @@ func (s *session) checkNoReplica(ctx context.Context, name string) error {
 	return nil
 }
 
-// peerKnowledge is what the selected instances know of the one that is to be retired, and of each other.
+// peerKnowledge is what all other instances know of the one that is to be retired, and of each other.
 type peerKnowledge struct {
 	// incarnations has, by instance, the incarnation by which that knows the lost one.
 	incarnations map[string]string
@@ -138,7 +145,8 @@ func (k peerKnowledge) listUnknownIncarnations(instance string) []string {
 // because one peer's retirement is enough to fence the instance.
 func (s *session) collectPeerKnowledge(ctx context.Context, name string) (peerKnowledge, error) {
 	knowledge := peerKnowledge{incarnations: map[string]string{}, isRetired: map[string]bool{}}
-	for _, reply := range adminapi.Broadcast(s.selected, func(peer adminapi.Target) (base.Stats, error) { return peer.Inspector.GetStats(ctx) }) {
+	peers := slices.DeleteFunc(slices.Clone(s.known), func(target adminapi.Target) bool { return target.Name == name })
+	for _, reply := range adminapi.Broadcast(peers, func(peer adminapi.Target) (base.Stats, error) { return peer.Inspector.GetStats(ctx) }) {
 		for _, link := range reply.Result.Peers {
 			if link.Instance == name && link.Connected {
 				return knowledge, newExitError(exitFailure, "%s is connected to instance %s, so that is not lost", reply.Instance, name)

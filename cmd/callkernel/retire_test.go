@@ -3,6 +3,8 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
+	"os"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -21,6 +23,23 @@ func TestRetireRefusesInstanceWithReplica(t *testing.T) {
 	d.stopAtOnce((survivor + 2) % 3)
 	d.waitForStatus(exitUnreachable, func(instance adminapi.InstanceStatus) bool { return instance.Replica.Leader == "" })
 	assert.Contains(t, d.runCLI(exitFailure, "retire", "payments.0", "--yes").stderr, "has a replica of instance payments.0")
+
+	content, err := os.ReadFile(d.getPath("directory.yaml"))
+	require.NoError(t, err)
+	content = fmt.Appendf(content, "- {name: web-1, service: web, address: %q, admin_address: %q}\n", kerneltest.ReserveAddress(t), kerneltest.ReserveAddress(t))
+	require.NoError(t, os.WriteFile(d.getPath("directory.yaml"), content, 0o600))
+	for _, selection := range []string{"--instance=web-1", "--service=web"} {
+		assert.Contains(t, d.runCLI(exitFailure, "retire", "payments.0", "--yes", selection).stderr, "has a replica of instance payments.0")
+	}
+}
+
+func TestRetireNeedsDirectory(t *testing.T) {
+	t.Parallel()
+	d := startDeployment(t)
+	d.stopNode(d.payments)
+	d.waitForOutput("dry run", "retire", "payments-1", "--dry-run")
+	assert.Contains(t, d.runCLI(exitUsage, "retire", "payments-1", "--yes", "--address", d.getAdminAddress(d.web)).stderr, "needs --directory")
+	d.waitForOutput("retired on 1 of 1 peers", "retire", "payments-1", "--yes", "--instance", "booking-1")
 }
 
 func TestPeerThatNeverMetRetiredDatabaseRefusesIt(t *testing.T) {

@@ -171,6 +171,7 @@ func (n *Node) advanceFormation() {
 		}
 	case membership.Formed:
 		if service.Instances == 0 {
+			n.recordSiblingsOfBackup()
 			n.recordOwnInstances()
 		}
 	}
@@ -254,6 +255,18 @@ func (n *Node) listUnheardRemovedNodes() []string {
 		_, isListed := n.options.GetDirectory().GetNode(name)
 		return isListed || n.members.isHeard(name)
 	})
+}
+
+// recordSiblingsOfBackup keeps the listed instances from starting empty beside a restored one, if no other service can object to that.
+// A backup shows that the service has run, although the record that said so is lost.
+func (n *Node) recordSiblingsOfBackup() {
+	self, snapshot := n.options.Self, n.options.GetDirectory()
+	if !slices.Contains(n.formation.backups, self.Name) || n.record.HasInstance(self.Name) {
+		return
+	}
+	if names := snapshot.ListServiceNames(self.Service); len(names) == len(snapshot.ListNames()) {
+		n.setRecord(n.record.Merge(membership.Record{Instances: names}))
+	}
 }
 
 // recordOwnInstances adds the groups that this node holds to Record.Instances.
