@@ -9,11 +9,21 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmarfreight/callkernel"
+	"github.com/gulmarfreight/callkernel/internal/base"
 )
+
+// newRemovalService returns three single copies with a short AckDelay, for which a drain waits after a call of an instance to itself.
+func newRemovalService(t *testing.T) *ledgerService {
+	s := newLedgerService(t, 3, callkernel.Service{Replicas: 1})
+	environment := base.GetEnvironment(s.ctx)
+	environment.AdjustLimits = func(limits *base.Limits) { limits.AckDelay = 100 * time.Millisecond }
+	s.ctx = base.WithEnvironment(s.ctx, environment)
+	return s
+}
 
 func TestDrainIsRefusedWhileIdempotencyKeyIsStored(t *testing.T) {
 	t.Parallel()
-	s := newLedgerService(t, 3, callkernel.Service{Replicas: 1})
+	s := newRemovalService(t)
 	s.assignMovedKey(s.directory, 0)
 	s.startNodes(0, 1, 2)
 	firstID, k := s.submitEntry(1, movedKey), s.nodes[0].ListKernels()[0]
@@ -29,7 +39,7 @@ func TestDrainIsRefusedWhileIdempotencyKeyIsStored(t *testing.T) {
 
 func TestDrainSucceedsAfterIdempotencyKeysHaveExpired(t *testing.T) {
 	t.Parallel()
-	s := newLedgerService(t, 3, callkernel.Service{Replicas: 1})
+	s := newRemovalService(t)
 	s.configs[0].Retention, s.configs[0].IdempotencyKeyRetention = time.Second, time.Second
 	s.assignMovedKey(s.directory, 0)
 	s.startNodes(0, 1, 2)
@@ -39,7 +49,7 @@ func TestDrainSucceedsAfterIdempotencyKeysHaveExpired(t *testing.T) {
 
 func TestCallOfRemovedInstanceIsUnknownAtNodeThatSubmittedIt(t *testing.T) {
 	t.Parallel()
-	s := newLedgerService(t, 3, callkernel.Service{Replicas: 1})
+	s := newRemovalService(t)
 	s.assignMovedKey(s.directory, 2)
 	s.startNodes(0, 1, 2)
 	id := s.submitEntry(0, movedKey)

@@ -13,7 +13,8 @@ def run_restore():
     destroy_nodes(names)
     for name in names if IS_CONTROL else names[:1]:
         restore_backup(name + ".db", name, name)
-    require_value(start_nodes(names), "the nodes start")
+    # restored-instance-starts-last has the other order.
+    require_value(start_nodes(names[:1]) and start_nodes(names[1:]), "the nodes start")
     def is_empty(name):
         return nodes[name].send_command("select", 0.5, instance=name, statement="SELECT count(*) FROM requests").get("value") == [[0]]
     return {"empty reads": []}, {"empty reads": wait_until(lambda: list(filter(is_empty, names)), 30) or []}
