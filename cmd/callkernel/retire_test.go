@@ -26,7 +26,8 @@ func TestRetireRefusesInstanceWithReplica(t *testing.T) {
 
 	content, err := os.ReadFile(d.getPath("directory.yaml"))
 	require.NoError(t, err)
-	content = fmt.Appendf(content, "- {name: web-1, service: web, address: %q, admin_address: %q}\n", kerneltest.ReserveAddress(t), kerneltest.ReserveAddress(t))
+	content = fmt.Appendf(content, "- {name: web-1, service: web, address: %q, admin_address: %q}\n",
+		kerneltest.ReserveAddress(t), kerneltest.ReserveAddress(t))
 	require.NoError(t, os.WriteFile(d.getPath("directory.yaml"), content, 0o600))
 	for _, selection := range []string{"--instance=web-1", "--service=web"} {
 		assert.Contains(t, d.runCLI(exitFailure, "retire", "payments.0", "--yes", selection).stderr, "has a replica of instance payments.0")
