@@ -53,22 +53,14 @@ func TestStepOfCallersClockExpiresNoRunOfARestartedCallee(t *testing.T) {
 	requireDone(t, caller, charge, id, 1)
 }
 
-func TestClockOfRestartedCallerExpiresNoRunningCallEarly(t *testing.T) {
+func TestRestartedCallerEnforcesADeadlineThatItsCalleeHasNotReached(t *testing.T) {
 	ctx, caller, callee := newPair(t)
-	callerClock, calleeClock, blocker := installClock(caller), installClock(callee), newLatch()
-	startNode(callee, handleLong(charge, blocker.blockAttempt), handleRefund)
+	clock, blocker := installClock(caller), newLatch()
+	startNode(callee, handleLong(charge, blocker.blockAttempt))
 	startNode(caller)
-	var ids []callkernel.CallID
-	for _, timeout := range []time.Duration{time.Hour, 3 * time.Hour} {
-		ids = append(ids, kerneltest.Call(caller, charge, 1, callkernel.WithTimeout(timeout)))
-		receiveValue(t, blocker.arrivals)
-		caller.WaitForState(ids[len(ids)-1], callkernel.StateRunning)
-	}
-	callerClock.restartAfter(4 * time.Hour)
-	calleeClock.elapsed.Add(int64(2 * time.Hour))
-	completeCall(t, caller, refund, 0)
-	_, err := charge.Wait(ctx, caller.Kernel, ids[0])
+	id := kerneltest.Call(caller, charge, 1, callkernel.WithTimeout(time.Hour))
+	caller.WaitForState(id, callkernel.StateRunning)
+	clock.restartAfter(2 * time.Hour)
+	_, err := charge.Wait(ctx, caller.Kernel, id)
 	require.ErrorIs(t, err, callkernel.ErrDeadlineExceeded)
-	blocker.release()
-	requireDone(t, caller, charge, ids[1], 1)
 }

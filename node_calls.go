@@ -16,6 +16,9 @@ import (
 // The key is hashed like a routing key, so the node's service must set [Service.Instances] or assign its shards. With Instances,
 // a key keeps its owner for good. After a shard has moved between listed instances, Submit also waits for its former owner, until
 // that one's keys have expired. The keys of an instance that is removed from the directory end with it.
+//
+// [WithOrderingKey] and [WithSameInstanceAs] apply only within that instance, so they do not relate calls whose idempotency keys have
+// different owners. To order those, submit a call with a routing key, and make the ordered calls in its handler.
 func (m *Method[Req, Resp]) Submit(ctx context.Context, node *Node, idempotencyKey string, request Req, options ...CallOption) (CallID, error) {
 	submitted, err := m.submitCall(ctx, node, idempotencyKey, request, options, false)
 	return submitted.ID, err
@@ -27,6 +30,11 @@ func (m *Method[Req, Resp]) submitCall(
 	var call protocol.CallRequest
 	if err := m.fillCall(&call, request, append(slices.Clip(options), WithIdempotencyKey(idempotencyKey))); err != nil {
 		return submitted, err
+	}
+	if _, isJSON := m.options.codec.(JSONCodec); isJSON {
+		if err := node.runtime.WaitForUnescapedLimit(ctx, call.Payload, node.runtime.GetMaxPayloadBytes()); err != nil {
+			return submitted, err
+		}
 	}
 	_, err = m.sendCall(&call, request, func() (_ CallID, err error) {
 		submitted, err = node.runtime.Submit(ctx, &call, awaitsResult)

@@ -13,16 +13,17 @@
 - Choosing one text by the token beside the parameter made plain ranges right. No text equals all forms, so `=`, `IN` and row values stayed wrong, and
   `x < ?1 OR x = ?1 AND id < ?2` became wrong. An exception for statements with an equality broke their other ranges.
 - A collation on each equality gave right results. But no index has it, and an `OR` that contained it was planned as a scan, even with indexable terms beside it.
+- 95ac3b63 rewrote the SQL: `=` became an `IN` of five texts, and other comparisons got a collation and a weaker condition for the index. The rows were right.
+  But the planner lost uniqueness, order, and partial and expression indexes, so plain lookups took several hundred times as long. It also renamed result
+  columns, and made some valid statements invalid.
 
-**Fix.** A statement is compiled separately for each set of time arguments, with its comparisons rewritten (`internal/database/time_comparisons.go`).
-A range gets the least or greatest text of the time, and `=` and `IN` get all five. Any other comparison gets a collation in which those are equal, and where it can,
-a weaker condition for the index. Stored texts are unchanged. A year outside 0 to 9999 is refused, since it could be neither scanned nor ordered (C24).
+**Fix.** In part. A time that bounds a range is bound as its least or greatest text (`internal/database/time_comparisons.go`), and no operator changes.
+A column that the SQL text also tests for equality with a time keeps the behaviour of 0579392. A year outside 0 to 9999 is refused, since it could be
+neither scanned nor ordered (C24).
 
-The rewrite sees only a parameter that is an operand. Two columns, a time that comes through a subquery, and `ORDER BY` still compare texts. So does a row
-of an `IN` list in which two times both have SQLite's form.
+Equality, `IN`, row values and `? BETWEEN` still compare texts: [bug-time-equality-misses-current-timestamp.md](bug-time-equality-misses-current-timestamp.md)
+and [bug-timestamp-cursor-skips-rows.md](bug-timestamp-cursor-skips-rows.md) are open.
 
-**Cost.** `IN` with 1,000 times took 38 ms to compile and run, and with 10,000 1.6 s. `x = coalesce(?, y)` with a time uses no index, and neither does a row value or
-`? BETWEEN` inside an `OR`.
+**Cost.** By reading, a partial index whose condition is a range with the literal text of the argument may no longer match.
 
-**Tests.** `TestTimeComparisonSelectsTheSameRowsAsANumber`, which fails without the rewrite, `TestTimeComparisonSearchesAnIndex` and
-`TestTimeArgumentComparesWithEveryStoredLayout`.
+**Tests.** `TestTimeComparisonSelectsTheSameRowsAsANumber`, `TestTimeComparisonHasTheQueryPlanOfAString` and `TestTimeArgumentComparesWithEveryStoredLayout`.

@@ -4,6 +4,6 @@
 - **Symptom:** A time range omits rows of `CURRENT_DATE`. It happens when the statement also tests that time for equality. Write `date(?)`.
 - **Cause:** `testsEquality` (database/values.go, 6f2ef58) compares only the values of the arguments. Any `=` with an equal time gives the lower bound
   the long text.
-- **Fix:** Comparisons with a time argument accept each of its texts. [bug-c19-timestamp-comparison.md](bug-c19-timestamp-comparison.md) has the
+- **Fix:** Only an equality on the same column does so. [bug-c19-timestamp-comparison.md](bug-c19-timestamp-comparison.md) has the
   attempts and the cost.
 - **Test:** `TestTimeComparisonSelectsTheSameRowsAsANumber`, and `testdata/bugs/regressions/equality-breaks-other-time-range`.

@@ -1,8 +1,7 @@
-# C19 remains for keyset pagination, and a descending cursor now skips rows that 0579392 returned
+# C19 remains for keyset pagination, and a descending cursor now skips rows that 0579392 returned (open)
 
 - **Found by:** the model tester `disks`.
 - **Symptom:** Keyset pagination skips rows. It happens with a `time.Time` and a column that `CURRENT_TIMESTAMP` has filled. Write `datetime(?)`.
 - **Cause:** `formatTime` chooses the text by the token beside the parameter. Equality, row values and function arguments get the text with `+00:00`.
-- **Fix:** Comparisons with a time argument accept each of its texts. [bug-c19-timestamp-comparison.md](bug-c19-timestamp-comparison.md) has the
-  attempts and the cost.
-- **Test:** `TestTimeComparisonSelectsTheSameRowsAsANumber`, and `testdata/bugs/disks/timestamp-cursor-skips-rows`.
+- **Fix:** Open. A rewrite of the comparison gave the right rows, but lost indexes, and was undone: [bug-c19-timestamp-comparison.md](bug-c19-timestamp-comparison.md).
+- **Test:** `testdata/bugs/disks/timestamp-cursor-skips-rows`, which is expected to fail.

@@ -10,23 +10,31 @@ import (
 type placeholder struct {
 	// name lacks its prefix, and is empty for a plain "?".
 	name string
+	// token is the parameter as the query spells it.
+	token    string
+	timeText timeText
+}
+
+func isParameterToken(token string) bool {
+	return token[0] == '?' || len(token) > 1 && strings.IndexByte(":@$#", token[0]) >= 0
 }
 
 // extractPlaceholders numbers the parameters of each statement of query consecutively. SQLite
 // merges those whose original numbers coincide in a statement, so its own description of them does not suffice for a script.
-func extractPlaceholders(query string) (string, []placeholder) {
+// A parameter gets one number for each of its timeTexts, which is the result of chooseTimeTexts.
+func extractPlaceholders(query string, timeTexts map[int]timeText) (string, []placeholder) {
 	var text strings.Builder
 	var placeholders []placeholder
 	copiedBytes, statementStart, numbers := 0, 0, map[placeholder]int{}
 	for start, token := range scanTokens(query) {
 		switch {
-		case token[0] == '?' || len(token) > 1 && strings.IndexByte(":@$#", token[0]) >= 0:
+		case isParameterToken(token):
 			text.WriteString(query[copiedBytes:start])
 			text.WriteByte('?')
 			copiedBytes = start + len(token)
-			current := placeholder{name: token[1:]}
+			current := placeholder{name: token[1:], timeText: timeTexts[start]}
 			if current.name == "" || numbers[current] == 0 {
-				placeholders = append(placeholders, current)
+				placeholders = append(placeholders, placeholder{current.name, token, current.timeText})
 				numbers[current] = len(placeholders) - statementStart
 			}
 			if current.name != "" { // SQLite compares expressions by their text, and limits the number of distinct parameters.
@@ -38,6 +46,26 @@ func extractPlaceholders(query string) (string, []placeholder) {
 		}
 	}
 	return text.String() + query[copiedBytes:], placeholders
+}
+
+// getColumnNames returns the names of the result columns. SQLite names one without an alias by its text, so this undoes extractPlaceholders there.
+func (s statement) getColumnNames() []string {
+	names := s.GetColumnNames()
+	for index, name := range names {
+		if !strings.Contains(name, "?") {
+			continue
+		}
+		var text strings.Builder
+		copiedBytes := 0
+		for start, token := range scanTokens(name) {
+			if number, _ := strconv.Atoi(token[1:]); token[0] == '?' && number > 0 && number <= len(s.parameters) {
+				text.WriteString(name[copiedBytes:start] + s.parameters[number-1].token)
+				copiedBytes = start + len(token)
+			}
+		}
+		names[index] = text.String() + name[copiedBytes:]
+	}
+	return names
 }
 
 // scanTokens yields the offset and the text of each token of query that is neither white space nor a comment.

@@ -142,7 +142,7 @@ func scanRows(ctx context.Context, prepared *sqlite.Statement, scan func(Row) er
 // prepareFunc compiles the first statement of query, like [sqlite.Conn.Prepare].
 type prepareFunc func(query string) (prepared statement, tail string, err error)
 
-// scriptKey includes describeTimeArguments, since comparisons with times are compiled differently.
+// scriptKey includes describeTimeArguments, since chooseTimeTexts depends on it.
 type scriptKey struct{ query, timeArguments string }
 
 // scriptCache runs SQL texts on one connection and keeps their compiled form.
@@ -184,10 +184,11 @@ func (c *scriptCache) acquire(query string, args []any) *script {
 		return cached
 	}
 	created := &script{cache: c, isInUse: true}
-	created.tail, created.placeholders = extractPlaceholders(query)
+	var timeTexts map[int]timeText
 	if key.timeArguments != "" {
-		created.tail = rewriteTimeComparisons(created.tail, findTimePlaceholders(created.placeholders, args))
+		timeTexts = chooseTimeTexts(query, args)
 	}
+	created.tail, created.placeholders = extractPlaceholders(query, timeTexts)
 	if cached == nil && len(query) <= maxCachedQueryBytes && !dropPattern.MatchString(query) && c.reserveEntry() {
 		created.isCached = true
 		c.scripts[key] = created

@@ -2,6 +2,7 @@ package database
 
 import (
 	"database/sql"
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -15,24 +16,28 @@ import (
 
 var testMidnight = time.Date(2030, 1, 2, 0, 0, 0, 0, time.UTC)
 
-// indexedTimeConditions must search an index. Each parameter takes the same time.
-var indexedTimeConditions = []string{
-	"at = ?", "? = at", "log.at == ?", `"log"."at"=?`, "at IS ?", "(at = ?) AND id > 0", "at IN (?)", "at IN (?, '2', ?)",
+// rangeConditions are right for every stored text. Each parameter takes the same time.
+var rangeConditions = []string{
 	"at < ?", "at <= ?", "at > ?", "at >= ?", "? < at", "? <= at", "? > at", "? >= at", "at BETWEEN ? AND ?", "at >= (?)",
-	"at >= coalesce(?, '')", "at <= ifnull(NULL, ?)", "at >= ? AND until = ?", "? BETWEEN at AND until", "? BETWEEN at AND coalesce(until, 'x')",
-	"(at, id) > (?, 3)", "(at, id) <= (?, 7)", "(?, 3) < (at, id)", "(at, id) = (?, 2)", "(at, until, id) > (?, ?, 3)",
-	"(id > 0) AND (?, 3) >= (log.at, id)", "at > ?2 OR at = ?2 AND id > 3", "?2 > at OR (at = ?2 AND id < 3)",
+	"at >= coalesce(?, '')", "at <= ifnull(NULL, ?)", "at NOT BETWEEN ? AND ?", "? = ?", "? <= ?", "? < ?", "NOT (at > ?1)", "?1 < at", "at < ?1",
+	"at BETWEEN?AND?", "at >= CASE WHEN 0 THEN 1 ELSE ? END", "at BETWEEN ?2 AND ?2", "at >= ?2 AND (at > ?2 OR id > 3)",
+	"at <= ?2 AND (at < ?2 OR id < 3)", "at >= ? AND id <> ?",
 }
 
+// otherTimeConditions are right for the text that an argument stores.
 var otherTimeConditions = []string{
+	"at = ?", "? = at", "log.at == ?", `"log"."at"=?`, "at IS ?", "(at = ?) AND id > 0", "at IN (?)", "at IN (?, '2', ?)",
+	"at >= ? AND until = ?", "? BETWEEN at AND until", "? BETWEEN at AND coalesce(until, 'x')",
+	"(at, id) > (?, 3)", "(at, id) <= (?, 7)", "(?, 3) < (at, id)", "(at, id) = (?, 2)", "(at, until, id) > (?, ?, 3)",
+	"(id > 0) AND (?, 3) >= (log.at, id)", "at > ?2 OR at = ?2 AND id > 3", "?2 > at OR (at = ?2 AND id < 3)",
 	"at <> ?", "at != ?", "? != at", "at IS NOT ?", "at IS DISTINCT FROM ?", "NOT at = ?", "NOT (at IS ?)", "NOT (at = ?)", "at NOT IN (?, ?)",
-	"? IN (at, until)", "? NOT BETWEEN at AND until", "at NOT BETWEEN ? AND ?", "at = coalesce(?, at)", "coalesce(at, until) = ?",
+	"? IN (at, until)", "? NOT BETWEEN at AND until", "at = coalesce(?, at)", "coalesce(at, until) = ?",
 	"CASE at WHEN ? THEN 1 END", "CASE WHEN at = ? THEN 1 END", "? IS NULL OR at = ?", "(id, at) >= (id, ?)", "(id % 2, at) < (1, ?)",
-	"NOT ((at, id) > (?, 3))", "(at, id) BETWEEN (?, 2) AND (?, 9)", "? IN (SELECT log.at)", "? = ?", "? <= ?", "? < ?",
-	"at > ? OR at = ? AND id > 3", "NOT (at IS ?1)", "NOT (at > ?1)", "?1 < at", "at < ?1",
+	"NOT ((at, id) > (?, 3))", "(at, id) BETWEEN (?, 2) AND (?, 9)", "? IN (SELECT log.at)",
+	"at > ? OR at = ? AND id > 3", "NOT (at IS ?1)",
 	"? = CASE WHEN id > 0 THEN at END", "? BETWEEN at AND CASE WHEN id > 0 THEN until END", "1 AND?=at",
-	"at BETWEEN?AND?", "at<>?AND 1", "(at, id) IN ((?, 2), (?, 3))",
-	"(at, id) IN (VALUES (?, 2), (?, 3))", "at = CASE WHEN id > 0 THEN ? END", "at >= CASE WHEN 0 THEN 1 ELSE ? END", "at IN ((?), (0))",
+	"at<>?AND 1", "(at, id) IN ((?, 2), (?, 3))", "(at, id) IN (VALUES (?, 2), (?, 3))", "at = CASE WHEN id > 0 THEN ? END", "at IN ((?), (0))",
+	"(SELECT (? BETWEEN at AND first_value(until) OVER ()))", "(at, id) = (?, 2) OR (at, id) = (?, 3)",
 }
 
 // createTimeTables stores the same rows in texts, with every layout of each time, and in numbers.
@@ -60,31 +65,62 @@ func repeatArgument(query string, argument any) []any {
 
 func TestTimeComparisonSelectsTheSameRowsAsANumber(t *testing.T) {
 	db, instants := createTimeTables(t)
-	for _, condition := range slices.Concat(indexedTimeConditions, otherTimeConditions) {
-		selectIDs := func(table string, argument any) string {
-			query := "SELECT coalesce(group_concat(id ORDER BY id), '') FROM " + table + " AS log WHERE " + condition
-			return scanValue[string](t, db, query, repeatArgument(query, argument)...)
+	compareRows := func(conditions []string) {
+		for _, condition := range conditions {
+			selectIDs := func(table string, argument any) string {
+				query := "SELECT coalesce(group_concat(id ORDER BY id), '') FROM " + table + " AS log WHERE " + condition
+				return scanValue[string](t, db, query, repeatArgument(query, argument)...)
+			}
+			for _, instant := range instants {
+				assert.Equal(t, selectIDs("numbers", instant.UnixNano()), selectIDs("texts", instant), "%s with %v", condition, instant)
+			}
 		}
-		for _, instant := range instants {
-			assert.Equal(t, selectIDs("numbers", instant.UnixNano()), selectIDs("texts", instant), "%s with %v", condition, instant)
+	}
+	compareRows(rangeConditions)
+	const deleteNumbers = "; DELETE FROM numbers WHERE id NOT IN (SELECT id FROM texts)"
+	commitStatement(t, db, "DELETE FROM texts WHERE at LIKE '%.___'"+deleteNumbers)
+	compareRows([]string{"at < ? OR at = ?", `? > log.at OR "AT" = ?`, "at >= ? AND at <> ?"})
+	commitStatement(t, db, "DELETE FROM texts WHERE at NOT LIKE '%+00:00'"+deleteNumbers)
+	compareRows(otherTimeConditions)
+}
+
+func TestTimeComparisonHasTheQueryPlanOfAString(t *testing.T) {
+	db, _ := createTimeTables(t)
+	commitStatement(t, db, "CREATE INDEX by_expression ON texts (coalesce(at, until))")
+	for _, condition := range slices.Concat(rangeConditions, otherTimeConditions) {
+		query := "EXPLAIN QUERY PLAN SELECT * FROM texts AS log WHERE " + condition
+		getPlan := func(argument any) (detail string) {
+			require.NoError(t, db.RunFunction(func(tx *Tx) error {
+				return tx.QueryRowContext(t.Context(), query, repeatArgument(query, argument)...).Scan(new(int), new(int), new(int), &detail)
+			}))
+			return detail
 		}
+		assert.Equal(t, getPlan(testMidnight.Format(timeLayouts[0])), getPlan(testMidnight), condition)
 	}
 }
 
-func TestTimeComparisonSearchesAnIndex(t *testing.T) {
+func TestResultColumnIsNamedByItsOriginalText(t *testing.T) {
 	db, _ := createTimeTables(t)
-	for _, condition := range indexedTimeConditions {
-		query, detail := "EXPLAIN QUERY PLAN SELECT * FROM texts AS log INDEXED BY by_time WHERE "+condition, ""
-		require.NoError(t, db.RunFunction(func(tx *Tx) error {
-			return tx.QueryRowContext(t.Context(), query, repeatArgument(query, testMidnight)...).Scan(new(int), new(int), new(int), &detail)
-		}))
-		assert.NotContains(t, detail, "SCAN", condition)
-	}
+	expected := []string{"sum(at > ?)", "sum(at BETWEEN :time AND :time)", "$1", "'?1' || ?2"}
+	require.NoError(t, db.RunFunction(func(tx *Tx) error {
+		rows, err := tx.QueryContext(t.Context(), "SELECT "+strings.Join(expected, ", ")+" FROM texts", testMidnight, sql.Named("time", testMidnight))
+		require.NoError(t, err)
+		defer rows.Close()
+		actual, err := rows.Columns()
+		assert.Equal(t, expected, actual)
+		return errors.Join(err, rows.Err())
+	}))
+}
+
+func TestAssignmentOfATimeIsNoEquality(t *testing.T) {
+	db, _ := createTimeTables(t)
+	require.NoError(t, runStatement(db, "UPDATE texts SET at = ?1, until = ?1 WHERE at >= ?1 AND until >= ?1", testMidnight))
+	assert.Equal(t, 1, scanValue[int](t, db, "SELECT count(DISTINCT at) FROM texts WHERE at >= '2030-01-02'"))
 }
 
 func TestTimeComparisonLeavesOtherValuesUnchanged(t *testing.T) {
 	db, _ := createTimeTables(t)
-	const storedText = "2030-01-02 00:00:00+00:00"
+	const expectedText = "2030-01-02 00:00:00+00:00"
 	for _, statement := range []string{
 		"UPDATE texts SET at = :time, until = :time WHERE id = 1",
 		"UPDATE texts SET (at, until) = (:time, :time) WHERE id = 1",
@@ -92,18 +128,18 @@ func TestTimeComparisonLeavesOtherValuesUnchanged(t *testing.T) {
 		"INSERT INTO texts (id) VALUES (1) ON CONFLICT DO UPDATE SET at = (:time), until = max(:time, '')",
 	} {
 		require.NoError(t, runStatement(db, "REPLACE INTO texts (id) VALUES (1); "+statement, sql.Named("time", testMidnight)))
-		assert.Equal(t, storedText+storedText, scanValue[string](t, db, "SELECT at || until FROM texts WHERE id = 1"), statement)
+		assert.Equal(t, expectedText+expectedText, scanValue[string](t, db, "SELECT at || until FROM texts WHERE id = 1"), statement)
 	}
-	const query = "SELECT count(*) FROM texts WHERE at = ?"
+	const query = "SELECT count(*) FROM texts WHERE at BETWEEN ?1 AND ?1"
 	assert.Equal(t, 6, scanValue[int](t, db, query, testMidnight))
-	assert.Equal(t, 2, scanValue[int](t, db, query, storedText), "a string must not use the cached statement for a time")
+	assert.Equal(t, 2, scanValue[int](t, db, query, expectedText), "a string must not use the cached statement for a time")
 }
 
-func TestTruncatedTimeComparisonIsRewrittenWithoutAPanic(t *testing.T) {
-	for _, condition := range slices.Concat(indexedTimeConditions, otherTimeConditions) {
+func TestTruncatedTimeComparisonIsScannedWithoutAPanic(t *testing.T) {
+	for _, condition := range slices.Concat(rangeConditions, otherTimeConditions) {
 		for offset := range condition {
 			for _, part := range []string{condition[offset:], "WHERE " + condition[:offset]} {
-				assert.NotPanics(t, func() { rewriteTimeComparisons(part, []bool{true, true, true}) }, part)
+				assert.NotPanics(t, func() { chooseTimeTexts(part, repeatArgument(condition, testMidnight)) }, part)
 			}
 		}
 	}

@@ -22,12 +22,26 @@ var timeLayouts = []string{
 	"2006-01-02 15:04:05.999999999 -0700 MST",
 }
 
-// formatTime returns the text of an argument. Without four digits in the year, it could be neither scanned nor ordered.
-func formatTime(value time.Time) (string, error) {
-	if year := value.UTC().Year(); year < 0 || year > 9999 {
+// shortLayouts are prefixes of timeLayouts[0], shortest first. CURRENT_DATE and CURRENT_TIMESTAMP store two of them.
+var shortLayouts = []struct {
+	layout    string
+	precision time.Duration
+}{{time.DateOnly, 24 * time.Hour}, {"2006-01-02 15:04", time.Minute}, {"2006-01-02 15:04:05.999999999", time.Nanosecond}}
+
+// formatTime returns a text of value, which is in UTC. Without four digits in the year, it could be neither scanned nor ordered.
+func formatTime(value time.Time, text timeText) (string, error) {
+	if year := value.Year(); year < 0 || year > 9999 {
 		return "", base.Errorf(base.CodeInvalidArgument, "a time argument has the year %d in UTC; SQLite supports 0 to 9999", year)
 	}
-	return value.UTC().Format(timeLayouts[0]), nil
+	for _, short := range shortLayouts {
+		if text == leastText && value.Truncate(short.precision).Equal(value) {
+			return value.Format(short.layout), nil
+		}
+	}
+	if text == greatestText && value.Truncate(time.Millisecond).Equal(value) { // The modifier 'subsec' keeps trailing zeros.
+		return max(value.Format(timeLayouts[0]), value.Format(time.DateTime+".000")), nil
+	}
+	return value.Format(timeLayouts[0]), nil
 }
 
 // isTimeType reports whether text in a column of the upper-case declaredType scans as a time.Time.

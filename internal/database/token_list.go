@@ -13,8 +13,6 @@ type sqlToken struct {
 	text   string
 	// opening is the index of the innermost "(" before the token that is still open, or -1. closing is set for a "(" that has a ")".
 	opening, closing int
-	// parameterNumber counts from 1 in each statement. It is 0 unless the token is a parameter.
-	parameterNumber int
 }
 
 // tokenSpan holds inclusive indexes of a tokenList.
@@ -107,23 +105,14 @@ func (l tokenList) findCaseLimit(index, step int) int {
 	return index
 }
 
-// findColumn returns the qualified name that extends from index in the direction step, which is 1 or -1.
-func (l tokenList) findColumn(index, step int) (_ tokenSpan, isFound bool) {
-	end := index
-	for l.isAnyOf(end+step, ".") && l.isName(end+2*step) {
-		end += 2 * step
+// getColumnName returns the last part, in lower case, of the qualified name that extends from index in the direction step, which is 1 or -1.
+// It returns "" for any other operand.
+func (l tokenList) getColumnName(index, step int) string {
+	for step > 0 && l.isAnyOf(index+1, ".") {
+		index += 2
 	}
-	return tokenSpan{min(index, end), max(index, end)}, l.isName(index) && !l.isAnyOf(index, expressionPrefixes...)
-}
-
-// listSimpleElements returns the leading elements of the list at opening that are a column or a parameter.
-func (l tokenList) listSimpleElements(opening int) (elements []tokenSpan) {
-	for separator := opening; separator == opening || l.isAnyOf(separator, ","); {
-		element, isColumn := l.findColumn(separator+1, 1)
-		if !isColumn && l.getToken(element.first).parameterNumber == 0 || !l.isAnyOf(element.last+1, ",", ")") {
-			break
-		}
-		elements, separator = append(elements, element), element.last+1
+	if !l.isName(index) || l.isAnyOf(index+1, "(") {
+		return ""
 	}
-	return elements
+	return strings.ToLower(strings.Trim(l[index].text, "\"`[]"))
 }

@@ -46,7 +46,7 @@ func (s statement) bindArguments(args []any) error {
 			return base.Errorf(base.CodeInvalidArgument, "no argument is named %q", parameter.name)
 		}
 		if instant, ok := value.(time.Time); ok {
-			text, err := formatTime(instant)
+			text, err := formatTime(instant.UTC(), parameter.timeText)
 			if err != nil {
 				return err
 			}

@@ -47,7 +47,7 @@ func (c *inputChecker) checkValue(p *plan) *fieldError {
 	case err != nil:
 		return err
 	case p.hasUnmarshaler:
-	case kind == reflect.Array && childCount != p.goType.Len():
+	case kind == reflect.Array && !isNull && childCount != p.goType.Len():
 		return newArrayLengthError(p)
 	case (kind == reflect.Float32 || kind == reflect.Float64) && !fitsFloat(text, p.goType.Bits()):
 		return newRoundingError(p)

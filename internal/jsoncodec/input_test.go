@@ -66,3 +66,10 @@ func TestQuotedNullIsNoNumber(t *testing.T) {
 	require.ErrorContains(t, CheckInput([]byte(`{"Cents": "null"}`), reflect.TypeFor[charge]()), "null")
 	require.NoError(t, CheckInput([]byte(`{"Cents": "5", "Limit": "null", "Note": "null"}`), reflect.TypeFor[charge]()))
 }
+
+func TestNullIsAcceptedForAPointerToAnArray(t *testing.T) {
+	requestType := reflect.TypeFor[struct{ Position *[2]float64 }]()
+	require.NoError(t, CheckInput([]byte(`{"Position": null}`), requestType))
+	require.Error(t, CheckInput([]byte(`{"Position": []}`), requestType))
+	require.Error(t, CheckInput([]byte(`[null]`), reflect.TypeFor[[][2]float64]()))
+}

@@ -2,12 +2,10 @@ package protocol
 
 import (
 	"math"
-	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/protocol/scheduler"
 	"github.com/gulmarfreight/callkernel/internal/record"
-	"github.com/gulmarfreight/callkernel/internal/wire"
 )
 
 // getActiveDeadline returns the deadline of c if it can still issue a cancel, or 0.
@@ -33,27 +31,9 @@ func (m *Machine) applyDeadline(c *call) {
 func (m *Machine) updateDeadlineTimer(c *call) {
 	if deadline := getActiveDeadline(c); deadline == 0 || c.Phase != record.PhaseBound || c.IsEvicted || !m.canExecute() {
 		m.stopTimer(&c.deadlineTimer)
-	} else if !c.deadlineTimer.isArmed() || m.needsDeadlineCancel(c) {
-		m.armTimer(&c.deadlineTimer, m.getDeadlineDelay(c, deadline), c)
+	} else if !c.deadlineTimer.isArmed() {
+		m.armTimer(&c.deadlineTimer, m.getDelayUntil(deadline), c)
 	}
-}
-
-// getDeadlineDelay leaves the deadline of a running call from an earlier process to the callee, since this process cannot tell downtime
-// from a clock that is ahead. It cancels only once the whole timeout has passed again, in case the callee has lost count too.
-func (m *Machine) getDeadlineDelay(c *call, deadline base.WallTime) time.Duration {
-	if c.ID.Epoch == m.position.Epoch || c.State != base.StateRunning || m.needsDeadlineCancel(c) {
-		return m.getDelayUntil(deadline)
-	}
-	return time.Duration(deadline - c.CreatedAt)
-}
-
-// needsDeadlineCancel reports whether c is from an earlier process, and its callee has turned out not to enforce deadlines.
-func (m *Machine) needsDeadlineCancel(c *call) bool {
-	if c.ID.Epoch == m.position.Epoch {
-		return false
-	}
-	s := m.getPeer(m.GetPeerName(c.Channel)).session
-	return s != nil && s.hello.MaxVersion < wire.CallTermsVersion
 }
 
 // updateTimerEntry keeps one entry in TimerIndex for the start time or deadline of an unbound

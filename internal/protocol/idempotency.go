@@ -65,6 +65,10 @@ func (m *Machine) findCallKey(draft *Draft, request *CallRequest) (name string, 
 	}
 	stored, err := m.readFirstCall(draft, first.CallID)
 	if stored.HasStoredOwner() && stored.GetClient() != client {
+		if client == "" && !m.hasFormat(record.DecisionFormat) { // A leader of an earlier release would not look for ownName.
+			err = base.Errorf(base.CodeCommitUnknown, "an HTTP client has used idempotency key %q, which an earlier release shares with it; "+
+				"repeat the call with the same key once every node is upgraded", request.IdempotencyKey)
+		}
 		return ownName, record.KeyRecord{}, false, err
 	}
 	return sharedName, first, true, err

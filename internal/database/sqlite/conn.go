@@ -104,9 +104,6 @@ func (c *Conn) openHandle() error {
 	if err := c.checkResult(code); err != nil {
 		return err
 	}
-	if err := c.addTimeCollation(); err != nil {
-		return err
-	}
 	if c.options.Simulation != nil {
 		if err := c.replaceRandomFunctions(); err != nil {
 			return err

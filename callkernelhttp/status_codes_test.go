@@ -1,0 +1,57 @@
+package callkernelhttp_test
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/gulmarfreight/callkernel"
+	"github.com/gulmarfreight/callkernel/callkernelhttp"
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/testing/kerneltest"
+)
+
+// serveSingleNode returns a deployment of one node whose only instance runs setUp.
+func serveSingleNode(t *testing.T, setUp func(context.Context, *callkernel.Kernel) error, routes ...callkernelhttp.Route) *deployment {
+	t.Parallel()
+	directory, err := callkernel.NewDirectoryWithServices([]callkernel.Service{{Name: "booking", Instances: 1, Keyed: true}},
+		callkernel.Instance{Name: "node", Service: "booking", Address: kerneltest.ReserveAddress(t)})
+	require.NoError(t, err)
+	node, err := callkernel.OpenNode(t.Context(), callkernel.NodeConfig{
+		Name: "node", DataDirectory: t.TempDir(), Directory: directory, Insecure: true, Setup: setUp, MaxPayloadBytes: maxPayloadBytes,
+		Logger: slog.New(slog.DiscardHandler),
+	})
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = node.Shutdown(t.Context()) }) // A test can have stopped it.
+	return (&deployment{tb: t, nodes: []*callkernel.Node{node}}).serve(callkernelhttp.Options{AllowAnonymous: true}, routes...)
+}
+
+func TestTooManySignalsIsNoKeyConflict(t *testing.T) {
+	d := serveSingleNode(t, func(context.Context, *callkernel.Kernel) error { return nil }, routes...)
+	id, err := review.Submit(t.Context(), d.nodes[0], "review", order{})
+	require.NoError(t, err)
+	var signals sync.WaitGroup
+	for index := range base.MaxCallSignals {
+		signals.Go(func() { assert.NoError(t, approval.Submit(t.Context(), d.nodes[0], id, fmt.Sprint(index), "granted")) })
+	}
+	signals.Wait()
+	assert.Contains(t, d.sendRequest(http.StatusConflict, "POST", "/calls/"+id.String()+"/signals/approval", "key", `"granted"`), "too_many_signals")
+}
+
+func TestOversizedQueryResponseDoesNotBlameTheRequest(t *testing.T) {
+	export := callkernel.NewQuery[order, string]("booking", "export")
+	d := serveSingleNode(t, func(_ context.Context, k *callkernel.Kernel) error {
+		export.Handle(k, func(context.Context, *callkernel.Tx, order) (string, error) {
+			return strings.Repeat("-", maxPayloadBytes), nil
+		})
+		return nil
+	}, callkernelhttp.ExposeQuery(export, getTruck))
+	assert.Contains(t, d.sendRequest(http.StatusInternalServerError, "POST", "/queries/booking.export", "", `{"truck": "t1"}`), "handler_failed")
+}
