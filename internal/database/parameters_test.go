@@ -2,6 +2,7 @@ package database
 
 import (
 	"database/sql"
+	"strings"
 	"testing"
 	"time"
 
@@ -32,6 +33,12 @@ func TestParametersAreNumberedAcrossStatements(t *testing.T) {
 	} {
 		assert.Equal(t, expected, scanValue[string](t, db, query, "a", "b", "c"), query)
 	}
+}
+
+func TestRepeatedParameterCountsOnceAgainstLimit(t *testing.T) {
+	const maxVariableCount = 32766 // SQLITE_MAX_VARIABLE_NUMBER
+	query := "SELECT sum(column1) FROM (VALUES (?1)" + strings.Repeat(", (?1)", maxVariableCount) + ")"
+	assert.Equal(t, maxVariableCount+1, scanValue[int](t, openTestDB(t, Options{}), query, 1))
 }
 
 func TestTimeArgumentComparesWithEveryStoredLayout(t *testing.T) {

@@ -249,9 +249,14 @@ func TestHealedPartitionIsNoBrokenLink(t *testing.T) {
 
 // A congested reporter vouches for the peer at first, and then one that is not congested, which shortens the test.
 func TestShortenedTestBlamesNoPeerThatAnswers(t *testing.T) {
+	checkShortenedTest(t, 1)
+	checkShortenedTest(t, 50) // The rotating probe then rarely reaches the peer.
+}
+
+func checkShortenedTest(t *testing.T, peerCount int) {
 	for congestedTicks := range 12 {
 		runFixture(t, func(f *fixture) {
-			service, _ := f.startContactNodes(1)
+			service, _ := f.startContactNodes(peerCount)
 			peer := mux.Peer{Service: "b", Target: "b-0"}
 			for tick := range 20 {
 				reached := mux.ReachedPeer{Peer: peer, TimeoutFactor: 1}

@@ -31,7 +31,7 @@ func TestNoNodeRunsMoreThanItsShare(t *testing.T) {
 		for _, nodes := range placement.Compute(listNames("trucks.", 32), listNodes(nodeCount), 3) {
 			require.Len(t, slices.Compact(slices.Sorted(slices.Values(nodes))), len(nodes))
 			require.GreaterOrEqual(t, len(nodes), min(3+placement.SpareCount, nodeCount))
-			require.LessOrEqual(t, len(nodes), 2*3+placement.SpareCount)
+			require.LessOrEqual(t, len(nodes), 3*3, "each of three zones has one replica and at most two spares")
 			runCounts[nodes[0]]++
 			require.LessOrEqual(t, runCounts[nodes[0]], (32+nodeCount-1)/nodeCount)
 		}

@@ -2,10 +2,12 @@ package protocol
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/record"
 	"github.com/gulmarfreight/callkernel/internal/wire"
 )
 
@@ -20,4 +22,30 @@ func TestLateDependencyFindsOpenRunOfCallThatWasFirstRejected(t *testing.T) {
 		s.channel.Retired = true
 		require.Equal(t, open.ID, m.findRetiredRun(s, id).ID, "rejected sequence %d", rejectedSequence)
 	}
+}
+
+func TestDrainTraceSkipsBackoffOfOrderedChild(t *testing.T) {
+	pair := startLongAttempt()
+	m := pair.callee.machine
+	var child base.CallID
+	request := &CallRequest{Method: base.MethodName{Service: "caller", Name: "work"}, OrderingKey: "truck"}
+	pair.actAsAttempt(pair.calls[0], func(attempt *Attempt) {
+		var draft Draft
+		_, err := m.DraftCall(&draft, request) // It holds the ordering key.
+		require.NoError(t, err)
+		m.ApplyDraft(&draft)
+		child, err = m.CallChild(attempt, record.Step{StepKey: cardKey}, request)
+		require.NoError(t, err)
+	})
+	r := pair.callee.attempts[pair.calls[0].id].run
+	r.Wait = &record.RunWait{Children: []base.RecordID{child.Counter}}
+	m.scheduleOrderingTrace(r.ID, child.Counter)
+	for range 5 {
+		pair.advanceTime(time.Second)
+	}
+	require.Greater(t, m.tracer.GetWakeTime(), pair.now.Monotonic)
+
+	m.traceRunForDrain(r)
+
+	require.Equal(t, pair.now.Monotonic, m.tracer.GetWakeTime())
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/gulmarfreight/callkernel/internal/directory"
 	sessionstate "github.com/gulmarfreight/callkernel/internal/protocol/session"
+	"github.com/gulmarfreight/callkernel/internal/wire"
 )
 
 // dialRecorder is a host whose dials never end.
@@ -73,4 +74,20 @@ func TestSimultaneousDialsKeepOneSessionAfterSlowHandshakes(t *testing.T) {
 	require.NotNil(t, pair.callee.getSession())
 	require.True(t, pair.callee.getSession().conn.IsOutbound())
 	require.False(t, pair.caller.getSession().conn.IsOutbound())
+}
+
+// The Hello of the second connection can predate the drain, and would let new calls be bound to the peer.
+func TestDrainClosesOtherConnectionOfItsPeer(t *testing.T) {
+	pair := newTestPair(ShortHandler)
+	pair.startCall()
+	pair.settle()
+	m, established := pair.caller.machine, pair.caller.getSession()
+	pair.caller.Dial("", "")
+	pair.control.pop()()
+	require.Len(t, m.listSessions(), 2)
+
+	pair.caller.runCycle(func() { m.receiveDrain(established, &wire.Drain{IsRemoval: true}) })
+
+	require.Len(t, m.listSessions(), 1)
+	require.Same(t, established, pair.caller.getSession())
 }

@@ -72,7 +72,16 @@ func (k *checker) mayPrecedeRelease(c *call, attempt event, r *removal) bool {
 		}
 		hasOpenRun = hasOpenRun || other.plannedAt.Before(r.addedAt) && other.getLastExecutionTime(r.successor).After(r.addedAt) && other != c
 	}
-	return hasOpenRun
+	return hasOpenRun && k.isAwaitedByKeyedRun(c, attempt)
+}
+
+// isAwaitedByKeyedRun reports whether a run with a routing key on the instance of attempt can have waited for c until attempt.
+func (k *checker) isAwaitedByKeyedRun(c *call, attempt event) bool {
+	search := cycleSearch{checker: k, victim: c, end: attempt.Time, visited: map[*call]bool{}}
+	isEarlier := func(e event) bool { return e.Instance == attempt.Instance && e.Time.Before(attempt.Time) }
+	return slices.ContainsFunc(k.calls, func(other *call) bool {
+		return other != c && other.RoutingKey != "" && other.countEvents(attemptStarted, isEarlier) > 0 && search.reachesVictim(other)
+	})
 }
 
 func (c *call) getLastExecutionTime(instance string) (last time.Time) {

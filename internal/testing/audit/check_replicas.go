@@ -11,14 +11,16 @@ import (
 // replicaLossWindow exceeds the age of the image to which a disk is rolled back.
 const replicaLossWindow = 5 * time.Second
 
-// deposedTimeout is how long a deposed leader that runs may take to notice. docs/nodes.md gives 2 s, which congestion extends.
-const deposedTimeout = 10 * time.Second
+// deposedTimeout is how long a deposed leader that runs may take to notice. It is the bound of docs/nodes.md.
+const deposedTimeout = 2 * time.Second
+
+// pausingFaultNames lists the faults that send SIGSTOP to a process, and later SIGCONT.
+var pausingFaultNames = []string{"pause", longPauseFaultName, "majority_pause", "clone", "rollback"}
 
 // removeDeposedExecutions drops what the handlers of a deposed leader did outside the database within deposedTimeout after its
 // successor's first commit, which docs/nodes.md permits. Everything that the kernel returned to them stays.
 func (k *checker) removeDeposedExecutions(events []event) []event {
 	kinds := []eventKind{attemptStarted, attemptReturned, attemptExpired, stepExecuted, abortStarted}
-	// A fault other than a partition can keep the process from running.
 	faultCounts, faultEndTimes := map[string]int{}, map[string]time.Time{}
 	return slices.DeleteFunc(slices.Clone(events), func(e event) bool {
 		switch {
@@ -26,9 +28,9 @@ func (k *checker) removeDeposedExecutions(events []event) []event {
 			k.topology = topology(e.Value)
 		case e.Kind == instanceTakenOver:
 			k.takeovers[e.Instance] = append(k.takeovers[e.Instance], e)
-		case e.Kind == faultStarted && e.Value != partitionFaultName:
+		case e.Kind == faultStarted && slices.Contains(pausingFaultNames, e.Value):
 			faultCounts[e.Instance]++
-		case e.Kind == faultEnded && e.Value != partitionFaultName:
+		case e.Kind == faultEnded && slices.Contains(pausingFaultNames, e.Value):
 			faultCounts[e.Instance]--
 			faultEndTimes[e.Instance] = e.Time
 		case slices.Contains(kinds, e.Kind) && k.isDeposedAt(e, e.Time):

@@ -62,7 +62,7 @@ func listRegisterCases() []violationCase {
 // listReleaseCases gives the shard of key "k" from "owner" to "caller" and back, while the run of "b" is open at "caller".
 func listReleaseCases() []violationCase {
 	planCall := func(token, parent string) event {
-		return event{Kind: callPlanned, Token: token, Plan: &plan{Token: token, Parent: parent, RoutingKey: "k"}}
+		return event{Kind: callPlanned, Token: token, Plan: &plan{Token: token, Parent: parent, RoutingKey: "k", ChildCount: 1}}
 	}
 	buildEvents := func(isOpen bool, last ...event) []event {
 		events := []event{
@@ -75,12 +75,13 @@ func listReleaseCases() []violationCase {
 		}
 		return append(events, last...)
 	}
-	child, attempt, keyed := planCall("c", "b"), event{Kind: attemptStarted, Token: "c"}, plan{RoutingKey: "k"}
+	child, attempt, keyed := planCall("b/0", "b"), event{Kind: attemptStarted, Token: "b/0"}, plan{RoutingKey: "k"}
 	atOwner := event{Kind: attemptStarted, Token: "d", Instance: "owner"}
 	return []violationCase{
+		{routingKeyHolds, keyed, buildEvents(true, planCall("b/detached", "b"), event{Kind: attemptStarted, Token: "b/detached"})},
 		{routingKeyHolds, keyed, buildEvents(false, child, attempt)},
-		{routingKeyHolds, keyed, buildEvents(true, planCall("c", ""), event{Kind: callRow, Token: "c"}, attempt)},
-		{routingKeyHolds, keyed, buildEvents(true, child, attempt, planCall("d", "a"), atOwner, event{Kind: effectRow, Token: "c"})},
+		{routingKeyHolds, keyed, buildEvents(true, planCall("b/0", ""), event{Kind: callRow, Token: "b/0"}, attempt)},
+		{routingKeyHolds, keyed, buildEvents(true, child, attempt, planCall("d", "a"), atOwner, event{Kind: effectRow, Token: "b/0"})},
 	}
 }
 

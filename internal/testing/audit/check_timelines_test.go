@@ -48,8 +48,9 @@ func TestDeposedLeaderMustStop(t *testing.T) {
 			executionSecond: {{Kind: stepExecuted, Token: "a", Instance: "callee", Node: "old", Process: 1}},
 		}
 	}
-	require.Empty(t, buildTimeline(partitionFaultName, 5).listViolations(deposedLeaderStops))
-	require.NotEmpty(t, buildTimeline(partitionFaultName, 20).listViolations(deposedLeaderStops))
+	require.Empty(t, buildTimeline(partitionFaultName, 3).listViolations(deposedLeaderStops))
+	require.NotEmpty(t, buildTimeline(partitionFaultName, 5).listViolations(deposedLeaderStops))
+	require.NotEmpty(t, buildTimeline("overload", 5).listViolations(deposedLeaderStops))
 	require.Empty(t, buildTimeline("pause", 31).listViolations(deposedLeaderStops))
 	require.NotEmpty(t, buildTimeline("pause", 50).listViolations(deposedLeaderStops))
 }

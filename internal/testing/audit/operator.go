@@ -43,14 +43,14 @@ func (c *cluster) restoreBackup(ctx context.Context, n *node, backupAge time.Dur
 	if _, err := runCommand(ctx, "cp", backupPath, n.DatabasePath); err != nil {
 		return err
 	}
-	return c.recoverInstance(ctx, n)
+	return c.recoverInstance(ctx, n, kept)
 }
 
 func (c *cluster) emptyDatabase(ctx context.Context, n *node, _ time.Duration) error {
 	if err := errors.Join(c.waitForRemoteCall(ctx, n), c.discardDatabase(ctx, n, 0)); err != nil {
 		return err
 	}
-	return c.recoverInstance(ctx, n)
+	return c.recoverInstance(ctx, n, nil)
 }
 
 // discardDatabase kills n and deletes its database. The table is append-only, so the rows after
@@ -70,7 +70,7 @@ func (c *cluster) discardDatabase(ctx context.Context, n *node, keptRowCount int
 }
 
 // recoverInstance first starts n without a recovery, which must fence it, and then follows docs/recovery.md.
-func (c *cluster) recoverInstance(ctx context.Context, n *node) error {
+func (c *cluster) recoverInstance(ctx context.Context, n *node, keptRows []event) error {
 	if err := n.start(loadMode); err != nil {
 		return err
 	}
@@ -92,9 +92,7 @@ func (c *cluster) recoverInstance(ctx context.Context, n *node) error {
 		// The command fails if a peer cannot account for a period. In this run, only one that has lost a disk itself may say so.
 		isExplained := len(periods.Unaccounted) > 0
 		for _, period := range periods.Unaccounted {
-			isExplained = isExplained && slices.ContainsFunc(c.history.getEvents(), func(e event) bool {
-				return e.Instance == period.Peer && (e.Kind == diskReplaced || e.IsOldRelease)
-			})
+			isExplained = isExplained && mayHaveLostSharedCalls(c.history.getEvents(), period.Peer, keptRows)
 		}
 		if isComplete && err != nil && !isExplained {
 			return err

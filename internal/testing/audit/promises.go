@@ -180,7 +180,7 @@ var promiseTexts = [promiseCount]string{
 	searchFindsCalls:             "FindCalls yields exactly a call and its re-drive for their label",
 	movedCommitsNothing:          "ErrMoved means that nothing was committed",
 	deposedLeaderAnswersNothing:  "G4 a kernel answers no read or write that begins after its successor's first commit",
-	deposedLeaderStops:           "a deposed leader executes no handler 10 s after it could have noticed",
+	deposedLeaderStops:           "a deposed leader executes no handler 2 s after it could have noticed",
 	olderSchemaNeverRuns:         "a node with a lower SchemaVersion never runs the instance",
 	submissionMakesOneCall:       "Submit at any nodes, and again later, makes exactly one call",
 	crashesDoNotStall:            "G11 an instance commits within 2 s once a majority of its crashed processes runs",

@@ -22,6 +22,8 @@ const (
 	crashStallTimeout = 2 * time.Second
 	// faultStallTimeout replaces it during a fault of a link or a disk, and for faultStallTimeout afterwards.
 	faultStallTimeout = 5 * time.Second
+	// queuedProbeTimeout bounds the wait of a probe behind transactions of the workload that do commit.
+	queuedProbeTimeout = 10 * time.Second
 	// maxMovesPerChange bounds the kernels that an instance may start between two changes of its environment.
 	maxMovesPerChange = 8
 )
@@ -31,7 +33,8 @@ const (
 //
 // Its invariants, for each instance:
 //   - A probe that commits has read the latest probe that was confirmed before it began.
-//   - While a majority of the nodes that hold its database is available, a probe commits within the stall timeout.
+//   - While a majority of the nodes that hold its database is available, a probe or an Update of the workload commits within the
+//     stall timeout, and a probe within queuedProbeTimeout.
 //   - It stops moving between nodes once nothing changes.
 type commitMonitor struct {
 	*simulation
@@ -241,7 +244,12 @@ func (m *commitMonitor) checkStall(instance *monitoredInstance, nodes []*cluster
 	if pending.requiredSince-m.lastFaultAt < faultStallTimeout {
 		timeout = faultStallTimeout
 	}
-	if since := max(pending.requiredSince, m.lastOnsetAt); now-since > timeout {
+	since := max(pending.requiredSince, m.lastOnsetAt)
+	if now-since > queuedProbeTimeout {
+		return fmt.Errorf("liveness: a probe of %s has waited for %s since %s, while other transactions committed",
+			instance.name, queuedProbeTimeout, since)
+	}
+	if since = max(since, m.clientCommitTimes[instance.name]); now-since > timeout {
 		return fmt.Errorf("G11: %s has committed nothing for %s since %s, with %v available and %v unavailable: %s",
 			instance.name, timeout, since, available, unavailable, describeReplicas(nodes, instance.name))
 	}

@@ -67,3 +67,22 @@ func runOperatorScript(seed uint64, trucks callkernel.Service, nodeCount int, sc
 	}}
 	return scenario.runOnce(seed, nil).Failure
 }
+
+func TestCommitMonitorDistinguishesQueueFromStall(t *testing.T) {
+	runScriptSeed(t, 1, func(s *script) {
+		monitor := &commitMonitor{
+			simulation: s.simulation, replicaCount: 1, isExempt: func() bool { return false }, lastFaultAt: -faultStallTimeout,
+		}
+		instance := &monitoredInstance{name: s.caller.Name, confirmed: make([]confirmedProbe, 1), pending: &pendingProbe{requiredSince: s.Elapsed()}}
+		checkStall := func() error { return monitor.checkStall(instance, s.ListMembers(s.caller.Service)) }
+		s.Sleep(crashStallTimeout + monitorInterval)
+		assert.ErrorContains(t, checkStall(), "G11")
+		s.commitCall(shortPlan)
+		assert.NoError(t, checkStall())
+		s.Sleep(crashStallTimeout + monitorInterval)
+		assert.ErrorContains(t, checkStall(), "G11")
+		s.Sleep(queuedProbeTimeout)
+		s.commitCall(shortPlan)
+		assert.ErrorContains(t, checkStall(), "while other transactions committed")
+	})
+}

@@ -39,8 +39,6 @@ type fleet struct {
 	submissions   submissionLog
 	// hasOverlappingFaults says that an instance may be unavailable for longer than one takeover.
 	hasOverlappingFaults bool
-	// hasOrchestrator says that the scenario handles the errors of Node.Shutdown.
-	hasOrchestrator bool
 	// crashedNodes holds the nodes that a handler has killed.
 	crashedNodes map[string]bool
 }
@@ -129,14 +127,19 @@ func (f *fleet) shutDownNode(m *machine, process *cluster.Process) error {
 	if m.announcesRestart {
 		shutDown = process.Node.ShutdownForRestart
 	}
+	checkResult := process.BeginShutdown()
 	err := shutDown(ctx)
 	if process.IsAlive() {
 		m.Tracef("Shutdown returns %v", err)
 		m.shutdownErr = err
 	}
-	keepsVote := f.trucks.DNS != "" && len(f.listDNSHosts()) <= cmp.Or(f.trucks.Replicas, directory.DefaultReplicas)
-	if f.hasOrchestrator || (f.hasOverlappingFaults || keepsVote) && base.GetCode(err) == base.CodeReplicasNeeded { // It restarts with its disk.
+	otherNodes := slices.DeleteFunc(slices.Clone(f.machines), func(other *machine) bool { return other == m || !other.isInDNS })
+	keepsVote := f.trucks.DNS != "" && !m.announcesRestart && len(otherNodes) < cmp.Or(f.trucks.Replicas, directory.DefaultReplicas)
+	switch {
+	case keepsVote && base.GetCode(err) == base.CodeReplicasNeeded: // It restarts with its disk.
 		return nil
+	case f.hasOverlappingFaults:
+		return checkResult(err)
 	}
 	return err
 }

@@ -518,3 +518,39 @@ func TestInstanceConfinedByRapidKillsFailsOver(t *testing.T) {
 		return nil
 	})
 }
+
+// A transaction blocks each other instance, so they cannot leave the node on which trucks.0 is confined.
+func TestConfinedInstanceDoesNotWaitForBlockedInstances(t *testing.T) {
+	runFleetScript(t, callkernel.Service{Name: "trucks", Instances: 6, Keyed: true}, 3, func(f *fleet) error {
+		f.findPreferredMachine()
+		plan := f.newPlan(soleInstance)
+		plan.Method, plan.Behavior = workload.MethodLong, workload.Behavior{Duration: 20 * time.Second}
+		f.startPlan(plan)
+		f.Sleep(2 * time.Second)
+		for round := range 3 {
+			for _, name := range f.instanceNames[2:] {
+				if other := f.findActivation(name); other != nil && round == 2 {
+					other.process.Go(func() {
+						_ = other.kernel.Update(other.ctx, func(context.Context, *callkernel.Tx) error { // The instance may move meanwhile.
+							return f.SleepContext(other.process.Context(), 5*time.Second)
+						})
+					})
+				}
+			}
+			victim := f.findRunningMachine()
+			endOutage := victim.BeginOutage()
+			victim.Kill()
+			if err := f.WaitUntil(crashStallTimeout, func() error {
+				if f.findRunningMachine() == nil {
+					return fmt.Errorf("no node runs the instance after kill %d: %s", round+1, describeReplicas(f.Instances, soleInstance))
+				}
+				return nil
+			}); err != nil {
+				return err
+			}
+			endOutage()
+			f.Sleep(500 * time.Millisecond)
+		}
+		return nil
+	})
+}

@@ -3,9 +3,7 @@ package sim
 import (
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -13,6 +11,10 @@ import (
 
 	"github.com/gulmarfreight/callkernel"
 )
+
+func (f *fleet) listHolders() []*machine {
+	return slices.DeleteFunc(slices.Clone(f.machines), func(m *machine) bool { return !holdsDatabase(m.Instance, soleInstance) })
+}
 
 // Two replicas are lost, the third is down, and the only intact node holds none. Three nodes then deny the instance.
 func TestEmptyNodesAndIntactSpareFormNoSecondGroup(t *testing.T) {
@@ -26,13 +28,7 @@ func TestEmptyNodesAndIntactSpareFormNoSecondGroup(t *testing.T) {
 				return err
 			}
 			f.Sleep(5 * time.Second)
-			var holders []*machine
-			for _, m := range f.machines {
-				names := slices.Collect(maps.Keys(m.Disk.TakeSnapshot()))
-				if slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, "trucks.0.db") }) {
-					holders = append(holders, m)
-				}
-			}
+			holders := f.listHolders()
 			if len(holders) != 3 {
 				return fmt.Errorf("the instance has %d replicas, expected 3", len(holders))
 			}
@@ -47,6 +43,9 @@ func TestEmptyNodesAndIntactSpareFormNoSecondGroup(t *testing.T) {
 			}
 			if f.callInstance("trucks.0", time.Minute) == nil {
 				return errors.New("a second group has run a call")
+			}
+			if count := len(f.listHolders()); count != 1 { // A second group that runs no call counts too.
+				return fmt.Errorf("%d nodes have a database of the instance, expected only the survivor", count)
 			}
 			return nil
 		}}

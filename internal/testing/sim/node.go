@@ -148,6 +148,9 @@ func (e appEnvironment) Now() time.Time { return e.simulation.getTrueTime() }
 func (e appEnvironment) Record(event checker.Event) {
 	if e.process.IsAlive() {
 		e.simulation.Record(event)
+		if event.Kind == checker.KindCommitted {
+			e.simulation.clientCommitTimes[event.Instance] = e.simulation.Elapsed()
+		}
 	}
 }
 

@@ -50,7 +50,7 @@ func startOrchestrator(s *simulation, trucks callkernel.Service, nodeCount int, 
 	if err != nil {
 		return nil, err
 	}
-	f.hasOverlappingFaults, f.hasOrchestrator = true, true
+	f.hasOverlappingFaults = true
 	o := &orchestrator{fleet: f, hasTwoAddresses: hasTwoAddresses}
 	if nodeCount == 2 {
 		s.Counters["operator_two_nodes"]++

@@ -20,6 +20,8 @@ const (
 	maxReconnectDurationPerSender = 3 * time.Millisecond
 	// goodputWindow is in seconds.
 	goodputWindow = 5
+	// repeatedOverloadDuration contains a goodputWindow of whole seconds.
+	repeatedOverloadDuration = (goodputWindow + 1) * time.Second
 	// settlingDuration is how long the queues may take to shrink, after an overload or the handshakes of a restart.
 	settlingDuration = 3 * time.Second
 )
@@ -37,6 +39,8 @@ type overloadMonitor struct {
 	// reconnectedAt is when the restarted callee sent its last Hello.
 	startedAt, killedAt, reconnectedAt, endedAt, drainedAt time.Duration
 	initialRetryCount                                      uint64
+	// repeatedAt is the start of the second overload, or 0 if none was needed.
+	repeatedAt time.Duration
 	// finishedCounts holds the first results in each second of virtual time.
 	finishedCounts map[time.Duration]int
 	finishedCalls  map[base.CallID]bool
@@ -129,14 +133,21 @@ func (m *overloadMonitor) getWorstPercent(start, end time.Duration) int64 {
 	return worst
 }
 
+// getGoodputAfterRestart returns a percentage, or math.MaxInt64 if the restarted callee was never saturated for a goodputWindow.
+func (m *overloadMonitor) getGoodputAfterRestart() int64 {
+	if m.repeatedAt != 0 {
+		return m.getWorstPercent(m.repeatedAt, m.repeatedAt+repeatedOverloadDuration)
+	}
+	return m.getWorstPercent(m.reconnectedAt+settlingDuration, max(m.drainedAt, m.endedAt))
+}
+
 // checkBounds records each figure as a counter, and returns an error for those outside their limits.
 func (m *overloadMonitor) checkBounds(maxReconnectDuration time.Duration) (err error) {
 	if !m.isDrained() {
 		err = fmt.Errorf("%d calls from the overload are still open", len(m.queuedCalls))
 		m.drainedAt = m.simulation.Elapsed()
 	}
-	restartEnd := m.reconnectedAt + settlingDuration
-	goodputAfterRestart := m.getWorstPercent(restartEnd, max(m.drainedAt, m.endedAt))
+	goodputAfterRestart := m.getGoodputAfterRestart()
 	if goodputAfterRestart == math.MaxInt64 {
 		err = errors.Join(err, fmt.Errorf("no %d seconds between the restart's last handshake and the end of the drain were measured", goodputWindow))
 	}

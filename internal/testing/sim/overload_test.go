@@ -22,6 +22,19 @@ func TestOverloadEndsWithinBounds(t *testing.T) {
 	require.Empty(t, overloadScenario.runOnce(uint64(seed), nil).Failure)
 }
 
+func TestGoodputIsMeasuredAfterDrainThatEndsWithHandshakes(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it simulates 100 senders and 10,000 calls")
+	}
+	scenario := Scenario{run: func(s *simulation) error {
+		s.Controller().AfterFunc(48*time.Second, func() { s.nodes[1].Restart() }) // Its handshake is 7 s before the end of the overload.
+		err := overloadShape{senderCount: 100, slowdown: 40}.runVariant(s, overloadVariant{loadPercent: 90})
+		assert.EqualValues(t, 1, s.Counters["overload_repeated"])
+		return err
+	}}
+	require.Empty(t, scenario.runOnce(1, nil).Failure)
+}
+
 func TestCallsOfShortRestartGoBeforeOlderBacklog(t *testing.T) {
 	runScript(t, func(s *script) {
 		s.appConfig.ConcurrencyLimit = 4

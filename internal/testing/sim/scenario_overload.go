@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"math"
 	"runtime/debug"
 	"time"
 
@@ -60,8 +61,12 @@ type overloadRun struct {
 }
 
 func (shape overloadShape) runScenario(s *simulation) error {
+	return shape.runVariant(s, overloadVariants[s.seed%uint64(len(overloadVariants))])
+}
+
+func (shape overloadShape) runVariant(s *simulation, variant overloadVariant) error {
 	defer debug.SetGCPercent(debug.SetGCPercent(backlogGCPercent))
-	r := &overloadRun{simulation: s, overloadShape: shape, overloadVariant: overloadVariants[s.seed%uint64(len(overloadVariants))]}
+	r := &overloadRun{simulation: s, overloadShape: shape, overloadVariant: variant}
 	if err := r.startCluster(); err != nil {
 		return err
 	}
@@ -77,6 +82,9 @@ func (shape overloadShape) runScenario(s *simulation) error {
 
 	isOverdue := r.newDeadline(r.monitor.endOverload())
 	r.offerLoad(baseLoadPercent, func() bool { return r.monitor.isDrained() && r.monitor.hasSettled() || isOverdue() }, r.startFreshCall)
+	if r.monitor.isDrained() && r.monitor.getGoodputAfterRestart() == math.MaxInt64 {
+		r.repeatOverload()
+	}
 	r.Sleep(backlogDrainTimeout) // The slowest fresh calls have to count too.
 	if err := r.monitor.checkBounds(maxReconnectDurationPerSender * time.Duration(shape.senderCount*shape.slowdown)); err != nil {
 		return err
@@ -85,6 +93,18 @@ func (shape overloadShape) runScenario(s *simulation) error {
 		return err
 	}
 	return r.checkHistory(checker.Options{})
+}
+
+// repeatOverload saturates the restarted callee for one goodputWindow, after a drain that ended too soon to contain one.
+func (r *overloadRun) repeatOverload() {
+	r.Counters["overload_repeated"]++
+	startCall := func(sender *node, plan workload.Plan) {
+		plan.Observation = workload.ObserveNothing
+		sender.startPlan(plan, nil)
+	}
+	r.offerLoad(baseLoadPercent, r.newDeadline(settlingDuration), startCall) // The fresh calls finish meanwhile.
+	r.monitor.repeatedAt = r.Elapsed()
+	r.offerLoad(r.loadPercent, r.newDeadline(repeatedOverloadDuration), startCall)
 }
 
 // getCapacity returns the calls per second that the callee can finish if no two share a frame.

@@ -26,6 +26,8 @@ type simulation struct {
 	// history holds the observations of live processes.
 	history checker.History
 	losses  []checker.Loss
+	// clientCommitTimes has, for each instance, when an Update of the workload last returned nil.
+	clientCommitTimes map[string]time.Duration
 	// lifetimes has the processes that have opened a kernel.
 	lifetimes []*processLifetime
 	// report is the result of the latest checkHistory.
@@ -35,6 +37,7 @@ type simulation struct {
 func newSimulation(seed uint64, trace func(world.TraceEntry)) *simulation {
 	s := &simulation{Cluster: cluster.New(world.Options{Seed: seed, Trace: trace}), seed: seed, limits: base.NewDefaultLimits()}
 	s.AdjustLimits = func(limits *base.Limits) { *limits = s.limits }
+	s.ChecksShutdowns, s.clientCommitTimes = true, map[string]time.Duration{}
 	if trace != nil {
 		s.TraceMessages()
 	}

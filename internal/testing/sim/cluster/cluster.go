@@ -26,6 +26,8 @@ type Cluster struct {
 	ReachPoint func(*Instance, Point)
 	// ChecksInvariants makes each kernel check its invariants in each cycle, at a cost that is proportional to its open records.
 	ChecksInvariants bool
+	// ChecksShutdowns fails the world if Shutdown returns ErrReplicasNeeded without a cause.
+	ChecksShutdowns bool
 	// RollbackProbability is the probability that a group commit is rolled back and run again.
 	RollbackProbability float64
 	// SharedDirectory, if set, replaces the copy of each process, whose memory is quadratic in a large cluster.

@@ -29,10 +29,8 @@ func (p *Process) runNode() error {
 	if shutDownNode := p.Instance.application.ShutDownNode; shutDownNode != nil {
 		return shutDownNode(p)
 	}
-	if err := p.Node.Shutdown(p.Context()); base.GetCode(err) != base.CodeReplicasNeeded { // The disk stays.
-		return err
-	}
-	return nil
+	checkResult := p.BeginShutdown()
+	return checkResult(p.Node.Shutdown(p.Context()))
 }
 
 // IsRunning reports whether the instance has a process that has not been asked to shut down.
