@@ -31,7 +31,7 @@ Views, Updates that write nothing, Updates whose function returns an error, and 
 | Failover, seed 3 | After a damaged page, every method of a node's kernel returned `ErrCorrupt` with the advice to restore a backup, while another node ran the instance. `Wait` returned it for calls that were done. Under `Open`, a `View` did the same | fa0a82f and a383f47: `ErrMoved`, or a repetition under `Open` |
 | Replicated, seed 16 | All three replicas of an instance ran on empty disks, and the one peer that knew it was waiting for its own majority. The new database was unconfirmed, so it ran no call, but it answered four queries from its empty tables. Porcupine rejected two registers | A query waits for the confirmation too, on single copies as well |
 | Upgrade and failover, seed 24 | The same under `OpenNode`: the unconfirmed database accepted `Submit`, so 45 keys had a second id, or one that was unknown once the real disks had returned | The requests of a `Node` wait for the confirmation |
-| The same run | For 1.2 ms before a damaged kernel had stopped, 169 lookups still returned `ErrCorrupt` | Such an error waits for the stop. This race has no test of its own |
+| The same run | For 1.2 ms before a damaged kernel had stopped, 169 lookups still returned `ErrCorrupt` | Such an error waits for the stop. This race now has [a test](untested-fixes.md) |
 | Seed 24 again | A `View` whose database a handover had closed returned `ErrStorageFailed` | It returns `ErrMoved` |
 | Nodes from DNS, seed 25 | `callkernel calls list` failed on a damaged page for two minutes, and that read did not start the replica's repair | Not fixed. The kernel's own next read of a damaged page started it |
 

@@ -8,7 +8,7 @@
 | `operator`, seed 2165 at 8ac6036 | The simulated release with a higher schema version changed nothing, so it stored its version only at `Start`. An older node rightly followed it | That release now creates a table. The check is unchanged |
 | `faults`, seed 951 at 7f5ec8c | The liveness check used a process that had exited during its previous request | Fixed |
 | `go test ./...` on a busy machine | The simulator's tests can exceed Go's 10 minutes | `make test` has CI's 20 minutes |
-| `overload-3000` | A fast drain leaves no 5 s in which to measure | **Open.** Seed 1 passes again, but nothing ensures that window. It is not in CI |
-| `TestLateReloadOfTheDirectoryMovesNoInstanceInCircles` | 32 tests under the race detector contend for the mutex of SQLite's allocator | Not tried again. `-parallel 8` stays, since a deployment has no such contention |
-| The simulator's commit monitor | It takes a long queue for a stall | **Open,** and not seen in 1,200 seeds of `lost-machines` |
-| `TestSlowPathsKeepThroughputOfBacklog` | Its lowest rate was 2% above its limit | Not tried. It is deterministic, so only a change of the code can fail it |
+| `overload-3000` | A fast drain leaves no 5 s in which to measure | Such a run now adds a second overload, and requires the same goodput in it. `TestGoodputIsMeasuredAfterDrainThatEndsWithHandshakes` has the old failure without that |
+| `TestLateReloadOfTheDirectoryMovesNoInstanceInCircles` | 32 tests under the race detector contend for the mutex of SQLite's allocator | One run with `-parallel 32` passed on a busy machine. The test took 22 s, as it did before, so the contention remains. `-parallel 8` stays, since the mutex is in the driver and a deployment has one node in a process |
+| The simulator's commit monitor | It takes a long queue for a stall | A confirmed `Update` of the workload now counts as a commit for G11, with the same 2 s or 5 s. A probe behind such transactions gets 10 s, which is **looser** for a queue. `TestCommitMonitorDistinguishesQueueFromStall` |
+| `TestSlowPathsKeepThroughputOfBacklog` | Its lowest rate was 2% above its limit | It is deterministic, but a change of the code acts like another seed. Of seeds 1 to 12, seed 6 fails: 808 calls a second behind a callee's slow sync, against a limit of 825. The next lowest is 851. **Open:** the limit stays, and more throughput is speed work |

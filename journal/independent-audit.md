@@ -156,7 +156,7 @@ In another run of seed 63, two paused instances died of SIGHUP as the shell that
 | Load, 3 runs | After a recovery, a descendant waited for the ordering key of its ancestor, which was in doubt until that descendant ended | `LateDependency` finds the run by call id |
 | Load, seed 71 | A drain waited for a peer's run of a lost call, and that run for a call to the draining instance | The peer starts the trace, and `DrainWait` keeps the drain in its first phase. Confirming at once would strand the run's result |
 | Writing the order check | If an ancestor was cancelled, the next call with its key ran beside the descendant that had overtaken it | Such a descendant holds the key itself |
-| Load, seed 63 | A cycle that had formed under the old release was traced every 30 s, and delayed a drain by 84 s | A drain's trace skips that backoff. This one has no test of its own |
+| Load, seed 63 | A cycle that had formed under the old release was traced every 30 s, and delayed a drain by 84 s | A drain's trace skips that backoff. This one now has [a test](untested-fixes.md) |
 
 ### The new checks can fail
 

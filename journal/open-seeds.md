@@ -27,7 +27,7 @@ None.
 | `raft-groups`, 10183a0, 9264 | A clone was reported where there was none, and the failed run then never finished unwinding | The seed passes at its commit once the start of an empty member is logged (ab0f2b0). `World.Close` bounds its events |
 | `operator`, b6bb4aa, 12226 | **A second service.** Three new listed nodes lost the old nodes' lines before those had admitted them, and took that for a first start | No service forms while a node that was just removed might be the existing one (ebc9f61) |
 | `operator`, b6bb4aa, 12442 | After a partition, two voters waited 1.8 s for the backoff of their campaigns | A voter's connection resets it. `TestElectionFollowsTheConnectionThatCompletesAMajority` |
-| `operator`, b6bb4aa, 13131 | A confined instance waited 3 s for the node's other instances to move to a follower under a backup | It waits 0.5 s. The seed passes with that, and there is no scripted test |
+| `operator`, b6bb4aa, 13131 | A confined instance waited 3 s for the node's other instances to move to a follower under a backup | It waits 0.5 s. The seed passes with that, and it now has [a test](untested-fixes.md) |
 | `operator`, b6bb4aa, 10981 | A node whose link had just been repaired did not report the caller as reached for 15 s | `TestInstanceReturnsToNodeWhoseLinkHasJustBeenRepaired` |
 | `lost-machines`, 6299493, 1030157 and 1100129 | An error of the check. A destroyed machine, a start without proof and a misread page on the third copy left one instance waiting. The check then skipped the databases of all waiting instances, also intact ones in quarantine, and reported their rows as missing | It reads every database, and for an instance without a leader the files of its last process. No loss excuses anything. Both seeds pass at their commit with that. `TestLostMajorityNeedsAnInjectedCauseAndAValidHistory` |
 | `restart-proof`, 6299493, 1020195 | An error of the check. The node retained exactly the 201 entries since its database's sync. They had almost no data, so each counted 160 bytes in memory and took 32 in the log, which exceeded the factor of 4 | The bound is the log's content and the part files, plus 160 bytes per unsynced entry. `TestOnlyUnsyncedEntriesMayBeRetained` |
@@ -63,4 +63,4 @@ None.
 | `raft-groups`, 29d4966, 13477426 | An error of the scenario. It destroyed a node while another, which has no restart proof, was 2 s into its shutdown. That is the double fault that it means to avoid there | It skips that loss. The seed passes with that. There is no scripted test |
 | `operator`, 29d4966, 13012228 | An error of the check. A node of three got SIGTERM while its own partial DNS answer omitted it, so it gave up its vote, as documented. It returned while one of the two voters was down, which is the second limit of G9 | The monitor counts such a node as unavailable until the service has all its copies. The seed passes with that. Requiring the leader's answer too would instead keep a really removed node voting under stale DNS |
 | `restart-proof`, 35b9d04, 14508874 | An error of the scenario. A clone had superseded a replica, which learned that only after another node had been destroyed. Its new start had no proof, which is the double fault | The scenario recognizes that, and calls its operator. The seed passes after one `force`, and loses no commit. There is no scripted test |
-| `raft-groups`, 35b9d04, 14466907 | A false warning of a clone. An empty replica had logged its first start, and so never raised its generation above those of its removed predecessors. A former member later passed one of those on | It raises it once. That changes the seed's run, so I also applied it to that one start alone, with which the seed passes. There is no scripted test |
+| `raft-groups`, 35b9d04, 14466907 | A false warning of a clone. An empty replica had logged its first start, and so never raised its generation above those of its removed predecessors. A former member later passed one of those on | It raises it once. That changes the seed's run, so I also applied it to that one start alone, with which the seed passes. It now has [a test](untested-fixes.md) |

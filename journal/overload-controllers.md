@@ -64,7 +64,7 @@ so 245 senders for 730 ms, and 400 ms for the calls, beside the start. That is t
 takes over two instances. It then accepted about 300 TLS connections from 100 callers, at 15 a second, and the last had queued for 18 s. Other takeovers took 4 to 10 s, including up to 4 s that a call had waited before the kill.
 [Sharing one dial](shared-dials.md) removed the surplus connections, but not the delay. On a machine with a disk, these failovers took 32 to 57 s.
 
-**`overload-3000` can fail its own check.** With seed 1, the drain now ends less than 8 s after the last handshake, so no window of 5 s lies between them.
+**`overload-3000` could fail its own check.** With seed 1, the drain now ends less than 8 s after the last handshake, so no window of 5 s lies between them. It now [repeats the overload](flaky-tests.md).
 
 **The single run of `overload` with a goodput of 1.04 did not repeat.** On 32 idle cores, 29d4966 had 0.55. I suspected the removal of the last controller in the table (8044527), which only the simulator had judged.
 Three alternating pairs, with the capacity fixed at the measured 1,524 calls a second and with 83af520, had 0.81, 0.72 and 0.73 without that controller, and 0.77, 0.79 and 0.65 with it. So it stays removed.

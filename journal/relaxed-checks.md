@@ -547,9 +547,9 @@ The checks that had been loosened up to 0579392 were tried again. One hid a bug:
 | A second deployment gets 2 s to see the first (0693012) | Kept. Without the wait, 3 of 60 seeds asked a node that had not seen it yet. It refused only because it did not lead the instance |
 | `wasCloned` is never reset (f7be1f8) | Kept. 5 of 59 warnings on cloned hosts came from a process that started after the clone had ended, so the flag cannot end with the process. It permits no lost commit |
 | The upgrade from protocol 1 waits for the end of a joint configuration; a rollback after a join permits `force` (ab0f2b0, 7fbb0ed) | Kept, from reading. Raft needs both majorities, and the rollback permits no lost commit |
-| `ErrReplicasNeeded` is ignored where the disk stays (7158fcd, c3e8fea) | **Still loose.** It can hide a needless refusal, but no loss. `failover` without overlapping faults detects one |
+| `ErrReplicasNeeded` is ignored where the disk stays (7158fcd, c3e8fea) | **Replaced.** Ignoring it was partly right, since a refusal is correct while another node catches up. Every scenario now fails on one if the service's other nodes ran throughout without a fault, and are ready. A node that always refuses fails seed 1 of `signals`. `operator` also ignored every other error of `Shutdown`, and no longer does. A refusal beside a stopped or unready node is still accepted: 892 in 500 seeds of `operator` |
 | The audit's exemptions for extra attempts, ticks, key retention and a second instance (c391fe0, 1980d85, d3c5d00) | Kept on the reviews above, and not run again. The old checks demanded what the documents do not promise |
-| The audit's exemptions for an old shard owner, a deposed leader and a failed `recover` (f0186c9, 451d4a7) | **Still loose,** and not tried. A bound of 2 s needs an idle machine |
+| The audit's exemptions for an old shard owner, a deposed leader and a failed `recover` (f0186c9, 451d4a7) | **Narrowed.** The old owner needs a chain of waits from one of its keyed runs to the call. A deposed leader gets the documented 2 s instead of 10 s, and more only under a fault that pauses it. `recover` may fail only if the backup has no result of a call that the peer ran after its own loss. Seed 1 of each topology passed on a busy machine. An earlier `failover` run at a third of the load had no violation, but never filled a disk |
 | The exemptions of `lost-disks` (68b0837 and later) | Kept, and not run again. They are the limit of G8 |
 
 Three later changes were also reviewed by a model that had not written them. `TestNodeThatCannotReadTheFormatStopsTheRollout` now waits for each
@@ -567,3 +567,31 @@ These timing and scale checks are still loosened:
 | Failover figures count only three predicted nodes (15337ac); `failover` keeps the default slice size | G11 |
 | The start timeout grows with the nodes, and 1,000 callers are 20 services (6754787); fleets get a warm-up and 30 s to drain (a9bb7d9, 55849fd) | Scale, and G2 for the drain |
 | The batch delay decays in 400 batches instead of 200 (ebbeb3e) | None |
+
+## Checks that changed after 67f59bd
+
+A model reviewer who had written none of them read the diffs up to aaf62d1. An asterisk marks a change that its author had not declared.
+
+| Change | Verdict |
+|---|---|
+| `TestNoNodeRunsMoreThanItsShare` accepts up to 10 nodes for an instance | Looser than the new spares need. Now 9, which is three in each zone |
+| Six tests advance both clocks, instead of the wall clock alone | As strict. That a step ended a retention was the bug |
+| `TestBodyThatItsTypeCannotHoldIsRefused` refuses a short array; `TestDestroyedHostsAreReplacedOrLeftOutOfTheCheck` lost its wait | Stricter |
+| `old-fingerprint-false-conflict` accepts `commit_unknown` as a precondition | As strict. Its verdict is unchanged |
+| `shard-move-undone-before-format-7` and `key-repeats-after-instance-removal` follow the advice of a new refusal | As strict. Without the refusal they take their old path, and the second also requires the first result |
+| `TestDamagedWALIsRefusedUntilAdopted` also erases the parity | As strict. Another test requires the repair of the old input |
+| Two tests and `workload.New` use `Migrate` on an unconfirmed database | Same assertions |
+| An abandoned run of a retired channel may lack its sequence in `Received` | **Looser,** by exactly what the fix removes. A live channel has no exemption |
+| The simulated operator keeps resolving while an inherited call is open | No check changed |
+| `ForceDrain`, `DrainAndAbandonKeys` and `--abandon-keys` in the simulator, the testbed, the audit, a fixture and two controls | Equivalent. No random seed meets the new refusal |
+| `partial-restore-of-listed-instances` starts the restored node first | **Looser** by itself. The other order is a bug, with its own script `restored-instance-starts-last` |
+| The mutations `call_in_doubt_is_sent_again` and `child_misses_evicted_parent` patch other text | Equivalent |
+| `TestTimeComparisonSelectsTheSameRowsAsANumber` checks equalities on one layout only; `TestClockOfRestartedCallerExpiresNoRunningCallEarly` is replaced by its opposite | **Looser.** Both fixes were undone, and their scripts are expected failures again |
+| `TestTimeComparisonHasTheQueryPlanOfAString` replaces the search for `SCAN` | Stricter. It covers every condition |
+| \* The generator of `paths` has five more kinds of node, so each seed is another program | Stricter. The new kinds avoid two cases: a `Select` that abandons a child, and a handled error, each while another error is collected |
+| \* `callkerneltest` rolls batches back in a quarter of its seeds | Stricter |
+| \* `operator` and `lost-machines` share their code with two new scenarios; tests follow new signatures | Equivalent |
+| `docs/guarantees.md`: two limits of G8 are narrower, and saturated hosts are a known issue of G11 instead of an assumption | Stronger |
+| \* `docs/guarantees.md`: `ErrCommitUnknown` also follows a context that ends while another function blocks the commit | **Weaker:** one more case has no definite outcome. It is no wrong answer |
+
+The reviewer's own changes are in the previous section, in [flaky tests](flaky-tests.md) and in [untested fixes](untested-fixes.md).

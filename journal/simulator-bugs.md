@@ -19,7 +19,7 @@ which it failed: seed 322 passed after the next unrelated change. So each bug be
 | 3143, 18163 | A healthy call failed with `process_crashed` | Among many handlers that crash late, it collected ten strikes, each shared with another suspect | Isolated suspects start before the others. My first fix withheld shared strikes: it missed seed 18163, and took 17 crashes to stop one fatal call among 200 healthy ones |
 | 13659, 48392 | A call without a key waited although an instance was healthy | The preferred instance had a full disk, so it answered each `Hello` without completing the handshake, and its dial counted as under way | After four repeated `Hello`s, routing moves on |
 | 80076 | The same | The full instance was connected, and its stalled window still counted towards the subset | It no longer does |
-| 16192 | A call was bound to an instance after its drain | After a simultaneous dial, the second connection replaced the first with a `Hello` from before the drain | A `Drain` closes the peer's other connections. This one has no script; the seed passed with the fix |
+| 16192 | A call was bound to an instance after its drain | After a simultaneous dial, the second connection replaced the first with a `Hello` from before the drain | A `Drain` closes the peer's other connections. This one now has [a test](untested-fixes.md); the seed passed with the fix |
 | 41296 | The same | A confirmation survived `CancelDrain` and completed the next drain | `CancelDrain` forgets confirmations |
 | 528, 2445, 2987 | An idle instance committed for ever | With tiny segments, the commits of GC filled a segment and scheduled more GC | Only a commit with records schedules the end of a segment |
 
