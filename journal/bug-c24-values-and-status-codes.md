@@ -33,5 +33,5 @@ A node with a mistyped `instances` logs an error once it hears another node. Its
 refused with both counts, and works on an empty disk (`TestNodeWithAMistypedInstanceCountReportsItAndRejoinsOnAnEmptyDisk`).
 
 The other observations of `connectors` are part of other fixes: the infinite `double` of C4, `RunAt` in a transaction of C6, the malformed query string of C17, protobuf's
-type changes of C15, the shared key name of C1, resent frames and waiting responses of D7, and frozen disks of D5 and D18. `checkShardIsOwned` lets only one owner answer a query, and
+type changes of C15, the shared key name of C1, resent frames and waiting responses of D7, and frozen disks of D5, D18 and [their remainder](bug-submit-at-frozen-leader-ignores-timeout.md). `checkShardIsOwned` lets only one owner answer a query, and
 `docs/payloads.md` lists what an `any` and a `json.RawMessage` keep. The memory of many concurrent large queries was not measured again.

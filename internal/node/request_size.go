@@ -46,7 +46,8 @@ func (n *Node) WaitForUnescapedLimit(ctx context.Context, payload []byte, limit 
 	if err := engine.CheckOutsideTransaction(ctx); err != nil {
 		return err
 	}
-	n.logger.Warn("a payload that exceeds its limit with HTML escapes is submitted only once every node is upgraded", "bytes", escaped.Len(), "limit", limit)
+	n.logger.Warn("a payload that exceeds its limit with HTML escapes is submitted only once every node is upgraded",
+		"bytes", escaped.Len(), "limit", limit)
 	return convertRequestError(ctx, n.waitUntil(ctx, &n.waiters, isUpgraded), false)
 }
 
