@@ -9,6 +9,5 @@
   shard has open runs, the old owner keeps the others too, until an instance asks for them.
 - **Cost and limits:** A second round trip during a move, and one input of the writer per refused query. A holder is named only from database format
   7.
-  Any `ShardQuery` of the service counts as asking, also one about the keys of an earlier move. A run that needs such a shard then waits for step 3.
 - **Test:** `TestRunInMovingShardQueriesAndCallsMovingShards`.
   That and `testdata/bugs/records/query-deadlocks-shard-move` failed without the fix.

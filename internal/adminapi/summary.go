@@ -16,8 +16,9 @@ type Summary struct {
 	Mode     base.Mode `json:"mode"`
 	Started  bool      `json:"started"`
 	Draining bool      `json:"draining"`
-	// OwnedShards is that of base.Stats.
-	OwnedShards string `json:"owned_shards,omitzero"`
+	// OwnedShards and FormerOwners are those of base.Stats.
+	OwnedShards  string   `json:"owned_shards,omitzero"`
+	FormerOwners []string `json:"former_owners,omitzero"`
 	// OpenedAt is zero if the summary was read from a database file, or if the kernel has no figures in ModeWaiting.
 	OpenedAt time.Time `json:"opened_at,omitzero"`
 
@@ -55,6 +56,7 @@ func Summarize(stats base.Stats) Summary {
 	summary := Summary{
 		Instance: stats.Instance, Service: stats.Service, Mode: stats.Mode, Started: stats.Started, OwnedShards: stats.OwnedShards,
 		Draining: stats.Draining, OpenedAt: stats.OpenedAt, DatabaseBytes: stats.Storage.DatabaseBytes, Schedules: stats.Schedules,
+		FormerOwners: stats.FormerOwners,
 	}
 	for _, method := range stats.Methods {
 		summary.BacklogCalls += method.BacklogCalls

@@ -14,6 +14,9 @@ func (e *Engine) IsUnconfirmed() bool { return e.isUnconfirmed.Load() }
 // IsActive reports whether protocol.Machine.CheckActive returned nil after the writer's latest step.
 func (e *Engine) IsActive() bool { return e.isActive.Load() }
 
+// IsDraining is protocol.Machine.IsDraining as of the latest commit.
+func (e *Engine) IsDraining() bool { return e.isDraining.Load() }
+
 // WaitConfirmed waits while IsUnconfirmed is true. A caller inside a View or a transaction function has been admitted already.
 func (e *Engine) WaitConfirmed(ctx context.Context) error {
 	if !e.IsUnconfirmed() || IsInsideFunction(ctx) {
@@ -53,14 +56,15 @@ func (e *Engine) DeclareFirstStart() {
 	}))
 }
 
-// publishConfirmation keeps isUnconfirmed for a fenced database, whose engine is about to stop.
+// publishConfirmation updates isUnconfirmed and isDraining, except for a fenced database, whose engine is about to stop.
 func (e *Engine) publishConfirmation() {
 	mode := e.machine.GetMode()
 	e.isActive.Store(mode == base.ModeActive && e.machine.CheckActive() == nil)
-	isUnconfirmed := mode == base.ModeUnconfirmed
-	if mode == base.ModeFenced || isUnconfirmed == e.IsUnconfirmed() {
+	isUnconfirmed, isDraining := mode == base.ModeUnconfirmed, e.machine.IsDraining()
+	if mode == base.ModeFenced || isUnconfirmed == e.IsUnconfirmed() && isDraining == e.IsDraining() {
 		return
 	}
+	e.isDraining.Store(isDraining)
 	if e.isUnconfirmed.Store(isUnconfirmed); e.options.NoteConfirmation != nil {
 		e.options.NoteConfirmation()
 	}

@@ -43,7 +43,7 @@ type Options struct {
 	GetMaxFormat func() int
 	// NoteDiskFull is called on the writer for each transaction that fails for lack of space.
 	NoteDiskFull func()
-	// NoteConfirmation is called on the writer when the result of IsUnconfirmed changes.
+	// NoteConfirmation is called on the writer when the result of IsUnconfirmed or IsDraining changes.
 	NoteConfirmation func()
 	// ReadCall reads a call of any instance of the service. It is nil for a single copy.
 	ReadCall func(ctx context.Context, id base.CallID, read func(*Call) error) error
@@ -78,6 +78,7 @@ type Engine struct {
 	// isUnconfirmed says that the latest committed mode is base.ModeUnconfirmed.
 	isUnconfirmed atomic.Bool
 	isActive      atomic.Bool
+	isDraining    atomic.Bool
 	// done is closed once the database is closed.
 	done chan struct{}
 

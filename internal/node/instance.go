@@ -211,6 +211,7 @@ func (n *Node) superviseLeadership(running *instance) {
 	if status.HasQuorum && status.IsLeader {
 		running.lastQuorumTime = now
 	}
+	_, isListed := n.options.GetDirectory().GetInstance(running.name)
 	switch err := running.writer.Err(); {
 	case running.engine == nil || running.isAborted: // A recovery holds the writer, or the engine is about to release it.
 	case err != nil:
@@ -223,6 +224,9 @@ func (n *Node) superviseLeadership(running *instance) {
 	case status.Successor != "" && !running.isStopping && !running.isWithdrawingCrash:
 		running.isStopping = true
 		running.engine.HandOver(base.Errorf(base.CodeMoved, "instance %s has moved to node %s", running.name, status.Successor))
+	case !isListed && running.name != n.options.Self.Name && !running.isStopping:
+		running.isStopping = true
+		running.engine.HandOver(base.Errorf(base.CodeMoved, "instance %s has left the directory of node %s", running.name, n.options.Self.Name))
 	}
 }
 

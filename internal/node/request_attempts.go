@@ -15,6 +15,9 @@ import (
 // requestRetryDelay is the pause before a request goes to a node that has just refused it or could not be reached.
 const requestRetryDelay = 50 * time.Millisecond
 
+// keyOwnerTimeout bounds each wait of a kindSubmit for an instance, which can be removed or retired meanwhile.
+const keyOwnerTimeout = time.Second
+
 // errRerouted ends one attempt of a request, which is then sent to the instance's current node.
 var errRerouted = base.Errorf(base.CodeMoved, "the request did not reach the node that runs the instance")
 
@@ -28,14 +31,23 @@ var conclusiveCodes = []base.Code{
 // storageFaultCodes hide the outcome of an earlier attempt only until the fault is repaired or the instance moves.
 var storageFaultCodes = []base.Code{base.CodeDiskFull, base.CodeStorageFailed, base.CodeCorrupt}
 
-// sendRequest executes message wherever its instance runs, and repeats that across failovers until ctx ends. It never returns
-// CodeMoved. Once an attempt may have committed, its error is that of ctx, or has CodeCommitUnknown or one of conclusiveCodes.
+// sendRequest executes message wherever its instance runs, and repeats that across failovers until ctx ends. It returns CodeMoved only
+// with isForFormerOwner. Otherwise, once an attempt may have committed, its error is that of ctx, or has CodeCommitUnknown or one of
+// conclusiveCodes.
 func (n *Node) sendRequest(ctx context.Context, message request) (response, error) {
 	startTime, mayHaveCommitted := n.getTime(), false
 	for {
 		target, isCurrent, err := n.waitForTarget(ctx, &message)
 		if err != nil {
 			return response{}, convertRequestError(ctx, err, mayHaveCommitted)
+		}
+		if !target.isReady {
+			hasChanged := n.waitForOtherLeader(ctx, message.instance, target, keyOwnerTimeout)
+			if ctx.Err() != nil || !hasChanged && message.isForFormerOwner {
+				return response{}, cmp.Or(ctx.Err(), error(errRerouted))
+			}
+			n.updateKeyOwner(&message, "")
+			continue
 		}
 		var answer response
 		switch {
@@ -64,7 +76,7 @@ func (n *Node) sendRequest(ctx context.Context, message request) (response, erro
 		if !isRepeatable || ctx.Err() != nil {
 			return answer, convertRequestError(ctx, answer.err, mayHaveCommitted)
 		}
-		n.waitForOtherLeader(ctx, message.instance, target)
+		n.waitForOtherLeader(ctx, message.instance, target, requestRetryDelay)
 		n.updateKeyOwner(&message, answer.instance)
 	}
 }
@@ -83,7 +95,8 @@ func convertRequestError(ctx context.Context, err error, mayHaveCommitted bool) 
 }
 
 // waitForTarget returns the node that runs the instance of message, and whether it reads a requestSuffix. A compensation waits for
-// such a node, since any other one would store it as an ordinary call, which a retry limit ends.
+// such a node, since any other one would store it as an ordinary call, which a retry limit ends. For a kindSubmit whose instance runs
+// nowhere, it returns a target that is not ready.
 func (n *Node) waitForTarget(ctx context.Context, message *request) (target leader, isCurrent bool, err error) {
 	hasWarned := false
 	err = n.waitUntil(ctx, &n.routeWaiters, func() bool {
@@ -92,7 +105,7 @@ func (n *Node) waitForTarget(ctx context.Context, message *request) (target lead
 			n.targets.addNeighbors(message.instance)
 		}
 		if target = (*n.leaders.Load())[message.instance]; !target.isReady || n.isClosed {
-			return false
+			return message.kind == kindSubmit && !n.isClosed
 		}
 		m := n.members.byName[target.node]
 		isCurrent = target.node == n.options.Self.Name || m != nil && m.report.DatabaseFormat >= record.DecisionFormat
@@ -107,10 +120,10 @@ func (n *Node) waitForTarget(ctx context.Context, message *request) (target lead
 	return target, isCurrent, err
 }
 
-func (n *Node) waitForOtherLeader(ctx context.Context, instance string, previous leader) {
-	ctx, cancel := base.WithTimeout(ctx, n.scheduler, requestRetryDelay)
+func (n *Node) waitForOtherLeader(ctx context.Context, instance string, previous leader, timeout time.Duration) (hasChanged bool) {
+	ctx, cancel := base.WithTimeout(ctx, n.scheduler, timeout)
 	defer cancel()
-	_ = n.waitUntil(ctx, &n.routeWaiters, func() bool { return (*n.leaders.Load())[instance] != previous }) // The caller tries again either way.
+	return n.waitUntil(ctx, &n.routeWaiters, func() bool { return (*n.leaders.Load())[instance] != previous }) == nil
 }
 
 // forwardSubmit adds what target cannot know to message: the hooks of this release, and when the application made the request.

@@ -49,6 +49,7 @@ func (m *Machine) replaceIncarnation(known []base.Incarnation) {
 	previous, meta := m.meta.Incarnation, m.editMeta()
 	meta.Incarnation = DrawIncarnation(m.random, meta.Predecessors...)
 	meta.FileIdentity, meta.Confirmed, meta.Running = m.fencing.FileIdentity, true, false
+	m.storeReleasedShards(m.getShardState().Owned)
 	meta.Shards = record.ShardState{IsTracked: true} // The lost commits may have released any shard.
 	m.fencing.RequireConfirmations(nil)              // The new incarnation has no commit to lose.
 	m.skipLostTicks()

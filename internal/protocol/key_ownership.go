@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -64,6 +65,17 @@ func (m *Machine) listFormerOwnerNames() (names []string) {
 	return names
 }
 
+func (m *Machine) describeUnlistedFormerOwner() string {
+	for _, owner := range m.meta.Keys.FormerOwners {
+		_, isListed := m.directory.GetInstance(owner.Instance)
+		if shards := owner.Shards.Intersect(m.meta.Shards.Owned); !isListed && !shards.IsEmpty() && !m.isRemovedOrRetired(owner.Instance) {
+			return fmt.Sprintf("new idempotency keys of shards %s wait for their former owner %s, which has left the directory without a drain; "+
+				`list it again, or run "callkernel retire" if it is gone for good`, &shards, owner.Instance)
+		}
+	}
+	return ""
+}
+
 func (m *Machine) isRemovedOrRetired(name string) bool {
 	peer := handoffEnvironment{m}.GetPeer(name)
 	return peer.HasLeft && (!peer.IsListed || m.getPeer(name).getLiveChannel() == nil)
@@ -106,12 +118,7 @@ func (m *Machine) addReleasedShards(report *wire.ShardReport) {
 
 // storeFormerOwner applies a report of the instance name, which answers either a claim or queryFormerOwners.
 func (m *Machine) storeFormerOwner(name string, report *wire.ShardReport) {
-	owners := slices.Clone(m.meta.Keys.FormerOwners)
-	stored := record.FormerOwner{Instance: name}
-	if index := slices.IndexFunc(owners, func(owner record.FormerOwner) bool { return owner.Instance == name }); index >= 0 {
-		stored = owners[index]
-		owners = slices.Delete(owners, index, index+1)
-	}
+	stored, owners := m.splitFormerOwners(name)
 	state, next := m.getShardState(), stored
 	switch claimed := report.Released.Intersect(state.Held.Subtract(state.Owned)); {
 	case report.HasKeys && !claimed.IsEmpty():
@@ -126,6 +133,33 @@ func (m *Machine) storeFormerOwner(name string, report *wire.ShardReport) {
 	}
 }
 
+// storeSkippedInstances makes each drained, listed instance that the claim nonce has not reached a former owner of acquired.
+func (m *Machine) storeSkippedInstances(acquired directory.ShardSet, nonce uint64) {
+	if acquired.IsEmpty() || !m.hasFormat(record.DecisionFormat) || m.hasFixedShards() || !m.directory.HasListedShards(m.self.Service) {
+		return
+	}
+	for _, name := range m.directory.ListServiceNames(m.self.Service) {
+		if peer := (handoffEnvironment{m}).GetPeer(name); name != m.self.Name && peer.HasLeft && !peer.HasSession && !m.isRemovedOrRetired(name) {
+			stored, others := m.splitFormerOwners(name)
+			others = append(others, record.FormerOwner{Instance: name, Shards: stored.Shards.Union(acquired), Nonce: nonce})
+			m.editMeta().Keys.FormerOwners = others
+		}
+	}
+}
+
+// splitFormerOwners returns the entry of the instance name, which has no shards if none is stored, and a copy of the others.
+func (m *Machine) splitFormerOwners(name string) (stored record.FormerOwner, others []record.FormerOwner) {
+	stored.Instance = name
+	for _, owner := range m.meta.Keys.FormerOwners {
+		if owner.Instance == name {
+			stored = owner
+		} else {
+			others = append(others, owner)
+		}
+	}
+	return stored, others
+}
+
 // getKeyQueryNonce differs from the nonce of the claim, since a delayed answer to that can precede the release.
 func getKeyQueryNonce(owner record.FormerOwner) uint64 { return ^owner.Nonce }
 
@@ -134,9 +168,12 @@ func (m *Machine) queryFormerOwners() {
 		return
 	}
 	for _, owner := range m.meta.Keys.FormerOwners {
-		if p := m.getPeer(owner.Instance); p.session != nil {
-			m.sendAfterCommit(p.session, &wire.ShardQuery{Nonce: getKeyQueryNonce(owner)})
-		} else if !m.isRemovedOrRetired(owner.Instance) {
+		switch p := m.getPeer(owner.Instance); {
+		case p.session != nil && p.session.hello.MaxVersion >= wire.DecisionVersion:
+			m.sendAfterCommit(p.session, &wire.ShardQuery{Nonce: getKeyQueryNonce(owner), IsKeyQuery: true})
+		case p.session != nil: // An earlier release reports no keys.
+			m.storeFormerOwner(owner.Instance, &wire.ShardReport{Nonce: getKeyQueryNonce(owner)})
+		case !m.isRemovedOrRetired(owner.Instance):
 			m.requestConnection(p)
 		}
 	}

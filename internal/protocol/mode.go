@@ -15,6 +15,9 @@ func (m *Machine) IsAwaitingClaim() bool { return m.fencing.IsAwaitingClaim() }
 // IsCopy reports whether the database is not in the file in which it was last trusted.
 func (m *Machine) IsCopy() bool { return m.fencing.IsCopy() }
 
+// IsDraining reports whether a drain has started and was not undone.
+func (m *Machine) IsDraining() bool { return m.meta.Draining }
+
 // DeclareFirstStart lets an unconfirmed database become active without the answers of silent peers.
 func (m *Machine) DeclareFirstStart() { m.fencing.DeclareFirstStart() }
 

@@ -122,6 +122,7 @@ func (m *Machine) advanceHandoff() {
 	step := h.Advance(m.getShardState(), m.getAssignedShards(), handoffEnvironment{m}, m.now.Monotonic)
 	if step.State != m.meta.Shards {
 		m.storeReleasedShards(m.meta.Shards.Owned.Subtract(step.State.Owned))
+		m.storeSkippedInstances(step.State.Owned.Subtract(m.getShardState().Owned), step.Query.Nonce)
 		m.editMeta().Shards = step.State
 		m.storeAssignment() // A first claim on another node has had none.
 		m.repeatDrainRequests()
@@ -138,7 +139,7 @@ func (m *Machine) advanceHandoff() {
 	m.armTimer(&h.timer, step.Delay, timerFunc(func(*Machine) {}))
 }
 
-// describeHandoff says what keeps the instance from owning exactly its assigned shards, or returns "".
+// describeHandoff says what keeps the instance from serving exactly its assigned shards, or returns "".
 func (m *Machine) describeHandoff() string {
 	if m.handoff.isOutdated {
 		return m.describeOutdatedAssignment()
@@ -150,7 +151,7 @@ func (m *Machine) describeHandoff() string {
 		return m.describeWithheldShards()
 	}
 	if m.hasAssignedShards() {
-		return ""
+		return m.describeUnlistedFormerOwner()
 	}
 	return m.handoff.GetObstacle()
 }
@@ -178,10 +179,12 @@ func (m *Machine) checkShard(shard int, isAwaited bool) error {
 }
 
 func (m *Machine) receiveShardQuery(s *session, query *wire.ShardQuery) {
-	m.storeDrainState(s.channel, wire.NotDrained)
+	if !query.IsKeyQuery {
+		m.storeDrainState(s.channel, wire.NotDrained)
+	}
 	report := &wire.ShardReport{Nonce: query.Nonce, Instances: m.listMetInstances(s.channel.Service), Schedules: m.listScheduleCursors(s)}
 	if s.channel.Service == m.self.Service {
-		m.handoff.isClaimed = true
+		m.handoff.isClaimed = m.handoff.isClaimed || !query.IsKeyQuery
 		if report.Held = m.getShardState().Held; s.hello.MaxVersion >= wire.DecisionVersion {
 			m.addReleasedShards(report)
 		}

@@ -27,6 +27,8 @@ const (
 type ShardQuery struct {
 	// Nonce identifies the claim.
 	Nonce uint64
+	// IsKeyQuery, from DecisionVersion on, says that the sender claims nothing, and needs only ShardReport.HasKeys.
+	IsKeyQuery bool
 }
 
 // ShardReport answers a ShardQuery from the committed state.
@@ -44,7 +46,12 @@ type ShardReport struct {
 	HasKeys  bool
 }
 
-func (*ShardQuery) getKind() messageKind { return kindShardQuery }
+func (m *ShardQuery) getKind() messageKind {
+	if m.IsKeyQuery {
+		return kindKeyQuery
+	}
+	return kindShardQuery
+}
 
 func (m *ShardReport) getKind() messageKind {
 	if m.HasKeys || !m.Released.IsEmpty() {

@@ -45,6 +45,7 @@ const (
 	kindOutcomeReport   messageKind = 45
 
 	kindShardReportAfterRelease messageKind = 46
+	kindKeyQuery                messageKind = 47
 )
 
 func (*Cancel) getKind() messageKind    { return kindCancel }
@@ -152,6 +153,8 @@ func newInfrequentMessage(kind messageKind) Message {
 		return new(SignalAck)
 	case kindShardQuery:
 		return new(ShardQuery)
+	case kindKeyQuery:
+		return &ShardQuery{IsKeyQuery: true}
 	case kindShardReport:
 		return new(ShardReport)
 	case kindShardReportAfterRelease:
