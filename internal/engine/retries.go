@@ -9,6 +9,12 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/replay"
 )
 
+// stalledFailureCount is the number of failed attempts without a new step after which a possible fallback no longer prevents a retry.
+// It can be an alert or an independent step, and a compensation has no retry limit. A run with the default limit fails before.
+const stalledFailureCount = 12
+
+func (r *Run) isStalled() bool { return r.record.Execution.Failures >= stalledFailureCount }
+
 // handlerFailure is what an attempt knows when its handler returns an error. The writer reads it.
 type handlerFailure struct {
 	retries  replay.Retries
@@ -37,9 +43,11 @@ func (r *Run) finishAttempt(response []byte, handlerErr error, failure handlerFa
 			"Run.DeclareRemovedStep exempts a child that is no fallback")
 	}
 	r.warnOfFallback(retries.HandledStep, "a step is not retried, because other work followed its error and the handler's error does not wrap it")
-	retries, fallback = retries.KeepHandledErrors(mayHaveEffect)
-	r.warnOfFallback(fallback, "the errors before a step that may be their fallback are not retried while the handler also returns a later error; "+
-		"Run.DeclareAddedStep exempts a failed step that has no fallback")
+	if !r.isStalled() {
+		retries, fallback = retries.KeepHandledErrors(mayHaveEffect)
+		r.warnOfFallback(fallback, "the errors before a step that may be their fallback are not retried while the handler also returns a later error; "+
+			"Run.DeclareAddedStep exempts a failed step that has no fallback")
+	}
 	if deferred, found := retries.SelectDeferredRetries(); found && !base.IsMismatch(handlerErr) {
 		_, errorPath := deferred.SplitEffects()
 		machine.RetryDeferredErrors(r.attempt, deferred.ListSteps(), errorPath)
@@ -63,23 +71,11 @@ func (r *Run) warnOfFallback(stepName, message string) {
 	}
 }
 
-// NoteUnsavedWork must precede a commit with ctx, which may belong to a long handler.
+// NoteUnsavedWork must precede the commit of a call with ctx, which may belong to a long handler.
 func NoteUnsavedWork(ctx context.Context) {
-	if run, ok := ctx.Value(runContextKey{}).(*Run); ok {
-		run.noteUnsavedWork()
+	if run, ok := ctx.Value(runContextKey{}).(*Run); ok && !run.inStep.Load() {
+		run.history.NoteUnsavedWork()
 	}
-}
-
-func (r *Run) noteUnsavedWork() {
-	if !r.inStep.Load() {
-		r.history.NoteUnsavedWork()
-	}
-}
-
-// ExposeExternalKey returns the key under which the handler is about to work in an outside system.
-func (r *Run) ExposeExternalKey() base.CallID {
-	r.noteUnsavedWork()
-	return r.record.GetExternalKey()
 }
 
 // noteReplayedStep commits that saved, which may be nil, does not depend on the error that preceded it, if this attempt shows that.

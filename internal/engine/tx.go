@@ -71,7 +71,6 @@ func (e *Engine) Update(ctx context.Context, fn TxFunc) error {
 
 // UpdateFrom is Update for an fn that wraps the application's function of source.
 func (e *Engine) UpdateFrom(ctx context.Context, source Source, fn TxFunc) error {
-	NoteUnsavedWork(ctx)
 	return e.submitUpdate(ctx, source, fn, applicationUpdate)
 }
 
@@ -208,6 +207,7 @@ func (tx *Tx) reserveMessage(payloadBytes int) error {
 
 // Call adds a call or timer to the transaction.
 func (tx *Tx) Call(ctx context.Context, request *protocol.CallRequest) (base.CallID, error) {
+	NoteUnsavedWork(&tx.context)
 	if err := tx.reserveMessage(len(request.Payload)); err != nil {
 		return base.CallID{}, err
 	}

@@ -42,7 +42,9 @@ func (m *Machine) MayUndoStep(a *Attempt, key record.StepKey) bool {
 func (m *Machine) RetryDeferredErrors(a *Attempt, retries []record.Step, errorPath []record.StepKey) {
 	m.updateSteps(a, errorPath, func(step *record.Step) {
 		// The handler expects its error to undo what this run has added, so the next attempt must not leave that behind.
-		step.MustReplay = !step.IsOnReplayedPath && m.MayUndoStep(a, step.StepKey) && m.mayHaveEffect(*step)
+		// The exception is a step that was already on the error path of the failed run, such as an alert.
+		undone, _ := m.storage.LoadStep(a.run.ID, record.GetErrorKey(step.StepKey))
+		step.MustReplay = !step.IsOnReplayedPath && !undone.IsOnErrorPath && m.MayUndoStep(a, step.StepKey) && m.mayHaveEffect(*step)
 		step.IsOnReplayedPath, step.IsOnErrorPath = step.MustReplay, !step.MustReplay
 	})
 	for _, retry := range retries {

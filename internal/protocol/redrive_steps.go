@@ -261,6 +261,7 @@ func (t *takeover) newRetryStep(step *record.Step, sequence uint64) record.Step 
 		retry = *earlier
 	}
 	retry.Epoch, retry.Build, retry.Sequence, retry.MustReplay = step.Epoch, step.Build, sequence, step.MustReplay
+	retry.IsOnErrorPath = step.IsOnErrorPath
 	if child := t.children[step.GetChild()]; child != nil && (child.State != base.StateDone || step.Sequence != 0 && t.isFollowed[child.Channel]) {
 		retry.FailedChild = child.ID
 		if failure := t.findFailureStep(step); failure != nil && len(retry.Value) == 0 {

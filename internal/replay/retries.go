@@ -3,7 +3,6 @@ package replay
 import (
 	"maps"
 	"slices"
-	"strings"
 
 	"github.com/gulmarfreight/callkernel/internal/record"
 )
@@ -15,10 +14,8 @@ type Retries struct {
 
 	// retries has the failures of each operation in their order. deferred has the returned failures that stay saved.
 	retries, deferred []retry
-	// hasOtherCause says that the handler's error also has a cause that no operation returned.
-	hasOtherCause bool
-	// unrelatedMessage is the text of the handler's error, if that asks for no retry.
-	unrelatedMessage string
+	// unrelatedErr is the handler's error, if that asks for no retry.
+	unrelatedErr error
 	// effects, latestFailures, isAdded and isRemoved are copies of the fields of History.
 	effects            []record.StepKey
 	latestFailures     map[record.StepKey]*failure
@@ -30,6 +27,11 @@ type retry struct {
 
 	// stored has the errors of the operation, unless that is a FailureStep.
 	stored errorRecord
+}
+
+// isReplayable is false if errors.As has found a value in the operation's errors that a replay cannot rebuild.
+func (r retry) isReplayable() bool {
+	return !slices.ContainsFunc(r.stored.Probes, func(saved probe) bool { return saved.Ordinal == 0 && saved.Matches && saved.Cause == nil })
 }
 
 // listOperations returns the first of retries for each operation.
@@ -65,7 +67,7 @@ func (r Retries) ListDeferredErrors() (keys []record.StepKey) {
 // ListErrorsBeforeUnsavedWork returns the keys of the ErrorSteps and FailureSteps that work outside steps has followed.
 func (r Retries) ListErrorsBeforeUnsavedWork() (keys []record.StepKey) {
 	failures := slices.SortedFunc(maps.Values(r.latestFailures), compareFailures)
-	if last := len(failures) - 1; last >= 0 && strings.Contains(r.unrelatedMessage, failures[last].message) {
+	if last := len(failures) - 1; last >= 0 && r.unrelatedErr != nil && failures[last].isQuotedBy(r.unrelatedErr) {
 		failures = failures[:last] // The handler has formatted it with %v.
 	}
 	for _, latest := range failures {
@@ -134,18 +136,17 @@ func (r Retries) PlanRedrive(isUnfinished func(name string) bool) (_ Retries, fa
 	return r, fallback
 }
 
-// KeepHandledErrors defers each error that an effect separates from a later cause of the handler's error. That effect can be its fallback,
-// in which case the handler succeeds once the later cause has gone. fallback is the last such step, or "".
+// KeepHandledErrors defers each error that an effect separates from a later one that is retried. That effect can be its fallback,
+// in which case the handler succeeds once the later error has gone. fallback is the last such step, or "".
 func (r Retries) KeepHandledErrors(mayHaveEffect func(record.StepKey) bool) (_ Retries, fallback string) {
 	end := 0
 	for _, listed := range r.retries {
 		end = max(end, listed.effectCount)
 	}
-	if r.hasOtherCause {
-		end = len(r.effects)
-	}
 	index := r.findLastEffect(end, mayHaveEffect)
-	kept := r.deferRetries(func(listed retry) bool { return listed.effectCount <= index && !r.isAdded[listed.operation.Name] })
+	kept := r.deferRetries(func(listed retry) bool {
+		return listed.effectCount <= index && !r.isAdded[listed.operation.Name] && listed.isReplayable()
+	})
 	if len(kept.retries) == len(r.retries) {
 		return r, ""
 	}
@@ -154,12 +155,18 @@ func (r Retries) KeepHandledErrors(mayHaveEffect func(record.StepKey) bool) (_ R
 
 // KeepErrorsAfterUndoneSteps defers each error of a failing run that is followed by an effect, if a hook may undo a step before that effect.
 // The re-drive gets the error again, so it can omit the effect only because the repeated step has selected another branch.
+// It defers nothing after a Do that OnAbort undoes, or before a call outside steps: the error path could release the repeated step.
 func (r Retries) KeepErrorsAfterUndoneSteps(mayHaveEffect, mayBeUndone func(record.StepKey) bool) Retries {
 	index := r.findLastEffect(len(r.effects), func(key record.StepKey) bool { return key != unsavedEffect && mayHaveEffect(key) })
 	if index < 0 || !slices.ContainsFunc(r.effects[:index], mayBeUndone) {
 		return r
 	}
-	return r.deferRetries(func(listed retry) bool { return listed.effectCount <= index })
+	isAborted := func(key record.StepKey) bool { return key.Kind == record.ValueStep && mayBeUndone(key) }
+	if before, errorPath := r.effects[:index], r.effects[r.countEffectsBefore(r.retries):]; slices.ContainsFunc(before, isAborted) ||
+		slices.Contains(errorPath, unsavedEffect) {
+		return r
+	}
+	return r.deferRetries(func(listed retry) bool { return listed.effectCount <= index && listed.isReplayable() })
 }
 
 // SelectDeferredRetries returns the retries that an earlier run has left to this one, and whether there are any.

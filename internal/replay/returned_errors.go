@@ -74,16 +74,14 @@ func (f *failure) addToCollector(target error) bool {
 func (h *History) NoteReturn() { h.hasReturned.Store(true) }
 
 // ListRetries returns the operations to repeat when the handler returns handlerErr: those whose errors it wraps, and the last one unless
-// later steps exist, or other work has followed it and handlerErr lacks its text.
+// later steps exist, or other work has followed it, handlerErr lacks its text and isStalled is false.
 // It returns a mismatch error instead if the handler gives up on a replayed error that an earlier attempt continued past.
-func (h *History) ListRetries(handlerErr error) (result Retries, _ error) {
+func (h *History) ListRetries(handlerErr error, isStalled bool) (result Retries, _ error) {
 	causes := h.collectFailures(handlerErr)
-	result.hasOtherCause = h.hasOtherCause(handlerErr)
 	h.addUnsavedEffect()
 	if latest := h.latest; latest != nil && h.workCount <= latest.workCount {
-		if latest.effectCount == len(h.effects) || strings.Contains(handlerErr.Error(), latest.message) {
+		if isStalled || latest.effectCount == len(h.effects) || latest.isQuotedBy(handlerErr) {
 			causes = append(causes, latest)
-			result.hasOtherCause = result.hasOtherCause && len(causes) > 1
 		} else if !slices.Contains(causes, latest) {
 			result.HandledStep = latest.operation.Name
 		}
@@ -92,7 +90,7 @@ func (h *History) ListRetries(handlerErr error) (result Retries, _ error) {
 			"test such an error with errors.Is or GetCode: %s", latest.operation.Name, handlerErr.Error())
 	}
 	if len(causes) == 0 {
-		result.unrelatedMessage = handlerErr.Error()
+		result.unrelatedErr = handlerErr
 	}
 	slices.SortFunc(causes, compareFailures)
 	h.recordMutex.Lock()
@@ -111,24 +109,13 @@ func (h *History) collectFailures(err error) []*failure {
 	return collector.failures
 }
 
-// hasOtherCause reports whether a branch of the tree of err leads to no failure. In the form "%w: %w", the first error
-// only classifies the second.
-func (h *History) hasOtherCause(err error) bool {
-	if len(h.collectFailures(err)) == 0 {
-		return err != nil
+// isQuotedBy reports whether err has the text of f, other than from a standard sentinel that it wraps, such as that of another timeout.
+func (f *failure) isQuotedBy(err error) bool {
+	count := strings.Count(err.Error(), f.message)
+	if slices.ContainsFunc(standardTargets, func(target error) bool { return target.Error() == f.message && errors.Is(err, target) }) {
+		count--
 	}
-	switch wrapper := err.(type) { //nolint:errorlint // This function does the unwrapping.
-	case *childError, *operationError:
-	case interface{ Unwrap() error }:
-		return h.hasOtherCause(wrapper.Unwrap())
-	case interface{ Unwrap() []error }:
-		wrapped := wrapper.Unwrap()
-		for len(wrapped) > 1 && wrapped[0] != nil && len(h.collectFailures(wrapped[0])) == 0 && strings.Contains(err.Error(), wrapped[0].Error()+": ") {
-			wrapped = wrapped[1:]
-		}
-		return slices.ContainsFunc(wrapped, h.hasOtherCause)
-	}
-	return false
+	return count > 0
 }
 
 // HasLeftErrorPath reports whether saved lies between errors and their return, and this attempt has reached it without those errors.

@@ -39,7 +39,7 @@ type errorState struct {
 // unsavedEffect stands for work that no step records.
 var unsavedEffect = record.StepKey{Kind: "unsaved", Name: "(work outside steps)"}
 
-// NoteUnsavedWork must precede work of the handler outside steps, which can be a fallback. Any goroutine can call it.
+// NoteUnsavedWork must precede a call that the handler makes outside steps, which can be a fallback. Any goroutine can call it.
 func (h *History) NoteUnsavedWork() { h.hasUnsavedWork.Store(true) }
 
 func (h *History) addUnsavedEffect() {

@@ -86,7 +86,7 @@ func TestMinimalProgramsKeepOnePath(t *testing.T) {
 		"branch of an earlier run":                 newBranches(carrierNode, 0, 1, 0),
 		"error path of two runs":                   {Kind: notifyNode, Name: "notify", First: []node{newBranches(loopNode, 0, 2, 2)}},
 		"handled error joined with that of a step": newBranches(joinedFallbackNode, 1, 1, 0),
-		"handled error joined with a plain one": newSequence(
+		"handled error before a plain one": newSequence(
 			newBranches(joinedFallbackNode, 1, 1, 0), node{Kind: plainErrorNode, Name: "check", Variant: 1, OutageCount: 1}),
 		"collected transient error":  newBranches(collectingCarrierNode, 0, 0, 0),
 		"collected error of a Do":    newBranches(collectingCarrierNode, 1, 0, 0),

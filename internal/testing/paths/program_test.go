@@ -200,6 +200,9 @@ func (i *interpreter) executeNode(ctx context.Context, current node) (err error)
 		if err = i.trial.checkOutage(current); current.Variant == 0 {
 			err = i.failOnce(current)
 		}
+		if err != nil { // Returning a handled error without that of a later step asks for its retry.
+			i.handledErr = nil
+		}
 	case slowFallbackNode:
 		if err = i.executeNodes(ctx, current.First); err != nil {
 			err = i.executeSlowFallback(ctx, current, err)

@@ -1,0 +1,55 @@
+"""Each function returns the execute_case for one handler variant of scenario.go or fallbacks.go."""
+import os
+from cluster import IS_CONTROL, wait_until
+
+
+def read_ledger():
+    return open("ledger-b1").read().split() if os.path.exists("ledger-b1") else []
+
+
+def build_refund_case(variant):
+    def execute_case(cluster):
+        for flag in ("outage-card", "outage-fee"):
+            cluster.set_flag(flag)
+        call_id = cluster.submit_booking("b1", detail=variant)
+        cluster.wait_for_progress(call_id, "paid")
+        cluster.send_to_booking("cancel", id=call_id)
+        wait_until("a failed refund attempt", lambda: os.path.exists("error-refunded-b1"))
+        for flag in ("outage-card", "outage-fee"):
+            cluster.set_flag(flag, False)
+        wait_until("the refund", lambda: "refunded" in cluster.list_effects("payments", "b1"), 8, is_required=False)
+        return ["deposit", "refunded"], cluster.list_effects("payments", "b1")
+    return execute_case
+
+
+def build_redrive_case(variant):
+    def execute_case(cluster):
+        cluster.set_flag("outage-card")
+        call_id = cluster.submit_booking("b1", detail=variant)
+        cluster.require_state(call_id, "failed")
+        cluster.set_flag("outage-card", False)
+        status = cluster.wait_for_result(cluster.redrive_call(call_id), 10)
+        print(status, read_ledger(), cluster.list_effects("payments", "b1"), flush=True)
+        os.system("grep -h suspended booking-*.log")
+        return ("done", "reserve"), (status["state"], [effect for effect in read_ledger() if effect != "alert"][-1])
+    return execute_case
+
+
+def build_fallback_case(variant):
+    def execute_case(cluster):
+        cluster.set_flag("outage-card")
+        call_id = cluster.submit_booking("b1", detail=variant)
+        wait_until("a failed attempt", lambda: os.path.exists("error-booked-b1"))
+        cluster.set_flag("outage-card", False)
+        cluster.require_state(call_id, "done")
+        return ["account"], wait_until("the account's charge", lambda: cluster.list_effects("payments", "b1")) + read_ledger()
+    return execute_case
+
+
+def build_replaced_step_case(variant):
+    def execute_case(cluster):
+        if not IS_CONTROL:
+            cluster.set_flag("trigger")
+        cluster.require_state(cluster.submit_booking("b1", detail=variant), "done")
+        return ["account"], cluster.list_effects("payments", "b1")
+    return execute_case
