@@ -16,7 +16,8 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/testing/kerneltest"
 )
 
-var extendedRetries = callkernel.WithRetryPolicy(callkernel.RetryPolicy{MaxAttempts: 20, InitialBackoff: time.Millisecond, MaxBackoff: time.Millisecond})
+var extendedRetries = callkernel.WithRetryPolicy(
+	callkernel.RetryPolicy{MaxAttempts: 20, InitialBackoff: time.Millisecond, MaxBackoff: time.Millisecond})
 
 func TestErrorIsNotRetriedWhileLaterCauseFollowsItsFallback(t *testing.T) {
 	t.Parallel()
