@@ -570,7 +570,7 @@ These timing and scale checks are still loosened:
 
 ## Checks that changed after 67f59bd
 
-A model reviewer who had written none of them read the diffs up to aaf62d1. An asterisk marks a change that its author had not declared.
+A model reviewer who had written none of them read the diffs up to 4d20564. An asterisk marks a change that its author had not declared.
 
 | Change | Verdict |
 |---|---|
@@ -588,6 +588,7 @@ A model reviewer who had written none of them read the diffs up to aaf62d1. An a
 | The mutations `call_in_doubt_is_sent_again` and `child_misses_evicted_parent` patch other text | Equivalent |
 | `TestTimeComparisonSelectsTheSameRowsAsANumber` checks equalities on one layout only; `TestClockOfRestartedCallerExpiresNoRunningCallEarly` is replaced by its opposite | **Looser.** Both fixes were undone, and their scripts are expected failures again |
 | `TestTimeComparisonHasTheQueryPlanOfAString` replaces the search for `SCAN` | Stricter. It covers every condition |
+| Three cases of `step_handled_errors_test.go` expect a retry, and a plain error in `paths` no longer joins handled ones | **Looser.** Those fixes were undone. `returned-handled-error-charges-twice` and `outside-fallback-charges-twice` show the bugs |
 | \* The generator of `paths` has five more kinds of node, so each seed is another program | Stricter. The new kinds avoid two cases: a `Select` that abandons a child, and a handled error, each while another error is collected |
 | \* `callkerneltest` rolls batches back in a quarter of its seeds | Stricter |
 | \* `operator` and `lost-machines` share their code with two new scenarios; tests follow new signatures | Equivalent |

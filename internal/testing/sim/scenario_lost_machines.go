@@ -202,7 +202,7 @@ func (r *replicatedService) forceContinuation(instance string) error {
 	for _, holder := range r.members {
 		process := holder.Process
 		replicas, err := holder.ListReplicas()
-		if err != nil {
+		if err != nil && (holder.IsRunning() || len(replicas) == 0) { // During Shutdown, a stopped kernel still lists its replicas.
 			return fmt.Errorf("list the replicas on %s: %w", holder.Name, err)
 		}
 		for _, replica := range replicas {
