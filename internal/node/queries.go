@@ -33,6 +33,7 @@ type registeredQuery struct {
 	handler     QueryHandler
 	policy      protocol.Policy
 	activeCount atomic.Int64
+	admission   *queryAdmission
 }
 
 // queryRegistry holds the queries of a Kernel. Node.mutex guards it, except for activeEngine.
@@ -60,9 +61,9 @@ func (k *Kernel) RegisterQuery(name base.MethodName, policy protocol.Policy, han
 	case registry.byName[name] != nil:
 		registry.err = errors.Join(registry.err, base.Errorf(base.CodeInvalidArgument, "query %s has two handlers", name))
 	case registry.byName == nil:
-		registry.byName = map[base.MethodName]*registeredQuery{name: {handler: handler, policy: policy}}
+		registry.byName = map[base.MethodName]*registeredQuery{name: {handler: handler, policy: policy, admission: newQueryAdmission()}}
 	default:
-		registry.byName[name] = &registeredQuery{handler: handler, policy: policy}
+		registry.byName[name] = &registeredQuery{handler: handler, policy: policy, admission: newQueryAdmission()}
 	}
 }
 
@@ -211,12 +212,15 @@ func (k *Kernel) runQuery(ctx context.Context, query *registeredQuery, shard int
 	}
 	hasRun := false
 	var handlerErr error
-	err = k.View(ctx, func(ctx context.Context, tx *engine.Tx) error {
+	err = k.runAdmittedView(ctx, query.admission, func(ctx context.Context, tx *engine.Tx) error {
 		if err := k.checkShardIsOwned(tx, shard); err != nil {
 			return err
 		}
 		hasRun = true
 		encoded, handlerErr = query.handler(ctx, tx, payload)
+		if handlerErr == nil || ctx.Err() == nil { // An interrupted handler gives no size.
+			query.admission.recordResponse(len(encoded))
+		}
 		return handlerErr
 	})
 	if !hasRun && base.GetCode(err) == base.CodeWrongShard {
@@ -236,6 +240,15 @@ func (k *Kernel) runQuery(ctx context.Context, query *registeredQuery, shard int
 		return nil, err // View has found the replica damaged, and k.Err is nil until the writer has stopped.
 	}
 	return nil, protocol.ConvertHandlerError(err)
+}
+
+// runAdmittedView waits for admission before View, so that a waiting query holds no snapshot.
+func (k *Kernel) runAdmittedView(ctx context.Context, admission *queryAdmission, read func(context.Context, *engine.Tx) error) error {
+	if err := admission.acquireSlot(ctx, k.Node.scheduler); err != nil {
+		return err
+	}
+	defer admission.releaseSlot()
+	return k.View(ctx, read)
 }
 
 // growStack makes the runtime enlarge the goroutine's stack to what SQLite needs. A growth costs time for each frame on the

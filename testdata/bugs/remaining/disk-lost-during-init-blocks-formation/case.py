@@ -1,0 +1,48 @@
+"""During `callkernel init`, a pod loses its disk while a group that it creates is in its first joint configuration.
+
+The control kills the pod in the same state, and keeps its disk."""
+from cluster import *
+
+INSTANCE_COUNT, ATTEMPT_COUNT, READY_TIMEOUT = 24, 10, 45
+JOINT_INDEX = 5  # It follows the first entry, the leader's empty entry and two learners.
+names = [f"payments-{index}" for index in range(3)]
+
+
+def list_joint_instances():
+    """Returns the instances for which the other pods know the joint configuration of names[0] as the last commit."""
+    replicas = [replica for name in names[1:] for replica in (pods[name].get_value("stats") or {}).get("replicas") or []]
+    joint = {replica["instance"] for replica in replicas if (replica["leader"], replica["copies"], replica["commit_index"]) == (names[0], 3, JOINT_INDEX)}
+    return joint - {replica["instance"] for replica in replicas if replica["commit_index"] > JOINT_INDEX}
+
+
+def pause_in_joint_configuration(init_thread):
+    """Runs names[0] in short slices. Returns the instances of list_joint_instances, or None if init ended first."""
+    process = pods[names[0]].process
+    while init_thread.is_alive():
+        process.send_signal(signal.SIGSTOP)
+        if list_joint_instances():
+            time.sleep(0.2)  # The other pods process the frames in flight.
+            if instances := list_joint_instances():
+                return instances
+        process.send_signal(signal.SIGCONT)
+        time.sleep(0.001)
+
+
+set_up_environment()
+write_directory([build_dns_service("payments", INSTANCE_COUNT)])
+for _ in range(ATTEMPT_COUNT):
+    create_pods(names)
+    init_thread = start_thread(lambda: execute_cli("init", "payments", "--timeout", "60s", certificate="services/payments"))
+    if instances := pause_in_joint_configuration(init_thread):
+        break
+    delete_pods(names, signal_number=signal.SIGKILL)
+    shutil.rmtree("data")
+assert instances, f"no joint configuration was observed in {ATTEMPT_COUNT} attempts"
+log(f"{names[0]} is killed during the joint configuration of {sorted(instances)}")
+pods[names[0]].stop_process(signal.SIGKILL)
+if not IS_CONTROL:
+    shutil.rmtree("data/" + names[0])
+pods[names[0]].start_process()
+if not (is_ready := wait_until_ready(timeout=READY_TIMEOUT)):
+    print_diagnostics()
+report_result({"all_pods_are_ready": True}, {"all_pods_are_ready": is_ready})
