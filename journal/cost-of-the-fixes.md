@@ -12,3 +12,16 @@
 Throughput is within the noise. A single call takes about 20% longer. The floor, which runs in alternating slices, is slower by the same factor in each run,
 and that is not explained. The fixes were not measured one by one. They add `stat` calls for each commit and log batch (A24), a table of checksums (A1, A2),
 and checks of payloads (C13, C14).
+
+## With saved checksums and key ownership
+
+The same comparison with c95bce37. The host was contended in its third run, in which its CPUs waited for 11 s. No run had a violation.
+
+| `testbed bench` | 0579392 | c95bce37 |
+|---|---|---|
+| `dense`, calls/s | 57,663, 68,260, 59,460 | 58,910, 58,974, 52,651 |
+| `latency`, p50 in ms | 1.82, 1.92, 2.43 | 2.27, 3.01, 3.36 |
+| `latency`, CPU per call in µs | 1,751, 1,848, 2,289 | 2,362, 3,204, 3,620 |
+| The floor of `latency`, p50 in ms | 1.25, 1.31, 1.66 | 1.58, 2.08, 2.30 |
+
+A single call took 25%, 57% and 38% longer in the three pairs, and its floor 26%, 59% and 39%. Both benchmarks use replicas, so the 8 KiB of parity in each commit of a single copy were not measured.

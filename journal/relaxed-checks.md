@@ -596,3 +596,11 @@ A model reviewer who had written none of them read the diffs up to 4d20564. An a
 | \* `docs/guarantees.md`: `ErrCommitUnknown` also follows a context that ends while another function blocks the commit | **Weaker:** one more case has no definite outcome. It is no wrong answer |
 
 The reviewer's own changes are in the previous section, in [flaky tests](flaky-tests.md) and in [untested fixes](untested-fixes.md).
+
+Three changes of that reviewer were read by a model that had not written them.
+
+| Change | Verdict |
+|---|---|
+| `overload` saturates the restarted callee again if its drain left no 5 s to measure (86b1bd96) | As strict. The limit is the same, and the former result was an error of the scenario |
+| A confirmed `Update` of the workload counts as a commit for G11 (86b1bd96) | **Looser** for a long queue, and right: G11 bounds the time without a commit. The probe itself now has 10 s |
+| The simulated operator uses the replicas that a node lists during its `Shutdown` | Accepted, since it changes no check. Why that `Shutdown` of `lost-machines` seed 343 took about a minute was not traced |

@@ -17,7 +17,7 @@ import (
 //  3. The owner stores a new key only after each of them has answered that it lacks that key.
 //  4. It asks them at intervals whether their keys have expired, and then forgets them.
 
-// That interval is a fraction of IdempotencyKeyRetention, within these bounds.
+// That interval is a fraction of the retention of keys, within these bounds.
 const (
 	keyQueriesPerRetention = 16
 	minKeyQueryInterval    = 200 * time.Millisecond
@@ -177,6 +177,7 @@ func (m *Machine) queryFormerOwners() {
 			m.requestConnection(p)
 		}
 	}
-	interval := min(max(m.limits.IdempotencyKeyRetention/keyQueriesPerRetention, minKeyQueryInterval), maxKeyQueryInterval)
+	retention := max(m.limits.IdempotencyKeyRetention, m.limits.Retention) // A key does not expire before its call.
+	interval := min(max(retention/keyQueriesPerRetention, minKeyQueryInterval), maxKeyQueryInterval)
 	m.armTimer(&m.handoff.keyQueryTimer, interval, timerFunc(func(*Machine) {}))
 }
