@@ -68,7 +68,9 @@ func (c *Client) GetNodeStats(ctx context.Context) (base.NodeStats, error) {
 
 // ForceInstance implements NodeController.
 func (c *Client) ForceInstance(ctx context.Context, request ForceRequest) (struct{}, error) {
-	return sendRequest[struct{}](ctx, c, forceRoute, request)
+	extended := *c
+	extended.options.Timeout += base.ForceElectionWait
+	return sendRequest[struct{}](ctx, &extended, forceRoute, request)
 }
 
 // RecoverInstance implements NodeController. It has no timeout, since request.Timeout bounds each wait of the recovery.

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
-	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/database/pagefile"
@@ -196,7 +195,7 @@ func (n *Node) newMovedError(instance string, cause error) error {
 }
 
 // electionWait bounds how long ForceInstance waits for a leader.
-const electionWait = 5 * time.Second
+const electionWait = base.ForceElectionWait
 
 // ForceInstance continues an instance that has no majority from this node's replica. Later commits of other replicas are lost.
 // An instance also lacks a leader during a failover, so it first waits up to electionWait while an election can succeed.
