@@ -1,0 +1,26 @@
+"""A follower's process is paused for 12 s, and `callkernel backup` then copies its file. The control omits the pause."""
+import re, sqlite3
+from cluster import *
+
+def run_backup():
+    payments = create_nodes("payments", 3)
+    write_directory([LISTED_PAYMENTS], payments)
+    start_nodes(payments)
+    leader = wait_until_stable(payments)
+    leader.get_value("update", Key="first")
+    follower = next(node for node in payments if node is not leader)
+    time.sleep(2)
+    if not IS_CONTROL:
+        follower.process.send_signal(signal.SIGSTOP)
+        os.waitpid(follower.process.pid, os.WUNTRACED)
+    leader.get_value("update", Key="second")
+    time.sleep(12)
+    result = run_cli("backup", "--database", next(follower.data_directory.rglob("payments.0.db")), "backup.db", directory="")
+    expected = "the backup has the row second, or the command fails or states the age of the content"
+    if result.returncode != 0 or re.search(r"stale|behind|\bold\b|\bago\b|last commit|\d\d:\d\d", result.stdout):
+        return True, expected, result.stdout
+    with contextlib.closing(sqlite3.connect("backup.db")) as database:
+        keys = [key for key, in database.execute("SELECT key FROM entries")]
+    return "second" in keys, expected, f"rows={keys}; output={result.stdout!r}"
+
+run_case(run_backup)

@@ -1,0 +1,18 @@
+"""A saved step has sent a signal to a child, which is done and then compensated. The re-drive calls that child again.
+The control sends the signal outside a step, so the re-drive sends it again."""
+from cluster import FINAL_STATES, IS_CONTROL, run_case, wait_until
+
+
+def execute_case(cluster):
+    if IS_CONTROL:
+        cluster.set_flag("send-outside-step")
+    cluster.set_flag("outage")
+    call_id = cluster.submit_booking("b1")
+    cluster.require_state(call_id, "failed")
+    wait_until("the refund", lambda: cluster.list_effects("payments", "b1") == ["charge", "refund"])
+    cluster.set_flag("outage", False)
+    print("re-drive:", status := cluster.wait_for_result(cluster.redrive_call(call_id), 15), cluster.list_effects("payments", "b1"))
+    return True, status["state"] in FINAL_STATES or bool(status["error"])  # A suspension with a reason is a valid refusal.
+
+
+run_case(execute_case)

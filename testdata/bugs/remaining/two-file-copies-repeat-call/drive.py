@@ -1,0 +1,29 @@
+"""A caller and its callee are both restored from plain file copies that were made after a shutdown, while a call was open. Its external
+charge and its result have happened since. The control restores only the caller."""
+from cluster import *
+
+def run_restores():
+    booking, payments = Node("booking-1"), Node("payments-1")
+    write_directory([], all_nodes)
+    start_nodes(all_nodes, "-release", "finishing")
+    booking.get_value("submit_and_wait", Key="warm-up")
+    payments.stop_process(signal.SIGTERM)
+    call_id = booking.get_value("call", Method="workflow", Key="order-1")
+    booking.stop_process(signal.SIGTERM)
+    for node in all_nodes:
+        shutil.copytree(node.data_directory, node.name + ".copy")
+    start_nodes(all_nodes, "-release", "finishing")
+    first_nonce = booking.get_value("wait_for_call", Method="workflow", CallID=call_id)
+    kill_nodes(all_nodes)
+    for node in [booking] if IS_CONTROL else all_nodes:
+        node.data_directory.rename(node.name + ".lost"), node.clear_shared_memory()
+        shutil.copytree(node.name + ".copy", node.data_directory)
+    for node in all_nodes:
+        node.start_process("-release", "finishing", may_fail=True)
+    second_result = booking.send_command("wait_for_call", 30, Method="workflow", CallID=call_id)
+    status_exit_status = log_cli_output("status")
+    charge_count = len(pathlib.Path("external-charges").read_text().split())
+    return (charge_count == 1 and second_result.get("value", first_nonce) == first_nonce, f"one external charge, and no result but {first_nonce}",
+            f"{charge_count} external charges; result={second_result}; exit status of `callkernel status`={status_exit_status}")
+
+run_case(run_restores)
