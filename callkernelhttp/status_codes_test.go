@@ -20,7 +20,6 @@ import (
 
 // serveSingleNode returns a deployment of one node whose only instance runs setUp.
 func serveSingleNode(t *testing.T, setUp func(context.Context, *callkernel.Kernel) error, routes ...callkernelhttp.Route) *deployment {
-	t.Parallel()
 	directory, err := callkernel.NewDirectoryWithServices([]callkernel.Service{{Name: "booking", Instances: 1, Keyed: true}},
 		callkernel.Instance{Name: "node", Service: "booking", Address: kerneltest.ReserveAddress(t)})
 	require.NoError(t, err)
@@ -34,6 +33,7 @@ func serveSingleNode(t *testing.T, setUp func(context.Context, *callkernel.Kerne
 }
 
 func TestTooManySignalsIsNoKeyConflict(t *testing.T) {
+	t.Parallel()
 	d := serveSingleNode(t, func(context.Context, *callkernel.Kernel) error { return nil }, routes...)
 	id, err := review.Submit(t.Context(), d.nodes[0], "review", order{})
 	require.NoError(t, err)
@@ -45,6 +45,7 @@ func TestTooManySignalsIsNoKeyConflict(t *testing.T) {
 	assert.Contains(t, d.sendRequest(http.StatusConflict, "POST", "/calls/"+id.String()+"/signals/approval", "key", `"granted"`), "too_many_signals")
 }
 
+// It runs alone, since parallel tests under the race detector delay its large payload beyond the timeout of a request.
 func TestOversizedQueryResponseDoesNotBlameTheRequest(t *testing.T) {
 	export := callkernel.NewQuery[order, string]("booking", "export")
 	d := serveSingleNode(t, func(_ context.Context, k *callkernel.Kernel) error {
