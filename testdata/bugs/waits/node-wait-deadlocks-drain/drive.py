@@ -1,0 +1,19 @@
+"""Drains an instance whose open run waits, in SubmitAndWait, for a call with its own routing key that another instance stores."""
+from cluster import IS_CONTROL, wait_until
+from listed_cluster import run_case
+
+
+def execute_case(cluster):
+    if IS_CONTROL:
+        cluster.set_flag("control")
+    call_id = cluster.send_to_booking("book")
+    wait_until("the booking runs", lambda: cluster.get_status(call_id)["state"] == "running")
+    flags = ["--abandon-keys"] if "--abandon-keys" in cluster.run_command("drain", "--help", is_quiet=True).stdout else []
+    cluster.run_command("drain", "booking-1", "--wait", "1s", *flags)
+    cluster.set_flag("card-authorized")
+    exit_code = cluster.run_command("drain", "booking-1", "--wait", "35s", *flags).returncode
+    cluster.run_command("calls", "list")
+    return (0, "done"), (exit_code, cluster.get_status(call_id)["state"])
+
+
+run_case(execute_case, {"booking-1": "0-1021", "booking-2": "1022", "booking-3": "1023"})
