@@ -94,7 +94,7 @@ func TestUnrelatedErrorRetriesLastStepOnlyWithoutLaterWork(t *testing.T) {
 		"row":                   {"update", errDeclined, 1, 2},
 		"logged key":            {"key", errDeclined, 1, 2},
 		"call":                  {"call", errDeclined, 12, 1},
-		"call in a stalled run": {"call", errDeclined, 13, 2},
+		"call in a stalled run": {"call", errDeclined, 19, 1},
 		"call and re-drive":     {"call", callkernel.Permanent(errDeclined), 1, 1},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -125,6 +125,39 @@ func TestUnrelatedErrorRetriesLastStepOnlyWithoutLaterWork(t *testing.T) {
 			require.Equal(t, test.expectedCount, executionCount.Load())
 		})
 	}
+}
+
+func TestStalledRunWithoutRetryLimitIsSuspendedUntilItWrapsTheError(t *testing.T) {
+	var executionCount atomic.Int32
+	var wrapsError atomic.Bool
+	_, parent, _ := newPair(t)
+	startNode(parent, handleLong(book, func(ctx context.Context, run *callkernel.Run, _ int) error {
+		if err := run.DisableCancel(ctx); err != nil {
+			return err
+		}
+		_, cardErr := callkernel.Do(ctx, run, "card", func(context.Context) (int, error) {
+			if executionCount.Add(1) == 1 {
+				return 0, errTransient
+			}
+			return 0, nil
+		})
+		if cardErr == nil || wrapsError.Load() {
+			return cardErr
+		}
+		return errors.Join(errDeclined, parent.Kernel.Update(ctx, func(ctx context.Context, tx *callkernel.Tx) error {
+			_, err := charge.Call(ctx, tx, 1, callkernel.WithIdempotencyKey(run.IdempotencyKey()))
+			return err
+		}))
+	}, extendedRetries))
+	id := kerneltest.Call(parent, book, 1)
+	status := parent.WaitForStatus(id, func(status callkernel.Status) bool {
+		return status.State.IsFinal() || errors.Is(status.Err, callkernel.ErrSuspended)
+	})
+	require.ErrorContains(t, status.Err, `step "card" is not retried`)
+	require.EqualValues(t, 1, executionCount.Load())
+	wrapsError.Store(true)
+	parent.WaitForState(id, callkernel.StateDone)
+	require.EqualValues(t, 2, executionCount.Load())
 }
 
 func TestStalledRunRetriesAllCollectedErrors(t *testing.T) {

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
@@ -9,8 +10,8 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/replay"
 )
 
-// stalledFailureCount is the number of failed attempts without a new step after which a possible fallback no longer prevents a retry.
-// It can be an alert or an independent step, and a compensation has no retry limit. A run with the default limit fails before.
+// stalledFailureCount is the number of failed attempts without a new step after which each error that the handler returns is retried,
+// and a run without a retry limit is suspended if it returns none. A run with the default limit fails before.
 const stalledFailureCount = 12
 
 func (r *Run) isStalled() bool { return r.record.Execution.Failures >= stalledFailureCount }
@@ -42,7 +43,7 @@ func (r *Run) finishAttempt(response []byte, handlerErr error, failure handlerFa
 		r.warnOfFallback(fallback, "a re-drive will continue an unfinished child instead of retrying the errors before it; "+
 			"Run.DeclareRemovedStep exempts a child that is no fallback")
 	}
-	r.warnOfFallback(retries.HandledStep, "a step is not retried, because other work followed its error and the handler's error does not wrap it")
+	r.warnOfFallback(retries.HandledStep, "a step is not retried, because a call outside steps followed its error; wrap that error with %w to retry it")
 	if !r.isStalled() {
 		retries, fallback = retries.KeepHandledErrors(mayHaveEffect)
 		r.warnOfFallback(fallback, "the errors before a step that may be their fallback are not retried while the handler also returns a later error; "+
@@ -61,6 +62,9 @@ func (r *Run) finishAttempt(response []byte, handlerErr error, failure handlerFa
 	}
 	for _, step := range retries.ListSteps() {
 		machine.SaveStep(r.attempt, step)
+	}
+	if r.isStalled() && !isFinal && !base.IsMismatch(handlerErr) && !r.attempt.HasRetryLimit() {
+		handlerErr = cmp.Or(retries.NewStallError(), handlerErr)
 	}
 	machine.FinishAttempt(r.attempt, nil, handlerErr)
 }

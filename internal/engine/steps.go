@@ -243,7 +243,7 @@ func (r *Run) checkOutcome(handlerErr error) (failure handlerFailure, err error)
 	if handlerErr == nil {
 		return failure, r.history.CheckFinished(r.mayHaveEffect)
 	}
-	if failure.retries, err = r.history.ListRetries(handlerErr, r.isStalled()); err != nil {
+	if failure.retries, err = r.history.ListRetries(handlerErr); err != nil {
 		return failure, err
 	}
 	failure.children = maps.Clone(r.children)

@@ -188,6 +188,9 @@ func (a *Attempt) IsFinalError(err error) bool {
 	return !base.IsMismatch(err) && a.run.isFinalError(err)
 }
 
+// HasRetryLimit reports whether errors that are not permanent can fail the run of a.
+func (a *Attempt) HasRetryLimit() bool { return a.run.hasRetryLimit() }
+
 func (r *run) isFinalError(err error) bool {
 	isExhausted := r.Execution.Failures+1 >= r.task.method.policy.Retry.MaxAttempts && r.hasRetryLimit()
 	return isExhausted || base.IsPermanent(err)

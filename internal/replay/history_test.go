@@ -22,7 +22,7 @@ func TestRetryKeepsEarlierErrorThatSignalFollowed(t *testing.T) {
 	history, operation := NewHistory(nil, 1, 1, new(recordingHost)), record.StepKey{Kind: record.ValueStep, Name: "charge"}
 	require.ErrorIs(t, history.FailOperation(operation, io.EOF), io.EOF)
 	history.NoteSignal(record.StepKey{Kind: record.SelectStep, Name: "approval"})
-	retries, err := history.ListRetries(history.FailOperation(operation, io.ErrClosedPipe), false)
+	retries, err := history.ListRetries(history.FailOperation(operation, io.ErrClosedPipe))
 	require.NoError(t, err)
 	require.Equal(t, 1, retries.ListSteps()[0].CountErrors())
 }

@@ -56,6 +56,16 @@ func (r Retries) ListSteps() (steps []record.Step) {
 	return steps
 }
 
+// NewStallError returns the mismatch error for a run that keeps failing without a retry because of HandledStep, and otherwise nil.
+func (r Retries) NewStallError() error {
+	if r.HandledStep == "" || r.unrelatedErr == nil {
+		return nil
+	}
+	return NewMismatch("the handler keeps failing, and step %q is not retried, because a call outside steps followed its error "+
+		"and may be its fallback; the run continues once the handler succeeds; to retry the step, deploy a handler that wraps its error with %%w: %s",
+		r.HandledStep, r.unrelatedErr.Error())
+}
+
 // ListDeferredErrors returns the keys of the ErrorSteps and FailureSteps that stay saved although the handler has returned them.
 func (r Retries) ListDeferredErrors() (keys []record.StepKey) {
 	for _, listed := range listOperations(r.deferred) {

@@ -74,13 +74,13 @@ func (f *failure) addToCollector(target error) bool {
 func (h *History) NoteReturn() { h.hasReturned.Store(true) }
 
 // ListRetries returns the operations to repeat when the handler returns handlerErr: those whose errors it wraps, and the last one unless
-// later steps exist, or other work has followed it, handlerErr lacks its text and isStalled is false.
+// later steps exist, or other work has followed it and handlerErr lacks its text.
 // It returns a mismatch error instead if the handler gives up on a replayed error that an earlier attempt continued past.
-func (h *History) ListRetries(handlerErr error, isStalled bool) (result Retries, _ error) {
+func (h *History) ListRetries(handlerErr error) (result Retries, _ error) {
 	causes := h.collectFailures(handlerErr)
 	h.addUnsavedEffect()
 	if latest := h.latest; latest != nil && h.workCount <= latest.workCount {
-		if isStalled || latest.effectCount == len(h.effects) || latest.isQuotedBy(handlerErr) {
+		if latest.effectCount == len(h.effects) || latest.isQuotedBy(handlerErr) {
 			causes = append(causes, latest)
 		} else if !slices.Contains(causes, latest) {
 			result.HandledStep = latest.operation.Name

@@ -102,6 +102,19 @@ func TestMinimalProgramsKeepOnePath(t *testing.T) {
 	}
 }
 
+// TestHandledErrorJoinedWithPlainOneIsKnownToTakeBothBranches is an expected failure (journal/bug-returned-handled-error-charges-twice.md).
+func TestHandledErrorJoinedWithPlainOneIsKnownToTakeBothBranches(t *testing.T) {
+	program := node{ReturnsHandledError: true, First: []node{
+		{Kind: joinedFallbackNode, Name: "pay", Variant: 1, First: []node{{Name: "pay.first", OutageCount: 1}}, Second: []node{{Name: "pay.second"}}},
+		{Kind: plainErrorNode, Name: "check", Variant: 1, OutageCount: 1, ReturnsHandledError: true},
+	}}
+	outcomeCounts := map[string]int{}
+	callkerneltest.Run(t, callkerneltest.Options{Seeds: 1, NoFaults: true}, func(t testing.TB, sim *callkerneltest.Simulation) {
+		runTrials(t, sim, program, interruptions[:1], outcomeCounts)
+	})
+	require.Contains(t, outcomeCounts, "both branches after 0 deploys", "if this is fixed, let generateNode set ReturnsHandledError")
+}
+
 // runTrials interrupts program at each point with each of deploys, and adds the outcomes to outcomeCounts.
 func runTrials(t testing.TB, sim *callkerneltest.Simulation, program node, deploys [][]release, outcomeCounts map[string]int) {
 	f := &fixture{t: t, sim: sim, current: new(trial)}
@@ -212,7 +225,8 @@ func (r *trial) runProgram(program node) (outcome string) {
 	}
 	names := slices.Sorted(maps.Keys(effects))
 	require.Subset(r.t, names, path)
-	r.checkBranches(program, names)
+	conflicts := listBranchConflicts(program, names)
+	require.True(r.t, len(conflicts) == 0 || program.ReturnsHandledError, "trial %d ran both branches of %+v: %v", r.number, conflicts, names)
 	require.True(r.t, outcome == "done" || r.releases != nil || r.mayChangeBranch, "trial %d is %s without a deploy: %+v", r.number, outcome, program)
 	r.runTransaction(func(ctx context.Context, tx *callkernel.Tx) error {
 		_, err := tx.Cancel(ctx, id)
@@ -221,6 +235,9 @@ func (r *trial) runProgram(program node) (outcome string) {
 	r.sim.WaitUntilIdle()
 	if len(r.releases) > 1 {
 		r.instance.Deploy(r.newSetUp(firstRelease))
+	}
+	if len(conflicts) > 0 {
+		return "both branches"
 	}
 	return outcome
 }
@@ -267,15 +284,16 @@ func (r *trial) countEffects() map[string]int {
 	return counts
 }
 
-// checkBranches fails the test if both branches of a node have effects. Only a long child can fail after a part of its effects.
-func (r *trial) checkBranches(current node, effects []string) {
+// listBranchConflicts returns the nodes of which both branches have effects. Only a long child can fail after a part of its effects.
+func listBranchConflicts(current node, effects []string) (conflicts []node) {
 	hasEffect := func(branch string) bool {
 		return slices.ContainsFunc(effects, func(name string) bool { return strings.HasPrefix(name, current.Name+branch) })
 	}
-	if !current.Kind.hasFallback() || current.First[0].Kind != flowNode {
-		require.False(r.t, hasEffect(".first") && hasEffect(".second"), "trial %d ran both branches of %+v: %v", r.number, current, effects)
+	if (!current.Kind.hasFallback() || current.First[0].Kind != flowNode) && hasEffect(".first") && hasEffect(".second") {
+		conflicts = append(conflicts, current)
 	}
 	for _, nested := range slices.Concat(current.First, current.Second) {
-		r.checkBranches(nested, effects)
+		conflicts = append(conflicts, listBranchConflicts(nested, effects)...)
 	}
+	return conflicts
 }

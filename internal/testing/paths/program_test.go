@@ -76,6 +76,9 @@ type node struct {
 	OutageCount   int
 	Variant       int
 	First, Second []node
+	// ReturnsHandledError makes a plainErrorNode add the errors of earlier joinedFallbackNodes, which is a known issue.
+	// In the root, it accepts effects on both branches.
+	ReturnsHandledError bool
 }
 
 func generateNodes(random *rand.Rand, prefix string, count, depth int) []node {
@@ -200,7 +203,7 @@ func (i *interpreter) executeNode(ctx context.Context, current node) (err error)
 		if err = i.trial.checkOutage(current); current.Variant == 0 {
 			err = i.failOnce(current)
 		}
-		if err != nil { // Returning a handled error without that of a later step asks for its retry.
+		if err != nil && !current.ReturnsHandledError { // Returning a handled error without that of a later step asks for its retry.
 			i.handledErr = nil
 		}
 	case slowFallbackNode:

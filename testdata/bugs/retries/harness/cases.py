@@ -35,6 +35,19 @@ def build_redrive_case(variant):
     return execute_case
 
 
+def build_kept_error_case(variant):
+    """The control changes the handler before the re-drive, as the kernel's warning advises."""
+    def execute_case(cluster):
+        cluster.set_flag("outage-card")
+        call_id = cluster.submit_booking("b1", detail=variant)
+        cluster.require_state(call_id, "failed")
+        cluster.set_flag("outage-card", False)
+        if IS_CONTROL:
+            cluster.set_flag("fixed")
+        return ("done", 1), (cluster.wait_for_result(cluster.redrive_call(call_id))["state"], read_ledger().count("card"))
+    return execute_case
+
+
 def build_fallback_case(variant):
     def execute_case(cluster):
         cluster.set_flag("outage-card")

@@ -158,6 +158,35 @@ func (h handlers) payWithFallback(ctx context.Context, run *ck.Run, request Requ
 	return nil
 }
 
+// alertByCall returns a constant error after a call outside steps. With the flag "fixed", it wraps the step's error.
+func alertByCall(ctx context.Context, run *ck.Run, request Request) error {
+	cardErr := runProviderStep(ctx, run, request, "card")
+	if cardErr == nil {
+		return nil
+	}
+	_, _ = Notify.Submit(ctx, node, run.IdempotencyKey(), Request{Booking: request.Booking})
+	if isFlagSet("fixed") {
+		return fmt.Errorf("%w: %w", errIncomplete, cardErr)
+	}
+	return errIncomplete
+}
+
+// collectDependentErrors has a last step that fails while the first one does. With the flag "fixed", it declares the first one.
+func collectDependentErrors(ctx context.Context, run *ck.Run, request Request) error {
+	if isFlagSet("fixed") {
+		run.DeclareAddedStep("card")
+	}
+	cardErr := runProviderStep(ctx, run, request, "card")
+	voucherErr := runProviderStep(ctx, run, request, "voucher")
+	_, receiptErr := ck.Do(ctx, run, "receipt", func(context.Context) (bool, error) {
+		if cardErr != nil {
+			return false, errIncomplete
+		}
+		return true, nil
+	})
+	return errors.Join(cardErr, voucherErr, receiptErr)
+}
+
 func (h handlers) bookTruck(ctx context.Context, run *ck.Run, request Request) error {
 	plain := Request{Booking: request.Booking}
 	switch kind, _, _ := strings.Cut(request.Detail, "-"); kind {
@@ -172,6 +201,10 @@ func (h handlers) bookTruck(ctx context.Context, run *ck.Run, request Request) e
 	case "abort":
 		_, err := Reserve.RunChild(ctx, run, "reserve", request)
 		return err
+	case "alert":
+		return alertByCall(ctx, run, request)
+	case "dependent":
+		return collectDependentErrors(ctx, run, request)
 	case "fallback":
 		return h.payWithFallback(ctx, run, request)
 	}
