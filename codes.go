@@ -142,7 +142,7 @@ var (
 	// ErrMoved means that the kernel has stopped because another node runs its instance. The operation committed nothing.
 	ErrMoved = NewError(CodeMoved, "")
 	// ErrCommitUnknown means that the context ended or the kernel stopped while a commit had no majority of the
-	// replicas, so it may or may not take effect. It also matches ErrSyncFailed.
+	// replicas or was blocked, so it may or may not take effect. It also matches ErrSyncFailed.
 	ErrCommitUnknown = NewError(CodeCommitUnknown, "")
 	// ErrReplicasNeeded means that a node has shut down with replicas that the other nodes cannot do without. Nothing is lost
 	// as long as it starts again with its data directory.

@@ -82,7 +82,7 @@ func (k *Kernel) CheckHealth() error { return k.engine.CheckHealth() }
 //
 // An error means that nothing was committed, except for [ErrSyncFailed], after which the outcome
 // is unknown. Once fn has started, Update waits for the commit even if ctx ends, unless a majority
-// of the replicas has been missing for half a second, or another function of the same commit runs for
+// of the replicas has been missing for half a second, or the disk or another function blocks the commit for
 // two more seconds: it then returns [ErrCommitUnknown], which
 // matches ErrSyncFailed. A panic or runtime.Goexit in fn is returned as [ErrPanic]. If fn changes
 // more than 256 MiB of the database, it fails with [ErrTransactionTooLarge].

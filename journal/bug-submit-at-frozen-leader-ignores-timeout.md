@@ -1,7 +1,13 @@
-# A Submit at a leader with a frozen disk ignores its timeout (open)
+# A Submit at a leader with a frozen disk ignored its timeout
 
 - **Found by:** the model tester `connectors`, as part of C24.
-- **Symptom:** The first request after an `fsfreeze` has no answer until the file system thaws. Later ones reach the next leader.
-- **Cause:** A transaction whose function has run waits for the writer, which the fix of D18 left.
-- **Fix:** Open. Running the local request on another goroutine passed the script, but is not merged.
-- **Test:** `testdata/bugs/remaining/submit-at-frozen-leader-ignores-timeout`, which is expected to fail.
+- **Symptom:** The first request after an `fsfreeze` had no answer until the file system thawed. Later ones reached the next leader.
+- **Cause:** A transaction whose function had run waited for the writer, which the fix of D18 left. `Cancel`, `Signal.Submit`, HTTP and `Update` did the same.
+- **Fix:** A request for an instance of the same node runs on its own task, like a forwarded one. Its caller repeats it once another node runs the
+  instance, and returns `ErrCommitUnknown` one second after the end of its context. An `Update` returns that error once its context has ended and its
+  commit has taken 2 s more.
+- **Rejected:** Returning the context's error at once passed the script. It lost the true outcome of an ordinary commit, and a request without a deadline still missed the failover.
+- **Cost and limits:** One goroutine and four lock operations for each local request; the throughput was not measured. An `Update` with a slow commit
+  can now have an unknown outcome. It still waits for its own function, and a lookup waits for a disk read that it has begun.
+- **Test:** `TestRequestInStalledCommitEndsWithItsContext`, `TestRequestInStalledCommitContinuesAtNextLeader`, `TestUpdateInStalledCommitEndsWithItsContext`
+  and `testdata/bugs/remaining/submit-at-frozen-leader-ignores-timeout`. Each failed without the fix.

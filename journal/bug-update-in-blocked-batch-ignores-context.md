@@ -6,6 +6,6 @@
 - **Fix:** Once its context has ended and one other function has run for 2 s more, the `Update` takes its operation from the writer and returns
   `ErrCommitUnknown`. Its own function is never running then, and does not run again.
 - **Cost and limits:** Two atomic operations per transaction. A single copy can now return `ErrCommitUnknown` too. An `Update` still waits for its own
-  function and for a stalled sync.
+  function. A [stalled disk](bug-submit-at-frozen-leader-ignores-timeout.md) was fixed later.
 - **Test:** `TestUpdateReturnsWhileLaterFunctionOfItsBatchBlocks`.
   That and `testdata/bugs/remaining/update-in-blocked-batch-ignores-context` failed without the fix.

@@ -18,7 +18,7 @@ const (
 	majorityTimeout = 500 * time.Millisecond
 	// shutdownMajorityTimeout applies instead to a Shutdown whose context has not ended.
 	shutdownMajorityTimeout = 3 * time.Second
-	// blockedSampleCount is the number of samples, majorityTimeout/4 apart, after which a running function counts as blocked.
+	// blockedSampleCount is the number of samples, majorityTimeout/4 apart, after which a running function or a commit counts as blocked.
 	blockedSampleCount = 16
 )
 
@@ -125,16 +125,16 @@ func (e *Engine) confirmLeadership(ctx context.Context) error {
 	return err
 }
 
-// waitOrDetach waits for op, whose context has ended with contextErr. If the writer lacks a majority, or another function of the batch
-// blocks it, waitOrDetach instead takes op from the writer, which then never runs it again but may still notify its signal.
+// waitOrDetach waits for op, whose context has ended with contextErr. If the writer lacks a majority, or the disk or another function of the
+// batch blocks it, waitOrDetach instead takes op from the writer, which then never runs it again but may still notify its signal.
 func (e *Engine) waitOrDetach(op *operation, contextErr error) (isDetached bool, err error) {
 	var sampled *Tx
 	for sampleCount := 0; ; sampleCount++ {
-		if running := e.stallMonitor.runningTx.Load(); running == nil || running != sampled {
+		if running := e.stallMonitor.runningTx.Load(); running != sampled {
 			sampled, sampleCount = running, 0
 		}
 		if sampleCount >= blockedSampleCount && op.afterCommit == nil && op.owner.CompareAndSwap(ownerWriter, ownerSubmitter) {
-			return true, base.Errorf(base.CodeCommitUnknown, "another transaction function of the same commit blocks the writer: %w", contextErr)
+			return true, base.Errorf(base.CodeCommitUnknown, "the disk or another transaction function blocks the commit: %w", contextErr)
 		}
 		ctx, cancel := base.WithTimeout(context.Background(), e.scheduler, majorityTimeout/4)
 		err := op.signal.Wait(ctx)

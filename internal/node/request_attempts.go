@@ -54,7 +54,7 @@ func (n *Node) sendRequest(ctx context.Context, message request) (response, erro
 		case target.node == n.options.Self.Name:
 			local := message
 			local.startTime = processTime{n.processID, startTime}
-			answer = n.executeRequest(ctx, local)
+			answer = n.requests.executeLocally(ctx, local)
 		case message.kind == kindSubmit && isCurrent:
 			answer = n.forwardSubmit(ctx, message, target.node, startTime)
 		case message.kind != kindSubmit:

@@ -1,0 +1,65 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+)
+
+// localOutcomeTimeout is how long a request at this node may still run once its context has ended. A context that ends
+// during an ordinary commit thus gets the true outcome, not CodeCommitUnknown.
+const localOutcomeTimeout = time.Second
+
+// executeLocally is forward for an instance that runs on this node. The writer can block on its disk at any point of the
+// request's transaction, so another task waits for it, and this one returns once ctx has ended or another node runs the instance.
+func (t *requestTable) executeLocally(ctx context.Context, message request) response {
+	n := t.node
+	if message.kind == kindRead { // It is not part of a transaction.
+		return n.executeRequest(ctx, message)
+	}
+	pending := &pendingRequest{target: n.options.Self.Name, signal: n.scheduler.NewSignal()}
+	n.mutex.Lock()
+	t.lastID++
+	id := t.lastID
+	t.pending[id] = pending
+	n.mutex.Unlock()
+	defer t.endRequest(id, pending)
+
+	executionCtx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	n.scheduler.Go(func() {
+		answer := n.executeRequest(executionCtx, message)
+		n.mutex.Lock()
+		defer n.mutex.Unlock()
+		pending.answer = &answer
+		pending.signal.Notify()
+	})
+	if answer, err := t.waitForLocalAnswer(ctx, pending, message.instance); err == nil {
+		return answer
+	}
+	outcomeCtx, cancelOutcome := base.WithTimeout(context.Background(), n.scheduler, localOutcomeTimeout)
+	defer cancelOutcome()
+	if answer, err := t.waitForLocalAnswer(outcomeCtx, pending, message.instance); err == nil {
+		return answer
+	}
+	return response{err: base.Errorf(base.CodeCommitUnknown, "the writer of instance %s has not finished the request: %w", message.instance, ctx.Err())}
+}
+
+// waitForLocalAnswer returns the answer of pending, errRerouted as an answer once another node runs instance, or the error of ctx.
+func (t *requestTable) waitForLocalAnswer(ctx context.Context, pending *pendingRequest, instance string) (response, error) {
+	for {
+		t.node.mutex.Lock()
+		answer, current := pending.answer, (*t.node.leaders.Load())[instance]
+		t.node.mutex.Unlock()
+		switch {
+		case answer != nil:
+			return *answer, nil
+		case current.isReady && current.node != pending.target:
+			return response{err: errRerouted}, nil
+		}
+		if err := pending.signal.Wait(ctx); err != nil {
+			return response{}, err
+		}
+	}
+}
