@@ -45,9 +45,6 @@ func NewHandler(node *callkernel.Node, options Options, routes ...Route) (http.H
 	} {
 		mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
 			if err := serve(writer, request); err != nil {
-				if cause := node.Err(); cause != nil && errors.Is(err, cause) { // It can have any code.
-					err = callkernel.ErrStopped
-				}
 				writeError(writer, err)
 			}
 		})

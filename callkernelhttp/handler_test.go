@@ -100,7 +100,19 @@ func startDeployment(tb testing.TB, nodeCount int) *deployment {
 		tb.Cleanup(func() { assert.NoError(tb, node.Shutdown(tb.Context())) })
 		d.nodes = append(d.nodes, node)
 	}
+	d.waitUntilReady()
 	return d.serve(callkernelhttp.Options{Tokens: []string{token + "\n"}}, routes...)
+}
+
+// waitUntilReady keeps the start of the instances, which follows OpenNode, out of the timeout of the first request.
+func (d *deployment) waitUntilReady() {
+	kerneltest.WaitUntil(d.tb, "every instance runs", func() bool {
+		kernelCount := 0
+		for _, node := range d.nodes {
+			kernelCount += len(node.ListKernels())
+		}
+		return kernelCount == d.nodes[0].Config().Directory.ListServices()[0].Instances
+	})
 }
 
 var routes = []callkernelhttp.Route{

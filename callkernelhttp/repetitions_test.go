@@ -51,8 +51,8 @@ func TestOldReleaseRefusesOnlyASignalWhoseKeyIsUnused(t *testing.T) {
 	newRelease.sendRequest(http.StatusNoContent, "POST", path, "unused", body)
 }
 
-// It runs alone, since parallel tests under the race detector delay its large payload beyond the timeout of a request.
 func TestRepetitionThatANewFieldTakesBeyondTheLimitFindsItsKey(t *testing.T) {
+	t.Parallel()
 	type extendedOrder struct {
 		order
 
@@ -80,6 +80,7 @@ func TestQueryThatOnlyItsOwnerRefusesCanBeRepeated(t *testing.T) {
 	newRelease := startDeployment(t, 1).serve(callkernelhttp.Options{AllowAnonymous: true},
 		callkernelhttp.ExposeQuery(callkernel.NewQuery[order, int]("booking", "added"), getTruck),
 		callkernelhttp.ExposeQuery(callkernel.NewQuery[string, int]("booking", "count"), strings.ToLower))
-	newRelease.sendRequest(http.StatusServiceUnavailable, "POST", "/queries/booking.added", "", `{"truck": "t1"}`)
-	newRelease.sendRequest(http.StatusServiceUnavailable, "POST", "/queries/booking.count", "", `"t1"`)
+	// A timeout has the same status, but names no code.
+	assert.Contains(t, newRelease.sendRequest(http.StatusServiceUnavailable, "POST", "/queries/booking.added", "", `{"truck": "t1"}`), "unknown_method")
+	assert.Contains(t, newRelease.sendRequest(http.StatusServiceUnavailable, "POST", "/queries/booking.count", "", `"t1"`), "invalid_payload")
 }

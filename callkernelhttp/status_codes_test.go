@@ -29,7 +29,26 @@ func serveSingleNode(t *testing.T, setUp func(context.Context, *callkernel.Kerne
 	})
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = node.Shutdown(t.Context()) }) // A test can have stopped it.
-	return (&deployment{tb: t, nodes: []*callkernel.Node{node}}).serve(callkernelhttp.Options{AllowAnonymous: true}, routes...)
+	d := &deployment{tb: t, nodes: []*callkernel.Node{node}}
+	d.waitUntilReady()
+	return d.serve(callkernelhttp.Options{AllowAnonymous: true}, routes...)
+}
+
+func TestStoppedNodeAsksForRepetition(t *testing.T) {
+	t.Parallel()
+	d := serveSingleNode(t, setUpBooking, routes...)
+	path := d.submitReview("review")
+	require.NoError(t, d.nodes[0].Shutdown(t.Context()))
+	for _, request := range []struct{ method, path, body string }{
+		{"POST", "/calls/booking.book", `{"truck": "t1"}`},
+		{"GET", path, ""},
+		{"GET", path + "/watch", ""},
+		{"POST", path + "/cancel", ""},
+		{"POST", path + "/signals/approval", `"granted"`},
+		{"POST", "/queries/booking.count", `{"truck": "t1"}`},
+	} {
+		assert.Contains(t, d.sendRequest(http.StatusServiceUnavailable, request.method, request.path, "key", request.body), `"code":"unavailable"`)
+	}
 }
 
 func TestTooManySignalsIsNoKeyConflict(t *testing.T) {
@@ -45,8 +64,8 @@ func TestTooManySignalsIsNoKeyConflict(t *testing.T) {
 	assert.Contains(t, d.sendRequest(http.StatusConflict, "POST", "/calls/"+id.String()+"/signals/approval", "key", `"granted"`), "too_many_signals")
 }
 
-// It runs alone, since parallel tests under the race detector delay its large payload beyond the timeout of a request.
 func TestOversizedQueryResponseDoesNotBlameTheRequest(t *testing.T) {
+	t.Parallel()
 	export := callkernel.NewQuery[order, string]("booking", "export")
 	d := serveSingleNode(t, func(_ context.Context, k *callkernel.Kernel) error {
 		export.Handle(k, func(context.Context, *callkernel.Tx, order) (string, error) {
