@@ -5,7 +5,7 @@
 **Cause.** Nothing in the file shows whether the replica still receives commits. Its modification time is as old for an idle instance.
 
 **Fix.** A node locks `PATH-current-lock` while its replica leads, or is a recovered voter that has a leader. `backup` refuses a replica that is neither locked nor shut down,
-after 5 s, unless it has `--allow-stale`. A paused process keeps its lock, and the file of a node that was shut down is copied as of that shutdown.
+after 5 s, unless it has `--allow-stale`. A [later fix](bug-paused-follower-backup-looks-current.md) covers a paused process. The file of a node that was shut down is copied as of that shutdown.
 
 **Rejected.** Asking the leader needs a directory and a certificate. A timestamp would make every idle replica write.
 

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -11,7 +12,7 @@ import (
 )
 
 // A backup waits for staleReplicaTimeout, so that an election does not fail it.
-const staleReplicaTimeout, staleReplicaPollInterval = 5 * time.Second, 20 * time.Millisecond
+const staleReplicaTimeout = 10 * time.Second
 
 func newBackupCommand(c *cli) *cobra.Command {
 	var allowsStale bool
@@ -32,13 +33,14 @@ shut down, until every peer has confirmed that it lost no commit.`,
 }
 
 func (c *cli) waitUntilCurrent(ctx context.Context, reader *database.Reader) error {
-	for deadline := time.Now().Add(staleReplicaTimeout); time.Now().Before(deadline); time.Sleep(staleReplicaPollInterval) {
-		if isStale, err := reader.IsStale(ctx); err != nil || !isStale {
-			return err
-		}
+	waitContext, cancel := context.WithTimeout(ctx, staleReplicaTimeout)
+	defer cancel()
+	if err := reader.WaitUntilCurrent(waitContext); !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil {
+		return err
 	}
-	return newExitError(exitFailure, "replica %q may be stale, because it has no leader or is catching up, or its node has crashed: "+
-		"back up another replica, or pass --allow-stale to copy it without the commits that it lacks", c.databasePath)
+	return newExitError(exitFailure, "replica %q may be stale, because it has no leader or is catching up, or its node is paused or has crashed: "+
+		"back up another replica, or pass --allow-stale to copy it without the commits that it lacks; "+
+		"if the node was rolled back to 0579392, delete %q", c.databasePath, reader.GetCurrentLockPath())
 }
 
 func (c *cli) backUpDatabase(ctx context.Context, destination string, allowsStale bool) error {

@@ -67,14 +67,14 @@ func GetEmptyChecksum() uint64 { return pagefile.GetEmptyChecksum() }
 //   - The same holds for every valid frame of the WAL, so any program may checkpoint the WAL after a crash.
 //   - Once the position has reached uncertainUntil, the file and the WAL hold exactly that position.
 //
-// One task at a time may call Apply, FinishRecovery, SetCurrent, Close and Remove, or open and close a DB. One task at a time may
+// One task at a time may call Apply, FinishRecovery, MarkCurrent, Close and Remove, or open and close a DB. One task at a time may
 // call Sync. The other methods are safe for concurrent use.
 type Replica struct {
 	files    fileSet
 	lock     io.Closer
 	file     *pagefile.ReplicaFile
 	presence base.FilePresence
-	// currentLock is nil unless SetCurrent holds it.
+	// currentLock is nil unless MarkCurrent holds it.
 	currentLock io.Closer
 	// walSyncs is shared with the WAL of the DB to which the file is lent.
 	walSyncs       base.SyncTracker

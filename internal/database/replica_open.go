@@ -44,17 +44,18 @@ func OpenReplica(options ReplicaOptions) (*Replica, error) {
 
 func openLockedReplica(files fileSet, lock io.Closer, durable Position) (*Replica, error) {
 	r := &Replica{files: files, lock: lock, invalidPages: pagefile.InvalidPages{}}
-	var err error
-	if durable == (Position{}) {
+	// mergeWAL syncs this name before the file loses its clean mark.
+	err := files.withPath(files.path + currentLockSuffix).createFile()
+	if err == nil && durable == (Position{}) {
 		err = r.convertFile()
-	} else {
+	} else if err == nil {
 		err = r.continueFrom(durable)
 	}
 	if err == nil && files.vfs == "" {
 		err = r.presence.RecordFiles(files.path)
 	}
 	if err == nil {
-		err = errors.Join(files.withPath(files.path+applyLockSuffix).createFile(), files.withPath(files.path+currentLockSuffix).createFile())
+		err = files.withPath(files.path + applyLockSuffix).createFile()
 	}
 	if err == nil && r.foreignChecksum == 0 {
 		err = r.markOpen()
@@ -312,7 +313,10 @@ func (r *Replica) markClean() error {
 	if err := r.file.WriteLabel(pagefile.Label{Position: position, IsClean: true}); err != nil {
 		return err
 	}
-	return r.file.Sync()
+	if err := r.file.Sync(); err != nil {
+		return err
+	}
+	return r.files.removeFiles(currentLockSuffix)
 }
 
 // Remove closes the replica and deletes its files, except the lock file.
@@ -338,7 +342,7 @@ func (r *Replica) releaseFiles() (err error) {
 		return nil
 	}
 	r.endSlices()
-	r.SetCurrent(false)
+	r.releaseCurrentLock()
 	if r.file != nil {
 		err = r.file.Close()
 	}

@@ -61,9 +61,11 @@ type databaseState struct {
 	// reopenAt is the earliest time at which a sole voter opens a damaged database again.
 	reopenAt time.Duration
 
-	// currentDatabase is the database that SetCurrent has marked, or nil. markAt is the earliest time of the next attempt.
-	currentDatabase Database
-	markAt          time.Duration
+	// markIndex is the known commit index at the latest MarkCurrent, and markAt the earliest time of the next one.
+	markIndex uint64
+	markAt    time.Duration
+	// leaderCommitIndex is that of the leader's latest entries. It exceeds commitIndex while the replica catches up.
+	leaderCommitIndex uint64
 
 	installation *installation
 	// snapshotWriter is that of the installation with the id writtenStreamID.
@@ -128,9 +130,10 @@ func (g *group) chooseDatabaseStep() func() error {
 
 func (g *group) chooseStepOnOpenDatabase() func() error {
 	clock := g.node.clock
+	_, canMark := g.database.(currentMarker)
 	isSyncDue := g.needsSync() && clock >= g.nextSyncAt
 	switch {
-	case g.receivesCommits() != (g.currentDatabase == g.database) && clock >= g.markAt:
+	case canMark && clock >= g.markAt && g.receivesCommits() && g.hasAppliedMarkIndex():
 		return g.markCurrent
 	case isSyncDue && (g.partialIndex > g.writtenIndex || g.writtenIndex >= g.checkpointIndex):
 		// The rotation of the node's log waits for neither a large change, nor a verification, nor a backup.
@@ -153,16 +156,29 @@ func (g *group) receivesCommits() bool {
 		g.Configuration.hasVoter(g.node.options.Name)
 }
 
+func (g *group) getKnownCommitIndex() uint64 {
+	if g.leadership != nil {
+		return g.commitIndex
+	}
+	return max(g.commitIndex, g.leaderCommitIndex)
+}
+
+func (g *group) hasAppliedMarkIndex() bool {
+	index := min(g.markIndex, g.getKnownCommitIndex()) // A new lineage can have lower indexes.
+	return g.commitIndex >= index && g.writtenIndex >= min(index, g.changeIndex)
+}
+
+// markCurrent runs once per election timeout, in the ticks that a quiescent node has too.
 func (g *group) markCurrent() error {
-	opened, isCurrent, isMarked := g.database, g.receivesCommits(), false
+	n, opened, isMarked := g.node, g.database.(currentMarker), false
+	g.markAt = n.clock + 1
 	err := g.runUnlocked(func() error {
-		isMarked = opened.SetCurrent(isCurrent)
+		isMarked = opened.MarkCurrent()
 		return nil
 	})
-	if g.currentDatabase = nil; !isMarked {
-		g.markAt = g.node.clock + 1
-	} else if isCurrent {
-		g.currentDatabase = opened
+	if isMarked {
+		g.markIndex = g.getKnownCommitIndex()
+		g.markAt = max(g.markAt, n.clock.Truncate(n.limits.ElectionTimeout)+n.limits.ElectionTimeout)
 	}
 	return err
 }

@@ -40,6 +40,8 @@ func (s fileStorage) Remove(instance string) error {
 
 type fileDatabase struct{ *database.Replica }
 
+var _ currentMarker = fileDatabase{}
+
 func wrapReplica(replica *database.Replica, err error) (Database, error) {
 	if err != nil {
 		return nil, err

@@ -69,11 +69,15 @@ type Database interface {
 	RequestCheckpoint()
 	// OpenSnapshot returns content in which each byte is of the returned version or a later one.
 	OpenSnapshot() (Version, *io.SectionReader, error)
-	// SetCurrent tells backups whether the copy receives the group's commits. It reports false if it must be repeated.
-	SetCurrent(isCurrent bool) bool
 	// VerifyNext compares about byteCount further bytes with their checksums. After the last ones it starts again.
 	VerifyNext(byteCount int) (isDone bool, err error)
 	Close() error
+}
+
+// currentMarker is a Database that other processes can back up.
+type currentMarker interface {
+	// MarkCurrent tells backups that the copy has every commit that was known at the previous call. It reports false if it must be repeated.
+	MarkCurrent() bool
 }
 
 // SnapshotWriter builds a copy beside the present one.

@@ -102,6 +102,9 @@ func (g *group) handleLeaderMessage(p *peer, m *raftpb.Message, extension heartb
 		g.step(m)
 		return
 	}
+	if m.GetType() == raftpb.MsgApp {
+		g.leaderCommitIndex = m.GetCommit()
+	}
 	switch {
 	case m.GetType() == raftpb.MsgHeartbeat:
 		// The leader's record of this log can predate a rollback. An entry of its own term proves that the logs match.

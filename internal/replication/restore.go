@@ -36,7 +36,11 @@ func (n *Node) RestoreGroup(instance string, replaced GroupIdentity, placeFile f
 		g = n.addGroup(instance)
 		g.startConfirmation()
 	}
-	if g.hasTask || !g.canRestore(replaced) {
+	if !g.canRestore(replaced) {
+		return
+	}
+	if g.hasTask {
+		g.markAt = n.clock + 2*n.limits.ElectionTimeout // The caller may repeat this in the same ticks as markCurrent.
 		return
 	}
 	g.hasTask = true

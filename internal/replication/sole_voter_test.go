@@ -140,24 +140,40 @@ func TestNewGroupWithoutLogFormsNoGroup(t *testing.T) {
 	openSoleVoter(t, directory).requireRefusal()
 }
 
+// waitUntilCurrent returns the result of the wait that precedes a backup of path.
+func waitUntilCurrent(t *testing.T, path string, timeout time.Duration) error {
+	reader, err := database.OpenReader(path)
+	require.NoError(t, err)
+	defer reader.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), timeout)
+	defer cancel()
+	return reader.WaitUntilCurrent(ctx)
+}
+
 func TestReplicaIsStaleUnlessItReceivesCommits(t *testing.T) {
-	directory, path := buildDirectoryAfterPowerLoss(t)
-	waitForStaleness := func(expected bool) {
-		reader, err := database.OpenReader(path)
-		require.NoError(t, err)
-		defer reader.Close()
-		require.Eventually(t, func() bool {
-			isStale, err := reader.IsStale(t.Context())
-			return err == nil && isStale == expected
-		}, time.Minute, 10*time.Millisecond)
+	const staleTimeout = 2500 * time.Millisecond // It covers two marks.
+	for name, stopReplica := range map[string]func(soleVoter) (resume func()){
+		"no leader": func(v soleVoter) func() {
+			v.SetPlacement(soleInstance, Placement{Nodes: []string{"a", "b", "c"}, ReplicaCount: 3})
+			v.mutex.Lock()
+			defer v.unlock()
+			v.groups[0].startConfirmation()
+			return func() {}
+		},
+		"paused": func(v soleVoter) func() {
+			v.mutex.Lock()
+			return v.unlock
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			directory, path := buildDirectoryAfterPowerLoss(t)
+			require.ErrorIs(t, waitUntilCurrent(t, path, 100*time.Millisecond), context.DeadlineExceeded)
+			v := openSoleVoter(t, directory)
+			v.requireRow()
+			require.NoError(t, waitUntilCurrent(t, path, time.Minute))
+			defer stopReplica(v)()
+			require.ErrorIs(t, waitUntilCurrent(t, path, staleTimeout), context.DeadlineExceeded)
+		})
 	}
-	waitForStaleness(true)
-	v := openSoleVoter(t, directory)
-	v.requireRow()
-	waitForStaleness(false)
-	v.SetPlacement(soleInstance, Placement{Nodes: []string{"a", "b", "c"}, ReplicaCount: 3})
-	v.mutex.Lock()
-	v.groups[0].startConfirmation()
-	v.unlock()
-	waitForStaleness(true)
 }

@@ -384,5 +384,3 @@ func (w *snapshotWriter) Install(version replication.Version, size int64) (repli
 }
 
 func (w *snapshotWriter) Abort() error { return w.storage.fileSystem.Remove(w.instance + "-snapshot") }
-
-func (*database) SetCurrent(bool) bool { return true }
