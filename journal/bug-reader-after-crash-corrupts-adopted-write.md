@@ -6,8 +6,7 @@
 
 **Cause.** The reader checkpointed that program's frames, which get checksums only in the kernel's checkpoint.
 
-**Fix.** The first commit after another program's empties the WAL. A crash before that commit, or while a reader blocks the checkpoint, still needs `callkernel
-adopt`.
+**Fix.** The first commit after another program's empties the WAL. A [later fix](bug-reader-after-crash-before-commit-fails-open.md) covers a crash before that.
 
 **Cost.** One checkpoint after each such commit.
 

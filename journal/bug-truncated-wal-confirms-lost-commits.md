@@ -6,6 +6,6 @@
 
 **Fix.** Each commit of a single copy first reads the WAL's header. Without one, the kernel stops with `ErrSyncFailed`. A check of the size would not suffice, since a write that races with the truncation extends the file again.
 
-**Costs and limits.** One read of 32 bytes per commit. The commits that the truncation has destroyed stay lost. A truncation that keeps the header is not detected here. The guarantees assume no such writer.
+**Costs and limits.** One read of 32 bytes per commit. The commits that the truncation has destroyed stay lost. A [later fix](bug-wal-truncated-to-header-loses-commits.md) detects a truncation that keeps the header. The guarantees assume no such writer.
 
 **Tests.** `TestEmptiedWALStopsWriter` and `testdata/bugs/upgrades/truncated-wal-confirms-lost-commits`, both seen failing without the fix.

@@ -177,7 +177,7 @@ func (db *DB) openWriter(files fileSet, cacheBytes int) (err error) {
 	db.publishChecksums()
 	// The log makes a replica's commits durable, so its WAL may be lost, and a takeover does not wait for the file system's journal.
 	if db.replica == nil {
-		if err := files.syncDirectory(); err != nil {
+		if err := errors.Join(files.linkWAL(), files.syncDirectory()); err != nil {
 			return err
 		}
 	}
@@ -246,6 +246,7 @@ func (db *DB) closeWriter() error {
 	db.writer.GetSharedValue().Store(0)
 	if err = errors.Join(err, db.writer.close()); err == nil && db.fatalErr == nil && db.replica == nil {
 		_ = db.checkpointer.files.sealSharedDatabase() // Every commit is synced. Without a seal, another program's write needs Adopt.
+		_ = db.checkpointer.files.unlinkDeletedWAL()   // The next Open replaces the link.
 	}
 	return err
 }

@@ -2,10 +2,38 @@ package database
 
 import (
 	"errors"
+	"os"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/database/pagefile"
 )
+
+// walLinkSuffix names a hard link to the WAL of a single copy. After a crash, any program that closes the database copies
+// the WAL's frames and deletes it. The link then shows which pages without a valid checksum are another program's commits.
+const walLinkSuffix = "-wal-link"
+
+// linkWAL precedes the sync of the directory.
+func (f fileSet) linkWAL() error {
+	if f.vfs != "" {
+		return nil
+	}
+	err := f.removeFiles(walLinkSuffix)
+	_ = os.Link(f.path+walSuffix, f.path+walLinkSuffix) // On a file system without hard links, such pages need Adopt.
+	return err
+}
+
+// unlinkDeletedWAL follows a clean close.
+func (f fileSet) unlinkDeletedWAL() error {
+	if size, err := f.getFileSize(walSuffix); err != nil || size > 0 {
+		return err
+	}
+	return f.removeFiles(walLinkSuffix)
+}
+
+// adoptCheckpointedPages applies the link to file, the database of f.
+func (f fileSet) adoptCheckpointedPages(file base.File) error {
+	return f.useFile(walLinkSuffix, func(wal base.File) error { return pagefile.AdoptCheckpointedPages(file, wal) })
+}
 
 // adoptForeignFrames follows a commit. Another program's frames get their checksums only in the kernel's checkpoint. After
 // a crash, any program that closes the database would copy them without, so they leave the WAL at once.

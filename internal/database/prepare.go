@@ -71,7 +71,7 @@ func (f fileSet) prepareLabelledFile(conn *connection, header *pagefile.Header, 
 	if isReplica && !label.IsClean {
 		return errUnclosedReplica
 	}
-	if err := f.repairWAL(conn); err != nil {
+	if err := errors.Join(f.repairWAL(conn), f.adoptCheckpointedPages(file)); err != nil {
 		return err
 	}
 	err = f.useFile(walSuffix, func(wal base.File) error { return pagefile.CheckWAL(wal) })

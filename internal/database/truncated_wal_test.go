@@ -23,3 +23,16 @@ func TestEmptiedWALStopsWriter(t *testing.T) {
 	require.NoError(t, db.Close())
 	require.Equal(t, []int64{1}, queryIntegers(t, openTestDB(t, Options{Path: path}), selectItems))
 }
+
+func TestWALTruncatedAfterItsHeaderStopsWriter(t *testing.T) {
+	const headerBytes, frameBytes = 32, 24 + 4096
+	for _, size := range []int64{headerBytes, headerBytes + 100, headerBytes + frameBytes} {
+		path := newTestPath(t)
+		db := openTestDB(t, Options{Path: path})
+		commitStatement(t, db, insertItem, int64(1))
+		require.NoError(t, db.Exec(insertItem, int64(2)))
+		require.NoError(t, os.Truncate(path+walSuffix, size))
+		require.ErrorContains(t, db.Commit(), "was truncated", "size %d", size)
+		requireCode(t, base.CodeSyncFailed, db.Err())
+	}
+}

@@ -42,9 +42,6 @@ func (f *ReplicaFile) finishCheckpoint(sleep func(time.Duration)) error {
 // finishRestart follows a new header or a truncation of a replica's WAL.
 func (w *walWriter) finishRestart() error {
 	capture := w.layer.Capture
-	if capture == nil {
-		return nil
-	}
 	if capture.restartWAL(); !capture.replica.mustSyncRestart.Swap(false) {
 		return nil
 	}

@@ -105,6 +105,9 @@ func (w *walWriter) Truncate(size int64) error {
 	if err := w.writeBuffer.Truncate(size); err != nil || size > 0 {
 		return err
 	}
+	if w.layer.Capture == nil { // A power loss would bring back other programs' frames, which lack checksums.
+		return w.layer.syncFile(w.File)
+	}
 	return w.finishRestart()
 }
 
@@ -142,25 +145,40 @@ func (w *walWriter) recordDurableCommit() {
 	w.usedBytes = max(w.usedBytes, w.getCommitEnd())
 }
 
-// checkHeaderExists fails if another program has truncated the WAL, since a recovery ignores the frames of a WAL without a header.
-func (w *walWriter) checkHeaderExists() error {
-	if w.firstOffset == walHeaderBytes { // This transaction has written the header.
-		return nil
-	}
+// checkTruncation follows the flush of a commit. It fails if another program has truncated the WAL before that. The flush has
+// then left a range of zeros, at which a recovery would end.
+func (w *walWriter) checkTruncation() error {
 	var header walHeader
-	if err := readWithZeroFill(&w.writeBuffer, header[:], 0); err != nil || header != (walHeader{}) {
+	if err := readWithZeroFill(w.File, header[:], 0); err != nil {
 		return err
 	}
-	return errors.New("the WAL was emptied while the database was open, so its commits are lost")
+	if header == (walHeader{}) {
+		return errors.New("the WAL was emptied while the database was open, so its commits are lost")
+	}
+	// That range includes the end of the previous commit, or else of the first frame of this one.
+	index := max(getFrameIndex(w.firstOffset, w.pageBytes)-1, 0)
+	var trailer [TrailerBytes]byte
+	if err := readWithZeroFill(w.File, trailer[:], getFrameOffset(index+1, w.pageBytes)-TrailerBytes); err != nil || trailer != [TrailerBytes]byte{} {
+		return err
+	}
+	// Another program's frame can end in zeros too.
+	frame, offset := make([]byte, frameHeaderBytes+w.pageBytes), getFrameOffset(index, w.pageBytes)
+	if err := readWithZeroFill(w.File, frame, offset); err != nil {
+		return err
+	}
+	if isValid, err := checkFrameSum(w.File, frame, offset); err != nil || isValid {
+		return err
+	}
+	return errors.New("the WAL was truncated while the database was open, so its commits are lost")
 }
 
 func (w *walWriter) commitWithSync() error {
-	if err := w.checkHeaderExists(); err != nil {
-		return err
-	}
 	err := w.flushAndPreallocate()
 	if IsDiskFull(err) {
 		err = w.verifyFailedCommit(err)
+	}
+	if err == nil {
+		err = w.checkTruncation()
 	}
 	if err != nil {
 		return err
