@@ -251,3 +251,22 @@ func TestDrainAcceptsCallThatItsLostCallWaitsFor(t *testing.T) {
 	require.NoError(t, receiveValue(t, drained))
 	require.Equal(t, []int{0, 1}, listEffects(t, payments, "refund"))
 }
+
+func TestDrainAcceptsCallOfOtherInstanceThatItsRunWaitsFor(t *testing.T) {
+	_, booking, payments := newPair(t)
+	blocker := newLatch()
+	startNode(booking)
+	startNode(payments, handleRefund, handleLong(charge, func(ctx context.Context, run *callkernel.Run, request int) error {
+		err := blocker.blockAttempt(ctx, run, request)
+		if err == nil {
+			_, err = refund.CallAndWait(ctx, booking.Kernel, request)
+		}
+		return err
+	}))
+	id := kerneltest.Call(booking, charge, 1)
+	receiveValue(t, blocker.arrivals)
+	drained := startDrain(t, payments, booking)
+	blocker.release()
+	require.NoError(t, receiveValue(t, drained))
+	requireDone(t, booking, charge, id, 1)
+}

@@ -3,6 +3,7 @@ package callkernel_test
 import (
 	"context"
 	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -12,12 +13,17 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/testing/kerneltest"
 )
 
-// moveAllShards gives every shard to newOwner in the directory that oldOwner uses.
-func moveAllShards(t *testing.T, oldOwner, newOwner *kerneltest.Node) {
+// assignAllShards gives every shard to newOwner in the directory that oldOwner uses.
+func assignAllShards(t *testing.T, oldOwner, newOwner *kerneltest.Node) {
 	kerneltest.WaitUntil(t, "the first claim of the new owner has ended", func() bool { return newOwner.GetStats().OwnedShards != "" })
 	entries := oldOwner.Config.Directory.ListInstances()
 	entries[1].Shards, entries[2].Shards = "", "0-1023"
 	require.NoError(t, oldOwner.Config.Directory.Replace(entries...))
+}
+
+// moveAllShards is assignAllShards for an oldOwner that has to delay the release.
+func moveAllShards(t *testing.T, oldOwner, newOwner *kerneltest.Node) {
+	assignAllShards(t, oldOwner, newOwner)
 	waitForProblem(t, oldOwner, "are released when their open runs have finished")
 }
 
@@ -137,4 +143,85 @@ func TestCallThatOnAbortWaitsForOvertakesRedrive(t *testing.T) {
 	blocker.release()
 	requireDone(t, node, charge, id, 7)
 	require.Equal(t, []int{7}, listEffects(t, node, "refund"))
+}
+
+func TestOldOwnerRejectsNewParentOfRunThatWaitsForSignal(t *testing.T) {
+	runWithEachRollout(t, func(t *testing.T, caller, oldOwner, newOwner *kerneltest.Node) {
+		approval, childIDs := callkernel.NewSignal[int]("approval"), make(chan callkernel.CallID, 16)
+		startNode(caller)
+		startNode(newOwner, handleCharge, handleRefund)
+		startNode(oldOwner, handleLong(charge, func(ctx context.Context, run *callkernel.Run, request int) error {
+			if request != 1 {
+				return nil
+			}
+			_, err := refund.RunChild(ctx, run, "refund", request, findRoutingKey(5))
+			return err
+		}), handleLong(refund, func(ctx context.Context, run *callkernel.Run, _ int) error {
+			childIDs <- run.Info().CallID
+			_, err := approval.Wait(ctx, run, "approval")
+			return err
+		}))
+		kerneltest.Call(caller, charge, 1, findRoutingKey(5))
+		oldOwner.WaitForState(receiveValue(t, childIDs), callkernel.StateRunning)
+		moveAllShards(t, oldOwner, newOwner)
+		later := kerneltest.Call(caller, charge, 2, findRoutingKey(5))
+		status := caller.WaitForStatus(later, func(status callkernel.Status) bool { return hasError(status) || status.State.IsFinal() })
+		require.ErrorIs(t, status.Err, callkernel.ErrWrongShard)
+	})
+}
+
+func TestOldOwnerAcceptsSenderOfSignalForRemoteChild(t *testing.T) {
+	runWithEachRollout(t, func(t *testing.T, caller, oldOwner, newOwner *kerneltest.Node) {
+		approval, childIDs := callkernel.NewSignal[int]("approval"), make(chan callkernel.CallID, 16)
+		oldOwner.Config.RejectionTimeout = time.Hour
+		caller.Config.RejectionTimeout = 30 * time.Second
+		startNode(caller, handleLong(book, func(ctx context.Context, run *callkernel.Run, _ int) error {
+			childIDs <- run.Info().CallID
+			_, err := approval.Wait(ctx, run, "approval")
+			return err
+		}))
+		startNode(newOwner, handleRefund)
+		var childID atomic.Pointer[callkernel.CallID]
+		startNode(oldOwner, handleLong(charge, func(ctx context.Context, run *callkernel.Run, request int) error {
+			_, err := book.RunChild(ctx, run, "book", request)
+			return err
+		}), func(k *callkernel.Kernel) {
+			refund.HandleTx(k, func(ctx context.Context, tx *callkernel.Tx, request int) (int, error) {
+				return request, approval.Send(ctx, tx, *childID.Load(), request)
+			})
+		})
+		id := kerneltest.Call(caller, charge, 1, findRoutingKey(5))
+		received := receiveValue(t, childIDs)
+		childID.Store(&received)
+		moveAllShards(t, oldOwner, newOwner)
+		kerneltest.Call(caller, refund, 1, findRoutingKey(5))
+		requireDone(t, caller, charge, id, 1)
+		waitForRelease(t, oldOwner)
+	})
+}
+
+func TestOldOwnerAcceptsSenderOfSameMethodAfterStall(t *testing.T) {
+	runWithEachRollout(t, func(t *testing.T, caller, oldOwner, newOwner *kerneltest.Node) {
+		approval := callkernel.NewSignal[int]("approval")
+		oldOwner.Config.RejectionTimeout, caller.Config.RejectionTimeout = time.Minute, time.Minute
+		var waiterID atomic.Pointer[callkernel.CallID]
+		startNode(caller)
+		startNode(newOwner, handleCharge)
+		startNode(oldOwner, handleLong(charge, func(ctx context.Context, run *callkernel.Run, request int) error {
+			if request == 1 {
+				_, err := approval.Wait(ctx, run, "approval")
+				return err
+			}
+			return oldOwner.Kernel.Update(ctx, func(ctx context.Context, tx *callkernel.Tx) error {
+				return approval.Send(ctx, tx, *waiterID.Load(), request)
+			})
+		}))
+		id := kerneltest.Call(oldOwner, charge, 1, findRoutingKey(5))
+		waiterID.Store(&id)
+		oldOwner.WaitForState(id, callkernel.StateRunning)
+		moveAllShards(t, oldOwner, newOwner)
+		kerneltest.Call(caller, charge, 2, findRoutingKey(5))
+		requireDone(t, oldOwner, charge, id, 1)
+		waitForRelease(t, oldOwner)
+	})
 }

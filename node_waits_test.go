@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmarfreight/callkernel"
@@ -82,5 +83,64 @@ func TestOrderingCycleThroughNodeFailsWithDeadlock(t *testing.T) {
 				require.ErrorIs(t, err, callkernel.ErrDeadlock)
 			})
 		}
+	}
+}
+
+// The awaited call ends only once the other attempts have blocked on the lock, so they would have taken a released slot.
+func TestHandlerHoldsLockAcrossWaitThroughNode(t *testing.T) {
+	const concurrencyLimit, callCount = 4, 8
+	s, opened, allSubmitted := newNodeService(t, 1, callkernel.Service{Instances: 1}), make(chan struct{}), make(chan struct{})
+	semaphore, refundBlocker := make(chan struct{}, 1), newLatch()
+	s.configs[0].Setup = func(_ context.Context, k *callkernel.Kernel) error {
+		refund.Handle(k, func(ctx context.Context, run *callkernel.Run, request int) (intCommit, error) {
+			return func(context.Context, *callkernel.Tx) (int, error) { return request, nil }, refundBlocker.blockAttempt(ctx, run, request)
+		})
+		charge.Handle(k, func(ctx context.Context, _ *callkernel.Run, request int) (intCommit, error) {
+			<-opened
+			select {
+			case semaphore <- struct{}{}:
+				defer func() { <-semaphore }()
+			case <-ctx.Done():
+				return nil, ctx.Err()
+			}
+			<-allSubmitted
+			_, err := refund.SubmitAndWait(ctx, s.nodes[0], fmt.Sprint("refund-", request), request)
+			return func(context.Context, *callkernel.Tx) (int, error) { return request, nil }, err
+		}, callkernel.WithConcurrencyLimit(concurrencyLimit))
+		return nil
+	}
+	node, ids := s.startNode(0), make([]callkernel.CallID, callCount)
+	close(opened)
+	for index := range ids {
+		var err error
+		ids[index], err = charge.Submit(s.ctx, node, fmt.Sprint("charge-", index), index)
+		assert.NoError(t, err)
+	}
+	close(allSubmitted)
+	receiveValue(t, refundBlocker.arrivals)
+	refundBlocker.release()
+	for _, id := range ids {
+		_, err := charge.WaitAt(s.ctx, node, id)
+		require.NoError(t, err)
+	}
+}
+
+func TestWaitsThroughNodeLeaveSlotsForAwaitedCalls(t *testing.T) {
+	const callCount = 40
+	ctx, node := startWaitingNode(t, func(ctx context.Context, node *callkernel.Node, request int) (err error) {
+		if request < callCount {
+			_, err = charge.SubmitAndWait(ctx, node, fmt.Sprint("inner-", request), callCount, findRoutingKey(0))
+		}
+		return err
+	}, callkernel.WithConcurrencyLimit(8))
+	results := make(chan error, callCount)
+	for request := range callCount {
+		go func() {
+			_, err := charge.SubmitAndWait(ctx, node, fmt.Sprint("outer-", request), request, findRoutingKey(0))
+			results <- err
+		}()
+	}
+	for range callCount {
+		require.NoError(t, <-results)
 	}
 }

@@ -1,11 +1,13 @@
-# A wait through a `Node` deadlocks a drain (open)
+# A wait through a `Node` deadlocked a drain
 
 **Found by** the model tester `waits`.
 
-**Symptom.** The drain hangs while a run waits for a call that another instance stores and routes back.
+**Symptom.** The drain hung while a run waited for a call that another instance stored and routed back.
 
-**Cause.** `traceDrain` starts only at the instance's own calls, and not at runs with a remote `CallWait`.
+**Cause.** `traceDrain` started only at the instance's own calls.
 
-No fix was attempted.
+**Fix.** It also starts at each run that waits for a call of another instance, and at each re-drive that waits for its failed run.
 
-**Test.** `testdata/bugs/waits/node-wait-deadlocks-drain`.
+**Cost.** A draining instance examines its resident runs at each trace.
+
+**Tests.** `TestDrainAcceptsCallOfOtherInstanceThatItsRunWaitsFor` and `testdata/bugs/waits/node-wait-deadlocks-drain`. Both failed without the fix.

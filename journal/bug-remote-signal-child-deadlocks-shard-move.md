@@ -1,11 +1,11 @@
-# A remote child that waits for a signal deadlocks a shard move (open)
+# A remote child that waited for a signal deadlocked a shard move
 
 **Found by** the model tester `waits`.
 
-**Symptom.** The call that would send the signal is rejected with `wrong_shard`.
+**Symptom.** The call that would send the signal was rejected with `wrong_shard`.
 
-**Cause.** `maySendAwaitedSignal` sees only the waits of the shard's own runs.
+**Cause.** The old owner saw only the signal waits of the shard's own runs.
 
-No fix was attempted.
+**Fix.** Any wait for a callee counts as a possible wait for a signal. [The rule](bug-signal-child-starves-shard-move.md) has the costs.
 
-**Test.** `testdata/bugs/waits/remote-signal-child-deadlocks-shard-move`.
+**Tests.** `TestOldOwnerAcceptsSenderOfSignalForRemoteChild` and `testdata/bugs/waits/remote-signal-child-deadlocks-shard-move`. Both failed without the fix.

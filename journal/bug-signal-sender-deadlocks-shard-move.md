@@ -7,6 +7,6 @@
   the new directory offers a rejected call to the holder after 1/32 of `RejectionTimeout`, or at once if it is the holder.
 - **Cost and limits:** Unrelated calls of that shard also run on the old owner, and can delay the release. Only the 64 oldest open runs of the shard
   are examined. A sender is still rejected if it has the method of a waiting run, or a key in another moving shard: accepting those would let new
-  calls keep shards for ever.
+  calls keep shards for ever. [A later rule](bug-signal-child-starves-shard-move.md) has replaced this one.
 - **Test:** `TestOldOwnerAcceptsCallThatMaySendAwaitedSignal`.
   That and `testdata/bugs/records/signal-sender-deadlocks-shard-move` failed without the fix.

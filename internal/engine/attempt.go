@@ -49,14 +49,18 @@ type runContextKey struct{}
 func (e *Engine) WaitForOutcome(
 	ctx context.Context, id base.CallID, payloads Payloads, condition record.WaitCondition, read func(*Call) error,
 ) error {
-	return WaitInAttempt(ctx, e.options.Self.Name, id, condition, func() error { return e.WaitForCall(ctx, id, payloads, condition, read) })
+	return WaitInAttempt(ctx, e.options.Self.Name, id, condition, ReleaseSlot, func() error {
+		return e.WaitForCall(ctx, id, payloads, condition, read)
+	})
 }
 
 // WaitForChange is WaitForOutcome for a wait after which the handler can stop following the call.
 func (e *Engine) WaitForChange(
 	ctx context.Context, id base.CallID, payloads Payloads, condition record.WaitCondition, read func(*Call) error,
 ) error {
-	return WaitInAttempt(ctx, e.options.Self.Name, id, condition, func() error { return e.WaitForCall(ctx, id, payloads, condition, read) })
+	return WaitInAttempt(ctx, e.options.Self.Name, id, condition, ReleaseSlot, func() error {
+		return e.WaitForCall(ctx, id, payloads, condition, read)
+	})
 }
 
 // ResumeAttempt implements protocol.Host.

@@ -8,12 +8,24 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/record"
 )
 
+// SlotPolicy says what happens to the concurrency slot of an attempt that waits.
+type SlotPolicy int
+
+const (
+	// ReleaseSlot always releases it.
+	ReleaseSlot SlotPolicy = iota
+	// MayKeepSlot sets protocol.CallWait.MayKeepSlot.
+	MayKeepSlot
+)
+
 // IsInAttempt reports whether ctx belongs to an attempt.
 func IsInAttempt(ctx context.Context) bool { return ctx.Value(runContextKey{}) != nil }
 
 // WaitInAttempt runs waitForCall, which waits until the call id of the instance owner satisfies condition. If ctx belongs to an attempt,
-// that holds no concurrency slot meanwhile, and its machine learns that the run depends on the call.
-func WaitInAttempt(ctx context.Context, owner string, id base.CallID, condition record.WaitCondition, waitForCall func() error) error {
+// policy applies to its concurrency slot meanwhile, and its machine learns that the run depends on the call.
+func WaitInAttempt(
+	ctx context.Context, owner string, id base.CallID, condition record.WaitCondition, policy SlotPolicy, waitForCall func() error,
+) error {
 	run, ok := ctx.Value(runContextKey{}).(*Run)
 	if !ok || CheckOutsideTransaction(ctx) != nil || run.engine.checkOutsideTransaction(ctx) != nil {
 		return waitForCall()
@@ -22,7 +34,7 @@ func WaitInAttempt(ctx context.Context, owner string, id base.CallID, condition 
 	hasSlot := e.scheduler.NewSignal()
 	// The handler can abandon a wait that has a deadline or a cancel function, or that another goroutine performs.
 	isOptional := ctx.Done() != run.ctx.Done() || !attemptMark.isOnStack()
-	wait := &protocol.CallWait{Attempt: run.attempt, Call: id, IsOptional: isOptional, Resume: hasSlot.Notify}
+	wait := &protocol.CallWait{Attempt: run.attempt, Call: id, IsOptional: isOptional, MayKeepSlot: policy == MayKeepSlot, Resume: hasSlot.Notify}
 	if condition.Kind == record.WaitForRevision {
 		wait.MinRevision, wait.IsOptional = condition.MinRevision, isOptional || condition.MinRevision == 0
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/protocol"
+	"github.com/gulmarfreight/callkernel/internal/record"
 )
 
 // jobContext is the root context of a handler or hook. It builds a base.CallInfo only on request.
@@ -25,22 +26,25 @@ type jobContext struct {
 	compensates base.CallID
 	// mayRepeat becomes protocol.Draft.MayRepeat of every transaction with this context.
 	mayRepeat bool
+	// originShard is the shard whose rows the function may write in the database of instance.
+	originShard record.OptionalShard
+	instance    string
 }
 
 type jobContextKey struct{}
 
 func (e *Engine) newJobContext(job protocol.Job) *jobContext {
-	ctx := &jobContext{Context: context.Background(), callID: job.GetCallID(), kind: job.Function.Kind()}
+	ctx := &jobContext{Context: context.Background(), callID: job.GetCallID(), kind: job.Function.Kind(), instance: e.options.Self.Name}
 	if run := job.Run; run != nil {
 		ctx.method, ctx.caller, ctx.attempt = run.Method, e.machine.GetPeerName(run.Channel), run.Attempt
 		ctx.deadline, ctx.metadata = run.Deadline, run.Metadata
 		ctx.isCompensation = run.IsCompensation || ctx.kind == protocol.AbortHook
-		ctx.mayRepeat = run.Inherited || protocol.IsResubmitted(run)
+		ctx.mayRepeat, ctx.originShard = run.Inherited || protocol.IsResubmitted(run), run.GetOriginShard()
 	} else {
 		options := job.Call.GetOptions()
 		ctx.method, ctx.caller, ctx.attempt = job.Call.Method, e.options.Self.Name, job.Call.Attempt
 		ctx.deadline, ctx.metadata = options.Deadline, options.Metadata
-		ctx.compensates, ctx.mayRepeat = options.Compensates, job.Call.Inherited
+		ctx.compensates, ctx.mayRepeat, ctx.originShard = options.Compensates, job.Call.Inherited, job.Call.OriginShard
 		ctx.isCompensation = options.IsCompensation || ctx.kind == protocol.CompensateHook
 	}
 	return ctx
@@ -81,6 +85,14 @@ func MarkCompensation(ctx context.Context, request *protocol.CallRequest) {
 	} else if ok {
 		request.Compensates = job.compensates
 	}
+}
+
+// getDraftOrigin returns zero unless ctx belongs to a handler or hook of this instance.
+func (e *Engine) getDraftOrigin(ctx context.Context) protocol.DraftOrigin {
+	if job, ok := ctx.Value(jobContextKey{}).(*jobContext); ok && job.instance == e.options.Self.Name {
+		return protocol.DraftOrigin{Method: job.method, Shard: job.originShard}
+	}
+	return protocol.DraftOrigin{}
 }
 
 // MayRepeat reports whether ctx belongs to a handler or hook that may also have run in lost commits.

@@ -20,5 +20,5 @@ func (n *Node) WaitInAttempt(
 	if err != nil {
 		return err
 	}
-	return engine.WaitInAttempt(ctx, owner, id, condition, waitForCall)
+	return engine.WaitInAttempt(ctx, owner, id, condition, engine.MayKeepSlot, waitForCall)
 }

@@ -19,9 +19,11 @@ const (
 	waitTimeSlice = 4 * time.Second
 )
 
-// windowKey gives the waits for calls their own window, so that they delay no other request.
+// windowKey gives the waits for calls and each kind of request their own window. A submission can wait for a former owner,
+// and must not delay a cancel.
 type windowKey struct {
 	instance string
+	kind     requestKind
 	isWait   bool
 }
 
@@ -56,7 +58,7 @@ func (t *requestTable) forwardInWindow(ctx context.Context, message request, tar
 	}
 	n, waiter := t.node, &windowWaiter{byteCount: submitOverheadBytes + len(message.call.Payload)}
 	isLookup := message.condition.Kind == record.WaitForRevision && message.condition.MinRevision == 0
-	key := windowKey{message.instance, message.kind == kindRead && !isLookup}
+	key := windowKey{message.instance, message.kind, message.kind == kindRead && !isLookup}
 	if key.isWait {
 		waiter.byteCount = waitBytes
 	}

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -41,4 +42,26 @@ func TestSubmissionWaitsWhileWindowOfItsInstanceIsFull(t *testing.T) {
 	require.Equal(t, "other instance", receiveKey())
 	cancelLarge()
 	require.Equal(t, "waiting", receiveKey())
+}
+
+func TestFullSubmissionWindowDelaysNoOtherRequestKind(t *testing.T) {
+	table := newRequestTable(&Node{scheduler: base.NewSystemScheduler()}, nil)
+	conn := &congestedConn{frames: make(chan []byte, 1024)}
+	table.conns["leader"], table.hasLeft = conn, func(string, string) bool { return false }
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	submission := request{kind: kindSubmit, call: protocol.CallRequest{Payload: make([]byte, maxForwardedBytes/2)}}
+	for _, message := range []request{submission, submission, {kind: kindCancel}, {kind: kindRead}, {kind: kindSignal}} {
+		go table.forwardInWindow(ctx, message, "leader")
+		for isSent := false; !isSent; {
+			select {
+			case frame := <-conn.frames:
+				sent, err := decodeRequest(frame)
+				require.NoError(t, err)
+				isSent = sent.kind == message.kind
+			case <-ctx.Done():
+				t.Fatalf("the request of kind %d was not forwarded", message.kind)
+			}
+		}
+	}
 }

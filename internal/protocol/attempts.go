@@ -55,6 +55,10 @@ type Attempt struct {
 	waits       []*CallWait
 	// resumingWait has ended, and its goroutine waits for a concurrency slot.
 	resumingWait *CallWait
+	// releasingWaitCount is the number of waits without MayKeepSlot.
+	releasingWaitCount int
+	// keepsSlot says that the attempt holds a slot although it has waits.
+	keepsSlot bool
 
 	// These say what the host has been told.
 	started, parked, ended bool
@@ -82,6 +86,7 @@ func (m *Machine) setSlot(a *Attempt, holdsSlot bool) {
 		m.scheduler.AcquireSlot(tasks)
 	case !holdsSlot && holders[a]:
 		delete(holders, a)
+		a.setKeepsSlot(false)
 		m.scheduler.ReleaseSlot(tasks)
 	}
 }

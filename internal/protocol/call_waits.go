@@ -21,6 +21,8 @@ type CallWait struct {
 	// IsOptional says that the run can finish before the call, so that a cycle through the wait is a deadlock
 	// only once it has lasted for Limits.RejectionTimeout.
 	IsOptional bool
+	// MayKeepSlot lets the attempt keep its slot instead; see canKeepSlot.
+	MayKeepSlot bool
 	// Resume is called once after EndWait, when the attempt may continue. It must not modify the machine.
 	Resume func()
 
@@ -33,6 +35,9 @@ type CallWait struct {
 func (m *Machine) BeginWait(wait *CallWait) {
 	wait.index = len(wait.Attempt.waits)
 	wait.Attempt.waits = append(wait.Attempt.waits, wait)
+	if !wait.MayKeepSlot {
+		wait.Attempt.releasingWaitCount++
+	}
 	wait.startedAt = m.now.Monotonic
 	m.scheduleOrderingTrace(wait.Attempt.run.ID, wait.Call.Counter)
 	m.touch(wait.Attempt.run)
@@ -44,6 +49,9 @@ func (m *Machine) EndWait(wait *CallWait) {
 	last := a.waits[len(a.waits)-1]
 	a.waits[wait.index], last.index = last, wait.index
 	a.waits = slices.Delete(a.waits, len(a.waits)-1, len(a.waits))
+	if !wait.MayKeepSlot {
+		a.releasingWaitCount--
+	}
 	a.resumeWait()
 	if a != a.run.current || !slices.Contains(a.run.attempts, a) {
 		wait.Resume()
@@ -62,8 +70,9 @@ func (a *Attempt) resumeWait() {
 
 // reconcileWaits takes the slot from an attempt that waits, and resumes its last wait once it has one again.
 func (m *Machine) reconcileWaits(a *Attempt) {
+	a.setKeepsSlot(m.canKeepSlot(a))
 	switch r := a.run; {
-	case a != r.current || r.parked:
+	case a != r.current || r.parked || a.keepsSlot:
 	case len(a.waits) > 0:
 		m.setSlot(a, false)
 	case a.resumingWait == nil:
@@ -73,6 +82,24 @@ func (m *Machine) reconcileWaits(a *Attempt) {
 		return // The task is queued for a slot.
 	}
 	a.resumeWait()
+}
+
+// canKeepSlot reports whether a waits without releasing its slot. It can then continue although attempts that block on its lock have
+// taken all others. At most half of the slots are kept, since the awaited calls may need one, also in the backlog lane.
+func (m *Machine) canKeepSlot(a *Attempt) bool {
+	target := a.run.task.method
+	return len(a.waits) > 0 && a.releasingWaitCount == 0 && m.scheduler.slotHolders[a] &&
+		(a.keepsSlot || target.keptSlotCount < target.tasks.SlotLimit/2)
+}
+
+func (a *Attempt) setKeepsSlot(keepsSlot bool) {
+	switch {
+	case keepsSlot && !a.keepsSlot:
+		a.run.task.method.keptSlotCount++
+	case !keepsSlot && a.keepsSlot:
+		a.run.task.method.keptSlotCount--
+	}
+	a.keepsSlot = keepsSlot
 }
 
 // loadOpenCall returns nil unless id, which may belong to no call, is an open call of this instance.

@@ -115,9 +115,8 @@ func (m *Machine) checkCall(s *session, target *method, message *wire.Call) (may
 		return true, m.newMissingFunctionError(target, "handler")
 	}
 	if message.Shard != wire.NoShard {
-		shard := int(message.Shard)
-		err := m.checkShard(shard, message.Terms != nil && message.Terms.IsAwaited)
-		if err != nil && (!m.meta.Shards.Owned.Contains(shard) || !m.maySendAwaitedSignal(shard, target)) {
+		isAwaited := message.Terms != nil && message.Terms.IsAwaited || m.handoff.senders.IsAdmitted(target.name)
+		if err := m.checkShard(int(message.Shard), isAwaited); err != nil {
 			return true, err
 		}
 	}

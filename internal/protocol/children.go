@@ -17,7 +17,7 @@ func (m *Machine) CallChild(a *Attempt, step record.Step, request *CallRequest) 
 	if err := m.checkRepeatedMethod(r, &step, request.Method); err != nil {
 		return base.CallID{}, err
 	}
-	draft := Draft{MayRepeat: IsResubmitted(&r.RunRecord)}
+	draft := Draft{MayRepeat: IsResubmitted(&r.RunRecord), Origin: DraftOrigin{Method: r.Method, Shard: r.GetOriginShard()}}
 	id, err := m.draftNewCall(&draft, request, r.ID)
 	if err != nil {
 		return id, err

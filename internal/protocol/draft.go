@@ -15,6 +15,8 @@ type Draft struct {
 	// MayRepeat says that the function is a hook of an inherited record, or a handler of a resubmitted call. Its calls
 	// start in doubt, because a lost commit of the same function may have made them already.
 	MayRepeat bool
+	// Origin is the handler or hook to which the function belongs, or zero.
+	Origin DraftOrigin
 
 	calls   []*call // sorted by id
 	cancels map[base.RecordID]uint64
@@ -30,6 +32,12 @@ type Draft struct {
 	// inverses undo the changes of the maps since the first Mark.
 	inverses               []func()
 	hasMark, wasRolledBack bool
+}
+
+// DraftOrigin describes a handler or hook. Shard becomes the OriginShard of its calls and timers.
+type DraftOrigin struct {
+	Method base.MethodName
+	Shard  record.OptionalShard
 }
 
 // Reset empties d for another function.
@@ -132,6 +140,9 @@ func (m *Machine) draftNewCall(draft *Draft, request *CallRequest, parent base.R
 	}
 	if m.hasFormat(record.DecisionFormat) {
 		c.RequiresResultHook, c.SubmitterBuild = request.RequiresResultHook, request.SubmitterBuild
+		if draft.Origin.Shard.IsSet && !m.hasFixedShards() {
+			c.OriginShard = draft.Origin.Shard
+		}
 	}
 	draft.calls = append(draft.calls, c)
 	return c.ID, nil
@@ -189,6 +200,7 @@ func (m *Machine) ApplyDraft(draft *Draft) {
 		default:
 			m.dispatchCall(c)
 		}
+		m.noteShardHook(c, draft.Origin.Method)
 	}
 	for _, key := range listKeys(draft.keys) {
 		m.storage.SaveKey(key, draft.keys[key], m.now.Wall)

@@ -19,24 +19,26 @@ var errDrainRestarted = errors.New("the draining instance has further calls to w
 
 func (m *Machine) canAdvanceDrain() bool { return m.meta.Draining && m.canExecute() && !m.stopping }
 
-func (m *Machine) isDrainWaitingForCalls() bool {
-	return m.canAdvanceDrain() && (m.countCalls() > 0 || !m.backlog.IsEmpty())
-}
+func (m *Machine) hasCallsToTrace() bool { return m.countCalls() > 0 || !m.backlog.IsEmpty() }
 
 // scheduleDrainTrace keeps the rate of Dependency messages below one batch per waitgraph.MinTraceInterval.
 func (m *Machine) scheduleDrainTrace() {
-	if m.isDrainWaitingForCalls() && !m.tracer.drainTimer.isArmed() {
-		batchCount := 1 + len(m.calls)/m.limits.BatchSize
+	if m.canAdvanceDrain() && (m.hasCallsToTrace() || len(m.runs) > 0) && !m.tracer.drainTimer.isArmed() {
+		batchCount := 1 + max(len(m.calls), len(m.runs))/m.limits.BatchSize
 		m.armTimer(&m.tracer.drainTimer, time.Duration(batchCount)*waitgraph.MinTraceInterval, timerFunc((*Machine).traceDrain))
 	}
 }
 
-// traceDrain starts a trace at each open call of this instance.
+// traceDrain starts a trace at each open call of this instance, and at each run that may wait for a call of another one.
 func (m *Machine) traceDrain() {
-	if !m.isDrainWaitingForCalls() {
+	runs := slices.DeleteFunc(listByKey(m.runs), func(r *run) bool { return !r.mayAwaitRemoteCall() })
+	if !m.canAdvanceDrain() || !m.hasCallsToTrace() && len(runs) == 0 {
 		return
 	}
 	m.returnToFirstDrainPhase()
+	for _, r := range runs {
+		m.traceRun(r, wire.Trace{})
+	}
 	for _, c := range listByKey(m.calls) {
 		m.sendDependency(c, wire.Trace{})
 	}
@@ -46,6 +48,11 @@ func (m *Machine) traceDrain() {
 			m.traceEntriesForDrain(record.BacklogIndex, record.Entry{Key: q.Key}, maxTracedCalls)
 		}
 	}
+}
+
+// mayAwaitRemoteCall includes a re-drive, which waits for the compensations that its failed run has submitted.
+func (r *run) mayAwaitRemoteCall() bool {
+	return r.needsTakeover() && !r.State.IsFinal() || slices.ContainsFunc(r.listCallWaits(), func(wait *CallWait) bool { return wait.Owner != "" })
 }
 
 // traceEvictedCalls starts a trace at the next batch of evicted calls, without loading them.

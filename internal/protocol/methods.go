@@ -68,6 +68,8 @@ type method struct {
 	functions [functionKindCount]Function
 
 	tasks scheduler.Method[*task]
+	// keptSlotCount is the number of attempts with keepsSlot.
+	keptSlotCount int
 	// evicted counts the method's calls and runs that wait on disk.
 	evicted   undo.Value[record.EvictedCounts]
 	admission admission

@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"time"
 
@@ -56,6 +57,7 @@ func (m *Machine) DraftRedrive(draft *Draft, request RedriveRequest) (id base.Ca
 	c := draft.findCall(id)
 	c.Options = cmp.Or(c.Options, &record.CallOptions{})
 	c.Shard, c.Options.Redrives = failed.Shard, failed.ID // A call of an earlier format has a shard without its key.
+	c.OriginShard = failed.OriginShard
 	if repeated.IdempotencyKey = options.IdempotencyKey; failed.HasStoredOwner() {
 		repeated.RecordOwner() // The re-drive has no fingerprint, which may be all that shows the owner of the failed call.
 	}
@@ -87,6 +89,9 @@ func (m *Machine) explainRedriveRefusal(failed *record.CallRecord, request Redri
 		return "it was in doubt, so its steps are not known" + override
 	case m.mayPrecedeRecovery(failed):
 		return "this instance has lost commits, which may have re-driven it" + override
+	case failed.OriginShard.IsSet && failed.RequiresResultHook && !m.meta.Shards.Owned.Contains(int(failed.OriginShard.Shard)):
+		return fmt.Sprintf("a run of shard %d made it, and its OnResult hook would run on this instance, which has released that shard; "+
+			"make the call again on the new owner", failed.OriginShard.Shard) + override
 	case m.lacksFailedSteps(failed):
 		return "the release of its callee keeps no steps of failed runs" + override
 	}

@@ -114,6 +114,7 @@ func (m *Machine) updateRemovalIndexes() {
 		image := &m.transaction.calls[index]
 		if image.call.dirty {
 			m.replaceEntry(record.CalleeIndex, image.before.GetCalleeEntry(getPeerName), image.call.GetCalleeEntry(getPeerName))
+			m.replaceEntry(record.ShardIndex, image.before.GetShardEntry(), image.call.GetShardEntry())
 		}
 	}
 	for index := range m.transaction.runs {

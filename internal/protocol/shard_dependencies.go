@@ -5,6 +5,7 @@ import (
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/directory"
+	"github.com/gulmarfreight/callkernel/internal/protocol/handoff"
 	"github.com/gulmarfreight/callkernel/internal/protocol/schedule"
 	"github.com/gulmarfreight/callkernel/internal/protocol/waitgraph"
 	"github.com/gulmarfreight/callkernel/internal/record"
@@ -15,17 +16,19 @@ import (
 // can wait for calls that no instance accepts until such a release:
 //
 //  1. A rejection with CodeWrongShard names the instance that still holds the shard.
-//  2. That instance starts the trace of a drain at each open run of the shards that it is releasing.
+//  2. That instance starts the trace of a drain at each run and call that keeps a shard that it is releasing.
 //  3. A rejected call that a trace reaches is bound to the holder, with wire.CallTerms.IsAwaited.
 //  4. The holder accepts it while it owns the shard, so the shard still has one owner.
 //
 // All of this state is a hint, and needs no undo: an instance that does not own the shard rejects the call again.
 type releaseTraces struct {
-	// nextRun is the entry of record.ShardIndex at which the next trace starts, not before nextTraceAt.
-	nextRun     record.Entry
+	// nextEntry is the entry of record.ShardIndex at which the next trace starts, not before nextTraceAt.
+	nextEntry   record.Entry
 	nextTraceAt time.Duration
 	// holders has the instances that the latest rejections have named.
 	holders map[serviceShard]string
+	// senders admits the calls that may send an awaited signal, which no trace reaches.
+	senders handoff.SenderAdmission
 }
 
 // A handoff counts as stalled once a call has been rejected for Limits.RejectionTimeout/stalledHandoffDivisor and for minHandoffStall.
@@ -34,12 +37,15 @@ const (
 	minHandoffStall       = time.Second
 )
 
+// The first stall timeout of handoff.SenderAdmission is Limits.RejectionTimeout/senderStallDivisor, and at least minHandoffStall.
+const senderStallDivisor = 64
+
 type serviceShard struct {
 	service string
 	shard   wire.Shard
 }
 
-// traceReleasedShards starts a trace at the next maxTracedCalls open runs of shards, and at the ticks that keep schedule.Shard.
+// traceReleasedShards starts a trace at the next maxTracedCalls runs and calls that keep shards, and at the ticks that keep schedule.Shard.
 func (m *Machine) traceReleasedShards(shards directory.ShardSet) {
 	h := &m.handoff
 	if m.now.Monotonic < h.nextTraceAt {
@@ -54,21 +60,56 @@ func (m *Machine) traceReleasedShards(shards directory.ShardSet) {
 		}
 	}
 	budget := maxTracedCalls
-	for shard := range shards.All {
-		if key := int64(shard); key < h.nextRun.Key {
+	for _, key := range listShardKeys(shards) {
+		if key < h.nextEntry.Key {
 			continue
-		} else if key > h.nextRun.Key {
-			h.nextRun = record.Entry{Key: key}
+		} else if key > h.nextEntry.Key {
+			h.nextEntry = record.Entry{Key: key}
 		}
-		for _, entry := range m.storage.ListEntries(record.ShardIndex, h.nextRun, h.nextRun.Key, budget) {
-			m.traceRun(m.readTracedRun(entry.Call), wire.Trace{})
-			h.nextRun.Call, budget = entry.Call+1, budget-1
+		for _, entry := range m.storage.ListEntries(record.ShardIndex, h.nextEntry, key, budget) {
+			m.traceShardEntry(entry)
+			h.nextEntry.Call, budget = entry.Call+1, budget-1
 		}
 		if budget == 0 {
 			return
 		}
 	}
-	h.nextRun = record.Entry{}
+	h.nextEntry = record.Entry{}
+	h.senders.EndScan(m.now.Monotonic, max(m.limits.RejectionTimeout/senderStallDivisor, minHandoffStall), m.lastID)
+}
+
+// listShardKeys returns the keys of shards in record.ShardIndex, in ascending order.
+func listShardKeys(shards directory.ShardSet) []int64 {
+	var runKeys, callKeys []int64
+	for shard := range shards.All {
+		runKeys, callKeys = append(runKeys, int64(shard)), append(callKeys, record.GetOriginShardKey(shard))
+	}
+	return append(runKeys, callKeys...)
+}
+
+func (m *Machine) traceShardEntry(entry record.Entry) {
+	senders := &m.handoff.senders
+	if entry.Key >= record.GetOriginShardKey(0) {
+		if c := m.loadCall(entry.Call); c != nil && !c.State.IsFinal() {
+			if m.traceCallOrBlockerForDrain(c); c.Phase == record.PhaseBound {
+				senders.NoteWait(entry.Call)
+			}
+		}
+		return
+	}
+	r := m.readTracedRun(entry.Call)
+	m.traceRun(r, wire.Trace{})
+	if stored := m.readRun(entry.Call); stored.Wait != nil || r != nil && len(r.listCallWaits()) > 0 {
+		senders.NoteWait(entry.Call)
+		senders.ExcludeMethod(stored.Method, entry.Call, m.now.Monotonic)
+	}
+}
+
+// noteShardHook follows the creation of c by a function of the method origin.
+func (m *Machine) noteShardHook(c *call, origin base.MethodName) {
+	if c.GetShardEntry().Call != 0 && !m.handoff.listed.Contains(int(c.OriginShard.Shard)) {
+		m.handoff.senders.ExcludeMethod(origin, c.ID.Counter, m.now.Monotonic)
+	}
 }
 
 // findShardHolder returns the instance whose release of shard is awaited, or "" if this instance knows none.
@@ -90,20 +131,6 @@ func (m *Machine) FindOtherShardHolder(shard int) string {
 		return holder
 	}
 	return ""
-}
-
-// maySendAwaitedSignal reports whether one of the oldest open runs of shard waits for a signal that the handler of target may send. That
-// excludes the methods of the waiting runs, whose new calls would keep the shard for ever.
-func (m *Machine) maySendAwaitedSignal(shard int, target *method) (isAwaited bool) {
-	for _, entry := range m.storage.ListEntries(record.ShardIndex, record.Entry{Key: int64(shard)}, int64(shard), maxTracedCalls) {
-		if stored := m.readRun(entry.Call); stored.Wait != nil && len(stored.Wait.Signals) > 0 {
-			if stored.Method == target.name {
-				return false
-			}
-			isAwaited = true
-		}
-	}
-	return isAwaited
 }
 
 // offerToShardHolder follows the rejection of c by the instance rejecter. No trace reaches a call whose handler sends an awaited signal, so

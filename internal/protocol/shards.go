@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/directory"
@@ -13,6 +14,9 @@ import (
 
 // maxEagerInstances bounds the connections that a service opens for shards that it may never use: a claim asks every instance.
 const maxEagerInstances = 32
+
+// maxNamedShardHooks bounds the ids in the result of describeShardHooks.
+const maxNamedShardHooks = 3
 
 // shardHandoff is the machine's handoff.Tracker, with what decides when to advance it.
 type shardHandoff struct {
@@ -36,6 +40,8 @@ type shardHandoff struct {
 	isClaimed bool
 	// keepsIdleShards delays the release of every shard while one has open runs, which may need the others, and nobody claims them.
 	keepsIdleShards bool
+	// hookObstacle is the latest result of describeShardHooks.
+	hookObstacle string
 	// hasNews makes the next step advance the tracker before timer has fired.
 	hasNews bool
 	timer   timer
@@ -52,7 +58,7 @@ func (m *Machine) loadListedShards() {
 	listed, _ := m.directory.GetInstance(m.self.Name)
 	isEager := listed.Shards != "" && (m.hasFixedShards() || len(m.directory.ListServiceNames(m.self.Service)) <= maxEagerInstances)
 	h := &m.handoff
-	h.isScheduleOwner, h.isClaimed = m.loadScheduleOwner(), false
+	h.isScheduleOwner, h.isClaimed, h.senders = m.loadScheduleOwner(), false, handoff.SenderAdmission{}
 	h.listed, h.isNeeded, h.hasNews = m.directory.GetShards(m.self.Name), h.isNeeded || isEager || h.isScheduleOwner, true
 	m.ignoreOutdatedAssignment()
 	m.withholdAddedShards()
@@ -135,6 +141,7 @@ func (m *Machine) advanceHandoff() {
 			m.sendAfterCommit(s, &step.Query)
 		}
 	}
+	h.hookObstacle = m.describeShardHooks()
 	m.traceReleasedShards(step.State.Owned.Subtract(m.getAssignedShards()))
 	m.armTimer(&h.timer, step.Delay, timerFunc(func(*Machine) {}))
 }
@@ -153,7 +160,7 @@ func (m *Machine) describeHandoff() string {
 	if m.hasAssignedShards() {
 		return m.describeUnlistedFormerOwner()
 	}
-	return m.handoff.GetObstacle()
+	return m.handoff.GetObstacle() + m.handoff.hookObstacle
 }
 
 // RequestShards makes an instance that has had no keyed call claim its listed shards.
@@ -247,17 +254,46 @@ func (e handoffEnvironment) ListWitnesses(name string) []string {
 }
 
 func (e handoffEnvironment) HasOpenRuns(shard int) bool {
-	return e.machine.handoff.keepsIdleShards || e.machine.hasShardRuns(shard) || shard == schedule.Shard && e.machine.hasOpenTick()
+	return e.machine.handoff.keepsIdleShards || e.machine.hasShardWork(shard) || shard == schedule.Shard && e.machine.hasOpenTick()
 }
 
 func (m *Machine) hasRunsInUnassignedShards() bool {
 	unassigned := m.meta.Shards.Owned.Subtract(m.getAssignedShards())
 	for shard := range unassigned.All {
-		if m.hasShardRuns(shard) {
+		if m.hasShardWork(shard) {
 			return true
 		}
 	}
 	return false
+}
+
+// hasShardWork reports whether a handler or a hook may still write the rows of shard.
+func (m *Machine) hasShardWork(shard int) bool {
+	key := record.GetOriginShardKey(shard)
+	isUnsavedCall := func(c *record.CallRecord) bool { return c.GetShardEntry().Key == key }
+	return m.hasShardRuns(shard) || slices.ContainsFunc(m.transaction.changes.Calls, isUnsavedCall) ||
+		len(m.storage.ListEntries(record.ShardIndex, record.Entry{Key: key}, key, 1)) > 0
+}
+
+// describeShardHooks names some of the calls and timers that delay a release, as a suffix of the tracker's obstacle.
+func (m *Machine) describeShardHooks() string {
+	var ids []string
+	unassigned := m.meta.Shards.Owned.Subtract(m.getAssignedShards())
+	for shard := range unassigned.All {
+		key := record.GetOriginShardKey(shard)
+		for _, entry := range m.storage.ListEntries(record.ShardIndex, record.Entry{Key: key}, key, maxNamedShardHooks-len(ids)) {
+			if stored, isLoaded := m.storage.LoadCall(entry.Call); isLoaded {
+				ids = append(ids, stored.ID.String())
+			}
+		}
+		if len(ids) == maxNamedShardHooks {
+			break
+		}
+	}
+	if len(ids) == 0 {
+		return ""
+	}
+	return "; the release also waits for the hooks of the calls and timers that their runs have made, such as " + strings.Join(ids, ", ")
 }
 
 func (m *Machine) hasShardRuns(shard int) bool {

@@ -79,6 +79,8 @@ type CallRecord struct {
 	FinishedAt base.WallTime
 	// Options is nil if all of them are zero; see GetOptions.
 	Options *CallOptions
+	// OriginShard is the shard whose rows the call's hooks may write. It needs DecisionFormat.
+	OriginShard OptionalShard
 
 	State    base.State
 	Phase    Phase

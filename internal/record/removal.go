@@ -6,6 +6,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/wire"
 )
 
 // The entries of CalleeIndex and ShardIndex are functions of the records. They say what keeps a callee from being
@@ -44,4 +45,27 @@ func (r *RunRecord) GetShardEntry() Entry {
 		return Entry{}
 	}
 	return Entry{Key: int64(r.Shard), Call: r.ID}
+}
+
+// OptionalShard is a shard of the instance's own service, if IsSet.
+type OptionalShard struct {
+	Shard wire.Shard
+	IsSet bool
+}
+
+// GetOriginShard returns CallRecord.OriginShard for the calls and timers that the run makes.
+func (r *RunRecord) GetOriginShard() OptionalShard {
+	return OptionalShard{Shard: r.Shard, IsSet: r.HasShard}
+}
+
+// GetOriginShardKey returns the key in ShardIndex of the calls whose OriginShard is shard.
+func GetOriginShardKey(shard int) int64 { return int64(base.ShardCount + shard) }
+
+// GetShardEntry returns the entry of the call in ShardIndex, or zero. A call has one while a hook of it may still run.
+func (c *CallRecord) GetShardEntry() Entry {
+	hasHook := c.Method.IsTimer() || c.RequiresResultHook || c.RequiresCompensateHook
+	if mayRunHook := hasHook && !c.State.IsFinal() || c.HasPendingHook(); !c.OriginShard.IsSet || !mayRunHook {
+		return Entry{}
+	}
+	return Entry{Key: GetOriginShardKey(int(c.OriginShard.Shard)), Call: c.ID.Counter}
 }

@@ -90,7 +90,7 @@ const (
 	ChildIndex
 	// CalleeIndex has the result of GetCalleeKey.
 	CalleeIndex
-	// ShardIndex has a shard. Its entries refer to runs, not to calls.
+	// ShardIndex has a shard for a run, and the result of GetOriginShardKey for a call.
 	ShardIndex
 	// CompensationIndex has the result of GetCompensationKey.
 	CompensationIndex

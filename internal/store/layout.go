@@ -242,7 +242,11 @@ func codeCallThroughRequest(c *binenc.Coder, call *record.CallRecord) {
 	hasSubmitterBuild := call.SubmitterBuild != 0
 	hasResolvedBinding := !call.Inherited && call.RecoveredBinding != record.Binding{}
 	c.Flags(&call.Inherited, &hasRisk, &call.IsEvicted, &hasSignals, &call.IsCompensated, &isRedriven,
-		&call.RequiresResultHook, &call.RequiresCompensateHook, &hasSubmitterBuild, &call.HasNoEffect, &hasResolvedBinding)
+		&call.RequiresResultHook, &call.RequiresCompensateHook, &hasSubmitterBuild, &call.HasNoEffect, &hasResolvedBinding,
+		&call.OriginShard.IsSet)
+	if call.OriginShard.IsSet {
+		binenc.Int(c, &call.OriginShard.Shard)
+	}
 	if hasSubmitterBuild {
 		binenc.Fixed64(c, &call.SubmitterBuild)
 	}

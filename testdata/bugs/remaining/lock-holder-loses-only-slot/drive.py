@@ -1,0 +1,18 @@
+"""Submits 10 bookings whose handler has one concurrency slot, and holds an application lock during SubmitAndWait."""
+from cluster import IS_CONTROL, wait_until
+from listed_cluster import run_case
+
+
+def execute_case(cluster):
+    if IS_CONTROL:
+        cluster.set_flag("control")
+    call_ids = [cluster.submit_booking(f"b{index}") for index in range(10)]
+    cluster.set_flag("all-submitted")
+    count_done = lambda: sum(cluster.get_status(call_id)["state"] == "done" for call_id in call_ids)
+    wait_until("all bookings are done", lambda: count_done() == len(call_ids), 20, is_required=False)
+    print("charges:", cluster.read_rows("payments"))
+    cluster.run_command("status", "--problems")
+    return len(call_ids), count_done()
+
+
+run_case(execute_case, {"booking-1": "0-1021", "booking-2": "1022", "booking-3": "1023", "payments-1": ""})
