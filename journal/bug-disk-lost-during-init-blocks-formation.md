@@ -1,9 +1,11 @@
-# A disk that is lost during `init` blocks the formation (open)
+# A disk that was lost during `init` blocked the formation
 
 - **Found by:** the model tester `membership` (D26), in 1 of 80 runs. With a random kill time, it recurred in 3 of 80 more.
-- **Symptom:** `init` times out, no node becomes ready, and some instances report "No majority of the voters can be reached".
+- **Symptom:** `init` timed out, no node became ready, and some instances reported "No majority of the voters can be reached".
 - **Cause:** A group grows from its creator to all voters through a joint configuration, whose outgoing quorum is the creator alone. Without that
-  disk no leader can be elected, and `permitsFormation` refuses to replace a joint configuration. The script pauses the creator in that state, and failed 8 of 8 times.
-- **Fix:** Open, and not attempted. The end of the joint configuration, and changes after it, may have committed without a survivor knowing that.
-  A fix must show from every survivor's log that none has a change. `callkernel force INSTANCE --yes` completed the formation.
-- **Test:** `testdata/bugs/remaining/disk-lost-during-init-blocks-formation`, which is expected to fail.
+  disk no leader can be elected, and `permitsFormation` refused to replace a joint configuration.
+- **Fix:** The creator forms the group again if every other voter is confirmed and has at most one entry after the joint configuration. A change
+  follows the entry that ends that configuration, and a committed one would be in one of those logs. A silent, empty or rebooted voter still prevents it.
+- **Cost:** None.
+- **Tests:** `TestCreatorThatLosesItsDiskInJointConfigurationFormsGroupAgain`, seen failing without the fix,
+  `TestJointConfigurationIsNotReplacedWhileAnotherVoterMayHaveCommits`, and `testdata/bugs/remaining/disk-lost-during-init-blocks-formation`.
