@@ -14,10 +14,10 @@ func hasDeparted(node membership.Node) bool {
 	return node.State == membership.Dead || node.State == membership.Leaving
 }
 
-// updateBaseRecord follows the record for as long as no sole voter waits.
+// updateBaseRecord follows the record for as long as no sole voter or pair waits.
 func (n *Node) updateBaseRecord() {
 	for _, status := range n.statuses {
-		if status.IsUnconfirmedSoleVoter {
+		if status.IsUnconfirmedSoleVoter || status.IsUnconfirmedPair {
 			return
 		}
 	}
@@ -55,4 +55,23 @@ func (n *Node) listPossibleVoters(instance string) (names []string, requiredCoun
 		return names, len(names)
 	}
 	return names, len(names) - 1
+}
+
+// listPossibleThirdVoters returns the other nodes that may know a later configuration of a group of two. It reads the directory,
+// because an old record lacks the nodes that were added since.
+func (n *Node) listPossibleThirdVoters(instance string) (names []string) {
+	service := n.getService()
+	if max(service.Replicas, n.getReplicaCount()) <= 2 {
+		return nil
+	}
+	if service.DNS != "" {
+		names, _ = n.listPossibleVoters(instance)
+		return names
+	}
+	for _, listed := range n.options.GetDirectory().ListNodes(service.Name) {
+		if listed.Name != n.options.Self.Name {
+			names = append(names, listed.Name)
+		}
+	}
+	return names
 }

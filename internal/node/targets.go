@@ -174,6 +174,9 @@ func (n *Node) publishPlacements() {
 		}
 		if status.IsUnconfirmedSoleVoter {
 			next.PossibleVoters, next.RequiredAnswerCount = n.listPossibleVoters(name)
+		} else if status.IsUnconfirmedPair {
+			next.PossibleVoters = n.listPossibleThirdVoters(name)
+			next.RequiredAnswerCount = len(next.PossibleVoters)
 		}
 		if name == n.options.Self.Name {
 			next.SingleCopyNodes = slices.DeleteFunc(slices.Clone(next.Nodes), func(node string) bool {
