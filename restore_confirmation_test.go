@@ -260,3 +260,54 @@ func TestListedInstancesDoNotStartEmptyBesideRestoredOne(t *testing.T) {
 	s.startNode(1)
 	s.waitUntil("the empty file has created payments-1", func() bool { return s.findRunner("payments-1") >= 0 })
 }
+
+func TestEmptyInstancesOfOnlyServiceWaitForSiblingThatKnowsThem(t *testing.T) {
+	ctx, nodes := newCluster(t, "payments-0", "payments-1", "payments-2", "payments-3", "payments-4", "payments-5", "payments-6", "payments-7")
+	restored, emptied := nodes[0], nodes[1:]
+	restored.Cluster.Start()
+	require.Eventually(t, func() bool {
+		return len(slices.DeleteFunc(restored.GetStats().Peers, func(peer callkernel.PeerStats) bool { return peer.Incarnation == "" })) == len(emptied)
+	}, kerneltest.Timeout, 10*time.Millisecond)
+	for _, node := range nodes {
+		node.Stop()
+	}
+	for _, node := range emptied {
+		node.Config.Path += ".empty"
+		node.StartUnconfirmed()
+	}
+	for _, node := range emptied {
+		require.Eventually(t, func() bool {
+			waitCtx, cancel := context.WithTimeout(ctx, 10*time.Millisecond)
+			defer cancel()
+			err := node.Kernel.WaitActive(waitCtx)
+			return err == nil || strings.Contains(err.Error(), "peer payments-0 must still confirm")
+		}, kerneltest.Timeout, 10*time.Millisecond)
+		require.Equal(t, callkernel.ModeUnconfirmed, node.GetStats().Mode)
+	}
+	restored.StartUnconfirmed()
+	for _, node := range emptied {
+		require.ErrorIs(t, node.Kernel.WaitActive(ctx), callkernel.ErrFenced)
+		_ = node.Kernel.Shutdown(ctx) // It repeats that error.
+		node.Kernel = nil
+	}
+}
+
+func TestTwoSimultaneousMovesContinueOpenCall(t *testing.T) {
+	ctx, caller, callee := startPair(t, handleCharge)
+	completeCall(t, caller, charge, 1)
+	callee.Stop()
+	id := kerneltest.Call(caller, charge, 2)
+	caller.Stop()
+	for _, node := range caller.Cluster.Nodes {
+		directory := t.TempDir()
+		require.NoError(t, os.CopyFS(directory, os.DirFS(filepath.Dir(node.Config.Path))))
+		node.Config.Path = filepath.Join(directory, filepath.Base(node.Config.Path))
+		require.NoError(t, node.Open())
+	}
+	handleCharge(callee.Kernel)
+	for _, node := range caller.Cluster.Nodes {
+		require.NoError(t, node.Kernel.WaitActive(ctx))
+		require.NoError(t, node.Kernel.Start(ctx))
+	}
+	requireDone(t, caller, charge, id, 2)
+}

@@ -8,4 +8,6 @@
   For a caller that has met production, staging looks like production after a second `init` on empty disks, which must be fenced.
   Only configuration can separate them, as a certificate authority for each does.
 - **Left on purpose:** A difference in only one DNS name is accepted, since two names can lead to one service.
+- **Second reading:** The argument holds. The script's caller is new, and every process that it can reach lists it. Refusing a difference in one DNS name
+  would not change that case, and would cut callers off while a renamed DNS name is rolled out.
 - **Test:** `testdata/bugs/remaining/identical-staging-gets-calls`, which is expected to fail.

@@ -7,3 +7,6 @@ A service with a DNS name is protected, because it waits for `callkernel init`. 
 
 A second reader looked for other evidence. Only the restart proof on tmpfs can outlast the volume. It ends with the reboot or the new container that usually precedes a missing mount,
 and it also outlasts a data directory that was deleted on purpose, so it cannot separate the two histories either.
+
+**Third reading.** The argument holds. [Waiting for every sibling](bug-restored-instance-starts-last.md) does not help, since all are empty and all answer.
+Refusing a missing `DataDirectory` would pass the script only: the mount point of a missing volume is an empty directory, as at a first start.

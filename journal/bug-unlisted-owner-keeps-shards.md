@@ -7,3 +7,5 @@ Drain an owner before it is unlisted.
 
 A model that had not written this argument checked it against the script. It holds on both sides, since the old processes receive nothing from the new ones either. Only a
 confirmation by an operator of every first start would prevent it, and the documented first start needs none.
+
+**Third reading.** The argument holds. The script's new directory shares only a service name and the certificate authority with the old one, and neither leads to a process.

@@ -56,6 +56,10 @@ type Guard struct {
 	// confirmers has, by service, the peers that a new database asks unless isFirstStart is set.
 	confirmers   map[string][]string
 	isFirstStart bool
+	// siblings has the other instances of the directory's only service if that lists them, sorted. hasActiveConfirmer says that
+	// an active peer which was never recovered has confirmed the database.
+	siblings           []string
+	hasActiveConfirmer undo.Value[bool]
 	// unprovedPeers is the sorted argument of RequireConfirmations, until all have answered.
 	unprovedPeers []string
 	peers         map[string]*peerState

@@ -176,3 +176,25 @@ func TestFindObjection(t *testing.T) {
 		require.Contains(t, objection, testCase.expected)
 	}
 }
+
+func TestNewDatabaseOfOnlyServiceNeedsEverySiblingOrAnActiveOne(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		hello     wire.Hello
+		isTrusted bool
+	}{
+		"new":       {wire.Hello{}, false},
+		"recovered": {wire.Hello{Ready: true, Predecessors: []base.Incarnation{3}}, false},
+		"active":    {wire.Hello{Ready: true}, true},
+	} {
+		g := newGuard(t, record.Meta{FileIdentity: "file"}, 0, false)
+		g.SetDirectory(buildSnapshot(t, "self", "self-1", "self-2", "self-3", "self-4", "self-5", "self-6"), 1)
+		silent := g.ranking[5]
+		confirmAll(g, 0, g.ranking[1:5]...)
+		testCase.hello.From = g.ranking[0]
+		g.NoteHello(Evidence{Hello: &testCase.hello})
+		require.Equal(t, testCase.isTrusted, g.Advance().Trust, name)
+		require.Equal(t, []string{silent}, g.ListUnmetConfirmers(g.HasConfirmed), name)
+		confirmAll(g, 0, silent)
+		require.True(t, g.Advance().Trust, name)
+	}
+}

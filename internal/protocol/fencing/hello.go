@@ -62,6 +62,9 @@ func (g *Guard) NoteHello(evidence Evidence) (isTrusted bool) {
 	if isTrusted && g.canConfirm(evidence) {
 		p.verdict.Set(g.Log, confirmed)
 		p.isRetired.Set(g.Log, false)
+		if evidence.Hello.Ready && len(evidence.Hello.Predecessors) == 0 && !g.Meta.Confirmed {
+			g.hasActiveConfirmer.Set(g.Log, true)
+		}
 	} else {
 		p.verdict.Set(g.Log, notConfirmed)
 	}

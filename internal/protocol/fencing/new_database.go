@@ -11,10 +11,16 @@ import (
 // the answers of Limits.WitnessCount instances of each other service, or of its own service if there is no other. These confirmers
 // store its incarnation. They come from the first WitnessCount+1 of their service in the ranking, so one instance of a larger service may
 // be down, and an empty successor still asks most of the same ones. No timeout replaces an answer.
+//
+// The listed instances of the only service can all be new except one that is restored. So a new one also waits for every sibling, unless an
+// active one has confirmed it. Each instance meets all of them, so that its backup objects to an empty successor of any.
 
 func (g *Guard) chooseConfirmers(snapshot *directory.Snapshot) {
 	hasOtherService := len(snapshot.ListNames()) > len(snapshot.ListServiceNames(g.Self.Service))
-	g.directory, g.confirmers = snapshot, map[string][]string{}
+	g.directory, g.confirmers, g.siblings = snapshot, map[string][]string{}, nil
+	if service, _ := snapshot.GetService(g.Self.Service); !hasOtherService && service.Instances == 0 {
+		g.siblings = slices.Sorted(slices.Values(g.ranking))
+	}
 	for _, name := range g.ranking {
 		peer, _ := snapshot.GetInstance(name)
 		if len(g.confirmers[peer.Service]) <= g.Limits.WitnessCount && (peer.Service != g.Self.Service || !hasOtherService) {
@@ -24,12 +30,18 @@ func (g *Guard) chooseConfirmers(snapshot *directory.Snapshot) {
 }
 
 func (g *Guard) listConfirmers() []string {
+	if g.siblings != nil {
+		return slices.Clone(g.siblings)
+	}
 	return slices.Sorted(slices.Values(slices.Concat(slices.Collect(maps.Values(g.confirmers))...)))
 }
 
 // ListUnmetConfirmers returns the confirmers that the database still has to meet, since they would confirm an empty successor.
 // An active one has them after a change of the directory, a declared first start, or an upgrade.
 func (g *Guard) ListUnmetConfirmers(hasMet func(name string) bool) (names []string) {
+	if g.siblings != nil {
+		return slices.DeleteFunc(slices.Clone(g.siblings), func(name string) bool { return hasMet(name) || g.getPeer(name).isRetired.Get() })
+	}
 	for _, candidates := range g.confirmers {
 		names = append(names, g.listMissingConfirmers(candidates, hasMet)...)
 	}
@@ -53,6 +65,9 @@ func (g *Guard) DeclareFirstStart() { g.isFirstStart = true }
 func (g *Guard) needsConfirmation(name string) bool {
 	if g.Meta.Confirmed || g.isFirstStart {
 		return false
+	}
+	if _, isSibling := slices.BinarySearch(g.siblings, name); isSibling && !g.hasActiveConfirmer.Get() {
+		return !g.HasConfirmed(name) && !g.getPeer(name).isRetired.Get()
 	}
 	peer, _ := g.directory.GetInstance(name)
 	return slices.Contains(g.listMissingConfirmers(g.confirmers[peer.Service], g.HasConfirmed), name)
