@@ -1,12 +1,14 @@
-# An offline VACUUM of every replica stops the instance (open)
+# An offline VACUUM of every replica stopped the instance
 
-**Found by** the model tester `disks`.
-
-**Symptom.** All three replicas wait for a snapshot. Their files keep their rows.
-
-**Cause.** `VACUUM` clears the label, so no file has a position in the log.
-
-**Not fixed, and not attempted.** Treating such a file as a restore would choose the first node by name. A follower can have closed before it applied the last
-confirmed commit, and without the labels nothing shows which file has it.
-
-**Test.** `testdata/bugs/disks/offline-vacuum-stops-instance`, which is expected to fail.
+- **Found by:** the model tester `disks`.
+- **Symptom:** All three replicas waited for a snapshot. Their files kept their rows.
+- **Cause:** `VACUUM` clears the label, so no file had a position in the log.
+- **Rejected:** Treating such a file as a restore would choose the first node by name, which can lack the last commit.
+- **Fix:** A clean close derives SQLite's change counter from the position, and saves the header in `PATH-closed`. `VACUUM` only increments that counter, so it tells this file
+  from an earlier copy. If no other replica can replace a vacuumed file, it gets its label back, and its pages are replicated as any other program's changes are. One that lacks
+  a commit is then replaced.
+- **Limit:** Those changes are one entry of at most 256 MiB. A larger file, or one that 0579392 has closed, is not relabelled, so its instance still stops.
+  That case has no script, since it needs over a gigabyte of disk.
+- **Cost:** Three small writes at each close of a replica.
+- **Tests:** `TestVacuumedReplicaContinuesFromItsPosition`, `TestVacuumedCopyOfEarlierStateIsNotRelabelled`, and `testdata/bugs/disks/offline-vacuum-stops-instance`, which was
+  seen failing without the fix.

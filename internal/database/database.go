@@ -141,6 +141,9 @@ func (db *DB) prepareSingleCopy(files fileSet) error {
 	if err := files.prepare(); err != nil {
 		return err
 	}
+	if err := files.removeFiles(closeRecordSuffix); err != nil { // The file no longer continues that replica.
+		return err
+	}
 	db.layer.WriteChecksumFile = files.writeChecksumFile
 	return files.runWithoutLayer(func(conn *connection) (err error) {
 		db.layer.Expected.Pages, err = files.loadPageChecksums(conn.GetDatabaseFile())

@@ -306,6 +306,9 @@ func (r *Replica) markClean() error {
 			return err
 		}
 	}
+	if err := r.file.DeriveChangeCounter(r.position); err != nil {
+		return err
+	}
 	position, err := r.Sync()
 	if err != nil {
 		return err
@@ -316,6 +319,7 @@ func (r *Replica) markClean() error {
 	if err := r.file.Sync(); err != nil {
 		return err
 	}
+	r.saveCloseRecord()
 	return r.files.removeFiles(currentLockSuffix)
 }
 

@@ -55,6 +55,9 @@ func ClassifyFile(path, instance string, environment base.Environment) (_ FileKi
 	if label, err := header.GetLabel(); !header.IsDatabase() || header.HasLabel() && (err != nil || label.Position != pagefile.Position{}) {
 		return ReplicaFile, version, nil //nolint:nilerr // Replication reports a damaged label.
 	}
+	if database.IsVacuumedReplica(path, environment, &header) {
+		return ReplicaFile, version, nil
+	}
 	db, err := database.Open(database.Options{Path: path, Environment: environment})
 	if err != nil {
 		return ReplicaFile, version, err
