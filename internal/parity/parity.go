@@ -1,9 +1,10 @@
 // Package parity protects the last synced write of an append-only file. After a power loss, damage to that write looks like a
-// torn write, which recovery discards. A record that the same sync makes durable lets recovery restore any one block of it.
+// torn write, which recovery discards. A record that the same sync makes durable lets recovery restore any one block of it,
+// and one word in each other block.
 //
 // A record has two blocks, begins at a multiple of their size after the protected range, and may be overwritten by the next write:
 //
-//	checksum, hash of the range, its start, its end (8 bytes each, little-endian), zeros
+//	checksum, hash of the range, its start, its end (8 bytes each, little-endian), a summary of each block (word_repair.go), zeros
 //	the complement of the XOR of the range's blocks
 //
 // The complement keeps the parity of a single block from looking like that block.
@@ -41,7 +42,7 @@ func GetBlockStart(offset int64) int64 { return offset - offset%blockBytes }
 func AppendRecord(buffer []byte, content io.Reader, start, end int64, key uint64) ([]byte, error) {
 	buffer = append(buffer, make([]byte, RecordBytes)...)
 	record := buffer[len(buffer)-RecordBytes:]
-	hash, err := combineBlocks(record[blockBytes:], content, start, end)
+	hash, err := combineBlocks(record, content, start, end)
 	binary.LittleEndian.PutUint64(record[hashOffset:], hash)
 	binary.LittleEndian.PutUint64(record[startOffset:], uint64(start))
 	binary.LittleEndian.PutUint64(record[endOffset:], uint64(end))
@@ -53,15 +54,21 @@ func computeHeaderChecksum(record []byte, key uint64) uint64 {
 	return xxhash.Sum64(record[hashOffset:headerBytes]) ^ key
 }
 
-// combineBlocks XORs the complement of the blocks' XOR into parity, and returns the XOR of their hashes.
-func combineBlocks(parity []byte, content io.Reader, start, end int64) (hash uint64, err error) {
+// combineBlocks XORs the complement of the blocks' XOR into the parity of record, stores their summaries there, and returns the
+// XOR of their hashes.
+func combineBlocks(record []byte, content io.Reader, start, end int64) (hash uint64, err error) {
+	parity := record[blockBytes:]
 	for index := 0; index < blockBytes; index += 8 {
 		binary.LittleEndian.PutUint64(parity[index:], ^binary.LittleEndian.Uint64(parity[index:]))
 	}
 	err = visitBlocks(content, start, end, func(offset int64, block []byte) {
 		target := parity[offset%blockBytes:]
 		subtle.XORBytes(target, target, block)
-		hash ^= hashBlock(offset, block)
+		blockHash := hashBlock(offset, block)
+		hash ^= blockHash
+		if summary := getSummary(record, start, offset); summary != nil {
+			writeSummary(summary, block, blockHash)
+		}
 	})
 	return hash, err
 }
@@ -90,13 +97,13 @@ func visitBlocks(content io.Reader, start, end int64, visit func(offset int64, b
 	return nil
 }
 
-// Repair is the original content of a damaged block.
+// Repair is the original content of a damaged range.
 type Repair struct {
 	Data   []byte
 	Offset int64
 }
 
-// FindRepair looks for a record with key whose range ends after offset. It returns nil unless exactly one block of that range differs from it.
+// FindRepair looks for a record with key whose range ends after offset. It returns nil if that range is intact or beyond repair.
 func FindRepair(file io.ReaderAt, offset int64, key uint64) (*Repair, error) {
 	first := GetRecordOffset(offset + 1)
 	reader := bufio.NewReaderSize(io.NewSectionReader(file, first, math.MaxInt64-first), maxReadBytes)
@@ -110,7 +117,11 @@ func FindRepair(file io.ReaderAt, offset int64, key uint64) (*Repair, error) {
 		}
 		start, end := int64(binary.LittleEndian.Uint64(record[startOffset:])), int64(binary.LittleEndian.Uint64(record[endOffset:]))
 		if 0 <= start && max(start, offset) < end && binary.LittleEndian.Uint64(record) == computeHeaderChecksum(record, key) {
-			if repair, err := computeRepair(file, bytes.Clone(record), start, end); repair != nil || err != nil {
+			stored := io.NewSectionReader(file, start, end-start)
+			if repair, err := computeRepair(stored, bytes.Clone(record), start, end); repair != nil || err != nil {
+				return repair, err
+			}
+			if repair, err := computeWordRepair(stored, record, start, end); repair != nil || err != nil {
 				return repair, err
 			}
 		}
@@ -118,14 +129,14 @@ func FindRepair(file io.ReaderAt, offset int64, key uint64) (*Repair, error) {
 	}
 }
 
-// computeRepair tries the difference between the range and its parity on each block. It overwrites record.
-func computeRepair(file io.ReaderAt, record []byte, start, end int64) (repair *Repair, _ error) {
+// computeRepair tries the difference between the range and its parity on each block. stored begins at start. It overwrites record.
+func computeRepair(stored io.ReaderAt, record []byte, start, end int64) (repair *Repair, _ error) {
 	difference, expectedHash := record[blockBytes:], binary.LittleEndian.Uint64(record[hashOffset:])
-	hash, err := combineBlocks(difference, io.NewSectionReader(file, start, end-start), start, end)
+	hash, err := combineBlocks(record, io.NewSectionReader(stored, 0, end-start), start, end)
 	if err != nil || hash == expectedHash {
 		return nil, err
 	}
-	err = visitBlocks(io.NewSectionReader(file, start, end-start), start, end, func(offset int64, block []byte) {
+	err = visitBlocks(io.NewSectionReader(stored, 0, end-start), start, end, func(offset int64, block []byte) {
 		otherHashes := hash ^ hashBlock(offset, block)
 		if subtle.XORBytes(block, block, difference[offset%blockBytes:]); otherHashes^hashBlock(offset, block) == expectedHash {
 			repair = &Repair{Data: bytes.Clone(block), Offset: offset}

@@ -30,7 +30,27 @@ func TestRecordRepairsExactlyOneBlock(t *testing.T) {
 		copy(damaged[repair.Offset:], repair.Data)
 		require.True(t, bytes.Equal(content, damaged), "offset %d", offset)
 	}
-	content[start]++
-	content[end-1]++
+	clear(content[start : start+2*wordBytes])
+	clear(content[end-2*wordBytes : end])
 	require.Nil(t, findRepair(content, start, key))
+}
+
+func TestRecordRepairsOneWordInEachBlock(t *testing.T) {
+	const start, end, key = 515, 5*blockBytes + 100, 7
+	content := make([]byte, GetRecordOffset(end))
+	_, _ = rand.NewChaCha8([32]byte{}).Read(content)
+	content, err := AppendRecord(content, bytes.NewReader(content[start:end]), start, end, key)
+	require.NoError(t, err)
+	for _, clearedBytes := range []int{0, blockBytes} {
+		damaged := bytes.Clone(content)
+		for _, offset := range []int{start, 2*blockBytes - 1, 2*blockBytes + 9, 3*blockBytes + 9, end - 1} {
+			damaged[offset] ^= 0x81
+		}
+		clear(damaged[4*blockBytes:][:clearedBytes])
+		repair, err := FindRepair(bytes.NewReader(damaged), start, key)
+		require.NoError(t, err)
+		require.NotNil(t, repair, "%d cleared bytes", clearedBytes)
+		copy(damaged[repair.Offset:], repair.Data)
+		require.True(t, bytes.Equal(content, damaged), "%d cleared bytes", clearedBytes)
+	}
 }
