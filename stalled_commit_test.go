@@ -32,7 +32,9 @@ func startStallingService(t *testing.T) *stallingService {
 			}
 		}
 	}
-	s.startNodes(allNodes)
+	s.startNodes(allNodes, func(k *callkernel.Kernel) {
+		echoText.Handle(k, func(_ context.Context, _ *callkernel.Tx, text string) (string, error) { return text, nil })
+	})
 	t.Cleanup(s.blocker.release)
 	s.leader, _ = s.waitForLeader()
 	var err error
@@ -42,6 +44,14 @@ func startStallingService(t *testing.T) *stallingService {
 }
 
 func (s *stallingService) stallCommits() { s.isStalled[s.leader].Store(true) }
+
+// failOver returns once another node has committed. The leader's log is not stalled, so a partition causes the failover.
+func (s *stallingService) failOver() {
+	s.networks[s.leader].holdFrames(allFrames)
+	_, err := charge.Submit(s.ctx, s.nodes[(s.leader+1)%len(s.nodes)], "other", 2)
+	require.NoError(s.t, err)
+	s.networks[s.leader].releaseFrames()
+}
 
 var localRequests = map[string]func(context.Context, *stallingService) error{
 	"Submit": func(ctx context.Context, s *stallingService) error {
@@ -81,12 +91,22 @@ func TestRequestInStalledCommitContinuesAtNextLeader(t *testing.T) {
 			s.stallCommits()
 			result := runInBackground(func() error { return sendRequest(s.ctx, s) })
 			receiveValue(t, s.blocker.arrivals)
-			s.networks[s.leader].holdFrames(allFrames) // The log is not stalled, so a partition causes the failover.
-			_, err := charge.Submit(s.ctx, s.nodes[(s.leader+1)%len(s.nodes)], "other", 2)
-			require.NoError(t, err)
-			s.networks[s.leader].releaseFrames()
+			s.failOver()
 			require.NoError(t, receiveValue(t, result))
 		})
+	}
+}
+
+func TestQueryLeavesDeposedLeaderInStalledCommit(t *testing.T) {
+	s := startStallingService(t)
+	s.stallCommits()
+	runInBackground(func() error { return localRequests["Submit"](s.ctx, s) })
+	receiveValue(t, s.blocker.arrivals)
+	s.failOver()
+	for _, node := range s.nodes {
+		response, err := echoText.RunAt(s.ctx, node, "key", "text")
+		require.NoError(t, err)
+		require.Equal(t, "text", response)
 	}
 }
 

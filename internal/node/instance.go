@@ -11,6 +11,7 @@ import (
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/engine"
+	"github.com/gulmarfreight/callkernel/internal/mux"
 	"github.com/gulmarfreight/callkernel/internal/record"
 	"github.com/gulmarfreight/callkernel/internal/replication"
 )
@@ -48,6 +49,8 @@ type execution struct {
 	engine *engine.Engine
 	// writer is nil for an instance that is not replicated.
 	writer *replication.Writer
+	// endpoint is the engine's network, until closeDeposedEndpoint.
+	endpoint *mux.Endpoint
 	// handle is the result of Options.Setup.
 	handle any
 	// endSetup cancels the context of Options.Setup.
@@ -148,6 +151,7 @@ func (n *Node) acquireDatabase(running *instance) (_ engine.Options, isAcquired 
 	if leadership == nil {
 		n.mux.AwaitEndpoint(endpoint)
 	}
+	running.endpoint = endpoint
 	var network base.Network = endpoint
 	if environment.WrapInstanceNetwork != nil {
 		network = environment.WrapInstanceNetwork(running.name, network)
@@ -213,7 +217,9 @@ func (n *Node) superviseLeadership(running *instance) {
 	}
 	_, isListed := n.options.GetDirectory().GetInstance(running.name)
 	switch err := running.writer.Err(); {
-	case running.engine == nil || running.isAborted: // A recovery holds the writer, or the engine is about to release it.
+	case running.engine == nil: // A recovery holds the writer.
+	case running.isAborted:
+		n.closeDeposedEndpoint(running)
 	case err != nil:
 		running.abort(n.newMovedError(running.name, err))
 	case n.isPinned(): // No other node can run the instance, so its engine waits.
@@ -227,6 +233,16 @@ func (n *Node) superviseLeadership(running *instance) {
 	case !isListed && running.name != n.options.Self.Name && !running.isStopping:
 		running.isStopping = true
 		running.engine.HandOver(base.Errorf(base.CodeMoved, "instance %s has left the directory of node %s", running.name, n.options.Self.Name))
+	}
+}
+
+// closeDeposedEndpoint closes the network of an aborted engine once another node runs the instance. A blocked writer never does, and the
+// multiplexer would keep routing this node's dials and other nodes' queries to it.
+func (n *Node) closeDeposedEndpoint(aborted *instance) {
+	current, endpoint := (*n.leaders.Load())[aborted.name], aborted.endpoint
+	if endpoint != nil && current.isReady && current.node != n.options.Self.Name {
+		aborted.endpoint = nil
+		n.scheduler.Go(func() { _ = endpoint.Close() }) // It cannot fail, and its callbacks take the mutex.
 	}
 }
 
