@@ -31,6 +31,8 @@ type Tx struct {
 	hasStatements     bool
 	hasEnded          bool
 	kinds             statementKinds
+	// stepCount counts the statements that have started and the rows that were requested.
+	stepCount uint64
 
 	// kernelQueries counts the calls of Query, which release mutex while they scan.
 	kernelQueries sync.WaitGroup
@@ -144,8 +146,18 @@ func (tx *Tx) leaveAdapter() {
 	}
 }
 
+// SampleSteps returns a number that grows with each statement and row, unless a statement is running. It never waits.
+func (tx *Tx) SampleSteps() (stepCount uint64, isRunning bool) {
+	if !tx.mutex.TryLock() {
+		return 0, true
+	}
+	defer tx.mutex.Unlock()
+	return tx.stepCount, false
+}
+
 // checkUsableLocked returns the reason why no statement may start or continue, or nil.
 func (tx *Tx) checkUsableLocked(ctx context.Context) error {
+	tx.stepCount++
 	switch {
 	case tx.hasEnded:
 		return errTxEnded

@@ -59,6 +59,22 @@ func (e *Engine) CheckHealth() error {
 	return e.Err()
 }
 
+// MigrationSample is the position of a migration whose function is outside SQL, or zero. Two equal ones show that it has run no SQL between them.
+type MigrationSample struct {
+	tx        *Tx
+	stepCount uint64
+}
+
+// SampleMigration never waits.
+func (e *Engine) SampleMigration() MigrationSample {
+	if running := e.stallMonitor.runningTx.Load(); running != nil && running.isMigration {
+		if stepCount, isRunning := running.sql.SampleSteps(); !isRunning {
+			return MigrationSample{running, stepCount}
+		}
+	}
+	return MigrationSample{}
+}
+
 // describeWriter names what the writer executes, which is the function of running unless that is nil.
 func (e *Engine) describeWriter(running *Tx) (name, stack string) {
 	stack = readGoroutineStack(e.stallMonitor.writerGoroutine.Load())

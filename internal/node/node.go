@@ -123,6 +123,8 @@ type Node struct {
 	health health
 	// timeoutFactor lengthens the timeouts after which a congested node gives up an instance or another node.
 	timeoutFactor int
+	// build is engine.GetBuild, or 0 on a pinned node.
+	build uint64
 	// initCount counts the calls of InitService that wait.
 	initCount int
 	// initRequestExpiry is when the latest request of another process for InitService lapses.

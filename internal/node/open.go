@@ -8,6 +8,7 @@ import (
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/database"
+	"github.com/gulmarfreight/callkernel/internal/engine"
 )
 
 // openTimeout is how long OpenKernel waits for the other replicas before it returns a kernel that still waits. A program
@@ -17,6 +18,7 @@ const openTimeout = 2 * time.Second
 // Open opens a node that runs any instance that it leads. It does not wait for other nodes.
 func Open(ctx context.Context, options Options) (*Node, error) {
 	n := newNode(options)
+	n.build = engine.GetBuild(&options.Environment)
 	if err := n.open(ctx); err != nil {
 		return nil, err
 	}

@@ -29,6 +29,8 @@ type report struct {
 	SchemaVersion *int `json:"schema_version,omitempty"`
 	// DatabaseFormat is the latest that the sender reads. A release that reads none after 5 omits it.
 	DatabaseFormat int `json:"database_format,omitempty"`
+	// Build is engine.GetBuild of the sender. A pinned node and one of an older release omit it.
+	Build uint64 `json:"build,omitempty"`
 	healthReport
 	livenessReport
 	IsFormed  bool `json:"is_formed,omitempty"`
@@ -116,7 +118,7 @@ func (t *memberTable) publishReport() {
 		Node: n.options.Self.Name, ProcessID: n.processID, Layout: n.layout, Host: n.options.Host, Zone: n.options.Self.Zone, IsMovable: !n.isPinned(),
 		IsObserver: n.options.IsObserver, IsLeaving: n.isLeaving, IsRemoved: n.isRemoved(), SchemaVersion: &n.options.SchemaVersion,
 		healthReport: n.health.report, IsFormed: n.record.Formation == membership.Formed, WantsInit: n.initCount > 0,
-		DatabaseFormat: cmp.Or(n.options.Environment.ReportedDatabaseFormat, record.FormatVersion),
+		DatabaseFormat: cmp.Or(n.options.Environment.ReportedDatabaseFormat, record.FormatVersion), Build: n.build,
 	}
 	own.ForcesInit, own.SilentServices = n.formation.forcedInitCount > 0, n.formation.silentServices
 	own.RestoredFiles, own.FencedNew = n.formation.files.listInstances(), n.listFencedNewGroups()

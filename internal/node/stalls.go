@@ -1,10 +1,12 @@
 package node
 
 import (
+	"slices"
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/engine"
+	"github.com/gulmarfreight/callkernel/internal/replication"
 )
 
 // A leader whose kernel does not work gives its instance up, if another node can run it. The cause may follow the instance, as a
@@ -14,6 +16,10 @@ const (
 	startTimeout = 10 * time.Second
 	// blockedTimeout bounds the time in which a kernel fails its health check. A liveness probe usually restarts the process later.
 	blockedTimeout = 20 * time.Second
+	// idleMigrationTimeout bounds the time in which the function of a migration runs no SQL, if a node of another build can run the
+	// instance. A node of the same build would repeat the function, which may only be slow, so uniformMigrationTimeout applies otherwise.
+	idleMigrationTimeout    = 20 * time.Second
+	uniformMigrationTimeout = 10 * time.Minute
 	// avoidanceTime is how long the node is then the last choice for the instance. It grows faster than the timeouts, so that
 	// the share of time which the retries cost falls.
 	avoidanceTime = 3 * time.Minute
@@ -35,9 +41,10 @@ type stallWatch struct {
 	phase startPhase
 	// setupKernel is the argument of Options.Setup.
 	setupKernel *Kernel
-	// stalledTime is the sum of the ticks without progress, and commitIndex is that of the latest tick.
+	// stalledTime is the sum of the ticks without progress, and commitIndex and migration are those of the latest tick.
 	stalledTime time.Duration
 	commitIndex uint64
+	migration   engine.MigrationSample
 	// stall is set while the timeout has passed.
 	stall error
 }
@@ -71,14 +78,19 @@ func (n *Node) checkStalls() {
 
 // findStall returns why the kernel has made no progress since the previous tick, and for how long that is tolerated.
 func (n *Node) findStall(running *instance) (timeout time.Duration, cause error) {
-	previousIndex := running.commitIndex
-	running.commitIndex = n.statuses[running.name].CommitIndex
+	previousIndex, previousMigration := running.commitIndex, running.migration
+	running.commitIndex, running.migration = n.statuses[running.name].CommitIndex, running.engine.SampleMigration()
 	switch err := running.engine.CheckHealth(); {
 	case running.isAborted:
 	case base.GetCode(err) == base.CodeUnresponsive && running.isStopping: // It blocks a handover.
 		return 0, err
 	case base.GetCode(err) == base.CodeUnresponsive:
 		return blockedTimeout, err
+	case running.migration != engine.MigrationSample{} && running.migration == previousMigration && !n.isPinned():
+		if n.hasOtherBuild(running) {
+			return idleMigrationTimeout, errMigrationStalled
+		}
+		return uniformMigrationTimeout, errMigrationStalled
 	case running.isStarted || running.commitIndex != previousIndex || running.engine.IsWaitingForMajority():
 	case running.phase == phaseLoading:
 		return startTimeout, errLoadStalled
@@ -88,9 +100,19 @@ func (n *Node) findStall(running *instance) (timeout time.Duration, cause error)
 	return 0, nil
 }
 
+// hasOtherBuild reports whether a node with another executable has a replica of the instance, and could run it.
+func (n *Node) hasOtherBuild(running *instance) bool {
+	return slices.ContainsFunc(n.statuses[running.name].Members, func(replica replication.MemberStatus) bool {
+		m := n.members.byName[replica.Node]
+		return m != nil && replica.IsResponding && m.report.IsMovable && !m.report.IsLeaving && m.report.Build != n.build &&
+			(m.report.SchemaVersion == nil || *m.report.SchemaVersion >= running.schemaVersion)
+	})
+}
+
 var (
-	errLoadStalled  error = base.Errorf(base.CodeUnresponsive, "the kernel has not loaded its database")
-	errSetupStalled error = base.Errorf(base.CodeUnresponsive, "NodeConfig.Setup neither returns nor commits")
+	errMigrationStalled error = base.Errorf(base.CodeUnresponsive, "the function of Migrate neither returns nor runs SQL")
+	errLoadStalled      error = base.Errorf(base.CodeUnresponsive, "the kernel has not loaded its database")
+	errSetupStalled     error = base.Errorf(base.CodeUnresponsive, "NodeConfig.Setup neither returns nor commits")
 )
 
 // abandonInstance lets another node lead an instance whose kernel has stalled, without waiting for that kernel.

@@ -1,0 +1,57 @@
+package sim
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/gulmarfreight/callkernel"
+)
+
+// restartWithMigration restarts the node that soleInstance prefers with build, and with a Setup that passes migrate to Migrate.
+// It returns the number of runs of migrate once the instance has served a call, which must take at most timeout after the first began.
+func (f *fleet) restartWithMigration(build uint64, timeout time.Duration, migrate callkernel.TxFunc) (runCount int, err error) {
+	preferred := f.findPreferredMachine()
+	preferred.Build, preferred.beforeSetup = build, func(ctx context.Context, kernel *callkernel.Kernel) error {
+		return kernel.Migrate(ctx, func(ctx context.Context, tx *callkernel.Tx) error {
+			runCount++
+			return migrate(ctx, tx)
+		})
+	}
+	preferred.Kill()
+	if f.Sleep(8 * time.Second); runCount == 0 {
+		return 0, fmt.Errorf("the instance has not returned to %s", preferred.Name)
+	}
+	err = f.callInstance(soleInstance, timeout)
+	preferred.beforeSetup = nil
+	return runCount, err
+}
+
+func TestLeaderGivesUpInstanceWhoseMigrationHangs(t *testing.T) {
+	for build, timeout := range map[uint64]time.Duration{1: 10 * time.Minute, 2: 20 * time.Second} {
+		runFleetScript(t, listedTrucks, 3, func(f *fleet) error {
+			_, err := f.restartWithMigration(build, timeout, func(ctx context.Context, _ *callkernel.Tx) error { return f.SleepContext(ctx, time.Hour) })
+			return err
+		})
+	}
+}
+
+func TestMigrationThatRunsSQLIsNotInterruptedBesideAnotherBuild(t *testing.T) {
+	runFleetScript(t, listedTrucks, 3, func(f *fleet) error {
+		hasFinished := false
+		runCount, err := f.restartWithMigration(2, 2*time.Minute, func(ctx context.Context, tx *callkernel.Tx) (err error) {
+			for step := 0; step < 8 && err == nil; step++ {
+				if err = f.SleepContext(ctx, 12*time.Second); err == nil {
+					_, err = tx.ExecContext(ctx, "SELECT 1")
+				}
+			}
+			hasFinished = err == nil
+			return err
+		})
+		if err == nil && (runCount != 1 || !hasFinished) {
+			return fmt.Errorf("the migration has run %d times, and hasFinished is %t", runCount, hasFinished)
+		}
+		return err
+	})
+}
