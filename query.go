@@ -44,7 +44,7 @@ func (q *Query[Req, Resp]) Handle(k *Kernel, handler func(ctx context.Context, t
 	if handler == nil {
 		err = base.Errorf(CodeInvalidArgument, "the handler of query %s is nil", q.name)
 	}
-	k.engine.RegisterQuery(q.name, policy, func(ctx context.Context, tx *engine.Tx, payload []byte) ([]byte, error) {
+	k.engine.RegisterQuery(q.name, policy, func(ctx context.Context, tx *engine.Tx, payload []byte) (func() ([]byte, error), error) {
 		request, err := decodePayload[Req](q.options.codec, "request", payload)
 		if err != nil {
 			return nil, err
@@ -53,7 +53,7 @@ func (q *Query[Req, Resp]) Handle(k *Kernel, handler func(ctx context.Context, t
 		if err != nil {
 			return nil, err
 		}
-		return encodePayload(q.options.codec, "response", response)
+		return func() ([]byte, error) { return encodePayload(q.options.codec, "response", response) }, nil
 	}, err)
 }
 

@@ -63,3 +63,57 @@ func TestQueryConcurrencyFollowsResponseSize(t *testing.T) {
 	require.ErrorIs(t, err, callkernel.ErrPayloadTooLarge)
 	require.ErrorIs(t, runBesideBlockedQueries(8, 200*time.Millisecond), context.DeadlineExceeded, "after a large response")
 }
+
+// blockingCodec blocks in the encoding of each "response" until blocker is released.
+type blockingCodec struct {
+	callkernel.BytesCodec
+
+	blocker *latch
+}
+
+func (c blockingCodec) Marshal(value any) ([]byte, error) {
+	data, err := c.BytesCodec.Marshal(value)
+	if string(data) == "response" {
+		err = c.blocker.blockAttempt(context.Background(), nil, 0)
+	}
+	return data, err
+}
+
+func TestBurstAfterSmallResponsesEncodesEightAtOnce(t *testing.T) {
+	ctx, caller, callee := newPair(t)
+	ctx, cancel := context.WithTimeout(ctx, time.Minute) // Replaces the default timeout of a query.
+	defer cancel()
+	blocker, handlerContexts := newLatch(), make(chan context.Context, 32)
+	defer blocker.release()
+	export := callkernel.NewQuery[[]byte, []byte]("payments", "export", callkernel.WithCodec(blockingCodec{blocker: blocker}))
+	startNode(caller)
+	startNode(callee, func(k *callkernel.Kernel) {
+		export.Handle(k, func(ctx context.Context, _ *callkernel.Tx, request []byte) ([]byte, error) {
+			if len(request) == 0 {
+				return nil, nil
+			}
+			handlerContexts <- ctx
+			return []byte("response"), nil
+		})
+	})
+	for range 20 {
+		_, err := export.Run(ctx, caller.Kernel, "key", nil)
+		require.NoError(t, err)
+	}
+	startQuery := func(ctx context.Context) context.Context {
+		runInBackground(func() error {
+			_, err := export.Run(ctx, caller.Kernel, "key", []byte("request"))
+			return err
+		})
+		return receiveValue(t, handlerContexts)
+	}
+	for range 8 {
+		startQuery(ctx)
+		receiveValue(t, blocker.arrivals)
+	}
+	ninthCtx, cancelNinth := context.WithCancel(ctx)
+	handlerCtx := startQuery(ninthCtx)
+	cancelNinth()
+	receiveValue(t, handlerCtx.Done())
+	require.Empty(t, blocker.arrivals, "the ninth response has reached the codec")
+}

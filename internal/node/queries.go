@@ -26,14 +26,31 @@ const (
 	maxGrownStackCount = 256
 )
 
-// QueryHandler answers a query in a read-only transaction.
-type QueryHandler func(ctx context.Context, tx *engine.Tx, request []byte) (response []byte, err error)
+// QueryHandler answers a query in a read-only transaction, which also includes the call of encodeResponse.
+type QueryHandler func(ctx context.Context, tx *engine.Tx, request []byte) (encodeResponse func() ([]byte, error), err error)
 
 type registeredQuery struct {
 	handler     QueryHandler
 	policy      protocol.Policy
 	activeCount atomic.Int64
-	admission   *queryAdmission
+	// encoders records no response, and so admits minRunningQueryCount. It bounds the codec's copies of responses that admission has underestimated.
+	admission, encoders *queryAdmission
+}
+
+func newRegisteredQuery(handler QueryHandler, policy protocol.Policy) *registeredQuery {
+	return &registeredQuery{handler: handler, policy: policy, admission: newQueryAdmission(), encoders: newQueryAdmission()}
+}
+
+func (q *registeredQuery) buildResponse(ctx context.Context, scheduler base.Scheduler, tx *engine.Tx, request []byte) ([]byte, error) {
+	encodeResponse, err := q.handler(ctx, tx, request)
+	if err != nil {
+		return nil, err
+	}
+	if err := q.encoders.acquireSlot(ctx, scheduler); err != nil {
+		return nil, err
+	}
+	defer q.encoders.releaseSlot()
+	return encodeResponse()
 }
 
 // queryRegistry holds the queries of a Kernel. Node.mutex guards it, except for activeEngine.
@@ -61,9 +78,9 @@ func (k *Kernel) RegisterQuery(name base.MethodName, policy protocol.Policy, han
 	case registry.byName[name] != nil:
 		registry.err = errors.Join(registry.err, base.Errorf(base.CodeInvalidArgument, "query %s has two handlers", name))
 	case registry.byName == nil:
-		registry.byName = map[base.MethodName]*registeredQuery{name: {handler: handler, policy: policy, admission: newQueryAdmission()}}
+		registry.byName = map[base.MethodName]*registeredQuery{name: newRegisteredQuery(handler, policy)}
 	default:
-		registry.byName[name] = &registeredQuery{handler: handler, policy: policy, admission: newQueryAdmission()}
+		registry.byName[name] = newRegisteredQuery(handler, policy)
 	}
 }
 
@@ -217,7 +234,7 @@ func (k *Kernel) runQuery(ctx context.Context, query *registeredQuery, shard int
 			return err
 		}
 		hasRun = true
-		encoded, handlerErr = query.handler(ctx, tx, payload)
+		encoded, handlerErr = query.buildResponse(ctx, k.Node.scheduler, tx, payload)
 		if handlerErr == nil || ctx.Err() == nil { // An interrupted handler gives no size.
 			query.admission.recordResponse(len(encoded))
 		}

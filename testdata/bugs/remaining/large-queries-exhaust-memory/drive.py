@@ -22,8 +22,12 @@ with Cluster() as cluster:
     follower = next(node for node in cluster.nodes if not cluster.count_kernels(node))
     run_queries(int(os.environ.get("SMALL_QUERY_COUNT", 0)), QUERY_COUNT, 1)
     initial_mib = {node: read_peak_mib(node) for node in cluster.nodes}
-    codes = run_queries(QUERY_COUNT, 4 if IS_CONTROL else QUERY_COUNT, RESPONSE_BYTES)
-    growth_mib = max(read_peak_mib(node) - initial_mib[node] for node in cluster.nodes)
+    burst = concurrent.futures.ThreadPoolExecutor().submit(run_queries, QUERY_COUNT, 4 if IS_CONTROL else QUERY_COUNT, RESPONSE_BYTES)
+    growth_mib, is_done = 0, False
+    while not is_done and growth_mib < GROWTH_LIMIT_MIB:  # The nodes are killed at the limit, which spares the host.
+        is_done = bool(concurrent.futures.wait([burst], 0.02).done)
+        growth_mib = max(read_peak_mib(node) - initial_mib[node] for node in cluster.nodes)
+    codes = burst.result() if is_done else {}
 print(f"replies: {dict(codes)}; growth of the peak RSS: {growth_mib} MiB")
 assert growth_mib >= GROWTH_LIMIT_MIB or codes["payload_too_large"] == QUERY_COUNT, codes
 expected = f"each node grows by less than {GROWTH_LIMIT_MIB} MiB"
