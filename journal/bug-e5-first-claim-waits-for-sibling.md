@@ -19,7 +19,7 @@ The last had about 70,000 open calls 30 s after the load, when the run on 1,000 
 Unfinished calls at that time therefore do not show a permanent stall. These runs do not exclude one either: they have under 4% of the nodes, and far fewer peers per instance.
 
 In the first run, handshakes were still incomplete, and `booking-42` and `tracking-56` did not run on their nodes in the last seconds. I did not trace them, so they may be instances that ran nowhere.
-Some instances there logged that "0 peers () must still confirm" their new database, which names no cause.
+Some instances there logged that "0 peers () must still confirm" their new database, which is [fixed](bug-warning-names-no-peer.md).
 
 ## The claim
 

@@ -94,7 +94,7 @@ func (m *Machine) GetProvedPosition() (_ base.Position, isProved bool) {
 }
 
 func (m *Machine) warnIfUnconfirmed() {
-	if m.GetMode() == base.ModeUnconfirmed {
+	if m.GetMode() == base.ModeUnconfirmed && len(m.fencing.ListMissingPeers()) > 0 {
 		m.Warn("the database waits for its peers", "error", m.CheckActive())
 	}
 }

@@ -57,6 +57,9 @@ func (g *Guard) CheckActive() error {
 		return base.Errorf(base.CodeFenced, "the database of instance %s is a copy, and %s must still confirm that it lost nothing. "+
 			"It then resumes; run \"callkernel retire\" for a peer that is gone for good", name, base.DescribePeers(g.ListMissingPeers()))
 	case base.ModeUnconfirmed:
+		if len(g.ListMissingPeers()) == 0 {
+			return base.Errorf(base.CodeFenced, "the database of instance %s waits for no peer, and has yet to commit its confirmation", name)
+		}
 		if g.Meta.Confirmed {
 			return base.Errorf(base.CodeFenced, "the only copy of instance %s has no restart proof, and %s must still confirm that it was not "+
 				"rolled back. Start those peers, or run \"callkernel init %s --force\" if you know that it was not",
