@@ -51,8 +51,8 @@ func TestOldReleaseRefusesOnlyASignalWhoseKeyIsUnused(t *testing.T) {
 	newRelease.sendRequest(http.StatusNoContent, "POST", path, "unused", body)
 }
 
+// It runs alone, since parallel tests under the race detector delay its large payload beyond the timeout of a request.
 func TestRepetitionThatANewFieldTakesBeyondTheLimitFindsItsKey(t *testing.T) {
-	t.Parallel()
 	type extendedOrder struct {
 		order
 

@@ -7,7 +7,7 @@ The model testers `connectors`, `clients`, `embedding`, `interfaces`, `regressio
 | A query that its owner's release lacks or cannot decode got 404 or 400, and one with too large a response 413. The code alone chose the status | 503, and 500 for the response | `TestQueryThatOnlyItsOwnerRefusesCanBeRepeated`, `TestOversizedQueryResponseDoesNotBlameTheRequest` |
 | A time in the year 10000 in UTC was stored, but could not be scanned | Refused | `TestTimeArgumentBeyondYear9999IsRefused` |
 | The service's key `http:K` beside a client's `K` was stored under a name that a 0579392 leader does not look for | Until format 7, `Submit` waits and `Call` returns `commit_unknown` | `TestOwnKeyThatAClientHasUsedWaitsForTheUpgrade` |
-| `too_many_signals` and some stop causes of a node got 422, the default status | 409 and 503 | `TestTooManySignalsIsNoKeyConflict`; none for the stop causes |
+| `too_many_signals` got 422, the default status | 409 | `TestTooManySignalsIsNoKeyConflict` |
 | A repetition that a new field or envelope took just beyond the limit got `payload_too_large`, before its key was looked up | Within 4 KiB of the limit, the instance decides | `TestRepetitionThatANewFieldTakesBeyondTheLimitFindsItsKey` |
 | A short array was padded with zeros, `1e-50` became a `float32` of 0, and `null` the zero of any type with `MarshalJSON` | Refused | `TestNoZeroIsDecodedThatWasNotSent` |
 | The codec refused 2147483648 for a `float32`, whose shortest text differs | Accepted | The same |
@@ -24,6 +24,7 @@ The model testers `connectors`, `clients`, `embedding`, `interfaces`, `regressio
 These are right as they are, by reading:
 
 - A call that `WithAllowedCallers` forbids is committed and then fails, so it gets 200 with that state, as `docs/http.md` now says.
+- A stopped node answers 503 (`TestStoppedNodeAsksForRepetition`). The cause of a kernel's stop reaches no request, which goes to the next leader, so a branch for it was removed.
 - A protobuf `oneof` in an HTTP body is refused with 400, not changed.
 - The timeout of a short handler uses the real clock in a simulation. Virtual time stands still inside a transaction, so nothing else could end a handler that waits for its context.
 - After a change from `AllowOverlap`, a tick is compared with the previous call only, as `docs/schedules.md` says.
@@ -34,4 +35,4 @@ refused with both counts, and works on an empty disk (`TestNodeWithAMistypedInst
 
 The other observations of `connectors` are part of other fixes: the infinite `double` of C4, `RunAt` in a transaction of C6, the malformed query string of C17, protobuf's
 type changes of C15, the shared key name of C1, resent frames and waiting responses of D7, and frozen disks of D5, D18 and [their remainder](bug-submit-at-frozen-leader-ignores-timeout.md). `checkShardIsOwned` lets only one owner answer a query, and
-`docs/payloads.md` lists what an `any` and a `json.RawMessage` keep. The memory of many concurrent large queries was not measured again.
+`docs/payloads.md` lists what an `any` and a `json.RawMessage` keep. The memory of [large queries](bug-large-queries-exhaust-memory.md) is part of D25.

@@ -13,7 +13,7 @@ was read and nothing was run.
 | `MaxBacklogCalls` omits ordered and delayed calls | Run twice | As documented. They wait on disk: 100,000 delayed calls took the leader to 75 MiB, and 100,000 more with one ordering key to 88 MiB |
 | D26: a disk that is lost during `init` | Run, with 24 instances on three and five nodes | Confirmed, traced and [open](bug-disk-lost-during-init-blocks-formation.md) |
 | D27, journal H10 and docs H11 | Run | `WatchStatus` is fixed. An [unrelated context](bug-unrelated-context-hides-wait-cycle.md) is open |
-| D27, journal H9 | Read | Still so: `noteShardHolder` ignores a holder that the caller's directory does not list |
+| D27, journal H9 | Run | Confirmed and [open](bug-unlisted-holder-blocks-shard-move.md) |
 | D27, journal H11 | Read | A queued `Update` has no bound on its delay, but ends with its context |
 | D27, journal H18 | Read | A `View` of an available database does not use the writer. The model tester `remaining` ran it and saw no delay |
 | D27, docs H14 | Read | `GetKernel` is documented to wait for an instance. `OrderedReady` pods were not examined |
@@ -22,11 +22,11 @@ was read and nothing was run.
 | D27, journal C6 | Run once per release, not mixed | A migration of 100 MB took 725 to 791 MiB per node with b70e4a4, and at most 104 MiB with 0579392 or this release. The changelog has the upgrade step |
 | D27, journal H12 | Run | As documented, and needed to protect the schema: no call finished after the rollback, and one did 0.6 s after one node had the higher `SchemaVersion` again |
 | D27, journal H14 | Run once, with two services from DNS | Not reproduced. With 8 accepted connections held silent, a call finished 0.6 s after the callee returned at the same addresses. A host name that moves was not run |
-| D27, journal H16 | Neither run nor read in the code | `second-deployment.md` accepts it as the cost of refusing a second deployment |
+| D27, journal H16 | Run | Confirmed and [open](bug-foreign-node-blocks-recovery.md) |
 | D27, journal H17 | First start run; upgrade not examined | As documented: two of three listed nodes formed nothing in 70 s, and served calls once the third started |
 | D27, docs C1 | Run | As documented. A handler that exits caused 8 crashes, and failed with `process_crashed` after 6 s. Such a hook caused 14 in 150 s, while 278 of 279 other calls finished within 2 s |
 | D27, docs H7 | Run after `force`, with two services | As documented: quarantined for the 60 s that its peer was down, with the cause and `recover` in `callkernel status`. A call finished 0.6 s after the peer started |
-| D27, docs H13 | Run; readers on every replica not examined | A [hung migration](bug-hung-migration-keeps-instance.md) is open |
+| D27, docs H13 | Run; readers on every replica not examined | A [hung migration](bug-hung-migration-keeps-instance.md) now fails over |
 | An instance's first query waits for the writer | Go test | Fixed: the engine publishes that it is active. `TestFirstQueryDoesNotWaitForWriter` hung without that |
 | A long tick that delays a move of shard 0 stops the other schedules | Read | Confirmed, by `mayFireTicks`: their ticks could otherwise keep the shard for ever. The next owner gets their cursors |
 | A canary whose migration fails slowly gets the instance back every 30 s | Read | Confirmed. A backoff of a multiple of the failed start's duration was rejected: after a transient failure on every node, it would extend the outage by minutes |

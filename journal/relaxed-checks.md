@@ -603,4 +603,17 @@ Three changes of that reviewer were read by a model that had not written them.
 |---|---|
 | `overload` saturates the restarted callee again if its drain left no 5 s to measure (86b1bd96) | As strict. The limit is the same, and the former result was an error of the scenario |
 | A confirmed `Update` of the workload counts as a commit for G11 (86b1bd96) | **Looser** for a long queue, and right: G11 bounds the time without a commit. The probe itself now has 10 s |
-| The simulated operator uses the replicas that a node lists during its `Shutdown` | Accepted, since it changes no check. Why that `Shutdown` of `lost-machines` seed 343 took about a minute was not traced |
+| The simulated operator uses the replicas that a node lists during its `Shutdown` | Accepted, since it changes no check. [Flaky tests](flaky-tests.md) says why that `Shutdown` of `lost-machines` seed 343 waited |
+
+## Two HTTP tests that were made serial
+
+A model that had not written b16a9626 ran the tests of its parent under the race detector, 32 at once on a busy machine, and printed the cause of each 503.
+Every unexpected one was a timeout of 5 or 15 s, which is the right answer. The system is not at fault, and the commit changed no assertion.
+
+| Test | Cause | Verdict |
+|---|---|---|
+| `TestOversizedQueryResponseDoesNotBlameTheRequest` | Not its payload. `OpenNode` returns before the instance runs, and that start took the query's 5 s, in 4 of 4 runs | The commit hid a missing wait. Every test now waits for its instances, and this one is parallel again |
+| `TestRepetitionThatANewFieldTakesBeyondTheLimitFindsItsKey` | The same, and its 2 MiB: with the wait, it still got 503 in 1 of 3 runs on four cores | Accepted. It stays serial |
+| `TestQueryThatOnlyItsOwnerRefusesCanBeRepeated` | It passed on the 503 of that timeout | Stricter now: it requires the owner's code |
+
+On four cores, 3, 20 and 20 tests failed without the wait, and only that one with it.
