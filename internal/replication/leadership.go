@@ -41,6 +41,8 @@ type follower struct {
 	hasResponded                   bool
 	needsSnapshot, wasSentSnapshot bool
 	stream                         *stream
+	// hasExceededCrashTimeout stays set until the next response, also if congestion has since lengthened that timeout.
+	hasExceededCrashTimeout bool
 	// awaitsStartCommit says that the learner needs a configuration that carries its start.
 	awaitsStartCommit bool
 	// These delay the next attempt after a failure.
@@ -62,7 +64,7 @@ type follower struct {
 }
 
 func (f *follower) recordResponse(now time.Duration) {
-	f.respondedAt, f.silentSince, f.hasResponded = now, now, true
+	f.respondedAt, f.silentSince, f.hasResponded, f.hasExceededCrashTimeout = now, now, true, false
 }
 
 func (g *group) beginLeadership() {

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -92,6 +93,34 @@ func TestCrashedNodeIsReplacedBeforeItsDemotion(t *testing.T) {
 		killNode(leader)
 		followers[0].Start()
 		return o.monitor.waitForProbes(crashStallTimeout)
+	}))
+}
+
+func TestCongestionCancelsNoReplacementOfCrashedNode(t *testing.T) {
+	assert.Empty(t, runOperatorScript(1, callkernel.Service{Name: "trucks", Instances: 1}, 4, func(o *orchestrator) error {
+		leader, followers, spares := o.classifyMachines()
+		checkMembership := func() error {
+			for _, member := range leader.Process.Node.GetStats().Replicas[0].Members {
+				if member.Node == spares[0].Name {
+					return nil
+				}
+			}
+			return errors.New("the spare is no member")
+		}
+		killNode(followers[0])
+		o.Sleep(19 * time.Second)
+		spares[0].Disk.SyncLatency.Typical = time.Minute // It stays a learner.
+		if err := o.WaitUntil(5*time.Second, checkMembership); err != nil {
+			return err
+		}
+		defer o.monitor.beginFault(leader.Instance)()
+		leader.Disk.SyncLatency.Typical, followers[1].Disk.SyncLatency.Typical = 100*time.Millisecond, 100*time.Millisecond
+		for end := o.Elapsed() + 30*time.Second; o.Elapsed() < end; o.startCallsFor(100 * time.Millisecond) {
+			if err := checkMembership(); err != nil {
+				return err
+			}
+		}
+		return nil
 	}))
 }
 
