@@ -14,10 +14,10 @@ func hasDeparted(node membership.Node) bool {
 	return node.State == membership.Dead || node.State == membership.Leaving
 }
 
-// updateBaseRecord follows the record for as long as no sole voter or pair waits.
+// updateBaseRecord follows the record for as long as no sole voter waits, and no pair that may have grown.
 func (n *Node) updateBaseRecord() {
 	for _, status := range n.statuses {
-		if status.IsUnconfirmedSoleVoter || status.IsUnconfirmedPair {
+		if status.IsUnconfirmedSoleVoter || status.IsUnconfirmedPair && status.HasData && n.getReplicaCount() > 2 {
 			return
 		}
 	}
