@@ -6,6 +6,6 @@
   disk no leader can be elected, and `permitsFormation` refused to replace a joint configuration.
 - **Fix:** The creator forms the group again if every other voter is confirmed and has at most one entry after the joint configuration. A change
   follows the entry that ends that configuration, and a committed one would be in one of those logs. A silent, empty or rebooted voter still prevents it.
-- **Cost:** None.
+- **Cost:** None. A creator that [never returns](bug-founder-replaced-during-init-blocks-formation.md) still blocks the formation.
 - **Tests:** `TestCreatorThatLosesItsDiskInJointConfigurationFormsGroupAgain`, seen failing without the fix,
   `TestJointConfigurationIsNotReplacedWhileAnotherVoterMayHaveCommits`, and `testdata/bugs/remaining/disk-lost-during-init-blocks-formation`.

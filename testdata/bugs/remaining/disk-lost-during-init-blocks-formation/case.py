@@ -1,6 +1,6 @@
 """During `callkernel init`, a pod loses its disk while a group that it creates is in its first joint configuration.
 
-The control kills the pod in the same state, and keeps its disk."""
+The control kills the pod in the same state, and keeps its disk. With REPLACEMENT_POD, a new pod of that name replaces it."""
 from cluster import *
 
 INSTANCE_COUNT, ATTEMPT_COUNT, READY_TIMEOUT = 24, 10, 45
@@ -42,7 +42,11 @@ log(f"{names[0]} is killed during the joint configuration of {sorted(instances)}
 pods[names[0]].stop_process(signal.SIGKILL)
 if not IS_CONTROL:
     shutil.rmtree("data/" + names[0])
-pods[names[0]].start_process()
+if replacement_name := os.environ.get("REPLACEMENT_POD"):
+    pods[names[0]].delete(signal.SIGKILL)
+    create_pods([replacement_name])
+else:
+    pods[names[0]].start_process()
 if not (is_ready := wait_until_ready(timeout=READY_TIMEOUT)):
     print_diagnostics()
 report_result({"all_pods_are_ready": True}, {"all_pods_are_ready": is_ready})
