@@ -25,3 +25,13 @@ func TestDepartingLearnerIsNotPromoted(t *testing.T) {
 		assert.NoError(t, s.waitForConvergence())
 	})
 }
+
+func TestDepartingLearnerDoesNotBlockNextLearner(t *testing.T) {
+	runScript(t, 5, func(s *script) {
+		s.startAndConverge()
+		s.instance.placement.Nodes, s.instance.placement.DepartingNodes = []string{"a", "d", "e", "b", "c"}, []string{"d"}
+		s.publishPlacements()
+		s.Sleep(10 * time.Second)
+		assert.True(t, s.isVoter(s.hosts[0], s.hosts[4]))
+	})
+}
