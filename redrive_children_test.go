@@ -204,3 +204,50 @@ func TestRedriveIsSuspendedIfFailedChildWithEffectsChangesItsMethod(t *testing.T
 	require.ErrorIs(t, status.Err, callkernel.ErrSuspended)
 	require.Equal(t, []int{1}, listEffects(t, booking.callee, "charge"))
 }
+
+func TestCompensatedChildReceivesEachSignalOnceInEachRedrive(t *testing.T) {
+	t.Parallel()
+	for name, hasAbortHook := range map[string]bool{"replayed steps": false, "steps that OnAbort undoes": true} {
+		t.Run(name, func(t *testing.T) {
+			_, parent, callee := newPair(t)
+			payloads := make(chan []int, 3)
+			startNode(callee, receiveThreeApprovals(payloads))
+			startNode(parent, handleSteps(func(ctx context.Context, run *callkernel.Run) error {
+				child, err := charge.CallChild(ctx, run, "card", 1)
+				if err != nil {
+					return err
+				}
+				sendSignal := func(ctx context.Context, payload int) error {
+					return parent.Kernel.Update(ctx, func(ctx context.Context, tx *callkernel.Tx) error {
+						return approval.SendWithKey(ctx, tx, child.ID(), fmt.Sprint(payload), payload)
+					})
+				}
+				if err := sendSignal(ctx, 1); err != nil {
+					return err
+				}
+				if _, err := callkernel.Do(ctx, run, "approve", func(ctx context.Context) (bool, error) {
+					return true, errors.Join(sendSignal(ctx, 2), sendSignal(ctx, 3))
+				}); err != nil {
+					return err
+				}
+				if _, err := child.Wait(ctx); err != nil {
+					return err
+				}
+				return callkernel.Permanent(errDeclined)
+			}), func(k *callkernel.Kernel) {
+				charge.OnCompensate(k, func(context.Context, *callkernel.Tx, callkernel.Result[int, int]) error { return nil })
+				if hasAbortHook {
+					book.OnAbort(k, func(context.Context, *callkernel.AbortedRun, int) (callkernel.TxFunc, error) { return nil, nil })
+				}
+			})
+			id := kerneltest.Call(parent, book, 1)
+			for runIndex := range cap(payloads) {
+				if runIndex > 0 {
+					id = redriveCall(t, parent, id, callkernel.RedriveOptions{}).NewCallID
+				}
+				require.Equal(t, []int{1, 2, 3}, receiveValue(t, payloads))
+				parent.WaitForState(id, callkernel.StateFailed)
+			}
+		})
+	}
+}

@@ -19,6 +19,9 @@ func (tx *Tx) SendSignal(request *protocol.SignalRequest) error {
 		return err
 	}
 	tx.engine.batchBytes += len(request.Payload)
+	if run, ok := tx.context.Value(runContextKey{}).(*Run); ok && run.engine == tx.engine {
+		request.Attempt = run.attempt
+	}
 	return tx.engine.machine.DraftSignal(tx.draft, request)
 }
 
@@ -119,4 +122,15 @@ func (r *Run) waitForSelection(ctx context.Context, key record.StepKey, cases *p
 		return selection, loadErr
 	}
 	return selection, err
+}
+
+// repeatSignals must precede the replay of the Do step saved, whose function can have signalled a child that the re-drive has called again.
+func (r *Run) repeatSignals(ctx context.Context, saved *replay.SavedStep) error {
+	if !saved.IsDeferred {
+		return nil
+	}
+	return r.apply(context.WithoutCancel(ctx), func() error {
+		r.engine.machine.RepeatSignals(r.attempt, saved.StepKey)
+		return nil
+	})
 }

@@ -127,6 +127,9 @@ type ValueStep interface {
 func (r *Run) Do(ctx context.Context, name string, step ValueStep) error {
 	return r.runStep(ctx, record.ValueStep, name, func(key record.StepKey, saved *replay.SavedStep) error {
 		if saved != nil {
+			if err := r.repeatSignals(ctx, saved); err != nil {
+				return err
+			}
 			value := saved.Value
 			saved.Value = nil // The attempt can last long.
 			return step.Decode(value)

@@ -24,7 +24,7 @@ func (q *query) readSteps(run *entry) error {
 		if step.Kind == record.SubmittedStep {
 			id, _ := base.ParseCallID(step.Name) // The kernel has formatted it.
 			run.SubmittedCalls = append(run.SubmittedCalls, id)
-		} else if step.Kind != record.ChangeStep && step.Kind != record.FailureStep && step.Kind != record.SignalStep {
+		} else if !slices.Contains([]record.StepKind{record.ChangeStep, record.FailureStep, record.SignalStep, record.SentSignalStep}, step.Kind) {
 			run.Steps = append(run.Steps, convertStep(step, run.stored.Run, q.startedAt))
 		}
 	}

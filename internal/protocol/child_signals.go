@@ -60,7 +60,7 @@ func (m *Machine) draftLostSignals(draft *Draft, c, failed *call) {
 	for number := failed.AckedSignalCount + 1; number <= failed.SignalCount; number++ {
 		if step, found := m.storage.LoadStep(c.Options.Parent, getSignalStepKey(failed.ID, number)); found {
 			name, payload, _ := bytes.Cut(step.Value, []byte{0})
-			draft.signals = append(draft.signals, draftSignal{wire.Signal{Name: string(name), Payload: payload}, c.ID.Counter})
+			draft.signals = append(draft.signals, draftSignal{Signal: wire.Signal{Name: string(name), Payload: payload}, call: c.ID.Counter})
 			m.storage.DeleteStep(c.Options.Parent, step.StepKey)
 		}
 	}

@@ -107,6 +107,9 @@ func (t *takeover) isReplayed(step *record.Step) bool {
 	case record.FailureStep:
 		childStep := t.stepsByKey[record.StepKey{Kind: record.ChildStep, Name: step.Name}]
 		return childStep != nil && t.isFailureKept(childStep)
+	case record.SentSignalStep: // A Do that runs again sends its signals itself.
+		sent := decodeSentSignal(step)
+		return t.stepsByKey[sent.getValueKey()] != nil && !t.failed.IsAborted
 	case record.SelectStep:
 		selection := decodeSelection(step)
 		return selection.IsDecided() && t.isDecisionKept(t.getPosition(step))
@@ -219,6 +222,7 @@ func (t *takeover) listInheritedSteps() []record.Step {
 			stepNames[original.GetChild()] = original.Name
 		}
 	}
+	t.markPendingSignals(stepNames)
 	for index, step := range t.steps {
 		if step.Kind == record.SubmittedStep {
 			continue
@@ -232,7 +236,7 @@ func (t *takeover) listInheritedSteps() []record.Step {
 		case !t.isReplayed(original):
 			if step.Kind == record.ErrorStep {
 				inherited = append(inherited, t.newRetryStep(&step, nextSequence))
-			} else if step.Kind != record.FailureStep {
+			} else if step.Kind != record.FailureStep && step.Kind != record.SentSignalStep {
 				retries = append(retries, t.newRetryStep(&step, nextSequence))
 			}
 			continue

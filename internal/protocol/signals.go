@@ -24,12 +24,15 @@ type SignalRequest struct {
 	// TrailerBytes is as in CallRequest.
 	TrailerBytes   int
 	IdempotencyKey string
+	// Attempt is the attempt of this instance that sends the signal, or nil.
+	Attempt *Attempt
 }
 
 // draftSignal is a signal of a Draft.
 type draftSignal struct {
 	wire.Signal
-	call base.RecordID
+	call    base.RecordID
+	attempt *Attempt
 }
 
 // getStoredKey returns a key that no call has, since no service name starts with its first character.
@@ -77,7 +80,7 @@ func (m *Machine) draftNewSignal(draft *Draft, request *SignalRequest) error {
 		return base.Errorf(base.CodeTooManySignals, "call %s has reached the limit of %d signals", id, base.MaxCallSignals)
 	}
 	setDraftEntry(draft, &draft.signalCounts, id.Counter, draft.signalCounts[id.Counter]+1)
-	draft.signals = append(draft.signals, draftSignal{request.Signal, id.Counter})
+	draft.signals = append(draft.signals, draftSignal{request.Signal, id.Counter, request.Attempt})
 	return nil
 }
 
@@ -89,6 +92,7 @@ func (m *Machine) applySignals(draft *Draft) {
 		}
 		m.editCall(c)
 		c.SignalCount++
+		m.saveSentSignal(c, signal)
 		signal.Payload = m.convertPayload(signal.Payload, base.MaxSignalBytes)
 		m.storage.SaveSignal(signal.call, record.Signal{Signal: signal.Signal, Number: c.SignalCount, StoredAt: m.now.Wall})
 	}

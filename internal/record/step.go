@@ -33,6 +33,9 @@ const (
 	// SignalStep holds a signal that a failed or cancelled child has not received. Its name is the child's id and the signal's number,
 	// and its value the signal's name, a zero byte and the payload. It needs DecisionFormat.
 	SignalStep StepKind = "signal"
+	// SentSignalStep holds a signal that a Do has sent to a child. Its name is like that of a SignalStep, and its value belongs to
+	// package protocol. It needs DecisionFormat.
+	SentSignalStep StepKind = "sent"
 )
 
 // StepKey identifies a step within its run.
@@ -70,6 +73,7 @@ type Step struct {
 	MustReplay bool
 	// IsDeferred marks the ChildStep of a failed or cancelled child that a re-drive repeats only if the handler depends on it. In an
 	// ErrorStep or FailureStep, it marks an error that a failed run returned, and that a re-drive retries only if it returns it too.
+	// In a ValueStep, it says that its replay has to send a SentSignalStep again.
 	IsDeferred bool
 	// IsOnErrorPath says that an earlier run saved the step between an error and the return of that error.
 	IsOnErrorPath bool
