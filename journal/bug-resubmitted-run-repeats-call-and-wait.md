@@ -6,6 +6,6 @@
 
 **Fix.** The context of a handler or hook carries the fact, and every transaction reads it there. `Submit` forwards it as a flag of its request, and waits for an upgraded leader as it does for a compensation.
 
-**Limits.** A call with an unrelated context is not attributed to the run. Signals have no state in doubt, and are sent again.
+**Limits.** A call with an unrelated context is not attributed to the run. Signals have [their own check](bug-resubmitted-run-repeats-signal.md).
 
 **Tests.** `TestResubmittedRunRepeatsNoCallOutsideItsCommit`, seen failing without the fix, `TestSubmissionsOfResubmittedRunStartInDoubt`, and `testdata/bugs/upgrades/resubmitted-run-repeats-call-and-wait`.

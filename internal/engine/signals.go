@@ -134,3 +134,22 @@ func (r *Run) repeatSignals(ctx context.Context, saved *replay.SavedStep) error 
 		return nil
 	})
 }
+
+// GetSignalSender returns the sender of a signal that is submitted with ctx.
+func GetSignalSender(ctx context.Context) (protocol.SignalSender, error) {
+	run, ok := ctx.Value(runContextKey{}).(*Run)
+	if !ok || run.root.kind != protocol.LongHandler {
+		return protocol.SignalSender{}, nil
+	}
+	sender := protocol.SignalSender{ExternalKey: run.record.GetExternalKey()}
+	if !protocol.IsResubmitted(&run.record) {
+		return sender, nil
+	}
+	if err := run.apply(ctx, func() error {
+		sender.Incarnation = run.engine.machine.GetIncarnation()
+		return nil
+	}); err != nil {
+		return protocol.SignalSender{}, err
+	}
+	return sender, nil
+}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/protocol"
 	"github.com/gulmarfreight/callkernel/internal/record"
 )
 
@@ -58,7 +59,11 @@ func (n *Node) sendRequest(ctx context.Context, message request) (response, erro
 		case message.kind == kindSubmit && isCurrent:
 			answer = n.forwardSubmit(ctx, message, target.node, startTime)
 		case message.kind != kindSubmit:
-			answer = n.requests.forwardInWindow(ctx, message, target.node)
+			sent := message
+			if !isCurrent { // A suffix would make an earlier release ignore the payload's trailer.
+				sent.signalSender = protocol.SignalSender{}
+			}
+			answer = n.requests.forwardInWindow(ctx, sent, target.node)
 		default: // An earlier release could not subtract the wait for a window from the call's timeout.
 			sent := message
 			sent.call.FieldHashes = nil // They would need a suffix.

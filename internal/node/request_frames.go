@@ -50,6 +50,8 @@ type request struct {
 	startTime processTime
 	// cancelToken is the same in every attempt of one kindCancel.
 	cancelToken uint64
+	// signalSender belongs to kindSignal.
+	signalSender protocol.SignalSender
 	// isForFormerOwner says that an answer with lacksKey ends a kindSubmit. It is not encoded.
 	isForFormerOwner bool
 }
@@ -79,6 +81,7 @@ type requestSuffix struct {
 	startTime                          processTime
 	cancelToken, submitterBuild        uint64
 	fieldHashes                        string
+	signalSender                       protocol.SignalSender
 }
 
 func (s *requestSuffix) codeFields(c *binenc.Coder) {
@@ -88,6 +91,7 @@ func (s *requestSuffix) codeFields(c *binenc.Coder) {
 	binenc.Uint(c, &s.cancelToken)
 	binenc.Fixed64(c, &s.submitterBuild)
 	binenc.String(c, &s.fieldHashes)
+	s.signalSender.CodeFields(c)
 }
 
 func (t *processTime) codeFields(c *binenc.Coder) {
@@ -98,13 +102,14 @@ func (t *processTime) codeFields(c *binenc.Coder) {
 func (r *request) getSuffix() requestSuffix {
 	return requestSuffix{
 		r.call.IsCompensation, r.call.RequiresResultHook, r.call.MayRepeat, r.call.Compensates,
-		r.startTime, r.cancelToken, r.call.SubmitterBuild, string(r.call.FieldHashes),
+		r.startTime, r.cancelToken, r.call.SubmitterBuild, string(r.call.FieldHashes), r.signalSender,
 	}
 }
 
 func (r *request) setSuffix(s requestSuffix) {
 	r.call.IsCompensation, r.call.RequiresResultHook, r.call.Compensates = s.isCompensation, s.requiresResultHook, s.compensates
 	r.startTime, r.cancelToken, r.call.SubmitterBuild, r.call.MayRepeat = s.startTime, s.cancelToken, s.submitterBuild, s.mayRepeat
+	r.signalSender = s.signalSender
 	if s.fieldHashes != "" {
 		r.call.FieldHashes = []byte(s.fieldHashes)
 	}

@@ -19,7 +19,11 @@ func (n *Node) SendSignal(ctx context.Context, signal *protocol.SignalRequest) e
 	if err != nil {
 		return err
 	}
-	_, err = n.sendRequest(ctx, request{kind: kindSignal, instance: owner, callID: signal.Call, call: protocol.CallRequest{
+	sender, err := engine.GetSignalSender(ctx)
+	if err != nil {
+		return err
+	}
+	_, err = n.sendRequest(ctx, request{kind: kindSignal, instance: owner, callID: signal.Call, signalSender: sender, call: protocol.CallRequest{
 		Method: base.MethodName{Name: signal.Name}, Payload: signal.Payload, TrailerBytes: signal.TrailerBytes, IdempotencyKey: signal.IdempotencyKey,
 	}})
 	return err
@@ -34,7 +38,7 @@ func executeSignal(ctx context.Context, running *engine.Engine, message *request
 	return running.Update(ctx, func(_ context.Context, tx *engine.Tx) error {
 		return tx.SendSignal(&protocol.SignalRequest{
 			Signal: wire.Signal{Name: call.Method.Name, Payload: call.Payload},
-			Call:   message.callID, TrailerBytes: call.TrailerBytes, IdempotencyKey: call.IdempotencyKey,
+			Call:   message.callID, TrailerBytes: call.TrailerBytes, IdempotencyKey: call.IdempotencyKey, Sender: message.signalSender,
 		})
 	})
 }

@@ -80,7 +80,9 @@ func (m *Machine) RepeatSignals(a *Attempt, key record.StepKey) {
 		sent := decodeSentSignal(&step)
 		return !sent.IsPending || sent.getValueKey() != key
 	})
-	slices.SortStableFunc(steps, func(a, b record.Step) int { return cmp.Compare(decodeSentSignal(&a).Number, decodeSentSignal(&b).Number) })
+	slices.SortStableFunc(steps, func(a, b record.Step) int {
+		return cmp.Compare(decodeSentSignal(&a).Number, decodeSentSignal(&b).Number)
+	})
 	var draft Draft
 	for _, step := range steps {
 		sent := decodeSentSignal(&step)

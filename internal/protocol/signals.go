@@ -26,6 +26,8 @@ type SignalRequest struct {
 	IdempotencyKey string
 	// Attempt is the attempt of this instance that sends the signal, or nil.
 	Attempt *Attempt
+	// Sender is set only for a request that has a transaction of its own, and can come from another instance.
+	Sender SignalSender
 }
 
 // draftSignal is a signal of a Draft.
@@ -52,7 +54,10 @@ func (m *Machine) DraftSignal(draft *Draft, request *SignalRequest) error {
 		return NewKeyConflict(message, []byte(first.SignalPayload), nil)
 	} else if found {
 		m.events[eventKeyResubmitted]++
-		return nil
+		return m.noteSignalSender(draft, request, true)
+	}
+	if err := m.noteSignalSender(draft, request, false); err != nil {
+		return err
 	}
 	err := m.draftNewSignal(draft, request)
 	if err == nil {

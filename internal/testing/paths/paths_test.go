@@ -88,6 +88,8 @@ func TestMinimalProgramsKeepOnePath(t *testing.T) {
 		"handled error joined with that of a step": newBranches(joinedFallbackNode, 1, 1, 0),
 		"handled error before a plain one": newSequence(
 			newBranches(joinedFallbackNode, 1, 1, 0), node{Kind: plainErrorNode, Name: "check", Variant: 1, OutageCount: 1}),
+		"handled error joined with a plain one after a hold": newSequence(node{Kind: holdNode, Name: "hold"},
+			newBranches(joinedFallbackNode, 1, 1, 0), node{Kind: plainErrorNode, Name: "check", Variant: 1, OutageCount: 1, ReturnsHandledError: true}),
 		"collected transient error":  newBranches(collectingCarrierNode, 0, 0, 0),
 		"collected error of a Do":    newBranches(collectingCarrierNode, 1, 0, 0),
 		"collected error of a child": newBranches(collectingCarrierNode, 2, 0, 0),
