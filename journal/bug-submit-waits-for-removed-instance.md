@@ -8,6 +8,6 @@
 
 **Failed attempt.** A bounded wait before `waitForTarget` left a race with the instance's stop, which the test hit in 2 of 14 runs.
 
-**Remains.** By reading, a wait, cancel or signal that is already waiting for the instance of its call still lasts until its context ends.
+Other requests had [the same defect](bug-wait-outlasts-removed-instance.md).
 
 **Test.** `TestSubmitStopsWaitingForRemovedInstance`, which failed without the fix.

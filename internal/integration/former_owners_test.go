@@ -38,8 +38,8 @@ func startSingleCopies(t *testing.T) (*ledgerService, callkernel.CallID) {
 	return s, s.submitMovedKey()
 }
 
-func (s *ledgerService) drainWithKeys(instance string) {
-	s.useKernel(instance, func(k *callkernel.Kernel) error { return k.DrainAndAbandonKeys(s.ctx) })
+func (s *ledgerService) drainThirdInstance() {
+	s.useKernel("ledger-2", func(k *callkernel.Kernel) error { return k.DrainAndAbandonKeys(s.ctx) })
 }
 
 func (s *ledgerService) waitForFormerOwners(instance string, expected ...string) {
@@ -60,7 +60,7 @@ func TestSubmitStopsWaitingForRemovedInstance(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			s, _ := startSingleCopies(t)
-			s.drainWithKeys("ledger-2")
+			s.drainThirdInstance()
 			if isFormerOwner {
 				s.assignShards(s.directory, "0", "1-1023", "")
 				s.waitForFormerOwners("ledger-1", "ledger-2")
@@ -78,10 +78,30 @@ func TestSubmitStopsWaitingForRemovedInstance(t *testing.T) {
 	}
 }
 
+func TestWaitAndCancelEndWithRemovalOfInstance(t *testing.T) {
+	t.Parallel()
+	s, id := startSingleCopies(t)
+	s.drainThirdInstance()
+	s.shutDownNodes(s.ctx, 2)
+	node, waitResult, cancelResult := s.nodes[0], make(chan error, 1), make(chan error, 1)
+	go func() {
+		_, err := recordEntry.WaitAt(s.ctx, node, id)
+		waitResult <- err
+	}()
+	go func() {
+		_, err := node.Cancel(s.ctx, id)
+		cancelResult <- err
+	}()
+	require.ErrorIs(t, s.submitWithShortTimeout(0, "order-2"), context.DeadlineExceeded)
+	s.assignShards(s.directory, "0", "1-1023")
+	require.ErrorIs(t, <-waitResult, callkernel.ErrUnknownCall)
+	require.Contains(t, []callkernel.Code{callkernel.CodeUnknownCall, callkernel.CodeCommitUnknown}, callkernel.GetCode(<-cancelResult))
+}
+
 func TestClaimStoresUnreachableDrainedInstanceAsFormerOwner(t *testing.T) {
 	t.Parallel()
 	s, firstID := startSingleCopies(t)
-	s.drainWithKeys("ledger-2")
+	s.drainThirdInstance()
 	s.shutDownNodes(s.ctx, 2)
 	s.assignShards(s.directory, "0", "1-1023", "")
 	s.waitForShardState("ledger-1", "1-1023", "")
@@ -125,7 +145,7 @@ func TestKeyQueryKeepsDrainOfItsSender(t *testing.T) {
 	s.submitMovedKey()
 	s.assignMovedKey(s.directory, 2)
 	s.waitForShardState("ledger-2", "2-1023", "")
-	s.drainWithKeys("ledger-2")
+	s.drainThirdInstance()
 	s.waitForFormerOwners("ledger-2") // Only the answer to a key query removes ledger-0.
 	s.shutDownNodes(s.ctx, 2)
 	s.assignShards(s.directory, "0,2-1023", "1")

@@ -39,6 +39,7 @@ func (n *Node) reconcile() {
 	n.readStatuses()
 	if snapshot := n.options.GetDirectory(); snapshot != n.snapshot {
 		n.snapshot = snapshot
+		notifyAll(&n.routeWaiters) // The instance of a request may have been removed.
 		for _, running := range n.listRunningInstances() {
 			running.engine.Wake()
 		}

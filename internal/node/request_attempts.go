@@ -42,12 +42,13 @@ func (n *Node) sendRequest(ctx context.Context, message request) (response, erro
 		if err != nil {
 			return response{}, convertRequestError(ctx, err, mayHaveCommitted)
 		}
+		if !target.isReady && message.kind != kindSubmit {
+			return response{}, newRemovalError(message.instance, mayHaveCommitted)
+		}
 		if !target.isReady {
-			hasChanged := n.waitForOtherLeader(ctx, message.instance, target, keyOwnerTimeout)
-			if ctx.Err() != nil || !hasChanged && message.isForFormerOwner {
-				return response{}, cmp.Or(ctx.Err(), error(errRerouted))
+			if err := n.waitForKeyOwner(ctx, &message, target); err != nil {
+				return response{}, err
 			}
-			n.updateKeyOwner(&message, "")
 			continue
 		}
 		var answer response
@@ -82,6 +83,7 @@ func (n *Node) sendRequest(ctx context.Context, message request) (response, erro
 			return answer, convertRequestError(ctx, answer.err, mayHaveCommitted)
 		}
 		n.waitForOtherLeader(ctx, message.instance, target, requestRetryDelay)
+		message.isRepeated = true
 		n.updateKeyOwner(&message, answer.instance)
 	}
 }
@@ -101,7 +103,7 @@ func convertRequestError(ctx context.Context, err error, mayHaveCommitted bool) 
 
 // waitForTarget returns the node that runs the instance of message, and whether it reads a requestSuffix. A compensation waits for
 // such a node, since any other one would store it as an ordinary call, which a retry limit ends. For a kindSubmit whose instance runs
-// nowhere, it returns a target that is not ready.
+// nowhere, and for an instance that was removed, it returns a target that is not ready.
 func (n *Node) waitForTarget(ctx context.Context, message *request) (target leader, isCurrent bool, err error) {
 	hasWarned := false
 	err = n.waitUntil(ctx, &n.routeWaiters, func() bool {
@@ -110,7 +112,7 @@ func (n *Node) waitForTarget(ctx context.Context, message *request) (target lead
 			n.targets.addNeighbors(message.instance)
 		}
 		if target = (*n.leaders.Load())[message.instance]; !target.isReady || n.isClosed {
-			return message.kind == kindSubmit && !n.isClosed
+			return !n.isClosed && (message.kind == kindSubmit || n.isInstanceRemoved(message.instance))
 		}
 		m := n.members.byName[target.node]
 		isCurrent = target.node == n.options.Self.Name || m != nil && m.report.DatabaseFormat >= record.DecisionFormat
@@ -123,6 +125,29 @@ func (n *Node) waitForTarget(ctx context.Context, message *request) (target lead
 		return isSuitable
 	})
 	return target, isCurrent, err
+}
+
+// waitForKeyOwner waits up to keyOwnerTimeout for a leader other than previous, and then determines the instance of message again.
+func (n *Node) waitForKeyOwner(ctx context.Context, message *request, previous leader) error {
+	hasChanged := n.waitForOtherLeader(ctx, message.instance, previous, keyOwnerTimeout)
+	if ctx.Err() != nil || !hasChanged && message.isForFormerOwner {
+		return cmp.Or(ctx.Err(), error(errRerouted))
+	}
+	n.updateKeyOwner(message, "")
+	return nil
+}
+
+func (n *Node) isInstanceRemoved(instance string) bool {
+	_, isListed := n.options.GetDirectory().GetInstance(instance)
+	return !isListed && n.getService().Instances == 0
+}
+
+// newRemovalError has the code that a new request for a call of instance would get, unless mayHaveCommitted.
+func newRemovalError(instance string, mayHaveCommitted bool) error {
+	if mayHaveCommitted {
+		return base.Errorf(base.CodeCommitUnknown, "the request may have committed before instance %s was removed from the directory", instance)
+	}
+	return base.Errorf(base.CodeUnknownCall, "instance %s was removed from the directory, with its calls", instance)
 }
 
 func (n *Node) waitForOtherLeader(ctx context.Context, instance string, previous leader, timeout time.Duration) (hasChanged bool) {

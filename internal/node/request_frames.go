@@ -54,6 +54,8 @@ type request struct {
 	signalSender protocol.SignalSender
 	// isForFormerOwner says that an answer with lacksKey ends a kindSubmit. It is not encoded.
 	isForFormerOwner bool
+	// isRepeated says that an earlier attempt has failed. It is not encoded.
+	isRepeated bool
 }
 
 type response struct {

@@ -20,11 +20,12 @@ const (
 )
 
 // windowKey gives the waits for calls and each kind of request their own window. A submission can wait for a former owner,
-// and must not delay a cancel.
+// and must not delay a cancel. Its repetitions must not delay a new submission either.
 type windowKey struct {
-	instance string
-	kind     requestKind
-	isWait   bool
+	instance         string
+	kind             requestKind
+	isWait           bool
+	isRepeatedSubmit bool
 }
 
 // requestWindow admits the forwarded requests for one instance in order of arrival. Node.mutex guards it.
@@ -58,7 +59,7 @@ func (t *requestTable) forwardInWindow(ctx context.Context, message request, tar
 	}
 	n, waiter := t.node, &windowWaiter{byteCount: submitOverheadBytes + len(message.call.Payload)}
 	isLookup := message.condition.Kind == record.WaitForRevision && message.condition.MinRevision == 0
-	key := windowKey{message.instance, message.kind, message.kind == kindRead && !isLookup}
+	key := windowKey{message.instance, message.kind, message.kind == kindRead && !isLookup, message.kind == kindSubmit && message.isRepeated}
 	if key.isWait {
 		waiter.byteCount = waitBytes
 	}

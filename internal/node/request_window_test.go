@@ -51,7 +51,9 @@ func TestFullSubmissionWindowDelaysNoOtherRequestKind(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
 	defer cancel()
 	submission := request{kind: kindSubmit, call: protocol.CallRequest{Payload: make([]byte, maxForwardedBytes/2)}}
-	for _, message := range []request{submission, submission, {kind: kindCancel}, {kind: kindRead}, {kind: kindSignal}} {
+	repetition := submission
+	repetition.isRepeated = true
+	for _, message := range []request{repetition, repetition, submission, submission, {kind: kindCancel}, {kind: kindRead}, {kind: kindSignal}} {
 		go table.forwardInWindow(ctx, message, "leader")
 		for isSent := false; !isSent; {
 			select {
