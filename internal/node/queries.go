@@ -235,8 +235,10 @@ func (k *Kernel) runQuery(ctx context.Context, query *registeredQuery, shard int
 		}
 		hasRun = true
 		encoded, handlerErr = query.buildResponse(ctx, k.Node.scheduler, tx, payload)
-		if handlerErr == nil || ctx.Err() == nil { // An interrupted handler gives no size.
+		if handlerErr == nil || ctx.Err() == nil {
 			query.admission.recordResponse(len(encoded))
+		} else {
+			query.admission.recordInterruption()
 		}
 		return handlerErr
 	})

@@ -24,6 +24,9 @@ type queryAdmission struct {
 	runningCount, estimateBytes int
 	// waiters holds each *queryWaiter that is not admitted. It is empty while hasCapacity is true.
 	waiters list.List
+	// prefersNewest reverses the order from an interruption until waiters is empty. The oldest waiters would start too late to
+	// finish, so no response would ever lower the estimate.
+	prefersNewest bool
 }
 
 type queryWaiter struct {
@@ -68,14 +71,26 @@ func (a *queryAdmission) recordResponse(byteCount int) {
 	a.estimateBytes = min(max(byteCount, a.estimateBytes-a.estimateBytes/8), maxResponseEstimateBytes)
 }
 
+// recordInterruption reports that the context of a handler has ended before its response.
+func (a *queryAdmission) recordInterruption() {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.prefersNewest = true
+}
+
 func (a *queryAdmission) releaseSlot() {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	a.runningCount--
 	for a.waiters.Len() > 0 && a.hasCapacity() {
-		waiter, _ := a.waiters.Remove(a.waiters.Front()).(*queryWaiter)
+		next := a.waiters.Front()
+		if a.prefersNewest {
+			next = a.waiters.Back()
+		}
+		waiter, _ := a.waiters.Remove(next).(*queryWaiter)
 		a.runningCount++
 		waiter.isAdmitted = true
 		waiter.signal.Notify()
 	}
+	a.prefersNewest = a.prefersNewest && a.waiters.Len() > 0
 }
