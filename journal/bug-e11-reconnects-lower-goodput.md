@@ -30,10 +30,22 @@ From the third run. The callee's quota is 83 ms of CPU time a second. Its capaci
 
 It uses its whole quota, makes 309 handshakes for 300 senders, and none fails. So this is the CPU time that a start and one connection per sender need. It is left as it is.
 
+The two failed starts of `overload` need no slower code as an explanation. An idle process of the testbed uses 2.7 ms of CPU time a second, at 0579392 and at a2f3810d, and 3.1 ms while it waits for
+its confirmation. But 0579392 starts that scenario on five cores and a2f3810d does not, since a first start now waits for the callee, which gets one share in 901.
+
 ## Hundreds of instances on one core
 
-This is **not** shown to be only necessary work, and no fix was attempted. The first shard claims of the two services need 70,000 connections, which is at least 110 s of the core at 1.6 ms each,
-and no keyed call runs before its callee's claim ends. Each process gets 0.19% of the core, of which the testbed's sampling takes a part: 30% of a profile of nearly idle senders.
-But a handshake that times out after 60 s is dialed again, which discards work. I did not measure whether the run would end without that timeout, so a livelock is not excluded.
+The first shard claims of the two services need 70,000 connections. Idle processes alone need 1.4 cores at the rate above. One run each at a2f3810d, started on five cores and then restricted to one,
+with 15,000 calls. I killed each before its check.
+
+| Handshake timeout | Ran for | Ends of TCP connections, of 140,000 | Dials | Finished calls |
+|---|---|---|---|---|
+| 60 s, as released | 951 s | Between 76,000 and 87,000 from 190 s on | 510,000 | 4 |
+| Doubled after each timeout at one address, up to 16 minutes | 934 s | At most 109,000 | 449,000 | 0 |
+| None | 1,460 s | All, from 310 s on, except for dips to 127,000 | 260,000 | 173, and 1 after 949 s |
+
+So the timeout does discard work, and with it the connections never became complete. But it is not what stops the calls: with every connection established, under one call a second finished.
+The doubling was a real attempt, and was not kept, since it gained nothing and delays the dial after a silent proxy. No timeout at all would wait for such a proxy for ever.
+What remains is the CPU time that the processes and their connections need.
 
 It has no test in CI. The simulator's handshakes have no timeout. Real ones need a queue of over a minute, whose length depends on the machine.
