@@ -141,6 +141,9 @@ func (r *Replica) reopenPreparedFile() error {
 
 func (r *Replica) continueFrom(durable Position) error {
 	label, err := r.openFile()
+	if err == nil && r.file != nil && label == (pagefile.Label{}) {
+		label, err = r.reopenVacuumedFile()
+	}
 	if IsChecksumMismatch(err) { // The replay and the verification need no label.
 		label = unverifiedLabel
 	} else if err != nil {

@@ -39,29 +39,21 @@ func IsVacuumedReplica(path string, environment base.Environment, header *pagefi
 	return record.IsVacuumedTo(header)
 }
 
-// RelabelVacuumedReplica lets OpenReplica take a VACUUM of the closed replica for another program's changes. It leaves any other file
-// as it is, and one that exceeds maxForeignBytes. It ignores options.Durable.
-func RelabelVacuumedReplica(options ReplicaOptions) error {
-	files, err := newFileSet(options.Path, options.Environment)
-	if err != nil {
-		return err
+// reopenVacuumedFile lets a VACUUM of the closed replica count as another program's changes, and returns the restored label. The label
+// is zero for any other file, and for one that exceeds maxForeignBytes.
+func (r *Replica) reopenVacuumedFile() (label pagefile.Label, _ error) {
+	record := r.files.readCloseRecord()
+	header, headerErr := pagefile.ReadHeader(r.file)
+	size, sizeErr := r.file.Size()
+	walBytes, walErr := r.files.getFileSize(walSuffix)
+	journalBytes, journalErr := r.files.getFileSize(journalSuffix)
+	err := errors.Join(headerErr, sizeErr, walErr, journalErr)
+	if err != nil || !record.IsVacuumedTo(&header) || size > maxForeignBytes || max(walBytes, journalBytes) > 0 {
+		return label, err
 	}
-	lock, err := files.lock()
-	if err != nil {
-		return err
+	err = errors.Join(record.RestoreLabel(r.file.File), r.file.Close())
+	if r.file = nil; err != nil {
+		return label, err
 	}
-	record := files.readCloseRecord()
-	// The replica is not open, so closing this descriptor drops no lock.
-	err = files.useFile("", func(file base.File) error {
-		header, headerErr := pagefile.ReadHeader(file)
-		size, sizeErr := file.Size()
-		walBytes, walErr := files.getFileSize(walSuffix)
-		journalBytes, journalErr := files.getFileSize(journalSuffix)
-		err := errors.Join(headerErr, sizeErr, walErr, journalErr)
-		if err != nil || !record.IsVacuumedTo(&header) || size > maxForeignBytes || max(walBytes, journalBytes) > 0 {
-			return err
-		}
-		return record.RestoreLabel(file)
-	})
-	return classifyError(errors.Join(err, lock.Close()))
+	return r.openFile()
 }

@@ -15,10 +15,7 @@ func TestVacuumedReplicaContinuesFromItsPosition(t *testing.T) {
 	require.NoError(t, leader.Close())
 	leader.stop(t)
 	runOtherProgram(t, leader.options.Path, "VACUUM")
-	_, err := OpenReplica(leader.options)
-	require.ErrorIs(t, err, ErrOtherDatabase)
 
-	require.NoError(t, RelabelVacuumedReplica(leader.options))
 	db := openTestDB(t, Options{Replica: openTestReplica(t, &leader.options), CommitHook: func(changes []byte, _ Span) (uint64, error) {
 		leader.log = append(leader.log, Entry{Index: uint64(len(leader.log) + 1), Changes: append([]byte{}, changes...)})
 		return uint64(len(leader.log)), nil
@@ -49,7 +46,6 @@ func TestVacuumedCopyOfEarlierStateIsNotRelabelled(t *testing.T) {
 			copyFile(t, earlierPath, leader.options.Path)
 			runOtherProgram(t, leader.options.Path, "VACUUM")
 
-			require.NoError(t, RelabelVacuumedReplica(leader.options))
 			_, err := OpenReplica(leader.options)
 			require.ErrorIs(t, err, ErrOtherDatabase)
 		})

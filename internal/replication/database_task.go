@@ -31,8 +31,6 @@ type databaseState struct {
 	// mustClose asks for database to be closed. It is then opened again if the replica has data.
 	mustClose bool
 	isRemoved bool
-	// shouldRelabel makes the next opening accept a vacuumed database, which is otherwise replaced with a snapshot.
-	shouldRelabel bool
 	// databaseErr is the failure of the latest step. The next tick clears isFailing, and the task tries again.
 	databaseErr error
 	isFailing   bool
@@ -309,14 +307,8 @@ func applyEntries(opened Database, assembler *changeAssembler, entries []*raftpb
 
 func (g *group) openDatabase() error {
 	var opened Database
-	durable, shouldRelabel := g.Durable, g.shouldRelabel
-	g.shouldRelabel = false
+	durable := g.Durable
 	err := g.runUnlocked(func() (err error) {
-		if shouldRelabel {
-			if err := g.node.options.Storage.RelabelVacuumed(g.instance); err != nil {
-				return err
-			}
-		}
 		opened, err = g.node.options.Storage.Open(g.instance, durable)
 		return err
 	})

@@ -26,10 +26,6 @@ func (s fileStorage) Open(instance string, durable Version) (Database, error) {
 	return wrapReplica(database.OpenReplica(s.getOptions(instance, durable)))
 }
 
-func (s fileStorage) RelabelVacuumed(instance string) error {
-	return database.RelabelVacuumedReplica(s.getOptions(instance, Version{}))
-}
-
 func (s fileStorage) CreateSnapshot(instance string) (SnapshotWriter, error) {
 	writer, err := database.CreateSnapshotWriter(s.getOptions(instance, Version{}))
 	if err != nil {

@@ -41,8 +41,6 @@ type Change = database.Entry
 type Storage interface {
 	// Open opens a copy at durable or a later version. With the zero Version it accepts any database, or creates one.
 	Open(instance string, durable Version) (Database, error)
-	// RelabelVacuumed lets Open accept a closed copy that another program has vacuumed. It leaves any other as it is.
-	RelabelVacuumed(instance string) error
 	CreateSnapshot(instance string) (SnapshotWriter, error)
 	// Remove deletes a copy that is closed.
 	Remove(instance string) error

@@ -141,8 +141,6 @@ func (s storage) newDatabase(instance string, file base.File, version replicatio
 	return d
 }
 
-func (storage) RelabelVacuumed(string) error { return nil }
-
 func (s storage) CreateSnapshot(instance string) (replication.SnapshotWriter, error) {
 	file, err := s.fileSystem.CreateFile(instance + "-snapshot")
 	if err != nil {
