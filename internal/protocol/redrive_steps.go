@@ -223,6 +223,7 @@ func (t *takeover) listInheritedSteps() []record.Step {
 		}
 	}
 	t.markPendingSignals(stepNames)
+	retryRank := t.rankSteps()
 	for index, step := range t.steps {
 		if step.Kind == record.SubmittedStep {
 			continue
@@ -237,7 +238,11 @@ func (t *takeover) listInheritedSteps() []record.Step {
 			if step.Kind == record.ErrorStep {
 				inherited = append(inherited, t.newRetryStep(&step, nextSequence))
 			} else if step.Kind != record.FailureStep && step.Kind != record.SentSignalStep {
-				retries = append(retries, t.newRetryStep(&step, nextSequence))
+				retry := t.newRetryStep(&step, nextSequence)
+				if step.Sequence == 0 {
+					retry.SetTakeoverRank(retryRank)
+				}
+				retries = append(retries, retry)
 			}
 			continue
 		case step.Kind == record.SleepStep && len(step.Value) == 0: // A cancel may have interrupted it.
@@ -249,6 +254,21 @@ func (t *takeover) listInheritedSteps() []record.Step {
 		inherited = append(inherited, step)
 	}
 	return append(inherited, retries...)
+}
+
+// rankSteps gives a takeover rank to each step that has neither that nor a Sequence, and returns the rank of the added ErrorSteps.
+func (t *takeover) rankSteps() (retryRank int64) {
+	var rank int64
+	for index := range t.steps {
+		rank = max(rank, t.steps[index].GetTakeoverRank())
+	}
+	rank += 2 - rank%2
+	for index := range t.steps {
+		if step := &t.steps[index]; step.Sequence == 0 && step.GetTakeoverRank() == 0 {
+			step.SetTakeoverRank(rank)
+		}
+	}
+	return rank + 1
 }
 
 // newRetryStep returns the ErrorStep that makes the operation of step run again, after those of its errors that are kept.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/record"
+	"github.com/gulmarfreight/callkernel/internal/replay"
 )
 
 var cardKey = record.StepKey{Kind: record.ChildStep, Name: "card"}
@@ -32,4 +33,27 @@ func TestTakeoverOfEarlierFormatKeepsFailureThatEffectMayHaveFollowed(t *testing
 
 func TestTakeoverOfEarlierFormatDoesNotGuessCauseFromText(t *testing.T) {
 	require.Equal(t, []string{"card"}, planFallbackTakeover(record.ChildStep, "dock: declined").listPossibleCauses())
+}
+
+func TestTakeoverOfEarlierFormatOrdersStepsOfTwoExecutables(t *testing.T) {
+	hold := &record.CallRecord{ID: base.CallID{Epoch: 1, Counter: 1}, State: base.StateDone, IsCompensated: true}
+	holdKey := record.StepKey{Kind: record.ChildStep, Name: "hold"}
+	inheritSteps := func(steps ...record.Step) []record.Step {
+		inherited := newTakeover(record.FailedRun{}, steps, map[base.CallID]*record.CallRecord{hold.ID: hold}).listInheritedSteps()
+		for index := range inherited {
+			inherited[index].Sequence, inherited[index].MustReplay = 0, false // As in applyTakeover.
+		}
+		return inherited
+	}
+	checkHold := func(steps []record.Step) error {
+		return replay.NewHistory(steps, 9, 2, nil).CheckNewEffect(holdKey, nil)
+	}
+	steps := inheritSteps(
+		record.Step{StepKey: holdKey, Value: []byte(hold.ID.String()), Build: 2},
+		record.Step{StepKey: record.StepKey{Kind: record.ValueStep, Name: "charge"}, Build: 1})
+	require.NoError(t, checkHold(steps))
+
+	steps = append(steps, record.Step{StepKey: record.StepKey{Kind: record.ValueStep, Name: "renamed-hold"}, Build: 3})
+	require.ErrorContains(t, checkHold(steps), `may repeat the saved step "renamed-hold"`)
+	require.ErrorContains(t, checkHold(inheritSteps(steps...)), `may repeat the saved step "renamed-hold"`)
 }

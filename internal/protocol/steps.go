@@ -81,6 +81,7 @@ func (m *Machine) SaveStep(a *Attempt, step record.Step) {
 	if step.Kind == record.ErrorStep || step.Kind == record.FailureStep {
 		stored, _ := m.storage.LoadStep(r.ID, step.StepKey)
 		step.FailedChild, step.FirstSequence = stored.FailedChild, stored.FirstSequence
+		step.SetTakeoverRank(stored.GetTakeoverRank())
 		if len(stored.Value) == 0 { // Otherwise the first error can be of an earlier format.
 			step.FirstSequence = cmp.Or(stored.FirstSequence, step.Sequence)
 		}

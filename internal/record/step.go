@@ -53,7 +53,7 @@ type Step struct {
 	// Epoch and Build identify the process and the executable that saved the step.
 	Epoch base.Epoch
 	Build uint64
-	// Duration is the length of a SleepStep.
+	// Duration is the length of a SleepStep. For a Do or a child, see GetTakeoverRank.
 	Duration time.Duration
 	// HasSkippedChild says that the attempt had not replayed a child of an earlier process when it made this ChildStep.
 	HasSkippedChild bool
@@ -89,6 +89,35 @@ func (s *Step) GetOperation() StepKey {
 	}
 	kind, name, _ := strings.Cut(s.Name, ":")
 	return StepKey{Kind: StepKind(kind), Name: name}
+}
+
+// HasEffectKind reports whether s is a ValueStep, a ChildStep or the ErrorStep of either.
+func (s *Step) HasEffectKind() bool {
+	kind := s.GetOperation().Kind
+	return kind == ValueStep || kind == ChildStep
+}
+
+// GetTakeoverRank orders the steps with HasEffectKind that have no Sequence by the takeover that first inherited them, and is otherwise 0.
+// It is even, except in an ErrorStep that the takeover has added, which has the next odd rank. Duration holds it, since a database
+// before DecisionFormat has no other field, and its releases ignore that in such a step.
+func (s *Step) GetTakeoverRank() int64 {
+	if !s.HasEffectKind() {
+		return 0
+	}
+	return int64(s.Duration)
+}
+
+// SetTakeoverRank does nothing unless s has HasEffectKind.
+func (s *Step) SetTakeoverRank(rank int64) {
+	if s.HasEffectKind() {
+		s.Duration = time.Duration(rank)
+	}
+}
+
+// IsRankedAfter reports whether the takeover ranks show that other existed when the ErrorStep s was added.
+func (s *Step) IsRankedAfter(other *Step) bool {
+	rank, otherRank := s.GetTakeoverRank(), other.GetTakeoverRank()
+	return otherRank != 0 && (rank > otherRank || rank == otherRank && rank%2 == 1)
 }
 
 // CountErrors returns the number of errors in an ErrorStep, whose value belongs to package replay.

@@ -60,9 +60,9 @@ func (h *History) checkNewStep(key record.StepKey, mayReplace func(*SavedStep) b
 	tried := h.steps[record.GetErrorKey(key)]
 	for _, saved := range h.listUnvisited() {
 		// The two steps differ if one executable had both, or if key was last tried while saved existed. Only the latter shows that they
-		// are on one branch, and it is unknown for two steps of an earlier format.
+		// are on one branch, and for two steps of an earlier format only a takeover records it.
 		wasTriedLater := tried != nil && tried.Sequence >= saved.Sequence
-		isDistinct := tried != nil && (tried.Build == saved.Build || wasTriedLater && tried.Sequence != 0)
+		isDistinct := tried != nil && (tried.Build == saved.Build || wasTriedLater && (tried.Sequence != 0 || tried.IsRankedAfter(&saved.Step)))
 		switch {
 		case h.isDeclared(saved) || h.isOnErrorPath(saved):
 		case isDistinct && !saved.MustReplay, wasTriedLater && (isDistinct || !saved.hasOtherBuild), !mayReplace(saved):
