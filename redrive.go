@@ -85,7 +85,8 @@ type RedriveOptions struct {
 // [Run.IdempotencyKey]. If its callee no longer has the steps, the new call fails with [ErrRedriveRefused].
 //
 // A deadline moves, so that the new call has as much time as the failed one had. If it cancels the new call before its handler
-// starts, that call counts as failed here and in [CallFilter]. Redrive returns [ErrInvalidArgument] for a call that has not failed,
+// starts, that call counts as failed here and in [CallFilter]. So does a compensation that its deadline has cancelled.
+// Redrive returns [ErrInvalidArgument] for a call that has not failed,
 // for a child whose parent has to be re-driven instead, and while the hook of [Method.OnResult] is pending, except in that hook.
 func (tx *Tx) Redrive(_ context.Context, id CallID, options RedriveOptions) (CallID, error) {
 	return tx.unwrap().Redrive(id, options.Force)

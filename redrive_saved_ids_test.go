@@ -89,6 +89,44 @@ func TestRedriveThatUsesSavedIDOfRepeatedChildIsSuspended(t *testing.T) {
 	}
 }
 
+func TestRedriveThatUsesSavedIDOfCompensatedChildIsSuspended(t *testing.T) {
+	t.Parallel()
+	for _, use := range []string{"cancel", "wait", "view"} {
+		t.Run(use, func(t *testing.T) {
+			_, parent, callee := newPair(t)
+			startNode(callee, handleCharge)
+			startNode(parent, func(k *callkernel.Kernel) {
+				charge.OnCompensate(k, func(context.Context, *callkernel.Tx, intResult) error { return nil })
+			}, handleSteps(func(ctx context.Context, run *callkernel.Run) error {
+				card, id, err := callChildAndSaveID(ctx, run)
+				if err == nil {
+					_, err = card.Wait(ctx)
+				}
+				if err = errors.Join(err, failFirstRunAfterEffect(ctx, run)); err != nil {
+					return err
+				}
+				switch k := parent.Kernel; use {
+				case "cancel":
+					_ = commitCancel(ctx, k, id)
+				case "wait":
+					_, _ = charge.Wait(ctx, k, id)
+				default:
+					_ = k.View(ctx, func(ctx context.Context, tx *callkernel.Tx) error {
+						_, err := charge.GetResult(ctx, tx, id)
+						return err
+					})
+				}
+				return nil
+			}))
+			status := parent.WaitForStatus(redriveFailedBooking(t, parent), func(status callkernel.Status) bool {
+				return status.State.IsFinal() || status.Attempt > 0 && status.Err != nil
+			})
+			require.ErrorIs(t, status.Err, callkernel.ErrSuspended)
+			require.ErrorContains(t, status.Err, "which was compensated")
+		})
+	}
+}
+
 func TestCallOfTransactionKeepsOrderOfDeferredChild(t *testing.T) {
 	_, parent, callee := newPair(t)
 	startNode(parent, handleSteps(func(ctx context.Context, run *callkernel.Run) error {

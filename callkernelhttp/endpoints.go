@@ -204,7 +204,8 @@ func (h *handler) serveCancel(writer http.ResponseWriter, request *http.Request)
 		return err
 	}
 	status, err := h.findCall(request)
-	if err == nil && !status.State.IsFinal() && !status.CancelRequested { // A repeated request commits nothing.
+	// The request also prevents a re-drive of a call that has failed or expired. CancelRequested may stem from a deadline, which does not.
+	if err == nil && status.State != callkernel.StateDone {
 		if _, err = runWithTimeout(ctx, func(ctx context.Context) (callkernel.CancelID, error) { return h.node.Cancel(ctx, status.CallID) }); err == nil {
 			status, err = h.getStatus(ctx, status.CallID)
 		}

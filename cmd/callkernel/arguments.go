@@ -24,21 +24,17 @@ func (s *session) findCalls(ctx context.Context, args []string) (calls []located
 	if err != nil {
 		return nil, err
 	}
-	// An epoch belongs to one instance, so only its first call needs a broadcast.
-	callers := map[base.Epoch]adminapi.Target{}
+	finder := callFinder{fleet: s.selected, callers: map[base.Epoch]adminapi.Target{}}
 	for _, id := range ids {
-		candidates := s.selected
-		if caller, ok := callers[id.Epoch]; ok {
-			candidates = adminapi.Fleet{caller}
-		}
-		call, err := candidates.FindRecord(ctx, adminapi.Lookup{CallID: id})
+		call, err := finder.findCall(ctx, id)
 		if err != nil {
 			return nil, err
 		}
-		if callers[id.Epoch], err = s.getTarget(call.Instance); err != nil {
+		caller, err := s.getTarget(call.Instance)
+		if err != nil {
 			return nil, err
 		}
-		calls = append(calls, locatedCall{call, callers[id.Epoch]})
+		calls = append(calls, locatedCall{call, caller})
 	}
 	return calls, nil
 }

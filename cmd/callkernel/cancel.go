@@ -27,6 +27,7 @@ func newCancelCommand(c *cli) *cobra.Command {
 		Short: "Cancel calls by id or by filter",
 		Long: `Cancel calls by id or by filter. The caller commits the request and the callee decides, so the outcome
 is "stopped", "already_finished", or "requested" while it is not known. A filter needs --dry-run or --yes.
+A child is cancelled once its selected ancestors have ended, and "skipped" if they do not within half of --timeout.
 It skips compensations, such as the refunds that an earlier cancel has caused. Only an id cancels one.`,
 		Example: "  callkernel cancel 9f3c0a1b5d7e2f48-1207\n  callkernel cancel --method carriers.quote --older-than 1h --dry-run",
 		Args:    flags.validateArgs,
@@ -53,19 +54,15 @@ func (f *cancelFlags) cancelByID(ctx context.Context, s *session, args []string)
 	if err != nil {
 		return err
 	}
-	var results []adminapi.CancelResult
-	waitDeadline := time.Now().Add(s.timeout / 2)
-	for _, call := range calls {
-		callResults, callErr := f.cancelCalls(ctx, call.caller, []adminapi.Record{call.Record}, time.Until(waitDeadline))
-		if results, err = append(results, callResults...), callErr; err != nil {
-			break
-		}
+	plan := &cancelPlan{session: s, outcomeDeadline: time.Now().Add(s.timeout / 2)}
+	for index := range calls {
+		plan.selectedCalls = append(plan.selectedCalls, newPlannedCall(&calls[index].Record))
 	}
-	return cmp.Or(f.printResults(s, results), err)
+	return f.executePlan(ctx, plan)
 }
 
-// cancelByFilter goes from the newest call to the oldest, so it ends while new calls arrive, and
-// cancelling an ordered call does not start its successor.
+// cancelByFilter selects the calls of all instances before it cancels any. It lists from the newest call to the oldest,
+// so it ends while new calls arrive.
 func (f *cancelFlags) cancelByFilter(ctx context.Context, s *session) error {
 	filter, err := f.buildFilter(s.cli)
 	if err != nil {
@@ -76,46 +73,51 @@ func (f *cancelFlags) cancelByFilter(ctx context.Context, s *session) error {
 	}
 	filter.NewestFirst = true
 	var compensationCount atomic.Int64
-	replies := adminapi.Broadcast(s.selected, func(caller adminapi.Target) (results []adminapi.CancelResult, _ error) {
-		for calls, err := range caller.ScanPages(ctx, filter) {
-			matchCount := len(calls)
-			calls = slices.DeleteFunc(slices.Clone(calls), func(call adminapi.Record) bool { return call.IsCompensation })
-			compensationCount.Add(int64(matchCount - len(calls)))
-			var pageResults []adminapi.CancelResult
-			if err == nil && len(calls) > 0 {
-				pageResults, err = f.cancelCalls(ctx, caller, calls, 0)
+	replies := adminapi.Broadcast(s.selected, func(caller adminapi.Target) (calls []*plannedCall, _ error) {
+		err := visitRecords(ctx, caller, filter, func(call adminapi.Record) {
+			if call.IsCompensation {
+				compensationCount.Add(1)
+			} else {
+				calls = append(calls, newPlannedCall(&call))
 			}
-			results = append(results, pageResults...)
-			if err != nil {
-				return results, err
-			}
-		}
-		return results, nil
+		})
+		return calls, err
 	})
-	var results []adminapi.CancelResult
+	plan := &cancelPlan{session: s, listingFailures: adminapi.ListFailures(replies)}
 	for _, reply := range replies {
-		results = append(results, reply.Result...)
+		plan.selectedCalls = append(plan.selectedCalls, reply.Result...)
 	}
 	if count := compensationCount.Load(); count > 0 {
 		s.printNotice("compensations that match the filter and were skipped: %d. Only an id cancels one.", count)
 	}
-	return cmp.Or(f.printResults(s, results), s.reportFailures(adminapi.ListFailures(replies)))
+	return f.executePlan(ctx, plan)
 }
 
-func (f *cancelFlags) cancelCalls(
-	ctx context.Context, caller adminapi.Target, calls []adminapi.Record, wait time.Duration,
-) (results []adminapi.CancelResult, _ error) {
-	request := adminapi.CancelRequest{Wait: wait}
-	for _, call := range calls {
-		request.CallIDs = append(request.CallIDs, call.CallID)
-		results = append(results, adminapi.CancelResult{
-			Instance: call.Instance, CallID: call.CallID, Method: call.Method, State: call.State, Outcome: adminapi.CancelDryRun,
-		})
+func (f *cancelFlags) executePlan(ctx context.Context, plan *cancelPlan) error {
+	if !f.isDryRun {
+		plan.cancelCalls(ctx)
 	}
-	if f.isDryRun {
-		return results, nil
+	var results []adminapi.CancelResult
+	var skipErr error
+	for _, call := range plan.selectedCalls {
+		if f.isDryRun {
+			call.Outcome = adminapi.CancelDryRun
+		}
+		if call.Outcome != "" {
+			results = append(results, call.CancelResult)
+		}
+		if call.Outcome == adminapi.CancelSkipped && skipErr == nil {
+			skipErr = plan.explainSkip(call)
+		}
 	}
-	return caller.Controller.CancelCalls(ctx, request)
+	failures := slices.DeleteFunc(plan.listingFailures, func(failure adminapi.Failure) bool {
+		return hasFailure(plan.requestFailures, failure.Instance)
+	})
+	failureErr := plan.reportFailures(append(failures, plan.requestFailures...))
+	if failureErr != nil && skipErr != nil {
+		plan.printNotice("%v", skipErr)
+	}
+	return cmp.Or(f.printResults(plan.session, results), failureErr, skipErr)
 }
 
 func (f *cancelFlags) printResults(s *session, results []adminapi.CancelResult) error {

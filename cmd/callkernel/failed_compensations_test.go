@@ -1,9 +1,16 @@
 package main
 
 import (
+	"context"
+	"errors"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/gulmarfreight/callkernel"
+	"github.com/gulmarfreight/callkernel/internal/testing/kerneltest"
 )
 
 func TestStatusReportsFailedCompensationUntilItIsCancelled(t *testing.T) {
@@ -16,4 +23,109 @@ func TestStatusReportsFailedCompensationUntilItIsCancelled(t *testing.T) {
 	d.waitForOutput(refunds[0].String(), "status")
 	d.runCLI(0, "cancel", refunds[0].String())
 	require.NotContains(t, d.runCLI(0, "status").stdout, "failed compensations")
+}
+
+// startRefunds starts a deployment in which compensate undoes the deposit of shipMethod. A refund fails until isRepaired is set,
+// and expiryTimer makes one.
+func startRefunds(t *testing.T, compensate callkernel.TxFunc) (_ *deployment, isRepaired *atomic.Bool) {
+	d, isRepaired := newDeployment(t, "web-1", "booking-1", "payments-1"), new(atomic.Bool)
+	d.web, d.booking, d.payments = d.Nodes[0], d.Nodes[1], d.Nodes[2]
+	d.booking.Register = func(k *callkernel.Kernel) {
+		d.registerHandlers(k)
+		shipMethod.Handle(k, handleShip)
+		depositMethod.OnCompensate(k, func(ctx context.Context, tx *callkernel.Tx, _ callkernel.Result[string, string]) error {
+			return compensate(ctx, tx)
+		})
+		expiryTimer.OnFire(k, func(ctx context.Context, tx *callkernel.Tx, _ callkernel.TimerID, _ string) error {
+			return callRefund(ctx, tx)
+		})
+	}
+	d.payments.Register = func(k *callkernel.Kernel) {
+		d.registerHandlers(k)
+		depositMethod.Handle(k, handleCharge)
+		refundMethod.HandleTx(k, func(context.Context, *callkernel.Tx, string) (string, error) {
+			if isRepaired.Load() {
+				return "", nil
+			}
+			return "", callkernel.Permanent(errors.New("the provider refuses the refund"))
+		})
+	}
+	d.Start()
+	return d, isRepaired
+}
+
+func callRefund(ctx context.Context, tx *callkernel.Tx) error {
+	_, err := refundMethod.Call(ctx, tx, "")
+	return err
+}
+
+func TestDiagnosisFollowsFailedRefundAndItsRedrive(t *testing.T) {
+	t.Parallel()
+	for name, compensate := range map[string]callkernel.TxFunc{"hook": callRefund, "timer": func(ctx context.Context, tx *callkernel.Tx) error {
+		_, err := expiryTimer.Set(ctx, tx, time.Millisecond, "")
+		return err
+	}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			d, isRepaired := startRefunds(t, compensate)
+			id := d.startSleepingShipment()
+			d.runCLI(0, "cancel", id.String())
+			d.waitForOutput("failed compensations: 1", "status")
+			d.web.WaitForState(id, callkernel.StateCancelled)
+			require.Contains(t, d.getTrace(id).Diagnosis, "of payments.deposit has ended as failed")
+			isRepaired.Store(true)
+			d.runCLI(0, "redrive", "--method=payments.refund", "--yes")
+			kerneltest.WaitUntil(t, "the refund is done", func() bool { return len(d.listCallIDs("--method=payments.refund", "--state=done")) == 1 })
+			require.Contains(t, d.getTrace(id).Diagnosis, "the effect of payments.deposit was undone")
+		})
+	}
+}
+
+func TestStatusReportsFailedCompensationBehindManyOpenOnes(t *testing.T) {
+	t.Parallel()
+	d, _ := startRefunds(t, func(ctx context.Context, tx *callkernel.Tx) error {
+		for range 10_000 {
+			if _, err := refundMethod.Call(ctx, tx, "", callkernel.WithDelay(time.Hour)); err != nil {
+				return err
+			}
+		}
+		return callRefund(ctx, tx)
+	})
+	d.runCLI(0, "cancel", d.startSleepingShipment().String())
+	d.waitForOutput("payments.refund", "calls", "list", "--state=failed")
+	require.Contains(t, d.runCLI(exitUnhealthy, "status").stdout, "failed compensations: 1")
+}
+
+func TestRedriveByFilterSelectsExpiredRedrive(t *testing.T) {
+	t.Parallel()
+	d, _ := startRefunds(t, callRefund)
+	failedID := kerneltest.Call(d.web, refundMethod, "", callkernel.WithTimeout(2*time.Second))
+	d.web.WaitForState(failedID, callkernel.StateFailed)
+	d.stopNode(d.payments)
+	d.stopNode(d.web) // Ends its session with payments-1, so that the re-drive stays unbound.
+	d.web.Start()
+	d.flags = append(d.flags, "--instance=web-1")
+	d.runCLI(0, "redrive", failedID.String())
+	expiredID := d.web.WaitForState(d.web.GetStatus(failedID).RedrivenAs, callkernel.StateCancelled).CallID
+	d.runCLI(0, "redrive", "--method=payments.refund", "--yes")
+	require.NotZero(t, d.web.GetStatus(expiredID).RedrivenAs)
+}
+
+func TestExpiredCompensationIsReportedAndRedriven(t *testing.T) {
+	t.Parallel()
+	d, isRepaired := startRefunds(t, func(ctx context.Context, tx *callkernel.Tx) error {
+		_, err := refundMethod.Call(ctx, tx, "", callkernel.WithTimeout(2*time.Second))
+		return err
+	})
+	id := d.startSleepingShipment()
+	d.stopNode(d.payments)
+	d.stopNode(d.booking) // Ends its session with payments-1, so that the refund stays unbound.
+	d.booking.Start()
+	d.runCLI(0, "cancel", id.String())
+	d.waitForOutput("payments.refund", "calls", "list", "--state=cancelled")
+	require.Contains(t, d.runCLI(exitUnhealthy, "status", "--instance=booking-1").stdout, "failed compensations: 1")
+	isRepaired.Store(true)
+	d.payments.Start()
+	d.runCLI(0, "redrive", "--method=payments.refund", "--yes")
+	d.waitForOutput("the effect of payments.deposit was undone", "calls", "show", id.String())
 }

@@ -19,7 +19,7 @@ type redriveFlags struct {
 }
 
 func newRedriveCommand(c *cli) *cobra.Command {
-	flags := redriveFlags{filterFlags: filterFlags{stateNames: []string{"failed"}}}
+	flags := redriveFlags{filterFlags: filterFlags{stateNames: []string{"failed", "cancelled"}}} // An expired re-drive is cancelled.
 	command := &cobra.Command{
 		Use:   "redrive [CALL_ID... | -]",
 		Short: "Retry failed calls as new calls, by id or by filter",

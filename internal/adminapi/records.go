@@ -65,6 +65,11 @@ type Record struct {
 	Labels         map[string]string `json:"labels,omitzero"`
 	RoutingKey     string            `json:"routing_key,omitzero"`
 	IdempotencyKey string            `json:"idempotency_key,omitzero"`
+	OrderingKey    string            `json:"ordering_key,omitzero"`
+	// Parent is the call whose run has made this one, if that run is stored. IsRoot marks a call that is no child.
+	// The listings of an earlier release have neither.
+	Parent base.CallID `json:"parent,omitzero"`
+	IsRoot bool        `json:"root,omitzero"`
 	// Redrives is the failed call that this one repeats, and RedrivenAs the call that repeats this one. Redrivable marks a
 	// failed call that has no re-drive yet, and is not a step of a parent.
 	Redrives   base.CallID `json:"redrives,omitzero"`
@@ -73,7 +78,6 @@ type Record struct {
 
 	// Only FindRecord sets the remaining fields, and the last three only with Lookup.WithPayloads.
 
-	Parent base.CallID `json:"parent,omitzero"`
 	// Children are the calls of a run. ChildrenTruncated says that it may have more.
 	Children          []Record `json:"children,omitzero"`
 	ChildrenTruncated bool     `json:"children_truncated,omitzero"`

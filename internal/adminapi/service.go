@@ -58,6 +58,8 @@ const (
 	CancelAlreadyFinished CancelOutcome = "already_finished"
 	// CancelRequested is a committed request on which the callee has not decided yet.
 	CancelRequested CancelOutcome = "requested"
+	// CancelSkipped is a child call for which the CLI has sent no request, because an ancestor could still react to its cancel.
+	CancelSkipped CancelOutcome = "skipped"
 	// CancelDryRun is a call that a dry run selected.
 	CancelDryRun CancelOutcome = "dry_run"
 )

@@ -114,15 +114,30 @@ func (t *tracer) completeTrace(ctx context.Context, trace *Trace) *Trace {
 		submitted, err := t.findSubmittedCalls(ctx, run)
 		compensations, trace.submittedCallErr = append(compensations, submitted...), err
 	}
-	trace.Compensations = traceCalls(compensations)
+	trace.Compensations = traceCalls(t.addRedrives(ctx, compensations))
 	record := cmp.Or(trace.Caller, trace.Callee)
 	trace.CallID, trace.Method, trace.State = record.CallID, record.Method, record.State
 	trace.Diagnosis = trace.diagnoseCall()
 	return trace
 }
 
-// findSubmittedCalls returns the calls that the OnAbort hook of run has submitted to other instances. A cancelled run does not keep
-// their ids, so each instance of its service is asked for one that is not done.
+// addRedrives returns each of calls once, followed by those of its re-drives that are found.
+func (t *tracer) addRedrives(ctx context.Context, calls []Record) (chains []Record) {
+	isListed := map[base.CallID]bool{}
+	for _, call := range calls {
+		caller, hasCaller := t.fleet.GetTarget(call.Instance)
+		for err := error(nil); err == nil && !isListed[call.CallID]; {
+			isListed[call.CallID], chains = true, append(chains, call)
+			if hasCaller && !call.RedrivenAs.IsZero() {
+				call, err = caller.Inspector.FindRecord(ctx, Lookup{CallID: call.RedrivenAs}) // addCompensations reports a missing one.
+			}
+		}
+	}
+	return chains
+}
+
+// findSubmittedCalls returns the calls that the OnAbort hook of run has submitted to other instances, and an unsettled call of their
+// hooks. A cancelled run does not keep their ids, so each instance of its service is asked for one that is not done.
 func (t *tracer) findSubmittedCalls(ctx context.Context, run *Record) (calls []Record, err error) {
 	for _, id := range run.SubmittedCalls {
 		call, err := t.fleet.FindRecord(ctx, Lookup{CallID: id})
@@ -131,12 +146,13 @@ func (t *tracer) findSubmittedCalls(ctx context.Context, run *Record) (calls []R
 		}
 		calls = append(calls, call)
 	}
-	if len(calls) > 0 || run.State != base.StateCancelled || run.Attempt == 0 {
-		return calls, nil
+	if len(calls) == 0 && (run.State != base.StateCancelled || run.Attempt == 0) {
+		return nil, nil
 	}
 	callee, _ := t.fleet.GetTarget(run.Instance)
 	siblings := slices.DeleteFunc(slices.Clone(t.fleet), func(target Target) bool {
-		return target.Service != callee.Service || target.Name == run.Instance
+		hasCall := slices.ContainsFunc(calls, func(call Record) bool { return call.Instance == target.Name })
+		return target.Service != callee.Service || target.Name == run.Instance || len(calls) > 0 && !hasCall
 	})
 	for _, reply := range Broadcast(siblings, func(target Target) (Record, error) {
 		return target.Inspector.FindRecord(ctx, Lookup{CallID: run.CallID, Compensation: true})

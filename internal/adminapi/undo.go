@@ -2,6 +2,7 @@ package adminapi
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
@@ -78,7 +79,13 @@ func (u *undoState) addDoneChild(child *Trace) {
 
 func (u *undoState) addCompensations(t *Trace) {
 	for _, compensation := range t.Compensations {
-		switch name := compensation.formatName(); {
+		switch name, redriveID := compensation.formatName(), compensation.Caller.RedrivenAs; {
+		case compensation.Caller.Hook != nil: // It can make a further compensation.
+			u.addObstacle("the compensation %s of %s has ended as %s, and %s", name, t.Method, compensation.State, compensation.Caller.Waiting)
+		case !redriveID.IsZero():
+			if !slices.ContainsFunc(t.Compensations, func(other *Trace) bool { return other.CallID == redriveID }) {
+				u.addObstacle("the compensation %s of %s was re-driven as %s, whose record was not found", name, t.Method, redriveID)
+			}
 		case !compensation.State.IsFinal():
 			u.addObstacle("the compensation %s of %s is open: %s", name, t.Method, compensation.Diagnosis)
 		case compensation.State != base.StateDone:

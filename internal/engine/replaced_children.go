@@ -7,6 +7,7 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/protocol"
 	"github.com/gulmarfreight/callkernel/internal/record"
 	"github.com/gulmarfreight/callkernel/internal/replay"
+	"github.com/gulmarfreight/callkernel/internal/store"
 )
 
 // A handler can have the id of a child from a Do or from rows of the failed run. Once the re-drive has repeated that child, the outcome of
@@ -20,17 +21,27 @@ func (e *Engine) findRedrive(ctx context.Context) *Run {
 	return nil
 }
 
-// checkChildIsCurrent ends the attempt with a mismatch error if a child of the run repeats the call id.
-func (r *Run) checkChildIsCurrent(id base.CallID, readCall func(base.CallID) (record.CallRecord, error)) error {
+// checkChildIsCurrent ends the attempt with a mismatch error if a child of the run repeats the call id, or if that is a compensated
+// child of a run that it continues. No RedrivenAs leads from such a call to its repetition.
+func (r *Run) checkChildIsCurrent(id base.CallID, reader store.Reader, readCall func(base.CallID) (record.CallRecord, error)) error {
 	latest, err := readCall(id)
 	for err == nil && !latest.RedrivenAs.IsZero() {
 		latest, err = readCall(latest.RedrivenAs)
 	}
-	if isRepeated := err == nil && latest.ID != id && latest.GetOptions().Parent == r.record.ID; !isRepeated {
+	var cause string
+	switch parentID := latest.GetOptions().Parent; {
+	case err == nil && latest.ID != id && parentID == r.record.ID:
+		cause = "the re-drive has repeated as " + latest.ID.String()
+	case err == nil && latest.IsCompensated:
+		if isContinued, err := reader.IsSupersededRun(r.record.FormatFailedRunKey(r.root.caller), parentID); !isContinued {
+			return err
+		}
+		cause = "was compensated"
+	default:
 		return nil
 	}
-	mismatch := replay.NewMismatch("the handler uses the child %s of the failed run, which the re-drive has repeated as %s; "+
-		"deploy a handler that takes the id from Child.ID, or cancel the call", id, latest.ID)
+	mismatch := replay.NewMismatch("the handler uses the child %s of the failed run, which %s; "+
+		"deploy a handler that takes the id from Child.ID, or cancel the call", id, cause)
 	r.mismatch.CompareAndSwap(nil, &mismatch)
 	r.cancel(mismatch)
 	return mismatch
@@ -43,7 +54,9 @@ func (e *Engine) prepareRead(ctx context.Context, id base.CallID) error {
 		return nil
 	}
 	if err := run.apply(ctx, func() error {
-		return run.checkChildIsCurrent(id, func(id base.CallID) (record.CallRecord, error) { return e.machine.ReadCall(&protocol.Draft{}, id) })
+		return run.checkChildIsCurrent(id, e.store.GetReader(), func(id base.CallID) (record.CallRecord, error) {
+			return e.machine.ReadCall(&protocol.Draft{}, id)
+		})
 	}); base.IsMismatch(err) {
 		return err
 	}
@@ -56,7 +69,11 @@ func (tx *Tx) prepareUse(id base.CallID, use childUse) error {
 	if run == nil {
 		return nil
 	}
-	if err := run.checkChildIsCurrent(id, func(id base.CallID) (record.CallRecord, error) {
+	reader := store.NewReader(tx.sql)
+	if !tx.readOnly {
+		reader = tx.engine.store.GetReader()
+	}
+	if err := run.checkChildIsCurrent(id, reader, func(id base.CallID) (record.CallRecord, error) {
 		call, err := tx.readCall(id, NoPayloads)
 		return call.CallRecord, err
 	}); err != nil {

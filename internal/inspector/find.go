@@ -46,7 +46,7 @@ func (i *Inspector) FindRecord(ctx context.Context, lookup adminapi.Lookup) (_ a
 	entries := slices.Concat(children, []*entry{found})
 	compensations := make([][]*entry, len(entries))
 	for index, undone := range entries {
-		if compensations[index], err = q.listCompensations(undone); err != nil {
+		if compensations[index], err = q.listAllCompensations(undone); err != nil {
 			return adminapi.Record{}, err
 		}
 	}
@@ -58,6 +58,25 @@ func (i *Inspector) FindRecord(ctx context.Context, lookup adminapi.Lookup) (_ a
 	record := records[len(children)]
 	record.Children = append(record.Children, records[:len(children)]...)
 	return record, nil
+}
+
+// listAllCompensations adds to listCompensations the unsettled calls of later commits, such as those of a timer or a result hook.
+// It reads them last, since the commit that settles a compensation can make the next one.
+func (q *query) listAllCompensations(undone *entry) ([]*entry, error) {
+	compensations, err := q.listCompensations(undone)
+	if err != nil || !undone.State.IsFinal() {
+		return compensations, err
+	}
+	err = q.runInSnapshot(func() error {
+		calls, err := q.reader.ListCompensations(undone.CallID, maxChildren)
+		for index := range calls {
+			if call := &calls[index]; !slices.ContainsFunc(compensations, func(listed *entry) bool { return listed.CallID == call.ID }) {
+				compensations = append(compensations, q.newEntry(store.Record{ID: call.ID.Counter, Call: call}))
+			}
+		}
+		return err
+	})
+	return compensations, err
 }
 
 // findResidentRun returns the id of the run of a call, or 0. Runs have no index by call id, which
@@ -88,9 +107,18 @@ func (q *query) readCall(lookup adminapi.Lookup) (*entry, error) {
 	if lookup.WithPayloads {
 		q.attachPayloads(found, call.GetOptions().Metadata, call.Request, call.Response)
 	}
-	parent, _, err := q.reader.ReadRun(call.GetOptions().Parent)
-	found.Parent, found.Resubmitted = parent.CallID, protocol.IsResubmittedCall(&call)
-	return found, err
+	found.Resubmitted = protocol.IsResubmittedCall(&call)
+	return found, q.readParent(found)
+}
+
+// readParent sets Record.Parent if child is a child call.
+func (q *query) readParent(child *entry) error {
+	if child.stored.Call == nil || child.IsRoot {
+		return nil
+	}
+	parent, _, err := q.reader.ReadRun(child.stored.Call.GetOptions().Parent)
+	child.Parent = parent.CallID
+	return err
 }
 
 func (q *query) readRun(lookup adminapi.Lookup) (*entry, error) {

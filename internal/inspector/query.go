@@ -134,6 +134,7 @@ func (i *Inspector) ListRecords(ctx context.Context, filter adminapi.Filter) (ad
 	}
 	cursor, err := scanEntries(planScan(&filter), func(candidate *entry) bool {
 		if filter.Matches(&candidate.Record, q.startedAt) {
+			q.recordError(q.readParent(candidate))
 			matches = append(matches, candidate)
 		}
 		return len(matches) < limit

@@ -14,7 +14,7 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/store"
 )
 
-// maxCountedFailures bounds the rows that a summary reads, which the status page asks for each second.
+// maxCountedFailures bounds the failed calls that a summary counts, which the status page asks for each second.
 const maxCountedFailures = 10_000
 
 // GetSummary implements adminapi.Inspector.
@@ -36,7 +36,7 @@ func (i *Inspector) GetSummary(ctx context.Context) (adminapi.Summary, error) {
 			return err
 		}
 		summary.FailedCalls, summary.MoreFailedCalls = &count, !isComplete
-		ids, err := reader.ListFailedCompensations(maxCountedFailures)
+		ids, err := reader.ListFailedCompensations()
 		if len(ids) > 0 {
 			summary.Problems = append(summary.Problems,
 				fmt.Sprintf("failed compensations: %d, such as %s; re-drive each, or cancel it by its id to accept its failure", len(ids), ids[0]))

@@ -84,11 +84,11 @@ func (c *CallRecord) MayHaveEffect() bool {
 	return mayHaveStarted && !c.HasNoEffect
 }
 
-// IsFailure reports whether the call has failed, or is a re-drive that its deadline cancelled before the handler started.
-// The latter leaves the failure that it was to repeat as it was.
+// IsFailure reports whether the call has failed, or its deadline has cancelled work that is still owed: a compensation, or a re-drive
+// before its handler started, which leaves the failure that it was to repeat as it was.
 func (c *CallRecord) IsFailure() bool {
 	hasExpired := c.State == base.StateCancelled && c.Error != nil && c.Error.Code == base.CodeDeadlineExceeded
-	return c.State == base.StateFailed || hasExpired && c.Attempt == 0 && !c.GetOptions().Redrives.IsZero()
+	return c.State == base.StateFailed || hasExpired && (c.Attempt == 0 && !c.GetOptions().Redrives.IsZero() || !c.GetOptions().Compensates.IsZero())
 }
 
 // IsRedrivable reports whether the call has failed, has no re-drive yet, and is not a step of a parent.

@@ -1,6 +1,8 @@
 package store
 
 import (
+	"cmp"
+
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/database"
 	"github.com/gulmarfreight/callkernel/internal/record"
@@ -32,12 +34,12 @@ func (r Reader) hasFailuresSchema() (bool, error) {
 }
 
 // ListFailedCompensations returns the failed calls of CompensationIndex that have neither a re-drive nor a cancel of the application.
-// It examines at most maxEntries entries.
-func (r Reader) ListFailedCompensations(maxEntries int) (ids []base.CallID, _ error) {
+// It examines the whole index, in which open compensations lie between the failed ones.
+func (r Reader) ListFailedCompensations() (ids []base.CallID, _ error) {
 	if hasSchema, err := r.hasFailuresSchema(); !hasSchema {
 		return nil, err
 	}
-	err := r.querier.Query(`SELECT stored.body FROM (SELECT call FROM callkernel_compensations LIMIT ? + 0) AS entry
+	err := r.querier.Query(`SELECT stored.body FROM callkernel_compensations AS entry
 		CROSS JOIN callkernel_records AS stored ON stored.id = entry.call WHERE stored.closed_at >= ?`, func(row database.Row) error {
 		var call record.CallRecord
 		err := decodeBody(row.Bytes(0), &call, codeCall)
@@ -45,22 +47,34 @@ func (r Reader) ListFailedCompensations(maxEntries int) (ids []base.CallID, _ er
 			ids = append(ids, call.ID)
 		}
 		return err
-	}, int64(maxEntries), int64(failedOffset))
+	}, int64(failedOffset))
 	return ids, err
 }
 
-// FindCompensation returns the first call of CompensationIndex that undoes the call undoneID.
-func (r Reader) FindCompensation(undoneID base.CallID) (call record.CallRecord, _ error) {
-	hasSchema, err := r.hasFailuresSchema()
-	if hasSchema {
-		var id int64
-		id, err = r.readInt(`SELECT call FROM callkernel_compensations WHERE key = ? LIMIT 1`, record.GetCompensationKey(undoneID))
-		if id != 0 {
-			call, _, err = r.ReadCall(base.RecordID(id))
+// ListCompensations returns up to limit calls of CompensationIndex that undo the call undoneID, oldest first.
+func (r Reader) ListCompensations(undoneID base.CallID, limit int) (calls []record.CallRecord, _ error) {
+	if hasSchema, err := r.hasFailuresSchema(); !hasSchema {
+		return nil, err
+	}
+	key := record.GetCompensationKey(undoneID)
+	entries, err := r.ReadEntries(record.CompensationIndex, record.Entry{Key: key}, key, limit)
+	for _, entry := range entries {
+		call, _, err := r.ReadCall(entry.Call)
+		if err != nil {
+			return nil, err
+		}
+		if call.GetOptions().Compensates == undoneID {
+			calls = append(calls, call)
 		}
 	}
-	if err == nil && (call.ID.IsZero() || call.GetOptions().Compensates != undoneID) {
-		err = base.Errorf(base.CodeUnknownCall, "call %s has no unsettled compensation here", undoneID)
+	return calls, err
+}
+
+// FindCompensation returns the first call of CompensationIndex that undoes the call undoneID.
+func (r Reader) FindCompensation(undoneID base.CallID) (record.CallRecord, error) {
+	calls, err := r.ListCompensations(undoneID, 1)
+	if len(calls) == 0 {
+		return record.CallRecord{}, cmp.Or[error](err, base.Errorf(base.CodeUnknownCall, "call %s has no unsettled compensation here", undoneID))
 	}
-	return call, err
+	return calls[0], err
 }

@@ -170,6 +170,15 @@ func (r Reader) ReadLastSupersededRun(key string, id base.RecordID) (base.Record
 	return base.RecordID(found), err
 }
 
+// GetReader returns the reader of the writer's connection.
+func (s *Store) GetReader() Reader { return s.reader }
+
+// IsSupersededRun reports whether the run id had key until a re-drive took it over.
+func (r Reader) IsSupersededRun(key string, id base.RecordID) (bool, error) {
+	rowCount, err := r.readInt(`SELECT count(*) FROM callkernel_failed_runs WHERE id = ?2 AND key = ?1 || '/' || id`, key, int64(id))
+	return rowCount > 0, err
+}
+
 func (s *Store) deleteFailedRun(id base.RecordID) {
 	s.exec(`DELETE FROM callkernel_failed_runs WHERE id = ?`, int64(id))
 	s.DeleteSteps(id)

@@ -168,6 +168,10 @@ func cancelBooking(ctx context.Context, tx *callkernel.Tx, id string) (Booking, 
 		if _, err = tx.Cancel(ctx, booking.CallID); err == nil {
 			err = saveBooking(ctx, tx, booking)
 		}
+	case booking.State == StateFailed: // The cancel prevents a re-drive.
+		if _, err = tx.Cancel(ctx, booking.CallID); errors.Is(err, callkernel.ErrExpired) {
+			err = nil
+		}
 	}
 	return booking, err
 }

@@ -1,0 +1,233 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/gulmarfreight/callkernel/internal/adminapi"
+	"github.com/gulmarfreight/callkernel/internal/base"
+)
+
+// A cancel of several calls must start no work. A parent whose child is cancelled first gets an error and can take a fallback,
+// so a child waits until its selected ancestors have ended. The cancel of an ordered call binds its successor, so that goes first.
+
+// ancestorPollInterval separates the lookups of ancestors whose cancel is undecided.
+const ancestorPollInterval = 50 * time.Millisecond
+
+// orderingQueue identifies the calls that run one after another. It is zero for a call without an ordering key.
+type orderingQueue struct{ instance, service, key string }
+
+// plannedCall is a selected call or an ancestor of one. Outcome is empty until a request has returned one.
+type plannedCall struct {
+	adminapi.CancelResult
+
+	parentID base.CallID
+	queue    orderingQueue
+	// isParentKnown is false until a lookup has found an ancestor, or a call that an earlier release has listed.
+	isParentKnown bool
+	// hasEnded can be newer than State. It is also set if no known instance stores the call.
+	hasEnded                                    bool
+	isSelected, isBound, isDetached, isAncestor bool
+}
+
+func newPlannedCall(call *adminapi.Record) *plannedCall {
+	planned := &plannedCall{
+		CancelResult: adminapi.CancelResult{Instance: call.Instance, CallID: call.CallID, Method: call.Method, State: call.State},
+		parentID:     call.Parent, isParentKnown: call.IsRoot || !call.Parent.IsZero(), isBound: call.Bound, isDetached: call.Detached,
+		hasEnded: call.State.IsFinal(),
+	}
+	if call.OrderingKey != "" {
+		service, _, _ := strings.Cut(call.Method, ".")
+		planned.queue = orderingQueue{call.Instance, service, call.OrderingKey}
+	}
+	return planned
+}
+
+// cancelPlan sends the cancel requests of one command.
+type cancelPlan struct {
+	*session
+
+	selectedCalls []*plannedCall
+	// listingFailures names the instances whose calls may match the filter without being in selectedCalls.
+	listingFailures []adminapi.Failure
+	// outcomeDeadline ends the wait for outcomes. If it is zero, no request waits.
+	outcomeDeadline time.Time
+
+	callsByID       map[base.CallID]*plannedCall
+	requestFailures []adminapi.Failure
+	// lookupErr is an error that has left the parent or the state of a call unknown.
+	lookupErr error
+}
+
+// cancelCalls gives each selected call an outcome, unless its instance is among requestFailures.
+// It skips the remaining children once none has become ready for half of --timeout.
+func (p *cancelPlan) cancelCalls(ctx context.Context) {
+	p.findAncestors(ctx)
+	remaining := slices.Clone(p.selectedCalls)
+	slices.SortFunc(remaining, func(a, b *plannedCall) int { return cmp.Compare(b.CallID.Counter, a.CallID.Counter) })
+	for progressTime := time.Now(); len(remaining) > 0; {
+		isLastPass := time.Since(progressTime) > p.timeout/2 || ctx.Err() != nil
+		ready, awaitedIDs := p.listReadyCalls(remaining, isLastPass)
+		// The successors in a queue are unbound, and the cancel of a parent can end their predecessor on any instance.
+		p.sendRequests(ctx, ready, false)
+		p.sendRequests(ctx, ready, true)
+		remaining = slices.DeleteFunc(remaining, func(call *plannedCall) bool {
+			return call.Outcome != "" || hasFailure(p.requestFailures, call.Instance)
+		})
+		switch {
+		case isLastPass:
+			for _, call := range remaining {
+				call.Outcome = adminapi.CancelSkipped
+			}
+			return
+		case len(ready) > 0:
+			progressTime = time.Now()
+		default:
+			time.Sleep(ancestorPollInterval)
+		}
+		if p.refreshCalls(ctx, awaitedIDs) > 0 {
+			progressTime = time.Now()
+		}
+	}
+}
+
+func hasFailure(failures []adminapi.Failure, instance string) bool {
+	return slices.ContainsFunc(failures, func(failure adminapi.Failure) bool { return failure.Instance == instance })
+}
+
+// findAncestors fills callsByID. The path between two selected calls can lead through others.
+func (p *cancelPlan) findAncestors(ctx context.Context) {
+	p.callsByID = map[base.CallID]*plannedCall{}
+	mayHaveAncestors := len(p.listingFailures) > 0
+	for _, call := range p.selectedCalls {
+		call.isSelected, p.callsByID[call.CallID] = true, call
+		mayHaveAncestors = mayHaveAncestors || call.isBound && len(p.selectedCalls) > 1
+	}
+	if !mayHaveAncestors {
+		for _, call := range p.selectedCalls {
+			call.isParentKnown = true
+		}
+		return
+	}
+	var unknownIDs []base.CallID
+	for _, call := range p.selectedCalls {
+		if !call.isParentKnown {
+			unknownIDs = append(unknownIDs, call.CallID)
+		}
+		unknownIDs = p.addParent(unknownIDs, call)
+	}
+	p.refreshCalls(ctx, unknownIDs)
+}
+
+// addParent marks the parent of call as an ancestor, and appends its id to unknownIDs if it is new in callsByID.
+func (p *cancelPlan) addParent(unknownIDs []base.CallID, call *plannedCall) []base.CallID {
+	if call.parentID.IsZero() {
+		return unknownIDs
+	}
+	if p.callsByID[call.parentID] == nil {
+		p.callsByID[call.parentID] = &plannedCall{CancelResult: adminapi.CancelResult{CallID: call.parentID}}
+		unknownIDs = append(unknownIDs, call.parentID)
+	}
+	p.callsByID[call.parentID].isAncestor = true
+	return unknownIDs
+}
+
+// refreshCalls reads the state and the parent of each of ids and of their new ancestors, and returns how many of them have ended.
+func (p *cancelPlan) refreshCalls(ctx context.Context, ids []base.CallID) (finalCount int) {
+	var parentIDs []base.CallID
+	visitCalls(ctx, p.known, ids, func(id base.CallID, found adminapi.Record, err error) {
+		switch call := p.callsByID[id]; {
+		case err == nil:
+			call.Instance, call.parentID, call.isDetached, call.isParentKnown = found.Instance, found.Parent, found.Detached, true
+			call.hasEnded = found.State.IsFinal()
+			if parentIDs = p.addParent(parentIDs, call); call.hasEnded {
+				finalCount++
+			}
+		case isMissingCall(err): // It has ended, or its caller is outside the directory and so is not selected.
+			call.isParentKnown, call.hasEnded = true, true
+		default:
+			p.lookupErr = err
+		}
+	})
+	if len(parentIDs) > 0 {
+		finalCount += p.refreshCalls(ctx, parentIDs)
+	}
+	return finalCount
+}
+
+// listReadyCalls returns those of remaining, which is newest first, that can be cancelled now, and the ancestors for which the others wait.
+// Before the last pass, the predecessors of a waiting call wait too, unless another call could wait for them.
+func (p *cancelPlan) listReadyCalls(remaining []*plannedCall, isLastPass bool) (ready []*plannedCall, awaitedIDs []base.CallID) {
+	isAwaited, hasWaitingCall := map[base.CallID]bool{}, map[orderingQueue]bool{}
+	for _, call := range remaining {
+		ancestor, _ := p.findUndecidedAncestor(call)
+		switch {
+		case !call.hasEnded && ancestor != nil:
+			isAwaited[ancestor.CallID], hasWaitingCall[call.queue] = true, call.queue != orderingQueue{}
+		case !hasWaitingCall[call.queue] || call.isAncestor || isLastPass:
+			ready = append(ready, call)
+		}
+	}
+	return ready, slices.Collect(maps.Keys(isAwaited))
+}
+
+// findUndecidedAncestor returns the outermost open ancestor of call that this command cancels or may cancel, or nil. That can be call itself,
+// if its parent is unknown. isAffected says that the command ends call, directly or through its parent.
+func (p *cancelPlan) findUndecidedAncestor(call *plannedCall) (ancestor *plannedCall, isAffected bool) {
+	if !call.isParentKnown {
+		return call, true
+	}
+	isAffected = call.isSelected || hasFailure(p.listingFailures, call.Instance)
+	parent := p.callsByID[call.parentID]
+	if parent == nil {
+		return nil, isAffected
+	}
+	ancestor, isParentAffected := p.findUndecidedAncestor(parent)
+	if ancestor == nil && isParentAffected && !parent.hasEnded {
+		ancestor = parent
+	}
+	return ancestor, isAffected || isParentAffected && !call.isDetached
+}
+
+// sendRequests cancels those of calls whose isBound has the given value, in their order on each instance.
+func (p *cancelPlan) sendRequests(ctx context.Context, calls []*plannedCall, isBound bool) {
+	idsByInstance := map[string][]base.CallID{}
+	for _, call := range calls {
+		if call.isBound == isBound && !hasFailure(p.requestFailures, call.Instance) {
+			idsByInstance[call.Instance] = append(idsByInstance[call.Instance], call.CallID)
+		}
+	}
+	replies := adminapi.Broadcast(p.selected, func(caller adminapi.Target) (results []adminapi.CancelResult, _ error) {
+		for ids := range slices.Chunk(idsByInstance[caller.Name], adminapi.MaxPageSize) {
+			pageResults, err := caller.Controller.CancelCalls(ctx, adminapi.CancelRequest{CallIDs: ids, Wait: max(0, time.Until(p.outcomeDeadline))})
+			if results = append(results, pageResults...); err != nil {
+				return results, err
+			}
+		}
+		return results, nil
+	})
+	for _, reply := range replies {
+		for _, result := range reply.Result {
+			call := p.callsByID[result.CallID]
+			call.CancelResult, call.hasEnded = result, result.Outcome != adminapi.CancelRequested
+		}
+	}
+	p.requestFailures = append(p.requestFailures, adminapi.ListFailures(replies)...)
+}
+
+// explainSkip returns the error for call, whose outcome is CancelSkipped.
+func (p *cancelPlan) explainSkip(call *plannedCall) error {
+	ancestor, _ := p.findUndecidedAncestor(call)
+	ancestor = cmp.Or(ancestor, p.callsByID[call.parentID]) // The requests of the last pass can have ended it.
+	cause := "has not ended"
+	if !ancestor.isParentKnown {
+		cause = fmt.Sprintf("cannot be read (%v)", p.lookupErr)
+	}
+	return newExitError(exitFailure, "child calls such as %s were skipped, because call %s %s, and a parent could answer their cancel "+
+		"with a fallback; repeat the command later, or cancel a child alone by its id", call.CallID, ancestor.CallID, cause)
+}

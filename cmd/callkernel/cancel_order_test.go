@@ -1,0 +1,122 @@
+package main
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/gulmarfreight/callkernel"
+	"github.com/gulmarfreight/callkernel/internal/adminapi"
+	"github.com/gulmarfreight/callkernel/internal/testing/kerneltest"
+)
+
+// tripMethod runs a child that blocks, and counts a fallback if that ends with an error. See startTrips for its requests.
+var tripMethod = callkernel.NewMethod[string, string]("booking", "trip")
+
+// startTrips starts a deployment with tripMethod. For the request "nested" the child is another trip, for "detached" it is detached,
+// and for "protected" the handler disables its cancel.
+func startTrips(t *testing.T) (_ *deployment, fallbackCount *atomic.Int64) {
+	d, fallbackCount := newDeployment(t, "web-1", "booking-1", "payments-1"), new(atomic.Int64)
+	d.web, d.booking, d.payments = d.Nodes[0], d.Nodes[1], d.Nodes[2]
+	d.booking.Register = func(k *callkernel.Kernel) {
+		d.registerHandlers(k)
+		tripMethod.Handle(k, func(ctx context.Context, run *callkernel.Run, request string) (_ callkernel.CommitFunc[string], err error) {
+			method, options := chargeMethod, []callkernel.CallOption{callkernel.WithRoutingKey("selected")}
+			switch request {
+			case "nested":
+				method, options = tripMethod, nil
+			case "detached":
+				options = append(options, callkernel.WithDetached())
+			case "protected":
+				err = run.DisableCancel(ctx)
+			}
+			if err == nil {
+				_, err = method.RunChild(ctx, run, "card", "block", options...)
+			}
+			if err == nil || ctx.Err() != nil {
+				return nil, err
+			}
+			return func(context.Context, *callkernel.Tx) (string, error) {
+				fallbackCount.Add(1)
+				return "invoice", nil
+			}, nil
+		})
+	}
+	d.Start()
+	return d, fallbackCount
+}
+
+// startTrip returns a call of web-1 and the running charge below it. Both have the routing key "selected".
+func (d *deployment) startTrip(request string) (tripID, chargeID callkernel.CallID) {
+	tripID = kerneltest.Call(d.web, tripMethod, request, callkernel.WithRoutingKey("selected"))
+	kerneltest.WaitUntil(d.tb, "the charge runs", func() bool {
+		trace := new(d.getTrace(tripID))
+		for len(trace.Children) > 0 {
+			trace = trace.Children[0]
+		}
+		chargeID = trace.CallID
+		return trace.Caller.Progress == "block"
+	})
+	return tripID, chargeID
+}
+
+func TestCancelOfSeveralIDsStartsNoFallback(t *testing.T) {
+	t.Parallel()
+	d, fallbackCount := startTrips(t)
+	for _, request := range []string{"plain", "nested", "detached"} {
+		tripID, chargeID := d.startTrip(request)
+		results := decodeOutput[[]adminapi.CancelResult](d, 0, "cancel", chargeID.String(), tripID.String())
+		require.Len(t, results, 2)
+		require.Equal(t, callkernel.StateCancelled, results[0].State, request)
+		require.Equal(t, adminapi.CancelStopped, results[1].Outcome, request)
+	}
+	require.Zero(t, fallbackCount.Load())
+}
+
+func TestCancelByFilterEndsParentsAndDetachedChildren(t *testing.T) {
+	t.Parallel()
+	d, fallbackCount := startTrips(t)
+	for _, request := range []string{"plain", "nested", "detached"} {
+		d.startTrip(request)
+	}
+	require.Len(t, decodeOutput[[]adminapi.CancelResult](d, 0, "cancel", "--routing-key=selected", "--yes"), 6)
+	kerneltest.WaitUntil(t, "no call is open", func() bool { return len(d.listCallIDs()) == 0 })
+	require.Len(t, d.listCallIDs("--state=cancelled"), 7)
+	require.Zero(t, fallbackCount.Load())
+}
+
+func TestCancelByFilterSkipsChildOfUndecidedParent(t *testing.T) {
+	t.Parallel()
+	d, _ := startTrips(t)
+	tripID, chargeID := d.startTrip("protected")
+	output := d.runCLI(exitFailure, "cancel", "--state=open", "--yes", "--timeout=4s")
+	require.Contains(t, output.stdout, "skipped: 1")
+	require.Contains(t, output.stderr, tripID.String()+" has not ended")
+	require.True(t, d.web.GetStatus(tripID).CancelRequested)
+	require.False(t, d.booking.GetStatus(chargeID).CancelRequested)
+}
+
+func TestCancelPlanKeepsPredecessorOfWaitingChild(t *testing.T) {
+	t.Parallel()
+	parent := adminapi.Record{Instance: "web-1", CallID: callkernel.CallID{Epoch: 1, Counter: 1}, Method: "booking.trip", IsRoot: true, Bound: true}
+	predecessor := adminapi.Record{
+		Instance: "booking-1", CallID: callkernel.CallID{Epoch: 2, Counter: 2}, Method: "payments.refund", OrderingKey: "account",
+		IsRoot: true, Bound: true,
+	}
+	child := adminapi.Record{
+		Instance: "booking-1", CallID: callkernel.CallID{Epoch: 2, Counter: 3}, Method: "payments.charge", OrderingKey: "account", Parent: parent.CallID,
+	}
+	calls := []*plannedCall{newPlannedCall(&child), newPlannedCall(&predecessor), newPlannedCall(&parent)}
+	plan := &cancelPlan{session: &session{}, selectedCalls: calls}
+	plan.findAncestors(t.Context())
+	ready, awaitedIDs := plan.listReadyCalls(calls, false)
+	require.Equal(t, calls[2:], ready)
+	require.Equal(t, []callkernel.CallID{parent.CallID}, awaitedIDs)
+	ready, _ = plan.listReadyCalls(calls, true)
+	require.Equal(t, calls[1:], ready)
+	calls[2].hasEnded = true
+	ready, _ = plan.listReadyCalls(calls[:2], false)
+	require.Equal(t, calls[:2], ready)
+}
